@@ -89,8 +89,7 @@ func (l *leader) tick() error {
 	g := l.group
 	l.detectSlowDisk()
 	if batches := l.proposals.batches; len(batches) > 0 {
-		// A write that is still waiting counts with its age. A query replica may have made room for it.
-		g.markDirty()
+		// A write that is still waiting counts with its age.
 		g.host.slowness.AddWrites(g.worker.now.Sub(batches[0].openedAt), 0)
 	}
 	if l.inSync.update(g.commitIndex, l.listFollowerMatches()) || !slices.Equal(l.listSources(), g.servingTerm.Load().announcement.InSyncFollowers) {

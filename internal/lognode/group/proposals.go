@@ -30,6 +30,8 @@ type proposalQueue struct {
 	lastIndex uint64
 	// membershipIndex is the index of the last membership change that this leadership proposed.
 	membershipIndex uint64
+	// lastDueTime is the openedAt of the last batch with records.
+	lastDueTime time.Time
 	// spare is an applied batch whose slices can be reused.
 	spare *batch
 }
@@ -42,7 +44,7 @@ type batch struct {
 	waiters []waiter
 	// retries are duplicates of, or conflicts with, unapplied writes of this batch or an earlier one.
 	retries []waiter
-	// openedAt is when the first record was admitted, or when the batch last waited for a query replica.
+	// openedAt is when the first record was admitted, plus the delay that its query replicas impose.
 	openedAt time.Time
 }
 
@@ -105,12 +107,24 @@ func (l *leader) appendRecord(task *AppendTask) {
 	}
 	open := l.proposals.getOpenBatch()
 	if len(open.records) == 0 {
-		open.openedAt = g.worker.now
+		open.openedAt = l.delayBatch(s)
 	}
 	open.records = append(open.records, queued)
 	open.size += len(queued.Bytes())
 	l.addQueuedBytes(int64(len(queued.Bytes())))
 	g.markDirty()
+}
+
+// delayBatch returns the time at which a batch that begins with a record of s may be proposed.
+func (l *leader) delayBatch(s *shardLog) time.Time {
+	g := l.group
+	delay := g.host.admission.insertLimits.GetProposalDelay(s.queryLag.GetLag(g.worker.now))
+	if dueTime := g.worker.now.Add(delay); dueTime.After(l.proposals.lastDueTime) {
+		if l.proposals.lastDueTime = dueTime; delay > 0 {
+			g.host.environment.AfterFunc(delay, func() { g.worker.Post(g.markDirty) })
+		}
+	}
+	return l.proposals.lastDueTime
 }
 
 // assignPositions answers or registers a waiter for each write, and returns the indexes of the new ones.
@@ -212,25 +226,12 @@ func (q *proposalQueue) hasProposalCapacity() bool {
 	return q.proposedCount < 2 || proposedBytes < maxProposedBytes
 }
 
-func (l *leader) waitsForQueryReplica(b *batch) bool {
-	g := l.group
-	if len(b.records) == 0 {
-		return false
-	}
-	first := &b.records[0]
-	return !g.state.getShard(first.ShardIndex).queryLag.AllowsProposal(g.worker.now, first.FirstPosition, g.host.admission.insertLimits.QueryLag)
-}
-
 func (l *leader) proposeBatches() {
 	g := l.group
 	q, w := &l.proposals, g.worker
 	for q.proposedCount < min(len(q.batches), maxProposedBatches) && q.hasProposalCapacity() {
 		next := q.batches[q.proposedCount]
-		if l.waitsForQueryReplica(next) {
-			// The wait shows nothing about this node.
-			for _, waiting := range q.batches[q.proposedCount:] {
-				waiting.openedAt = w.now
-			}
+		if next.openedAt.After(w.now) {
 			return
 		}
 		// Raft copies the data of a proposal, so the buffer can be reused.
