@@ -1,8 +1,6 @@
 package querynode
 
 import (
-	"bytes"
-	"cmp"
 	"context"
 	"maps"
 	"slices"
@@ -15,7 +13,6 @@ import (
 	"github.com/gunnarsen-visual/veclog/internal/querynode/postings"
 	"github.com/gunnarsen-visual/veclog/internal/querynode/replica"
 	"github.com/gunnarsen-visual/veclog/internal/search/attributeindex"
-	"github.com/gunnarsen-visual/veclog/internal/search/vector"
 )
 
 const (
@@ -26,6 +23,8 @@ const (
 	maxFetchGrowth   = 4
 	maxFetchCount    = 2 * limits.MaxTopK
 )
+
+func getFirstFetchCount(topK int) int { return min(firstFetchFactor*topK, maxFetchCount) }
 
 // grouping is the group_by and group_size of a search.
 type grouping struct {
@@ -82,13 +81,16 @@ type groupCollector[Hit any] struct {
 }
 
 func newGroupCollector[Hit any](g *grouping, topK int) *groupCollector[Hit] {
-	return &groupCollector[Hit]{grouping: g, topK: topK, fetchCount: min(firstFetchFactor*topK, maxFetchCount), fullGroups: map[attributeindex.Term]bool{}}
+	return &groupCollector[Hit]{grouping: g, topK: topK, fetchCount: getFirstFetchCount(topK), fullGroups: map[attributeindex.Term]bool{}}
 }
 
 // raiseTopK continues a search that is complete.
 func (c *groupCollector[Hit]) raiseTopK(topK int) {
 	c.fetchCount, c.topK = min(max(c.fetchCount*topK/c.topK, topK), maxFetchCount), topK
 }
+
+// countMissingHits returns how many hits the rows outside the full groups must add, after a round that was not complete.
+func (c *groupCollector[Hit]) countMissingHits() int { return c.topK - len(c.finalHits) }
 
 // isExcluded may be called concurrently during a round.
 func (c *groupCollector[Hit]) isExcluded(encodedAttributes []byte) bool {
@@ -131,62 +133,6 @@ func (c *groupCollector[Hit]) addRound(candidates []Hit, getAttributes func(Hit)
 	neededCount := max(int(fetchMargin*rowsPerHit*float64(c.topK-len(c.finalHits))), c.topK)
 	c.fetchCount = min(neededCount, maxFetchGrowth*c.fetchCount, maxFetchCount)
 	return nil, false
-}
-
-// scanGroups is scan for scanQueries with the groupings of queries. The searches share the scan of each round.
-func scanGroups(
-	scan func([]vector.Query) ([][]vector.Hit, error), queries []searchQuery, scanQueries []vector.Query,
-	reader *replica.AttributeReader, cache *attributeindex.Cache,
-) ([][]vector.Hit, error) {
-	getAttributes := func(hit vector.Hit) []byte { return reader.GetAttributes(hit.Source, hit.Row) }
-	compare := func(left, right vector.Hit) int {
-		if left.Distance != right.Distance {
-			return cmp.Compare(left.Distance, right.Distance)
-		}
-		return bytes.Compare(reader.GetKey(left.Source, left.Row), reader.GetKey(right.Source, right.Row))
-	}
-	results, collectors := make([][]vector.Hit, len(queries)), make([]*groupCollector[vector.Hit], len(queries))
-	var pendingIndexes []int
-	for index, query := range queries {
-		collectors[index], pendingIndexes = newGroupCollector[vector.Hit](query.grouping, query.TopK), append(pendingIndexes, index)
-	}
-	for len(pendingIndexes) > 0 {
-		var round []vector.Query
-		for fetchCount := 0; len(round) < len(pendingIndexes) && fetchCount < maxBatchHitCount; {
-			index := pendingIndexes[len(round)]
-			round = append(round, buildRoundQuery(scanQueries[index], collectors[index], reader, cache))
-			fetchCount += collectors[index].fetchCount
-		}
-		candidates, err := scan(round)
-		if err != nil {
-			return nil, err
-		}
-		for roundIndex, index := range pendingIndexes[:len(round)] {
-			var isComplete bool
-			if results[index], isComplete = collectors[index].addRound(candidates[roundIndex], getAttributes, compare); !isComplete {
-				pendingIndexes = append(pendingIndexes, index)
-			}
-		}
-		pendingIndexes = pendingIndexes[len(round):]
-	}
-	return results, nil
-}
-
-func buildRoundQuery(query vector.Query, collector *groupCollector[vector.Hit], reader *replica.AttributeReader, cache *attributeindex.Cache) vector.Query {
-	round := query
-	if round.TopK = collector.fetchCount; len(collector.fullGroups) == 0 {
-		return round
-	}
-	round.Accept = func(source, row int) bool {
-		return !collector.isExcluded(reader.GetAttributes(source, row)) && (query.Accept == nil || query.Accept(source, row))
-	}
-	selector := collector.buildSelector()
-	round.Select = func(source, firstRow int, masks []uint32) {
-		if reader.FilterMasks(cache, selector, source, firstRow, masks); query.Select != nil {
-			query.Select(source, firstRow, masks)
-		}
-	}
-	return round
 }
 
 // groupRounds is the rounds of one grouped search of the lists.

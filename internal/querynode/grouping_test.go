@@ -8,6 +8,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/gunnarsen-visual/veclog/internal/format/attributes"
+	"github.com/gunnarsen-visual/veclog/internal/search/vector"
 )
 
 func TestRoundsFindTheNearestRowsOfEachGroup(t *testing.T) {
@@ -44,6 +45,23 @@ func TestRoundsFindTheNearestRowsOfEachGroup(t *testing.T) {
 				}
 			}
 			hits, isComplete = collector.addRound(candidates, func(row int) []byte { return rows[row] }, cmp.Compare)
+		}
+		require.Equal(t, expected, hits)
+
+		// Pairs of rows tie, and arrive in any order.
+		selection := groupedTopK{
+			grouping: g, topK: topK, getAttributes: func(hit vector.Hit) []byte { return rows[hit.Row] },
+			compare: func(left, right vector.Hit) int { return cmp.Compare(left.Row, right.Row) },
+		}
+		maxDistance := float32(len(rows))
+		for _, row := range random.Perm(len(rows)) {
+			if distance := float32(row / 2); distance <= maxDistance {
+				maxDistance = min(maxDistance, selection.collectHits([]vector.Hit{{Row: row, Distance: distance}}))
+			}
+		}
+		hits = nil
+		for _, hit := range selection.appendResult(nil) {
+			hits = append(hits, hit.Row)
 		}
 		require.Equal(t, expected, hits)
 	}

@@ -58,6 +58,14 @@ func parseQuery(space vector.Space, request *querypb.SearchRequest) (searchQuery
 	}, err
 }
 
+// countFetchedHits returns the most hits that a scan holds for the query.
+func (q *searchQuery) countFetchedHits() int {
+	if q.grouping != nil {
+		return getFirstFetchCount(q.TopK)
+	}
+	return q.TopK
+}
+
 // buildSummaryRequest names the summary columns of all rounds of the search, which depend on no particular group.
 func (q *searchQuery) buildSummaryRequest() *attributeindex.SummaryFilter {
 	selector := q.filter.getSelector()

@@ -96,14 +96,14 @@ func (q *searchQueue) joinBatch(space vector.Space, shards []*servedShard, query
 		queue = &collectionQueue{}
 		q.collections[key] = queue
 	}
-	if batch = queue.findOpenBatch(shards, query.TopK); batch == nil {
+	if batch = queue.findOpenBatch(shards, query.countFetchedHits()); batch == nil {
 		batch = &searchBatch{key: key, space: space, shards: shards, done: make(chan struct{})}
 		batch.ctx, batch.cancel = context.WithCancel(context.Background())
 		batch.overdueTimer = time.AfterFunc(scanOverlapDelay, func() { q.markOverdue(batch) })
 		queue.batches = append(queue.batches, batch)
 	}
 	batch.queries, batch.joinTimes = append(batch.queries, query), append(batch.joinTimes, time.Now())
-	batch.hitCount += query.TopK
+	batch.hitCount += query.countFetchedHits()
 	batch.callerCount++
 	q.startScansLocked(queue)
 	return batch, len(batch.queries) - 1

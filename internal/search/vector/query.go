@@ -27,6 +27,9 @@ type Query struct {
 	Select func(source, firstRow int, masks []uint32)
 	// Accept, if not nil, filters the visible rows that would enter the top-k. It is called concurrently.
 	Accept func(source, row int) bool
+	// Collect is nil, or replaces the selection of the TopK best hits. Workers call it concurrently with the rows that
+	// pass Accept, and it returns an inclusive bound on the distance of those that it still needs.
+	Collect func([]Hit) (maxDistance float32)
 }
 
 // Hit is a row of the source at index Source.

@@ -101,6 +101,15 @@ func ComputeSampleCapacity(topK int, share float64) int {
 
 // addHits adds hits from the first scannedShare of the tiles.
 func (c *collector) addHits(hits []Hit, scannedShare float64) {
+	if c.Collect != nil {
+		maxDistance := c.Collect(hits)
+		c.mutex.Lock()
+		defer c.mutex.Unlock()
+		if maxDistance < c.getThreshold() {
+			c.thresholdBits.Store(math.Float32bits(maxDistance))
+		}
+		return
+	}
 	capacity := ComputeSampleCapacity(c.TopK, scannedShare)
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
