@@ -116,7 +116,7 @@ func (c *syntheticCollection) compareWithExact(query client.Query, queryCount ui
 	return float64(foundCount) / float64(expectedCount)
 }
 
-// waitForNewCodebook waits until every query node serves a calibrated codebook other than previous, which may be nil.
+// waitForNewCodebook waits until every query node serves a codebook other than previous, which may be nil.
 func (d *indexDriver) waitForNewCodebook(previous *metapb.Codebook) *metapb.Codebook {
 	d.t.Helper()
 	d.waitForIndex(func(index *metapb.Index) bool {

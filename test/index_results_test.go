@@ -23,7 +23,7 @@ func TestIndexedResultsSurviveSealsCompactionSpillsAndRestarts(t *testing.T) {
 	c := startSyntheticCollection(t, buildIndexConfig(2, "--growing-memory-limit=1MiB"), client.Collection{SealInterval: time.Hour})
 	c.writeRows(0, rowCount, c.generator.FillRow)
 	c.waitForNewCodebook(nil)
-	// A retraining or a new calibration may change results, so they are compared only without one.
+	// A retraining may change results, so they are compared only without one.
 	var expected [][]client.Hit
 	var basis *metapb.Index
 	comparisonCount := 0
@@ -65,7 +65,7 @@ func TestIndexedResultsSurviveSealsCompactionSpillsAndRestarts(t *testing.T) {
 }
 
 func hasSameSearchParameters(left, right *metapb.Index) bool {
-	return left.GetCodebook().GetId() == right.Codebook.Id && slices.Equal(left.Calibration.Recalls, right.Calibration.Recalls)
+	return left.GetCodebook().GetId() == right.Codebook.Id && len(left.Extensions) == len(right.Extensions)
 }
 
 func TestOwnVectorAndKeyAreFoundAmongDuplicates(t *testing.T) {

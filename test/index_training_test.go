@@ -12,7 +12,6 @@ import (
 	"github.com/gunnarsen-visual/veclog/internal/bench/checker"
 	"github.com/gunnarsen-visual/veclog/internal/bench/checker/load"
 	"github.com/gunnarsen-visual/veclog/internal/bench/synthetic"
-	"github.com/gunnarsen-visual/veclog/internal/cluster/rpc/metapb"
 	"github.com/gunnarsen-visual/veclog/internal/flushnode/indexer"
 	"github.com/gunnarsen-visual/veclog/test/harness"
 )
@@ -52,7 +51,7 @@ func TestOverwritesOfOneRowAreNoDrift(t *testing.T) {
 	require.Equal(t, codebook.Id, index.Codebook.Id)
 }
 
-func TestCalibrationOfAnEmptiedCollectionKeepsTheRecall(t *testing.T) {
+func TestEmptiedAndRefilledCollectionKeepsTheRecall(t *testing.T) {
 	const rowCount = 3 * trainingRowCount
 	c := startSyntheticCollection(t, buildIndexConfig(1), client.Collection{})
 	c.writeRows(0, rowCount, c.generator.FillRow)
@@ -60,12 +59,6 @@ func TestCalibrationOfAnEmptiedCollectionKeepsTheRecall(t *testing.T) {
 	for _, remainingCount := range []uint64{20, 0} {
 		c.deleteRows(remainingCount, rowCount)
 		require.Len(t, c.runSearch(client.Query{Vector: buildVector(c.generator.FillQuery, 0), TopK: 30}).Hits, int(remainingCount))
-		// This makes the next measurement start at once.
-		require.NoError(t, c.metadata.UpdateIndex(t.Context(), c.id, func(index *metapb.Index) bool {
-			index.Calibration.CodebookId = 0
-			return true
-		}))
-		c.WaitUntilIndexReady()
 	}
 	c.writeRows(0, rowCount, c.generator.FillRow)
 	require.Greater(t, c.compareWithExact(client.Query{TopK: 10}, 600, c.generator.FillQuery), minRecall)

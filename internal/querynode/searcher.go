@@ -126,12 +126,18 @@ func (a *listAttempt) searchStages(search *liveindex.Search, core *scheduler.Cor
 		rounds = &groupRounds{groupCollector: collector, search: search, query: query, filterSelector: a.query.filter.getSelector()}
 	}
 	isExact = true
+	findHits := search.FindHits
 	for _, query.TopK = range a.query.stageTopKs {
+		// Every row within max_distance may outlast the merge.
+		if query.MaxDistance == nil {
+			query.HitShare = search.GetHitShare(query.TopK)
+		}
 		var result postings.Result
 		if rounds != nil {
 			result, isAnswered, err = rounds.findHits(a.ctx, query.TopK)
 		} else {
-			result, isAnswered, err = search.FindHits(a.ctx, query)
+			result, isAnswered, err = findHits(a.ctx, query)
+			findHits = search.DeepenHits
 		}
 		if !isAnswered {
 			return false, false, err

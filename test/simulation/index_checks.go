@@ -44,9 +44,9 @@ func (x *nodeIndex) checkIndexedSearches(lists shardLists, view *replica.View) {
 		rows = append(rows, liveRow{data.staticLog.GetRow(position), position})
 	}
 	for range searchesPerCheck {
-		// The guarantees hold for any probe factor, and one below 1 leaves no margin that could hide a fault.
+		// The guarantees hold for any target, and one far below 0 leaves no margin that could hide a fault.
 		query := postings.Query{
-			Vector: data.drawVector(x.Random), TopK: harness.DrawChoice(x.Random, 1, 5, 20), ProbeFactor: harness.DrawChoice(x.Random, 0.25, 4), MaxFilteredRowCount: math.MaxInt,
+			Vector: data.drawVector(x.Random), TopK: harness.DrawChoice(x.Random, 1, 5, 20), TargetRecall: harness.DrawChoice(x.Random, -1e4, 0.9), MaxCandidateCount: math.MaxInt,
 		}
 		if simulatedRowCount > 0 && x.Random.IntN(2) == 0 {
 			query.Vector = vector.AsFloats(rows[x.Random.IntN(simulatedRowCount)].Vector)

@@ -30,7 +30,7 @@ var mutations = []harness.Mutation{
 	harness.Mutate("sweep ignores older views", listDirectory+"sweep.go", "still live.\n\tl.readers.WaitForReaders()", "still live."),
 	harness.Mutate("sweep removes newer rows", listDirectory+"sweep.go", "isLive || !views.includes(row)", "isLive"),
 	harness.Mutate("slot reused with its entries", listDirectory+"sweep.go", "s.isRetired[slot] = true", "s.isRetired[slot] = false"),
-	harness.Mutate("filtered search not widened", listDirectory+"search.go", "float64(requiredCount+1) / float64(matchCount+1)", "float64(min(matchCount, 1))"),
+	harness.Mutate("filtered search not widened", listDirectory+"probing.go", "matchCount == requiredCount", "matchCount > 0"),
 	harness.Mutate("tombstone dropped early", "storage/compaction/job.go", "!j.Exhaustive && j.First > 0", "false"),
 	harness.Mutate("flush reported before the commit", ownerDirectory+"sealing.go", "{ return m.manifest.Checkpoint }", "{ return m.sealing.buffer.start }"),
 	harness.Mutate("seal at the checkpoint collected", ownerDirectory+"garbage.go", "id.Start < b.manifest.Checkpoint", "id.Start <= b.manifest.Checkpoint"),

@@ -18,7 +18,7 @@ QUERY_COUNT = 2000
 PASS_COUNT = 5
 TARGET_RECALLS = (0.85, 0.9, 0.95, 0.98, 0.99)
 EFFORTS = sorted({round(1.04**step) for step in range(153)})
-PROBE_FACTORS = [1.5 * 1.015**step for step in range(220)]
+REQUESTED_RECALLS = [1 - 0.95 * 0.97**step for step in range(220)]
 
 
 class VeclogProcess:
@@ -34,15 +34,15 @@ class VeclogProcess:
         values = np.frombuffer(self._output.read(4 * dimension * (row_count + QUERY_COUNT)), np.float32)
         self.rows, self.queries = np.split(values.reshape(-1, dimension), [row_count])
 
-    def run_pass(self, probe_factor: float) -> tuple[float, float]:
+    def run_pass(self, requested_recall: float) -> tuple[float, float]:
         """Returns the seconds and the recall."""
-        self._input.write(f"{probe_factor}\n".encode())
+        self._input.write(f"{requested_recall}\n".encode())
         self._input.flush()
         seconds, recall = map(float, self._output.readline().split())
         return seconds, recall
 
-    def find_probe_factor(self, recall: float) -> float:
-        return PROBE_FACTORS[bisect.bisect_left(PROBE_FACTORS, recall, key=lambda factor: self.run_pass(factor)[1])]
+    def find_requested_recall(self, recall: float) -> float:
+        return REQUESTED_RECALLS[bisect.bisect_left(REQUESTED_RECALLS, recall, key=lambda target: self.run_pass(target)[1])]
 
     @contextmanager
     def share_one_cpu(self) -> Iterator[None]:
@@ -103,15 +103,15 @@ def main() -> None:
     arguments = parser.parse_args()
     veclog = VeclogProcess(arguments.test_binary, arguments.vectors)
     answers = ExactAnswers(veclog.rows, veclog.queries)
-    probe_factors = {recall: veclog.find_probe_factor(recall) for recall in TARGET_RECALLS}
+    requested_recalls = {recall: veclog.find_requested_recall(recall) for recall in TARGET_RECALLS}
     for name in arguments.peers:
         peer = PEERS[name](veclog.rows, len(os.sched_getaffinity(0)))
         for recall, effort, depth in tune_peer(peer, veclog.queries, answers):
-            run_pass, probe_factor = peer.prepare_pass(veclog.queries, effort, depth), probe_factors[recall]
+            run_pass, requested_recall = peer.prepare_pass(veclog.queries, effort, depth), requested_recalls[recall]
             with veclog.share_one_cpu():
-                passes = [(measure_seconds(run_pass), veclog.run_pass(probe_factor)[0]) for _ in range(PASS_COUNT)]
+                passes = [(measure_seconds(run_pass), veclog.run_pass(requested_recall)[0]) for _ in range(PASS_COUNT)]
             peer_rates, veclog_rates = (QUERY_COUNT / np.array(passes)).round().T.tolist()
-            settings = {"effort": effort, "depth": depth, "probe_factor": round(probe_factor, 2)}
+            settings = {"effort": effort, "depth": depth, "requested_recall": round(requested_recall, 4)}
             rates = {"peer_searches_per_s": peer_rates, "veclog_searches_per_s": veclog_rates}
             print(json.dumps({"peer": name, "recall": recall} | settings | rates), flush=True)
         del peer

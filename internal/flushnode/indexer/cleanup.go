@@ -13,12 +13,12 @@ import (
 
 // settingKey changes when the recorded index would no longer serve as the current one does.
 type settingKey struct {
-	targetRecall                     float64
-	codebookID, calibratedCodebookID uint64
+	targetRecall float64
+	codebookID   uint64
 }
 
 func getSettingKey(index *metapb.Index) settingKey {
-	return settingKey{index.GetTargetRecall(), index.GetCodebook().GetId(), index.GetCalibration().GetCodebookId()}
+	return settingKey{index.GetTargetRecall(), index.GetCodebook().GetId()}
 }
 
 // recordSetting stores the collection's index in the bucket, so that a restore without the metadata keeps it.

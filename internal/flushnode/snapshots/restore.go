@@ -132,7 +132,7 @@ func (m *Manager) buildRestoredIndex(ctx context.Context, collectionID uint64, s
 	index.Id, index.NextCodebook, index.BackfillProgress, index.TrainingRequest = metastore.NewCollectionID(), nil, 0, nil
 	if index.Codebook != nil {
 		if _, err := indexfile.LoadCodebook(ctx, m.Store, collectionID, index.Codebook); indexfile.IsLost(err) {
-			index.Codebook, index.Calibration = nil, nil
+			index.Codebook = nil
 		}
 	}
 	return index

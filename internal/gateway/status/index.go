@@ -13,7 +13,7 @@ const (
 	indexStateBuilding  = "building"
 	indexStateReady     = "ready"
 
-	// The shares of the progress that the stages of a build have. Calibration has the rest.
+	// The shares of the progress that the stages of a build have. The switch to the new lists has the rest.
 	trainingProgressShare = 0.2
 	listProgressShare     = 0.75
 )
@@ -48,7 +48,7 @@ func SummarizeIndex(index *metapb.Index, statuses []*querypb.IndexStatus) *veclo
 	case index.GetTrainingRequest() != nil:
 	case index.GetCodebook() == nil:
 		description.State = indexStateUntrained
-	case builtNodeCount > 0 && builtNodeCount == len(statuses) && index.Calibration.GetCodebookId() == index.Codebook.Id:
+	case builtNodeCount > 0 && builtNodeCount == len(statuses):
 		description.State, description.Progress = indexStateReady, 1
 	default:
 		description.Progress = trainingProgressShare + listProgressShare*listProgress

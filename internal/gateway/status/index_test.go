@@ -11,7 +11,7 @@ import (
 
 func TestIndexStateFollowsTheBuild(t *testing.T) {
 	first, second := &metapb.Codebook{Id: 1}, &metapb.Codebook{Id: 2}
-	request, calibration := &metapb.TrainingRequest{}, &metapb.Calibration{CodebookId: 1}
+	request := &metapb.TrainingRequest{}
 	built, halfBuilt := &querypb.IndexStatus{CodebookId: 1, Progress: 1}, &querypb.IndexStatus{Progress: 0.5}
 	for name, test := range map[string]struct {
 		index            *metapb.Index
@@ -19,14 +19,13 @@ func TestIndexStateFollowsTheBuild(t *testing.T) {
 		expectedState    string
 		expectedProgress float64
 	}{
-		"too few rows":        {&metapb.Index{}, nil, "untrained", 0},
-		"training":            {&metapb.Index{TrainingRequest: request}, nil, "building", 0},
-		"lists":               {&metapb.Index{Codebook: first, Calibration: calibration}, []*querypb.IndexStatus{built, halfBuilt}, "building", 0.7625},
-		"calibration":         {&metapb.Index{Codebook: first}, []*querypb.IndexStatus{built, built}, "building", 0.95},
-		"ready":               {&metapb.Index{Codebook: first, Calibration: calibration}, []*querypb.IndexStatus{built, built}, "ready", 1},
-		"no node answers":     {&metapb.Index{Codebook: first, Calibration: calibration}, nil, "building", 0.2},
-		"retraining":          {&metapb.Index{Codebook: first, Calibration: calibration, TrainingRequest: request}, []*querypb.IndexStatus{built}, "building", 0},
-		"earlier calibration": {&metapb.Index{Codebook: second, Calibration: calibration}, []*querypb.IndexStatus{{CodebookId: 2, Progress: 1}}, "building", 0.95},
+		"too few rows":     {&metapb.Index{}, nil, "untrained", 0},
+		"training":         {&metapb.Index{TrainingRequest: request}, nil, "building", 0},
+		"lists":            {&metapb.Index{Codebook: first}, []*querypb.IndexStatus{built, halfBuilt}, "building", 0.7625},
+		"ready":            {&metapb.Index{Codebook: first}, []*querypb.IndexStatus{built, built}, "ready", 1},
+		"no node answers":  {&metapb.Index{Codebook: first}, nil, "building", 0.2},
+		"retraining":       {&metapb.Index{Codebook: first, TrainingRequest: request}, []*querypb.IndexStatus{built}, "building", 0},
+		"earlier codebook": {&metapb.Index{Codebook: second}, []*querypb.IndexStatus{built}, "building", 0.95},
 	} {
 		actual := SummarizeIndex(test.index, test.statuses)
 		require.Equal(t, test.expectedState, actual.State, name)

@@ -48,7 +48,7 @@ type Collection struct {
 
 	// metadata is nil while the collection has no index.
 	metadata atomic.Pointer[metapb.Index]
-	// isLeader is true on the one node that measures the recall and asks for training.
+	// isLeader is true on the one node that trains extensions and asks for training.
 	isLeader atomic.Bool
 	changed  wait.Signal
 	// started is closed after the first attempt to load a codebook, or once it is known that there is none.
@@ -58,9 +58,6 @@ type Collection struct {
 	// problem is nil, or why the node has no lists for the current codebook.
 	problem   atomic.Pointer[error]
 	summaries summarySet
-	queries   querySample
-	// searchCount counts the searches since the last measurement, also those that a low curve has made exact.
-	searchCount atomic.Int64
 
 	mutex sync.Mutex
 	// generations is replaced, never modified. The newest is last.

@@ -1,6 +1,7 @@
 package liveindex
 
 import (
+	"errors"
 	"slices"
 	"sync/atomic"
 
@@ -69,7 +70,7 @@ func (g *generation) copyShards(source *generation, builds []*shardBuild, worker
 func (c *listCopy) copyLists(start, end int) error {
 	endSearch, isOpen := c.source.lists.BeginSearch()
 	if !isOpen {
-		return errListsClosed
+		return errors.New("the lists were closed")
 	}
 	defer endSearch()
 	slots, views := make([]postings.SlotCopy, len(c.shards)), make([]replica.View, len(c.shards))

@@ -29,7 +29,7 @@ type loadedCodebook struct {
 	codebook     *ivf.Codebook
 }
 
-// generation is the lists of one codebook, with the goroutines that complete, sweep and calibrate them.
+// generation is the lists of one codebook, with the goroutines that complete and sweep them.
 type generation struct {
 	loadedCodebook
 	collection *Collection
@@ -72,7 +72,6 @@ func (g *generation) start() {
 	g.tasks.Go(g.addMissingShards)
 	g.tasks.Go(g.maintainLists)
 	g.tasks.Go(g.followDrift)
-	g.tasks.Go(g.calibratePeriodically)
 }
 
 func (g *generation) stop() {

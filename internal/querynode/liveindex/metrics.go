@@ -12,7 +12,7 @@ type metrics struct {
 	searches, exactFallbacks          prometheus.Counter
 	probes, scannedRows, rescoredRows prometheus.Counter
 	loadedRows, reassignedRows        prometheus.Counter
-	sweeps, calibrations, evictions   prometheus.Counter
+	sweeps, evictions                 prometheus.Counter
 	extensions                        prometheus.Counter
 }
 
@@ -38,7 +38,6 @@ func newMetrics(n *Node) *metrics {
 		loadedRows:     newCounter("loaded_rows_total", "Entries read from index files."),
 		reassignedRows: newCounter("reassigned_rows_total", "Stored rows that were encoded because no index file had their entry."),
 		sweeps:         newCounter("sweeps_total", "Passes that removed dead entries."),
-		calibrations:   newCounter("calibrations_total", "Measurements of the recall."),
 		extensions:     newCounter("extensions_total", "Extensions of a codebook that this node has trained."),
 		evictions:      newCounter("evictions_total", "Times that the lists of a codebook were discarded for lack of memory."),
 	}

@@ -47,8 +47,6 @@ type Node struct {
 	buildSlots, extensionSlots *semaphore.Weighted
 	// unsummarizedSlots has an element for each search that runs while its summary columns are being built.
 	unsummarizedSlots chan struct{}
-	// calibrationSlot lets one collection at a time measure its recall.
-	calibrationSlot *semaphore.Weighted
 	// generations is a set of *generation.
 	generations sync.Map
 	readahead   readaheadPolicy
@@ -65,7 +63,7 @@ func (n *Node) shouldReadFiles() bool {
 
 // NewNode registers the metrics of config.
 func NewNode(config Config) *Node {
-	n := &Node{Config: config, buildSlots: semaphore.NewWeighted(int64(getUrgentWorkers().Count)), calibrationSlot: semaphore.NewWeighted(1)}
+	n := &Node{Config: config, buildSlots: semaphore.NewWeighted(int64(getUrgentWorkers().Count))}
 	n.extensionSlots = semaphore.NewWeighted(int64(getRoutineWorkers().Count))
 	n.metrics, n.unsummarizedSlots = newMetrics(n), make(chan struct{}, getUrgentWorkers().Count)
 	return n

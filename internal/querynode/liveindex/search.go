@@ -4,33 +4,37 @@ import (
 	"cmp"
 	"context"
 	"errors"
-	"math"
+	"sort"
 
 	"github.com/gunnarsen-visual/veclog/internal/querynode/postings"
 	"github.com/gunnarsen-visual/veclog/internal/querynode/replica"
+	"github.com/gunnarsen-visual/veclog/internal/search/vector"
 )
 
 const (
-	// Evaluating a filter on a scattered row costs about as much as scanning filterCostRatio rows exactly.
-	filterCostRatio = 50
-	// The limit on evaluations is at least minFilteredRowCount, plus filteredRowsPerHit for each hit.
-	minFilteredRowCount = 32768
-	filteredRowsPerHit  = 16
+	// Reading a scattered row costs about as much as scanning candidateCostRatio rows exactly.
+	candidateCostRatio = 50
+	// The limit on candidates is at least minCandidateCount, plus candidatesPerHit for each hit.
+	minCandidateCount = 32768
+	candidatesPerHit  = 16
 	// maxIdleSearcherSize suffices for a search that scans about a million rows.
 	maxIdleSearcherSize = 6 << 20
+	// maxTargetRecall is the highest for which the stopping rules have been measured (journal/index-stopping.md).
+	maxTargetRecall = 0.999
 )
-
-func getMinFilteredRowCount(topK int) int { return minFilteredRowCount + filteredRowsPerHit*topK }
 
 // Search is one use of the lists. It must begin before its views are acquired.
 type Search struct {
 	generation   *generation
 	endSearch    func()
 	searcher     *searcher
-	probeFactor  float64
+	targetRecall float64
+	shardCount   int
 	liveRowCount int64
 	isCovered    bool
 	isTrial      bool
+	// counted is the latest result, whose work the metrics include.
+	counted postings.Result
 }
 
 // searcher is the buffers of one search.
@@ -49,13 +53,12 @@ func (g *generation) returnSearcher(buffers *searcher) {
 // BeginSearch returns nil if there are no lists, or only a scan reaches targetRecall, which is 0 for that of the
 // index. Otherwise the caller must call End.
 func (c *Collection) BeginSearch(plan Plan, targetRecall float64) *Search {
-	c.searchCount.Add(1)
 	metadata := c.metadata.Load()
-	probeFactor := getCurve(metadata.GetCalibration()).chooseProbeFactor(cmp.Or(targetRecall, metadata.GetTargetRecall()))
+	targetRecall = cmp.Or(targetRecall, metadata.GetTargetRecall())
 	// Lists are closed only after they have stopped serving.
-	for g := c.serving.Load(); g != nil && metadata != nil && !math.IsInf(probeFactor, 1); g = c.serving.Load() {
+	for g := c.serving.Load(); g != nil && metadata != nil && targetRecall <= maxTargetRecall; g = c.serving.Load() {
 		if endSearch, isOpen := g.lists.BeginSearch(); isOpen {
-			return &Search{generation: g, endSearch: endSearch, searcher: g.searchers.takeBuffer(), probeFactor: probeFactor, isCovered: true, isTrial: plan.Method == MethodTrial}
+			return &Search{generation: g, endSearch: endSearch, searcher: g.searchers.takeBuffer(), targetRecall: targetRecall, isCovered: true, isTrial: plan.Method == MethodTrial}
 		}
 	}
 	return nil
@@ -66,36 +69,62 @@ func (s *Search) AddView(source *Shard, view *replica.View) {
 	m := source.findMember(s.generation)
 	if s.isCovered = s.isCovered && m.covers(view); s.isCovered {
 		s.searcher.views.SetView(m.slot, source.id.Index, view)
-		s.liveRowCount += view.LiveRowCount()
+		s.liveRowCount, s.shardCount = s.liveRowCount+view.LiveRowCount(), s.shardCount+1
 	}
 }
 
 // HasLists reports whether the lists have every live row of the views.
 func (s *Search) HasLists() bool { return s.isCovered }
 
-// FindHits needs HasLists. Its result is valid until End, and is absent unless isAnswered, because the filter is too
-// selective for the plan. It chooses the ProbeFactor and MaxFilteredRowCount of query.
-func (s *Search) FindHits(ctx context.Context, query postings.Query) (result postings.Result, isAnswered bool, err error) {
-	c := s.generation.collection
-	query.ProbeFactor, query.MaxFilteredRowCount = s.probeFactor, getMinFilteredRowCount(query.TopK)
+// GetHitShare returns the postings.Query.HitShare of a search for the topK nearest rows. Keys are hashed, so the views hold
+// a proportional share of the collection's hits, and a gateway asks for the most that this share plausibly holds.
+func (s *Search) GetHitShare(topK int) float64 {
+	share := float64(s.shardCount) / float64(s.generation.collection.schema.ShardCount)
+	mergedTopK := sort.Search(int(float64(topK)/share), func(count int) bool { return vector.ComputeSampleCapacity(count, share) >= topK })
+	return share * float64(mergedTopK) / float64(topK)
+}
+
+// FindHits needs HasLists. Its result is valid until the next call, and its rows until End. It is absent unless isAnswered,
+// because the search has too many candidates for the plan. It chooses the TargetRecall and MaxCandidateCount of query.
+func (s *Search) FindHits(ctx context.Context, query postings.Query) (_ postings.Result, isAnswered bool, _ error) {
+	s.counted = postings.Result{}
+	result, isAnswered, err := s.recordResult(s.searcher.Search(ctx, s.searcher.views, s.completeQuery(query)))
+	if isAnswered {
+		s.generation.collection.metrics.searches.Inc()
+	}
+	return result, isAnswered, err
+}
+
+// DeepenHits is FindHits for a query that differs from the previous one only in TopK and HitShare. It repeats none of its work.
+func (s *Search) DeepenHits(ctx context.Context, query postings.Query) (_ postings.Result, isAnswered bool, _ error) {
+	return s.recordResult(s.searcher.Deepen(ctx, s.completeQuery(query)))
+}
+
+func (s *Search) completeQuery(query postings.Query) *postings.Query {
+	query.TargetRecall, query.MaxCandidateCount = s.targetRecall, minCandidateCount+candidatesPerHit*query.TopK
 	if !s.isTrial {
-		query.MaxFilteredRowCount = max(query.MaxFilteredRowCount, int(s.liveRowCount/filterCostRatio))
+		query.MaxCandidateCount = max(query.MaxCandidateCount, int(s.liveRowCount/candidateCostRatio))
 	}
-	if result, err = s.searcher.Search(ctx, s.searcher.views, &query); errors.Is(err, postings.ErrFilterTooSelective) {
-		return postings.Result{}, false, nil
+	return &query
+}
+
+func (s *Search) recordResult(result postings.Result, err error) (_ postings.Result, isAnswered bool, _ error) {
+	if errors.Is(err, postings.ErrTooManyCandidates) {
+		return result, false, nil
+	} else if err != nil {
+		return result, false, err
 	}
-	if query.Accept == nil && c.isLeader.Load() {
-		c.queries.offerQuery(query.Vector)
-	}
-	c.metrics.searches.Inc()
-	c.metrics.probes.Add(float64(result.ProbeCount))
-	c.metrics.scannedRows.Add(float64(result.ScannedRowCount))
-	c.metrics.rescoredRows.Add(float64(result.RescoredRowCount))
-	return result, err == nil, err
+	metrics := s.generation.collection.metrics
+	metrics.probes.Add(float64(result.ProbeCount - s.counted.ProbeCount))
+	metrics.scannedRows.Add(float64(result.ScannedRowCount - s.counted.ScannedRowCount))
+	metrics.rescoredRows.Add(float64(result.RescoredRowCount - s.counted.RescoredRowCount))
+	s.counted = result
+	return result, true, nil
 }
 
 // End lets the lists reclaim what the search could read.
 func (s *Search) End() {
+	s.searcher.Reset()
 	clear(s.searcher.views)
 	s.generation.returnSearcher(s.searcher)
 	s.endSearch()

@@ -33,15 +33,6 @@ func (c *Collection) estimateRowCount() int64 {
 	return rowCount * int64(c.schema.ShardCount) / int64(max(shardCount, 1))
 }
 
-// computeLiveImbalance must not run beside the closing of the lists.
-func (g *generation) computeLiveImbalance() float64 {
-	endSearch, _ := g.lists.BeginSearch()
-	defer endSearch()
-	views := g.acquireViews()
-	defer views.release()
-	return g.lists.ComputeImbalance(views.slots)
-}
-
 // findTrainingReason returns an empty string if no training is needed.
 func findTrainingReason(in trainingInputs) string {
 	codebook, request := in.metadata.Codebook, in.metadata.TrainingRequest

@@ -101,11 +101,11 @@ func compileFilter(t require.TestingT, expression string) *filter.Filter {
 }
 
 func attachFilter(t require.TestingT, query *postings.Query, expression string) {
-	if expression == "" {
+	if query.MaxCandidateCount = 1 << 30; expression == "" {
 		return
 	}
 	compiled := compileFilter(t, expression)
-	query.Summaries, query.MaxFilteredRowCount = compiled.GetSelector().NewSummaryFilter(), 1<<30
+	query.Summaries = compiled.GetSelector().NewSummaryFilter()
 	query.Accept = func(row replica.StoredRow) bool {
 		isMatch, err := compiled.Match(row.GetKey(), row.GetAttributes())
 		return isMatch && err == nil
@@ -163,10 +163,10 @@ type searchTotals struct {
 
 func (s searchTotals) getRecall() float64 { return float64(s.foundCount) / float64(s.expectedCount) }
 
-func (c *corpus) runSearch(t testing.TB, w workload, probeFactor float64, totals *searchTotals) {
+func (c *corpus) runSearch(t testing.TB, w workload, targetRecall float64, totals *searchTotals) {
 	index := totals.searchCount % len(w.queries)
 	query, expected := w.queries[index], w.expected[index]
-	query.ProbeFactor = probeFactor
+	query.TargetRecall = targetRecall
 	result, err := c.searcher.Search(context.Background(), c.slots, &query)
 	if err != nil || len(result.Hits) != len(expected) {
 		t.Fatalf("search returned %d hits and error %v, expected %d hits", len(result.Hits), err, len(expected))
@@ -182,7 +182,7 @@ func (c *corpus) runSearch(t testing.TB, w workload, probeFactor float64, totals
 	totals.rescoredCount += result.RescoredRowCount
 }
 
-func (c *corpus) runBenchmarks(b *testing.B, probeFactors ...float64) {
+func (c *corpus) runBenchmarks(b *testing.B, targetRecalls ...float64) {
 	type benchmarkCase struct {
 		name       string
 		topK       int
@@ -196,11 +196,11 @@ func (c *corpus) runBenchmarks(b *testing.B, probeFactors ...float64) {
 	for _, test := range cases {
 		b.Run(test.name, func(b *testing.B) {
 			w := c.newWorkload(b, 1000, test.topK, test.expression)
-			for _, probeFactor := range probeFactors {
-				b.Run(fmt.Sprint("factor=", probeFactor), func(b *testing.B) {
+			for _, targetRecall := range targetRecalls {
+				b.Run(fmt.Sprint("target=", targetRecall), func(b *testing.B) {
 					var totals searchTotals
 					for b.Loop() {
-						c.runSearch(b, w, probeFactor, &totals)
+						c.runSearch(b, w, targetRecall, &totals)
 					}
 					b.ReportMetric(totals.getRecall(), "recall")
 					b.ReportMetric(float64(totals.probeCount)/float64(b.N), "lists/op")
@@ -215,14 +215,14 @@ func (c *corpus) runBenchmarks(b *testing.B, probeFactors ...float64) {
 
 // BenchmarkSearch times one search at a time on one core.
 func BenchmarkSearch(b *testing.B) {
-	newBenchmarkCorpus(b).runBenchmarks(b, 3, 4, 5, 6, 8, 12)
+	newBenchmarkCorpus(b).runBenchmarks(b, 0.8, 0.95, 0.99)
 }
 
 // BenchmarkDriftedSearch has queries and rows of a topic that the codebook lacks.
 func BenchmarkDriftedSearch(b *testing.B) {
 	for _, percentage := range []int{1, 10} {
 		b.Run(fmt.Sprint("percent=", percentage), func(b *testing.B) {
-			newDriftedCorpus(b, *benchmarkDimension, *benchmarkRowCount, *benchmarkRowCount*percentage/100).runBenchmarks(b, 3, 4, 5, 6, 8, 12)
+			newDriftedCorpus(b, *benchmarkDimension, *benchmarkRowCount, *benchmarkRowCount*percentage/100).runBenchmarks(b, 0.8, 0.95, 0.99)
 		})
 	}
 }

@@ -56,18 +56,6 @@ type listState struct {
 	summaries   [][]uint64
 }
 
-// estimateLiveRowCount resolves one row in stride. A row that no view decides about counts as live.
-func (s *listState) estimateLiveRowCount(layout pageLayout, views Views, stride int) float64 {
-	rowCount, sampleCount, deadCount := int(s.rowCount.Load()), 0, 0
-	for index := stride / 2; index < rowCount && len(views) > 0; index, sampleCount = index+stride, sampleCount+1 {
-		row := layout.getReference(s, index)
-		if _, isLive := views.findLiveRow(row); !isLive && views.includes(row) {
-			deadCount++
-		}
-	}
-	return float64(rowCount) * (1 - float64(deadCount)/float64(max(sampleCount, 1)))
-}
-
 // findSummaries returns nil if the list has no column for key.
 func (s *listState) findSummaries(key attributeindex.SummaryKey) []uint64 {
 	if index := slices.Index(s.summaryKeys, key); index >= 0 {
@@ -132,20 +120,6 @@ func (l *Lists) GetSummaryByteCount() int64 { return 8 * l.summaryCount.Load() }
 
 // GetEntryCount includes the entries of dead rows.
 func (l *Lists) GetEntryCount() int64 { return l.entryCount.Load() }
-
-// ComputeImbalance returns the expected size of a row's list relative to the mean size, not counting the row
-// itself. It is about 1 for rows that are spread uniformly, and the cost of a search grows in proportion to it.
-// It discounts the entries that are dead in views, which are empty or acquired after BeginSearch.
-func (l *Lists) ComputeImbalance(views Views) float64 {
-	const samplesPerList = 8
-	stride := max(1, int(l.GetEntryCount())/(samplesPerList*len(l.lists)))
-	var sum, pairSum float64
-	for index := range l.lists {
-		size := l.lists[index].state.Load().estimateLiveRowCount(l.layout, views, stride)
-		sum, pairSum = sum+size, pairSum+size*(size-1)
-	}
-	return max(1, float64(len(l.lists))*pairSum/max(1, sum*sum))
-}
 
 var errNoFreeSlot = errors.New("all slots of the inverted lists are in use until the next sweep")
 

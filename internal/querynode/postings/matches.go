@@ -10,8 +10,9 @@ import (
 	"github.com/gunnarsen-visual/veclog/internal/querynode/replica"
 )
 
-// ErrFilterTooSelective means that a search has evaluated its filter on Query.MaxFilteredRowCount rows.
-var ErrFilterTooSelective = errors.New("the filter rejects too many candidates for a search of the index")
+// ErrTooManyCandidates means that a search has read Query.MaxCandidateCount rows, because its filter rejects them or
+// their codes do not tell them apart.
+var ErrTooManyCandidates = errors.New("the search of the index has too many candidates")
 
 // filterGroupSize is the number of rows whose attributes are loaded together.
 const filterGroupSize = 32
@@ -33,28 +34,34 @@ type matchFinder struct {
 	views   Views
 	query   *Query
 	// matches ascend, and hold every match of the scanned lists whose estimate is at most completeThrough.
-	matches          []match
-	completeThrough  float32
-	newMatches       []match
-	filteredRowCount int
-	verifier         replica.RowVerifier
-	touchedSum       byte
+	matches         []match
+	completeThrough float32
+	newMatches      []match
+	candidateCount  int
+	verifier        replica.RowVerifier
+	touchedSum      byte
 }
 
 func (f *matchFinder) startQuery(views Views, query *Query) {
 	f.refiner.startQuery(query)
-	f.views, f.query, f.filteredRowCount, f.verifier = views, query, 0, replica.RowVerifier{}
+	f.views, f.query, f.candidateCount, f.verifier = views, query, 0, replica.RowVerifier{}
 }
 
 // finishQuery drops the references to the caller's memory.
 func (f *matchFinder) finishQuery() {
 	clear(f.matches)
 	clear(f.newMatches)
-	f.views, f.query, f.matches = nil, nil, f.matches[:0]
+	f.views, f.query, f.matches, f.newMatches = nil, nil, f.matches[:0], f.newMatches[:0]
+}
+
+func (f *matchFinder) yieldCore() {
+	if f.query.Yield != nil {
+		f.query.Yield()
+	}
 }
 
 func (f *matchFinder) scanLists(probeCount int) {
-	f.refiner.scanner.scanLists(probeCount)
+	f.refiner.scanner.scanLists(probeCount, f.yieldCore)
 	f.completeThrough = -infinity
 }
 
@@ -86,17 +93,12 @@ func (f *matchFinder) countMatches(ctx context.Context, limit int) (int, error) 
 }
 
 // addMatches resolves about count further candidates whose estimates are at most limit.
-func (f *matchFinder) addMatches(ctx context.Context, count int, limit float32) (err error) {
+func (f *matchFinder) addMatches(ctx context.Context, count int, limit float32) error {
 	var taken []candidate
 	taken, f.completeThrough = f.refiner.takeCandidates(count, limit)
 	slices.Sort(taken)
-	f.newMatches = f.newMatches[:0]
 	for group := range slices.Chunk(taken, filterGroupSize) {
-		var rows [filterGroupSize]match
-		for index, row := range group {
-			rows[index] = match{refinedRow: f.refiner.rows[row.getIndex()], estimate: row.getEstimate()}
-		}
-		if f.newMatches, err = f.appendMatches(ctx, f.newMatches, rows[:len(group)]); err != nil {
+		if err := f.resolveCandidates(ctx, group); err != nil {
 			return err
 		}
 	}
@@ -104,21 +106,48 @@ func (f *matchFinder) addMatches(ctx context.Context, count int, limit float32) 
 	return nil
 }
 
+// findBestEstimate returns the lowest estimate of a match in the blocks [start, end), if that is below limit, and otherwise
+// limit. No candidate may have been taken from them. The caller must call mergeNewMatches before findMatches.
+func (f *matchFinder) findBestEstimate(ctx context.Context, start, end int, limit float32) (float32, error) {
+	for count, threshold := 1, -infinity; threshold < limit; count *= 4 {
+		var candidates []candidate
+		candidates, threshold = f.refiner.refineBlocks(start, end, count, limit)
+		for len(candidates) > 0 && candidates[0].getEstimate() < limit {
+			group, previousCount := candidates[:min(count, filterGroupSize, len(candidates))], len(f.newMatches)
+			if err := f.resolveCandidates(ctx, group); err != nil {
+				return 0, err
+			}
+			if candidates = candidates[len(group):]; len(f.newMatches) > previousCount {
+				limit = min(limit, f.newMatches[previousCount].estimate)
+			}
+		}
+	}
+	return limit, nil
+}
+
+// resolveCandidates takes up to filterGroupSize refined candidates, and appends the matches among them to newMatches.
+func (f *matchFinder) resolveCandidates(ctx context.Context, candidates []candidate) (err error) {
+	start := len(f.newMatches)
+	for _, row := range candidates {
+		f.newMatches = append(f.newMatches, match{refinedRow: f.refiner.rows[row.getIndex()], estimate: row.getEstimate()})
+		f.refiner.estimates[row.getIndex()] = noEstimate
+	}
+	f.newMatches, err = f.appendMatches(ctx, f.newMatches[:start], f.newMatches[start:])
+	return err
+}
+
 func (f *matchFinder) countCompleteMatches() int {
 	return sort.Search(len(f.matches), func(index int) bool { return f.matches[index].estimate > f.completeThrough })
 }
 
-// mergeNewMatches moves newMatches, which ascend by estimate, into matches.
+// mergeNewMatches moves newMatches into matches.
 func (f *matchFinder) mergeNewMatches() {
-	for rest := f.newMatches; len(rest) > 0; {
-		tieCount := 1
-		for tieCount < len(rest) && rest[tieCount].estimate == rest[0].estimate {
-			tieCount++
+	// Usually they ascend already, and this loop is cheaper than a sort that finds that out.
+	for index := 1; index < len(f.newMatches); index++ {
+		if f.newMatches[index-1].estimate >= f.newMatches[index].estimate {
+			slices.SortFunc(f.newMatches, func(left, right match) int { return f.compareMatches(&left, &right) })
+			break
 		}
-		if tieCount > 1 {
-			slices.SortFunc(rest[:tieCount], func(left, right match) int { return f.compareMatches(&left, &right) })
-		}
-		rest = rest[tieCount:]
 	}
 	oldCount, newCount := len(f.matches), len(f.newMatches)
 	for f.matches = append(f.matches, f.newMatches...); newCount > 0 && oldCount > 0; {
@@ -130,6 +159,7 @@ func (f *matchFinder) mergeNewMatches() {
 	}
 	copy(f.matches, f.newMatches[:newCount])
 	clear(f.newMatches)
+	f.newMatches = f.newMatches[:0]
 }
 
 // compareMatches breaks ties by shard and position, because slots differ between loads.
@@ -155,11 +185,9 @@ func (f *matchFinder) appendOwnMatches(ctx context.Context, output []match) (_ [
 	return output, nil
 }
 
-// appendMatches appends those of rows that are live and pass the filter.
+// appendMatches appends those of rows that are live and pass the filter. rows may be the capacity of output.
 func (f *matchFinder) appendMatches(ctx context.Context, output, rows []match) ([]match, error) {
-	if f.query.Yield != nil {
-		f.query.Yield()
-	}
+	f.yieldCore()
 	f.touchedSum += f.views.prefetchRows(len(rows), func(index int) reference { return rows[index].reference })
 	live := rows[:0]
 	for _, row := range rows {
@@ -168,11 +196,11 @@ func (f *matchFinder) appendMatches(ctx context.Context, output, rows []match) (
 			live = append(live, row)
 		}
 	}
+	if f.candidateCount += len(live); f.candidateCount > f.query.MaxCandidateCount {
+		return output, ErrTooManyCandidates
+	}
 	if f.query.Accept == nil {
 		return append(output, live...), nil
-	}
-	if f.filteredRowCount += len(live); f.filteredRowCount > f.query.MaxFilteredRowCount {
-		return output, ErrFilterTooSelective
 	}
 	for index := range live {
 		f.touchedSum += live[index].row.PrefetchFields()

@@ -226,7 +226,7 @@ func (m *model) checkSearches() (approximateCount int) {
 		rebuiltSlots.SetView(slot, uint32(index), &views[index])
 	}
 	for range 20 {
-		query := postings.Query{Vector: m.drawVector(), TopK: []int{1, 10, 200}[m.random.IntN(3)], ProbeFactor: []float64{1.5, 6}[m.random.IntN(2)]}
+		query := postings.Query{Vector: m.drawVector(), TopK: []int{1, 10, 200}[m.random.IntN(3)], TargetRecall: []float64{0.01, 0.9}[m.random.IntN(2)]}
 		var ownKey string
 		if row, isLive := views[m.random.IntN(modelShardCount)].ChooseRow(m.random.Uint64()); isLive && m.random.IntN(2) == 0 {
 			query.Vector, ownKey = row.GetVector(), string(row.GetKey())
@@ -327,7 +327,7 @@ func TestSweepWaitsForSearchesWithOlderViews(t *testing.T) {
 		require.True(t, isOpen)
 		oldViews, oldSlots := m.acquireViews()
 		defer replica.ReleaseAll(oldViews)
-		query := postings.Query{Vector: m.drawVector(), TopK: modelKeyCount, ProbeFactor: 2}
+		query := postings.Query{Vector: m.drawVector(), TopK: modelKeyCount, TargetRecall: 0.5, MaxCandidateCount: 1 << 30}
 		expected, _ := m.searchLists(m.lists, oldSlots, query)
 		for range 20 {
 			m.writeRows(0)
@@ -350,7 +350,7 @@ func TestFilledSummariesExcludeAllOtherEntries(t *testing.T) {
 	for step := range 30 {
 		m.writeRows(step % modelShardCount)
 	}
-	query := postings.Query{Vector: m.drawVector(), TopK: 10, ProbeFactor: 2}
+	query := postings.Query{Vector: m.drawVector(), TopK: 10, TargetRecall: 0.5, MaxCandidateCount: 1 << 30}
 	attachFilter(t, &query, "attributes.group > 1000.0")
 	views, slots := m.acquireViews()
 	defer replica.ReleaseAll(views)
@@ -373,7 +373,7 @@ func TestRecallHoldsForFiltersAndLargeTopK(t *testing.T) {
 	c := newCorpus(t, synthetic.New(1, space.Dimension), space, 60_000, 60_000)
 	measure := func(topK int, expression string) (totals searchTotals) {
 		for w := c.newWorkload(t, 150, topK, expression); totals.searchCount < len(w.queries); {
-			c.runSearch(t, w, 8, &totals)
+			c.runSearch(t, w, 0.95, &totals)
 		}
 		return totals
 	}
@@ -391,7 +391,7 @@ func TestRecallHoldsForATopicThatTheCodebookLacks(t *testing.T) {
 	require.Positive(t, c.codebook.SketchSize())
 	var totals searchTotals
 	for w := c.newWorkload(t, 100, 10, ""); totals.searchCount < len(w.queries); {
-		c.runSearch(t, w, 4, &totals)
+		c.runSearch(t, w, 0.95, &totals)
 	}
-	require.Greater(t, totals.getRecall(), 0.93)
+	require.Greater(t, totals.getRecall(), 0.95)
 }

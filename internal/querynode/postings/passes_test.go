@@ -17,7 +17,7 @@ import (
 var passQueryCount = flag.Int("pass-queries", 0, "queries of each pass of TestServePasses")
 
 // TestServePasses lets tools/index_peers alternate between veclog and another library. It writes a line with the row
-// count and dimension, and then the rows and queries as float32. For each probe factor that it reads, it runs every
+// count and dimension, and then the rows and queries as float32. For each target recall that it reads, it runs every
 // query and writes a line with the seconds and the recall.
 func TestServePasses(t *testing.T) {
 	if *passQueryCount == 0 {
@@ -36,15 +36,15 @@ func TestServePasses(t *testing.T) {
 	}
 	// The runtime would otherwise release the memory of the training during the passes.
 	debug.FreeOSMemory()
-	for probeFactor := 0.0; ; {
+	for targetRecall := 0.0; ; {
 		require.NoError(t, output.Flush())
-		if _, err := fmt.Scanln(&probeFactor); err != nil {
+		if _, err := fmt.Scanln(&targetRecall); err != nil {
 			return
 		}
 		var totals searchTotals
 		start := time.Now()
 		for range w.queries {
-			c.runSearch(t, w, probeFactor, &totals)
+			c.runSearch(t, w, targetRecall, &totals)
 		}
 		_, _ = fmt.Fprintln(output, time.Since(start).Seconds(), totals.getRecall())
 	}

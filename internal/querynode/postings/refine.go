@@ -56,6 +56,22 @@ func (r *refiner) takeCandidates(count int, limit float32) (taken []candidate, t
 	}
 }
 
+// refineBlocks refines about count further rows of the blocks [start, end): all whose first estimate is at most threshold,
+// which is at most limit. It returns them in ascending order, without taking them. The result is valid until the next call.
+func (r *refiner) refineBlocks(start, end, count int, limit float32) (refined []candidate, threshold float32) {
+	refined, threshold = r.selector.takeCandidates(r.scanner.estimates[start*ivf.BlockRowCount:end*ivf.BlockRowCount], count, limit)
+	if len(refined) == 0 {
+		return nil, threshold
+	}
+	first := len(r.rows)
+	r.refineCandidates(refined, start)
+	for index := range refined {
+		refined[index] = newCandidate(r.estimates[first+index], uint32(first+index))
+	}
+	slices.Sort(refined)
+	return refined, threshold
+}
+
 func (r *refiner) refineCandidates(candidates []candidate, firstBlock int) {
 	layout := r.scanner.lists.layout
 	r.estimates = r.estimates[:len(r.rows)]

@@ -75,7 +75,7 @@ func (s *listScanner) startQuery(vector []float32, filter *attributeindex.Summar
 func (s *listScanner) hasScannedAllLists() bool { return s.probeCount == len(s.lists.lists) }
 
 // scanLists extends the scanned prefix to probeCount lists. If that is half of them, it scans all, which need no order.
-func (s *listScanner) scanLists(probeCount int) {
+func (s *listScanner) scanLists(probeCount int, yieldCore func()) {
 	s.runs, s.pendingLists = s.runs[:0], s.pendingLists[:0]
 	var probes []ivf.Probe
 	if probeCount > initialProbeCount && 2*probeCount >= len(s.lists.lists) {
@@ -88,13 +88,14 @@ func (s *listScanner) scanLists(probeCount int) {
 	}
 	firstRank := s.probeCount
 	for group := range slices.Chunk(s.pendingLists, listGroupSize) {
+		yieldCore()
 		s.loadLists(group)
 		for index := range group {
 			s.addRuns(&s.loadedLists[index], s.probeCount+index, s.query.GetLayer(group[index]))
 		}
 		s.probeCount += len(group)
 	}
-	s.estimateRuns(func(rank int) ivf.Probe {
+	s.estimateRuns(yieldCore, func(rank int) ivf.Probe {
 		if probes == nil {
 			return s.query.GetProbe(s.pendingLists[rank-firstRank])
 		}
@@ -193,11 +194,12 @@ func (s *listScanner) takeOwnRows(scanned *scannedBlock) {
 	}
 }
 
-func (s *listScanner) estimateRuns(getProbe func(rank int) ivf.Probe) {
+func (s *listScanner) estimateRuns(yieldCore func(), getProbe func(rank int) ivf.Probe) {
 	start, blockSize := len(s.estimates), s.lists.codebook.BlockSize()
 	s.estimates = slices.Grow(s.estimates, len(s.blocks)*ivf.BlockRowCount-start)[:len(s.blocks)*ivf.BlockRowCount]
 	output, rank, probe := s.estimates[start:], -1, ivf.Probe{}
 	for group := range slices.Chunk(s.runs, runGroupSize) {
+		yieldCore()
 		var groupData [runGroupSize][]byte
 		for index := range group {
 			groupData[index] = group[index].data

@@ -10,27 +10,18 @@ import (
 
 	"github.com/gunnarsen-visual/veclog/internal/querynode/replica"
 	"github.com/gunnarsen-visual/veclog/internal/search/attributeindex"
+	"github.com/gunnarsen-visual/veclog/internal/search/ivf"
 )
 
 const (
-	initialProbeCount = 16
-	// The probe count is derived from the lists of samplesPerHit matches for each hit, and of at least minSampleHitCount hits.
-	samplesPerHit     = 3
-	minSampleHitCount = 10
-	// A search is exact if fewer than minMatchCount rows pass its filter.
-	minMatchCount = 128
-	// maxProbeGrowth bounds a step of the probe count, and is the step while there are too few matches.
-	maxProbeGrowth = 4
-	minProbeGrowth = 1.25
-	// The probe factor applies as it is to samples with a mean rank of referenceSpread. It falls with spreadExponent
-	// for a greater one, but not below minSpreadFactor (journal/index-probing.md).
-	referenceSpread = 16
-	spreadExponent  = 0.2
-	minSpreadFactor = 2.5
-	// maxRelativeResidual bounds the growth of the probe factor for a query that is unlike the codebook's training rows.
-	maxRelativeResidual = 3
-	// minRescoringStep is large enough to overlap the cache misses of the vectors.
-	minRescoringStep = 16
+	// A search makes the effort of at least minEffortHitCount hits, because fewer give too little evidence.
+	minEffortHitCount = 10
+	// Rescoring needs rescoringEvidence at an effort of 0 (journal/index-stopping.md).
+	rescoringEvidence, rescoringSlope = 5, 1
+	orderWeight                       = 2
+	// minRescoringCount rows measure the error of the estimates. minRescoringStep overlaps the cache misses of the vectors.
+	minRescoringCount = 16
+	minRescoringStep  = 8
 	// Duplicates of the query are rescored in steps, so that the hits so far exclude most of them from the sort.
 	ownRescoringStep = 256
 )
@@ -41,15 +32,26 @@ type Query struct {
 	TopK   int
 	// MaxDistance, if not nil, is an inclusive bound on the distance of a hit.
 	MaxDistance *float32
-	// ProbeFactor trades time for recall: see computeNeededProbeCount. A Curve maps a target recall to it.
-	ProbeFactor float64
+	// TargetRecall is below 1.
+	TargetRecall float64
+	// HitShare is 0, or the share of the TopK hits that are expected to outlast a merge with the hits of other shards.
+	// TargetRecall applies to those.
+	HitShare float64
 	// Accept is nil, or the filter. Summaries is nil, or excludes only rows that Accept rejects.
 	Accept    func(replica.StoredRow) bool
 	Summaries *attributeindex.SummaryFilter
-	// MaxFilteredRowCount bounds the calls of Accept.
-	MaxFilteredRowCount int
+	// MaxCandidateCount bounds the live rows that the search reads, and so its memory and its calls of Accept.
+	MaxCandidateCount int
 	// Yield is nil, or is called between steps of the search. It may wait while other searches run.
 	Yield func()
+}
+
+// countNeededHits returns how many of hitCount hits the target applies to.
+func (q *Query) countNeededHits(hitCount int) int {
+	if q.HitShare == 0 {
+		return hitCount
+	}
+	return min(int(math.Ceil(float64(hitCount)*q.HitShare)), hitCount)
 }
 
 // Result is valid until the searcher's next call, and while the views are held.
@@ -66,10 +68,8 @@ type DistanceFunc func(query []float32, vectors [][]byte, distances []float32)
 
 // Searcher holds the buffers of one search at a time.
 type Searcher struct {
-	finder           matchFinder
+	prober
 	computeDistances DistanceFunc
-	// probeFactor is that of the query, times its relative residual.
-	probeFactor float64
 	// hits holds the rescored rows. It is sorted and cut to TopK after each step.
 	hits             []replica.Hit
 	rescoredRowCount int
@@ -81,15 +81,16 @@ type Searcher struct {
 
 // NewSearcher returns a searcher of l.
 func (l *Lists) NewSearcher(computeDistances DistanceFunc) *Searcher {
-	scanner := listScanner{lists: l, query: l.codebook.NewQuery()}
-	return &Searcher{computeDistances: computeDistances, finder: matchFinder{refiner: refiner{scanner: scanner}}}
+	s := &Searcher{computeDistances: computeDistances}
+	s.finder.refiner.scanner = listScanner{lists: l, query: l.codebook.NewQuery()}
+	return s
 }
 
 // GetByteCount returns the memory of the buffers that grow with a search.
 func (s *Searcher) GetByteCount() int {
 	refiner := &s.finder.refiner
 	return getCapacitySize(refiner.scanner.estimates) + getCapacitySize(refiner.scanner.blocks) + getCapacitySize(refiner.rows) +
-		getCapacitySize(s.finder.matches) + getCapacitySize(s.ownMatches) + getCapacitySize(s.hits)
+		getCapacitySize(s.finder.matches) + getCapacitySize(s.finder.newMatches) + getCapacitySize(s.ownMatches) + getCapacitySize(s.hits)
 }
 
 func getCapacitySize[T any](values []T) int { return cap(values) * int(unsafe.Sizeof(*new(T))) }
@@ -97,107 +98,64 @@ func getCapacitySize[T any](values []T) int { return cap(values) * int(unsafe.Si
 // Search returns the nearest of the rows that it finds in views. The caller must have acquired the views after
 // Lists.BeginSearch, and each slot must have an entry for every live row of its view.
 func (s *Searcher) Search(ctx context.Context, views Views, query *Query) (Result, error) {
-	finder := &s.finder
-	finder.startQuery(views, query)
-	defer finder.finishQuery()
-	s.hits, s.rescoredRowCount = s.hits[:0], 0
-	s.probeFactor = query.ProbeFactor * min(finder.refiner.scanner.query.GetRelativeResidual(), maxRelativeResidual)
-	finder.scanLists(initialProbeCount)
-
-	// These rows are rescored whatever their number and estimates, so a row's own vector always finds it.
-	var err error
-	s.ownMatches, err = finder.appendOwnMatches(ctx, s.ownMatches[:0])
-	for batch := range slices.Chunk(s.ownMatches, max(query.TopK, ownRescoringStep)) {
-		s.rescoreMatches(batch)
-	}
-	clear(s.ownMatches)
-	if err != nil {
+	s.Reset()
+	if err := s.startQuery(ctx, views, query); err != nil {
 		return Result{}, err
+	}
+	var err error
+	if s.ownMatches, err = s.finder.appendOwnMatches(ctx, s.ownMatches); err != nil {
+		return Result{}, err
+	}
+	return s.Deepen(ctx, query)
+}
+
+// Deepen continues the previous search, which must have succeeded. query differs from that search's only in TopK, HitShare
+// and MaxCandidateCount. The counts of the result include the earlier work.
+func (s *Searcher) Deepen(ctx context.Context, query *Query) (Result, error) {
+	finder, scanner := &s.finder, &s.finder.refiner.scanner
+	finder.query, s.hits = query, s.hits[:0]
+	s.addHits(finder.matches, true)
+	// These rows are rescored whatever their number and estimates, so a row's own vector always finds it.
+	for batch := range slices.Chunk(s.ownMatches, max(query.TopK, ownRescoringStep)) {
+		s.addHits(batch, true)
+		s.rescoreMatches(batch)
 	}
 	// With a bound on the distance, TopK is often far above the number of hits, so the effort grows with the hits.
 	hitCount := query.TopK
 	if query.MaxDistance != nil {
-		hitCount = min(hitCount, minSampleHitCount)
+		hitCount = min(hitCount, minEffortHitCount)
 	}
 	for ; ; hitCount = min(4*hitCount, query.TopK) {
-		if err := s.widenProbes(ctx, hitCount); err != nil {
+		if err := s.widenProbes(ctx, hitCount, query.countNeededHits(max(hitCount, minEffortHitCount))); err != nil {
 			return Result{}, err
 		}
 		isExhausted, err := s.rescoreBestMatches(ctx, hitCount)
 		if err != nil {
 			return Result{}, err
 		}
-		if isExact := isExhausted && finder.refiner.scanner.hasScannedAllLists(); isExact || hitCount == query.TopK || len(s.hits) < hitCount {
-			return Result{s.hits, isExact, finder.refiner.scanner.probeCount, len(finder.refiner.scanner.estimates), len(finder.refiner.rows), s.rescoredRowCount}, nil
+		if isExact := isExhausted && scanner.hasScannedAllLists(); isExact || hitCount == query.TopK || len(s.hits) < hitCount {
+			return Result{s.hits, isExact, scanner.probeCount, len(scanner.estimates), len(finder.refiner.rows), s.rescoredRowCount}, nil
 		}
 	}
 }
 
-// widenProbes scans lists until the matches in them ask for no more.
-func (s *Searcher) widenProbes(ctx context.Context, hitCount int) error {
-	finder := &s.finder
-	sampleCount := samplesPerHit * max(hitCount, minSampleHitCount)
-	for scanner := &finder.refiner.scanner; !scanner.hasScannedAllLists(); {
-		neededCount, err := s.estimateProbeCount(ctx, sampleCount)
-		probeCount := float64(scanner.probeCount)
-		if err != nil || neededCount <= probeCount {
-			return err
-		}
-		if err := ctx.Err(); err != nil {
-			return err
-		}
-		finder.scanLists(int(math.Ceil(min(max(neededCount, minProbeGrowth*probeCount), maxProbeGrowth*probeCount))))
-	}
-	return nil
+// Reset drops the references to the memory of the previous search.
+func (s *Searcher) Reset() {
+	s.finder.finishQuery()
+	clear(s.ownMatches)
+	s.ownMatches, s.rescoredRowCount = s.ownMatches[:0], 0
 }
 
-// estimateProbeCount returns how many lists the search needs, based on those that it has scanned.
-func (s *Searcher) estimateProbeCount(ctx context.Context, sampleCount int) (float64, error) {
-	finder, requiredCount := &s.finder, sampleCount
-	probeCount := float64(finder.refiner.scanner.probeCount)
-	if finder.query.Accept != nil {
-		requiredCount = max(sampleCount, minMatchCount)
-	}
-	samples, err := finder.findMatches(ctx, sampleCount)
-	if err != nil {
-		return 0, err
-	}
-	if len(samples) == sampleCount {
-		if neededCount := computeNeededProbeCount(samples, s.probeFactor); neededCount > probeCount {
-			return neededCount, nil
-		}
-	}
-	matchCount, err := finder.countMatches(ctx, requiredCount)
-	return probeCount * float64(requiredCount+1) / float64(matchCount+1), err
-}
-
-// computeNeededProbeCount reaches probeFactor times as far as the lists of samples do on average.
-//
-// How many lists hold a query's neighbors varies with the query, top_k, the filter's selectivity and the size of the
-// collection. The mean rank measures the scale of their distribution over the probe order, whose tail gets lighter as
-// that scale grows. Ranks count from the first list with a sample, because a filter may exclude all the nearest lists.
-func computeNeededProbeCount(samples []match, probeFactor float64) float64 {
-	firstRank, rankSum := samples[0].rank, 0.0
-	for index := range samples {
-		firstRank, rankSum = min(firstRank, samples[index].rank), rankSum+float64(samples[index].rank)
-	}
-	spread := rankSum/float64(len(samples)) - float64(firstRank) + 1
-	return float64(firstRank) + spread*max(probeFactor*math.Pow(referenceSpread/spread, spreadExponent), min(probeFactor, minSpreadFactor))
-}
-
-// getErrorMargin returns how many standard errors above the last hit an estimate must be for its row to be skipped.
-// It grows with the probe factor, so that one number sets the recall.
-func getErrorMargin(probeFactor float64) float64 { return 0.4 + 0.5*math.Log2(probeFactor) }
-
-// rescoreBestMatches rescores matches in the order of their estimates, until the next one is unlikely to be among the
-// best hitCount. It measures the error of the estimates on the rows that it has rescored.
+// rescoreBestMatches rescores at least hitCount matches in the order of their estimates, until the others are unlikely
+// to be among the needed hits.
 func (s *Searcher) rescoreBestMatches(ctx context.Context, hitCount int) (isExhausted bool, err error) {
 	query := s.finder.query
-	count := 2 * max(hitCount, minRescoringStep)
+	neededCount := query.countNeededHits(hitCount)
+	count := max(hitCount, 3*neededCount/2, minRescoringCount)
 	if s.finder.refiner.scanner.hasScannedAllLists() {
 		count = max(count, minMatchCount)
 	}
-	for {
+	for requiredEvidence := rescoringEvidence + float64(rescoringSlope*s.getEffort()); ; count += max(minRescoringStep, count/4) {
 		matches, err := s.finder.findMatches(ctx, count+1)
 		if err != nil {
 			return false, err
@@ -205,34 +163,51 @@ func (s *Searcher) rescoreBestMatches(ctx context.Context, hitCount int) (isExha
 		if s.rescoreMatches(matches[:min(count, len(matches))]); len(matches) <= count {
 			return true, nil
 		}
-		bound := infinity
-		if len(s.hits) >= hitCount {
-			bound = s.hits[hitCount-1].Distance
-		} else if query.MaxDistance != nil {
+		var bound float32
+		if len(s.hits) >= neededCount {
+			bound = s.hits[neededCount-1].Distance
+		} else {
 			bound = *query.MaxDistance
 		}
-		if float64(matches[count].estimate) > float64(bound)+getErrorMargin(s.probeFactor)*computeStandardError(matches[:count]) {
-			return false, nil
-		}
-		if err := ctx.Err(); err != nil {
+		evidence := computeErrorEvidence(matches[:count], matches[count].estimate, bound) +
+			float64(orderWeight*s.computeOrderEvidence(matches[:count], max(neededCount, minEffortHitCount)))
+		if err := ctx.Err(); err != nil || evidence > requiredEvidence {
 			return false, err
 		}
-		count += max(minRescoringStep, count/4)
 	}
 }
 
-func computeStandardError(rescored []match) float64 {
+// computeErrorEvidence returns by how many standard errors of the rescored matches nextEstimate exceeds bound.
+func computeErrorEvidence(rescored []match, nextEstimate, bound float32) float64 {
 	var sum float64
 	for index := range rescored {
 		difference := float64(rescored[index].distance) - float64(rescored[index].estimate)
-		sum += difference * difference
+		sum += float64(difference * difference)
 	}
-	return math.Sqrt(sum / float64(len(rescored)))
+	return (float64(nextEstimate) - float64(bound)) / math.Sqrt(max(sum/float64(len(rescored)), math.SmallestNonzeroFloat64))
+}
+
+// computeOrderEvidence returns the logarithm of how many times further the rescoring has gone than the nearest bestCount
+// rows are on average. It stays near log 2 while the codes cannot tell the matches apart, as among near-duplicates,
+// whose common error says nothing about the next match.
+func (s *Searcher) computeOrderEvidence(rescored []match, bestCount int) float64 {
+	s.distances = s.distances[:0]
+	for index := range rescored {
+		s.distances = append(s.distances, min(max(rescored[index].distance, -math.MaxFloat32), math.MaxFloat32))
+	}
+	s.distances = padEstimates(s.distances)
+	threshold, indexSum, count := ivf.FindThreshold(s.distances, bestCount, infinity), 0, 0
+	for index, distance := range s.distances {
+		if distance <= threshold {
+			indexSum, count = indexSum+index, count+1
+		}
+	}
+	return math.Log(float64(len(rescored)) / (float64(indexSum)/float64(count) + 0.5))
 }
 
 // rescoreMatches computes the exact distances that matches lack, and merges those rows into the hits.
 func (s *Searcher) rescoreMatches(matches []match) {
-	query := s.finder.query
+	s.finder.yieldCore()
 	s.vectors = s.vectors[:0]
 	for index := range matches {
 		if !matches[index].isRescored {
@@ -240,26 +215,39 @@ func (s *Searcher) rescoreMatches(matches []match) {
 		}
 	}
 	s.distances = slices.Grow(s.distances[:0], len(s.vectors))[:len(s.vectors)]
-	s.computeDistances(query.Vector, s.vectors, s.distances)
+	s.computeDistances(s.finder.query.Vector, s.vectors, s.distances)
 	s.rescoredRowCount += len(s.vectors)
 	clear(s.vectors)
+	distances := s.distances
+	for index := range matches {
+		if row := &matches[index]; !row.isRescored {
+			row.distance, distances = distances[0], distances[1:]
+		}
+	}
+	s.addHits(matches, false)
+}
 
-	bound, distances, isFull := infinity, s.distances, len(s.hits) == query.TopK
+// addHits merges into the hits those of matches that have the given isRescored, and sets it. They must have distances.
+func (s *Searcher) addHits(matches []match, isRescored bool) {
+	query := s.finder.query
+	bound, previousCount := infinity, len(s.hits)
+	isFull := previousCount == query.TopK
 	if isFull {
 		bound = s.hits[query.TopK-1].Distance
 	} else if query.MaxDistance != nil {
 		bound = *query.MaxDistance
 	}
 	for index := range matches {
-		if row := &matches[index]; !row.isRescored {
-			row.distance, row.isRescored, distances = distances[0], true, distances[1:]
-			if row.distance < bound || row.distance == bound && (!isFull || bytes.Compare(row.row.GetKey(), s.hits[query.TopK-1].GetKey()) < 0) {
+		if row := &matches[index]; row.isRescored == isRescored {
+			if row.isRescored = true; row.distance < bound || row.distance == bound && (!isFull || bytes.Compare(row.row.GetKey(), s.hits[query.TopK-1].GetKey()) < 0) {
 				s.hits = append(s.hits, replica.Hit{StoredRow: row.row, Distance: row.distance})
 			}
 		}
 	}
-	slices.SortFunc(s.hits, compareHits)
-	s.hits = s.hits[:min(len(s.hits), query.TopK)]
+	if len(s.hits) > previousCount {
+		slices.SortFunc(s.hits, compareHits)
+		s.hits = s.hits[:min(len(s.hits), query.TopK)]
+	}
 }
 
 func compareHits(left, right replica.Hit) int {

@@ -36,8 +36,6 @@ type Index struct {
 	BackfillProgress float64 `protobuf:"fixed64,5,opt,name=backfill_progress,json=backfillProgress,proto3" json:"backfill_progress,omitempty"`
 	// Set by a query node, and cleared when codebook is replaced.
 	TrainingRequest *TrainingRequest `protobuf:"bytes,6,opt,name=training_request,json=trainingRequest,proto3" json:"training_request,omitempty"`
-	// Set by a query node.
-	Calibration *Calibration `protobuf:"bytes,7,opt,name=calibration,proto3" json:"calibration,omitempty"`
 	// The summary columns of the query node that last changed its own. A node that starts builds them with its lists.
 	SummaryKeys []*SummaryKey `protobuf:"bytes,15,rep,name=summary_keys,json=summaryKeys,proto3" json:"summary_keys,omitempty"`
 	// The further layers of codebook, and of its predecessor while that still serves, in order. Set by a query node, from feature version 3 on.
@@ -114,13 +112,6 @@ func (x *Index) GetBackfillProgress() float64 {
 func (x *Index) GetTrainingRequest() *TrainingRequest {
 	if x != nil {
 		return x.TrainingRequest
-	}
-	return nil
-}
-
-func (x *Index) GetCalibration() *Calibration {
-	if x != nil {
-		return x.Calibration
 	}
 	return nil
 }
@@ -335,90 +326,11 @@ func (x *TrainingRequest) GetReason() string {
 	return ""
 }
 
-// Calibration relates the search effort to the recall of one codebook, as measured against exact searches.
-type Calibration struct {
-	state      protoimpl.MessageState `protogen:"open.v1"`
-	CodebookId uint64                 `protobuf:"fixed64,1,opt,name=codebook_id,json=codebookId,proto3" json:"codebook_id,omitempty"`
-	// recalls[i] was measured at probe_factors[i].
-	ProbeFactors []float64 `protobuf:"fixed64,2,rep,packed,name=probe_factors,json=probeFactors,proto3" json:"probe_factors,omitempty"`
-	Recalls      []float64 `protobuf:"fixed64,3,rep,packed,name=recalls,proto3" json:"recalls,omitempty"`
-	// The recall at the effort that is chosen for Index.target_recall.
-	MeasuredRecall float64 `protobuf:"fixed64,4,opt,name=measured_recall,json=measuredRecall,proto3" json:"measured_recall,omitempty"`
-	ListImbalance  float64 `protobuf:"fixed64,5,opt,name=list_imbalance,json=listImbalance,proto3" json:"list_imbalance,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
-}
-
-func (x *Calibration) Reset() {
-	*x = Calibration{}
-	mi := &file_internal_cluster_rpc_metapb_index_proto_msgTypes[4]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *Calibration) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*Calibration) ProtoMessage() {}
-
-func (x *Calibration) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_rpc_metapb_index_proto_msgTypes[4]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use Calibration.ProtoReflect.Descriptor instead.
-func (*Calibration) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_rpc_metapb_index_proto_rawDescGZIP(), []int{4}
-}
-
-func (x *Calibration) GetCodebookId() uint64 {
-	if x != nil {
-		return x.CodebookId
-	}
-	return 0
-}
-
-func (x *Calibration) GetProbeFactors() []float64 {
-	if x != nil {
-		return x.ProbeFactors
-	}
-	return nil
-}
-
-func (x *Calibration) GetRecalls() []float64 {
-	if x != nil {
-		return x.Recalls
-	}
-	return nil
-}
-
-func (x *Calibration) GetMeasuredRecall() float64 {
-	if x != nil {
-		return x.MeasuredRecall
-	}
-	return 0
-}
-
-func (x *Calibration) GetListImbalance() float64 {
-	if x != nil {
-		return x.ListImbalance
-	}
-	return 0
-}
-
 var File_internal_cluster_rpc_metapb_index_proto protoreflect.FileDescriptor
 
 const file_internal_cluster_rpc_metapb_index_proto_rawDesc = "" +
 	"\n" +
-	"'internal/cluster/rpc/metapb/index.proto\x12\vveclog.meta\"\xd0\x03\n" +
+	"'internal/cluster/rpc/metapb/index.proto\x12\vveclog.meta\"\x9a\x03\n" +
 	"\x05Index\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x12#\n" +
 	"\rtarget_recall\x18\x02 \x01(\x01R\ftargetRecall\x121\n" +
@@ -426,11 +338,10 @@ const file_internal_cluster_rpc_metapb_index_proto_rawDesc = "" +
 	"\rnext_codebook\x18\x04 \x01(\v2\x15.veclog.meta.CodebookR\fnextCodebook\x12+\n" +
 	"\x11backfill_progress\x18\x05 \x01(\x01R\x10backfillProgress\x12G\n" +
 	"\x10training_request\x18\x06 \x01(\v2\x1c.veclog.meta.TrainingRequestR\x0ftrainingRequest\x12:\n" +
-	"\vcalibration\x18\a \x01(\v2\x18.veclog.meta.CalibrationR\vcalibration\x12:\n" +
 	"\fsummary_keys\x18\x0f \x03(\v2\x17.veclog.meta.SummaryKeyR\vsummaryKeys\x125\n" +
 	"\n" +
 	"extensions\x18\x14 \x03(\v2\x15.veclog.meta.CodebookR\n" +
-	"extensions\"I\n" +
+	"extensionsJ\x04\b\a\x10\b\"I\n" +
 	"\n" +
 	"SummaryKey\x12\x1f\n" +
 	"\vcolumn_name\x18\x01 \x01(\fR\n" +
@@ -446,14 +357,7 @@ const file_internal_cluster_rpc_metapb_index_proto_rawDesc = "" +
 	"\abase_id\x18\x06 \x01(\x06R\x06baseId\"O\n" +
 	"\x0fTrainingRequest\x12$\n" +
 	"\x0elive_row_count\x18\x01 \x01(\x04R\fliveRowCount\x12\x16\n" +
-	"\x06reason\x18\x02 \x01(\tR\x06reason\"\xbd\x01\n" +
-	"\vCalibration\x12\x1f\n" +
-	"\vcodebook_id\x18\x01 \x01(\x06R\n" +
-	"codebookId\x12#\n" +
-	"\rprobe_factors\x18\x02 \x03(\x01R\fprobeFactors\x12\x18\n" +
-	"\arecalls\x18\x03 \x03(\x01R\arecalls\x12'\n" +
-	"\x0fmeasured_recall\x18\x04 \x01(\x01R\x0emeasuredRecall\x12%\n" +
-	"\x0elist_imbalance\x18\x05 \x01(\x01R\rlistImbalanceB@Z>github.com/gunnarsen-visual/veclog/internal/cluster/rpc/metapbb\x06proto3"
+	"\x06reason\x18\x02 \x01(\tR\x06reasonB@Z>github.com/gunnarsen-visual/veclog/internal/cluster/rpc/metapbb\x06proto3"
 
 var (
 	file_internal_cluster_rpc_metapb_index_proto_rawDescOnce sync.Once
@@ -467,26 +371,24 @@ func file_internal_cluster_rpc_metapb_index_proto_rawDescGZIP() []byte {
 	return file_internal_cluster_rpc_metapb_index_proto_rawDescData
 }
 
-var file_internal_cluster_rpc_metapb_index_proto_msgTypes = make([]protoimpl.MessageInfo, 5)
+var file_internal_cluster_rpc_metapb_index_proto_msgTypes = make([]protoimpl.MessageInfo, 4)
 var file_internal_cluster_rpc_metapb_index_proto_goTypes = []any{
 	(*Index)(nil),           // 0: veclog.meta.Index
 	(*SummaryKey)(nil),      // 1: veclog.meta.SummaryKey
 	(*Codebook)(nil),        // 2: veclog.meta.Codebook
 	(*TrainingRequest)(nil), // 3: veclog.meta.TrainingRequest
-	(*Calibration)(nil),     // 4: veclog.meta.Calibration
 }
 var file_internal_cluster_rpc_metapb_index_proto_depIdxs = []int32{
 	2, // 0: veclog.meta.Index.codebook:type_name -> veclog.meta.Codebook
 	2, // 1: veclog.meta.Index.next_codebook:type_name -> veclog.meta.Codebook
 	3, // 2: veclog.meta.Index.training_request:type_name -> veclog.meta.TrainingRequest
-	4, // 3: veclog.meta.Index.calibration:type_name -> veclog.meta.Calibration
-	1, // 4: veclog.meta.Index.summary_keys:type_name -> veclog.meta.SummaryKey
-	2, // 5: veclog.meta.Index.extensions:type_name -> veclog.meta.Codebook
-	6, // [6:6] is the sub-list for method output_type
-	6, // [6:6] is the sub-list for method input_type
-	6, // [6:6] is the sub-list for extension type_name
-	6, // [6:6] is the sub-list for extension extendee
-	0, // [0:6] is the sub-list for field type_name
+	1, // 3: veclog.meta.Index.summary_keys:type_name -> veclog.meta.SummaryKey
+	2, // 4: veclog.meta.Index.extensions:type_name -> veclog.meta.Codebook
+	5, // [5:5] is the sub-list for method output_type
+	5, // [5:5] is the sub-list for method input_type
+	5, // [5:5] is the sub-list for extension type_name
+	5, // [5:5] is the sub-list for extension extendee
+	0, // [0:5] is the sub-list for field type_name
 }
 
 func init() { file_internal_cluster_rpc_metapb_index_proto_init() }
@@ -500,7 +402,7 @@ func file_internal_cluster_rpc_metapb_index_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_cluster_rpc_metapb_index_proto_rawDesc), len(file_internal_cluster_rpc_metapb_index_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   5,
+			NumMessages:   4,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
