@@ -1,0 +1,35 @@
+# Building an index
+
+## Problem
+
+At 360 million rows of 64 dimensions, the first index served 7 minutes after a 4-minute bulk load, and a current one after 18. A codebook was published only once three flush nodes had written
+98% of its index files, at 17 µs a row on 12 cores. They could not keep up with the load, and the result was outgrown when it arrived. A build also raised findable p99 from 47 to 232 ms.
+
+## Roofline
+
+Encoding a row for 114,000 lists takes 8 µs in a loop on a loaded Zen 5 VM, and 17 µs on that cluster. A node with 40 million rows and 7 free cores therefore needs 46 to 97 s.
+The profile is flat (loads 23%, scans 23%, selection 28%), and the arithmetic is part of the format, so the encoder was left alone.
+
+## Changes
+
+| Change | Gain by itself |
+|---|---|
+| A codebook is published at once, and query nodes assign their own rows | 63 cores instead of 12. Index files follow later, so a restart in between encodes rows |
+| k-means estimates all scores of a row with one product of bytes, and scores only those within its rounding error. The refinement visits rows in the order of their lists | Training 114,000 lists on 3.6 million rows: 258 to 137 core-s. Not measured apart |
+| Training prefetches 16 rows at a time | 137 to 102 core-s |
+| A training that the collection outgrows starts again; an outgrown codebook gets no lists and no files | Not measured apart |
+| A build attaches to the log only in its last pass | Applying no longer encodes each row twice for the length of a build. Encoding in the apply path had been 26% of a query node's profile |
+
+The times are single runs at a load average of 30 to 70.
+
+## Yielding
+
+Threads at niceness 5 do not protect latency: 32 vCPUs are 16 cores, and latency collapsed at 26 to 27 busy ones, of which the load alone takes 19 to 20.
+
+| Rule for background work | Result |
+|---|---|
+| Keep 20% of the cores idle, and take at least one core in each process | `production` at 2.5 million rows, with a retraining: findable p99 196 ms. The worst seconds followed the seal of all shards and the unpaced sample. On 15 machines, builds took 2 cores of nodes with 1,300 queued searches |
+| **90% of the cores less 1.5 times the other load, and at least half a core; no turn while reads queue; a paced sample; no forced seal of a large collection** | See below |
+
+The limiter reads the machine's idle time, because roles share machines. `SCHED_IDLE` was not tried: a garbage collection would wait for a starved thread.
+

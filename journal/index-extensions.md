@@ -1,0 +1,53 @@
+# Absorbing new topics
+
+## Problem
+
+With a quarter of the rows and searches in an unseen topic, `veclog bench production --preload-rows 2500000 --key-count 10000000 --drift-fraction 0.25` had a findable p99 of 5.6 s.
+The only cure was a new codebook, which costs as much as the whole collection. Its trigger, a rise of the lists' imbalance by 30%, also fires late: by calculation, the first 20,000 rows of a topic move it by 2%.
+
+## Options
+
+In process: 600,000 trained rows, then 300,000 more of the old topics and 100,000 of the new one. 500 held-out queries of the new topic, probe factor 5.6, one run each on a loaded machine.
+
+| Dimension | Codebook | Recall | Lists | Scanned | Refined | Rescored | Training, core-s | Rows to encode |
+|---|---|---|---|---|---|---|---|---|
+| 768 | Unchanged | 0.982 | 553 | 199,235 | 71,961 | 2,196 | | |
+| 768 | Retrained | 0.981 | 80 | 14,487 | 191 | 41 | 12.4 | All |
+| 768 | **Extension from the first 16,000 rows** | 0.987 | 97 | 14,703 | 154 | 49 | 1.3 | The topic's, and those that the gate admits |
+| 64 | Unchanged | 0.994 | 1,147 | 299,198 | 1,675 | 969 | | |
+| 64 | Retrained | 0.990 | 80 | 14,550 | 161 | 81 | 6.3 | All |
+| 64 | **Extension** | 0.989 | 96 | 14,594 | 171 | 84 | 0.4 | As above |
+
+Queries of the old topics scanned 20,800-20,900 entries with the extension, and 19,300-19,400 after the retraining.
+
+| Option | Assessment |
+|---|---|
+| A cheaper, paced retraining | It reaches the same cost per search, but its time grows with the collection. Paced on the benchmark's machine, the build alone took 33 s at 3.2 million rows, and searches of the unabsorbed topic saturate that machine at once. It remains for growth |
+| Split the crowded lists and keep the projection, as SPFresh does | Not built. At 768 dimensions the topic varies mostly outside the projection: for 99% of its rows the centroid explained less than a sixtieth of the squared norm, and 72,000 sketches were read. No split of the heads can separate them. An extension without a projection is a split, and takes crowded lists too |
+| An extension for the rows after a log position | Not built. It needs no gate, but the position of every shard when the drift began, and a row's list would no longer follow from its vector |
+| **An extension with a gate on the earlier entry** | Chosen. A row's list remains a function of its vector, so mirrors agree, its own vector finds it, and the base's index files stay valid |
+
+## The gate
+
+A row that should move but is not admitted is lost to most queries of its topic, because its old list ranks behind all new ones. A row that is admitted costs an encoding.
+
+| Gate | Old rows admitted, 768-d / 64-d | New rows missed |
+|---|---|---|
+| For each group, 0.9 times the lowest residual of a moved row (600,000 rows) | 34% / 41% | 0% / 0.05% |
+| All of a list from which 8 rows moved; otherwise by the residual relative to the centroid's norm, for a miss share of 2% (2.5 million rows) | 1.8% / 3.1% | 2.0% / 1.6% |
+| The same for 0.5% | 1.8% / 5.2% | 0.5% / 0.2% |
+| **The same for 0.2%** | 1.8% / 8.7% | 0.2% / 0.05% |
+
+Other entries are copied into a second set of lists. Sharing the unchanged lists would save that memory, but a row that moves must stay visible in the old generation, and any list can have one. It was not built.
+
+## Detection
+
+A cumulative sum over 512 sampled rows every half second, so the write path has no counter. Of held-out rows of the old topics, 0.2% had a relative residual above 1.28 (768-d) and 1.64 (64-d).
+Of the new topic, 99% had one above 33 and 1.48. At 32 dimensions and 30,000 rows only half of the topic are outliers, and training on those alone scans about 10% more at equal recall than a retraining.
+
+## Mistakes
+
+- **Lists of 8 sample rows.** A small topic then had a recall of 0.925 beside 0.965 for the others. In process, 8, 16 and 32 rows a list gave 0.889, 0.924 and 0.947 at one probe factor. It is 24.
+- **A quarter of the cores for an extension**, on both mirrors, with every arriving row encoded for both generations. The second extension, of 235,000 rows, then caused 18 s of overload. It now has a twelfth, and the idle cores.
+- **No fallback for small collections.** 3,000 outliers among 8,000 rows triggered nothing, which a test found. Unabsorbed outliers now count towards a retraining.
+
