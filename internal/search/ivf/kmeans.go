@@ -18,7 +18,9 @@ const (
 	// A cluster is removed in order to split one that has more than maxSizeRatio times its rows.
 	maxSizeRatio = 3
 	// A row's weight in its centroid falls once its squared distance exceeds outlierRatio times the cluster's median.
-	outlierRatio       = 9
+	outlierRatio = 9
+	// minClusterSize distinct rows contribute to every stored centroid, so a codebook retains no single row's vector.
+	minClusterSize     = 4
 	prefetchedRowCount = 16
 )
 
@@ -44,9 +46,9 @@ type clustering struct {
 	workers  parallel.Workers
 }
 
-// trainClusters returns up to count clusters of rows, which are in random order. None is empty.
+// trainClusters returns up to count clusters of rows, which are in random order. Each has minClusterSize rows, or all.
 func trainClusters(ctx context.Context, workers parallel.Workers, parent []float32, rows []member, count int) (*clustering, error) {
-	c := &clustering{parent, make([]cluster, min(count, len(rows))), workers}
+	c := &clustering{parent, make([]cluster, max(1, min(count, len(rows)/minClusterSize))), workers}
 	centroid := make([]float32, len(parent))
 	for index := range c.clusters {
 		clear(centroid)
@@ -65,12 +67,13 @@ func trainClusters(ctx context.Context, workers parallel.Workers, parent []float
 			c.balanceClusters(iteration)
 		}
 	}
-	c.dropEmptyClusters()
+	c.dropSmallClusters(len(rows))
 	return c, nil
 }
 
-func (c *clustering) dropEmptyClusters() {
-	c.clusters = slices.DeleteFunc(c.clusters, func(cluster cluster) bool { return len(cluster.members) == 0 })
+// dropSmallClusters takes the number of rows of all clusters.
+func (c *clustering) dropSmallClusters(rowCount int) {
+	c.clusters = slices.DeleteFunc(c.clusters, func(cluster cluster) bool { return len(cluster.members) < min(minClusterSize, rowCount) })
 }
 
 // nearestFinder returns the index of a row's cluster.

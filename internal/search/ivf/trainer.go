@@ -84,6 +84,12 @@ func (t *Trainer) Train(ctx context.Context, workerCount int) (*Codebook, error)
 	if sample.storePendingRows(); len(sample.rows) == 0 {
 		return nil, errors.New("cannot train a codebook on a sample of 0 rows")
 	}
+	if len(sample.rows) < minClusterSize {
+		// Even their center would disclose so few rows, and any codebook serves them.
+		sample.rows, sample.origins, sample.hashes = nil, nil, map[uint64]struct{}{}
+		sample.addRow(slices.Repeat([]float32{1}, t.space.Dimension))
+		sample.storePendingRows()
+	}
 	workers := processors.NewLowPriorityWorkers(workerCount)
 	workers.Acquire = t.Acquire
 	order := rand.New(rand.NewPCG(t.seed, 1)).Perm(len(sample.rows))
@@ -107,7 +113,7 @@ func (t *Trainer) Train(ctx context.Context, workerCount int) (*Codebook, error)
 	if err := groups.assignRows(ctx, rows); err != nil {
 		return nil, err
 	}
-	groups.dropEmptyClusters()
+	groups.dropSmallClusters(len(rows))
 	lists := make([]*clustering, len(groups.clusters))
 	err = workers.RunEach(ctx, len(lists), func(index int) (err error) {
 		group := &groups.clusters[index]
@@ -125,6 +131,11 @@ func (t *Trainer) Train(ctx context.Context, workerCount int) (*Codebook, error)
 		}
 	}
 	quantizer.maxResidualRatio = computeMaxResidualRatio(lists)
+	for index, children := range slices.Backward(lists) {
+		if children.dropSmallClusters(len(rows)); len(children.clusters) == 0 {
+			groups.clusters, levels = slices.Delete(groups.clusters, index, index+1), slices.Delete(levels, 1+index, 2+index)
+		}
+	}
 	book := assembleCodebook(quantizer, levels)
 	if t.earlier != nil {
 		book.extension = newExtension(t.earlier)

@@ -33,7 +33,7 @@ func TestListsAreBalanced(t *testing.T) {
 func TestDuplicatesTakeNoLists(t *testing.T) {
 	rows := generateRows(16, 0, 1000)
 	require.InDelta(t, 50, trainCodebook(t, vector.L2, append(slices.Repeat(rows[:1], 20_000), rows...), 50).ListCount(), 2)
-	require.Equal(t, 3, trainCodebook(t, vector.L2, slices.Repeat(rows[:3], 100), 50).ListCount())
+	require.LessOrEqual(t, trainCodebook(t, vector.L2, slices.Repeat(rows[:12], 100), 50).ListCount(), 12/minClusterSize)
 }
 
 func TestTrainingDoesNotDependOnWorkerCount(t *testing.T) {
@@ -52,4 +52,21 @@ func TestTrainFailsWithoutRowsOrAfterCancellation(t *testing.T) {
 	cancel()
 	_, err = newFilledTrainer(generateRows(16, 0, 100), 10).Train(ctx, 2)
 	require.ErrorIs(t, err, context.Canceled)
+}
+
+func TestNoCentroidDisclosesAnIsolatedRow(t *testing.T) {
+	for _, rowCount := range []int{1, 3, 4, 9, 100, 3000} {
+		rows := generateRows(32, 0, rowCount)
+		for index := 0; index < rowCount; index += 50 {
+			activeKernel.combine(rows[index], rows[index], rows[index], float32(5+index), 0)
+		}
+		book := trainCodebook(t, vector.L2, rows, rowCount/2)
+		query := book.NewQuery()
+		for index := 0; index < rowCount; index += 50 {
+			query.Prepare(rows[index])
+			for _, probe := range query.GetProbes(book.ListCount()) {
+				require.Greater(t, probe.Distance, 0.01*activeKernel.computeDot(rows[index], rows[index]), "row %d of %d", index, rowCount)
+			}
+		}
+	}
 }
