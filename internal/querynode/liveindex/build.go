@@ -73,7 +73,7 @@ func (g *generation) getBuildSlots() *semaphore.Weighted {
 	case serving == nil || serving == g:
 		return g.collection.buildSlots
 	case serving.id == g.id:
-		return g.collection.extensionSlots
+		return g.collection.getExtensionSlots(serving.lists.CountEntriesFrom(g.findSharedLayer(serving).ListCount()))
 	}
 	return nil
 }
@@ -102,7 +102,12 @@ func (g *generation) buildShards(shards []*Shard) {
 		}
 	}
 	workers := g.collection.getBuildWorkers(g.getBuildSlots)
-	if source := g.findCopySource(); source != nil {
+	// A copy has only a last pass: it shares the encoding of arriving rows with its source, which catching up could not.
+	source := g.findCopySource()
+	if source != nil {
+		for _, build := range builds {
+			build.err = build.extendBacklog(true)
+		}
 		g.copyShards(source, builds, workers)
 	}
 	for previousCount, isLast := math.Inf(1), false; !isLast; {
@@ -110,7 +115,7 @@ func (g *generation) buildShards(shards []*Shard) {
 		for _, build := range builds {
 			count += float64(build.countBacklog())
 		}
-		isLast, previousCount = count <= finalBacklogCount || count > maxBacklogRatio*previousCount || g.ctx.Err() != nil, count
+		isLast, previousCount = source != nil || count <= finalBacklogCount || count > maxBacklogRatio*previousCount || g.ctx.Err() != nil, count
 		// A worker waits for its turns inside a shard, so these take none for the shard itself.
 		processors.NewLowPriorityWorkers(workers.Count).ForEach(len(builds), func(index int) { builds[index].runPass(g.ctx, workers, isLast) })
 	}
@@ -123,6 +128,8 @@ type shardBuild struct {
 	rows   backlog
 	// applied is that of the newest view in which the build has skipped dead rows.
 	applied uint64
+	// isFinal is set once the member receives the rows after the backlog.
+	isFinal bool
 	// err ends the build, because the member may lack rows before rows.start.
 	err error
 }
@@ -203,12 +210,15 @@ func (b *shardBuild) runPass(ctx context.Context, workers parallel.Workers, isLa
 
 // extendBacklog leaves the rows after the backlog to the shard if isLast is set.
 func (b *shardBuild) extendBacklog(isLast bool) error {
-	if isLast {
+	if isLast && !b.isFinal {
 		b.shard.mutex.Lock()
 		defer b.shard.mutex.Unlock()
 	}
 	return b.withView(func(view *replica.View) error {
-		if b.rows.end = view.Applied(); isLast {
+		if b.isFinal {
+			return nil
+		}
+		if b.rows.end, b.isFinal = view.Applied(), isLast; isLast {
 			b.member.lastCovered.Store(b.rows.end)
 			b.member.isReceiving = true
 		}

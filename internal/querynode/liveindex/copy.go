@@ -38,7 +38,7 @@ func (g *generation) findCopySource() *generation {
 
 // copyShards empties the backlogs of the builds whose shards source has. It sets the err of one that fails.
 func (g *generation) copyShards(source *generation, builds []*shardBuild, workers parallel.Workers) {
-	c := listCopy{source: source, target: g, shared: g.codebook.ListLayers()[countSharedIDs(source.extensionIDs, g.extensionIDs)]}
+	c := listCopy{source: source, target: g, shared: g.findSharedLayer(source)}
 	for _, build := range builds {
 		if m := build.shard.findMember(source); m.isComplete() {
 			c.shards = append(c.shards, make([]*shardCopy, max(0, int(m.slot)+1-len(c.shards)))...)

@@ -29,6 +29,8 @@ const (
 	mergeRatio = 4
 	// A row that is an outlier costs searches about as much as outlierWeight rows of an extension.
 	outlierWeight = 5
+	// maxUrgentRowCount rows take a few core-seconds to train on, and to encode.
+	maxUrgentRowCount = 50_000
 )
 
 // listExtensions returns the extensions of one base codebook.
@@ -48,6 +50,19 @@ func countSharedIDs(left, right []uint64) (count int) {
 		count++
 	}
 	return count
+}
+
+// findSharedLayer returns the last layer of g that other has too. The two have the same base.
+func (g *generation) findSharedLayer(other *generation) *ivf.Codebook {
+	return g.codebook.ListLayers()[countSharedIDs(other.extensionIDs, g.extensionIDs)]
+}
+
+// getExtensionSlots gives more cores to the first extension of a topic, which is small and urgent.
+func (n *Node) getExtensionSlots(rowCount int) *semaphore.Weighted {
+	if rowCount <= maxUrgentRowCount {
+		return n.buildSlots
+	}
+	return n.extensionSlots
 }
 
 // hasExtensionsOf reports whether g has exactly the extensions that metadata lists for its base.
@@ -134,7 +149,8 @@ func (g *generation) sampleLayers(kept *ivf.Codebook, count int) rowSample {
 // addExtension trains and publishes an extension for the outliers of window, of which there are about excessCount too many.
 func (g *generation) addExtension(ctx context.Context, window logWindow, excessCount float64) error {
 	c, startTime := g.collection, time.Now()
-	workers := c.getBuildWorkers(func() *semaphore.Weighted { return c.extensionSlots })
+	rowCount := excessCount
+	workers := c.getBuildWorkers(func() *semaphore.Weighted { return c.getExtensionSlots(int(rowCount)) })
 	_, sampleCount := g.chooseExtensionSize(excessCount)
 	outliers, err := g.findOutliers(ctx, window, int(min(float64(sampleCount)*window.countPositions()/excessCount, maxWindowSampleCount)), workers)
 	if err != nil || outliers.excessCount < minExcessCount/2 {
@@ -142,7 +158,7 @@ func (g *generation) addExtension(ctx context.Context, window logWindow, excessC
 	}
 	keptCount := g.chooseKeptLayerCount(outliers)
 	kept := g.codebook.ListLayers()[keptCount-1]
-	rowCount := float64(g.lists.CountEntriesFrom(kept.ListCount()))
+	rowCount = float64(g.lists.CountEntriesFrom(kept.ListCount()))
 	for s, lists := range outliers.lists {
 		// The sample of the replaced layers stands for their outliers too.
 		var positions []uint64

@@ -69,25 +69,44 @@ func (m *member) covers(view *replica.View) bool {
 
 // addRecord skips the rows that it has, which a replacement for a discarded replica replays. It also skips a record
 // after a gap, which a closed subscription may still deliver and no replica applies.
-func (m *member) addRecord(firstPosition uint64, committed record.Record) {
+//
+// successor is nil, or a member with the same base and lastCovered. It gets the rows too, mostly without a second encoding.
+func (m *member) addRecord(firstPosition uint64, committed record.Record, successor *member) {
 	lastCovered := m.lastCovered.Load()
 	if firstPosition > lastCovered+1 {
 		return
 	}
 	encoder := m.generation.encoders.Get().(*rowEncoder)
 	defer m.generation.encoders.Put(encoder)
+	var shared *ivf.Codebook
+	var successorEncoder *rowEncoder
+	if successor != nil {
+		shared, successorEncoder = successor.generation.findSharedLayer(m.generation), successor.generation.encoders.Get().(*rowEncoder)
+		defer successor.generation.encoders.Put(successorEncoder)
+	}
 	position := firstPosition - 1
 	for _, row := range committed.Rows() {
-		if position++; position > lastCovered && !row.Deleted {
-			m.encodeRow(encoder, position, row.Vector, row.Key, row.Attributes)
+		if position++; position <= lastCovered || row.Deleted {
+			continue
+		}
+		switch added := m.encodeRow(encoder, position, row.Vector, row.Key, row.Attributes); {
+		case successor == nil:
+		case successor.generation.codebook.KeepsEntry(shared, added.List, added.Entry):
+			successor.generation.lists.Add(successor.slot, &added)
+		default:
+			successor.encodeRow(successorEncoder, position, row.Vector, row.Key, row.Attributes)
 		}
 	}
-	m.lastCovered.Store(max(position, lastCovered))
+	if m.lastCovered.Store(max(position, lastCovered)); successor != nil {
+		successor.lastCovered.Store(max(position, lastCovered))
+	}
 }
 
-func (m *member) encodeRow(encoder *rowEncoder, position uint64, storedVector, key, attributes []byte) {
+func (m *member) encodeRow(encoder *rowEncoder, position uint64, storedVector, key, attributes []byte) postings.Row {
 	list := encoder.encodeVector(m.generation.collection.space.Type, storedVector)
-	m.generation.lists.Add(m.slot, &postings.Row{Position: position, List: list, Entry: encoder.entry, Key: key, Attributes: attributes})
+	row := postings.Row{Position: position, List: list, Entry: encoder.entry, Key: key, Attributes: attributes}
+	m.generation.lists.Add(m.slot, &row)
+	return row
 }
 
 func (m *member) encodeStoredRow(encoder *rowEncoder, row replica.StoredRow) {

@@ -109,10 +109,19 @@ func (s *Shard) attachMemberLocked(g *generation) (*member, error) {
 func (s *Shard) ApplyRecord(firstPosition uint64, committed record.Record, apply func() error) error {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	for _, m := range *s.members.Load() {
-		if m.isReceiving {
-			m.addRecord(firstPosition, committed)
+	members := *s.members.Load()
+	for index, m := range members {
+		if !m.isReceiving {
+			continue
 		}
+		var successor *member
+		for _, other := range members[index+1:] {
+			if other.isReceiving && other.generation.id == m.generation.id && other.lastCovered.Load() == m.lastCovered.Load() {
+				successor = other
+			}
+		}
+		// A successor then has the rows at its own turn.
+		m.addRecord(firstPosition, committed, successor)
 	}
 	return apply()
 }
