@@ -27,7 +27,7 @@ func (s *reportServer) GetReplicaReport(ctx context.Context, request *metapb.Get
 		}
 		return group.ReportMembers(g)
 	})
-	return &metapb.ReplicaReport{Groups: groups}, err
+	return &metapb.ReplicaReport{Groups: groups, LogCondition: s.node.host.GetCondition()}, err
 }
 
 // reportReadiness turns the node ready once it is a caught-up voter of its groups, so that a rolling

@@ -7,6 +7,7 @@ import (
 	"go.etcd.io/raft/v3"
 	"go.etcd.io/raft/v3/raftpb"
 
+	"github.com/gunnarsen-visual/veclog/internal/cluster/rpc/metapb"
 	"github.com/gunnarsen-visual/veclog/internal/cluster/rpc/peerpb"
 	"github.com/gunnarsen-visual/veclog/internal/lognode/leadership"
 	"github.com/gunnarsen-visual/veclog/internal/lognode/membership"
@@ -43,6 +44,18 @@ func (h *Host) detectSlowness() {
 func (h *Host) IsResigned() bool {
 	_, phase, _ := h.slowness.GetState()
 	return phase == leadership.Resigned
+}
+
+// GetCondition returns what the coordinator needs for its lasting moves.
+func (h *Host) GetCondition() metapb.LogCondition {
+	switch {
+	case h.IsResigned():
+		return metapb.LogCondition_LOG_CONDITION_RESIGNED
+	case h.slowness.IsBusy():
+		return metapb.LogCondition_LOG_CONDITION_BUSY
+	default:
+		return metapb.LogCondition_LOG_CONDITION_HEALTHY
+	}
 }
 
 // describeLoad returns the report for the peer that has sent a probe.

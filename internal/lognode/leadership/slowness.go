@@ -165,6 +165,14 @@ func (d *SlownessDetector) GetState() (Load, Phase, Claim) {
 	return d.sumWindow(), d.phase, d.getClaim()
 }
 
+// IsBusy reports whether the node has a queue, shares an overload, or is slow enough to resign.
+func (d *SlownessDetector) IsBusy() bool {
+	d.mutex.Lock()
+	defer d.mutex.Unlock()
+	isSlow := d.sampleTime-d.lastSlowTime <= maxSlowGap && d.lastSlowTime-d.firstSlowTime >= minSlowDuration
+	return isSlow || d.overload.peakLatency > 0 || d.sumWindow().StandingLatency > overloadLatency
+}
+
 func (d *SlownessDetector) getClaim() Claim {
 	if d.phase == Leading {
 		return Claim{}

@@ -33,7 +33,8 @@ type coordinator struct {
 
 // term is a coordinator's state from its election until the next one.
 type term struct {
-	liveness *livenessTracker
+	liveness   *livenessTracker
+	capacities capacityTracker
 	// lastWriteTime paces placement writes, each of which every node receives and decodes.
 	lastWriteTime time.Time
 	// The inputs of the last plan that changed nothing and had no move to wait for.
@@ -101,6 +102,7 @@ func (c *coordinator) reconcile(ctx context.Context, snapshot *metastore.Snapsho
 
 func (c *coordinator) updatePlacements(ctx context.Context, snapshot *metastore.Snapshot) error {
 	nodes := c.term.liveness.classifyNodes(snapshot, time.Now())
+	c.measureLogCapacities(ctx, snapshot, nodes[metapb.RoleLog])
 	if snapshot.Revision == c.term.stableRevision && maps.EqualFunc(nodes, c.term.stableNodes, slices.Equal) {
 		return nil
 	}

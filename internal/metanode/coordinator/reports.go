@@ -33,16 +33,21 @@ func (c *coordinator) collectReports(ctx context.Context, snapshot *metastore.Sn
 // suspectUnresponsiveLogNodes marks the live elements of nodes that do not answer as placement.Suspect. A lease outlives
 // its process, and a node that returns with an empty disk cannot found the groups that were placed before its start.
 func (c *coordinator) suspectUnresponsiveLogNodes(ctx context.Context, snapshot *metastore.Snapshot, nodes []placement.Node) {
-	reports := callNodes(ctx, c.runtime, listLiveNodes(snapshot, metapb.RoleLog),
-		func(ctx context.Context, connection *grpc.ClientConn) (*metapb.ReplicaReport, error) {
-			// The connection to a node that has just restarted may still be in its backoff.
-			return metapb.NewReplicaReporterClient(connection).GetReplicaReport(ctx, &metapb.GetReplicaReportRequest{}, grpc.WaitForReady(true))
-		})
+	reports := c.pollLogNodes(ctx, snapshot)
 	for index, node := range nodes {
 		if node.Liveness == placement.Live && reports[node.Name] == nil {
 			nodes[index].Liveness = placement.Suspect
 		}
 	}
+}
+
+// pollLogNodes returns the reports, on no collection, of the live log nodes that answer.
+func (c *coordinator) pollLogNodes(ctx context.Context, snapshot *metastore.Snapshot) map[string]*metapb.ReplicaReport {
+	return callNodes(ctx, c.runtime, listLiveNodes(snapshot, metapb.RoleLog),
+		func(ctx context.Context, connection *grpc.ClientConn) (*metapb.ReplicaReport, error) {
+			// The connection to a node that has just restarted may still be in its backoff.
+			return metapb.NewReplicaReporterClient(connection).GetReplicaReport(ctx, &metapb.GetReplicaReportRequest{}, grpc.WaitForReady(true))
+		})
 }
 
 // reportReader returns one node's reports on one collection, by log group or shard index.

@@ -21,6 +21,62 @@ const (
 	_ = protoimpl.EnforceVersion(protoimpl.MaxVersion - 20)
 )
 
+// LogCondition is how a log node's latency compares with that of its peers.
+type LogCondition int32
+
+const (
+	LogCondition_LOG_CONDITION_UNSPECIFIED LogCondition = 0
+	// The node keeps up, and may have spare capacity.
+	LogCondition_LOG_CONDITION_HEALTHY LogCondition = 1
+	// The node is slow, or shares an overload, and still leads.
+	LogCondition_LOG_CONDITION_BUSY LogCondition = 2
+	// The node is far slower than its peers, and has given up its leaderships.
+	LogCondition_LOG_CONDITION_RESIGNED LogCondition = 3
+)
+
+// Enum value maps for LogCondition.
+var (
+	LogCondition_name = map[int32]string{
+		0: "LOG_CONDITION_UNSPECIFIED",
+		1: "LOG_CONDITION_HEALTHY",
+		2: "LOG_CONDITION_BUSY",
+		3: "LOG_CONDITION_RESIGNED",
+	}
+	LogCondition_value = map[string]int32{
+		"LOG_CONDITION_UNSPECIFIED": 0,
+		"LOG_CONDITION_HEALTHY":     1,
+		"LOG_CONDITION_BUSY":        2,
+		"LOG_CONDITION_RESIGNED":    3,
+	}
+)
+
+func (x LogCondition) Enum() *LogCondition {
+	p := new(LogCondition)
+	*p = x
+	return p
+}
+
+func (x LogCondition) String() string {
+	return protoimpl.X.EnumStringOf(x.Descriptor(), protoreflect.EnumNumber(x))
+}
+
+func (LogCondition) Descriptor() protoreflect.EnumDescriptor {
+	return file_internal_cluster_rpc_metapb_report_proto_enumTypes[0].Descriptor()
+}
+
+func (LogCondition) Type() protoreflect.EnumType {
+	return &file_internal_cluster_rpc_metapb_report_proto_enumTypes[0]
+}
+
+func (x LogCondition) Number() protoreflect.EnumNumber {
+	return protoreflect.EnumNumber(x)
+}
+
+// Deprecated: Use LogCondition.Descriptor instead.
+func (LogCondition) EnumDescriptor() ([]byte, []int) {
+	return file_internal_cluster_rpc_metapb_report_proto_rawDescGZIP(), []int{0}
+}
+
 type GetReplicaReportRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	CollectionId  uint64                 `protobuf:"fixed64,1,opt,name=collection_id,json=collectionId,proto3" json:"collection_id,omitempty"`
@@ -71,7 +127,9 @@ type ReplicaReport struct {
 	// From a query node: the shards that are loaded and fresh, whether or not they are in query_nodes.
 	ReadyShards []uint32 `protobuf:"varint,1,rep,packed,name=ready_shards,json=readyShards,proto3" json:"ready_shards,omitempty"`
 	// From a log node: the groups that it leads and that have no membership change in progress.
-	Groups        []*GroupReport `protobuf:"bytes,2,rep,name=groups,proto3" json:"groups,omitempty"`
+	Groups []*GroupReport `protobuf:"bytes,2,rep,name=groups,proto3" json:"groups,omitempty"`
+	// From a log node of feature version 3, whatever the collection.
+	LogCondition  LogCondition `protobuf:"varint,3,opt,name=log_condition,json=logCondition,proto3,enum=veclog.meta.LogCondition" json:"log_condition,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -118,6 +176,13 @@ func (x *ReplicaReport) GetGroups() []*GroupReport {
 		return x.Groups
 	}
 	return nil
+}
+
+func (x *ReplicaReport) GetLogCondition() LogCondition {
+	if x != nil {
+		return x.LogCondition
+	}
+	return LogCondition_LOG_CONDITION_UNSPECIFIED
 }
 
 // GroupReport is a group's applied Raft configuration, by node name.
@@ -187,14 +252,20 @@ const file_internal_cluster_rpc_metapb_report_proto_rawDesc = "" +
 	"\n" +
 	"(internal/cluster/rpc/metapb/report.proto\x12\vveclog.meta\">\n" +
 	"\x17GetReplicaReportRequest\x12#\n" +
-	"\rcollection_id\x18\x01 \x01(\x06R\fcollectionId\"d\n" +
+	"\rcollection_id\x18\x01 \x01(\x06R\fcollectionId\"\xa4\x01\n" +
 	"\rReplicaReport\x12!\n" +
 	"\fready_shards\x18\x01 \x03(\rR\vreadyShards\x120\n" +
-	"\x06groups\x18\x02 \x03(\v2\x18.veclog.meta.GroupReportR\x06groups\"W\n" +
+	"\x06groups\x18\x02 \x03(\v2\x18.veclog.meta.GroupReportR\x06groups\x12>\n" +
+	"\rlog_condition\x18\x03 \x01(\x0e2\x19.veclog.meta.LogConditionR\flogCondition\"W\n" +
 	"\vGroupReport\x12\x14\n" +
 	"\x05group\x18\x01 \x01(\rR\x05group\x12\x16\n" +
 	"\x06voters\x18\x02 \x03(\tR\x06voters\x12\x1a\n" +
-	"\blearners\x18\x03 \x03(\tR\blearners2g\n" +
+	"\blearners\x18\x03 \x03(\tR\blearners*|\n" +
+	"\fLogCondition\x12\x1d\n" +
+	"\x19LOG_CONDITION_UNSPECIFIED\x10\x00\x12\x19\n" +
+	"\x15LOG_CONDITION_HEALTHY\x10\x01\x12\x16\n" +
+	"\x12LOG_CONDITION_BUSY\x10\x02\x12\x1a\n" +
+	"\x16LOG_CONDITION_RESIGNED\x10\x032g\n" +
 	"\x0fReplicaReporter\x12T\n" +
 	"\x10GetReplicaReport\x12$.veclog.meta.GetReplicaReportRequest\x1a\x1a.veclog.meta.ReplicaReportB@Z>github.com/gunnarsen-visual/veclog/internal/cluster/rpc/metapbb\x06proto3"
 
@@ -210,21 +281,24 @@ func file_internal_cluster_rpc_metapb_report_proto_rawDescGZIP() []byte {
 	return file_internal_cluster_rpc_metapb_report_proto_rawDescData
 }
 
+var file_internal_cluster_rpc_metapb_report_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
 var file_internal_cluster_rpc_metapb_report_proto_msgTypes = make([]protoimpl.MessageInfo, 3)
 var file_internal_cluster_rpc_metapb_report_proto_goTypes = []any{
-	(*GetReplicaReportRequest)(nil), // 0: veclog.meta.GetReplicaReportRequest
-	(*ReplicaReport)(nil),           // 1: veclog.meta.ReplicaReport
-	(*GroupReport)(nil),             // 2: veclog.meta.GroupReport
+	(LogCondition)(0),               // 0: veclog.meta.LogCondition
+	(*GetReplicaReportRequest)(nil), // 1: veclog.meta.GetReplicaReportRequest
+	(*ReplicaReport)(nil),           // 2: veclog.meta.ReplicaReport
+	(*GroupReport)(nil),             // 3: veclog.meta.GroupReport
 }
 var file_internal_cluster_rpc_metapb_report_proto_depIdxs = []int32{
-	2, // 0: veclog.meta.ReplicaReport.groups:type_name -> veclog.meta.GroupReport
-	0, // 1: veclog.meta.ReplicaReporter.GetReplicaReport:input_type -> veclog.meta.GetReplicaReportRequest
-	1, // 2: veclog.meta.ReplicaReporter.GetReplicaReport:output_type -> veclog.meta.ReplicaReport
-	2, // [2:3] is the sub-list for method output_type
-	1, // [1:2] is the sub-list for method input_type
-	1, // [1:1] is the sub-list for extension type_name
-	1, // [1:1] is the sub-list for extension extendee
-	0, // [0:1] is the sub-list for field type_name
+	3, // 0: veclog.meta.ReplicaReport.groups:type_name -> veclog.meta.GroupReport
+	0, // 1: veclog.meta.ReplicaReport.log_condition:type_name -> veclog.meta.LogCondition
+	1, // 2: veclog.meta.ReplicaReporter.GetReplicaReport:input_type -> veclog.meta.GetReplicaReportRequest
+	2, // 3: veclog.meta.ReplicaReporter.GetReplicaReport:output_type -> veclog.meta.ReplicaReport
+	3, // [3:4] is the sub-list for method output_type
+	2, // [2:3] is the sub-list for method input_type
+	2, // [2:2] is the sub-list for extension type_name
+	2, // [2:2] is the sub-list for extension extendee
+	0, // [0:2] is the sub-list for field type_name
 }
 
 func init() { file_internal_cluster_rpc_metapb_report_proto_init() }
@@ -237,13 +311,14 @@ func file_internal_cluster_rpc_metapb_report_proto_init() {
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_cluster_rpc_metapb_report_proto_rawDesc), len(file_internal_cluster_rpc_metapb_report_proto_rawDesc)),
-			NumEnums:      0,
+			NumEnums:      1,
 			NumMessages:   3,
 			NumExtensions: 0,
 			NumServices:   1,
 		},
 		GoTypes:           file_internal_cluster_rpc_metapb_report_proto_goTypes,
 		DependencyIndexes: file_internal_cluster_rpc_metapb_report_proto_depIdxs,
+		EnumInfos:         file_internal_cluster_rpc_metapb_report_proto_enumTypes,
 		MessageInfos:      file_internal_cluster_rpc_metapb_report_proto_msgTypes,
 	}.Build()
 	File_internal_cluster_rpc_metapb_report_proto = out.File

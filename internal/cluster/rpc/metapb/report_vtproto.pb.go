@@ -43,6 +43,7 @@ func (m *ReplicaReport) CloneVT() *ReplicaReport {
 		return (*ReplicaReport)(nil)
 	}
 	r := new(ReplicaReport)
+	r.LogCondition = m.LogCondition
 	if rhs := m.ReadyShards; rhs != nil {
 		tmpContainer := make([]uint32, len(rhs))
 		copy(tmpContainer, rhs)
@@ -143,6 +144,9 @@ func (this *ReplicaReport) EqualVT(that *ReplicaReport) bool {
 				return false
 			}
 		}
+	}
+	if this.LogCondition != that.LogCondition {
+		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
@@ -259,6 +263,11 @@ func (m *ReplicaReport) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.LogCondition != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.LogCondition))
+		i--
+		dAtA[i] = 0x18
 	}
 	if len(m.Groups) > 0 {
 		for iNdEx := len(m.Groups) - 1; iNdEx >= 0; iNdEx-- {
@@ -382,6 +391,9 @@ func (m *ReplicaReport) SizeVT() (n int) {
 			l = e.SizeVT()
 			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
+	}
+	if m.LogCondition != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.LogCondition))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -612,6 +624,25 @@ func (m *ReplicaReport) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 3:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field LogCondition", wireType)
+			}
+			m.LogCondition = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.LogCondition |= LogCondition(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -968,6 +999,25 @@ func (m *ReplicaReport) UnmarshalVTUnsafe(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 3:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field LogCondition", wireType)
+			}
+			m.LogCondition = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.LogCondition |= LogCondition(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
