@@ -10,6 +10,7 @@ from cluster import Cluster, pause_nodes, run_command
 from load import Generator, Result, Sample, collect_samples, print_timeline
 from targets import (
     Target,
+    build_redundancy_target,
     build_tail_target,
     get_latency_limit_ms,
     list_availability_targets,
@@ -24,6 +25,7 @@ FAULT_START_S = 6
 SETTLING_TIME_S = 5
 SLOW_DURATION_S = 18
 RETURN_DURATION_S = 12
+LASTING_FAULT_DURATION_S = 200
 # Each of three log nodes sends about 1,540 Mbit/s. Six send half of that.
 TIGHT_LINK_MBIT_PER_S = 1920
 WIDE_LINK_MBIT_PER_S = 4000
@@ -82,6 +84,12 @@ def build_slow_link(name: str, mbit_per_s: float) -> Scenario:
         return run_slow_machine(cluster, limit_link)
 
     return Scenario(run)
+
+
+def run_lasting_slow_log_link(cluster: Cluster) -> list[Target]:
+    """The link cannot carry the node's replicas, so only the coordinator's moves restore the redundancy."""
+    result, samples = run_load(cluster, LASTING_FAULT_DURATION_S, lambda: cluster.limit_link("log-2", 300))
+    return [*list_availability_targets(result), build_redundancy_target(samples[-1])]
 
 
 def run_log_stall(cluster: Cluster) -> list[Target]:
@@ -157,8 +165,7 @@ def run_zone_cut(cluster: Cluster) -> list[Target]:
         run_command("ip link set uplink-c master core")
 
     result, samples = run_load(cluster, FAULT_START_S + ZONE_CUT_DURATION_S + ZONE_RECOVERY_S, cut_zone)
-    lagging = Target("the final count of lagging followers", samples[-1].sum_metric("log_lagging_followers"), 0)
-    return [*list_availability_targets(result), lagging]
+    return [*list_availability_targets(result), build_redundancy_target(samples[-1])]
 
 
 def run_searches(cluster: Cluster, name: str, searches_per_s: float, duration_s: int) -> Result:
@@ -207,6 +214,7 @@ SCENARIOS = {
     "log-stall": Scenario(run_log_stall),
     "slow-log-disk": Scenario(run_slow_log_disk),
     "slow-log-link": build_slow_link("log-2", 400),
+    "lasting-slow-log-link": Scenario(run_lasting_slow_log_link, log_node_count=6),
     "slow-gateway": build_slow_link("gateway-2", 200),
     "slow-query": build_slow_link("query-2", 200),
     "storage-stall": Scenario(run_storage_stall, TIGHT_LINK_MBIT_PER_S),

@@ -3,7 +3,7 @@
 import statistics
 from dataclasses import dataclass
 
-from load import Result
+from load import Result, Sample
 
 MAX_LATENCY_MS = 1000
 # Twice a normal latency below this is within the scheduling noise of nodes that share cores.
@@ -43,6 +43,10 @@ def list_availability_targets(result: Result) -> list[Target]:
             for kind in ("ack", "search", "findable")
         ),
     ]
+
+
+def build_redundancy_target(sample: Sample) -> Target:
+    return Target("the final count of lagging followers", sample.sum_metric("log_lagging_followers"), 0)
 
 
 def get_latency_limit_ms(result: Result, kind: str, fault_start_s: float) -> float:
