@@ -34,7 +34,7 @@ class Generator:
         gateways = ",".join(f"{node.address}:{GATEWAY_PORT}" for node in cluster.list_nodes("gateway"))
         arguments = (
             f"bench peak-768 --json --address {gateways} --start-at {start_time} --duration {duration_s}s "
-            f"--shard-count 24 --exact-check-interval 10s --single-row-fraction 0.004 {flags}"
+            f"--shard-count 24 --exact-check-interval 10s --seal-interval 3s --single-row-fraction 0.004 {flags}"
         )
         with self.report_path.open("w") as report, self.log_path.open("w") as log:
             command = [str(cluster.binary), *arguments.split(), "--time-series", str(self.series_path)]

@@ -50,11 +50,8 @@ def run_load(
 ) -> tuple[Result, list[Sample]]:
     """Calls inject_fault FAULT_START_S into the write load."""
     start_time = int(time.time()) + START_DELAY_S
-    # Few keys and frequent seals keep the exact scans cheap and the normal latency constant.
-    load = (
-        f"--rows-per-s {ROWS_PER_S * cluster.scale} --key-count 2000 --seal-interval 3s "
-        f"--searches-per-s 2 --probes-per-s 10 {flags}"
-    )
+    # Few keys keep the exact scans cheap.
+    load = f"--rows-per-s {ROWS_PER_S * cluster.scale} --key-count 2000 --searches-per-s 2 --probes-per-s 10 {flags}"
     generator = Generator(cluster, "load", start_time, duration_s, load)
     with ThreadPoolExecutor() as executor:
         pending_samples = executor.submit(collect_samples, cluster, start_time, duration_s)
@@ -154,7 +151,9 @@ def run_storage_stall(cluster: Cluster) -> list[Target]:
         for node in cluster.list_nodes("flush"):
             node.set_fault_rules()
 
-    result, _ = run_load(cluster, FAULT_START_S + STORAGE_STALL_DURATION_S + 30, hang_uploads)
+    # Each search scans all unsealed rows, so more of them would saturate the cores.
+    flags = "--probes-per-s 2 --searches-per-s 0.2"
+    result, _ = run_load(cluster, FAULT_START_S + STORAGE_STALL_DURATION_S + 40, hang_uploads, flags)
     return list_availability_targets(result)
 
 

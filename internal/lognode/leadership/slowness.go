@@ -21,9 +21,10 @@ const (
 	// A node resigns once its slow samples span minSlowDuration, without a gap of over maxSlowGap. One stall does not suffice.
 	minSlowDuration = 350 * time.Millisecond
 	maxSlowGap      = 600 * time.Millisecond
-	// backlogLatency stands for the latency of a resigned node that lags. While its peers are as slow, a lag does not
-	// prolong the resignation, whose load may be the cause.
-	backlogLatency = 500 * time.Millisecond
+	// backlogLatency stands for the latency of a resigned node that lags. A lag does not prolong the resignation while
+	// a peer has a standing latency above maxSpareLatency, because the resignation's load may then be its cause.
+	backlogLatency  = 500 * time.Millisecond
+	maxSpareLatency = 2 * latencyMargin
 	// quietDuration is the time without a slow sample that ends a resignation, and without a high latency that ends an overload.
 	quietDuration = 3 * time.Second
 	// relapseInterval is the time after the return of its groups in which a node's slowness is attributed to their load.
@@ -205,8 +206,11 @@ func (d *SlownessDetector) CloseSample(now, interval time.Duration, isReplaying 
 	d.overload.endIfQuiet(now, max(window.StandingLatency, peerStandingLatency))
 	// One sample is compared with the peers' whole windows, so a stall that they share does not count.
 	isSlow := peerLatency > 0 && latency > max(latencyRatio*peerLatency, peerLatency+latencyMargin)
-	if d.phase != Resigned && (latency <= latencyRatio*d.overload.peakLatency || isReplaying && latency <= maxReplayLatency) {
-		isSlow = false
+	switch {
+	case d.phase != Resigned:
+		isSlow = isSlow && latency > latencyRatio*d.overload.peakLatency && (!isReplaying || latency > maxReplayLatency)
+	case followerLatency == backlogLatency:
+		isSlow = peerStandingLatency <= maxSpareLatency
 	}
 	if isSlow {
 		if now-d.lastSlowTime > maxSlowGap || d.lastSlowTime == 0 {

@@ -42,6 +42,8 @@ type bandwidthModel struct {
 	// maxQueueDelay is the delay that the queue of a saturated port reaches.
 	maxQueueDelay time.Duration
 	activeFlows   []*flow
+	// stalledPath holds the source and the destination between which nothing passes.
+	stalledPath [2]*port
 }
 
 func (b *bandwidthModel) queueMessage(f *flow, size int, send func(delay time.Duration)) {
@@ -81,7 +83,10 @@ func (b *bandwidthModel) advance() {
 	// The flows that need less than their share come first, and leave the rest to the others.
 	slices.SortStableFunc(b.activeFlows, func(x, y *flow) int { return cmp.Compare(x.unsentBytes/x.weight, y.unsentBytes/y.weight) })
 	for _, f := range b.activeFlows {
-		sentBytes := b.sendBytes(f, min(f.source.getShare(f), f.destination.getShare(f)))
+		sentBytes := 0.0
+		if b.stalledPath != [2]*port{f.source, f.destination} {
+			sentBytes = b.sendBytes(f, min(f.source.getShare(f), f.destination.getShare(f)))
+		}
 		for _, p := range []*port{f.source, f.destination} {
 			p.remainingBytes, p.remainingWeight = p.remainingBytes-sentBytes, p.remainingWeight-f.weight
 		}

@@ -49,6 +49,8 @@ type loadWriter struct {
 	calls               map[*machine]*appendCall
 	announcements       []announcement
 	queryNodes          []*loadConsumer
+	// requiredReplicaCount is the number of query replicas on which a findable row is.
+	requiredReplicaCount int
 }
 
 type loadRequest struct {
@@ -74,7 +76,7 @@ type appendCall struct {
 	writes []*loadWrite
 }
 
-// getFindableLag returns the age of the oldest request that is unsent, unacknowledged or on no query replica.
+// getFindableLag returns the age of the oldest request that is not findable, whether or not it has been sent.
 func (w *loadWriter) getFindableLag() time.Duration {
 	if len(w.requests) > 0 {
 		return w.Now - w.requests[0].scheduledTime
@@ -84,7 +86,13 @@ func (w *loadWriter) getFindableLag() time.Duration {
 
 func (w *loadWriter) isFindable(request *loadRequest) bool {
 	for index, write := range request.writes {
-		if write.position == 0 || !slices.ContainsFunc(w.queryNodes, func(q *loadConsumer) bool { return q.subscriptions[index].position >= write.position }) {
+		replicaCount := 0
+		for _, q := range w.queryNodes {
+			if q.subscriptions[index].position >= write.position {
+				replicaCount++
+			}
+		}
+		if write.position == 0 || replicaCount < w.requiredReplicaCount {
 			return false
 		}
 	}

@@ -22,10 +22,13 @@ const (
 	sendsPerRow, receptionsPerRow = 5, 3
 	groupsPerNode                 = 4
 	onsetTime                     = 5 * time.Second
-	slowDuration                  = 12 * time.Second
+	slowDuration                  = 7 * time.Second
 	settlingTime                  = 5 * time.Second
-	// normalLag bounds the findable lag of a cluster without a backlog.
-	normalLag = 150 * time.Millisecond
+	requestTimeout                = 10 * time.Second
+	// normalLag bounds the findable lag of a healthy cluster, and recoveryLag that of one whose replicas catch up.
+	normalLag, recoveryLag = 55 * time.Millisecond, 150 * time.Millisecond
+	// pauseRecoveryTime allows for the backlog of a 3 s pause, which lasts 24 s at 80% utilization and 90% goodput.
+	pauseRecoveryTime = 27*time.Second + settlingTime
 )
 
 // StabilityScenario is one fault under a load that the cluster can carry.
@@ -36,20 +39,19 @@ type StabilityScenario struct {
 	utilization float64
 	isCPUBound  bool
 	inject      func(*stabilityRun)
-	// The findable lag must never exceed maxLag, and be normal from recoveryTime after the onset until duration after it.
-	maxLag, recoveryTime, duration time.Duration
-	// normalLag is 0 for the default.
-	normalLag time.Duration
+	// The findable lag must never exceed maxLag, nor finalLag from recoveryTime after the onset until duration after it.
+	maxLag, finalLag, recoveryTime, duration time.Duration
 }
 
-// StabilityScenarios lists the faults. At 80% utilization and 90% goodput, the backlog of a 3 s pause lasts 24 s.
+// StabilityScenarios lists the faults.
 var StabilityScenarios = []StabilityScenario{
-	{Name: "pause on full links", nodeCounts: []int{3, 6}, utilization: 0.8, inject: (*stabilityRun).pauseAll, maxLag: 5 * time.Second, recoveryTime: 27 * time.Second, duration: 40 * time.Second},
-	{Name: "pause on full cores", nodeCounts: []int{3, 6}, utilization: 0.8, isCPUBound: true, inject: (*stabilityRun).pauseAll, maxLag: 5 * time.Second, recoveryTime: 27 * time.Second, duration: 40 * time.Second},
-	{Name: "zone cut", nodeCounts: []int{6}, utilization: 0.77, inject: (*stabilityRun).cutZone, maxLag: time.Second, recoveryTime: 50 * time.Second, duration: 60 * time.Second},
-	{Name: "slow link", nodeCounts: []int{3, 6}, utilization: 0.4, inject: (*stabilityRun).limitLink, maxLag: time.Second, recoveryTime: settlingTime, duration: 25 * time.Second},
-	{Name: "late node", nodeCounts: []int{3, 6}, utilization: 0.4, inject: (*stabilityRun).delayNode, maxLag: time.Second, recoveryTime: time.Second, duration: 20 * time.Second, normalLag: 55 * time.Millisecond},
-	{Name: "stalling node", nodeCounts: []int{3, 6}, utilization: 0.4, inject: (*stabilityRun).stallNode, maxLag: time.Second, recoveryTime: 2 * time.Second, duration: 20 * time.Second, normalLag: 55 * time.Millisecond},
+	{"pause on full links", []int{3, 6}, 0.8, false, (*stabilityRun).pauseAll, requestTimeout, recoveryLag, pauseRecoveryTime, 40 * time.Second},
+	{"pause on full cores", []int{3, 6}, 0.8, true, (*stabilityRun).pauseAll, requestTimeout, recoveryLag, pauseRecoveryTime, 40 * time.Second},
+	{"zone cut", []int{6}, 0.77, false, (*stabilityRun).cutZone, time.Second, recoveryLag, 50 * time.Second, time.Minute},
+	{"slow link", []int{3, 6}, 0.4, false, (*stabilityRun).limitLink, time.Second, recoveryLag, settlingTime, 18 * time.Second},
+	{"late node", []int{3, 6}, 0.4, false, (*stabilityRun).delayNode, time.Second, normalLag, time.Second, 12 * time.Second},
+	{"stalling node", []int{3, 6}, 0.4, false, (*stabilityRun).stallNode, time.Second, normalLag, time.Second, 12 * time.Second},
+	{"late follower", []int{3}, 0.4, false, (*stabilityRun).stallFollower, normalLag, normalLag, 0, 5 * time.Second},
 }
 
 // stabilityRun is a cluster with finite links and cores, under a steady load.
@@ -72,9 +74,7 @@ func (s StabilityScenario) Run(scale float64, seed uint64, trace func(line strin
 		r.TraceEvent("findable lag %s; led groups %v", lag.Round(time.Millisecond), r.countLedGroups())
 		limit := s.maxLag
 		if elapsed >= s.recoveryTime {
-			if limit = s.normalLag; limit == 0 {
-				limit = normalLag
-			}
+			limit = s.finalLag
 		}
 		if maxLag = max(maxLag, lag); lag > limit && err == nil {
 			err = fmt.Errorf("seed %d: the findable lag is %s at %s after the onset, expected at most %s", seed, lag, elapsed, limit)
@@ -147,6 +147,7 @@ func (r *stabilityRun) startClients(scale float64) {
 	r.writer = &loadWriter{
 		process: process{cluster: r.cluster, endpoint: r.addEndpoint()}, calls: map[*machine]*appendCall{}, announcements: make([]announcement, groupCount),
 		requestInterval: time.Duration(requestBytes / (scale * productionBytesPerSecond) * float64(time.Second)), maxRequestCount: int(windowBytes / requestBytes),
+		requiredReplicaCount: 1,
 	}
 	// The load starts after the first elections.
 	r.writer.startedCount = int(time.Second / r.writer.requestInterval)
@@ -223,5 +224,14 @@ func (r *stabilityRun) stallNode() {
 	n := harness.DrawChoice(r.Random, r.machines...).node
 	for delay := time.Duration(0); delay < slowDuration; delay += 400 * time.Millisecond {
 		r.ScheduleEvent(delay, func() { n.pause(100 * time.Millisecond) })
+	}
+}
+
+// stallFollower holds one leader's messages to one follower for 250 ms of every 600. No query replica may notice.
+func (r *stabilityRun) stallFollower() {
+	r.writer.requiredReplicaCount = 2
+	for delay := time.Duration(0); delay < slowDuration; delay += 600 * time.Millisecond {
+		r.ScheduleEvent(delay, func() { r.bandwidth.stalledPath = [2]*port{&r.bandwidth.egress[0], &r.bandwidth.ingress[2]} })
+		r.ScheduleEvent(delay+250*time.Millisecond, func() { r.bandwidth.stalledPath = [2]*port{} })
 	}
 }

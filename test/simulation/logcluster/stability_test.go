@@ -1,0 +1,42 @@
+//go:build !race
+
+package logcluster
+
+import (
+	"flag"
+	"runtime/debug"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/gunnarsen-visual/veclog/test/simulation/harness"
+)
+
+var (
+	stabilitySeedCount = flag.Int("stability-seeds", 1, "number of seeds of each scenario of TestStability; with one, it logs the trace")
+	loadScale          = flag.Float64("scale", 0.25, "load of TestStability, as a fraction of the production load")
+)
+
+func TestStability(t *testing.T) {
+	previous := debug.SetGCPercent(400)
+	t.Cleanup(func() { debug.SetGCPercent(previous) })
+	for _, scenario := range StabilityScenarios {
+		t.Run(scenario.Name, func(t *testing.T) {
+			t.Parallel()
+			run := func(seed uint64, trace func(string)) (time.Duration, error) {
+				if *stabilitySeedCount == 1 {
+					trace = func(line string) { t.Log(line) }
+				}
+				lag, err := scenario.Run(*loadScale, seed, trace)
+				if err != nil {
+					t.Error(err)
+				}
+				return lag, nil
+			}
+			var maxLag time.Duration
+			require.NoError(t, harness.RunSeeds(*firstSeed, *stabilitySeedCount, run, func(lag time.Duration) { maxLag = max(maxLag, lag) }))
+			t.Logf("the longest findable lag is %s", maxLag)
+		})
+	}
+}
