@@ -140,6 +140,15 @@ class Cluster:
     def list_nodes(self, role: str) -> list[Node]:
         return [node for node in self.nodes.values() if node.name.startswith(role)]
 
+    def reserve_cores(self, role: str, core_count: int) -> None:
+        """Gives the nodes of role their own cores. The other nodes, and this process's later children, get the rest."""
+        cores = sorted(os.sched_getaffinity(0))
+        os.sched_setaffinity(0, cores[core_count:])
+        for node in self.nodes.values():
+            node_cores = cores[:core_count] if node.name.startswith(role) else cores[core_count:]
+            command = f"taskset --all-tasks --pid --cpu-list {','.join(map(str, node_cores))} {node.process_id}"
+            subprocess.run(command.split(), check=True, stdout=subprocess.DEVNULL)
+
     def format_rate(self, mbit_per_s: float) -> str:
         return f"rate {mbit_per_s * self.scale:.3f}mbit"
 

@@ -178,6 +178,7 @@ def run_searches(cluster: Cluster, name: str, searches_per_s: float, duration_s:
 def run_search_overload(cluster: Cluster) -> list[Target]:
     """Finds the capacity for exact searches beside a quarter of the write load, and offers 2 and 10 times that."""
     targets: list[Target] = []
+    cluster.reserve_cores("query", 2)
 
     def overload_searches() -> None:
         capacity = 0.0
