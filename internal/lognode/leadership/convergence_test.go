@@ -107,3 +107,15 @@ func TestVoterStaysWhileQuorumNeedsIt(t *testing.T) {
 	m.members[1].IsAvailable = true
 	require.Equal(t, &membership.Change{Type: raftpb.ConfChangeRemoveNode, Node: "d"}, membership.PlanChange(m.members, m.desiredNodes, nil))
 }
+
+func TestLeaderYieldsToTheFirstEligibleNodeThatPrecedesIt(t *testing.T) {
+	// Replica 1 is on the absent preferred node.
+	for leaderIndex, expected := range map[int]uint64{1: raft.None, 2: 2} {
+		m := &groupModel{desiredNodes: modelNodes[:3]}
+		for _, node := range m.desiredNodes {
+			m.addMember(node, false)
+		}
+		m.members[0].IsAvailable, m.members[leaderIndex].IsLeader = false, true
+		require.Equal(t, expected, ChooseSuccessor(m.members, m.desiredNodes, false, func(string) time.Duration { return MinEligibleDuration }))
+	}
+}

@@ -245,7 +245,8 @@ func (d *SlownessDetector) getFollowerLatency(peers []PeerReport) time.Duration 
 	for _, peer := range peers {
 		switch follower := peer.Follower; {
 		case follower.HasBacklog && d.phase == Resigned:
-			latencies = append(latencies, backlogLatency)
+			// A link that is too slow for all replicas may still carry those of most peers.
+			return backlogLatency
 		case follower.HasBacklog:
 			// A node that catches up is not slow.
 			latencies = append(latencies, 0)
