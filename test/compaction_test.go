@@ -75,8 +75,8 @@ func TestDeletedRowsAndDroppedCollectionsLeaveTheObjectStore(t *testing.T) {
 	cluster.KillNodes("flush")
 	require.NoError(t, cluster.Client.PurgeCollection(t.Context(), other.Name, ""))
 	cluster.StartNodes("flush")
-	harness.WaitUntil(t, "only cluster.json, create-probe and an empty catalog remain", func() bool {
-		return len(listStoredObjects(t, cluster)) == 3 && isStored(`"collections": []`)
+	harness.WaitUntil(t, "only cluster.json, create-probe, an empty catalog and empty aliases remain", func() bool {
+		return len(listStoredObjects(t, cluster)) == 4 && isStored(`"collections": []`) && isStored(`"aliases": {}`)
 	})
 }
 

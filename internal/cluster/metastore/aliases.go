@@ -6,6 +6,8 @@ import (
 	"maps"
 	"slices"
 
+	clientv3 "go.etcd.io/etcd/client/v3"
+
 	"github.com/gunnarsen-visual/veclog/internal/cluster/rpc/metapb"
 )
 
@@ -81,7 +83,7 @@ func (c *Catalog) SetAlias(ctx context.Context, aliasName, collectionName string
 func (c *Catalog) DeleteAlias(ctx context.Context, name string) error {
 	return c.commitChange(ctx, func(next *change) error {
 		if next.basis.Aliases[name] != nil {
-			next.deleteKey(aliasPrefix + name)
+			next.writes = append(next.writes, clientv3.OpDelete(aliasPrefix+name), clientv3.OpPut(aliasDeletionKey, ""))
 		}
 		return nil
 	})

@@ -29,6 +29,8 @@ type Snapshot struct {
 	CollectionsByName map[string]*metapb.Collection
 	// Aliases is keyed by their names.
 	Aliases map[string]*metapb.Alias
+	// AliasesRevision is the revision of the last change of Aliases. It misses a deletion by a gateway of feature version 2.
+	AliasesRevision int64
 	// CollectionsRevision is the revision of the last creation or drop. Snapshots that agree on it have the same collections.
 	CollectionsRevision int64
 	// Placements lacks a new collection until the coordinator has placed it.
@@ -165,7 +167,9 @@ func decodeCatalogEntry(key string, value []byte, createRevision, revision int64
 		}, collection.UnmarshalVT(value)
 	case aliasPrefix:
 		alias := &metapb.Alias{}
-		return func(s *Snapshot) { s.Aliases[name] = alias }, alias.UnmarshalVT(value)
+		return func(s *Snapshot) { s.Aliases[name], s.AliasesRevision = alias, max(s.AliasesRevision, revision) }, alias.UnmarshalVT(value)
+	case aliasDeletionKey:
+		return func(s *Snapshot) { s.AliasesRevision = max(s.AliasesRevision, revision) }, nil
 	case placementPrefix:
 		id, err := parseCollectionID(name)
 		if err != nil {

@@ -4,7 +4,6 @@ package completeness
 
 import (
 	"context"
-	"maps"
 	"slices"
 	"sync/atomic"
 
@@ -37,15 +36,16 @@ type Writer struct {
 	catalogPermit *semaphore.Weighted
 	// catalogRevision is that of a catalog known to be stored, or -1.
 	catalogRevision atomic.Int64
-	// aliasPermit is held while the aliases are written. aliasBasis is nil, or a catalog whose aliases are known to be stored.
-	aliasPermit *semaphore.Weighted
-	aliasBasis  atomic.Pointer[metastore.Snapshot]
+	// aliasPermit is held while the aliases are written. aliasesRevision is that of aliases known to be stored, or -1.
+	aliasPermit     *semaphore.Weighted
+	aliasesRevision atomic.Int64
 }
 
 // NewWriter performs no I/O. The Writer calls onNewCatalog whenever it has confirmed a newer catalog.
 func NewWriter(store objectstore.Store, manifests ManifestReader, onNewCatalog func()) *Writer {
 	w := &Writer{store: store, manifests: manifests, onNewCatalog: onNewCatalog, catalogPermit: semaphore.NewWeighted(1), aliasPermit: semaphore.NewWeighted(1)}
 	w.catalogRevision.Store(-1)
+	w.aliasesRevision.Store(-1)
 	return w
 }
 
@@ -65,9 +65,7 @@ func (w *Writer) WriteRecord(ctx context.Context, snapshot *metastore.Snapshot, 
 
 // NeedsAliases reports whether WriteAliases would make a request.
 func (w *Writer) NeedsAliases(snapshot *metastore.Snapshot) bool {
-	basis := w.aliasBasis.Load()
-	return snapshot.FeatureVersion >= feature.Version3 && (basis == nil || basis.Revision < snapshot.Revision &&
-		!maps.EqualFunc(basis.Aliases, snapshot.Aliases, func(left, right *metapb.Alias) bool { return left.Collection == right.Collection }))
+	return snapshot.FeatureVersion >= feature.Version3 && w.aliasesRevision.Load() < snapshot.AliasesRevision
 }
 
 // WriteAliases returns once the bucket holds aliases that are as recent as snapshot. It does nothing before feature version 3,
@@ -90,7 +88,7 @@ func (w *Writer) WriteAliases(ctx context.Context, snapshot *metastore.Snapshot)
 	if err := bucket.WriteAliases(ctx, w.store, aliases, snapshot.Revision); err != nil {
 		return err
 	}
-	w.aliasBasis.Store(snapshot)
+	w.aliasesRevision.Store(snapshot.AliasesRevision)
 	return nil
 }
 

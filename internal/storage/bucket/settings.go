@@ -46,10 +46,11 @@ func readSetting(ctx context.Context, store objectstore.Store, prefix string) (k
 	return keys, stored.settingValue, err
 }
 
-// writeSetting writes nothing if the bucket already has value or a later revision, and replaces an unreadable document.
+// writeSetting writes nothing if the bucket has revision or a later one. It also replaces an equal value, because a lagging
+// node may still write another one with a revision between the two.
 func writeSetting(ctx context.Context, store objectstore.Store, prefix string, value settingValue, revision int64) error {
-	keys, stored, err := readSetting(ctx, store, prefix)
-	if len(keys) == 0 && err != nil || err == nil && reflect.DeepEqual(stored, value) {
+	keys, err := store.List(ctx, prefix)
+	if err != nil || len(keys) == 0 && reflect.ValueOf(value).IsZero() {
 		return err
 	}
 	key := fmt.Sprintf("%s%019d.json", prefix, revision)

@@ -1,0 +1,44 @@
+package completeness
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/gunnarsen-visual/veclog/internal/cluster/metastore"
+	"github.com/gunnarsen-visual/veclog/internal/cluster/metastore/metatest"
+	"github.com/gunnarsen-visual/veclog/internal/cluster/rpc/metapb"
+	"github.com/gunnarsen-visual/veclog/internal/storage/bucket"
+	"github.com/gunnarsen-visual/veclog/internal/storage/objectstore"
+)
+
+func TestLaggingNodeCannotStoreARevertedAliasChange(t *testing.T) {
+	t.Parallel()
+	ctx, catalog, store := t.Context(), metatest.Start(t).Catalog, objectstore.NewMemory()
+	for _, name := range []string{"first", "second"} {
+		_, err := catalog.CreateCollection(ctx, &metapb.Collection{Name: name, ShardCount: 1}, nil)
+		require.NoError(t, err)
+	}
+	setAlias := func(alias, collection string) *metastore.Snapshot {
+		_, err := catalog.SetAlias(ctx, alias, collection)
+		require.NoError(t, err)
+		return catalog.Snapshot()
+	}
+	current := NewWriter(store, nil, nil)
+	requireCurrentAliases := func(reverted *metastore.Snapshot) {
+		require.NoError(t, current.WriteAliases(ctx, catalog.Snapshot()))
+		require.False(t, current.NeedsAliases(catalog.Snapshot()))
+		require.NoError(t, NewWriter(store, nil, nil).WriteAliases(ctx, reverted))
+		stored, err := bucket.ReadAliases(ctx, store)
+		require.NoError(t, err)
+		require.Equal(t, bucket.Aliases{"live": "first"}, stored)
+	}
+	require.NoError(t, current.WriteAliases(ctx, setAlias("live", "first")))
+	switched := setAlias("live", "second")
+	setAlias("live", "first")
+	requireCurrentAliases(switched)
+
+	added := setAlias("temporary", "second")
+	require.NoError(t, catalog.DeleteAlias(ctx, "temporary"))
+	requireCurrentAliases(added)
+}
