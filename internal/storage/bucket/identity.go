@@ -161,6 +161,7 @@ func ProbeWrite(ctx context.Context, store objectstore.Store) error {
 	return nil
 }
 
+// createProbe writes random content, because a store takes an equal object for the result of its own repeated request.
 func createProbe(ctx context.Context, store objectstore.Store) error {
-	return objectstore.CreateFromBytes(ctx, store, probeKey, []byte{'\n'})
+	return objectstore.CreateFromBytes(ctx, store, probeKey, []byte(rand.Text()))
 }

@@ -4,12 +4,15 @@ import (
 	"cmp"
 	"context"
 	"io"
+	"net/http"
+	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/require"
 
 	"github.com/gunnarsen-visual/veclog/internal/cluster/feature"
 	"github.com/gunnarsen-visual/veclog/internal/storage/objectstore"
+	"github.com/gunnarsen-visual/veclog/internal/storage/objectstore/s3test"
 )
 
 type memoryRegistry struct {
@@ -66,4 +69,21 @@ func (s overwritingStore) Create(ctx context.Context, key string, write func(io.
 
 func TestClaimRefusesAStoreThatOverwrites(t *testing.T) {
 	requireRefusal(t, Claim(t.Context(), overwritingStore{objectstore.NewMemory()}, "cluster", feature.Latest, new(memoryRegistry)), "despite If-None-Match")
+}
+
+func TestClaimAcceptsAStoreThatThrottlesEachProbe(t *testing.T) {
+	server, registry, probeCount := s3test.StartFaultyServer(t), new(memoryRegistry), 0
+	store, err := objectstore.Open(server.URL, nil)
+	require.NoError(t, err)
+	server.SetFaults(func(request *http.Request) s3test.Fault {
+		if request.Method == http.MethodPut && strings.HasSuffix(request.URL.Path, probeKey) {
+			if probeCount++; probeCount%2 == 1 {
+				return s3test.SlowDown
+			}
+		}
+		return s3test.NoFault
+	})
+	for range 2 {
+		require.NoError(t, Claim(t.Context(), store, "cluster", feature.Latest, registry))
+	}
 }

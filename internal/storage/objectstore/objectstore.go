@@ -28,6 +28,7 @@ type Store interface {
 	// Create stores the bytes that write produces, atomically and only if key is absent. The object
 	// is durable when Create returns nil. If write fails, nothing is stored. After any other error
 	// but ErrExists, the object may exist or may appear later. Create calls write at most once.
+	// It may return nil instead of ErrExists if the stored object has the same bytes.
 	Create(ctx context.Context, key string, write func(io.Writer) error) error
 	// Get opens an object for reading.
 	Get(ctx context.Context, key string) (io.ReadCloser, error)
