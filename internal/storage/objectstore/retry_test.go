@@ -157,3 +157,11 @@ func TestLargeUploadsWaitForSpoolSpace(t *testing.T) {
 		})
 	}
 }
+
+func TestUploadsHaveAnMD5OnceTheBucketRequiresIt(t *testing.T) {
+	store, server := openFaultyStore(t)
+	for index, size := range []int{2 * spoolMemoryLimit, 0, 10} {
+		require.NoError(t, CreateFromBytes(t.Context(), store, fmt.Sprint(index), make([]byte, size)))
+		require.EqualValues(t, 1, server.MissingChecksumCount.Load())
+	}
+}

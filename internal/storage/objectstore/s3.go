@@ -17,6 +17,7 @@ import (
 	"os"
 	"slices"
 	"strings"
+	"sync/atomic"
 	"time"
 
 	"github.com/minio/minio-go/v7"
@@ -40,6 +41,8 @@ type s3Store struct {
 	// root is empty or ends with a slash.
 	root    string
 	options Options
+	// requiresMD5 is set once the bucket has accepted an upload only with Content-MD5, as one with Object Lock does.
+	requiresMD5 atomic.Bool
 }
 
 func openS3(location *url.URL, options Options) (*s3Store, error) {
@@ -79,10 +82,29 @@ func convertS3Error(err error) error {
 func (s *s3Store) Create(ctx context.Context, key string, write func(io.Writer) error) error {
 	content := &spool{createFile: func() (*os.File, error) { return s.options.createSpoolFile(ctx) }}
 	defer content.discard()
-	// A bucket with Object Lock requires a checksum header, and Content-MD5 is the one that every server knows.
-	digest, md5Digest := sha256.New(), md5.New()
-	if err := errors.Join(write(io.MultiWriter(content, digest, md5Digest)), ctx.Err()); err != nil {
+	digest := sha256.New()
+	if err := errors.Join(write(io.MultiWriter(content, digest)), ctx.Err()); err != nil {
 		return cmp.Or(content.err, err)
+	}
+	// MD5 costs twice the CPU time of SHA-256, so only a bucket that requires it gets it (journal/object-store-retries.md).
+	includesMD5 := s.requiresMD5.Load()
+	err := s.putObject(ctx, key, content, digest.Sum(nil), includesMD5)
+	if response, _ := errors.AsType[minio.ErrorResponse](err); !includesMD5 && response.StatusCode == http.StatusBadRequest && isPermanentS3Error(response) {
+		if err = s.putObject(ctx, key, content, digest.Sum(nil), true); err == nil {
+			s.requiresMD5.Store(true)
+		}
+	}
+	return err
+}
+
+func (s *s3Store) putObject(ctx context.Context, key string, content *spool, sha256Digest []byte, includesMD5 bool) error {
+	var encodedMD5 string
+	if includesMD5 {
+		digest := md5.New()
+		if _, err := io.Copy(digest, content.newReader()); err != nil {
+			return &SpoolError{content.size, err}
+		}
+		encodedMD5 = base64.StdEncoding.EncodeToString(digest.Sum(nil))
 	}
 	// DisableContentSha256 turns off only the signing of chunks. The server verifies the digest of the whole body.
 	options := minio.PutObjectOptions{DisableContentSha256: true}
@@ -90,12 +112,11 @@ func (s *s3Store) Create(ctx context.Context, key string, write func(io.Writer) 
 	attemptCount := 0
 	err := s.client.sendRequest(ctx, content.size, func(ctx context.Context, client *minio.Core) error {
 		attemptCount++
-		_, err := client.PutObject(ctx, s.bucket, s.root+key, content.newReader(), content.size,
-			base64.StdEncoding.EncodeToString(md5Digest.Sum(nil)), hex.EncodeToString(digest.Sum(nil)), options)
+		_, err := client.PutObject(ctx, s.bucket, s.root+key, content.newReader(), content.size, encodedMD5, hex.EncodeToString(sha256Digest), options)
 		return err
 	})
 	if attemptCount > 1 && errors.Is(err, ErrExists) {
-		return s.compareObject(ctx, key, digest.Sum(nil))
+		return s.compareObject(ctx, key, sha256Digest)
 	}
 	return err
 }

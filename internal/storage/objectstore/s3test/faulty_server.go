@@ -9,6 +9,7 @@ import (
 	"net/http/httptest"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"testing"
 
 	"github.com/johannesboyne/gofakes3"
@@ -33,8 +34,10 @@ const (
 // FaultyServer is an in-process server with one bucket. Like a bucket with Object Lock, it requires a checksum header on PUT.
 type FaultyServer struct {
 	// URL is that of the bucket.
-	URL     string
-	handler http.Handler
+	URL string
+	// MissingChecksumCount counts the PUTs that were refused for lack of that header.
+	MissingChecksumCount atomic.Int64
+	handler              http.Handler
 
 	mutex       sync.Mutex
 	selectFault func(*http.Request) Fault
@@ -97,6 +100,7 @@ func (s *FaultyServer) ServeHTTP(response http.ResponseWriter, request *http.Req
 		_, _ = fmt.Fprintf(response, "<Error><Code>%s</Code></Error>", code)
 	}
 	if request.Method == http.MethodPut && strings.Contains(strings.Trim(request.URL.Path, "/"), "/") && request.Header.Get("Content-MD5") == "" {
+		s.MissingChecksumCount.Add(1)
 		writeError(http.StatusBadRequest, "InvalidRequest")
 		return
 	}
