@@ -73,6 +73,10 @@ func (n *queryNode) Scan(ctx context.Context, request *querypb.ScanRequest) (*qu
 	if err != nil {
 		return nil, err
 	}
+	response := &querypb.ScanResponse{Coverage: n.startCoverage(request.Selection, shards)}
+	if len(shards) == 0 {
+		return response, nil
+	}
 	scan := rowScan{
 		node: n, schema: collection.schema, request: request, deadline: n.readClock() + maxScanDuration,
 		remainingRowCount: max(int(request.Limit), 1), remainingSize: min(getResponseLimit(request.Selection), limits.MaxMessageSize/2),
@@ -80,7 +84,6 @@ func (n *queryNode) Scan(ctx context.Context, request *querypb.ScanRequest) (*qu
 	if scan.filter, err = compileRowFilter(request.Filter); err != nil {
 		return nil, status.Errorf(codes.InvalidArgument, "filter: %v", err)
 	}
-	response := &querypb.ScanResponse{Coverage: n.startCoverage(request.Selection, shards)}
 	slices.SortFunc(shards, func(left, right *servedShard) int { return cmp.Compare(left.id.Index, right.id.Index) })
 	for index, served := range shards {
 		page := &querypb.ShardPage{Next: &querypb.ScanCursor{Shard: served.id.Index}}

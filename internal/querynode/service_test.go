@@ -176,3 +176,18 @@ func TestReadsOverLimitAreRefused(t *testing.T) {
 	f.waitUntil("the first read ends", func() bool { return f.node.pendingReadCount.Load() == 0 })
 	f.requireCurrentRows()
 }
+
+// A gateway may know of a new collection, or of a moved shard, before the node does.
+func TestReadsOfAnUnassignedCollectionCoverNoShard(t *testing.T) {
+	f := newFixture(t).startNode()
+	selection := f.selectHeads(testTimeout)
+	selection.CollectionId++
+	requireNoCoverage := func(response interface{ GetCoverage() *querypb.Coverage }, err error) {
+		require.NoError(t, err)
+		require.Empty(t, response.GetCoverage().Shards)
+	}
+	requireNoCoverage(f.node.Scan(t.Context(), &querypb.ScanRequest{Selection: selection}))
+	requireNoCoverage(f.node.Search(t.Context(), &querypb.SearchRequest{Selection: selection, Vector: makeVector(0), TopK: 1}))
+	requireNoCoverage(f.node.Get(t.Context(), &querypb.GetRequest{Selection: selection, Keys: []string{"a"}}))
+	requireNoCoverage(f.node.Count(t.Context(), &querypb.CountRequest{Selection: selection, Filter: "true"}))
+}
