@@ -299,8 +299,8 @@ func TestIdleCollectionMakesNoRequests(t *testing.T) {
 	node.stop()
 	var requestCount atomic.Int64
 	node = f.startNode(func(config *Config) { config.GracePeriod, config.Store = 0, countingStore{config.Store, &requestCount} })
-	// Each shard lists twice. The leader lists the codebooks and the settings, and reads the setting but no codebook.
-	const expectedCount = 3*2 + 3
+	// Each shard lists twice. The leader lists the codebooks and the settings, and reads neither.
+	const expectedCount = 3*2 + 2
 	f.waitUntil("the node has started", func() bool { return requestCount.Load() >= expectedCount })
 	require.Never(t, func() bool { return requestCount.Load() > expectedCount }, 300*time.Millisecond, 10*time.Millisecond)
 	require.Zero(t, node.Counters.WrittenFiles.Load())
