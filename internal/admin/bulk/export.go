@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"io"
 	"iter"
+	"time"
 
 	"github.com/gunnarsen-visual/veclog/client"
 )
@@ -34,12 +35,15 @@ type ExportOptions struct {
 	ReportProgress func(Progress)
 	// ReportRetry receives the error after which a shard is read again. It is called concurrently.
 	ReportRetry func(error)
+	// heartbeatInterval is defaultHeartbeatInterval if it is zero.
+	heartbeatInterval time.Duration
 }
 
 // Export writes one consistent view of each shard to a file or directory, local or in S3, and returns the number of
 // rows. Each view includes every write acknowledged before the call. An incomplete export cannot be imported.
 func Export(ctx context.Context, source ShardExporter, collection client.Collection, location string, options ExportOptions) (rowCount int64, err error) {
 	output := rowOutput{dimension: collection.Dimension, format: options.Format, maxPartSize: options.MaxPartSize}
+	output.heartbeatInterval = cmp.Or(options.heartbeatInterval, defaultHeartbeatInterval)
 	if output.destination, err = openDestination(location); err != nil {
 		return 0, err
 	}

@@ -9,6 +9,10 @@ import (
 	"regexp"
 	"slices"
 	"strings"
+	"sync"
+	"time"
+
+	"github.com/gunnarsen-visual/veclog/internal/base/wait"
 )
 
 const (
@@ -17,10 +21,14 @@ const (
 	successMarker    = "_SUCCESS"
 	// ownerMarkerPrefix and a random text name the export that is writing a directory.
 	ownerMarkerPrefix = "_export-"
+	// A running export replaces a file with heartbeatPrefix at each interval. It counts as ended after missedHeartbeatLimit of them.
+	heartbeatPrefix          = "_heartbeat-"
+	defaultHeartbeatInterval = time.Second
+	missedHeartbeatLimit     = 10
 )
 
-// exportFilePattern matches the names that an export writes, with those of its temporary files.
-var exportFilePattern = regexp.MustCompile(`^(\.?part-\d+\.|\.?(_temporary|_SUCCESS|_export-))[^/]*$`)
+// exportFilePattern matches the names that an export writes, and those of its temporary files, which end with digits.
+var exportFilePattern = regexp.MustCompile(`^\.?(part-\d{5,}\.(?i:parquet|arrow|feather|ipc|(jsonl|ndjson)(\.gz|\.zstd?)?)|_temporary|_SUCCESS|_(export|heartbeat)-[A-Z2-7]{26})\d*$`)
 
 // outputDirectory is a store that refuses every file once another export has taken its directory.
 type outputDirectory struct {
@@ -30,8 +38,8 @@ type outputDirectory struct {
 
 func writeNothing(io.Writer) error { return nil }
 
-// claimDirectory takes a directory that is empty or holds only an unfinished export, which it deletes.
-func claimDirectory(ctx context.Context, target destination) (outputDirectory, error) {
+// claimDirectory takes a directory that is empty or holds only an export that has ended unfinished, which it deletes.
+func claimDirectory(ctx context.Context, target destination, heartbeatInterval time.Duration) (outputDirectory, error) {
 	d := outputDirectory{target.store, target.path, target.path + ownerMarkerPrefix + rand.Text()}
 	keys, err := d.List(ctx, d.path)
 	if err != nil {
@@ -43,10 +51,13 @@ func claimDirectory(ctx context.Context, target destination) (outputDirectory, e
 			return d, fmt.Errorf("the destination already holds %q, expected an empty or new directory, or only an unfinished export", key)
 		}
 	}
-	if !isUnfinished {
-		if err := d.outputStore.Create(ctx, d.path+unfinishedMarker, writeNothing); err != nil {
-			return d, err
-		}
+	if isUnfinished {
+		err = d.checkAbandoned(ctx, keys, heartbeatInterval)
+	} else {
+		err = d.outputStore.Create(ctx, d.path+unfinishedMarker, writeNothing)
+	}
+	if err != nil {
+		return d, err
 	}
 	// In key order, the earlier owner loses its marker before its parts.
 	for _, key := range keys {
@@ -57,6 +68,41 @@ func claimDirectory(ctx context.Context, target destination) (outputDirectory, e
 		}
 	}
 	return d, d.outputStore.Create(ctx, d.ownerKey, writeNothing)
+}
+
+// checkAbandoned fails unless the directory still holds exactly keys after missedHeartbeatLimit intervals. It compares no clocks.
+func (d outputDirectory) checkAbandoned(ctx context.Context, keys []string, heartbeatInterval time.Duration) error {
+	for range missedHeartbeatLimit {
+		if err := wait.Sleep(ctx, heartbeatInterval); err != nil {
+			return err
+		}
+		current, err := d.List(ctx, d.path)
+		if err != nil {
+			return err
+		}
+		if !slices.Equal(current, keys) {
+			return errors.New("another export is writing to the destination")
+		}
+	}
+	return nil
+}
+
+// startHeartbeats changes the directory's listing at each interval, until stop is called. A failure only permits a takeover.
+func (d outputDirectory) startHeartbeats(ctx context.Context, interval time.Duration) (stop func()) {
+	sleepContext, cancel := context.WithCancel(ctx)
+	var heartbeats sync.WaitGroup
+	heartbeats.Go(func() {
+		for sleepContext.Err() == nil {
+			key := d.path + heartbeatPrefix + rand.Text()
+			_ = d.outputStore.Create(ctx, key, writeNothing)
+			_ = wait.Sleep(sleepContext, interval)
+			_ = d.Delete(ctx, key)
+		}
+	})
+	return func() {
+		cancel()
+		heartbeats.Wait()
+	}
 }
 
 func (d outputDirectory) Create(ctx context.Context, key string, write func(io.Writer) error) error {

@@ -3,6 +3,7 @@ package bulk
 import (
 	"os"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -10,7 +11,13 @@ import (
 )
 
 func exportRows(t *testing.T, source *batchExporter, location string, reportProgress func(Progress)) error {
-	_, err := Export(t.Context(), source, testCollection, location, ExportOptions{MaxPartSize: 20, ReportProgress: reportProgress, ReportRetry: func(error) {}})
+	return exportWithHeartbeats(t, source, location, 10*time.Millisecond, reportProgress)
+}
+
+func exportWithHeartbeats(t *testing.T, source *batchExporter, location string, interval time.Duration, reportProgress func(Progress)) error {
+	_, err := Export(t.Context(), source, testCollection, location, ExportOptions{
+		MaxPartSize: 20, ReportProgress: reportProgress, ReportRetry: func(error) {}, heartbeatInterval: interval,
+	})
 	return err
 }
 
@@ -30,7 +37,10 @@ func TestRepeatedExportReplacesOnlyAnUnfinishedOne(t *testing.T) {
 		require.NoError(t, exportRows(t, &batchExporter{batchCount: 4}, location, func(Progress) {}))
 		requireImportedRowCount(t, location, 8)
 
-		for directory, paths := range map[string][]string{"spark/": {"_temporary/0", "part-00000.parquet"}, "mixed/": {"_temporary", "notes.txt"}} {
+		for directory, paths := range map[string][]string{
+			"spark/": {"_temporary/0", "part-00000.parquet"}, "mixed/": {"_temporary", "notes.txt"},
+			"copy/": {"_temporary", "part-00000.parquet.bak"}, "chapter/": {"_temporary", "part-1.docx"}, "notes/": {"_temporary", "_export-notes.txt"},
+		} {
 			for _, path := range paths {
 				root.writeFile(directory+path, "content")
 			}
@@ -39,12 +49,27 @@ func TestRepeatedExportReplacesOnlyAnUnfinishedOne(t *testing.T) {
 	})
 }
 
-func TestRunningExportFailsWhenAnotherTakesItsDirectory(t *testing.T) {
+func TestRunningExportKeepsItsDirectory(t *testing.T) {
 	forEachRoot(t, func(t *testing.T, root inputRoot) {
 		location := root.getLocation("output/")
-		require.ErrorContains(t, exportRows(t, &batchExporter{batchCount: 30}, location, func(progress Progress) {
+		require.NoError(t, exportRows(t, &batchExporter{batchCount: 30}, location, func(progress Progress) {
+			if progress.RowCount == 1 {
+				require.ErrorContains(t, exportWithHeartbeats(t, &batchExporter{batchCount: 4}, location, time.Second, func(Progress) {}), "another export is writing")
+			}
+		}))
+		requireImportedRowCount(t, location, 60)
+	})
+}
+
+func TestPausedExportFailsWhenAnotherTakesItsDirectory(t *testing.T) {
+	forEachRoot(t, func(t *testing.T, root inputRoot) {
+		location := root.getLocation("output/")
+		require.ErrorContains(t, exportWithHeartbeats(t, &batchExporter{batchCount: 30}, location, time.Hour, func(progress Progress) {
 			if progress.RowCount == 2 {
-				require.NoError(t, exportRows(t, &batchExporter{batchCount: 4}, location, func(Progress) {}))
+				// The files of the first export may still be appearing.
+				require.Eventually(t, func() bool {
+					return exportRows(t, &batchExporter{batchCount: 4}, location, func(Progress) {}) == nil
+				}, time.Minute, time.Millisecond)
 			}
 		}), "another export has taken the destination")
 		requireImportedRowCount(t, location, 8)

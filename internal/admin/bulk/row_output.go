@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"io"
 	"math"
+	"time"
 
 	"golang.org/x/sync/errgroup"
 
@@ -29,8 +30,9 @@ type rowOutput struct {
 	destination
 	dimension int
 	// format is the extension of the files, without its first dot, or empty for that of destination.path.
-	format      string
-	maxPartSize int64
+	format            string
+	maxPartSize       int64
+	heartbeatInterval time.Duration
 }
 
 func (o rowOutput) writeRows(ctx context.Context, produceRows rowsProducer) error {
@@ -42,10 +44,11 @@ func (o rowOutput) writeRows(ctx context.Context, produceRows rowsProducer) erro
 		}
 		return err
 	}
-	directory, err := claimDirectory(ctx, o.destination)
+	directory, err := claimDirectory(ctx, o.destination, o.heartbeatInterval)
 	if err != nil {
 		return err
 	}
+	defer directory.startHeartbeats(ctx, o.heartbeatInterval)()
 	o.store = directory
 	var partCount int
 	if err := o.writeParts(ctx, produceRows, func(index int) string {
