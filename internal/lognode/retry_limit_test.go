@@ -99,11 +99,17 @@ func TestClosedLogAnswersRetriesButRefusesNewWritesAfterRestarts(t *testing.T) {
 	for _, n := range c.nodes {
 		c.waitForTruncation(n, collection, 0)
 	}
-	for _, n := range c.nodes {
-		c.stopNode(n)
-		c.startNode(n)
-		c.waitUntilReady(n)
-		require.Equal(t, logpb.Code_CODE_DROPPED, c.tryAppend(collection, newWrite(1, "b")).Err.Code)
+	// After the second round, every replica has the close from a Raft snapshot.
+	for _, losesDisk := range []bool{false, true} {
+		for _, n := range c.nodes {
+			if c.stopNode(n); losesDisk {
+				n.directory = t.TempDir()
+				t.Cleanup(func() { c.killNode(n) })
+			}
+			c.startNode(n)
+			c.waitUntilReady(n)
+			require.Equal(t, logpb.Code_CODE_DROPPED, c.tryAppend(collection, newWrite(1, "b")).Err.Code)
+		}
 	}
 	closeLogAndRetry()
 }
