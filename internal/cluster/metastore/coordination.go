@@ -9,8 +9,8 @@ import (
 	"github.com/gunnarsen-visual/veclog/internal/cluster/rpc/metapb"
 )
 
-// maxTombstoneCount bounds the catalog. A node that is away for more drops than this keeps the data of the oldest.
-const maxTombstoneCount = 10_000
+// MaxTombstoneCount bounds the catalog.
+const MaxTombstoneCount = 10_000
 
 // commitDecision applies a write that was decided from the snapshot basis. It returns ErrConflict if a
 // condition fails or if an election or a drain followed basis. A deposed coordinator therefore changes
@@ -50,7 +50,7 @@ func (s *Store) PutPlacement(ctx context.Context, basis *Snapshot, collectionID 
 func (s *Store) CompleteDrop(ctx context.Context, basis *Snapshot, collection *metapb.Collection) error {
 	nameKey := collectionPrefix + collection.Name
 	deletions := []clientv3.Op{clientv3.OpDelete(nameKey), clientv3.OpDelete(formatCollectionKey(placementPrefix, collection.Id))}
-	if len(basis.Dropped) > maxTombstoneCount {
+	if len(basis.Dropped) > MaxTombstoneCount {
 		deletions = append(deletions, clientv3.OpDelete(formatCollectionKey(tombstonePrefix, basis.findOldestCompletedDrop())))
 	}
 	return s.commitDecision(ctx, basis, []clientv3.Cmp{requireNoWriteAfter(nameKey, basis.Revision)}, deletions...)

@@ -1,0 +1,48 @@
+package lognode
+
+import (
+	"fmt"
+	"path/filepath"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+	clientv3 "go.etcd.io/etcd/client/v3"
+
+	"github.com/gunnarsen-visual/veclog/internal/cluster/metastore"
+	"github.com/gunnarsen-visual/veclog/internal/lognode/logstore"
+)
+
+func TestAbsentCollectionIsDeletedOnlyIfItsTombstoneMayBeGone(t *testing.T) {
+	c := startTestCluster(t, 1, nil)
+	n, live, absent := c.nodes[0], c.createCollection(1, 1), c.createCollection(1, 1)
+	c.appendWrite(live, newWrite(0, "a"))
+	c.appendWrite(absent, newWrite(0, "a"))
+	c.stopNode(n)
+	etcd, err := clientv3.New(clientv3.Config{Endpoints: c.meta.Endpoints})
+	require.NoError(t, err)
+	defer etcd.Close()
+	_, err = etcd.Delete(t.Context(), "/veclog/catalog/collections/"+absent.Name)
+	require.NoError(t, err)
+	countStoredGroups := func() int {
+		c.startNode(n)
+		c.waitUntilReady(n)
+		c.appendWrite(live, newWrite(0, "b"))
+		c.stopNode(n)
+		store, err := logstore.Open(logstore.Config{Directory: filepath.Join(n.directory, walDirectoryName), FileSize: int64(c.config.FileSize), CacheBytes: int64(c.config.CacheSize)})
+		require.NoError(t, err)
+		defer store.Close()
+		return len(store.ListGroups())
+	}
+	require.Equal(t, 2, countStoredGroups())
+
+	const batchSize = 100
+	for first := 1; first <= metastore.MaxTombstoneCount; first += batchSize {
+		var tombstones []clientv3.Op
+		for index := range batchSize {
+			tombstones = append(tombstones, clientv3.OpPut(fmt.Sprintf("/veclog/catalog/dropped/%016x", first+index), ""))
+		}
+		_, err := etcd.Txn(t.Context()).Then(tombstones...).Commit()
+		require.NoError(t, err)
+	}
+	require.Equal(t, 1, countStoredGroups())
+}
