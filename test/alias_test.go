@@ -92,6 +92,14 @@ func TestAliasSwitchesUnderLoad(t *testing.T) {
 
 func TestGatewayWithoutMetaNodesDoesNotServeAnEarlierTarget(t *testing.T) {
 	t.Parallel()
+	// Either the log nodes or the switching gateway can announce the switch.
+	for _, unreachable := range []string{"gateway-0", "log"} {
+		t.Run("without "+unreachable, func(t *testing.T) { checkPartitionedGatewayRefusesAlias(t, unreachable) })
+	}
+}
+
+func checkPartitionedGatewayRefusesAlias(t *testing.T, unreachable string) {
+	t.Parallel()
 	c := harness.StartCluster(t, devcluster.Config{MetaNodeCount: 1, GatewayCount: 2})
 	connected, partitioned := c.NewClient(client.Config{Addresses: c.GetGRPCAddresses()[:1]}), c.NewClient(client.Config{Addresses: c.GetGRPCAddresses()[1:]})
 	createSmallCollection(t, connected, "v1", 1)
@@ -103,11 +111,15 @@ func TestGatewayWithoutMetaNodesDoesNotServeAnEarlierTarget(t *testing.T) {
 	harness.WaitUntil(t, "the gateway has lost its lease", func() bool { return !catalog.Snapshot().LiveNodes["gateway-1"] })
 	require.Empty(t, getRows(t, partitioned, "live", "new"))
 
+	c.PartitionNodes("gateway-1", unreachable)
 	setAlias(t, connected, "live", "v2")
 	_, err := partitioned.Get(harness.NewContext(t), "live", []string{"new"}, client.WithoutRetries())
 	requireRetryable(t, err)
-	require.Empty(t, getRows(t, partitioned, "v1", "new"))
-	c.ClearFaults("gateway", "meta")
+	require.ErrorContains(t, err, "the meta nodes are unavailable")
+	if unreachable != "log" {
+		require.Empty(t, getRows(t, partitioned, "v1", "new"))
+	}
+	c.ClearFaults()
 	require.Len(t, getRows(t, partitioned, "live", "new"), 1)
 }
 

@@ -120,11 +120,16 @@ func (s *logServer) WatchLeaders(_ *logpb.WatchLeadersRequest, call logpb.Log_Wa
 	wakeup := watchers.Register()
 	defer watchers.Unregister(wakeup)
 	announcements := group.ListLeaderships(&s.node.host.Catalog)
-	for {
-		if err := call.Send(&logpb.WatchLeadersResponse{Leaderships: announcements}); err != nil {
-			return err
+	for sentRevision := int64(-1); ; {
+		snapshot := s.node.runtime.Catalog.Snapshot()
+		if len(announcements) > 0 || snapshot.AliasesRevision != sentRevision {
+			if err := call.Send(&logpb.WatchLeadersResponse{Leaderships: announcements, AliasesRevision: snapshot.AliasesRevision}); err != nil {
+				return err
+			}
 		}
+		announcements, sentRevision = nil, snapshot.AliasesRevision
 		select {
+		case <-snapshot.Changed():
 		case <-wakeup:
 			announcements = watchers.TakeAnnouncements(wakeup)
 		case <-call.Context().Done():

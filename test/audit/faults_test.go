@@ -60,7 +60,7 @@ func runFaults(t *testing.T, hasIndex bool) {
 	cluster := startCluster(t, "--gateways", "2")
 
 	var faultCount atomic.Int64
-	config := Config{Seed: seed, HasIndex: hasIndex, HasFaults: true}
+	config := Config{Seed: seed, HasIndex: hasIndex}
 	events := recordHistory(t, cluster, config, func(recorder *Recorder) error {
 		defer startCatalogueRuns(t, cluster, config, min(duration/2, maxCatalogueDuration))()
 		random := rand.New(rand.NewPCG(seed, 0))

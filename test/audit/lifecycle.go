@@ -37,8 +37,7 @@ func (r *Recorder) startLifecycle(ctx context.Context, collection client.Collect
 		return nil, fmt.Errorf("create the second target of the alias: %w", err)
 	}
 	l := &lifecycle{Recorder: r, targets: [2]client.Collection{collection, empty}, alias: collection.Name + "-alias"}
-	_, err = l.switchAlias(collection)
-	return l, err
+	return l, l.switchAlias(collection)
 }
 
 func waitFor(ctx context.Context, duration time.Duration) {
@@ -68,18 +67,16 @@ func (l *lifecycle) run(ctx context.Context) error {
 	return errors.Join(aliasErr, copyErr, l.library.DropCollectionWithID(context.WithoutCancel(ctx), l.targets[0].Name, l.targets[0].ID))
 }
 
-// switchAlias returns the gateway that has confirmed the switch.
-func (l *lifecycle) switchAlias(target client.Collection) (*endpoint, error) {
+func (l *lifecycle) switchAlias(target client.Collection) error {
 	request := Request{Operation: SetAlias, Collection: l.alias, Target: target.Name, ExpectedID: target.ID, Timeout: attemptTimeout}
 	for index, deadline := 0, time.Now().Add(recoveryTimeout); ; index++ {
-		gateway := l.getGateway(l.switchCount + index)
-		failure := l.recordCall(gateway, request).Failure
+		failure := l.recordCall(l.getGateway(l.switchCount+index), request).Failure
 		if failure == nil {
 			l.switchCount++
-			return gateway, nil
+			return nil
 		}
 		if !failure.IsRetryable || time.Now().After(deadline) {
-			return nil, fmt.Errorf("set alias %s: %s", l.alias, failure.Message)
+			return fmt.Errorf("set alias %s: %s", l.alias, failure.Message)
 		}
 		time.Sleep(retryInterval)
 	}
@@ -93,20 +90,16 @@ func (l *lifecycle) getGateway(index int) *endpoint {
 // switchAliasPeriodically ends with the empty target, because the target of an alias cannot be dropped.
 func (l *lifecycle) switchAliasPeriodically(ctx context.Context) error {
 	for index := 1; ; index++ {
-		gateway, err := l.switchAlias(l.targets[index%2])
-		if err != nil {
+		if err := l.switchAlias(l.targets[index%2]); err != nil {
 			return err
 		}
 		for readIndex := range readsPerSwitch {
-			if !l.config.HasFaults {
-				gateway = l.getGateway(readIndex)
-			}
 			// The token belongs to the recorded collection, so a read of the other target must ignore it.
 			request := Request{Operation: ResolveAlias, Collection: l.alias, Timeout: readTimeout}
 			if token := l.lastToken.Load(); token != nil {
 				request.Tokens = []string{*token}
 			}
-			l.recordCall(gateway, request)
+			l.recordCall(l.getGateway(readIndex), request)
 		}
 		if ctx.Err() != nil && index%2 == 1 {
 			return nil

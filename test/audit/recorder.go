@@ -35,8 +35,6 @@ type Config struct {
 	// HasCatalogue adds updates, conditions, deletes by filter, scans, result pages, alias switches and snapshots.
 	// The run then ends with a drop under load and an undrop, and erases its collections.
 	HasCatalogue bool
-	// HasFaults permits the gateways that have not confirmed an alias switch to miss it, as one without the meta nodes does.
-	HasFaults bool
 	// Binary is the path of the veclog command, with which a catalogue run also restores backups. It is optional.
 	Binary string
 	// VectorType is float32 or float16. The latter excludes ObjectStore.

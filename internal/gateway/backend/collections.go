@@ -78,17 +78,29 @@ func (c *Collection) AdvanceServedPosition(shardIndex uint32, position uint64) {
 type CollectionCache struct {
 	catalog Catalog
 	byID    sync.Map // uint64 to *Collection
-	// pendingRefreshCount is positive while a peer has announced a change that the catalog may lack.
+	// pendingRefreshCount is positive while the catalog is read after a peer's notification or a pause.
 	pendingRefreshCount atomic.Int64
+	// lastRunTime is nil before DetectPauses.
+	lastRunTime          atomic.Pointer[time.Time]
+	getAnnouncedRevision func() int64
 }
 
-// NewCollectionCache returns an empty cache of the collections in catalog.
-func NewCollectionCache(catalog Catalog) *CollectionCache { return &CollectionCache{catalog: catalog} }
+// NewCollectionCache returns an empty cache of the collections in catalog. getAnnouncedRevision returns the revision of
+// the last change of the aliases that other nodes know.
+func NewCollectionCache(catalog Catalog, getAnnouncedRevision func() int64) *CollectionCache {
+	return &CollectionCache{catalog: catalog, getAnnouncedRevision: getAnnouncedRevision}
+}
 
 // FindCached returns nil if the local catalog does not have name, or if that is an alias whose target may be outdated.
 func (c *CollectionCache) FindCached(name string) *Collection {
-	isOutdated := c.pendingRefreshCount.Load() > 0
-	if schema := c.catalog.Snapshot().ResolveName(name); schema != nil && (!isOutdated || schema.Name == name) {
+	if schema := c.catalog.Snapshot().CollectionsByName[name]; schema != nil {
+		return c.GetState(schema)
+	}
+	if c.mayLackAliasChange() {
+		return nil
+	}
+	// This snapshot is at least as recent as the one that the check has passed.
+	if schema := c.catalog.Snapshot().ResolveName(name); schema != nil {
 		return c.GetState(schema)
 	}
 	return nil
@@ -154,24 +166,6 @@ func (c *CollectionCache) SyncCatalog(ctx context.Context) (*metastore.Snapshot,
 		return nil, apierror.New(codes.Unavailable, "the meta nodes are unavailable: %v", err)
 	}
 	return snapshot, nil
-}
-
-// RefreshCatalog reads the catalog after a peer has changed it. Until that has succeeded, also after ctx has ended, an alias
-// resolves only through the meta nodes, so a gateway that is cut off from them does not serve an earlier target.
-func (c *CollectionCache) RefreshCatalog(ctx context.Context) error {
-	c.pendingRefreshCount.Add(1)
-	result := make(chan error, 1)
-	go func() {
-		defer c.pendingRefreshCount.Add(-1)
-		_, err := c.catalog.Sync(context.WithoutCancel(ctx))
-		result <- err
-	}()
-	select {
-	case err := <-result:
-		return err
-	case <-ctx.Done():
-		return ctx.Err()
-	}
 }
 
 // GetLatestSnapshot returns a linearizable snapshot, or the cached one while the meta nodes are unavailable.

@@ -3,7 +3,6 @@ package service
 import (
 	"context"
 	"errors"
-	"time"
 
 	"golang.org/x/sync/errgroup"
 
@@ -15,9 +14,6 @@ import (
 	"github.com/gunnarsen-visual/veclog/internal/gateway/apierror"
 	"github.com/gunnarsen-visual/veclog/internal/gateway/backend"
 )
-
-// notificationTimeout lets a call reach a gateway without a lease, which probably cannot answer it.
-const notificationTimeout = 500 * time.Millisecond
 
 func (a *administrator) dropCollection(ctx context.Context, request *veclogv1.DropCollectionRequest) (*veclogv1.DropCollectionResponse, error) {
 	if !backend.CollectionNamePattern.MatchString(request.Name) {
@@ -74,7 +70,7 @@ func (a *administrator) syncGateways(ctx context.Context, snapshot *metastore.Sn
 		calls.Go(func() error {
 			timeout := backend.CatalogSyncTimeout
 			if !snapshot.LiveNodes[name] {
-				timeout = notificationTimeout
+				timeout = backend.NotificationTimeout
 			}
 			ctx, cancel := context.WithTimeout(ctx, timeout)
 			defer cancel()

@@ -18,7 +18,7 @@ import (
 const maxPrintedViolations = 50
 
 func main() {
-	config := audit.Config{HasFaults: true}
+	config := audit.Config{}
 	pflag.StringSliceVar(&config.GRPCAddresses, "grpc-address", nil, "gRPC addresses of the gateways; without any, only check --history")
 	pflag.StringSliceVar(&config.HTTPAddresses, "http-address", nil, "HTTP addresses of the gateways")
 	pflag.StringVar(&config.Python, "python", "", "Python interpreter that can import veclog")
