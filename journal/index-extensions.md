@@ -42,7 +42,7 @@ Other entries are copied into a second set of lists. Sharing the unchanged lists
 
 ## Detection
 
-A cumulative sum over 512 sampled rows every half second, so the write path has no counter. Of held-out rows of the old topics, 0.2% had a relative residual above 1.28 (768-d) and 1.64 (64-d).
+A cumulative sum over 256 sampled rows four times a second, so the write path has no counter. Of held-out rows of the old topics, 0.2% had a relative residual above 1.28 (768-d) and 1.64 (64-d).
 Of the new topic, 99% had one above 33 and 1.48. At 32 dimensions and 30,000 rows only half of the topic are outliers, and training on those alone scans about 10% more at equal recall than a retraining.
 
 ## Mistakes

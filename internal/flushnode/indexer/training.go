@@ -7,7 +7,6 @@ import (
 	"math/rand/v2"
 	"time"
 
-	"github.com/gunnarsen-visual/veclog/internal/base/parallel"
 	"github.com/gunnarsen-visual/veclog/internal/cluster/node/processors"
 	"github.com/gunnarsen-visual/veclog/internal/cluster/rpc/metapb"
 	"github.com/gunnarsen-visual/veclog/internal/format/manifest"
@@ -51,20 +50,19 @@ func (c *Collection) trainCodebook(ctx context.Context, index *metapb.Index) (tr
 		return trainingResult{}, err
 	}
 	// Without a codebook, exact searches may leave no core idle.
-	workers := parallel.Workers{Count: c.workerCount}
+	workers := processors.NewLowPriorityWorkers(c.workerCount)
 	if index.Codebook != nil {
-		workers = parallel.Workers{Count: c.CoreCount, Acquire: processors.AcquireIdleCore}
+		workers.Count, workers.Acquire = c.CoreCount, processors.AcquireIdleCore
 	}
 	liveRowCount := cmp.Or(int64(index.TrainingRequest.LiveRowCount), sealedRowCount)
 	space := vector.Space{Dimension: int(c.schema.Dimension), Metric: vector.Metric(c.schema.Metric)}
 	for liveRowCount > 0 {
 		listCount, sampleRowCount := chooseTrainingSize(space, liveRowCount, c.MemoryLimit/4)
 		trainer := ivf.NewTrainer(space, listCount, rand.Uint64())
-		trainer.Acquire = workers.Acquire
 		addedRowCount, readErr := c.readSample(ctx, manifests, int64(sampleRowCount), workers, trainer.AddRow)
 		if 2*addedRowCount >= int64(sampleRowCount) {
 			result := trainingResult{liveRowCount: liveRowCount, sampleRowCount: addedRowCount, sampleTime: time.Now()}
-			result.codebook, err = trainer.Train(ctx, workers.Count)
+			result.codebook, err = trainer.TrainOnWorkers(ctx, workers)
 			return result, err
 		}
 		if err := cmp.Or(readErr, sealErr); err != nil {

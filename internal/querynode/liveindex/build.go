@@ -26,11 +26,11 @@ const maxYieldTime = 2 * time.Second
 
 var errShardUnloaded = errors.New("the shard's replica is being replaced")
 
-// getBuildWorkers returns workers that take the idle cores, and those of getSlots, whose result may be nil.
-func (n *Node) getBuildWorkers(getSlots func() *semaphore.Weighted) parallel.Workers {
+// getBuildWorkers returns workers that take the idle cores, and slots, which may be nil.
+func (n *Node) getBuildWorkers(slots *semaphore.Weighted) parallel.Workers {
 	workers := processors.NewLowPriorityWorkers(processors.GetComputeWorkerCount())
 	workers.Acquire = func(ctx context.Context) (release func(), err error) {
-		if slots := getSlots(); slots != nil {
+		if slots != nil {
 			return acquireSlotOrIdleCore(ctx, slots)
 		}
 		// Even the least share of the idle cores would prolong a backlog of searches.
@@ -67,15 +67,16 @@ func acquireSlotOrIdleCore(ctx context.Context, slots *semaphore.Weighted) (rele
 	return releaseSlot, nil
 }
 
-// getBuildSlots returns nil unless searches are slow without g, and so may leave no core idle.
-func (g *generation) getBuildSlots() *semaphore.Weighted {
-	switch serving := g.collection.serving.Load(); {
+// chooseBuildWorkers takes more than the idle cores only if searches are slow without g, and so may leave none.
+func (g *generation) chooseBuildWorkers() parallel.Workers {
+	c := g.collection
+	switch serving := c.serving.Load(); {
 	case serving == nil || serving == g:
-		return g.collection.buildSlots
+		return c.getBuildWorkers(c.buildSlots)
 	case serving.id == g.id:
-		return g.collection.getExtensionSlots(serving.lists.CountEntriesFrom(g.findSharedLayer(serving).ListCount()))
+		return c.getExtensionWorkers(serving.lists.CountEntriesFrom(g.findSharedLayer(serving).ListCount()))
 	}
-	return nil
+	return c.getBuildWorkers(nil)
 }
 
 // addMissingShards adds the shards that were loaded before the generation existed.
@@ -101,7 +102,7 @@ func (g *generation) buildShards(shards []*Shard) {
 			builds = append(builds, build)
 		}
 	}
-	workers := g.collection.getBuildWorkers(g.getBuildSlots)
+	workers := g.chooseBuildWorkers()
 	// A copy has only a last pass: it shares the encoding of arriving rows with its source, which catching up could not.
 	source := g.findCopySource()
 	if source != nil {
@@ -117,7 +118,7 @@ func (g *generation) buildShards(shards []*Shard) {
 		}
 		isLast, previousCount = source != nil || count <= finalBacklogCount || count > maxBacklogRatio*previousCount || g.ctx.Err() != nil, count
 		// A worker waits for its turns inside a shard, so these take none for the shard itself.
-		processors.NewLowPriorityWorkers(workers.Count).ForEach(len(builds), func(index int) { builds[index].runPass(g.ctx, workers, isLast) })
+		parallel.Workers{Count: workers.Count, Prepare: workers.Prepare}.ForEach(len(builds), func(index int) { builds[index].runPass(g.ctx, workers, isLast) })
 	}
 }
 

@@ -43,7 +43,7 @@ func TestOnlyUrgentBuildsIgnoreABacklogOfReads(t *testing.T) {
 		runTurn := func(slots *semaphore.Weighted) error {
 			ctx, cancel := context.WithTimeout(t.Context(), maxYieldTime-time.Millisecond)
 			defer cancel()
-			return node.getBuildWorkers(func() *semaphore.Weighted { return slots }).RunTurn(ctx, func() error { return nil })
+			return node.getBuildWorkers(slots).RunTurn(ctx, func() error { return nil })
 		}
 		require.NoError(t, runTurn(semaphore.NewWeighted(1)))
 		require.ErrorIs(t, runTurn(nil), context.DeadlineExceeded)

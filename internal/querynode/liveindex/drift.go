@@ -16,8 +16,8 @@ import (
 )
 
 const (
-	driftCheckInterval = 500 * time.Millisecond
-	driftSampleCount   = 512
+	driftCheckInterval = 250 * time.Millisecond
+	driftSampleCount   = 256
 	// A row is an outlier if its relative residual exceeds maxRelativeResidual, or if its list is larger than the mean
 	// of the base by one of the size ratios and listSizeSlack. An extension can be replaced cheaply, so it has the lower ratio.
 	maxRelativeResidual   = 1.3

@@ -7,8 +7,6 @@ import (
 	"slices"
 	"time"
 
-	"golang.org/x/sync/semaphore"
-
 	"github.com/gunnarsen-visual/veclog/internal/base/parallel"
 	"github.com/gunnarsen-visual/veclog/internal/base/wait"
 	"github.com/gunnarsen-visual/veclog/internal/cluster/feature"
@@ -57,12 +55,13 @@ func (g *generation) findSharedLayer(other *generation) *ivf.Codebook {
 	return g.codebook.ListLayers()[countSharedIDs(other.extensionIDs, g.extensionIDs)]
 }
 
-// getExtensionSlots gives more cores to the first extension of a topic, which is small and urgent.
-func (n *Node) getExtensionSlots(rowCount int) *semaphore.Weighted {
+// getExtensionWorkers returns the workers of an extension for rowCount rows. The first one of a topic is small, and the
+// searches that wait for it may saturate the machine, so it has more cores and a higher priority than they do.
+func (n *Node) getExtensionWorkers(rowCount int) parallel.Workers {
 	if rowCount <= maxUrgentRowCount {
-		return n.buildSlots
+		return parallel.Workers{Count: getUrgentWorkers().Count, Acquire: func(ctx context.Context) (func(), error) { return acquireSlotOrIdleCore(ctx, n.buildSlots) }}
 	}
-	return n.extensionSlots
+	return n.getBuildWorkers(n.extensionSlots)
 }
 
 // hasExtensionsOf reports whether g has exactly the extensions that metadata lists for its base.
@@ -149,8 +148,7 @@ func (g *generation) sampleLayers(kept *ivf.Codebook, count int) rowSample {
 // addExtension trains and publishes an extension for the outliers of window, of which there are about excessCount too many.
 func (g *generation) addExtension(ctx context.Context, window logWindow, excessCount float64) error {
 	c, startTime := g.collection, time.Now()
-	rowCount := excessCount
-	workers := c.getBuildWorkers(func() *semaphore.Weighted { return c.getExtensionSlots(int(rowCount)) })
+	workers := c.getExtensionWorkers(int(excessCount))
 	_, sampleCount := g.chooseExtensionSize(excessCount)
 	outliers, err := g.findOutliers(ctx, window, int(min(float64(sampleCount)*window.countPositions()/excessCount, maxWindowSampleCount)), workers)
 	if err != nil || outliers.excessCount < minExcessCount/2 {
@@ -158,7 +156,7 @@ func (g *generation) addExtension(ctx context.Context, window logWindow, excessC
 	}
 	keptCount := g.chooseKeptLayerCount(outliers)
 	kept := g.codebook.ListLayers()[keptCount-1]
-	rowCount = float64(g.lists.CountEntriesFrom(kept.ListCount()))
+	rowCount := float64(g.lists.CountEntriesFrom(kept.ListCount()))
 	for s, lists := range outliers.lists {
 		// The sample of the replaced layers stands for their outliers too.
 		var positions []uint64
@@ -169,14 +167,14 @@ func (g *generation) addExtension(ctx context.Context, window logWindow, excessC
 		}
 		outliers.rows[s], rowCount = positions, rowCount+outliers.weight*float64(len(positions))
 	}
+	workers = c.getExtensionWorkers(int(rowCount))
 	listCount, sampleCount := g.chooseExtensionSize(rowCount)
 	samples := []rowSample{outliers.rows, g.sampleLayers(kept, sampleCount)}
 	trainer := kept.NewExtensionTrainer(min(listCount, (samples[0].countRows()+samples[1].countRows())/sampleRowsPerList), rand.Uint64())
 	if err := c.visitVectors(ctx, parallel.Workers{}, samples, trainer.AddRow); err != nil {
 		return err
 	}
-	trainer.Acquire = workers.Acquire
-	trained, err := trainer.Train(ctx, workers.Count)
+	trained, err := trainer.TrainOnWorkers(ctx, workers)
 	if err != nil {
 		return err
 	}

@@ -154,10 +154,13 @@ func (s *Shard) addRebuiltRowsLocked(ctx context.Context, g *generation, view *r
 			return err
 		}
 	}
-	rows := backlog{start: m.lastCovered.Load(), end: view.Applied()}
+	rows, workers := backlog{start: m.lastCovered.Load(), end: view.Applied()}, s.collection.getBuildWorkers(s.collection.buildSlots)
 	for rows.start < rows.end {
-		m.loadNextFile(ctx, view, &rows)
-		if err := m.encodeNextRows(ctx, view, &rows); err != nil {
+		if m.loadNextFile(ctx, view, &rows); rows.start == rows.fileEnd {
+			continue
+		}
+		// The node may be answering searches for its other shards.
+		if err := workers.RunTurn(ctx, func() error { return m.encodeNextRows(ctx, view, &rows) }); err != nil {
 			s.removeMembersLocked(func(other *member) bool { return other == m })
 			return err
 		}

@@ -58,9 +58,6 @@ func chooseGroupCount(listCount int) int {
 
 // Trainer collects sample rows and trains one codebook. It is not safe for concurrent use.
 type Trainer struct {
-	// Acquire is nil, or admits each batch of the work of Train.
-	Acquire func(context.Context) (release func(), err error)
-
 	space     vector.Space
 	listCount int
 	seed      uint64
@@ -79,6 +76,11 @@ func (t *Trainer) AddRow(v []float32) { t.sample.addRow(v) }
 
 // Train consumes the sample. The result does not depend on workerCount.
 func (t *Trainer) Train(ctx context.Context, workerCount int) (*Codebook, error) {
+	return t.TrainOnWorkers(ctx, processors.NewLowPriorityWorkers(workerCount))
+}
+
+// TrainOnWorkers is Train with the caller's priority and pacing.
+func (t *Trainer) TrainOnWorkers(ctx context.Context, workers parallel.Workers) (*Codebook, error) {
 	sample := t.sample
 	t.sample.hashes, t.sample.rows, t.sample.origins, t.sample.pending = map[uint64]struct{}{}, nil, nil, nil
 	if sample.storePendingRows(); len(sample.rows) == 0 {
@@ -90,8 +92,6 @@ func (t *Trainer) Train(ctx context.Context, workerCount int) (*Codebook, error)
 		sample.addRow(slices.Repeat([]float32{1}, t.space.Dimension))
 		sample.storePendingRows()
 	}
-	workers := processors.NewLowPriorityWorkers(workerCount)
-	workers.Acquire = t.Acquire
 	order := rand.New(rand.NewPCG(t.seed, 1)).Perm(len(sample.rows))
 	transform := t.fitTransform(&sample, order[:min(len(order), centerRowCount)])
 	rows, err := mapSample(ctx, workers, &transform, &sample, order)
