@@ -136,26 +136,26 @@ func (c *groupCollector[Hit]) addRound(candidates []Hit, getAttributes func(Hit)
 }
 
 // groupRounds is the rounds of one grouped search of the lists.
+//
+// The first is an ordinary search, which suffices for small groups. The second limits the hits of each group itself. If that finds too
+// few groups nearby, ordinary rounds follow, whose summaries exclude more groups from the scan each time.
 type groupRounds struct {
 	*groupCollector[replica.Hit]
 	search *liveindex.Search
 	// filterSelector belongs to query.Accept.
 	query          postings.Query
 	filterSelector *attributeindex.Selector
-	isApproximate  bool
+	// round is that of the latest call of search. It excludes excludedCount groups.
+	round         postings.Query
+	excludedCount int
+	// Only ordinary rounds give an exact result, and support max_distance.
+	isApproximate, hasTooFewGroups bool
 }
 
-// findHits is liveindex.Search.FindHits. A further call, with a greater topK, keeps the groups that are full.
+// findHits is liveindex.Search.FindHits. A further call, with a greater topK, continues the search.
 func (r *groupRounds) findHits(ctx context.Context, topK int) (_ postings.Result, isAnswered bool, _ error) {
 	for r.raiseTopK(topK); ; {
-		round := r.query
-		if round.TopK = r.fetchCount; len(r.fullGroups) > 0 {
-			round.Summaries = attributeindex.Intersect(r.filterSelector, r.buildSelector()).NewSummaryFilter()
-			round.Accept = func(row replica.StoredRow) bool {
-				return !r.isExcluded(row.GetAttributes()) && (r.query.Accept == nil || r.query.Accept(row))
-			}
-		}
-		result, isAnswered, err := r.search.FindHits(ctx, round)
+		result, isAnswered, err := r.runRound(ctx)
 		if isAnswered {
 			// Corruption could move a row into a full group.
 			err = new(replica.RowVerifier).VerifyHits(result.Hits)
@@ -164,8 +164,53 @@ func (r *groupRounds) findHits(ctx context.Context, topK int) (_ postings.Result
 			return postings.Result{}, false, err
 		}
 		r.isApproximate = r.isApproximate || !result.IsExact
-		if hits, isComplete := r.addRound(result.Hits, replica.Hit.GetAttributes, compareHits); isComplete {
+		if result.HasTooFewGroups {
+			r.hasTooFewGroups, r.round.Vector = true, nil
+		} else if r.round.Grouping != nil {
+			hits := slices.Concat(r.finalHits, result.Hits)
+			slices.SortFunc(hits, compareHits)
+			return postings.Result{Hits: hits}, true, nil
+		} else if hits, isComplete := r.addRound(result.Hits, replica.Hit.GetAttributes, compareHits); isComplete {
 			return postings.Result{Hits: hits, IsExact: !r.isApproximate}, true, nil
 		}
 	}
+}
+
+func (r *groupRounds) runRound(ctx context.Context) (_ postings.Result, isAnswered bool, _ error) {
+	findHits := r.search.DeepenHits
+	if r.round.Vector == nil || r.excludedCount < len(r.fullGroups) {
+		findHits, r.round, r.excludedCount = r.search.FindHits, r.buildRound(), len(r.fullGroups)
+	}
+	if r.round.TopK = r.fetchCount; r.round.Grouping != nil {
+		r.round.TopK = r.countMissingHits()
+	}
+	return findHits(ctx, r.round)
+}
+
+func (r *groupRounds) buildRound() postings.Query {
+	round := r.query
+	if len(r.fullGroups) == 0 {
+		return round
+	}
+	selector := r.buildSelector()
+	round.Summaries = attributeindex.Intersect(r.filterSelector, selector).NewSummaryFilter()
+	round.Accept = func(row replica.StoredRow) bool {
+		return !r.isExcluded(row.GetAttributes()) && (r.query.Accept == nil || r.query.Accept(row))
+	}
+	if r.isApproximate && !r.hasTooFewGroups && round.MaxDistance == nil {
+		round.Grouping = &postings.Grouping{
+			Size: r.size, SummaryKeys: r.listSummaryKeys(),
+			AppendGroup: func(buffer []byte, row replica.StoredRow) []byte { return r.appendGroup(buffer, row.GetAttributes()) },
+		}
+	}
+	return round
+}
+
+// listSummaryKeys returns the hashed columns from which appendGroup reads.
+func (g *grouping) listSummaryKeys() []attributeindex.SummaryKey {
+	keys := []attributeindex.SummaryKey{attributeindex.NewHashKey(g.name)}
+	if g.nestedPath != nil {
+		keys = append(keys, attributeindex.NewHashKey(attributeindex.GetColumnName(g.nestedPath)))
+	}
+	return keys
 }
