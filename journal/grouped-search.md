@@ -38,6 +38,32 @@ always fetching four times as many. That fetches 15 rows instead of 160 in the s
 
 Recall of 300 grouped top-10 searches in `TestResultPages` was 0.996 and 0.997, at a target of 0.95.
 
+## Groups that correlate with the vectors
+
+With a topic as the group, recall was 0.56-0.83, and 0.28-0.86 in the clustered cells of `veclog bench recall`: every round after the first has a filter that excludes the nearest lists. The new
+[stopping rules](index-stopping.md) raised that to 0.945-0.973. A group's best row is still missed more often than a round's average row, so later rounds now allow half as many misses.
+
+A limit for each group inside the search was then built and compared (commit "postings: limit the hits of each group inside the search"). After an ordinary first round, it rescored matches in the
+order of their estimates, and dropped by their summaries those that their own group outranked. Each cell has the recall, the rows rescored and the query nodes' CPU time in ms, on 200,000 rows and
+two pairs. The load average was 100 to 230, so times vary by half. The third column has 200 queries, and the others 500.
+
+| Cell | Rounds | Limit in the search | Rounds with half the misses; kept | Ungrouped, ms |
+|---|---|---|---|---|
+| Clustered, top 10 | 0.973, 2,096, 9.7 | 0.977, 1,073, 11 | 0.991, 2,578, 13 | 1.3-2.9 |
+| Clustered, top 100 of 300 topics | 0.945, 26,923, 95 | 0.987, 8,415, 56 | 0.979, 26,912, 96 | 2.6 |
+| Inside a shoot, top 10 | 0.996, 903, 5.7 | 0.994, 706, 5.8 | 0.996, 989, 6.1 | 2.0 |
+| Inside a shoot, top 100 | 0.992, 4,025, 16 | 0.984, 2,844, 13 | 0.999, 4,510, 17 | 3.1 |
+| Shoots of a new topic, top 100 | 0.999, 14,699, 74 | 0.997, 12,006, 68 | 0.999, 17,811, 84 | 7.8 |
+| Real, top 10 | 0.986, 331, 3.7 | 0.986, 333, 3.1 | 0.988, 336, 3.4 | 2.1 |
+| Real, fresh shoots, top 100 | 0.984, 4,795, 20 | 0.957, 3,222, 18 | 0.982, 5,676, 23 | 3.6 |
+
+It was up to twice as fast, but brought none of the costly cells near five times the ungrouped cost: the hundredth topic is about as far as all others, so every list must be scanned. It also needed 400 lines
+and stopping rules of its own, which missed the target (0.947) one step below the setting shown, and it kept the rounds for searches with few groups. It was removed.
+
+A query from a new topic is about equally far from all old topics, and their codes cannot order them. Both designs then became an exact search, at 400-800 ms. Subtracting the error that all groups share did not prevent that.
+
+Exact searches do limit each group inside their second scan, which needs no stopping rule. They make two scans instead of up to `top_k`. The gain was not measured by itself.
+
 ## Batches
 
 A batch is 64 concurrent searches on the gateway with one plan. The search stream already packs them into few messages, and a query

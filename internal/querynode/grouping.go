@@ -22,6 +22,9 @@ const (
 	fetchMargin      = 1.5
 	maxFetchGrowth   = 4
 	maxFetchCount    = 2 * limits.MaxTopK
+	// laterRoundMissFactor scales the misses that a search of the lists may have after its first round. The best row of a
+	// group that has few rows in a round is missed more often than the round's average row.
+	laterRoundMissFactor = 0.5
 )
 
 func getFirstFetchCount(topK int) int { return min(firstFetchFactor*topK, maxFetchCount) }
@@ -136,26 +139,26 @@ func (c *groupCollector[Hit]) addRound(candidates []Hit, getAttributes func(Hit)
 }
 
 // groupRounds is the rounds of one grouped search of the lists.
-//
-// The first is an ordinary search, which suffices for small groups. The second limits the hits of each group itself. If that finds too
-// few groups nearby, ordinary rounds follow, whose summaries exclude more groups from the scan each time.
 type groupRounds struct {
 	*groupCollector[replica.Hit]
 	search *liveindex.Search
 	// filterSelector belongs to query.Accept.
 	query          postings.Query
 	filterSelector *attributeindex.Selector
-	// round is that of the latest call of search. It excludes excludedCount groups.
+	// round is that of the latest call of search, or zero.
 	round         postings.Query
-	excludedCount int
-	// Only ordinary rounds give an exact result, and support max_distance.
-	isApproximate, hasTooFewGroups bool
+	isApproximate bool
 }
 
-// findHits is liveindex.Search.FindHits. A further call, with a greater topK, continues the search.
+// findHits is liveindex.Search.FindHits. A further call, with a greater topK, continues the last round.
 func (r *groupRounds) findHits(ctx context.Context, topK int) (_ postings.Result, isAnswered bool, _ error) {
-	for r.raiseTopK(topK); ; {
-		result, isAnswered, err := r.runRound(ctx)
+	findHits := r.search.DeepenHits
+	if r.raiseTopK(topK); r.round.Vector == nil {
+		findHits, r.round = r.search.FindHits, r.query
+	}
+	for ; ; findHits = r.search.FindHits {
+		r.round.TopK = r.fetchCount
+		result, isAnswered, err := findHits(ctx, r.round)
 		if isAnswered {
 			// Corruption could move a row into a full group.
 			err = new(replica.RowVerifier).VerifyHits(result.Hits)
@@ -164,53 +167,18 @@ func (r *groupRounds) findHits(ctx context.Context, topK int) (_ postings.Result
 			return postings.Result{}, false, err
 		}
 		r.isApproximate = r.isApproximate || !result.IsExact
-		if result.HasTooFewGroups {
-			r.hasTooFewGroups, r.round.Vector = true, nil
-		} else if r.round.Grouping != nil {
-			hits := slices.Concat(r.finalHits, result.Hits)
-			slices.SortFunc(hits, compareHits)
-			return postings.Result{Hits: hits}, true, nil
-		} else if hits, isComplete := r.addRound(result.Hits, replica.Hit.GetAttributes, compareHits); isComplete {
+		isFirstRound := len(r.fullGroups) == 0
+		if hits, isComplete := r.addRound(result.Hits, replica.Hit.GetAttributes, compareHits); isComplete {
 			return postings.Result{Hits: hits, IsExact: !r.isApproximate}, true, nil
 		}
-	}
-}
-
-func (r *groupRounds) runRound(ctx context.Context) (_ postings.Result, isAnswered bool, _ error) {
-	findHits := r.search.DeepenHits
-	if r.round.Vector == nil || r.excludedCount < len(r.fullGroups) {
-		findHits, r.round, r.excludedCount = r.search.FindHits, r.buildRound(), len(r.fullGroups)
-	}
-	if r.round.TopK = r.fetchCount; r.round.Grouping != nil {
-		r.round.TopK = r.countMissingHits()
-	}
-	return findHits(ctx, r.round)
-}
-
-func (r *groupRounds) buildRound() postings.Query {
-	round := r.query
-	if len(r.fullGroups) == 0 {
-		return round
-	}
-	selector := r.buildSelector()
-	round.Summaries = attributeindex.Intersect(r.filterSelector, selector).NewSummaryFilter()
-	round.Accept = func(row replica.StoredRow) bool {
-		return !r.isExcluded(row.GetAttributes()) && (r.query.Accept == nil || r.query.Accept(row))
-	}
-	if r.isApproximate && !r.hasTooFewGroups && round.MaxDistance == nil {
-		round.Grouping = &postings.Grouping{
-			Size: r.size, SummaryKeys: r.listSummaryKeys(),
-			AppendGroup: func(buffer []byte, row replica.StoredRow) []byte { return r.appendGroup(buffer, row.GetAttributes()) },
+		if isFirstRound {
+			r.search.ScaleMissRate(laterRoundMissFactor)
 		}
+		r.round.Summaries = attributeindex.Intersect(r.filterSelector, r.buildSelector()).NewSummaryFilter()
+		r.round.Accept = r.acceptRow
 	}
-	return round
 }
 
-// listSummaryKeys returns the hashed columns from which appendGroup reads.
-func (g *grouping) listSummaryKeys() []attributeindex.SummaryKey {
-	keys := []attributeindex.SummaryKey{attributeindex.NewHashKey(g.name)}
-	if g.nestedPath != nil {
-		keys = append(keys, attributeindex.NewHashKey(attributeindex.GetColumnName(g.nestedPath)))
-	}
-	return keys
+func (r *groupRounds) acceptRow(row replica.StoredRow) bool {
+	return !r.isExcluded(row.GetAttributes()) && (r.query.Accept == nil || r.query.Accept(row))
 }

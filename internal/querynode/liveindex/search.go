@@ -84,6 +84,11 @@ func (s *Search) GetHitShare(topK int) float64 {
 	return share * float64(mergedTopK) / float64(topK)
 }
 
+// ScaleMissRate multiplies the share of the neighbors that further results may miss by factor.
+func (s *Search) ScaleMissRate(factor float64) {
+	s.targetRecall = min(1-float64(factor*(1-s.targetRecall)), maxTargetRecall)
+}
+
 // FindHits needs HasLists. Its result is valid until the next call, and its rows until End. It is absent unless isAnswered,
 // because the search has too many candidates for the plan. It chooses the TargetRecall and MaxCandidateCount of query.
 func (s *Search) FindHits(ctx context.Context, query postings.Query) (_ postings.Result, isAnswered bool, _ error) {

@@ -51,7 +51,6 @@ func (f *matchFinder) startQuery(views Views, query *Query) {
 func (f *matchFinder) finishQuery() {
 	clear(f.matches)
 	clear(f.newMatches)
-	f.refiner.groups = nil
 	f.views, f.query, f.matches, f.newMatches = nil, nil, f.matches[:0], f.newMatches[:0]
 }
 

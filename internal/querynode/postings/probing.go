@@ -56,29 +56,12 @@ type prober struct {
 func (p *prober) startQuery(ctx context.Context, views Views, query *Query) error {
 	p.finder.startQuery(views, query)
 	p.samples, p.novelty = p.samples[:0], math.Log(min(p.finder.refiner.scanner.query.GetRelativeResidual(), maxRelativeResidual))
-	if query.Grouping != nil {
-		p.finder.scanLists(initialProbeCount)
-		return ctx.Err()
-	}
 	return p.scanLists(ctx, initialProbeCount)
 }
 
 // getEffort is 0 for the default target and a known topic, and grows by 1 when the allowed misses fall e times.
 func (p *prober) getEffort() float64 {
 	return math.Log(referenceMissRate/(1-p.finder.query.TargetRecall)) + float64(noveltyEffort*p.novelty)
-}
-
-func (p *prober) getRequiredEvidence() float64 {
-	effort := p.getEffort()
-	if p.finder.query.Accept != nil {
-		// The filter may exclude the rows of an unknown topic that share the query's lists, and no list hints at the others.
-		effort += float64(filterNoveltyEffort * p.novelty)
-	}
-	return probeEvidence + max(upperProbeSlope*effort, lowerProbeSlope*effort)
-}
-
-func growProbeCount(probeCount int, growth float64) int {
-	return int(math.Ceil(float64(probeCount) * min(max(growth, minProbeGrowth), maxProbeGrowth)))
 }
 
 // scanLists extends the scanned prefix to probeCount lists, and samples the new ones.
@@ -116,10 +99,12 @@ func (p *prober) widenProbes(ctx context.Context, hitCount, neededCount int) err
 	finder, scanner := &p.finder, &p.finder.refiner.scanner
 	sampleCount := max(neededCount, rankSampleCount)
 	requiredCount := max(hitCount, sampleCount)
+	effort := p.getEffort()
 	if finder.query.Accept != nil {
-		requiredCount = max(requiredCount, minMatchCount)
+		// The filter may exclude the rows of an unknown topic that share the query's lists, and no list hints at the others.
+		requiredCount, effort = max(requiredCount, minMatchCount), effort+float64(filterNoveltyEffort*p.novelty)
 	}
-	requiredEvidence := p.getRequiredEvidence()
+	requiredEvidence := probeEvidence + max(upperProbeSlope*effort, lowerProbeSlope*effort)
 	for !scanner.hasScannedAllLists() {
 		matches, err := finder.findMatches(ctx, sampleCount)
 		if err != nil {
@@ -137,7 +122,7 @@ func (p *prober) widenProbes(ctx context.Context, hitCount, neededCount int) err
 			}
 			growth = float64(requiredCount+1) / float64(matchCount+1)
 		}
-		if err := p.scanLists(ctx, growProbeCount(scanner.probeCount, growth)); err != nil {
+		if err := p.scanLists(ctx, int(math.Ceil(float64(scanner.probeCount)*min(max(growth, minProbeGrowth), maxProbeGrowth)))); err != nil {
 			return err
 		}
 	}

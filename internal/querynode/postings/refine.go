@@ -26,8 +26,6 @@ type refinedRow struct {
 type refiner struct {
 	scanner  listScanner
 	selector candidateSelector
-	// groups is nil without a grouping.
-	groups *groupSet
 	// estimates[i] is that of rows[i], or noEstimate once it is taken. Its length is a multiple of ivf.BlockRowCount.
 	estimates []float32
 	rows      []refinedRow
@@ -37,9 +35,7 @@ type refiner struct {
 }
 
 func (r *refiner) startQuery(query *Query) {
-	if r.scanner.startQuery(query); query.Grouping != nil {
-		r.groups = newGroupSet()
-	}
+	r.scanner.startQuery(query.Vector, query.Summaries)
 	r.estimates, r.rows, r.completeCount, r.completeThrough = r.estimates[:0], r.rows[:0], 0, infinity
 }
 
@@ -56,11 +52,6 @@ func (r *refiner) takeCandidates(count int, limit float32) (taken []candidate, t
 		}
 		taken, r.completeThrough = r.selector.takeCandidates(r.scanner.estimates[start:], batchSize, threshold)
 		r.completeCount = len(r.scanner.estimates)
-		if r.groups != nil {
-			taken = slices.DeleteFunc(taken, func(row candidate) bool {
-				return r.groups.isSummaryOutranked(r.scanner.groupSummaries[start+row.getIndex()], row.getEstimate())
-			})
-		}
 		r.refineCandidates(taken, start/ivf.BlockRowCount)
 	}
 }

@@ -23,7 +23,6 @@ type loadedList struct {
 	rowCount int
 	pages    []page
 	columns  [][]uint64
-	state    *listState
 }
 
 // scannedBlock describes ivf.BlockRowCount consecutive estimates.
@@ -56,9 +55,6 @@ type listScanner struct {
 	blocks     []scannedBlock
 	// estimates is NaN for a row that is not selectable, or has been taken as a candidate.
 	estimates []float32
-	// grouping may be nil. Otherwise groupSummaries[i] belongs to estimates[i], and is 0 if it is unknown.
-	grouping       *Grouping
-	groupSummaries []uint64
 	// ownRows have the entry of the query itself.
 	ownRows []reference
 
@@ -70,9 +66,9 @@ type listScanner struct {
 	touchedSum byte
 }
 
-func (s *listScanner) startQuery(query *Query) {
-	s.query.Prepare(query.Vector)
-	s.filter, s.grouping, s.probeCount, s.groupSummaries = query.Summaries, query.Grouping, 0, s.groupSummaries[:0]
+func (s *listScanner) startQuery(vector []float32, filter *attributeindex.SummaryFilter) {
+	s.query.Prepare(vector)
+	s.filter, s.probeCount = filter, 0
 	s.blocks, s.estimates, s.ownRows = s.blocks[:0], s.estimates[:0], s.ownRows[:0]
 }
 
@@ -128,7 +124,6 @@ func (s *listScanner) loadLists(indexes []uint32) {
 	lists := s.loadedLists[:len(indexes)]
 	for index := range lists {
 		lists[index].rowCount, lists[index].pages = int(states[index].rowCount.Load()), states[index].pages
-		lists[index].state = states[index]
 	}
 	for index := range lists {
 		if lists[index].rowCount > 0 && lists[index].pages[0].start != nil {
@@ -183,32 +178,12 @@ func (s *listScanner) addRuns(loaded *loadedList, rank int, layer uint8) {
 				continue
 			}
 			s.blocks = append(s.blocks, scannedBlock{current, uint32(rank), uint16(pageMask), uint8(block * ivf.BlockRowCount), layer})
-			if s.grouping != nil {
-				s.addGroupSummaries(loaded, pageIndex*pageRowCount+block*ivf.BlockRowCount)
-			}
 			if runLength++; runLength == 1 {
 				s.runs = append(s.runs, blockRun{rank: rank})
 			}
 			s.runs[len(s.runs)-1].data = layout.getBlocks(current, block+1-runLength, runLength)
 		}
 	}
-}
-
-// addGroupSummaries appends those of the block at firstRow of a list.
-func (s *listScanner) addGroupSummaries(loaded *loadedList, firstRow int) {
-	var summaries [ivf.BlockRowCount]uint64
-	for keyIndex, key := range s.grouping.SummaryKeys {
-		column := loaded.state.findSummaries(key)
-		for index := range summaries {
-			// Rows beyond rowCount are being written.
-			if row := firstRow + index; row >= min(loaded.rowCount, len(column)) || column[row] == 0 || keyIndex > 0 && summaries[index] == 0 {
-				summaries[index] = 0
-			} else {
-				summaries[index] ^= column[row]
-			}
-		}
-	}
-	s.groupSummaries = append(s.groupSummaries, summaries[:]...)
 }
 
 func (s *listScanner) takeOwnRows(scanned *scannedBlock) {

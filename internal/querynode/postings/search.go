@@ -40,8 +40,6 @@ type Query struct {
 	// Accept is nil, or the filter. Summaries is nil, or excludes only rows that Accept rejects.
 	Accept    func(replica.StoredRow) bool
 	Summaries *attributeindex.SummaryFilter
-	// Grouping may be nil. It excludes MaxDistance and HitShare.
-	Grouping *Grouping
 	// MaxCandidateCount bounds the live rows that the search reads, and so its memory and its calls of Accept.
 	MaxCandidateCount int
 	// Yield is nil, or is called between steps of the search. It may wait while other searches run.
@@ -63,8 +61,6 @@ type Result struct {
 	// IsExact means that every live row that passes the filter was rescored.
 	IsExact                                                        bool
 	ProbeCount, ScannedRowCount, RefinedRowCount, RescoredRowCount int
-	// HasTooFewGroups replaces the hits of a grouped search that would have to scan too many lists.
-	HasTooFewGroups bool
 }
 
 // DistanceFunc writes the exact distance from query to each of vectors.
@@ -93,7 +89,7 @@ func (l *Lists) NewSearcher(computeDistances DistanceFunc) *Searcher {
 // GetByteCount returns the memory of the buffers that grow with a search.
 func (s *Searcher) GetByteCount() int {
 	refiner := &s.finder.refiner
-	return getCapacitySize(refiner.scanner.estimates) + getCapacitySize(refiner.scanner.blocks) + getCapacitySize(refiner.scanner.groupSummaries) + getCapacitySize(refiner.rows) +
+	return getCapacitySize(refiner.scanner.estimates) + getCapacitySize(refiner.scanner.blocks) + getCapacitySize(refiner.rows) +
 		getCapacitySize(s.finder.matches) + getCapacitySize(s.finder.newMatches) + getCapacitySize(s.ownMatches) + getCapacitySize(s.hits)
 }
 
@@ -116,9 +112,6 @@ func (s *Searcher) Search(ctx context.Context, views Views, query *Query) (Resul
 // Deepen continues the previous search, which must have succeeded. query differs from that search's only in TopK, HitShare
 // and MaxCandidateCount. The counts of the result include the earlier work.
 func (s *Searcher) Deepen(ctx context.Context, query *Query) (Result, error) {
-	if query.Grouping != nil {
-		return s.deepenGroups(ctx, query)
-	}
 	finder, scanner := &s.finder, &s.finder.refiner.scanner
 	finder.query, s.hits = query, s.hits[:0]
 	s.addHits(finder.matches, true)
@@ -141,14 +134,9 @@ func (s *Searcher) Deepen(ctx context.Context, query *Query) (Result, error) {
 			return Result{}, err
 		}
 		if isExact := isExhausted && scanner.hasScannedAllLists(); isExact || hitCount == query.TopK || len(s.hits) < hitCount {
-			return s.buildResult(isExact), nil
+			return Result{s.hits, isExact, scanner.probeCount, len(scanner.estimates), len(finder.refiner.rows), s.rescoredRowCount}, nil
 		}
 	}
-}
-
-func (s *Searcher) buildResult(isExact bool) Result {
-	refiner := &s.finder.refiner
-	return Result{s.hits, isExact, refiner.scanner.probeCount, len(refiner.scanner.estimates), len(refiner.rows), s.rescoredRowCount, false}
 }
 
 // Reset drops the references to the memory of the previous search.
@@ -219,11 +207,6 @@ func (s *Searcher) computeOrderEvidence(rescored []match, bestCount int) float64
 
 // rescoreMatches computes the exact distances that matches lack, and merges those rows into the hits.
 func (s *Searcher) rescoreMatches(matches []match) {
-	s.computeMatchDistances(matches)
-	s.addHits(matches, false)
-}
-
-func (s *Searcher) computeMatchDistances(matches []match) {
 	s.finder.yieldCore()
 	s.vectors = s.vectors[:0]
 	for index := range matches {
@@ -241,6 +224,7 @@ func (s *Searcher) computeMatchDistances(matches []match) {
 			row.distance, distances = distances[0], distances[1:]
 		}
 	}
+	s.addHits(matches, false)
 }
 
 // addHits merges into the hits those of matches that have the given isRescored, and sets it. They must have distances.

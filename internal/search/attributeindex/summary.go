@@ -37,12 +37,6 @@ func NewSummaryKey(columnName string, encoding uint32) (_ SummaryKey, isValid bo
 	return SummaryKey{columnName, summaryEncoding(encoding)}, encoding <= uint32(encodingTextOrder)
 }
 
-// NewHashKey returns the key whose summaries are hashes of a column's values.
-func NewHashKey(columnName string) SummaryKey { return SummaryKey{columnName, encodingHash} }
-
-// IsSummaryAmbiguous reports whether other terms share the hash of a scalar's term, as the texts of one instant do.
-func IsSummaryAmbiguous(term []byte) bool { return term[0] == tagTimeText }
-
 // GetFields returns the form in which the metadata stores k.
 func (k SummaryKey) GetFields() (columnName string, encoding uint32) {
 	return k.columnName, uint32(k.encoding)
