@@ -27,8 +27,8 @@ const (
 	missedHeartbeatLimit     = 10
 )
 
-// exportFilePattern matches the names that an export writes, and those of its temporary files, which end with digits.
-var exportFilePattern = regexp.MustCompile(`^\.?(part-\d{5,}\.(?i:parquet|arrow|feather|ipc|(jsonl|ndjson)(\.gz|\.zstd?)?)|_temporary|_SUCCESS|_(export|heartbeat)-[A-Z2-7]{26})\d*$`)
+// exportFilePattern matches the names that an export writes, and those of its temporary and spool files, which end with digits.
+var exportFilePattern = regexp.MustCompile(`^(\.veclog-|\.?(part-\d{5,}\.(?i:parquet|arrow|feather|ipc|(jsonl|ndjson)(\.gz|\.zstd?)?)|_temporary|_SUCCESS|_(export|heartbeat)-[A-Z2-7]{26}))\d*$`)
 
 // outputDirectory is a store that refuses every file once another export has taken its directory.
 type outputDirectory struct {

@@ -34,6 +34,7 @@ func TestRepeatedExportReplacesOnlyAnUnfinishedOne(t *testing.T) {
 		location := root.getLocation("output/")
 		require.ErrorIs(t, exportRows(t, &batchExporter{batchCount: 30, err: os.ErrClosed}, location, func(Progress) {}), os.ErrClosed)
 		root.writeFile("output/.part-00009.parquet123456", "the temporary file of a killed export")
+		root.writeFile("output/.veclog-123456", "a spool file that was not yet unlinked")
 		require.NoError(t, exportRows(t, &batchExporter{batchCount: 4}, location, func(Progress) {}))
 		requireImportedRowCount(t, location, 8)
 
