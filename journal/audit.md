@@ -252,3 +252,18 @@ All of these had the first fix, and the log's zone-local reads and ordered recov
 | Two log tests sized for packed records (`2dabdb5`) | As strict. The backlog test permits 14% more rows under the same byte limit, and requires 14% more before the refusal. The WAL test uses values that are not stored in 16 bits |
 | `TestOpenAPIListsEveryCall` (`f4058e9`) | As strict: five named calls must be absent from HTTP, and every other present |
 | `TestResumeContinuesOnlyItsOwnRestore` (`f4058e9`) | As strict for the new design. Two assertions had no subject left: a restore inserts no rows, and an unfinished one is invisible, which the test now requires. An unfinished restore of other data is now abandoned instead of refused; the test requires the right rows and the removal of its objects |
+
+## Feature version 3
+
+The audit had exempted every gateway but the switching one from the alias rule under faults. It now reads through all of them. Each row is one exact and one indexed run, with 4 minutes of faults each, on an overloaded machine.
+
+| Commit, seed | Faults | Calls | Result |
+|---|---|---|---|
+| `223f4e4`, 2401 | 549 | 256,162 | **Both failed**: a scan that preceded a query node's placement of its collection crashed the node. No answer was wrong |
+| `3a221bc`, 2401 | 520 | 96,212 | No violation |
+
+| Changed test | Verdict |
+|---|---|
+| `TestCatalogModel` accepts "not found" from a drop that took effect | Weaker only after a lost response, when the drop's record is already gone. The collection is then absent whichever call removed it, and the record's removal still needs its own cause |
+| `history_test.go` elects a coordinator instead of creating a collection | As strict. A create now stops at its read, and would no longer test a write |
+| `recovery_test.go`, `http_snapshot_test.go` | As strict: the same assertions on the new clock, and `keep_live` without `purge` is now valid and changes nothing |

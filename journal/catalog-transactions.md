@@ -65,7 +65,17 @@ A retry must still learn its outcome in a target that has left the key's scope. 
 its retry table. A write with a producer is refused as not found instead of denied, because both clients, also older ones, then resolve the alias again.
 
 A gateway that reached its peers but no meta node served the old target after a switch. Once a peer has announced a change, it now resolves no alias from its cache until it has read the catalog.
-Tying aliases to a lease would cover a gateway that is cut off from its peers too, but would stop them during every outage of the meta nodes.
+Log nodes announce the revision of the last change too, on the stream that every gateway already has. A gateway that was paused for 500 ms reads the catalog before it uses an alias,
+because the requests in its sockets would otherwise race with both announcements.
+
+## Cases that remain
+
+| Case | Why |
+|---|---|
+| A partition in which no gateway or log node knows of an alias switch keeps the old target | It cannot be told from an outage of all meta nodes, through which requests must continue. A lease on aliases would stop them in that outage, and a switch that waits for every gateway would fail while one is dead |
+| The objects of a purge stay if no flush node reaches the store during the next 10,000 drops | A log node deletes what a full tombstone table lacks. In the bucket, that rule would erase the only copy of the newer collections after the meta nodes return with old disks |
+| An old log or meta disk is not recognized while every node with a newer counter is down | It equals a current disk in everything that the node can observe. Waiting for all peers would keep two intact replicas from serving after a power loss that destroys the third |
+| Deleted rows stay in a versioned bucket | Versioning is off by default, and exists to defeat deletes. Deleting versions needs further permissions, and fails under Object Lock |
 
 ## What the model test finds
 

@@ -13,6 +13,9 @@ after an undrop, deleted it, and the restored collection searched exactly until 
 | In each collection's settings | A switch changes two documents, so a copy can show the alias twice or never |
 | **One document, `aliases/REVISION.json`** | Written on each change and before a flush call returns. It is written when empty too, so its absence is a warning |
 
+The first version skipped a write if the stored aliases were equal. After a switch and a switch back, a lagging node could then store the state between them under the highest
+revision. A write now depends on the revision of the last change, which a key records for deletions.
+
 A backup reads the aliases before its snapshots. Read afterwards, an alias could name a collection whose snapshot was taken in the middle of
 its backfill. If the earlier target is dropped meanwhile, the backup repeats its pass, which reuses the copied objects.
 
