@@ -96,6 +96,9 @@ func (f *matchFinder) countMatches(ctx context.Context, limit int) (int, error) 
 func (f *matchFinder) addMatches(ctx context.Context, count int, limit float32) error {
 	var taken []candidate
 	taken, f.completeThrough = f.refiner.takeCandidates(count, limit)
+	if err := f.checkFlood(); err != nil {
+		return err
+	}
 	slices.Sort(taken)
 	for group := range slices.Chunk(taken, filterGroupSize) {
 		if err := f.resolveCandidates(ctx, group); err != nil {
@@ -106,23 +109,12 @@ func (f *matchFinder) addMatches(ctx context.Context, count int, limit float32) 
 	return nil
 }
 
-// findBestEstimate returns the lowest estimate of a match in the blocks [start, end), if that is below limit, and otherwise
-// limit. No candidate may have been taken from them. The caller must call mergeNewMatches before findMatches.
-func (f *matchFinder) findBestEstimate(ctx context.Context, start, end int, limit float32) (float32, error) {
-	for count, threshold := 1, -infinity; threshold < limit; count *= 4 {
-		var candidates []candidate
-		candidates, threshold = f.refiner.refineBlocks(start, end, count, limit)
-		for len(candidates) > 0 && candidates[0].getEstimate() < limit {
-			group, previousCount := candidates[:min(count, filterGroupSize, len(candidates))], len(f.newMatches)
-			if err := f.resolveCandidates(ctx, group); err != nil {
-				return 0, err
-			}
-			if candidates = candidates[len(group):]; len(f.newMatches) > previousCount {
-				limit = min(limit, f.newMatches[previousCount].estimate)
-			}
-		}
+// checkFlood reports too many identical entries before their rows are read, so it counts dead ones too.
+func (f *matchFinder) checkFlood() error {
+	if scanner := &f.refiner.scanner; f.refiner.selector.isFlooded || len(scanner.ownRows) > scanner.maxOwnRowCount {
+		return ErrTooManyCandidates
 	}
-	return limit, nil
+	return nil
 }
 
 // resolveCandidates takes up to filterGroupSize refined candidates, and appends the matches among them to newMatches.

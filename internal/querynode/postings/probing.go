@@ -9,12 +9,10 @@ import (
 
 const (
 	initialProbeCount = 16
-	// listSampleCount lists describe what a list can hold. Fewer than minListSampleCount describe nothing.
-	listSampleCount    = 32
+	// Fewer than minListSampleCount lists do not describe what a list can hold.
 	minListSampleCount = 8
-	// rankSampleCount matches, or one for hitsPerRankSample hits, describe where in the probe order the neighbors are.
-	rankSampleCount   = 32
-	hitsPerRankSample = 3
+	// The needed matches, and at least rankSampleCount, describe where in the probe order the neighbors are.
+	rankSampleCount = 32
 	// A search is exact if fewer than minMatchCount rows pass its filter.
 	minMatchCount = 128
 	// The lists that follow the scanned ones, by lookaheadShare of their number, stand for all unscanned lists.
@@ -27,35 +25,35 @@ const (
 
 // These were fitted so that every data set of journal/index-stopping.md reaches each target. It has the ablations.
 const (
-	boundWeight     = 0.5
-	reachWeight     = 1.4
-	diversityWeight = 0.9
+	// These apply to the margin by which the last hit is nearer than the samples, if it is positive and if it is negative.
+	upperMarginWeight, lowerMarginWeight = 0.5, 0.2
+	maxMargin                            = 4
+	reachWeight                          = 1.4
+	diversityWeight                      = 0.9
 	// A search needs probeEvidence at an effort of 0. The slopes apply to efforts above and below that.
 	probeEvidence                      = 7.33
 	upperProbeSlope, lowerProbeSlope   = 1.15, 0.5
-	noveltyEffort, filterNoveltyEffort = 0.25, 1
+	noveltyEffort, filterNoveltyEffort = 0.1, 1.15
 	maxRelativeResidual                = 8
 	// referenceMissRate is that of the target recall whose effort is 0.
 	referenceMissRate = 0.05
 )
 
-// listSample is the best match of one list.
-type listSample struct{ orderKey, estimate float32 }
-
 // prober decides how many lists a search scans.
 type prober struct {
-	finder matchFinder
-	// samples holds the lists with the best matches, best first. One for each list keeps the near-duplicates of a few
-	// rows from passing for independent evidence.
-	samples []listSample
-	ranks   []uint32
+	finder  matchFinder
+	sampler listSampler
+	// orderKeys is indexed by rank.
+	orderKeys []float64
+	ranks     []uint32
 	// novelty is the logarithm of the query's relative residual. It is 0 unless the codebook lacks the query's topic.
 	novelty float64
 }
 
 func (p *prober) startQuery(ctx context.Context, views Views, query *Query) error {
 	p.finder.startQuery(views, query)
-	p.samples, p.novelty = p.samples[:0], math.Log(min(p.finder.refiner.scanner.query.GetRelativeResidual(), maxRelativeResidual))
+	p.sampler.reset()
+	p.orderKeys, p.novelty = p.orderKeys[:0], math.Log(min(p.finder.refiner.scanner.query.GetRelativeResidual(), maxRelativeResidual))
 	return p.scanLists(ctx, initialProbeCount)
 }
 
@@ -68,30 +66,12 @@ func (p *prober) getEffort() float64 {
 func (p *prober) scanLists(ctx context.Context, probeCount int) error {
 	finder, scanner := &p.finder, &p.finder.refiner.scanner
 	start := len(scanner.blocks)
-	if finder.scanLists(probeCount); scanner.hasScannedAllLists() {
-		return ctx.Err()
-	}
-	probes := scanner.query.GetProbes(scanner.probeCount)
-	for end := start; start < len(scanner.blocks); start = end {
-		rank, limit := scanner.blocks[start].rank, infinity
-		for end < len(scanner.blocks) && scanner.blocks[end].rank == rank {
-			end++
-		}
-		if len(p.samples) == listSampleCount {
-			limit = p.samples[listSampleCount-1].estimate
-		}
-		estimate, err := finder.findBestEstimate(ctx, start, end, limit)
-		if err != nil {
+	if finder.scanLists(probeCount); finder.checkFlood() == nil && !scanner.hasScannedAllLists() {
+		if err := p.sampler.sampleLists(ctx, finder, start); err != nil {
 			return err
 		}
-		if estimate < limit {
-			index, _ := slices.BinarySearchFunc(p.samples, estimate, func(sample listSample, value float32) int { return cmp.Compare(sample.estimate, value) })
-			p.samples = slices.Insert(p.samples, index, listSample{scanner.query.GetOrderKey(probes[rank]), estimate})
-			p.samples = p.samples[:min(len(p.samples), listSampleCount)]
-		}
 	}
-	finder.mergeNewMatches()
-	return ctx.Err()
+	return cmp.Or(finder.checkFlood(), ctx.Err())
 }
 
 // widenProbes scans lists until they have hitCount matches, and the others are unlikely to hold one of the best neededCount.
@@ -112,7 +92,7 @@ func (p *prober) widenProbes(ctx context.Context, hitCount, neededCount int) err
 		}
 		growth := 0.0
 		if len(matches) == sampleCount {
-			evidence := p.computeDistanceEvidence(matches[neededCount-1].estimate) + p.computeRankEvidence(matches[:max(rankSampleCount, neededCount/hitsPerRankSample)])
+			evidence := p.computeDistanceEvidence(matches[:neededCount]) + p.computeRankEvidence(matches)
 			growth = math.Exp((requiredEvidence - evidence) / evidenceSlope)
 		}
 		if growth <= 1 {
@@ -129,33 +109,37 @@ func (p *prober) widenProbes(ctx context.Context, hitCount, neededCount int) err
 	return nil
 }
 
-// computeDistanceEvidence returns how far the unscanned lists lie beyond the sampled ones, and those beyond bound, the
-// estimate of the last hit. Its unit is the standard deviation of the difference between a list's key and its best match,
-// so it does not depend on how many lists in between a filter or a delete has emptied.
-func (p *prober) computeDistanceEvidence(bound float32) float64 {
-	if len(p.samples) < minListSampleCount {
+// computeDistanceEvidence returns how far the unscanned lists lie beyond the sampled ones, and their best matches beyond
+// the last of hits. Its unit is the standard deviation of the difference between a list's key and its best match, so it
+// does not depend on how many lists in between a filter or a delete has emptied.
+func (p *prober) computeDistanceEvidence(hits []match) float64 {
+	samples, scanner := p.sampler.listSamples(hits), &p.finder.refiner.scanner
+	if len(samples) < minListSampleCount {
 		return 0
 	}
-	var meanKey, meanEstimate, variance, nextKey float64
-	count := float64(len(p.samples))
-	for _, sample := range p.samples {
-		meanKey, meanEstimate = meanKey+float64(sample.orderKey)/count, meanEstimate+float64(sample.estimate)/count
+	probes := scanner.query.GetProbes(scanner.probeCount + 1 + int(lookaheadShare*float64(scanner.probeCount)))
+	for _, probe := range probes[len(p.orderKeys):] {
+		p.orderKeys = append(p.orderKeys, float64(scanner.query.GetOrderKey(probe)))
 	}
-	for _, sample := range p.samples {
-		difference := float64(sample.orderKey) - meanKey - (float64(sample.estimate) - meanEstimate)
-		variance += float64(difference*difference) / count
+	var meanKey, meanEstimate, variance, nextKey float64
+	for _, sample := range samples {
+		meanKey, meanEstimate = meanKey+p.orderKeys[sample.rank], meanEstimate+float64(sample.estimate)
+	}
+	meanKey, meanEstimate = meanKey/float64(len(samples)), meanEstimate/float64(len(samples))
+	for _, sample := range samples {
+		difference := p.orderKeys[sample.rank] - meanKey - (float64(sample.estimate) - meanEstimate)
+		variance += float64(difference * difference)
 	}
 	if variance == 0 {
 		return 0
 	}
-	scanner := &p.finder.refiner.scanner
-	nextProbes := scanner.query.GetProbes(scanner.probeCount + 1 + int(lookaheadShare*float64(scanner.probeCount)))[scanner.probeCount:]
-	for _, probe := range nextProbes {
-		nextKey += float64(scanner.query.GetOrderKey(probe)) / float64(len(nextProbes))
+	for _, key := range p.orderKeys[scanner.probeCount:] {
+		nextKey += key
 	}
-	const maxBoundDeviation = 4
-	deviation := math.Sqrt(variance)
-	return (nextKey-meanKey)/deviation + float64(boundWeight*min((meanEstimate-float64(bound))/deviation, maxBoundDeviation))
+	nextKey /= float64(len(probes) - scanner.probeCount)
+	deviation := math.Sqrt(variance / float64(len(samples)))
+	margin := (meanEstimate - float64(hits[len(hits)-1].estimate)) / deviation
+	return (nextKey-meanKey)/deviation + max(upperMarginWeight*min(margin, maxMargin), lowerMarginWeight*min(margin, 0))
 }
 
 // computeRankEvidence grows with how far the search has reached beyond the lists of matches, and with the number of those

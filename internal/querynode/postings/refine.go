@@ -35,7 +35,8 @@ type refiner struct {
 }
 
 func (r *refiner) startQuery(query *Query) {
-	r.scanner.startQuery(query.Vector, query.Summaries)
+	r.scanner.startQuery(query)
+	r.selector.maxTieCount, r.selector.isFlooded = query.MaxCandidateCount, false
 	r.estimates, r.rows, r.completeCount, r.completeThrough = r.estimates[:0], r.rows[:0], 0, infinity
 }
 
@@ -54,22 +55,6 @@ func (r *refiner) takeCandidates(count int, limit float32) (taken []candidate, t
 		r.completeCount = len(r.scanner.estimates)
 		r.refineCandidates(taken, start/ivf.BlockRowCount)
 	}
-}
-
-// refineBlocks refines about count further rows of the blocks [start, end): all whose first estimate is at most threshold,
-// which is at most limit. It returns them in ascending order, without taking them. The result is valid until the next call.
-func (r *refiner) refineBlocks(start, end, count int, limit float32) (refined []candidate, threshold float32) {
-	refined, threshold = r.selector.takeCandidates(r.scanner.estimates[start*ivf.BlockRowCount:end*ivf.BlockRowCount], count, limit)
-	if len(refined) == 0 {
-		return nil, threshold
-	}
-	first := len(r.rows)
-	r.refineCandidates(refined, start)
-	for index := range refined {
-		refined[index] = newCandidate(r.estimates[first+index], uint32(first+index))
-	}
-	slices.Sort(refined)
-	return refined, threshold
 }
 
 func (r *refiner) refineCandidates(candidates []candidate, firstBlock int) {

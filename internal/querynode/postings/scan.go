@@ -55,8 +55,9 @@ type listScanner struct {
 	blocks     []scannedBlock
 	// estimates is NaN for a row that is not selectable, or has been taken as a candidate.
 	estimates []float32
-	// ownRows have the entry of the query itself.
-	ownRows []reference
+	// ownRows have the entry of the query itself. They are incomplete if they are more than maxOwnRowCount.
+	ownRows        []reference
+	maxOwnRowCount int
 
 	pendingLists []uint32
 	loadedLists  [listGroupSize]loadedList
@@ -66,9 +67,9 @@ type listScanner struct {
 	touchedSum byte
 }
 
-func (s *listScanner) startQuery(vector []float32, filter *attributeindex.SummaryFilter) {
-	s.query.Prepare(vector)
-	s.filter, s.probeCount = filter, 0
+func (s *listScanner) startQuery(query *Query) {
+	s.query.Prepare(query.Vector)
+	s.filter, s.probeCount, s.maxOwnRowCount = query.Summaries, 0, query.MaxCandidateCount
 	s.blocks, s.estimates, s.ownRows = s.blocks[:0], s.estimates[:0], s.ownRows[:0]
 }
 
@@ -215,7 +216,7 @@ func (s *listScanner) estimateRuns(yieldCore func(), getProbe func(rank int) ivf
 		}
 	}
 	for index := start / ivf.BlockRowCount; index < len(s.blocks); index++ {
-		if s.blocks[index].rank == 0 {
+		if s.blocks[index].rank == 0 && len(s.ownRows) <= s.maxOwnRowCount {
 			s.takeOwnRows(&s.blocks[index])
 		}
 		for rows := ^s.blocks[index].selectableRows; rows != 0; rows &= rows - 1 {

@@ -18,7 +18,10 @@ const (
 	minEffortHitCount = 10
 	// Rescoring needs rescoringEvidence at an effort of 0 (journal/index-stopping.md).
 	rescoringEvidence, rescoringSlope = 5, 1
-	orderWeight                       = 2
+	rescoringNoveltyWeight            = 0.3
+	// The order of the estimates is judged by at least minOrderSampleCount rows.
+	minOrderSampleCount = 4
+	orderWeight         = 2
 	// minRescoringCount rows measure the error of the estimates. minRescoringStep overlaps the cache misses of the vectors.
 	minRescoringCount = 16
 	minRescoringStep  = 8
@@ -151,11 +154,12 @@ func (s *Searcher) Reset() {
 func (s *Searcher) rescoreBestMatches(ctx context.Context, hitCount int) (isExhausted bool, err error) {
 	query := s.finder.query
 	neededCount := query.countNeededHits(hitCount)
+	bestCount := max(query.countNeededHits(max(hitCount, minEffortHitCount)), minOrderSampleCount)
 	count := max(hitCount, 3*neededCount/2, minRescoringCount)
 	if s.finder.refiner.scanner.hasScannedAllLists() {
 		count = max(count, minMatchCount)
 	}
-	for requiredEvidence := rescoringEvidence + float64(rescoringSlope*s.getEffort()); ; count += max(minRescoringStep, count/4) {
+	for requiredEvidence := rescoringEvidence + float64(rescoringSlope*s.getEffort()) + float64(rescoringNoveltyWeight*s.novelty); ; count += max(minRescoringStep, count/4) {
 		matches, err := s.finder.findMatches(ctx, count+1)
 		if err != nil {
 			return false, err
@@ -170,7 +174,7 @@ func (s *Searcher) rescoreBestMatches(ctx context.Context, hitCount int) (isExha
 			bound = *query.MaxDistance
 		}
 		evidence := computeErrorEvidence(matches[:count], matches[count].estimate, bound) +
-			float64(orderWeight*s.computeOrderEvidence(matches[:count], max(neededCount, minEffortHitCount)))
+			float64(orderWeight*s.computeOrderEvidence(matches[:count], bestCount))
 		if err := ctx.Err(); err != nil || evidence > requiredEvidence {
 			return false, err
 		}

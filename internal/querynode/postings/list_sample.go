@@ -1,0 +1,143 @@
+package postings
+
+import (
+	"cmp"
+	"context"
+	"slices"
+
+	"github.com/gunnarsen-visual/veclog/internal/search/ivf"
+)
+
+// listSampleCount lists describe what a list can hold.
+const listSampleCount = 32
+
+// listSample is the estimate of the best match of the list at rank.
+type listSample struct {
+	estimate float32
+	rank     uint32
+}
+
+func compareSamples(left, right listSample) int {
+	return cmp.Or(cmp.Compare(left.estimate, right.estimate), cmp.Compare(left.rank, right.rank))
+}
+
+// pendingList is a list whose best match is being sought among the scanned blocks [start, end).
+type pendingList struct {
+	start, end int
+	rank       uint32
+	// The rows whose first estimate is at most threshold have been considered.
+	threshold float32
+}
+
+// listSampler finds the lists with the best matches. One match for each list keeps the near-duplicates of a few rows from
+// passing for independent evidence. It reads only about one row of a list, and the samples depend only on the live rows.
+type listSampler struct {
+	// samples ascend.
+	samples []listSample
+	// bestEstimates is indexed by rank. An element is infinity until the list has a match that could be a sample.
+	bestEstimates []float32
+	pendingLists  []pendingList
+	candidates    []candidate
+	hitSamples    []listSample
+	isHitList     []bool
+}
+
+func (s *listSampler) reset() { s.samples, s.bestEstimates = s.samples[:0], s.bestEstimates[:0] }
+
+// listSamples returns the samples, or the best match of every list among hits if those lists are more. hits are the best
+// matches. The result is valid until the next call.
+func (s *listSampler) listSamples(hits []match) []listSample {
+	if len(s.samples) < listSampleCount || hits[len(hits)-1].estimate <= s.samples[listSampleCount-1].estimate {
+		return s.samples
+	}
+	s.hitSamples, s.isHitList = s.hitSamples[:0], append(s.isHitList[:0], make([]bool, len(s.bestEstimates))...)
+	for index := range hits {
+		if hit := &hits[index]; !s.isHitList[hit.rank] {
+			s.hitSamples, s.isHitList[hit.rank] = append(s.hitSamples, listSample{hit.estimate, hit.rank}), true
+		}
+	}
+	return s.hitSamples
+}
+
+// getLimit returns the estimate above which a match of the list at rank changes no sample.
+func (s *listSampler) getLimit(rank uint32) float32 {
+	if len(s.samples) < listSampleCount {
+		return s.bestEstimates[rank]
+	}
+	return min(s.bestEstimates[rank], s.samples[listSampleCount-1].estimate)
+}
+
+// sampleLists takes the lists that finder has scanned from firstBlock on, before any other candidate is taken from them.
+// Each round reads the next rows of all those lists together, so that their cache misses overlap.
+func (s *listSampler) sampleLists(ctx context.Context, finder *matchFinder, firstBlock int) error {
+	refiner, blocks := &finder.refiner, finder.refiner.scanner.blocks
+	for len(s.bestEstimates) < refiner.scanner.probeCount {
+		s.bestEstimates = append(s.bestEstimates, infinity)
+	}
+	s.pendingLists = s.pendingLists[:0]
+	for index := firstBlock; index < len(blocks); index++ {
+		if index == firstBlock || blocks[index].rank != blocks[index-1].rank {
+			s.pendingLists = append(s.pendingLists, pendingList{start: index, rank: blocks[index].rank})
+		}
+		s.pendingLists[len(s.pendingLists)-1].end = index + 1
+	}
+	for count := 1; len(s.pendingLists) > 0; count *= 4 {
+		s.candidates = s.candidates[:0]
+		for index := range s.pendingLists {
+			list := &s.pendingLists[index]
+			start, end := list.start*ivf.BlockRowCount, list.end*ivf.BlockRowCount
+			var taken []candidate
+			taken, list.threshold = refiner.selector.takeCandidates(refiner.scanner.estimates[start:end], count, s.getLimit(list.rank))
+			for _, row := range taken {
+				s.candidates = append(s.candidates, row+candidate(start))
+			}
+		}
+		if err := s.resolveCandidates(ctx, finder); err != nil {
+			return err
+		}
+		s.pendingLists = slices.DeleteFunc(s.pendingLists, func(list pendingList) bool { return list.threshold >= s.getLimit(list.rank) })
+	}
+	finder.mergeNewMatches()
+	return nil
+}
+
+// resolveCandidates refines the candidates, and reads the rows of those that could still change a sample.
+func (s *listSampler) resolveCandidates(ctx context.Context, finder *matchFinder) error {
+	refiner, first := &finder.refiner, len(finder.refiner.rows)
+	refiner.refineCandidates(s.candidates, 0)
+	rest := s.candidates[:0]
+	for index := first; index < len(refiner.rows); index++ {
+		if refiner.estimates[index] <= s.getLimit(refiner.rows[index].rank) {
+			rest = append(rest, newCandidate(refiner.estimates[index], uint32(index)))
+		}
+	}
+	for slices.Sort(rest); len(rest) > 0; {
+		group, previousCount := rest[:0], len(finder.newMatches)
+		for ; len(rest) > 0 && len(group) < filterGroupSize; rest = rest[1:] {
+			estimate, rank := rest[0].getEstimate(), refiner.rows[rest[0].getIndex()].rank
+			if estimate <= s.getLimit(rank) && estimate < s.bestEstimates[rank] {
+				group = append(group, rest[0])
+			}
+		}
+		if err := finder.resolveCandidates(ctx, group); err != nil {
+			return err
+		}
+		for _, row := range finder.newMatches[previousCount:] {
+			s.addSample(listSample{row.estimate, row.rank})
+		}
+	}
+	return nil
+}
+
+func (s *listSampler) addSample(sample listSample) {
+	previous := &s.bestEstimates[sample.rank]
+	if sample.estimate >= *previous {
+		return
+	}
+	if *previous < infinity {
+		s.samples = slices.DeleteFunc(s.samples, func(other listSample) bool { return other.rank == sample.rank })
+	}
+	index, _ := slices.BinarySearchFunc(s.samples, sample, compareSamples)
+	*previous, s.samples = sample.estimate, slices.Insert(s.samples, index, sample)
+	s.samples = s.samples[:min(len(s.samples), listSampleCount)]
+}
