@@ -163,7 +163,9 @@ def run_zone_cut(cluster: Cluster) -> list[Target]:
         time.sleep(ZONE_CUT_DURATION_S)
         run_command("ip link set uplink-c master core")
 
-    result, samples = run_load(cluster, FAULT_START_S + ZONE_CUT_DURATION_S + ZONE_RECOVERY_S, cut_zone)
+    # The production seal interval decides when the returning query nodes skip ahead and load the links again.
+    flags = "--seal-interval 10s --probes-per-s 5 --searches-per-s 1"
+    result, samples = run_load(cluster, FAULT_START_S + ZONE_CUT_DURATION_S + ZONE_RECOVERY_S, cut_zone, flags)
     return [*list_availability_targets(result), build_redundancy_target(samples[-1])]
 
 

@@ -213,10 +213,14 @@ func (w *Worker) runCatchUps() {
 	}
 }
 
-// chargeCatchUp reports an outgoing append to the pacer if its follower is far behind.
+// chargeCatchUp reports an outgoing append to the pacer if its follower is far behind. It removes the entries of a
+// probe, which every group sends at once to a node that returns, whether or not it has the turn.
 func (m *messenger) chargeCatchUp(message *raftpb.Message) {
 	g := m.group
 	if len(message.Entries) > 0 && message.GetIndex() < g.state.appliedIndex && g.state.isFarBehind(message.GetIndex()) {
+		if m.isProbing(message.GetTo()) {
+			message.Entries = nil
+		}
 		g.host.ReplayPacer.RecordRead(GetPayloadSize(message))
 	}
 }
