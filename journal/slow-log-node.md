@@ -54,3 +54,60 @@ The cost is a longer time with two current replicas.
 The stored-size target compares apply latencies, but only the lag in rows was sampled, and it was almost always 0. Subtracting timestamps of two
 machines would measure their clock offset, which exceeds the latency. The leader therefore stamps one response in 50 ms, and the query node
 echoes the stamp after applying it. The result is too high by one network trip.
+
+## Resignation replaces `outlier`
+
+### Problem
+
+`outlier` needed 8 to 19 s to empty a slow node, returned its groups while it was still slow, and did not notice a node that was 60 ms late for long. After a pause on full links it
+sustained the overload: it moved groups to the only current follower, which was the fullest node. With `tools/network-faults/run slow-log-link`, 0daf24f failed 918 writes and refused 110,943 rows.
+
+Local runs are single, at a quarter of the production rate, on six cores of a machine with a load average of 50 to 130. "Simulated" means `TestStability`, four seeds.
+
+### How a slow leader leaves
+
+| Option | Verdict |
+|---|---|
+| Raft's transfer | It waits until the successor has every entry. Behind a link at a quarter of the need, 0.5 s of backlog takes 2 s (calculated) |
+| The followers ignore the leader | Not built. Two of them must agree, and one that is wrong can stop a group |
+| **The leader steps to the next term and tells its followers to campaign** | Chosen. Only one small message crosses the slow link, and the new term makes the followers refuse the appends in flight. Unacknowledged writes are retried as after a failure |
+
+The longest log wins those elections. In the first run that was the same node four times, which then led 8 of 12 groups. A leader now yields to any node that precedes it in the
+placement, not only to the first. We also tried to balance the second nodes for a zone's failure, greedily and by augmenting paths. The replica sets allow no better than 3, 2, 2 and 1, so we kept neither.
+
+### Which node is slow
+
+Commit latency ends with the leadership, so `outlier` could test a recovery only by leading again. Other leaders still time the node as a follower. It counts with the higher of its own commit
+latency and the one that most of them observe, so the same test starts and ends a resignation.
+
+| Local fault, 18 s | Longest write, before / after | Afterwards |
+|---|---|---|
+| Link at a quarter of the need | over 10 s / 0.48 s | Nothing refused; findable p99 46 ms, against 28 before the fault |
+| Stopped 100 ms of every 400 | 138 / 190 ms | Resigned within the first 2 s sample instead of 8 s; no return during the fault |
+| 30 ms per sync | not run / 84 ms | Findable p99 33 ms |
+
+On 15 machines the first version cut the longest write of a 200 Mbit/s link from 2.5 to 0.63 s, without refusals, and that of a late node from 547 to 252 ms.
+
+### Busy or slow: four mistakes
+
+In a saturated cluster one leader holds the queue of all, and looks slow. Only a trial shows whether its peers have room.
+
+1. **A rollback alone was not enough.** At 80% link use the first version resigned during the drain of a pause and during a zone's return. It rolled back after 1 s, but no group returned for 20 s,
+   because a transfer needed a follower within 100 ms and timed out after 300 ms. The local zone cut failed 58 writes, and the pauses 163. Transfers now wait in proportion to the commit latency, and
+   a node does not resign during a shared overload, another node's recovery or its own replay. Both runs then had no resignation and no failed write.
+2. **Comparing throughputs before and after** was too noisy over 500 ms, and the slow node had lowered the earlier value. Removed.
+3. **The peers' maximum latency is not a queue.** Without the slow follower their quorums depend on the other one, whose stalls then show: 40 to 105 ms on 15 machines. That rolled back a correct
+   resignation. The rollback now uses the least of five samples, as CoDel does.
+4. **One node at a time let a marginal machine block a slow one.** A node that is 1.5 times slower now takes the claim over. That also bounds a chase.
+
+The node also took its groups back every 30 s behind a link that carried the replicas of most peers, but not all. Any lagging replica now prolongs the resignation.
+
+### Lasting moves
+
+A link that is too slow for a node's replicas leaves their groups with two current copies, and blocks other resignations. No node can measure a capacity that it has never reached, so the
+coordinator finds it by trial: it halves the weight after 30 s in which the node was resigned and all others were healthy, and undoes a step if another node is then overloaded.
+
+With one of six local nodes at 300 Mbit/s (`lasting-slow-log-link`, an eighth of the production rate), 4 to 11 followers lagged until the first step, after 50 s. None did from 2 minutes on. The longest write
+took 0.3 s, at the onset. The node lost every replica, although a quarter of its weight should have fitted (calculated): it had not caught up within the next 30 s.
+
+Query nodes have no measured weight. Their shards cost minutes to move, and the gateways' choice of a mirror acts sooner.

@@ -54,3 +54,20 @@ upgraded leader moved its groups' consumers into their zones.
   We did not separate the zone rule from the other changes. A follower may lag by 400 ms and still be in sync; a tighter bound is the next experiment.
 - **Congestion can be the consumer's.** On slow machines with three log nodes, up to 550 of 768 subscriptions had left their zone, and the log nodes' sends differed by a third or more.
   A blocked send does not show which end is slow, and the override lasts a minute. The earlier diversion used the same signal.
+
+## A late follower
+
+A quorum hides a stalled follower from writers, but the query nodes of its zone waited for it. Holding one link for 250 ms of every 600 gave a findable p99 of 147 ms locally, against 28 before the fault.
+
+| Option | Verdict |
+|---|---|
+| Query nodes always read from the leader | Not kept. It needs about 3.6 bytes across zones per row byte (calculated), over the budget of 3.5, and drained a pause's backlog more slowly |
+| The leader also pushes what a follower has not acknowledged | Not built. It needs a standby subscription per shard, and a guess at what the follower has delivered. It would save one round trip per stall |
+| **The leader announces a follower that lacks an entry 15 ms after its commit** | Chosen. It reuses the in-sync announcement, and its timing also [detects a slow node](slow-log-node.md#which-node-is-slow) |
+
+We had expected a switch to come too late and to waste the bytes in flight. A timer instead of the 100 ms tick solves the first. For the second, a consumer keeps accepting its previous source's records,
+which positions deduplicate. The local findable maximum fell from 229 to 65 ms, and the simulated one from 272 to 48 ms. Flush nodes ignore the announcement.
+
+On 15 machines, one of them noisy, about a fifth of the query subscriptions came from another zone at any time. That is 2.8 bytes per row byte (calculated).
+
+**The diversion of congested streams is gone.** It could not tell a slow consumer from a slow log node. A node whose link starves its subscribers now resigns, which moves them all.

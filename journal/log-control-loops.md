@@ -1,0 +1,51 @@
+# The log's control loops
+
+## Problem
+
+Each earlier fix of the write path added a loop that reacted to queueing delay, which a busy link and a slow machine both cause. Three of them moved load without asking whether the recipient had room.
+On 1 Gbit/s links, one pause of 3 s was never recovered from.
+
+## A simulation that finds it
+
+`TestStability` runs the real replicas, admission, pacer and transfers over links that are shared by weighted fairness, with a queue when full, or over finite cores. The writers' fixed window, the
+gateway's retries and the consumers' choice of a source are models, and announcements arrive at once. The gateway's queue limit is not simulated.
+
+We copied it into 0daf24f. At the production rate, all four seeds of a pause on full links still lagged by 4 to 13 s about half a minute later. In the first, six nodes had led four groups each:
+
+| Seconds after the pause | 4 | 11 | 16 | 24 | 33 | 37 |
+|---|---|---|---|---|---|---|
+| Groups per node | 4 4 4 4 4 4 | 6 0 2 8 2 6 | 7 0 2 11 4 0 | 9 6 3 4 2 0 | 0 1 9 6 3 5 | 0 7 2 3 7 5 |
+
+At a quarter of the rate, 0daf24f fails one seed of that scenario, and all four of the zone cut, the slow link, the late node and the stalling node. The simulation then found two faults of our own design, which
+[replay-pacing.md](replay-pacing.md) describes.
+
+## The loops
+
+Ablations are simulated with four seeds at a quarter of the production rate, unless stated. Figures are the longest time until a row is findable.
+
+| Loop | Signal | With it | Without it |
+|---|---|---|---|
+| [Resignation](slow-log-node.md#resignation-replaces-outlier) | Latency against the peers' | Slow link 0.69 s; a late or stalling node is under 55 ms after 1 s | 5.6 s; 140 to 170 ms throughout |
+| Its use of the latency as a follower | | As above | The late node leads again every few seconds (0.39 s); slow link 1.2 s |
+| Its restraint in an overload, and its rollback | | Every pause recovers | Without restraint, one seed lags 4 s at the end; without both, by 10.7 s at worst |
+| [Coordinator's weights](slow-log-node.md#lasting-moves) | A resignation that lasts 30 s | No lagging follower after 2 minutes (local run) | 4 to 11 lag, as before its first step |
+| [Choice of followers](subscription-sources.md#a-late-follower): in sync | 400 ms behind | Zone cut 0.83 s | 4.9 s |
+| The same: late | 15 ms after a commit | Stalled link 48 ms | 272 ms |
+| [Replay pacer](replay-pacing.md) | Commit and delivery latency | Zone cut 0.83 s | 6.2 s; 2.6 s with the commit latency alone |
+| [Admission](admission-control.md), and its [delay of proposals](replay-pacing.md#commits-outrun-deliveries) | Budgets; the best query replica's lag | Every pause recovers (production rate) | Without the delay, three of four do not. At a quarter of the rate it gains nothing |
+
+Three detectors of failures remain, and were not ablated again: the [probes](log-failover.md), the [relay](broken-links.md), and `detectSlowDisk`, which needs no busy peer.
+
+| Removed | Replaced by |
+|---|---|
+| `outlier`: its stepwise release, and its return by trial | Resignation |
+| The consumers' diversion of congested streams | Resignation |
+| A node's "catching up" flag | Nothing; only clients of feature version 1 read it |
+
+Two loops went and two came, so **the count did not fall**. Only one now moves leaders quickly, and no consumer moves load on its own judgment.
+
+## Open problems
+
+- **A returning zone's query nodes compete with its followers.** They skip to each new checkpoint, are then live, and read from the leaders. With 3 s seals, three local zone cuts refused 1,100 to 10,000
+  rows and took over 1 s; with the default 10 s, neither of two refused any. Their subscriptions could wait for the zone's follower, at the cost of search capacity.
+- **A replay still adds its 40 ms.** After a 60 s storage stall on links at 80%, nothing was refused and the longest write took 0.26 s, but the acknowledgement p99 rose from about 50 to 130 ms.
