@@ -55,3 +55,13 @@ The machine was shared (load average up to 120 on 32 cores), so wall time is noi
 | JSON Lines | 2.42 | 2.19 | 1.86 | 1.67 |
 
 A file of 10 rows takes 0.06 s of CPU with both, in 15 runs. Its wall time rose by 2 to 4 ms, and by 9 ms for `.npy` with the lookups.
+
+## Documents, metadata files and vectors as bytes
+
+| Input | Decision | Rejected |
+|---|---|---|
+| A JSON list, or a document that wraps one | The rows are the outermost list of objects with the vector column, found in the first 4 MiB and then streamed. A second such list is an error | Known wrapper names such as `rows` and `points`: each tool has its own |
+| Metadata beside the data | A file is skipped, with a notice, if it has a metadata name and also holds no row | Skipping every minority extension would drop `b.csv`; the name alone would drop a `metadata.json` of rows |
+| Vectors as bytes | `--vector-bytes` names their type, and the error without it says so | Guessing from the length: float16 and bfloat16 have the same one, and so has a `uint8` vector of twice the dimension |
+
+A `day=1_$folder$` marker also counted as a partition value, which would have made the column text.

@@ -33,6 +33,7 @@ func newImportCommand() *cobra.Command {
 	flags := command.Flags()
 	flags.StringVar(&options.KeyColumn, "key-column", "", "`column` of string or integer keys; empty for none (default \""+rowfile.KeyColumn+"\", if it exists)")
 	flags.StringVar(&options.VectorColumn, "vector-column", rowfile.VectorColumn, "`column` of vectors")
+	flags.StringVar(&options.VectorBytes, "vector-bytes", "", "`type` whose little-endian bytes the vector column holds: float16, bfloat16 or float32")
 	flags.StringSliceVar(&options.IgnoredColumns, "ignore-columns", nil, "comma-separated `columns` that do not become attributes")
 	flags.StringVar(&options.KeysFile, "keys-file", "", "text `file` with one key per line for a file without keys (default: each row's index)")
 	flags.StringVar(&options.KeyPrefix, "key-prefix", "", "`text` that precedes every key")

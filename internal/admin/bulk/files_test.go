@@ -74,7 +74,10 @@ func TestInputsSelectFilesInOrder(t *testing.T) {
 			root.writeFile(path, formatLine(fmt.Sprint(index), index)+formatLine("last", index))
 		}
 		root.writeFile("a/_SUCCESS", "x")
+		root.writeFile("a/manifest.json", "{}")
+		root.writeFile("a/x%20 #y_$folder$", "")
 		root.writeFile("b/README.md", "x")
+		root.writeFile("b/3.csv", "x")
 		for inputs, expectedIndexes := range map[string][]int{
 			"a": {0, 1, 2}, "a/": {0, 1, 2}, "a/*.jsonl": {0, 1}, "a/*": {0, 1, 2}, "**/*.jsonl": {0, 1, 2, 4, 3}, "**/**/part-1*": {1, 2},
 			"*/part-[0-9].jsonl": {0}, "b/[1].jsonl": {3}, "b/2.jsonl,a/x%20 #y,a/part-9.jsonl": {4, 2, 0},

@@ -113,6 +113,9 @@ func Import(ctx context.Context, target ImportTarget, collection client.Collecti
 	if err != nil {
 		return 0, err
 	}
+	if names := dataset.MetadataFiles; len(names) > 0 {
+		options.ReportNotice(fmt.Sprintf("Metadata files skipped: %d, such as %q.", len(names), names[:min(len(names), 5)]))
+	}
 	i := importer{
 		target: target, dataset: dataset, collection: collection, options: options, schema: schema,
 		space:      vector.Space{Dimension: collection.Dimension, Metric: metricsByName[collection.Metric], Type: vectorType},
@@ -246,6 +249,9 @@ func (i *importer) addRow(ctx context.Context, row rowfile.Row) error {
 // batches have been sent.
 func (i *importer) validateRow(row client.Row) (size int, err error) {
 	if err := i.space.Validate(row.Vector); err != nil {
+		if size := len(row.Vector); (size == 2*i.space.Dimension || size == 4*i.space.Dimension) && rowfile.AreBytes(row.Vector) {
+			err = fmt.Errorf("%w; %s", err, rowfile.VectorBytesHint)
+		}
 		return 0, fmt.Errorf("vector: %w", err)
 	}
 	encoded, err := attributes.EncodeMap(row.Attributes)

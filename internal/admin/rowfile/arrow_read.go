@@ -22,12 +22,12 @@ var errIncompleteArrowStream = errors.New("invalid Arrow file: it is neither an 
 
 func readArrow(source inputFile, options ReadOptions, handleRow func(Row) error) error {
 	return visitArrowTable(source, func(t table) error {
-		t.countRows = func() (int64, error) { return countArrowRows(source) }
+		t.countRows = func() (int64, error) { return countArrowRows(source, options) }
 		return t.readRows(options, handleRow)
 	})
 }
 
-func countArrowRows(source inputFile) (rowCount int64, err error) {
+func countArrowRows(source inputFile, _ ReadOptions) (rowCount int64, err error) {
 	err = visitArrowTable(source, func(t table) error {
 		for {
 			batch, err := t.readBatch()

@@ -19,6 +19,8 @@ type ReadOptions struct {
 	// HasNoKeyColumn makes every column but the vector an attribute.
 	HasNoKeyColumn bool
 	VectorColumn   string
+	// VectorBytes is empty, or the vector type whose little-endian bytes the vector column holds.
+	VectorBytes    string
 	IgnoredColumns []string
 	// KeyPrefix precedes every key.
 	KeyPrefix string

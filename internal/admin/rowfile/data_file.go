@@ -82,12 +82,12 @@ func (f dataFile) visitContent(ctx context.Context, visit func(inputFile) error)
 	return visit(source)
 }
 
-func (f dataFile) countFileRows(ctx context.Context) (rowCount int64, err error) {
+func (f dataFile) countFileRows(ctx context.Context, options ReadOptions) (rowCount int64, err error) {
 	if f.isPipe() {
 		return 0, errors.New("input without keys is read twice, so it must be a regular file")
 	}
 	err = f.visitContent(ctx, func(source inputFile) (err error) {
-		rowCount, err = f.countRows(source)
+		rowCount, err = f.countRows(source, options)
 		return err
 	})
 	return rowCount, err
@@ -101,7 +101,12 @@ func (f dataFile) readFileRows(ctx context.Context, options ReadOptions, handleR
 				return err
 			}
 		}
-		return f.readRows(source, options, func(row Row) error {
+		return f.readRows(source, options, func(row Row) (err error) {
+			if options.VectorBytes != "" {
+				if row.Vector, err = decodeVectorBytes(row.Vector, options.VectorBytes); err != nil {
+					return fmt.Errorf("%s: %w", row.Location, err)
+				}
+			}
 			for column, value := range f.partitionValues {
 				if err := options.setMissingColumn(&row.Row, column, value.inferred); err != nil {
 					return fmt.Errorf("partition column %.64q: %w", column, err)

@@ -17,9 +17,11 @@ import (
 // Dataset is a sequence of files.
 type Dataset struct {
 	// Name is the input as the user knows it, or empty if there are several.
-	Name    string
-	files   []dataFile
-	options ReadOptions
+	Name string
+	// MetadataFiles are the files among the inputs that hold no rows, and are skipped.
+	MetadataFiles []string
+	files         []dataFile
+	options       ReadOptions
 	// id identifies the inputs and options, whatever their content.
 	id [sha256.Size]byte
 	// fingerprints[i] identifies the content of the first i files. It ends at the first pipe.
@@ -59,6 +61,13 @@ func (d *Dataset) addInput(ctx context.Context, files fileSystem, inputPath stri
 	}
 	if err := checkOutsideTables(ctx, files, directory, entries); err != nil {
 		return err
+	}
+	entries, metadataFiles, err := separateMetadataFiles(ctx, files, entries, d.options)
+	if err != nil {
+		return err
+	}
+	for _, entry := range metadataFiles {
+		d.MetadataFiles = append(d.MetadataFiles, files.formatPath(entry.path))
 	}
 	absolutePath, err := files.getAbsolutePath(inputPath)
 	if err != nil {
@@ -154,7 +163,7 @@ func (d *Dataset) CountRows(ctx context.Context) (int64, error) {
 	var totalCount atomic.Int64
 	for _, file := range d.files {
 		counters.Go(func() error {
-			rowCount, err := file.countFileRows(ctx)
+			rowCount, err := file.countFileRows(ctx, d.options)
 			totalCount.Add(rowCount)
 			return err
 		})

@@ -156,3 +156,17 @@ func TestJSONLinesMarkersAndVectorText(t *testing.T) {
 		require.Equal(t, []client.Row{{Key: "NaN", Vector: []float32{1, -2.5}, Attributes: map[string]any{"note": `\" NaN`, "sizes": []any{nil, json.Number("2")}}}}, rows)
 	}
 }
+
+func TestMarkersAndMetadataFilesAreSkipped(t *testing.T) {
+	directory := writeFiles(t, map[string]string{
+		"day=1/a.json": formatLine("a"), "day=1_$folder$": "", "day=1/metadata.json": formatLine("b"), "LICENSE": "MIT", "README.md": "# Photos",
+		"dataset_info.json": `{"features": {"vector": {"length": 1}}}`,
+	})
+	rows, err := readPath(directory, ReadOptions{})
+	require.NoError(t, err)
+	day := map[string]any{"day": json.Number("1")}
+	require.Equal(t, []client.Row{{Key: "a", Vector: []float32{1}, Attributes: day}, {Key: "b", Vector: []float32{1}, Attributes: day}}, rows)
+	dataset, err := OpenDataset(t.Context(), []string{directory}, ReadOptions{})
+	require.NoError(t, err)
+	require.Len(t, dataset.MetadataFiles, 3)
+}

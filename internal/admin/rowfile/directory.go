@@ -29,7 +29,7 @@ func listEntries(ctx context.Context, files fileSystem, directory string) ([]fil
 			return nil, err
 		}
 		// Writers put markers, checksums and summaries in names such as _SUCCESS and .part-0.crc.
-		if !strings.HasPrefix(name, ".") && (!strings.HasPrefix(name, "_") || strings.Contains(name, "=")) {
+		if !isDirectoryMarker(name) && !strings.HasPrefix(name, ".") && (!strings.HasPrefix(name, "_") || strings.Contains(name, "=")) {
 			sortKeys[entry.path] = digitsPattern.ReplaceAllStringFunc(name, func(digits string) string { return fmt.Sprintf("%020s", digits) })
 		}
 	}
@@ -107,3 +107,6 @@ func appendRemainders(remainders [][]string, pattern []string, name string) [][]
 	}
 	return remainders
 }
+
+// isDirectoryMarker reports whether name is that of the empty object that Hadoop's S3 connectors put beside a directory.
+func isDirectoryMarker(name string) bool { return strings.HasSuffix(name, "_$folder$") }

@@ -16,7 +16,7 @@ import (
 type format struct {
 	// readRows leaves the key of a row empty if the file has none, and applies no prefix.
 	readRows  func(source inputFile, options ReadOptions, handleRow func(Row) error) error
-	countRows func(source inputFile) (int64, error)
+	countRows func(source inputFile, options ReadOptions) (int64, error)
 	// newWriter is nil if the format is only read.
 	newWriter func(output io.Writer, dimension int) (Writer, error)
 	// isSequential formats can be compressed, and read from a pipe without a copy.
@@ -24,7 +24,7 @@ type format struct {
 }
 
 var (
-	jsonLinesFormat = format{readJSONLines, countJSONLines, newJSONLinesWriter, true}
+	jsonLinesFormat = format{readJSONRows, countJSONRows, newJSONLinesWriter, true}
 	arrowFormat     = format{readArrow, countArrowRows, newArrowWriter, false}
 )
 
@@ -34,7 +34,7 @@ var formatsByExtension = map[string]format{
 	".jsonl":  jsonLinesFormat,
 	".ndjson": jsonLinesFormat,
 	// Spark gives this extension to JSON Lines.
-	".json":        {readJSONLines, countJSONLines, nil, true},
+	".json":        {readJSONRows, countJSONRows, nil, true},
 	".parquet":     {readParquet, countParquetRows, newParquetWriter, false},
 	".arrow":       arrowFormat,
 	".arrows":      {readArrow, countArrowRows, nil, false},

@@ -51,29 +51,6 @@ func parseValue(text string) (any, error) {
 	return value, p.checkEnd()
 }
 
-// replaceNaN turns each NaN outside a string into null. Python's json module writes it for a missing number.
-func replaceNaN(text []byte) []byte {
-	const marker = "NaN"
-	if !bytes.Contains(text, []byte(marker)) {
-		return text
-	}
-	var replaced []byte
-	copiedSize, isInString := 0, false
-	for index := 0; index < len(text); index++ {
-		switch character := text[index]; {
-		case character == '\\':
-			index++
-		case character == '"':
-			isInString = !isInString
-		case character == marker[0] && !isInString && bytes.HasPrefix(text[index:], []byte(marker)):
-			replaced = append(append(replaced, text[copiedSize:index]...), "null"...)
-			index += len(marker) - 1
-			copiedSize = index + 1
-		}
-	}
-	return append(replaced, text[copiedSize:]...)
-}
-
 func (p *jsonParser) parseRow(line []byte, options ReadOptions) (row client.Row, err error) {
 	p.decoder.Reset(bytes.NewBuffer(replaceNaN(line)))
 	p.columns = p.columns[:0]

@@ -28,9 +28,14 @@ const (
 	maxChunkLineCount = 8192
 )
 
-// newLineScanner splits UTF-8 text, or UTF-16 text with a byte order mark, at LF or CRLF.
-func newLineScanner(input io.Reader) *bufio.Scanner {
-	scanner := bufio.NewScanner(transform.NewReader(bufio.NewReaderSize(input, 256<<10), unicode.BOMOverride(transform.Nop)))
+// decodeText takes UTF-8 text, or UTF-16 text with a byte order mark.
+func decodeText(input io.Reader) io.Reader {
+	return transform.NewReader(bufio.NewReaderSize(input, 256<<10), unicode.BOMOverride(transform.Nop))
+}
+
+// newLineScanner splits the result of decodeText at LF or CRLF.
+func newLineScanner(text io.Reader) *bufio.Scanner {
+	scanner := bufio.NewScanner(text)
 	scanner.Buffer(nil, maxLineSize)
 	// The transformer returns 4 KiB at a time, and bufio.ScanLines alone would search a long line again for each.
 	searchedSize := 0
@@ -57,46 +62,57 @@ func getLine(scanner *bufio.Scanner) (text []byte, isBlank bool) {
 	return text, len(bytes.TrimSpace(text)) == 0
 }
 
-func countJSONLines(source inputFile) (rowCount int64, err error) {
-	content, err := source.openContent()
-	if err != nil {
-		return 0, err
-	}
-	defer content.Close()
-	scanner := newLineScanner(content)
-	for scanner.Scan() {
-		if _, isBlank := getLine(scanner); !isBlank {
-			rowCount++
-		}
-	}
-	return rowCount, scanner.Err()
-}
+// rowTextHandler must not keep text.
+type rowTextHandler func(text []byte, location Location) error
 
-func readJSONLines(source inputFile, options ReadOptions, handleRow func(Row) error) error {
+// scanJSONRows calls handleText with each row of JSON Lines, or of a document.
+func scanJSONRows(source inputFile, options ReadOptions, handleText rowTextHandler) error {
 	content, err := source.openContent()
 	if err != nil {
 		return err
 	}
 	defer content.Close()
-	scanner, location := newLineScanner(content), Location{Number: 1, IsLine: true}
-	var chunk []jsonLine
-	for chunkSize := 0; scanner.Scan(); location.Number++ {
-		text, isBlank := getLine(scanner)
-		if isBlank {
-			continue
-		}
-		chunk, chunkSize = append(chunk, jsonLine{text: bytes.Clone(text), row: Row{Location: location}}), chunkSize+len(text)
-		if chunkSize >= maxChunkSize || len(chunk) == maxChunkLineCount {
-			if err := parseChunk(source, chunk, options, handleRow); err != nil {
+	layout, wholeText := peekLayout(decodeText(content), options)
+	if layout.listDepth > 0 {
+		return scanDocument(wholeText, layout, options, handleText)
+	}
+	scanner, location := newLineScanner(wholeText), Location{Number: 1, IsLine: true}
+	for ; scanner.Scan(); location.Number++ {
+		if text, isBlank := getLine(scanner); !isBlank {
+			if err := handleText(text, location); err != nil {
 				return err
 			}
-			chunk, chunkSize = chunk[:0], 0
 		}
 	}
-	scanErr := scanner.Err()
-	if errors.Is(scanErr, bufio.ErrTooLong) {
-		scanErr = fmt.Errorf("%s exceeds %d bytes, expected one JSON object per line", location, maxLineSize)
+	if errors.Is(scanner.Err(), bufio.ErrTooLong) {
+		return fmt.Errorf("%s exceeds %d bytes, %s", location, maxLineSize, describeLayouts(options))
 	}
+	return scanner.Err()
+}
+
+func describeLayouts(options ReadOptions) string {
+	return fmt.Sprintf("expected one JSON object per line, or a list of objects with the column %q (--vector-column)", cmp.Or(options.VectorColumn, VectorColumn))
+}
+
+func countJSONRows(source inputFile, options ReadOptions) (rowCount int64, err error) {
+	err = scanJSONRows(source, options, func([]byte, Location) error {
+		rowCount++
+		return nil
+	})
+	return rowCount, err
+}
+
+func readJSONRows(source inputFile, options ReadOptions, handleRow func(Row) error) error {
+	var chunk []jsonLine
+	chunkSize := 0
+	scanErr := scanJSONRows(source, options, func(text []byte, location Location) (err error) {
+		chunk, chunkSize = append(chunk, jsonLine{text: bytes.Clone(text), row: Row{Location: location}}), chunkSize+len(text)
+		if chunkSize >= maxChunkSize || len(chunk) == maxChunkLineCount {
+			err = parseChunk(source, chunk, options, handleRow)
+			chunk, chunkSize = chunk[:0], 0
+		}
+		return err
+	})
 	return cmp.Or(parseChunk(source, chunk, options, handleRow), scanErr)
 }
 
@@ -120,7 +136,7 @@ func parseChunk(source inputFile, chunk []jsonLine, options ReadOptions, handleR
 			line.err = errMissingKey
 		}
 		if syntaxErr, ok := errors.AsType[*jsontext.SyntacticError](line.err); ok {
-			return fmt.Errorf("%s: invalid JSON at byte %d: %w; expected one JSON object per line", line.row.Location, syntaxErr.ByteOffset, syntaxErr.Err)
+			return fmt.Errorf("%s: invalid JSON at byte %d: %w; %s", line.row.Location, syntaxErr.ByteOffset, syntaxErr.Err, describeLayouts(options))
 		} else if line.err != nil {
 			return fmt.Errorf("%s: %w", line.row.Location, line.err)
 		}

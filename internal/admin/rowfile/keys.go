@@ -64,7 +64,7 @@ func FormatIndexKey(prefix string, rowIndex int64) string {
 
 // newKeyScanner counts the keys first, because a header or a missing line would give every later vector the wrong key.
 func newKeyScanner(file *os.File, expectedCount int64) (*bufio.Scanner, error) {
-	scanner, keyCount := newLineScanner(file), int64(0)
+	scanner, keyCount := newLineScanner(decodeText(file)), int64(0)
 	for lineNumber := int64(1); scanner.Scan(); lineNumber++ {
 		trimmed := bytes.TrimSpace(scanner.Bytes())
 		if len(trimmed) == 0 {
@@ -85,5 +85,5 @@ func newKeyScanner(file *os.File, expectedCount int64) (*bufio.Scanner, error) {
 		return nil, fmt.Errorf("the file has %d keys, expected one line for each of %d rows", keyCount, expectedCount)
 	}
 	_, err := file.Seek(0, io.SeekStart)
-	return newLineScanner(file), err
+	return newLineScanner(decodeText(file)), err
 }

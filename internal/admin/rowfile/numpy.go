@@ -117,7 +117,7 @@ func (m *numPyMatrix) readBlock(firstRow, rowCount int64) ([]float32, error) {
 	return components, nil
 }
 
-func countNumPyRows(source inputFile) (int64, error) {
+func countNumPyRows(source inputFile, _ ReadOptions) (int64, error) {
 	matrix, err := openNumPyMatrix(source)
 	if err != nil {
 		return 0, err

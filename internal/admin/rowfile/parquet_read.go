@@ -22,7 +22,7 @@ const (
 	duckDBRewriteCommand  = `duckdb -c "COPY (FROM 'OLD.parquet') TO 'NEW.parquet'"`
 )
 
-func countParquetRows(source inputFile) (int64, error) {
+func countParquetRows(source inputFile, _ ReadOptions) (int64, error) {
 	footer, err := readParquetFooter(source)
 	if err != nil {
 		return 0, err

@@ -111,9 +111,9 @@ func (r partitionReader) listLevelNames(ctx context.Context, directory string, d
 		return nil, err
 	}
 	for _, entry := range entries {
-		if depth == 0 {
+		if depth == 0 && !isDirectoryMarker(entry.path) {
 			names = append(names, path.Base(entry.path))
-		} else if entry.isDirectory {
+		} else if depth > 0 && entry.isDirectory {
 			nestedNames, err := r.listLevelNames(ctx, entry.path, depth-1)
 			if err != nil {
 				return nil, err

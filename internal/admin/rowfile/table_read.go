@@ -101,7 +101,7 @@ func (d rowDecoder) decodeRow(batch arrow.RecordBatch, indexInBatch int, indexIn
 	for index, name := range d.names {
 		var value any
 		if column := batch.Column(d.indexes[index]); d.options.isVector(name) {
-			row.Vector, err = decodeVector(column, indexInBatch)
+			row.Vector, err = decodeVector(column, indexInBatch, d.options.VectorBytes != "")
 		} else if value, err = decodeValue(column, indexInBatch); err == nil {
 			err = d.options.setColumn(&row, name, value)
 		}

@@ -15,8 +15,9 @@ import (
 	"github.com/x448/float16"
 )
 
-// decodeVector returns a copy of one element of a column of numeric lists, or of their text.
-func decodeVector(column arrow.Array, index int) ([]float32, error) {
+// decodeVector returns a copy of one element of a column of numeric lists, or of their text. If holdsBytes is set, each
+// byte of a binary value is a component.
+func decodeVector(column arrow.Array, index int, holdsBytes bool) ([]float32, error) {
 	if extension, isExtension := column.(array.ExtensionArray); isExtension {
 		column = extension.Storage()
 	}
@@ -24,10 +25,17 @@ func decodeVector(column arrow.Array, index int) ([]float32, error) {
 		return nil, errors.New("value is null, expected a list of numbers")
 	}
 	switch typed := column.(type) {
-	case *array.Binary:
-		return parseVectorText(typed.ValueString(index))
+	case interface{ Value(index int) []byte }:
+		if holdsBytes {
+			return widenBytes(typed.Value(index)), nil
+		}
+		vector, err := parseVectorText(string(typed.Value(index)))
+		if err != nil {
+			return nil, fmt.Errorf("%w; %s", err, VectorBytesHint)
+		}
+		return vector, nil
 	case *array.Dictionary:
-		return decodeVector(typed.Dictionary(), typed.GetValueIndex(index))
+		return decodeVector(typed.Dictionary(), typed.GetValueIndex(index), holdsBytes)
 	case *array.String, *array.LargeString, *array.StringView:
 		return parseVectorText(column.ValueStr(index))
 	}
