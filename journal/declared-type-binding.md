@@ -29,3 +29,10 @@ release can hold that literal name, and a translation would skip them without a 
 
 No rule on the text alone serves both `month=01` and `zip=01234`, and the sibling directories change between imports. Import therefore asks the collection:
 the declared type, or the type in one stored row. Two concurrent first imports can still infer different types; a declaration prevents that.
+
+## Rows with a literal dotted name
+
+Release 0daf24f stored `"camera.make"` under that name, where only `attributes["camera.make"]` found it. Refusing that form left no filter for those rows.
+The gateway now expands it to one alternative for rows with the whole name and one for nested rows, which keeps the direct evaluation and the indexes.
+The text doubles with each distinct name, so a filter may have four. A fallback in every path lookup would also cover `attributes.camera.make`, but would change
+the evaluator, the attribute index and the summaries, and the meaning of filters on collections without declarations.

@@ -41,7 +41,7 @@ func NestDottedNames(data []byte) ([]byte, error) {
 // a nested object, and a change of an object precedes the changes inside it. Unless createsObjects is set, a dotted name
 // is a path only if the row has an object under its first part, and no attribute with the whole name.
 func ApplyUpdate(stored, set []byte, removedNames []string, createsObjects bool) ([]byte, error) {
-	if !HasDottedName(set) && !slices.ContainsFunc(removedNames, func(name string) bool { return strings.Contains(name, ".") }) {
+	if !HasDottedName(set) && (!createsObjects || !HasDottedName(stored)) && !slices.ContainsFunc(removedNames, func(name string) bool { return strings.Contains(name, ".") }) {
 		return AppendMerged(nil, stored, set, removedNames)
 	}
 	values, err := DecodeMap(stored)
@@ -57,11 +57,16 @@ func ApplyUpdate(stored, set []byte, removedNames []string, createsObjects bool)
 	}
 	removePaths(values, "", removedNames)
 	removePaths(setValues, "", removedNames)
-	for _, name := range slices.Sorted(maps.Keys(setValues)) {
-		if createsObjects {
-			// Earlier releases stored a declared path as one name.
-			delete(values, name)
+	setNames := slices.Sorted(maps.Keys(setValues))
+	if createsObjects {
+		// Earlier releases stored a declared path as one name, which a change of that path or of its object replaces.
+		for _, changed := range slices.Concat(setNames, removedNames) {
+			maps.DeleteFunc(values, func(name string, _ any) bool {
+				return name == changed && strings.Contains(name, ".") || strings.HasPrefix(name, changed+".")
+			})
 		}
+	}
+	for _, name := range setNames {
 		if _, err := setPath(values, name, setValues[name], createsObjects); err != nil {
 			return nil, err
 		}

@@ -26,6 +26,7 @@ func TestUpdateFollowsDottedNames(t *testing.T) {
 		"no object":                {set: object{"file.name": "b"}, expected: object{"file.name": "b"}},
 		"object is created":        {stored: object{"a.b.c": 1}, set: object{"a.b.c": 2}, createsObjects: true, expected: object{"a": object{"b": object{"c": 2}}}},
 		"object is changed first":  {stored: object{"a": owner}, set: object{"a.b": 1, "c": object{"d": 1}}, removedNames: []string{"a", "c.d"}, createsObjects: true, expected: object{"a": object{"b": 1}, "c": object{}}},
+		"object of a whole name":   {stored: object{"a.b": 1, "ab.c": 1, "c.d": 1}, set: object{"c": object{}}, removedNames: []string{"a"}, createsObjects: true, expected: object{"ab.c": 1, "c": object{}}},
 		"path through a nonobject": {stored: object{"o": owner}, set: object{"o.mail.host": 1}, expectedError: `"o.mail" is not an object`},
 	} {
 		updated, err := ApplyUpdate(encodeRow(test.stored), encodeRow(test.set), test.removedNames, test.createsObjects)

@@ -63,7 +63,7 @@ func (c *declarationChecker) inferCallType(call ast.CallExpr, variables scope) t
 	case operators.In:
 		c.requireContainer(arguments[1])
 		if c.requireEquatable(arguments[1].getMember(), arguments[0]); arguments[1].valueType == attributeschema.Object && isStringLiteral(expressions[0]) {
-			c.selectField(arguments[1], getConstant(expressions[0]).text)
+			c.selectName(arguments[1], expressions[0], true)
 		}
 	case overloads.StartsWith, overloads.EndsWith, overloads.Contains, overloads.Matches:
 		for _, argument := range arguments {
@@ -79,7 +79,7 @@ func (c *declarationChecker) inferCallType(call ast.CallExpr, variables scope) t
 func (c *declarationChecker) inferOperationType(function string, arguments []typedValue) typedValue {
 	switch first, last := arguments[0], arguments[len(arguments)-1]; {
 	case function == operators.Index && isStringLiteral(last.source):
-		return c.selectField(first, getConstant(last.source).text)
+		return c.selectName(first, last.source, false)
 	case function == operators.Index && first.kind == types.ListKind:
 		c.requireType(last, "an index of a list", attributeschema.Number, attributeschema.Integer)
 		return first.getMember()
@@ -233,7 +233,7 @@ func (c *declarationChecker) requireEquatable(left, right typedValue) {
 
 // convertToInstant puts the first of values that it can inside timestamp().
 func (c *declarationChecker) convertToInstant(values ...typedValue) {
-	if c.err == nil && !slices.ContainsFunc(values, func(value typedValue) bool { return value.source != nil && c.conversions.addConversion(value.source) }) {
+	if c.err == nil && !slices.ContainsFunc(values, func(value typedValue) bool { return value.source != nil && c.edits.addConversion(value.source) }) {
 		c.reportError("%v would be read as text, expected it inside timestamp()", values[0])
 	}
 }

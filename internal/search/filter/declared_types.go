@@ -35,14 +35,14 @@ func (f *Filter) BindDeclarations(schema *attributeschema.Schema) (*Filter, erro
 	}
 	root := newStoredValue(attributeschema.Object, "")
 	root.isAttribute = true
-	checker := declarationChecker{schema: schema, conversions: timeConversions{parsed: parsed}}
+	checker := declarationChecker{schema: schema, edits: newTextEdits(parsed)}
 	variables := scope{attributesVariable: root, newVariable: root, keyVariable: newStoredValue(attributeschema.String, keyVariable)}
 	if checker.requireType(checker.inferType(parsed.tree.Expr(), variables), "a boolean", attributeschema.Boolean); checker.err != nil {
 		return nil, checker.err
 	}
 	bound := f
-	if len(checker.conversions.ranges) > 0 {
-		if bound, err = compileCached(checker.conversions.buildExpression(), f.declaresNew); err != nil {
+	if edits := &checker.edits; len(edits.timeRanges)+len(edits.dottedNames) > 0 {
+		if bound, err = compileCached(edits.buildAlternatives(edits.dottedNames, nil), f.declaresNew); err != nil {
 			return nil, err
 		}
 	}
@@ -55,9 +55,9 @@ type scope map[string]typedValue
 
 // declarationChecker keeps its first error.
 type declarationChecker struct {
-	schema      *attributeschema.Schema
-	conversions timeConversions
-	err         error
+	schema *attributeschema.Schema
+	edits  textEdits
+	err    error
 }
 
 func (c *declarationChecker) reportError(format string, arguments ...any) {

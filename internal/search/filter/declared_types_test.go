@@ -60,8 +60,9 @@ func TestDeclarationsAreChecked(t *testing.T) {
 		`attributes.tags == attributes.sizes`:                                 `an element of attribute "sizes" has type integer`,
 		`attributes.tags[key] == "a"`:                                         `is used as an index of a list`,
 		`attributes.camera == {"make": 1}`:                                    `attribute "camera.make" has type string`,
-		`attributes["camera.make"] == "a"`:                                    `write attributes.camera.make`,
-		`"camera.make" in attributes`:                                         `write attributes.camera.make`,
+		`attributes["camera.make"] == 1`:                                      `attribute "camera.make" has type string`,
+		`"camera.maker" in attributes`:                                        `the nearest declared name is "camera.make"`,
+		`"camera.make" in (attributes)`:                                       `write attributes.camera.make`,
 		`size(attributes.tags) == attributes.licence`:                         `a computed value has type number`,
 		`attributes.taken > duration("1h")`:                                   `has type duration`,
 		`attributes.licence == b"a"`:                                          `has type bytes`,
@@ -123,19 +124,20 @@ func TestDeclaredTimestampIsAnInstant(t *testing.T) {
 	})
 	require.NoError(t, err)
 	for expression, isMatch := range map[string]bool{
-		`attributes.t == "2027-02-01"`:                                                       true,
-		`"2027-02-01" != attributes.t`:                                                       false,
-		`attributes.t == attributes.a.t`:                                                     true,
-		`attributes.t < attributes.text`:                                                     false,
-		`attributes.t == new.t && attributes.t != null`:                                      true,
-		`key != "é😀" &&` + "\n" + `attributes . a["t"] in ["2020-01-01", "2027-02-01"]`:      true,
-		`(attributes).t == r'2027-02-01' && (attributes.t) == """2027-02-01"""`:              true,
-		`"2027-02-01" in attributes.dates && attributes.dates == ["2027-02-01"]`:             true,
-		`attributes.dates.exists(d, d == "2027-02-01" && d.getFullYear() == 2027)`:           true,
-		`attributes.dates[0].getMonth() == 1 && attributes.t.getHours("Europe/Berlin") == 1`: true,
-		`attributes.t + duration("24h") == timestamp("2027-02-02")`:                          true,
-		`attributes.t - attributes.a.t == duration("0s") && int(attributes.t) == 1801440000`: true,
-		`attributes.t.startsWith("2027-02") && string(attributes.a.t) == "20270201"`:         true,
+		`attributes.t == "2027-02-01"`:                                                             true,
+		`"2027-02-01" != attributes.t`:                                                             false,
+		`attributes.t == attributes.a.t`:                                                           true,
+		`attributes.t < attributes.text`:                                                           false,
+		`attributes.t == new.t && attributes.t != null`:                                            true,
+		`key != "é😀" &&` + "\n" + `attributes . a["t"] in ["2020-01-01", "2027-02-01"]`:            true,
+		`(attributes).t == r'2027-02-01' && (attributes.t) == """2027-02-01"""`:                    true,
+		`"2027-02-01" in attributes.dates && attributes.dates == ["2027-02-01"]`:                   true,
+		`attributes.dates.exists(d, d == "2027-02-01" && d.getFullYear() == 2027)`:                 true,
+		`attributes.dates[0].getMonth() == 1 && attributes.t.getHours("Europe/Berlin") == 1`:       true,
+		`attributes.t + duration("24h") == timestamp("2027-02-02")`:                                true,
+		`attributes.t - attributes.a.t == duration("0s") && int(attributes.t) == 1801440000`:       true,
+		`attributes.text != "attributes.t == \"é\"" && attributes.t == "20270201" // attributes.t`: true,
+		`attributes.t.startsWith("2027-02") && string(attributes.a.t) == "20270201"`:               true,
 	} {
 		compiled, err := CompileCondition(expression)
 		require.NoError(t, err)
@@ -144,5 +146,35 @@ func TestDeclaredTimestampIsAnInstant(t *testing.T) {
 		actual, err := bound.MatchWrite([]byte("key"), row, row)
 		require.NoError(t, err)
 		require.Equal(t, isMatch, actual, bound.GetExpression())
+	}
+}
+
+func TestDottedNameFindsBothStoredForms(t *testing.T) {
+	type object = map[string]any
+	schema, err := attributeschema.New(map[string]string{"é.text": "string", "é.b.t": "timestamp", "é.absent": "string"})
+	require.NoError(t, err)
+	const text, time = `attributes["é.text"]`, "2027-02-01T01:00+01:00"
+	for expression, isMatch := range map[string]bool{
+		`attributes["é.text"] == 'attributes["é.text"]' // attributes["é.text"]`:                  true,
+		`attributes['é.text'] == "other" || attributes["é.absent"] != "other"`:                    false,
+		`attributes["é.b.t"] == "2027-02-01" && attributes["é.text"].startsWith("a")`:             true,
+		`new["é.b.t"].getHours() == 0 && attributes["é.absent"] == null && new["é.text"] != null`: true,
+		`"é.text" in attributes && !("é.absent"in attributes)`:                                    true,
+		`!("é.b.t" in attributes)`: false,
+	} {
+		compiled, err := CompileCondition(expression)
+		require.NoError(t, err)
+		bound, err := compiled.BindDeclarations(schema)
+		require.NoError(t, err, expression)
+		for _, values := range []object{
+			{"é.text": text, "é.b.t": time}, {"é": object{"text": text, "b": object{"t": time}}},
+			{"é.text": text, "é": object{"text": "other", "b": object{"t": time}}},
+		} {
+			row, err := attributes.EncodeMap(values)
+			require.NoError(t, err)
+			actual, err := bound.MatchWrite([]byte("key"), row, row)
+			require.NoError(t, err)
+			require.Equal(t, isMatch, actual, "%s on %v", bound.GetExpression(), values)
+		}
 	}
 }

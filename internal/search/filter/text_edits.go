@@ -9,28 +9,30 @@ import (
 	"cel.dev/cel-go/common/overloads"
 )
 
-// timeConversions puts subexpressions inside timestamp(). It edits the text, which is what query nodes receive:
+// textEdits puts subexpressions inside timestamp(), and expands dotted names. It edits the text, which is what query nodes receive:
 // cel-go cannot print a tree with expanded macros.
-type timeConversions struct {
+type textEdits struct {
 	parsed parsedExpression
 	// characters is the expression. The parser's offsets count code points.
-	characters []rune
-	ranges     map[ast.OffsetRange]bool
+	characters  []rune
+	timeRanges  map[ast.OffsetRange]bool
+	dottedNames []dottedName
+}
+
+func newTextEdits(parsed parsedExpression) textEdits {
+	return textEdits{parsed: parsed, characters: []rune(parsed.source.Content()), timeRanges: map[ast.OffsetRange]bool{}}
 }
 
 // addConversion returns false unless expression is a literal, a variable or a path from one, without parentheses or comments.
-func (t *timeConversions) addConversion(expression ast.Expr) bool {
-	if t.ranges == nil {
-		t.characters, t.ranges = []rune(t.parsed.source.Content()), map[ast.OffsetRange]bool{}
-	}
+func (t *textEdits) addConversion(expression ast.Expr) bool {
 	extent, isFound := t.findExtent(expression)
 	if isFound {
-		t.ranges[extent] = true
+		t.timeRanges[extent] = true
 	}
 	return isFound
 }
 
-func (t *timeConversions) findExtent(expression ast.Expr) (extent ast.OffsetRange, isFound bool) {
+func (t *textEdits) findExtent(expression ast.Expr) (extent ast.OffsetRange, isFound bool) {
 	switch call := expression.AsCall(); {
 	case expression.Kind() == ast.LiteralKind:
 		return t.parsed.tree.SourceInfo().GetOffsetRange(expression.ID())
@@ -50,7 +52,7 @@ func (t *timeConversions) findExtent(expression ast.Expr) (extent ast.OffsetRang
 }
 
 // skipToken extends extent over white space and token, and reports whether that follows.
-func (t *timeConversions) skipToken(extent *ast.OffsetRange, token string) bool {
+func (t *textEdits) skipToken(extent *ast.OffsetRange, token string) bool {
 	for int(extent.Stop) < len(t.characters) && unicode.IsSpace(t.characters[extent.Stop]) {
 		extent.Stop++
 	}
@@ -63,17 +65,25 @@ func (t *timeConversions) skipToken(extent *ast.OffsetRange, token string) bool 
 	return true
 }
 
-func (t *timeConversions) buildExpression() string {
+func (t *textEdits) applyEdits(replacements map[ast.OffsetRange]string) string {
 	insertions := map[int]string{}
-	for extent := range t.ranges {
+	for extent := range t.timeRanges {
 		// The space separates the name from a keyword, as in `x in"a"`.
 		insertions[int(extent.Start)] += " " + overloads.TypeConvertTimestamp + "("
 		insertions[int(extent.Stop)] += ")"
 	}
+	isReplaced := make([]bool, len(t.characters))
+	for extent, text := range replacements {
+		insertions[int(extent.Start)] += text
+		for offset := extent.Start; offset < extent.Stop; offset++ {
+			isReplaced[offset] = true
+		}
+	}
 	var result strings.Builder
 	for offset, character := range t.characters {
-		result.WriteString(insertions[offset])
-		result.WriteRune(character)
+		if result.WriteString(insertions[offset]); !isReplaced[offset] {
+			result.WriteRune(character)
+		}
 	}
 	return strings.TrimSpace(result.String() + insertions[len(t.characters)])
 }

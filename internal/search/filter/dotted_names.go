@@ -1,0 +1,83 @@
+package filter
+
+import (
+	"fmt"
+	"maps"
+	"slices"
+	"strconv"
+	"strings"
+
+	"cel.dev/cel-go/common/ast"
+
+	"github.com/gunnarsen-visual/veclog/internal/format/attributeschema"
+)
+
+// maxDottedNameCount limits the bound expression, which doubles with each name.
+const maxDottedNameCount = 4
+
+// dottedName is a declared path that a filter reads as one name, as in attributes["camera.make"]. Rows of feature
+// version 2 can hold it under that name, and later rows hold it in nested objects, so the filter reads whichever a row has.
+type dottedName struct {
+	// wholeName is the expression that reads the one name.
+	wholeName string
+	// nestedForms holds the text that replaces each use in a row without that name.
+	nestedForms map[ast.OffsetRange]string
+}
+
+// selectName is selectField for object[name], or for `name in object` if isPresenceTest is set. name is a string literal.
+func (c *declarationChecker) selectName(object typedValue, name ast.Expr, isPresenceTest bool) typedValue {
+	parts := strings.Split(getConstant(name).text, ".")
+	if len(parts) == 1 || !object.isAttribute || object.valueType != attributeschema.Object || !c.schema.DeclaresFields(object.text) ||
+		!c.edits.addDottedName(object.source, name, parts, isPresenceTest) {
+		return c.selectField(object, getConstant(name).text)
+	}
+	for _, part := range parts {
+		object = c.selectField(object, part)
+	}
+	return object
+}
+
+func formatPath(path []string) (subscripts string) {
+	for _, name := range path {
+		subscripts += "[" + strconv.Quote(name) + "]"
+	}
+	return subscripts
+}
+
+// addDottedName returns false if it cannot edit the use of name.
+func (t *textEdits) addDottedName(object, name ast.Expr, parts []string, isPresenceTest bool) bool {
+	root, path := splitPath(object)
+	if root.AsIdent() != attributesVariable && root.AsIdent() != newVariable {
+		return false
+	}
+	extent, isFound := t.findExtent(name)
+	objectText, subscripts := root.AsIdent()+formatPath(path), formatPath(parts)
+	nestedForm := subscripts[1 : len(subscripts)-1]
+	if isPresenceTest {
+		objectExtent, hasObject := t.findExtent(object)
+		isFound = isFound && hasObject && t.skipToken(&extent, "in") && t.skipToken(&extent, string(t.characters[objectExtent.Start:objectExtent.Stop]))
+		nestedForm = "(" + objectText + subscripts + " != null)"
+	}
+	wholeName := objectText + formatPath([]string{strings.Join(parts, ".")})
+	index := slices.IndexFunc(t.dottedNames, func(other dottedName) bool { return other.wholeName == wholeName })
+	if !isFound || index < 0 && len(t.dottedNames) == maxDottedNameCount {
+		return false
+	}
+	if index < 0 {
+		index, t.dottedNames = len(t.dottedNames), append(t.dottedNames, dottedName{wholeName, map[ast.OffsetRange]string{}})
+	}
+	t.dottedNames[index].nestedForms[extent] = nestedForm
+	return true
+}
+
+// buildAlternatives returns the edited expression with replacements, once for each form of each of names.
+func (t *textEdits) buildAlternatives(names []dottedName, replacements map[ast.OffsetRange]string) string {
+	if len(names) == 0 {
+		return t.applyEdits(replacements)
+	}
+	nested := maps.Clone(names[0].nestedForms)
+	maps.Copy(nested, replacements)
+	// The line breaks end any comment.
+	return fmt.Sprintf("%[1]s != null && (%[2]s\n) || %[1]s == null && (%[3]s\n)",
+		names[0].wholeName, t.buildAlternatives(names[1:], replacements), t.buildAlternatives(names[1:], nested))
+}
