@@ -79,10 +79,11 @@ func (c *commit) execute(ctx context.Context, environment *Environment, objects 
 }
 
 func (c *commit) applyResult(m *Machine, now time.Time) {
-	m.manifest = c.next
 	if c.hasSeal {
-		m.sealing.uncommitted, m.sealing.pendingSequence, m.compaction.lastSealTime = nil, 0, now
+		m.compaction.recordSealActivity(now, m.manifest, *m.sealing.uncommitted)
+		m.sealing.uncommitted, m.sealing.pendingSequence = nil, 0
 	}
+	m.manifest = c.next
 	if c.merge != nil {
 		m.compaction.removeMerge(c.merge)
 		m.garbage.laterGarbageMillis = cmp.Or(m.garbage.laterGarbageMillis, now.UnixMilli())

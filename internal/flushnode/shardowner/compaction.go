@@ -19,7 +19,8 @@ const (
 	urgentExcess = 3
 	// minFirstMergeThreshold is the lowest count above which a shard that has only seals merges some.
 	minFirstMergeThreshold = 10
-	// idleDelay is the time without a write after which a shard merges its small segments.
+	// A shard merges its small segments after idleDelay without a seal of more than maxTrickleRowCount rows.
+	maxTrickleRowCount   = 32
 	idleDelay            = 30 * time.Second
 	corruptionRetryDelay = time.Minute
 	// DefaultCompactionMemory is the default of CompactionConfig.MemoryLimit.
@@ -64,8 +65,8 @@ type compactionState struct {
 	// lastSealEnd is the checkpoint of the latest commit, which may be running.
 	lastSealEnd uint64
 
-	// lastSealTime is that of the last commit of a seal, or the start of the epoch.
-	lastSealTime time.Time
+	// idleSince is the start of the epoch, or the time that recordSealActivity set.
+	idleSince time.Time
 
 	failureCount int
 	retryTime    time.Time
@@ -107,13 +108,18 @@ func (m *Machine) planCompaction(now time.Time) {
 	}
 }
 
-// planIdleMerge merges small segments once no later seal can be expected to join them.
+// planIdleMerge merges small segments once only a trickle of writes can be expected to join them (journal/small-segments.md).
 func (m *Machine) planIdleMerge(now time.Time) {
-	if m.sealing.buffer.end > m.manifest.Checkpoint {
-		return
-	}
-	if run, found := compaction.FindSmallRun(m.manifest.Segments); found && m.isDue(now, m.compaction.lastSealTime.Add(idleDelay)) {
+	run, found := compaction.FindSmallRun(m.manifest.Segments)
+	if found && m.sealing.buffer.end <= m.manifest.Checkpoint+maxTrickleRowCount && m.isDue(now, m.compaction.idleSince.Add(idleDelay)) {
 		m.tryMergeWithin(Compact, run, smallJobSize)
+	}
+}
+
+// recordSealActivity takes the manifest before seal. A tiny seal restarts idleDelay only until a merge is needed, so that it cannot postpone that forever.
+func (c *compactionState) recordSealActivity(now time.Time, previous manifest.Manifest, seal manifest.Segment) {
+	if _, needsMerge := compaction.FindSmallRun(previous.Segments); !needsMerge || seal.End-seal.Start > maxTrickleRowCount {
+		c.idleSince = now
 	}
 }
 

@@ -290,3 +290,27 @@ func TestRecoveryIgnoresARenamedSealOfADeposedOwner(t *testing.T) {
 	f.requireCheckpoint(1)
 	f.requireBucketRestoresLog()
 }
+
+// With -v this prints the cost in journal/small-segments.md.
+func TestTrickleOfWritesLeavesFewTinySegments(t *testing.T) {
+	for _, sealPeriod := range []time.Duration{10 * time.Second, 20 * time.Second} {
+		f := newCompactingFixture(t, DefaultTargetSegmentCount)
+		f.config.Dimension, f.config.SealSize = 768, 64<<20
+		m := f.fenceShard()
+		const sealCount = 360
+		maxSegmentCount := 0
+		for index := range sealCount {
+			upload := f.startUpload(m, fmt.Sprint(index))
+			m.Complete(f.now, upload, f.executeAction(upload))
+			f.advanceClock(m, sealPeriod)
+			maxSegmentCount = max(maxSegmentCount, len(f.committed.Segments))
+		}
+		f.requireCheckpoint(sealCount)
+		counters := &f.environment.Counters
+		mergeCount := counters.Compactions.Load()
+		t.Logf("a seal every %v: at most %d segments, %d merges, write amplification %.2f",
+			sealPeriod, maxSegmentCount, mergeCount, 1+float64(counters.CompactedBytes.Load())/float64(counters.UploadedBytes.Load()))
+		require.LessOrEqual(t, maxSegmentCount, 9)
+		require.LessOrEqual(t, mergeCount, int64(sealCount/3))
+	}
+}

@@ -67,7 +67,7 @@ type Machine struct {
 // New returns the machine of the epoch that fenced the shard and then read current.
 func New(config Config, current manifest.Manifest, now time.Time) *Machine {
 	m := &Machine{config: config, manifest: current, sealing: newSealingState(config, now), keys: compaction.NewKeyCache(config.Compaction.KeyDisk)}
-	m.compaction.statistics, m.compaction.lastSealTime = current.Statistics, now
+	m.compaction.statistics, m.compaction.idleSince = current.Statistics, now
 	m.resumePurge(now)
 	m.resumeGarbageCollection()
 	m.startAction(Adopt, &adoption{checkpoint: current.Checkpoint})
