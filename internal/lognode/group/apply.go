@@ -105,9 +105,16 @@ func (g *Group) truncateLog() error {
 	marginBytes := min(config.RetentionBytes, spareBytes) / groupCount
 	chosen := chooseTruncation(g.state.sparseIndex, g.worker.now, marginBytes, config.RetentionTime)
 	freedBytes := g.state.sparseIndex[chosen].appliedBytes - g.state.sparseIndex[0].appliedBytes
-	if chosen == 0 || freedBytes < g.getMinFreedBytes(spareBytes/groupCount) && g.worker.now.Sub(g.state.sparseIndex[1].flushedAt) < maxTruncationDelay {
+	if chosen == 0 {
 		return nil
 	}
+	if g.state.truncationDeadline.IsZero() {
+		g.state.truncationDeadline = g.worker.now.Add(maxTruncationDelay)
+	}
+	if freedBytes < g.getMinFreedBytes(spareBytes/groupCount) && g.worker.now.Before(g.state.truncationDeadline) {
+		return nil
+	}
+	g.state.truncationDeadline = time.Time{}
 	g.state.sparseIndex = slices.Delete(g.state.sparseIndex, 0, chosen)
 	first := &g.state.sparseIndex[0]
 	data, err := g.state.encodeState(first, g.isServing())

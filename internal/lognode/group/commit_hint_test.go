@@ -13,7 +13,7 @@ import (
 )
 
 // newStoredGroup returns voter 1 of three, which has stored the entries 2 and 3 of term 2 and knows of no commit.
-func newStoredGroup(t *testing.T) *Group {
+func newStoredGroup(t *testing.T) (*Group, *logstore.Store) {
 	store, err := logstore.Open(logstore.Config{Directory: t.TempDir(), FileSize: 1 << 20})
 	require.NoError(t, err)
 	t.Cleanup(func() { require.NoError(t, store.Close()) })
@@ -29,11 +29,12 @@ func newStoredGroup(t *testing.T) *Group {
 	require.NoError(t, store.Sync())
 	g.raft, err = raft.NewRawNode(&raft.Config{ID: 1, ElectionTick: electionTicks, HeartbeatTick: 1, MaxInflightMsgs: 1, Storage: g.storage})
 	require.NoError(t, err)
-	return g
+	return g, store
 }
 
 func TestStalledElectionCommitsWhatAPeerHasApplied(t *testing.T) {
-	sender, g := newStoredGroup(t), newStoredGroup(t)
+	sender, _ := newStoredGroup(t)
+	g, _ := newStoredGroup(t)
 	applyHint := func(appliedIndex, termOffset uint64) (commitIndex uint64) {
 		message := &raftpb.Message{Type: raftpb.MsgPreVoteResp.Enum(), From: new(uint64(2)), To: new(uint64(1))}
 		sender.state.appliedIndex = appliedIndex
@@ -57,7 +58,7 @@ func TestStalledElectionCommitsWhatAPeerHasApplied(t *testing.T) {
 func TestCommitHintIgnoresAStoredEntryThatRaftHasReplaced(t *testing.T) {
 	// The first index replaces the hinted entry, and the second truncates the log before it.
 	for _, replacedIndex := range []uint64{3, 2} {
-		g := newStoredGroup(t)
+		g, _ := newStoredGroup(t)
 		g.election.leaderlessTicks = fastElectionTicks + 1
 		previousTerm, err := g.storage.Term(replacedIndex - 1)
 		require.NoError(t, err)

@@ -33,6 +33,8 @@ type stateMachine struct {
 	pinned admission.LogSize
 	// retryEntryCount is the sum of shardLog.retryEntryCount.
 	retryEntryCount int64
+	// truncationDeadline is zero unless a truncation is waiting for more bytes.
+	truncationDeadline time.Time
 }
 
 // shardLog is the state of one shard within its group.

@@ -2,6 +2,7 @@ package logstore
 
 import (
 	"maps"
+	"math/rand/v2"
 	"slices"
 	"time"
 )
@@ -35,7 +36,8 @@ func shouldCopyForward(usage Usage, oldestLiveBytes int64) bool {
 func (s *Store) runReclaimer(recoveredSyncCounter uint64) {
 	ticker := time.NewTicker(reclaimInterval)
 	defer ticker.Stop()
-	retirements := time.NewTicker(retirementInterval)
+	// Replicas that start together must not replace their files together, which would delay a quorum.
+	retirements := time.NewTimer(retirementInterval/2 + rand.N(retirementInterval/2))
 	defer retirements.Stop()
 	var retiredEnd, overdueEnd uint32
 	for {
@@ -44,6 +46,7 @@ func (s *Store) runReclaimer(recoveredSyncCounter uint64) {
 			return
 		case <-ticker.C:
 		case <-retirements.C:
+			retirements.Reset(retirementInterval)
 			overdueEnd, retiredEnd = retiredEnd, s.log.RetireFiles()
 		}
 		if s.GetIdentity().SyncCounter == recoveredSyncCounter {
