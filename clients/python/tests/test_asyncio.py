@@ -10,6 +10,7 @@ from conftest import TIMEOUT_SECONDS, Cluster
 from test_retries import ALL_REFUSED, POSITION, SUCCESS, run_gateway, set_failure
 
 import veclog
+from veclog import _async_client, _conversion
 from veclog import veclog_pb2 as api
 
 
@@ -71,3 +72,38 @@ def test_canceled_write_leaves_the_loop_and_the_client_usable() -> None:
         asyncio.run(cancel_and_repeat(address))
     assert has_ended.is_set()
     assert [(producer.sequence, producer.lowest_pending_sequence) for producer in producers] == [(1, 1), (2, 2), (2, 2)]
+
+
+def test_large_calls_convert_rows_off_the_event_loop(
+    cluster: Cluster, collection: str, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    threads: list[threading.Thread] = []
+
+    def record_threads(module: object, name: str) -> None:
+        function = getattr(module, name)
+
+        def call_function(*arguments: object) -> object:
+            threads.append(threading.current_thread())
+            return function(*arguments)
+
+        monkeypatch.setattr(module, name, call_function)
+
+    record_threads(_conversion, "build_insert_request")
+    for name in ("decode_search_result", "decode_attributes", "decode_page"):
+        record_threads(_async_client, name)
+
+    async def run_calls() -> None:
+        keys, vectors = list(map(str, range(500))), np.ones((500, 2))
+        async with veclog.AsyncClient(cluster.addresses, timeout=TIMEOUT_SECONDS) as client:
+            for call in (
+                client.insert(collection, keys, vectors),
+                client.search(collection, vectors[0], top_k=500),
+                client.batch_search(collection, vectors[:50]),
+                client.get(collection, keys),
+                client.scan(collection),
+            ):
+                threads.clear()
+                await call
+                assert threads and threading.current_thread() not in threads, call
+
+    asyncio.run(run_calls())

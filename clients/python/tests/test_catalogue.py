@@ -85,3 +85,28 @@ def test_tables_preserve_every_value(client: veclog.Client, collection: str) -> 
     frame = scanned.to_pandas().set_index("key")
     assert (frame.loc["a", "id"], frame.loc["b", "big"], frame.loc["b", "mixed"]) == (2**60 + 1, 2**63 + 1, 7)
     assert frame.loc["b", "vector"].tolist() == [3, 4]
+
+
+def test_declared_integers_are_read_as_int(cluster: Cluster, client: veclog.Client, collection: str) -> None:
+    name, alias = f"{collection}-declared", f"{collection}-alias"
+    types = {"width": "integer", "price": "number", "camera.iso": "integer", "sizes": "list<integer>"}
+    schema = client.create_collection(name, dimension=2, metric="l2", shard_count=1, attribute_types=types)
+    expected = {"camera": {"iso": 100}, "price": 2.0, "sizes": [1, 2**60], "width": 4000}
+    client.insert(name, ["a"], [[1, 2]], [expected])
+    client.insert(collection, ["a"], [[1, 2]], [{"width": 4000}])
+    client.set_alias(alias, name)
+    for result in (
+        client.get(alias, ["a"]),
+        client.scan(name),
+        client.search(name, key="a"),
+        client.batch_search(name, [[1, 2]])[0],
+    ):
+        assert repr(result.attributes) == repr([expected])
+    assert client.scan(name).to_pandas()["width"].dtype == "int64"
+
+    client.set_alias(alias, collection)
+    with veclog.Client(cluster.addresses) as other:
+        assert repr(other.get(alias, ["a"], consistency="strong").attributes) == repr([{"width": 4000.0}])
+        assert repr(other.get(alias, ["a"], consistency="strong", expected_id=schema.id).attributes) == repr([expected])
+    client.delete_alias(alias)
+    client.drop_collection(name)

@@ -275,3 +275,21 @@ def test_read_through_alias_sends_the_positions_of_its_target() -> None:
         client.count("alias")
         client.count("alias")
     assert sent_positions == [[], [POSITION], [POSITION]]
+
+
+def test_retry_avoids_the_gateway_that_refused() -> None:
+    refused_requests: list[bytes] = []
+
+    def refuse_count(request: bytes, context: grpc.ServicerContext) -> bytes:
+        refused_requests.append(request)
+        return set_failure(context, Failure(grpc.StatusCode.RESOURCE_EXHAUSTED, api.ErrorDetail(retryable=True)))
+
+    with (
+        run_gateway(Count=refuse_count) as refusing,
+        run_gateway(Count=lambda *_: api.CountResponse(row_count=1).SerializeToString()) as healthy,
+        veclog.Client([refusing, healthy]) as client,
+        # The healthy gateway has a call in progress.
+        client._calls._transport._gateways[1].load.track_attempt(),
+    ):
+        assert client.count("photos").row_count == 1
+    assert refused_requests

@@ -1,11 +1,12 @@
 """The calls of the API, which Client also runs."""
 
 import contextlib
+import functools
 import itertools
 import os
 import time
 import uuid
-from collections.abc import Iterable, Mapping, Sequence
+from collections.abc import Callable, Iterable, Mapping, Sequence
 from datetime import timedelta
 from pathlib import Path
 from typing import Self, TypeVar, Unpack, cast
@@ -18,8 +19,9 @@ from . import _conversion as conversion
 from . import veclog_pb2 as api
 from ._attributes import decode_attributes
 from ._errors import InvalidArgumentError, NotFoundError
+from ._integers import IntegerDeclarations, convert_integers
 from ._scan import ScanResult, concatenate_pages, decode_page
-from ._scheduler import AsyncioScheduler, Scheduler
+from ._scheduler import MAX_INLINE_ROW_COUNT, AsyncioScheduler, Scheduler
 from ._search import Search, SearchOptions, decode_search_result, fill_batch_request, fill_search_request
 from ._session import Session
 from ._transport import Response, Transport
@@ -44,6 +46,7 @@ from ._writer import Writer
 ReadResponse = TypeVar(
     "ReadResponse", api.SearchResponse, api.BatchSearchResponse, api.GetResponse, api.ScanResponse, api.CountResponse
 )
+RowResult = TypeVar("RowResult", bound=SearchResult | GetResult)
 
 _MAX_REQUEST_ROW_COUNT = 10_000
 # Keeps a request below 64 MiB even if every row has the largest attributes.
@@ -79,6 +82,7 @@ class AsyncClient:
         self._timeout = timeout
         self._transport = Transport(addresses, credentials, (api_key or "").strip(), self._scheduler)
         self._session = Session()
+        self._integers = IntegerDeclarations(self._transport)
         self._writer = Writer(self._transport, self._session, timeout)
 
     async def __aenter__(self) -> Self:
@@ -373,7 +377,8 @@ class AsyncClient:
         request = api.SearchRequest(collection=collection, consistency=consistency, expected_id=expected_id)
         fill_search_request(request, vector, **options)
         response = await self._run_read("Search", request, api.SearchResponse, positions)
-        return decode_search_result(response, request.include_vector)
+        decode = functools.partial(decode_search_result, response, request.include_vector)
+        return (await self._decode_results(collection, response.position, len(response.hits), lambda: [decode()]))[0]
 
     async def batch_search(
         self,
@@ -392,10 +397,15 @@ class AsyncClient:
         request = api.BatchSearchRequest(collection=collection, consistency=consistency, expected_id=expected_id)
         fill_batch_request(request, searches, options)
         response = await self._run_read("BatchSearch", request, api.BatchSearchResponse, positions)
-        return [
-            decode_search_result(result, search.include_vector)
-            for result, search in zip(response.results, request.searches, strict=True)
-        ]
+        return await self._decode_results(
+            collection,
+            response.position,
+            sum(len(result.hits) for result in response.results),
+            lambda: [
+                decode_search_result(result, search.include_vector)
+                for result, search in zip(response.results, request.searches, strict=True)
+            ],
+        )
 
     async def get(
         self,
@@ -410,9 +420,13 @@ class AsyncClient:
         key_list = conversion.convert_strings("keys", keys)
         request = api.GetRequest(collection=collection, keys=key_list, consistency=consistency, expected_id=expected_id)
         response = await self._run_read("Get", request, api.GetResponse, positions) if key_list else api.GetResponse()
-        found_keys = [row.key for row in response.rows]
-        attributes = [decode_attributes(row) for row in response.rows]
-        return GetResult(found_keys, extract_vectors(response.rows), attributes, response.position)
+
+        def decode_rows() -> list[GetResult]:
+            found_keys = [row.key for row in response.rows]
+            attributes = [decode_attributes(row) for row in response.rows]
+            return [GetResult(found_keys, extract_vectors(response.rows), attributes, response.position)]
+
+        return (await self._decode_results(collection, response.position, len(response.rows), decode_rows))[0]
 
     async def scan(
         self,
@@ -443,11 +457,9 @@ class AsyncClient:
         )
         position_list, pages = conversion.convert_strings("positions", positions), list[ScanResult]()
         while not pages or (limit is None and request.cursor):
-            pages.append(
-                decode_page(await self._run_read("Scan", request, api.ScanResponse, position_list), include_vector)
-            )
+            pages.append(await self._read_page(request, position_list))
             request.cursor = pages[-1].next_cursor
-        return concatenate_pages(pages)
+        return await self._scheduler.run_conversion(lambda: concatenate_pages(pages), is_large=len(pages) > 1)
 
     async def count(
         self,
@@ -518,6 +530,28 @@ class AsyncClient:
     async def _fetch_collection(self, name: str, deadline: float) -> api.Collection:
         request = api.DescribeCollectionRequest(name=name)
         return await self._transport.call_method("DescribeCollection", request, api.Collection, deadline)
+
+    async def _read_page(self, request: api.ScanRequest, positions: list[str]) -> ScanResult:
+        response = await self._run_read("Scan", request, api.ScanResponse, positions)
+        decode = functools.partial(decode_page, response, request.include_vector)
+        pages = await self._decode_results(
+            request.collection, response.position, len(response.rows), lambda: [decode()]
+        )
+        return pages[0]
+
+    async def _decode_results(
+        self, collection: str, position: str, row_count: int, decode: Callable[[], list[RowResult]]
+    ) -> list[RowResult]:
+        """Call decode for a response with row_count rows, and give declared integers their type."""
+        names = await self._integers.fetch_names(collection, position, self._start_call()) if row_count else []
+
+        def decode_with_integers() -> list[RowResult]:
+            results = decode()
+            for result in results:
+                convert_integers(result.attributes, names)
+            return results
+
+        return await self._scheduler.run_conversion(decode_with_integers, is_large=row_count > MAX_INLINE_ROW_COUNT)
 
     async def _run_read(
         self,

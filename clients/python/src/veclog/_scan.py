@@ -47,7 +47,8 @@ class ScanResult(GetResult):
             columns["vector"] = pd.Series(list(self.vectors), dtype=object)
         for name, values in self._collect_attributes().items():
             # pandas would round an exact integer to a float beside a missing value.
-            columns[name] = pd.Series(values, dtype=object if int in set(map(type, values)) else None)
+            types = set(map(type, values))
+            columns[name] = pd.Series(values, dtype=object if int in types and len(types) > 1 else None)
         return pd.DataFrame(columns)
 
     def _collect_attributes(self) -> dict[str, list[Any]]:
@@ -66,7 +67,7 @@ def _build_arrow_column(values: list[Any]) -> "pyarrow.Array":
 
     types = set(map(type, values)) - {type(None)}
     if int in types and types <= {int, float} and all(value is None or value % 1 == 0 for value in values):
-        # Only integers beyond 2^53 are decoded as int.
+        # Without a declaration, only integers beyond 2^53 are decoded as int.
         integers = [None if value is None else int(value) for value in values]
         candidates = [(integers, pa.int64()), (integers, pa.uint64())]
     else:
@@ -87,7 +88,9 @@ def _parse_integer(text: str) -> float:
 def decode_page(response: api.ScanResponse, include_vector: bool) -> ScanResult:
     """Decode one page, and clear its rows."""
     rows = response.rows[:]
-    keys, attributes = [row.key for row in rows], json.loads(response.attributes_json, parse_int=_parse_integer)
+    keys = [row.key for row in rows]
+    # The hook is Python code, in which the parser can release the interpreter lock.
+    attributes = json.loads(response.attributes_json, parse_int=_parse_integer, object_hook=lambda value: value)
     vectors = extract_vectors(rows) if include_vector else np.empty((len(rows), 0), np.float32)
     return ScanResult(keys, vectors, attributes, response.position, response.next_cursor)
 

@@ -13,6 +13,9 @@ Item = TypeVar("Item")
 Result = TypeVar("Result")
 ItemFunction = Callable[[Item], Coroutine[Any, Any, None]]
 
+# A thread would cost more than the conversion of this many rows.
+MAX_INLINE_ROW_COUNT = 128
+
 
 class Scheduler(Protocol):
     async def sleep(self, seconds: float) -> None: ...
@@ -22,6 +25,9 @@ class Scheduler(Protocol):
 
     async def run_concurrently(self, function: ItemFunction[Item], items: Sequence[Item], worker_count: int) -> None:
         """Call function for the items in order, worker_count at a time. Raise an exception only after all ended."""
+
+    async def run_conversion(self, function: Callable[[], Result], *, is_large: bool) -> Result:
+        """Call a function that only computes. If is_large, other tasks run meanwhile."""
 
 
 class BlockingScheduler:
@@ -38,6 +44,9 @@ class BlockingScheduler:
     async def run_concurrently(self, function: ItemFunction[Item], items: Sequence[Item], worker_count: int) -> None:
         with ThreadPoolExecutor(worker_count) as executor:
             list(executor.map(lambda item: run_coroutine(function(item)), items))
+
+    async def run_conversion(self, function: Callable[[], Result], *, is_large: bool) -> Result:
+        return function()
 
 
 def run_coroutine(coroutine: Coroutine[Any, Any, Result]) -> Result:
@@ -80,3 +89,6 @@ class AsyncioScheduler:
         for result in await asyncio.gather(*(run_worker() for _ in range(worker_count)), return_exceptions=True):
             if result is not None:
                 raise result
+
+    async def run_conversion(self, function: Callable[[], Result], *, is_large: bool) -> Result:
+        return await asyncio.to_thread(function) if is_large else function()

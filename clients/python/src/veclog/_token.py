@@ -44,6 +44,11 @@ def decode_token(text: str) -> Token:
     return token
 
 
+def decode_collection_id(text: str) -> int:
+    """Return the collection ID of a token without decoding its positions."""
+    return int(_HEADER.unpack(base64.urlsafe_b64decode(text[: _HEADER.size * 4 // 3]))[1])
+
+
 def encode_token(token: Token) -> str:
     """Encode a token exactly as a gateway would."""
     data = bytearray(_HEADER.pack(_FORMAT_VERSION, token.collection_id))

@@ -13,7 +13,7 @@ from typing import TypeVar
 import grpc
 from google.protobuf.message import Message
 
-from ._errors import UnavailableError, VeclogError, convert_error
+from ._errors import OverloadedError, UnavailableError, VeclogError, convert_error
 from ._fork import grpc_runtime
 from ._insert_window import WindowFullError
 from ._scheduler import Result, Scheduler
@@ -54,6 +54,7 @@ _DEADLINE_GRACE_SECONDS = 0.5
 _SLOW_PROBE_SECONDS = 0.025
 _SLOW_DURATION_SECONDS = 5.0
 _SLOW_PENALTY = 256
+_REFUSAL_DURATION_SECONDS = 1.0
 
 # A private generator leaves the sequence of an application that seeds the global one unchanged.
 _jitter = random.SystemRandom()
@@ -73,6 +74,10 @@ class _GatewayLoad:
     def record_probe(self, start_time: float) -> None:
         if (now := time.monotonic()) - start_time >= _SLOW_PROBE_SECONDS:
             self._slow_until = now + _SLOW_DURATION_SECONDS
+
+    def record_refusal(self) -> None:
+        """A gateway that refuses at once has the fewest attempts in progress, and so would also get the retry."""
+        self._slow_until = max(self._slow_until, time.monotonic() + _REFUSAL_DURATION_SECONDS)
 
     @contextlib.contextmanager
     def track_attempt(self) -> Iterator[None]:
@@ -246,6 +251,8 @@ class Transport:
             gateway.is_connected = not isinstance(error, UnavailableError)
             if isinstance(error, UnavailableError) and len(self._gateways) > 1:
                 gateway.mark_failed()
+            if isinstance(error, OverloadedError):
+                gateway.load.record_refusal()
             raise error from None
         finally:
             call.cancel()

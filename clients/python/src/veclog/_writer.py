@@ -17,6 +17,7 @@ from . import veclog_pb2 as api
 from ._conversion import decode_collection
 from ._errors import AccessDeniedError, InvalidArgumentError, NotFoundError, OverloadedError, VeclogError
 from ._insert_window import InsertWindow
+from ._scheduler import MAX_INLINE_ROW_COUNT
 from ._session import Session
 from ._token import Token, decode_token, encode_token
 from ._transport import EncodedFields, Transport
@@ -159,7 +160,10 @@ class Writer:
             rows = slice(start, start + rows_per_request)
             timeout = self._timeout if start else deadline - time.monotonic()
             try:
-                request, encoded_fields = build_request(rows, self._get_vector_type(collection, collection_id))
+                request, encoded_fields = await self._transport.scheduler.run_conversion(
+                    functools.partial(build_request, rows, self._get_vector_type(collection, collection_id)),
+                    is_large=len(keys) > MAX_INLINE_ROW_COUNT,
+                )
                 request.collection, request.expected_id, request.condition = collection, collection_id, condition or ""
                 request.request_id = f"{request_id}/rows-from-{start}" if request_id and start else request_id
                 await self._send_with_retries(request, encoded_fields, rows, outcome, timeout)
