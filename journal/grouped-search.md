@@ -41,7 +41,7 @@ Recall of 300 grouped top-10 searches in `TestResultPages` was 0.996 and 0.997, 
 ## Groups that correlate with the vectors
 
 With a topic as the group, recall was 0.56-0.83, and 0.28-0.86 in the clustered cells of `veclog bench recall`: every round after the first has a filter that excludes the nearest lists. The new
-[stopping rules](index-stopping.md) raised that to 0.945-0.973. A group's best row is still missed more often than a round's average row, so later rounds now allow half as many misses.
+stopping rules raised that to 0.945-0.973. A group's best row is still missed more often than a round's average row, so later rounds now allow half as many misses.
 
 A limit for each group inside the search was then built and compared (commit "postings: limit the hits of each group inside the search"). After an ordinary first round, it rescored matches in the
 order of their estimates, and dropped by their summaries those that their own group outranked. Each cell has the recall, the rows rescored and the query nodes' CPU time in ms, on 200,000 rows and

@@ -41,3 +41,8 @@ least loaded node used to answer two of them, so the split changed from page to 
 | The query's hash chooses the split, unless a node is impaired | Chosen. The load still chooses between the two nodes that can answer the remaining set |
 
 [mirror-choice.md](mirror-choice.md) has the attempts to define *impaired*.
+
+## Result
+
+None of 100 queries repeats a hit in five pages of 10, on 160,000 clustered rows. With pages of 24 over 1 million rows of 64 dimensions on one node, page five takes 1.52 ms of its CPU time
+and page one 0.75 ms; on the gateway they take 0.66 and 0.45 ms. That is one run on a loaded machine. The cost of grouped pages was not measured.

@@ -36,7 +36,7 @@ The first version was no better than none at 10x, for two reasons. The two fixes
 - **A saturated gateway** sees no wait on query nodes. In a queue of 256 or more, the whole latency now counts.
 
 Goodput in the last two rows was 90% of capacity at 10x for indexed searches, and 77% at 2x and 59% at 5x for exact ones; before, it was 30% at 10x, and 50% at 2x and 2% at 10x.
-The remaining loss is the CPU that the starved gateway and generator spent on refusals, whose p99 was 127 ms to 1 s there. On the simulated clock of `TestSearchGoodputStaysFlatUnderOverload`, goodput is above 95% at both rates.
+The remaining loss is the CPU that the starved gateway and generator spent on refusals, whose p99 was 127 ms to 1 s there. With a gateway on cores of its own, one run at 2x gave 91% and a refusal p99 of 11 ms. On the simulated clock of `TestSearchGoodputStaysFlatUnderOverload`, goodput is above 95% at both rates.
 
 ## A replica without lists
 

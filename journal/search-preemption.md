@@ -26,3 +26,6 @@ The scheduler replaced the scanner's semaphore, the interpreter's workers and th
 ## Result
 
 With the batch above, on 8 cores of a machine with a load average near 100, the slowest of 141 searches of the other collection took 60 ms, and none failed.
+
+Saturated query nodes on 8-core VMs used only about 5 cores. The scheduler does not leave them idle: on a shared machine, the seven search threads of a saturated node
+ran for 6.2 s each second and waited in the kernel's run queue for 0.76 s.

@@ -3,6 +3,7 @@ package test
 import (
 	"context"
 	"fmt"
+	"os"
 	"slices"
 	"strconv"
 	"strings"
@@ -11,6 +12,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/gunnarsen-visual/veclog/client"
+	"github.com/gunnarsen-visual/veclog/internal/format/indexfile"
 	"github.com/gunnarsen-visual/veclog/test/harness"
 )
 
@@ -85,4 +87,28 @@ func TestCostlySearchesStopNoOthers(t *testing.T) {
 		require.Error(t, <-batchErrors)
 		harness.WaitUntil(t, "the batch has ended", func() bool { return countPendingReads() == 0 })
 	}
+}
+
+func TestReplicaWithoutListsLeavesSearchesToItsMirror(t *testing.T) {
+	d := startIndexDriver(t, buildIndexConfig(2), client.Collection{ShardCount: 4})
+	d.InsertKeys(0, 2*trainingRowCount)
+	codebookKey := indexfile.GetCodebookKey(d.id, d.waitForNewCodebook(nil).Id)
+	// Without its codebook and a flush node to train another, a restarted node cannot build lists.
+	d.cluster.KillNodes("flush")
+	for _, path := range d.listIndexKeys() {
+		if strings.Contains(path, codebookKey) {
+			require.NoError(t, os.Remove(path))
+		}
+	}
+	d.cluster.RestartNodes("query-0")
+	exactCount := 0
+	for range 200 {
+		if d.isSearchExact() {
+			exactCount++
+		}
+	}
+	// On a stalled machine, the mirror can be unresponsive for a moment.
+	require.Less(t, exactCount, 20)
+	d.cluster.KillNodes("query-1")
+	require.True(t, d.isSearchExact())
 }

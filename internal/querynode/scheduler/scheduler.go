@@ -215,7 +215,7 @@ func (s *Scheduler) runThread(thread chan *Core) {
 		state.threadCount--
 		state.meanRunTime = cmp.Or(state.meanRunTime, core.job.runTime)
 		state.meanRunTime += (core.job.runTime - state.meanRunTime) / runTimeWeightDivisor
-		if len(s.idleThreads) < s.coreCount {
+		if len(s.idleThreads) < s.coreCount+maxPreemptedJobCount {
 			s.idleThreads = append(s.idleThreads, thread)
 		} else {
 			close(thread)

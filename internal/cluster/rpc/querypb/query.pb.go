@@ -35,7 +35,7 @@ type Selection struct {
 	ReservedResponseSize uint32 `protobuf:"varint,5,opt,name=reserved_response_size,json=reservedResponseSize,proto3" json:"reserved_response_size,omitempty"`
 	// If set, the node does not wait: it covers either all of shards or none, because a mirror can answer instead.
 	IsTentative bool `protobuf:"varint,6,opt,name=is_tentative,json=isTentative,proto3" json:"is_tentative,omitempty"`
-	// If set, a node that lacks the collection's lists covers no shard of a search, instead of scanning its rows.
+	// If set, a node that lacks the collection's lists covers no shard of a search, instead of scanning its rows. An older node scans.
 	RequiresLists bool `protobuf:"varint,7,opt,name=requires_lists,json=requiresLists,proto3" json:"requires_lists,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
