@@ -68,7 +68,8 @@ file keeps its bytes. A truncation now waits at most an hour, and every WAL file
 | Exclude the existing files from recycling, and force out those that remain one interval later | Chosen. A busy node copies nothing |
 
 With the two constants shortened to 3 s and 4 s and `--retention-time` at 1 s, a marker in 50 rows left all three log nodes 16 s after the flush (one run, on an
-overloaded machine). The build before the change still had it on the disks after 45 s. A busy node replaces its set of files once in 6 hours; the effect on its latency is not measured.
+overloaded machine). The build before the change still had it on the disks after 45 s. A busy node replaces its set of files once in 6 hours. One store on a shared disk,
+at 50 MB/s with 250 MB live, had an append p99 of 7.9, 5.9 and 5.8 ms in the 8 s after a retirement, and 5.7, 4.8 and 7.2 ms before it (load average 44). The peak rate was not measured.
 
 The hour was first counted from the second entry of the sparse index. Thinning replaces that entry with later ones, so a write every 30 s
 already took 61.5 minutes. The group now keeps a deadline. The first retirement comes at a random time, so that replicas do not replace their files together.

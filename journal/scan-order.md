@@ -26,7 +26,7 @@ that share one probe sequence, and make each insert of that shard linear. Mirror
 | Limit probe sequences, and move the rest to a second table | Every range of a scan would have to merge two tables |
 | SipHash-2-4, keyed by a secret in the schema and the collection ID | Chosen |
 
-Both hashes take 12 to 26 ns for keys of 12 and 36 bytes; a load average of 140 on 32 cores hid any difference.
+For keys of 12, 36 and 512 bytes, SipHash takes 17, 24 and 210 ns, and XXH64 20, 20 and 49 ns (medians of three runs, load average 44 on 32 cores).
 
 A collection that was created below feature version 3 keeps XXH64, because its cursors do not expire. A restore or undrop gives it a secret.
 A caller who may also scan still learns the order of stored keys, and can find neighbors by inserting many keys and deleting the others. Any order

@@ -31,13 +31,15 @@ func (c *Collection) recordSetting(ctx context.Context, snapshot *metastore.Snap
 // collectCodebooks deletes the codebooks that the index no longer refers to, with their files, until ctx ends. It
 // does so a grace period after its start and after each change, and at the idle interval, which finds late uploads.
 func (c *Collection) collectCodebooks(ctx context.Context) {
+	// The files hold entries of rows, so a change of owner must not postpone their deletion. A reader that misses one assigns the rows.
+	c.retryOperation(ctx, "collect_codebooks", c.schema.Name, func(ctx context.Context) error { return c.deleteUnusedCodebooks(ctx, nil, true) })
 	for {
 		snapshot := c.Catalog.Snapshot()
 		basis, pinnedIDs := snapshot.Indexes[c.schema.Id], c.listPinnedCodebooks(snapshot)
 		if wait.Sleep(ctx, c.GracePeriod) != nil {
 			return
 		}
-		c.retryOperation(ctx, "collect_codebooks", c.schema.Name, func(ctx context.Context) error { return c.deleteUnusedCodebooks(ctx, basis) })
+		c.retryOperation(ctx, "collect_codebooks", c.schema.Name, func(ctx context.Context) error { return c.deleteUnusedCodebooks(ctx, basis, false) })
 		c.waitForIndexChange(ctx, basis, pinnedIDs)
 	}
 }
@@ -71,7 +73,7 @@ func (c *Collection) waitForIndexChange(ctx context.Context, basis *metapb.Index
 
 // deleteUnusedCodebooks keeps the codebooks of basis and of the current index. It keeps those of snapshots without their
 // files, which hold entries of rows that no snapshot pins.
-func (c *Collection) deleteUnusedCodebooks(ctx context.Context, basis *metapb.Index) error {
+func (c *Collection) deleteUnusedCodebooks(ctx context.Context, basis *metapb.Index, deletesOnlyFiles bool) error {
 	storedIDs, idsWithFiles, err := indexfile.ListCodebooks(ctx, c.Store, c.schema.Id)
 	if err != nil || len(storedIDs)+len(idsWithFiles) == 0 {
 		return err
@@ -90,7 +92,7 @@ func (c *Collection) deleteUnusedCodebooks(ctx context.Context, basis *metapb.In
 			return err
 		}
 	}
-	if isBuilding(index) {
+	if deletesOnlyFiles || isBuilding(index) {
 		// A trainer may be about to publish a listed codebook.
 		return nil
 	}

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"io"
 	"math/rand/v2"
+	"slices"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -229,6 +230,18 @@ func TestSuccessorDeletesADroppedIndex(t *testing.T) {
 	waitForSetting(0)
 }
 
+func TestSuccessorDeletesUnusedFilesWithoutANewGracePeriod(t *testing.T) {
+	f := newFixture(t, 2)
+	node, codebook := f.startTrainedNode(200)
+	node.stop()
+	require.NoError(t, f.Catalog.DropIndex(t.Context(), f.schema.Id))
+	require.Greater(t, len(f.listIndexKeys()), 1)
+	f.startNode()
+	f.waitUntil("only the codebook is left", func() bool {
+		return slices.Equal(f.listIndexKeys(), []string{indexfile.GetCodebookKey(f.schema.Id, codebook.Id)})
+	})
+}
+
 func TestFailingIndexFilesDoNotBlockThePromotion(t *testing.T) {
 	for _, rule := range []faults.Rule{{Point: objectstore.FaultPut, Subject: ".index"}, {Point: objectstore.FaultList, Subject: "/0001/"}} {
 		t.Run(rule.Point, func(t *testing.T) {
@@ -299,8 +312,8 @@ func TestIdleCollectionMakesNoRequests(t *testing.T) {
 	node.stop()
 	var requestCount atomic.Int64
 	node = f.startNode(func(config *Config) { config.GracePeriod, config.Store = 0, countingStore{config.Store, &requestCount} })
-	// Each shard lists twice. The leader lists the codebooks and the settings, and reads neither.
-	const expectedCount = 3*2 + 2
+	// Each shard lists twice. The leader lists the codebooks twice and the settings once, and reads neither.
+	const expectedCount = 3*2 + 3
 	f.waitUntil("the node has started", func() bool { return requestCount.Load() >= expectedCount })
 	require.Never(t, func() bool { return requestCount.Load() > expectedCount }, 300*time.Millisecond, 10*time.Millisecond)
 	require.Zero(t, node.Counters.WrittenFiles.Load())
