@@ -195,6 +195,10 @@ func (c *declarationChecker) requireComparable(left, right typedValue) {
 		if pair[0].valueType == attributeschema.Timestamp && pair[1].isUncheckedText() && (pair[0].isTimeText() || pair[1].literal != nil) {
 			c.reportError("%v has type %s, but %v is no ISO 8601 date or time such as 2027-02-01", pair[0], pair[0].valueType, pair[1])
 		}
+		// CEL compares the result of arithmetic on times with no string.
+		if pair[0].kind == types.TimestampKind && pair[0].source != nil && getTimestampArgument(pair[0].source) == nil && pair[1].isTimeLiteral() {
+			c.convertToInstant(pair[1])
+		}
 	}
 }
 

@@ -124,20 +124,23 @@ func TestDeclaredTimestampIsAnInstant(t *testing.T) {
 	})
 	require.NoError(t, err)
 	for expression, isMatch := range map[string]bool{
-		`attributes.t == "2027-02-01"`:                                                             true,
-		`"2027-02-01" != attributes.t`:                                                             false,
-		`attributes.t == attributes.a.t`:                                                           true,
-		`attributes.t < attributes.text`:                                                           false,
-		`attributes.t == new.t && attributes.t != null`:                                            true,
-		`key != "é😀" &&` + "\n" + `attributes . a["t"] in ["2020-01-01", "2027-02-01"]`:            true,
-		`(attributes).t == r'2027-02-01' && (attributes.t) == """2027-02-01"""`:                    true,
-		`"2027-02-01" in attributes.dates && attributes.dates == ["2027-02-01"]`:                   true,
-		`attributes.dates.exists(d, d == "2027-02-01" && d.getFullYear() == 2027)`:                 true,
-		`attributes.dates[0].getMonth() == 1 && attributes.t.getHours("Europe/Berlin") == 1`:       true,
-		`attributes.t + duration("24h") == timestamp("2027-02-02")`:                                true,
-		`attributes.t - attributes.a.t == duration("0s") && int(attributes.t) == 1801440000`:       true,
-		`attributes.text != "attributes.t == \"é\"" && attributes.t == "20270201" // attributes.t`: true,
-		`attributes.t.startsWith("2027-02") && string(attributes.a.t) == "20270201"`:               true,
+		`attributes.t == "2027-02-01"`:                                                                   true,
+		`"2027-02-01" != attributes.t`:                                                                   false,
+		`attributes.t == attributes.a.t`:                                                                 true,
+		`attributes.t < attributes.text`:                                                                 false,
+		`attributes.t == new.t && attributes.t != null`:                                                  true,
+		`key != "é😀" &&` + "\n" + `attributes . a["t"] in ["2020-01-01", "2027-02-01"]`:                  true,
+		`(attributes).t == r'2027-02-01' && (attributes.t) == """2027-02-01"""`:                          true,
+		`"2027-02-01" in attributes.dates && attributes.dates == ["2027-02-01"]`:                         true,
+		`attributes.dates.exists(d, d == "2027-02-01" && d.getFullYear() == 2027)`:                       true,
+		`attributes.dates[0].getMonth() == 1 && attributes.t.getHours("Europe/Berlin") == 1`:             true,
+		`attributes.t + duration("24h") == timestamp("2027-02-02")`:                                      true,
+		`attributes.t - attributes.a.t == duration("0s") && int(attributes.t) == 1801440000`:             true,
+		`attributes.text != "attributes.t == \"é\"" && attributes.t == "20270201" // attributes.t`:       true,
+		`attributes.t + duration("24h") == "2027-02-02" && "2027-02-01" > attributes.t - duration("1s")`: true,
+		`attributes.t + duration("24h") in ["2027-02-01", "2027-02-03"]`:                                 false,
+		`attributes.t + duration("24h") in ["2027-02-01", "2027-02-02"]`:                                 true,
+		`attributes.t.startsWith("2027-02") && string(attributes.a.t) == "20270201"`:                     true,
 	} {
 		compiled, err := CompileCondition(expression)
 		require.NoError(t, err)
