@@ -16,6 +16,7 @@ import (
 
 	"github.com/gunnarsen-visual/veclog/client"
 	"github.com/gunnarsen-visual/veclog/internal/bench/recallsuite"
+	"github.com/gunnarsen-visual/veclog/internal/cluster/feature"
 	"github.com/gunnarsen-visual/veclog/internal/cluster/rpc/metapb"
 	"github.com/gunnarsen-visual/veclog/internal/format/vectortype"
 )
@@ -124,9 +125,15 @@ type suiteRunner struct {
 	config       Config
 	report       *Report
 	targetRecall float64
+	reportsKinds bool
 }
 
 func (r *suiteRunner) measureDataset(ctx context.Context, dataset *recallsuite.Dataset, pattern *regexp.Regexp) error {
+	status, err := r.client.GetStatus(ctx)
+	if err != nil {
+		return err
+	}
+	r.reportsKinds = status.FeatureVersion >= uint32(feature.Version3)
 	rowCount := dataset.CountRows(false)
 	if err := r.insertRows(ctx, dataset, 0, rowCount); err != nil {
 		return err
@@ -224,7 +231,7 @@ func (r *suiteRunner) discardSamples(ctx context.Context) error {
 }
 
 // waitForMeasuredRecall returns the figure for the kind of query once it has sampleCount samples, or after
-// MeasurementTimeout. A release that reports no kinds has one figure for all.
+// MeasurementTimeout. A cluster before feature version 3 has one figure for all kinds.
 func (r *suiteRunner) waitForMeasuredRecall(ctx context.Context, query client.Query, sampleCount int) (*float64, error) {
 	const pollInterval = 50 * time.Millisecond
 	for deadline := time.Now().Add(r.config.MeasurementTimeout); ; {
@@ -238,9 +245,9 @@ func (r *suiteRunner) waitForMeasuredRecall(ctx context.Context, query client.Qu
 		} else if query.Filter != "" {
 			measured = index.RecallByKind.Filtered
 		}
-		if isLate := time.Now().After(deadline); isLate && measured.SampleCount == 0 {
+		if !r.reportsKinds {
 			return &index.MeasuredRecall, nil
-		} else if isLate || measured.SampleCount >= sampleCount {
+		} else if time.Now().After(deadline) || measured.SampleCount >= sampleCount {
 			return &measured.Recall, nil
 		}
 		if err := sleepUntil(ctx, time.Now().Add(pollInterval)); err != nil {
