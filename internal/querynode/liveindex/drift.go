@@ -19,10 +19,10 @@ const (
 	driftCheckInterval = 250 * time.Millisecond
 	driftSampleCount   = 256
 	// A row is an outlier if its relative residual exceeds maxRelativeResidual, or if its list is larger than the mean
-	// of the base by one of the size ratios and listSizeSlack. An extension can be replaced cheaply, so it has the lower ratio.
+	// of the base by one of the size ratios and listSizeSlack. That of an extension leaves time to replace it on idle cores.
 	maxRelativeResidual   = 1.3
 	maxBaseSizeRatio      = 4
-	maxExtensionSizeRatio = 2
+	maxExtensionSizeRatio = 1
 	listSizeSlack         = 64
 	// usualOutlierShare of the rows may be outliers. minExcessCount further ones on this node suffice to train an extension.
 	usualOutlierShare = 0.03

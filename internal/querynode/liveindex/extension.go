@@ -10,6 +10,7 @@ import (
 	"github.com/gunnarsen-visual/veclog/internal/base/parallel"
 	"github.com/gunnarsen-visual/veclog/internal/base/wait"
 	"github.com/gunnarsen-visual/veclog/internal/cluster/feature"
+	"github.com/gunnarsen-visual/veclog/internal/cluster/node/processors"
 	"github.com/gunnarsen-visual/veclog/internal/cluster/rpc/metapb"
 	"github.com/gunnarsen-visual/veclog/internal/format/indexfile"
 	"github.com/gunnarsen-visual/veclog/internal/querynode/replica"
@@ -18,7 +19,7 @@ import (
 
 const (
 	// An extension is trained on sampleRowsPerList rows for each list, and has the lists for expectedGrowth times its rows.
-	sampleRowsPerList = 24
+	sampleRowsPerList = 16
 	expectedGrowth    = 2
 	// maxWindowSampleCount bounds the rows that are encoded to find the outliers, and gateSampleCount those that fit a gate.
 	maxWindowSampleCount = 1 << 19
@@ -61,7 +62,15 @@ func (n *Node) getExtensionWorkers(rowCount int) parallel.Workers {
 	if rowCount <= maxUrgentRowCount {
 		return parallel.Workers{Count: getUrgentWorkers().Count, Acquire: func(ctx context.Context) (func(), error) { return acquireSlotOrIdleCore(ctx, n.buildSlots) }}
 	}
-	return n.getBuildWorkers(n.extensionSlots)
+	// A larger one takes only idle cores. It may be the cure for a backlog of reads, and then takes one core more.
+	workers := processors.NewLowPriorityWorkers(processors.GetComputeWorkerCount())
+	workers.Acquire = func(ctx context.Context) (func(), error) {
+		if n.HasReadBacklog() {
+			return acquireSlotOrIdleCore(ctx, n.extensionSlot)
+		}
+		return processors.AcquireIdleCore(ctx)
+	}
+	return workers
 }
 
 // hasExtensionsOf reports whether g has exactly the extensions that metadata lists for its base.

@@ -43,8 +43,8 @@ type Config struct {
 type Node struct {
 	Config
 	metrics *metrics
-	// Beyond the idle cores, a build takes buildSlots while searches are exact, and extensionSlots for an extension.
-	buildSlots, extensionSlots *semaphore.Weighted
+	// Beyond the idle cores, a build takes buildSlots while searches wait for it. See getExtensionWorkers for extensionSlot.
+	buildSlots, extensionSlot *semaphore.Weighted
 	// unsummarizedSlots has an element for each search that runs while its summary columns are being built.
 	unsummarizedSlots chan struct{}
 	// generations is a set of *generation.
@@ -64,7 +64,7 @@ func (n *Node) shouldReadFiles() bool {
 // NewNode registers the metrics of config.
 func NewNode(config Config) *Node {
 	n := &Node{Config: config, buildSlots: semaphore.NewWeighted(int64(getUrgentWorkers().Count))}
-	n.extensionSlots = semaphore.NewWeighted(int64(getRoutineWorkers().Count))
+	n.extensionSlot = semaphore.NewWeighted(1)
 	n.metrics, n.unsummarizedSlots = newMetrics(n), make(chan struct{}, getUrgentWorkers().Count)
 	return n
 }
