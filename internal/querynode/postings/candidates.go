@@ -9,9 +9,6 @@ import (
 // selectionStepSize is the number of estimates between two chances to lower the threshold.
 const selectionStepSize = 2048
 
-// maxSurplusRatio times the requested rows is more than a selection collects while its threshold falls, unless rows tie.
-const maxSurplusRatio = 64
-
 var (
 	infinity   = float32(math.Inf(1))
 	noEstimate = float32(math.NaN())
@@ -33,9 +30,6 @@ type candidateSelector struct {
 	// values[i] is the estimate at indexes[i].
 	indexes []uint32
 	values  []float32
-	// isFlooded is set once a call has met more than maxTieCount rows that no threshold separates, and has taken none.
-	maxTieCount int
-	isFlooded   bool
 }
 
 // takeCandidates returns all estimates of at most threshold, and replaces them with noEstimate.
@@ -52,10 +46,6 @@ func (c *candidateSelector) takeCandidates(estimates []float32, count int, limit
 		for index := previousCount; index < len(c.indexes); index++ {
 			c.indexes[index] += uint32(start)
 			c.values = append(c.values, estimates[c.indexes[index]])
-		}
-		if len(c.values)-maxSurplusRatio*count > c.maxTieCount {
-			c.isFlooded = true
-			return nil, limit
 		}
 		if len(c.values) >= capacity {
 			threshold, capacity = c.lowerThreshold(count, threshold), 2*len(c.values)
