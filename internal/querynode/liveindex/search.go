@@ -120,9 +120,9 @@ func (s *Search) recordResult(result postings.Result, err error) (_ postings.Res
 		return result, false, err
 	}
 	metrics := s.generation.collection.metrics
-	metrics.probes.Add(float64(result.ProbeCount - s.counted.ProbeCount))
-	metrics.scannedRows.Add(float64(result.ScannedRowCount - s.counted.ScannedRowCount))
-	metrics.rescoredRows.Add(float64(result.RescoredRowCount - s.counted.RescoredRowCount))
+	metrics.probes.Add(float64(max(result.ProbeCount-s.counted.ProbeCount, 0)))
+	metrics.scannedRows.Add(float64(max(result.ScannedRowCount-s.counted.ScannedRowCount, 0)))
+	metrics.rescoredRows.Add(float64(max(result.RescoredRowCount-s.counted.RescoredRowCount, 0)))
 	s.counted = result
 	return result, true, nil
 }

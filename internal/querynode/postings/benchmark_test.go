@@ -27,7 +27,7 @@ func (heapAllocator) Allocate(size int) []byte { return make([]byte, size) }
 func (heapAllocator) Free([]byte)              {}
 
 // corpus is lists over growing rows. A row has the attributes random, uniform in [0, 1), and component, the first
-// component of its vector, which gives filters that correlate with the vectors.
+// component of its vector, which gives filters that correlate with the vectors, and topic, its index modulo topicCount.
 type corpus struct {
 	space    vector.Space
 	set      vectorSet
@@ -50,7 +50,7 @@ func newCorpus(t testing.TB, set vectorSet, space vector.Space, trainedRowCount,
 	codebook, err := trainer.Train(t.Context(), runtime.GOMAXPROCS(0))
 	require.NoError(t, err)
 	var keys []attributeindex.SummaryKey
-	keys = append(keys, compileFilter(t, "attributes.random < 0.5 && attributes.component < 0.5").GetSelector().NewSummaryFilter().Keys()...)
+	keys = append(keys, compileFilter(t, "attributes.random < 0.5 && attributes.component < 0.5 && attributes.topic < 1").GetSelector().NewSummaryFilter().Keys()...)
 	const shardCount = 16
 	c := &corpus{space: space, set: set, codebook: codebook, lists: postings.New(codebook, keys), views: make([]replica.View, shardCount)}
 	t.Cleanup(c.lists.Close)
@@ -75,7 +75,7 @@ func (c *corpus) loadShard(slot postings.Slot, firstRow, rowCount int) replica.V
 	for index := firstRow; index < rowCount; index += len(c.views) {
 		c.set.FillRow(values, uint64(index))
 		key := fmt.Appendf(nil, "key-%d", index)
-		encoded := encodeAttributes(map[string]any{"random": float64(xxhash.Sum64(key)>>11) / (1 << 53), "component": values[0]})
+		encoded := encodeAttributes(map[string]any{"random": float64(xxhash.Sum64(key)>>11) / (1 << 53), "component": values[0], "topic": index % topicCount})
 		position := target.Applied() + 1
 		c.lists.Add(slot, &postings.Row{Position: position, List: encoder.EncodeRow(values, entry), Entry: entry, Key: key, Attributes: encoded})
 		rows := []record.Row{{Key: key, Vector: vector.AsBytes(values), Attributes: encoded}}

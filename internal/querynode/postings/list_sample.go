@@ -21,10 +21,9 @@ func compareSamples(left, right listSample) int {
 	return cmp.Or(cmp.Compare(left.estimate, right.estimate), cmp.Compare(left.rank, right.rank))
 }
 
-// pendingList is a list whose best match is being sought among the scanned blocks [start, end).
+// pendingList is a list whose best match is being sought.
 type pendingList struct {
-	start, end int
-	rank       uint32
+	scannedList
 	// The rows whose first estimate is at most threshold have been considered.
 	threshold float32
 }
@@ -67,19 +66,16 @@ func (s *listSampler) getLimit(rank uint32) float32 {
 	return min(s.bestEstimates[rank], s.samples[listSampleCount-1].estimate)
 }
 
-// sampleLists takes the lists that finder has scanned from firstBlock on, before any other candidate is taken from them.
+// sampleLists takes the lists that finder has just scanned, before any other candidate is taken from them.
 // Each round reads the next rows of all those lists together, so that their cache misses overlap.
-func (s *listSampler) sampleLists(ctx context.Context, finder *matchFinder, firstBlock int) error {
-	refiner, blocks := &finder.refiner, finder.refiner.scanner.blocks
+func (s *listSampler) sampleLists(ctx context.Context, finder *matchFinder) error {
+	refiner := &finder.refiner
 	for len(s.bestEstimates) < refiner.scanner.probeCount {
 		s.bestEstimates = append(s.bestEstimates, infinity)
 	}
 	s.pendingLists = s.pendingLists[:0]
-	for index := firstBlock; index < len(blocks); index++ {
-		if index == firstBlock || blocks[index].rank != blocks[index-1].rank {
-			s.pendingLists = append(s.pendingLists, pendingList{start: index, rank: blocks[index].rank})
-		}
-		s.pendingLists[len(s.pendingLists)-1].end = index + 1
+	for _, list := range refiner.scanner.newLists {
+		s.pendingLists = append(s.pendingLists, pendingList{scannedList: list})
 	}
 	for count := 1; len(s.pendingLists) > 0; count *= 4 {
 		s.candidates = s.candidates[:0]

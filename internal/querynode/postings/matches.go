@@ -8,6 +8,7 @@ import (
 	"sort"
 
 	"github.com/gunnarsen-visual/veclog/internal/querynode/replica"
+	"github.com/gunnarsen-visual/veclog/internal/search/ivf"
 )
 
 // ErrTooManyCandidates means that a search has read Query.MaxCandidateCount rows, because its filter rejects them or
@@ -38,13 +39,17 @@ type matchFinder struct {
 	completeThrough float32
 	newMatches      []match
 	candidateCount  int
-	verifier        replica.RowVerifier
-	touchedSum      byte
+	// hasHiddenDuplicates is set once a list has had duplicateLimit matches with equal entries.
+	duplicateLimit      int
+	hasHiddenDuplicates bool
+	verifier            replica.RowVerifier
+	touchedSum          byte
 }
 
 func (f *matchFinder) startQuery(views Views, query *Query) {
 	f.refiner.startQuery(query)
 	f.views, f.query, f.candidateCount, f.verifier = views, query, 0, replica.RowVerifier{}
+	f.duplicateLimit, f.hasHiddenDuplicates = f.refiner.scanner.lists.getDuplicateLimit(query.TopK), false
 }
 
 // finishQuery drops the references to the caller's memory.
@@ -60,9 +65,22 @@ func (f *matchFinder) yieldCore() {
 	}
 }
 
-func (f *matchFinder) scanLists(probeCount int) {
-	f.refiner.scanner.scanLists(probeCount, f.yieldCore)
+func (f *matchFinder) scanLists(ctx context.Context, probeCount int) error {
+	scanner := &f.refiner.scanner
+	scanner.scanLists(probeCount, f.yieldCore)
 	f.completeThrough = -infinity
+	// Only the exact search finds the first keys among so many rows as quickly. This count includes dead entries.
+	if len(scanner.ownRows) > scanner.maxOwnRowCount {
+		return ErrTooManyCandidates
+	}
+	for _, list := range scanner.newLists {
+		if (list.end-list.start)*ivf.BlockRowCount >= f.duplicateLimit {
+			if err := f.hideDuplicates(ctx, list.start, list.end); err != nil {
+				return err
+			}
+		}
+	}
+	return ctx.Err()
 }
 
 // findMatches returns the count matches with the lowest estimates, or all if the scanned lists have fewer.
@@ -96,9 +114,6 @@ func (f *matchFinder) countMatches(ctx context.Context, limit int) (int, error) 
 func (f *matchFinder) addMatches(ctx context.Context, count int, limit float32) error {
 	var taken []candidate
 	taken, f.completeThrough = f.refiner.takeCandidates(count, limit)
-	if err := f.checkFlood(); err != nil {
-		return err
-	}
 	slices.Sort(taken)
 	for group := range slices.Chunk(taken, filterGroupSize) {
 		if err := f.resolveCandidates(ctx, group); err != nil {
@@ -106,14 +121,6 @@ func (f *matchFinder) addMatches(ctx context.Context, count int, limit float32) 
 		}
 	}
 	f.mergeNewMatches()
-	return nil
-}
-
-// checkFlood reports too many identical entries before their rows are read, so it counts dead ones too.
-func (f *matchFinder) checkFlood() error {
-	if scanner := &f.refiner.scanner; f.refiner.selector.isFlooded || len(scanner.ownRows) > scanner.maxOwnRowCount {
-		return ErrTooManyCandidates
-	}
 	return nil
 }
 
@@ -154,13 +161,16 @@ func (f *matchFinder) mergeNewMatches() {
 	f.newMatches = f.newMatches[:0]
 }
 
-// compareMatches breaks ties by shard and position, because slots differ between loads.
+// getOrder breaks ties by shard and position, because slots differ between loads.
+func (f *matchFinder) getOrder(row reference) uint64 {
+	return uint64(f.views[row.getSlot()].ShardIndex)<<positionBits | row.getPosition()
+}
+
 func (f *matchFinder) compareMatches(left, right *match) int {
 	if left.estimate != right.estimate {
 		return cmp.Compare(left.estimate, right.estimate)
 	}
-	return cmp.Or(cmp.Compare(f.views[left.reference.getSlot()].ShardIndex, f.views[right.reference.getSlot()].ShardIndex),
-		cmp.Compare(left.reference.getPosition(), right.reference.getPosition()))
+	return cmp.Compare(f.getOrder(left.reference), f.getOrder(right.reference))
 }
 
 // appendOwnMatches appends the matches that have the entry of the query itself. findMatches returns none of them.

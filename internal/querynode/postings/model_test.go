@@ -3,6 +3,7 @@ package postings_test
 import (
 	"context"
 	"fmt"
+	"math"
 	"math/rand/v2"
 	"slices"
 	"testing"
@@ -206,7 +207,15 @@ func copyHits(hits []replica.Hit) (copied []keyedHit) {
 }
 
 func (m *model) searchLists(lists *postings.Lists, slots postings.Views, query postings.Query) (hits []keyedHit, isExact bool) {
-	result, err := lists.NewSearcher(m.space.ComputeDistances).Search(context.Background(), slots, &query)
+	// Half of the searches reach their TopK in a second stage.
+	searcher, first := lists.NewSearcher(m.space.ComputeDistances), query
+	if math.Float32bits(query.Vector[0])%2 == 0 {
+		first.TopK = (query.TopK + 2) / 3
+	}
+	result, err := searcher.Search(context.Background(), slots, &first)
+	if err == nil && first.TopK < query.TopK {
+		result, err = searcher.Deepen(context.Background(), &query)
+	}
 	require.NoError(m, err)
 	return copyHits(result.Hits), result.IsExact
 }
@@ -227,6 +236,7 @@ func (m *model) checkSearches() (approximateCount int) {
 	}
 	for range 20 {
 		query := postings.Query{Vector: m.drawVector(), TopK: []int{1, 10, 200}[m.random.IntN(3)], TargetRecall: []float64{0.01, 0.9}[m.random.IntN(2)]}
+		query.HitShare = []float64{0, 0.1}[m.random.IntN(2)]
 		var ownKey string
 		if row, isLive := views[m.random.IntN(modelShardCount)].ChooseRow(m.random.Uint64()); isLive && m.random.IntN(2) == 0 {
 			query.Vector, ownKey = row.GetVector(), string(row.GetKey())
@@ -366,32 +376,4 @@ func TestFilledSummariesExcludeAllOtherEntries(t *testing.T) {
 	require.Positive(t, m.lists.GetSummaryByteCount())
 	m.lists.SetSummaryKeys(nil, parallel.Workers{})
 	require.Zero(t, m.lists.GetSummaryByteCount())
-}
-
-func TestRecallHoldsForFiltersAndLargeTopK(t *testing.T) {
-	space := vector.Space{Dimension: 64, Metric: vector.Cosine}
-	c := newCorpus(t, synthetic.New(1, space.Dimension), space, 60_000, 60_000)
-	measure := func(topK int, expression string) (totals searchTotals) {
-		for w := c.newWorkload(t, 150, topK, expression); totals.searchCount < len(w.queries); {
-			c.runSearch(t, w, 0.95, &totals)
-		}
-		return totals
-	}
-	unfiltered := measure(10, "")
-	require.Greater(t, unfiltered.getRecall(), 0.95)
-	require.Less(t, unfiltered.scannedCount/unfiltered.searchCount, 60_000/4)
-	require.Greater(t, measure(100, "").getRecall(), 0.95)
-	for _, expression := range []string{"attributes.random < 0.5", "attributes.random < 0.01", c.getComponentFilter(0.5), c.getComponentFilter(0.01)} {
-		require.Greater(t, measure(10, expression).getRecall(), 0.95, expression)
-	}
-}
-
-func TestRecallHoldsForATopicThatTheCodebookLacks(t *testing.T) {
-	c := newDriftedCorpus(t, 768, 16_000, 1000)
-	require.Positive(t, c.codebook.SketchSize())
-	var totals searchTotals
-	for w := c.newWorkload(t, 100, 10, ""); totals.searchCount < len(w.queries); {
-		c.runSearch(t, w, 0.95, &totals)
-	}
-	require.Greater(t, totals.getRecall(), 0.95)
 }

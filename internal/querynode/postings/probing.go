@@ -1,7 +1,6 @@
 package postings
 
 import (
-	"cmp"
 	"context"
 	"math"
 	"slices"
@@ -27,13 +26,16 @@ const (
 const (
 	// These apply to the margin by which the last hit is nearer than the samples, if it is positive and if it is negative.
 	upperMarginWeight, lowerMarginWeight = 0.5, 0.2
-	maxMargin                            = 4
-	reachWeight                          = 1.4
-	diversityWeight                      = 0.9
+	maxMargin                            = 6
+	// A sample is an outlier if it is more than outlierMargin nearer than the last hit.
+	outlierMargin = 4
+	// These weigh the terms of computeRankEvidence.
+	reachWeight, diversityWeight, concentrationWeight = 1.4, 0.9, 1.4
 	// A search needs probeEvidence at an effort of 0. The slopes apply to efforts above and below that.
-	probeEvidence                      = 7.33
-	upperProbeSlope, lowerProbeSlope   = 1.15, 0.5
-	noveltyEffort, filterNoveltyEffort = 0.1, 1.15
+	probeEvidence                    = 7.26
+	upperProbeSlope, lowerProbeSlope = 1.15, 0.5
+	// These weigh prober.novelty without and with a filter.
+	noveltyEffort, filterNoveltyEffort = 0.1, 1.25
 	maxRelativeResidual                = 8
 	// referenceMissRate is that of the target recall whose effort is 0.
 	referenceMissRate = 0.05
@@ -59,19 +61,20 @@ func (p *prober) startQuery(ctx context.Context, views Views, query *Query) erro
 
 // getEffort is 0 for the default target and a known topic, and grows by 1 when the allowed misses fall e times.
 func (p *prober) getEffort() float64 {
-	return math.Log(referenceMissRate/(1-p.finder.query.TargetRecall)) + float64(noveltyEffort*p.novelty)
+	weight := noveltyEffort
+	if p.finder.query.Accept != nil {
+		// The filter may exclude the rows of an unknown topic that share the query's lists, and nothing hints at the others.
+		weight = filterNoveltyEffort
+	}
+	return math.Log(referenceMissRate/(1-p.finder.query.TargetRecall)) + float64(weight*p.novelty)
 }
 
 // scanLists extends the scanned prefix to probeCount lists, and samples the new ones.
 func (p *prober) scanLists(ctx context.Context, probeCount int) error {
-	finder, scanner := &p.finder, &p.finder.refiner.scanner
-	start := len(scanner.blocks)
-	if finder.scanLists(probeCount); finder.checkFlood() == nil && !scanner.hasScannedAllLists() {
-		if err := p.sampler.sampleLists(ctx, finder, start); err != nil {
-			return err
-		}
+	if err := p.finder.scanLists(ctx, probeCount); err != nil || p.finder.refiner.scanner.hasScannedAllLists() {
+		return err
 	}
-	return cmp.Or(finder.checkFlood(), ctx.Err())
+	return p.sampler.sampleLists(ctx, &p.finder)
 }
 
 // widenProbes scans lists until they have hitCount matches, and the others are unlikely to hold one of the best neededCount.
@@ -79,11 +82,10 @@ func (p *prober) widenProbes(ctx context.Context, hitCount, neededCount int) err
 	finder, scanner := &p.finder, &p.finder.refiner.scanner
 	sampleCount := max(neededCount, rankSampleCount)
 	requiredCount := max(hitCount, sampleCount)
-	effort := p.getEffort()
 	if finder.query.Accept != nil {
-		// The filter may exclude the rows of an unknown topic that share the query's lists, and no list hints at the others.
-		requiredCount, effort = max(requiredCount, minMatchCount), effort+float64(filterNoveltyEffort*p.novelty)
+		requiredCount = max(requiredCount, minMatchCount)
 	}
+	effort := p.getEffort()
 	requiredEvidence := probeEvidence + max(upperProbeSlope*effort, lowerProbeSlope*effort)
 	for !scanner.hasScannedAllLists() {
 		matches, err := finder.findMatches(ctx, sampleCount)
@@ -138,8 +140,13 @@ func (p *prober) computeDistanceEvidence(hits []match) float64 {
 	}
 	nextKey /= float64(len(probes) - scanner.probeCount)
 	deviation := math.Sqrt(variance / float64(len(samples)))
-	margin := (meanEstimate - float64(hits[len(hits)-1].estimate)) / deviation
-	return (nextKey-meanKey)/deviation + max(upperMarginWeight*min(margin, maxMargin), lowerMarginWeight*min(margin, 0))
+	// Rows far nearer than the last hit, such as those of the query's own cluster, say nothing about where that one is.
+	bound, excess := float64(hits[len(hits)-1].estimate), 0.0
+	for _, sample := range samples {
+		excess += max(bound-float64(sample.estimate)-float64(outlierMargin*deviation), 0) / float64(len(samples))
+	}
+	margin := (meanEstimate + excess - bound) / deviation
+	return (nextKey-meanKey-excess)/deviation + max(upperMarginWeight*min(margin, maxMargin), lowerMarginWeight*min(margin, 0))
 }
 
 // computeRankEvidence grows with how far the search has reached beyond the lists of matches, and with the number of those
@@ -153,6 +160,13 @@ func (p *prober) computeRankEvidence(matches []match) float64 {
 		}
 	}
 	slices.Sort(p.ranks)
-	reach := float64(p.finder.refiner.scanner.probeCount*len(matches)) / float64(rankSum)
-	return float64(reachWeight*math.Log(reach)) + float64(diversityWeight*math.Log(float64(len(slices.Compact(p.ranks)))))
+	// concentration is the probability that two of those matches share a list.
+	listCount, concentration, runLength := 0, 0.0, 0
+	for index, rank := range p.ranks {
+		if runLength++; index+1 == len(p.ranks) || p.ranks[index+1] != rank {
+			listCount, concentration, runLength = listCount+1, concentration+float64(runLength*runLength)/(rankSampleCount*rankSampleCount), 0
+		}
+	}
+	reach := float64(p.finder.refiner.scanner.probeCount) * float64(len(matches)) / float64(rankSum)
+	return float64(reachWeight*math.Log(reach)) + float64(diversityWeight*math.Log(float64(listCount))) - float64(concentrationWeight*concentration)
 }

@@ -36,7 +36,6 @@ type refiner struct {
 
 func (r *refiner) startQuery(query *Query) {
 	r.scanner.startQuery(query)
-	r.selector.maxTieCount, r.selector.isFlooded = query.MaxCandidateCount, false
 	r.estimates, r.rows, r.completeCount, r.completeThrough = r.estimates[:0], r.rows[:0], 0, infinity
 }
 

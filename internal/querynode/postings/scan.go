@@ -15,7 +15,7 @@ const (
 	blockMask     = 1<<ivf.BlockRowCount - 1
 	listGroupSize = 32
 	// runGroupSize runs are loaded together, and then scanned from the cache.
-	runGroupSize = 16
+	runGroupSize = 64
 )
 
 // loadedList is a snapshot of a list. columns[i] is nil, or has the summaries of the filter's key i.
@@ -38,6 +38,12 @@ type scannedBlock struct {
 	layer uint8
 }
 
+// scannedList is the blocks [start, end) of the list at rank.
+type scannedList struct {
+	start, end int
+	rank       uint32
+}
+
 // blockRun is adjacent blocks of one page.
 type blockRun struct {
 	data []byte
@@ -53,6 +59,8 @@ type listScanner struct {
 	filter     *attributeindex.SummaryFilter
 	probeCount int
 	blocks     []scannedBlock
+	// newLists are those of the latest step that have blocks.
+	newLists []scannedList
 	// estimates is NaN for a row that is not selectable, or has been taken as a candidate.
 	estimates []float32
 	// ownRows have the entry of the query itself. They are incomplete if they are more than maxOwnRowCount.
@@ -77,7 +85,7 @@ func (s *listScanner) hasScannedAllLists() bool { return s.probeCount == len(s.l
 
 // scanLists extends the scanned prefix to probeCount lists. If that is half of them, it scans all, which need no order.
 func (s *listScanner) scanLists(probeCount int, yieldCore func()) {
-	s.runs, s.pendingLists = s.runs[:0], s.pendingLists[:0]
+	s.runs, s.pendingLists, s.newLists = s.runs[:0], s.pendingLists[:0], s.newLists[:0]
 	var probes []ivf.Probe
 	if probeCount > initialProbeCount && 2*probeCount >= len(s.lists.lists) {
 		s.addRemainingLists()
@@ -92,7 +100,10 @@ func (s *listScanner) scanLists(probeCount int, yieldCore func()) {
 		yieldCore()
 		s.loadLists(group)
 		for index := range group {
-			s.addRuns(&s.loadedLists[index], s.probeCount+index, s.query.GetLayer(group[index]))
+			start := len(s.blocks)
+			if s.addRuns(&s.loadedLists[index], s.probeCount+index, s.query.GetLayer(group[index])); len(s.blocks) > start {
+				s.newLists = append(s.newLists, scannedList{start, len(s.blocks), uint32(s.probeCount + index)})
+			}
 		}
 		s.probeCount += len(group)
 	}
@@ -106,14 +117,14 @@ func (s *listScanner) scanLists(probeCount int, yieldCore func()) {
 
 // addRemainingLists sets pendingLists to the lists that are not yet scanned.
 func (s *listScanner) addRemainingLists() {
-	const scannedList = math.MaxUint32
+	const scannedMark = math.MaxUint32
 	for list := range uint32(len(s.lists.lists)) {
 		s.pendingLists = append(s.pendingLists, list)
 	}
 	for _, probe := range s.query.GetProbes(s.probeCount) {
-		s.pendingLists[probe.List] = scannedList
+		s.pendingLists[probe.List] = scannedMark
 	}
-	s.pendingLists = slices.DeleteFunc(s.pendingLists, func(list uint32) bool { return list == scannedList })
+	s.pendingLists = slices.DeleteFunc(s.pendingLists, func(list uint32) bool { return list == scannedMark })
 }
 
 // loadLists sets loadedLists. Each of its short loops lets the CPU overlap the cache misses of all the lists.
@@ -185,6 +196,12 @@ func (s *listScanner) addRuns(loaded *loadedList, rank int, layer uint8) {
 			s.runs[len(s.runs)-1].data = layout.getBlocks(current, block+1-runLength, runLength)
 		}
 	}
+}
+
+// getReference takes the index of an estimate.
+func (s *listScanner) getReference(index int) reference {
+	block := &s.blocks[index/ivf.BlockRowCount]
+	return *s.lists.layout.getRecord(block.page, int(block.firstRow)+index%ivf.BlockRowCount).reference
 }
 
 func (s *listScanner) takeOwnRows(scanned *scannedBlock) {

@@ -18,7 +18,6 @@ const (
 	minEffortHitCount = 10
 	// Rescoring needs rescoringEvidence at an effort of 0 (journal/index-stopping.md).
 	rescoringEvidence, rescoringSlope = 5, 1
-	rescoringNoveltyWeight            = 0.3
 	// The order of the estimates is judged by at least minOrderSampleCount rows.
 	minOrderSampleCount = 4
 	orderWeight         = 2
@@ -113,9 +112,15 @@ func (s *Searcher) Search(ctx context.Context, views Views, query *Query) (Resul
 }
 
 // Deepen continues the previous search, which must have succeeded. query differs from that search's only in TopK, HitShare
-// and MaxCandidateCount. The counts of the result include the earlier work.
+// and MaxCandidateCount. The counts of the result include the earlier work, unless that is too shallow to be continued.
 func (s *Searcher) Deepen(ctx context.Context, query *Query) (Result, error) {
 	finder, scanner := &s.finder, &s.finder.refiner.scanner
+	if limit := scanner.lists.getDuplicateLimit(query.TopK); limit > finder.duplicateLimit {
+		if finder.hasHiddenDuplicates {
+			return s.Search(ctx, finder.views, query)
+		}
+		finder.duplicateLimit = limit
+	}
 	finder.query, s.hits = query, s.hits[:0]
 	s.addHits(finder.matches, true)
 	// These rows are rescored whatever their number and estimates, so a row's own vector always finds it.
@@ -154,12 +159,12 @@ func (s *Searcher) Reset() {
 func (s *Searcher) rescoreBestMatches(ctx context.Context, hitCount int) (isExhausted bool, err error) {
 	query := s.finder.query
 	neededCount := query.countNeededHits(hitCount)
-	bestCount := max(query.countNeededHits(max(hitCount, minEffortHitCount)), minOrderSampleCount)
+	bestCount := max(neededCount, min(2*query.countNeededHits(minEffortHitCount), minEffortHitCount), minOrderSampleCount)
 	count := max(hitCount, 3*neededCount/2, minRescoringCount)
 	if s.finder.refiner.scanner.hasScannedAllLists() {
 		count = max(count, minMatchCount)
 	}
-	for requiredEvidence := rescoringEvidence + float64(rescoringSlope*s.getEffort()) + float64(rescoringNoveltyWeight*s.novelty); ; count += max(minRescoringStep, count/4) {
+	for requiredEvidence := rescoringEvidence + float64(rescoringSlope*s.getEffort()); ; count += max(minRescoringStep, count/4) {
 		matches, err := s.finder.findMatches(ctx, count+1)
 		if err != nil {
 			return false, err

@@ -1,0 +1,197 @@
+package postings_test
+
+import (
+	"cmp"
+	"fmt"
+	"math/rand/v2"
+	"slices"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/gunnarsen-visual/veclog/internal/bench/synthetic"
+	"github.com/gunnarsen-visual/veclog/internal/querynode/postings"
+	"github.com/gunnarsen-visual/veclog/internal/querynode/replica"
+	"github.com/gunnarsen-visual/veclog/internal/search/vector"
+)
+
+const (
+	topicCount       = 100
+	recallRowCount   = 30_000
+	recallQueryCount = 200
+	defaultTarget    = 0.95
+)
+
+var recallSpace = vector.Space{Dimension: 48, Metric: vector.Cosine}
+
+// functionSet is a vectorSet.
+type functionSet struct {
+	fillRow, fillQuery func(output []float32, index uint64)
+}
+
+func (s functionSet) FillRow(output []float32, index uint64)   { s.fillRow(output, index) }
+func (s functionSet) FillQuery(output []float32, index uint64) { s.fillQuery(output, index) }
+
+func addNoise(output []float32, stream, index uint64, deviation float64) {
+	random := rand.New(rand.NewPCG(stream, index))
+	for component := range output {
+		output[component] += float32(deviation * random.NormFloat64())
+	}
+}
+
+// newClusteredSet has a cluster for each topic.
+func newClusteredSet() vectorSet {
+	newFill := func(stream uint64) func([]float32, uint64) {
+		return func(output []float32, index uint64) {
+			clear(output)
+			addNoise(output, 0, index%topicCount, 1)
+			addNoise(output, stream, index, 0.6)
+		}
+	}
+	return functionSet{newFill(1), newFill(2)}
+}
+
+// newDuplicateSet has copies of three rows, with noise of the given deviation, from recallRowCount on. Its queries are near those.
+func newDuplicateSet(deviation float64) vectorSet {
+	generator := synthetic.New(1, recallSpace.Dimension)
+	return functionSet{
+		func(output []float32, index uint64) {
+			if generator.FillRow(output, index); index >= recallRowCount {
+				generator.FillRow(output, index%3)
+				addNoise(output, 1, index, deviation)
+			}
+		},
+		func(output []float32, index uint64) {
+			generator.FillRow(output, index%3)
+			addNoise(output, 2, index, 0.002)
+		},
+	}
+}
+
+// searchNodes merges the hits of nodeCount searches, each of its share of the shards.
+func (c *corpus) searchNodes(t *testing.T, query postings.Query, nodeCount int, totals *searchTotals) (hits []replica.Hit) {
+	query.HitShare = cmp.Or(query.HitShare, 1/float64(nodeCount))
+	for node := range nodeCount {
+		slots := make(postings.Views, len(c.slots))
+		for slot := node; slot < len(slots); slot += nodeCount {
+			slots[slot] = c.slots[slot]
+		}
+		result, err := c.searcher.Search(t.Context(), slots, &query)
+		require.NoError(t, err)
+		hits = append(hits, result.Hits...)
+		totals.probeCount, totals.rescoredCount = totals.probeCount+result.ProbeCount, totals.rescoredCount+result.RescoredRowCount
+	}
+	slices.SortFunc(hits, func(left, right replica.Hit) int { return cmp.Compare(left.Distance, right.Distance) })
+	return hits[:query.TopK]
+}
+
+// requireRecall checks the mean recall, and that under 1% of the searches find under half of their neighbors.
+func (c *corpus) requireRecall(t *testing.T, w workload, target float64, nodeCount int, name string) (totals searchTotals) {
+	poorCount := 0
+	for index, query := range w.queries {
+		query.TargetRecall = target
+		bound := w.expected[index][query.TopK-1].Distance
+		found := slices.DeleteFunc(c.searchNodes(t, query, nodeCount, &totals), func(hit replica.Hit) bool { return hit.Distance > bound })
+		if totals.foundCount, totals.expectedCount = totals.foundCount+len(found), totals.expectedCount+query.TopK; 2*len(found) < query.TopK {
+			poorCount++
+		}
+	}
+	t.Logf("%s on %d nodes: recall %.3f, %d poor searches, %d lists, %d rescored rows", name, nodeCount, totals.getRecall(), poorCount,
+		totals.probeCount/len(w.queries), totals.rescoredCount/len(w.queries))
+	require.GreaterOrEqual(t, totals.getRecall(), target, name)
+	require.Less(t, 100*poorCount, len(w.queries), name)
+	return totals
+}
+
+func TestRecallHoldsForEachTargetTopKAndFilter(t *testing.T) {
+	t.Parallel()
+	c := newCorpus(t, synthetic.New(1, recallSpace.Dimension), recallSpace, recallRowCount, recallRowCount)
+	w, previousProbeCount := c.newWorkload(t, recallQueryCount, 10, ""), 0
+	for _, target := range []float64{0.8, defaultTarget, 0.99} {
+		probeCount := c.requireRecall(t, w, target, 1, fmt.Sprint("target ", target)).probeCount
+		require.Greater(t, probeCount, previousProbeCount)
+		require.Less(t, probeCount/recallQueryCount, c.codebook.ListCount()/5)
+		previousProbeCount = probeCount
+	}
+	for _, topK := range []int{100, 1000, 5000} {
+		c.requireRecall(t, c.newWorkload(t, 20_000/topK, topK, ""), defaultTarget, 1, fmt.Sprint("top ", topK))
+	}
+	for _, expression := range []string{"attributes.random < 2.0", "attributes.random < 0.02", c.getComponentFilter(0.5), c.getComponentFilter(0.02)} {
+		c.requireRecall(t, c.newWorkload(t, recallQueryCount, 10, expression), defaultTarget, 1, expression)
+	}
+}
+
+func TestRecallHoldsForFiltersOnClusters(t *testing.T) {
+	t.Parallel()
+	c := newCorpus(t, newClusteredSet(), recallSpace, recallRowCount, recallRowCount)
+	for _, expression := range []string{"attributes.topic < 10", "attributes.topic < 50", "attributes.random < 0.03"} {
+		for _, topK := range []int{10, 100} {
+			c.requireRecall(t, c.newWorkload(t, recallQueryCount, topK, expression), defaultTarget, 1, fmt.Sprint(expression, ", top ", topK))
+		}
+	}
+}
+
+func TestRecallHoldsWhenRowsAreGroupsOfNearDuplicates(t *testing.T) {
+	t.Parallel()
+	const groupSize = 20
+	generator := synthetic.New(1, recallSpace.Dimension)
+	c := newCorpus(t, functionSet{func(output []float32, index uint64) {
+		generator.FillRow(output, index%(2*recallRowCount/groupSize))
+		addNoise(output, 1, index, 0.005)
+	}, generator.FillQuery}, recallSpace, 2*recallRowCount, 2*recallRowCount)
+	c.requireRecall(t, c.newWorkload(t, 2000, 10, ""), defaultTarget, 1, "held-out queries")
+}
+
+func TestRecallHoldsAmongThousandsOfNearDuplicates(t *testing.T) {
+	t.Parallel()
+	c := newCorpus(t, newDuplicateSet(0.002), recallSpace, recallRowCount, recallRowCount+6000)
+	for _, nodeCount := range []int{1, 4} {
+		c.requireRecall(t, c.newWorkload(t, recallQueryCount/2, 10, ""), defaultTarget, nodeCount, "near-duplicates")
+	}
+}
+
+func TestRecallHoldsForATopicThatTheCodebookLacks(t *testing.T) {
+	t.Parallel()
+	c := newDriftedCorpus(t, 768, 16_000, 1000)
+	require.Positive(t, c.codebook.SketchSize())
+	c.requireRecall(t, c.newWorkload(t, recallQueryCount/2, 10, ""), defaultTarget, 1, "unseen topic")
+}
+
+func TestNodesDoOnlyTheirShareOfTheWork(t *testing.T) {
+	t.Parallel()
+	const nodeCount = 8
+	c := newCorpus(t, synthetic.New(1, recallSpace.Dimension), recallSpace, 2*recallRowCount, 2*recallRowCount)
+	w := c.newWorkload(t, recallQueryCount/2, 40, "")
+	shared := c.requireRecall(t, w, defaultTarget, nodeCount, "a share of the top 40")
+	for index := range w.queries {
+		w.queries[index].HitShare = 1
+	}
+	whole := c.requireRecall(t, w, defaultTarget, nodeCount, "each node's own top 40")
+	require.Less(t, shared.rescoredCount, whole.rescoredCount*2/3)
+	require.Less(t, shared.probeCount, whole.probeCount*4/5)
+}
+
+func TestIdenticalVectorsCostABoundedNumberOfRows(t *testing.T) {
+	t.Parallel()
+	const copyCount = 20_000
+	c := newCorpus(t, newDuplicateSet(0), recallSpace, recallRowCount, recallRowCount+3*copyCount)
+	for _, expression := range []string{"", `key.endsWith("1") || key.endsWith("2")`} {
+		w := c.newWorkload(t, 3, 10, expression)
+		require.Less(t, c.requireRecall(t, w, defaultTarget, 1, "identical vectors").rescoredCount/len(w.queries), copyCount/4)
+	}
+
+	query := c.newWorkload(t, 1, 10, "").queries[0]
+	query.TargetRecall = defaultTarget
+	result, err := c.searcher.Search(t.Context(), c.slots, &query)
+	require.NoError(t, err)
+	distance := result.Hits[9].Distance
+	query.TopK = 3000
+	result, err = c.searcher.Deepen(t.Context(), &query)
+	require.NoError(t, err)
+	require.Equal(t, distance, result.Hits[query.TopK-1].Distance, "a deeper stage lacks the duplicates that the first one hid")
+
+	c.set.FillRow(query.Vector, 0)
+	query.MaxCandidateCount = copyCount / 2
+	_, err = c.searcher.Search(t.Context(), c.slots, &query)
+	require.ErrorIs(t, err, postings.ErrTooManyCandidates)
+}
