@@ -45,4 +45,7 @@ least loaded node used to answer two of them, so the split changed from page to 
 ## Result
 
 None of 100 queries repeats a hit in five pages of 10, on 160,000 clustered rows. With pages of 24 over 1 million rows of 64 dimensions on one node, page five takes 1.52 ms of its CPU time
-and page one 0.75 ms; on the gateway they take 0.66 and 0.45 ms. That is one run on a loaded machine. The cost of grouped pages was not measured.
+and page one 0.75 ms; on the gateway they take 0.66 and 0.45 ms. That is one run on a loaded machine.
+
+On three query nodes and 200,000 rows in 200 topics, none of 100 queries repeated a hit, whether unfiltered, filtered, or grouped by topic or by shoots of five, and the five pages together had a recall of 0.993-0.999.
+Grouped by topic, page five took 36 ms and page one 10; by shoot, 4.8 and 3.4. Those times include the cluster's own recall measurement, so they understate the ratio.

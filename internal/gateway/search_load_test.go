@@ -35,6 +35,8 @@ func startIndexedCluster(fixture hedgeFixture, placement string, finishSearch se
 		next.Indexes, next.Placements[1] = map[uint64]*metapb.Index{1: {Codebook: &metapb.Codebook{Id: 1}}}, &metapb.Placement{Shards: shards}
 	})
 	fixture.cached = fixture.latest
+	// Without rows, the fake nodes answer several times faster.
+	clear(fixture.logs)
 	fixture.setFaults(fakeFaults{finishSearch: finishSearch})
 }
 
@@ -84,6 +86,7 @@ func TestLateOrStutteringMirrorDelaysFewSearches(t *testing.T) {
 	} {
 		for _, placement := range []string{"ab", "ab cd", "ab bc ca"} {
 			t.Run(name+"/"+placement, func(t *testing.T) {
+				t.Parallel()
 				runHedgeTest(t, func(t *testing.T, fixture hedgeFixture) {
 					start := time.Now()
 					startIndexedCluster(fixture, placement, func(ctx context.Context, nodeName string, _ *querypb.SearchRequest, _ *querypb.SearchResponse) error {
@@ -181,6 +184,7 @@ func TestSearchGoodputStaysFlatUnderOverload(t *testing.T) {
 	for _, lacksLists := range []bool{false, true} {
 		for _, factor := range []time.Duration{2, 10} {
 			t.Run(fmt.Sprint("lacksLists=", lacksLists, "/factor=", int(factor)), func(t *testing.T) {
+				t.Parallel()
 				runHedgeTest(t, func(t *testing.T, fixture hedgeFixture) {
 					// Each of three groups has two nodes with one core, which run their searches in order.
 					cores := map[string]chan struct{}{}
