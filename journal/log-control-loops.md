@@ -44,8 +44,20 @@ Three detectors of failures remain, and were not ablated again: the [probes](log
 
 Two loops went and two came, so **the count did not fall**. Only one now moves leaders quickly, and no consumer moves load on its own judgment.
 
+## Local runs of the result
+
+`tools/network-faults/run`, one run each, on six cores of a machine with a load average of 45 to 80. No run failed a write.
+
+| Scenario | Longest write | Result |
+|---|---|---|
+| `pauses` | | Normal 12 to 20 s after each pause, without a resignation. Rows are refused and retried during the drain |
+| `zone-cut`, twice | 0.77, 0.92 s | Nothing refused. Before the last change, 1.05 s |
+| `log-stall`, `follower-stall` | 150, 41 ms | Findable p99 36 and 40 ms |
+| `slow-log-link` | 0.48 s | **Findable p99 61 ms, over the limit of 50**, during the node's catch-up on shared cores. An earlier run gave 46 |
+| `slow-query` | 61 ms | Nothing refused, but **findable p99 87 ms**. We infer that gateways still search the stale replica |
+
 ## Open problems
 
 - **A returning zone's query nodes compete with its followers.** They skip to each new checkpoint, are then live, and read from the leaders. With 3 s seals, three local zone cuts refused 1,100 to 10,000
-  rows and took over 1 s; with the default 10 s, neither of two refused any. Their subscriptions could wait for the zone's follower, at the cost of search capacity.
+  rows and took over 1 s; with the default 10 s, none of three refused any. Their subscriptions could wait for the zone's follower, at the cost of search capacity.
 - **A replay still adds its 40 ms.** After a 60 s storage stall on links at 80%, nothing was refused and the longest write took 0.26 s, but the acknowledgement p99 rose from about 50 to 130 ms.
