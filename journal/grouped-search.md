@@ -60,6 +60,10 @@ two pairs. The load average was 100 to 230, so times vary by half. The third col
 It was up to twice as fast, but brought none of the costly cells near five times the ungrouped cost: the hundredth topic is about as far as all others, so every list must be scanned. It also needed 400 lines
 and stopping rules of its own, which missed the target (0.947) one step below the setting shown, and it kept the rounds for searches with few groups. It was removed.
 
+Two further changes were measured together, side by side with that version. The first round fetches twice `top_k` and is continued to four times if that is too few, and the misses are halved only
+from the third round. Real top 10 then rescored 168 rows instead of 333, and top 100 scanned 66,000 entries instead of 93,000. The other cells took 0-32% less CPU time, and the lowest recall was 0.979.
+Grouping now costs 1.7-5.4 times an ungrouped top 10. For a top 100 it costs 2.7-5.4 times, but 8 and 15 times among fresh shoots, and 29 times for 100 of 300 topics.
+
 A query from a new topic is about equally far from all old topics, and their codes cannot order them. Both designs then became an exact search, at 400-800 ms. Subtracting the error that all groups share did not prevent that.
 
 Exact searches do limit each group inside their second scan, which needs no stopping rule. They make two scans instead of up to `top_k`. The gain was not measured by itself.

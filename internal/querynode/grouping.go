@@ -22,7 +22,9 @@ const (
 	fetchMargin      = 1.5
 	maxFetchGrowth   = 4
 	maxFetchCount    = 2 * limits.MaxTopK
-	// laterRoundMissFactor scales the misses that a search of the lists may have after its first round. The best row of a
+	// A search of the lists tries initialFetchFactor times top_k rows first.
+	initialFetchFactor = 2
+	// laterRoundMissFactor scales the misses that a search of the lists may have after its second round. The best row of a
 	// group that has few rows in a round is missed more often than the round's average row.
 	laterRoundMissFactor = 0.5
 )
@@ -145,18 +147,19 @@ type groupRounds struct {
 	// filterSelector belongs to query.Accept.
 	query          postings.Query
 	filterSelector *attributeindex.Selector
-	// round is that of the latest call of search, or zero.
-	round         postings.Query
-	isApproximate bool
+	// round is that of the latest call of search, or zero. exclusionCount rounds have preceded it.
+	round          postings.Query
+	exclusionCount int
+	isApproximate  bool
 }
 
 // findHits is liveindex.Search.FindHits. A further call, with a greater topK, continues the last round.
 func (r *groupRounds) findHits(ctx context.Context, topK int) (_ postings.Result, isAnswered bool, _ error) {
 	findHits := r.search.DeepenHits
 	if r.raiseTopK(topK); r.round.Vector == nil {
-		findHits, r.round = r.search.FindHits, r.query
+		findHits, r.round, r.fetchCount = r.search.FindHits, r.query, min(initialFetchFactor*topK, maxFetchCount)
 	}
-	for ; ; findHits = r.search.FindHits {
+	for {
 		r.round.TopK = r.fetchCount
 		result, isAnswered, err := findHits(ctx, r.round)
 		if isAnswered {
@@ -167,15 +170,19 @@ func (r *groupRounds) findHits(ctx context.Context, topK int) (_ postings.Result
 			return postings.Result{}, false, err
 		}
 		r.isApproximate = r.isApproximate || !result.IsExact
-		isFirstRound := len(r.fullGroups) == 0
 		if hits, isComplete := r.addRound(result.Hits, replica.Hit.GetAttributes, compareHits); isComplete {
 			return postings.Result{Hits: hits, IsExact: !r.isApproximate}, true, nil
 		}
-		if isFirstRound {
+		if r.exclusionCount == 0 && r.round.TopK < getFirstFetchCount(topK) {
+			// Continuing the first round costs less than starting another.
+			findHits, r.groupCollector = r.search.DeepenHits, newGroupCollector[replica.Hit](r.grouping, topK)
+			continue
+		}
+		if r.exclusionCount++; r.exclusionCount == 2 {
 			r.search.ScaleMissRate(laterRoundMissFactor)
 		}
+		findHits, r.round.Accept = r.search.FindHits, r.acceptRow
 		r.round.Summaries = attributeindex.Intersect(r.filterSelector, r.buildSelector()).NewSummaryFilter()
-		r.round.Accept = r.acceptRow
 	}
 }
 
