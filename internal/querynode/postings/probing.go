@@ -26,17 +26,18 @@ const (
 const (
 	// These apply to the margin by which the last hit is nearer than the samples, if it is positive and if it is negative.
 	upperMarginWeight, lowerMarginWeight = 0.5, 0.2
-	maxMargin                            = 6
-	// A sample is an outlier if it is more than outlierMargin nearer than the last hit.
-	outlierMargin = 4
+	// The margin counts up to maxMargin. So does that by which a sample is nearer than the last hit.
+	maxMargin = 4
 	// These weigh the terms of computeRankEvidence.
-	reachWeight, diversityWeight, concentrationWeight = 1.4, 0.9, 1.4
+	reachWeight, diversityWeight, concentrationWeight = 1.4, 0.9, 2
 	// A search needs probeEvidence at an effort of 0. The slopes apply to efforts above and below that.
-	probeEvidence                    = 7.26
+	probeEvidence                    = 7.22
 	upperProbeSlope, lowerProbeSlope = 1.15, 0.5
-	// These weigh prober.novelty without and with a filter.
-	noveltyEffort, filterNoveltyEffort = 0.1, 1.25
-	maxRelativeResidual                = 8
+	// These weigh prober.novelty. The second is phased in while the ratio of the distances of the last hit and the
+	// query's centroid rises from nearHitRatio to remoteHitRatio.
+	noveltyEffort, remoteNoveltyEffort = 0.08, 1.2
+	nearHitRatio, remoteHitRatio       = 0.35, 0.75
+	maxRelativeResidual                = 16
 	// referenceMissRate is that of the target recall whose effort is 0.
 	referenceMissRate = 0.05
 )
@@ -47,7 +48,6 @@ type prober struct {
 	sampler listSampler
 	// orderKeys is indexed by rank.
 	orderKeys []float64
-	ranks     []uint32
 	// novelty is the logarithm of the query's relative residual. It is 0 unless the codebook lacks the query's topic.
 	novelty float64
 }
@@ -59,12 +59,18 @@ func (p *prober) startQuery(ctx context.Context, views Views, query *Query) erro
 	return p.scanLists(ctx, initialProbeCount)
 }
 
-// getEffort is 0 for the default target and a known topic, and grows by 1 when the allowed misses fall e times.
-func (p *prober) getEffort() float64 {
+// getEffort is 0 for the default target and a known topic, and grows by 1 when the allowed misses fall e times. bound is
+// the distance of the last hit.
+func (p *prober) getEffort(bound float32) float64 {
 	weight := noveltyEffort
 	if p.finder.query.Accept != nil {
-		// The filter may exclude the rows of an unknown topic that share the query's lists, and nothing hints at the others.
-		weight = filterNoveltyEffort
+		// Hits far nearer than the query's centroid share its lists. If the filter excludes such rows of an unknown
+		// topic, the topic's other rows can be in any list. Distances under Dot can be negative, and have no such ratio.
+		remoteness := 1.0
+		if centroid := p.finder.refiner.scanner.query.GetProbes(1)[0].Distance; centroid > 0 {
+			remoteness = min(max((float64(bound)/float64(centroid)-nearHitRatio)/(remoteHitRatio-nearHitRatio), 0), 1)
+		}
+		weight += float64(remoteNoveltyEffort * remoteness)
 	}
 	return math.Log(referenceMissRate/(1-p.finder.query.TargetRecall)) + float64(weight*p.novelty)
 }
@@ -85,8 +91,6 @@ func (p *prober) widenProbes(ctx context.Context, hitCount, neededCount int) err
 	if finder.query.Accept != nil {
 		requiredCount = max(requiredCount, minMatchCount)
 	}
-	effort := p.getEffort()
-	requiredEvidence := probeEvidence + max(upperProbeSlope*effort, lowerProbeSlope*effort)
 	for !scanner.hasScannedAllLists() {
 		matches, err := finder.findMatches(ctx, sampleCount)
 		if err != nil {
@@ -95,6 +99,8 @@ func (p *prober) widenProbes(ctx context.Context, hitCount, neededCount int) err
 		growth := 0.0
 		if len(matches) == sampleCount {
 			evidence := p.computeDistanceEvidence(matches[:neededCount]) + p.computeRankEvidence(matches)
+			effort := p.getEffort(matches[neededCount-1].estimate)
+			requiredEvidence := probeEvidence + max(upperProbeSlope*effort, lowerProbeSlope*effort)
 			growth = math.Exp((requiredEvidence - evidence) / evidenceSlope)
 		}
 		if growth <= 1 {
@@ -143,7 +149,7 @@ func (p *prober) computeDistanceEvidence(hits []match) float64 {
 	// Rows far nearer than the last hit, such as those of the query's own cluster, say nothing about where that one is.
 	bound, excess := float64(hits[len(hits)-1].estimate), 0.0
 	for _, sample := range samples {
-		excess += max(bound-float64(sample.estimate)-float64(outlierMargin*deviation), 0) / float64(len(samples))
+		excess += max(bound-float64(sample.estimate)-float64(maxMargin*deviation), 0) / float64(len(samples))
 	}
 	margin := (meanEstimate + excess - bound) / deviation
 	return (nextKey-meanKey-excess)/deviation + max(upperMarginWeight*min(margin, maxMargin), lowerMarginWeight*min(margin, 0))
@@ -153,20 +159,27 @@ func (p *prober) computeDistanceEvidence(hits []match) float64 {
 // lists: hits from a few lists are found or missed together.
 func (p *prober) computeRankEvidence(matches []match) float64 {
 	rankSum := 0
-	p.ranks = p.ranks[:0]
 	for index := range matches {
-		if rankSum += int(matches[index].rank) + 1; index < rankSampleCount {
-			p.ranks = append(p.ranks, matches[index].rank)
-		}
-	}
-	slices.Sort(p.ranks)
-	// concentration is the probability that two of those matches share a list.
-	listCount, concentration, runLength := 0, 0.0, 0
-	for index, rank := range p.ranks {
-		if runLength++; index+1 == len(p.ranks) || p.ranks[index+1] != rank {
-			listCount, concentration, runLength = listCount+1, concentration+float64(runLength*runLength)/(rankSampleCount*rankSampleCount), 0
-		}
+		rankSum += int(matches[index].rank) + 1
 	}
 	reach := float64(p.finder.refiner.scanner.probeCount) * float64(len(matches)) / float64(rankSum)
+	listCount, concentration := measureSpread(matches)
 	return float64(reachWeight*math.Log(reach)) + float64(diversityWeight*math.Log(float64(listCount))) - float64(concentrationWeight*concentration)
+}
+
+// measureSpread returns the number of lists among the first rankSampleCount matches, and the probability that two of
+// those share a list.
+func measureSpread(matches []match) (listCount int, concentration float64) {
+	ranks := make([]uint32, 0, rankSampleCount)
+	for index := range min(len(matches), rankSampleCount) {
+		ranks = append(ranks, matches[index].rank)
+	}
+	slices.Sort(ranks)
+	pairCount, runLength := 0, 0
+	for index, rank := range ranks {
+		if runLength++; index+1 == len(ranks) || ranks[index+1] != rank {
+			listCount, pairCount, runLength = listCount+1, pairCount+runLength*runLength, 0
+		}
+	}
+	return listCount, float64(pairCount) / float64(len(ranks)*len(ranks))
 }

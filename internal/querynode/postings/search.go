@@ -164,7 +164,7 @@ func (s *Searcher) rescoreBestMatches(ctx context.Context, hitCount int) (isExha
 	if s.finder.refiner.scanner.hasScannedAllLists() {
 		count = max(count, minMatchCount)
 	}
-	for requiredEvidence := rescoringEvidence + float64(rescoringSlope*s.getEffort()); ; count += max(minRescoringStep, count/4) {
+	for ; ; count += max(minRescoringStep, count/4) {
 		matches, err := s.finder.findMatches(ctx, count+1)
 		if err != nil {
 			return false, err
@@ -180,6 +180,7 @@ func (s *Searcher) rescoreBestMatches(ctx context.Context, hitCount int) (isExha
 		}
 		evidence := computeErrorEvidence(matches[:count], matches[count].estimate, bound) +
 			float64(orderWeight*s.computeOrderEvidence(matches[:count], bestCount))
+		requiredEvidence := rescoringEvidence + float64(rescoringSlope*s.getEffort(bound))
 		if err := ctx.Err(); err != nil || evidence > requiredEvidence {
 			return false, err
 		}
