@@ -26,18 +26,19 @@ const (
 const (
 	// These apply to the margin by which the last hit is nearer than the samples, if it is positive and if it is negative.
 	upperMarginWeight, lowerMarginWeight = 0.5, 0.2
-	// The margin counts up to maxMargin. So does that by which a sample is nearer than the last hit.
-	maxMargin = 4
+	// The margin counts up to maxMargin, and so does that by which a sample is nearer than the last hit. Beyond
+	// maxFewHitMargin, it must hold for minEffortHitCount matches.
+	maxMargin, maxFewHitMargin = 4, 1.1
 	// These weigh the terms of computeRankEvidence.
 	reachWeight, diversityWeight, concentrationWeight = 1.4, 0.9, 2
 	// A search needs probeEvidence at an effort of 0. The slopes apply to efforts above and below that.
 	probeEvidence                    = 7.22
 	upperProbeSlope, lowerProbeSlope = 1.15, 0.5
-	// These weigh prober.novelty. The second is phased in while the ratio of the distances of the last hit and the
-	// query's centroid rises from nearHitRatio to remoteHitRatio.
-	noveltyEffort, remoteNoveltyEffort = 0.08, 1.2
-	nearHitRatio, remoteHitRatio       = 0.35, 0.75
-	maxRelativeResidual                = 16
+	// prober.novelty adds up to maxNoveltyEffort. A filtered search adds it again, with a weight that rises to
+	// remoteNoveltyEffort while its last hit goes from nearHitRatio to remoteHitRatio times as far as the query's centroid.
+	maxNoveltyEffort, remoteNoveltyEffort = 0.3, 1.2
+	nearHitRatio, remoteHitRatio          = 0.35, 0.75
+	maxRelativeResidual                   = 16
 	// referenceMissRate is that of the target recall whose effort is 0.
 	referenceMissRate = 0.05
 )
@@ -62,7 +63,7 @@ func (p *prober) startQuery(ctx context.Context, views Views, query *Query) erro
 // getEffort is 0 for the default target and a known topic, and grows by 1 when the allowed misses fall e times. bound is
 // the distance of the last hit.
 func (p *prober) getEffort(bound float32) float64 {
-	weight := noveltyEffort
+	effort := math.Log(referenceMissRate/(1-p.finder.query.TargetRecall)) + min(p.novelty, maxNoveltyEffort)
 	if p.finder.query.Accept != nil {
 		// Hits far nearer than the query's centroid share its lists. If the filter excludes such rows of an unknown
 		// topic, the topic's other rows can be in any list. Distances under Dot can be negative, and have no such ratio.
@@ -70,9 +71,9 @@ func (p *prober) getEffort(bound float32) float64 {
 		if centroid := p.finder.refiner.scanner.query.GetProbes(1)[0].Distance; centroid > 0 {
 			remoteness = min(max((float64(bound)/float64(centroid)-nearHitRatio)/(remoteHitRatio-nearHitRatio), 0), 1)
 		}
-		weight += float64(remoteNoveltyEffort * remoteness)
+		effort += float64(remoteNoveltyEffort * remoteness * p.novelty)
 	}
-	return math.Log(referenceMissRate/(1-p.finder.query.TargetRecall)) + float64(weight*p.novelty)
+	return effort
 }
 
 // scanLists extends the scanned prefix to probeCount lists, and samples the new ones.
@@ -98,7 +99,7 @@ func (p *prober) widenProbes(ctx context.Context, hitCount, neededCount int) err
 		}
 		growth := 0.0
 		if len(matches) == sampleCount {
-			evidence := p.computeDistanceEvidence(matches[:neededCount]) + p.computeRankEvidence(matches)
+			evidence := p.computeDistanceEvidence(matches, neededCount) + p.computeRankEvidence(matches)
 			effort := p.getEffort(matches[neededCount-1].estimate)
 			requiredEvidence := probeEvidence + max(upperProbeSlope*effort, lowerProbeSlope*effort)
 			growth = math.Exp((requiredEvidence - evidence) / evidenceSlope)
@@ -118,9 +119,10 @@ func (p *prober) widenProbes(ctx context.Context, hitCount, neededCount int) err
 }
 
 // computeDistanceEvidence returns how far the unscanned lists lie beyond the sampled ones, and their best matches beyond
-// the last of hits. Its unit is the standard deviation of the difference between a list's key and its best match, so it
+// the last needed one. Its unit is the standard deviation of the difference between a list's key and its best match, so it
 // does not depend on how many lists in between a filter or a delete has emptied.
-func (p *prober) computeDistanceEvidence(hits []match) float64 {
+func (p *prober) computeDistanceEvidence(matches []match, neededCount int) float64 {
+	hits := matches[:neededCount]
 	samples, scanner := p.sampler.listSamples(hits), &p.finder.refiner.scanner
 	if len(samples) < minListSampleCount {
 		return 0
@@ -152,6 +154,9 @@ func (p *prober) computeDistanceEvidence(hits []match) float64 {
 		excess += max(bound-float64(sample.estimate)-float64(maxMargin*deviation), 0) / float64(len(samples))
 	}
 	margin := (meanEstimate + excess - bound) / deviation
+	// In real data, one or two very near rows say little about the lists of further hits.
+	commonMargin := (meanEstimate - float64(matches[minEffortHitCount-1].estimate)) / deviation
+	margin = min(margin, max(commonMargin, maxFewHitMargin))
 	return (nextKey-meanKey-excess)/deviation + max(upperMarginWeight*min(margin, maxMargin), lowerMarginWeight*min(margin, 0))
 }
 
