@@ -180,7 +180,8 @@ func TestIdenticalVectorsCostABoundedNumberOfRows(t *testing.T) {
 		require.Less(t, c.requireRecall(t, w, defaultTarget, 1, "identical vectors").rescoredCount/len(w.queries), copyCount/4)
 	}
 
-	query := c.newWorkload(t, 1, 10, "").queries[0]
+	query, firstRow := c.newWorkload(t, 1, 10, "").queries[0], make([]float32, recallSpace.Dimension)
+	c.set.FillRow(firstRow, 0)
 	query.TargetRecall = defaultTarget
 	result, err := c.searcher.Search(t.Context(), c.slots, &query)
 	require.NoError(t, err)
@@ -190,7 +191,15 @@ func TestIdenticalVectorsCostABoundedNumberOfRows(t *testing.T) {
 	require.NoError(t, err)
 	require.Equal(t, distance, result.Hits[query.TopK-1].Distance, "a deeper stage lacks the duplicates that the first one hid")
 
-	c.set.FillRow(query.Vector, 0)
+	onlyCopies := query
+	onlyCopies.TargetRecall = 0.999
+	onlyCopies.TopK, onlyCopies.Accept = 10, func(row replica.StoredRow) bool { return slices.Equal(row.GetVector(), firstRow) }
+	result, err = c.searcher.Search(t.Context(), c.slots, &onlyCopies)
+	require.NoError(t, err)
+	require.Equal(t, c.codebook.ListCount(), result.ProbeCount)
+	require.False(t, result.IsExact, "hidden duplicates may have the first keys")
+
+	query.Vector = firstRow
 	query.MaxCandidateCount = copyCount / 2
 	_, err = c.searcher.Search(t.Context(), c.slots, &query)
 	require.ErrorIs(t, err, postings.ErrTooManyCandidates)

@@ -141,7 +141,8 @@ func (s *Searcher) Deepen(ctx context.Context, query *Query) (Result, error) {
 		if err != nil {
 			return Result{}, err
 		}
-		if isExact := isExhausted && scanner.hasScannedAllLists(); isExact || hitCount == query.TopK || len(s.hits) < hitCount {
+		isExact := isExhausted && scanner.hasScannedAllLists() && !finder.hasHiddenDuplicates
+		if isExact || hitCount == query.TopK || len(s.hits) < hitCount {
 			return Result{s.hits, isExact, scanner.probeCount, len(scanner.estimates), len(finder.refiner.rows), s.rescoredRowCount}, nil
 		}
 	}
@@ -172,10 +173,10 @@ func (s *Searcher) rescoreBestMatches(ctx context.Context, hitCount int) (isExha
 		if s.rescoreMatches(matches[:min(count, len(matches))]); len(matches) <= count {
 			return true, nil
 		}
-		var bound float32
+		bound := infinity
 		if len(s.hits) >= neededCount {
 			bound = s.hits[neededCount-1].Distance
-		} else {
+		} else if query.MaxDistance != nil {
 			bound = *query.MaxDistance
 		}
 		evidence := computeErrorEvidence(matches[:count], matches[count].estimate, bound) +
