@@ -1,5 +1,7 @@
 # How far a search of the index looks
 
+These rules and their calibration have been replaced: see [index-stopping.md](index-stopping.md).
+
 ## Problem
 
 Users state a recall, and must get it for any `top_k`, filter and data set. The design study had a fixed probe count, with

@@ -42,7 +42,9 @@ class VeclogProcess:
         return seconds, recall
 
     def find_requested_recall(self, recall: float) -> float:
-        return REQUESTED_RECALLS[bisect.bisect_left(REQUESTED_RECALLS, recall, key=lambda target: self.run_pass(target)[1])]
+        return REQUESTED_RECALLS[
+            bisect.bisect_left(REQUESTED_RECALLS, recall, key=lambda target: self.run_pass(target)[1])
+        ]
 
     @contextmanager
     def share_one_cpu(self) -> Iterator[None]:
