@@ -8,6 +8,7 @@ import (
 	"errors"
 	"fmt"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"golang.org/x/sync/semaphore"
@@ -56,6 +57,8 @@ type flushNode struct {
 	compactionConfig  shardowner.CompactionConfig
 	dropCleanupNeeded wait.Signal
 	storage           *storageMonitor
+	// excessShardCount counts the shards for which Machine.HasExcessSegments is true.
+	excessShardCount atomic.Int64
 	// failureLog limits the log volume when an outage fails every shard at once.
 	failureLog *rate.Limiter
 	failures   sensor.Window
