@@ -3,53 +3,54 @@ package liveindex
 import (
 	"os"
 	"sync/atomic"
-	"time"
 	"unsafe"
 
 	"golang.org/x/sys/unix"
 )
 
 const (
-	// A vector in memory takes about 1 us, and a page fault that reads a disk at least 50.
-	diskReadTime = 20 * time.Microsecond
-	// A slow batch turns readahead on for readaheadBatchCount batches.
-	readaheadBatchCount = 256
+	// readaheadWindowRowCount is large enough that a read of file system metadata cannot turn readahead on.
+	readaheadWindowRowCount = 4096
+	// A page fault that reads a disk takes at least as long as the system calls for this many cached vectors.
+	maxRowsPerDiskRead = 32
+	// blocksPerPage converts Rusage.Inblock.
+	blocksPerPage = 8
 )
 
 // readaheadPolicy decides whether the vectors of a batch are requested from the disk together. That makes uncached
-// reads about four times as fast as page faults, but costs a system call for each cached one.
+// reads about four times as fast as page faults, but each cached one then takes the lock of the address space. The policy
+// counts reads and ignores time, because a busy machine is slow too (journal/background-load.md).
 type readaheadPolicy struct {
-	remainingBatchCount atomic.Int64
-	// diskReadCount is the process's count at the latest slow batch.
-	diskReadCount atomic.Int64
+	isEnabled atomic.Bool
+	// windowRowCount counts the rows since the process had read windowStartPageCount pages.
+	windowRowCount, windowStartPageCount atomic.Int64
 }
 
-func (p *readaheadPolicy) shouldRequestPages() bool {
-	return p.remainingBatchCount.Load() > 0 && p.remainingBatchCount.Add(-1) >= 0
-}
-
-// recordBatch ignores a slow batch of a process that reads no disk, whose thread was only preempted.
-func (p *readaheadPolicy) recordBatch(rowCount int, duration time.Duration) {
-	if duration <= time.Duration(rowCount+1)*diskReadTime {
-		return
+// recordBatch calls countReadPages once per window, and decides about the next.
+func (p *readaheadPolicy) recordBatch(rowCount int, countReadPages func() int64) {
+	windowRowCount := p.windowRowCount.Add(int64(rowCount))
+	if windowRowCount >= readaheadWindowRowCount && p.windowRowCount.CompareAndSwap(windowRowCount, 0) {
+		pageCount := countReadPages()
+		p.isEnabled.Store((pageCount-p.windowStartPageCount.Swap(pageCount))*maxRowsPerDiskRead >= windowRowCount)
 	}
+}
+
+// countProcessReadPages includes the page faults, because not every kernel counts blocks.
+func countProcessReadPages() int64 {
 	var usage unix.Rusage
 	_ = unix.Getrusage(unix.RUSAGE_SELF, &usage) // Fails only for invalid arguments.
-	if count := usage.Majflt + usage.Inblock; p.diskReadCount.Swap(count) != count {
-		p.remainingBatchCount.Store(readaheadBatchCount)
-	}
+	return usage.Majflt + usage.Inblock/blocksPerPage
 }
 
 // computeDistances is the collection's postings.DistanceFunc.
 func (c *Collection) computeDistances(query []float32, vectors [][]byte, distances []float32) {
-	start := time.Now()
-	if c.readahead.shouldRequestPages() {
+	if c.readahead.isEnabled.Load() {
 		for _, values := range vectors {
 			requestPages(values)
 		}
 	}
 	c.space.ComputeDistances(query, vectors, distances)
-	c.readahead.recordBatch(len(vectors), time.Since(start))
+	c.readahead.recordBatch(len(vectors), countProcessReadPages)
 }
 
 // requestPages starts to read the pages of data.
