@@ -111,3 +111,39 @@ a00c133's generator drove a00c133 and b79466b alternately for 12 s, three times 
 | Server CPU seconds | 108, 91, 92 | 108, 103, 97 |
 
 The median latency is 13 to 14% lower, and the median CPU 12% higher in both. Eight entries in flight and record packing are the likely causes; neither was measured alone.
+
+## One batch for all ready workers
+
+The target was 25% below 0daf24f. Fresh 32-vCPU VMs gave these cores for it, in one run of 20 s each; query nodes include the searches.
+
+| | All | Log | Query | Gateway | Flush | Meta |
+|---|---|---|---|---|---|---|
+| `peak` | 6.30 | 3.11 | 1.72 | 0.81 | 0.32 | 0.34 |
+| `peak-768` | 9.81 | 3.51 | 4.24 | 1.08 | 0.60 | 0.37 |
+
+**Roofline.** `ceiling` moves 900,000 rows/s with 11.5 cores on gateway, log and flush nodes, so the rows of `peak` need 0.5 of the 4.2 that those use. The rest is the price of messages and wake-ups.
+Each variant below is one run of `peak --duration 12s` on one VM.
+
+| Variant | Cores | Log | Acknowledgement p50 / p99, ms |
+|---|---|---|---|
+| None, first and last | 5.99, 5.91 | 3.06, 3.03 | 4.8 / 8, 4.7 / 8 |
+| Sockets between nodes use raw system calls, which do not wake the runtime's monitor | 6.12 | 3.11 | 4.9 / 9 |
+| The same, with two processors on log nodes | 5.96 | 2.95 | 5.1 / 17 |
+| `GOMAXPROCS` follows the load on flush and meta nodes too | 6.41 | 3.24 | 5.0 / 9 |
+| 4 ms of timer slack | 6.07 | 3.08 | 4.9 / 9 |
+| `--wal-commit-interval 1500us` | 5.58 | 2.68 | 5.6 / 9 |
+| No searches (query nodes: 1.16 instead of 1.5) | 5.73 | 3.16 | 4.9 / 8 |
+| **`--workers 1`** | 5.13 | 2.44 | 4.9 / 8 |
+| That, raw calls, the following and the slack | 5.14 | 2.49 | 5.0 / 9 |
+
+`GOGC=400` changed nothing either (6.29 against 6.30). Only fewer messages help: each worker flushed its own output, and every further message also woke a gateway or a query node.
+One worker would cap a node at one core. The scheduler that [was deleted](runtime-tweaks.md) predicted each round's cost and gained 5%. The new one predicts nothing: one runner takes the ready workers into one
+output, and another starts once a batch has taken 1 ms. Its price is that a round that blocks on the disk also holds the output of the earlier workers of its batch.
+
+These runs alternated on a VM whose host was short of CPU at times. Parentheses have the cores that it took, if over 0.1.
+
+| | Parent commit | Batches |
+|---|---|---|
+| `peak`, cores | 7.18, 6.96 (0.4) | 5.87, 5.02 |
+| `peak-768`, cores | 10.46 (1.0), 9.64 (1.7) | 9.72 (5.2), 8.51 |
+| 900,000 rows/s, acknowledgement p50, ms | 108 (1.7), 48 | 200 with refusals (7.1), 70 (0.2) |

@@ -58,7 +58,7 @@ func DefaultConfig() Config {
 
 // RegisterFlags binds the settings to flags.
 func (c *Config) RegisterFlags(flags *pflag.FlagSet) {
-	flags.IntVar(&c.WorkerCount, "workers", c.WorkerCount, "goroutines that drive the Raft groups")
+	flags.IntVar(&c.WorkerCount, "workers", c.WorkerCount, "maximum number of goroutines that drive the Raft groups")
 	flags.DurationVar(&c.FailureTimeout, "failure-timeout", c.FailureTimeout, "time without a probe response after which a log peer counts as failed")
 	flags.DurationVar(&c.PeerGracePeriod, "peer-grace-period", c.PeerGracePeriod, "time for which a starting node waits for absent peers to confirm that its disk is current")
 	flags.DurationVar(&c.CommitNoticeDelay, "commit-notice-delay", c.CommitNoticeDelay, "time for which a leader waits for another append to carry a commit to its followers")
