@@ -61,3 +61,31 @@ func TestMeasuredRecallDescribesTheSearchesOfAllGateways(t *testing.T) {
 	require.Empty(t, status.Collections[0].Index.RecallByKind)
 	require.NotContains(t, fmt.Sprint(status.Problems), "recall")
 }
+
+func TestEveryKindOfSearchMeetsTheTargetRecall(t *testing.T) {
+	t.Parallel()
+	// The other filters pass so few of these rows that their answers are exact.
+	const variants = "(unfiltered|all-passing|correlated-10%|excluding|grouped)"
+	for _, test := range []struct {
+		name, cells           string
+		cellCount, queryCount int
+	}{
+		{"most cells", "(clustered/.*|near|fresh)/" + variants + "/|shoots/held-out/" + variants + "/top-100", 45, 500},
+		// About 0.5% of these queries have a poor recall, which 500 queries cannot tell from the limit of 1%.
+		{"between shoots", "shoots/held-out/" + variants + "/top-10$", 5, 3000},
+	} {
+		t.Run(test.name, func(t *testing.T) {
+			harness.ReserveCores(t)
+			report, _, err := runBench(t, fmt.Sprintf("recall --cells %s --query-count %d", test.cells, test.queryCount)+
+				" --rows 10000 --dimension 32 --shard-count 4 --cell-duration 0s --meta-nodes 1 --log-nodes 1 --flush-nodes 1"+
+				" --node-flag query=--index-training-rows=4000 --node-flag gateway=--recall-cpu-share=1")
+			require.NoError(t, err)
+			require.Len(t, report.RecallCells, test.cellCount)
+			for _, cell := range report.RecallCells {
+				require.Empty(t, cell.Failure, cell)
+				require.NotNil(t, cell.MeasuredRecall, cell)
+				require.Positive(t, cell.ScannedEntries, cell)
+			}
+		})
+	}
+}
