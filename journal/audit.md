@@ -255,12 +255,14 @@ All of these had the first fix, and the log's zone-local reads and ordered recov
 
 ## Feature version 3
 
-The audit had exempted every gateway but the switching one from the alias rule under faults. It now reads through all of them. Each row is one exact and one indexed run, with 4 minutes of faults each, on an overloaded machine.
+The audit had exempted every gateway but the switching one from the alias rule under faults. It now reads through all of them. Each row is one exact and one indexed run, with 4 minutes of faults each unless stated, on a shared machine.
 
 | Commit, seed | Faults | Calls | Result |
 |---|---|---|---|
 | `223f4e4`, 2401 | 549 | 256,162 | **Both failed**: a scan that preceded a query node's placement of its collection crashed the node. No answer was wrong |
 | `3a221bc`, 2401 | 520 | 96,212 | No violation |
+| `6d784d6`, 2411, 2 minutes, through the faulty S3 proxy | 307 | 170,207 | No violation |
+| `5ed5eaa`, 2421, 3 minutes | 426 | 165,286 | No violation |
 
 | Changed test | Verdict |
 |---|---|

@@ -14,5 +14,7 @@ It compared plain, paged, grouped and filtered searches with NumPy. Two recorder
 |---|---|---|---|---|
 | `223f4e4` | 15, until the run was aborted | 0 | 0.998 | 35,661, 0. **A new query node crashed** in a scan ([audit](audit.md#feature-version-3)) |
 | `3a221bc` | 37 | 0 | 0.998 | 47,861, 0 |
+| `fa7e6ad`, with six kills and two pauses of old and new nodes while mixed | 43 | 0 | 0.998 | 162,504, 0 |
+| `5ed5eaa`, the same | 43 | 0 | 0.998 | 131,531, 0 |
 
-The recorders' own calls include deliberate timeouts and raw calls to a stopped gateway, and 3% of them failed.
+The recorders' own calls include deliberate timeouts and raw calls to a stopped gateway, and 3% of them failed in the first two runs.
