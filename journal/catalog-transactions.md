@@ -94,3 +94,5 @@ because the requests in its sockets would otherwise race with both announcements
 Three more of these runs failed because of the checker: a drop whose response is lost, and whose record is removed before its retry, returns "not found" although it took effect.
 One seed in 300 then found a fault of the new code: a drop that first selected a restore, and then its published collection, could take a purge of that for its own result.
 Two in 400 more found a drop that took effect, lost its response, and then failed because its name had become an alias.
+Under load, 5 runs in 436 then failed. In those that we read, a purge had erased its collection, decided again after a lost response, and canceled the restore of a successor. A purge now ends once all that
+it last selected is gone, and 1,064 runs passed.

@@ -95,7 +95,13 @@ func (r Recovery) ReleaseName(ctx context.Context, schema *metapb.Collection) er
 func (r Recovery) PurgeCollection(ctx context.Context, request DropRequest) error {
 	var live *metapb.Collection
 	var isFound, isDone, isCancellation bool
+	var records []*metapb.CollectionSnapshot
+	var restore *metapb.Restore
 	decide := func(next *change) (err error) {
+		// The last decision may have committed, and what has taken the name since is not part of this purge.
+		if isDone = isFound && !isCancellation && next.basis.isErased(live, restore, records); isDone {
+			return nil
+		}
 		if live != nil && next.basis.IsDropped(live.Id) || isFound && live == nil {
 			// A successor is not part of this purge.
 			request.KeepLive = true
@@ -105,8 +111,9 @@ func (r Recovery) PurgeCollection(ctx context.Context, request DropRequest) erro
 				return err
 			}
 		}
-		keptID, restore := next.basis.CollectionsByName[request.Name].GetId(), next.basis.FindRestoreByName(request.Name)
-		records := slices.DeleteFunc(next.basis.ListSnapshotsByName(request.Name), func(record *metapb.CollectionSnapshot) bool {
+		keptID := next.basis.CollectionsByName[request.Name].GetId()
+		restore = next.basis.FindRestoreByName(request.Name)
+		records = slices.DeleteFunc(next.basis.ListSnapshotsByName(request.Name), func(record *metapb.CollectionSnapshot) bool {
 			return live == nil && record.GetSchema().Id == keptID
 		})
 		if !isFound && live == nil && (request.ExpectedID != AnyCollectionID || len(records) == 0 && restore == nil) {
@@ -134,6 +141,12 @@ func (r Recovery) PurgeCollection(ctx context.Context, request DropRequest) erro
 			ErrInUse, request.Name)
 	}
 	return nil
+}
+
+// isErased reports whether nothing remains of records, live and restore. The last two may be nil.
+func (s *Snapshot) isErased(live *metapb.Collection, restore *metapb.Restore, records []*metapb.CollectionSnapshot) bool {
+	return (live == nil || s.Dropped[live.Id] && len(s.ListSnapshotsByID(live.Id)) == 0) && (restore == nil || s.Dropped[restore.GetSchema().Id]) &&
+		!slices.ContainsFunc(records, func(record *metapb.CollectionSnapshot) bool { return s.CollectionSnapshots[record.Id] != nil })
 }
 
 // addPurge removes records, the restore of name, and live unless that is nil. If one transaction has no room for all that, it
