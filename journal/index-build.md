@@ -29,7 +29,18 @@ Threads at niceness 5 do not protect latency: 32 vCPUs are 16 cores, and latency
 | Rule for background work | Result |
 |---|---|
 | Keep 20% of the cores idle, and take at least one core in each process | `production` at 2.5 million rows, with a retraining: findable p99 196 ms. The worst seconds followed the seal of all shards and the unpaced sample. On 15 machines, builds took 2 cores of nodes with 1,300 queued searches |
-| **90% of the cores less 1.5 times the other load, and at least half a core; no turn while reads queue; a paced sample; no forced seal of a large collection** | See below |
+| **90% of the cores less 1.5 times the other load, and at least half a core; no turn while reads queue; a paced sample; no forced seal of a large collection** | The same load with a new topic and a retraining: flush nodes fell from 2.7 to 1.3 cores. Its effect on findable p99 was not measured apart |
 
 The limiter reads the machine's idle time, because roles share machines. `SCHED_IDLE` was not tried: a garbage collection would wait for a starved thread.
 
+Mirrors still build at the same time. On a machine that other work saturates, a build of 7 million rows took 61 s on its half core.
+
+## On nine query nodes
+
+With only the first three changes, and the first rule, the 360 million rows loaded in 7.5 minutes, slowed by a full object store. A codebook trained on 170 million served on all nodes 6 minutes after the start, before the load had ended.
+Nodes switched 25 to 75 s after each publication. Trainings took 20 s for 19 million rows, 56 s for 85 million and about 150 s for 170 million, while their flush node fell minutes behind with its seals,
+and each flush node encoded 64 million rows for files that were soon outdated. That led to the second rule and the fourth change.
+
+## Centroids and erasure
+
+The centroid of an outlier could equal its vector, and outlive its deletion. Clusters of fewer than four distinct rows are now dropped, and a smaller sample is replaced by a constant. The mean of near-duplicates is still near each of them.

@@ -47,7 +47,27 @@ Of the new topic, 99% had one above 33 and 1.48. At 32 dimensions and 30,000 row
 
 ## Mistakes
 
-- **Lists of 8 sample rows.** A small topic then had a recall of 0.925 beside 0.965 for the others. In process, 8, 16 and 32 rows a list gave 0.889, 0.924 and 0.947 at one probe factor. It is 24.
-- **A quarter of the cores for an extension**, on both mirrors, with every arriving row encoded for both generations. The second extension, of 235,000 rows, then caused 18 s of overload. It now has a twelfth, and the idle cores.
+- **Lists of 8 sample rows.** A small topic then had a recall of 0.925 beside 0.965 for the others. In process, 8, 16 and 32 rows a list gave 0.889, 0.924 and 0.947 at one probe factor. With the stopping rule of [index-stopping.md](index-stopping.md), 16 rows give 0.975-0.981, and that is the value.
+- **A quarter of the cores for an extension**, on both mirrors, with every arriving row encoded for both generations. The second extension, of 235,000 rows, then caused 18 s of overload.
+- **Catching up in passes**, as a new base does. It encodes every arriving row a second time, so a copy took 17 s on a saturated node, and searches queued for 26 s. A copy now takes arriving rows at once, and reuses their entries.
+- **A twelfth of the cores for a growing topic**, triggered at twice the base's list size. That was still twice the machine's headroom. It now starts at the base's size, on idle cores.
 - **No fallback for small collections.** 3,000 outliers among 8,000 rows triggered nothing, which a test found. Unabsorbed outliers now count towards a retraining.
 
+## The whole system
+
+The command above on a fresh 32-vCPU VM, of which the load takes 20 to 22 and can use about 25. One run each, all of them listed. No row was refused, and no answer was wrong.
+
+| Build | Findable p50 / p99 | Failed searches | Recall; worst 10 s | Slow periods |
+|---|---|---|---|---|
+| "liveindex: train each list of an extension on 24 rows" | 18 / 1,642 ms | 0 | 0.969; 0.960 | The first 7 s, and 18 s around the second extension and a retraining |
+| "index: keep builds and trainings out of the way of live work", with the new stopping rule; the host took 2 cores | 456 / over 10,000 ms | 868 | 0.973; 0.964 | The whole run |
+| a4b5b68 | 21 / 1,761 ms | 0 | 0.968; 0.962 | The first 7 s, and 20 s during the second extension |
+| The same for 8 s | 146 / 2,851 ms | 0 | 0.972 | The first 6 s |
+
+Without drift, the first two builds had a findable p99 of 196 ms (with a retraining) and 216 ms (without one; the host took 1 core).
+
+## What remains
+
+- **The first seconds miss the target.** A query of the topic costs 5 to 10 ms from the start, and 750 a second need more cores than are idle. The first extension serves after 3 to 4 s, and the backlog is gone after 6 to 7 s.
+- A topic with fewer than 4,096 rows on the leader, or under 3% of the arriving rows, gets no extension. A topic that arrives while another extension is being built waits for that.
+- An extension needs memory for a second set of lists.
