@@ -55,19 +55,21 @@ Of the new topic, 99% had one above 33 and 1.48. At 32 dimensions and 30,000 row
 
 ## The whole system
 
-The command above on a fresh 32-vCPU VM, of which the load takes 20 to 22 and can use about 25. One run each, all of them listed. No row was refused, and no answer was wrong.
+The command above on a fresh 32-vCPU VM, of which the load takes 20 to 22 and can use about 25. One run each, all of them listed. No answer was wrong, and only 0daf24f refused rows (130,222).
 
 | Build | Findable p50 / p99 | Failed searches | Recall; worst 10 s | Slow periods |
 |---|---|---|---|---|
+| 0daf24f | 2,861 / over 10,000 ms | 110,766 | 0.959; 0.940 | |
 | "liveindex: train each list of an extension on 24 rows" | 18 / 1,642 ms | 0 | 0.969; 0.960 | The first 7 s, and 18 s around the second extension and a retraining |
 | "index: keep builds and trainings out of the way of live work", with the new stopping rule; the host took 2 cores | 456 / over 10,000 ms | 868 | 0.973; 0.964 | The whole run |
 | a4b5b68 | 21 / 1,761 ms | 0 | 0.968; 0.962 | The first 7 s, and 20 s during the second extension |
 | The same for 8 s | 146 / 2,851 ms | 0 | 0.972 | The first 6 s |
+| **1588790** | 10 / 1,407 ms | 0 | 0.973; 0.967 | The first 5 s. Afterwards the slowest probe of a second took at most 60 ms in 52 of 55 seconds, and 335 ms at worst, through a second extension and a training |
 
-Without drift, the first two builds had a findable p99 of 196 ms (with a retraining) and 216 ms (without one; the host took 1 core).
+Without drift, 1588790 had a findable p99 of 20 ms. The first two builds with extensions had 196 ms (with a retraining) and 216 ms (without one; the host took 1 core).
 
 ## What remains
 
-- **The first seconds miss the target.** A query of the topic costs 5 to 10 ms from the start, and 750 a second need more cores than are idle. The first extension serves after 3 to 4 s, and the backlog is gone after 6 to 7 s.
+- **The first seconds miss the target.** A query of the topic costs 5 to 10 ms from the start, and 750 a second need more cores than are idle. The first extension serves after 3 to 4 s, and the backlog is gone after 5 to 7 s.
 - A topic with fewer than 4,096 rows on the leader, or under 3% of the arriving rows, gets no extension. A topic that arrives while another extension is being built waits for that.
 - An extension needs memory for a second set of lists.
