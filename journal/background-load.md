@@ -10,8 +10,9 @@ ten times a second what the threads of log and query nodes were blocked on. Each
 | 1: before the changes, 60 s | 9 | Whole run: 893 | 368 | Disk writes of 2-7 ms, or none of that but query nodes at 17 cores instead of 12 and the kernel at 6-7 instead of 5. Searches then took 1 s |
 | 2: before the changes, 75 s | 7 | 33 / 259 | 0 | From second 45, disk writes of 1.5-8 ms instead of 0.2, with log threads waiting for them. During the sweep, query nodes took 14-16 cores instead of 11 |
 | 3: with the paced sweep and compaction, 75 s | 368 | 953 / 5,378 | 33,905 | Disk writes of up to 34 ms; the kernel at up to 10 cores; searches of 7 s |
+| 4: with the readahead policy too, 60 s | 28 | Whole run: 2,578 | 244 | Disk writes of 3-11 ms in half of the first 30 s. Then compaction at 125-290 MB/s, and query nodes at 15-17 cores with searches of 3 s, on a fast disk |
 
-The load keeps 22-24 vCPUs busy and writes 580 MB/s, so a few more cores or a slower disk start a queue.
+The load keeps 22-24 vCPUs busy and writes 580 MB/s, so a few more cores or a slower disk start a queue. The targets of 50 ms to find and 25 ms to search are **missed**, and the stalls remain.
 
 ## Causes
 
@@ -21,14 +22,16 @@ chunk, which makes more batches slow. The policy now ignores time: it is on whil
 That these were the calls is inferred from the kernel functions: a small run on another VM read nothing from the disk, and made none.
 
 **The disk is throttled below the load.** Logs take 340 MB/s and seals 120; compaction adds 40-200. In slow periods the device completed 500-600 MB/s. This ext4 has no journal, so a WAL sync is three requests in turn (data,
-inode, flush), and each waits in the queue. A writeback step that takes four times as long as the fastest one now pauses compaction, for up to 100 ms per 512 KiB. The pauses end once any shard of the node is two segments over the
-target, which bounds the debt that [kept us from a rate limiter](production-disk.md). Seals do not wait: query nodes hold ten seconds of rows at their spill threshold, so a late seal causes more writes.
+inode, flush), and each waits in the queue. In 39c4bdb, a writeback step that took four times as long as the fastest one paused compaction, for up to 100 ms per 512 KiB. The pauses ended once any shard of the node was two segments over the
+target. **Removed:** in run 4 writes still took 7-11 ms with compaction at 28-44 MB/s, and the debt returned as the burst that [we had predicted](production-disk.md). Seals cannot wait
+either: query nodes hold ten seconds of rows at about their spill threshold, so a late seal causes more writes.
 
-**Sweeps came in bursts.** Both mirrors started at 18% of dead entries and ran two workers each for 6-11 s. Mirrors that sweep in turn would need coordination and only halve that. A sweep now takes a step whenever 10% are dead, and at least
-one a second. In the steady state the lists then range from 0 to 20%, so the work per row is as before, but even.
+**Sweeps come in bursts.** Both mirrors start at 18% of dead entries and run two workers each for 6-11 s. Mirrors that sweep in turn would need coordination and only halve that. In 00f814d, a sweep took a step whenever 10% were dead, and at least
+one a second, which should spread the same work evenly. **Removed:** no run showed a gain, and its first pass works at twice the steady rate from about second 28, after which run 4 stayed overloaded. It needs alternating runs of several minutes.
 
 ## Not done
 
-- First touches of memory were not the main cause on these VMs, which return no memory to their host. Calm seconds had 5,000-30,000 page faults, and bad ones up to 250,000. We suspect the chunk allocator, whose free list of 32 MiB
+- Run 4 stayed overloaded with the new readahead policy, at 27 busy vCPUs. Such a queue drains slowly, so the next step is less CPU per search.
+- First touches of memory were not isolated: these VMs return no memory to their host. Calm seconds had 5,000-30,000 page faults, and bad ones up to 250,000. We suspect the chunk allocator, whose free list of 32 MiB
   cannot absorb late handoffs, and did not trace it.
 - Discards (100-300 MB/s) did not coincide with the bad seconds.

@@ -147,3 +147,14 @@ These runs alternated on a VM whose host was short of CPU at times. Parentheses 
 | `peak`, cores | 7.18, 6.96 (0.4) | 5.87, 5.02 |
 | `peak-768`, cores | 10.46 (1.0), 9.64 (1.7) | 9.72 (5.2), 8.51 |
 | 900,000 rows/s, acknowledgement p50, ms | 108 (1.7), 48 | 200 with refusals (7.1), 70 (0.2) |
+
+Against 0daf24f, with all other commits of the day, in alternating runs of 10 s (6 s at 800,000 rows/s) on a quiet VM. The target of 25% is **missed**.
+
+| | 0daf24f | a386a45 | Change of the median |
+|---|---|---|---|
+| `peak`, cores | 5.95, 6.37, 6.27 | 5.32, 5.41, 5.49 | -14% |
+| Acknowledgement p50, ms | 4.8, 5.0, 5.0 | 5.0, 5.1, 5.0 | |
+| `peak-768`, cores | 8.91, 8.66, 8.97 | 8.12, 8.40, 8.26 | -7% |
+| Acknowledgement p50, ms | 5.9, 5.9, 6.0 | 6.3, 6.6, 6.4 | +8%; 6.3 for both builds on another VM, before the batches |
+| Findable p99, ms | 24, 27, 27 | 25, 27, 21 | |
+| 800,000 rows/s: acknowledgement p50 / p99, ms | 18 / 134, 14 / 180 | 19 / 104, 22 / 115 | |

@@ -11,7 +11,6 @@ import (
 	"github.com/gunnarsen-visual/veclog/internal/flushnode/shardowner"
 	"github.com/gunnarsen-visual/veclog/internal/format/record"
 	"github.com/gunnarsen-visual/veclog/internal/format/segment"
-	"github.com/gunnarsen-visual/veclog/internal/storage/disk"
 )
 
 // epochDriver connects the machine of one epoch to the clock, the log and the goroutines that execute its actions.
@@ -22,8 +21,6 @@ type epochDriver struct {
 	index   *indexer.Shard
 	// subscription is nil until adoption has finished. Only run's goroutine uses it.
 	subscription *logclient.Subscription
-	// hasExcessSegments is this epoch's part of excessShardCount. Only run's goroutine uses it.
-	hasExcessSegments bool
 
 	// worker.mutex guards the fields below.
 	machine *shardowner.Machine
@@ -44,7 +41,6 @@ func newEpochDriver(worker *shardWorker, machine *shardowner.Machine) *epochDriv
 func (d *epochDriver) run(ctx context.Context) error {
 	ctx, d.cancel = context.WithCancelCause(ctx)
 	defer d.releaseResources()
-	defer d.setHasExcessSegments(false)
 	d.index = d.worker.collection.index.OpenShard(ctx, d.worker.id.Index, d.machine.GetManifest(), d.machine.GetKeyCache())
 	timer := time.NewTimer(0)
 	defer timer.Stop()
@@ -74,7 +70,6 @@ func (d *epochDriver) pollMachine(ctx context.Context) (deadline time.Time) {
 	}
 	d.worker.publishFlushedPositionLocked()
 	d.index.SetManifest(d.machine.GetManifest())
-	d.setHasExcessSegments(d.machine.HasExcessSegments())
 	if d.machine.IsFenced() {
 		d.cancel(metastore.ErrFenced)
 	}
@@ -82,15 +77,6 @@ func (d *epochDriver) pollMachine(ctx context.Context) (deadline time.Time) {
 		return sealTime
 	}
 	return deadline
-}
-
-func (d *epochDriver) setHasExcessSegments(hasExcess bool) {
-	if hasExcess && !d.hasExcessSegments {
-		d.worker.node.excessShardCount.Add(1)
-	} else if !hasExcess && d.hasExcessSegments {
-		d.worker.node.excessShardCount.Add(-1)
-	}
-	d.hasExcessSegments = hasExcess
 }
 
 // sealIfPausedLocked returns the time at which it must be called again, or the zero time.
@@ -124,7 +110,7 @@ func (n *flushNode) executeAction(ctx context.Context, action *shardowner.Action
 	switch action.Kind {
 	case shardowner.Compact, shardowner.CompactTail, shardowner.Estimate:
 		// The store limits each request. A limit on the whole job would discard the progress of a slow one again and again.
-		return action.Execute(disk.WithDeferrableWrites(ctx, n.canCompactionWait), &n.environment)
+		return action.Execute(ctx, &n.environment)
 	case shardowner.Upload, shardowner.Adopt:
 		batchSize := min(action.Size, segment.TargetBatchSize)
 		if err := n.encodingBytes.Acquire(ctx, batchSize); err != nil {
@@ -138,9 +124,6 @@ func (n *flushNode) executeAction(ctx context.Context, action *shardowner.Action
 	}
 	return runAttempt(ctx, action.Size, action.FailureCount, func(ctx context.Context) error { return action.Execute(ctx, &n.environment) })
 }
-
-// canCompactionWait considers all shards, because a job that waits keeps its permit from the others.
-func (n *flushNode) canCompactionWait() bool { return n.excessShardCount.Load() == 0 }
 
 func (d *epochDriver) updateSubscription() {
 	w := d.worker

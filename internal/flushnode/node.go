@@ -8,7 +8,6 @@ import (
 	"errors"
 	"fmt"
 	"sync"
-	"sync/atomic"
 	"time"
 
 	"golang.org/x/sync/semaphore"
@@ -57,8 +56,6 @@ type flushNode struct {
 	compactionConfig  shardowner.CompactionConfig
 	dropCleanupNeeded wait.Signal
 	storage           *storageMonitor
-	// excessShardCount counts the shards for which Machine.HasExcessSegments is true.
-	excessShardCount atomic.Int64
 	// failureLog limits the log volume when an outage fails every shard at once.
 	failureLog *rate.Limiter
 	failures   sensor.Window

@@ -75,11 +75,6 @@ type compactionState struct {
 	corruptionRetryTime time.Time
 }
 
-// HasExcessSegments reports whether one more seal would make the shard's merges urgent, or they are.
-func (m *Machine) HasExcessSegments() bool {
-	return compaction.CountExcessSegments(m.manifest.Segments, m.config.Compaction.TargetSegmentCount) >= urgentExcess-1
-}
-
 func (m *Machine) planCompaction(now time.Time) {
 	c, config := &m.compaction, m.config.Compaction
 	if config.TargetSegmentCount == 0 || m.slots[tailSlot] != nil || c.findWrittenMerge() != nil || !m.isDue(now, c.retryTime) {

@@ -14,9 +14,8 @@ import (
 )
 
 const (
-	// Sweeps keep the share of dead entries at maxDeadShare, or below idleDeadShare if no rows arrive. The list that is
-	// swept next has twice that share.
-	maxDeadShare  = 0.1
+	// A sweep starts when this share of the entries is dead, or idleDeadShare if no rows arrive.
+	maxDeadShare  = 0.18
 	idleDeadShare = 0.02
 	// sweepStepEntryCount takes a worker about 50 ms, for which the step holds a view of every shard.
 	sweepStepEntryCount = 50_000
@@ -91,22 +90,12 @@ func (g *generation) isComplete() bool {
 	return loadedShardCount == 0 && !slices.ContainsFunc(missing, func(s *Shard) bool { return s.findMember(serving) != nil })
 }
 
-// maintainLists builds the summaries that filters need, and sweeps. A sweep takes one step per checkInterval, and more
-// only while too many entries are dead, so its load follows that of the writes (journal/background-load.md).
+// maintainLists builds the summaries that filters need, and sweeps when too many entries are dead.
 func (g *generation) maintainLists() {
-	var sweep *postings.Sweep
 	for g.ctx.Err() == nil {
 		g.updateSummaries()
-		isBehind := g.hasTooManyDeadEntries()
-		if sweep == nil && isBehind {
-			sweep = g.lists.StartSweep()
-		}
-		if sweep != nil && g.runSweepStep(sweep) {
-			sweep = nil
-			g.collection.metrics.sweeps.Inc()
-		}
-		if sweep != nil && isBehind {
-			continue
+		if g.hasTooManyDeadEntries() {
+			g.sweepLists()
 		}
 		select {
 		case <-g.summariesRequested:
@@ -129,8 +118,13 @@ func (g *generation) hasTooManyDeadEntries() bool {
 	return float64(entryCount-neededCount) > limit*float64(entryCount)
 }
 
-func (g *generation) runSweepStep(sweep *postings.Sweep) (isComplete bool) {
-	views, workers := g.acquireViews(), getRoutineWorkers()
-	defer views.release()
-	return sweep.RunStep(views.slots, workers.Count*sweepStepEntryCount, workers)
+func (g *generation) sweepLists() {
+	sweep, workers := g.lists.StartSweep(), getRoutineWorkers()
+	for isComplete := false; !isComplete && g.ctx.Err() == nil; {
+		views := g.acquireViews()
+		isComplete = sweep.RunStep(views.slots, workers.Count*sweepStepEntryCount, workers)
+		views.release()
+		g.updateSummaries()
+	}
+	g.collection.metrics.sweeps.Inc()
 }

@@ -24,14 +24,10 @@ var writebackSlots = make(chan struct{}, writebackDepth)
 func WriteBackRange(file *os.File, start, end int64) error {
 	for ; start < end; start += WritebackStepSize {
 		writebackSlots <- struct{}{}
-		stepStart := time.Now()
 		err := syncFileRange(file, start, min(end-start, WritebackStepSize))
 		<-writebackSlots
 		if err != nil {
 			return err
-		}
-		if end-start >= WritebackStepSize {
-			congestion.recordStep(time.Now(), time.Since(stepStart))
 		}
 	}
 	return nil

@@ -70,7 +70,7 @@ func (s *directoryStore) Create(ctx context.Context, key string, write func(io.W
 		return err
 	}
 	defer file.Discard()
-	buffered := bufio.NewWriterSize(disk.NewDeferringWriter(ctx, file), writeBufferSize)
+	buffered := bufio.NewWriterSize(file, writeBufferSize)
 	if err := write(buffered); err != nil {
 		return err
 	}
