@@ -62,6 +62,8 @@ func (o rowOutput) writeRows(ctx context.Context, produceRows rowsProducer) erro
 
 // writeParts starts a new part whenever one has maxPartSize bytes of keys and vectors. It writes at least one.
 func (o rowOutput) writeParts(ctx context.Context, produceRows rowsProducer, getPartKey func(index int) string) error {
+	// A failure stops the encoders, but no upload. A canceled one can be stored later, which a repeat would take for a running export.
+	uploadCtx := ctx
 	ctx, cancel := context.WithCancelCause(ctx)
 	defer cancel(nil)
 	var writers errgroup.Group
@@ -73,7 +75,7 @@ func (o rowOutput) writeParts(ctx context.Context, produceRows rowsProducer, get
 		key, partBatches := getPartKey(partCount), make(chan []client.Row, maxMemoryBatchCount)
 		batches, partCount, partSize = partBatches, partCount+1, 0
 		writers.Go(func() error {
-			err := o.store.Create(ctx, key, func(output io.Writer) error { return o.encodeRows(ctx, output, key, partBatches) })
+			err := o.store.Create(uploadCtx, key, func(output io.Writer) error { return o.encodeRows(ctx, output, key, partBatches) })
 			if err != nil {
 				cancel(err)
 			}
