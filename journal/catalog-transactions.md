@@ -73,7 +73,7 @@ because the requests in its sockets would otherwise race with both announcements
 | Case | Why |
 |---|---|
 | A partition in which no gateway or log node knows of an alias switch keeps the old target | It cannot be told from an outage of all meta nodes, through which requests must continue. A lease on aliases would stop them in that outage, and a switch that waits for every gateway would fail while one is dead |
-| The objects of a purge stay if no flush node reaches the store during the next 10,000 drops | A log node deletes what a full tombstone table lacks. In the bucket, that rule would erase the only copy of the newer collections after the meta nodes return with old disks |
+| The objects of a purge stay if no flush node reaches the store during the next 10,000 drops, and so do the replicas on a log node that is away for as many | Deleting what a full tombstone table lacks would erase the only copy of the newer collections after the meta nodes return with old disks. Log nodes did that from 55134ee until a review showed the loss |
 | An old log or meta disk is not recognized while every node with a newer counter is down | It equals a current disk in everything that the node can observe. Waiting for all peers would keep two intact replicas from serving after a power loss that destroys the third |
 | Deleted rows stay in a versioned bucket | Versioning is off by default, and exists to defeat deletes. Deleting versions needs further permissions, and fails under Object Lock |
 

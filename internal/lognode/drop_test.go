@@ -12,7 +12,8 @@ import (
 	"github.com/gunnarsen-visual/veclog/internal/lognode/logstore"
 )
 
-func TestAbsentCollectionIsDeletedOnlyIfItsTombstoneMayBeGone(t *testing.T) {
+// Meta nodes that start from old disks lack the newer collections, whose unflushed writes exist only in the log.
+func TestAbsentCollectionKeepsItsReplicasWithoutATombstone(t *testing.T) {
 	c := startTestCluster(t, 1, nil)
 	n, live, absent := c.nodes[0], c.createCollection(1, 1), c.createCollection(1, 1)
 	c.appendWrite(live, newWrite(0, "a"))
@@ -44,5 +45,5 @@ func TestAbsentCollectionIsDeletedOnlyIfItsTombstoneMayBeGone(t *testing.T) {
 		_, err := etcd.Txn(t.Context()).Then(tombstones...).Commit()
 		require.NoError(t, err)
 	}
-	require.Equal(t, 1, countStoredGroups())
+	require.Equal(t, 2, countStoredGroups())
 }

@@ -9,7 +9,7 @@ import (
 	"github.com/gunnarsen-visual/veclog/internal/cluster/rpc/metapb"
 )
 
-// MaxTombstoneCount bounds the catalog.
+// MaxTombstoneCount bounds the catalog. A node that is away for more drops than this keeps the data of the oldest.
 const MaxTombstoneCount = 10_000
 
 // commitDecision applies a write that was decided from the snapshot basis. It returns ErrConflict if a

@@ -80,12 +80,6 @@ func (s *Snapshot) IsDropped(collectionID uint64) bool {
 	return s.Dropped[collectionID] || s.Closed[collectionID]
 }
 
-// HasLogEnded reports whether a log node may delete its replicas of a collection that an earlier catalog has listed. Absence proves
-// a drop only in a catalog that may have removed its tombstone.
-func (s *Snapshot) HasLogEnded(collectionID uint64) bool {
-	return s.Dropped[collectionID] || len(s.Dropped) >= MaxTombstoneCount && s.Collections[collectionID] == nil
-}
-
 // findOldestCompletedDrop returns zero if every drop is pending or has snapshots, whose deletion needs the tombstone.
 func (s *Snapshot) findOldestCompletedDrop() (oldestID uint64) {
 	hasSnapshots := map[uint64]bool{}

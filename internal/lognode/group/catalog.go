@@ -21,7 +21,7 @@ import (
 type Catalog struct {
 	host *Host
 	view atomic.Pointer[catalogView]
-	// unopened holds the stored replicas whose collection the catalog has not listed.
+	// unopened holds the stored replicas whose collection the catalog has not listed; absence deletes nothing.
 	unopened    map[shard.GroupID]*logstore.Group
 	random      *rand.Rand
 	checkpoints checkpointTable
@@ -132,15 +132,15 @@ func (t *Catalog) Apply(snapshot *metastore.Snapshot) (hasDropped bool) {
 		collections[id].placement.Store(placement)
 	}
 	for id, storage := range t.unopened {
-		if snapshot.HasLogEnded(id.Collection) {
+		if snapshot.Dropped[id.Collection] {
 			delete(t.unopened, id)
 			t.host.store.DeleteGroup(storage)
 		}
 	}
-	maps.DeleteFunc(collections, func(id uint64, _ *Collection) bool { return snapshot.HasLogEnded(id) })
+	maps.DeleteFunc(collections, func(id uint64, _ *Collection) bool { return snapshot.Dropped[id] })
 	previous := t.view.Swap(&catalogView{collections: collections, dropped: snapshot.Dropped})
 	for id := range previous.collections {
-		if snapshot.HasLogEnded(id) {
+		if snapshot.Dropped[id] {
 			t.checkpoints.removeCollection(id)
 			hasDropped = true
 			for _, w := range t.host.Workers {
