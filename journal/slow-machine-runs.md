@@ -1,0 +1,59 @@
+# The whole load on separate machines, with one of them slow
+
+## Method
+
+6 log, 6 query and 3 gateway and flush machines of 8 vCPUs in three zones; SeaweedFS on further machines. Three generators of `veclog bench production` preload
+6 million rows of 768 dimensions, then send 40,000 rows/s, 3,000 searches/s and 300 probes/s for 320 s. The first minute has new keys, and the rest overwrites them.
+Each fault lasts 15 s, and the zone cut 7 s. A cell has the findable p99 and the longest write, search or probe, in ms. The p99 is an estimate:
+the median of the per-second p99s, in the worst 5 s window from 5 s after the onset. Each build ran once.
+
+**The columns are not a controlled comparison.** The generators of 0daf24f each had their own vector distribution, so its searches scanned 1.8 times fewer entries,
+and it had no retraining. f7ebc4f ran on other machines than the first two. A run of 61a4efd was lost with its machines before its results were copied.
+
+| Fault | 0daf24f | ad2dd8d | f7ebc4f |
+|---|---|---|---|
+| None, first 30 s | 44; 102 | 61; 248 | 69; 212 |
+| Log machine 60 ms late | 40; 547 | 80; 252 | 75; 241 |
+| Log machine at 200 Mbit/s | 42; 2,544, 769 rows refused | 60; 626 | 93; **1,584**, during a retraining |
+| Log machine stopped for 100 ms of every 400 | 47; 216 | 103; 177 | 99; 274, during that retraining |
+| Log disk at 40 MiB/s | 59; 491 | 47; 264 | 67; 332 |
+| Query machine 60 ms late | 74; 326 | 2,355; 7,041, during a retraining | **140**; 456, during the retraining |
+| Query machine stopped for 100 ms of every 400 | 130; 175 | 142; 268 | 116; 293 |
+| Query machine at 200 Mbit/s | 105; 196 | 154; 252 | 106, and 139 at its return; **1,097** |
+| Gateway machine 60 ms late | 309; 598 | 148; 273 | 61; 274 |
+| Gateway machine stopped for 100 ms of every 400 | 155; 229 | 140; 288 | 81; 214 |
+| Gateway machine at 200 Mbit/s | 164; 4,686, 1,652 rows refused | 57; 1,796 | 81; **1,766** |
+| Zone cut | 105; 736 | 7,483; over 10,000, 148 searches failed | **211**; **2,830** |
+
+f7ebc4f had no refused row, no failed call and no violation. Its recall was 0.948 on about 170 sampled neighbors, too few to tell it from 0.95.
+
+## What the runs showed
+
+- **Search capacity decides the query and zone faults.** At ad2dd8d, a query node with 2.8 million rows saturated at 2,600 searches/s, and needed 3,300 without its mirror.
+  Its build of new lists kept two cores while 1,300 searches waited. Builds now pause for queued reads. In the zone cut of f7ebc4f the longest write took 664 ms, so the miss is still in the searches.
+- **False decisions of the resignation rule** at ad2dd8d: a stalling node took its groups back after 5 s, and a healthy one resigned twice. Both rules changed
+  ([control loops](log-control-loops.md)). In f7ebc4f, exactly the four impaired log nodes resigned, once each.
+- **A thin gateway link** still has single calls over 1 s, 10 s after the onset. The flush node of that machine needs more than the link has. Not traced.
+- The healthy p99 is higher than that of 0daf24f in both later runs. Data and machines differ, so a regression is neither shown nor excluded.
+- `TestStability` does not assert the target for pauses. It pauses once, and its limits were raised to 10 s of lag and 32 s of recovery after failures.
+  A review found that lag returns to 333-483 ms from 26 to 32 s after the pause, and that the test still fails on a port to 0daf24f.
+
+## Real embeddings
+
+`production --vectors` with 100,000 text embeddings, `--photo-shoots --new-keys --category-filters`, 3 million preloaded rows, and 60 s without a fault, at f7ebc4f:
+40,000 rows/s, findable p99 500 ms and maximum 1,275 ms, recall 0.988 (0.977 over the whole collection), no violation. **Only 2,229 of 3,000 searches/s completed**, and 38,387 failed or were not sent.
+The rate fell from 2,940 to 1,710 as shoots arrived. It was not profiled; the [recall suite](recall-suite.md) shows that fresh shoots cost up to three times as much as before.
+
+## 360 million rows
+
+Nine query machines, one replica, 64 dimensions in float16 with four attributes, at c53a267. That is before the [new stopping rules](index-stopping.md) and the paced builds, so **neither is measured at this size**.
+
+| Figure | Result |
+|---|---|
+| Load | 7.5 minutes. One object store machine filled its disk, and the training flush node fell behind with its seals |
+| First index | Within a minute of the start. One trained on 170 million rows served on eight of the nodes 1.5 minutes before the end; the ninth was not seen |
+| Training on 85, 170 and 341 million rows | 56, 94 and 140 s |
+| 1,000 searches/s and 40,000 rows/s, during a training | Findable p99 94 ms, search p99 57 ms |
+| 3,000 searches/s offered | 1,910 complete |
+| One search on one node | 186 lists, 105,000 entries, 213 rows rescored. 38% of the slowest node's CPU time is the prefetching of entries |
+| Restart of all nodes as 5b498f7 | The index was ready within 60 s |
