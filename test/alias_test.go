@@ -108,7 +108,7 @@ func checkPartitionedGatewayRefusesAlias(t *testing.T, unreachable string) {
 	setAlias(t, connected, "live", "v1")
 	_, catalog := c.OpenMetadata()
 	c.PartitionNodes("gateway-1", "meta")
-	harness.WaitUntil(t, "the gateway has lost its lease", func() bool { return !catalog.Snapshot().LiveNodes["gateway-1"] })
+	harness.WaitUntil(t, "the gateway has lost its lease", func() bool { return !catalog.GetState().LiveNodes["gateway-1"] })
 	require.Empty(t, getRows(t, partitioned, "live", "new"))
 
 	c.PartitionNodes("gateway-1", unreachable)

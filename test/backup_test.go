@@ -147,7 +147,7 @@ func TestObjectTransferReachesOnlyItsOwnCollection(t *testing.T) {
 	_, err := cluster.Client.CreateSnapshot(t.Context(), collection.Name, client.SnapshotOptions{})
 	require.NoError(t, err)
 	_, catalog := cluster.OpenMetadata()
-	record := catalog.Snapshot().ListSnapshotsByName(collection.Name)[0]
+	record := catalog.GetState().ListSnapshotsByName(collection.Name)[0]
 	livePrefix := manifest.GetCollectionPrefix(record.GetSchema().Id)
 	for _, key := range []string{"cluster.json", livePrefix + "../../cluster.json", "file:///cluster.json", ""} {
 		_, err := transfer.ReadSnapshotObject(t.Context(), &veclogv1.ReadSnapshotObjectRequest{SnapshotId: record.Id, Key: key})

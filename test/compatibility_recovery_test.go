@@ -33,7 +33,7 @@ func TestNewRecoveryArchiveOpens(t *testing.T) {
 	requireCommand(t, cluster, "restore", "--collection", name, "--snapshot", "first", "--as", "dropped")
 	requireCommand(t, cluster, "collection", "drop", "dropped")
 	_, catalog := cluster.OpenMetadata()
-	harness.WaitUntil(t, "the dropped collection is sealed", func() bool { return len(catalog.Snapshot().Closed) == 0 })
+	harness.WaitUntil(t, "the dropped collection is sealed", func() bool { return len(catalog.GetState().SoftDeleted) == 0 })
 	_, keys := buildArchivedIndexedRows()
 	_, err := cluster.Client.Delete(t.Context(), name, keys[:archivedDeletedRowCount])
 	require.NoError(t, err)

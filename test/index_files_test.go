@@ -39,7 +39,7 @@ func startIndexDriver(t *testing.T, config devcluster.Config, schema client.Coll
 	d := &indexDriver{t: t, cluster: harness.StartCluster(t, config)}
 	d.Collection = d.cluster.CreateIndexedCollection(schema)
 	d.metadata, d.catalog = d.cluster.OpenMetadata()
-	d.id = d.catalog.Snapshot().CollectionsByName[d.Name].Id
+	d.id = d.catalog.GetState().CollectionsByName[d.Name].Id
 	var err error
 	d.store, err = objectstore.Open(d.cluster.GetObjectStoreURL(), nil)
 	require.NoError(t, err)
@@ -58,9 +58,9 @@ func (d *indexDriver) waitForIndex(condition func(*metapb.Index) bool) *metapb.I
 	ctx := harness.NewContext(d.t)
 	_, err := d.catalog.Sync(ctx)
 	require.NoError(d.t, err)
-	snapshot, err := d.catalog.WaitUntil(ctx, func(snapshot *metastore.Snapshot) bool { return condition(snapshot.Indexes[d.id]) })
-	require.NoError(d.t, err, "the index is %v", d.catalog.Snapshot().Indexes[d.id])
-	return snapshot.Indexes[d.id]
+	state, err := d.catalog.WaitUntil(ctx, func(state *metastore.CatalogState) bool { return condition(state.Indexes[d.id]) })
+	require.NoError(d.t, err, "the index is %v", d.catalog.GetState().Indexes[d.id])
+	return state.Indexes[d.id]
 }
 
 func (d *indexDriver) waitForPromotion() *metapb.Codebook {

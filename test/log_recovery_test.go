@@ -104,11 +104,11 @@ func TestRecoverWhileTheLostNodesAreDown(t *testing.T) {
 	_, err := runRecover(t, cluster, "--accept-data-loss")
 	require.NoError(t, err)
 
-	snapshot, err := catalog.Sync(harness.NewContext(t))
+	state, err := catalog.Sync(harness.NewContext(t))
 	require.NoError(t, err)
 	store, err := objectstore.Open(cluster.GetObjectStoreURL(), nil)
 	require.NoError(t, err)
-	objects := bucket.Shard{Store: store, ID: shard.ID{Collection: snapshot.CollectionsByName["test"].Id}, Dimension: 2}
+	objects := bucket.Shard{Store: store, ID: shard.ID{Collection: state.CollectionsByName["test"].Id}, Dimension: 2}
 	segments, err := objects.RecoverSegments(t.Context())
 	require.NoError(t, err)
 	require.EqualValues(t, 100*version, segments[len(segments)-1].End)
@@ -133,7 +133,7 @@ func TestRecoverBeforeTheLeasesOfTheLostNodesExpire(t *testing.T) {
 	_, err := runRecover(t, cluster, "--accept-data-loss")
 	require.NoError(t, err)
 	harness.WaitUntil(t, "the leases have expired", func() bool {
-		liveNodes := catalog.Snapshot().LiveNodes
+		liveNodes := catalog.GetState().LiveNodes
 		return !liveNodes["log-1"] && !liveNodes["log-2"]
 	})
 
@@ -154,8 +154,8 @@ func TestDropFreesTheNameAfterItsLogNodesAreRemoved(t *testing.T) {
 	cluster := harness.StartCluster(t, devcluster.Config{MetaNodeCount: 1, LogNodeCount: 5})
 	cluster.CreateCollection(client.Collection{ShardCount: 1})
 	_, catalog := cluster.OpenMetadata()
-	snapshot := catalog.Snapshot()
-	lostNodes := snapshot.Placements[snapshot.CollectionsByName["test"].Id].Groups[0].Nodes[1:]
+	state := catalog.GetState()
+	lostNodes := state.Placements[state.CollectionsByName["test"].Id].Groups[0].Nodes[1:]
 	cluster.StopNodes(lostNodes...)
 	require.NoError(t, cluster.Client.DropCollection(t.Context(), "test"))
 	for _, name := range lostNodes {
@@ -273,7 +273,7 @@ func TestRecoverRequiresEveryGatewayWhileLogNodesAreAbsent(t *testing.T) {
 	// To the recovery, stopped nodes look like partitioned ones.
 	cluster.StopNodes("gateway-1", "log-1", "log-2")
 	_, catalog := cluster.OpenMetadata()
-	harness.WaitUntil(t, "the gateway has no lease", func() bool { return !catalog.Snapshot().LiveNodes["gateway-1"] })
+	harness.WaitUntil(t, "the gateway has no lease", func() bool { return !catalog.GetState().LiveNodes["gateway-1"] })
 	_, err := runRecover(t, cluster, "--accept-data-loss")
 	require.ErrorContains(t, err, "veclog drain gateway-1")
 	_, err = cluster.Client.DrainNode(t.Context(), "gateway-1")

@@ -147,7 +147,7 @@ func TestMetaNodeWithAnOldDiskCannotElectAStaleLeader(t *testing.T) {
 	require.NoError(t, cluster.StartNode(harness.NewContext(t), "meta-0", "meta-1", "meta-2"))
 	require.NotEqual(t, before["meta-0"], cluster.listEtcdVoters()["meta-0"])
 	_, catalog := cluster.OpenMetadata()
-	require.Contains(t, catalog.Snapshot().CollectionsByName, "acknowledged")
+	require.Contains(t, catalog.GetState().CollectionsByName, "acknowledged")
 	cluster.stopAndVerify()
 }
 
@@ -157,7 +157,7 @@ func TestDeposedCoordinatorChangesNothingWhenItReturns(t *testing.T) {
 		t.Run(fault, func(t *testing.T) {
 			t.Parallel()
 			cluster := startLoadedCluster(t, devcluster.Config{})
-			deposed := cluster.catalog.Snapshot().Coordinator
+			deposed := cluster.catalog.GetState().Coordinator
 			// The fault interrupts the first coordinator while it moves shards to a new node.
 			added := cluster.addNode("query")
 			if isPause {
@@ -167,16 +167,16 @@ func TestDeposedCoordinatorChangesNothingWhenItReturns(t *testing.T) {
 				cluster.PartitionNodes(deposed, deposed)
 			}
 			cluster.collection.Flush()
-			harness.WaitUntil(t, "another coordinator is elected", func() bool { return cluster.catalog.Snapshot().Coordinator != deposed })
+			harness.WaitUntil(t, "another coordinator is elected", func() bool { return cluster.catalog.GetState().Coordinator != deposed })
 			cluster.runDrain(added)
 			before, err := cluster.catalog.Sync(harness.NewContext(t))
 			require.NoError(t, err)
 
 			cluster.ResumeNodes(deposed)
 			cluster.ClearFaults()
-			harness.WaitUntil(t, deposed+" registers again", func() bool { return cluster.catalog.Snapshot().LiveNodes[deposed] })
+			harness.WaitUntil(t, deposed+" registers again", func() bool { return cluster.catalog.GetState().LiveNodes[deposed] })
 			cluster.stopAndVerify()
-			for id, current := range cluster.catalog.Snapshot().Placements {
+			for id, current := range cluster.catalog.GetState().Placements {
 				require.True(t, current.EqualVT(before.Placements[id]))
 			}
 		})
@@ -210,7 +210,7 @@ func TestNodesIgnoreMetaNodesThatWereBootstrappedAgain(t *testing.T) {
 		require.NoError(t, err, output)
 		return output
 	}
-	clusterID := cluster.catalog.Snapshot().ClusterID
+	clusterID := cluster.catalog.GetState().ClusterID
 	require.Contains(t, runBootstrap(), clusterID)
 
 	cluster.KillNodes("meta")

@@ -51,7 +51,7 @@ func (c *loadedCluster) stopAndVerify() {
 func (c *loadedCluster) waitForAssignments(name string, expectedCount int) {
 	c.t.Helper()
 	harness.WaitUntil(c.t, fmt.Sprintf("%s has %d assignments", name, expectedCount), func() bool {
-		placements := c.catalog.Snapshot().Placements
+		placements := c.catalog.GetState().Placements
 		for _, current := range placements {
 			if logMoveCount, queryMoveCount := placement.CountMoves(current); logMoveCount+queryMoveCount > 0 {
 				return false
@@ -65,7 +65,7 @@ func (c *loadedCluster) addNode(role string) string {
 	c.t.Helper()
 	added, err := c.AddNode(harness.NewContext(c.t), role)
 	require.NoError(c.t, err)
-	harness.WaitUntil(c.t, added.Name+" is live", func() bool { return c.catalog.Snapshot().LiveNodes[added.Name] })
+	harness.WaitUntil(c.t, added.Name+" is live", func() bool { return c.catalog.GetState().LiveNodes[added.Name] })
 	return added.Name
 }
 
@@ -95,7 +95,7 @@ func TestEveryNodeOfARoleIsReplacedUnderLoad(t *testing.T) {
 				cluster.removeNode(original.Name)
 				cluster.collection.Flush()
 			}
-			harness.WaitUntil(t, "the first record is deleted", func() bool { return cluster.catalog.Snapshot().Nodes[role+"-0"] == nil })
+			harness.WaitUntil(t, "the first record is deleted", func() bool { return cluster.catalog.GetState().Nodes[role+"-0"] == nil })
 			cluster.CreateCollection(client.Collection{Name: "later"})
 			cluster.stopAndVerify()
 		})

@@ -100,7 +100,7 @@ func requireNoShardIsCovered(t *testing.T, cluster *harness.Cluster, node devclu
 	pool := rpc.NewPool()
 	defer pool.Close()
 	_, catalog := cluster.OpenMetadata()
-	connection, err := pool.Get(rpc.Identity{ClusterID: catalog.Snapshot().ClusterID, NodeName: node.Name}, node.Address)
+	connection, err := pool.Get(rpc.Identity{ClusterID: catalog.GetState().ClusterID, NodeName: node.Name}, node.Address)
 	require.NoError(t, err)
 	queryClient := querypb.NewQueryClient(connection)
 	status, err := queryClient.GetStatus(harness.NewContext(t), &querypb.GetStatusRequest{})

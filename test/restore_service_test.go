@@ -96,12 +96,12 @@ func TestSnapshotKeepsItsIndexAfterTheSourceLosesIt(t *testing.T) {
 			result, err := cluster.Client.Search(t.Context(), name, client.Query{Key: "7"})
 			return err == nil && !result.Exact
 		})
-		snapshot, err := catalog.Sync(t.Context())
+		state, err := catalog.Sync(t.Context())
 		require.NoError(t, err)
-		require.Equal(t, pinned.Id, snapshot.Indexes[snapshot.CollectionsByName[name].Id].Codebook.Id)
+		require.Equal(t, pinned.Id, state.Indexes[state.CollectionsByName[name].Id].Codebook.Id)
 	}
 
-	require.NoError(t, metadata.UpdateIndex(t.Context(), catalog.Snapshot().CollectionsByName[c.Name].Id, func(index *metapb.Index) bool {
+	require.NoError(t, metadata.UpdateIndex(t.Context(), catalog.GetState().CollectionsByName[c.Name].Id, func(index *metapb.Index) bool {
 		index.TrainingRequest = &metapb.TrainingRequest{LiveRowCount: trainingRowCount}
 		return true
 	}))

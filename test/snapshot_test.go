@@ -58,7 +58,7 @@ func waitForCommittedShard(t *testing.T, cluster *harness.Cluster, targetName st
 	t.Helper()
 	metadata, catalog := cluster.OpenMetadata()
 	harness.WaitUntil(t, "the restore has committed a shard", func() bool {
-		manifests, err := metadata.ListManifests(t.Context(), catalog.Snapshot().FindRestoreByName(targetName).GetSchema().GetId())
+		manifests, err := metadata.ListManifests(t.Context(), catalog.GetState().FindRestoreByName(targetName).GetSchema().GetId())
 		return err == nil && len(manifests) > 0
 	})
 }
@@ -193,7 +193,7 @@ func TestEveryCopyKeepsTheSettingsAndTheTrainedIndex(t *testing.T) {
 	codebookID := c.getIndex().Codebook.Id
 	require.NoError(t, cluster.Client.DropCollection(t.Context(), c.Name))
 	_, catalog := cluster.OpenMetadata()
-	harness.WaitUntil(t, "the dropped collection is sealed", func() bool { return len(catalog.Snapshot().Closed) == 0 })
+	harness.WaitUntil(t, "the dropped collection is sealed", func() bool { return len(catalog.GetState().SoftDeleted) == 0 })
 	requireCommand(t, cluster, "restore", "--from", cluster.GetObjectStoreURL(), "--collection", c.Name, "--as", "store")
 	requireCommand(t, cluster, "collection", "undrop", c.Name, "--as", "undropped")
 
@@ -210,9 +210,9 @@ func TestEveryCopyKeepsTheSettingsAndTheTrainedIndex(t *testing.T) {
 			index, err := cluster.Client.DescribeIndex(t.Context(), name)
 			return err == nil && index.State == client.IndexReady && index.TargetRecall == 0.9
 		})
-		snapshot, err := catalog.Sync(t.Context())
+		state, err := catalog.Sync(t.Context())
 		require.NoError(t, err)
-		require.Equal(t, codebookID, snapshot.Indexes[snapshot.CollectionsByName[name].Id].Codebook.Id, name)
+		require.Equal(t, codebookID, state.Indexes[state.CollectionsByName[name].Id].Codebook.Id, name)
 		require.Equal(t, "7", searchHits(t, cluster.Client, name, client.Query{Key: "7", TopK: 1})[0].Key)
 	}
 	require.Zero(t, cluster.SumMetric("flush", "veclog_flush_index_files_corrupt_total"))

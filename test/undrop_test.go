@@ -121,7 +121,7 @@ func TestExpiryAndPurgeEraseDropsAndSnapshots(t *testing.T) {
 		return !isTextStored(t, cluster, "secret") && len(listMatches(t, cluster.DataDirectory, "objects/[cs][hno]*/*")) == 0
 	})
 	_, catalog := cluster.OpenMetadata()
-	harness.WaitUntil(t, "no placement remains", func() bool { return len(catalog.Snapshot().Placements)+len(catalog.Snapshot().PendingDrops) == 0 })
+	harness.WaitUntil(t, "no placement remains", func() bool { return len(catalog.GetState().Placements)+len(catalog.GetState().PendingDrops) == 0 })
 }
 
 func TestCancelingAnUndropKeepsTheDropAndItsSnapshots(t *testing.T) {
@@ -141,7 +141,7 @@ func TestCancelingAnUndropKeepsTheDropAndItsSnapshots(t *testing.T) {
 			result <- err
 		}()
 		harness.WaitUntil(t, "the undrop has begun", func() bool {
-			restore := catalog.Snapshot().FindRestoreByName("test")
+			restore := catalog.GetState().FindRestoreByName("test")
 			return restore != nil && restore.Error == ""
 		})
 		return result
@@ -175,11 +175,11 @@ func TestGatewayWithoutMetaNodesAcknowledgesNoWriteThatTheDropLacks(t *testing.T
 	insertRows(t, partitioned, "test", row)
 	_, catalog := cluster.OpenMetadata()
 	cluster.PartitionNodes("gateway-1", "meta")
-	harness.WaitUntil(t, "the gateway has lost its lease", func() bool { return !catalog.Snapshot().LiveNodes["gateway-1"] })
+	harness.WaitUntil(t, "the gateway has lost its lease", func() bool { return !catalog.GetState().LiveNodes["gateway-1"] })
 	cluster.PartitionNodes("log", "meta")
 
 	require.NoError(t, connected.DropCollection(t.Context(), "test"))
-	harness.WaitUntil(t, "the drop's rows are sealed", func() bool { return len(catalog.Snapshot().Dropped) == 1 })
+	harness.WaitUntil(t, "the drop's rows are sealed", func() bool { return len(catalog.GetState().Dropped) == 1 })
 	for index := range 16 {
 		_, err := partitioned.Insert(t.Context(), "test", []client.Row{{Key: fmt.Sprint(index), Vector: []float32{1}}})
 		require.ErrorIs(t, err, client.ErrNotFound)

@@ -34,11 +34,11 @@ func (n *flushNode) deleteDroppedObjects(ctx context.Context) error {
 	if err := n.snapshots.DeleteUnusedDocuments(ctx); err != nil {
 		return err
 	}
-	snapshot := n.runtime.Catalog.Snapshot()
-	if len(snapshot.Dropped) == 0 {
+	state := n.runtime.Catalog.GetState()
+	if len(state.Dropped) == 0 {
 		return nil
 	}
-	if err := n.records.unlistDroppedCollections(ctx, snapshot); err != nil {
+	if err := n.records.unlistDroppedCollections(ctx, state); err != nil {
 		return err
 	}
 	collectionIDs, err := bucket.ListCollections(ctx, n.environment.Store)
@@ -47,8 +47,8 @@ func (n *flushNode) deleteDroppedObjects(ctx context.Context) error {
 	}
 	// An unreadable snapshot of one collection must not keep the others in the store.
 	for _, id := range collectionIDs {
-		if snapshot.Dropped[id] {
-			err = errors.Join(err, n.snapshots.DeleteDroppedCollection(ctx, snapshot, id, pruneConcurrency))
+		if state.Dropped[id] {
+			err = errors.Join(err, n.snapshots.DeleteDroppedCollection(ctx, state, id, pruneConcurrency))
 		}
 	}
 	return err

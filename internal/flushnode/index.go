@@ -37,7 +37,7 @@ func (n *flushNode) sealCollection(ctx context.Context, schema *metapb.Collectio
 		return fmt.Errorf("read confirmed heads: %w", err)
 	}
 	requests := map[string]*flushpb.SealRequest{}
-	for shardIndex, placement := range n.runtime.Catalog.Snapshot().Placements[schema.Id].GetShards() {
+	for shardIndex, placement := range n.runtime.Catalog.GetState().Placements[schema.Id].GetShards() {
 		if requests[placement.FlushNode] == nil {
 			requests[placement.FlushNode] = &flushpb.SealRequest{CollectionId: schema.Id}
 		}

@@ -50,7 +50,7 @@ type flushNode struct {
 	encodingBytes     *semaphore.Weighted
 	uploadPermits     *semaphore.Weighted
 	metrics           metrics
-	records           *recordKeeper
+	records           *checkpointRecorder
 	indexer           *indexer.Indexer
 	snapshots         *snapshots.Manager
 	compactionConfig  shardowner.CompactionConfig
@@ -94,7 +94,7 @@ func Run(ctx context.Context, runtime *node.Runtime, config Config) error {
 		workers:           map[shard.ID]*shardWorker{},
 	}
 	defer n.log.Close()
-	n.records = newRecordKeeper(n)
+	n.records = newCheckpointRecorder(n)
 	n.log.ConfigureSubscriptions(logclient.SubscriptionConfig{DeliveryInterval: deliveryInterval})
 	n.registerMetrics()
 	n.registerHealthReporters()
@@ -135,8 +135,8 @@ func (n *flushNode) serveShards(ctx context.Context) {
 
 func (n *flushNode) claimBucket(ctx context.Context) error {
 	return n.retryOperation(ctx, "claim_bucket", "", func(ctx context.Context) error {
-		snapshot := n.runtime.Catalog.Snapshot()
-		return bucket.Claim(ctx, n.environment.Store, snapshot.ClusterID, snapshot.FeatureVersion, n.runtime.Meta)
+		state := n.runtime.Catalog.GetState()
+		return bucket.Claim(ctx, n.environment.Store, state.ClusterID, state.FeatureVersion, n.runtime.Meta)
 	})
 }
 

@@ -23,15 +23,15 @@ func (n *flushNode) followPlacement(ctx context.Context) {
 	collections := map[uint64]*ownedCollection{}
 	droppedCount := 0
 	for {
-		snapshot := n.runtime.Catalog.Snapshot()
-		if len(snapshot.Dropped) != droppedCount {
-			droppedCount = len(snapshot.Dropped)
+		state := n.runtime.Catalog.GetState()
+		if len(state.Dropped) != droppedCount {
+			droppedCount = len(state.Dropped)
 			n.dropCleanupNeeded.Notify()
 		}
-		n.reconcileCollections(ctx, snapshot, collections)
-		n.reconcileWorkers(ctx, snapshot, collections)
+		n.reconcileCollections(ctx, state, collections)
+		n.reconcileWorkers(ctx, state, collections)
 		select {
-		case <-snapshot.Changed():
+		case <-state.Changed():
 		case <-ctx.Done():
 			for _, collection := range collections {
 				collection.writers.Wait()
@@ -52,14 +52,14 @@ type ownedCollection struct {
 	writers sync.WaitGroup
 }
 
-func (n *flushNode) reconcileCollections(ctx context.Context, snapshot *metastore.Snapshot, collections map[uint64]*ownedCollection) {
-	for id, schema := range snapshot.Collections {
+func (n *flushNode) reconcileCollections(ctx context.Context, state *metastore.CatalogState, collections map[uint64]*ownedCollection) {
+	for id, schema := range state.Collections {
 		if collections[id] == nil {
-			collections[id] = n.openCollection(ctx, schema, snapshot)
+			collections[id] = n.openCollection(ctx, schema, state)
 		}
 	}
 	for id, collection := range collections {
-		if snapshot.Collections[id] == nil {
+		if state.Collections[id] == nil {
 			collection.cancel()
 			delete(collections, id)
 			n.goroutines.Go(func() {
@@ -70,15 +70,15 @@ func (n *flushNode) reconcileCollections(ctx context.Context, snapshot *metastor
 	}
 }
 
-func (n *flushNode) openCollection(ctx context.Context, schema *metapb.Collection, snapshot *metastore.Snapshot) *ownedCollection {
+func (n *flushNode) openCollection(ctx context.Context, schema *metapb.Collection, state *metastore.CatalogState) *ownedCollection {
 	ctx, cancel := context.WithCancel(ctx)
 	collection := &ownedCollection{schema: schema, index: n.indexer.NewCollection(schema), schemaStored: make(chan struct{}), cancel: cancel}
 	collection.writers.Go(func() {
-		if n.staggerSharedWrite(ctx, snapshot) != nil {
+		if n.staggerSharedWrite(ctx, state) != nil {
 			return
 		}
 		err := n.retryOperation(ctx, "write_schema", schema.Name, func(ctx context.Context) error {
-			return bucket.WriteSchema(ctx, n.environment.Store, schema, snapshot.Revision)
+			return bucket.WriteSchema(ctx, n.environment.Store, schema, state.Revision)
 		})
 		if err == nil {
 			close(collection.schemaStored)
@@ -90,21 +90,21 @@ func (n *flushNode) openCollection(ctx context.Context, schema *metapb.Collectio
 
 // staggerSharedWrite precedes the creation of an object that all flush nodes write, so that the first live one stores it
 // before the others look for it. A store can take seconds to settle concurrent conditional writes of one key (journal/scale-out.md).
-func (n *flushNode) staggerSharedWrite(ctx context.Context, snapshot *metastore.Snapshot) error {
+func (n *flushNode) staggerSharedWrite(ctx context.Context, state *metastore.CatalogState) error {
 	var rank uint
-	for name, registration := range snapshot.Nodes {
-		if registration.Role == metapb.RoleFlush && snapshot.LiveNodes[name] && name < n.runtime.Name {
+	for name, registration := range state.Nodes {
+		if registration.Role == metapb.RoleFlush && state.LiveNodes[name] && name < n.runtime.Name {
 			rank++
 		}
 	}
 	return wait.Sleep(ctx, time.Duration(bits.Len(rank))*sharedWriteStagger)
 }
 
-func (n *flushNode) reconcileWorkers(ctx context.Context, snapshot *metastore.Snapshot, collections map[uint64]*ownedCollection) {
+func (n *flushNode) reconcileWorkers(ctx context.Context, state *metastore.CatalogState, collections map[uint64]*ownedCollection) {
 	n.mutex.Lock()
 	defer n.mutex.Unlock()
 	for id, worker := range n.workers {
-		if !n.isAssigned(snapshot, id) {
+		if !n.isAssigned(state, id) {
 			// A successor need not wait for this worker to end, because it takes a new epoch.
 			worker.cancel()
 			delete(n.workers, id)
@@ -112,7 +112,7 @@ func (n *flushNode) reconcileWorkers(ctx context.Context, snapshot *metastore.Sn
 	}
 	for collectionID, collection := range collections {
 		for index := range collection.schema.ShardCount {
-			if id := (shard.ID{Collection: collectionID, Index: index}); n.isAssigned(snapshot, id) && n.workers[id] == nil {
+			if id := (shard.ID{Collection: collectionID, Index: index}); n.isAssigned(state, id) && n.workers[id] == nil {
 				n.workers[id] = n.startWorker(ctx, collection, id)
 			}
 		}
@@ -120,8 +120,8 @@ func (n *flushNode) reconcileWorkers(ctx context.Context, snapshot *metastore.Sn
 	n.budget.setShardCount(len(n.workers))
 }
 
-func (n *flushNode) isAssigned(snapshot *metastore.Snapshot, id shard.ID) bool {
-	shards := snapshot.Placements[id.Collection].GetShards()
+func (n *flushNode) isAssigned(state *metastore.CatalogState, id shard.ID) bool {
+	shards := state.Placements[id.Collection].GetShards()
 	return int(id.Index) < len(shards) && shards[id.Index].FlushNode == n.runtime.Name
 }
 

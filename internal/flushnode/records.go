@@ -29,8 +29,8 @@ const (
 	catalogID = metastore.AnyCollectionID
 )
 
-// recordKeeper schedules the node's work on the bucket's completeness records.
-type recordKeeper struct {
+// checkpointRecorder schedules the node's work on the bucket's completeness records.
+type checkpointRecorder struct {
 	node   *flushNode
 	writer *completeness.Writer
 	// writtenCollections holds the ID of each collection that got a record from this node since the last cleanup.
@@ -38,10 +38,10 @@ type recordKeeper struct {
 	cleanupNeeded      wait.Signal
 }
 
-func newRecordKeeper(n *flushNode) *recordKeeper {
-	k := &recordKeeper{node: n, cleanupNeeded: wait.NewSignal()}
-	k.writer = completeness.NewWriter(n.environment.Store, n.runtime.Meta, func() { k.scheduleCleanup(catalogID) })
-	return k
+func newCheckpointRecorder(n *flushNode) *checkpointRecorder {
+	r := &checkpointRecorder{node: n, cleanupNeeded: wait.NewSignal()}
+	r.writer = completeness.NewWriter(n.environment.Store, n.runtime.Meta, func() { r.scheduleCleanup(catalogID) })
+	return r
 }
 
 // RecordCheckpoints implements flushpb.FlushServer.
@@ -53,38 +53,38 @@ func (s *flushService) RecordCheckpoints(ctx context.Context, request *flushpb.R
 	return &flushpb.RecordCheckpointsResponse{}, nil
 }
 
-func (k *recordKeeper) writeRecord(ctx context.Context, collectionID uint64, checkpoints []uint64, completeUnixMillis int64) error {
-	snapshot := k.node.runtime.Catalog.Snapshot()
-	if schema := snapshot.Collections[collectionID]; schema == nil || int(schema.ShardCount) != len(checkpoints) || snapshot.FeatureVersion < feature.Version2 {
+func (r *checkpointRecorder) writeRecord(ctx context.Context, collectionID uint64, checkpoints []uint64, completeUnixMillis int64) error {
+	state := r.node.runtime.Catalog.GetState()
+	if schema := state.Collections[collectionID]; schema == nil || int(schema.ShardCount) != len(checkpoints) || state.FeatureVersion < feature.Version2 {
 		return fmt.Errorf("the node's catalog, at feature version %d, has no collection %s with %d shards",
-			snapshot.FeatureVersion, shard.FormatCollectionID(collectionID), len(checkpoints))
+			state.FeatureVersion, shard.FormatCollectionID(collectionID), len(checkpoints))
 	}
-	defer k.scheduleCleanup(collectionID)
-	defer k.detectLateWrites(snapshot)
-	return k.writer.WriteRecord(ctx, snapshot, collectionID, checkpoints, completeUnixMillis)
+	defer r.scheduleCleanup(collectionID)
+	defer r.detectLateWrites(state)
+	return r.writer.WriteRecord(ctx, state, collectionID, checkpoints, completeUnixMillis)
 }
 
-func (k *recordKeeper) scheduleCleanup(collectionID uint64) {
-	k.writtenCollections.Store(collectionID, nil)
-	k.cleanupNeeded.Notify()
+func (r *checkpointRecorder) scheduleCleanup(collectionID uint64) {
+	r.writtenCollections.Store(collectionID, nil)
+	r.cleanupNeeded.Notify()
 }
 
-// detectLateWrites follows writes that were based on basis, which may have stored objects of a collection after its deletion.
-func (k *recordKeeper) detectLateWrites(basis *metastore.Snapshot) {
-	if k.node.runtime.Catalog.Snapshot().CollectionsRevision != basis.CollectionsRevision {
-		k.node.dropCleanupNeeded.Notify()
+// detectLateWrites follows writes that were based on readState, which may have stored objects of a collection after its deletion.
+func (r *checkpointRecorder) detectLateWrites(readState *metastore.CatalogState) {
+	if r.node.runtime.Catalog.GetState().CollectionsRevision != readState.CollectionsRevision {
+		r.node.dropCleanupNeeded.Notify()
 	}
 }
 
 // followAliases records each change of the aliases, until ctx ends.
-func (k *recordKeeper) followAliases(ctx context.Context) {
-	catalog := k.node.runtime.Catalog
+func (r *checkpointRecorder) followAliases(ctx context.Context) {
+	catalog := r.node.runtime.Catalog
 	for {
-		snapshot, err := catalog.WaitUntil(ctx, k.writer.NeedsAliases)
-		if err != nil || k.node.staggerSharedWrite(ctx, snapshot) != nil {
+		state, err := catalog.WaitUntil(ctx, r.writer.NeedsAliases)
+		if err != nil || r.node.staggerSharedWrite(ctx, state) != nil {
 			return
 		}
-		if k.node.retryOperation(ctx, "record_aliases", "", func(ctx context.Context) error { return k.writer.WriteAliases(ctx, catalog.Snapshot()) }) != nil {
+		if r.node.retryOperation(ctx, "record_aliases", "", func(ctx context.Context) error { return r.writer.WriteAliases(ctx, catalog.GetState()) }) != nil {
 			return
 		}
 	}
@@ -92,14 +92,14 @@ func (k *recordKeeper) followAliases(ctx context.Context) {
 
 // followCheckpoints records a collection's checkpoints once, and again whenever they rise, until ctx ends. It runs on the
 // owner of shard 0, and makes no request while the collection is idle.
-func (k *recordKeeper) followCheckpoints(ctx context.Context, collection *ownedCollection) {
+func (r *checkpointRecorder) followCheckpoints(ctx context.Context, collection *ownedCollection) {
 	select {
 	case <-collection.schemaStored:
 	case <-ctx.Done():
 		return
 	}
-	runtime, schema := k.node.runtime, collection.schema
-	if _, err := runtime.Catalog.WaitUntil(ctx, func(snapshot *metastore.Snapshot) bool { return snapshot.FeatureVersion >= feature.Version2 }); err != nil {
+	runtime, schema := r.node.runtime, collection.schema
+	if _, err := runtime.Catalog.WaitUntil(ctx, func(state *metastore.CatalogState) bool { return state.FeatureVersion >= feature.Version2 }); err != nil {
 		return
 	}
 	tracker, updateNeeded := completeness.NewTracker(schema.ShardCount), wait.NewSignal()
@@ -113,12 +113,12 @@ func (k *recordKeeper) followCheckpoints(ctx context.Context, collection *ownedC
 	var recordedCheckpoints []uint64
 	var recordedMillis int64
 	for {
-		if tracker.AdvanceTime(time.Now(), func() ([]uint64, error) { return k.readHeads(ctx, schema) }) != nil {
+		if tracker.AdvanceTime(time.Now(), func() ([]uint64, error) { return r.readHeads(ctx, schema) }) != nil {
 			updateNeeded.Notify()
 		}
 		if checkpoints, millis := tracker.GetProgress(); millis != recordedMillis || !slices.Equal(checkpoints, recordedCheckpoints) {
 			recordedCheckpoints, recordedMillis = checkpoints, millis
-			k.storeCheckpointRecord(ctx, schema, checkpoints, millis)
+			r.storeCheckpointRecord(ctx, schema, checkpoints, millis)
 		}
 		if wait.Sleep(ctx, recordInterval) != nil || updateNeeded.Wait(ctx) != nil {
 			return
@@ -126,19 +126,19 @@ func (k *recordKeeper) followCheckpoints(ctx context.Context, collection *ownedC
 	}
 }
 
-func (k *recordKeeper) storeCheckpointRecord(ctx context.Context, schema *metapb.Collection, checkpoints []uint64, completeUnixMillis int64) {
-	err := k.node.retryOperation(ctx, recordOperation, schema.Name, func(ctx context.Context) error {
-		return k.writeRecord(ctx, schema.Id, checkpoints, completeUnixMillis)
+func (r *checkpointRecorder) storeCheckpointRecord(ctx context.Context, schema *metapb.Collection, checkpoints []uint64, completeUnixMillis int64) {
+	err := r.node.retryOperation(ctx, recordOperation, schema.Name, func(ctx context.Context) error {
+		return r.writeRecord(ctx, schema.Id, checkpoints, completeUnixMillis)
 	})
 	if err == nil {
-		err = k.node.runtime.Meta.PutRecordedCheckpoints(ctx, schema.Id, checkpoints)
+		err = r.node.runtime.Meta.PutRecordedCheckpoints(ctx, schema.Id, checkpoints)
 	}
 	if err != nil {
-		k.node.reportFailure(ctx, recordOperation, schema.Name, err)
+		r.node.reportFailure(ctx, recordOperation, schema.Name, err)
 	}
 }
 
-func (k *recordKeeper) readHeads(ctx context.Context, schema *metapb.Collection) ([]uint64, error) {
+func (r *checkpointRecorder) readHeads(ctx context.Context, schema *metapb.Collection) ([]uint64, error) {
 	ctx, cancel := context.WithTimeout(ctx, recordInterval)
 	defer cancel()
 	heads := make([]uint64, schema.ShardCount)
@@ -146,19 +146,19 @@ func (k *recordKeeper) readHeads(ctx context.Context, schema *metapb.Collection)
 	for index := range schema.ShardCount {
 		request.Shards = append(request.Shards, index)
 	}
-	return heads, k.node.log.ReadHeads(ctx, schema, request)
+	return heads, r.node.log.ReadHeads(ctx, schema, request)
 }
 
 // deleteSupersededRecords runs until ctx ends. As with segments, the grace period only avoids a retry by a slow reader.
-func (k *recordKeeper) deleteSupersededRecords(ctx context.Context) {
-	for k.cleanupNeeded.Wait(ctx) == nil {
-		supersededKeys := k.supersedeRecords(ctx)
-		if wait.Sleep(ctx, max(k.node.config.GarbageGracePeriod, recordInterval)) != nil {
+func (r *checkpointRecorder) deleteSupersededRecords(ctx context.Context) {
+	for r.cleanupNeeded.Wait(ctx) == nil {
+		supersededKeys := r.supersedeRecords(ctx)
+		if wait.Sleep(ctx, max(r.node.config.GarbageGracePeriod, recordInterval)) != nil {
 			return
 		}
 		for collectionID, keys := range supersededKeys {
 			for _, key := range keys {
-				if !k.attemptCleanup(ctx, collectionID, func(ctx context.Context) error { return k.node.environment.Store.Delete(ctx, key) }) {
+				if !r.attemptCleanup(ctx, collectionID, func(ctx context.Context) error { return r.node.environment.Store.Delete(ctx, key) }) {
 					break
 				}
 			}
@@ -167,18 +167,18 @@ func (k *recordKeeper) deleteSupersededRecords(ctx context.Context) {
 }
 
 // supersedeRecords returns the keys of the superseded records of writtenCollections, by collection ID.
-func (k *recordKeeper) supersedeRecords(ctx context.Context) map[uint64][]string {
-	snapshot := k.node.runtime.Catalog.Snapshot()
-	defer k.detectLateWrites(snapshot)
+func (r *checkpointRecorder) supersedeRecords(ctx context.Context) map[uint64][]string {
+	state := r.node.runtime.Catalog.GetState()
+	defer r.detectLateWrites(state)
 	supersededKeys := map[uint64][]string{}
-	for key := range k.writtenCollections.Range {
-		k.writtenCollections.Delete(key)
+	for key := range r.writtenCollections.Range {
+		r.writtenCollections.Delete(key)
 		id := key.(uint64)
-		k.attemptCleanup(ctx, id, func(ctx context.Context) (err error) {
+		r.attemptCleanup(ctx, id, func(ctx context.Context) (err error) {
 			if id == catalogID {
-				supersededKeys[id], err = k.writer.ListSupersededCatalogs(ctx)
-			} else if schema := k.node.runtime.Catalog.Snapshot().Collections[id]; schema != nil {
-				supersededKeys[id], err = k.writer.SupersedeRecords(ctx, schema)
+				supersededKeys[id], err = r.writer.ListSupersededCatalogs(ctx)
+			} else if schema := r.node.runtime.Catalog.GetState().Collections[id]; schema != nil {
+				supersededKeys[id], err = r.writer.SupersedeRecords(ctx, schema)
 			}
 			return err
 		})
@@ -187,23 +187,23 @@ func (k *recordKeeper) supersedeRecords(ctx context.Context) map[uint64][]string
 }
 
 // attemptCleanup reports whether operation succeeded. If not, the next cycle covers the collection again.
-func (k *recordKeeper) attemptCleanup(ctx context.Context, collectionID uint64, operation func(context.Context) error) bool {
+func (r *checkpointRecorder) attemptCleanup(ctx context.Context, collectionID uint64, operation func(context.Context) error) bool {
 	err := runAttempt(ctx, 0, 0, operation)
 	if err != nil {
-		k.node.reportFailure(ctx, "delete_records", shard.FormatCollectionID(collectionID), err)
-		k.scheduleCleanup(collectionID)
+		r.node.reportFailure(ctx, "delete_records", shard.FormatCollectionID(collectionID), err)
+		r.scheduleCleanup(collectionID)
 	}
 	return err == nil
 }
 
 // unlistDroppedCollections must precede the deletion of the objects of a collection that snapshot shows as dropped.
 // A catalog that still listed the collection would make the bucket look incomplete.
-func (k *recordKeeper) unlistDroppedCollections(ctx context.Context, snapshot *metastore.Snapshot) error {
-	if snapshot.FeatureVersion < feature.Version2 {
+func (r *checkpointRecorder) unlistDroppedCollections(ctx context.Context, state *metastore.CatalogState) error {
+	if state.FeatureVersion < feature.Version2 {
 		return nil
 	}
-	if err := k.node.staggerSharedWrite(ctx, snapshot); err != nil {
+	if err := r.node.staggerSharedWrite(ctx, state); err != nil {
 		return err
 	}
-	return k.writer.WriteCatalog(ctx, snapshot)
+	return r.writer.WriteCatalog(ctx, state)
 }

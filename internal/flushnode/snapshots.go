@@ -19,7 +19,7 @@ import (
 
 func (n *flushNode) createSnapshotManager() {
 	n.snapshots = snapshots.NewManager(snapshots.Config{
-		NodeName: n.runtime.Name, Store: objectstore.LimitSpoolSpace(n.environment.Store), Metadata: metastore.Recovery{Catalog: n.runtime.Catalog},
+		NodeName: n.runtime.Name, Store: objectstore.LimitSpoolSpace(n.environment.Store), Metadata: metastore.SnapshotStore{Catalog: n.runtime.Catalog},
 		SealCollection: n.sealCollection, FenceWrites: n.fenceWrites, RequestCleanup: n.requestCleanup, ReportFailure: n.reportFailure,
 	})
 	n.environment.Pins = n.snapshots
@@ -28,7 +28,7 @@ func (n *flushNode) createSnapshotManager() {
 // fenceWrites closes the logs of a collection, which also stops a gateway that is cut off from the meta nodes. Older log
 // nodes cannot do that, so before feature version 3 it only makes the live gateways read the catalog.
 func (n *flushNode) fenceWrites(ctx context.Context, schema *metapb.Collection) error {
-	catalog := n.runtime.Catalog.Snapshot()
+	catalog := n.runtime.Catalog.GetState()
 	if catalog.FeatureVersion >= feature.Version3 {
 		for index, result := range n.log.Append(ctx, schema, logclient.BuildProducerClose(schema, record.AllProducers)) {
 			if result.Err != nil {

@@ -71,11 +71,11 @@ func (w *shardWorker) runEpochs(ctx context.Context) {
 func (w *shardWorker) runEpoch(ctx context.Context) error {
 	runtime := w.node.runtime
 	// Safety does not depend on this check. It keeps a node with an outdated placement from fencing the real owner.
-	snapshot, err := runtime.Catalog.Sync(ctx)
+	state, err := runtime.Catalog.Sync(ctx)
 	if err != nil {
 		return err
 	}
-	if !w.node.isAssigned(snapshot, w.id) {
+	if !w.node.isAssigned(state, w.id) {
 		return errors.New("the shard is not assigned to this node")
 	}
 	current, err := runtime.Meta.FenceShard(ctx, w.id, runtime.Name)
@@ -91,7 +91,7 @@ func (w *shardWorker) buildMachineConfig() shardowner.Config {
 		Shard: w.id, ShardCount: schema.ShardCount, Dimension: int(schema.Dimension), VectorType: vectortype.Type(schema.VectorType),
 		SealInterval: time.Duration(schema.SealIntervalNs), SealSize: int64(config.SealSize), Compaction: w.node.compactionConfig,
 		Wake:              w.pollNeeded.Notify,
-		GetFeatureVersion: func() feature.Version { return w.node.runtime.Catalog.Snapshot().FeatureVersion },
+		GetFeatureVersion: func() feature.Version { return w.node.runtime.Catalog.GetState().FeatureVersion },
 		Garbage:           shardowner.GarbageConfig{GracePeriod: config.GarbageGracePeriod, IdleInterval: config.getIdleCollectionInterval()},
 	}
 }

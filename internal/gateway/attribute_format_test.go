@@ -13,7 +13,7 @@ import (
 func (f *fakeCluster) setFeatureVersion(version feature.Version) {
 	f.mutex.Lock()
 	defer f.mutex.Unlock()
-	f.updateCatalog(func(next *metastore.Snapshot) { next.FeatureVersion = version })
+	f.updateCatalog(func(next *metastore.CatalogState) { next.FeatureVersion = version })
 	f.cached = f.latest
 }
 

@@ -55,7 +55,7 @@ type fakeCluster struct {
 
 	mutex sync.Mutex
 	// cached becomes latest only in Sync, like a watch that lags.
-	cached, latest *metastore.Snapshot
+	cached, latest *metastore.CatalogState
 	lastID         uint64
 	logs           map[shard.ID][]record.Row
 	headers        []record.WriteHeader
@@ -88,13 +88,13 @@ func (c *fakeCluster) getHeaders() []record.WriteHeader {
 	return slices.Clone(c.headers)
 }
 
-func (c *fakeCluster) Snapshot() *metastore.Snapshot {
+func (c *fakeCluster) GetState() *metastore.CatalogState {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	return c.cached
 }
 
-func (c *fakeCluster) Sync(context.Context) (*metastore.Snapshot, error) {
+func (c *fakeCluster) Sync(context.Context) (*metastore.CatalogState, error) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	if c.faults.metaError == nil {
@@ -103,7 +103,7 @@ func (c *fakeCluster) Sync(context.Context) (*metastore.Snapshot, error) {
 	return c.cached, c.faults.metaError
 }
 
-func (c *fakeCluster) updateCatalog(update func(*metastore.Snapshot)) {
+func (c *fakeCluster) updateCatalog(update func(*metastore.CatalogState)) {
 	next := *c.latest
 	next.Collections, next.CollectionsByName = maps.Clone(next.Collections), maps.Clone(next.CollectionsByName)
 	next.Placements, next.Dropped = maps.Clone(next.Placements), maps.Clone(next.Dropped)
@@ -127,7 +127,7 @@ func (c *fakeCluster) CreateCollection(_ context.Context, schema *metapb.Collect
 	c.lastID++
 	schema.Id = c.lastID
 	shardPlacement := &metapb.ShardPlacement{FlushNode: "flush-0", QueryNodes: []string{"query-0", "query-1"}}
-	c.updateCatalog(func(next *metastore.Snapshot) {
+	c.updateCatalog(func(next *metastore.CatalogState) {
 		next.Collections[schema.Id], next.CollectionsByName[schema.Name] = schema, schema
 		next.Placements[schema.Id] = &metapb.Placement{Shards: slices.Repeat([]*metapb.ShardPlacement{shardPlacement}, int(schema.ShardCount))}
 	})
@@ -141,7 +141,7 @@ func (c *fakeCluster) DropCollection(_ context.Context, name string, expectedID 
 	if schema == nil || expectedID != metastore.AnyCollectionID && schema.Id != expectedID {
 		return metastore.ErrNotFound
 	}
-	c.updateCatalog(func(next *metastore.Snapshot) {
+	c.updateCatalog(func(next *metastore.CatalogState) {
 		delete(next.Collections, schema.Id)
 		delete(next.CollectionsByName, name)
 		next.Dropped[schema.Id] = true
@@ -149,7 +149,7 @@ func (c *fakeCluster) DropCollection(_ context.Context, name string, expectedID 
 	return nil
 }
 
-func (c *fakeCluster) CloseCollection(ctx context.Context, request metastore.DropRequest, _ time.Duration) (*metapb.Collection, error) {
+func (c *fakeCluster) SoftDeleteCollection(ctx context.Context, request metastore.DropRequest, _ time.Duration) (*metapb.Collection, error) {
 	return nil, c.DropCollection(ctx, request.Name, request.ExpectedID)
 }
 
@@ -222,7 +222,7 @@ func (c *fakeCluster) readSelection(nodeName string, selection *querypb.Selectio
 			rows[string(row.Key)] = row
 		}
 	}
-	if selection.IsTentative && len(coverage.Shards) < len(selection.Shards) {
+	if selection.NoWait && len(coverage.Shards) < len(selection.Shards) {
 		return &querypb.Coverage{}, nil
 	}
 	if len(coverage.Shards) == 0 && len(selection.Shards) > 0 {
@@ -316,16 +316,16 @@ type testGateway struct {
 }
 
 func newFakeCluster() *fakeCluster {
-	snapshot := &metastore.Snapshot{
+	state := &metastore.CatalogState{
 		Nodes: map[string]*metapb.Node{}, LiveNodes: map[string]bool{},
 		Collections: map[uint64]*metapb.Collection{}, CollectionsByName: map[string]*metapb.Collection{},
 		Placements: map[uint64]*metapb.Placement{}, Dropped: map[uint64]bool{}, FeatureVersion: feature.Latest,
 	}
 	for _, name := range []string{"gateway-1", "log-0", "log-1", "query-0", "query-1"} {
 		role, _, _ := strings.Cut(name, "-")
-		snapshot.Nodes[name], snapshot.LiveNodes[name] = &metapb.Node{Name: name, Role: role}, true
+		state.Nodes[name], state.LiveNodes[name] = &metapb.Node{Name: name, Role: role}, true
 	}
-	return &fakeCluster{cached: snapshot, latest: snapshot, logs: map[shard.ID][]record.Row{}, checkpoints: map[uint32]manifest.Manifest{}}
+	return &fakeCluster{cached: state, latest: state, logs: map[shard.ID][]record.Row{}, checkpoints: map[uint32]manifest.Manifest{}}
 }
 
 // testService is a service that can be called without a transport.

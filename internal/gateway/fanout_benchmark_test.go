@@ -37,7 +37,7 @@ func BenchmarkIndexSearchFanOut(b *testing.B) {
 			cluster := newFakeCluster()
 			schema, err := cluster.CreateCollection(b.Context(), &metapb.Collection{Name: "items", Dimension: 1, ShardCount: shardCount}, nil)
 			require.NoError(b, err)
-			cluster.updateCatalog(func(next *metastore.Snapshot) {
+			cluster.updateCatalog(func(next *metastore.CatalogState) {
 				next.Indexes = map[uint64]*metapb.Index{schema.Id: {Codebook: &metapb.Codebook{}}}
 				for index := range shardCount {
 					next.Placements[schema.Id].Shards[index] = &metapb.ShardPlacement{QueryNodes: []string{fmt.Sprint("query-a", index%pairCount), fmt.Sprint("query-b", index%pairCount)}}

@@ -100,7 +100,7 @@ func Run(ctx context.Context, runtime *node.Runtime, config Config) error {
 	cluster := &backend.Cluster{
 		NodeName: runtime.Name, Catalog: runtime.Catalog, Store: runtime.Meta, Log: log, Logger: runtime.Logger,
 		Collections: backend.NewCollectionCache(runtime.Catalog, log.GetAliasesRevision), Metrics: backend.NewMetrics(runtime.Registry, runtime.Catalog),
-		Recovery: metastore.Recovery{Catalog: runtime.Catalog}, DropRetention: config.DropRetention,
+		SnapshotStore: metastore.SnapshotStore{Catalog: runtime.Catalog}, DropRetention: config.DropRetention,
 		RecallMeter: recallmeter.New(runtime.Catalog, config.RecallCPUShare, runtime.Metrics),
 		Connect: func(nodeName string) (grpc.ClientConnInterface, error) {
 			connection, err := runtime.Connect(nodeName)

@@ -28,7 +28,7 @@ func monitorIsolation(ctx context.Context, cluster *backend.Cluster, healthServe
 			continue
 		}
 		var logNodes []string
-		for name, registration := range cluster.Catalog.Snapshot().Nodes {
+		for name, registration := range cluster.Catalog.GetState().Nodes {
 			if registration.Role == metapb.RoleLog {
 				logNodes = append(logNodes, name)
 			}

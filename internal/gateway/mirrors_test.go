@@ -29,7 +29,7 @@ type searchRecorder struct {
 }
 
 func newSearchRecorder(fixture hedgeFixture, answerCall func(ctx context.Context, nodeName string) error) *searchRecorder {
-	fixture.updateCatalog(func(next *metastore.Snapshot) {
+	fixture.updateCatalog(func(next *metastore.CatalogState) {
 		next.Indexes = map[uint64]*metapb.Index{1: {Codebook: &metapb.Codebook{Id: 1}}}
 	})
 	fixture.cached = fixture.latest

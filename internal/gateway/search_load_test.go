@@ -31,7 +31,7 @@ func startIndexedCluster(fixture hedgeFixture, placement string, finishSearch se
 	for index := range shards {
 		shards[index] = &metapb.ShardPlacement{QueryNodes: strings.Split(sets[index%len(sets)], "")}
 	}
-	fixture.updateCatalog(func(next *metastore.Snapshot) {
+	fixture.updateCatalog(func(next *metastore.CatalogState) {
 		next.Indexes, next.Placements[1] = map[uint64]*metapb.Index{1: {Codebook: &metapb.Codebook{Id: 1}}}, &metapb.Placement{Shards: shards}
 	})
 	fixture.cached = fixture.latest

@@ -177,7 +177,7 @@ func TestRecoveredCollectionIsNotReportedMissing(t *testing.T) {
 	original := gateway.service.Collections.FindCached("items")
 	for expected, successor := range map[codes.Code]*metapb.Collection{codes.NotFound: nil, codes.Unavailable: {Id: 2, InitialPositions: []uint64{0}}} {
 		gateway.mutex.Lock()
-		gateway.updateCatalog(func(next *metastore.Snapshot) { next.Dropped[1], next.CollectionsByName["items"] = true, successor })
+		gateway.updateCatalog(func(next *metastore.CatalogState) { next.Dropped[1], next.CollectionsByName["items"] = true, successor })
 		gateway.cached = gateway.latest
 		gateway.mutex.Unlock()
 		requireErrorDetail(t, gateway.service.Collections.CheckNotDropped(original), expected)

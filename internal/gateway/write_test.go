@@ -128,7 +128,7 @@ func TestWriteThatCommitsAfterAFreezeIsNotAcknowledged(t *testing.T) {
 	gateway.setFaults(fakeFaults{beforeAppend: func(string) {
 		gateway.mutex.Lock()
 		defer gateway.mutex.Unlock()
-		gateway.updateCatalog(func(next *metastore.Snapshot) { next.Frozen = map[uint64]bool{1: true} })
+		gateway.updateCatalog(func(next *metastore.CatalogState) { next.Fenced = map[uint64]bool{1: true} })
 		gateway.cached = gateway.latest
 	}})
 	_, err := gateway.client.Insert(t.Context(), request)
@@ -143,7 +143,7 @@ func TestWriteThatCommitsDuringADropHasUnknownRows(t *testing.T) {
 	gateway.setFaults(fakeFaults{beforeAppend: func(string) {
 		gateway.mutex.Lock()
 		defer gateway.mutex.Unlock()
-		gateway.updateCatalog(func(next *metastore.Snapshot) {
+		gateway.updateCatalog(func(next *metastore.CatalogState) {
 			next.CollectionSnapshots = map[uint64]*metapb.CollectionSnapshot{1: {}}
 		})
 		gateway.cached = gateway.latest

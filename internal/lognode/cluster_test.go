@@ -99,7 +99,7 @@ func (c *testCluster) startNode(n *testNode) {
 	config := c.config
 	config.FileSystem = n.fileSystem
 	go func() { n.result <- Run(ctx, runtime, config) }()
-	c.waitUntil(n.name+" is registered", func() bool { return c.meta.Catalog.Snapshot().Nodes[n.name].GetAdminAddress() == adminAddress })
+	c.waitUntil(n.name+" is registered", func() bool { return c.meta.Catalog.GetState().Nodes[n.name].GetAdminAddress() == adminAddress })
 }
 
 func (c *testCluster) waitUntilReady(n *testNode) {
@@ -131,7 +131,7 @@ func (c *testCluster) killNode(n *testNode) {
 }
 
 func (c *testCluster) getAddress(n *testNode) string {
-	return c.meta.Catalog.Snapshot().Nodes[n.name].Address
+	return c.meta.Catalog.GetState().Nodes[n.name].Address
 }
 
 // isolateNode blocks what n sends to the other log nodes on its own connections.

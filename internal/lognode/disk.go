@@ -27,7 +27,7 @@ func (n *logNode) openVerifiedStore(ctx context.Context) error {
 		return err
 	}
 	// The registration can itself cause a placement, which no earlier disk has seen.
-	check := &diskcheck.Check{PlacedIDs: slices.Sorted(maps.Keys(n.runtime.Catalog.Snapshot().Placements))}
+	check := &diskcheck.Check{PlacedIDs: slices.Sorted(maps.Keys(n.runtime.Catalog.GetState().Placements))}
 	if err := n.runtime.ServeUnready(); err != nil {
 		return err
 	}
@@ -60,7 +60,7 @@ func (n *logNode) openStore() error {
 		return err
 	}
 	n.store = store
-	if stored, expected := store.GetIdentity().ClusterID, n.runtime.Catalog.Snapshot().ClusterID; stored != "" && stored != expected {
+	if stored, expected := store.GetIdentity().ClusterID, n.runtime.Catalog.GetState().ClusterID; stored != "" && stored != expected {
 		return fmt.Errorf("directory %s belongs to cluster %s, but the meta nodes serve cluster %s", directory, stored, expected)
 	}
 	if err := n.syncCounters.Load(store.GetMetadata(), n.name); err != nil {

@@ -26,7 +26,7 @@ func (n *logNode) checkDisk(ctx context.Context, check *diskcheck.Check) error {
 	graceContext, cancel := context.WithTimeout(ctx, n.config.PeerGracePeriod)
 	defer cancel()
 	checks, graceContext := errgroup.WithContext(graceContext)
-	for name, registration := range n.runtime.Catalog.Snapshot().Nodes {
+	for name, registration := range n.runtime.Catalog.GetState().Nodes {
 		if registration.Role == metapb.RoleLog && name != n.name {
 			checks.Go(func() error { return n.checkDiskWithPeer(graceContext, name, check) })
 		}
@@ -72,7 +72,7 @@ func (n *logNode) registerDisk(ctx context.Context, check *diskcheck.Check) erro
 	if n.store.GetIdentity().ClusterID != "" {
 		return nil
 	}
-	return n.store.SetClusterID(n.runtime.Catalog.Snapshot().ClusterID)
+	return n.store.SetClusterID(n.runtime.Catalog.GetState().ClusterID)
 }
 
 // publishSyncCounters records in the metadata this node's counter, and the last counters of failed peers.

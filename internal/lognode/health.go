@@ -80,7 +80,7 @@ func (n *logNode) writeProbeFile() error {
 }
 
 func (n *logNode) listUnavailablePeers() (names []string) {
-	for name := range n.runtime.Catalog.Snapshot().LiveNodes {
+	for name := range n.runtime.Catalog.GetState().LiveNodes {
 		if p := n.host.Peers.Find(name); p != nil && !p.IsAvailable() {
 			names = append(names, name)
 		}

@@ -121,15 +121,15 @@ func (s *logServer) WatchLeaders(_ *logpb.WatchLeadersRequest, call logpb.Log_Wa
 	defer watchers.Unregister(wakeup)
 	announcements := group.ListLeaderships(&s.node.host.Catalog)
 	for sentRevision := int64(-1); ; {
-		snapshot := s.node.runtime.Catalog.Snapshot()
-		if len(announcements) > 0 || snapshot.AliasesRevision != sentRevision {
-			if err := call.Send(&logpb.WatchLeadersResponse{Leaderships: announcements, AliasesRevision: snapshot.AliasesRevision}); err != nil {
+		state := s.node.runtime.Catalog.GetState()
+		if len(announcements) > 0 || state.AliasesRevision != sentRevision {
+			if err := call.Send(&logpb.WatchLeadersResponse{Leaderships: announcements, AliasesRevision: state.AliasesRevision}); err != nil {
 				return err
 			}
 		}
-		announcements, sentRevision = nil, snapshot.AliasesRevision
+		announcements, sentRevision = nil, state.AliasesRevision
 		select {
-		case <-snapshot.Changed():
+		case <-state.Changed():
 		case <-wakeup:
 			announcements = watchers.TakeAnnouncements(wakeup)
 		case <-call.Context().Done():

@@ -15,9 +15,9 @@ import (
 
 // placeGroup replaces the nodes of the collection's only group.
 func (c *testCluster) placeGroup(collection *metapb.Collection, nodes ...*testNode) {
-	snapshot, err := c.meta.Catalog.Sync(c.newContext())
+	state, err := c.meta.Catalog.Sync(c.newContext())
 	require.NoError(c.t, err)
-	placement := snapshot.Placements[collection.Id].CloneVT()
+	placement := state.Placements[collection.Id].CloneVT()
 	placement.Groups[0].Nodes = nil
 	for _, n := range nodes {
 		placement.Groups[0].Nodes = append(placement.Groups[0].Nodes, n.name)

@@ -97,8 +97,8 @@ func (n *logNode) serve(ctx context.Context) error {
 	limits := n.config.buildAdmissionLimits(n.store.GetUsage().CapacityBytes)
 	n.host.Start(n.store, n.disk, limits, group.NewMetrics(n.runtime.Metrics))
 	registerGauges(n)
-	snapshot := n.runtime.Catalog.Snapshot()
-	n.host.Catalog.Apply(snapshot)
+	state := n.runtime.Catalog.GetState()
+	n.host.Catalog.Apply(state)
 	close(n.started)
 	n.registerHealthChecks()
 
@@ -107,7 +107,7 @@ func (n *logNode) serve(ctx context.Context) error {
 	defer n.abort(nil)
 	tasks.Go(func() { n.scheduler.run(n.ctx) })
 	tasks.Go(func() { n.runPeriodically(group.TickInterval, n.host.Tick) })
-	tasks.Go(func() { n.followCatalog(snapshot) })
+	tasks.Go(func() { n.followCatalog(state) })
 	tasks.Go(func() { n.runtime.Meta.WatchManifests(n.ctx, n.host.Catalog.ObserveManifest) })
 	tasks.Go(func() { n.runPeriodically(removalCheckInterval, n.deleteRemovedReplicas) })
 	tasks.Go(func() { n.runPeriodically(pressureCheckInterval, n.reduceLogPressure) })
@@ -125,15 +125,15 @@ func (n *logNode) serve(ctx context.Context) error {
 }
 
 // followCatalog applies every catalog snapshot after the given one.
-func (n *logNode) followCatalog(snapshot *metastore.Snapshot) {
+func (n *logNode) followCatalog(state *metastore.CatalogState) {
 	for {
 		select {
-		case <-snapshot.Changed():
+		case <-state.Changed():
 		case <-n.ctx.Done():
 			return
 		}
-		snapshot = n.runtime.Catalog.Snapshot()
-		if hasDropped := n.host.Catalog.Apply(snapshot); hasDropped {
+		state = n.runtime.Catalog.GetState()
+		if hasDropped := n.host.Catalog.Apply(state); hasDropped {
 			n.quarantines.replicas.Store(nil)
 		}
 	}

@@ -56,7 +56,7 @@ func (n *logNode) reportReadiness() {
 
 // awaitsReplica reports whether a leader may still add one of the missing replicas.
 func (n *logNode) awaitsReplica(missing []*metapb.GroupPlacement, waited time.Duration) bool {
-	liveNodes := n.runtime.Catalog.Snapshot().LiveNodes
+	liveNodes := n.runtime.Catalog.GetState().LiveNodes
 	isPartitioned := func(node string) bool {
 		return node != n.name && liveNodes[node] && n.host.Peers.Get(node).GetDisk() == nil
 	}

@@ -50,7 +50,7 @@ func (f *rowFilter) attachToQuery(ctx context.Context, query *vector.Query, read
 // attachToListQuery is attachToQuery for a search of the inverted lists.
 func (f *rowFilter) attachToListQuery(ctx context.Context, query *postings.Query) {
 	yield := query.Yield
-	query.Summaries = f.compiled.GetSelector().NewSummaryFilter()
+	query.Signatures = f.compiled.GetSelector().NewSignatureFilter()
 	query.Accept = func(row replica.StoredRow) bool {
 		yield()
 		return f.matchFields(ctx, row.GetKey(), row.GetAttributes())

@@ -118,7 +118,7 @@ func (f *fixture) startNode() *fixture {
 		cancel()
 		<-done
 		require.Zero(f.t, memory.getGrowingBytes(), "a stopped node holds no chunks")
-		require.Zero(f.t, memory.indexBytes.Load())
+		require.Zero(f.t, memory.keyIndexBytes.Load())
 		require.Zero(f.t, memory.attributeIndexes.GetByteCount())
 		require.Zero(f.t, n.cache.GetMemoryBytes())
 	}

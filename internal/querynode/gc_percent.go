@@ -18,15 +18,15 @@ const (
 
 // computeGCPercent keeps the garbage collector's headroom from growing with the key indexes. They produce almost no
 // garbage and hold no pointers, so headroom in proportion to them would save no collection work.
-func computeGCPercent(indexBytes int64) int {
-	percent := int(maxGCPercent * baseHeapBytes / (baseHeapBytes + indexBytes))
+func computeGCPercent(keyIndexBytes int64) int {
+	percent := int(maxGCPercent * baseHeapBytes / (baseHeapBytes + keyIndexBytes))
 	return max(percent+gcPercentStep-1, gcPercentStep) / gcPercentStep * gcPercentStep
 }
 
 // followIndexSize calls setGCPercent at once and after each change of the result of computeGCPercent, until ctx ends.
 func (b *memoryBudget) followIndexSize(ctx context.Context, setGCPercent func(int)) {
 	for previous := 0; ctx.Err() == nil; wait.Sleep(ctx, gcPercentInterval) {
-		if percent := computeGCPercent(b.indexBytes.Load()); percent != previous {
+		if percent := computeGCPercent(b.keyIndexBytes.Load()); percent != previous {
 			setGCPercent(percent)
 			previous = percent
 		}

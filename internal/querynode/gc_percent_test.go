@@ -14,7 +14,7 @@ func TestGCPercentFollowsTheKeyIndexes(t *testing.T) {
 		go budget.followIndexSize(t.Context(), func(percent int) { percents <- percent })
 		time.Sleep(gcPercentInterval / 2)
 		for _, change := range []int64{1 << 20, 200 << 20, 100 << 30, -100 << 30} {
-			budget.addIndexBytes(1, change)
+			budget.addKeyIndexBytes(1, change)
 			time.Sleep(3 * gcPercentInterval)
 		}
 		var actual []int

@@ -182,7 +182,7 @@ func (r *groupRounds) findHits(ctx context.Context, topK int) (_ postings.Result
 			r.search.ScaleMissRate(laterRoundMissFactor)
 		}
 		findHits, r.round.Accept = r.search.FindHits, r.acceptRow
-		r.round.Summaries = attributeindex.Intersect(r.filterSelector, r.buildSelector()).NewSummaryFilter()
+		r.round.Signatures = attributeindex.Intersect(r.filterSelector, r.buildSelector()).NewSignatureFilter()
 	}
 }
 

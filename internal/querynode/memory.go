@@ -34,19 +34,19 @@ type memoryBudget struct {
 	// reservedBytes bounds the chunks that the records being applied will allocate.
 	reservedBytes atomic.Int64
 
-	// indexBytes is the sum of collectionIndexBytes. Inserts are refused so that it stays below indexLimit.
-	indexBytes atomic.Int64
-	indexLimit int64
+	// keyIndexBytes is the sum of collectionKeyIndexBytes. Inserts are refused so that it stays below keyIndexLimit.
+	keyIndexBytes atomic.Int64
+	keyIndexLimit int64
 	// shardCount is the number of shards on the node, whose fixed memory can lower the limit for inserts.
 	shardCount atomic.Int64
-	// indexMutex guards collectionIndexBytes, which is keyed by collection ID and has no zero values.
-	indexMutex           sync.Mutex
-	collectionIndexBytes map[uint64]int64
+	// keyIndexMutex guards collectionKeyIndexBytes, which is keyed by collection ID and has no zero values.
+	keyIndexMutex           sync.Mutex
+	collectionKeyIndexBytes map[uint64]int64
 	// segmentLimit bounds the sealed segments that cannot be mapped.
 	segmentLimit     int64
 	attributeIndexes *attributeindex.Cache
-	// summaryLimit bounds the attribute summaries in inverted lists.
-	summaryLimit int64
+	// signatureLimit bounds the attribute signatures in inverted lists.
+	signatureLimit int64
 	// responseLimit bounds the responses that are being built or sent.
 	responseLimit int64
 	// heapLimit is the garbage collector's limit, which does not count mapped chunks.
@@ -54,10 +54,10 @@ type memoryBudget struct {
 }
 
 func newMemoryBudget(memoryLimit, maxSpillThreshold int64) *memoryBudget {
-	b := &memoryBudget{spillThreshold: min(maxSpillThreshold, memoryLimit/4), indexLimit: memoryLimit / 2, segmentLimit: memoryLimit / 16}
+	b := &memoryBudget{spillThreshold: min(maxSpillThreshold, memoryLimit/4), keyIndexLimit: memoryLimit / 2, segmentLimit: memoryLimit / 16}
 	b.attributeIndexes = attributeindex.NewCache(memoryLimit / 16)
-	b.spillNeeded, b.collectionIndexBytes = wait.NewSignal(), map[uint64]int64{}
-	b.summaryLimit, b.responseLimit = memoryLimit/16, memoryLimit/16
+	b.spillNeeded, b.collectionKeyIndexBytes = wait.NewSignal(), map[uint64]int64{}
+	b.signatureLimit, b.responseLimit = memoryLimit/16, memoryLimit/16
 	b.growingLimit = b.spillThreshold + b.spillThreshold/4
 	// The reserve covers the allocator's free list, and the heap's overshoot while a collection runs.
 	reserve := min(memoryLimit/8, maxReserveBytes)
@@ -77,7 +77,7 @@ func (b *memoryBudget) getSpillFileSize() int64 {
 }
 
 // getListLimit returns what the key indexes leave of their limit to the inverted lists.
-func (b *memoryBudget) getListLimit() int64 { return b.indexLimit - b.indexBytes.Load() }
+func (b *memoryBudget) getListLimit() int64 { return b.keyIndexLimit - b.keyIndexBytes.Load() }
 
 func (b *memoryBudget) getGrowingBytes() int64 { return b.allocator.allocatedBytes.Load() }
 
@@ -111,34 +111,34 @@ func (b *memoryBudget) isExhausted() bool {
 	return b.getGrowingBytes() > b.growingLimit && b.isSpillFailing.Load()
 }
 
-// addIndexBytes accounts for memory that grows with a collection's rows. change may be negative.
-func (b *memoryBudget) addIndexBytes(collectionID uint64, change int64) {
-	b.indexMutex.Lock()
-	defer b.indexMutex.Unlock()
-	b.indexBytes.Add(change)
-	if b.collectionIndexBytes[collectionID] += change; b.collectionIndexBytes[collectionID] == 0 {
-		delete(b.collectionIndexBytes, collectionID)
+// addKeyIndexBytes accounts for memory that grows with a collection's rows. change may be negative.
+func (b *memoryBudget) addKeyIndexBytes(collectionID uint64, change int64) {
+	b.keyIndexMutex.Lock()
+	defer b.keyIndexMutex.Unlock()
+	b.keyIndexBytes.Add(change)
+	if b.collectionKeyIndexBytes[collectionID] += change; b.collectionKeyIndexBytes[collectionID] == 0 {
+		delete(b.collectionKeyIndexBytes, collectionID)
 	}
 }
 
-func (b *memoryBudget) getIndexBytes(collectionID uint64) int64 {
-	b.indexMutex.Lock()
-	defer b.indexMutex.Unlock()
-	return b.collectionIndexBytes[collectionID]
+func (b *memoryBudget) getKeyIndexBytes(collectionID uint64) int64 {
+	b.keyIndexMutex.Lock()
+	defer b.keyIndexMutex.Unlock()
+	return b.collectionKeyIndexBytes[collectionID]
 }
 
 // exceedsIndexShare reports whether the collection holds more than its share of limit.
 func (b *memoryBudget) exceedsIndexShare(collectionID uint64, limit int64) bool {
-	nodeBytes := b.indexBytes.Load()
+	nodeBytes := b.keyIndexBytes.Load()
 	share := indexFreeMultiple * (limit - nodeBytes)
 	// The first comparison usually saves the lock.
-	return nodeBytes > share && b.getIndexBytes(collectionID) > share
+	return nodeBytes > share && b.getKeyIndexBytes(collectionID) > share
 }
 
-// getInsertLimit is indexLimit, less what the shards themselves take beyond a quarter of that.
+// getInsertLimit is keyIndexLimit, less what the shards themselves take beyond a quarter of that.
 func (b *memoryBudget) getInsertLimit() int64 {
-	excessBytes := max(b.shardCount.Load()*limits.QueryShardBytes-b.indexLimit/4, 0)
-	return max(b.indexLimit-excessBytes, b.indexLimit/4)
+	excessBytes := max(b.shardCount.Load()*limits.QueryShardBytes-b.keyIndexLimit/4, 0)
+	return max(b.keyIndexLimit-excessBytes, b.keyIndexLimit/4)
 }
 
 // getInsertRefusal returns the message with which the log must refuse the collection's inserts, or "".
@@ -148,19 +148,19 @@ func (b *memoryBudget) getInsertRefusal(nodeName string, collectionID uint64) st
 		return ""
 	}
 	return fmt.Sprintf("the collection's indexes on query node %s take %d bytes, its share of %d (at most half of --memory-limit); delete rows, raise the limit or add query nodes",
-		nodeName, b.getIndexBytes(collectionID), limit)
+		nodeName, b.getKeyIndexBytes(collectionID), limit)
 }
 
 // isIndexOverrun is the final check before the process runs out of memory. Refusals cannot prevent an overrun by
 // rows that were accepted while the node was down, or by shards that move to it.
 func (b *memoryBudget) isIndexOverrun(collectionID uint64) bool {
-	return b.exceedsIndexShare(collectionID, b.indexLimit+b.indexLimit/4)
+	return b.exceedsIndexShare(collectionID, b.keyIndexLimit+b.keyIndexLimit/4)
 }
 
 // checkIndexLimit returns an error while the collection's shards may neither load nor apply records.
 func (b *memoryBudget) checkIndexLimit(collectionID uint64) error {
 	if b.isIndexOverrun(collectionID) {
-		return fmt.Errorf("key indexes take %d bytes, over the limit of %d (half of --memory-limit); raise it or add query nodes", b.indexBytes.Load(), b.indexLimit)
+		return fmt.Errorf("key indexes take %d bytes, over the limit of %d (half of --memory-limit); raise it or add query nodes", b.keyIndexBytes.Load(), b.keyIndexLimit)
 	}
 	return nil
 }

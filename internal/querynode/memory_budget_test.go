@@ -19,32 +19,32 @@ func TestConcurrentRecordsExceedGrowingLimitByAtMostOne(t *testing.T) {
 	require.True(t, budget.tryReserve(1, 10*budget.growingLimit), "a record above the limit must not wait for ever")
 }
 
-func TestIndexMemoryRefusesAndPausesOnlyLargeCollections(t *testing.T) {
+func TestKeyIndexMemoryRefusesAndPausesOnlyLargeCollections(t *testing.T) {
 	const large, small = 1, 2
 	budget := newMemoryBudget(1800, 1<<20)
-	budget.addIndexBytes(small, 1)
-	budget.addIndexBytes(large, 790)
+	budget.addKeyIndexBytes(small, 1)
+	budget.addKeyIndexBytes(large, 790)
 	require.Empty(t, budget.getInsertRefusal("query-0", large))
 
-	budget.addIndexBytes(large, 20)
+	budget.addKeyIndexBytes(large, 20)
 	require.Contains(t, budget.getInsertRefusal("query-0", large), "query-0")
 	require.Empty(t, budget.getInsertRefusal("query-0", small))
-	budget.addIndexBytes(large, 100)
+	budget.addKeyIndexBytes(large, 100)
 	require.True(t, budget.canApplyRecord(large), "rows that were accepted before the refusal are applied")
 
-	budget.addIndexBytes(large, 100)
+	budget.addKeyIndexBytes(large, 100)
 	require.False(t, budget.canApplyRecord(large))
 	require.True(t, budget.canApplyRecord(small))
 	require.NoError(t, budget.checkIndexLimit(small))
 
-	budget.addIndexBytes(large, -1010)
+	budget.addKeyIndexBytes(large, -1010)
 	require.Empty(t, budget.getInsertRefusal("query-0", large))
-	require.NotContains(t, budget.collectionIndexBytes, uint64(large))
+	require.NotContains(t, budget.collectionKeyIndexBytes, uint64(large))
 }
 
 func TestManyShardsLowerTheInsertLimitButPauseNothing(t *testing.T) {
 	budget := newMemoryBudget(1<<30, 1<<20)
-	budget.addIndexBytes(1, 400<<20)
+	budget.addKeyIndexBytes(1, 400<<20)
 	budget.shardCount.Store(4096)
 	require.Empty(t, budget.getInsertRefusal("query-0", 1))
 	budget.shardCount.Store(30_000)

@@ -56,7 +56,7 @@ func (n *queryNode) registerGauges(factory promauto.Factory) {
 		})
 	}
 	registerGauge("growing_bytes", "Memory of growing chunks.", n.memory.getGrowingBytes)
-	registerGauge("index_bytes", "Memory of the key indexes.", n.memory.indexBytes.Load)
+	registerGauge("index_bytes", "Memory of the key indexes.", n.memory.keyIndexBytes.Load)
 	registerGauge("index_limit_bytes", "Memory for the key indexes. Inserts are refused before it is used up.", n.memory.getInsertLimit)
 	registerGauge("unmapped_segment_bytes", "Sealed segments held in memory because they could not be mapped.", n.cache.GetMemoryBytes)
 	registerGauge("attribute_index_bytes", "Memory of the attribute indexes that filters use.", n.memory.attributeIndexes.GetByteCount)

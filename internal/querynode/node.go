@@ -66,7 +66,7 @@ func Run(ctx context.Context, runtime *node.Runtime, config Config) error {
 		cache:      cache,
 		memory:     memory,
 
-		getFeatureVersion: func() feature.Version { return runtime.Catalog.Snapshot().FeatureVersion },
+		getFeatureVersion: func() feature.Version { return runtime.Catalog.GetState().FeatureVersion },
 	})
 	n.registerService(runtime.Server)
 	runtime.ReportUnreachableNodes(metapb.RoleLog)
@@ -171,7 +171,7 @@ func newQueryNode(name string, config Config, factory promauto.Factory, shared *
 	n.indexes = liveindex.NewNode(liveindex.Config{
 		Objects: shared.objects, UpdateIndex: shared.manifests.UpdateIndex, GetFeatureVersion: shared.getFeatureVersion, Logger: shared.logger, Metrics: factory,
 		HasReadBacklog: func() bool { return n.pendingReadCount.Load() > 2*int64(processors.GetComputeWorkerCount()) },
-		GetMemoryLimit: shared.memory.getListLimit, SummaryMemoryLimit: shared.memory.summaryLimit, TrainingRowCount: config.IndexTrainingRowCount,
+		GetMemoryLimit: shared.memory.getListLimit, SignatureMemoryLimit: shared.memory.signatureLimit, TrainingRowCount: config.IndexTrainingRowCount,
 	})
 	n.releaseSlots = make(chan struct{}, maxPendingReleases)
 	n.responses = responselimit.New(shared.memory.responseLimit, n.refuseResponse)
@@ -181,7 +181,7 @@ func newQueryNode(name string, config Config, factory promauto.Factory, shared *
 }
 
 func (n *queryNode) run(ctx context.Context, catalog *metastore.Catalog, reportReady func()) {
-	n.applyAssignment(ctx, n.buildAssignment(ctx, catalog.Snapshot(), time.Now()))
+	n.applyAssignment(ctx, n.buildAssignment(ctx, catalog.GetState(), time.Now()))
 	var tasks sync.WaitGroup
 	tasks.Go(func() {
 		if n.waitUntilReady(ctx) {

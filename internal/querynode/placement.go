@@ -58,15 +58,15 @@ func (a assignment) iterateLoaders() iter.Seq[*shardLoader] {
 
 func (n *queryNode) getAssignment() assignment { return *n.assignment.Load() }
 
-// followPlacement applies each catalog snapshot until ctx ends, and then unloads every shard.
+// followPlacement applies each catalog state until ctx ends, and then unloads every shard.
 func (n *queryNode) followPlacement(ctx context.Context, catalog *metastore.Catalog) {
 	defer n.applyAssignment(ctx, assignment{})
 	for ctx.Err() == nil {
-		snapshot := catalog.Snapshot()
-		n.applyAssignment(ctx, n.buildAssignment(ctx, snapshot, time.Now()))
+		state := catalog.GetState()
+		n.applyAssignment(ctx, n.buildAssignment(ctx, state, time.Now()))
 		n.removeUnassignedCacheFiles()
 		select {
-		case <-snapshot.Changed():
+		case <-state.Changed():
 		case <-n.getAssignment().startUnloadTimer():
 		case <-ctx.Done():
 		}
@@ -83,11 +83,11 @@ func (a assignment) startUnloadTimer() <-chan time.Time {
 	return nil
 }
 
-func (n *queryNode) buildAssignment(ctx context.Context, snapshot *metastore.Snapshot, now time.Time) assignment {
+func (n *queryNode) buildAssignment(ctx context.Context, state *metastore.CatalogState, now time.Time) assignment {
 	next := assignment{}
-	for collectionID, schema := range snapshot.Collections {
-		if collection := n.assignShards(ctx, schema, snapshot, now); len(collection.shardIndexes) > 0 {
-			collection.index.SetMetadata(snapshot.Indexes[collectionID], n.isIndexLeader(snapshot, collectionID))
+	for collectionID, schema := range state.Collections {
+		if collection := n.assignShards(ctx, schema, state, now); len(collection.shardIndexes) > 0 {
+			collection.index.SetMetadata(state.Indexes[collectionID], n.isIndexLeader(state, collectionID))
 			next[collectionID] = collection
 		}
 	}
@@ -95,15 +95,15 @@ func (n *queryNode) buildAssignment(ctx context.Context, snapshot *metastore.Sna
 }
 
 // isIndexLeader is true on the first live replica of the collection's first shard.
-func (n *queryNode) isIndexLeader(snapshot *metastore.Snapshot, collectionID uint64) bool {
-	replicas := snapshot.Placements[collectionID].GetShards()[0].QueryNodes
-	index := slices.IndexFunc(replicas, func(name string) bool { return snapshot.LiveNodes[name] || name == n.name })
+func (n *queryNode) isIndexLeader(state *metastore.CatalogState, collectionID uint64) bool {
+	replicas := state.Placements[collectionID].GetShards()[0].QueryNodes
+	index := slices.IndexFunc(replicas, func(name string) bool { return state.LiveNodes[name] || name == n.name })
 	return index >= 0 && replicas[index] == n.name
 }
 
 // assignShards reuses the loaders of shards that the node already holds.
-func (n *queryNode) assignShards(ctx context.Context, schema *metapb.Collection, snapshot *metastore.Snapshot, now time.Time) *assignedCollection {
-	current, placements := n.getAssignment()[schema.Id], snapshot.Placements[schema.Id].GetShards()
+func (n *queryNode) assignShards(ctx context.Context, schema *metapb.Collection, state *metastore.CatalogState, now time.Time) *assignedCollection {
+	current, placements := n.getAssignment()[schema.Id], state.Placements[schema.Id].GetShards()
 	next := &assignedCollection{schema: schema, loaders: make([]*shardLoader, len(placements)), isServing: make([]bool, len(placements))}
 	if current != nil {
 		next.space, next.index, next.readers = current.space, current.index, current.readers
@@ -117,7 +117,7 @@ func (n *queryNode) assignShards(ctx context.Context, schema *metapb.Collection,
 		switch isPlaced := next.isServing[shardIndex] || slices.Contains(placement.LoadingQueryNodes, n.name); {
 		case isPlaced && loader == nil:
 			if next.index == nil {
-				next.index = n.indexes.StartCollection(ctx, schema, next.space, snapshot.Indexes[schema.Id])
+				next.index = n.indexes.StartCollection(ctx, schema, next.space, state.Indexes[schema.Id])
 			}
 			loader = newShardLoader(n.dependencies, next, shardIndex)
 		case isPlaced:

@@ -66,13 +66,13 @@ func (q *searchQuery) countFetchedHits() int {
 	return q.TopK
 }
 
-// buildSummaryRequest names the summary columns of all rounds of the search, which depend on no particular group.
-func (q *searchQuery) buildSummaryRequest() *attributeindex.SummaryFilter {
+// buildSignatureRequest names the signature columns of all rounds of the search, which depend on no particular group.
+func (q *searchQuery) buildSignatureRequest() *attributeindex.SignatureFilter {
 	selector := q.filter.getSelector()
 	if q.grouping != nil {
 		selector = attributeindex.Intersect(selector, q.grouping.selectOtherGroups(attributeindex.EncodeBool(true)))
 	}
-	return selector.NewSummaryFilter()
+	return selector.NewSignatureFilter()
 }
 
 // The kind of a read is a liveindex.Method or kindRowRead, plus flags. Reads of one kind have similar costs.

@@ -22,7 +22,7 @@ var errDeadlineTooNear = status.Error(codes.Aborted, "the search has waited for 
 func (n *queryNode) runSearch(ctx context.Context, index *liveindex.Collection, shards []*servedShard, query searchQuery) (*querypb.SearchResponse, error) {
 	plan := liveindex.Plan{Method: liveindex.MethodScan}
 	if !query.isExact {
-		plan = index.PlanSearch(ctx, query.buildSummaryRequest())
+		plan = index.PlanSearch(ctx, query.buildSignatureRequest())
 	}
 	var finished finishedStages
 	for plan.Method.UsesLists() {

@@ -35,7 +35,7 @@ func (n *queryNode) selectShards(ctx context.Context, selection *querypb.Selecti
 		loader := collection.getLoader(shardIndex)
 		required := requirement{position: minimumPositions[index], freshTime: freshTime}
 		isReady := loader != nil && loader.shard.meetsRequirement(required)
-		if !isReady && selection.IsTentative {
+		if !isReady && selection.NoWait {
 			return collection, nil, nil
 		}
 		if loader == nil {
@@ -74,7 +74,7 @@ func (s *servedShard) isFarBehind(requiredFreshTime, waitTimeout time.Duration) 
 // startCoverage returns an empty coverage for shards, which selectShards has returned for selection.
 func (n *queryNode) startCoverage(selection *querypb.Selection, shards []*servedShard) *querypb.Coverage {
 	coverage := newCoverage(len(shards))
-	if len(shards) == 0 && len(selection.GetShards()) > 0 && !selection.IsTentative {
+	if len(shards) == 0 && len(selection.GetShards()) > 0 && !selection.NoWait {
 		coverage.OmissionCause = fmt.Sprintf("shard %d %s", selection.Shards[0], n.describeOmission(selection))
 	}
 	return coverage

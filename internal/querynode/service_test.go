@@ -79,12 +79,12 @@ func TestReadWaitsForMinimumPosition(t *testing.T) {
 	f.requireCurrentRows()
 }
 
-func TestTentativeReadCoversAllShardsOrNone(t *testing.T) {
+func TestNoWaitReadCoversAllShardsOrNone(t *testing.T) {
 	f := newFixture(t)
 	f.insertRow(makeKey(0, 0), 1)
 	f.startNode().requireCurrentRows()
 	selection := f.selectHeads(time.Hour)
-	selection.IsTentative = true
+	selection.NoWait = true
 	f.waitUntil("both shards are fresh", func() bool { return len(f.getCoveredShards(selection)) == testShardCount })
 	selection.MinimumPositions[1]++
 	require.Empty(t, f.getCoveredShards(selection))

@@ -46,8 +46,8 @@ type servedShard struct {
 	// replica is nil while the loader rebuilds it.
 	replica   *replica.Replica
 	freshness replica.Freshness
-	// indexBytes is the shard's share of memory.indexBytes.
-	indexBytes int64
+	// keyIndexBytes is the shard's share of memory.keyIndexBytes.
+	keyIndexBytes int64
 	// head is the highest confirmed head received.
 	head uint64
 	// progressed is nil without waiters. It is closed when freshTime changes or applied reaches wakePosition.
@@ -126,13 +126,13 @@ func (s *servedShard) publishProgressLocked() {
 }
 
 func (s *servedShard) accountIndexLocked() {
-	var indexBytes int64
+	var keyIndexBytes int64
 	if s.replica != nil {
-		indexBytes = s.replica.GetIndexBytes()
+		keyIndexBytes = s.replica.GetKeyIndexBytes()
 	}
-	if indexBytes != s.indexBytes {
-		s.memory.addIndexBytes(s.id.Collection, indexBytes-s.indexBytes)
-		s.indexBytes = indexBytes
+	if keyIndexBytes != s.keyIndexBytes {
+		s.memory.addKeyIndexBytes(s.id.Collection, keyIndexBytes-s.keyIndexBytes)
+		s.keyIndexBytes = keyIndexBytes
 	}
 }
 

@@ -39,8 +39,8 @@ func (p *process) newPins(ownerEpoch uint64) *snapshots.Pins {
 	return snapshots.NewPins(remoteMetadata{p}, remoteStore{p, ownerEpoch})
 }
 
-func (c *cluster) getCatalog() *metastore.Snapshot {
-	return &metastore.Snapshot{CollectionSnapshots: c.records}
+func (c *cluster) getCatalog() *metastore.CatalogState {
+	return &metastore.CatalogState{CollectionSnapshots: c.records}
 }
 
 func (c *cluster) putRecord(id uint64, record *metapb.CollectionSnapshot) {
@@ -106,7 +106,7 @@ func (m remoteMetadata) CompleteSnapshot(ctx context.Context, completed *metapb.
 		snapshot, err := bucket.ReadSnapshot(ctx, m.objects, bucket.GetSnapshotKey(record))
 		harness.CheckNoError(err)
 		m.checkSegmentsEqualLog(snapshot.Manifests[0])
-		if record.ClosesCollection() {
+		if record.SoftDeletesCollection() {
 			harness.CheckCondition(snapshot.Manifests[0].Checkpoint == m.log.Head(), "the drop keeps %d of %d positions", snapshot.Manifests[0].Checkpoint, m.log.Head())
 			// A tombstone fences every owner.
 			m.hasTombstone, m.epoch = true, m.epoch+1

@@ -83,14 +83,14 @@ func (c *Cluster) waitUntilServing(ctx context.Context, names []string) error {
 	if err != nil {
 		return err
 	}
-	snapshot, err := catalog.WaitUntil(ctx, func(snapshot *metastore.Snapshot) bool {
-		isUpgradeDue := snapshot.FeatureVersion < feature.Latest && len(snapshot.ListNodesBelowFeatureVersion(feature.Latest)) == 0
-		return !isUpgradeDue && !slices.ContainsFunc(names, func(name string) bool { return !snapshot.LiveNodes[name] && !snapshot.Draining[name] })
+	state, err := catalog.WaitUntil(ctx, func(state *metastore.CatalogState) bool {
+		isUpgradeDue := state.FeatureVersion < feature.Latest && len(state.ListNodesBelowFeatureVersion(feature.Latest)) == 0
+		return !isUpgradeDue && !slices.ContainsFunc(names, func(name string) bool { return !state.LiveNodes[name] && !state.Draining[name] })
 	})
 	if err != nil {
 		return fmt.Errorf("wait for all nodes to register: %w", err)
 	}
-	return c.pollReadiness(ctx, slices.DeleteFunc(slices.Clone(names), func(name string) bool { return snapshot.Draining[name] }))
+	return c.pollReadiness(ctx, slices.DeleteFunc(slices.Clone(names), func(name string) bool { return state.Draining[name] }))
 }
 
 // WaitUntilReady waits until each named node passes /readyz or reports a lost quorum. It fails if one of them is not running.

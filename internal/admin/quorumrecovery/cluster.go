@@ -35,11 +35,11 @@ type Cluster struct {
 
 // PlanRecovery inspects the named collection and changes nothing.
 func (c Cluster) PlanRecovery(ctx context.Context, name string) (*Plan, error) {
-	snapshot, err := c.Catalog.Sync(ctx)
+	state, err := c.Catalog.Sync(ctx)
 	if err != nil {
 		return nil, err
 	}
-	collection := snapshot.CollectionsByName[name]
+	collection := state.CollectionsByName[name]
 	if collection == nil {
 		return nil, fmt.Errorf("collection %q: %w", name, metastore.ErrNotFound)
 	}
@@ -47,7 +47,7 @@ func (c Cluster) PlanRecovery(ctx context.Context, name string) (*Plan, error) {
 		return nil, err
 	}
 	var nodes []string
-	for name, registration := range snapshot.Nodes {
+	for name, registration := range state.Nodes {
 		if registration.Role == metapb.RoleLog {
 			nodes = append(nodes, name)
 		}
@@ -57,7 +57,7 @@ func (c Cluster) PlanRecovery(ctx context.Context, name string) (*Plan, error) {
 	if err != nil {
 		return nil, err
 	}
-	plan.Interrupted = c.Catalog.Snapshot().Frozen[collection.Id]
+	plan.Interrupted = c.Catalog.GetState().Fenced[collection.Id]
 	return plan, nil
 }
 
@@ -117,8 +117,8 @@ func (c Cluster) PublishCopy(ctx context.Context, source, replacement *metapb.Co
 }
 
 func (c Cluster) connectNode(name string) (grpc.ClientConnInterface, error) {
-	snapshot := c.Catalog.Snapshot()
-	return c.Connections.Get(rpc.Identity{ClusterID: snapshot.ClusterID, NodeName: name}, snapshot.Nodes[name].GetAddress())
+	state := c.Catalog.GetState()
+	return c.Connections.Get(rpc.Identity{ClusterID: state.ClusterID, NodeName: name}, state.Nodes[name].GetAddress())
 }
 
 func (c Cluster) connectLogNode(name string) (peerpb.PeerClient, error) {

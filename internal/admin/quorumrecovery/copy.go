@@ -44,7 +44,7 @@ func (c Cluster) CopyShards(ctx context.Context, plan *Plan, targetID uint64) (m
 func (c Cluster) copyShard(ctx context.Context, plan *Plan, index uint32, targetID uint64) (manifest.Manifest, error) {
 	source := bucket.NewShard(c.Objects, plan.Collection, index)
 	target := source
-	target.ID.Collection, target.FeatureVersion = targetID, c.Catalog.Snapshot().FeatureVersion
+	target.ID.Collection, target.FeatureVersion = targetID, c.Catalog.GetState().FeatureVersion
 	// The flush owner may have sealed or compacted since the plan, and deletes retired segments after a while.
 	// Frozen logs are not truncated, so this checkpoint is at or past their truncation points.
 	current, err := c.Meta.GetManifest(ctx, source.ID)
@@ -123,7 +123,7 @@ func (c Cluster) describeInBucket(ctx context.Context, replacement *metapb.Colle
 			return err
 		}
 	}
-	return bucket.WriteSchema(ctx, c.Objects, replacement, c.Catalog.Snapshot().Revision+1)
+	return bucket.WriteSchema(ctx, c.Objects, replacement, c.Catalog.GetState().Revision+1)
 }
 
 // DeleteCopy implements Operations.

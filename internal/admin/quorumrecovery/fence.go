@@ -13,18 +13,18 @@ import (
 // FenceWrites implements Operations. A gateway without a lease may still reach the absent log nodes, so it must confirm
 // the freeze too, unless the operator has drained it.
 func (c Cluster) FenceWrites(ctx context.Context, accepted *Plan, replacementID uint64) error {
-	if err := c.Meta.FreezeCollection(ctx, accepted.Collection, replacementID); err != nil {
+	if err := c.Meta.FenceCollection(ctx, accepted.Collection, replacementID); err != nil {
 		return err
 	}
-	snapshot, err := c.Catalog.Sync(ctx)
+	state, err := c.Catalog.Sync(ctx)
 	if err != nil {
 		return err
 	}
 	ctx, cancel := context.WithTimeout(ctx, nodeTimeout)
 	defer cancel()
 	var calls errgroup.Group
-	for name, node := range snapshot.Nodes {
-		if node.Role == metapb.RoleGateway && (snapshot.LiveNodes[name] || len(accepted.AbsentNodes) > 0 && !snapshot.Draining[name]) {
+	for name, node := range state.Nodes {
+		if node.Role == metapb.RoleGateway && (state.LiveNodes[name] || len(accepted.AbsentNodes) > 0 && !state.Draining[name]) {
 			calls.Go(func() error { return c.syncGateway(ctx, name) })
 		}
 	}

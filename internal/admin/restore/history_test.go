@@ -118,8 +118,8 @@ func (objects objectMap) listKeys(prefix string) []string {
 	return slices.DeleteFunc(slices.Sorted(maps.Keys(objects)), func(key string) bool { return !strings.HasPrefix(key, prefix) })
 }
 
-func (c *modelCluster) getSnapshot() *metastore.Snapshot {
-	return &metastore.Snapshot{Revision: c.revision, CollectionsRevision: c.revision, Collections: c.collections}
+func (c *modelCluster) getCatalogState() *metastore.CatalogState {
+	return &metastore.CatalogState{Revision: c.revision, CollectionsRevision: c.revision, Collections: c.collections}
 }
 
 func (c *modelCluster) createCollection(name string) uint64 {
@@ -134,7 +134,7 @@ func (c *modelCluster) createCollection(name string) uint64 {
 func (c *modelCluster) unlistCollection(id uint64) {
 	c.revision++
 	delete(c.collections, id)
-	require.NoError(c.t, c.writers[1].WriteCatalog(context.Background(), c.getSnapshot()))
+	require.NoError(c.t, c.writers[1].WriteCatalog(context.Background(), c.getCatalogState()))
 	c.dropTimes[id] = c.getTime()
 }
 
@@ -182,7 +182,7 @@ func (c *modelCluster) flushCollection(id uint64, writerIndex int) {
 	for index := range checkpoints {
 		checkpoints[index] = c.manifests[shard.ID{Collection: id, Index: uint32(index)}].Checkpoint
 	}
-	require.NoError(c.t, c.writers[writerIndex].WriteRecord(context.Background(), c.getSnapshot(), id, checkpoints, startTime))
+	require.NoError(c.t, c.writers[writerIndex].WriteRecord(context.Background(), c.getCatalogState(), id, checkpoints, startTime))
 	c.flushes = append(c.flushes, modelFlush{id, startTime, c.getTime()})
 }
 

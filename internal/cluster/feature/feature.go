@@ -1,7 +1,7 @@
 // Package feature defines the cluster feature version, which selects the formats and messages that nodes may write.
 //
 // A node reads every format up to Latest at all times: another node may learn of a raised version first. It writes a
-// format only if metastore.Snapshot.FeatureVersion is at least the version that introduced the format.
+// format only if metastore.CatalogState.FeatureVersion is at least the version that introduced the format.
 package feature
 
 // Version is a set of formats and messages. Each version includes all lower ones.

@@ -42,7 +42,7 @@ type Node struct {
 // Collection holds the observations of one collection.
 type Collection struct {
 	Name     string
-	IsFrozen bool
+	IsFenced bool
 	// Index is nil if the collection has none.
 	Index  *veclogv1.Index
 	Shards []Shard

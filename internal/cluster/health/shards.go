@@ -20,7 +20,7 @@ func (d *diagnosis) addShardImpacts(collection Collection, shard Shard) {
 		d.addShardImpact(causes, impact{Critical, "reads fail", reads}, collection.Name)
 		return
 	}
-	if collection.IsFrozen {
+	if collection.IsFenced {
 		d.addShardImpact(d.explainBy(nil, "`veclog recover` has not finished with collection "+collection.Name), impact{Critical, "writes fail", writes}, collection.Name)
 		return
 	}

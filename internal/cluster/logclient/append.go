@@ -206,7 +206,7 @@ type retryQueue struct {
 
 // deferWrites retries writes after the next announcement or retryInterval.
 func (c *Client) deferWrites(writes []*pendingWrite) {
-	dropped := c.getSnapshot().Dropped
+	dropped := c.getCatalogState().Dropped
 	c.retries.mutex.Lock()
 	defer c.retries.mutex.Unlock()
 	for _, write := range writes {

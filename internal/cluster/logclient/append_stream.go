@@ -149,7 +149,7 @@ func (s *appendStream) sendFrames(ctx context.Context, stream logpb.Log_AppendCl
 				break
 			}
 			nextFrameTime = frameEpoch.Add(time.Since(frameEpoch).Truncate(frameInterval) + frameInterval)
-			if err := stream.Send(encoder.encodeFrame(batch, firstWriteID, s.peer.client.getSnapshot().FeatureVersion)); err != nil {
+			if err := stream.Send(encoder.encodeFrame(batch, firstWriteID, s.peer.client.getCatalogState().FeatureVersion)); err != nil {
 				return err
 			}
 		}

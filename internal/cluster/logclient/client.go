@@ -40,7 +40,7 @@ var (
 
 // dependencies is everything that a Client uses of its node.
 type dependencies struct {
-	getSnapshot         func() *metastore.Snapshot
+	getCatalogState     func() *metastore.CatalogState
 	connect             func(nodeName string) (*grpc.ClientConn, error)
 	connectThroughRelay func(relayName, targetName string) (*grpc.ClientConn, error)
 	zone                string
@@ -84,7 +84,7 @@ type peer struct {
 // New returns a client of the log nodes in the runtime's catalog.
 func New(runtime *node.Runtime) *Client {
 	c := newClient(dependencies{
-		getSnapshot: runtime.Catalog.Snapshot, connect: runtime.Connect, zone: runtime.Zone, faults: runtime.Faults, logger: runtime.Logger,
+		getCatalogState: runtime.Catalog.GetState, connect: runtime.Connect, zone: runtime.Zone, faults: runtime.Faults, logger: runtime.Logger,
 		connectThroughRelay: func(relayName, targetName string) (*grpc.ClientConn, error) {
 			return relay.Connect(runtime, relayName, targetName)
 		},
@@ -122,25 +122,25 @@ func (c *Client) followLeaders(ctx context.Context) {
 	ticker := time.NewTicker(retryInterval)
 	defer ticker.Stop()
 	peers := map[string]*peer{}
-	var snapshot *metastore.Snapshot
+	var state *metastore.CatalogState
 	for ctx.Err() == nil {
 		changed := c.leaders.getChanged()
 		previousPeers := slices.Collect(maps.Values(peers))
-		if current := c.getSnapshot(); current != snapshot {
-			snapshot = current
-			c.updatePeers(ctx, peers, snapshot)
-			c.leaders.removeObsolete(snapshot.Dropped)
+		if current := c.getCatalogState(); current != state {
+			state = current
+			c.updatePeers(ctx, peers, state)
+			c.leaders.removeObsolete(state.Dropped)
 		}
 		writes, hasAbortedCalls := c.retries.takeWrites(), c.hasAbortedCalls.Swap(false)
 		for _, p := range previousPeers {
 			writes = p.appends.takeMisrouted(writes, hasAbortedCalls)
 		}
 		c.dispatchWrites(writes)
-		c.updateSources(time.Now(), peers, snapshot)
-		c.reconcileSubscriptions(snapshot.Dropped)
+		c.updateSources(time.Now(), peers, state)
+		c.reconcileSubscriptions(state.Dropped)
 		select {
 		case <-c.retryNeeded:
-		case <-snapshot.Changed():
+		case <-state.Changed():
 		case <-changed:
 		case <-ctx.Done():
 		}
@@ -152,15 +152,15 @@ func (c *Client) followLeaders(ctx context.Context) {
 	}
 }
 
-func (c *Client) updatePeers(ctx context.Context, peers map[string]*peer, snapshot *metastore.Snapshot) {
+func (c *Client) updatePeers(ctx context.Context, peers map[string]*peer, state *metastore.CatalogState) {
 	for name, p := range peers {
-		if snapshot.Nodes[name] == nil {
+		if state.Nodes[name] == nil {
 			p.cancel()
 			c.links.Delete(p.link)
 			delete(peers, name)
 		}
 	}
-	for name, registration := range snapshot.Nodes {
+	for name, registration := range state.Nodes {
 		if registration.Role != metapb.RoleLog || peers[name] != nil {
 			continue
 		}

@@ -100,15 +100,15 @@ func startFakeLog(t *testing.T) (*fakeLog, *metapb.Node) {
 
 // startClient returns a client of two fake log nodes.
 func startClient(t *testing.T) (client *Client, first, second *fakeLog) {
-	snapshot := &metastore.Snapshot{Nodes: map[string]*metapb.Node{}}
-	first, snapshot.Nodes["first"] = startFakeLog(t)
-	second, snapshot.Nodes["second"] = startFakeLog(t)
+	state := &metastore.CatalogState{Nodes: map[string]*metapb.Node{}}
+	first, state.Nodes["first"] = startFakeLog(t)
+	second, state.Nodes["second"] = startFakeLog(t)
 	pool := rpc.NewPool()
 	t.Cleanup(pool.Close)
 	client = newClient(dependencies{
-		getSnapshot: func() *metastore.Snapshot { return snapshot },
+		getCatalogState: func() *metastore.CatalogState { return state },
 		connect: func(name string) (*grpc.ClientConn, error) {
-			return pool.Get(rpc.Identity{NodeName: name}, snapshot.Nodes[name].Address)
+			return pool.Get(rpc.Identity{NodeName: name}, state.Nodes[name].Address)
 		},
 		connectThroughRelay: func(_, _ string) (*grpc.ClientConn, error) { return nil, errors.ErrUnsupported },
 	})

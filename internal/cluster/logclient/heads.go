@@ -57,7 +57,7 @@ func (c *Client) ReadHeads(ctx context.Context, collection *metapb.Collection, r
 		case <-changed:
 			changed = askLeaders()
 		case <-ticker.C:
-			if c.getSnapshot().Dropped[collection.Id] {
+			if c.getCatalogState().Dropped[collection.Id] {
 				return ErrDropped
 			}
 			changed = askLeaders()

@@ -99,7 +99,7 @@ func (p *peer) watchLeaders(ctx context.Context, log logpb.LogClient) error {
 	}
 }
 
-// GetAliasesRevision returns the highest metastore.Snapshot.AliasesRevision that a log node has announced.
+// GetAliasesRevision returns the highest metastore.CatalogState.AliasesRevision that a log node has announced.
 func (c *Client) GetAliasesRevision() int64 { return int64(c.aliasesRevision.Load()) }
 
 // GetLeader returns the name of the last announced leader of a shard, or "" if there is none.

@@ -31,13 +31,13 @@ func (c *Client) getSourceLocked(group shard.GroupID) *peer {
 }
 
 // updateSources follows the links and zones of the log nodes.
-func (c *Client) updateSources(now time.Time, peers map[string]*peer, snapshot *metastore.Snapshot) {
+func (c *Client) updateSources(now time.Time, peers map[string]*peer, state *metastore.CatalogState) {
 	table := &c.subscriptions
 	table.mutex.Lock()
 	defer table.mutex.Unlock()
 	table.localSources = maps.Clone(peers)
 	maps.DeleteFunc(table.localSources, func(name string, p *peer) bool {
-		return c.zone == "" || snapshot.Nodes[name].Zone != c.zone || p.link.isBroken.Load()
+		return c.zone == "" || state.Nodes[name].Zone != c.zone || p.link.isBroken.Load()
 	})
 	maps.DeleteFunc(table.exclusionEnds, func(_ shard.GroupID, end time.Time) bool { return now.After(end) })
 	if len(table.exclusionEnds) > 0 {
@@ -46,7 +46,7 @@ func (c *Client) updateSources(now time.Time, peers map[string]*peer, snapshot *
 }
 
 func (c *Client) countCrossZoneSubscriptions() (count int) {
-	nodes := c.getSnapshot().Nodes
+	nodes := c.getCatalogState().Nodes
 	c.subscriptions.mutex.Lock()
 	defer c.subscriptions.mutex.Unlock()
 	for s := range c.subscriptions.open {

@@ -16,24 +16,24 @@ import (
 // sourceFixture is a client without goroutines. Node a leads its only group, and each node's zone is its name.
 type sourceFixture struct {
 	*Client
-	peers    map[string]*peer
-	snapshot *metastore.Snapshot
+	peers        map[string]*peer
+	catalogState *metastore.CatalogState
 }
 
 func newSourceFixture(zone string, inSyncFollowers, lateFollowers []string) *sourceFixture {
 	f := &sourceFixture{Client: &Client{retryNeeded: wait.NewSignal()}, peers: map[string]*peer{}}
-	f.zone, f.snapshot = zone, &metastore.Snapshot{Nodes: map[string]*metapb.Node{}}
+	f.zone, f.catalogState = zone, &metastore.CatalogState{Nodes: map[string]*metapb.Node{}}
 	for _, name := range []string{"a", "b", "c"} {
 		p := &peer{client: f.Client, name: name, link: &link{}}
 		p.subscriptions = subscriptionStream{peer: p, request: new(logpb.SubscribeRequest), queued: wait.NewSignal()}
 		p.subscriptions.startOnce.Do(func() {})
-		f.peers[name], f.snapshot.Nodes[name] = p, &metapb.Node{Zone: name}
+		f.peers[name], f.catalogState.Nodes[name] = p, &metapb.Node{Zone: name}
 	}
-	f.getSnapshot = func() *metastore.Snapshot { return f.snapshot }
+	f.getCatalogState = func() *metastore.CatalogState { return f.catalogState }
 	f.subscriptions.open = map[*Subscription]struct{}{}
 	f.leaders.leaders = map[shard.GroupID]leader{{}: {peer: f.peers["a"], inSyncFollowers: inSyncFollowers, lateFollowers: lateFollowers}}
 	f.subscriptions.exclusionEnds, f.subscriptions.attached = map[shard.GroupID]time.Time{}, map[uint64]*Subscription{}
-	f.updateSources(time.Now(), f.peers, f.snapshot)
+	f.updateSources(time.Now(), f.peers, f.catalogState)
 	return f
 }
 
@@ -58,7 +58,7 @@ func TestSourceIsALocalCandidateOrTheLeader(t *testing.T) {
 		if p := f.peers[test.brokenLink]; p != nil {
 			p.link.isBroken.Store(true)
 		}
-		f.updateSources(time.Now(), f.peers, f.snapshot)
+		f.updateSources(time.Now(), f.peers, f.catalogState)
 		require.Equal(t, test.expected, f.getSourceLocked(shard.GroupID{}).name, name)
 	}
 }

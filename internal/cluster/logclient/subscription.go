@@ -81,7 +81,7 @@ func (c *Client) Subscribe(collection *metapb.Collection, shardIndex uint32, aft
 	s := &Subscription{client: c, group: getGroupID(collection, shardIndex), shardIndex: shardIndex, consumer: consumer}
 	s.position.Store(afterPosition)
 	s.update(func() { c.subscriptions.open[s] = struct{}{} })
-	if c.getSnapshot().Dropped[collection.Id] {
+	if c.getCatalogState().Dropped[collection.Id] {
 		c.retryNeeded.Notify()
 	}
 	return s

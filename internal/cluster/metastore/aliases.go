@@ -19,7 +19,7 @@ const (
 )
 
 // ResolveName returns the collection that has name, or else the target of the alias with that name, or nil.
-func (s *Snapshot) ResolveName(name string) *metapb.Collection {
+func (s *CatalogState) ResolveName(name string) *metapb.Collection {
 	if collection := s.CollectionsByName[name]; collection != nil {
 		return collection
 	}
@@ -27,14 +27,14 @@ func (s *Snapshot) ResolveName(name string) *metapb.Collection {
 }
 
 // IsAliasTarget reports whether name is an alias that names the collection with collectionID, or did so earlier.
-func (s *Snapshot) IsAliasTarget(name string, collectionID uint64) bool {
+func (s *CatalogState) IsAliasTarget(name string, collectionID uint64) bool {
 	alias := s.Aliases[name]
 	return alias != nil && s.CollectionsByName[name] == nil &&
 		(slices.Contains(alias.TargetIds, collectionID) || s.ResolveName(name).GetId() == collectionID)
 }
 
 // CheckNotAlias returns ErrConflict if name is an alias.
-func (s *Snapshot) CheckNotAlias(name string) error {
+func (s *CatalogState) CheckNotAlias(name string) error {
 	if alias := s.Aliases[name]; alias != nil && s.CollectionsByName[name] == nil {
 		return fmt.Errorf("%w: %q is an alias of collection %q, expected the name of a collection", ErrConflict, name, alias.Collection)
 	}
@@ -42,7 +42,7 @@ func (s *Snapshot) CheckNotAlias(name string) error {
 }
 
 // checkNotAliasTarget returns ErrInUse if the calls through an alias would fail without the collection that has name.
-func (s *Snapshot) checkNotAliasTarget(name string) error {
+func (s *CatalogState) checkNotAliasTarget(name string) error {
 	for _, aliasName := range slices.Sorted(maps.Keys(s.Aliases)) {
 		if s.Aliases[aliasName].Collection == name {
 			return fmt.Errorf("%w: collection %q is the target of alias %q; switch or delete the alias first", ErrInUse, name, aliasName)
@@ -55,17 +55,17 @@ func (s *Snapshot) checkNotAliasTarget(name string) error {
 // has aliasName, or if the cluster can have no further alias.
 func (c *Catalog) SetAlias(ctx context.Context, aliasName, collectionName string) (target *metapb.Collection, err error) {
 	err = c.applyChange(ctx, func(next *change) error {
-		previous := next.basis.Aliases[aliasName]
-		switch target = next.basis.CollectionsByName[collectionName]; {
-		case next.basis.CollectionsByName[aliasName] != nil:
+		previous := next.readState.Aliases[aliasName]
+		switch target = next.readState.CollectionsByName[collectionName]; {
+		case next.readState.CollectionsByName[aliasName] != nil:
 			return fmt.Errorf("%w: %q is the name of a collection", ErrConflict, aliasName)
 		case target == nil:
 			return ErrNotFound
-		case previous == nil && len(next.basis.Aliases) >= MaxAliasCount:
+		case previous == nil && len(next.readState.Aliases) >= MaxAliasCount:
 			return fmt.Errorf("%w: the cluster has its limit of %d aliases", ErrConflict, MaxAliasCount)
 		}
 		targetIDs := slices.Clone(previous.GetTargetIds())
-		for _, added := range []*metapb.Collection{next.basis.ResolveName(aliasName), target} {
+		for _, added := range []*metapb.Collection{next.readState.ResolveName(aliasName), target} {
 			if added != nil {
 				targetIDs = append(slices.DeleteFunc(targetIDs, func(id uint64) bool { return id == added.Id }), added.Id)
 			}
@@ -82,7 +82,7 @@ func (c *Catalog) SetAlias(ctx context.Context, aliasName, collectionName string
 // DeleteAlias deletes an alias, if it exists.
 func (c *Catalog) DeleteAlias(ctx context.Context, name string) error {
 	return c.commitChange(ctx, func(next *change) error {
-		if next.basis.Aliases[name] != nil {
+		if next.readState.Aliases[name] != nil {
 			next.writes = append(next.writes, clientv3.OpDelete(aliasPrefix+name), clientv3.OpPut(aliasDeletionKey, ""))
 		}
 		return nil

@@ -14,7 +14,7 @@ import (
 // meta nodes are unreachable.
 type Catalog struct {
 	store   *Store
-	current atomic.Pointer[Snapshot]
+	current atomic.Pointer[CatalogState]
 	// entries is indexed by etcd key and belongs to the watch goroutine.
 	entries map[string]catalogEntry
 
@@ -34,34 +34,34 @@ type syncRead struct {
 // changes until the Store is closed.
 func (s *Store) OpenCatalog(ctx context.Context) (*Catalog, error) {
 	catalog := &Catalog{store: s, syncLock: semaphore.NewWeighted(1)}
-	catalog.current.Store(buildSnapshot(nil, 0))
+	catalog.current.Store(buildState(nil, 0))
 	s.etcd.background.Go(func() { s.etcd.followPrefix(s.etcd.lifetime, catalogPrefix, catalog) })
-	snapshot, err := catalog.WaitUntil(ctx, func(snapshot *Snapshot) bool { return snapshot.ClusterID != "" })
+	state, err := catalog.WaitUntil(ctx, func(state *CatalogState) bool { return state.ClusterID != "" })
 	if err != nil {
 		return nil, fmt.Errorf("wait for a bootstrapped cluster: %w", err)
 	}
-	if err := checkFeatureVersion(snapshot.FeatureVersion); err != nil {
+	if err := checkFeatureVersion(state.FeatureVersion); err != nil {
 		return nil, err
 	}
 	return catalog, nil
 }
 
-// Snapshot returns the latest state received. It costs one atomic load.
-func (c *Catalog) Snapshot() *Snapshot {
+// GetState returns the latest state received. It costs one atomic load.
+func (c *Catalog) GetState() *CatalogState {
 	return c.current.Load()
 }
 
-// Sync returns a snapshot that includes every change committed before the call. Later calls of
-// Snapshot return one at least as recent.
-func (c *Catalog) Sync(ctx context.Context) (*Snapshot, error) {
+// Sync returns a state that includes every change committed before the call. Later calls of
+// GetState return one at least as recent.
+func (c *Catalog) Sync(ctx context.Context) (*CatalogState, error) {
 	read, err := c.shareSyncRead(ctx)
 	if err != nil {
 		return nil, err
 	}
-	// Manifest commits advance the revision without a catalog event, so a snapshot may never reach the
+	// Manifest commits advance the revision without a catalog event, so a state may never reach the
 	// read's revision. Only deletions can follow the newest write, and each lowers the key count.
-	return c.WaitUntil(ctx, func(snapshot *Snapshot) bool {
-		return snapshot.Revision >= read.revision || snapshot.Revision >= read.lastWriteRevision && snapshot.keyCount == read.keyCount
+	return c.WaitUntil(ctx, func(state *CatalogState) bool {
+		return state.Revision >= read.revision || state.Revision >= read.lastWriteRevision && state.keyCount == read.keyCount
 	})
 }
 
@@ -78,7 +78,7 @@ func (c *Catalog) shareSyncRead(ctx context.Context) (syncRead, error) {
 	}
 	number := c.syncReadCount.Add(1)
 	// etcd filters before it sorts. Count includes the keys that it filters out.
-	options := append(clientv3.WithLastRev(), clientv3.WithKeysOnly(), clientv3.WithMinModRev(c.Snapshot().Revision+1))
+	options := append(clientv3.WithLastRev(), clientv3.WithKeysOnly(), clientv3.WithMinModRev(c.GetState().Revision+1))
 	newest, err := c.store.etcd.readRange(ctx, catalogPrefix, options...)
 	if err != nil {
 		return syncRead{}, err
@@ -93,15 +93,15 @@ func (c *Catalog) shareSyncRead(ctx context.Context) (syncRead, error) {
 	return c.lastSyncRead, nil
 }
 
-// WaitUntil returns the first snapshot, starting with the current one, that is seen to satisfy condition.
-func (c *Catalog) WaitUntil(ctx context.Context, condition func(*Snapshot) bool) (*Snapshot, error) {
+// WaitUntil returns the first state, starting with the current one, that is seen to satisfy condition.
+func (c *Catalog) WaitUntil(ctx context.Context, condition func(*CatalogState) bool) (*CatalogState, error) {
 	for {
-		snapshot := c.Snapshot()
-		if condition(snapshot) {
-			return snapshot, nil
+		state := c.GetState()
+		if condition(state) {
+			return state, nil
 		}
 		select {
-		case <-snapshot.Changed():
+		case <-state.Changed():
 		case <-ctx.Done():
 			return nil, ctx.Err()
 		case <-c.store.etcd.lifetime.Done():
@@ -115,7 +115,7 @@ func (c *Catalog) applyListing(pairs []*mvccpb.KeyValue, revision int64) {
 	for _, pair := range pairs {
 		c.putEntry(pair)
 	}
-	c.publishSnapshot(revision)
+	c.publishState(revision)
 }
 
 func (c *Catalog) applyEvents(events []*clientv3.Event, revision int64) {
@@ -126,7 +126,7 @@ func (c *Catalog) applyEvents(events []*clientv3.Event, revision int64) {
 			c.putEntry(event.Kv)
 		}
 	}
-	c.publishSnapshot(revision)
+	c.publishState(revision)
 }
 
 func (c *Catalog) putEntry(pair *mvccpb.KeyValue) {
@@ -139,7 +139,7 @@ func (c *Catalog) putEntry(pair *mvccpb.KeyValue) {
 	c.entries[key] = entry
 }
 
-func (c *Catalog) publishSnapshot(revision int64) {
+func (c *Catalog) publishState(revision int64) {
 	c.store.etcd.endpoints.membersMayDiffer.Store(true)
-	close(c.current.Swap(buildSnapshot(c.entries, revision)).changed)
+	close(c.current.Swap(buildState(c.entries, revision)).changed)
 }

@@ -23,20 +23,20 @@ func createCollection(t *testing.T, server *metatest.Server, name string) *metap
 	return collection
 }
 
-func syncCatalog(t *testing.T, server *metatest.Server) *metastore.Snapshot {
+func syncCatalog(t *testing.T, server *metatest.Server) *metastore.CatalogState {
 	t.Helper()
-	snapshot, err := server.Catalog.Sync(t.Context())
+	state, err := server.Catalog.Sync(t.Context())
 	require.NoError(t, err)
-	return snapshot
+	return state
 }
 
-func waitForCatalog(t *testing.T, catalog *metastore.Catalog, condition func(*metastore.Snapshot) bool) *metastore.Snapshot {
+func waitForCatalog(t *testing.T, catalog *metastore.Catalog, condition func(*metastore.CatalogState) bool) *metastore.CatalogState {
 	t.Helper()
 	ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
 	defer cancel()
-	snapshot, err := catalog.WaitUntil(ctx, condition)
+	state, err := catalog.WaitUntil(ctx, condition)
 	require.NoError(t, err)
-	return snapshot
+	return state
 }
 
 func openEtcdClient(t *testing.T, server *metatest.Server) *clientv3.Client {
@@ -83,9 +83,9 @@ func TestDropReservesTheNameUntilCompleted(t *testing.T) {
 	recreated := createCollection(t, server, "photos")
 	require.NotEqual(t, dropped.Id, recreated.Id)
 	require.ErrorIs(t, server.Store.CompleteDrop(t.Context(), pending, dropped), metastore.ErrConflict, "a late repetition")
-	snapshot := syncCatalog(t, server)
-	require.Equal(t, recreated.Id, snapshot.CollectionsByName["photos"].Id)
-	require.True(t, snapshot.Dropped[dropped.Id])
+	state := syncCatalog(t, server)
+	require.Equal(t, recreated.Id, state.CollectionsByName["photos"].Id)
+	require.True(t, state.Dropped[dropped.Id])
 }
 
 func TestSyncSeesWritesAndDeletionsFollowedByOtherRevisions(t *testing.T) {
@@ -113,27 +113,27 @@ func TestRegisterNodeReplacesALostLease(t *testing.T) {
 	server := metatest.Start(t)
 	store := server.OpenStore(t)
 	store.RegisterNode(t.Context(), &metapb.Node{Name: "log-0", Address: "127.0.0.1:1"})
-	waitForCatalog(t, server.Catalog, func(s *metastore.Snapshot) bool { return s.LiveNodes["log-0"] })
+	waitForCatalog(t, server.Catalog, func(s *metastore.CatalogState) bool { return s.LiveNodes["log-0"] })
 
 	client := openEtcdClient(t, server)
 	leases, err := client.Leases(t.Context())
 	require.NoError(t, err)
 	revocation, err := client.Revoke(t.Context(), leases.Leases[0].ID)
 	require.NoError(t, err)
-	waitForCatalog(t, server.Catalog, func(s *metastore.Snapshot) bool {
+	waitForCatalog(t, server.Catalog, func(s *metastore.CatalogState) bool {
 		return s.LiveNodes["log-0"] && s.Revision > revocation.Header.Revision
 	})
 
 	store.Close()
-	snapshot := waitForCatalog(t, server.Catalog, func(s *metastore.Snapshot) bool { return !s.LiveNodes["log-0"] })
-	require.Equal(t, "127.0.0.1:1", snapshot.Nodes["log-0"].Address)
+	state := waitForCatalog(t, server.Catalog, func(s *metastore.CatalogState) bool { return !s.LiveNodes["log-0"] })
+	require.Equal(t, "127.0.0.1:1", state.Nodes["log-0"].Address)
 }
 
 func TestRegisterNodeRestoresItsRecordAfterADuplicateExits(t *testing.T) {
 	t.Parallel()
 	server := metatest.Start(t)
 	waitForAddress := func(address string) {
-		waitForCatalog(t, server.Catalog, func(s *metastore.Snapshot) bool { return s.LiveNodes["a"] && s.Nodes["a"].Address == address })
+		waitForCatalog(t, server.Catalog, func(s *metastore.CatalogState) bool { return s.LiveNodes["a"] && s.Nodes["a"].Address == address })
 	}
 	server.Store.RegisterNode(t.Context(), &metapb.Node{Name: "a", Address: "original"})
 	waitForAddress("original")
@@ -150,19 +150,19 @@ func TestElectionFencesThePreviousCoordinator(t *testing.T) {
 	collection := createCollection(t, server, "photos")
 	firstStore := server.OpenStore(t)
 	firstStore.RegisterNode(t.Context(), &metapb.Node{Name: "meta-0"})
-	basis := waitForCatalog(t, server.Catalog, func(s *metastore.Snapshot) bool { return s.LiveNodes["meta-0"] })
-	require.NoError(t, server.Store.ElectCoordinator(t.Context(), basis, "meta-0"))
-	basis = syncCatalog(t, server)
-	require.ErrorIs(t, server.Store.ElectCoordinator(t.Context(), basis, "meta-1"), metastore.ErrConflict, "meta-0 is live")
+	readState := waitForCatalog(t, server.Catalog, func(s *metastore.CatalogState) bool { return s.LiveNodes["meta-0"] })
+	require.NoError(t, server.Store.ElectCoordinator(t.Context(), readState, "meta-0"))
+	readState = syncCatalog(t, server)
+	require.ErrorIs(t, server.Store.ElectCoordinator(t.Context(), readState, "meta-1"), metastore.ErrConflict, "meta-0 is live")
 
 	firstStore.Close()
-	basis = waitForCatalog(t, server.Catalog, func(s *metastore.Snapshot) bool { return !s.LiveNodes["meta-0"] })
-	require.NoError(t, server.Store.ElectCoordinator(t.Context(), basis, "meta-1"))
-	require.ErrorIs(t, server.Store.ElectCoordinator(t.Context(), basis, "meta-2"), metastore.ErrConflict)
-	require.ErrorIs(t, server.Store.PutPlacement(t.Context(), basis, collection.Id, &metapb.Placement{}), metastore.ErrConflict)
+	readState = waitForCatalog(t, server.Catalog, func(s *metastore.CatalogState) bool { return !s.LiveNodes["meta-0"] })
+	require.NoError(t, server.Store.ElectCoordinator(t.Context(), readState, "meta-1"))
+	require.ErrorIs(t, server.Store.ElectCoordinator(t.Context(), readState, "meta-2"), metastore.ErrConflict)
+	require.ErrorIs(t, server.Store.PutPlacement(t.Context(), readState, collection.Id, &metapb.Placement{}), metastore.ErrConflict)
 }
 
-func TestPutPlacementStoresTheLargestCollectionAndRefusesAStaleBasis(t *testing.T) {
+func TestPutPlacementStoresTheLargestCollectionAndRefusesAStaleReadState(t *testing.T) {
 	t.Parallel()
 	server := metatest.Start(t)
 	collection := createCollection(t, server, "photos")
@@ -175,9 +175,9 @@ func TestPutPlacementStoresTheLargestCollectionAndRefusesAStaleBasis(t *testing.
 		placement.Groups = append(placement.Groups, &metapb.GroupPlacement{InitialNodes: names, Nodes: names})
 		placement.Shards = append(placement.Shards, &metapb.ShardPlacement{FlushNode: names[0], QueryNodes: names[1:]})
 	}
-	basis := syncCatalog(t, server)
-	require.NoError(t, server.Store.PutPlacement(t.Context(), basis, collection.Id, placement))
-	require.ErrorIs(t, server.Store.PutPlacement(t.Context(), basis, collection.Id, &metapb.Placement{}), metastore.ErrConflict)
+	readState := syncCatalog(t, server)
+	require.NoError(t, server.Store.PutPlacement(t.Context(), readState, collection.Id, placement))
+	require.ErrorIs(t, server.Store.PutPlacement(t.Context(), readState, collection.Id, &metapb.Placement{}), metastore.ErrConflict)
 	require.True(t, placement.EqualVT(syncCatalog(t, server).Placements[collection.Id]))
 }
 
@@ -194,10 +194,10 @@ func TestConcurrentSyncsSeeTheirOwnWrites(t *testing.T) {
 				if _, err := client.Do(t.Context(), operation); err != nil {
 					return err
 				}
-				if snapshot, err := server.Catalog.Sync(t.Context()); err != nil {
+				if state, err := server.Catalog.Sync(t.Context()); err != nil {
 					return err
-				} else if snapshot.LiveNodes[name] != (round%2 == 0) {
-					return fmt.Errorf("snapshot at revision %d lacks write %d of %s", snapshot.Revision, round, name)
+				} else if state.LiveNodes[name] != (round%2 == 0) {
+					return fmt.Errorf("snapshot at revision %d lacks write %d of %s", state.Revision, round, name)
 				}
 			}
 			return nil

@@ -18,10 +18,10 @@ var errNameReserved = errors.New("the name is reserved for a dropped collection"
 
 // change collects the writes of one decision.
 type change struct {
-	// basis is the catalog that the writes are applied to.
-	basis  *Snapshot
-	writes []clientv3.Op
-	err    error
+	// readState is the catalog that the writes are applied to.
+	readState *CatalogState
+	writes    []clientv3.Op
+	err       error
 }
 
 func (c *change) putMessage(key string, message interface{ MarshalVT() ([]byte, error) }) {
@@ -40,17 +40,17 @@ func (c *Catalog) applyChange(ctx context.Context, decide func(*change) error) e
 }
 
 // commitChange commits the writes of decide unless the collections, aliases, snapshots or restores have changed since its
-// basis, in which case it calls decide again. That change may be its own, so decide must recognize its result. When it
+// readState, in which case it calls decide again. That change may be its own, so decide must recognize its result. When it
 // returns nil, the catalog shows the result.
 func (c *Catalog) commitChange(ctx context.Context, decide func(*change) error) error {
 	for {
-		basis, err := c.Sync(ctx)
+		readState, err := c.Sync(ctx)
 		if err != nil {
 			return err
 		}
-		next := &change{basis: basis}
+		next := &change{readState: readState}
 		if err = decide(next); errors.Is(err, errNameReserved) {
-			if _, waitErr := c.WaitUntil(ctx, func(current *Snapshot) bool { return current != basis }); waitErr != nil {
+			if _, waitErr := c.WaitUntil(ctx, func(current *CatalogState) bool { return current != readState }); waitErr != nil {
 				return fmt.Errorf("%w: %w", err, waitErr)
 			}
 			continue
@@ -58,11 +58,11 @@ func (c *Catalog) commitChange(ctx context.Context, decide func(*change) error) 
 		if err = errors.Join(err, next.err); err != nil || len(next.writes) == 0 {
 			return err
 		}
-		conditions := []clientv3.Cmp{requireNoWriteAfter(recoveryKey, basis.Revision)}
-		for _, prefix := range []string{collectionPrefix, aliasPrefix, tombstonePrefix, freezePrefix} {
-			conditions = append(conditions, requireNoWriteAfter(prefix, basis.Revision).WithPrefix())
+		conditions := []clientv3.Cmp{requireNoWriteAfter(recoveryKey, readState.Revision)}
+		for _, prefix := range []string{collectionPrefix, aliasPrefix, tombstonePrefix, recoveryFencePrefix} {
+			conditions = append(conditions, requireNoWriteAfter(prefix, readState.Revision).WithPrefix())
 		}
-		if basis.FeatureVersion >= feature.Version2 {
+		if readState.FeatureVersion >= feature.Version2 {
 			next.writes = append(next.writes, clientv3.OpPut(recoveryKey, ""))
 		}
 		response, err := c.store.etcd.commitTransaction(ctx, transaction{conditions: conditions, onSuccess: next.writes})
@@ -70,7 +70,7 @@ func (c *Catalog) commitChange(ctx context.Context, decide func(*change) error) 
 			return err
 		}
 		if response.Succeeded {
-			_, err := c.WaitUntil(ctx, func(current *Snapshot) bool { return current.Revision >= response.Header.Revision })
+			_, err := c.WaitUntil(ctx, func(current *CatalogState) bool { return current.Revision >= response.Header.Revision })
 			return err
 		}
 	}

@@ -17,7 +17,7 @@ import (
 const incompleteSnapshotLifetime = 2 * time.Minute
 
 // ListCollectionSnapshots returns the snapshots that satisfy isSelected, oldest first.
-func (s *Snapshot) ListCollectionSnapshots(isSelected func(*metapb.CollectionSnapshot) bool) (records []*metapb.CollectionSnapshot) {
+func (s *CatalogState) ListCollectionSnapshots(isSelected func(*metapb.CollectionSnapshot) bool) (records []*metapb.CollectionSnapshot) {
 	for _, record := range s.CollectionSnapshots {
 		if isSelected(record) {
 			records = append(records, record)
@@ -30,19 +30,19 @@ func (s *Snapshot) ListCollectionSnapshots(isSelected func(*metapb.CollectionSna
 }
 
 // ListSnapshotsByName returns the snapshots of all collections that have had collectionName, oldest first.
-func (s *Snapshot) ListSnapshotsByName(collectionName string) []*metapb.CollectionSnapshot {
+func (s *CatalogState) ListSnapshotsByName(collectionName string) []*metapb.CollectionSnapshot {
 	return s.ListCollectionSnapshots(func(record *metapb.CollectionSnapshot) bool { return record.GetSchema().Name == collectionName })
 }
 
 // ListSnapshotsByID returns the snapshots of one collection, oldest first.
-func (s *Snapshot) ListSnapshotsByID(collectionID uint64) []*metapb.CollectionSnapshot {
+func (s *CatalogState) ListSnapshotsByID(collectionID uint64) []*metapb.CollectionSnapshot {
 	return s.ListCollectionSnapshots(func(record *metapb.CollectionSnapshot) bool { return record.GetSchema().Id == collectionID })
 }
 
-// FindCollectionSnapshot returns a complete snapshot or that of a closed collection, or else ErrNotFound.
-func (s *Snapshot) FindCollectionSnapshot(collectionName, name string) (*metapb.CollectionSnapshot, error) {
+// FindCollectionSnapshot returns a complete snapshot or that of a soft-deleted collection, or else ErrNotFound.
+func (s *CatalogState) FindCollectionSnapshot(collectionName, name string) (*metapb.CollectionSnapshot, error) {
 	for _, record := range s.ListSnapshotsByName(collectionName) {
-		if record.Name == name && (record.IsComplete || record.ClosesCollection()) {
+		if record.Name == name && (record.IsComplete || record.SoftDeletesCollection()) {
 			return record, nil
 		}
 	}
@@ -50,7 +50,7 @@ func (s *Snapshot) FindCollectionSnapshot(collectionName, name string) (*metapb.
 }
 
 // ListSnapshots reads the snapshots of a collection linearizably.
-func (r Recovery) ListSnapshots(ctx context.Context, collectionID uint64) ([]*metapb.CollectionSnapshot, error) {
+func (r SnapshotStore) ListSnapshots(ctx context.Context, collectionID uint64) ([]*metapb.CollectionSnapshot, error) {
 	current, err := r.Sync(ctx)
 	if err != nil {
 		return nil, err
@@ -62,8 +62,8 @@ func (c *change) putSnapshot(record *metapb.CollectionSnapshot) {
 	c.putMessage(formatSnapshotKey(record.GetSchema().Name, record.Id), record)
 }
 
-func (s *Snapshot) checkLive(collectionID uint64) error {
-	if s.Collections[collectionID] == nil || s.Closed[collectionID] {
+func (s *CatalogState) checkLive(collectionID uint64) error {
+	if s.Collections[collectionID] == nil || s.SoftDeleted[collectionID] {
 		return fmt.Errorf("collection %s: %w", shard.FormatCollectionID(collectionID), ErrNotFound)
 	}
 	return nil
@@ -71,7 +71,7 @@ func (s *Snapshot) checkLive(collectionID uint64) error {
 
 // CheckSnapshotLimit returns ErrConflict if a collection name has no room for requested. The snapshots of running backups
 // are counted separately, so that the others cannot stop a backup.
-func (s *Snapshot) CheckSnapshotLimit(collectionName string, requested *metapb.CollectionSnapshot) error {
+func (s *CatalogState) CheckSnapshotLimit(collectionName string, requested *metapb.CollectionSnapshot) error {
 	count := len(s.ListCollectionSnapshots(func(record *metapb.CollectionSnapshot) bool {
 		return record.GetSchema().Name == collectionName && isBackupSnapshot(record) == isBackupSnapshot(requested)
 	}))
@@ -97,20 +97,20 @@ func isSameRequest(stored, requested *metapb.CollectionSnapshot) bool {
 // BeginSnapshot stores an incomplete snapshot with the name, kind, creation time, retention and request ID of requested, and returns
 // it. It replaces an incomplete one with that name or request ID. If a complete one has the request ID, it returns that one.
 // It returns ErrRequestReused if a snapshot of the collection's name has the request ID, but came from another request.
-func (r Recovery) BeginSnapshot(ctx context.Context, collectionID uint64, requested *metapb.CollectionSnapshot) (record *metapb.CollectionSnapshot, err error) {
+func (r SnapshotStore) BeginSnapshot(ctx context.Context, collectionID uint64, requested *metapb.CollectionSnapshot) (record *metapb.CollectionSnapshot, err error) {
 	id := NewCollectionID()
 	err = r.applyChange(ctx, func(next *change) error {
-		if record = next.basis.CollectionSnapshots[id]; record != nil {
+		if record = next.readState.CollectionSnapshots[id]; record != nil {
 			return nil
 		}
-		if err := next.basis.checkLive(collectionID); err != nil {
+		if err := next.readState.checkLive(collectionID); err != nil {
 			return err
 		}
 		record = requested.CloneVT()
-		record.Id, record.Settings, record.ExpireUnixMs = id, next.basis.getSettings(collectionID), r.store.readWallClock().Add(incompleteSnapshotLifetime).UnixMilli()
+		record.Id, record.Settings, record.ExpireUnixMs = id, next.readState.getSettings(collectionID), r.store.readWallClock().Add(incompleteSnapshotLifetime).UnixMilli()
 		schema := record.GetSchema()
 		schema.InitialPositions = nil
-		others := next.basis.ListSnapshotsByName(schema.Name)
+		others := next.readState.ListSnapshotsByName(schema.Name)
 		if index := slices.IndexFunc(others, func(other *metapb.CollectionSnapshot) bool { return other.RequestId == record.RequestId }); index >= 0 {
 			if first := others[index]; !isSameRequest(first, record) {
 				return fmt.Errorf("%w %.64q was already used for snapshot %q of collection ID %s, with another name, retention or collection ID",
@@ -123,27 +123,27 @@ func (r Recovery) BeginSnapshot(ctx context.Context, collectionID uint64, reques
 		for _, other := range others {
 			switch {
 			case other.RequestId != record.RequestId && other.Name != record.Name:
-			case other.IsComplete || other.ClosesCollection():
+			case other.IsComplete || other.SoftDeletesCollection():
 				return fmt.Errorf("%w: collection %q already has a snapshot %q", ErrConflict, schema.Name, record.Name)
 			default:
 				next.deleteKey(formatSnapshotKey(schema.Name, other.Id))
 			}
 		}
 		next.putSnapshot(record)
-		return next.basis.CheckSnapshotLimit(schema.Name, record)
+		return next.readState.CheckSnapshotLimit(schema.Name, record)
 	})
 	return record, err
 }
 
 // CompleteSnapshot stores the size and the expiry of a snapshot whose document is in the bucket, and for a drop the collection's
 // tombstone. It returns ErrNotFound if the snapshot was deleted, or if its collection lost its manifests before.
-func (r Recovery) CompleteSnapshot(ctx context.Context, completed *metapb.CollectionSnapshot) error {
+func (r SnapshotStore) CompleteSnapshot(ctx context.Context, completed *metapb.CollectionSnapshot) error {
 	return r.applyChange(ctx, func(next *change) error {
-		stored := next.basis.CollectionSnapshots[completed.Id]
+		stored := next.readState.CollectionSnapshots[completed.Id]
 		if stored == nil {
 			return fmt.Errorf("snapshot %q was deleted before it was complete: %w", completed.Name, ErrNotFound)
 		}
-		if !stored.IsComplete && next.basis.Dropped[stored.GetSchema().Id] {
+		if !stored.IsComplete && next.readState.Dropped[stored.GetSchema().Id] {
 			return fmt.Errorf("the collection of snapshot %q was dropped before it was complete: %w", completed.Name, ErrNotFound)
 		}
 		record := stored.CloneVT()
@@ -155,7 +155,7 @@ func (r Recovery) CompleteSnapshot(ctx context.Context, completed *metapb.Collec
 		if record.GetSchema().InitialPositions = nil; !record.EqualVT(stored) {
 			next.putSnapshot(record)
 		}
-		if stored.ClosesCollection() {
+		if stored.SoftDeletesCollection() {
 			return r.addTombstone(ctx, next, stored.GetSchema())
 		}
 		return nil
@@ -163,27 +163,27 @@ func (r Recovery) CompleteSnapshot(ctx context.Context, completed *metapb.Collec
 }
 
 // DeleteSnapshot deletes a snapshot, if it exists. Flush nodes then delete the objects that only it needed.
-func (r Recovery) DeleteSnapshot(ctx context.Context, snapshotID uint64) error {
+func (r SnapshotStore) DeleteSnapshot(ctx context.Context, snapshotID uint64) error {
 	return r.applyChange(ctx, func(next *change) error {
-		if record := next.basis.CollectionSnapshots[snapshotID]; record != nil {
+		if record := next.readState.CollectionSnapshots[snapshotID]; record != nil {
 			return r.removeSnapshot(ctx, next, record)
 		}
 		return nil
 	})
 }
 
-func (r Recovery) removeSnapshot(ctx context.Context, next *change, record *metapb.CollectionSnapshot) error {
+func (r SnapshotStore) removeSnapshot(ctx context.Context, next *change, record *metapb.CollectionSnapshot) error {
 	next.deleteKey(formatSnapshotKey(record.GetSchema().Name, record.Id))
-	if record.ClosesCollection() {
+	if record.SoftDeletesCollection() {
 		return r.addTombstone(ctx, next, record.GetSchema())
 	}
 	return nil
 }
 
 // removeSnapshots removes as many of records as one transaction has room for.
-func (r Recovery) removeSnapshots(ctx context.Context, next *change, records []*metapb.CollectionSnapshot) error {
+func (r SnapshotStore) removeSnapshots(ctx context.Context, next *change, records []*metapb.CollectionSnapshot) error {
 	for _, record := range records[:min(len(records), maxBatchSize)] {
-		if err := r.removeSnapshot(ctx, next, record); err != nil || record.ClosesCollection() {
+		if err := r.removeSnapshot(ctx, next, record); err != nil || record.SoftDeletesCollection() {
 			return err
 		}
 	}
@@ -191,13 +191,13 @@ func (r Recovery) removeSnapshots(ctx context.Context, next *change, records []*
 }
 
 // SetSchedule replaces the snapshot schedule of a collection. A nil schedule removes it.
-func (r Recovery) SetSchedule(ctx context.Context, collectionID uint64, schedule *metapb.SnapshotSchedule) error {
+func (r SnapshotStore) SetSchedule(ctx context.Context, collectionID uint64, schedule *metapb.SnapshotSchedule) error {
 	return r.applyChange(ctx, func(next *change) error {
 		if key := formatCollectionKey(schedulePrefix, collectionID); schedule == nil {
 			next.deleteKey(key)
 		} else {
 			next.putMessage(key, schedule)
 		}
-		return next.basis.checkLive(collectionID)
+		return next.readState.checkLive(collectionID)
 	})
 }

@@ -13,9 +13,9 @@ import (
 )
 
 // Admission checks a new collection against the catalog that it is added to, and may complete its schema. Nil admits all.
-type Admission func(catalog *Snapshot, schema *metapb.Collection) error
+type Admission func(catalog *CatalogState, schema *metapb.Collection) error
 
-func (a Admission) admitSchema(catalog *Snapshot, schema *metapb.Collection) error {
+func (a Admission) admitSchema(catalog *CatalogState, schema *metapb.Collection) error {
 	if a == nil {
 		return nil
 	}
@@ -29,22 +29,22 @@ func (a Admission) admitSchema(catalog *Snapshot, schema *metapb.Collection) err
 func (c *Catalog) CreateCollection(ctx context.Context, schema *metapb.Collection, admission Admission) (stored *metapb.Collection, err error) {
 	id := NewCollectionID()
 	err = c.commitChange(ctx, func(next *change) error {
-		if next.basis.Collections[id] != nil || next.basis.Dropped[id] {
+		if next.readState.Collections[id] != nil || next.readState.Dropped[id] {
 			return nil
 		}
-		if existing := next.basis.CollectionsByName[schema.Name]; existing != nil {
+		if existing := next.readState.CollectionsByName[schema.Name]; existing != nil {
 			stored = existing
 			return checkSameSchema(existing, schema)
 		}
-		if err := next.basis.CheckNotAlias(schema.Name); err != nil {
+		if err := next.readState.CheckNotAlias(schema.Name); err != nil {
 			return err
 		}
-		if next.basis.nameHolders[schema.Name] != 0 {
+		if next.readState.nameHolders[schema.Name] != 0 {
 			return errNameReserved
 		}
 		stored = schema.CloneVT()
-		stored.Id, stored.KeyHashSecret = id, next.basis.GenerateKeyHashSecret()
-		if err := admission.admitSchema(next.basis, stored); err != nil {
+		stored.Id, stored.KeyHashSecret = id, next.readState.GenerateKeyHashSecret()
+		if err := admission.admitSchema(next.readState, stored); err != nil {
 			return err
 		}
 		if stored.LogGroupCount == 0 || stored.LogGroupCount > stored.ShardCount {
@@ -75,7 +75,7 @@ func requireNotDropped(collectionID uint64) clientv3.Cmp {
 	return requireAbsent(formatCollectionKey(tombstonePrefix, collectionID))
 }
 
-func requireNotClosed(collection *metapb.Collection) clientv3.Cmp {
+func requireNotSoftDeleted(collection *metapb.Collection) clientv3.Cmp {
 	return requireAbsent(formatSnapshotKey(collection.Name, collection.Id))
 }
 
@@ -124,7 +124,7 @@ func (s *Store) DropCollection(ctx context.Context, name string, expectedID uint
 // buildDropOperations returns the write of a tombstone and the deletions that accompany it.
 func buildDropOperations(collectionID uint64) []clientv3.Op {
 	operations := []clientv3.Op{clientv3.OpPut(formatCollectionKey(tombstonePrefix, collectionID), "")}
-	for _, prefix := range []string{manifestPrefix, fencePrefix, freezePrefix, indexPrefix, recordedPrefix, schedulePrefix, restorePrefix, restoreSourcePrefix} {
+	for _, prefix := range []string{manifestPrefix, fencePrefix, recoveryFencePrefix, indexPrefix, recordedPrefix, schedulePrefix, restorePrefix, restoreSourcePrefix} {
 		operations = append(operations, clientv3.OpDelete(formatCollectionKey(prefix, collectionID), clientv3.WithPrefix()))
 	}
 	return operations

@@ -18,17 +18,17 @@ import (
 // It returns ErrNotFound for an unknown node, and ErrConflict if too few live nodes of its role would remain.
 func (c *Catalog) DrainNode(ctx context.Context, name string) (assignmentCount int, err error) {
 	for {
-		snapshot, err := c.Sync(ctx)
+		state, err := c.Sync(ctx)
 		if err != nil {
 			return 0, err
 		}
-		if snapshot.Draining[name] {
-			return placement.CountAssignments(snapshot.Placements)[name], c.store.removeEtcdMember(ctx, name)
+		if state.Draining[name] {
+			return placement.CountAssignments(state.Placements)[name], c.store.removeEtcdMember(ctx, name)
 		}
-		if err := checkDrainable(snapshot, name); err != nil {
+		if err := checkDrainable(state, name); err != nil {
 			return 0, err
 		}
-		err = c.store.commitDecision(ctx, snapshot, nil, clientv3.OpPut(drainPrefix+name, ""))
+		err = c.store.commitDecision(ctx, state, nil, clientv3.OpPut(drainPrefix+name, ""))
 		if err != nil && !errors.Is(err, ErrConflict) {
 			return 0, err
 		}
@@ -37,11 +37,11 @@ func (c *Catalog) DrainNode(ctx context.Context, name string) (assignmentCount i
 
 // CancelDrain returns a node to service. It returns ErrNotFound for an unknown node.
 func (c *Catalog) CancelDrain(ctx context.Context, name string) error {
-	snapshot, err := c.Sync(ctx)
+	state, err := c.Sync(ctx)
 	if err != nil {
 		return err
 	}
-	if snapshot.Nodes[name] == nil && !snapshot.Draining[name] {
+	if state.Nodes[name] == nil && !state.Draining[name] {
 		return newNodeNotFoundError(name)
 	}
 	_, err = c.store.etcd.commitTransaction(ctx, transaction{onSuccess: []clientv3.Op{clientv3.OpDelete(drainPrefix + name)}})
@@ -58,16 +58,16 @@ func newNodeNotFoundError(name string) error {
 	return fmt.Errorf("node %.128q: %w", name, ErrNotFound)
 }
 
-func checkDrainable(snapshot *Snapshot, name string) error {
-	role := snapshot.Nodes[name].GetRole()
+func checkDrainable(state *CatalogState, name string) error {
+	role := state.Nodes[name].GetRole()
 	if role == "" {
 		return newNodeNotFoundError(name)
 	}
 	remainingCount, liveCount := 0, 0
-	for otherName, other := range snapshot.Nodes {
-		if other.Role == role && otherName != name && !snapshot.Draining[otherName] {
+	for otherName, other := range state.Nodes {
+		if other.Role == role && otherName != name && !state.Draining[otherName] {
 			remainingCount++
-			if snapshot.LiveNodes[otherName] {
+			if state.LiveNodes[otherName] {
 				liveCount++
 			}
 		}
@@ -77,7 +77,7 @@ func checkDrainable(snapshot *Snapshot, name string) error {
 	case metapb.RoleMeta:
 		requiredCount = remainingCount/2 + 1
 	case metapb.RoleLog:
-		for _, placement := range snapshot.Placements {
+		for _, placement := range state.Placements {
 			requiredCount = max(requiredCount, len(placement.Groups[0].Nodes))
 		}
 	}

@@ -20,7 +20,7 @@ const expiryClockWriteInterval = time.Minute
 // clock is a stored duration, to which a node adds only the monotonic time since it saw the stored value. That clock can be
 // late but never early, and it stops while no flush node runs (journal/catalog-transactions.md).
 type Expirer struct {
-	recovery           Recovery
+	snapshotStore      SnapshotStore
 	readMonotonicClock func() time.Duration
 
 	mutex sync.Mutex
@@ -32,9 +32,9 @@ type Expirer struct {
 type clockReading struct{ value, monotonicTime time.Duration }
 
 // NewExpirer performs no I/O.
-func NewExpirer(recovery Recovery) *Expirer {
+func NewExpirer(snapshotStore SnapshotStore) *Expirer {
 	origin := time.Now()
-	return &Expirer{recovery: recovery, readMonotonicClock: func() time.Duration { return time.Since(origin) }, stored: clockReading{value: -1}}
+	return &Expirer{snapshotStore: snapshotStore, readMonotonicClock: func() time.Duration { return time.Since(origin) }, stored: clockReading{value: -1}}
 }
 
 // recordReading keeps the highest value, with the earliest time at which it is known.
@@ -47,7 +47,7 @@ func (e *Expirer) recordReading(reading clockReading) clockReading {
 	return e.stored
 }
 
-func (e *Expirer) readClock(catalog *Snapshot) clockReading {
+func (e *Expirer) readClock(catalog *CatalogState) clockReading {
 	now := e.readMonotonicClock()
 	stored := e.recordReading(clockReading{catalog.expiryClock, now})
 	return clockReading{stored.value + now - stored.monotonicTime, now}
@@ -55,20 +55,20 @@ func (e *Expirer) readClock(catalog *Snapshot) clockReading {
 
 // HasWork reports whether DeleteExpired would change catalog. Every flush node must call it with each catalog, so that
 // it can continue the clock of another.
-func (e *Expirer) HasWork(catalog *Snapshot) bool {
+func (e *Expirer) HasWork(catalog *CatalogState) bool {
 	work := catalog.planExpiry(e.readClock(catalog).value)
 	return work.expiredRestore != nil || len(work.expiredSnapshots) > 0 || work.needsClockWrite
 }
 
 // DeleteExpired deletes the expired snapshots, abandons the expired restores, and starts the timers of new ones.
 func (e *Expirer) DeleteExpired(ctx context.Context) error {
-	for e.HasWork(e.recovery.Snapshot()) {
+	for e.HasWork(e.snapshotStore.GetState()) {
 		var reading clockReading
 		var work expiryWork
-		if err := e.recovery.applyChange(ctx, func(next *change) error {
-			reading = e.readClock(next.basis)
-			reading.value = max(reading.value, next.basis.expiryClock+1)
-			work = next.basis.planExpiry(reading.value)
+		if err := e.snapshotStore.applyChange(ctx, func(next *change) error {
+			reading = e.readClock(next.readState)
+			reading.value = max(reading.value, next.readState.expiryClock+1)
+			work = next.readState.planExpiry(reading.value)
 			return e.addWork(ctx, next, work, reading.value)
 		}); err != nil {
 			return err
@@ -99,14 +99,14 @@ func (e *Expirer) addWork(ctx context.Context, next *change, work expiryWork, no
 	case work.expiredRestore != nil:
 		next.writes = buildDropOperations(work.expiredRestore.GetSchema().Id)
 	case len(work.expiredSnapshots) > 0:
-		return e.recovery.removeSnapshots(ctx, next, work.expiredSnapshots)
+		return e.snapshotStore.removeSnapshots(ctx, next, work.expiredSnapshots)
 	}
 	return nil
 }
 
 // getLifetime returns the duration of the timer of a record that expires.
 func getLifetime(record *metapb.CollectionSnapshot) time.Duration {
-	if !record.IsComplete && !record.ClosesCollection() {
+	if !record.IsComplete && !record.SoftDeletesCollection() {
 		return incompleteSnapshotLifetime
 	}
 	return time.Duration(cmp.Or(record.RetentionMs, record.ExpireUnixMs-record.CreateUnixMs)) * time.Millisecond
@@ -121,7 +121,7 @@ type expiryWork struct {
 }
 
 // planExpiry skips a snapshot that is being restored, and includes a restore whose snapshot was deleted.
-func (s *Snapshot) planExpiry(now time.Duration) (work expiryWork) {
+func (s *CatalogState) planExpiry(now time.Duration) (work expiryWork) {
 	var restoredSnapshotIDs []uint64
 	for _, restore := range s.Restores {
 		switch timer := restore.ExpiryTimer; {

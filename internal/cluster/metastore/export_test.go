@@ -13,20 +13,20 @@ func (c *Catalog) GetSyncReadCount() uint64 { return c.syncReadCount.Load() }
 func (s *Store) SetWallClock(readWallClock func() time.Time) { s.readWallClock = readWallClock }
 
 // NewExpirerWithClock is NewExpirer with another monotonic clock.
-func NewExpirerWithClock(recovery Recovery, readMonotonicClock func() time.Duration) *Expirer {
-	expirer := NewExpirer(recovery)
+func NewExpirerWithClock(snapshotStore SnapshotStore, readMonotonicClock func() time.Duration) *Expirer {
+	expirer := NewExpirer(snapshotStore)
 	expirer.readMonotonicClock = readMonotonicClock
 	return expirer
 }
 
 // ReplayEvents returns the catalog after each transaction of a history that starts with an empty etcd.
-func (s *Store) ReplayEvents(events []*clientv3.Event) (history []*Snapshot) {
+func (s *Store) ReplayEvents(events []*clientv3.Event) (history []*CatalogState) {
 	catalog := &Catalog{store: s, entries: map[string]catalogEntry{}}
-	catalog.current.Store(buildSnapshot(nil, 0))
+	catalog.current.Store(buildState(nil, 0))
 	for start, index := 0, 0; index < len(events); index++ {
 		if revision := events[index].Kv.ModRevision; index+1 == len(events) || events[index+1].Kv.ModRevision != revision {
 			catalog.applyEvents(events[start:index+1], revision)
-			history, start = append(history, catalog.Snapshot()), index+1
+			history, start = append(history, catalog.GetState()), index+1
 		}
 	}
 	return history

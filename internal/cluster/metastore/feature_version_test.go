@@ -14,23 +14,23 @@ import (
 )
 
 // registerStoppedNode leaves the record of a node that announced version, and returns a snapshot that has it.
-func registerStoppedNode(t *testing.T, server *metatest.Server, name string, version feature.Version) *metastore.Snapshot {
+func registerStoppedNode(t *testing.T, server *metatest.Server, name string, version feature.Version) *metastore.CatalogState {
 	store := server.OpenStore(t)
 	_, err := store.OpenCatalog(t.Context())
 	require.NoError(t, err)
 	store.RegisterNode(t.Context(), &metapb.Node{Name: name, FeatureVersion: uint32(version)})
-	_, err = server.Catalog.WaitUntil(t.Context(), func(snapshot *metastore.Snapshot) bool { return snapshot.LiveNodes[name] })
+	_, err = server.Catalog.WaitUntil(t.Context(), func(state *metastore.CatalogState) bool { return state.LiveNodes[name] })
 	require.NoError(t, err)
 	store.Close()
-	snapshot, err := server.Catalog.WaitUntil(t.Context(), func(snapshot *metastore.Snapshot) bool { return !snapshot.LiveNodes[name] })
+	state, err := server.Catalog.WaitUntil(t.Context(), func(state *metastore.CatalogState) bool { return !state.LiveNodes[name] })
 	require.NoError(t, err)
-	return snapshot
+	return state
 }
 
 func readFeatureVersion(t *testing.T, server *metatest.Server) feature.Version {
-	snapshot, err := server.Catalog.Sync(t.Context())
+	state, err := server.Catalog.Sync(t.Context())
 	require.NoError(t, err)
-	return snapshot.FeatureVersion
+	return state.FeatureVersion
 }
 
 func TestFeatureVersionRisesOnlyWhenEveryRegisteredNodeSupportsIt(t *testing.T) {
@@ -64,17 +64,17 @@ func TestFeatureVersionRisesOnlyWhenEveryRegisteredNodeSupportsIt(t *testing.T) 
 func TestBuildBelowTheFeatureVersionCannotStartOrRegister(t *testing.T) {
 	t.Parallel()
 	ctx, server := t.Context(), metatest.Start(t)
-	require.NoError(t, server.Store.RaiseFeatureVersion(ctx, server.Catalog.Snapshot(), feature.Latest+1))
+	require.NoError(t, server.Store.RaiseFeatureVersion(ctx, server.Catalog.GetState(), feature.Latest+1))
 	_, err := server.OpenStore(t).OpenCatalog(ctx)
 	require.ErrorContains(t, err, fmt.Sprintf("the cluster has feature version %d, but this build supports versions 1 to %d", feature.Latest+1, feature.Latest))
 
 	// This store opened its catalog before the version was raised.
 	server.Store.RegisterNode(ctx, &metapb.Node{Name: "late"})
-	require.Never(t, func() bool { return server.Catalog.Snapshot().Nodes["late"] != nil }, 500*time.Millisecond, 10*time.Millisecond)
+	require.Never(t, func() bool { return server.Catalog.GetState().Nodes["late"] != nil }, 500*time.Millisecond, 10*time.Millisecond)
 }
 
 func TestKeyHashSecretNeedsFeatureVersion3(t *testing.T) {
-	require.Zero(t, (&metastore.Snapshot{FeatureVersion: feature.Version2}).GenerateKeyHashSecret())
-	upgraded := &metastore.Snapshot{FeatureVersion: feature.Version3}
+	require.Zero(t, (&metastore.CatalogState{FeatureVersion: feature.Version2}).GenerateKeyHashSecret())
+	upgraded := &metastore.CatalogState{FeatureVersion: feature.Version3}
 	require.NotEqual(t, upgraded.GenerateKeyHashSecret(), upgraded.GenerateKeyHashSecret())
 }

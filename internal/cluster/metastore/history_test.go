@@ -66,12 +66,12 @@ func requireIgnored(t *testing.T, store *metastore.Store, catalog *metastore.Cat
 	}
 	ctx, cancel := context.WithTimeout(t.Context(), time.Second)
 	defer cancel()
-	require.ErrorIs(t, store.ElectCoordinator(ctx, catalog.Snapshot(), "written"), context.DeadlineExceeded)
+	require.ErrorIs(t, store.ElectCoordinator(ctx, catalog.GetState(), "written"), context.DeadlineExceeded)
 	written, err := client.Get(t.Context(), "/veclog/catalog/coordinator")
 	require.NoError(t, err)
 	require.Zero(t, written.Count)
-	require.Empty(t, catalog.Snapshot().LiveNodes)
-	require.Contains(t, catalog.Snapshot().CollectionsByName, "photos")
+	require.Empty(t, catalog.GetState().LiveNodes)
+	require.Contains(t, catalog.GetState().CollectionsByName, "photos")
 }
 
 func TestStoreIgnoresAnotherClusterUntilItsOwnReturns(t *testing.T) {
@@ -93,7 +93,7 @@ func TestStoreIgnoresAnotherClusterUntilItsOwnReturns(t *testing.T) {
 	require.NoError(t, err)
 	dialer.redirectTo(original)
 	waitForHealth(t, store, metastore.Health{Reachable: true})
-	waitForCatalog(t, catalog, func(s *metastore.Snapshot) bool { return s.CollectionsByName["videos"] != nil })
+	waitForCatalog(t, catalog, func(s *metastore.CatalogState) bool { return s.CollectionsByName["videos"] != nil })
 }
 
 func TestStoreIgnoresARegressedClusterEvenAfterItsRevisionCatchesUp(t *testing.T) {

@@ -13,9 +13,9 @@ import (
 
 func readIndexes(t *testing.T, server *metatest.Server) map[uint64]*metapb.Index {
 	t.Helper()
-	snapshot, err := server.Catalog.Sync(t.Context())
+	state, err := server.Catalog.Sync(t.Context())
 	require.NoError(t, err)
-	return snapshot.Indexes
+	return state.Indexes
 }
 
 func TestIndexLifecycle(t *testing.T) {

@@ -15,7 +15,7 @@ import (
 // modelChecker compares every revision of the catalog with the calls that were in progress.
 type modelChecker struct {
 	*modelCluster
-	history []*metastore.Snapshot
+	history []*metastore.CatalogState
 	// These maps hold everything that ever existed, by ID. A snapshot is as it was first stored.
 	collections map[uint64]*metapb.Collection
 	snapshots   map[uint64]*metapb.CollectionSnapshot
@@ -24,7 +24,7 @@ type modelChecker struct {
 	createRevisions map[uint64]int64
 }
 
-func newModelChecker(cluster *modelCluster, history []*metastore.Snapshot) *modelChecker {
+func newModelChecker(cluster *modelCluster, history []*metastore.CatalogState) *modelChecker {
 	return &modelChecker{cluster, history, map[uint64]*metapb.Collection{}, map[uint64]*metapb.CollectionSnapshot{}, map[uint64]*metapb.Restore{}, map[uint64]int64{}}
 }
 
@@ -59,7 +59,7 @@ func isRefusal(err error) bool {
 	return errors.Is(err, metastore.ErrNotFound) || errors.Is(err, metastore.ErrConflict) || errors.Is(err, metastore.ErrInUse)
 }
 
-func (c *modelChecker) checkAliases(current *metastore.Snapshot) {
+func (c *modelChecker) checkAliases(current *metastore.CatalogState) {
 	for name, alias := range current.Aliases {
 		require.Nil(c.t, current.CollectionsByName[name], "revision %d: %q is both an alias and a collection", current.Revision, name)
 		require.NotNil(c.t, current.CollectionsByName[alias.Collection], "revision %d: alias %q has no target", current.Revision, name)
@@ -90,7 +90,7 @@ func (c *modelChecker) getMaxElapsedTime(firstRevision, lastRevision int64) time
 }
 
 // checkRemovals requires a cause for the end of each collection, drop and complete snapshot.
-func (c *modelChecker) checkRemovals(previous, current *metastore.Snapshot) {
+func (c *modelChecker) checkRemovals(previous, current *metastore.CatalogState) {
 	revision := current.Revision
 	isPurged := func(name string) bool {
 		isCancellation := previous.FindRestoreByName(name) != nil && previous.CollectionsByName[name] == nil
@@ -116,7 +116,7 @@ func (c *modelChecker) checkRemovals(previous, current *metastore.Snapshot) {
 }
 
 // recordAdditions also requires that a new undrop takes the last drop.
-func (c *modelChecker) recordAdditions(previous, current *metastore.Snapshot) {
+func (c *modelChecker) recordAdditions(previous, current *metastore.CatalogState) {
 	for id, collection := range current.Collections {
 		require.False(c.t, previous.Dropped[id], "revision %d: collection %016x returned after its tombstone", current.Revision, id)
 		c.collections[id] = collection

@@ -92,10 +92,10 @@ func (c *modelCluster) advanceTime(duration time.Duration) {
 // modelNode acts as a gateway, a flush node and the coordinator.
 type modelNode struct {
 	*modelCluster
-	random   *rand.Rand
-	store    *metastore.Store
-	recovery metastore.Recovery
-	expirer  *metastore.Expirer
+	random        *rand.Rand
+	store         *metastore.Store
+	snapshotStore metastore.SnapshotStore
+	expirer       *metastore.Expirer
 	// wallClockError is the offset of the node's wall clock from the true time.
 	wallClockError atomic.Int64
 }
@@ -137,7 +137,7 @@ func (c *modelCluster) startNode(random *rand.Rand) *modelNode {
 	c.t.Cleanup(store.Close)
 	node := &modelNode{modelCluster: c, random: random, store: store}
 	store.SetWallClock(node.readWallClock)
-	node.recovery.Catalog, err = store.OpenCatalog(c.t.Context())
+	node.snapshotStore.Catalog, err = store.OpenCatalog(c.t.Context())
 	require.NoError(c.t, err)
 	node.restartExpirer()
 	return node
@@ -150,7 +150,7 @@ func (n *modelNode) readWallClock() time.Time {
 // restartExpirer discards the state in memory. A monotonic clock has an arbitrary origin.
 func (n *modelNode) restartExpirer() {
 	origin := time.Duration(n.random.Int64N(int64(1000 * time.Hour)))
-	n.expirer = metastore.NewExpirerWithClock(n.recovery, func() time.Duration { return origin + time.Duration(n.now.Load()) })
+	n.expirer = metastore.NewExpirerWithClock(n.snapshotStore, func() time.Duration { return origin + time.Duration(n.now.Load()) })
 }
 
 func drawElement[Element any](random *rand.Rand, elements []Element) Element {
@@ -183,7 +183,7 @@ func (n *modelNode) sendRandomCall() {
 	snapshotName, requestID := drawElement(n.random, modelSnapshotNames), drawElement(n.random, modelRequestIDs)
 	drop := metastore.DropRequest{Name: name}
 	if n.random.IntN(2) == 0 {
-		drop.ExpectedID = n.recovery.Snapshot().CollectionsByName[name].GetId()
+		drop.ExpectedID = n.snapshotStore.GetState().CollectionsByName[name].GetId()
 	}
 	retention := time.Duration(n.random.IntN(2)) * modelRetention
 	run := func(operation string, send func(context.Context, *modelCall) error) {
@@ -192,29 +192,29 @@ func (n *modelNode) sendRandomCall() {
 	switch choice := n.random.IntN(100); {
 	case choice < 14:
 		run("create", func(ctx context.Context, call *modelCall) error {
-			created, err := n.recovery.CreateCollection(ctx, &metapb.Collection{Name: name, ShardCount: 1}, nil)
+			created, err := n.snapshotStore.CreateCollection(ctx, &metapb.Collection{Name: name, ShardCount: 1}, nil)
 			call.resultID = created.GetId()
 			return err
 		})
 	case choice < 26:
 		run("drop", func(ctx context.Context, call *modelCall) error {
-			closed, err := n.recovery.CloseCollection(ctx, drop, modelRetention)
-			if call.resultID = closed.GetId(); err == nil && closed != nil {
-				_ = n.recovery.ReleaseName(ctx, closed) // Otherwise the coordinator frees it.
+			softDeleted, err := n.snapshotStore.SoftDeleteCollection(ctx, drop, modelRetention)
+			if call.resultID = softDeleted.GetId(); err == nil && softDeleted != nil {
+				_ = n.snapshotStore.ReleaseName(ctx, softDeleted) // Otherwise the coordinator frees it.
 			}
 			return err
 		})
 	case choice < 29:
-		run("purge", func(ctx context.Context, _ *modelCall) error { return n.recovery.PurgeCollection(ctx, drop) })
+		run("purge", func(ctx context.Context, _ *modelCall) error { return n.snapshotStore.PurgeCollection(ctx, drop) })
 	case choice < 39:
 		run("set alias", func(ctx context.Context, _ *modelCall) error {
-			_, err := n.recovery.SetAlias(ctx, name, otherName)
+			_, err := n.snapshotStore.SetAlias(ctx, name, otherName)
 			return err
 		})
 	case choice < 51:
-		run("delete alias", func(ctx context.Context, _ *modelCall) error { return n.recovery.DeleteAlias(ctx, name) })
+		run("delete alias", func(ctx context.Context, _ *modelCall) error { return n.snapshotStore.DeleteAlias(ctx, name) })
 	case choice < 64:
-		live := n.recovery.Snapshot().CollectionsByName[name]
+		live := n.snapshotStore.GetState().CollectionsByName[name]
 		run("snapshot", func(ctx context.Context, call *modelCall) error {
 			call.snapshot = &metapb.CollectionSnapshot{
 				Name: snapshotName, RequestId: requestID, RetentionMs: retention.Milliseconds(),
@@ -223,10 +223,10 @@ func (n *modelNode) sendRandomCall() {
 			return n.createSnapshot(ctx, call)
 		})
 	case choice < 66:
-		if record, err := n.recovery.Snapshot().FindCollectionSnapshot(name, snapshotName); err == nil {
+		if record, err := n.snapshotStore.GetState().FindCollectionSnapshot(name, snapshotName); err == nil {
 			run("delete snapshot", func(ctx context.Context, call *modelCall) error {
 				call.resultID = record.Id
-				return n.recovery.DeleteSnapshot(ctx, record.Id)
+				return n.snapshotStore.DeleteSnapshot(ctx, record.Id)
 			})
 		}
 	case choice < 82:
@@ -235,7 +235,7 @@ func (n *modelNode) sendRandomCall() {
 			request = metastore.RestoreRequest{RequestID: requestID, CollectionName: name, TargetName: name, IsUndrop: true}
 		}
 		n.runCall(modelCall{operation: "restore", name: name, restore: request}, func(ctx context.Context, call *modelCall) (err error) {
-			call.resultID, err = n.recovery.BeginRestore(ctx, request, nil)
+			call.resultID, err = n.snapshotStore.BeginRestore(ctx, request, nil)
 			return err
 		})
 	case choice < 94:
@@ -248,7 +248,7 @@ func (n *modelNode) sendRandomCall() {
 }
 
 func (n *modelNode) createSnapshot(ctx context.Context, call *modelCall) error {
-	record, err := n.recovery.BeginSnapshot(ctx, call.snapshot.GetSchema().GetId(), call.snapshot)
+	record, err := n.snapshotStore.BeginSnapshot(ctx, call.snapshot.GetSchema().GetId(), call.snapshot)
 	if err != nil {
 		return err
 	}
@@ -256,23 +256,23 @@ func (n *modelNode) createSnapshot(ctx context.Context, call *modelCall) error {
 	if call.resultID, record.ExpireUnixMs = record.Id, 0; call.snapshot.RetentionMs > 0 {
 		record.ExpireUnixMs = n.readWallClock().UnixMilli() + call.snapshot.RetentionMs
 	}
-	return n.recovery.CompleteSnapshot(ctx, record)
+	return n.snapshotStore.CompleteSnapshot(ctx, record)
 }
 
 // runBackgroundWork acts on a catalog that may be outdated, so each step can be refused.
 func (n *modelNode) runBackgroundWork(ctx context.Context) error {
-	catalog := n.recovery.Snapshot()
+	catalog := n.snapshotStore.GetState()
 	for _, drop := range catalog.PendingDrops {
 		_ = n.store.CompleteDrop(ctx, catalog, drop.Collection)
 	}
-	for id := range catalog.Closed {
-		_ = n.recovery.CompleteSnapshot(ctx, catalog.CollectionSnapshots[id])
+	for id := range catalog.SoftDeleted {
+		_ = n.snapshotStore.CompleteSnapshot(ctx, catalog.CollectionSnapshots[id])
 	}
 	err := n.expirer.DeleteExpired(ctx)
 	for id, restore := range catalog.Restores {
 		if catalog.CollectionSnapshots[restore.SnapshotId].GetIsComplete() && n.random.IntN(2) == 0 {
-			if err := n.recovery.PublishRestore(ctx, restore.Settings); errors.Is(err, metastore.ErrConflict) {
-				_ = n.recovery.FailRestore(ctx, id, err)
+			if err := n.snapshotStore.PublishRestore(ctx, restore.Settings); errors.Is(err, metastore.ErrConflict) {
+				_ = n.snapshotStore.FailRestore(ctx, id, err)
 			}
 		}
 	}
@@ -280,7 +280,7 @@ func (n *modelNode) runBackgroundWork(ctx context.Context) error {
 }
 
 // readHistory returns every state of the catalog. The watch must have started before the first call.
-func (c *modelCluster) readHistory(watch clientv3.WatchChan) []*metastore.Snapshot {
+func (c *modelCluster) readHistory(watch clientv3.WatchChan) []*metastore.CatalogState {
 	end, err := c.etcd.Put(c.t.Context(), "/veclog/catalog/end", "")
 	require.NoError(c.t, err)
 	var events []*clientv3.Event
@@ -320,8 +320,8 @@ func TestCatalogModel(t *testing.T) {
 			require.NoError(t, last.expirer.DeleteExpired(t.Context()))
 			cluster.advanceTime(24 * time.Hour)
 			require.NoError(t, last.expirer.DeleteExpired(t.Context()))
-			require.Empty(t, last.recovery.Snapshot().Restores)
-			require.False(t, slices.ContainsFunc(slices.Collect(maps.Values(last.recovery.Snapshot().CollectionSnapshots)),
+			require.Empty(t, last.snapshotStore.GetState().Restores)
+			require.False(t, slices.ContainsFunc(slices.Collect(maps.Values(last.snapshotStore.GetState().CollectionSnapshots)),
 				func(record *metapb.CollectionSnapshot) bool { return record.ExpireUnixMs != 0 }), "an expiring snapshot remains")
 
 			newModelChecker(cluster, cluster.readHistory(watch)).checkHistory()

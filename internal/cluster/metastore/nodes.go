@@ -16,7 +16,7 @@ import (
 )
 
 const (
-	// LeaseTTL is how long a node stays in Snapshot.LiveNodes after its last renewal.
+	// LeaseTTL is how long a node stays in CatalogState.LiveNodes after its last renewal.
 	LeaseTTL           = 3 * time.Second
 	leaseRenewInterval = time.Second
 	// keyCheckInterval also bounds the time between two checks of the cluster ID and revision on an idle node.
@@ -41,7 +41,7 @@ func (r *Registration) SetStorageUnreachable(isUnreachable bool) {
 }
 
 // RegisterNode returns at once. In the background it stores the node's record and keeps the node in
-// Snapshot.LiveNodes, with a new lease whenever one expires, until ctx ends or the Store is closed.
+// CatalogState.LiveNodes, with a new lease whenever one expires, until ctx ends or the Store is closed.
 func (s *Store) RegisterNode(ctx context.Context, node *metapb.Node) *Registration {
 	registration := &Registration{etcd: &s.etcd}
 	registration.record.Store(node)

@@ -18,22 +18,22 @@ import (
 // NewCollectionID returns a random nonzero ID.
 func NewCollectionID() uint64 { return 1 + rand.Uint64N(math.MaxUint64) }
 
-// FreezeCollection adds a collection to Snapshot.Frozen until it is dropped or replaced, and records the ID under
+// FenceCollection adds a collection to CatalogState.Fenced until it is dropped or replaced, and records the ID under
 // which it is being copied. It returns ErrConflict if the collection is already dropped.
-func (s *Store) FreezeCollection(ctx context.Context, collection *metapb.Collection, replacementID uint64) error {
+func (s *Store) FenceCollection(ctx context.Context, collection *metapb.Collection, replacementID uint64) error {
 	collectionID := collection.Id
-	key, value := formatCollectionKey(freezePrefix, collectionID), shard.FormatCollectionID(replacementID)
+	key, value := formatCollectionKey(recoveryFencePrefix, collectionID), shard.FormatCollectionID(replacementID)
 	abandonment, revision, err := s.buildAbandonment(ctx, collectionID)
 	if err != nil {
 		return err
 	}
 	response, err := s.etcd.commitTransaction(ctx, transaction{
-		conditions: []clientv3.Cmp{requireNoWriteAfter(key, revision), requireNotDropped(collectionID), requireNotClosed(collection)},
+		conditions: []clientv3.Cmp{requireNoWriteAfter(key, revision), requireNotDropped(collectionID), requireNotSoftDeleted(collection)},
 		onSuccess:  append(abandonment, clientv3.OpPut(key, value)),
 		onFailure:  []clientv3.Op{clientv3.OpGet(key)},
 	})
 	if err == nil && !response.Succeeded && string(getFirstValue(response)) != value {
-		return fmt.Errorf("%w: collection %s was dropped or frozen by another call", ErrConflict, shard.FormatCollectionID(collectionID))
+		return fmt.Errorf("%w: collection %s was dropped or fenced by another call", ErrConflict, shard.FormatCollectionID(collectionID))
 	}
 	return err
 }
@@ -41,7 +41,7 @@ func (s *Store) FreezeCollection(ctx context.Context, collection *metapb.Collect
 // buildAbandonment returns the operations that drop the unpublished replacement, if any, that a collection has at revision.
 // Flush nodes then delete its objects.
 func (s *Store) buildAbandonment(ctx context.Context, collectionID uint64) (operations []clientv3.Op, revision int64, err error) {
-	stored, err := s.etcd.readRange(ctx, formatCollectionKey(freezePrefix, collectionID))
+	stored, err := s.etcd.readRange(ctx, formatCollectionKey(recoveryFencePrefix, collectionID))
 	if err != nil {
 		return nil, 0, err
 	}
@@ -55,7 +55,7 @@ func (s *Store) buildAbandonment(ctx context.Context, collectionID uint64) (oper
 // ReplaceCollection drops replaced and gives its name to collection, whose segments are already in the object
 // store. collection.Id must come from NewCollectionID and is used once. The manifests, by shard index, get new
 // versions and epochs, and their checkpoints become collection.InitialPositions. The error is
-// ErrConflict if replaced is already dropped, or if a later FreezeCollection has abandoned collection.
+// ErrConflict if replaced is already dropped, or if a later FenceCollection has abandoned collection.
 func (s *Store) ReplaceCollection(ctx context.Context, replaced, collection *metapb.Collection, manifests map[uint32]manifest.Manifest) error {
 	collection.InitialPositions = make([]uint64, collection.ShardCount)
 	for index, source := range manifests {
@@ -84,7 +84,7 @@ func (s *Store) publishCollection(ctx context.Context, collection, replaced *met
 	nameKey := collectionPrefix + collection.Name
 	txn := buildPutIfAbsent(nameKey, value)
 	// A collection holds its name until it has a tombstone.
-	txn.conditions = []clientv3.Cmp{requireNotDropped(replaced.Id), requireNotClosed(replaced), requireNotDropped(collection.Id)}
+	txn.conditions = []clientv3.Cmp{requireNotDropped(replaced.Id), requireNotSoftDeleted(replaced), requireNotDropped(collection.Id)}
 	txn.onSuccess = append(slices.Concat(txn.onSuccess, buildDropOperations(replaced.Id)), clientv3.OpDelete(formatCollectionKey(placementPrefix, replaced.Id)))
 	index, _, err := s.readIndex(ctx, replaced.Id)
 	if err != nil {

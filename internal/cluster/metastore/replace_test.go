@@ -9,21 +9,21 @@ import (
 	"github.com/gunnarsen-visual/veclog/internal/cluster/metastore/metatest"
 )
 
-func TestUnpublishedReplacementIsDroppedByTheNextFreezeOrDrop(t *testing.T) {
+func TestUnpublishedReplacementIsDroppedByTheNextFenceOrDrop(t *testing.T) {
 	t.Parallel()
 	server := metatest.Start(t)
 	ctx, store, corrupted := t.Context(), server.Store, createCollection(t, server, "photos")
 	const firstID, secondID = 1, 2
-	require.NoError(t, store.FreezeCollection(ctx, corrupted, firstID))
-	require.NoError(t, store.FreezeCollection(ctx, corrupted, secondID))
+	require.NoError(t, store.FenceCollection(ctx, corrupted, firstID))
+	require.NoError(t, store.FenceCollection(ctx, corrupted, secondID))
 	abandoned := corrupted.CloneVT()
 	abandoned.Id = firstID
 	require.ErrorIs(t, store.ReplaceCollection(ctx, corrupted, abandoned, nil), metastore.ErrConflict)
 
 	require.NoError(t, store.DropCollection(ctx, "photos", corrupted.Id))
-	require.ErrorIs(t, store.FreezeCollection(ctx, corrupted, 3), metastore.ErrConflict)
-	snapshot, err := server.Catalog.Sync(ctx)
+	require.ErrorIs(t, store.FenceCollection(ctx, corrupted, 3), metastore.ErrConflict)
+	state, err := server.Catalog.Sync(ctx)
 	require.NoError(t, err)
-	require.Equal(t, map[uint64]bool{corrupted.Id: true, firstID: true, secondID: true}, snapshot.Dropped)
-	require.Empty(t, snapshot.Frozen)
+	require.Equal(t, map[uint64]bool{corrupted.Id: true, firstID: true, secondID: true}, state.Dropped)
+	require.Empty(t, state.Fenced)
 }

@@ -21,7 +21,7 @@ const (
 	canceledRestoreError = "a purge of its name has canceled it"
 )
 
-func (s *Snapshot) findRestore(isSelected func(*metapb.Restore) bool) *metapb.Restore {
+func (s *CatalogState) findRestore(isSelected func(*metapb.Restore) bool) *metapb.Restore {
 	for _, restore := range s.Restores {
 		if isSelected(restore) {
 			return restore
@@ -31,12 +31,12 @@ func (s *Snapshot) findRestore(isSelected func(*metapb.Restore) bool) *metapb.Re
 }
 
 // FindRestoreByName returns the unfinished restore of a collection name, of which there is at most one, or nil.
-func (s *Snapshot) FindRestoreByName(name string) *metapb.Restore {
+func (s *CatalogState) FindRestoreByName(name string) *metapb.Restore {
 	return s.findRestore(func(restore *metapb.Restore) bool { return restore.GetSchema().Name == name })
 }
 
 // CheckNameIsFree returns ErrConflict if a live collection or an alias has name.
-func (s *Snapshot) CheckNameIsFree(name string) error {
+func (s *CatalogState) CheckNameIsFree(name string) error {
 	if s.CollectionsByName[name] != nil {
 		return fmt.Errorf("%w: collection %q exists; drop it or choose another name", ErrConflict, name)
 	}
@@ -51,7 +51,7 @@ func newRestoreNotFoundError(collectionID uint64) error {
 }
 
 // GetRestore returns an unfinished restore, or ErrNotFound.
-func (s *Snapshot) GetRestore(collectionID uint64) (*metapb.Restore, error) {
+func (s *CatalogState) GetRestore(collectionID uint64) (*metapb.Restore, error) {
 	if restore := s.Restores[collectionID]; restore != nil {
 		return restore, nil
 	}
@@ -59,7 +59,7 @@ func (s *Snapshot) GetRestore(collectionID uint64) (*metapb.Restore, error) {
 }
 
 // putRestore starts the lifetime of restore again.
-func (r Recovery) putRestore(next *change, restore *metapb.Restore) {
+func (r SnapshotStore) putRestore(next *change, restore *metapb.Restore) {
 	restore.ExpireUnixMs, restore.ExpiryTimer = r.store.readWallClock().Add(restoreLifetime).UnixMilli(), nil
 	next.putMessage(formatCollectionKey(restorePrefix, restore.GetSchema().Id), restore)
 }
@@ -67,7 +67,7 @@ func (r Recovery) putRestore(next *change, restore *metapb.Restore) {
 // BeginUpload stores a restore of the data with the fingerprint source under a new collection ID, and returns that. If an unfinished
 // restore gives the same data the same name, it returns the ID of that one. It abandons an unfinished upload of other data,
 // and otherwise returns ErrConflict.
-func (r Recovery) BeginUpload(ctx context.Context, settings *metapb.CollectionSettings, source string, admission Admission) (collectionID uint64, err error) {
+func (r SnapshotStore) BeginUpload(ctx context.Context, settings *metapb.CollectionSettings, source string, admission Admission) (collectionID uint64, err error) {
 	err = r.applyChange(ctx, func(next *change) (err error) {
 		collectionID, err = r.addRestore(next, &metapb.Restore{Settings: settings.CloneVT(), Source: source}, admission)
 		return err
@@ -76,10 +76,10 @@ func (r Recovery) BeginUpload(ctx context.Context, settings *metapb.CollectionSe
 }
 
 // addRestore modifies restore.
-func (r Recovery) addRestore(next *change, restore *metapb.Restore, admission Admission) (collectionID uint64, _ error) {
+func (r SnapshotStore) addRestore(next *change, restore *metapb.Restore, admission Admission) (collectionID uint64, _ error) {
 	schema := restore.GetSchema()
-	schema.Id, schema.InitialPositions, schema.KeyHashSecret = NewCollectionID(), nil, next.basis.GenerateKeyHashSecret()
-	switch other := next.basis.FindRestoreByName(schema.Name); {
+	schema.Id, schema.InitialPositions, schema.KeyHashSecret = NewCollectionID(), nil, next.readState.GenerateKeyHashSecret()
+	switch other := next.readState.FindRestoreByName(schema.Name); {
 	case other == nil:
 	case other.Error == "" && other.SnapshotId == restore.SnapshotId && other.Source == restore.Source:
 		return other.GetSchema().Id, nil
@@ -93,7 +93,7 @@ func (r Recovery) addRestore(next *change, restore *metapb.Restore, admission Ad
 	default:
 		return 0, fmt.Errorf("%w: another snapshot is being restored as collection %q", ErrConflict, schema.Name)
 	}
-	if err := admission.admitSchema(next.basis, schema); err != nil {
+	if err := admission.admitSchema(next.readState, schema); err != nil {
 		return 0, err
 	}
 	r.putRestore(next, restore)
@@ -102,7 +102,7 @@ func (r Recovery) addRestore(next *change, restore *metapb.Restore, admission Ad
 
 // CommitRestoredShard stores the first manifest of a shard, which has version 1, unless it has one. It returns ErrNotFound if
 // the restore is abandoned, and also if it is published.
-func (r Recovery) CommitRestoredShard(ctx context.Context, id shard.ID, first manifest.Manifest) error {
+func (r SnapshotStore) CommitRestoredShard(ctx context.Context, id shard.ID, first manifest.Manifest) error {
 	restoreKey, fenceKey := formatCollectionKey(restorePrefix, id.Collection), fencePrefix+id.String()
 	response, err := r.store.etcd.commitTransaction(ctx, transaction{
 		conditions: []clientv3.Cmp{clientv3.Compare(clientv3.CreateRevision(restoreKey), ">", 0), requireAbsent(fenceKey)},
@@ -119,7 +119,7 @@ func (r Recovery) CommitRestoredShard(ctx context.Context, id shard.ID, first ma
 		return newRestoreNotFoundError(id.Collection)
 	}
 	// A renewal time in the future comes from another wall clock.
-	renewalTime := time.UnixMilli(r.Snapshot().Restores[id.Collection].GetExpireUnixMs()).Add(-restoreLifetime)
+	renewalTime := time.UnixMilli(r.GetState().Restores[id.Collection].GetExpireUnixMs()).Add(-restoreLifetime)
 	if r.store.readWallClock().Sub(renewalTime).Abs() < restoreRenewalInterval {
 		return nil
 	}
@@ -127,13 +127,13 @@ func (r Recovery) CommitRestoredShard(ctx context.Context, id shard.ID, first ma
 }
 
 // FailRestore records why flush nodes have stopped a restore.
-func (r Recovery) FailRestore(ctx context.Context, collectionID uint64, cause error) error {
+func (r SnapshotStore) FailRestore(ctx context.Context, collectionID uint64, cause error) error {
 	return r.updateRestore(ctx, collectionID, func(restore *metapb.Restore) { restore.Error = cause.Error() })
 }
 
-func (r Recovery) updateRestore(ctx context.Context, collectionID uint64, update func(*metapb.Restore)) error {
+func (r SnapshotStore) updateRestore(ctx context.Context, collectionID uint64, update func(*metapb.Restore)) error {
 	return r.applyChange(ctx, func(next *change) error {
-		if restore := next.basis.Restores[collectionID].CloneVT(); restore != nil && restore.Error == "" {
+		if restore := next.readState.Restores[collectionID].CloneVT(); restore != nil && restore.Error == "" {
 			update(restore)
 			r.putRestore(next, restore)
 		}
@@ -143,9 +143,9 @@ func (r Recovery) updateRestore(ctx context.Context, collectionID uint64, update
 
 // AbandonRestore writes the tombstone of a restore, if that is unfinished. Flush nodes then delete its objects. A restore that a
 // purge has canceled stays, so that a retry of the purge still erases nothing.
-func (r Recovery) AbandonRestore(ctx context.Context, collectionID uint64) error {
+func (r SnapshotStore) AbandonRestore(ctx context.Context, collectionID uint64) error {
 	return r.applyChange(ctx, func(next *change) error {
-		if restore := next.basis.Restores[collectionID]; restore != nil && restore.Error != canceledRestoreError {
+		if restore := next.readState.Restores[collectionID]; restore != nil && restore.Error != canceledRestoreError {
 			next.writes = buildDropOperations(collectionID)
 		}
 		return nil
@@ -154,19 +154,19 @@ func (r Recovery) AbandonRestore(ctx context.Context, collectionID uint64) error
 
 // PublishRestore creates the collection of a restore whose shards are all committed. The restore of a drop deletes the
 // drop's snapshot. It returns ErrConflict if the name is taken, and ErrNotFound if the restore is abandoned.
-func (r Recovery) PublishRestore(ctx context.Context, settings *metapb.CollectionSettings) error {
+func (r SnapshotStore) PublishRestore(ctx context.Context, settings *metapb.CollectionSettings) error {
 	schema := settings.Schema
 	return r.applyChange(ctx, func(next *change) error {
-		restore := next.basis.Restores[schema.Id]
-		source := next.basis.CollectionSnapshots[restore.GetSnapshotId()]
+		restore := next.readState.Restores[schema.Id]
+		source := next.readState.CollectionSnapshots[restore.GetSnapshotId()]
 		switch {
-		case next.basis.Collections[schema.Id] != nil:
+		case next.readState.Collections[schema.Id] != nil:
 			return nil
 		case restore == nil || restore.Error != "" || restore.SnapshotId != 0 && source == nil:
 			return newRestoreNotFoundError(schema.Id)
-		case next.basis.CheckNameIsFree(schema.Name) != nil:
-			return next.basis.CheckNameIsFree(schema.Name)
-		case next.basis.nameHolders[schema.Name] != 0:
+		case next.readState.CheckNameIsFree(schema.Name) != nil:
+			return next.readState.CheckNameIsFree(schema.Name)
+		case next.readState.nameHolders[schema.Name] != 0:
 			return errNameReserved
 		}
 		next.putMessage(collectionPrefix+schema.Name, schema)
@@ -186,7 +186,7 @@ func (r Recovery) PublishRestore(ctx context.Context, settings *metapb.Collectio
 }
 
 // GetRestoreSource returns the Source of the restore that created a live collection, or "" if none did.
-func (r Recovery) GetRestoreSource(ctx context.Context, collectionID uint64) (string, error) {
+func (r SnapshotStore) GetRestoreSource(ctx context.Context, collectionID uint64) (string, error) {
 	stored, err := r.store.etcd.readRange(ctx, formatCollectionKey(restoreSourcePrefix, collectionID))
 	if err != nil || stored.Count == 0 {
 		return "", err
@@ -195,7 +195,7 @@ func (r Recovery) GetRestoreSource(ctx context.Context, collectionID uint64) (st
 }
 
 // ListManifests is Store.ListManifests, but returns ErrNotFound if a tombstone has deleted the manifests.
-func (r Recovery) ListManifests(ctx context.Context, collectionID uint64) (map[uint32]manifest.Manifest, error) {
+func (r SnapshotStore) ListManifests(ctx context.Context, collectionID uint64) (map[uint32]manifest.Manifest, error) {
 	manifests, err := r.store.ListManifests(ctx, collectionID)
 	if err != nil {
 		return nil, err

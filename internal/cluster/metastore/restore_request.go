@@ -24,7 +24,7 @@ func (q RestoreRequest) formatSource() string {
 	return fmt.Sprintf("%q %q %t %q %q", q.RequestID, q.CollectionName, q.IsUndrop, strings.ToLower(q.DropID), q.SnapshotName)
 }
 
-func (q RestoreRequest) findSnapshot(catalog *Snapshot) (*metapb.CollectionSnapshot, error) {
+func (q RestoreRequest) findSnapshot(catalog *CatalogState) (*metapb.CollectionSnapshot, error) {
 	if !q.IsUndrop {
 		return catalog.FindCollectionSnapshot(q.CollectionName, q.SnapshotName)
 	}
@@ -44,14 +44,14 @@ func (q RestoreRequest) findSnapshot(catalog *Snapshot) (*metapb.CollectionSnaps
 // BeginRestore returns the ID of the collection that request creates. If an earlier attempt has begun or completed it, or if another
 // request is giving the same snapshot the same name, that is the ID of the existing copy. It returns ErrRequestReused if another
 // request for the same collection name or target name has used the request ID, and ErrConflict if the target name is taken.
-func (r Recovery) BeginRestore(ctx context.Context, request RestoreRequest, admission Admission) (collectionID uint64, err error) {
+func (r SnapshotStore) BeginRestore(ctx context.Context, request RestoreRequest, admission Admission) (collectionID uint64, err error) {
 	err = r.applyChange(ctx, func(next *change) (err error) {
-		if collectionID, err = r.findEarlierAttempt(ctx, next.basis, request); collectionID != 0 || err != nil {
+		if collectionID, err = r.findEarlierAttempt(ctx, next.readState, request); collectionID != 0 || err != nil {
 			return err
 		}
-		record, err := request.findSnapshot(next.basis)
+		record, err := request.findSnapshot(next.readState)
 		if err == nil {
-			err = next.basis.CheckNameIsFree(request.TargetName)
+			err = next.readState.CheckNameIsFree(request.TargetName)
 		}
 		if err != nil {
 			return err
@@ -65,19 +65,19 @@ func (r Recovery) BeginRestore(ctx context.Context, request RestoreRequest, admi
 }
 
 // findEarlierAttempt returns the ID of the unfinished restore or the live collection that request has created, or 0.
-func (r Recovery) findEarlierAttempt(ctx context.Context, basis *Snapshot, request RestoreRequest) (collectionID uint64, _ error) {
-	// A source is written once, together with its collection, so a later revision has those of basis that are still live.
+func (r SnapshotStore) findEarlierAttempt(ctx context.Context, readState *CatalogState, request RestoreRequest) (collectionID uint64, _ error) {
+	// A source is written once, together with its collection, so a later revision has those of readState that are still live.
 	completed, err := r.store.etcd.readRange(ctx, restoreSourcePrefix, clientv3.WithPrefix())
 	if err != nil {
 		return 0, err
 	}
 	sources := map[*metapb.Collection]string{}
 	for _, pair := range completed.Kvs {
-		if id, err := parseCollectionID(strings.TrimPrefix(string(pair.Key), restoreSourcePrefix)); err == nil && basis.checkLive(id) == nil {
-			sources[basis.Collections[id]] = string(pair.Value)
+		if id, err := parseCollectionID(strings.TrimPrefix(string(pair.Key), restoreSourcePrefix)); err == nil && readState.checkLive(id) == nil {
+			sources[readState.Collections[id]] = string(pair.Value)
 		}
 	}
-	for _, restore := range basis.Restores {
+	for _, restore := range readState.Restores {
 		sources[restore.GetSchema()] = restore.Source
 	}
 	expected, idPrefix := request.formatSource(), fmt.Sprintf("%q ", request.RequestID)

@@ -13,11 +13,11 @@ import (
 	"github.com/gunnarsen-visual/veclog/internal/cluster/rpc/metapb"
 )
 
-// maxClosedPerPurge tombstones fit into one transaction beside those of a live collection and a restore.
-const maxClosedPerPurge = 4
+// maxSoftDeletedPerPurge tombstones fit into one transaction beside those of a live collection and a restore.
+const maxSoftDeletedPerPurge = 4
 
 // findDropTarget returns the collection that a drop of name removes, or nil if none has name and expectedID.
-func (s *Snapshot) findDropTarget(name string, expectedID uint64) (*metapb.Collection, error) {
+func (s *CatalogState) findDropTarget(name string, expectedID uint64) (*metapb.Collection, error) {
 	live := s.CollectionsByName[name]
 	if live == nil || expectedID != AnyCollectionID && live.Id != expectedID {
 		return nil, s.CheckNotAlias(name)
@@ -38,38 +38,38 @@ type DropRequest struct {
 	KeepLive bool
 }
 
-// CloseCollection drops a collection, keeps it for retention, and returns it. A flush node then seals its last rows and completes
+// SoftDeleteCollection drops a collection, keeps it for retention, and returns it. A flush node then seals its last rows and completes
 // the drop's snapshot. Without a live collection, it abandons the unfinished restore of the name and returns nil. The error is
-// ErrNotFound if there is neither, ErrConflict for an alias, and ErrInUse for the target of one or a frozen collection.
-func (c *Catalog) CloseCollection(ctx context.Context, request DropRequest, retention time.Duration) (live *metapb.Collection, err error) {
+// ErrNotFound if there is neither, ErrConflict for an alias, and ErrInUse for the target of one or a fenced collection.
+func (c *Catalog) SoftDeleteCollection(ctx context.Context, request DropRequest, retention time.Duration) (live *metapb.Collection, err error) {
 	var restore *metapb.Restore
 	err = c.applyChange(ctx, func(next *change) (err error) {
 		// A repeated decision concerns only what the last one selected.
 		switch {
-		case live != nil && next.basis.CollectionSnapshots[live.Id] != nil:
+		case live != nil && next.readState.CollectionSnapshots[live.Id] != nil:
 			return nil
-		case live != nil && next.basis.Dropped[live.Id]:
+		case live != nil && next.readState.Dropped[live.Id]:
 			return newCollectionNotFoundError(request.Name)
-		case live == nil && restore != nil && next.basis.Dropped[restore.GetSchema().Id]:
+		case live == nil && restore != nil && next.readState.Dropped[restore.GetSchema().Id]:
 			return nil
 		}
 		if !request.KeepLive {
-			if live, err = next.basis.findDropTarget(request.Name, request.ExpectedID); err != nil {
+			if live, err = next.readState.findDropTarget(request.Name, request.ExpectedID); err != nil {
 				return err
 			}
 		}
-		if live != nil && next.basis.Frozen[live.Id] {
-			return fmt.Errorf("%w: collection %q is frozen, so a drop would lose its unflushed rows; complete `veclog recover`, or purge it", ErrInUse, live.Name)
+		if live != nil && next.readState.Fenced[live.Id] {
+			return fmt.Errorf("%w: collection %q is fenced, so a drop would lose its unflushed rows; complete `veclog recover`, or purge it", ErrInUse, live.Name)
 		}
 		if live != nil {
 			now := c.store.readWallClock()
 			next.putSnapshot(&metapb.CollectionSnapshot{
-				Id: live.Id, Name: "drop-" + shard.FormatCollectionID(live.Id), Kind: metapb.SnapshotKind_SNAPSHOT_KIND_DROP, Settings: next.basis.getSettings(live.Id),
+				Id: live.Id, Name: "drop-" + shard.FormatCollectionID(live.Id), Kind: metapb.SnapshotKind_SNAPSHOT_KIND_DROP, Settings: next.readState.getSettings(live.Id),
 				CreateUnixMs: now.UnixMilli(), ExpireUnixMs: now.Add(retention).UnixMilli(), RetentionMs: retention.Milliseconds(),
 			})
 			return nil
 		}
-		if restore = next.basis.FindRestoreByName(request.Name); restore == nil || request.ExpectedID != AnyCollectionID {
+		if restore = next.readState.FindRestoreByName(request.Name); restore == nil || request.ExpectedID != AnyCollectionID {
 			return newCollectionNotFoundError(request.Name)
 		}
 		next.writes = buildDropOperations(restore.GetSchema().Id)
@@ -78,11 +78,11 @@ func (c *Catalog) CloseCollection(ctx context.Context, request DropRequest, rete
 	return live, err
 }
 
-// ReleaseName frees the name of a closed collection before its logs have ended. It requires that every gateway has seen the
-// collection closed: another would acknowledge, into that collection, writes meant for a new one.
-func (r Recovery) ReleaseName(ctx context.Context, schema *metapb.Collection) error {
+// ReleaseName frees the name of a soft-deleted collection before its logs have ended. It requires that every gateway has seen the
+// collection soft-deleted: another would acknowledge, into that collection, writes meant for a new one.
+func (r SnapshotStore) ReleaseName(ctx context.Context, schema *metapb.Collection) error {
 	return r.applyChange(ctx, func(next *change) error {
-		if next.basis.Closed[schema.Id] && next.basis.nameHolders[schema.Name] == schema.Id {
+		if next.readState.SoftDeleted[schema.Id] && next.readState.nameHolders[schema.Name] == schema.Id {
 			next.deleteKey(collectionPrefix + schema.Name)
 		}
 		return nil
@@ -90,30 +90,30 @@ func (r Recovery) ReleaseName(ctx context.Context, schema *metapb.Collection) er
 }
 
 // PurgeCollection erases everything that has had a name: dropped collections, snapshots, an unfinished restore and the live
-// collection. Its errors are those of CloseCollection. Feature version 2 documented a purge as the way to cancel a restore, so if the
+// collection. Its errors are those of SoftDeleteCollection. Feature version 2 documented a purge as the way to cancel a restore, so if the
 // name has a restore and snapshots but no live collection, it only cancels the restore and returns ErrInUse. So does every repeat.
-func (r Recovery) PurgeCollection(ctx context.Context, request DropRequest) error {
+func (r SnapshotStore) PurgeCollection(ctx context.Context, request DropRequest) error {
 	var live *metapb.Collection
 	var isFound, isDone, isCancellation bool
 	var records []*metapb.CollectionSnapshot
 	var restore *metapb.Restore
 	decide := func(next *change) (err error) {
 		// The last decision may have committed, and what has taken the name since is not part of this purge.
-		if isDone = isFound && !isCancellation && next.basis.isErased(live, restore, records); isDone {
+		if isDone = isFound && !isCancellation && next.readState.isErased(live, restore, records); isDone {
 			return nil
 		}
-		if live != nil && next.basis.IsDropped(live.Id) || isFound && live == nil {
+		if live != nil && next.readState.IsDropped(live.Id) || isFound && live == nil {
 			// A successor is not part of this purge.
 			request.KeepLive = true
 		}
 		if live = nil; !request.KeepLive {
-			if live, err = next.basis.findDropTarget(request.Name, request.ExpectedID); err != nil {
+			if live, err = next.readState.findDropTarget(request.Name, request.ExpectedID); err != nil {
 				return err
 			}
 		}
-		keptID := next.basis.CollectionsByName[request.Name].GetId()
-		restore = next.basis.FindRestoreByName(request.Name)
-		records = slices.DeleteFunc(next.basis.ListSnapshotsByName(request.Name), func(record *metapb.CollectionSnapshot) bool {
+		keptID := next.readState.CollectionsByName[request.Name].GetId()
+		restore = next.readState.FindRestoreByName(request.Name)
+		records = slices.DeleteFunc(next.readState.ListSnapshotsByName(request.Name), func(record *metapb.CollectionSnapshot) bool {
 			return live == nil && record.GetSchema().Id == keptID
 		})
 		if !isFound && live == nil && (request.ExpectedID != AnyCollectionID || len(records) == 0 && restore == nil) {
@@ -144,27 +144,27 @@ func (r Recovery) PurgeCollection(ctx context.Context, request DropRequest) erro
 }
 
 // isErased reports whether nothing remains of records, live and restore. The last two may be nil.
-func (s *Snapshot) isErased(live *metapb.Collection, restore *metapb.Restore, records []*metapb.CollectionSnapshot) bool {
+func (s *CatalogState) isErased(live *metapb.Collection, restore *metapb.Restore, records []*metapb.CollectionSnapshot) bool {
 	return (live == nil || s.Dropped[live.Id] && len(s.ListSnapshotsByID(live.Id)) == 0) && (restore == nil || s.Dropped[restore.GetSchema().Id]) &&
 		!slices.ContainsFunc(records, func(record *metapb.CollectionSnapshot) bool { return s.CollectionSnapshots[record.Id] != nil })
 }
 
 // addPurge removes records, the restore of name, and live unless that is nil. If one transaction has no room for all that, it
 // removes only some records, so that a retry still finds the live collection.
-func (r Recovery) addPurge(ctx context.Context, next *change, name string, records []*metapb.CollectionSnapshot, live *metapb.Collection) (isComplete bool, err error) {
-	closed := slices.DeleteFunc(slices.Clone(records), func(record *metapb.CollectionSnapshot) bool { return !record.ClosesCollection() })
+func (r SnapshotStore) addPurge(ctx context.Context, next *change, name string, records []*metapb.CollectionSnapshot, live *metapb.Collection) (isComplete bool, err error) {
+	softDeleted := slices.DeleteFunc(slices.Clone(records), func(record *metapb.CollectionSnapshot) bool { return !record.SoftDeletesCollection() })
 	switch {
-	case len(closed) > maxClosedPerPurge:
-		return false, r.removeSnapshots(ctx, next, closed)
-	case len(records) == len(next.basis.ListSnapshotsByName(name)):
+	case len(softDeleted) > maxSoftDeletedPerPurge:
+		return false, r.removeSnapshots(ctx, next, softDeleted)
+	case len(records) == len(next.readState.ListSnapshotsByName(name)):
 		next.writes = append(next.writes, clientv3.OpDelete(snapshotPrefix+name+"/", clientv3.WithPrefix()))
 	case len(records) > 0:
 		return false, r.removeSnapshots(ctx, next, records)
 	}
-	if restore := next.basis.FindRestoreByName(name); restore != nil {
+	if restore := next.readState.FindRestoreByName(name); restore != nil {
 		next.writes = append(next.writes, buildDropOperations(restore.GetSchema().Id)...)
 	}
-	for _, record := range closed {
+	for _, record := range softDeleted {
 		err = errors.Join(err, r.addTombstone(ctx, next, record.GetSchema()))
 	}
 	if live != nil {

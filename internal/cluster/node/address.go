@@ -77,7 +77,7 @@ func (r *Runtime) isReachableFrom(ctx context.Context, nodeName string) bool {
 
 // dialRegisteredNode returns a new connection, which looks the host up again. The caller closes it.
 func (r *Runtime) dialRegisteredNode(nodeName string) (*grpc.ClientConn, error) {
-	registration := r.FindRegistration(r.Catalog.Snapshot(), nodeName)
+	registration := r.FindRegistration(r.Catalog.GetState(), nodeName)
 	if registration == nil {
 		return nil, fmt.Errorf("node %q is not registered", nodeName)
 	}
@@ -87,7 +87,7 @@ func (r *Runtime) dialRegisteredNode(nodeName string) (*grpc.ClientConn, error) 
 // CheckAddress implements nodepb.MonitorServer. It dials only registered addresses.
 func (s *monitorService) CheckAddress(ctx context.Context, request *nodepb.CheckAddressRequest) (*nodepb.CheckAddressResponse, error) {
 	r := s.runtime
-	if r.Catalog.Snapshot().Nodes[request.NodeName].GetAddress() != request.Address {
+	if r.Catalog.GetState().Nodes[request.NodeName].GetAddress() != request.Address {
 		return &nodepb.CheckAddressResponse{}, nil
 	}
 	connection, err := r.dialRegisteredNode(request.NodeName)

@@ -82,9 +82,9 @@ func (r *Runtime) ReportObjectStore(probe func(context.Context) error) {
 
 // listLiveNodes selects all roles if none is given.
 func (r *Runtime) listLiveNodes(roles ...string) (names []string) {
-	snapshot := r.Catalog.Snapshot()
-	for name, registration := range snapshot.Nodes {
-		if snapshot.LiveNodes[name] && (len(roles) == 0 || slices.Contains(roles, registration.Role)) {
+	state := r.Catalog.GetState()
+	for name, registration := range state.Nodes {
+		if state.LiveNodes[name] && (len(roles) == 0 || slices.Contains(roles, registration.Role)) {
 			names = append(names, name)
 		}
 	}

@@ -26,5 +26,5 @@ func (r *Runtime) registerMetadataMetrics() {
 
 // isDrainedGateway takes a gateway out of its load balancer. It keeps answering the clients that remain.
 func (r *Runtime) isDrainedGateway() bool {
-	return r.Role == metapb.RoleGateway && r.Catalog.Snapshot().Draining[r.Name]
+	return r.Role == metapb.RoleGateway && r.Catalog.GetState().Draining[r.Name]
 }

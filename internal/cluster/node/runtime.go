@@ -211,7 +211,7 @@ func (r *Runtime) SetReady(ready bool) { r.ready.Store(ready) }
 
 // Connect returns the shared connection to the node named nodeName.
 func (r *Runtime) Connect(nodeName string) (*grpc.ClientConn, error) {
-	registration := r.FindRegistration(r.Catalog.Snapshot(), nodeName)
+	registration := r.FindRegistration(r.Catalog.GetState(), nodeName)
 	if registration == nil {
 		return nil, fmt.Errorf("node %q is not registered", nodeName)
 	}
@@ -219,8 +219,8 @@ func (r *Runtime) Connect(nodeName string) (*grpc.ClientConn, error) {
 }
 
 // FindRegistration returns the record of the node named nodeName, or nil if it has no address that may be dialed.
-func (r *Runtime) FindRegistration(snapshot *metastore.Snapshot, nodeName string) *metapb.Node {
-	if registration := snapshot.Nodes[nodeName]; registration.GetAddressGeneration() >= r.AddressGeneration {
+func (r *Runtime) FindRegistration(state *metastore.CatalogState, nodeName string) *metapb.Node {
+	if registration := state.Nodes[nodeName]; registration.GetAddressGeneration() >= r.AddressGeneration {
 		return registration
 	}
 	return nil
@@ -228,7 +228,7 @@ func (r *Runtime) FindRegistration(snapshot *metastore.Snapshot, nodeName string
 
 // GetIdentity returns the identity of this cluster's node named nodeName.
 func (r *Runtime) GetIdentity(nodeName string) rpc.Identity {
-	return rpc.Identity{ClusterID: r.Catalog.Snapshot().ClusterID, NodeName: nodeName}
+	return rpc.Identity{ClusterID: r.Catalog.GetState().ClusterID, NodeName: nodeName}
 }
 
 func (r *Runtime) addCleanup(cleanup func()) { r.cleanups = append(r.cleanups, cleanup) }

@@ -33,7 +33,7 @@ func (s *server) Tunnel(stream relaypb.Relay_TunnelServer) error {
 	if err != nil {
 		return err
 	}
-	target := s.runtime.FindRegistration(s.runtime.Catalog.Snapshot(), request.TargetNode)
+	target := s.runtime.FindRegistration(s.runtime.Catalog.GetState(), request.TargetNode)
 	if target.GetRole() != metapb.RoleLog {
 		return status.Errorf(codes.NotFound, "target_node is %.128q, expected a registered log node", request.TargetNode)
 	}

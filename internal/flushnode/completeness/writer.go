@@ -50,52 +50,52 @@ func NewWriter(store objectstore.Store, manifests ManifestReader, onNewCatalog f
 }
 
 // WriteRecord stores a catalog and aliases that are as recent as snapshot, and then a record of committed checkpoints.
-func (w *Writer) WriteRecord(ctx context.Context, snapshot *metastore.Snapshot, collectionID uint64, checkpoints []uint64, completeUnixMillis int64) error {
-	if err := w.WriteCatalog(ctx, snapshot); err != nil {
+func (w *Writer) WriteRecord(ctx context.Context, state *metastore.CatalogState, collectionID uint64, checkpoints []uint64, completeUnixMillis int64) error {
+	if err := w.WriteCatalog(ctx, state); err != nil {
 		return err
 	}
-	if err := w.WriteAliases(ctx, snapshot); err != nil {
+	if err := w.WriteAliases(ctx, state); err != nil {
 		return err
 	}
 	return bucket.WriteCheckpointRecord(ctx, w.store, bucket.CheckpointRecord{
 		CollectionID: collectionID, Checkpoints: checkpoints,
-		RecordBounds: bucket.RecordBounds{CompleteUnixMillis: completeUnixMillis, CatalogRevision: snapshot.CollectionsRevision},
+		RecordBounds: bucket.RecordBounds{CompleteUnixMillis: completeUnixMillis, CatalogRevision: state.CollectionsRevision},
 	})
 }
 
 // NeedsAliases reports whether WriteAliases would make a request.
-func (w *Writer) NeedsAliases(snapshot *metastore.Snapshot) bool {
-	return snapshot.FeatureVersion >= feature.Version3 && w.aliasesRevision.Load() < snapshot.AliasesRevision
+func (w *Writer) NeedsAliases(state *metastore.CatalogState) bool {
+	return state.FeatureVersion >= feature.Version3 && w.aliasesRevision.Load() < state.AliasesRevision
 }
 
 // WriteAliases returns once the bucket holds aliases that are as recent as snapshot. It does nothing before feature version 3,
 // when the nodes that remain after a failure might not update them.
-func (w *Writer) WriteAliases(ctx context.Context, snapshot *metastore.Snapshot) error {
-	if !w.NeedsAliases(snapshot) {
+func (w *Writer) WriteAliases(ctx context.Context, state *metastore.CatalogState) error {
+	if !w.NeedsAliases(state) {
 		return nil
 	}
 	if err := w.aliasPermit.Acquire(ctx, 1); err != nil {
 		return err
 	}
 	defer w.aliasPermit.Release(1)
-	if !w.NeedsAliases(snapshot) {
+	if !w.NeedsAliases(state) {
 		return nil
 	}
 	aliases := bucket.Aliases{}
-	for name, alias := range snapshot.Aliases {
+	for name, alias := range state.Aliases {
 		aliases[name] = alias.Collection
 	}
-	if err := bucket.WriteAliases(ctx, w.store, aliases, snapshot.Revision); err != nil {
+	if err := bucket.WriteAliases(ctx, w.store, aliases, state.Revision); err != nil {
 		return err
 	}
-	w.aliasesRevision.Store(snapshot.AliasesRevision)
+	w.aliasesRevision.Store(state.AliasesRevision)
 	return nil
 }
 
 // WriteCatalog returns once the bucket holds a catalog that is as recent as snapshot, and the mark that requires it.
 // It makes no request if an earlier call has confirmed that.
-func (w *Writer) WriteCatalog(ctx context.Context, snapshot *metastore.Snapshot) error {
-	if w.catalogRevision.Load() >= snapshot.CollectionsRevision {
+func (w *Writer) WriteCatalog(ctx context.Context, state *metastore.CatalogState) error {
+	if w.catalogRevision.Load() >= state.CollectionsRevision {
 		return nil
 	}
 	if err := w.catalogPermit.Acquire(ctx, 1); err != nil {
@@ -103,12 +103,12 @@ func (w *Writer) WriteCatalog(ctx context.Context, snapshot *metastore.Snapshot)
 	}
 	defer w.catalogPermit.Release(1)
 	confirmedRevision := w.catalogRevision.Load()
-	if confirmedRevision >= snapshot.CollectionsRevision {
+	if confirmedRevision >= state.CollectionsRevision {
 		return nil
 	}
 	revisions, err := bucket.ListCatalogs(ctx, w.store)
-	if err == nil && (len(revisions) == 0 || slices.Max(revisions) < snapshot.CollectionsRevision) {
-		err = w.createCatalog(ctx, snapshot, revisions)
+	if err == nil && (len(revisions) == 0 || slices.Max(revisions) < state.CollectionsRevision) {
+		err = w.createCatalog(ctx, state, revisions)
 	}
 	if err == nil && confirmedRevision < 0 {
 		err = bucket.MarkRecordsRequired(ctx, w.store)
@@ -116,12 +116,12 @@ func (w *Writer) WriteCatalog(ctx context.Context, snapshot *metastore.Snapshot)
 	if err != nil {
 		return err
 	}
-	w.catalogRevision.Store(snapshot.CollectionsRevision)
+	w.catalogRevision.Store(state.CollectionsRevision)
 	w.onNewCatalog()
 	return nil
 }
 
-func (w *Writer) createCatalog(ctx context.Context, snapshot *metastore.Snapshot, earlierRevisions []int64) error {
+func (w *Writer) createCatalog(ctx context.Context, state *metastore.CatalogState, earlierRevisions []int64) error {
 	var previous bucket.Catalog
 	if len(earlierRevisions) > 0 {
 		// The previous catalog only saves requests, so a corrupt one must not prevent its replacement.
@@ -132,19 +132,19 @@ func (w *Writer) createCatalog(ctx context.Context, snapshot *metastore.Snapshot
 	var entries []bucket.CatalogEntry
 	var writes errgroup.Group
 	writes.SetLimit(describeConcurrency)
-	for id, collection := range snapshot.Collections {
-		if snapshot.Closed[id] {
+	for id, collection := range state.Collections {
+		if state.SoftDeleted[id] {
 			continue
 		}
 		if !previous.Contains(id) {
-			writes.Go(func() error { return w.describeCollection(ctx, collection, snapshot.Revision) })
+			writes.Go(func() error { return w.describeCollection(ctx, collection, state.Revision) })
 		}
 		entries = append(entries, bucket.CatalogEntry{ID: id, Name: collection.Name})
 	}
 	if err := writes.Wait(); err != nil {
 		return err
 	}
-	return bucket.WriteCatalog(ctx, w.store, snapshot.CollectionsRevision, entries)
+	return bucket.WriteCatalog(ctx, w.store, state.CollectionsRevision, entries)
 }
 
 // ListSupersededCatalogs returns the keys of all catalogs but the newest. They may be deleted at any later time.

@@ -19,15 +19,15 @@ func TestLaggingNodeCannotStoreARevertedAliasChange(t *testing.T) {
 		_, err := catalog.CreateCollection(ctx, &metapb.Collection{Name: name, ShardCount: 1}, nil)
 		require.NoError(t, err)
 	}
-	setAlias := func(alias, collection string) *metastore.Snapshot {
+	setAlias := func(alias, collection string) *metastore.CatalogState {
 		_, err := catalog.SetAlias(ctx, alias, collection)
 		require.NoError(t, err)
-		return catalog.Snapshot()
+		return catalog.GetState()
 	}
 	current := NewWriter(store, nil, nil)
-	requireCurrentAliases := func(reverted *metastore.Snapshot) {
-		require.NoError(t, current.WriteAliases(ctx, catalog.Snapshot()))
-		require.False(t, current.NeedsAliases(catalog.Snapshot()))
+	requireCurrentAliases := func(reverted *metastore.CatalogState) {
+		require.NoError(t, current.WriteAliases(ctx, catalog.GetState()))
+		require.False(t, current.NeedsAliases(catalog.GetState()))
 		require.NoError(t, NewWriter(store, nil, nil).WriteAliases(ctx, reverted))
 		stored, err := bucket.ReadAliases(ctx, store)
 		require.NoError(t, err)

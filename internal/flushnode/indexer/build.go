@@ -37,16 +37,16 @@ func (c *Collection) buildIndex(ctx context.Context, index *metapb.Index) {
 }
 
 // setCodebook does not wait for index files: the query nodes have the rows, and many more cores to assign them.
-func (c *Collection) setCodebook(ctx context.Context, basis *metapb.Index, codebook *metapb.Codebook) error {
-	return c.updateStage(ctx, basis, func(index *metapb.Index) {
+func (c *Collection) setCodebook(ctx context.Context, readState *metapb.Index, codebook *metapb.Codebook) error {
+	return c.updateStage(ctx, readState, func(index *metapb.Index) {
 		index.Codebook, index.NextCodebook, index.TrainingRequest = codebook, nil, nil
 	})
 }
 
-// updateStage applies update if the index is still in the stage of basis.
-func (c *Collection) updateStage(ctx context.Context, basis *metapb.Index, update func(*metapb.Index)) error {
+// updateStage applies update if the index is still in the stage of readState.
+func (c *Collection) updateStage(ctx context.Context, readState *metapb.Index, update func(*metapb.Index)) error {
 	return c.Metadata.UpdateIndex(ctx, c.schema.Id, func(index *metapb.Index) bool {
-		if getBuildKey(index) != getBuildKey(basis) {
+		if getBuildKey(index) != getBuildKey(readState) {
 			return false
 		}
 		update(index)

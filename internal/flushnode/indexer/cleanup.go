@@ -22,9 +22,9 @@ func getSettingKey(index *metapb.Index) settingKey {
 }
 
 // recordSetting stores the collection's index in the bucket, so that a restore without the metadata keeps it.
-func (c *Collection) recordSetting(ctx context.Context, snapshot *metastore.Snapshot) {
+func (c *Collection) recordSetting(ctx context.Context, state *metastore.CatalogState) {
 	c.retryOperation(ctx, "write_index_setting", c.schema.Name, func(ctx context.Context) error {
-		return bucket.WriteIndexSetting(ctx, c.Store, c.schema.Id, snapshot.Indexes[c.schema.Id], snapshot.Revision)
+		return bucket.WriteIndexSetting(ctx, c.Store, c.schema.Id, state.Indexes[c.schema.Id], state.Revision)
 	})
 }
 
@@ -34,19 +34,19 @@ func (c *Collection) collectCodebooks(ctx context.Context) {
 	// The files hold entries of rows, so a change of owner must not postpone their deletion. A reader that misses one assigns the rows.
 	c.retryOperation(ctx, "collect_codebooks", c.schema.Name, func(ctx context.Context) error { return c.deleteUnusedCodebooks(ctx, nil, true) })
 	for {
-		snapshot := c.Catalog.Snapshot()
-		basis, pinnedIDs := snapshot.Indexes[c.schema.Id], c.listPinnedCodebooks(snapshot)
+		state := c.Catalog.GetState()
+		readState, pinnedIDs := state.Indexes[c.schema.Id], c.listPinnedCodebooks(state)
 		if wait.Sleep(ctx, c.GracePeriod) != nil {
 			return
 		}
-		c.retryOperation(ctx, "collect_codebooks", c.schema.Name, func(ctx context.Context) error { return c.deleteUnusedCodebooks(ctx, basis, false) })
-		c.waitForIndexChange(ctx, basis, pinnedIDs)
+		c.retryOperation(ctx, "collect_codebooks", c.schema.Name, func(ctx context.Context) error { return c.deleteUnusedCodebooks(ctx, readState, false) })
+		c.waitForIndexChange(ctx, readState, pinnedIDs)
 	}
 }
 
 // listPinnedCodebooks returns the IDs of the codebooks of the collection's snapshots.
-func (c *Collection) listPinnedCodebooks(snapshot *metastore.Snapshot) (ids []uint64) {
-	for _, record := range snapshot.ListSnapshotsByID(c.schema.Id) {
+func (c *Collection) listPinnedCodebooks(state *metastore.CatalogState) (ids []uint64) {
+	for _, record := range state.ListSnapshotsByID(c.schema.Id) {
 		if codebook := record.Settings.GetIndex().GetCodebook(); codebook != nil {
 			ids = append(ids, codebook.Id)
 		}
@@ -55,37 +55,37 @@ func (c *Collection) listPinnedCodebooks(snapshot *metastore.Snapshot) (ids []ui
 }
 
 // waitForIndexChange also returns when the pinned codebooks change, and after the idle interval at the latest.
-func (c *Collection) waitForIndexChange(ctx context.Context, basis *metapb.Index, pinnedIDs []uint64) {
+func (c *Collection) waitForIndexChange(ctx context.Context, readState *metapb.Index, pinnedIDs []uint64) {
 	ctx, cancel := context.WithTimeout(ctx, c.IdleInterval)
 	defer cancel()
 	for {
-		snapshot := c.Catalog.Snapshot()
-		if getBuildKey(snapshot.Indexes[c.schema.Id]) != getBuildKey(basis) || !slices.Equal(c.listPinnedCodebooks(snapshot), pinnedIDs) {
+		state := c.Catalog.GetState()
+		if getBuildKey(state.Indexes[c.schema.Id]) != getBuildKey(readState) || !slices.Equal(c.listPinnedCodebooks(state), pinnedIDs) {
 			return
 		}
 		select {
-		case <-snapshot.Changed():
+		case <-state.Changed():
 		case <-ctx.Done():
 			return
 		}
 	}
 }
 
-// deleteUnusedCodebooks keeps the codebooks of basis and of the current index. It keeps those of snapshots without their
+// deleteUnusedCodebooks keeps the codebooks of readState and of the current index. It keeps those of snapshots without their
 // files, which hold entries of rows that no snapshot pins.
-func (c *Collection) deleteUnusedCodebooks(ctx context.Context, basis *metapb.Index, deletesOnlyFiles bool) error {
+func (c *Collection) deleteUnusedCodebooks(ctx context.Context, readState *metapb.Index, deletesOnlyFiles bool) error {
 	storedIDs, idsWithFiles, err := indexfile.ListCodebooks(ctx, c.Store, c.schema.Id)
 	if err != nil || len(storedIDs)+len(idsWithFiles) == 0 {
 		return err
 	}
 	// Files are written only for a published codebook, so an index that is read after the listing knows theirs.
-	snapshot, err := c.Catalog.Sync(ctx)
+	state, err := c.Catalog.Sync(ctx)
 	// A dropped collection keeps its codebook for an undrop.
-	if err != nil || snapshot.Dropped[c.schema.Id] {
+	if err != nil || state.Dropped[c.schema.Id] {
 		return err
 	}
-	index := snapshot.Indexes[c.schema.Id]
-	used := slices.Concat(listCodebooks(basis), listCodebooks(index), basis.GetExtensions(), index.GetExtensions())
+	index := state.Indexes[c.schema.Id]
+	used := slices.Concat(listCodebooks(readState), listCodebooks(index), readState.GetExtensions(), index.GetExtensions())
 	isUsed := func(id uint64) bool { return containsCodebook(used, id) }
 	for _, id := range slices.DeleteFunc(idsWithFiles, isUsed) {
 		if err := c.Store.DeleteAll(ctx, indexfile.GetFilesPrefix(c.schema.Id, id)); err != nil {
@@ -96,7 +96,7 @@ func (c *Collection) deleteUnusedCodebooks(ctx context.Context, basis *metapb.In
 		// A trainer may be about to publish a listed codebook.
 		return nil
 	}
-	pinnedIDs := c.listPinnedCodebooks(snapshot)
+	pinnedIDs := c.listPinnedCodebooks(state)
 	for _, id := range slices.DeleteFunc(storedIDs, func(id uint64) bool { return isUsed(id) || slices.Contains(pinnedIDs, id) }) {
 		if err := c.Store.Delete(ctx, indexfile.GetCodebookKey(c.schema.Id, id)); err != nil {
 			return err

@@ -34,15 +34,15 @@ func (c *Collection) Run(ctx context.Context) {
 	var recording keyedTask[settingKey]
 	var cleanup keyedTask[bool]
 	for {
-		snapshot := c.Catalog.Snapshot()
-		index := snapshot.Indexes[c.schema.Id]
+		state := c.Catalog.GetState()
+		index := state.Indexes[c.schema.Id]
 		c.setCodebooks(ctx, listCodebooks(index))
-		isLeader := c.isLeader(snapshot)
+		isLeader := c.isLeader(state)
 		build.update(ctx, &c.goroutines, isLeader && isBuilding(index), getBuildKey(index), func(ctx context.Context) { c.buildIndex(ctx, index) })
-		recording.update(ctx, &c.goroutines, isLeader, getSettingKey(index), func(ctx context.Context) { c.recordSetting(ctx, snapshot) })
+		recording.update(ctx, &c.goroutines, isLeader, getSettingKey(index), func(ctx context.Context) { c.recordSetting(ctx, state) })
 		cleanup.update(ctx, &c.goroutines, isLeader, true, c.collectCodebooks)
 		select {
-		case <-snapshot.Changed():
+		case <-state.Changed():
 		case <-ctx.Done():
 			return
 		}
@@ -50,8 +50,8 @@ func (c *Collection) Run(ctx context.Context) {
 }
 
 // isLeader reports whether this node does the work that belongs to no shard. Two nodes may briefly both do so.
-func (c *Collection) isLeader(snapshot *metastore.Snapshot) bool {
-	shards := snapshot.Placements[c.schema.Id].GetShards()
+func (c *Collection) isLeader(state *metastore.CatalogState) bool {
+	shards := state.Placements[c.schema.Id].GetShards()
 	return len(shards) > 0 && shards[0].FlushNode == c.NodeName
 }
 

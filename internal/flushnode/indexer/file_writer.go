@@ -49,12 +49,12 @@ type failure struct {
 	retryTime time.Time
 }
 
-// sweepSchedule follows the cycle of the segments' garbage collection: take a manifest as the basis, wait for the
-// grace period, then delete the files of the segments that the basis had retired.
+// sweepSchedule follows the cycle of the segments' garbage collection: take a manifest as the read state, wait for the
+// grace period, then delete the files of the segments that the read state had retired.
 type sweepSchedule struct {
-	basis   manifest.Manifest
-	dueTime time.Time
-	// isIdle is set if a sweep has used basis, so that the next one only looks for late uploads and lost files.
+	readState manifest.Manifest
+	dueTime   time.Time
+	// isIdle is set if a sweep has used readState, so that the next one only looks for late uploads and lost files.
 	isIdle       bool
 	failureCount int
 }
@@ -124,7 +124,7 @@ func (w *fileWriter) removeRetiredSegments(current manifest.Manifest) {
 // isOutgrown reports whether the codebook is about to be replaced. Its files would take idle cores from the training.
 func (w *fileWriter) isOutgrown() bool {
 	c := w.shard.collection
-	return isBuilding(c.Catalog.Snapshot().Indexes[c.schema.Id])
+	return isBuilding(c.Catalog.GetState().Indexes[c.schema.Id])
 }
 
 func (w *fileWriter) startSealJob(ctx context.Context, seal retainedSeal) {
@@ -228,7 +228,7 @@ func (w *fileWriter) applyResult(ctx context.Context, result jobResult) {
 func (w *fileWriter) sweepIfDue(ctx context.Context, current manifest.Manifest) {
 	c, s := w.shard.collection, &w.sweeps
 	if !time.Now().Before(s.dueTime) {
-		if err := w.sweepFiles(ctx, s.basis); err != nil {
+		if err := w.sweepFiles(ctx, s.readState); err != nil {
 			c.ReportFailure(ctx, "collect_index_files", w.shard.id.String(), err)
 			s.isIdle, s.dueTime = false, time.Now().Add(retryBackoff.GetDelay(s.failureCount))
 			s.failureCount++
@@ -236,18 +236,18 @@ func (w *fileWriter) sweepIfDue(ctx context.Context, current manifest.Manifest) 
 		}
 		s.isIdle, s.dueTime, s.failureCount = true, time.Now().Add(c.IdleInterval), 0
 	}
-	if s.isIdle && s.basis.Version != current.Version {
+	if s.isIdle && s.readState.Version != current.Version {
 		delay := c.GracePeriod
-		if s.basis.Version == 0 {
+		if s.readState.Version == 0 {
 			// A change of owner does not extend the deadline of the files that were retired before it.
 			delay = min(delay, time.Until(current.Statistics.Erasure.GetGarbageDeadline(c.GracePeriod)))
 		}
-		s.basis, s.isIdle, s.dueTime = current, false, time.Now().Add(delay)
+		s.readState, s.isIdle, s.dueTime = current, false, time.Now().Add(delay)
 	}
 }
 
-// sweepFiles replaces w.files with a listing, and deletes the files of the segments that basis had retired.
-func (w *fileWriter) sweepFiles(ctx context.Context, basis manifest.Manifest) error {
+// sweepFiles replaces w.files with a listing, and deletes the files of the segments that readState had retired.
+func (w *fileWriter) sweepFiles(ctx context.Context, readState manifest.Manifest) error {
 	ctx, cancel := context.WithTimeout(ctx, listingTimeout)
 	defer cancel()
 	c := w.shard.collection
@@ -263,8 +263,8 @@ func (w *fileWriter) sweepFiles(ctx context.Context, basis manifest.Manifest) er
 	}
 	current := *w.shard.manifest.Load()
 	for _, id := range listed {
-		// A compaction output that is newer than basis is not in basis either.
-		if isRetired(basis, id) && !current.Contains(id) {
+		// A compaction output that is newer than readState is not in readState either.
+		if isRetired(readState, id) && !current.Contains(id) {
 			if err := objects.DeleteFile(ctx, id); err != nil {
 				return err
 			}

@@ -227,7 +227,7 @@ func (f *fixture) waitForIndex(description string, condition func(*metapb.Index)
 	f.t.Helper()
 	_, err := f.Catalog.Sync(f.t.Context())
 	require.NoError(f.t, err)
-	f.waitUntil(description, func() bool { index = f.Catalog.Snapshot().Indexes[f.schema.Id]; return condition(index) })
+	f.waitUntil(description, func() bool { index = f.Catalog.GetState().Indexes[f.schema.Id]; return condition(index) })
 	return index
 }
 

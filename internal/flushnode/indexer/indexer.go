@@ -38,8 +38,8 @@ const (
 
 // Catalog has the contract of metastore.Catalog.
 type Catalog interface {
-	Snapshot() *metastore.Snapshot
-	Sync(ctx context.Context) (*metastore.Snapshot, error)
+	GetState() *metastore.CatalogState
+	Sync(ctx context.Context) (*metastore.CatalogState, error)
 }
 
 // Metadata has the contract of metastore.Store.

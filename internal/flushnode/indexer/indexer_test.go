@@ -274,16 +274,16 @@ func TestDeposedTrainerPublishesNothing(t *testing.T) {
 	f := newFixture(t, 1)
 	f.fillShards(200)
 	f.requestTraining(200)
-	basis := f.waitForIndex("the request is visible", isBuilding)
+	readState := f.waitForIndex("the request is visible", isBuilding)
 	node := f.startNode(withShortIntervals)
 	codebook := f.waitForPromotion()
 	node.Faults.SetRules(faults.Rule{Point: FaultBeforeTraining, Action: faults.Hang})
 	f.requestTraining(200)
 
 	deposed := f.startNode(func(config *Config) { config.NodeName = "deposed" })
-	require.NoError(t, deposed.NewCollection(f.schema).publishCodebook(t.Context(), basis))
+	require.NoError(t, deposed.NewCollection(f.schema).publishCodebook(t.Context(), readState))
 	index := f.waitForIndex("the request is visible", isBuilding)
-	require.Equal(t, buildKey{basis.Id, codebook.Id, 0, true, 200}, getBuildKey(index))
+	require.Equal(t, buildKey{readState.Id, codebook.Id, 0, true, 200}, getBuildKey(index))
 }
 
 // countingStore counts the requests that an idle node could make.

@@ -17,8 +17,8 @@ type commit struct {
 	hasSeal bool
 	merge   *merge
 	keys    *compaction.KeyCache
-	// settledSequence is that of a garbageBasis with next.
-	settledSequence uint64
+	// lowWatermark is that of a garbageReadState with next.
+	lowWatermark uint64
 }
 
 func (m *Machine) planCommit(now time.Time) {
@@ -49,7 +49,7 @@ func (m *Machine) planCommit(now time.Time) {
 		*erasure = manifest.Erasure{}
 	}
 	m.commitRequested = false
-	m.startAction(Commit, &commit{next: next, hasSeal: seal != nil, merge: merge, keys: m.keys, settledSequence: m.getSettledSequence()})
+	m.startAction(Commit, &commit{next: next, hasSeal: seal != nil, merge: merge, keys: m.keys, lowWatermark: m.getLowWatermark()})
 }
 
 func (c *commit) execute(ctx context.Context, environment *Environment, objects bucket.Shard) error {
@@ -73,7 +73,7 @@ func (c *commit) execute(ctx context.Context, environment *Environment, objects 
 	}
 	if c.merge != nil {
 		environment.Counters.Compactions.Add(1)
-		c.keys.RemoveSegments(garbageBasis{c.next, c.settledSequence}.isGarbage)
+		c.keys.RemoveSegments(garbageReadState{c.next, c.lowWatermark}.isGarbage)
 	}
 	return nil
 }

@@ -21,11 +21,11 @@ type GarbageConfig struct {
 	IdleInterval time.Duration
 }
 
-// garbageState tracks the cycle: take a basis, store a copy of its manifest, wait for the grace
-// period, then delete what is garbage according to that basis.
+// garbageState tracks the cycle: take a read state, store a copy of its manifest, wait for the grace
+// period, then delete what is garbage according to that read state.
 type garbageState struct {
-	// basis belongs to the current cycle, or else to the last.
-	basis garbageBasis
+	// readState belongs to the current cycle, or else to the last.
+	readState garbageReadState
 	// copied is set from the confirmation of the copy to the end of the cycle.
 	copied bool
 	// dueTime is the time of the deletion if copied is set, and otherwise that of the next idle cycle.
@@ -64,21 +64,21 @@ const pinRetryDelay = time.Second
 // RequestGarbageCollection starts another cycle, for the segments of a deleted snapshot.
 func (m *Machine) RequestGarbageCollection() { m.garbage.isRequested = true }
 
-// garbageBasis is a snapshot of the owner's state. What it classifies as garbage stays garbage, even
+// garbageReadState is a snapshot of the owner's state. What it classifies as garbage stays garbage, even
 // if the owner is deposed and its deletes are delayed without limit.
-type garbageBasis struct {
+type garbageReadState struct {
 	// manifest is committed, and has the owner's epoch.
 	manifest manifest.Manifest
-	// Each output of this epoch through settledSequence is in manifest, or is never committed again.
-	settledSequence uint64
+	// Each output of this epoch through lowWatermark is in manifest, or is never committed again.
+	lowWatermark uint64
 }
 
 // isFirstManifest reports whether the shard is new, and so has no garbage.
-func (b garbageBasis) isFirstManifest() bool {
+func (b garbageReadState) isFirstManifest() bool {
 	return b.manifest.Version == 1 && b.manifest.Checkpoint == 0
 }
 
-func (b garbageBasis) isGarbage(id manifest.SegmentID) bool {
+func (b garbageReadState) isGarbage(id manifest.SegmentID) bool {
 	switch {
 	case b.manifest.Contains(id):
 		return false
@@ -86,22 +86,22 @@ func (b garbageBasis) isGarbage(id manifest.SegmentID) bool {
 		// A seal enters a manifest only at the checkpoint, which never decreases.
 		return id.Start < b.manifest.Checkpoint
 	case id.Epoch == b.manifest.Epoch:
-		return id.Sequence <= b.settledSequence
+		return id.Sequence <= b.lowWatermark
 	default:
 		// Only its writer commits an output. Earlier epochs are fenced; later ones are not.
 		return id.Epoch < b.manifest.Epoch
 	}
 }
 
-func (m *Machine) getSettledSequence() uint64 {
-	settled := m.lastSequence
+func (m *Machine) getLowWatermark() uint64 {
+	lowWatermark := m.lastSequence
 	if m.sealing.pendingSequence != 0 {
-		settled = m.sealing.pendingSequence - 1
+		lowWatermark = m.sealing.pendingSequence - 1
 	}
 	for _, pending := range m.compaction.merges {
-		settled = min(settled, pending.id.Sequence-1)
+		lowWatermark = min(lowWatermark, pending.id.Sequence-1)
 	}
-	return settled
+	return lowWatermark
 }
 
 func (m *Machine) planGarbageCollection(now time.Time) {
@@ -111,23 +111,23 @@ func (m *Machine) planGarbageCollection(now time.Time) {
 	}
 	if g.copied {
 		if m.isDue(now, g.dueTime) {
-			m.startAction(Collect, &garbageCollection{basis: g.basis})
+			m.startAction(Collect, &garbageCollection{readState: g.readState})
 		}
 		return
 	}
-	basis := garbageBasis{m.manifest, m.getSettledSequence()}
+	readState := garbageReadState{m.manifest, m.getLowWatermark()}
 	isContinuing := g.isContinuing
 	g.isContinuing = false
-	if basis.manifest.Version == g.basis.manifest.Version && basis.settledSequence == g.basis.settledSequence && !g.isRequested && !m.isDue(now, g.dueTime) {
+	if readState.manifest.Version == g.readState.manifest.Version && readState.lowWatermark == g.readState.lowWatermark && !g.isRequested && !m.isDue(now, g.dueTime) {
 		return
 	}
 	if g.startTime.IsZero() {
 		g.startTime = g.limitDelay(now.Add(m.getGarbageOffset()), m.config.Garbage.GracePeriod)
 	}
-	if isContinuing || basis.isFirstManifest() || m.isDue(now, g.startTime) {
-		g.basis, g.startTime, g.isRequested = basis, time.Time{}, false
+	if isContinuing || readState.isFirstManifest() || m.isDue(now, g.startTime) {
+		g.readState, g.startTime, g.isRequested = readState, time.Time{}, false
 		g.basisGarbageMillis, g.laterGarbageMillis = cmp.Or(g.basisGarbageMillis, g.laterGarbageMillis), 0
-		m.startAction(CopyManifest, &manifestCopy{manifest: basis.manifest})
+		m.startAction(CopyManifest, &manifestCopy{manifest: readState.manifest})
 	}
 }
 
@@ -159,21 +159,21 @@ func (o *manifestCopy) applyResult(m *Machine, now time.Time) {
 		return
 	}
 	m.garbage.copied, m.garbage.dueTime = true, m.garbage.limitDelay(now.Add(m.config.Garbage.GracePeriod), 0)
-	if m.garbage.basis.isFirstManifest() {
+	if m.garbage.readState.isFirstManifest() {
 		m.garbage.dueTime = m.garbage.dueTime.Add(-m.getGarbageOffset())
 	}
 }
 
-// garbageCollection deletes the garbage of one basis that no snapshot pins. It reads the pins after the basis was taken, and a snapshot reads
-// its manifests after it was begun. One that it misses therefore has a manifest at or after the basis, which names no garbage.
+// garbageCollection deletes the garbage of one read state that no snapshot pins. It reads the pins after the read state was taken, and a snapshot reads
+// its manifests after it was begun. One that it misses therefore has a manifest at or after the read state, which names no garbage.
 type garbageCollection struct {
-	basis garbageBasis
+	readState garbageReadState
 	// isDeferred is set if an incomplete snapshot has prevented the deletions.
 	isDeferred bool
 }
 
 func (o *garbageCollection) execute(ctx context.Context, environment *Environment, objects bucket.Shard) error {
-	if o.basis.isFirstManifest() {
+	if o.readState.isFirstManifest() {
 		return nil
 	}
 	listing, err := objects.ListObjects(ctx)
@@ -182,7 +182,7 @@ func (o *garbageCollection) execute(ctx context.Context, environment *Environmen
 	}
 	var keys []string
 	for _, version := range listing.CopyVersions {
-		if version < o.basis.manifest.Version {
+		if version < o.readState.manifest.Version {
 			keys = append(keys, manifest.GetCopyKey(objects.ID, version))
 		}
 	}
@@ -203,7 +203,7 @@ func (o *garbageCollection) execute(ctx context.Context, environment *Environmen
 }
 
 func (o *garbageCollection) selectUnpinnedGarbage(ctx context.Context, pins PinReader, shardID shard.ID, stored []manifest.SegmentID) ([]manifest.SegmentID, error) {
-	garbage := slices.DeleteFunc(stored, func(id manifest.SegmentID) bool { return !o.basis.isGarbage(id) })
+	garbage := slices.DeleteFunc(stored, func(id manifest.SegmentID) bool { return !o.readState.isGarbage(id) })
 	if len(garbage) == 0 {
 		return nil, nil
 	}

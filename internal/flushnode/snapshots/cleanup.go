@@ -13,7 +13,7 @@ import (
 // DeleteUnusedDocuments deletes the documents of deleted snapshots. A snapshot is begun before its document is written,
 // so a catalog that is read after the listing knows every listed one that is in use.
 func (m *Manager) DeleteUnusedDocuments(ctx context.Context) error {
-	if err := m.evictDeleted(ctx, m.Metadata.Snapshot().CollectionSnapshots); err != nil {
+	if err := m.evictDeleted(ctx, m.Metadata.GetState().CollectionSnapshots); err != nil {
 		return err
 	}
 	keys, err := bucket.ListSnapshots(ctx, m.Store)
@@ -36,7 +36,7 @@ func (m *Manager) DeleteUnusedDocuments(ctx context.Context) error {
 
 // DeleteDroppedCollection deletes what no snapshot needs of a collection that has a tombstone in catalog. No snapshot
 // is completed after the tombstone, so catalog may be outdated. concurrency is that of bucket.PruneCollection.
-func (p *Pins) DeleteDroppedCollection(ctx context.Context, catalog *metastore.Snapshot, collectionID uint64, concurrency int) error {
+func (p *Pins) DeleteDroppedCollection(ctx context.Context, catalog *metastore.CatalogState, collectionID uint64, concurrency int) error {
 	keptKeys := map[string]bool{}
 	records := catalog.ListSnapshotsByID(collectionID)
 	for _, record := range records {

@@ -17,7 +17,7 @@ func (m *Manager) createCurrentSnapshot(
 ) (record *metapb.CollectionSnapshot, err error) {
 	requested.CreateUnixMs, requested.RetentionMs = time.Now().UnixMilli(), retention.Milliseconds()
 	err = m.retryOperation(ctx, "create_snapshot", schema.Name, func(ctx context.Context) (err error) {
-		if m.Metadata.Snapshot().IsDropped(schema.Id) {
+		if m.Metadata.GetState().IsDropped(schema.Id) {
 			return fmt.Errorf("collection %q: %w", schema.Name, metastore.ErrNotFound)
 		}
 		return m.SealCollection(ctx, schema)
@@ -47,20 +47,20 @@ func (m *Manager) createScheduledSnapshot(ctx context.Context, schema *metapb.Co
 	name := "scheduled-" + bucket.FormatSnapshotTime(time.Now())
 	requested := &metapb.CollectionSnapshot{Name: name, RequestId: name, Kind: metapb.SnapshotKind_SNAPSHOT_KIND_SCHEDULED}
 	// A failed task is repeated at once, so it must not seal the collection each time.
-	if err := m.Metadata.Snapshot().CheckSnapshotLimit(schema.Name, requested); err != nil {
+	if err := m.Metadata.GetState().CheckSnapshotLimit(schema.Name, requested); err != nil {
 		return err
 	}
 	_, err := m.createCurrentSnapshot(ctx, schema, requested, time.Duration(schedule.RetentionMs)*time.Millisecond)
 	return err
 }
 
-// retainDropped completes the snapshot of a closed collection, which ends its logs. The heads that are read
+// retainDropped completes the snapshot of a soft-deleted collection, which ends its logs. The heads that are read
 // after the fence cover all acknowledged writes.
 func (m *Manager) retainDropped(ctx context.Context, record *metapb.CollectionSnapshot) error {
 	schema := record.GetSchema()
 	return m.retryOperation(ctx, "retain_dropped", schema.Name, func(ctx context.Context) error {
-		// An older gateway can close a frozen collection, whose logs accept no write and serve no read.
-		if !m.Metadata.Snapshot().Frozen[schema.Id] {
+		// An older gateway can soft-delete a fenced collection, whose logs accept no write and serve no read.
+		if !m.Metadata.GetState().Fenced[schema.Id] {
 			if err := m.FenceWrites(ctx, schema); err != nil {
 				return err
 			}
@@ -74,13 +74,13 @@ func (m *Manager) retainDropped(ctx context.Context, record *metapb.CollectionSn
 
 // RecordSchedule keeps a collection's schedule in the bucket, for a restore without the metadata, until ctx ends.
 func (m *Manager) RecordSchedule(ctx context.Context, schema *metapb.Collection) {
-	for catalog, err := m.Metadata.Snapshot(), error(nil); err == nil && catalog.Collections[schema.Id] != nil; {
+	for catalog, err := m.Metadata.GetState(), error(nil); err == nil && catalog.Collections[schema.Id] != nil; {
 		schedule := catalog.Schedules[schema.Id]
 		if m.retryOperation(ctx, "write_schedule_setting", schema.Name, func(ctx context.Context) error {
 			return bucket.WriteScheduleSetting(ctx, m.Store, schema.Id, schedule, catalog.Revision)
 		}) != nil {
 			return
 		}
-		catalog, err = m.Metadata.WaitUntil(ctx, func(next *metastore.Snapshot) bool { return !next.Schedules[schema.Id].EqualVT(schedule) })
+		catalog, err = m.Metadata.WaitUntil(ctx, func(next *metastore.CatalogState) bool { return !next.Schedules[schema.Id].EqualVT(schedule) })
 	}
 }

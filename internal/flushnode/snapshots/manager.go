@@ -27,10 +27,10 @@ const (
 type Config struct {
 	NodeName string
 	Store    objectstore.Store
-	Metadata metastore.Recovery
+	Metadata metastore.SnapshotStore
 	// SealCollection makes one attempt to seal the writes that were acknowledged before the call.
 	SealCollection func(context.Context, *metapb.Collection) error
-	// FenceWrites returns once no further write to a closed collection can be acknowledged.
+	// FenceWrites returns once no further write to a soft-deleted collection can be acknowledged.
 	FenceWrites func(context.Context, *metapb.Collection) error
 	// RequestCleanup asks for the deletion of the objects of a collection that are no longer needed.
 	RequestCleanup func(collectionID uint64)
@@ -66,8 +66,8 @@ func (m *Manager) Run(ctx context.Context) {
 	var goroutines sync.WaitGroup
 	defer goroutines.Wait()
 	running := map[taskKey]runningTask{}
-	for previous := m.Metadata.Snapshot(); ctx.Err() == nil; {
-		current := m.Metadata.Snapshot()
+	for previous := m.Metadata.GetState(); ctx.Err() == nil; {
+		current := m.Metadata.GetState()
 		for id, record := range previous.CollectionSnapshots {
 			if current.CollectionSnapshots[id] == nil {
 				m.RequestCleanup(record.GetSchema().Id)
@@ -108,7 +108,7 @@ func (m *Manager) runTask(ctx context.Context, key taskKey, run task) {
 
 // planTasks divides restores among the usable flush nodes, and gives all other work to the first. Two nodes that
 // disagree about that only repeat each other's work.
-func (m *Manager) planTasks(catalog *metastore.Snapshot, now time.Time) map[taskKey]task {
+func (m *Manager) planTasks(catalog *metastore.CatalogState, now time.Time) map[taskKey]task {
 	nodes := catalog.ListUsableFlushNodes()
 	rank := slices.Index(nodes, m.NodeName)
 	tasks := map[taskKey]task{}
@@ -125,12 +125,12 @@ func (m *Manager) planTasks(catalog *metastore.Snapshot, now time.Time) map[task
 	if hasExpiryWork {
 		tasks[taskKey{"expire_snapshots", ""}] = m.expirer.DeleteExpired
 	}
-	for id := range catalog.Closed {
+	for id := range catalog.SoftDeleted {
 		record := catalog.CollectionSnapshots[id]
 		tasks[taskKey{"retain_dropped", record.Name}] = func(ctx context.Context) error { return m.retainDropped(ctx, record) }
 	}
 	for id, schedule := range catalog.Schedules {
-		if schema := catalog.Collections[id]; schema != nil && !catalog.Closed[id] && isSnapshotDue(catalog.ListSnapshotsByID(id), schedule, now) {
+		if schema := catalog.Collections[id]; schema != nil && !catalog.SoftDeleted[id] && isSnapshotDue(catalog.ListSnapshotsByID(id), schedule, now) {
 			tasks[taskKey{"scheduled_snapshot", fmt.Sprintf("%016x", id)}] = func(ctx context.Context) error { return m.createScheduledSnapshot(ctx, schema, schedule) }
 		}
 	}

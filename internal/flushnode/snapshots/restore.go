@@ -40,7 +40,7 @@ func (m *Manager) restoreSnapshot(ctx context.Context, restore *metapb.Restore, 
 
 // detectLateWrites follows writes that may have stored objects after the deletion of an abandoned restore.
 func (m *Manager) detectLateWrites(collectionID uint64) {
-	if m.Metadata.Snapshot().Dropped[collectionID] {
+	if m.Metadata.GetState().Dropped[collectionID] {
 		m.RequestCleanup(collectionID)
 	}
 }
@@ -109,7 +109,7 @@ func (m *Manager) publishRestore(ctx context.Context, restore *metapb.Restore) e
 		schema.InitialPositions = append(schema.InitialPositions, manifests[index].Checkpoint)
 	}
 	settings.Index = m.buildRestoredIndex(ctx, schema.Id, settings.Index)
-	catalog := m.Metadata.Snapshot()
+	catalog := m.Metadata.GetState()
 	if catalog.Collections[schema.Id] != nil {
 		return nil
 	}

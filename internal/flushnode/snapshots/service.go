@@ -62,8 +62,8 @@ func convertError(err error) error {
 }
 
 // findInCatalog reads the catalog linearizably only if the cached one lacks the value.
-func findInCatalog[Value any](ctx context.Context, metadata metastore.Recovery, subject string, id uint64, getValues func(*metastore.Snapshot) map[uint64]*Value) (*Value, error) {
-	if value := getValues(metadata.Snapshot())[id]; value != nil {
+func findInCatalog[Value any](ctx context.Context, metadata metastore.SnapshotStore, subject string, id uint64, getValues func(*metastore.CatalogState) map[uint64]*Value) (*Value, error) {
+	if value := getValues(metadata.GetState())[id]; value != nil {
 		return value, nil
 	}
 	catalog, err := metadata.Sync(ctx)
@@ -77,7 +77,7 @@ func findInCatalog[Value any](ctx context.Context, metadata metastore.Recovery, 
 }
 
 func (s *Service) findUpload(ctx context.Context, collectionID uint64) (*metapb.Restore, error) {
-	restore, err := findInCatalog(ctx, s.manager.Metadata, "unfinished restore", collectionID, func(c *metastore.Snapshot) map[uint64]*metapb.Restore { return c.Restores })
+	restore, err := findInCatalog(ctx, s.manager.Metadata, "unfinished restore", collectionID, func(c *metastore.CatalogState) map[uint64]*metapb.Restore { return c.Restores })
 	if restore.GetSnapshotId() != 0 {
 		return nil, fmt.Errorf("%w: collection_id %s belongs to the restore of a snapshot, which takes no uploads", errInvalidRequest, shard.FormatCollectionID(collectionID))
 	}
@@ -86,7 +86,7 @@ func (s *Service) findUpload(ctx context.Context, collectionID uint64) (*metapb.
 
 // CreateSnapshot implements flushpb.RecoveryServer.
 func (s *Service) CreateSnapshot(ctx context.Context, request *flushpb.CreateSnapshotRequest) (*metapb.CollectionSnapshot, error) {
-	schema, err := findInCatalog(ctx, s.manager.Metadata, "collection", request.CollectionId, func(c *metastore.Snapshot) map[uint64]*metapb.Collection { return c.Collections })
+	schema, err := findInCatalog(ctx, s.manager.Metadata, "collection", request.CollectionId, func(c *metastore.CatalogState) map[uint64]*metapb.Collection { return c.Collections })
 	if err != nil {
 		return nil, convertError(err)
 	}
@@ -98,7 +98,7 @@ func (s *Service) CreateSnapshot(ctx context.Context, request *flushpb.CreateSna
 // ReadSnapshotObject implements flushpb.RecoveryServer.
 func (s *Service) ReadSnapshotObject(ctx context.Context, request *veclogv1.ReadSnapshotObjectRequest) (*veclogv1.ReadSnapshotObjectResponse, error) {
 	record, err := findInCatalog(ctx, s.manager.Metadata, "snapshot", request.SnapshotId,
-		func(c *metastore.Snapshot) map[uint64]*metapb.CollectionSnapshot { return c.CollectionSnapshots })
+		func(c *metastore.CatalogState) map[uint64]*metapb.CollectionSnapshot { return c.CollectionSnapshots })
 	response := &veclogv1.ReadSnapshotObjectResponse{}
 	switch {
 	case err != nil:
@@ -211,7 +211,7 @@ func (s *Service) CompleteRestore(ctx context.Context, request *veclogv1.Complet
 	if err == nil {
 		err = s.manager.publishRestore(ctx, restore)
 	}
-	if s.manager.Metadata.Snapshot().Collections[request.CollectionId] != nil {
+	if s.manager.Metadata.GetState().Collections[request.CollectionId] != nil {
 		err = nil
 	}
 	return &veclogv1.CompleteRestoreResponse{}, convertError(err)

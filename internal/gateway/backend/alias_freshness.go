@@ -18,7 +18,7 @@ const (
 
 func (c *CollectionCache) mayLackAliasChange() bool {
 	// DetectPauses starts its refresh before it ends the pause.
-	return c.wasPaused(time.Now()) || c.pendingRefreshCount.Load() > 0 || c.getAnnouncedRevision() > c.catalog.Snapshot().Revision
+	return c.wasPaused(time.Now()) || c.pendingRefreshCount.Load() > 0 || c.getAnnouncedRevision() > c.catalog.GetState().Revision
 }
 
 // wasPaused also compares the wall clock, because the monotonic one may not count the suspension of a machine.

@@ -15,14 +15,14 @@ import (
 // disconnectedCatalog reaches no meta node.
 type disconnectedCatalog struct{ Catalog }
 
-func (disconnectedCatalog) Snapshot() *metastore.Snapshot {
-	return &metastore.Snapshot{
+func (disconnectedCatalog) GetState() *metastore.CatalogState {
+	return &metastore.CatalogState{
 		Revision: 5, Aliases: map[string]*metapb.Alias{"live": {Collection: "photos"}},
 		CollectionsByName: map[string]*metapb.Collection{"photos": {Id: 1, Name: "photos"}},
 	}
 }
 
-func (disconnectedCatalog) Sync(ctx context.Context) (*metastore.Snapshot, error) {
+func (disconnectedCatalog) Sync(ctx context.Context) (*metastore.CatalogState, error) {
 	<-ctx.Done()
 	return nil, ctx.Err()
 }

@@ -18,10 +18,10 @@ import (
 
 // Catalog is the watched copy of the metadata, and the changes that are checked against it.
 type Catalog interface {
-	Snapshot() *metastore.Snapshot
-	Sync(ctx context.Context) (*metastore.Snapshot, error)
+	GetState() *metastore.CatalogState
+	Sync(ctx context.Context) (*metastore.CatalogState, error)
 	CreateCollection(ctx context.Context, schema *metapb.Collection, admission metastore.Admission) (*metapb.Collection, error)
-	CloseCollection(ctx context.Context, request metastore.DropRequest, retention time.Duration) (*metapb.Collection, error)
+	SoftDeleteCollection(ctx context.Context, request metastore.DropRequest, retention time.Duration) (*metapb.Collection, error)
 	DrainNode(ctx context.Context, name string) (assignmentCount int, err error)
 	CancelDrain(ctx context.Context, name string) error
 	CreateIndex(ctx context.Context, collectionID uint64, targetRecall float64) error
@@ -49,10 +49,10 @@ type Log interface {
 // Cluster holds the dependencies that all parts of one gateway share.
 type Cluster struct {
 	// NodeName is the name of this gateway.
-	NodeName string
-	Catalog  Catalog
-	Store    Store
-	Recovery metastore.Recovery
+	NodeName      string
+	Catalog       Catalog
+	Store         Store
+	SnapshotStore metastore.SnapshotStore
 	// DropRetention is the time for which a dropped collection can be brought back.
 	DropRetention time.Duration
 	Log           Log

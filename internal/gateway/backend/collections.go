@@ -93,14 +93,14 @@ func NewCollectionCache(catalog Catalog, getAnnouncedRevision func() int64) *Col
 
 // FindCached returns nil if the local catalog does not have name, or if that is an alias whose target may be outdated.
 func (c *CollectionCache) FindCached(name string) *Collection {
-	if schema := c.catalog.Snapshot().CollectionsByName[name]; schema != nil {
+	if schema := c.catalog.GetState().CollectionsByName[name]; schema != nil {
 		return c.GetState(schema)
 	}
 	if c.mayLackAliasChange() {
 		return nil
 	}
-	// This snapshot is at least as recent as the one that the check has passed.
-	if schema := c.catalog.Snapshot().ResolveName(name); schema != nil {
+	// This state is at least as recent as the one that the check has passed.
+	if schema := c.catalog.GetState().ResolveName(name); schema != nil {
 		return c.GetState(schema)
 	}
 	return nil
@@ -114,11 +114,11 @@ func (c *CollectionCache) ResolveName(ctx context.Context, name string) (*Collec
 	if !CollectionNamePattern.MatchString(name) {
 		return nil, apierror.NewCollectionNotFound(name)
 	}
-	snapshot, err := c.SyncCatalog(ctx)
+	state, err := c.SyncCatalog(ctx)
 	if err != nil {
 		return nil, err
 	}
-	if schema := snapshot.ResolveName(name); schema != nil {
+	if schema := state.ResolveName(name); schema != nil {
 		return c.GetState(schema), nil
 	}
 	return nil, apierror.NewCollectionNotFound(name)
@@ -134,46 +134,46 @@ func (c *CollectionCache) findExpectedID(ctx context.Context, name, expectedID s
 	if id == metastore.AnyCollectionID {
 		return c.ResolveName(ctx, name)
 	}
-	findSchema := func(snapshot *metastore.Snapshot) *metapb.Collection {
-		if snapshot.ResolveName(name).GetId() == id || snapshot.IsAliasTarget(name, id) && !snapshot.Closed[id] {
-			return snapshot.Collections[id]
+	findSchema := func(state *metastore.CatalogState) *metapb.Collection {
+		if state.ResolveName(name).GetId() == id || state.IsAliasTarget(name, id) && !state.SoftDeleted[id] {
+			return state.Collections[id]
 		}
 		return nil
 	}
-	snapshot := c.catalog.Snapshot()
-	if findSchema(snapshot) == nil && MayHaveNewerName(snapshot, name, id) {
-		if snapshot, err = c.SyncCatalog(ctx); err != nil {
+	state := c.catalog.GetState()
+	if findSchema(state) == nil && MayHaveNewerName(state, name, id) {
+		if state, err = c.SyncCatalog(ctx); err != nil {
 			return nil, err
 		}
 	}
-	if schema := findSchema(snapshot); schema != nil {
+	if schema := findSchema(state); schema != nil {
 		return c.GetState(schema), nil
 	}
 	return nil, apierror.NewCollectionIDNotFound(name, id)
 }
 
-// MayHaveNewerName reports whether name can refer to collectionID in a catalog that is newer than snapshot.
-func MayHaveNewerName(snapshot *metastore.Snapshot, name string, collectionID uint64) bool {
-	return !snapshot.IsDropped(collectionID) && (snapshot.Collections[collectionID] == nil || snapshot.CollectionsByName[name] == nil)
+// MayHaveNewerName reports whether name can refer to collectionID in a catalog that is newer than state.
+func MayHaveNewerName(state *metastore.CatalogState, name string, collectionID uint64) bool {
+	return !state.IsDropped(collectionID) && (state.Collections[collectionID] == nil || state.CollectionsByName[name] == nil)
 }
 
-// SyncCatalog returns a linearizable snapshot.
-func (c *CollectionCache) SyncCatalog(ctx context.Context) (*metastore.Snapshot, error) {
+// SyncCatalog returns a linearizable catalog state.
+func (c *CollectionCache) SyncCatalog(ctx context.Context) (*metastore.CatalogState, error) {
 	ctx, cancel := context.WithTimeout(ctx, CatalogSyncTimeout)
 	defer cancel()
-	snapshot, err := c.catalog.Sync(ctx)
+	state, err := c.catalog.Sync(ctx)
 	if err != nil {
 		return nil, apierror.New(codes.Unavailable, "the meta nodes are unavailable: %v", err)
 	}
-	return snapshot, nil
+	return state, nil
 }
 
-// GetLatestSnapshot returns a linearizable snapshot, or the cached one while the meta nodes are unavailable.
-func (c *CollectionCache) GetLatestSnapshot(ctx context.Context) *metastore.Snapshot {
-	if snapshot, err := c.SyncCatalog(ctx); err == nil {
-		return snapshot
+// GetLatestCatalogState returns a linearizable catalog state, or the cached one while the meta nodes are unavailable.
+func (c *CollectionCache) GetLatestCatalogState(ctx context.Context) *metastore.CatalogState {
+	if state, err := c.SyncCatalog(ctx); err == nil {
+		return state
 	}
-	return c.catalog.Snapshot()
+	return c.catalog.GetState()
 }
 
 // GetState returns the state of a collection that the catalog has or had.
@@ -187,7 +187,7 @@ func (c *CollectionCache) GetState(schema *metapb.Collection) *Collection {
 }
 
 func (c *CollectionCache) evictDropped() {
-	dropped := c.catalog.Snapshot().Dropped
+	dropped := c.catalog.GetState().Dropped
 	for collectionID := range c.byID.Range {
 		if dropped[collectionID.(uint64)] {
 			c.byID.Delete(collectionID)
@@ -195,14 +195,14 @@ func (c *CollectionCache) evictDropped() {
 	}
 }
 
-// CheckNotFrozen returns an error once a recovery has begun to copy target, or has replaced it, and once a drop has begun to
+// CheckNotFenced returns an error once a recovery has begun to copy target, or has replaced it, and once a drop has begun to
 // keep its last state. Either may lack a write that commits afterwards.
-func (c *CollectionCache) CheckNotFrozen(target *Collection) error {
-	snapshot := c.catalog.Snapshot()
-	if snapshot.CollectionSnapshots[target.Schema.Id] != nil {
+func (c *CollectionCache) CheckNotFenced(target *Collection) error {
+	state := c.catalog.GetState()
+	if state.CollectionSnapshots[target.Schema.Id] != nil {
 		return apierror.NewCollectionIDNotFound(target.Schema.Name, target.Schema.Id)
 	}
-	if snapshot.Frozen[target.Schema.Id] || snapshot.Dropped[target.Schema.Id] && !c.IsNameDropped(target) {
+	if state.Fenced[target.Schema.Id] || state.Dropped[target.Schema.Id] && !c.IsNameDropped(target) {
 		return apierror.New(codes.Unavailable, "collection %q is frozen by veclog recover", target.Schema.Name)
 	}
 	return nil
@@ -211,7 +211,7 @@ func (c *CollectionCache) CheckNotFrozen(target *Collection) error {
 // CheckNotDropped returns an error once the catalog shows that target is dropped or replaced.
 func (c *CollectionCache) CheckNotDropped(target *Collection) error {
 	switch {
-	case !c.catalog.Snapshot().IsDropped(target.Schema.Id):
+	case !c.catalog.GetState().IsDropped(target.Schema.Id):
 		return nil
 	case c.IsNameDropped(target):
 		return apierror.NewCollectionNotFound(target.Schema.Name)
@@ -223,8 +223,8 @@ func (c *CollectionCache) CheckNotDropped(target *Collection) error {
 // IsNameDropped reports whether the catalog shows a drop of target. A recovery also writes a tombstone,
 // but it moves the name to a new ID atomically, so the name never stops existing.
 func (c *CollectionCache) IsNameDropped(target *Collection) bool {
-	snapshot := c.catalog.Snapshot()
-	return snapshot.IsDropped(target.Schema.Id) && len(snapshot.CollectionsByName[target.Schema.Name].GetInitialPositions()) == 0
+	state := c.catalog.GetState()
+	return state.IsDropped(target.Schema.Id) && len(state.CollectionsByName[target.Schema.Name].GetInitialPositions()) == 0
 }
 
 // DescribeSchema returns the public form of schema.

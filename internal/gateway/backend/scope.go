@@ -30,11 +30,11 @@ func (c *CollectionCache) ResolveWriteTarget(ctx context.Context, name, expected
 		return target, nil
 	}
 	// The cached catalog may lack a switch back to that target.
-	snapshot, err := c.SyncCatalog(ctx)
+	state, err := c.SyncCatalog(ctx)
 	if err != nil {
 		return nil, err
 	}
-	if snapshot.ResolveName(name).GetId() == target.Schema.Id {
+	if state.ResolveName(name).GetId() == target.Schema.Id {
 		return target, nil
 	}
 	restricted := NewCollection(target.Schema)

@@ -14,7 +14,9 @@ import (
 )
 
 // Catalog supplies the existing collections.
-type Catalog interface{ Snapshot() *metastore.Snapshot }
+type Catalog interface {
+	GetState() *metastore.CatalogState
+}
 
 // Table holds the counters of all methods. It is a prometheus.Collector.
 type Table struct {
@@ -54,7 +56,7 @@ func (t *Table) GetMethod(name string) *Method {
 // ResolveCounters returns the counters of the collection or alias that has name, which need not exist.
 func (m *Method) ResolveCounters(name string) *Counters {
 	if name != "" {
-		if schema := m.table.catalog.Snapshot().ResolveName(name); schema != nil {
+		if schema := m.table.catalog.GetState().ResolveName(name); schema != nil {
 			return m.GetCounters(schema)
 		}
 	}
@@ -78,9 +80,9 @@ func (m *Method) GetCounters(schema *metapb.Collection) *Counters {
 
 // copyExisting returns byCollectionID without the dropped collections, which it adds to m.dropped. The caller must store the result.
 func (m *Method) copyExisting() map[uint64]*Counters {
-	snapshot, existing := m.table.catalog.Snapshot(), map[uint64]*Counters{}
+	state, existing := m.table.catalog.GetState(), map[uint64]*Counters{}
 	for collectionID, counters := range *m.byCollectionID.Load() {
-		if snapshot.CollectionsByName[counters.collectionName].GetId() == collectionID {
+		if state.CollectionsByName[counters.collectionName].GetId() == collectionID {
 			existing[collectionID] = counters
 		} else {
 			m.dropped.addCounters(counters)

@@ -17,15 +17,15 @@ import (
 	"github.com/gunnarsen-visual/veclog/internal/gateway/apierror"
 )
 
-type fakeCatalog struct{ snapshot metastore.Snapshot }
+type fakeCatalog struct{ catalogState metastore.CatalogState }
 
-func (c *fakeCatalog) Snapshot() *metastore.Snapshot { return &c.snapshot }
+func (c *fakeCatalog) GetState() *metastore.CatalogState { return &c.catalogState }
 
 // newTestTable has the collection "photos" with the alias "current".
 func newTestTable() (*Table, map[string]*metapb.Collection) {
 	collections := map[string]*metapb.Collection{"photos": {Id: 1, Name: "photos"}}
 	aliases := map[string]*metapb.Alias{"current": {Collection: "photos"}}
-	return NewTable(&fakeCatalog{metastore.Snapshot{CollectionsByName: collections, Aliases: aliases}}), collections
+	return NewTable(&fakeCatalog{metastore.CatalogState{CollectionsByName: collections, Aliases: aliases}}), collections
 }
 
 // gatherAcknowledgedRows returns the values of veclog_gateway_rows_total by "METHOD/COLLECTION".

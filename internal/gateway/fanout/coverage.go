@@ -29,8 +29,8 @@ type replicaCall struct {
 	isHedge bool
 	// isOverdue is true once the read no longer relies on this call. Its response may still be used.
 	isOverdue bool
-	// isTentative is described in querypb.Selection. Such a call does not count as an attempt.
-	isTentative bool
+	// noWait is described in querypb.Selection. Such a call does not count as an attempt.
+	noWait bool
 	// requiresLists is true if another replica of one of the shards may have the lists of the index.
 	requiresLists bool
 	cancel        context.CancelFunc
@@ -64,8 +64,8 @@ type coverageTracker struct {
 	uncoveredCount      int
 	activeCalls         []*replicaCall
 	longestCallDuration time.Duration
-	// isTentative applies to the calls of the next planCalls only.
-	isTentative bool
+	// noWait applies to the calls of the next planCalls only.
+	noWait bool
 	// needsLists is true for a search of the index. failedNodes have not answered it, for another reason than load, and
 	// nodesWithoutLists are those of them that lack the lists.
 	needsLists                     bool
@@ -110,19 +110,19 @@ func (t *coverageTracker) planCalls(routes *routeTable, suspects []string, now t
 		}
 		callIndex := slices.IndexFunc(calls, func(call *replicaCall) bool { return call.nodeName == nodeName })
 		if callIndex < 0 {
-			callIndex, calls = len(calls), append(calls, &replicaCall{nodeName: nodeName, startTime: now, isTentative: t.isTentative})
+			callIndex, calls = len(calls), append(calls, &replicaCall{nodeName: nodeName, startTime: now, noWait: t.noWait})
 		}
 		call := calls[callIndex]
 		call.shards = append(call.shards, shardIndex)
 		call.isRepeat = call.isRepeat || int(progress.attemptCount) >= len(replicas)
 		call.isHedge = call.isHedge || progress.overdueCallCount > 0
 		call.requiresLists = call.requiresLists || t.mayFindListsElsewhere(nodeName, replicas, suspects)
-		if !call.isTentative {
+		if !call.noWait {
 			progress.attemptCount++
 		}
 		progress.isAwaited = true
 	}
-	t.isTentative = false
+	t.noWait = false
 	t.activeCalls = append(t.activeCalls, calls...)
 	return calls
 }

@@ -23,8 +23,8 @@ import (
 const (
 	// viewWaitTimeout is how long a query node waits for a lagging shard before the gateway tries another replica.
 	viewWaitTimeout = 100 * time.Millisecond
-	// maxTentativeWait is the Query.ExpectedWait at which waiting for a lagging node becomes faster than queueing on its mirror.
-	maxTentativeWait = viewWaitTimeout / 2
+	// noWaitThreshold is the Query.ExpectedWait at which waiting for a lagging node becomes faster than queueing on its mirror.
+	noWaitThreshold = viewWaitTimeout / 2
 	// retryInterval separates two attempts on the same node.
 	retryInterval = 25 * time.Millisecond
 	// A waiting read probes its nodes and looks for overdue calls every hedgeCheckInterval. That grows to a fraction of
@@ -143,7 +143,7 @@ func (f *fanOut[Response]) preferMirrors() {
 		f.tracker.preferMirrors(routes, chooseMirrors(routes.mirrorSets, f.reader.health.listSuspects(now), &f.reader.loads, f.query.QueryHash, now))
 		f.tracker.needsLists = true
 		// A node that lacks a served position is behind its mirror, which can answer at once unless searches queue. Otherwise it waits.
-		f.tracker.isTentative = f.query.ExpectedWait < maxTentativeWait && f.plan.requiresOnlyServedPositions()
+		f.tracker.noWait = f.query.ExpectedWait < noWaitThreshold && f.plan.requiresOnlyServedPositions()
 	}
 }
 
@@ -185,7 +185,7 @@ func (f *fanOut[Response]) startCalls(ctx context.Context, now time.Time) {
 			Shards:               call.shards,
 			MinimumPositions:     backend.SelectPositions(f.tracker.minimumPositions, call.shards),
 			WaitTimeoutMs:        uint32(viewWaitTimeout.Milliseconds()),
-			IsTentative:          call.isTentative,
+			NoWait:               call.noWait,
 			RequiresLists:        call.requiresLists,
 			ReservedResponseSize: f.query.Rows.getAllowedSize(),
 		}
@@ -262,7 +262,7 @@ func (f *fanOut[Response]) handleResult(ctx context.Context, result callResult[R
 		}
 	}
 	f.updateLatency(call, earlierDuration, err)
-	isRedirect := call.isTentative && errors.Is(err, errShardOmitted)
+	isRedirect := call.noWait && errors.Is(err, errShardOmitted)
 	if err != nil && !isRedirect && status.Code(err) != codes.ResourceExhausted {
 		f.tracker.recordFailure(call, errors.Is(err, errNoLists))
 	}
@@ -283,7 +283,7 @@ func (f *fanOut[Response]) updateLatency(call *replicaCall, reference time.Durat
 		return
 	}
 	var factor time.Duration
-	if call.isTentative && errors.Is(err, errShardOmitted) {
+	if call.noWait && errors.Is(err, errShardOmitted) {
 		factor = redirectFactor
 	} else if err != nil {
 		factor = failureFactor

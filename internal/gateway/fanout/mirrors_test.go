@@ -15,7 +15,7 @@ import (
 
 func isNeverLocal(string) bool { return false }
 
-func TestOnlySearchesOfServedPositionsAreTentative(t *testing.T) {
+func TestOnlySearchesOfServedPositionsSetNoWait(t *testing.T) {
 	plan := &Plan{Collection: backend.NewCollection(&metapb.Collection{ShardCount: 2}), tokenPositions: []uint64{0, 5}}
 	require.False(t, plan.requiresOnlyServedPositions())
 	plan.AdvanceServedPosition(1, 5)

@@ -88,10 +88,10 @@ func (r *Reader) PlanRead(ctx context.Context, request Request) (*Plan, error) {
 			return nil, apierror.NewInvalid("positions[%d]: value %.64q: %v", index, text, err)
 		}
 		if decoded.CollectionID != schema.Id {
-			snapshot := r.getSnapshotForToken(ctx, name, decoded.CollectionID)
-			if expectedID == "" && snapshot.ResolveName(name).GetId() != schema.Id {
+			state := r.getCatalogStateForToken(ctx, name, decoded.CollectionID)
+			if expectedID == "" && state.ResolveName(name).GetId() != schema.Id {
 				return r.PlanRead(ctx, request)
-			} else if snapshot.IsAliasTarget(name, decoded.CollectionID) {
+			} else if state.IsAliasTarget(name, decoded.CollectionID) {
 				continue
 			}
 			return nil, apierror.NewInvalid("positions[%d]: token %.64q belongs to another collection: its ID is %s, and the ID of %q is %s",
@@ -117,12 +117,12 @@ func (r *Reader) ResolveHeads(ctx context.Context, plan *Plan) (*Plan, error) {
 }
 
 // getSnapshotForToken syncs the catalog if a token of another collection may be newer than it.
-func (r *Reader) getSnapshotForToken(ctx context.Context, name string, tokenCollectionID uint64) *metastore.Snapshot {
-	snapshot := r.Catalog.Snapshot()
-	if !snapshot.IsAliasTarget(name, tokenCollectionID) && backend.MayHaveNewerName(snapshot, name, tokenCollectionID) {
-		return r.Collections.GetLatestSnapshot(ctx)
+func (r *Reader) getCatalogStateForToken(ctx context.Context, name string, tokenCollectionID uint64) *metastore.CatalogState {
+	state := r.Catalog.GetState()
+	if !state.IsAliasTarget(name, tokenCollectionID) && backend.MayHaveNewerName(state, name, tokenCollectionID) {
+		return r.Collections.GetLatestCatalogState(ctx)
 	}
-	return snapshot
+	return state
 }
 
 // requiresOnlyServedPositions reports whether some query node is known to have applied each required position.

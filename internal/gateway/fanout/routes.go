@@ -39,13 +39,13 @@ func buildRouteTable(placement *metapb.Placement, shardCount uint32, isLocal fun
 
 // getRoutes returns the route table of the current placement of target.
 func (r *Reader) getRoutes(target *backend.Collection) *routeTable {
-	snapshot := r.Catalog.Snapshot()
-	placement := snapshot.Placements[target.Schema.Id]
+	state := r.Catalog.GetState()
+	placement := state.Placements[target.Schema.Id]
 	table, _ := target.Routes.Load().(*routeTable)
 	if table == nil || table.placement != placement {
 		getHost := func(nodeName string) string {
 			// An unknown node has an empty host.
-			host, _, _ := net.SplitHostPort(snapshot.Nodes[nodeName].GetAddress())
+			host, _, _ := net.SplitHostPort(state.Nodes[nodeName].GetAddress())
 			return host
 		}
 		table = buildRouteTable(placement, target.Schema.ShardCount, func(nodeName string) bool { return getHost(nodeName) == getHost(r.NodeName) })

@@ -11,7 +11,7 @@ func (s *server) WriteRestoreObject(stream veclogv1.Veclog_WriteRestoreObjectSer
 	startTime, reservation := time.Now(), admission.GetReservation(stream.Context())
 	defer reservation.Release()
 	// The reservation keeps the size of the largest part, so an upload that has begun is not refused later.
-	err := s.service.Recovery.WriteRestoreObject(stream.Context(), stream.Recv)
+	err := s.service.SnapshotService.WriteRestoreObject(stream.Context(), stream.Recv)
 	if failure := s.service.Methods["WriteRestoreObject"].RecordOutcome("", startTime, err); failure != nil {
 		return failure
 	}

@@ -32,7 +32,9 @@ const (
 var kindNames = [kindCount]string{"unfiltered", "filtered", "grouped", "stored_rows"}
 
 // Catalog is the watched copy of the metadata.
-type Catalog interface{ Snapshot() *metastore.Snapshot }
+type Catalog interface {
+	GetState() *metastore.CatalogState
+}
 
 // Meter is safe for concurrent use. A nil Meter measures nothing.
 type Meter struct {
@@ -75,13 +77,13 @@ func (m *measurement) matchesIndex(index *metapb.Index) bool {
 
 // getMeasurementLocked returns nil unless the collection has a trained index, and all query nodes support the comparison.
 func (m *Meter) getMeasurementLocked(collectionID uint64) *measurement {
-	snapshot := m.catalog.Snapshot()
-	index, schema, current := snapshot.Indexes[collectionID], snapshot.Collections[collectionID], m.measurements[collectionID]
+	state := m.catalog.GetState()
+	index, schema, current := state.Indexes[collectionID], state.Collections[collectionID], m.measurements[collectionID]
 	if current != nil && !current.matchesIndex(index) {
 		m.removeMeasurementLocked(current)
 		current = nil
 	}
-	if current == nil && schema != nil && index.GetCodebook() != nil && snapshot.FeatureVersion >= feature.Version3 {
+	if current == nil && schema != nil && index.GetCodebook() != nil && state.FeatureVersion >= feature.Version3 {
 		current = &measurement{schema: schema, indexID: index.Id, targetRecall: index.TargetRecall}
 		m.measurements[collectionID] = current
 	}

@@ -61,7 +61,7 @@ func TestRecallCountsTiesAndIgnoresLaterWrites(t *testing.T) {
 // fixture has two gateways, and collections 1 and 2. The true neighbors of any query have the distances 1 and 2.
 type fixture struct {
 	*Meter
-	snapshot       atomic.Pointer[metastore.Snapshot]
+	catalogState   atomic.Pointer[metastore.CatalogState]
 	registry       *prometheus.Registry
 	searchDuration time.Duration
 	searchCount    atomic.Int64
@@ -69,22 +69,22 @@ type fixture struct {
 
 func startFixture(t *testing.T, searchDuration time.Duration) *fixture {
 	f := &fixture{registry: prometheus.NewRegistry(), searchDuration: searchDuration}
-	snapshot := &metastore.Snapshot{
+	state := &metastore.CatalogState{
 		FeatureVersion: feature.Version3, Collections: map[uint64]*metapb.Collection{}, CollectionsByName: map[string]*metapb.Collection{}, Indexes: map[uint64]*metapb.Index{},
 		Nodes: map[string]*metapb.Node{"a": {Role: metapb.RoleGateway}, "b": {Role: metapb.RoleGateway}}, LiveNodes: map[string]bool{"a": true, "b": true},
 	}
 	for id := uint64(1); id <= 2; id++ {
 		schema := &metapb.Collection{Id: id, Name: fmt.Sprint("c", id), ShardCount: 1}
-		snapshot.Collections[id], snapshot.CollectionsByName[schema.Name] = schema, schema
-		snapshot.Indexes[id] = &metapb.Index{Id: id, TargetRecall: 0.95, Codebook: &metapb.Codebook{}}
+		state.Collections[id], state.CollectionsByName[schema.Name] = schema, schema
+		state.Indexes[id] = &metapb.Index{Id: id, TargetRecall: 0.95, Codebook: &metapb.Codebook{}}
 	}
-	f.snapshot.Store(snapshot)
+	f.catalogState.Store(state)
 	f.Meter = New(f, 0.1, promauto.With(f.registry))
 	go f.Run(t.Context(), f)
 	return f
 }
 
-func (f *fixture) Snapshot() *metastore.Snapshot { return f.snapshot.Load() }
+func (f *fixture) GetState() *metastore.CatalogState { return f.catalogState.Load() }
 
 func (f *fixture) FindHits(ctx context.Context, schema *metapb.Collection, query *querypb.SearchRequest) (Answer, error) {
 	f.searchCount.Add(1)
@@ -108,7 +108,7 @@ func (f *fixture) ReadRandomRows(_ context.Context, _ *metapb.Collection, rowCou
 
 func (f *fixture) describeIndex(collectionID uint64) *veclogv1.Index {
 	description := &veclogv1.Index{}
-	SetRecall(description, collectionID, f.Snapshot().Indexes[collectionID], f.ListTallies(0))
+	SetRecall(description, collectionID, f.GetState().Indexes[collectionID], f.ListTallies(0))
 	return description
 }
 
@@ -192,11 +192,11 @@ func TestNewTargetAndDropDiscardResults(t *testing.T) {
 		time.Sleep(time.Minute)
 		require.Len(t, f.ListTallies(0), 2)
 
-		next := *f.Snapshot()
+		next := *f.GetState()
 		next.Indexes = map[uint64]*metapb.Index{1: {Id: 1, TargetRecall: 0.99, Codebook: &metapb.Codebook{}}}
 		next.CollectionsByName = maps.Clone(next.CollectionsByName)
 		delete(next.CollectionsByName, "c2")
-		f.snapshot.Store(&next)
+		f.catalogState.Store(&next)
 		require.Zero(t, f.describeIndex(1).MeasuredRecall)
 		time.Sleep(time.Minute)
 		require.Empty(t, f.ListTallies(0))

@@ -78,9 +78,9 @@ func (m *Meter) Run(ctx context.Context, searcher Searcher) {
 }
 
 func (m *Meter) countGateways() (count int) {
-	snapshot := m.catalog.Snapshot()
-	for name, registration := range snapshot.Nodes {
-		if registration.Role == metapb.RoleGateway && snapshot.LiveNodes[name] {
+	state := m.catalog.GetState()
+	for name, registration := range state.Nodes {
+		if registration.Role == metapb.RoleGateway && state.LiveNodes[name] {
 			count++
 		}
 	}
@@ -89,9 +89,9 @@ func (m *Meter) countGateways() (count int) {
 
 // listTasks also removes the state and the series of dropped indexes and collections.
 func (m *Meter) listTasks() (tasks []task) {
-	snapshot := m.catalog.Snapshot()
+	state := m.catalog.GetState()
 	for id, name := range m.metrics.collectionNames {
-		if snapshot.CollectionsByName[name].GetId() != id {
+		if state.CollectionsByName[name].GetId() != id {
 			for _, counters := range []*prometheus.CounterVec{m.metrics.samples, m.metrics.recallSums, m.metrics.targetSums, m.metrics.failures} {
 				counters.DeletePartialMatch(prometheus.Labels{"collection": name})
 			}
@@ -101,7 +101,7 @@ func (m *Meter) listTasks() (tasks []task) {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
 	for id, current := range m.measurements {
-		if !current.matchesIndex(m.catalog.Snapshot().Indexes[id]) {
+		if !current.matchesIndex(m.catalog.GetState().Indexes[id]) {
 			m.removeMeasurementLocked(current)
 			continue
 		}

@@ -64,15 +64,15 @@ func (a *administrator) deleteAlias(ctx context.Context, request *veclogv1.Delet
 
 // publishAliases returns once no reachable gateway, and no client of one, starts a call with an earlier target.
 func (a *administrator) publishAliases(ctx context.Context) error {
-	a.syncGateways(ctx, a.Collections.GetLatestSnapshot(ctx))
+	a.syncGateways(ctx, a.Collections.GetLatestCatalogState(ctx))
 	return wait.Sleep(ctx, limits.AliasCacheDuration)
 }
 
 func (a *administrator) listAliases(ctx context.Context, _ *veclogv1.ListAliasesRequest) (*veclogv1.ListAliasesResponse, error) {
-	snapshot, response := a.Collections.GetLatestSnapshot(ctx), &veclogv1.ListAliasesResponse{}
-	for _, name := range slices.Sorted(maps.Keys(snapshot.Aliases)) {
-		alias := &veclogv1.Alias{Alias: name, Collection: snapshot.Aliases[name].Collection}
-		if target := snapshot.CollectionsByName[alias.Collection]; target != nil {
+	state, response := a.Collections.GetLatestCatalogState(ctx), &veclogv1.ListAliasesResponse{}
+	for _, name := range slices.Sorted(maps.Keys(state.Aliases)) {
+		alias := &veclogv1.Alias{Alias: name, Collection: state.Aliases[name].Collection}
+		if target := state.CollectionsByName[alias.Collection]; target != nil {
 			alias.CollectionId = shard.FormatCollectionID(target.Id)
 		}
 		if security.GetGrant(ctx).CoversName(name) {

@@ -93,9 +93,9 @@ func buildSchema(request *veclogv1.CreateCollectionRequest) (*metapb.Collection,
 	}, nil
 }
 
-func chooseLogGroupCount(schema *metapb.Collection, snapshot *metastore.Snapshot) uint32 {
+func chooseLogGroupCount(schema *metapb.Collection, state *metastore.CatalogState) uint32 {
 	var groupCount uint32
-	for _, registration := range snapshot.Nodes {
+	for _, registration := range state.Nodes {
 		if registration.Role == metapb.RoleLog {
 			groupCount += defaultLogGroupsPerNode
 		}
@@ -160,16 +160,16 @@ func (a *administrator) storeSchema(ctx context.Context, schema *metapb.Collecti
 }
 
 // admitCollection is a metastore.Admission that chooses a LogGroupCount of zero and checks the cluster's capacity. It does not count
-// closed collections, which are about to leave the nodes, and skips the check for a copy that replaces a live collection.
-func admitCollection(snapshot *metastore.Snapshot, schema *metapb.Collection) error {
+// soft-deleted collections, which are about to leave the nodes, and skips the check for a copy that replaces a live collection.
+func admitCollection(state *metastore.CatalogState, schema *metapb.Collection) error {
 	if schema.LogGroupCount == 0 {
-		schema.LogGroupCount = chooseLogGroupCount(schema, snapshot)
+		schema.LogGroupCount = chooseLogGroupCount(schema, state)
 	}
-	if snapshot.CollectionsByName[schema.Name] != nil {
+	if state.CollectionsByName[schema.Name] != nil {
 		return nil
 	}
-	cluster := placement.Inventory{Nodes: snapshot.Nodes, Draining: snapshot.Draining, Collections: maps.Clone(snapshot.Collections), Placements: maps.Clone(snapshot.Placements)}
-	for id := range snapshot.Closed {
+	cluster := placement.Inventory{Nodes: state.Nodes, Draining: state.Draining, Collections: maps.Clone(state.Collections), Placements: maps.Clone(state.Placements)}
+	for id := range state.SoftDeleted {
 		delete(cluster.Collections, id)
 		delete(cluster.Placements, id)
 	}
@@ -180,7 +180,7 @@ func admitCollection(snapshot *metastore.Snapshot, schema *metapb.Collection) er
 }
 
 func (a *administrator) listCollections(ctx context.Context, _ *veclogv1.ListCollectionsRequest) (*veclogv1.ListCollectionsResponse, error) {
-	schemas := a.Collections.GetLatestSnapshot(ctx).CollectionsByName
+	schemas := a.Collections.GetLatestCatalogState(ctx).CollectionsByName
 	response := &veclogv1.ListCollectionsResponse{}
 	for _, name := range slices.Sorted(maps.Keys(schemas)) {
 		if security.GetGrant(ctx).CoversName(name) {
@@ -198,7 +198,7 @@ func (a *administrator) describeCollection(ctx context.Context, request *veclogv
 		}
 		return backend.DescribeSchema(target.Schema), nil
 	}
-	schema := a.Collections.GetLatestSnapshot(ctx).ResolveName(request.Name)
+	schema := a.Collections.GetLatestCatalogState(ctx).ResolveName(request.Name)
 	if schema == nil {
 		return nil, apierror.NewCollectionNotFound(request.Name)
 	}
@@ -219,7 +219,7 @@ func (a *administrator) listShards(ctx context.Context, request *veclogv1.ListSh
 	if err != nil {
 		return nil, err
 	}
-	placement := a.Catalog.Snapshot().Placements[target.Schema.Id]
+	placement := a.Catalog.GetState().Placements[target.Schema.Id]
 	response := &veclogv1.ListShardsResponse{}
 	for _, shardIndex := range target.AllShards {
 		shardPlacement := backend.GetShardPlacement(placement, shardIndex)

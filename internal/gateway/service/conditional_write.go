@@ -43,8 +43,8 @@ func (w *Writer) writeConditionally(ctx context.Context, target *backend.Collect
 	ctx, reservation := w.conditionalPool.AttachReservation(ctx)
 	defer reservation.Release()
 	err := cmp.Or(
-		ReserveRequest(reservation, request), w.Collections.CheckNotFrozen(target),
-		requireFeatureVersion2(w.Catalog.Snapshot(), "an update, a condition or a delete by filter"))
+		ReserveRequest(reservation, request), w.Collections.CheckNotFenced(target),
+		requireFeatureVersion2(w.Catalog.GetState(), "an update, a condition or a delete by filter"))
 	if err != nil {
 		return nil, apierror.RefuseAllRows(err, countWrittenRows(request))
 	}

@@ -27,20 +27,20 @@ func (a *administrator) dropCollection(ctx context.Context, request *veclogv1.Dr
 		return nil, apierror.NewInvalid("keep_live: value is true, which excludes expected_id")
 	}
 	// This fails fast without meta nodes.
-	snapshot, err := a.Collections.SyncCatalog(ctx)
+	state, err := a.Collections.SyncCatalog(ctx)
 	if err != nil {
 		return nil, err
 	}
 	var live *metapb.Collection
 	switch drop := (metastore.DropRequest{Name: request.Name, ExpectedID: expectedID, KeepLive: request.KeepLive}); {
-	case snapshot.FeatureVersion < feature.Version2 && request.KeepLive:
+	case state.FeatureVersion < feature.Version2 && request.KeepLive:
 		err = metastore.ErrNotFound
-	case snapshot.FeatureVersion < feature.Version2:
+	case state.FeatureVersion < feature.Version2:
 		err = a.Store.DropCollection(ctx, request.Name, expectedID)
 	case request.Purge:
-		err = a.Recovery.PurgeCollection(ctx, drop)
+		err = a.SnapshotStore.PurgeCollection(ctx, drop)
 	default:
-		live, err = a.Catalog.CloseCollection(ctx, drop, a.DropRetention)
+		live, err = a.Catalog.SoftDeleteCollection(ctx, drop, a.DropRetention)
 	}
 	switch {
 	case errors.Is(err, metastore.ErrNotFound) && expectedID != metastore.AnyCollectionID:
@@ -50,9 +50,9 @@ func (a *administrator) dropCollection(ctx context.Context, request *veclogv1.Dr
 	case err != nil:
 		return nil, convertMetadataError(err)
 	}
-	if snapshot = a.Collections.GetLatestSnapshot(ctx); a.syncGateways(ctx, snapshot) && snapshot.Closed[live.GetId()] {
+	if state = a.Collections.GetLatestCatalogState(ctx); a.syncGateways(ctx, state) && state.SoftDeleted[live.GetId()] {
 		// Otherwise the name becomes free when the collection's logs have ended.
-		if err := a.Recovery.ReleaseName(ctx, live); err != nil {
+		if err := a.SnapshotStore.ReleaseName(ctx, live); err != nil {
 			a.Logger.Warn("the name of a dropped collection stays reserved until its last rows are sealed", "collection", live.Name, "error", err)
 		}
 	}
@@ -61,15 +61,15 @@ func (a *administrator) dropCollection(ctx context.Context, request *veclogv1.Dr
 
 // syncGateways makes every gateway read the catalog, and reports whether all have. An unreachable gateway learns of a drop
 // from its watch, or from the log and query nodes, which stop serving the collection ID.
-func (a *administrator) syncGateways(ctx context.Context, snapshot *metastore.Snapshot) (areAllSynced bool) {
+func (a *administrator) syncGateways(ctx context.Context, state *metastore.CatalogState) (areAllSynced bool) {
 	var calls errgroup.Group
-	for name, registration := range snapshot.Nodes {
+	for name, registration := range state.Nodes {
 		if registration.Role != metapb.RoleGateway {
 			continue
 		}
 		calls.Go(func() error {
 			timeout := backend.CatalogSyncTimeout
-			if !snapshot.LiveNodes[name] {
+			if !state.LiveNodes[name] {
 				timeout = backend.NotificationTimeout
 			}
 			ctx, cancel := context.WithTimeout(ctx, timeout)

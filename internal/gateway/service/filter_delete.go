@@ -140,7 +140,7 @@ func (d *filterDelete) runStep(ctx context.Context, step func(context.Context) e
 		if reservation.Release(); err == nil {
 			return nil
 		}
-		if failure := apierror.Convert(err); !failure.IsRetryable() || d.Collections.CheckNotFrozen(d.target) != nil || wait.Sleep(ctx, failure.RetryDelay) != nil {
+		if failure := apierror.Convert(err); !failure.IsRetryable() || d.Collections.CheckNotFenced(d.target) != nil || wait.Sleep(ctx, failure.RetryDelay) != nil {
 			return err
 		}
 	}

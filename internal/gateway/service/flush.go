@@ -77,7 +77,7 @@ func (f *flusher) removeFlushedShards(ctx context.Context, target *backend.Colle
 func (f *flusher) sealShards(ctx context.Context, target *backend.Collection, shards []uint32, heads []uint64) ([]uint32, error) {
 	ctx, cancel := context.WithTimeout(ctx, sealAttemptTimeout)
 	defer cancel()
-	placement := f.Catalog.Snapshot().Placements[target.Schema.Id]
+	placement := f.Catalog.GetState().Placements[target.Schema.Id]
 	shardsByOwner := map[string][]uint32{}
 	for _, shardIndex := range shards {
 		owner := backend.GetShardPlacement(placement, shardIndex).GetFlushNode()
@@ -115,7 +115,7 @@ func (f *flusher) sealShards(ctx context.Context, target *backend.Collection, sh
 
 // recordCheckpoints returns once the bucket records that heads, which were requested at headsTime, are sealed.
 func (f *flusher) recordCheckpoints(ctx context.Context, target *backend.Collection, heads []uint64, headsTime time.Time) error {
-	if f.Catalog.Snapshot().FeatureVersion < feature.Version2 {
+	if f.Catalog.GetState().FeatureVersion < feature.Version2 {
 		return nil
 	}
 	request := &flushpb.RecordCheckpointsRequest{CollectionId: target.Schema.Id, Checkpoints: heads, CompleteUnixMs: headsTime.UnixMilli()}
@@ -142,7 +142,7 @@ func (f *flusher) recordCheckpoints(ctx context.Context, target *backend.Collect
 // requestRecord asks another flush node in each attempt, starting with the owner of shard 0.
 func (f *flusher) requestRecord(ctx context.Context, request *flushpb.RecordCheckpointsRequest, attempt int) error {
 	var owners []string
-	for _, placement := range f.Catalog.Snapshot().Placements[request.CollectionId].GetShards() {
+	for _, placement := range f.Catalog.GetState().Placements[request.CollectionId].GetShards() {
 		if placement.FlushNode != "" && !slices.Contains(owners, placement.FlushNode) {
 			owners = append(owners, placement.FlushNode)
 		}

@@ -62,30 +62,30 @@ func (a *administrator) createIndex(ctx context.Context, request *veclogv1.Creat
 	case err != nil:
 		return nil, fmt.Errorf("create the index of collection %q: %w", request.Collection, err)
 	}
-	description := a.inspectIndex(ctx, a.Collections.GetLatestSnapshot(ctx), target.Schema.Id)
+	description := a.inspectIndex(ctx, a.Collections.GetLatestCatalogState(ctx), target.Schema.Id)
 	// The snapshot may be stale, or may show a later call.
 	description.TargetRecall = targetRecall
 	return description, nil
 }
 
 func (a *administrator) describeIndex(ctx context.Context, request *veclogv1.DescribeIndexRequest) (*veclogv1.Index, error) {
-	a.Collections.GetLatestSnapshot(ctx)
+	a.Collections.GetLatestCatalogState(ctx)
 	target, err := a.Collections.ResolveName(ctx, request.Collection)
 	if err != nil {
 		return nil, err
 	}
-	snapshot := a.Catalog.Snapshot()
-	if snapshot.Indexes[target.Schema.Id] == nil {
+	state := a.Catalog.GetState()
+	if state.Indexes[target.Schema.Id] == nil {
 		return nil, apierror.New(codes.NotFound, "collection %q has no index", request.Collection)
 	}
-	description := a.inspectIndex(ctx, snapshot, target.Schema.Id)
+	description := a.inspectIndex(ctx, state, target.Schema.Id)
 	if done := status.RequestFirstRecall(a.RecallMeter, description, target.Schema.Id); done != nil {
 		select {
 		case <-done:
 		case <-time.After(firstRecallTimeout):
 		case <-ctx.Done():
 		}
-		recallmeter.SetRecall(description, target.Schema.Id, snapshot.Indexes[target.Schema.Id], a.RecallMeter.ListTallies(target.Schema.Id))
+		recallmeter.SetRecall(description, target.Schema.Id, state.Indexes[target.Schema.Id], a.RecallMeter.ListTallies(target.Schema.Id))
 	}
 	return description, nil
 }
@@ -98,19 +98,19 @@ func (a *administrator) dropIndex(ctx context.Context, request *veclogv1.DropInd
 	if err := a.Catalog.DropIndex(ctx, target.Schema.Id); err != nil {
 		return nil, fmt.Errorf("drop the index of collection %q: %w", request.Collection, err)
 	}
-	a.syncGateways(ctx, a.Collections.GetLatestSnapshot(ctx))
+	a.syncGateways(ctx, a.Collections.GetLatestCatalogState(ctx))
 	return &veclogv1.DropIndexResponse{}, nil
 }
 
 // inspectIndex describes the index of a collection in snapshot. It asks the query nodes only once there is a codebook.
-func (a *administrator) inspectIndex(ctx context.Context, snapshot *metastore.Snapshot, collectionID uint64) *veclogv1.Index {
-	index := snapshot.Indexes[collectionID]
+func (a *administrator) inspectIndex(ctx context.Context, state *metastore.CatalogState, collectionID uint64) *veclogv1.Index {
+	index := state.Indexes[collectionID]
 	var statuses []*querypb.IndexStatus
 	var tallies []*gatewaypb.RecallTally
 	if index.GetCodebook() != nil {
 		var calls sync.WaitGroup
-		calls.Go(func() { statuses = a.readIndexStatuses(ctx, collectionID, snapshot.Placements[collectionID]) })
-		tallies = status.ReadRecallTallies(ctx, a.Cluster, snapshot, collectionID)
+		calls.Go(func() { statuses = a.readIndexStatuses(ctx, collectionID, state.Placements[collectionID]) })
+		tallies = status.ReadRecallTallies(ctx, a.Cluster, state, collectionID)
 		calls.Wait()
 	}
 	description := status.SummarizeIndex(index, statuses)

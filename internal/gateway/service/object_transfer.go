@@ -23,8 +23,8 @@ import (
 )
 
 // callFlushNode runs call with a random flush node, and ends it when that node becomes unusable.
-func (r *Recovery) callFlushNode(ctx context.Context, call func(context.Context, flushpb.RecoveryClient) error) error {
-	nodes := r.Catalog.Snapshot().ListUsableFlushNodes()
+func (r *SnapshotService) callFlushNode(ctx context.Context, call func(context.Context, flushpb.RecoveryClient) error) error {
+	nodes := r.Catalog.GetState().ListUsableFlushNodes()
 	if len(nodes) == 0 {
 		return errors.New("no live flush node can reach the object store")
 	}
@@ -37,7 +37,9 @@ func (r *Recovery) callFlushNode(ctx context.Context, call func(context.Context,
 	defer cancel()
 	go func() {
 		defer cancel()
-		_, _ = r.Recovery.WaitUntil(ctx, func(catalog *metastore.Snapshot) bool { return !slices.Contains(catalog.ListUsableFlushNodes(), name) })
+		_, _ = r.SnapshotStore.WaitUntil(ctx, func(catalog *metastore.CatalogState) bool {
+			return !slices.Contains(catalog.ListUsableFlushNodes(), name)
+		})
 	}()
 	err = call(ctx, flushpb.NewRecoveryClient(connection))
 	switch failure := status.Convert(err); failure.Code() {
@@ -51,7 +53,7 @@ func (r *Recovery) callFlushNode(ctx context.Context, call func(context.Context,
 }
 
 func forwardCall[Request, Response any](
-	ctx context.Context, r *Recovery, method func(flushpb.RecoveryClient, context.Context, Request, ...grpc.CallOption) (Response, error), request Request,
+	ctx context.Context, r *SnapshotService, method func(flushpb.RecoveryClient, context.Context, Request, ...grpc.CallOption) (Response, error), request Request,
 ) (response Response, err error) {
 	err = r.callFlushNode(ctx, func(ctx context.Context, client flushpb.RecoveryClient) (err error) {
 		response, err = method(client, ctx, request)
@@ -60,7 +62,7 @@ func forwardCall[Request, Response any](
 	return response, err
 }
 
-func (r *Recovery) readSnapshotObject(ctx context.Context, request *veclogv1.ReadSnapshotObjectRequest) (*veclogv1.ReadSnapshotObjectResponse, error) {
+func (r *SnapshotService) readSnapshotObject(ctx context.Context, request *veclogv1.ReadSnapshotObjectRequest) (*veclogv1.ReadSnapshotObjectResponse, error) {
 	if err := admission.GetReservation(ctx).GrowTo(int(min(request.Size, limits.MaxObjectReadSize))); err != nil {
 		return nil, err
 	}
@@ -68,7 +70,7 @@ func (r *Recovery) readSnapshotObject(ctx context.Context, request *veclogv1.Rea
 }
 
 // WriteRestoreObject forwards the parts of one upload, up to the last.
-func (r *Recovery) WriteRestoreObject(ctx context.Context, receivePart func() (*veclogv1.WriteRestoreObjectRequest, error)) error {
+func (r *SnapshotService) WriteRestoreObject(ctx context.Context, receivePart func() (*veclogv1.WriteRestoreObjectRequest, error)) error {
 	if err := CheckScope(ctx, &veclogv1.WriteRestoreObjectRequest{}); err != nil {
 		return err
 	}
@@ -90,15 +92,15 @@ func (r *Recovery) WriteRestoreObject(ctx context.Context, receivePart func() (*
 	})
 }
 
-func (r *Recovery) commitRestoreShard(ctx context.Context, request *veclogv1.CommitRestoreShardRequest) (*veclogv1.CommitRestoreShardResponse, error) {
+func (r *SnapshotService) commitRestoreShard(ctx context.Context, request *veclogv1.CommitRestoreShardRequest) (*veclogv1.CommitRestoreShardResponse, error) {
 	return forwardCall(ctx, r, flushpb.RecoveryClient.CommitRestoreShard, request)
 }
 
-func (r *Recovery) completeRestore(ctx context.Context, request *veclogv1.CompleteRestoreRequest) (*veclogv1.CompleteRestoreResponse, error) {
+func (r *SnapshotService) completeRestore(ctx context.Context, request *veclogv1.CompleteRestoreRequest) (*veclogv1.CompleteRestoreResponse, error) {
 	return forwardCall(ctx, r, flushpb.RecoveryClient.CompleteRestore, request)
 }
 
-func (r *Recovery) getRestoreState(ctx context.Context, request *veclogv1.GetRestoreStateRequest) (*veclogv1.RestoreState, error) {
+func (r *SnapshotService) getRestoreState(ctx context.Context, request *veclogv1.GetRestoreStateRequest) (*veclogv1.RestoreState, error) {
 	catalog, err := r.syncCatalog(ctx)
 	if err != nil {
 		return nil, err
@@ -108,12 +110,12 @@ func (r *Recovery) getRestoreState(ctx context.Context, request *veclogv1.GetRes
 	}
 	state := &veclogv1.RestoreState{UnfinishedSource: catalog.FindRestoreByName(request.Name).GetSource()}
 	if live := catalog.CollectionsByName[request.Name]; live != nil {
-		state.CompletedSource, err = r.Recovery.GetRestoreSource(ctx, live.Id)
+		state.CompletedSource, err = r.SnapshotStore.GetRestoreSource(ctx, live.Id)
 	}
 	return state, err
 }
 
-func (r *Recovery) beginRestore(ctx context.Context, request *veclogv1.BeginRestoreRequest) (*veclogv1.BeginRestoreResponse, error) {
+func (r *SnapshotService) beginRestore(ctx context.Context, request *veclogv1.BeginRestoreRequest) (*veclogv1.BeginRestoreResponse, error) {
 	if len(request.Source) < 1 || len(request.Source) > maxSourceSize {
 		return nil, apierror.NewInvalid("source: value has %d bytes, expected 1 to %d", len(request.Source), maxSourceSize)
 	}
@@ -124,7 +126,7 @@ func (r *Recovery) beginRestore(ctx context.Context, request *veclogv1.BeginRest
 	if _, err := r.syncCatalog(ctx); err != nil {
 		return nil, err
 	}
-	collectionID, err := r.Recovery.BeginUpload(ctx, settings, request.Source, admitCollection)
+	collectionID, err := r.SnapshotStore.BeginUpload(ctx, settings, request.Source, admitCollection)
 	if err != nil {
 		return nil, convertMetadataError(err)
 	}

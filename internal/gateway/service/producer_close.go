@@ -23,7 +23,7 @@ func (w *Writer) closeProducer(ctx context.Context, request *veclogv1.CloseProdu
 	}
 	// An earlier log node would accept a late attempt of the producer, so the entries are left to expire.
 	// The same goes for a collection that the caller may no longer write to.
-	if w.Catalog.Snapshot().FeatureVersion < feature.Version2 || target.ScopeError != nil {
+	if w.Catalog.GetState().FeatureVersion < feature.Version2 || target.ScopeError != nil {
 		return &veclogv1.CloseProducerResponse{}, nil
 	}
 	writes := logclient.BuildProducerClose(target.Schema, record.ProducerID(request.ProducerId))

@@ -19,7 +19,7 @@ func (r *reader) countRows(ctx context.Context, request *veclogv1.CountRequest) 
 		return nil, err
 	}
 	if request.Filter != "" {
-		if err := cmp.Or(bindFilter(&request.Filter, plan.Attributes), requireFeatureVersion2(r.Catalog.Snapshot(), "a count by filter")); err != nil {
+		if err := cmp.Or(bindFilter(&request.Filter, plan.Attributes), requireFeatureVersion2(r.Catalog.GetState(), "a count by filter")); err != nil {
 			return nil, err
 		}
 	}

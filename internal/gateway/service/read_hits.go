@@ -39,7 +39,7 @@ type searchResult struct {
 
 // usesIndex reports whether query nodes are expected to answer a search from their inverted lists.
 func (r *reader) usesIndex(plan *fanout.Plan, isExact bool) bool {
-	return !isExact && r.Catalog.Snapshot().Indexes[plan.Schema.Id].GetCodebook() != nil
+	return !isExact && r.Catalog.GetState().Indexes[plan.Schema.Id].GetCodebook() != nil
 }
 
 // findBestHits answers query, which has neither a selection nor a top_k, over all shards. depths has the top_k of each stage.

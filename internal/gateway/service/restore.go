@@ -17,19 +17,19 @@ import (
 // maxProgressInterval is the time after which a caller that can repeat its request gets the progress of a restore.
 const maxProgressInterval = 5 * time.Second
 
-func (r *Recovery) restoreSnapshot(ctx context.Context, request *veclogv1.RestoreSnapshotRequest) (*veclogv1.RestoreProgress, error) {
+func (r *SnapshotService) restoreSnapshot(ctx context.Context, request *veclogv1.RestoreSnapshotRequest) (*veclogv1.RestoreProgress, error) {
 	return r.runRestore(ctx, metastore.RestoreRequest{
 		RequestID: request.RequestId, CollectionName: request.Collection, TargetName: cmp.Or(request.TargetName, request.Collection), SnapshotName: request.Name,
 	})
 }
 
-func (r *Recovery) undropCollection(ctx context.Context, request *veclogv1.UndropCollectionRequest) (*veclogv1.RestoreProgress, error) {
+func (r *SnapshotService) undropCollection(ctx context.Context, request *veclogv1.UndropCollectionRequest) (*veclogv1.RestoreProgress, error) {
 	return r.runRestore(ctx, metastore.RestoreRequest{
 		RequestID: request.RequestId, CollectionName: request.Name, TargetName: cmp.Or(request.TargetName, request.Name), IsUndrop: true, DropID: request.Id,
 	})
 }
 
-func (r *Recovery) runRestore(ctx context.Context, request metastore.RestoreRequest) (_ *veclogv1.RestoreProgress, err error) {
+func (r *SnapshotService) runRestore(ctx context.Context, request metastore.RestoreRequest) (_ *veclogv1.RestoreProgress, err error) {
 	if err := validateName("target_name", request.TargetName); err != nil {
 		return nil, err
 	}
@@ -40,7 +40,7 @@ func (r *Recovery) runRestore(ctx context.Context, request metastore.RestoreRequ
 	if _, err := r.syncCatalog(ctx); err != nil {
 		return nil, err
 	}
-	collectionID, err := r.Recovery.BeginRestore(ctx, request, admitCollection)
+	collectionID, err := r.SnapshotStore.BeginRestore(ctx, request, admitCollection)
 	if err != nil {
 		return nil, convertMetadataError(err)
 	}
@@ -52,13 +52,13 @@ func (r *Recovery) runRestore(ctx context.Context, request metastore.RestoreRequ
 	return r.waitForRestore(ctx, collectionID, waitDuration)
 }
 
-func (r *Recovery) waitForRestore(ctx context.Context, collectionID uint64, waitDuration time.Duration) (*veclogv1.RestoreProgress, error) {
+func (r *SnapshotService) waitForRestore(ctx context.Context, collectionID uint64, waitDuration time.Duration) (*veclogv1.RestoreProgress, error) {
 	waitContext, cancel := context.WithTimeout(ctx, waitDuration)
 	defer cancel()
-	_, _ = r.Recovery.WaitUntil(waitContext, func(catalog *metastore.Snapshot) bool {
+	_, _ = r.SnapshotStore.WaitUntil(waitContext, func(catalog *metastore.CatalogState) bool {
 		return catalog.Restores[collectionID] == nil || catalog.Restores[collectionID].Error != ""
 	})
-	catalog := r.Catalog.Snapshot()
+	catalog := r.Catalog.GetState()
 	if schema := catalog.Collections[collectionID]; schema != nil {
 		_, err := r.reader.countRows(waitContext, &veclogv1.CountRequest{Collection: schema.Name, Consistency: fanout.ConsistencyStrong})
 		if err != nil && !apierror.Convert(err).IsRetryable() {
@@ -72,7 +72,7 @@ func (r *Recovery) waitForRestore(ctx context.Context, collectionID uint64, wait
 	}
 	if restore.Error != "" {
 		// The next request starts again.
-		return nil, cmp.Or[error](r.Recovery.AbandonRestore(ctx, collectionID), apierror.New(codes.FailedPrecondition, "the restore has failed: %s", restore.Error))
+		return nil, cmp.Or[error](r.SnapshotStore.AbandonRestore(ctx, collectionID), apierror.New(codes.FailedPrecondition, "the restore has failed: %s", restore.Error))
 	}
 	manifests, err := r.Store.ListManifests(ctx, collectionID)
 	return &veclogv1.RestoreProgress{Collection: backend.DescribeSchema(restore.GetSchema()), CopiedShardCount: uint32(len(manifests))}, err

@@ -62,7 +62,7 @@ func (r *reader) planScan(ctx context.Context, request *veclogv1.ScanRequest) (p
 			return nil, cursor, apierror.NewInvalid("cursor: value is %.64q, %v", request.Cursor, err)
 		}
 	}
-	if request.Cursor != "" && r.Catalog.Snapshot().IsAliasTarget(request.Collection, cursor.collectionID) {
+	if request.Cursor != "" && r.Catalog.GetState().IsAliasTarget(request.Collection, cursor.collectionID) {
 		// A scan that a switch of its alias interrupts stays on its collection.
 		request.ExpectedId = cmp.Or(request.ExpectedId, shard.FormatCollectionID(cursor.collectionID))
 	}
@@ -90,7 +90,7 @@ func (r *reader) scanRows(ctx context.Context, request *veclogv1.ScanRequest) (*
 	if request.Limit != nil && (*request.Limit < 1 || *request.Limit > limits.MaxRowCount) {
 		return nil, apierror.NewInvalid("limit: value is %d, expected 1 to %d", *request.Limit, limits.MaxRowCount)
 	}
-	if err := cmp.Or(bindFilter(&request.Filter, plan.Attributes), requireFeatureVersion2(r.Catalog.Snapshot(), "a scan")); err != nil {
+	if err := cmp.Or(bindFilter(&request.Filter, plan.Attributes), requireFeatureVersion2(r.Catalog.GetState(), "a scan")); err != nil {
 		return nil, err
 	}
 	scan := fanout.Scan{

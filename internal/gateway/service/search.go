@@ -38,7 +38,7 @@ func (r *reader) searchRows(ctx context.Context, request *veclogv1.SearchRequest
 		return nil, err
 	}
 	if request.Offset > 0 || request.GroupBy != "" || request.IncludeVector || len(request.OutputAttributes) > 0 || request.OmitAttributes {
-		if err := requireFeatureVersion2(r.Catalog.Snapshot(), "a search with offset, group_by, include_vector, output_attributes or omit_attributes"); err != nil {
+		if err := requireFeatureVersion2(r.Catalog.GetState(), "a search with offset, group_by, include_vector, output_attributes or omit_attributes"); err != nil {
 			return nil, err
 		}
 	}
@@ -79,7 +79,7 @@ func (r *reader) runSearch(ctx context.Context, plan *fanout.Plan, request *vecl
 	}
 	offset, topK, vectorSize := int(request.Offset), int(cmp.Or(request.GetTopK(), defaultTopK)), 0
 	depths := []int{offset + topK}
-	if offset > 0 && r.usesIndex(plan, request.Exact) && r.Catalog.Snapshot().FeatureVersion >= feature.Version3 {
+	if offset > 0 && r.usesIndex(plan, request.Exact) && r.Catalog.GetState().FeatureVersion >= feature.Version3 {
 		depths = listStageDepths(offset, topK)
 	}
 	if request.IncludeVector {

@@ -24,10 +24,10 @@ import (
 // Service is the public API of one gateway.
 type Service struct {
 	// Methods is keyed by the names in veclog.proto.
-	Methods        map[string]*Method
-	Writer         *Writer
-	Recovery       *Recovery
-	RecallSearcher recallmeter.Searcher
+	Methods         map[string]*Method
+	Writer          *Writer
+	SnapshotService *SnapshotService
+	RecallSearcher  recallmeter.Searcher
 }
 
 // New returns a service. Its table is all that the gRPC and HTTP adapters know of a unary call, besides http.yaml.
@@ -42,7 +42,7 @@ func New(cluster *backend.Cluster, fanOut *fanout.Reader, factory promauto.Facto
 	conditionalWrites := newClass("conditional", maxWriteTimeout)
 	writer.conditionalPool = conditionalWrites.Pool
 	longControl := requestClass{control.Pool, longTimeout, maxTimeout}
-	recovery, objects := &Recovery{cluster, reader}, newClass("object", maxTimeout)
+	snapshotService, objects := &SnapshotService{cluster, reader}, newClass("object", maxTimeout)
 
 	methods := map[string]*Method{
 		"Insert":        newMethod(security.Write, inserts, writer.insertRows),
@@ -75,24 +75,24 @@ func New(cluster *backend.Cluster, fanOut *fanout.Reader, factory promauto.Facto
 		"DropIndex":        newMethod(security.Admin, control, admin.dropIndex),
 		"DrainNode":        newMethod(security.Admin, control, admin.drainNode),
 
-		"ListSnapshots":       newMethod(security.Read, control, recovery.listSnapshots),
-		"CreateSnapshot":      newMethod(security.Admin, longControl, recovery.createSnapshot),
-		"DeleteSnapshot":      newMethod(security.Admin, control, recovery.deleteSnapshot),
-		"SetSnapshotSchedule": newMethod(security.Admin, control, recovery.setSnapshotSchedule),
-		"RestoreSnapshot":     newMethod(security.Admin, longControl, recovery.restoreSnapshot),
-		"UndropCollection":    newMethod(security.Admin, longControl, recovery.undropCollection),
-		"ReadSnapshotObject":  newMethod(security.Admin, objects, recovery.readSnapshotObject),
-		"GetRestoreState":     newMethod(security.Admin, control, recovery.getRestoreState),
-		"BeginRestore":        newMethod(security.Admin, control, recovery.beginRestore),
+		"ListSnapshots":       newMethod(security.Read, control, snapshotService.listSnapshots),
+		"CreateSnapshot":      newMethod(security.Admin, longControl, snapshotService.createSnapshot),
+		"DeleteSnapshot":      newMethod(security.Admin, control, snapshotService.deleteSnapshot),
+		"SetSnapshotSchedule": newMethod(security.Admin, control, snapshotService.setSnapshotSchedule),
+		"RestoreSnapshot":     newMethod(security.Admin, longControl, snapshotService.restoreSnapshot),
+		"UndropCollection":    newMethod(security.Admin, longControl, snapshotService.undropCollection),
+		"ReadSnapshotObject":  newMethod(security.Admin, objects, snapshotService.readSnapshotObject),
+		"GetRestoreState":     newMethod(security.Admin, control, snapshotService.getRestoreState),
+		"BeginRestore":        newMethod(security.Admin, control, snapshotService.beginRestore),
 		"WriteRestoreObject":  {Permission: security.Admin, requestClass: objects},
-		"CommitRestoreShard":  newMethod(security.Admin, longControl, recovery.commitRestoreShard),
-		"CompleteRestore":     newMethod(security.Admin, longControl, recovery.completeRestore),
+		"CommitRestoreShard":  newMethod(security.Admin, longControl, snapshotService.commitRestoreShard),
+		"CompleteRestore":     newMethod(security.Admin, longControl, snapshotService.completeRestore),
 	}
 	for name, method := range methods {
 		method.name, method.logger, method.calls = name, cluster.Logger, cluster.Metrics.Calls.GetMethod(name)
 	}
 	writer.insertCalls, writer.updateCalls, writer.deleteCalls = methods["Insert"].calls, methods["Update"].calls, methods["Delete"].calls
-	return &Service{methods, writer, recovery, recallSearcher{reader, admission.NewPool(factory, "recall", maxInFlightBytes)}}
+	return &Service{methods, writer, snapshotService, recallSearcher{reader, admission.NewPool(factory, "recall", maxInFlightBytes)}}
 }
 
 // ReportOutcomes is a node.HealthReporter.

@@ -35,8 +35,8 @@ const (
 
 var snapshotNamePattern = regexp.MustCompile(`^[A-Za-z0-9][A-Za-z0-9_-]{0,63}$`)
 
-// Recovery serves the calls for snapshots and restores. It forwards those that need the object store to a flush node.
-type Recovery struct {
+// SnapshotService serves the calls for snapshots and restores. It forwards those that need the object store to a flush node.
+type SnapshotService struct {
 	*backend.Cluster
 	reader *reader
 }
@@ -57,21 +57,21 @@ func convertMetadataError(err error) error {
 }
 
 // checkNotAlias returns a conflict if name is an alias.
-func checkNotAlias(catalog *metastore.Snapshot, name string) error {
+func checkNotAlias(catalog *metastore.CatalogState, name string) error {
 	return convertMetadataError(catalog.CheckNotAlias(name))
 }
 
 // syncCatalog fails unless the cluster's feature version has snapshots.
-func (r *Recovery) syncCatalog(ctx context.Context) (*metastore.Snapshot, error) {
+func (r *SnapshotService) syncCatalog(ctx context.Context) (*metastore.CatalogState, error) {
 	if _, err := r.Collections.SyncCatalog(ctx); err != nil {
 		return nil, err
 	}
 	err := waitForFeatureVersion2(ctx, r.Catalog, "a snapshot or a restore")
-	return r.Catalog.Snapshot(), err
+	return r.Catalog.GetState(), err
 }
 
 // resolveCurrentName refuses an alias, because snapshots are listed under the name of their collection.
-func (r *Recovery) resolveCurrentName(ctx context.Context, name string) (*backend.Collection, error) {
+func (r *SnapshotService) resolveCurrentName(ctx context.Context, name string) (*backend.Collection, error) {
 	catalog, err := r.syncCatalog(ctx)
 	if err == nil {
 		err = checkNotAlias(catalog, name)
@@ -109,7 +109,7 @@ func describeSnapshot(record *metapb.CollectionSnapshot) *veclogv1.Snapshot {
 	return description
 }
 
-func (r *Recovery) createSnapshot(ctx context.Context, request *veclogv1.CreateSnapshotRequest) (*veclogv1.Snapshot, error) {
+func (r *SnapshotService) createSnapshot(ctx context.Context, request *veclogv1.CreateSnapshotRequest) (*veclogv1.Snapshot, error) {
 	name, retention := cmp.Or(request.Name, bucket.FormatSnapshotTime(time.Now())), request.Retention.AsDuration()
 	requestID, err := resolveRequestID(request.RequestId)
 	if !snapshotNamePattern.MatchString(name) {
@@ -133,10 +133,10 @@ func (r *Recovery) createSnapshot(ctx context.Context, request *veclogv1.CreateS
 	return describeSnapshot(record), nil
 }
 
-func (r *Recovery) listSnapshots(ctx context.Context, request *veclogv1.ListSnapshotsRequest) (*veclogv1.ListSnapshotsResponse, error) {
-	catalog, response := r.Collections.GetLatestSnapshot(ctx), &veclogv1.ListSnapshotsResponse{}
+func (r *SnapshotService) listSnapshots(ctx context.Context, request *veclogv1.ListSnapshotsRequest) (*veclogv1.ListSnapshotsResponse, error) {
+	catalog, response := r.Collections.GetLatestCatalogState(ctx), &veclogv1.ListSnapshotsResponse{}
 	for _, record := range catalog.ListCollectionSnapshots(func(record *metapb.CollectionSnapshot) bool {
-		return (record.IsComplete || record.ClosesCollection()) && (request.Collection == "" || record.GetSchema().Name == request.Collection)
+		return (record.IsComplete || record.SoftDeletesCollection()) && (request.Collection == "" || record.GetSchema().Name == request.Collection)
 	}) {
 		response.Snapshots = append(response.Snapshots, describeSnapshot(record))
 	}
@@ -150,14 +150,14 @@ func (r *Recovery) listSnapshots(ctx context.Context, request *veclogv1.ListSnap
 	return response, nil
 }
 
-func (r *Recovery) deleteSnapshot(ctx context.Context, request *veclogv1.DeleteSnapshotRequest) (*veclogv1.DeleteSnapshotResponse, error) {
+func (r *SnapshotService) deleteSnapshot(ctx context.Context, request *veclogv1.DeleteSnapshotRequest) (*veclogv1.DeleteSnapshotResponse, error) {
 	catalog, err := r.syncCatalog(ctx)
 	if err != nil {
 		return nil, err
 	}
 	record, err := catalog.FindCollectionSnapshot(request.Collection, request.Name)
 	if err == nil {
-		err = r.Recovery.DeleteSnapshot(ctx, record.Id)
+		err = r.SnapshotStore.DeleteSnapshot(ctx, record.Id)
 	}
 	return &veclogv1.DeleteSnapshotResponse{}, convertMetadataError(err)
 }
@@ -183,14 +183,14 @@ func buildSchedule(requested *veclogv1.SnapshotSchedule) (*metapb.SnapshotSchedu
 		checkSnapshotDuration("schedule.retention", retention, interval, maxRetention)
 }
 
-func (r *Recovery) setSnapshotSchedule(ctx context.Context, request *veclogv1.SetSnapshotScheduleRequest) (*veclogv1.SetSnapshotScheduleResponse, error) {
+func (r *SnapshotService) setSnapshotSchedule(ctx context.Context, request *veclogv1.SetSnapshotScheduleRequest) (*veclogv1.SetSnapshotScheduleResponse, error) {
 	schedule, err := buildSchedule(request.Schedule)
 	if err != nil {
 		return nil, err
 	}
 	target, err := r.resolveCurrentName(ctx, request.Collection)
 	if err == nil {
-		err = r.Recovery.SetSchedule(ctx, target.Schema.Id, schedule)
+		err = r.SnapshotStore.SetSchedule(ctx, target.Schema.Id, schedule)
 	}
 	return &veclogv1.SetSnapshotScheduleResponse{}, convertMetadataError(err)
 }

@@ -118,7 +118,7 @@ func (w *Writer) StartWrite(request WriteRequest, now time.Time, onDone func(*ve
 
 // prepareWrite does everything that precedes the append, without blocking.
 func (w *Writer) prepareWrite(target *backend.Collection, request WriteRequest, now time.Time) (prepared preparedWrite, err error) {
-	if err := w.Collections.CheckNotFrozen(target); err != nil {
+	if err := w.Collections.CheckNotFenced(target); err != nil {
 		return preparedWrite{}, apierror.RefuseAllRows(err, countWrittenRows(request))
 	}
 	prepared = preparedWrite{target: target, calls: w.getCalls(request), hasExpectedID: request.GetExpectedId() != ""}
@@ -128,7 +128,7 @@ func (w *Writer) prepareWrite(target *backend.Collection, request WriteRequest, 
 			return preparedWrite{}, err
 		}
 		if prepared.rows, err = buildInsertRows(typed, target); err == nil {
-			err = checkAttributeFormat(w.Catalog.Snapshot(), prepared.rows)
+			err = checkAttributeFormat(w.Catalog.GetState(), prepared.rows)
 		}
 	case *veclogv1.DeleteRequest:
 		prepared.rows, err = buildDeleteRows(typed.Keys)
@@ -193,7 +193,7 @@ func (w *Writer) releaseWrite(prepared *preparedWrite, succeeded bool) {
 func (w *Writer) finishWrite(prepared *preparedWrite, results []logclient.AppendResult) (*veclogv1.WriteResponse, error) {
 	target, writes := prepared.target, prepared.writes
 	// Log nodes that a recovery took for lost may have committed the write, which its copy would lack.
-	if err := w.Collections.CheckNotFrozen(target); err != nil {
+	if err := w.Collections.CheckNotFenced(target); err != nil {
 		w.releaseWrite(prepared, false)
 		return nil, listUnknownRows(err, len(prepared.rows), results)
 	}

@@ -32,13 +32,13 @@ type collectionReport struct {
 }
 
 // describe lists all shards if selection is nil.
-func (r *collectionReport) describe(snapshot *metastore.Snapshot, selection *veclogv1.StatusSelection) *veclogv1.CollectionStatus {
+func (r *collectionReport) describe(state *metastore.CatalogState, selection *veclogv1.StatusSelection) *veclogv1.CollectionStatus {
 	shards := make([]*veclogv1.ShardStatus, len(r.shards))
 	for index := range r.shards {
 		shards[index] = r.shards[index].describe()
 	}
 	result := &veclogv1.CollectionStatus{Collection: backend.DescribeSchema(r.schema), Summary: summarizeShards(shards, r.verdicts), Index: r.index}
-	for name, alias := range snapshot.Aliases {
+	for name, alias := range state.Aliases {
 		if alias.Collection == r.schema.Name {
 			result.Aliases = append(result.Aliases, name)
 		}

@@ -60,15 +60,15 @@ func (r *nodeReport) addToShards(shardsByCollection map[uint64][]shardReport) {
 	}
 }
 
-func (r *nodeReport) buildObservation(snapshot *metastore.Snapshot) health.Node {
-	node := health.Node{Name: r.Name, Role: r.Role, HasLease: snapshot.LiveNodes[r.Name], Error: r.Error, Report: r.observed, IndexErrors: map[string]string{}}
+func (r *nodeReport) buildObservation(state *metastore.CatalogState) health.Node {
+	node := health.Node{Name: r.Name, Role: r.Role, HasLease: state.LiveNodes[r.Name], Error: r.Error, Report: r.observed, IndexErrors: map[string]string{}}
 	for _, replica := range r.query.GetShards() {
 		if replica.LoadError != "" && node.LoadError == "" {
-			node.LoadError = fmt.Sprintf("shard %d of collection %s: %s", replica.Shard, snapshot.Collections[replica.CollectionId].GetName(), replica.LoadError)
+			node.LoadError = fmt.Sprintf("shard %d of collection %s: %s", replica.Shard, state.Collections[replica.CollectionId].GetName(), replica.LoadError)
 		}
 	}
 	for _, index := range r.query.GetIndexes() {
-		node.IndexErrors[snapshot.Collections[index.CollectionId].GetName()] = index.Error
+		node.IndexErrors[state.Collections[index.CollectionId].GetName()] = index.Error
 	}
 	return node
 }

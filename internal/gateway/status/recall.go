@@ -13,14 +13,14 @@ import (
 )
 
 // ReadRecallTallies returns the tallies of every live gateway that answers. A collectionID of 0 selects all collections.
-func ReadRecallTallies(ctx context.Context, cluster *backend.Cluster, snapshot *metastore.Snapshot, collectionID uint64) []*gatewaypb.RecallTally {
+func ReadRecallTallies(ctx context.Context, cluster *backend.Cluster, state *metastore.CatalogState, collectionID uint64) []*gatewaypb.RecallTally {
 	ctx, cancel := context.WithTimeout(ctx, inspectionTimeout)
 	defer cancel()
 	tallies := cluster.RecallMeter.ListTallies(collectionID)
 	var mutex sync.Mutex
 	var calls sync.WaitGroup
-	for name, registration := range snapshot.Nodes {
-		if registration.Role != metapb.RoleGateway || name == cluster.NodeName || !snapshot.LiveNodes[name] || len(snapshot.Indexes) == 0 {
+	for name, registration := range state.Nodes {
+		if registration.Role != metapb.RoleGateway || name == cluster.NodeName || !state.LiveNodes[name] || len(state.Indexes) == 0 {
 			continue
 		}
 		calls.Go(func() {

@@ -38,7 +38,7 @@ func (i *Inspector) inspectShards(ctx context.Context, schema *metapb.Collection
 	manifests, manifestErr := i.Store.ListManifests(ctx, schema.Id)
 	headsRead.Wait()
 
-	placement := i.Catalog.Snapshot().Placements[schema.Id]
+	placement := i.Catalog.GetState().Placements[schema.Id]
 	reports := make([]shardReport, len(shards))
 	for index, shardIndex := range shards {
 		shardPlacement, checkpoint := backend.GetShardPlacement(placement, shardIndex), manifests[shardIndex].Checkpoint

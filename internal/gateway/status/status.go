@@ -24,34 +24,34 @@ type Inspector struct{ *backend.Cluster }
 
 // GetStatus only collects observations. Package health decides which of them are problems.
 func (i *Inspector) GetStatus(ctx context.Context, request *veclogv1.GetStatusRequest) (*veclogv1.GetStatusResponse, error) {
-	snapshot := i.Catalog.Snapshot()
+	state := i.Catalog.GetState()
 	observations := health.Observations{Gateway: i.NodeName}
-	shardsByCollection := i.inspectCollections(ctx, snapshot, &observations)
+	shardsByCollection := i.inspectCollections(ctx, state, &observations)
 	// inspectCollections has synced the catalog, which may have lacked the latest nodes.
-	if latest := i.Catalog.Snapshot(); maps.Equal(latest.CollectionsByName, snapshot.CollectionsByName) {
-		snapshot = latest
+	if latest := i.Catalog.GetState(); maps.Equal(latest.CollectionsByName, state.CollectionsByName) {
+		state = latest
 	}
 	// Replicas are read after the heads, so writes in between do not count as lag.
 	var nodes []nodeReport
 	var calls sync.WaitGroup
-	calls.Go(func() { nodes = i.inspectNodes(ctx, snapshot.Nodes) })
-	tallies := ReadRecallTallies(ctx, i.Cluster, snapshot, 0)
+	calls.Go(func() { nodes = i.inspectNodes(ctx, state.Nodes) })
+	tallies := ReadRecallTallies(ctx, i.Cluster, state, 0)
 	calls.Wait()
 
-	response := &veclogv1.GetStatusResponse{ClusterId: snapshot.ClusterID, FeatureVersion: uint32(snapshot.FeatureVersion)}
-	assignmentCounts := placement.CountAssignments(snapshot.Placements)
+	response := &veclogv1.GetStatusResponse{ClusterId: state.ClusterID, FeatureVersion: uint32(state.FeatureVersion)}
+	assignmentCounts := placement.CountAssignments(state.Placements)
 	for _, report := range nodes {
-		report.State = describeNodeState(report.Error == "", snapshot.Draining[report.Name], assignmentCounts[report.Name])
+		report.State = describeNodeState(report.Error == "", state.Draining[report.Name], assignmentCounts[report.Name])
 		report.addToShards(shardsByCollection)
 		response.Nodes = append(response.Nodes, report.NodeStatus)
 		if report.State != nodeStateDrained {
-			observations.Nodes = append(observations.Nodes, report.buildObservation(snapshot))
+			observations.Nodes = append(observations.Nodes, report.buildObservation(state))
 		}
 	}
-	for _, name := range slices.Sorted(maps.Keys(snapshot.CollectionsByName)) {
-		id := snapshot.CollectionsByName[name].Id
-		observed := health.Collection{Name: name, IsFrozen: snapshot.Frozen[id]}
-		if index := snapshot.Indexes[id]; index != nil {
+	for _, name := range slices.Sorted(maps.Keys(state.CollectionsByName)) {
+		id := state.CollectionsByName[name].Id
+		observed := health.Collection{Name: name, IsFenced: state.Fenced[id]}
+		if index := state.Indexes[id]; index != nil {
 			observed.Index = SummarizeIndex(index, listIndexStatuses(id, shardsByCollection[id], nodes))
 			recallmeter.SetRecall(observed.Index, id, index, tallies)
 			RequestFirstRecall(i.RecallMeter, observed.Index, id)
@@ -63,9 +63,9 @@ func (i *Inspector) GetStatus(ctx context.Context, request *veclogv1.GetStatusRe
 	}
 	problems, verdicts := health.Diagnose(observations)
 	for _, observed := range observations.Collections {
-		schema := snapshot.CollectionsByName[observed.Name]
+		schema := state.CollectionsByName[observed.Name]
 		report := collectionReport{schema: schema, index: observed.Index, shards: shardsByCollection[schema.Id], verdicts: verdicts[schema.Name], nodes: nodes}
-		response.Collections = append(response.Collections, report.describe(snapshot, request.Selection))
+		response.Collections = append(response.Collections, report.describe(state, request.Selection))
 	}
 	for _, problem := range problems {
 		response.Problems = append(response.Problems, problem.String())
@@ -77,10 +77,10 @@ func (i *Inspector) GetStatus(ctx context.Context, request *veclogv1.GetStatusRe
 }
 
 // inspectCollections returns all shards by collection ID, and sets observations.MetadataError.
-func (i *Inspector) inspectCollections(ctx context.Context, snapshot *metastore.Snapshot, observations *health.Observations) map[uint64][]shardReport {
+func (i *Inspector) inspectCollections(ctx context.Context, state *metastore.CatalogState, observations *health.Observations) map[uint64][]shardReport {
 	shardsByCollection := map[uint64][]shardReport{}
 	var calls sync.WaitGroup
-	for _, schema := range snapshot.CollectionsByName {
+	for _, schema := range state.CollectionsByName {
 		reports := make([]shardReport, schema.ShardCount)
 		shardsByCollection[schema.Id] = reports
 		calls.Go(func() { copy(reports, i.inspectShards(ctx, schema, backend.ListIndexes(len(reports)))) })

@@ -26,8 +26,8 @@ type Reason uint8
 // Reasons with a longer retry delay come first, and take precedence.
 const (
 	Admitted Reason = iota
-	// IndexMemory is decided by a query node, and never refuses a delete.
-	IndexMemory
+	// KeyIndexMemory is decided by a query node, and never refuses a delete.
+	KeyIndexMemory
 	ShardBacklog
 	NodeBacklog
 	DiskSpace

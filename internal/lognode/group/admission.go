@@ -29,7 +29,7 @@ func (c *Collection) getIndexRefusal(now time.Time) *failure {
 // recordQueryReports passes what a query node reports in a ReadHeads request to admission control.
 func recordQueryReports(now time.Time, c *Collection, request *logpb.ReadHeadsRequest) {
 	if c != nil && request.InsertRefusal != "" {
-		refusal := failure{code: logpb.Code_CODE_OVERLOADED, message: strings.Clone(request.InsertRefusal), retryDelay: admission.IndexMemory.GetRetryDelay()}
+		refusal := failure{code: logpb.Code_CODE_OVERLOADED, message: strings.Clone(request.InsertRefusal), retryDelay: admission.KeyIndexMemory.GetRetryDelay()}
 		c.indexRefusal.Store(&reportedRefusal{refusal, now.Add(admission.ReportLifetime)})
 	}
 	for index := range min(len(request.ServingShards), len(request.AppliedPositions)) {
@@ -59,7 +59,7 @@ func newAdmissionControl(h *Host, limits admission.Limits) *admissionControl {
 		admission.RetryEntries:     fmt.Sprintf("the retry tables of the shard or collection have reached their share of max-retry-entries (%d)", limits.RetryEntryCount),
 		admission.QueryLag:         fmt.Sprintf("every query replica of the shard is behind by more than max-query-lag (%s)", limits.QueryLag),
 		admission.Queue:            fmt.Sprintf("the uncommitted writes of the shard or collection have reached their share of max-queued (%d bytes)", limits.QueuedBytes),
-		admission.IndexMemory:      "", // The query node supplies the message.
+		admission.KeyIndexMemory:   "", // The query node supplies the message.
 	} {
 		a.refusals[reason] = &failure{code: logpb.Code_CODE_OVERLOADED, message: message, retryDelay: reason.GetRetryDelay()}
 		a.refusedRows[reason] = h.metrics.refusedRows.WithLabelValues(reason.String())
@@ -92,7 +92,7 @@ func (a *admissionControl) isDiskLow() bool {
 type admissionDecision struct {
 	insertReason, deleteReason admission.Reason
 	retryEntries               admission.Usage
-	// indexRefusal is set if insertReason is admission.IndexMemory.
+	// indexRefusal is set if insertReason is admission.KeyIndexMemory.
 	indexRefusal *failure
 }
 
@@ -127,7 +127,7 @@ func (a *admissionControl) checkSize(g *Group, s *shardLog, size int64) (decisio
 		decision.deleteReason = a.deleteLimits.CheckRecord(&state, 0)
 	}
 	if decision.indexRefusal = g.collection.getIndexRefusal(g.worker.now); decision.indexRefusal != nil {
-		decision.insertReason = admission.IndexMemory
+		decision.insertReason = admission.KeyIndexMemory
 	}
 	return decision
 }
@@ -149,7 +149,7 @@ func (a *admissionControl) admitWrite(s *shardLog, decision admissionDecision, h
 		reason = admission.RetryEntries
 	}
 	a.refusedRows[reason].Add(float64(rowCount))
-	if reason == admission.IndexMemory {
+	if reason == admission.KeyIndexMemory {
 		return decision.indexRefusal
 	}
 	return a.refusals[reason]

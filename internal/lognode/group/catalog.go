@@ -116,31 +116,31 @@ func (t *Catalog) ListMissingReplicas() (missing []*metapb.GroupPlacement) {
 // Apply opens, creates and deletes replicas. A collection's start is queued on the workers before any
 // message can be routed to it, and its deletion after messages no longer create replicas.
 // It reports whether it has dropped a collection.
-func (t *Catalog) Apply(snapshot *metastore.Snapshot) (hasDropped bool) {
+func (t *Catalog) Apply(state *metastore.CatalogState) (hasDropped bool) {
 	collections := maps.Clone(t.view.Load().collections)
-	for id, schema := range snapshot.Collections {
-		placement := snapshot.Placements[id]
+	for id, schema := range state.Collections {
+		placement := state.Placements[id]
 		if len(placement.GetGroups()) != int(schema.LogGroupCount) {
 			continue
 		}
 		if collections[id] == nil {
-			collections[id] = t.startCollection(schema, placement, snapshot.Frozen[id])
+			collections[id] = t.startCollection(schema, placement, state.Fenced[id])
 		}
-		if snapshot.Frozen[id] {
+		if state.Fenced[id] {
 			t.FreezeCollection(collections[id])
 		}
 		collections[id].placement.Store(placement)
 	}
 	for id, storage := range t.unopened {
-		if snapshot.Dropped[id.Collection] {
+		if state.Dropped[id.Collection] {
 			delete(t.unopened, id)
 			t.host.store.DeleteGroup(storage)
 		}
 	}
-	maps.DeleteFunc(collections, func(id uint64, _ *Collection) bool { return snapshot.Dropped[id] })
-	previous := t.view.Swap(&catalogView{collections: collections, dropped: snapshot.Dropped})
+	maps.DeleteFunc(collections, func(id uint64, _ *Collection) bool { return state.Dropped[id] })
+	previous := t.view.Swap(&catalogView{collections: collections, dropped: state.Dropped})
 	for id := range previous.collections {
-		if snapshot.Dropped[id] {
+		if state.Dropped[id] {
 			t.checkpoints.removeCollection(id)
 			hasDropped = true
 			for _, w := range t.host.Workers {

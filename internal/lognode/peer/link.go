@@ -61,15 +61,15 @@ func Connect(ctx context.Context, config Config, peer *group.Peer) *Link {
 // connection, so that probes do not wait behind entries in the socket buffers.
 func (l *Link) repeatStream(run func(context.Context, peerpb.PeerClient) error, handleFailure func(error)) {
 	wait.Repeat(l.ctx, func() (time.Duration, <-chan struct{}) {
-		snapshot := l.config.Runtime.Catalog.Snapshot()
+		state := l.config.Runtime.Catalog.GetState()
 		err, delay := errUnregisteredPeer, unregisteredPeerDelay
-		if registration := l.config.Runtime.FindRegistration(snapshot, l.peer.GetName()); registration != nil {
+		if registration := l.config.Runtime.FindRegistration(state, l.peer.GetName()); registration != nil {
 			err, delay = l.runStream(registration.Address, run), ReconnectDelay
 		}
 		if l.ctx.Err() == nil {
 			handleFailure(err)
 		}
-		return delay, snapshot.Changed()
+		return delay, state.Changed()
 	})
 }
 

@@ -39,17 +39,17 @@ type capacityTracker struct {
 type weightReduction struct{ stepCount, healthyRoundCount int }
 
 // measureLogCapacities multiplies the capacity of each element of nodes by its weight factor.
-func (c *coordinator) measureLogCapacities(ctx context.Context, snapshot *metastore.Snapshot, nodes []placement.Node) {
+func (c *coordinator) measureLogCapacities(ctx context.Context, state *metastore.CatalogState, nodes []placement.Node) {
 	tracker := &c.term.capacities
 	if now := time.Now(); !now.Before(tracker.nextPollTime) {
 		tracker.nextPollTime = now.Add(conditionPollInterval)
-		reports, conditions, hasMoves := c.pollLogNodes(ctx, snapshot), map[string]metapb.LogCondition{}, false
+		reports, conditions, hasMoves := c.pollLogNodes(ctx, state), map[string]metapb.LogCondition{}, false
 		for _, node := range nodes {
 			if node.Liveness != placement.Dead {
 				conditions[node.Name] = reports[node.Name].GetLogCondition()
 			}
 		}
-		for _, current := range snapshot.Placements {
+		for _, current := range state.Placements {
 			logMoveCount, _ := placement.CountMoves(current)
 			hasMoves = hasMoves || logMoveCount > 0
 		}

@@ -57,73 +57,73 @@ func (c *coordinator) run(ctx context.Context) {
 }
 
 // repeatStep calls step after each catalog change and at least every reconcileInterval.
-func (c *coordinator) repeatStep(ctx context.Context, step func(context.Context, *metastore.Snapshot) error) {
+func (c *coordinator) repeatStep(ctx context.Context, step func(context.Context, *metastore.CatalogState) error) {
 	for ctx.Err() == nil {
-		snapshot := c.runtime.Catalog.Snapshot()
+		state := c.runtime.Catalog.GetState()
 		stepCtx, cancel := context.WithTimeout(ctx, reconcileTimeout)
-		err := step(stepCtx, snapshot)
+		err := step(stepCtx, state)
 		cancel()
 		if err != nil && ctx.Err() == nil && !errors.Is(err, metastore.ErrConflict) {
 			c.runtime.Logger.Warn("coordinator step failed", "error", err)
 		}
 		select {
-		case <-snapshot.Changed():
+		case <-state.Changed():
 		case <-time.After(reconcileInterval):
 		case <-ctx.Done():
 		}
 	}
 }
 
-func (c *coordinator) reconcile(ctx context.Context, snapshot *metastore.Snapshot) error {
+func (c *coordinator) reconcile(ctx context.Context, state *metastore.CatalogState) error {
 	name := c.runtime.Name
-	if snapshot.Coordinator != name {
+	if state.Coordinator != name {
 		c.term = nil
-		if snapshot.LiveNodes[name] && !snapshot.Draining[name] && !snapshot.LiveNodes[snapshot.Coordinator] {
-			return c.runtime.Meta.ElectCoordinator(ctx, snapshot, name)
+		if state.LiveNodes[name] && !state.Draining[name] && !state.LiveNodes[state.Coordinator] {
+			return c.runtime.Meta.ElectCoordinator(ctx, state, name)
 		}
 		return nil
 	}
 	if c.term == nil {
 		c.term = &term{liveness: newLivenessTracker(time.Now(), c.config.ReplacementDelay)}
-		c.runtime.Logger.Info("elected coordinator", "revision", snapshot.Revision)
+		c.runtime.Logger.Info("elected coordinator", "revision", state.Revision)
 	}
 	// While the catalog cannot change, the absence of a lease says nothing about a node.
-	if !snapshot.LiveNodes[name] || !c.runtime.Meta.GetHealth().Reachable {
+	if !state.LiveNodes[name] || !c.runtime.Meta.GetHealth().Reachable {
 		c.term.liveness.startGracePeriod(time.Now())
 	}
-	if err := c.deleteDrainedNodes(ctx, snapshot); err != nil {
+	if err := c.deleteDrainedNodes(ctx, state); err != nil {
 		return err
 	}
-	if err := c.runtime.Meta.RaiseFeatureVersion(ctx, snapshot, feature.Latest); err != nil {
+	if err := c.runtime.Meta.RaiseFeatureVersion(ctx, state, feature.Latest); err != nil {
 		return err
 	}
-	return c.updatePlacements(ctx, snapshot)
+	return c.updatePlacements(ctx, state)
 }
 
-func (c *coordinator) updatePlacements(ctx context.Context, snapshot *metastore.Snapshot) error {
-	nodes := c.term.liveness.classifyNodes(snapshot, time.Now())
-	c.measureLogCapacities(ctx, snapshot, nodes[metapb.RoleLog])
-	if snapshot.Revision == c.term.stableRevision && maps.EqualFunc(nodes, c.term.stableNodes, slices.Equal) {
+func (c *coordinator) updatePlacements(ctx context.Context, catalogState *metastore.CatalogState) error {
+	nodes := c.term.liveness.classifyNodes(catalogState, time.Now())
+	c.measureLogCapacities(ctx, catalogState, nodes[metapb.RoleLog])
+	if catalogState.Revision == c.term.stableRevision && maps.EqualFunc(nodes, c.term.stableNodes, slices.Equal) {
 		return nil
 	}
-	hasNewCollection := len(snapshot.Placements) < len(snapshot.Collections)
+	hasNewCollection := len(catalogState.Placements) < len(catalogState.Collections)
 	if !hasNewCollection && time.Since(c.term.lastWriteTime) < reconcileInterval {
 		return nil
 	}
 	if hasNewCollection {
-		c.suspectUnresponsiveLogNodes(ctx, snapshot, nodes[metapb.RoleLog])
+		c.suspectUnresponsiveLogNodes(ctx, catalogState, nodes[metapb.RoleLog])
 	}
 	state := placement.State{
 		LogNodes: nodes[metapb.RoleLog], QueryNodes: nodes[metapb.RoleQuery], FlushNodes: nodes[metapb.RoleFlush],
-		Collections: snapshot.Collections, Placements: snapshot.Placements, Indexes: snapshot.Indexes,
+		Collections: catalogState.Collections, Placements: catalogState.Placements, Indexes: catalogState.Indexes,
 	}
-	hasMoves := c.collectReports(ctx, snapshot, &state)
+	hasMoves := c.collectReports(ctx, catalogState, &state)
 	changes := placement.Plan(state, c.config.Policy)
 	if len(changes) == 0 && !hasMoves {
-		c.term.stableRevision, c.term.stableNodes = snapshot.Revision, nodes
+		c.term.stableRevision, c.term.stableNodes = catalogState.Revision, nodes
 	}
 	for id, next := range changes {
-		if err := c.runtime.Meta.PutPlacement(ctx, snapshot, id, next); err != nil {
+		if err := c.runtime.Meta.PutPlacement(ctx, catalogState, id, next); err != nil {
 			return err
 		}
 		c.term.lastWriteTime = time.Now()
@@ -133,12 +133,12 @@ func (c *coordinator) updatePlacements(ctx context.Context, snapshot *metastore.
 }
 
 // deleteDrainedNodes deletes the record of each drained node that has stopped.
-func (c *coordinator) deleteDrainedNodes(ctx context.Context, snapshot *metastore.Snapshot) error {
-	for name := range snapshot.Draining {
-		if snapshot.Nodes[name] == nil || snapshot.LiveNodes[name] || placement.CountAssignments(snapshot.Placements)[name] > 0 {
+func (c *coordinator) deleteDrainedNodes(ctx context.Context, state *metastore.CatalogState) error {
+	for name := range state.Draining {
+		if state.Nodes[name] == nil || state.LiveNodes[name] || placement.CountAssignments(state.Placements)[name] > 0 {
 			continue
 		}
-		if err := c.runtime.Meta.DeleteNode(ctx, snapshot, name); err != nil {
+		if err := c.runtime.Meta.DeleteNode(ctx, state, name); err != nil {
 			return err
 		}
 	}

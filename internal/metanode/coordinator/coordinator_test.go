@@ -12,14 +12,14 @@ import (
 )
 
 func TestNodesBecomeDeadAfterTheirDelayAndOutsideAGracePeriod(t *testing.T) {
-	snapshot := &metastore.Snapshot{Nodes: map[string]*metapb.Node{
+	state := &metastore.CatalogState{Nodes: map[string]*metapb.Node{
 		"flush-0": {Name: "flush-0", Role: metapb.RoleFlush},
 		"log-0":   {Name: "log-0", Role: metapb.RoleLog},
 	}}
 	tracker := newLivenessTracker(time.Unix(0, 0), 10*time.Second)
 	requireLiveness := func(second int64, expectedFlush, expectedLog placement.Liveness) {
 		t.Helper()
-		nodes := tracker.classifyNodes(snapshot, time.Unix(second, 0))
+		nodes := tracker.classifyNodes(state, time.Unix(second, 0))
 		require.Equal(t, expectedFlush, nodes[metapb.RoleFlush][0].Liveness)
 		require.Equal(t, expectedLog, nodes[metapb.RoleLog][0].Liveness)
 	}
@@ -30,9 +30,9 @@ func TestNodesBecomeDeadAfterTheirDelayAndOutsideAGracePeriod(t *testing.T) {
 	requireLiveness(11, placement.Dead, placement.Suspect)
 	requireLiveness(12, placement.Dead, placement.Dead)
 
-	snapshot.LiveNodes = map[string]bool{"flush-0": true, "log-0": true}
+	state.LiveNodes = map[string]bool{"flush-0": true, "log-0": true}
 	requireLiveness(13, placement.Live, placement.Live)
-	snapshot.LiveNodes = nil
+	state.LiveNodes = nil
 	requireLiveness(14, placement.Suspect, placement.Suspect)
 	requireLiveness(23, placement.Dead, placement.Suspect)
 }
@@ -65,7 +65,7 @@ func TestResolveAddressAdvertisesAWildcardAsTheNodeHost(t *testing.T) {
 func TestUnreachableStorageCountsOnlyWhileAnotherFlushNodeReachesIt(t *testing.T) {
 	first := &metapb.Node{Name: "flush-0", Role: metapb.RoleFlush, StorageUnreachable: true}
 	second := &metapb.Node{Name: "flush-1", Role: metapb.RoleFlush}
-	snapshot := &metastore.Snapshot{
+	state := &metastore.CatalogState{
 		Nodes:     map[string]*metapb.Node{first.Name: first, second.Name: second},
 		LiveNodes: map[string]bool{first.Name: true, second.Name: true},
 	}
@@ -79,7 +79,7 @@ func TestUnreachableStorageCountsOnlyWhileAnotherFlushNodeReachesIt(t *testing.T
 		{61, false, placement.Suspect}, {70, false, placement.Suspect}, {71, false, placement.Dead},
 	} {
 		second.StorageUnreachable = step.isSecondUnreachable
-		nodes := tracker.classifyNodes(snapshot, time.Unix(step.unixTime, 0))
+		nodes := tracker.classifyNodes(state, time.Unix(step.unixTime, 0))
 		require.Equal(t, step.expected, nodes[metapb.RoleFlush][0].Liveness, "at %d s", step.unixTime)
 	}
 }

@@ -13,20 +13,20 @@ import (
 
 // completeDrops frees the name of each dropped collection whose logs have ended. Freeing it earlier would
 // let a gateway with a stale catalog acknowledge, into the old collection, writes meant for a new one.
-func (c *coordinator) completeDrops(ctx context.Context, snapshot *metastore.Snapshot) error {
-	if snapshot.Coordinator != c.runtime.Name {
+func (c *coordinator) completeDrops(ctx context.Context, state *metastore.CatalogState) error {
+	if state.Coordinator != c.runtime.Name {
 		return nil
 	}
-	for id, drop := range snapshot.PendingDrops {
-		confirmed := callNodes(ctx, c.runtime, listLiveNodes(snapshot, metapb.RoleLog),
+	for id, drop := range state.PendingDrops {
+		confirmed := callNodes(ctx, c.runtime, listLiveNodes(state, metapb.RoleLog),
 			func(ctx context.Context, connection *grpc.ClientConn) (bool, error) {
 				return confirmDrop(ctx, connection, id)
 			})
-		confirmRemovedNodes(snapshot, confirmed)
+		confirmRemovedNodes(state, confirmed)
 		if !hasConfirmedMajorities(drop.Placement, confirmed) {
 			continue
 		}
-		if err := c.runtime.Meta.CompleteDrop(ctx, snapshot, drop.Collection); err != nil {
+		if err := c.runtime.Meta.CompleteDrop(ctx, state, drop.Collection); err != nil {
 			return err
 		}
 	}
@@ -34,9 +34,9 @@ func (c *coordinator) completeDrops(ctx context.Context, snapshot *metastore.Sna
 }
 
 // confirmRemovedNodes adds the nodes that were drained and have stopped, because they never answer again.
-func confirmRemovedNodes(snapshot *metastore.Snapshot, confirmed map[string]bool) {
-	for name := range snapshot.Draining {
-		if snapshot.Nodes[name] == nil {
+func confirmRemovedNodes(state *metastore.CatalogState, confirmed map[string]bool) {
+	for name := range state.Draining {
+		if state.Nodes[name] == nil {
 			confirmed[name] = true
 		}
 	}

@@ -40,10 +40,10 @@ func callNodes[T any](ctx context.Context, runtime *node.Runtime, names []string
 	return results
 }
 
-func listLiveNodes(snapshot *metastore.Snapshot, role string) []string {
+func listLiveNodes(state *metastore.CatalogState, role string) []string {
 	var names []string
-	for name := range snapshot.LiveNodes {
-		if snapshot.Nodes[name].GetRole() == role {
+	for name := range state.LiveNodes {
+		if state.Nodes[name].GetRole() == role {
 			names = append(names, name)
 		}
 	}

@@ -42,17 +42,17 @@ func (t *livenessTracker) startGracePeriod(now time.Time) {
 }
 
 // classifyNodes returns the registered nodes by role, ordered by name.
-func (t *livenessTracker) classifyNodes(snapshot *metastore.Snapshot, now time.Time) map[string][]placement.Node {
+func (t *livenessTracker) classifyNodes(state *metastore.CatalogState, now time.Time) map[string][]placement.Node {
 	nodes := map[string][]placement.Node{}
 	absences := map[string]absence{}
 	// While no flush node reaches the store, a move would only discard write buffers.
-	isStorageUp := slices.ContainsFunc(listLiveNodes(snapshot, metapb.RoleFlush), func(name string) bool {
-		return !snapshot.Nodes[name].StorageUnreachable
+	isStorageUp := slices.ContainsFunc(listLiveNodes(state, metapb.RoleFlush), func(name string) bool {
+		return !state.Nodes[name].StorageUnreachable
 	})
-	for _, name := range slices.Sorted(maps.Keys(snapshot.Nodes)) {
-		record := snapshot.Nodes[name]
-		node := placement.Node{Name: name, Zone: record.Zone, Capacity: int(record.Capacity), Draining: snapshot.Draining[name]}
-		if isLive := snapshot.LiveNodes[name]; !isLive || record.StorageUnreachable && isStorageUp {
+	for _, name := range slices.Sorted(maps.Keys(state.Nodes)) {
+		record := state.Nodes[name]
+		node := placement.Node{Name: name, Zone: record.Zone, Capacity: int(record.Capacity), Draining: state.Draining[name]}
+		if isLive := state.LiveNodes[name]; !isLive || record.StorageUnreachable && isStorageUp {
 			absences[name] = t.extendAbsence(record, isLive, now)
 			node.Liveness = placement.Suspect
 			if absences[name].isDead {

@@ -30,16 +30,16 @@ func (c catalogCollector) Collect(metrics chan<- prometheus.Metric) {
 	sendGauge := func(description *prometheus.Desc, value int, labels ...string) {
 		metrics <- prometheus.MustNewConstMetric(description, prometheus.GaugeValue, float64(value), labels...)
 	}
-	snapshot := c.runtime.Catalog.Snapshot()
-	sendGauge(activeMetric, convertBool(snapshot.Coordinator == c.runtime.Name))
-	sendGauge(unplacedMetric, len(snapshot.Collections)-len(snapshot.Placements))
-	for name, record := range snapshot.Nodes {
-		if !snapshot.Draining[name] {
-			sendGauge(nodeLiveMetric, convertBool(snapshot.LiveNodes[name]), name, record.Role)
+	state := c.runtime.Catalog.GetState()
+	sendGauge(activeMetric, convertBool(state.Coordinator == c.runtime.Name))
+	sendGauge(unplacedMetric, len(state.Collections)-len(state.Placements))
+	for name, record := range state.Nodes {
+		if !state.Draining[name] {
+			sendGauge(nodeLiveMetric, convertBool(state.LiveNodes[name]), name, record.Role)
 		}
 	}
 	var logTotal, queryTotal int
-	for _, current := range snapshot.Placements {
+	for _, current := range state.Placements {
 		logMoveCount, queryMoveCount := placement.CountMoves(current)
 		logTotal, queryTotal = logTotal+logMoveCount, queryTotal+queryMoveCount
 	}

@@ -14,9 +14,9 @@ import (
 
 // collectReports fills state with the nodes' reports on the collections that have moves, and returns
 // whether there are any.
-func (c *coordinator) collectReports(ctx context.Context, snapshot *metastore.Snapshot, state *placement.State) (hasMoves bool) {
+func (c *coordinator) collectReports(ctx context.Context, catalogState *metastore.CatalogState, state *placement.State) (hasMoves bool) {
 	var logCollections, queryCollections []uint64
-	for id, current := range snapshot.Placements {
+	for id, current := range catalogState.Placements {
 		logMoveCount, queryMoveCount := placement.CountMoves(current)
 		if logMoveCount > 0 {
 			logCollections = append(logCollections, id)
@@ -25,15 +25,15 @@ func (c *coordinator) collectReports(ctx context.Context, snapshot *metastore.Sn
 			queryCollections = append(queryCollections, id)
 		}
 	}
-	state.GroupReports = pollReplicas(ctx, c, listLiveNodes(snapshot, metapb.RoleLog), logCollections, readGroupReports)
-	state.ReadyShards = pollReplicas(ctx, c, listLiveNodes(snapshot, metapb.RoleQuery), queryCollections, readReadyShards)
+	state.GroupReports = pollReplicas(ctx, c, listLiveNodes(catalogState, metapb.RoleLog), logCollections, readGroupReports)
+	state.ReadyShards = pollReplicas(ctx, c, listLiveNodes(catalogState, metapb.RoleQuery), queryCollections, readReadyShards)
 	return len(logCollections)+len(queryCollections) > 0
 }
 
 // suspectUnresponsiveLogNodes marks the live elements of nodes that do not answer as placement.Suspect. A lease outlives
 // its process, and a node that returns with an empty disk cannot found the groups that were placed before its start.
-func (c *coordinator) suspectUnresponsiveLogNodes(ctx context.Context, snapshot *metastore.Snapshot, nodes []placement.Node) {
-	reports := c.pollLogNodes(ctx, snapshot)
+func (c *coordinator) suspectUnresponsiveLogNodes(ctx context.Context, state *metastore.CatalogState, nodes []placement.Node) {
+	reports := c.pollLogNodes(ctx, state)
 	for index, node := range nodes {
 		if node.Liveness == placement.Live && reports[node.Name] == nil {
 			nodes[index].Liveness = placement.Suspect
@@ -42,8 +42,8 @@ func (c *coordinator) suspectUnresponsiveLogNodes(ctx context.Context, snapshot 
 }
 
 // pollLogNodes returns the reports, on no collection, of the live log nodes that answer.
-func (c *coordinator) pollLogNodes(ctx context.Context, snapshot *metastore.Snapshot) map[string]*metapb.ReplicaReport {
-	return callNodes(ctx, c.runtime, listLiveNodes(snapshot, metapb.RoleLog),
+func (c *coordinator) pollLogNodes(ctx context.Context, state *metastore.CatalogState) map[string]*metapb.ReplicaReport {
+	return callNodes(ctx, c.runtime, listLiveNodes(state, metapb.RoleLog),
 		func(ctx context.Context, connection *grpc.ClientConn) (*metapb.ReplicaReport, error) {
 			// The connection to a node that has just restarted may still be in its backoff.
 			return metapb.NewReplicaReporterClient(connection).GetReplicaReport(ctx, &metapb.GetReplicaReportRequest{}, grpc.WaitForReady(true))

@@ -56,8 +56,8 @@ type Collection struct {
 	// serving is nil while searches are exact.
 	serving atomic.Pointer[generation]
 	// problem is nil, or why the node has no lists for the current codebook.
-	problem   atomic.Pointer[error]
-	summaries summarySet
+	problem    atomic.Pointer[error]
+	signatures signatureSet
 
 	mutex sync.Mutex
 	// generations is replaced, never modified. The newest is last.
@@ -65,7 +65,7 @@ type Collection struct {
 	shards      map[*Shard]bool
 
 	// Only the goroutine uses the fields below.
-	storedSummaryKeys []attributeindex.SummaryKey
+	storedSignatureKeys []attributeindex.SignatureKey
 	// waiting keeps a codebook while its lists do not fit.
 	waiting loadedCodebook
 }
@@ -77,8 +77,8 @@ func (n *Node) StartCollection(ctx context.Context, schema *metapb.Collection, s
 		done: make(chan struct{}), changed: wait.NewSignal(), started: make(chan struct{}), shards: map[*Shard]bool{},
 	}
 	c.metadata.Store(metadata)
-	c.summaries.restoreKeys(metadata.GetSummaryKeys(), time.Now())
-	c.storedSummaryKeys, _ = c.summaries.listKeys()
+	c.signatures.restoreKeys(metadata.GetSignatureKeys(), time.Now())
+	c.storedSignatureKeys, _ = c.signatures.listKeys()
 	ctx, c.cancel = context.WithCancel(ctx)
 	go c.run(ctx)
 	return c
@@ -176,11 +176,11 @@ func (c *Collection) run(ctx context.Context) {
 		var nextCheck <-chan time.Time
 		if metadata != nil {
 			c.requestTrainingIfNeeded(ctx, metadata, err)
-			c.storeSummaryKeys(ctx, metadata)
+			c.storeSignatureKeys(ctx, metadata)
 			c.removeUnusedExtensions(ctx, metadata)
 			nextCheck = time.After(checkInterval)
 		} else {
-			c.storedSummaryKeys = nil
+			c.storedSignatureKeys = nil
 		}
 		select {
 		case <-c.changed:

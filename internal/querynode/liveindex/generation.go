@@ -40,24 +40,24 @@ type generation struct {
 	// encoders holds *rowEncoder.
 	encoders  sync.Pool
 	searchers bufferStack[searcher]
-	// summariesRequested signals that a search waits for summaryProgress.
-	summariesRequested wait.Signal
-	summaryProgress    atomic.Pointer[summaryProgress]
+	// signaturesRequested signals that a search waits for signatureProgress.
+	signaturesRequested wait.Signal
+	signatureProgress   atomic.Pointer[signatureProgress]
 
 	ctx    context.Context
 	cancel context.CancelFunc
 	tasks  sync.WaitGroup
 
 	// Only maintainLists uses these fields.
-	summaryKeys        []attributeindex.SummaryKey
+	signatureKeys      []attributeindex.SignatureKey
 	previousEntryCount int64
 }
 
 func newGeneration(ctx context.Context, c *Collection, loaded loadedCodebook) *generation {
-	keys, version := c.summaries.listKeys()
-	g := &generation{collection: c, loadedCodebook: loaded, summaryKeys: keys, summariesRequested: wait.NewSignal()}
-	g.summaryProgress.Store(&summaryProgress{version, make(chan struct{})})
-	g.lists = postings.New(g.codebook, g.summaryKeys)
+	keys, version := c.signatures.listKeys()
+	g := &generation{collection: c, loadedCodebook: loaded, signatureKeys: keys, signaturesRequested: wait.NewSignal()}
+	g.signatureProgress.Store(&signatureProgress{version, make(chan struct{})})
+	g.lists = postings.New(g.codebook, g.signatureKeys)
 	g.encoders.New = func() any { return newRowEncoder(g.codebook) }
 	g.searchers.newBuffer = func() *searcher { return &searcher{Searcher: g.lists.NewSearcher(c.computeDistances)} }
 	g.detector = &driftDetector{}
@@ -90,15 +90,15 @@ func (g *generation) isComplete() bool {
 	return loadedShardCount == 0 && !slices.ContainsFunc(missing, func(s *Shard) bool { return s.findMember(serving) != nil })
 }
 
-// maintainLists builds the summaries that filters need, and sweeps when too many entries are dead.
+// maintainLists builds the signatures that filters need, and sweeps when too many entries are dead.
 func (g *generation) maintainLists() {
 	for g.ctx.Err() == nil {
-		g.updateSummaries()
+		g.updateSignatures()
 		if g.hasTooManyDeadEntries() {
 			g.sweepLists()
 		}
 		select {
-		case <-g.summariesRequested:
+		case <-g.signaturesRequested:
 		case <-time.After(checkInterval):
 		case <-g.ctx.Done():
 		}
@@ -124,7 +124,7 @@ func (g *generation) sweepLists() {
 		views := g.acquireViews()
 		isComplete = sweep.RunStep(views.slots, workers.Count*sweepStepEntryCount, workers)
 		views.release()
-		g.updateSummaries()
+		g.updateSignatures()
 	}
 	g.collection.metrics.sweeps.Inc()
 }

@@ -30,8 +30,8 @@ type Config struct {
 	Logger      *slog.Logger
 	Metrics     promauto.Factory
 	// GetMemoryLimit returns the bytes that all lists and codebooks may take at present.
-	GetMemoryLimit     func() int64
-	SummaryMemoryLimit int64
+	GetMemoryLimit       func() int64
+	SignatureMemoryLimit int64
 	// TrainingRowCount is the size of a collection at which its index is first trained.
 	TrainingRowCount  int64
 	GetFeatureVersion func() feature.Version
@@ -45,8 +45,8 @@ type Node struct {
 	metrics *metrics
 	// Beyond the idle cores, a build takes buildSlots while searches wait for it. See getExtensionWorkers for extensionSlot.
 	buildSlots, extensionSlot *semaphore.Weighted
-	// unsummarizedSlots has an element for each search that runs while its summary columns are being built.
-	unsummarizedSlots chan struct{}
+	// slotsWithoutSignature has an element for each search that runs while its signature columns are being built.
+	slotsWithoutSignature chan struct{}
 	// generations is a set of *generation.
 	generations sync.Map
 	readahead   readaheadPolicy
@@ -65,7 +65,7 @@ func (n *Node) shouldReadFiles() bool {
 func NewNode(config Config) *Node {
 	n := &Node{Config: config, buildSlots: semaphore.NewWeighted(int64(getUrgentWorkers().Count))}
 	n.extensionSlot = semaphore.NewWeighted(1)
-	n.metrics, n.unsummarizedSlots = newMetrics(n), make(chan struct{}, getUrgentWorkers().Count)
+	n.metrics, n.slotsWithoutSignature = newMetrics(n), make(chan struct{}, getUrgentWorkers().Count)
 	return n
 }
 

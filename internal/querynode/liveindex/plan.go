@@ -7,8 +7,8 @@ import (
 	"github.com/gunnarsen-visual/veclog/internal/search/attributeindex"
 )
 
-// summaryWaitTimeout is when a search stops waiting for its columns, and evaluates its filter row by row.
-const summaryWaitTimeout = 5 * time.Second
+// signatureWaitTimeout is when a search stops waiting for its columns, and evaluates its filter row by row.
+const signatureWaitTimeout = 5 * time.Second
 
 // Method is a way to answer a search.
 type Method uint8
@@ -20,7 +20,7 @@ const (
 	// node cannot build them.
 	MethodScanDuringBuild
 	MethodScanWithoutLists
-	// MethodTrial searches the lists before they have the filter's summary columns. It evaluates a limited number of
+	// MethodTrial searches the lists before they have the filter's signature columns. It evaluates a limited number of
 	// rows, because selective filters would starve the build of the columns (journal/index-filters.md).
 	MethodTrial
 	MethodLists
@@ -35,25 +35,25 @@ func (m Method) LacksLists() bool { return m == MethodScanDuringBuild || m == Me
 // Plan is the next attempt to answer a search. After an attempt with the lists, the caller must call EndAttempt.
 type Plan struct {
 	Method Method
-	// The remaining fields belong to a trial, which has an element of unsummarizedSlots.
-	generation     *generation
-	summaryVersion uint64
-	waitDeadline   time.Time
+	// The remaining fields belong to a trial, which has an element of slotsWithoutSignature.
+	generation       *generation
+	signatureVersion uint64
+	waitDeadline     time.Time
 }
 
-// PlanSearch returns the first plan of a search, and has the lists build the columns of summaries, which may be nil.
+// PlanSearch returns the first plan of a search, and has the lists build the columns of signatures, which may be nil.
 // Meanwhile a few searches at a time get a trial, and the others wait here.
-func (c *Collection) PlanSearch(ctx context.Context, summaries *attributeindex.SummaryFilter) Plan {
+func (c *Collection) PlanSearch(ctx context.Context, signatures *attributeindex.SignatureFilter) Plan {
 	g := c.serving.Load()
 	if g == nil {
 		return c.PlanWithoutLists()
-	} else if summaries == nil {
+	} else if signatures == nil {
 		return Plan{Method: MethodLists}
 	}
 	now := time.Now()
-	trial := Plan{MethodTrial, g, c.summaries.recordUse(summaries.Keys(), now), now.Add(summaryWaitTimeout)}
-	if g.summaryProgress.Load().version < trial.summaryVersion {
-		if g.summariesRequested.Notify(); trial.waitForSummaries(ctx, c.unsummarizedSlots) {
+	trial := Plan{MethodTrial, g, c.signatures.recordUse(signatures.Keys(), now), now.Add(signatureWaitTimeout)}
+	if g.signatureProgress.Load().version < trial.signatureVersion {
+		if g.signaturesRequested.Notify(); trial.waitForSignatures(ctx, c.slotsWithoutSignature) {
 			return trial
 		}
 	}
@@ -75,22 +75,22 @@ func (c *Collection) PlanWithoutLists() Plan {
 // EndAttempt lets another search start a trial.
 func (c *Collection) EndAttempt(plan Plan) {
 	if plan.Method == MethodTrial {
-		<-c.unsummarizedSlots
+		<-c.slotsWithoutSignature
 	}
 }
 
 // PlanFallback returns the plan that follows an attempt without an answer.
 func (c *Collection) PlanFallback(ctx context.Context, previous Plan) Plan {
 	if previous.Method == MethodTrial {
-		previous.waitForSummaries(ctx, nil)
+		previous.waitForSignatures(ctx, nil)
 		return Plan{Method: MethodLists}
 	}
 	c.metrics.exactFallbacks.Inc()
 	return Plan{Method: MethodScan}
 }
 
-func (p Plan) waitForSummaries(ctx context.Context, slots chan<- struct{}) (hasSlot bool) {
+func (p Plan) waitForSignatures(ctx context.Context, slots chan<- struct{}) (hasSlot bool) {
 	ctx, cancel := context.WithDeadline(ctx, p.waitDeadline)
 	defer cancel()
-	return p.generation.waitForSummaries(ctx, p.summaryVersion, slots)
+	return p.generation.waitForSignatures(ctx, p.signatureVersion, slots)
 }

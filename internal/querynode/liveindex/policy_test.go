@@ -33,15 +33,15 @@ func TestTrainingReasons(t *testing.T) {
 	}
 }
 
-func TestSummaryColumnGivesWayOnlyWhenIdle(t *testing.T) {
-	getKeys := func(index int) []attributeindex.SummaryKey {
+func TestSignatureColumnGivesWayOnlyWhenIdle(t *testing.T) {
+	getKeys := func(index int) []attributeindex.SignatureKey {
 		compiled, err := filter.Compile(fmt.Sprintf("attributes.a%d == 1", index))
 		require.NoError(t, err)
-		return compiled.GetSelector().NewSummaryFilter().Keys()
+		return compiled.GetSelector().NewSignatureFilter().Keys()
 	}
-	var set summarySet
+	var set signatureSet
 	start := time.Now()
-	updateKeys := func(maxCount int, age time.Duration) []attributeindex.SummaryKey {
+	updateKeys := func(maxCount int, age time.Duration) []attributeindex.SignatureKey {
 		set.updateKeys(maxCount, start.Add(age))
 		keys, version := set.listKeys()
 		require.Equal(t, set.version, version)
@@ -51,13 +51,13 @@ func TestSummaryColumnGivesWayOnlyWhenIdle(t *testing.T) {
 	require.EqualValues(t, 1, set.recordUse(getKeys(0), start))
 	require.Equal(t, getKeys(0), updateKeys(1, 0))
 
-	require.EqualValues(t, 2, set.recordUse(getKeys(1), start.Add(summaryIdleTime/2)))
-	require.Equal(t, getKeys(0), updateKeys(1, summaryIdleTime/2))
-	require.Equal(t, getKeys(1), updateKeys(1, summaryIdleTime+time.Second))
-	require.Empty(t, updateKeys(0, summaryIdleTime+time.Second))
+	require.EqualValues(t, 2, set.recordUse(getKeys(1), start.Add(signatureIdleTime/2)))
+	require.Equal(t, getKeys(0), updateKeys(1, signatureIdleTime/2))
+	require.Equal(t, getKeys(1), updateKeys(1, signatureIdleTime+time.Second))
+	require.Empty(t, updateKeys(0, signatureIdleTime+time.Second))
 
 	for index := range 1000 {
 		set.recordUse(getKeys(index), start)
 	}
-	require.Len(t, set.uses, 2*maxSummaryKeyCount)
+	require.Len(t, set.uses, 2*maxSignatureKeyCount)
 }

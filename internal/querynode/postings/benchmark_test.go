@@ -49,8 +49,8 @@ func newCorpus(t testing.TB, set vectorSet, space vector.Space, trainedRowCount,
 	}
 	codebook, err := trainer.Train(t.Context(), runtime.GOMAXPROCS(0))
 	require.NoError(t, err)
-	var keys []attributeindex.SummaryKey
-	keys = append(keys, compileFilter(t, "attributes.random < 0.5 && attributes.component < 0.5 && attributes.topic < 1").GetSelector().NewSummaryFilter().Keys()...)
+	var keys []attributeindex.SignatureKey
+	keys = append(keys, compileFilter(t, "attributes.random < 0.5 && attributes.component < 0.5 && attributes.topic < 1").GetSelector().NewSignatureFilter().Keys()...)
 	const shardCount = 16
 	c := &corpus{space: space, set: set, codebook: codebook, lists: postings.New(codebook, keys), views: make([]replica.View, shardCount)}
 	t.Cleanup(c.lists.Close)
@@ -105,7 +105,7 @@ func attachFilter(t require.TestingT, query *postings.Query, expression string) 
 		return
 	}
 	compiled := compileFilter(t, expression)
-	query.Summaries = compiled.GetSelector().NewSummaryFilter()
+	query.Signatures = compiled.GetSelector().NewSignatureFilter()
 	query.Accept = func(row replica.StoredRow) bool {
 		isMatch, err := compiled.Match(row.GetKey(), row.GetAttributes())
 		return isMatch && err == nil

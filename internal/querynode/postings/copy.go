@@ -13,7 +13,7 @@ type SlotCopy struct {
 }
 
 // CopyList copies the entries of one list of source that the codebook of l keeps. shared is the last layer that the two
-// codebooks have in common. It calls addRow for each other row, and for those whose summaries source lacks.
+// codebooks have in common. It calls addRow for each other row, and for those whose signatures source lacks.
 // slots is indexed by the slot in source, and the caller must be within source.BeginSearch.
 func (l *Lists) CopyList(source *Lists, shared *ivf.Codebook, list uint32, slots []SlotCopy, addRow func(sourceSlot Slot, position uint64)) {
 	state, entry := source.lists[list].state.Load(), make([]byte, l.codebook.EntrySize())
@@ -29,20 +29,20 @@ func (l *Lists) CopyList(source *Lists, shared *ivf.Codebook, list uint32, slots
 	}
 }
 
-// copyEntry does nothing unless the row at sourceIndex of source has every summary that the list needs.
+// copyEntry does nothing unless the row at sourceIndex of source has every signature that the list needs.
 func (l *Lists) copyEntry(list uint32, row reference, entry []byte, source *listState, sourceIndex int) (isCopied bool) {
 	target := &l.lists[list]
 	target.mutex.Lock()
 	defer target.mutex.Unlock()
 	previous := target.state.Load()
-	for _, key := range previous.summaryKeys {
-		if column := source.findSummaries(key); column == nil || column[sourceIndex] == unknownSummary {
+	for _, key := range previous.signatureKeys {
+		if column := source.findSignatures(key); column == nil || column[sourceIndex] == unknownSignature {
 			return false
 		}
 	}
 	state, index := l.writeEntry(previous, row, entry)
-	for column, key := range state.summaryKeys {
-		state.summaries[column][index] = source.findSummaries(key)[sourceIndex]
+	for column, key := range state.signatureKeys {
+		state.signatures[column][index] = source.findSignatures(key)[sourceIndex]
 	}
 	l.publishEntry(target, state, index)
 	return true

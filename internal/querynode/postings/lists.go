@@ -51,20 +51,20 @@ type list struct {
 type listState struct {
 	rowCount atomic.Int32
 	pages    []page
-	// summaries[i] has the value of summaryKeys[i] for each row that the pages can hold.
-	summaryKeys []attributeindex.SummaryKey
-	summaries   [][]uint64
+	// signatures[i] has the value of signatureKeys[i] for each row that the pages can hold.
+	signatureKeys []attributeindex.SignatureKey
+	signatures    [][]uint64
 }
 
-// findSummaries returns nil if the list has no column for key.
-func (s *listState) findSummaries(key attributeindex.SummaryKey) []uint64 {
-	if index := slices.Index(s.summaryKeys, key); index >= 0 {
-		return s.summaries[index]
+// findSignatures returns nil if the list has no column for key.
+func (s *listState) findSignatures(key attributeindex.SignatureKey) []uint64 {
+	if index := slices.Index(s.signatureKeys, key); index >= 0 {
+		return s.signatures[index]
 	}
 	return nil
 }
 
-// Lists is safe for concurrent use, except that the steps of sweeps, changes of the summaries and Close must be serial.
+// Lists is safe for concurrent use, except that the steps of sweeps, changes of the signatures and Close must be serial.
 type Lists struct {
 	codebook   *ivf.Codebook
 	layout     pageLayout
@@ -72,8 +72,8 @@ type Lists struct {
 	arena      arena
 	readers    epoch.Readers
 	entryCount atomic.Int64
-	// summaryCount is the capacity of all summary columns.
-	summaryCount atomic.Int64
+	// signatureCount is the capacity of all signature columns.
+	signatureCount atomic.Int64
 
 	slotMutex sync.Mutex
 	slotCount int
@@ -81,17 +81,17 @@ type Lists struct {
 	retiredSlots, freeSlots []Slot
 }
 
-// New returns empty lists with columns for summaryKeys, which must not change afterwards. The caller must close them.
-func New(codebook *ivf.Codebook, summaryKeys []attributeindex.SummaryKey) *Lists {
+// New returns empty lists with columns for signatureKeys, which must not change afterwards. The caller must close them.
+func New(codebook *ivf.Codebook, signatureKeys []attributeindex.SignatureKey) *Lists {
 	l := &Lists{codebook: codebook, layout: newPageLayout(codebook), lists: make([]list, codebook.ListCount())}
 	l.arena.pageSize = l.layout.getPageSize()
 	for index := range l.lists {
-		l.lists[index].state.Store(&listState{summaryKeys: summaryKeys, summaries: make([][]uint64, len(summaryKeys))})
+		l.lists[index].state.Store(&listState{signatureKeys: signatureKeys, signatures: make([][]uint64, len(signatureKeys))})
 	}
 	return l
 }
 
-// EstimateByteCount returns the memory of lists with rowCount entries and no summaries.
+// EstimateByteCount returns the memory of lists with rowCount entries and no signatures.
 func EstimateByteCount(codebook *ivf.Codebook, rowCount int64) int64 {
 	return (rowCount/pageRowCount + int64(codebook.ListCount()/2)) * int64(newPageLayout(codebook).getPageSize())
 }
@@ -115,8 +115,8 @@ func (l *Lists) BeginSearch() (endSearch func(), isOpen bool) {
 // GetByteCount returns the memory of the entries.
 func (l *Lists) GetByteCount() int64 { return l.arena.touchedBytes.Load() }
 
-// GetSummaryByteCount returns the memory of the summary columns.
-func (l *Lists) GetSummaryByteCount() int64 { return 8 * l.summaryCount.Load() }
+// GetSignatureByteCount returns the memory of the signature columns.
+func (l *Lists) GetSignatureByteCount() int64 { return 8 * l.signatureCount.Load() }
 
 // GetEntryCount includes the entries of dead rows.
 func (l *Lists) GetEntryCount() int64 { return l.entryCount.Load() }
@@ -153,8 +153,8 @@ func (l *Lists) Add(slot Slot, row *Row) {
 	target.mutex.Lock()
 	defer target.mutex.Unlock()
 	state, index := l.writeEntry(target.state.Load(), newReference(slot, row.Position), row.Entry)
-	for column, key := range state.summaryKeys {
-		state.summaries[column][index] = key.Encode(row.Key, row.Attributes)
+	for column, key := range state.signatureKeys {
+		state.signatures[column][index] = key.Encode(row.Key, row.Attributes)
 	}
 	l.publishEntry(target, state, index)
 }
@@ -188,12 +188,12 @@ func (l *Lists) readEntry(state *listState, index int, entry []byte) {
 
 // addPage shares memory with previous, whose readers access no row past its own row count.
 func (l *Lists) addPage(previous *listState) *listState {
-	next := &listState{pages: append(previous.pages, l.arena.allocatePage()), summaryKeys: previous.summaryKeys}
+	next := &listState{pages: append(previous.pages, l.arena.allocatePage()), signatureKeys: previous.signatureKeys}
 	next.rowCount.Store(previous.rowCount.Load())
-	for _, column := range previous.summaries {
+	for _, column := range previous.signatures {
 		grown := append(column, make([]uint64, pageRowCount)...)
-		l.summaryCount.Add(int64(cap(grown) - cap(column)))
-		next.summaries = append(next.summaries, grown)
+		l.signatureCount.Add(int64(cap(grown) - cap(column)))
+		next.signatures = append(next.signatures, grown)
 	}
 	return next
 }

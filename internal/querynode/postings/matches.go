@@ -29,7 +29,7 @@ type match struct {
 }
 
 // matchFinder lists the matches of the scanned lists in the order of their estimates. What it returns depends only
-// on the live rows: dead entries, the order of entries and missing summaries change only the work.
+// on the live rows: dead entries, the order of entries and missing signatures change only the work.
 type matchFinder struct {
 	refiner refiner
 	views   Views
@@ -43,7 +43,7 @@ type matchFinder struct {
 	duplicateLimit      int
 	hasHiddenDuplicates bool
 	verifier            replica.RowVerifier
-	touchedSum          byte
+	prefetchSink        byte
 }
 
 func (f *matchFinder) startQuery(views Views, query *Query) {
@@ -190,7 +190,7 @@ func (f *matchFinder) appendOwnMatches(ctx context.Context, output []match) (_ [
 // appendMatches appends those of rows that are live and pass the filter. rows may be the capacity of output.
 func (f *matchFinder) appendMatches(ctx context.Context, output, rows []match) ([]match, error) {
 	f.yieldCore()
-	f.touchedSum += f.views.prefetchRows(len(rows), func(index int) reference { return rows[index].reference })
+	f.prefetchSink += f.views.prefetchRows(len(rows), func(index int) reference { return rows[index].reference })
 	live := rows[:0]
 	for _, row := range rows {
 		var isLive bool
@@ -205,7 +205,7 @@ func (f *matchFinder) appendMatches(ctx context.Context, output, rows []match) (
 		return append(output, live...), nil
 	}
 	for index := range live {
-		f.touchedSum += live[index].row.PrefetchFields()
+		f.prefetchSink += live[index].row.PrefetchFields()
 	}
 	for _, row := range live {
 		// Corruption could hide a rejected row. An accepted one is verified if it becomes a hit.

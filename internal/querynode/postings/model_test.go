@@ -175,21 +175,21 @@ func (m *model) runSweepStep() {
 	}
 }
 
-// changeSummaries adds rows between the acquisition of its views and their use.
-func (m *model) changeSummaries() {
-	var keys []attributeindex.SummaryKey
+// changeSignatures adds rows between the acquisition of its views and their use.
+func (m *model) changeSignatures() {
+	var keys []attributeindex.SignatureKey
 	for _, expression := range modelFilters[2:6] {
-		for _, key := range compileFilter(m, expression).GetSelector().NewSummaryFilter().Keys() {
+		for _, key := range compileFilter(m, expression).GetSelector().NewSignatureFilter().Keys() {
 			if m.random.IntN(3) > 0 && !slices.Contains(keys, key) {
 				keys = append(keys, key)
 			}
 		}
 	}
-	m.lists.SetSummaryKeys(keys, parallel.Workers{})
+	m.lists.SetSignatureKeys(keys, parallel.Workers{})
 	for _, key := range keys {
 		views, slots := m.acquireBackgroundViews()
 		m.writeRows(m.random.IntN(modelShardCount))
-		m.lists.FillSummaries(key, slots, parallel.Workers{})
+		m.lists.FillSignatures(key, slots, parallel.Workers{})
 		replica.ReleaseAll(views)
 	}
 }
@@ -298,7 +298,7 @@ func TestSearchesMatchTheModel(t *testing.T) {
 					s.replica.FreezeActiveChunk()
 					m.allocator.SpillChunks(s.replica, s.replica.RetainFrozenChunks(1<<20))
 				case choice < 11:
-					m.changeSummaries()
+					m.changeSignatures()
 				default:
 					m.runSweepStep()
 				}
@@ -355,7 +355,7 @@ func TestSweepWaitsForSearchesWithOlderViews(t *testing.T) {
 	})
 }
 
-func TestFilledSummariesExcludeAllOtherEntries(t *testing.T) {
+func TestFilledSignaturesExcludeAllOtherEntries(t *testing.T) {
 	m := newModel(t, 1)
 	for step := range 30 {
 		m.writeRows(step % modelShardCount)
@@ -369,11 +369,11 @@ func TestFilledSummariesExcludeAllOtherEntries(t *testing.T) {
 		require.NoError(t, err)
 		return result.ScannedRowCount
 	}
-	m.lists.SetSummaryKeys(query.Summaries.Keys(), parallel.Workers{})
+	m.lists.SetSignatureKeys(query.Signatures.Keys(), parallel.Workers{})
 	require.GreaterOrEqual(t, int64(countScannedRows()), m.lists.GetEntryCount())
-	m.lists.FillSummaries(query.Summaries.Keys()[0], slots, parallel.Workers{})
+	m.lists.FillSignatures(query.Signatures.Keys()[0], slots, parallel.Workers{})
 	require.Zero(t, countScannedRows())
-	require.Positive(t, m.lists.GetSummaryByteCount())
-	m.lists.SetSummaryKeys(nil, parallel.Workers{})
-	require.Zero(t, m.lists.GetSummaryByteCount())
+	require.Positive(t, m.lists.GetSignatureByteCount())
+	m.lists.SetSignatureKeys(nil, parallel.Workers{})
+	require.Zero(t, m.lists.GetSignatureByteCount())
 }

@@ -18,7 +18,7 @@ const (
 	runGroupSize = 64
 )
 
-// loadedList is a snapshot of a list. columns[i] is nil, or has the summaries of the filter's key i.
+// loadedList is a snapshot of a list. columns[i] is nil, or has the signatures of the filter's key i.
 type loadedList struct {
 	rowCount int
 	pages    []page
@@ -56,7 +56,7 @@ type listScanner struct {
 	lists *Lists
 	query *ivf.Query
 	// filter is nil if it would exclude nothing.
-	filter     *attributeindex.SummaryFilter
+	filter     *attributeindex.SignatureFilter
 	probeCount int
 	blocks     []scannedBlock
 	// newLists are those of the latest step that have blocks.
@@ -71,13 +71,13 @@ type listScanner struct {
 	loadedLists  [listGroupSize]loadedList
 	runs         []blockRun
 	masks        []uint64
-	// touchedSum keeps the compiler from removing the prefetching loads.
-	touchedSum byte
+	// prefetchSink keeps the compiler from removing the prefetching loads.
+	prefetchSink byte
 }
 
 func (s *listScanner) startQuery(query *Query) {
 	s.query.Prepare(query.Vector)
-	s.filter, s.probeCount, s.maxOwnRowCount = query.Summaries, 0, query.MaxCandidateCount
+	s.filter, s.probeCount, s.maxOwnRowCount = query.Signatures, 0, query.MaxCandidateCount
 	s.blocks, s.estimates, s.ownRows = s.blocks[:0], s.estimates[:0], s.ownRows[:0]
 }
 
@@ -139,22 +139,22 @@ func (s *listScanner) loadLists(indexes []uint32) {
 	}
 	for index := range lists {
 		if lists[index].rowCount > 0 && lists[index].pages[0].start != nil {
-			s.touchedSum++
+			s.prefetchSink++
 		}
 	}
 	if s.filter == nil {
 		return
 	}
 	for _, state := range states[:len(lists)] {
-		if len(state.summaries) > 0 {
-			s.touchedSum += byte(len(state.summaries[0]))
+		if len(state.signatures) > 0 {
+			s.prefetchSink += byte(len(state.signatures[0]))
 		}
 	}
 	for index := range lists {
 		loaded := &lists[index]
 		loaded.columns = loaded.columns[:0]
 		for _, key := range s.filter.Keys() {
-			column := states[index].findSummaries(key)
+			column := states[index].findSignatures(key)
 			loaded.columns = append(loaded.columns, column[:min(len(column), loaded.rowCount)])
 		}
 	}
@@ -162,7 +162,7 @@ func (s *listScanner) loadLists(indexes []uint32) {
 	for index := range lists {
 		columns[index] = cast.Slice[byte](lists[index].columns[0])
 	}
-	s.touchedSum += vector.TouchSlices(columns[:len(lists)])
+	s.prefetchSink += vector.PrefetchSlices(columns[:len(lists)])
 }
 
 // computeMasks returns a word for each page, with a bit for each row that may match.
@@ -222,7 +222,7 @@ func (s *listScanner) estimateRuns(yieldCore func(), getProbe func(rank int) ivf
 		for index := range group {
 			groupData[index] = group[index].data
 		}
-		s.touchedSum += vector.TouchSlices(groupData[:len(group)])
+		s.prefetchSink += vector.PrefetchSlices(groupData[:len(group)])
 		for _, run := range group {
 			count := len(run.data) / blockSize * ivf.BlockRowCount
 			if run.rank != rank {

@@ -39,9 +39,9 @@ type Query struct {
 	// HitShare is 0, or the share of the TopK hits that are expected to outlast a merge with the hits of other shards.
 	// TargetRecall applies to those.
 	HitShare float64
-	// Accept is nil, or the filter. Summaries is nil, or excludes only rows that Accept rejects.
-	Accept    func(replica.StoredRow) bool
-	Summaries *attributeindex.SummaryFilter
+	// Accept is nil, or the filter. Signatures is nil, or excludes only rows that Accept rejects.
+	Accept     func(replica.StoredRow) bool
+	Signatures *attributeindex.SignatureFilter
 	// MaxCandidateCount bounds the live rows that the search reads, and so its memory and its calls of Accept.
 	MaxCandidateCount int
 	// Yield is nil, or is called between steps of the search. It may wait while other searches run.

@@ -50,7 +50,7 @@ func (v Views) findLiveRow(row reference) (_ replica.StoredRow, isLive bool) {
 	return v[row.getSlot()].View.FindLiveRow(row.getPosition())
 }
 
-// Sweep is one pass over all lists that removes dead entries and computes unknown summaries.
+// Sweep is one pass over all lists that removes dead entries and computes unknown signatures.
 // It proceeds in steps, so that no view is held for long.
 type Sweep struct {
 	lists        *Lists
@@ -105,16 +105,16 @@ func (s *Sweep) rewriteList(target *list, views Views) (replacedPages []page) {
 	previous := target.state.Load()
 	rowCount := int(previous.rowCount.Load())
 	retained := s.findRetainedRows(previous, rowCount, views)
-	hasUnknownSummary := slices.ContainsFunc(previous.summaries, func(column []uint64) bool { return slices.Contains(column[:rowCount], unknownSummary) })
-	if len(retained) == rowCount && !hasUnknownSummary {
+	hasUnknownSignature := slices.ContainsFunc(previous.signatures, func(column []uint64) bool { return slices.Contains(column[:rowCount], unknownSignature) })
+	if len(retained) == rowCount && !hasUnknownSignature {
 		return nil
 	}
 	rewrite := listRewrite{lists: s.lists, entry: make([]byte, s.lists.codebook.EntrySize())}
-	rewrite.next = &listState{summaryKeys: previous.summaryKeys, summaries: make([][]uint64, len(previous.summaryKeys))}
-	for index := range rewrite.next.summaries {
-		rewrite.next.summaries[index] = make([]uint64, 0, (len(retained)+pageRowCount-1)/pageRowCount*pageRowCount)
+	rewrite.next = &listState{signatureKeys: previous.signatureKeys, signatures: make([][]uint64, len(previous.signatureKeys))}
+	for index := range rewrite.next.signatures {
+		rewrite.next.signatures[index] = make([]uint64, 0, (len(retained)+pageRowCount-1)/pageRowCount*pageRowCount)
 	}
-	s.lists.countSummaries(rewrite.next, 1)
+	s.lists.countSignatures(rewrite.next, 1)
 	for _, row := range retained {
 		rewrite.copyRow(previous, row)
 	}
@@ -127,7 +127,7 @@ func (s *Sweep) rewriteList(target *list, views Views) (replacedPages []page) {
 	}
 	target.state.Store(rewrite.next)
 	s.lists.entryCount.Add(int64(len(retained) - rowCount))
-	s.lists.countSummaries(current, -1)
+	s.lists.countSignatures(current, -1)
 	return current.pages
 }
 
@@ -157,17 +157,17 @@ type listRewrite struct {
 	verifier replica.RowVerifier
 }
 
-// copyRow leaves a summary unknown if source lacks it and the row's attributes are not available.
+// copyRow leaves a signature unknown if source lacks it and the row's attributes are not available.
 func (r *listRewrite) copyRow(source *listState, row retainedRow) {
 	r.lists.readEntry(source, row.index, r.entry)
 	var index int
 	r.next, index = r.lists.writeEntry(r.next, r.lists.layout.getReference(source, row.index), r.entry)
-	for column, key := range r.next.summaryKeys {
-		summary := source.summaries[column][row.index]
-		if summary == unknownSummary && row.isResolved && r.verifier.VerifyFields(row.stored) == nil {
-			summary = key.Encode(row.stored.GetKey(), row.stored.GetAttributes())
+	for column, key := range r.next.signatureKeys {
+		signature := source.signatures[column][row.index]
+		if signature == unknownSignature && row.isResolved && r.verifier.VerifyFields(row.stored) == nil {
+			signature = key.Encode(row.stored.GetKey(), row.stored.GetAttributes())
 		}
-		r.next.summaries[column][index] = summary
+		r.next.signatures[column][index] = signature
 	}
 	r.next.rowCount.Store(int32(index + 1))
 }

@@ -172,8 +172,8 @@ func (r *Replica) IsSpilled(position uint64) bool {
 	})
 }
 
-// GetIndexBytes returns the memory of the key index in constant time.
-func (r *Replica) GetIndexBytes() int64 { return r.index.getByteCount() }
+// GetKeyIndexBytes returns the memory of the key index in constant time.
+func (r *Replica) GetKeyIndexBytes() int64 { return r.index.getByteCount() }
 
 // Statistics describes the size of a replica.
 type Statistics struct {

@@ -37,7 +37,7 @@ func generateRows(t *testing.T, rowCount int) (rows encodedRows) {
 	return rows
 }
 
-func summarizeRows(filter *attributeindex.SummaryFilter, rows encodedRows) (columns [][]uint64) {
+func computeRowSignatures(filter *attributeindex.SignatureFilter, rows encodedRows) (columns [][]uint64) {
 	for _, key := range filter.Keys() {
 		column := make([]uint64, len(rows.keys))
 		for row := range column {
@@ -83,12 +83,12 @@ func TestSelectorAgreesWithMatch(t *testing.T) {
 	})
 }
 
-func TestSummariesKeepMatchingAndUnknownRows(t *testing.T) {
+func TestSignaturesKeepMatchingAndUnknownRows(t *testing.T) {
 	const rowCount, unknownRow = 300, 70
 	rows := generateRows(t, rowCount)
 	checkSelectors(t, func(t *rapid.T, expression string, compiled *Filter) {
-		filter := compiled.GetSelector().NewSummaryFilter()
-		columns, masks := summarizeRows(filter, rows), slices.Repeat([]uint64{math.MaxUint64}, rowCount/64+2)
+		filter := compiled.GetSelector().NewSignatureFilter()
+		columns, masks := computeRowSignatures(filter, rows), slices.Repeat([]uint64{math.MaxUint64}, rowCount/64+2)
 		for index, column := range columns {
 			require.NotContains(t, column, uint64(0))
 			if column[unknownRow] = 0; rapid.IntRange(0, 9).Draw(t, "isUnknown") == 9 {
@@ -106,8 +106,8 @@ func TestSummariesKeepMatchingAndUnknownRows(t *testing.T) {
 	})
 }
 
-// summaryExpressions each match a tenth of generateTenthRows.
-var summaryExpressions = map[string]string{
+// signatureExpressions each match a tenth of generateTenthRows.
+var signatureExpressions = map[string]string{
 	"equality":   `attributes.owner == "a long owner name 3"`,
 	"set":        `attributes.rank in [3, 10, 11, 12, 13]`,
 	"not in":     `!(attributes.rank in [0, 1, 2, 4, 5, 6, 7, 8, 9])`,
@@ -134,14 +134,14 @@ func generateTenthRows(t require.TestingT, rowCount int) (rows encodedRows) {
 	return rows
 }
 
-func TestSummariesExcludeRowsWithoutAllocating(t *testing.T) {
+func TestSignaturesExcludeRowsWithoutAllocating(t *testing.T) {
 	const rowCount = 500
 	rows, masks := generateTenthRows(t, rowCount), make([]uint64, 8)
-	for _, expression := range summaryExpressions {
+	for _, expression := range signatureExpressions {
 		compiled, err := Compile(expression)
 		require.NoError(t, err)
-		filter := compiled.GetSelector().NewSummaryFilter()
-		columns := summarizeRows(filter, rows)
+		filter := compiled.GetSelector().NewSignatureFilter()
+		columns := computeRowSignatures(filter, rows)
 		require.Zero(t, testing.AllocsPerRun(10, func() {
 			columns[0][0] = filter.Keys()[0].Encode(rows.keys[0], rows.attributes[0])
 			filter.FilterRows(columns, rowCount, masks)
@@ -154,14 +154,14 @@ func TestSummariesExcludeRowsWithoutAllocating(t *testing.T) {
 	}
 }
 
-func BenchmarkSummaryFilter(b *testing.B) {
+func BenchmarkSignatureFilter(b *testing.B) {
 	const rowCount = 500
 	rows, masks := generateTenthRows(b, rowCount), make([]uint64, 8)
-	for name, expression := range summaryExpressions {
+	for name, expression := range signatureExpressions {
 		compiled, err := Compile(expression)
 		require.NoError(b, err)
-		filter := compiled.GetSelector().NewSummaryFilter()
-		columns := summarizeRows(filter, rows)
+		filter := compiled.GetSelector().NewSignatureFilter()
+		columns := computeRowSignatures(filter, rows)
 		b.Run(name, func(b *testing.B) {
 			for b.Loop() {
 				filter.FilterRows(columns, rowCount, masks)

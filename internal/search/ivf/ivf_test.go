@@ -234,7 +234,7 @@ func TestScanBesideWritesToOtherRows(t *testing.T) {
 			}
 		})
 		for range 1000 {
-			vector.TouchSlices([][]byte{block[factorSize:]})
+			vector.PrefetchSlices([][]byte{block[factorSize:]})
 			query.EstimateBlocks(query.GetProbe(0), block, actual)
 			require.Equal(t, expected[0], actual[0])
 			require.EqualValues(t, 1, query.MatchOwnEntry(block))

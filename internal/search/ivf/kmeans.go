@@ -85,7 +85,7 @@ func prefetchRows(rows []member) {
 	for index, row := range rows {
 		values[index] = cast.Slice[byte](row.values)
 	}
-	vector.TouchSlices(values[:len(rows)])
+	vector.PrefetchSlices(values[:len(rows)])
 }
 
 // assignMembers replaces the members of clusters, and keeps the order of the rows.

@@ -86,7 +86,7 @@ func (r *router) runRound() {
 	for _, group := range groups {
 		r.touched = append(r.touched, r.getChildBlocks(group.index))
 	}
-	vector.TouchSlices(r.touched)
+	vector.PrefetchSlices(r.touched)
 	for _, group := range groups {
 		r.expandNode(&r.lists, group)
 	}
@@ -160,7 +160,7 @@ func (r *router) scoreNodes(f *frontier) {
 		index := f.blocks[row/BlockRowCount].index + row%BlockRowCount
 		r.touched = append(r.touched, cast.Slice[byte](r.book.nodes[index:index+1]), cast.Slice[byte](r.book.getOffset(index)))
 	}
-	vector.TouchSlices(r.touched)
+	vector.PrefetchSlices(r.touched)
 	for _, row := range r.indexes {
 		block := f.blocks[row/BlockRowCount]
 		index := block.index + row%BlockRowCount

@@ -14,7 +14,7 @@ func (s Space) ComputeDistances(query []float32, rows [][]byte, distances []floa
 	list := acquirePairList(s, query[:s.Dimension])
 	defer list.release()
 	for chunk := range slices.Chunk(rows, maxCandidateCount) {
-		TouchSlices(chunk)
+		PrefetchSlices(chunk)
 		list.count = len(chunk)
 		for index, stored := range chunk {
 			list.pairs[index] = candidate{0, index}

@@ -54,7 +54,7 @@ func (w *worker) prefetchRows(candidates []candidate) {
 			*element, rows = *element|bit, append(rows, w.block.GetStoredVector(candidate.row))
 		}
 	}
-	TouchSlices(rows)
+	PrefetchSlices(rows)
 }
 
 func (w *worker) discardByEstimate() {

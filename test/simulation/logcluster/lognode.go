@@ -61,7 +61,7 @@ func (n *logNode) start() {
 	config.Name, config.Seed = n.machine.name, n.Random.Uint64()
 	n.host, n.tasks = group.NewHost(config, environment{n}), make([][]func(), config.WorkerCount)
 	n.host.Start(n.store, n.machine.registered, n.parameters.limits, n.metrics)
-	n.host.Catalog.Apply(n.metadata.snapshot)
+	n.host.Catalog.Apply(n.metadata.catalogState)
 	for _, s := range n.shards {
 		n.scheduleHandler(n.drawLatency(), func() { n.host.Catalog.ObserveManifest(s.log.ShardID, s.manifest) })
 	}

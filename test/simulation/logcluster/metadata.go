@@ -13,7 +13,7 @@ type metadata struct {
 	placement *metapb.Placement
 	isFrozen  bool
 	// snapshot is the current catalog.
-	snapshot *metastore.Snapshot
+	catalogState *metastore.CatalogState
 }
 
 func (c *cluster) drawNodes() (names []string) {
@@ -44,13 +44,13 @@ func (c *cluster) publishCatalog() {
 	for index, placement := range c.metadata.placement.Groups {
 		c.TraceEvent("metadata: group %d is placed on %v", index, placement.Nodes)
 	}
-	c.metadata.snapshot = &metastore.Snapshot{
+	c.metadata.catalogState = &metastore.CatalogState{
 		FeatureVersion: feature.Latest,
 		Collections:    map[uint64]*metapb.Collection{collectionID: c.schema},
 		Placements:     map[uint64]*metapb.Placement{collectionID: c.metadata.placement},
-		Frozen:         map[uint64]bool{collectionID: c.metadata.isFrozen},
+		Fenced:         map[uint64]bool{collectionID: c.metadata.isFrozen},
 	}
-	c.notifyNodes(func(n *logNode) { n.host.Catalog.Apply(c.metadata.snapshot) })
+	c.notifyNodes(func(n *logNode) { n.host.Catalog.Apply(c.metadata.catalogState) })
 }
 
 // notifyNodes runs handle on each running node, after the delay of its watch.

@@ -73,9 +73,9 @@ func (s *Server) PutPlacement(t testing.TB, collectionID uint64, placement *meta
 	t.Helper()
 	const maxAttemptCount = 5
 	for attemptCount := 1; ; attemptCount++ {
-		snapshot, err := s.Catalog.Sync(t.Context())
+		state, err := s.Catalog.Sync(t.Context())
 		require.NoError(t, err)
-		err = s.Store.PutPlacement(t.Context(), snapshot, collectionID, placement)
+		err = s.Store.PutPlacement(t.Context(), state, collectionID, placement)
 		if !errors.Is(err, metastore.ErrConflict) || attemptCount == maxAttemptCount {
 			require.NoError(t, err)
 			return

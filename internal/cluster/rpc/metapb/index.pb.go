@@ -36,8 +36,8 @@ type Index struct {
 	BackfillProgress float64 `protobuf:"fixed64,5,opt,name=backfill_progress,json=backfillProgress,proto3" json:"backfill_progress,omitempty"`
 	// Set by a query node, and cleared when codebook is replaced.
 	TrainingRequest *TrainingRequest `protobuf:"bytes,6,opt,name=training_request,json=trainingRequest,proto3" json:"training_request,omitempty"`
-	// The summary columns of the query node that last changed its own. A node that starts builds them with its lists.
-	SummaryKeys []*SummaryKey `protobuf:"bytes,15,rep,name=summary_keys,json=summaryKeys,proto3" json:"summary_keys,omitempty"`
+	// The signature columns of the query node that last changed its own. A node that starts builds them with its lists.
+	SignatureKeys []*SignatureKey `protobuf:"bytes,15,rep,name=signature_keys,json=signatureKeys,proto3" json:"signature_keys,omitempty"`
 	// The further layers of codebook, and of its predecessor while that still serves, in order. Set by a query node, from feature version 3 on.
 	Extensions    []*Codebook `protobuf:"bytes,20,rep,name=extensions,proto3" json:"extensions,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -116,9 +116,9 @@ func (x *Index) GetTrainingRequest() *TrainingRequest {
 	return nil
 }
 
-func (x *Index) GetSummaryKeys() []*SummaryKey {
+func (x *Index) GetSignatureKeys() []*SignatureKey {
 	if x != nil {
-		return x.SummaryKeys
+		return x.SignatureKeys
 	}
 	return nil
 }
@@ -130,8 +130,8 @@ func (x *Index) GetExtensions() []*Codebook {
 	return nil
 }
 
-// SummaryKey is an attributeindex.SummaryKey.
-type SummaryKey struct {
+// SignatureKey is an attributeindex.SignatureKey.
+type SignatureKey struct {
 	state      protoimpl.MessageState `protogen:"open.v1"`
 	ColumnName []byte                 `protobuf:"bytes,1,opt,name=column_name,json=columnName,proto3" json:"column_name,omitempty"`
 	// 0 for a hash, 1 for the order with times as instants, 2 for the order with times as text.
@@ -140,20 +140,20 @@ type SummaryKey struct {
 	sizeCache     protoimpl.SizeCache
 }
 
-func (x *SummaryKey) Reset() {
-	*x = SummaryKey{}
+func (x *SignatureKey) Reset() {
+	*x = SignatureKey{}
 	mi := &file_internal_cluster_rpc_metapb_index_proto_msgTypes[1]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
 
-func (x *SummaryKey) String() string {
+func (x *SignatureKey) String() string {
 	return protoimpl.X.MessageStringOf(x)
 }
 
-func (*SummaryKey) ProtoMessage() {}
+func (*SignatureKey) ProtoMessage() {}
 
-func (x *SummaryKey) ProtoReflect() protoreflect.Message {
+func (x *SignatureKey) ProtoReflect() protoreflect.Message {
 	mi := &file_internal_cluster_rpc_metapb_index_proto_msgTypes[1]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
@@ -165,19 +165,19 @@ func (x *SummaryKey) ProtoReflect() protoreflect.Message {
 	return mi.MessageOf(x)
 }
 
-// Deprecated: Use SummaryKey.ProtoReflect.Descriptor instead.
-func (*SummaryKey) Descriptor() ([]byte, []int) {
+// Deprecated: Use SignatureKey.ProtoReflect.Descriptor instead.
+func (*SignatureKey) Descriptor() ([]byte, []int) {
 	return file_internal_cluster_rpc_metapb_index_proto_rawDescGZIP(), []int{1}
 }
 
-func (x *SummaryKey) GetColumnName() []byte {
+func (x *SignatureKey) GetColumnName() []byte {
 	if x != nil {
 		return x.ColumnName
 	}
 	return nil
 }
 
-func (x *SummaryKey) GetEncoding() uint32 {
+func (x *SignatureKey) GetEncoding() uint32 {
 	if x != nil {
 		return x.Encoding
 	}
@@ -330,20 +330,19 @@ var File_internal_cluster_rpc_metapb_index_proto protoreflect.FileDescriptor
 
 const file_internal_cluster_rpc_metapb_index_proto_rawDesc = "" +
 	"\n" +
-	"'internal/cluster/rpc/metapb/index.proto\x12\vveclog.meta\"\x9a\x03\n" +
+	"'internal/cluster/rpc/metapb/index.proto\x12\vveclog.meta\"\xa0\x03\n" +
 	"\x05Index\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x12#\n" +
 	"\rtarget_recall\x18\x02 \x01(\x01R\ftargetRecall\x121\n" +
 	"\bcodebook\x18\x03 \x01(\v2\x15.veclog.meta.CodebookR\bcodebook\x12:\n" +
 	"\rnext_codebook\x18\x04 \x01(\v2\x15.veclog.meta.CodebookR\fnextCodebook\x12+\n" +
 	"\x11backfill_progress\x18\x05 \x01(\x01R\x10backfillProgress\x12G\n" +
-	"\x10training_request\x18\x06 \x01(\v2\x1c.veclog.meta.TrainingRequestR\x0ftrainingRequest\x12:\n" +
-	"\fsummary_keys\x18\x0f \x03(\v2\x17.veclog.meta.SummaryKeyR\vsummaryKeys\x125\n" +
+	"\x10training_request\x18\x06 \x01(\v2\x1c.veclog.meta.TrainingRequestR\x0ftrainingRequest\x12@\n" +
+	"\x0esignature_keys\x18\x0f \x03(\v2\x19.veclog.meta.SignatureKeyR\rsignatureKeys\x125\n" +
 	"\n" +
 	"extensions\x18\x14 \x03(\v2\x15.veclog.meta.CodebookR\n" +
-	"extensionsJ\x04\b\a\x10\b\"I\n" +
-	"\n" +
-	"SummaryKey\x12\x1f\n" +
+	"extensionsJ\x04\b\a\x10\b\"K\n" +
+	"\fSignatureKey\x12\x1f\n" +
 	"\vcolumn_name\x18\x01 \x01(\fR\n" +
 	"columnName\x12\x1a\n" +
 	"\bencoding\x18\x02 \x01(\rR\bencoding\"\x9f\x01\n" +
@@ -374,7 +373,7 @@ func file_internal_cluster_rpc_metapb_index_proto_rawDescGZIP() []byte {
 var file_internal_cluster_rpc_metapb_index_proto_msgTypes = make([]protoimpl.MessageInfo, 4)
 var file_internal_cluster_rpc_metapb_index_proto_goTypes = []any{
 	(*Index)(nil),           // 0: veclog.meta.Index
-	(*SummaryKey)(nil),      // 1: veclog.meta.SummaryKey
+	(*SignatureKey)(nil),    // 1: veclog.meta.SignatureKey
 	(*Codebook)(nil),        // 2: veclog.meta.Codebook
 	(*TrainingRequest)(nil), // 3: veclog.meta.TrainingRequest
 }
@@ -382,7 +381,7 @@ var file_internal_cluster_rpc_metapb_index_proto_depIdxs = []int32{
 	2, // 0: veclog.meta.Index.codebook:type_name -> veclog.meta.Codebook
 	2, // 1: veclog.meta.Index.next_codebook:type_name -> veclog.meta.Codebook
 	3, // 2: veclog.meta.Index.training_request:type_name -> veclog.meta.TrainingRequest
-	1, // 3: veclog.meta.Index.summary_keys:type_name -> veclog.meta.SummaryKey
+	1, // 3: veclog.meta.Index.signature_keys:type_name -> veclog.meta.SignatureKey
 	2, // 4: veclog.meta.Index.extensions:type_name -> veclog.meta.Codebook
 	5, // [5:5] is the sub-list for method output_type
 	5, // [5:5] is the sub-list for method input_type

@@ -33,12 +33,12 @@ func (m *Index) CloneVT() *Index {
 	r.NextCodebook = m.NextCodebook.CloneVT()
 	r.BackfillProgress = m.BackfillProgress
 	r.TrainingRequest = m.TrainingRequest.CloneVT()
-	if rhs := m.SummaryKeys; rhs != nil {
-		tmpContainer := make([]*SummaryKey, len(rhs))
+	if rhs := m.SignatureKeys; rhs != nil {
+		tmpContainer := make([]*SignatureKey, len(rhs))
 		for k, v := range rhs {
 			tmpContainer[k] = v.CloneVT()
 		}
-		r.SummaryKeys = tmpContainer
+		r.SignatureKeys = tmpContainer
 	}
 	if rhs := m.Extensions; rhs != nil {
 		tmpContainer := make([]*Codebook, len(rhs))
@@ -58,11 +58,11 @@ func (m *Index) CloneMessageVT() proto.Message {
 	return m.CloneVT()
 }
 
-func (m *SummaryKey) CloneVT() *SummaryKey {
+func (m *SignatureKey) CloneVT() *SignatureKey {
 	if m == nil {
-		return (*SummaryKey)(nil)
+		return (*SignatureKey)(nil)
 	}
-	r := new(SummaryKey)
+	r := new(SignatureKey)
 	r.Encoding = m.Encoding
 	if rhs := m.ColumnName; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
@@ -76,7 +76,7 @@ func (m *SummaryKey) CloneVT() *SummaryKey {
 	return r
 }
 
-func (m *SummaryKey) CloneMessageVT() proto.Message {
+func (m *SignatureKey) CloneMessageVT() proto.Message {
 	return m.CloneVT()
 }
 
@@ -144,17 +144,17 @@ func (this *Index) EqualVT(that *Index) bool {
 	if !this.TrainingRequest.EqualVT(that.TrainingRequest) {
 		return false
 	}
-	if len(this.SummaryKeys) != len(that.SummaryKeys) {
+	if len(this.SignatureKeys) != len(that.SignatureKeys) {
 		return false
 	}
-	for i, vx := range this.SummaryKeys {
-		vy := that.SummaryKeys[i]
+	for i, vx := range this.SignatureKeys {
+		vy := that.SignatureKeys[i]
 		if p, q := vx, vy; p != q {
 			if p == nil {
-				p = &SummaryKey{}
+				p = &SignatureKey{}
 			}
 			if q == nil {
-				q = &SummaryKey{}
+				q = &SignatureKey{}
 			}
 			if !p.EqualVT(q) {
 				return false
@@ -188,7 +188,7 @@ func (this *Index) EqualMessageVT(thatMsg proto.Message) bool {
 	}
 	return this.EqualVT(that)
 }
-func (this *SummaryKey) EqualVT(that *SummaryKey) bool {
+func (this *SignatureKey) EqualVT(that *SignatureKey) bool {
 	if this == that {
 		return true
 	} else if this == nil || that == nil {
@@ -203,8 +203,8 @@ func (this *SummaryKey) EqualVT(that *SummaryKey) bool {
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
-func (this *SummaryKey) EqualMessageVT(thatMsg proto.Message) bool {
-	that, ok := thatMsg.(*SummaryKey)
+func (this *SignatureKey) EqualMessageVT(thatMsg proto.Message) bool {
+	that, ok := thatMsg.(*SignatureKey)
 	if !ok {
 		return false
 	}
@@ -310,9 +310,9 @@ func (m *Index) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 			dAtA[i] = 0xa2
 		}
 	}
-	if len(m.SummaryKeys) > 0 {
-		for iNdEx := len(m.SummaryKeys) - 1; iNdEx >= 0; iNdEx-- {
-			size, err := m.SummaryKeys[iNdEx].MarshalToSizedBufferVT(dAtA[:i])
+	if len(m.SignatureKeys) > 0 {
+		for iNdEx := len(m.SignatureKeys) - 1; iNdEx >= 0; iNdEx-- {
+			size, err := m.SignatureKeys[iNdEx].MarshalToSizedBufferVT(dAtA[:i])
 			if err != nil {
 				return 0, err
 			}
@@ -373,7 +373,7 @@ func (m *Index) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	return len(dAtA) - i, nil
 }
 
-func (m *SummaryKey) MarshalVT() (dAtA []byte, err error) {
+func (m *SignatureKey) MarshalVT() (dAtA []byte, err error) {
 	if m == nil {
 		return nil, nil
 	}
@@ -386,12 +386,12 @@ func (m *SummaryKey) MarshalVT() (dAtA []byte, err error) {
 	return dAtA[:n], nil
 }
 
-func (m *SummaryKey) MarshalToVT(dAtA []byte) (int, error) {
+func (m *SignatureKey) MarshalToVT(dAtA []byte) (int, error) {
 	size := m.SizeVT()
 	return m.MarshalToSizedBufferVT(dAtA[:size])
 }
 
-func (m *SummaryKey) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
+func (m *SignatureKey) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m == nil {
 		return 0, nil
 	}
@@ -556,8 +556,8 @@ func (m *Index) SizeVT() (n int) {
 		l = m.TrainingRequest.SizeVT()
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
-	if len(m.SummaryKeys) > 0 {
-		for _, e := range m.SummaryKeys {
+	if len(m.SignatureKeys) > 0 {
+		for _, e := range m.SignatureKeys {
 			l = e.SizeVT()
 			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
@@ -572,7 +572,7 @@ func (m *Index) SizeVT() (n int) {
 	return n
 }
 
-func (m *SummaryKey) SizeVT() (n int) {
+func (m *SignatureKey) SizeVT() (n int) {
 	if m == nil {
 		return 0
 	}
@@ -805,7 +805,7 @@ func (m *Index) UnmarshalVT(dAtA []byte) error {
 			iNdEx = postIndex
 		case 15:
 			if wireType != 2 {
-				return fmt.Errorf("proto: wrong wireType = %d for field SummaryKeys", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field SignatureKeys", wireType)
 			}
 			var msglen int
 			for shift := uint(0); ; shift += 7 {
@@ -832,8 +832,8 @@ func (m *Index) UnmarshalVT(dAtA []byte) error {
 			if postIndex > l {
 				return io.ErrUnexpectedEOF
 			}
-			m.SummaryKeys = append(m.SummaryKeys, &SummaryKey{})
-			if err := m.SummaryKeys[len(m.SummaryKeys)-1].UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+			m.SignatureKeys = append(m.SignatureKeys, &SignatureKey{})
+			if err := m.SignatureKeys[len(m.SignatureKeys)-1].UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
 				return err
 			}
 			iNdEx = postIndex
@@ -893,7 +893,7 @@ func (m *Index) UnmarshalVT(dAtA []byte) error {
 	}
 	return nil
 }
-func (m *SummaryKey) UnmarshalVT(dAtA []byte) error {
+func (m *SignatureKey) UnmarshalVT(dAtA []byte) error {
 	l := len(dAtA)
 	iNdEx := 0
 	for iNdEx < l {
@@ -916,10 +916,10 @@ func (m *SummaryKey) UnmarshalVT(dAtA []byte) error {
 		fieldNum := int32(wire >> 3)
 		wireType := int(wire & 0x7)
 		if wireType == 4 {
-			return fmt.Errorf("proto: SummaryKey: wiretype end group for non-group")
+			return fmt.Errorf("proto: SignatureKey: wiretype end group for non-group")
 		}
 		if fieldNum <= 0 {
-			return fmt.Errorf("proto: SummaryKey: illegal tag %d (wire type %d)", fieldNum, wire)
+			return fmt.Errorf("proto: SignatureKey: illegal tag %d (wire type %d)", fieldNum, wire)
 		}
 		switch fieldNum {
 		case 1:
@@ -1408,7 +1408,7 @@ func (m *Index) UnmarshalVTUnsafe(dAtA []byte) error {
 			iNdEx = postIndex
 		case 15:
 			if wireType != 2 {
-				return fmt.Errorf("proto: wrong wireType = %d for field SummaryKeys", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field SignatureKeys", wireType)
 			}
 			var msglen int
 			for shift := uint(0); ; shift += 7 {
@@ -1435,8 +1435,8 @@ func (m *Index) UnmarshalVTUnsafe(dAtA []byte) error {
 			if postIndex > l {
 				return io.ErrUnexpectedEOF
 			}
-			m.SummaryKeys = append(m.SummaryKeys, &SummaryKey{})
-			if err := m.SummaryKeys[len(m.SummaryKeys)-1].UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
+			m.SignatureKeys = append(m.SignatureKeys, &SignatureKey{})
+			if err := m.SignatureKeys[len(m.SignatureKeys)-1].UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
 				return err
 			}
 			iNdEx = postIndex
@@ -1496,7 +1496,7 @@ func (m *Index) UnmarshalVTUnsafe(dAtA []byte) error {
 	}
 	return nil
 }
-func (m *SummaryKey) UnmarshalVTUnsafe(dAtA []byte) error {
+func (m *SignatureKey) UnmarshalVTUnsafe(dAtA []byte) error {
 	l := len(dAtA)
 	iNdEx := 0
 	for iNdEx < l {
@@ -1519,10 +1519,10 @@ func (m *SummaryKey) UnmarshalVTUnsafe(dAtA []byte) error {
 		fieldNum := int32(wire >> 3)
 		wireType := int(wire & 0x7)
 		if wireType == 4 {
-			return fmt.Errorf("proto: SummaryKey: wiretype end group for non-group")
+			return fmt.Errorf("proto: SignatureKey: wiretype end group for non-group")
 		}
 		if fieldNum <= 0 {
-			return fmt.Errorf("proto: SummaryKey: illegal tag %d (wire type %d)", fieldNum, wire)
+			return fmt.Errorf("proto: SignatureKey: illegal tag %d (wire type %d)", fieldNum, wire)
 		}
 		switch fieldNum {
 		case 1:

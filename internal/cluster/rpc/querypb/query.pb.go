@@ -34,7 +34,7 @@ type Selection struct {
 	// If not zero, a search or get whose rows take more bytes fails with OUT_OF_RANGE.
 	ReservedResponseSize uint32 `protobuf:"varint,5,opt,name=reserved_response_size,json=reservedResponseSize,proto3" json:"reserved_response_size,omitempty"`
 	// If set, the node does not wait: it covers either all of shards or none, because a mirror can answer instead.
-	IsTentative bool `protobuf:"varint,6,opt,name=is_tentative,json=isTentative,proto3" json:"is_tentative,omitempty"`
+	NoWait bool `protobuf:"varint,6,opt,name=no_wait,json=noWait,proto3" json:"no_wait,omitempty"`
 	// If set, a node that lacks the collection's lists covers no shard of a search, instead of scanning its rows. An older node scans.
 	RequiresLists bool `protobuf:"varint,7,opt,name=requires_lists,json=requiresLists,proto3" json:"requires_lists,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -106,9 +106,9 @@ func (x *Selection) GetReservedResponseSize() uint32 {
 	return 0
 }
 
-func (x *Selection) GetIsTentative() bool {
+func (x *Selection) GetNoWait() bool {
 	if x != nil {
-		return x.IsTentative
+		return x.NoWait
 	}
 	return false
 }
@@ -126,7 +126,7 @@ type Coverage struct {
 	// applied_positions[i] is the applied position of the view of shards[i].
 	Shards           []uint32 `protobuf:"varint,1,rep,packed,name=shards,proto3" json:"shards,omitempty"`
 	AppliedPositions []uint64 `protobuf:"varint,2,rep,packed,name=applied_positions,json=appliedPositions,proto3" json:"applied_positions,omitempty"`
-	// If shards is empty and the selection is not tentative, why its first shard does not qualify.
+	// If shards is empty and no_wait is not set, why its first shard does not qualify.
 	OmissionCause string `protobuf:"bytes,3,opt,name=omission_cause,json=omissionCause,proto3" json:"omission_cause,omitempty"`
 	// The search asked for the index, and the node has no complete lists.
 	LacksLists    bool `protobuf:"varint,4,opt,name=lacks_lists,json=lacksLists,proto3" json:"lacks_lists,omitempty"`
@@ -1828,14 +1828,14 @@ var File_internal_cluster_rpc_querypb_query_proto protoreflect.FileDescriptor
 
 const file_internal_cluster_rpc_querypb_query_proto_rawDesc = "" +
 	"\n" +
-	"(internal/cluster/rpc/querypb/query.proto\x12\fveclog.query\"\x9d\x02\n" +
+	"(internal/cluster/rpc/querypb/query.proto\x12\fveclog.query\"\x93\x02\n" +
 	"\tSelection\x12#\n" +
 	"\rcollection_id\x18\x01 \x01(\x06R\fcollectionId\x12\x16\n" +
 	"\x06shards\x18\x02 \x03(\rR\x06shards\x12+\n" +
 	"\x11minimum_positions\x18\x03 \x03(\x04R\x10minimumPositions\x12&\n" +
 	"\x0fwait_timeout_ms\x18\x04 \x01(\rR\rwaitTimeoutMs\x124\n" +
-	"\x16reserved_response_size\x18\x05 \x01(\rR\x14reservedResponseSize\x12!\n" +
-	"\fis_tentative\x18\x06 \x01(\bR\visTentative\x12%\n" +
+	"\x16reserved_response_size\x18\x05 \x01(\rR\x14reservedResponseSize\x12\x17\n" +
+	"\ano_wait\x18\x06 \x01(\bR\x06noWait\x12%\n" +
 	"\x0erequires_lists\x18\a \x01(\bR\rrequiresLists\"\x97\x01\n" +
 	"\bCoverage\x12\x16\n" +
 	"\x06shards\x18\x01 \x03(\rR\x06shards\x12+\n" +

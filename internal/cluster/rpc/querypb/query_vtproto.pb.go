@@ -30,7 +30,7 @@ func (m *Selection) CloneVT() *Selection {
 	r.CollectionId = m.CollectionId
 	r.WaitTimeoutMs = m.WaitTimeoutMs
 	r.ReservedResponseSize = m.ReservedResponseSize
-	r.IsTentative = m.IsTentative
+	r.NoWait = m.NoWait
 	r.RequiresLists = m.RequiresLists
 	if rhs := m.Shards; rhs != nil {
 		tmpContainer := make([]uint32, len(rhs))
@@ -696,7 +696,7 @@ func (this *Selection) EqualVT(that *Selection) bool {
 	if this.ReservedResponseSize != that.ReservedResponseSize {
 		return false
 	}
-	if this.IsTentative != that.IsTentative {
+	if this.NoWait != that.NoWait {
 		return false
 	}
 	if this.RequiresLists != that.RequiresLists {
@@ -1608,9 +1608,9 @@ func (m *Selection) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0x38
 	}
-	if m.IsTentative {
+	if m.NoWait {
 		i--
-		if m.IsTentative {
+		if m.NoWait {
 			dAtA[i] = 1
 		} else {
 			dAtA[i] = 0
@@ -3316,7 +3316,7 @@ func (m *Selection) SizeVT() (n int) {
 	if m.ReservedResponseSize != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.ReservedResponseSize))
 	}
-	if m.IsTentative {
+	if m.NoWait {
 		n += 2
 	}
 	if m.RequiresLists {
@@ -4171,7 +4171,7 @@ func (m *Selection) UnmarshalVT(dAtA []byte) error {
 			}
 		case 6:
 			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field IsTentative", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field NoWait", wireType)
 			}
 			var v int
 			for shift := uint(0); ; shift += 7 {
@@ -4188,7 +4188,7 @@ func (m *Selection) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
-			m.IsTentative = bool(v != 0)
+			m.NoWait = bool(v != 0)
 		case 7:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field RequiresLists", wireType)
@@ -8415,7 +8415,7 @@ func (m *Selection) UnmarshalVTUnsafe(dAtA []byte) error {
 			}
 		case 6:
 			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field IsTentative", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field NoWait", wireType)
 			}
 			var v int
 			for shift := uint(0); ; shift += 7 {
@@ -8432,7 +8432,7 @@ func (m *Selection) UnmarshalVTUnsafe(dAtA []byte) error {
 					break
 				}
 			}
-			m.IsTentative = bool(v != 0)
+			m.NoWait = bool(v != 0)
 		case 7:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field RequiresLists", wireType)

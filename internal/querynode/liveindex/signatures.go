@@ -12,70 +12,70 @@ import (
 )
 
 const (
-	maxSummaryKeyCount = 16
-	// A column that no filter has used for summaryIdleTime gives way to another.
-	summaryIdleTime = time.Minute
+	maxSignatureKeyCount = 16
+	// A column that no filter has used for signatureIdleTime gives way to another.
+	signatureIdleTime = time.Minute
 )
 
-// summarySet chooses the summary columns of a collection's lists from the filters that searches use.
-type summarySet struct {
+// signatureSet chooses the signature columns of a collection's lists from the filters that searches use.
+type signatureSet struct {
 	mutex sync.Mutex
 	// keys is replaced, never modified.
-	keys []attributeindex.SummaryKey
+	keys []attributeindex.SignatureKey
 	// uses holds keys and a bounded number of candidates for it.
-	uses map[attributeindex.SummaryKey]summaryUse
+	uses map[attributeindex.SignatureKey]signatureUse
 	// version counts the candidates so far, and keysVersion those that keys has considered.
 	version, keysVersion uint64
 }
 
-type summaryUse struct {
+type signatureUse struct {
 	lastTime time.Time
 	// version is that of the set when the key became a candidate.
 	version uint64
 }
 
-func (s *summarySet) listKeys() (keys []attributeindex.SummaryKey, version uint64) {
+func (s *signatureSet) listKeys() (keys []attributeindex.SignatureKey, version uint64) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	return s.keys, s.keysVersion
 }
 
 // restoreKeys admits the keys of the metadata, so that the first lists are built with their columns.
-func (s *summarySet) restoreKeys(stored []*metapb.SummaryKey, now time.Time) {
+func (s *signatureSet) restoreKeys(stored []*metapb.SignatureKey, now time.Time) {
 	for _, description := range stored {
-		if key, isValid := attributeindex.NewSummaryKey(string(description.ColumnName), description.Encoding); isValid {
-			s.recordUse([]attributeindex.SummaryKey{key}, now)
+		if key, isValid := attributeindex.NewSignatureKey(string(description.ColumnName), description.Encoding); isValid {
+			s.recordUse([]attributeindex.SignatureKey{key}, now)
 		}
 	}
-	s.updateKeys(maxSummaryKeyCount, now)
+	s.updateKeys(maxSignatureKeyCount, now)
 }
 
 // recordUse returns the version from which listKeys has considered all of keys.
-func (s *summarySet) recordUse(keys []attributeindex.SummaryKey, now time.Time) (version uint64) {
+func (s *signatureSet) recordUse(keys []attributeindex.SignatureKey, now time.Time) (version uint64) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	if s.uses == nil {
-		s.uses = map[attributeindex.SummaryKey]summaryUse{}
+		s.uses = map[attributeindex.SignatureKey]signatureUse{}
 	}
 	for _, key := range keys {
 		use, isKnown := s.uses[key]
 		if !isKnown {
-			if len(s.uses) >= 2*maxSummaryKeyCount {
+			if len(s.uses) >= 2*maxSignatureKeyCount {
 				continue
 			}
 			s.version++
 			use.version = s.version
 		}
-		s.uses[key], version = summaryUse{now, use.version}, max(version, use.version)
+		s.uses[key], version = signatureUse{now, use.version}, max(version, use.version)
 	}
 	return version
 }
 
 // updateKeys admits candidates, up to maxCount keys.
-func (s *summarySet) updateKeys(maxCount int, now time.Time) {
+func (s *signatureSet) updateKeys(maxCount int, now time.Time) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	isIdle := func(key attributeindex.SummaryKey) bool { return now.Sub(s.uses[key].lastTime) > summaryIdleTime }
+	isIdle := func(key attributeindex.SignatureKey) bool { return now.Sub(s.uses[key].lastTime) > signatureIdleTime }
 	keys := slices.Clone(s.keys)
 	for candidate := range s.uses {
 		if slices.Contains(keys, candidate) || isIdle(candidate) {
@@ -88,27 +88,27 @@ func (s *summarySet) updateKeys(maxCount int, now time.Time) {
 		}
 	}
 	s.keys, s.keysVersion = keys[:min(len(keys), maxCount)], s.version
-	maps.DeleteFunc(s.uses, func(key attributeindex.SummaryKey, _ summaryUse) bool {
+	maps.DeleteFunc(s.uses, func(key attributeindex.SignatureKey, _ signatureUse) bool {
 		return isIdle(key) && !slices.Contains(s.keys, key)
 	})
 }
 
-// storeSummaryKeys writes the node's keys to the metadata once after each change, so nodes that differ do not
+// storeSignatureKeys writes the node's keys to the metadata once after each change, so nodes that differ do not
 // overwrite each other in turn. After a failure, the next call tries again.
-func (c *Collection) storeSummaryKeys(ctx context.Context, metadata *metapb.Index) {
-	keys, _ := c.summaries.listKeys()
-	if slices.Equal(keys, c.storedSummaryKeys) {
+func (c *Collection) storeSignatureKeys(ctx context.Context, metadata *metapb.Index) {
+	keys, _ := c.signatures.listKeys()
+	if slices.Equal(keys, c.storedSignatureKeys) {
 		return
 	}
 	err := c.updateMetadata(ctx, metadata.GetCodebook().GetId(), func(index *metapb.Index) bool {
-		index.SummaryKeys = nil
+		index.SignatureKeys = nil
 		for _, key := range keys {
 			columnName, encoding := key.GetFields()
-			index.SummaryKeys = append(index.SummaryKeys, &metapb.SummaryKey{ColumnName: []byte(columnName), Encoding: encoding})
+			index.SignatureKeys = append(index.SignatureKeys, &metapb.SignatureKey{ColumnName: []byte(columnName), Encoding: encoding})
 		}
 		return true
 	})
 	if err == nil {
-		c.storedSummaryKeys = keys
+		c.storedSignatureKeys = keys
 	}
 }

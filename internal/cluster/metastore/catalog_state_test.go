@@ -20,9 +20,9 @@ func FuzzDecodeCatalogEntry(f *testing.F) {
 		if err != nil {
 			return
 		}
-		snapshot := buildSnapshot(map[string]catalogEntry{key: entry}, 1)
-		require.Len(t, snapshot.CollectionsByName, len(snapshot.Collections))
-		for _, placement := range snapshot.Placements {
+		state := buildState(map[string]catalogEntry{key: entry}, 1)
+		require.Len(t, state.CollectionsByName, len(state.Collections))
+		for _, placement := range state.Placements {
 			require.NotNil(t, placement)
 		}
 	})

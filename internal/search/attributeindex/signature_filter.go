@@ -8,35 +8,35 @@ import (
 // maxComparedHashCount is the size up to which comparing with each hash of a set is faster than a table.
 const maxComparedHashCount = 3
 
-// SummaryFilter applies a Selector to the summaries of rows. It is safe for concurrent use.
-type SummaryFilter struct {
-	keys []SummaryKey
-	root summaryNode
+// SignatureFilter applies a Selector to the signatures of rows. It is safe for concurrent use.
+type SignatureFilter struct {
+	keys []SignatureKey
+	root signatureNode
 }
 
-// summaryNode returns one bit for each of the at most 64 rows in [firstRow, endRow). Its higher bits are undefined.
-type summaryNode func(columns [][]uint64, firstRow, endRow int) uint64
+// signatureNode returns one bit for each of the at most 64 rows in [firstRow, endRow). Its higher bits are undefined.
+type signatureNode func(columns [][]uint64, firstRow, endRow int) uint64
 
-// summaryTest returns one bit for each of at most 64 summaries. It is set for a summary of 0.
-type summaryTest func(summaries []uint64) uint64
+// signatureTest returns one bit for each of at most 64 signatures. It is set for a signature of 0.
+type signatureTest func(signatures []uint64) uint64
 
-// NewSummaryFilter returns nil if s is nil.
-func (s *Selector) NewSummaryFilter() *SummaryFilter {
+// NewSignatureFilter returns nil if s is nil.
+func (s *Selector) NewSignatureFilter() *SignatureFilter {
 	if s == nil {
 		return nil
 	}
-	f := &SummaryFilter{}
+	f := &SignatureFilter{}
 	f.root = f.buildNode(s)
 	return f
 }
 
 // Keys returns the keys of the columns that FilterRows reads.
-func (f *SummaryFilter) Keys() []SummaryKey { return f.keys }
+func (f *SignatureFilter) Keys() []SignatureKey { return f.keys }
 
 // FilterRows sets bit r%64 of masks[r/64] for at least the rows r that the selector selects, and clears the
-// other bits of masks. columns[i] holds rowCount summaries of Keys()[i], or is nil if they are all unknown.
+// other bits of masks. columns[i] holds rowCount signatures of Keys()[i], or is nil if they are all unknown.
 // It does not allocate.
-func (f *SummaryFilter) FilterRows(columns [][]uint64, rowCount int, masks []uint64) {
+func (f *SignatureFilter) FilterRows(columns [][]uint64, rowCount int, masks []uint64) {
 	for firstRow := 0; firstRow < rowCount; firstRow += 64 {
 		endRow := min(firstRow+64, rowCount)
 		masks[firstRow/64] = f.root(columns, firstRow, endRow) & (1<<(endRow-firstRow) - 1)
@@ -44,10 +44,10 @@ func (f *SummaryFilter) FilterRows(columns [][]uint64, rowCount int, masks []uin
 	clear(masks[(rowCount+63)/64:])
 }
 
-func (f *SummaryFilter) buildNode(s *Selector) summaryNode {
+func (f *SignatureFilter) buildNode(s *Selector) signatureNode {
 	if s.left == nil {
-		encoding, test := buildSummaryTest(s)
-		key := SummaryKey{s.name, encoding}
+		encoding, test := buildSignatureTest(s)
+		key := SignatureKey{s.name, encoding}
 		if !slices.Contains(f.keys, key) {
 			f.keys = append(f.keys, key)
 		}
@@ -72,8 +72,8 @@ func (f *SummaryFilter) buildNode(s *Selector) summaryNode {
 	}
 }
 
-// buildSummaryTest converts a lookup. One with both terms and bounds selects a range without those terms.
-func buildSummaryTest(lookup *Selector) (summaryEncoding, summaryTest) {
+// buildSignatureTest converts a lookup. One with both terms and bounds selects a range without those terms.
+func buildSignatureTest(lookup *Selector) (signatureEncoding, signatureTest) {
 	isNegated := len(lookup.bounds) > 0
 	hasElements := slices.ContainsFunc(lookup.terms, func(t hashedTerm) bool { return t.term[0] == tagElement })
 	switch {
@@ -81,36 +81,36 @@ func buildSummaryTest(lookup *Selector) (summaryEncoding, summaryTest) {
 		return buildRangeTest(lookup.bounds)
 	case hasElements:
 		// A row may have several elements, so a TermSet has only one.
-		bloomBits := containerFlag | getBloomBits(hashTermForSummary(lookup.terms[0].term[1:]))
-		return encodingHash, func(summaries []uint64) uint64 { return testBloomBits(summaries, bloomBits) }
+		bloomBits := containerFlag | getBloomBits(hashTermForSignature(lookup.terms[0].term[1:]))
+		return encodingHash, func(signatures []uint64) uint64 { return testBloomBits(signatures, bloomBits) }
 	}
 	hashes := make([]uint64, 0, len(lookup.terms)+1)
 	for _, t := range lookup.terms {
 		// Another text of the same instant has the same hash, and must not be excluded. Any other collision
 		// has a probability of 2^-62.
 		if !isNegated || t.term[0] != tagTimeText {
-			hashes = append(hashes, hashTermForSummary(t.term))
+			hashes = append(hashes, hashTermForSignature(t.term))
 		}
 	}
 	if !isNegated {
 		return encodingHash, buildHashTest(hashes)
 	}
 	if !slices.Contains(lookup.bounds, Term(tagAbsent)) {
-		hashes = append(hashes, hashTermForSummary(Term(tagAbsent)))
+		hashes = append(hashes, hashTermForSignature(Term(tagAbsent)))
 	}
 	testExcluded := buildHashTest(hashes)
-	return encodingHash, func(summaries []uint64) uint64 { return ^testExcluded(summaries) | testRange(summaries, 0, 0) }
+	return encodingHash, func(signatures []uint64) uint64 { return ^testExcluded(signatures) | testRange(signatures, 0, 0) }
 }
 
-func buildRangeTest(bounds []Term) (summaryEncoding, summaryTest) {
+func buildRangeTest(bounds []Term) (signatureEncoding, signatureTest) {
 	encoding := encodingTextOrder
 	if !slices.ContainsFunc(bounds, func(bound Term) bool { return bound[0] == tagTimeText && len(bound) > 1 }) {
 		encoding, bounds = encodingInstantOrder, moveInstantBounds(bounds)
 	}
 	var ranges [][2]uint64
 	for pair := range slices.Chunk(slices.Sorted(slices.Values(bounds)), 2) {
-		first, last := encoding.summarizeTerm(pair[0][0], []byte(pair[0][1:])), encoding.summarizeTerm(pair[1][0], []byte(pair[1][1:]))
-		// The end of a range is exclusive, and no term before it has its summary if that is even.
+		first, last := encoding.computeTermSignature(pair[0][0], []byte(pair[0][1:])), encoding.computeTermSignature(pair[1][0], []byte(pair[1][1:]))
+		// The end of a range is exclusive, and no term before it has its signature if that is even.
 		if last -= ^last & 1; first <= last {
 			ranges = append(ranges, [2]uint64{first, last})
 		}
@@ -136,19 +136,19 @@ func moveInstantBounds(bounds []Term) []Term {
 }
 
 // buildUnionTest tests for inclusive ranges.
-func buildUnionTest(ranges [][2]uint64) summaryTest {
+func buildUnionTest(ranges [][2]uint64) signatureTest {
 	if len(ranges) == 0 {
 		ranges = [][2]uint64{{0, 0}}
 	}
-	return func(summaries []uint64) (mask uint64) {
+	return func(signatures []uint64) (mask uint64) {
 		for _, limits := range ranges {
-			mask |= testRange(summaries, limits[0], limits[1])
+			mask |= testRange(signatures, limits[0], limits[1])
 		}
 		return mask
 	}
 }
 
-func buildHashTest(hashes []uint64) summaryTest {
+func buildHashTest(hashes []uint64) signatureTest {
 	if len(hashes) <= maxComparedHashCount {
 		ranges := make([][2]uint64, len(hashes))
 		for index, hash := range hashes {
@@ -163,9 +163,9 @@ func buildHashTest(hashes []uint64) summaryTest {
 		bitmap[hash>>10&wordMask] |= 1 << (hash >> 4 % 64)
 		members[hash] = true
 	}
-	return func(summaries []uint64) (mask uint64) {
-		for row, summary := range summaries {
-			if bitmap[summary>>10&wordMask]>>(summary>>4%64)&1 != 0 && members[summary] {
+	return func(signatures []uint64) (mask uint64) {
+		for row, signature := range signatures {
+			if bitmap[signature>>10&wordMask]>>(signature>>4%64)&1 != 0 && members[signature] {
 				mask |= 1 << (row % 64)
 			}
 		}
@@ -174,22 +174,22 @@ func buildHashTest(hashes []uint64) summaryTest {
 }
 
 // testRangePortable and testBloomBits use borrows, because a branch would be mispredicted.
-func testRangePortable(summaries []uint64, first, last uint64) uint64 {
+func testRangePortable(signatures []uint64, first, last uint64) uint64 {
 	var outside, known uint64
 	span := last - first
-	for row := len(summaries) - 1; row >= 0; row-- {
-		_, isOutside := bits.Sub64(span, summaries[row]-first, 0)
+	for row := len(signatures) - 1; row >= 0; row-- {
+		_, isOutside := bits.Sub64(span, signatures[row]-first, 0)
 		outside, _ = bits.Add64(outside, outside, isOutside)
-		_, isKnown := bits.Sub64(0, summaries[row], 0)
+		_, isKnown := bits.Sub64(0, signatures[row], 0)
 		known, _ = bits.Add64(known, known, isKnown)
 	}
 	return ^(outside & known)
 }
 
-func testBloomBits(summaries []uint64, bloomBits uint64) uint64 {
+func testBloomBits(signatures []uint64, bloomBits uint64) uint64 {
 	var excluded uint64
-	for row := len(summaries) - 1; row >= 0; row-- {
-		_, isExcluded := bits.Sub64(0, min(bloomBits&^summaries[row], summaries[row]), 0)
+	for row := len(signatures) - 1; row >= 0; row-- {
+		_, isExcluded := bits.Sub64(0, min(bloomBits&^signatures[row], signatures[row]), 0)
 		excluded, _ = bits.Add64(excluded, excluded, isExcluded)
 	}
 	return ^excluded

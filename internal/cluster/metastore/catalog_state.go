@@ -10,8 +10,8 @@ import (
 	"github.com/gunnarsen-visual/veclog/internal/cluster/rpc/metapb"
 )
 
-// Snapshot is the catalog at one etcd revision. Neither it nor the messages in it may be modified.
-type Snapshot struct {
+// CatalogState is the catalog at one etcd revision. Neither it nor the messages in it may be modified.
+type CatalogState struct {
 	ClusterID string
 	Revision  int64
 	// FeatureVersion selects the formats that may be written. It never decreases.
@@ -24,35 +24,35 @@ type Snapshot struct {
 	LiveNodes map[string]bool
 	// Draining holds the names that `veclog drain` marked, including nodes that are no longer registered.
 	Draining map[string]bool
-	// Collections, CollectionsByName and Placements exclude dropped collections. CollectionsByName also excludes Closed.
+	// Collections, CollectionsByName and Placements exclude dropped collections. CollectionsByName also excludes SoftDeleted.
 	Collections       map[uint64]*metapb.Collection
 	CollectionsByName map[string]*metapb.Collection
 	// Aliases is keyed by their names.
 	Aliases map[string]*metapb.Alias
 	// AliasesRevision is the revision of the last change of Aliases. It misses a deletion by a gateway of feature version 2.
 	AliasesRevision int64
-	// CollectionsRevision is the revision of the last creation or drop. Snapshots that agree on it have the same collections.
+	// CollectionsRevision is the revision of the last creation or drop. States that agree on it have the same collections.
 	CollectionsRevision int64
 	// Placements lacks a new collection until the coordinator has placed it.
 	Placements map[uint64]*metapb.Placement
 	// Indexes holds the approximate index of each collection that has one.
 	Indexes map[uint64]*metapb.Index
-	// Frozen holds the collections that `veclog recover` has begun to replace. They acknowledge no write.
-	Frozen map[uint64]bool
+	// Fenced holds the collections that `veclog recover` has begun to replace. They acknowledge no write.
+	Fenced map[uint64]bool
 	// Dropped holds the collections with a tombstone, which alone permits deleting their data.
 	Dropped map[uint64]bool
 	// PendingDrops holds the dropped collections whose name is not yet free.
 	PendingDrops map[uint64]PendingDrop
-	// Closed holds the dropped collections whose last rows are not yet in a snapshot. They have no tombstone and
+	// SoftDeleted holds the dropped collections whose last rows are not yet in a snapshot. They have no tombstone and
 	// acknowledge no write, and their name may already belong to another collection.
-	Closed map[uint64]bool
+	SoftDeleted map[uint64]bool
 	// CollectionSnapshots is indexed by snapshot ID, and Schedules and Restores by collection ID.
 	CollectionSnapshots map[uint64]*metapb.CollectionSnapshot
 	Schedules           map[uint64]*metapb.SnapshotSchedule
 	Restores            map[uint64]*metapb.Restore
 
 	keyCount int64
-	// nameHolders holds the ID that each name is reserved for, also if that collection is closed or dropped.
+	// nameHolders holds the ID that each name is reserved for, also if that collection is soft-deleted or dropped.
 	nameHolders map[string]uint64
 	// dropRevisions holds the revision of each tombstone.
 	dropRevisions map[uint64]int64
@@ -70,18 +70,18 @@ type PendingDrop struct {
 	Placement *metapb.Placement
 }
 
-// Changed returns a channel that is closed when a newer snapshot exists.
-func (s *Snapshot) Changed() <-chan struct{} {
+// Changed returns a channel that is closed when a newer state exists.
+func (s *CatalogState) Changed() <-chan struct{} {
 	return s.changed
 }
 
 // IsDropped reports whether clients must see the collection as dropped.
-func (s *Snapshot) IsDropped(collectionID uint64) bool {
-	return s.Dropped[collectionID] || s.Closed[collectionID]
+func (s *CatalogState) IsDropped(collectionID uint64) bool {
+	return s.Dropped[collectionID] || s.SoftDeleted[collectionID]
 }
 
 // findOldestCompletedDrop returns zero if every drop is pending or has snapshots, whose deletion needs the tombstone.
-func (s *Snapshot) findOldestCompletedDrop() (oldestID uint64) {
+func (s *CatalogState) findOldestCompletedDrop() (oldestID uint64) {
 	hasSnapshots := map[uint64]bool{}
 	for _, record := range s.CollectionSnapshots {
 		hasSnapshots[record.GetSchema().GetId()] = true
@@ -94,14 +94,14 @@ func (s *Snapshot) findOldestCompletedDrop() (oldestID uint64) {
 	return oldestID
 }
 
-// catalogEntry adds one decoded key to a snapshot under construction. Keeping entries between
-// snapshots means that a change decodes only the keys it wrote.
-type catalogEntry func(*Snapshot)
+// catalogEntry adds one decoded key to a state under construction. Keeping entries between
+// states means that a change decodes only the keys it wrote.
+type catalogEntry func(*CatalogState)
 
-func ignoreEntry(*Snapshot) {}
+func ignoreEntry(*CatalogState) {}
 
-func buildSnapshot(entries map[string]catalogEntry, revision int64) *Snapshot {
-	snapshot := &Snapshot{
+func buildState(entries map[string]catalogEntry, revision int64) *CatalogState {
+	state := &CatalogState{
 		Revision:            revision,
 		Nodes:               map[string]*metapb.Node{},
 		LiveNodes:           map[string]bool{},
@@ -111,10 +111,10 @@ func buildSnapshot(entries map[string]catalogEntry, revision int64) *Snapshot {
 		Aliases:             map[string]*metapb.Alias{},
 		Placements:          map[uint64]*metapb.Placement{},
 		Indexes:             map[uint64]*metapb.Index{},
-		Frozen:              map[uint64]bool{},
+		Fenced:              map[uint64]bool{},
 		Dropped:             map[uint64]bool{},
 		PendingDrops:        map[uint64]PendingDrop{},
-		Closed:              map[uint64]bool{},
+		SoftDeleted:         map[uint64]bool{},
 		CollectionSnapshots: map[uint64]*metapb.CollectionSnapshot{},
 		Schedules:           map[uint64]*metapb.SnapshotSchedule{},
 		Restores:            map[uint64]*metapb.Restore{},
@@ -125,18 +125,18 @@ func buildSnapshot(entries map[string]catalogEntry, revision int64) *Snapshot {
 		changed:             make(chan struct{}),
 	}
 	for _, addEntry := range entries {
-		addEntry(snapshot)
+		addEntry(state)
 	}
-	for id, collection := range snapshot.Collections {
-		if snapshot.Dropped[id] {
-			snapshot.PendingDrops[id] = PendingDrop{Collection: collection, Placement: snapshot.Placements[id]}
-			delete(snapshot.Collections, id)
-			delete(snapshot.Placements, id)
-		} else if !snapshot.Closed[id] {
-			snapshot.CollectionsByName[collection.Name] = collection
+	for id, collection := range state.Collections {
+		if state.Dropped[id] {
+			state.PendingDrops[id] = PendingDrop{Collection: collection, Placement: state.Placements[id]}
+			delete(state.Collections, id)
+			delete(state.Placements, id)
+		} else if !state.SoftDeleted[id] {
+			state.CollectionsByName[collection.Name] = collection
 		}
 	}
-	return snapshot
+	return state
 }
 
 // decodeCatalogEntry ignores unknown keys, which a later release may add.
@@ -146,67 +146,69 @@ func decodeCatalogEntry(key string, value []byte, createRevision, revision int64
 	case clusterKey:
 		cluster := &metapb.Cluster{}
 		err := cluster.UnmarshalVT(value)
-		return func(s *Snapshot) { s.ClusterID, s.FeatureVersion = cluster.Id, feature.Version(cluster.FeatureVersion) }, err
+		return func(s *CatalogState) {
+			s.ClusterID, s.FeatureVersion = cluster.Id, feature.Version(cluster.FeatureVersion)
+		}, err
 	case coordinatorKey:
-		return func(s *Snapshot) { s.Coordinator = string(value) }, nil
+		return func(s *CatalogState) { s.Coordinator = string(value) }, nil
 	case expiryClockKey:
 		nanoseconds, err := strconv.ParseInt(string(value), 10, 64)
-		return func(s *Snapshot) { s.expiryClock = time.Duration(nanoseconds) }, err
+		return func(s *CatalogState) { s.expiryClock = time.Duration(nanoseconds) }, err
 	case nodePrefix:
 		node := &metapb.Node{}
-		return func(s *Snapshot) { s.Nodes[name] = node }, node.UnmarshalVT(value)
+		return func(s *CatalogState) { s.Nodes[name] = node }, node.UnmarshalVT(value)
 	case livenessPrefix:
-		return func(s *Snapshot) { s.LiveNodes[name] = true }, nil
+		return func(s *CatalogState) { s.LiveNodes[name] = true }, nil
 	case drainPrefix:
-		return func(s *Snapshot) { s.Draining[name] = true }, nil
+		return func(s *CatalogState) { s.Draining[name] = true }, nil
 	case collectionPrefix:
 		collection := &metapb.Collection{}
-		return func(s *Snapshot) {
+		return func(s *CatalogState) {
 			s.Collections[collection.Id], s.CollectionsRevision = collection, max(s.CollectionsRevision, revision)
 			s.nameHolders[name] = collection.Id
 		}, collection.UnmarshalVT(value)
 	case aliasPrefix:
 		alias := &metapb.Alias{}
-		return func(s *Snapshot) { s.Aliases[name], s.AliasesRevision = alias, max(s.AliasesRevision, revision) }, alias.UnmarshalVT(value)
+		return func(s *CatalogState) { s.Aliases[name], s.AliasesRevision = alias, max(s.AliasesRevision, revision) }, alias.UnmarshalVT(value)
 	case aliasDeletionKey:
-		return func(s *Snapshot) { s.AliasesRevision = max(s.AliasesRevision, revision) }, nil
+		return func(s *CatalogState) { s.AliasesRevision = max(s.AliasesRevision, revision) }, nil
 	case placementPrefix:
 		id, err := parseCollectionID(name)
 		if err != nil {
 			return nil, err
 		}
 		placement, err := decodePlacement(value)
-		return func(s *Snapshot) { s.Placements[id] = placement }, err
+		return func(s *CatalogState) { s.Placements[id] = placement }, err
 	case indexPrefix:
 		id, err := parseCollectionID(name)
 		if err != nil {
 			return nil, err
 		}
 		index := &metapb.Index{}
-		return func(s *Snapshot) { s.Indexes[id] = index }, index.UnmarshalVT(value)
-	case freezePrefix:
+		return func(s *CatalogState) { s.Indexes[id] = index }, index.UnmarshalVT(value)
+	case recoveryFencePrefix:
 		id, err := parseCollectionID(name)
-		return func(s *Snapshot) { s.Frozen[id] = true }, err
+		return func(s *CatalogState) { s.Fenced[id] = true }, err
 	case tombstonePrefix:
 		id, err := parseCollectionID(name)
-		return func(s *Snapshot) {
+		return func(s *CatalogState) {
 			s.Dropped[id], s.dropRevisions[id], s.CollectionsRevision = true, revision, max(s.CollectionsRevision, revision)
 		}, err
 	case snapshotPrefix:
 		record := &metapb.CollectionSnapshot{}
-		return func(s *Snapshot) {
+		return func(s *CatalogState) {
 			s.snapshotRevisions[record.Id] = createRevision
-			if s.CollectionSnapshots[record.Id] = record; record.ClosesCollection() {
-				s.Collections[record.Id], s.Closed[record.Id], s.CollectionsRevision = record.GetSchema(), true, max(s.CollectionsRevision, revision)
+			if s.CollectionSnapshots[record.Id] = record; record.SoftDeletesCollection() {
+				s.Collections[record.Id], s.SoftDeleted[record.Id], s.CollectionsRevision = record.GetSchema(), true, max(s.CollectionsRevision, revision)
 			}
 		}, record.UnmarshalVT(value)
 	case schedulePrefix:
 		id, err := parseCollectionID(name)
 		schedule := &metapb.SnapshotSchedule{}
-		return func(s *Snapshot) { s.Schedules[id] = schedule }, errors.Join(err, schedule.UnmarshalVT(value))
+		return func(s *CatalogState) { s.Schedules[id] = schedule }, errors.Join(err, schedule.UnmarshalVT(value))
 	case restorePrefix:
 		restore := &metapb.Restore{}
-		return func(s *Snapshot) { s.Restores[restore.GetSchema().GetId()] = restore }, restore.UnmarshalVT(value)
+		return func(s *CatalogState) { s.Restores[restore.GetSchema().GetId()] = restore }, restore.UnmarshalVT(value)
 	}
 	return ignoreEntry, nil
 }

@@ -7,20 +7,20 @@ import (
 	"github.com/gunnarsen-visual/veclog/internal/cluster/rpc/metapb"
 )
 
-// Recovery changes snapshots, retained drops and restores. Each method is one decision on the current catalog,
+// SnapshotStore changes snapshots, retained drops and restores. Each method is one decision on the current catalog,
 // and all decisions of a cluster are serialized.
-type Recovery struct{ *Catalog }
+type SnapshotStore struct{ *Catalog }
 
 // getSettings returns what a copy of a collection in s.Collections inherits.
-func (s *Snapshot) getSettings(collectionID uint64) *metapb.CollectionSettings {
+func (s *CatalogState) getSettings(collectionID uint64) *metapb.CollectionSettings {
 	return (&metapb.CollectionSettings{Schema: s.Collections[collectionID], Index: s.Indexes[collectionID], Schedule: s.Schedules[collectionID]}).CloneVT()
 }
 
-// addTombstone ends a collection in basis.Collections.
-func (r Recovery) addTombstone(ctx context.Context, next *change, schema *metapb.Collection) error {
+// addTombstone ends a collection in readState.Collections.
+func (r SnapshotStore) addTombstone(ctx context.Context, next *change, schema *metapb.Collection) error {
 	abandonment, _, err := r.store.buildAbandonment(ctx, schema.Id)
 	next.writes = append(append(next.writes, abandonment...), buildDropOperations(schema.Id)...)
-	if next.basis.nameHolders[schema.Name] != schema.Id {
+	if next.readState.nameHolders[schema.Name] != schema.Id {
 		// The coordinator completes only the drops that hold a name.
 		next.deleteKey(formatCollectionKey(placementPrefix, schema.Id))
 	}
@@ -28,7 +28,7 @@ func (r Recovery) addTombstone(ctx context.Context, next *change, schema *metapb
 }
 
 // ListUsableFlushNodes returns the sorted names of the live flush nodes that can write to the object store.
-func (s *Snapshot) ListUsableFlushNodes() (names []string) {
+func (s *CatalogState) ListUsableFlushNodes() (names []string) {
 	for name, node := range s.Nodes {
 		if node.Role == metapb.RoleFlush && s.LiveNodes[name] && !node.StorageUnreachable {
 			names = append(names, name)

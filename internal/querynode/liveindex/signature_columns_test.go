@@ -14,16 +14,16 @@ import (
 func TestOnlySelectiveAndExcessSearchesWaitForANewColumn(t *testing.T) {
 	compiled, err := filter.Compile("attributes.rank < 5")
 	require.NoError(t, err)
-	summaries := compiled.GetSelector().NewSummaryFilter()
+	signatures := compiled.GetSelector().NewSignatureFilter()
 	synctest.Test(t, func(t *testing.T) {
-		c := &Collection{Node: &Node{unsummarizedSlots: make(chan struct{}, 1)}}
-		g := &generation{ctx: t.Context(), summariesRequested: wait.NewSignal()}
-		building := &summaryProgress{0, make(chan struct{})}
-		g.summaryProgress.Store(building)
+		c := &Collection{Node: &Node{slotsWithoutSignature: make(chan struct{}, 1)}}
+		g := &generation{ctx: t.Context(), signaturesRequested: wait.NewSignal()}
+		building := &signatureProgress{0, make(chan struct{})}
+		g.signatureProgress.Store(building)
 		c.serving.Store(g)
 		plans := make(chan Plan, 10)
 		for range 2 {
-			go func() { plans <- c.PlanSearch(t.Context(), summaries) }()
+			go func() { plans <- c.PlanSearch(t.Context(), signatures) }()
 		}
 		synctest.Wait()
 		require.Len(t, plans, 1)
@@ -37,9 +37,9 @@ func TestOnlySelectiveAndExcessSearchesWaitForANewColumn(t *testing.T) {
 		go func() { plans <- c.PlanFallback(t.Context(), second) }()
 		synctest.Wait()
 		require.Empty(t, plans)
-		require.Empty(t, c.unsummarizedSlots)
+		require.Empty(t, c.slotsWithoutSignature)
 		start := time.Now()
-		g.summaryProgress.Store(&summaryProgress{version: 1})
+		g.signatureProgress.Store(&signatureProgress{version: 1})
 		close(building.superseded)
 		require.Equal(t, MethodLists, (<-plans).Method)
 		require.Zero(t, time.Since(start))

@@ -1,0 +1,87 @@
+package liveindex
+
+import (
+	"context"
+	"slices"
+	"time"
+
+	"github.com/gunnarsen-visual/veclog/internal/querynode/postings"
+	"github.com/gunnarsen-visual/veclog/internal/search/attributeindex"
+)
+
+const (
+	signatureSize = 8
+	// signatureBatchRowCount bounds the temporary memory of a column's build.
+	signatureBatchRowCount = 16 << 20
+)
+
+// signatureProgress states that a generation has built or rejected every key up to a version of the signatureSet.
+type signatureProgress struct {
+	version uint64
+	// superseded is closed when a later progress exists.
+	superseded chan struct{}
+}
+
+// waitForSignatures returns once the lists have considered version or will not, or once it has sent to slots.
+func (g *generation) waitForSignatures(ctx context.Context, version uint64, slots chan<- struct{}) (hasSlot bool) {
+	for progress := g.signatureProgress.Load(); progress.version < version; progress = g.signatureProgress.Load() {
+		select {
+		case slots <- struct{}{}:
+			return true
+		case <-progress.superseded:
+		case <-g.ctx.Done():
+			return false
+		case <-ctx.Done():
+			return false
+		}
+	}
+	return false
+}
+
+// updateSignatures gives the lists the columns that the collection's filters need. Only the serving generation
+// changes that choice.
+func (g *generation) updateSignatures() {
+	c := g.collection
+	if c.serving.Load() == g {
+		c.signatures.updateKeys(g.computeMaxSignatureCount(), time.Now())
+	}
+	keys, version := c.signatures.listKeys()
+	if !slices.Equal(keys, g.signatureKeys) {
+		g.lists.SetSignatureKeys(keys, getUrgentWorkers())
+		for _, key := range keys {
+			if !slices.Contains(g.signatureKeys, key) {
+				g.fillSignatures(key)
+			}
+		}
+		g.signatureKeys = keys
+	}
+	if previous := g.signatureProgress.Load(); previous.version != version {
+		g.signatureProgress.Store(&signatureProgress{version, make(chan struct{})})
+		close(previous.superseded)
+	}
+}
+
+func (g *generation) computeMaxSignatureCount() int {
+	available := g.collection.SignatureMemoryLimit - g.collection.sumLists((*postings.Lists).GetSignatureByteCount)
+	if available < 0 {
+		return max(len(g.signatureKeys)-1, 0)
+	}
+	// A further column needs room for twice its size, so that growth does not remove it again at once.
+	return int(min(int64(len(g.signatureKeys))+available/(2*signatureSize*max(1, g.lists.GetEntryCount())), maxSignatureKeyCount))
+}
+
+// fillSignatures leaves the rows of a shard that has no view to the next sweep.
+func (g *generation) fillSignatures(key attributeindex.SignatureKey) {
+	for nextSlot, isComplete := 0, false; !isComplete && g.ctx.Err() == nil; {
+		views := g.acquireViews()
+		batch, rowCount := make(postings.Views, len(views.slots)), int64(0)
+		for ; nextSlot < len(batch) && rowCount < signatureBatchRowCount; nextSlot++ {
+			if batch[nextSlot] = views.slots[nextSlot]; batch[nextSlot].View != nil {
+				rowCount += batch[nextSlot].View.LiveRowCount()
+			}
+		}
+		g.lists.FillSignatures(key, batch, getUrgentWorkers())
+		views.release()
+		isComplete = nextSlot >= len(batch)
+	}
+}

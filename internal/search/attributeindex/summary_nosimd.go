@@ -1,7 +1,0 @@
-//go:build !(goexperiment.simd && amd64 && !go1.27)
-
-package attributeindex
-
-func testRange(summaries []uint64, first, last uint64) uint64 {
-	return testRangePortable(summaries, first, last)
-}
