@@ -68,7 +68,7 @@ func acquireSlotOrIdleCore(ctx context.Context, slots *semaphore.Weighted) (rele
 }
 
 // chooseBuildWorkers takes more than the idle cores only if searches are slow without g, and so may leave none.
-func (g *generation) chooseBuildWorkers() parallel.Workers {
+func (g *codebookLists) chooseBuildWorkers() parallel.Workers {
 	c := g.collection
 	switch serving := c.serving.Load(); {
 	case serving == nil || serving == g:
@@ -79,8 +79,8 @@ func (g *generation) chooseBuildWorkers() parallel.Workers {
 	return c.getBuildWorkers(nil)
 }
 
-// addMissingShards adds the shards that were loaded before the generation existed.
-func (g *generation) addMissingShards() {
+// addMissingShards adds the shards that were loaded before the list set existed.
+func (g *codebookLists) addMissingShards() {
 	for {
 		if missing := g.listMissingShards(g.collection.listShards()); len(missing) > 0 {
 			if g.buildShards(missing); g.isComplete() {
@@ -95,7 +95,7 @@ func (g *generation) addMissingShards() {
 
 // buildShards catches up with the logs in passes. Only in the last do the shards add their arriving rows themselves,
 // so a long build does not double the cost of applying the log, and the log never waits for it.
-func (g *generation) buildShards(shards []*Shard) {
+func (g *codebookLists) buildShards(shards []*Shard) {
 	var builds []*shardBuild
 	for _, s := range shards {
 		if build := s.startBuild(g); build != nil {
@@ -122,21 +122,21 @@ func (g *generation) buildShards(shards []*Shard) {
 	}
 }
 
-// shardBuild adds the stored rows of a shard to a member.
+// shardBuild adds the stored rows of a shard to a shardPostings.
 type shardBuild struct {
-	shard  *Shard
-	member *member
-	rows   backlog
+	shard         *Shard
+	shardPostings *shardPostings
+	rows          backlog
 	// applied is that of the newest view in which the build has skipped dead rows.
 	applied uint64
-	// isFinal is set once the member receives the rows after the backlog.
+	// isFinal is set once the shardPostings receives the rows after the backlog.
 	isFinal bool
-	// err ends the build, because the member may lack rows before rows.start.
+	// err ends the build, because the shardPostings may lack rows before rows.start.
 	err error
 }
 
 // startBuild returns nil if there is nothing to do. Otherwise the caller must run a last pass.
-func (s *Shard) startBuild(g *generation) *shardBuild {
+func (s *Shard) startBuild(g *codebookLists) *shardBuild {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	view, isLoaded := s.acquireView()
@@ -144,16 +144,16 @@ func (s *Shard) startBuild(g *generation) *shardBuild {
 		return nil
 	}
 	defer view.Release()
-	if s.findMember(g) != nil {
+	if s.findPostings(g) != nil {
 		return nil
 	}
-	m, err := s.attachMemberLocked(g)
+	m, err := s.attachPostingsLocked(g)
 	if err != nil {
 		s.collection.logger.Warn("cannot add a shard to the lists", "shard", s.id.Index, "error", err)
 		return nil
 	}
 	m.referenceCount.Add(1)
-	return &shardBuild{shard: s, member: m, rows: backlog{end: view.Applied()}, applied: view.Applied()}
+	return &shardBuild{shard: s, shardPostings: m, rows: backlog{end: view.Applied()}, applied: view.Applied()}
 }
 
 // withView is called for each step, because a view that is held for long pins the growing rows.
@@ -163,7 +163,7 @@ func (b *shardBuild) withView(step func(*replica.View) error) error {
 		return errShardUnloaded
 	}
 	defer view.Release()
-	if view.Applied() < b.applied || b.shard.findMember(b.member.generation) != b.member {
+	if view.Applied() < b.applied || b.shard.findPostings(b.shardPostings.codebookLists) != b.shardPostings {
 		return errShardUnloaded
 	}
 	b.applied = view.Applied()
@@ -177,7 +177,7 @@ func (b *shardBuild) countBacklog() (positionCount uint64) {
 	return 0
 }
 
-// runPass adds the rows that the shard has now. The last pass completes the member, or removes it if rows are missing.
+// runPass adds the rows that the shard has now. The last pass completes the shardPostings, or removes it if rows are missing.
 func (b *shardBuild) runPass(ctx context.Context, workers parallel.Workers, isLast bool) {
 	err := b.err
 	if err == nil {
@@ -186,24 +186,24 @@ func (b *shardBuild) runPass(ctx context.Context, workers parallel.Workers, isLa
 	for err == nil && b.rows.start < b.rows.end {
 		// Index files are read between turns, because the store may stall.
 		err = b.withView(func(view *replica.View) error {
-			b.member.loadNextFile(ctx, view, &b.rows)
+			b.shardPostings.loadNextFile(ctx, view, &b.rows)
 			return nil
 		})
 		if err == nil {
 			err = workers.RunTurn(ctx, func() error {
-				return b.withView(func(view *replica.View) error { return b.member.encodeNextRows(ctx, view, &b.rows) })
+				return b.withView(func(view *replica.View) error { return b.shardPostings.encodeNextRows(ctx, view, &b.rows) })
 			})
 		}
 	}
 	if !isLast {
 		return
 	}
-	defer b.member.release()
+	defer b.shardPostings.release()
 	if err == nil {
-		b.member.firstCovered.Store(b.applied)
+		b.shardPostings.firstCovered.Store(b.applied)
 		return
 	}
-	b.shard.removeMembers(func(m *member) bool { return m == b.member })
+	b.shard.removePostings(func(m *shardPostings) bool { return m == b.shardPostings })
 	if !errors.Is(err, errShardUnloaded) && ctx.Err() == nil {
 		b.shard.collection.logger.Warn("cannot add a shard to the lists", "shard", b.shard.id.Index, "error", err)
 	}
@@ -220,8 +220,8 @@ func (b *shardBuild) extendBacklog(isLast bool) error {
 			return nil
 		}
 		if b.rows.end, b.isFinal = view.Applied(), isLast; isLast {
-			b.member.lastCovered.Store(b.rows.end)
-			b.member.isReceiving = true
+			b.shardPostings.lastCovered.Store(b.rows.end)
+			b.shardPostings.isReceiving = true
 		}
 		return nil
 	})

@@ -20,20 +20,20 @@ func TestEvictionSparesServingAndSmallLists(t *testing.T) {
 	codebook, err := trainer.Train(t.Context(), 1)
 	require.NoError(t, err)
 	node := &Node{}
-	addGeneration := func(rowCount uint64, isServing bool) *generation {
-		g := &generation{collection: &Collection{Node: node}, loadedCodebook: loadedCodebook{codebook: codebook}, lists: postings.New(codebook, nil)}
+	addLists := func(rowCount uint64, isServing bool) *codebookLists {
+		g := &codebookLists{collection: &Collection{Node: node}, loadedCodebook: loadedCodebook{codebook: codebook}, lists: postings.New(codebook, nil)}
 		t.Cleanup(g.lists.Close)
 		for position := range rowCount {
 			g.lists.Add(0, &postings.Row{Position: position + 1, Entry: make([]byte, codebook.EntrySize())})
 		}
-		if node.generations.Store(g, nil); isServing {
+		if node.listSets.Store(g, nil); isServing {
 			g.collection.serving.Store(g)
 		}
 		return g
 	}
-	for _, expected := range []*generation{addGeneration(200, false), addGeneration(100, false), addGeneration(1000, true), addGeneration(10, true)} {
+	for _, expected := range []*codebookLists{addLists(200, false), addLists(100, false), addLists(1000, true), addLists(10, true)} {
 		require.Same(t, expected, node.chooseEviction())
-		node.generations.Delete(expected)
+		node.listSets.Delete(expected)
 	}
 }
 

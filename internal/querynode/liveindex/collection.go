@@ -37,7 +37,7 @@ func getReadTimeout(size int64) time.Duration {
 }
 
 // Collection is the index of one collection on one node. It has lists for at most two base codebooks: the one that
-// answers searches, and a newer one that is being built. Either has a second generation while its extensions change.
+// answers searches, and a newer one that is being built. Either has a second list set while its extensions change.
 type Collection struct {
 	*Node
 	schema *metapb.Collection
@@ -54,15 +54,15 @@ type Collection struct {
 	// started is closed after the first attempt to load a codebook, or once it is known that there is none.
 	started chan struct{}
 	// serving is nil while searches are exact.
-	serving atomic.Pointer[generation]
+	serving atomic.Pointer[codebookLists]
 	// problem is nil, or why the node has no lists for the current codebook.
 	problem    atomic.Pointer[error]
 	signatures signatureSet
 
 	mutex sync.Mutex
-	// generations is replaced, never modified. The newest is last.
-	generations []*generation
-	shards      map[*Shard]bool
+	// listSets is replaced, never modified. The newest is last.
+	listSets []*codebookLists
+	shards   map[*Shard]bool
 
 	// Only the goroutine uses the fields below.
 	storedSignatureKeys []attributeindex.SignatureKey
@@ -121,7 +121,7 @@ func (c *Collection) GetStatus() *querypb.IndexStatus {
 	if serving := c.serving.Load(); serving != nil {
 		status.CodebookId = serving.id
 	}
-	if current := c.findGeneration(metadata.GetCodebook().GetId()); current != nil {
+	if current := c.findLists(metadata.GetCodebook().GetId()); current != nil {
 		rowCount, _ := countLiveRows(c.listShards())
 		status.Progress = min(1, float64(current.lists.GetEntryCount()+1)/float64(rowCount+1))
 	}
@@ -137,15 +137,15 @@ func (c *Collection) listShards() []*Shard {
 	return slices.Collect(maps.Keys(c.shards))
 }
 
-func (c *Collection) listGenerations() []*generation {
+func (c *Collection) getListSets() []*codebookLists {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	return c.generations
+	return c.listSets
 }
 
-// findGeneration returns nil, or the oldest generation of a base.
-func (c *Collection) findGeneration(codebookID uint64) *generation {
-	for _, g := range c.listGenerations() {
+// findLists returns nil, or the oldest list set of a base.
+func (c *Collection) findLists(codebookID uint64) *codebookLists {
+	for _, g := range c.getListSets() {
 		if g.id == codebookID {
 			return g
 		}
@@ -166,11 +166,11 @@ func countLiveRows(shards []*Shard) (rowCount int64, loadedShardCount int) {
 
 func (c *Collection) run(ctx context.Context) {
 	defer close(c.done)
-	defer c.closeGenerations(func(*generation) bool { return true })
+	defer c.closeLists(func(*codebookLists) bool { return true })
 	markStarted := sync.OnceFunc(func() { close(c.started) })
 	for ctx.Err() == nil {
 		metadata := c.metadata.Load()
-		err := c.reconcileGenerations(ctx, metadata)
+		err := c.reconcileLists(ctx, metadata)
 		markStarted()
 		c.reportProblem(err)
 		var nextCheck <-chan time.Time
@@ -198,17 +198,17 @@ func (c *Collection) reportProblem(err error) {
 	}
 }
 
-// reconcileGenerations leaves lists for the codebook of metadata, which may be nil, and for the serving one until those are complete.
-func (c *Collection) reconcileGenerations(ctx context.Context, metadata *metapb.Index) error {
+// reconcileLists leaves lists for the codebook of metadata, which may be nil, and for the serving one until those are complete.
+func (c *Collection) reconcileLists(ctx context.Context, metadata *metapb.Index) error {
 	current, serving := metadata.GetCodebook(), c.serving.Load()
-	c.closeGenerations(func(g *generation) bool {
+	c.closeLists(func(g *codebookLists) bool {
 		return current == nil || g.id != current.Id && (serving == nil || g.id != serving.id)
 	})
 	// The lists are derived data, so they give way to the key indexes: no write is refused for them.
-	if len(c.listGenerations()) > 0 && c.getByteCount() > c.GetMemoryLimit() {
+	if len(c.getListSets()) > 0 && c.getByteCount() > c.GetMemoryLimit() {
 		if victim := c.chooseEviction(); victim.collection == c {
 			c.metrics.evictions.Inc()
-			c.closeGenerations(func(g *generation) bool { return g == victim })
+			c.closeLists(func(g *codebookLists) bool { return g == victim })
 		}
 	}
 	if current == nil {
@@ -221,12 +221,12 @@ func (c *Collection) reconcileGenerations(ctx context.Context, metadata *metapb.
 		if len(listExtensions(metadata, serving.id)) > 0 {
 			servingErr = c.followExtensions(ctx, metadata, serving.id)
 		}
-		if metadata.TrainingRequest != nil && c.findGeneration(current.Id) == nil {
+		if metadata.TrainingRequest != nil && c.findLists(current.Id) == nil {
 			// The codebook is already outgrown.
 			return servingErr
 		}
 	}
-	if c.findGeneration(current.Id) == nil {
+	if c.findLists(current.Id) == nil {
 		if c.waiting.id != current.Id {
 			codebook, err := c.loadCodebook(ctx, current)
 			if err != nil {
@@ -234,24 +234,24 @@ func (c *Collection) reconcileGenerations(ctx context.Context, metadata *metapb.
 			}
 			c.waiting = loadedCodebook{id: current.Id, codebook: codebook}
 		}
-		if err := c.openGeneration(ctx, metadata, c.waiting); err != nil {
+		if err := c.openLists(ctx, metadata, c.waiting); err != nil {
 			return err
 		}
 	}
 	err := c.followExtensions(ctx, metadata, current.Id)
 	// Without its extensions, a new base could make searches much slower than the serving one, unless those cannot be built.
-	if g, serving := c.findGeneration(current.Id), c.serving.Load(); serving != g && g.isComplete() && (serving == nil || g.hasExtensionsOf(metadata) || err != nil) {
+	if g, serving := c.findLists(current.Id), c.serving.Load(); serving != g && g.isComplete() && (serving == nil || g.hasExtensionsOf(metadata) || err != nil) {
 		c.setServing(g)
 		c.logger.Info("searches use a new codebook", "list_count", g.codebook.ListCount())
-		c.closeGenerations(func(other *generation) bool { return other.id != g.id })
+		c.closeLists(func(other *codebookLists) bool { return other.id != g.id })
 	}
 	return cmp.Or(err, servingErr)
 }
 
-// followExtensions replaces the generation of a base with a complete copy, and starts the next copy if the extensions have changed.
+// followExtensions replaces the list set of a base with a complete copy, and starts the next copy if the extensions have changed.
 func (c *Collection) followExtensions(ctx context.Context, metadata *metapb.Index, baseID uint64) error {
-	source := c.findGeneration(baseID)
-	for _, g := range c.listGenerations() {
+	source := c.findLists(baseID)
+	for _, g := range c.getListSets() {
 		if g.id != baseID || g == source {
 			continue
 		}
@@ -262,7 +262,7 @@ func (c *Collection) followExtensions(ctx context.Context, metadata *metapb.Inde
 			c.setServing(g)
 			c.logger.Info("searches use new extensions", "list_count", g.codebook.ListCount())
 		}
-		c.closeGenerations(func(other *generation) bool { return other == source })
+		c.closeLists(func(other *codebookLists) bool { return other == source })
 		source = g
 	}
 	if source.hasExtensionsOf(metadata) || source != c.serving.Load() && !source.isComplete() {
@@ -271,10 +271,10 @@ func (c *Collection) followExtensions(ctx context.Context, metadata *metapb.Inde
 	if c.waiting.id != baseID {
 		c.waiting = source.loadedCodebook
 	}
-	return c.openGeneration(ctx, metadata, c.waiting)
+	return c.openLists(ctx, metadata, c.waiting)
 }
 
-func (c *Collection) setServing(g *generation) {
+func (c *Collection) setServing(g *codebookLists) {
 	if previous := c.serving.Swap(g); (previous == nil) != (g == nil) {
 		for _, s := range c.listShards() {
 			s.ServingChanged.Notify()
@@ -282,8 +282,8 @@ func (c *Collection) setServing(g *generation) {
 	}
 }
 
-// openGeneration starts the lists of loaded's base with the extensions of metadata.
-func (c *Collection) openGeneration(ctx context.Context, metadata *metapb.Index, loaded loadedCodebook) (err error) {
+// openLists starts the lists of loaded's base with the extensions of metadata.
+func (c *Collection) openLists(ctx context.Context, metadata *metapb.Index, loaded loadedCodebook) (err error) {
 	if c.waiting, err = c.loadExtensions(ctx, metadata, loaded.id, loaded); err != nil {
 		return err
 	}
@@ -292,12 +292,12 @@ func (c *Collection) openGeneration(ctx context.Context, metadata *metapb.Index,
 	if available := c.GetMemoryLimit() - c.getByteCount(); size > available {
 		return fmt.Errorf("the lists of %d rows need %d bytes, and %d are available; raise --memory-limit or add query nodes", rowCount, size, max(available, 0))
 	}
-	g := newGeneration(ctx, c, c.waiting)
+	g := newCodebookLists(ctx, c, c.waiting)
 	c.waiting = loadedCodebook{}
-	c.Node.generations.Store(g, nil)
+	c.Node.listSets.Store(g, nil)
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	c.generations = append(slices.Clip(c.generations), g)
+	c.listSets = append(slices.Clip(c.listSets), g)
 	g.start()
 	return nil
 }
@@ -316,8 +316,8 @@ func (c *Collection) loadCodebook(ctx context.Context, description *metapb.Codeb
 	return ivf.DecodeCodebook(data)
 }
 
-func (c *Collection) closeGenerations(shouldClose func(*generation) bool) {
-	for _, g := range c.listGenerations() {
+func (c *Collection) closeLists(shouldClose func(*codebookLists) bool) {
+	for _, g := range c.getListSets() {
 		if !shouldClose(g) {
 			continue
 		}
@@ -325,13 +325,13 @@ func (c *Collection) closeGenerations(shouldClose func(*generation) bool) {
 			c.setServing(nil)
 		}
 		c.mutex.Lock()
-		c.generations = slices.DeleteFunc(slices.Clone(c.generations), func(other *generation) bool { return other == g })
+		c.listSets = slices.DeleteFunc(slices.Clone(c.listSets), func(other *codebookLists) bool { return other == g })
 		c.mutex.Unlock()
 		g.stop()
 		for _, s := range c.listShards() {
-			s.removeMembers(func(m *member) bool { return m.generation == g })
+			s.removePostings(func(m *shardPostings) bool { return m.codebookLists == g })
 		}
 		g.lists.Close()
-		c.Node.generations.Delete(g)
+		c.Node.listSets.Delete(g)
 	}
 }

@@ -14,9 +14,9 @@ import (
 // turnEntryCount entries take about a millisecond to copy.
 const turnEntryCount = 10_000
 
-// listCopy builds a generation from one with the same base. It encodes only the rows that the other extensions can move.
+// listCopy builds a list set from one with the same base. It encodes only the rows that the other extensions can move.
 type listCopy struct {
-	source, target *generation
+	source, target *codebookLists
 	shared         *ivf.Codebook
 	// shards is indexed by the slot in source, and is nil for a slot that is not copied.
 	shards []*shardCopy
@@ -24,23 +24,23 @@ type listCopy struct {
 
 type shardCopy struct {
 	*shardBuild
-	source    *member
+	source    *shardPostings
 	hasFailed atomic.Bool
 }
 
-// findCopySource returns nil, or the older generation that has the base of g.
-func (g *generation) findCopySource() *generation {
-	if oldest := g.collection.findGeneration(g.id); oldest != g {
+// findCopySource returns nil, or the older list set that has the base of g.
+func (g *codebookLists) findCopySource() *codebookLists {
+	if oldest := g.collection.findLists(g.id); oldest != g {
 		return oldest
 	}
 	return nil
 }
 
 // copyShards empties the backlogs of the builds whose shards source has. It sets the err of one that fails.
-func (g *generation) copyShards(source *generation, builds []*shardBuild, workers parallel.Workers) {
+func (g *codebookLists) copyShards(source *codebookLists, builds []*shardBuild, workers parallel.Workers) {
 	c := listCopy{source: source, target: g, shared: g.findSharedLayer(source)}
 	for _, build := range builds {
-		if m := build.shard.findMember(source); m.isComplete() {
+		if m := build.shard.findPostings(source); m.isComplete() {
 			c.shards = append(c.shards, make([]*shardCopy, max(0, int(m.slot)+1-len(c.shards)))...)
 			c.shards[m.slot] = &shardCopy{shardBuild: build, source: m}
 		}
@@ -82,11 +82,11 @@ func (c *listCopy) copyLists(start, end int) error {
 		if isLoaded {
 			defer view.Release()
 		}
-		if !isLoaded || view.Applied() < s.rows.end || s.shard.findMember(c.source) != s.source || !s.source.covers(&view) {
+		if !isLoaded || view.Applied() < s.rows.end || s.shard.findPostings(c.source) != s.source || !s.source.covers(&view) {
 			s.hasFailed.Store(true)
 			continue
 		}
-		slots[slot], views[slot] = postings.SlotCopy{Target: s.member.slot, MaxPosition: s.rows.end}, view
+		slots[slot], views[slot] = postings.SlotCopy{Target: s.shardPostings.slot, MaxPosition: s.rows.end}, view
 	}
 	encoder := c.target.encoders.Get().(*rowEncoder)
 	defer c.target.encoders.Put(encoder)
@@ -98,7 +98,7 @@ func (c *listCopy) copyLists(start, end int) error {
 			case verifier.VerifyRow(row) != nil:
 				c.shards[slot].hasFailed.Store(true)
 			default:
-				c.shards[slot].member.encodeStoredRow(encoder, row)
+				c.shards[slot].shardPostings.encodeStoredRow(encoder, row)
 			}
 		})
 	}

@@ -52,7 +52,7 @@ func countSharedIDs(left, right []uint64) (count int) {
 }
 
 // findSharedLayer returns the last layer of g that other has too. The two have the same base.
-func (g *generation) findSharedLayer(other *generation) *ivf.Codebook {
+func (g *codebookLists) findSharedLayer(other *codebookLists) *ivf.Codebook {
 	return g.codebook.ListLayers()[countSharedIDs(other.extensionIDs, g.extensionIDs)]
 }
 
@@ -74,13 +74,13 @@ func (n *Node) getExtensionWorkers(rowCount int) parallel.Workers {
 }
 
 // hasExtensionsOf reports whether g has exactly the extensions that metadata lists for its base.
-func (g *generation) hasExtensionsOf(metadata *metapb.Index) bool {
+func (g *codebookLists) hasExtensionsOf(metadata *metapb.Index) bool {
 	return slices.Equal(g.extensionIDs, listExtensionIDs(metadata, g.id))
 }
 
 // followDrift extends the codebook for rows that it describes badly, while the node is the leader. That includes a base
 // whose lists are still being built, so that it does not replace the serving one without the newest topics.
-func (g *generation) followDrift() {
+func (g *codebookLists) followDrift() {
 	c := g.collection
 	for wait.Sleep(g.ctx, driftCheckInterval) == nil {
 		// The rows that arrive while an extension is being applied are checked against it afterwards.
@@ -92,7 +92,7 @@ func (g *generation) followDrift() {
 	}
 }
 
-func (g *generation) checkDrift(detector *driftDetector) {
+func (g *codebookLists) checkDrift(detector *driftDetector) {
 	c, hasDrifted := g.collection, detector.checkRows(g.ctx, g)
 	// Outliers that no extension absorbs accumulate until they justify a new base.
 	driftedCount := float64(g.lists.CountEntriesFrom(g.codebook.ListLayers()[0].ListCount())) + outlierWeight*detector.excessCount
@@ -112,7 +112,7 @@ func (g *generation) checkDrift(detector *driftDetector) {
 
 // chooseKeptLayerCount replaces the extension in which most outliers lack room, since they belong to its topic.
 // It also keeps the layers few, and ordered by size.
-func (g *generation) chooseKeptLayerCount(outliers outlierSample) int {
+func (g *codebookLists) chooseKeptLayerCount(outliers outlierSample) int {
 	layers, outlierCount := g.codebook.ListLayers(), outliers.rows.countRows()
 	keptCount := min(len(layers), ivf.MaxLayerCount-1)
 	for layer := 1; layer < keptCount; layer++ {
@@ -127,7 +127,7 @@ func (g *generation) chooseKeptLayerCount(outliers outlierSample) int {
 }
 
 // chooseExtensionSize takes the number of the node's rows that the extension is for.
-func (g *generation) chooseExtensionSize(rowCount float64) (listCount, sampleCount int) {
+func (g *codebookLists) chooseExtensionSize(rowCount float64) (listCount, sampleCount int) {
 	c := g.collection
 	shardShare := float64(max(1, len(c.listShards()))) / float64(c.schema.ShardCount)
 	listCount = ivf.ChooseListCount(int64(expectedGrowth * rowCount / shardShare))
@@ -138,7 +138,7 @@ func (g *generation) chooseExtensionSize(rowCount float64) (listCount, sampleCou
 }
 
 // sampleLayers returns about count rows of the layers after kept.
-func (g *generation) sampleLayers(kept *ivf.Codebook, count int) rowSample {
+func (g *codebookLists) sampleLayers(kept *ivf.Codebook, count int) rowSample {
 	sample := rowSample{}
 	endSearch, isOpen := g.lists.BeginSearch()
 	if !isOpen {
@@ -147,7 +147,7 @@ func (g *generation) sampleLayers(kept *ivf.Codebook, count int) rowSample {
 	defer endSearch()
 	positions := g.lists.SampleRows(kept.ListCount(), max(1, g.lists.CountEntriesFrom(kept.ListCount())/count))
 	for _, s := range g.collection.listShards() {
-		if m := s.findMember(g); m != nil {
+		if m := s.findPostings(g); m != nil {
 			sample[s] = positions[m.slot]
 		}
 	}
@@ -155,7 +155,7 @@ func (g *generation) sampleLayers(kept *ivf.Codebook, count int) rowSample {
 }
 
 // addExtension trains and publishes an extension for the outliers of window, of which there are about excessCount too many.
-func (g *generation) addExtension(ctx context.Context, window logWindow, excessCount float64) error {
+func (g *codebookLists) addExtension(ctx context.Context, window logWindow, excessCount float64) error {
 	c, startTime := g.collection, time.Now()
 	workers := c.getExtensionWorkers(int(excessCount))
 	_, sampleCount := g.chooseExtensionSize(excessCount)
@@ -219,7 +219,7 @@ func (c *Collection) visitVectors(ctx context.Context, workers parallel.Workers,
 }
 
 // publishExtension replaces the extensions of g after the first keptCount, unless another node has changed them.
-func (g *generation) publishExtension(ctx context.Context, keptCount int, extended *ivf.Codebook, rowCount int64) error {
+func (g *codebookLists) publishExtension(ctx context.Context, keptCount int, extended *ivf.Codebook, rowCount int64) error {
 	c, data := g.collection, extended.Encode()
 	ctx, cancel := context.WithTimeout(ctx, getReadTimeout(int64(len(data)))+metadataTimeout)
 	defer cancel()
@@ -249,7 +249,7 @@ func removeExtensions(index *metapb.Index, ids []uint64) (isChanged bool) {
 func (c *Collection) removeUnusedExtensions(ctx context.Context, metadata *metapb.Index) {
 	var ids []uint64
 	for _, extension := range metadata.Extensions {
-		if extension.BaseId != metadata.Codebook.GetId() && c.findGeneration(extension.BaseId) == nil {
+		if extension.BaseId != metadata.Codebook.GetId() && c.findLists(extension.BaseId) == nil {
 			ids = append(ids, extension.Id)
 		}
 	}

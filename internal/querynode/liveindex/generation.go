@@ -14,9 +14,9 @@ import (
 )
 
 const (
-	// A sweep starts when this share of the entries is dead, or idleDeadShare if no rows arrive.
-	maxDeadShare  = 0.18
-	idleDeadShare = 0.02
+	// A sweep starts when this share of the entries is dead, or idleGarbageRatio if no rows arrive.
+	maxGarbageRatio  = 0.18
+	idleGarbageRatio = 0.02
 	// sweepStepEntryCount takes a worker about 50 ms, for which the step holds a view of every shard.
 	sweepStepEntryCount = 50_000
 )
@@ -29,8 +29,8 @@ type loadedCodebook struct {
 	codebook     *ivf.Codebook
 }
 
-// generation is the lists of one codebook, with the goroutines that complete and sweep them.
-type generation struct {
+// codebookLists is the lists of one codebook, with the goroutines that complete and sweep them.
+type codebookLists struct {
 	loadedCodebook
 	collection *Collection
 	lists      *postings.Lists
@@ -53,45 +53,45 @@ type generation struct {
 	previousEntryCount int64
 }
 
-func newGeneration(ctx context.Context, c *Collection, loaded loadedCodebook) *generation {
+func newCodebookLists(ctx context.Context, c *Collection, loaded loadedCodebook) *codebookLists {
 	keys, version := c.signatures.listKeys()
-	g := &generation{collection: c, loadedCodebook: loaded, signatureKeys: keys, signaturesRequested: wait.NewSignal()}
+	g := &codebookLists{collection: c, loadedCodebook: loaded, signatureKeys: keys, signaturesRequested: wait.NewSignal()}
 	g.signatureProgress.Store(&signatureProgress{version, make(chan struct{})})
 	g.lists = postings.New(g.codebook, g.signatureKeys)
 	g.encoders.New = func() any { return newRowEncoder(g.codebook) }
 	g.searchers.newBuffer = func() *searcher { return &searcher{Searcher: g.lists.NewSearcher(c.computeDistances)} }
 	g.detector = &driftDetector{}
-	if source := c.findGeneration(g.id); source != nil {
+	if source := c.findLists(g.id); source != nil {
 		g.detector = source.detector
 	}
 	g.ctx, g.cancel = context.WithCancel(ctx)
 	return g
 }
 
-func (g *generation) start() {
+func (g *codebookLists) start() {
 	g.tasks.Go(g.addMissingShards)
 	g.tasks.Go(g.maintainLists)
 	g.tasks.Go(g.followDrift)
 }
 
-func (g *generation) stop() {
+func (g *codebookLists) stop() {
 	g.cancel()
 	g.tasks.Wait()
 }
 
-func (g *generation) listMissingShards(shards []*Shard) []*Shard {
-	return slices.DeleteFunc(slices.Clone(shards), func(s *Shard) bool { return s.findMember(g).isComplete() })
+func (g *codebookLists) listMissingShards(shards []*Shard) []*Shard {
+	return slices.DeleteFunc(slices.Clone(shards), func(s *Shard) bool { return s.findPostings(g).isComplete() })
 }
 
 // isComplete reports whether the lists hold every shard that is loaded or in the serving lists. Any other adds itself.
-func (g *generation) isComplete() bool {
+func (g *codebookLists) isComplete() bool {
 	missing, serving := g.listMissingShards(g.collection.listShards()), g.collection.serving.Load()
 	_, loadedShardCount := countLiveRows(missing)
-	return loadedShardCount == 0 && !slices.ContainsFunc(missing, func(s *Shard) bool { return s.findMember(serving) != nil })
+	return loadedShardCount == 0 && !slices.ContainsFunc(missing, func(s *Shard) bool { return s.findPostings(serving) != nil })
 }
 
 // maintainLists builds the signatures that filters need, and sweeps when too many entries are dead.
-func (g *generation) maintainLists() {
+func (g *codebookLists) maintainLists() {
 	for g.ctx.Err() == nil {
 		g.updateSignatures()
 		if g.hasTooManyDeadEntries() {
@@ -105,10 +105,10 @@ func (g *generation) maintainLists() {
 	}
 }
 
-func (g *generation) hasTooManyDeadEntries() bool {
-	entryCount, limit := g.lists.GetEntryCount(), maxDeadShare
+func (g *codebookLists) hasTooManyDeadEntries() bool {
+	entryCount, limit := g.lists.GetEntryCount(), maxGarbageRatio
 	if entryCount == g.previousEntryCount {
-		limit = idleDeadShare
+		limit = idleGarbageRatio
 	}
 	g.previousEntryCount = entryCount
 	var neededCount int64
@@ -118,7 +118,7 @@ func (g *generation) hasTooManyDeadEntries() bool {
 	return float64(entryCount-neededCount) > limit*float64(entryCount)
 }
 
-func (g *generation) sweepLists() {
+func (g *codebookLists) sweepLists() {
 	sweep, workers := g.lists.StartSweep(), getRoutineWorkers()
 	for isComplete := false; !isComplete && g.ctx.Err() == nil; {
 		views := g.acquireViews()

@@ -37,11 +37,11 @@ func (e *rowEncoder) encodeVector(vectorType vectortype.Type, storedVector []byt
 	return e.encoder.EncodeRow(vectorType.Decode(storedVector, &e.values), e.entry)
 }
 
-// member is the entries of one shard in one generation. It has one writer of arriving rows at a time, and one of stored rows.
-type member struct {
-	generation *generation
-	shardID    shard.ID
-	slot       postings.Slot
+// shardPostings is the entries of one shard in one list set. It has one writer of arriving rows at a time, and one of stored rows.
+type shardPostings struct {
+	codebookLists *codebookLists
+	shardID       shard.ID
+	slot          postings.Slot
 	// Every row that is live in a view with an applied position from firstCovered to lastCovered has an entry.
 	// No later row has one. firstCovered is incomplete until the stored rows are added.
 	firstCovered, lastCovered atomic.Uint64
@@ -53,36 +53,36 @@ type member struct {
 
 const incomplete = math.MaxUint64
 
-func (m *member) release() {
+func (m *shardPostings) release() {
 	if m.referenceCount.Add(-1) == 0 {
-		m.generation.lists.RetireSlot(m.slot)
+		m.codebookLists.lists.RetireSlot(m.slot)
 	}
 }
 
-// isComplete may be called on a nil member.
-func (m *member) isComplete() bool { return m != nil && m.firstCovered.Load() != incomplete }
+// isComplete may be called on a nil shardPostings.
+func (m *shardPostings) isComplete() bool { return m != nil && m.firstCovered.Load() != incomplete }
 
-// covers may be called on a nil member.
-func (m *member) covers(view *replica.View) bool {
+// covers may be called on a nil shardPostings.
+func (m *shardPostings) covers(view *replica.View) bool {
 	return m != nil && m.firstCovered.Load() <= view.Applied() && view.Applied() <= m.lastCovered.Load()
 }
 
 // addRecord skips the rows that it has, which a replacement for a discarded replica replays. It also skips a record
 // after a gap, which a closed subscription may still deliver and no replica applies.
 //
-// successor is nil, or a member with the same base and lastCovered. It gets the rows too, mostly without a second encoding.
-func (m *member) addRecord(firstPosition uint64, committed record.Record, successor *member) {
+// successor is nil, or a shardPostings with the same base and lastCovered. It gets the rows too, mostly without a second encoding.
+func (m *shardPostings) addRecord(firstPosition uint64, committed record.Record, successor *shardPostings) {
 	lastCovered := m.lastCovered.Load()
 	if firstPosition > lastCovered+1 {
 		return
 	}
-	encoder := m.generation.encoders.Get().(*rowEncoder)
-	defer m.generation.encoders.Put(encoder)
+	encoder := m.codebookLists.encoders.Get().(*rowEncoder)
+	defer m.codebookLists.encoders.Put(encoder)
 	var shared *ivf.Codebook
 	var successorEncoder *rowEncoder
 	if successor != nil {
-		shared, successorEncoder = successor.generation.findSharedLayer(m.generation), successor.generation.encoders.Get().(*rowEncoder)
-		defer successor.generation.encoders.Put(successorEncoder)
+		shared, successorEncoder = successor.codebookLists.findSharedLayer(m.codebookLists), successor.codebookLists.encoders.Get().(*rowEncoder)
+		defer successor.codebookLists.encoders.Put(successorEncoder)
 	}
 	position := firstPosition - 1
 	for _, row := range committed.Rows() {
@@ -91,8 +91,8 @@ func (m *member) addRecord(firstPosition uint64, committed record.Record, succes
 		}
 		switch added := m.encodeRow(encoder, position, row.Vector, row.Key, row.Attributes); {
 		case successor == nil:
-		case successor.generation.codebook.KeepsEntry(shared, added.List, added.Entry):
-			successor.generation.lists.Add(successor.slot, &added)
+		case successor.codebookLists.codebook.KeepsEntry(shared, added.List, added.Entry):
+			successor.codebookLists.lists.Add(successor.slot, &added)
 		default:
 			successor.encodeRow(successorEncoder, position, row.Vector, row.Key, row.Attributes)
 		}
@@ -102,16 +102,16 @@ func (m *member) addRecord(firstPosition uint64, committed record.Record, succes
 	}
 }
 
-func (m *member) encodeRow(encoder *rowEncoder, position uint64, storedVector, key, attributes []byte) postings.Row {
-	list := encoder.encodeVector(m.generation.collection.space.Type, storedVector)
+func (m *shardPostings) encodeRow(encoder *rowEncoder, position uint64, storedVector, key, attributes []byte) postings.Row {
+	list := encoder.encodeVector(m.codebookLists.collection.space.Type, storedVector)
 	row := postings.Row{Position: position, List: list, Entry: encoder.entry, Key: key, Attributes: attributes}
-	m.generation.lists.Add(m.slot, &row)
+	m.codebookLists.lists.Add(m.slot, &row)
 	return row
 }
 
-func (m *member) encodeStoredRow(encoder *rowEncoder, row replica.StoredRow) {
+func (m *shardPostings) encodeStoredRow(encoder *rowEncoder, row replica.StoredRow) {
 	m.encodeRow(encoder, row.GetPosition(), row.GetStoredVector(), row.GetKey(), row.GetAttributes())
-	m.generation.collection.metrics.reassignedRows.Inc()
+	m.codebookLists.collection.metrics.reassignedRows.Inc()
 }
 
 // backlog is the positions in (start, end] whose rows lack an entry.
@@ -122,7 +122,7 @@ type backlog struct {
 }
 
 // loadNextFile adds what the index file of the backlog's first segment provides, unless that has been tried.
-func (m *member) loadNextFile(ctx context.Context, view *replica.View, rows *backlog) {
+func (m *shardPostings) loadNextFile(ctx context.Context, view *replica.View, rows *backlog) {
 	if rows.start < rows.fileEnd {
 		return
 	}
@@ -130,15 +130,15 @@ func (m *member) loadNextFile(ctx context.Context, view *replica.View, rows *bac
 	segments := view.Manifest().Segments
 	if index := slices.IndexFunc(segments, func(segment manifest.Segment) bool { return segment.End > rows.start }); index >= 0 {
 		rows.fileEnd = min(segments[index].End, rows.end)
-		if segments[index].RowCount > 0 && m.generation.collection.shouldReadFiles() && m.loadIndexFile(ctx, view, segments[index], rows) == nil {
+		if segments[index].RowCount > 0 && m.codebookLists.collection.shouldReadFiles() && m.loadIndexFile(ctx, view, segments[index], rows) == nil {
 			rows.start = rows.fileEnd
 		}
 	}
 }
 
-func (m *member) loadIndexFile(ctx context.Context, view *replica.View, segment manifest.Segment, rows *backlog) error {
+func (m *shardPostings) loadIndexFile(ctx context.Context, view *replica.View, segment manifest.Segment, rows *backlog) error {
 	// The files belong to the base, so the rows that an extension can move are encoded again.
-	g, base := m.generation, m.generation.codebook.ListLayers()[0]
+	g, base := m.codebookLists, m.codebookLists.codebook.ListLayers()[0]
 	files := indexfile.Shard{Store: g.collection.Objects, ID: m.shardID, Layout: indexfile.Layout{
 		CodebookID: g.id, ListCount: uint32(base.ListCount()), EntrySize: g.codebook.EntrySize(),
 	}}
@@ -182,9 +182,9 @@ func (m *member) loadIndexFile(ctx context.Context, view *replica.View, segment 
 }
 
 // encodeNextRows adds up to turnRowCount of the rows that loadNextFile has left.
-func (m *member) encodeNextRows(ctx context.Context, view *replica.View, rows *backlog) error {
-	encoder := m.generation.encoders.Get().(*rowEncoder)
-	defer m.generation.encoders.Put(encoder)
+func (m *shardPostings) encodeNextRows(ctx context.Context, view *replica.View, rows *backlog) error {
+	encoder := m.codebookLists.encoders.Get().(*rowEncoder)
+	defer m.codebookLists.encoders.Put(encoder)
 	var verifier replica.RowVerifier
 	rowCount := 0
 	for row := range view.IterateLiveRows(rows.start, rows.fileEnd) {

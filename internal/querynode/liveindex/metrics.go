@@ -24,7 +24,7 @@ func newMetrics(n *Node) *metrics {
 	registerGauge("summary_bytes", "Memory of the attribute signatures in the lists.", func() int64 { return n.sumLists((*postings.Lists).GetSignatureByteCount) })
 	registerGauge("entries", "Entries in the lists, including those of dead rows.", func() int64 { return n.sumLists((*postings.Lists).GetEntryCount) })
 	registerGauge("count", "Inverted lists, including those that are being built.", func() int64 {
-		return n.sumGenerations(func(g *generation) int64 { return int64(g.codebook.ListCount()) })
+		return n.sumListSets(func(g *codebookLists) int64 { return int64(g.codebook.ListCount()) })
 	})
 	newCounter := func(name, help string) prometheus.Counter {
 		return n.Metrics.NewCounter(prometheus.CounterOpts{Name: metricPrefix + name, Help: help})

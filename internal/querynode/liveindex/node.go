@@ -47,9 +47,9 @@ type Node struct {
 	buildSlots, extensionSlot *semaphore.Weighted
 	// slotsWithoutSignature has an element for each search that runs while its signature columns are being built.
 	slotsWithoutSignature chan struct{}
-	// generations is a set of *generation.
-	generations sync.Map
-	readahead   readaheadPolicy
+	// listSets is a set of *codebookLists.
+	listSets  sync.Map
+	readahead readaheadPolicy
 	// fileTimeoutTime is nil, or when the read of an index file last timed out.
 	fileTimeoutTime atomic.Pointer[time.Time]
 }
@@ -79,26 +79,28 @@ func getRoutineWorkers() parallel.Workers {
 	return processors.NewLowPriorityWorkers(max(1, processors.GetComputeWorkerCount()/12))
 }
 
-func (n *Node) sumGenerations(getValue func(*generation) int64) (sum int64) {
-	for key := range n.generations.Range {
-		sum += getValue(key.(*generation))
+func (n *Node) sumListSets(getValue func(*codebookLists) int64) (sum int64) {
+	for key := range n.listSets.Range {
+		sum += getValue(key.(*codebookLists))
 	}
 	return sum
 }
 
 func (n *Node) sumLists(getValue func(*postings.Lists) int64) int64 {
-	return n.sumGenerations(func(g *generation) int64 { return getValue(g.lists) })
+	return n.sumListSets(func(g *codebookLists) int64 { return getValue(g.lists) })
 }
 
-func (n *Node) getByteCount() int64 { return n.sumGenerations((*generation).getByteCount) }
+func (n *Node) getByteCount() int64 { return n.sumListSets((*codebookLists).getByteCount) }
 
-func (g *generation) getByteCount() int64 { return g.lists.GetByteCount() + g.codebook.GetByteCount() }
+func (g *codebookLists) getByteCount() int64 {
+	return g.lists.GetByteCount() + g.codebook.GetByteCount()
+}
 
-// chooseEviction returns the largest of the node's generations that do not serve, or else of all. It must have one.
-func (n *Node) chooseEviction() *generation {
-	var serving, others []*generation
-	for key := range n.generations.Range {
-		if g := key.(*generation); g.collection.serving.Load() == g {
+// chooseEviction returns the largest of the node's list sets that do not serve, or else of all. It must have one.
+func (n *Node) chooseEviction() *codebookLists {
+	var serving, others []*codebookLists
+	for key := range n.listSets.Range {
+		if g := key.(*codebookLists); g.collection.serving.Load() == g {
 			serving = append(serving, g)
 		} else {
 			others = append(others, g)
@@ -107,5 +109,5 @@ func (n *Node) chooseEviction() *generation {
 	if len(others) == 0 {
 		others = serving
 	}
-	return slices.MaxFunc(others, func(left, right *generation) int { return cmp.Compare(left.getByteCount(), right.getByteCount()) })
+	return slices.MaxFunc(others, func(left, right *codebookLists) int { return cmp.Compare(left.getByteCount(), right.getByteCount()) })
 }

@@ -36,7 +36,7 @@ func (m Method) LacksLists() bool { return m == MethodScanDuringBuild || m == Me
 type Plan struct {
 	Method Method
 	// The remaining fields belong to a trial, which has an element of slotsWithoutSignature.
-	generation       *generation
+	codebookLists    *codebookLists
 	signatureVersion uint64
 	waitDeadline     time.Time
 }
@@ -92,5 +92,5 @@ func (c *Collection) PlanFallback(ctx context.Context, previous Plan) Plan {
 func (p Plan) waitForSignatures(ctx context.Context, slots chan<- struct{}) (hasSlot bool) {
 	ctx, cancel := context.WithDeadline(ctx, p.waitDeadline)
 	defer cancel()
-	return p.generation.waitForSignatures(ctx, p.signatureVersion, slots)
+	return p.codebookLists.waitForSignatures(ctx, p.signatureVersion, slots)
 }

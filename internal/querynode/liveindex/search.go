@@ -25,14 +25,14 @@ const (
 
 // Search is one use of the lists. It must begin before its views are acquired.
 type Search struct {
-	generation   *generation
-	endSearch    func()
-	searcher     *searcher
-	targetRecall float64
-	shardCount   int
-	liveRowCount int64
-	isCovered    bool
-	isTrial      bool
+	codebookLists *codebookLists
+	endSearch     func()
+	searcher      *searcher
+	targetRecall  float64
+	shardCount    int
+	liveRowCount  int64
+	isCovered     bool
+	isTrial       bool
 	// counted is the latest result, whose work the metrics include.
 	counted postings.Result
 }
@@ -44,7 +44,7 @@ type searcher struct {
 }
 
 // returnSearcher keeps buffers for the next search, unless an unusual search has made them large.
-func (g *generation) returnSearcher(buffers *searcher) {
+func (g *codebookLists) returnSearcher(buffers *searcher) {
 	if buffers.GetByteCount() <= maxIdleSearcherSize {
 		g.searchers.returnBuffer(buffers)
 	}
@@ -58,7 +58,7 @@ func (c *Collection) BeginSearch(plan Plan, targetRecall float64) *Search {
 	// Lists are closed only after they have stopped serving.
 	for g := c.serving.Load(); g != nil && metadata != nil && targetRecall <= maxTargetRecall; g = c.serving.Load() {
 		if endSearch, isOpen := g.lists.BeginSearch(); isOpen {
-			return &Search{generation: g, endSearch: endSearch, searcher: g.searchers.takeBuffer(), targetRecall: targetRecall, isCovered: true, isTrial: plan.Method == MethodTrial}
+			return &Search{codebookLists: g, endSearch: endSearch, searcher: g.searchers.takeBuffer(), targetRecall: targetRecall, isCovered: true, isTrial: plan.Method == MethodTrial}
 		}
 	}
 	return nil
@@ -66,7 +66,7 @@ func (c *Collection) BeginSearch(plan Plan, targetRecall float64) *Search {
 
 // AddView includes a shard in the search. view must not move until End.
 func (s *Search) AddView(source *Shard, view *replica.View) {
-	m := source.findMember(s.generation)
+	m := source.findPostings(s.codebookLists)
 	if s.isCovered = s.isCovered && m.covers(view); s.isCovered {
 		s.searcher.views.SetView(m.slot, source.id.Index, view)
 		s.liveRowCount, s.shardCount = s.liveRowCount+view.LiveRowCount(), s.shardCount+1
@@ -79,7 +79,7 @@ func (s *Search) HasLists() bool { return s.isCovered }
 // GetHitShare returns the postings.Query.HitShare of a search for the topK nearest rows. Keys are hashed, so the views hold
 // a proportional share of the collection's hits, and a gateway asks for the most that this share plausibly holds.
 func (s *Search) GetHitShare(topK int) float64 {
-	share := float64(s.shardCount) / float64(s.generation.collection.schema.ShardCount)
+	share := float64(s.shardCount) / float64(s.codebookLists.collection.schema.ShardCount)
 	mergedTopK := sort.Search(int(float64(topK)/share), func(count int) bool { return vector.ComputeSampleCapacity(count, share) >= topK })
 	return share * float64(mergedTopK) / float64(topK)
 }
@@ -95,7 +95,7 @@ func (s *Search) FindHits(ctx context.Context, query postings.Query) (_ postings
 	s.counted = postings.Result{}
 	result, isAnswered, err := s.recordResult(s.searcher.Search(ctx, s.searcher.views, s.completeQuery(query)))
 	if isAnswered {
-		s.generation.collection.metrics.searches.Inc()
+		s.codebookLists.collection.metrics.searches.Inc()
 	}
 	return result, isAnswered, err
 }
@@ -119,7 +119,7 @@ func (s *Search) recordResult(result postings.Result, err error) (_ postings.Res
 	} else if err != nil {
 		return result, false, err
 	}
-	metrics := s.generation.collection.metrics
+	metrics := s.codebookLists.collection.metrics
 	metrics.probes.Add(float64(max(result.ProbeCount-s.counted.ProbeCount, 0)))
 	metrics.scannedRows.Add(float64(max(result.ScannedRowCount-s.counted.ScannedRowCount, 0)))
 	metrics.rescoredRows.Add(float64(max(result.RescoredRowCount-s.counted.RescoredRowCount, 0)))
@@ -131,6 +131,6 @@ func (s *Search) recordResult(result postings.Result, err error) (_ postings.Res
 func (s *Search) End() {
 	s.searcher.Reset()
 	clear(s.searcher.views)
-	s.generation.returnSearcher(s.searcher)
+	s.codebookLists.returnSearcher(s.searcher)
 	s.endSearch()
 }

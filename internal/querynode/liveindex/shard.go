@@ -12,7 +12,7 @@ import (
 	"github.com/gunnarsen-visual/veclog/internal/querynode/replica"
 )
 
-// Shard adds the rows of one shard replica to the lists of every generation.
+// Shard adds the rows of one shard replica to the lists of every list set.
 type Shard struct {
 	collection *Collection
 	id         shard.ID
@@ -21,13 +21,13 @@ type Shard struct {
 	// ServingChanged signals a change of Collection.IsServing.
 	ServingChanged wait.Signal
 
-	// mutex is held from the addition of a record's rows until the replica has applied the record. A member that
+	// mutex is held from the addition of a record's rows until the replica has applied the record. A shardPostings that
 	// joins under it therefore misses no row.
 	mutex sync.Mutex
-	// members is replaced under mutex, never modified.
-	members atomic.Pointer[[]*member]
-	// firstMember is members[0] or nil. It avoids two cache misses per shard in a search.
-	firstMember atomic.Pointer[member]
+	// allPostings is replaced under mutex, never modified.
+	allPostings atomic.Pointer[[]*shardPostings]
+	// firstPostings is allPostings[0] or nil. It avoids two cache misses per shard in a search.
+	firstPostings atomic.Pointer[shardPostings]
 	// liveRowCount is that of the latest view that a background task has seen.
 	liveRowCount atomic.Int64
 }
@@ -35,7 +35,7 @@ type Shard struct {
 // AddShard registers a shard that has no replica yet. The caller must close the result.
 func (c *Collection) AddShard(shardIndex uint32, acquireView func() (replica.View, bool)) *Shard {
 	s := &Shard{collection: c, id: shard.ID{Collection: c.schema.Id, Index: shardIndex}, acquireView: acquireView, ServingChanged: wait.NewSignal()}
-	s.members.Store(new([]*member))
+	s.allPostings.Store(new([]*shardPostings))
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	c.shards[s] = true
@@ -52,39 +52,39 @@ func (s *Shard) Close() {
 
 // Reset discards the shard's entries. The shard must have no replica.
 func (s *Shard) Reset() {
-	s.removeMembers(func(*member) bool { return true })
+	s.removePostings(func(*shardPostings) bool { return true })
 }
 
-func (s *Shard) findMember(g *generation) *member {
-	if m := s.firstMember.Load(); m != nil && m.generation == g {
+func (s *Shard) findPostings(g *codebookLists) *shardPostings {
+	if m := s.firstPostings.Load(); m != nil && m.codebookLists == g {
 		return m
 	}
-	for _, m := range *s.members.Load() {
-		if m.generation == g {
+	for _, m := range *s.allPostings.Load() {
+		if m.codebookLists == g {
 			return m
 		}
 	}
 	return nil
 }
 
-func (s *Shard) setMembersLocked(members []*member) {
-	s.members.Store(&members)
-	var first *member
-	if len(members) > 0 {
-		first = members[0]
+func (s *Shard) setPostingsLocked(allPostings []*shardPostings) {
+	s.allPostings.Store(&allPostings)
+	var first *shardPostings
+	if len(allPostings) > 0 {
+		first = allPostings[0]
 	}
-	s.firstMember.Store(first)
+	s.firstPostings.Store(first)
 }
 
-func (s *Shard) removeMembers(shouldRemove func(*member) bool) {
+func (s *Shard) removePostings(shouldRemove func(*shardPostings) bool) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	s.removeMembersLocked(shouldRemove)
+	s.removePostingsLocked(shouldRemove)
 }
 
-func (s *Shard) removeMembersLocked(shouldRemove func(*member) bool) {
-	previous := *s.members.Load()
-	s.setMembersLocked(slices.DeleteFunc(slices.Clone(previous), shouldRemove))
+func (s *Shard) removePostingsLocked(shouldRemove func(*shardPostings) bool) {
+	previous := *s.allPostings.Load()
+	s.setPostingsLocked(slices.DeleteFunc(slices.Clone(previous), shouldRemove))
 	for _, m := range previous {
 		if shouldRemove(m) {
 			m.release()
@@ -92,16 +92,16 @@ func (s *Shard) removeMembersLocked(shouldRemove func(*member) bool) {
 	}
 }
 
-// attachMemberLocked returns an incomplete member.
-func (s *Shard) attachMemberLocked(g *generation) (*member, error) {
+// attachPostingsLocked returns an incomplete shardPostings.
+func (s *Shard) attachPostingsLocked(g *codebookLists) (*shardPostings, error) {
 	slot, err := g.lists.AllocateSlot()
 	if err != nil {
 		return nil, err
 	}
-	m := &member{generation: g, shardID: s.id, slot: slot}
+	m := &shardPostings{codebookLists: g, shardID: s.id, slot: slot}
 	m.firstCovered.Store(incomplete)
 	m.referenceCount.Store(1)
-	s.setMembersLocked(append(slices.Clip(*s.members.Load()), m))
+	s.setPostingsLocked(append(slices.Clip(*s.allPostings.Load()), m))
 	return m, nil
 }
 
@@ -109,14 +109,14 @@ func (s *Shard) attachMemberLocked(g *generation) (*member, error) {
 func (s *Shard) ApplyRecord(firstPosition uint64, committed record.Record, apply func() error) error {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	members := *s.members.Load()
-	for index, m := range members {
+	allPostings := *s.allPostings.Load()
+	for index, m := range allPostings {
 		if !m.isReceiving {
 			continue
 		}
-		var successor *member
-		for _, other := range members[index+1:] {
-			if other.isReceiving && other.generation.id == m.generation.id && other.lastCovered.Load() == m.lastCovered.Load() {
+		var successor *shardPostings
+		for _, other := range allPostings[index+1:] {
+			if other.isReceiving && other.codebookLists.id == m.codebookLists.id && other.lastCovered.Load() == m.lastCovered.Load() {
 				successor = other
 			}
 		}
@@ -132,25 +132,25 @@ func (s *Shard) AddRebuiltRows(ctx context.Context, view *replica.View) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	s.liveRowCount.Store(view.LiveRowCount())
-	for _, g := range s.collection.listGenerations() {
+	for _, g := range s.collection.getListSets() {
 		if err := s.addRebuiltRowsLocked(ctx, g, view); err != nil && ctx.Err() == nil && g.ctx.Err() == nil {
 			s.collection.logger.Warn("cannot add a rebuilt shard to the lists", "shard", s.id.Index, "error", err)
 		}
 	}
 }
 
-func (s *Shard) addRebuiltRowsLocked(ctx context.Context, g *generation, view *replica.View) (err error) {
+func (s *Shard) addRebuiltRowsLocked(ctx context.Context, g *codebookLists, view *replica.View) (err error) {
 	ctx, cancel := wait.JoinContexts(ctx, g.ctx)
 	defer cancel()
-	m := s.findMember(g)
+	m := s.findPostings(g)
 	if !m.isComplete() {
 		// The shard need not wait for lists that do not serve yet. Their build can continue unless it has missed a record.
 		serving := s.collection.serving.Load()
-		canSkip := serving != g && s.findMember(serving) != nil
-		if s.removeMembersLocked(func(other *member) bool { return other == m && (m.isReceiving || !canSkip) }); canSkip {
+		canSkip := serving != g && s.findPostings(serving) != nil
+		if s.removePostingsLocked(func(other *shardPostings) bool { return other == m && (m.isReceiving || !canSkip) }); canSkip {
 			return nil
 		}
-		if m, err = s.attachMemberLocked(g); err != nil {
+		if m, err = s.attachPostingsLocked(g); err != nil {
 			return err
 		}
 	}
@@ -161,7 +161,7 @@ func (s *Shard) addRebuiltRowsLocked(ctx context.Context, g *generation, view *r
 		}
 		// The node may be answering searches for its other shards.
 		if err := workers.RunTurn(ctx, func() error { return m.encodeNextRows(ctx, view, &rows) }); err != nil {
-			s.removeMembersLocked(func(other *member) bool { return other == m })
+			s.removePostingsLocked(func(other *shardPostings) bool { return other == m })
 			return err
 		}
 	}

@@ -15,7 +15,7 @@ const (
 	signatureBatchRowCount = 16 << 20
 )
 
-// signatureProgress states that a generation has built or rejected every key up to a version of the signatureSet.
+// signatureProgress states that a list set has built or rejected every key up to a version of the signatureSet.
 type signatureProgress struct {
 	version uint64
 	// superseded is closed when a later progress exists.
@@ -23,7 +23,7 @@ type signatureProgress struct {
 }
 
 // waitForSignatures returns once the lists have considered version or will not, or once it has sent to slots.
-func (g *generation) waitForSignatures(ctx context.Context, version uint64, slots chan<- struct{}) (hasSlot bool) {
+func (g *codebookLists) waitForSignatures(ctx context.Context, version uint64, slots chan<- struct{}) (hasSlot bool) {
 	for progress := g.signatureProgress.Load(); progress.version < version; progress = g.signatureProgress.Load() {
 		select {
 		case slots <- struct{}{}:
@@ -38,9 +38,9 @@ func (g *generation) waitForSignatures(ctx context.Context, version uint64, slot
 	return false
 }
 
-// updateSignatures gives the lists the columns that the collection's filters need. Only the serving generation
+// updateSignatures gives the lists the columns that the collection's filters need. Only the serving list set
 // changes that choice.
-func (g *generation) updateSignatures() {
+func (g *codebookLists) updateSignatures() {
 	c := g.collection
 	if c.serving.Load() == g {
 		c.signatures.updateKeys(g.computeMaxSignatureCount(), time.Now())
@@ -61,7 +61,7 @@ func (g *generation) updateSignatures() {
 	}
 }
 
-func (g *generation) computeMaxSignatureCount() int {
+func (g *codebookLists) computeMaxSignatureCount() int {
 	available := g.collection.SignatureMemoryLimit - g.collection.sumLists((*postings.Lists).GetSignatureByteCount)
 	if available < 0 {
 		return max(len(g.signatureKeys)-1, 0)
@@ -71,7 +71,7 @@ func (g *generation) computeMaxSignatureCount() int {
 }
 
 // fillSignatures leaves the rows of a shard that has no view to the next sweep.
-func (g *generation) fillSignatures(key attributeindex.SignatureKey) {
+func (g *codebookLists) fillSignatures(key attributeindex.SignatureKey) {
 	for nextSlot, isComplete := 0, false; !isComplete && g.ctx.Err() == nil; {
 		views := g.acquireViews()
 		batch, rowCount := make(postings.Views, len(views.slots)), int64(0)

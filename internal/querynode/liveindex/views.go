@@ -5,7 +5,7 @@ import (
 	"github.com/gunnarsen-visual/veclog/internal/querynode/replica"
 )
 
-// viewSet is a background task's views of the shards that a generation covers.
+// viewSet is a background task's views of the shards that a list set covers.
 type viewSet struct {
 	slots postings.Views
 	// byShard is keyed by shard index.
@@ -13,7 +13,7 @@ type viewSet struct {
 }
 
 // acquireViews omits the shards that have no replica or no complete entries.
-func (g *generation) acquireViews() viewSet {
+func (g *codebookLists) acquireViews() viewSet {
 	set := viewSet{byShard: map[uint32]*replica.View{}}
 	for _, s := range g.collection.listShards() {
 		view, isLoaded := s.acquireView()
@@ -21,7 +21,7 @@ func (g *generation) acquireViews() viewSet {
 			continue
 		}
 		// A shard is listed twice while its previous load is being closed.
-		if m := s.findMember(g); m.covers(&view) && set.byShard[s.id.Index] == nil {
+		if m := s.findPostings(g); m.covers(&view) && set.byShard[s.id.Index] == nil {
 			set.slots.SetView(m.slot, s.id.Index, &view)
 			set.byShard[s.id.Index] = &view
 		} else {
