@@ -45,6 +45,7 @@ func (n *flushNode) deleteDroppedObjects(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
+	state, err = n.runtime.Meta.AddArchivedTombstones(ctx, state, collectionIDs)
 	// An unreadable snapshot of one collection must not keep the others in the store.
 	for _, id := range collectionIDs {
 		if state.Dropped[id] {

@@ -13,7 +13,7 @@ import (
 )
 
 // Meta nodes that start from old disks lack the newer collections, whose unflushed writes exist only in the log.
-func TestAbsentCollectionKeepsItsReplicasWithoutATombstone(t *testing.T) {
+func TestAbsentCollectionKeepsItsReplicasUntilItHasATombstone(t *testing.T) {
 	c := startTestCluster(t, 1, nil)
 	n, live, absent := c.nodes[0], c.createCollection(1, 1), c.createCollection(1, 1)
 	c.appendWrite(live, newWrite(0, "a"))
@@ -46,4 +46,8 @@ func TestAbsentCollectionKeepsItsReplicasWithoutATombstone(t *testing.T) {
 		require.NoError(t, err)
 	}
 	require.Equal(t, 2, countStoredGroups())
+
+	_, err = etcd.Put(t.Context(), fmt.Sprintf("/veclog/dropped/%016x", absent.Id), "")
+	require.NoError(t, err)
+	require.Equal(t, 1, countStoredGroups(), "an archived tombstone deletes the replicas")
 }

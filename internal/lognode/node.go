@@ -98,7 +98,7 @@ func (n *logNode) serve(ctx context.Context) error {
 	n.host.Start(n.store, n.disk, limits, group.NewMetrics(n.runtime.Metrics))
 	registerGauges(n)
 	state := n.runtime.Catalog.GetState()
-	n.host.Catalog.Apply(state)
+	n.applyCatalog(state)
 	close(n.started)
 	n.registerHealthChecks()
 
@@ -133,9 +133,22 @@ func (n *logNode) followCatalog(state *metastore.CatalogState) {
 			return
 		}
 		state = n.runtime.Catalog.GetState()
-		if hasDropped := n.host.Catalog.Apply(state); hasDropped {
-			n.quarantines.replicas.Store(nil)
-		}
+		n.applyCatalog(state)
+	}
+}
+
+// tombstoneLookupTimeout bounds the delay of a catalog state. The next state repeats a failed lookup.
+const tombstoneLookupTimeout = 5 * time.Second
+
+func (n *logNode) applyCatalog(state *metastore.CatalogState) {
+	ctx, cancel := context.WithTimeout(n.ctx, tombstoneLookupTimeout)
+	defer cancel()
+	state, err := n.runtime.Meta.AddArchivedTombstones(ctx, state, n.host.Catalog.ListCollectionIDs())
+	if err != nil {
+		n.logger.Warn("could not read the archived tombstones", "error", err)
+	}
+	if hasDropped := n.host.Catalog.Apply(state); hasDropped {
+		n.quarantines.replicas.Store(nil)
 	}
 }
 

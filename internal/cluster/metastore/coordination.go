@@ -3,13 +3,14 @@ package metastore
 import (
 	"context"
 	"fmt"
+	"maps"
 
 	clientv3 "go.etcd.io/etcd/client/v3"
 
 	"github.com/gunnarsen-visual/veclog/internal/cluster/rpc/metapb"
 )
 
-// MaxTombstoneCount bounds the catalog. A node that is away for more drops than this keeps the data of the oldest.
+// MaxTombstoneCount bounds the catalog. Older tombstones are archived.
 const MaxTombstoneCount = 10_000
 
 // commitDecision applies a write that was decided from readState. It returns ErrConflict if a
@@ -49,11 +50,37 @@ func (s *Store) PutPlacement(ctx context.Context, readState *CatalogState, colle
 // CompleteDrop frees the name and deletes the placement of a collection in readState.PendingDrops.
 func (s *Store) CompleteDrop(ctx context.Context, readState *CatalogState, collection *metapb.Collection) error {
 	nameKey := collectionPrefix + collection.Name
-	deletions := []clientv3.Op{clientv3.OpDelete(nameKey), clientv3.OpDelete(formatCollectionKey(placementPrefix, collection.Id))}
+	writes := []clientv3.Op{clientv3.OpDelete(nameKey), clientv3.OpDelete(formatCollectionKey(placementPrefix, collection.Id))}
 	if len(readState.Dropped) > MaxTombstoneCount {
-		deletions = append(deletions, clientv3.OpDelete(formatCollectionKey(tombstonePrefix, readState.findOldestCompletedDrop())))
+		oldestID := readState.findOldestCompletedDrop()
+		writes = append(writes, clientv3.OpDelete(formatCollectionKey(tombstonePrefix, oldestID)), clientv3.OpPut(formatCollectionKey(archivedTombstonePrefix, oldestID), ""))
 	}
-	return s.commitDecision(ctx, readState, []clientv3.Cmp{requireNoWriteAfter(nameKey, readState.Revision)}, deletions...)
+	return s.commitDecision(ctx, readState, []clientv3.Cmp{requireNoWriteAfter(nameKey, readState.Revision)}, writes...)
+}
+
+// AddArchivedTombstones returns state, or a copy whose Dropped also holds those of collectionIDs that have an archived
+// tombstone. It makes one request for each ID that state does not know.
+func (s *Store) AddArchivedTombstones(ctx context.Context, state *CatalogState, collectionIDs []uint64) (*CatalogState, error) {
+	archived := map[uint64]bool{}
+	for _, id := range collectionIDs {
+		if state.Collections[id] != nil || state.Dropped[id] || state.Restores[id] != nil {
+			continue
+		}
+		response, err := s.etcd.commitTransaction(ctx, transaction{onSuccess: []clientv3.Op{clientv3.OpGet(formatCollectionKey(archivedTombstonePrefix, id))}})
+		if err != nil {
+			return state, err
+		}
+		if response.Responses[0].GetResponseRange().Count > 0 {
+			archived[id] = true
+		}
+	}
+	if len(archived) == 0 {
+		return state, nil
+	}
+	maps.Copy(archived, state.Dropped)
+	extended := *state
+	extended.Dropped = archived
+	return &extended, nil
 }
 
 // DeleteNode deletes the record of a drained node. It returns ErrConflict if the node has registered

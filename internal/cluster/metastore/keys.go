@@ -33,6 +33,8 @@ const (
 
 	manifestPrefix = "/veclog/manifests/"
 	fencePrefix    = "/veclog/fences/"
+	// archivedTombstonePrefix holds the tombstones that have left the catalog. No node lists or watches them.
+	archivedTombstonePrefix = "/veclog/dropped/"
 	// These are outside the catalog, because only gateways read them, and only during a call.
 	recordedPrefix      = "/veclog/recorded/"
 	restoreSourcePrefix = "/veclog/restored/"

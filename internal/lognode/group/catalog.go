@@ -101,6 +101,16 @@ func (t *Catalog) ListGroups() iter.Seq[*Group] {
 	}
 }
 
+// ListCollectionIDs returns the placed collections and those with stored replicas. It must not run concurrently with Apply.
+func (t *Catalog) ListCollectionIDs() []uint64 {
+	ids := slices.Collect(maps.Keys(t.view.Load().collections))
+	for id := range t.unopened {
+		ids = append(ids, id.Collection)
+	}
+	slices.Sort(ids)
+	return slices.Compact(ids)
+}
+
 // ListMissingReplicas returns the placements that assign this node a replica that it does not hold.
 func (t *Catalog) ListMissingReplicas() (missing []*metapb.GroupPlacement) {
 	for _, c := range t.view.Load().collections {
