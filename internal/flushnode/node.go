@@ -83,7 +83,7 @@ func Run(ctx context.Context, runtime *node.Runtime, config Config) error {
 	}
 	n := &flushNode{
 		config: config, runtime: runtime, log: logclient.New(runtime),
-		environment:       shardowner.Environment{Store: store, Committer: runtime.Meta, Faults: runtime.Faults, MaxOpenCount: maxOpenSegmentCount},
+		environment:       shardowner.Environment{Store: objectstore.LimitSpoolSpace(store), Committer: runtime.Meta, Faults: runtime.Faults, MaxOpenCount: maxOpenSegmentCount},
 		budget:            newMemoryBudget(int64(config.BufferLimit)),
 		encodingBytes:     semaphore.NewWeighted(maxEncodingBytes),
 		uploadPermits:     semaphore.NewWeighted(int64(config.UploadConcurrency)),

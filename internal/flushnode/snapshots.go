@@ -14,12 +14,11 @@ import (
 	"github.com/gunnarsen-visual/veclog/internal/flushnode/shardowner"
 	"github.com/gunnarsen-visual/veclog/internal/flushnode/snapshots"
 	"github.com/gunnarsen-visual/veclog/internal/format/record"
-	"github.com/gunnarsen-visual/veclog/internal/storage/objectstore"
 )
 
 func (n *flushNode) createSnapshotManager() {
 	n.snapshots = snapshots.NewManager(snapshots.Config{
-		NodeName: n.runtime.Name, Store: objectstore.LimitSpoolSpace(n.environment.Store), Metadata: metastore.SnapshotStore{Catalog: n.runtime.Catalog},
+		NodeName: n.runtime.Name, Store: n.environment.Store, Metadata: metastore.SnapshotStore{Catalog: n.runtime.Catalog},
 		SealCollection: n.sealCollection, FenceWrites: n.fenceWrites, RequestCleanup: n.requestCleanup, ReportFailure: n.reportFailure,
 	})
 	n.environment.Pins = n.snapshots

@@ -43,6 +43,7 @@ type s3Store struct {
 	options Options
 	// requiresMD5 is set once the bucket has accepted an upload only with Content-MD5, as one with Object Lock does.
 	requiresMD5 atomic.Bool
+	versioning  atomic.Pointer[versioningStatus]
 }
 
 func openS3(location *url.URL, options Options) (*s3Store, error) {
@@ -179,12 +180,6 @@ func (s *s3Store) listKeys(ctx context.Context, prefix string, recursive bool) (
 		keys = append(keys, object.Key)
 	}
 	return keys, err
-}
-
-func (s *s3Store) Delete(ctx context.Context, key string) error {
-	return s.client.sendRequest(ctx, 0, func(ctx context.Context, client *minio.Core) error {
-		return client.RemoveObject(ctx, s.bucket, s.root+key, minio.RemoveObjectOptions{})
-	})
 }
 
 func (s *s3Store) DeleteAll(ctx context.Context, prefix string) error {

@@ -11,9 +11,10 @@ import (
 
 const (
 	// An upload is large once it exceeds smallUploadSize. It can then reach maxUploadSize, the size of the largest segment.
-	smallUploadSize = 64 << 20
+	// Seals and small compaction jobs stay below it, so they never wait.
+	smallUploadSize = 160 << 20
 	maxUploadSize   = 4 << 30
-	// reservedSpoolSpace is left to the other users of the spool's disk: seals, compaction and the key cache.
+	// reservedSpoolSpace is left to the other users of the spool's disk: small uploads and the key cache.
 	reservedSpoolSpace = 10 << 30
 )
 

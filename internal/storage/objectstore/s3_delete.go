@@ -1,0 +1,63 @@
+package objectstore
+
+import (
+	"context"
+	"time"
+
+	"github.com/minio/minio-go/v7"
+)
+
+const versioningCacheDuration = time.Minute
+
+type versioningStatus struct {
+	isVersioned bool
+	readTime    time.Time
+}
+
+// Delete also removes the versions that a versioned bucket keeps, unless a policy or Object Lock protects them.
+// It removes them first, because no caller repeats the deletion of a key that is no longer listed.
+func (s *s3Store) Delete(ctx context.Context, key string) error {
+	isVersioned, err := s.isBucketVersioned(ctx)
+	if err != nil {
+		return err
+	}
+	if isVersioned {
+		if err := s.deleteVersions(ctx, key); err == nil || !isPermanentS3Error(err) {
+			return err
+		}
+	}
+	return s.client.sendRequest(ctx, 0, func(ctx context.Context, client *minio.Core) error {
+		return client.RemoveObject(ctx, s.bucket, s.root+key, minio.RemoveObjectOptions{})
+	})
+}
+
+// isBucketVersioned returns false if the server refuses the request.
+func (s *s3Store) isBucketVersioned(ctx context.Context) (isVersioned bool, err error) {
+	if cached := s.versioning.Load(); cached != nil && time.Since(cached.readTime) < versioningCacheDuration {
+		return cached.isVersioned, nil
+	}
+	if err := s.client.sendRequest(ctx, 0, func(ctx context.Context, client *minio.Core) error {
+		configuration, err := client.GetBucketVersioning(ctx, s.bucket)
+		isVersioned = configuration.Enabled() || configuration.Suspended()
+		return err
+	}); err != nil && !isPermanentS3Error(err) {
+		return false, err
+	}
+	s.versioning.Store(&versioningStatus{isVersioned, time.Now()})
+	return isVersioned, nil
+}
+
+func (s *s3Store) deleteVersions(ctx context.Context, key string) error {
+	return s.client.sendRequest(ctx, 0, func(ctx context.Context, client *minio.Core) error {
+		for object := range client.ListObjectsIter(ctx, s.bucket, minio.ListObjectsOptions{Prefix: s.root + key, Recursive: true, WithVersions: true}) {
+			err := object.Err
+			if err == nil && object.Key == s.root+key {
+				err = client.RemoveObject(ctx, s.bucket, object.Key, minio.RemoveObjectOptions{VersionID: object.VersionID})
+			}
+			if err != nil {
+				return err
+			}
+		}
+		return ctx.Err()
+	})
+}

@@ -1,0 +1,30 @@
+package objectstore
+
+import (
+	"testing"
+
+	"github.com/minio/minio-go/v7"
+	"github.com/stretchr/testify/require"
+
+	"github.com/gunnarsen-visual/veclog/internal/storage/objectstore/s3test"
+)
+
+func TestDeleteLeavesNoVersionInAVersionedBucket(t *testing.T) {
+	store, err := OpenWithOptions(s3test.CreateFakeBucket(t), Options{})
+	require.NoError(t, err)
+	backend := store.(*checkedStore).backend.(*s3Store)
+	client := backend.client.current.Load()
+	require.NoError(t, client.EnableVersioning(t.Context(), backend.bucket))
+	for _, key := range []string{"shard/a", "shard/ab", "dropped/a"} {
+		require.NoError(t, CreateFromBytes(t.Context(), store, key, []byte("row")))
+	}
+	require.NoError(t, store.Delete(t.Context(), "shard/a"))
+	require.NoError(t, store.Delete(t.Context(), "shard/absent"))
+	require.NoError(t, store.DeleteAll(t.Context(), "dropped/"))
+	var keys []string
+	for object := range client.ListObjectsIter(t.Context(), backend.bucket, minio.ListObjectsOptions{Recursive: true, WithVersions: true}) {
+		require.NoError(t, object.Err)
+		keys = append(keys, object.Key)
+	}
+	require.Equal(t, []string{backend.root + "shard/ab"}, keys)
+}
