@@ -86,6 +86,10 @@ type importer struct {
 	checkpoint        checkpointFile
 	checkpointSaves   rate.Sometimes
 	savesNoCheckpoint bool
+	// inferredColumns are the partition columns that had no declared or stored type.
+	inferredColumns []string
+	// keyChecker is set before the first batch, if the import must replace no row.
+	keyChecker *indexKeyChecker
 
 	// filling is nil or has at least one row.
 	filling *batch
@@ -133,7 +137,7 @@ func Import(ctx context.Context, target ImportTarget, collection client.Collecti
 	}
 	i.readRowCount = i.start.RowCount
 	if err = i.writeAllRows(ctx); err == nil {
-		return i.writtenRowCount, i.checkpoint.remove()
+		return i.writtenRowCount, errors.Join(i.checkpoint.remove(), i.checkInferredColumns(ctx))
 	}
 	if i.writtenRowCount > 0 {
 		i.saveCheckpoint()
@@ -142,24 +146,6 @@ func Import(ctx context.Context, target ImportTarget, collection client.Collecti
 		err = fmt.Errorf("%s: %w", dataset.Name, err)
 	}
 	return i.writtenRowCount, err
-}
-
-// findColumnType returns the declared type of an attribute, or else its type in a stored row, or else Any.
-func (i *importer) findColumnType(ctx context.Context, column string) (attributeschema.Type, error) {
-	if i.schema != nil {
-		// validateRow reports an undeclared column.
-		declaredType, _ := i.schema.GetType(column)
-		return declaredType, nil
-	}
-	for query := (client.ScanQuery{Filter: fmt.Sprintf("attributes[%q] != null", column), Limit: 1}); ; {
-		page, err := i.target.Scan(ctx, i.collection.Name, query, client.WithStrongConsistency(), client.WithExpectedID(i.collection.ID))
-		if len(page.Rows) > 0 {
-			return rowfile.GetScalarType(page.Rows[0].Attributes[column]), nil
-		}
-		if query.Cursor = page.NextCursor; query.Cursor == "" {
-			return attributeschema.Any, err
-		}
-	}
 }
 
 func (i *importer) writeAllRows(ctx context.Context) error {
@@ -218,11 +204,11 @@ func (i *importer) addRow(ctx context.Context, row rowfile.Row) error {
 	}
 	if row.HasIndexKey && i.readRowCount == i.skipRowCount+1 {
 		if !i.options.ReplacesRows {
-			checker := indexKeyChecker{
+			i.keyChecker = &indexKeyChecker{
 				target: i.target, collection: i.collection, vectorType: i.space.Type,
 				dataset: i.dataset, keyPrefix: i.options.KeyPrefix, skipRowCount: i.skipRowCount, start: i.start,
 			}
-			if err := checker.checkKeys(ctx); err != nil {
+			if err := i.keyChecker.checkKeys(ctx); err != nil {
 				return err
 			}
 		}
@@ -310,17 +296,28 @@ func (i *importer) insertRows(ctx context.Context, rows []client.Row) error {
 			i.options.ReportRetry(failure)
 		}
 	})
+	options := []client.WriteOption{observer, client.WithExpectedID(i.collection.ID)}
+	if i.keyChecker != nil {
+		// Another import may have taken a key since the check.
+		options = append(options, client.WithCondition("false"))
+	}
 	for {
-		_, err := i.target.Insert(ctx, i.collection.Name, rows, observer, client.WithExpectedID(i.collection.ID))
+		result, err := i.target.Insert(ctx, i.collection.Name, rows, options...)
+		if err == nil && len(result.SkippedKeys) > 0 {
+			return i.keyChecker.compareSkippedRows(ctx, rows, result)
+		}
 		failure, isClientError := errors.AsType[*client.Error](err)
 		if !isClientError || !errors.Is(err, client.ErrOverloaded) || len(failure.UnknownRows) > 0 {
 			return err
 		}
-		refusedRows := make([]client.Row, len(failure.RefusedRows))
-		for index, rowIndex := range failure.RefusedRows {
-			refusedRows[index] = rows[rowIndex]
+		// An error lists no skipped keys, so a conditional write is resent whole.
+		if i.keyChecker == nil {
+			refusedRows := make([]client.Row, len(failure.RefusedRows))
+			for index, rowIndex := range failure.RefusedRows {
+				refusedRows[index] = rows[rowIndex]
+			}
+			rows = refusedRows
 		}
-		rows = refusedRows
 		if err := waitForRetry(ctx, failure); err != nil {
 			return err
 		}

@@ -102,6 +102,21 @@ func (c indexKeyChecker) compareRows(ctx context.Context) error {
 	return cmp.Or(lookups.Wait(), readErr)
 }
 
+// compareSkippedRows fails if an insert of absent keys has skipped one of rows because of a different stored row.
+func (c indexKeyChecker) compareSkippedRows(ctx context.Context, rows []client.Row, result client.WriteResult) error {
+	c.position = result.Position
+	for chunk := range slices.Chunk(rows, c.getLookupRowCount()) {
+		rowsByKey := map[string]client.Row{}
+		for _, row := range chunk {
+			rowsByKey[row.Key] = row
+		}
+		if err := c.compareBatch(ctx, rowsByKey); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
 func (c indexKeyChecker) compareBatch(ctx context.Context, rowsByKey map[string]client.Row) error {
 	stored, err := c.target.Get(ctx, c.collection.Name, slices.Sorted(maps.Keys(rowsByKey)), client.WithPositions(c.position), client.WithExpectedID(c.collection.ID))
 	for _, row := range stored.Rows {

@@ -1,0 +1,59 @@
+package bulk
+
+import (
+	"context"
+	"fmt"
+
+	"github.com/gunnarsen-visual/veclog/client"
+	"github.com/gunnarsen-visual/veclog/internal/admin/rowfile"
+	"github.com/gunnarsen-visual/veclog/internal/format/attributeschema"
+)
+
+// typeFilterFormats select the rows in which an attribute is a string, a number and a boolean.
+var typeFilterFormats = []string{`%[1]s.startsWith("")`, `%[1]s < 0 || %[1]s >= 0`, `%[1]s in [true, false]`}
+
+// findColumnType returns the declared type of an attribute, or else its type in a stored row, or else Any.
+func (i *importer) findColumnType(ctx context.Context, column string) (attributeschema.Type, error) {
+	if i.schema != nil {
+		// validateRow reports an undeclared column.
+		declaredType, _ := i.schema.GetType(column)
+		return declaredType, nil
+	}
+	row, err := i.findRow(ctx, fmt.Sprintf("attributes[%q] != null", column))
+	if row == nil {
+		i.inferredColumns = append(i.inferredColumns, column)
+		return attributeschema.Any, err
+	}
+	return rowfile.GetScalarType(row.Attributes[column]), nil
+}
+
+// checkInferredColumns follows the writes, so of two concurrent imports with different types, the one that ends later fails.
+func (i *importer) checkInferredColumns(ctx context.Context) error {
+	for _, column := range i.inferredColumns {
+		storedTypes := map[attributeschema.Type]bool{}
+		for _, format := range typeFilterFormats {
+			if row, err := i.findRow(ctx, fmt.Sprintf(format, fmt.Sprintf("attributes[%q]", column))); err != nil {
+				return fmt.Errorf("all rows are written, but the type of partition column %.64q is not verified: %w", column, err)
+			} else if row != nil {
+				storedTypes[rowfile.GetScalarType(row.Attributes[column])] = true
+			}
+		}
+		if len(storedTypes) > 1 {
+			return fmt.Errorf("a concurrent writer gave partition column %.64q another type, so filters on it omit rows; repeat the imports one after another", column)
+		}
+	}
+	return nil
+}
+
+// findRow returns the first row that matches filter, or nil.
+func (i *importer) findRow(ctx context.Context, filter string) (*client.Row, error) {
+	for query := (client.ScanQuery{Filter: filter, Limit: 1}); ; {
+		page, err := i.target.Scan(ctx, i.collection.Name, query, client.WithStrongConsistency(), client.WithExpectedID(i.collection.ID))
+		if len(page.Rows) > 0 {
+			return &page.Rows[0], nil
+		}
+		if query.Cursor = page.NextCursor; query.Cursor == "" {
+			return nil, err
+		}
+	}
+}
