@@ -1,6 +1,7 @@
 package attributes
 
 import (
+	"bytes"
 	"fmt"
 	"maps"
 	"slices"
@@ -15,6 +16,23 @@ func HasDottedName(data []byte) bool {
 		}
 	}
 	return false
+}
+
+// selectDottedName returns the attribute of root whose name joins the longest start of path, and the rest of path.
+// It returns its arguments if there is none.
+func selectDottedName(root Value, path []string) (Value, []string) {
+	name := append(make([]byte, 0, 256), path[0]...)
+	value, remainder := root, path
+	for index := 1; index < len(path); index++ {
+		name = append(append(name, '.'), path[index]...)
+		if !bytes.Contains(root.payload, name) {
+			break
+		}
+		if field, exists := root.GetField(string(name)); exists {
+			value, remainder = field, path[index+1:]
+		}
+	}
+	return value, remainder
 }
 
 // NestDottedNames returns data with each top-level attribute such as "camera.make" moved to that path.

@@ -127,9 +127,13 @@ func (v Value) Fields() iter.Seq2[[]byte, Value] {
 	}
 }
 
-// Lookup returns the value at a path of names in data, such as "camera", "make". It does not allocate.
+// Lookup returns the value at a path of names in data, such as "camera", "make". It does not allocate. A top-level
+// attribute whose dotted name is the path, or else the longest start of it, takes precedence over the nested objects.
 func Lookup(data []byte, path ...string) (value Value, exists bool) {
 	value = GetRoot(data)
+	if len(path) > 1 {
+		value, path = selectDottedName(value, path)
+	}
 	for _, name := range path {
 		if value, exists = value.GetField(name); !exists {
 			return Value{}, false

@@ -28,13 +28,11 @@ const (
 func GetColumnName(path []string) string { return strings.Join(path, pathSeparator) }
 
 func lookupColumn(encodedAttributes []byte, columnName string) (value attributes.Value, exists bool) {
-	value = attributes.GetRoot(encodedAttributes)
+	path := make([]string, 0, 4)
 	for name := range strings.SplitSeq(columnName, pathSeparator) {
-		if value, exists = value.GetField(name); !exists {
-			break
-		}
+		path = append(path, name)
 	}
-	return value, exists
+	return attributes.Lookup(encodedAttributes, path...)
 }
 
 // SelectTerms returns the selector of the rows whose value in the column name is in set.

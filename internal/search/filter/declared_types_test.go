@@ -181,3 +181,23 @@ func TestDottedNameFindsBothStoredForms(t *testing.T) {
 		}
 	}
 }
+
+func TestPathFindsADottedName(t *testing.T) {
+	type object = map[string]any
+	for expression, isMatch := range map[string]bool{
+		`attributes.a.b.c == "x"`: true, `attributes["a"].b.c != "x"`: false, `has(attributes.a.b.c)`: true, `attributes.a.b.d != null`: false,
+	} {
+		// The second form runs in the interpreter.
+		for _, form := range []string{expression, "[" + expression + "][0]"} {
+			compiled, err := Compile(form)
+			require.NoError(t, err)
+			for _, values := range []object{{"a.b.c": "x"}, {"a.b": object{"c": "x"}}, {"a.b.c": "x", "a": object{"b": object{"c": "replaced"}}}} {
+				row, err := attributes.EncodeMap(values)
+				require.NoError(t, err)
+				actual, err := compiled.Match(nil, row)
+				require.NoError(t, err)
+				require.Equal(t, isMatch, actual, "%s on %v", form, values)
+			}
+		}
+	}
+}

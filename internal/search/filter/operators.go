@@ -2,6 +2,8 @@ package filter
 
 import (
 	"math"
+	"slices"
+	"strings"
 	"time"
 
 	"cel.dev/cel-go/common/ast"
@@ -164,6 +166,24 @@ func hasPath(value, path ref.Val) ref.Val {
 		}
 		return !exists || value == types.NullValue
 	}))
+}
+
+// nestPath returns root, or the value of its longest dotted name that starts path, inside one object for each part of the name.
+func nestPath(root, path ref.Val) ref.Val {
+	object, isObject := root.(traits.Mapper)
+	var names []string
+	for iterator := path.(traits.Lister).Iterator(); iterator.HasNext() == types.True; {
+		names = append(names, string(iterator.Next().(types.String)))
+	}
+	for ; isObject && len(names) > 1; names = names[:len(names)-1] {
+		if value, exists := object.Find(types.String(strings.Join(names, "."))); exists {
+			for _, name := range slices.Backward(names) {
+				value = types.NewMap(types.DefaultTypeAdapter, map[string]ref.Val{name: value})
+			}
+			return value
+		}
+	}
+	return root
 }
 
 // applyArithmetic returns a double if an operand is an exact integer. Including the remainders keeps the

@@ -24,6 +24,8 @@ var getEnvironment = sync.OnceValues(func() (*cel.Env, error) {
 		cel.Variable(keyVariable, cel.StringType),
 		cel.Function(hasPathFunction, cel.Overload(hasPathFunction, []*cel.Type{cel.DynType, cel.ListType(cel.StringType)}, cel.BoolType,
 			cel.BinaryBinding(hasPath))),
+		cel.Function(nestPathFunction, cel.Overload(nestPathFunction, []*cel.Type{cel.DynType, cel.ListType(cel.StringType)}, cel.DynType,
+			cel.BinaryBinding(nestPath))),
 		cel.Function(chargeFunction, cel.Overload(chargeFunction, []*cel.Type{cel.BoolType, cel.UintType}, cel.BoolType,
 			cel.BinaryBinding(func(value, _ ref.Val) ref.Val { return value }))),
 		cel.CrossTypeNumericComparisons(true),
@@ -111,7 +113,7 @@ func isIntegerArithmeticOnAttribute(expression ast.NavigableExpr) bool {
 
 func isStoredOrNewAttribute(expression ast.NavigableExpr) bool {
 	root, path := splitPath(expression)
-	return path != nil && (root.AsIdent() == attributesVariable || root.AsIdent() == newVariable)
+	return path != nil && (root.AsIdent() == attributesVariable || root.AsIdent() == newVariable || root.AsCall().FunctionName() == nestPathFunction)
 }
 
 func (p *program) evaluate(key, encodedAttributes, newAttributes []byte) (bool, error) {

@@ -13,6 +13,8 @@ import (
 // An expression cannot contain these function names.
 const (
 	hasPathFunction = "@has_path"
+	// nestPathFunction is nestPath.
+	nestPathFunction = "@nest_path"
 	// chargeFunction returns its first argument, and costs its second.
 	chargeFunction = "@charge"
 )
@@ -32,6 +34,7 @@ type treeRewriter struct {
 func rewriteTree(tree *ast.AST) (constantSets map[int64]*constantSet, err error) {
 	r := treeRewriter{ExprFactory: ast.NewExprFactory(), lastID: ast.MaxID(tree), constantSets: map[int64]*constantSet{}}
 	ast.PostOrderVisit(tree.Expr(), ast.NewExprVisitor(r.rewriteNode))
+	ast.PreOrderVisit(tree.Expr(), ast.NewExprVisitor(r.rewritePath))
 	return r.constantSets, r.err
 }
 
@@ -78,13 +81,27 @@ func (r *treeRewriter) chargeForLiterals(loop ast.ComprehensionExpr) {
 	}
 }
 
-// buildPresenceTest makes a path absent if its parent is. In standard CEL, that is an error.
-func (r *treeRewriter) buildPresenceTest(root ast.Expr, path []string, isNegated bool) ast.Expr {
+func (r *treeRewriter) rewritePath(expression ast.Expr) { r.wrapPathRoot(splitPath(expression)) }
+
+// wrapPathRoot makes a path into the attributes also find a dotted name, as attributes.Lookup does.
+func (r *treeRewriter) wrapPathRoot(root ast.Expr, path []string) {
+	if name := root.AsIdent(); len(path) > 1 && (name == attributesVariable || name == newVariable) {
+		root.SetKindCase(r.NewCall(root.ID(), nestPathFunction, r.NewIdent(r.allocateID(), name), r.buildNameList(path)))
+	}
+}
+
+func (r *treeRewriter) buildNameList(path []string) ast.Expr {
 	names := make([]ast.Expr, len(path))
 	for index, name := range path {
 		names[index] = r.NewLiteral(r.allocateID(), types.String(name))
 	}
-	test := r.NewCall(r.allocateID(), hasPathFunction, root, r.NewList(r.allocateID(), names, nil))
+	return r.NewList(r.allocateID(), names, nil)
+}
+
+// buildPresenceTest makes a path absent if its parent is. In standard CEL, that is an error.
+func (r *treeRewriter) buildPresenceTest(root ast.Expr, path []string, isNegated bool) ast.Expr {
+	r.wrapPathRoot(root, path)
+	test := r.NewCall(r.allocateID(), hasPathFunction, root, r.buildNameList(path))
 	if isNegated {
 		return r.NewCall(r.allocateID(), operators.LogicalNot, test)
 	}
