@@ -1,6 +1,7 @@
 package test
 
 import (
+	"context"
 	"fmt"
 	"io"
 	"net/http"
@@ -9,6 +10,7 @@ import (
 	"strings"
 	"sync/atomic"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sync/errgroup"
@@ -92,7 +94,7 @@ func TestAliasSwitchesUnderLoad(t *testing.T) {
 
 func TestGatewayWithoutMetaNodesDoesNotServeAnEarlierTarget(t *testing.T) {
 	t.Parallel()
-	// Either the log nodes or the switching gateway can announce the switch.
+	// The lease on the aliases ends if the log nodes know of the switch, and also if they are unreachable.
 	for _, unreachable := range []string{"gateway-0", "log"} {
 		t.Run("without "+unreachable, func(t *testing.T) { checkPartitionedGatewayRefusesAlias(t, unreachable) })
 	}
@@ -120,6 +122,29 @@ func checkPartitionedGatewayRefusesAlias(t *testing.T, unreachable string) {
 		require.Empty(t, getRows(t, partitioned, "v1", "new"))
 	}
 	c.ClearFaults()
+	require.Len(t, getRows(t, partitioned, "live", "new"), 1)
+}
+
+func TestAliasSwitchFailsWhileAPartitionServesTheEarlierTarget(t *testing.T) {
+	t.Parallel()
+	c := harness.StartCluster(t, devcluster.Config{MetaNodeCount: 1, GatewayCount: 2})
+	connected, partitioned := c.NewClient(client.Config{Addresses: c.GetGRPCAddresses()[:1]}), c.NewClient(client.Config{Addresses: c.GetGRPCAddresses()[1:]})
+	createSmallCollection(t, connected, "v1", 1)
+	createSmallCollection(t, connected, "v2", 1)
+	insertRows(t, connected, "v2", client.Row{Key: "new", Vector: []float32{1}})
+	setAlias(t, connected, "live", "v1")
+	c.PartitionNodes("gateway-1", "gateway-0")
+	for _, node := range []string{"gateway-1", "log-0", "log-1", "log-2"} {
+		c.PartitionNodes(node, "meta")
+	}
+	ctx, cancel := context.WithTimeout(t.Context(), 7*time.Second)
+	defer cancel()
+	_, err := connected.SetAlias(ctx, "live", "v2")
+	require.Error(t, err)
+	require.Empty(t, getRows(t, partitioned, "live", "new"), "the partition keeps serving")
+
+	c.ClearFaults()
+	setAlias(t, connected, "live", "v2")
 	require.Len(t, getRows(t, partitioned, "live", "new"), 1)
 }
 

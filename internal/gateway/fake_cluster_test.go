@@ -342,7 +342,7 @@ func newRestartedService(fake *fakeCluster, maxInFlightBytes int64, strongReadDe
 	factory := promauto.With(prometheus.NewRegistry())
 	cluster := &backend.Cluster{
 		Catalog: fake, Store: fake, Log: fake, Logger: slog.New(slog.DiscardHandler),
-		Collections: backend.NewCollectionCache(fake, func() int64 { return 0 }), Metrics: backend.NewMetrics(prometheus.NewRegistry(), fake),
+		Collections: backend.NewCollectionCache(fake, nil), Metrics: backend.NewMetrics(prometheus.NewRegistry(), fake),
 		Connect: func(nodeName string) (grpc.ClientConnInterface, error) {
 			return fakeConnection{cluster: fake, nodeName: nodeName}, nil
 		},

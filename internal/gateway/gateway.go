@@ -99,7 +99,7 @@ func Run(ctx context.Context, runtime *node.Runtime, config Config) error {
 	var searchStreams searchstream.Pool
 	cluster := &backend.Cluster{
 		NodeName: runtime.Name, Catalog: runtime.Catalog, Store: runtime.Meta, Log: log, Logger: runtime.Logger,
-		Collections: backend.NewCollectionCache(runtime.Catalog, log.GetAliasesRevision), Metrics: backend.NewMetrics(runtime.Registry, runtime.Catalog),
+		Collections: backend.NewCollectionCache(runtime.Catalog, backend.NewAliasesRevisionReader(runtime.Connect)), Metrics: backend.NewMetrics(runtime.Registry, runtime.Catalog),
 		SnapshotStore: metastore.SnapshotStore{Catalog: runtime.Catalog}, DropRetention: config.DropRetention,
 		RecallMeter: recallmeter.New(runtime.Catalog, config.RecallCPUShare, runtime.Metrics),
 		Connect: func(nodeName string) (grpc.ClientConnInterface, error) {
@@ -120,7 +120,7 @@ func Run(ctx context.Context, runtime *node.Runtime, config Config) error {
 		return err
 	}
 	go cluster.RecallMeter.Run(ctx, api.RecallSearcher)
-	go cluster.Collections.DetectPauses(ctx)
+	go cluster.Collections.RenewAliasLease(ctx)
 	go monitorIsolation(ctx, cluster, servers.health)
 	runtime.Logger.Info("serving the public API", "grpc_address", grpcListener.Addr(), "http_address", httpListener.Addr())
 	defer context.AfterFunc(ctx, func() { runtime.SetReady(false) })()

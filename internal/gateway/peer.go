@@ -20,7 +20,8 @@ type peerService struct {
 }
 
 func (p *peerService) SyncCatalog(ctx context.Context, _ *gatewaypb.SyncCatalogRequest) (*gatewaypb.SyncCatalogResponse, error) {
-	return &gatewaypb.SyncCatalogResponse{}, p.collections.RefreshCatalog(ctx)
+	_, err := p.collections.SyncCatalog(ctx)
+	return &gatewaypb.SyncCatalogResponse{}, err
 }
 
 func (p *peerService) GetCounters(context.Context, *gatewaypb.GetCountersRequest) (*veclogv1.GatewayCounters, error) {

@@ -120,16 +120,13 @@ func (s *logServer) WatchLeaders(_ *logpb.WatchLeadersRequest, call logpb.Log_Wa
 	wakeup := watchers.Register()
 	defer watchers.Unregister(wakeup)
 	announcements := group.ListLeaderships(&s.node.host.Catalog)
-	for sentRevision := int64(-1); ; {
-		state := s.node.runtime.Catalog.GetState()
-		if len(announcements) > 0 || state.AliasesRevision != sentRevision {
-			if err := call.Send(&logpb.WatchLeadersResponse{Leaderships: announcements, AliasesRevision: state.AliasesRevision}); err != nil {
+	for {
+		if len(announcements) > 0 {
+			if err := call.Send(&logpb.WatchLeadersResponse{Leaderships: announcements}); err != nil {
 				return err
 			}
 		}
-		announcements, sentRevision = nil, state.AliasesRevision
 		select {
-		case <-state.Changed():
 		case <-wakeup:
 			announcements = watchers.TakeAnnouncements(wakeup)
 		case <-call.Context().Done():

@@ -54,7 +54,6 @@ type Client struct {
 	// links has the *link of each registered log node as a key.
 	links            sync.Map
 	relayedLinkCount atomic.Int64
-	aliasesRevision  atomic.Uint64
 
 	leaders       leaderTable
 	retries       retryQueue

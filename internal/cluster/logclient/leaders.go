@@ -5,7 +5,6 @@ import (
 	"maps"
 	"sync"
 
-	"github.com/gunnarsen-visual/veclog/internal/base/parallel"
 	"github.com/gunnarsen-visual/veclog/internal/base/shard"
 	"github.com/gunnarsen-visual/veclog/internal/cluster/rpc/logpb"
 	"github.com/gunnarsen-visual/veclog/internal/cluster/rpc/metapb"
@@ -95,12 +94,8 @@ func (p *peer) watchLeaders(ctx context.Context, log logpb.LogClient) error {
 			return err
 		}
 		p.client.leaders.recordLeaderships(p, response.Leaderships)
-		parallel.StoreMaximum(&p.client.aliasesRevision, uint64(response.AliasesRevision))
 	}
 }
-
-// GetAliasesRevision returns the highest metastore.CatalogState.AliasesRevision that a log node has announced.
-func (c *Client) GetAliasesRevision() int64 { return int64(c.aliasesRevision.Load()) }
 
 // GetLeader returns the name of the last announced leader of a shard, or "" if there is none.
 func (c *Client) GetLeader(collection *metapb.Collection, shardIndex uint32) string {

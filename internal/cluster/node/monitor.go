@@ -45,3 +45,8 @@ func readAnonymousMemory() uint64 {
 	}
 	return status.RssAnon
 }
+
+// GetAliasesRevision implements nodepb.MonitorServer.
+func (s *monitorService) GetAliasesRevision(context.Context, *nodepb.GetAliasesRevisionRequest) (*nodepb.GetAliasesRevisionResponse, error) {
+	return &nodepb.GetAliasesRevisionResponse{Revision: s.runtime.Catalog.GetState().AliasesRevision}, nil
+}

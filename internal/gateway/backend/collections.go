@@ -78,17 +78,14 @@ func (c *Collection) AdvanceServedPosition(shardIndex uint32, position uint64) {
 type CollectionCache struct {
 	catalog Catalog
 	byID    sync.Map // uint64 to *Collection
-	// pendingRefreshCount is positive while the catalog is read after a peer's notification or a pause.
-	pendingRefreshCount atomic.Int64
-	// lastRunTime is nil before DetectPauses.
-	lastRunTime          atomic.Pointer[time.Time]
-	getAnnouncedRevision func() int64
+	// aliasLeaseStart is nil before the first lease.
+	aliasLeaseStart     atomic.Pointer[time.Time]
+	readAliasesRevision ReadAliasesRevision
 }
 
-// NewCollectionCache returns an empty cache of the collections in catalog. getAnnouncedRevision returns the revision of
-// the last change of the aliases that other nodes know.
-func NewCollectionCache(catalog Catalog, getAnnouncedRevision func() int64) *CollectionCache {
-	return &CollectionCache{catalog: catalog, getAnnouncedRevision: getAnnouncedRevision}
+// NewCollectionCache returns an empty cache of the collections in catalog.
+func NewCollectionCache(catalog Catalog, readAliasesRevision ReadAliasesRevision) *CollectionCache {
+	return &CollectionCache{catalog: catalog, readAliasesRevision: readAliasesRevision}
 }
 
 // FindCached returns nil if the local catalog does not have name, or if that is an alias whose target may be outdated.
@@ -96,7 +93,7 @@ func (c *CollectionCache) FindCached(name string) *Collection {
 	if schema := c.catalog.GetState().CollectionsByName[name]; schema != nil {
 		return c.GetState(schema)
 	}
-	if c.mayLackAliasChange() {
+	if !c.hasAliasLease() {
 		return nil
 	}
 	// This state is at least as recent as the one that the check has passed.

@@ -62,9 +62,17 @@ func (a *administrator) deleteAlias(ctx context.Context, request *veclogv1.Delet
 	return &veclogv1.DeleteAliasResponse{}, a.publishAliases(ctx)
 }
 
-// publishAliases returns once no reachable gateway, and no client of one, starts a call with an earlier target.
+// publishAliases returns once no gateway, and no client of one, starts a call with an earlier target.
 func (a *administrator) publishAliases(ctx context.Context) error {
-	a.syncGateways(ctx, a.Collections.GetLatestCatalogState(ctx))
+	state, err := a.Collections.SyncCatalog(ctx)
+	if err != nil {
+		return err
+	}
+	if !a.syncGateways(ctx, state) {
+		if err := a.Collections.WaitForAliasLeases(ctx, state.AliasesRevision); err != nil {
+			return fmt.Errorf("the alias is stored, but an unreachable gateway may still use its earlier target: %w", err)
+		}
+	}
 	return wait.Sleep(ctx, limits.AliasCacheDuration)
 }
 

@@ -3,6 +3,7 @@ package service
 import (
 	"context"
 	"errors"
+	"time"
 
 	"golang.org/x/sync/errgroup"
 
@@ -59,6 +60,9 @@ func (a *administrator) dropCollection(ctx context.Context, request *veclogv1.Dr
 	return &veclogv1.DropCollectionResponse{}, nil
 }
 
+// notificationTimeout is the time for which a change of the catalog waits for a gateway without a liveness lease.
+const notificationTimeout = 500 * time.Millisecond
+
 // syncGateways makes every gateway read the catalog, and reports whether all have. An unreachable gateway learns of a drop
 // from its watch, or from the log and query nodes, which stop serving the collection ID.
 func (a *administrator) syncGateways(ctx context.Context, state *metastore.CatalogState) (areAllSynced bool) {
@@ -70,7 +74,7 @@ func (a *administrator) syncGateways(ctx context.Context, state *metastore.Catal
 		calls.Go(func() error {
 			timeout := backend.CatalogSyncTimeout
 			if !state.LiveNodes[name] {
-				timeout = backend.NotificationTimeout
+				timeout = notificationTimeout
 			}
 			ctx, cancel := context.WithTimeout(ctx, timeout)
 			defer cancel()

@@ -211,13 +211,10 @@ func (x *Leadership) GetLateFollowers() []string {
 }
 
 type WatchLeadersResponse struct {
-	state       protoimpl.MessageState `protogen:"open.v1"`
-	Leaderships []*Leadership          `protobuf:"bytes,1,rep,name=leaderships,proto3" json:"leaderships,omitempty"`
-	// The revision of the last change of the aliases that the node knows, for a gateway that is cut off from the meta nodes.
-	// A node of feature version 2 sends 0.
-	AliasesRevision int64 `protobuf:"varint,20,opt,name=aliases_revision,json=aliasesRevision,proto3" json:"aliases_revision,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Leaderships   []*Leadership          `protobuf:"bytes,1,rep,name=leaderships,proto3" json:"leaderships,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *WatchLeadersResponse) Reset() {
@@ -255,13 +252,6 @@ func (x *WatchLeadersResponse) GetLeaderships() []*Leadership {
 		return x.Leaderships
 	}
 	return nil
-}
-
-func (x *WatchLeadersResponse) GetAliasesRevision() int64 {
-	if x != nil {
-		return x.AliasesRevision
-	}
-	return 0
 }
 
 type AppendRequest struct {
@@ -1147,10 +1137,9 @@ const file_internal_cluster_rpc_logpb_log_proto_rawDesc = "" +
 	"\x05group\x18\x02 \x01(\rR\x05group\x12\x12\n" +
 	"\x04term\x18\x03 \x01(\x04R\x04term\x12*\n" +
 	"\x11in_sync_followers\x18\x04 \x03(\tR\x0finSyncFollowers\x12%\n" +
-	"\x0elate_followers\x18\x05 \x03(\tR\rlateFollowers\"{\n" +
+	"\x0elate_followers\x18\x05 \x03(\tR\rlateFollowers\"P\n" +
 	"\x14WatchLeadersResponse\x128\n" +
-	"\vleaderships\x18\x01 \x03(\v2\x16.veclog.log.LeadershipR\vleaderships\x12)\n" +
-	"\x10aliases_revision\x18\x14 \x01(\x03R\x0faliasesRevision\"\x8c\x01\n" +
+	"\vleaderships\x18\x01 \x03(\v2\x16.veclog.log.LeadershipR\vleaderships\"\x8c\x01\n" +
 	"\rAppendRequest\x12#\n" +
 	"\rcollection_id\x18\x01 \x01(\x06R\fcollectionId\x12$\n" +
 	"\x0efirst_write_id\x18\x02 \x01(\x04R\ffirstWriteId\x12\x16\n" +

@@ -71,7 +71,6 @@ func (m *WatchLeadersResponse) CloneVT() *WatchLeadersResponse {
 		return (*WatchLeadersResponse)(nil)
 	}
 	r := new(WatchLeadersResponse)
-	r.AliasesRevision = m.AliasesRevision
 	if rhs := m.Leaderships; rhs != nil {
 		tmpContainer := make([]*Leadership, len(rhs))
 		for k, v := range rhs {
@@ -540,9 +539,6 @@ func (this *WatchLeadersResponse) EqualVT(that *WatchLeadersResponse) bool {
 				return false
 			}
 		}
-	}
-	if this.AliasesRevision != that.AliasesRevision {
-		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
@@ -1210,13 +1206,6 @@ func (m *WatchLeadersResponse) MarshalToSizedBufferVT(dAtA []byte) (int, error) 
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
-	}
-	if m.AliasesRevision != 0 {
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.AliasesRevision))
-		i--
-		dAtA[i] = 0x1
-		i--
-		dAtA[i] = 0xa0
 	}
 	if len(m.Leaderships) > 0 {
 		for iNdEx := len(m.Leaderships) - 1; iNdEx >= 0; iNdEx-- {
@@ -2250,9 +2239,6 @@ func (m *WatchLeadersResponse) SizeVT() (n int) {
 			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
 	}
-	if m.AliasesRevision != 0 {
-		n += 2 + protohelpers.SizeOfVarint(uint64(m.AliasesRevision))
-	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -2889,25 +2875,6 @@ func (m *WatchLeadersResponse) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
-		case 20:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field AliasesRevision", wireType)
-			}
-			m.AliasesRevision = 0
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				m.AliasesRevision |= int64(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -5758,25 +5725,6 @@ func (m *WatchLeadersResponse) UnmarshalVTUnsafe(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
-		case 20:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field AliasesRevision", wireType)
-			}
-			m.AliasesRevision = 0
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				m.AliasesRevision |= int64(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

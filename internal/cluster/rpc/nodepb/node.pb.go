@@ -21,6 +21,87 @@ const (
 	_ = protoimpl.EnforceVersion(protoimpl.MaxVersion - 20)
 )
 
+type GetAliasesRevisionRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *GetAliasesRevisionRequest) Reset() {
+	*x = GetAliasesRevisionRequest{}
+	mi := &file_internal_cluster_rpc_nodepb_node_proto_msgTypes[0]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *GetAliasesRevisionRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*GetAliasesRevisionRequest) ProtoMessage() {}
+
+func (x *GetAliasesRevisionRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_cluster_rpc_nodepb_node_proto_msgTypes[0]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use GetAliasesRevisionRequest.ProtoReflect.Descriptor instead.
+func (*GetAliasesRevisionRequest) Descriptor() ([]byte, []int) {
+	return file_internal_cluster_rpc_nodepb_node_proto_rawDescGZIP(), []int{0}
+}
+
+type GetAliasesRevisionResponse struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The revision of the last change of the aliases that the node knows.
+	Revision      int64 `protobuf:"varint,1,opt,name=revision,proto3" json:"revision,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *GetAliasesRevisionResponse) Reset() {
+	*x = GetAliasesRevisionResponse{}
+	mi := &file_internal_cluster_rpc_nodepb_node_proto_msgTypes[1]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *GetAliasesRevisionResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*GetAliasesRevisionResponse) ProtoMessage() {}
+
+func (x *GetAliasesRevisionResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_cluster_rpc_nodepb_node_proto_msgTypes[1]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use GetAliasesRevisionResponse.ProtoReflect.Descriptor instead.
+func (*GetAliasesRevisionResponse) Descriptor() ([]byte, []int) {
+	return file_internal_cluster_rpc_nodepb_node_proto_rawDescGZIP(), []int{1}
+}
+
+func (x *GetAliasesRevisionResponse) GetRevision() int64 {
+	if x != nil {
+		return x.Revision
+	}
+	return 0
+}
+
 type GetMetricsRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	FamilyNames   []string               `protobuf:"bytes,1,rep,name=family_names,json=familyNames,proto3" json:"family_names,omitempty"`
@@ -30,7 +111,7 @@ type GetMetricsRequest struct {
 
 func (x *GetMetricsRequest) Reset() {
 	*x = GetMetricsRequest{}
-	mi := &file_internal_cluster_rpc_nodepb_node_proto_msgTypes[0]
+	mi := &file_internal_cluster_rpc_nodepb_node_proto_msgTypes[2]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -42,7 +123,7 @@ func (x *GetMetricsRequest) String() string {
 func (*GetMetricsRequest) ProtoMessage() {}
 
 func (x *GetMetricsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_rpc_nodepb_node_proto_msgTypes[0]
+	mi := &file_internal_cluster_rpc_nodepb_node_proto_msgTypes[2]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -55,7 +136,7 @@ func (x *GetMetricsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetMetricsRequest.ProtoReflect.Descriptor instead.
 func (*GetMetricsRequest) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_rpc_nodepb_node_proto_rawDescGZIP(), []int{0}
+	return file_internal_cluster_rpc_nodepb_node_proto_rawDescGZIP(), []int{2}
 }
 
 func (x *GetMetricsRequest) GetFamilyNames() []string {
@@ -77,7 +158,7 @@ type GetMetricsResponse struct {
 
 func (x *GetMetricsResponse) Reset() {
 	*x = GetMetricsResponse{}
-	mi := &file_internal_cluster_rpc_nodepb_node_proto_msgTypes[1]
+	mi := &file_internal_cluster_rpc_nodepb_node_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -89,7 +170,7 @@ func (x *GetMetricsResponse) String() string {
 func (*GetMetricsResponse) ProtoMessage() {}
 
 func (x *GetMetricsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_rpc_nodepb_node_proto_msgTypes[1]
+	mi := &file_internal_cluster_rpc_nodepb_node_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -102,7 +183,7 @@ func (x *GetMetricsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetMetricsResponse.ProtoReflect.Descriptor instead.
 func (*GetMetricsResponse) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_rpc_nodepb_node_proto_rawDescGZIP(), []int{1}
+	return file_internal_cluster_rpc_nodepb_node_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *GetMetricsResponse) GetFamilies() [][]byte {
@@ -127,7 +208,7 @@ type GetHealthRequest struct {
 
 func (x *GetHealthRequest) Reset() {
 	*x = GetHealthRequest{}
-	mi := &file_internal_cluster_rpc_nodepb_node_proto_msgTypes[2]
+	mi := &file_internal_cluster_rpc_nodepb_node_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -139,7 +220,7 @@ func (x *GetHealthRequest) String() string {
 func (*GetHealthRequest) ProtoMessage() {}
 
 func (x *GetHealthRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_rpc_nodepb_node_proto_msgTypes[2]
+	mi := &file_internal_cluster_rpc_nodepb_node_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -152,7 +233,7 @@ func (x *GetHealthRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetHealthRequest.ProtoReflect.Descriptor instead.
 func (*GetHealthRequest) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_rpc_nodepb_node_proto_rawDescGZIP(), []int{2}
+	return file_internal_cluster_rpc_nodepb_node_proto_rawDescGZIP(), []int{4}
 }
 
 // NodeHealth is what a node observes. The zero value reports nothing wrong.
@@ -183,7 +264,7 @@ type NodeHealth struct {
 
 func (x *NodeHealth) Reset() {
 	*x = NodeHealth{}
-	mi := &file_internal_cluster_rpc_nodepb_node_proto_msgTypes[3]
+	mi := &file_internal_cluster_rpc_nodepb_node_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -195,7 +276,7 @@ func (x *NodeHealth) String() string {
 func (*NodeHealth) ProtoMessage() {}
 
 func (x *NodeHealth) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_rpc_nodepb_node_proto_msgTypes[3]
+	mi := &file_internal_cluster_rpc_nodepb_node_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -208,7 +289,7 @@ func (x *NodeHealth) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NodeHealth.ProtoReflect.Descriptor instead.
 func (*NodeHealth) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_rpc_nodepb_node_proto_rawDescGZIP(), []int{3}
+	return file_internal_cluster_rpc_nodepb_node_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *NodeHealth) GetIsUnready() bool {
@@ -291,7 +372,7 @@ type ShardID struct {
 
 func (x *ShardID) Reset() {
 	*x = ShardID{}
-	mi := &file_internal_cluster_rpc_nodepb_node_proto_msgTypes[4]
+	mi := &file_internal_cluster_rpc_nodepb_node_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -303,7 +384,7 @@ func (x *ShardID) String() string {
 func (*ShardID) ProtoMessage() {}
 
 func (x *ShardID) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_rpc_nodepb_node_proto_msgTypes[4]
+	mi := &file_internal_cluster_rpc_nodepb_node_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -316,7 +397,7 @@ func (x *ShardID) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ShardID.ProtoReflect.Descriptor instead.
 func (*ShardID) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_rpc_nodepb_node_proto_rawDescGZIP(), []int{4}
+	return file_internal_cluster_rpc_nodepb_node_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *ShardID) GetCollectionId() uint64 {
@@ -344,7 +425,7 @@ type ProbeResult struct {
 
 func (x *ProbeResult) Reset() {
 	*x = ProbeResult{}
-	mi := &file_internal_cluster_rpc_nodepb_node_proto_msgTypes[5]
+	mi := &file_internal_cluster_rpc_nodepb_node_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -356,7 +437,7 @@ func (x *ProbeResult) String() string {
 func (*ProbeResult) ProtoMessage() {}
 
 func (x *ProbeResult) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_rpc_nodepb_node_proto_msgTypes[5]
+	mi := &file_internal_cluster_rpc_nodepb_node_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -369,7 +450,7 @@ func (x *ProbeResult) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ProbeResult.ProtoReflect.Descriptor instead.
 func (*ProbeResult) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_rpc_nodepb_node_proto_rawDescGZIP(), []int{5}
+	return file_internal_cluster_rpc_nodepb_node_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *ProbeResult) GetDurationNs() int64 {
@@ -399,7 +480,7 @@ type Outcomes struct {
 
 func (x *Outcomes) Reset() {
 	*x = Outcomes{}
-	mi := &file_internal_cluster_rpc_nodepb_node_proto_msgTypes[6]
+	mi := &file_internal_cluster_rpc_nodepb_node_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -411,7 +492,7 @@ func (x *Outcomes) String() string {
 func (*Outcomes) ProtoMessage() {}
 
 func (x *Outcomes) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_rpc_nodepb_node_proto_msgTypes[6]
+	mi := &file_internal_cluster_rpc_nodepb_node_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -424,7 +505,7 @@ func (x *Outcomes) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Outcomes.ProtoReflect.Descriptor instead.
 func (*Outcomes) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_rpc_nodepb_node_proto_rawDescGZIP(), []int{6}
+	return file_internal_cluster_rpc_nodepb_node_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *Outcomes) GetOperation() string {
@@ -467,7 +548,7 @@ type LogGroupHealth struct {
 
 func (x *LogGroupHealth) Reset() {
 	*x = LogGroupHealth{}
-	mi := &file_internal_cluster_rpc_nodepb_node_proto_msgTypes[7]
+	mi := &file_internal_cluster_rpc_nodepb_node_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -479,7 +560,7 @@ func (x *LogGroupHealth) String() string {
 func (*LogGroupHealth) ProtoMessage() {}
 
 func (x *LogGroupHealth) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_rpc_nodepb_node_proto_msgTypes[7]
+	mi := &file_internal_cluster_rpc_nodepb_node_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -492,7 +573,7 @@ func (x *LogGroupHealth) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LogGroupHealth.ProtoReflect.Descriptor instead.
 func (*LogGroupHealth) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_rpc_nodepb_node_proto_rawDescGZIP(), []int{7}
+	return file_internal_cluster_rpc_nodepb_node_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *LogGroupHealth) GetCollectionId() uint64 {
@@ -530,7 +611,7 @@ type LogShardHealth struct {
 
 func (x *LogShardHealth) Reset() {
 	*x = LogShardHealth{}
-	mi := &file_internal_cluster_rpc_nodepb_node_proto_msgTypes[8]
+	mi := &file_internal_cluster_rpc_nodepb_node_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -542,7 +623,7 @@ func (x *LogShardHealth) String() string {
 func (*LogShardHealth) ProtoMessage() {}
 
 func (x *LogShardHealth) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_rpc_nodepb_node_proto_msgTypes[8]
+	mi := &file_internal_cluster_rpc_nodepb_node_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -555,7 +636,7 @@ func (x *LogShardHealth) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LogShardHealth.ProtoReflect.Descriptor instead.
 func (*LogShardHealth) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_rpc_nodepb_node_proto_rawDescGZIP(), []int{8}
+	return file_internal_cluster_rpc_nodepb_node_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *LogShardHealth) GetShard() uint32 {
@@ -596,7 +677,7 @@ type CheckAddressRequest struct {
 
 func (x *CheckAddressRequest) Reset() {
 	*x = CheckAddressRequest{}
-	mi := &file_internal_cluster_rpc_nodepb_node_proto_msgTypes[9]
+	mi := &file_internal_cluster_rpc_nodepb_node_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -608,7 +689,7 @@ func (x *CheckAddressRequest) String() string {
 func (*CheckAddressRequest) ProtoMessage() {}
 
 func (x *CheckAddressRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_rpc_nodepb_node_proto_msgTypes[9]
+	mi := &file_internal_cluster_rpc_nodepb_node_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -621,7 +702,7 @@ func (x *CheckAddressRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CheckAddressRequest.ProtoReflect.Descriptor instead.
 func (*CheckAddressRequest) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_rpc_nodepb_node_proto_rawDescGZIP(), []int{9}
+	return file_internal_cluster_rpc_nodepb_node_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *CheckAddressRequest) GetNodeName() string {
@@ -647,7 +728,7 @@ type CheckAddressResponse struct {
 
 func (x *CheckAddressResponse) Reset() {
 	*x = CheckAddressResponse{}
-	mi := &file_internal_cluster_rpc_nodepb_node_proto_msgTypes[10]
+	mi := &file_internal_cluster_rpc_nodepb_node_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -659,7 +740,7 @@ func (x *CheckAddressResponse) String() string {
 func (*CheckAddressResponse) ProtoMessage() {}
 
 func (x *CheckAddressResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_rpc_nodepb_node_proto_msgTypes[10]
+	mi := &file_internal_cluster_rpc_nodepb_node_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -672,7 +753,7 @@ func (x *CheckAddressResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CheckAddressResponse.ProtoReflect.Descriptor instead.
 func (*CheckAddressResponse) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_rpc_nodepb_node_proto_rawDescGZIP(), []int{10}
+	return file_internal_cluster_rpc_nodepb_node_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *CheckAddressResponse) GetIsReachable() bool {
@@ -686,7 +767,10 @@ var File_internal_cluster_rpc_nodepb_node_proto protoreflect.FileDescriptor
 
 const file_internal_cluster_rpc_nodepb_node_proto_rawDesc = "" +
 	"\n" +
-	"&internal/cluster/rpc/nodepb/node.proto\x12\vveclog.node\"6\n" +
+	"&internal/cluster/rpc/nodepb/node.proto\x12\vveclog.node\"\x1b\n" +
+	"\x19GetAliasesRevisionRequest\"8\n" +
+	"\x1aGetAliasesRevisionResponse\x12\x1a\n" +
+	"\brevision\x18\x01 \x01(\x03R\brevision\"6\n" +
 	"\x11GetMetricsRequest\x12!\n" +
 	"\ffamily_names\x18\x01 \x03(\tR\vfamilyNames\"f\n" +
 	"\x12GetMetricsResponse\x12\x1a\n" +
@@ -734,12 +818,13 @@ const file_internal_cluster_rpc_nodepb_node_proto_rawDesc = "" +
 	"\tnode_name\x18\x01 \x01(\tR\bnodeName\x12\x18\n" +
 	"\aaddress\x18\x02 \x01(\tR\aaddress\"9\n" +
 	"\x14CheckAddressResponse\x12!\n" +
-	"\fis_reachable\x18\x01 \x01(\bR\visReachable2\xf2\x01\n" +
+	"\fis_reachable\x18\x01 \x01(\bR\visReachable2\xd9\x02\n" +
 	"\aMonitor\x12M\n" +
 	"\n" +
 	"GetMetrics\x12\x1e.veclog.node.GetMetricsRequest\x1a\x1f.veclog.node.GetMetricsResponse\x12C\n" +
 	"\tGetHealth\x12\x1d.veclog.node.GetHealthRequest\x1a\x17.veclog.node.NodeHealth\x12S\n" +
-	"\fCheckAddress\x12 .veclog.node.CheckAddressRequest\x1a!.veclog.node.CheckAddressResponseB@Z>github.com/gunnarsen-visual/veclog/internal/cluster/rpc/nodepbb\x06proto3"
+	"\fCheckAddress\x12 .veclog.node.CheckAddressRequest\x1a!.veclog.node.CheckAddressResponse\x12e\n" +
+	"\x12GetAliasesRevision\x12&.veclog.node.GetAliasesRevisionRequest\x1a'.veclog.node.GetAliasesRevisionResponseB@Z>github.com/gunnarsen-visual/veclog/internal/cluster/rpc/nodepbb\x06proto3"
 
 var (
 	file_internal_cluster_rpc_nodepb_node_proto_rawDescOnce sync.Once
@@ -753,35 +838,39 @@ func file_internal_cluster_rpc_nodepb_node_proto_rawDescGZIP() []byte {
 	return file_internal_cluster_rpc_nodepb_node_proto_rawDescData
 }
 
-var file_internal_cluster_rpc_nodepb_node_proto_msgTypes = make([]protoimpl.MessageInfo, 11)
+var file_internal_cluster_rpc_nodepb_node_proto_msgTypes = make([]protoimpl.MessageInfo, 13)
 var file_internal_cluster_rpc_nodepb_node_proto_goTypes = []any{
-	(*GetMetricsRequest)(nil),    // 0: veclog.node.GetMetricsRequest
-	(*GetMetricsResponse)(nil),   // 1: veclog.node.GetMetricsResponse
-	(*GetHealthRequest)(nil),     // 2: veclog.node.GetHealthRequest
-	(*NodeHealth)(nil),           // 3: veclog.node.NodeHealth
-	(*ShardID)(nil),              // 4: veclog.node.ShardID
-	(*ProbeResult)(nil),          // 5: veclog.node.ProbeResult
-	(*Outcomes)(nil),             // 6: veclog.node.Outcomes
-	(*LogGroupHealth)(nil),       // 7: veclog.node.LogGroupHealth
-	(*LogShardHealth)(nil),       // 8: veclog.node.LogShardHealth
-	(*CheckAddressRequest)(nil),  // 9: veclog.node.CheckAddressRequest
-	(*CheckAddressResponse)(nil), // 10: veclog.node.CheckAddressResponse
+	(*GetAliasesRevisionRequest)(nil),  // 0: veclog.node.GetAliasesRevisionRequest
+	(*GetAliasesRevisionResponse)(nil), // 1: veclog.node.GetAliasesRevisionResponse
+	(*GetMetricsRequest)(nil),          // 2: veclog.node.GetMetricsRequest
+	(*GetMetricsResponse)(nil),         // 3: veclog.node.GetMetricsResponse
+	(*GetHealthRequest)(nil),           // 4: veclog.node.GetHealthRequest
+	(*NodeHealth)(nil),                 // 5: veclog.node.NodeHealth
+	(*ShardID)(nil),                    // 6: veclog.node.ShardID
+	(*ProbeResult)(nil),                // 7: veclog.node.ProbeResult
+	(*Outcomes)(nil),                   // 8: veclog.node.Outcomes
+	(*LogGroupHealth)(nil),             // 9: veclog.node.LogGroupHealth
+	(*LogShardHealth)(nil),             // 10: veclog.node.LogShardHealth
+	(*CheckAddressRequest)(nil),        // 11: veclog.node.CheckAddressRequest
+	(*CheckAddressResponse)(nil),       // 12: veclog.node.CheckAddressResponse
 }
 var file_internal_cluster_rpc_nodepb_node_proto_depIdxs = []int32{
-	5,  // 0: veclog.node.NodeHealth.disk:type_name -> veclog.node.ProbeResult
-	5,  // 1: veclog.node.NodeHealth.object_store:type_name -> veclog.node.ProbeResult
-	6,  // 2: veclog.node.NodeHealth.outcomes:type_name -> veclog.node.Outcomes
-	7,  // 3: veclog.node.NodeHealth.log_groups:type_name -> veclog.node.LogGroupHealth
-	4,  // 4: veclog.node.NodeHealth.new_flush_shards:type_name -> veclog.node.ShardID
-	8,  // 5: veclog.node.LogGroupHealth.shards:type_name -> veclog.node.LogShardHealth
-	0,  // 6: veclog.node.Monitor.GetMetrics:input_type -> veclog.node.GetMetricsRequest
-	2,  // 7: veclog.node.Monitor.GetHealth:input_type -> veclog.node.GetHealthRequest
-	9,  // 8: veclog.node.Monitor.CheckAddress:input_type -> veclog.node.CheckAddressRequest
-	1,  // 9: veclog.node.Monitor.GetMetrics:output_type -> veclog.node.GetMetricsResponse
-	3,  // 10: veclog.node.Monitor.GetHealth:output_type -> veclog.node.NodeHealth
-	10, // 11: veclog.node.Monitor.CheckAddress:output_type -> veclog.node.CheckAddressResponse
-	9,  // [9:12] is the sub-list for method output_type
-	6,  // [6:9] is the sub-list for method input_type
+	7,  // 0: veclog.node.NodeHealth.disk:type_name -> veclog.node.ProbeResult
+	7,  // 1: veclog.node.NodeHealth.object_store:type_name -> veclog.node.ProbeResult
+	8,  // 2: veclog.node.NodeHealth.outcomes:type_name -> veclog.node.Outcomes
+	9,  // 3: veclog.node.NodeHealth.log_groups:type_name -> veclog.node.LogGroupHealth
+	6,  // 4: veclog.node.NodeHealth.new_flush_shards:type_name -> veclog.node.ShardID
+	10, // 5: veclog.node.LogGroupHealth.shards:type_name -> veclog.node.LogShardHealth
+	2,  // 6: veclog.node.Monitor.GetMetrics:input_type -> veclog.node.GetMetricsRequest
+	4,  // 7: veclog.node.Monitor.GetHealth:input_type -> veclog.node.GetHealthRequest
+	11, // 8: veclog.node.Monitor.CheckAddress:input_type -> veclog.node.CheckAddressRequest
+	0,  // 9: veclog.node.Monitor.GetAliasesRevision:input_type -> veclog.node.GetAliasesRevisionRequest
+	3,  // 10: veclog.node.Monitor.GetMetrics:output_type -> veclog.node.GetMetricsResponse
+	5,  // 11: veclog.node.Monitor.GetHealth:output_type -> veclog.node.NodeHealth
+	12, // 12: veclog.node.Monitor.CheckAddress:output_type -> veclog.node.CheckAddressResponse
+	1,  // 13: veclog.node.Monitor.GetAliasesRevision:output_type -> veclog.node.GetAliasesRevisionResponse
+	10, // [10:14] is the sub-list for method output_type
+	6,  // [6:10] is the sub-list for method input_type
 	6,  // [6:6] is the sub-list for extension type_name
 	6,  // [6:6] is the sub-list for extension extendee
 	0,  // [0:6] is the sub-list for field type_name
@@ -798,7 +887,7 @@ func file_internal_cluster_rpc_nodepb_node_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_cluster_rpc_nodepb_node_proto_rawDesc), len(file_internal_cluster_rpc_nodepb_node_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   11,
+			NumMessages:   13,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -19,9 +19,10 @@ import (
 const _ = grpc.SupportPackageIsVersion9
 
 const (
-	Monitor_GetMetrics_FullMethodName   = "/veclog.node.Monitor/GetMetrics"
-	Monitor_GetHealth_FullMethodName    = "/veclog.node.Monitor/GetHealth"
-	Monitor_CheckAddress_FullMethodName = "/veclog.node.Monitor/CheckAddress"
+	Monitor_GetMetrics_FullMethodName         = "/veclog.node.Monitor/GetMetrics"
+	Monitor_GetHealth_FullMethodName          = "/veclog.node.Monitor/GetHealth"
+	Monitor_CheckAddress_FullMethodName       = "/veclog.node.Monitor/CheckAddress"
+	Monitor_GetAliasesRevision_FullMethodName = "/veclog.node.Monitor/GetAliasesRevision"
 )
 
 // MonitorClient is the client API for Monitor service.
@@ -35,6 +36,8 @@ type MonitorClient interface {
 	GetHealth(ctx context.Context, in *GetHealthRequest, opts ...grpc.CallOption) (*NodeHealth, error)
 	// CheckAddress reports whether this node reaches another one through a new lookup of its address.
 	CheckAddress(ctx context.Context, in *CheckAddressRequest, opts ...grpc.CallOption) (*CheckAddressResponse, error)
+	// GetAliasesRevision answers from the node's cache. It needs feature version 3.
+	GetAliasesRevision(ctx context.Context, in *GetAliasesRevisionRequest, opts ...grpc.CallOption) (*GetAliasesRevisionResponse, error)
 }
 
 type monitorClient struct {
@@ -75,6 +78,16 @@ func (c *monitorClient) CheckAddress(ctx context.Context, in *CheckAddressReques
 	return out, nil
 }
 
+func (c *monitorClient) GetAliasesRevision(ctx context.Context, in *GetAliasesRevisionRequest, opts ...grpc.CallOption) (*GetAliasesRevisionResponse, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(GetAliasesRevisionResponse)
+	err := c.cc.Invoke(ctx, Monitor_GetAliasesRevision_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
 // MonitorServer is the server API for Monitor service.
 // All implementations must embed UnimplementedMonitorServer
 // for forward compatibility.
@@ -86,6 +99,8 @@ type MonitorServer interface {
 	GetHealth(context.Context, *GetHealthRequest) (*NodeHealth, error)
 	// CheckAddress reports whether this node reaches another one through a new lookup of its address.
 	CheckAddress(context.Context, *CheckAddressRequest) (*CheckAddressResponse, error)
+	// GetAliasesRevision answers from the node's cache. It needs feature version 3.
+	GetAliasesRevision(context.Context, *GetAliasesRevisionRequest) (*GetAliasesRevisionResponse, error)
 	mustEmbedUnimplementedMonitorServer()
 }
 
@@ -104,6 +119,9 @@ func (UnimplementedMonitorServer) GetHealth(context.Context, *GetHealthRequest) 
 }
 func (UnimplementedMonitorServer) CheckAddress(context.Context, *CheckAddressRequest) (*CheckAddressResponse, error) {
 	return nil, status.Error(codes.Unimplemented, "method CheckAddress not implemented")
+}
+func (UnimplementedMonitorServer) GetAliasesRevision(context.Context, *GetAliasesRevisionRequest) (*GetAliasesRevisionResponse, error) {
+	return nil, status.Error(codes.Unimplemented, "method GetAliasesRevision not implemented")
 }
 func (UnimplementedMonitorServer) mustEmbedUnimplementedMonitorServer() {}
 func (UnimplementedMonitorServer) testEmbeddedByValue()                 {}
@@ -180,6 +198,24 @@ func _Monitor_CheckAddress_Handler(srv interface{}, ctx context.Context, dec fun
 	return interceptor(ctx, in, info, handler)
 }
 
+func _Monitor_GetAliasesRevision_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(GetAliasesRevisionRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(MonitorServer).GetAliasesRevision(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Monitor_GetAliasesRevision_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(MonitorServer).GetAliasesRevision(ctx, req.(*GetAliasesRevisionRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
 // Monitor_ServiceDesc is the grpc.ServiceDesc for Monitor service.
 // It's only intended for direct use with grpc.RegisterService,
 // and not to be introspected or modified (even as a copy)
@@ -198,6 +234,10 @@ var Monitor_ServiceDesc = grpc.ServiceDesc{
 		{
 			MethodName: "CheckAddress",
 			Handler:    _Monitor_CheckAddress_Handler,
+		},
+		{
+			MethodName: "GetAliasesRevision",
+			Handler:    _Monitor_GetAliasesRevision_Handler,
 		},
 	},
 	Streams:  []grpc.StreamDesc{},
