@@ -111,6 +111,7 @@ func (n *logNode) serve(ctx context.Context) error {
 	tasks.Go(func() { n.runtime.Meta.WatchManifests(n.ctx, n.host.Catalog.ObserveManifest) })
 	tasks.Go(func() { n.runPeriodically(removalCheckInterval, n.deleteRemovedReplicas) })
 	tasks.Go(func() { n.runPeriodically(pressureCheckInterval, n.reduceLogPressure) })
+	tasks.Go(func() { n.runPeriodically(quarantineCheckInterval, n.deleteExpiredQuarantine) })
 	tasks.Go(n.publishSyncCounters)
 	tasks.Go(n.reportReadiness)
 	select {

@@ -21,7 +21,8 @@ import (
 )
 
 const (
-	quarantinePrefix = "quarantine-"
+	quarantinePrefix     = "quarantine-"
+	quarantineTimeLayout = "20060102T150405.000000000Z"
 	// maxQuarantineCount bounds the disk space of quarantined WALs. The oldest is deleted first.
 	maxQuarantineCount = 2
 )
@@ -47,7 +48,7 @@ func quarantineWAL(dataDirectory string, now time.Time) (path string, err error)
 			return "", err
 		}
 	}
-	path = filepath.Join(dataDirectory, quarantinePrefix+now.UTC().Format("20060102T150405.000000000Z"))
+	path = filepath.Join(dataDirectory, quarantinePrefix+now.UTC().Format(quarantineTimeLayout))
 	return path, os.Rename(filepath.Join(dataDirectory, walDirectoryName), path)
 }
 

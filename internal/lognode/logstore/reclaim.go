@@ -2,16 +2,12 @@ package logstore
 
 import (
 	"maps"
-	"math/rand/v2"
 	"slices"
 	"time"
 )
 
 const (
 	reclaimInterval = 200 * time.Millisecond
-	// The files that exist at the start of a retirementInterval are removed after its end, at the latest. That
-	// erases truncated entries from a log that is too idle to overwrite them (journal/erasure-of-replaced-rows.md).
-	retirementInterval = 6 * time.Hour
 	// copyBatchSize bounds the time for which one frame of copies delays appends.
 	copyBatchSize = 1 << 20
 )
@@ -33,26 +29,19 @@ func shouldCopyForward(usage Usage, oldestLiveBytes int64) bool {
 }
 
 // runReclaimer reclaims space from the first write after Open until the store fails or closes.
-func (s *Store) runReclaimer(recoveredSyncCounter uint64) {
+func (s *Store) runReclaimer(recoveredSyncCounter uint64, retirements *retirementSchedule) {
 	ticker := time.NewTicker(reclaimInterval)
 	defer ticker.Stop()
-	// Replicas that start together must not replace their files together, which would delay a quorum.
-	retirements := time.NewTimer(retirementInterval/2 + rand.N(retirementInterval/2))
-	defer retirements.Stop()
-	var retiredEnd, overdueEnd uint32
 	for {
 		select {
 		case <-s.Failed():
 			return
 		case <-ticker.C:
-		case <-retirements.C:
-			retirements.Reset(retirementInterval)
-			overdueEnd, retiredEnd = retiredEnd, s.log.RetireFiles()
 		}
 		if s.GetIdentity().SyncCounter == recoveredSyncCounter {
 			continue
 		}
-		if err := s.reclaimSpace(overdueEnd); err != nil {
+		if err := s.reclaimSpace(retirements.advance(s)); err != nil {
 			s.log.Fail(err)
 		}
 	}

@@ -53,3 +53,24 @@ func TestTruncatedEntriesLeaveAnIdleDisk(t *testing.T) {
 		require.Equal(t, "retained", string(entries[0].Data))
 	})
 }
+
+func TestRestartsPostponeNoErasure(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		fileSystem, start := crashfs.New(), time.Now()
+		config := Config{FileSystem: fileSystem, ErasureTime: start}
+		config.OnErased = func(erasureTime time.Time) { config.ErasureTime = erasureTime }
+		store := openStore(t, config)
+		group := createGroup(t, store, 0)
+		appendAndWait(t, group, newEntry(1, 1, "erased"), newEntry(2, 1, "retained"))
+		require.NoError(t, group.Truncate(1, nil, nil))
+		for index := uint64(3); time.Since(start) <= 2*retirementInterval; index++ {
+			time.Sleep(time.Hour)
+			require.NoError(t, store.Close())
+			store = openStore(t, config)
+			appendAndWait(t, store.ListGroups()[0], newEntry(index, 1, "later"))
+		}
+		require.False(t, isTextOnDisk(t, fileSystem, "erased"))
+		require.True(t, isTextOnDisk(t, fileSystem, "retained"))
+		require.True(t, config.ErasureTime.After(start))
+	})
+}

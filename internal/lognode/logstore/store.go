@@ -38,6 +38,10 @@ type Config struct {
 	CommitInterval time.Duration
 	Faults         *faults.Injector
 	Logger         *slog.Logger
+	// ErasureTime is the last argument of OnErased in an earlier process, or zero.
+	ErasureTime time.Time
+	// OnErased, if not nil, is called once no file holds an entry that was truncated before erasureTime.
+	OnErased func(erasureTime time.Time)
 }
 
 // Usage describes the resources of a Store.
@@ -135,7 +139,7 @@ func Open(config Config) (*Store, error) {
 		config.Logger.Info("opened the WAL", "group_count", len(s.groupsByID), "entry_count", s.entryCount.Load(),
 			"live_bytes", s.liveBytes.Load(), "sync_counter", syncCounter, "duration", time.Since(startTime))
 	}
-	s.reclaimer.Go(func() { s.runReclaimer(syncCounter) })
+	s.reclaimer.Go(func() { s.runReclaimer(syncCounter, newRetirementSchedule(config)) })
 	return s, nil
 }
 

@@ -1,0 +1,55 @@
+package logstore
+
+import (
+	"math/rand/v2"
+	"time"
+)
+
+// The files that exist at the start of a retirementInterval are removed after its end, at the latest. That
+// erases truncated entries from a log that is too idle to overwrite them (journal/erasure-of-replaced-rows.md).
+const retirementInterval = 6 * time.Hour
+
+// fileRemovalDelay allows the WAL to remove the released files.
+const fileRemovalDelay = time.Minute
+
+// retirementSchedule decides when the files of the WAL are retired, and when the retired ones are overdue.
+type retirementSchedule struct {
+	onErased func(time.Time)
+	// The next retirement is at nextTime, and its files are overdue nextInterval later.
+	nextTime     time.Time
+	nextInterval time.Duration
+	// releaseTime is when an overdue file was last in use.
+	releaseTime      time.Time
+	retired, overdue retirement
+}
+
+// retirement covers the files below end, which existed at its time.
+type retirement struct {
+	end  uint32
+	time time.Time
+}
+
+func newRetirementSchedule(config Config) *retirementSchedule {
+	interval := retirementInterval
+	if !config.ErasureTime.IsZero() {
+		// A restart postpones no erasure. An early one is harmless, so a wall clock suffices.
+		interval = min(interval, max(reclaimInterval, interval-time.Since(config.ErasureTime)/2))
+	}
+	// Replicas that start together must not replace their files together, which would delay a quorum.
+	return &retirementSchedule{onErased: config.OnErased, nextTime: time.Now().Add(interval/2 + rand.N(interval/2)), nextInterval: interval}
+}
+
+// advance retires the files of s if that is due, and returns the first file that is not overdue.
+func (r *retirementSchedule) advance(s *Store) (overdueEnd uint32) {
+	if s.GetUsage().FirstFile < r.overdue.end {
+		r.releaseTime = time.Now()
+	} else if r.onErased != nil && r.overdue.end > 0 && time.Since(r.releaseTime) > fileRemovalDelay {
+		r.onErased(r.overdue.time)
+		r.overdue = retirement{}
+	}
+	if now := time.Now(); !now.Before(r.nextTime) {
+		r.overdue, r.retired = r.retired, retirement{s.log.RetireFiles(), now}
+		r.nextTime, r.nextInterval = now.Add(r.nextInterval), retirementInterval
+	}
+	return r.overdue.end
+}
