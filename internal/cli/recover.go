@@ -13,6 +13,7 @@ import (
 
 	"github.com/gunnarsen-visual/veclog/internal/admin/quorumrecovery"
 	"github.com/gunnarsen-visual/veclog/internal/base/shard"
+	"github.com/gunnarsen-visual/veclog/internal/cluster/feature"
 	"github.com/gunnarsen-visual/veclog/internal/cluster/metastore"
 	"github.com/gunnarsen-visual/veclog/internal/cluster/rpc"
 	"github.com/gunnarsen-visual/veclog/internal/storage/objectstore"
@@ -58,6 +59,9 @@ func (o *recoverOptions) run(ctx context.Context, output io.Writer, name string)
 	defer cluster.Meta.Close()
 	if cluster.Catalog, err = cluster.Meta.OpenCatalog(ctx); err != nil {
 		return err
+	}
+	if cluster.Catalog.GetState().FeatureVersion < feature.Version2 {
+		return metastore.ErrVersion1Cluster
 	}
 	plan, err := cluster.PlanRecovery(ctx, name)
 	switch {

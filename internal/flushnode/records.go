@@ -12,7 +12,6 @@ import (
 
 	"github.com/gunnarsen-visual/veclog/internal/base/shard"
 	"github.com/gunnarsen-visual/veclog/internal/base/wait"
-	"github.com/gunnarsen-visual/veclog/internal/cluster/feature"
 	"github.com/gunnarsen-visual/veclog/internal/cluster/logclient"
 	"github.com/gunnarsen-visual/veclog/internal/cluster/metastore"
 	"github.com/gunnarsen-visual/veclog/internal/cluster/rpc/flushpb"
@@ -55,9 +54,8 @@ func (s *flushService) RecordCheckpoints(ctx context.Context, request *flushpb.R
 
 func (r *checkpointRecorder) writeRecord(ctx context.Context, collectionID uint64, checkpoints []uint64, completeUnixMillis int64) error {
 	state := r.node.runtime.Catalog.GetState()
-	if schema := state.Collections[collectionID]; schema == nil || int(schema.ShardCount) != len(checkpoints) || state.FeatureVersion < feature.Version2 {
-		return fmt.Errorf("the node's catalog, at feature version %d, has no collection %s with %d shards",
-			state.FeatureVersion, shard.FormatCollectionID(collectionID), len(checkpoints))
+	if schema := state.Collections[collectionID]; schema == nil || int(schema.ShardCount) != len(checkpoints) {
+		return fmt.Errorf("the node's catalog has no collection %s with %d shards", shard.FormatCollectionID(collectionID), len(checkpoints))
 	}
 	defer r.scheduleCleanup(collectionID)
 	defer r.detectLateWrites(state)
@@ -99,9 +97,6 @@ func (r *checkpointRecorder) followCheckpoints(ctx context.Context, collection *
 		return
 	}
 	runtime, schema := r.node.runtime, collection.schema
-	if _, err := runtime.Catalog.WaitUntil(ctx, func(state *metastore.CatalogState) bool { return state.FeatureVersion >= feature.Version2 }); err != nil {
-		return
-	}
 	tracker, updateNeeded := completeness.NewTracker(schema.ShardCount), wait.NewSignal()
 	collection.writers.Go(func() {
 		runtime.Meta.WatchCollectionManifests(ctx, schema.Id, func(id shard.ID, committed manifest.Manifest) {
@@ -196,12 +191,9 @@ func (r *checkpointRecorder) attemptCleanup(ctx context.Context, collectionID ui
 	return err == nil
 }
 
-// unlistDroppedCollections must precede the deletion of the objects of a collection that snapshot shows as dropped.
+// unlistDroppedCollections must precede the deletion of the objects of a collection that state shows as dropped.
 // A catalog that still listed the collection would make the bucket look incomplete.
 func (r *checkpointRecorder) unlistDroppedCollections(ctx context.Context, state *metastore.CatalogState) error {
-	if state.FeatureVersion < feature.Version2 {
-		return nil
-	}
 	if err := r.node.staggerSharedWrite(ctx, state); err != nil {
 		return err
 	}

@@ -262,7 +262,7 @@ func TestDropEndsSubscriptionsAndAppends(t *testing.T) {
 	c.appendWrite(collection, newWrite(0, "a"))
 	collector := c.subscribe(collection, 0, 0)
 	c.requireKeys(collector, "a")
-	require.NoError(t, c.meta.Store.DropCollection(c.newContext(), collection.Name, collection.Id))
+	require.NoError(t, c.meta.PurgeCollection(c.newContext(), collection.Name, collection.Id))
 	_, err := c.waitForKeys(collector, 2)
 	require.ErrorIs(t, err, logclient.ErrDropped)
 	c.waitUntil("the replica is closed", func() bool { return c.getMetric(c.nodes[0], "veclog_log_backlog_bytes") == 0 })

@@ -150,7 +150,7 @@ func TestNodeFollowsPlacementAndDrop(t *testing.T) {
 	require.Equal(t, []uint32{0}, f.getCoveredShards(f.selectHeads(testTimeout)))
 
 	f.insertRow(makeKey(0, 1), 1)
-	require.NoError(t, f.meta.Store.DropCollection(t.Context(), f.schema.Name, f.schema.Id))
+	require.NoError(t, f.meta.PurgeCollection(t.Context(), f.schema.Name, f.schema.Id))
 	f.waitUntil("the dropped collection's files are deleted", func() bool { return len(f.listCacheFiles()) == 0 })
 	require.Zero(t, f.node.memory.getGrowingBytes())
 }

@@ -8,7 +8,7 @@ package feature
 type Version uint32
 
 const (
-	// Version1 is the first release, whose nodes announce no version.
+	// Version1 is the first release, whose nodes announce no version. This build reads its data, but serves only from Version2 on.
 	Version1 Version = 1
 	// Version2 adds the formats that docs/formats/ marks with "feature version 2".
 	Version2 Version = 2

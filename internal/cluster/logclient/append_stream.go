@@ -13,7 +13,6 @@ import (
 
 	"github.com/gunnarsen-visual/veclog/internal/base/clock"
 	"github.com/gunnarsen-visual/veclog/internal/base/wait"
-	"github.com/gunnarsen-visual/veclog/internal/cluster/feature"
 	"github.com/gunnarsen-visual/veclog/internal/cluster/rpc/logpb"
 	"github.com/gunnarsen-visual/veclog/internal/format/record"
 	"github.com/gunnarsen-visual/veclog/internal/format/vectortype"
@@ -149,7 +148,7 @@ func (s *appendStream) sendFrames(ctx context.Context, stream logpb.Log_AppendCl
 				break
 			}
 			nextFrameTime = frameEpoch.Add(time.Since(frameEpoch).Truncate(frameInterval) + frameInterval)
-			if err := stream.Send(encoder.encodeFrame(batch, firstWriteID, s.peer.client.getCatalogState().FeatureVersion)); err != nil {
+			if err := stream.Send(encoder.encodeFrame(batch, firstWriteID)); err != nil {
 				return err
 			}
 		}
@@ -201,12 +200,12 @@ type frameEncoder struct {
 }
 
 // encodeFrame encodes one record for each shard of batch, which is in shard order.
-func (e *frameEncoder) encodeFrame(batch []*pendingWrite, firstWriteID uint64, version feature.Version) *logpb.AppendRequest {
+func (e *frameEncoder) encodeFrame(batch []*pendingWrite, firstWriteID uint64) *logpb.AppendRequest {
 	if cap(e.buffer) > 2*targetFrameSize {
 		*e = frameEncoder{}
 	}
 	collection, request, now := batch[0].call.collection, &e.request, clock.Now()
-	format := record.Format{Dimension: int(collection.Dimension), VectorType: vectortype.Type(collection.VectorType), IsPacked: version >= feature.Version2}
+	format := record.Format{Dimension: int(collection.Dimension), VectorType: vectortype.Type(collection.VectorType), IsPacked: true}
 	request.CollectionId, request.FirstWriteId = collection.Id, firstWriteID
 	request.Shards, request.Records, e.buffer = request.Shards[:0], request.Records[:0], e.buffer[:0]
 	for index, pending := range batch {

@@ -7,7 +7,6 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/gunnarsen-visual/veclog/internal/cluster/feature"
 	"github.com/gunnarsen-visual/veclog/internal/cluster/rpc/logpb"
 	"github.com/gunnarsen-visual/veclog/internal/format/record"
 )
@@ -174,22 +173,20 @@ func TestReadHeadsAnswersShardsIndependently(t *testing.T) {
 	require.NoError(t, receiveValue(t, result))
 }
 
-func TestRecordsArePackedFromFeatureVersion2(t *testing.T) {
+func TestRecordsArePacked(t *testing.T) {
 	write := record.Write{WriteHeader: record.WriteHeader{PayloadHash: 7}, Rows: []record.Row{{Key: []byte("a"), Vector: make([]byte, 4*testCollection.Dimension)}}}
 	call := new(Client).newAppendCall(testCollection, []Write{{Write: write}}, nil)
-	for version, expected := range map[feature.Version]bool{feature.Version1: false, feature.Version2: true} {
-		encoded, err := record.Decode(new(frameEncoder).encodeFrame([]*pendingWrite{&call.pending[0]}, 0, version).Records[0])
-		require.NoError(t, err)
-		require.Equal(t, expected, encoded.Format().IsPacked)
-		header, _ := encoded.GetWrite(0)
-		require.Equal(t, write.PayloadHash, header.PayloadHash)
-	}
+	encoded, err := record.Decode(new(frameEncoder).encodeFrame([]*pendingWrite{&call.pending[0]}, 0).Records[0])
+	require.NoError(t, err)
+	require.True(t, encoded.Format().IsPacked)
+	header, _ := encoded.GetWrite(0)
+	require.Equal(t, write.PayloadHash, header.PayloadHash)
 }
 
 func TestRetryAgeIncludesSuspension(t *testing.T) {
 	call := new(Client).newAppendCall(testCollection, []Write{{Write: newDelete("a")}}, nil)
 	call.startTime.Wall -= time.Hour
-	encoded, err := record.Decode(new(frameEncoder).encodeFrame([]*pendingWrite{&call.pending[0]}, 0, feature.Latest).Records[0])
+	encoded, err := record.Decode(new(frameEncoder).encodeFrame([]*pendingWrite{&call.pending[0]}, 0).Records[0])
 	require.NoError(t, err)
 	header, _ := encoded.GetWrite(0)
 	require.GreaterOrEqual(t, int64(header.RetryAgeMillis), (59 * time.Minute).Milliseconds())

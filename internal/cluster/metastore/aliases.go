@@ -54,7 +54,7 @@ func (s *CatalogState) checkNotAliasTarget(name string) error {
 // SetAlias creates or switches an alias. It returns ErrNotFound if no collection has collectionName, and ErrConflict if one
 // has aliasName, or if the cluster can have no further alias.
 func (c *Catalog) SetAlias(ctx context.Context, aliasName, collectionName string) (target *metapb.Collection, err error) {
-	err = c.applyChange(ctx, func(next *change) error {
+	err = c.commitChange(ctx, func(next *change) error {
 		previous := next.readState.Aliases[aliasName]
 		switch target = next.readState.CollectionsByName[collectionName]; {
 		case next.readState.CollectionsByName[aliasName] != nil:

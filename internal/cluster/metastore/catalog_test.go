@@ -65,8 +65,8 @@ func TestDropReservesTheNameUntilCompleted(t *testing.T) {
 	server := metatest.Start(t)
 	dropped := createCollection(t, server, "photos")
 	server.PutPlacement(t, dropped.Id, &metapb.Placement{})
-	require.NoError(t, server.Store.DropCollection(t.Context(), "photos", metastore.AnyCollectionID))
-	require.ErrorIs(t, server.Store.DropCollection(t.Context(), "photos", metastore.AnyCollectionID), metastore.ErrNotFound)
+	require.NoError(t, server.PurgeCollection(t.Context(), "photos", metastore.AnyCollectionID))
+	require.ErrorIs(t, server.PurgeCollection(t.Context(), "photos", metastore.AnyCollectionID), metastore.ErrNotFound)
 
 	pending := syncCatalog(t, server)
 	require.Empty(t, pending.Collections)

@@ -6,8 +6,6 @@ import (
 	"fmt"
 
 	clientv3 "go.etcd.io/etcd/client/v3"
-
-	"github.com/gunnarsen-visual/veclog/internal/cluster/feature"
 )
 
 // maxBatchSize single-key writes leave room for one tombstone below etcd's limit of 128 operations in a transaction.
@@ -30,14 +28,6 @@ func (c *change) putMessage(key string, message interface{ MarshalVT() ([]byte, 
 }
 
 func (c *change) deleteKey(key string) { c.writes = append(c.writes, clientv3.OpDelete(key)) }
-
-// applyChange is commitChange for the records that need feature version 2.
-func (c *Catalog) applyChange(ctx context.Context, decide func(*change) error) error {
-	if err := c.RequireFeatureVersion(ctx, feature.Version2, "an alias, snapshot, purge or restore"); err != nil {
-		return err
-	}
-	return c.commitChange(ctx, decide)
-}
 
 // commitChange commits the writes of decide unless the collections, aliases, snapshots or restores have changed since its
 // readState, in which case it calls decide again. That change may be its own, so decide must recognize its result. When it
@@ -62,9 +52,7 @@ func (c *Catalog) commitChange(ctx context.Context, decide func(*change) error) 
 		for _, prefix := range []string{collectionPrefix, aliasPrefix, tombstonePrefix, recoveryFencePrefix} {
 			conditions = append(conditions, requireNoWriteAfter(prefix, readState.Revision).WithPrefix())
 		}
-		if readState.FeatureVersion >= feature.Version2 {
-			next.writes = append(next.writes, clientv3.OpPut(recoveryKey, ""))
-		}
+		next.writes = append(next.writes, clientv3.OpPut(recoveryKey, ""))
 		response, err := c.store.etcd.commitTransaction(ctx, transaction{conditions: conditions, onSuccess: next.writes})
 		if err != nil {
 			return err

@@ -99,7 +99,7 @@ func isSameRequest(stored, requested *metapb.CollectionSnapshot) bool {
 // It returns ErrRequestReused if a snapshot of the collection's name has the request ID, but came from another request.
 func (r SnapshotStore) BeginSnapshot(ctx context.Context, collectionID uint64, requested *metapb.CollectionSnapshot) (record *metapb.CollectionSnapshot, err error) {
 	id := NewCollectionID()
-	err = r.applyChange(ctx, func(next *change) error {
+	err = r.commitChange(ctx, func(next *change) error {
 		if record = next.readState.CollectionSnapshots[id]; record != nil {
 			return nil
 		}
@@ -138,7 +138,7 @@ func (r SnapshotStore) BeginSnapshot(ctx context.Context, collectionID uint64, r
 // CompleteSnapshot stores the size and the expiry of a snapshot whose document is in the bucket, and for a drop the collection's
 // tombstone. It returns ErrNotFound if the snapshot was deleted, or if its collection lost its manifests before.
 func (r SnapshotStore) CompleteSnapshot(ctx context.Context, completed *metapb.CollectionSnapshot) error {
-	return r.applyChange(ctx, func(next *change) error {
+	return r.commitChange(ctx, func(next *change) error {
 		stored := next.readState.CollectionSnapshots[completed.Id]
 		if stored == nil {
 			return fmt.Errorf("snapshot %q was deleted before it was complete: %w", completed.Name, ErrNotFound)
@@ -164,7 +164,7 @@ func (r SnapshotStore) CompleteSnapshot(ctx context.Context, completed *metapb.C
 
 // DeleteSnapshot deletes a snapshot, if it exists. Flush nodes then delete the objects that only it needed.
 func (r SnapshotStore) DeleteSnapshot(ctx context.Context, snapshotID uint64) error {
-	return r.applyChange(ctx, func(next *change) error {
+	return r.commitChange(ctx, func(next *change) error {
 		if record := next.readState.CollectionSnapshots[snapshotID]; record != nil {
 			return r.removeSnapshot(ctx, next, record)
 		}
@@ -192,7 +192,7 @@ func (r SnapshotStore) removeSnapshots(ctx context.Context, next *change, record
 
 // SetSchedule replaces the snapshot schedule of a collection. A nil schedule removes it.
 func (r SnapshotStore) SetSchedule(ctx context.Context, collectionID uint64, schedule *metapb.SnapshotSchedule) error {
-	return r.applyChange(ctx, func(next *change) error {
+	return r.commitChange(ctx, func(next *change) error {
 		if key := formatCollectionKey(schedulePrefix, collectionID); schedule == nil {
 			next.deleteKey(key)
 		} else {

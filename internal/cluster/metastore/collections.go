@@ -79,47 +79,8 @@ func requireNotSoftDeleted(collection *metapb.Collection) clientv3.Cmp {
 	return requireAbsent(formatSnapshotKey(collection.Name, collection.Id))
 }
 
-// AnyCollectionID makes DropCollection unconditional. No collection has this ID.
+// AnyCollectionID makes a drop unconditional. No collection has this ID.
 const AnyCollectionID uint64 = 0
-
-// DropCollection writes the tombstone of the named collection and deletes its manifests. It returns
-// ErrNotFound if there is none, or if its ID is not expectedID. The name stays reserved until the
-// coordinator calls CompleteDrop.
-func (s *Store) DropCollection(ctx context.Context, name string, expectedID uint64) error {
-	notFound := fmt.Errorf("collection %q: %w", name, ErrNotFound)
-	stored, err := s.etcd.readRange(ctx, collectionPrefix+name)
-	if err != nil {
-		return err
-	}
-	if stored.Count == 0 {
-		return notFound
-	}
-	collection := &metapb.Collection{}
-	if err := collection.UnmarshalVT(stored.Kvs[0].Value); err != nil {
-		return fmt.Errorf("decode collection %q: %w", name, err)
-	}
-	if expectedID != AnyCollectionID && collection.Id != expectedID {
-		return notFound
-	}
-	abandonment, _, err := s.buildAbandonment(ctx, collection.Id)
-	if err != nil {
-		return err
-	}
-	// No key below contains the name, so the transaction cannot affect a successor, however late it commits.
-	response, err := s.etcd.commitTransaction(ctx, transaction{
-		conditions: []clientv3.Cmp{requireNotDropped(collection.Id)},
-		onSuccess:  append(abandonment, buildDropOperations(collection.Id)...),
-		onFailure:  []clientv3.Op{clientv3.OpGet(formatCollectionKey(tombstonePrefix, collection.Id))},
-	})
-	if err != nil {
-		return err
-	}
-	// A tombstone newer than the read above comes from an earlier attempt or a concurrent call.
-	if !response.Succeeded && response.Responses[0].GetResponseRange().Kvs[0].CreateRevision <= stored.Header.Revision {
-		return notFound
-	}
-	return nil
-}
 
 // buildDropOperations returns the write of a tombstone and the deletions that accompany it.
 func buildDropOperations(collectionID uint64) []clientv3.Op {

@@ -28,7 +28,7 @@ func (s *Store) commitDecision(ctx context.Context, readState *CatalogState, con
 	return err
 }
 
-// ElectCoordinator makes nodeName the coordinator, provided that read state.Coordinator is still the
+// ElectCoordinator makes nodeName the coordinator, provided that readState.Coordinator is still the
 // coordinator and has no lease. It returns ErrConflict otherwise.
 func (s *Store) ElectCoordinator(ctx context.Context, readState *CatalogState, nodeName string) error {
 	conditions := []clientv3.Cmp{requireAbsent(livenessPrefix + readState.Coordinator)}

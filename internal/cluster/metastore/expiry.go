@@ -65,7 +65,7 @@ func (e *Expirer) DeleteExpired(ctx context.Context) error {
 	for e.HasWork(e.snapshotStore.GetState()) {
 		var reading clockReading
 		var work expiryWork
-		if err := e.snapshotStore.applyChange(ctx, func(next *change) error {
+		if err := e.snapshotStore.commitChange(ctx, func(next *change) error {
 			reading = e.readClock(next.readState)
 			reading.value = max(reading.value, next.readState.expiryClock+1)
 			work = next.readState.planExpiry(reading.value)

@@ -4,12 +4,17 @@ import (
 	"context"
 	"crypto/rand"
 	"encoding/binary"
+	"errors"
 	"fmt"
+	"maps"
 	"slices"
 	"strings"
+	"time"
 
 	clientv3 "go.etcd.io/etcd/client/v3"
+	"golang.org/x/time/rate"
 
+	"github.com/gunnarsen-visual/veclog/internal/base/wait"
 	"github.com/gunnarsen-visual/veclog/internal/cluster/feature"
 	"github.com/gunnarsen-visual/veclog/internal/cluster/rpc/metapb"
 )
@@ -52,24 +57,52 @@ func (s *Store) RaiseFeatureVersion(ctx context.Context, readState *CatalogState
 	return s.commitDecision(ctx, readState, conditions, clientv3.OpPut(clusterKey, encodeCluster(readState.ClusterID, version)))
 }
 
-// RequireFeatureVersion returns nil once the cluster has version, which costs one atomic load if the catalog knows that.
-// If a node does not support version, it returns ErrConflict and names subject (such as "an index") and the nodes.
-// If all do, it waits for the coordinator to raise the version.
-func (c *Catalog) RequireFeatureVersion(ctx context.Context, version feature.Version, subject string) error {
-	if c.GetState().FeatureVersion >= version {
-		return nil
+// ErrVersion1Cluster means that the cluster has feature version 1, at which this build cannot serve.
+var ErrVersion1Cluster = errors.New("the cluster has feature version 1; upgrade all its nodes to release 0daf24f first, or stop them all before starting this build")
+
+// staleLeaseTimeout exceeds the time for which a restarted etcd keeps the leases of stopped nodes.
+const staleLeaseTimeout = 3 * LeaseTTL
+
+// UpgradeFromVersion1 returns once the cluster has feature version 2 or higher. A node calls it before it opens its data or takes
+// a lease. At version 1, each node marks its record as upgraded, and the version rises when all records are marked.
+// If a node of an earlier release keeps its lease, the call writes nothing and returns ErrVersion1Cluster.
+func (c *Catalog) UpgradeFromVersion1(ctx context.Context, nodeName string) error {
+	startTime, waitLog := time.Now(), rate.Sometimes{Interval: staleLeaseTimeout}
+	for state := c.GetState(); state.FeatureVersion < feature.Version2; state = c.GetState() {
+		var err error
+		switch pending := state.ListNodesBelowFeatureVersion(feature.Version2); {
+		case len(state.LiveNodes) > 0:
+			if time.Since(startTime) > staleLeaseTimeout {
+				return fmt.Errorf("%w; running nodes: %s", ErrVersion1Cluster, strings.Join(slices.Sorted(maps.Keys(state.LiveNodes)), ", "))
+			}
+		case slices.Contains(pending, nodeName):
+			err = c.store.markNodeUpgraded(ctx, state, nodeName)
+		case len(pending) == 0:
+			err = c.store.RaiseFeatureVersion(ctx, state, feature.Version2)
+		default:
+			waitLog.Do(func() {
+				c.store.etcd.logger.Warn("waiting for all nodes of a cluster of feature version 1 to start; if one is lost, drain it with release 0daf24f", "nodes", pending)
+			})
+		}
+		if err != nil && !errors.Is(err, ErrConflict) {
+			return err
+		}
+		if err := wait.Sleep(ctx, retryDelay); err != nil {
+			return err
+		}
 	}
-	if _, err := c.Sync(ctx); err != nil {
+	return nil
+}
+
+func (s *Store) markNodeUpgraded(ctx context.Context, readState *CatalogState, nodeName string) error {
+	node := readState.Nodes[nodeName].CloneVT()
+	node.FeatureVersion = uint32(feature.Latest)
+	record, err := node.MarshalVT()
+	if err != nil {
 		return err
 	}
-	state, err := c.WaitUntil(ctx, func(state *CatalogState) bool {
-		return state.FeatureVersion >= version || len(state.ListNodesBelowFeatureVersion(version)) > 0
-	})
-	if err != nil || state.FeatureVersion >= version {
-		return err
-	}
-	return fmt.Errorf("%w: %s needs cluster feature version %d, but the cluster has version %d; upgrade or drain these nodes: %s",
-		ErrConflict, subject, version, state.FeatureVersion, strings.Join(state.ListNodesBelowFeatureVersion(version), ", "))
+	key := nodePrefix + nodeName
+	return s.commitDecision(ctx, readState, []clientv3.Cmp{requireNoWriteAfter(key, readState.Revision)}, clientv3.OpPut(key, string(record)))
 }
 
 func checkFeatureVersion(clusterVersion feature.Version) error {

@@ -1,6 +1,7 @@
 package metastore_test
 
 import (
+	"context"
 	"fmt"
 	"testing"
 	"time"
@@ -13,7 +14,7 @@ import (
 	"github.com/gunnarsen-visual/veclog/internal/cluster/rpc/metapb"
 )
 
-// registerStoppedNode leaves the record of a node that announced version, and returns a snapshot that has it.
+// registerStoppedNode leaves the record of a node that announced version, and returns a catalog state that has it.
 func registerStoppedNode(t *testing.T, server *metatest.Server, name string, version feature.Version) *metastore.CatalogState {
 	store := server.OpenStore(t)
 	_, err := store.OpenCatalog(t.Context())
@@ -35,30 +36,55 @@ func readFeatureVersion(t *testing.T, server *metatest.Server) feature.Version {
 
 func TestFeatureVersionRisesOnlyWhenEveryRegisteredNodeSupportsIt(t *testing.T) {
 	t.Parallel()
-	ctx, server := t.Context(), metatest.StartAtFeatureVersion(t, feature.Version1)
-	beforeOldNode := registerStoppedNode(t, server, "log-0", feature.Version2)
-	withOldNode := registerStoppedNode(t, server, "log-1", 0)
-	require.ErrorIs(t, server.Store.RaiseFeatureVersion(ctx, beforeOldNode, feature.Version2), metastore.ErrConflict)
-	require.NoError(t, server.Store.RaiseFeatureVersion(ctx, withOldNode, feature.Version2))
-	require.Equal(t, feature.Version1, readFeatureVersion(t, server))
-	err := server.Catalog.RequireFeatureVersion(ctx, feature.Version2, "an index")
-	require.ErrorIs(t, err, metastore.ErrConflict)
-	require.ErrorContains(t, err, "an index needs cluster feature version 2, but the cluster has version 1; upgrade or drain these nodes: log-1")
+	ctx, server := t.Context(), metatest.StartAtFeatureVersion(t, feature.Version2)
+	beforeOldNode := registerStoppedNode(t, server, "log-0", feature.Version3)
+	withOldNode := registerStoppedNode(t, server, "log-1", feature.Version2)
+	require.ErrorIs(t, server.Store.RaiseFeatureVersion(ctx, beforeOldNode, feature.Version3), metastore.ErrConflict)
+	require.NoError(t, server.Store.RaiseFeatureVersion(ctx, withOldNode, feature.Version3))
+	require.Equal(t, feature.Version2, readFeatureVersion(t, server))
 
-	upgraded := registerStoppedNode(t, server, "log-1", feature.Version2)
-	required := make(chan error)
-	go func() { required <- server.Catalog.RequireFeatureVersion(ctx, feature.Version2, "an index") }()
-	require.NoError(t, server.Store.RaiseFeatureVersion(ctx, upgraded, feature.Version2))
-	require.NoError(t, <-required)
+	upgraded := registerStoppedNode(t, server, "log-1", feature.Version3)
+	require.NoError(t, server.Store.RaiseFeatureVersion(ctx, upgraded, feature.Version3))
 	raised, err := server.Catalog.Sync(ctx)
 	require.NoError(t, err)
 	require.Equal(t, upgraded.ClusterID, raised.ClusterID)
 	require.False(t, server.Store.GetHealth().ForeignCluster)
 
-	require.NoError(t, server.Store.RaiseFeatureVersion(ctx, raised, feature.Version1))
-	_, err = server.Store.InitializeCluster(ctx, feature.Version1)
+	require.NoError(t, server.Store.RaiseFeatureVersion(ctx, raised, feature.Version2))
+	_, err = server.Store.InitializeCluster(ctx, feature.Version2)
 	require.NoError(t, err)
+	require.Equal(t, feature.Version3, readFeatureVersion(t, server))
+}
+
+func TestStoppedVersion1ClusterIsUpgradedOnceEveryNodeHasStarted(t *testing.T) {
+	t.Parallel()
+	ctx, server := t.Context(), metatest.StartAtFeatureVersion(t, feature.Version1)
+	registerStoppedNode(t, server, "log-0", 0)
+	registerStoppedNode(t, server, "log-1", 0)
+	result := make(chan error, 1)
+	go func() { result <- server.Catalog.UpgradeFromVersion1(ctx, "log-0") }()
+	waitForCatalog(t, server.Catalog, func(state *metastore.CatalogState) bool { return state.Nodes["log-0"].FeatureVersion != 0 })
+	shortContext, cancel := context.WithTimeout(ctx, time.Second)
+	defer cancel()
+	require.ErrorIs(t, server.Catalog.UpgradeFromVersion1(shortContext, "new"), context.DeadlineExceeded)
+	require.Equal(t, feature.Version1, readFeatureVersion(t, server))
+	require.Empty(t, result)
+
+	require.NoError(t, server.Catalog.UpgradeFromVersion1(ctx, "log-1"))
+	require.NoError(t, <-result)
 	require.Equal(t, feature.Version2, readFeatureVersion(t, server))
+}
+
+func TestRunningVersion1ClusterIsRefusedWithoutAWrite(t *testing.T) {
+	t.Parallel()
+	ctx, server := t.Context(), metatest.StartAtFeatureVersion(t, feature.Version1)
+	registerStoppedNode(t, server, "log-0", 0)
+	server.Store.RegisterNode(ctx, &metapb.Node{Name: "log-1"})
+	before := waitForCatalog(t, server.Catalog, func(state *metastore.CatalogState) bool { return state.LiveNodes["log-1"] })
+	err := server.Catalog.UpgradeFromVersion1(ctx, "log-0")
+	require.ErrorIs(t, err, metastore.ErrVersion1Cluster)
+	require.ErrorContains(t, err, "running nodes: log-1")
+	require.Equal(t, before.Revision, syncCatalog(t, server).Revision)
 }
 
 func TestBuildBelowTheFeatureVersionCannotStartOrRegister(t *testing.T) {

@@ -7,16 +7,12 @@ import (
 	clientv3 "go.etcd.io/etcd/client/v3"
 
 	"github.com/gunnarsen-visual/veclog/internal/base/shard"
-	"github.com/gunnarsen-visual/veclog/internal/cluster/feature"
 	"github.com/gunnarsen-visual/veclog/internal/cluster/rpc/metapb"
 )
 
 // CreateIndex adds an index to a collection, or sets the target recall of its index. It returns ErrNotFound if the
-// collection is dropped, and ErrConflict if the cluster's feature version has no indexes.
+// collection is dropped.
 func (c *Catalog) CreateIndex(ctx context.Context, collectionID uint64, targetRecall float64) error {
-	if err := c.RequireFeatureVersion(ctx, feature.Version2, "an index"); err != nil {
-		return err
-	}
 	newID := NewCollectionID()
 	return c.store.replaceIndex(ctx, collectionID, func(index *metapb.Index) (*metapb.Index, bool) {
 		if index == nil {

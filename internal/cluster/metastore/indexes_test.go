@@ -38,7 +38,7 @@ func TestIndexLifecycle(t *testing.T) {
 	require.NoError(t, server.Catalog.CreateIndex(ctx, id, 0.99))
 	require.NotEqual(t, first.Id, readIndexes(t, server)[id].Id)
 
-	require.NoError(t, server.Store.DropCollection(ctx, "photos", id))
+	require.NoError(t, server.PurgeCollection(ctx, "photos", id))
 	require.ErrorIs(t, server.Catalog.CreateIndex(ctx, id, 0.9), metastore.ErrNotFound)
 	require.NoError(t, server.Store.UpdateIndex(ctx, id, failUpdate))
 	require.Empty(t, readIndexes(t, server))

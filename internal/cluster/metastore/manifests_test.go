@@ -46,7 +46,7 @@ func TestCommitManifestRequiresTheCurrentEpochAndVersion(t *testing.T) {
 	require.NoError(t, err)
 	require.Equal(t, map[uint32]manifest.Manifest{1: second}, listed)
 
-	require.NoError(t, store.DropCollection(ctx, "photos", metastore.AnyCollectionID))
+	require.NoError(t, server.PurgeCollection(ctx, "photos", metastore.AnyCollectionID))
 	require.ErrorIs(t, store.CommitManifest(ctx, id, appendSeal(second, 40)), metastore.ErrFenced)
 	_, err = store.FenceShard(ctx, id, "flush-0")
 	require.ErrorIs(t, err, metastore.ErrFenced)

@@ -20,7 +20,7 @@ func TestUnpublishedReplacementIsDroppedByTheNextFenceOrDrop(t *testing.T) {
 	abandoned.Id = firstID
 	require.ErrorIs(t, store.ReplaceCollection(ctx, corrupted, abandoned, nil), metastore.ErrConflict)
 
-	require.NoError(t, store.DropCollection(ctx, "photos", corrupted.Id))
+	require.NoError(t, server.PurgeCollection(ctx, "photos", corrupted.Id))
 	require.ErrorIs(t, store.FenceCollection(ctx, corrupted, 3), metastore.ErrConflict)
 	state, err := server.Catalog.Sync(ctx)
 	require.NoError(t, err)

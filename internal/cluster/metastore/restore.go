@@ -68,7 +68,7 @@ func (r SnapshotStore) putRestore(next *change, restore *metapb.Restore) {
 // restore gives the same data the same name, it returns the ID of that one. It abandons an unfinished upload of other data,
 // and otherwise returns ErrConflict.
 func (r SnapshotStore) BeginUpload(ctx context.Context, settings *metapb.CollectionSettings, source string, admission Admission) (collectionID uint64, err error) {
-	err = r.applyChange(ctx, func(next *change) (err error) {
+	err = r.commitChange(ctx, func(next *change) (err error) {
 		collectionID, err = r.addRestore(next, &metapb.Restore{Settings: settings.CloneVT(), Source: source}, admission)
 		return err
 	})
@@ -132,7 +132,7 @@ func (r SnapshotStore) FailRestore(ctx context.Context, collectionID uint64, cau
 }
 
 func (r SnapshotStore) updateRestore(ctx context.Context, collectionID uint64, update func(*metapb.Restore)) error {
-	return r.applyChange(ctx, func(next *change) error {
+	return r.commitChange(ctx, func(next *change) error {
 		if restore := next.readState.Restores[collectionID].CloneVT(); restore != nil && restore.Error == "" {
 			update(restore)
 			r.putRestore(next, restore)
@@ -144,7 +144,7 @@ func (r SnapshotStore) updateRestore(ctx context.Context, collectionID uint64, u
 // AbandonRestore writes the tombstone of a restore, if that is unfinished. Flush nodes then delete its objects. A restore that a
 // purge has canceled stays, so that a retry of the purge still erases nothing.
 func (r SnapshotStore) AbandonRestore(ctx context.Context, collectionID uint64) error {
-	return r.applyChange(ctx, func(next *change) error {
+	return r.commitChange(ctx, func(next *change) error {
 		if restore := next.readState.Restores[collectionID]; restore != nil && restore.Error != canceledRestoreError {
 			next.writes = buildDropOperations(collectionID)
 		}
@@ -156,7 +156,7 @@ func (r SnapshotStore) AbandonRestore(ctx context.Context, collectionID uint64) 
 // drop's snapshot. It returns ErrConflict if the name is taken, and ErrNotFound if the restore is abandoned.
 func (r SnapshotStore) PublishRestore(ctx context.Context, settings *metapb.CollectionSettings) error {
 	schema := settings.Schema
-	return r.applyChange(ctx, func(next *change) error {
+	return r.commitChange(ctx, func(next *change) error {
 		restore := next.readState.Restores[schema.Id]
 		source := next.readState.CollectionSnapshots[restore.GetSnapshotId()]
 		switch {

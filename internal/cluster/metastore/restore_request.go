@@ -45,7 +45,7 @@ func (q RestoreRequest) findSnapshot(catalog *CatalogState) (*metapb.CollectionS
 // request is giving the same snapshot the same name, that is the ID of the existing copy. It returns ErrRequestReused if another
 // request for the same collection name or target name has used the request ID, and ErrConflict if the target name is taken.
 func (r SnapshotStore) BeginRestore(ctx context.Context, request RestoreRequest, admission Admission) (collectionID uint64, err error) {
-	err = r.applyChange(ctx, func(next *change) (err error) {
+	err = r.commitChange(ctx, func(next *change) (err error) {
 		if collectionID, err = r.findEarlierAttempt(ctx, next.readState, request); collectionID != 0 || err != nil {
 			return err
 		}

@@ -43,7 +43,7 @@ type DropRequest struct {
 // ErrNotFound if there is neither, ErrConflict for an alias, and ErrInUse for the target of one or a fenced collection.
 func (c *Catalog) SoftDeleteCollection(ctx context.Context, request DropRequest, retention time.Duration) (live *metapb.Collection, err error) {
 	var restore *metapb.Restore
-	err = c.applyChange(ctx, func(next *change) (err error) {
+	err = c.commitChange(ctx, func(next *change) (err error) {
 		// A repeated decision concerns only what the last one selected.
 		switch {
 		case live != nil && next.readState.CollectionSnapshots[live.Id] != nil:
@@ -81,7 +81,7 @@ func (c *Catalog) SoftDeleteCollection(ctx context.Context, request DropRequest,
 // ReleaseName frees the name of a soft-deleted collection before its logs have ended. It requires that every gateway has seen the
 // collection soft-deleted: another would acknowledge, into that collection, writes meant for a new one.
 func (r SnapshotStore) ReleaseName(ctx context.Context, schema *metapb.Collection) error {
-	return r.applyChange(ctx, func(next *change) error {
+	return r.commitChange(ctx, func(next *change) error {
 		if next.readState.SoftDeleted[schema.Id] && next.readState.nameHolders[schema.Name] == schema.Id {
 			next.deleteKey(collectionPrefix + schema.Name)
 		}
@@ -132,7 +132,7 @@ func (r SnapshotStore) PurgeCollection(ctx context.Context, request DropRequest)
 		return nil
 	}
 	for !isDone {
-		if err := r.applyChange(ctx, decide); err != nil {
+		if err := r.commitChange(ctx, decide); err != nil {
 			return err
 		}
 	}

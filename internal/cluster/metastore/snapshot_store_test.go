@@ -10,7 +10,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/gunnarsen-visual/veclog/internal/base/shard"
-	"github.com/gunnarsen-visual/veclog/internal/cluster/feature"
 	"github.com/gunnarsen-visual/veclog/internal/cluster/metastore"
 	"github.com/gunnarsen-visual/veclog/internal/cluster/metastore/metatest"
 	"github.com/gunnarsen-visual/veclog/internal/cluster/rpc/metapb"
@@ -41,19 +40,6 @@ func softDeleteCollection(t *testing.T, snapshotStore metastore.SnapshotStore, n
 	require.NoError(t, snapshotStore.ReleaseName(t.Context(), softDeleted))
 }
 
-func TestRecoveryWritesNothingBeforeFeatureVersion2(t *testing.T) {
-	t.Parallel()
-	server := metatest.StartAtFeatureVersion(t, feature.Version1)
-	createCollection(t, server, "photos")
-	ctx, cancel := context.WithTimeout(t.Context(), 100*time.Millisecond)
-	defer cancel()
-	_, err := server.Catalog.SoftDeleteCollection(ctx, metastore.DropRequest{Name: "photos"}, time.Hour)
-	require.Error(t, err)
-	state, err := server.Catalog.Sync(t.Context())
-	require.NoError(t, err)
-	require.Empty(t, state.CollectionSnapshots)
-}
-
 func TestReplacedExpiredOrOrphanedSnapshotCannotBeCompleted(t *testing.T) {
 	t.Parallel()
 	server := metatest.Start(t)
@@ -64,7 +50,7 @@ func TestReplacedExpiredOrOrphanedSnapshotCannotBeCompleted(t *testing.T) {
 	require.ErrorIs(t, snapshotStore.CompleteSnapshot(ctx, expired), metastore.ErrNotFound)
 
 	orphaned := beginSnapshot(t, snapshotStore, id, "a")
-	require.NoError(t, server.Store.DropCollection(ctx, "photos", id))
+	require.NoError(t, server.PurgeCollection(ctx, "photos", id))
 	_, err := snapshotStore.ListManifests(ctx, id)
 	require.ErrorIs(t, err, metastore.ErrNotFound)
 	require.ErrorIs(t, snapshotStore.CompleteSnapshot(ctx, orphaned), metastore.ErrNotFound)

@@ -9,8 +9,6 @@ import (
 	"time"
 
 	"google.golang.org/grpc"
-	"google.golang.org/grpc/codes"
-	"google.golang.org/grpc/status"
 
 	"github.com/gunnarsen-visual/veclog/internal/base/wait"
 	"github.com/gunnarsen-visual/veclog/internal/cluster/rpc"
@@ -61,7 +59,7 @@ func (r *Runtime) delayReadinessUntilResolved(ctx context.Context) {
 	}()
 }
 
-// isReachableFrom asks the node named nodeName. It is true for a node of the first release, which lacks this call.
+// isReachableFrom asks the node named nodeName.
 func (r *Runtime) isReachableFrom(ctx context.Context, nodeName string) bool {
 	// A shared connection would stay open, between nodes that may never communicate again.
 	connection, err := r.dialRegisteredNode(nodeName)
@@ -72,7 +70,7 @@ func (r *Runtime) isReachableFrom(ctx context.Context, nodeName string) bool {
 	ctx, cancel := context.WithTimeout(ctx, addressCheckTimeout)
 	defer cancel()
 	response, err := nodepb.NewMonitorClient(connection).CheckAddress(ctx, &nodepb.CheckAddressRequest{NodeName: r.Name, Address: r.AdvertiseAddress})
-	return response.GetIsReachable() || status.Code(err) == codes.Unimplemented
+	return response.GetIsReachable() && err == nil
 }
 
 // dialRegisteredNode returns a new connection, which looks the host up again. The caller closes it.

@@ -163,8 +163,10 @@ func (r *Runtime) ConnectMeta(ctx context.Context) error {
 	r.addCleanup(func() { store.Close() })
 	r.Meta = store
 	r.registerMetadataMetrics()
-	r.Catalog, err = store.OpenCatalog(ctx)
-	return err
+	if r.Catalog, err = store.OpenCatalog(ctx); err != nil {
+		return err
+	}
+	return r.Catalog.UpgradeFromVersion1(ctx, r.Name)
 }
 
 // Serve starts Server in the background, registers the node and reports it ready.

@@ -108,7 +108,7 @@ func TestEncodingIsStable(t *testing.T) {
 		actual, err := EncodeMap(fields)
 		require.NoError(t, err)
 		require.Equal(t, expected, string(actual))
-		require.Equal(t, strings.HasPrefix(expected, "\x02"), IsExtended(actual))
+		require.Equal(t, strings.HasPrefix(expected, "\x02"), isExtended(actual))
 	}
 }
 

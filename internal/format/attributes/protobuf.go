@@ -23,7 +23,7 @@ func AppendProtobuf(buffer, data []byte, valuesField, exactIntegersField protowi
 	}
 	root, writer := GetRoot(data), structWriter{buffer: buffer}
 	writer.appendStruct(valuesField, root)
-	if IsExtended(data) && hasExactInteger(root) {
+	if isExtended(data) && hasExactInteger(root) {
 		writer.isExact = true
 		writer.appendStruct(exactIntegersField, root)
 	}

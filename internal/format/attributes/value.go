@@ -41,8 +41,8 @@ type Value struct {
 	payload []byte
 }
 
-// IsExtended reports whether data uses format version 2, which needs cluster feature version 2.
-func IsExtended(data []byte) bool { return len(data) > 0 && data[0] == extendedVersion }
+// isExtended reports whether data uses format version 2.
+func isExtended(data []byte) bool { return len(data) > 0 && data[0] == extendedVersion }
 
 // GetRoot returns a row's attributes as a KindObject value, which is empty if the format version is unsupported.
 func GetRoot(data []byte) Value {

@@ -8,7 +8,6 @@ import (
 
 	"google.golang.org/grpc"
 
-	"github.com/gunnarsen-visual/veclog/internal/cluster/feature"
 	"github.com/gunnarsen-visual/veclog/internal/cluster/logclient"
 	"github.com/gunnarsen-visual/veclog/internal/cluster/metastore"
 	"github.com/gunnarsen-visual/veclog/internal/cluster/rpc/metapb"
@@ -28,12 +27,10 @@ type Catalog interface {
 	DropIndex(ctx context.Context, collectionID uint64) error
 	SetAlias(ctx context.Context, aliasName, collectionName string) (target *metapb.Collection, err error)
 	DeleteAlias(ctx context.Context, name string) error
-	RequireFeatureVersion(ctx context.Context, version feature.Version, subject string) error
 }
 
 // Store is the metadata on the meta nodes.
 type Store interface {
-	DropCollection(ctx context.Context, name string, expectedID uint64) error
 	ListManifests(ctx context.Context, collectionID uint64) (map[uint32]manifest.Manifest, error)
 	GetRecordedCheckpoints(ctx context.Context, collectionID uint64) ([]uint64, error)
 }

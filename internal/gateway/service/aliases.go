@@ -32,10 +32,6 @@ func (a *administrator) setAlias(ctx context.Context, request *veclogv1.SetAlias
 			return nil, err
 		}
 	}
-	// SetAlias would report the version as ErrConflict, which here means that the name is in use.
-	if err := waitForFeatureVersion2(ctx, a.Catalog, "an alias"); err != nil {
-		return nil, err
-	}
 	// This fails fast without meta nodes.
 	if _, err := a.Collections.SyncCatalog(ctx); err != nil {
 		return nil, err

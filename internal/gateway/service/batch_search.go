@@ -84,9 +84,6 @@ func (r *reader) planBatch(ctx context.Context, request *veclogv1.BatchSearchReq
 	if hitCount > limits.MaxBatchHitCount {
 		return nil, apierror.NewInvalid("searches: offset and top_k add up to %d, expected at most %d", hitCount, limits.MaxBatchHitCount)
 	}
-	if err := requireFeatureVersion2(r.Catalog.GetState(), "a batch search"); err != nil {
-		return nil, err
-	}
 	return r.ResolveHeads(ctx, plan)
 }
 

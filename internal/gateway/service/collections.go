@@ -2,7 +2,6 @@ package service
 
 import (
 	"context"
-	"errors"
 	"fmt"
 	"maps"
 	"slices"
@@ -14,7 +13,6 @@ import (
 
 	"github.com/gunnarsen-visual/veclog/api/veclogv1"
 	"github.com/gunnarsen-visual/veclog/internal/base/limits"
-	"github.com/gunnarsen-visual/veclog/internal/cluster/feature"
 	"github.com/gunnarsen-visual/veclog/internal/cluster/metastore"
 	"github.com/gunnarsen-visual/veclog/internal/cluster/placement"
 	"github.com/gunnarsen-visual/veclog/internal/cluster/rpc/metapb"
@@ -108,9 +106,6 @@ func (a *administrator) createCollection(ctx context.Context, request *veclogv1.
 	if err != nil {
 		return nil, err
 	}
-	if err := a.checkSchemaVersion(ctx, schema); err != nil {
-		return nil, err
-	}
 	if request.LogGroupCount == nil {
 		schema.LogGroupCount = 0
 	}
@@ -123,26 +118,6 @@ func (a *administrator) createCollection(ctx context.Context, request *veclogv1.
 		return nil, apierror.New(cause.Code, "collection %q was created but is not usable: %v", schema.Name, cause)
 	}
 	return backend.DescribeSchema(schema), nil
-}
-
-// checkSchemaVersion refuses a schema with a field that an older node would ignore.
-func (a *administrator) checkSchemaVersion(ctx context.Context, schema *metapb.Collection) error {
-	subject := "attribute_types"
-	if vectorType := vectortype.Type(schema.VectorType); vectorType != vectortype.Float32 {
-		subject = "vector_type " + vectorType.String()
-	} else if len(schema.AttributeDeclarations) == 0 {
-		return nil
-	}
-	return waitForFeatureVersion2(ctx, a.Catalog, subject)
-}
-
-// waitForFeatureVersion2 returns FailedPrecondition, which names subject, if a node does not support that version.
-func waitForFeatureVersion2(ctx context.Context, catalog backend.Catalog, subject string) error {
-	err := catalog.RequireFeatureVersion(ctx, feature.Version2, subject)
-	if errors.Is(err, metastore.ErrConflict) {
-		return apierror.New(codes.FailedPrecondition, "%v", err)
-	}
-	return err
 }
 
 // storeSchema runs for one create at a time, because concurrent transactions would only make each other repeat.

@@ -42,9 +42,7 @@ func (w *Writer) writeConditionally(ctx context.Context, target *backend.Collect
 	admission.GetReservation(ctx).Release()
 	ctx, reservation := w.conditionalPool.AttachReservation(ctx)
 	defer reservation.Release()
-	err := cmp.Or(
-		ReserveRequest(reservation, request), w.Collections.CheckNotFenced(target),
-		requireFeatureVersion2(w.Catalog.GetState(), "an update, a condition or a delete by filter"))
+	err := cmp.Or(ReserveRequest(reservation, request), w.Collections.CheckNotFenced(target))
 	if err != nil {
 		return nil, apierror.RefuseAllRows(err, countWrittenRows(request))
 	}

@@ -8,7 +8,6 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/gunnarsen-visual/veclog/api/veclogv1"
-	"github.com/gunnarsen-visual/veclog/internal/cluster/feature"
 	"github.com/gunnarsen-visual/veclog/internal/cluster/metastore"
 	"github.com/gunnarsen-visual/veclog/internal/cluster/rpc/gatewaypb"
 	"github.com/gunnarsen-visual/veclog/internal/cluster/rpc/metapb"
@@ -33,14 +32,10 @@ func (a *administrator) dropCollection(ctx context.Context, request *veclogv1.Dr
 		return nil, err
 	}
 	var live *metapb.Collection
-	switch drop := (metastore.DropRequest{Name: request.Name, ExpectedID: expectedID, KeepLive: request.KeepLive}); {
-	case state.FeatureVersion < feature.Version2 && request.KeepLive:
-		err = metastore.ErrNotFound
-	case state.FeatureVersion < feature.Version2:
-		err = a.Store.DropCollection(ctx, request.Name, expectedID)
-	case request.Purge:
+	drop := metastore.DropRequest{Name: request.Name, ExpectedID: expectedID, KeepLive: request.KeepLive}
+	if request.Purge {
 		err = a.SnapshotStore.PurgeCollection(ctx, drop)
-	default:
+	} else {
 		live, err = a.Catalog.SoftDeleteCollection(ctx, drop, a.DropRetention)
 	}
 	switch {

@@ -13,7 +13,6 @@ import (
 	"github.com/gunnarsen-visual/veclog/api/veclogv1"
 	"github.com/gunnarsen-visual/veclog/internal/base/shard"
 	"github.com/gunnarsen-visual/veclog/internal/base/wait"
-	"github.com/gunnarsen-visual/veclog/internal/cluster/feature"
 	"github.com/gunnarsen-visual/veclog/internal/cluster/rpc/flushpb"
 	"github.com/gunnarsen-visual/veclog/internal/format/token"
 	"github.com/gunnarsen-visual/veclog/internal/gateway/apierror"
@@ -115,9 +114,6 @@ func (f *flusher) sealShards(ctx context.Context, target *backend.Collection, sh
 
 // recordCheckpoints returns once the bucket records that heads, which were requested at headsTime, are sealed.
 func (f *flusher) recordCheckpoints(ctx context.Context, target *backend.Collection, heads []uint64, headsTime time.Time) error {
-	if f.Catalog.GetState().FeatureVersion < feature.Version2 {
-		return nil
-	}
 	request := &flushpb.RecordCheckpointsRequest{CollectionId: target.Schema.Id, Checkpoints: heads, CompleteUnixMs: headsTime.UnixMilli()}
 	for attempt, timeout := 0, sealAttemptTimeout; ; attempt++ {
 		attemptCtx, cancel := context.WithTimeout(ctx, timeout)

@@ -57,8 +57,6 @@ func (a *administrator) createIndex(ctx context.Context, request *veclogv1.Creat
 	switch err := a.Catalog.CreateIndex(ctx, target.Schema.Id, targetRecall); {
 	case errors.Is(err, metastore.ErrNotFound):
 		return nil, apierror.NewCollectionNotFound(request.Collection)
-	case errors.Is(err, metastore.ErrConflict):
-		return nil, apierror.New(codes.FailedPrecondition, "%v", err)
 	case err != nil:
 		return nil, fmt.Errorf("create the index of collection %q: %w", request.Collection, err)
 	}

@@ -101,7 +101,7 @@ func (r *SnapshotService) completeRestore(ctx context.Context, request *veclogv1
 }
 
 func (r *SnapshotService) getRestoreState(ctx context.Context, request *veclogv1.GetRestoreStateRequest) (*veclogv1.RestoreState, error) {
-	catalog, err := r.syncCatalog(ctx)
+	catalog, err := r.Collections.SyncCatalog(ctx)
 	if err != nil {
 		return nil, err
 	}
@@ -123,7 +123,7 @@ func (r *SnapshotService) beginRestore(ctx context.Context, request *veclogv1.Be
 	if err != nil {
 		return nil, err
 	}
-	if _, err := r.syncCatalog(ctx); err != nil {
+	if _, err := r.Collections.SyncCatalog(ctx); err != nil {
 		return nil, err
 	}
 	collectionID, err := r.SnapshotStore.BeginUpload(ctx, settings, request.Source, admitCollection)

@@ -4,7 +4,6 @@ import (
 	"context"
 
 	"github.com/gunnarsen-visual/veclog/api/veclogv1"
-	"github.com/gunnarsen-visual/veclog/internal/cluster/feature"
 	"github.com/gunnarsen-visual/veclog/internal/cluster/logclient"
 	"github.com/gunnarsen-visual/veclog/internal/format/record"
 	"github.com/gunnarsen-visual/veclog/internal/gateway/apierror"
@@ -21,9 +20,8 @@ func (w *Writer) closeProducer(ctx context.Context, request *veclogv1.CloseProdu
 	if err != nil {
 		return nil, err
 	}
-	// An earlier log node would accept a late attempt of the producer, so the entries are left to expire.
-	// The same goes for a collection that the caller may no longer write to.
-	if w.Catalog.GetState().FeatureVersion < feature.Version2 || target.ScopeError != nil {
+	// The entries in a collection that the caller may no longer write to are left to expire.
+	if target.ScopeError != nil {
 		return &veclogv1.CloseProducerResponse{}, nil
 	}
 	writes := logclient.BuildProducerClose(target.Schema, record.ProducerID(request.ProducerId))

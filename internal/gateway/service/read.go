@@ -1,7 +1,6 @@
 package service
 
 import (
-	"cmp"
 	"context"
 
 	"github.com/gunnarsen-visual/veclog/api/veclogv1"
@@ -19,7 +18,7 @@ func (r *reader) countRows(ctx context.Context, request *veclogv1.CountRequest) 
 		return nil, err
 	}
 	if request.Filter != "" {
-		if err := cmp.Or(bindFilter(&request.Filter, plan.Attributes), requireFeatureVersion2(r.Catalog.GetState(), "a count by filter")); err != nil {
+		if err := bindFilter(&request.Filter, plan.Attributes); err != nil {
 			return nil, err
 		}
 	}

@@ -37,7 +37,7 @@ func (r *SnapshotService) runRestore(ctx context.Context, request metastore.Rest
 	if request.RequestID, err = resolveRequestID(request.RequestID); err != nil {
 		return nil, err
 	}
-	if _, err := r.syncCatalog(ctx); err != nil {
+	if _, err := r.Collections.SyncCatalog(ctx); err != nil {
 		return nil, err
 	}
 	collectionID, err := r.SnapshotStore.BeginRestore(ctx, request, admitCollection)

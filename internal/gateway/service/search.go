@@ -37,11 +37,6 @@ func (r *reader) searchRows(ctx context.Context, request *veclogv1.SearchRequest
 	if err := validateSearch(plan, request); err != nil {
 		return nil, err
 	}
-	if request.Offset > 0 || request.GroupBy != "" || request.IncludeVector || len(request.OutputAttributes) > 0 || request.OmitAttributes {
-		if err := requireFeatureVersion2(r.Catalog.GetState(), "a search with offset, group_by, include_vector, output_attributes or omit_attributes"); err != nil {
-			return nil, err
-		}
-	}
 	response, _, err := r.runSearch(ctx, plan, request, getSearchGate(plan, request, 0))
 	return response, err
 }

@@ -61,18 +61,9 @@ func checkNotAlias(catalog *metastore.CatalogState, name string) error {
 	return convertMetadataError(catalog.CheckNotAlias(name))
 }
 
-// syncCatalog fails unless the cluster's feature version has snapshots.
-func (r *SnapshotService) syncCatalog(ctx context.Context) (*metastore.CatalogState, error) {
-	if _, err := r.Collections.SyncCatalog(ctx); err != nil {
-		return nil, err
-	}
-	err := waitForFeatureVersion2(ctx, r.Catalog, "a snapshot or a restore")
-	return r.Catalog.GetState(), err
-}
-
 // resolveCurrentName refuses an alias, because snapshots are listed under the name of their collection.
 func (r *SnapshotService) resolveCurrentName(ctx context.Context, name string) (*backend.Collection, error) {
-	catalog, err := r.syncCatalog(ctx)
+	catalog, err := r.Collections.SyncCatalog(ctx)
 	if err == nil {
 		err = checkNotAlias(catalog, name)
 	}
@@ -151,7 +142,7 @@ func (r *SnapshotService) listSnapshots(ctx context.Context, request *veclogv1.L
 }
 
 func (r *SnapshotService) deleteSnapshot(ctx context.Context, request *veclogv1.DeleteSnapshotRequest) (*veclogv1.DeleteSnapshotResponse, error) {
-	catalog, err := r.syncCatalog(ctx)
+	catalog, err := r.Collections.SyncCatalog(ctx)
 	if err != nil {
 		return nil, err
 	}

@@ -1,20 +1,12 @@
 package service
 
 import (
-	"context"
-	"fmt"
 	"testing"
 
 	"github.com/stretchr/testify/require"
-	"google.golang.org/grpc/codes"
 
 	"github.com/gunnarsen-visual/veclog/api/veclogv1"
-	"github.com/gunnarsen-visual/veclog/internal/cluster/feature"
-	"github.com/gunnarsen-visual/veclog/internal/cluster/metastore"
-	"github.com/gunnarsen-visual/veclog/internal/cluster/rpc/metapb"
 	"github.com/gunnarsen-visual/veclog/internal/format/vectortype"
-	"github.com/gunnarsen-visual/veclog/internal/gateway/apierror"
-	"github.com/gunnarsen-visual/veclog/internal/gateway/backend"
 	"github.com/gunnarsen-visual/veclog/internal/search/vector"
 )
 
@@ -45,23 +37,6 @@ func TestEveryFormOfAVectorIsStoredAlike(t *testing.T) {
 	}
 }
 
-// version1Catalog belongs to a cluster in which a node is not upgraded.
-type version1Catalog struct{ backend.Catalog }
-
-func (version1Catalog) RequireFeatureVersion(_ context.Context, version feature.Version, subject string) error {
-	return fmt.Errorf("%w: %s needs version %d", metastore.ErrConflict, subject, version)
-}
-
-func Test16BitCollectionsNeedFeatureVersion2(t *testing.T) {
-	a := &administrator{Cluster: &backend.Cluster{Catalog: version1Catalog{}}}
-	require.NoError(t, a.checkSchemaVersion(t.Context(), &metapb.Collection{VectorType: metapb.VectorType(vectortype.Float32)}))
-	for _, name := range []string{"float16", "bfloat16"} {
-		_, err := a.createCollection(t.Context(), &veclogv1.CreateCollectionRequest{Name: "a", Dimension: 2, Metric: "l2", VectorType: name})
-		require.ErrorContains(t, err, "vector_type "+name+" needs version 2")
-		require.Equal(t, codes.FailedPrecondition, apierror.Convert(err).Code)
-	}
-}
-
 func TestInvalid16BitVectorsAreRejected(t *testing.T) {
 	for expected, request := range map[string]*veclogv1.InsertRequest{
 		`packed_vector_type: value is "half"`:           {Rows: []*veclogv1.Row{{}}, PackedVectorType: "half"},
@@ -76,17 +51,4 @@ func TestInvalid16BitVectorsAreRejected(t *testing.T) {
 		_, err := convertFirstRow(request, vectortype.Float16)
 		require.ErrorContains(t, err, expected)
 	}
-}
-
-func TestDeclarationsNeedFeatureVersion2(t *testing.T) {
-	a := &administrator{Cluster: &backend.Cluster{Catalog: version1Catalog{}}}
-	err := a.checkSchemaVersion(t.Context(), &metapb.Collection{AttributeDeclarations: []*metapb.AttributeDeclaration{{Name: "a", Type: "string"}}})
-	require.ErrorContains(t, err, "attribute_types")
-}
-
-func TestAliasesNeedFeatureVersion2(t *testing.T) {
-	a := &administrator{Cluster: &backend.Cluster{Catalog: version1Catalog{}}}
-	_, err := a.setAlias(t.Context(), &veclogv1.SetAliasRequest{Alias: "a", Collection: "b"})
-	require.ErrorContains(t, err, "an alias needs version 2")
-	require.Equal(t, codes.FailedPrecondition, apierror.Convert(err).Code)
 }

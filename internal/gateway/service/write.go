@@ -127,9 +127,7 @@ func (w *Writer) prepareWrite(target *backend.Collection, request WriteRequest, 
 		if prepared.ticket, err = admitInsert(target, now, typed.Rows, admission.RequestOverheadBytes+request.SizeVT()); err != nil {
 			return preparedWrite{}, err
 		}
-		if prepared.rows, err = buildInsertRows(typed, target); err == nil {
-			err = checkAttributeFormat(w.Catalog.GetState(), prepared.rows)
-		}
+		prepared.rows, err = buildInsertRows(typed, target)
 	case *veclogv1.DeleteRequest:
 		prepared.rows, err = buildDeleteRows(typed.Keys)
 	}

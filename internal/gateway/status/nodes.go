@@ -11,7 +11,6 @@ import (
 	dto "github.com/prometheus/client_model/go"
 	"golang.org/x/sync/errgroup"
 	"google.golang.org/grpc"
-	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 	"google.golang.org/protobuf/proto"
 
@@ -34,7 +33,7 @@ const (
 // nodeReport is what one node says about itself.
 type nodeReport struct {
 	*veclogv1.NodeStatus
-	// query is set by a query node. observed is nil for a node of the first release.
+	// query is set by a query node.
 	query    *querypb.GetStatusResponse
 	observed *nodepb.NodeHealth
 }
@@ -98,12 +97,12 @@ func (i *Inspector) inspectNode(ctx context.Context, report *nodeReport) error {
 	calls.Go(func() error { return report.readMemory(ctx, connection) })
 	calls.Go(func() (err error) {
 		report.observed, err = nodepb.NewMonitorClient(connection).GetHealth(ctx, &nodepb.GetHealthRequest{})
-		return ignoreUnimplemented(err)
+		return err
 	})
 	if report.Role == metapb.RoleGateway {
 		calls.Go(func() (err error) {
 			report.Counters, err = gatewaypb.NewGatewayClient(connection).GetCounters(ctx, &gatewaypb.GetCountersRequest{})
-			return ignoreUnimplemented(err)
+			return err
 		})
 	}
 	if report.Role == metapb.RoleQuery {
@@ -114,14 +113,6 @@ func (i *Inspector) inspectNode(ctx context.Context, report *nodeReport) error {
 		})
 	}
 	return calls.Wait()
-}
-
-// ignoreUnimplemented accepts that a node of the first release lacks a call.
-func ignoreUnimplemented(err error) error {
-	if status.Code(err) == codes.Unimplemented {
-		return nil
-	}
-	return err
 }
 
 func (r *nodeReport) readMemory(ctx context.Context, connection grpc.ClientConnInterface) error {

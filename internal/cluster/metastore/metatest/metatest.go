@@ -3,6 +3,7 @@
 package metatest
 
 import (
+	"context"
 	"errors"
 	"testing"
 
@@ -81,4 +82,9 @@ func (s *Server) PutPlacement(t testing.TB, collectionID uint64, placement *meta
 			return
 		}
 	}
+}
+
+// PurgeCollection drops the named collection without retention.
+func (s *Server) PurgeCollection(ctx context.Context, name string, expectedID uint64) error {
+	return metastore.SnapshotStore{Catalog: s.Catalog}.PurgeCollection(ctx, metastore.DropRequest{Name: name, ExpectedID: expectedID})
 }
