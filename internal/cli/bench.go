@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"net"
 	"runtime"
 
 	"github.com/spf13/cobra"
@@ -59,7 +60,34 @@ func newBenchCommand() *cobra.Command {
 			}
 			return err
 		},
-	})
+	}, newFloorCommand())
+	return command
+}
+
+func newFloorCommand() *cobra.Command {
+	var config bench.FloorConfig
+	command := &cobra.Command{
+		Use: "floor", Short: "Time five small round trips between machines and one sync, and print JSON", Args: cobra.NoArgs,
+		Long: "Measure the latency that the machines add to every probe. Start one process with --listen-address on each machine,\n" +
+			"and others with --peers and --sync-peers during a workload. The floor is the total's p99 plus one query node's median search.",
+		RunE: func(command *cobra.Command, _ []string) error {
+			ctx := command.Context()
+			if config.ListenAddress != "" {
+				listener, err := net.Listen("tcp", config.ListenAddress)
+				if err != nil {
+					return fmt.Errorf("--listen-address: %w", err)
+				}
+				return ignoreInterruption(ctx, bench.ServeFloor(ctx, listener, config.Directory))
+			}
+			report, err := bench.MeasureFloor(ctx, config)
+			if err != nil {
+				return err
+			}
+			return json.NewEncoder(command.OutOrStdout()).Encode(report)
+		},
+	}
+	config.RegisterFlags(command.Flags())
+	command.MarkFlagsMutuallyExclusive("listen-address", "peers")
 	return command
 }
 
