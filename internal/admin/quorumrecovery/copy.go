@@ -16,6 +16,7 @@ import (
 	"github.com/gunnarsen-visual/veclog/internal/format/record"
 	"github.com/gunnarsen-visual/veclog/internal/format/segment"
 	"github.com/gunnarsen-visual/veclog/internal/storage/bucket"
+	"github.com/gunnarsen-visual/veclog/internal/storage/shardcopy"
 )
 
 const concurrentShardCount = 16
@@ -42,9 +43,9 @@ func (c Cluster) CopyShards(ctx context.Context, plan *Plan, targetID uint64) (m
 }
 
 func (c Cluster) copyShard(ctx context.Context, plan *Plan, index uint32, targetID uint64) (manifest.Manifest, error) {
-	source := bucket.NewShard(c.Objects, plan.Collection, index)
-	target := source
-	target.ID.Collection, target.FeatureVersion = targetID, c.Catalog.GetState().FeatureVersion
+	copier := shardcopy.Copier{Source: c.Objects, Target: c.Objects, Settings: &metapb.CollectionSettings{Schema: plan.Collection}, TargetID: targetID}
+	source, target := copier.GetShards(index)
+	target.FeatureVersion = c.Catalog.GetState().FeatureVersion
 	// The flush owner may have sealed or compacted since the plan, and deletes retired segments after a while.
 	// Frozen logs are not truncated, so this checkpoint is at or past their truncation points.
 	current, err := c.Meta.GetManifest(ctx, source.ID)
@@ -52,15 +53,9 @@ func (c Cluster) copyShard(ctx context.Context, plan *Plan, index uint32, target
 		return manifest.Manifest{}, err
 	}
 	shardPlan := plan.UpdateShard(index, current.Checkpoint)
-	copied := manifest.Manifest{Checkpoint: current.Checkpoint, Statistics: current.Statistics}
-	for _, entry := range current.Segments {
-		if entry, err = target.CopySegment(ctx, source, entry); err != nil {
-			return manifest.Manifest{}, err
-		}
-		copied.Segments = append(copied.Segments, entry)
-	}
-	if shardPlan.SourceNode == "" {
-		return copied, nil
+	copied, err := copier.CopyShard(ctx, index, current, func(manifest.Segment) {})
+	if err != nil || shardPlan.SourceNode == "" {
+		return copied, err
 	}
 	seal, err := target.CreateSegment(ctx, manifest.SegmentID{Start: shardPlan.Checkpoint, End: shardPlan.LastPosition}, func(writer *segment.Writer) error {
 		return c.copyLog(ctx, plan.Collection.Id, shardPlan, writer)
