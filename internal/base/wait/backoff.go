@@ -1,6 +1,7 @@
 package wait
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"time"
@@ -49,6 +50,7 @@ func (p RetryPolicy) Run(ctx context.Context, operation func(context.Context) er
 		if p.AttemptTimeout > 0 {
 			attemptContext, cancel = context.WithTimeout(ctx, p.AttemptTimeout<<min(timeoutCount, maxTimeoutDoublingCount))
 		}
+		previousErr := err
 		if err = operation(attemptContext); attemptContext.Err() != nil {
 			timeoutCount++
 		}
@@ -57,6 +59,8 @@ func (p RetryPolicy) Run(ctx context.Context, operation func(context.Context) er
 			return err
 		}
 		if ctx.Err() != nil {
+			// An interrupted attempt says less about the cause than the one before it.
+			err = cmp.Or(previousErr, err)
 			break
 		}
 		if p.HasProgressed != nil && p.HasProgressed() || failureCount == 0 {

@@ -266,17 +266,6 @@ func (m *Member) retryUntilSuccess(ctx context.Context, message string, attempt 
 
 // pollUntilSuccess repeats attempt until it succeeds or ctx ends.
 func pollUntilSuccess(ctx context.Context, attempt func() error) error {
-	var lastErr error
-	for {
-		err := attempt()
-		if err == nil {
-			return nil
-		}
-		if lastErr == nil || ctx.Err() == nil {
-			lastErr = err
-		}
-		if wait.Sleep(ctx, pollInterval) != nil {
-			return fmt.Errorf("%w: %w", ctx.Err(), lastErr)
-		}
-	}
+	policy := wait.RetryPolicy{Backoff: wait.Backoff{Initial: pollInterval, Max: pollInterval}}
+	return policy.Run(ctx, func(context.Context) error { return attempt() })
 }
