@@ -1,0 +1,38 @@
+# Removing feature version 1, and the search for other deletions
+
+## Problem
+
+Every call and format added after a00c133 checked the cluster's feature version, so that nodes of a00c133 could run beside it. Each new call
+had to repeat that check. Data directories of a00c133 store version 1 and must still open.
+
+## Options
+
+| For a node that finds version 1 | Result |
+|---|---|
+| Always exit | A stopped data directory of a00c133 no longer opens |
+| Raise the version once no node has a lease | A node without a lease may still be serving, and would receive formats that it cannot read |
+| **Exit if a lease persists. Otherwise mark the node's own record as upgraded, and raise the version when all records are marked** | Chosen, and the only one built. It keeps the rule that every registered node supports the version |
+
+The node waits before it opens its data or takes a lease, so no role's code runs at version 1. A restarted etcd renews the leases that it stored,
+so the refusal comes after three lease periods. A stopped cluster that has lost a node must drain it with 0daf24f.
+
+The writers of segment format 1 and of a bucket without records stay. They take few lines, and the simulation and the restore and replica
+models generate a00c133's data with them. The clients still work with a gateway of a00c133, because clients are upgraded separately.
+
+## Lines of hand-written Go outside test files
+
+| Change | Before | After |
+|---|---|---|
+| Feature version 1, with the new upgrade step | 105978 | 105843 |
+| `veclog recover` copies with `shardcopy`, and gains its retries | 106026 | 106021 |
+| The meta node's polling loop uses `wait.RetryPolicy` | 106021 | 106014 |
+
+The review's estimates, 400 and 150 lines for the first two, were too high.
+
+## Not deleted
+
+- Recovery keeps its own publication. It replaces a live collection under its name in one transaction and needs no flush node; a restore
+  needs a free name and a restore record.
+- The four methods named `retryOperation` contain no loop. Each only sets the fields of a `wait.RetryPolicy`.
+- `deadcode` finds four product functions that no program reaches, and tests use them. Among the 200 largest pairs of repeated lines, those in
+  product Go are imports, flag and metric declarations, and runs of at most 14 lines.
