@@ -27,8 +27,7 @@ func (a *administrator) dropCollection(ctx context.Context, request *veclogv1.Dr
 		return nil, apierror.NewInvalid("keep_live: value is true, which excludes expected_id")
 	}
 	// This fails fast without meta nodes.
-	state, err := a.Collections.SyncCatalog(ctx)
-	if err != nil {
+	if _, err := a.Collections.SyncCatalog(ctx); err != nil {
 		return nil, err
 	}
 	var live *metapb.Collection
@@ -46,7 +45,7 @@ func (a *administrator) dropCollection(ctx context.Context, request *veclogv1.Dr
 	case err != nil:
 		return nil, convertMetadataError(err)
 	}
-	if state = a.Collections.GetLatestCatalogState(ctx); a.syncGateways(ctx, state) && state.SoftDeleted[live.GetId()] {
+	if state := a.Collections.GetLatestCatalogState(ctx); a.syncGateways(ctx, state) && state.SoftDeleted[live.GetId()] {
 		// Otherwise the name becomes free when the collection's logs have ended.
 		if err := a.SnapshotStore.ReleaseName(ctx, live); err != nil {
 			a.Logger.Warn("the name of a dropped collection stays reserved until its last rows are sealed", "collection", live.Name, "error", err)
