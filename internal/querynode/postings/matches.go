@@ -69,10 +69,6 @@ func (f *matchFinder) scanLists(ctx context.Context, probeCount int) error {
 	scanner := &f.refiner.scanner
 	scanner.scanLists(probeCount, f.yieldCore)
 	f.completeThrough = -infinity
-	// Only the exact search finds the first keys among so many rows as quickly. This count includes dead entries.
-	if len(scanner.ownRows) > scanner.maxOwnRowCount {
-		return ErrTooManyCandidates
-	}
 	for _, list := range scanner.newLists {
 		if (list.end-list.start)*ivf.BlockRowCount >= f.duplicateLimit {
 			if err := f.hideDuplicates(ctx, list.start, list.end); err != nil {
@@ -173,12 +169,12 @@ func (f *matchFinder) compareMatches(left, right *match) int {
 	return cmp.Compare(f.getOrder(left.reference), f.getOrder(right.reference))
 }
 
-// appendOwnMatches appends the matches that have the entry of the query itself. findMatches returns none of them.
-func (f *matchFinder) appendOwnMatches(ctx context.Context, output []match) (_ []match, err error) {
-	for group := range slices.Chunk(f.refiner.scanner.ownRows, filterGroupSize) {
+// appendIdenticalCodeMatches appends the matches that have the entry of the query itself. findMatches returns none of them.
+func (f *matchFinder) appendIdenticalCodeMatches(ctx context.Context, output []match) (_ []match, err error) {
+	for group := range slices.Chunk(f.refiner.scanner.identicalCodeRows, filterGroupSize) {
 		var rows [filterGroupSize]match
 		for index, row := range group {
-			rows[index].reference = row
+			rows[index].reference = f.refiner.scanner.getReference(int(row))
 		}
 		if output, err = f.appendMatches(ctx, output, rows[:len(group)]); err != nil {
 			return output, err

@@ -329,6 +329,21 @@ func TestSweepLeavesOnlyLiveEntriesAndReusesTheirMemory(t *testing.T) {
 	require.Less(t, byteCounts[5], byteCounts[1]*5/4)
 }
 
+func TestDeadDuplicatesOfTheQueryChangeNoResult(t *testing.T) {
+	m := newModel(t, 1)
+	query, s := postings.Query{Vector: m.drawVector(), TopK: 1, TargetRecall: 0.9, MaxCandidateCount: 100}, &m.shards[0]
+	row := record.Row{Key: []byte("overwritten"), Vector: vector.AsBytes(query.Vector)}
+	for range 2 * query.MaxCandidateCount {
+		m.addEntry(m.lists, s.slot, s.log.Head()+1, row)
+		s.log.Append(row)
+		require.NoError(t, s.replica.Apply(s.replica.Applied()+1, s.log.GetRecordAfter(s.replica.Applied())))
+	}
+	views, slots := m.acquireViews()
+	defer replica.ReleaseAll(views)
+	hits, _ := m.searchLists(m.lists, slots, query)
+	require.Equal(t, []keyedHit{{"overwritten", 0}}, hits)
+}
+
 func TestSweepWaitsForSearchesWithOlderViews(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		m := newModel(t, 1)

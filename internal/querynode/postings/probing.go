@@ -168,13 +168,13 @@ func (p *prober) computeRankEvidence(matches []match) float64 {
 		rankSum += int(matches[index].rank) + 1
 	}
 	reach := float64(p.finder.refiner.scanner.probeCount) * float64(len(matches)) / float64(rankSum)
-	listCount, concentration := measureSpread(matches)
+	listCount, concentration := measureListConcentration(matches)
 	return float64(reachWeight*math.Log(reach)) + float64(diversityWeight*math.Log(float64(listCount))) - float64(concentrationWeight*concentration)
 }
 
-// measureSpread returns the number of lists among the first rankSampleCount matches, and the probability that two of
+// measureListConcentration returns the number of lists among the first rankSampleCount matches, and the probability that two of
 // those share a list.
-func measureSpread(matches []match) (listCount int, concentration float64) {
+func measureListConcentration(matches []match) (listCount int, concentration float64) {
 	ranks := make([]uint32, 0, rankSampleCount)
 	for index := range min(len(matches), rankSampleCount) {
 		ranks = append(ranks, matches[index].rank)

@@ -30,7 +30,7 @@ type scannedBlock struct {
 	page page
 	// rank is the index of the block's list in the query's probe order.
 	rank uint32
-	// selectableRows has a bit for each row that may match and is not one of ownRows.
+	// selectableRows has a bit for each row that may match and is not one of identicalCodeRows.
 	selectableRows uint16
 	// firstRow is the index of the block's first row in page.
 	firstRow uint8
@@ -63,9 +63,8 @@ type listScanner struct {
 	newLists []scannedList
 	// estimates is NaN for a row that is not selectable, or has been taken as a candidate.
 	estimates []float32
-	// ownRows have the entry of the query itself. They are incomplete if they are more than maxOwnRowCount.
-	ownRows        []reference
-	maxOwnRowCount int
+	// identicalCodeRows holds the indexes in estimates of the rows that have the entry of the query itself.
+	identicalCodeRows []uint32
 
 	pendingLists []uint32
 	loadedLists  [listGroupSize]loadedList
@@ -77,8 +76,8 @@ type listScanner struct {
 
 func (s *listScanner) startQuery(query *Query) {
 	s.query.Prepare(query.Vector)
-	s.filter, s.probeCount, s.maxOwnRowCount = query.Signatures, 0, query.MaxCandidateCount
-	s.blocks, s.estimates, s.ownRows = s.blocks[:0], s.estimates[:0], s.ownRows[:0]
+	s.filter, s.probeCount = query.Signatures, 0
+	s.blocks, s.estimates, s.identicalCodeRows = s.blocks[:0], s.estimates[:0], s.identicalCodeRows[:0]
 }
 
 func (s *listScanner) hasScannedAllLists() bool { return s.probeCount == len(s.lists.lists) }
@@ -204,11 +203,12 @@ func (s *listScanner) getReference(index int) reference {
 	return *s.lists.layout.getRecord(block.page, int(block.firstRow)+index%ivf.BlockRowCount).reference
 }
 
-func (s *listScanner) takeOwnRows(scanned *scannedBlock) {
+func (s *listScanner) takeIdenticalCodeRows(blockIndex int) {
+	scanned := &s.blocks[blockIndex]
 	data := s.lists.layout.getBlocks(scanned.page, int(scanned.firstRow)/ivf.BlockRowCount, 1)
 	own := s.query.MatchOwnEntry(data) & scanned.selectableRows
 	for scanned.selectableRows &^= own; own != 0; own &= own - 1 {
-		s.ownRows = append(s.ownRows, *s.lists.layout.getRecord(scanned.page, int(scanned.firstRow)+bits.TrailingZeros16(own)).reference)
+		s.identicalCodeRows = append(s.identicalCodeRows, uint32(blockIndex*ivf.BlockRowCount+bits.TrailingZeros16(own)))
 	}
 }
 
@@ -233,8 +233,8 @@ func (s *listScanner) estimateRuns(yieldCore func(), getProbe func(rank int) ivf
 		}
 	}
 	for index := start / ivf.BlockRowCount; index < len(s.blocks); index++ {
-		if s.blocks[index].rank == 0 && len(s.ownRows) <= s.maxOwnRowCount {
-			s.takeOwnRows(&s.blocks[index])
+		if s.blocks[index].rank == 0 {
+			s.takeIdenticalCodeRows(index)
 		}
 		for rows := ^s.blocks[index].selectableRows; rows != 0; rows &= rows - 1 {
 			s.estimates[index*ivf.BlockRowCount+bits.TrailingZeros16(rows)] = noEstimate

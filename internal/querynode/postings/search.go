@@ -25,7 +25,7 @@ const (
 	minRescoringCount = 16
 	minRescoringStep  = 8
 	// Duplicates of the query are rescored in steps, so that the hits so far exclude most of them from the sort.
-	ownRescoringStep = 256
+	identicalCodeRescoringStep = 256
 )
 
 // Query is one search.
@@ -76,9 +76,9 @@ type Searcher struct {
 	hits             []replica.Hit
 	rescoredRowCount int
 
-	ownMatches []match
-	vectors    [][]byte
-	distances  []float32
+	identicalCodeMatches []match
+	vectors              [][]byte
+	distances            []float32
 }
 
 // NewSearcher returns a searcher of l.
@@ -92,7 +92,7 @@ func (l *Lists) NewSearcher(computeDistances DistanceFunc) *Searcher {
 func (s *Searcher) GetByteCount() int {
 	refiner := &s.finder.refiner
 	return getCapacitySize(refiner.scanner.estimates) + getCapacitySize(refiner.scanner.blocks) + getCapacitySize(refiner.rows) +
-		getCapacitySize(s.finder.matches) + getCapacitySize(s.finder.newMatches) + getCapacitySize(s.ownMatches) + getCapacitySize(s.hits)
+		getCapacitySize(s.finder.matches) + getCapacitySize(s.finder.newMatches) + getCapacitySize(s.identicalCodeMatches) + getCapacitySize(s.hits)
 }
 
 func getCapacitySize[T any](values []T) int { return cap(values) * int(unsafe.Sizeof(*new(T))) }
@@ -105,7 +105,7 @@ func (s *Searcher) Search(ctx context.Context, views Views, query *Query) (Resul
 		return Result{}, err
 	}
 	var err error
-	if s.ownMatches, err = s.finder.appendOwnMatches(ctx, s.ownMatches); err != nil {
+	if s.identicalCodeMatches, err = s.finder.appendIdenticalCodeMatches(ctx, s.identicalCodeMatches); err != nil {
 		return Result{}, err
 	}
 	return s.Deepen(ctx, query)
@@ -124,7 +124,7 @@ func (s *Searcher) Deepen(ctx context.Context, query *Query) (Result, error) {
 	finder.query, s.hits = query, s.hits[:0]
 	s.addHits(finder.matches, true)
 	// These rows are rescored whatever their number and estimates, so a row's own vector always finds it.
-	for batch := range slices.Chunk(s.ownMatches, max(query.TopK, ownRescoringStep)) {
+	for batch := range slices.Chunk(s.identicalCodeMatches, max(query.TopK, identicalCodeRescoringStep)) {
 		s.addHits(batch, true)
 		s.rescoreMatches(batch)
 	}
@@ -151,8 +151,8 @@ func (s *Searcher) Deepen(ctx context.Context, query *Query) (Result, error) {
 // Reset drops the references to the memory of the previous search.
 func (s *Searcher) Reset() {
 	s.finder.finishQuery()
-	clear(s.ownMatches)
-	s.ownMatches, s.rescoredRowCount = s.ownMatches[:0], 0
+	clear(s.identicalCodeMatches)
+	s.identicalCodeMatches, s.rescoredRowCount = s.identicalCodeMatches[:0], 0
 }
 
 // rescoreBestMatches rescores at least hitCount matches in the order of their estimates, until the others are unlikely

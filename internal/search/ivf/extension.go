@@ -17,9 +17,9 @@ const (
 	extensionMagic   = "VLCX"
 	extensionVersion = 1
 
-	// A gate admits all rows of a list from which openGateRowCount rows of the sample have moved, and misses gateMissShare of the moving rows.
-	openGateRowCount = 8
-	gateMissShare    = 0.002
+	// A gate admits all rows of a list from which openGateRowCount rows of the sample have moved, and misses gateMissBudgetFraction of the moving rows.
+	openGateRowCount       = 8
+	gateMissBudgetFraction = 0.002
 )
 
 // extension makes a codebook a further layer of an earlier one, for rows that the earlier lists describe badly or
@@ -131,7 +131,7 @@ func (f *GateFitter) FitGate() *Codebook {
 			ratios = append(ratios, ratio)
 		}
 	}
-	ratio := selectQuantile(ratios, gateMissShare)
+	ratio := selectQuantile(ratios, gateMissBudgetFraction)
 	book.gate = make([]uint16, len(norms))
 	for list, norm := range norms {
 		if len(f.residuals[uint32(list)]) < openGateRowCount {
