@@ -27,7 +27,7 @@ Three cases needed care:
 - **A node's share.** A node is asked only for the hits that its shards plausibly hold, and for all if that proves too few. The second request starts at the
   stage that failed, so every page that includes that stage makes the same one.
 - **A short stage**, under `max_distance` or with few groups, leaves its remaining ranks empty. Filling them later would put hits on a page that was already shown.
-- **A filter that becomes too selective** in a later stage turns into an exact scan of other views. The hits all come from that scan, and the earlier stages contribute only their keys.
+- **A filter that becomes too selective** in a later stage turns into an exact scan of other views. The earlier stages' hits are looked up in those views by position. At first they only marked the scan's hits, so one outside the exact result vanished from its stage, and the row that took its rank was on no page.
 
 ## Different answering nodes
 

@@ -128,7 +128,7 @@ func (n *queryNode) scanShards(ctx context.Context, space vector.Space, shards [
 		if filterErr := queries[index].filter.getError(); filterErr != nil {
 			results[index].err = status.Error(codes.InvalidArgument, filterErr.Error())
 		} else {
-			results[index].response, results[index].err = buildResponse(coverage, input.sources.LocateHits(hits[index]), &queries[index])
+			results[index].response, results[index].err = buildExactResponse(input.views, coverage, input.sources.LocateHits(hits[index]), &queries[index])
 		}
 	})
 	return results

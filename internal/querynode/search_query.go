@@ -33,6 +33,8 @@ type searchQuery struct {
 	deadline time.Time
 	// method is that of the current attempt.
 	method liveindex.Method
+	// finished comes from the previous attempt.
+	finished finishedStages
 }
 
 func parseQuery(space vector.Space, request *querypb.SearchRequest) (searchQuery, error) {

@@ -24,7 +24,6 @@ func (n *queryNode) runSearch(ctx context.Context, index *liveindex.Collection, 
 	if !query.isExact {
 		plan = index.PlanSearch(ctx, query.buildSignatureRequest())
 	}
-	var finished finishedStages
 	for plan.Method.UsesLists() {
 		query.method = plan.Method
 		attempt := listAttempt{ctx: ctx, index: index, shards: shards, query: &query, plan: plan}
@@ -32,7 +31,7 @@ func (n *queryNode) runSearch(ctx context.Context, index *liveindex.Collection, 
 		waitErr := job.Run(attempt.run)
 		waitTime := job.Finish()
 		index.EndAttempt(plan)
-		switch finished = attempt.finished; {
+		switch {
 		case ctx.Err() != nil:
 			return nil, status.FromContextError(ctx.Err()).Err()
 		case waitErr != nil:
@@ -51,11 +50,7 @@ func (n *queryNode) runSearch(ctx context.Context, index *liveindex.Collection, 
 	if query.method = plan.Method; query.requiresLists && plan.Method.LacksLists() {
 		return newResponseWithoutLists(), nil
 	}
-	response, err := n.searches.Search(ctx, shards, query)
-	if err == nil && len(query.stageTopKs) > 1 {
-		finished.markStages(response, query.stageTopKs)
-	}
-	return response, err
+	return n.searches.Search(ctx, shards, query)
 }
 
 // listAttempt is one attempt to answer a search from the lists.
@@ -70,7 +65,6 @@ type listAttempt struct {
 	response   *querypb.SearchResponse
 	err        error
 	lacksLists bool
-	finished   finishedStages
 }
 
 func (a *listAttempt) run(core *scheduler.Core) {
@@ -100,16 +94,10 @@ func (a *listAttempt) run(core *scheduler.Core) {
 	case err != nil:
 		a.err = status.Error(codes.Unavailable, err.Error())
 	case !isAnswered:
-		a.finished = results.copyKeys()
+		a.query.finished = results.detachHits(read.views, coverage)
 	default:
 		if a.err = checkCorruption(read.views); a.err == nil {
-			a.response, a.err = buildResponse(coverage, results.hits, a.query)
-		}
-	}
-	if a.response != nil {
-		a.response.IsApproximate = !isExact
-		for index := 0; results.stageCount > 1 && index < len(results.stages); index++ {
-			a.response.Hits[index].Stages = results.stages[index]
+			a.response, a.err = results.buildResponse(coverage, a.query, !isExact)
 		}
 	}
 }

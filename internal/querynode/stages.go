@@ -3,6 +3,7 @@ package querynode
 import (
 	"bytes"
 	"cmp"
+	"slices"
 
 	"github.com/gunnarsen-visual/veclog/internal/cluster/rpc/querypb"
 	"github.com/gunnarsen-visual/veclog/internal/querynode/replica"
@@ -45,28 +46,58 @@ func (r *stageResults) addStage(added []replica.Hit) {
 	*r = merged
 }
 
-// finishedStages describes the stages that the lists answered before a search became an exact scan. That scan reads other views.
-type finishedStages struct {
-	count       int
-	stagesByKey map[string]uint32
+// buildResponse takes the coverage of the views that the hits belong to.
+func (r *stageResults) buildResponse(coverage *querypb.Coverage, query *searchQuery, isApproximate bool) (*querypb.SearchResponse, error) {
+	response, err := buildResponse(coverage, r.hits, query)
+	if err != nil {
+		return nil, err
+	}
+	response.IsApproximate = isApproximate
+	for index := 0; r.stageCount > 1 && index < len(r.stages); index++ {
+		response.Hits[index].Stages = r.stages[index]
+	}
+	return response, nil
 }
 
-func (r *stageResults) copyKeys() finishedStages {
-	finished := finishedStages{r.stageCount, make(map[string]uint32, len(r.hits))}
+// finishedStages holds the stages that the lists answered before a search became an exact scan. That scan reads other
+// views, and its result need not include their hits.
+type finishedStages struct {
+	count int
+	hits  []finishedHit
+}
+
+type finishedHit struct {
+	position           uint64
+	shardIndex, stages uint32
+	distance           float32
+}
+
+// detachHits takes the views of the hits with their coverage.
+func (r *stageResults) detachHits(views []*replica.View, coverage *querypb.Coverage) finishedStages {
+	finished := finishedStages{count: r.stageCount}
 	for index, hit := range r.hits {
-		finished.stagesByKey[string(hit.GetKey())] = r.stages[index]
+		shardIndex := coverage.Shards[slices.Index(views, hit.GetView())]
+		finished.hits = append(finished.hits, finishedHit{hit.GetPosition(), shardIndex, r.stages[index], hit.Distance})
 	}
 	return finished
 }
 
-// markStages sets the stages of an exact response. Each unfinished stage gets a prefix of the hits.
-func (f finishedStages) markStages(response *querypb.SearchResponse, stageTopKs []int) {
-	for index, hit := range response.Hits {
-		hit.Stages = f.stagesByKey[hit.Key]
-		for stage := len(stageTopKs) - 1; stage >= f.count && index < stageTopKs[stage]; stage-- {
-			hit.Stages |= 1 << stage
+// buildExactResponse takes the result of an exact scan of views. Each finished stage of query keeps its hits that are
+// still live, and each other stage gets a prefix of exactHits.
+func buildExactResponse(views []replica.View, coverage *querypb.Coverage, exactHits []replica.Hit, query *searchQuery) (*querypb.SearchResponse, error) {
+	if len(query.stageTopKs) <= 1 {
+		return buildResponse(coverage, exactHits, query)
+	}
+	results := stageResults{stageCount: query.finished.count}
+	for _, hit := range query.finished.hits {
+		if viewIndex := slices.Index(coverage.Shards, hit.shardIndex); viewIndex >= 0 {
+			if row, isLive := views[viewIndex].FindLiveRow(hit.position); isLive {
+				results.hits, results.stages = append(results.hits, replica.Hit{StoredRow: row, Distance: hit.distance}), append(results.stages, hit.stages)
+			}
 		}
 	}
-	// An earlier page may have missed a hit that this one then returns.
-	response.IsApproximate = f.count > 0
+	for _, topK := range query.stageTopKs[query.finished.count:] {
+		results.addStage(exactHits[:min(topK, len(exactHits))])
+	}
+	return results.buildResponse(coverage, query, query.finished.count > 0)
 }

@@ -33,14 +33,25 @@ func TestExactScanCompletesTheStagesOfTheLists(t *testing.T) {
 		row, _ := view.FindLiveRow(index + 1)
 		return replica.Hit{StoredRow: row, Distance: float32(index * index)}
 	}
-	// The lists answer two stages, which both miss the nearest row.
+	// The lists answer two stages. Both miss the nearest row, and have one that is not among the exact top 4.
 	var results stageResults
-	results.addStage([]replica.Hit{getHit(2)})
-	results.addStage([]replica.Hit{getHit(1), getHit(2)})
+	results.addStage([]replica.Hit{getHit(4)})
+	results.addStage([]replica.Hit{getHit(1), getHit(4)})
 	require.Equal(t, []uint32{0b10, 0b11}, results.stages)
-	results.copyKeys().markStages(response, []int{1, 2, 3, 4})
-	require.Equal(t, []uint32{0b1100, 0b1110, 0b1111, 0b1000}, listStages(response))
+	shards := []*servedShard{f.getShard(1), f.getShard(0)}
+	query, err := parseQuery(shards[0].space, request)
+	require.NoError(t, err)
+	query.finished = results.detachHits([]*replica.View{&view}, &querypb.Coverage{Shards: []uint32{0}})
+	response, err = f.node.searches.Search(t.Context(), shards, query)
+	require.NoError(t, err)
+	require.Equal(t, []uint32{0b1100, 0b1110, 0b1100, 0b1000, 0b0011}, listStages(response))
 	require.True(t, response.IsApproximate)
+
+	f.deleteRow(makeKey(0, 4))
+	f.requireCurrentRows()
+	response, err = f.node.searches.Search(t.Context(), shards, query)
+	require.NoError(t, err)
+	require.Equal(t, []uint32{0b1100, 0b1110, 0b1100, 0b1000}, listStages(response), "a finished stage returns a deleted row")
 
 	for _, request.EarlierTopKs = range [][]uint32{{0}, {2, 1}, {5}} {
 		_, err = f.node.Search(t.Context(), request)

@@ -52,6 +52,9 @@ func (r StoredRow) GetKey() []byte { return r.part.fields.GetKey(r.row) }
 // GetAttributes returns the row's encoded attributes, without verifying them.
 func (r StoredRow) GetAttributes() []byte { return r.part.fields.GetAttributes(r.row) }
 
+// GetView returns the view in which the row was found.
+func (r StoredRow) GetView() *View { return r.view }
+
 // GetStoredVector returns the row's vector in the collection's vector type, without verifying it.
 func (r StoredRow) GetStoredVector() []byte { return r.part.block.GetStoredVector(r.row) }
 
