@@ -2,11 +2,15 @@ package ivf
 
 import (
 	"context"
+	"fmt"
+	"runtime"
 	"slices"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/gunnarsen-visual/veclog/internal/cluster/node/processors"
 	"github.com/gunnarsen-visual/veclog/internal/search/vector"
 )
 
@@ -68,5 +72,34 @@ func TestNoCentroidDisclosesAnIsolatedRow(t *testing.T) {
 				require.Greater(t, probe.Distance, 0.01*activeKernel.computeDot(rows[index], rows[index]), "row %d of %d", index, rowCount)
 			}
 		}
+	}
+}
+
+// BenchmarkTraining reports the mean squared distance of held-out rows from their centroids as the distortion.
+func BenchmarkTraining(b *testing.B) {
+	for _, size := range []struct{ dimension, rowCount int }{{64, 340_000_000}, {64, 2_000_000_000}, {768, 2_500_000}, {768, 4096}} {
+		b.Run(fmt.Sprintf("dimension=%d/rows=%d", size.dimension, size.rowCount), func(b *testing.B) {
+			listCount := ChooseListCount(int64(size.rowCount))
+			rows := generateRows(size.dimension, 0, ChooseSampleCount(int64(size.rowCount), listCount))
+			var book *Codebook
+			var sampleDuration time.Duration
+			startCPUTime := processors.GetCPUTime()
+			for b.Loop() {
+				startTime := time.Now()
+				trainer := newFilledTrainer(rows, listCount)
+				sampleDuration += time.Since(startTime)
+				var err error
+				book, err = trainer.Train(b.Context(), runtime.GOMAXPROCS(0))
+				require.NoError(b, err)
+			}
+			b.ReportMetric((processors.GetCPUTime()-startCPUTime).Seconds()/float64(b.N), "core-s/op")
+			b.ReportMetric(sampleDuration.Seconds()/float64(b.N), "sample-s/op")
+			query, heldOutRows, distanceSum := book.NewQuery(), generateRows(size.dimension, 1<<30, 10_000), 0.0
+			for _, row := range heldOutRows {
+				query.Prepare(row)
+				distanceSum += float64(query.GetProbe(0).Distance)
+			}
+			b.ReportMetric(distanceSum/float64(len(heldOutRows)), "distortion")
+		})
 	}
 }
