@@ -29,6 +29,10 @@ type memoryBudget struct {
 	// reached only if spilling fails or is slower than the logs.
 	spillThreshold, growingLimit int64
 	isSpillFailing               atomic.Bool
+	// retainedBytes is the part of the chunks that only old views hold, up to retainedLimit, as of the latest spill pass.
+	// It counts towards neither limit: no spill can free it, so each pass would spill as much again (journal/background-load.md).
+	retainedBytes atomic.Int64
+	retainedLimit int64
 	// spillNeeded is notified by each record that leaves the chunks above spillThreshold.
 	spillNeeded wait.Signal
 	// reservedBytes bounds the chunks that the records being applied will allocate.
@@ -59,9 +63,10 @@ func newMemoryBudget(memoryLimit, maxSpillThreshold int64) *memoryBudget {
 	b.spillNeeded, b.collectionKeyIndexBytes = wait.NewSignal(), map[uint64]int64{}
 	b.signatureLimit, b.responseLimit = memoryLimit/16, memoryLimit/16
 	b.growingLimit = b.spillThreshold + b.spillThreshold/4
+	b.retainedLimit = min(b.spillThreshold, memoryLimit/4-b.spillThreshold)
 	// The reserve covers the allocator's free list, and the heap's overshoot while a collection runs.
 	reserve := min(memoryLimit/8, maxReserveBytes)
-	b.heapLimit, b.allocator.maxFreeBytes = memoryLimit-b.growingLimit-reserve, int(reserve/2)
+	b.heapLimit, b.allocator.maxFreeBytes = memoryLimit-b.growingLimit-b.retainedLimit-reserve, int(reserve/2)
 	return b
 }
 
@@ -86,7 +91,7 @@ func (b *memoryBudget) canApplyRecord(collectionID uint64) bool {
 }
 
 func (b *memoryBudget) isWithinLimits(collectionID uint64, reservedBytes int64) bool {
-	return b.getGrowingBytes()+reservedBytes <= b.growingLimit && !b.isIndexOverrun(collectionID)
+	return b.getGrowingBytes()-b.retainedBytes.Load()+reservedBytes <= b.growingLimit && !b.isIndexOverrun(collectionID)
 }
 
 // tryReserve admits a record unless the limit is exceeded with those that other log streams are applying. The
@@ -108,7 +113,7 @@ func (b *memoryBudget) releaseReservation(size int64) {
 
 // isExhausted reports whether growing rows fill both the memory and the disk.
 func (b *memoryBudget) isExhausted() bool {
-	return b.getGrowingBytes() > b.growingLimit && b.isSpillFailing.Load()
+	return b.getGrowingBytes()-b.retainedBytes.Load() > b.growingLimit && b.isSpillFailing.Load()
 }
 
 // addKeyIndexBytes accounts for memory that grows with a collection's rows. change may be negative.

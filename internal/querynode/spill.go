@@ -30,13 +30,13 @@ type spiller struct {
 // spillExcessChunks keeps growing memory at the spill threshold until ctx ends.
 func (s spiller) spillExcessChunks(ctx context.Context) {
 	for ; ctx.Err() == nil; wait.Sleep(ctx, memoryPollInterval) {
-		excessBytes := s.memory.getGrowingBytes() - s.memory.spillThreshold
-		if excessBytes <= 0 {
+		if s.memory.getGrowingBytes() <= s.memory.spillThreshold {
+			s.memory.retainedBytes.Store(0)
 			s.memory.isSpillFailing.Store(false)
 			_ = s.memory.spillNeeded.Wait(ctx) // The loop ends with ctx.
 			continue
 		}
-		err := s.spillShards(ctx, excessBytes)
+		err := s.spillShards(ctx)
 		wasFailing := s.memory.isSpillFailing.Swap(err != nil)
 		if err != nil && ctx.Err() == nil {
 			s.metrics.spillFailures.Inc()
@@ -66,7 +66,7 @@ func sortSpillCandidates(sizes []shardSize, isStalled bool) {
 	})
 }
 
-func (s spiller) spillShards(ctx context.Context, excessBytes int64) error {
+func (s spiller) spillShards(ctx context.Context) error {
 	var sizes []shardSize
 	var residentBytes, spilledBytes int64
 	for loader := range s.getAssignment().iterateLoaders() {
@@ -75,6 +75,10 @@ func (s spiller) spillShards(ctx context.Context, excessBytes int64) error {
 		residentBytes += statistics.ResidentBytes
 		spilledBytes += statistics.SpilledBytes
 	}
+	allocatedBytes := s.memory.getGrowingBytes()
+	retainedBytes := min(max(allocatedBytes-residentBytes, 0), s.memory.retainedLimit)
+	s.memory.retainedBytes.Store(retainedBytes)
+	excessBytes := allocatedBytes - retainedBytes - s.memory.spillThreshold
 	sortSpillCandidates(sizes, spilledBytes > s.memory.spillThreshold/2)
 
 	for _, freezesActiveChunks := range []bool{false, true} {
