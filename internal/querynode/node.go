@@ -16,6 +16,7 @@ import (
 	"golang.org/x/sync/semaphore"
 
 	"github.com/gunnarsen-visual/veclog/internal/base/clock"
+	"github.com/gunnarsen-visual/veclog/internal/base/faults"
 	"github.com/gunnarsen-visual/veclog/internal/base/shard"
 	"github.com/gunnarsen-visual/veclog/internal/cluster/feature"
 	"github.com/gunnarsen-visual/veclog/internal/cluster/logclient"
@@ -65,6 +66,7 @@ func Run(ctx context.Context, runtime *node.Runtime, config Config) error {
 		objects:    objects,
 		cache:      cache,
 		memory:     memory,
+		faults:     runtime.Faults,
 
 		getFeatureVersion: func() feature.Version { return runtime.Catalog.GetState().FeatureVersion },
 	})
@@ -112,6 +114,8 @@ type dependencies struct {
 	objects    objectstore.Store
 	cache      *diskcache.Cache
 	memory     *memoryBudget
+	// faults may be nil.
+	faults *faults.Injector
 
 	getFeatureVersion func() feature.Version
 
@@ -170,6 +174,7 @@ func newQueryNode(name string, config Config, factory promauto.Factory, shared *
 	n.searches = newSearchQueue(n.scanShards, config.MaxConcurrentScans)
 	n.indexes = liveindex.NewNode(liveindex.Config{
 		Objects: shared.objects, UpdateIndex: shared.manifests.UpdateIndex, GetFeatureVersion: shared.getFeatureVersion, Logger: shared.logger, Metrics: factory,
+		NodeName: name, Faults: shared.faults, AcquireSearchCore: n.acquireBuildCore,
 		HasReadBacklog: func() bool { return n.pendingReadCount.Load() > 2*int64(processors.GetComputeWorkerCount()) },
 		GetMemoryLimit: shared.memory.getListLimit, SignatureMemoryLimit: shared.memory.signatureLimit, TrainingRowCount: config.IndexTrainingRowCount,
 	})
@@ -178,6 +183,20 @@ func newQueryNode(name string, config Config, factory promauto.Factory, shared *
 	n.assignment.Store(&assignment{})
 	n.registerGauges(factory)
 	return n
+}
+
+// acquireBuildCore starts a job for each turn, so that a build stays in the scheduler's first level.
+func (n *queryNode) acquireBuildCore(ctx context.Context) (release func(), err error) {
+	job := n.cores.StartJob(ctx, scheduler.Class{})
+	core, err := job.AcquireCore(ctx)
+	if err != nil {
+		job.Finish()
+		return nil, err
+	}
+	return func() {
+		core.Release()
+		job.Finish()
+	}, nil
 }
 
 func (n *queryNode) run(ctx context.Context, catalog *metastore.Catalog, reportReady func()) {

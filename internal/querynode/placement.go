@@ -87,7 +87,9 @@ func (n *queryNode) buildAssignment(ctx context.Context, state *metastore.Catalo
 	next := assignment{}
 	for collectionID, schema := range state.Collections {
 		if collection := n.assignShards(ctx, schema, state, now); len(collection.shardIndexes) > 0 {
-			collection.index.SetMetadata(state.Indexes[collectionID], n.isIndexLeader(state, collectionID))
+			collection.index.SetMetadata(state.Indexes[collectionID], liveindex.Role{
+				IsLeader: n.isIndexLeader(state, collectionID), LiveMirrors: n.listLiveMirrors(state, collection),
+			})
 			next[collectionID] = collection
 		}
 	}
@@ -99,6 +101,18 @@ func (n *queryNode) isIndexLeader(state *metastore.CatalogState, collectionID ui
 	replicas := state.Placements[collectionID].GetShards()[0].QueryNodes
 	index := slices.IndexFunc(replicas, func(name string) bool { return state.LiveNodes[name] || name == n.name })
 	return index >= 0 && replicas[index] == n.name
+}
+
+func (n *queryNode) listLiveMirrors(state *metastore.CatalogState, collection *assignedCollection) (names []string) {
+	placements := state.Placements[collection.schema.Id].GetShards()
+	for _, shardIndex := range collection.shardIndexes {
+		for _, name := range placements[shardIndex].QueryNodes {
+			if name != n.name && !slices.Contains(names, name) && state.LiveNodes[name] {
+				names = append(names, name)
+			}
+		}
+	}
+	return names
 }
 
 // assignShards reuses the loaders of shards that the node already holds.

@@ -21,8 +21,11 @@ const (
 	maxBacklogRatio   = 0.7
 )
 
-// maxYieldTime bounds the wait of each turn for a backlog of reads, so that a build ends under overload too.
-const maxYieldTime = 2 * time.Second
+// buildLockTimeout bounds the wait for a mirror's build.
+const buildLockTimeout = time.Minute
+
+// FaultBeforeBuild is the fault injection point at which the build of a new base has its turn. The subject is the collection's name.
+const FaultBeforeBuild = "index.before_list_build"
 
 var errShardUnloaded = errors.New("the shard's replica is being replaced")
 
@@ -32,12 +35,6 @@ func (n *Node) getBuildWorkers(slots *semaphore.Weighted) parallel.Workers {
 	workers.Acquire = func(ctx context.Context) (release func(), err error) {
 		if slots != nil {
 			return acquireSlotOrIdleCore(ctx, slots)
-		}
-		// Even the least share of the idle cores would prolong a backlog of searches.
-		for deadline := time.Now().Add(maxYieldTime); n.HasReadBacklog() && time.Now().Before(deadline); {
-			if err := wait.Sleep(ctx, maxYieldTime/20); err != nil {
-				return nil, err
-			}
 		}
 		return processors.AcquireIdleCore(ctx)
 	}
@@ -71,12 +68,23 @@ func acquireSlotOrIdleCore(ctx context.Context, slots *semaphore.Weighted) (rele
 func (g *codebookLists) chooseBuildWorkers() parallel.Workers {
 	c := g.collection
 	switch serving := c.serving.Load(); {
-	case serving == nil || serving == g:
+	case serving == nil:
+		// Exact searches leave no core idle.
+		workers := processors.NewLowPriorityWorkers(processors.GetComputeWorkerCount())
+		workers.Acquire = c.AcquireSearchCore
+		return workers
+	case serving == g:
 		return c.getBuildWorkers(c.buildSlots)
 	case serving.id == g.id:
 		return c.getExtensionWorkers(serving.lists.CountEntriesFrom(g.findSharedLayer(serving).ListCount()))
 	}
 	return c.getBuildWorkers(nil)
+}
+
+// isSuccessor reports whether the lists of another base serve.
+func (g *codebookLists) isSuccessor() bool {
+	serving := g.collection.serving.Load()
+	return serving != nil && serving.id != g.id
 }
 
 // addMissingShards adds the shards that were loaded before the list set existed.
@@ -96,6 +104,15 @@ func (g *codebookLists) addMissingShards() {
 // buildShards catches up with the logs in passes. Only in the last do the shards add their arriving rows themselves,
 // so a long build does not double the cost of applying the log, and the log never waits for it.
 func (g *codebookLists) buildShards(shards []*Shard) {
+	if g.isSuccessor() {
+		c := g.collection
+		c.maintenanceLock.addUsers(1)
+		defer c.maintenanceLock.addUsers(-1)
+		c.maintenanceLock.waitUntilHeld(g.ctx, buildLockTimeout, func() bool { return !g.isSuccessor() })
+		if g.ctx.Err() != nil || c.Faults.Inject(g.ctx, FaultBeforeBuild, c.schema.Name) != nil {
+			return
+		}
+	}
 	var builds []*shardBuild
 	for _, s := range shards {
 		if build := s.startBuild(g); build != nil {

@@ -1,17 +1,17 @@
 package liveindex
 
 import (
-	"context"
 	"testing"
 	"testing/synctest"
 	"time"
 
 	"github.com/stretchr/testify/require"
-	"golang.org/x/sync/semaphore"
 
 	"github.com/gunnarsen-visual/veclog/internal/querynode/postings"
 	"github.com/gunnarsen-visual/veclog/internal/search/ivf"
 	"github.com/gunnarsen-visual/veclog/internal/search/vector"
+
+	"github.com/gunnarsen-visual/veclog/internal/cluster/rpc/metapb"
 )
 
 func TestEvictionSparesServingAndSmallLists(t *testing.T) {
@@ -37,15 +37,39 @@ func TestEvictionSparesServingAndSmallLists(t *testing.T) {
 	}
 }
 
-func TestOnlyUrgentBuildsIgnoreABacklogOfReads(t *testing.T) {
+func TestBuildProgressesDuringABacklogOfReads(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		node := &Node{Config: Config{HasReadBacklog: func() bool { return true }}}
-		runTurn := func(slots *semaphore.Weighted) error {
-			ctx, cancel := context.WithTimeout(t.Context(), maxYieldTime-time.Millisecond)
-			defer cancel()
-			return node.getBuildWorkers(slots).RunTurn(ctx, func() error { return nil })
-		}
-		require.NoError(t, runTurn(semaphore.NewWeighted(1)))
-		require.ErrorIs(t, runTurn(nil), context.DeadlineExceeded)
+		node, startTime := &Node{Config: Config{HasReadBacklog: func() bool { return true }}}, time.Now()
+		require.NoError(t, node.getBuildWorkers(nil).RunTurn(t.Context(), func() error { return nil }))
+		require.Zero(t, time.Since(startTime))
 	})
+}
+
+func TestMirrorLockExcludesOnlyLiveMirrors(t *testing.T) {
+	index := &metapb.Index{}
+	newLock := func(name string, mirrors ...string) *mirrorLock {
+		c := &Collection{Node: &Node{Config: Config{NodeName: name}}}
+		c.metadata.Store(index)
+		c.role.Store(&Role{LiveMirrors: mirrors})
+		lock := &mirrorLock{collection: c, getHolders: func(index *metapb.Index) *[]string { return &index.MaintenanceLockHolders }}
+		lock.userCount.Store(1)
+		return lock
+	}
+	first, second, unrelated := newLock("a", "b"), newLock("b", "a"), newLock("c", "d")
+	requireHolders := func(expected ...string) {
+		t.Helper()
+		for _, lock := range []*mirrorLock{first, second, unrelated} {
+			index.MaintenanceLockHolders, _ = lock.chooseHolders(index)
+		}
+		require.ElementsMatch(t, expected, index.MaintenanceLockHolders)
+	}
+	requireHolders("a", "c")
+	require.False(t, second.isHeld())
+	first.userCount.Store(0)
+	requireHolders("b", "c")
+	first.userCount.Store(1)
+	requireHolders("b", "c")
+	require.False(t, first.isHeld())
+	first.collection.role.Store(&Role{})
+	require.True(t, first.isHeld(), "the holder is no longer live")
 }

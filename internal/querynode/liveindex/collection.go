@@ -30,10 +30,20 @@ const (
 	fileRetryDelay = 30 * time.Second
 	// Lists are built only if they fit with memoryMargin times their size, so that they are not discarded again at once.
 	memoryMargin = 1.3
+	// Serving lists may exceed the memory limit by this ratio while it is a mirror's turn to be without lists.
+	maxMemoryOverrunRatio = 1.25
 )
 
 func getReadTimeout(size int64) time.Duration {
 	return objectTimeout + time.Duration(size/minObjectRate)*time.Second
+}
+
+// Role is a node's relation to the other nodes of a collection.
+type Role struct {
+	// IsLeader is true on the one node that trains extensions and asks for training.
+	IsLeader bool
+	// LiveMirrors are the other live nodes that serve one of the node's shards.
+	LiveMirrors []string
 }
 
 // Collection is the index of one collection on one node. It has lists for at most two base codebooks: the one that
@@ -48,8 +58,7 @@ type Collection struct {
 
 	// metadata is nil while the collection has no index.
 	metadata atomic.Pointer[metapb.Index]
-	// isLeader is true on the one node that trains extensions and asks for training.
-	isLeader atomic.Bool
+	role     atomic.Pointer[Role]
 	changed  wait.Signal
 	// started is closed after the first attempt to load a codebook, or once it is known that there is none.
 	started chan struct{}
@@ -58,6 +67,8 @@ type Collection struct {
 	// problem is nil, or why the node has no lists for the current codebook.
 	problem    atomic.Pointer[error]
 	signatures signatureSet
+	// maintenanceLock covers sweeps and the build of a new base, and evictionLock the time without serving lists.
+	maintenanceLock, evictionLock *mirrorLock
 
 	mutex sync.Mutex
 	// listSets is replaced, never modified. The newest is last.
@@ -77,6 +88,9 @@ func (n *Node) StartCollection(ctx context.Context, schema *metapb.Collection, s
 		done: make(chan struct{}), changed: wait.NewSignal(), started: make(chan struct{}), shards: map[*Shard]bool{},
 	}
 	c.metadata.Store(metadata)
+	c.role.Store(&Role{})
+	c.maintenanceLock = &mirrorLock{collection: c, getHolders: func(index *metapb.Index) *[]string { return &index.MaintenanceLockHolders }}
+	c.evictionLock = &mirrorLock{collection: c, getHolders: func(index *metapb.Index) *[]string { return &index.EvictionLockHolders }}
 	c.signatures.restoreKeys(metadata.GetSignatureKeys(), time.Now())
 	c.storedSignatureKeys, _ = c.signatures.listKeys()
 	ctx, c.cancel = context.WithCancel(ctx)
@@ -91,8 +105,8 @@ func (c *Collection) Stop() {
 }
 
 // SetMetadata takes the catalog's current entry, or nil.
-func (c *Collection) SetMetadata(metadata *metapb.Index, isLeader bool) {
-	c.isLeader.Store(isLeader)
+func (c *Collection) SetMetadata(metadata *metapb.Index, role Role) {
+	c.role.Store(&role)
 	if c.metadata.Swap(metadata) != metadata {
 		c.changed.Notify()
 	}
@@ -175,6 +189,8 @@ func (c *Collection) run(ctx context.Context) {
 		c.reportProblem(err)
 		var nextCheck <-chan time.Time
 		if metadata != nil {
+			c.maintenanceLock.updateHolders(ctx, metadata)
+			c.evictionLock.updateHolders(ctx, metadata)
 			c.requestTrainingIfNeeded(ctx, metadata, err)
 			c.storeSignatureKeys(ctx, metadata)
 			c.removeUnusedExtensions(ctx, metadata)
@@ -204,13 +220,7 @@ func (c *Collection) reconcileLists(ctx context.Context, metadata *metapb.Index)
 	c.closeLists(func(g *codebookLists) bool {
 		return current == nil || g.id != current.Id && (serving == nil || g.id != serving.id)
 	})
-	// The lists are derived data, so they give way to the key indexes: no write is refused for them.
-	if len(c.getListSets()) > 0 && c.getByteCount() > c.GetMemoryLimit() {
-		if victim := c.chooseEviction(); victim.collection == c {
-			c.metrics.evictions.Inc()
-			c.closeLists(func(g *codebookLists) bool { return g == victim })
-		}
-	}
+	c.evictListsIfNeeded()
 	if current == nil {
 		c.waiting = loadedCodebook{}
 		return nil
@@ -246,6 +256,26 @@ func (c *Collection) reconcileLists(ctx context.Context, metadata *metapb.Index)
 		c.closeLists(func(other *codebookLists) bool { return other.id != g.id })
 	}
 	return cmp.Or(err, servingErr)
+}
+
+// evictListsIfNeeded frees memory for the key indexes, so that no write is refused for derived data.
+func (c *Collection) evictListsIfNeeded() {
+	var lockUserCount int32
+	if !c.IsServing() && c.metadata.Load().GetCodebook() != nil {
+		lockUserCount = 1
+	}
+	if byteCount, limit := c.getByteCount(), c.GetMemoryLimit(); len(c.getListSets()) > 0 && byteCount > limit {
+		victim := c.chooseEviction()
+		mayEvict := victim.collection == c
+		if victim == c.serving.Load() {
+			lockUserCount, mayEvict = 1, c.evictionLock.isHeld() || float64(byteCount) > maxMemoryOverrunRatio*float64(limit)
+		}
+		if mayEvict {
+			c.metrics.evictions.Inc()
+			c.closeLists(func(g *codebookLists) bool { return g == victim })
+		}
+	}
+	c.evictionLock.userCount.Store(lockUserCount)
 }
 
 // followExtensions replaces the list set of a base with a complete copy, and starts the next copy if the extensions have changed.

@@ -84,7 +84,7 @@ func (g *codebookLists) followDrift() {
 	c := g.collection
 	for wait.Sleep(g.ctx, driftCheckInterval) == nil {
 		// The rows that arrive while an extension is being applied are checked against it afterwards.
-		if c.isLeader.Load() && g.findCopySource() == nil && g.hasExtensionsOf(c.metadata.Load()) {
+		if c.role.Load().IsLeader && g.findCopySource() == nil && g.hasExtensionsOf(c.metadata.Load()) {
 			g.detector.mutex.Lock()
 			g.checkDrift(g.detector)
 			g.detector.mutex.Unlock()
@@ -253,7 +253,7 @@ func (c *Collection) removeUnusedExtensions(ctx context.Context, metadata *metap
 			ids = append(ids, extension.Id)
 		}
 	}
-	if len(ids) > 0 && c.isLeader.Load() {
+	if len(ids) > 0 && c.role.Load().IsLeader {
 		_ = c.updateMetadata(ctx, metadata.Codebook.GetId(), func(index *metapb.Index) bool { return removeExtensions(index, ids) }) // The next check tries again.
 	}
 }

@@ -14,6 +14,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus/promauto"
 	"golang.org/x/sync/semaphore"
 
+	"github.com/gunnarsen-visual/veclog/internal/base/faults"
 	"github.com/gunnarsen-visual/veclog/internal/base/parallel"
 	"github.com/gunnarsen-visual/veclog/internal/cluster/feature"
 	"github.com/gunnarsen-visual/veclog/internal/cluster/node/processors"
@@ -24,7 +25,10 @@ import (
 
 // Config holds what the indexes of a node need from it.
 type Config struct {
-	Objects objectstore.Store
+	NodeName string
+	Objects  objectstore.Store
+	// Faults may be nil.
+	Faults *faults.Injector
 	// UpdateIndex is metastore.Store.UpdateIndex.
 	UpdateIndex func(ctx context.Context, collectionID uint64, update func(*metapb.Index) (isChanged bool)) error
 	Logger      *slog.Logger
@@ -37,6 +41,8 @@ type Config struct {
 	GetFeatureVersion func() feature.Version
 	// HasReadBacklog reports whether reads wait for cores.
 	HasReadBacklog func() bool
+	// AcquireSearchCore waits for one of the cores that reads share. A turn has the priority of a cheap read.
+	AcquireSearchCore func(context.Context) (release func(), err error)
 }
 
 // Node is the state that the indexes of all collections share.

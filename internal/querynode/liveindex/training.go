@@ -59,7 +59,8 @@ func findTrainingReason(in trainingInputs) string {
 
 // requestTrainingIfNeeded takes the error of the latest attempt to build the lists.
 func (c *Collection) requestTrainingIfNeeded(ctx context.Context, metadata *metapb.Index, buildErr error) {
-	if !c.isLeader.Load() {
+	// The leader does not read its codebook again, so another node may be the first to find it lost.
+	if !c.role.Load().IsLeader && !indexfile.IsLost(buildErr) {
 		return
 	}
 	inputs := trainingInputs{metadata: metadata, liveRowCount: c.estimateRowCount(), trainingRowCount: c.TrainingRowCount, isCodebookLost: indexfile.IsLost(buildErr)}

@@ -39,9 +39,13 @@ type Index struct {
 	// The signature columns of the query node that last changed its own. A node that starts builds them with its lists.
 	SignatureKeys []*SignatureKey `protobuf:"bytes,15,rep,name=signature_keys,json=signatureKeys,proto3" json:"signature_keys,omitempty"`
 	// The further layers of codebook, and of its predecessor while that still serves, in order. Set by a query node, from feature version 3 on.
-	Extensions    []*Codebook `protobuf:"bytes,20,rep,name=extensions,proto3" json:"extensions,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Extensions []*Codebook `protobuf:"bytes,20,rep,name=extensions,proto3" json:"extensions,omitempty"`
+	// The query nodes whose turn it is to sweep their lists or to build their successors.
+	MaintenanceLockHolders []string `protobuf:"bytes,21,rep,name=maintenance_lock_holders,json=maintenanceLockHolders,proto3" json:"maintenance_lock_holders,omitempty"`
+	// The query nodes whose turn it is to be without lists.
+	EvictionLockHolders []string `protobuf:"bytes,22,rep,name=eviction_lock_holders,json=evictionLockHolders,proto3" json:"eviction_lock_holders,omitempty"`
+	unknownFields       protoimpl.UnknownFields
+	sizeCache           protoimpl.SizeCache
 }
 
 func (x *Index) Reset() {
@@ -126,6 +130,20 @@ func (x *Index) GetSignatureKeys() []*SignatureKey {
 func (x *Index) GetExtensions() []*Codebook {
 	if x != nil {
 		return x.Extensions
+	}
+	return nil
+}
+
+func (x *Index) GetMaintenanceLockHolders() []string {
+	if x != nil {
+		return x.MaintenanceLockHolders
+	}
+	return nil
+}
+
+func (x *Index) GetEvictionLockHolders() []string {
+	if x != nil {
+		return x.EvictionLockHolders
 	}
 	return nil
 }
@@ -330,7 +348,7 @@ var File_internal_cluster_rpc_metapb_index_proto protoreflect.FileDescriptor
 
 const file_internal_cluster_rpc_metapb_index_proto_rawDesc = "" +
 	"\n" +
-	"'internal/cluster/rpc/metapb/index.proto\x12\vveclog.meta\"\xa0\x03\n" +
+	"'internal/cluster/rpc/metapb/index.proto\x12\vveclog.meta\"\x8e\x04\n" +
 	"\x05Index\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x12#\n" +
 	"\rtarget_recall\x18\x02 \x01(\x01R\ftargetRecall\x121\n" +
@@ -341,7 +359,9 @@ const file_internal_cluster_rpc_metapb_index_proto_rawDesc = "" +
 	"\x0esignature_keys\x18\x0f \x03(\v2\x19.veclog.meta.SignatureKeyR\rsignatureKeys\x125\n" +
 	"\n" +
 	"extensions\x18\x14 \x03(\v2\x15.veclog.meta.CodebookR\n" +
-	"extensionsJ\x04\b\a\x10\b\"K\n" +
+	"extensions\x128\n" +
+	"\x18maintenance_lock_holders\x18\x15 \x03(\tR\x16maintenanceLockHolders\x122\n" +
+	"\x15eviction_lock_holders\x18\x16 \x03(\tR\x13evictionLockHoldersJ\x04\b\a\x10\b\"K\n" +
 	"\fSignatureKey\x12\x1f\n" +
 	"\vcolumn_name\x18\x01 \x01(\fR\n" +
 	"columnName\x12\x1a\n" +

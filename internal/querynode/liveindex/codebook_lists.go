@@ -17,6 +17,8 @@ const (
 	// A sweep starts when this share of the entries is dead, or idleGarbageRatio if no rows arrive.
 	maxGarbageRatio  = 0.18
 	idleGarbageRatio = 0.02
+	// At maxSweepDelayRatio times that ratio, it no longer waits for its turn.
+	maxSweepDelayRatio = 1.5
 	// sweepStepEntryCount takes a worker about 50 ms, for which the step holds a view of every shard.
 	sweepStepEntryCount = 50_000
 )
@@ -51,6 +53,7 @@ type codebookLists struct {
 	// Only maintainLists uses these fields.
 	signatureKeys      []attributeindex.SignatureKey
 	previousEntryCount int64
+	isSweepPending     bool
 }
 
 func newCodebookLists(ctx context.Context, c *Collection, loaded loadedCodebook) *codebookLists {
@@ -92,11 +95,10 @@ func (g *codebookLists) isComplete() bool {
 
 // maintainLists builds the signatures that filters need, and sweeps when too many entries are dead.
 func (g *codebookLists) maintainLists() {
+	defer g.setSweepPending(false)
 	for g.ctx.Err() == nil {
 		g.updateSignatures()
-		if g.hasTooManyDeadEntries() {
-			g.sweepLists()
-		}
+		g.sweepListsIfNeeded()
 		select {
 		case <-g.signaturesRequested:
 		case <-time.After(checkInterval):
@@ -105,7 +107,8 @@ func (g *codebookLists) maintainLists() {
 	}
 }
 
-func (g *codebookLists) hasTooManyDeadEntries() bool {
+// measureGarbage returns the ratio of dead entries, relative to that at which a sweep is due.
+func (g *codebookLists) measureGarbage() float64 {
 	entryCount, limit := g.lists.GetEntryCount(), maxGarbageRatio
 	if entryCount == g.previousEntryCount {
 		limit = idleGarbageRatio
@@ -115,7 +118,26 @@ func (g *codebookLists) hasTooManyDeadEntries() bool {
 	for _, s := range g.collection.listShards() {
 		neededCount += s.countNeededEntries()
 	}
-	return float64(entryCount-neededCount) > limit*float64(entryCount)
+	return float64(entryCount-neededCount) / (limit * float64(max(entryCount, 1)))
+}
+
+// sweepListsIfNeeded does not wait for a mirror's sweep, because searches may wait for signatures. A later call tries again.
+func (g *codebookLists) sweepListsIfNeeded() {
+	garbage, isShort := g.measureGarbage(), g.lists.GetEntryCount() <= sweepStepEntryCount
+	g.setSweepPending(garbage > 1 && !isShort)
+	if garbage > 1 && (isShort || g.collection.maintenanceLock.isHeld()) || garbage > maxSweepDelayRatio {
+		g.sweepLists()
+		g.setSweepPending(false)
+	}
+}
+
+func (g *codebookLists) setSweepPending(isPending bool) {
+	if isPending && !g.isSweepPending {
+		g.collection.maintenanceLock.addUsers(1)
+	} else if !isPending && g.isSweepPending {
+		g.collection.maintenanceLock.addUsers(-1)
+	}
+	g.isSweepPending = isPending
 }
 
 func (g *codebookLists) sweepLists() {
