@@ -56,7 +56,7 @@ func TestMirrorsBuildAndSweepInTurn(t *testing.T) {
 }
 
 func TestMirrorsEvictInTurn(t *testing.T) {
-	const batchSize = 200
+	const batchSize = 500
 	d := startIndexDriver(t, buildIndexConfig(2, "--memory-limit=12MiB"), client.Collection{Dimension: 2048, ShardCount: 2})
 	var rowCount uint64
 	insertBatch := func() {

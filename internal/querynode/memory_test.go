@@ -68,6 +68,31 @@ func TestLongScanDoesNotStopLogConsumption(t *testing.T) {
 	require.NoError(t, f.log.shards[0].CheckView(view))
 }
 
+func TestChunksOfAnOldViewCauseNoSpill(t *testing.T) {
+	f := newFixture(t)
+	f.config.GrowingMemoryLimit = 1 << 20
+	f.startNode()
+	memory := f.node.memory
+	insertRows := func(shardIndex uint32) {
+		for index := 0; f.getShard(shardIndex).getStatistics().ResidentBytes < memory.spillThreshold/4*3; index++ {
+			if f.insertRow(makeKey(shardIndex, index), float32(index)); index%32 == 0 {
+				f.requireCurrentRows()
+			}
+		}
+	}
+	insertRows(0)
+	view, _, isReadable := f.getShard(0).acquireView(nil)
+	require.True(t, isReadable)
+	defer view.Release()
+	f.sealShard(0)
+	f.waitForHandoff(0)
+
+	insertRows(1)
+	f.waitUntil("a spill pass has started", func() bool { return memory.retainedBytes.Load() > 0 })
+	require.Greater(t, memory.getGrowingBytes(), memory.growingLimit)
+	require.Zero(t, f.getShard(1).getStatistics().SpilledBytes)
+}
+
 func TestFullSpillDiskPausesUntilSpaceReturns(t *testing.T) {
 	f := newSmallMemoryFixture(t)
 	f.faults.SetRules(spillDiskFull)

@@ -60,6 +60,20 @@ func (n *queryNode) GetStatus(_ context.Context, request *querypb.GetStatusReque
 	return response, nil
 }
 
+// GetLoad implements querypb.QueryServer.
+func (n *queryNode) GetLoad(context.Context, *querypb.GetLoadRequest) (*querypb.GetLoadResponse, error) {
+	held := n.getAssignment()
+	response := &querypb.GetLoadResponse{
+		CoreTimeNs:        int64(n.readClock()) * int64(n.cores.GetCoreCount()),
+		RunTimesNs:        n.cores.CollectRunTimes(func(collectionID uint64) bool { return held[collectionID] != nil }),
+		MemoryUtilization: float64(n.memory.keyIndexBytes.Load()+n.indexes.EstimatePeakByteCount()) / float64(n.memory.getInsertLimit()),
+	}
+	for _, collection := range held {
+		response.IsBuildingLists = response.IsBuildingLists || collection.index.IsBuildingFirstLists()
+	}
+	return response, nil
+}
+
 // LocateKey implements querypb.QueryServer.
 func (n *queryNode) LocateKey(_ context.Context, request *querypb.LocateKeyRequest) (*querypb.LocateKeyResponse, error) {
 	response := &querypb.LocateKeyResponse{}

@@ -9,7 +9,9 @@ import (
 
 // loadedNode is a node with the load that it will have once all moves are complete.
 type loadedNode struct {
+	// The Capacity of Node is nominalCapacity times its Weight.
 	Node
+	nominalCapacity int
 	// collectionLoads is indexed like the drafts, and sums to totalLoad.
 	collectionLoads   []int
 	totalLoad         int
@@ -51,8 +53,9 @@ func newBalancer(nodes []Node, collectionCount int, policy Policy) *balancer {
 }
 
 func (b *balancer) trackNode(node Node) *loadedNode {
-	node.Capacity = max(node.Capacity, 1)
-	b.nodesByName[node.Name] = &loadedNode{Node: node, collectionLoads: make([]int, b.collectionCount), sharedGroupCounts: map[*loadedNode]int{}}
+	nominalCapacity := max(node.Capacity, 1)
+	node.Capacity = nominalCapacity * cmp.Or(node.Weight, FullWeight)
+	b.nodesByName[node.Name] = &loadedNode{Node: node, nominalCapacity: nominalCapacity, collectionLoads: make([]int, b.collectionCount), sharedGroupCounts: map[*loadedNode]int{}}
 	return b.nodesByName[node.Name]
 }
 

@@ -20,6 +20,7 @@ func restrictToMirrorGroups(draft draft, sets []*replicaSet, nodes *balancer, re
 		return
 	}
 	// The groups are stored, because the moves toward them would change the result of forming them again.
+	// A change of the weights only moves shards between them.
 	if inputHash := hashGroupInputs(eligible, replicaCount); draft.Mirrors.GetInputHash() != inputHash {
 		draft.Mirrors = &metapb.Mirrors{InputHash: inputHash}
 		for _, group := range formMirrorGroups(eligible, replicaCount, sets) {
@@ -43,7 +44,7 @@ func hashGroupInputs(nodes []*loadedNode, replicaCount int) uint64 {
 	hash := fnv.New64a()
 	fmt.Fprint(hash, replicaCount)
 	for _, node := range nodes {
-		fmt.Fprintf(hash, " %q %q %d", node.Name, node.Zone, node.Capacity)
+		fmt.Fprintf(hash, " %q %q %d", node.Name, node.Zone, node.nominalCapacity)
 	}
 	return hash.Sum64()
 }

@@ -42,6 +42,8 @@ type Node struct {
 	Name, Zone string
 	// Capacity is a relative weight. Zero means 1.
 	Capacity int
+	// Weight scales Capacity by what the coordinator has measured. Zero means FullWeight.
+	Weight   int
 	Liveness Liveness
 	Draining bool
 }
@@ -63,6 +65,8 @@ type State struct {
 	Indexes map[uint64]*metapb.Index
 	// ReadyShards holds the query replicas that are loaded and fresh. It matters only for moving shards.
 	ReadyShards map[Replica]bool
+	// ShardsWithLists holds those whose node answers searches from the index.
+	ShardsWithLists map[Replica]bool
 	// GroupReports holds the reports of log leaders. It matters only for moving groups.
 	GroupReports map[Replica]*metapb.GroupReport
 }
@@ -86,6 +90,7 @@ func Plan(state State, policy Policy) map[uint64]*metapb.Placement {
 	planLogReplicas(drafts, state, policy)
 	planLogLeaders(drafts, state, policy)
 	planQueryReplicas(drafts, state, policy)
+	storeQueryWeights(drafts, state.QueryNodes)
 	planFlushOwners(drafts, state, policy)
 
 	changes := map[uint64]*metapb.Placement{}

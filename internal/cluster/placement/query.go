@@ -20,7 +20,10 @@ func planQueryReplicas(drafts []draft, state State, policy Policy) {
 		sets := make([]*replicaSet, len(draft.Shards))
 		for index, shard := range draft.Shards {
 			if shard.QueryMove != nil {
-				advanceQueryMove(shard, nodes, func(name string) bool { return state.ReadyShards[Replica{draft.collectionID, uint32(index), name}] })
+				advanceQueryMove(shard, nodes, func(name string) bool {
+					replica, source := Replica{draft.collectionID, uint32(index), name}, Replica{draft.collectionID, uint32(index), shard.QueryMove.Source}
+					return state.ReadyShards[replica] && (state.ShardsWithLists[replica] || !state.ShardsWithLists[source])
+				})
 			}
 			sets[index] = nodes.addReplicaSet(draftIndex, applyMove(shard.QueryNodes, shard.QueryMove))
 			shards = append(shards, plannedShard{shard, sets[index]})
@@ -57,7 +60,7 @@ func planQueryReplicas(drafts []draft, state State, policy Policy) {
 }
 
 // advanceQueryMove completes, cancels or keeps a shard's move. The source leaves only while another
-// replica is ready.
+// replica is ready, and has lists if the source does.
 func advanceQueryMove(shard *metapb.ShardPlacement, nodes *balancer, isReady func(name string) bool) {
 	move := shard.QueryMove
 	next := applyMove(shard.QueryNodes, move)

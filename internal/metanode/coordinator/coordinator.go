@@ -33,8 +33,10 @@ type coordinator struct {
 
 // term is a coordinator's state from its election until the next one.
 type term struct {
-	liveness   *livenessTracker
-	capacities capacityTracker
+	liveness      *livenessTracker
+	logWeights    weightTracker[logPoll]
+	logReductions weightReductions
+	queryWeights  weightTracker[queryPoll]
 	// lastWriteTime paces placement writes, each of which every node receives and decodes.
 	lastWriteTime time.Time
 	// The inputs of the last plan that changed nothing and had no move to wait for.
@@ -85,6 +87,7 @@ func (c *coordinator) reconcile(ctx context.Context, state *metastore.CatalogSta
 	}
 	if c.term == nil {
 		c.term = &term{liveness: newLivenessTracker(time.Now(), c.config.ReplacementDelay)}
+		c.term.queryWeights.weights = placement.ReadQueryWeights(state.Placements)
 		c.runtime.Logger.Info("elected coordinator", "revision", state.Revision)
 	}
 	// While the catalog cannot change, the absence of a lease says nothing about a node.
@@ -103,6 +106,7 @@ func (c *coordinator) reconcile(ctx context.Context, state *metastore.CatalogSta
 func (c *coordinator) updatePlacements(ctx context.Context, catalogState *metastore.CatalogState) error {
 	nodes := c.term.liveness.classifyNodes(catalogState, time.Now())
 	c.measureLogCapacities(ctx, catalogState, nodes[metapb.RoleLog])
+	c.measureQueryCapacities(ctx, catalogState, nodes[metapb.RoleQuery])
 	if catalogState.Revision == c.term.stableRevision && maps.EqualFunc(nodes, c.term.stableNodes, slices.Equal) {
 		return nil
 	}

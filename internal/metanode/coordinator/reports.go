@@ -2,6 +2,7 @@ package coordinator
 
 import (
 	"context"
+	"slices"
 	"sync"
 
 	"google.golang.org/grpc"
@@ -26,7 +27,10 @@ func (c *coordinator) collectReports(ctx context.Context, catalogState *metastor
 		}
 	}
 	state.GroupReports = pollReplicas(ctx, c, listLiveNodes(catalogState, metapb.RoleLog), logCollections, readGroupReports)
-	state.ReadyShards = pollReplicas(ctx, c, listLiveNodes(catalogState, metapb.RoleQuery), queryCollections, readReadyShards)
+	state.ReadyShards, state.ShardsWithLists = map[placement.Replica]bool{}, map[placement.Replica]bool{}
+	for replica, report := range pollReplicas(ctx, c, listLiveNodes(catalogState, metapb.RoleQuery), queryCollections, readShardReports) {
+		state.ReadyShards[replica], state.ShardsWithLists[replica] = report.isFresh, report.hasLists
+	}
 	return len(logCollections)+len(queryCollections) > 0
 }
 
@@ -84,11 +88,15 @@ func readGroupReports(ctx context.Context, connection *grpc.ClientConn, collecti
 	return reports, err
 }
 
-func readReadyShards(ctx context.Context, connection *grpc.ClientConn, collectionID uint64) (map[uint32]bool, error) {
+type shardReport struct{ isFresh, hasLists bool }
+
+func readShardReports(ctx context.Context, connection *grpc.ClientConn, collectionID uint64) (map[uint32]shardReport, error) {
 	response, err := querypb.NewQueryClient(connection).GetStatus(ctx, &querypb.GetStatusRequest{CollectionId: collectionID})
-	isReady := map[uint32]bool{}
+	// A node adds a shard to its serving lists before the shard becomes fresh.
+	hasLists := slices.ContainsFunc(response.GetIndexes(), func(index *querypb.IndexStatus) bool { return index.CodebookId != 0 })
+	reports := map[uint32]shardReport{}
 	for _, status := range response.GetShards() {
-		isReady[status.Shard] = status.IsFresh
+		reports[status.Shard] = shardReport{status.IsFresh, hasLists}
 	}
-	return isReady, err
+	return reports, err
 }

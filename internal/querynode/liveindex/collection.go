@@ -125,6 +125,9 @@ func (c *Collection) WaitUntilStarted(ctx context.Context) error {
 // IsServing reports whether searches use the lists.
 func (c *Collection) IsServing() bool { return c.serving.Load() != nil }
 
+// IsBuildingFirstLists reports whether searches are exact until a build that is in progress ends.
+func (c *Collection) IsBuildingFirstLists() bool { return !c.IsServing() && len(c.getListSets()) > 0 }
+
 // GetStatus returns nil if the collection has no index.
 func (c *Collection) GetStatus() *querypb.IndexStatus {
 	metadata := c.metadata.Load()

@@ -98,6 +98,19 @@ func (n *Node) sumLists(getValue func(*postings.Lists) int64) int64 {
 
 func (n *Node) getByteCount() int64 { return n.sumListSets((*codebookLists).getByteCount) }
 
+// EstimatePeakByteCount returns the memory that the serving lists need together with the successor of the largest.
+func (n *Node) EstimatePeakByteCount() int64 {
+	var maxByteCount int64
+	servingByteCount := n.sumListSets(func(g *codebookLists) (byteCount int64) {
+		if g.collection.serving.Load() == g {
+			byteCount = g.getByteCount()
+		}
+		maxByteCount = max(maxByteCount, byteCount)
+		return byteCount
+	})
+	return servingByteCount + int64(memoryMargin*float64(maxByteCount))
+}
+
 func (g *codebookLists) getByteCount() int64 {
 	return g.lists.GetByteCount() + g.codebook.GetByteCount()
 }

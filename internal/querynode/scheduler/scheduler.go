@@ -9,6 +9,7 @@ import (
 	"cmp"
 	"container/list"
 	"context"
+	"maps"
 	"slices"
 	"sync"
 	"time"
@@ -50,6 +51,8 @@ type Scheduler struct {
 	jobCount       uint64
 	// classes has an entry for each class with an unfinished job.
 	classes map[Class]*classState
+	// runTimes sums those of the jobs that are not in the background, by collection ID.
+	runTimes map[uint64]int64
 	// waitingQueues are the queues that are not empty.
 	waitingQueues []*queue
 	// virtualTime is that of the latest queue to get a core.
@@ -75,11 +78,19 @@ type queue struct {
 
 // New returns a scheduler of coreCount cores.
 func New(coreCount int) *Scheduler {
-	return &Scheduler{coreCount: coreCount, classes: map[Class]*classState{}}
+	return &Scheduler{coreCount: coreCount, classes: map[Class]*classState{}, runTimes: map[uint64]int64{}}
 }
 
 // GetCoreCount returns the argument of New.
 func (s *Scheduler) GetCoreCount() int { return s.coreCount }
+
+// CollectRunTimes returns the cumulative run times in nanoseconds, by collection ID. It deletes those that isHeld rejects.
+func (s *Scheduler) CollectRunTimes(isHeld func(collectionID uint64) bool) map[uint64]int64 {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	maps.DeleteFunc(s.runTimes, func(collectionID uint64, _ int64) bool { return !isHeld(collectionID) })
+	return maps.Clone(s.runTimes)
+}
 
 // Close ends the idle threads.
 func (s *Scheduler) Close() {
@@ -186,7 +197,9 @@ func (j *Job) isTooLateLocked(now time.Time) bool {
 func (s *Scheduler) releaseLocked(core *Core, now time.Time) {
 	if core.isGranted {
 		elapsed := now.Sub(core.changeTime)
-		core.job.runTime += elapsed
+		if core.job.runTime += elapsed; !core.job.class.IsBackground {
+			s.runTimes[core.job.class.CollectionID] += int64(elapsed)
+		}
 		core.queue.virtualTime += elapsed * core.queue.cost
 		core.isGranted = false
 		s.busyCoreCount--

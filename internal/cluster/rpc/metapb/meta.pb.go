@@ -507,8 +507,10 @@ type Placement struct {
 	Mirrors *Mirrors `protobuf:"bytes,3,opt,name=mirrors,proto3" json:"mirrors,omitempty"`
 	// How many query replicas each shard lacks because nodes are drained. Only status reports read it.
 	DrainedQueryReplicaCount uint32 `protobuf:"varint,4,opt,name=drained_query_replica_count,json=drainedQueryReplicaCount,proto3" json:"drained_query_replica_count,omitempty"`
-	unknownFields            protoimpl.UnknownFields
-	sizeCache                protoimpl.SizeCache
+	// The measured weights of query nodes, by name. Only the collection with the lowest ID has them.
+	QueryWeights  map[string]uint32 `protobuf:"bytes,20,rep,name=query_weights,json=queryWeights,proto3" json:"query_weights,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Placement) Reset() {
@@ -567,6 +569,13 @@ func (x *Placement) GetDrainedQueryReplicaCount() uint32 {
 		return x.DrainedQueryReplicaCount
 	}
 	return 0
+}
+
+func (x *Placement) GetQueryWeights() map[string]uint32 {
+	if x != nil {
+		return x.QueryWeights
+	}
+	return nil
 }
 
 // Mirrors partitions the query nodes. The coordinator moves all replicas of a shard into one group.
@@ -936,12 +945,16 @@ const file_internal_cluster_rpc_metapb_meta_proto_rawDesc = "" +
 	"\x0fkey_hash_secret\x18\x10 \x01(\x06R\rkeyHashSecret\">\n" +
 	"\x14AttributeDeclaration\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x12\n" +
-	"\x04type\x18\x02 \x01(\tR\x04type\"\xe4\x01\n" +
+	"\x04type\x18\x02 \x01(\tR\x04type\"\xf4\x02\n" +
 	"\tPlacement\x123\n" +
 	"\x06groups\x18\x01 \x03(\v2\x1b.veclog.meta.GroupPlacementR\x06groups\x123\n" +
 	"\x06shards\x18\x02 \x03(\v2\x1b.veclog.meta.ShardPlacementR\x06shards\x12.\n" +
 	"\amirrors\x18\x03 \x01(\v2\x14.veclog.meta.MirrorsR\amirrors\x12=\n" +
-	"\x1bdrained_query_replica_count\x18\x04 \x01(\rR\x18drainedQueryReplicaCount\"Z\n" +
+	"\x1bdrained_query_replica_count\x18\x04 \x01(\rR\x18drainedQueryReplicaCount\x12M\n" +
+	"\rquery_weights\x18\x14 \x03(\v2(.veclog.meta.Placement.QueryWeightsEntryR\fqueryWeights\x1a?\n" +
+	"\x11QueryWeightsEntry\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
+	"\x05value\x18\x02 \x01(\rR\x05value:\x028\x01\"Z\n" +
 	"\aMirrors\x12\x1d\n" +
 	"\n" +
 	"input_hash\x18\x01 \x01(\x06R\tinputHash\x120\n" +
@@ -990,7 +1003,7 @@ func file_internal_cluster_rpc_metapb_meta_proto_rawDescGZIP() []byte {
 }
 
 var file_internal_cluster_rpc_metapb_meta_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_internal_cluster_rpc_metapb_meta_proto_msgTypes = make([]protoimpl.MessageInfo, 11)
+var file_internal_cluster_rpc_metapb_meta_proto_msgTypes = make([]protoimpl.MessageInfo, 12)
 var file_internal_cluster_rpc_metapb_meta_proto_goTypes = []any{
 	(Metric)(0),                  // 0: veclog.meta.Metric
 	(VectorType)(0),              // 1: veclog.meta.VectorType
@@ -1005,6 +1018,7 @@ var file_internal_cluster_rpc_metapb_meta_proto_goTypes = []any{
 	(*ShardPlacement)(nil),       // 10: veclog.meta.ShardPlacement
 	(*Move)(nil),                 // 11: veclog.meta.Move
 	(*RecordedCheckpoints)(nil),  // 12: veclog.meta.RecordedCheckpoints
+	nil,                          // 13: veclog.meta.Placement.QueryWeightsEntry
 }
 var file_internal_cluster_rpc_metapb_meta_proto_depIdxs = []int32{
 	0,  // 0: veclog.meta.Collection.metric:type_name -> veclog.meta.Metric
@@ -1013,14 +1027,15 @@ var file_internal_cluster_rpc_metapb_meta_proto_depIdxs = []int32{
 	9,  // 3: veclog.meta.Placement.groups:type_name -> veclog.meta.GroupPlacement
 	10, // 4: veclog.meta.Placement.shards:type_name -> veclog.meta.ShardPlacement
 	7,  // 5: veclog.meta.Placement.mirrors:type_name -> veclog.meta.Mirrors
-	8,  // 6: veclog.meta.Mirrors.groups:type_name -> veclog.meta.MirrorGroup
-	11, // 7: veclog.meta.GroupPlacement.move:type_name -> veclog.meta.Move
-	11, // 8: veclog.meta.ShardPlacement.query_move:type_name -> veclog.meta.Move
-	9,  // [9:9] is the sub-list for method output_type
-	9,  // [9:9] is the sub-list for method input_type
-	9,  // [9:9] is the sub-list for extension type_name
-	9,  // [9:9] is the sub-list for extension extendee
-	0,  // [0:9] is the sub-list for field type_name
+	13, // 6: veclog.meta.Placement.query_weights:type_name -> veclog.meta.Placement.QueryWeightsEntry
+	8,  // 7: veclog.meta.Mirrors.groups:type_name -> veclog.meta.MirrorGroup
+	11, // 8: veclog.meta.GroupPlacement.move:type_name -> veclog.meta.Move
+	11, // 9: veclog.meta.ShardPlacement.query_move:type_name -> veclog.meta.Move
+	10, // [10:10] is the sub-list for method output_type
+	10, // [10:10] is the sub-list for method input_type
+	10, // [10:10] is the sub-list for extension type_name
+	10, // [10:10] is the sub-list for extension extendee
+	0,  // [0:10] is the sub-list for field type_name
 }
 
 func init() { file_internal_cluster_rpc_metapb_meta_proto_init() }
@@ -1034,7 +1049,7 @@ func file_internal_cluster_rpc_metapb_meta_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_cluster_rpc_metapb_meta_proto_rawDesc), len(file_internal_cluster_rpc_metapb_meta_proto_rawDesc)),
 			NumEnums:      2,
-			NumMessages:   11,
+			NumMessages:   12,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

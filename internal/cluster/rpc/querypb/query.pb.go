@@ -1824,6 +1824,114 @@ func (x *ExportShardResponse) GetRows() []*Row {
 	return nil
 }
 
+type GetLoadRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *GetLoadRequest) Reset() {
+	*x = GetLoadRequest{}
+	mi := &file_internal_cluster_rpc_querypb_query_proto_msgTypes[26]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *GetLoadRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*GetLoadRequest) ProtoMessage() {}
+
+func (x *GetLoadRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_cluster_rpc_querypb_query_proto_msgTypes[26]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use GetLoadRequest.ProtoReflect.Descriptor instead.
+func (*GetLoadRequest) Descriptor() ([]byte, []int) {
+	return file_internal_cluster_rpc_querypb_query_proto_rawDescGZIP(), []int{26}
+}
+
+type GetLoadResponse struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The node's uptime, times the cores that reads may use.
+	CoreTimeNs int64 `protobuf:"varint,1,opt,name=core_time_ns,json=coreTimeNs,proto3" json:"core_time_ns,omitempty"`
+	// The part of it that reads have used, by collection ID, without background reads.
+	RunTimesNs map[uint64]int64 `protobuf:"bytes,2,rep,name=run_times_ns,json=runTimesNs,proto3" json:"run_times_ns,omitempty" protobuf_key:"fixed64,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`
+	// The fraction of their limit that key indexes and lists would take during a retraining.
+	MemoryUtilization float64 `protobuf:"fixed64,3,opt,name=memory_utilization,json=memoryUtilization,proto3" json:"memory_utilization,omitempty"`
+	// Searches are exact until lists that are being built serve.
+	IsBuildingLists bool `protobuf:"varint,4,opt,name=is_building_lists,json=isBuildingLists,proto3" json:"is_building_lists,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
+}
+
+func (x *GetLoadResponse) Reset() {
+	*x = GetLoadResponse{}
+	mi := &file_internal_cluster_rpc_querypb_query_proto_msgTypes[27]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *GetLoadResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*GetLoadResponse) ProtoMessage() {}
+
+func (x *GetLoadResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_cluster_rpc_querypb_query_proto_msgTypes[27]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use GetLoadResponse.ProtoReflect.Descriptor instead.
+func (*GetLoadResponse) Descriptor() ([]byte, []int) {
+	return file_internal_cluster_rpc_querypb_query_proto_rawDescGZIP(), []int{27}
+}
+
+func (x *GetLoadResponse) GetCoreTimeNs() int64 {
+	if x != nil {
+		return x.CoreTimeNs
+	}
+	return 0
+}
+
+func (x *GetLoadResponse) GetRunTimesNs() map[uint64]int64 {
+	if x != nil {
+		return x.RunTimesNs
+	}
+	return nil
+}
+
+func (x *GetLoadResponse) GetMemoryUtilization() float64 {
+	if x != nil {
+		return x.MemoryUtilization
+	}
+	return 0
+}
+
+func (x *GetLoadResponse) GetIsBuildingLists() bool {
+	if x != nil {
+		return x.IsBuildingLists
+	}
+	return false
+}
+
 var File_internal_cluster_rpc_querypb_query_proto protoreflect.FileDescriptor
 
 const file_internal_cluster_rpc_querypb_query_proto_rawDesc = "" +
@@ -1976,7 +2084,18 @@ const file_internal_cluster_rpc_querypb_query_proto_rawDesc = "" +
 	"\tselection\x18\x01 \x01(\v2\x17.veclog.query.SelectionR\tselection\"g\n" +
 	"\x13ExportShardResponse\x12)\n" +
 	"\x10applied_position\x18\x01 \x01(\x04R\x0fappliedPosition\x12%\n" +
-	"\x04rows\x18\x02 \x03(\v2\x11.veclog.query.RowR\x04rows2\xc9\x04\n" +
+	"\x04rows\x18\x02 \x03(\v2\x11.veclog.query.RowR\x04rows\"\x10\n" +
+	"\x0eGetLoadRequest\"\x9e\x02\n" +
+	"\x0fGetLoadResponse\x12 \n" +
+	"\fcore_time_ns\x18\x01 \x01(\x03R\n" +
+	"coreTimeNs\x12O\n" +
+	"\frun_times_ns\x18\x02 \x03(\v2-.veclog.query.GetLoadResponse.RunTimesNsEntryR\n" +
+	"runTimesNs\x12-\n" +
+	"\x12memory_utilization\x18\x03 \x01(\x01R\x11memoryUtilization\x12*\n" +
+	"\x11is_building_lists\x18\x04 \x01(\bR\x0fisBuildingLists\x1a=\n" +
+	"\x0fRunTimesNsEntry\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\x06R\x03key\x12\x14\n" +
+	"\x05value\x18\x02 \x01(\x03R\x05value:\x028\x012\x91\x05\n" +
 	"\x05Query\x12C\n" +
 	"\x06Search\x12\x1b.veclog.query.SearchRequest\x1a\x1c.veclog.query.SearchResponse\x12L\n" +
 	"\x0eStreamSearches\x12\x19.veclog.query.SearchCalls\x1a\x1b.veclog.query.SearchResults(\x010\x01\x12:\n" +
@@ -1985,7 +2104,8 @@ const file_internal_cluster_rpc_querypb_query_proto_rawDesc = "" +
 	"\x04Scan\x12\x19.veclog.query.ScanRequest\x1a\x1a.veclog.query.ScanResponse\x12T\n" +
 	"\vExportShard\x12 .veclog.query.ExportShardRequest\x1a!.veclog.query.ExportShardResponse0\x01\x12L\n" +
 	"\tGetStatus\x12\x1e.veclog.query.GetStatusRequest\x1a\x1f.veclog.query.GetStatusResponse\x12L\n" +
-	"\tLocateKey\x12\x1e.veclog.query.LocateKeyRequest\x1a\x1f.veclog.query.LocateKeyResponseBAZ?github.com/gunnarsen-visual/veclog/internal/cluster/rpc/querypbb\x06proto3"
+	"\tLocateKey\x12\x1e.veclog.query.LocateKeyRequest\x1a\x1f.veclog.query.LocateKeyResponse\x12F\n" +
+	"\aGetLoad\x12\x1c.veclog.query.GetLoadRequest\x1a\x1d.veclog.query.GetLoadResponseBAZ?github.com/gunnarsen-visual/veclog/internal/cluster/rpc/querypbb\x06proto3"
 
 var (
 	file_internal_cluster_rpc_querypb_query_proto_rawDescOnce sync.Once
@@ -1999,7 +2119,7 @@ func file_internal_cluster_rpc_querypb_query_proto_rawDescGZIP() []byte {
 	return file_internal_cluster_rpc_querypb_query_proto_rawDescData
 }
 
-var file_internal_cluster_rpc_querypb_query_proto_msgTypes = make([]protoimpl.MessageInfo, 26)
+var file_internal_cluster_rpc_querypb_query_proto_msgTypes = make([]protoimpl.MessageInfo, 29)
 var file_internal_cluster_rpc_querypb_query_proto_goTypes = []any{
 	(*Selection)(nil),           // 0: veclog.query.Selection
 	(*Coverage)(nil),            // 1: veclog.query.Coverage
@@ -2027,6 +2147,9 @@ var file_internal_cluster_rpc_querypb_query_proto_goTypes = []any{
 	(*LocateKeyResponse)(nil),   // 23: veclog.query.LocateKeyResponse
 	(*ExportShardRequest)(nil),  // 24: veclog.query.ExportShardRequest
 	(*ExportShardResponse)(nil), // 25: veclog.query.ExportShardResponse
+	(*GetLoadRequest)(nil),      // 26: veclog.query.GetLoadRequest
+	(*GetLoadResponse)(nil),     // 27: veclog.query.GetLoadResponse
+	nil,                         // 28: veclog.query.GetLoadResponse.RunTimesNsEntry
 }
 var file_internal_cluster_rpc_querypb_query_proto_depIdxs = []int32{
 	0,  // 0: veclog.query.SearchRequest.selection:type_name -> veclog.query.Selection
@@ -2052,27 +2175,30 @@ var file_internal_cluster_rpc_querypb_query_proto_depIdxs = []int32{
 	19, // 20: veclog.query.LocateKeyResponse.status:type_name -> veclog.query.ShardStatus
 	0,  // 21: veclog.query.ExportShardRequest.selection:type_name -> veclog.query.Selection
 	10, // 22: veclog.query.ExportShardResponse.rows:type_name -> veclog.query.Row
-	2,  // 23: veclog.query.Query.Search:input_type -> veclog.query.SearchRequest
-	6,  // 24: veclog.query.Query.StreamSearches:input_type -> veclog.query.SearchCalls
-	9,  // 25: veclog.query.Query.Get:input_type -> veclog.query.GetRequest
-	16, // 26: veclog.query.Query.Count:input_type -> veclog.query.CountRequest
-	13, // 27: veclog.query.Query.Scan:input_type -> veclog.query.ScanRequest
-	24, // 28: veclog.query.Query.ExportShard:input_type -> veclog.query.ExportShardRequest
-	18, // 29: veclog.query.Query.GetStatus:input_type -> veclog.query.GetStatusRequest
-	22, // 30: veclog.query.Query.LocateKey:input_type -> veclog.query.LocateKeyRequest
-	4,  // 31: veclog.query.Query.Search:output_type -> veclog.query.SearchResponse
-	8,  // 32: veclog.query.Query.StreamSearches:output_type -> veclog.query.SearchResults
-	11, // 33: veclog.query.Query.Get:output_type -> veclog.query.GetResponse
-	17, // 34: veclog.query.Query.Count:output_type -> veclog.query.CountResponse
-	15, // 35: veclog.query.Query.Scan:output_type -> veclog.query.ScanResponse
-	25, // 36: veclog.query.Query.ExportShard:output_type -> veclog.query.ExportShardResponse
-	20, // 37: veclog.query.Query.GetStatus:output_type -> veclog.query.GetStatusResponse
-	23, // 38: veclog.query.Query.LocateKey:output_type -> veclog.query.LocateKeyResponse
-	31, // [31:39] is the sub-list for method output_type
-	23, // [23:31] is the sub-list for method input_type
-	23, // [23:23] is the sub-list for extension type_name
-	23, // [23:23] is the sub-list for extension extendee
-	0,  // [0:23] is the sub-list for field type_name
+	28, // 23: veclog.query.GetLoadResponse.run_times_ns:type_name -> veclog.query.GetLoadResponse.RunTimesNsEntry
+	2,  // 24: veclog.query.Query.Search:input_type -> veclog.query.SearchRequest
+	6,  // 25: veclog.query.Query.StreamSearches:input_type -> veclog.query.SearchCalls
+	9,  // 26: veclog.query.Query.Get:input_type -> veclog.query.GetRequest
+	16, // 27: veclog.query.Query.Count:input_type -> veclog.query.CountRequest
+	13, // 28: veclog.query.Query.Scan:input_type -> veclog.query.ScanRequest
+	24, // 29: veclog.query.Query.ExportShard:input_type -> veclog.query.ExportShardRequest
+	18, // 30: veclog.query.Query.GetStatus:input_type -> veclog.query.GetStatusRequest
+	22, // 31: veclog.query.Query.LocateKey:input_type -> veclog.query.LocateKeyRequest
+	26, // 32: veclog.query.Query.GetLoad:input_type -> veclog.query.GetLoadRequest
+	4,  // 33: veclog.query.Query.Search:output_type -> veclog.query.SearchResponse
+	8,  // 34: veclog.query.Query.StreamSearches:output_type -> veclog.query.SearchResults
+	11, // 35: veclog.query.Query.Get:output_type -> veclog.query.GetResponse
+	17, // 36: veclog.query.Query.Count:output_type -> veclog.query.CountResponse
+	15, // 37: veclog.query.Query.Scan:output_type -> veclog.query.ScanResponse
+	25, // 38: veclog.query.Query.ExportShard:output_type -> veclog.query.ExportShardResponse
+	20, // 39: veclog.query.Query.GetStatus:output_type -> veclog.query.GetStatusResponse
+	23, // 40: veclog.query.Query.LocateKey:output_type -> veclog.query.LocateKeyResponse
+	27, // 41: veclog.query.Query.GetLoad:output_type -> veclog.query.GetLoadResponse
+	33, // [33:42] is the sub-list for method output_type
+	24, // [24:33] is the sub-list for method input_type
+	24, // [24:24] is the sub-list for extension type_name
+	24, // [24:24] is the sub-list for extension extendee
+	0,  // [0:24] is the sub-list for field type_name
 }
 
 func init() { file_internal_cluster_rpc_querypb_query_proto_init() }
@@ -2088,7 +2214,7 @@ func file_internal_cluster_rpc_querypb_query_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_cluster_rpc_querypb_query_proto_rawDesc), len(file_internal_cluster_rpc_querypb_query_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   26,
+			NumMessages:   29,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

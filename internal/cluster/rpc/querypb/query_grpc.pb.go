@@ -27,6 +27,7 @@ const (
 	Query_ExportShard_FullMethodName    = "/veclog.query.Query/ExportShard"
 	Query_GetStatus_FullMethodName      = "/veclog.query.Query/GetStatus"
 	Query_LocateKey_FullMethodName      = "/veclog.query.Query/LocateKey"
+	Query_GetLoad_FullMethodName        = "/veclog.query.Query/GetLoad"
 )
 
 // QueryClient is the client API for Query service.
@@ -48,6 +49,8 @@ type QueryClient interface {
 	GetStatus(ctx context.Context, in *GetStatusRequest, opts ...grpc.CallOption) (*GetStatusResponse, error)
 	// Reports which copy holds a key, without waiting for freshness.
 	LocateKey(ctx context.Context, in *LocateKeyRequest, opts ...grpc.CallOption) (*LocateKeyResponse, error)
+	// The coordinator changes no weight while a node lacks this call, as those before feature version 3 do.
+	GetLoad(ctx context.Context, in *GetLoadRequest, opts ...grpc.CallOption) (*GetLoadResponse, error)
 }
 
 type queryClient struct {
@@ -150,6 +153,16 @@ func (c *queryClient) LocateKey(ctx context.Context, in *LocateKeyRequest, opts 
 	return out, nil
 }
 
+func (c *queryClient) GetLoad(ctx context.Context, in *GetLoadRequest, opts ...grpc.CallOption) (*GetLoadResponse, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(GetLoadResponse)
+	err := c.cc.Invoke(ctx, Query_GetLoad_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
 // QueryServer is the server API for Query service.
 // All implementations must embed UnimplementedQueryServer
 // for forward compatibility.
@@ -169,6 +182,8 @@ type QueryServer interface {
 	GetStatus(context.Context, *GetStatusRequest) (*GetStatusResponse, error)
 	// Reports which copy holds a key, without waiting for freshness.
 	LocateKey(context.Context, *LocateKeyRequest) (*LocateKeyResponse, error)
+	// The coordinator changes no weight while a node lacks this call, as those before feature version 3 do.
+	GetLoad(context.Context, *GetLoadRequest) (*GetLoadResponse, error)
 	mustEmbedUnimplementedQueryServer()
 }
 
@@ -202,6 +217,9 @@ func (UnimplementedQueryServer) GetStatus(context.Context, *GetStatusRequest) (*
 }
 func (UnimplementedQueryServer) LocateKey(context.Context, *LocateKeyRequest) (*LocateKeyResponse, error) {
 	return nil, status.Error(codes.Unimplemented, "method LocateKey not implemented")
+}
+func (UnimplementedQueryServer) GetLoad(context.Context, *GetLoadRequest) (*GetLoadResponse, error) {
+	return nil, status.Error(codes.Unimplemented, "method GetLoad not implemented")
 }
 func (UnimplementedQueryServer) mustEmbedUnimplementedQueryServer() {}
 func (UnimplementedQueryServer) testEmbeddedByValue()               {}
@@ -350,6 +368,24 @@ func _Query_LocateKey_Handler(srv interface{}, ctx context.Context, dec func(int
 	return interceptor(ctx, in, info, handler)
 }
 
+func _Query_GetLoad_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(GetLoadRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(QueryServer).GetLoad(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Query_GetLoad_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(QueryServer).GetLoad(ctx, req.(*GetLoadRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
 // Query_ServiceDesc is the grpc.ServiceDesc for Query service.
 // It's only intended for direct use with grpc.RegisterService,
 // and not to be introspected or modified (even as a copy)
@@ -380,6 +416,10 @@ var Query_ServiceDesc = grpc.ServiceDesc{
 		{
 			MethodName: "LocateKey",
 			Handler:    _Query_LocateKey_Handler,
+		},
+		{
+			MethodName: "GetLoad",
+			Handler:    _Query_GetLoad_Handler,
 		},
 	},
 	Streams: []grpc.StreamDesc{
