@@ -1,4 +1,4 @@
-"""A three-zone cluster with one network namespace per node, limited links, and its data in memory."""
+"""A three-zone cluster with one network namespace per machine, limited links, and its data in memory."""
 
 import json
 import os
@@ -12,6 +12,8 @@ from pathlib import Path
 
 ZONES = "abc"
 GATEWAY_PORT, NODE_PORT, ADMIN_PORT, META_PORT = 7401, 7402, 7403, 7410
+# A flush node shares the network namespace of a gateway.
+FLUSH_PORT_OFFSET = 100
 LINK_QUEUE_MS = 100
 READY_TIMEOUT_S = 60
 # At the production rate. They shrink with the load, so that they fill in the same time.
@@ -31,10 +33,11 @@ def run_command(command: str) -> None:
 class Node:
     name: str
     address: str
+    admin_port: int
     process_id: int
 
     def build_admin_url(self, path: str) -> str:
-        return f"http://{self.address}:{ADMIN_PORT}{path}"
+        return f"http://{self.address}:{self.admin_port}{path}"
 
     def read_metrics(self) -> dict[str, float]:
         """Returns the sum over each metric's labels, or nothing if the node does not answer."""
@@ -102,12 +105,11 @@ class Cluster:
             ("meta", 1, f"--etcd-client-address ADDRESS:{META_PORT} --etcd-peer-address ADDRESS:{META_PORT + 1}"),
             ("log", log_node_count, f"--wal-file-size 16MiB {log_limits}"),
             ("query", log_node_count, store),
-            ("flush", 3, f"{store} --gc-grace-period 5s --buffer-limit {self.scale_bytes(FLUSH_BUFFER_BYTES)}"),
             ("gateway", 3, f"--grpc-address ADDRESS:{GATEWAY_PORT}"),
+            ("flush", 3, f"{store} --gc-grace-period 5s --buffer-limit {self.scale_bytes(FLUSH_BUFFER_BYTES)}"),
         ):
             for index in range(count):
-                self.start_node(role, index, flags)
-                self.limit_link(f"{role}-{index}", link_mbit_per_s)
+                self.start_node(role, index, flags, link_mbit_per_s)
         subprocess.run([self.binary, "bootstrap"], check=True, stdout=subprocess.DEVNULL)
         for node in self.nodes.values():
             node.wait_until_ready()
@@ -115,27 +117,39 @@ class Cluster:
     def scale_bytes(self, production_bytes: int) -> int:
         return int(production_bytes * self.scale)
 
-    def start_node(self, role: str, index: int, flags: str) -> None:
-        name, zone, address = f"{role}-{index}", ZONES[index % len(ZONES)], f"10.0.0.{len(self.nodes) + 1}"
+    def create_machine(self, name: str, zone: str, link_mbit_per_s: float) -> str:
+        """Returns the address of a new network namespace."""
+        address = f"10.0.0.{len(self.nodes) + 1}"
         run_command(f"ip netns add {name}")
         run_command(f"ip link add name {name} master zone-{zone} up type veth peer name eth0 netns {name}")
         for command in ("link set lo up", "link set eth0 up", f"address add {address}/24 dev eth0"):
             run_command(f"ip -netns {name} {command}")
-        in_namespace = ["ip", "netns", "exec", name]
         send_buffer = f"net.ipv4.tcp_wmem=4096 16384 {self.scale_bytes(SEND_BUFFER_BYTES)}"
-        subprocess.run([*in_namespace, "sysctl", "--quiet", send_buffer], check=True)
+        subprocess.run(["ip", "netns", "exec", name, "sysctl", "--quiet", send_buffer], check=True)
+        self.limit_link(name, link_mbit_per_s)
+        return address
+
+    def start_node(self, role: str, index: int, flags: str, link_mbit_per_s: float) -> None:
+        name, zone = f"{role}-{index}", ZONES[index % len(ZONES)]
+        if role == "flush":
+            machine, port_offset = f"gateway-{index}", FLUSH_PORT_OFFSET
+            address = self.nodes[machine].address
+        else:
+            machine, port_offset = name, 0
+            address = self.create_machine(machine, zone, link_mbit_per_s)
         arguments = (
             f"node {role} --name {name} --zone {zone} --data-dir /run/{name} --memory-limit 2GiB --insecure "
-            f"--fault-injection --listen-address ADDRESS:{NODE_PORT} --admin-address ADDRESS:{ADMIN_PORT} {flags}"
+            f"--fault-injection --listen-address ADDRESS:{NODE_PORT + port_offset} "
+            f"--admin-address ADDRESS:{ADMIN_PORT + port_offset} {flags}"
         )
         with (self.output_directory / f"{name}.log").open("w") as log:
             process = subprocess.Popen(
-                [*in_namespace, self.binary, *arguments.replace("ADDRESS", address).split()],
+                ["ip", "netns", "exec", machine, self.binary, *arguments.replace("ADDRESS", address).split()],
                 stdout=log,
                 stderr=log,
                 env=os.environ | {"GOMAXPROCS": "2"},
             )
-        self.nodes[name] = Node(name, address, process.pid)
+        self.nodes[name] = Node(name, address, ADMIN_PORT + port_offset, process.pid)
 
     def list_nodes(self, role: str) -> list[Node]:
         return [node for node in self.nodes.values() if node.name.startswith(role)]
@@ -152,9 +166,9 @@ class Cluster:
     def format_rate(self, mbit_per_s: float) -> str:
         return f"rate {mbit_per_s * self.scale:.3f}mbit"
 
-    def limit_link(self, name: str, mbit_per_s: float) -> None:
+    def limit_link(self, name: str, mbit_per_s: float, queue_ms: int = LINK_QUEUE_MS) -> None:
         """Limits both directions."""
-        limit = f"root tbf {self.format_rate(mbit_per_s)} burst 128kb latency {LINK_QUEUE_MS}ms"
+        limit = f"root tbf {self.format_rate(mbit_per_s)} burst 128kb latency {queue_ms}ms"
         run_command(f"tc qdisc replace dev {name} {limit}")
         run_command(f"tc -netns {name} qdisc replace dev eth0 {limit}")
 

@@ -6,7 +6,7 @@ from collections.abc import Callable
 from concurrent.futures import ThreadPoolExecutor
 from dataclasses import dataclass
 
-from cluster import Cluster, pause_nodes, run_command
+from cluster import LINK_QUEUE_MS, Cluster, pause_nodes, run_command
 from load import Generator, Result, Sample, collect_samples, print_timeline
 from targets import (
     Target,
@@ -29,6 +29,8 @@ LASTING_FAULT_DURATION_S = 200
 # Each of three log nodes sends about 1,540 Mbit/s. Six send half of that.
 TIGHT_LINK_MBIT_PER_S = 1920
 WIDE_LINK_MBIT_PER_S = 4000
+# A client's choice of a gateway depends on the number of calls in progress.
+PRODUCTION_WRITE_MIX = "--single-row-fraction 0.5"
 
 PAUSE_COUNT, PAUSE_DURATION_S, PAUSE_PERIOD_S = 3, 3, 28
 # At 90% of the links' capacity, the backlog of a pause would last 24 s; at full capacity, 12 s.
@@ -62,23 +64,23 @@ def run_load(
     return result, samples
 
 
-def run_slow_machine(cluster: Cluster, inject_fault: Callable[[], None]) -> list[Target]:
+def run_slow_machine(cluster: Cluster, inject_fault: Callable[[], None], flags: str = "") -> list[Target]:
     """inject_fault must repair the fault after SLOW_DURATION_S."""
     duration_s = FAULT_START_S + SLOW_DURATION_S + RETURN_DURATION_S
-    result, _ = run_load(cluster, duration_s, inject_fault, "--probes-per-s 40")
+    result, _ = run_load(cluster, duration_s, inject_fault, f"--probes-per-s 40 {flags}")
     limit_ms = get_latency_limit_ms(result, "findable", FAULT_START_S)
     tail = build_tail_target(result, "findable", FAULT_START_S + SETTLING_TIME_S, duration_s, limit_ms)
     return [*list_availability_targets(result), tail]
 
 
-def build_slow_link(name: str, mbit_per_s: float) -> Scenario:
+def build_slow_link(name: str, mbit_per_s: float, queue_ms: int = LINK_QUEUE_MS, flags: str = "") -> Scenario:
     def run(cluster: Cluster) -> list[Target]:
         def limit_link() -> None:
-            cluster.limit_link(name, mbit_per_s)
+            cluster.limit_link(name, mbit_per_s, queue_ms)
             time.sleep(SLOW_DURATION_S)
             cluster.limit_link(name, WIDE_LINK_MBIT_PER_S)
 
-        return run_slow_machine(cluster, limit_link)
+        return run_slow_machine(cluster, limit_link, flags)
 
     return Scenario(run)
 
@@ -96,6 +98,11 @@ def run_log_stall(cluster: Cluster) -> list[Target]:
             time.sleep(0.3)
 
     return run_slow_machine(cluster, stall_node)
+
+
+def run_paused_gateway(cluster: Cluster) -> list[Target]:
+    nodes = [cluster.nodes["gateway-2"], cluster.nodes["flush-2"]]
+    return run_slow_machine(cluster, lambda: pause_nodes(nodes, SLOW_DURATION_S), PRODUCTION_WRITE_MIX)
 
 
 def run_slow_log_disk(cluster: Cluster) -> list[Target]:
@@ -217,7 +224,9 @@ SCENARIOS = {
     "slow-log-disk": Scenario(run_slow_log_disk),
     "slow-log-link": build_slow_link("log-2", 400),
     "lasting-slow-log-link": Scenario(run_lasting_slow_log_link, log_node_count=6),
-    "slow-gateway": build_slow_link("gateway-2", 200),
+    "slow-gateway": build_slow_link("gateway-2", 200, flags=PRODUCTION_WRITE_MIX),
+    "slow-gateway-long-queue": build_slow_link("gateway-2", 200, 400, PRODUCTION_WRITE_MIX),
+    "paused-gateway": Scenario(run_paused_gateway),
     "slow-query": build_slow_link("query-2", 200),
     "storage-stall": Scenario(run_storage_stall, TIGHT_LINK_MBIT_PER_S),
     "zone-cut": Scenario(run_zone_cut, 1000, log_node_count=6),
