@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"math"
 	"math/rand/v2"
 	"slices"
 	"sync"
@@ -25,10 +26,13 @@ const monitorInterval = 50 * time.Millisecond
 // maxAlternativeProbes is the number of other gateways that are probed before attempts leave a failed one.
 const maxAlternativeProbes = 3
 
-// balancer sends each attempt to the gateway with the least load, and moves attempts off a gateway that stops responding.
+// An attempt older than maxMovedAgeFactor probe timeouts stays on a slow gateway, so that a long call keeps its progress.
+const maxMovedAgeFactor = 4
+
+// balancer sends each attempt to the gateway with the least load, and moves attempts off a gateway that is slow or stops responding.
 //
 // A slow call says nothing about its gateway: it may be a large search or be waiting for an election.
-// So the gateway is probed with a call that does no work, and only a failed probe cancels attempts.
+// So the gateway is probed with a call that does no work, and only a slow or failed probe cancels attempts.
 type balancer struct {
 	// Adjacent endpoints belong to different gateways.
 	endpoints    []*endpoint
@@ -46,34 +50,22 @@ type endpoint struct {
 	// load is shared by the endpoints of one gateway.
 	load *gatewayLoad
 
-	// An attempt in progress is counted in activeCounts[tickCount%2] as of its start. The monitor advances
-	// tickCount and waits; what remains in the other element has been in progress for that long.
-	tickCount     atomic.Uint64
-	activeCounts  [2]atomic.Int64
 	responseCount atomic.Uint64
 	// unresponsive is set by a transport error or a failed probe, and cleared by a successful probe.
 	unresponsive atomic.Bool
-	// generation is nil if there is no other gateway to fail over to.
-	generation atomic.Pointer[generation]
-}
-
-// generation is a set of attempts that are canceled together.
-type generation struct {
-	ctx    context.Context
-	cancel context.CancelFunc
-}
-
-func newGeneration() *generation {
-	ctx, cancel := context.WithCancel(context.Background())
-	return &generation{ctx, cancel}
+	// isMonitored is false if there is no other gateway to fail over to.
+	isMonitored bool
 }
 
 func newBalancer(config Config) (*balancer, error) {
 	ctx, cancel := context.WithCancel(context.Background())
 	b := &balancer{probeTimeout: config.ProbeTimeout, stopMonitors: cancel}
 	b.nextIndex.Store(uint64(rand.Uint32()))
-	loads := make([]gatewayLoad, len(config.Addresses))
-	for index, address := range slices.Repeat(config.Addresses, config.ConnectionsPerGateway) {
+	loads := map[string]*gatewayLoad{}
+	for _, address := range config.Addresses {
+		loads[address] = new(gatewayLoad)
+	}
+	for _, address := range slices.Repeat(config.Addresses, config.ConnectionsPerGateway) {
 		connection, err := dialGateway(address, config)
 		if err != nil {
 			return nil, errors.Join(err, b.close())
@@ -82,12 +74,12 @@ func newBalancer(config Config) (*balancer, error) {
 		if config.UnaryWrites {
 			stub = veclogv1.NewVeclogClient(connection)
 		}
-		b.endpoints = append(b.endpoints, &endpoint{address: address, connection: connection, stub: stub, load: &loads[index%len(loads)]})
+		b.endpoints = append(b.endpoints, &endpoint{address: address, connection: connection, stub: stub, load: loads[address]})
 	}
 	if len(config.Addresses) > 1 {
 		endpointsByAddress := map[string][]*endpoint{}
 		for _, e := range b.endpoints {
-			e.generation.Store(newGeneration())
+			e.isMonitored = true
 			endpointsByAddress[e.address] = append(endpointsByAddress[e.address], e)
 		}
 		for _, endpoints := range endpointsByAddress {
@@ -107,55 +99,73 @@ func (b *balancer) close() error {
 	return errors.Join(errs...)
 }
 
-// pickEndpoint returns the next endpoint in rotation, unless a responsive gateway other than failedAddress has a lower load.
+// pickEndpoint returns the next endpoint in rotation, unless a responsive gateway has a lower cost.
 func (b *balancer) pickEndpoint(failedAddress string) *endpoint {
-	best, start := b.pickNextEndpoint(failedAddress), rand.IntN(len(b.endpoints))
-	bestCost := best.load.getCost()
+	getCost := func(e *endpoint) int64 {
+		if e.address == failedAddress {
+			return e.load.getCost() + retryPenalty
+		}
+		return e.load.getCost()
+	}
+	best, start := b.pickNextEndpoint(), rand.IntN(len(b.endpoints))
+	bestCost := getCost(best)
 	for offset := 0; offset < len(b.endpoints) && bestCost > 0; offset++ {
 		e := b.endpoints[(start+offset)%len(b.endpoints)]
-		if cost := e.load.getCost(); cost < bestCost && e.isResponsive() && e.address != failedAddress {
+		if cost := getCost(e); cost < bestCost && e.isResponsive() {
 			best, bestCost = e, cost
 		}
 	}
 	return best
 }
 
-// pickNextEndpoint returns the next endpoint in rotation. It prefers a responsive one, and among those
-// one whose address is not failedAddress.
-func (b *balancer) pickNextEndpoint(failedAddress string) *endpoint {
+// pickNextEndpoint returns the next endpoint in rotation. It prefers a responsive one.
+func (b *balancer) pickNextEndpoint() *endpoint {
 	start, endpointCount := b.nextIndex.Add(1), uint64(len(b.endpoints))
-	fallback := b.endpoints[start%endpointCount]
 	for offset := range endpointCount {
 		if e := b.endpoints[(start+offset)%endpointCount]; e.isResponsive() {
-			if e.address != failedAddress {
-				if offset > 0 {
-					// Otherwise the successor of a skipped endpoint would receive its whole share.
-					b.nextIndex.Add(offset)
-				}
-				return e
+			if offset > 0 {
+				// Otherwise the successor of a skipped endpoint would receive its whole share.
+				b.nextIndex.Add(offset)
 			}
-			fallback = e
+			return e
 		}
 	}
-	return fallback
+	return b.endpoints[start%endpointCount]
 }
 
 // monitorGateway sends one probe at a time, however many connections the gateway has.
 func (b *balancer) monitorGateway(ctx context.Context, endpoints []*endpoint) {
+	load := endpoints[0].load
 	for {
-		for _, e := range endpoints {
-			e.tickCount.Add(1)
-		}
 		pickIndex := b.nextIndex.Load()
 		if wait.Sleep(ctx, monitorInterval) != nil {
 			return
 		}
-		e := chooseEndpoint(endpoints, (*endpoint).needsProbe)
-		if isClientActive := b.nextIndex.Load() != pickIndex; e == nil && isClientActive {
-			e = chooseEndpoint(endpoints, func(e *endpoint) bool { return e.load.isSlow() })
+		delayed := load.listAttempts(monitorInterval, math.MaxInt64)
+		e := chooseEndpoint(endpoints, func(e *endpoint) bool {
+			return !e.isResponsive() || slices.ContainsFunc(delayed, func(a *attempt) bool { return a.endpoint == e })
+		})
+		if isClientActive := b.nextIndex.Load() != pickIndex; e == nil && isClientActive && load.penalty.Load() > 0 {
+			e = endpoints[rand.IntN(len(endpoints))]
 		}
 		for e != nil && b.checkEndpoint(ctx, e, endpoints) {
 			e = chooseEndpoint(endpoints, func(e *endpoint) bool { return !e.isResponsive() })
+		}
+		b.moveLateAttempts(ctx, load)
+	}
+}
+
+// moveLateAttempts cancels the late attempts of a slow gateway if a quicker one has none. An overload or an election delays
+// attempts on every gateway, and so moves none.
+func (b *balancer) moveLateAttempts(ctx context.Context, load *gatewayLoad) {
+	maxAge := maxMovedAgeFactor * b.probeTimeout
+	late := slices.DeleteFunc(load.listAttempts(b.probeTimeout, maxAge), func(a *attempt) bool { return !a.isMovable })
+	isQuicker := func(e *endpoint) bool {
+		return e.load.penalty.Load() < load.penalty.Load() && len(e.load.listAttempts(b.probeTimeout-monitorInterval, maxAge)) == 0
+	}
+	if len(late) > 0 && b.probeAlternative(ctx, isQuicker) {
+		for _, a := range late {
+			a.cancel()
 		}
 	}
 }
@@ -170,7 +180,7 @@ func (b *balancer) checkEndpoint(ctx context.Context, e *endpoint, endpoints []*
 	}
 	isOnlyConnectionSilent := err != nil && countResponses(endpoints) != gatewayResponseCount
 	e.unresponsive.Store(!isServing)
-	if isServing || !b.probeAlternative(ctx, e.address) {
+	if isServing || !b.probeAlternative(ctx, func(other *endpoint) bool { return other.address != e.address }) {
 		return isServing
 	}
 	if isOnlyConnectionSilent {
@@ -178,7 +188,11 @@ func (b *balancer) checkEndpoint(ctx context.Context, e *endpoint, endpoints []*
 	}
 	for _, abandoned := range endpoints {
 		abandoned.unresponsive.Store(true)
-		abandoned.generation.Swap(newGeneration()).cancel()
+	}
+	for _, a := range e.load.listAttempts(0, math.MaxInt64) {
+		if slices.Contains(endpoints, a.endpoint) {
+			a.cancel()
+		}
 	}
 	return false
 }
@@ -201,13 +215,15 @@ func countResponses(endpoints []*endpoint) (responseCount uint64) {
 	return responseCount
 }
 
-// probeAlternative reports whether a gateway other than address is serving now. Without this check, a
+// probeAlternative reports whether a gateway that matches isCandidate is serving now. Without this check, a
 // stall of this process or of all log nodes would cancel attempts that have nowhere better to go.
-func (b *balancer) probeAlternative(ctx context.Context, address string) bool {
+func (b *balancer) probeAlternative(ctx context.Context, isCandidate func(*endpoint) bool) bool {
 	// Gateways of one zone fail together, so several are probed at once.
-	addresses, results := []string{address}, make(chan bool, maxAlternativeProbes)
+	addresses, results := []string{}, make(chan bool, maxAlternativeProbes)
 	for range maxAlternativeProbes {
-		alternative := chooseEndpoint(b.endpoints, func(e *endpoint) bool { return e.isResponsive() && !slices.Contains(addresses, e.address) })
+		alternative := chooseEndpoint(b.endpoints, func(e *endpoint) bool {
+			return e.isResponsive() && !slices.Contains(addresses, e.address) && isCandidate(e)
+		})
 		if alternative == nil {
 			break
 		}
@@ -218,17 +234,12 @@ func (b *balancer) probeAlternative(ctx context.Context, address string) bool {
 			results <- isServing
 		})
 	}
-	for range addresses[1:] {
+	for range addresses {
 		if <-results {
 			return true
 		}
 	}
 	return false
-}
-
-// needsProbe reports whether e is unresponsive or has an attempt from before the last tick.
-func (e *endpoint) needsProbe() bool {
-	return !e.isResponsive() || e.activeCounts[(e.tickCount.Load()-1)%2].Load() > 0
 }
 
 func (e *endpoint) isResponsive() bool { return !e.unresponsive.Load() }
@@ -247,26 +258,20 @@ func (e *endpoint) sendProbe(ctx context.Context, timeout time.Duration) (isServ
 }
 
 // runAttempt calls send with a context that ends if the balancer abandons the gateway.
-func (e *endpoint) runAttempt(ctx context.Context, send func(context.Context) error) error {
-	generation := e.generation.Load()
-	if generation == nil {
+func (e *endpoint) runAttempt(ctx context.Context, isMovable bool, send func(context.Context) error) error {
+	if !e.isMonitored {
 		return send(ctx)
 	}
 	attemptCtx, cancel := context.WithCancel(ctx)
 	defer cancel()
-	defer context.AfterFunc(generation.ctx, cancel)()
-	activeCount := &e.activeCounts[e.tickCount.Load()%2]
-	activeCount.Add(1)
-	defer activeCount.Add(-1)
-	e.load.attemptCount.Add(1)
-	defer e.load.attemptCount.Add(-1)
+	defer e.load.removeAttempt(e.load.addAttempt(&attempt{e, time.Now(), isMovable, cancel}))
 
 	err := send(attemptCtx)
 	switch errorStatus := status.Convert(err); {
 	case err == nil:
 		e.responseCount.Add(1)
-	case errorStatus.Code() == codes.Canceled && generation.ctx.Err() != nil && ctx.Err() == nil:
-		return status.Errorf(codes.Unavailable, "gateway %s does not respond", e.address)
+	case errorStatus.Code() == codes.Canceled && attemptCtx.Err() != nil && ctx.Err() == nil:
+		return status.Errorf(codes.Unavailable, "gateway %s does not respond in time", e.address)
 	case errorStatus.Code() == codes.Unavailable && len(errorStatus.Details()) == 0:
 		e.unresponsive.Store(true)
 	}

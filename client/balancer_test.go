@@ -74,7 +74,7 @@ func TestOneServingGatewayAmongFailedOnesIsAnAlternative(t *testing.T) {
 		require.NoError(t, err)
 		b.endpoints = append(b.endpoints, &endpoint{address: address, connection: connection, load: new(gatewayLoad)})
 	}
-	require.True(t, b.probeAlternative(t.Context(), b.endpoints[0].address))
+	require.True(t, b.probeAlternative(t.Context(), func(e *endpoint) bool { return e != b.endpoints[0] }))
 	require.NoError(t, b.close())
 }
 
@@ -110,19 +110,49 @@ func TestSlowCallStaysOnResponsiveGateway(t *testing.T) {
 	require.NoError(t, err)
 }
 
+func TestLateAttemptsLeaveOnlyAGatewayThatIsSlowerThanAnother(t *testing.T) {
+	const probeTimeout = time.Minute
+	for name, test := range map[string]struct {
+		age                                     time.Duration
+		penalty                                 int64
+		isMovable, isOtherLate, expectedIsMoved bool
+	}{
+		"late on a slow gateway": {probeTimeout, congestionPenalty, true, false, true},
+		"not late":               {0, congestionPenalty, true, false, false},
+		"long call":              {2 * maxMovedAgeFactor * probeTimeout, congestionPenalty, true, false, false},
+		"quick gateway":          {probeTimeout, 0, true, false, false},
+		"retry":                  {probeTimeout, congestionPenalty, false, false, false},
+		"late on every gateway":  {probeTimeout, congestionPenalty, true, true, false},
+	} {
+		b := newUnconnectedBalancer("slow", serveGateway(t, listenOnLoopback(t), nil))
+		b.probeTimeout = probeTimeout
+		slow, other := b.endpoints[0], b.endpoints[1]
+		var err error
+		other.connection, err = dialGateway(other.address, Config{})
+		require.NoError(t, err)
+		isMoved := false
+		slow.load.penalty.Store(test.penalty)
+		slow.load.addAttempt(&attempt{slow, time.Now().Add(-test.age), test.isMovable, func() { isMoved = true }})
+		if test.isOtherLate {
+			other.load.addAttempt(&attempt{endpoint: other, startTime: time.Now().Add(-probeTimeout)})
+		}
+		b.moveLateAttempts(t.Context(), slow.load)
+		require.Equal(t, test.expectedIsMoved, isMoved, name)
+		require.NoError(t, other.connection.Close())
+	}
+}
+
 func newUnconnectedBalancer(addresses ...string) *balancer {
 	b := &balancer{}
 	for _, address := range addresses {
-		e := &endpoint{address: address, load: new(gatewayLoad)}
-		e.generation.Store(newGeneration())
-		b.endpoints = append(b.endpoints, e)
+		b.endpoints = append(b.endpoints, &endpoint{address: address, load: new(gatewayLoad), isMonitored: true})
 	}
 	return b
 }
 
 func TestGatewayWithMoreAttemptsInProgressIsNotPicked(t *testing.T) {
 	b := newUnconnectedBalancer("a", "b", "c")
-	require.NoError(t, b.endpoints[1].runAttempt(t.Context(), func(context.Context) error {
+	require.NoError(t, b.endpoints[1].runAttempt(t.Context(), false, func(context.Context) error {
 		for range 100 {
 			require.NotEqual(t, "b", b.pickEndpoint("").address)
 		}
@@ -147,13 +177,20 @@ func TestSlowGatewayTakesOnlyTheExcessUntilItsProbesStayQuick(t *testing.T) {
 		require.Zero(t, countSlowPicks())
 		healthy.attemptCount.Store(slowPenalty + 1)
 		require.Equal(t, 100, countSlowPicks())
+
+		time.Sleep(congestionDuration)
+		slow.recordProbe(time.Now().Add(-slowProbeLatency))
+		healthy.attemptCount.Store(100 * slowPenalty)
+		healthy.recordProbe(time.Now().Add(-time.Minute))
+		require.Zero(t, countSlowPicks(), "a congested gateway takes no excess")
 		healthy.attemptCount.Store(0)
 
-		time.Sleep(slowDuration / 2)
+		time.Sleep(penaltyDuration / 2)
 		slow.recordProbe(time.Now())
 		require.Zero(t, countSlowPicks())
-		time.Sleep(slowDuration / 2)
+		time.Sleep(penaltyDuration / 2)
 		slow.recordProbe(time.Now())
+		healthy.recordProbe(time.Now())
 		require.Equal(t, 50, countSlowPicks())
 	})
 }

@@ -31,11 +31,11 @@ const (
 
 // Config configures a Client. Only Addresses is required.
 type Config struct {
-	// Addresses holds the gRPC host:port of each gateway. Calls rotate over the responsive ones.
+	// Addresses holds the gRPC host:port of each gateway. Each call goes to the least loaded one.
 	Addresses []string
 	// Timeout limits a call, including its retries, whose context has no deadline.
 	Timeout time.Duration
-	// ProbeTimeout is how long a silent gateway has to answer a probe before its calls move to another.
+	// ProbeTimeout is how long a call waits for a silent or slow gateway before it moves to another.
 	ProbeTimeout time.Duration
 	// ConnectionsPerGateway defaults to 1. One goroutine reads each connection, which limits its request rate.
 	ConnectionsPerGateway int
@@ -61,6 +61,8 @@ type Client struct {
 	vectorTypes   vectorTypeCache
 	// insertWindows maps the name of each collection that the Client inserts into to its *insertWindow.
 	insertWindows sync.Map
+	// readRetrySemaphores maps the name of each collection that has refused a read to its readRetrySemaphore.
+	readRetrySemaphores sync.Map
 	// producerTargets maps the ID of each collection that producer has written to its name.
 	producerTargets sync.Map
 }

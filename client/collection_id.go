@@ -56,6 +56,7 @@ func (c *Client) fetchCollectionID(ctx context.Context, name string, allowStale 
 	var resolved resolvedName
 	failure = c.runCall(ctx, call{
 		retriesDisabled: options.retriesDisabled,
+		isMovable:       true,
 		send: func(ctx context.Context, stub veclogv1.VeclogClient) error {
 			sendTime := time.Now()
 			response, err := stub.DescribeCollection(ctx, &veclogv1.DescribeCollectionRequest{Name: name, AllowStale: allowStale})

@@ -3,12 +3,10 @@ package client
 import (
 	"container/list"
 	"context"
-	"errors"
 	"sync"
 	"time"
 
 	"google.golang.org/grpc/codes"
-	"google.golang.org/grpc/status"
 )
 
 const (
@@ -19,8 +17,6 @@ const (
 	windowGrowthDivisor = 4
 	// The limit doubles in each windowDoublingInterval without a refusal, even if no insert completes.
 	windowDoublingInterval = time.Second
-	// An insert stops waiting this long before its deadline, so that it is not sent too late to be acknowledged.
-	windowDeadlineMargin = 2 * time.Second
 )
 
 // insertWindow limits the bytes of a Client's unanswered inserts into one collection, so that refused bytes do not take
@@ -85,8 +81,7 @@ func (s *windowSlot) acquire(ctx context.Context, mayWait bool) bool {
 	if w.grantWaitersLocked(); w.waiters.Len() == 0 && w.tryHoldLocked(s) || !mayWait {
 		return s.isHeld
 	}
-	deadline, _ := ctx.Deadline()
-	ctx, cancel := context.WithDeadline(ctx, deadline.Add(-min(windowDeadlineMargin, time.Until(deadline)/2)))
+	ctx, cancel := limitQueueWait(ctx)
 	defer cancel()
 	s.granted = make(chan struct{})
 	defer w.waiters.Remove(w.waiters.PushBack(s))
@@ -140,10 +135,7 @@ func isThroughputRefusal(failure *Error) bool {
 }
 
 // newWindowError returns the error of an insert of rowCount rows that found no space in its window.
-func newWindowError(ctx context.Context, rowCount int) *Error {
-	if errors.Is(ctx.Err(), context.Canceled) {
-		return convertError(status.FromContextError(ctx.Err()).Err())
-	}
+func newWindowError(rowCount int) *Error {
 	failure := &Error{
 		Code: codes.ResourceExhausted, Retryable: true, RefusedRows: make([]int, rowCount),
 		Message: "the collection is overloaded: the cluster has refused earlier inserts, and the client's insert window is full",

@@ -68,7 +68,7 @@ func runRead[Request proto.Message, Response interface{ GetPosition() string }](
 			message.Set(message.Descriptor().Fields().ByName("expected_id"), protoreflect.ValueOfString(options.expectedID))
 		}
 		var response Response
-		failure := c.runCall(ctx, call{retriesDisabled: options.retriesDisabled, send: func(ctx context.Context, stub veclogv1.VeclogClient) (err error) {
+		failure := c.runCall(ctx, call{retriesDisabled: options.retriesDisabled, isMovable: true, readCollection: collection, send: func(ctx context.Context, stub veclogv1.VeclogClient) (err error) {
 			response, err = method(stub, ctx, request)
 			return err
 		}})

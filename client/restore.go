@@ -54,7 +54,7 @@ func (t ObjectTransfer) WriteRestoreObject(ctx context.Context, collectionID uin
 	defer cancel()
 	var writeErr error
 	e := t.client.balancer.pickEndpoint("")
-	err := e.runAttempt(ctx, func(ctx context.Context) error {
+	err := e.runAttempt(ctx, false, func(ctx context.Context) error {
 		stream, err := e.stub.WriteRestoreObject(ctx)
 		if err != nil {
 			return err

@@ -2,6 +2,7 @@ package client
 
 import (
 	"context"
+	"errors"
 	"math/rand/v2"
 	"time"
 
@@ -24,9 +25,13 @@ const (
 // call describes one API call to the retry loop.
 type call struct {
 	retriesDisabled bool
+	// isMovable lets an attempt leave a gateway that is slow but responds.
+	isMovable bool
 	// slot and rowCount are set for an insert.
 	slot     *windowSlot
 	rowCount int
+	// readCollection is set for a read.
+	readCollection string
 	// send makes one attempt.
 	send func(context.Context, veclogv1.VeclogClient) error
 	// handleFailure, if set, receives the error of each attempt and reports whether the call has nevertheless succeeded.
@@ -38,16 +43,16 @@ func (c *Client) runCall(ctx context.Context, call call) *Error {
 	ctx, cancel := c.applyTimeout(ctx)
 	defer cancel()
 	deadline, _ := ctx.Deadline()
-	failedAddress := ""
+	failedAddress, hasRetryPermit := "", false
 	defer call.slot.release()
 	for backoff := initialBackoff; ; backoff = min(2*backoff, maxBackoff) {
 		if call.slot.release(); !call.slot.acquire(ctx, !call.retriesDisabled) {
-			failure := newWindowError(ctx, call.rowCount)
+			failure := preferCancellation(ctx, newWindowError(call.rowCount))
 			call.handleFailure(failure)
 			return failure
 		}
 		e := c.balancer.pickEndpoint(failedAddress)
-		err := e.runAttempt(ctx, func(ctx context.Context) error { return call.send(ctx, e.stub) })
+		err := e.runAttempt(ctx, call.isMovable && !call.retriesDisabled, func(ctx context.Context) error { return call.send(ctx, e.stub) })
 		if err == nil {
 			call.slot.recordOutcome(nil)
 			return nil
@@ -57,18 +62,31 @@ func (c *Client) runCall(ctx context.Context, call call) *Error {
 		if call.handleFailure != nil && call.handleFailure(failure) {
 			return nil
 		}
-		delay := getRetryDelay(backoff, failure.RetryDelay)
-		if !failure.Retryable || call.retriesDisabled || time.Until(deadline) < delay+minAttemptDuration {
+		retryTime := time.Now().Add(getRetryDelay(backoff, failure.RetryDelay))
+		if !failure.Retryable || call.retriesDisabled || deadline.Sub(retryTime) < minAttemptDuration {
 			return failure
 		}
-		if wait.Sleep(ctx, delay) != nil {
-			if contextFailure := convertError(status.FromContextError(ctx.Err()).Err()); contextFailure.Code == codes.Canceled {
-				return contextFailure
+		if call.readCollection != "" && failure.Code == codes.ResourceExhausted && !hasRetryPermit {
+			semaphore := c.getReadRetrySemaphore(call.readCollection)
+			if hasRetryPermit = semaphore.acquire(ctx); !hasRetryPermit {
+				return preferCancellation(ctx, failure)
 			}
-			return failure
+			defer semaphore.release()
 		}
-		failedAddress = e.address
+		if wait.Sleep(ctx, time.Until(retryTime)) != nil {
+			return preferCancellation(ctx, failure)
+		}
+		// A call moves only once, because its own size can be what delays the probes.
+		failedAddress, call.isMovable = e.address, call.isMovable && failure.Code != codes.Unavailable
 	}
+}
+
+// preferCancellation returns failure unless the caller has canceled ctx.
+func preferCancellation(ctx context.Context, failure *Error) *Error {
+	if errors.Is(ctx.Err(), context.Canceled) {
+		return convertError(status.FromContextError(ctx.Err()).Err())
+	}
+	return failure
 }
 
 // getRetryDelay adds up to 50% of jitter, so that clients that were refused together do not retry together.

@@ -96,6 +96,7 @@ func (c *Client) runWrite(ctx context.Context, collection string, rowCount int, 
 	var collectionID string
 	attempts := call{
 		retriesDisabled: options.retriesDisabled,
+		isMovable:       true,
 		slot:            slot,
 		rowCount:        rowCount,
 		send: func(ctx context.Context, stub veclogv1.VeclogClient) (err error) {

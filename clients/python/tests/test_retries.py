@@ -30,6 +30,7 @@ class Failure(NamedTuple):
     retry_delay: timedelta = timedelta(0)
 
 
+SERVICE_NAMES = ("veclog.v1.Veclog", "grpc.health.v1.Health")
 KEYS = ["a", "b", "c"]
 POSITION = encode_token(Token(1, {0: 7}))
 ALL_REFUSED = Failure(grpc.StatusCode.RESOURCE_EXHAUSTED, api.ErrorDetail(retryable=True, refused_rows=[0, 1, 2]))
@@ -53,11 +54,12 @@ def set_failure(context: grpc.ServicerContext, failure: Failure) -> bytes:
 
 
 @contextlib.contextmanager
-def run_gateway(**functions: Callable[[bytes, grpc.ServicerContext], bytes]) -> Iterator[str]:
+def run_gateway(thread_count: int = 1, /, **functions: Callable[[bytes, grpc.ServicerContext], bytes]) -> Iterator[str]:
     """Serve one function for each method name, and yield the address."""
     functions.setdefault("DescribeCollection", lambda *_: api.Collection(name="photos", id="1").SerializeToString())
     handlers: dict[str, Any] = {name: grpc.unary_unary_rpc_method_handler(value) for name, value in functions.items()}
-    server = grpc.server(ThreadPoolExecutor(1), [grpc.method_handlers_generic_handler("veclog.v1.Veclog", handlers)])
+    services = [grpc.method_handlers_generic_handler(name, handlers) for name in SERVICE_NAMES]
+    server = grpc.server(ThreadPoolExecutor(thread_count), services)
     port = server.add_insecure_port("127.0.0.1:0")
     server.start()
     try:
@@ -293,3 +295,48 @@ def test_retry_avoids_the_gateway_that_refused() -> None:
     ):
         assert client.count("photos").row_count == 1
     assert refused_requests
+
+
+def test_late_call_leaves_gateway_that_answers_probes_slowly(monkeypatch: pytest.MonkeyPatch) -> None:
+    monkeypatch.setattr("veclog._gateway_load._SLOW_PROBE_SECONDS", 0.5)
+    monkeypatch.setattr("veclog._transport._PROBE_TIMEOUT_SECONDS", 60)
+    monkeypatch.setattr("veclog._transport._MAX_MOVED_AGE_SECONDS", 60)
+    has_received, is_finished = threading.Event(), threading.Event()
+
+    def handle_slow_check(*_: object) -> bytes:
+        time.sleep(0.5 if has_received.is_set() else 0)
+        return b""
+
+    def handle_slow_delete(*_: object) -> bytes:
+        has_received.set()
+        is_finished.wait()
+        return b""
+
+    with (
+        run_gateway(8, Check=handle_slow_check, Delete=handle_slow_delete) as slow_address,
+        run_gateway(8, Check=lambda *_: b"", Delete=lambda *_: SUCCESS) as quick_address,
+        veclog.Client([slow_address, quick_address]) as client,
+    ):
+        try:
+            assert [client.delete("photos", KEYS) for _ in range(4)] == [POSITION] * 4
+            assert has_received.is_set()
+        finally:
+            is_finished.set()
+
+
+def test_refused_read_waits_for_a_retry_slot(monkeypatch: pytest.MonkeyPatch) -> None:
+    attempt_numbers = itertools.count(1)
+
+    def handle_count(_: bytes, context: grpc.ServicerContext) -> bytes:
+        return set_failure(context, ALL_REFUSED) if next(attempt_numbers) % 2 else b""
+
+    monkeypatch.setattr("veclog._transport._MAX_READ_RETRY_COUNT", 1)
+    with connect_to_gateway(Count=handle_count) as client:
+        assert [client.count("photos").row_count for _ in range(3)] == [0] * 3
+    monkeypatch.setattr("veclog._transport._MAX_READ_RETRY_COUNT", 0)
+    with (
+        run_gateway(Count=handle_count) as address,
+        veclog.Client(address, timeout=4) as client,
+        pytest.raises(veclog.OverloadedError),
+    ):
+        client.count("photos")

@@ -566,7 +566,7 @@ class AsyncClient:
             session_positions: dict[int, str] = self._session.get_positions(name)
             request.positions[:] = [*explicit_positions, *session_positions.values()]
             try:
-                response = await self._transport.call_method(method, request, response_class, deadline)
+                response = await self._transport.call_read_method(method, name, request, response_class, deadline)
             except InvalidArgumentError:
                 if not session_positions:
                     raise

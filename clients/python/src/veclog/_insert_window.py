@@ -44,10 +44,11 @@ class WindowSlot:
 class InsertWindow:
     """Keeps refused bytes from taking the bandwidth that would end an overload (journal/queue-delay-limit.md)."""
 
-    def __init__(self, scheduler: Scheduler) -> None:
+    def __init__(self, scheduler: Scheduler, max_limit_bytes: int | None = None) -> None:
         self._scheduler = scheduler
         self._lock = threading.Lock()
-        self._limit_bytes: float = _MAX_LIMIT_BYTES
+        self._max_limit_bytes = _MAX_LIMIT_BYTES if max_limit_bytes is None else max_limit_bytes
+        self._limit_bytes: float = self._max_limit_bytes
         self._used_bytes = 0
         self._growth_time = 0.0
         # Makes the refusals of inserts that were sent under the same limit count once.
@@ -92,7 +93,7 @@ class InsertWindow:
             self._grant_waiters()
 
     def _grant_waiters(self) -> None:
-        while self._limit_bytes < _MAX_LIMIT_BYTES and time.monotonic() - self._growth_time >= _DOUBLING_SECONDS:
+        while self._limit_bytes < self._max_limit_bytes and time.monotonic() - self._growth_time >= _DOUBLING_SECONDS:
             self._limit_bytes *= 2
             self._growth_time += _DOUBLING_SECONDS
         while self._waiters and self._used_bytes < self._limit_bytes:

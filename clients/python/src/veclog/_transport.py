@@ -1,13 +1,11 @@
 """Connections, failover between gateways, and the retry loop."""
 
-import contextlib
 import ipaddress
 import itertools
 import os
 import random
-import threading
 import time
-from collections.abc import Awaitable, Callable, Iterator, Sequence
+from collections.abc import Awaitable, Callable, Sequence
 from typing import TypeVar
 
 import grpc
@@ -15,7 +13,8 @@ from google.protobuf.message import Message
 
 from ._errors import OverloadedError, UnavailableError, VeclogError, convert_error
 from ._fork import grpc_runtime
-from ._insert_window import WindowFullError
+from ._gateway_load import GatewayLoad
+from ._insert_window import InsertWindow, WindowFullError, WindowSlot
 from ._scheduler import Result, Scheduler
 from ._vectors import ACCEPT_16_BIT_VECTORS
 
@@ -49,45 +48,13 @@ _MAX_BACKOFF_SECONDS = 0.5
 _MIN_ATTEMPT_SECONDS = 0.05
 # gRPC ends a call at its deadline, with a more specific error, unless its threads have stopped.
 _DEADLINE_GRACE_SECONDS = 0.5
-# A probe does no work, so one that takes this long shows a slow machine or link. The gateway then counts as slow for a
-# while, and is used only once the others have _SLOW_PENALTY more attempts in progress.
-_SLOW_PROBE_SECONDS = 0.025
-_SLOW_DURATION_SECONDS = 5.0
-_SLOW_PENALTY = 256
-_REFUSAL_DURATION_SECONDS = 1.0
+# An attempt of an age in this range leaves a slow gateway. An older one is a long call, which keeps its progress.
+_MIN_MOVED_AGE_SECONDS, _MAX_MOVED_AGE_SECONDS = 0.25, 1.0
+# The refused reads of one collection that are retried at a time. More would multiply an overload.
+_MAX_READ_RETRY_COUNT = 32
 
 # A private generator leaves the sequence of an application that seeds the global one unchanged.
 _jitter = random.SystemRandom()
-
-
-class _GatewayLoad:
-    """The load of one gateway, as far as this client can see it (journal/gateway-choice.md)."""
-
-    def __init__(self) -> None:
-        self._lock = threading.Lock()
-        self._attempt_count = 0
-        self._slow_until = 0.0
-
-    def get_cost(self) -> int:
-        return self._attempt_count + (_SLOW_PENALTY if time.monotonic() < self._slow_until else 0)
-
-    def record_probe(self, start_time: float) -> None:
-        if (now := time.monotonic()) - start_time >= _SLOW_PROBE_SECONDS:
-            self._slow_until = now + _SLOW_DURATION_SECONDS
-
-    def record_refusal(self) -> None:
-        """A gateway that refuses at once has the fewest attempts in progress, and so would also get the retry."""
-        self._slow_until = max(self._slow_until, time.monotonic() + _REFUSAL_DURATION_SECONDS)
-
-    @contextlib.contextmanager
-    def track_attempt(self) -> Iterator[None]:
-        with self._lock:
-            self._attempt_count += 1
-        try:
-            yield
-        finally:
-            with self._lock:
-                self._attempt_count -= 1
 
 
 class _Gateway:
@@ -99,7 +66,8 @@ class _Gateway:
             self.channel = grpc.insecure_channel(address, options)
         else:
             self.channel = grpc.secure_channel(address, credentials, options)
-        self.load = _GatewayLoad()
+        self.load = GatewayLoad()
+        self._probe_time = 0.0
         self.response_time = 0.0
         # Whether the latest call showed a working connection.
         self.is_connected = False
@@ -115,6 +83,8 @@ class _Gateway:
         probe = self._recovery_probe
         if probe is not None and probe.done():
             self._recovery_probe = None if _is_serving(probe) else self._start_probe()
+        elif probe is None and self.load.penalty and time.monotonic() - self._probe_time >= _PROBE_INTERVAL_SECONDS:
+            self._start_probe()
         return self._recovery_probe is None
 
     async def check_health(self, scheduler: Scheduler, deadline: float) -> bool | None:
@@ -122,12 +92,14 @@ class _Gateway:
         start_time, probe = time.monotonic(), self._start_probe()
         if not await scheduler.wait_for_future(probe, deadline - start_time):
             return None
-        self.load.record_probe(start_time)
         # A probe can time out in the queue behind calls that are making progress.
         return _is_serving(probe) or (probe.exception() is not None and self.response_time > start_time)
 
     def _start_probe(self) -> "grpc.Future[bytes]":
-        return self.start_call(_HEALTH_METHOD, b"", _PROBE_TIMEOUT_SECONDS)
+        start_time = self._probe_time = time.monotonic()
+        load, probe = self.load, self.start_call(_HEALTH_METHOD, b"", _PROBE_TIMEOUT_SECONDS)
+        probe.add_done_callback(lambda _: load.record_probe(start_time))
+        return probe
 
     def start_call(
         self, method: str, request: bytes, timeout: float, metadata: tuple[tuple[str, str], ...] = ()
@@ -145,7 +117,7 @@ def _is_serving(completed_probe: "grpc.Future[bytes]") -> bool:
 
 
 class Transport:
-    """Sends each attempt to the gateway with the least load, and abandons an attempt whose gateway fails a probe."""
+    """Sends each attempt to the gateway with the least load, and abandons it if that gateway is slow or silent."""
 
     def __init__(
         self, addresses: Sequence[str], credentials: grpc.ChannelCredentials | None, api_key: str, scheduler: Scheduler
@@ -164,6 +136,7 @@ class Transport:
         authorization = (("authorization", f"Bearer {api_key}"),) if api_key else ()
         self._metadata = (ACCEPT_16_BIT_VECTORS, *authorization)
         self._call_numbers = itertools.count(_jitter.randrange(len(addresses)))
+        self._read_retry_windows: dict[str, InsertWindow] = {}
         self._process_id, self._is_closed = os.getpid(), False
 
     def check_process(self) -> None:
@@ -215,6 +188,38 @@ class Transport:
             lambda: self.send_request(method, request, response_class, deadline), deadline
         )
 
+    async def call_read_method(
+        self, method: str, collection: str, request: Message, response_class: type[Response], deadline: float
+    ) -> Response:
+        """Like call_method, but after a refusal the read waits for one of its collection's retry slots."""
+        window = self._read_retry_windows.get(collection) or self._read_retry_windows.setdefault(
+            collection, InsertWindow(self.scheduler, _MAX_READ_RETRY_COUNT)
+        )
+        slot: WindowSlot | None = None
+        is_movable = True
+
+        async def run_attempt() -> Response:
+            nonlocal slot, is_movable
+            try:
+                return await self.send_request(method, request, response_class, deadline, is_movable=is_movable)
+            except UnavailableError:
+                is_movable = False
+                raise
+            except OverloadedError as refusal:
+                try:
+                    slot = slot or await window.acquire_slot(1, deadline)
+                except WindowFullError:
+                    error = WindowFullError(str(refusal))
+                    error.retry_delay = refusal.retry_delay
+                    raise error from None
+                raise
+
+        try:
+            return await self.run_with_retries(run_attempt, deadline)
+        finally:
+            if slot is not None:
+                window.release_slot(slot)
+
     async def send_request(
         self,
         method: str,
@@ -222,30 +227,37 @@ class Transport:
         response_class: type[Response],
         deadline: float,
         encoded_fields: EncodedFields = (),
+        *,
+        is_movable: bool = False,
     ) -> Response:
-        """Make one attempt, which ends by the monotonic deadline. encoded_fields are appended to request."""
+        """Make one attempt, which ends by the monotonic deadline. encoded_fields are appended to request.
+
+        If is_movable, a slow gateway fails the attempt. A call moves only once, because its size can be the cause.
+        """
         with grpc_runtime.track_call():
             gateway = self._pick_gateway()
             with gateway.load.track_attempt():
                 if not gateway.is_connected:
                     await self._wait_for_connection(gateway, deadline)
                 encoded = b"".join([request.SerializeToString(), *encoded_fields])
-                response = await self._run_call(gateway, _METHOD_PREFIX + method, encoded, deadline)
+                response = await self._run_call(gateway, _METHOD_PREFIX + method, encoded, deadline, is_movable)
             return response_class.FromString(response)
 
     async def _wait_for_connection(self, gateway: _Gateway, deadline: float) -> None:
         """Connect with a probe, because a request that times out while gRPC connects cannot be known to be unsent."""
         try:
-            await self._run_call(gateway, _HEALTH_METHOD, b"", deadline)
+            await self._run_call(gateway, _HEALTH_METHOD, b"", deadline, is_movable=False)
         except VeclogError as error:
             if isinstance(error, UnavailableError):
                 error.is_unsent = True
                 raise
 
-    async def _run_call(self, gateway: _Gateway, method: str, request: bytes, deadline: float) -> bytes:
+    async def _run_call(
+        self, gateway: _Gateway, method: str, request: bytes, deadline: float, is_movable: bool
+    ) -> bytes:
         call = gateway.start_call(method, request, deadline - time.monotonic(), self._metadata)
         try:
-            response = await self._wait_for_response(gateway, call, deadline)
+            response = await self._wait_for_response(gateway, call, deadline, is_movable)
         except grpc.RpcError as cause:
             error = convert_error(cause)
             gateway.is_connected = not isinstance(error, UnavailableError)
@@ -264,11 +276,17 @@ class Transport:
         start = next(self._call_numbers) % len(candidates)
         return min(candidates[start:] + candidates[:start], key=lambda gateway: gateway.load.get_cost())
 
-    async def _wait_for_response(self, gateway: _Gateway, call: "grpc.Future[bytes]", deadline: float) -> bytes:
+    async def _wait_for_response(
+        self, gateway: _Gateway, call: "grpc.Future[bytes]", deadline: float, is_movable: bool
+    ) -> bytes:
+        start_time = time.monotonic()
         while not await self.scheduler.wait_for_future(call, _PROBE_INTERVAL_SECONDS):
             is_overdue = time.monotonic() > deadline + _DEADLINE_GRACE_SECONDS
-            if (is_overdue or await self._should_fail_over(gateway, deadline)) and not call.done():
-                error = UnavailableError(f"gateway {gateway.address} does not respond")
+            should_leave = is_overdue or await self._should_fail_over(gateway, deadline)
+            if not should_leave and is_movable and not call.done():
+                should_leave = await self._should_move(gateway, time.monotonic() - start_time, deadline)
+            if should_leave and not call.done():
+                error = UnavailableError(f"gateway {gateway.address} does not respond in time")
                 error.retryable = True
                 raise error
         return bytes(call.result())
@@ -279,8 +297,24 @@ class Transport:
         if not alternatives or await gateway.check_health(self.scheduler, deadline) is not False:
             return False
         gateway.mark_failed()
-        for other in alternatives:
-            if await other.check_health(self.scheduler, deadline):
+        return await self._is_any_serving(alternatives, deadline)
+
+    async def _should_move(self, gateway: _Gateway, attempt_age: float, deadline: float) -> bool:
+        """Return whether a quicker gateway has no late attempt. In an overload or an election, they all have some."""
+        if not _MIN_MOVED_AGE_SECONDS <= attempt_age <= _MAX_MOVED_AGE_SECONDS:
+            return False
+        alternatives = [
+            other
+            for other in self._gateways
+            if other.is_usable()
+            and other.load.penalty < gateway.load.penalty
+            and not other.load.has_attempt(_MIN_MOVED_AGE_SECONDS, _MAX_MOVED_AGE_SECONDS)
+        ]
+        return await self._is_any_serving(alternatives, deadline)
+
+    async def _is_any_serving(self, gateways: Sequence[_Gateway], deadline: float) -> bool:
+        for gateway in gateways:
+            if await gateway.check_health(self.scheduler, deadline):
                 return True
         return False
 

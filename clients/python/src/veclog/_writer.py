@@ -15,7 +15,14 @@ import numpy as np
 
 from . import veclog_pb2 as api
 from ._conversion import decode_collection
-from ._errors import AccessDeniedError, InvalidArgumentError, NotFoundError, OverloadedError, VeclogError
+from ._errors import (
+    AccessDeniedError,
+    InvalidArgumentError,
+    NotFoundError,
+    OverloadedError,
+    UnavailableError,
+    VeclogError,
+)
 from ._insert_window import InsertWindow
 from ._scheduler import MAX_INLINE_ROW_COUNT
 from ._session import Session
@@ -268,9 +275,10 @@ class Writer:
         # Only a successful attempt lists the skipped keys.
         may_skip_rows = method == "Update" or request.condition or getattr(request, "must_exist", False)
         start_time, start_wall_time = time.monotonic(), time.time()
-        deadline = start_time + timeout
+        deadline, is_movable = start_time + timeout, True
 
         async def run_attempt() -> None:
+            nonlocal is_movable
             if not request.request_id:
                 self._written_names_by_id[request.expected_id] = request.collection
                 # The monotonic clock stops while the machine is suspended, but the log's retry window does not.
@@ -278,9 +286,10 @@ class Writer:
                 request.producer.CopyFrom(self._producer.build_header(sequence, age_seconds))
             try:
                 response = await self._transport.send_request(
-                    method, request, api.WriteResponse, deadline, encoded_fields
+                    method, request, api.WriteResponse, deadline, encoded_fields, is_movable=is_movable
                 )
             except VeclogError as error:
+                is_movable = is_movable and not isinstance(error, UnavailableError)
                 outcome.add_failure(rows, error)
                 if may_skip_rows or not outcome.is_acknowledged(rows):
                     raise
