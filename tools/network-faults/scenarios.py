@@ -6,7 +6,7 @@ from collections.abc import Callable
 from concurrent.futures import ThreadPoolExecutor
 from dataclasses import dataclass
 
-from cluster import LINK_QUEUE_MS, Cluster, pause_nodes, run_command
+from cluster import Cluster, pause_nodes, run_command
 from load import Generator, Result, Sample, collect_samples, print_timeline
 from targets import (
     Target,
@@ -73,14 +73,14 @@ def run_slow_machine(cluster: Cluster, inject_fault: Callable[[], None], flags: 
     return [*list_availability_targets(result), tail]
 
 
-def build_slow_link(name: str, mbit_per_s: float, queue_ms: int = LINK_QUEUE_MS, flags: str = "") -> Scenario:
+def build_slow_link(name: str, mbit_per_s: float) -> Scenario:
     def run(cluster: Cluster) -> list[Target]:
         def limit_link() -> None:
-            cluster.limit_link(name, mbit_per_s, queue_ms)
+            cluster.limit_link(name, mbit_per_s)
             time.sleep(SLOW_DURATION_S)
             cluster.limit_link(name, WIDE_LINK_MBIT_PER_S)
 
-        return run_slow_machine(cluster, limit_link, flags)
+        return run_slow_machine(cluster, limit_link)
 
     return Scenario(run)
 
@@ -98,6 +98,20 @@ def run_log_stall(cluster: Cluster) -> list[Target]:
             time.sleep(0.3)
 
     return run_slow_machine(cluster, stall_node)
+
+
+def run_congested_gateway(cluster: Cluster) -> list[Target]:
+    """The link has a long queue, and short stalls of the log give the other gateways a backlog."""
+
+    def limit_link() -> None:
+        cluster.limit_link("gateway-2", 200, queue_ms=400)
+        for _ in range(SLOW_DURATION_S // 3):
+            time.sleep(2.7)
+            pause_nodes(cluster.list_nodes("log"), 0.3)
+        cluster.limit_link("gateway-2", WIDE_LINK_MBIT_PER_S)
+
+    duration_s = FAULT_START_S + SLOW_DURATION_S + SETTLING_TIME_S
+    return list_availability_targets(run_load(cluster, duration_s, limit_link, PRODUCTION_WRITE_MIX)[0])
 
 
 def run_paused_gateway(cluster: Cluster) -> list[Target]:
@@ -224,8 +238,8 @@ SCENARIOS = {
     "slow-log-disk": Scenario(run_slow_log_disk),
     "slow-log-link": build_slow_link("log-2", 400),
     "lasting-slow-log-link": Scenario(run_lasting_slow_log_link, log_node_count=6),
-    "slow-gateway": build_slow_link("gateway-2", 200, flags=PRODUCTION_WRITE_MIX),
-    "slow-gateway-long-queue": build_slow_link("gateway-2", 200, 400, PRODUCTION_WRITE_MIX),
+    "slow-gateway": build_slow_link("gateway-2", 200),
+    "congested-gateway": Scenario(run_congested_gateway),
     "paused-gateway": Scenario(run_paused_gateway),
     "slow-query": build_slow_link("query-2", 200),
     "storage-stall": Scenario(run_storage_stall, TIGHT_LINK_MBIT_PER_S),
