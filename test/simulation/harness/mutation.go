@@ -8,13 +8,17 @@ import (
 	"path/filepath"
 	"regexp"
 	"runtime"
+	"strconv"
 	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/require"
 )
 
-var runsMutations = flag.Bool("mutations", false, "run TestMutationsAreDetected, which compiles the simulation once per mutation")
+var (
+	runsMutations = flag.Bool("mutations", false, "run TestMutationsAreDetected, which compiles the simulation once per mutation")
+	updatesSeeds  = flag.Bool("update-seeds", false, "with -mutations, replace each pinned seed that no longer reveals its mutation")
+)
 
 // Mutation is a bug that is compiled into the real code through an overlay, leaving the source unchanged.
 type Mutation struct {
@@ -52,20 +56,40 @@ func CheckMutationsMatch(t *testing.T, mutations []Mutation) {
 	}
 }
 
-// CheckMutationsAreDetected requires that the calling package's TestSimulation, with the given flags, reports a
-// violation under each mutation.
-func CheckMutationsAreDetected(t *testing.T, mutations []Mutation, flags ...string) {
+// CheckMutationsAreDetected requires that the calling package's TestReplay reports a violation for the pinned seed of
+// each mutation. With -update-seeds, it runs TestSimulation with searchFlags to replace a seed that has none.
+func CheckMutationsAreDetected(t *testing.T, mutations []Mutation, searchFlags ...string) {
 	if !*runsMutations {
 		t.Skip("requires -mutations")
 	}
-	violationPattern := regexp.MustCompile(`seed \d+ at .{1,140}`)
 	for _, m := range mutations {
 		t.Run(m.name, func(t *testing.T) {
-			arguments := append([]string{"test", "-vet=off", "-overlay", m.writeOverlay(t), "-run", "^TestSimulation$", "."}, flags...)
-			output, err := exec.CommandContext(t.Context(), "go", arguments...).CombinedOutput()
-			require.Error(t, err, "the simulation passed")
-			require.Regexp(t, violationPattern, string(output))
-			t.Logf("%s", violationPattern.Find(output))
+			binary := filepath.Join(t.TempDir(), "mutated.test")
+			output, err := exec.CommandContext(t.Context(), "go", "test", "-c", "-vet=off", "-ldflags=-s", "-overlay", m.writeOverlay(t), "-o", binary).CombinedOutput()
+			require.NoError(t, err, "%s", output)
+			pinned := readPinnedSeeds(t)[m.name]
+			if pinned != 0 && findViolation(t, binary, "-test.run=^TestReplay$", "-seed="+strconv.FormatUint(pinned, 10)) == pinned {
+				return
+			}
+			require.True(t, *updatesSeeds, "the pinned seed %d does not reveal the mutation; run `make update-seeds`", pinned)
+			seed := findViolation(t, binary, append([]string{"-test.run=^TestSimulation$", "-seed=1"}, searchFlags...)...)
+			require.NotZero(t, seed, "no seed reveals the mutation")
+			writePinnedSeed(t, m.name, seed)
 		})
 	}
+}
+
+var violationPattern = regexp.MustCompile(`seed (\d+) at .{1,140}`)
+
+// findViolation runs a test binary, and returns the seed of the violation that it reports, or 0.
+func findViolation(t *testing.T, binary string, flags ...string) (seed uint64) {
+	output, err := exec.CommandContext(t.Context(), binary, flags...).CombinedOutput()
+	match := violationPattern.FindSubmatch(output)
+	if err == nil || match == nil {
+		return 0
+	}
+	t.Logf("%s", match[0])
+	seed, err = strconv.ParseUint(string(match[1]), 10, 64)
+	require.NoError(t, err)
+	return seed
 }

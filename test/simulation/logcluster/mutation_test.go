@@ -49,9 +49,5 @@ func TestMutationsMatchTheSource(t *testing.T) {
 }
 
 func TestMutationsAreDetected(t *testing.T) {
-	harness.CheckMutationsAreDetected(t, mutations, "-schedules=20000")
-}
-
-func TestRareMutations(t *testing.T) {
-	harness.CheckMutationsAreDetected(t, rareMutations, "-schedules=200000", "-timeout=0")
+	harness.CheckMutationsAreDetected(t, slices.Concat(rareMutations, mutations), "-schedules=200000")
 }
