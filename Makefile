@@ -32,11 +32,30 @@ build:
 run: build
 	bin/veclog dev --data-dir data --sample
 
-# The multi-process tests size themselves to the whole machine, so they run after the others, one package at a time.
-test-race: TEST_FLAGS += -race
-test test-race:
-	$(GO) test $(TEST_FLAGS) -timeout 60m $$($(GO) list ./... | grep -v /veclog/test)
-	$(GO) test $(TEST_FLAGS) -timeout 60m -p 1 ./test/...
+UNIT_PACKAGES = $$($(GO) list ./... | grep -Ev '/veclog/test($$|/audit$$|/simulation)')
+# The audit runs one cluster at a time, which fits beside those of ./test on a large machine.
+CLUSTER_PACKAGE_LIMIT = $$([ "$$(nproc 2>/dev/null || getconf _NPROCESSORS_ONLN)" -ge 16 ] && echo 2 || echo 1)
+
+.PHONY: test-long update-seeds
+
+# The simulations have virtual clocks, so they can run at a low priority. The multi-process tests size themselves to the whole machine.
+test:
+	nice $(GO) test $(TEST_FLAGS) -timeout 60m ./test/simulation/... & \
+	$(GO) test $(TEST_FLAGS) -timeout 60m $(UNIT_PACKAGES) && \
+	$(GO) test $(TEST_FLAGS) -timeout 90m -p $(CLUSTER_PACKAGE_LIMIT) ./test ./test/audit; \
+	status=$$?; wait $$! && exit $$status
+
+test-race:
+	$(GO) test $(TEST_FLAGS) -race -timeout 60m $(UNIT_PACKAGES)
+
+test-long:
+	$(GO) test -timeout 60m ./test/audit -run RollingUpgrade -long
+	$(GO) test -timeout 60m ./test -run ResourcesLevelOff -long
+	$(GO) test -timeout 0 -race -p 1 ./test/...
+	$(GO) test -timeout 60m ./test/simulation ./test/simulation/logcluster -run MutationsAreDetected -mutations
+
+update-seeds:
+	$(GO) test -timeout 0 ./test/simulation ./test/simulation/logcluster -run MutationsAreDetected -mutations -update-seeds
 
 test-python: build
 	cd clients/python && $(PYTHON) -m ruff format --check && $(PYTHON) -m ruff check && $(PYTHON) -m mypy && PYTHONPATH=src $(PYTHON) -m pytest

@@ -94,8 +94,13 @@ func TestResourcesLevelOffOverManyHandoffs(t *testing.T) {
 	collection := cluster.CreateCollection(client.Collection{ShardCount: shardCount, SealInterval: 20 * time.Millisecond})
 	background := collection.StartLoad(load.Config{DeleteFraction: 0.1, ReaderCount: 1})
 	start, peakDatabaseSizes := time.Now(), map[time.Duration]float64{}
+	var minDuration time.Duration
+	if harness.IsLongRun() {
+		minDuration = 2 * etcdHistoryPeriod
+	}
 	for sample := 1; sample <= sampleCount; sample++ {
-		for cluster.SumMetric("query-0", "veclog_query_handoffs_total") < float64(sample*handoffCount/sampleCount) {
+		for cluster.SumMetric("query-0", "veclog_query_handoffs_total") < float64(sample*handoffCount/sampleCount) ||
+			time.Since(start) < time.Duration(sample)*minDuration/sampleCount {
 			cluster.WaitForMetricIncrease("query-0", "veclog_query_handoffs_total", 100)
 			period := time.Since(start).Truncate(etcdHistoryPeriod)
 			peakDatabaseSizes[period] = max(peakDatabaseSizes[period], cluster.SumMetric("meta", "veclog_meta_database_bytes"))
@@ -114,7 +119,9 @@ func TestResourcesLevelOffOverManyHandoffs(t *testing.T) {
 	}
 	background.StopAndVerify()
 	verifyFromObjectStore(cluster, collection)
-	// Only a long run has a second period.
+	if harness.IsLongRun() {
+		require.Positive(t, peakDatabaseSizes[etcdHistoryPeriod], "etcd size in the second period")
+	}
 	for period := etcdHistoryPeriod; peakDatabaseSizes[period] > 0; period += etcdHistoryPeriod {
 		require.Less(t, peakDatabaseSizes[period], 1.3*peakDatabaseSizes[0], "etcd size after %s", period)
 	}

@@ -46,10 +46,14 @@ type devNode struct {
 }
 
 func startDevCluster(t *testing.T, flags ...string) *devCluster {
+	return startClusterOfBinary(t, harness.GetBinary(t), flags...)
+}
+
+func startClusterOfBinary(t *testing.T, binary string, flags ...string) *devCluster {
 	t.Setenv("PYTHONPATH", "../../clients/python/src")
 	cluster := &devCluster{directory: t.TempDir()}
 	cluster.objectStore = "file://" + filepath.Join(cluster.directory, "objects")
-	command := exec.Command(harness.GetBinary(t), append([]string{
+	command := exec.Command(binary, append([]string{
 		"dev", "--data-dir", cluster.directory, "--http-address", "127.0.0.1:0", "--grpc-address", "127.0.0.1:0", "--no-restart",
 	}, flags...)...)
 	require.NoError(t, command.Start())

@@ -35,6 +35,8 @@ type Config struct {
 	// HasCatalogue adds updates, conditions, deletes by filter, scans, result pages, alias switches and snapshots.
 	// The run then ends with a drop under load and an undrop, and erases its collections.
 	HasCatalogue bool
+	// IsUpgrade omits `exact`, which feature version 1 lacks, and gives library calls the time to retry. It excludes HasIndex and HasCatalogue.
+	IsUpgrade bool
 	// Binary is the path of the veclog command, with which a catalogue run also restores backups. It is optional.
 	Binary string
 	// VectorType is float32 or float16. The latter excludes ObjectStore.
@@ -245,10 +247,14 @@ func (r *Recorder) GetHistory() []Event {
 }
 
 func (r *Recorder) recordCall(target *endpoint, request Request) Response {
+	if r.config.IsUpgrade && target.session != "" {
+		request.Timeout = max(request.Timeout, attemptTimeout)
+	}
 	ctx, cancel := context.WithTimeout(context.Background(), request.Timeout)
 	defer cancel()
 	event := Event{Transport: target.name, Session: target.session, Gateway: target.gateway, Request: request, Start: time.Since(r.start)}
 	event.Response = target.sendRequest(ctx, &request)
+	event.Response.IsApproximate = event.Response.IsApproximate && !r.config.IsUpgrade
 	event.End = time.Since(r.start)
 	if token := event.Response.Token; token != "" {
 		r.lastToken.Store(&token)

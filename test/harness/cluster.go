@@ -65,8 +65,9 @@ var (
 	testsWithSlots sync.Map
 )
 
+// A test cluster uses about one core on average; see journal/test-suite-duration.md.
 func getClusterLimit() int {
-	coresPerCluster := 4
+	coresPerCluster := 2
 	if IsRaceEnabled() {
 		coresPerCluster = 8
 	}

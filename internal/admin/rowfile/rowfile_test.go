@@ -152,10 +152,12 @@ func FuzzReadFile(f *testing.F) {
 	f.Add(columnMajorNumPyFile)
 	f.Add(`{"vector": "{1, 2}", "price": NaN}`)
 	f.Add(`{"key": "a", "vector": [1], "attributes": "{\"tags\": [\"x\"]}"}`)
+	f.Add(`[{"key": "a", "vector": [0, 60]}]`)
+	f.Add(`{"rows": [{"key": "a", "vector": [0, 60]}]}`)
 	directory := f.TempDir()
 	f.Fuzz(func(t *testing.T, content string) {
-		for _, name := range []string{"rows.npy", "rows.jsonl"} {
-			rows, _ := readContent(t, filepath.Join(directory, name), content, ReadOptions{})
+		for name, options := range map[string]ReadOptions{"rows.npy": {}, "rows.jsonl": {}, "bytes.json": {VectorBytes: "float16"}} {
+			rows, _ := readContent(t, filepath.Join(directory, name), content, options)
 			for _, row := range rows {
 				require.NotEmpty(t, row.Key)
 				require.Less(t, len(row.Vector), len(content))
