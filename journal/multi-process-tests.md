@@ -53,11 +53,11 @@ Two later runs of the suite under the race detector shared the machine, and each
 
 | Test | Cause | Change |
 |---|---|---|
-| `TestRequestsAtAndAboveLimits`, beside four `chaos` clusters at a load average of 90 | A 64 MiB insert timed out after two minutes, while the log nodes paused for up to 4 s at a time | None |
+| `TestRequestsAtAndAboveLimits`, beside four `chaos` clusters at a load average of 90 | A 64 MiB insert timed out after two minutes, while the log nodes paused for up to 4 s at a time | None then; [a cause](broken-links.md#a-large-message-restarted-forever) was fixed later |
 | `TestMetaNodeWithADamagedDiskRejoinsUnderANewMemberID` | The test found nothing to corrupt. After 100 entries etcd compacts index 1, so a new member starts from a snapshot, and its log held the expected name only by chance | Both damages to the log now hit an original member, whose log is complete. The seven damages and all checks are the same |
 
 A separate reading found that test as strict as before, and a bug that its old order could hide: a meta node with a truncated log asked once for a quorum, and
-used that log if the election after its own failure was still running. It now asks for 5 s. No run had shown this, and no test forces that timing.
+used that log if the election after its own failure was still running. It now asks for 5 s. No run had shown this. `TestSuspectDataIsNotUsedDuringAnElection` forces that timing.
 
 On a busy machine, the query node tests also failed their check that a stopped node holds no chunks. A scan released its views in a goroutine that the
 shutdown did not wait for. It now waits (0fb66b1); the check is unchanged.

@@ -1,0 +1,29 @@
+# The duration of the test suite
+
+## Problem
+
+On 32 cores, `make test` took 8 minutes, 275 s of them in `./test`, and `.ci/run` took 34 from a cold cache. Every step ran in series.
+
+## Measurement
+
+One run of `./test` had six clusters at once on ten shared cores, beside two mutation searches at a low priority. It passed, without the browser tests.
+Its 228 reservations lasted 2,349 s in all, and the sampled processes used 2,094 core-seconds: 0.9 cores for each cluster, and 2.3 for the busiest that could be attributed.
+The harness reserved four. The longest reservation took 79 s.
+
+| Option | Assessment |
+|---|---|
+| **Two cores for each cluster** | 2,349 s over 16 clusters is 147 s, plus the serial tests and the last long one. That is less dense than the measured run. Two cores still run one cluster |
+| One core for each cluster | Not tried: it leaves no slack for the failure detectors |
+| **The audit beside `./test`**, from 16 cores | It adds one cluster |
+| **The simulations beside everything, under `nice`** | Their clocks are virtual |
+| The unit tests beside the clusters | Not tried: compiling and linking them fills every core |
+| **The multi-process race pass and the mutations in `make test-long`** | CI keeps the in-process race pass, and the check that each mutation matches the source |
+
+The durations on 32 cores are computed, not measured.
+
+## Seeds
+
+Replacing the fixed seeds by random ones could miss a rare branch and fail by chance, so each simulation runs both.
+Each of the 55 mutations has a pinned seed. The eight rare ones needed 223 to 184,524 schedules, so a limit of 200,000 barely sufficed.
+A change to the simulated code can change what a seed does. The mutation test then fails, and `make update-seeds` searches again; the first search took 7 minutes on ten shared cores.
+The seeds that revealed the log's real bugs were not recorded, and the handoff simulation's seed 339 was not checked against its old bug again.
