@@ -95,8 +95,12 @@ func TestBuildBelowTheFeatureVersionCannotStartOrRegister(t *testing.T) {
 	require.ErrorContains(t, err, fmt.Sprintf("the cluster has feature version %d, but this build supports versions 1 to %d", feature.Latest+1, feature.Latest))
 
 	// This store opened its catalog before the version was raised.
-	server.Store.RegisterNode(ctx, &metapb.Node{Name: "late"})
-	require.Never(t, func() bool { return server.Catalog.GetState().Nodes["late"] != nil }, 500*time.Millisecond, 10*time.Millisecond)
+	ctx, cancel := context.WithTimeout(ctx, time.Minute)
+	defer cancel()
+	require.ErrorContains(t, server.Store.HoldNodeLease(ctx, &metapb.Node{Name: "late"}), "feature version above")
+	state, err := server.Catalog.Sync(ctx)
+	require.NoError(t, err)
+	require.NotContains(t, state.Nodes, "late")
 }
 
 func TestKeyHashSecretNeedsFeatureVersion3(t *testing.T) {
