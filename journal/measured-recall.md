@@ -41,6 +41,7 @@ hits are right. With `group_by`, whether a row is a neighbor depends on the othe
 
 The price is a slow figure for a very large collection. By extrapolation, not by measurement: a scan of 80 million rows of 64 dimensions takes a core
 about a second, so the default share gives 360 samples an hour at 2 billion rows. A search that exceeds 30 s is abandoned and counted as a failure.
+Answers that were exact need no comparison and never fail, so at first they alone remained when comparisons timed out, and the figure read 1. They are now thinned by the share of failures.
 
 ## Accuracy
 

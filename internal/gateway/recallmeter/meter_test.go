@@ -224,3 +224,21 @@ func TestRecallIsBelowTargetOnlyBeyondSamplingError(t *testing.T) {
 	require.True(t, isBelowTarget(newTally(250, 1), newTally(250, 1)))
 	require.False(t, isBelowTarget(newTally(250, 1), newTally(250, 1), newTally(10, 100)))
 }
+
+func TestFailedComparisonsDoNotInflateRecall(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		f := startFixture(t, time.Hour)
+		recordBothAnswers := func() {
+			f.RecordSearch(1, &querypb.SearchRequest{}, Answer{IsExact: true})
+			synctest.Wait()
+			f.recordSearches(1, 1, &querypb.SearchRequest{}, 1, 3)
+			time.Sleep(15 * time.Minute)
+			synctest.Wait()
+		}
+		recordBothAnswers()
+		require.Empty(t, f.describeIndex(1).RecallByKind)
+		f.searchDuration = time.Millisecond
+		recordBothAnswers()
+		require.Equal(t, 0.75, f.describeIndex(1).MeasuredRecall)
+	})
+}

@@ -31,6 +31,8 @@ type stratum struct {
 type result struct {
 	recall, targetRecall float64
 	measuredAt           time.Time
+	// isExact means that the answer needed no comparison. If isFailed, the comparison failed and recall is unknown.
+	isExact, isFailed bool
 }
 
 func (s *stratum) getSearchCount(now time.Time) float64 {
@@ -52,14 +54,28 @@ func (s *stratum) removeRandomSample() *sample {
 	return removed
 }
 
-func (s *stratum) addResult(recall, targetRecall float64) {
-	s.results = append(s.results[max(0, len(s.results)+1-windowSize):], result{recall, targetRecall, time.Now()})
+func (s *stratum) addResult(added result) {
+	s.results = append(s.results[max(0, len(s.results)+1-windowSize):], added)
 }
 
+// sumResults omits the same share of the exact answers as the comparisons lost by failing. Exact answers would otherwise
+// stand for the approximate ones.
 func (s *stratum) sumResults(now time.Time) *gatewaypb.RecallTally {
+	results := slices.DeleteFunc(slices.Clone(s.results), func(r result) bool { return now.Sub(r.measuredAt) >= maxResultAge })
+	exactCount, failedCount := 0, 0
+	for _, r := range results {
+		if r.isExact {
+			exactCount++
+		} else if r.isFailed {
+			failedCount++
+		}
+	}
+	omittedCount := int(math.Ceil(float64(exactCount*failedCount) / float64(max(1, len(results)-exactCount))))
 	tally := &gatewaypb.RecallTally{SearchCount: s.getSearchCount(now)}
-	for _, r := range s.results {
-		if now.Sub(r.measuredAt) < maxResultAge {
+	for _, r := range results {
+		if r.isExact && omittedCount > 0 {
+			omittedCount--
+		} else if !r.isFailed {
 			tally.SampleCount++
 			tally.RecallSum += r.recall
 			tally.SquaredRecallSum += r.recall * r.recall

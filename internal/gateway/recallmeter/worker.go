@@ -154,9 +154,13 @@ func (m *Meter) runTask(ctx context.Context, searcher Searcher, t task) {
 
 func (m *Meter) compareSample(ctx context.Context, searcher Searcher, t task, compared *sample) error {
 	schema, recall := t.measurement.schema, 1.0
+	addResult := func(added result) {
+		m.updateMeasurement(t.measurement, func() { t.measurement.strata[t.kind].addResult(added) })
+	}
 	if compared.exactQuery != nil {
 		exact, err := searcher.FindHits(ctx, schema, compared.exactQuery)
 		if err != nil {
+			addResult(result{measuredAt: time.Now(), isFailed: true})
 			return err
 		}
 		var hasNeighbors bool
@@ -164,7 +168,7 @@ func (m *Meter) compareSample(ctx context.Context, searcher Searcher, t task, co
 			return err
 		}
 	}
-	m.updateMeasurement(t.measurement, func() { t.measurement.strata[t.kind].addResult(recall, compared.targetRecall) })
+	addResult(result{recall: recall, targetRecall: compared.targetRecall, measuredAt: time.Now(), isExact: compared.exactQuery == nil})
 	m.metrics.samples.WithLabelValues(schema.Name, kindNames[t.kind]).Inc()
 	m.metrics.recallSums.WithLabelValues(schema.Name, kindNames[t.kind]).Add(recall)
 	m.metrics.targetSums.WithLabelValues(schema.Name, kindNames[t.kind]).Add(compared.targetRecall)
