@@ -77,13 +77,15 @@ func TestEqualQueriesSplitTheShardsEqually(t *testing.T) {
 	})
 }
 
+var mirrorDelays = map[string]func(elapsed time.Duration) time.Duration{
+	"late": func(time.Duration) time.Duration { return 60 * time.Millisecond },
+	"stuttering": func(elapsed time.Duration) time.Duration {
+		return max(0, 100*time.Millisecond-elapsed%(400*time.Millisecond))
+	},
+}
+
 func TestLateOrStutteringMirrorDelaysFewSearches(t *testing.T) {
-	for name, getDelay := range map[string]func(elapsed time.Duration) time.Duration{
-		"late": func(time.Duration) time.Duration { return 60 * time.Millisecond },
-		"stuttering": func(elapsed time.Duration) time.Duration {
-			return max(0, 100*time.Millisecond-elapsed%(400*time.Millisecond))
-		},
-	} {
+	for name, getDelay := range mirrorDelays {
 		for _, placement := range []string{"ab", "ab cd", "ab bc ca"} {
 			t.Run(name+"/"+placement, func(t *testing.T) {
 				t.Parallel()
@@ -105,6 +107,53 @@ func TestLateOrStutteringMirrorDelaysFewSearches(t *testing.T) {
 			})
 		}
 	}
+}
+
+func TestProbesKeepReadsAwayFromDelayedMachine(t *testing.T) {
+	for name, getDelay := range mirrorDelays {
+		for _, usesIndex := range []bool{false, true} {
+			t.Run(fmt.Sprint(name, "/usesIndex=", usesIndex), func(t *testing.T) {
+				t.Parallel()
+				runHedgeTest(t, func(t *testing.T, fixture hedgeFixture) {
+					if startIndexedCluster(fixture, "ab bc ca", nil); !usesIndex {
+						clear(fixture.cached.Indexes)
+					}
+					start := time.Now()
+					var recoveredCallCount atomic.Int64
+					fixture.setFaults(fakeFaults{interceptCall: func(ctx context.Context, nodeName string, request any) error {
+						_, isSearch := request.(*querypb.SearchRequest)
+						if nodeName == "a" && time.Since(start) < 8*time.Second {
+							return wait.Sleep(ctx, time.Millisecond+getDelay(time.Since(start)))
+						} else if nodeName == "a" && isSearch {
+							recoveredCallCount.Add(1)
+						}
+						return wait.Sleep(ctx, time.Millisecond)
+					}})
+					result := offerSearches(t, []*testService{fixture.service}, 5*time.Millisecond, 7*time.Second, time.Second)
+					require.Len(t, result.latencies, 1200)
+					require.Less(t, slices.Max(result.latencies), 5*time.Millisecond)
+					offerSearches(t, []*testService{fixture.service}, 5*time.Millisecond, 10*time.Second, 0)
+					require.Greater(t, recoveredCallCount.Load(), int64(200))
+				})
+			})
+		}
+	}
+}
+
+func TestLaggingMirrorGetsFewSearchesAlthoughItAnswersFirst(t *testing.T) {
+	runHedgeTest(t, func(t *testing.T, fixture hedgeFixture) {
+		var callCount atomic.Int64
+		startIndexedCluster(fixture, "ab", func(ctx context.Context, nodeName string, _ *querypb.SearchRequest, response *querypb.SearchResponse) error {
+			if nodeName == "b" {
+				return wait.Sleep(ctx, 5*time.Millisecond)
+			}
+			callCount.Add(1)
+			response.Coverage.LagMs = 500
+			return nil
+		})
+		offerSearches(t, []*testService{fixture.service}, 5*time.Millisecond, 3*time.Second, 0)
+		require.EqualValues(t, 1, callCount.Load())
+	})
 }
 
 func TestMirrorWithoutListsScansOnlyIfNoOtherCanAnswer(t *testing.T) {

@@ -92,7 +92,7 @@ func (n *queryNode) newScanner(job *scheduler.Job, query *searchQuery) *vector.S
 func (n *queryNode) scanShards(ctx context.Context, space vector.Space, shards []*servedShard, queries []searchQuery) []searchResult {
 	input, coverage := acquireScanInput(shards)
 	defer n.releaseInBackground(input)
-	coverage.LacksLists = queries[0].method.LacksLists()
+	coverage.LacksLists, coverage.LagMs = queries[0].method.LacksLists(), n.lagMs.Load()
 	if slices.ContainsFunc(queries, func(query searchQuery) bool { return query.filter != nil || query.grouping != nil }) {
 		input.attributes.Reset(&input.sources)
 	}

@@ -3,6 +3,7 @@ package querynode
 import (
 	"context"
 	"maps"
+	"slices"
 	"sync"
 	"time"
 
@@ -30,12 +31,18 @@ func (n *queryNode) pollHeads(ctx context.Context) {
 		assigned, now := n.getAssignment(), n.readClock()
 		maps.DeleteFunc(trackers, func(id uint64, tracker *idleTracker) bool { return !tracker.followCollection(assigned[id]) })
 		var proofs []*idleProof
+		var lag time.Duration
 		for id, collection := range assigned {
 			if trackers[id] == nil {
 				trackers[id] = &idleTracker{collection: collection}
 			}
 			tracker, refusal := trackers[id], n.memory.getInsertRefusal(n.name, id)
 			proof := tracker.getProof()
+			if proof != nil {
+				tracker.idleTime = now
+			} else {
+				lag = max(lag, now-headPollInterval-max(collection.getMedianFreshTime(now), tracker.idleTime))
+			}
 			if proof == nil || proof.getTime() < now-maxIdleProofAge || refusal != "" {
 				rounds.Go(func() { n.readHeads(ctx, collection, tracker, refusal) })
 			}
@@ -43,11 +50,27 @@ func (n *queryNode) pollHeads(ctx context.Context) {
 				proofs = append(proofs, proof)
 			}
 		}
+		n.lagMs.Store(uint32(lag.Milliseconds()))
 		if len(proofs) > 0 {
 			rounds.Go(func() { n.renewIdleProofs(ctx, proofs) })
 		}
 		wait.Sleep(ctx, headPollInterval)
 	}
+}
+
+// getMedianFreshTime returns now if no shard serves. The median ignores a slow log node, which delays the node's mirrors too.
+func (c *assignedCollection) getMedianFreshTime(now time.Duration) time.Duration {
+	freshTimes := make([]time.Duration, 0, len(c.shardIndexes))
+	for _, shardIndex := range c.shardIndexes {
+		if served := c.loaders[shardIndex].shard; c.isServing[shardIndex] && served.isReadable() {
+			freshTimes = append(freshTimes, served.getFreshTime())
+		}
+	}
+	if len(freshTimes) == 0 {
+		return now
+	}
+	slices.Sort(freshTimes)
+	return freshTimes[len(freshTimes)/2]
 }
 
 func (n *queryNode) readHeads(ctx context.Context, collection *assignedCollection, tracker *idleTracker, insertRefusal string) {

@@ -5,6 +5,8 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
+
+	"github.com/gunnarsen-visual/veclog/internal/cluster/rpc/querypb"
 )
 
 func TestSuspensionExpiresFreshness(t *testing.T) {
@@ -46,4 +48,23 @@ func TestIdleProofEndsWithAnUndeliveredWriteOrALostLeader(t *testing.T) {
 			f.waitUntilIdle()
 		})
 	}
+}
+
+func TestNodeReportsLagWhileMostShardsAreStale(t *testing.T) {
+	f := newFixture(t).startNode()
+	f.requireCurrentRows()
+	getLagMs := func() uint32 {
+		response, err := f.node.Count(t.Context(), &querypb.CountRequest{Selection: &querypb.Selection{}})
+		require.NoError(t, err)
+		return response.Coverage.LagMs
+	}
+	for shardIndex := range f.schema.ShardCount {
+		f.log.updateShard(shardIndex, func(s *fakeShardLog) { s.isDeliveryStopped = true })
+		f.insertRow(makeKey(shardIndex, 0), 1)
+	}
+	f.waitUntil("the node reports its lag", func() bool { return getLagMs() > 200 })
+	for shardIndex := range f.schema.ShardCount - 1 {
+		f.log.updateShard(shardIndex, func(s *fakeShardLog) { s.isDeliveryStopped = false })
+	}
+	f.waitUntil("one stale shard is no lag of the node", func() bool { return getLagMs() < 20 })
 }

@@ -42,8 +42,9 @@ func (s *servedShard) getFreshTime() time.Duration {
 
 // idleTracker decides when one set of a collection's shards gets an idleProof.
 type idleTracker struct {
-	// Only pollHeads uses collection.
+	// Only pollHeads uses collection and idleTime, which is that of the latest poll that found a proof.
 	collection *assignedCollection
+	idleTime   time.Duration
 
 	mutex sync.Mutex
 	// versions is from the last round whose heads were all applied.

@@ -163,6 +163,8 @@ type queryNode struct {
 	// Only followPlacement replaces assignment.
 	assignment       atomic.Pointer[assignment]
 	pendingReadCount atomic.Int64
+	// lagMs is querypb.Coverage.LagMs as of the latest poll of the heads.
+	lagMs atomic.Uint32
 }
 
 func newQueryNode(name string, config Config, factory promauto.Factory, shared *dependencies) *queryNode {

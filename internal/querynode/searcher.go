@@ -39,7 +39,7 @@ func (n *queryNode) runSearch(ctx context.Context, index *liveindex.Collection, 
 		case attempt.err != nil:
 			return nil, attempt.err
 		case attempt.response != nil:
-			attempt.response.QueueWaitNs = uint64(waitTime)
+			attempt.response.QueueWaitNs, attempt.response.Coverage.LagMs = uint64(waitTime), n.lagMs.Load()
 			return attempt.response, nil
 		case attempt.lacksLists:
 			plan = index.PlanWithoutLists()

@@ -74,6 +74,7 @@ func (s *servedShard) isFarBehind(requiredFreshTime, waitTimeout time.Duration) 
 // startCoverage returns an empty coverage for shards, which selectShards has returned for selection.
 func (n *queryNode) startCoverage(selection *querypb.Selection, shards []*servedShard) *querypb.Coverage {
 	coverage := newCoverage(len(shards))
+	coverage.LagMs = n.lagMs.Load()
 	if len(shards) == 0 && len(selection.GetShards()) > 0 && !selection.NoWait {
 		coverage.OmissionCause = fmt.Sprintf("shard %d %s", selection.Shards[0], n.describeOmission(selection))
 	}

@@ -70,6 +70,8 @@ type coverageTracker struct {
 	// nodesWithoutLists are those of them that lack the lists.
 	needsLists                     bool
 	failedNodes, nodesWithoutLists []string
+	// lateNodes get no first attempt that another replica can take.
+	lateNodes []string
 }
 
 func newCoverageTracker(shards []uint32, minimumPositions []uint64) *coverageTracker {
@@ -136,6 +138,7 @@ func (t *coverageTracker) chooseReplica(shardIndex uint32, replicas, suspects []
 	for offset := range replicas {
 		index := (int(progress.nextReplicaIndex) + offset) % len(replicas)
 		isAvoided := (isHedge || progress.attemptCount == 0) && slices.Contains(suspects, replicas[index])
+		isAvoided = isAvoided || !isHedge && progress.attemptCount == 0 && slices.Contains(t.lateNodes, replicas[index])
 		isAvoided = isAvoided || slices.Contains(t.nodesWithoutLists, replicas[index]) && t.mayFindListsElsewhere(replicas[index], replicas, suspects)
 		if !isAvoided && (!isHedge || !t.isReading(replicas[index], shardIndex)) {
 			return index

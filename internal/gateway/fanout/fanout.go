@@ -138,9 +138,11 @@ func (f *fanOut[Response]) run(ctx context.Context) error {
 }
 
 func (f *fanOut[Response]) preferMirrors() {
+	routes, now := f.reader.getRoutes(f.plan.Collection), time.Now()
+	f.tracker.lateNodes = f.reader.listLateNodes(routes.mirrorSets, f.query.UsesIndex, now)
 	if f.query.UsesIndex {
-		routes, now := f.reader.getRoutes(f.plan.Collection), time.Now()
-		f.tracker.preferMirrors(routes, chooseMirrors(routes.mirrorSets, f.reader.health.listSuspects(now), &f.reader.loads, f.query.QueryHash, now))
+		avoided := append(f.reader.health.listSuspects(now), f.tracker.lateNodes...)
+		f.tracker.preferMirrors(routes, chooseMirrors(routes.mirrorSets, avoided, &f.reader.loads, f.query.QueryHash, now))
 		f.tracker.needsLists = true
 		// A node that lacks a served position is behind its mirror, which can answer at once unless searches queue. Otherwise it waits.
 		f.tracker.noWait = f.query.ExpectedWait < noWaitThreshold && f.plan.requiresOnlyServedPositions()
@@ -201,10 +203,13 @@ func (f *fanOut[Response]) startCalls(ctx context.Context, now time.Time) {
 	}
 }
 
-// markOverdueCalls stops relying on every call to an unresponsive node, and on slow calls within the hedge budget.
+// markOverdueCalls stops relying on every call to an unresponsive or late node, and on slow calls within the hedge budget.
 func (f *fanOut[Response]) markOverdueCalls(now time.Time) {
 	health := f.reader.health
 	suspects := health.listSuspects(now)
+	if !f.query.IsBackground {
+		suspects = append(suspects, f.reader.listLateNodes(f.reader.getRoutes(f.plan.Collection).mirrorSets, f.query.UsesIndex, now)...)
+	}
 	for _, call := range f.tracker.activeCalls {
 		if call.isOverdue || call.nodeName == "" {
 			continue
@@ -280,6 +285,9 @@ func (f *fanOut[Response]) handleResult(ctx context.Context, result callResult[R
 // reference is the longest duration of the earlier calls, which have the same cost.
 func (f *fanOut[Response]) updateLatency(call *replicaCall, reference time.Duration, err error) {
 	if !f.query.UsesIndex {
+		if err == nil && !f.query.IsBackground {
+			f.reader.loads.getLoad(call.nodeName).recordExactCall(time.Since(call.startTime))
+		}
 		return
 	}
 	var factor time.Duration
@@ -292,7 +300,7 @@ func (f *fanOut[Response]) updateLatency(call *replicaCall, reference time.Durat
 		// The search has no other call to compare with.
 		for _, node := range sets[0].nodes {
 			if node.name != call.nodeName {
-				reference = max(reference, f.reader.loads.getLoad(node.name).getMeasuredLatency())
+				reference = max(reference, f.reader.loads.getLoad(node.name).getMeasuredLatency(true))
 			}
 		}
 	}
@@ -301,6 +309,7 @@ func (f *fanOut[Response]) updateLatency(call *replicaCall, reference time.Durat
 }
 
 func (f *fanOut[Response]) acceptResponse(call *replicaCall, response Response) error {
+	f.reader.health.recordDelay(call.nodeName, getLag(response), time.Now())
 	overlapping, err := f.tracker.acceptCoverage(call, response.GetCoverage(), time.Now())
 	if err != nil {
 		return err

@@ -143,3 +143,28 @@ func chooseCandidate(candidates []mirrorCandidate) mirrorCandidate {
 	}
 	return best
 }
+
+// listLateNodes returns the nodes whose delay is so much longer than a mirror's that the mirror can answer a read within the
+// difference. A mirror that is overloaded, or scans for long, therefore keeps sharing its reads with a delayed node.
+func (r *Reader) listLateNodes(sets []*mirrorSet, usesIndex bool, now time.Time) (lateNodes []string) {
+	delays := r.health.listDelays(now)
+	if len(delays) == 0 {
+		return nil
+	}
+	for _, set := range sets {
+		for _, node := range set.nodes {
+			for _, mirror := range set.nodes {
+				excess := delays[node.name] - 2*delays[mirror.name] - lateMargin
+				if excess < 0 {
+					continue
+				}
+				// The cause may be on the gateway's side.
+				r.health.checkNode(mirror.name, now)
+				if excess > r.loads.getLoad(mirror.name).getMeasuredLatency(usesIndex) {
+					lateNodes = append(lateNodes, node.name)
+				}
+			}
+		}
+	}
+	return lateNodes
+}

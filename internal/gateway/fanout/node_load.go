@@ -55,6 +55,8 @@ type nodeLoad struct {
 	latency, measuredLatency time.Duration
 	lateCallCount            int
 	lateEndTime              time.Time
+	// exactLatency is the mean duration of the calls that do not use the index.
+	exactLatency time.Duration
 }
 
 // computeCost is proportional to the time that the node would take for one more call. Its random part keeps gateways
@@ -65,10 +67,20 @@ func (l *nodeLoad) computeCost(now time.Time) (cost float64, isLate bool) {
 	return (float64(l.callCount.Load()) + overlappingCallCount + rand.Float64()) * float64(max(l.latency, minLatency)), now.Before(l.lateEndTime)
 }
 
-func (l *nodeLoad) getMeasuredLatency() time.Duration {
+func (l *nodeLoad) getMeasuredLatency(usesIndex bool) time.Duration {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
-	return l.measuredLatency
+	if usesIndex {
+		return l.measuredLatency
+	}
+	return l.exactLatency
+}
+
+func (l *nodeLoad) recordExactCall(duration time.Duration) {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	l.exactLatency = cmp.Or(l.exactLatency, duration)
+	l.exactLatency += (duration - l.exactLatency) / latencyWeightDivisor
 }
 
 // recordCall takes a factor of 0 for an answered call. reference is 0, or how long a healthy node takes for that search.

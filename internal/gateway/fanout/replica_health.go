@@ -18,19 +18,26 @@ const (
 	probeInterval    = 20 * time.Millisecond
 	probeTimeout     = time.Second
 
+	// The estimate of a node's delay is the peak of its samples, up to maxDelay. It falls by 1/delayDecayDivisor of the elapsed
+	// time, so it outlasts the intervals between repeated stalls, and forgets a short one soon.
+	delayDecayDivisor = 20
+	maxDelay          = 250 * time.Millisecond
+
 	// readsPerHedge limits the hedges of slow calls to responsive nodes to 5% of all reads.
 	readsPerHedge  = 20
 	maxHedgeTokens = 10 * readsPerHedge
 )
 
-// replicaHealth distinguishes an unresponsive query node from a busy one, which a search's duration cannot: a scan may take
-// seconds, whereas a probe does no work. Only nodes that delay a read or are suspected are probed, so an idle
-// gateway sends nothing.
+// replicaHealth distinguishes an unresponsive or delayed query node from a busy one, which a search's duration cannot: a scan
+// may take seconds, whereas a probe does no work. A node's delay is the duration of a probe plus the lag that it reports.
+// Only reads start probes, so an idle gateway sends nothing.
 type replicaHealth struct {
 	connect func(nodeName string) (grpc.ClientConnInterface, error)
 
 	mutex sync.Mutex
 	nodes map[string]*probeState
+	// delayEndTimes has the time at which the estimate of each node's delay reaches 0.
+	delayEndTimes map[string]time.Time
 	// Each read adds one of hedgeTokens, and each hedge takes readsPerHedge.
 	hedgeTokens int
 }
@@ -42,16 +49,13 @@ type probeState struct {
 }
 
 func newReplicaHealth(connect func(string) (grpc.ClientConnInterface, error)) *replicaHealth {
-	return &replicaHealth{connect: connect, nodes: map[string]*probeState{}, hedgeTokens: maxHedgeTokens}
+	return &replicaHealth{connect: connect, nodes: map[string]*probeState{}, delayEndTimes: map[string]time.Time{}, hedgeTokens: maxHedgeTokens}
 }
 
 // checkNode probes nodeName in the background, unless a probe is in flight or has just ended.
 func (h *replicaHealth) checkNode(nodeName string, now time.Time) {
 	h.mutex.Lock()
 	defer h.mutex.Unlock()
-	if h.nodes[nodeName] == nil {
-		h.nodes[nodeName] = &probeState{}
-	}
 	h.startProbeLocked(nodeName, now)
 }
 
@@ -68,7 +72,49 @@ func (h *replicaHealth) listSuspects(now time.Time) (suspects []string) {
 	return suspects
 }
 
+// recordDelay adds a sample to the estimate of the delay of nodeName.
+func (h *replicaHealth) recordDelay(nodeName string, delay time.Duration, now time.Time) {
+	if delay < lateMargin {
+		return
+	}
+	h.mutex.Lock()
+	defer h.mutex.Unlock()
+	if endTime := now.Add(delayDecayDivisor * min(delay, maxDelay)); endTime.After(h.delayEndTimes[nodeName]) {
+		h.delayEndTimes[nodeName] = endTime
+	}
+}
+
+// listDelays returns the delays of at least lateMargin by node. It keeps probing those nodes, so no read has to find out
+// whether they have recovered.
+func (h *replicaHealth) listDelays(now time.Time) (delays map[string]time.Duration) {
+	h.mutex.Lock()
+	defer h.mutex.Unlock()
+	addDelay := func(nodeName string, delay time.Duration) {
+		if delays == nil {
+			delays = map[string]time.Duration{}
+		}
+		delays[nodeName] = max(delays[nodeName], delay)
+	}
+	for nodeName, endTime := range h.delayEndTimes {
+		if delay := endTime.Sub(now) / delayDecayDivisor; delay >= lateMargin {
+			addDelay(nodeName, delay)
+			h.startProbeLocked(nodeName, now)
+		} else {
+			delete(h.delayEndTimes, nodeName)
+		}
+	}
+	for nodeName, state := range h.nodes {
+		if !state.unansweredSince.IsZero() && now.Sub(state.unansweredSince) >= lateMargin {
+			addDelay(nodeName, now.Sub(state.unansweredSince))
+		}
+	}
+	return delays
+}
+
 func (h *replicaHealth) startProbeLocked(nodeName string, now time.Time) {
+	if h.nodes[nodeName] == nil {
+		h.nodes[nodeName] = &probeState{}
+	}
 	state := h.nodes[nodeName]
 	if state.isProbing {
 		return
@@ -104,8 +150,16 @@ func (h *replicaHealth) sendProbe(nodeName string) (isUnresponsive bool) {
 	}
 	ctx, cancel := context.WithTimeout(context.Background(), probeTimeout)
 	defer cancel()
-	_, err = querypb.NewQueryClient(connection).Count(ctx, &querypb.CountRequest{Selection: &querypb.Selection{}})
+	startTime := time.Now()
+	response, err := querypb.NewQueryClient(connection).Count(ctx, &querypb.CountRequest{Selection: &querypb.Selection{}})
+	if err == nil {
+		h.recordDelay(nodeName, time.Since(startTime)+getLag(response), time.Now())
+	}
 	return err != nil && status.Code(err) != codes.ResourceExhausted
+}
+
+func getLag(response queryResponse) time.Duration {
+	return time.Duration(response.GetCoverage().GetLagMs()) * time.Millisecond
 }
 
 // recordRead adds one read's share to the hedge budget.

@@ -129,7 +129,9 @@ type Coverage struct {
 	// If shards is empty and no_wait is not set, why its first shard does not qualify.
 	OmissionCause string `protobuf:"bytes,3,opt,name=omission_cause,json=omissionCause,proto3" json:"omission_cause,omitempty"`
 	// The search asked for the index, and the node has no complete lists.
-	LacksLists    bool `protobuf:"varint,4,opt,name=lacks_lists,json=lacksLists,proto3" json:"lacks_lists,omitempty"`
+	LacksLists bool `protobuf:"varint,4,opt,name=lacks_lists,json=lacksLists,proto3" json:"lacks_lists,omitempty"`
+	// How much staler than usual most of the node's shards are. An older node reports none.
+	LagMs         uint32 `protobuf:"varint,5,opt,name=lag_ms,json=lagMs,proto3" json:"lag_ms,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -190,6 +192,13 @@ func (x *Coverage) GetLacksLists() bool {
 		return x.LacksLists
 	}
 	return false
+}
+
+func (x *Coverage) GetLagMs() uint32 {
+	if x != nil {
+		return x.LagMs
+	}
+	return 0
 }
 
 type SearchRequest struct {
@@ -1944,13 +1953,14 @@ const file_internal_cluster_rpc_querypb_query_proto_rawDesc = "" +
 	"\x0fwait_timeout_ms\x18\x04 \x01(\rR\rwaitTimeoutMs\x124\n" +
 	"\x16reserved_response_size\x18\x05 \x01(\rR\x14reservedResponseSize\x12\x17\n" +
 	"\ano_wait\x18\x06 \x01(\bR\x06noWait\x12%\n" +
-	"\x0erequires_lists\x18\a \x01(\bR\rrequiresLists\"\x97\x01\n" +
+	"\x0erequires_lists\x18\a \x01(\bR\rrequiresLists\"\xae\x01\n" +
 	"\bCoverage\x12\x16\n" +
 	"\x06shards\x18\x01 \x03(\rR\x06shards\x12+\n" +
 	"\x11applied_positions\x18\x02 \x03(\x04R\x10appliedPositions\x12%\n" +
 	"\x0eomission_cause\x18\x03 \x01(\tR\romissionCause\x12\x1f\n" +
 	"\vlacks_lists\x18\x04 \x01(\bR\n" +
-	"lacksLists\"\x81\x04\n" +
+	"lacksLists\x12\x15\n" +
+	"\x06lag_ms\x18\x05 \x01(\rR\x05lagMs\"\x81\x04\n" +
 	"\rSearchRequest\x125\n" +
 	"\tselection\x18\x01 \x01(\v2\x17.veclog.query.SelectionR\tselection\x12\x16\n" +
 	"\x06vector\x18\x02 \x03(\x02R\x06vector\x12\x13\n" +

@@ -60,6 +60,7 @@ func (m *Coverage) CloneVT() *Coverage {
 	r := new(Coverage)
 	r.OmissionCause = m.OmissionCause
 	r.LacksLists = m.LacksLists
+	r.LagMs = m.LagMs
 	if rhs := m.Shards; rhs != nil {
 		tmpContainer := make([]uint32, len(rhs))
 		copy(tmpContainer, rhs)
@@ -782,6 +783,9 @@ func (this *Coverage) EqualVT(that *Coverage) bool {
 		return false
 	}
 	if this.LacksLists != that.LacksLists {
+		return false
+	}
+	if this.LagMs != that.LagMs {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -1801,6 +1805,11 @@ func (m *Coverage) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.LagMs != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.LagMs))
+		i--
+		dAtA[i] = 0x28
 	}
 	if m.LacksLists {
 		i--
@@ -3551,6 +3560,9 @@ func (m *Coverage) SizeVT() (n int) {
 	if m.LacksLists {
 		n += 2
 	}
+	if m.LagMs != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.LagMs))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -4699,6 +4711,25 @@ func (m *Coverage) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.LacksLists = bool(v != 0)
+		case 5:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field LagMs", wireType)
+			}
+			m.LagMs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.LagMs |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -9189,6 +9220,25 @@ func (m *Coverage) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.LacksLists = bool(v != 0)
+		case 5:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field LagMs", wireType)
+			}
+			m.LagMs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.LagMs |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
