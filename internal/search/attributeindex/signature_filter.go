@@ -156,21 +156,55 @@ func buildHashTest(hashes []uint64) signatureTest {
 		}
 		return buildUnionTest(ranges)
 	}
-	// The bitmap rejects all but 1 in 64 other hashes without a mispredicted branch.
-	bitmap, members := make([]uint64, 1<<bits.Len(uint(len(hashes)))), make(map[uint64]bool, len(hashes)+1)
-	wordMask := uint64(len(bitmap) - 1)
+	return newHashSet(hashes).testSignatures
+}
+
+// hashSet is a set of signatures that includes 0.
+type hashSet struct {
+	// bitmap rejects all but 1 in 16 other hashes without a branch. cells is a sparse table with linear probing.
+	bitmap, cells []uint64
+}
+
+// A signature selects a bit of a word of hashSet.bitmap, and that word or a cell, by its bits from these on.
+const bitIndexShift, wordIndexShift = 4, 10
+
+// minBitmapWordCount words fit two AVX-512 registers.
+const minBitmapWordCount = 16
+
+func newHashSet(hashes []uint64) *hashSet {
+	size := 1 << bits.Len(uint(len(hashes)))
+	s := &hashSet{make([]uint64, max(size/4, minBitmapWordCount)), make([]uint64, 16*size)}
 	for _, hash := range append(hashes, 0) {
-		bitmap[hash>>10&wordMask] |= 1 << (hash >> 4 % 64)
-		members[hash] = true
+		s.bitmap[hash>>wordIndexShift&uint64(len(s.bitmap)-1)] |= 1 << (hash >> bitIndexShift % 64)
+		*s.findCell(hash) = hash
 	}
-	return func(signatures []uint64) (mask uint64) {
-		for row, signature := range signatures {
-			if bitmap[signature>>10&wordMask]>>(signature>>4%64)&1 != 0 && members[signature] {
-				mask |= 1 << (row % 64)
-			}
+	return s
+}
+
+// findCell returns the cell of hash, or the empty one that ends its probe sequence.
+func (s *hashSet) findCell(hash uint64) *uint64 {
+	for index := hash >> wordIndexShift; ; index++ {
+		if cell := &s.cells[index&uint64(len(s.cells)-1)]; *cell == hash || *cell == 0 {
+			return cell
 		}
-		return mask
 	}
+}
+
+func (s *hashSet) testSignatures(signatures []uint64) uint64 {
+	mask := testBitmap(signatures, s.bitmap)
+	for rows := mask; rows != 0; rows &= rows - 1 {
+		if signature := signatures[bits.TrailingZeros64(rows)]; *s.findCell(signature) != signature {
+			mask &^= rows & -rows
+		}
+	}
+	return mask
+}
+
+func testBitmapPortable(signatures, bitmap []uint64) (mask uint64) {
+	for _, signature := range slices.Backward(signatures) {
+		mask = 2*mask + bitmap[signature>>wordIndexShift&uint64(len(bitmap)-1)]>>(signature>>bitIndexShift%64)&1
+	}
+	return mask
 }
 
 // testRangePortable and testBloomBits use borrows, because a branch would be mispredicted.

@@ -1,6 +1,7 @@
 package attributeindex
 
 import (
+	"slices"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -20,5 +21,22 @@ func TestRangeKernelsAgreeWithComparisons(t *testing.T) {
 		}
 		require.Equal(t, expected, testRange(signatures, first, last))
 		require.Equal(t, expected, testRangePortable(signatures, first, last))
+	})
+}
+
+func TestHashSetSelectsExactlyItsMembersAndUnknownSignatures(t *testing.T) {
+	rapid.Check(t, func(t *rapid.T) {
+		hashCount := rapid.IntRange(1, 200).Draw(t, "hashCount")
+		hashes := rapid.SliceOfN(rapid.Uint64(), hashCount, hashCount).Draw(t, "hashes")
+		signatures := rapid.SliceOfN(rapid.OneOf(rapid.Uint64(), rapid.SampledFrom(hashes)), 0, 64).Draw(t, "signatures")
+		var expected uint64
+		for row, signature := range signatures {
+			if signature == 0 || slices.Contains(hashes, signature) {
+				expected |= 1 << row
+			}
+		}
+		set := newHashSet(hashes)
+		require.Equal(t, expected, set.testSignatures(signatures))
+		require.Equal(t, testBitmapPortable(signatures, set.bitmap), testBitmap(signatures, set.bitmap))
 	})
 }
