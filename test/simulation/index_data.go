@@ -77,7 +77,7 @@ func (d *indexData) estimateOwnDistance(values []float32) float32 {
 	block, estimates := make([]byte, d.codebook.BlockSize()), make([]float32, ivf.BlockRowCount)
 	d.codebook.PutEntry(block, 0, row.Entry)
 	query.Prepare(values)
-	query.EstimateBlocks(query.GetProbe(row.List), block, estimates)
+	query.EstimateRuns(query.GetProbe(row.List), []ivf.Run{{Blocks: block}}, estimates)
 	return estimates[0]
 }
 

@@ -3,13 +3,16 @@ package postings
 import (
 	"cmp"
 	"context"
+	"math"
 	"slices"
-
-	"github.com/gunnarsen-visual/veclog/internal/search/ivf"
 )
 
-// listSampleCount lists describe what a list can hold.
-const listSampleCount = 32
+const (
+	// listSampleCount lists describe what a list can hold.
+	listSampleCount = 32
+	// Each round takes sampleRoundGrowth times as many rows from a list as the previous one.
+	sampleRoundGrowth = 16
+)
 
 // listSample is the estimate of the best match of the list at rank.
 type listSample struct {
@@ -21,13 +24,6 @@ func compareSamples(left, right listSample) int {
 	return cmp.Or(cmp.Compare(left.estimate, right.estimate), cmp.Compare(left.rank, right.rank))
 }
 
-// pendingList is a list whose best match is being sought.
-type pendingList struct {
-	scannedList
-	// The rows whose first estimate is at most threshold have been considered.
-	threshold float32
-}
-
 // listSampler finds the lists with the best matches. One match for each list keeps the near-duplicates of a few rows from
 // passing for independent evidence. It reads only about one row of a list, and the samples depend only on the live rows.
 type listSampler struct {
@@ -35,10 +31,11 @@ type listSampler struct {
 	samples []listSample
 	// bestEstimates is indexed by rank. An element is infinity until the list has a match that could be a sample.
 	bestEstimates []float32
-	pendingLists  []pendingList
-	candidates    []candidate
-	hitSamples    []listSample
-	isHitList     []bool
+	// pendingLists holds the indexes in listScanner.newLists of the lists whose best match is being sought.
+	pendingLists []int
+	candidates   []candidate
+	hitSamples   []listSample
+	isHitList    []bool
 }
 
 func (s *listSampler) reset() { s.samples, s.bestEstimates = s.samples[:0], s.bestEstimates[:0] }
@@ -74,24 +71,28 @@ func (s *listSampler) sampleLists(ctx context.Context, finder *matchFinder) erro
 		s.bestEstimates = append(s.bestEstimates, infinity)
 	}
 	s.pendingLists = s.pendingLists[:0]
-	for _, list := range refiner.scanner.newLists {
-		s.pendingLists = append(s.pendingLists, pendingList{scannedList: list})
+	lists := refiner.scanner.newLists
+	for index := range lists {
+		s.pendingLists = append(s.pendingLists, index)
 	}
-	for count := 1; len(s.pendingLists) > 0; count *= 4 {
-		s.candidates = s.candidates[:0]
-		for index := range s.pendingLists {
-			list := &s.pendingLists[index]
-			start, end := list.start*ivf.BlockRowCount, list.end*ivf.BlockRowCount
-			var taken []candidate
-			taken, list.threshold = refiner.selector.takeCandidates(refiner.scanner.estimates[start:end], count, s.getLimit(list.rank))
-			for _, row := range taken {
-				s.candidates = append(s.candidates, row+candidate(start))
+	isFinished := func(index int) bool {
+		return lists[index].minEstimate > min(s.getLimit(lists[index].rank), math.MaxFloat32)
+	}
+	for count := 1; ; count *= sampleRoundGrowth {
+		if s.pendingLists, s.candidates = slices.DeleteFunc(s.pendingLists, isFinished), s.candidates[:0]; len(s.pendingLists) == 0 {
+			break
+		}
+		for _, index := range s.pendingLists {
+			limit := lists[index].minEstimate
+			if count > 1 {
+				limit = s.getLimit(lists[index].rank)
 			}
+			taken, _ := refiner.selector.takeCandidates(refiner.scanner.estimates, lists[index:index+1], count, limit)
+			s.candidates = append(s.candidates, taken...)
 		}
 		if err := s.resolveCandidates(ctx, finder); err != nil {
 			return err
 		}
-		s.pendingLists = slices.DeleteFunc(s.pendingLists, func(list pendingList) bool { return list.threshold >= s.getLimit(list.rank) })
 	}
 	finder.mergeNewMatches()
 	return nil
@@ -100,7 +101,7 @@ func (s *listSampler) sampleLists(ctx context.Context, finder *matchFinder) erro
 // resolveCandidates refines the candidates, and reads the rows of those that could still change a sample.
 func (s *listSampler) resolveCandidates(ctx context.Context, finder *matchFinder) error {
 	refiner, first := &finder.refiner, len(finder.refiner.rows)
-	refiner.refineCandidates(s.candidates, 0)
+	refiner.refineCandidates(s.candidates)
 	rest := s.candidates[:0]
 	for index := first; index < len(refiner.rows); index++ {
 		if refiner.estimates[index] <= s.getLimit(refiner.rows[index].rank) {

@@ -29,7 +29,7 @@ type refiner struct {
 	// estimates[i] is that of rows[i], or noEstimate once it is taken. Its length is a multiple of ivf.BlockRowCount.
 	estimates []float32
 	rows      []refinedRow
-	// Of the first completeCount scanned rows, those with an estimate of at most completeThrough are in rows.
+	// The rows of the first completeCount scanned lists with an estimate of at most completeThrough are in rows.
 	completeCount   int
 	completeThrough float32
 }
@@ -47,16 +47,16 @@ func (r *refiner) takeCandidates(count int, limit float32) (taken []candidate, t
 		if threshold = ivf.FindThreshold(r.estimates, count, threshold); threshold > r.completeThrough {
 			start = 0
 		}
-		if start == len(r.scanner.estimates) {
-			return r.selector.takeCandidates(r.estimates, count, threshold)
+		if start == len(r.scanner.scannedLists) {
+			return r.selector.takeCandidates(r.estimates, []scannedList{{end: len(r.estimates) / ivf.BlockRowCount, minEstimate: -infinity}}, count, threshold)
 		}
-		taken, r.completeThrough = r.selector.takeCandidates(r.scanner.estimates[start:], batchSize, threshold)
-		r.completeCount = len(r.scanner.estimates)
-		r.refineCandidates(taken, start/ivf.BlockRowCount)
+		taken, r.completeThrough = r.selector.takeCandidates(r.scanner.estimates, r.scanner.scannedLists[start:], batchSize, threshold)
+		r.completeCount = len(r.scanner.scannedLists)
+		r.refineCandidates(taken)
 	}
 }
 
-func (r *refiner) refineCandidates(candidates []candidate, firstBlock int) {
+func (r *refiner) refineCandidates(candidates []candidate) {
 	layout := r.scanner.lists.layout
 	r.estimates = r.estimates[:len(r.rows)]
 	for group := range slices.Chunk(candidates, recordGroupSize) {
@@ -64,7 +64,7 @@ func (r *refiner) refineCandidates(candidates []candidate, firstBlock int) {
 		var layers [recordGroupSize]uint8
 		// The first loop has no dependent branch, so the CPU overlaps its cache misses.
 		for index, row := range group {
-			block := &r.scanner.blocks[firstBlock+row.getIndex()/ivf.BlockRowCount]
+			block := &r.scanner.blocks[row.getIndex()/ivf.BlockRowCount]
 			records[index] = layout.getRecord(block.page, int(block.firstRow)+row.getIndex()%ivf.BlockRowCount)
 			layers[index] = block.layer
 			r.rows = append(r.rows, refinedRow{*records[index].reference, block.rank})

@@ -30,8 +30,6 @@ type scannedBlock struct {
 	page page
 	// rank is the index of the block's list in the query's probe order.
 	rank uint32
-	// selectableRows has a bit for each row that may match and is not one of identicalCodeRows.
-	selectableRows uint16
 	// firstRow is the index of the block's first row in page.
 	firstRow uint8
 	// layer is that of the block's list in the codebook.
@@ -42,12 +40,8 @@ type scannedBlock struct {
 type scannedList struct {
 	start, end int
 	rank       uint32
-}
-
-// blockRun is adjacent blocks of one page.
-type blockRun struct {
-	data []byte
-	rank int
+	// minEstimate is at most every estimate that the blocks still have.
+	minEstimate float32
 }
 
 // listScanner estimates the distances of the entries in a growing prefix of a query's lists. It keeps every
@@ -59,8 +53,8 @@ type listScanner struct {
 	filter     *attributeindex.SignatureFilter
 	probeCount int
 	blocks     []scannedBlock
-	// newLists are those of the latest step that have blocks.
-	newLists []scannedList
+	// scannedLists omits the lists without blocks. It ends with newLists, those of the latest step.
+	scannedLists, newLists []scannedList
 	// estimates is NaN for a row that is not selectable, or has been taken as a candidate.
 	estimates []float32
 	// identicalCodeRows holds the indexes in estimates of the rows that have the entry of the query itself.
@@ -68,8 +62,10 @@ type listScanner struct {
 
 	pendingLists []uint32
 	loadedLists  [listGroupSize]loadedList
-	runs         []blockRun
-	masks        []uint64
+	// runs are not yet estimated, and runLists has the index in scannedLists for each.
+	runs     []ivf.Run
+	runLists []int
+	masks    []uint64
 	// prefetchSink keeps the compiler from removing the prefetching loads.
 	prefetchSink byte
 }
@@ -77,14 +73,14 @@ type listScanner struct {
 func (s *listScanner) startQuery(query *Query) {
 	s.query.Prepare(query.Vector)
 	s.filter, s.probeCount = query.Signatures, 0
-	s.blocks, s.estimates, s.identicalCodeRows = s.blocks[:0], s.estimates[:0], s.identicalCodeRows[:0]
+	s.scannedLists, s.blocks, s.estimates, s.identicalCodeRows = s.scannedLists[:0], s.blocks[:0], s.estimates[:0], s.identicalCodeRows[:0]
 }
 
 func (s *listScanner) hasScannedAllLists() bool { return s.probeCount == len(s.lists.lists) }
 
 // scanLists extends the scanned prefix to probeCount lists. If that is half of them, it scans all, which need no order.
 func (s *listScanner) scanLists(probeCount int, yieldCore func()) {
-	s.runs, s.pendingLists, s.newLists = s.runs[:0], s.pendingLists[:0], s.newLists[:0]
+	s.runs, s.runLists, s.pendingLists = s.runs[:0], s.runLists[:0], s.pendingLists[:0]
 	var probes []ivf.Probe
 	if probeCount > initialProbeCount && 2*probeCount >= len(s.lists.lists) {
 		s.addRemainingLists()
@@ -94,18 +90,19 @@ func (s *listScanner) scanLists(probeCount int, yieldCore func()) {
 			s.pendingLists = append(s.pendingLists, probe.List)
 		}
 	}
-	firstRank := s.probeCount
+	firstRank, firstList := s.probeCount, len(s.scannedLists)
 	for group := range slices.Chunk(s.pendingLists, listGroupSize) {
 		yieldCore()
 		s.loadLists(group)
 		for index := range group {
 			start := len(s.blocks)
 			if s.addRuns(&s.loadedLists[index], s.probeCount+index, s.query.GetLayer(group[index])); len(s.blocks) > start {
-				s.newLists = append(s.newLists, scannedList{start, len(s.blocks), uint32(s.probeCount + index)})
+				s.scannedLists = append(s.scannedLists, scannedList{start, len(s.blocks), uint32(s.probeCount + index), infinity})
 			}
 		}
 		s.probeCount += len(group)
 	}
+	s.newLists = s.scannedLists[firstList:]
 	s.estimateRuns(yieldCore, func(rank int) ivf.Probe {
 		if probes == nil {
 			return s.query.GetProbe(s.pendingLists[rank-firstRank])
@@ -180,19 +177,19 @@ func (s *listScanner) computeMasks(loaded *loadedList) []uint64 {
 
 // addRuns appends the blocks of a list in which a row may match.
 func (s *listScanner) addRuns(loaded *loadedList, rank int, layer uint8) {
-	layout := s.lists.layout
-	for pageIndex, pageMask := range s.computeMasks(loaded) {
-		current, runLength := loaded.pages[pageIndex], 0
-		for block := 0; pageMask != 0; block, pageMask = block+1, pageMask>>ivf.BlockRowCount {
-			if pageMask&blockMask == 0 {
-				runLength = 0
-				continue
+	for pageIndex, rows := range s.computeMasks(loaded) {
+		for rows != 0 {
+			current, firstBlock := loaded.pages[pageIndex], bits.TrailingZeros64(rows)/ivf.BlockRowCount
+			firstRow, start := firstBlock*ivf.BlockRowCount, len(s.blocks)
+			run := ivf.Run{ExcludedRows: ^(rows >> firstRow)}
+			for row := firstRow; rows>>row&blockMask != 0; row += ivf.BlockRowCount {
+				s.blocks = append(s.blocks, scannedBlock{current, uint32(rank), uint8(row), layer})
+				rows &^= blockMask << row
 			}
-			s.blocks = append(s.blocks, scannedBlock{current, uint32(rank), uint16(pageMask), uint8(block * ivf.BlockRowCount), layer})
-			if runLength++; runLength == 1 {
-				s.runs = append(s.runs, blockRun{rank: rank})
+			if run.Blocks = s.lists.layout.getBlocks(current, firstBlock, len(s.blocks)-start); rank == 0 {
+				s.takeIdenticalCodeRows(&run, start)
 			}
-			s.runs[len(s.runs)-1].data = layout.getBlocks(current, block+1-runLength, runLength)
+			s.runs, s.runLists = append(s.runs, run), append(s.runLists, len(s.scannedLists))
 		}
 	}
 }
@@ -203,41 +200,35 @@ func (s *listScanner) getReference(index int) reference {
 	return *s.lists.layout.getRecord(block.page, int(block.firstRow)+index%ivf.BlockRowCount).reference
 }
 
-func (s *listScanner) takeIdenticalCodeRows(blockIndex int) {
-	scanned := &s.blocks[blockIndex]
-	data := s.lists.layout.getBlocks(scanned.page, int(scanned.firstRow)/ivf.BlockRowCount, 1)
-	own := s.query.MatchOwnEntry(data) & scanned.selectableRows
-	for scanned.selectableRows &^= own; own != 0; own &= own - 1 {
-		s.identicalCodeRows = append(s.identicalCodeRows, uint32(blockIndex*ivf.BlockRowCount+bits.TrailingZeros16(own)))
+// takeIdenticalCodeRows takes the run of the blocks from start on.
+func (s *listScanner) takeIdenticalCodeRows(run *ivf.Run, start int) {
+	var rows uint64
+	for block := range len(s.blocks) - start {
+		rows |= uint64(s.query.MatchOwnEntry(run.Blocks[block*s.lists.layout.blockSize:])) << (block * ivf.BlockRowCount) &^ run.ExcludedRows
+	}
+	for run.ExcludedRows |= rows; rows != 0; rows &= rows - 1 {
+		s.identicalCodeRows = append(s.identicalCodeRows, uint32(start*ivf.BlockRowCount+bits.TrailingZeros64(rows)))
 	}
 }
 
 func (s *listScanner) estimateRuns(yieldCore func(), getProbe func(rank int) ivf.Probe) {
-	start, blockSize := len(s.estimates), s.lists.codebook.BlockSize()
+	start := len(s.estimates)
 	s.estimates = slices.Grow(s.estimates, len(s.blocks)*ivf.BlockRowCount-start)[:len(s.blocks)*ivf.BlockRowCount]
-	output, rank, probe := s.estimates[start:], -1, ivf.Probe{}
+	output, runLists := s.estimates[start:], s.runLists
 	for group := range slices.Chunk(s.runs, runGroupSize) {
 		yieldCore()
 		var groupData [runGroupSize][]byte
 		for index := range group {
-			groupData[index] = group[index].data
+			groupData[index] = group[index].Blocks
 		}
 		s.prefetchSink += vector.PrefetchSlices(groupData[:len(group)])
-		for _, run := range group {
-			count := len(run.data) / blockSize * ivf.BlockRowCount
-			if run.rank != rank {
-				rank, probe = run.rank, getProbe(run.rank)
+		for len(group) > 0 {
+			list, runCount, byteCount := &s.scannedLists[runLists[0]], 0, 0
+			for ; runCount < len(group) && runLists[runCount] == runLists[0]; runCount++ {
+				byteCount += len(group[runCount].Blocks)
 			}
-			s.query.EstimateBlocks(probe, run.data, output[:count])
-			output = output[count:]
-		}
-	}
-	for index := start / ivf.BlockRowCount; index < len(s.blocks); index++ {
-		if s.blocks[index].rank == 0 {
-			s.takeIdenticalCodeRows(index)
-		}
-		for rows := ^s.blocks[index].selectableRows; rows != 0; rows &= rows - 1 {
-			s.estimates[index*ivf.BlockRowCount+bits.TrailingZeros16(rows)] = noEstimate
+			list.minEstimate = min(list.minEstimate, s.query.EstimateRuns(getProbe(int(list.rank)), group[:runCount], output))
+			group, runLists, output = group[runCount:], runLists[runCount:], output[byteCount/s.lists.layout.blockSize*ivf.BlockRowCount:]
 		}
 	}
 }

@@ -39,7 +39,7 @@ func runCodebookBenchmarks(b *testing.B, book *Codebook) {
 		query.Prepare(rows[0])
 		probe := query.GetProbe(0)
 		for b.Loop() {
-			query.EstimateBlocks(probe, blocks, estimates)
+			query.EstimateRuns(probe, []Run{{Blocks: blocks}}, estimates)
 		}
 		b.ReportMetric(float64(b.Elapsed().Nanoseconds())/float64(b.N*scannedRowCount), "ns/row")
 	})

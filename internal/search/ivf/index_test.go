@@ -96,7 +96,7 @@ func sortCandidates(candidates []candidate) []candidate {
 func (i *testIndex) scanLists(query *Query, probes []Probe) (candidates []candidate) {
 	for _, probe := range probes {
 		estimates := make([]float32, len(i.blocks[probe.List])/i.book.getScannedSize())
-		query.EstimateBlocks(probe, i.blocks[probe.List], estimates)
+		query.EstimateRuns(probe, []Run{{Blocks: i.blocks[probe.List]}}, estimates)
 		for position, row := range i.rows[probe.List] {
 			candidates = append(candidates, candidate{row, float64(query.RefineEstimate(estimates[position], query.GetLayer(probe.List), i.sketches[row]))})
 		}

@@ -224,7 +224,7 @@ func TestScanBesideWritesToOtherRows(t *testing.T) {
 		book.PutEntry(block, 0, entry)
 		query.Prepare(rows[0])
 		expected, actual := make([]float32, BlockRowCount), make([]float32, BlockRowCount)
-		query.EstimateBlocks(query.GetProbe(0), block, expected)
+		query.EstimateRuns(query.GetProbe(0), []Run{{Blocks: block}}, expected)
 		var writer sync.WaitGroup
 		writer.Go(func() {
 			random := rand.NewChaCha8([32]byte{})
@@ -235,7 +235,7 @@ func TestScanBesideWritesToOtherRows(t *testing.T) {
 		})
 		for range 1000 {
 			vector.PrefetchSlices([][]byte{block[factorSize:]})
-			query.EstimateBlocks(query.GetProbe(0), block, actual)
+			query.EstimateRuns(query.GetProbe(0), []Run{{Blocks: block}}, actual)
 			require.Equal(t, expected[0], actual[0])
 			require.EqualValues(t, 1, query.MatchOwnEntry(block))
 		}
@@ -249,11 +249,12 @@ func TestSteadyStateAllocatesNothing(t *testing.T) {
 		book := trainCodebook(t, metric, rows, 200)
 		encoder, query := book.NewEncoder(), book.NewQuery()
 		block, entry, estimates := make([]byte, book.BlockSize()), make([]byte, book.EntrySize()), make([]float32, BlockRowCount)
+		runs := []Run{{Blocks: block}}
 		require.Zero(t, testing.AllocsPerRun(5, func() {
 			for _, row := range rows[:10] {
 				encoder.EncodeRow(row, entry)
 				query.Prepare(row)
-				query.EstimateBlocks(query.GetProbes(100)[0], block, estimates)
+				query.EstimateRuns(query.GetProbes(100)[0], runs, estimates)
 				query.MatchOwnEntry(block)
 			}
 		}))

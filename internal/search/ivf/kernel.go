@@ -1,5 +1,10 @@
 package ivf
 
+import (
+	"math"
+	"math/bits"
+)
+
 const (
 	// A table entry has six bits, so that the sum of four fits a byte, and that of a whole code fits a uint16.
 	maxTableEntry = 63
@@ -13,6 +18,32 @@ const (
 type scanTerms struct {
 	zeroSum, step, weight, unit, base float32
 	tail                              tailBound
+	blockSize                         int
+}
+
+// Run is consecutive blocks of one list.
+type Run struct {
+	Blocks []byte
+	// ExcludedRows has a bit for each of the first 64 rows whose estimate must be NaN.
+	ExcludedRows uint64
+}
+
+// newRunScanner returns a kernel.scanRuns that calls scanBlocks, which excludes no row, for each run.
+func newRunScanner(
+	scanBlocks func(estimates []float32, blocks, table []byte, terms *scanTerms), findMinimum func(values []float32) float32,
+) func([]float32, []Run, []byte, *scanTerms) float32 {
+	return func(estimates []float32, runs []Run, table []byte, terms *scanTerms) float32 {
+		rest := estimates
+		for _, run := range runs {
+			output := rest[:len(run.Blocks)/terms.blockSize*BlockRowCount]
+			scanBlocks(output, run.Blocks, table, terms)
+			for rows := run.ExcludedRows & (1<<len(output) - 1); rows != 0; rows &= rows - 1 {
+				output[bits.TrailingZeros64(rows)] = float32(math.NaN())
+			}
+			rest = rest[len(output):]
+		}
+		return findMinimum(estimates[:len(estimates)-len(rest)])
+	}
 }
 
 // kernel is the implementation of the inner loops for one instruction set. The portable kernel defines the results,
@@ -42,7 +73,8 @@ type kernel struct {
 	fillTable func(table []byte, values []float32, multiplier float32)
 	// tableSizePerByte is the size of a table for each byte of a code.
 	tableSizePerByte int
-	scanBlocks       func(estimates []float32, blocks, table []byte, terms *scanTerms)
+	// scanRuns is Query.EstimateRuns.
+	scanRuns func(estimates []float32, runs []Run, table []byte, terms *scanTerms) (minEstimate float32)
 	// sumDifferences adds the elements of levels.differences that the bits of sketch select.
 	sumDifferences func(sketch []byte, levels *sketchLevels) int
 	// countAtMost takes a multiple of BlockRowCount values, and appendIndexesAtMost any number.

@@ -23,7 +23,7 @@ func detectSIMDKernels() []*kernel {
 	avx2 := kernel{
 		name: "avx2", combine: combineAVX2, computeDot: computeDotAVX2, applyButterflies: applyButterfliesAVX2,
 		roundValues: roundValuesAVX2, addOffset: addOffsetAVX2, addFixedPoint: addFixedPointAVX2, computeOffsetDot: computeOffsetDotAVX2,
-		encodeLevels: encodeLevelsAVX2, fillTable: fillTableAVX2, tableSizePerByte: 2 * 16, scanBlocks: scanBlocksAVX2,
+		encodeLevels: encodeLevelsAVX2, fillTable: fillTableAVX2, tableSizePerByte: 2 * 16, scanRuns: newRunScanner(scanBlocksAVX2, findMinimumAVX2),
 		roundToBytes: roundToBytesAVX2, addMatrixProduct: addMatrixProductAVX2, sumDifferences: sumDifferencesPortable,
 		countAtMost: countAtMostAVX2, appendIndexesAtMost: appendIndexesAtMostAVX2,
 	}
@@ -31,7 +31,7 @@ func detectSIMDKernels() []*kernel {
 		return []*kernel{&avx2}
 	}
 	avx512 := avx2
-	avx512.name, avx512.computeOffsetDot, avx512.scanBlocks = "avx512", computeOffsetDotAVX512, scanBlocksAVX512
+	avx512.name, avx512.computeOffsetDot, avx512.scanRuns = "avx512", computeOffsetDotAVX512, scanRunsAVX512
 	avx512.countAtMost, avx512.appendIndexesAtMost = countAtMostAVX512, appendIndexesAtMostAVX512
 	avx512.sumDifferences = sumDifferencesAVX512
 	return []*kernel{&avx512, &avx2}
@@ -285,6 +285,20 @@ func scanBlocksAVX2(estimates []float32, blocks, table []byte, terms *scanTerms)
 		}
 	}
 	archsimd.ClearAVXUpperBits()
+}
+
+// findMinimumAVX2 compares and merges, because the compiler may swap the operands of Min, which decide about NaN.
+func findMinimumAVX2(values []float32) float32 {
+	pairs, low := cast.Slice[[2]octet](values), archsimd.BroadcastFloat32x8(-negativeInfinity)
+	high := low
+	for index := range pairs {
+		first, second := archsimd.LoadFloat32x8(&pairs[index][0]), archsimd.LoadFloat32x8(&pairs[index][1])
+		low, high = first.Merge(low, first.Less(low)), second.Merge(high, second.Less(high))
+	}
+	var lanes octet
+	low.Min(high).Store(&lanes)
+	archsimd.ClearAVXUpperBits()
+	return findMinimumPortable(lanes[:])
 }
 
 func countAtMostAVX2(values []float32, limit float32) int {

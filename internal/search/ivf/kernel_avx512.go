@@ -9,6 +9,8 @@ import (
 	"github.com/gunnarsen-visual/veclog/internal/base/cast"
 )
 
+const infinityBits, nanBits = 0x7f800000, 0x7fc00000
+
 func computeOffsetDotAVX512(values []int16, offset []int8) int32 {
 	lefts := cast.Slice[[32]int16](values)
 	rights := cast.Slice[[32]int8](offset)[:len(lefts)]
@@ -28,34 +30,45 @@ func lookUpLine(codes archsimd.Uint8x64, tables *[2][lineSize]byte, nibbleMask a
 }
 
 //go:norace
-func scanBlocksAVX512(estimates []float32, blocks, table []byte, terms *scanTerms) {
-	tables, outputs := cast.Slice[[2][2][lineSize]byte](table), cast.Slice[[BlockRowCount]float32](estimates)
-	linePairs, nibbleMask := cast.Slice[[2][lineSize]byte](blocks), archsimd.BroadcastUint8x64(15)
+func scanRunsAVX512(estimates []float32, runs []Run, table []byte, terms *scanTerms) float32 {
+	tables, outputs, nibbleMask := cast.Slice[[2][2][lineSize]byte](table), cast.Slice[[BlockRowCount]float32](estimates), archsimd.BroadcastUint8x64(15)
 	nibbleShift, byteShift := archsimd.BroadcastUint16x32(nibbleShiftFactor), archsimd.BroadcastUint16x32(byteShiftFactor)
 	maxValues, minValues := archsimd.BroadcastFloat32x16(math.MaxFloat32), archsimd.BroadcastFloat32x16(-math.MaxFloat32)
 	zeroSums, steps := archsimd.BroadcastFloat32x16(terms.zeroSum), archsimd.BroadcastFloat32x16(terms.step)
 	weights, tailWeights := archsimd.BroadcastFloat32x16(terms.weight), archsimd.BroadcastFloat32x16(terms.tail.weight)
 	usualNorms, excessWeights := archsimd.BroadcastFloat32x16(terms.tail.usualNorm), archsimd.BroadcastFloat32x16(terms.tail.excessWeight)
 	units, bases, scaleMask := archsimd.BroadcastFloat32x16(terms.unit), archsimd.BroadcastFloat32x16(terms.base), archsimd.BroadcastUint32x16(0xffff0000)
-	for block := range outputs {
-		factors, codePairs := cast.Pointer[[2][BlockRowCount]float32](&linePairs[0]), linePairs[1:][:len(tables)]
-		var words, odd archsimd.Uint16x32
-		for index := range tables {
-			entries, codes := &tables[index], &codePairs[index]
-			sums := lookUpLine(archsimd.LoadUint8x64(&codes[0]), &entries[0], nibbleMask, nibbleShift).
-				Add(lookUpLine(archsimd.LoadUint8x64(&codes[1]), &entries[1], nibbleMask, nibbleShift)).AsUint16x32()
-			words, odd = words.Add(sums), odd.Add(sums.MulHigh(byteShift))
+	minimums, excludedValues := archsimd.BroadcastUint32x16(infinityBits).AsFloat32x16(), archsimd.BroadcastUint32x16(nanBits).AsFloat32x16()
+	for _, run := range runs {
+		includedRows := ^run.ExcludedRows
+		for linePairs := cast.Slice[[2][lineSize]byte](run.Blocks); len(linePairs) > len(tables); linePairs = linePairs[1+len(tables):] {
+			factors, codePairs := cast.Pointer[[2][BlockRowCount]float32](&linePairs[0]), linePairs[1:][:len(tables)]
+			var words, odd archsimd.Uint16x32
+			for index := range tables {
+				entries, codes := &tables[index], &codePairs[index]
+				sums := lookUpLine(archsimd.LoadUint8x64(&codes[0]), &entries[0], nibbleMask, nibbleShift).
+					Add(lookUpLine(archsimd.LoadUint8x64(&codes[1]), &entries[1], nibbleMask, nibbleShift)).AsUint16x32()
+				words, odd = words.Add(sums), odd.Add(sums.MulHigh(byteShift))
+			}
+			low, high := separateRows(words.GetLo().Add(words.GetHi()), odd.GetLo().Add(odd.GetHi()))
+			halves := archsimd.LoadFloat32x16(&factors[0]).AsUint32x16()
+			norms, isIncluded := halves.ShiftAllLeft(16).AsFloat32x16(), archsimd.Mask32x16FromBits(uint16(includedRows))
+			values := archsimd.Uint16x16{}.SetLo(low).SetHi(high).ExtendToUint32().AsInt32x16().ConvertToFloat32().
+				Sub(zeroSums).Mul(steps).Mul(halves.And(scaleMask).AsFloat32x16()).
+				Add(archsimd.LoadFloat32x16(&factors[1]).Mul(weights)).Sub(norms.Mul(tailWeights).Add(norms.Max(usualNorms).Sub(usualNorms).Mul(excessWeights))).
+				Mul(units).Add(bases).Min(maxValues).Max(minValues)
+			values.Merge(excludedValues, isIncluded).Store(&outputs[0])
+			minimums, outputs = values.Min(minimums).Merge(minimums, isIncluded), outputs[1:]
+			includedRows = includedRows>>BlockRowCount | math.MaxUint16<<(64-BlockRowCount)
 		}
-		low, high := separateRows(words.GetLo().Add(words.GetHi()), odd.GetLo().Add(odd.GetHi()))
-		halves := archsimd.LoadFloat32x16(&factors[0]).AsUint32x16()
-		norms := halves.ShiftAllLeft(16).AsFloat32x16()
-		archsimd.Uint16x16{}.SetLo(low).SetHi(high).ExtendToUint32().AsInt32x16().ConvertToFloat32().
-			Sub(zeroSums).Mul(steps).Mul(halves.And(scaleMask).AsFloat32x16()).
-			Add(archsimd.LoadFloat32x16(&factors[1]).Mul(weights)).Sub(norms.Mul(tailWeights).Add(norms.Max(usualNorms).Sub(usualNorms).Mul(excessWeights))).
-			Mul(units).Add(bases).Min(maxValues).Max(minValues).Store(&outputs[block])
-		linePairs = linePairs[1+len(tables):]
 	}
+	lanes := minimums.GetLo().Min(minimums.GetHi())
+	lanes = lanes.Min(lanes.Select128FromPair(1, 0, lanes))
+	lanes = lanes.Min(lanes.AsInt32x8().PermuteScalarsGrouped(2, 3, 0, 1).AsFloat32x8())
+	var results octet
+	lanes.Min(lanes.AsInt32x8().PermuteScalarsGrouped(1, 0, 3, 2).AsFloat32x8()).Store(&results)
 	archsimd.ClearAVXUpperBits()
+	return results[0]
 }
 
 // sumDifferencesAVX512 adds in bytes, which suffice for the longest sketch.

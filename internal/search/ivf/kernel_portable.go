@@ -11,7 +11,7 @@ var portableKernel = kernel{
 	name: "portable", combine: combinePortable, computeDot: computeDotPortable, applyButterflies: applyButterfliesPortable,
 	roundValues: roundValuesPortable, addOffset: addScaledPortable[int8], addFixedPoint: addScaledPortable[int16], computeOffsetDot: computeOffsetDotPortable,
 	roundToBytes: roundToBytesPortable, addMatrixProduct: addMatrixProductPortable,
-	encodeLevels: encodeLevelsPortable, fillTable: fillTablePortable, tableSizePerByte: len(byteTable{}), scanBlocks: scanBlocksPortable,
+	encodeLevels: encodeLevelsPortable, fillTable: fillTablePortable, tableSizePerByte: len(byteTable{}), scanRuns: newRunScanner(scanBlocksPortable, findMinimumPortable),
 	sumDifferences: sumDifferencesPortable, countAtMost: countAtMostPortable, appendIndexesAtMost: appendIndexesAtMostPortable,
 }
 
@@ -159,6 +159,16 @@ func scanBlocksPortable(estimates []float32, blocks, table []byte, terms *scanTe
 			}
 		}
 	}
+}
+
+func findMinimumPortable(values []float32) float32 {
+	minimum := -negativeInfinity
+	for _, value := range values {
+		if value < minimum {
+			minimum = value
+		}
+	}
+	return minimum
 }
 
 func sumDifferencesPortable(sketch []byte, levels *sketchLevels) (sum int) {

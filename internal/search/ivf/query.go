@@ -111,15 +111,15 @@ func (q *Query) GetProbe(list uint32) Probe {
 	return Probe{list, layer.convertScore(layer.computePathScore(layer.book.getListNode(list)))}
 }
 
-// EstimateBlocks writes BlockRowCount estimates of the collection's distance for each block of the probe's list. They are
+// EstimateRuns writes BlockRowCount estimates of the collection's distance for each block of runs, and returns the lowest. They are
 // too low until RefineEstimate has corrected them. The estimate of an entry is finite. That of an unused row is arbitrary, and PutEntry may write such a row meanwhile.
 // Consecutive calls for one list can be cheaper than calls that alternate between lists.
-func (q *Query) EstimateBlocks(probe Probe, blocks []byte, estimates []float32) {
+func (q *Query) EstimateRuns(probe Probe, runs []Run, estimates []float32) (minEstimate float32) {
 	layer := &q.layers[q.GetLayer(probe.List)]
-	layer.estimateBlocks(layer.book.getListNode(probe.List), probe.Distance, layer.distanceUnit, layer.tail.bound, blocks, estimates)
+	return layer.estimateRuns(layer.book.getListNode(probe.List), probe.Distance, layer.distanceUnit, layer.tail.bound, runs, estimates)
 }
 
-// RefineEstimate takes an output of EstimateBlocks with the layer of its list and the sketch of its entry. The result is finite, and no lower.
+// RefineEstimate takes an output of EstimateRuns with the layer of its list and the sketch of its entry. The result is finite, and no lower.
 func (q *Query) RefineEstimate(estimate float32, layerIndex uint8, sketch []byte) float32 {
 	if len(sketch) == 0 {
 		return estimate

@@ -28,6 +28,7 @@ type router struct {
 	isAssigning   bool
 	groups, lists frontier
 	round         round
+	run           [1]Run
 	indexes       []uint32
 	touched       [][]byte
 }
@@ -108,7 +109,8 @@ func (r *router) expandNode(f *frontier, parent scoredNode) {
 	end := len(f.blocks) * BlockRowCount
 	f.estimates = slices.Grow(f.estimates, end-start)[:end]
 	estimates := f.estimates[start:]
-	r.estimateBlocks(parent.index, float32(parent.score), 1, tailBound{weight: -r.getRankWeight()}, r.getChildBlocks(parent.index), estimates)
+	r.run[0].Blocks = r.getChildBlocks(parent.index)
+	r.estimateRuns(parent.index, float32(parent.score), 1, tailBound{weight: -r.getRankWeight()}, r.run[:], estimates)
 	for row := children.nodeCount; row < len(estimates); row++ {
 		estimates[row] = float32(math.NaN())
 	}

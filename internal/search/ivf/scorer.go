@@ -137,9 +137,9 @@ func (s *scorer) convertScore(score float64) float32 {
 	return saturateFloat32(float64(score*s.distanceUnit) + s.distanceOffset)
 }
 
-// estimateBlocks writes base + unit*(the score of an entry less that of the node at index) for each entry of blocks.
+// estimateRuns writes base + unit*(the score of an entry less that of the node at index) for each entry of runs.
 // base is unit times the node's score, plus any constant for dotObjective.
-func (s *scorer) estimateBlocks(index uint32, base float32, unit float64, tail tailBound, blocks []byte, estimates []float32) {
+func (s *scorer) estimateRuns(index uint32, base float32, unit float64, tail tailBound, runs []Run, estimates []float32) (minEstimate float32) {
 	book, table := s.book, &s.sharedTable
 	if book.nodes[index].isLocal {
 		table = s.getLocalTable(index)
@@ -148,8 +148,8 @@ func (s *scorer) estimateBlocks(index uint32, base float32, unit float64, tail t
 			base = saturateFloat32((s.localSquaredNorm + s.tailSquaredNorm) * unit)
 		}
 	}
-	s.terms = scanTerms{float32(2 * tableMean * float64(book.getCodeSize())), table.step, table.weight, saturateFloat32(unit), base, tail}
-	book.kernel.scanBlocks(estimates[:len(blocks)/book.getScannedSize()], blocks, table.entries, &s.terms)
+	s.terms = scanTerms{float32(2 * tableMean * float64(book.getCodeSize())), table.step, table.weight, saturateFloat32(unit), base, tail, book.BlockSize()}
+	return book.kernel.scanRuns(estimates, runs, table.entries, &s.terms)
 }
 
 func (s *scorer) getLocalTable(index uint32) *table {
