@@ -260,3 +260,36 @@ func TestSteadyStateAllocatesNothing(t *testing.T) {
 		}))
 	}
 }
+
+func TestRunsExcludeRowsAndReturnTheLowestEstimate(t *testing.T) {
+	rows := generateRows(64, 0, BlockRowCount)
+	for _, kernel := range supportedKernels {
+		book, random := decodeWithKernel(t, trainCodebook(t, vector.L2, rows, 1), kernel), rand.New(rand.NewPCG(1, 2))
+		blocks, entry, query := make([]byte, 4*book.BlockSize()), make([]byte, book.EntrySize()), book.NewQuery()
+		for row := range 4 * BlockRowCount {
+			book.NewEncoder().EncodeRow(rows[row%len(rows)], entry)
+			book.PutEntry(blocks[row/BlockRowCount*book.BlockSize():], row%BlockRowCount, entry)
+		}
+		query.Prepare(rows[0])
+		all := make([]float32, 4*BlockRowCount)
+		query.EstimateRuns(query.GetProbe(0), []Run{{Blocks: blocks}}, all)
+		for range 100 {
+			runs, expected := make([]Run, 3), []float32(nil)
+			for index := range runs {
+				blockCount := 1 + random.IntN(4)
+				runs[index] = Run{blocks[:blockCount*book.BlockSize()], random.Uint64() | -random.Uint64N(2)}
+				for row, estimate := range all[:blockCount*BlockRowCount] {
+					if runs[index].ExcludedRows>>row&1 != 0 {
+						estimate = -negativeInfinity
+					}
+					expected = append(expected, estimate)
+				}
+			}
+			actual := make([]float32, len(expected))
+			require.Equal(t, slices.Min(expected), query.EstimateRuns(query.GetProbe(0), runs, actual), kernel.name)
+			for row, estimate := range expected {
+				require.True(t, estimate == actual[row] || estimate == -negativeInfinity && math.IsNaN(float64(actual[row])), "%s, row %d", kernel.name, row)
+			}
+		}
+	}
+}

@@ -5,11 +5,11 @@ package ivf
 import (
 	"math"
 	"simd/archsimd"
+	"slices"
+	"unsafe"
 
 	"github.com/gunnarsen-visual/veclog/internal/base/cast"
 )
-
-const infinityBits, nanBits = 0x7f800000, 0x7fc00000
 
 func computeOffsetDotAVX512(values []int16, offset []int8) int32 {
 	lefts := cast.Slice[[32]int16](values)
@@ -29,37 +29,66 @@ func lookUpLine(codes archsimd.Uint8x64, tables *[2][lineSize]byte, nibbleMask a
 		Add(archsimd.LoadUint8x64(&tables[1]).PermuteOrZeroGrouped(highNibbles.AsInt8x64()))
 }
 
-//go:norace
+// scanRunsAVX512 makes two passes, because the compiler has only 15 vector registers, and would spill the sums of one.
 func scanRunsAVX512(estimates []float32, runs []Run, table []byte, terms *scanTerms) float32 {
-	tables, outputs, nibbleMask := cast.Slice[[2][2][lineSize]byte](table), cast.Slice[[BlockRowCount]float32](estimates), archsimd.BroadcastUint8x64(15)
-	nibbleShift, byteShift := archsimd.BroadcastUint16x32(nibbleShiftFactor), archsimd.BroadcastUint16x32(byteShiftFactor)
+	outputs := cast.Slice[[BlockRowCount]float32](estimates)
+	sumCodesAVX512(outputs, runs, cast.Slice[[2][2][lineSize]byte](table), terms)
+	return applyFactorsAVX512(outputs, runs, terms)
+}
+
+// Together, these transpose the four columns of a line into the four bytes of each of its rows.
+var (
+	quadOrder = [16]uint32{0, 4, 8, 12, 1, 5, 9, 13, 2, 6, 10, 14, 3, 7, 11, 15}
+	byteOrder = [lineSize]int8(slices.Repeat([]int8{0, 4, 8, 12, 1, 5, 9, 13, 2, 6, 10, 14, 3, 7, 11, 15}, 4))
+)
+
+// sumCodesAVX512 writes (sum - terms.zeroSum)*terms.step for each row.
+//
+//go:norace
+func sumCodesAVX512(outputs [][BlockRowCount]float32, runs []Run, tables [][2][2][lineSize]byte, terms *scanTerms) {
+	nibbleMask, nibbleShift := archsimd.BroadcastUint8x64(15), archsimd.BroadcastUint16x32(nibbleShiftFactor)
+	quadIndexes, byteIndexes := archsimd.LoadUint32x16(&quadOrder), archsimd.LoadInt8x64(&byteOrder)
+	byteOnes, wordOnes := archsimd.BroadcastInt8x64(1), archsimd.BroadcastInt16x32(1)
+	blockIndex, blockSize := 0, terms.blockSize
+	for index := range runs {
+		blocks := runs[index].Blocks
+		for offset := blockHeaderSize; offset < len(blocks); offset, blockIndex = offset+blockSize, blockIndex+1 {
+			var words archsimd.Int16x32
+			for pair := range tables {
+				entries, codes := &tables[pair], (*[2][lineSize]byte)(unsafe.Add(unsafe.Pointer(unsafe.SliceData(blocks)), offset+2*lineSize*pair))
+				words = lookUpLine(archsimd.LoadUint8x64(&codes[0]), &entries[0], nibbleMask, nibbleShift).
+					Add(lookUpLine(archsimd.LoadUint8x64(&codes[1]), &entries[1], nibbleMask, nibbleShift)).
+					AsUint32x16().Permute(quadIndexes).AsUint8x64().PermuteOrZeroGrouped(byteIndexes).DotProductPairsSaturated(byteOnes).Add(words)
+			}
+			words.DotProductPairs(wordOnes).ConvertToFloat32().
+				Sub(archsimd.BroadcastFloat32x16(terms.zeroSum)).Mul(archsimd.BroadcastFloat32x16(terms.step)).Store(&outputs[blockIndex])
+		}
+	}
+	archsimd.ClearAVXUpperBits()
+}
+
+// applyFactorsAVX512 turns the outputs of sumCodesAVX512 into estimates, and returns the lowest.
+//
+//go:norace
+func applyFactorsAVX512(outputs [][BlockRowCount]float32, runs []Run, terms *scanTerms) float32 {
+	const infinityBits = 0x7f800000
 	maxValues, minValues := archsimd.BroadcastFloat32x16(math.MaxFloat32), archsimd.BroadcastFloat32x16(-math.MaxFloat32)
-	zeroSums, steps := archsimd.BroadcastFloat32x16(terms.zeroSum), archsimd.BroadcastFloat32x16(terms.step)
 	weights, tailWeights := archsimd.BroadcastFloat32x16(terms.weight), archsimd.BroadcastFloat32x16(terms.tail.weight)
 	usualNorms, excessWeights := archsimd.BroadcastFloat32x16(terms.tail.usualNorm), archsimd.BroadcastFloat32x16(terms.tail.excessWeight)
+	// scaleMask is also a NaN.
 	units, bases, scaleMask := archsimd.BroadcastFloat32x16(terms.unit), archsimd.BroadcastFloat32x16(terms.base), archsimd.BroadcastUint32x16(0xffff0000)
-	minimums, excludedValues := archsimd.BroadcastUint32x16(infinityBits).AsFloat32x16(), archsimd.BroadcastUint32x16(nanBits).AsFloat32x16()
-	for _, run := range runs {
-		includedRows := ^run.ExcludedRows
-		for linePairs := cast.Slice[[2][lineSize]byte](run.Blocks); len(linePairs) > len(tables); linePairs = linePairs[1+len(tables):] {
-			factors, codePairs := cast.Pointer[[2][BlockRowCount]float32](&linePairs[0]), linePairs[1:][:len(tables)]
-			var words, odd archsimd.Uint16x32
-			for index := range tables {
-				entries, codes := &tables[index], &codePairs[index]
-				sums := lookUpLine(archsimd.LoadUint8x64(&codes[0]), &entries[0], nibbleMask, nibbleShift).
-					Add(lookUpLine(archsimd.LoadUint8x64(&codes[1]), &entries[1], nibbleMask, nibbleShift)).AsUint16x32()
-				words, odd = words.Add(sums), odd.Add(sums.MulHigh(byteShift))
-			}
-			low, high := separateRows(words.GetLo().Add(words.GetHi()), odd.GetLo().Add(odd.GetHi()))
+	minimums, blockIndex, blockSize := archsimd.BroadcastUint32x16(infinityBits).AsFloat32x16(), 0, terms.blockSize
+	for index := range runs {
+		blocks, excludedRows := runs[index].Blocks, runs[index].ExcludedRows
+		for offset := 0; offset < len(blocks); offset, blockIndex, excludedRows = offset+blockSize, blockIndex+1, excludedRows>>BlockRowCount {
+			factors, output := (*[2][BlockRowCount]float32)(unsafe.Add(unsafe.Pointer(unsafe.SliceData(blocks)), offset)), &outputs[blockIndex]
 			halves := archsimd.LoadFloat32x16(&factors[0]).AsUint32x16()
-			norms, isIncluded := halves.ShiftAllLeft(16).AsFloat32x16(), archsimd.Mask32x16FromBits(uint16(includedRows))
-			values := archsimd.Uint16x16{}.SetLo(low).SetHi(high).ExtendToUint32().AsInt32x16().ConvertToFloat32().
-				Sub(zeroSums).Mul(steps).Mul(halves.And(scaleMask).AsFloat32x16()).
+			norms, isIncluded := halves.ShiftAllLeft(16).AsFloat32x16(), archsimd.Mask32x16FromBits(^uint16(excludedRows))
+			values := archsimd.LoadFloat32x16(output).Mul(halves.And(scaleMask).AsFloat32x16()).
 				Add(archsimd.LoadFloat32x16(&factors[1]).Mul(weights)).Sub(norms.Mul(tailWeights).Add(norms.Max(usualNorms).Sub(usualNorms).Mul(excessWeights))).
 				Mul(units).Add(bases).Min(maxValues).Max(minValues)
-			values.Merge(excludedValues, isIncluded).Store(&outputs[0])
-			minimums, outputs = values.Min(minimums).Merge(minimums, isIncluded), outputs[1:]
-			includedRows = includedRows>>BlockRowCount | math.MaxUint16<<(64-BlockRowCount)
+			values.Merge(scaleMask.AsFloat32x16(), isIncluded).Store(output)
+			minimums = values.Min(minimums).Merge(minimums, isIncluded)
 		}
 	}
 	lanes := minimums.GetLo().Min(minimums.GetHi())
