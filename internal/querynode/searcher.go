@@ -84,7 +84,7 @@ func (a *listAttempt) run(core *scheduler.Core) {
 	if a.lacksLists = !search.HasLists(); a.lacksLists {
 		return
 	}
-	core.OnSliceEnd = read.recordSliceEnd
+	core.OnSliceEnd = read.leaveEpoch
 
 	var results stageResults
 	isExact, isAnswered, err := a.searchStages(search, core, &results)
@@ -136,16 +136,12 @@ func (a *listAttempt) searchStages(search *liveindex.Search, core *scheduler.Cor
 	return isExact, true, nil
 }
 
-// maxEpochSliceCount is the number of time slices after which a search takes references to its views.
-const maxEpochSliceCount = 3
-
 // viewRead keeps the views of a search valid. A read epoch is cheaper than references, but delays the release of every
 // view that the collection replaces, so a search that may wait long leaves it.
 type viewRead struct {
 	views []*replica.View
 	// epoch is nil once the views are retained.
-	epoch      *epoch.Epoch
-	sliceCount int
+	epoch *epoch.Epoch
 }
 
 var viewReadPool = sync.Pool{New: func() any { return new(viewRead) }}
@@ -156,8 +152,8 @@ func beginViewRead(readers *epoch.Readers) *viewRead {
 	return read
 }
 
-func (r *viewRead) recordSliceEnd() {
-	if r.sliceCount++; r.sliceCount == maxEpochSliceCount {
+func (r *viewRead) leaveEpoch() {
+	if r.epoch != nil {
 		for _, view := range r.views {
 			view.Retain()
 		}

@@ -136,7 +136,7 @@ func (c *Core) cancelRequest() (wasWaiting bool) {
 // Yield lets other jobs run once the time slice has ended. If the job's context ends
 // meanwhile, it returns without a core. It is cheap enough to call for each row that a filter evaluates.
 func (c *Core) Yield() {
-	if c.yieldCount++; c.yieldCount%yieldCheckInterval == 0 && c.isGranted && time.Since(c.changeTime) >= timeSlice {
+	if c.yieldCount++; c.yieldCount%yieldCheckInterval == 0 && c.isGranted && time.Since(c.changeTime) >= c.job.scheduler.timeSlice {
 		if c.OnSliceEnd != nil {
 			c.OnSliceEnd()
 		}

@@ -18,8 +18,10 @@ import (
 )
 
 const (
-	// timeSlice is how long a job keeps a core while another waits.
-	timeSlice = time.Millisecond
+	// A time slice is how long a job keeps a core while another waits. A core idles while it passes to another thread, for
+	// 0.7 ms on a virtual machine. Slices therefore grow with the cores, any of which can take a waiting job.
+	minTimeSlice = time.Millisecond
+	maxTimeSlice = 8 * time.Millisecond
 	// A job leaves the first level after firstLevelRunTime.
 	firstLevelRunTime = 4 * time.Millisecond
 	levelGrowth       = 8
@@ -44,6 +46,7 @@ type Class struct {
 // Scheduler grants a fixed number of cores.
 type Scheduler struct {
 	coreCount int
+	timeSlice time.Duration
 
 	mutex          sync.Mutex
 	busyCoreCount  int
@@ -78,7 +81,10 @@ type queue struct {
 
 // New returns a scheduler of coreCount cores.
 func New(coreCount int) *Scheduler {
-	return &Scheduler{coreCount: coreCount, classes: map[Class]*classState{}, runTimes: map[uint64]int64{}}
+	return &Scheduler{
+		coreCount: coreCount, timeSlice: min(time.Duration(max(coreCount-1, 1))*minTimeSlice, maxTimeSlice),
+		classes: map[Class]*classState{}, runTimes: map[uint64]int64{},
+	}
 }
 
 // GetCoreCount returns the argument of New.

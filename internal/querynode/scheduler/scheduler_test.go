@@ -82,7 +82,7 @@ func TestCheapJobWaitsForAboutOneTimeSlice(t *testing.T) {
 			for range 50 {
 				latency, err := s.runJob(ctx, Class{}, 500*time.Microsecond)
 				require.NoError(t, err)
-				require.LessOrEqual(t, latency, 3*timeSlice, name)
+				require.LessOrEqual(t, latency, 3*minTimeSlice, name)
 				require.LessOrEqual(t, s.threadCount.Load(), int64(2+maxPreemptedJobCount), name)
 				time.Sleep(3 * time.Millisecond)
 			}
