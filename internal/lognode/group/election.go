@@ -89,10 +89,11 @@ func (e *election) needsHeartbeat() bool {
 	return lagging || availableCount <= voterCount/2
 }
 
-// replaceUnavailableLeader starts an election if the failure detector suspects the leader's node.
+// replaceUnavailableLeader starts an election if the failure detector suspects the leader's node, or if that has resigned.
+// A slow link can lose the notice of a resignation, but not also the probes without raising the suspicion.
 func (e *election) replaceUnavailableLeader() {
 	g := e.group
-	if g.leaderID == raft.None || g.leaderID == g.replicaID || g.messenger.routes[g.leaderID].IsAvailable() {
+	if p := g.messenger.routes[g.leaderID]; g.leaderID == raft.None || g.leaderID == g.replicaID || p.IsAvailable() && !p.isResigned() {
 		return
 	}
 	// A message of this round may already have started another replica's election.

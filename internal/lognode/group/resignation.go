@@ -73,6 +73,12 @@ func (h *Host) describeLoad(sender *Peer) *peerpb.LeaderLoad {
 	}
 }
 
+// isResigned is false for a node of feature version 2, which also sets DelaysReturn while it leads.
+func (p *Peer) isResigned() bool {
+	load := p.leaderLoad.Load()
+	return load.GetDelaysReturn() && load.GetFollower() != nil
+}
+
 func (p *Peer) getReport() leadership.PeerReport {
 	load := p.leaderLoad.Load()
 	return leadership.PeerReport{

@@ -25,8 +25,10 @@ const (
 	// a peer has a standing latency above maxSpareLatency, because the resignation's load may then be its cause.
 	backlogLatency  = 500 * time.Millisecond
 	maxSpareLatency = 2 * latencyMargin
-	// quietDuration is the time without a slow sample that ends a resignation, and without a high latency that ends an overload.
+	// quietDuration is the time without a slow sample that ends a resignation.
 	quietDuration = 3 * time.Second
+	// successorLifetime lets a node resign although its slow link has just made a probe fail.
+	successorLifetime = 2 * time.Second
 	// relapseInterval is the time after the return of its groups in which a node's slowness is attributed to their load.
 	relapseInterval = 10 * time.Second
 
@@ -104,11 +106,12 @@ type SlownessDetector struct {
 	Name string
 
 	mutex sync.Mutex
-	// sample and hasSuccessor accumulate the groups' reports since sampleTime.
-	sample       Load
-	hasSuccessor bool
-	sampleTime   time.Duration
-	window       [windowSampleCount]Load
+	// sample accumulates the groups' reports since sampleTime.
+	sample     Load
+	sampleTime time.Duration
+	window     [windowSampleCount]Load
+	// successorExpiry is successorLifetime after the last ReportSuccessor.
+	successorExpiry time.Duration
 
 	phase Phase
 	// resignationEnd is in the future while the phase is Resigned. It is 0 before the first resignation.
@@ -131,13 +134,18 @@ type overload struct {
 }
 
 func (o *overload) extend(now, latency, maxDuration time.Duration) {
-	*o = overload{peakLatency: max(o.peakLatency, latency), quietEnd: now + quietDuration, deadline: max(o.deadline, now+maxDuration)}
+	o.peakLatency, o.deadline = max(o.peakLatency, latency), max(o.deadline, now+maxDuration)
+	o.quietEnd = now + o.getQuietDuration()
 }
+
+// getQuietDuration returns the time without a high latency that ends the overload. A short stall leaves only a short
+// backlog, and must not hide a link that becomes slow a moment later.
+func (o *overload) getQuietDuration() time.Duration { return min(o.peakLatency, quietDuration) }
 
 // endIfQuiet takes the highest standing latency of all nodes.
 func (o *overload) endIfQuiet(now, latency time.Duration) {
 	if latency > min(max(o.peakLatency/latencyRatio, latencyMargin), overloadLatency) {
-		o.quietEnd = now + quietDuration
+		o.quietEnd = now + o.getQuietDuration()
 	}
 	if now >= min(o.quietEnd, o.deadline) {
 		*o = overload{}
@@ -152,11 +160,11 @@ func (d *SlownessDetector) AddWrites(latency time.Duration, committedBytes int) 
 	d.sample.CommittedBytes += int64(committedBytes)
 }
 
-// ReportSuccessor notes, for the current sample, that the followers of a group could elect one of themselves.
+// ReportSuccessor notes that the followers of a group could elect one of themselves.
 func (d *SlownessDetector) ReportSuccessor() {
 	d.mutex.Lock()
 	defer d.mutex.Unlock()
-	d.hasSuccessor = true
+	d.successorExpiry = d.sampleTime + successorLifetime
 }
 
 // GetState returns the load of the last samples, the phase and the node's claim.
@@ -224,12 +232,12 @@ func (d *SlownessDetector) CloseSample(now, interval time.Duration, isReplaying 
 		d.phase, d.resignationEnd = Leading, min(d.resignationEnd, now)
 	case d.phase == Resigned:
 		d.continueResignation(now, interval, followerLatency, peerStandingLatency)
-	case isSlow && now-d.firstSlowTime >= minSlowDuration && d.hasSuccessor && !slices.ContainsFunc(peers, claim.isBlockedBy):
+	case isSlow && now-d.firstSlowTime >= minSlowDuration && now <= d.successorExpiry && !slices.ContainsFunc(peers, claim.isBlockedBy):
 		d.resign(now, claim.Latency)
 	case d.overload.peakLatency == 0:
 		d.phase = Leading
 	}
-	d.sample, d.hasSuccessor, d.sampleTime = Load{}, false, now
+	d.sample, d.sampleTime = Load{}, now
 	return d.phase != previousPhase
 }
 
