@@ -1,6 +1,7 @@
 package test
 
 import (
+	"context"
 	"testing"
 	"time"
 
@@ -116,9 +117,11 @@ func TestAcknowledgementRequiresSyncOnMajority(t *testing.T) {
 	for _, name := range []string{"log-0", "log-1"} {
 		cluster.AddFaults(name, faults.Rule{Point: "wal.sync", Action: faults.Hang})
 	}
-	result, err := collection.Session.Insert(newExpiringContext(t), load.ListKeys(50, 150))
-	requireRetryable(t, err)
-	require.Zero(t, result.AcknowledgedRowCount)
+	requireBlockedCall(t, cluster, func(ctx context.Context) error {
+		result, err := collection.Session.Insert(ctx, load.ListKeys(50, 150))
+		require.Zero(t, result.AcknowledgedRowCount)
+		return err
+	})
 
 	cluster.ClearFaults()
 	collection.InsertKeys(100, 200)

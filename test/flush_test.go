@@ -1,6 +1,7 @@
 package test
 
 import (
+	"context"
 	"fmt"
 	"os"
 	"path/filepath"
@@ -50,8 +51,10 @@ func TestFlushReturnsOnlyOnceRowsAreInObjectStorage(t *testing.T) {
 	collection.InsertKeys(0, keyCount)
 
 	cluster.AddFaults("flush", faults.Rule{Point: "objectstore.put", Subject: "/0003/", Action: faults.Fail})
-	_, err := cluster.Client.Flush(newExpiringContext(t), collection.Name)
-	requireRetryable(t, err)
+	requireBlockedCall(t, cluster, func(ctx context.Context) error {
+		_, err := cluster.Client.Flush(ctx, collection.Name)
+		return err
+	})
 	cluster.ClearFaults()
 	collection.Flush()
 	cluster.KillNodes()

@@ -1,6 +1,7 @@
 package test
 
 import (
+	"context"
 	"testing"
 	"time"
 
@@ -60,8 +61,10 @@ func TestSearchWithoutPositionIsNeverStalerThanOneSecond(t *testing.T) {
 
 	cluster.PartitionNodes("query", "log")
 	query := writeVersion(10)
-	_, err := cluster.Client.Search(newExpiringContext(t), collection.Name, query)
-	requireRetryable(t, err)
+	requireBlockedCall(t, cluster, func(ctx context.Context) error {
+		_, err := cluster.Client.Search(ctx, collection.Name, query)
+		return err
+	})
 	cluster.ClearFaults()
 	require.Equal(t, expected, searchHits(t, cluster.Client, collection.Name, query))
 }

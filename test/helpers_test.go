@@ -8,6 +8,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/gunnarsen-visual/veclog/client"
+	"github.com/gunnarsen-visual/veclog/test/harness"
 )
 
 // newExpiringContext returns the context of a call that must not succeed, however long it waits.
@@ -15,6 +16,19 @@ func newExpiringContext(t *testing.T) context.Context {
 	ctx, cancel := context.WithTimeout(t.Context(), 1500*time.Millisecond)
 	t.Cleanup(cancel)
 	return ctx
+}
+
+// requireBlockedCall requires that call fails retryably. Any call times out on a stalled machine,
+// so it repeats call until every running node has stayed responsive during one attempt.
+func requireBlockedCall(t *testing.T, cluster *harness.Cluster, call func(context.Context) error) {
+	t.Helper()
+	const minProbeRoundCount = 10
+	harness.WaitUntil(t, "the call fails while every node is responsive", func() bool {
+		ctx, roundCount := newExpiringContext(t), make(chan int, 1)
+		go func() { roundCount <- cluster.CountProbeRounds(ctx, minProbeRoundCount) }()
+		requireRetryable(t, call(ctx))
+		return <-roundCount == minProbeRoundCount
+	})
 }
 
 func requireRetryable(t *testing.T, err error) {

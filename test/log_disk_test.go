@@ -2,6 +2,7 @@ package test
 
 import (
 	"bytes"
+	"context"
 	"os"
 	"path/filepath"
 	"testing"
@@ -54,8 +55,10 @@ func TestCorruptLogDiskElectsNoStaleLeader(t *testing.T) {
 			corruption(t, directory, backup)
 			require.NoError(t, cluster.LaunchNode("log-1"))
 			cluster.StartNodes("log-2")
-			_, err := cluster.Client.Count(newExpiringContext(t), collection.Name, client.WithStrongConsistency())
-			requireRetryable(t, err)
+			requireBlockedCall(t, cluster, func(ctx context.Context) error {
+				_, err := cluster.Client.Count(ctx, collection.Name, client.WithStrongConsistency())
+				return err
+			})
 			require.Zero(t, cluster.SumMetric("log-2", "veclog_log_elections_total"))
 
 			cluster.StartNodes("log-0")

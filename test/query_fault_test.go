@@ -1,6 +1,7 @@
 package test
 
 import (
+	"context"
 	"os"
 	"path/filepath"
 	"slices"
@@ -145,8 +146,10 @@ func TestCorruptSegmentIsNeverServed(t *testing.T) {
 
 	// After a restart, the corrupt segment is the node's only source of those rows.
 	cluster.RestartNodes("query")
-	_, err = cluster.Client.Count(newExpiringContext(t), collection.Name)
-	requireRetryable(t, err)
+	requireBlockedCall(t, cluster, func(ctx context.Context) error {
+		_, err := cluster.Client.Count(ctx, collection.Name)
+		return err
+	})
 	flipMiddleBit(t, paths[0])
 	collection.VerifyHistory()
 }
@@ -167,8 +170,10 @@ func TestQueryNodeWithFullDiskKeepsServing(t *testing.T) {
 	cluster.AddFaults("flush", faults.Rule{Point: objectstore.FaultPut, Action: faults.Hang})
 	collection.InsertKeys(0, 3000)
 	harness.WaitUntil(t, "a subscription pauses", func() bool { return cluster.SumMetric("query", "veclog_query_pauses_total") > 0 })
-	_, err := cluster.Client.Count(newExpiringContext(t), collection.Name, client.WithStrongConsistency())
-	requireRetryable(t, err)
+	requireBlockedCall(t, cluster, func(ctx context.Context) error {
+		_, err := cluster.Client.Count(ctx, collection.Name, client.WithStrongConsistency())
+		return err
+	})
 	require.Less(t, cluster.SumMetric("query", growingBytesMetric), float64(smallGrowingMemoryBound))
 
 	cluster.ClearFaults("flush")

@@ -102,8 +102,10 @@ func TestRestoreRefusesEveryGapInACopyOfARunningCluster(t *testing.T) {
 	model["last"] = client.Row{Key: "last", Vector: []float32{1, 2}}
 	insertRows(t, cluster.Client, collection.Name, model["last"])
 	acknowledgementTime := time.Now().Truncate(time.Millisecond)
-	_, err := cluster.Client.Flush(newExpiringContext(t), collection.Name)
-	requireRetryable(t, err)
+	requireBlockedCall(t, cluster, func(ctx context.Context) error {
+		_, err := cluster.Client.Flush(ctx, collection.Name)
+		return err
+	})
 	cluster.ClearFaults()
 	collection.Flush()
 

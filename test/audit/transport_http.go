@@ -41,7 +41,11 @@ func buildOperationFields(request *Request) map[string]any {
 		for _, key := range request.Keys {
 			rows = append(rows, jsonRow{Key: key, Vector: generateVector(key, request.Version), Attributes: map[string]any{versionName: request.Version}})
 		}
-		body["rows"], body["must_exist"] = rows, request.MustExist
+		body["rows"] = rows
+		// Feature version 1 rejects must_exist, exact and offset, even with their default values.
+		if request.MustExist {
+			body["must_exist"] = true
+		}
 	case Update:
 		var rows []map[string]any
 		for _, key := range request.Keys {
@@ -51,8 +55,10 @@ func buildOperationFields(request *Request) map[string]any {
 	case Delete, Get:
 		body["keys"] = request.Keys
 	case Search:
-		body["vector"], body["top_k"], body["exact"] = request.Vector, request.TopK, request.IsExact
-		body["offset"], body["max_distance"] = request.Offset, request.MaxDistance
+		body["vector"], body["top_k"], body["max_distance"] = request.Vector, request.TopK, request.MaxDistance
+		if request.IsExact || request.Offset != 0 {
+			body["exact"], body["offset"] = request.IsExact, request.Offset
+		}
 		if request.GroupBy != "" {
 			body["group_by"], body["group_size"] = request.GroupBy, request.GroupSize
 		}
