@@ -27,3 +27,14 @@ Replacing the fixed seeds by random ones could miss a rare branch and fail by ch
 Each of the 55 mutations has a pinned seed. The eight rare ones needed 223 to 184,524 schedules, so a limit of 200,000 barely sufficed.
 A change to the simulated code can change what a seed does. The mutation test then fails, and `make update-seeds` searches again; the first search took 7 minutes on ten shared cores.
 The seeds that revealed the log's real bugs were not recorded, and the handoff simulation's seed 339 was not checked against its old bug again.
+
+## Checks that could barely fail
+
+- A call that must fail also times out on a stalled machine. Seven such checks now repeat it, with the same timeout, until every running node has answered ten probes during one attempt.
+- The check of etcd's growth ran only if its test happened to last two minutes. `make test-long` now runs it for four. Its first run failed, on a shared machine:
+  the second period's peak was 35.7 MB, or 1.43 times the first's, against a limit of 1.3. The limit is unchanged.
+
+## The rolling upgrade
+
+`TestRollingUpgrade` first failed because the recorder sent `must_exist` and `exact` as `false` over HTTP, which a00c133 rejects. Without those it passed in 84 s:
+30,185 calls, no violation, and no failure among the 10,482 of the Go client, whose reads get 10 s instead of 1.

@@ -114,8 +114,8 @@ func TestResourcesLevelOffOverManyHandoffs(t *testing.T) {
 		cluster.RestartNodes("flush-0", "query-1")
 		collection.Flush()
 		cluster.WaitForMetricIncrease("query-1", "veclog_query_handoffs_total", shardCount)
-		t.Logf("sample %d: %d files, %d mappings, restart in %s, peak etcd bytes by period %v",
-			sample, fileCount, mappingCount, time.Since(restartTime).Round(time.Millisecond), peakDatabaseSizes)
+		t.Logf("sample %d: %.0f handoffs, %d files, %d mappings, restart in %s, peak etcd bytes by period %v",
+			sample, cluster.SumMetric("query-0", "veclog_query_handoffs_total"), fileCount, mappingCount, time.Since(restartTime).Round(time.Millisecond), peakDatabaseSizes)
 	}
 	background.StopAndVerify()
 	verifyFromObjectStore(cluster, collection)
