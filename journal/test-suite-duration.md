@@ -32,7 +32,9 @@ The seeds that revealed the log's real bugs were not recorded, and the handoff s
 
 - A call that must fail also times out on a stalled machine. Seven such checks now repeat it, with the same timeout, until every running node has answered ten probes during one attempt.
 - The check of etcd's growth ran only if its test happened to last two minutes. `make test-long` now runs it for four. Its first run failed, on a shared machine:
-  the second period's peak was 35.7 MB, or 1.43 times the first's, against a limit of 1.3. The limit is unchanged.
+  the second period's peak was 35.7 MB, or 1.43 times the first's, against a limit of 1.3.
+  A second run failed too, at 1.42, and showed why: the periods had 54,780 and 73,407 handoffs, at 430 and 456 bytes each. The check assumed a constant rate.
+  It now compares bytes per retained handoff, with the same limit, which is the same check at a constant rate.
 
 ## The rolling upgrade
 

@@ -94,6 +94,8 @@ func TestResourcesLevelOffOverManyHandoffs(t *testing.T) {
 	collection := cluster.CreateCollection(client.Collection{ShardCount: shardCount, SealInterval: 20 * time.Millisecond})
 	background := collection.StartLoad(load.Config{DeleteFraction: 0.1, ReaderCount: 1})
 	start, peakDatabaseSizes := time.Now(), map[time.Duration]float64{}
+	// The load is a closed loop, so the handoff rate follows the machine's speed. handoffTotals holds the count at the end of each minute.
+	handoffTotals := map[time.Duration]float64{}
 	var minDuration time.Duration
 	if harness.IsLongRun() {
 		minDuration = 2 * etcdHistoryPeriod
@@ -102,6 +104,7 @@ func TestResourcesLevelOffOverManyHandoffs(t *testing.T) {
 		for cluster.SumMetric("query-0", "veclog_query_handoffs_total") < float64(sample*handoffCount/sampleCount) ||
 			time.Since(start) < time.Duration(sample)*minDuration/sampleCount {
 			cluster.WaitForMetricIncrease("query-0", "veclog_query_handoffs_total", 100)
+			handoffTotals[time.Since(start).Truncate(time.Minute)+time.Minute] = cluster.SumMetric("query-0", "veclog_query_handoffs_total")
 			period := time.Since(start).Truncate(etcdHistoryPeriod)
 			peakDatabaseSizes[period] = max(peakDatabaseSizes[period], cluster.SumMetric("meta", "veclog_meta_database_bytes"))
 		}
@@ -123,7 +126,12 @@ func TestResourcesLevelOffOverManyHandoffs(t *testing.T) {
 		require.Positive(t, peakDatabaseSizes[etcdHistoryPeriod], "etcd size in the second period")
 	}
 	for period := etcdHistoryPeriod; peakDatabaseSizes[period] > 0; period += etcdHistoryPeriod {
-		require.Less(t, peakDatabaseSizes[period], 1.3*peakDatabaseSizes[0], "etcd size after %s", period)
+		// The file keeps the size of the largest history so far, which is compacted each minute.
+		var maxHandoffCount float64
+		for end := etcdHistoryPeriod; end <= period+etcdHistoryPeriod; end += time.Minute {
+			maxHandoffCount = max(maxHandoffCount, handoffTotals[end]-handoffTotals[end-etcdHistoryPeriod])
+		}
+		require.Less(t, peakDatabaseSizes[period]/maxHandoffCount, 1.3*peakDatabaseSizes[0]/handoffTotals[etcdHistoryPeriod], "etcd bytes per retained handoff after %s", period)
 	}
 }
 
