@@ -69,7 +69,7 @@ type listAttempt struct {
 
 func (a *listAttempt) run(core *scheduler.Core) {
 	// Both the search and the read of the views begin before the views are loaded, so that no memory of theirs is reused.
-	search := a.index.BeginSearch(a.plan, a.query.targetRecall)
+	search := a.index.BeginSearch(a.plan, a.query.targetRecall, core.RunBlocking)
 	if search == nil {
 		a.lacksLists = !a.index.IsServing()
 		return

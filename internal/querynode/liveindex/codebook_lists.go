@@ -62,7 +62,13 @@ func newCodebookLists(ctx context.Context, c *Collection, loaded loadedCodebook)
 	g.signatureProgress.Store(&signatureProgress{version, make(chan struct{})})
 	g.lists = postings.New(g.codebook, g.signatureKeys)
 	g.encoders.New = func() any { return newRowEncoder(g.codebook) }
-	g.searchers.newBuffer = func() *searcher { return &searcher{Searcher: g.lists.NewSearcher(c.computeDistances)} }
+	g.searchers.newBuffer = func() *searcher {
+		s := &searcher{}
+		s.Searcher = g.lists.NewSearcher(func(query []float32, vectors [][]byte, distances []float32) {
+			c.computeDistances(query, vectors, distances, s.runBlocking)
+		})
+		return s
+	}
 	g.detector = &driftDetector{}
 	if source := c.findLists(g.id); source != nil {
 		g.detector = source.detector

@@ -9,6 +9,7 @@ import (
 const metricPrefix = "veclog_query_list_"
 
 type metrics struct {
+	readaheadRows                     prometheus.Counter
 	searches, exactFallbacks          prometheus.Counter
 	probes, scannedRows, rescoredRows prometheus.Counter
 	loadedRows, reassignedRows        prometheus.Counter
@@ -26,6 +27,8 @@ func newMetrics(n *Node) *metrics {
 	registerGauge("count", "Inverted lists, including those that are being built.", func() int64 {
 		return n.sumListSets(func(g *codebookLists) int64 { return int64(g.codebook.ListCount()) })
 	})
+	n.Metrics.NewCounterFunc(prometheus.CounterOpts{Name: "veclog_query_disk_read_pages_total", Help: "Pages that the process has read from a disk."},
+		func() float64 { return float64(countProcessReadPages()) })
 	newCounter := func(name, help string) prometheus.Counter {
 		return n.Metrics.NewCounter(prometheus.CounterOpts{Name: metricPrefix + name, Help: help})
 	}
@@ -35,6 +38,7 @@ func newMetrics(n *Node) *metrics {
 		probes:         newCounter("probes_total", "Lists that searches scanned."),
 		scannedRows:    newCounter("scanned_rows_total", "Entries whose distance searches estimated."),
 		rescoredRows:   newCounter("rescored_rows_total", "Rows whose exact distance searches computed."),
+		readaheadRows:  newCounter("readahead_rows_total", "Rescored rows that were requested from the disk in batches, because many vectors were not in memory."),
 		loadedRows:     newCounter("loaded_rows_total", "Entries read from index files."),
 		reassignedRows: newCounter("reassigned_rows_total", "Stored rows that were encoded because no index file had their entry."),
 		sweeps:         newCounter("sweeps_total", "Passes that removed dead entries."),

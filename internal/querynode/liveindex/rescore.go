@@ -2,6 +2,7 @@ package liveindex
 
 import (
 	"os"
+	"slices"
 	"sync/atomic"
 	"unsafe"
 
@@ -13,6 +14,10 @@ const (
 	readaheadWindowRowCount = 4096
 	// A page fault that reads a disk takes at least as long as the system calls for this many cached vectors.
 	maxRowsPerDiskRead = 32
+	// maxConcurrentReadCount bounds the vectors that one search has requested from the disk.
+	maxConcurrentReadCount = 64
+	// advicePopulateRead is MADV_POPULATE_READ of Linux 5.14. Other kernels reject it.
+	advicePopulateRead = 22
 	// blocksPerPage converts Rusage.Inblock.
 	blocksPerPage = 8
 )
@@ -35,27 +40,32 @@ func (p *readaheadPolicy) recordBatch(rowCount int, countReadPages func() int64)
 	}
 }
 
-// countProcessReadPages includes the page faults, because not every kernel counts blocks.
+// countProcessReadPages falls back on the page faults, because not every kernel counts blocks.
 func countProcessReadPages() int64 {
 	var usage unix.Rusage
 	_ = unix.Getrusage(unix.RUSAGE_SELF, &usage) // Fails only for invalid arguments.
-	return usage.Majflt + usage.Inblock/blocksPerPage
+	return max(usage.Majflt, usage.Inblock/blocksPerPage)
 }
 
-// computeDistances is the collection's postings.DistanceFunc.
-func (c *Collection) computeDistances(query []float32, vectors [][]byte, distances []float32) {
-	if c.readahead.isEnabled.Load() {
-		for _, values := range vectors {
-			requestPages(values)
-		}
+// computeDistances is a postings.DistanceFunc. It waits for the disk inside runBlocking.
+func (c *Collection) computeDistances(query []float32, vectors [][]byte, distances []float32, runBlocking func(func())) {
+	if c.readahead.isEnabled.Load() && len(vectors) > 0 {
+		c.metrics.readaheadRows.Add(float64(len(vectors)))
+		runBlocking(func() { readVectors(vectors) })
 	}
 	c.space.ComputeDistances(query, vectors, distances)
 	c.readahead.recordBatch(len(vectors), countProcessReadPages)
 }
 
-// requestPages starts to read the pages of data.
-func requestPages(data []byte) {
-	start := uintptr(unsafe.Pointer(unsafe.SliceData(data)))
-	offset := start % uintptr(os.Getpagesize())
-	_, _, _ = unix.Syscall(unix.SYS_MADVISE, start-offset, uintptr(len(data))+offset, unix.MADV_WILLNEED) // A failure costs only time.
+// readVectors waits in system calls, during which other goroutines can use the processor. A page fault would keep it.
+func readVectors(vectors [][]byte) {
+	for batch := range slices.Chunk(vectors, maxConcurrentReadCount) {
+		for _, advice := range []uintptr{unix.MADV_WILLNEED, advicePopulateRead} {
+			for _, data := range batch {
+				start := uintptr(unsafe.Pointer(unsafe.SliceData(data)))
+				offset := start % uintptr(os.Getpagesize())
+				_, _, _ = unix.Syscall(unix.SYS_MADVISE, start-offset, uintptr(len(data))+offset, advice) // A failure costs only time.
+			}
+		}
+	}
 }

@@ -40,7 +40,8 @@ type Search struct {
 // searcher is the buffers of one search.
 type searcher struct {
 	*postings.Searcher
-	views postings.Views
+	runBlocking func(func())
+	views       postings.Views
 }
 
 // returnSearcher keeps buffers for the next search, unless an unusual search has made them large.
@@ -51,14 +52,16 @@ func (g *codebookLists) returnSearcher(buffers *searcher) {
 }
 
 // BeginSearch returns nil if there are no lists, or only a scan reaches targetRecall, which is 0 for that of the
-// index. Otherwise the caller must call End.
-func (c *Collection) BeginSearch(plan Plan, targetRecall float64) *Search {
+// index. Otherwise the caller must call End. runBlocking is scheduler.Core.RunBlocking.
+func (c *Collection) BeginSearch(plan Plan, targetRecall float64, runBlocking func(func())) *Search {
 	metadata := c.metadata.Load()
 	targetRecall = cmp.Or(targetRecall, metadata.GetTargetRecall())
 	// Lists are closed only after they have stopped serving.
 	for g := c.serving.Load(); g != nil && metadata != nil && targetRecall <= maxTargetRecall; g = c.serving.Load() {
 		if endSearch, isOpen := g.lists.BeginSearch(); isOpen {
-			return &Search{codebookLists: g, endSearch: endSearch, searcher: g.searchers.takeBuffer(), targetRecall: targetRecall, isCovered: true, isTrial: plan.Method == MethodTrial}
+			buffers := g.searchers.takeBuffer()
+			buffers.runBlocking = runBlocking
+			return &Search{codebookLists: g, endSearch: endSearch, searcher: buffers, targetRecall: targetRecall, isCovered: true, isTrial: plan.Method == MethodTrial}
 		}
 	}
 	return nil
@@ -131,6 +134,7 @@ func (s *Search) recordResult(result postings.Result, err error) (_ postings.Res
 func (s *Search) End() {
 	s.searcher.Reset()
 	clear(s.searcher.views)
+	s.searcher.runBlocking = nil
 	s.codebookLists.returnSearcher(s.searcher)
 	s.endSearch()
 }

@@ -144,6 +144,22 @@ func (c *Core) Yield() {
 	}
 }
 
+// RunBlocking lets other jobs use the core while call waits for a disk. If the job's context ends meanwhile, it may
+// return without a core.
+func (c *Core) RunBlocking(call func()) {
+	if c.OnSliceEnd != nil {
+		c.OnSliceEnd()
+	}
+	s := c.job.scheduler
+	s.mutex.Lock()
+	now := time.Now()
+	s.releaseLocked(c, now)
+	s.dispatchLocked(now)
+	s.mutex.Unlock()
+	call()
+	_ = c.waitForOutcome(c.job.ctx) // The caller checks that context.
+}
+
 // Release returns the result of AcquireCore.
 func (c *Core) Release() {
 	s := c.job.scheduler

@@ -154,3 +154,31 @@ func TestRandomJobsEndAndReleaseEverything(t *testing.T) {
 		})
 	}
 }
+
+func TestBlockedJobsHoldNoCoreAndAreBounded(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		s, diskRead := New(1), make(chan struct{})
+		defer s.Close()
+		var blockedCount, finishedCount atomic.Int64
+		for range 2 * maxPreemptedJobCount {
+			go func() {
+				job := s.StartJob(t.Context(), Class{})
+				defer job.Finish()
+				err := job.Run(func(core *Core) {
+					core.RunBlocking(func() {
+						blockedCount.Add(1)
+						<-diskRead
+					})
+				})
+				if err == nil {
+					finishedCount.Add(1)
+				}
+			}()
+		}
+		synctest.Wait()
+		require.EqualValues(t, 1+maxPreemptedJobCount, blockedCount.Load())
+		close(diskRead)
+		synctest.Wait()
+		require.EqualValues(t, 2*maxPreemptedJobCount, finishedCount.Load())
+	})
+}
