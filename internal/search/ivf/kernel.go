@@ -77,6 +77,7 @@ type kernel struct {
 	scanRuns func(estimates []float32, runs []Run, table []byte, terms *scanTerms) (minEstimate float32)
 	// sumDifferences adds the elements of levels.differences that the bits of sketch select.
 	sumDifferences func(sketch []byte, levels *sketchLevels) int
+	findMinimum    func(values []float32) float32
 	// countAtMost takes a multiple of BlockRowCount values, and appendIndexesAtMost any number.
 	countAtMost         func(values []float32, limit float32) int
 	appendIndexesAtMost func(indexes []uint32, values []float32, limit float32) []uint32

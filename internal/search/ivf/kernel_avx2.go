@@ -25,7 +25,7 @@ func detectSIMDKernels() []*kernel {
 		roundValues: roundValuesAVX2, addOffset: addOffsetAVX2, addFixedPoint: addFixedPointAVX2, computeOffsetDot: computeOffsetDotAVX2,
 		encodeLevels: encodeLevelsAVX2, fillTable: fillTableAVX2, tableSizePerByte: 2 * 16, scanRuns: newRunScanner(scanBlocksAVX2, findMinimumAVX2),
 		roundToBytes: roundToBytesAVX2, addMatrixProduct: addMatrixProductAVX2, sumDifferences: sumDifferencesPortable,
-		countAtMost: countAtMostAVX2, appendIndexesAtMost: appendIndexesAtMostAVX2,
+		findMinimum: findMinimumAVX2, countAtMost: countAtMostAVX2, appendIndexesAtMost: appendIndexesAtMostAVX2,
 	}
 	if !archsimd.X86.AVX512() {
 		return []*kernel{&avx2}

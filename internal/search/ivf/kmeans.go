@@ -159,14 +159,8 @@ func (c *clustering) prepareSearch() func() nearestFinder {
 			row.addTo(residual, 1)
 			copy(estimates, squaredNorms)
 			offsets.addProduct(activeKernel, estimates, residual, -2*float64(maxScale), buffer)
-			lowest := estimates[0]
-			for _, estimate := range estimates {
-				if estimate < lowest {
-					lowest = estimate
-				}
-			}
 			margin := errorMargin * unitError * math.Sqrt(float64(activeKernel.computeDot(residual, residual)))
-			candidates = activeKernel.appendIndexesAtMost(candidates[:0], estimates, lowest+float32(margin))
+			candidates = activeKernel.appendIndexesAtMost(candidates[:0], estimates, activeKernel.findMinimum(estimates)+float32(margin))
 			bestScore := math.Inf(1)
 			for _, index := range candidates {
 				if score := c.clusters[index].computeScore(row); score < bestScore {

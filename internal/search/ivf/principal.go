@@ -76,7 +76,7 @@ func findPrincipalDirections(ctx context.Context, workers parallel.Workers, tran
 			direction[component] = float32(random.NormFloat64())
 		}
 	}
-	for range subspaceIterationCount {
+	for iteration := range subspaceIterationCount {
 		err := workers.RunBatches(ctx, count, 16, func(start, end int) error {
 			for component, row := range covariance {
 				for index := start; index < end; index++ {
@@ -91,20 +91,21 @@ func findPrincipalDirections(ctx context.Context, workers parallel.Workers, tran
 		if transform.axis.centerNorm > 0 {
 			copy(products[0], transform.axis.direction)
 		}
-		orthonormalize(products)
+		// A second pass removes the rounding errors of the first, which only the last iteration would keep.
+		if orthonormalize(products); iteration == subspaceIterationCount-1 {
+			orthonormalize(products)
+		}
 		directions, products = products, directions
 	}
 	return directions, nil
 }
 
-// orthonormalize is the Gram-Schmidt process. Its second pass removes the rounding errors of the first.
+// orthonormalize is the modified Gram-Schmidt process.
 func orthonormalize(vectors [][]float32) {
 	for index, vector := range vectors {
-		for range 2 {
-			for _, previous := range vectors[:index] {
-				activeKernel.combine(vector, vector, previous, 1, -activeKernel.computeDot(vector, previous))
-			}
-			activeKernel.combine(vector, vector, vector, float32(1/max(computeWideNorm(vector), minWorkingNorm)), 0)
+		for _, previous := range vectors[:index] {
+			activeKernel.combine(vector, vector, previous, 1, -activeKernel.computeDot(vector, previous))
 		}
+		activeKernel.combine(vector, vector, vector, float32(1/max(computeWideNorm(vector), minWorkingNorm)), 0)
 	}
 }
