@@ -70,9 +70,10 @@ func TestSampleIsUniformOverLiveRows(t *testing.T) {
 	for shardIndex, current := range f.manifests {
 		manifests[uint32(shardIndex)] = current
 	}
+	random := rand.New(rand.NewPCG(1, 0))
 	readSample := func(rowCount int64) (versions map[int]int, err error) {
 		versions = map[int]int{}
-		addedRowCount, err := collection.readSample(t.Context(), manifests, rowCount, parallel.Workers{}, func(vector []float32) {
+		addedRowCount, err := collection.readSample(t.Context(), manifests, rowCount, random, parallel.Workers{}, func(vector []float32) {
 			versions[int(vector[0])] = int(vector[1])
 		})
 		require.Len(t, versions, int(addedRowCount))

@@ -7,6 +7,9 @@ import (
 	"math/rand/v2"
 	"time"
 
+	"golang.org/x/sync/semaphore"
+
+	"github.com/gunnarsen-visual/veclog/internal/base/parallel"
 	"github.com/gunnarsen-visual/veclog/internal/cluster/node/processors"
 	"github.com/gunnarsen-visual/veclog/internal/cluster/rpc/metapb"
 	"github.com/gunnarsen-visual/veclog/internal/format/manifest"
@@ -23,6 +26,10 @@ const (
 	// Lack of memory does not reduce a training below these.
 	minRowsPerList    = 8
 	minSampleRowCount = 1024
+	// A core trains on sampleRowsPerCore rows in under a minute (journal/index-build.md).
+	sampleRowsPerCore = 1_000_000
+	// trainingSeed makes a codebook a function of the shards' live rows, their order and the requested row count.
+	trainingSeed = 1
 )
 
 type trainingResult struct {
@@ -49,17 +56,12 @@ func (c *Collection) trainCodebook(ctx context.Context, index *metapb.Index) (tr
 	if err != nil {
 		return trainingResult{}, err
 	}
-	// Without a codebook, exact searches may leave no core idle.
-	workers := processors.NewLowPriorityWorkers(c.workerCount)
-	if index.Codebook != nil {
-		workers.Count, workers.Acquire = c.CoreCount, processors.AcquireIdleCore
-	}
 	liveRowCount := cmp.Or(int64(index.TrainingRequest.LiveRowCount), sealedRowCount)
 	space := vector.Space{Dimension: int(c.schema.Dimension), Metric: vector.Metric(c.schema.Metric)}
 	for liveRowCount > 0 {
 		listCount, sampleRowCount := chooseTrainingSize(space, liveRowCount, c.MemoryLimit/4)
-		trainer := ivf.NewTrainer(space, listCount, rand.Uint64())
-		addedRowCount, readErr := c.readSample(ctx, manifests, int64(sampleRowCount), workers, trainer.AddRow)
+		trainer, workers := ivf.NewTrainer(space, listCount, trainingSeed), c.chooseTrainingWorkers(index, sampleRowCount)
+		addedRowCount, readErr := c.readSample(ctx, manifests, int64(sampleRowCount), rand.New(rand.NewPCG(trainingSeed, 0)), workers, trainer.AddRow)
 		if 2*addedRowCount >= int64(sampleRowCount) {
 			result := trainingResult{liveRowCount: liveRowCount, sampleRowCount: addedRowCount, sampleTime: time.Now()}
 			result.codebook, err = trainer.TrainOnWorkers(ctx, workers)
@@ -72,6 +74,18 @@ func (c *Collection) trainCodebook(ctx context.Context, index *metapb.Index) (tr
 		liveRowCount = addedRowCount
 	}
 	return trainingResult{}, cmp.Or(sealErr, ctx.Err())
+}
+
+// chooseTrainingWorkers gives a large training cores of its own besides the idle ones, of which a bulk load leaves none.
+func (c *Collection) chooseTrainingWorkers(index *metapb.Index, sampleRowCount int) parallel.Workers {
+	slotCount := min(sampleRowCount/sampleRowsPerCore, c.workerCount)
+	if index.Codebook == nil {
+		// Exact searches may leave no core idle either.
+		slotCount = c.workerCount
+	}
+	workers, slots := processors.NewLowPriorityWorkers(c.CoreCount), semaphore.NewWeighted(int64(slotCount))
+	workers.Acquire = func(ctx context.Context) (func(), error) { return processors.AcquireSlotOrIdleCore(ctx, slots) }
+	return workers
 }
 
 func (c *Collection) listSealedRows(ctx context.Context) (manifests map[uint32]manifest.Manifest, rowCount int64, err error) {

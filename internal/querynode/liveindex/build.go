@@ -24,6 +24,9 @@ const (
 // buildLockTimeout bounds the wait for a mirror's build.
 const buildLockTimeout = time.Minute
 
+// A successor has outgrownListRatio times the lists once the collection has grown nine times.
+const outgrownListRatio = 3
+
 // FaultBeforeBuild is the fault injection point at which the build of a new base has its turn. The subject is the collection's name.
 const FaultBeforeBuild = "index.before_list_build"
 
@@ -34,34 +37,11 @@ func (n *Node) getBuildWorkers(slots *semaphore.Weighted) parallel.Workers {
 	workers := processors.NewLowPriorityWorkers(processors.GetComputeWorkerCount())
 	workers.Acquire = func(ctx context.Context) (release func(), err error) {
 		if slots != nil {
-			return acquireSlotOrIdleCore(ctx, slots)
+			return processors.AcquireSlotOrIdleCore(ctx, slots)
 		}
 		return processors.AcquireIdleCore(ctx)
 	}
 	return workers
-}
-
-// acquireSlotOrIdleCore takes whichever is available first.
-func acquireSlotOrIdleCore(ctx context.Context, slots *semaphore.Weighted) (release func(), err error) {
-	releaseSlot := func() { slots.Release(1) }
-	if slots.TryAcquire(1) {
-		return releaseSlot, nil
-	}
-	either, cancel := context.WithCancel(ctx)
-	slotResult := make(chan error)
-	go func() {
-		err := slots.Acquire(either, 1)
-		cancel()
-		slotResult <- err
-	}()
-	release, err = processors.AcquireIdleCore(either)
-	if cancel(); <-slotResult != nil {
-		return release, err
-	}
-	if err == nil {
-		release()
-	}
-	return releaseSlot, nil
 }
 
 // chooseBuildWorkers takes more than the idle cores only if searches are slow without g, and so may leave none.
@@ -77,14 +57,16 @@ func (g *codebookLists) chooseBuildWorkers() parallel.Workers {
 		return c.getBuildWorkers(c.buildSlots)
 	case serving.id == g.id:
 		return c.getExtensionWorkers(serving.lists.CountEntriesFrom(g.findSharedLayer(serving).ListCount()))
+	case !g.canWait():
+		return c.getBuildWorkers(c.buildSlots)
 	}
 	return c.getBuildWorkers(nil)
 }
 
-// isSuccessor reports whether the lists of another base serve.
-func (g *codebookLists) isSuccessor() bool {
+// canWait reports whether the lists of another base serve, and the collection has not far outgrown them.
+func (g *codebookLists) canWait() bool {
 	serving := g.collection.serving.Load()
-	return serving != nil && serving.id != g.id
+	return serving != nil && serving.id != g.id && g.codebook.ListCount() < outgrownListRatio*serving.codebook.ListCount()
 }
 
 // addMissingShards adds the shards that were loaded before the list set existed.
@@ -104,11 +86,11 @@ func (g *codebookLists) addMissingShards() {
 // buildShards catches up with the logs in passes. Only in the last do the shards add their arriving rows themselves,
 // so a long build does not double the cost of applying the log, and the log never waits for it.
 func (g *codebookLists) buildShards(shards []*Shard) {
-	if g.isSuccessor() {
+	if g.canWait() {
 		c := g.collection
 		c.maintenanceLock.addUsers(1)
 		defer c.maintenanceLock.addUsers(-1)
-		c.maintenanceLock.waitUntilHeld(g.ctx, buildLockTimeout, func() bool { return !g.isSuccessor() })
+		c.maintenanceLock.waitUntilHeld(g.ctx, buildLockTimeout, func() bool { return !g.canWait() })
 		if g.ctx.Err() != nil || c.Faults.Inject(g.ctx, FaultBeforeBuild, c.schema.Name) != nil {
 			return
 		}

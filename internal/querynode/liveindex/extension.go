@@ -3,7 +3,6 @@ package liveindex
 import (
 	"context"
 	"fmt"
-	"math/rand/v2"
 	"slices"
 	"time"
 
@@ -60,13 +59,13 @@ func (g *codebookLists) findSharedLayer(other *codebookLists) *ivf.Codebook {
 // searches that wait for it may saturate the machine, so it has more cores and a higher priority than they do.
 func (n *Node) getExtensionWorkers(rowCount int) parallel.Workers {
 	if rowCount <= maxUrgentRowCount {
-		return parallel.Workers{Count: getUrgentWorkers().Count, Acquire: func(ctx context.Context) (func(), error) { return acquireSlotOrIdleCore(ctx, n.buildSlots) }}
+		return parallel.Workers{Count: getUrgentWorkers().Count, Acquire: func(ctx context.Context) (func(), error) { return processors.AcquireSlotOrIdleCore(ctx, n.buildSlots) }}
 	}
 	// A larger one takes only idle cores. It may be the cure for a backlog of reads, and then takes one core more.
 	workers := processors.NewLowPriorityWorkers(processors.GetComputeWorkerCount())
 	workers.Acquire = func(ctx context.Context) (func(), error) {
 		if n.HasReadBacklog() {
-			return acquireSlotOrIdleCore(ctx, n.extensionSlot)
+			return processors.AcquireSlotOrIdleCore(ctx, n.extensionSlot)
 		}
 		return processors.AcquireIdleCore(ctx)
 	}
@@ -179,7 +178,7 @@ func (g *codebookLists) addExtension(ctx context.Context, window logWindow, exce
 	workers = c.getExtensionWorkers(int(rowCount))
 	listCount, sampleCount := g.chooseExtensionSize(rowCount)
 	samples := []rowSample{outliers.rows, g.sampleLayers(kept, sampleCount)}
-	trainer := kept.NewExtensionTrainer(min(listCount, (samples[0].countRows()+samples[1].countRows())/sampleRowsPerList), rand.Uint64())
+	trainer := kept.NewExtensionTrainer(min(listCount, (samples[0].countRows()+samples[1].countRows())/sampleRowsPerList), uint64(kept.ListCount()))
 	if err := c.visitVectors(ctx, parallel.Workers{}, samples, trainer.AddRow); err != nil {
 		return err
 	}

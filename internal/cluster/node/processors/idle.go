@@ -119,3 +119,26 @@ func (l *idleLimiter) updateLimitLocked(current coreUsage) {
 	}
 	l.limit = max(minIdleCores, l.limit+idleGain*(spareCores-l.limit))
 }
+
+// AcquireSlotOrIdleCore takes whichever is available first.
+func AcquireSlotOrIdleCore(ctx context.Context, slots *semaphore.Weighted) (release func(), err error) {
+	releaseSlot := func() { slots.Release(1) }
+	if slots.TryAcquire(1) {
+		return releaseSlot, nil
+	}
+	either, cancel := context.WithCancel(ctx)
+	slotResult := make(chan error)
+	go func() {
+		err := slots.Acquire(either, 1)
+		cancel()
+		slotResult <- err
+	}()
+	release, err = AcquireIdleCore(either)
+	if cancel(); <-slotResult != nil {
+		return release, err
+	}
+	if err == nil {
+		release()
+	}
+	return releaseSlot, nil
+}
