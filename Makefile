@@ -81,7 +81,7 @@ dist: $(PLATFORMS:%=dist-%)
 dist-%: PACKAGE = veclog-$(VERSION)-$*
 dist-%:
 	CGO_ENABLED=0 GOOS=$(word 1,$(subst -, ,$*)) GOARCH=$(word 2,$(subst -, ,$*)) $(GO) build $(BUILD_FLAGS) -o $(DIST_DIR)/$(PACKAGE)/veclog ./cmd/veclog
-	cp -R README.md docs deploy $(DIST_DIR)/$(PACKAGE)
+	deploy/copy-package-files.sh $(DIST_DIR)/$(PACKAGE)
 	tar -czf $(DIST_DIR)/$(PACKAGE).tar.gz -C $(DIST_DIR) $(PACKAGE)
 	rm -r $(DIST_DIR)/$(PACKAGE)
 

@@ -11,6 +11,7 @@ COPY --from=build /etc/ssl/certs/ca-certificates.crt /etc/ssl/certs/
 COPY --from=build /source/bin/veclog /usr/local/bin/
 COPY --from=build --chown=65532:65532 /data /data
 USER 65532:65532
-ENV VECLOG_DATA_DIR=/data
+# /data is the only writable directory.
+ENV VECLOG_DATA_DIR=/data TMPDIR=/data
 VOLUME /data
 ENTRYPOINT ["/usr/local/bin/veclog"]

@@ -20,6 +20,15 @@ spec:
               labelSelector:
                 matchLabels: {app: veclog}
               matchLabelKeys: [role]
+      topologySpreadConstraints:
+        - topologyKey: topology.kubernetes.io/zone
+          maxSkew: 1
+          whenUnsatisfiable: DoNotSchedule
+          # The nodes of a lost zone are tainted, so it does not keep pods from starting elsewhere.
+          nodeTaintsPolicy: Honor
+          labelSelector:
+            matchLabels: {app: veclog}
+          matchLabelKeys: [role]
       containers:
         - name: veclog
           image: veclog
@@ -27,6 +36,8 @@ spec:
             - name: VECLOG_NAME
               valueFrom:
                 fieldRef: {fieldPath: metadata.name}
+            # Kubernetes copies this label from the node since 1.35. A pod without it refuses to start.
+            - {name: VECLOG_REQUIRE_ZONE, value: "true"}
             - name: VECLOG_ZONE
               valueFrom:
                 fieldRef: {fieldPath: "metadata.labels['topology.kubernetes.io/zone']"}

@@ -93,7 +93,8 @@ spec:
         - name: veclog
           args: [node, flush]
           resources:
-            requests: {cpu: "1"}
+            # The data directory holds the spooled uploads and the key cache.
+            requests: {cpu: "1", ephemeral-storage: 16Gi}
             limits: {memory: 8Gi}
           envFrom:
             - secretRef: {name: veclog-object-store}

@@ -22,6 +22,7 @@ type Config struct {
 	AdvertiseAddress string
 	AdminAddress     string
 	Zone             string
+	RequiresZone     bool
 	MetaEndpoints    []string
 	// AddressGeneration keeps a copy of a cluster from dialing the original, whose cluster ID and node names it shares.
 	AddressGeneration uint32
@@ -42,6 +43,7 @@ func (c *Config) RegisterFlags(flags *pflag.FlagSet) {
 	flags.StringVar(&c.AdminAddress, "admin-address", "127.0.0.1:0", "HTTP address of /metrics, /healthz, /readyz and /debug/pprof")
 	flags.Uint32Var(&c.AddressGeneration, "address-generation", 0, "ignore addresses that were registered with a lower value; veclog dev raises it when it changes ports")
 	flags.StringVar(&c.Zone, "zone", "", "failure domain; replicas are spread over zones")
+	flags.BoolVar(&c.RequiresZone, "require-zone", false, "refuse to start with an empty --zone")
 	flags.Uint16Var(&c.Capacity, "capacity", 1, "share of its role's replicas that the node holds, relative to the other nodes")
 	flags.StringSliceVar(&c.MetaEndpoints, "meta-endpoints", nil, "client addresses of the meta nodes")
 	flags.Var(&c.MemoryLimit, "memory-limit", "memory limit, such as 8GiB (default: 70% of the cgroup limit or of the machine's memory)")

@@ -78,6 +78,9 @@ func Open(config Config) (*Runtime, error) {
 	if !namePattern.MatchString(config.Name) {
 		return nil, fmt.Errorf("--name is %q, expected a match of %s", config.Name, namePattern)
 	}
+	if config.RequiresZone && config.Zone == "" {
+		return nil, errors.New("--zone is empty, but --require-zone is set")
+	}
 	config.ListenAddress = cmp.Or(config.ListenAddress, anyLoopbackPort)
 	config.AdminAddress = cmp.Or(config.AdminAddress, anyLoopbackPort)
 	r := &Runtime{
