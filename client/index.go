@@ -12,6 +12,8 @@ type IndexState string
 const (
 	// IndexUntrained means that the collection has too few rows for an index. Searches are exact.
 	IndexUntrained IndexState = "untrained"
+	// IndexUnknown means that no query node answers.
+	IndexUnknown IndexState = "unknown"
 	// IndexBuilding means that a training is in progress. Searches use the previous one, or are exact.
 	IndexBuilding IndexState = "building"
 	// IndexReady means that searches use the latest training.

@@ -132,7 +132,7 @@ func TestBrowserFindsShardsAndKeysByKeyboardOnAPhone(t *testing.T) {
 	require.NoError(t, err)
 	page.runActions(chromedp.EmulateViewport(360, 740))
 	page.openPage(getPageURL(cluster))
-	page.waitForText("#collections", "archive Healthy .* none photos Healthy .* untrained$")
+	page.waitForText("#collections", "archive Healthy .* none photos Healthy .* untrained until 150.* rows$")
 
 	harness.WaitUntil(t, "the Tab key reaches the collection's link", func() bool {
 		page.runActions(chromedp.KeyEvent("\t"))
@@ -148,7 +148,7 @@ func TestBrowserFindsShardsAndKeysByKeyboardOnAPhone(t *testing.T) {
 	page.typeInto("#shard", strconv.Itoa(shardCount))
 	page.waitForText("#shard-detail", "^There is no shard 64: .* 0 to 63")
 	page.typeInto("#shard", "41")
-	page.waitForText("#shard-detail", `^Shard 41 of photos Healthy .*(log-\d (leader|synced) log ){3}(query-\d fresh query applied .*){2}flush-\d sealing flush$`)
+	page.waitForText("#shard-detail", `^Shard 41 of photos Healthy .*(log-\d (leader|synced) log ){3}(query-\d fresh query applied .*){2}flush-\d flushed flush$`)
 	// A lookup is a snapshot, in which the replicas may be stale.
 	waitForLookup := func(key, verdict string) {
 		harness.WaitUntil(t, "the lookup returns "+verdict, func() bool {
@@ -224,7 +224,43 @@ func TestBrowserAsksForAnAPIKey(t *testing.T) {
 	page.runActions(chromedp.Reload())
 	page.waitForText("#health", "Healthy")
 	page.evaluateText(`document.getElementById("sign-out").click()`)
-	require.NotContains(t, page.getText("body"), "own")
+	require.NotRegexp(t, `\bown\b|log-0`, page.evaluateText("document.body.outerHTML"))
+	require.Empty(t, page.evaluateText(`document.getElementById("key").value`))
 	page.runActions(chromedp.Reload())
 	page.waitForElements("#login:not([hidden])", 1)
+}
+
+func TestBrowserNamesDeletesSlowNodesAndUnknownIndexes(t *testing.T) {
+	config := singleNodeRoles
+	config.ExtraFlags = map[string][]string{"query": {"--index-training-rows", "1000"}}
+	cluster, page := startClusterAndBrowser(t, config)
+	cluster.CreateCollection(client.Collection{ShardCount: 1, Dimension: 2}).InsertKeys(0, 2000)
+	_, err := cluster.Client.CreateIndex(harness.NewContext(t), "test", client.IndexOptions{})
+	require.NoError(t, err)
+	insertRows(t, cluster.Client, "test", client.Row{Key: "withdrawn", Vector: []float32{1, 1}})
+	_, err = cluster.Client.Delete(harness.NewContext(t), "test", []string{"withdrawn"})
+	require.NoError(t, err)
+
+	page.runActions(chromedp.EmulateViewport(360, 740))
+	page.openPage(getPageURL(cluster) + "#collection=test&shard=0&key=withdrawn")
+	page.waitForText("#shard-detail", "^Shard 0 of test")
+	require.True(t, page.evaluateCondition(`scrollY > 0 && document.getElementById("shard-detail").getBoundingClientRect().top < innerHeight`))
+	waitForDelete := func() {
+		harness.WaitUntil(t, "the lookup shows the delete", func() bool {
+			page.runActions(chromedp.Reload())
+			return strings.HasPrefix(page.waitForText("#lookup", `"withdrawn"`), "Deleted")
+		})
+	}
+	waitForDelete()
+	_, err = cluster.Client.Flush(harness.NewContext(t), "test")
+	require.NoError(t, err)
+	page.waitForText("#shard-detail", "flush-0 flushed")
+	waitForDelete()
+
+	page.waitForText("#indexes", "^Indexes Ready")
+	cluster.AddFaults("gateway", faults.Rule{Point: faults.NetworkSend, Subject: cluster.SelectNodes("flush-0")[0].Address, Action: faults.Delay, Delay: 1500 * time.Millisecond})
+	page.waitForText("#nodes", "flush-0 slow")
+	cluster.KillNodes("query")
+	page.waitForText("#nodes", "query-0 down")
+	page.waitForText("#indexes", "^Indexes Unknown")
 }

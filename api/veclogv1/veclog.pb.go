@@ -1908,7 +1908,7 @@ func (*DropCollectionResponse) Descriptor() ([]byte, []int) {
 
 type Index struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	// "untrained" (too few rows; searches are exact), "building" or "ready". Searches are served in every state.
+	// "untrained" (too few rows; searches are exact), "building", "ready" or "unknown" (no query node answers).
 	State string `protobuf:"bytes,1,opt,name=state,proto3" json:"state,omitempty"`
 	// The share of the 10 nearest neighbors that a search should return on average.
 	TargetRecall float64 `protobuf:"fixed64,2,opt,name=target_recall,json=targetRecall,proto3" json:"target_recall,omitempty"`
@@ -1922,9 +1922,11 @@ type Index struct {
 	// Why a query node cannot build its lists. Empty if none reports a failure.
 	Error string `protobuf:"bytes,6,opt,name=error,proto3" json:"error,omitempty"`
 	// The keys are those of "unfiltered", "filtered" and "grouped" that have samples. A grouped search may have a filter too.
-	RecallByKind  map[string]*RecallMeasurement `protobuf:"bytes,7,rep,name=recall_by_kind,json=recallByKind,proto3" json:"recall_by_kind,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	RecallByKind map[string]*RecallMeasurement `protobuf:"bytes,7,rep,name=recall_by_kind,json=recallByKind,proto3" json:"recall_by_kind,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
+	// The number of live rows at which the index is first trained, or 0 if no query node reports it.
+	TrainingRowCount uint64 `protobuf:"varint,8,opt,name=training_row_count,json=trainingRowCount,proto3" json:"training_row_count,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *Index) Reset() {
@@ -2004,6 +2006,13 @@ func (x *Index) GetRecallByKind() map[string]*RecallMeasurement {
 		return x.RecallByKind
 	}
 	return nil
+}
+
+func (x *Index) GetTrainingRowCount() uint64 {
+	if x != nil {
+		return x.TrainingRowCount
+	}
+	return 0
 }
 
 // RecallMeasurement describes the recent searches of one kind.
@@ -5002,9 +5011,11 @@ type KeyReplica struct {
 	// "growing" (in memory), "spilled" (growing, on the node's disk), "sealed", or empty without a live row.
 	Copy string `protobuf:"bytes,6,opt,name=copy,proto3" json:"copy,omitempty"`
 	// Object key of the segment of a sealed row.
-	Segment       string `protobuf:"bytes,7,opt,name=segment,proto3" json:"segment,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Segment string `protobuf:"bytes,7,opt,name=segment,proto3" json:"segment,omitempty"`
+	// Without a live row, the position of the key's last delete, or 0 if the replica stores none. Compaction drops deletes.
+	DeletePosition uint64 `protobuf:"varint,8,opt,name=delete_position,json=deletePosition,proto3" json:"delete_position,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *KeyReplica) Reset() {
@@ -5084,6 +5095,13 @@ func (x *KeyReplica) GetSegment() string {
 		return x.Segment
 	}
 	return ""
+}
+
+func (x *KeyReplica) GetDeletePosition() uint64 {
+	if x != nil {
+		return x.DeletePosition
+	}
+	return 0
 }
 
 type GetStatusRequest struct {
@@ -5350,7 +5368,8 @@ type NodeStatus struct {
 	Role    string                 `protobuf:"bytes,2,opt,name=role,proto3" json:"role,omitempty"`
 	Zone    string                 `protobuf:"bytes,3,opt,name=zone,proto3" json:"zone,omitempty"`
 	Address string                 `protobuf:"bytes,4,opt,name=address,proto3" json:"address,omitempty"`
-	// "up", "down", "draining" (marked by a drain, and something still depends on it) or "drained" (safe to stop).
+	// "up", "slow" (holds its lease, but does not answer in time), "down",
+	// "draining" (marked by a drain, and something still depends on it) or "drained" (safe to stop).
 	State string `protobuf:"bytes,11,opt,name=state,proto3" json:"state,omitempty"`
 	// The highest feature version that the node supported when it last started.
 	FeatureVersion uint32 `protobuf:"varint,12,opt,name=feature_version,json=featureVersion,proto3" json:"feature_version,omitempty"`
@@ -6156,8 +6175,8 @@ type ShardReplica struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Node  string                 `protobuf:"bytes,1,opt,name=node,proto3" json:"node,omitempty"`
 	Role  string                 `protobuf:"bytes,2,opt,name=role,proto3" json:"role,omitempty"`
-	// "down" for any role. Otherwise "leader", "synced", "behind" or "unknown" (no leader reports it) for a log node;
-	// "fresh", "stale" or "loading" for a query node; and "sealing" or "overdue" for a flush node.
+	// "slow" or "down" for any role. Otherwise "leader", "synced", "behind" or "unknown" (no leader reports it) for a log node;
+	// "fresh", "stale" or "loading" for a query node; and "flushed", "sealing" or "overdue" for a flush node.
 	State string `protobuf:"bytes,3,opt,name=state,proto3" json:"state,omitempty"`
 	// Why the node does not answer, or cannot load the shard.
 	Error string `protobuf:"bytes,4,opt,name=error,proto3" json:"error,omitempty"`
@@ -6616,7 +6635,7 @@ const file_api_veclogv1_veclog_proto_rawDesc = "" +
 	"expectedId\x12\x14\n" +
 	"\x05purge\x18\x03 \x01(\bR\x05purge\x12\x1b\n" +
 	"\tkeep_live\x18\x04 \x01(\bR\bkeepLive\"\x18\n" +
-	"\x16DropCollectionResponse\"\xe5\x02\n" +
+	"\x16DropCollectionResponse\"\x93\x03\n" +
 	"\x05Index\x12\x14\n" +
 	"\x05state\x18\x01 \x01(\tR\x05state\x12#\n" +
 	"\rtarget_recall\x18\x02 \x01(\x01R\ftargetRecall\x12'\n" +
@@ -6625,7 +6644,8 @@ const file_api_veclogv1_veclog_proto_rawDesc = "" +
 	"\n" +
 	"list_count\x18\x05 \x01(\rR\tlistCount\x12\x14\n" +
 	"\x05error\x18\x06 \x01(\tR\x05error\x12H\n" +
-	"\x0erecall_by_kind\x18\a \x03(\v2\".veclog.v1.Index.RecallByKindEntryR\frecallByKind\x1a]\n" +
+	"\x0erecall_by_kind\x18\a \x03(\v2\".veclog.v1.Index.RecallByKindEntryR\frecallByKind\x12,\n" +
+	"\x12training_row_count\x18\b \x01(\x04R\x10trainingRowCount\x1a]\n" +
 	"\x11RecallByKindEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x122\n" +
 	"\x05value\x18\x02 \x01(\v2\x1c.veclog.v1.RecallMeasurementR\x05value:\x028\x01\"\x9b\x01\n" +
@@ -6907,7 +6927,7 @@ const file_api_veclogv1_veclog_proto_rawDesc = "" +
 	"\x03key\x18\x02 \x01(\tR\x03key\"r\n" +
 	"\x0fExplainResponse\x12,\n" +
 	"\x05shard\x18\x01 \x01(\v2\x16.veclog.v1.ShardStatusR\x05shard\x121\n" +
-	"\breplicas\x18\x02 \x03(\v2\x15.veclog.v1.KeyReplicaR\breplicas\"\xbc\x01\n" +
+	"\breplicas\x18\x02 \x03(\v2\x15.veclog.v1.KeyReplicaR\breplicas\"\xe5\x01\n" +
 	"\n" +
 	"KeyReplica\x12\x12\n" +
 	"\x04node\x18\x01 \x01(\tR\x04node\x12\x14\n" +
@@ -6916,7 +6936,8 @@ const file_api_veclogv1_veclog_proto_rawDesc = "" +
 	"\aapplied\x18\x04 \x01(\x04R\aapplied\x12!\n" +
 	"\frow_position\x18\x05 \x01(\x04R\vrowPosition\x12\x12\n" +
 	"\x04copy\x18\x06 \x01(\tR\x04copy\x12\x18\n" +
-	"\asegment\x18\a \x01(\tR\asegment\"L\n" +
+	"\asegment\x18\a \x01(\tR\asegment\x12'\n" +
+	"\x0fdelete_position\x18\b \x01(\x04R\x0edeletePosition\"L\n" +
 	"\x10GetStatusRequest\x128\n" +
 	"\tselection\x18\x01 \x01(\v2\x1a.veclog.v1.StatusSelectionR\tselection\"_\n" +
 	"\x0fStatusSelection\x12'\n" +

@@ -698,6 +698,7 @@ func (m *Index) CloneVT() *Index {
 	r.Progress = m.Progress
 	r.ListCount = m.ListCount
 	r.Error = m.Error
+	r.TrainingRowCount = m.TrainingRowCount
 	if rhs := m.RecallByKind; rhs != nil {
 		tmpContainer := make(map[string]*RecallMeasurement, len(rhs))
 		for k, v := range rhs {
@@ -1812,6 +1813,7 @@ func (m *KeyReplica) CloneVT() *KeyReplica {
 	r.RowPosition = m.RowPosition
 	r.Copy = m.Copy
 	r.Segment = m.Segment
+	r.DeletePosition = m.DeletePosition
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -3149,6 +3151,9 @@ func (this *Index) EqualVT(that *Index) bool {
 				return false
 			}
 		}
+	}
+	if this.TrainingRowCount != that.TrainingRowCount {
+		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
@@ -4665,6 +4670,9 @@ func (this *KeyReplica) EqualVT(that *KeyReplica) bool {
 		return false
 	}
 	if this.Segment != that.Segment {
+		return false
+	}
+	if this.DeletePosition != that.DeletePosition {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -7158,6 +7166,11 @@ func (m *Index) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.TrainingRowCount != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.TrainingRowCount))
+		i--
+		dAtA[i] = 0x40
 	}
 	if len(m.RecallByKind) > 0 {
 		for k := range m.RecallByKind {
@@ -9962,6 +9975,11 @@ func (m *KeyReplica) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.DeletePosition != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.DeletePosition))
+		i--
+		dAtA[i] = 0x40
+	}
 	if len(m.Segment) > 0 {
 		i -= len(m.Segment)
 		copy(dAtA[i:], m.Segment)
@@ -11941,6 +11959,9 @@ func (m *Index) SizeVT() (n int) {
 			n += mapEntrySize + 1 + protohelpers.SizeOfVarint(uint64(mapEntrySize))
 		}
 	}
+	if m.TrainingRowCount != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.TrainingRowCount))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -13069,6 +13090,9 @@ func (m *KeyReplica) SizeVT() (n int) {
 	l = len(m.Segment)
 	if l > 0 {
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.DeletePosition != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.DeletePosition))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -18072,6 +18096,25 @@ func (m *Index) UnmarshalVT(dAtA []byte) error {
 			}
 			m.RecallByKind[mapkey] = mapvalue
 			iNdEx = postIndex
+		case 8:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field TrainingRowCount", wireType)
+			}
+			m.TrainingRowCount = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.TrainingRowCount |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -25310,6 +25353,25 @@ func (m *KeyReplica) UnmarshalVT(dAtA []byte) error {
 			}
 			m.Segment = string(dAtA[iNdEx:postIndex])
 			iNdEx = postIndex
+		case 8:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field DeletePosition", wireType)
+			}
+			m.DeletePosition = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.DeletePosition |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -33445,6 +33507,25 @@ func (m *Index) UnmarshalVTUnsafe(dAtA []byte) error {
 			}
 			m.RecallByKind[mapkey] = mapvalue
 			iNdEx = postIndex
+		case 8:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field TrainingRowCount", wireType)
+			}
+			m.TrainingRowCount = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.TrainingRowCount |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -40990,6 +41071,25 @@ func (m *KeyReplica) UnmarshalVTUnsafe(dAtA []byte) error {
 			}
 			m.Segment = stringValue
 			iNdEx = postIndex
+		case 8:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field DeletePosition", wireType)
+			}
+			m.DeletePosition = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.DeletePosition |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -53,6 +53,7 @@ func (n *queryNode) GetStatus(_ context.Context, request *querypb.GetStatusReque
 	for collectionID, collection := range n.getAssignment() {
 		if request.CollectionId == 0 || request.CollectionId == collectionID {
 			if indexStatus := collection.index.GetStatus(); indexStatus != nil {
+				indexStatus.TrainingRowCount = uint64(n.config.IndexTrainingRowCount)
 				response.Indexes = append(response.Indexes, indexStatus)
 			}
 		}
@@ -96,6 +97,13 @@ func (n *queryNode) LocateKey(_ context.Context, request *querypb.LocateKeyReque
 			}
 		}
 	})
+	if response.Position > 0 {
+		return response, nil
+	}
+	if view, isReadable := loader.shard.acquireViewWith(func(*replica.Replica) {}); isReadable {
+		defer view.Release()
+		response.DeletePosition = view.FindLastDelete([]byte(request.Key))
+	}
 	return response, nil
 }
 

@@ -43,6 +43,8 @@ type Node struct {
 type Collection struct {
 	Name     string
 	IsFenced bool
+	// IsNew means that the collection appeared within CreationGracePeriod.
+	IsNew bool
 	// Index is nil if the collection has none.
 	Index  *veclogv1.Index
 	Shards []Shard
@@ -50,6 +52,7 @@ type Collection struct {
 
 // Shard holds the placement of one shard and what its nodes report.
 type Shard struct {
+	HasWrites bool
 	// LogLeader is empty unless a leader has confirmed the head with a quorum.
 	LogLeader string
 	// SyncedLogNodes is nil if the leader sent no report.

@@ -209,3 +209,12 @@ func TestDrainWithoutAReplacementIsAWarning(t *testing.T) {
 	require.Contains(t, problems[0].String(), "fewer query nodes than --query-replicas. Consequence: for 4 shards of 2 collections")
 	require.Equal(t, Warning, verdicts["a"][0].Severity)
 }
+
+func TestStartingShardsOfANewCollectionAreNoProblem(t *testing.T) {
+	for _, test := range []struct{ isNew, hasWrites, isProblem bool }{{true, false, false}, {true, true, true}, {false, false, true}} {
+		c := newTestCluster()
+		c.Collections = []Collection{{Name: "a", IsNew: test.isNew, Shards: []Shard{{HasWrites: test.hasWrites, LogNodes: []string{"log-0"}}}}}
+		problems, _ := Diagnose(c.Observations)
+		require.Equal(t, test.isProblem, len(problems) > 0, "%+v", test)
+	}
+}

@@ -11,9 +11,15 @@ import (
 // CheckpointGracePeriod is how long after its seal interval a checkpoint is overdue.
 const CheckpointGracePeriod = 5 * time.Second
 
+// CreationGracePeriod is the time that the shards of a new collection have to start.
+const CreationGracePeriod = 10 * time.Second
+
 // addShardImpacts also sets d.verdict.
 func (d *diagnosis) addShardImpacts(collection Collection, shard Shard) {
 	d.verdict = ShardVerdict{}
+	if collection.IsNew && !shard.HasWrites && !d.hasFaultBeyondSlowness() {
+		return
+	}
 	if len(shard.LogNodes) == 0 {
 		causes := d.explainBy(d.metadataCauses, "collection "+collection.Name+" has no placement, which needs enough live log nodes")
 		d.addShardImpact(causes, impact{Critical, "writes fail", writes}, collection.Name)
@@ -34,6 +40,12 @@ func (d *diagnosis) addShardImpacts(collection Collection, shard Shard) {
 		}
 		d.addShardImpact(d.explainBy(causes, "inserts are refused: "+shard.InsertRefusal, shard.LogLeader), impact{Critical, description, writes}, collection.Name)
 	}
+}
+
+// hasFaultBeyondSlowness ignores a node that holds its lease but does not answer, as while it starts thousands of shards.
+func (d *diagnosis) hasFaultBeyondSlowness() bool {
+	return d.metadataCauses != nil ||
+		slices.ContainsFunc(d.Nodes, func(node Node) bool { return d.faults[node.Name] != nil && (node.Error == "" || !node.HasLease) })
 }
 
 // addLogImpacts returns why the shard's log accepts no write, or nil if it does.

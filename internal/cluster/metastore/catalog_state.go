@@ -27,6 +27,8 @@ type CatalogState struct {
 	// Collections, CollectionsByName and Placements exclude dropped collections. CollectionsByName also excludes SoftDeleted.
 	Collections       map[uint64]*metapb.Collection
 	CollectionsByName map[string]*metapb.Collection
+	// DiscoveryTimes holds the local time at which this process read each collection.
+	DiscoveryTimes map[uint64]time.Time
 	// Aliases is keyed by their names.
 	Aliases map[string]*metapb.Alias
 	// AliasesRevision is the revision of the last change of Aliases. It misses a deletion by a gateway of feature version 2.
@@ -108,6 +110,7 @@ func buildState(entries map[string]catalogEntry, revision int64) *CatalogState {
 		Draining:            map[string]bool{},
 		Collections:         map[uint64]*metapb.Collection{},
 		CollectionsByName:   map[string]*metapb.Collection{},
+		DiscoveryTimes:      map[uint64]time.Time{},
 		Aliases:             map[string]*metapb.Alias{},
 		Placements:          map[uint64]*metapb.Placement{},
 		Indexes:             map[uint64]*metapb.Index{},
@@ -162,8 +165,9 @@ func decodeCatalogEntry(key string, value []byte, createRevision, revision int64
 	case drainPrefix:
 		return func(s *CatalogState) { s.Draining[name] = true }, nil
 	case collectionPrefix:
-		collection := &metapb.Collection{}
+		collection, discoveryTime := &metapb.Collection{}, time.Now()
 		return func(s *CatalogState) {
+			s.DiscoveryTimes[collection.Id] = discoveryTime
 			s.Collections[collection.Id], s.CollectionsRevision = collection, max(s.CollectionsRevision, revision)
 			s.nameHolders[name] = collection.Id
 		}, collection.UnmarshalVT(value)

@@ -29,7 +29,7 @@ func (i *Inspector) ExplainKey(ctx context.Context, request *veclogv1.ExplainReq
 		response.Replicas = append(response.Replicas, &veclogv1.KeyReplica{
 			Node: nodeName, Error: status.Convert(err).Message(),
 			IsFresh: location.GetStatus().GetIsFresh(), Applied: location.GetStatus().GetApplied(),
-			RowPosition: location.GetPosition(), Copy: describeCopy(location), Segment: location.GetSegmentKey(),
+			RowPosition: location.GetPosition(), DeletePosition: location.GetDeletePosition(), Copy: describeCopy(location), Segment: location.GetSegmentKey(),
 		})
 	}
 	response.Shard = report.describe()

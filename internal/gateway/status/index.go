@@ -12,6 +12,7 @@ const (
 	indexStateUntrained = "untrained"
 	indexStateBuilding  = "building"
 	indexStateReady     = "ready"
+	indexStateUnknown   = "unknown"
 
 	// The shares of the progress that the stages of a build have. The switch to the new lists has the rest.
 	trainingProgressShare = 0.2
@@ -39,6 +40,7 @@ func SummarizeIndex(index *metapb.Index, statuses []*querypb.IndexStatus) *veclo
 	var listProgress float64
 	for _, status := range statuses {
 		description.Error = cmp.Or(description.Error, status.Error)
+		description.TrainingRowCount = max(description.TrainingRowCount, status.TrainingRowCount)
 		listProgress += status.Progress / float64(len(statuses))
 		if status.CodebookId == index.GetCodebook().GetId() {
 			builtNodeCount++
@@ -48,7 +50,9 @@ func SummarizeIndex(index *metapb.Index, statuses []*querypb.IndexStatus) *veclo
 	case index.GetTrainingRequest() != nil:
 	case index.GetCodebook() == nil:
 		description.State = indexStateUntrained
-	case builtNodeCount > 0 && builtNodeCount == len(statuses):
+	case len(statuses) == 0:
+		description.State = indexStateUnknown
+	case builtNodeCount == len(statuses):
 		description.State, description.Progress = indexStateReady, 1
 	default:
 		description.Progress = trainingProgressShare + listProgressShare*listProgress

@@ -23,7 +23,7 @@ func TestIndexStateFollowsTheBuild(t *testing.T) {
 		"training":         {&metapb.Index{TrainingRequest: request}, nil, "building", 0},
 		"lists":            {&metapb.Index{Codebook: first}, []*querypb.IndexStatus{built, halfBuilt}, "building", 0.7625},
 		"ready":            {&metapb.Index{Codebook: first}, []*querypb.IndexStatus{built, built}, "ready", 1},
-		"no node answers":  {&metapb.Index{Codebook: first}, nil, "building", 0.2},
+		"no node answers":  {&metapb.Index{Codebook: first}, nil, "unknown", 0},
 		"retraining":       {&metapb.Index{Codebook: first, TrainingRequest: request}, []*querypb.IndexStatus{built}, "building", 0},
 		"earlier codebook": {&metapb.Index{Codebook: second}, []*querypb.IndexStatus{built}, "building", 0.95},
 	} {

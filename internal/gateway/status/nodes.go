@@ -11,6 +11,7 @@ import (
 	dto "github.com/prometheus/client_model/go"
 	"golang.org/x/sync/errgroup"
 	"google.golang.org/grpc"
+	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 	"google.golang.org/protobuf/proto"
 
@@ -34,8 +35,9 @@ const (
 type nodeReport struct {
 	*veclogv1.NodeStatus
 	// query is set by a query node.
-	query    *querypb.GetStatusResponse
-	observed *nodepb.NodeHealth
+	query       *querypb.GetStatusResponse
+	observed    *nodepb.NodeHealth
+	hasTimedOut bool
 }
 
 // addToShards merges what the node reports as a query replica, a flush node or a log leader.
@@ -82,7 +84,10 @@ func (i *Inspector) inspectNodes(ctx context.Context, nodes map[string]*metapb.N
 		report := &reports[index]
 		report.NodeStatus = &veclogv1.NodeStatus{Name: name, Role: nodes[name].Role, Zone: nodes[name].Zone, Address: nodes[name].Address}
 		report.FeatureVersion, report.Version = uint32(metastore.GetSupportedFeatureVersion(nodes[name])), nodes[name].Version
-		calls.Go(func() { report.Error = status.Convert(i.inspectNode(ctx, report)).Message() })
+		calls.Go(func() {
+			result := status.Convert(i.inspectNode(ctx, report))
+			report.Error, report.hasTimedOut = result.Message(), result.Code() == codes.DeadlineExceeded
+		})
 	}
 	calls.Wait()
 	return reports

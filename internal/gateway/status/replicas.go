@@ -15,6 +15,9 @@ func (r *shardReport) describeDetail(verdict health.ShardVerdict, nodes []nodeRe
 	addReplica := func(name, role string, replica *veclogv1.ShardReplica) {
 		if index := slices.IndexFunc(nodes, func(node nodeReport) bool { return node.Name == name }); index >= 0 && nodes[index].Error != "" {
 			replica = &veclogv1.ShardReplica{State: nodeStateDown, Error: nodes[index].Error}
+			if nodes[index].State == nodeStateSlow {
+				replica.State = nodeStateSlow
+			}
 		}
 		replica.Node, replica.Role = name, role
 		detail.Replicas = append(detail.Replicas, replica)
@@ -29,6 +32,8 @@ func (r *shardReport) describeDetail(verdict health.ShardVerdict, nodes []nodeRe
 		replica := &veclogv1.ShardReplica{State: "sealing"}
 		if r.observation.IsCheckpointOverdue {
 			replica.State = "overdue"
+		} else if r.status.LogLeader != "" && r.status.Checkpoint >= r.status.Head {
+			replica.State = "flushed"
 		}
 		addReplica(r.status.FlushNode, metapb.RoleFlush, replica)
 	}

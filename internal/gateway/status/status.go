@@ -42,6 +42,9 @@ func (i *Inspector) GetStatus(ctx context.Context, request *veclogv1.GetStatusRe
 	assignmentCounts := placement.CountAssignments(state.Placements)
 	for _, report := range nodes {
 		report.State = describeNodeState(report.Error == "", state.Draining[report.Name], assignmentCounts[report.Name])
+		if report.State == nodeStateDown && report.hasTimedOut && state.LiveNodes[report.Name] && observations.MetadataError == "" {
+			report.State = nodeStateSlow
+		}
 		report.addToShards(shardsByCollection)
 		response.Nodes = append(response.Nodes, report.NodeStatus)
 		if report.State != nodeStateDrained {
@@ -50,13 +53,14 @@ func (i *Inspector) GetStatus(ctx context.Context, request *veclogv1.GetStatusRe
 	}
 	for _, name := range slices.Sorted(maps.Keys(state.CollectionsByName)) {
 		id := state.CollectionsByName[name].Id
-		observed := health.Collection{Name: name, IsFenced: state.Fenced[id]}
+		observed := health.Collection{Name: name, IsFenced: state.Fenced[id], IsNew: time.Since(state.DiscoveryTimes[id]) < health.CreationGracePeriod}
 		if index := state.Indexes[id]; index != nil {
 			observed.Index = SummarizeIndex(index, listIndexStatuses(id, shardsByCollection[id], nodes))
 			recallmeter.SetRecall(observed.Index, id, index, tallies)
 			RequestFirstRecall(i.RecallMeter, observed.Index, id)
 		}
 		for _, report := range shardsByCollection[id] {
+			report.observation.HasWrites = report.status.Head > 0
 			observed.Shards = append(observed.Shards, report.observation)
 		}
 		observations.Collections = append(observations.Collections, observed)
@@ -96,6 +100,7 @@ func (i *Inspector) inspectCollections(ctx context.Context, state *metastore.Cat
 
 const (
 	nodeStateDown    = "down"
+	nodeStateSlow    = "slow"
 	nodeStateDrained = "drained"
 )
 

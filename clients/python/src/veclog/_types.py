@@ -11,7 +11,7 @@ from numpy.typing import NDArray
 Metric = Literal["l2", "cosine", "dot"]
 VectorType = Literal["float32", "float16", "bfloat16"]
 Consistency = Literal["bounded", "strong"]
-IndexState = Literal["untrained", "building", "ready"]
+IndexState = Literal["untrained", "building", "ready", "unknown"]
 SnapshotKind = Literal["manual", "scheduled", "drop"]
 AttributeValue = str | float | bool | Sequence["AttributeValue"] | Mapping[str, "AttributeValue"]
 Attributes = dict[str, AttributeValue]

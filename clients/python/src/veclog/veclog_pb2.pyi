@@ -317,7 +317,7 @@ class DropCollectionResponse(_message.Message):
     def __init__(self) -> None: ...
 
 class Index(_message.Message):
-    __slots__ = ("state", "target_recall", "measured_recall", "progress", "list_count", "error", "recall_by_kind")
+    __slots__ = ("state", "target_recall", "measured_recall", "progress", "list_count", "error", "recall_by_kind", "training_row_count")
     class RecallByKindEntry(_message.Message):
         __slots__ = ("key", "value")
         KEY_FIELD_NUMBER: _ClassVar[int]
@@ -332,6 +332,7 @@ class Index(_message.Message):
     LIST_COUNT_FIELD_NUMBER: _ClassVar[int]
     ERROR_FIELD_NUMBER: _ClassVar[int]
     RECALL_BY_KIND_FIELD_NUMBER: _ClassVar[int]
+    TRAINING_ROW_COUNT_FIELD_NUMBER: _ClassVar[int]
     state: str
     target_recall: float
     measured_recall: float
@@ -339,7 +340,8 @@ class Index(_message.Message):
     list_count: int
     error: str
     recall_by_kind: _containers.MessageMap[str, RecallMeasurement]
-    def __init__(self, state: _Optional[str] = ..., target_recall: _Optional[float] = ..., measured_recall: _Optional[float] = ..., progress: _Optional[float] = ..., list_count: _Optional[int] = ..., error: _Optional[str] = ..., recall_by_kind: _Optional[_Mapping[str, RecallMeasurement]] = ...) -> None: ...
+    training_row_count: int
+    def __init__(self, state: _Optional[str] = ..., target_recall: _Optional[float] = ..., measured_recall: _Optional[float] = ..., progress: _Optional[float] = ..., list_count: _Optional[int] = ..., error: _Optional[str] = ..., recall_by_kind: _Optional[_Mapping[str, RecallMeasurement]] = ..., training_row_count: _Optional[int] = ...) -> None: ...
 
 class RecallMeasurement(_message.Message):
     __slots__ = ("recall", "target_recall", "sample_count", "is_below_target")
@@ -838,7 +840,7 @@ class ExplainResponse(_message.Message):
     def __init__(self, shard: _Optional[_Union[ShardStatus, _Mapping]] = ..., replicas: _Optional[_Iterable[_Union[KeyReplica, _Mapping]]] = ...) -> None: ...
 
 class KeyReplica(_message.Message):
-    __slots__ = ("node", "error", "is_fresh", "applied", "row_position", "copy", "segment")
+    __slots__ = ("node", "error", "is_fresh", "applied", "row_position", "copy", "segment", "delete_position")
     NODE_FIELD_NUMBER: _ClassVar[int]
     ERROR_FIELD_NUMBER: _ClassVar[int]
     IS_FRESH_FIELD_NUMBER: _ClassVar[int]
@@ -846,6 +848,7 @@ class KeyReplica(_message.Message):
     ROW_POSITION_FIELD_NUMBER: _ClassVar[int]
     COPY_FIELD_NUMBER: _ClassVar[int]
     SEGMENT_FIELD_NUMBER: _ClassVar[int]
+    DELETE_POSITION_FIELD_NUMBER: _ClassVar[int]
     node: str
     error: str
     is_fresh: bool
@@ -853,7 +856,8 @@ class KeyReplica(_message.Message):
     row_position: int
     copy: str
     segment: str
-    def __init__(self, node: _Optional[str] = ..., error: _Optional[str] = ..., is_fresh: bool = ..., applied: _Optional[int] = ..., row_position: _Optional[int] = ..., copy: _Optional[str] = ..., segment: _Optional[str] = ...) -> None: ...
+    delete_position: int
+    def __init__(self, node: _Optional[str] = ..., error: _Optional[str] = ..., is_fresh: bool = ..., applied: _Optional[int] = ..., row_position: _Optional[int] = ..., copy: _Optional[str] = ..., segment: _Optional[str] = ..., delete_position: _Optional[int] = ...) -> None: ...
 
 class GetStatusRequest(_message.Message):
     __slots__ = ("selection",)

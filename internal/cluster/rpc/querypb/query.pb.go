@@ -1549,9 +1549,11 @@ type IndexStatus struct {
 	// The share of the node's shards whose lists are built for Index.codebook.
 	Progress float64 `protobuf:"fixed64,3,opt,name=progress,proto3" json:"progress,omitempty"`
 	// Why the latest attempt to build the lists failed. Empty if it succeeded.
-	Error         string `protobuf:"bytes,4,opt,name=error,proto3" json:"error,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Error string `protobuf:"bytes,4,opt,name=error,proto3" json:"error,omitempty"`
+	// The value of --index-training-rows.
+	TrainingRowCount uint64 `protobuf:"varint,15,opt,name=training_row_count,json=trainingRowCount,proto3" json:"training_row_count,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *IndexStatus) Reset() {
@@ -1610,6 +1612,13 @@ func (x *IndexStatus) GetError() string {
 		return x.Error
 	}
 	return ""
+}
+
+func (x *IndexStatus) GetTrainingRowCount() uint64 {
+	if x != nil {
+		return x.TrainingRowCount
+	}
+	return 0
 }
 
 type LocateKeyRequest struct {
@@ -1673,9 +1682,11 @@ type LocateKeyResponse struct {
 	// The object key of the sealed segment that holds the row. Empty for a growing row.
 	SegmentKey string `protobuf:"bytes,3,opt,name=segment_key,json=segmentKey,proto3" json:"segment_key,omitempty"`
 	// The row is growing, and its chunk is on the node's disk.
-	IsSpilled     bool `protobuf:"varint,4,opt,name=is_spilled,json=isSpilled,proto3" json:"is_spilled,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	IsSpilled bool `protobuf:"varint,4,opt,name=is_spilled,json=isSpilled,proto3" json:"is_spilled,omitempty"`
+	// Without a live row, the position of the last stored delete of the key, or zero.
+	DeletePosition uint64 `protobuf:"varint,5,opt,name=delete_position,json=deletePosition,proto3" json:"delete_position,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *LocateKeyResponse) Reset() {
@@ -1734,6 +1745,13 @@ func (x *LocateKeyResponse) GetIsSpilled() bool {
 		return x.IsSpilled
 	}
 	return false
+}
+
+func (x *LocateKeyResponse) GetDeletePosition() uint64 {
+	if x != nil {
+		return x.DeletePosition
+	}
+	return 0
 }
 
 type ExportShardRequest struct {
@@ -2073,23 +2091,25 @@ const file_internal_cluster_rpc_querypb_query_proto_rawDesc = "" +
 	"\x06shards\x18\x01 \x03(\v2\x19.veclog.query.ShardStatusR\x06shards\x12\x1f\n" +
 	"\vkernel_name\x18\x02 \x01(\tR\n" +
 	"kernelName\x123\n" +
-	"\aindexes\x18\x03 \x03(\v2\x19.veclog.query.IndexStatusR\aindexes\"\x85\x01\n" +
+	"\aindexes\x18\x03 \x03(\v2\x19.veclog.query.IndexStatusR\aindexes\"\xb3\x01\n" +
 	"\vIndexStatus\x12#\n" +
 	"\rcollection_id\x18\x01 \x01(\x06R\fcollectionId\x12\x1f\n" +
 	"\vcodebook_id\x18\x02 \x01(\x06R\n" +
 	"codebookId\x12\x1a\n" +
 	"\bprogress\x18\x03 \x01(\x01R\bprogress\x12\x14\n" +
-	"\x05error\x18\x04 \x01(\tR\x05error\"I\n" +
+	"\x05error\x18\x04 \x01(\tR\x05error\x12,\n" +
+	"\x12training_row_count\x18\x0f \x01(\x04R\x10trainingRowCount\"I\n" +
 	"\x10LocateKeyRequest\x12#\n" +
 	"\rcollection_id\x18\x01 \x01(\x06R\fcollectionId\x12\x10\n" +
-	"\x03key\x18\x02 \x01(\tR\x03key\"\xa2\x01\n" +
+	"\x03key\x18\x02 \x01(\tR\x03key\"\xcb\x01\n" +
 	"\x11LocateKeyResponse\x121\n" +
 	"\x06status\x18\x01 \x01(\v2\x19.veclog.query.ShardStatusR\x06status\x12\x1a\n" +
 	"\bposition\x18\x02 \x01(\x04R\bposition\x12\x1f\n" +
 	"\vsegment_key\x18\x03 \x01(\tR\n" +
 	"segmentKey\x12\x1d\n" +
 	"\n" +
-	"is_spilled\x18\x04 \x01(\bR\tisSpilled\"K\n" +
+	"is_spilled\x18\x04 \x01(\bR\tisSpilled\x12'\n" +
+	"\x0fdelete_position\x18\x05 \x01(\x04R\x0edeletePosition\"K\n" +
 	"\x12ExportShardRequest\x125\n" +
 	"\tselection\x18\x01 \x01(\v2\x17.veclog.query.SelectionR\tselection\"g\n" +
 	"\x13ExportShardResponse\x12)\n" +

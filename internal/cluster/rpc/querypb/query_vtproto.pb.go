@@ -574,6 +574,7 @@ func (m *IndexStatus) CloneVT() *IndexStatus {
 	r.CodebookId = m.CodebookId
 	r.Progress = m.Progress
 	r.Error = m.Error
+	r.TrainingRowCount = m.TrainingRowCount
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -612,6 +613,7 @@ func (m *LocateKeyResponse) CloneVT() *LocateKeyResponse {
 	r.Position = m.Position
 	r.SegmentKey = m.SegmentKey
 	r.IsSpilled = m.IsSpilled
+	r.DeletePosition = m.DeletePosition
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -1499,6 +1501,9 @@ func (this *IndexStatus) EqualVT(that *IndexStatus) bool {
 	if this.Error != that.Error {
 		return false
 	}
+	if this.TrainingRowCount != that.TrainingRowCount {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -1547,6 +1552,9 @@ func (this *LocateKeyResponse) EqualVT(that *LocateKeyResponse) bool {
 		return false
 	}
 	if this.IsSpilled != that.IsSpilled {
+		return false
+	}
+	if this.DeletePosition != that.DeletePosition {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -3159,6 +3167,11 @@ func (m *IndexStatus) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.TrainingRowCount != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.TrainingRowCount))
+		i--
+		dAtA[i] = 0x78
+	}
 	if len(m.Error) > 0 {
 		i -= len(m.Error)
 		copy(dAtA[i:], m.Error)
@@ -3262,6 +3275,11 @@ func (m *LocateKeyResponse) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.DeletePosition != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.DeletePosition))
+		i--
+		dAtA[i] = 0x28
 	}
 	if m.IsSpilled {
 		i--
@@ -4072,6 +4090,9 @@ func (m *IndexStatus) SizeVT() (n int) {
 	if l > 0 {
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
+	if m.TrainingRowCount != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.TrainingRowCount))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -4112,6 +4133,9 @@ func (m *LocateKeyResponse) SizeVT() (n int) {
 	}
 	if m.IsSpilled {
 		n += 2
+	}
+	if m.DeletePosition != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.DeletePosition))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -7986,6 +8010,25 @@ func (m *IndexStatus) UnmarshalVT(dAtA []byte) error {
 			}
 			m.Error = string(dAtA[iNdEx:postIndex])
 			iNdEx = postIndex
+		case 15:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field TrainingRowCount", wireType)
+			}
+			m.TrainingRowCount = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.TrainingRowCount |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -8237,6 +8280,25 @@ func (m *LocateKeyResponse) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.IsSpilled = bool(v != 0)
+		case 5:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field DeletePosition", wireType)
+			}
+			m.DeletePosition = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.DeletePosition |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -12525,6 +12587,25 @@ func (m *IndexStatus) UnmarshalVTUnsafe(dAtA []byte) error {
 			}
 			m.Error = stringValue
 			iNdEx = postIndex
+		case 15:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field TrainingRowCount", wireType)
+			}
+			m.TrainingRowCount = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.TrainingRowCount |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -12784,6 +12865,25 @@ func (m *LocateKeyResponse) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.IsSpilled = bool(v != 0)
+		case 5:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field DeletePosition", wireType)
+			}
+			m.DeletePosition = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.DeletePosition |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -86,6 +86,7 @@ function createIndexIndicator(collections) {
   const [, ...verdict] = [
     [indexed.some(({ index }) => index.error), "warning", "Build fails"],
     [indexed.some(({ index }) => isRecallLow(index)), "warning", "Low recall"],
+    [countState("unknown") > 0, "idle", "Unknown"],
     [countState("building") > 0, "idle", "Building"],
     [countState("ready") > 0, "healthy", "Ready"],
     [true, "idle", "Untrained"],

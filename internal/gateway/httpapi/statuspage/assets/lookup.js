@@ -16,8 +16,9 @@ function judgeKey({ shard, replicas }) {
       position > 0 ? `The replicas last had it at position ${formatCount(position)}.` : "The replicas have no row for it so far.",
       unappliedCount > 0 ? `The log has ${formatQuantity(unappliedCount, "write")} that they have not applied.` : ""];
   }
+  if (latest.delete_position > 0) return ["warning", "Deleted", `It was deleted at position ${formatCount(Number(latest.delete_position))}.`];
   if (position === 0) {
-    return ["warning", "Not found", "It was never written to this collection, or it was deleted.", "Keys must match exactly, including case and spaces. A refused insert writes nothing."];
+    return ["warning", "Not found", "It was never written to this collection, or compaction has since dropped its delete.", "Keys must match exactly, including case and spaces. A refused insert writes nothing."];
   }
   const isSealed = getKnownValue(shard, "checkpoint") >= position;
   return ["healthy", "Found", `It is at position ${formatCount(position)}, and ${isSealed ? "in the object store" : "in the log, waiting to be sealed"}.`,

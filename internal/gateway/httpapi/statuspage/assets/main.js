@@ -15,6 +15,7 @@ const MIN_SAMPLE_INTERVAL_SECONDS = 0.7;
 const RATE_WINDOW_SECONDS = 5;
 // An older poll is no baseline for a rate: the tab was suspended, or the link was down.
 const MAX_BASELINE_AGE_SECONDS = 30;
+const DATA_ELEMENT_IDS = ["indicators", "errors", "collections", "collection", "shard-maps", "shard-detail", "lookup-collection", "lookup", "plots", "nodes"];
 
 const content = document.querySelector("main");
 const getTime = () => Date.now() / 1000;
@@ -29,6 +30,8 @@ let pollController = new AbortController();
 let lookupController = new AbortController();
 // The collection and key of the lookup that is shown.
 let lookupSelection = {};
+// Set from a change of the URL until its shard is shown.
+let isScrollPending = false;
 
 function renderHealth(severity, label, problems) {
   updateChildren(getElement("health"), label);
@@ -78,6 +81,8 @@ function renderSelection() {
     updateChildren(getElement("shard-detail"), createParagraph("Loading"));
   } else {
     updateChildren(getElement("shard-detail"), createShardDetail(selected, shard));
+    if (isScrollPending) getElement("shard-detail").scrollIntoView({ block: "nearest" });
+    isScrollPending = false;
   }
 }
 
@@ -94,8 +99,8 @@ function renderStatus() {
   updateChildren(getElement("errors"), createErrorList(status, rates));
   updateChildren(getElement("collections"), createCollectionTable(status.collections, rates, selectedName));
   updateChildren(getElement("nodes"), createNodeTable(status));
-  renderSelection();
   content.classList.remove("empty");
+  renderSelection();
   getElement("sign-out").hidden = !hasAPIKey();
   // Without a selection, the worst collection becomes the selection, which then stays.
   if (selectedName === undefined && status.collections.length > 0) {
@@ -115,10 +120,13 @@ function recordPoll(poll) {
   samples = [...samples.filter(({ time }) => poll.time - time < HISTORY_SECONDS), sample];
 }
 
-// Stops polling, and removes all that the previous key has read from view.
+// Stops polling, and removes all that the previous key has read from the document.
 function showSignIn(message) {
   pollController.abort();
+  lookupController.abort();
   removeAPIKey();
+  for (const id of DATA_ELEMENT_IDS) getElement(id).replaceChildren();
+  for (const form of content.querySelectorAll("form")) form.reset();
   [latest, polls, samples, pollError, lookupSelection] = [null, [], [], null, {}];
   renderHealth("idle", "Signed out", []);
   updateChildren(getElement("summary"));
@@ -170,6 +178,7 @@ async function lookUpKey(selection) {
 function applySelection() {
   if (!getElement("login").hidden) return;
   const selection = getSelection();
+  isScrollPending = selection.shard !== undefined && (selection.shard !== latest?.selection.shard || selection.collection !== latest.selection.collection);
   pollController.abort();
   pollController = new AbortController();
   pollStatus(pollController.signal);

@@ -6,7 +6,7 @@ import { MAX_STALENESS_SECONDS, getMaxCheckpointAge } from "./indicators.js";
 
 const MIN_COLUMN_COUNT = 16;
 const CELL_SIZE = 0.9;
-const REPLICA_SEVERITIES = { down: "critical", overdue: "critical", stale: "warning", behind: "warning", loading: "warning", unknown: "idle" };
+const REPLICA_SEVERITIES = { down: "critical", overdue: "critical", slow: "warning", stale: "warning", behind: "warning", loading: "warning", unknown: "idle" };
 
 const getColumnCount = (shardCount) => Math.max(MIN_COLUMN_COUNT, 2 ** Math.ceil(Math.log2(shardCount) / 2 + 0.5));
 

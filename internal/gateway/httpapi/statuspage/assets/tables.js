@@ -26,6 +26,7 @@ export function sortWorstFirst(collections, rates) {
 
 function describeIndex(index) {
   if (!index) return "none";
+  if (index.state === "untrained" && index.training_row_count > 0) return `untrained until ${formatCount(Number(index.training_row_count))} rows`;
   const state = index.error ? "build fails" : index.state === "building" ? `building, ${Math.floor(100 * index.progress)}%` : index.state;
   const recall = index.measured_recall > 0 ? `, recall ${index.measured_recall.toFixed(3)} (target ${index.target_recall})` : "";
   return createWarningIf(index.error || isRecallLow(index), [state + recall, describeRecallByKind(index)].filter(Boolean).join(": "));
@@ -61,7 +62,7 @@ export function createNodeTable({ nodes, problem_details: problems }) {
   return createTable(["Node", "State", "Role", "Zone", "Address", "Memory", "Version", "Feature version", "Search kernel"], sorted.map((node) => {
     const state = node.state === "up" && findProblem(node) ? "impaired" : node.state;
     const memory = node.error ? "" : `${formatBytes(Number(node.memory_bytes))} (${Math.round((100 * node.memory_bytes) / node.memory_limit_bytes)}%)`;
-    const badge = createBadge({ up: "healthy", impaired: "warning", down: "critical" }[state] ?? "idle", state);
+    const badge = createBadge({ up: "healthy", impaired: "warning", slow: "warning", down: "critical" }[state] ?? "idle", state);
     return { className: node.state, cells: [node.name, badge, node.role, node.zone, node.address, memory, node.version || "unknown", node.feature_version, node.search_kernel] };
   }));
 }
