@@ -3,6 +3,7 @@ package lognode
 import (
 	"context"
 	"errors"
+	"fmt"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -15,6 +16,7 @@ import (
 
 const (
 	syncCounterInterval = 500 * time.Millisecond
+	lateWitnessTimeout  = 2 * time.Second
 	invalidationTimeout = 5 * time.Second
 )
 
@@ -52,7 +54,33 @@ func (n *logNode) checkDiskWithPeer(ctx context.Context, peerName string, check 
 	}
 	if errors.Is(ctx.Err(), context.DeadlineExceeded) {
 		n.logger.Warn("a log peer did not answer the disk check", "peer", peerName)
+		identity := n.store.GetIdentity()
+		n.absentWitnesses.Store(peerName, witnessCheck(func(recorded *peerpb.SyncCounter) error { return check.CompareWitness(identity, peerName, recorded) }))
 	}
+	return nil
+}
+
+// witnessCheck compares the counter that a peer has recorded with the state of the disk at this node's start.
+type witnessCheck func(recorded *peerpb.SyncCounter) error
+
+// checkDiskWithLatePeer stops the node if a peer that was absent at its start knows of a later state of the disk.
+func (n *logNode) checkDiskWithLatePeer(ctx context.Context, peerName string, client peerpb.PeerClient) error {
+	check, isPending := n.absentWitnesses.Load(peerName)
+	if !isPending {
+		return nil
+	}
+	ctx, cancel := context.WithTimeout(ctx, lateWitnessTimeout)
+	defer cancel()
+	recorded, err := client.GetSyncCounter(ctx, &peerpb.GetSyncCounterRequest{Node: n.name})
+	// Another stream may have passed the check meanwhile, and raised the recorded counter.
+	if _, isPending = n.absentWitnesses.Load(peerName); err != nil || !isPending {
+		return err
+	}
+	if err := check.(witnessCheck)(recorded); err != nil {
+		n.abort(fmt.Errorf("the log groups that this node shares with %s had lost their quorum, and may have lost acknowledged writes: %w", peerName, err))
+		return err
+	}
+	n.absentWitnesses.Delete(peerName)
 	return nil
 }
 

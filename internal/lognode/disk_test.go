@@ -46,6 +46,31 @@ func TestPeerDetectsOldDisk(t *testing.T) {
 	require.Positive(t, c.getMetric(n, "veclog_log_backlog_bytes"))
 }
 
+func TestReturningPeerReportsAnOldDisk(t *testing.T) {
+	c := startTestCluster(t, 3, func(config *Config) { config.PeerGracePeriod = time.Second })
+	collection := c.createCollection(1, 1)
+	c.readHeads(collection)
+	n := c.nodes[2]
+	c.rollBackDisk(n, func() { c.appendWrite(collection, newWrite(0, "a")) })
+	// A recorded counter becomes durable with the peer's next write.
+	c.appendWrite(collection, newWrite(0, "b"))
+	c.killNode(c.nodes[0])
+	c.killNode(c.nodes[1])
+	// The peers can publish the counter while they stop.
+	disk, _, err := c.meta.Store.GetLogDisk(t.Context(), n.name)
+	require.NoError(t, err)
+	require.NoError(t, c.meta.Store.RegisterLogDisk(t.Context(), n.name, disk, disk, 0))
+	c.startNode(n)
+	require.EqualValues(t, 1, c.waitForDiskGeneration(n))
+
+	c.startNode(c.nodes[0])
+	c.startNode(c.nodes[1])
+	c.waitUntil(n.name+" exits", func() bool { return len(n.result) > 0 })
+	err = <-n.result
+	n.result <- nil // The cleanup reads the result too.
+	require.ErrorContains(t, err, "may have lost acknowledged writes")
+}
+
 func TestDiskOfAnotherNodeIsRefused(t *testing.T) {
 	c := startTestCluster(t, 1, nil)
 	c.appendWrite(c.createCollection(1, 1), newWrite(0, "a"))

@@ -44,6 +44,8 @@ type logNode struct {
 
 	syncCounters diskcheck.Counters
 	quarantines  quarantineCache
+	// absentWitnesses holds a witnessCheck for the name of each peer that has not yet confirmed the disk.
+	absentWitnesses sync.Map
 }
 
 // Run serves the log role until ctx ends or the disk fails.
@@ -90,7 +92,10 @@ func (e environment) Abort(cause error)                      { e.node.abort(caus
 func (e environment) Connect(p *group.Peer) group.Link {
 	n := e.node
 	getSyncCounter := func() *peerpb.SyncCounter { return diskcheck.GetOwnCounter(n.store) }
-	return peer.Connect(n.ctx, peer.Config{Runtime: n.runtime, FailureTimeout: n.config.FailureTimeout, GetSyncCounter: getSyncCounter}, p)
+	confirmDisk := func(ctx context.Context, client peerpb.PeerClient) error {
+		return n.checkDiskWithLatePeer(ctx, p.GetName(), client)
+	}
+	return peer.Connect(n.ctx, peer.Config{Runtime: n.runtime, FailureTimeout: n.config.FailureTimeout, GetSyncCounter: getSyncCounter, ConfirmDisk: confirmDisk}, p)
 }
 
 func (n *logNode) serve(ctx context.Context) error {

@@ -3,6 +3,7 @@ package metastore_test
 import (
 	"context"
 	"fmt"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -234,4 +235,34 @@ func TestConcurrentSyncsShareTheirReads(t *testing.T) {
 	readCount := int(server.Catalog.GetSyncReadCount() - startCount)
 	t.Logf("%d calls made %d reads in %s", shardCount, readCount, time.Since(startTime))
 	require.Less(t, readCount, shardCount/4)
+}
+
+func TestOldestTombstoneIsArchived(t *testing.T) {
+	server := metatest.Start(t)
+	dropped := createCollection(t, server, "photos")
+	const batchSize, absentID = 100, metastore.MaxTombstoneCount + 2
+	etcd, err := clientv3.New(clientv3.Config{Endpoints: server.Endpoints})
+	require.NoError(t, err)
+	defer etcd.Close()
+	buildTombstone := func(id uint64) clientv3.Op {
+		return clientv3.OpPut(fmt.Sprintf("/veclog/catalog/dropped/%016x", id), "")
+	}
+	_, err = etcd.Do(t.Context(), buildTombstone(1))
+	require.NoError(t, err)
+	tombstones := []clientv3.Op{buildTombstone(dropped.Id)}
+	for id := uint64(2); id < absentID; id++ {
+		tombstones = append(tombstones, buildTombstone(id))
+	}
+	for batch := range slices.Chunk(tombstones, batchSize) {
+		_, err := etcd.Txn(t.Context()).Then(batch...).Commit()
+		require.NoError(t, err)
+	}
+	require.NoError(t, server.Store.CompleteDrop(t.Context(), syncCatalog(t, server), dropped))
+
+	state := syncCatalog(t, server)
+	extended, err := server.Store.AddArchivedTombstones(t.Context(), state, []uint64{1, absentID})
+	require.NoError(t, err)
+	require.False(t, state.Dropped[1])
+	require.True(t, extended.Dropped[1])
+	require.False(t, extended.Dropped[absentID])
 }

@@ -3,6 +3,7 @@ package group
 import (
 	"fmt"
 	"slices"
+	"time"
 
 	"go.etcd.io/raft/v3"
 	"go.etcd.io/raft/v3/raftpb"
@@ -82,6 +83,10 @@ func (w *Worker) openGroup(c *Collection, storage *logstore.Group) error {
 		return err
 	}
 	g.term.Store(g.raft.BasicStatus().GetTerm())
+	if g.term.Load() > 1 {
+		// A restart must not begin maxTruncationDelay again. The index staggers the snapshots.
+		g.state.truncationDeadline = w.host.Now().Add(time.Duration(60+g.id.Index%60) * time.Second)
+	}
 	w.groups[g.id], w.orderedGroups = g, append(w.orderedGroups, g)
 	c.groups[g.id.Index].Store(g)
 	w.host.metrics.Replicas.Inc()

@@ -28,6 +28,8 @@ type Config struct {
 	FailureTimeout time.Duration
 	// GetSyncCounter returns the counter that accompanies each batch of messages.
 	GetSyncCounter func() *peerpb.SyncCounter
+	// ConfirmDisk precedes each stream of messages, whose counters replace the one that the peer has recorded.
+	ConfirmDisk func(context.Context, peerpb.PeerClient) error
 }
 
 // Link holds the outgoing streams to another log node. It implements group.Link.
@@ -48,7 +50,12 @@ type Link struct {
 func Connect(ctx context.Context, config Config, peer *group.Peer) *Link {
 	l := &Link{ctx: ctx, config: config, peer: peer, appends: newSender(config), control: newSender(config), probeDue: wait.NewSignal()}
 	for _, s := range []*sender{l.appends, l.control} {
-		go l.repeatStream(s.sendQueuedMessages, func(error) { s.takeMessages() })
+		go l.repeatStream(func(ctx context.Context, client peerpb.PeerClient) error {
+			if err := config.ConfirmDisk(ctx, client); err != nil {
+				return err
+			}
+			return s.sendQueuedMessages(ctx, client)
+		}, func(error) { s.takeMessages() })
 	}
 	go l.repeatStream(l.exchangeProbes, func(err error) {
 		peer.HandleProbeFailure(err)
