@@ -64,18 +64,19 @@ A drop of a frozen collection kept only its flushed rows, and is now refused.
 A retry must still learn its outcome in a target that has left the key's scope. The gateway sends it with the maximum retry age, which the log answers only from
 its retry table. A write with a producer is refused as not found instead of denied, because both clients, also older ones, then resolve the alias again.
 
-A gateway that reached its peers but no meta node served the old target after a switch. Once a peer has announced a change, it now resolves no alias from its cache until it has read the catalog.
-Log nodes announce the revision of the last change too, on the stream that every gateway already has. A gateway that was paused for 500 ms reads the catalog before it uses an alias,
-because the requests in its sockets would otherwise race with both announcements.
+## Completing an alias switch
 
-## Cases that remain
+A gateway that reached no meta node served the old target after a switch.
 
-| Case | Why |
+| Option | Assessment |
 |---|---|
-| A partition in which no gateway or log node knows of an alias switch keeps the old target | It cannot be told from an outage of all meta nodes, through which requests must continue. A lease on aliases would stop them in that outage, and a switch that waits for every gateway would fail while one is dead |
-| The objects of a purge stay if no flush node reaches the store during the next 10,000 drops, and so do the replicas on a log node that is away for as many | Deleting what a full tombstone table lacks would erase the only copy of the newer collections after the meta nodes return with old disks. Log nodes did that from 55134ee until a review showed the loss |
-| An old log or meta disk is not recognized while every node with a newer counter is down | It equals a current disk in everything that the node can observe. Waiting for all peers would keep two intact replicas from serving after a power loss that destroys the third |
-| Deleted rows stay in a versioned bucket | Versioning is off by default, and exists to defeat deletes. Deleting versions needs further permissions, and fails under Object Lock |
+| Peers and log nodes announce a change, and a gateway rereads the catalog after a pause | Built first. A partition with a gateway and all log nodes heard nothing |
+| A lease from the meta nodes | Aliases would stop in their outage |
+| A switch waits for every gateway | It would fail while one is dead |
+| **A lease from a majority of the log nodes** | Chosen, and it replaced the first. If a gateway does not confirm a switch, the switch waits until a majority knows of it, and then for one lease |
+
+A gateway makes two calls a second to each log node while aliases exist. The two majorities need not intersect if log nodes are added during the partition.
+because the requests in its sockets would otherwise race with both announcements.
 
 ## What the model test finds
 

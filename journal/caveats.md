@@ -10,8 +10,37 @@ We read each warning in the manual as a possible bug: what happens to a user who
 | A killed `recover` leaves its copy | Rows stayed in the bucket after their deletion | [Dropped by the next run](recovery.md) |
 | `status` lists a drained node as up | Nothing showed which node could be stopped | It has the states `draining` and `drained` |
 
-These stay, because they need an explicit choice or a second failure: `--insecure`, `restore --resume`, fewer than three log replicas, a versioned
-bucket (which keeps deleted rows), and an old disk whose only witnesses are down.
+These stay, because they need an explicit choice: `--insecure`, `restore --resume`, and fewer than three log replicas.
 
 We also read 52 variants of a JSON Lines file and 12 of a keys file, as editors and spreadsheets save them. One was misread: a trailing space became
 part of a key. That is now refused with its line number.
+
+## The second reading
+
+| Caveat | Now | Rejected, on paper |
+|---|---|---|
+| A node that is away for 10,000 drops keeps its data | An old tombstone moves to an etcd key outside the catalog, which is read only for an unknown collection | Tombstones in the bucket: log nodes have no credentials for it |
+| A quarantined WAL stays | Deleted after 6 hours, once each of its groups is dropped or has a quorum | Age alone: `recover` may need it |
+| Each restart begins the WAL's erasure again | A file holds the time of the last erasure | Erasing at each start, which adds disk work to a catch-up |
+| A versioned bucket keeps deleted rows | A delete removes the versions, unless the bucket's policy forbids it | Refusing the bucket, which would stop running clusters |
+| Five compactions spool 4 GiB each | They share the limit of restores | Fewer jobs, which would also slow a node with a large disk |
+| Concurrent imports replace each other's index keys | They insert only absent keys, and compare the skipped rows | A lock, which needs a new call and an expiry |
+| Dotted names, partition types | [Fixed](declared-type-binding.md) | |
+| An alias switch in a partition | [Fixed](catalog-transactions.md#completing-an-alias-switch) | |
+
+## What cannot be removed
+
+**An old disk whose witnesses are down.** Take two histories. In both, C is behind, A and B crash, and only B returns. In the first, A and B
+acknowledged a last write, which B's disk then lost. In the second, that write was never sent. B, C and the meta nodes have equal states, so they must act equally.
+To be safe in the first, they must refuse service in the second, where two intact replicas of three are up. Only a third record of each write, before its
+acknowledgement, separates the histories, and then one dead node stops writes. We keep the service, and `--peer-grace-period` selects the other choice.
+The check is now repeated when A returns, and reports the loss, unless A crashed before it stored the counter. Until then nothing does. Meta nodes have the same limit, without the repeated check.
+
+**Rows that corruption hides until the next scrub.** A search rejects a row because of bytes that it read from a mapping, and the kernel can read that page from the
+disk again after any check. Excluding the omission thus needs a checksum of every byte in every search, or a page cache of our own. That is possible, but was neither built nor measured.
+Sketches, filters and the index read a few bytes of a row, so each would read whole checksummed blocks instead. Returned rows are always verified.
+
+**The unkeyed hash of older collections** gives no wrong result: a writer with a key can slow a shard. A cursor is a position in that hash's order, and does not expire, so
+a second order would need a second key index. A restore changes the ID, which ends the cursors, and gives the collection a secret.
+
+**A backup rereads its target.** That is how it finds a corrupt object. Skipping it would turn a cost into a silent loss.

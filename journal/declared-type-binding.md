@@ -28,7 +28,7 @@ release can hold that literal name, and a translation would skip them without a 
 ## Partition columns
 
 No rule on the text alone serves both `month=01` and `zip=01234`, and the sibling directories change between imports. Import therefore asks the collection:
-the declared type, or the type in one stored row. Two concurrent first imports can still infer different types; a declaration prevents that.
+the declared type, or the type in one stored row. Two concurrent first imports can infer different types, so each looks for another type after its last write, and the later one fails.
 
 ## Rows with a literal dotted name
 
@@ -36,3 +36,6 @@ Release 0daf24f stored `"camera.make"` under that name, where only `attributes["
 The gateway now expands it to one alternative for rows with the whole name and one for nested rows, which keeps the direct evaluation and the indexes.
 The text doubles with each distinct name, so a filter may have four. A fallback in every path lookup would also cover `attributes.camera.make`, but would change
 the evaluator, the attribute index and the summaries, and the meaning of filters on collections without declarations.
+
+We then made that change too, because a takedown by `attributes.camera.make` still missed those rows. The literal name has precedence, as in updates and `group_by`:
+an update of 0daf24f stored the newer value under it.
