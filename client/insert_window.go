@@ -37,10 +37,12 @@ type insertWindow struct {
 type windowSlot struct {
 	window *insertWindow
 	size   int64
+	// startTime is that of the call, so that a retry waits ahead of later calls.
+	startTime time.Time
 	// The window's mutex guards the remaining fields. granted is nil unless the attempt has had to wait.
-	isHeld        bool
-	decreaseCount int
-	granted       chan struct{}
+	isHeld, wasHeld bool
+	decreaseCount   int
+	granted         chan struct{}
 }
 
 func (c *Client) newWindowSlot(collection string, size int) *windowSlot {
@@ -48,7 +50,7 @@ func (c *Client) newWindowSlot(collection string, size int) *windowSlot {
 	if !exists {
 		window, _ = c.insertWindows.LoadOrStore(collection, &insertWindow{limitBytes: maxWindowBytes})
 	}
-	return &windowSlot{window: window.(*insertWindow), size: int64(size)}
+	return &windowSlot{window: window.(*insertWindow), size: int64(size), startTime: time.Now()}
 }
 
 // tryHoldLocked always admits one insert, whatever its size.
@@ -60,7 +62,7 @@ func (w *insertWindow) tryHoldLocked(slot *windowSlot) bool {
 		return false
 	}
 	w.usedBytes += slot.size
-	slot.isHeld, slot.decreaseCount = true, w.decreaseCount
+	slot.isHeld, slot.wasHeld, slot.decreaseCount = true, true, w.decreaseCount
 	return true
 }
 
@@ -68,6 +70,16 @@ func (w *insertWindow) grantWaitersLocked() {
 	for w.waiters.Len() > 0 && w.tryHoldLocked(w.waiters.Front().Value.(*windowSlot)) {
 		close(w.waiters.Remove(w.waiters.Front()).(*windowSlot).granted)
 	}
+}
+
+func (w *insertWindow) addWaiterLocked(slot *windowSlot) *list.Element {
+	// Only a slot that has been held is older than other waiters, and it belongs near the front.
+	for element := w.waiters.Front(); slot.wasHeld && element != nil; element = element.Next() {
+		if slot.startTime.Before(element.Value.(*windowSlot).startTime) {
+			return w.waiters.InsertBefore(slot, element)
+		}
+	}
+	return w.waiters.PushBack(slot)
 }
 
 // acquire reports whether the slot is held before ctx ends. It waits only if mayWait is set. ctx must have a deadline.
@@ -84,7 +96,7 @@ func (s *windowSlot) acquire(ctx context.Context, mayWait bool) bool {
 	ctx, cancel := limitQueueWait(ctx)
 	defer cancel()
 	s.granted = make(chan struct{})
-	defer w.waiters.Remove(w.waiters.PushBack(s))
+	defer w.waiters.Remove(w.addWaiterLocked(s))
 	for !s.isHeld && ctx.Err() == nil {
 		w.mutex.Unlock()
 		select {

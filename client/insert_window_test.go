@@ -140,3 +140,25 @@ func TestInsertWithoutRetriesIsRefusedUnsentWhileTheWindowIsFull(t *testing.T) {
 	require.ErrorIs(t, err, ErrOverloaded)
 	require.Equal(t, []int{0, 1}, requireClientError(t, err).RefusedRows)
 }
+
+func TestRetryWaitsAheadOfLaterInserts(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
+		defer cancel()
+		c := &Client{}
+		refused := holdSlots(ctx, c, 2)
+		refused[0].recordOutcome(throughputRefusal)
+		refused[0].release()
+		time.Sleep(time.Millisecond)
+		granted := make(chan *windowSlot, 2)
+		for _, slot := range []*windowSlot{c.newWindowSlot("photos", 1<<20), refused[0]} {
+			go func() {
+				slot.acquire(ctx, true)
+				granted <- slot
+			}()
+			synctest.Wait()
+		}
+		refused[1].release()
+		require.Same(t, refused[0], <-granted)
+	})
+}

@@ -62,6 +62,10 @@ func (c *Client) runCall(ctx context.Context, call call) *Error {
 		if call.handleFailure != nil && call.handleFailure(failure) {
 			return nil
 		}
+		if hasRetryPermit && failure.RetryDelay > 0 {
+			// The permits bound the rate of retries, so a longer delay would only favor newer reads.
+			backoff = initialBackoff
+		}
 		retryTime := time.Now().Add(getRetryDelay(backoff, failure.RetryDelay))
 		if !failure.Retryable || call.retriesDisabled || deadline.Sub(retryTime) < minAttemptDuration {
 			return failure

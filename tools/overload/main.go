@@ -22,15 +22,15 @@ import (
 
 const (
 	collectionName                     = "overload"
-	dimension, batchSize, keyCount     = 64, 100, 400_000
-	connectionCount, closedLoopCallers = 4, 64
+	dimension, batchSize, keyCount     = 256, 100, 400_000
+	connectionCount, closedLoopCallers = 4, 200
 	capacityDuration, recoveryDuration = 5 * time.Second, 5 * time.Second
 )
 
 var (
 	address  = flag.String("address", "", "gRPC address of a gateway of an empty cluster")
 	kind     = flag.String("kind", "insert", "insert, indexed or exact")
-	topK     = flag.Int("top-k", 100, "hits per search")
+	topK     = flag.Int("top-k", 10, "hits per search")
 	duration = flag.Duration("duration", 30*time.Second, "duration of each overload")
 	timeout  = flag.Duration("timeout", 2*time.Second, "timeout of a call, including retries")
 	vectors  = generateVectors()

@@ -1,5 +1,6 @@
 """The adaptive limit on the bytes of unanswered inserts. It follows the rules of the Go client."""
 
+import bisect
 import collections
 import threading
 import time
@@ -35,8 +36,8 @@ class WindowFullError(OverloadedError):
 class WindowSlot:
     """The share of a window that one attempt holds, from its start to the end of its retry delay."""
 
-    def __init__(self, byte_count: int) -> None:
-        self.byte_count = byte_count
+    def __init__(self, byte_count: int, start_time: float) -> None:
+        self.byte_count, self.start_time = byte_count, start_time
         # The result is the window's decrease count when it granted the slot.
         self.grant: Future[int] = Future()
 
@@ -55,12 +56,15 @@ class InsertWindow:
         self._decrease_count = 0
         self._waiters: collections.deque[WindowSlot] = collections.deque()
 
-    async def acquire_slot(self, byte_count: int, deadline: float) -> WindowSlot:
-        """Return a slot that the caller must release, or raise WindowFullError before the monotonic deadline."""
-        slot = WindowSlot(byte_count)
+    async def acquire_slot(self, byte_count: int, deadline: float, start_time: float | None = None) -> WindowSlot:
+        """Return a slot that the caller must release, or raise WindowFullError before the monotonic deadline.
+
+        start_time is that of the call, so that a retry waits ahead of later calls.
+        """
+        slot = WindowSlot(byte_count, time.monotonic() if start_time is None else start_time)
         deadline -= min(_DEADLINE_MARGIN_SECONDS, (deadline - time.monotonic()) / 2)
         with self._lock:
-            self._waiters.append(slot)
+            bisect.insort(self._waiters, slot, key=lambda waiter: waiter.start_time)
         try:
             while True:
                 with self._lock:

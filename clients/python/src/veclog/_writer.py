@@ -305,7 +305,7 @@ class Writer:
 
                 async def run_windowed_attempt() -> None:
                     held_slot.close()
-                    slot = await window.acquire_slot(byte_count, deadline)
+                    slot = await window.acquire_slot(byte_count, deadline, start_time)
                     held_slot.callback(window.release_slot, slot)
                     try:
                         await run_attempt()
