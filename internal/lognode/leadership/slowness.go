@@ -246,7 +246,7 @@ func (c Claim) isBlockedBy(peer PeerReport) bool {
 	return peer.HasOtherBacklog || peer.Claim.Node != c.Node && c.Latency <= peer.Claim.Latency*preemptionPercent/100
 }
 
-// getFollowerLatency returns the latency that most of the peers with writes observe of this node. Unlike the commit
+// getFollowerLatency returns the latency that half of the peers with writes observe of this node. Unlike the commit
 // latency it is still measured after a resignation, so a node that stays slow gets no group back.
 func (d *SlownessDetector) getFollowerLatency(peers []PeerReport) time.Duration {
 	var latencies []time.Duration
@@ -266,7 +266,8 @@ func (d *SlownessDetector) getFollowerLatency(peers []PeerReport) time.Duration 
 		return 0
 	}
 	slices.Sort(latencies)
-	return latencies[(len(latencies)-1)/2]
+	// A slow link delays only its largest flows, so half of the peers suffice. One of several does not.
+	return latencies[max(min(len(latencies)/2, len(latencies)-2), 0)]
 }
 
 // getPeerLatencies returns the latency that most of the busy peers do not exceed, and their highest standing
