@@ -75,7 +75,7 @@ func (a *admissionControl) getDiskHeadroom() int64 {
 // findLeastDiskHeadroom returns the least headroom of this node and the group's available replicas.
 func (a *admissionControl) findLeastDiskHeadroom(g *Group) int64 {
 	headroom := a.getDiskHeadroom()
-	for _, replica := range g.messenger.routes {
+	for _, replica := range g.router.routes {
 		if replica.IsAvailable() {
 			headroom = min(headroom, replica.diskHeadroom.Load())
 		}

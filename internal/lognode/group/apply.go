@@ -46,7 +46,7 @@ func (g *Group) applyMembershipChange(data []byte) error {
 	}
 	g.raft.ApplyConfChange(change)
 	g.state.membership = next
-	g.messenger.updateRoutes()
+	g.router.updateRoutes()
 	// With a lower commit index, a restarted replica would count the votes of the previous membership.
 	g.worker.output.updates = append(g.worker.output.updates, logstore.Update{Group: g.storage, SyncsCommit: true})
 	if g.isServing() {
@@ -68,7 +68,7 @@ func (g *Group) restoreState(state *peerpb.GroupState, index uint64) error {
 	if err := g.state.restore(state, index); err != nil {
 		return err
 	}
-	g.messenger.updateRoutes()
+	g.router.updateRoutes()
 	for _, s := range g.state.shards {
 		s.reattachSubscriptions()
 	}

@@ -99,7 +99,7 @@ func (m *stateMachine) isFarBehind(index uint64) bool {
 }
 
 // findCatchUp returns nil unless the follower is catching up.
-func (m *messenger) findCatchUp(follower uint64) *catchUp {
+func (m *messageRouter) findCatchUp(follower uint64) *catchUp {
 	if index := slices.IndexFunc(m.catchUps, func(c *catchUp) bool { return c.follower == follower }); index >= 0 {
 		return m.catchUps[index]
 	}
@@ -107,7 +107,7 @@ func (m *messenger) findCatchUp(follower uint64) *catchUp {
 }
 
 // holdCatchUpResponse reports whether it has taken an append response for runCatchUps.
-func (m *messenger) holdCatchUpResponse(sender *Peer, response *raftpb.Message) bool {
+func (m *messageRouter) holdCatchUpResponse(sender *Peer, response *raftpb.Message) bool {
 	g := m.group
 	c := m.findCatchUp(response.GetFrom())
 	if c == nil {
@@ -136,7 +136,7 @@ func (c *catchUp) isNeededForQuorum() bool {
 	g.raft.WithProgress(func(id uint64, _ raft.ProgressType, progress tracker.Progress) {
 		if !progress.IsLearner {
 			voterCount++
-			if id == g.replicaID || (id != c.follower && g.messenger.routes[id].IsAvailable() && progress.Match >= g.commitIndex) {
+			if id == g.replicaID || (id != c.follower && g.router.routes[id].IsAvailable() && progress.Match >= g.commitIndex) {
 				currentCount++
 			}
 		}
@@ -187,7 +187,7 @@ func (c *catchUp) endIfComplete() bool {
 	if c.isSuccessor() && g.isServing() && g.worker.now.Sub(c.lastFarBehindTime) < catchUpTimeout {
 		return false
 	}
-	g.messenger.catchUps = slices.DeleteFunc(g.messenger.catchUps, func(other *catchUp) bool { return other == c })
+	g.router.catchUps = slices.DeleteFunc(g.router.catchUps, func(other *catchUp) bool { return other == c })
 	g.host.metrics.LaggingFollowers.Dec()
 	c.peer.catchUps.remove(c)
 	if next := c.peer.catchUps.getFirst(); next != nil {
@@ -215,7 +215,7 @@ func (w *Worker) runCatchUps() {
 
 // chargeCatchUp reports an outgoing append to the pacer if its follower is far behind. It removes the entries of a
 // probe, which every group sends at once to a node that returns, whether or not it has the turn.
-func (m *messenger) chargeCatchUp(message *raftpb.Message) {
+func (m *messageRouter) chargeCatchUp(message *raftpb.Message) {
 	g := m.group
 	if len(message.Entries) > 0 && message.GetIndex() < g.state.appliedIndex && g.state.isFarBehind(message.GetIndex()) {
 		if m.isProbing(message.GetTo()) {

@@ -73,7 +73,7 @@ func (e *election) needsHeartbeat() bool {
 	expectedMatch := e.expectedMatch
 	lagging, voterCount, availableCount := false, 0, 0
 	g.raft.WithProgress(func(id uint64, _ raft.ProgressType, progress tracker.Progress) {
-		available := id == g.replicaID || g.messenger.routes[id].IsAvailable()
+		available := id == g.replicaID || g.router.routes[id].IsAvailable()
 		if id == g.replicaID {
 			e.expectedMatch = progress.Match
 		} else if available && (progress.Match < expectedMatch || progress.State != tracker.StateReplicate) {
@@ -93,7 +93,7 @@ func (e *election) needsHeartbeat() bool {
 // A slow link can lose the notice of a resignation, but not also the probes without raising the suspicion.
 func (e *election) replaceUnavailableLeader() {
 	g := e.group
-	if p := g.messenger.routes[g.leaderID]; g.leaderID == raft.None || g.leaderID == g.replicaID || p.IsAvailable() && !p.isResigned() {
+	if p := g.router.routes[g.leaderID]; g.leaderID == raft.None || g.leaderID == g.replicaID || p.IsAvailable() && !p.isResigned() {
 		return
 	}
 	// A message of this round may already have started another replica's election.

@@ -114,7 +114,7 @@ func (l *leader) checkFollowerDelays() {
 	g, isChanged := l.group, false
 	for _, follower := range l.delays.followers {
 		wasLate := !follower.lateUntil.IsZero()
-		if follower.awaited.index > follower.matchIndex && (wasLate || slices.Contains(g.messenger.subscribedFollowers, follower.replicaID)) {
+		if follower.awaited.index > follower.matchIndex && (wasLate || slices.Contains(g.router.subscribedFollowers, follower.replicaID)) {
 			if remainingTime := follower.awaited.getDeadline().Sub(g.worker.now); remainingTime > 0 {
 				l.startDelayTimer(remainingTime)
 			} else {

@@ -46,10 +46,10 @@ type Group struct {
 	commitIndex uint64
 	state       stateMachine
 	// leader is nil unless this replica leads and has applied an entry of its own term.
-	leader    *leader
-	election  election
-	messenger messenger
-	activity  activityState
+	leader   *leader
+	election election
+	router   messageRouter
+	activity activityState
 	// pendingWriteCount is the number of storage appends whose responses are outstanding.
 	pendingWriteCount int
 	dirty             bool
@@ -192,7 +192,7 @@ func (g *Group) routeMessage(message *raftpb.Message) error {
 			g.pendingWriteCount++
 			g.worker.output.responses = append(g.worker.output.responses, storageResponses{group: g, messages: []*raftpb.Message{message}})
 		} else {
-			g.messenger.sendMessage(message)
+			g.router.sendMessage(message)
 		}
 	}
 	return nil
@@ -230,7 +230,7 @@ func (g *Group) handleStorageResponses(messages []*raftpb.Message) {
 		if message.GetTo() == g.replicaID {
 			g.stepMessage(message)
 		} else {
-			g.messenger.sendMessage(message)
+			g.router.sendMessage(message)
 		}
 	}
 }

@@ -27,7 +27,7 @@ func newIdleGroup(t *testing.T) *Group {
 	require.NoError(t, err)
 	g := &Group{host: h, worker: h.Workers[0], replicaID: 1, raft: rawNode}
 	g.election.group = g
-	g.messenger = messenger{group: g, routes: map[uint64]*Peer{2: h.Peers.Get("other")}}
+	g.router = messageRouter{group: g, routes: map[uint64]*Peer{2: h.Peers.Get("other")}}
 	return g
 }
 
@@ -41,7 +41,7 @@ func TestStoppingNodeIgnoresTransfer(t *testing.T) {
 	g := newIdleGroup(t)
 	for _, isStopping := range []bool{true, false} {
 		g.host.isStopping.Store(isStopping)
-		g.messenger.receiveMessage(g.messenger.routes[2], &raftpb.Message{Type: raftpb.MsgTimeoutNow.Enum(), From: new(uint64(2)), To: new(uint64(1)), Term: new(uint64(1))})
+		g.router.receiveMessage(g.router.routes[2], &raftpb.Message{Type: raftpb.MsgTimeoutNow.Enum(), From: new(uint64(2)), To: new(uint64(1)), Term: new(uint64(1))})
 		require.Equal(t, !isStopping, g.raft.BasicStatus().RaftState == raft.StateCandidate)
 	}
 }
@@ -54,7 +54,7 @@ func TestLeaderCampaignsAtOnceIfACandidateWithAShorterLogDeposesIt(t *testing.T)
 		g.raft.Advance(g.raft.Ready())
 		g.stepMessage(&raftpb.Message{Type: raftpb.MsgVoteResp.Enum(), From: new(uint64(2)), To: new(uint64(1)), Term: new(uint64(1))})
 		require.Equal(t, raft.StateLeader, g.raft.BasicStatus().RaftState)
-		g.messenger.receiveMessage(g.messenger.routes[2], &raftpb.Message{
+		g.router.receiveMessage(g.router.routes[2], &raftpb.Message{
 			Type: raftpb.MsgVote.Enum(), From: new(uint64(2)), To: new(uint64(1)), Term: new(uint64(2)), LogTerm: new(uint64(1)), Index: &candidateIndex,
 		})
 		require.Equal(t, expectedRole, g.raft.BasicStatus().RaftState)

@@ -7,7 +7,7 @@
 //   - stateMachine: the applied entries, as shard heads, retry tables, subscriptions and a sparse index
 //   - leader: proposals, membership changes and transfers, for as long as the replica is a serving leader
 //   - election: when to campaign
-//   - messenger: what happens to a Raft message between the network and Raft
+//   - messageRouter: what happens to a Raft message between the network and Raft
 package group
 
 import (

@@ -54,7 +54,7 @@ func (s *inSyncSet) getPreviousCommit() uint64 { return s.commitIndexes[maxInSyn
 func (l *leader) listFollowerMatches() (followers []followerMatch) {
 	g := l.group
 	g.raft.WithProgress(func(id uint64, _ raft.ProgressType, progress tracker.Progress) {
-		if p := g.messenger.routes[id]; id != g.replicaID && !progress.IsLearner && p.IsAvailable() {
+		if p := g.router.routes[id]; id != g.replicaID && !progress.IsLearner && p.IsAvailable() {
 			followers = append(followers, followerMatch{node: p.name, index: progress.Match})
 		}
 	})

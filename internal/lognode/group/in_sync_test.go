@@ -33,12 +33,12 @@ func TestOnlyTheLastCommitNoticeOfASubscribedFollowerIsUrgent(t *testing.T) {
 	for _, subscriptions := range [][]*Subscription{{{}}, nil} {
 		follower.state.shards[1].subscriptions = subscriptions
 		response := &raftpb.Message{From: new(uint64(2))}
-		follower.messenger.reportSubscribers(response)
-		leader.messenger.observeSubscribers(response)
+		follower.router.reportSubscribers(response)
+		leader.router.observeSubscribers(response)
 		notice := &raftpb.Message{To: new(uint64(2)), Index: new(uint64(7)), Commit: new(uint64(6))}
-		require.False(t, leader.messenger.isNoticeUrgent(notice))
+		require.False(t, leader.router.isNoticeUrgent(notice))
 		notice.Commit = notice.Index
-		require.Equal(t, subscriptions != nil, leader.messenger.isNoticeUrgent(notice))
+		require.Equal(t, subscriptions != nil, leader.router.isNoticeUrgent(notice))
 	}
 }
 

@@ -39,7 +39,7 @@ func GetStatus(g *Group) Status {
 		result.IsCatchingUp = !result.IsFrozen && g.election.leaderlessTicks <= fastElectionTicks
 	} else {
 		member := membership.FindMember(g.state.membership, g.replicaID)
-		result.IsCatchingUp = !result.IsFrozen && (member == nil || member.Learner || g.state.appliedIndex < g.messenger.firstLeaderCommit)
+		result.IsCatchingUp = !result.IsFrozen && (member == nil || member.Learner || g.state.appliedIndex < g.router.firstLeaderCommit)
 	}
 	return result
 }

@@ -70,7 +70,7 @@ func (l *leader) publishLeadership() {
 	current.announcement = &logpb.Leadership{CollectionId: g.id.Collection, Group: g.id.Index, Term: current.term}
 	for _, member := range g.state.membership.Members {
 		if !member.Learner && member.ReplicaId != g.replicaID {
-			current.otherVoters = append(current.otherVoters, remoteReplica{peer: g.messenger.routes[member.ReplicaId], replicaID: member.ReplicaId})
+			current.otherVoters = append(current.otherVoters, remoteReplica{peer: g.router.routes[member.ReplicaId], replicaID: member.ReplicaId})
 		}
 	}
 	l.updateTimedFollowers(current.otherVoters)
@@ -128,7 +128,7 @@ func (l *leader) listMembers(expectedIndex uint64) []membership.Status {
 	for index, member := range g.state.membership.Members {
 		status := membership.Status{Member: member, IsLeader: member.ReplicaId == g.replicaID}
 		status.IsAvailable, status.IsCaughtUp = status.IsLeader, status.IsLeader
-		if disk := g.messenger.routes[member.ReplicaId].GetDisk(); disk != nil {
+		if disk := g.router.routes[member.ReplicaId].GetDisk(); disk != nil {
 			status.IsAvailable, status.IsLost = true, !membership.BelongsToDisk(g.id.Collection, member.ReplicaId, disk)
 		}
 		members[index] = status

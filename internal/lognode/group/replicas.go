@@ -60,7 +60,7 @@ func (w *Worker) startGroup(c *Collection, id shard.GroupID, storage *logstore.G
 func (w *Worker) openGroup(c *Collection, storage *logstore.Group) error {
 	g := &Group{host: w.host, worker: w, collection: c, id: storage.ID(), replicaID: storage.ReplicaID(), storage: storage}
 	g.state = stateMachine{host: w.host, worker: w, collection: c}
-	g.election.group, g.messenger.group = g, g
+	g.election.group, g.router.group = g, g
 	for index := g.id.Index; index < c.schema.ShardCount; index += c.schema.LogGroupCount {
 		g.state.shards = append(g.state.shards, &shardLog{id: shard.ID{Collection: g.id.Collection, Index: index}})
 	}
@@ -108,7 +108,7 @@ func (w *Worker) deliverMessage(received *ReceivedMessage) {
 		}
 	}
 	if g := w.groups[id]; g != nil && g.replicaID == replicaID {
-		g.messenger.receiveMessage(received.sender, received.message)
+		g.router.receiveMessage(received.sender, received.message)
 	}
 }
 

@@ -125,7 +125,7 @@ func (l *leader) hasSuccessor(members []membership.Status) bool {
 			continue
 		}
 		voterCount++
-		if p := l.group.messenger.routes[member.ReplicaId]; !member.IsLeader && member.IsAvailable && !member.IsLost && p.getEligibleDuration() > 0 && p.leaderLoad.Load().GetFollower() != nil {
+		if p := l.group.router.routes[member.ReplicaId]; !member.IsLeader && member.IsAvailable && !member.IsLost && p.getEligibleDuration() > 0 && p.leaderLoad.Load().GetFollower() != nil {
 			successorCount++
 		}
 	}
@@ -148,7 +148,7 @@ func (g *Group) resign() {
 		return
 	}
 	for _, voter := range voters {
-		g.messenger.transmitMessage(buildNotice(g.replicaID, voter.replicaID))
+		g.router.transmitMessage(buildNotice(g.replicaID, voter.replicaID))
 	}
 	g.host.metrics.ResignedGroups.Inc()
 }

@@ -119,7 +119,7 @@ func (g *Group) ContinueShutdown() bool {
 // listRemainingVoters returns the nodes of the other voters that are available and are not shutting down.
 func (g *Group) listRemainingVoters() (nodes []string) {
 	for _, member := range g.state.membership.GetMembers() {
-		if p := g.messenger.routes[member.ReplicaId]; !member.Learner && p.IsAvailable() && !p.isStopping.Load() {
+		if p := g.router.routes[member.ReplicaId]; !member.Learner && p.IsAvailable() && !p.isStopping.Load() {
 			nodes = append(nodes, member.Node)
 		}
 	}

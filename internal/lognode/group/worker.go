@@ -41,8 +41,8 @@ type Worker struct {
 	now         time.Time
 	tickCount   uint64
 	dirtyGroups []*Group
-	// noticeQueue includes every messenger that holds a commit notice. The notice timer runs while it is not empty.
-	noticeQueue []*messenger
+	// noticeQueue includes every messageRouter that holds a commit notice. The notice timer runs while it is not empty.
+	noticeQueue []*messageRouter
 	// These buffers are reused between calls.
 	entryBuffer    []byte
 	decodedRecords []logentry.Record

@@ -16,13 +16,13 @@ import (
 // hasSubscribersContext marks the append responses of a replica with live subscriptions. Raft ignores their Context.
 var hasSubscribersContext = []byte{1}
 
-func (m *messenger) reportSubscribers(response *raftpb.Message) {
+func (m *messageRouter) reportSubscribers(response *raftpb.Message) {
 	if slices.ContainsFunc(m.group.state.shards, func(s *shardLog) bool { return len(s.subscriptions) > 0 }) {
 		response.Context = hasSubscribersContext
 	}
 }
 
-func (m *messenger) observeSubscribers(response *raftpb.Message) {
+func (m *messageRouter) observeSubscribers(response *raftpb.Message) {
 	m.subscribedFollowers = slices.DeleteFunc(m.subscribedFollowers, func(id uint64) bool { return id == response.GetFrom() })
 	if len(response.Context) > 0 {
 		m.subscribedFollowers = append(m.subscribedFollowers, response.GetFrom())
@@ -30,26 +30,26 @@ func (m *messenger) observeSubscribers(response *raftpb.Message) {
 }
 
 // isNoticeUrgent reports whether subscribers would wait for a held notice until its deadline.
-func (m *messenger) isNoticeUrgent(notice *raftpb.Message) bool {
+func (m *messageRouter) isNoticeUrgent(notice *raftpb.Message) bool {
 	return notice.GetCommit() >= notice.GetIndex() && slices.Contains(m.subscribedFollowers, notice.GetTo())
 }
 
-// holdCommitNotice reports whether it has taken message. Otherwise it sends or discards the notice that is
+// holdEmptyAppend reports whether it has taken message. Otherwise it sends or discards the notice that is
 // held for the same follower, so messages keep their order.
-func (m *messenger) holdCommitNotice(message *raftpb.Message) bool {
+func (m *messageRouter) holdEmptyAppend(message *raftpb.Message) bool {
 	isAppend := message.GetType() == raftpb.MsgApp
-	if index := slices.IndexFunc(m.commitNotices, func(held *raftpb.Message) bool { return held.GetTo() == message.GetTo() }); index >= 0 {
+	if index := slices.IndexFunc(m.emptyAppends, func(held *raftpb.Message) bool { return held.GetTo() == message.GetTo() }); index >= 0 {
 		if !isAppend {
-			m.transmitMessage(m.commitNotices[index])
+			m.transmitMessage(m.emptyAppends[index])
 		}
-		m.commitNotices = slices.Delete(m.commitNotices, index, index+1)
+		m.emptyAppends = slices.Delete(m.emptyAppends, index, index+1)
 	}
 	delay := m.group.host.config.CommitNoticeDelay
 	if !isAppend || len(message.Entries) > 0 || delay == 0 || m.isNoticeUrgent(message) {
 		return false
 	}
 	w := m.group.worker
-	if len(m.commitNotices) == 0 {
+	if len(m.emptyAppends) == 0 {
 		m.noticeDeadline = w.now.Add(delay)
 	}
 	if !m.isInNoticeQueue {
@@ -58,24 +58,24 @@ func (m *messenger) holdCommitNotice(message *raftpb.Message) bool {
 			w.startNoticeTimer()
 		}
 	}
-	m.commitNotices = append(m.commitNotices, message)
+	m.emptyAppends = append(m.emptyAppends, message)
 	return true
 }
 
 func (w *Worker) startNoticeTimer() {
-	w.host.environment.AfterFunc(w.host.config.CommitNoticeDelay, func() { w.Post(w.sendDueCommitNotices) })
+	w.host.environment.AfterFunc(w.host.config.CommitNoticeDelay, func() { w.Post(w.sendDueEmptyAppends) })
 }
 
-// sendDueCommitNotices runs when the worker's notice timer fires, which it does at most once per delay.
-func (w *Worker) sendDueCommitNotices() {
-	w.noticeQueue = slices.DeleteFunc(w.noticeQueue, func(m *messenger) bool {
-		if len(m.commitNotices) > 0 && w.now.Before(m.noticeDeadline) {
+// sendDueEmptyAppends runs when the worker's notice timer fires, which it does at most once per delay.
+func (w *Worker) sendDueEmptyAppends() {
+	w.noticeQueue = slices.DeleteFunc(w.noticeQueue, func(m *messageRouter) bool {
+		if len(m.emptyAppends) > 0 && w.now.Before(m.noticeDeadline) {
 			return false
 		}
-		for _, notice := range m.commitNotices {
+		for _, notice := range m.emptyAppends {
 			m.transmitMessage(notice)
 		}
-		m.commitNotices, m.isInNoticeQueue = resetSlice(m.commitNotices), false
+		m.emptyAppends, m.isInNoticeQueue = resetSlice(m.emptyAppends), false
 		return true
 	})
 	if len(w.noticeQueue) > 0 {

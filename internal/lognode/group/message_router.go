@@ -41,16 +41,16 @@ func GetPayloadSize(message *raftpb.Message) int {
 	return size
 }
 
-// messenger filters and routes the Raft messages between a replica and its peers.
-type messenger struct {
+// messageRouter filters and routes the Raft messages between a replica and its peers.
+type messageRouter struct {
 	group *Group
 	// routes locates other replicas, including senders that the membership does not list yet.
 	routes map[uint64]*Peer
-	// commitNotices holds at most one unsent append without entries per follower.
-	commitNotices []*raftpb.Message
-	// noticeDeadline is when commitNotices are due.
+	// emptyAppends holds at most one unsent append without entries per follower.
+	emptyAppends []*raftpb.Message
+	// noticeDeadline is when emptyAppends are due.
 	noticeDeadline time.Time
-	// isInNoticeQueue is set while Worker.noticeQueue holds the messenger.
+	// isInNoticeQueue is set while Worker.noticeQueue holds the messageRouter.
 	isInNoticeQueue bool
 	// subscribedFollowers holds the replicas whose last append response reported subscriptions.
 	subscribedFollowers []uint64
@@ -61,7 +61,7 @@ type messenger struct {
 }
 
 // updateRoutes follows a change of the membership.
-func (m *messenger) updateRoutes() {
+func (m *messageRouter) updateRoutes() {
 	g := m.group
 	routes := map[uint64]*Peer{}
 	// The leader can be newer than the membership of a replica that is catching up.
@@ -77,7 +77,7 @@ func (m *messenger) updateRoutes() {
 	m.subscribedFollowers = nil
 }
 
-func (m *messenger) receiveMessage(sender *Peer, message *raftpb.Message) {
+func (m *messageRouter) receiveMessage(sender *Peer, message *raftpb.Message) {
 	g := m.group
 	if m.routes[message.GetFrom()] == nil {
 		m.routes[message.GetFrom()] = sender
@@ -131,7 +131,7 @@ func (m *messenger) receiveMessage(sender *Peer, message *raftpb.Message) {
 	g.stepMessage(message)
 }
 
-func (m *messenger) isProbing(replicaID uint64) (probing bool) {
+func (m *messageRouter) isProbing(replicaID uint64) (probing bool) {
 	m.group.raft.WithProgress(func(id uint64, _ raft.ProgressType, progress tracker.Progress) {
 		probing = probing || (id == replicaID && progress.State == tracker.StateProbe)
 	})
@@ -140,7 +140,7 @@ func (m *messenger) isProbing(replicaID uint64) (probing bool) {
 
 // includeRecipient adds this replica, as a learner, to a snapshot from before it joined. A leader's
 // snapshot is at its truncation point, and Raft ignores a snapshot that does not list its recipient.
-func (m *messenger) includeRecipient(snapshot *raftpb.Snapshot) {
+func (m *messageRouter) includeRecipient(snapshot *raftpb.Snapshot) {
 	g := m.group
 	confState := raftpb.EnsureSnapshot(snapshot).Metadata.ConfState
 	if !slices.Contains(confState.Voters, g.replicaID) && !slices.Contains(confState.Learners, g.replicaID) {
@@ -150,7 +150,7 @@ func (m *messenger) includeRecipient(snapshot *raftpb.Snapshot) {
 
 // checkAcknowledgedLog detects an old disk that passed the startup check because its witnesses were absent.
 // A heartbeat's commit index is at most the index that the recipient has acknowledged as durable.
-func (m *messenger) checkAcknowledgedLog(heartbeat *raftpb.Message) error {
+func (m *messageRouter) checkAcknowledgedLog(heartbeat *raftpb.Message) error {
 	lastIndex, err := m.group.storage.LastIndex()
 	if err == nil && heartbeat.GetCommit() > lastIndex {
 		return fmt.Errorf("%w: the log ends at index %d, but index %d was acknowledged", diskcheck.ErrOldDisk, lastIndex, heartbeat.GetCommit())
@@ -158,7 +158,7 @@ func (m *messenger) checkAcknowledgedLog(heartbeat *raftpb.Message) error {
 	return err
 }
 
-func (m *messenger) sendMessage(message *raftpb.Message) {
+func (m *messageRouter) sendMessage(message *raftpb.Message) {
 	g := m.group
 	switch message.GetType() {
 	case raftpb.MsgApp:
@@ -175,12 +175,12 @@ func (m *messenger) sendMessage(message *raftpb.Message) {
 		g.raft.ReportSnapshot(message.GetTo(), raft.SnapshotFinish)
 	}
 	g.election.addCommitHint(message)
-	if !m.holdCommitNotice(message) {
+	if !m.holdEmptyAppend(message) {
 		m.transmitMessage(message)
 	}
 }
 
-func (m *messenger) transmitMessage(message *raftpb.Message) {
+func (m *messageRouter) transmitMessage(message *raftpb.Message) {
 	g := m.group
 	if destination := m.routes[message.GetTo()]; destination.IsAvailable() {
 		g.worker.output.addMessage(destination, Message{GroupID: g.id, Raft: message})
