@@ -3,15 +3,13 @@ package postings
 import (
 	"context"
 	"math"
-	"slices"
 )
 
 const (
 	initialProbeCount = 16
-	// Fewer than minListSampleCount lists do not describe what a list can hold.
-	minListSampleCount = 8
-	// The needed matches, and at least rankSampleCount, describe where in the probe order the neighbors are.
-	rankSampleCount = 32
+	// Fewer than minListSampleCount lists do not describe what a list can hold, and give missingSampleEvidence.
+	minListSampleCount    = 8
+	missingSampleEvidence = -10
 	// A search is exact if fewer than minMatchCount rows pass its filter.
 	minMatchCount = 128
 	// The lists that follow the scanned ones, by lookaheadShare of their number, stand for all unscanned lists.
@@ -30,9 +28,9 @@ const (
 	// maxFewHitMargin, it must hold for minEffortHitCount matches.
 	maxMargin, maxFewHitMargin = 4, 1.1
 	// These weigh the terms of computeRankEvidence.
-	reachWeight, diversityWeight, concentrationWeight = 1.4, 0.9, 2
+	sampleRankWeight, hitRankWeight, concentrationWeight = 2, 0.42, 0.7
 	// A search needs probeEvidence at an effort of 0. The slopes apply to efforts above and below that.
-	probeEvidence                    = 7.22
+	probeEvidence                    = 5.75
 	upperProbeSlope, lowerProbeSlope = 1.15, 0.5
 	// prober.novelty adds up to maxNoveltyEffort. A filtered search adds it again, with a weight that rises to
 	// remoteNoveltyEffort while its last hit goes from nearHitRatio to remoteHitRatio times as far as the query's centroid.
@@ -87,19 +85,20 @@ func (p *prober) scanLists(ctx context.Context, probeCount int) error {
 // widenProbes scans lists until they have hitCount matches, and the others are unlikely to hold one of the best neededCount.
 func (p *prober) widenProbes(ctx context.Context, hitCount, neededCount int) error {
 	finder, scanner := &p.finder, &p.finder.refiner.scanner
-	sampleCount := max(neededCount, rankSampleCount)
-	requiredCount := max(hitCount, sampleCount)
+	bestCount := max(neededCount, minEffortHitCount)
+	requiredCount := max(hitCount, bestCount)
 	if finder.query.Accept != nil {
 		requiredCount = max(requiredCount, minMatchCount)
 	}
 	for !scanner.hasScannedAllLists() {
-		matches, err := finder.findMatches(ctx, sampleCount)
+		matches, err := finder.findMatches(ctx, bestCount)
 		if err != nil {
 			return err
 		}
 		growth := 0.0
-		if len(matches) == sampleCount {
-			evidence := p.computeDistanceEvidence(matches, neededCount) + p.computeRankEvidence(matches)
+		if len(matches) == bestCount {
+			samples := p.sampler.listSamples(matches[:neededCount])
+			evidence := p.computeDistanceEvidence(samples, matches, neededCount) + p.computeRankEvidence(samples, matches)
 			effort := p.getEffort(matches[neededCount-1].estimate)
 			requiredEvidence := probeEvidence + max(upperProbeSlope*effort, lowerProbeSlope*effort)
 			growth = math.Exp((requiredEvidence - evidence) / evidenceSlope)
@@ -121,11 +120,10 @@ func (p *prober) widenProbes(ctx context.Context, hitCount, neededCount int) err
 // computeDistanceEvidence returns how far the unscanned lists lie beyond the sampled ones, and their best matches beyond
 // the last needed one. Its unit is the standard deviation of the difference between a list's key and its best match, so it
 // does not depend on how many lists in between a filter or a delete has emptied.
-func (p *prober) computeDistanceEvidence(matches []match, neededCount int) float64 {
-	hits := matches[:neededCount]
-	samples, scanner := p.sampler.listSamples(hits), &p.finder.refiner.scanner
+func (p *prober) computeDistanceEvidence(samples []listSample, matches []match, neededCount int) float64 {
+	hits, scanner := matches[:neededCount], &p.finder.refiner.scanner
 	if len(samples) < minListSampleCount {
-		return 0
+		return missingSampleEvidence
 	}
 	probes := scanner.query.GetProbes(scanner.probeCount + 1 + int(lookaheadShare*float64(scanner.probeCount)))
 	for _, probe := range probes[len(p.orderKeys):] {
@@ -160,31 +158,20 @@ func (p *prober) computeDistanceEvidence(matches []match, neededCount int) float
 	return (nextKey-meanKey-excess)/deviation + max(upperMarginWeight*min(margin, maxMargin), lowerMarginWeight*min(margin, 0))
 }
 
-// computeRankEvidence grows with how far the search has reached beyond the lists of matches, and with the number of those
-// lists: hits from a few lists are found or missed together.
-func (p *prober) computeRankEvidence(matches []match) float64 {
-	rankSum := 0
+// computeRankEvidence grows with how far the search has reached beyond the mean ranks of samples and of the best matches.
+// The samples weigh more, because near-duplicates can put all the best matches in one list. Such hits are found or missed
+// together, so the share of matches in the list of the first one lowers the evidence.
+func (p *prober) computeRankEvidence(samples []listSample, matches []match) float64 {
+	sampleRankSum, hitRankSum, probeCount := len(samples), len(matches), p.finder.refiner.scanner.probeCount
+	for _, sample := range samples {
+		sampleRankSum += int(sample.rank)
+	}
+	firstListCount := 0
 	for index := range matches {
-		rankSum += int(matches[index].rank) + 1
-	}
-	reach := float64(p.finder.refiner.scanner.probeCount) * float64(len(matches)) / float64(rankSum)
-	listCount, concentration := measureListConcentration(matches)
-	return float64(reachWeight*math.Log(reach)) + float64(diversityWeight*math.Log(float64(listCount))) - float64(concentrationWeight*concentration)
-}
-
-// measureListConcentration returns the number of lists among the first rankSampleCount matches, and the probability that two of
-// those share a list.
-func measureListConcentration(matches []match) (listCount int, concentration float64) {
-	ranks := make([]uint32, 0, rankSampleCount)
-	for index := range min(len(matches), rankSampleCount) {
-		ranks = append(ranks, matches[index].rank)
-	}
-	slices.Sort(ranks)
-	pairCount, runLength := 0, 0
-	for index, rank := range ranks {
-		if runLength++; index+1 == len(ranks) || ranks[index+1] != rank {
-			listCount, pairCount, runLength = listCount+1, pairCount+runLength*runLength, 0
+		if hitRankSum += int(matches[index].rank); matches[index].rank == matches[0].rank {
+			firstListCount++
 		}
 	}
-	return listCount, float64(pairCount) / float64(len(ranks)*len(ranks))
+	return float64(sampleRankWeight*math.Log(float64(probeCount*len(samples))/float64(sampleRankSum))) +
+		float64(hitRankWeight*math.Log(float64(probeCount*len(matches))/float64(hitRankSum))) - concentrationWeight*float64(firstListCount)/float64(len(matches))
 }
