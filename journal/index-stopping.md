@@ -132,3 +132,24 @@ What remains:
 
 - Keyword queries are at the edge of the target, and data with a heavier tail could miss it. `measured_recall` would show that, but nothing corrects it except a higher target.
 - A query of a topic that has no extension yet can scan most lists. With `group_by` it often ends as an exact search: 357 ms of CPU on the clustered rows, where a recall of 0.275 took 8.
+
+## Ranks of lists
+
+On 4 million photos in shoots of text embeddings, the median search scanned about 100 lists, and one in a hundred 1,000 to 2,500, nearly always in vain. One shoot in a late list filled the best 32 rows, and so set their mean rank.
+New records had 156 cells: the sets of [index-search-cost.md](index-search-cost.md), and 200,000 rows each of text, Gaussian rows, groups of 20, clusters and shoots, with unseen topics and four selectivities.
+CMA-ES minimized the cost, with a penalty for each cell below about 0.955 or with more poor queries than before. **Keyword queries were not among them.**
+
+| Rank evidence | Cost on B | On A |
+|---|---|---|
+| The old terms, fitted again | 0.82 | 1.12 |
+| Ranks of the best 32 rows and of the sampled lists, and the number of lists | 0.71 | 1.13 |
+| **Ranks of the sampled lists and of the best 10 rows** | 0.58 | 1.19 |
+| The same with further margins, the probe count, or all 14 terms | 0.53-0.58 | 1.20-1.24 |
+
+A costs more in every row, because Gaussian rows of 32 dimensions had only 0.947 under the old rule, and no term tells them from the generator's.
+The fitted rule then failed the test with groups of 20 on 60,000 rows, which no record had: 1.05% of its queries were below 0.5. Subtracting the share of the best rows in one list gave 0.55%.
+
+With a threshold of 5.6, all 96 cells of `veclog bench recall` that ran met the target, with 0.958 at the lowest. `clustered/fresh/grouped` and `measured_recall` were left out. Most `shoots` cells scan 5-25% less, and
+`clustered/fresh/unfiltered/top-10` half as much again. Gaussian rows fell from 0.944 to 0.936 after rescoring, so the threshold is 5.75, which takes A from 0.958 under the old rule to 0.969.
+
+A with three times as many lists has 0.953 instead of 0.936. **The Gaussian rows still miss the target**, with 0.944 as before.
