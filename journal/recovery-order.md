@@ -34,7 +34,7 @@ Local runs are at 200 Mbit/s on a shared machine with a load average of 45 to 75
 | Followers keep their precedence for 1 s; fixes in the gateway and the query node | 15 machines | 1.18 s | 0 | All followers current after 20 s. The failover took 1.00 s, and one leadership transfer 1.18 s |
 | A deposed leader campaigns at once; failure timeout of 400 ms | 15 machines | 0.75 s | 0 | With two entries in flight instead of [eight](write-latency.md), 7 followers still lagged after 26 s |
 
-[Capacity](../docs/capacity.md#faults-at-peak) has the six final runs. **Two meet the target.** None repeats a00c133's million refusals, but the budget above assumes that every machine
+[The measurement history](measurement-history.md#faults-at-peak) has the six final runs. **Two meet the target.** None repeats a00c133's million refusals, but the budget above assumes that every machine
 carries its link's rate, and leaves out the gateways:
 
 - On set C, commits took under 30 ms during the cut while acknowledgements took 1.3 s. Each remaining gateway and flush machine must receive and send half as much again.

@@ -1,6 +1,6 @@
 # 100 node processes and 10,000 connections
 
-We looked for costs that grow with the square of the node count. [Capacity](../docs/capacity.md#node-count) has the final figures.
+We looked for costs that grow with the square of the node count. [The measurement history](measurement-history.md#node-count) has the final figures.
 A first run on a shared, loaded machine showed 0.4, 1.5 and 4.1 idle cores at 11, 25 and 50 processes.
 The rest ran on an otherwise idle 8-core virtual machine.
 

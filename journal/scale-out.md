@@ -1,6 +1,6 @@
 # Scale-out and 2 billion rows
 
-[Capacity](../docs/capacity.md) has the figures. This entry has what went wrong.
+[The measurement history](measurement-history.md#separate-machines) has the figures. This entry has what went wrong.
 
 ## One slow machine
 

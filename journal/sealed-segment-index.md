@@ -1,6 +1,6 @@
 # An index on sealed segments, on paper
 
-Nothing here is built. Every number is an estimate, except those taken from [capacity](../docs/capacity.md).
+Nothing here is built. Every number is an estimate, except those taken from [the measurement history](measurement-history.md#separate-machines).
 
 ## Problem
 

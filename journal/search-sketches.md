@@ -86,7 +86,7 @@ times 0.9, the residuals' distance times 0.8, and a regrouped query with another
 
 ## The missed targets
 
-[Performance](../docs/performance.md#search) has the figures. Profiles are shares of the query nodes' CPU time on the AVX2 VM.
+[Performance](measurement-history.md#search) has the figures. Profiles are shares of the query nodes' CPU time on the AVX2 VM.
 
 | Case | Profile | Limit |
 |---|---|---|

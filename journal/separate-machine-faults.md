@@ -2,7 +2,7 @@
 
 SIGKILL keeps the page cache, and our injected partitions block a call above TCP. Neither tests fsync or the kernel's
 retransmission, so we repeated the faults on virtual machines that drop packets and unsynced writes.
-[Capacity](../docs/capacity.md#machines) describes them. Each figure is from one run.
+[The measurement history](measurement-history.md#machines) describes them. Each figure is from one run.
 
 ## First run: 64 dimensions
 
@@ -67,7 +67,7 @@ only the first one's 2.2 million were confirmed at the end. Both checked every s
 
 ## Third run
 
-[Capacity](../docs/capacity.md#faults-at-peak) has the results. A destroyed log machine now costs 0.77 to 0.79 s at the failover, of which 0.5 s is
+[The measurement history](measurement-history.md#faults-at-peak) has the results. A destroyed log machine now costs 0.77 to 0.79 s at the failover, of which 0.5 s is
 detection, and up to 0.83 s during the repair. [Scattered groups](placement.md#scattering-log-groups) and [paced catch-up](slow-log-node.md) came in between;
 we did not measure them apart. Two new faults were both in the gateway's load shedding, which had been tuned on loopback.
 

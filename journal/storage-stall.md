@@ -1,6 +1,6 @@
 # `bench stall` on one disk
 
-Runs are single unless stated, on 32-vCPU VMs whose hosts have other tenants. [docs/performance.md](../docs/performance.md#storage-stall) has the final figures:
+Runs are single unless stated, on 32-vCPU VMs whose hosts have other tenants. [The measurement history](measurement-history.md#storage-stall) has the final figures:
 three runs of 3653144 at 25,000 rows/s, and the third row below for the full rate. 30,000 rows/s was not run again after the changes.
 
 ## Where it stood
@@ -90,7 +90,7 @@ dirty threshold: 620 MB/s on average, and 800 MB/s beside 420 MB/s of reads in t
 
 ## Coverage of the bounded-resource requirements
 
-[docs/guarantees.md](../docs/guarantees.md#fault-scenarios) names a test for each fault scenario. Two things have no test: the default memory limit's use of the cgroup limit, which is one library call, and that
+[test/README.md](../test/README.md#fault-scenarios) names a test for each fault scenario. Two things have no test: the default memory limit's use of the cgroup limit, which is one library call, and that
 searches cannot starve log consumption, which was [measured once](query-memory.md#search-overload).
 
 ## The scaled rate measured again

@@ -3,7 +3,7 @@
 ## Problem
 
 The target is a findable p99 of 50 ms and an acknowledgement p99 of 30 ms for `peak-768` in three zones. We expected head-of-line blocking: single rows behind 300 KB requests.
-**Both targets are missed**; [capacity](../docs/capacity.md#production-peak) has the final runs.
+**Both targets are missed**; [the measurement history](measurement-history.md#production-peak) has the final runs.
 
 ## Profile
 

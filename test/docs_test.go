@@ -74,11 +74,12 @@ func TestDocumentedExamples(t *testing.T) {
 	require.Regexp(t, `has trained itself(.|\n)*ATTRIBUTES\n#fa6645 +5 `, sampleOutput)
 
 	for name, example := range map[string]struct{ script, expectedOutput string }{
-		"sample":    {selectClientCommands(sampleOutput), `"key": ?"teal"`},
-		"readme":    {selectClientCommands(readCodeBlocks(t, "README.md", "sh")), ""},
-		"api":       {selectClientCommands(readCodeBlocks(t, "docs/api.md", "sh")), `"hits"`},
-		"catalogue": {readCodeBlocks(t, "docs/catalogue.md", "sh"), `"skipped_keys": ?\["absent"\](.|\n)*"row_count": ?"2"(.|\n)*"skipped_keys": ?\["a"\](.|\n)*"deleted_count": ?"1"`},
-		"cli":       {readCodeBlocks(t, "docs/cli.md", "sh"), `Exported 3 rows(.|\n)*Imported 3 rows`},
+		"sample":      {selectClientCommands(sampleOutput), `"key": ?"teal"`},
+		"readme":      {selectClientCommands(readCodeBlocks(t, "README.md", "sh")), ""},
+		"api":         {selectClientCommands(readCodeBlocks(t, "docs/api.md", "sh")), `"hits"`},
+		"tutorial":    {readCodeBlocks(t, "docs/tutorial.md", "sh"), `(?s)Imported 3 rows.*ATTRIBUTES\nbeach .*ATTRIBUTES\nharbor .*untrained.*ready.*"hits": ?\[\{"key": ?"forest"`},
+		"integrating": {readCodeBlocks(t, "docs/integrating.md", "sh"), `"skipped_keys": ?\["absent"\](.|\n)*"row_count": ?"2"(.|\n)*"skipped_keys": ?\["a"\](.|\n)*"deleted_count": ?"1"`},
+		"cli":         {readCodeBlocks(t, "docs/cli.md", "sh"), `Exported 3 rows(.|\n)*Imported 3 rows`},
 	} {
 		t.Run(name, func(t *testing.T) {
 			if _, err := exec.LookPath("curl"); err != nil && strings.Contains(example.script, "curl") {

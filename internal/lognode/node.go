@@ -1,5 +1,5 @@
 // Package lognode implements the log role: it replicates the shard logs with Raft, assigns positions,
-// deduplicates retries, and serves subscriptions and confirmed heads. docs/log.md describes the design.
+// deduplicates retries, and serves subscriptions and confirmed heads. docs/design.md describes the design.
 //
 // The protocols are in the subpackages, above all group. This package runs them with real I/O.
 package lognode

@@ -1,6 +1,6 @@
 // Package querynode implements the query role. It follows the logs of the shards placed on it, hands
 // growing rows off to sealed segments, and serves reads from views that are proven fresh.
-// docs/query.md describes the design.
+// docs/design.md describes the design.
 package querynode
 
 import (

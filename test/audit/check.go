@@ -7,7 +7,7 @@ import (
 	"time"
 )
 
-// Rule names a guarantee. docs/testing.md relates the rules to the documentation.
+// Rule names a guarantee. test/README.md relates the rules to the documentation.
 type Rule string
 
 // The rules that CheckHistory applies.

@@ -1,6 +1,6 @@
 // Package simulation runs the real flush state machine, compaction, garbage collection, segment format,
 // query replica and inverted lists of one shard against a simulated clock, log, metadata store, object store and
-// network. A seed determines the whole run. docs/simulation.md describes the faults and checks.
+// network. A seed determines the whole run. docs/testing.md describes the faults and checks.
 package simulation
 
 import (

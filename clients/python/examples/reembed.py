@@ -1,4 +1,4 @@
-"""Copies a collection into one for a new embedding model while both take writes. See docs/aliases.md."""
+"""Copies a collection into one for a new embedding model while both take writes. See docs/integrating.md."""
 
 from collections.abc import Callable, Iterator
 

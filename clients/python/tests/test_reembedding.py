@@ -1,4 +1,4 @@
-"""The procedure of docs/aliases.md."""
+"""The procedure of docs/integrating.md."""
 
 import itertools
 import random

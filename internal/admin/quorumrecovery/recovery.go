@@ -1,6 +1,6 @@
 // Package quorumrecovery replaces a collection whose log has lost its quorum with one that holds the flushed rows
 // and the surviving log records. The replacement has a new ID, because positions that readers have seen may
-// be assigned again. docs/log-failures.md describes the procedure.
+// be assigned again. docs/operating.md describes the procedure.
 package quorumrecovery
 
 import (

@@ -2,7 +2,7 @@
 //
 // An entry names its row by log position, so sealing, handoff, spilling and compaction do not touch the lists. The
 // lists hold a superset of the live rows, and a search decides against its own views which entries are live.
-// The package has no goroutines, clocks or I/O. docs/index.md describes the design.
+// The package has no goroutines, clocks or I/O. docs/design.md describes the design.
 package postings
 
 import (

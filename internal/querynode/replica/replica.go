@@ -2,7 +2,7 @@
 // the key index and the superseded set. It produces the immutable views that reads use.
 //
 // The package has no goroutines, clocks or I/O, so a single-threaded simulation can drive it.
-// docs/query.md describes the design.
+// docs/design.md describes the design.
 package replica
 
 import (

@@ -10,7 +10,7 @@ import (
 	"github.com/gunnarsen-visual/veclog/test/simulation/harness"
 )
 
-// docs/log-failures.md names the one old disk that is undetectable: it has lost only writes that the meta nodes had
+// docs/design.md names the one old disk that is undetectable: it has lost only writes that the meta nodes had
 // not recorded, and every peer that saw those writes is absent. The simulation avoids that case where it can predict
 // it, and otherwise ends the run when the case arises.
 

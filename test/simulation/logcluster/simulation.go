@@ -1,6 +1,6 @@
 // Package logcluster runs the real replicas, stores, disk checks and subscription streams of three to six log nodes,
 // with the real state machines of their consumers, against a simulated clock, network, WAL and metadata store.
-// A seed determines the whole run. docs/simulation.md describes the faults and checks.
+// A seed determines the whole run. docs/testing.md describes the faults and checks.
 package logcluster
 
 import (
