@@ -49,3 +49,21 @@ In a group of three, the query's hash [chooses the split](result-pages.md) unles
 | Three calls in a row that are late beside the other calls of their search, until the next timely call | 105 of 3,000 searches delayed by a stuttering node |
 | The same for 5 s; or far more unanswered calls than the mirror, which ranked worse | 85 and 165 of 6,000: the healthy node always has more calls than the idle late one |
 | The same, with lateness ranking worse | Chosen |
+
+[Plans](search-plan.md) have since made results independent of the split, and that ranking was deleted.
+
+## A mirror that is stale, or delays every message
+
+A node behind a thin link cannot receive its rows, yet answers quickly until the freshness bound. Exact reads never avoided it, and searches of the index found out about
+a recovery by being delayed themselves.
+
+A node now reports how far its median shard has missed the previous poll of the heads; the stalest shard would also blame it for one slow log node. The gateway adds the duration of its probes,
+and keeps the peak, which falls by a twentieth of the elapsed time. One variable thus bridges the intervals of a stuttering node and forgets a single short pause. Probes continue
+while the estimate lasts. All reads avoid the node, and hedge at once, if its mirror can answer within the difference.
+
+| `tools/network-faults/run slow-query`, one run each, ms | Findable p99 | Findable maximum | Search maximum |
+|---|---|---|---|
+| Before | 58, over the limit of 50 | 913 | 117 |
+| After | 24 | 70 | 16 |
+
+The lag and the probes were measured only together. In `TestProbesKeepReadsAwayFromDelayedMachine`, no search is delayed from one second after the onset.

@@ -49,3 +49,5 @@ and page one 0.75 ms; on the gateway they take 0.66 and 0.45 ms. That is one run
 
 On three query nodes and 200,000 rows in 200 topics, none of 100 queries repeated a hit, whether unfiltered, filtered, or grouped by topic or by shoots of five, and the five pages together had a recall of 0.993-0.999.
 Grouped by topic, page five took 36 ms and page one 10; by shoot, 4.8 and 3.4. Those times include the cluster's own recall measurement, so they understate the ratio.
+
+The split by hash did not hold once a member was impaired. [A plan](search-plan.md) has replaced it.

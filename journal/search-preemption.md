@@ -29,3 +29,11 @@ With the batch above, on 8 cores of a machine with a load average near 100, the 
 
 Saturated query nodes on 8-core VMs used only about 5 cores. The scheduler does not leave them idle: on a shared machine, the seven search threads of a saturated node
 ran for 6.2 s each second and waited in the kernel's run queue for 0.76 s.
+
+## The cost of a preemption
+
+That last conclusion was wrong for those VMs, on which waking a thread is slow. An execution trace of a saturated node had 1,017 wake-ups of search threads in 0.31 s. Each waited 0.7 ms
+on average while it held the right to a core, which is 2.3 cores. Most of that time followed the end of a 1 ms time slice, because filtered and unfiltered searches take turns.
+
+A slice now lasts 1 ms for each core but one, up to 8 ms. A cheap search can wait that much longer if all slices end together. Goroutines without threads of their own would pass a core without
+the kernel, but cannot have a lower priority than the application of writes.

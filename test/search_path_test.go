@@ -48,6 +48,27 @@ func TestPagesRepeatNoHitOnAnyMirror(t *testing.T) {
 	}
 }
 
+func TestPagesAreTheSameWhileANodeOfAGroupOfThreeIsPaused(t *testing.T) {
+	c := startSyntheticCollection(t, buildIndexConfig(3), client.Collection{})
+	c.writeRows(0, trainingRowCount+1000, c.generator.FillRow)
+	c.waitForNewCodebook(nil)
+	readPages := func() (pages [][]client.Hit) {
+		for _, query := range []client.Query{{}, {Offset: 20}, {Filter: "attributes.group < 300"}, {GroupBy: "group", Offset: 10}} {
+			for index := range uint64(40) {
+				// A low target makes results depend most on where the searches stop.
+				query.Vector, query.TargetRecall = buildVector(c.generator.FillQuery, index), 0.5
+				pages = append(pages, c.runSearch(query).Hits)
+			}
+		}
+		return pages
+	}
+	// Without meta nodes, no shard moves.
+	c.cluster.PauseNodes("meta")
+	expected := readPages()
+	c.cluster.PauseNodes("query-1")
+	require.Equal(t, expected, readPages())
+}
+
 func TestCostlySearchesStopNoOthers(t *testing.T) {
 	c := startSyntheticCollection(t, buildIndexConfig(1), client.Collection{})
 	// The filter takes seconds for each search: it tests every caption 60 times, and nearly matches at every offset.

@@ -45,36 +45,53 @@ func sendSearch(ctx context.Context, api *testService, component float32) error 
 	return err
 }
 
-func TestEqualQueriesSplitTheShardsEqually(t *testing.T) {
-	runHedgeTest(t, func(t *testing.T, fixture hedgeFixture) {
-		var mutex sync.Mutex
-		selections, callCounts := map[float32]map[string]bool{}, map[string]int{}
-		startIndexedCluster(fixture, "ab bc ca de", func(ctx context.Context, nodeName string, request *querypb.SearchRequest, _ *querypb.SearchResponse) error {
-			mutex.Lock()
-			if selections[request.Vector[0]] == nil {
-				selections[request.Vector[0]] = map[string]bool{}
-			}
-			selections[request.Vector[0]][fmt.Sprint(request.Selection.Shards)] = true
-			callCounts[nodeName]++
-			mutex.Unlock()
-			return wait.Sleep(ctx, time.Millisecond+rand.N(3*time.Millisecond))
-		})
-		var clients sync.WaitGroup
-		for _, api := range []*testService{fixture.service, fixture.service, newTestService(fixture.fakeCluster, defaultMaxInFlightBytes)} {
-			clients.Go(func() {
-				for index := range 500 {
-					require.NoError(t, sendSearch(t.Context(), api, float32(index%100)))
+func TestStoppingRulesSeeTheSameShardsWhicheverMirrorsAnswer(t *testing.T) {
+	for groupBy, expectedSelectionCount := range map[string]int{"": 1, "shoot": 4} {
+		runHedgeTest(t, func(t *testing.T, fixture hedgeFixture) {
+			var mutex sync.Mutex
+			var slowNode string
+			selections, callCounts := map[float32]map[string]bool{}, map[string]int{}
+			startIndexedCluster(fixture, "ab bc ca de", func(ctx context.Context, nodeName string, request *querypb.SearchRequest, response *querypb.SearchResponse) error {
+				mutex.Lock()
+				if selections[request.Vector[0]] == nil {
+					selections[request.Vector[0]] = map[string]bool{}
 				}
+				if request.Selection.Plan == nil {
+					selections[request.Vector[0]][fmt.Sprint(request.Selection.Shards)] = true
+				}
+				if request.Selection.ReturnsPlan {
+					response.Coverage.Plan = &querypb.SearchPlan{}
+				}
+				delay := time.Millisecond + rand.N(3*time.Millisecond)
+				if callCounts[nodeName]++; nodeName == slowNode {
+					delay = time.Second
+				}
+				mutex.Unlock()
+				return wait.Sleep(ctx, delay)
 			})
-		}
-		clients.Wait()
-		for _, distinct := range selections {
-			require.Len(t, distinct, 3)
-		}
-		for _, nodeName := range []string{"a", "b", "c"} {
-			require.Greater(t, callCounts[nodeName], 300, nodeName)
-		}
-	})
+			for _, nodeName := range []string{"", "a"} {
+				mutex.Lock()
+				slowNode = nodeName
+				mutex.Unlock()
+				var clients sync.WaitGroup
+				for _, api := range []*testService{fixture.service, fixture.service, newTestService(fixture.fakeCluster, defaultMaxInFlightBytes)} {
+					clients.Go(func() {
+						for index := range 500 {
+							_, err := api.serveCall(t.Context(), "Search", &veclogv1.SearchRequest{Collection: "items", Vector: []float32{float32(index % 100), 0}, GroupBy: groupBy})
+							require.NoError(t, err)
+						}
+					})
+				}
+				clients.Wait()
+			}
+			for _, distinct := range selections {
+				require.Len(t, distinct, expectedSelectionCount)
+			}
+			for _, nodeName := range []string{"a", "b", "c"} {
+				require.Greater(t, callCounts[nodeName], 300, nodeName)
+			}
+		})
+	}
 }
 
 var mirrorDelays = map[string]func(elapsed time.Duration) time.Duration{
@@ -86,7 +103,8 @@ var mirrorDelays = map[string]func(elapsed time.Duration) time.Duration{
 
 func TestLateOrStutteringMirrorDelaysFewSearches(t *testing.T) {
 	for name, getDelay := range mirrorDelays {
-		for _, placement := range []string{"ab", "ab cd", "ab bc ca"} {
+		// A group of three makes two calls in sequence.
+		for placement, healthyLatency := range map[string]time.Duration{"ab": 10 * time.Millisecond, "ab cd": 10 * time.Millisecond, "ab bc ca": 20 * time.Millisecond} {
 			t.Run(name+"/"+placement, func(t *testing.T) {
 				t.Parallel()
 				runHedgeTest(t, func(t *testing.T, fixture hedgeFixture) {
@@ -100,7 +118,7 @@ func TestLateOrStutteringMirrorDelaysFewSearches(t *testing.T) {
 					result := offerSearches(t, []*testService{fixture.service}, time.Millisecond, 7*time.Second, time.Second)
 					require.Empty(t, result.refusalLatencies)
 					require.Zero(t, result.failedCount)
-					delayedCount := len(slices.DeleteFunc(result.latencies, func(latency time.Duration) bool { return latency < 20*time.Millisecond }))
+					delayedCount := len(slices.DeleteFunc(result.latencies, func(latency time.Duration) bool { return latency < healthyLatency+10*time.Millisecond }))
 					t.Log("delayed searches of 6,000:", delayedCount)
 					require.Less(t, delayedCount, 60)
 				})

@@ -37,9 +37,10 @@ func checkCorruption[View interface{ GetCorruption() error }](views []View) erro
 
 // acquireScanInput takes references, because a scan can take seconds and must not delay the release of later views.
 func acquireScanInput(shards []*servedShard) (input *scanInput, coverage *querypb.Coverage) {
-	defer shards[0].readers.BeginRead().EndRead()
+	read := shards[0].readers.BeginRead()
+	defer read.EndRead()
 	input = scanInputPool.Get().(*scanInput)
-	coverage = loadViews(shards, func(_ *servedShard, view *replica.View) {
+	coverage = loadViews(read, shards, func(_ *servedShard, view *replica.View) {
 		view.Retain()
 		input.views = append(input.views, *view)
 	})

@@ -2,6 +2,7 @@ package querynode
 
 import (
 	"github.com/gunnarsen-visual/veclog/internal/cluster/rpc/querypb"
+	"github.com/gunnarsen-visual/veclog/internal/querynode/epoch"
 	"github.com/gunnarsen-visual/veclog/internal/querynode/replica"
 )
 
@@ -30,8 +31,9 @@ func (s *servedShard) publishViewLocked() {
 }
 
 // loadViews calls visit with the published view of each of shards, and omits a shard that has become unreadable since
-// it was selected. The caller must have called readers.BeginRead, and must call checkCorruption after it has used a view.
-func loadViews(shards []*servedShard, visit func(*servedShard, *replica.View)) *querypb.Coverage {
+// it was selected. The views are valid until read ends. The caller must call checkCorruption after it has used a view.
+func loadViews(read *epoch.Epoch, shards []*servedShard, visit func(*servedShard, *replica.View)) *querypb.Coverage {
+	shards[0].readers.AssertReading(read)
 	coverage := newCoverage(len(shards))
 	for _, served := range shards {
 		// The check comes first, because discarding a corrupt replica clears isCorrupt.

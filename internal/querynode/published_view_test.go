@@ -78,7 +78,7 @@ func TestPublishedViewsLastExactlyAsLongAsTheirReads(t *testing.T) {
 			"begin": func(*rapid.T) { reads = append(reads, &read{epoch: served.readers.BeginRead()}) },
 			"load": func(t *rapid.T) {
 				current := drawRead(t)
-				coverage := loadViews([]*servedShard{served}, func(_ *servedShard, view *replica.View) { current.views = append(current.views, view) })
+				coverage := loadViews(current.epoch, []*servedShard{served}, func(_ *servedShard, view *replica.View) { current.views = append(current.views, view) })
 				if applied := served.applied.Load(); served.getReplicaApplied() == applied {
 					require.Equal(t, []uint64{applied}, coverage.AppliedPositions)
 				} else {

@@ -29,6 +29,9 @@ type searchQuery struct {
 	isExact, isBackground, requiresLists bool
 	// targetRecall is 0 for that of the index.
 	targetRecall float64
+	// sharedPlan may be nil.
+	sharedPlan  *querypb.SearchPlan
+	returnsPlan bool
 	// deadline may be zero.
 	deadline time.Time
 	// method is that of the current attempt.
@@ -52,11 +55,17 @@ func parseQuery(space vector.Space, request *querypb.SearchRequest) (searchQuery
 	if stageTopKs = append(stageTopKs, int(request.TopK)); len(stageTopKs) > maxStageCount || stageTopKs[0] < 1 || !slices.IsSorted(stageTopKs) {
 		return searchQuery{}, fmt.Errorf("earlier_top_ks is %v, expected under %d ascending values from 1 to top_k", request.EarlierTopKs, maxStageCount)
 	}
+	plan := request.Selection.GetPlan()
+	if plan != nil && (len(plan.ProbeCounts) != len(stageTopKs) || len(plan.MaxEstimates) != len(stageTopKs) || len(plan.ListDistances) != len(plan.Lists)) {
+		return searchQuery{}, fmt.Errorf("plan has %d probe_counts, %d max_estimates and %d list_distances, expected %d stages and %d lists",
+			len(plan.ProbeCounts), len(plan.MaxEstimates), len(plan.ListDistances), len(stageTopKs), len(plan.Lists))
+	}
 	filter, err := compileRowFilter(request.Filter)
 	return searchQuery{
 		Query: vector.Query{Vector: rounded, TopK: int(request.TopK), MaxDistance: request.MaxDistance}, stageTopKs: stageTopKs,
 		filter: filter, grouping: parseGrouping(request), output: parseOutputOptions(request), targetRecall: request.TargetRecall,
 		isExact: request.Exact, isBackground: request.IsBackground, requiresLists: request.Selection.GetRequiresLists(),
+		sharedPlan: plan, returnsPlan: request.Selection.GetReturnsPlan(),
 	}, err
 }
 

@@ -77,7 +77,7 @@ func (a *listAttempt) run(core *scheduler.Core) {
 	defer search.End()
 	read := beginViewRead(a.shards[0].readers)
 	defer read.end()
-	coverage := loadViews(a.shards, func(served *servedShard, view *replica.View) {
+	coverage := loadViews(read.epoch, a.shards, func(served *servedShard, view *replica.View) {
 		search.AddView(served.index, view)
 		read.views = append(read.views, view)
 	})
@@ -86,8 +86,11 @@ func (a *listAttempt) run(core *scheduler.Core) {
 	}
 	core.OnSliceEnd = read.leaveEpoch
 
+	if a.query.returnsPlan {
+		coverage.Plan = &querypb.SearchPlan{}
+	}
 	var results stageResults
-	isExact, isAnswered, err := a.searchStages(search, core, &results)
+	isExact, isAnswered, err := a.searchStages(search, core, &results, coverage.Plan)
 	switch filterErr := a.query.filter.getError(); {
 	case filterErr != nil:
 		a.err = status.Error(codes.InvalidArgument, filterErr.Error())
@@ -102,8 +105,10 @@ func (a *listAttempt) run(core *scheduler.Core) {
 	}
 }
 
-// searchStages adds the stages that the lists answer to results.
-func (a *listAttempt) searchStages(search *liveindex.Search, core *scheduler.Core, results *stageResults) (isExact, isAnswered bool, err error) {
+// searchStages adds the stages that the lists answer to results, and to exported unless that is nil.
+func (a *listAttempt) searchStages(
+	search *liveindex.Search, core *scheduler.Core, results *stageResults, exported *querypb.SearchPlan,
+) (isExact, isAnswered bool, err error) {
 	query := postings.Query{Vector: a.query.Vector, MaxDistance: a.query.MaxDistance, Yield: core.Yield}
 	if a.query.filter != nil {
 		a.query.filter.attachToListQuery(a.ctx, &query)
@@ -115,7 +120,8 @@ func (a *listAttempt) searchStages(search *liveindex.Search, core *scheduler.Cor
 	}
 	isExact = true
 	findHits := search.FindHits
-	for _, query.TopK = range a.query.stageTopKs {
+	for stage, topK := range a.query.stageTopKs {
+		query.TopK = topK
 		// Every row within max_distance may outlast the merge.
 		if query.MaxDistance == nil {
 			query.HitShare = search.GetHitShare(query.TopK)
@@ -124,6 +130,7 @@ func (a *listAttempt) searchStages(search *liveindex.Search, core *scheduler.Cor
 		if rounds != nil {
 			result, isAnswered, err = rounds.findHits(a.ctx, query.TopK)
 		} else {
+			search.ImportStage(a.query.sharedPlan, stage, &query)
 			result, isAnswered, err = findHits(a.ctx, query)
 			findHits = search.DeepenHits
 		}
@@ -131,7 +138,9 @@ func (a *listAttempt) searchStages(search *liveindex.Search, core *scheduler.Cor
 			return false, false, err
 		}
 		isExact = isExact && result.IsExact
-		results.addStage(result.Hits)
+		if results.addStage(result.Hits); exported != nil {
+			search.ExportStage(exported)
+		}
 	}
 	return isExact, true, nil
 }

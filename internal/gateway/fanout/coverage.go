@@ -20,6 +20,8 @@ const (
 type replicaCall struct {
 	// nodeName is empty for shards that have no replica.
 	nodeName string
+	// set is nil unless the phase separates the sets.
+	set *mirrorSet
 	// shards ascend.
 	shards    []uint32
 	startTime time.Time
@@ -72,6 +74,7 @@ type coverageTracker struct {
 	failedNodes, nodesWithoutLists []string
 	// lateNodes get no first attempt that another replica can take.
 	lateNodes []string
+	phase     searchPhase
 }
 
 func newCoverageTracker(shards []uint32, minimumPositions []uint64) *coverageTracker {
@@ -96,10 +99,22 @@ func (t *coverageTracker) preferMirrors(routes *routeTable, chosen []*mirrorNode
 	}
 }
 
-// planCalls assigns each shard that is neither covered nor awaited to its next replica, with one call per node.
+// isNeeded reports whether the phase reads a shard of set.
+func (t *coverageTracker) isNeeded(set *mirrorSet) bool {
+	if t.phase.planningSet != nil {
+		return set == t.phase.planningSet
+	}
+	return slices.ContainsFunc(set.shards, func(shardIndex uint32) bool { return !t.isCovered(shardIndex) })
+}
+
+// planCalls assigns each shard of the phase that is neither covered nor awaited to its next replica, with one call per node.
 func (t *coverageTracker) planCalls(routes *routeTable, suspects []string, now time.Time) []*replicaCall {
 	var calls []*replicaCall
-	for _, shardIndex := range t.shards {
+	shards := t.shards
+	if t.phase.planningSet != nil {
+		shards = t.phase.planningSet.shards
+	}
+	for _, shardIndex := range shards {
 		progress, replicas := &t.progress[shardIndex], routes.replicas[shardIndex]
 		if progress.isCovered || progress.isAwaited {
 			continue
@@ -110,9 +125,13 @@ func (t *coverageTracker) planCalls(routes *routeTable, suspects []string, now t
 		} else if progress.overdueCallCount > 0 {
 			continue
 		}
-		callIndex := slices.IndexFunc(calls, func(call *replicaCall) bool { return call.nodeName == nodeName })
+		var set *mirrorSet
+		if t.phase.separatesSets {
+			set = routes.setsByShard[shardIndex]
+		}
+		callIndex := slices.IndexFunc(calls, func(call *replicaCall) bool { return call.nodeName == nodeName && call.set == set })
 		if callIndex < 0 {
-			callIndex, calls = len(calls), append(calls, &replicaCall{nodeName: nodeName, startTime: now, noWait: t.noWait})
+			callIndex, calls = len(calls), append(calls, &replicaCall{nodeName: nodeName, set: set, startTime: now, noWait: t.noWait})
 		}
 		call := calls[callIndex]
 		call.shards = append(call.shards, shardIndex)

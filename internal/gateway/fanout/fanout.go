@@ -58,6 +58,8 @@ type Query[Response queryResponse] struct {
 	// is the same for all its pages.
 	UsesIndex bool
 	QueryHash uint64
+	// AcceptsPlan is true if that search can follow a querypb.SearchPlan. Shards must then have all shards.
+	AcceptsPlan bool
 	// ExpectedWait is how long each call is expected to queue. A hedge would queue as long, so none starts before twice that.
 	ExpectedWait time.Duration
 	// IsBackground means that slow calls are expected. Only those to an unresponsive node are hedged.
@@ -112,7 +114,7 @@ func (f *fanOut[Response]) run(ctx context.Context) error {
 	f.reader.health.recordRead()
 	startTime, hedgeChecks := time.Now(), time.NewTimer(hedgeCheckInterval)
 	defer hedgeChecks.Stop()
-	f.preferMirrors()
+	f.startFirstPhase()
 	for !f.isComplete() {
 		if err := f.reader.Collections.CheckNotDropped(f.plan.Collection); err != nil {
 			return err
@@ -137,12 +139,19 @@ func (f *fanOut[Response]) run(ctx context.Context) error {
 	return nil
 }
 
+func (f *fanOut[Response]) startFirstPhase() {
+	if f.query.UsesIndex {
+		f.tracker.phase = getFirstPhase(f.reader.getRoutes(f.plan.Collection), f.query.AcceptsPlan, f.query.QueryHash)
+	}
+	f.preferMirrors()
+}
+
 func (f *fanOut[Response]) preferMirrors() {
 	routes, now := f.reader.getRoutes(f.plan.Collection), time.Now()
 	f.tracker.lateNodes = f.reader.listLateNodes(routes.mirrorSets, f.query.UsesIndex, now)
 	if f.query.UsesIndex {
 		avoided := append(f.reader.health.listSuspects(now), f.tracker.lateNodes...)
-		f.tracker.preferMirrors(routes, chooseMirrors(routes.mirrorSets, avoided, &f.reader.loads, f.query.QueryHash, now))
+		f.tracker.preferMirrors(routes, chooseMirrors(routes.mirrorSets, f.tracker.isNeeded, !f.tracker.phase.separatesSets, avoided, &f.reader.loads, now))
 		f.tracker.needsLists = true
 		// A node that lacks a served position is behind its mirror, which can answer at once unless searches queue. Otherwise it waits.
 		f.tracker.noWait = f.query.ExpectedWait < noWaitThreshold && f.plan.requiresOnlyServedPositions()
@@ -170,7 +179,7 @@ func (f *fanOut[Response]) restart() {
 		call.cancel()
 	}
 	f.tracker, f.responses = newCoverageTracker(f.tracker.shards, f.tracker.minimumPositions), nil
-	f.preferMirrors()
+	f.startFirstPhase()
 }
 
 func (f *fanOut[Response]) startCalls(ctx context.Context, now time.Time) {
@@ -189,6 +198,8 @@ func (f *fanOut[Response]) startCalls(ctx context.Context, now time.Time) {
 			WaitTimeoutMs:        uint32(viewWaitTimeout.Milliseconds()),
 			NoWait:               call.noWait,
 			RequiresLists:        call.requiresLists,
+			ReturnsPlan:          f.tracker.phase.planningSet != nil,
+			Plan:                 f.tracker.phase.plan,
 			ReservedResponseSize: f.query.Rows.getAllowedSize(),
 		}
 		f.reader.goroutines.Go(func() {
@@ -317,6 +328,10 @@ func (f *fanOut[Response]) acceptResponse(call *replicaCall, response Response) 
 	f.responses = append(f.responses, response)
 	for _, other := range overlapping {
 		other.cancel()
+	}
+	if f.tracker.phase.planningSet != nil {
+		f.tracker.phase = getSecondPhase(f.reader.getRoutes(f.plan.Collection), response.GetCoverage().Plan)
+		f.preferMirrors()
 	}
 	return nil
 }

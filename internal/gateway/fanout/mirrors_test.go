@@ -15,6 +15,8 @@ import (
 
 func isNeverLocal(string) bool { return false }
 
+func isAlwaysNeeded(*mirrorSet) bool { return true }
+
 func TestOnlySearchesOfServedPositionsSetNoWait(t *testing.T) {
 	plan := &Plan{Collection: backend.NewCollection(&metapb.Collection{ShardCount: 2}), tokenPositions: []uint64{0, 5}}
 	require.False(t, plan.requiresOnlyServedPositions())
@@ -31,9 +33,9 @@ func TestChooseMirrorsScansFewShards(t *testing.T) {
 		for word := range strings.FieldsSeq(placement) {
 			replicas = append(replicas, strings.Split(word, ""))
 		}
-		for queryHash := range uint64(100) {
+		for range 100 {
 			nodes := map[*mirrorNode]bool{}
-			for _, node := range chooseMirrors(buildMirrorSets(replicas, isNeverLocal), nil, &nodeLoads{}, queryHash, time.Time{}) {
+			for _, node := range chooseMirrors(buildMirrorSets(replicas, isNeverLocal), isAlwaysNeeded, true, nil, &nodeLoads{}, time.Time{}) {
 				nodes[node] = true
 			}
 			scannedShardCount := 0
@@ -51,7 +53,7 @@ func TestChosenMirrorHoldsShardAndIsNotSuspected(t *testing.T) {
 		replicas, suspects := rapid.SliceOfN(nodeNames, 1, 20).Draw(t, "replicas"), nodeNames.Draw(t, "suspects")
 		sets := buildMirrorSets(replicas, isNeverLocal)
 		var shards []uint32
-		for setIndex, node := range chooseMirrors(sets, suspects, &nodeLoads{}, rapid.Uint64().Draw(t, "queryHash"), time.Time{}) {
+		for setIndex, node := range chooseMirrors(sets, isAlwaysNeeded, rapid.Bool().Draw(t, "combinesSets"), suspects, &nodeLoads{}, time.Time{}) {
 			for _, shardIndex := range sets[setIndex].shards {
 				shards = append(shards, shardIndex)
 				require.Equal(t, len(replicas[shardIndex]) == 0, node == nil)
@@ -71,8 +73,8 @@ func TestLocalMirrorIsChosenUntilItIsBusier(t *testing.T) {
 	sets, loads := buildMirrorSets([][]string{{"a", "b"}}, func(nodeName string) bool { return nodeName == "b" }), &nodeLoads{}
 	for callCount, expected := range map[int32]string{0: "b", 4: "a"} {
 		loads.getLoad("b").callCount.Store(callCount)
-		for queryHash := range uint64(100) {
-			require.Equal(t, expected, chooseMirrors(sets, nil, loads, queryHash, time.Time{})[0].name)
+		for range 100 {
+			require.Equal(t, expected, chooseMirrors(sets, isAlwaysNeeded, true, nil, loads, time.Time{})[0].name)
 		}
 	}
 }

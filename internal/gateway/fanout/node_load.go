@@ -26,7 +26,7 @@ const (
 	redirectFactor = 2
 
 	// A call is late if it takes lateMargin more than twice its reference. minLateCallCount such calls or failures in a
-	// row make a node late for lateDuration.
+	// row stop the decay for lateDuration.
 	lateMargin       = 20 * time.Millisecond
 	minLateCallCount = 3
 	lateDuration     = 5 * time.Second
@@ -61,10 +61,10 @@ type nodeLoad struct {
 
 // computeCost is proportional to the time that the node would take for one more call. Its random part keeps gateways
 // with few calls from all preferring the same node.
-func (l *nodeLoad) computeCost(now time.Time) (cost float64, isLate bool) {
+func (l *nodeLoad) computeCost() float64 {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
-	return (float64(l.callCount.Load()) + overlappingCallCount + rand.Float64()) * float64(max(l.latency, minLatency)), now.Before(l.lateEndTime)
+	return (float64(l.callCount.Load()) + overlappingCallCount + rand.Float64()) * float64(max(l.latency, minLatency))
 }
 
 func (l *nodeLoad) getMeasuredLatency(usesIndex bool) time.Duration {

@@ -7,6 +7,7 @@ import (
 
 	"github.com/cespare/xxhash/v2"
 
+	"github.com/gunnarsen-visual/veclog/internal/cluster/feature"
 	"github.com/gunnarsen-visual/veclog/internal/cluster/rpc/querypb"
 	"github.com/gunnarsen-visual/veclog/internal/gateway/fanout"
 	"github.com/gunnarsen-visual/veclog/internal/search/vector"
@@ -16,7 +17,8 @@ import (
 type nodeHits struct {
 	*querypb.SearchResponse
 	// topKs has the number of hits that the node was asked for in each stage.
-	topKs []uint32
+	topKs       []uint32
+	followsPlan bool
 }
 
 func (n nodeHits) selectStage(stage int) hitList {
@@ -33,7 +35,7 @@ type searchResult struct {
 	ranking                   []*querypb.Hit
 	position                  string
 	isApproximate, lacksLists bool
-	// queueWait is the longest of the query nodes.
+	// queueWait is that of the planning node, plus the longest of the others.
 	queueWait time.Duration
 }
 
@@ -42,54 +44,79 @@ func (r *reader) usesIndex(plan *fanout.Plan, isExact bool) bool {
 	return !isExact && r.Catalog.GetState().Indexes[plan.Schema.Id].GetCodebook() != nil
 }
 
-// findBestHits answers query, which has neither a selection nor a top_k, over all shards. depths has the top_k of each stage.
+// hitRead is one attempt to read the hits of a search.
 //
 // Keys are hashed, so a node's shards hold a random share of the hits, and the first attempt asks each node only for the most
-// that its share plausibly holds. If that proves too few in a stage, the second asks for all from that stage on.
-func (r *reader) findBestHits(
-	ctx context.Context, plan *fanout.Plan, reservation *fanout.RowReservation, query *querypb.SearchRequest, depths []int, expectedWait time.Duration,
-) (result searchResult, err error) {
-	newSend := func(firstFullStage int) fanout.SendFunc[nodeHits] {
-		return func(ctx context.Context, client querypb.QueryClient, selection *querypb.Selection) (nodeHits, error) {
-			topKs := make([]uint32, len(depths))
-			for stage, depth := range depths {
-				if topKs[stage] = uint32(depth); stage < firstFullStage {
-					topKs[stage] = uint32(vector.ComputeSampleCapacity(depth, float64(len(selection.Shards))/float64(len(plan.AllShards))))
-				}
-			}
-			// Package searchstream carries this call to querynode's Search.
-			response, err := client.Search(ctx, &querypb.SearchRequest{
-				Selection: selection, Vector: query.Vector, TopK: topKs[len(topKs)-1], EarlierTopKs: topKs[:len(topKs)-1],
-				Filter: query.Filter, MaxDistance: query.MaxDistance, GroupBy: query.GroupBy, GroupSize: query.GroupSize,
-				Exact: query.Exact, TargetRecall: query.TargetRecall, IsBackground: query.IsBackground,
-				IncludeVector: query.IncludeVector, OutputAttributes: query.OutputAttributes, OmitAttributes: query.OmitAttributes,
-			})
-			return nodeHits{response, topKs}, err
+// that its share plausibly holds. If that proves too few, the next asks for all.
+type hitRead struct {
+	query      *querypb.SearchRequest
+	depths     []int
+	shardCount int
+	// A node is asked for all hits from firstFullStage on, or from firstFullPlannedStage if it follows a plan.
+	firstFullStage, firstFullPlannedStage int
+	ranking                               []*querypb.Hit
+}
+
+// sendCall has a value receiver, because a call may outlive its attempt.
+func (h hitRead) sendCall(ctx context.Context, client querypb.QueryClient, selection *querypb.Selection) (nodeHits, error) {
+	query, topKs, firstFullStage := h.query, make([]uint32, len(h.depths)), h.firstFullStage
+	if selection.Plan != nil {
+		firstFullStage = h.firstFullPlannedStage
+	}
+	for stage, depth := range h.depths {
+		if topKs[stage] = uint32(depth); stage < firstFullStage {
+			topKs[stage] = uint32(vector.ComputeSampleCapacity(depth, float64(len(selection.Shards))/float64(h.shardCount)))
 		}
 	}
-	read := fanout.Query[nodeHits]{
-		Shards: plan.AllShards, Rows: reservation, Send: newSend(len(depths)), ExpectedWait: expectedWait, IsBackground: query.IsBackground,
-		Refine: func(responses []nodeHits) fanout.SendFunc[nodeHits] {
-			ranking, incompleteStage, isComplete := mergeStages(responses, depths, int(query.GroupSize))
-			if result.ranking = ranking; isComplete {
-				return nil
-			}
-			return newSend(incompleteStage)
-		},
+	// Package searchstream carries this call to querynode's Search.
+	response, err := client.Search(ctx, &querypb.SearchRequest{
+		Selection: selection, Vector: query.Vector, TopK: topKs[len(topKs)-1], EarlierTopKs: topKs[:len(topKs)-1],
+		Filter: query.Filter, MaxDistance: query.MaxDistance, GroupBy: query.GroupBy, GroupSize: query.GroupSize,
+		Exact: query.Exact, TargetRecall: query.TargetRecall, IsBackground: query.IsBackground,
+		IncludeVector: query.IncludeVector, OutputAttributes: query.OutputAttributes, OmitAttributes: query.OmitAttributes,
+	})
+	return nodeHits{response, topKs, selection.Plan != nil}, err
+}
+
+// mergeResponses is a fanout.Query.Refine.
+func (h *hitRead) mergeResponses(responses []nodeHits) fanout.SendFunc[nodeHits] {
+	ranking, incompleteStage, isComplete := mergeStages(responses, h.depths, int(h.query.GroupSize))
+	if h.ranking = ranking; isComplete {
+		return nil
 	}
+	// A greater top_k changes which rows a node finds, unless it follows a plan. Such nodes are therefore asked first.
+	if h.firstFullPlannedStage == 0 || !slices.ContainsFunc(responses, func(response nodeHits) bool { return response.followsPlan }) {
+		h.firstFullStage = incompleteStage
+	}
+	h.firstFullPlannedStage = 0
+	return h.sendCall
+}
+
+// findBestHits answers query, which has neither a selection nor a top_k, over all shards. depths has the top_k of each stage.
+func (r *reader) findBestHits(
+	ctx context.Context, plan *fanout.Plan, reservation *fanout.RowReservation, query *querypb.SearchRequest, depths []int, expectedWait time.Duration,
+) (searchResult, error) {
+	hits := &hitRead{query: query, depths: depths, shardCount: len(plan.AllShards), firstFullStage: len(depths), firstFullPlannedStage: len(depths)}
 	if query.GroupBy != "" {
 		// Other nodes can hold nearer rows of the groups of all of a node's hits.
-		read.Send = newSend(0)
+		hits.firstFullStage = 0
+	}
+	read := fanout.Query[nodeHits]{
+		Shards: plan.AllShards, Rows: reservation, Send: hits.sendCall, Refine: hits.mergeResponses, ExpectedWait: expectedWait, IsBackground: query.IsBackground,
 	}
 	if read.UsesIndex = r.usesIndex(plan, query.Exact); read.UsesIndex {
 		read.QueryHash = xxhash.Sum64(vector.AsBytes(query.Vector))
+		read.AcceptsPlan = query.GroupBy == "" && r.Catalog.GetState().FeatureVersion >= feature.Version3
 	}
-	var responses []nodeHits
-	responses, result.position, err = fanout.ReadShards(ctx, r.Reader, plan, read)
+	responses, position, err := fanout.ReadShards(ctx, r.Reader, plan, read)
+	result := searchResult{ranking: hits.ranking, position: position}
+	var planningWait time.Duration
 	for _, response := range responses {
 		result.isApproximate = result.isApproximate || response.IsApproximate
 		result.lacksLists = result.lacksLists || response.Coverage.LacksLists
-		result.queueWait = max(result.queueWait, time.Duration(response.QueueWaitNs))
+		if result.queueWait = max(result.queueWait, planningWait+time.Duration(response.QueueWaitNs)); response.Coverage.Plan != nil {
+			planningWait = result.queueWait
+		}
 	}
 	return result, err
 }

@@ -37,12 +37,23 @@ func (r *Readers) BeginRead() *Epoch {
 	return current
 }
 
+// AssertReading panics unless e is an epoch of r with a running read.
+func (r *Readers) AssertReading(e *Epoch) {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	if e == nil || e.readers != r || e.readerCount == 0 {
+		panic("epoch: memory is accessed outside a read")
+	}
+}
+
 // EndRead calls the deferred functions that were waiting only for this read.
 func (e *Epoch) EndRead() {
 	var due []func()
 	r := e.readers
 	r.mutex.Lock()
-	e.readerCount--
+	if e.readerCount--; e.readerCount < 0 {
+		panic("epoch: EndRead without BeginRead")
+	}
 	for len(r.epochs) > 0 && r.epochs[0].readerCount == 0 {
 		due = append(due, r.epochs[0].deferred...)
 		r.epochs = slices.Delete(r.epochs, 0, 1)

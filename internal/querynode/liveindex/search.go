@@ -103,7 +103,7 @@ func (s *Search) FindHits(ctx context.Context, query postings.Query) (_ postings
 	return result, isAnswered, err
 }
 
-// DeepenHits is FindHits for a query that differs from the previous one only in TopK and HitShare. It repeats none of its work.
+// DeepenHits is FindHits for a query that differs from the previous one only in TopK, HitShare and Extent. It repeats none of its work.
 func (s *Search) DeepenHits(ctx context.Context, query postings.Query) (_ postings.Result, isAnswered bool, _ error) {
 	return s.recordResult(s.searcher.Deepen(ctx, s.completeQuery(query)))
 }

@@ -68,7 +68,7 @@ func newDuplicateSet(deviation float64) vectorSet {
 	}
 }
 
-// searchNodes merges the hits of nodeCount searches, each of its share of the shards.
+// searchNodes merges the hits of nodeCount searches, each of its share of the shards. The first plans the others.
 func (c *corpus) searchNodes(t *testing.T, query postings.Query, nodeCount int, totals *searchTotals) (hits []replica.Hit) {
 	query.HitShare = cmp.Or(query.HitShare, 1/float64(nodeCount))
 	for node := range nodeCount {
@@ -78,7 +78,9 @@ func (c *corpus) searchNodes(t *testing.T, query postings.Query, nodeCount int, 
 		}
 		result, err := c.searcher.Search(t.Context(), slots, &query)
 		require.NoError(t, err)
-		hits = append(hits, result.Hits...)
+		if hits = append(hits, result.Hits...); node == 0 {
+			query.Extent, query.Probes = new(c.searcher.GetExtent()), slices.Clone(c.searcher.ListProbes(40))
+		}
 		totals.probeCount, totals.rescoredCount = totals.probeCount+result.ProbeCount, totals.rescoredCount+result.RescoredRowCount
 	}
 	slices.SortFunc(hits, func(left, right replica.Hit) int { return cmp.Compare(left.Distance, right.Distance) })
@@ -169,6 +171,35 @@ func TestNodesDoOnlyTheirShareOfTheWork(t *testing.T) {
 	whole := c.requireRecall(t, w, defaultTarget, nodeCount, "each node's own top 40")
 	require.Less(t, shared.rescoredCount, whole.rescoredCount*2/3)
 	require.Less(t, shared.probeCount, whole.probeCount*4/5)
+}
+
+func TestPlannedResultIsTheSameForEveryDivisionOfTheShards(t *testing.T) {
+	t.Parallel()
+	c := newCorpus(t, synthetic.New(1, recallSpace.Dimension), recallSpace, recallRowCount, recallRowCount)
+	searchSlots := func(query postings.Query, start, end int) postings.Result {
+		slots := make(postings.Views, len(c.slots))
+		copy(slots[start:end], c.slots[start:end])
+		result, err := c.searcher.Search(t.Context(), slots, &query)
+		require.NoError(t, err)
+		result.Hits = slices.Clone(result.Hits)
+		return result
+	}
+	for _, expression := range []string{"", "attributes.random < 0.2"} {
+		w := c.newWorkload(t, recallQueryCount, 10, expression)
+		c.requireRecall(t, w, defaultTarget, 8, expression)
+		for _, query := range w.queries {
+			query.TargetRecall, query.HitShare = 0.5, 0.25
+			searchSlots(query, 0, 4)
+			probes := slices.Clone(c.searcher.ListProbes(20))
+			query.Extent = new(c.searcher.GetExtent())
+			whole := searchSlots(query, 4, 16)
+			query.Probes = probes
+			first, second := searchSlots(query, 4, 7), searchSlots(query, 7, 16)
+			merged := slices.SortedFunc(slices.Values(append(first.Hits, second.Hits...)), func(left, right replica.Hit) int { return cmp.Compare(left.Distance, right.Distance) })
+			require.True(t, slices.Equal(whole.Hits, merged[:min(len(merged), query.TopK)]))
+			require.Equal(t, whole.RescoredRowCount, first.RescoredRowCount+second.RescoredRowCount)
+		}
+	}
 }
 
 func TestIdenticalVectorsCostABoundedNumberOfRows(t *testing.T) {

@@ -39,6 +39,9 @@ type Query struct {
 	// HitShare is 0, or the share of the TopK hits that are expected to outlast a merge with the hits of other shards.
 	// TargetRecall applies to those.
 	HitShare float64
+	// Extent, if not nil, replaces TargetRecall and HitShare. Probes is then a prefix of the order of the lists.
+	Extent *Extent
+	Probes []ivf.Probe
 	// Accept is nil, or the filter. Signatures is nil, or excludes only rows that Accept rejects.
 	Accept     func(replica.StoredRow) bool
 	Signatures *attributeindex.SignatureFilter
@@ -75,6 +78,8 @@ type Searcher struct {
 	// hits holds the rescored rows. It is sorted and cut to TopK after each step.
 	hits             []replica.Hit
 	rescoredRowCount int
+	// Every match with an estimate of at most maxRescoredEstimate is rescored.
+	maxRescoredEstimate float32
 
 	identicalCodeMatches []match
 	vectors              [][]byte
@@ -101,7 +106,11 @@ func getCapacitySize[T any](values []T) int { return cap(values) * int(unsafe.Si
 // Lists.BeginSearch, and each slot must have an entry for every live row of its view.
 func (s *Searcher) Search(ctx context.Context, views Views, query *Query) (Result, error) {
 	s.Reset()
-	if err := s.startQuery(ctx, views, query); err != nil {
+	startQuery := s.startQuery
+	if query.Extent != nil {
+		startQuery = s.startPlannedQuery
+	}
+	if err := startQuery(ctx, views, query); err != nil {
 		return Result{}, err
 	}
 	var err error
@@ -111,7 +120,7 @@ func (s *Searcher) Search(ctx context.Context, views Views, query *Query) (Resul
 	return s.Deepen(ctx, query)
 }
 
-// Deepen continues the previous search, which must have succeeded. query differs from that search's only in TopK, HitShare
+// Deepen continues the previous search, which must have succeeded. query differs from that search's only in TopK, HitShare, Extent
 // and MaxCandidateCount. The counts of the result include the earlier work, unless that is too shallow to be continued.
 func (s *Searcher) Deepen(ctx context.Context, query *Query) (Result, error) {
 	finder, scanner := &s.finder, &s.finder.refiner.scanner
@@ -128,6 +137,10 @@ func (s *Searcher) Deepen(ctx context.Context, query *Query) (Result, error) {
 		s.addHits(batch, true)
 		s.rescoreMatches(batch)
 	}
+	if query.Extent != nil {
+		isExhausted, err := s.rescoreExtent(ctx, *query.Extent)
+		return s.buildResult(isExhausted), err
+	}
 	// With a bound on the distance, TopK is often far above the number of hits, so the effort grows with the hits.
 	hitCount := query.TopK
 	if query.MaxDistance != nil {
@@ -141,11 +154,16 @@ func (s *Searcher) Deepen(ctx context.Context, query *Query) (Result, error) {
 		if err != nil {
 			return Result{}, err
 		}
-		isExact := isExhausted && scanner.hasScannedAllLists() && !finder.hasHiddenDuplicates
-		if isExact || hitCount == query.TopK || len(s.hits) < hitCount {
-			return Result{s.hits, isExact, scanner.probeCount, len(scanner.estimates), len(finder.refiner.rows), s.rescoredRowCount}, nil
+		if result := s.buildResult(isExhausted); result.IsExact || hitCount == query.TopK || len(s.hits) < hitCount {
+			return result, nil
 		}
 	}
+}
+
+func (s *Searcher) buildResult(isExhausted bool) Result {
+	finder, scanner := &s.finder, &s.finder.refiner.scanner
+	isExact := isExhausted && scanner.hasScannedAllLists() && !finder.hasHiddenDuplicates
+	return Result{s.hits, isExact, scanner.probeCount, len(scanner.estimates), len(finder.refiner.rows), s.rescoredRowCount}
 }
 
 // Reset drops the references to the memory of the previous search.
@@ -171,8 +189,10 @@ func (s *Searcher) rescoreBestMatches(ctx context.Context, hitCount int) (isExha
 			return false, err
 		}
 		if s.rescoreMatches(matches[:min(count, len(matches))]); len(matches) <= count {
+			s.maxRescoredEstimate = infinity
 			return true, nil
 		}
+		s.maxRescoredEstimate = matches[count-1].estimate
 		bound := infinity
 		if len(s.hits) >= neededCount {
 			bound = s.hits[neededCount-1].Distance

@@ -1,5 +1,7 @@
 package ivf
 
+import "fmt"
+
 // Probe is a list, with the collection's distance from the query to its centroid.
 type Probe struct {
 	List     uint32
@@ -14,6 +16,8 @@ type Query struct {
 	layers   []layerQuery
 	probes   []Probe
 	ownEntry []byte
+	// isOrdered has a bit for each list, which is set if probes includes it.
+	isOrdered []uint64
 }
 
 type layerQuery struct {
@@ -25,7 +29,7 @@ type layerQuery struct {
 
 // NewQuery returns a query for the codebook. Prepare must be its first call.
 func (c *Codebook) NewQuery() *Query {
-	q := &Query{book: c, encoder: c.NewEncoder(), ownEntry: make([]byte, c.EntrySize())}
+	q := &Query{book: c, encoder: c.NewEncoder(), ownEntry: make([]byte, c.EntrySize()), isOrdered: make([]uint64, (c.ListCount()+63)/64)}
 	for index, layer := range c.ListLayers() {
 		scorer := q.encoder.layers[index].router.scorer
 		if c.getQueryObjective() == dotObjective {
@@ -49,7 +53,30 @@ func (q *Query) Prepare(v []float32) {
 		layer.reset()
 		layer.routedListCount = 0
 	}
-	q.probes = append(q.probes[:0], q.GetProbe(q.encoder.encodeRow(q.ownEntry, func(*layerEncoder) {})))
+	for _, probe := range q.probes {
+		q.isOrdered[probe.List/64] = 0
+	}
+	q.probes = q.probes[:0]
+	q.addProbe(q.GetProbe(q.encoder.encodeRow(q.ownEntry, func(*layerEncoder) {})))
+}
+
+// addProbe ignores a list that the order already has.
+func (q *Query) addProbe(probe Probe) {
+	if word, bit := &q.isOrdered[probe.List/64], uint64(1)<<(probe.List%64); *word&bit == 0 {
+		*word, q.probes = *word|bit, append(q.probes, probe)
+	}
+}
+
+// SetProbes follows Prepare. It takes a result of GetProbes for the same vector and codebook, which then need not be computed.
+func (q *Query) SetProbes(probes []Probe) error {
+	listCount := q.book.ListCount()
+	for _, probe := range probes {
+		if int(probe.List) >= listCount {
+			return fmt.Errorf("probe has list %d, expected a list below %d", probe.List, listCount)
+		}
+		q.addProbe(probe)
+	}
+	return nil
 }
 
 // GetRelativeResidual returns how many times worse the vector's list describes it than the lists describe nearly all training
@@ -70,9 +97,8 @@ func (q *Query) GetProbes(count int) []Probe {
 				best, bestProbe = layer, probe
 			}
 		}
-		if best.routedListCount++; bestProbe.List != q.probes[0].List {
-			q.probes = append(q.probes, bestProbe)
-		}
+		best.routedListCount++
+		q.addProbe(bestProbe)
 	}
 	return q.probes[:count:count]
 }

@@ -37,6 +37,9 @@ type Selection struct {
 	NoWait bool `protobuf:"varint,6,opt,name=no_wait,json=noWait,proto3" json:"no_wait,omitempty"`
 	// If set, a node that lacks the collection's lists covers no shard of a search, instead of scanning its rows. An older node scans.
 	RequiresLists bool `protobuf:"varint,7,opt,name=requires_lists,json=requiresLists,proto3" json:"requires_lists,omitempty"`
+	// These apply to a search without group_by, and need feature version 3. A node ignores a plan of another codebook.
+	ReturnsPlan   bool        `protobuf:"varint,8,opt,name=returns_plan,json=returnsPlan,proto3" json:"returns_plan,omitempty"`
+	Plan          *SearchPlan `protobuf:"bytes,9,opt,name=plan,proto3" json:"plan,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -120,6 +123,100 @@ func (x *Selection) GetRequiresLists() bool {
 	return false
 }
 
+func (x *Selection) GetReturnsPlan() bool {
+	if x != nil {
+		return x.ReturnsPlan
+	}
+	return false
+}
+
+func (x *Selection) GetPlan() *SearchPlan {
+	if x != nil {
+		return x.Plan
+	}
+	return nil
+}
+
+// SearchPlan is the extent at which a search of some shards has stopped. Keys are hashed, so it suits the other shards too.
+type SearchPlan struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The base codebook, then its extensions.
+	CodebookIds []uint64 `protobuf:"fixed64,1,rep,packed,name=codebook_ids,json=codebookIds,proto3" json:"codebook_ids,omitempty"`
+	// A prefix of the order of the lists. list_distances[i] is the distance from the query to the centroid of lists[i].
+	Lists         []uint32  `protobuf:"fixed32,2,rep,packed,name=lists,proto3" json:"lists,omitempty"`
+	ListDistances []float32 `protobuf:"fixed32,3,rep,packed,name=list_distances,json=listDistances,proto3" json:"list_distances,omitempty"`
+	// Stage i scans probe_counts[i] lists, and rescores their rows with an estimate of at most max_estimates[i].
+	ProbeCounts   []uint32  `protobuf:"varint,4,rep,packed,name=probe_counts,json=probeCounts,proto3" json:"probe_counts,omitempty"`
+	MaxEstimates  []float32 `protobuf:"fixed32,5,rep,packed,name=max_estimates,json=maxEstimates,proto3" json:"max_estimates,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *SearchPlan) Reset() {
+	*x = SearchPlan{}
+	mi := &file_internal_cluster_rpc_querypb_query_proto_msgTypes[1]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *SearchPlan) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*SearchPlan) ProtoMessage() {}
+
+func (x *SearchPlan) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_cluster_rpc_querypb_query_proto_msgTypes[1]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use SearchPlan.ProtoReflect.Descriptor instead.
+func (*SearchPlan) Descriptor() ([]byte, []int) {
+	return file_internal_cluster_rpc_querypb_query_proto_rawDescGZIP(), []int{1}
+}
+
+func (x *SearchPlan) GetCodebookIds() []uint64 {
+	if x != nil {
+		return x.CodebookIds
+	}
+	return nil
+}
+
+func (x *SearchPlan) GetLists() []uint32 {
+	if x != nil {
+		return x.Lists
+	}
+	return nil
+}
+
+func (x *SearchPlan) GetListDistances() []float32 {
+	if x != nil {
+		return x.ListDistances
+	}
+	return nil
+}
+
+func (x *SearchPlan) GetProbeCounts() []uint32 {
+	if x != nil {
+		return x.ProbeCounts
+	}
+	return nil
+}
+
+func (x *SearchPlan) GetMaxEstimates() []float32 {
+	if x != nil {
+		return x.MaxEstimates
+	}
+	return nil
+}
+
 // Coverage lists the selected shards that a response includes. The gateway reads the others elsewhere.
 type Coverage struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -131,14 +228,16 @@ type Coverage struct {
 	// The search asked for the index, and the node has no complete lists.
 	LacksLists bool `protobuf:"varint,4,opt,name=lacks_lists,json=lacksLists,proto3" json:"lacks_lists,omitempty"`
 	// How much staler than usual most of the node's shards are. An older node reports none.
-	LagMs         uint32 `protobuf:"varint,5,opt,name=lag_ms,json=lagMs,proto3" json:"lag_ms,omitempty"`
+	LagMs uint32 `protobuf:"varint,5,opt,name=lag_ms,json=lagMs,proto3" json:"lag_ms,omitempty"`
+	// With returns_plan, if the lists answered the search.
+	Plan          *SearchPlan `protobuf:"bytes,6,opt,name=plan,proto3" json:"plan,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Coverage) Reset() {
 	*x = Coverage{}
-	mi := &file_internal_cluster_rpc_querypb_query_proto_msgTypes[1]
+	mi := &file_internal_cluster_rpc_querypb_query_proto_msgTypes[2]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -150,7 +249,7 @@ func (x *Coverage) String() string {
 func (*Coverage) ProtoMessage() {}
 
 func (x *Coverage) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_rpc_querypb_query_proto_msgTypes[1]
+	mi := &file_internal_cluster_rpc_querypb_query_proto_msgTypes[2]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -163,7 +262,7 @@ func (x *Coverage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Coverage.ProtoReflect.Descriptor instead.
 func (*Coverage) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_rpc_querypb_query_proto_rawDescGZIP(), []int{1}
+	return file_internal_cluster_rpc_querypb_query_proto_rawDescGZIP(), []int{2}
 }
 
 func (x *Coverage) GetShards() []uint32 {
@@ -201,6 +300,13 @@ func (x *Coverage) GetLagMs() uint32 {
 	return 0
 }
 
+func (x *Coverage) GetPlan() *SearchPlan {
+	if x != nil {
+		return x.Plan
+	}
+	return nil
+}
+
 type SearchRequest struct {
 	state       protoimpl.MessageState `protogen:"open.v1"`
 	Selection   *Selection             `protobuf:"bytes,1,opt,name=selection,proto3" json:"selection,omitempty"`
@@ -230,7 +336,7 @@ type SearchRequest struct {
 
 func (x *SearchRequest) Reset() {
 	*x = SearchRequest{}
-	mi := &file_internal_cluster_rpc_querypb_query_proto_msgTypes[2]
+	mi := &file_internal_cluster_rpc_querypb_query_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -242,7 +348,7 @@ func (x *SearchRequest) String() string {
 func (*SearchRequest) ProtoMessage() {}
 
 func (x *SearchRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_rpc_querypb_query_proto_msgTypes[2]
+	mi := &file_internal_cluster_rpc_querypb_query_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -255,7 +361,7 @@ func (x *SearchRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SearchRequest.ProtoReflect.Descriptor instead.
 func (*SearchRequest) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_rpc_querypb_query_proto_rawDescGZIP(), []int{2}
+	return file_internal_cluster_rpc_querypb_query_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *SearchRequest) GetSelection() *Selection {
@@ -375,7 +481,7 @@ type Hit struct {
 
 func (x *Hit) Reset() {
 	*x = Hit{}
-	mi := &file_internal_cluster_rpc_querypb_query_proto_msgTypes[3]
+	mi := &file_internal_cluster_rpc_querypb_query_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -387,7 +493,7 @@ func (x *Hit) String() string {
 func (*Hit) ProtoMessage() {}
 
 func (x *Hit) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_rpc_querypb_query_proto_msgTypes[3]
+	mi := &file_internal_cluster_rpc_querypb_query_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -400,7 +506,7 @@ func (x *Hit) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Hit.ProtoReflect.Descriptor instead.
 func (*Hit) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_rpc_querypb_query_proto_rawDescGZIP(), []int{3}
+	return file_internal_cluster_rpc_querypb_query_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *Hit) GetKey() string {
@@ -467,7 +573,7 @@ type SearchResponse struct {
 
 func (x *SearchResponse) Reset() {
 	*x = SearchResponse{}
-	mi := &file_internal_cluster_rpc_querypb_query_proto_msgTypes[4]
+	mi := &file_internal_cluster_rpc_querypb_query_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -479,7 +585,7 @@ func (x *SearchResponse) String() string {
 func (*SearchResponse) ProtoMessage() {}
 
 func (x *SearchResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_rpc_querypb_query_proto_msgTypes[4]
+	mi := &file_internal_cluster_rpc_querypb_query_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -492,7 +598,7 @@ func (x *SearchResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SearchResponse.ProtoReflect.Descriptor instead.
 func (*SearchResponse) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_rpc_querypb_query_proto_rawDescGZIP(), []int{4}
+	return file_internal_cluster_rpc_querypb_query_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *SearchResponse) GetCoverage() *Coverage {
@@ -537,7 +643,7 @@ type SearchCall struct {
 
 func (x *SearchCall) Reset() {
 	*x = SearchCall{}
-	mi := &file_internal_cluster_rpc_querypb_query_proto_msgTypes[5]
+	mi := &file_internal_cluster_rpc_querypb_query_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -549,7 +655,7 @@ func (x *SearchCall) String() string {
 func (*SearchCall) ProtoMessage() {}
 
 func (x *SearchCall) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_rpc_querypb_query_proto_msgTypes[5]
+	mi := &file_internal_cluster_rpc_querypb_query_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -562,7 +668,7 @@ func (x *SearchCall) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SearchCall.ProtoReflect.Descriptor instead.
 func (*SearchCall) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_rpc_querypb_query_proto_rawDescGZIP(), []int{5}
+	return file_internal_cluster_rpc_querypb_query_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *SearchCall) GetId() uint64 {
@@ -595,7 +701,7 @@ type SearchCalls struct {
 
 func (x *SearchCalls) Reset() {
 	*x = SearchCalls{}
-	mi := &file_internal_cluster_rpc_querypb_query_proto_msgTypes[6]
+	mi := &file_internal_cluster_rpc_querypb_query_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -607,7 +713,7 @@ func (x *SearchCalls) String() string {
 func (*SearchCalls) ProtoMessage() {}
 
 func (x *SearchCalls) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_rpc_querypb_query_proto_msgTypes[6]
+	mi := &file_internal_cluster_rpc_querypb_query_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -620,7 +726,7 @@ func (x *SearchCalls) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SearchCalls.ProtoReflect.Descriptor instead.
 func (*SearchCalls) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_rpc_querypb_query_proto_rawDescGZIP(), []int{6}
+	return file_internal_cluster_rpc_querypb_query_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *SearchCalls) GetCalls() []*SearchCall {
@@ -644,7 +750,7 @@ type SearchResult struct {
 
 func (x *SearchResult) Reset() {
 	*x = SearchResult{}
-	mi := &file_internal_cluster_rpc_querypb_query_proto_msgTypes[7]
+	mi := &file_internal_cluster_rpc_querypb_query_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -656,7 +762,7 @@ func (x *SearchResult) String() string {
 func (*SearchResult) ProtoMessage() {}
 
 func (x *SearchResult) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_rpc_querypb_query_proto_msgTypes[7]
+	mi := &file_internal_cluster_rpc_querypb_query_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -669,7 +775,7 @@ func (x *SearchResult) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SearchResult.ProtoReflect.Descriptor instead.
 func (*SearchResult) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_rpc_querypb_query_proto_rawDescGZIP(), []int{7}
+	return file_internal_cluster_rpc_querypb_query_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *SearchResult) GetId() uint64 {
@@ -709,7 +815,7 @@ type SearchResults struct {
 
 func (x *SearchResults) Reset() {
 	*x = SearchResults{}
-	mi := &file_internal_cluster_rpc_querypb_query_proto_msgTypes[8]
+	mi := &file_internal_cluster_rpc_querypb_query_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -721,7 +827,7 @@ func (x *SearchResults) String() string {
 func (*SearchResults) ProtoMessage() {}
 
 func (x *SearchResults) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_rpc_querypb_query_proto_msgTypes[8]
+	mi := &file_internal_cluster_rpc_querypb_query_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -734,7 +840,7 @@ func (x *SearchResults) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SearchResults.ProtoReflect.Descriptor instead.
 func (*SearchResults) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_rpc_querypb_query_proto_rawDescGZIP(), []int{8}
+	return file_internal_cluster_rpc_querypb_query_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *SearchResults) GetResults() []*SearchResult {
@@ -755,7 +861,7 @@ type GetRequest struct {
 
 func (x *GetRequest) Reset() {
 	*x = GetRequest{}
-	mi := &file_internal_cluster_rpc_querypb_query_proto_msgTypes[9]
+	mi := &file_internal_cluster_rpc_querypb_query_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -767,7 +873,7 @@ func (x *GetRequest) String() string {
 func (*GetRequest) ProtoMessage() {}
 
 func (x *GetRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_rpc_querypb_query_proto_msgTypes[9]
+	mi := &file_internal_cluster_rpc_querypb_query_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -780,7 +886,7 @@ func (x *GetRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetRequest.ProtoReflect.Descriptor instead.
 func (*GetRequest) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_rpc_querypb_query_proto_rawDescGZIP(), []int{9}
+	return file_internal_cluster_rpc_querypb_query_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *GetRequest) GetSelection() *Selection {
@@ -818,7 +924,7 @@ type Row struct {
 
 func (x *Row) Reset() {
 	*x = Row{}
-	mi := &file_internal_cluster_rpc_querypb_query_proto_msgTypes[10]
+	mi := &file_internal_cluster_rpc_querypb_query_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -830,7 +936,7 @@ func (x *Row) String() string {
 func (*Row) ProtoMessage() {}
 
 func (x *Row) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_rpc_querypb_query_proto_msgTypes[10]
+	mi := &file_internal_cluster_rpc_querypb_query_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -843,7 +949,7 @@ func (x *Row) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Row.ProtoReflect.Descriptor instead.
 func (*Row) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_rpc_querypb_query_proto_rawDescGZIP(), []int{10}
+	return file_internal_cluster_rpc_querypb_query_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *Row) GetKey() string {
@@ -884,7 +990,7 @@ type GetResponse struct {
 
 func (x *GetResponse) Reset() {
 	*x = GetResponse{}
-	mi := &file_internal_cluster_rpc_querypb_query_proto_msgTypes[11]
+	mi := &file_internal_cluster_rpc_querypb_query_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -896,7 +1002,7 @@ func (x *GetResponse) String() string {
 func (*GetResponse) ProtoMessage() {}
 
 func (x *GetResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_rpc_querypb_query_proto_msgTypes[11]
+	mi := &file_internal_cluster_rpc_querypb_query_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -909,7 +1015,7 @@ func (x *GetResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetResponse.ProtoReflect.Descriptor instead.
 func (*GetResponse) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_rpc_querypb_query_proto_rawDescGZIP(), []int{11}
+	return file_internal_cluster_rpc_querypb_query_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *GetResponse) GetCoverage() *Coverage {
@@ -939,7 +1045,7 @@ type ScanCursor struct {
 
 func (x *ScanCursor) Reset() {
 	*x = ScanCursor{}
-	mi := &file_internal_cluster_rpc_querypb_query_proto_msgTypes[12]
+	mi := &file_internal_cluster_rpc_querypb_query_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -951,7 +1057,7 @@ func (x *ScanCursor) String() string {
 func (*ScanCursor) ProtoMessage() {}
 
 func (x *ScanCursor) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_rpc_querypb_query_proto_msgTypes[12]
+	mi := &file_internal_cluster_rpc_querypb_query_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -964,7 +1070,7 @@ func (x *ScanCursor) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ScanCursor.ProtoReflect.Descriptor instead.
 func (*ScanCursor) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_rpc_querypb_query_proto_rawDescGZIP(), []int{12}
+	return file_internal_cluster_rpc_querypb_query_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *ScanCursor) GetShard() uint32 {
@@ -1005,7 +1111,7 @@ type ScanRequest struct {
 
 func (x *ScanRequest) Reset() {
 	*x = ScanRequest{}
-	mi := &file_internal_cluster_rpc_querypb_query_proto_msgTypes[13]
+	mi := &file_internal_cluster_rpc_querypb_query_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1017,7 +1123,7 @@ func (x *ScanRequest) String() string {
 func (*ScanRequest) ProtoMessage() {}
 
 func (x *ScanRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_rpc_querypb_query_proto_msgTypes[13]
+	mi := &file_internal_cluster_rpc_querypb_query_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1030,7 +1136,7 @@ func (x *ScanRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ScanRequest.ProtoReflect.Descriptor instead.
 func (*ScanRequest) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_rpc_querypb_query_proto_rawDescGZIP(), []int{13}
+	return file_internal_cluster_rpc_querypb_query_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *ScanRequest) GetSelection() *Selection {
@@ -1089,7 +1195,7 @@ type ShardPage struct {
 
 func (x *ShardPage) Reset() {
 	*x = ShardPage{}
-	mi := &file_internal_cluster_rpc_querypb_query_proto_msgTypes[14]
+	mi := &file_internal_cluster_rpc_querypb_query_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1101,7 +1207,7 @@ func (x *ShardPage) String() string {
 func (*ShardPage) ProtoMessage() {}
 
 func (x *ShardPage) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_rpc_querypb_query_proto_msgTypes[14]
+	mi := &file_internal_cluster_rpc_querypb_query_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1114,7 +1220,7 @@ func (x *ShardPage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ShardPage.ProtoReflect.Descriptor instead.
 func (*ShardPage) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_rpc_querypb_query_proto_rawDescGZIP(), []int{14}
+	return file_internal_cluster_rpc_querypb_query_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *ShardPage) GetRows() []*Row {
@@ -1149,7 +1255,7 @@ type ScanResponse struct {
 
 func (x *ScanResponse) Reset() {
 	*x = ScanResponse{}
-	mi := &file_internal_cluster_rpc_querypb_query_proto_msgTypes[15]
+	mi := &file_internal_cluster_rpc_querypb_query_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1161,7 +1267,7 @@ func (x *ScanResponse) String() string {
 func (*ScanResponse) ProtoMessage() {}
 
 func (x *ScanResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_rpc_querypb_query_proto_msgTypes[15]
+	mi := &file_internal_cluster_rpc_querypb_query_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1174,7 +1280,7 @@ func (x *ScanResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ScanResponse.ProtoReflect.Descriptor instead.
 func (*ScanResponse) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_rpc_querypb_query_proto_rawDescGZIP(), []int{15}
+	return file_internal_cluster_rpc_querypb_query_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *ScanResponse) GetCoverage() *Coverage {
@@ -1202,7 +1308,7 @@ type CountRequest struct {
 
 func (x *CountRequest) Reset() {
 	*x = CountRequest{}
-	mi := &file_internal_cluster_rpc_querypb_query_proto_msgTypes[16]
+	mi := &file_internal_cluster_rpc_querypb_query_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1214,7 +1320,7 @@ func (x *CountRequest) String() string {
 func (*CountRequest) ProtoMessage() {}
 
 func (x *CountRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_rpc_querypb_query_proto_msgTypes[16]
+	mi := &file_internal_cluster_rpc_querypb_query_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1227,7 +1333,7 @@ func (x *CountRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CountRequest.ProtoReflect.Descriptor instead.
 func (*CountRequest) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_rpc_querypb_query_proto_rawDescGZIP(), []int{16}
+	return file_internal_cluster_rpc_querypb_query_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *CountRequest) GetSelection() *Selection {
@@ -1255,7 +1361,7 @@ type CountResponse struct {
 
 func (x *CountResponse) Reset() {
 	*x = CountResponse{}
-	mi := &file_internal_cluster_rpc_querypb_query_proto_msgTypes[17]
+	mi := &file_internal_cluster_rpc_querypb_query_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1267,7 +1373,7 @@ func (x *CountResponse) String() string {
 func (*CountResponse) ProtoMessage() {}
 
 func (x *CountResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_rpc_querypb_query_proto_msgTypes[17]
+	mi := &file_internal_cluster_rpc_querypb_query_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1280,7 +1386,7 @@ func (x *CountResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CountResponse.ProtoReflect.Descriptor instead.
 func (*CountResponse) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_rpc_querypb_query_proto_rawDescGZIP(), []int{17}
+	return file_internal_cluster_rpc_querypb_query_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *CountResponse) GetCoverage() *Coverage {
@@ -1307,7 +1413,7 @@ type GetStatusRequest struct {
 
 func (x *GetStatusRequest) Reset() {
 	*x = GetStatusRequest{}
-	mi := &file_internal_cluster_rpc_querypb_query_proto_msgTypes[18]
+	mi := &file_internal_cluster_rpc_querypb_query_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1319,7 +1425,7 @@ func (x *GetStatusRequest) String() string {
 func (*GetStatusRequest) ProtoMessage() {}
 
 func (x *GetStatusRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_rpc_querypb_query_proto_msgTypes[18]
+	mi := &file_internal_cluster_rpc_querypb_query_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1332,7 +1438,7 @@ func (x *GetStatusRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetStatusRequest.ProtoReflect.Descriptor instead.
 func (*GetStatusRequest) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_rpc_querypb_query_proto_rawDescGZIP(), []int{18}
+	return file_internal_cluster_rpc_querypb_query_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *GetStatusRequest) GetCollectionId() uint64 {
@@ -1368,7 +1474,7 @@ type ShardStatus struct {
 
 func (x *ShardStatus) Reset() {
 	*x = ShardStatus{}
-	mi := &file_internal_cluster_rpc_querypb_query_proto_msgTypes[19]
+	mi := &file_internal_cluster_rpc_querypb_query_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1380,7 +1486,7 @@ func (x *ShardStatus) String() string {
 func (*ShardStatus) ProtoMessage() {}
 
 func (x *ShardStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_rpc_querypb_query_proto_msgTypes[19]
+	mi := &file_internal_cluster_rpc_querypb_query_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1393,7 +1499,7 @@ func (x *ShardStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ShardStatus.ProtoReflect.Descriptor instead.
 func (*ShardStatus) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_rpc_querypb_query_proto_rawDescGZIP(), []int{19}
+	return file_internal_cluster_rpc_querypb_query_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *ShardStatus) GetCollectionId() uint64 {
@@ -1492,7 +1598,7 @@ type GetStatusResponse struct {
 
 func (x *GetStatusResponse) Reset() {
 	*x = GetStatusResponse{}
-	mi := &file_internal_cluster_rpc_querypb_query_proto_msgTypes[20]
+	mi := &file_internal_cluster_rpc_querypb_query_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1504,7 +1610,7 @@ func (x *GetStatusResponse) String() string {
 func (*GetStatusResponse) ProtoMessage() {}
 
 func (x *GetStatusResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_rpc_querypb_query_proto_msgTypes[20]
+	mi := &file_internal_cluster_rpc_querypb_query_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1517,7 +1623,7 @@ func (x *GetStatusResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetStatusResponse.ProtoReflect.Descriptor instead.
 func (*GetStatusResponse) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_rpc_querypb_query_proto_rawDescGZIP(), []int{20}
+	return file_internal_cluster_rpc_querypb_query_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *GetStatusResponse) GetShards() []*ShardStatus {
@@ -1558,7 +1664,7 @@ type IndexStatus struct {
 
 func (x *IndexStatus) Reset() {
 	*x = IndexStatus{}
-	mi := &file_internal_cluster_rpc_querypb_query_proto_msgTypes[21]
+	mi := &file_internal_cluster_rpc_querypb_query_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1570,7 +1676,7 @@ func (x *IndexStatus) String() string {
 func (*IndexStatus) ProtoMessage() {}
 
 func (x *IndexStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_rpc_querypb_query_proto_msgTypes[21]
+	mi := &file_internal_cluster_rpc_querypb_query_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1583,7 +1689,7 @@ func (x *IndexStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use IndexStatus.ProtoReflect.Descriptor instead.
 func (*IndexStatus) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_rpc_querypb_query_proto_rawDescGZIP(), []int{21}
+	return file_internal_cluster_rpc_querypb_query_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *IndexStatus) GetCollectionId() uint64 {
@@ -1631,7 +1737,7 @@ type LocateKeyRequest struct {
 
 func (x *LocateKeyRequest) Reset() {
 	*x = LocateKeyRequest{}
-	mi := &file_internal_cluster_rpc_querypb_query_proto_msgTypes[22]
+	mi := &file_internal_cluster_rpc_querypb_query_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1643,7 +1749,7 @@ func (x *LocateKeyRequest) String() string {
 func (*LocateKeyRequest) ProtoMessage() {}
 
 func (x *LocateKeyRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_rpc_querypb_query_proto_msgTypes[22]
+	mi := &file_internal_cluster_rpc_querypb_query_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1656,7 +1762,7 @@ func (x *LocateKeyRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LocateKeyRequest.ProtoReflect.Descriptor instead.
 func (*LocateKeyRequest) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_rpc_querypb_query_proto_rawDescGZIP(), []int{22}
+	return file_internal_cluster_rpc_querypb_query_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *LocateKeyRequest) GetCollectionId() uint64 {
@@ -1691,7 +1797,7 @@ type LocateKeyResponse struct {
 
 func (x *LocateKeyResponse) Reset() {
 	*x = LocateKeyResponse{}
-	mi := &file_internal_cluster_rpc_querypb_query_proto_msgTypes[23]
+	mi := &file_internal_cluster_rpc_querypb_query_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1703,7 +1809,7 @@ func (x *LocateKeyResponse) String() string {
 func (*LocateKeyResponse) ProtoMessage() {}
 
 func (x *LocateKeyResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_rpc_querypb_query_proto_msgTypes[23]
+	mi := &file_internal_cluster_rpc_querypb_query_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1716,7 +1822,7 @@ func (x *LocateKeyResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LocateKeyResponse.ProtoReflect.Descriptor instead.
 func (*LocateKeyResponse) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_rpc_querypb_query_proto_rawDescGZIP(), []int{23}
+	return file_internal_cluster_rpc_querypb_query_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *LocateKeyResponse) GetStatus() *ShardStatus {
@@ -1763,7 +1869,7 @@ type ExportShardRequest struct {
 
 func (x *ExportShardRequest) Reset() {
 	*x = ExportShardRequest{}
-	mi := &file_internal_cluster_rpc_querypb_query_proto_msgTypes[24]
+	mi := &file_internal_cluster_rpc_querypb_query_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1775,7 +1881,7 @@ func (x *ExportShardRequest) String() string {
 func (*ExportShardRequest) ProtoMessage() {}
 
 func (x *ExportShardRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_rpc_querypb_query_proto_msgTypes[24]
+	mi := &file_internal_cluster_rpc_querypb_query_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1788,7 +1894,7 @@ func (x *ExportShardRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ExportShardRequest.ProtoReflect.Descriptor instead.
 func (*ExportShardRequest) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_rpc_querypb_query_proto_rawDescGZIP(), []int{24}
+	return file_internal_cluster_rpc_querypb_query_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *ExportShardRequest) GetSelection() *Selection {
@@ -1809,7 +1915,7 @@ type ExportShardResponse struct {
 
 func (x *ExportShardResponse) Reset() {
 	*x = ExportShardResponse{}
-	mi := &file_internal_cluster_rpc_querypb_query_proto_msgTypes[25]
+	mi := &file_internal_cluster_rpc_querypb_query_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1821,7 +1927,7 @@ func (x *ExportShardResponse) String() string {
 func (*ExportShardResponse) ProtoMessage() {}
 
 func (x *ExportShardResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_rpc_querypb_query_proto_msgTypes[25]
+	mi := &file_internal_cluster_rpc_querypb_query_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1834,7 +1940,7 @@ func (x *ExportShardResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ExportShardResponse.ProtoReflect.Descriptor instead.
 func (*ExportShardResponse) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_rpc_querypb_query_proto_rawDescGZIP(), []int{25}
+	return file_internal_cluster_rpc_querypb_query_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *ExportShardResponse) GetAppliedPosition() uint64 {
@@ -1859,7 +1965,7 @@ type GetLoadRequest struct {
 
 func (x *GetLoadRequest) Reset() {
 	*x = GetLoadRequest{}
-	mi := &file_internal_cluster_rpc_querypb_query_proto_msgTypes[26]
+	mi := &file_internal_cluster_rpc_querypb_query_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1871,7 +1977,7 @@ func (x *GetLoadRequest) String() string {
 func (*GetLoadRequest) ProtoMessage() {}
 
 func (x *GetLoadRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_rpc_querypb_query_proto_msgTypes[26]
+	mi := &file_internal_cluster_rpc_querypb_query_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1884,7 +1990,7 @@ func (x *GetLoadRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetLoadRequest.ProtoReflect.Descriptor instead.
 func (*GetLoadRequest) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_rpc_querypb_query_proto_rawDescGZIP(), []int{26}
+	return file_internal_cluster_rpc_querypb_query_proto_rawDescGZIP(), []int{27}
 }
 
 type GetLoadResponse struct {
@@ -1903,7 +2009,7 @@ type GetLoadResponse struct {
 
 func (x *GetLoadResponse) Reset() {
 	*x = GetLoadResponse{}
-	mi := &file_internal_cluster_rpc_querypb_query_proto_msgTypes[27]
+	mi := &file_internal_cluster_rpc_querypb_query_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1915,7 +2021,7 @@ func (x *GetLoadResponse) String() string {
 func (*GetLoadResponse) ProtoMessage() {}
 
 func (x *GetLoadResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_rpc_querypb_query_proto_msgTypes[27]
+	mi := &file_internal_cluster_rpc_querypb_query_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1928,7 +2034,7 @@ func (x *GetLoadResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetLoadResponse.ProtoReflect.Descriptor instead.
 func (*GetLoadResponse) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_rpc_querypb_query_proto_rawDescGZIP(), []int{27}
+	return file_internal_cluster_rpc_querypb_query_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *GetLoadResponse) GetCoreTimeNs() int64 {
@@ -1963,7 +2069,7 @@ var File_internal_cluster_rpc_querypb_query_proto protoreflect.FileDescriptor
 
 const file_internal_cluster_rpc_querypb_query_proto_rawDesc = "" +
 	"\n" +
-	"(internal/cluster/rpc/querypb/query.proto\x12\fveclog.query\"\x93\x02\n" +
+	"(internal/cluster/rpc/querypb/query.proto\x12\fveclog.query\"\xe4\x02\n" +
 	"\tSelection\x12#\n" +
 	"\rcollection_id\x18\x01 \x01(\x06R\fcollectionId\x12\x16\n" +
 	"\x06shards\x18\x02 \x03(\rR\x06shards\x12+\n" +
@@ -1971,14 +2077,24 @@ const file_internal_cluster_rpc_querypb_query_proto_rawDesc = "" +
 	"\x0fwait_timeout_ms\x18\x04 \x01(\rR\rwaitTimeoutMs\x124\n" +
 	"\x16reserved_response_size\x18\x05 \x01(\rR\x14reservedResponseSize\x12\x17\n" +
 	"\ano_wait\x18\x06 \x01(\bR\x06noWait\x12%\n" +
-	"\x0erequires_lists\x18\a \x01(\bR\rrequiresLists\"\xae\x01\n" +
+	"\x0erequires_lists\x18\a \x01(\bR\rrequiresLists\x12!\n" +
+	"\freturns_plan\x18\b \x01(\bR\vreturnsPlan\x12,\n" +
+	"\x04plan\x18\t \x01(\v2\x18.veclog.query.SearchPlanR\x04plan\"\xb4\x01\n" +
+	"\n" +
+	"SearchPlan\x12!\n" +
+	"\fcodebook_ids\x18\x01 \x03(\x06R\vcodebookIds\x12\x14\n" +
+	"\x05lists\x18\x02 \x03(\aR\x05lists\x12%\n" +
+	"\x0elist_distances\x18\x03 \x03(\x02R\rlistDistances\x12!\n" +
+	"\fprobe_counts\x18\x04 \x03(\rR\vprobeCounts\x12#\n" +
+	"\rmax_estimates\x18\x05 \x03(\x02R\fmaxEstimates\"\xdc\x01\n" +
 	"\bCoverage\x12\x16\n" +
 	"\x06shards\x18\x01 \x03(\rR\x06shards\x12+\n" +
 	"\x11applied_positions\x18\x02 \x03(\x04R\x10appliedPositions\x12%\n" +
 	"\x0eomission_cause\x18\x03 \x01(\tR\romissionCause\x12\x1f\n" +
 	"\vlacks_lists\x18\x04 \x01(\bR\n" +
 	"lacksLists\x12\x15\n" +
-	"\x06lag_ms\x18\x05 \x01(\rR\x05lagMs\"\x81\x04\n" +
+	"\x06lag_ms\x18\x05 \x01(\rR\x05lagMs\x12,\n" +
+	"\x04plan\x18\x06 \x01(\v2\x18.veclog.query.SearchPlanR\x04plan\"\x81\x04\n" +
 	"\rSearchRequest\x125\n" +
 	"\tselection\x18\x01 \x01(\v2\x17.veclog.query.SelectionR\tselection\x12\x16\n" +
 	"\x06vector\x18\x02 \x03(\x02R\x06vector\x12\x13\n" +
@@ -2149,86 +2265,89 @@ func file_internal_cluster_rpc_querypb_query_proto_rawDescGZIP() []byte {
 	return file_internal_cluster_rpc_querypb_query_proto_rawDescData
 }
 
-var file_internal_cluster_rpc_querypb_query_proto_msgTypes = make([]protoimpl.MessageInfo, 29)
+var file_internal_cluster_rpc_querypb_query_proto_msgTypes = make([]protoimpl.MessageInfo, 30)
 var file_internal_cluster_rpc_querypb_query_proto_goTypes = []any{
 	(*Selection)(nil),           // 0: veclog.query.Selection
-	(*Coverage)(nil),            // 1: veclog.query.Coverage
-	(*SearchRequest)(nil),       // 2: veclog.query.SearchRequest
-	(*Hit)(nil),                 // 3: veclog.query.Hit
-	(*SearchResponse)(nil),      // 4: veclog.query.SearchResponse
-	(*SearchCall)(nil),          // 5: veclog.query.SearchCall
-	(*SearchCalls)(nil),         // 6: veclog.query.SearchCalls
-	(*SearchResult)(nil),        // 7: veclog.query.SearchResult
-	(*SearchResults)(nil),       // 8: veclog.query.SearchResults
-	(*GetRequest)(nil),          // 9: veclog.query.GetRequest
-	(*Row)(nil),                 // 10: veclog.query.Row
-	(*GetResponse)(nil),         // 11: veclog.query.GetResponse
-	(*ScanCursor)(nil),          // 12: veclog.query.ScanCursor
-	(*ScanRequest)(nil),         // 13: veclog.query.ScanRequest
-	(*ShardPage)(nil),           // 14: veclog.query.ShardPage
-	(*ScanResponse)(nil),        // 15: veclog.query.ScanResponse
-	(*CountRequest)(nil),        // 16: veclog.query.CountRequest
-	(*CountResponse)(nil),       // 17: veclog.query.CountResponse
-	(*GetStatusRequest)(nil),    // 18: veclog.query.GetStatusRequest
-	(*ShardStatus)(nil),         // 19: veclog.query.ShardStatus
-	(*GetStatusResponse)(nil),   // 20: veclog.query.GetStatusResponse
-	(*IndexStatus)(nil),         // 21: veclog.query.IndexStatus
-	(*LocateKeyRequest)(nil),    // 22: veclog.query.LocateKeyRequest
-	(*LocateKeyResponse)(nil),   // 23: veclog.query.LocateKeyResponse
-	(*ExportShardRequest)(nil),  // 24: veclog.query.ExportShardRequest
-	(*ExportShardResponse)(nil), // 25: veclog.query.ExportShardResponse
-	(*GetLoadRequest)(nil),      // 26: veclog.query.GetLoadRequest
-	(*GetLoadResponse)(nil),     // 27: veclog.query.GetLoadResponse
-	nil,                         // 28: veclog.query.GetLoadResponse.RunTimesNsEntry
+	(*SearchPlan)(nil),          // 1: veclog.query.SearchPlan
+	(*Coverage)(nil),            // 2: veclog.query.Coverage
+	(*SearchRequest)(nil),       // 3: veclog.query.SearchRequest
+	(*Hit)(nil),                 // 4: veclog.query.Hit
+	(*SearchResponse)(nil),      // 5: veclog.query.SearchResponse
+	(*SearchCall)(nil),          // 6: veclog.query.SearchCall
+	(*SearchCalls)(nil),         // 7: veclog.query.SearchCalls
+	(*SearchResult)(nil),        // 8: veclog.query.SearchResult
+	(*SearchResults)(nil),       // 9: veclog.query.SearchResults
+	(*GetRequest)(nil),          // 10: veclog.query.GetRequest
+	(*Row)(nil),                 // 11: veclog.query.Row
+	(*GetResponse)(nil),         // 12: veclog.query.GetResponse
+	(*ScanCursor)(nil),          // 13: veclog.query.ScanCursor
+	(*ScanRequest)(nil),         // 14: veclog.query.ScanRequest
+	(*ShardPage)(nil),           // 15: veclog.query.ShardPage
+	(*ScanResponse)(nil),        // 16: veclog.query.ScanResponse
+	(*CountRequest)(nil),        // 17: veclog.query.CountRequest
+	(*CountResponse)(nil),       // 18: veclog.query.CountResponse
+	(*GetStatusRequest)(nil),    // 19: veclog.query.GetStatusRequest
+	(*ShardStatus)(nil),         // 20: veclog.query.ShardStatus
+	(*GetStatusResponse)(nil),   // 21: veclog.query.GetStatusResponse
+	(*IndexStatus)(nil),         // 22: veclog.query.IndexStatus
+	(*LocateKeyRequest)(nil),    // 23: veclog.query.LocateKeyRequest
+	(*LocateKeyResponse)(nil),   // 24: veclog.query.LocateKeyResponse
+	(*ExportShardRequest)(nil),  // 25: veclog.query.ExportShardRequest
+	(*ExportShardResponse)(nil), // 26: veclog.query.ExportShardResponse
+	(*GetLoadRequest)(nil),      // 27: veclog.query.GetLoadRequest
+	(*GetLoadResponse)(nil),     // 28: veclog.query.GetLoadResponse
+	nil,                         // 29: veclog.query.GetLoadResponse.RunTimesNsEntry
 }
 var file_internal_cluster_rpc_querypb_query_proto_depIdxs = []int32{
-	0,  // 0: veclog.query.SearchRequest.selection:type_name -> veclog.query.Selection
-	1,  // 1: veclog.query.SearchResponse.coverage:type_name -> veclog.query.Coverage
-	3,  // 2: veclog.query.SearchResponse.hits:type_name -> veclog.query.Hit
-	2,  // 3: veclog.query.SearchCall.request:type_name -> veclog.query.SearchRequest
-	5,  // 4: veclog.query.SearchCalls.calls:type_name -> veclog.query.SearchCall
-	4,  // 5: veclog.query.SearchResult.response:type_name -> veclog.query.SearchResponse
-	7,  // 6: veclog.query.SearchResults.results:type_name -> veclog.query.SearchResult
-	0,  // 7: veclog.query.GetRequest.selection:type_name -> veclog.query.Selection
-	1,  // 8: veclog.query.GetResponse.coverage:type_name -> veclog.query.Coverage
-	10, // 9: veclog.query.GetResponse.rows:type_name -> veclog.query.Row
-	0,  // 10: veclog.query.ScanRequest.selection:type_name -> veclog.query.Selection
-	12, // 11: veclog.query.ScanRequest.start:type_name -> veclog.query.ScanCursor
-	10, // 12: veclog.query.ShardPage.rows:type_name -> veclog.query.Row
-	12, // 13: veclog.query.ShardPage.next:type_name -> veclog.query.ScanCursor
-	1,  // 14: veclog.query.ScanResponse.coverage:type_name -> veclog.query.Coverage
-	14, // 15: veclog.query.ScanResponse.pages:type_name -> veclog.query.ShardPage
-	0,  // 16: veclog.query.CountRequest.selection:type_name -> veclog.query.Selection
-	1,  // 17: veclog.query.CountResponse.coverage:type_name -> veclog.query.Coverage
-	19, // 18: veclog.query.GetStatusResponse.shards:type_name -> veclog.query.ShardStatus
-	21, // 19: veclog.query.GetStatusResponse.indexes:type_name -> veclog.query.IndexStatus
-	19, // 20: veclog.query.LocateKeyResponse.status:type_name -> veclog.query.ShardStatus
-	0,  // 21: veclog.query.ExportShardRequest.selection:type_name -> veclog.query.Selection
-	10, // 22: veclog.query.ExportShardResponse.rows:type_name -> veclog.query.Row
-	28, // 23: veclog.query.GetLoadResponse.run_times_ns:type_name -> veclog.query.GetLoadResponse.RunTimesNsEntry
-	2,  // 24: veclog.query.Query.Search:input_type -> veclog.query.SearchRequest
-	6,  // 25: veclog.query.Query.StreamSearches:input_type -> veclog.query.SearchCalls
-	9,  // 26: veclog.query.Query.Get:input_type -> veclog.query.GetRequest
-	16, // 27: veclog.query.Query.Count:input_type -> veclog.query.CountRequest
-	13, // 28: veclog.query.Query.Scan:input_type -> veclog.query.ScanRequest
-	24, // 29: veclog.query.Query.ExportShard:input_type -> veclog.query.ExportShardRequest
-	18, // 30: veclog.query.Query.GetStatus:input_type -> veclog.query.GetStatusRequest
-	22, // 31: veclog.query.Query.LocateKey:input_type -> veclog.query.LocateKeyRequest
-	26, // 32: veclog.query.Query.GetLoad:input_type -> veclog.query.GetLoadRequest
-	4,  // 33: veclog.query.Query.Search:output_type -> veclog.query.SearchResponse
-	8,  // 34: veclog.query.Query.StreamSearches:output_type -> veclog.query.SearchResults
-	11, // 35: veclog.query.Query.Get:output_type -> veclog.query.GetResponse
-	17, // 36: veclog.query.Query.Count:output_type -> veclog.query.CountResponse
-	15, // 37: veclog.query.Query.Scan:output_type -> veclog.query.ScanResponse
-	25, // 38: veclog.query.Query.ExportShard:output_type -> veclog.query.ExportShardResponse
-	20, // 39: veclog.query.Query.GetStatus:output_type -> veclog.query.GetStatusResponse
-	23, // 40: veclog.query.Query.LocateKey:output_type -> veclog.query.LocateKeyResponse
-	27, // 41: veclog.query.Query.GetLoad:output_type -> veclog.query.GetLoadResponse
-	33, // [33:42] is the sub-list for method output_type
-	24, // [24:33] is the sub-list for method input_type
-	24, // [24:24] is the sub-list for extension type_name
-	24, // [24:24] is the sub-list for extension extendee
-	0,  // [0:24] is the sub-list for field type_name
+	1,  // 0: veclog.query.Selection.plan:type_name -> veclog.query.SearchPlan
+	1,  // 1: veclog.query.Coverage.plan:type_name -> veclog.query.SearchPlan
+	0,  // 2: veclog.query.SearchRequest.selection:type_name -> veclog.query.Selection
+	2,  // 3: veclog.query.SearchResponse.coverage:type_name -> veclog.query.Coverage
+	4,  // 4: veclog.query.SearchResponse.hits:type_name -> veclog.query.Hit
+	3,  // 5: veclog.query.SearchCall.request:type_name -> veclog.query.SearchRequest
+	6,  // 6: veclog.query.SearchCalls.calls:type_name -> veclog.query.SearchCall
+	5,  // 7: veclog.query.SearchResult.response:type_name -> veclog.query.SearchResponse
+	8,  // 8: veclog.query.SearchResults.results:type_name -> veclog.query.SearchResult
+	0,  // 9: veclog.query.GetRequest.selection:type_name -> veclog.query.Selection
+	2,  // 10: veclog.query.GetResponse.coverage:type_name -> veclog.query.Coverage
+	11, // 11: veclog.query.GetResponse.rows:type_name -> veclog.query.Row
+	0,  // 12: veclog.query.ScanRequest.selection:type_name -> veclog.query.Selection
+	13, // 13: veclog.query.ScanRequest.start:type_name -> veclog.query.ScanCursor
+	11, // 14: veclog.query.ShardPage.rows:type_name -> veclog.query.Row
+	13, // 15: veclog.query.ShardPage.next:type_name -> veclog.query.ScanCursor
+	2,  // 16: veclog.query.ScanResponse.coverage:type_name -> veclog.query.Coverage
+	15, // 17: veclog.query.ScanResponse.pages:type_name -> veclog.query.ShardPage
+	0,  // 18: veclog.query.CountRequest.selection:type_name -> veclog.query.Selection
+	2,  // 19: veclog.query.CountResponse.coverage:type_name -> veclog.query.Coverage
+	20, // 20: veclog.query.GetStatusResponse.shards:type_name -> veclog.query.ShardStatus
+	22, // 21: veclog.query.GetStatusResponse.indexes:type_name -> veclog.query.IndexStatus
+	20, // 22: veclog.query.LocateKeyResponse.status:type_name -> veclog.query.ShardStatus
+	0,  // 23: veclog.query.ExportShardRequest.selection:type_name -> veclog.query.Selection
+	11, // 24: veclog.query.ExportShardResponse.rows:type_name -> veclog.query.Row
+	29, // 25: veclog.query.GetLoadResponse.run_times_ns:type_name -> veclog.query.GetLoadResponse.RunTimesNsEntry
+	3,  // 26: veclog.query.Query.Search:input_type -> veclog.query.SearchRequest
+	7,  // 27: veclog.query.Query.StreamSearches:input_type -> veclog.query.SearchCalls
+	10, // 28: veclog.query.Query.Get:input_type -> veclog.query.GetRequest
+	17, // 29: veclog.query.Query.Count:input_type -> veclog.query.CountRequest
+	14, // 30: veclog.query.Query.Scan:input_type -> veclog.query.ScanRequest
+	25, // 31: veclog.query.Query.ExportShard:input_type -> veclog.query.ExportShardRequest
+	19, // 32: veclog.query.Query.GetStatus:input_type -> veclog.query.GetStatusRequest
+	23, // 33: veclog.query.Query.LocateKey:input_type -> veclog.query.LocateKeyRequest
+	27, // 34: veclog.query.Query.GetLoad:input_type -> veclog.query.GetLoadRequest
+	5,  // 35: veclog.query.Query.Search:output_type -> veclog.query.SearchResponse
+	9,  // 36: veclog.query.Query.StreamSearches:output_type -> veclog.query.SearchResults
+	12, // 37: veclog.query.Query.Get:output_type -> veclog.query.GetResponse
+	18, // 38: veclog.query.Query.Count:output_type -> veclog.query.CountResponse
+	16, // 39: veclog.query.Query.Scan:output_type -> veclog.query.ScanResponse
+	26, // 40: veclog.query.Query.ExportShard:output_type -> veclog.query.ExportShardResponse
+	21, // 41: veclog.query.Query.GetStatus:output_type -> veclog.query.GetStatusResponse
+	24, // 42: veclog.query.Query.LocateKey:output_type -> veclog.query.LocateKeyResponse
+	28, // 43: veclog.query.Query.GetLoad:output_type -> veclog.query.GetLoadResponse
+	35, // [35:44] is the sub-list for method output_type
+	26, // [26:35] is the sub-list for method input_type
+	26, // [26:26] is the sub-list for extension type_name
+	26, // [26:26] is the sub-list for extension extendee
+	0,  // [0:26] is the sub-list for field type_name
 }
 
 func init() { file_internal_cluster_rpc_querypb_query_proto_init() }
@@ -2236,15 +2355,15 @@ func file_internal_cluster_rpc_querypb_query_proto_init() {
 	if File_internal_cluster_rpc_querypb_query_proto != nil {
 		return
 	}
-	file_internal_cluster_rpc_querypb_query_proto_msgTypes[2].OneofWrappers = []any{}
-	file_internal_cluster_rpc_querypb_query_proto_msgTypes[19].OneofWrappers = []any{}
+	file_internal_cluster_rpc_querypb_query_proto_msgTypes[3].OneofWrappers = []any{}
+	file_internal_cluster_rpc_querypb_query_proto_msgTypes[20].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_cluster_rpc_querypb_query_proto_rawDesc), len(file_internal_cluster_rpc_querypb_query_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   29,
+			NumMessages:   30,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

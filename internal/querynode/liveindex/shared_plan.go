@@ -1,0 +1,41 @@
+package liveindex
+
+import (
+	"slices"
+
+	"github.com/gunnarsen-visual/veclog/internal/cluster/rpc/querypb"
+	"github.com/gunnarsen-visual/veclog/internal/querynode/postings"
+	"github.com/gunnarsen-visual/veclog/internal/search/ivf"
+)
+
+// maxPlannedListCount limits a querypb.SearchPlan to 32 KiB. Each node orders any further lists itself.
+const maxPlannedListCount = 4096
+
+func (c loadedCodebook) listIDs() []uint64 { return append([]uint64{c.id}, c.extensionIDs...) }
+
+// ExportStage adds the latest result to plan as its next stage.
+func (s *Search) ExportStage(plan *querypb.SearchPlan) {
+	extent, probes := s.searcher.GetExtent(), s.searcher.ListProbes(maxPlannedListCount)
+	plan.CodebookIds = s.codebookLists.listIDs()
+	plan.ProbeCounts, plan.MaxEstimates = append(plan.ProbeCounts, uint32(extent.ProbeCount)), append(plan.MaxEstimates, extent.MaxEstimate)
+	if len(probes) > len(plan.Lists) {
+		plan.Lists, plan.ListDistances = make([]uint32, len(probes)), make([]float32, len(probes))
+		for index, probe := range probes {
+			plan.Lists[index], plan.ListDistances[index] = probe.List, probe.Distance
+		}
+	}
+}
+
+// ImportStage makes query follow a stage of plan, unless plan is nil or belongs to another codebook.
+func (s *Search) ImportStage(plan *querypb.SearchPlan, stage int, query *postings.Query) {
+	if plan == nil || !slices.Equal(plan.CodebookIds, s.codebookLists.listIDs()) {
+		return
+	}
+	if stage == 0 {
+		query.Probes = make([]ivf.Probe, len(plan.Lists))
+		for index, list := range plan.Lists {
+			query.Probes[index] = ivf.Probe{List: list, Distance: plan.ListDistances[index]}
+		}
+	}
+	query.Extent = &postings.Extent{ProbeCount: int(plan.ProbeCounts[stage]), MaxEstimate: plan.MaxEstimates[stage]}
+}

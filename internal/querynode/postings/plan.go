@@ -1,0 +1,62 @@
+package postings
+
+import (
+	"context"
+	"slices"
+	"sort"
+
+	"github.com/gunnarsen-visual/veclog/internal/search/ivf"
+)
+
+// plannedBatchSize exceeds the matches of most planned searches, which thus select them in one pass.
+const plannedBatchSize = 512
+
+// Extent is where a search stopped. It scanned ProbeCount lists, and rescored their matches with an estimate of at most MaxEstimate.
+//
+// A search of other shards can take it in place of the stopping rules. Whether that search rescores a row then depends on
+// no other row, so its result is the same however its shards are divided among searches (journal/search-plan.md).
+type Extent struct {
+	ProbeCount  int
+	MaxEstimate float32
+}
+
+// GetExtent describes the latest result.
+func (s *Searcher) GetExtent() Extent {
+	return Extent{s.finder.refiner.scanner.probeCount, s.maxRescoredEstimate}
+}
+
+// ListProbes returns the Query.Probes for the latest result, and at most maxCount. They are valid until the next search.
+func (s *Searcher) ListProbes(maxCount int) []ivf.Probe {
+	scanner := &s.finder.refiner.scanner
+	if scanner.hasScannedAllLists() {
+		return nil
+	}
+	return scanner.query.GetProbes(min(scanner.probeCount, maxCount))
+}
+
+func (s *Searcher) startPlannedQuery(ctx context.Context, views Views, query *Query) error {
+	s.finder.startQuery(views, query)
+	if err := s.finder.refiner.scanner.query.SetProbes(query.Probes); err != nil {
+		return err
+	}
+	return s.finder.scanLists(ctx, max(query.Extent.ProbeCount, 1))
+}
+
+// rescoreExtent reports whether it has rescored every match of the scanned lists.
+func (s *Searcher) rescoreExtent(ctx context.Context, extent Extent) (isExhausted bool, err error) {
+	finder := &s.finder
+	if extent.ProbeCount > finder.refiner.scanner.probeCount {
+		err = finder.scanLists(ctx, extent.ProbeCount)
+	}
+	for batchSize := plannedBatchSize; err == nil && finder.completeThrough < extent.MaxEstimate; batchSize *= 4 {
+		err = finder.addMatches(ctx, batchSize, extent.MaxEstimate)
+	}
+	if err != nil {
+		return false, err
+	}
+	count := sort.Search(len(finder.matches), func(index int) bool { return finder.matches[index].estimate > extent.MaxEstimate })
+	for batch := range slices.Chunk(finder.matches[:count], max(finder.query.TopK, plannedBatchSize)) {
+		s.rescoreMatches(batch)
+	}
+	return extent.MaxEstimate == infinity, ctx.Err()
+}
