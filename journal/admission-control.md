@@ -33,7 +33,7 @@ per shard would refuse a single 10,000-row request.
 
 A 100-row request touches about 83 shards on every log node. If three leaders each admit a third of the
 time independently, 1 request in 27 succeeds, while the accepted rows of the others use all the capacity.
-Only the gateway can refuse a request as a whole, so `internal/gateway/shedding` limits the bytes in
+Only the gateway can refuse a request as a whole, so a shedder ([since replaced](queue-delay-limit.md)) limits the bytes in
 flight to throughput times a target latency.
 
 The first controller aimed at 100 ms and **collapsed**: on a saturated machine, goodput fell from 20,000

@@ -1,7 +1,7 @@
 # Independent audit
 
 The recorder and checker in `test/audit` were written from the manual and the public `.proto` file, and had run before
-their author read any server code. `internal/checker` was not read. The bucket reader borrows two decoders: the manifest
+their author read any server code. `internal/bench/checker` was not read. The bucket reader borrows two decoders: the manifest
 message and the attribute encoding. All figures are single runs on a shared, loaded machine unless noted.
 
 ## What is promised
@@ -142,7 +142,7 @@ The libraries' sources were not read again; see the [code review](code-review.md
 | The purge bound claimed to hold through changes of owner, but each restarts the grace period | 11.8 s instead of 11 s, with all flush nodes killed every 3 s | The manual says so. By default that is a minute in a day, and skipping the grace period would fail downloads at every takeover |
 | A purged row's bytes stay in the WAL files of an idle cluster | Outside the promise, but not stated | The manual says so. Not fixed |
 
-The recorder now reads the bucket through `internal/objectstore`, so that it can check flushed rows on S3. Such a read now has a timeout, after which it
+The recorder now reads the bucket through `internal/storage/objectstore`, so that it can check flushed rows on S3. Such a read now has a timeout, after which it
 counts as a retryable failure; the final read of every shard must still succeed. A separate reading of that change found no weaker rule.
 
 ### Final check
@@ -268,4 +268,4 @@ The audit had exempted every gateway but the switching one from the alias rule u
 |---|---|
 | `TestCatalogModel` accepts "not found" from a drop that took effect | Weaker only after a lost response, when the drop's record is already gone. The collection is then absent whichever call removed it, and the record's removal still needs its own cause |
 | `history_test.go` elects a coordinator instead of creating a collection | As strict. A create now stops at its read, and would no longer test a write |
-| `recovery_test.go`, `http_snapshot_test.go` | As strict: the same assertions on the new clock, and `keep_live` without `purge` is now valid and changes nothing |
+| The snapshot tests of `metastore`, `http_snapshot_test.go` | As strict: the same assertions on the new clock, and `keep_live` without `purge` is now valid and changes nothing |

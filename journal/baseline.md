@@ -1,6 +1,6 @@
 # Baseline
 
-Commit `e424568b47af1dc30db6fff372be08c5a952aaa8`, tagged `baseline`, is the first with the whole write path. It has one
+Commit `e424568b47af1dc30db6fff372be08c5a952aaa8` is the first with the whole write path. It has one
 Raft group per shard, a buffered WAL, a scalar float32 scan, no compaction, and no tuning.
 
 ## Figures

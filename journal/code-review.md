@@ -48,11 +48,11 @@ These were compared on paper. The cost of the chosen one was not measured.
 
 ## Structure
 
-- The recovery package imported the log role's peer protocol. That moved to `internal/rpc`, and
+- The recovery package imported the log role's peer protocol. That moved to `internal/cluster/rpc`, and
   `TestOnlyTheCommandLineImportsRoles` forbids such an import.
-- Copies of the cancelable sleep and of the signal became `internal/wait`. Directory syncs, atomic writes and unlinked
-  files became `internal/disk`. Limits that several roles must agree on became `internal/limits`, and the two sequence
-  trackers became `internal/producer`.
+- Copies of the cancelable sleep and of the signal became `internal/base/wait`. Directory syncs, atomic writes and unlinked
+  files became `internal/storage/disk`. Limits that several roles must agree on became `internal/base/limits`, and the two sequence
+  trackers became `internal/base/producer`.
 - `deadcode -test` reports nothing.
 - Left as it is: `logstore.Config`, which repeats the fields of `wal.Config`. The polling helpers and metric parsers were merged later,
   except those of `test/audit`, which stays independent.

@@ -8,7 +8,7 @@ rewritten bytes. Every rewritten byte is also downloaded by two query replicas. 
 
 ## File count
 
-`go test ./internal/compaction -run Entropy -v` grows one shard to 24 GB in a model of sizes, with instant merges and no overwrites.
+`go test ./internal/storage/compaction -run Entropy -v` grows one shard to 24 GB in a model of sizes, with instant merges and no overwrites.
 Seals are constant (4.9 MB), follow a daily cycle, or are log-normal. Each cell is write amplification (seals included),
 then the mean and maximum segment count.
 

@@ -28,7 +28,7 @@ A model that had written none of this code followed one insert and one search, s
 |---|---|---|
 | Start | The page had no search path, and its package table had the flat names | Both paths are tables of linked functions. A test fails if one is renamed or moved |
 | `Client.Insert` | It calls the generated stub, so the request looks unary. `streamingConnection.Invoke` moves it into a stream | A comment at the stub, and step 2 |
-| The gateway's entry | `gateway.md` said that an insert runs `Method.Serve`. The Go client's small inserts do not: they run `streamedWrite.start` | The page was wrong. Both entries are now named |
+| The gateway's entry | The manual said that an insert runs `Method.Serve`. The Go client's small inserts do not: they run `streamedWrite.start` | The page was wrong. Both entries are now named |
 | "The shard's log leader" | There is none: a log group has the leader | A section on log groups |
 | After `Output.Flush` | The call chain ends, because the fsync's completion is a task of a later round | Step 8 |
 | After `applyEntry` | `publishRecord` existed on log nodes and, with another meaning, on flush nodes | The second is `storeCheckpointRecord` |

@@ -45,7 +45,7 @@ so that any selectivity is a range with random bounds.
 
 ## Evidence that the checks can fail
 
-`internal/checker/index_test.go` alters exact answers in 15 ways that must be reported (a deleted, replaced, repeated or unfiltered hit, an estimated distance, too few hits,
+`internal/bench/checker/index_test.go` alters exact answers in 15 ways that must be reported (a deleted, replaced, repeated or unfiltered hit, an estimated distance, too few hits,
 a missing own row by vector or key, a false claim of exactness) and 7 that must not. Another test removes 0 to 3 neighbors from 100 answers, overwrites rows in between, and requires each
 recall exactly. The six defects of the simulated store are found by the deferred scan's mode as well.
 

@@ -3,7 +3,7 @@
 ## Problem
 
 With the six log machines limited to 1 Gbit/s, a 7 s zone cut cost about 1 s, and the zone's *return* ended in a collapse. a00c133 refused 1.1 million rows, failed 3,306 writes
-and took up to 19 s, and had not recovered at the end of the run. `tools/zone-cut/run` shows the same on one machine at a fifth of the rates: 433,000 rows refused, 19 s.
+and took up to 19 s, and had not recovered at the end of the run. The scenario that is now `tools/network-faults/run zone-cut` shows the same on one machine at a fifth of the rates: 433,000 rows refused, 19 s.
 
 ## Link budget
 

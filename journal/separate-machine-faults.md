@@ -32,7 +32,7 @@ partition *began*, which is TCP's sixth retransmission (0.2 s x 63). Log nodes r
 |---|---|
 | Wait longer before leadership returns | The backoff grows with the partition, so no constant suffices |
 | Redial in each client of a node | The same logic in four places, and the server's direction backs off too |
-| `TCP_USER_TIMEOUT` of 2 s on both ends | Chosen, and the only one built: `internal/tcp` |
+| `TCP_USER_TIMEOUT` of 2 s on both ends | Chosen, and the only one built: `internal/cluster/tcp` |
 
 gRPC overwrites that option with its keepalive timeout on a bare socket and sets none under TLS, so we set both.
 Afterwards, the longest write after a zone's 7 s partition healed was 0.53 s, at 24 times the byte rate. We did not repeat the one-way

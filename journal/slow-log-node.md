@@ -13,14 +13,14 @@ A request that spans shards waits for every leader. One slow machine held 18 mac
 |---|---|
 | An absolute latency limit | Not built. Under overload every node exceeds it, and groups would circulate |
 | The coordinator compares queues | Not built. It takes seconds, and needs the meta nodes |
-| Each node compares its commit latency with its peers', which the probes carry | Chosen: `internal/lognode/outlier` |
+| Each node compares its commit latency with its peers', which the probes carry | Chosen, as package `outlier` ([since replaced](#resignation-replaces-outlier)) |
 
 - A node's newest 100 ms sample is compared with the worst of a peer's last five, so a shared stall does not count.
 - A peer with under an eighth of the node's bytes is ignored, because it may be fast only while idle.
 - A node releases a quarter of its groups, then half, then all. A link that is slightly too small keeps most of its share.
 - The only test of a recovery is to lead again, so the return delay triples after each failure, from 10 s to 10 minutes.
 
-`go test -v ./internal/lognode/outlier` simulates three nodes with four groups each for an hour, at 8 or 300 ms with log-normal noise:
+Its test simulated three nodes with four groups each for an hour, at 8 or 300 ms with log-normal noise:
 
 | Scenario | Time with a slow leader, if nothing moves | With the detector | Transfers |
 |---|---|---|---|
@@ -40,7 +40,7 @@ the commit latency showed nothing. Any replica can serve a subscription, so the 
 Unlike a leadership transfer, this also handles a link that is slow for one reader only.
 
 The leader stays the default, because a follower learns of a commit one message later, and because only a leader's failure is announced.
-For that reason a diversion ends after 300 ms without a record. `internal/logclient/diversion_test.go` checks the transitions, not the speed.
+For that reason a diversion ends after 300 ms without a record. A test, removed with the diversion in fcec31c, checked the transitions, not the speed.
 
 ## A follower that catches up
 

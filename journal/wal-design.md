@@ -45,7 +45,7 @@ snapshot queued after the deletion would have recreated the group. Such records 
 
 ## Evidence that the tests can fail
 
-`internal/wal/crashfs` keeps each unsynced 512-byte sector, size change and directory change
+`internal/lognode/wal/crashfs` keeps each unsynced 512-byte sector, size change and directory change
 independently. We wrote it because Pebble's crashable file system is not deterministic for a seed and
 has no capacity limit. The tests passed on their first run, so we checked them with mutations. All seven failed:
 

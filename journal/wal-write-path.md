@@ -8,7 +8,7 @@ released files. Its sync p99 was 3 to 6 ms at a median of 0.5 to 0.9 ms.
 
 ## Method
 
-`BenchmarkAppendLatency` in `internal/wal` runs three logs on one disk, open-loop, with 3,100-byte
+`BenchmarkAppendLatency` in `internal/lognode/wal` runs three logs on one disk, open-loop, with 3,100-byte
 entries. Commit `d647c7f` has a switch for every variant. Unless stated, figures are the range of three
 alternating runs on an otherwise idle 32-core AMD EPYC VM. CPU is for all three logs and the load generator.
 

@@ -1,0 +1,205 @@
+# Journal
+
+Each entry records one design decision or measurement: the problem, the options with their numbers, and the failures. Its figures and identifiers are those of its
+time; the [manual](../docs/README.md) describes the present. Older entries call attribute signatures "summaries".
+
+An entry is **current** if its decision still holds, **superseded** if a later one replaced it, and **rejected** if its design was not adopted. Give every new entry a row below.
+
+## Ten to read first
+
+1. [query-handoff](query-handoff.md): Handoff by position, compared with Milvus.
+2. [flush-node](flush-node.md): A segment is a log range, compared with Milvus.
+3. [write-path-batching](write-path-batching.md): Log groups instead of one Raft group per shard.
+4. [log-disk-loss](log-disk-loss.md): Empty and old disks, and lost quorums.
+5. [log-simulation](log-simulation.md): Simulating the log, and the bugs that it found.
+6. [log-control-loops](log-control-loops.md): An ablation of each control loop of the log.
+7. [queue-delay-limit](queue-delay-limit.md): One rule for refusing inserts, and the clients' window.
+8. [conditional-writes](conditional-writes.md): Optimistic updates and conditions.
+9. [index-engine](index-engine.md): Codebooks, codes and list assignment.
+10. [index-stopping](index-stopping.md): Stopping a search on its own evidence.
+
+## The log
+
+| Entry | Subject | Status |
+|---|---|---|
+| [wal-design](wal-design.md) | One WAL for all Raft groups | Current |
+| [wal-write-path](wal-write-path.md) | File recycling, direct I/O and group commit | Current |
+| [wal-space-reclamation](wal-space-reclamation.md) | Freeing WAL files that idle groups pin | Current |
+| [write-path-batching](write-path-batching.md) | Log groups instead of one Raft group per shard | Current |
+| [log-heads-and-idle-groups](log-heads-and-idle-groups.md) | Confirmed heads without leases, and idle groups | Current |
+| [log-failover](log-failover.md) | Failure detection and fast elections | Current |
+| [log-disk-loss](log-disk-loss.md) | Empty and old disks, and lost quorums | Current |
+| [recovery](recovery.md) | Three gaps in `veclog recover` | Current |
+| [log-retry-table](log-retry-table.md) | Deduplication of retried writes | Current |
+| [retry-table-limits](retry-table-limits.md) | Fair shares of the retry tables, and closing producers | Current |
+| [log-pressure](log-pressure.md) | Early seals when one shard pins its group's log | Current |
+| [log-message-costs](log-message-costs.md) | A log node's CPU time per message | Current |
+| [record-packing](record-packing.md) | Lossless packing of float32 vectors | Current |
+| [leader-discovery](leader-discovery.md) | How clients of the log find a leader | Current |
+| [broken-links](broken-links.md) | Tunnels around one broken link | Current |
+| [subscription-sources](subscription-sources.md) | Which replica serves a consumer | Current |
+| [replay-pacing](replay-pacing.md) | Pacing backlogs behind live writes | Current |
+| [recovery-order](recovery-order.md) | The order of catch-up on nearly full links | Current |
+| [slow-log-node](slow-log-node.md) | Resignation of a slow node, and the two designs before it | Current |
+| [log-control-loops](log-control-loops.md) | An ablation of each control loop of the log | Current |
+| [founding-on-responsive-nodes](founding-on-responsive-nodes.md) | Creating logs only on nodes that answer | Current |
+
+## Gateways and clients
+
+| Entry | Subject | Status |
+|---|---|---|
+| [admission-control](admission-control.md) | Fair shares of the log's limits, and a gateway shedder | Current; shedder superseded by [queue-delay-limit](queue-delay-limit.md) |
+| [overload-latency](overload-latency.md) | Tuning that shedder for quick refusals | Superseded by [queue-delay-limit](queue-delay-limit.md) |
+| [queue-delay-limit](queue-delay-limit.md) | One rule for refusing inserts, and the clients' window | Current |
+| [gateway-run-queue](gateway-run-queue.md) | Refusals on a gateway with saturated cores | Current |
+| [response-memory](response-memory.md) | Limits on the memory of responses | Superseded by [gateway-admission](gateway-admission.md) |
+| [gateway-admission](gateway-admission.md) | One memory reservation for each request | Current |
+| [request-decoding](request-decoding.md) | Decoders that name the invalid row and bound memory | Current |
+| [write-stream](write-stream.md) | Small writes on a shared stream | Current |
+| [write-identity](write-identity.md) | Binding a write to one collection and payload | Current |
+| [search-fan-out](search-fan-out.md) | The cost of a search outside the scan | Current |
+| [search-overload](search-overload.md) | Refusing searches before they queue | Current |
+| [hedged-reads](hedged-reads.md) | Reads around a silent query node | Current |
+| [mirror-choice](mirror-choice.md) | Choosing a mirror by latency and load | Current |
+| [gateway-choice](gateway-choice.md) | How a client avoids a slow gateway | Current |
+| [client-failover](client-failover.md) | Probes, retries and sessions in the client | Current |
+| [python-client](python-client.md) | Python's insert rate, and forks | Current |
+| [python-asyncio](python-asyncio.md) | One implementation for both Python clients | Current |
+
+## Storage
+
+| Entry | Subject | Status |
+|---|---|---|
+| [flush-node](flush-node.md) | A segment is a log range, compared with Milvus | Current |
+| [segment-format](segment-format.md) | Checksums and safe decoding for Arrow IPC | Current |
+| [tombstone-size](tombstone-size.md) | Deletes without vectors | Current |
+| [vector-types](vector-types.md) | Storing float16 and bfloat16 vectors | Current |
+| [compaction](compaction.md) | Which segments to merge, and when | Current |
+| [small-segments](small-segments.md) | Merging the segments of an idle shard | Current |
+| [slow-object-store](slow-object-store.md) | A key cache for compaction on a slow store | Current |
+| [s3-backend](s3-backend.md) | One conditional PUT per object | Current |
+| [object-store-retries](object-store-retries.md) | One retry policy for the object store | Current |
+| [erasure-of-replaced-rows](erasure-of-replaced-rows.md) | Keeping the erasure deadline on every disk | Current |
+| [snapshots-and-restore](snapshots-and-restore.md) | Snapshots, retained drops and restore by copying | Current |
+| [restore-completeness](restore-completeness.md) | Detecting an incomplete bucket | Current |
+| [restored-service](restored-service.md) | Restoring aliases and the trained index | Current |
+
+## Query nodes and exact search
+
+| Entry | Subject | Status |
+|---|---|---|
+| [query-views](query-views.md) | The data structures of a replica | Current |
+| [query-handoff](query-handoff.md) | Handoff by position, compared with Milvus | Current |
+| [query-memory](query-memory.md) | Spilling growing rows | Current |
+| [index-memory-admission](index-memory-admission.md) | Refusing inserts before the key indexes are full | Current |
+| [seal-source](seal-source.md) | Downloading a seal or re-encoding it | Current |
+| [cache-scrub](cache-scrub.md) | Detecting corruption of mapped files | Current |
+| [cold-start](cold-start.md) | Starting with 100 million rows | Current |
+| [idle-collections](idle-collections.md) | Freshness without work per shard | Current |
+| [suspended-machines](suspended-machines.md) | Clocks that stop during a suspension | Current |
+| [search-kernels](search-kernels.md) | Exact search with one-byte codes and SIMD | Current |
+| [search-sketches](search-sketches.md) | Two-bit sketches ahead of those codes | Current |
+| [search-scheduling](search-scheduling.md) | How many exact scans run at once | Current; workers superseded by [search-preemption](search-preemption.md) |
+| [search-preemption](search-preemption.md) | Fair sharing of a query node's cores | Current |
+
+## The index
+
+| Entry | Subject | Status |
+|---|---|---|
+| [sealed-segment-index](sealed-segment-index.md) | An index per sealed segment, on paper | Rejected |
+| [index-engine](index-engine.md) | Codebooks, codes and list assignment | Current |
+| [index-projection](index-projection.md) | Short codes of the principal components | Current |
+| [index-probing](index-probing.md) | Calibrated limits on a search's depth | Superseded by [index-stopping](index-stopping.md) |
+| [index-stopping](index-stopping.md) | Stopping a search on its own evidence | Current |
+| [index-filters](index-filters.md) | Attribute signatures in the lists | Current |
+| [index-speed](index-speed.md) | The profile and roofline of one search | Current |
+| [search-fixed-cost](search-fixed-cost.md) | A search's cost per shard and per call | Current |
+| [index-search-cost](index-search-cost.md) | Lowering the CPU time of an indexed search | Current |
+| [search-plan](search-plan.md) | A plan value for each search | Current |
+| [index-files](index-files.md) | Training and index files on flush nodes | Current |
+| [index-build](index-build.md) | Building lists quickly beside live work | Current |
+| [index-extensions](index-extensions.md) | Absorbing a new topic without retraining | Current |
+| [mirrored-placement](mirrored-placement.md) | Mirror groups | Current |
+| [measured-recall](measured-recall.md) | Measuring the recall of users' searches | Current |
+
+## Attributes and catalogue calls
+
+| Entry | Subject | Status |
+|---|---|---|
+| [attribute-values](attribute-values.md) | Exact integers, nested values and times | Current |
+| [attribute-filters](attribute-filters.md) | Evaluating CEL on stored bytes | Current |
+| [attribute-index](attribute-index.md) | Inverted indexes for exact filtered searches | Current |
+| [filter-compilation](filter-compilation.md) | Fast compilation, and bounds on a filter's cost | Current |
+| [declared-attributes](declared-attributes.md) | Declarations, and loops in filters | Current |
+| [declared-type-binding](declared-type-binding.md) | Declared timestamps, dotted names and partition columns | Current |
+| [conditional-writes](conditional-writes.md) | Optimistic updates and conditions | Current |
+| [scan-order](scan-order.md) | A scan order that survives rewrites | Current |
+| [grouped-search](grouped-search.md) | Grouped and batched searches | Current |
+| [result-pages](result-pages.md) | Pages that repeat no hit | Current |
+| [aliases](aliases.md) | Aliases and scoped keys | Current; switching superseded by [catalog-transactions](catalog-transactions.md) |
+| [catalog-transactions](catalog-transactions.md) | Transactions, expiry and fences for catalog changes | Current |
+| [bulk-transfer](bulk-transfer.md) | Ordered parallel import, and export | Current |
+| [import-inputs](import-inputs.md) | Reading the files that common tools write | Current |
+
+## Cluster and operations
+
+| Entry | Subject | Status |
+|---|---|---|
+| [placement](placement.md) | The coordinator's greedy planner | Current |
+| [meta-membership](meta-membership.md) | Bootstrap and rejoining of meta nodes | Current |
+| [metadata-client](metadata-client.md) | Failover and fencing in the etcd client | Current |
+| [feature-version](feature-version.md) | One feature version for rolling upgrades | Current |
+| [feature-version-1-removal](feature-version-1-removal.md) | Dropping version 1, and other deletions considered | Current |
+| [security](security.md) | TLS and API keys | Current |
+| [address-and-authority-changes](address-and-authority-changes.md) | New addresses and certificate authorities | Current |
+| [health](health.md) | Deriving problems from what users get | Current |
+| [status-page](status-page.md) | A status page for on-call work | Current |
+| [dev-cluster-ports](dev-cluster-ports.md) | Stable ports for local clusters | Current |
+| [go-toolchain](go-toolchain.md) | Building the SIMD kernels with any installed Go | Current |
+
+## Measurements
+
+| Entry | Subject | Status |
+|---|---|---|
+| [measurement-history](measurement-history.md) | The single runs behind the manual's figures | Current |
+| [baseline](baseline.md) | The first working version, e424568 | Current |
+| [peak-cpu](peak-cpu.md) | The write path's CPU time at peak | Current |
+| [write-ceilings](write-ceilings.md) | The highest write rates | Current |
+| [write-latency](write-latency.md) | A write's latency on 15 machines | Current |
+| [runtime-tweaks](runtime-tweaks.md) | An ablation of eight runtime and kernel settings | Current |
+| [disk-bandwidth](disk-bandwidth.md) | One disk for a cluster at 768 dimensions | Current |
+| [disk-writeback](disk-writeback.md) | Page-cache writeback beside WAL syncs | Current |
+| [storage-stall](storage-stall.md) | A 60 s storage stall on one disk | Current |
+| [index-production](index-production.md) | First attempts at the production load | Superseded by [production-latency](production-latency.md) |
+| [production-disk](production-disk.md) | Merges and discards under that load | Current |
+| [production-latency](production-latency.md) | Its tail latency, CPU time and memory | Current |
+| [background-load](background-load.md) | Its stalls on a fresh machine | Current |
+| [scale-one-machine](scale-one-machine.md) | 100 processes and 10,000 connections | Current |
+| [scale-out](scale-out.md) | Scale-out, and 2 billion rows | Current |
+| [separate-machine-faults](separate-machine-faults.md) | Power loss and partitions on VMs | Current |
+| [slow-machine-runs](slow-machine-runs.md) | The whole load with one slow machine | Current |
+| [index-peers](index-peers.md) | The index against Faiss and ScaNN | Current |
+| [system-peers](system-peers.md) | The whole system against Qdrant | Current |
+
+## Tests and reviews
+
+| Entry | Subject | Status |
+|---|---|---|
+| [load-generator](load-generator.md) | Open-loop load and capacity searches | Current |
+| [history-checker](history-checker.md) | Checking every answer online | Current |
+| [recall-under-load](recall-under-load.md) | Exact answers for recall beside writes | Current |
+| [recall-suite](recall-suite.md) | Recall for each kind of search | Current |
+| [simulation](simulation.md) | Simulating sealing, compaction and handoff | Current |
+| [log-simulation](log-simulation.md) | Simulating the log, and the bugs that it found | Current |
+| [multi-process-tests](multi-process-tests.md) | Tests of the promises that cannot pass vacuously | Current |
+| [log-tests-under-cpu-starvation](log-tests-under-cpu-starvation.md) | Failure detectors in starved tests | Current |
+| [query-node-under-overload](query-node-under-overload.md) | Query and flush node faults on a starved machine | Current |
+| [test-suite-duration](test-suite-duration.md) | A faster suite, and pinned seeds | Current |
+| [audit](audit.md) | The independent audit of the promises | Current |
+| [upgrade-check](upgrade-check.md) | The rolling upgrade from a00c133 | Superseded by [feature-version-1-removal](feature-version-1-removal.md) |
+| [upgrade-to-version-3](upgrade-to-version-3.md) | The rolling upgrade from 0daf24f | Current |
+| [code-review](code-review.md) | Two reviews against the invariants | Current |
+| [index-review](index-review.md) | A review of the index | Current |
+| [caveats](caveats.md) | The manual's warnings, read as bugs | Current |
+| [gateway-split](gateway-split.md) | Dividing the gateway's largest type | Current |
+| [layout](layout.md) | Grouping packages by role | Current |
