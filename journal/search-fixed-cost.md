@@ -59,3 +59,12 @@ Profiles of two pairs of query nodes at 2,000 searches/s over 400,000 rows and 2
 
 Under a higher load, a thread now takes the next search without sleeping. Of the rest, 128 views take 23 µs, the response 20, reading and decoding the request about 45, and the write 28. The gateway takes
 600 to 700 µs for a search with two calls, a sixth of it in system calls; no function of its own takes over 3%.
+
+## Removing the search stream
+
+Three query nodes over 200,000 text embeddings, with 64 callers on five shared cores and no recall meter; three alternating runs. The stream stays.
+
+| Calls to query nodes | Searches/s | Gateway, µs a search | Query nodes, µs |
+|---|---|---|---|
+| Batched by `searchstream` | 3,226, 3,313, 2,697 | 278, 285, 370 | 1,091, 1,058, 1,288 |
+| Unary | 2,827, 2,303, 2,414 | 399, 502, 466 | 1,197, 1,441, 1,388 |
