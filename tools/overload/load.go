@@ -54,10 +54,10 @@ func offerLoad(call callFunc, callsPerSecond float64, duration time.Duration) *o
 	return o
 }
 
-// measureCapacity returns the successful calls per second of closedLoopCallers.
+// measureCapacity returns the successful calls per second of callerCount closed-loop callers.
 func measureCapacity(call callFunc) float64 {
 	o := &outcomes{startTime: time.Now(), duration: capacityDuration}
-	for range closedLoopCallers {
+	for range *callerCount {
 		o.calls.Go(func() {
 			for time.Since(o.startTime) < o.duration {
 				o.runCall(call, time.Now())

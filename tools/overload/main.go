@@ -22,18 +22,21 @@ import (
 
 const (
 	collectionName                     = "overload"
-	dimension, batchSize, keyCount     = 256, 100, 400_000
-	connectionCount, closedLoopCallers = 4, 200
+	batchSize, keyCount                = 100, 400_000
+	connectionCount                    = 4
 	capacityDuration, recoveryDuration = 5 * time.Second, 5 * time.Second
 )
 
 var (
-	address  = flag.String("address", "", "gRPC address of a gateway of an empty cluster")
-	kind     = flag.String("kind", "insert", "insert, indexed or exact")
-	topK     = flag.Int("top-k", 10, "hits per search")
-	duration = flag.Duration("duration", 30*time.Second, "duration of each overload")
-	timeout  = flag.Duration("timeout", 2*time.Second, "timeout of a call, including retries")
-	vectors  = generateVectors()
+	address     = flag.String("address", "", "gRPC address of a gateway of an empty cluster")
+	kind        = flag.String("kind", "insert", "insert, indexed or exact")
+	topK        = flag.Int("top-k", 10, "hits per search")
+	duration    = flag.Duration("duration", 30*time.Second, "duration of each overload")
+	timeout     = flag.Duration("timeout", 2*time.Second, "timeout of a call, including retries")
+	dimension   = flag.Int("dimension", 256, "vector dimension")
+	shardCount  = flag.Int("shard-count", 24, "shards of the collection")
+	callerCount = flag.Int("callers", 200, "closed-loop callers that measure the capacity")
+	vectors     [][]float32
 )
 
 type callFunc func(context.Context) error
@@ -42,6 +45,7 @@ func main() {
 	if flag.Parse(); !slices.Contains([]string{"insert", "indexed", "exact"}, *kind) {
 		log.Fatalf("-kind is %q, expected insert, indexed or exact", *kind)
 	}
+	vectors = generateVectors()
 	if err := runOverloads(context.Background()); err != nil {
 		log.Fatal(err)
 	}
@@ -96,11 +100,11 @@ func runOverloads(ctx context.Context) error {
 }
 
 func generateVectors() [][]float32 {
-	values := make([]float32, keyCount*dimension)
+	values := make([]float32, keyCount**dimension)
 	for index := range values {
 		values[index] = rand.Float32()
 	}
-	return slices.Collect(slices.Chunk(values, dimension))
+	return slices.Collect(slices.Chunk(values, *dimension))
 }
 
 func buildRows(firstKey, rowCount int) []client.Row {
@@ -113,7 +117,7 @@ func buildRows(firstKey, rowCount int) []client.Row {
 }
 
 func loadCollection(ctx context.Context, c *client.Client) error {
-	_, err := c.CreateCollection(ctx, client.Collection{Name: collectionName, Dimension: dimension, Metric: client.L2, ShardCount: 24})
+	_, err := c.CreateCollection(ctx, client.Collection{Name: collectionName, Dimension: *dimension, Metric: client.L2, ShardCount: *shardCount})
 	for firstKey := 0; firstKey < keyCount && err == nil; firstKey += client.MaxRowCount {
 		_, err = c.Insert(ctx, collectionName, buildRows(firstKey, client.MaxRowCount))
 	}
