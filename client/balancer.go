@@ -17,6 +17,7 @@ import (
 	"google.golang.org/grpc/status"
 
 	"github.com/gunnarsen-visual/veclog/api/veclogv1"
+	"github.com/gunnarsen-visual/veclog/internal/base/parallel"
 	"github.com/gunnarsen-visual/veclog/internal/base/wait"
 )
 
@@ -219,27 +220,21 @@ func countResponses(endpoints []*endpoint) (responseCount uint64) {
 // stall of this process or of all log nodes would cancel attempts that have nowhere better to go.
 func (b *balancer) probeAlternative(ctx context.Context, isCandidate func(*endpoint) bool) bool {
 	// Gateways of one zone fail together, so several are probed at once.
-	addresses, results := []string{}, make(chan bool, maxAlternativeProbes)
+	var alternatives []*endpoint
 	for range maxAlternativeProbes {
 		alternative := chooseEndpoint(b.endpoints, func(e *endpoint) bool {
-			return e.isResponsive() && !slices.Contains(addresses, e.address) && isCandidate(e)
+			return e.isResponsive() && !slices.ContainsFunc(alternatives, func(other *endpoint) bool { return other.address == e.address }) && isCandidate(e)
 		})
 		if alternative == nil {
 			break
 		}
-		addresses = append(addresses, alternative.address)
-		b.monitors.Go(func() {
-			isServing, _ := alternative.sendProbe(ctx, b.probeTimeout)
-			alternative.unresponsive.Store(!isServing)
-			results <- isServing
-		})
+		alternatives = append(alternatives, alternative)
 	}
-	for range addresses {
-		if <-results {
-			return true
-		}
-	}
-	return false
+	return parallel.FindFirst(alternatives, func(e *endpoint) bool {
+		isServing, _ := e.sendProbe(ctx, b.probeTimeout)
+		e.unresponsive.Store(!isServing)
+		return isServing
+	}) != nil
 }
 
 func (e *endpoint) isResponsive() bool { return !e.unresponsive.Load() }

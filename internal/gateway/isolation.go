@@ -6,6 +6,7 @@ import (
 
 	"google.golang.org/grpc/health"
 
+	"github.com/gunnarsen-visual/veclog/internal/base/parallel"
 	"github.com/gunnarsen-visual/veclog/internal/base/wait"
 	"github.com/gunnarsen-visual/veclog/internal/cluster/rpc"
 	"github.com/gunnarsen-visual/veclog/internal/cluster/rpc/metapb"
@@ -51,19 +52,8 @@ func monitorIsolation(ctx context.Context, cluster *backend.Cluster, healthServe
 func findResponder(ctx context.Context, cluster *backend.Cluster, timeout time.Duration, nodeNames ...string) string {
 	ctx, cancel := context.WithTimeout(ctx, timeout)
 	defer cancel()
-	responders := make(chan string, len(nodeNames))
-	for _, nodeName := range nodeNames {
-		go func() {
-			if connection, err := cluster.Connect(nodeName); err != nil || !rpc.PingNode(ctx, connection) {
-				nodeName = ""
-			}
-			responders <- nodeName
-		}()
-	}
-	for range nodeNames {
-		if responder := <-responders; responder != "" {
-			return responder
-		}
-	}
-	return ""
+	return parallel.FindFirst(nodeNames, func(nodeName string) bool {
+		connection, err := cluster.Connect(nodeName)
+		return err == nil && rpc.PingNode(ctx, connection)
+	})
 }

@@ -16,6 +16,7 @@ import (
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/backoff"
 
+	"github.com/gunnarsen-visual/veclog/internal/base/parallel"
 	"github.com/gunnarsen-visual/veclog/internal/base/wait"
 )
 
@@ -198,25 +199,14 @@ func (e *endpointSelector) findHealthyClient(ctx context.Context, preferred *cli
 	defer cancel()
 	hedge, startHedge := context.WithTimeout(ctx, probeHedgeDelay)
 	defer startHedge()
-	results := make(chan *clientv3.Client, len(e.clients))
-	for _, client := range e.clients {
-		go func() {
-			if client != preferred {
-				<-hedge.Done()
-			}
-			if ctx.Err() != nil || probe(ctx, client) != nil {
-				startHedge()
-				results <- nil
-				return
-			}
-			results <- client
-		}()
-	}
-	for range e.clients {
-		if client := <-results; client != nil {
-			cancel()
-			return client
+	return parallel.FindFirst(e.clients, func(client *clientv3.Client) bool {
+		if client != preferred {
+			<-hedge.Done()
 		}
-	}
-	return nil
+		isHealthy := ctx.Err() == nil && probe(ctx, client) == nil
+		if !isHealthy {
+			startHedge()
+		}
+		return isHealthy
+	})
 }
