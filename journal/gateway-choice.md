@@ -22,3 +22,16 @@ attempt was late. It now keeps probing a slow gateway while it has calls to make
 they take calls again as soon as the third has a backlog.
 
 The Python client has no background task. It avoids a gateway for 5 s after a slow probe, and then tries it with a real call.
+
+## Late calls
+
+At 3471ef5, with one gateway machine of three at 200 Mbit/s, the longest call took 1,117 ms at the onset. Writes and searches of 500 to 880 ms recurred 4, 6 and 14 s later.
+Two paths lead back to such a gateway: its probes turn quick between its flush node's transfers, or a backlog of 256 attempts on the others outweighs its penalty. The trace does not tell them apart, so both clients now cover both.
+
+- An attempt that is 250 ms late moves once, if another gateway has quicker probes and no late attempt. An overload, an election or a long search therefore moves nothing.
+  Canceling loses no work of a write, because the retry joins its proposal.
+- A gateway without a quick probe for 200 ms takes no excess.
+- The Python client probes a slow gateway whenever it picks one, instead of waiting for 5 s.
+
+One machine did not reproduce the miss. At an eighth of the load, with a flush node on the link, the old client's longest write took 249 ms with a link queue of 100 ms, and 795 ms with 400 ms.
+`congested-gateway`, which adds stalls of the log, gave 499 ms before the change and 518 ms after it, in one run each.
