@@ -35,3 +35,15 @@ one a second, which should spread the same work evenly. **Removed:** no run show
 - First touches of memory were not isolated: these VMs return no memory to their host. Calm seconds had 5,000-30,000 page faults, and bad ones up to 250,000. We suspect the chunk allocator, whose free list of 32 MiB
   cannot absorb late handoffs, and did not trace it.
 - Discards (100-300 MB/s) did not coincide with the bad seconds.
+
+## A trace of page faults
+
+A further run at the default size recorded each role's page faults and a profile of the whole machine. Findable p99 was 3.5 s, and 1,848 of 3,000 searches/s completed. **The host took 6.5 cores**, and query nodes got 11.
+
+- **The allocator's free list is not the cause.** Page faults in new chunks took 0.31 cores, and unmapping them 0.10. It is unchanged.
+- **Spills overshot tenfold.** The load keeps growing rows at about the spill threshold. Every 8 s the two nodes passed it by about 100 MiB, and spilled 700 to 1,200 MiB, while the kernel went from 4 cores to as many as 10.
+  A spilled chunk stays allocated while an old view holds it, so each pass spilled the same excess again. Such chunks now have an allowance of their own, if the memory limit has room.
+  In a later run with a new topic at 2.5 million rows, growing rows stayed at 1,220 to 1,310 MiB, with spills of at most 31 MiB/s in calm seconds. The two runs are no controlled comparison.
+- **The disk remains a cause.** In that run the host took nothing, and calm seconds had a findable p99 of 17 to 39 ms. For about 20 seconds the mean disk write took 5 to 31 ms at an unchanged 400 to 550 MB/s, and findable p99 was 130 to 700 ms, then 1.2 s.
+
+The target of 50 ms is still missed.

@@ -33,13 +33,28 @@ Threads at niceness 5 do not protect latency: 32 vCPUs are 16 cores, and latency
 
 The limiter reads the machine's idle time, because roles share machines. `SCHED_IDLE` was not tried: a garbage collection would wait for a starved thread.
 
-Mirrors still build at the same time. On a machine that other work saturates, a build of 7 million rows took 61 s on its half core.
+The pause for queued reads was [removed later](index-availability.md), when mirrors began to build in turn. On a machine that other work saturates, a build of 7 million rows took 61 s on its half core.
 
 ## On nine query nodes
 
 With only the first three changes, and the first rule, the 360 million rows loaded in 7.5 minutes, slowed by a full object store. A codebook trained on 170 million served on all nodes 6 minutes after the start, before the load had ended.
 Nodes switched 25 to 75 s after each publication. Trainings took 20 s for 19 million rows, 56 s for 85 million and about 150 s for 170 million, while their flush node fell minutes behind with its seals,
 and each flush node encoded 64 million rows for files that were soon outdated. That led to the second rule and the fourth change.
+
+## Training
+
+`BenchmarkTraining` takes 88 core-s for the 3.5 million sample rows of 340 million rows: 44% in the two refinements, which each route every row, 32% in k-means, and 4% in the serial addition of rows.
+On 8 cores that is about 15 s, or 30 s on the cluster's slower ones. It took 140 s there, beside a bulk load, so the cores that it gets matter more than its arithmetic, and the idle-core rule can leave it half of one.
+By extrapolation, 2 billion rows (8.6 million sample rows) take about 250 core-s, and twice that on the cluster.
+
+| Change | Gain by itself |
+|---|---|
+| A training has one core for each million sample rows, up to half of the node's, besides the idle ones | By calculation at most 60 s at 340 million rows, and 125 s at 2 billion, plus the reading of the sample. Not measured on a cluster |
+| A vector minimum in k-means | The scalar loop was up to 12% of the profile. The only run afterwards shared its cores, and took 98 core-s |
+| One Gram-Schmidt pass in all but the last iteration | With the previous change, 0.68 to 0.50 s for 4,096 rows of 768 dimensions, at the same distortion |
+| Fewer refinements or sample rows | Not tried: a worse codebook costs every search |
+
+The sample is now read ahead in parallel and consumed in a seeded order, so a codebook depends only on the rows and their order. That also removed the readers' claims on the sample.
 
 ## Centroids and erasure
 

@@ -73,3 +73,8 @@ Without drift, 1588790 had a findable p99 of 20 ms. The first two builds with ex
 - **The first seconds miss the target.** A query of the topic costs 5 to 10 ms from the start, and 750 a second need more cores than are idle. The first extension serves after 3 to 4 s, and the backlog is gone after 5 to 7 s.
 - A topic with fewer than 4,096 rows on the leader, or under 3% of the arriving rows, gets no extension. A topic that arrives while another extension is being built waits for that.
 - An extension needs memory for a second set of lists.
+
+A later run, with a training that takes 0.50 instead of 0.68 s for 4,096 rows in process, had a findable p99 of **2,873 ms**, no failed search, 6,929 refused rows and a recall of 0.972 (0.960 in the worst 10 s).
+The first extension was published at 1.7 s, of which it took 1.24, and served at 3.3 and 3.8 s. Meanwhile query nodes took 18 cores or more instead of 8.5, with 200,000 to 300,000 page faults a second, and the backlog lasted until second 7.
+So the copy of the lists now takes longer than the training. A p99 within twice the normal allows 0.6 s in all, which needs lists that are shared with the extension, and a cheaper search of an unknown topic.
+The run also had [slow periods of its disk](background-load.md).

@@ -166,7 +166,8 @@ func (r *suiteRunner) measureDataset(ctx context.Context, dataset *recallsuite.D
 }
 
 func (r *suiteRunner) insertRows(ctx context.Context, dataset *recallsuite.Dataset, first, end int) error {
-	const batchSize, concurrency = 1000, 4
+	// The codebook depends on the order of the rows in each shard.
+	const batchSize, concurrency = 2000, 1
 	return sendBatches(ctx, r.progress, uint64(first), uint64(end), batchSize, concurrency, func(ctx context.Context, first, end uint64) error {
 		_, err := r.client.Insert(ctx, r.collection, dataset.ListRows(int(first), int(end)))
 		return err
