@@ -120,6 +120,9 @@ An entry is **current** if its decision still holds, **superseded** if a later o
 | [index-build](index-build.md) | Building lists quickly beside live work | Current |
 | [index-extensions](index-extensions.md) | Absorbing a new topic without retraining | Current |
 | [mirrored-placement](mirrored-placement.md) | Mirror groups | Current |
+| [index-availability](index-availability.md) | Keeping lists available; mirrors that work in turn | Current |
+| [query-capacity](query-capacity.md) | Query shards follow measured capacity | Current |
+| [vectors-on-disk](vectors-on-disk.md) | Rescoring vectors that are not in memory | Current |
 | [measured-recall](measured-recall.md) | Measuring the recall of users' searches | Current |
 
 ## Attributes and catalogue calls
