@@ -47,6 +47,9 @@ On eighths of the small data sets of the engine's tests:
 
 `veclog bench recall` on 8 pairs, with generated rows of 96 dimensions and a top 10, met the target in all 35 cells. The lowest had 0.961, with 0.6% of its queries below 0.5.
 
+With the later stopping rule, **one of those cells failed**: an unseen topic with an excluding filter had a mean of 0.974, but 1.4% of its 500 queries below 0.5, against a limit of 1%.
+To find the cause, that cell ran alone with 2,000 queries. It had 0.4% both with and without a plan, and means of 0.984 and 0.966. The miss is therefore neither attributed nor fixed.
+
 ## What remains
 
 - **A plan rescores no fewer rows.** Its bound is the planning set's own last needed hit, not that of the merged result.
