@@ -42,6 +42,7 @@ An entry is **current** if its decision still holds, **superseded** if a later o
 | [recovery-order](recovery-order.md) | The order of catch-up on nearly full links | Current |
 | [slow-log-node](slow-log-node.md) | Resignation of a slow node, and the two designs before it | Current |
 | [log-control-loops](log-control-loops.md) | An ablation of each control loop of the log | Current |
+| [edge-control-loops](edge-control-loops.md) | An ablation of the control loops of the gateway and the clients | Current |
 | [founding-on-responsive-nodes](founding-on-responsive-nodes.md) | Creating logs only on nodes that answer | Current |
 
 ## Gateways and clients

@@ -37,3 +37,20 @@ on average while it held the right to a core, which is 2.3 cores. Most of that t
 
 A slice now lasts 1 ms for each core but one, up to 8 ms. A cheap search can wait that much longer if all slices end together. Goroutines without threads of their own would pass a core without
 the kernel, but cannot have a lower priority than the application of writes.
+
+## Preemption on virtual machines
+
+That last conclusion was wrong for separate VMs. Saturated query nodes were 17-43% idle, and a trace showed that most of the scheduling delay followed `Yield`.
+Three 8-core VMs each held 1.5 million rows of 768 dimensions, under 8,000 offered searches/s and 3,000 rows/s. Each figure is the searches/s of 6 s after a restart.
+
+| Time slice, first level, workers | VM 1 | VM 2 | VM 3 |
+|---|---|---|---|
+| 1 ms, 4 ms, 7 | 6,067; 6,304 | 4,474; 4,695 | 3,510; 2,642 |
+| 4 ms, 32 ms, 7 | 7,654; 7,825 | 4,435 | 4,174 |
+| 4 ms, 32 ms, 8 | 8,717; 8,069 | 3,251; 5,948 | 3,512; 3,670 |
+| The same, no inline jobs | 7,684 | 5,911 | 4,894 |
+| The same, inline jobs, no thread priority | 8,153 | 5,652 | 4,639 |
+| 4 ms, 32 ms, 12 | 7,891 | 4,969 | 2,798 |
+
+On VMs 2 and 3, one start of the second row met its predecessor's lock, so the first figure of the third row follows a 26 s outage. The longer limits gave 1.25, 0.97 and 1.36 times the rate.
+The first level of 32 ms was rejected: beside 64 costly jobs of its class, a cheap job then waits 1 s in `TestCheapJobWaitsForAboutOneTimeSlice`. Only longer slices were kept, and their gain alone is unmeasured.

@@ -57,3 +57,33 @@ Nine query machines, one replica, 64 dimensions in float16 with four attributes,
 | 3,000 searches/s offered | 1,910 complete |
 | One search on one node | 186 lists, 105,000 entries, 213 rows rescored. 38% of the slowest node's CPU time is the prefetching of entries |
 | Restart of all nodes as 5b498f7 | The index was ready within 60 s |
+
+## Kills and pauses, at 3471ef5
+
+The same layout and load for 330 s, one run. The healthy findable p99 was 43-69 ms. No answer was wrong, and no write failed. Each cell has the longest call in ms.
+
+| Fault | Log machine | Query machine | Gateway and flush machine |
+|---|---|---|---|
+| 200 Mbit/s for 15 s | 504 | **6,431**, after its return | **1,117** |
+| Paused for 8 s | 601 | 155 | 394 |
+| Killed for 5 s | 247 | **13,173**; 605 searches failed | 244 |
+
+A zone cut of 7 s gave **4,106** ms, in searches. A pause of all nodes for 3 s refused 45,126 rows, and latency was normal 9 s after it.
+Both query misses are a saturated mirror: one completed 2,900-3,600 searches/s, and the other 1,750-2,340 while its host took up to 1.2 cores. Clients then retried without a limit, and one gateway refused up to 2,700 calls/s.
+
+On real embeddings this build completed about 2,250 searches/s. A node probed 520-680 lists and scanned 37,000-66,000 entries for each, and recall was 0.99, so the cost is
+the stopping rule's excess and the work for each list. Rescoring, the first guess, covered only 85 rows. Scans took 33% of the CPU time, list samples 15%, row encoding 13% and routing 9%.
+
+## An experimental build
+
+This is d4dc51b with a first scheduler level of 32 ms instead of 4. That change was [rejected](search-preemption.md#preemption-on-virtual-machines), so **the committed build is not measured here**. Each row is one run beside 40,000 rows/s.
+
+| Case | Searches/s offered, completed | Findable p99 | Failed searches |
+|---|---|---|---|
+| Real embeddings, 15 machines, 60 s; recall 0.99 | 3,000; 2,997 | **1.5-1.6 s** | 0 |
+| 360 million rows, about 2 minutes after the load, 30 s | 3,000; 2,764 | **Over 10 s** | 606 |
+| The same, next | 5,000; 3,032 | **Over 10 s** | 49,777 |
+| The same, 24 minutes later, 25 s | 3,000; 2,938 | **8.3 s or more** | 475 |
+
+The real embeddings' p99 comes from one overload between seconds 25 and 35, which was not traced; the other 5 s windows had 53-257 ms.
+At 360 million rows the capacity is about 3,000 searches/s, so that load leaves no reserve. Recall was not measured there. The load took 9.3 minutes, and its final flush call timed out.
