@@ -4,9 +4,11 @@ import (
 	"errors"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 	"time"
 
+	"github.com/gunnarsen-visual/veclog/internal/cluster/rpc/metapb"
 	"github.com/gunnarsen-visual/veclog/internal/lognode/group"
 )
 
@@ -60,6 +62,12 @@ func (n *logNode) isQuarantineObsolete(name string) bool {
 	}
 	quarantines, err := n.loadQuarantines()
 	state := n.runtime.Catalog.GetState()
+	// The source of a move is no longer placed, although the group may lack the quorum to complete the move.
+	for _, placement := range state.Placements {
+		if slices.ContainsFunc(placement.Groups, func(g *metapb.GroupPlacement) bool { return g.Move != nil }) {
+			return false
+		}
+	}
 	for id := range quarantines[name] {
 		state, err = n.runtime.Meta.AddArchivedTombstones(n.ctx, state, []uint64{id.Collection})
 		if err != nil || !state.Dropped[id.Collection] && (n.host.Catalog.GetCollection(id.Collection) == nil || state.Fenced[id.Collection]) {

@@ -6,6 +6,8 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
+
+	"github.com/gunnarsen-visual/veclog/internal/cluster/rpc/metapb"
 )
 
 func TestExpiredQuarantineIsDeletedOnlyIfItsGroupsHaveAQuorum(t *testing.T) {
@@ -30,6 +32,27 @@ func TestExpiredQuarantineIsDeletedOnlyIfItsGroupsHaveAQuorum(t *testing.T) {
 	})
 
 	path = quarantineNodes(c.nodes[1:]...)
+	time.Sleep(quarantineCheckInterval + 2*time.Second)
+	require.DirExists(t, path)
+}
+
+// The coordinator also starts a move for a group without a quorum, such as after `veclog drain`.
+func TestExpiredQuarantineOutlastsAnUnfinishedMove(t *testing.T) {
+	c := startTestCluster(t, 4, nil)
+	collection, source, target := c.createCollection(1, 1), c.nodes[0], c.nodes[3]
+	c.appendWrite(collection, newWrite(0, "a"))
+	for _, n := range c.nodes[:3] {
+		c.killNode(n)
+	}
+	state, err := c.meta.Catalog.Sync(c.newContext())
+	require.NoError(t, err)
+	placement := state.Placements[collection.Id].CloneVT()
+	placement.Groups[0].Nodes[0], placement.Groups[0].Move = target.name, &metapb.Move{Source: source.name, Target: target.name}
+	c.meta.PutPlacement(t, collection.Id, placement)
+	path, err := quarantineWAL(source.directory, time.Now().Add(-quarantineRetention))
+	require.NoError(t, err)
+	c.startNode(source)
+	c.waitForDiskGeneration(source)
 	time.Sleep(quarantineCheckInterval + 2*time.Second)
 	require.DirExists(t, path)
 }
