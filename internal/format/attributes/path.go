@@ -59,7 +59,7 @@ func NestDottedNames(data []byte) ([]byte, error) {
 // a nested object, and a change of an object precedes the changes inside it. Unless createsObjects is set, a dotted name
 // is a path only if the row has an object under its first part, and no attribute with the whole name.
 func ApplyUpdate(stored, set []byte, removedNames []string, createsObjects bool) ([]byte, error) {
-	if !HasDottedName(set) && (!createsObjects || !HasDottedName(stored)) && !slices.ContainsFunc(removedNames, func(name string) bool { return strings.Contains(name, ".") }) {
+	if !HasDottedName(set) && !HasDottedName(stored) && !slices.ContainsFunc(removedNames, func(name string) bool { return strings.Contains(name, ".") }) {
 		return AppendMerged(nil, stored, set, removedNames)
 	}
 	values, err := DecodeMap(stored)
@@ -76,6 +76,12 @@ func ApplyUpdate(stored, set []byte, removedNames []string, createsObjects bool)
 	removePaths(values, "", removedNames)
 	removePaths(setValues, "", removedNames)
 	setNames := slices.Sorted(maps.Keys(setValues))
+	// Lookup prefers a dotted name, which would shadow the new value at its path in an object of set.
+	maps.DeleteFunc(values, func(name string, _ any) bool {
+		_, isNameSet := setValues[name]
+		_, isPathSet := Lookup(set, strings.Split(name, ".")...)
+		return isPathSet && !isNameSet
+	})
 	if createsObjects {
 		// Earlier releases stored a declared path as one name, which a change of that path or of its object replaces.
 		for _, changed := range slices.Concat(setNames, removedNames) {

@@ -38,3 +38,16 @@ func TestUpdateFollowsDottedNames(t *testing.T) {
 		require.Equal(t, encodeRow(test.expected), updated, name)
 	}
 }
+
+func TestDottedNameDoesNotShadowAnUpdatedObject(t *testing.T) {
+	stored, err := EncodeMap(map[string]any{"camera.make": "old", "camera.lens": "retained"})
+	require.NoError(t, err)
+	camera := map[string]any{"make": "new"}
+	set, err := EncodeMap(map[string]any{"camera": camera})
+	require.NoError(t, err)
+	updated, err := ApplyUpdate(stored, set, nil, false)
+	require.NoError(t, err)
+	actual, err := DecodeMap(updated)
+	require.NoError(t, err)
+	require.Equal(t, map[string]any{"camera": camera, "camera.lens": "retained"}, actual)
+}
