@@ -24,6 +24,11 @@ func (disconnectedCatalog) GetState() *metastore.CatalogState {
 	}
 }
 
+func (disconnectedCatalog) Sync(ctx context.Context) (*metastore.CatalogState, error) {
+	<-ctx.Done()
+	return nil, ctx.Err()
+}
+
 func TestAliasLeaseExpiresBeforeAChangeIsComplete(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		var revisions sync.Map
@@ -51,5 +56,15 @@ func TestAliasLeaseExpiresBeforeAChangeIsComplete(t *testing.T) {
 		revisions.Store("b", 6)
 		require.NoError(t, cache.WaitForAliasLeases(t.Context(), 6))
 		require.Nil(t, cache.FindCached("live"))
+	})
+}
+
+func TestAliasResolvesIfTheLeaseBeginsDuringAFailedSync(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		cache := NewCollectionCache(disconnectedCatalog{}, func(context.Context, string) (int64, error) { return 5, nil })
+		time.AfterFunc(time.Millisecond, func() { cache.RenewAliasLease(t.Context()) })
+		target, err := cache.ResolveName(t.Context(), "live")
+		require.NoError(t, err)
+		require.Equal(t, "photos", target.Schema.Name)
 	})
 }

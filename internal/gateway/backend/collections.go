@@ -113,6 +113,10 @@ func (c *CollectionCache) ResolveName(ctx context.Context, name string) (*Collec
 	}
 	state, err := c.SyncCatalog(ctx)
 	if err != nil {
+		// The alias lease may have been renewed meanwhile, as after a pause.
+		if cached := c.FindCached(name); cached != nil {
+			return cached, nil
+		}
 		return nil, err
 	}
 	if schema := state.ResolveName(name); schema != nil {
