@@ -76,7 +76,6 @@ A gateway that reached no meta node served the old target after a switch.
 | **A lease from a majority of the log nodes** | Chosen, and it replaced the first. If a gateway does not confirm a switch, the switch waits until a majority knows of it, and then for one lease |
 
 A gateway makes two calls a second to each log node while aliases exist. The two majorities need not intersect if log nodes are added during the partition.
-because the requests in its sockets would otherwise race with both announcements.
 
 ## What the model test finds
 

@@ -153,3 +153,8 @@ With a threshold of 5.6, all 96 cells of `veclog bench recall` that ran met the 
 `clustered/fresh/unfiltered/top-10` half as much again. Gaussian rows fell from 0.944 to 0.936 after rescoring, so the threshold is 5.75, which takes A from 0.958 under the old rule to 0.969.
 
 A with three times as many lists has 0.953 instead of 0.936. **The Gaussian rows still miss the target**, with 0.944 as before.
+
+## Low targets
+
+The ranks of the sampled lists raised the recall of top-10 searches with a target of 0.5 from 0.970-0.980 to 0.993, in eight runs each of `TestMeasuredRecallDescribesTheSearchesOfAllGateways`.
+On a small collection, a low target therefore hardly lowers the recall. That test needs a recall below 0.99, so it now asks for 50 hits, which gives 0.975.

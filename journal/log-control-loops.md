@@ -61,3 +61,15 @@ Two loops went and two came, so **the count did not fall**. Only one now moves l
 - **A returning zone's query nodes compete with its followers.** They skip to each new checkpoint, are then live, and read from the leaders. With 3 s seals, three local zone cuts refused 1,100 to 10,000
   rows and took over 1 s; with the default 10 s, none of three refused any. Their subscriptions could wait for the zone's follower, at the cost of search capacity.
 - **A replay still adds its 40 ms.** After a 60 s storage stall on links at 80%, nothing was refused and the longest write took 0.26 s, but the acknowledgement p99 rose from about 50 to 130 ms.
+
+## Late resignations on a thin link
+
+Each figure is the longest simulated lag over four seeds. None is confirmed on separate machines, and these scenarios have no regression test yet.
+
+| Cause | Change | Before | After |
+|---|---|---|---|
+| The link lost the notice or a probe | Followers act on the resigned state, and a successor counts for 2 s | 1.2-1.5 s | 0.72-0.80 s |
+| A short shared stall counted as an overload | Its quiet period is at most its peak latency | 1.7-7.6 s | 0.57-0.65 s; one seed 1.7 s |
+| In that seed, only half of the peers saw the slowness | Half of them suffice | 1.7 s | 0.68 s |
+
+Nine variants failed to end the relapse after a pause with an unbounded backlog, in which commits outrun deliveries and their replay fills one link.

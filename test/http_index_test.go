@@ -20,11 +20,17 @@ func checkHTTPIndex(t *testing.T, api httpAPI) {
 	api.requireRejection("/indexed/search", `{"key": "a", "exact": "true"}`, http.StatusBadRequest, `exact: value is "true", expected true or false`)
 
 	expected := map[string]any{"state": "untrained", "target_recall": 0.95, "measured_recall": 0.0, "progress": 0.0, "list_count": 0.0, "error": "", "recall_by_kind": map[string]any{}}
-	require.Equal(t, expected, api.post("/indexed/index", "", http.StatusOK).fields)
+	requireDescription := func(fields map[string]any) {
+		// training_row_count is 0 until a query node has read the index from the catalog.
+		require.Contains(t, []any{"0", "150000"}, fields["training_row_count"])
+		delete(fields, "training_row_count")
+		require.Equal(t, expected, fields)
+	}
+	requireDescription(api.post("/indexed/index", "", http.StatusOK).fields)
 	expected["target_recall"] = 0.99
 	for range 2 {
-		require.Equal(t, expected, api.post("/indexed/index", `{"target_recall": 0.99}`, http.StatusOK).fields)
-		require.Equal(t, expected, api.send(http.MethodGet, "/indexed/index", "", http.StatusOK).fields)
+		requireDescription(api.post("/indexed/index", `{"target_recall": 0.99}`, http.StatusOK).fields)
+		requireDescription(api.send(http.MethodGet, "/indexed/index", "", http.StatusOK).fields)
 	}
 	for _, options := range []string{`"exact": true`, `"exact": false, "target_recall": 0.5`} {
 		api.requireResult("/indexed/search", `{"vector": [1, 2], "consistency": "strong", `+options+`}`, `{"hits": [{"key": "a", "distance": 0, "attributes": {}}], "exact": true}`)

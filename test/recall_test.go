@@ -38,9 +38,9 @@ func TestMeasuredRecallDescribesTheSearchesOfAllGateways(t *testing.T) {
 	index := waitForIndex(func(index client.Index) bool { return index.MeasuredRecall > 0 })
 	require.Zero(t, index.RecallByKind, "only stored rows have been searched for")
 
-	// A low target makes the searches miss enough neighbors to tell a measurement from a constant.
+	// A low target and a large top_k make the searches miss enough neighbors to tell a measurement from a constant.
 	c.cluster.Client = clients[0]
-	unfilteredRecall := c.compareWithExact(client.Query{TopK: 10, TargetRecall: 0.5}, queryCount, c.generator.FillQuery)
+	unfilteredRecall := c.compareWithExact(client.Query{TopK: 50, TargetRecall: 0.5}, queryCount, c.generator.FillQuery)
 	require.Less(t, unfilteredRecall, 0.99)
 	filteredRecall := c.compareWithExact(client.Query{TopK: 20, Filter: "attributes.group < 500"}, queryCount, c.generator.FillQuery)
 	index = waitForIndex(func(index client.Index) bool {

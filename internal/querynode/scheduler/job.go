@@ -152,9 +152,7 @@ func (c *Core) RunBlocking(call func()) {
 	}
 	s := c.job.scheduler
 	s.mutex.Lock()
-	now := time.Now()
-	s.releaseLocked(c, now)
-	s.dispatchLocked(now)
+	s.releaseAndDispatchLocked(c)
 	s.mutex.Unlock()
 	call()
 	_ = c.waitForOutcome(c.job.ctx) // The caller checks that context.
@@ -168,7 +166,11 @@ func (c *Core) Release() {
 	if c.isInline {
 		s.inlineJobCount--
 	}
+	s.releaseAndDispatchLocked(c)
+}
+
+func (s *Scheduler) releaseAndDispatchLocked(core *Core) {
 	now := time.Now()
-	s.releaseLocked(c, now)
+	s.releaseLocked(core, now)
 	s.dispatchLocked(now)
 }
