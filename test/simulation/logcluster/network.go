@@ -169,6 +169,8 @@ type link struct {
 	// outstanding holds the queries of each unanswered probe, in order.
 	outstanding     [][]*group.TermQuery
 	silentTickCount int
+	// minProbeArrivalTime delays the probes on every new connection too, as a lost SYN does.
+	minProbeArrivalTime time.Duration
 }
 
 // probeTimeoutTicks is the default failure timeout.
@@ -225,6 +227,7 @@ func (l *link) sendProbe(queries []*group.TermQuery) {
 		l.probes = n.connect(n.getMachine(l.peer.GetName()), l.failProbes)
 	}
 	l.outstanding = append(l.outstanding, queries)
+	l.probes.requests.arrivalTime = max(l.probes.requests.arrivalTime, l.minProbeArrivalTime)
 	probes, request := l.probes, group.BuildProbe(n.machine.name, queries)
 	probes.sendRequest(func(server *logNode) {
 		response, err := server.host.AnswerProbe(request, isFirst)

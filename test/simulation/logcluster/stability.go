@@ -22,13 +22,18 @@ const (
 	sendsPerRow, receptionsPerRow = 5, 3
 	groupsPerNode                 = 4
 	onsetTime                     = 5 * time.Second
-	slowDuration                  = 7 * time.Second
+	slowDuration                  = 12 * time.Second
 	settlingTime                  = 5 * time.Second
-	requestTimeout                = 10 * time.Second
 	// normalLag bounds the findable lag of a healthy cluster, and recoveryLag that of one whose replicas catch up.
 	normalLag, recoveryLag = 55 * time.Millisecond, 150 * time.Millisecond
-	// pauseRecoveryTime allows for the backlog of a 3 s pause, which lasts 24 s at 80% utilization and 90% goodput.
-	pauseRecoveryTime = 27*time.Second + settlingTime
+	// maxFaultLag bounds the findable lag during any fault other than a pause of all nodes.
+	maxFaultLag = time.Second
+
+	pauseCount, pauseDuration, maxPauseLag = 3, 3 * time.Second, 5 * time.Second
+	// minGoodputFraction is the fraction of the capacity at which the backlog of a pause must become findable.
+	minGoodputFraction = 0.9
+	// gatewayQueueDelay is the load that the gateways' queue limit leaves unanswered at most.
+	gatewayQueueDelay = 600 * time.Millisecond
 )
 
 // StabilityScenario is one fault under a load that the cluster can carry.
@@ -38,60 +43,117 @@ type StabilityScenario struct {
 	nodeCounts  []int
 	utilization float64
 	isCPUBound  bool
-	inject      func(*stabilityRun)
-	// The findable lag must never exceed maxLag, nor finalLag from recoveryTime after the onset until duration after it.
-	maxLag, finalLag, recoveryTime, duration time.Duration
+	// run injects the fault, and checks the findable lag.
+	run func(*stabilityRun)
 }
 
 // StabilityScenarios lists the faults.
 var StabilityScenarios = []StabilityScenario{
-	{"pause on full links", []int{3, 6}, 0.8, false, (*stabilityRun).pauseAll, requestTimeout, recoveryLag, pauseRecoveryTime, 40 * time.Second},
-	{"pause on full cores", []int{3, 6}, 0.8, true, (*stabilityRun).pauseAll, requestTimeout, recoveryLag, pauseRecoveryTime, 40 * time.Second},
-	{"zone cut", []int{6}, 0.77, false, (*stabilityRun).cutZone, time.Second, recoveryLag, 50 * time.Second, time.Minute},
-	{"slow link", []int{3, 6}, 0.4, false, (*stabilityRun).limitLink, time.Second, recoveryLag, settlingTime, 18 * time.Second},
-	{"late node", []int{3, 6}, 0.4, false, (*stabilityRun).delayNode, time.Second, normalLag, time.Second, 12 * time.Second},
-	{"stalling node", []int{3, 6}, 0.4, false, (*stabilityRun).stallNode, time.Second, normalLag, time.Second, 12 * time.Second},
-	{"late follower", []int{3}, 0.4, false, (*stabilityRun).stallFollower, normalLag, normalLag, 0, 5 * time.Second},
+	{"pauses on full links", []int{3, 6}, 0.8, false, (*stabilityRun).runPauses},
+	{"pauses on full cores", []int{3, 6}, 0.8, true, (*stabilityRun).runPauses},
+	{"pause on full links with any window", []int{3, 6}, 0.8, false, (*stabilityRun).runPauseWithAnyWindow},
+	{"pause on full cores with any window", []int{3, 6}, 0.8, true, (*stabilityRun).runPauseWithAnyWindow},
+	{"zone cut", []int{6}, 0.77, false, buildFaultRun((*stabilityRun).cutZone, recoveryLag, 50*time.Second, time.Minute)},
+	{"slow link", []int{3, 6}, 0.4, false, buildSlowNodeRun((*stabilityRun).limitLink)},
+	{"slow incoming link", []int{3, 6}, 0.4, false, buildSlowNodeRun((*stabilityRun).limitIncomingLink)},
+	{"slow link with lost packets", []int{3, 6}, 0.4, false, buildSlowNodeRun((*stabilityRun).limitLinkWithLoss)},
+	{"slow link after a shared stall", []int{3, 6}, 0.4, false, buildSlowNodeRun((*stabilityRun).limitLinkAfterStall)},
+	{"paused node", []int{3, 6}, 0.4, false, buildSlowNodeRun((*stabilityRun).pauseNode)},
+	{"late node", []int{3, 6}, 0.4, false, buildFaultRun((*stabilityRun).delayNode, normalLag, time.Second, 20*time.Second)},
+	{"stalling node", []int{3, 6}, 0.4, false, buildFaultRun((*stabilityRun).stallNode, normalLag, time.Second, 20*time.Second)},
+	{"late follower", []int{3}, 0.4, false, buildFaultRun((*stabilityRun).stallFollower, normalLag, 0, slowDuration)},
 }
 
 // stabilityRun is a cluster with finite links and cores, under a steady load.
 type stabilityRun struct {
 	*cluster
-	writer    *loadWriter
-	consumers []*loadConsumer
+	utilization float64
+	writer      *loadWriter
+	consumers   []*loadConsumer
+	maxLag      time.Duration
+	// missedTarget describes the first limit that the run has exceeded.
+	missedTarget error
 }
 
 // Run simulates the scenario at scale times the production load, and returns the longest findable lag.
 func (s StabilityScenario) Run(scale float64, seed uint64, trace func(line string)) (maxLag time.Duration, err error) {
-	r := &stabilityRun{cluster: &cluster{World: harness.NewWorld(seed, trace), metrics: group.NewMetrics(promauto.With(nil))}}
+	r := &stabilityRun{cluster: &cluster{World: harness.NewWorld(seed, trace), metrics: group.NewMetrics(promauto.With(nil))}, utilization: s.utilization}
 	defer r.RecoverViolation(seed, &err)
 	r.startNodes(s, scale)
 	r.startClients(scale)
 	r.AdvanceClock(onsetTime)
-	s.inject(r)
-	for elapsed := time.Duration(0); elapsed < s.duration; elapsed += time.Second {
-		lag := r.measureOneSecond()
-		r.TraceEvent("findable lag %s; led groups %v", lag.Round(time.Millisecond), r.countLedGroups())
-		limit := s.maxLag
-		if elapsed >= s.recoveryTime {
-			limit = s.finalLag
-		}
-		if maxLag = max(maxLag, lag); lag > limit && err == nil {
-			err = fmt.Errorf("seed %d: the findable lag is %s at %s after the onset, expected at most %s", seed, lag, elapsed, limit)
-		}
+	s.run(r)
+	counts := r.countLedGroups()
+	r.checkTarget(slices.Min(counts) == groupsPerNode, "the nodes lead %v groups at the end, expected %d each", counts, groupsPerNode)
+	if r.missedTarget != nil {
+		return r.maxLag, fmt.Errorf("seed %d: %w", seed, r.missedTarget)
 	}
-	if counts := r.countLedGroups(); err == nil && slices.Min(counts) != groupsPerNode {
-		err = fmt.Errorf("seed %d: the nodes lead %v groups at the end, expected %d each", seed, counts, groupsPerNode)
-	}
-	return maxLag, err
+	return r.maxLag, nil
 }
 
-func (r *stabilityRun) measureOneSecond() (maxLag time.Duration) {
-	for range time.Second / clientInterval {
-		r.AdvanceClock(clientInterval)
-		maxLag = max(maxLag, r.writer.getFindableLag())
+// checkTarget lets the run continue after a miss, so that its trace is complete.
+func (r *stabilityRun) checkTarget(isMet bool, format string, arguments ...any) {
+	if !isMet && r.missedTarget == nil {
+		r.missedTarget = fmt.Errorf(format, arguments...)
 	}
-	return maxLag
+}
+
+// checkLag advances the clock by duration, in whole seconds, during which the findable lag must not exceed limit.
+func (r *stabilityRun) checkLag(duration, limit time.Duration) {
+	for range duration / time.Second {
+		var lag time.Duration
+		for range time.Second / clientInterval {
+			r.AdvanceClock(clientInterval)
+			lag = max(lag, r.writer.getFindableLag())
+		}
+		r.TraceEvent("findable lag %s; led groups %v", lag.Round(time.Millisecond), r.countLedGroups())
+		r.maxLag = max(r.maxLag, lag)
+		r.checkTarget(lag <= limit, "the findable lag is %s at %s after the onset, expected at most %s", lag, r.Now-onsetTime, limit)
+	}
+}
+
+// buildFaultRun expects a findable lag of at most finalLag from recoveryTime after the onset until duration after it.
+func buildFaultRun(inject func(*stabilityRun), finalLag, recoveryTime, duration time.Duration) func(*stabilityRun) {
+	return func(r *stabilityRun) {
+		inject(r)
+		r.checkLag(recoveryTime, maxFaultLag)
+		r.checkLag(duration-recoveryTime, finalLag)
+	}
+}
+
+// buildSlowNodeRun is for a fault that lasts slowDuration, and leaves one node's replicas with a backlog.
+func buildSlowNodeRun(inject func(*stabilityRun)) func(*stabilityRun) {
+	return buildFaultRun(inject, recoveryLag, settlingTime, 25*time.Second)
+}
+
+// runPauseWithAnyWindow checks only that the overload ends. The log alone misses the target of runPauses if the writers
+// send their whole backlog at once (journal/pause-recovery.md).
+func (r *stabilityRun) runPauseWithAnyWindow() {
+	const requestTimeout = 10 * time.Second
+	r.pauseAll(pauseDuration)
+	r.checkLag(32*time.Second, requestTimeout)
+	r.checkLag(8*time.Second, recoveryLag)
+}
+
+// runPauses starts each pause as soon as the previous one's latency has been normal for settlingTime.
+func (r *stabilityRun) runPauses() {
+	r.writer.maxRequestCount = int(gatewayQueueDelay / r.writer.requestInterval)
+	// At 80% utilization and 90% goodput, the backlog of a 3 s pause lasts 24 s.
+	maxDrainTime := time.Duration(float64(pauseDuration) * r.utilization / (minGoodputFraction - r.utilization)).Round(time.Second)
+	for range pauseCount {
+		r.pauseAll(pauseDuration)
+		r.checkLag(pauseDuration, maxPauseLag)
+		var drainTime time.Duration
+		for ; r.writer.getFindableLag() > recoveryLag && drainTime <= maxDrainTime; drainTime += time.Second {
+			r.checkLag(time.Second, maxPauseLag)
+		}
+		r.TraceEvent("the backlog has lasted %s", drainTime)
+		r.checkTarget(drainTime <= maxDrainTime, "the backlog lasts over %s, so goodput is under %.2f of the capacity", maxDrainTime, minGoodputFraction)
+		r.checkLag(settlingTime, maxFaultLag)
+		r.checkLag(settlingTime, recoveryLag)
+	}
+	// A relapse would follow the end of a replay or of a remembered overload.
+	r.checkLag(2*settlingTime, recoveryLag)
 }
 
 func (r *stabilityRun) countLedGroups() []int {
@@ -179,12 +241,12 @@ func (r *stabilityRun) setLinkRate(m *machine, bytesPerSecond float64) {
 	r.bandwidth.egress[m.endpoint].bytesPerSecond, r.bandwidth.ingress[m.endpoint].bytesPerSecond = bytesPerSecond, bytesPerSecond
 }
 
-func (r *stabilityRun) pauseAll() {
+func (r *stabilityRun) pauseAll(duration time.Duration) {
 	for _, m := range r.machines {
-		m.node.pause(3 * time.Second)
+		m.node.pause(duration)
 	}
 	for _, c := range r.consumers {
-		c.pause(3 * time.Second)
+		c.pause(duration)
 	}
 }
 
@@ -206,12 +268,47 @@ func (r *stabilityRun) cutZone() {
 	}
 }
 
-// limitLink leaves a node about a quarter of what it sends.
-func (r *stabilityRun) limitLink() {
+// limitPort leaves a port about a quarter of what its node sends.
+func (r *stabilityRun) limitPort(p *port) {
+	bytesPerSecond := p.bytesPerSecond
+	p.bytesPerSecond /= 9
+	r.ScheduleEvent(slowDuration, func() { p.bytesPerSecond = bytesPerSecond })
+}
+
+func (r *stabilityRun) limitLinkOf(m *machine) {
+	r.limitPort(&r.bandwidth.egress[m.endpoint])
+	r.limitPort(&r.bandwidth.ingress[m.endpoint])
+}
+
+func (r *stabilityRun) limitLink() { r.limitLinkOf(harness.DrawChoice(r.Random, r.machines...)) }
+
+// limitIncomingLink makes writes wait before their admission, which the node's commit latency does not show.
+func (r *stabilityRun) limitIncomingLink() {
+	r.limitPort(&r.bandwidth.ingress[harness.DrawChoice(r.Random, r.machines...).endpoint])
+}
+
+// limitLinkWithLoss also holds the node's votes and resignations, and its probes of one peer, for three retransmission timeouts.
+func (r *stabilityRun) limitLinkWithLoss() {
 	m := harness.DrawChoice(r.Random, r.machines...)
-	bytesPerSecond := r.bandwidth.egress[m.endpoint].bytesPerSecond
-	r.setLinkRate(m, bytesPerSecond/9)
-	r.ScheduleEvent(slowDuration, func() { r.setLinkRate(m, bytesPerSecond) })
+	r.limitLinkOf(m)
+	retransmissionTime := r.Now + (200+400+800)*time.Millisecond
+	for _, l := range m.node.links {
+		if l.control != nil {
+			l.control.requests.arrivalTime = retransmissionTime
+		}
+	}
+	harness.DrawChoice(r.Random, m.node.links...).minProbeArrivalTime = retransmissionTime
+}
+
+// limitLinkAfterStall lets the nodes remember an overload at the onset.
+func (r *stabilityRun) limitLinkAfterStall() {
+	r.pauseAll(350 * time.Millisecond)
+	r.checkLag(2*time.Second, maxFaultLag)
+	r.limitLink()
+}
+
+func (r *stabilityRun) pauseNode() {
+	harness.DrawChoice(r.Random, r.machines...).node.pause(slowDuration)
 }
 
 func (r *stabilityRun) delayNode() {
