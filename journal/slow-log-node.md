@@ -111,3 +111,15 @@ With one of six local nodes at 300 Mbit/s (`lasting-slow-log-link`, an eighth of
 took 0.3 s, at the onset. The node lost every replica, although a quarter of its weight should have fitted (calculated): it had not caught up within the next 30 s.
 
 Query nodes have no measured weight. Their shards cost minutes to move, and the gateways' choice of a mirror acts sooner.
+
+## Three ways to miss a slow link
+
+One run on separate machines took 1,584 ms at the onset of a 200 Mbit/s link. Its logs were not examined; local and simulated runs found three causes of such a delay. Figures are the longest simulated lag of four seeds.
+
+| Cause | Change | Before | After |
+|---|---|---|---|
+| The link loses the notice, or a probe. With one follower unreachable, the leader had no successor | Followers campaign once a probe response shows the resignation, and a successor counts for 2 s. A pre-vote is harmless if the third replica is really down | 1.2 to 1.5 s | 0.72 to 0.80 s |
+| A shared stall of 350 ms counted as an overload for 3 s, which the slow node's own latency prolonged. A local run took 2.4 s | The quiet time that ends an overload is its peak latency, up to 3 s | 1.7 to 7.6 s | 0.57 to 0.65 s, and one seed 1.7 s |
+| In that seed, writes waited before the incoming link. The commit latency stayed at 40 ms, and so did the follower latency that most peers saw | Half of the peers suffice | 1.7 s | 0.68 s |
+
+A link that becomes slow during an overload is still noticed late.

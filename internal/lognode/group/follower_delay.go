@@ -117,7 +117,8 @@ func (l *leader) checkFollowerDelays() {
 		if follower.awaited.index > follower.matchIndex && (wasLate || slices.Contains(g.router.subscribedFollowers, follower.replicaID)) {
 			if remainingTime := follower.awaited.getDeadline().Sub(g.worker.now); remainingTime > 0 {
 				l.startDelayTimer(remainingTime)
-			} else {
+			} else if !g.host.slowness.IsBusy() {
+				// A busy leader has no spare capacity for the follower's subscribers (journal/pause-recovery.md).
 				follower.lateUntil = g.worker.now.Add(lateDuration)
 			}
 		}
