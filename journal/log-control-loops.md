@@ -44,6 +44,32 @@ Three detectors of failures remain, and were not ablated again: the [probes](log
 
 Two loops went and two came, so **the count did not fall**. Only one now moves leaders quickly, and no consumer moves load on its own judgment.
 
+## All loops of the system
+
+The table above has the first rows' ablations. Percentages are the goodput at 2 and 10 times the capacity, in one run each. **Many loops have no ablation.**
+
+| Where | Loop | With it / without it |
+|---|---|---|
+| Log node | Resignation; choice of followers; replay pacer; query lag | Above |
+| | [Probes](log-failover.md); slow disk; checkpoint stall; [pressure seals](log-pressure.md); [idle groups](idle-collections.md); [commit notices](log-message-costs.md) | Not ablated again |
+| Coordinator | Weights of log nodes | Above |
+| | [Weights of query nodes](query-capacity.md) | Modelled peak utilization 0.49-0.93 / 0.81-1.01 |
+| | Liveness | Not ablated |
+| Every node | [`GOMAXPROCS`](peak-cpu.md) | 0.7 core less at `peak` |
+| | [Relay](broken-links.md); [frame pacing](write-path-batching.md); parallel delivery; etcd endpoint | Not ablated again |
+| Gateway | Insert queue limit | 91, 76% / 31, 55% |
+| | Shard backoff | 91, 76% / 73, 47%, which is within the noise |
+| | Search gate | 97, 80% / 41, 23% |
+| | [Run queue limit](gateway-run-queue.md) | 793-1,326 / 1-142 inserts/s at 10 times the capacity |
+| | Isolation check; [hedging](hedged-reads.md); replica probe; [mirror choice](mirror-choice.md); row estimate | Not ablated again |
+| Client | Insert window | 54, 48% / 48, 0% |
+| | [Gateway choice](gateway-choice.md) | 1.1 / 4.7 s at worst on a thin link |
+| | Coalescing | Not ablated again |
+| Query node | [Writeback steering](disk-writeback.md) | Findable maximum 62 / 1,597 ms without its minimum rate |
+| | [Drift extension](index-extensions.md) | Findable p99 1.4 / over 10 s |
+| | Spill; readahead; idle-core limiter; calibration; signatures; idle proofs; batching; stage skipping; center tracking; the thresholds of retraining, sweeps, eviction and GC | Not ablated again |
+| Flush node | Memory; storage probe; backfill stall; compaction priority | Not ablated again |
+
 ## Local runs of the result
 
 `tools/network-faults/run`, one run each, on six cores of a machine with a load average of 45 to 80. No run failed a write.

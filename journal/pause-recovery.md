@@ -21,6 +21,10 @@ We printed each follower's and consumer's lag, and each node's subscriptions, on
 | The same, three more seeds | 13 to 16 | 3.8 s |
 | Instead, delay proposals from 125 ms of query lag; four seeds | 14 to 19 | 3.9 s |
 | Instead, entries of 256 KiB; four seeds | 14 to 23 | 4.2 s |
+| **Kept: the busy leader's rule and the delay from 125 ms**; four seeds | 13 to 19 | 3.8 s |
+
+With a window of 2.5 s, the outcome is erratic. Seed 1 on full links recovers within 32 s with neither change and with both, but not with either alone, so its pass is weak evidence.
+Seed 10 on full cores has a false resignation. With the busy leader's rule it lasts 20 s or more instead of 16, and **that seed now fails**.
 
 ## Failed attempts at the second cause
 

@@ -158,3 +158,8 @@ Against 0daf24f, with all other commits of the day, in alternating runs of 10 s 
 | Acknowledgement p50, ms | 5.9, 5.9, 6.0 | 6.3, 6.6, 6.4 | +8%; 6.3 for both builds on another VM, before the batches |
 | Findable p99, ms | 24, 27, 27 | 25, 27, 21 | |
 | 800,000 rows/s: acknowledgement p50 / p99, ms | 18 / 134, 14 / 180 | 19 / 104, 22 / 115 | |
+
+## A log node under the whole load
+
+One 10 s profile of one of six log machines, at 1.26 cores: system calls 27%, rounds 24%, gRPC's writer 15%, the WAL's writer 13%, allocation 11% and the scheduler 10%; these overlap.
+Copies are 3.6% and checksums 1.4%, so the cost is still per message and not per byte. No further change was tried.

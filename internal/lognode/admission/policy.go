@@ -146,7 +146,7 @@ func (l *Limits) CheckRecord(state *State, size int64) Reason {
 // writers' windows then cover the delivery too. Refusals alone would alternate between a flood and idle links, because
 // the lag keeps rising until the whole backlog is delivered.
 func (l *Limits) GetProposalDelay(queryLag time.Duration) time.Duration {
-	return min(max(queryLag-l.QueryLag/4, 0), l.QueryLag/2)
+	return min(max(queryLag-l.QueryLag/8, 0), l.QueryLag/2)
 }
 
 // AdmitsRetryEntry reports whether a shard's retry table may grow. Shares also apply to deletes, because
