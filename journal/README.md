@@ -40,6 +40,7 @@ An entry is **current** if its decision still holds, **superseded** if a later o
 | [subscription-sources](subscription-sources.md) | Which replica serves a consumer | Current |
 | [replay-pacing](replay-pacing.md) | Pacing backlogs behind live writes | Current |
 | [recovery-order](recovery-order.md) | The order of catch-up on nearly full links | Current |
+| [pause-recovery](pause-recovery.md) | Recovery from a pause of all nodes at 80% of the capacity | Current |
 | [slow-log-node](slow-log-node.md) | Resignation of a slow node, and the two designs before it | Current |
 | [log-control-loops](log-control-loops.md) | An ablation of each control loop of the log | Current |
 | [edge-control-loops](edge-control-loops.md) | An ablation of the control loops of the gateway and the clients | Current |
