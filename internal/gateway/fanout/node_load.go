@@ -102,11 +102,18 @@ func (l *nodeLoad) recordCall(now time.Time, duration, reference, factor time.Du
 	l.measuredLatency = l.latency
 }
 
-// recordSkip notes that a search chose another node. An unanswered call will update the estimate by itself.
-func (l *nodeLoad) recordSkip(now time.Time) {
+func (l *nodeLoad) isLate(now time.Time) bool {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
-	if l.callCount.Load() == 0 && !now.Before(l.lateEndTime) {
+	return now.Before(l.lateEndTime)
+}
+
+// recordSkip notes that a search chose another node. An unanswered call will update the estimate by itself.
+// If that mirror is late too, the set is overloaded and needs both nodes.
+func (l *nodeLoad) recordSkip(now time.Time, isMirrorLate bool) {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	if l.callCount.Load() == 0 && (isMirrorLate || !now.Before(l.lateEndTime)) {
 		l.latency -= l.latency / skipDecayDivisor
 	}
 }
