@@ -246,6 +246,44 @@ func offerSearches(t *testing.T, gateways []*testService, interval, duration, wa
 	return result
 }
 
+// A planned search visits one set and then all others, so the slowest set limits the capacity.
+func TestAdmittedSearchesStayFastOnUnequalNodes(t *testing.T) {
+	const capacity, coreCount, measuredDuration = 1000, 4, 3 * time.Second
+	// The capacity of a node, in searches/s. Two sets have 1,000, one of them after the loss of a mirror.
+	nodeCapacities := map[string]time.Duration{"a": 700, "b": 300, "c": 1000, "d": 900, "e": 800, "f": 2000, "g": 1000}
+	for loadPercent, warmUp := range map[time.Duration]time.Duration{105: 12 * time.Second, 200: 2 * time.Second, 1000: 2 * time.Second} {
+		t.Run(fmt.Sprint("loadPercent=", int(loadPercent)), func(t *testing.T) {
+			t.Parallel()
+			runHedgeTest(t, func(t *testing.T, fixture hedgeFixture) {
+				cores := map[string]chan struct{}{}
+				for nodeName := range nodeCapacities {
+					cores[nodeName] = make(chan struct{}, coreCount)
+				}
+				startIndexedCluster(fixture, "ab c de fg", func(ctx context.Context, nodeName string, request *querypb.SearchRequest, response *querypb.SearchResponse) error {
+					start := time.Now()
+					cores[nodeName] <- struct{}{}
+					defer func() { <-cores[nodeName] }()
+					if response.QueueWaitNs, response.IsApproximate = uint64(time.Since(start)), true; request.Selection.ReturnsPlan {
+						response.Coverage.Plan = &querypb.SearchPlan{}
+					}
+					return wait.Sleep(ctx, rand.N(2*coreCount*time.Second/nodeCapacities[nodeName]))
+				})
+				gateways := []*testService{fixture.service, newTestService(fixture.fakeCluster, defaultMaxInFlightBytes)}
+				result := offerSearches(t, gateways, 100*time.Second/capacity/loadPercent, warmUp+measuredDuration, warmUp)
+				slices.Sort(result.latencies)
+				p99 := result.latencies[len(result.latencies)*99/100]
+				t.Log("answered:", len(result.latencies), "median:", result.latencies[len(result.latencies)/2], "p99:", p99)
+				require.Greater(t, len(result.latencies), int(capacity*measuredDuration/time.Second*9/10))
+				require.Less(t, p99, 150*time.Millisecond)
+				require.Zero(t, result.failedCount)
+
+				result = offerSearches(t, gateways, 2*time.Second/capacity, 2*time.Second, time.Second)
+				require.Empty(t, result.refusalLatencies)
+			})
+		})
+	}
+}
+
 func TestSearchGoodputStaysFlatUnderOverload(t *testing.T) {
 	const searchTime, duration, warmUp = 10 * time.Millisecond, 6 * time.Second, 2 * time.Second
 	for _, lacksLists := range []bool{false, true} {

@@ -16,6 +16,10 @@ const (
 	maxSearchWait        = 400 * time.Millisecond
 	minQueueLength       = 256
 	minUrgentQueueLength = 8
+	// A queue that has overflowed absorbs no burst. Until overloadHoldTime passes without a refusal, searches of the index
+	// may therefore wait only standingSearchWait, not counting minUrgentQueueLength others. That term gives all gateways equal shares.
+	standingSearchWait = 30 * time.Millisecond
+	overloadHoldTime   = 3 * time.Second
 	// minQueueLengthWithoutLists replaces minQueueLength while query nodes scan for lack of lists.
 	minQueueLengthWithoutLists = 32
 	// The estimate is a geometric mean, so the few searches that a paused node has held move it little.
@@ -45,8 +49,9 @@ type SearchGate struct {
 	// logWaitPerSearch is the natural logarithm of the estimate, in units of minWaitPerSearch.
 	logWaitPerSearch float64
 	// progressTime is that of the latest answer, or of the start of the first unanswered search.
-	progressTime time.Time
-	lacksLists   bool
+	progressTime    time.Time
+	lastOutcome     SearchOutcome
+	overloadEndTime time.Time
 }
 
 // SearchOutcome describes an answered search.
@@ -64,30 +69,37 @@ type SearchTicket struct {
 	queueLength  int
 }
 
-func (g *SearchGate) predictWaitLocked() time.Duration {
-	return time.Duration(float64(g.queueLength) * math.Exp(g.logWaitPerSearch) * float64(minWaitPerSearch))
+func (g *SearchGate) predictWaitLocked(queueLength int) time.Duration {
+	return time.Duration(float64(queueLength) * math.Exp(g.logWaitPerSearch) * float64(minWaitPerSearch))
 }
 
 // CheckOpen returns the refusal of a search that has until deadline.
 func (g *SearchGate) CheckOpen(now, deadline time.Time) error {
 	g.mutex.Lock()
-	queueLength, expectedWait, progressTime, lacksLists := g.queueLength, g.predictWaitLocked(), g.progressTime, g.lacksLists
-	g.mutex.Unlock()
-	if queueLength < minUrgentQueueLength {
+	defer g.mutex.Unlock()
+	if g.queueLength < minUrgentQueueLength {
 		return nil
 	}
-	allowedWait, cause := deadline.Sub(now)/2, "searches exceed the capacity"
-	if lacksLists {
+	expectedWait, allowedWait := g.predictWaitLocked(g.queueLength), deadline.Sub(now)/2
+	if g.queueLength >= minQueueLength || g.lastOutcome.LacksLists && g.queueLength >= minQueueLengthWithoutLists {
+		expectedWait, allowedWait = max(expectedWait, now.Sub(g.progressTime)), min(allowedWait, maxSearchWait)
+	}
+	// Exact searches share scans, so a short queue would lower their throughput.
+	if now.Before(g.overloadEndTime) && !g.lastOutcome.IsExact && g.predictWaitLocked(g.queueLength-minUrgentQueueLength) > standingSearchWait {
+		allowedWait = standingSearchWait
+	} else if expectedWait <= allowedWait {
+		return nil
+	}
+	// A refusal for a short timeout shows no overload.
+	if allowedWait == standingSearchWait || expectedWait > maxSearchWait {
+		g.overloadEndTime = now.Add(overloadHoldTime)
+	}
+	cause := "searches exceed the capacity"
+	if g.lastOutcome.LacksLists {
 		cause = "no replica has the lists of the index yet, so every search scans all rows"
 	}
-	if queueLength >= minQueueLength || lacksLists && queueLength >= minQueueLengthWithoutLists {
-		expectedWait, allowedWait = max(expectedWait, now.Sub(progressTime)), min(allowedWait, maxSearchWait)
-	}
-	if expectedWait <= allowedWait {
-		return nil
-	}
 	return apierror.New(codes.ResourceExhausted, "%s: the search would wait about %d ms behind %d others, expected at most %d ms",
-		cause, expectedWait.Milliseconds(), queueLength, allowedWait.Milliseconds())
+		cause, expectedWait.Milliseconds(), g.queueLength, allowedWait.Milliseconds())
 }
 
 // StartSearch counts a search until FinishSearch, which takes its result.
@@ -97,7 +109,7 @@ func (g *SearchGate) StartSearch(now time.Time) SearchTicket {
 	if g.queueLength++; g.queueLength == 1 {
 		g.progressTime = now
 	}
-	return SearchTicket{g.predictWaitLocked(), now, g.queueLength}
+	return SearchTicket{g.predictWaitLocked(g.queueLength), now, g.queueLength}
 }
 
 // FinishSearch takes a nil outcome if the search has failed.
@@ -115,5 +127,5 @@ func (g *SearchGate) FinishSearch(now time.Time, ticket SearchTicket, outcome *S
 	}
 	sample := math.Log(max(1, float64(waitPerSearch)/float64(minWaitPerSearch)))
 	g.logWaitPerSearch += searchWaitWeight * (sample - g.logWaitPerSearch)
-	g.progressTime, g.lacksLists = now, outcome.LacksLists
+	g.progressTime, g.lastOutcome = now, *outcome
 }
