@@ -61,8 +61,8 @@ type Client struct {
 	vectorTypes   vectorTypeCache
 	// insertWindows maps the name of each collection that the Client inserts into to its *insertWindow.
 	insertWindows sync.Map
-	// readRetrySemaphores maps the name of each collection that has refused a read to its readRetrySemaphore.
-	readRetrySemaphores sync.Map
+	// readRetryQueues maps the name of each collection that has refused a read to its readRetryQueue.
+	readRetryQueues sync.Map
 	// producerTargets maps the ID of each collection that producer has written to its name.
 	producerTargets sync.Map
 }

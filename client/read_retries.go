@@ -2,36 +2,84 @@ package client
 
 import (
 	"context"
+	"sync"
 	"time"
 )
 
-const maxReadRetryCount = 32
+const (
+	maxReadRetryCount = 32
+	// More than maxWaitingReadCount reads may wait only for a burst, whose refusals arrive within readBurstDuration.
+	maxWaitingReadCount = 256
+	readBurstDuration   = time.Second
+	// After an overflow, no read is retried until overloadHoldTime passes without a refusal.
+	overloadHoldTime = 2 * time.Second
+)
 
-// readRetrySemaphore limits the refused reads of one collection that a Client retries at a time. Otherwise retries would
-// multiply an overload. First attempts never wait, so they are quick as soon as it ends (journal/search-overload.md).
-type readRetrySemaphore chan struct{}
+// readRetryQueue limits the refused reads of one collection that a Client retries at a time. Otherwise retries would
+// multiply an overload. First attempts never wait, so they are quick as soon as it ends. In a lasting overload, a retry
+// only displaces a newer read, so refusals are returned at once (journal/search-overload.md).
+type readRetryQueue struct {
+	permits chan struct{}
 
-func (c *Client) getReadRetrySemaphore(collection string) readRetrySemaphore {
-	semaphore, exists := c.readRetrySemaphores.Load(collection)
+	mutex        sync.Mutex
+	waitingCount int
+	// startTime is when waitingCount last rose from 0.
+	startTime, overloadEndTime time.Time
+	// overflowed is closed and replaced to fail the waiting reads.
+	overflowed chan struct{}
+}
+
+func (c *Client) getReadRetryQueue(collection string) *readRetryQueue {
+	queue, exists := c.readRetryQueues.Load(collection)
 	if !exists {
-		semaphore, _ = c.readRetrySemaphores.LoadOrStore(collection, make(readRetrySemaphore, maxReadRetryCount))
+		queue, _ = c.readRetryQueues.LoadOrStore(collection, &readRetryQueue{permits: make(chan struct{}, maxReadRetryCount), overflowed: make(chan struct{})})
 	}
-	return semaphore.(readRetrySemaphore)
+	return queue.(*readRetryQueue)
 }
 
 // acquire reports whether the read may be retried. ctx must have a deadline.
-func (s readRetrySemaphore) acquire(ctx context.Context) bool {
+func (q *readRetryQueue) acquire(ctx context.Context) bool {
+	overflowed, mayWait := q.addWaiter(time.Now())
+	if !mayWait {
+		return false
+	}
+	defer q.removeWaiter()
 	ctx, cancel := limitQueueWait(ctx)
 	defer cancel()
 	select {
-	case s <- struct{}{}:
+	case q.permits <- struct{}{}:
 		return true
+	case <-overflowed:
 	case <-ctx.Done():
-		return false
 	}
+	return false
 }
 
-func (s readRetrySemaphore) release() { <-s }
+func (q *readRetryQueue) addWaiter(now time.Time) (overflowed <-chan struct{}, mayWait bool) {
+	q.mutex.Lock()
+	defer q.mutex.Unlock()
+	if !now.Before(q.overloadEndTime) {
+		if q.waitingCount == 0 {
+			q.startTime = now
+		}
+		if q.waitingCount < maxWaitingReadCount || now.Sub(q.startTime) < readBurstDuration {
+			q.waitingCount++
+			return q.overflowed, true
+		}
+		close(q.overflowed)
+		q.overflowed = make(chan struct{})
+	}
+	q.overloadEndTime = now.Add(overloadHoldTime)
+	return nil, false
+}
+
+func (q *readRetryQueue) removeWaiter() {
+	q.mutex.Lock()
+	defer q.mutex.Unlock()
+	q.waitingCount--
+}
+
+func (q *readRetryQueue) release() { <-q.permits }
 
 // queueDeadlineMargin keeps a call from being sent too late to be answered.
 const queueDeadlineMargin = 2 * time.Second

@@ -8,6 +8,7 @@ import (
 	"testing/synctest"
 	"time"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 	"google.golang.org/grpc/codes"
 
@@ -39,4 +40,41 @@ func TestRefusedReadsAreRetriedAFewAtATimeAndAllSucceed(t *testing.T) {
 		require.EqualValues(t, readCount, successCount.Load())
 		require.LessOrEqual(t, refusalCount.Load(), int64(readCount+maxReadRetryCount*overloadDuration/retryDelay))
 	})
+}
+
+func TestLastingOverloadFailsReadsAtOnceAndRetriesResumeAfterIt(t *testing.T) {
+	for _, readsPerSecond := range []time.Duration{1050, 10_000} {
+		synctest.Test(t, func(t *testing.T) {
+			const serviceTime, concurrencyLimit, warmUp, duration = 50 * time.Millisecond, 50, 7 * time.Second, 9 * time.Second
+			c := &Client{timeout: DefaultTimeout, balancer: newUnconnectedBalancer("a")}
+			slots := make(chan struct{}, concurrencyLimit)
+			read := call{readCollection: "photos", send: func(context.Context, veclogv1.VeclogClient) error {
+				select {
+				case slots <- struct{}{}:
+					time.Sleep(serviceTime)
+					<-slots
+					return nil
+				default:
+					return newRetryableError(codes.ResourceExhausted, 100*time.Millisecond, &veclogv1.ErrorDetail{})
+				}
+			}}
+			var readers sync.WaitGroup
+			for elapsed := time.Duration(0); elapsed < duration; elapsed += time.Second / readsPerSecond {
+				readers.Go(func() {
+					startTime := time.Now()
+					_ = c.runCall(t.Context(), read) // Only the latency matters.
+					if elapsed > warmUp {
+						assert.LessOrEqual(t, time.Since(startTime), serviceTime)
+					}
+				})
+				time.Sleep(time.Second / readsPerSecond)
+			}
+			readers.Wait()
+			time.Sleep(overloadHoldTime)
+			for range 4 * concurrencyLimit {
+				readers.Go(func() { assert.Nil(t, c.runCall(t.Context(), read)) })
+			}
+			readers.Wait()
+		})
+	}
 }

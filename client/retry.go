@@ -71,11 +71,11 @@ func (c *Client) runCall(ctx context.Context, call call) *Error {
 			return failure
 		}
 		if call.readCollection != "" && failure.Code == codes.ResourceExhausted && !hasRetryPermit {
-			semaphore := c.getReadRetrySemaphore(call.readCollection)
-			if hasRetryPermit = semaphore.acquire(ctx); !hasRetryPermit {
+			queue := c.getReadRetryQueue(call.readCollection)
+			if hasRetryPermit = queue.acquire(ctx); !hasRetryPermit {
 				return preferCancellation(ctx, failure)
 			}
-			defer semaphore.release()
+			defer queue.release()
 		}
 		if wait.Sleep(ctx, time.Until(retryTime)) != nil {
 			return preferCancellation(ctx, failure)

@@ -1,5 +1,6 @@
 """Retries against a gateway that fails on demand."""
 
+import asyncio
 import contextlib
 import functools
 import itertools
@@ -20,7 +21,8 @@ from google.rpc import error_details_pb2, status_pb2
 import veclog
 from veclog import veclog_pb2 as api
 from veclog._insert_window import InsertWindow
-from veclog._scheduler import BlockingScheduler
+from veclog._read_retries import ReadRetryQueue
+from veclog._scheduler import AsyncioScheduler, BlockingScheduler
 from veclog._token import Token, encode_token
 
 
@@ -324,16 +326,36 @@ def test_late_call_leaves_gateway_that_answers_probes_slowly(monkeypatch: pytest
             is_finished.set()
 
 
+def test_lasting_overload_fails_waiting_and_later_reads(monkeypatch: pytest.MonkeyPatch) -> None:
+    clock = types.SimpleNamespace(monotonic=lambda: 0.0)
+    monkeypatch.setattr("veclog._read_retries.time", clock)
+
+    async def acquire_permits() -> None:
+        queue, deadline = ReadRetryQueue(AsyncioScheduler()), time.monotonic() + 60
+        burst = asyncio.gather(*(queue.acquire_permit(deadline) for _ in range(1000)))
+        await asyncio.sleep(0)
+        queue.release_permit()
+        clock.monotonic = lambda: 1.0
+        assert not await queue.acquire_permit(deadline)
+        assert await burst == [True] * 33 + [False] * 967
+        queue.release_permit()
+        assert not await queue.acquire_permit(deadline)
+        clock.monotonic = lambda: 3.0
+        assert await queue.acquire_permit(deadline)
+
+    asyncio.run(acquire_permits())
+
+
 def test_refused_read_waits_for_a_retry_slot(monkeypatch: pytest.MonkeyPatch) -> None:
     attempt_numbers = itertools.count(1)
 
     def handle_count(_: bytes, context: grpc.ServicerContext) -> bytes:
         return set_failure(context, ALL_REFUSED) if next(attempt_numbers) % 2 else b""
 
-    monkeypatch.setattr("veclog._transport._MAX_READ_RETRY_COUNT", 1)
+    monkeypatch.setattr("veclog._read_retries._MAX_RETRY_COUNT", 1)
     with connect_to_gateway(Count=handle_count) as client:
         assert [client.count("photos").row_count for _ in range(3)] == [0] * 3
-    monkeypatch.setattr("veclog._transport._MAX_READ_RETRY_COUNT", 0)
+    monkeypatch.setattr("veclog._read_retries._MAX_RETRY_COUNT", 0)
     with (
         run_gateway(Count=handle_count) as address,
         veclog.Client(address, timeout=4) as client,

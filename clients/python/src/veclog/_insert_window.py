@@ -45,11 +45,10 @@ class WindowSlot:
 class InsertWindow:
     """Keeps refused bytes from taking the bandwidth that would end an overload (journal/queue-delay-limit.md)."""
 
-    def __init__(self, scheduler: Scheduler, max_limit_bytes: int | None = None) -> None:
+    def __init__(self, scheduler: Scheduler) -> None:
         self._scheduler = scheduler
         self._lock = threading.Lock()
-        self._max_limit_bytes = _MAX_LIMIT_BYTES if max_limit_bytes is None else max_limit_bytes
-        self._limit_bytes: float = self._max_limit_bytes
+        self._limit_bytes: float = _MAX_LIMIT_BYTES
         self._used_bytes = 0
         self._growth_time = 0.0
         # Makes the refusals of inserts that were sent under the same limit count once.
@@ -62,7 +61,7 @@ class InsertWindow:
         start_time is that of the call, so that a retry waits ahead of later calls.
         """
         slot = WindowSlot(byte_count, time.monotonic() if start_time is None else start_time)
-        deadline -= min(_DEADLINE_MARGIN_SECONDS, (deadline - time.monotonic()) / 2)
+        deadline = limit_queue_wait(deadline)
         with self._lock:
             bisect.insort(self._waiters, slot, key=lambda waiter: waiter.start_time)
         try:
@@ -97,13 +96,18 @@ class InsertWindow:
             self._grant_waiters()
 
     def _grant_waiters(self) -> None:
-        while self._limit_bytes < self._max_limit_bytes and time.monotonic() - self._growth_time >= _DOUBLING_SECONDS:
+        while self._limit_bytes < _MAX_LIMIT_BYTES and time.monotonic() - self._growth_time >= _DOUBLING_SECONDS:
             self._limit_bytes *= 2
             self._growth_time += _DOUBLING_SECONDS
         while self._waiters and self._used_bytes < self._limit_bytes:
             slot = self._waiters.popleft()
             self._used_bytes += slot.byte_count
             slot.grant.set_result(self._decrease_count)
+
+
+def limit_queue_wait(deadline: float) -> float:
+    """Return until when a call with this monotonic deadline may wait in the client."""
+    return deadline - min(_DEADLINE_MARGIN_SECONDS, (deadline - time.monotonic()) / 2)
 
 
 def _is_throughput_refusal(error: VeclogError) -> bool:

@@ -14,7 +14,8 @@ from google.protobuf.message import Message
 from ._errors import OverloadedError, UnavailableError, VeclogError, convert_error
 from ._fork import grpc_runtime
 from ._gateway_load import GatewayLoad
-from ._insert_window import InsertWindow, WindowFullError, WindowSlot
+from ._insert_window import WindowFullError
+from ._read_retries import ReadRetryQueue
 from ._scheduler import Result, Scheduler
 from ._vectors import ACCEPT_16_BIT_VECTORS
 
@@ -50,8 +51,6 @@ _MIN_ATTEMPT_SECONDS = 0.05
 _DEADLINE_GRACE_SECONDS = 0.5
 # An attempt of an age in this range leaves a slow gateway. An older one is a long call, which keeps its progress.
 _MIN_MOVED_AGE_SECONDS, _MAX_MOVED_AGE_SECONDS = 0.25, 1.0
-# The refused reads of one collection that are retried at a time. More would multiply an overload.
-_MAX_READ_RETRY_COUNT = 32
 
 # A private generator leaves the sequence of an application that seeds the global one unchanged.
 _jitter = random.SystemRandom()
@@ -136,7 +135,7 @@ class Transport:
         authorization = (("authorization", f"Bearer {api_key}"),) if api_key else ()
         self._metadata = (ACCEPT_16_BIT_VECTORS, *authorization)
         self._call_numbers = itertools.count(_jitter.randrange(len(addresses)))
-        self._read_retry_windows: dict[str, InsertWindow] = {}
+        self._read_retry_queues: dict[str, ReadRetryQueue] = {}
         self._process_id, self._is_closed = os.getpid(), False
 
     def check_process(self) -> None:
@@ -191,34 +190,32 @@ class Transport:
     async def call_read_method(
         self, method: str, collection: str, request: Message, response_class: type[Response], deadline: float
     ) -> Response:
-        """Like call_method, but after a refusal the read waits for one of its collection's retry slots."""
-        window = self._read_retry_windows.get(collection) or self._read_retry_windows.setdefault(
-            collection, InsertWindow(self.scheduler, _MAX_READ_RETRY_COUNT)
+        """Like call_method, but after a refusal the read waits for one of its collection's retry permits."""
+        queue = self._read_retry_queues.get(collection) or self._read_retry_queues.setdefault(
+            collection, ReadRetryQueue(self.scheduler)
         )
-        slot: WindowSlot | None = None
-        is_movable = True
+        has_permit, is_movable = False, True
 
         async def run_attempt() -> Response:
-            nonlocal slot, is_movable
+            nonlocal has_permit, is_movable
             try:
                 return await self.send_request(method, request, response_class, deadline, is_movable=is_movable)
             except UnavailableError:
                 is_movable = False
                 raise
             except OverloadedError as refusal:
-                try:
-                    slot = slot or await window.acquire_slot(1, deadline)
-                except WindowFullError:
-                    error = WindowFullError(str(refusal))
-                    error.retry_delay = refusal.retry_delay
-                    raise error from None
-                raise
+                has_permit = has_permit or await queue.acquire_permit(deadline)
+                if has_permit:
+                    raise
+                error = WindowFullError(str(refusal))
+                error.retry_delay = refusal.retry_delay
+                raise error from None
 
         try:
             return await self.run_with_retries(run_attempt, deadline)
         finally:
-            if slot is not None:
-                window.release_slot(slot)
+            if has_permit:
+                queue.release_permit()
 
     async def send_request(
         self,
