@@ -1,6 +1,7 @@
 package bench
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"math"
@@ -19,9 +20,8 @@ import (
 )
 
 const (
-	// maxPendingVectorBytes and maxPendingSearches further limit the requests in flight.
+	// maxPendingVectorBytes further limits the writes in flight.
 	maxPendingVectorBytes = 256 << 20
-	maxPendingSearches    = 1024
 	// sendGracePeriod is how long after the end of the schedule a queued request may still be sent.
 	sendGracePeriod = 2 * time.Second
 	// probeRetryDelay separates the searches of one probe.
@@ -101,13 +101,12 @@ func newGenerator(config Config, session *load.Session, keys *keyChooser) *gener
 
 func (g *generator) run(ctx context.Context, start time.Time) {
 	config := g.config
-	maxSearches := min(config.MaxPendingRequests, maxPendingSearches)
 	var group sync.WaitGroup
 	for index, s := range []openloop.Stream{
 		g.newWriteStream(config.RowRate*config.SingleRowFraction, 1),
 		g.newWriteStream(config.RowRate*(1-config.SingleRowFraction), config.BatchSize),
-		{Rate: config.SearchRate, MaxPending: maxSearches, Send: g.sendSearch, Skip: g.recordFailedSearch},
-		{Rate: config.ProbeRate, MaxPending: maxSearches, Send: g.sendProbe, Skip: g.recordMiss},
+		{Rate: config.SearchRate, MaxPending: config.MaxPendingRequests, Send: g.sendSearch, Skip: g.recordFailedSearch},
+		{Rate: config.ProbeRate, MaxPending: config.MaxPendingRequests, Send: g.sendProbe, Skip: g.recordMiss},
 		g.newUpdateStream(config.UpdateRate*config.SingleRowFraction, 1),
 		g.newUpdateStream(config.UpdateRate*(1-config.SingleRowFraction), config.BatchSize),
 	} {
@@ -268,6 +267,7 @@ func (g *generator) sendProbe(ctx context.Context, scheduledAt time.Time, _ *ran
 }
 
 // runProbe inserts one row and repeats a search without a position until it returns that version of the row.
+// The latency includes refused searches and their retry delays.
 func (g *generator) runProbe(ctx context.Context, scheduledAt time.Time) error {
 	query := checker.Query{Vector: make([]float32, g.config.Dimension), TargetKey: g.keys.chooseProbeKey(), TopK: g.config.TopK, TargetRecall: g.config.TargetRecall}
 	write := g.session.BeginWrite([]uint64{query.TargetKey}, false)
@@ -286,11 +286,14 @@ func (g *generator) runProbe(ctx context.Context, scheduledAt time.Time) error {
 				g.findable.recordLatency(time.Since(scheduledAt))
 			}
 		})
-		if err != nil || isFound {
+		delay := probeRetryDelay
+		if failure, _ := errors.AsType[*client.Error](err); failure != nil && failure.Code == codes.ResourceExhausted {
+			delay = max(delay, failure.RetryDelay)
+		} else if err != nil || isFound {
 			return err
 		}
-		if sleepUntil(ctx, time.Now().Add(probeRetryDelay)) != nil {
-			return errors.New("no search returned an acknowledged probe within the request timeout")
+		if sleepUntil(ctx, time.Now().Add(delay)) != nil {
+			return cmp.Or(err, errors.New("no search returned an acknowledged probe within the request timeout"))
 		}
 	}
 }
