@@ -91,6 +91,13 @@ type replicaSet struct {
 	members    []*loadedNode
 	// candidates are the nodes that may become members.
 	candidates []*loadedNode
+	// failedNodes cannot build the lists of the collection.
+	failedNodes []*loadedNode
+}
+
+// wouldLoseLists reports whether a move from source, which may be nil, to target could not complete.
+func (s *replicaSet) wouldLoseLists(source, target *loadedNode) bool {
+	return slices.Contains(s.failedNodes, target) && source != nil && source.Liveness == Live && !slices.Contains(s.failedNodes, source)
 }
 
 func (s *replicaSet) addMember(node *loadedNode) {
@@ -141,11 +148,17 @@ func (s *replicaSet) compareCosts(x, y, excluded *loadedNode) int {
 // findTarget returns the best candidate to replace source, or to join if source is nil. It returns nil
 // if every candidate is a member.
 func (s *replicaSet) findTarget(source *loadedNode) (best *loadedNode) {
+	getRank := func(node *loadedNode) int {
+		if slices.Contains(s.failedNodes, node) {
+			return 2*node.getHealthRank() + 1
+		}
+		return 2 * node.getHealthRank()
+	}
 	for _, node := range s.candidates {
 		if slices.Contains(s.members, node) {
 			continue
 		}
-		if best == nil || cmp.Or(node.getHealthRank()-best.getHealthRank(), s.compareCosts(node, best, source), s.countOverlap(node)-s.countOverlap(best)) < 0 {
+		if best == nil || cmp.Or(getRank(node)-getRank(best), s.compareCosts(node, best, source), s.countOverlap(node)-s.countOverlap(best)) < 0 {
 			best = node
 		}
 	}
@@ -175,7 +188,7 @@ func (s *replicaSet) findWorstMember() *loadedNode {
 
 // startMove replaces source, which may be nil, by target. It returns nil if target cannot take a replica now.
 func (s *replicaSet) startMove(source, target *loadedNode) *metapb.Move {
-	if target == nil || !target.acceptsReplicas() || target.incomingMoveCount >= s.balancer.maxMovesPerNode {
+	if target == nil || !target.acceptsReplicas() || target.incomingMoveCount >= s.balancer.maxMovesPerNode || s.wouldLoseLists(source, target) {
 		return nil
 	}
 	move := &metapb.Move{Target: target.Name}

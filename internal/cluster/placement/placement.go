@@ -55,6 +55,12 @@ type Replica struct {
 	Node       string
 }
 
+// NodeIndex identifies the inverted lists of a collection on a query node.
+type NodeIndex struct {
+	Collection uint64
+	Node       string
+}
+
 // State is the input of Plan, which does not modify it.
 type State struct {
 	// The nodes of each role, ordered by name.
@@ -67,6 +73,8 @@ type State struct {
 	ReadyShards map[Replica]bool
 	// ShardsWithLists holds those whose node answers searches from the index.
 	ShardsWithLists map[Replica]bool
+	// FailedIndexes holds the lists that a node has recently been unable to build.
+	FailedIndexes map[NodeIndex]bool
 	// GroupReports holds the reports of log leaders. It matters only for moving groups.
 	GroupReports map[Replica]*metapb.GroupReport
 }

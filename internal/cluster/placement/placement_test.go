@@ -163,3 +163,55 @@ func BenchmarkPlanWith100NodesPerRoleAnd4096Shards(b *testing.B) {
 		Plan(m.State, m.policy)
 	}
 }
+
+func TestMoveToANodeThatCannotBuildListsBlocksNothing(t *testing.T) {
+	m := newModel(t, 3, 1, 32)
+	m.runUntilStable()
+	m.addNode(Node{Zone: "0"})
+	const failed = "n003"
+	// planMoves returns the number of moves by source and target, once no other move can complete.
+	planMoves := func() (counts map[[2]string]int) {
+		for range maxRoundCount {
+			m.ReadyShards, m.ShardsWithLists, counts = map[Replica]bool{}, map[Replica]bool{}, map[[2]string]int{}
+			for index, shard := range m.Placements[1].Shards {
+				for _, name := range slices.Concat(shard.QueryNodes, shard.LoadingQueryNodes) {
+					replica, isLive := Replica{1, uint32(index), name}, m.getNode(name).Liveness == Live
+					m.ReadyShards[replica], m.ShardsWithLists[replica] = isLive, isLive && name != failed
+				}
+				if move := shard.QueryMove; move != nil {
+					counts[[2]string{move.Source, move.Target}]++
+				}
+			}
+			next := Plan(m.State, m.policy)[1]
+			if next == nil {
+				return counts
+			}
+			m.Placements[1] = next
+		}
+		require.FailNow(t, "the placement keeps changing")
+		return nil
+	}
+	countShards := func(name string) (count int) {
+		for _, shard := range m.Placements[1].Shards {
+			if slices.Contains(shard.QueryNodes, name) {
+				count++
+			}
+		}
+		return count
+	}
+	require.NotEmpty(t, planMoves())
+	m.FailedIndexes = map[NodeIndex]bool{{1, failed}: true}
+	require.Empty(t, planMoves(), "rebalancing is canceled")
+
+	m.QueryNodes[0].Draining = true
+	require.Empty(t, planMoves(), "a drain prefers the other nodes")
+	require.Zero(t, countShards("n000")+countShards(failed))
+
+	m.QueryNodes[1].Draining = true
+	require.Equal(t, map[[2]string]int{{"n001", failed}: m.policy.MaxMovesPerNode}, planMoves(), "a drain without another target waits")
+
+	m.QueryNodes[2].Liveness = Dead
+	planMoves()
+	require.Zero(t, countShards("n002"), "a repair displaces the waiting moves")
+	require.Equal(t, 32, countShards("n001"))
+}

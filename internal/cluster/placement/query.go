@@ -18,14 +18,18 @@ func planQueryReplicas(drafts []draft, state State, policy Policy) {
 	for draftIndex, draft := range drafts {
 		draft.DrainedQueryReplicaCount = uint32(max(min(policy.QueryReplicaCount, len(state.QueryNodes))-replicaCount, 0))
 		sets := make([]*replicaSet, len(draft.Shards))
+		failedNodes := slices.DeleteFunc(slices.Clone(nodes.nodes), func(node *loadedNode) bool { return !state.FailedIndexes[NodeIndex{draft.collectionID, node.Name}] })
 		for index, shard := range draft.Shards {
+			sets[index] = &replicaSet{balancer: nodes, draftIndex: draftIndex, candidates: nodes.nodes, failedNodes: failedNodes}
 			if shard.QueryMove != nil {
-				advanceQueryMove(shard, nodes, func(name string) bool {
+				advanceQueryMove(shard, sets[index], func(name string) bool {
 					replica, source := Replica{draft.collectionID, uint32(index), name}, Replica{draft.collectionID, uint32(index), shard.QueryMove.Source}
 					return state.ReadyShards[replica] && (state.ShardsWithLists[replica] || !state.ShardsWithLists[source])
 				})
 			}
-			sets[index] = nodes.addReplicaSet(draftIndex, applyMove(shard.QueryNodes, shard.QueryMove))
+			for _, node := range nodes.getNodes(applyMove(shard.QueryNodes, shard.QueryMove)) {
+				sets[index].addMember(node)
+			}
 			shards = append(shards, plannedShard{shard, sets[index]})
 		}
 		if state.Indexes[draft.collectionID] != nil {
@@ -57,19 +61,27 @@ func planQueryReplicas(drafts []draft, state State, policy Policy) {
 			recordQueryMove(shard.ShardPlacement, shard.set.startRebalance())
 		}
 	}
+	// A drain that has only failed targets waits for one of them, with the moves that nothing else needs.
+	for _, shard := range shards {
+		if shard.QueryMove == nil && len(shard.set.failedNodes) > 0 {
+			shard.set.failedNodes = nil
+			recordQueryMove(shard.ShardPlacement, shard.set.startRepair())
+		}
+	}
 }
 
 // advanceQueryMove completes, cancels or keeps a shard's move. The source leaves only while another
 // replica is ready, and has lists if the source does.
-func advanceQueryMove(shard *metapb.ShardPlacement, nodes *balancer, isReady func(name string) bool) {
-	move := shard.QueryMove
+func advanceQueryMove(shard *metapb.ShardPlacement, set *replicaSet, isReady func(name string) bool) {
+	move, nodes := shard.QueryMove, set.balancer
 	next := applyMove(shard.QueryNodes, move)
 	switch {
 	case isReady(move.Target), move.Target == "" && slices.ContainsFunc(next, isReady):
 		shard.QueryNodes = next
 		recordQueryMove(shard, nil)
-	case move.Target == "", nodes.getNode(move.Target).mustRelease():
-		// A removal that is still needed starts again in this Plan call.
+	case move.Target == "", nodes.getNode(move.Target).mustRelease(),
+		move.Source != "" && set.wouldLoseLists(nodes.getNode(move.Source), nodes.getNode(move.Target)):
+		// A removal or drain that is still needed starts again in this Plan call.
 		recordQueryMove(shard, nil)
 	default:
 		nodes.getNode(move.Target).incomingMoveCount++

@@ -37,6 +37,8 @@ type term struct {
 	logWeights    weightTracker[logPoll]
 	logReductions weightReductions
 	queryWeights  weightTracker[queryPoll]
+	// indexFailureTimes holds when a query node last reported that it cannot build its lists.
+	indexFailureTimes map[placement.NodeIndex]time.Time
 	// lastWriteTime paces placement writes, each of which every node receives and decodes.
 	lastWriteTime time.Time
 	// The inputs of the last plan that changed nothing and had no move to wait for.
@@ -86,7 +88,7 @@ func (c *coordinator) reconcile(ctx context.Context, state *metastore.CatalogSta
 		return nil
 	}
 	if c.term == nil {
-		c.term = &term{liveness: newLivenessTracker(time.Now(), c.config.ReplacementDelay)}
+		c.term = &term{liveness: newLivenessTracker(time.Now(), c.config.ReplacementDelay), indexFailureTimes: map[placement.NodeIndex]time.Time{}}
 		c.term.queryWeights.weights = placement.ReadQueryWeights(state.Placements)
 		c.runtime.Logger.Info("elected coordinator", "revision", state.Revision)
 	}
@@ -123,7 +125,7 @@ func (c *coordinator) updatePlacements(ctx context.Context, catalogState *metast
 	}
 	hasMoves := c.collectReports(ctx, catalogState, &state)
 	changes := placement.Plan(state, c.config.Policy)
-	if len(changes) == 0 && !hasMoves {
+	if len(changes) == 0 && !hasMoves && len(state.FailedIndexes) == 0 {
 		c.term.stableRevision, c.term.stableNodes = catalogState.Revision, nodes
 	}
 	for id, next := range changes {

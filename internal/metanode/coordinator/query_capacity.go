@@ -16,11 +16,14 @@ import (
 type queryPoll map[string]*querypb.GetLoadResponse
 
 // measureQueryCapacities starts the round again after a move, because a utilization describes one placement.
+// A move that waits for a node without lists changes no utilization.
 func (c *coordinator) measureQueryCapacities(ctx context.Context, state *metastore.CatalogState, nodes []placement.Node) {
 	tracker := &c.term.queryWeights
-	for _, current := range state.Placements {
-		if _, moveCount := placement.CountMoves(current); moveCount > 0 {
-			tracker.polls = nil
+	for id, current := range state.Placements {
+		for _, shard := range current.Shards {
+			if move := shard.QueryMove; move != nil && c.term.indexFailureTimes[placement.NodeIndex{Collection: id, Node: move.Target}].IsZero() {
+				tracker.polls = nil
+			}
 		}
 	}
 	tracker.updateWeights(c, nodes, func() queryPoll {

@@ -4,6 +4,7 @@ import (
 	"context"
 	"slices"
 	"sync"
+	"time"
 
 	"google.golang.org/grpc"
 
@@ -12,6 +13,10 @@ import (
 	"github.com/gunnarsen-visual/veclog/internal/cluster/rpc/metapb"
 	"github.com/gunnarsen-visual/veclog/internal/cluster/rpc/querypb"
 )
+
+// indexFailureTimeout is how long no shard leaves its lists for a node that could not build any. A success does not end
+// it, because the canceled moves may have been the cause.
+const indexFailureTimeout = 5 * time.Minute
 
 // collectReports fills state with the nodes' reports on the collections that have moves, and returns
 // whether there are any.
@@ -30,6 +35,17 @@ func (c *coordinator) collectReports(ctx context.Context, catalogState *metastor
 	state.ReadyShards, state.ShardsWithLists = map[placement.Replica]bool{}, map[placement.Replica]bool{}
 	for replica, report := range pollReplicas(ctx, c, listLiveNodes(catalogState, metapb.RoleQuery), queryCollections, readShardReports) {
 		state.ReadyShards[replica], state.ShardsWithLists[replica] = report.isFresh, report.hasLists
+		if report.cannotBuildLists {
+			c.term.indexFailureTimes[placement.NodeIndex{Collection: replica.Collection, Node: replica.Node}] = time.Now()
+		}
+	}
+	state.FailedIndexes = map[placement.NodeIndex]bool{}
+	for index, failureTime := range c.term.indexFailureTimes {
+		if time.Since(failureTime) < indexFailureTimeout {
+			state.FailedIndexes[index] = true
+		} else {
+			delete(c.term.indexFailureTimes, index)
+		}
 	}
 	return len(logCollections)+len(queryCollections) > 0
 }
@@ -88,15 +104,16 @@ func readGroupReports(ctx context.Context, connection *grpc.ClientConn, collecti
 	return reports, err
 }
 
-type shardReport struct{ isFresh, hasLists bool }
+type shardReport struct{ isFresh, hasLists, cannotBuildLists bool }
 
 func readShardReports(ctx context.Context, connection *grpc.ClientConn, collectionID uint64) (map[uint32]shardReport, error) {
 	response, err := querypb.NewQueryClient(connection).GetStatus(ctx, &querypb.GetStatusRequest{CollectionId: collectionID})
 	// A node adds a shard to its serving lists before the shard becomes fresh.
 	hasLists := slices.ContainsFunc(response.GetIndexes(), func(index *querypb.IndexStatus) bool { return index.CodebookId != 0 })
+	hasError := slices.ContainsFunc(response.GetIndexes(), func(index *querypb.IndexStatus) bool { return index.Error != "" })
 	reports := map[uint32]shardReport{}
 	for _, status := range response.GetShards() {
-		reports[status.Shard] = shardReport{status.IsFresh, hasLists}
+		reports[status.Shard] = shardReport{status.IsFresh, hasLists, hasError && !hasLists}
 	}
 	return reports, err
 }
