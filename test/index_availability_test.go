@@ -68,9 +68,12 @@ func TestMirrorsEvictInTurn(t *testing.T) {
 	}
 	d.WaitUntilIndexReady()
 	d.cluster.AddFaults("flush", faults.Rule{Point: indexer.FaultBeforeTraining, Action: faults.Hang})
-	getFreeBytes := func() float64 {
+	getListLimit := func() float64 {
 		require.NoError(t, d.Session.Count(t.Context(), load.Strong))
-		return d.cluster.SumMetric("query", "veclog_query_index_limit_bytes") - d.cluster.SumMetric("query", "veclog_query_index_bytes") - d.sumListMetric("bytes")
+		return d.cluster.SumMetric("query", "veclog_query_index_limit_bytes") - d.cluster.SumMetric("query", "veclog_query_index_bytes")
+	}
+	getFreeBytes := func() float64 {
+		return liveindex.ServingMemoryShare*getListLimit() - d.sumListMetric("bytes")
 	}
 	for getFreeBytes() >= 0 && d.sumListMetric("evictions_total") == 0 {
 		insertBatch()
@@ -86,10 +89,10 @@ func TestMirrorsEvictInTurn(t *testing.T) {
 	})
 	require.Equal(t, 1.0, d.sumListMetric("evictions_total"))
 
-	harness.WaitUntil(t, "the mirror evicts its lists for further rows", func() bool {
+	for getListLimit()/2 >= d.sumListMetric("bytes") && d.sumListMetric("evictions_total") == 1 {
 		insertBatch()
-		return d.sumListMetric("evictions_total") == 2
-	})
+	}
+	harness.WaitUntil(t, "the mirror evicts the lists that exceed its limit", func() bool { return d.sumListMetric("evictions_total") == 2 })
 }
 
 func TestAnyReplicaRequestsTheReplacementOfALostCodebook(t *testing.T) {

@@ -30,8 +30,8 @@ const (
 	fileRetryDelay = 30 * time.Second
 	// Lists are built only if they fit with memoryMargin times their size, so that they are not discarded again at once.
 	memoryMargin = 1.3
-	// Serving lists may exceed the memory limit by this ratio while it is a mirror's turn to be without lists.
-	maxMemoryOverrunRatio = 1.25
+	// ServingMemoryShare of the memory limit is for serving lists. They take the rest only while it is a mirror's turn to be without lists.
+	ServingMemoryShare = 0.8
 )
 
 func getReadTimeout(size int64) time.Duration {
@@ -267,11 +267,11 @@ func (c *Collection) evictListsIfNeeded() {
 	if !c.IsServing() && c.metadata.Load().GetCodebook() != nil {
 		lockUserCount = 1
 	}
-	if byteCount, limit := c.getByteCount(), c.GetMemoryLimit(); len(c.getListSets()) > 0 && byteCount > limit {
+	if byteCount := c.getByteCount(); len(c.getListSets()) > 0 && byteCount > c.getServingMemoryLimit() {
 		victim := c.chooseEviction()
-		mayEvict := victim.collection == c
+		mayEvict := victim.collection == c && byteCount > c.GetMemoryLimit()
 		if victim == c.serving.Load() {
-			lockUserCount, mayEvict = 1, c.evictionLock.isHeld() || float64(byteCount) > maxMemoryOverrunRatio*float64(limit)
+			lockUserCount, mayEvict = 1, mayEvict || c.evictionLock.isHeld()
 		}
 		if mayEvict {
 			c.metrics.evictions.Inc()
@@ -322,7 +322,11 @@ func (c *Collection) openLists(ctx context.Context, metadata *metapb.Index, load
 	}
 	rowCount, _ := countLiveRows(c.listShards())
 	size := int64(memoryMargin * float64(postings.EstimateByteCount(c.waiting.codebook, rowCount)+c.waiting.codebook.GetByteCount()))
-	if available := c.GetMemoryLimit() - c.getByteCount(); size > available {
+	limit := c.GetMemoryLimit()
+	if !c.IsServing() {
+		limit = c.getServingMemoryLimit()
+	}
+	if available := limit - c.getByteCount(); size > available {
 		return fmt.Errorf("the lists of %d rows need %d bytes, and %d are available; raise --memory-limit or add query nodes", rowCount, size, max(available, 0))
 	}
 	g := newCodebookLists(ctx, c, c.waiting)

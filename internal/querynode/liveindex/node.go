@@ -98,6 +98,10 @@ func (n *Node) sumLists(getValue func(*postings.Lists) int64) int64 {
 
 func (n *Node) getByteCount() int64 { return n.sumListSets((*codebookLists).getByteCount) }
 
+func (n *Node) getServingMemoryLimit() int64 {
+	return int64(ServingMemoryShare * float64(n.GetMemoryLimit()))
+}
+
 // EstimatePeakByteCount returns the memory that the serving lists need together with the successor of the largest.
 func (n *Node) EstimatePeakByteCount() int64 {
 	var maxByteCount int64
