@@ -90,3 +90,15 @@ stale shard and no lag, and no subscription paused.
 The test failed once more at a load average above 150, with 83 MB. Twelve replays of equal records peaked at 44 to 49 MiB, so the heap was not the cause, and the kernel merges no huge pages here.
 The allocator's free list was allowed 32 MiB on every node, although a 64 MiB node reserved 8. It reuses only buffers of the same size, so chunks of mixed sizes fill it, and 45 + 32 MiB is about the
 observed peak. The free list now has half of the reserve. That cause fits the numbers, but the failure itself was again not reproduced.
+
+## The cause: one buffer for each processor
+
+The test then failed in both runs of the whole suite, with 77 and 78 MB. Neither earlier guess was the cause, and a response of 8 MiB, the next suspect, occurs only with live writes.
+Every attempt to reproduce it had run on a few cores. A `sync.Pool` keeps a private buffer for each processor, and a goroutine that waits on a loaded machine resumes on any of them.
+The spill, receive and unpack buffers have about 1 MiB each, so their memory followed the core count. They now come from one stack, which holds no more than were in use at once.
+
+| 20 replays on 6 cores, sampled every 2 ms | Peak anonymous memory, MiB |
+|---|---|
+| `sync.Pool` | 50-53 |
+| `sync.Pool`, `GOMAXPROCS=40` | 51-75; 64 or more in 11 |
+| **One stack, `GOMAXPROCS=40`** | 49-50 |

@@ -212,7 +212,7 @@ func (n *queryNode) run(ctx context.Context, catalog *metastore.Catalog, reportR
 	tasks.Go(func() { n.followPlacement(ctx, catalog) })
 	tasks.Go(func() { n.scrubPeriodically(ctx) })
 	tasks.Go(func() { n.pollHeads(ctx) })
-	tasks.Go(func() { spiller{n.dependencies, n.getAssignment}.spillExcessChunks(ctx) })
+	tasks.Go(func() { spiller{dependencies: n.dependencies, getAssignment: n.getAssignment}.spillExcessChunks(ctx) })
 	tasks.Go(func() {
 		if err := n.cache.WriteBackFiles(ctx); err != nil {
 			n.logger.Info("the writeback of cache files is left to the kernel", "cause", err)

@@ -4,36 +4,43 @@ import (
 	"cmp"
 	"context"
 	"slices"
-	"sync"
 	"time"
 
 	"golang.org/x/sync/errgroup"
 
+	"github.com/gunnarsen-visual/veclog/internal/base/bufferpool"
 	"github.com/gunnarsen-visual/veclog/internal/base/wait"
 	"github.com/gunnarsen-visual/veclog/internal/querynode/replica"
 )
 
 const (
 	// maxShardSpillSize is the most that one pass takes from a shard.
-	maxShardSpillSize = 32 << 20
-	spillRetryDelay   = 500 * time.Millisecond
+	maxShardSpillSize  = 32 << 20
+	spillBufferTimeout = 10 * time.Second
+	spillRetryDelay    = 500 * time.Millisecond
 )
-
-var spillBuffers = sync.Pool{New: func() any { return new([]byte) }}
 
 // spiller moves growing chunks from memory to mapped files.
 type spiller struct {
 	*dependencies
 	getAssignment func() assignment
+	// buffers is replaced after spillBufferTimeout without a spill, which frees them.
+	buffers *bufferpool.Pool[[]byte]
 }
 
 // spillExcessChunks keeps growing memory at the spill threshold until ctx ends.
 func (s spiller) spillExcessChunks(ctx context.Context) {
+	s.buffers = &bufferpool.Pool[[]byte]{}
 	for ; ctx.Err() == nil; wait.Sleep(ctx, memoryPollInterval) {
 		if s.memory.getGrowingBytes() <= s.memory.spillThreshold {
 			s.memory.retainedBytes.Store(0)
 			s.memory.isSpillFailing.Store(false)
-			_ = s.memory.spillNeeded.Wait(ctx) // The loop ends with ctx.
+			select {
+			case <-s.memory.spillNeeded:
+			case <-time.After(spillBufferTimeout):
+				s.buffers = &bufferpool.Pool[[]byte]{}
+			case <-ctx.Done():
+			}
 			continue
 		}
 		err := s.spillShards(ctx)
@@ -125,8 +132,8 @@ func selectFileChunks(chunks []*replica.Chunk, targetSize int64) (prefix []*repl
 // spillChunks replaces chunks with one mapped file, and releases them.
 func (s spiller) spillChunks(ctx context.Context, served *servedShard, chunks []*replica.Chunk) error {
 	defer replica.ReleaseAll(chunks)
-	scratch := spillBuffers.Get().(*[]byte)
-	defer spillBuffers.Put(scratch)
+	scratch := s.buffers.Get()
+	defer s.buffers.Put(scratch)
 	spilled, err := replica.SpillChunks(chunks, scratch, func(data []byte) ([]byte, func(), error) {
 		return s.cache.SpillBuffer(ctx, served.id, data)
 	})

@@ -9,6 +9,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"github.com/gunnarsen-visual/veclog/internal/base/bufferpool"
 	"github.com/gunnarsen-visual/veclog/internal/base/wait"
 	"github.com/gunnarsen-visual/veclog/internal/cluster/rpc/codec"
 	"github.com/gunnarsen-visual/veclog/internal/cluster/rpc/logpb"
@@ -159,7 +160,7 @@ func (s *subscriptionStream) handleEnd(end *logpb.SubscriptionEnd) {
 	}
 }
 
-var unpackBuffers = sync.Pool{New: func() any { return new([]byte) }}
+var unpackBuffers bufferpool.Pool[[]byte]
 
 // deliverRecord passes a record that arrived under subscription ID id to the consumer.
 func (s *Subscription) deliverRecord(id, firstPosition uint64, data []byte) error {
@@ -184,7 +185,7 @@ func (s *Subscription) deliverRecord(id, firstPosition uint64, data []byte) erro
 		return err
 	}
 	resumeCount := s.resumeCount.Load()
-	buffer := unpackBuffers.Get().(*[]byte)
+	buffer := unpackBuffers.Get()
 	defer unpackBuffers.Put(buffer)
 	if s.consumer.Consume(firstPosition, decoded.Unpack(buffer)) {
 		s.position.Store(lastPosition)

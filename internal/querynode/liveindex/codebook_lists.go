@@ -7,6 +7,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/gunnarsen-visual/veclog/internal/base/bufferpool"
 	"github.com/gunnarsen-visual/veclog/internal/base/wait"
 	"github.com/gunnarsen-visual/veclog/internal/querynode/postings"
 	"github.com/gunnarsen-visual/veclog/internal/search/attributeindex"
@@ -41,7 +42,7 @@ type codebookLists struct {
 	driftedRowCount atomic.Int64
 	// encoders holds *rowEncoder.
 	encoders  sync.Pool
-	searchers bufferStack[searcher]
+	searchers bufferpool.Pool[searcher]
 	// signaturesRequested signals that a search waits for signatureProgress.
 	signaturesRequested wait.Signal
 	signatureProgress   atomic.Pointer[signatureProgress]
@@ -62,7 +63,7 @@ func newCodebookLists(ctx context.Context, c *Collection, loaded loadedCodebook)
 	g.signatureProgress.Store(&signatureProgress{version, make(chan struct{})})
 	g.lists = postings.New(g.codebook, g.signatureKeys)
 	g.encoders.New = func() any { return newRowEncoder(g.codebook) }
-	g.searchers.newBuffer = func() *searcher {
+	g.searchers.New = func() *searcher {
 		s := &searcher{}
 		s.Searcher = g.lists.NewSearcher(func(query []float32, vectors [][]byte, distances []float32) {
 			c.computeDistances(query, vectors, distances, s.runBlocking)

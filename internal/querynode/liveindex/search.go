@@ -47,7 +47,7 @@ type searcher struct {
 // returnSearcher keeps buffers for the next search, unless an unusual search has made them large.
 func (g *codebookLists) returnSearcher(buffers *searcher) {
 	if buffers.GetByteCount() <= maxIdleSearcherSize {
-		g.searchers.returnBuffer(buffers)
+		g.searchers.Put(buffers)
 	}
 }
 
@@ -59,7 +59,7 @@ func (c *Collection) BeginSearch(plan Plan, targetRecall float64, runBlocking fu
 	// Lists are closed only after they have stopped serving.
 	for g := c.serving.Load(); g != nil && metadata != nil && targetRecall <= maxTargetRecall; g = c.serving.Load() {
 		if endSearch, isOpen := g.lists.BeginSearch(); isOpen {
-			buffers := g.searchers.takeBuffer()
+			buffers := g.searchers.Get()
 			buffers.runBlocking = runBlocking
 			return &Search{codebookLists: g, endSearch: endSearch, searcher: buffers, targetRecall: targetRecall, isCovered: true, isTrial: plan.Method == MethodTrial}
 		}

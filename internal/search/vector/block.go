@@ -3,10 +3,10 @@ package vector
 import (
 	"io"
 	"slices"
-	"sync"
 	"sync/atomic"
 	"unsafe"
 
+	"github.com/gunnarsen-visual/veclog/internal/base/bufferpool"
 	"github.com/gunnarsen-visual/veclog/internal/base/cast"
 	"github.com/gunnarsen-visual/veclog/internal/format/vectortype"
 )
@@ -14,7 +14,7 @@ import (
 // codeBuffer holds the codes of at least sketchRowCount rows of any dimension.
 type codeBuffer [maxTileSize]byte
 
-var codeBuffers = sync.Pool{New: func() any { return new(codeBuffer) }}
+var codeBuffers bufferpool.Pool[codeBuffer]
 
 // Block is a run of row-major stored vectors with their quantized codes.
 type Block struct {
@@ -62,7 +62,7 @@ func (s Space) WriteCodes(writer io.Writer, vectors []byte) error {
 }
 
 func writeLines[Line any](writer io.Writer, vectors []byte, vectorSize int, getSize func(rowCount int) int, encode func([]Line, []byte)) error {
-	buffer := codeBuffers.Get().(*codeBuffer)
+	buffer := codeBuffers.Get()
 	defer codeBuffers.Put(buffer)
 	for chunk := range slices.Chunk(vectors, len(buffer)/getSize(sketchRowCount)*sketchRowCount*vectorSize) {
 		codes := buffer[:getSize(len(chunk)/vectorSize)]

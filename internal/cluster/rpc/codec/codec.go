@@ -4,11 +4,12 @@ package codec
 import (
 	"bytes"
 	"slices"
-	"sync"
 
 	"google.golang.org/grpc/encoding"
 	"google.golang.org/grpc/encoding/proto"
 	"google.golang.org/grpc/mem"
+
+	"github.com/gunnarsen-visual/veclog/internal/base/bufferpool"
 )
 
 // Codec uses generated vtprotobuf methods, and the standard codec for messages of other modules.
@@ -25,7 +26,7 @@ type Borrowed struct {
 	buffer  *[]byte
 }
 
-var borrowedBuffers = sync.Pool{New: func() any { return new([]byte) }}
+var borrowedBuffers bufferpool.Pool[[]byte]
 
 // Release lets a later message overwrite the decoded bytes and strings.
 func (b *Borrowed) Release() {
@@ -36,7 +37,7 @@ func (b *Borrowed) Release() {
 }
 
 func (b *Borrowed) unmarshal(data mem.BufferSlice) error {
-	b.buffer = borrowedBuffers.Get().(*[]byte)
+	b.buffer = borrowedBuffers.Get()
 	*b.buffer = slices.Grow((*b.buffer)[:0], data.Len())[:data.Len()]
 	data.CopyTo(*b.buffer)
 	return b.Message.UnmarshalVTUnsafe(*b.buffer)
