@@ -8,6 +8,7 @@ import (
 	"io"
 	"runtime"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"google.golang.org/grpc"
@@ -96,9 +97,10 @@ func exchangeMessages(client querypb.QueryClient, calls *clientStream) error {
 	if err != nil {
 		return err
 	}
+	var queueWait atomic.Int64
 	go func() {
 		// After io.EOF, Recv returns the cause.
-		if err := sendCalls(stream, calls); !errors.Is(err, io.EOF) {
+		if err := sendCalls(stream, calls, &queueWait); !errors.Is(err, io.EOF) {
 			cancel()
 		}
 	}()
@@ -107,11 +109,13 @@ func exchangeMessages(client querypb.QueryClient, calls *clientStream) error {
 		if err != nil {
 			return err
 		}
+		queueWait.Store(int64(getLongestQueueWait(batch.Results)))
 		calls.DeliverResults(batch.Results)
 	}
 }
 
-func sendCalls(stream querypb.Query_StreamSearchesClient, calls *clientStream) error {
+// sendCalls takes the queueWait of the latest results, in nanoseconds.
+func sendCalls(stream querypb.Query_StreamSearchesClient, calls *clientStream, queueWait *atomic.Int64) error {
 	for calls.WaitForWork() {
 		// Searches that are runnable can still join.
 		runtime.Gosched()
@@ -129,6 +133,7 @@ func sendCalls(stream querypb.Query_StreamSearchesClient, calls *clientStream) e
 		if err := stream.Send(message); err != nil {
 			return err
 		}
+		time.Sleep(computeCoalescingInterval(time.Duration(queueWait.Load()), len(batch.Calls), batch.InFlightCount))
 	}
 	return nil
 }
