@@ -15,10 +15,11 @@ func (c loadedCodebook) listIDs() []uint64 { return append([]uint64{c.id}, c.ext
 
 // ExportStage adds the latest result to plan as its next stage.
 func (s *Search) ExportStage(plan *querypb.SearchPlan) {
-	extent, probes := s.searcher.GetExtent(), s.searcher.ListProbes(maxPlannedListCount)
+	extent, route := s.searcher.GetExtent(), s.searcher.GetRoute(maxPlannedListCount)
 	plan.CodebookIds = s.codebookLists.listIDs()
 	plan.ProbeCounts, plan.MaxEstimates = append(plan.ProbeCounts, uint32(extent.ProbeCount)), append(plan.MaxEstimates, extent.MaxEstimate)
-	if len(probes) > len(plan.Lists) {
+	if probes := route.Probes; len(probes) > len(plan.Lists) {
+		plan.OwnEntry = slices.Clone(route.OwnEntry)
 		plan.Lists, plan.ListDistances = make([]uint32, len(probes)), make([]float32, len(probes))
 		for index, probe := range probes {
 			plan.Lists[index], plan.ListDistances[index] = probe.List, probe.Distance
@@ -32,9 +33,9 @@ func (s *Search) ImportStage(plan *querypb.SearchPlan, stage int, query *posting
 		return
 	}
 	if stage == 0 {
-		query.Probes = make([]ivf.Probe, len(plan.Lists))
+		query.Route = ivf.Route{Probes: make([]ivf.Probe, len(plan.Lists)), OwnEntry: plan.OwnEntry}
 		for index, list := range plan.Lists {
-			query.Probes[index] = ivf.Probe{List: list, Distance: plan.ListDistances[index]}
+			query.Route.Probes[index] = ivf.Probe{List: list, Distance: plan.ListDistances[index]}
 		}
 	}
 	query.Extent = &postings.Extent{ProbeCount: int(plan.ProbeCounts[stage]), MaxEstimate: plan.MaxEstimates[stage]}

@@ -22,21 +22,21 @@ type Extent struct {
 
 // GetExtent describes the latest result.
 func (s *Searcher) GetExtent() Extent {
-	return Extent{s.finder.refiner.scanner.probeCount, s.maxRescoredEstimate}
+	return Extent{s.finder.refiner.scanner.probeCount, s.maxNeededEstimate}
 }
 
-// ListProbes returns the Query.Probes for the latest result, and at most maxCount. They are valid until the next search.
-func (s *Searcher) ListProbes(maxCount int) []ivf.Probe {
+// GetRoute returns the Query.Route for the latest result, with at most maxProbeCount probes. It is valid until the next search.
+func (s *Searcher) GetRoute(maxProbeCount int) ivf.Route {
 	scanner := &s.finder.refiner.scanner
 	if scanner.hasScannedAllLists() {
-		return nil
+		return ivf.Route{}
 	}
-	return scanner.query.GetProbes(min(scanner.probeCount, maxCount))
+	return scanner.query.GetRoute(min(scanner.probeCount, maxProbeCount))
 }
 
 func (s *Searcher) startPlannedQuery(ctx context.Context, views Views, query *Query) error {
 	s.finder.startQuery(views, query)
-	if err := s.finder.refiner.scanner.query.SetProbes(query.Probes); err != nil {
+	if err := s.finder.refiner.scanner.query.PrepareWithRoute(query.Vector, query.Route); err != nil {
 		return err
 	}
 	return s.finder.scanLists(ctx, max(query.Extent.ProbeCount, 1))

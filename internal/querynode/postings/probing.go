@@ -53,6 +53,7 @@ type prober struct {
 
 func (p *prober) startQuery(ctx context.Context, views Views, query *Query) error {
 	p.finder.startQuery(views, query)
+	p.finder.refiner.scanner.query.Prepare(query.Vector)
 	p.sampler.reset()
 	p.orderKeys, p.novelty = p.orderKeys[:0], math.Log(min(p.finder.refiner.scanner.query.GetRelativeResidual(), maxRelativeResidual))
 	return p.scanLists(ctx, initialProbeCount)

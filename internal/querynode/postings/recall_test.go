@@ -12,6 +12,7 @@ import (
 	"github.com/gunnarsen-visual/veclog/internal/bench/synthetic"
 	"github.com/gunnarsen-visual/veclog/internal/querynode/postings"
 	"github.com/gunnarsen-visual/veclog/internal/querynode/replica"
+	"github.com/gunnarsen-visual/veclog/internal/search/ivf"
 	"github.com/gunnarsen-visual/veclog/internal/search/vector"
 )
 
@@ -68,6 +69,10 @@ func newDuplicateSet(deviation float64) vectorSet {
 	}
 }
 
+func cloneRoute(route ivf.Route) ivf.Route {
+	return ivf.Route{Probes: slices.Clone(route.Probes), OwnEntry: slices.Clone(route.OwnEntry)}
+}
+
 // searchNodes merges the hits of nodeCount searches, each of its share of the shards. The first plans the others.
 func (c *corpus) searchNodes(t *testing.T, query postings.Query, nodeCount int, totals *searchTotals) (hits []replica.Hit) {
 	query.HitShare = cmp.Or(query.HitShare, 1/float64(nodeCount))
@@ -79,7 +84,7 @@ func (c *corpus) searchNodes(t *testing.T, query postings.Query, nodeCount int, 
 		result, err := c.searcher.Search(t.Context(), slots, &query)
 		require.NoError(t, err)
 		if hits = append(hits, result.Hits...); node == 0 {
-			query.Extent, query.Probes = new(c.searcher.GetExtent()), slices.Clone(c.searcher.ListProbes(40))
+			query.Extent, query.Route = new(c.searcher.GetExtent()), cloneRoute(c.searcher.GetRoute(40))
 		}
 		totals.probeCount, totals.rescoredCount = totals.probeCount+result.ProbeCount, totals.rescoredCount+result.RescoredRowCount
 	}
@@ -190,10 +195,10 @@ func TestPlannedResultIsTheSameForEveryDivisionOfTheShards(t *testing.T) {
 		for _, query := range w.queries {
 			query.TargetRecall, query.HitShare = 0.5, 0.25
 			searchSlots(query, 0, 4)
-			probes := slices.Clone(c.searcher.ListProbes(20))
+			route := cloneRoute(c.searcher.GetRoute(20))
 			query.Extent = new(c.searcher.GetExtent())
 			whole := searchSlots(query, 4, 16)
-			query.Probes = probes
+			query.Route = route
 			first, second := searchSlots(query, 4, 7), searchSlots(query, 7, 16)
 			merged := slices.SortedFunc(slices.Values(append(first.Hits, second.Hits...)), func(left, right replica.Hit) int { return cmp.Compare(left.Distance, right.Distance) })
 			require.True(t, slices.Equal(whole.Hits, merged[:min(len(merged), query.TopK)]))

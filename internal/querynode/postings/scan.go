@@ -71,7 +71,6 @@ type listScanner struct {
 }
 
 func (s *listScanner) startQuery(query *Query) {
-	s.query.Prepare(query.Vector)
 	s.filter, s.probeCount = query.Signatures, 0
 	s.scannedLists, s.blocks, s.estimates, s.identicalCodeRows = s.scannedLists[:0], s.blocks[:0], s.estimates[:0], s.identicalCodeRows[:0]
 }

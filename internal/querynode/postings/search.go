@@ -39,9 +39,9 @@ type Query struct {
 	// HitShare is 0, or the share of the TopK hits that are expected to outlast a merge with the hits of other shards.
 	// TargetRecall applies to those.
 	HitShare float64
-	// Extent, if not nil, replaces TargetRecall and HitShare. Probes is then a prefix of the order of the lists.
+	// Extent, if not nil, replaces TargetRecall and HitShare. Route may then be that of the same search.
 	Extent *Extent
-	Probes []ivf.Probe
+	Route  ivf.Route
 	// Accept is nil, or the filter. Signatures is nil, or excludes only rows that Accept rejects.
 	Accept     func(replica.StoredRow) bool
 	Signatures *attributeindex.SignatureFilter
@@ -78,8 +78,8 @@ type Searcher struct {
 	// hits holds the rescored rows. It is sorted and cut to TopK after each step.
 	hits             []replica.Hit
 	rescoredRowCount int
-	// Every match with an estimate of at most maxRescoredEstimate is rescored.
-	maxRescoredEstimate float32
+	// maxNeededEstimate is the Extent.MaxEstimate of the latest result.
+	maxNeededEstimate float32
 
 	identicalCodeMatches []match
 	vectors              [][]byte
@@ -189,10 +189,9 @@ func (s *Searcher) rescoreBestMatches(ctx context.Context, hitCount int) (isExha
 			return false, err
 		}
 		if s.rescoreMatches(matches[:min(count, len(matches))]); len(matches) <= count {
-			s.maxRescoredEstimate = infinity
+			s.maxNeededEstimate = infinity
 			return true, nil
 		}
-		s.maxRescoredEstimate = matches[count-1].estimate
 		bound := infinity
 		if len(s.hits) >= neededCount {
 			bound = s.hits[neededCount-1].Distance
@@ -203,6 +202,7 @@ func (s *Searcher) rescoreBestMatches(ctx context.Context, hitCount int) (isExha
 			float64(orderWeight*s.computeOrderEvidence(matches[:count], bestCount))
 		requiredEvidence := rescoringEvidence + float64(rescoringSlope*s.getEffort(bound))
 		if err := ctx.Err(); err != nil || evidence > requiredEvidence {
+			s.maxNeededEstimate = matches[count-1].estimate
 			return false, err
 		}
 	}

@@ -42,6 +42,11 @@ func (c *Codebook) NewQuery() *Query {
 
 // Prepare sets the vector, which passes Space.Validate. It does not retain v.
 func (q *Query) Prepare(v []float32) {
+	q.setVector(v)
+	q.addProbe(q.GetProbe(q.encoder.encodeRow(q.ownEntry, func(*layerEncoder) {})))
+}
+
+func (q *Query) setVector(v []float32) {
 	for index := range q.layers {
 		layer, encoder := &q.layers[index], &q.encoder.layers[index]
 		if encoder.setVector(v); layer.scorer != encoder.router.scorer {
@@ -57,7 +62,6 @@ func (q *Query) Prepare(v []float32) {
 		q.isOrdered[probe.List/64] = 0
 	}
 	q.probes = q.probes[:0]
-	q.addProbe(q.GetProbe(q.encoder.encodeRow(q.ownEntry, func(*layerEncoder) {})))
 }
 
 // addProbe ignores a list that the order already has.
@@ -67,10 +71,28 @@ func (q *Query) addProbe(probe Probe) {
 	}
 }
 
-// SetProbes follows Prepare. It takes a result of GetProbes for the same vector and codebook, which then need not be computed.
-func (q *Query) SetProbes(probes []Probe) error {
+// Route is what a query of the same vector and codebook has computed: a prefix of its lists, and its own entry.
+type Route struct {
+	Probes   []Probe
+	OwnEntry []byte
+}
+
+// GetRoute returns a route with count probes. It is valid until the next call of Prepare, and must not be modified.
+func (q *Query) GetRoute(count int) Route { return Route{q.GetProbes(count), q.ownEntry} }
+
+// PrepareWithRoute is Prepare without a search of the codebook, unless route has no probes. GetRelativeResidual must not follow it.
+func (q *Query) PrepareWithRoute(v []float32, route Route) error {
+	if len(route.Probes) == 0 {
+		q.Prepare(v)
+		return nil
+	}
+	if len(route.OwnEntry) != len(q.ownEntry) {
+		return fmt.Errorf("route has an entry of %d bytes, expected %d", len(route.OwnEntry), len(q.ownEntry))
+	}
+	q.setVector(v)
+	copy(q.ownEntry, route.OwnEntry)
 	listCount := q.book.ListCount()
-	for _, probe := range probes {
+	for _, probe := range route.Probes {
 		if int(probe.List) >= listCount {
 			return fmt.Errorf("probe has list %d, expected a list below %d", probe.List, listCount)
 		}

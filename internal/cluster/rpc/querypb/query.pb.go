@@ -146,8 +146,10 @@ type SearchPlan struct {
 	Lists         []uint32  `protobuf:"fixed32,2,rep,packed,name=lists,proto3" json:"lists,omitempty"`
 	ListDistances []float32 `protobuf:"fixed32,3,rep,packed,name=list_distances,json=listDistances,proto3" json:"list_distances,omitempty"`
 	// Stage i scans probe_counts[i] lists, and rescores their rows with an estimate of at most max_estimates[i].
-	ProbeCounts   []uint32  `protobuf:"varint,4,rep,packed,name=probe_counts,json=probeCounts,proto3" json:"probe_counts,omitempty"`
-	MaxEstimates  []float32 `protobuf:"fixed32,5,rep,packed,name=max_estimates,json=maxEstimates,proto3" json:"max_estimates,omitempty"`
+	ProbeCounts  []uint32  `protobuf:"varint,4,rep,packed,name=probe_counts,json=probeCounts,proto3" json:"probe_counts,omitempty"`
+	MaxEstimates []float32 `protobuf:"fixed32,5,rep,packed,name=max_estimates,json=maxEstimates,proto3" json:"max_estimates,omitempty"`
+	// The entry that the query would have in lists[0]. It is empty if lists is.
+	OwnEntry      []byte `protobuf:"bytes,6,opt,name=own_entry,json=ownEntry,proto3" json:"own_entry,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -213,6 +215,13 @@ func (x *SearchPlan) GetProbeCounts() []uint32 {
 func (x *SearchPlan) GetMaxEstimates() []float32 {
 	if x != nil {
 		return x.MaxEstimates
+	}
+	return nil
+}
+
+func (x *SearchPlan) GetOwnEntry() []byte {
+	if x != nil {
+		return x.OwnEntry
 	}
 	return nil
 }
@@ -2079,14 +2088,15 @@ const file_internal_cluster_rpc_querypb_query_proto_rawDesc = "" +
 	"\ano_wait\x18\x06 \x01(\bR\x06noWait\x12%\n" +
 	"\x0erequires_lists\x18\a \x01(\bR\rrequiresLists\x12!\n" +
 	"\freturns_plan\x18\b \x01(\bR\vreturnsPlan\x12,\n" +
-	"\x04plan\x18\t \x01(\v2\x18.veclog.query.SearchPlanR\x04plan\"\xb4\x01\n" +
+	"\x04plan\x18\t \x01(\v2\x18.veclog.query.SearchPlanR\x04plan\"\xd1\x01\n" +
 	"\n" +
 	"SearchPlan\x12!\n" +
 	"\fcodebook_ids\x18\x01 \x03(\x06R\vcodebookIds\x12\x14\n" +
 	"\x05lists\x18\x02 \x03(\aR\x05lists\x12%\n" +
 	"\x0elist_distances\x18\x03 \x03(\x02R\rlistDistances\x12!\n" +
 	"\fprobe_counts\x18\x04 \x03(\rR\vprobeCounts\x12#\n" +
-	"\rmax_estimates\x18\x05 \x03(\x02R\fmaxEstimates\"\xdc\x01\n" +
+	"\rmax_estimates\x18\x05 \x03(\x02R\fmaxEstimates\x12\x1b\n" +
+	"\town_entry\x18\x06 \x01(\fR\bownEntry\"\xdc\x01\n" +
 	"\bCoverage\x12\x16\n" +
 	"\x06shards\x18\x01 \x03(\rR\x06shards\x12+\n" +
 	"\x11applied_positions\x18\x02 \x03(\x04R\x10appliedPositions\x12%\n" +

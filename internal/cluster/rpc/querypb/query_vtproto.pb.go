@@ -85,6 +85,11 @@ func (m *SearchPlan) CloneVT() *SearchPlan {
 		copy(tmpContainer, rhs)
 		r.MaxEstimates = tmpContainer
 	}
+	if rhs := m.OwnEntry; rhs != nil {
+		tmpBytes := make([]byte, len(rhs))
+		copy(tmpBytes, rhs)
+		r.OwnEntry = tmpBytes
+	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -857,6 +862,9 @@ func (this *SearchPlan) EqualVT(that *SearchPlan) bool {
 		if vx != vy {
 			return false
 		}
+	}
+	if string(this.OwnEntry) != string(that.OwnEntry) {
+		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
@@ -1947,6 +1955,13 @@ func (m *SearchPlan) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if len(m.OwnEntry) > 0 {
+		i -= len(m.OwnEntry)
+		copy(dAtA[i:], m.OwnEntry)
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.OwnEntry)))
+		i--
+		dAtA[i] = 0x32
 	}
 	if len(m.MaxEstimates) > 0 {
 		for iNdEx := len(m.MaxEstimates) - 1; iNdEx >= 0; iNdEx-- {
@@ -3818,6 +3833,10 @@ func (m *SearchPlan) SizeVT() (n int) {
 	if len(m.MaxEstimates) > 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(len(m.MaxEstimates)*4)) + len(m.MaxEstimates)*4
 	}
+	l = len(m.OwnEntry)
+	if l > 0 {
+		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -5150,6 +5169,40 @@ func (m *SearchPlan) UnmarshalVT(dAtA []byte) error {
 			} else {
 				return fmt.Errorf("proto: wrong wireType = %d for field MaxEstimates", wireType)
 			}
+		case 6:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field OwnEntry", wireType)
+			}
+			var byteLen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				byteLen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if byteLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + byteLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.OwnEntry = append(m.OwnEntry[:0], dAtA[iNdEx:postIndex]...)
+			if m.OwnEntry == nil {
+				m.OwnEntry = []byte{}
+			}
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -10124,6 +10177,37 @@ func (m *SearchPlan) UnmarshalVTUnsafe(dAtA []byte) error {
 			} else {
 				return fmt.Errorf("proto: wrong wireType = %d for field MaxEstimates", wireType)
 			}
+		case 6:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field OwnEntry", wireType)
+			}
+			var byteLen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				byteLen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if byteLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + byteLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.OwnEntry = dAtA[iNdEx:postIndex]
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
