@@ -11,7 +11,7 @@ import (
 // plannedBatchSize exceeds the matches of most planned searches, which thus select them in one pass.
 const plannedBatchSize = 512
 
-// Extent is where a search stopped. It scanned ProbeCount lists, and rescored their matches with an estimate of at most MaxEstimate.
+// Extent is the work that a search needed: to scan ProbeCount lists, and rescore their matches with an estimate of at most MaxEstimate.
 //
 // A search of other shards can take it in place of the stopping rules. Whether that search rescores a row then depends on
 // no other row, so its result is the same however its shards are divided among searches (journal/search-plan.md).

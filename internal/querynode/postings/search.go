@@ -6,6 +6,7 @@ import (
 	"context"
 	"math"
 	"slices"
+	"sort"
 	"unsafe"
 
 	"github.com/gunnarsen-visual/veclog/internal/querynode/replica"
@@ -24,6 +25,8 @@ const (
 	// minRescoringCount rows measure the error of the estimates. minRescoringStep overlaps the cache misses of the vectors.
 	minRescoringCount = 16
 	minRescoringStep  = 8
+	// An Extent includes at least minPlannedRescoringCount matches, because fewer are a poor sample of the other shards.
+	minPlannedRescoringCount = 6
 	// Duplicates of the query are rescored in steps, so that the hits so far exclude most of them from the sort.
 	identicalCodeRescoringStep = 256
 )
@@ -198,30 +201,36 @@ func (s *Searcher) rescoreBestMatches(ctx context.Context, hitCount int) (isExha
 		} else if query.MaxDistance != nil {
 			bound = *query.MaxDistance
 		}
-		evidence := computeErrorEvidence(matches[:count], matches[count].estimate, bound) +
-			float64(orderWeight*s.computeOrderEvidence(matches[:count], bestCount))
+		standardError, meanBestIndex := computeStandardError(matches[:count]), s.computeMeanBestIndex(matches[:count], bestCount)
 		requiredEvidence := rescoringEvidence + float64(rescoringSlope*s.getEffort(bound))
-		if err := ctx.Err(); err != nil || evidence > requiredEvidence {
+		// The second term stays near log 2 while the codes cannot tell the matches apart, as among near-duplicates, whose
+		// common error says nothing about the next match.
+		isSufficient := func(prefixLength int) bool {
+			return (float64(matches[prefixLength].estimate)-float64(bound))/standardError+
+				float64(orderWeight*math.Log(float64(prefixLength)/meanBestIndex)) > requiredEvidence
+		}
+		if err := ctx.Err(); err != nil || isSufficient(count) {
+			if count == minRescoringCount {
+				// Planned searches need not measure the error again.
+				count = minPlannedRescoringCount + sort.Search(count-minPlannedRescoringCount, func(offset int) bool { return isSufficient(minPlannedRescoringCount + offset) })
+			}
 			s.maxNeededEstimate = matches[count-1].estimate
 			return false, err
 		}
 	}
 }
 
-// computeErrorEvidence returns by how many standard errors of the rescored matches nextEstimate exceeds bound.
-func computeErrorEvidence(rescored []match, nextEstimate, bound float32) float64 {
+func computeStandardError(rescored []match) float64 {
 	var sum float64
 	for index := range rescored {
 		difference := float64(rescored[index].distance) - float64(rescored[index].estimate)
 		sum += float64(difference * difference)
 	}
-	return (float64(nextEstimate) - float64(bound)) / math.Sqrt(max(sum/float64(len(rescored)), math.SmallestNonzeroFloat64))
+	return math.Sqrt(max(sum/float64(len(rescored)), math.SmallestNonzeroFloat64))
 }
 
-// computeOrderEvidence returns the logarithm of how many times further the rescoring has gone than the nearest bestCount
-// rows are on average. It stays near log 2 while the codes cannot tell the matches apart, as among near-duplicates,
-// whose common error says nothing about the next match.
-func (s *Searcher) computeOrderEvidence(rescored []match, bestCount int) float64 {
+// computeMeanBestIndex returns the mean index in rescored of its nearest bestCount rows, plus a half.
+func (s *Searcher) computeMeanBestIndex(rescored []match, bestCount int) float64 {
 	s.distances = s.distances[:0]
 	for index := range rescored {
 		s.distances = append(s.distances, min(max(rescored[index].distance, -math.MaxFloat32), math.MaxFloat32))
@@ -233,7 +242,7 @@ func (s *Searcher) computeOrderEvidence(rescored []match, bestCount int) float64
 			indexSum, count = indexSum+index, count+1
 		}
 	}
-	return math.Log(float64(len(rescored)) / (float64(indexSum)/float64(count) + 0.5))
+	return float64(indexSum)/float64(count) + 0.5
 }
 
 // rescoreMatches computes the exact distances that matches lack, and merges those rows into the hits.
