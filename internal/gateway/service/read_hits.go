@@ -59,13 +59,13 @@ type hitRead struct {
 
 // sendCall has a value receiver, because a call may outlive its attempt.
 func (h hitRead) sendCall(ctx context.Context, client querypb.QueryClient, selection *querypb.Selection) (nodeHits, error) {
-	query, topKs, firstFullStage := h.query, make([]uint32, len(h.depths)), h.firstFullStage
+	query, topKs, firstFullStage, computeCapacity := h.query, make([]uint32, len(h.depths)), h.firstFullStage, vector.ComputeSampleCapacity
 	if selection.Plan != nil {
-		firstFullStage = h.firstFullPlannedStage
+		firstFullStage, computeCapacity = h.firstFullPlannedStage, vector.ComputeTightSampleCapacity
 	}
 	for stage, depth := range h.depths {
 		if topKs[stage] = uint32(depth); stage < firstFullStage {
-			topKs[stage] = uint32(vector.ComputeSampleCapacity(depth, float64(len(selection.Shards))/float64(h.shardCount)))
+			topKs[stage] = uint32(computeCapacity(depth, float64(len(selection.Shards))/float64(h.shardCount)))
 		}
 	}
 	// Package searchstream carries this call to querynode's Search.

@@ -95,8 +95,16 @@ func (c *collector) isWorse(left, right Hit) bool {
 // standard deviations above the mean, and more for a small mean. Unless it is topK, a share holds that many with
 // a probability below 1 in 10,000.
 func ComputeSampleCapacity(topK int, share float64) int {
+	return computeCapacity(topK, share, 6)
+}
+
+// ComputeTightSampleCapacity is the least such bound for a small mean. Query nodes infer the effort of a search from
+// ComputeSampleCapacity, so this one suits only a search that follows a plan.
+func ComputeTightSampleCapacity(topK int, share float64) int { return computeCapacity(topK, share, 3) }
+
+func computeCapacity(topK int, share float64, margin int) int {
 	mean := float64(topK) * share
-	return min(topK, int(mean+4*math.Sqrt(mean*(1-share)))+6)
+	return min(topK, int(mean+4*math.Sqrt(mean*(1-share)))+margin)
 }
 
 // addHits adds hits from the first scannedShare of the tiles.
