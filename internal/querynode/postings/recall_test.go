@@ -207,6 +207,27 @@ func TestPlannedResultIsTheSameForEveryDivisionOfTheShards(t *testing.T) {
 	}
 }
 
+func TestPlannedSearchFindsItsOwnRowAtAnyExtent(t *testing.T) {
+	t.Parallel()
+	c := newCorpus(t, synthetic.New(1, recallSpace.Dimension), recallSpace, 5000, 5000)
+	for index := range uint64(20) {
+		query := postings.Query{Vector: make([]float32, recallSpace.Dimension), TopK: 1, TargetRecall: defaultTarget, MaxCandidateCount: 5000}
+		c.set.FillRow(query.Vector, index)
+		_, err := c.searcher.Search(t.Context(), c.slots, &query)
+		require.NoError(t, err)
+		query.Extent, query.Route = &postings.Extent{ProbeCount: 1, MaxEstimate: -1000}, c.searcher.GetRoute(1)
+		planned := c.lists.NewSearcher(recallSpace.ComputeDistances)
+		result, err := planned.Search(t.Context(), c.slots, &query)
+		require.NoError(t, err)
+		require.Len(t, result.Hits, 1)
+		require.Equal(t, fmt.Sprint("key-", index), string(result.Hits[0].GetKey()))
+
+		query.Route.OwnEntry = nil
+		_, err = planned.Search(t.Context(), c.slots, &query)
+		require.ErrorContains(t, err, "route has an entry of 0 bytes")
+	}
+}
+
 func TestIdenticalVectorsCostABoundedNumberOfRows(t *testing.T) {
 	t.Parallel()
 	const copyCount = 20_000
