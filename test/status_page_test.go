@@ -264,3 +264,22 @@ func TestBrowserNamesDeletesSlowNodesAndUnknownIndexes(t *testing.T) {
 	page.waitForText("#nodes", "query-0 down")
 	page.waitForText("#indexes", "^Indexes Unknown")
 }
+
+func TestBrowserShowsNoFailureWhileALargeCollectionStarts(t *testing.T) {
+	cluster, page := startClusterAndBrowser(t, singleNodeRoles)
+	page.openPage(getPageURL(cluster))
+	page.waitForText("#health", "^Healthy")
+	// The partition keeps the shards from starting, and is the fault that a busy node would report.
+	cluster.PartitionNodes("query-0", "log-0")
+	created := make(chan error, 1)
+	ctx := harness.NewContext(t)
+	go func() {
+		_, err := cluster.Client.CreateCollection(ctx, client.Collection{Name: "large", Dimension: 2, Metric: client.L2, ShardCount: 4096})
+		created <- err
+	}()
+	page.waitForText("body", "Degraded .*no working link.* large Healthy")
+	require.Empty(t, created)
+	cluster.ClearFaults()
+	require.NoError(t, <-created)
+	page.waitForText("#health", "^Healthy")
+}

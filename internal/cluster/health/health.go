@@ -43,7 +43,7 @@ type Node struct {
 type Collection struct {
 	Name     string
 	IsFenced bool
-	// IsNew means that the collection appeared within CreationGracePeriod.
+	// IsNew means that the collection appeared within GetCreationGracePeriod.
 	IsNew bool
 	// Index is nil if the collection has none.
 	Index  *veclogv1.Index

@@ -210,11 +210,28 @@ func TestDrainWithoutAReplacementIsAWarning(t *testing.T) {
 	require.Equal(t, Warning, verdicts["a"][0].Severity)
 }
 
-func TestStartingShardsOfANewCollectionAreNoProblem(t *testing.T) {
-	for _, test := range []struct{ isNew, hasWrites, isProblem bool }{{true, false, false}, {true, true, true}, {false, false, true}} {
+func TestStartingShardsFailOnlyIfTheirNodesHaveFailed(t *testing.T) {
+	for name, test := range map[string]struct {
+		change   func(*testCluster)
+		expected Severity
+	}{
+		"no fault":        {func(*testCluster) {}, Healthy},
+		"no placement":    {func(c *testCluster) { c.Collections[0].Shards[0] = Shard{} }, Healthy},
+		"after the start": {func(c *testCluster) { c.Collections[0].IsNew = false }, Critical},
+		"with writes":     {func(c *testCluster) { c.Collections[0].Shards[0].HasWrites = true }, Critical},
+		"late nodes":      {func(c *testCluster) { c.getNode("query-0").Error, c.getNode("query-1").HasLease = "timeout", false }, Healthy},
+		"late link":       {func(c *testCluster) { c.getNode("query-0").Report.UnreachableNodes = []string{"log-0"} }, Healthy},
+		"no gateway":      {func(c *testCluster) { c.stopNodes("gateway-1") }, Healthy},
+		"one replica":     {func(c *testCluster) { c.stopNodes("query-0", "log-0") }, Warning},
+		"no query node":   {func(c *testCluster) { c.stopNodes("query-0", "query-1") }, Critical},
+		"no log quorum":   {func(c *testCluster) { c.stopNodes("log-0", "log-1") }, Critical},
+	} {
 		c := newTestCluster()
-		c.Collections = []Collection{{Name: "a", IsNew: test.isNew, Shards: []Shard{{HasWrites: test.hasWrites, LogNodes: []string{"log-0"}}}}}
-		problems, _ := Diagnose(c.Observations)
-		require.Equal(t, test.isProblem, len(problems) > 0, "%+v", test)
+		c.Collections[0].IsNew = true
+		test.change(c)
+		c.updateShards(func(shard *Shard) { shard.LogLeader, shard.SyncedLogNodes, shard.FreshQueryNodes = "", nil, nil })
+		c.Collections = c.Collections[:1]
+		_, verdicts := Diagnose(c.Observations)
+		require.Equal(t, test.expected, verdicts["a"][0].Severity, name)
 	}
 }

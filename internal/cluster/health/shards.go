@@ -11,14 +11,19 @@ import (
 // CheckpointGracePeriod is how long after its seal interval a checkpoint is overdue.
 const CheckpointGracePeriod = 5 * time.Second
 
-// CreationGracePeriod is the time that the shards of a new collection have to start.
-const CreationGracePeriod = 10 * time.Second
+// GetCreationGracePeriod returns the time that a new collection has to start its shardCount shards.
+func GetCreationGracePeriod(shardCount uint32) time.Duration {
+	return 10*time.Second + time.Duration(shardCount)*10*time.Millisecond
+}
 
 // addShardImpacts also sets d.verdict.
 func (d *diagnosis) addShardImpacts(collection Collection, shard Shard) {
 	d.verdict = ShardVerdict{}
-	if collection.IsNew && !shard.HasWrites && !d.hasFaultBeyondSlowness() {
-		return
+	if collection.IsNew && !shard.HasWrites && d.metadataCauses == nil {
+		if len(shard.LogNodes) == 0 && len(d.listUsableNodes(d.listNodeNames(metapb.RoleLog))) > 0 {
+			return
+		}
+		shard = d.predictStartedShard(shard)
 	}
 	if len(shard.LogNodes) == 0 {
 		causes := d.explainBy(d.metadataCauses, "collection "+collection.Name+" has no placement, which needs enough live log nodes")
@@ -42,10 +47,21 @@ func (d *diagnosis) addShardImpacts(collection Collection, shard Shard) {
 	}
 }
 
-// hasFaultBeyondSlowness ignores a node that holds its lease but does not answer, as while it starts thousands of shards.
-func (d *diagnosis) hasFaultBeyondSlowness() bool {
-	return d.metadataCauses != nil ||
-		slices.ContainsFunc(d.Nodes, func(node Node) bool { return d.faults[node.Name] != nil && (node.Error == "" || !node.HasLease) })
+// predictStartedShard returns the state that a shard of a new collection will reach on its usable nodes.
+func (d *diagnosis) predictStartedShard(shard Shard) Shard {
+	shard.SyncedLogNodes, shard.FreshQueryNodes = d.listUsableNodes(shard.LogNodes), d.listUsableNodes(shard.QueryNodes)
+	if 2*len(shard.SyncedLogNodes) > len(shard.LogNodes) {
+		shard.LogLeader = shard.SyncedLogNodes[0]
+	}
+	return shard
+}
+
+// listUsableNodes keeps a node that only answers late or only lacks its lease, as while it starts thousands of shards.
+func (d *diagnosis) listUsableNodes(names []string) []string {
+	return slices.DeleteFunc(slices.Clone(names), func(name string) bool {
+		node := d.findNode(name)
+		return node.Error != "" && !node.HasLease || node.LoadError != ""
+	})
 }
 
 // addLogImpacts returns why the shard's log accepts no write, or nil if it does.

@@ -52,8 +52,8 @@ func (i *Inspector) GetStatus(ctx context.Context, request *veclogv1.GetStatusRe
 		}
 	}
 	for _, name := range slices.Sorted(maps.Keys(state.CollectionsByName)) {
-		id := state.CollectionsByName[name].Id
-		observed := health.Collection{Name: name, IsFenced: state.Fenced[id], IsNew: time.Since(state.DiscoveryTimes[id]) < health.CreationGracePeriod}
+		id, gracePeriod := state.CollectionsByName[name].Id, health.GetCreationGracePeriod(state.CollectionsByName[name].ShardCount)
+		observed := health.Collection{Name: name, IsFenced: state.Fenced[id], IsNew: time.Since(state.DiscoveryTimes[id]) < gracePeriod}
 		if index := state.Indexes[id]; index != nil {
 			observed.Index = SummarizeIndex(index, listIndexStatuses(id, shardsByCollection[id], nodes))
 			recallmeter.SetRecall(observed.Index, id, index, tallies)
