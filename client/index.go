@@ -39,6 +39,8 @@ type Index struct {
 	Progress float64 `json:"progress"`
 	// ListCount is the number of inverted lists, or zero before the first training.
 	ListCount int `json:"list_count"`
+	// TrainingRowCount is the number of live rows at which the index is first trained, or zero if no query node reports it.
+	TrainingRowCount int64 `json:"training_row_count"`
 	// Error is why a query node cannot build its lists, if one reports a failure.
 	Error string `json:"error"`
 }
@@ -87,7 +89,7 @@ func decodeIndex(index *veclogv1.Index) Index {
 	}
 	return Index{
 		State: IndexState(index.GetState()), TargetRecall: index.GetTargetRecall(), MeasuredRecall: index.GetMeasuredRecall(),
-		Progress: index.GetProgress(), ListCount: int(index.GetListCount()), Error: index.GetError(),
+		Progress: index.GetProgress(), ListCount: int(index.GetListCount()), TrainingRowCount: int64(index.GetTrainingRowCount()), Error: index.GetError(),
 		RecallByKind: RecallByKind{decodeRecall("unfiltered"), decodeRecall("filtered"), decodeRecall("grouped")},
 	}
 }

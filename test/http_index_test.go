@@ -5,6 +5,8 @@ import (
 	"testing"
 
 	"github.com/stretchr/testify/require"
+
+	"github.com/gunnarsen-visual/veclog/test/harness"
 )
 
 func checkHTTPIndex(t *testing.T, api httpAPI) {
@@ -27,6 +29,9 @@ func checkHTTPIndex(t *testing.T, api httpAPI) {
 		require.Equal(t, expected, fields)
 	}
 	requireDescription(api.post("/indexed/index", "", http.StatusOK).fields)
+	harness.WaitUntil(t, "a query node reports training_row_count", func() bool {
+		return api.send(http.MethodGet, "/indexed/index", "", http.StatusOK).fields["training_row_count"] == "150000"
+	})
 	expected["target_recall"] = 0.99
 	for range 2 {
 		requireDescription(api.post("/indexed/index", `{"target_recall": 0.99}`, http.StatusOK).fields)

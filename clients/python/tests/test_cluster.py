@@ -1,18 +1,21 @@
 """The client against a real cluster."""
 
+import json
 import os
 import re
 import signal
 import subprocess
 import sys
+import time
 from concurrent.futures import ThreadPoolExecutor
+from dataclasses import asdict
 from pathlib import Path
 from typing import Any
 
 import numpy as np
 import pandas
 import pytest
-from conftest import BINARY, REPOSITORY, Cluster, run_cluster
+from conftest import BINARY, REPOSITORY, TIMEOUT_SECONDS, Cluster, run_cluster
 
 import veclog
 from veclog._token import decode_token, encode_token
@@ -168,6 +171,36 @@ def test_tls_and_api_key(tmp_path: Path) -> None:
         assert result.returncode == 0, result.stderr
         with veclog.Client(cluster.addresses, tls_ca=certificate) as client, pytest.raises(veclog.AccessDeniedError):
             client.list_collections()
+
+
+def test_index_states_match_the_go_client(tmp_path: Path, monkeypatch: pytest.MonkeyPatch) -> None:
+    monkeypatch.setenv("VECLOG_INDEX_TRAINING_ROWS", "200")
+    flags = ["--meta-nodes", "1", "--log-nodes", "1", "--query-nodes", "1", "--flush-nodes", "1", "--no-restart"]
+    with run_cluster(tmp_path / "cluster", *flags) as cluster, veclog.Client(cluster.addresses) as client:
+
+        def wait_for_index(*expected: object) -> None:
+            deadline = time.monotonic() + TIMEOUT_SECONDS
+            while True:
+                index = client.describe_index("photos")
+                printed = json.loads(cluster.run_command("index", "describe", "photos", "--json").stdout)
+                assert printed.keys() == asdict(index).keys()
+                if (
+                    (index.state, index.training_row_count)
+                    == (printed["state"], printed["training_row_count"])
+                    == expected
+                ):
+                    return
+                assert time.monotonic() < deadline, f"the index is {index}, expected {expected}"
+                time.sleep(0.05)
+
+        client.create_collection("photos", dimension=2, metric="l2", shard_count=1)
+        client.create_index("photos")
+        wait_for_index("untrained", 200)
+        client.insert("photos", [str(index) for index in range(300)], np.random.default_rng(1).random((300, 2)))
+        wait_for_index("ready", 200)
+        nodes = json.loads((cluster.directory / "cluster.json").read_text())["nodes"]
+        os.kill(next(node["pid"] for node in nodes if node["role"] == "query"), signal.SIGKILL)
+        wait_for_index("unknown", 0)
 
 
 def test_api_key_requires_tls_or_loopback() -> None:

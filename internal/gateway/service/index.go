@@ -100,17 +100,17 @@ func (a *administrator) dropIndex(ctx context.Context, request *veclogv1.DropInd
 	return &veclogv1.DropIndexResponse{}, nil
 }
 
-// inspectIndex describes the index of a collection in snapshot. It asks the query nodes only once there is a codebook.
+// inspectIndex describes the index of a collection in state.
 func (a *administrator) inspectIndex(ctx context.Context, state *metastore.CatalogState, collectionID uint64) *veclogv1.Index {
 	index := state.Indexes[collectionID]
 	var statuses []*querypb.IndexStatus
 	var tallies []*gatewaypb.RecallTally
+	var calls sync.WaitGroup
+	calls.Go(func() { statuses = a.readIndexStatuses(ctx, collectionID, state.Placements[collectionID]) })
 	if index.GetCodebook() != nil {
-		var calls sync.WaitGroup
-		calls.Go(func() { statuses = a.readIndexStatuses(ctx, collectionID, state.Placements[collectionID]) })
 		tallies = status.ReadRecallTallies(ctx, a.Cluster, state, collectionID)
-		calls.Wait()
 	}
+	calls.Wait()
 	description := status.SummarizeIndex(index, statuses)
 	recallmeter.SetRecall(description, collectionID, index, tallies)
 	return description

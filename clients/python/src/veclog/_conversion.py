@@ -144,6 +144,7 @@ def decode_index(message: api.Index) -> Index:
         measured_recall=message.measured_recall,
         progress=message.progress,
         list_count=message.list_count,
+        training_row_count=message.training_row_count,
         error=message.error,
         recall_by_kind={
             kind: RecallMeasurement(value.recall, value.target_recall, value.sample_count, value.is_below_target)

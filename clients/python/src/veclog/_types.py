@@ -54,6 +54,8 @@ class Index:
     error: str
     # The keys are those of "unfiltered", "filtered" and "grouped" that have samples.
     recall_by_kind: Mapping[str, RecallMeasurement] = field(default_factory=dict, hash=False)
+    # The number of live rows at which the index is first trained, or 0 if no query node reports it.
+    training_row_count: int = 0
 
 
 @dataclass(frozen=True)
