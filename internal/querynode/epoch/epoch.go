@@ -5,6 +5,7 @@ package epoch
 import (
 	"slices"
 	"sync"
+	"sync/atomic"
 )
 
 // Readers tracks running reads. The zero value is ready for use.
@@ -17,8 +18,9 @@ type Readers struct {
 
 // Epoch is the reads that began between two calls of Defer, and the functions that were deferred before the next read began.
 type Epoch struct {
-	readers     *Readers
-	readerCount int
+	readers *Readers
+	// readerCount changes under readers.mutex. It is atomic for AssertReading.
+	readerCount atomic.Int64
 	deferred    []func()
 }
 
@@ -33,15 +35,13 @@ func (r *Readers) BeginRead() *Epoch {
 		r.epochs = append(r.epochs, &Epoch{readers: r})
 	}
 	current := r.epochs[len(r.epochs)-1]
-	current.readerCount++
+	current.readerCount.Add(1)
 	return current
 }
 
 // AssertReading panics unless e is an epoch of r with a running read.
 func (r *Readers) AssertReading(e *Epoch) {
-	r.mutex.Lock()
-	defer r.mutex.Unlock()
-	if e == nil || e.readers != r || e.readerCount == 0 {
+	if e == nil || e.readers != r || e.readerCount.Load() == 0 {
 		panic("epoch: memory is accessed outside a read")
 	}
 }
@@ -51,10 +51,10 @@ func (e *Epoch) EndRead() {
 	var due []func()
 	r := e.readers
 	r.mutex.Lock()
-	if e.readerCount--; e.readerCount < 0 {
+	if e.readerCount.Add(-1) < 0 {
 		panic("epoch: EndRead without BeginRead")
 	}
-	for len(r.epochs) > 0 && r.epochs[0].readerCount == 0 {
+	for len(r.epochs) > 0 && r.epochs[0].readerCount.Load() == 0 {
 		due = append(due, r.epochs[0].deferred...)
 		r.epochs = slices.Delete(r.epochs, 0, 1)
 	}
