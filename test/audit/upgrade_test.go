@@ -33,6 +33,7 @@ func TestRollingUpgrade(t *testing.T) {
 			if err := upgradeNodes(cluster, recorder, binaries[version]); err != nil {
 				return err
 			}
+			recorder.lacksExactField.Store(false)
 			err = errors.Join(waitUntil(fmt.Sprint("the feature version is ", version), func() bool {
 				status, err := veclogv1.NewVeclogClient(connection).GetStatus(t.Context(), &veclogv1.GetStatusRequest{})
 				return err == nil && status.GetFeatureVersion() == version

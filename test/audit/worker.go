@@ -170,7 +170,7 @@ func (w *worker) generatePlainRequest(operation Operation) Request {
 
 func (w *worker) setSearchFields(request *Request) {
 	request.Vector, request.TopK = generateVector("query", w.random.Int()), 1+w.random.IntN(30)
-	request.IsExact = w.drawChance(10) && !w.recorder.config.IsUpgrade
+	request.IsExact = w.drawChance(10) && !w.recorder.lacksExactField.Load()
 	if w.drawChance(3) {
 		request.TopK = 2 * keyCount
 	}
