@@ -16,6 +16,7 @@ import (
 )
 
 func TestDeclaredAttributes(t *testing.T) {
+	t.Parallel()
 	cluster := harness.StartCluster(t, devcluster.Config{LogNodeCount: 1})
 	api := newHTTPAPI(t, cluster)
 	runCommand := func(arguments ...string) string {
@@ -77,6 +78,7 @@ func TestDeclaredAttributes(t *testing.T) {
 }
 
 func TestDeclaredTimestampsAndDottedNames(t *testing.T) {
+	t.Parallel()
 	cluster := harness.StartCluster(t, devcluster.Config{LogNodeCount: 1})
 	api := newHTTPAPI(t, cluster)
 	api.post("", `{"name": "photos", "dimension": 2, "metric": "l2", "shard_count": 2,
@@ -116,6 +118,7 @@ func TestDeclaredTimestampsAndDottedNames(t *testing.T) {
 }
 
 func TestCheckerDetectsIgnoredDeclarations(t *testing.T) {
+	t.Parallel()
 	cluster := harness.StartCluster(t, devcluster.Config{LogNodeCount: 1})
 	undeclared := cluster.CreateCollection(client.Collection{Dimension: 1, ShardCount: 1})
 	background := undeclared.Session.Start(t.Context(), load.Config{WriterCount: -1, ReaderCount: -1, DeclaredCollection: undeclared.Name})

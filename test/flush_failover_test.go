@@ -214,6 +214,7 @@ func TestUsedObjectStoreIsRefused(t *testing.T) {
 }
 
 func TestFlushNodeWithoutStorageLosesItsShardsUntilItRecovers(t *testing.T) {
+	t.Parallel()
 	cluster := harness.StartCluster(t, devcluster.Config{MetaNodeCount: 1, ExtraFlags: map[string][]string{"meta": {"--replacement-delay=2s"}}})
 	collection := cluster.CreateCollection(client.Collection{SealInterval: time.Second})
 	cluster.AddFaults("flush-0", faults.Rule{Point: "objectstore.", Action: faults.Fail})

@@ -129,6 +129,7 @@ func TestResultPages(t *testing.T) {
 }
 
 func TestResultOptionsOverEachInterface(t *testing.T) {
+	t.Parallel()
 	cluster := harness.StartCluster(t, devcluster.Config{LogNodeCount: 1})
 	for _, name := range []string{"photos", "other"} {
 		cluster.CreateCollection(client.Collection{Name: name, Dimension: 2})
