@@ -98,9 +98,3 @@ func (q *appendQueue) closeWithError(err error) {
 		}
 	}
 }
-
-func (q *appendQueue) getSize() int64 {
-	q.mutex.Lock()
-	defer q.mutex.Unlock()
-	return int64(len(q.next.frame))
-}

@@ -87,10 +87,8 @@ type ApplyFunc func(payload []byte, start Location) error
 type Usage struct {
 	disk.Space
 	// DiskBytes is the size of all files, spare ones included.
-	DiskBytes int64
-	// QueuedBytes is the size of the appends that wait for the next group commit.
-	QueuedBytes int64
-	CacheBytes  int64
+	DiskBytes  int64
+	CacheBytes int64
 	// WriteDuration is the age of the group commit in progress, or 0 if there is none.
 	WriteDuration time.Duration
 	// FirstFile is the oldest file that has not been released. ActiveFile receives appends, and
@@ -236,7 +234,7 @@ func (s *fileSet) verifySpan(span Span, data []byte) error {
 
 // GetUsage performs no I/O. Its Space is refreshed every 100 ms.
 func (l *Log) GetUsage() Usage {
-	usage := Usage{QueuedBytes: l.queue.getSize(), CacheBytes: l.cache.getSize(), FileSize: l.config.FileSize}
+	usage := Usage{CacheBytes: l.cache.getSize(), FileSize: l.config.FileSize}
 	if start := l.writeStart.Load(); start != nil {
 		usage.WriteDuration = time.Since(*start)
 	}

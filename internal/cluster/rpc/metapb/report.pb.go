@@ -124,8 +124,6 @@ func (x *GetReplicaReportRequest) GetCollectionId() uint64 {
 // ReplicaReport is empty for a collection that the node does not hold.
 type ReplicaReport struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	// From a query node: the shards that are loaded and fresh, whether or not they are in query_nodes.
-	ReadyShards []uint32 `protobuf:"varint,1,rep,packed,name=ready_shards,json=readyShards,proto3" json:"ready_shards,omitempty"`
 	// From a log node: the groups that it leads and that have no membership change in progress.
 	Groups []*GroupReport `protobuf:"bytes,2,rep,name=groups,proto3" json:"groups,omitempty"`
 	// From a log node of feature version 3, whatever the collection.
@@ -162,13 +160,6 @@ func (x *ReplicaReport) ProtoReflect() protoreflect.Message {
 // Deprecated: Use ReplicaReport.ProtoReflect.Descriptor instead.
 func (*ReplicaReport) Descriptor() ([]byte, []int) {
 	return file_internal_cluster_rpc_metapb_report_proto_rawDescGZIP(), []int{1}
-}
-
-func (x *ReplicaReport) GetReadyShards() []uint32 {
-	if x != nil {
-		return x.ReadyShards
-	}
-	return nil
 }
 
 func (x *ReplicaReport) GetGroups() []*GroupReport {
@@ -252,11 +243,10 @@ const file_internal_cluster_rpc_metapb_report_proto_rawDesc = "" +
 	"\n" +
 	"(internal/cluster/rpc/metapb/report.proto\x12\vveclog.meta\">\n" +
 	"\x17GetReplicaReportRequest\x12#\n" +
-	"\rcollection_id\x18\x01 \x01(\x06R\fcollectionId\"\xa4\x01\n" +
-	"\rReplicaReport\x12!\n" +
-	"\fready_shards\x18\x01 \x03(\rR\vreadyShards\x120\n" +
+	"\rcollection_id\x18\x01 \x01(\x06R\fcollectionId\"\x87\x01\n" +
+	"\rReplicaReport\x120\n" +
 	"\x06groups\x18\x02 \x03(\v2\x18.veclog.meta.GroupReportR\x06groups\x12>\n" +
-	"\rlog_condition\x18\x03 \x01(\x0e2\x19.veclog.meta.LogConditionR\flogCondition\"W\n" +
+	"\rlog_condition\x18\x03 \x01(\x0e2\x19.veclog.meta.LogConditionR\flogConditionJ\x04\b\x01\x10\x02\"W\n" +
 	"\vGroupReport\x12\x14\n" +
 	"\x05group\x18\x01 \x01(\rR\x05group\x12\x16\n" +
 	"\x06voters\x18\x02 \x03(\tR\x06voters\x12\x1a\n" +

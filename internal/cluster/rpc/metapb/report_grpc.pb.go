@@ -26,7 +26,7 @@ const (
 //
 // For semantics around ctx use and closing/ending streaming RPCs, please refer to https://pkg.go.dev/google.golang.org/grpc/?tab=doc#ClientConn.NewStream.
 //
-// ReplicaReporter is served by log and query nodes. The coordinator polls it while replicas move, and for the log nodes' conditions.
+// ReplicaReporter is served by log nodes. The coordinator polls it while replicas move, and for the log nodes' conditions.
 type ReplicaReporterClient interface {
 	GetReplicaReport(ctx context.Context, in *GetReplicaReportRequest, opts ...grpc.CallOption) (*ReplicaReport, error)
 }
@@ -53,7 +53,7 @@ func (c *replicaReporterClient) GetReplicaReport(ctx context.Context, in *GetRep
 // All implementations must embed UnimplementedReplicaReporterServer
 // for forward compatibility.
 //
-// ReplicaReporter is served by log and query nodes. The coordinator polls it while replicas move, and for the log nodes' conditions.
+// ReplicaReporter is served by log nodes. The coordinator polls it while replicas move, and for the log nodes' conditions.
 type ReplicaReporterServer interface {
 	GetReplicaReport(context.Context, *GetReplicaReportRequest) (*ReplicaReport, error)
 	mustEmbedUnimplementedReplicaReporterServer()
