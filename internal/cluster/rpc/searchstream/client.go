@@ -109,7 +109,7 @@ func exchangeMessages(client querypb.QueryClient, calls *clientStream) error {
 		if err != nil {
 			return err
 		}
-		queueWait.Store(int64(getLongestQueueWait(batch.Results)))
+		queueWait.Store(int64(getShortestQueueWait(batch.Results)))
 		calls.DeliverResults(batch.Results)
 	}
 }

@@ -64,7 +64,7 @@ func (s *serverStream) sendResults(ctx context.Context, stream querypb.Query_Str
 			for index, result := range results {
 				batch.Results[index] = result.SearchResult
 			}
-			interval := computeCoalescingInterval(getLongestQueueWait(batch.Results), len(results), len(s.callSlots))
+			interval := computeCoalescingInterval(getShortestQueueWait(batch.Results), len(results), len(s.callSlots))
 			err := stream.Send(batch)
 			if s.releaseResults(results); err != nil {
 				return err
