@@ -8,7 +8,6 @@ import (
 	"io"
 	"runtime"
 	"sync"
-	"sync/atomic"
 	"time"
 
 	"google.golang.org/grpc"
@@ -97,10 +96,9 @@ func exchangeMessages(client querypb.QueryClient, calls *clientStream) error {
 	if err != nil {
 		return err
 	}
-	var queueWait atomic.Int64
 	go func() {
 		// After io.EOF, Recv returns the cause.
-		if err := sendCalls(stream, calls, &queueWait); !errors.Is(err, io.EOF) {
+		if err := sendCalls(stream, calls); !errors.Is(err, io.EOF) {
 			cancel()
 		}
 	}()
@@ -109,13 +107,11 @@ func exchangeMessages(client querypb.QueryClient, calls *clientStream) error {
 		if err != nil {
 			return err
 		}
-		queueWait.Store(int64(getShortestQueueWait(batch.Results)))
 		calls.DeliverResults(batch.Results)
 	}
 }
 
-// sendCalls takes the queueWait of the latest results, in nanoseconds.
-func sendCalls(stream querypb.Query_StreamSearchesClient, calls *clientStream, queueWait *atomic.Int64) error {
+func sendCalls(stream querypb.Query_StreamSearchesClient, calls *clientStream) error {
 	for calls.WaitForWork() {
 		// Searches that are runnable can still join.
 		runtime.Gosched()
@@ -133,7 +129,6 @@ func sendCalls(stream querypb.Query_StreamSearchesClient, calls *clientStream, q
 		if err := stream.Send(message); err != nil {
 			return err
 		}
-		time.Sleep(computeCoalescingInterval(time.Duration(queueWait.Load()), len(batch.Calls), batch.InFlightCount))
 	}
 	return nil
 }

@@ -47,33 +47,16 @@ func ServeStream(stream querypb.Query_StreamSearchesServer, search SearchFunc, r
 		var calls sync.WaitGroup
 		fail(s.receiveCalls(ctx, stream, &calls))
 		calls.Wait()
-		s.releaseResults(s.takeQueuedResults(nil, slotCount))
+		s.releaseResults(receiveQueued(nil, s.results, slotCount))
 	}()
-	return s.sendResults(ctx, stream)
-}
-
-// sendResults runs until the stream fails or ctx ends.
-func (s *serverStream) sendResults(ctx context.Context, stream querypb.Query_StreamSearchesServer) error {
-	for {
-		select {
-		case first := <-s.results:
-			// The searches of one scan end together, and those that are runnable can still join.
-			runtime.Gosched()
-			results := s.takeQueuedResults([]reservedResult{first}, maxBatchSize)
-			batch := &querypb.SearchResults{Results: make([]*querypb.SearchResult, len(results))}
-			for index, result := range results {
-				batch.Results[index] = result.SearchResult
-			}
-			interval := computeCoalescingInterval(getShortestQueueWait(batch.Results), len(results), len(s.callSlots))
-			err := stream.Send(batch)
-			if s.releaseResults(results); err != nil {
-				return err
-			}
-			time.Sleep(interval)
-		case <-ctx.Done():
-			return context.Cause(ctx)
+	return sendBatches(ctx, s.results, func(results []reservedResult) error {
+		defer s.releaseResults(results)
+		batch := &querypb.SearchResults{Results: make([]*querypb.SearchResult, len(results))}
+		for index, result := range results {
+			batch.Results[index] = result.SearchResult
 		}
-	}
+		return stream.Send(batch)
+	})
 }
 
 func (s *serverStream) receiveCalls(ctx context.Context, stream querypb.Query_StreamSearchesServer, calls *sync.WaitGroup) error {
@@ -137,12 +120,28 @@ func (s *serverStream) releaseResults(results []reservedResult) {
 	}
 }
 
-// takeQueuedResults appends to batch without blocking, up to a length of maxLength.
-func (s *serverStream) takeQueuedResults(batch []reservedResult, maxLength int) []reservedResult {
+// sendBatches passes the elements of queue to send until it fails or ctx ends. It never waits to fill a batch.
+func sendBatches[T any](ctx context.Context, queue <-chan T, send func([]T) error) error {
+	for {
+		select {
+		case first := <-queue:
+			// The searches of one scan end together, and those that are runnable can still join.
+			runtime.Gosched()
+			if err := send(receiveQueued([]T{first}, queue, maxBatchSize)); err != nil {
+				return err
+			}
+		case <-ctx.Done():
+			return context.Cause(ctx)
+		}
+	}
+}
+
+// receiveQueued appends elements of queue to batch without blocking, up to a length of maxLength.
+func receiveQueued[T any](batch []T, queue <-chan T, maxLength int) []T {
 	for len(batch) < maxLength {
 		select {
-		case result := <-s.results:
-			batch = append(batch, result)
+		case element := <-queue:
+			batch = append(batch, element)
 		default:
 			return batch
 		}
