@@ -15,8 +15,8 @@ import (
 	"github.com/gunnarsen-visual/veclog/test/harness"
 )
 
-// waitForExtension waits until every query node has one entry for each row, in the lists of an extension other than previous.
-func (c *syntheticCollection) waitForExtension(previous *metapb.Codebook, nodeCount, rowCount int) *metapb.Codebook {
+// waitForExtension waits until every query node has entryCount entries, in the lists of an extension other than previous.
+func (c *syntheticCollection) waitForExtension(previous *metapb.Codebook, nodeCount, entryCount int) *metapb.Codebook {
 	c.t.Helper()
 	var extension *metapb.Codebook
 	harness.WaitUntil(c.t, "a new extension serves", func() bool {
@@ -25,7 +25,7 @@ func (c *syntheticCollection) waitForExtension(previous *metapb.Codebook, nodeCo
 			return false
 		}
 		extension = extensions[len(extensions)-1]
-		return extension.Id != previous.GetId() && int(c.sumListMetric("count")) == nodeCount*int(extension.ListCount) && int(c.sumListMetric("entries")) == nodeCount*rowCount
+		return extension.Id != previous.GetId() && int(c.sumListMetric("count")) == nodeCount*int(extension.ListCount) && int(c.sumListMetric("entries")) == nodeCount*entryCount
 	})
 	return extension
 }

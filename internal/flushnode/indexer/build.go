@@ -68,6 +68,9 @@ func (c *Collection) publishCodebook(ctx context.Context, index *metapb.Index) e
 		c.Logger.Info("no live row is left to train the index on", "collection", c.schema.Name)
 		return c.updateStage(ctx, index, func(index *metapb.Index) { index.TrainingRequest = nil })
 	}
+	if index.TrainingRequest.HasSecondEntries {
+		trained.codebook = trained.codebook.WithSecondEntries()
+	}
 	data := trained.codebook.Encode()
 	var reference *metapb.Codebook
 	// A failure to store the codebook is no reason to train again.
@@ -79,9 +82,11 @@ func (c *Collection) publishCodebook(ctx context.Context, index *metapb.Index) e
 		return err
 	}
 	reference.ListCount, reference.RowCount = uint32(trained.codebook.ListCount()), uint64(trained.liveRowCount)
+	reference.HasSecondEntries = index.TrainingRequest.HasSecondEntries
 	c.Counters.Trainings.Add(1)
 	c.Logger.Info("trained a codebook", "collection", c.schema.Name, "reason", index.TrainingRequest.Reason, "live_row_count", reference.RowCount,
-		"sample_row_count", trained.sampleRowCount, "list_count", reference.ListCount, "sample_duration", trained.sampleTime.Sub(startTime), "duration", time.Since(startTime))
+		"sample_row_count", trained.sampleRowCount, "list_count", reference.ListCount, "has_second_entries", reference.HasSecondEntries,
+		"sample_duration", trained.sampleTime.Sub(startTime), "duration", time.Since(startTime))
 	if err := c.Faults.Inject(ctx, FaultBeforePublish, c.schema.Name); err != nil {
 		return err
 	}

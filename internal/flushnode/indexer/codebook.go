@@ -64,7 +64,7 @@ func (c *Collection) replaceLostCodebook(ctx context.Context, lost *metapb.Codeb
 		if index.Codebook.GetId() != lost.Id || isBuilding(index) {
 			return false
 		}
-		index.TrainingRequest = &metapb.TrainingRequest{LiveRowCount: lost.RowCount, Reason: "the codebook is missing or corrupt"}
+		index.TrainingRequest = &metapb.TrainingRequest{LiveRowCount: lost.RowCount, Reason: "the codebook is missing or corrupt", HasSecondEntries: lost.HasSecondEntries}
 		return true
 	})
 }

@@ -56,7 +56,7 @@ func (g *codebookLists) chooseBuildWorkers() parallel.Workers {
 	case serving == g:
 		return c.getBuildWorkers(c.buildSlots)
 	case serving.id == g.id:
-		return c.getExtensionWorkers(serving.lists.CountEntriesFrom(g.findSharedLayer(serving).ListCount()))
+		return c.getExtensionWorkers(serving.lists.CountRowsFrom(g.findSharedLayer(serving).ListCount()))
 	case !g.canWait():
 		return c.getBuildWorkers(c.buildSlots)
 	}

@@ -123,7 +123,7 @@ func (g *codebookLists) measureGarbage() float64 {
 	g.previousEntryCount = entryCount
 	var neededCount int64
 	for _, s := range g.collection.listShards() {
-		neededCount += s.countNeededEntries()
+		neededCount += s.countNeededRows() * int64(g.codebook.GetEntriesPerRow())
 	}
 	return float64(entryCount-neededCount) / (limit * float64(max(entryCount, 1)))
 }

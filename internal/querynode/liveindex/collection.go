@@ -140,7 +140,7 @@ func (c *Collection) GetStatus() *querypb.IndexStatus {
 	}
 	if current := c.findLists(metadata.GetCodebook().GetId()); current != nil {
 		rowCount, _ := countLiveRows(c.listShards())
-		status.Progress = min(1, float64(current.lists.GetEntryCount()+1)/float64(rowCount+1))
+		status.Progress = min(1, float64(current.lists.GetRowCount()+1)/float64(rowCount+1))
 	}
 	if problem := c.problem.Load(); problem != nil {
 		status.Error = (*problem).Error()

@@ -88,19 +88,41 @@ func (c *listCopy) copyLists(start, end int) error {
 		}
 		slots[slot], views[slot] = postings.SlotCopy{Target: s.shardPostings.slot, MaxPosition: s.rows.end}, view
 	}
-	encoder := c.target.encoders.Get().(*rowEncoder)
-	defer c.target.encoders.Put(encoder)
-	var verifier replica.RowVerifier
+	rows := copiedRows{shards: c.shards, views: views, encoder: c.target.encoders.Get().(*rowEncoder)}
+	defer c.target.encoders.Put(rows.encoder)
 	for list := start; list < end; list++ {
-		c.target.lists.CopyList(c.source.lists, c.shared, uint32(list), slots, func(slot postings.Slot, position uint64) {
-			switch row, isLive := views[slot].FindLiveRow(position); {
-			case !isLive:
-			case verifier.VerifyRow(row) != nil:
-				c.shards[slot].hasFailed.Store(true)
-			default:
-				c.shards[slot].shardPostings.encodeStoredRow(encoder, row)
-			}
-		})
+		c.target.lists.CopyList(c.source.lists, c.shared, uint32(list), slots, &rows)
 	}
 	return nil
+}
+
+// copiedRows is a postings.RowSource. A corrupt row fails the copy of its shard.
+type copiedRows struct {
+	shards   []*shardCopy
+	views    []replica.View
+	encoder  *rowEncoder
+	verifier replica.RowVerifier
+}
+
+func (r *copiedRows) findRow(slot postings.Slot, position uint64, verify func(replica.StoredRow) error) (replica.StoredRow, bool) {
+	row, isLive := r.views[slot].FindLiveRow(position)
+	if isLive && verify(row) != nil {
+		r.shards[slot].hasFailed.Store(true)
+		return row, false
+	}
+	return row, isLive
+}
+
+func (r *copiedRows) AddRow(slot postings.Slot, position uint64) {
+	if row, isLive := r.findRow(slot, position, r.verifier.VerifyRow); isLive {
+		r.shards[slot].shardPostings.encodeStoredRow(r.encoder, row)
+	}
+}
+
+func (r *copiedRows) FindFields(slot postings.Slot, position uint64) (key, attributes []byte, isLive bool) {
+	row, isLive := r.findRow(slot, position, r.verifier.VerifyFields)
+	if !isLive {
+		return nil, nil, false
+	}
+	return row.GetKey(), row.GetAttributes(), true
 }

@@ -94,7 +94,7 @@ func (g *codebookLists) followDrift() {
 func (g *codebookLists) checkDrift(detector *driftDetector) {
 	c, hasDrifted := g.collection, detector.checkRows(g.ctx, g)
 	// Outliers that no extension absorbs accumulate until they justify a new base.
-	driftedCount := float64(g.lists.CountEntriesFrom(g.codebook.ListLayers()[0].ListCount())) + outlierWeight*detector.excessCount
+	driftedCount := float64(g.lists.CountRowsFrom(g.codebook.ListLayers()[0].ListCount())) + outlierWeight*detector.excessCount
 	g.driftedRowCount.Store(int64(min(driftedCount, detector.arrivedCount)))
 	if !hasDrifted || c.GetFeatureVersion() < feature.Version3 {
 		return
@@ -119,7 +119,7 @@ func (g *codebookLists) chooseKeptLayerCount(outliers outlierSample) int {
 			return layer
 		}
 	}
-	for keptCount > 1 && float64(g.lists.CountEntriesFrom(layers[keptCount-2].ListCount())) < mergeRatio*outliers.weight*float64(outlierCount) {
+	for keptCount > 1 && float64(g.lists.CountRowsFrom(layers[keptCount-2].ListCount())) < mergeRatio*outliers.weight*float64(outlierCount) {
 		keptCount--
 	}
 	return keptCount
@@ -144,7 +144,7 @@ func (g *codebookLists) sampleLayers(kept *ivf.Codebook, count int) rowSample {
 		return sample
 	}
 	defer endSearch()
-	positions := g.lists.SampleRows(kept.ListCount(), max(1, g.lists.CountEntriesFrom(kept.ListCount())/count))
+	positions := g.lists.SampleRows(kept.ListCount(), max(1, g.lists.CountRowsFrom(kept.ListCount())/count))
 	for _, s := range g.collection.listShards() {
 		if m := s.findPostings(g); m != nil {
 			sample[s] = positions[m.slot]
@@ -164,7 +164,7 @@ func (g *codebookLists) addExtension(ctx context.Context, window logWindow, exce
 	}
 	keptCount := g.chooseKeptLayerCount(outliers)
 	kept := g.codebook.ListLayers()[keptCount-1]
-	rowCount := float64(g.lists.CountEntriesFrom(kept.ListCount()))
+	rowCount := float64(g.lists.CountRowsFrom(kept.ListCount()))
 	for s, lists := range outliers.lists {
 		// The sample of the replaced layers stands for their outliers too.
 		var positions []uint64

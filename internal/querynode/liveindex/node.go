@@ -116,7 +116,7 @@ func (n *Node) EstimatePeakByteCount() int64 {
 }
 
 func (g *codebookLists) getByteCount() int64 {
-	return g.lists.GetByteCount() + g.codebook.GetByteCount()
+	return g.lists.GetByteCount() + g.codebook.GetByteCount() + g.lists.GetSignatureByteCount() - g.getFirstSignatureByteCount()
 }
 
 // chooseEviction returns the largest of the node's list sets that do not serve, or else of all. It must have one.

@@ -171,8 +171,8 @@ func (s *Shard) addRebuiltRowsLocked(ctx context.Context, g *codebookLists, view
 	return nil
 }
 
-// countNeededEntries estimates the entries of the shard that a sweep would keep.
-func (s *Shard) countNeededEntries() int64 {
+// countNeededRows estimates the rows of the shard that a sweep would keep.
+func (s *Shard) countNeededRows() int64 {
 	if view, isLoaded := s.acquireView(); isLoaded {
 		s.liveRowCount.Store(view.LiveRowCount())
 		view.Release()

@@ -61,13 +61,18 @@ func (g *codebookLists) updateSignatures() {
 	}
 }
 
+// getFirstSignatureByteCount omits the signatures of second entries. Those count as list memory, so that they displace no column.
+func (g *codebookLists) getFirstSignatureByteCount() int64 {
+	return g.lists.GetSignatureByteCount() / int64(g.codebook.GetEntriesPerRow())
+}
+
 func (g *codebookLists) computeMaxSignatureCount() int {
-	available := g.collection.SignatureMemoryLimit - g.collection.sumLists((*postings.Lists).GetSignatureByteCount)
+	available := g.collection.SignatureMemoryLimit - g.collection.sumListSets((*codebookLists).getFirstSignatureByteCount)
 	if available < 0 {
 		return max(len(g.signatureKeys)-1, 0)
 	}
 	// A further column needs room for twice its size, so that growth does not remove it again at once.
-	return int(min(int64(len(g.signatureKeys))+available/(2*signatureSize*max(1, g.lists.GetEntryCount())), maxSignatureKeyCount))
+	return int(min(int64(len(g.signatureKeys))+available/(2*signatureSize*max(1, g.lists.GetRowCount())), maxSignatureKeyCount))
 }
 
 // fillSignatures leaves the rows of a shard that has no view to the next sweep.

@@ -5,8 +5,11 @@ import (
 	"fmt"
 	"time"
 
+	"github.com/gunnarsen-visual/veclog/internal/cluster/feature"
 	"github.com/gunnarsen-visual/veclog/internal/cluster/rpc/metapb"
 	"github.com/gunnarsen-visual/veclog/internal/format/indexfile"
+	"github.com/gunnarsen-visual/veclog/internal/querynode/postings"
+	"github.com/gunnarsen-visual/veclog/internal/search/ivf"
 )
 
 const (
@@ -15,6 +18,10 @@ const (
 	retrainingGrowth = 2
 	maxDriftedShare  = 0.5
 	metadataTimeout  = 5 * time.Second
+	// Second entries make a search cheap enough to be worth their memory from minSecondEntryRowCount rows of a node on (journal/index-second-entry.md). They
+	// are chosen if the node has secondEntryHeadroom times the memory that they need, and are given up once it has too little.
+	minSecondEntryRowCount = 8_000_000
+	secondEntryHeadroom    = 1.25
 )
 
 // trainingInputs is what the decision to train depends on.
@@ -23,6 +30,8 @@ type trainingInputs struct {
 	// liveRowCount is an estimate for the whole collection.
 	liveRowCount, trainingRowCount int64
 	isCodebookLost                 bool
+	// lacksSecondEntryMemory is set if the node has too little memory for a codebook with second entries.
+	lacksSecondEntryMemory bool
 	// driftedShare is 0 unless the lists of the current codebook serve.
 	driftedShare float64
 }
@@ -31,6 +40,17 @@ type trainingInputs struct {
 func (c *Collection) estimateRowCount() int64 {
 	rowCount, shardCount := countLiveRows(c.listShards())
 	return rowCount * int64(c.schema.ShardCount) / int64(max(shardCount, 1))
+}
+
+// computeSecondEntryHeadroom returns the ratio of the memory that the collection's lists may take to what lists with second
+// entries for nodeRowCount rows need together with their successors.
+func (c *Collection) computeSecondEntryHeadroom(nodeRowCount int64) float64 {
+	available := c.GetMemoryLimit() - c.getByteCount()
+	for _, g := range c.getListSets() {
+		available += g.getByteCount()
+	}
+	size := postings.EstimateSecondEntryByteCount(c.space.Dimension, ivf.ChooseListCount(c.estimateRowCount()), nodeRowCount)
+	return float64(available) / ((1 + memoryMargin) * float64(max(size, 1)))
 }
 
 // findTrainingReason returns an empty string if no training is needed.
@@ -45,6 +65,8 @@ func findTrainingReason(in trainingInputs) string {
 		return ""
 	case in.isCodebookLost:
 		return "the codebook is missing or corrupt"
+	case in.lacksSecondEntryMemory && codebook.GetHasSecondEntries():
+		return "a query node lacks the memory for two entries of each row"
 	case in.liveRowCount < in.trainingRowCount:
 		return ""
 	case codebook == nil:
@@ -60,12 +82,15 @@ func findTrainingReason(in trainingInputs) string {
 // requestTrainingIfNeeded takes the error of the latest attempt to build the lists.
 func (c *Collection) requestTrainingIfNeeded(ctx context.Context, metadata *metapb.Index, buildErr error) {
 	// The leader does not read its codebook again, so another node may be the first to find it lost.
-	if !c.role.Load().IsLeader && !indexfile.IsLost(buildErr) {
+	nodeRowCount, _ := countLiveRows(c.listShards())
+	headroom := c.computeSecondEntryHeadroom(nodeRowCount)
+	if !c.role.Load().IsLeader && !indexfile.IsLost(buildErr) && (headroom >= 1 || !metadata.Codebook.GetHasSecondEntries()) {
 		return
 	}
 	inputs := trainingInputs{metadata: metadata, liveRowCount: c.estimateRowCount(), trainingRowCount: c.TrainingRowCount, isCodebookLost: indexfile.IsLost(buildErr)}
+	inputs.lacksSecondEntryMemory = headroom < 1
 	if serving := c.serving.Load(); serving != nil && serving.id == metadata.Codebook.GetId() {
-		inputs.driftedShare = float64(serving.driftedRowCount.Load()) / float64(max(1, serving.lists.GetEntryCount()))
+		inputs.driftedShare = float64(serving.driftedRowCount.Load()) / float64(max(1, serving.lists.GetRowCount()))
 	}
 	reason := findTrainingReason(inputs)
 	if reason == "" {
@@ -76,6 +101,7 @@ func (c *Collection) requestTrainingIfNeeded(ctx context.Context, metadata *meta
 			return false
 		}
 		index.TrainingRequest = &metapb.TrainingRequest{LiveRowCount: uint64(inputs.liveRowCount), Reason: reason}
+		index.TrainingRequest.HasSecondEntries = nodeRowCount >= minSecondEntryRowCount && headroom >= secondEntryHeadroom && c.GetFeatureVersion() >= feature.Version3
 		return true
 	})
 	if err != nil && ctx.Err() == nil {

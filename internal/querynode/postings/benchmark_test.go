@@ -41,6 +41,10 @@ type corpus struct {
 
 // newCorpus trains on a sample of the first trainedRowCount rows.
 func newCorpus(t testing.TB, set vectorSet, space vector.Space, trainedRowCount, rowCount int) *corpus {
+	return newCorpusWithEntries(t, set, space, trainedRowCount, rowCount, *hasSecondEntries)
+}
+
+func newCorpusWithEntries(t testing.TB, set vectorSet, space vector.Space, trainedRowCount, rowCount int, hasSecondEntries bool) *corpus {
 	listCount, values := ivf.ChooseListCount(int64(trainedRowCount)), make([]float32, space.Dimension)
 	trainer := ivf.NewTrainer(space, listCount, 1)
 	for index := range ivf.ChooseSampleCount(int64(trainedRowCount), listCount) {
@@ -49,6 +53,9 @@ func newCorpus(t testing.TB, set vectorSet, space vector.Space, trainedRowCount,
 	}
 	codebook, err := trainer.Train(t.Context(), runtime.GOMAXPROCS(0))
 	require.NoError(t, err)
+	if hasSecondEntries {
+		codebook = codebook.WithSecondEntries()
+	}
 	var keys []attributeindex.SignatureKey
 	keys = append(keys, compileFilter(t, "attributes.random < 0.5 && attributes.component < 0.5 && attributes.topic < 1").GetSelector().NewSignatureFilter().Keys()...)
 	const shardCount = 16

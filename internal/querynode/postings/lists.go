@@ -91,9 +91,14 @@ func New(codebook *ivf.Codebook, signatureKeys []attributeindex.SignatureKey) *L
 	return l
 }
 
-// EstimateByteCount returns the memory of lists with rowCount entries and no signatures.
+// EstimateByteCount returns the memory of lists with rowCount rows and no signatures.
 func EstimateByteCount(codebook *ivf.Codebook, rowCount int64) int64 {
-	return (rowCount/pageRowCount + int64(codebook.ListCount()/2)) * int64(newPageLayout(codebook).getPageSize())
+	return (rowCount*int64(codebook.GetEntriesPerRow())/pageRowCount + int64(codebook.ListCount()/2)) * int64(newPageLayout(codebook).getPageSize())
+}
+
+// EstimateSecondEntryByteCount bounds EstimateByteCount for any codebook of dimension with listCount lists and second entries.
+func EstimateSecondEntryByteCount(dimension, listCount int, rowCount int64) int64 {
+	return (2*rowCount + int64(listCount)*pageRowCount/2) * int64(ivf.GetMaxEntrySize(dimension)+referenceSize+linkSize)
 }
 
 // Close waits for running searches and frees the memory. No call of Add may be running or follow.
@@ -121,6 +126,9 @@ func (l *Lists) GetSignatureByteCount() int64 { return 8 * l.signatureCount.Load
 // GetEntryCount includes the entries of dead rows.
 func (l *Lists) GetEntryCount() int64 { return l.entryCount.Load() }
 
+// GetRowCount includes dead rows.
+func (l *Lists) GetRowCount() int64 { return l.GetEntryCount() / int64(l.codebook.GetEntriesPerRow()) }
+
 var errNoFreeSlot = errors.New("all slots of the inverted lists are in use until the next sweep")
 
 // AllocateSlot returns a slot without entries.
@@ -147,12 +155,19 @@ func (l *Lists) RetireSlot(slot Slot) {
 	l.retiredSlots = append(l.retiredSlots, slot)
 }
 
-// Add appends an entry for row, whose position must be new to slot.
+// Add appends the entries of row, whose position must be new to slot.
 func (l *Lists) Add(slot Slot, row *Row) {
-	target := &l.lists[row.List]
+	first, second := l.codebook.SplitEntry(row.List, row.Entry)
+	if l.addEntry(slot, row, &first); l.layout.linkSize > 0 {
+		l.addEntry(slot, row, &second)
+	}
+}
+
+func (l *Lists) addEntry(slot Slot, row *Row, entry *ivf.ListEntry) {
+	target := &l.lists[entry.List]
 	target.mutex.Lock()
 	defer target.mutex.Unlock()
-	state, index := l.writeEntry(target.state.Load(), newReference(slot, row.Position), row.Entry)
+	state, index := l.writeEntry(target.state.Load(), newReference(slot, row.Position), entry)
 	for column, key := range state.signatureKeys {
 		state.signatures[column][index] = key.Encode(row.Key, row.Attributes)
 	}
@@ -169,21 +184,26 @@ func (l *Lists) publishEntry(target *list, state *listState, index int) {
 }
 
 // writeEntry writes the row after the last one, in state or in a larger copy of it. The caller raises the row count.
-func (l *Lists) writeEntry(state *listState, row reference, entry []byte) (_ *listState, index int) {
+func (l *Lists) writeEntry(state *listState, row reference, entry *ivf.ListEntry) (_ *listState, index int) {
 	if index = int(state.rowCount.Load()); index == len(state.pages)*pageRowCount {
 		state = l.addPage(state)
 	}
 	record := l.layout.getListRecord(state, index)
 	*record.reference = row
-	copy(l.layout.getSketch(record), l.codebook.GetSketch(entry))
-	l.codebook.PutEntry(l.layout.getListBlock(state, index), index%ivf.BlockRowCount, entry)
+	copy(l.layout.getSketch(record), entry.Sketch)
+	if l.layout.linkSize > 0 {
+		*l.layout.getLink(state.pages[index/pageRowCount], index%pageRowCount) = entry.Link
+	}
+	l.codebook.PutEntry(l.layout.getListBlock(state, index), index%ivf.BlockRowCount, entry.Scanned)
 	return state, index
 }
 
-// readEntry copies a row of a list to entry.
-func (l *Lists) readEntry(state *listState, index int, entry []byte) {
-	copy(l.codebook.GetSketch(entry), l.layout.getSketch(l.layout.getListRecord(state, index)))
-	l.codebook.GetEntry(l.layout.getListBlock(state, index), index%ivf.BlockRowCount, entry)
+// readEntry sets a result of NewListEntry to a row of its list. Its sketch then points into the page.
+func (l *Lists) readEntry(state *listState, index int, entry *ivf.ListEntry) {
+	if entry.Sketch = l.layout.getSketch(l.layout.getListRecord(state, index)); l.layout.linkSize > 0 {
+		entry.Link = *l.layout.getLink(state.pages[index/pageRowCount], index%pageRowCount)
+	}
+	l.codebook.GetEntry(l.layout.getListBlock(state, index), index%ivf.BlockRowCount, entry.Scanned)
 }
 
 // addPage shares memory with previous, whose readers access no row past its own row count.

@@ -55,8 +55,10 @@ type model struct {
 	sweep     *postings.Sweep
 }
 
+// newModel repeats the spaces above projectedSeed, with second entries.
 func newModel(t *testing.T, seed uint64) *model {
-	m := &model{T: t, random: rand.New(rand.NewPCG(seed, 0))}
+	m, hasSecondEntries := &model{T: t, random: rand.New(rand.NewPCG(seed, 0))}, seed > projectedSeed
+	seed %= projectedSeed + 1
 	m.space = vector.Space{Dimension: []int{3, 16, 70}[seed%3], Metric: []vector.Metric{vector.L2, vector.Cosine, vector.Dot}[seed/3%3]}
 	if seed == projectedSeed {
 		m.space.Dimension = 384
@@ -70,6 +72,9 @@ func newModel(t *testing.T, seed uint64) *model {
 	m.codebook, err = trainer.Train(t.Context(), 1)
 	require.NoError(t, err)
 	require.Equal(t, seed == projectedSeed, m.codebook.SketchSize() > 0)
+	if hasSecondEntries {
+		m.codebook = m.codebook.WithSecondEntries()
+	}
 	m.lists = postings.New(m.codebook, nil)
 	t.Cleanup(m.lists.Close)
 	for index := range m.shards {
@@ -281,7 +286,7 @@ func (m *model) checkHits(query postings.Query, hits []keyedHit, isExact bool, a
 }
 
 func TestSearchesMatchTheModel(t *testing.T) {
-	for seed := range uint64(projectedSeed + 1) {
+	for seed := range uint64(2 * (projectedSeed + 1)) {
 		t.Run(fmt.Sprint("seed=", seed), func(t *testing.T) {
 			t.Parallel()
 			m, approximateCount := newModel(t, seed), 0

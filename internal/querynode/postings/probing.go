@@ -32,6 +32,8 @@ const (
 	// A search needs probeEvidence at an effort of 0. The slopes apply to efforts above and below that.
 	probeEvidence                    = 5.75
 	upperProbeSlope, lowerProbeSlope = 1.15, 0.5
+	// A codebook with second entries needs secondEntryEvidence less (journal/index-second-entry.md).
+	secondEntryEvidence = 0.7
 	// prober.novelty adds up to maxNoveltyEffort. A filtered search adds it again, with a weight that rises to
 	// remoteNoveltyEffort while its last hit goes from nearHitRatio to remoteHitRatio times as far as the query's centroid.
 	maxNoveltyEffort, remoteNoveltyEffort = 0.3, 1.2
@@ -102,6 +104,7 @@ func (p *prober) widenProbes(ctx context.Context, hitCount, neededCount int) err
 			evidence := p.computeDistanceEvidence(samples, matches, neededCount) + p.computeRankEvidence(samples, matches)
 			effort := p.getEffort(matches[neededCount-1].estimate)
 			requiredEvidence := probeEvidence + max(upperProbeSlope*effort, lowerProbeSlope*effort)
+			requiredEvidence -= float64(secondEntryEvidence * float64(scanner.lists.codebook.GetEntriesPerRow()-1))
 			growth = math.Exp((requiredEvidence - evidence) / evidenceSlope)
 		}
 		if growth <= 1 {

@@ -59,6 +59,9 @@ func (r *refiner) takeCandidates(count int, limit float32) (taken []candidate, t
 func (r *refiner) refineCandidates(candidates []candidate) {
 	layout := r.scanner.lists.layout
 	r.estimates = r.estimates[:len(r.rows)]
+	if r.scanner.ranks != nil {
+		candidates = r.scanner.dropRepeated(candidates)
+	}
 	for group := range slices.Chunk(candidates, recordGroupSize) {
 		var records [recordGroupSize]rowRecord
 		var layers [recordGroupSize]uint8

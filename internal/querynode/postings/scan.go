@@ -60,6 +60,9 @@ type listScanner struct {
 	// identicalCodeRows holds the indexes in estimates of the rows that have the entry of the query itself.
 	identicalCodeRows []uint32
 
+	// ranks is indexed by list, and holds 1 more than the rank of each of rankedLists. It is nil without second entries.
+	ranks, rankedLists []uint32
+
 	pendingLists []uint32
 	loadedLists  [listGroupSize]loadedList
 	// runs are not yet estimated, and runLists has the index in scannedLists for each.
@@ -72,6 +75,10 @@ type listScanner struct {
 
 func (s *listScanner) startQuery(query *Query) {
 	s.filter, s.probeCount = query.Signatures, 0
+	for _, list := range s.rankedLists {
+		s.ranks[list] = 0
+	}
+	s.rankedLists = s.rankedLists[:0]
 	s.scannedLists, s.blocks, s.estimates, s.identicalCodeRows = s.scannedLists[:0], s.blocks[:0], s.estimates[:0], s.identicalCodeRows[:0]
 }
 
@@ -87,6 +94,12 @@ func (s *listScanner) scanLists(probeCount int, yieldCore func()) {
 		probes = s.query.GetProbes(probeCount)[s.probeCount:]
 		for _, probe := range probes {
 			s.pendingLists = append(s.pendingLists, probe.List)
+		}
+	}
+	if s.ranks != nil {
+		for _, list := range s.pendingLists {
+			s.rankedLists = append(s.rankedLists, list)
+			s.ranks[list] = uint32(len(s.rankedLists))
 		}
 	}
 	firstRank, firstList := s.probeCount, len(s.scannedLists)
@@ -199,6 +212,16 @@ func (s *listScanner) getReference(index int) reference {
 	return *s.lists.layout.getRecord(block.page, int(block.firstRow)+index%ivf.BlockRowCount).reference
 }
 
+// isRepeated takes the index of an estimate, and reports whether the row's other entry is in an earlier list of the
+// order. Only that entry counts, so a search meets each row once, at the rank that the stopping rules need.
+func (s *listScanner) isRepeated(index int) bool {
+	block := &s.blocks[index/ivf.BlockRowCount]
+	link := s.lists.layout.getLink(block.page, int(block.firstRow)+index%ivf.BlockRowCount)
+	// The rank of an unscanned list wraps around. Both entries are in one list if the router found no other.
+	otherRank := s.ranks[link.GetOtherList()] - 1
+	return otherRank < block.rank || otherRank == block.rank && link.IsSecond()
+}
+
 // takeIdenticalCodeRows takes the run of the blocks from start on.
 func (s *listScanner) takeIdenticalCodeRows(run *ivf.Run, start int) {
 	var rows uint64
@@ -206,7 +229,9 @@ func (s *listScanner) takeIdenticalCodeRows(run *ivf.Run, start int) {
 		rows |= uint64(s.query.MatchOwnEntry(run.Blocks[block*s.lists.layout.blockSize:])) << (block * ivf.BlockRowCount) &^ run.ExcludedRows
 	}
 	for run.ExcludedRows |= rows; rows != 0; rows &= rows - 1 {
-		s.identicalCodeRows = append(s.identicalCodeRows, uint32(start*ivf.BlockRowCount+bits.TrailingZeros64(rows)))
+		if index := start*ivf.BlockRowCount + bits.TrailingZeros64(rows); s.ranks == nil || !s.isRepeated(index) {
+			s.identicalCodeRows = append(s.identicalCodeRows, uint32(index))
+		}
 	}
 }
 
@@ -230,4 +255,14 @@ func (s *listScanner) estimateRuns(yieldCore func(), getProbe func(rank int) ivf
 			group, runLists, output = group[runCount:], runLists[runCount:], output[byteCount/s.lists.layout.blockSize*ivf.BlockRowCount:]
 		}
 	}
+}
+
+// dropRepeated filters candidates in place.
+func (s *listScanner) dropRepeated(candidates []candidate) []candidate {
+	// This loop has no dependent branch, so the CPU overlaps its cache misses.
+	for _, row := range candidates {
+		block := &s.blocks[row.getIndex()/ivf.BlockRowCount]
+		s.prefetchSink += byte(s.ranks[s.lists.layout.getLink(block.page, int(block.firstRow)+row.getIndex()%ivf.BlockRowCount).GetOtherList()])
+	}
+	return slices.DeleteFunc(candidates, func(row candidate) bool { return s.isRepeated(row.getIndex()) })
 }

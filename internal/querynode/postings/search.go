@@ -93,6 +93,9 @@ type Searcher struct {
 func (l *Lists) NewSearcher(computeDistances DistanceFunc) *Searcher {
 	s := &Searcher{computeDistances: computeDistances}
 	s.finder.refiner.scanner = listScanner{lists: l, query: l.codebook.NewQuery()}
+	if l.layout.linkSize > 0 {
+		s.finder.refiner.scanner.ranks = make([]uint32, len(l.lists))
+	}
 	return s
 }
 

@@ -5,6 +5,7 @@ import (
 
 	"github.com/gunnarsen-visual/veclog/internal/base/parallel"
 	"github.com/gunnarsen-visual/veclog/internal/querynode/replica"
+	"github.com/gunnarsen-visual/veclog/internal/search/ivf"
 )
 
 // ShardView is the view against which the entries of one slot are resolved.
@@ -109,7 +110,7 @@ func (s *Sweep) rewriteList(target *list, views Views) (replacedPages []page) {
 	if len(retained) == rowCount && !hasUnknownSignature {
 		return nil
 	}
-	rewrite := listRewrite{lists: s.lists, entry: make([]byte, s.lists.codebook.EntrySize())}
+	rewrite := listRewrite{lists: s.lists, entry: s.lists.codebook.NewListEntry(0)}
 	rewrite.next = &listState{signatureKeys: previous.signatureKeys, signatures: make([][]uint64, len(previous.signatureKeys))}
 	for index := range rewrite.next.signatures {
 		rewrite.next.signatures[index] = make([]uint64, 0, (len(retained)+pageRowCount-1)/pageRowCount*pageRowCount)
@@ -153,7 +154,7 @@ func (s *Sweep) findRetainedRows(state *listState, rowCount int, views Views) []
 type listRewrite struct {
 	lists    *Lists
 	next     *listState
-	entry    []byte
+	entry    *ivf.ListEntry
 	verifier replica.RowVerifier
 }
 

@@ -17,6 +17,7 @@ var (
 	benchmarkRowCount  = flag.Int("rows", 1_000_000, "generated rows of the benchmarks")
 	benchmarkDimension = flag.Int("dimension", 768, "dimension of the generated rows")
 	benchmarkFile      = flag.String("vectors", "", "NAME.npy with the rows of the benchmarks, beside NAME-queries.npy (default: generated rows)")
+	hasSecondEntries   = flag.Bool("second-entries", false, "give the rows of all recall tests and benchmarks two entries")
 )
 
 // vectorSet is a source of rows and held-out queries.

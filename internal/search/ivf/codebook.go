@@ -50,6 +50,8 @@ type quantizer struct {
 	projection
 	// maxResidualRatio is a result of computeResidualRatio that few training rows exceed. It is positive.
 	maxResidualRatio float32
+	// hasSecondEntries is equal in all layers.
+	hasSecondEntries bool
 }
 
 // Codebook is immutable, and safe for concurrent use. It is a base, or the last layer of a base with extensions. Exported

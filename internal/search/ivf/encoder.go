@@ -23,7 +23,11 @@ func (c *Codebook) NewEncoder() *Encoder {
 
 // EncodeRow writes the entry of v, which passes Space.Validate, and returns its list.
 func (e *Encoder) EncodeRow(v []float32, entry []byte) (list uint32) {
-	return e.encodeRow(entry, func(layer *layerEncoder) { layer.setVector(v) })
+	list = e.encodeRow(entry, func(layer *layerEncoder) { layer.setVector(v) })
+	if e.assigned.router.book.hasSecondEntries {
+		e.assigned.encodeSecondEntry(entry)
+	}
+	return list
 }
 
 // encodeRow moves a row to each later layer whose gate admits it and whose list is nearer. It calls prepare before it uses a layer.
@@ -59,11 +63,16 @@ func (e *layerEncoder) getDistance() float64 {
 // encodeEntry encodes the router's vector.
 func (e *layerEncoder) encodeEntry(entry []byte) (list uint32) {
 	book, index := e.router.book, e.router.getLists(1)[0].index
-	book.computeCentroid(e.coder.centroid, index)
-	book.kernel.combine(e.coder.residual, e.router.head, e.coder.centroid, 1, -1)
-	e.coder.encodeEntry(entry, book.getQueryObjective(), book.nodes[index].isLocal, e.router.tailSquaredNorm)
-	if book.sketchSize > 0 {
+	if e.encodeResidual(entry, index); book.sketchSize > 0 {
 		book.encodeSketch(book.GetSketch(entry), e.router.splitVector)
 	}
 	return book.getNodeList(index)
+}
+
+// encodeResidual writes what a block holds of the router's vector in the list whose node is at index.
+func (e *layerEncoder) encodeResidual(entry []byte, index uint32) {
+	book := e.router.book
+	book.computeCentroid(e.coder.centroid, index)
+	book.kernel.combine(e.coder.residual, e.router.head, e.coder.centroid, 1, -1)
+	e.coder.encodeEntry(entry, book.getQueryObjective(), book.nodes[index].isLocal, e.router.tailSquaredNorm)
 }

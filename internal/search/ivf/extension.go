@@ -73,11 +73,24 @@ func (c *Codebook) admitsEntry(list uint32, entry []byte) bool {
 // KeepsEntry reports whether c certainly gives a row the list and entry that it has in a codebook whose last layer in
 // common with c is shared. Of the entry, it reads only what a block holds.
 func (c *Codebook) KeepsEntry(shared *Codebook, list uint32, entry []byte) bool {
+	return c.keepsRow(shared, list, c.getEntryResidual(entry))
+}
+
+// KeepsListEntry is KeepsEntry for either entry of a row. It gives the same result for both.
+func (c *Codebook) KeepsListEntry(shared *Codebook, entry *ListEntry) bool {
+	if entry.Link.IsSecond() {
+		return c.keepsRow(shared, entry.Link.GetOtherList(), entry.Link.firstResidual)
+	}
+	return c.KeepsEntry(shared, entry.List, entry.Scanned)
+}
+
+// keepsRow takes the list and getEntryResidual of a row's first entry.
+func (c *Codebook) keepsRow(shared *Codebook, list uint32, residual uint16) bool {
 	if int(list) >= shared.ListCount() {
 		return false
 	}
 	for layer := c; layer != shared; layer = layer.earlier {
-		if layer.admitsEntry(list, entry) {
+		if residual >= layer.gate[list] {
 			return false
 		}
 	}
@@ -184,6 +197,9 @@ func (c *Codebook) DecodeExtension(data []byte) (*Codebook, error) {
 	}
 	if book.space != c.space || book.layout != c.layout {
 		return nil, fmt.Errorf("invalid extension: its space and layout are %+v and %+v, expected %+v and %+v", book.space, book.layout, c.space, c.layout)
+	}
+	if book.hasSecondEntries != c.hasSecondEntries {
+		return nil, fmt.Errorf("invalid extension: it has %d entries for each row, expected %d", book.GetEntriesPerRow(), c.GetEntriesPerRow())
 	}
 	copy(cast.Slice[byte](extension.gate), data[headerSize:end])
 	book.extension = extension

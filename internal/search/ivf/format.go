@@ -14,10 +14,11 @@ import (
 
 // docs/formats/codebook.md describes the format.
 const (
-	formatMagic   = "VLCB"
-	formatVersion = 1
-	checksumSize  = 4
-	maxDimension  = 4096
+	formatMagic = "VLCB"
+	// The format version is the number of entries of a row.
+	maxFormatVersion = 2
+	checksumSize     = 4
+	maxDimension     = 4096
 	// maxCenterNorm exceeds the norm of the componentwise median of valid vectors.
 	maxCenterNorm = 1e19
 )
@@ -48,7 +49,7 @@ func (c *Codebook) Encode() []byte {
 
 func (c *Codebook) encodeLayer() []byte {
 	header := fileHeader{
-		[4]byte([]byte(formatMagic)), formatVersion, uint32(c.space.Dimension), uint32(c.space.Metric),
+		[4]byte([]byte(formatMagic)), uint32(c.GetEntriesPerRow()), uint32(c.space.Dimension), uint32(c.space.Metric),
 		uint32(len(c.children) - 1), uint32(c.getOwnListCount()), c.seed, c.unit, uint16(len(c.scales)), 0, c.maxResidualRatio, c.tailStatistics,
 	}
 	if len(c.basis) > 0 {
@@ -133,7 +134,7 @@ func decodeCodebook(data []byte) (*Codebook, error) {
 		nodes = append(nodes, node{scale: item.scale, radius: item.radius})
 	}
 	space := vector.Space{Dimension: int(header.Dimension), Metric: vector.Metric(header.Metric)}
-	quantizer := quantizer{layout, newTransform(space, header.Seed, center, header.Unit), newProjection(basis, len(center), header.Tails), header.MaxResidualRatio}
+	quantizer := quantizer{layout, newTransform(space, header.Seed, center, header.Unit), newProjection(basis, len(center), header.Tails), header.MaxResidualRatio, header.Version > 1}
 	return newCodebook(quantizer, nodes, offsets, childCounts), nil
 }
 
@@ -145,8 +146,8 @@ func decodeHeader(data []byte) (header fileHeader, body []byte, err error) {
 		return header, nil, fmt.Errorf("size is %d bytes, which is less than a header", len(data))
 	case string(header.Magic[:]) != formatMagic:
 		return header, nil, fmt.Errorf("magic is %q, expected %q", header.Magic[:], formatMagic)
-	case header.Version != formatVersion:
-		return header, nil, fmt.Errorf("format version is %d, expected %d", header.Version, formatVersion)
+	case header.Version < 1 || header.Version > maxFormatVersion:
+		return header, nil, fmt.Errorf("format version is %d, expected 1 to %d", header.Version, maxFormatVersion)
 	case header.Dimension < 1 || header.Dimension > maxDimension:
 		return header, nil, fmt.Errorf("dimension is %d, expected 1 to %d", header.Dimension, maxDimension)
 	case header.Metric < uint32(vector.L2) || header.Metric > uint32(vector.Dot):

@@ -57,14 +57,15 @@ func (l layout) getMaxSharedRatio() float64 { return float64(int(64) >> (2 * (l.
 // getScannedSize returns the size of the part of an entry that a block holds.
 func (l layout) getScannedSize() int { return entryHeaderSize + l.getCodeSize() }
 
-// EntrySize returns the size in bytes of the entry of one row.
-func (l layout) EntrySize() int { return l.getScannedSize() + l.sketchSize }
+func (l layout) getFirstEntrySize() int { return l.getScannedSize() + l.sketchSize }
 
 // SketchSize returns the size in bytes of a sketch. It is a multiple of 8, and 0 if estimates need no refinement.
 func (l layout) SketchSize() int { return l.sketchSize }
 
 // GetSketch returns the part of entry that a block does not hold.
-func (l layout) GetSketch(entry []byte) []byte { return entry[l.getScannedSize():l.EntrySize()] }
+func (l layout) GetSketch(entry []byte) []byte {
+	return entry[l.getScannedSize():l.getFirstEntrySize()]
+}
 
 // BlockSize returns the size in bytes of a block. It is a multiple of 64.
 func (l layout) BlockSize() int { return BlockRowCount * l.getScannedSize() }

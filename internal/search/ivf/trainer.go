@@ -138,7 +138,7 @@ func (t *Trainer) TrainOnWorkers(ctx context.Context, workers parallel.Workers) 
 	}
 	book := assembleCodebook(quantizer, levels)
 	if t.earlier != nil {
-		book.extension = newExtension(t.earlier)
+		book.extension, book.hasSecondEntries = newExtension(t.earlier), t.earlier.hasSecondEntries
 	}
 	return book, nil
 }

@@ -214,9 +214,11 @@ type Codebook struct {
 	// The number of live rows that list_count was chosen for.
 	RowCount uint64 `protobuf:"varint,5,opt,name=row_count,json=rowCount,proto3" json:"row_count,omitempty"`
 	// Of an extension, the ID of the codebook that it extends.
-	BaseId        uint64 `protobuf:"fixed64,6,opt,name=base_id,json=baseId,proto3" json:"base_id,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	BaseId uint64 `protobuf:"fixed64,6,opt,name=base_id,json=baseId,proto3" json:"base_id,omitempty"`
+	// Whether a base puts each row in two lists. It needs feature version 3.
+	HasSecondEntries bool `protobuf:"varint,7,opt,name=has_second_entries,json=hasSecondEntries,proto3" json:"has_second_entries,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *Codebook) Reset() {
@@ -291,13 +293,22 @@ func (x *Codebook) GetBaseId() uint64 {
 	return 0
 }
 
+func (x *Codebook) GetHasSecondEntries() bool {
+	if x != nil {
+		return x.HasSecondEntries
+	}
+	return false
+}
+
 type TrainingRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// An estimate for the whole collection.
-	LiveRowCount  uint64 `protobuf:"varint,1,opt,name=live_row_count,json=liveRowCount,proto3" json:"live_row_count,omitempty"`
-	Reason        string `protobuf:"bytes,2,opt,name=reason,proto3" json:"reason,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	LiveRowCount uint64 `protobuf:"varint,1,opt,name=live_row_count,json=liveRowCount,proto3" json:"live_row_count,omitempty"`
+	Reason       string `protobuf:"bytes,2,opt,name=reason,proto3" json:"reason,omitempty"`
+	// The has_second_entries of the new codebook.
+	HasSecondEntries bool `protobuf:"varint,3,opt,name=has_second_entries,json=hasSecondEntries,proto3" json:"has_second_entries,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *TrainingRequest) Reset() {
@@ -344,6 +355,13 @@ func (x *TrainingRequest) GetReason() string {
 	return ""
 }
 
+func (x *TrainingRequest) GetHasSecondEntries() bool {
+	if x != nil {
+		return x.HasSecondEntries
+	}
+	return false
+}
+
 var File_internal_cluster_rpc_metapb_index_proto protoreflect.FileDescriptor
 
 const file_internal_cluster_rpc_metapb_index_proto_rawDesc = "" +
@@ -365,7 +383,7 @@ const file_internal_cluster_rpc_metapb_index_proto_rawDesc = "" +
 	"\fSignatureKey\x12\x1f\n" +
 	"\vcolumn_name\x18\x01 \x01(\fR\n" +
 	"columnName\x12\x1a\n" +
-	"\bencoding\x18\x02 \x01(\rR\bencoding\"\x9f\x01\n" +
+	"\bencoding\x18\x02 \x01(\rR\bencoding\"\xcd\x01\n" +
 	"\bCodebook\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x12\x12\n" +
 	"\x04size\x18\x02 \x01(\x04R\x04size\x12\x1a\n" +
@@ -373,10 +391,12 @@ const file_internal_cluster_rpc_metapb_index_proto_rawDesc = "" +
 	"\n" +
 	"list_count\x18\x04 \x01(\rR\tlistCount\x12\x1b\n" +
 	"\trow_count\x18\x05 \x01(\x04R\browCount\x12\x17\n" +
-	"\abase_id\x18\x06 \x01(\x06R\x06baseId\"O\n" +
+	"\abase_id\x18\x06 \x01(\x06R\x06baseId\x12,\n" +
+	"\x12has_second_entries\x18\a \x01(\bR\x10hasSecondEntries\"}\n" +
 	"\x0fTrainingRequest\x12$\n" +
 	"\x0elive_row_count\x18\x01 \x01(\x04R\fliveRowCount\x12\x16\n" +
-	"\x06reason\x18\x02 \x01(\tR\x06reasonB@Z>github.com/gunnarsen-visual/veclog/internal/cluster/rpc/metapbb\x06proto3"
+	"\x06reason\x18\x02 \x01(\tR\x06reason\x12,\n" +
+	"\x12has_second_entries\x18\x03 \x01(\bR\x10hasSecondEntriesB@Z>github.com/gunnarsen-visual/veclog/internal/cluster/rpc/metapbb\x06proto3"
 
 var (
 	file_internal_cluster_rpc_metapb_index_proto_rawDescOnce sync.Once

@@ -101,6 +101,7 @@ func (m *Codebook) CloneVT() *Codebook {
 	r.ListCount = m.ListCount
 	r.RowCount = m.RowCount
 	r.BaseId = m.BaseId
+	r.HasSecondEntries = m.HasSecondEntries
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -119,6 +120,7 @@ func (m *TrainingRequest) CloneVT() *TrainingRequest {
 	r := new(TrainingRequest)
 	r.LiveRowCount = m.LiveRowCount
 	r.Reason = m.Reason
+	r.HasSecondEntries = m.HasSecondEntries
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -262,6 +264,9 @@ func (this *Codebook) EqualVT(that *Codebook) bool {
 	if this.BaseId != that.BaseId {
 		return false
 	}
+	if this.HasSecondEntries != that.HasSecondEntries {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -282,6 +287,9 @@ func (this *TrainingRequest) EqualVT(that *TrainingRequest) bool {
 		return false
 	}
 	if this.Reason != that.Reason {
+		return false
+	}
+	if this.HasSecondEntries != that.HasSecondEntries {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -498,6 +506,16 @@ func (m *Codebook) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.HasSecondEntries {
+		i--
+		if m.HasSecondEntries {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x38
+	}
 	if m.BaseId != 0 {
 		i -= 8
 		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.BaseId))
@@ -563,6 +581,16 @@ func (m *TrainingRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.HasSecondEntries {
+		i--
+		if m.HasSecondEntries {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x18
 	}
 	if len(m.Reason) > 0 {
 		i -= len(m.Reason)
@@ -675,6 +703,9 @@ func (m *Codebook) SizeVT() (n int) {
 	if m.BaseId != 0 {
 		n += 9
 	}
+	if m.HasSecondEntries {
+		n += 2
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -691,6 +722,9 @@ func (m *TrainingRequest) SizeVT() (n int) {
 	l = len(m.Reason)
 	if l > 0 {
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.HasSecondEntries {
+		n += 2
 	}
 	n += len(m.unknownFields)
 	return n
@@ -1239,6 +1273,26 @@ func (m *Codebook) UnmarshalVT(dAtA []byte) error {
 			}
 			m.BaseId = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
 			iNdEx += 8
+		case 7:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field HasSecondEntries", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.HasSecondEntries = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -1341,6 +1395,26 @@ func (m *TrainingRequest) UnmarshalVT(dAtA []byte) error {
 			}
 			m.Reason = string(dAtA[iNdEx:postIndex])
 			iNdEx = postIndex
+		case 3:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field HasSecondEntries", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.HasSecondEntries = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -1911,6 +1985,26 @@ func (m *Codebook) UnmarshalVTUnsafe(dAtA []byte) error {
 			}
 			m.BaseId = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
 			iNdEx += 8
+		case 7:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field HasSecondEntries", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.HasSecondEntries = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -2017,6 +2111,26 @@ func (m *TrainingRequest) UnmarshalVTUnsafe(dAtA []byte) error {
 			}
 			m.Reason = stringValue
 			iNdEx = postIndex
+		case 3:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field HasSecondEntries", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.HasSecondEntries = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
