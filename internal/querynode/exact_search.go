@@ -17,9 +17,8 @@ import (
 
 // scanInput is one view of each covered shard, with their rows listed for the scanner.
 type scanInput struct {
-	views   []replica.View
-	sources replica.SourceList
-	// attributes is empty unless a query has a filter.
+	views      []replica.View
+	sources    replica.SourceList
 	attributes replica.AttributeReader
 }
 
@@ -45,6 +44,7 @@ func acquireScanInput(shards []*servedShard) (input *scanInput, coverage *queryp
 		input.views = append(input.views, *view)
 	})
 	input.sources.Reset(input.views)
+	input.attributes.Reset(&input.sources)
 	return input, coverage
 }
 
@@ -94,9 +94,6 @@ func (n *queryNode) scanShards(ctx context.Context, space vector.Space, shards [
 	input, coverage := acquireScanInput(shards)
 	defer n.releaseInBackground(input)
 	coverage.LacksLists, coverage.LagMs = queries[0].method.LacksLists(), n.lagMs.Load()
-	if slices.ContainsFunc(queries, func(query searchQuery) bool { return query.filter != nil || query.grouping != nil }) {
-		input.attributes.Reset(&input.sources)
-	}
 	scanQueries := make([]vector.Query, len(queries))
 	for index := range queries {
 		scanQueries[index] = queries[index].Query

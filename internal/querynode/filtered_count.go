@@ -98,7 +98,6 @@ func (n *queryNode) countMatches(ctx context.Context, shards []*servedShard, exp
 	}
 	input, coverage := acquireScanInput(shards)
 	defer n.releaseInBackground(input)
-	input.attributes.Reset(&input.sources)
 	job := n.cores.StartJob(ctx, getReadClass(shards, kindRowRead, filter))
 	defer job.Finish()
 	var total atomic.Uint64

@@ -179,7 +179,6 @@ func (s *rowScan) readCandidates(ctx context.Context, served *servedShard, page 
 	if len(input.views) == 0 {
 		return false, errShardUnreadable
 	}
-	input.attributes.Reset(&input.sources)
 	remainingCount := int(2 * math.Sqrt(float64(s.request.Limit)*float64(input.views[0].LiveRowCount())))
 	var selections []rowSelection
 	for rows := range input.iterateRanges() {

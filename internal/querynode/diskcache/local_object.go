@@ -53,7 +53,7 @@ func (l *segmentLoad) mapLocalObject(ctx context.Context) (*replica.Segment, err
 		unmapObject()
 		return nil, err
 	}
-	return l.newMappedSegment(file, verified, codes, func() { unmapObject(); unmapCodes() }), nil
+	return l.newMappedSegment(file, verified, codes, func() { unmapObject(); unmapCodes() })
 }
 
 func (l *segmentLoad) writeAndMapCodes(ctx context.Context, directory string, file *segment.File) (codes checkedRange, unmap func(), err error) {

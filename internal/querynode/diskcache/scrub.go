@@ -24,6 +24,17 @@ type checkedRange struct {
 	checksum uint32
 }
 
+func (r checkedRange) compareChecksum(actual uint32) error {
+	if actual != r.checksum {
+		return fmt.Errorf("the checksum of %d bytes is %08x, expected %08x", len(r.data), actual, r.checksum)
+	}
+	return nil
+}
+
+func (r checkedRange) verifyContent() error {
+	return r.compareChecksum(crc32.Checksum(r.data, checksumTable))
+}
+
 // scrubTarget is the mapped content of one segment or spill file.
 type scrubTarget struct {
 	shardID shard.ID
@@ -80,8 +91,8 @@ func (t *scrubTarget) verifyRanges(ctx context.Context, limiter *rate.Limiter) e
 				return err
 			}
 		}
-		if checksum != expected.checksum {
-			return fmt.Errorf("the checksum of %d bytes is %08x, expected %08x", len(expected.data), checksum, expected.checksum)
+		if err := expected.compareChecksum(checksum); err != nil {
+			return err
 		}
 	}
 	return nil

@@ -135,14 +135,20 @@ func (l *segmentLoad) mapCachedFile() (*replica.Segment, error) {
 		unmap()
 		return nil, err
 	}
-	return l.newMappedSegment(file, verified, codes.getRange(data[codeOffset:]), l.dirtyFiles.trackFile(cached, segmentFile, unmap)), nil
+	return l.newMappedSegment(file, verified, codes.getRange(data[codeOffset:]), l.dirtyFiles.trackFile(cached, segmentFile, unmap))
 }
 
-func (l *segmentLoad) newMappedSegment(file *segment.File, content, codes checkedRange, unmap func()) *replica.Segment {
+// newMappedSegment verifies the mappings again, because the codes and the checksums of rows were computed from them.
+func (l *segmentLoad) newMappedSegment(file *segment.File, content, codes checkedRange, unmap func()) (*replica.Segment, error) {
 	releaseSplitMapping := l.disableReadahead(content.data)
 	target := &scrubTarget{shardID: l.shardID, name: l.entry.GetName(), ranges: []checkedRange{content, codes}}
 	release := l.addScrubTarget(target, func() { unmap(); releaseSplitMapping() })
-	return replica.NewSegment(l.space, l.entry, file, codes.data, release)
+	loaded := replica.NewSegment(l.space, l.entry, file, codes.data, release)
+	if err := errors.Join(content.verifyContent(), codes.verifyContent()); err != nil {
+		loaded.Release()
+		return nil, err
+	}
+	return loaded, nil
 }
 
 // verifySegment computes the scrub's checksum first, so that a change during the call cannot become the expected content.

@@ -3,6 +3,7 @@ package postings_test
 import (
 	"context"
 	"fmt"
+	"math"
 	"runtime"
 	"slices"
 	"sync"
@@ -15,6 +16,7 @@ import (
 	"github.com/gunnarsen-visual/veclog/internal/format/record"
 	"github.com/gunnarsen-visual/veclog/internal/querynode/postings"
 	"github.com/gunnarsen-visual/veclog/internal/querynode/replica"
+	"github.com/gunnarsen-visual/veclog/internal/querynode/replica/replicatest"
 	"github.com/gunnarsen-visual/veclog/internal/search/attributeindex"
 	"github.com/gunnarsen-visual/veclog/internal/search/filter"
 	"github.com/gunnarsen-visual/veclog/internal/search/ivf"
@@ -26,7 +28,7 @@ type heapAllocator struct{}
 func (heapAllocator) Allocate(size int) []byte { return make([]byte, size) }
 func (heapAllocator) Free([]byte)              {}
 
-// corpus is lists over growing rows. A row has the attributes random, uniform in [0, 1), and component, the first
+// corpus is lists over spilled rows, which have checksums. A row has the attributes random, uniform in [0, 1), and component, the first
 // component of its vector, which gives filters that correlate with the vectors, and topic, its index modulo topicCount.
 type corpus struct {
 	space    vector.Space
@@ -37,6 +39,8 @@ type corpus struct {
 	slots    postings.Views
 	sources  replica.SourceList
 	searcher *postings.Searcher
+	// spillFiles holds the memory of each shard's rows.
+	spillFiles [][]byte
 }
 
 // newCorpus trains on a sample of the first trainedRowCount rows.
@@ -59,7 +63,7 @@ func newCorpusWithEntries(t testing.TB, set vectorSet, space vector.Space, train
 	var keys []attributeindex.SignatureKey
 	keys = append(keys, compileFilter(t, "attributes.random < 0.5 && attributes.component < 0.5 && attributes.topic < 1").GetSelector().NewSignatureFilter().Keys()...)
 	const shardCount = 16
-	c := &corpus{space: space, set: set, codebook: codebook, lists: postings.New(codebook, keys), views: make([]replica.View, shardCount)}
+	c := &corpus{space: space, set: set, codebook: codebook, lists: postings.New(codebook, keys), views: make([]replica.View, shardCount), spillFiles: make([][]byte, shardCount)}
 	t.Cleanup(c.lists.Close)
 	var loaders sync.WaitGroup
 	for shardIndex := range shardCount {
@@ -77,7 +81,9 @@ func newCorpusWithEntries(t testing.TB, set vectorSet, space vector.Space, train
 }
 
 func (c *corpus) loadShard(slot postings.Slot, firstRow, rowCount int) replica.View {
-	target := replica.New(replica.Config{Space: c.space, Allocator: heapAllocator{}, HashKey: xxhash.Sum64, MinChunkSize: 1 << 20, MaxChunkSize: 8 << 20})
+	target := replica.New(replica.Config{
+		Space: c.space, Allocator: heapAllocator{}, HashKey: xxhash.Sum64, MinChunkSize: 1 << 20, MaxChunkSize: 8 << 20, ReportCorruption: func(error) {},
+	})
 	encoder, entry, values := c.codebook.NewEncoder(), make([]byte, c.codebook.EntrySize()), make([]float32, c.space.Dimension)
 	for index := firstRow; index < rowCount; index += len(c.views) {
 		c.set.FillRow(values, uint64(index))
@@ -90,6 +96,8 @@ func (c *corpus) loadShard(slot postings.Slot, firstRow, rowCount int) replica.V
 			panic(err)
 		}
 	}
+	target.FreezeActiveChunk()
+	c.spillFiles[firstRow] = new(replicatest.Allocator).SpillChunks(target, target.RetainFrozenChunks(math.MaxInt))
 	return target.AcquireView()
 }
 

@@ -86,6 +86,7 @@ type Searcher struct {
 
 	identicalCodeMatches []match
 	vectors              [][]byte
+	rows                 []replica.StoredRow
 	distances            []float32
 }
 
@@ -251,16 +252,19 @@ func (s *Searcher) computeMeanBestIndex(rescored []match, bestCount int) float64
 // rescoreMatches computes the exact distances that matches lack, and merges those rows into the hits.
 func (s *Searcher) rescoreMatches(matches []match) {
 	s.finder.yieldCore()
-	s.vectors = s.vectors[:0]
+	s.vectors, s.rows = s.vectors[:0], s.rows[:0]
 	for index := range matches {
 		if !matches[index].isRescored {
-			s.vectors = append(s.vectors, matches[index].row.GetStoredVector())
+			s.vectors, s.rows = append(s.vectors, matches[index].row.GetStoredVector()), append(s.rows, matches[index].row)
 		}
 	}
 	s.distances = slices.Grow(s.distances[:0], len(s.vectors))[:len(s.vectors)]
 	s.computeDistances(s.finder.query.Vector, s.vectors, s.distances)
 	s.rescoredRowCount += len(s.vectors)
+	// A corrupt vector could make its row lose to a farther one.
+	s.finder.verifier.VerifyVectors(s.rows)
 	clear(s.vectors)
+	clear(s.rows)
 	distances := s.distances
 	for index := range matches {
 		if row := &matches[index]; !row.isRescored {

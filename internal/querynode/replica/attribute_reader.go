@@ -23,7 +23,7 @@ type attributeSource struct {
 	firstBit int
 }
 
-// Reset starts a scan of list.
+// Reset starts a scan of list, whose sources then also read the keys that break ties through r.
 func (r *AttributeReader) Reset(list *SourceList) {
 	clear(r.sources)
 	r.sources = r.sources[:0]
@@ -33,6 +33,9 @@ func (r *AttributeReader) Reset(list *SourceList) {
 		if checksums := rows.part.checksums; checksums != nil {
 			bitCount += len(checksums.values)
 		}
+	}
+	for index := range r.sources {
+		list.Sources[index].Rows = &r.sources[index]
 	}
 	wordCount := (bitCount + 63) / 64
 	r.verifiedBlocks = slices.Grow(r.verifiedBlocks[:0], wordCount)[:wordCount]

@@ -33,13 +33,19 @@ func getVectorChecksumsSize(rowCount int) int {
 	return (rowCount*crc32.Size + vectorAlignment - 1) &^ (vectorAlignment - 1)
 }
 
-// encodeVectorChecksums returns a checksum per vector, so that verifying a hit reads no other row's vector.
-func encodeVectorChecksums(vectors []byte, vectorSize int) []byte {
-	encoded := make([]byte, 0, getVectorChecksumsSize(len(vectors)/vectorSize))
-	for row := range slices.Chunk(vectors, vectorSize) {
-		encoded = binary.LittleEndian.AppendUint32(encoded, crc32.Checksum(row, checksumTable))
+// encodeVectorChecksums returns a checksum per vector, so that verifying one reads no other row's vector.
+func encodeVectorChecksums(fields rowFields, vectors []byte, vectorSize int) []byte {
+	rowCount := len(vectors) / vectorSize
+	encoded := make([]byte, 0, getVectorChecksumsSize(rowCount))
+	for row := range rowCount {
+		encoded = binary.LittleEndian.AppendUint32(encoded, computeVectorChecksum(fields.getPosition(row), vectors[row*vectorSize:][:vectorSize]))
 	}
 	return encoded[:cap(encoded)]
+}
+
+// computeVectorChecksum includes the position, which locates a candidate's vector and decides its visibility.
+func computeVectorChecksum(position uint64, stored []byte) uint32 {
+	return crc32.Update(uint32(position^position>>32), checksumTable, stored)
 }
 
 func computeRowChecksums(fields rowFields, rowCount int, vectorValues []byte) *rowChecksums {
@@ -73,9 +79,29 @@ func (v *RowVerifier) VerifyFields(row StoredRow) error {
 	return v.verifyPartFields(row.part, row.row, row.view.reportCorruption)
 }
 
-// VerifyVector is VerifyRow for the vector only.
+// VerifyVector is VerifyRow for the position and vector only.
 func (v *RowVerifier) VerifyVector(row StoredRow) error {
 	return row.part.verifyVector(row.row, row.view.reportCorruption)
+}
+
+// VerifyVectors is VerifyVector for scattered rows whose vectors are in the CPU cache. View.GetCorruption returns the error.
+func (v *RowVerifier) VerifyVectors(rows []StoredRow) {
+	for _, row := range rows {
+		if checksums := row.part.checksums; checksums != nil {
+			v.prefetchedSum += checksums.vectorValues[row.row*crc32.Size]
+		}
+	}
+	for _, row := range rows {
+		_ = v.VerifyVector(row)
+	}
+}
+
+// VerifyVector implements vector.Verifier.
+func (s *SourceRows) VerifyVector(row int) { _ = s.part.verifyVector(row, s.view.reportCorruption) }
+
+// ReportCorruptCodes implements vector.Verifier.
+func (s *SourceRows) ReportCorruptCodes(row int) {
+	s.view.reportCorruption(fmt.Errorf("%w: the codes of row %d after position %d fail their checksum", ErrCorrupt, row-s.part.startRow, s.part.firstPosition))
 }
 
 // VerifyHits is VerifyRow for every hit. The rows are scattered and each spans about eight pages, so a short loop
@@ -155,7 +181,7 @@ func (p *part) verifyVector(row int, reportCorruption func(error)) error {
 	if p.checksums == nil {
 		return nil
 	}
-	actual := crc32.Checksum(p.block.GetStoredVector(row), checksumTable)
+	actual := computeVectorChecksum(p.getPosition(row), p.block.GetStoredVector(row))
 	if expected := binary.LittleEndian.Uint32(p.checksums.vectorValues[row*crc32.Size:]); actual != expected {
 		return p.reportMismatch(row, actual, expected, reportCorruption)
 	}
@@ -181,14 +207,24 @@ func (p *part) reportMismatch(row int, actual, expected uint32, reportCorruption
 	return err
 }
 
-// verifyCheckpointRows verifies the two growing rows whose positions determined which of their chunk's rows are sealed.
-// Corruption of one in a spill file would otherwise repeat or hide intact rows.
-func (l *layout) verifyCheckpointRows(reportCorruption func(error)) {
-	if len(l.chunks) == 0 {
+// verifyLowerBound reports corruption unless row is the first at or after position. That is true if it and its
+// predecessor are intact and enclose position, whichever other positions the search for it has read.
+func (v *RowVerifier) verifyLowerBound(p *part, row int, position uint64, reportCorruption func(error)) {
+	if p.checksums == nil {
 		return
 	}
-	p := &l.parts[len(l.parts)-len(l.chunks)]
-	for row := max(p.startRow-1, 0); row < min(p.startRow+1, p.endRow); row++ {
-		_ = new(RowVerifier).verifyPartRow(p, row, reportCorruption) // The report is the only handling.
+	for neighbor := max(row-1, 0); neighbor < min(row+1, p.checksums.rowCount); neighbor++ {
+		if v.verifyPartFields(p, neighbor, reportCorruption) == nil && (p.getPosition(neighbor) < position) != (neighbor < row) {
+			reportCorruption(fmt.Errorf("%w: the positions around %d are out of order", ErrCorrupt, position))
+		}
+	}
+}
+
+// verifyCheckpointRows verifies the positions that determined which rows of the first chunk are sealed.
+// Corruption of one in a spill file would otherwise repeat or hide intact rows.
+func (l *layout) verifyCheckpointRows(reportCorruption func(error)) {
+	if len(l.chunks) > 0 {
+		p := &l.parts[len(l.parts)-len(l.chunks)]
+		new(RowVerifier).verifyLowerBound(p, p.startRow, p.firstPosition, reportCorruption)
 	}
 }

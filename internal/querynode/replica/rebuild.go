@@ -22,7 +22,7 @@ func (r *Replica) Rebuild(m manifest.Manifest, segments []*Segment) {
 	r.layout = newLayout(m, slices.Clone(segments), nil)
 	r.unindexDroppedRows(previous)
 	r.pruneDroppedPositions(previous.segments, segments)
-	previous.Release()
+	defer previous.Release()
 	r.activeChunk = nil
 	if r.index.keyCount == 0 {
 		var rowCount int64
@@ -35,7 +35,15 @@ func (r *Replica) Rebuild(m manifest.Manifest, segments []*Segment) {
 	// If a live row is still stored although an unapplied write superseded it, then m also stores a
 	// later row of that key, because a replay of m equals the log. That row supersedes it here.
 	for _, s := range segments {
-		for _, batch := range s.batches {
+		if slices.Contains(previous.segments, s) {
+			continue
+		}
+		for index, batch := range s.batches {
+			// The segment may have been loaded, and its pages evicted, long before.
+			if err := s.verifyBatch(index); err != nil {
+				r.config.ReportCorruption(err)
+				continue
+			}
 			firstRow, _ := slices.BinarySearch(batch.Positions, r.applied+1)
 			for row := firstRow; row < batch.RowCount(); row++ {
 				r.indexRow(batch.GetKey(row), batch.Positions[row], batch.IsDeleted(row))
@@ -57,10 +65,10 @@ func (r *Replica) unindexDroppedRows(previous *layout) {
 			continue
 		}
 		for row, endRow := p.startRow, p.getEndRow(r.applied); row < endRow; row++ {
+			if verifier.verifyPartFields(p, row, r.config.ReportCorruption) != nil {
+				return
+			}
 			if position := p.getPosition(row); !r.superseded.contains(position) && !r.layout.storesSealedPosition(position) {
-				if verifier.verifyPartRow(p, row, r.config.ReportCorruption) != nil {
-					return
-				}
 				key := p.fields.GetKey(row)
 				r.index.remove(r.config.HashKey(key), key, previousKeys)
 			}

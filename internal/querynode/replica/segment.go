@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"fmt"
 	"io"
 
 	"github.com/gunnarsen-visual/veclog/internal/format/manifest"
@@ -16,6 +17,8 @@ type Segment struct {
 	// No batch is empty. Each batch with a vector has a part.
 	batches []*segment.Batch
 	parts   []part
+	// batchChecksums[i] covers all of batches[i] but its vectors. Unlike those of the parts, it includes every tombstone.
+	batchChecksums []uint32
 }
 
 // GetBatchCodeSize returns the number of bytes that WriteSegmentCodes writes for a batch of rowCount vectors.
@@ -34,10 +37,11 @@ func GetSegmentCodeSize(space vector.Space, file *segment.File) (size int) {
 // WriteSegmentCodes writes the quantized codes and the vector checksums of every batch of file.
 func WriteSegmentCodes(output io.Writer, space vector.Space, file *segment.File) error {
 	for index := range file.Batches {
-		if err := space.WriteCodes(output, file.Batches[index].Vectors); err != nil {
+		batch := &file.Batches[index]
+		if err := space.WriteCodes(output, batch.Vectors); err != nil {
 			return err
 		}
-		if _, err := output.Write(encodeVectorChecksums(file.Batches[index].Vectors, space.GetVectorSize())); err != nil {
+		if _, err := output.Write(encodeVectorChecksums(newSealedRows(batch, batch.GetVectorCount()), batch.Vectors, space.GetVectorSize())); err != nil {
 			return err
 		}
 	}
@@ -50,7 +54,7 @@ func NewSegment(space vector.Space, description manifest.Segment, file *segment.
 	s := &Segment{description: description}
 	for index := range file.Batches {
 		batch := &file.Batches[index]
-		s.batches = append(s.batches, batch)
+		s.batches, s.batchChecksums = append(s.batches, batch), append(s.batchChecksums, batch.ChecksumRows(checksumTable, 0, batch.RowCount()))
 		if len(batch.Vectors) > 0 {
 			codeSize := GetBatchCodeSize(space, batch.GetVectorCount())
 			s.parts = append(s.parts, newSealedPart(space, batch, codes[:codeSize]))
@@ -69,14 +73,23 @@ func NewSegment(space vector.Space, description manifest.Segment, file *segment.
 func newSealedPart(space vector.Space, batch *segment.Batch, codes []byte) part {
 	rowCount := batch.GetVectorCount()
 	rows, checksumsStart := newSealedRows(batch, rowCount), space.GetCodeSize(rowCount)
+	block := vector.OpenBlock(space, batch.Vectors, codes[:checksumsStart])
+	block.RecordCodeChecksums(block)
 	return part{
 		fields:         rows,
-		block:          vector.OpenBlock(space, batch.Vectors, codes[:checksumsStart]),
+		block:          block,
 		attributeIndex: attributeindex.New(rowCount),
 		checksums:      computeRowChecksums(rows, rowCount, codes[checksumsStart:]),
 		firstPosition:  batch.Positions[0],
 		endRow:         rowCount,
 	}
+}
+
+func (s *Segment) verifyBatch(index int) error {
+	if actual := s.batches[index].ChecksumRows(checksumTable, 0, s.batches[index].RowCount()); actual != s.batchChecksums[index] {
+		return fmt.Errorf("%w: batch %d of %s has checksum %08x, expected %08x", ErrCorrupt, index, s.description.GetName(), actual, s.batchChecksums[index])
+	}
+	return nil
 }
 
 // ID returns the segment's identity within its shard.

@@ -47,7 +47,8 @@ func SpillChunks(chunks []*Chunk, scratch *[]byte, storeData func([]byte) ([]byt
 	spilled.rowCount.Store(merged.rowCount.Load())
 	spilled.deleteCount.Store(merged.deleteCount.Load())
 	spilled.block = vector.OpenBlock(merged.space, spilled.vectors, spilled.codes)
-	spilled.checksums = computeRowChecksums(merged, merged.getRowCount(), encodeVectorChecksums(merged.vectors, merged.vectorSize))
+	spilled.block.RecordCodeChecksums(merged.block)
+	spilled.checksums = computeRowChecksums(merged, merged.getRowCount(), encodeVectorChecksums(merged, merged.vectors, merged.vectorSize))
 	return spilled, nil
 }
 

@@ -21,18 +21,32 @@ func (v *View) FindLiveRow(position uint64) (_ StoredRow, isLive bool) {
 		return StoredRow{}, false
 	}
 	p, row, isStored := v.layout.locateRow(position)
+	if !isStored && p != nil {
+		// The position is absent exactly if the row found is also the first after it.
+		var verifier RowVerifier
+		verifier.verifyLowerBound(p, row, position, v.reportCorruption)
+		verifier.verifyLowerBound(p, row, position+1, v.reportCorruption)
+	}
 	return StoredRow{p, v, row}, isStored
 }
 
-// IterateLiveRows yields the live rows with positions in (start, end], in ascending order.
+// IterateLiveRows yields the live rows with positions in (start, end], in ascending order. It verifies the
+// positions by which it omits rows, and the caller verifies the yielded rows.
 func (v *View) IterateLiveRows(start, end uint64) iter.Seq[StoredRow] {
 	return func(yield func(StoredRow) bool) {
+		var verifier RowVerifier
 		for index := range v.layout.parts {
 			p := &v.layout.parts[index]
-			row, _ := p.fields.findRow(max(start+1, p.firstPosition))
+			firstPosition := max(start+1, p.firstPosition)
+			row, _ := p.fields.findRow(firstPosition)
+			verifier.verifyLowerBound(p, row, firstPosition, v.reportCorruption)
 			for endRow := p.getEndRow(v.applied); row < endRow; row++ {
 				position := p.getPosition(row)
-				if position > end || !v.superseded.contains(position) && !yield(StoredRow{p, v, row}) {
+				if position <= end && !v.superseded.contains(position) {
+					if !yield(StoredRow{p, v, row}) {
+						return
+					}
+				} else if verifier.verifyPartFields(p, row, v.reportCorruption) != nil || position > end {
 					return
 				}
 			}

@@ -108,6 +108,9 @@ func (l *SourceList) Reset(views []View) {
 	}
 	// Rows no longer moves, so pointers into it stay valid.
 	for index := range l.Sources {
-		l.Sources[index].Rows = &l.Rows[index]
+		rows := &l.Rows[index]
+		if l.Sources[index].Rows = rows; rows.part.checksums != nil {
+			l.Sources[index].Verifier = rows
+		}
 	}
 }

@@ -22,8 +22,9 @@ type Block struct {
 	storage []byte
 	// A panel is written once, when its last row or the block's last row is added, so that a search
 	// never reads memory that the writer is changing.
-	panels   []panelLine
-	sketches []sketchLine
+	panels    []panelLine
+	sketches  []sketchLine
+	checksums codeChecksums
 	// finalRowCount is the capacity, until Freeze has written the last panels of fewer rows.
 	finalRowCount atomic.Int64
 	// These counts are accessed only by the writer.

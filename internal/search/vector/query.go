@@ -12,6 +12,8 @@ type Source struct {
 	Block      *Block
 	Start, End int
 	Rows       Rows
+	// Verifier may be nil.
+	Verifier Verifier
 }
 
 // Query is one search.

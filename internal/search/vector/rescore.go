@@ -35,6 +35,11 @@ func (w *worker) rescoreCandidates() {
 	if pairs := w.candidates.pairs[:count]; count < maxCandidateCount || pairs[count-1].row != pairs[0].row+count-1 {
 		w.prefetchRows(pairs)
 	}
+	if w.verifier != nil {
+		for _, candidate := range w.candidates.pairs[:count] {
+			w.verifyVector(candidate.row)
+		}
+	}
 	w.candidates.loadRows(w.block.storage)
 	if w.skippedStages&estimateStage == 0 && !w.estimateBypass.shouldSkip() {
 		w.discardByEstimate()
@@ -49,9 +54,8 @@ func (w *worker) prefetchRows(candidates []candidate) {
 	var buffer [maxCandidateCount][]byte
 	rows := buffer[:0]
 	for _, candidate := range candidates {
-		offset := uint(candidate.row - w.firstRow)
-		if element, bit := &w.prefetchedRows[offset/64], uint64(1)<<(offset%64); *element&bit == 0 {
-			*element, rows = *element|bit, append(rows, w.block.GetStoredVector(candidate.row))
+		if w.prefetchedRows.addRow(candidate.row - w.firstRow) {
+			rows = append(rows, w.block.GetStoredVector(candidate.row))
 		}
 	}
 	PrefetchSlices(rows)

@@ -129,6 +129,10 @@ func (w *worker) boundResidualCosine(query int) (sketch *querySketch, minCosine 
 		return nil, 0
 	}
 	if w.summary.norms.maximum == 0 {
+		if !w.verifySketches() {
+			w.sketches = nil
+			return nil, 0
+		}
 		w.summary = w.space.summarizeSketches(w.sketches)
 	}
 	centerIndex := int(w.summary.centerIndex)

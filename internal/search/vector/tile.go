@@ -40,6 +40,13 @@ func (m *tileMask) getPanelMasks() *[MaxTileRowCount / PanelRowCount]uint32 {
 	return cast.Pointer[[MaxTileRowCount / PanelRowCount]uint32](m)
 }
 
+// addRow sets the bit at offset, and reports whether it was clear.
+func (m *tileMask) addRow(offset int) (isNew bool) {
+	element, bit := &m[uint(offset)/64], uint64(1)<<(uint(offset)%64)
+	isNew, *element = *element&bit == 0, *element|bit
+	return isNew
+}
+
 // retainRows clears the bits of a panel that are not in rows, and returns those that it changed.
 func (m *tileMask) retainRows(panel int, rows uint32) (discardedRows uint32) {
 	mask := &m.getPanelMasks()[panel]

@@ -25,6 +25,7 @@ type worker struct {
 
 	// These fields describe the current tile. Bit 0 of a mask is firstRow.
 	tile
+	tileVerification
 	tileIndex, firstRow int
 	block               *Block
 	tileMask            tileMask
@@ -102,7 +103,7 @@ func (w *worker) scanTile(tileIndex int) {
 	source := &w.sources[w.source]
 	w.firstRow, w.block = w.getFirstRow(), source.Block
 	w.tileMask.selectTile(w.tile)
-	w.prefetchedRows = tileMask{}
+	w.prefetchedRows, w.tileVerification = tileMask{}, tileVerification{verifier: source.Verifier}
 	quantizedEnd, sketchedEnd := w.block.getEncodedEnds(source.End, w.block.isFinal(source.End))
 	sketchedEnd = min(w.end, sketchedEnd)
 	w.sketches, w.unsketchedRowCount = w.block.getSketches(w.firstRow, sketchedEnd), w.end-sketchedEnd
@@ -248,6 +249,7 @@ func (w *worker) applyCodes(spans []querySpan, start, end int) (isEffective bool
 		}
 		discardedRows |= activeKernel.applyBound(&w.dots, (*[termLineCount]panelLine)(steps[len(steps):lineCount]), &w.terms, &w.codeMasks, panel)
 		boundedRows |= rows
+		w.verifyPanel(panel)
 	}
 	return discardedRows != 0 || boundedRows == 0
 }

@@ -1,0 +1,84 @@
+package vector
+
+import (
+	"hash/crc32"
+
+	"github.com/gunnarsen-visual/veclog/internal/base/cast"
+)
+
+// Verifier belongs to a source whose memory is a mapped file. A scan continues after a mismatch, so its caller must discard
+// the results. The methods are called concurrently.
+type Verifier interface {
+	// VerifyVector is called for each row whose stored vector the scan reads.
+	VerifyVector(row int)
+	// ReportCorruptCodes is called if the codes or sketches that start at row differ from Block.RecordCodeChecksums.
+	ReportCorruptCodes(row int)
+}
+
+// codeChecksums has one value for each panel of codes, which a scan can skip, and one for the sketches of each tile.
+type codeChecksums struct{ panels, sketches []uint32 }
+
+// RecordCodeChecksums must precede the use of b with a Verifier. intact is a full block with the same content, or b itself.
+func (b *Block) RecordCodeChecksums(intact *Block) {
+	b.checksums.panels = make([]uint32, getPanelCount(b.quantizedRowCount))
+	for panel := range b.checksums.panels {
+		b.checksums.panels[panel] = intact.computePanelChecksum(panel)
+	}
+	for start, tileRowCount := 0, b.space.getTileRowCount(); start < b.sketchedRowCount; start += tileRowCount {
+		b.checksums.sketches = append(b.checksums.sketches, intact.computeSketchChecksum(start, tileRowCount))
+	}
+}
+
+func (b *Block) computePanelChecksum(panel int) uint32 {
+	return crc32.ChecksumIEEE(cast.Slice[byte](b.getPanels(panel * PanelRowCount)[:b.space.getPanelLineCount()]))
+}
+
+func (b *Block) computeSketchChecksum(start, tileRowCount int) uint32 {
+	return crc32.ChecksumIEEE(cast.Slice[byte](b.getSketches(start, min(start+tileRowCount, b.sketchedRowCount))))
+}
+
+// tileVerification makes a worker verify each part of a tile once for all queries, at its first use.
+type tileVerification struct {
+	// verifier is nil for a source in memory.
+	verifier     Verifier
+	verifiedRows tileMask
+	// verifiedPanels has a bit for each of the MaxTileRowCount/PanelRowCount panels.
+	verifiedPanels uint64
+}
+
+// verifySketches reports whether the sketches of the current tile are intact.
+func (w *worker) verifySketches() bool {
+	if w.verifier == nil {
+		return true
+	}
+	tileRowCount := w.block.space.getTileRowCount()
+	index := w.firstRow / tileRowCount
+	isIntact := w.block.computeSketchChecksum(index*tileRowCount, tileRowCount) == w.block.checksums.sketches[index]
+	if !isIntact {
+		w.verifier.ReportCorruptCodes(index * tileRowCount)
+	}
+	return isIntact
+}
+
+// verifyPanel verifies the stored codes of a panel of the current tile, or the vectors from which the worker computed them.
+func (w *worker) verifyPanel(panel int) {
+	if w.verifier == nil || w.verifiedPanels&(1<<panel) != 0 {
+		return
+	}
+	w.verifiedPanels |= 1 << panel
+	start := w.firstRow + panel*PanelRowCount
+	if w.block.space.OmitsCodes {
+		for row := start; row < min(start+PanelRowCount, w.end); row++ {
+			w.verifyVector(row)
+		}
+	} else if index := start / PanelRowCount; w.block.computePanelChecksum(index) != w.block.checksums.panels[index] {
+		w.verifier.ReportCorruptCodes(start)
+	}
+}
+
+// verifyVector requires a verifier.
+func (w *worker) verifyVector(row int) {
+	if w.verifiedRows.addRow(row - w.firstRow) {
+		w.verifier.VerifyVector(row)
+	}
+}
