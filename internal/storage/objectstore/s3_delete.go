@@ -16,13 +16,14 @@ type versioningStatus struct {
 
 // Delete also removes the versions that a versioned bucket keeps, unless a policy or Object Lock protects them.
 // It removes them first, because no caller repeats the deletion of a key that is no longer listed.
+// A delete marker follows, because a bucket replicates that and not the removal of a version.
 func (s *s3Store) Delete(ctx context.Context, key string) error {
 	isVersioned, err := s.isBucketVersioned(ctx)
 	if err != nil {
 		return err
 	}
 	if isVersioned {
-		if err := s.deleteVersions(ctx, key); err == nil || !isPermanentS3Error(err) {
+		if err := s.deleteVersions(ctx, key); err != nil && !isPermanentS3Error(err) {
 			return err
 		}
 	}
