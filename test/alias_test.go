@@ -148,6 +148,21 @@ func TestAliasSwitchFailsWhileAPartitionServesTheEarlierTarget(t *testing.T) {
 	require.Len(t, getRows(t, partitioned, "live", "new"), 1)
 }
 
+func TestAliasResolvesThroughARelayWithoutMetaNodes(t *testing.T) {
+	t.Parallel()
+	c := harness.StartCluster(t, devcluster.Config{MetaNodeCount: 1, GatewayCount: 1})
+	api := c.NewClient(client.Config{})
+	createSmallCollection(t, api, "v1", 1)
+	insertRows(t, api, "v1", client.Row{Key: "a", Vector: []float32{1}})
+	setAlias(t, api, "live", "v1")
+	for _, node := range []string{"meta", "log-1", "log-2"} {
+		c.PartitionNodes("gateway-0", node)
+	}
+	// The lease from before the partition expires meanwhile.
+	time.Sleep(3 * time.Second)
+	require.Len(t, getRows(t, api, "live", "a"), 1)
+}
+
 func TestAliasRules(t *testing.T) {
 	t.Parallel()
 	c := harness.StartCluster(t, devcluster.Config{})

@@ -99,7 +99,7 @@ func Run(ctx context.Context, runtime *node.Runtime, config Config) error {
 	var searchStreams searchstream.Pool
 	cluster := &backend.Cluster{
 		NodeName: runtime.Name, Catalog: runtime.Catalog, Store: runtime.Meta, Log: log, Logger: runtime.Logger,
-		Collections: backend.NewCollectionCache(runtime.Catalog, backend.NewAliasesRevisionReader(runtime.Connect)), Metrics: backend.NewMetrics(runtime.Registry, runtime.Catalog),
+		Collections: backend.NewCollectionCache(runtime.Catalog, backend.NewAliasesRevisionReader(log.GetConnection)), Metrics: backend.NewMetrics(runtime.Registry, runtime.Catalog),
 		SnapshotStore: metastore.SnapshotStore{Catalog: runtime.Catalog}, DropRetention: config.DropRetention,
 		RecallMeter: recallmeter.New(runtime.Catalog, config.RecallCPUShare, runtime.Metrics),
 		Connect: func(nodeName string) (grpc.ClientConnInterface, error) {

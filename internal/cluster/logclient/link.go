@@ -233,6 +233,16 @@ func (l *link) monitorRelay(ctx context.Context, relayed *grpc.ClientConn) {
 	l.backoff.recordEnd(time.Now(), answerCount > 0)
 }
 
+// GetConnection returns the connection to a log node, which bypasses a broken link.
+func (c *Client) GetConnection(nodeName string) (grpc.ClientConnInterface, error) {
+	for key := range c.links.Range {
+		if candidate := key.(*link); candidate.nodeName == nodeName {
+			return candidate, nil
+		}
+	}
+	return c.connect(nodeName)
+}
+
 // chooseRelay returns a random log node that answers directly, or "" if there is none.
 func (c *Client) chooseRelay() string {
 	var names []string

@@ -13,19 +13,22 @@ import (
 	"github.com/gunnarsen-visual/veclog/internal/cluster/rpc/nodepb"
 )
 
-// A gateway resolves an alias from its cached catalog only under a lease: a majority of the log nodes knew of no later change
-// when the lease began. A change that some gateway does not confirm is complete once a majority knows of it, and the
-// leases have then expired. Aliases thus work without the meta nodes (journal/catalog-transactions.md).
+// A gateway resolves an alias from its cached catalog only under a lease: when that began, the meta nodes or aliasGrantorCount log nodes
+// knew of no later change. A change that some gateway does not confirm is complete once fewer log nodes than that may lack it,
+// and the leases have then expired. Unlike two majorities, those sets intersect whichever log nodes were added since the
+// gateway read its catalog (journal/catalog-transactions.md).
 const (
 	aliasLeaseDuration   = 2 * time.Second
 	aliasRenewalInterval = aliasLeaseDuration / 4
+	// aliasGrantorCount is the quorum of a log group, so a gateway that can serve a collection can also renew its lease.
+	aliasGrantorCount = 2
 )
 
 // ReadAliasesRevision returns the metastore.CatalogState.AliasesRevision of a node.
 type ReadAliasesRevision func(ctx context.Context, nodeName string) (int64, error)
 
 // NewAliasesRevisionReader returns a function that calls the nodes through connect.
-func NewAliasesRevisionReader(connect func(nodeName string) (*grpc.ClientConn, error)) ReadAliasesRevision {
+func NewAliasesRevisionReader(connect func(nodeName string) (grpc.ClientConnInterface, error)) ReadAliasesRevision {
 	return func(ctx context.Context, nodeName string) (int64, error) {
 		connection, err := connect(nodeName)
 		if err != nil {
@@ -45,8 +48,7 @@ func (c *CollectionCache) hasAliasLease() bool {
 // RenewAliasLease renews the lease while the catalog has aliases, until ctx ends.
 func (c *CollectionCache) RenewAliasLease(ctx context.Context) {
 	for {
-		start, state := time.Now(), c.catalog.GetState()
-		if len(state.Aliases) > 0 && c.pollLogMajority(ctx, func(revision int64) bool { return revision <= c.catalog.GetState().Revision }) {
+		if start := time.Now(); len(c.catalog.GetState().Aliases) > 0 && c.confirmAliases(ctx) {
 			c.aliasLeaseStart.Store(&start)
 		}
 		if wait.Sleep(ctx, aliasRenewalInterval) != nil {
@@ -55,38 +57,54 @@ func (c *CollectionCache) RenewAliasLease(ctx context.Context) {
 	}
 }
 
+func (c *CollectionCache) confirmAliases(ctx context.Context) bool {
+	isCurrent := func(revision int64, err error) bool { return err == nil && revision <= c.catalog.GetState().Revision }
+	if c.pollLogNodes(ctx, c.listLogNodes(), aliasGrantorCount, isCurrent) {
+		return true
+	}
+	ctx, cancel := context.WithTimeout(ctx, aliasRenewalInterval)
+	defer cancel()
+	_, err := c.catalog.Sync(ctx)
+	return err == nil
+}
+
 // WaitForAliasLeases returns once no gateway can resolve an alias from a catalog that lacks the change at aliasesRevision.
 func (c *CollectionCache) WaitForAliasLeases(ctx context.Context, aliasesRevision int64) error {
-	for !c.pollLogMajority(ctx, func(revision int64) bool { return revision >= aliasesRevision }) {
+	// A node of feature version 2 grants no lease, and reads the catalog when it restarts.
+	deniesLease := func(revision int64, err error) bool {
+		return err == nil && revision >= aliasesRevision || status.Code(err) == codes.Unimplemented
+	}
+	for {
+		if names := c.listLogNodes(); c.pollLogNodes(ctx, names, len(names)-aliasGrantorCount+1, deniesLease) {
+			return wait.Sleep(ctx, aliasLeaseDuration)
+		}
 		if err := wait.Sleep(ctx, aliasRenewalInterval); err != nil {
 			return err
 		}
 	}
-	return wait.Sleep(ctx, aliasLeaseDuration)
 }
 
-// pollLogMajority reports whether the revisions of a majority of the log nodes satisfy isAccepted. A node of feature
-// version 2 reports none, and counts if it answers.
-func (c *CollectionCache) pollLogMajority(ctx context.Context, isAccepted func(revision int64) bool) bool {
+func (c *CollectionCache) listLogNodes() (names []string) {
+	for name, registration := range c.catalog.GetState().Nodes {
+		if registration.Role == metapb.RoleLog {
+			names = append(names, name)
+		}
+	}
+	return names
+}
+
+// pollLogNodes reports whether the answers of requiredCount of the nodes satisfy isAccepted.
+func (c *CollectionCache) pollLogNodes(ctx context.Context, names []string, requiredCount int, isAccepted func(revision int64, err error) bool) bool {
 	ctx, cancel := context.WithTimeout(ctx, aliasLeaseDuration/2)
 	defer cancel()
-	nodes, nodeCount, acceptedCount := c.catalog.GetState().Nodes, 0, 0
-	results := make(chan bool, len(nodes))
-	for name, registration := range nodes {
-		if registration.Role == metapb.RoleLog {
-			nodeCount++
-			go func() {
-				revision, err := c.readAliasesRevision(ctx, name)
-				results <- err == nil && isAccepted(revision) || status.Code(err) == codes.Unimplemented
-			}()
-		}
+	results := make(chan bool, len(names))
+	for _, name := range names {
+		go func() { results <- isAccepted(c.readAliasesRevision(ctx, name)) }()
 	}
-	for range nodeCount {
+	for pendingCount := len(names); 0 < requiredCount && requiredCount <= pendingCount; pendingCount-- {
 		if <-results {
-			if acceptedCount++; 2*acceptedCount > nodeCount {
-				return true
-			}
+			requiredCount--
 		}
 	}
-	return false
+	return requiredCount <= 0
 }
