@@ -35,7 +35,6 @@ func (n *logNode) openVerifiedStore(ctx context.Context) error {
 		err = n.checkDisk(ctx, check)
 	}
 	if errors.Is(err, diskcheck.ErrOldDisk) {
-		n.absentWitnesses.Clear()
 		check.RejectStore(n.store.GetIdentity())
 		err = n.replaceStore(err)
 	}

@@ -1,6 +1,7 @@
 package lognode
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -8,6 +9,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"github.com/gunnarsen-visual/veclog/internal/cluster/feature"
 	"github.com/gunnarsen-visual/veclog/internal/cluster/rpc/metapb"
 	"github.com/gunnarsen-visual/veclog/internal/cluster/rpc/peerpb"
 	"github.com/gunnarsen-visual/veclog/internal/lognode/diskcheck"
@@ -41,6 +43,7 @@ func (n *logNode) checkDisk(ctx context.Context, check *diskcheck.Check) error {
 
 // checkDiskWithPeer returns nil if the peer has not answered when ctx ends.
 func (n *logNode) checkDiskWithPeer(ctx context.Context, peerName string, check *diskcheck.Check) error {
+	start := check.DescribeStart(n.store.GetIdentity())
 	for ; ctx.Err() == nil; time.Sleep(peer.ReconnectDelay) {
 		client, err := n.connectPeer(peerName)
 		if err != nil {
@@ -50,38 +53,43 @@ func (n *logNode) checkDiskWithPeer(ctx context.Context, peerName string, check 
 		if err != nil {
 			continue
 		}
-		return check.CompareWitness(n.store.GetIdentity(), peerName, recorded)
+		return cmp.Or(n.compareLateWitness(peerName, recorded), diskcheck.CompareWitness(start, peerName, recorded))
 	}
 	if errors.Is(ctx.Err(), context.DeadlineExceeded) {
 		n.logger.Warn("a log peer did not answer the disk check", "peer", peerName)
-		identity := n.store.GetIdentity()
-		n.absentWitnesses.Store(peerName, witnessCheck(func(recorded *peerpb.SyncCounter) error { return check.CompareWitness(identity, peerName, recorded) }))
+		n.syncCounters.AddUnconfirmedStart(peerName, start)
 	}
 	return nil
 }
 
-// witnessCheck compares the counter that a peer has recorded with the state of the disk at this node's start.
-type witnessCheck func(recorded *peerpb.SyncCounter) error
+// compareLateWitness returns diskcheck.ErrOldDisk if the disk was old at a start for which the peer was absent.
+func (n *logNode) compareLateWitness(peerName string, recorded *peerpb.SyncCounter) error {
+	if start := n.syncCounters.GetUnconfirmedStart(peerName); start != nil {
+		if err := diskcheck.CompareWitness(start, peerName, recorded); err != nil {
+			return fmt.Errorf("the log groups that this node shares with %s had lost their quorum, and may have lost acknowledged writes: %w", peerName, err)
+		}
+	}
+	return nil
+}
 
-// checkDiskWithLatePeer stops the node if a peer that was absent at its start knows of a later state of the disk.
+// checkDiskWithLatePeer stops the node if compareLateWitness fails. The calls for one peer must be serial, and one
+// must succeed before the node sends that peer a counter.
 func (n *logNode) checkDiskWithLatePeer(ctx context.Context, peerName string, client peerpb.PeerClient) error {
-	check, isPending := n.absentWitnesses.Load(peerName)
-	if !isPending {
+	if n.syncCounters.GetUnconfirmedStart(peerName) == nil {
 		return nil
 	}
 	ctx, cancel := context.WithTimeout(ctx, lateWitnessTimeout)
 	defer cancel()
 	recorded, err := client.GetSyncCounter(ctx, &peerpb.GetSyncCounterRequest{Node: n.name})
-	// Another stream may have passed the check meanwhile, and raised the recorded counter.
-	if _, isPending = n.absentWitnesses.Load(peerName); err != nil || !isPending {
+	if err != nil {
 		return err
 	}
-	if err := check.(witnessCheck)(recorded); err != nil {
-		n.abort(fmt.Errorf("the log groups that this node shares with %s had lost their quorum, and may have lost acknowledged writes: %w", peerName, err))
+	if err := n.compareLateWitness(peerName, recorded); err != nil {
+		n.abort(err)
 		return err
 	}
-	n.absentWitnesses.Delete(peerName)
-	return nil
+	n.syncCounters.ConfirmStart(peerName)
+	return n.store.Sync()
 }
 
 // registerDisk makes the store the node's registered disk, before it holds any replica.
@@ -96,7 +104,14 @@ func (n *logNode) registerDisk(ctx context.Context, check *diskcheck.Check) erro
 			return err
 		}
 	}
+	n.syncCounters.StoresStarts = n.runtime.Catalog.GetState().FeatureVersion >= feature.Version3
 	n.syncCounters.Attach(n.store)
+	// An unconfirmed start must be durable before any other write raises the counter.
+	if n.syncCounters.HasStoredStarts() {
+		if err := n.store.Sync(); err != nil {
+			return err
+		}
+	}
 	if n.store.GetIdentity().ClusterID != "" {
 		return nil
 	}

@@ -9,6 +9,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/gunnarsen-visual/veclog/internal/base/faults"
+	"github.com/gunnarsen-visual/veclog/internal/lognode/logstore"
 )
 
 // rollBackDisk leaves n stopped, with a disk that lacks a write that it acknowledged. The meta nodes do not
@@ -46,7 +47,8 @@ func TestPeerDetectsOldDisk(t *testing.T) {
 	require.Positive(t, c.getMetric(n, "veclog_log_backlog_bytes"))
 }
 
-func TestReturningPeerReportsAnOldDisk(t *testing.T) {
+// startOldDiskWithoutWitnesses returns the only running node, which has accepted a disk that lacks a write.
+func startOldDiskWithoutWitnesses(t *testing.T) (*testCluster, *testNode) {
 	c := startTestCluster(t, 3, func(config *Config) { config.PeerGracePeriod = time.Second })
 	collection := c.createCollection(1, 1)
 	c.readHeads(collection)
@@ -62,13 +64,56 @@ func TestReturningPeerReportsAnOldDisk(t *testing.T) {
 	require.NoError(t, c.meta.Store.RegisterLogDisk(t.Context(), n.name, disk, disk, 0))
 	c.startNode(n)
 	require.EqualValues(t, 1, c.waitForDiskGeneration(n))
+	return c, n
+}
 
+func TestReturningPeerReportsAnOldDisk(t *testing.T) {
+	c, n := startOldDiskWithoutWitnesses(t)
+	c.requireExitWhenPeersReturn(n)
+}
+
+func TestReturningPeerReportsAnOldDiskAfterARestart(t *testing.T) {
+	c, n := startOldDiskWithoutWitnesses(t)
+	c.stopNode(n)
+	// These writes take the disk's counter past any that a peer has recorded.
+	store, err := logstore.Open(logstore.Config{Directory: filepath.Join(n.directory, walDirectoryName), FileSize: int64(c.config.FileSize), CacheBytes: int64(c.config.CacheSize)})
+	require.NoError(t, err)
+	for range 100 {
+		store.SetMetadata(store.GetMetadata())
+		require.NoError(t, store.Sync())
+	}
+	require.NoError(t, store.Close())
+	c.startNode(n)
+	require.EqualValues(t, 1, c.waitForDiskGeneration(n))
+	c.requireExitWhenPeersReturn(n)
+}
+
+func TestConfirmedStartIsNotCheckedAgain(t *testing.T) {
+	c := startTestCluster(t, 3, func(config *Config) { config.PeerGracePeriod = time.Second })
+	collection := c.createCollection(1, 1)
+	c.appendWrite(collection, newWrite(0, "a"))
+	n := c.nodes[2]
+	for _, other := range c.nodes {
+		c.killNode(other)
+	}
+	c.startNode(n)
+	require.EqualValues(t, 1, c.waitForDiskGeneration(n))
+	c.startNode(c.nodes[0])
+	c.appendWrite(collection, newWrite(0, "b"))
+	c.appendWrite(collection, newWrite(0, "c"))
+	c.killNode(n)
+	c.startNode(n)
+	require.EqualValues(t, 1, c.waitForDiskGeneration(n))
+	c.appendWrite(collection, newWrite(0, "d"))
+}
+
+func (c *testCluster) requireExitWhenPeersReturn(n *testNode) {
 	c.startNode(c.nodes[0])
 	c.startNode(c.nodes[1])
 	c.waitUntil(n.name+" exits", func() bool { return len(n.result) > 0 })
-	err = <-n.result
+	err := <-n.result
 	n.result <- nil // The cleanup reads the result too.
-	require.ErrorContains(t, err, "may have lost acknowledged writes")
+	require.ErrorContains(c.t, err, "may have lost acknowledged writes")
 }
 
 func TestDiskOfAnotherNodeIsRefused(t *testing.T) {

@@ -8,6 +8,7 @@ import (
 	"github.com/stretchr/testify/require"
 	clientv3 "go.etcd.io/etcd/client/v3"
 
+	"github.com/gunnarsen-visual/veclog/internal/base/faults"
 	"github.com/gunnarsen-visual/veclog/internal/cluster/metastore"
 	"github.com/gunnarsen-visual/veclog/internal/lognode/logstore"
 )
@@ -50,4 +51,19 @@ func TestAbsentCollectionKeepsItsReplicasUntilItHasATombstone(t *testing.T) {
 	_, err = etcd.Put(t.Context(), fmt.Sprintf("/veclog/dropped/%016x", absent.Id), "")
 	require.NoError(t, err)
 	require.Equal(t, 1, countStoredGroups(), "an archived tombstone deletes the replicas")
+}
+
+func TestTombstoneLookupDelaysNoCatalogChange(t *testing.T) {
+	c := startTestCluster(t, 1, nil)
+	n, absent := c.nodes[0], c.createCollection(1, 1)
+	c.appendWrite(absent, newWrite(0, "a"))
+	// The node still receives catalog changes, but gets no answer to a lookup.
+	n.runtime.Faults.SetRules(faults.Rule{Point: faults.NetworkSend, Subject: c.meta.Endpoints[0], Action: faults.Hang})
+	etcd, err := clientv3.New(clientv3.Config{Endpoints: c.meta.Endpoints})
+	require.NoError(t, err)
+	defer etcd.Close()
+	_, err = etcd.Delete(t.Context(), "/veclog/catalog/collections/"+absent.Name)
+	require.NoError(t, err)
+	c.waitUntil("the collection is absent", func() bool { return n.runtime.Catalog.GetState().Collections[absent.Id] == nil })
+	require.EqualValues(t, 1, c.appendWrite(c.createCollection(1, 1), newWrite(0, "a")))
 }

@@ -44,8 +44,6 @@ type logNode struct {
 
 	syncCounters diskcheck.Counters
 	quarantines  quarantineCache
-	// absentWitnesses holds a witnessCheck for the name of each peer that has not yet confirmed the disk.
-	absentWitnesses sync.Map
 }
 
 // Run serves the log role until ctx ends or the disk fails.
@@ -92,7 +90,10 @@ func (e environment) Abort(cause error)                      { e.node.abort(caus
 func (e environment) Connect(p *group.Peer) group.Link {
 	n := e.node
 	getSyncCounter := func() *peerpb.SyncCounter { return diskcheck.GetOwnCounter(n.store) }
+	var checkMutex sync.Mutex
 	confirmDisk := func(ctx context.Context, client peerpb.PeerClient) error {
+		checkMutex.Lock()
+		defer checkMutex.Unlock()
 		return n.checkDiskWithLatePeer(ctx, p.GetName(), client)
 	}
 	return peer.Connect(n.ctx, peer.Config{Runtime: n.runtime, FailureTimeout: n.config.FailureTimeout, GetSyncCounter: getSyncCounter, ConfirmDisk: confirmDisk}, p)
@@ -133,6 +134,7 @@ func (n *logNode) serve(ctx context.Context) error {
 // followCatalog applies every catalog snapshot after the given one.
 func (n *logNode) followCatalog(state *metastore.CatalogState) {
 	for {
+		n.applyArchivedTombstones(state)
 		select {
 		case <-state.Changed():
 		case <-n.ctx.Done():
@@ -143,16 +145,27 @@ func (n *logNode) followCatalog(state *metastore.CatalogState) {
 	}
 }
 
-// tombstoneLookupTimeout bounds the delay of a catalog state. The next state repeats a failed lookup.
-const tombstoneLookupTimeout = 5 * time.Second
+// applyArchivedTombstones deletes the replicas of collections that were dropped too long ago for state to list them.
+// It stops as soon as a newer state exists, on which writes may depend. The call for that state repeats the lookup.
+func (n *logNode) applyArchivedTombstones(state *metastore.CatalogState) {
+	ctx, cancel := context.WithCancel(n.ctx)
+	defer cancel()
+	go func() {
+		select {
+		case <-state.Changed():
+			cancel()
+		case <-ctx.Done():
+		}
+	}()
+	extended, err := n.runtime.Meta.AddArchivedTombstones(ctx, state, n.host.Catalog.ListCollectionIDs())
+	if err != nil && ctx.Err() == nil {
+		n.logger.Warn("could not read the archived tombstones", "error", err)
+	} else if extended != state {
+		n.applyCatalog(extended)
+	}
+}
 
 func (n *logNode) applyCatalog(state *metastore.CatalogState) {
-	ctx, cancel := context.WithTimeout(n.ctx, tombstoneLookupTimeout)
-	defer cancel()
-	state, err := n.runtime.Meta.AddArchivedTombstones(ctx, state, n.host.Catalog.ListCollectionIDs())
-	if err != nil {
-		n.logger.Warn("could not read the archived tombstones", "error", err)
-	}
 	if hasDropped := n.host.Catalog.Apply(state); hasDropped {
 		n.quarantines.replicas.Store(nil)
 	}

@@ -53,13 +53,23 @@ func (c *Check) CompareRegistration(identity logstore.Identity) (needsWitnesses 
 	return true, nil
 }
 
-// CompareWitness returns ErrOldDisk if the counter that a peer has recorded shows a later state of the node's disk.
-func (c *Check) CompareWitness(identity logstore.Identity, peerName string, recorded *peerpb.SyncCounter) error {
-	if recorded.StoreId == identity.StoreID && recorded.Value > identity.SyncCounter {
-		return fmt.Errorf("%w: sync counter is %d, and node %s recorded %d", ErrOldDisk, identity.SyncCounter, peerName, recorded.Value)
+// DescribeStart returns the argument of CompareWitness.
+func (c *Check) DescribeStart(identity logstore.Identity) *peerpb.DiskStart {
+	start := &peerpb.DiskStart{Counter: &peerpb.SyncCounter{StoreId: identity.StoreID, Value: identity.SyncCounter}}
+	if c.isReplaced(identity) {
+		start.ReplacementStoreId = c.Registered.StoreId
+	}
+	return start
+}
+
+// CompareWitness returns ErrOldDisk if the counter that a peer has recorded shows a state of the node's disk after start.
+// The node must not have sent the peer a counter since start.
+func CompareWitness(start *peerpb.DiskStart, peerName string, recorded *peerpb.SyncCounter) error {
+	if recorded.StoreId == start.Counter.StoreId && recorded.Value > start.Counter.Value {
+		return fmt.Errorf("%w: sync counter is %d, and node %s recorded %d", ErrOldDisk, start.Counter.Value, peerName, recorded.Value)
 	}
 	// A record of any other store is from before this one: the peer may share no group with the node anymore.
-	if c.isReplaced(identity) && recorded.StoreId == c.Registered.StoreId {
+	if start.ReplacementStoreId != 0 && recorded.StoreId == start.ReplacementStoreId {
 		return fmt.Errorf("%w: node %s has since replicated to the disk with store ID %016x", ErrOldDisk, peerName, recorded.StoreId)
 	}
 	return nil

@@ -21,7 +21,7 @@ func newReinstatement(storeID uint64) *Check {
 func TestOnlyARecordOfTheSuccessorPreventsAReinstatement(t *testing.T) {
 	identity := logstore.Identity{ClusterID: "cluster", StoreID: 2, SyncCounter: 5}
 	for recordedStoreID, expected := range []error{nil, nil, nil, ErrOldDisk} {
-		err := newReinstatement(2).CompareWitness(identity, "peer", &peerpb.SyncCounter{StoreId: uint64(recordedStoreID), Value: 5})
+		err := CompareWitness(newReinstatement(2).DescribeStart(identity), "peer", &peerpb.SyncCounter{StoreId: uint64(recordedStoreID), Value: 5})
 		require.ErrorIs(t, err, expected, "the peer recorded store %d", recordedStoreID)
 	}
 }

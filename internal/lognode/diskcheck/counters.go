@@ -12,11 +12,14 @@ import (
 
 const nodeStateFormatVersion = 1
 
-// Counters holds the peers' sync counters, as the metadata of the node's WAL. A change
-// becomes durable with the WAL's next write.
+// Counters holds the peers' sync counters, and the starts that they have not confirmed, as the metadata of the node's WAL.
+// A change becomes durable with the WAL's next write.
 type Counters struct {
+	// StoresStarts must be false while release 0daf24f can open the WAL: it would keep a start, and send counters without its check.
+	StoresStarts bool
+
 	mutex sync.Mutex
-	// The SyncCounter values in stored are immutable.
+	// The values in the maps of stored are immutable.
 	stored *peerpb.NodeState
 	store  *logstore.Store
 }
@@ -24,6 +27,7 @@ type Counters struct {
 // Load reads the metadata of a store, and verifies that the store belongs to nodeName.
 func (s *Counters) Load(data []byte, nodeName string) error {
 	stored := &peerpb.NodeState{FormatVersion: nodeStateFormatVersion, Node: nodeName, SyncCounters: map[string]*peerpb.SyncCounter{}}
+	stored.UnconfirmedStarts = map[string]*peerpb.DiskStart{}
 	if err := stored.UnmarshalVT(data); err != nil {
 		return fmt.Errorf("decode node state: %w", err)
 	}
@@ -39,7 +43,7 @@ func (s *Counters) Load(data []byte, nodeName string) error {
 	return nil
 }
 
-// Attach must precede every change.
+// Attach must precede Record and ConfirmStart.
 func (s *Counters) Attach(store *logstore.Store) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
@@ -48,7 +52,11 @@ func (s *Counters) Attach(store *logstore.Store) {
 }
 
 func (s *Counters) saveLocked() {
-	data, err := s.stored.MarshalVT()
+	stored := s.stored
+	if !s.StoresStarts {
+		stored = &peerpb.NodeState{FormatVersion: stored.FormatVersion, Node: stored.Node, SyncCounters: stored.SyncCounters}
+	}
+	data, err := stored.MarshalVT()
 	if err != nil {
 		panic(fmt.Sprintf("diskcheck: encode node state, which has no required field: %v", err))
 	}
@@ -78,6 +86,35 @@ func (s *Counters) Record(nodeName string, counter *peerpb.SyncCounter) {
 		s.stored.SyncCounters[nodeName] = counter
 		s.saveLocked()
 	}
+}
+
+// AddUnconfirmedStart notes that a peer was absent at start, unless it has missed an earlier one. It must precede Attach.
+func (s *Counters) AddUnconfirmedStart(peerName string, start *peerpb.DiskStart) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	s.stored.UnconfirmedStarts[peerName] = cmp.Or(s.stored.UnconfirmedStarts[peerName], start)
+}
+
+// HasStoredStarts reports whether the metadata includes an unconfirmed start.
+func (s *Counters) HasStoredStarts() bool {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	return s.StoresStarts && len(s.stored.UnconfirmedStarts) > 0
+}
+
+// GetUnconfirmedStart returns nil if the peer has confirmed every start.
+func (s *Counters) GetUnconfirmedStart(peerName string) *peerpb.DiskStart {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	return s.stored.UnconfirmedStarts[peerName]
+}
+
+// ConfirmStart removes the peer's unconfirmed start. The caller must sync the store before it sends the peer a counter.
+func (s *Counters) ConfirmStart(peerName string) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	delete(s.stored.UnconfirmedStarts, peerName)
+	s.saveLocked()
 }
 
 // GetOwnCounter returns the counter that accompanies the messages of the node that runs on store.

@@ -4,7 +4,9 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"maps"
 	"os"
+	"slices"
 	"time"
 
 	"github.com/gunnarsen-visual/veclog/internal/cluster/rpc/metapb"
@@ -63,19 +65,58 @@ func (m *Member) inspectDisk(ctx context.Context) (condition diskCondition, reas
 }
 
 // readAnnouncedCounter returns the highest sync counter of this member that its peers have recorded. It
-// waits until all have answered, one proves the disk old, or the grace period ends.
+// waits until all have answered, one proves the disk old, or the grace period ends. It leaves absent peers to checkDiskWithLatePeers.
 func (m *Member) readAnnouncedCounter(ctx context.Context, state memberState) (highest uint64) {
 	ctx, cancel := context.WithTimeout(ctx, absentPeerGracePeriod)
 	defer cancel()
-	err := pollUntilSuccess(ctx, func() (err error) {
-		highest, err = m.peers.exchangeCounter(ctx, state.PeerEndpoints, &metapb.SyncCounter{MemberId: state.MemberID})
+	absentEndpoints := state.PeerEndpoints
+	err := pollUntilSuccess(ctx, func() error {
+		endpoints := absentEndpoints
+		recorded, err := m.peers.exchangeCounter(ctx, endpoints, &metapb.SyncCounter{MemberId: state.MemberID})
+		absentEndpoints = nil
+		for index, counter := range recorded {
+			if highest = max(highest, counter.GetValue()); counter == nil {
+				absentEndpoints = append(absentEndpoints, endpoints[index])
+			}
+		}
 		if highest > state.SyncCounter {
 			return nil
 		}
 		return err
 	})
 	if errors.Is(err, context.DeadlineExceeded) {
-		m.config.Logger.Warn("starting although a meta node has not confirmed that this disk is current", "error", err)
+		_, storeErr := m.state.updateState(func(state *memberState) {
+			for _, endpoint := range absentEndpoints {
+				if _, exists := state.UnconfirmedCounters[endpoint]; !exists {
+					state.UnconfirmedCounters[endpoint] = state.SyncCounter
+				}
+			}
+		})
+		m.config.Logger.Warn("starting although a meta node has not confirmed that this disk is current", "error", errors.Join(err, storeErr))
 	}
 	return highest
+}
+
+// checkDiskWithLatePeers reports a disk that was old at a start for which a peer was absent. It does not discard
+// the disk, which may since have become one of only two with the latest changes.
+func (m *Member) checkDiskWithLatePeers(ctx context.Context) error {
+	ctx, cancel := context.WithTimeout(ctx, announceInterval)
+	defer cancel()
+	state := m.state.getState()
+	endpoints := slices.Collect(maps.Keys(state.UnconfirmedCounters))
+	recorded, _ := m.peers.exchangeCounter(ctx, endpoints, &metapb.SyncCounter{MemberId: state.MemberID})
+	for index, endpoint := range endpoints {
+		if recorded[index] == nil {
+			continue
+		}
+		if startCounter := state.UnconfirmedCounters[endpoint]; recorded[index].Value > startCounter {
+			m.config.Logger.Error("this node started from an old disk while its only witness was down; metadata changes may be lost",
+				"peer", endpoint, "sync_counter", startCounter, "recorded_sync_counter", recorded[index].Value)
+		}
+		if _, err := m.state.updateState(func(state *memberState) { delete(state.UnconfirmedCounters, endpoint) }); err != nil {
+			return err
+		}
+		m.confirmedCounter = nil
+	}
+	return nil
 }

@@ -2,8 +2,10 @@ package membership
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"maps"
+	"slices"
 	"sync"
 	"time"
 
@@ -32,7 +34,7 @@ func (m *Member) monitorVoter(ctx context.Context) error {
 	for {
 		select {
 		case <-announcements:
-			if err := m.recordProgress(); err != nil {
+			if err := errors.Join(m.checkDiskWithLatePeers(ctx), m.recordProgress()); err != nil {
 				m.waitLog.Do(func() { m.config.Logger.Error("cannot advance the sync counter", "error", err) })
 			}
 			m.announceCounter(ctx)
@@ -59,6 +61,7 @@ func (m *Member) recordProgress() error {
 		state.EtcdClusterID, state.MemberID = uint64(server.Cluster().ID()), uint64(server.MemberID())
 		state.PeerEndpoints, state.UnfinishedStartCount = peerEndpoints, 0
 		maps.DeleteFunc(state.PeerCounters, func(id, _ uint64) bool { return server.IsIDRemoved(id) })
+		maps.DeleteFunc(state.UnconfirmedCounters, func(endpoint string, _ uint64) bool { return !slices.Contains(peerEndpoints, endpoint) })
 		if term, index := server.Term(), server.AppliedIndex(); term != state.Term || index != state.AppliedIndex {
 			state.Term, state.AppliedIndex = term, index
 			state.SyncCounter++
@@ -77,7 +80,11 @@ func (m *Member) announceCounter(ctx context.Context) {
 	// A paused peer must not delay the next announcement to the others.
 	ctx, cancel := context.WithTimeout(ctx, announceInterval)
 	defer cancel()
-	if _, err := m.peers.exchangeCounter(ctx, state.PeerEndpoints, counter); err == nil {
+	endpoints := slices.DeleteFunc(slices.Clone(state.PeerEndpoints), func(endpoint string) bool {
+		_, isUnconfirmed := state.UnconfirmedCounters[endpoint]
+		return isUnconfirmed
+	})
+	if _, err := m.peers.exchangeCounter(ctx, endpoints, counter); err == nil {
 		m.confirmedCounter = counter
 	}
 }

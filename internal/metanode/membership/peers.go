@@ -72,15 +72,11 @@ func (p *peerPool) getStatuses(ctx context.Context, endpoints []string) ([]*meta
 	})
 }
 
-// exchangeCounter announces counter and returns the highest value that the peers which answered hold.
-func (p *peerPool) exchangeCounter(ctx context.Context, endpoints []string, counter *metapb.SyncCounter) (highest uint64, err error) {
-	recorded, err := callPeers(ctx, p, endpoints, func(ctx context.Context, client *clientv3.Client) (*metapb.SyncCounter, error) {
+// exchangeCounter announces counter and returns the value that each peer holds, with the result of callPeers.
+func (p *peerPool) exchangeCounter(ctx context.Context, endpoints []string, counter *metapb.SyncCounter) ([]*metapb.SyncCounter, error) {
+	return callPeers(ctx, p, endpoints, func(ctx context.Context, client *clientv3.Client) (*metapb.SyncCounter, error) {
 		return metapb.NewMembershipClient(client.ActiveConnection()).ExchangeSyncCounter(ctx, counter)
 	})
-	for _, counter := range recorded {
-		highest = max(highest, counter.GetValue())
-	}
-	return highest, err
 }
 
 // quorum is a linearizable member list and the client that returned it.

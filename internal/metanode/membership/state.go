@@ -32,6 +32,9 @@ type memberState struct {
 	PeerEndpoints []string `json:"peer_endpoints"`
 	// PeerCounters holds the highest sync counter that each member has announced, by member ID.
 	PeerCounters map[uint64]uint64 `json:"peer_counters"`
+	// UnconfirmedCounters holds, for the endpoint of each peer that has not confirmed the disk, the SyncCounter of the
+	// first start that it missed. Such a peer is sent no counter, so that it keeps its record from before.
+	UnconfirmedCounters map[string]uint64 `json:"unconfirmed_counters"`
 }
 
 // stateFile is the durable memberState. It is safe for concurrent use.
@@ -81,6 +84,7 @@ func (f *stateFile) updateState(modify func(*memberState)) (memberState, error) 
 	defer f.mutex.Unlock()
 	next := f.state
 	next.FormatVersion, next.PeerCounters = stateFormatVersion, maps.Collect(maps.All(next.PeerCounters))
+	next.UnconfirmedCounters = maps.Collect(maps.All(next.UnconfirmedCounters))
 	modify(&next)
 	if reflect.DeepEqual(next, f.state) {
 		return next, nil

@@ -105,7 +105,7 @@ func (m *machine) checkDisk(check *diskcheck.Check, identity logstore.Identity) 
 		return err
 	}
 	for _, witness := range m.listWitnesses() {
-		if err := check.CompareWitness(identity, witness.machine.name, witness.counters.Get(m.name)); err != nil {
+		if err := diskcheck.CompareWitness(check.DescribeStart(identity), witness.machine.name, witness.counters.Get(m.name)); err != nil {
 			m.RecordBranchIf(identity.StoreID == m.registered.StoreId, branchOldByWitness)
 			m.RecordBranchIf(identity.StoreID != m.registered.StoreId, branchRefusedReinstatement)
 			return err

@@ -317,9 +317,11 @@ type NodeState struct {
 	FormatVersion uint32                 `protobuf:"varint,1,opt,name=format_version,json=formatVersion,proto3" json:"format_version,omitempty"`
 	Node          string                 `protobuf:"bytes,2,opt,name=node,proto3" json:"node,omitempty"`
 	// The last counter that each peer has announced, by node name.
-	SyncCounters  map[string]*SyncCounter `protobuf:"bytes,3,rep,name=sync_counters,json=syncCounters,proto3" json:"sync_counters,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	SyncCounters map[string]*SyncCounter `protobuf:"bytes,3,rep,name=sync_counters,json=syncCounters,proto3" json:"sync_counters,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
+	// For each peer that has not confirmed the disk, the first start that it missed. Feature version 3.
+	UnconfirmedStarts map[string]*DiskStart `protobuf:"bytes,5,rep,name=unconfirmed_starts,json=unconfirmedStarts,proto3" json:"unconfirmed_starts,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
 }
 
 func (x *NodeState) Reset() {
@@ -373,6 +375,67 @@ func (x *NodeState) GetSyncCounters() map[string]*SyncCounter {
 	return nil
 }
 
+func (x *NodeState) GetUnconfirmedStarts() map[string]*DiskStart {
+	if x != nil {
+		return x.UnconfirmedStarts
+	}
+	return nil
+}
+
+// DiskStart is the state of a disk at a start of its node, before any write.
+type DiskStart struct {
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	Counter *SyncCounter           `protobuf:"bytes,1,opt,name=counter,proto3" json:"counter,omitempty"`
+	// The store that had replaced this one, if the start reinstates it, or 0.
+	ReplacementStoreId uint64 `protobuf:"fixed64,2,opt,name=replacement_store_id,json=replacementStoreId,proto3" json:"replacement_store_id,omitempty"`
+	unknownFields      protoimpl.UnknownFields
+	sizeCache          protoimpl.SizeCache
+}
+
+func (x *DiskStart) Reset() {
+	*x = DiskStart{}
+	mi := &file_internal_cluster_rpc_peerpb_state_proto_msgTypes[6]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *DiskStart) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*DiskStart) ProtoMessage() {}
+
+func (x *DiskStart) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_cluster_rpc_peerpb_state_proto_msgTypes[6]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use DiskStart.ProtoReflect.Descriptor instead.
+func (*DiskStart) Descriptor() ([]byte, []int) {
+	return file_internal_cluster_rpc_peerpb_state_proto_rawDescGZIP(), []int{6}
+}
+
+func (x *DiskStart) GetCounter() *SyncCounter {
+	if x != nil {
+		return x.Counter
+	}
+	return nil
+}
+
+func (x *DiskStart) GetReplacementStoreId() uint64 {
+	if x != nil {
+		return x.ReplacementStoreId
+	}
+	return 0
+}
+
 var File_internal_cluster_rpc_peerpb_state_proto protoreflect.FileDescriptor
 
 const file_internal_cluster_rpc_peerpb_state_proto_rawDesc = "" +
@@ -402,14 +465,21 @@ const file_internal_cluster_rpc_peerpb_state_proto_rawDesc = "" +
 	"\alearner\x18\x03 \x01(\bR\alearner\">\n" +
 	"\vSyncCounter\x12\x19\n" +
 	"\bstore_id\x18\x01 \x01(\x06R\astoreId\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\x04R\x05value\"\xfc\x01\n" +
+	"\x05value\x18\x02 \x01(\x04R\x05value\"\xbe\x03\n" +
 	"\tNodeState\x12%\n" +
 	"\x0eformat_version\x18\x01 \x01(\rR\rformatVersion\x12\x12\n" +
 	"\x04node\x18\x02 \x01(\tR\x04node\x12P\n" +
-	"\rsync_counters\x18\x03 \x03(\v2+.veclog.logpeer.NodeState.SyncCountersEntryR\fsyncCounters\x1a\\\n" +
+	"\rsync_counters\x18\x03 \x03(\v2+.veclog.logpeer.NodeState.SyncCountersEntryR\fsyncCounters\x12_\n" +
+	"\x12unconfirmed_starts\x18\x05 \x03(\v20.veclog.logpeer.NodeState.UnconfirmedStartsEntryR\x11unconfirmedStarts\x1a\\\n" +
 	"\x11SyncCountersEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x121\n" +
-	"\x05value\x18\x02 \x01(\v2\x1b.veclog.logpeer.SyncCounterR\x05value:\x028\x01J\x04\b\x04\x10\x05B@Z>github.com/gunnarsen-visual/veclog/internal/cluster/rpc/peerpbb\x06proto3"
+	"\x05value\x18\x02 \x01(\v2\x1b.veclog.logpeer.SyncCounterR\x05value:\x028\x01\x1a_\n" +
+	"\x16UnconfirmedStartsEntry\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\tR\x03key\x12/\n" +
+	"\x05value\x18\x02 \x01(\v2\x19.veclog.logpeer.DiskStartR\x05value:\x028\x01J\x04\b\x04\x10\x05\"t\n" +
+	"\tDiskStart\x125\n" +
+	"\acounter\x18\x01 \x01(\v2\x1b.veclog.logpeer.SyncCounterR\acounter\x120\n" +
+	"\x14replacement_store_id\x18\x02 \x01(\x06R\x12replacementStoreIdB@Z>github.com/gunnarsen-visual/veclog/internal/cluster/rpc/peerpbb\x06proto3"
 
 var (
 	file_internal_cluster_rpc_peerpb_state_proto_rawDescOnce sync.Once
@@ -423,7 +493,7 @@ func file_internal_cluster_rpc_peerpb_state_proto_rawDescGZIP() []byte {
 	return file_internal_cluster_rpc_peerpb_state_proto_rawDescData
 }
 
-var file_internal_cluster_rpc_peerpb_state_proto_msgTypes = make([]protoimpl.MessageInfo, 7)
+var file_internal_cluster_rpc_peerpb_state_proto_msgTypes = make([]protoimpl.MessageInfo, 9)
 var file_internal_cluster_rpc_peerpb_state_proto_goTypes = []any{
 	(*GroupState)(nil),  // 0: veclog.logpeer.GroupState
 	(*ShardState)(nil),  // 1: veclog.logpeer.ShardState
@@ -431,19 +501,24 @@ var file_internal_cluster_rpc_peerpb_state_proto_goTypes = []any{
 	(*Member)(nil),      // 3: veclog.logpeer.Member
 	(*SyncCounter)(nil), // 4: veclog.logpeer.SyncCounter
 	(*NodeState)(nil),   // 5: veclog.logpeer.NodeState
-	nil,                 // 6: veclog.logpeer.NodeState.SyncCountersEntry
+	(*DiskStart)(nil),   // 6: veclog.logpeer.DiskStart
+	nil,                 // 7: veclog.logpeer.NodeState.SyncCountersEntry
+	nil,                 // 8: veclog.logpeer.NodeState.UnconfirmedStartsEntry
 }
 var file_internal_cluster_rpc_peerpb_state_proto_depIdxs = []int32{
 	2, // 0: veclog.logpeer.GroupState.membership:type_name -> veclog.logpeer.Membership
 	1, // 1: veclog.logpeer.GroupState.shards:type_name -> veclog.logpeer.ShardState
 	3, // 2: veclog.logpeer.Membership.members:type_name -> veclog.logpeer.Member
-	6, // 3: veclog.logpeer.NodeState.sync_counters:type_name -> veclog.logpeer.NodeState.SyncCountersEntry
-	4, // 4: veclog.logpeer.NodeState.SyncCountersEntry.value:type_name -> veclog.logpeer.SyncCounter
-	5, // [5:5] is the sub-list for method output_type
-	5, // [5:5] is the sub-list for method input_type
-	5, // [5:5] is the sub-list for extension type_name
-	5, // [5:5] is the sub-list for extension extendee
-	0, // [0:5] is the sub-list for field type_name
+	7, // 3: veclog.logpeer.NodeState.sync_counters:type_name -> veclog.logpeer.NodeState.SyncCountersEntry
+	8, // 4: veclog.logpeer.NodeState.unconfirmed_starts:type_name -> veclog.logpeer.NodeState.UnconfirmedStartsEntry
+	4, // 5: veclog.logpeer.DiskStart.counter:type_name -> veclog.logpeer.SyncCounter
+	4, // 6: veclog.logpeer.NodeState.SyncCountersEntry.value:type_name -> veclog.logpeer.SyncCounter
+	6, // 7: veclog.logpeer.NodeState.UnconfirmedStartsEntry.value:type_name -> veclog.logpeer.DiskStart
+	8, // [8:8] is the sub-list for method output_type
+	8, // [8:8] is the sub-list for method input_type
+	8, // [8:8] is the sub-list for extension type_name
+	8, // [8:8] is the sub-list for extension extendee
+	0, // [0:8] is the sub-list for field type_name
 }
 
 func init() { file_internal_cluster_rpc_peerpb_state_proto_init() }
@@ -457,7 +532,7 @@ func file_internal_cluster_rpc_peerpb_state_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_cluster_rpc_peerpb_state_proto_rawDesc), len(file_internal_cluster_rpc_peerpb_state_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   7,
+			NumMessages:   9,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
