@@ -34,6 +34,7 @@ func detectSIMDKernels() []*kernel {
 	avx512.name, avx512.computeOffsetDot, avx512.scanRuns = "avx512", computeOffsetDotAVX512, scanRunsAVX512
 	avx512.countAtMost, avx512.appendIndexesAtMost = countAtMostAVX512, appendIndexesAtMostAVX512
 	avx512.sumDifferences = sumDifferencesAVX512
+	avx512.computeDot, avx512.applyButterflies, avx512.addMatrixProduct = computeDotAVX512, applyButterfliesAVX512, addMatrixProductAVX512
 	return []*kernel{&avx512, &avx2}
 }
 

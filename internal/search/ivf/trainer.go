@@ -26,7 +26,7 @@ const (
 	rowsPerGroup    = 128
 	// residualQuantile of the training rows have at most a codebook's maxResidualRatio.
 	residualQuantile = 0.99
-	// centerRowCount is the number of rows that determine the center and the unit.
+	// At most centerRowCount rows determine the center and the unit. They are sorted serially, so a small sample uses fewer.
 	centerRowCount = 1024
 	// minUnit keeps the reciprocal of a unit, times any fixed-point value, finite.
 	minUnit = 0x1p-100
@@ -93,7 +93,7 @@ func (t *Trainer) TrainOnWorkers(ctx context.Context, workers parallel.Workers) 
 		sample.storePendingRows()
 	}
 	order := rand.New(rand.NewPCG(t.seed, 1)).Perm(len(sample.rows))
-	transform := t.fitTransform(&sample, order[:min(len(order), centerRowCount)])
+	transform := t.fitTransform(&sample, order[:min(len(order), max(len(order)/16, chunkRowCount), centerRowCount)])
 	rows, err := mapSample(ctx, workers, &transform, &sample, order)
 	if err != nil {
 		return nil, err
