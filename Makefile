@@ -33,17 +33,18 @@ run: build
 	bin/veclog dev --data-dir data --sample
 
 UNIT_PACKAGES = $$($(GO) list ./... | grep -Ev '/veclog/test($$|/audit$$|/simulation)')
-# The audit runs one cluster at a time, which fits beside those of ./test on a large machine.
-CLUSTER_PACKAGE_LIMIT = $$([ "$$(nproc 2>/dev/null || getconf _NPROCESSORS_ONLN)" -ge 16 ] && echo 2 || echo 1)
+CORE_COUNT = $(shell nproc 2>/dev/null || getconf _NPROCESSORS_ONLN)
+# The clusters of ./test use about half of the cores. On a large machine, the audit and the unit tests fit beside them.
+IS_LARGE_MACHINE = $(shell [ $(CORE_COUNT) -ge 16 ] && echo true)
 
 .PHONY: test-long update-seeds
 
-# The simulations have virtual clocks, so they can run at a low priority. The multi-process tests size themselves to the whole machine.
+# The simulations have virtual clocks, so they can run at a low priority.
 test:
-	nice $(GO) test $(TEST_FLAGS) -timeout 60m ./test/simulation/... & \
-	$(GO) test $(TEST_FLAGS) -timeout 60m $(UNIT_PACKAGES) && \
-	$(GO) test $(TEST_FLAGS) -timeout 90m -p $(CLUSTER_PACKAGE_LIMIT) ./test ./test/audit; \
-	status=$$?; wait $$! && exit $$status
+	nice $(GO) test $(TEST_FLAGS) -timeout 60m ./test/simulation/... & jobs=$$!; \
+	$(GO) test $(TEST_FLAGS) -timeout 60m $(if $(IS_LARGE_MACHINE),-p $$(($(CORE_COUNT) / 4)) $(UNIT_PACKAGES) & jobs="$$jobs $$!";,$(UNIT_PACKAGES) &&) \
+	$(GO) test $(TEST_FLAGS) -timeout 90m -p $(if $(IS_LARGE_MACHINE),2,1) ./test ./test/audit; \
+	status=$$?; for job in $$jobs; do wait $$job || status=1; done; exit $$status
 
 test-race:
 	$(GO) test $(TEST_FLAGS) -race -timeout 60m $(UNIT_PACKAGES)
