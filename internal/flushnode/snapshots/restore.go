@@ -130,6 +130,8 @@ func (m *Manager) buildRestoredIndex(ctx context.Context, collectionID uint64, s
 	}
 	index := source.CloneVT()
 	index.Id, index.NextCodebook, index.BackfillProgress, index.TrainingRequest = metastore.NewCollectionID(), nil, 0, nil
+	// No extension is copied. A query node trains those that the rows need.
+	index.Extensions, index.MaintenanceLockHolders, index.EvictionLockHolders = nil, nil, nil
 	if index.Codebook != nil {
 		if _, err := indexfile.LoadCodebook(ctx, m.Store, collectionID, index.Codebook); indexfile.IsLost(err) {
 			index.Codebook = nil
