@@ -25,7 +25,7 @@ func TestIndexedResultsSurviveSealsCompactionSpillsAndRestarts(t *testing.T) {
 	c.waitForNewCodebook(nil)
 	// A retraining may change results, so they are compared only without one.
 	var expected [][]client.Hit
-	var basis *metapb.Index
+	var baseline *metapb.Index
 	comparisonCount := 0
 	requireSameResults := func(stage string) {
 		before, actual := c.getIndex(), [][]client.Hit(nil)
@@ -36,11 +36,11 @@ func TestIndexedResultsSurviveSealsCompactionSpillsAndRestarts(t *testing.T) {
 			require.False(t, result.Exact, stage)
 			actual = append(actual, result.Hits)
 		}
-		if after := c.getIndex(); hasSameSearchParameters(basis, after) {
+		if after := c.getIndex(); hasSameSearchParameters(baseline, after) {
 			require.Equal(t, expected, actual, stage)
 			comparisonCount++
 		} else if hasSameSearchParameters(before, after) {
-			expected, basis = actual, after
+			expected, baseline = actual, after
 		}
 	}
 	c.writeRows(0, rowCount*3/4, func(output []float32, index uint64) { c.generator.FillRow(output, rowCount+index) })

@@ -49,7 +49,7 @@ func NewWriter(store objectstore.Store, manifests ManifestReader, onNewCatalog f
 	return w
 }
 
-// WriteRecord stores a catalog and aliases that are as recent as snapshot, and then a record of committed checkpoints.
+// WriteRecord stores a catalog and aliases that are as recent as state, and then a record of committed checkpoints.
 func (w *Writer) WriteRecord(ctx context.Context, state *metastore.CatalogState, collectionID uint64, checkpoints []uint64, completeUnixMillis int64) error {
 	if err := w.WriteCatalog(ctx, state); err != nil {
 		return err
@@ -68,7 +68,7 @@ func (w *Writer) NeedsAliases(state *metastore.CatalogState) bool {
 	return state.FeatureVersion >= feature.Version3 && w.aliasesRevision.Load() < state.AliasesRevision
 }
 
-// WriteAliases returns once the bucket holds aliases that are as recent as snapshot. It does nothing before feature version 3,
+// WriteAliases returns once the bucket holds aliases that are as recent as state. It does nothing before feature version 3,
 // when the nodes that remain after a failure might not update them.
 func (w *Writer) WriteAliases(ctx context.Context, state *metastore.CatalogState) error {
 	if !w.NeedsAliases(state) {
@@ -92,7 +92,7 @@ func (w *Writer) WriteAliases(ctx context.Context, state *metastore.CatalogState
 	return nil
 }
 
-// WriteCatalog returns once the bucket holds a catalog that is as recent as snapshot, and the mark that requires it.
+// WriteCatalog returns once the bucket holds a catalog that is as recent as state, and the mark that requires it.
 // It makes no request if an earlier call has confirmed that.
 func (w *Writer) WriteCatalog(ctx context.Context, state *metastore.CatalogState) error {
 	if w.catalogRevision.Load() >= state.CollectionsRevision {

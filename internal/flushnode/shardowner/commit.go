@@ -41,7 +41,7 @@ func (m *Machine) planCommit(now time.Time) {
 	if m.compaction.isPurging() {
 		erasure.PurgePosition = m.compaction.getPurgePosition(merge)
 	}
-	erasure.OldestGarbageUnixMillis = cmp.Or(m.garbage.basisGarbageMillis, m.garbage.laterGarbageMillis)
+	erasure.OldestGarbageUnixMillis = cmp.Or(m.garbage.coveredGarbageMillis, m.garbage.laterGarbageMillis)
 	if merge != nil {
 		erasure.OldestGarbageUnixMillis = cmp.Or(erasure.OldestGarbageUnixMillis, now.UnixMilli())
 	}

@@ -37,7 +37,7 @@ type garbageState struct {
 	// isRequested starts a cycle even if the manifest has not changed.
 	isRequested bool
 	// These are the times of the first replacement of a segment that the current cycle covers, and of the first that it does not, or zero.
-	basisGarbageMillis, laterGarbageMillis int64
+	coveredGarbageMillis, laterGarbageMillis int64
 	// inheritedDeadline is zero, or the latest end of this epoch's first cycle.
 	inheritedDeadline time.Time
 }
@@ -126,7 +126,7 @@ func (m *Machine) planGarbageCollection(now time.Time) {
 	}
 	if isContinuing || readState.isFirstManifest() || m.isDue(now, g.startTime) {
 		g.readState, g.startTime, g.isRequested = readState, time.Time{}, false
-		g.basisGarbageMillis, g.laterGarbageMillis = cmp.Or(g.basisGarbageMillis, g.laterGarbageMillis), 0
+		g.coveredGarbageMillis, g.laterGarbageMillis = cmp.Or(g.coveredGarbageMillis, g.laterGarbageMillis), 0
 		m.startAction(CopyManifest, &manifestCopy{manifest: readState.manifest})
 	}
 }
@@ -219,6 +219,6 @@ func (o *garbageCollection) applyResult(m *Machine, now time.Time) {
 		m.garbage.dueTime = now.Add(pinRetryDelay)
 		return
 	}
-	m.garbage.basisGarbageMillis, m.garbage.inheritedDeadline = 0, time.Time{}
+	m.garbage.coveredGarbageMillis, m.garbage.inheritedDeadline = 0, time.Time{}
 	m.garbage.copied, m.garbage.isContinuing, m.garbage.dueTime = false, true, now.Add(m.config.Garbage.IdleInterval)
 }

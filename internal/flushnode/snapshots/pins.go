@@ -15,7 +15,7 @@ import (
 	"github.com/gunnarsen-visual/veclog/internal/storage/objectstore"
 )
 
-// Metadata has the contract of metastore.Recovery.
+// Metadata has the contract of metastore.SnapshotStore.
 type Metadata interface {
 	ListSnapshots(ctx context.Context, collectionID uint64) ([]*metapb.CollectionSnapshot, error)
 	BeginSnapshot(ctx context.Context, collectionID uint64, requested *metapb.CollectionSnapshot) (*metapb.CollectionSnapshot, error)

@@ -61,7 +61,7 @@ func (a *administrator) createIndex(ctx context.Context, request *veclogv1.Creat
 		return nil, fmt.Errorf("create the index of collection %q: %w", request.Collection, err)
 	}
 	description := a.inspectIndex(ctx, a.Collections.GetLatestCatalogState(ctx), target.Schema.Id)
-	// The snapshot may be stale, or may show a later call.
+	// The catalog may be stale, or may show a later call.
 	description.TargetRecall = targetRecall
 	return description, nil
 }
