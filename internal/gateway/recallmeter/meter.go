@@ -9,6 +9,7 @@ import (
 
 	"github.com/prometheus/client_golang/prometheus/promauto"
 
+	"github.com/gunnarsen-visual/veclog/internal/base/wait"
 	"github.com/gunnarsen-visual/veclog/internal/cluster/feature"
 	"github.com/gunnarsen-visual/veclog/internal/cluster/metastore"
 	"github.com/gunnarsen-visual/veclog/internal/cluster/rpc/gatewaypb"
@@ -42,7 +43,7 @@ type Meter struct {
 	cpuShare float64
 	metrics  metrics
 	// wakeup tells Run that there is work.
-	wakeup chan struct{}
+	wakeup wait.Signal
 
 	mutex        sync.Mutex
 	measurements map[uint64]*measurement
@@ -68,7 +69,7 @@ func New(catalog Catalog, cpuShare float64, factory promauto.Factory) *Meter {
 	if cpuShare == 0 {
 		return nil
 	}
-	return &Meter{catalog: catalog, cpuShare: cpuShare, metrics: newMetrics(factory), wakeup: make(chan struct{}, 1), measurements: map[uint64]*measurement{}}
+	return &Meter{catalog: catalog, cpuShare: cpuShare, metrics: newMetrics(factory), wakeup: wait.NewSignal(), measurements: map[uint64]*measurement{}}
 }
 
 func (m *measurement) matchesIndex(index *metapb.Index) bool {
@@ -106,20 +107,13 @@ func (m *Meter) addSampleLocked(s *stratum, added *sample) {
 	}
 	s.pending = append(s.pending, added)
 	m.pendingBytes += added.getSize()
-	m.wakeWorker()
+	m.wakeup.Notify()
 }
 
 func (m *Meter) removeSampleLocked(s *stratum) *sample {
 	removed := s.removeRandomSample()
 	m.pendingBytes -= removed.getSize()
 	return removed
-}
-
-func (m *Meter) wakeWorker() {
-	select {
-	case m.wakeup <- struct{}{}:
-	default:
-	}
 }
 
 // RecordSearch counts a search that allowed the index, and may copy it as a sample.

@@ -28,7 +28,7 @@ func (m *Meter) MeasureStoredRows(collectionID uint64) <-chan struct{} {
 	}
 	if current.storedRowsDone == nil && time.Since(current.storedRowsRequestedAt) >= storedRowsRetryDelay {
 		current.storedRowsDone, current.storedRowsRequestedAt, current.needsStoredRows = make(chan struct{}), time.Now(), true
-		m.wakeWorker()
+		m.wakeup.Notify()
 	}
 	return current.storedRowsDone
 }
