@@ -1,6 +1,7 @@
 package test
 
 import (
+	"cmp"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -12,6 +13,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/gunnarsen-visual/veclog/api/veclogv1"
 	"github.com/gunnarsen-visual/veclog/client"
 	"github.com/gunnarsen-visual/veclog/internal/admin/devcluster"
 	"github.com/gunnarsen-visual/veclog/internal/bench"
@@ -113,6 +115,22 @@ func TestBenchPartsStartTogetherAndMeasureRecallOfWholeCollection(t *testing.T) 
 		return err == nil && index.State == client.IndexReady
 	}, 2*time.Minute, 100*time.Millisecond)
 
+	countCalls := func(method string) (count uint64) {
+		var counters *veclogv1.GatewayCounters
+		harness.WaitUntil(t, "the gateway reports its counters", func() bool {
+			status, _ := veclog.GetStatus(harness.NewContext(t))
+			for _, node := range status.GetNodes() {
+				counters = cmp.Or(counters, node.Counters)
+			}
+			return counters != nil
+		})
+		for _, calls := range counters.Calls {
+			if calls.Method == method {
+				count += calls.SuccessCount
+			}
+		}
+		return count
+	}
 	// The second run finds the barrier's rows of the first.
 	for range 2 {
 		paths := []string{filepath.Join(t.TempDir(), "0.json"), filepath.Join(t.TempDir(), "1.json")}
@@ -122,9 +140,14 @@ func TestBenchPartsStartTogetherAndMeasureRecallOfWholeCollection(t *testing.T) 
 			output, err := harness.RunCommand(t, strings.Fields(commandLine+lightBenchLoad+shared)...)
 			return errors.Join(err, os.WriteFile(paths[part], []byte(output), 0o600))
 		}
-		firstError := make(chan error, 1)
+		// Only the barrier calls Get before a measurement, and only a measurement calls Search.
+		getCount, searchCount, firstError := countCalls("Get"), countCalls("Search"), make(chan error, 1)
 		go func() { firstError <- runPart(0) }()
-		require.Never(t, func() bool { return len(firstError) > 0 }, 3*time.Second, 100*time.Millisecond, "part 0 ended before part 1 started")
+		harness.WaitUntil(t, "part 0 has polled the barrier 50 times", func() bool {
+			require.Empty(t, firstError, "part 0 ended before part 1 started")
+			return countCalls("Get") >= getCount+50
+		})
+		require.Equal(t, searchCount, countCalls("Search"), "part 0 began its measurement before part 1 started")
 		require.NoError(t, errors.Join(runPart(1), <-firstError))
 		reports, err := bench.MergeReportFiles(paths)
 		require.NoError(t, err)

@@ -116,7 +116,11 @@ func TestNodeCommandRestartsANodeThatDevLeavesDown(t *testing.T) {
 	require.NoError(t, syscall.Kill(gateway.PID, syscall.SIGKILL))
 	waitUntilDown(t, gateway)
 	isGatewayServing := func() bool { return isServing("http://" + file.HTTPAddress + "/v1/collections") }
-	require.Never(t, isGatewayServing, time.Second, pollInterval)
+	// A count of polls, unlike a duration, cannot elapse during a stall.
+	for range 50 {
+		time.Sleep(pollInterval)
+		require.False(t, isGatewayServing())
+	}
 
 	require.NoError(t, os.RemoveAll(gateway.DataDirectory))
 	startCommand(t, exec.Command(gateway.Command[0], gateway.Command[1:]...))

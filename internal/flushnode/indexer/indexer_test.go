@@ -316,7 +316,13 @@ func TestIdleCollectionMakesNoRequests(t *testing.T) {
 	// Each shard lists twice. The leader lists the codebooks twice and the settings once, and reads neither.
 	const expectedCount = 3*2 + 3
 	f.waitUntil("the node has started", func() bool { return requestCount.Load() >= expectedCount })
-	require.Never(t, func() bool { return requestCount.Load() > expectedCount }, 300*time.Millisecond, 10*time.Millisecond)
+	// A count of round trips, unlike a duration, cannot elapse during a stall.
+	for range 30 {
+		time.Sleep(10 * time.Millisecond)
+		_, err := f.Catalog.Sync(t.Context())
+		require.NoError(t, err)
+		require.EqualValues(t, expectedCount, requestCount.Load())
+	}
 	require.Zero(t, node.Counters.WrittenFiles.Load())
 }
 
