@@ -52,7 +52,13 @@ func (q *searchQuery) fillHit(message *querypb.Hit, hit replica.Hit, scratch *[]
 
 // buildResponse copies the content of the final hits, because the response outlives the views.
 func buildResponse(coverage *querypb.Coverage, hits []replica.Hit, query *searchQuery) (*querypb.SearchResponse, error) {
-	if err := new(replica.RowVerifier).VerifyHits(hits); err != nil {
+	var verifier replica.RowVerifier
+	err := verifier.VerifyHits(hits)
+	// The pages of a vector may have been evicted since its distance was computed.
+	for index := 0; query.output.includesVector && err == nil && index < len(hits); index++ {
+		err = verifier.VerifyVector(hits[index].StoredRow)
+	}
+	if err != nil {
 		return nil, status.Error(codes.Unavailable, err.Error())
 	}
 	messages, size := make([]querypb.Hit, len(hits)), 0

@@ -44,8 +44,9 @@ func encodeVectorChecksums(fields rowFields, vectors []byte, vectorSize int) []b
 }
 
 // computeVectorChecksum includes the position, which locates a candidate's vector and decides its visibility.
+// For a long input, hash/crc32 is fastest with the IEEE polynomial.
 func computeVectorChecksum(position uint64, stored []byte) uint32 {
-	return crc32.Update(uint32(position^position>>32), checksumTable, stored)
+	return crc32.Update(uint32(position^position>>32), crc32.IEEETable, stored)
 }
 
 func computeRowChecksums(fields rowFields, rowCount int, vectorValues []byte) *rowChecksums {
@@ -65,7 +66,7 @@ func (c *rowChecksums) computeValue(fields rowFields, index int) uint32 {
 // The zero value is ready for use.
 type RowVerifier struct {
 	lastChecksum *uint32
-	// prefetchedSum keeps the compiler from removing the loads of prefetchRow.
+	// prefetchedSum keeps the compiler from removing the loads that only prefetch.
 	prefetchedSum byte
 }
 
@@ -88,7 +89,7 @@ func (v *RowVerifier) VerifyVector(row StoredRow) error {
 func (v *RowVerifier) VerifyVectors(rows []StoredRow) {
 	for _, row := range rows {
 		if checksums := row.part.checksums; checksums != nil {
-			v.prefetchedSum += checksums.vectorValues[row.row*crc32.Size]
+			v.prefetchedSum += checksums.vectorValues[row.row*crc32.Size] + byte(row.GetPosition())
 		}
 	}
 	for _, row := range rows {
@@ -104,15 +105,15 @@ func (s *SourceRows) ReportCorruptCodes(row int) {
 	s.view.reportCorruption(fmt.Errorf("%w: the codes of row %d after position %d fail their checksum", ErrCorrupt, row-s.part.startRow, s.part.firstPosition))
 }
 
-// VerifyHits is VerifyRow for every hit. The rows are scattered and each spans about eight pages, so a short loop
-// first loads a group of them, which lets the CPU overlap their cache and TLB misses.
+// VerifyHits is VerifyFields for every hit, whose vector was verified with its distance. The rows are scattered and each spans
+// several pages, so a short loop first loads a group of them, which lets the CPU overlap their cache and TLB misses.
 func (v *RowVerifier) VerifyHits(hits []Hit) error {
 	for group := range slices.Chunk(hits, PrefetchRowCount) {
 		for _, hit := range group {
-			v.prefetchedSum += hit.part.prefetchRow(hit.row)
+			v.prefetchedSum += hit.PrefetchFields()
 		}
 		for _, hit := range group {
-			if err := v.VerifyRow(hit.StoredRow); err != nil {
+			if err := v.VerifyFields(hit.StoredRow); err != nil {
 				return err
 			}
 		}
@@ -141,18 +142,6 @@ func (v *RowVerifier) AppendLiveRows(rows []StoredRow, view *View, positions []u
 		}
 	}
 	return rows, nil
-}
-
-func (p *part) prefetchRow(row int) byte {
-	sum := p.fields.PrefetchRow(row)
-	if p.checksums == nil {
-		return sum
-	}
-	data := p.block.GetStoredVector(row)
-	for offset := 0; offset < len(data); offset += vectorAlignment {
-		sum += data[offset]
-	}
-	return sum + data[len(data)-1] + p.checksums.vectorValues[row*crc32.Size] + byte(p.checksums.values[row/checksumRowCount])
 }
 
 // VerifyPosition is VerifyRow for a position that is live in view.
