@@ -20,8 +20,8 @@ const (
 type replicaCall struct {
 	// nodeName is empty for shards that have no replica.
 	nodeName string
-	// set is nil unless the phase separates the sets.
-	set *mirrorSet
+	// firstSet is that of the first shard, and of all if the phase separates the sets.
+	firstSet *mirrorSet
 	// shards ascend.
 	shards    []uint32
 	startTime time.Time
@@ -107,9 +107,21 @@ func (t *coverageTracker) isNeeded(set *mirrorSet) bool {
 	return slices.ContainsFunc(set.shards, func(shardIndex uint32) bool { return !t.isCovered(shardIndex) })
 }
 
+// isAwaitingAllShards reports whether planCalls would assign no shard.
+func (t *coverageTracker) isAwaitingAllShards() bool {
+	awaitedCount := 0
+	for _, call := range t.activeCalls {
+		if !call.isOverdue {
+			awaitedCount += len(call.shards)
+		}
+	}
+	return awaitedCount == t.uncoveredCount
+}
+
 // planCalls assigns each shard of the phase that is neither covered nor awaited to its next replica, with one call per node.
 func (t *coverageTracker) planCalls(routes *routeTable, suspects []string, now time.Time) []*replicaCall {
-	var calls []*replicaCall
+	// latestCalls is indexed by mirror set, whose shards usually share a call.
+	calls, latestCalls := make([]*replicaCall, 0, len(routes.mirrorSets)), make([]*replicaCall, len(routes.mirrorSets))
 	shards := t.shards
 	if t.phase.planningSet != nil {
 		shards = t.phase.planningSet.shards
@@ -125,19 +137,20 @@ func (t *coverageTracker) planCalls(routes *routeTable, suspects []string, now t
 		} else if progress.overdueCallCount > 0 {
 			continue
 		}
-		var set *mirrorSet
-		if t.phase.separatesSets {
-			set = routes.setsByShard[shardIndex]
+		set := routes.setsByShard[shardIndex]
+		call := latestCalls[set.index]
+		if call == nil || call.nodeName != nodeName {
+			callIndex := slices.IndexFunc(calls, func(call *replicaCall) bool { return call.nodeName == nodeName && (!t.phase.separatesSets || call.firstSet == set) })
+			if callIndex < 0 {
+				added := &replicaCall{nodeName: nodeName, firstSet: set, shards: make([]uint32, 0, min(len(set.shards), len(shards))), startTime: now, noWait: t.noWait}
+				callIndex, calls = len(calls), append(calls, added)
+			}
+			call, latestCalls[set.index] = calls[callIndex], calls[callIndex]
+			call.requiresLists = call.requiresLists || t.mayFindListsElsewhere(nodeName, replicas, suspects)
 		}
-		callIndex := slices.IndexFunc(calls, func(call *replicaCall) bool { return call.nodeName == nodeName && call.set == set })
-		if callIndex < 0 {
-			callIndex, calls = len(calls), append(calls, &replicaCall{nodeName: nodeName, set: set, startTime: now, noWait: t.noWait})
-		}
-		call := calls[callIndex]
 		call.shards = append(call.shards, shardIndex)
 		call.isRepeat = call.isRepeat || int(progress.attemptCount) >= len(replicas)
 		call.isHedge = call.isHedge || progress.overdueCallCount > 0
-		call.requiresLists = call.requiresLists || t.mayFindListsElsewhere(nodeName, replicas, suspects)
 		if !call.noWait {
 			progress.attemptCount++
 		}

@@ -94,9 +94,11 @@ func ReadShards[Response queryResponse](ctx context.Context, reader *Reader, pla
 	if err != nil {
 		return nil, "", err
 	}
+	setCount := len(reader.getRoutes(plan.Collection).mirrorSets)
 	read := fanOut[Response]{
 		reader: reader, plan: plan, query: query,
-		tracker: newCoverageTracker(query.Shards, minimumPositions), results: make(chan callResult[Response]),
+		tracker: newCoverageTracker(query.Shards, minimumPositions), results: make(chan callResult[Response], setCount),
+		responses: make([]Response, 0, setCount),
 	}
 	if err := read.run(ctx); err != nil {
 		return nil, "", err
@@ -119,7 +121,9 @@ func (f *fanOut[Response]) run(ctx context.Context) error {
 		if err := f.reader.Collections.CheckNotDropped(f.plan.Collection); err != nil {
 			return err
 		}
-		f.startCalls(ctx, time.Now())
+		if !f.tracker.isAwaitingAllShards() {
+			f.startCalls(ctx, time.Now())
+		}
 		select {
 		case <-hedgeChecks.C:
 			f.markOverdueCalls(time.Now())

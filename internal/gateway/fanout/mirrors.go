@@ -12,6 +12,8 @@ const localCostFactor = 0.75
 
 // mirrorSet is a set of query nodes, and the shards whose replicas are exactly those nodes.
 type mirrorSet struct {
+	// index is that in routeTable.mirrorSets.
+	index int
 	nodes []*mirrorNode
 	// shards ascend.
 	shards []uint32
@@ -46,6 +48,7 @@ func buildMirrorSets(replicas [][]string, isLocal func(nodeName string) bool) (s
 	}
 	slices.SortStableFunc(sets, func(left, right *mirrorSet) int { return len(right.shards) - len(left.shards) })
 	for setIndex, set := range sets {
+		set.index = setIndex
 		for _, node := range set.nodes {
 			node.setIndexes, node.shardCount = append(node.setIndexes, setIndex), node.shardCount+len(set.shards)
 		}
