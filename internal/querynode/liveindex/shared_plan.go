@@ -39,4 +39,5 @@ func (s *Search) ImportStage(plan *querypb.SearchPlan, stage int, query *posting
 		}
 	}
 	query.Extent = &postings.Extent{ProbeCount: int(plan.ProbeCounts[stage]), MaxEstimate: plan.MaxEstimates[stage]}
+	query.FinalMaxEstimate = slices.Max(plan.MaxEstimates)
 }

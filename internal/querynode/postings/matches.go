@@ -174,7 +174,7 @@ func (f *matchFinder) appendIdenticalCodeMatches(ctx context.Context, output []m
 	for group := range slices.Chunk(f.refiner.scanner.identicalCodeRows, filterGroupSize) {
 		var rows [filterGroupSize]match
 		for index, row := range group {
-			rows[index].reference = f.refiner.scanner.getReference(int(row))
+			rows[index].reference = row
 		}
 		if output, err = f.appendMatches(ctx, output, rows[:len(group)]); err != nil {
 			return output, err

@@ -44,37 +44,43 @@ type scannedList struct {
 	minEstimate float32
 }
 
-// listScanner estimates the distances of the entries in a growing prefix of a query's lists. It keeps every
-// estimate, so a search can take further candidates without scanning again.
+// listScanner estimates the distances of the entries in a growing prefix of a query's lists. It keeps the
+// estimates, so a search can take further candidates without scanning again.
 type listScanner struct {
 	lists *Lists
 	query *ivf.Query
 	// filter is nil if it would exclude nothing.
-	filter     *attributeindex.SignatureFilter
-	probeCount int
-	blocks     []scannedBlock
+	filter                      *attributeindex.SignatureFilter
+	probeCount, scannedRowCount int
+	// Only the blocks with an estimate of at most retentionLimit are kept.
+	retentionLimit float32
+	blocks         []scannedBlock
 	// scannedLists omits the lists without blocks. It ends with newLists, those of the latest step.
 	scannedLists, newLists []scannedList
 	// estimates is NaN for a row that is not selectable, or has been taken as a candidate.
 	estimates []float32
-	// identicalCodeRows holds the indexes in estimates of the rows that have the entry of the query itself.
-	identicalCodeRows []uint32
+	// identicalCodeRows holds the rows that have the entry of the query itself.
+	identicalCodeRows []reference
 
 	// ranks is indexed by list, and holds 1 more than the rank of each of rankedLists. It is nil without second entries.
 	ranks, rankedLists []uint32
 
 	pendingLists []uint32
 	loadedLists  [listGroupSize]loadedList
-	// runs are not yet estimated, and runLists has the index in scannedLists for each.
-	runs     []ivf.Run
-	runLists []int
-	masks    []uint64
+	// runs are not yet estimated, and runStarts has the first block of each.
+	runs         []ivf.Run
+	runStarts    []scannedBlock
+	retainedRows []uint32
+	masks        []uint64
 	// prefetchSink keeps the compiler from removing the prefetching loads.
 	prefetchSink byte
 }
 
 func (s *listScanner) startQuery(query *Query) {
-	s.filter, s.probeCount = query.Signatures, 0
+	s.filter, s.probeCount, s.scannedRowCount, s.retentionLimit = query.Signatures, 0, 0, infinity
+	if query.Extent != nil {
+		s.retentionLimit = max(query.Extent.MaxEstimate, query.FinalMaxEstimate)
+	}
 	for _, list := range s.rankedLists {
 		s.ranks[list] = 0
 	}
@@ -86,7 +92,7 @@ func (s *listScanner) hasScannedAllLists() bool { return s.probeCount == len(s.l
 
 // scanLists extends the scanned prefix to probeCount lists. If that is half of them, it scans all, which need no order.
 func (s *listScanner) scanLists(probeCount int, yieldCore func()) {
-	s.runs, s.runLists, s.pendingLists = s.runs[:0], s.runLists[:0], s.pendingLists[:0]
+	s.pendingLists = s.pendingLists[:0]
 	var probes []ivf.Probe
 	if probeCount > initialProbeCount && 2*probeCount >= len(s.lists.lists) {
 		s.addRemainingLists()
@@ -103,24 +109,23 @@ func (s *listScanner) scanLists(probeCount int, yieldCore func()) {
 		}
 	}
 	firstRank, firstList := s.probeCount, len(s.scannedLists)
+	getProbe := func(rank uint32) ivf.Probe {
+		if probes == nil {
+			return s.query.GetProbe(s.pendingLists[int(rank)-firstRank])
+		}
+		return probes[int(rank)-firstRank]
+	}
 	for group := range slices.Chunk(s.pendingLists, listGroupSize) {
 		yieldCore()
 		s.loadLists(group)
+		s.runs, s.runStarts = s.runs[:0], s.runStarts[:0]
 		for index := range group {
-			start := len(s.blocks)
-			if s.addRuns(&s.loadedLists[index], s.probeCount+index, s.query.GetLayer(group[index])); len(s.blocks) > start {
-				s.scannedLists = append(s.scannedLists, scannedList{start, len(s.blocks), uint32(s.probeCount + index), infinity})
-			}
+			s.addRuns(&s.loadedLists[index], uint32(s.probeCount+index), s.query.GetLayer(group[index]))
 		}
 		s.probeCount += len(group)
+		s.estimateRuns(yieldCore, getProbe)
 	}
 	s.newLists = s.scannedLists[firstList:]
-	s.estimateRuns(yieldCore, func(rank int) ivf.Probe {
-		if probes == nil {
-			return s.query.GetProbe(s.pendingLists[rank-firstRank])
-		}
-		return probes[rank-firstRank]
-	})
 }
 
 // addRemainingLists sets pendingLists to the lists that are not yet scanned.
@@ -188,20 +193,20 @@ func (s *listScanner) computeMasks(loaded *loadedList) []uint64 {
 }
 
 // addRuns appends the blocks of a list in which a row may match.
-func (s *listScanner) addRuns(loaded *loadedList, rank int, layer uint8) {
+func (s *listScanner) addRuns(loaded *loadedList, rank uint32, layer uint8) {
 	for pageIndex, rows := range s.computeMasks(loaded) {
 		for rows != 0 {
-			current, firstBlock := loaded.pages[pageIndex], bits.TrailingZeros64(rows)/ivf.BlockRowCount
-			firstRow, start := firstBlock*ivf.BlockRowCount, len(s.blocks)
-			run := ivf.Run{ExcludedRows: ^(rows >> firstRow)}
-			for row := firstRow; rows>>row&blockMask != 0; row += ivf.BlockRowCount {
-				s.blocks = append(s.blocks, scannedBlock{current, uint32(rank), uint8(row), layer})
-				rows &^= blockMask << row
+			firstBlock, blockCount := bits.TrailingZeros64(rows)/ivf.BlockRowCount, 1
+			start := scannedBlock{loaded.pages[pageIndex], rank, uint8(firstBlock * ivf.BlockRowCount), layer}
+			run := ivf.Run{ExcludedRows: ^(rows >> start.firstRow)}
+			for ^run.ExcludedRows>>(blockCount*ivf.BlockRowCount)&blockMask != 0 {
+				blockCount++
 			}
-			if run.Blocks = s.lists.layout.getBlocks(current, firstBlock, len(s.blocks)-start); rank == 0 {
-				s.takeIdenticalCodeRows(&run, start)
+			rows &= ^uint64(0) << ((firstBlock + blockCount) * ivf.BlockRowCount)
+			if run.Blocks = s.lists.layout.getBlocks(start.page, firstBlock, blockCount); rank == 0 {
+				s.takeIdenticalCodeRows(&run, start, blockCount)
 			}
-			s.runs, s.runLists = append(s.runs, run), append(s.runLists, len(s.scannedLists))
+			s.runs, s.runStarts = append(s.runs, run), append(s.runStarts, start)
 		}
 	}
 }
@@ -212,33 +217,29 @@ func (s *listScanner) getReference(index int) reference {
 	return *s.lists.layout.getRecord(block.page, int(block.firstRow)+index%ivf.BlockRowCount).reference
 }
 
-// isRepeated takes the index of an estimate, and reports whether the row's other entry is in an earlier list of the
-// order. Only that entry counts, so a search meets each row once, at the rank that the stopping rules need.
-func (s *listScanner) isRepeated(index int) bool {
-	block := &s.blocks[index/ivf.BlockRowCount]
-	link := s.lists.layout.getLink(block.page, int(block.firstRow)+index%ivf.BlockRowCount)
+// isRepeated takes a row of a page of the list at rank, and reports whether the row's other entry is in an earlier list of
+// the order. Only that entry counts, so a search meets each row once, at the rank that the stopping rules need.
+func (s *listScanner) isRepeated(p page, row int, rank uint32) bool {
+	link := s.lists.layout.getLink(p, row)
 	// The rank of an unscanned list wraps around. Both entries are in one list if the router found no other.
 	otherRank := s.ranks[link.GetOtherList()] - 1
-	return otherRank < block.rank || otherRank == block.rank && link.IsSecond()
+	return otherRank < rank || otherRank == rank && link.IsSecond()
 }
 
-// takeIdenticalCodeRows takes the run of the blocks from start on.
-func (s *listScanner) takeIdenticalCodeRows(run *ivf.Run, start int) {
+func (s *listScanner) takeIdenticalCodeRows(run *ivf.Run, start scannedBlock, blockCount int) {
 	var rows uint64
-	for block := range len(s.blocks) - start {
+	for block := range blockCount {
 		rows |= uint64(s.query.MatchOwnEntry(run.Blocks[block*s.lists.layout.blockSize:])) << (block * ivf.BlockRowCount) &^ run.ExcludedRows
 	}
 	for run.ExcludedRows |= rows; rows != 0; rows &= rows - 1 {
-		if index := start*ivf.BlockRowCount + bits.TrailingZeros64(rows); s.ranks == nil || !s.isRepeated(index) {
-			s.identicalCodeRows = append(s.identicalCodeRows, uint32(index))
+		if row := int(start.firstRow) + bits.TrailingZeros64(rows); s.ranks == nil || !s.isRepeated(start.page, row, 0) {
+			s.identicalCodeRows = append(s.identicalCodeRows, *s.lists.layout.getRecord(start.page, row).reference)
 		}
 	}
 }
 
-func (s *listScanner) estimateRuns(yieldCore func(), getProbe func(rank int) ivf.Probe) {
-	start := len(s.estimates)
-	s.estimates = slices.Grow(s.estimates, len(s.blocks)*ivf.BlockRowCount-start)[:len(s.blocks)*ivf.BlockRowCount]
-	output, runLists := s.estimates[start:], s.runLists
+func (s *listScanner) estimateRuns(yieldCore func(), getProbe func(rank uint32) ivf.Probe) {
+	starts := s.runStarts
 	for group := range slices.Chunk(s.runs, runGroupSize) {
 		yieldCore()
 		var groupData [runGroupSize][]byte
@@ -247,14 +248,57 @@ func (s *listScanner) estimateRuns(yieldCore func(), getProbe func(rank int) ivf
 		}
 		s.prefetchSink += vector.PrefetchSlices(groupData[:len(group)])
 		for len(group) > 0 {
-			list, runCount, byteCount := &s.scannedLists[runLists[0]], 0, 0
-			for ; runCount < len(group) && runLists[runCount] == runLists[0]; runCount++ {
-				byteCount += len(group[runCount].Blocks)
+			runCount := 1
+			for runCount < len(group) && starts[runCount].rank == starts[0].rank {
+				runCount++
 			}
-			list.minEstimate = min(list.minEstimate, s.query.EstimateRuns(getProbe(int(list.rank)), group[:runCount], output))
-			group, runLists, output = group[runCount:], runLists[runCount:], output[byteCount/s.lists.layout.blockSize*ivf.BlockRowCount:]
+			s.estimateListRuns(getProbe(starts[0].rank), group[:runCount], starts[:runCount])
+			group, starts = group[runCount:], starts[runCount:]
 		}
 	}
+}
+
+// estimateListRuns takes runs of one list, and the first block of each.
+func (s *listScanner) estimateListRuns(probe ivf.Probe, runs []ivf.Run, starts []scannedBlock) {
+	firstBlock, blockSize, byteCount := len(s.blocks), s.lists.layout.blockSize, 0
+	for index := range runs {
+		byteCount += len(runs[index].Blocks)
+	}
+	rowCount := byteCount / blockSize * ivf.BlockRowCount
+	s.estimates, s.scannedRowCount = slices.Grow(s.estimates, rowCount), s.scannedRowCount+rowCount
+	output := s.estimates[len(s.estimates):][:rowCount]
+	minEstimate := s.query.EstimateRuns(probe, runs, output)
+	if minEstimate > s.retentionLimit {
+		return
+	}
+	for index, block := range starts {
+		for offset := 0; offset < len(runs[index].Blocks); offset += blockSize {
+			s.blocks = append(s.blocks, block)
+			block.firstRow += ivf.BlockRowCount
+		}
+	}
+	if s.retentionLimit < infinity {
+		s.blocks = s.blocks[:firstBlock+s.retainBlocks(s.blocks[firstBlock:], output)]
+	}
+	s.estimates = s.estimates[:len(s.blocks)*ivf.BlockRowCount]
+	if last := len(s.scannedLists) - 1; last >= 0 && s.scannedLists[last].rank == starts[0].rank {
+		s.scannedLists[last].end, s.scannedLists[last].minEstimate = len(s.blocks), min(s.scannedLists[last].minEstimate, minEstimate)
+	} else {
+		s.scannedLists = append(s.scannedLists, scannedList{firstBlock, len(s.blocks), starts[0].rank, minEstimate})
+	}
+}
+
+// retainBlocks moves the blocks with an estimate of at most retentionLimit, and their estimates, to the front.
+func (s *listScanner) retainBlocks(blocks []scannedBlock, estimates []float32) (count int) {
+	s.retainedRows = ivf.AppendIndexesAtMost(s.retainedRows[:0], estimates, s.retentionLimit)
+	blockEstimates, previous := cast.Slice[[ivf.BlockRowCount]float32](estimates), -1
+	for _, row := range s.retainedRows {
+		if index := int(row) / ivf.BlockRowCount; index != previous {
+			blocks[count], blockEstimates[count], previous = blocks[index], blockEstimates[index], index
+			count++
+		}
+	}
+	return count
 }
 
 // dropRepeated filters candidates in place.
@@ -264,5 +308,8 @@ func (s *listScanner) dropRepeated(candidates []candidate) []candidate {
 		block := &s.blocks[row.getIndex()/ivf.BlockRowCount]
 		s.prefetchSink += byte(s.ranks[s.lists.layout.getLink(block.page, int(block.firstRow)+row.getIndex()%ivf.BlockRowCount).GetOtherList()])
 	}
-	return slices.DeleteFunc(candidates, func(row candidate) bool { return s.isRepeated(row.getIndex()) })
+	return slices.DeleteFunc(candidates, func(row candidate) bool {
+		block := &s.blocks[row.getIndex()/ivf.BlockRowCount]
+		return s.isRepeated(block.page, int(block.firstRow)+row.getIndex()%ivf.BlockRowCount, block.rank)
+	})
 }

@@ -45,6 +45,8 @@ type Query struct {
 	// Extent, if not nil, replaces TargetRecall and HitShare. Route may then be that of the same search.
 	Extent *Extent
 	Route  ivf.Route
+	// FinalMaxEstimate is the greatest Extent.MaxEstimate to which Deepen can continue without scanning again, if it exceeds this one.
+	FinalMaxEstimate float32
 	// Accept is nil, or the filter. Signatures is nil, or excludes only rows that Accept rejects.
 	Accept     func(replica.StoredRow) bool
 	Signatures *attributeindex.SignatureFilter
@@ -131,6 +133,9 @@ func (s *Searcher) Search(ctx context.Context, views Views, query *Query) (Resul
 // and MaxCandidateCount. The counts of the result include the earlier work, unless that is too shallow to be continued.
 func (s *Searcher) Deepen(ctx context.Context, query *Query) (Result, error) {
 	finder, scanner := &s.finder, &s.finder.refiner.scanner
+	if scanner.retentionLimit < infinity && (query.Extent == nil || query.Extent.MaxEstimate > scanner.retentionLimit) {
+		return s.Search(ctx, finder.views, query)
+	}
 	if limit := scanner.lists.getDuplicateLimit(query.TopK); limit > finder.duplicateLimit {
 		if finder.hasHiddenDuplicates {
 			return s.Search(ctx, finder.views, query)
@@ -170,7 +175,7 @@ func (s *Searcher) Deepen(ctx context.Context, query *Query) (Result, error) {
 func (s *Searcher) buildResult(isExhausted bool) Result {
 	finder, scanner := &s.finder, &s.finder.refiner.scanner
 	isExact := isExhausted && scanner.hasScannedAllLists() && !finder.hasHiddenDuplicates
-	return Result{s.hits, isExact, scanner.probeCount, len(scanner.estimates), len(finder.refiner.rows), s.rescoredRowCount}
+	return Result{s.hits, isExact, scanner.probeCount, scanner.scannedRowCount, len(finder.refiner.rows), s.rescoredRowCount}
 }
 
 // Reset drops the references to the memory of the previous search.
