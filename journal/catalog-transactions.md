@@ -73,9 +73,25 @@ A gateway that reached no meta node served the old target after a switch.
 | Peers and log nodes announce a change, and a gateway rereads the catalog after a pause | Built first. A partition with a gateway and all log nodes heard nothing |
 | A lease from the meta nodes | Aliases would stop in their outage |
 | A switch waits for every gateway | It would fail while one is dead |
-| **A lease from a majority of the log nodes** | Chosen, and it replaced the first. If a gateway does not confirm a switch, the switch waits until a majority knows of it, and then for one lease |
+| **A lease from a majority of the log nodes** | Chosen, and it replaced the first; the next section changes its quorums. If a gateway does not confirm a switch, the switch waits until a majority knows of it, and then for one lease |
 
-A gateway makes two calls a second to each log node while aliases exist. The two majorities need not intersect if log nodes are added during the partition.
+A gateway makes two calls a second to each log node while aliases exist.
+
+### Which log nodes grant a lease
+
+The majorities had three faults. They need not intersect: a gateway holds a lease from A and B, while a switch is confirmed by C and the added D and E. A gateway that reached two of five
+log nodes could serve a collection, but not its alias. And a node of feature version 2, which reports no revision, counted for both sides.
+
+| Option | Assessment |
+|---|---|
+| A switch needs a majority of every earlier set of log nodes | On paper. The first set is one node |
+| Each gateway stores the set that it asks | On paper. A change of set needs both majorities until its write is confirmed, and the second fault stays |
+| **Any two log nodes grant a lease, and a switch needs all but one** | Chosen. It is the same rule for three nodes, and needs no membership |
+
+A switch now fails while a gateway and two log nodes are unreachable, as in the loss of a large cluster's zone, until they return or the gateway is drained. Those three could be serving the earlier target, so no rule that keeps
+them serving can do better. A node of version 2 grants nothing, and the meta nodes then renew the lease. The calls use the log client's links, and so its relay.
+
+This assumes that a drained node is stopped. A gateway of release 0daf24f holds no lease, and keeps that release's behavior in a partition.
 
 ## What the model test finds
 

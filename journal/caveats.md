@@ -34,13 +34,22 @@ part of a key. That is now refused with its line number.
 acknowledged a last write, which B's disk then lost. In the second, that write was never sent. B, C and the meta nodes have equal states, so they must act equally.
 To be safe in the first, they must refuse service in the second, where two intact replicas of three are up. Only a third record of each write, before its
 acknowledgement, separates the histories, and then one dead node stops writes. We keep the service, and `--peer-grace-period` selects the other choice.
-The check is now repeated when A returns, and reports the loss, unless A crashed before it stored the counter. Until then nothing does. Meta nodes have the same limit, without the repeated check.
-
-**Rows that corruption hides until the next scrub.** A search rejects a row because of bytes that it read from a mapping, and the kernel can read that page from the
-disk again after any check. Excluding the omission thus needs a checksum of every byte in every search, or a page cache of our own. That is possible, but was neither built nor measured.
-Sketches, filters and the index read a few bytes of a row, so each would read whole checksummed blocks instead. Returned rows are always verified.
+B's disk has then lost a write while A is down, which is two failures among three nodes: the fault model now says so, and P1 covers one.
+The check is repeated when A returns, [also after restarts and on meta nodes](log-disk-loss.md#a-witness-that-returns-late), and reports the loss, unless A crashed before it stored the counter.
 
 **The unkeyed hash of older collections** gives no wrong result: a writer with a key can slow a shard. A cursor is a position in that hash's order, and does not expire, so
 a second order would need a second key index. A restore changes the ID, which ends the cursors, and gives the collection a secret.
 
 **A backup rereads its target.** That is how it finds a corrupt object. Skipping it would turn a cost into a silent loss.
+
+**Pages across a move of shards.** Each node stops a search on its own evidence, so a page depends on which shards each node answers. Only a result that is independent of that
+[split](result-pages.md#different-answering-nodes), or a token with the keys already shown, would remove this. Neither was built.
+
+## The third reading
+
+| Caveat | Now |
+|---|---|
+| Corruption hides rows until the next scrub | [Fixed](cache-scrub.md#verifying-what-rejects-a-row) |
+| An alias switch can complete during a partition, if log nodes are added | [Fixed](catalog-transactions.md#which-log-nodes-grant-a-lease) |
+| Removing an object's versions left no delete marker, so a replica of the bucket kept the object | A plain delete follows. Sending it first would not depend on a marker for a key without versions, but a crash between the two would then leave rows in our own bucket, under a key that no listing shows. Not run against Amazon S3 |
+| A log node's lookup of an archived tombstone held back the next catalog for 5 s | A catalog is applied first, and a newer one cancels the lookup |

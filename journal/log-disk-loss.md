@@ -32,6 +32,15 @@ it. In the scenario above the only witness, A, is down. Waiting for it forever w
 restart into an outage, so the wait is 3 s, and the meta nodes keep a copy that is about 500 ms old. A rollback within that
 interval, together with the loss of the witness, is undetected.
 
+### A witness that returns late
+
+The comparison needs the counter of the start that the witness missed, because the disk's own soon passes any recorded one. It was held in memory, so a second
+restart forgot it. It is now synced into the WAL's metadata before any other write. The node sends that peer no counter until the check has passed and its removal is synced too;
+otherwise a crash would make an intact disk look old. Release 0daf24f would keep the field without honoring it, so it is stored only from feature version 3.
+
+Meta nodes do the same in `member.json`, but only log a failure. Discarding the disk then could leave one current copy beside the returning witness, whose applied entries have diverged.
+Neither check can undo a vote; [caveats.md](caveats.md#what-cannot-be-removed) shows why nothing can prevent it.
+
 ## Recovery
 
 | Option | Assessment |

@@ -262,6 +262,7 @@ func TestOldestTombstoneIsArchived(t *testing.T) {
 	state := syncCatalog(t, server)
 	extended, err := server.Store.AddArchivedTombstones(t.Context(), state, []uint64{1, absentID})
 	require.NoError(t, err)
+	require.Empty(t, state.DiscoveryTimes, "a completed drop leaves no time")
 	require.False(t, state.Dropped[1])
 	require.True(t, extended.Dropped[1])
 	require.False(t, extended.Dropped[absentID])

@@ -110,7 +110,7 @@ func (m *Member) checkDiskWithLatePeers(ctx context.Context) error {
 			continue
 		}
 		if startCounter := state.UnconfirmedCounters[endpoint]; recorded[index].Value > startCounter {
-			m.config.Logger.Error("this node started from an old disk while its only witness was down; metadata changes may be lost",
+			m.config.Logger.Error("this node started from an old disk while this peer was down; metadata changes may be lost",
 				"peer", endpoint, "sync_counter", startCounter, "recorded_sync_counter", recorded[index].Value)
 		}
 		if _, err := m.state.updateState(func(state *memberState) { delete(state.UnconfirmedCounters, endpoint) }); err != nil {
