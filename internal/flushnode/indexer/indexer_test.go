@@ -111,12 +111,12 @@ func TestTrainingFitsItsMemory(t *testing.T) {
 	space := vector.Space{Dimension: 768, Metric: vector.Cosine}
 	for _, liveRowCount := range []int64{1, 100_000, 10_000_000, 2_000_000_000} {
 		for _, memoryLimit := range []int64{16 << 20, 256 << 20, 4 << 30} {
-			listCount, sampleRowCount := chooseTrainingSize(space, liveRowCount, memoryLimit)
+			listCount, sampleRowCount := chooseTrainingSize(space, liveRowCount, 0, memoryLimit)
 			require.LessOrEqual(t, ivf.GetTrainingByteCount(space, listCount, sampleRowCount), memoryLimit)
 			require.Positive(t, listCount)
 			require.GreaterOrEqual(t, int64(sampleRowCount), min(liveRowCount, int64(minRowsPerList*listCount)))
 		}
-		listCount, _ := chooseTrainingSize(space, liveRowCount, 64<<30)
+		listCount, _ := chooseTrainingSize(space, liveRowCount, 0, 64<<30)
 		require.Equal(t, ivf.ChooseListCount(liveRowCount), listCount)
 	}
 }

@@ -59,7 +59,7 @@ func (c *Collection) trainCodebook(ctx context.Context, index *metapb.Index) (tr
 	liveRowCount := cmp.Or(int64(index.TrainingRequest.LiveRowCount), sealedRowCount)
 	space := vector.Space{Dimension: int(c.schema.Dimension), Metric: vector.Metric(c.schema.Metric)}
 	for liveRowCount > 0 {
-		listCount, sampleRowCount := chooseTrainingSize(space, liveRowCount, c.MemoryLimit/4)
+		listCount, sampleRowCount := chooseTrainingSize(space, liveRowCount, int(index.TrainingRequest.PreferredListCount), c.MemoryLimit/4)
 		trainer, workers := ivf.NewTrainer(space, listCount, trainingSeed), c.chooseTrainingWorkers(index, sampleRowCount)
 		addedRowCount, readErr := c.readSample(ctx, manifests, int64(sampleRowCount), rand.New(rand.NewPCG(trainingSeed, 0)), workers, trainer.AddRow)
 		if 2*addedRowCount >= int64(sampleRowCount) {
@@ -96,10 +96,13 @@ func (c *Collection) listSealedRows(ctx context.Context) (manifests map[uint32]m
 	return manifests, rowCount, err
 }
 
-// chooseTrainingSize returns the preferred sizes if they fit memoryLimit. Otherwise it shrinks the sample first, and
-// the number of lists only to keep minRowsPerList.
-func chooseTrainingSize(space vector.Space, liveRowCount, memoryLimit int64) (listCount, sampleRowCount int) {
-	listCount = ivf.ChooseListCount(liveRowCount)
+// chooseTrainingSize returns the preferred sizes if they fit memoryLimit. Otherwise it drops the lists beyond the usual number,
+// which gain nothing without their sample. Then it shrinks the sample, and the number of lists only to keep minRowsPerList.
+func chooseTrainingSize(space vector.Space, liveRowCount int64, preferredListCount int, memoryLimit int64) (listCount, sampleRowCount int) {
+	listCount = ivf.ClampListCount(preferredListCount, liveRowCount)
+	for listCount > ivf.ChooseListCount(liveRowCount) && ivf.GetTrainingByteCount(space, listCount, ivf.ChooseSampleCount(liveRowCount, listCount)) > memoryLimit {
+		listCount = ivf.ClampListCount(listCount*15/16, liveRowCount)
+	}
 	sampleRowCount = ivf.ChooseSampleCount(liveRowCount, listCount)
 	for sampleRowCount > minSampleRowCount && ivf.GetTrainingByteCount(space, listCount, sampleRowCount) > memoryLimit {
 		sampleRowCount -= sampleRowCount / 16

@@ -130,6 +130,8 @@ func (g *codebookLists) chooseExtensionSize(rowCount float64) (listCount, sample
 	c := g.collection
 	shardShare := float64(max(1, len(c.listShards()))) / float64(c.schema.ShardCount)
 	listCount = ivf.ChooseListCount(int64(expectedGrowth * rowCount / shardShare))
+	// The size at which a list is crowded follows from the base, which may have more lists than usual.
+	listCount = max(listCount, listCount*g.codebook.ListLayers()[0].ListCount()/ivf.ChooseListCount(max(c.estimateRowCount(), int64(c.metadata.Load().GetCodebook().GetRowCount()))))
 	for ivf.GetTrainingByteCount(c.space, listCount, listCount*sampleRowsPerList) > (c.GetMemoryLimit()-c.getByteCount())/2 && listCount*sampleRowsPerList > minExcessCount {
 		listCount -= listCount / 8
 	}

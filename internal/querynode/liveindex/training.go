@@ -22,6 +22,8 @@ const (
 	// are chosen if the node has secondEntryHeadroom times the memory that they need, and are given up once it has too little.
 	minSecondEntryRowCount = 8_000_000
 	secondEntryHeadroom    = 1.25
+	// Such a codebook gets further lists while the node has more than preferredListRowCount rows for each.
+	preferredListRowCount = 160
 )
 
 // trainingInputs is what the decision to train depends on.
@@ -49,7 +51,8 @@ func (c *Collection) computeSecondEntryHeadroom(nodeRowCount int64) float64 {
 	for _, g := range c.getListSets() {
 		available += g.getByteCount()
 	}
-	size := postings.EstimateSecondEntryByteCount(c.space.Dimension, ivf.ChooseListCount(c.estimateRowCount()), nodeRowCount)
+	listCount := ivf.ClampListCount(int(nodeRowCount/preferredListRowCount), c.estimateRowCount())
+	size := postings.EstimateSecondEntryByteCount(c.space.Dimension, listCount, nodeRowCount)
 	return float64(available) / ((1 + memoryMargin) * float64(max(size, 1)))
 }
 
@@ -101,7 +104,9 @@ func (c *Collection) requestTrainingIfNeeded(ctx context.Context, metadata *meta
 			return false
 		}
 		index.TrainingRequest = &metapb.TrainingRequest{LiveRowCount: uint64(inputs.liveRowCount), Reason: reason}
-		index.TrainingRequest.HasSecondEntries = nodeRowCount >= minSecondEntryRowCount && headroom >= secondEntryHeadroom && c.GetFeatureVersion() >= feature.Version3
+		if nodeRowCount >= minSecondEntryRowCount && headroom >= secondEntryHeadroom && c.GetFeatureVersion() >= feature.Version3 {
+			index.TrainingRequest.HasSecondEntries, index.TrainingRequest.PreferredListCount = true, uint32(nodeRowCount/preferredListRowCount)
+		}
 		return true
 	})
 	if err != nil && ctx.Err() == nil {

@@ -26,8 +26,8 @@ func TestServePasses(t *testing.T) {
 	c, output := newBenchmarkCorpus(t), bufio.NewWriter(os.Stdout)
 	w, values := c.newWorkload(t, *passQueryCount, 10, ""), make([]float32, c.space.Dimension)
 	// The writer keeps its first error for Flush.
-	_, _ = fmt.Fprintln(output, c.lists.GetEntryCount(), c.space.Dimension)
-	for index := range uint64(c.lists.GetEntryCount()) {
+	_, _ = fmt.Fprintln(output, c.lists.GetRowCount(), c.space.Dimension)
+	for index := range uint64(c.lists.GetRowCount()) {
 		c.set.FillRow(values, index)
 		_, _ = output.Write(cast.Slice[byte](values))
 	}

@@ -39,6 +39,12 @@ func ChooseListCount(rowCount int64) int {
 	return int(max(1, min(int64(6*math.Sqrt(float64(max(rowCount, 0)))), rowCount/minRowsPerList, maxListCount)))
 }
 
+// ClampListCount limits listCount to between once and twice ChooseListCount. Further lists cost a search more than they save.
+func ClampListCount(listCount int, rowCount int64) int {
+	minCount := ChooseListCount(rowCount)
+	return max(minCount, min(listCount, 2*minCount, int(rowCount/maxSampleRowsPerList), maxListCount))
+}
+
 // ChooseSampleCount returns the number of rows on which to train listCount lists. They should be a uniform sample.
 func ChooseSampleCount(rowCount int64, listCount int) int {
 	return int(min(rowCount, int64(max(listCount*minSampleRowsPerList, min(preferredSampleCount, listCount*maxSampleRowsPerList)))))

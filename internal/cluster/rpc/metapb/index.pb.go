@@ -307,8 +307,10 @@ type TrainingRequest struct {
 	Reason       string `protobuf:"bytes,2,opt,name=reason,proto3" json:"reason,omitempty"`
 	// The has_second_entries of the new codebook.
 	HasSecondEntries bool `protobuf:"varint,3,opt,name=has_second_entries,json=hasSecondEntries,proto3" json:"has_second_entries,omitempty"`
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	// Can raise the number of lists above the one that live_row_count implies.
+	PreferredListCount uint32 `protobuf:"varint,4,opt,name=preferred_list_count,json=preferredListCount,proto3" json:"preferred_list_count,omitempty"`
+	unknownFields      protoimpl.UnknownFields
+	sizeCache          protoimpl.SizeCache
 }
 
 func (x *TrainingRequest) Reset() {
@@ -362,6 +364,13 @@ func (x *TrainingRequest) GetHasSecondEntries() bool {
 	return false
 }
 
+func (x *TrainingRequest) GetPreferredListCount() uint32 {
+	if x != nil {
+		return x.PreferredListCount
+	}
+	return 0
+}
+
 var File_internal_cluster_rpc_metapb_index_proto protoreflect.FileDescriptor
 
 const file_internal_cluster_rpc_metapb_index_proto_rawDesc = "" +
@@ -392,11 +401,12 @@ const file_internal_cluster_rpc_metapb_index_proto_rawDesc = "" +
 	"list_count\x18\x04 \x01(\rR\tlistCount\x12\x1b\n" +
 	"\trow_count\x18\x05 \x01(\x04R\browCount\x12\x17\n" +
 	"\abase_id\x18\x06 \x01(\x06R\x06baseId\x12,\n" +
-	"\x12has_second_entries\x18\a \x01(\bR\x10hasSecondEntries\"}\n" +
+	"\x12has_second_entries\x18\a \x01(\bR\x10hasSecondEntries\"\xaf\x01\n" +
 	"\x0fTrainingRequest\x12$\n" +
 	"\x0elive_row_count\x18\x01 \x01(\x04R\fliveRowCount\x12\x16\n" +
 	"\x06reason\x18\x02 \x01(\tR\x06reason\x12,\n" +
-	"\x12has_second_entries\x18\x03 \x01(\bR\x10hasSecondEntriesB@Z>github.com/gunnarsen-visual/veclog/internal/cluster/rpc/metapbb\x06proto3"
+	"\x12has_second_entries\x18\x03 \x01(\bR\x10hasSecondEntries\x120\n" +
+	"\x14preferred_list_count\x18\x04 \x01(\rR\x12preferredListCountB@Z>github.com/gunnarsen-visual/veclog/internal/cluster/rpc/metapbb\x06proto3"
 
 var (
 	file_internal_cluster_rpc_metapb_index_proto_rawDescOnce sync.Once

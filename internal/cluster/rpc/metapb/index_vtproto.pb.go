@@ -121,6 +121,7 @@ func (m *TrainingRequest) CloneVT() *TrainingRequest {
 	r.LiveRowCount = m.LiveRowCount
 	r.Reason = m.Reason
 	r.HasSecondEntries = m.HasSecondEntries
+	r.PreferredListCount = m.PreferredListCount
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -290,6 +291,9 @@ func (this *TrainingRequest) EqualVT(that *TrainingRequest) bool {
 		return false
 	}
 	if this.HasSecondEntries != that.HasSecondEntries {
+		return false
+	}
+	if this.PreferredListCount != that.PreferredListCount {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -582,6 +586,11 @@ func (m *TrainingRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.PreferredListCount != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.PreferredListCount))
+		i--
+		dAtA[i] = 0x20
+	}
 	if m.HasSecondEntries {
 		i--
 		if m.HasSecondEntries {
@@ -725,6 +734,9 @@ func (m *TrainingRequest) SizeVT() (n int) {
 	}
 	if m.HasSecondEntries {
 		n += 2
+	}
+	if m.PreferredListCount != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.PreferredListCount))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -1415,6 +1427,25 @@ func (m *TrainingRequest) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.HasSecondEntries = bool(v != 0)
+		case 4:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field PreferredListCount", wireType)
+			}
+			m.PreferredListCount = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.PreferredListCount |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -2131,6 +2162,25 @@ func (m *TrainingRequest) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.HasSecondEntries = bool(v != 0)
+		case 4:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field PreferredListCount", wireType)
+			}
+			m.PreferredListCount = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.PreferredListCount |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
