@@ -9,7 +9,6 @@ import (
 	"golang.org/x/sync/semaphore"
 
 	"github.com/gunnarsen-visual/veclog/internal/base/parallel"
-	"github.com/gunnarsen-visual/veclog/internal/base/wait"
 	"github.com/gunnarsen-visual/veclog/internal/cluster/node/processors"
 	"github.com/gunnarsen-visual/veclog/internal/querynode/replica"
 )
@@ -53,10 +52,6 @@ func (g *codebookLists) chooseBuildWorkers() parallel.Workers {
 		workers := processors.NewLowPriorityWorkers(processors.GetComputeWorkerCount())
 		workers.Acquire = c.AcquireSearchCore
 		return workers
-	case serving == g:
-		return c.getBuildWorkers(c.buildSlots)
-	case serving.id == g.id:
-		return c.getExtensionWorkers(serving.lists.CountRowsFrom(g.findSharedLayer(serving).ListCount()))
 	case !g.canWait():
 		return c.getBuildWorkers(c.buildSlots)
 	}
@@ -69,23 +64,18 @@ func (g *codebookLists) canWait() bool {
 	return serving != nil && serving.id != g.id && g.codebook.ListCount() < outgrownListRatio*serving.codebook.ListCount()
 }
 
-// addMissingShards adds the shards that were loaded before the list set existed.
-func (g *codebookLists) addMissingShards() {
-	for {
-		if missing := g.listMissingShards(g.collection.listShards()); len(missing) > 0 {
-			if g.buildShards(missing); g.isComplete() {
-				g.collection.changed.Notify()
-			}
-		}
-		if wait.Sleep(g.ctx, checkInterval) != nil {
-			return
+// addMissingShards adds the shards that were loaded before the list set existed. source is nil, or the list set to copy.
+func (g *codebookLists) addMissingShards(source *codebookLists) {
+	if missing := g.listMissingShards(g.collection.listShards()); len(missing) > 0 {
+		if g.buildShards(missing, source); g.isComplete() {
+			g.collection.changed.Notify()
 		}
 	}
 }
 
 // buildShards catches up with the logs in passes. Only in the last do the shards add their arriving rows themselves,
 // so a long build does not double the cost of applying the log, and the log never waits for it.
-func (g *codebookLists) buildShards(shards []*Shard) {
+func (g *codebookLists) buildShards(shards []*Shard, source *codebookLists) {
 	if g.canWait() {
 		c := g.collection
 		c.maintenanceLock.addUsers(1)
@@ -103,12 +93,11 @@ func (g *codebookLists) buildShards(shards []*Shard) {
 	}
 	workers := g.chooseBuildWorkers()
 	// A copy has only a last pass: it shares the encoding of arriving rows with its source, which catching up could not.
-	source := g.findCopySource()
 	if source != nil {
 		for _, build := range builds {
 			build.err = build.extendBacklog(true)
 		}
-		g.copyShards(source, builds, workers)
+		g.copyShards(source, builds)
 	}
 	for previousCount, isLast := math.Inf(1), false; !isLast; {
 		var count float64

@@ -79,8 +79,16 @@ func newCodebookLists(ctx context.Context, c *Collection, loaded loadedCodebook)
 }
 
 func (g *codebookLists) start() {
-	g.tasks.Go(g.addMissingShards)
-	g.tasks.Go(g.maintainLists)
+	g.tasks.Go(func() {
+		// A copy must end before the maintenance starts.
+		if source := g.findCopySource(); source != nil {
+			g.addMissingShards(source)
+		}
+		g.tasks.Go(g.maintainLists)
+		for ; g.ctx.Err() == nil; wait.Sleep(g.ctx, checkInterval) {
+			g.addMissingShards(nil)
+		}
+	})
 	g.tasks.Go(g.followDrift)
 }
 

@@ -17,7 +17,9 @@ import (
 
 const (
 	driftCheckInterval = 250 * time.Millisecond
-	driftSampleCount   = 256
+	// risingDriftCheckInterval applies while outliers arrive quickly.
+	risingDriftCheckInterval = 50 * time.Millisecond
+	driftSampleCount         = 256
 	// A row is an outlier if its relative residual exceeds maxRelativeResidual, or if its list is larger than the mean
 	// of the base by one of the size ratios and listSizeSlack. That of an extension leaves time to replace it on idle cores.
 	maxRelativeResidual   = 1.3

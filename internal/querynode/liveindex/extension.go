@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"slices"
+	"sync"
 	"time"
 
 	"github.com/gunnarsen-visual/veclog/internal/base/parallel"
@@ -55,13 +56,30 @@ func (g *codebookLists) findSharedLayer(other *codebookLists) *ivf.Codebook {
 	return g.codebook.ListLayers()[countSharedIDs(other.extensionIDs, g.extensionIDs)]
 }
 
-// getExtensionWorkers returns the workers of an extension for rowCount rows. The first one of a topic is small, and the
-// searches that wait for it may saturate the machine, so it has more cores and a higher priority than they do.
-func (n *Node) getExtensionWorkers(rowCount int) parallel.Workers {
-	if rowCount <= maxUrgentRowCount {
-		return parallel.Workers{Count: getUrgentWorkers().Count, Acquire: func(ctx context.Context) (func(), error) { return processors.AcquireSlotOrIdleCore(ctx, n.buildSlots) }}
+// acquireExtensionWorkers returns the workers of an extension for rowCount rows. The first one of a topic is small, and the
+// searches that wait for it may saturate the node, so it takes half of their cores until release. With a turn for each
+// of its short steps, it would wait for a time slice of those searches each time.
+func (n *Node) acquireExtensionWorkers(ctx context.Context, rowCount int) (_ parallel.Workers, release func()) {
+	if rowCount > maxUrgentRowCount || !n.urgentExtensionMutex.TryLock() {
+		return n.getLargeExtensionWorkers(), func() {}
 	}
-	// A larger one takes only idle cores. It may be the cure for a backlog of reads, and then takes one core more.
+	var releases []func()
+	for range max(1, processors.GetComputeWorkerCount()/2) {
+		// After an error, the caller finds that ctx has ended.
+		if releaseCore, err := n.AcquireSearchCore(ctx); err == nil {
+			releases = append(releases, releaseCore)
+		}
+	}
+	return parallel.Workers{Count: len(releases)}, sync.OnceFunc(func() {
+		for _, releaseCore := range releases {
+			releaseCore()
+		}
+		n.urgentExtensionMutex.Unlock()
+	})
+}
+
+// getLargeExtensionWorkers takes only idle cores. The extension may be the cure for a backlog of reads, and then takes one core more.
+func (n *Node) getLargeExtensionWorkers() parallel.Workers {
 	workers := processors.NewLowPriorityWorkers(processors.GetComputeWorkerCount())
 	workers.Acquire = func(ctx context.Context) (func(), error) {
 		if n.HasReadBacklog() {
@@ -81,11 +99,15 @@ func (g *codebookLists) hasExtensionsOf(metadata *metapb.Index) bool {
 // whose lists are still being built, so that it does not replace the serving one without the newest topics.
 func (g *codebookLists) followDrift() {
 	c := g.collection
-	for wait.Sleep(g.ctx, driftCheckInterval) == nil {
+	for interval := driftCheckInterval; wait.Sleep(g.ctx, interval) == nil; {
+		interval = driftCheckInterval
 		// The rows that arrive while an extension is being applied are checked against it afterwards.
 		if c.role.Load().IsLeader && g.findCopySource() == nil && g.hasExtensionsOf(c.metadata.Load()) {
 			g.detector.mutex.Lock()
-			g.checkDrift(g.detector)
+			previousCount := g.detector.excessCount
+			if g.checkDrift(g.detector); g.detector.excessCount-previousCount > minExcessCount/32 {
+				interval = risingDriftCheckInterval
+			}
 			g.detector.mutex.Unlock()
 		}
 	}
@@ -158,7 +180,8 @@ func (g *codebookLists) sampleLayers(kept *ivf.Codebook, count int) rowSample {
 // addExtension trains and publishes an extension for the outliers of window, of which there are about excessCount too many.
 func (g *codebookLists) addExtension(ctx context.Context, window logWindow, excessCount float64) error {
 	c, startTime := g.collection, time.Now()
-	workers := c.getExtensionWorkers(int(excessCount))
+	workers, release := c.acquireExtensionWorkers(ctx, int(excessCount))
+	defer release()
 	_, sampleCount := g.chooseExtensionSize(excessCount)
 	outliers, err := g.findOutliers(ctx, window, int(min(float64(sampleCount)*window.countPositions()/excessCount, maxWindowSampleCount)), workers)
 	if err != nil || outliers.excessCount < minExcessCount/2 {
@@ -177,7 +200,10 @@ func (g *codebookLists) addExtension(ctx context.Context, window logWindow, exce
 		}
 		outliers.rows[s], rowCount = positions, rowCount+outliers.weight*float64(len(positions))
 	}
-	workers = c.getExtensionWorkers(int(rowCount))
+	if rowCount > maxUrgentRowCount {
+		release()
+		workers = c.getLargeExtensionWorkers()
+	}
 	listCount, sampleCount := g.chooseExtensionSize(rowCount)
 	samples := []rowSample{outliers.rows, g.sampleLayers(kept, sampleCount)}
 	trainer := kept.NewExtensionTrainer(min(listCount, (samples[0].countRows()+samples[1].countRows())/sampleRowsPerList), uint64(kept.ListCount()))
@@ -195,7 +221,7 @@ func (g *codebookLists) addExtension(ctx context.Context, window logWindow, exce
 		return err
 	}
 	extended := fitter.FitGate()
-	if extended == nil {
+	if release(); extended == nil {
 		return nil
 	}
 	if err := g.publishExtension(ctx, keptCount-1, extended, int64(rowCount)); err != nil {

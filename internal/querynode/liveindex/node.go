@@ -49,8 +49,10 @@ type Config struct {
 type Node struct {
 	Config
 	metrics *metrics
-	// Beyond the idle cores, a build takes buildSlots while searches wait for it. See getExtensionWorkers for extensionSlot.
+	// Beyond the idle cores, a build takes buildSlots while searches wait for it. See getLargeExtensionWorkers for extensionSlot.
 	buildSlots, extensionSlot *semaphore.Weighted
+	// urgentExtensionMutex is held with the cores of acquireExtensionWorkers.
+	urgentExtensionMutex sync.Mutex
 	// slotsWithoutSignature has an element for each search that runs while its signature columns are being built.
 	slotsWithoutSignature chan struct{}
 	// listSets is a set of *codebookLists.

@@ -2,6 +2,7 @@ package postings
 
 import (
 	"slices"
+	"sync"
 
 	"github.com/gunnarsen-visual/veclog/internal/search/ivf"
 )
@@ -14,53 +15,132 @@ type SlotCopy struct {
 
 // RowSource is the rows of the source of a copy, by slot and position.
 type RowSource interface {
-	// AddRow encodes the row and adds it to the target, unless it is dead.
+	// AddRow takes a row that the caller must encode and add to the target, unless it is dead.
 	AddRow(slot Slot, position uint64)
 	// FindFields returns the row's verified key and attributes.
 	FindFields(slot Slot, position uint64) (key, attributes []byte, isLive bool)
 }
 
-// CopyList copies the entries of one list of source that the codebook of l keeps. shared is the last layer that the two
-// codebooks have in common. It calls rows.AddRow for each other first entry.
-// slots is indexed by the slot in source, and the caller must be within source.BeginSearch.
-func (l *Lists) CopyList(source *Lists, shared *ivf.Codebook, list uint32, slots []SlotCopy, rows RowSource) {
-	state, entry := source.lists[list].state.Load(), l.codebook.NewListEntry(list)
-	for index := range int(state.rowCount.Load()) {
-		row := source.layout.getReference(state, index)
-		slot, position := row.getSlot(), row.getPosition()
-		if int(slot) >= len(slots) || position > slots[slot].MaxPosition {
-			continue
+// Copy fills lists from those of a codebook with the same base. No sweep or change of the signatures of target may run before Finish.
+type Copy struct {
+	source, target *Lists
+	// shared is the last layer that the two codebooks have in common.
+	shared *ivf.Codebook
+
+	mutex         sync.Mutex
+	replacedPages []page
+}
+
+// StartCopy returns a copy from source to l. The caller must finish it.
+func (l *Lists) StartCopy(source *Lists, shared *ivf.Codebook) *Copy {
+	return &Copy{source: source, target: l, shared: shared}
+}
+
+// Finish follows the last call of CopyList.
+func (c *Copy) Finish() {
+	c.target.readers.WaitForReaders()
+	c.target.arena.freeAll(c.replacedPages)
+}
+
+// CopyList copies the entries of one list that the target's codebook keeps, and calls rows.AddRow for each other first entry.
+// slots is indexed by the slot in the source, and the caller must be within its BeginSearch. Calls may be concurrent.
+func (c *Copy) CopyList(list uint32, slots []SlotCopy, rows RowSource) {
+	source, layout := c.source.lists[list].state.Load(), c.source.layout
+	rowCount := int(source.rowCount.Load())
+	var next *listState
+	if int(list) < c.shared.ListCount() {
+		next = c.clonePages(source, rowCount)
+	}
+	entry := c.target.codebook.NewListEntry(list)
+	for index := rowCount - 1; index >= 0; index-- {
+		row, link := layout.getReference(source, index), ivf.Link{}
+		if layout.linkSize > 0 {
+			link = *layout.getLink(source.pages[index/pageRowCount], index%pageRowCount)
 		}
-		switch source.readEntry(state, index, entry); {
-		case !l.codebook.KeepsListEntry(shared, entry):
-			if !entry.Link.IsSecond() {
+		slot, position := row.getSlot(), row.getPosition()
+		isKept := int(slot) < len(slots) && position <= slots[slot].MaxPosition
+		if isKept && !c.target.codebook.KeepsBlockRow(c.shared, list, layout.getListBlock(source, index), index%ivf.BlockRowCount, link) {
+			if isKept = false; !link.IsSecond() {
 				rows.AddRow(slot, position)
 			}
-		case !l.copyEntry(newReference(slots[slot].Target, position), entry, state, index):
-			if key, attributes, isLive := rows.FindFields(slot, position); isLive {
-				l.addEntry(slots[slot].Target, &Row{Position: position, Key: key, Attributes: attributes}, entry)
-			}
 		}
+		if isKept && completeSignatures(next, index, row, rows) {
+			*layout.getListRecord(next, index).reference = newReference(slots[slot].Target, position)
+		} else if next != nil {
+			// The last row takes the index. The order of the entries changes no result.
+			last := int(next.rowCount.Load()) - 1
+			next.rowCount.Store(int32(index))
+			c.appendRow(next, next, last, entry)
+			next.rowCount.Store(int32(last))
+		}
+	}
+	if next != nil {
+		c.publishList(&c.target.lists[list], next, entry)
 	}
 }
 
-// copyEntry does nothing unless the row at sourceIndex of source has every signature that the list needs.
-func (l *Lists) copyEntry(row reference, entry *ivf.ListEntry, source *listState, sourceIndex int) (isCopied bool) {
-	target := &l.lists[entry.List]
-	target.mutex.Lock()
-	defer target.mutex.Unlock()
-	previous := target.state.Load()
-	for _, key := range previous.signatureKeys {
-		if column := source.findSignatures(key); column == nil || column[sourceIndex] == unknownSignature {
-			return false
+// clonePages returns the first rowCount rows of source in pages of the target. A signature that source lacks is unknown.
+func (c *Copy) clonePages(source *listState, rowCount int) *listState {
+	next := &listState{pages: make([]page, (rowCount+pageRowCount-1)/pageRowCount), signatureKeys: c.target.lists[0].state.Load().signatureKeys}
+	next.rowCount.Store(int32(rowCount))
+	for index := range next.pages {
+		next.pages[index] = c.target.arena.allocatePage()
+		copy(c.target.layout.getBytes(next.pages[index]), c.target.layout.getBytes(source.pages[index]))
+	}
+	for _, key := range next.signatureKeys {
+		column, known := make([]uint64, len(next.pages)*pageRowCount), source.findSignatures(key)
+		copy(column, known[:min(len(known), rowCount)])
+		next.signatures = append(next.signatures, column)
+	}
+	c.target.countSignatures(next, 1)
+	return next
+}
+
+// completeSignatures returns false if the row at index of state has an unknown signature and is dead.
+func completeSignatures(state *listState, index int, row reference, rows RowSource) bool {
+	for column, signatures := range state.signatures {
+		if signatures[index] == unknownSignature {
+			key, attributes, isLive := rows.FindFields(row.getSlot(), row.getPosition())
+			if !isLive {
+				return false
+			}
+			signatures[index] = state.signatureKeys[column].Encode(key, attributes)
 		}
 	}
-	state, index := l.writeEntry(previous, row, entry)
-	for column, key := range state.signatureKeys {
-		state.signatures[column][index] = source.findSignatures(key)[sourceIndex]
-	}
-	l.publishEntry(target, state, index)
 	return true
+}
+
+// appendRow adds a row of source to next or to a larger copy of it, which it returns. Both have the same signature keys.
+func (c *Copy) appendRow(next, source *listState, sourceIndex int, entry *ivf.ListEntry) *listState {
+	c.target.readEntry(source, sourceIndex, entry)
+	next, index := c.target.writeEntry(next, c.target.layout.getReference(source, sourceIndex), entry)
+	for column := range next.signatures {
+		next.signatures[column][index] = source.signatures[column][sourceIndex]
+	}
+	next.rowCount.Store(int32(index + 1))
+	return next
+}
+
+// publishList replaces the state of target with next and the rows that target has received meanwhile.
+func (c *Copy) publishList(target *list, next *listState, entry *ivf.ListEntry) {
+	c.target.entryCount.Add(int64(next.rowCount.Load()))
+	target.mutex.Lock()
+	current := target.state.Load()
+	for index := range int(current.rowCount.Load()) {
+		next = c.appendRow(next, current, index, entry)
+	}
+	pageCount := (int(next.rowCount.Load()) + pageRowCount - 1) / pageRowCount
+	replacedPages := slices.Concat(current.pages, next.pages[pageCount:])
+	next.pages = next.pages[:pageCount]
+	for column := range next.signatures {
+		next.signatures[column] = next.signatures[column][:pageCount*pageRowCount]
+	}
+	target.state.Store(next)
+	target.mutex.Unlock()
+	c.target.countSignatures(current, -1)
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	c.replacedPages = append(c.replacedPages, replacedPages...)
 }
 
 // GetListSize includes the entries of dead rows.

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"hash/crc32"
 	"math"
+	"slices"
 	"sync"
 
 	"github.com/gunnarsen-visual/veclog/internal/base/cast"
@@ -17,7 +18,8 @@ const (
 	extensionMagic   = "VLCX"
 	extensionVersion = 1
 
-	// A gate admits all rows of a list from which openGateRowCount rows of the sample have moved, and misses gateMissBudgetFraction of the moving rows.
+	// openGateRowCount moved rows of the sample describe the gate of their list. Elsewhere it misses gateMissBudgetFraction of the moving rows.
+	openGateMargin         = 0.9
 	openGateRowCount       = 8
 	gateMissBudgetFraction = 0.002
 )
@@ -71,17 +73,17 @@ func (c *Codebook) admitsEntry(list uint32, entry []byte) bool {
 }
 
 // KeepsEntry reports whether c certainly gives a row the list and entry that it has in a codebook whose last layer in
-// common with c is shared. Of the entry, it reads only what a block holds.
+// common with c is shared. Of the entry, it reads only the first factor.
 func (c *Codebook) KeepsEntry(shared *Codebook, list uint32, entry []byte) bool {
 	return c.keepsRow(shared, list, c.getEntryResidual(entry))
 }
 
-// KeepsListEntry is KeepsEntry for either entry of a row. It gives the same result for both.
-func (c *Codebook) KeepsListEntry(shared *Codebook, entry *ListEntry) bool {
-	if entry.Link.IsSecond() {
-		return c.keepsRow(shared, entry.Link.GetOtherList(), entry.Link.firstResidual)
+// KeepsBlockRow is KeepsEntry for either entry of a row, in a block of list. It gives the same result for both.
+func (c *Codebook) KeepsBlockRow(shared *Codebook, list uint32, block []byte, row int, link Link) bool {
+	if link.IsSecond() {
+		return c.keepsRow(shared, link.GetOtherList(), link.firstResidual)
 	}
-	return c.KeepsEntry(shared, entry.List, entry.Scanned)
+	return c.KeepsEntry(shared, list, block[row*factorSize:])
 }
 
 // keepsRow takes the list and getEntryResidual of a row's first entry.
@@ -127,7 +129,7 @@ func (f *GateFitter) AddRow(v []float32) {
 
 // FitGate returns the extension with its final gate, or nil if no row has moved.
 //
-// A list from which many rows have moved admits all. Any other admits the rows whose residual is large relative to the
+// A list from which many rows have moved admits the residuals down to as far below theirs as those are spread. Any admits the rows whose residual is large relative to the
 // norm of its centroid, which separates a new topic from the rows that the list was trained on.
 func (f *GateFitter) FitGate() *Codebook {
 	if len(f.residuals) == 0 {
@@ -147,9 +149,12 @@ func (f *GateFitter) FitGate() *Codebook {
 	ratio := selectQuantile(ratios, gateMissBudgetFraction)
 	book.gate = make([]uint16, len(norms))
 	for list, norm := range norms {
-		if len(f.residuals[uint32(list)]) < openGateRowCount {
-			book.gate[list] = roundToBfloat16(ratio * norm)
+		limit := ratio * norm
+		if residuals := f.residuals[uint32(list)]; len(residuals) >= openGateRowCount {
+			lowest, highest := float64(expandBfloat16(slices.Min(residuals))), float64(expandBfloat16(slices.Max(residuals)))
+			limit = min(limit, openGateMargin*lowest*lowest/max(highest, minWorkingNorm))
 		}
+		book.gate[list] = roundToBfloat16(limit)
 	}
 	return &book
 }
