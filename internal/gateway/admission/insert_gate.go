@@ -55,5 +55,8 @@ func (g *InsertGate) Release(ticket Ticket, now time.Time, succeeded bool) {
 
 // RecordRefusal notes that the log leader of shard refused a write and asked for retryDelay.
 func (g *InsertGate) RecordRefusal(now time.Time, shard uint32, message string, retryDelay time.Duration) {
-	g.backoff.recordRefusal(now, shard, message, retryDelay)
+	if retryDelay <= maxBackoff {
+		g.backoff.recordRefusal(now, shard, message, retryDelay)
+		g.queue.recordRefusal(now)
+	}
 }

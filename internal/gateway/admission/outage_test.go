@@ -72,3 +72,50 @@ func TestDrainingBacklogCausesNoRefusal(t *testing.T) {
 	assert.Zero(t, s.runPhase(phase{800 * time.Millisecond, 5 * time.Millisecond, 4, 0}).refusedCount)
 	assert.Zero(t, s.runPhase(phase{5 * time.Second, 5 * time.Millisecond, 4, capacity}).refusedCount)
 }
+
+// The slowest shard delays every large insert, whereas most single rows avoid it.
+func TestSmallInsertsThatCompleteAtOnceDoNotHideTheQueue(t *testing.T) {
+	const smallSize = 1000
+	s := newSimulation()
+	var small Ticket
+	var total phaseResult
+	for step := range 500 {
+		// The large inserts complete in bursts, 200 ms apart.
+		servedCount := 0
+		if step%10 == 0 {
+			servedCount = 10 * capacity
+		}
+		for range 20 {
+			if small.size > 0 {
+				s.limit.release(small, s.now, true)
+			}
+			small, _ = s.limit.tryAcquire(s.now, smallSize)
+			result := s.runPhase(phase{time.Millisecond, 5 * time.Millisecond, 10 * capacity, servedCount})
+			if step >= 250 {
+				total.completedCount, total.maxLatency = total.completedCount+result.completedCount, max(total.maxLatency, result.maxLatency)
+			}
+		}
+	}
+	assert.Less(t, total.maxLatency, 700*time.Millisecond)
+}
+
+// The log also commits the inserts that have timed out, so after a stall every admitted insert can time out.
+func TestOverloadIsLimitedAlthoughNoInsertSucceeds(t *testing.T) {
+	const timeout = 2 * time.Second
+	s := newSimulation()
+	var abandonedCount, completedCount int
+	for elapsed := time.Duration(0); elapsed < 12*time.Second; elapsed += time.Millisecond {
+		for ; len(s.queued) > 0 && s.now.Sub(s.queued[0].startTime) >= timeout; s.queued = s.queued[1:] {
+			s.limit.release(s.queued[0], s.now, false)
+			abandonedCount++
+		}
+		step := phase{time.Millisecond, 5 * time.Millisecond, 2 * capacity, 0}
+		if elapsed >= timeout {
+			step.servedCount, abandonedCount = max(capacity-abandonedCount, 0), max(abandonedCount-capacity, 0)
+		}
+		if result := s.runPhase(step); elapsed >= 10*time.Second {
+			completedCount += result.completedCount
+		}
+	}
+	assert.Greater(t, completedCount, capacity*1800)
+}

@@ -1,6 +1,7 @@
 package admission
 
 import (
+	"math"
 	"sync"
 	"time"
 )
@@ -12,8 +13,13 @@ const (
 	// that stays full absorbs no burst. It is at least baseLatencyFactor base latencies, which a log needs to fill its batches.
 	standingQueueDelay = 80 * time.Millisecond
 	baseLatencyFactor  = 4
-	// measurementWindow is the least time over which completions are summed.
+	// An overload ends after overloadHoldTime without a refusal. Clients with a window cause one only every second or two.
+	overloadHoldTime = 3 * time.Second
+	// Completions are summed for at least measurementWindow, and until they are 1/windowSizeDivisor of the bytes that were in flight.
+	// A few small inserts that avoid the slowest shard therefore do not hide the large ones that wait for it.
+	windowSizeDivisor = 32
 	measurementWindow = 50 * time.Millisecond
+	maxWindowDuration = 4 * measurementWindow
 	// minQueueDelay in two consecutive windows shows that the log is saturated, so that its throughput is its capacity.
 	minQueueDelay = 50 * time.Millisecond
 	// throughputTimeConstant is that of the moving average, which keeps one slow sync from lowering the limit.
@@ -24,7 +30,9 @@ const (
 	probeIntervalFactor = 20
 	// The queue is short below either of these. No insert is refused then, and its latency is the base latency.
 	minQueuedCount = 16
-	minQueuedBytes = 1 << 20
+	minQueuedBytes = 128 << 10
+	// minBurstBytes may queue before the first refusal.
+	minBurstBytes = 1 << 20
 )
 
 // queueLimit refuses an insert that would wait longer than maxQueueDelay behind earlier ones. That wait is the queued
@@ -39,32 +47,40 @@ type queueLimit struct {
 	// admittedBytes and servedBytes are the offsets of the end and the start of the queue.
 	admittedBytes, servedBytes int64
 	inFlightCount              int
+	inFlightBytes              int64
+	// succeededOffset is the highest offset of a successful insert.
+	succeededOffset int64
 
 	window                completionWindow
-	averageBytesPerSecond float64
 	baseLatency           time.Duration
-	// wasQueueing is true if the last window had a delay of minQueueDelay.
-	wasQueueing bool
-	// limitBytes applies until limitExpiry. Only a saturated log renews it.
-	limitBytes      int64
-	limitExpiry     time.Time
-	lastRefusalTime time.Time
+	averageBytesPerSecond float64
+	// wasQueueing is true if the last window had a delay of minQueueDelay. saturatedBytes and saturatedSeconds are
+	// decaying sums over the consecutive such windows, except the first, which may span a stall.
+	wasQueueing                      bool
+	saturatedBytes, saturatedSeconds float64
+	// burstLimitBytes applies until burstLimitExpiry, and standingLimitBytes until overloadEndTime, which each refusal renews.
+	burstLimitBytes, standingLimitBytes int64
+	burstLimitExpiry, overloadEndTime   time.Time
+	// progressTime is when servedBytes was last set.
+	progressTime time.Time
 	// A refusal after probeTime sets isProbing, which refuses all inserts until the queue is short.
 	probeTime time.Time
 	isProbing bool
 }
 
-// completionWindow sums the inserts that have succeeded since startTime. Latencies and offsets are weighted by size.
+// completionWindow sums the inserts that have succeeded since startTime. The sums are weighted by size.
 type completionWindow struct {
-	startTime                    time.Time
-	bytes, latencySum, offsetSum float64
+	startTime                                    time.Time
+	minBytes                                     float64
+	bytes, latencySum, offsetSum, queuedBytesSum float64
 }
 
 // Ticket identifies an admitted insert.
 type Ticket struct {
-	startTime     time.Time
-	offset, size  int64
-	hadShortQueue bool
+	startTime time.Time
+	// queuedBytes includes size.
+	offset, size, queuedBytes int64
+	hadShortQueue             bool
 }
 
 func (q *queueLimit) isShortLocked() bool {
@@ -72,14 +88,23 @@ func (q *queueLimit) isShortLocked() bool {
 }
 
 func (q *queueLimit) isFullLocked(now time.Time) bool {
-	if !now.Before(q.limitExpiry) || q.isShortLocked() {
-		q.probeTime, q.isProbing = now.Add(probeIntervalFactor*(q.baseLatency+maxQueueDelay)), false
+	maxLatency, limitBytes := q.baseLatency+maxQueueDelay, int64(math.MaxInt64)
+	if now.Before(q.overloadEndTime) {
+		if limitBytes = q.standingLimitBytes; now.Sub(q.progressTime) > 2*maxLatency {
+			// The whole queue may be waiting for an unavailable shard.
+			q.servedBytes, q.progressTime = q.servedBytes+min(limitBytes, q.admittedBytes-q.servedBytes), now
+		}
+	} else if now.Before(q.burstLimitExpiry) {
+		limitBytes = q.burstLimitBytes
+	}
+	if limitBytes == math.MaxInt64 || q.isShortLocked() {
+		q.probeTime, q.isProbing = now.Add(probeIntervalFactor*maxLatency), false
 		return false
 	}
-	isFull := q.isProbing || q.admittedBytes-q.servedBytes >= q.limitBytes
+	isFull := q.isProbing || q.admittedBytes-q.servedBytes >= limitBytes
 	q.isProbing = isFull && now.After(q.probeTime)
 	if isFull {
-		q.lastRefusalTime = now
+		q.overloadEndTime = now.Add(overloadHoldTime)
 	}
 	return isFull
 }
@@ -88,6 +113,15 @@ func (q *queueLimit) isFull(now time.Time) bool {
 	q.mutex.Lock()
 	defer q.mutex.Unlock()
 	return q.isFullLocked(now)
+}
+
+// recordRefusal notes that the log has refused an insert for lack of throughput. That prolongs an overload, but starts none.
+func (q *queueLimit) recordRefusal(now time.Time) {
+	q.mutex.Lock()
+	defer q.mutex.Unlock()
+	if now.Before(q.overloadEndTime) {
+		q.overloadEndTime = now.Add(overloadHoldTime)
+	}
 }
 
 // tryAcquire adds an insert to the queue unless that is full. The caller must release the ticket of an admitted insert.
@@ -99,51 +133,65 @@ func (q *queueLimit) tryAcquire(now time.Time, size int) (_ Ticket, isAdmitted b
 	}
 	ticket := Ticket{startTime: now, offset: q.admittedBytes, size: int64(size), hadShortQueue: q.isShortLocked()}
 	q.admittedBytes += ticket.size
-	q.inFlightCount++
+	q.inFlightCount, q.inFlightBytes = q.inFlightCount+1, q.inFlightBytes+ticket.size
+	ticket.queuedBytes = max(q.admittedBytes-q.servedBytes, ticket.size)
 	return ticket, true
 }
 
-// release ignores the latency of a failed insert, because a timeout on an unavailable shard says nothing about the load.
 func (q *queueLimit) release(ticket Ticket, now time.Time, succeeded bool) {
 	q.mutex.Lock()
 	defer q.mutex.Unlock()
 	q.servedBytes += ticket.size
-	q.inFlightCount--
+	q.inFlightCount, q.inFlightBytes = q.inFlightCount-1, q.inFlightBytes-ticket.size
+	latency, size := now.Sub(ticket.startTime), float64(ticket.size)
 	if !succeeded {
+		// A timeout shows an overload, unless later inserts have succeeded: then it has waited for an unavailable shard.
+		if latency > q.baseLatency+maxQueueDelay && ticket.offset > q.succeededOffset {
+			q.standingLimitBytes = min(q.standingLimitBytes, int64(float64(ticket.queuedBytes)*float64(q.getStandingLatencyLocked())/float64(latency)))
+			q.overloadEndTime = now.Add(overloadHoldTime)
+		}
 		return
 	}
-	latency, size := now.Sub(ticket.startTime), float64(ticket.size)
+	q.succeededOffset = max(q.succeededOffset, ticket.offset)
 	if ticket.hadShortQueue {
 		q.baseLatency = min(latency, maxBaseLatency)
 	}
 	q.window.bytes += size
 	q.window.latencySum += size * float64(latency)
 	q.window.offsetSum += size * (float64(ticket.offset) + size/2)
-	if now.Sub(q.window.startTime) >= measurementWindow {
-		q.updateLimitLocked(now)
-		q.window = completionWindow{startTime: now}
+	q.window.queuedBytesSum += size * float64(ticket.queuedBytes)
+	if now.Sub(q.window.startTime) >= measurementWindow && q.window.bytes >= q.window.minBytes {
+		q.updateLimitsLocked(now)
+		q.window = completionWindow{startTime: now, minBytes: float64(q.inFlightBytes) / windowSizeDivisor}
 	}
 }
 
-func (q *queueLimit) updateLimitLocked(now time.Time) {
-	window := q.window
-	seconds, latency := now.Sub(window.startTime).Seconds(), time.Duration(window.latencySum/window.bytes)
-	bytesPerSecond := window.bytes / seconds
-	// A window that spans a stall or a partition counts like an ordinary one, because it shows no capacity.
-	q.averageBytesPerSecond += min(seconds, 2*measurementWindow.Seconds()) / throughputTimeConstant.Seconds() * (bytesPerSecond - q.averageBytesPerSecond)
-	q.servedBytes = int64(window.offsetSum/window.bytes + window.bytes/2)
-	q.baseLatency = min(q.baseLatency, latency)
+func (q *queueLimit) getStandingLatencyLocked() time.Duration {
+	return q.baseLatency + min(maxQueueDelay, max(standingQueueDelay, baseLatencyFactor*q.baseLatency))
+}
 
-	isQueueing, maxLatency := latency >= q.baseLatency+minQueueDelay, q.baseLatency+maxQueueDelay
-	allowedLatency := maxLatency
-	if now.Sub(q.lastRefusalTime) < maxLatency {
-		allowedLatency = min(maxLatency, q.baseLatency+max(standingQueueDelay, baseLatencyFactor*q.baseLatency))
-	} else {
-		q.limitExpiry = time.Time{}
-	}
-	q.limitBytes = int64(max(bytesPerSecond, q.averageBytesPerSecond) * allowedLatency.Seconds())
+func (q *queueLimit) updateLimitsLocked(now time.Time) {
+	window := q.window
+	latency := time.Duration(window.latencySum / window.bytes)
+	q.servedBytes, q.progressTime = int64(window.offsetSum/window.bytes+window.bytes/2), now
+	q.baseLatency = min(q.baseLatency, latency)
+	maxLatency := q.baseLatency + maxQueueDelay
+
+	// A window that spans a stall or a partition counts like an ordinary one, because it shows no capacity.
+	seconds := min(now.Sub(window.startTime), maxWindowDuration).Seconds()
+	weight := seconds / throughputTimeConstant.Seconds()
+	q.averageBytesPerSecond += weight * (window.bytes/seconds - q.averageBytesPerSecond)
+
+	// By Little's law, the queue that inserts met, divided by their latency, is the throughput, however bursty the completions are.
+	q.standingLimitBytes = int64(window.queuedBytesSum / max(window.latencySum, 1) * float64(q.getStandingLatencyLocked()))
+
+	isQueueing := latency >= q.baseLatency+minQueueDelay
 	if isQueueing && q.wasQueueing {
-		q.limitExpiry = now.Add(2 * maxLatency)
+		q.saturatedBytes, q.saturatedSeconds = (1-weight)*q.saturatedBytes+window.bytes, (1-weight)*q.saturatedSeconds+seconds
+		q.burstLimitBytes = max(int64(max(q.saturatedBytes/q.saturatedSeconds, q.averageBytesPerSecond)*maxLatency.Seconds()), minBurstBytes)
+		q.burstLimitExpiry = now.Add(2 * maxLatency)
+	} else if !isQueueing {
+		q.saturatedBytes, q.saturatedSeconds = 0, 0
 	}
 	q.wasQueueing = isQueueing
 }

@@ -76,8 +76,8 @@ func TestOverloadKeepsGoodputAndBoundsLatency(t *testing.T) {
 	require.Less(t, result.maxLatency, 100*time.Millisecond)
 
 	s.runPhase(phase{50 * time.Millisecond, 5 * time.Millisecond, capacity / 2, capacity})
-	require.Zero(t, s.runPhase(phase{2 * time.Second, 5 * time.Millisecond, capacity / 2, capacity}).refusedCount)
-	require.Zero(t, s.limit.limitExpiry)
+	require.Zero(t, s.runPhase(phase{overloadHoldTime, 5 * time.Millisecond, capacity / 2, capacity}).refusedCount)
+	require.True(t, s.now.After(s.limit.overloadEndTime) && s.now.After(s.limit.burstLimitExpiry))
 }
 
 func TestFailoverCausesNoRefusal(t *testing.T) {

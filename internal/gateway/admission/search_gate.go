@@ -19,7 +19,6 @@ const (
 	// A queue that has overflowed absorbs no burst. Until overloadHoldTime passes without a refusal, searches of the index
 	// may therefore wait only standingSearchWait, not counting minUrgentQueueLength others. That term gives all gateways equal shares.
 	standingSearchWait = 30 * time.Millisecond
-	overloadHoldTime   = 3 * time.Second
 	// minQueueLengthWithoutLists replaces minQueueLength while query nodes scan for lack of lists.
 	minQueueLengthWithoutLists = 32
 	// The estimate is a geometric mean, so the few searches that a paused node has held move it little.
