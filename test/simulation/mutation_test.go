@@ -25,7 +25,7 @@ var mutations = []harness.Mutation{
 	harness.Mutate("lagging replica never rebuilt", loaderFile, "applied > 0 && applied >= m.Checkpoint", "applied > 0"),
 	harness.Mutate("segment references leaked", loaderFile, "loaded.Release()", "_ = loaded"),
 	harness.Mutate("compacted row taken as live", replicaDirectory+"stored_row.go", "return StoredRow{p, v, row}, isStored", "return StoredRow{p, v, row}, isStored || p != nil"),
-	harness.Mutate("own entries not rescored", listDirectory+"scan.go", "s.takeIdenticalCodeRows(&run, start)", ""),
+	harness.Mutate("own entries not rescored", listDirectory+"scan.go", "s.takeIdenticalCodeRows(&run, start, blockCount)", ""),
 	harness.Mutate("ties broken by slot", listDirectory+"matches.go", "uint64(f.views[row.getSlot()].ShardIndex)<<", "uint64(row.getSlot())<<"),
 	harness.Mutate("sweep ignores older views", listDirectory+"sweep.go", "still live.\n\tl.readers.WaitForReaders()", "still live."),
 	harness.Mutate("sweep removes newer rows", listDirectory+"sweep.go", "isLive || !views.includes(row)", "isLive"),

@@ -15,7 +15,7 @@ const (
 var mutations = []harness.Mutation{
 	harness.Mutate("unmounted disk never reinstated", checkFile, "return identity.StoreID == c.Registered.GetReplaced().GetStoreId()", "return false"),
 	harness.Mutate("recovery ignores nodes that have returned", "admin/quorumrecovery/recovery.go", "if len(report.Replicas) > 0 {", "if len(report.Replicas) < 0 {"),
-	harness.Mutate("peers' sync counters ignored", checkFile, "recorded.Value > identity.SyncCounter", "false"),
+	harness.Mutate("peers' sync counters ignored", checkFile, "recorded.Value > start.Counter.Value", "false"),
 	harness.Mutate("empty disk resumes as initial voter", "lognode/membership/replica_id.go", "!slices.Contains(disk.EarlierCollectionIds, collectionID)", "!slices.Contains(disk.EarlierCollectionIds, 0)"),
 	harness.Mutate("append acknowledged before its sync", groupDirectory+"output.go", "h.store.Append(o.updates, done)", "h.store.Append(o.updates, nil); if done != nil { done(nil) }"),
 	harness.Mutate("lost replica never removed", "lognode/membership/plan.go", "if member.IsLost || (member.Learner &&", "if (member.Learner &&"),
@@ -35,7 +35,7 @@ var mutations = []harness.Mutation{
 var rareMutations = []harness.Mutation{
 	harness.Mutate("forgotten write taken as new", "lognode/retrytable/table.go", "int64(header.RetryAgeMillis) >= limits.MaxRetryAge.Milliseconds()", "false"),
 	harness.Mutate("closed producer's attempt taken as new", groupDirectory+"proposals.go", "g.state.isProducerClosed(header.Producer)", "false"),
-	harness.Mutate("reinstatement refused for an earlier disk's record", checkFile, "recorded.StoreId == c.Registered.StoreId", "recorded.StoreId != 0 && recorded.StoreId != identity.StoreID"),
+	harness.Mutate("reinstatement refused for an earlier disk's record", checkFile, "recorded.StoreId == start.ReplacementStoreId", "recorded.StoreId != 0 && recorded.StoreId != start.Counter.StoreId"),
 	harness.Mutate("reinstated disk creates no initial voter", checkFile, "range previous.EarlierCollectionIds", "range []uint64{}"),
 	harness.Mutate("restarted leader votes at once", groupDirectory+"former_leader.go", "e.voterLogs == nil ||", "true ||"),
 	harness.Mutate("membership change not synced", groupDirectory+"apply.go", "SyncsCommit: true", "SyncsCommit: false"),
