@@ -145,6 +145,7 @@ func (s *listScanner) loadLists(indexes []uint32) {
 	var states [listGroupSize]*listState
 	for index, list := range indexes {
 		states[index] = s.lists.lists[list].state.Load()
+		s.prefetchSink += s.query.PrefetchList(list)
 	}
 	lists := s.loadedLists[:len(indexes)]
 	for index := range lists {
@@ -203,9 +204,7 @@ func (s *listScanner) addRuns(loaded *loadedList, rank uint32, layer uint8) {
 				blockCount++
 			}
 			rows &= ^uint64(0) << ((firstBlock + blockCount) * ivf.BlockRowCount)
-			if run.Blocks = s.lists.layout.getBlocks(start.page, firstBlock, blockCount); rank == 0 {
-				s.takeIdenticalCodeRows(&run, start, blockCount)
-			}
+			run.Blocks = s.lists.layout.getBlocks(start.page, firstBlock, blockCount)
 			s.runs, s.runStarts = append(s.runs, run), append(s.runStarts, start)
 		}
 	}
@@ -226,9 +225,9 @@ func (s *listScanner) isRepeated(p page, row int, rank uint32) bool {
 	return otherRank < rank || otherRank == rank && link.IsSecond()
 }
 
-func (s *listScanner) takeIdenticalCodeRows(run *ivf.Run, start scannedBlock, blockCount int) {
+func (s *listScanner) takeIdenticalCodeRows(run *ivf.Run, start scannedBlock) {
 	var rows uint64
-	for block := range blockCount {
+	for block := range len(run.Blocks) / s.lists.layout.blockSize {
 		rows |= uint64(s.query.MatchOwnEntry(run.Blocks[block*s.lists.layout.blockSize:])) << (block * ivf.BlockRowCount) &^ run.ExcludedRows
 	}
 	for run.ExcludedRows |= rows; rows != 0; rows &= rows - 1 {
@@ -262,7 +261,9 @@ func (s *listScanner) estimateRuns(yieldCore func(), getProbe func(rank uint32) 
 func (s *listScanner) estimateListRuns(probe ivf.Probe, runs []ivf.Run, starts []scannedBlock) {
 	firstBlock, blockSize, byteCount := len(s.blocks), s.lists.layout.blockSize, 0
 	for index := range runs {
-		byteCount += len(runs[index].Blocks)
+		if byteCount += len(runs[index].Blocks); starts[0].rank == 0 {
+			s.takeIdenticalCodeRows(&runs[index], starts[index])
+		}
 	}
 	rowCount := byteCount / blockSize * ivf.BlockRowCount
 	s.estimates, s.scannedRowCount = slices.Grow(s.estimates, rowCount), s.scannedRowCount+rowCount
