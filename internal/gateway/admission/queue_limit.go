@@ -63,7 +63,7 @@ type queueLimit struct {
 	burstLimitExpiry, overloadEndTime   time.Time
 	// progressTime is when servedBytes was last set.
 	progressTime time.Time
-	// A refusal after probeTime sets isProbing, which refuses all inserts until the queue is short.
+	// The first refusal, and any after probeTime, sets isProbing, which refuses all inserts until the queue is short.
 	probeTime time.Time
 	isProbing bool
 }
@@ -102,7 +102,8 @@ func (q *queueLimit) isFullLocked(now time.Time) bool {
 		return false
 	}
 	isFull := q.isProbing || q.admittedBytes-q.servedBytes >= limitBytes
-	q.isProbing = isFull && now.After(q.probeTime)
+	// An overload starts with a probe, because a stall before it has counted as the base latency.
+	q.isProbing = isFull && (q.isProbing || now.After(q.probeTime) || !now.Before(q.overloadEndTime))
 	if isFull {
 		q.overloadEndTime = now.Add(overloadHoldTime)
 	}

@@ -80,6 +80,15 @@ func TestOverloadKeepsGoodputAndBoundsLatency(t *testing.T) {
 	require.True(t, s.now.After(s.limit.overloadEndTime) && s.now.After(s.limit.burstLimitExpiry))
 }
 
+func TestStallBeforeAnOverloadDoesNotLengthenItsQueue(t *testing.T) {
+	s := newSimulation()
+	s.runPhase(phase{2 * time.Second, 5 * time.Millisecond, 2 * capacity, 0})
+	s.runPhase(phase{8 * time.Second, 5 * time.Millisecond, 2 * capacity, capacity})
+	result := s.runPhase(phase{5 * time.Second, 5 * time.Millisecond, 2 * capacity, capacity})
+	require.Greater(t, result.completedCount, capacity*4900)
+	require.Less(t, result.maxLatency, 100*time.Millisecond)
+}
+
 func TestFailoverCausesNoRefusal(t *testing.T) {
 	s := newSimulation()
 	require.Zero(t, s.runPhase(phase{time.Second, 5 * time.Millisecond, capacity / 3, 0}).refusedCount)
