@@ -156,13 +156,13 @@ func (b *balancer) monitorGateway(ctx context.Context, endpoints []*endpoint) {
 	}
 }
 
-// moveLateAttempts cancels the late attempts of a slow gateway if a quicker one has none. An overload or an election delays
-// attempts on every gateway, and so moves none.
+// moveLateAttempts cancels the late attempts of a slow gateway if a quicker one has under half as many. An overload or an
+// election delays attempts on every gateway, and so moves none.
 func (b *balancer) moveLateAttempts(ctx context.Context, load *gatewayLoad) {
 	maxAge := maxMovedAgeFactor * b.probeTimeout
 	late := slices.DeleteFunc(load.listAttempts(b.probeTimeout, maxAge), func(a *attempt) bool { return !a.isMovable })
 	isQuicker := func(e *endpoint) bool {
-		return e.load.penalty.Load() < load.penalty.Load() && len(e.load.listAttempts(b.probeTimeout-monitorInterval, maxAge)) == 0
+		return e.load.penalty.Load() < load.penalty.Load() && 2*len(e.load.listAttempts(b.probeTimeout-monitorInterval, maxAge)) < len(late)
 	}
 	if len(late) > 0 && b.probeAlternative(ctx, isQuicker) {
 		for _, a := range late {

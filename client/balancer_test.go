@@ -113,16 +113,19 @@ func TestSlowCallStaysOnResponsiveGateway(t *testing.T) {
 func TestLateAttemptsLeaveOnlyAGatewayThatIsSlowerThanAnother(t *testing.T) {
 	const probeTimeout = time.Minute
 	for name, test := range map[string]struct {
-		age                                     time.Duration
-		penalty                                 int64
-		isMovable, isOtherLate, expectedIsMoved bool
+		age             time.Duration
+		penalty         int64
+		isMovable       bool
+		otherLateCount  int
+		expectedIsMoved bool
 	}{
-		"late on a slow gateway": {probeTimeout, congestionPenalty, true, false, true},
-		"not late":               {0, congestionPenalty, true, false, false},
-		"long call":              {2 * maxMovedAgeFactor * probeTimeout, congestionPenalty, true, false, false},
-		"quick gateway":          {probeTimeout, 0, true, false, false},
-		"retry":                  {probeTimeout, congestionPenalty, false, false, false},
-		"late on every gateway":  {probeTimeout, congestionPenalty, true, true, false},
+		"late on a slow gateway":  {probeTimeout, congestionPenalty, true, 0, true},
+		"not late":                {0, congestionPenalty, true, 0, false},
+		"long call":               {2 * maxMovedAgeFactor * probeTimeout, congestionPenalty, true, 0, false},
+		"quick gateway":           {probeTimeout, 0, true, 0, false},
+		"retry":                   {probeTimeout, congestionPenalty, false, 0, false},
+		"late on every gateway":   {probeTimeout, congestionPenalty, true, 2, false},
+		"one long call elsewhere": {probeTimeout, congestionPenalty, true, 1, true},
 	} {
 		b := newUnconnectedBalancer("slow", serveGateway(t, listenOnLoopback(t), nil))
 		b.probeTimeout = probeTimeout
@@ -132,8 +135,10 @@ func TestLateAttemptsLeaveOnlyAGatewayThatIsSlowerThanAnother(t *testing.T) {
 		require.NoError(t, err)
 		isMoved := false
 		slow.load.penalty.Store(test.penalty)
-		slow.load.addAttempt(&attempt{slow, time.Now().Add(-test.age), test.isMovable, func() { isMoved = true }})
-		if test.isOtherLate {
+		for range 4 {
+			slow.load.addAttempt(&attempt{slow, time.Now().Add(-test.age), test.isMovable, func() { isMoved = true }})
+		}
+		for range test.otherLateCount {
 			other.load.addAttempt(&attempt{endpoint: other, startTime: time.Now().Add(-probeTimeout)})
 		}
 		b.moveLateAttempts(t.Context(), slow.load)

@@ -1,6 +1,7 @@
 """The load of one gateway, as far as this client can see it. It follows the rules of the Go client."""
 
 import contextlib
+import itertools
 import threading
 import time
 from collections.abc import Iterator
@@ -47,11 +48,11 @@ class GatewayLoad:
         """A gateway that refuses at once has the fewest attempts in progress, and so would also get the retry."""
         self._refusal_expiry = time.monotonic() + _PENALTY_SECONDS
 
-    def has_attempt(self, min_age: float, max_age: float) -> bool:
+    def count_attempts(self, min_age: float, max_age: float) -> int:
         with self._lock:
             now = time.monotonic()
             ages = (now - start_time for start_time in self._attempts.values())
-            return next((age >= min_age for age in ages if age <= max_age), False)
+            return sum(age <= max_age for age in itertools.takewhile(lambda age: age >= min_age, ages))
 
     @contextlib.contextmanager
     def track_attempt(self) -> Iterator[None]:

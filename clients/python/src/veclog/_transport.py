@@ -297,15 +297,16 @@ class Transport:
         return await self._is_any_serving(alternatives, deadline)
 
     async def _should_move(self, gateway: _Gateway, attempt_age: float, deadline: float) -> bool:
-        """Return whether a quicker gateway has no late attempt. In an overload or an election, they all have some."""
+        """Return whether a quicker gateway has under half as many late attempts. An overload delays them on all."""
         if not _MIN_MOVED_AGE_SECONDS <= attempt_age <= _MAX_MOVED_AGE_SECONDS:
             return False
+        late_ages = _MIN_MOVED_AGE_SECONDS, _MAX_MOVED_AGE_SECONDS
         alternatives = [
             other
             for other in self._gateways
             if other.is_usable()
             and other.load.penalty < gateway.load.penalty
-            and not other.load.has_attempt(_MIN_MOVED_AGE_SECONDS, _MAX_MOVED_AGE_SECONDS)
+            and 2 * other.load.count_attempts(*late_ages) < gateway.load.count_attempts(*late_ages)
         ]
         return await self._is_any_serving(alternatives, deadline)
 
