@@ -7,7 +7,7 @@ import (
 )
 
 // minPlannedSetCount sets save more CPU time by a plan than its round trip is worth (journal/search-plan.md).
-const minPlannedSetCount = 4
+const minPlannedSetCount = 3
 
 // searchPhase decides which shards of an indexed search may share a call. The pages of a query must agree whichever
 // mirrors answer, but the stopping rules of a node depend on all the shards of its call. They therefore see one mirror set
