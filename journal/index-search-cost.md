@@ -53,7 +53,7 @@ Rescoring, the suspect for B, took 7%. No part is large enough for a factor of 2
 | Loading 14 runs at a time instead of 64; two or four runs together | Within 2%; no better than quarters |
 | Three times as many lists | A: 37% fewer entries, the same time, and a recall of 0.936. B: half the entries and 7-25% less time in single passes, for 184 bytes a row instead of 128 |
 
-A second entry for each row (SOAR) was only counted, with fixed probe counts. It is the largest remaining gain, and needs changes to the index files, extensions, sweeps and stopping rules.
+A second entry for each row (SOAR) was only counted here, with fixed probe counts. It was [built later](index-second-entry.md).
 
 | Lists and entries that hold 96.5% of the neighbors | One entry | Two entries |
 |---|---|---|
