@@ -195,7 +195,7 @@ func (s *Searcher) rescoreBestMatches(ctx context.Context, hitCount int) (isExha
 	if s.finder.refiner.scanner.hasScannedAllLists() {
 		count = max(count, minMatchCount)
 	}
-	for ; ; count += max(minRescoringStep, count/4) {
+	for firstCount := count; ; count += max(minRescoringStep, count/4) {
 		matches, err := s.finder.findMatches(ctx, count+1)
 		if err != nil {
 			return false, err
@@ -219,8 +219,8 @@ func (s *Searcher) rescoreBestMatches(ctx context.Context, hitCount int) (isExha
 				float64(orderWeight*math.Log(float64(prefixLength)/meanBestIndex)) > requiredEvidence
 		}
 		if err := ctx.Err(); err != nil || isSufficient(count) {
-			if count == minRescoringCount {
-				// Planned searches need not measure the error again.
+			if count == firstCount {
+				// Planned searches need no minimum: they neither measure the error nor count the matches.
 				count = minPlannedRescoringCount + sort.Search(count-minPlannedRescoringCount, func(offset int) bool { return isSufficient(minPlannedRescoringCount + offset) })
 			}
 			s.maxNeededEstimate = matches[count-1].estimate
