@@ -68,3 +68,24 @@ Three query nodes over 200,000 text embeddings, with 64 callers on five shared c
 |---|---|---|---|
 | Batched by `searchstream` | 3,226, 3,313, 2,697 | 278, 285, 370 | 1,091, 1,058, 1,288 |
 | Unary | 2,827, 2,303, 2,414 | 399, 502, 466 | 1,197, 1,441, 1,388 |
+
+## Larger batches
+
+On nine machines with 360 million rows at saturation, the Go scheduler took 3.3% of a query node's time, socket writes 1.7%, and reading and dispatching calls about 3%. That bounds what batching can gain there.
+A stream sends what has queued and never waits. Three ways of waiting were built, and removed in 96fa238. The machine was shared, and each row has three alternating runs.
+
+| Delay after a message, in both directions | Load | Without | With |
+|---|---|---|---|
+| The longest queue wait of the latest results, up to 3 ms (ce4bd84) | One node on three cores, 24 callers; searches/s | 2,047, 2,085, 2,391 | 2,009, 1,914, 1,993 |
+| | Its share of CPU time outside the search | 18, 17, 20% | 15, 15, 14% |
+| A third of the shortest queue wait (c238418) | The same; searches/s | 1,989, 2,990, 2,999 | 1,526, 2,833, 2,802 |
+| Always 2 ms | Five nodes, 1,700 searches/s; gateway cores | 0.95, 1.12, 1.15 | 1.11, 1.02, 1.03 |
+| | Query cores | 2.34, 2.34, 2.36 | 2.37, 2.25, 2.24 |
+
+Messages already grow by themselves when CPU time is short, and a delay left the node's cores idle. The first runs of the last row had too few rows for an index, and were discarded.
+Separate machines, whose packets cost more, were not measured with a delay.
+
+## The gateway with many sets
+
+The gateway examined all 256 shards again after each response, and sought each shard's call by node name. It now skips the former while every shard is awaited, and remembers the call of each set.
+`BenchmarkIndexSearchFanOut` with 16 pairs went from 274, 235 and 222 µs to 179, 181 and 184 on one core. The gateway's profile on machines is otherwise flat: `planCalls` had 3%, allocation 13%, system calls 15% and the scheduler 10%.

@@ -207,6 +207,17 @@ func TestPlannedResultIsTheSameForEveryDivisionOfTheShards(t *testing.T) {
 	}
 }
 
+func TestPlanOmitsTheMinimumRescoringOfItsOwnSearch(t *testing.T) {
+	t.Parallel()
+	const nodeCount = 8
+	c := newCorpus(t, synthetic.New(1, recallSpace.Dimension), recallSpace, recallRowCount, recallRowCount)
+	// A node has about 190 matches for the filter, so it scans all lists.
+	for expression, minimumCount := range map[string]int{"": 16, "attributes.random < 0.05": 128} {
+		totals := c.requireRecall(t, c.newWorkload(t, recallQueryCount, 10, expression), defaultTarget, nodeCount, expression)
+		require.Less(t, totals.rescoredCount/recallQueryCount, nodeCount*minimumCount*3/4)
+	}
+}
+
 func TestPlannedSearchFindsItsOwnRowAtAnyExtent(t *testing.T) {
 	t.Parallel()
 	c := newCorpus(t, synthetic.New(1, recallSpace.Dimension), recallSpace, 5000, 5000)
