@@ -36,7 +36,7 @@ const (
 	secondEntryEvidence = 0.7
 	// prober.novelty adds up to maxNoveltyEffort. A filtered search adds it again, with a weight that rises to
 	// remoteNoveltyEffort while its last hit goes from nearHitRatio to remoteHitRatio times as far as the query's centroid.
-	maxNoveltyEffort, remoteNoveltyEffort = 0.3, 1.2
+	maxNoveltyEffort, remoteNoveltyEffort = 0.3, 1.6
 	nearHitRatio, remoteHitRatio          = 0.35, 0.75
 	maxRelativeResidual                   = 16
 	// referenceMissRate is that of the target recall whose effort is 0.
