@@ -62,6 +62,12 @@ func TestSecondEntriesSurviveExtensionsSweepsAndRestarts(t *testing.T) {
 	c.waitForExtension(nil, nodeCount, 2*rowCount)
 	require.Positive(t, c.sumListMetric("loaded_rows_total"))
 	require.Equal(t, expected, runSearches())
+
+	_, err := runRestore(t, c.cluster, c.cluster.GetObjectStoreURL(), "--collection", c.Name, "--as", "copy")
+	require.NoError(t, err)
+	state, err := c.catalog.Sync(t.Context())
+	require.NoError(t, err)
+	require.True(t, state.Indexes[state.CollectionsByName["copy"].Id].Codebook.GetHasSecondEntries())
 }
 
 func TestSecondEntriesAreGivenUpWhenMemoryIsShort(t *testing.T) {

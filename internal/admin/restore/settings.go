@@ -47,6 +47,7 @@ func (c *sourceCollection) findCodebook(ctx context.Context, store objectstore.S
 		return nil
 	}
 	codebook := &metapb.Codebook{Id: ids[0], Size: uint64(len(data)), Checksum: xxhash.Sum64(data), ListCount: uint32(decoded.ListCount())}
+	codebook.HasSecondEntries = decoded.GetEntriesPerRow() > 1
 	for _, segments := range c.segments {
 		codebook.RowCount += uint64(compaction.SumRowCounts(segments))
 	}

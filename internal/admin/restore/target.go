@@ -35,7 +35,7 @@ type targetCollection struct {
 
 // prepareTargets begins the restore of each collection. It changes nothing unless all may be loaded.
 func prepareTargets(ctx context.Context, config Config, sources []*sourceCollection) ([]*targetCollection, error) {
-	if err := checkTargetCluster(ctx, config); err != nil {
+	if err := checkTargetCluster(ctx, config, sources); err != nil {
 		return nil, err
 	}
 	var targets []*targetCollection
@@ -53,13 +53,19 @@ func prepareTargets(ctx context.Context, config Config, sources []*sourceCollect
 	return targets, nil
 }
 
-func checkTargetCluster(ctx context.Context, config Config) error {
+// checkTargetCluster also removes the codebooks that the cluster cannot read from sources, whose indexes then train again.
+func checkTargetCluster(ctx context.Context, config Config, sources []*sourceCollection) error {
 	status, err := config.Target.GetStatus(ctx)
 	if err != nil {
 		return err
 	}
 	if version := max(feature.Version(status.FeatureVersion), feature.Version1); version < feature.Version2 {
 		return fmt.Errorf("the target cluster has feature version %d, expected at least %d; upgrade its nodes first", version, feature.Version2)
+	}
+	for _, source := range sources {
+		if index := source.settings.Index; index.GetCodebook().GetHasSecondEntries() && feature.Version(status.FeatureVersion) < feature.Version3 {
+			index.Codebook = nil
+		}
 	}
 	if config.TargetStore == nil {
 		return nil
