@@ -3,6 +3,8 @@ package postings
 import (
 	"context"
 	"math"
+
+	"github.com/gunnarsen-visual/veclog/internal/search/vector"
 )
 
 const (
@@ -22,18 +24,23 @@ const (
 
 // These were fitted so that every data set of journal/index-stopping.md reaches each target. It has the ablations.
 const (
-	// These apply to the margin by which the last hit is nearer than the samples, if it is positive and if it is negative.
-	upperMarginWeight, lowerMarginWeight = 0.5, 0.2
-	// The margin counts up to maxMargin, and so does that by which a sample is nearer than the last hit. Beyond
-	// maxFewHitMargin, it must hold for minEffortHitCount matches.
+	// marginWeight applies to the margin by which the last hit is nearer than the samples. That counts up to maxMargin, and so
+	// does the margin by which a sample is nearer than the last hit. Beyond maxFewHitMargin, it must hold for minEffortHitCount matches.
+	marginWeight               = 0.48
 	maxMargin, maxFewHitMargin = 4, 1.1
-	// These weigh the terms of computeRankEvidence.
-	sampleRankWeight, hitRankWeight, concentrationWeight = 2, 0.42, 0.7
+	// These weigh the terms of computeRankEvidence, which count up to maxRewardedProbeCount lists and maxWeightedHitCount hits.
+	probeCountWeight, concentrationWeight      = 0.54, 0.68
+	hitRankWeight, hitRankWeightSlope          = 0.19, 0.3
+	fewHitWeight, manyHitWeight                = 1.49, 0.36
+	maxRewardedProbeCount, maxWeightedHitCount = 1024, 50
+	// nearnessWeight applies to the logarithm of the distance ratio between minNearRatio and maxNearRatio.
+	nearnessWeight             = 1.42
+	minNearRatio, maxNearRatio = 0.01, 0.5
 	// A search needs probeEvidence at an effort of 0. The slopes apply to efforts above and below that.
-	probeEvidence                    = 5.75
+	probeEvidence                    = 7.75
 	upperProbeSlope, lowerProbeSlope = 1.15, 0.5
 	// A codebook with second entries needs secondEntryEvidence less (journal/index-second-entry.md).
-	secondEntryEvidence = 0.7
+	secondEntryEvidence = 0.6
 	// prober.novelty adds up to maxNoveltyEffort. A filtered search adds it again, with a weight that rises to
 	// remoteNoveltyEffort while its last hit goes from nearHitRatio to remoteHitRatio times as far as the query's centroid.
 	maxNoveltyEffort, remoteNoveltyEffort = 0.3, 1.6
@@ -61,17 +68,24 @@ func (p *prober) startQuery(ctx context.Context, views Views, query *Query) erro
 	return p.scanLists(ctx, initialProbeCount)
 }
 
+// getDistanceRatio returns distance as a multiple of that of the query's centroid. It is 1 under Dot, whose distances have no origin.
+func (p *prober) getDistanceRatio(distance float32) float64 {
+	scanner := &p.finder.refiner.scanner
+	centroidDistance := scanner.query.GetProbes(1)[0].Distance
+	if centroidDistance <= 0 || scanner.lists.codebook.Space().Metric == vector.Dot {
+		return 1
+	}
+	return float64(distance) / float64(centroidDistance)
+}
+
 // getEffort is 0 for the default target and a known topic, and grows by 1 when the allowed misses fall e times. bound is
 // the distance of the last hit.
 func (p *prober) getEffort(bound float32) float64 {
 	effort := math.Log(referenceMissRate/(1-p.finder.query.TargetRecall)) + min(p.novelty, maxNoveltyEffort)
 	if p.finder.query.Accept != nil {
 		// Hits far nearer than the query's centroid share its lists. If the filter excludes such rows of an unknown
-		// topic, the topic's other rows can be in any list. Distances under Dot can be negative, and have no such ratio.
-		remoteness := 1.0
-		if centroid := p.finder.refiner.scanner.query.GetProbes(1)[0].Distance; centroid > 0 {
-			remoteness = min(max((float64(bound)/float64(centroid)-nearHitRatio)/(remoteHitRatio-nearHitRatio), 0), 1)
-		}
+		// topic, the topic's other rows can be in any list.
+		remoteness := min(max((p.getDistanceRatio(bound)-nearHitRatio)/(remoteHitRatio-nearHitRatio), 0), 1)
 		effort += float64(remoteNoveltyEffort * remoteness * p.novelty)
 	}
 	return effort
@@ -101,8 +115,10 @@ func (p *prober) widenProbes(ctx context.Context, hitCount, neededCount int) err
 		growth := 0.0
 		if len(matches) == bestCount {
 			samples := p.sampler.listSamples(matches[:neededCount])
-			evidence := p.computeDistanceEvidence(samples, matches, neededCount) + p.computeRankEvidence(samples, matches)
-			effort := p.getEffort(matches[neededCount-1].estimate)
+			bound := matches[neededCount-1].estimate
+			evidence := p.computeDistanceEvidence(samples, matches, neededCount) + p.computeRankEvidence(samples, matches, neededCount) +
+				p.computeNearnessEvidence(bound)
+			effort := p.getEffort(bound)
 			requiredEvidence := probeEvidence + max(upperProbeSlope*effort, lowerProbeSlope*effort)
 			requiredEvidence -= float64(secondEntryEvidence * float64(scanner.lists.codebook.GetEntriesPerRow()-1))
 			growth = math.Exp((requiredEvidence - evidence) / evidenceSlope)
@@ -159,13 +175,19 @@ func (p *prober) computeDistanceEvidence(samples []listSample, matches []match, 
 	// In real data, one or two very near rows say little about the lists of further hits.
 	commonMargin := (meanEstimate - float64(matches[minEffortHitCount-1].estimate)) / deviation
 	margin = min(margin, max(commonMargin, maxFewHitMargin))
-	return (nextKey-meanKey-excess)/deviation + max(upperMarginWeight*min(margin, maxMargin), lowerMarginWeight*min(margin, 0))
+	return (nextKey-meanKey-excess)/deviation + float64(marginWeight*min(margin, maxMargin))
 }
 
-// computeRankEvidence grows with how far the search has reached beyond the mean ranks of samples and of the best matches.
-// The samples weigh more, because near-duplicates can put all the best matches in one list. Such hits are found or missed
-// together, so the share of matches in the list of the first one lowers the evidence.
-func (p *prober) computeRankEvidence(samples []listSample, matches []match) float64 {
+// computeNearnessEvidence grows as the last hit, at distance bound, gets nearer than the query's centroid. Such rows order the
+// lists almost as the query does, so they are in its first lists, whatever the samples of other lists show.
+func (p *prober) computeNearnessEvidence(bound float32) float64 {
+	return float64(nearnessWeight * math.Log(maxNearRatio/min(max(p.getDistanceRatio(bound), minNearRatio), maxNearRatio)))
+}
+
+// computeRankEvidence grows with how far the search has reached beyond the mean ranks of samples and of the best matches. The
+// probe count also counts by itself, because the ranks of a few lists are a noisy sample. The matches weigh more when more are needed.
+// Near-duplicates are found or missed together, so the share of matches in the list of the first one lowers the evidence.
+func (p *prober) computeRankEvidence(samples []listSample, matches []match, neededCount int) float64 {
 	sampleRankSum, hitRankSum, probeCount := len(samples), len(matches), p.finder.refiner.scanner.probeCount
 	for _, sample := range samples {
 		sampleRankSum += int(sample.rank)
@@ -176,6 +198,10 @@ func (p *prober) computeRankEvidence(samples []listSample, matches []match) floa
 			firstListCount++
 		}
 	}
-	return float64(sampleRankWeight*math.Log(float64(probeCount*len(samples))/float64(sampleRankSum))) +
-		float64(hitRankWeight*math.Log(float64(probeCount*len(matches))/float64(hitRankSum))) - concentrationWeight*float64(firstListCount)/float64(len(matches))
+	sampleReach := math.Log(float64(probeCount*len(samples)) / float64(sampleRankSum))
+	hitReach := math.Log(float64(probeCount*len(matches)) / float64(hitRankSum))
+	logHitCount := math.Log(float64(min(neededCount, maxWeightedHitCount)))
+	return sampleReach + float64(probeCountWeight*math.Log(float64(min(probeCount, maxRewardedProbeCount)))) +
+		float64((hitRankWeight+float64(hitRankWeightSlope*logHitCount))*hitReach) + fewHitWeight/float64(neededCount) - float64(manyHitWeight*logHitCount) -
+		concentrationWeight*float64(firstListCount)/float64(len(matches))
 }
