@@ -14,14 +14,16 @@ const (
 	sampleRoundGrowth = 16
 )
 
-// listSample is the estimate of the best match of the list at rank.
+// listSample is the match with the lowest scanEstimate in the list at rank. estimate is its refined estimate.
 type listSample struct {
-	estimate float32
-	rank     uint32
+	scanEstimate, estimate float32
+	rank                   uint32
 }
 
+func (m *match) toSample() listSample { return listSample{m.scanEstimate, m.estimate, m.rank} }
+
 func compareSamples(left, right listSample) int {
-	return cmp.Or(cmp.Compare(left.estimate, right.estimate), cmp.Compare(left.rank, right.rank))
+	return cmp.Or(cmp.Compare(left.scanEstimate, right.scanEstimate), cmp.Compare(left.rank, right.rank), cmp.Compare(left.estimate, right.estimate))
 }
 
 // listSampler finds the lists with the best matches. One match for each list keeps the near-duplicates of a few rows from
@@ -43,14 +45,17 @@ func (s *listSampler) reset() { s.samples, s.bestEstimates = s.samples[:0], s.be
 // listSamples returns the samples, or the best match of every list among hits if those lists are more. hits are the best
 // matches. The result is valid until the next call.
 func (s *listSampler) listSamples(hits []match) []listSample {
-	if len(s.samples) < listSampleCount || hits[len(hits)-1].estimate <= s.samples[listSampleCount-1].estimate {
+	if len(hits) <= listSampleCount {
 		return s.samples
 	}
 	s.hitSamples, s.isHitList = s.hitSamples[:0], append(s.isHitList[:0], make([]bool, len(s.bestEstimates))...)
 	for index := range hits {
 		if hit := &hits[index]; !s.isHitList[hit.rank] {
-			s.hitSamples, s.isHitList[hit.rank] = append(s.hitSamples, listSample{hit.estimate, hit.rank}), true
+			s.hitSamples, s.isHitList[hit.rank] = append(s.hitSamples, hit.toSample()), true
 		}
+	}
+	if len(s.hitSamples) <= listSampleCount {
+		return s.samples
 	}
 	return s.hitSamples
 }
@@ -60,7 +65,7 @@ func (s *listSampler) getLimit(rank uint32) float32 {
 	if len(s.samples) < listSampleCount {
 		return s.bestEstimates[rank]
 	}
-	return min(s.bestEstimates[rank], s.samples[listSampleCount-1].estimate)
+	return min(s.bestEstimates[rank], s.samples[listSampleCount-1].scanEstimate)
 }
 
 // sampleLists takes the lists that finder has just scanned, before any other candidate is taken from them.
@@ -104,23 +109,22 @@ func (s *listSampler) resolveCandidates(ctx context.Context, finder *matchFinder
 	refiner.refineCandidates(s.candidates)
 	rest := s.candidates[:0]
 	for index := first; index < len(refiner.rows); index++ {
-		if refiner.estimates[index] <= s.getLimit(refiner.rows[index].rank) {
-			rest = append(rest, newCandidate(refiner.estimates[index], uint32(index)))
+		if row := &refiner.rows[index]; row.scanEstimate <= s.getLimit(row.rank) {
+			rest = append(rest, newCandidate(row.scanEstimate, uint32(index)))
 		}
 	}
 	for slices.Sort(rest); len(rest) > 0; {
 		group, previousCount := rest[:0], len(finder.newMatches)
 		for ; len(rest) > 0 && len(group) < filterGroupSize; rest = rest[1:] {
-			estimate, rank := rest[0].getEstimate(), refiner.rows[rest[0].getIndex()].rank
-			if estimate <= s.getLimit(rank) && estimate < s.bestEstimates[rank] {
-				group = append(group, rest[0])
+			if index := rest[0].getIndex(); rest[0].getEstimate() <= s.getLimit(refiner.rows[index].rank) {
+				group = append(group, newCandidate(refiner.estimates[index], uint32(index)))
 			}
 		}
 		if err := finder.resolveCandidates(ctx, group); err != nil {
 			return err
 		}
 		for _, row := range finder.newMatches[previousCount:] {
-			s.addSample(listSample{row.estimate, row.rank})
+			s.addSample(row.toSample())
 		}
 	}
 	return nil
@@ -128,13 +132,16 @@ func (s *listSampler) resolveCandidates(ctx context.Context, finder *matchFinder
 
 func (s *listSampler) addSample(sample listSample) {
 	previous := &s.bestEstimates[sample.rank]
-	if sample.estimate >= *previous {
+	if sample.scanEstimate > *previous {
 		return
 	}
-	if *previous < infinity {
-		s.samples = slices.DeleteFunc(s.samples, func(other listSample) bool { return other.rank == sample.rank })
+	if index := slices.IndexFunc(s.samples, func(other listSample) bool { return other.rank == sample.rank }); index >= 0 {
+		if compareSamples(sample, s.samples[index]) >= 0 {
+			return
+		}
+		s.samples = slices.Delete(s.samples, index, index+1)
 	}
 	index, _ := slices.BinarySearchFunc(s.samples, sample, compareSamples)
-	*previous, s.samples = sample.estimate, slices.Insert(s.samples, index, sample)
+	*previous, s.samples = sample.scanEstimate, slices.Insert(s.samples, index, sample)
 	s.samples = s.samples[:min(len(s.samples), listSampleCount)]
 }

@@ -26,18 +26,18 @@ const (
 const (
 	// marginWeight applies to the margin by which the last hit is nearer than the samples. That counts up to maxMargin, and so
 	// does the margin by which a sample is nearer than the last hit. Beyond maxFewHitMargin, it must hold for minEffortHitCount matches.
-	marginWeight               = 0.48
+	marginWeight               = 0.6
 	maxMargin, maxFewHitMargin = 4, 1.1
 	// These weigh the terms of computeRankEvidence, which count up to maxRewardedProbeCount lists and maxWeightedHitCount hits.
-	probeCountWeight, concentrationWeight      = 0.54, 0.68
-	hitRankWeight, hitRankWeightSlope          = 0.19, 0.3
-	fewHitWeight, manyHitWeight                = 1.49, 0.36
+	probeCountWeight, concentrationWeight      = 0.5, 1.2
+	hitRankWeight, hitRankWeightSlope          = 0.2, 0.3
+	fewHitWeight, manyHitWeight                = 1.55, 0.3
 	maxRewardedProbeCount, maxWeightedHitCount = 1024, 50
 	// nearnessWeight applies to the logarithm of the distance ratio between minNearRatio and maxNearRatio.
-	nearnessWeight             = 1.42
+	nearnessWeight             = 1.1
 	minNearRatio, maxNearRatio = 0.01, 0.5
 	// A search needs probeEvidence at an effort of 0. The slopes apply to efforts above and below that.
-	probeEvidence                    = 7.75
+	probeEvidence                    = 7.65
 	upperProbeSlope, lowerProbeSlope = 1.15, 0.5
 	// A codebook with second entries needs secondEntryEvidence less (journal/index-second-entry.md).
 	secondEntryEvidence = 0.6

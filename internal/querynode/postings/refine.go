@@ -19,6 +19,8 @@ const (
 type refinedRow struct {
 	reference reference
 	rank      uint32
+	// scanEstimate is the estimate before refinement.
+	scanEstimate float32
 }
 
 // refiner lists the scanned rows in the order of their refined estimates. A refined estimate is never below that
@@ -70,7 +72,7 @@ func (r *refiner) refineCandidates(candidates []candidate) {
 			block := &r.scanner.blocks[row.getIndex()/ivf.BlockRowCount]
 			records[index] = layout.getRecord(block.page, int(block.firstRow)+row.getIndex()%ivf.BlockRowCount)
 			layers[index] = block.layer
-			r.rows = append(r.rows, refinedRow{*records[index].reference, block.rank})
+			r.rows = append(r.rows, refinedRow{*records[index].reference, block.rank, row.getEstimate()})
 		}
 		for index, row := range group {
 			r.estimates = append(r.estimates, r.scanner.query.RefineEstimate(row.getEstimate(), layers[index], layout.getSketch(records[index])))
