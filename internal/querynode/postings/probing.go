@@ -37,8 +37,8 @@ const (
 	nearnessWeight             = 1.1
 	minNearRatio, maxNearRatio = 0.01, 0.5
 	// A search needs probeEvidence at an effort of 0. The slopes apply to efforts above and below that.
-	probeEvidence                    = 7.65
-	upperProbeSlope, lowerProbeSlope = 1.15, 0.5
+	probeEvidence                    = 7.7
+	upperProbeSlope, lowerProbeSlope = 1.15, 0.75
 	// A codebook with second entries needs secondEntryEvidence less (journal/index-second-entry.md).
 	secondEntryEvidence = 0.6
 	// prober.novelty adds up to maxNoveltyEffort. A filtered search adds it again, with a weight that rises to
