@@ -8,7 +8,7 @@ On 1 Gbit/s links, one pause of 3 s was never recovered from.
 ## A simulation that finds it
 
 `TestStability` runs the real replicas, admission, pacer and transfers over links that are shared by weighted fairness, with a queue when full, or over finite cores. The writers' fixed window, the
-gateway's retries and the consumers' choice of a source are models, and announcements arrive at once. The gateway's queue limit is not simulated.
+gateway's retries and the consumers' choice of a source are models, and announcements arrive at once. The gateway's queue limit is the real one.
 
 We copied it into 0daf24f. At the production rate, all four seeds of a pause on full links still lagged by 4 to 13 s about half a minute later. In the first, six nodes had led four groups each:
 
@@ -97,3 +97,5 @@ Each figure is the longest simulated lag over four seeds. None is confirmed on s
 | The link lost the notice or a probe | Followers act on the resigned state, and a successor counts for 2 s | 1.2-1.5 s | 0.72-0.80 s |
 | A short shared stall counted as an overload | Its quiet period is at most its peak latency | 1.7-7.6 s | 0.57-0.65 s; one seed 1.7 s |
 | In that seed, only half of the peers saw the slowness | Half of them suffice | 1.7 s | 0.68 s |
+| Its replicas left the in-sync set after 300 ms of slow samples, and a node that catches up did not count as slow | Their backlog continues such a series | 2.1 s (seed 5) | 0.83 s |
+| On a paused node's return, its leaderships waited for its eligibility, and then behind the next group's backlog | The successor keeps the turn until it is eligible | 170-345 ms in six runs | Under 150 ms in six seeds |

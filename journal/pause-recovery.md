@@ -12,7 +12,7 @@ We printed each follower's and consumer's lag, and each node's subscriptions, on
 1. **Late followers moved subscribers onto full links.** On full links most followers are 15 ms late, so query nodes moved to the leaders. One node served 15 subscriptions and another 10, instead of 12 each,
    and the first limited every request. A leader now announces no late follower while it is busy.
 2. **A window of seconds floods the log.** Commits need two of a row's five sends, so they outrun the rest, and groups do not share the links fairly. With a window of 2.5 s, the slower followers and query replicas
-   ended the drain 11 and 18 s behind. The relapse came during their replay: one node, with 16 subscriptions, had a full link for all of it. **This is not fixed.**
+   ended the drain 11 and 18 s behind. The relapse came during their replay: one node, with 16 subscriptions, had a full link for all of it.
 
 | Three pauses, full links, a window of 600 ms | Seconds of backlog | Longest lag |
 |---|---|---|
@@ -21,10 +21,10 @@ We printed each follower's and consumer's lag, and each node's subscriptions, on
 | The same, three more seeds | 13 to 16 | 3.8 s |
 | Instead, delay proposals from 125 ms of query lag; four seeds | 14 to 19 | 3.9 s |
 | Instead, entries of 256 KiB; four seeds | 14 to 23 | 4.2 s |
-| **Kept: the busy leader's rule and the delay from 125 ms**; four seeds | 13 to 19 | 3.8 s |
+| Both the busy leader's rule and the delay from 125 ms; four seeds | 13 to 19 | 3.8 s |
 
 With a window of 2.5 s, the outcome is erratic. Seed 1 on full links recovers within 32 s with neither change and with both, but not with either alone, so its pass is weak evidence.
-Seed 10 on full cores has a false resignation. With the busy leader's rule it lasts 20 s or more instead of 16, and **that seed now fails**.
+Seed 10 on full cores has a false resignation. With the busy leader's rule it lasts 20 s or more instead of 16, and that seed failed.
 
 ## Failed attempts at the second cause
 
@@ -43,10 +43,40 @@ One pause, with a window of 2.5 s, two or three seeds each. None met the target,
 | Replay reads of 256 KiB, and the latency of replaying streams counts | 4.9 to 7.0 s | 10 to 19; the relapse stays |
 | The gateway's real queue limit in front of the writer | 4.9 to 7.4 s | 9 to 20; one relapse to 2.2 s. It admits the whole flood, because it needs completions |
 
-Only the gateway sees whole requests, so only it can keep the groups in step. The next experiment is a queue limit that holds through a stall, at the throughput before it.
+We concluded, wrongly, that only the gateway can keep the groups in step.
 A fixed window of 155 ms (16 MiB) is no solution: behind link queues of 50 ms, goodput stayed below the offered load.
+
+## A window of proposals
+
+Those attempts kept entries of 1 MiB, which at this rate hold a second of a group's writes, and gave every group the same window. What works is a window per group over the bytes that are
+uncommitted, or that the best query replica lacked at its last report. It replaces the delay of proposals. One pause on full links, with a writers' window of 2.5 s, on an earlier 512 KiB minimum:
+
+| Variant | Longest lag, seeds 1 and 10 | Seconds until the last lag over 150 ms; 12 is ideal |
+|---|---|---|
+| Delay of proposals | 6.4 s (seed 1) | 24 (seed 1) |
+| **Window** | 4.2, 3.9 s | 13, 14 |
+| Without batches of a quarter window | 7.3, 4.3 s | 28, 13 |
+| Without the share by queue length | 4.2, 4.4 s | 13, 21 |
+| Counting all unreported bytes, on a 256 KiB minimum | 3.7, 3.5 s | 16, never |
+| Pacing at the queue divided by 1.5 s, likewise | 3.9, 3.6 s | 13, never |
+
+Three further causes appeared only then.
+
+| Cause | Change | Without | With |
+|---|---|---|---|
+| On full cores, the quorum leaves one node behind. Its catch-up then sends it up to 3.6 times what it can process | While most peers are saturated, a leader waits for an in-sync follower that is 15 ms late | Four of six seeds fail, with lags of up to 23 s | One fails; none with the final 384 KiB minimum |
+| The replay pacer did not see the wait for replicas | It now does; the slowness rule still does not | Zone cut, seed 1: 1.2 s | 0.72 s |
+| **The window throttled slow disks**, a regression of our own | It grows with the sync latency | Syncs of up to 200 ms: 4.1 to 4.5 s | 0.93 to 0.95 s; 0.7 s before the window |
+
+Instead of the wait for followers, we tried to suspend a catch-up while its recipient commits slowly (worse), and 1 MiB in flight per follower (lags under 4.4 s, but resignations; it would also limit the peak).
+
+**The gateway's queue limit did not work as the fix.** With a rule that applies it after a stall of 1 s, all three seeds still lagged by over 5 s. The stall became its base latency, a batch of completions inflated its
+throughput, and it expired in gaps between completions. Repairing the first two left 5.1 to 6.7 s, and refused rows in a failover. None of it was committed.
 
 ## The test
 
-The scenarios `pauses on ...` pause three times with the 600 ms of the gateway's queue limit. They require at most 5 s of lag, 24 s of backlog, and 150 ms of lag from 5 s after it.
-The earlier scenario remains with its drawn windows and its raised limits, as `pause on ... with any window`. It shows only that the overload ends.
+The original limits are back: after one pause, at most 5 s of lag, and 150 ms from 27 s after the onset. `pauses on ...` pauses three times, and requires at most 24 s of backlog each time.
+Both draw the writers' window, and run the gateway's real queue limit. `pause beside a slow follower` and `slow disks` guard against the two ways in which the window could limit throughput.
+
+**Still missed:** a fixed writers' window of 155 ms behind link queues of 50 ms, which is one of six draws. The round trip then equals the window, so links stay at 85%. Before the
+proposal window they stayed at 74%, and the backlog grew. Our clients have no such fixed window.

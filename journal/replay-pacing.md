@@ -76,4 +76,4 @@ unapplied row stays high until the backlog is gone, so the links then idled. Goo
 | A window of unapplied rows (71c555b) | Seven seeds: 9 to over 37 |
 | **Delay proposals by the lag above 250 ms, at most 500 ms** | Seven seeds: 9 to 26 |
 
-The seed with a writers' window of 16 MiB took the ideal 12 s. The remaining loss comes from occasional refusals under windows of 64 MiB and more.
+The seed with a writers' window of 16 MiB took the ideal 12 s. The remaining loss comes from occasional refusals under windows of 64 MiB and more. A [window of proposals](pause-recovery.md#a-window-of-proposals) has since replaced the delay.

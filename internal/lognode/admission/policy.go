@@ -142,13 +142,6 @@ func (l *Limits) CheckRecord(state *State, size int64) Reason {
 	return Admitted
 }
 
-// GetProposalDelay returns for how long an admitted write waits, given the lag of its shard's best query replica. The
-// writers' windows then cover the delivery too. Refusals alone would alternate between a flood and idle links, because
-// the lag keeps rising until the whole backlog is delivered.
-func (l *Limits) GetProposalDelay(queryLag time.Duration) time.Duration {
-	return min(max(queryLag-l.QueryLag/8, 0), l.QueryLag/2)
-}
-
 // AdmitsRetryEntry reports whether a shard's retry table may grow. Shares also apply to deletes, because
 // an entry stays for minutes, during which one collection's deletes must not exclude the other collections.
 func (l Limits) AdmitsRetryEntry(entries Usage) bool {

@@ -146,3 +146,26 @@ func TestStallNeedsAnOverdueCheckpoint(t *testing.T) {
 		require.Equal(t, step.expected, detector.IsStalled(), "second %d", step.second)
 	}
 }
+
+func TestUnappliedRowsFollowTheBestReplicaAndExpire(t *testing.T) {
+	var tracker LagTracker
+	start := time.Unix(0, 0)
+	tracker.RecordReport(start, 90, 100)
+	tracker.RecordReport(start.Add(50*time.Millisecond), 10, 120)
+	require.EqualValues(t, 10, tracker.CountUnappliedRows(start.Add(maxWindowLag)), "a slow mirror must not fill the window")
+	require.Zero(t, tracker.CountUnappliedRows(start.Add(maxWindowLag+time.Millisecond)), "a stuck shard must not block its group")
+}
+
+func TestProposalWindowFollowsTheRateAndTheQueue(t *testing.T) {
+	var window ProposalWindow
+	now := time.Unix(0, 0)
+	require.Equal(t, minWindowBytes, window.GetSize(now, 0, 0))
+	require.InEpsilon(t, 15e6, window.GetSize(now, 100e6, 0), 0.01)
+	for range 2000 {
+		now = now.Add(time.Millisecond)
+		window.RecordProposal(now, 50_000)
+	}
+	require.InEpsilon(t, 7.5e6, window.GetSize(now, 0, 0), 0.01)
+	require.InEpsilon(t, 17.5e6, window.GetSize(now, 0, 100*time.Millisecond), 0.01)
+	require.Equal(t, minWindowBytes, window.GetSize(now.Add(time.Second), 0, 0))
+}

@@ -11,6 +11,7 @@ import (
 	"go.etcd.io/raft/v3/tracker"
 
 	"github.com/gunnarsen-visual/veclog/internal/lognode/admission"
+	"github.com/gunnarsen-visual/veclog/internal/lognode/leadership"
 )
 
 // Raft answers a lagging follower's append response with more entries, which it reads from storage inside Step.
@@ -40,9 +41,9 @@ type catchUp struct {
 	responses []*raftpb.Message
 	// expiry ends the catch-up if it has no responses by then.
 	expiry time.Time
-	// lastFarBehindTime is when the last paced response was stepped.
-	lastFarBehindTime time.Time
-	creditedBytes     admission.CreditedBytes
+	// transferDeadline is catchUpTimeout after both the last paced response and the time from which the follower may lead.
+	transferDeadline time.Time
+	creditedBytes    admission.CreditedBytes
 }
 
 // catchUpQueue orders the catch-ups of one peer. The first has the turn. It is safe for concurrent use.
@@ -170,7 +171,7 @@ func (c *catchUp) stepResponse() (isStepped bool) {
 	c.responses, c.expiry = slices.Delete(c.responses, 0, 1), g.worker.now
 	if isFarBehind {
 		c.expiry = c.expiry.Add(catchUpTimeout)
-		c.lastFarBehindTime = g.worker.now
+		c.transferDeadline = c.expiry.Add(max(leadership.MinEligibleDuration-c.peer.getEligibleDuration(), 0))
 	}
 	g.stepMessage(response)
 	g.processReady() // This charges the pacer.
@@ -184,7 +185,7 @@ func (c *catchUp) endIfComplete() bool {
 		return false
 	}
 	// The transfer of the leadership would time out behind the next group's backlog.
-	if c.isSuccessor() && g.isServing() && g.worker.now.Sub(c.lastFarBehindTime) < catchUpTimeout {
+	if c.isSuccessor() && g.isServing() && g.worker.now.Before(c.transferDeadline) {
 		return false
 	}
 	g.router.catchUps = slices.DeleteFunc(g.router.catchUps, func(other *catchUp) bool { return other == c })

@@ -76,6 +76,8 @@ type Host struct {
 	isStopping atomic.Bool
 	// slowDiskUntil is the uptime until which the disk counts as slow.
 	slowDiskUntil atomic.Int64
+	// syncLatency is the time.Duration that the last append took to become durable.
+	syncLatency atomic.Int64
 	// allGroupsActiveUntil is the uptime until which no group counts as idle.
 	allGroupsActiveUntil atomic.Int64
 }

@@ -88,9 +88,9 @@ func (l *leader) publishLeadership() {
 func (l *leader) tick() error {
 	g := l.group
 	l.detectSlowDisk()
-	if batches := l.proposals.batches; len(batches) > 0 {
+	if len(l.proposals.batches) > 0 {
 		// A write that is still waiting counts with its age.
-		g.host.slowness.AddWrites(g.worker.now.Sub(batches[0].openedAt), 0)
+		g.host.slowness.AddWrites(g.worker.now.Sub(l.proposals.getReadyTime(0)), 0)
 	}
 	if l.inSync.update(g.commitIndex, l.listFollowerMatches()) || !slices.Equal(l.listSources(), g.servingTerm.Load().announcement.InSyncFollowers) {
 		l.publishLeadership()

@@ -54,9 +54,11 @@ func (o *Output) Flush(h *Host) {
 	var done func(error)
 	if responses := o.responses; len(responses) > 0 {
 		o.responses = make([]storageResponses, 0, len(responses))
+		start := h.GetUptime()
 		done = func(err error) {
 			// A storage error stops the node, which must acknowledge nothing until it exits.
 			if err == nil {
+				h.syncLatency.Store(int64(h.GetUptime() - start))
 				h.postStorageResponses(responses)
 			}
 		}

@@ -6,19 +6,10 @@ import (
 
 	"github.com/gunnarsen-visual/veclog/internal/cluster/rpc/logpb"
 	"github.com/gunnarsen-visual/veclog/internal/format/record"
+	"github.com/gunnarsen-visual/veclog/internal/lognode/admission"
 	"github.com/gunnarsen-visual/veclog/internal/lognode/conflict"
 	"github.com/gunnarsen-visual/veclog/internal/lognode/logentry"
 	"github.com/gunnarsen-visual/veclog/internal/lognode/retrytable"
-)
-
-const (
-	// A group proposes no further entry while maxProposedBatches or maxProposedBytes are unapplied. Records that
-	// arrive meanwhile share the next entry, so the cost per entry is spread over more rows as the load rises.
-	// The count covers the gateways' frames of one round trip between zones (journal/write-latency.md).
-	maxProposedBatches = 8
-	maxProposedBytes   = 2 * targetEntryBytes
-	// targetEntryBytes is the size at which a batch takes no further record.
-	targetEntryBytes = 1 << 20
 )
 
 // proposalQueue holds a leader's writes between position assignment and apply.
@@ -30,8 +21,9 @@ type proposalQueue struct {
 	lastIndex uint64
 	// membershipIndex is the index of the last membership change that this leadership proposed.
 	membershipIndex uint64
-	// lastDueTime is the openedAt of the last batch with records.
-	lastDueTime time.Time
+	window          admission.ProposalWindow
+	// holdEnd is the end of the last wait for the replicas. It is in the future during one.
+	holdEnd time.Time
 	// spare is an applied batch whose slices can be reused.
 	spare *batch
 }
@@ -44,8 +36,8 @@ type batch struct {
 	waiters []waiter
 	// retries are duplicates of, or conflicts with, unapplied writes of this batch or an earlier one.
 	retries []waiter
-	// openedAt is when the first record was admitted, plus the delay that its query replicas impose.
-	openedAt time.Time
+	// admittedAt is when the first record was admitted. readyAt is that time, or the end of a later wait for the replicas.
+	admittedAt, readyAt time.Time
 }
 
 type waiter struct {
@@ -81,8 +73,9 @@ func (t *AppendTask) Run() {
 }
 
 // getOpenBatch returns the batch that takes the next record.
-func (q *proposalQueue) getOpenBatch() *batch {
-	if count := len(q.batches); count > q.proposedCount && q.batches[count-1].size < targetEntryBytes {
+func (l *leader) getOpenBatch() *batch {
+	q := &l.proposals
+	if count := len(q.batches); count > q.proposedCount && !l.isBatchFull(q.batches[count-1]) {
 		return q.batches[count-1]
 	}
 	open := q.spare
@@ -105,26 +98,14 @@ func (l *leader) appendRecord(task *AppendTask) {
 	if len(accepted) < task.record.WriteCount() {
 		queued.Record = task.record.SelectWrites(accepted)
 	}
-	open := l.proposals.getOpenBatch()
+	open := l.getOpenBatch()
 	if len(open.records) == 0 {
-		open.openedAt = l.delayBatch(s)
+		open.readyAt, open.admittedAt = g.worker.now, g.worker.now
 	}
 	open.records = append(open.records, queued)
 	open.size += len(queued.Bytes())
 	l.addQueuedBytes(int64(len(queued.Bytes())))
 	g.markDirty()
-}
-
-// delayBatch returns the time at which a batch that begins with a record of s may be proposed.
-func (l *leader) delayBatch(s *shardLog) time.Time {
-	g := l.group
-	delay := g.host.admission.insertLimits.GetProposalDelay(s.queryLag.GetLag(g.worker.now))
-	if dueTime := g.worker.now.Add(delay); dueTime.After(l.proposals.lastDueTime) {
-		if l.proposals.lastDueTime = dueTime; delay > 0 {
-			g.host.environment.AfterFunc(delay, func() { g.worker.Post(g.markDirty) })
-		}
-	}
-	return l.proposals.lastDueTime
 }
 
 // assignPositions answers or registers a waiter for each write, and returns the indexes of the new ones.
@@ -165,7 +146,7 @@ func (l *leader) assignPositions(s *shardLog, task *AppendTask) []int {
 		if condition != nil {
 			sender.result = newConditionResult(condition.SkippedRows)
 		}
-		open := l.proposals.getOpenBatch()
+		open := l.getOpenBatch()
 		open.waiters = append(open.waiters, sender)
 		accepted = append(accepted, index)
 	}
@@ -217,26 +198,17 @@ func (l *leader) acknowledgeWhenApplied(sender waiter, isApplied bool) {
 	}
 }
 
-// hasProposalCapacity is always true for a second entry, whose transfer then overlaps the fsync of a large first one.
-func (q *proposalQueue) hasProposalCapacity() bool {
-	proposedBytes := 0
-	for _, proposed := range q.batches[:q.proposedCount] {
-		proposedBytes += proposed.size
-	}
-	return q.proposedCount < 2 || proposedBytes < maxProposedBytes
-}
-
 func (l *leader) proposeBatches() {
 	g := l.group
 	q, w := &l.proposals, g.worker
-	for q.proposedCount < min(len(q.batches), maxProposedBatches) && q.hasProposalCapacity() {
+	for q.proposedCount < len(q.batches) {
 		next := q.batches[q.proposedCount]
-		if next.openedAt.After(w.now) {
+		if !l.admitProposal(next) {
 			return
 		}
 		// Raft copies the data of a proposal, so the buffer can be reused.
 		data := logentry.Append(w.entryBuffer[:0], g.state.getLogTime(), next.records)
-		if cap(data) <= 4*targetEntryBytes {
+		if cap(data) <= 4*maxBatchBytes {
 			w.entryBuffer = data
 		}
 		if g.raft.Propose(data) != nil {
@@ -244,7 +216,8 @@ func (l *leader) proposeBatches() {
 			return
 		}
 		q.lastIndex++
-		next.index = q.lastIndex
+		next.index, next.readyAt = q.lastIndex, q.getReadyTime(q.proposedCount)
+		q.window.RecordProposal(w.now, next.size)
 		q.proposedCount++
 		g.host.metrics.ProposedEntries.Inc()
 	}
@@ -281,10 +254,10 @@ func (l *leader) acknowledgeBatch() {
 	g.worker.output.acknowledgeWaiters(applied.waiters)
 	g.worker.output.acknowledgeWaiters(applied.retries)
 	l.addQueuedBytes(-int64(applied.size))
-	g.host.slowness.AddWrites(g.worker.now.Sub(applied.openedAt), applied.size)
-	l.timeAppliedEntry(applied.openedAt)
+	g.host.slowness.AddWrites(g.worker.now.Sub(applied.readyAt), applied.size)
+	l.timeAppliedEntry(applied.readyAt)
 	g.host.metrics.CommittedWrites.Add(float64(len(applied.waiters)))
-	g.host.ReplayPacer.RecordCommit(g.worker.now, g.worker.now.Sub(applied.openedAt), applied.size)
+	g.host.ReplayPacer.RecordCommit(g.worker.now, g.worker.now.Sub(applied.admittedAt), applied.size)
 	*applied = batch{records: resetSlice(applied.records), waiters: resetSlice(applied.waiters)}
 	q.spare = applied
 }

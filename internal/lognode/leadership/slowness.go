@@ -182,6 +182,13 @@ func (d *SlownessDetector) IsBusy() bool {
 	return isSlow || d.overload.peakLatency > 0 || d.sumWindow().StandingLatency > overloadLatency
 }
 
+// IsOverloaded reports whether most peers have recently had a high latency.
+func (d *SlownessDetector) IsOverloaded() bool {
+	d.mutex.Lock()
+	defer d.mutex.Unlock()
+	return d.overload.peakLatency > 0
+}
+
 func (d *SlownessDetector) getClaim() Claim {
 	if d.phase == Leading {
 		return Claim{}
@@ -255,6 +262,9 @@ func (d *SlownessDetector) getFollowerLatency(peers []PeerReport) time.Duration 
 		case follower.HasBacklog && d.phase == Resigned:
 			// A link that is too slow for all replicas may still carry those of most peers.
 			return backlogLatency
+		case follower.HasBacklog && d.lastSlowTime == d.sampleTime && d.lastSlowTime-d.firstSlowTime >= minSlowDuration/2:
+			// The replicas have fallen behind during a series of slow samples, which must not end with their timing.
+			latencies = append(latencies, backlogLatency)
 		case follower.HasBacklog:
 			// A node that catches up is not slow.
 			latencies = append(latencies, 0)

@@ -11,6 +11,7 @@ import (
 	"github.com/gunnarsen-visual/veclog/internal/cluster/rpc/logpb"
 	"github.com/gunnarsen-visual/veclog/internal/format/manifest"
 	"github.com/gunnarsen-visual/veclog/internal/format/record"
+	"github.com/gunnarsen-visual/veclog/internal/gateway/admission"
 	"github.com/gunnarsen-visual/veclog/internal/lognode/delivery"
 	"github.com/gunnarsen-visual/veclog/internal/lognode/group"
 	"github.com/gunnarsen-visual/veclog/test/simulation/harness"
@@ -37,11 +38,14 @@ type announcement struct {
 	leader *machine
 }
 
-// loadWriter stands for the clients and gateways. It starts requests on a schedule, as far as its window allows.
+// loadWriter stands for the clients and gateways. It starts requests on a schedule, as far as its window and
+// the gateway's real queue limit allow. A refused request is retried with the next frame.
 type loadWriter struct {
 	process
 	requestInterval time.Duration
 	maxRequestCount int
+	gate            admission.InsertGate
+	refusalCount    int
 	// requests holds the started requests that are not findable, oldest first.
 	requests            []*loadRequest
 	startedCount        int
@@ -55,6 +59,7 @@ type loadWriter struct {
 
 type loadRequest struct {
 	scheduledTime       time.Duration
+	ticket              admission.Ticket
 	writes              []loadWrite
 	unacknowledgedCount int
 }
@@ -111,7 +116,12 @@ func (w *loadWriter) advance() {
 		w.requests = w.requests[1:]
 	}
 	for w.unacknowledgedCount < w.maxRequestCount && time.Duration(w.startedCount)*w.requestInterval <= w.Now {
-		w.startRequest()
+		ticket, err := w.gate.Admit(w.GetTime(), len(w.announcements)*rowBytes, nil)
+		if err != nil {
+			w.refusalCount++
+			break
+		}
+		w.startRequest(ticket)
 	}
 	for groupIndex, current := range w.announcements {
 		if current.leader != nil {
@@ -120,8 +130,8 @@ func (w *loadWriter) advance() {
 	}
 }
 
-func (w *loadWriter) startRequest() {
-	request := &loadRequest{scheduledTime: time.Duration(w.startedCount) * w.requestInterval, unacknowledgedCount: len(w.announcements)}
+func (w *loadWriter) startRequest(ticket admission.Ticket) {
+	request := &loadRequest{scheduledTime: time.Duration(w.startedCount) * w.requestInterval, ticket: ticket, unacknowledgedCount: len(w.announcements)}
 	w.startedCount++
 	w.unacknowledgedCount++
 	write := loadWrite{request: request}
@@ -171,6 +181,7 @@ func (w *loadWriter) handleResponse(call *appendCall, response *logpb.AppendResp
 			write.position = response.Positions[index]
 			if write.request.unacknowledgedCount--; write.request.unacknowledgedCount == 0 {
 				w.unacknowledgedCount--
+				w.gate.Release(write.request.ticket, w.GetTime(), true)
 			}
 		}
 	}

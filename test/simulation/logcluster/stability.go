@@ -30,10 +30,9 @@ const (
 	maxFaultLag = time.Second
 
 	pauseCount, pauseDuration, maxPauseLag = 3, 3 * time.Second, 5 * time.Second
+	requestTimeout                         = 10 * time.Second
 	// minGoodputFraction is the fraction of the capacity at which the backlog of a pause must become findable.
 	minGoodputFraction = 0.9
-	// gatewayQueueDelay is the load that the gateways' queue limit leaves unanswered at most.
-	gatewayQueueDelay = 600 * time.Millisecond
 )
 
 // StabilityScenario is one fault under a load that the cluster can carry.
@@ -51,8 +50,9 @@ type StabilityScenario struct {
 var StabilityScenarios = []StabilityScenario{
 	{"pauses on full links", []int{3, 6}, 0.8, false, (*stabilityRun).runPauses},
 	{"pauses on full cores", []int{3, 6}, 0.8, true, (*stabilityRun).runPauses},
-	{"pause on full links with any window", []int{3, 6}, 0.8, false, (*stabilityRun).runPauseWithAnyWindow},
-	{"pause on full cores with any window", []int{3, 6}, 0.8, true, (*stabilityRun).runPauseWithAnyWindow},
+	{"pause on full links", []int{3, 6}, 0.8, false, (*stabilityRun).runPause},
+	{"pause on full cores", []int{3, 6}, 0.8, true, (*stabilityRun).runPause},
+	{"pause beside a slow follower", []int{3}, 0.4, false, (*stabilityRun).runPauseBesideSlowFollower},
 	{"zone cut", []int{6}, 0.77, false, buildFaultRun((*stabilityRun).cutZone, recoveryLag, 50*time.Second, time.Minute)},
 	{"slow link", []int{3, 6}, 0.4, false, buildSlowNodeRun((*stabilityRun).limitLink)},
 	{"slow incoming link", []int{3, 6}, 0.4, false, buildSlowNodeRun((*stabilityRun).limitIncomingLink)},
@@ -61,6 +61,7 @@ var StabilityScenarios = []StabilityScenario{
 	{"paused node", []int{3, 6}, 0.4, false, buildSlowNodeRun((*stabilityRun).pauseNode)},
 	{"late node", []int{3, 6}, 0.4, false, buildFaultRun((*stabilityRun).delayNode, normalLag, time.Second, 20*time.Second)},
 	{"stalling node", []int{3, 6}, 0.4, false, buildFaultRun((*stabilityRun).stallNode, normalLag, time.Second, 20*time.Second)},
+	{"slow disks", []int{3}, 0.4, false, buildFaultRun((*stabilityRun).delaySyncs, normalLag, slowDuration+settlingTime, 20*time.Second)},
 	{"late follower", []int{3}, 0.4, false, buildFaultRun((*stabilityRun).stallFollower, normalLag, 0, slowDuration)},
 }
 
@@ -118,6 +119,7 @@ func buildFaultRun(inject func(*stabilityRun), finalLag, recoveryTime, duration 
 		inject(r)
 		r.checkLag(recoveryTime, maxFaultLag)
 		r.checkLag(duration-recoveryTime, finalLag)
+		r.checkTarget(r.writer.refusalCount == 0, "the gateway has refused %d times, expected 0", r.writer.refusalCount)
 	}
 }
 
@@ -126,20 +128,34 @@ func buildSlowNodeRun(inject func(*stabilityRun)) func(*stabilityRun) {
 	return buildFaultRun(inject, recoveryLag, settlingTime, 25*time.Second)
 }
 
-// runPauseWithAnyWindow checks only that the overload ends. The log alone misses the target of runPauses if the writers
-// send their whole backlog at once (journal/pause-recovery.md).
-func (r *stabilityRun) runPauseWithAnyWindow() {
-	const requestTimeout = 10 * time.Second
+// runPause also observes the time after the backlog, in which a replay could cause a relapse.
+func (r *stabilityRun) runPause() {
 	r.pauseAll(pauseDuration)
-	r.checkLag(32*time.Second, requestTimeout)
-	r.checkLag(8*time.Second, recoveryLag)
+	r.checkLag(pauseDuration+r.getMaxDrainTime(), maxPauseLag)
+	r.checkLag(13*time.Second, recoveryLag)
+}
+
+// runPauseBesideSlowFollower leaves one node 80% of what it receives. The leaders must not keep its pace, or the backlog would never end.
+func (r *stabilityRun) runPauseBesideSlowFollower() {
+	ingress := &r.bandwidth.ingress[harness.DrawChoice(r.Random, r.machines...).endpoint]
+	bytesPerSecond := ingress.bytesPerSecond
+	ingress.bytesPerSecond *= 0.8 * r.utilization * receptionsPerRow / sendsPerRow
+	r.pauseAll(pauseDuration)
+	// The nodes' memory of the overload may delay the slow node's resignation by 30 s.
+	r.checkLag(pauseDuration+30*time.Second+settlingTime, requestTimeout)
+	r.checkLag(settlingTime, maxFaultLag)
+	ingress.bytesPerSecond = bytesPerSecond
+	r.checkLag(3*settlingTime, maxFaultLag)
+}
+
+// getMaxDrainTime returns for how long the backlog of a pause lasts at minGoodputFraction: 24 s at 80% utilization.
+func (r *stabilityRun) getMaxDrainTime() time.Duration {
+	return time.Duration(float64(pauseDuration) * r.utilization / (minGoodputFraction - r.utilization)).Round(time.Second)
 }
 
 // runPauses starts each pause as soon as the previous one's latency has been normal for settlingTime.
 func (r *stabilityRun) runPauses() {
-	r.writer.maxRequestCount = int(gatewayQueueDelay / r.writer.requestInterval)
-	// At 80% utilization and 90% goodput, the backlog of a 3 s pause lasts 24 s.
-	maxDrainTime := time.Duration(float64(pauseDuration) * r.utilization / (minGoodputFraction - r.utilization)).Round(time.Second)
+	maxDrainTime := r.getMaxDrainTime()
 	for range pauseCount {
 		r.pauseAll(pauseDuration)
 		r.checkLag(pauseDuration, maxPauseLag)
@@ -315,6 +331,15 @@ func (r *stabilityRun) delayNode() {
 	egress := &r.bandwidth.egress[harness.DrawChoice(r.Random, r.machines...).endpoint]
 	egress.extraDelay = 60 * time.Millisecond
 	r.ScheduleEvent(slowDuration, func() { egress.extraDelay = 0 })
+}
+
+// delaySyncs slows the disks of all nodes, as a busy shared volume does. That needs more bytes in flight, not fewer.
+func (r *stabilityRun) delaySyncs() {
+	// A fixed window below the commit latency would itself limit the throughput.
+	r.writer.maxRequestCount = int(requestTimeout / r.writer.requestInterval)
+	maxSyncDuration := r.parameters.maxSyncDuration
+	r.parameters.maxSyncDuration = 200 * time.Millisecond
+	r.ScheduleEvent(slowDuration, func() { r.parameters.maxSyncDuration = maxSyncDuration })
 }
 
 func (r *stabilityRun) stallNode() {
