@@ -28,9 +28,11 @@ const (
 	maxBaseLatency = 2 * time.Second
 	// A full queue is drained after probeIntervalFactor times the latency limit, to measure the base latency again.
 	probeIntervalFactor = 20
-	// The queue is short below either of these. No insert is refused then, and its latency is the base latency.
-	minQueuedCount = 16
+	// The queue is short below either of these.
+	minQueuedCount = 8
 	minQueuedBytes = 128 << 10
+	// Only a probe refuses an insert while fewer than minInFlightLimit are in flight.
+	minInFlightLimit = 16
 	// minBurstBytes may queue before the first refusal.
 	minBurstBytes = 1 << 20
 )
@@ -80,7 +82,7 @@ type Ticket struct {
 	startTime time.Time
 	// queuedBytes includes size.
 	offset, size, queuedBytes int64
-	hadShortQueue             bool
+	measuresBaseLatency       bool
 }
 
 func (q *queueLimit) isShortLocked() bool {
@@ -101,7 +103,7 @@ func (q *queueLimit) isFullLocked(now time.Time) bool {
 		q.probeTime, q.isProbing = now.Add(probeIntervalFactor*maxLatency), false
 		return false
 	}
-	isFull := q.isProbing || q.admittedBytes-q.servedBytes >= limitBytes
+	isFull := q.isProbing || q.inFlightCount >= minInFlightLimit && q.admittedBytes-q.servedBytes >= limitBytes
 	// An overload starts with a probe, because a stall before it has counted as the base latency.
 	q.isProbing = isFull && (q.isProbing || now.After(q.probeTime) || !now.Before(q.overloadEndTime))
 	if isFull {
@@ -132,7 +134,7 @@ func (q *queueLimit) tryAcquire(now time.Time, size int) (_ Ticket, isAdmitted b
 	if q.isFullLocked(now) {
 		return Ticket{}, false
 	}
-	ticket := Ticket{startTime: now, offset: q.admittedBytes, size: int64(size), hadShortQueue: q.isShortLocked()}
+	ticket := Ticket{startTime: now, offset: q.admittedBytes, size: int64(size), measuresBaseLatency: q.inFlightCount < minQueuedCount || q.inFlightBytes < minQueuedBytes}
 	q.admittedBytes += ticket.size
 	q.inFlightCount, q.inFlightBytes = q.inFlightCount+1, q.inFlightBytes+ticket.size
 	ticket.queuedBytes = max(q.admittedBytes-q.servedBytes, ticket.size)
@@ -154,7 +156,7 @@ func (q *queueLimit) release(ticket Ticket, now time.Time, succeeded bool) {
 		return
 	}
 	q.succeededOffset = max(q.succeededOffset, ticket.offset)
-	if ticket.hadShortQueue {
+	if ticket.measuresBaseLatency {
 		q.baseLatency = min(latency, maxBaseLatency)
 	}
 	q.window.bytes += size
