@@ -32,14 +32,20 @@ func (c *Collection) recordSetting(ctx context.Context, state *metastore.Catalog
 // does so a grace period after its start and after each change, and at the idle interval, which finds late uploads.
 func (c *Collection) collectCodebooks(ctx context.Context) {
 	// The files hold entries of rows, so a change of owner must not postpone their deletion. A reader that misses one assigns the rows.
-	c.retryOperation(ctx, "collect_codebooks", c.schema.Name, func(ctx context.Context) error { return c.deleteUnusedCodebooks(ctx, nil, true) })
+	c.retryOperation(ctx, "collect_codebooks", c.schema.Name, func(ctx context.Context) error { return c.deleteUnusedCodebooks(ctx, nil, nil) })
 	for {
 		state := c.Catalog.GetState()
 		readState, pinnedIDs := state.Indexes[c.schema.Id], c.listPinnedCodebooks(state)
+		// A query node publishes an extension after storing it, so only what is stored before the grace period is deleted.
+		var storedIDs []uint64
+		c.retryOperation(ctx, "collect_codebooks", c.schema.Name, func(ctx context.Context) (err error) {
+			storedIDs, _, err = indexfile.ListCodebooks(ctx, c.Store, c.schema.Id)
+			return err
+		})
 		if wait.Sleep(ctx, c.GracePeriod) != nil {
 			return
 		}
-		c.retryOperation(ctx, "collect_codebooks", c.schema.Name, func(ctx context.Context) error { return c.deleteUnusedCodebooks(ctx, readState, false) })
+		c.retryOperation(ctx, "collect_codebooks", c.schema.Name, func(ctx context.Context) error { return c.deleteUnusedCodebooks(ctx, readState, storedIDs) })
 		c.waitForIndexChange(ctx, readState, pinnedIDs)
 	}
 }
@@ -72,9 +78,9 @@ func (c *Collection) waitForIndexChange(ctx context.Context, readState *metapb.I
 }
 
 // deleteUnusedCodebooks keeps the codebooks of readState and of the current index. It keeps those of snapshots without their
-// files, which hold entries of rows that no snapshot pins.
-func (c *Collection) deleteUnusedCodebooks(ctx context.Context, readState *metapb.Index, deletesOnlyFiles bool) error {
-	storedIDs, idsWithFiles, err := indexfile.ListCodebooks(ctx, c.Store, c.schema.Id)
+// files, which hold entries of rows that no snapshot pins. Of the codebooks themselves, it deletes only storedIDs.
+func (c *Collection) deleteUnusedCodebooks(ctx context.Context, readState *metapb.Index, storedIDs []uint64) error {
+	_, idsWithFiles, err := indexfile.ListCodebooks(ctx, c.Store, c.schema.Id)
 	if err != nil || len(storedIDs)+len(idsWithFiles) == 0 {
 		return err
 	}
@@ -92,12 +98,12 @@ func (c *Collection) deleteUnusedCodebooks(ctx context.Context, readState *metap
 			return err
 		}
 	}
-	if deletesOnlyFiles || isBuilding(index) {
+	if isBuilding(index) {
 		// A trainer may be about to publish a listed codebook.
 		return nil
 	}
 	pinnedIDs := c.listPinnedCodebooks(state)
-	for _, id := range slices.DeleteFunc(storedIDs, func(id uint64) bool { return isUsed(id) || slices.Contains(pinnedIDs, id) }) {
+	for _, id := range slices.DeleteFunc(slices.Clone(storedIDs), func(id uint64) bool { return isUsed(id) || slices.Contains(pinnedIDs, id) }) {
 		if err := c.Store.Delete(ctx, indexfile.GetCodebookKey(c.schema.Id, id)); err != nil {
 			return err
 		}

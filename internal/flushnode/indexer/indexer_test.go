@@ -313,8 +313,8 @@ func TestIdleCollectionMakesNoRequests(t *testing.T) {
 	node.stop()
 	var requestCount atomic.Int64
 	node = f.startNode(func(config *Config) { config.GracePeriod, config.Store = 0, countingStore{config.Store, &requestCount} })
-	// Each shard lists twice. The leader lists the codebooks twice and the settings once, and reads neither.
-	const expectedCount = 3*2 + 3
+	// Each shard lists twice. The leader lists the codebooks three times and the settings once, and reads neither.
+	const expectedCount = 3*2 + 4
 	f.waitUntil("the node has started", func() bool { return requestCount.Load() >= expectedCount })
 	// A count of round trips, unlike a duration, cannot elapse during a stall.
 	for range 30 {
