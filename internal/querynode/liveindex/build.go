@@ -9,6 +9,7 @@ import (
 	"golang.org/x/sync/semaphore"
 
 	"github.com/gunnarsen-visual/veclog/internal/base/parallel"
+	"github.com/gunnarsen-visual/veclog/internal/base/wait"
 	"github.com/gunnarsen-visual/veclog/internal/cluster/node/processors"
 	"github.com/gunnarsen-visual/veclog/internal/querynode/replica"
 )
@@ -61,21 +62,23 @@ func (g *codebookLists) chooseBuildWorkers() parallel.Workers {
 // canWait reports whether the lists of another base serve, and the collection has not far outgrown them.
 func (g *codebookLists) canWait() bool {
 	serving := g.collection.serving.Load()
-	return serving != nil && serving.id != g.id && g.codebook.ListCount() < outgrownListRatio*serving.codebook.ListCount()
+	return serving != nil && serving.id != g.id && g.base.ListCount() < outgrownListRatio*serving.base.ListCount()
 }
 
-// addMissingShards adds the shards that were loaded before the list set existed. source is nil, or the list set to copy.
-func (g *codebookLists) addMissingShards(source *codebookLists) {
-	if missing := g.listMissingShards(g.collection.listShards()); len(missing) > 0 {
-		if g.buildShards(missing, source); g.isComplete() {
-			g.collection.changed.Notify()
+// addMissingShards adds the shards that were loaded before the list set existed.
+func (g *codebookLists) addMissingShards() {
+	for ; g.ctx.Err() == nil; wait.Sleep(g.ctx, checkInterval) {
+		if missing := g.listMissingShards(g.collection.listShards()); len(missing) > 0 {
+			if g.buildShards(missing); g.isComplete() {
+				g.collection.changed.Notify()
+			}
 		}
 	}
 }
 
 // buildShards catches up with the logs in passes. Only in the last do the shards add their arriving rows themselves,
 // so a long build does not double the cost of applying the log, and the log never waits for it.
-func (g *codebookLists) buildShards(shards []*Shard, source *codebookLists) {
+func (g *codebookLists) buildShards(shards []*Shard) {
 	if g.canWait() {
 		c := g.collection
 		c.maintenanceLock.addUsers(1)
@@ -92,19 +95,12 @@ func (g *codebookLists) buildShards(shards []*Shard, source *codebookLists) {
 		}
 	}
 	workers := g.chooseBuildWorkers()
-	// A copy has only a last pass: it shares the encoding of arriving rows with its source, which catching up could not.
-	if source != nil {
-		for _, build := range builds {
-			build.err = build.extendBacklog(true)
-		}
-		g.copyShards(source, builds)
-	}
 	for previousCount, isLast := math.Inf(1), false; !isLast; {
 		var count float64
 		for _, build := range builds {
 			count += float64(build.countBacklog())
 		}
-		isLast, previousCount = source != nil || count <= finalBacklogCount || count > maxBacklogRatio*previousCount || g.ctx.Err() != nil, count
+		isLast, previousCount = count <= finalBacklogCount || count > maxBacklogRatio*previousCount || g.ctx.Err() != nil, count
 		// A worker waits for its turns inside a shard, so these take none for the shard itself.
 		parallel.Workers{Count: workers.Count, Prepare: workers.Prepare}.ForEach(len(builds), func(index int) { builds[index].runPass(g.ctx, workers, isLast) })
 	}
@@ -117,10 +113,6 @@ type shardBuild struct {
 	rows          backlog
 	// applied is that of the newest view in which the build has skipped dead rows.
 	applied uint64
-	// isFinal is set once the shardPostings receives the rows after the backlog.
-	isFinal bool
-	// err ends the build, because the shardPostings may lack rows before rows.start.
-	err error
 }
 
 // startBuild returns nil if there is nothing to do. Otherwise the caller must run a last pass.
@@ -159,7 +151,7 @@ func (b *shardBuild) withView(step func(*replica.View) error) error {
 }
 
 func (b *shardBuild) countBacklog() (positionCount uint64) {
-	if b.err == nil && b.withView(func(*replica.View) error { return nil }) == nil {
+	if b.withView(func(*replica.View) error { return nil }) == nil {
 		return b.applied - b.rows.start
 	}
 	return 0
@@ -167,10 +159,7 @@ func (b *shardBuild) countBacklog() (positionCount uint64) {
 
 // runPass adds the rows that the shard has now. The last pass completes the shardPostings, or removes it if rows are missing.
 func (b *shardBuild) runPass(ctx context.Context, workers parallel.Workers, isLast bool) {
-	err := b.err
-	if err == nil {
-		err = b.extendBacklog(isLast)
-	}
+	err := b.extendBacklog(isLast)
 	for err == nil && b.rows.start < b.rows.end {
 		// Index files are read between turns, because the store may stall.
 		err = b.withView(func(view *replica.View) error {
@@ -199,15 +188,12 @@ func (b *shardBuild) runPass(ctx context.Context, workers parallel.Workers, isLa
 
 // extendBacklog leaves the rows after the backlog to the shard if isLast is set.
 func (b *shardBuild) extendBacklog(isLast bool) error {
-	if isLast && !b.isFinal {
+	if isLast {
 		b.shard.mutex.Lock()
 		defer b.shard.mutex.Unlock()
 	}
 	return b.withView(func(view *replica.View) error {
-		if b.isFinal {
-			return nil
-		}
-		if b.rows.end, b.isFinal = view.Applied(), isLast; isLast {
+		if b.rows.end = view.Applied(); isLast {
 			b.shardPostings.lastCovered.Store(b.rows.end)
 			b.shardPostings.isReceiving = true
 		}

@@ -21,10 +21,11 @@ func TestEvictionSparesServingAndSmallLists(t *testing.T) {
 	require.NoError(t, err)
 	node := &Node{}
 	addLists := func(rowCount uint64, isServing bool) *codebookLists {
-		g := &codebookLists{collection: &Collection{Node: node}, loadedCodebook: loadedCodebook{codebook: codebook}, lists: postings.New(codebook, nil)}
-		t.Cleanup(g.lists.Close)
+		g := &codebookLists{collection: &Collection{Node: node}, base: codebook}
+		g.layers.Store(g.newLayerSet(loadedCodebook{codebook: codebook}, postings.New(codebook, nil)))
+		t.Cleanup(g.getLists().Close)
 		for position := range rowCount {
-			g.lists.Add(0, &postings.Row{Position: position + 1, Entry: make([]byte, codebook.EntrySize())})
+			g.getLists().Add(0, &postings.Row{Position: position + 1, Entry: make([]byte, codebook.EntrySize())})
 		}
 		if node.listSets.Store(g, nil); isServing {
 			g.collection.serving.Store(g)

@@ -7,8 +7,8 @@ import (
 	"sync/atomic"
 	"time"
 
-	"github.com/gunnarsen-visual/veclog/internal/base/bufferpool"
 	"github.com/gunnarsen-visual/veclog/internal/base/wait"
+	"github.com/gunnarsen-visual/veclog/internal/querynode/epoch"
 	"github.com/gunnarsen-visual/veclog/internal/querynode/postings"
 	"github.com/gunnarsen-visual/veclog/internal/search/attributeindex"
 	"github.com/gunnarsen-visual/veclog/internal/search/ivf"
@@ -32,20 +32,22 @@ type loadedCodebook struct {
 	codebook     *ivf.Codebook
 }
 
-// codebookLists is the lists of one codebook, with the goroutines that complete and sweep them.
+// codebookLists is the lists of one base codebook, with the goroutines that complete, extend and sweep them.
 type codebookLists struct {
-	loadedCodebook
+	id         uint64
+	base       *ivf.Codebook
 	collection *Collection
-	lists      *postings.Lists
-	detector   *driftDetector
+	layers     atomic.Pointer[layerSet]
+	// writtenLayers is layers alone, or the previous and the next one while the extensions change.
+	writtenLayers atomic.Pointer[[]*layerSet]
+	rowWriters    epoch.Readers
+	// extensionRequest is nil unless the extensions are about to change, or changing.
+	extensionRequest atomic.Pointer[extensionRequest]
 	// driftedRowCount is set on the leader. It counts the node's rows that have arrived unlike those of the base's training.
 	driftedRowCount atomic.Int64
-	// encoders holds *rowEncoder.
-	encoders  sync.Pool
-	searchers bufferpool.Pool[searcher]
-	// signaturesRequested signals that a search waits for signatureProgress.
-	signaturesRequested wait.Signal
-	signatureProgress   atomic.Pointer[signatureProgress]
+	// maintenanceRequested signals that a search waits for signatureProgress, or an extensionRequest.
+	maintenanceRequested wait.Signal
+	signatureProgress    atomic.Pointer[signatureProgress]
 
 	ctx    context.Context
 	cancel context.CancelFunc
@@ -55,40 +57,23 @@ type codebookLists struct {
 	signatureKeys      []attributeindex.SignatureKey
 	previousEntryCount int64
 	isSweepPending     bool
+	// settling is nil unless the lists are unsettled.
+	settling *relocation
 }
 
 func newCodebookLists(ctx context.Context, c *Collection, loaded loadedCodebook) *codebookLists {
 	keys, version := c.signatures.listKeys()
-	g := &codebookLists{collection: c, loadedCodebook: loaded, signatureKeys: keys, signaturesRequested: wait.NewSignal()}
+	g := &codebookLists{collection: c, id: loaded.id, base: loaded.codebook.ListLayers()[0], signatureKeys: keys, maintenanceRequested: wait.NewSignal()}
 	g.signatureProgress.Store(&signatureProgress{version, make(chan struct{})})
-	g.lists = postings.New(g.codebook, g.signatureKeys)
-	g.encoders.New = func() any { return newRowEncoder(g.codebook) }
-	g.searchers.New = func() *searcher {
-		s := &searcher{}
-		s.Searcher = g.lists.NewSearcher(func(query []float32, vectors [][]byte, distances []float32) {
-			c.computeDistances(query, vectors, distances, s.runBlocking)
-		})
-		return s
-	}
-	g.detector = &driftDetector{}
-	if source := c.findLists(g.id); source != nil {
-		g.detector = source.detector
-	}
+	g.layers.Store(g.newLayerSet(loaded, postings.New(loaded.codebook, keys)))
+	g.setWrittenLayers(g.getLayers())
 	g.ctx, g.cancel = context.WithCancel(ctx)
 	return g
 }
 
 func (g *codebookLists) start() {
-	g.tasks.Go(func() {
-		// A copy must end before the maintenance starts.
-		if source := g.findCopySource(); source != nil {
-			g.addMissingShards(source)
-		}
-		g.tasks.Go(g.maintainLists)
-		for ; g.ctx.Err() == nil; wait.Sleep(g.ctx, checkInterval) {
-			g.addMissingShards(nil)
-		}
-	})
+	g.tasks.Go(g.addMissingShards)
+	g.tasks.Go(g.maintainLists)
 	g.tasks.Go(g.followDrift)
 }
 
@@ -108,14 +93,17 @@ func (g *codebookLists) isComplete() bool {
 	return loadedShardCount == 0 && !slices.ContainsFunc(missing, func(s *Shard) bool { return s.findPostings(serving) != nil })
 }
 
-// maintainLists builds the signatures that filters need, and sweeps when too many entries are dead.
+// maintainLists builds the signatures that filters need, changes the extensions, and sweeps when too many entries are dead.
 func (g *codebookLists) maintainLists() {
 	defer g.setSweepPending(false)
 	for g.ctx.Err() == nil {
 		g.updateSignatures()
-		g.sweepListsIfNeeded()
+		g.changeExtensions()
+		if g.sweepListsIfNeeded(); g.settleLists() {
+			continue
+		}
 		select {
-		case <-g.signaturesRequested:
+		case <-g.maintenanceRequested:
 		case <-time.After(checkInterval):
 		case <-g.ctx.Done():
 		}
@@ -124,21 +112,21 @@ func (g *codebookLists) maintainLists() {
 
 // measureGarbage returns the ratio of dead entries, relative to that at which a sweep is due.
 func (g *codebookLists) measureGarbage() float64 {
-	entryCount, limit := g.lists.GetEntryCount(), maxGarbageRatio
+	entryCount, limit := g.getLists().GetEntryCount(), maxGarbageRatio
 	if entryCount == g.previousEntryCount {
 		limit = idleGarbageRatio
 	}
 	g.previousEntryCount = entryCount
 	var neededCount int64
 	for _, s := range g.collection.listShards() {
-		neededCount += s.countNeededRows() * int64(g.codebook.GetEntriesPerRow())
+		neededCount += s.countNeededRows() * int64(g.base.GetEntriesPerRow())
 	}
 	return float64(entryCount-neededCount) / (limit * float64(max(entryCount, 1)))
 }
 
 // sweepListsIfNeeded does not wait for a mirror's sweep, because searches may wait for signatures. A later call tries again.
 func (g *codebookLists) sweepListsIfNeeded() {
-	garbage, isShort := g.measureGarbage(), g.lists.GetEntryCount() <= sweepStepEntryCount
+	garbage, isShort := g.measureGarbage(), g.getLists().GetEntryCount() <= sweepStepEntryCount
 	g.setSweepPending(garbage > 1 && !isShort)
 	if garbage > 1 && (isShort || g.collection.maintenanceLock.isHeld()) || garbage > maxSweepDelayRatio {
 		g.sweepLists()
@@ -155,9 +143,13 @@ func (g *codebookLists) setSweepPending(isPending bool) {
 	g.isSweepPending = isPending
 }
 
+// sweepLists gives way to a change of the extensions, after which it starts again.
 func (g *codebookLists) sweepLists() {
-	sweep, workers := g.lists.StartSweep(), getRoutineWorkers()
-	for isComplete := false; !isComplete && g.ctx.Err() == nil; {
+	sweep, workers := g.getLists().StartSweep(), getRoutineWorkers()
+	for isComplete := false; !isComplete; {
+		if g.ctx.Err() != nil || g.extensionRequest.Load() != nil {
+			return
+		}
 		views := g.acquireViews()
 		isComplete = sweep.RunStep(views.slots, workers.Count*sweepStepEntryCount, workers)
 		views.release()

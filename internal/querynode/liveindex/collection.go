@@ -47,7 +47,7 @@ type Role struct {
 }
 
 // Collection is the index of one collection on one node. It has lists for at most two base codebooks: the one that
-// answers searches, and a newer one that is being built. Either has a second list set while its extensions change.
+// answers searches, and a newer one that is being built.
 type Collection struct {
 	*Node
 	schema *metapb.Collection
@@ -140,7 +140,7 @@ func (c *Collection) GetStatus() *querypb.IndexStatus {
 	}
 	if current := c.findLists(metadata.GetCodebook().GetId()); current != nil {
 		rowCount, _ := countLiveRows(c.listShards())
-		status.Progress = min(1, float64(current.lists.GetRowCount()+1)/float64(rowCount+1))
+		status.Progress = min(1, float64(current.getLists().GetRowCount()+1)/float64(rowCount+1))
 	}
 	if problem := c.problem.Load(); problem != nil {
 		status.Error = (*problem).Error()
@@ -160,7 +160,7 @@ func (c *Collection) getListSets() []*codebookLists {
 	return c.listSets
 }
 
-// findLists returns nil, or the oldest list set of a base.
+// findLists returns nil, or the list set of a base.
 func (c *Collection) findLists(codebookID uint64) *codebookLists {
 	for _, g := range c.getListSets() {
 		if g.id == codebookID {
@@ -253,9 +253,9 @@ func (c *Collection) reconcileLists(ctx context.Context, metadata *metapb.Index)
 	}
 	err := c.followExtensions(ctx, metadata, current.Id)
 	// Without its extensions, a new base could make searches much slower than the serving one, unless those cannot be built.
-	if g, serving := c.findLists(current.Id), c.serving.Load(); serving != g && g.isComplete() && (serving == nil || g.hasExtensionsOf(metadata) || err != nil) {
+	if g, serving := c.findLists(current.Id), c.serving.Load(); serving != g && g.isComplete() && (serving == nil || g.getLayers().hasExtensionsOf(metadata) || err != nil) {
 		c.setServing(g)
-		c.logger.Info("searches use a new codebook", "list_count", g.codebook.ListCount())
+		c.logger.Info("searches use a new codebook", "list_count", g.getLayers().codebook.ListCount())
 		c.closeLists(func(other *codebookLists) bool { return other.id != g.id })
 	}
 	return cmp.Or(err, servingErr)
@@ -281,30 +281,40 @@ func (c *Collection) evictListsIfNeeded() {
 	c.evictionLock.userCount.Store(lockUserCount)
 }
 
-// followExtensions replaces the list set of a base with a complete copy, and starts the next copy if the extensions have changed.
+// followExtensions asks the list set of a base for the extensions of metadata, unless it has them or is changing.
 func (c *Collection) followExtensions(ctx context.Context, metadata *metapb.Index, baseID uint64) error {
-	source := c.findLists(baseID)
-	for _, g := range c.getListSets() {
-		if g.id != baseID || g == source {
-			continue
-		}
-		if !g.isComplete() {
-			return nil
-		}
-		if c.serving.Load() == source {
-			c.setServing(g)
-			c.logger.Info("searches use new extensions", "list_count", g.codebook.ListCount())
-		}
-		c.closeLists(func(other *codebookLists) bool { return other == source })
-		source = g
-	}
-	if source.hasExtensionsOf(metadata) || source != c.serving.Load() && !source.isComplete() {
+	g := c.findLists(baseID)
+	if g.extensionRequest.Load() != nil || g.getLayers().hasExtensionsOf(metadata) {
 		return nil
 	}
-	if c.waiting.id != baseID {
-		c.waiting = source.loadedCodebook
+	layers := g.getLayers()
+	loaded, err := c.loadExtensions(ctx, metadata, baseID, loadedCodebook{baseID, layers.extensionIDs, layers.codebook})
+	if err != nil || slices.Equal(loaded.extensionIDs, layers.extensionIDs) {
+		return err
 	}
-	return c.openLists(ctx, metadata, c.waiting)
+	request, shared := &extensionRequest{loadedCodebook: loaded}, layers.codebook.ListLayers()[countSharedIDs(loaded.extensionIDs, layers.extensionIDs)]
+	for _, extension := range listExtensions(metadata, baseID)[:len(loaded.extensionIDs)] {
+		request.rowCounts = append(request.rowCounts, extension.RowCount)
+	}
+	rowCount := int64(layers.lists.CountRowsFrom(shared.ListCount()))
+	if err := c.checkMemory(rowCount, loaded.codebook.GetByteCount()-shared.GetByteCount()+postings.EstimateByteCount(loaded.codebook, rowCount)-postings.EstimateByteCount(shared, 0)); err != nil {
+		return err
+	}
+	g.extensionRequest.Store(request)
+	g.maintenanceRequested.Notify()
+	return nil
+}
+
+// checkMemory takes the size of further lists for rowCount rows.
+func (c *Collection) checkMemory(rowCount, byteCount int64) error {
+	size, limit := int64(memoryMargin*float64(byteCount)), c.GetMemoryLimit()
+	if !c.IsServing() {
+		limit = c.getServingMemoryLimit()
+	}
+	if available := limit - c.getByteCount(); size > available {
+		return fmt.Errorf("the lists of %d rows need %d bytes, and %d are available; raise --memory-limit or add query nodes", rowCount, size, max(available, 0))
+	}
+	return nil
 }
 
 func (c *Collection) setServing(g *codebookLists) {
@@ -321,13 +331,8 @@ func (c *Collection) openLists(ctx context.Context, metadata *metapb.Index, load
 		return err
 	}
 	rowCount, _ := countLiveRows(c.listShards())
-	size := int64(memoryMargin * float64(postings.EstimateByteCount(c.waiting.codebook, rowCount)+c.waiting.codebook.GetByteCount()))
-	limit := c.GetMemoryLimit()
-	if !c.IsServing() {
-		limit = c.getServingMemoryLimit()
-	}
-	if available := limit - c.getByteCount(); size > available {
-		return fmt.Errorf("the lists of %d rows need %d bytes, and %d are available; raise --memory-limit or add query nodes", rowCount, size, max(available, 0))
+	if err := c.checkMemory(rowCount, postings.EstimateByteCount(c.waiting.codebook, rowCount)+c.waiting.codebook.GetByteCount()); err != nil {
+		return err
 	}
 	g := newCodebookLists(ctx, c, c.waiting)
 	c.waiting = loadedCodebook{}
@@ -368,7 +373,7 @@ func (c *Collection) closeLists(shouldClose func(*codebookLists) bool) {
 		for _, s := range c.listShards() {
 			s.removePostings(func(m *shardPostings) bool { return m.codebookLists == g })
 		}
-		g.lists.Close()
+		g.getLists().Close()
 		c.Node.listSets.Delete(g)
 	}
 }

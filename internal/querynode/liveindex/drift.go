@@ -100,7 +100,7 @@ type outlierSample struct {
 }
 
 // findOutliers encodes about sampleCount rows of window.
-func (g *codebookLists) findOutliers(ctx context.Context, window logWindow, sampleCount int, workers parallel.Workers) (outlierSample, error) {
+func (g *layerSet) findOutliers(ctx context.Context, window logWindow, sampleCount int, workers parallel.Workers) (outlierSample, error) {
 	layers := g.codebook.ListLayers()
 	sample, weight := window.chooseRows(sampleCount)
 	found := outlierSample{rows: rowSample{}, lists: map[*Shard][]uint32{}, crowdedCounts: make([]int, len(layers)), weight: weight}
@@ -132,8 +132,6 @@ func (g *codebookLists) findOutliers(ctx context.Context, window logWindow, samp
 // driftDetector is a cumulative sum test on the outliers among the rows that arrive for one base codebook. Its first check
 // covers all stored rows, so a new leader loses nothing.
 type driftDetector struct {
-	// mutex serializes the list sets of the base.
-	mutex sync.Mutex
 	// window holds the positions since excessCount was last 0.
 	window      logWindow
 	excessCount float64
@@ -145,12 +143,12 @@ type driftDetector struct {
 	// retryTime follows failureCount consecutive errors.
 	retryTime    time.Time
 	failureCount int
-	// extensionIDs are those of the last checked list set.
+	// extensionIDs are those of the last check.
 	extensionIDs []uint64
 }
 
 // checkRows samples the rows that have arrived since the last call, and reports whether g needs an extension for d.window.
-func (d *driftDetector) checkRows(ctx context.Context, g *codebookLists) (hasDrifted bool) {
+func (d *driftDetector) checkRows(ctx context.Context, g *layerSet) (hasDrifted bool) {
 	if count := len(g.extensionIDs); count < len(d.extensionIDs) && countSharedIDs(g.extensionIDs, d.extensionIDs) == count {
 		// An extension was lost, so the stored rows must be checked again.
 		d.window, d.attemptCount = nil, 0

@@ -51,11 +51,6 @@ func countSharedIDs(left, right []uint64) (count int) {
 	return count
 }
 
-// findSharedLayer returns the last layer of g that other has too. The two have the same base.
-func (g *codebookLists) findSharedLayer(other *codebookLists) *ivf.Codebook {
-	return g.codebook.ListLayers()[countSharedIDs(other.extensionIDs, g.extensionIDs)]
-}
-
 // acquireExtensionWorkers returns the workers of an extension for rowCount rows. The first one of a topic is small, and the
 // searches that wait for it may saturate the node, so it takes half of their cores until release. With a turn for each
 // of its short steps, it would wait for a time slice of those searches each time.
@@ -91,29 +86,27 @@ func (n *Node) getLargeExtensionWorkers() parallel.Workers {
 }
 
 // hasExtensionsOf reports whether g has exactly the extensions that metadata lists for its base.
-func (g *codebookLists) hasExtensionsOf(metadata *metapb.Index) bool {
+func (g *layerSet) hasExtensionsOf(metadata *metapb.Index) bool {
 	return slices.Equal(g.extensionIDs, listExtensionIDs(metadata, g.id))
 }
 
 // followDrift extends the codebook for rows that it describes badly, while the node is the leader. That includes a base
 // whose lists are still being built, so that it does not replace the serving one without the newest topics.
 func (g *codebookLists) followDrift() {
-	c := g.collection
+	c, detector := g.collection, &driftDetector{}
 	for interval := driftCheckInterval; wait.Sleep(g.ctx, interval) == nil; {
 		interval = driftCheckInterval
 		// The rows that arrive while an extension is being applied are checked against it afterwards.
-		if c.role.Load().IsLeader && g.findCopySource() == nil && g.hasExtensionsOf(c.metadata.Load()) {
-			g.detector.mutex.Lock()
-			previousCount := g.detector.excessCount
-			if g.checkDrift(g.detector); g.detector.excessCount-previousCount > minExcessCount/32 {
+		if layers := g.getLayers(); c.role.Load().IsLeader && layers.hasExtensionsOf(c.metadata.Load()) {
+			previousCount := detector.excessCount
+			if layers.checkDrift(detector); detector.excessCount-previousCount > minExcessCount/32 {
 				interval = risingDriftCheckInterval
 			}
-			g.detector.mutex.Unlock()
 		}
 	}
 }
 
-func (g *codebookLists) checkDrift(detector *driftDetector) {
+func (g *layerSet) checkDrift(detector *driftDetector) {
 	c, hasDrifted := g.collection, detector.checkRows(g.ctx, g)
 	// Outliers that no extension absorbs accumulate until they justify a new base.
 	driftedCount := float64(g.lists.CountRowsFrom(g.codebook.ListLayers()[0].ListCount())) + outlierWeight*detector.excessCount
@@ -133,7 +126,7 @@ func (g *codebookLists) checkDrift(detector *driftDetector) {
 
 // chooseKeptLayerCount replaces the extension in which most outliers lack room, since they belong to its topic.
 // It also keeps the layers few, and ordered by size.
-func (g *codebookLists) chooseKeptLayerCount(outliers outlierSample) int {
+func (g *layerSet) chooseKeptLayerCount(outliers outlierSample) int {
 	layers, outlierCount := g.codebook.ListLayers(), outliers.rows.countRows()
 	keptCount := min(len(layers), ivf.MaxLayerCount-1)
 	for layer := 1; layer < keptCount; layer++ {
@@ -148,7 +141,7 @@ func (g *codebookLists) chooseKeptLayerCount(outliers outlierSample) int {
 }
 
 // chooseExtensionSize takes the number of the node's rows that the extension is for.
-func (g *codebookLists) chooseExtensionSize(rowCount float64) (listCount, sampleCount int) {
+func (g *layerSet) chooseExtensionSize(rowCount float64) (listCount, sampleCount int) {
 	c := g.collection
 	shardShare := float64(max(1, len(c.listShards()))) / float64(c.schema.ShardCount)
 	listCount = ivf.ChooseListCount(int64(expectedGrowth * rowCount / shardShare))
@@ -161,7 +154,7 @@ func (g *codebookLists) chooseExtensionSize(rowCount float64) (listCount, sample
 }
 
 // sampleLayers returns about count rows of the layers after kept.
-func (g *codebookLists) sampleLayers(kept *ivf.Codebook, count int) rowSample {
+func (g *layerSet) sampleLayers(kept *ivf.Codebook, count int) rowSample {
 	sample := rowSample{}
 	endSearch, isOpen := g.lists.BeginSearch()
 	if !isOpen {
@@ -170,7 +163,7 @@ func (g *codebookLists) sampleLayers(kept *ivf.Codebook, count int) rowSample {
 	defer endSearch()
 	positions := g.lists.SampleRows(kept.ListCount(), max(1, g.lists.CountRowsFrom(kept.ListCount())/count))
 	for _, s := range g.collection.listShards() {
-		if m := s.findPostings(g); m != nil {
+		if m := s.findPostings(g.codebookLists); m != nil {
 			sample[s] = positions[m.slot]
 		}
 	}
@@ -178,7 +171,7 @@ func (g *codebookLists) sampleLayers(kept *ivf.Codebook, count int) rowSample {
 }
 
 // addExtension trains and publishes an extension for the outliers of window, of which there are about excessCount too many.
-func (g *codebookLists) addExtension(ctx context.Context, window logWindow, excessCount float64) error {
+func (g *layerSet) addExtension(ctx context.Context, window logWindow, excessCount float64) error {
 	c, startTime := g.collection, time.Now()
 	workers, release := c.acquireExtensionWorkers(ctx, int(excessCount))
 	defer release()
@@ -246,7 +239,7 @@ func (c *Collection) visitVectors(ctx context.Context, workers parallel.Workers,
 }
 
 // publishExtension replaces the extensions of g after the first keptCount, unless another node has changed them.
-func (g *codebookLists) publishExtension(ctx context.Context, keptCount int, extended *ivf.Codebook, rowCount int64) error {
+func (g *layerSet) publishExtension(ctx context.Context, keptCount int, extended *ivf.Codebook, rowCount int64) error {
 	c, data := g.collection, extended.Encode()
 	ctx, cancel := context.WithTimeout(ctx, getReadTimeout(int64(len(data)))+metadataTimeout)
 	defer cancel()

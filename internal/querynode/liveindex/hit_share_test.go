@@ -13,7 +13,7 @@ func TestHitShareGivesTheExpectedHitsOfTheShards(t *testing.T) {
 	const totalShardCount = 256
 	lists := &codebookLists{collection: &Collection{schema: &metapb.Collection{ShardCount: totalShardCount}}}
 	for _, shardCount := range []int{1, 5, 28, 85, 128, 171, totalShardCount} {
-		search, share := Search{codebookLists: lists, shardCount: shardCount}, float64(shardCount)/totalShardCount
+		search, share := Search{layers: &layerSet{codebookLists: lists}, shardCount: shardCount}, float64(shardCount)/totalShardCount
 		for _, mergedTopK := range []int{1, 10, 24, 100, 1000, 16384} {
 			topK := vector.ComputeSampleCapacity(mergedTopK, share)
 			hitShare := search.GetHitShare(topK)

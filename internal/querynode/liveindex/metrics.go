@@ -25,7 +25,7 @@ func newMetrics(n *Node) *metrics {
 	registerGauge("summary_bytes", "Memory of the attribute signatures in the lists.", func() int64 { return n.sumLists((*postings.Lists).GetSignatureByteCount) })
 	registerGauge("entries", "Entries in the lists, including those of dead rows.", func() int64 { return n.sumLists((*postings.Lists).GetEntryCount) })
 	registerGauge("count", "Inverted lists, including those that are being built.", func() int64 {
-		return n.sumListSets(func(g *codebookLists) int64 { return int64(g.codebook.ListCount()) })
+		return n.sumListSets(func(g *codebookLists) int64 { return int64(g.getLayers().codebook.ListCount()) })
 	})
 	n.Metrics.NewCounterFunc(prometheus.CounterOpts{Name: "veclog_query_disk_read_pages_total", Help: "Pages that the process has read from a disk."},
 		func() float64 { return float64(countProcessReadPages()) })

@@ -95,7 +95,7 @@ func (n *Node) sumListSets(getValue func(*codebookLists) int64) (sum int64) {
 }
 
 func (n *Node) sumLists(getValue func(*postings.Lists) int64) int64 {
-	return n.sumListSets(func(g *codebookLists) int64 { return getValue(g.lists) })
+	return n.sumListSets(func(g *codebookLists) int64 { return getValue(g.getLists()) })
 }
 
 func (n *Node) getByteCount() int64 { return n.sumListSets((*codebookLists).getByteCount) }
@@ -118,7 +118,7 @@ func (n *Node) EstimatePeakByteCount() int64 {
 }
 
 func (g *codebookLists) getByteCount() int64 {
-	return g.lists.GetByteCount() + g.codebook.GetByteCount() + g.lists.GetSignatureByteCount() - g.getFirstSignatureByteCount()
+	return g.getLists().GetByteCount() + g.getLayers().codebook.GetByteCount() + g.getLists().GetSignatureByteCount() - g.getFirstSignatureByteCount()
 }
 
 // chooseEviction returns the largest of the node's list sets that do not serve, or else of all. It must have one.

@@ -25,14 +25,14 @@ const (
 
 // Search is one use of the lists. It must begin before its views are acquired.
 type Search struct {
-	codebookLists *codebookLists
-	endSearch     func()
-	searcher      *searcher
-	targetRecall  float64
-	shardCount    int
-	liveRowCount  int64
-	isCovered     bool
-	isTrial       bool
+	layers       *layerSet
+	endSearch    func()
+	searcher     *searcher
+	targetRecall float64
+	shardCount   int
+	liveRowCount int64
+	isCovered    bool
+	isTrial      bool
 	// counted is the latest result, whose work the metrics include.
 	counted postings.Result
 }
@@ -45,9 +45,9 @@ type searcher struct {
 }
 
 // returnSearcher keeps buffers for the next search, unless an unusual search has made them large.
-func (g *codebookLists) returnSearcher(buffers *searcher) {
+func (l *layerSet) returnSearcher(buffers *searcher) {
 	if buffers.GetByteCount() <= maxIdleSearcherSize {
-		g.searchers.Put(buffers)
+		l.searchers.Put(buffers)
 	}
 }
 
@@ -58,10 +58,12 @@ func (c *Collection) BeginSearch(plan Plan, targetRecall float64, runBlocking fu
 	targetRecall = cmp.Or(targetRecall, metadata.GetTargetRecall())
 	// Lists are closed only after they have stopped serving.
 	for g := c.serving.Load(); g != nil && metadata != nil && targetRecall <= maxTargetRecall; g = c.serving.Load() {
-		if endSearch, isOpen := g.lists.BeginSearch(); isOpen {
-			buffers := g.searchers.Get()
+		if endSearch, isOpen := g.getLists().BeginSearch(); isOpen {
+			// Rows are added to any layers that are loaded after the search has begun.
+			layers := g.getLayers()
+			buffers := layers.searchers.Get()
 			buffers.runBlocking = runBlocking
-			return &Search{codebookLists: g, endSearch: endSearch, searcher: buffers, targetRecall: targetRecall, isCovered: true, isTrial: plan.Method == MethodTrial}
+			return &Search{layers: layers, endSearch: endSearch, searcher: buffers, targetRecall: targetRecall, isCovered: true, isTrial: plan.Method == MethodTrial}
 		}
 	}
 	return nil
@@ -69,7 +71,7 @@ func (c *Collection) BeginSearch(plan Plan, targetRecall float64, runBlocking fu
 
 // AddView includes a shard in the search. view must not move until End.
 func (s *Search) AddView(source *Shard, view *replica.View) {
-	m := source.findPostings(s.codebookLists)
+	m := source.findPostings(s.layers.codebookLists)
 	if s.isCovered = s.isCovered && m.covers(view); s.isCovered {
 		s.searcher.views.SetView(m.slot, source.id.Index, view)
 		s.liveRowCount, s.shardCount = s.liveRowCount+view.LiveRowCount(), s.shardCount+1
@@ -82,7 +84,7 @@ func (s *Search) HasLists() bool { return s.isCovered }
 // GetHitShare returns the postings.Query.HitShare of a search for the topK nearest rows. Keys are hashed, so the views hold
 // a proportional share of the collection's hits, and a gateway asks for the most that this share plausibly holds.
 func (s *Search) GetHitShare(topK int) float64 {
-	share := float64(s.shardCount) / float64(s.codebookLists.collection.schema.ShardCount)
+	share := float64(s.shardCount) / float64(s.layers.collection.schema.ShardCount)
 	mergedTopK := sort.Search(int(float64(topK)/share), func(count int) bool { return vector.ComputeSampleCapacity(count, share) >= topK })
 	return share * float64(mergedTopK) / float64(topK)
 }
@@ -98,7 +100,7 @@ func (s *Search) FindHits(ctx context.Context, query postings.Query) (_ postings
 	s.counted = postings.Result{}
 	result, isAnswered, err := s.recordResult(s.searcher.Search(ctx, s.searcher.views, s.completeQuery(query)))
 	if isAnswered {
-		s.codebookLists.collection.metrics.searches.Inc()
+		s.layers.collection.metrics.searches.Inc()
 	}
 	return result, isAnswered, err
 }
@@ -122,7 +124,7 @@ func (s *Search) recordResult(result postings.Result, err error) (_ postings.Res
 	} else if err != nil {
 		return result, false, err
 	}
-	metrics := s.codebookLists.collection.metrics
+	metrics := s.layers.collection.metrics
 	metrics.probes.Add(float64(max(result.ProbeCount-s.counted.ProbeCount, 0)))
 	metrics.scannedRows.Add(float64(max(result.ScannedRowCount-s.counted.ScannedRowCount, 0)))
 	metrics.rescoredRows.Add(float64(max(result.RescoredRowCount-s.counted.RescoredRowCount, 0)))
@@ -135,6 +137,6 @@ func (s *Search) End() {
 	s.searcher.Reset()
 	clear(s.searcher.views)
 	s.searcher.runBlocking = nil
-	s.codebookLists.returnSearcher(s.searcher)
+	s.layers.returnSearcher(s.searcher)
 	s.endSearch()
 }

@@ -94,7 +94,7 @@ func (s *Shard) removePostingsLocked(shouldRemove func(*shardPostings) bool) {
 
 // attachPostingsLocked returns an incomplete shardPostings.
 func (s *Shard) attachPostingsLocked(g *codebookLists) (*shardPostings, error) {
-	slot, err := g.lists.AllocateSlot()
+	slot, err := g.getLists().AllocateSlot()
 	if err != nil {
 		return nil, err
 	}
@@ -109,19 +109,10 @@ func (s *Shard) attachPostingsLocked(g *codebookLists) (*shardPostings, error) {
 func (s *Shard) ApplyRecord(firstPosition uint64, committed record.Record, apply func() error) error {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	allPostings := *s.allPostings.Load()
-	for index, m := range allPostings {
-		if !m.isReceiving {
-			continue
+	for _, m := range *s.allPostings.Load() {
+		if m.isReceiving {
+			m.addRecord(firstPosition, committed)
 		}
-		var successor *shardPostings
-		for _, other := range allPostings[index+1:] {
-			if other.isReceiving && other.codebookLists.id == m.codebookLists.id && other.lastCovered.Load() == m.lastCovered.Load() {
-				successor = other
-			}
-		}
-		// A successor then has the rows at its own turn.
-		m.addRecord(firstPosition, committed, successor)
 	}
 	return apply()
 }

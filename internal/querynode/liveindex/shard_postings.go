@@ -55,7 +55,7 @@ const incomplete = math.MaxUint64
 
 func (m *shardPostings) release() {
 	if m.referenceCount.Add(-1) == 0 {
-		m.codebookLists.lists.RetireSlot(m.slot)
+		m.codebookLists.getLists().RetireSlot(m.slot)
 	}
 }
 
@@ -69,49 +69,19 @@ func (m *shardPostings) covers(view *replica.View) bool {
 
 // addRecord skips the rows that it has, which a replacement for a discarded replica replays. It also skips a record
 // after a gap, which a closed subscription may still deliver and no replica applies.
-//
-// successor is nil, or a shardPostings with the same base and lastCovered. It gets the rows too, mostly without a second encoding.
-func (m *shardPostings) addRecord(firstPosition uint64, committed record.Record, successor *shardPostings) {
+func (m *shardPostings) addRecord(firstPosition uint64, committed record.Record) {
 	lastCovered := m.lastCovered.Load()
 	if firstPosition > lastCovered+1 {
 		return
 	}
-	encoder := m.codebookLists.encoders.Get().(*rowEncoder)
-	defer m.codebookLists.encoders.Put(encoder)
-	var shared *ivf.Codebook
-	var successorEncoder *rowEncoder
-	if successor != nil {
-		shared, successorEncoder = successor.codebookLists.findSharedLayer(m.codebookLists), successor.codebookLists.encoders.Get().(*rowEncoder)
-		defer successor.codebookLists.encoders.Put(successorEncoder)
-	}
-	position := firstPosition - 1
+	writer, position := m.beginWrite(), firstPosition-1
+	defer writer.endWrite()
 	for _, row := range committed.Rows() {
-		if position++; position <= lastCovered || row.Deleted {
-			continue
-		}
-		switch added := m.encodeRow(encoder, position, row.Vector, row.Key, row.Attributes); {
-		case successor == nil:
-		case successor.codebookLists.codebook.KeepsEntry(shared, added.List, added.Entry):
-			successor.codebookLists.lists.Add(successor.slot, &added)
-		default:
-			successor.encodeRow(successorEncoder, position, row.Vector, row.Key, row.Attributes)
+		if position++; position > lastCovered && !row.Deleted {
+			writer.encodeRow(postings.Row{Position: position, Key: row.Key, Attributes: row.Attributes}, row.Vector)
 		}
 	}
-	if m.lastCovered.Store(max(position, lastCovered)); successor != nil {
-		successor.lastCovered.Store(max(position, lastCovered))
-	}
-}
-
-func (m *shardPostings) encodeRow(encoder *rowEncoder, position uint64, storedVector, key, attributes []byte) postings.Row {
-	list := encoder.encodeVector(m.codebookLists.collection.space.Type, storedVector)
-	row := postings.Row{Position: position, List: list, Entry: encoder.entry, Key: key, Attributes: attributes}
-	m.codebookLists.lists.Add(m.slot, &row)
-	return row
-}
-
-func (m *shardPostings) encodeStoredRow(encoder *rowEncoder, row replica.StoredRow) {
-	m.encodeRow(encoder, row.GetPosition(), row.GetStoredVector(), row.GetKey(), row.GetAttributes())
-	m.codebookLists.collection.metrics.reassignedRows.Inc()
+	m.lastCovered.Store(max(position, lastCovered))
 }
 
 // backlog is the positions in (start, end] whose rows lack an entry.
@@ -138,14 +108,12 @@ func (m *shardPostings) loadNextFile(ctx context.Context, view *replica.View, ro
 
 func (m *shardPostings) loadIndexFile(ctx context.Context, view *replica.View, segment manifest.Segment, rows *backlog) error {
 	// The files belong to the base, so the rows that an extension can move are encoded again.
-	g, base := m.codebookLists, m.codebookLists.codebook.ListLayers()[0]
+	g, base := m.codebookLists, m.codebookLists.base
 	files := indexfile.Shard{Store: g.collection.Objects, ID: m.shardID, Layout: indexfile.Layout{
-		CodebookID: g.id, ListCount: uint32(base.ListCount()), EntrySize: g.codebook.EntrySize(),
+		CodebookID: g.id, ListCount: uint32(base.ListCount()), EntrySize: base.EntrySize(),
 	}}
-	ctx, cancel := context.WithTimeout(ctx, getReadTimeout(segment.RowCount*int64(g.codebook.EntrySize()))*time.Duration(1+len(g.extensionIDs)))
+	ctx, cancel := context.WithTimeout(ctx, getReadTimeout(segment.RowCount*int64(base.EntrySize()))*time.Duration(1+len(g.getLayers().extensionIDs)))
 	defer cancel()
-	encoder := g.encoders.Get().(*rowEncoder)
-	defer g.encoders.Put(encoder)
 	defer func() {
 		if errors.Is(ctx.Err(), context.DeadlineExceeded) {
 			g.collection.fileTimeoutTime.Store(new(time.Now()))
@@ -153,25 +121,26 @@ func (m *shardPostings) loadIndexFile(ctx context.Context, view *replica.View, s
 	}()
 	var verifier replica.RowVerifier
 	return files.VisitBlocks(ctx, segment, func(block *indexfile.Block) error {
-		loadedCount := 0
+		writer, loadedCount := m.beginWrite(), 0
+		defer writer.endWrite()
 		defer func() { g.collection.metrics.loadedRows.Add(float64(loadedCount)) }()
 		for index, position := range block.Positions {
 			row, isLive := view.FindLiveRow(position)
 			if !isLive || position <= rows.start || position > rows.end {
 				continue
 			}
-			if !g.codebook.KeepsEntry(base, block.Lists[index], block.GetEntry(index)) {
+			if !writer.keepsBaseEntry(block.Lists[index], block.GetEntry(index)) {
 				if err := verifier.VerifyRow(row); err != nil {
 					return err
 				}
-				m.encodeStoredRow(encoder, row)
+				writer.encodeStoredRow(row)
 				rows.start = position
 				continue
 			}
 			if err := verifier.VerifyFields(row); err != nil {
 				return err
 			}
-			g.lists.Add(m.slot, &postings.Row{
+			writer.sets[0].lists.Add(m.slot, &postings.Row{
 				Position: position, List: block.Lists[index], Entry: block.GetEntry(index), Key: row.GetKey(), Attributes: row.GetAttributes(),
 			})
 			rows.start = position
@@ -183,15 +152,15 @@ func (m *shardPostings) loadIndexFile(ctx context.Context, view *replica.View, s
 
 // encodeNextRows adds up to turnRowCount of the rows that loadNextFile has left.
 func (m *shardPostings) encodeNextRows(ctx context.Context, view *replica.View, rows *backlog) error {
-	encoder := m.codebookLists.encoders.Get().(*rowEncoder)
-	defer m.codebookLists.encoders.Put(encoder)
+	writer := m.beginWrite()
+	defer writer.endWrite()
 	var verifier replica.RowVerifier
 	rowCount := 0
 	for row := range view.IterateLiveRows(rows.start, rows.fileEnd) {
 		if err := verifier.VerifyRow(row); err != nil {
 			return err
 		}
-		m.encodeStoredRow(encoder, row)
+		writer.encodeStoredRow(row)
 		if rows.start, rowCount = row.GetPosition(), rowCount+1; rowCount == turnRowCount {
 			return ctx.Err()
 		}

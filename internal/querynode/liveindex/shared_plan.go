@@ -11,12 +11,12 @@ import (
 // maxPlannedListCount limits a querypb.SearchPlan to 32 KiB. Each node orders any further lists itself.
 const maxPlannedListCount = 4096
 
-func (c loadedCodebook) listIDs() []uint64 { return append([]uint64{c.id}, c.extensionIDs...) }
+func (l *layerSet) listIDs() []uint64 { return append([]uint64{l.id}, l.extensionIDs...) }
 
 // ExportStage adds the latest result to plan as its next stage.
 func (s *Search) ExportStage(plan *querypb.SearchPlan) {
 	extent, route := s.searcher.GetExtent(), s.searcher.GetRoute(maxPlannedListCount)
-	plan.CodebookIds = s.codebookLists.listIDs()
+	plan.CodebookIds = s.layers.listIDs()
 	plan.ProbeCounts, plan.MaxEstimates = append(plan.ProbeCounts, uint32(extent.ProbeCount)), append(plan.MaxEstimates, extent.MaxEstimate)
 	if probes := route.Probes; len(probes) > len(plan.Lists) {
 		plan.OwnEntry = slices.Clone(route.OwnEntry)
@@ -29,7 +29,7 @@ func (s *Search) ExportStage(plan *querypb.SearchPlan) {
 
 // ImportStage makes query follow a stage of plan, unless plan is nil or belongs to another codebook.
 func (s *Search) ImportStage(plan *querypb.SearchPlan, stage int, query *postings.Query) {
-	if plan == nil || !slices.Equal(plan.CodebookIds, s.codebookLists.listIDs()) {
+	if plan == nil || !slices.Equal(plan.CodebookIds, s.layers.listIDs()) {
 		return
 	}
 	if stage == 0 {

@@ -47,7 +47,9 @@ func (g *codebookLists) updateSignatures() {
 	}
 	keys, version := c.signatures.listKeys()
 	if !slices.Equal(keys, g.signatureKeys) {
-		g.lists.SetSignatureKeys(keys, getUrgentWorkers())
+		for _, set := range *g.writtenLayers.Load() {
+			set.lists.SetSignatureKeys(keys, getUrgentWorkers())
+		}
 		for _, key := range keys {
 			if !slices.Contains(g.signatureKeys, key) {
 				g.fillSignatures(key)
@@ -63,7 +65,7 @@ func (g *codebookLists) updateSignatures() {
 
 // getFirstSignatureByteCount omits the signatures of second entries. Those count as list memory, so that they displace no column.
 func (g *codebookLists) getFirstSignatureByteCount() int64 {
-	return g.lists.GetSignatureByteCount() / int64(g.codebook.GetEntriesPerRow())
+	return g.getLists().GetSignatureByteCount() / int64(g.base.GetEntriesPerRow())
 }
 
 func (g *codebookLists) computeMaxSignatureCount() int {
@@ -72,7 +74,7 @@ func (g *codebookLists) computeMaxSignatureCount() int {
 		return max(len(g.signatureKeys)-1, 0)
 	}
 	// A further column needs room for twice its size, so that growth does not remove it again at once.
-	return int(min(int64(len(g.signatureKeys))+available/(2*signatureSize*max(1, g.lists.GetRowCount())), maxSignatureKeyCount))
+	return int(min(int64(len(g.signatureKeys))+available/(2*signatureSize*max(1, g.getLists().GetRowCount())), maxSignatureKeyCount))
 }
 
 // fillSignatures leaves the rows of a shard that has no view to the next sweep.
@@ -85,7 +87,9 @@ func (g *codebookLists) fillSignatures(key attributeindex.SignatureKey) {
 				rowCount += batch[nextSlot].View.LiveRowCount()
 			}
 		}
-		g.lists.FillSignatures(key, batch, getUrgentWorkers())
+		for _, set := range *g.writtenLayers.Load() {
+			set.lists.FillSignatures(key, batch, getUrgentWorkers())
+		}
 		views.release()
 		isComplete = nextSlot >= len(batch)
 	}

@@ -93,7 +93,7 @@ func (c *Collection) requestTrainingIfNeeded(ctx context.Context, metadata *meta
 	inputs := trainingInputs{metadata: metadata, liveRowCount: c.estimateRowCount(), trainingRowCount: c.TrainingRowCount, isCodebookLost: indexfile.IsLost(buildErr)}
 	inputs.lacksSecondEntryMemory = headroom < 1
 	if serving := c.serving.Load(); serving != nil && serving.id == metadata.Codebook.GetId() {
-		inputs.driftedShare = float64(serving.driftedRowCount.Load()) / float64(max(1, serving.lists.GetRowCount()))
+		inputs.driftedShare = float64(serving.driftedRowCount.Load()) / float64(max(1, serving.getLists().GetRowCount()))
 	}
 	reason := findTrainingReason(inputs)
 	if reason == "" {

@@ -14,6 +14,8 @@ const (
 	minDuplicateLimit = 1024
 	// listsPerDuplicate keeps the limit above the length of ordinary lists, which grows with their number.
 	listsPerDuplicate = 8
+	// maxEntryCopyCount allows for an entry of unsettled lists that each step of a change of the extensions has added again.
+	maxEntryCopyCount = 4
 	// duplicateBucketBits sizes the histogram that finds the frequent estimates of a list.
 	duplicateBucketBits = 12
 )
@@ -21,7 +23,11 @@ const (
 // getDuplicateLimit returns how many matches of one list with the same first estimate a search considers. An estimate
 // includes a float32 factor of its row, so such rows are identical up to rounding, and any of them serve as hits.
 func (l *Lists) getDuplicateLimit(topK int) int {
-	return max(minDuplicateLimit, len(l.lists)/listsPerDuplicate, 2*topK)
+	limit := max(minDuplicateLimit, l.codebook.ListCount()/listsPerDuplicate, 2*topK)
+	if l.settledLayerCount.Load() > 0 {
+		return limit * maxEntryCopyCount
+	}
+	return limit
 }
 
 // duplicate is a scanned row at index.

@@ -64,16 +64,28 @@ func (s *listState) findSignatures(key attributeindex.SignatureKey) []uint64 {
 	return nil
 }
 
-// Lists is safe for concurrent use, except that the steps of sweeps, changes of the signatures and Close must be serial.
+// Lists is safe for concurrent use, except that the calls which rewrite lists, changes of the signatures and Close must be serial.
 type Lists struct {
-	codebook   *ivf.Codebook
+	*storage
+	codebook *ivf.Codebook
+	// extensionLists follow the base's.
+	extensionLists []*list
+}
+
+// storage is what the Lists of one base share.
+type storage struct {
 	layout     pageLayout
-	lists      []list
+	baseLists  []list
 	arena      arena
 	readers    epoch.Readers
 	entryCount atomic.Int64
 	// signatureCount is the capacity of all signature columns.
 	signatureCount atomic.Int64
+
+	// settledLayerCount is 0 if the lists are settled. Otherwise every row is where that many layers, or more, put it.
+	settledLayerCount   atomic.Int32
+	duplicateMutex      sync.Mutex
+	listsWithDuplicates map[*list]bool
 
 	slotMutex sync.Mutex
 	slotCount int
@@ -83,12 +95,35 @@ type Lists struct {
 
 // New returns empty lists with columns for signatureKeys, which must not change afterwards. The caller must close them.
 func New(codebook *ivf.Codebook, signatureKeys []attributeindex.SignatureKey) *Lists {
-	l := &Lists{codebook: codebook, layout: newPageLayout(codebook), lists: make([]list, codebook.ListCount())}
+	l := &Lists{codebook: codebook, storage: &storage{
+		layout: newPageLayout(codebook), baseLists: make([]list, codebook.ListLayers()[0].ListCount()), listsWithDuplicates: map[*list]bool{},
+	}}
 	l.arena.pageSize = l.layout.getPageSize()
-	for index := range l.lists {
-		l.lists[index].state.Store(&listState{signatureKeys: signatureKeys, signatures: make([][]uint64, len(signatureKeys))})
+	for index := range l.baseLists {
+		l.baseLists[index].state.Store(newListState(signatureKeys))
 	}
+	l.addEmptyLists(signatureKeys)
 	return l
+}
+
+func newListState(signatureKeys []attributeindex.SignatureKey) *listState {
+	return &listState{signatureKeys: signatureKeys, signatures: make([][]uint64, len(signatureKeys))}
+}
+
+// addEmptyLists completes extensionLists.
+func (l *Lists) addEmptyLists(signatureKeys []attributeindex.SignatureKey) {
+	added := make([]list, l.codebook.ListCount()-len(l.baseLists)-len(l.extensionLists))
+	for index := range added {
+		added[index].state.Store(newListState(signatureKeys))
+		l.extensionLists = append(l.extensionLists, &added[index])
+	}
+}
+
+func (l *Lists) getList(index uint32) *list {
+	if int(index) < len(l.baseLists) {
+		return &l.baseLists[index]
+	}
+	return l.extensionLists[int(index)-len(l.baseLists)]
 }
 
 // EstimateByteCount returns the memory of lists with rowCount rows and no signatures.
@@ -164,7 +199,7 @@ func (l *Lists) Add(slot Slot, row *Row) {
 }
 
 func (l *Lists) addEntry(slot Slot, row *Row, entry *ivf.ListEntry) {
-	target := &l.lists[entry.List]
+	target := l.getList(entry.List)
 	target.mutex.Lock()
 	defer target.mutex.Unlock()
 	state, index := l.writeEntry(target.state.Load(), newReference(slot, row.Position), entry)

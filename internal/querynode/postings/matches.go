@@ -42,18 +42,26 @@ type matchFinder struct {
 	// hasHiddenDuplicates is set once a list has had duplicateLimit matches with equal entries.
 	duplicateLimit      int
 	hasHiddenDuplicates bool
-	verifier            replica.RowVerifier
-	prefetchSink        byte
+	// settledLayerCount is that of the lists when the query started. resolvedRows and encoders are used only if it is positive.
+	settledLayerCount int
+	resolvedRows      map[reference]bool
+	encoders          [ivf.MaxLayerCount]*ivf.Encoder
+	verifier          replica.RowVerifier
+	prefetchSink      byte
 }
 
 func (f *matchFinder) startQuery(views Views, query *Query) {
 	f.refiner.startQuery(query)
 	f.views, f.query, f.candidateCount, f.verifier = views, query, 0, replica.RowVerifier{}
+	if f.settledLayerCount = int(f.refiner.scanner.lists.settledLayerCount.Load()); f.settledLayerCount > 0 {
+		f.resolvedRows = map[reference]bool{}
+	}
 	f.duplicateLimit, f.hasHiddenDuplicates = f.refiner.scanner.lists.getDuplicateLimit(query.TopK), false
 }
 
 // finishQuery drops the references to the caller's memory.
 func (f *matchFinder) finishQuery() {
+	f.resolvedRows = nil
 	clear(f.matches)
 	clear(f.newMatches)
 	f.views, f.query, f.matches, f.newMatches = nil, nil, f.matches[:0], f.newMatches[:0]
@@ -124,8 +132,14 @@ func (f *matchFinder) addMatches(ctx context.Context, count int, limit float32) 
 func (f *matchFinder) resolveCandidates(ctx context.Context, candidates []candidate) (err error) {
 	start := len(f.newMatches)
 	for _, row := range candidates {
-		f.newMatches = append(f.newMatches, match{refinedRow: f.refiner.rows[row.getIndex()], estimate: row.getEstimate()})
-		f.refiner.estimates[row.getIndex()] = noEstimate
+		refined := f.refiner.rows[row.getIndex()]
+		if f.refiner.estimates[row.getIndex()] = noEstimate; f.resolvedRows != nil {
+			if f.resolvedRows[refined.reference] {
+				continue
+			}
+			f.resolvedRows[refined.reference] = true
+		}
+		f.newMatches = append(f.newMatches, match{refinedRow: refined, estimate: row.getEstimate()})
 	}
 	f.newMatches, err = f.appendMatches(ctx, f.newMatches[:start], f.newMatches[start:])
 	return err
@@ -169,9 +183,14 @@ func (f *matchFinder) compareMatches(left, right *match) int {
 	return cmp.Compare(f.getOrder(left.reference), f.getOrder(right.reference))
 }
 
-// appendIdenticalCodeMatches appends the matches that have the entry of the query itself. findMatches returns none of them.
+// appendIdenticalCodeMatches appends the matches that have the entry of the query itself. findMatches returns none of them,
+// unless the lists are unsettled.
 func (f *matchFinder) appendIdenticalCodeMatches(ctx context.Context, output []match) (_ []match, err error) {
-	for group := range slices.Chunk(f.refiner.scanner.identicalCodeRows, filterGroupSize) {
+	scanner := &f.refiner.scanner
+	if f.settledLayerCount > 0 {
+		scanner.identicalCodeRows = scanner.lists.appendUnsettledOwnRows(scanner.identicalCodeRows, f.query.Vector, f.settledLayerCount, &f.encoders)
+	}
+	for group := range slices.Chunk(scanner.identicalCodeRows, filterGroupSize) {
 		var rows [filterGroupSize]match
 		for index, row := range group {
 			rows[index].reference = row

@@ -53,6 +53,8 @@ type model struct {
 	allocator replicatest.Allocator
 	shards    [modelShardCount]modelShard
 	sweep     *postings.Sweep
+	// isUnsettled is set while a result may depend on the history of the lists.
+	isUnsettled bool
 }
 
 // newModel repeats the spaces above projectedSeed, with second entries.
@@ -253,8 +255,9 @@ func (m *model) checkSearches() (approximateCount int) {
 		}
 		hits, isExact := m.searchLists(m.lists, slots, query)
 		m.checkHits(query, hits, isExact, all, ownKey)
-		rebuiltHits, _ := m.searchLists(rebuilt, rebuiltSlots, query)
-		require.Equal(m, rebuiltHits, hits, "the result depends on the history of the lists")
+		if rebuiltHits, _ := m.searchLists(rebuilt, rebuiltSlots, query); !m.isUnsettled {
+			require.Equal(m, rebuiltHits, hits, "the result depends on the history of the lists")
+		}
 		if !isExact {
 			approximateCount++
 		}

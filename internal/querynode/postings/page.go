@@ -32,8 +32,6 @@ func (l pageLayout) getPageSize() int {
 	return pageBlockCount*l.blockSize + pageRowCount*(l.recordSize+l.linkSize)
 }
 
-func (l pageLayout) getBytes(p page) []byte { return unsafe.Slice((*byte)(p.start), l.getPageSize()) }
-
 // getLink needs a positive linkSize.
 func (l pageLayout) getLink(p page, row int) *ivf.Link {
 	return (*ivf.Link)(unsafe.Add(p.start, pageBlockCount*l.blockSize+pageRowCount*l.recordSize+row*l.linkSize))

@@ -88,13 +88,13 @@ func (s *listScanner) startQuery(query *Query) {
 	s.scannedLists, s.blocks, s.estimates, s.identicalCodeRows = s.scannedLists[:0], s.blocks[:0], s.estimates[:0], s.identicalCodeRows[:0]
 }
 
-func (s *listScanner) hasScannedAllLists() bool { return s.probeCount == len(s.lists.lists) }
+func (s *listScanner) hasScannedAllLists() bool { return s.probeCount == s.lists.codebook.ListCount() }
 
 // scanLists extends the scanned prefix to probeCount lists. If that is half of them, it scans all, which need no order.
 func (s *listScanner) scanLists(probeCount int, yieldCore func()) {
 	s.pendingLists = s.pendingLists[:0]
 	var probes []ivf.Probe
-	if probeCount > initialProbeCount && 2*probeCount >= len(s.lists.lists) {
+	if probeCount > initialProbeCount && 2*probeCount >= s.lists.codebook.ListCount() {
 		s.addRemainingLists()
 	} else {
 		probes = s.query.GetProbes(probeCount)[s.probeCount:]
@@ -131,7 +131,7 @@ func (s *listScanner) scanLists(probeCount int, yieldCore func()) {
 // addRemainingLists sets pendingLists to the lists that are not yet scanned.
 func (s *listScanner) addRemainingLists() {
 	const scannedMark = math.MaxUint32
-	for list := range uint32(len(s.lists.lists)) {
+	for list := range uint32(s.lists.codebook.ListCount()) {
 		s.pendingLists = append(s.pendingLists, list)
 	}
 	for _, probe := range s.query.GetProbes(s.probeCount) {
@@ -144,7 +144,7 @@ func (s *listScanner) addRemainingLists() {
 func (s *listScanner) loadLists(indexes []uint32) {
 	var states [listGroupSize]*listState
 	for index, list := range indexes {
-		states[index] = s.lists.lists[list].state.Load()
+		states[index] = s.lists.getList(list).state.Load()
 		s.prefetchSink += s.query.PrefetchList(list)
 	}
 	lists := s.loadedLists[:len(indexes)]

@@ -97,7 +97,7 @@ func (l *Lists) NewSearcher(computeDistances DistanceFunc) *Searcher {
 	s := &Searcher{computeDistances: computeDistances}
 	s.finder.refiner.scanner = listScanner{lists: l, query: l.codebook.NewQuery()}
 	if l.layout.linkSize > 0 {
-		s.finder.refiner.scanner.ranks = make([]uint32, len(l.lists))
+		s.finder.refiner.scanner.ranks = make([]uint32, l.codebook.ListCount())
 	}
 	return s
 }
@@ -298,6 +298,9 @@ func (s *Searcher) addHits(matches []match, isRescored bool) {
 	}
 	if len(s.hits) > previousCount {
 		slices.SortFunc(s.hits, compareHits)
+		if s.finder.settledLayerCount > 0 {
+			s.hits = slices.CompactFunc(s.hits, func(left, right replica.Hit) bool { return compareHits(left, right) == 0 })
+		}
 		s.hits = s.hits[:min(len(s.hits), query.TopK)]
 	}
 }

@@ -18,8 +18,8 @@ const (
 // SetSignatureKeys gives every list columns for exactly keys, which must not change afterwards. A new column gets the
 // signatures of the rows that are added from now on. FillSignatures computes the others.
 func (l *Lists) SetSignatureKeys(keys []attributeindex.SignatureKey, workers parallel.Workers) {
-	workers.ForEach(len(l.lists), func(index int) {
-		l.replaceSignatures(&l.lists[index], keys, func(current *listState, key attributeindex.SignatureKey) []uint64 {
+	workers.ForEach(l.codebook.ListCount(), func(index int) {
+		l.replaceSignatures(l.getList(uint32(index)), keys, func(current *listState, key attributeindex.SignatureKey) []uint64 {
 			if column := current.findSignatures(key); column != nil {
 				return column
 			}
@@ -63,13 +63,13 @@ func (l *Lists) FillSignatures(key attributeindex.SignatureKey, views Views, wor
 	})
 	// A search that began earlier may hold a view in which a row is still live.
 	l.readers.WaitForReaders()
-	workers.ForEach(len(l.lists), func(index int) {
-		previous := l.lists[index].state.Load()
+	workers.ForEach(l.codebook.ListCount(), func(index int) {
+		previous := l.getList(uint32(index)).state.Load()
 		rowCount := int(previous.rowCount.Load())
 		filled := make([]uint64, rowCount, len(previous.pages)*pageRowCount)
 		copy(filled, previous.findSignatures(key)[:rowCount])
 		l.lookUpSignatures(filled, previous, views, tables)
-		l.replaceSignatures(&l.lists[index], previous.signatureKeys, func(current *listState, columnKey attributeindex.SignatureKey) []uint64 {
+		l.replaceSignatures(l.getList(uint32(index)), previous.signatureKeys, func(current *listState, columnKey attributeindex.SignatureKey) []uint64 {
 			if columnKey != key {
 				return current.findSignatures(columnKey)
 			}

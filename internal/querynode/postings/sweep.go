@@ -75,16 +75,11 @@ func (l *Lists) StartSweep() *Sweep {
 // No view that a search acquires after views may be older.
 func (s *Sweep) RunStep(views Views, entryCount int, workers parallel.Workers) (isComplete bool) {
 	l, firstList := s.lists, s.nextList
-	for ; s.nextList < len(l.lists) && entryCount > 0; s.nextList++ {
-		entryCount -= int(l.lists[s.nextList].state.Load().rowCount.Load())
-	}
-	// A search that began earlier may hold a view in which a row is still live.
-	l.readers.WaitForReaders()
-	replacedPages := make([][]page, s.nextList-firstList)
-	workers.ForEach(len(replacedPages), func(index int) { replacedPages[index] = s.rewriteList(&l.lists[firstList+index], views) })
-	l.readers.WaitForReaders()
-	l.arena.freeAll(slices.Concat(replacedPages...))
-	if s.nextList < len(l.lists) {
+	s.nextList = l.FindStepEnd(firstList, entryCount)
+	l.rewriteLists(s.nextList-firstList, workers, func(index int) []page {
+		return l.rewriteList(l.getList(uint32(firstList+index)), func(state *listState, rowCount int) []retainedRow { return s.findRetainedRows(state, rowCount, views) })
+	})
+	if s.nextList < l.codebook.ListCount() {
 		return false
 	}
 	l.arena.releaseFreePages()
@@ -92,6 +87,27 @@ func (s *Sweep) RunStep(views Views, entryCount int, workers parallel.Workers) (
 	defer l.slotMutex.Unlock()
 	l.retiredSlots, l.freeSlots = l.retiredSlots[len(s.retiredSlots):], append(l.freeSlots, s.retiredSlots...)
 	return true
+}
+
+// FindStepEnd returns the end of the lists from firstList on that have about entryCount entries together.
+func (l *Lists) FindStepEnd(firstList, entryCount int) (endList int) {
+	for endList = firstList; endList < l.codebook.ListCount() && entryCount > 0; endList++ {
+		entryCount -= l.GetListSize(uint32(endList))
+	}
+	return endList
+}
+
+// rewriteLists calls rewrite for the indexes below count, and frees the pages that it returns.
+func (l *Lists) rewriteLists(count int, workers parallel.Workers, rewrite func(index int) (replacedPages []page)) {
+	if count == 0 {
+		return
+	}
+	// A search that began earlier may hold a view in which a row is still live, or have missed the row's new entry.
+	l.readers.WaitForReaders()
+	replacedPages := make([][]page, count)
+	workers.ForEach(count, func(index int) { replacedPages[index] = rewrite(index) })
+	l.readers.WaitForReaders()
+	l.arena.freeAll(slices.Concat(replacedPages...))
 }
 
 // retainedRow is a row of the list under rewrite. stored is valid if isResolved.
@@ -102,20 +118,20 @@ type retainedRow struct {
 }
 
 // rewriteList returns the pages that it has replaced. It holds the list's mutex only for the rows that are added meanwhile.
-func (s *Sweep) rewriteList(target *list, views Views) (replacedPages []page) {
+func (l *Lists) rewriteList(target *list, findRetainedRows func(state *listState, rowCount int) []retainedRow) (replacedPages []page) {
 	previous := target.state.Load()
 	rowCount := int(previous.rowCount.Load())
-	retained := s.findRetainedRows(previous, rowCount, views)
+	retained := findRetainedRows(previous, rowCount)
 	hasUnknownSignature := slices.ContainsFunc(previous.signatures, func(column []uint64) bool { return slices.Contains(column[:rowCount], unknownSignature) })
 	if len(retained) == rowCount && !hasUnknownSignature {
 		return nil
 	}
-	rewrite := listRewrite{lists: s.lists, entry: s.lists.codebook.NewListEntry(0)}
-	rewrite.next = &listState{signatureKeys: previous.signatureKeys, signatures: make([][]uint64, len(previous.signatureKeys))}
+	rewrite := listRewrite{lists: l, entry: l.codebook.NewListEntry(0)}
+	rewrite.next = newListState(previous.signatureKeys)
 	for index := range rewrite.next.signatures {
 		rewrite.next.signatures[index] = make([]uint64, 0, (len(retained)+pageRowCount-1)/pageRowCount*pageRowCount)
 	}
-	s.lists.countSignatures(rewrite.next, 1)
+	l.countSignatures(rewrite.next, 1)
 	for _, row := range retained {
 		rewrite.copyRow(previous, row)
 	}
@@ -127,8 +143,8 @@ func (s *Sweep) rewriteList(target *list, views Views) (replacedPages []page) {
 		rewrite.copyRow(current, retainedRow{index: index})
 	}
 	target.state.Store(rewrite.next)
-	s.lists.entryCount.Add(int64(len(retained) - rowCount))
-	s.lists.countSignatures(current, -1)
+	l.entryCount.Add(int64(len(retained) - rowCount))
+	l.countSignatures(current, -1)
 	return current.pages
 }
 

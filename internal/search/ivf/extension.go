@@ -50,6 +50,16 @@ func (c *Codebook) ListLayers() []*Codebook {
 	return append(c.earlier.ListLayers(), c)
 }
 
+// GetLayer returns the index of the layer that has list.
+func (c *Codebook) GetLayer(list uint32) (index int) {
+	for layer := c; layer.earlier != nil; layer = layer.earlier {
+		if list >= layer.firstList {
+			index++
+		}
+	}
+	return index
+}
+
 // NewExtensionTrainer returns a trainer of a further layer with about listCount lists. Its gate admits every row.
 func (c *Codebook) NewExtensionTrainer(listCount int, seed uint64) *Trainer {
 	t := NewTrainer(c.space, listCount, seed)
@@ -72,27 +82,19 @@ func (c *Codebook) admitsEntry(list uint32, entry []byte) bool {
 	return c.getEntryResidual(entry) >= c.gate[list]
 }
 
-// KeepsEntry reports whether c certainly gives a row the list and entry that it has in a codebook whose last layer in
-// common with c is shared. Of the entry, it reads only the first factor.
-func (c *Codebook) KeepsEntry(shared *Codebook, list uint32, entry []byte) bool {
-	return c.keepsRow(shared, list, c.getEntryResidual(entry))
-}
-
-// KeepsBlockRow is KeepsEntry for either entry of a row, in a block of list. It gives the same result for both.
-func (c *Codebook) KeepsBlockRow(shared *Codebook, list uint32, block []byte, row int, link Link) bool {
-	if link.IsSecond() {
-		return c.keepsRow(shared, link.GetOtherList(), link.firstResidual)
-	}
+// KeepsBlockRow is KeepsEntry for a first entry in a block of list.
+func (c *Codebook) KeepsBlockRow(shared *Codebook, list uint32, block []byte, row int) bool {
 	return c.KeepsEntry(shared, list, block[row*factorSize:])
 }
 
-// keepsRow takes the list and getEntryResidual of a row's first entry.
-func (c *Codebook) keepsRow(shared *Codebook, list uint32, residual uint16) bool {
+// KeepsEntry reports whether c certainly gives a row the list and entry that it has in a codebook whose last layer in
+// common with c is shared. Of the entry, it reads only the first factor.
+func (c *Codebook) KeepsEntry(shared *Codebook, list uint32, entry []byte) bool {
 	if int(list) >= shared.ListCount() {
 		return false
 	}
 	for layer := c; layer != shared; layer = layer.earlier {
-		if residual >= layer.gate[list] {
+		if layer.admitsEntry(list, entry) {
 			return false
 		}
 	}

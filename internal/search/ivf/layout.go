@@ -92,10 +92,10 @@ func (l layout) GetEntry(block []byte, row int, entry []byte) {
 	}
 }
 
-// matchEntry returns a mask of the rows of block that hold entry.
+// MatchEntry returns a mask of the rows of block that hold entry.
 //
 //go:norace
-func (l layout) matchEntry(block, entry []byte) (rows uint16) {
+func (l layout) MatchEntry(block, entry []byte) (rows uint16) {
 	for row := range BlockRowCount {
 		isEqual := [factorSize]byte(block[row*factorSize:]) == [factorSize]byte(entry) &&
 			[factorSize]byte(block[(BlockRowCount+row)*factorSize:]) == [factorSize]byte(entry[factorSize:])

@@ -145,13 +145,7 @@ func (q *Query) GetOrderKey(probe Probe) float32 {
 }
 
 // GetLayer returns the index of the layer that has list.
-func (q *Query) GetLayer(list uint32) uint8 {
-	index := len(q.layers) - 1
-	for list < q.layers[index].book.firstList {
-		index--
-	}
-	return uint8(index)
-}
+func (q *Query) GetLayer(list uint32) uint8 { return uint8(q.book.GetLayer(list)) }
 
 // GetProbe returns the element of GetProbes for list, without ordering any lists.
 func (q *Query) GetProbe(list uint32) Probe {
@@ -184,4 +178,4 @@ func (q *Query) RefineEstimate(estimate float32, layerIndex uint8, sketch []byte
 
 // MatchOwnEntry returns a mask of the rows of block whose entry is the one that EncodeRow gives the vector. The bits
 // of unused rows are arbitrary, and PutEntry may write such a row meanwhile.
-func (q *Query) MatchOwnEntry(block []byte) uint16 { return q.book.matchEntry(block, q.ownEntry) }
+func (q *Query) MatchOwnEntry(block []byte) uint16 { return q.book.MatchEntry(block, q.ownEntry) }

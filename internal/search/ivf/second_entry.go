@@ -57,12 +57,9 @@ type ListEntry struct {
 type Link struct {
 	// otherList is little-endian, and has secondEntryFlag in a second entry.
 	otherList [listNumberSize]byte
-	// firstResidual is getEntryResidual of the first entry.
-	firstResidual uint16
 }
 
-func newLink(otherList uint32, firstResidual uint16) Link {
-	link := Link{firstResidual: firstResidual}
+func newLink(otherList uint32) (link Link) {
 	binary.LittleEndian.PutUint32(link.otherList[:], otherList)
 	return link
 }
@@ -86,11 +83,11 @@ func (c *Codebook) NewListEntry(list uint32) *ListEntry {
 func (c *Codebook) SplitEntry(list uint32, entry []byte) (first, second ListEntry) {
 	first = ListEntry{List: list, Scanned: entry[:c.getScannedSize()], Sketch: c.GetSketch(entry)}
 	if c.hasSecondEntries {
-		rest, residual := entry[c.getFirstEntrySize():], c.getEntryResidual(entry)
+		rest := entry[c.getFirstEntrySize():]
 		// A reader of index files validates only the first list.
 		secondList := min(binary.LittleEndian.Uint32(rest), uint32(c.ListCount()-1))
-		second = ListEntry{secondList, rest[listNumberSize:], first.Sketch, newLink(list|secondEntryFlag, residual)}
-		first.Link = newLink(second.List, residual)
+		second = ListEntry{secondList, rest[listNumberSize:], first.Sketch, newLink(list | secondEntryFlag)}
+		first.Link = newLink(second.List)
 	}
 	return first, second
 }

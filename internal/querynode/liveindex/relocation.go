@@ -1,0 +1,264 @@
+package liveindex
+
+import (
+	"cmp"
+	"maps"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/gunnarsen-visual/veclog/internal/base/parallel"
+	"github.com/gunnarsen-visual/veclog/internal/base/wait"
+	"github.com/gunnarsen-visual/veclog/internal/querynode/postings"
+	"github.com/gunnarsen-visual/veclog/internal/querynode/replica"
+)
+
+const (
+	// A step of a relocation reads settlingStepEntryCount entries, or encodes the rows of encodingStepEntryCount.
+	settlingStepEntryCount, encodingStepEntryCount = 200_000, 16_384
+	relocationRetryDelay                           = 50 * time.Millisecond
+	// The newest rows are searched for a new layer's rows in steps of recentStepRowCount, until a step has under
+	// minRecentMovedRatio of the mean so far.
+	recentStepRowCount  = 2048
+	minRecentMovedRatio = 0.25
+	// The newest rows stand for a layer if they have minRecentShare of the rows that it had on the leader.
+	minRecentShare = 0.2
+)
+
+// extensionRequest is the extensions that a list set should have.
+type extensionRequest struct {
+	loadedCodebook
+	// rowCounts has the rows of each extension on the node that trained it.
+	rowCounts []uint64
+}
+
+// changeExtensions serves the requested extensions after work that is proportional to their rows. It leaves the other rows to settleLists.
+func (g *codebookLists) changeExtensions() {
+	request, previous := g.extensionRequest.Load(), g.getLayers()
+	if request == nil {
+		return
+	}
+	defer g.collection.changed.Notify()
+	defer g.extensionRequest.Store(nil)
+	startTime, sharedCount := time.Now(), countSharedIDs(previous.extensionIDs, request.extensionIDs)
+	next := g.newLayerSet(request.loadedCodebook, previous.lists.ChangeExtensions(request.codebook, 1+sharedCount))
+	next.shared = next.codebook.ListLayers()[sharedCount]
+	g.setWrittenLayers(previous, next)
+
+	replacedCount, expectedCount := previous.lists.CountRowsFrom(next.shared.ListCount()), 0
+	for _, rowCount := range request.rowCounts[sharedCount:] {
+		expectedCount += int(rowCount)
+	}
+	workers, release := g.collection.acquireExtensionWorkers(g.ctx, max(replacedCount, expectedCount))
+	for r := newRelocation(previous, next, next.shared.ListCount()); !r.isComplete() && g.ctx.Err() == nil; {
+		r.runStepOrWait(workers, release)
+	}
+	// hasTopic excludes olderCount rows, which were found in the order of the lists.
+	hasTopic := func(olderCount int) bool {
+		return float64(next.lists.CountRowsFrom(next.shared.ListCount())-olderCount) >= minRecentShare*float64(expectedCount)
+	}
+	next.addRecentRows(previous, int(float64(expectedCount)/usualOutlierShare), workers, func() bool { return hasTopic(0) })
+	release()
+	// Unless the topic is still to arrive, it is among the older rows, which searches would miss until the lists are settled.
+	for r, olderCount := newRelocation(next, next, 0), 0; !hasTopic(olderCount) && !r.isComplete() && g.ctx.Err() == nil; {
+		olderCount += r.runStepOrWait(g.collection.getLargeExtensionWorkers(), release)
+	}
+	if g.ctx.Err() != nil {
+		return
+	}
+	g.layers.Store(next)
+	g.collection.logger.Info("searches use new extensions", "list_count", next.codebook.ListCount(), "duration", time.Since(startTime))
+	g.collection.changed.Notify()
+	next.lists.WaitForSearches()
+	g.setWrittenLayers(next)
+	previous.lists.FreeLists(next.shared.ListCount(), getRoutineWorkers())
+	g.settling = newRelocation(next, next, 0)
+}
+
+// addRecentRows adds those of up to maxRowCount newest rows that move from a shared layer to a new one.
+func (l *layerSet) addRecentRows(previous *layerSet, maxRowCount int, workers parallel.Workers, mayStop func() bool) {
+	ends := map[*Shard]uint64{}
+	for _, s := range l.collection.listShards() {
+		if m := s.findPostings(l.codebookLists); m.isComplete() {
+			ends[s] = m.lastCovered.Load()
+		}
+	}
+	for stepCount, movedCount := 1, 0; (stepCount-1)*recentStepRowCount < maxRowCount && len(ends) > 0 && l.ctx.Err() == nil; stepCount++ {
+		sample, stepLength := rowSample{}, uint64(max(1, recentStepRowCount/len(ends)))
+		for s, end := range ends {
+			for position := end - min(end, stepLength) + 1; position <= end; position++ {
+				sample[s] = append(sample[s], position)
+			}
+			ends[s] = end - min(end, stepLength)
+		}
+		maps.DeleteFunc(ends, func(_ *Shard, end uint64) bool { return end == 0 })
+		var count atomic.Int64
+		_ = sample.visitRows(l.ctx, workers, func() func(*Shard, replica.StoredRow) { // It fails only when ctx ends.
+			encoder, previousEncoder := newRowEncoder(l.codebook), newRowEncoder(previous.codebook)
+			return func(s *Shard, row replica.StoredRow) {
+				m := s.findPostings(l.codebookLists)
+				isReplaced := previous.codebook != l.shared && int(previousEncoder.encodeVector(l.collection.space.Type, row.GetStoredVector())) >= l.shared.ListCount()
+				// An incomplete shard could add the row again once the lists are settled.
+				if m.isComplete() && row.GetPosition() <= m.lastCovered.Load() && !isReplaced && l.moveRow(encoder, m.slot, row, l.codebook.GetLayer(uint32(l.shared.ListCount()-1))) {
+					l.recentRows.Store(slotRow{m.slot, row.GetPosition()}, m)
+					count.Add(1)
+				}
+			}
+		})
+		if movedCount += int(count.Load()); float64(count.Load())*float64(stepCount) <= minRecentMovedRatio*float64(movedCount) && mayStop() {
+			break
+		}
+	}
+}
+
+// moveRow adds a row unless it belongs in one of the layers through maxKeptLayer.
+func (l *layerSet) moveRow(encoder *rowEncoder, slot postings.Slot, row replica.StoredRow, maxKeptLayer int) (isMoved bool) {
+	added := describeRow(row)
+	added.List, added.Entry = encoder.encodeVector(l.collection.space.Type, row.GetStoredVector()), encoder.entry
+	l.collection.metrics.reassignedRows.Inc()
+	if isMoved = l.codebook.GetLayer(added.List) > maxKeptLayer; isMoved {
+		l.lists.AddDuplicate(slot, &added)
+	}
+	return isMoved
+}
+
+// relocation is one pass over the lists of source that adds rows to the lists which target gives them. If the two are equal, it
+// visits the unsettled rows. Otherwise it visits all rows of the layers that target lacks.
+type relocation struct {
+	source, target *layerSet
+	nextList       int
+	// slots holds those that were in use at the start. Any other has only rows that target has placed.
+	slots map[postings.Slot]slotOwner
+	// postponedRows were not in a view of their shard.
+	postponedRows []postings.ListedRow
+}
+
+type slotOwner struct {
+	shard    *Shard
+	postings *shardPostings
+}
+
+func newRelocation(source, target *layerSet, firstList int) *relocation {
+	r := &relocation{source: source, target: target, nextList: firstList, slots: map[postings.Slot]slotOwner{}}
+	for _, s := range source.collection.listShards() {
+		if m := s.findPostings(source.codebookLists); m != nil {
+			r.slots[m.slot] = slotOwner{s, m}
+		}
+	}
+	return r
+}
+
+func (r *relocation) hasVisitedLists() bool { return r.nextList == r.source.codebook.ListCount() }
+
+func (r *relocation) isComplete() bool { return r.hasVisitedLists() && len(r.postponedRows) == 0 }
+
+// runStepOrWait calls releaseWorkers before it waits for a shard.
+func (r *relocation) runStepOrWait(workers parallel.Workers, releaseWorkers func()) (movedCount int) {
+	wasRetry := r.hasVisitedLists()
+	movedCount = len(r.runStep(workers))
+	isBlocked := wasRetry && !r.isComplete()
+	if isBlocked {
+		releaseWorkers()
+		wait.Sleep(r.target.ctx, relocationRetryDelay)
+	}
+	// A change of the signatures waits for searches, so it must not hold their cores, as workers without turns do.
+	if isBlocked || workers.Acquire != nil {
+		r.target.updateSignatures()
+	}
+	return movedCount
+}
+
+// runStep returns the rows that it has added, with their lists in the source.
+func (r *relocation) runStep(workers parallel.Workers) (movedRows []postings.ListedRow) {
+	rows, lists, ctx := []postings.ListedRow{}, r.source.lists, r.target.ctx
+	if r.hasVisitedLists() {
+		rows, r.postponedRows = r.postponedRows, nil
+	}
+	appendRows, entryCount := lists.AppendRows, encodingStepEntryCount
+	if r.source == r.target {
+		appendRows, entryCount = lists.AppendUnsettledRows, settlingStepEntryCount
+	}
+	// These calls fail only when ctx ends, after which the lists are not used.
+	_ = workers.RunTurn(ctx, func() error {
+		for endList := lists.FindStepEnd(r.nextList, entryCount); r.nextList < endList && len(rows) < encodingStepEntryCount; r.nextList++ {
+			rows = appendRows(rows, uint32(r.nextList))
+		}
+		return nil
+	})
+	slices.SortFunc(rows, func(left, right postings.ListedRow) int {
+		return cmp.Or(cmp.Compare(left.Slot, right.Slot), cmp.Compare(left.Position, right.Position))
+	})
+	var mutex sync.Mutex
+	_ = workers.RunBatches(ctx, len(rows), turnRowCount/2, func(start, end int) error {
+		for start < end {
+			first := start
+			for start < end && rows[start].Slot == rows[first].Slot {
+				start++
+			}
+			moved, postponed := r.moveRows(rows[first:start])
+			mutex.Lock()
+			movedRows, r.postponedRows = append(movedRows, moved...), append(r.postponedRows, postponed...)
+			mutex.Unlock()
+		}
+		return nil
+	})
+	return movedRows
+}
+
+// moveRows takes rows of one slot. It postpones a corrupt one until the shard has discarded its entries.
+func (r *relocation) moveRows(rows []postings.ListedRow) (moved, postponed []postings.ListedRow) {
+	owner, isKnown := r.slots[rows[0].Slot]
+	if !isKnown || owner.shard.findPostings(r.target.codebookLists) != owner.postings {
+		return nil, nil
+	}
+	view, isLoaded := owner.shard.acquireView()
+	if !isLoaded {
+		return nil, rows
+	}
+	defer view.Release()
+	encoder := r.target.encoders.Get().(*rowEncoder)
+	defer r.target.encoders.Put(encoder)
+	var verifier replica.RowVerifier
+	for _, listed := range rows {
+		maxKeptLayer := -1
+		if r.source == r.target {
+			maxKeptLayer = r.target.codebook.GetLayer(listed.List)
+		}
+		if m, _ := r.target.recentRows.Load(slotRow{listed.Slot, listed.Position}); m == owner.postings && int(listed.List) < r.target.shared.ListCount() {
+			moved = append(moved, listed)
+		} else if listed.Position > view.Applied() {
+			postponed = append(postponed, listed)
+		} else if row, isLive := view.FindLiveRow(listed.Position); isLive && verifier.VerifyRow(row) != nil {
+			postponed = append(postponed, listed)
+		} else if isLive && r.target.moveRow(encoder, listed.Slot, row, maxKeptLayer) {
+			moved = append(moved, listed)
+		}
+	}
+	return moved, postponed
+}
+
+// settleLists continues for about checkInterval to move the rows that changeExtensions has left. It reports whether it can go on at once.
+func (g *codebookLists) settleLists() (hasWork bool) {
+	r, workers := g.settling, g.collection.getBuildWorkers(nil)
+	if r == nil {
+		return false
+	}
+	for deadline := time.Now().Add(checkInterval); time.Now().Before(deadline) && g.extensionRequest.Load() == nil; g.updateSignatures() {
+		wasRetry := r.hasVisitedLists()
+		movedRows := r.runStep(workers)
+		if g.ctx.Err() != nil {
+			return false
+		}
+		if r.target.lists.RemoveRows(movedRows, getRoutineWorkers()); r.isComplete() {
+			r.target.lists.FinishSettling(getRoutineWorkers())
+			r.target.recentRows.Clear()
+			g.settling = nil
+			g.collection.logger.Info("every row is in the list that the extensions give it")
+			return false
+		} else if wasRetry {
+			return false
+		}
+	}
+	return true
+}

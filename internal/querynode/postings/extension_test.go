@@ -1,0 +1,113 @@
+package postings_test
+
+import (
+	"fmt"
+	"slices"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/gunnarsen-visual/veclog/internal/base/parallel"
+	"github.com/gunnarsen-visual/veclog/internal/querynode/postings"
+	"github.com/gunnarsen-visual/veclog/internal/querynode/replica"
+	"github.com/gunnarsen-visual/veclog/internal/search/ivf"
+	"github.com/gunnarsen-visual/veclog/internal/search/vector"
+)
+
+// trainExtension returns a layer with more lists than earlier has for the same rows, so that many of them move.
+func (m *model) trainExtension(earlier *ivf.Codebook) *ivf.Codebook {
+	trainer := earlier.NewExtensionTrainer(200, m.random.Uint64())
+	for range 3200 {
+		trainer.AddRow(m.drawVector())
+	}
+	trained, err := trainer.Train(m.Context(), 1)
+	require.NoError(m, err)
+	fitter := trained.NewGateFitter()
+	for range 2000 {
+		fitter.AddRow(m.drawVector())
+	}
+	return fitter.FitGate()
+}
+
+// moveRows adds each live one of rows whose list changes, or all if isReplaced, and returns those.
+func (m *model) moveRows(rows []postings.ListedRow, isReplaced bool) (moved []postings.ListedRow) {
+	views, slots := m.acquireViews()
+	defer replica.ReleaseAll(views)
+	encoder, entry := m.codebook.NewEncoder(), make([]byte, m.codebook.EntrySize())
+	for _, listed := range rows {
+		row, isLive := slots[listed.Slot].View.FindLiveRow(listed.Position)
+		if !isLive {
+			continue
+		}
+		if list := encoder.EncodeRow(vector.AsFloats(row.GetStoredVector()), entry); isReplaced || list != listed.List {
+			m.lists.AddDuplicate(listed.Slot, &postings.Row{Position: listed.Position, List: list, Entry: entry, Key: row.GetKey(), Attributes: row.GetAttributes()})
+			moved = append(moved, listed)
+		}
+	}
+	return moved
+}
+
+func (m *model) changeExtensions(sharedLayerCount int, addsLayer bool) {
+	previous, shared := m.lists, m.codebook.ListLayers()[sharedLayerCount-1]
+	var replacedRows []postings.ListedRow
+	for list := shared.ListCount(); list < m.codebook.ListCount(); list++ {
+		replacedRows = previous.AppendRows(replacedRows, uint32(list))
+	}
+	if m.codebook = shared; addsLayer {
+		m.codebook = m.trainExtension(shared)
+	}
+	m.lists, m.isUnsettled, m.sweep = previous.ChangeExtensions(m.codebook, sharedLayerCount), true, nil
+	m.moveRows(replacedRows, true)
+	previous.FreeLists(shared.ListCount(), parallel.Workers{})
+}
+
+func (m *model) listUnsettledRows() (rows []postings.ListedRow) {
+	for list := range uint32(m.codebook.ListCount()) {
+		rows = m.lists.AppendUnsettledRows(rows, list)
+	}
+	return rows
+}
+
+func TestSearchesMatchTheModelWhileExtensionsChange(t *testing.T) {
+	for _, seed := range []uint64{1, 5, projectedSeed, projectedSeed + 2, 2*projectedSeed + 1} {
+		t.Run(fmt.Sprint("seed=", seed), func(t *testing.T) {
+			t.Parallel()
+			m, movedCount := newModel(t, seed), 0
+			m.changeSignatures()
+			for _, change := range []struct {
+				sharedLayerCount   int
+				addsLayer, settles bool
+			}{{1, true, false}, {2, true, true}, {2, true, false}, {1, true, false}, {1, false, true}} {
+				for step := range 6 {
+					m.writeRows(step % modelShardCount)
+				}
+				m.changeExtensions(change.sharedLayerCount, change.addsLayer)
+				m.checkSearches()
+				// A third of the moving rows then has one pair of entries more, and another third has moved.
+				rows := m.listUnsettledRows()
+				m.random.Shuffle(len(rows), func(left, right int) { rows[left], rows[right] = rows[right], rows[left] })
+				moved := m.moveRows(rows[:2*len(rows)/3], false)
+				m.lists.RemoveRows(moved[:len(moved)/2], parallel.Workers{})
+				m.writeRows(0)
+				m.runSweepStep()
+				m.checkSearches()
+				if movedCount += len(moved); change.settles {
+					m.lists.RemoveRows(m.moveRows(m.listUnsettledRows(), false), parallel.Workers{})
+					m.lists.FinishSettling(parallel.Workers{})
+					m.isUnsettled = false
+					m.checkSearches()
+				}
+			}
+			require.Greater(t, movedCount, 100)
+
+			views, slots := m.acquireViews()
+			defer replica.ReleaseAll(views)
+			m.lists.StartSweep().RunStep(slots, 1<<30, parallel.Workers{})
+			var liveRowCount int64
+			for view := range slices.Values(views) {
+				liveRowCount += view.LiveRowCount()
+			}
+			require.Equal(t, liveRowCount*int64(m.codebook.GetEntriesPerRow()), m.lists.GetEntryCount())
+		})
+	}
+}
