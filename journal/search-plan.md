@@ -104,6 +104,9 @@ A second round where the merged result shows too low a bound was not built: node
 
 The last row had the minimum of 128 rows by which a search of all lists finds out whether it is exact.
 
+With all changes of this entry, the 35 top-10 cells meet their limits on 8 pairs: the lowest recall is 0.982, and at most 0.2% of a cell's queries are below 0.5.
+**Keyword queries of text stay at the edge.** On 8 pairs the tighter bound took them from 0.954 to 0.952, and the next stopping rule to 0.955. Three pairs have 0.960.
+
 ## Smaller changes
 
 - A planned search still assigned the query to its own list, which took 2.6% of a query node's time on 2 million rows. The plan now carries that entry.

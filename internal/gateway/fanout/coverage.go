@@ -140,7 +140,9 @@ func (t *coverageTracker) planCalls(routes *routeTable, suspects []string, now t
 		set := routes.setsByShard[shardIndex]
 		call := latestCalls[set.index]
 		if call == nil || call.nodeName != nodeName {
-			callIndex := slices.IndexFunc(calls, func(call *replicaCall) bool { return call.nodeName == nodeName && (!t.phase.separatesSets || call.firstSet == set) })
+			callIndex := slices.IndexFunc(calls, func(call *replicaCall) bool {
+				return call.nodeName == nodeName && (!t.phase.separatesSets || call.firstSet == set)
+			})
 			if callIndex < 0 {
 				added := &replicaCall{nodeName: nodeName, firstSet: set, shards: make([]uint32, 0, min(len(set.shards), len(shards))), startTime: now, noWait: t.noWait}
 				callIndex, calls = len(calls), append(calls, added)
