@@ -123,3 +123,18 @@ An overload during such an outage is left to the log's admission control and the
 - The gateway still reads requests through three undeclared methods of grpc-go, for the reasons above.
 - grpc-go forbids changing a message after `SendMsg`, for the sake of stats handlers and tracing. The client, the log client and the
   relay reuse their buffers. They install neither, and the codec has copied the message by then.
+
+## Third review: the changes for feature version 3
+
+A model that had written none of it read the difference in product code between 0daf24f and 1d3337a in `metastore`, `logclient`, `cluster/node`, `health`, `metanode`, `flushnode`, `storage`, `format`, `admin`,
+the gateway's `service`, `backend`, `grpcapi`, `status` and `recallmeter`, `search/filter`, `attributeindex` and `querynode/scheduler`. It read added lines with their context, not whole files, and found no lost write and no wrong result.
+
+| Effect | Cause | Fix | Test |
+|---|---|---|---|
+| `DescribeIndex` gave `training_row_count` as 0 until the first training, the only time at which it matters | It asked the query nodes only once there was a codebook. The test accepted 0, and neither client had the field | It always asks | `TestHTTPContract`; `test_index_states_match_the_go_client`, which found it |
+| A restored index named the extensions of its source, which are not copied | The record was cloned. Query nodes logged a loss, removed them and trained again | The restore clears them, and the lock holders | None: only a warning differs |
+
+**No entry records an independent reading** of the changes since 0daf24f in `lognode`, the rest of `querynode`, `search/ivf`, `search/vector`, `fanout`, `admission`, `placement`, the clients, `cli` and `bench`.
+Between a00c133 and 0daf24f, only [the index](index-review.md) and [five fixes of the log](upgrade-check.md#review-of-the-five-log-fixes) have one.
+
+Left as it is: the scheduler looks only at the first request of a queue. If that is a new job at the limit of threads, the preempted jobs behind it wait too. It must then be older than all of them, and its deadline ends the wait.

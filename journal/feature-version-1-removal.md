@@ -36,3 +36,22 @@ The review's estimates, 400 and 150 lines for the first two, were too high.
 - The four methods named `retryOperation` contain no loop. Each only sets the fields of a `wait.RetryPolicy`.
 - `deadcode` finds four product functions that no program reaches, and tests use them. Among the 200 largest pairs of repeated lines, those in
   product Go are imports, flag and metric declarations, and runs of at most 14 lines.
+
+## A second search
+
+A type-based count of the reads and writes of every function, constant and field, exported ones and those of the internal protocols included, found six that nothing reads:
+`wal.Usage.QueuedBytes` and `ReplicaReport.ready_shards`, which are removed, three fields of a query node's shard status, and `backfill_progress`, which 0daf24f needs. Five functions serve only tests.
+
+**The seven probers remain seven.** They share `parallel.FindFirst` and `rpc.PingNode`. One loop would need a parameter for every cell of this table:
+
+| Prober | Probes when | With | Reaction |
+|---|---|---|---|
+| Client | A call is 50 ms late | The public health check | Cancels attempts if another gateway answers |
+| Log link | A used link is silent for 150 ms | A ping, on two routes | Opens a tunnel |
+| Gateway isolation | Always | A ping | Reports `NOT_SERVING` |
+| Query replica | A read is late | A call that returns the lag | Avoids the node |
+| etcd endpoint | No lease renewal succeeds | A linearizable read | Changes the endpoint |
+| Log peer | Always | A stream that carries term queries | Starts elections |
+| Flush storage | An operation has failed | An upload | Gives up its shards |
+
+The isolation check could read the state of the log links instead, and save 45 lines. By their constants it would then take up to 550 ms on a link in use and 3.4 s on an idle one, instead of 500 ms, so it was not built.

@@ -48,3 +48,16 @@ The first upload test waited in vain: its fault rule matched `.parquet`, and seg
 `rate(x[1m])` has one sample at the default scrape interval, and so no value. The ranges are now 3 minutes, with a `for` of 3
 minutes so that a single increment does not fire. Every alert depended on a live exporter. `VeclogClusterDown` compares a metric with its own
 past instead of using `up`, because the job's name is the operator's choice.
+
+## A collection that is starting
+
+Creating 4,096 shards showed "Failing" until they served. The first fix ignored the unwritten shards of a new collection for 10 s, unless any node had a fault.
+It still failed on two busy cores: the creation took 35 s, and the busy nodes reported broken links, which ended the exemption.
+
+| Option | Verdict |
+|---|---|
+| Store in the catalog that the creation is complete | Not built: a new record, which a gateway that dies during the call never writes |
+| Ignore new shards whatever has failed | Not built: with every query node dead, the status would claim that no shard has lost a replica |
+| **Judge the shard as if it had started on its usable nodes**, for 10 s plus 10 ms a shard | Chosen. A node is unusable if it neither answers nor holds a lease, or cannot load |
+
+A node's own fault is still a warning. A machine so starved that the meta nodes miss the status call's second still shows "Failing", and then has failed.
