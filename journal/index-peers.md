@@ -111,3 +111,20 @@ ScaNN did not reach 0.99 on the generator with up to 160 rescored rows. FastScan
 
 At 0.95 on text, ScaNN reads 15 long lists with a prefetch instruction, and rescores from bfloat16. veclog chooses and opens 78 short ones, and rescores from float32. A second list for each row is the largest remaining
 difference, and does not fit 145 bytes a row.
+
+## After the faster loads
+
+The tool ran once more, with the [new order of loads](index-second-entry.md#loads) and the stopping rule of that entry. These sets are too small for second entries. The text had only 110,000 rows, so it does not compare with the
+rows above. The generator's comparison overlapped a short test on the same cores. Cells are the median ratio of five pairs, with the worst in parentheses. **The targets of 1.2 times ScaNN and twice Faiss are missed.**
+
+| Recall | 0.85 | 0.9 | 0.95 | 0.98 | 0.99 |
+|---|---|---|---|---|---|
+| Generator: ScaNN, PCA to 192, SOAR | 0.79 | 0.85 | 0.97 (0.86) | 0.95 | |
+| Faiss FastScan | 1.22 | 1.55 | 1.62 (1.50) | 1.69 | 1.73 |
+| Faiss `HNSW32` | 1.97 | 2.10 | 2.01 (1.77) | 3.03 | 3.10 |
+| Text: ScaNN, PCA to 256, SOAR | 0.66 | 0.80 | 0.80 (0.69) | 0.69 | 0.79 |
+| Faiss FastScan | 0.94 | 1.33 | 2.24 (1.17) | 2.25 | |
+| Faiss `HNSW32` | 0.87 | 0.96 | 1.15 (1.06) | 1.31 | 1.55 |
+
+At 0.85, veclog ran at its lowest target, and may have exceeded that recall. On the text, 21% of a search orders lists, 15% samples them and 16% rescores, whereas a peer gets its effort in advance.
+A search that follows a plan omits the first two, and takes half the time.

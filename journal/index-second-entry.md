@@ -30,6 +30,8 @@ These are planned searches of A, in one pass, with the faster loads of the last 
 | Two entries | 0.966 | 97 | 71,000 | 482 | 0.963 | 814 | 79 |
 | **Two entries, twice the lists** | 0.970 | 126 | 47,000 | 359 | 0.956 | 672 | 83 |
 
+With the later [stopping rule](index-stopping.md), the first and last rows have recalls of 0.964 and 0.974, and take 586 (639) and 359 (385) µs. With the filter they have 0.966 and 0.962, and take 1,051 (1,125) and 636 (664).
+
 Index files grow from 36 to 64 bytes a row. The second entry adds about 20% to the CPU time of an assignment, and the further lists 30%. Their training has twice the sample.
 
 ## Meeting a row twice
