@@ -73,7 +73,7 @@ func Run(ctx context.Context, runtime *node.Runtime, config Config) error {
 	}
 	config.applyMemoryLimit(runtime.MemoryLimit)
 	runtime.SetGCPercent(gcPercent)
-	storeOptions := objectstore.Options{Faults: runtime.Faults, SpoolDirectory: runtime.DataDirectory, Metrics: runtime.Metrics}
+	storeOptions := objectstore.Options{Faults: runtime.Faults, SpoolDirectory: runtime.DataDirectory, Metrics: runtime.Metrics, Logger: runtime.Logger}
 	store, err := objectstore.OpenWithOptions(config.ObjectStore, storeOptions)
 	if err != nil {
 		return err

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"log/slog"
 	"net/url"
 	"strings"
 	"time"
@@ -58,6 +59,8 @@ type Options struct {
 	SpoolDirectory string
 	// Metrics registers the counts of requests. Its zero value registers nothing.
 	Metrics promauto.Factory
+	// Logger is slog.Default if it is nil.
+	Logger *slog.Logger
 	// retryTimeout is nodeRetryTimeout if it is zero.
 	retryTimeout time.Duration
 }

@@ -17,6 +17,7 @@ import (
 	"os"
 	"slices"
 	"strings"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -44,6 +45,8 @@ type s3Store struct {
 	// requiresMD5 is set once the bucket has accepted an upload only with Content-MD5, as one with Object Lock does.
 	requiresMD5 atomic.Bool
 	versioning  atomic.Pointer[versioningStatus]
+
+	retentionWarning sync.Once
 }
 
 func openS3(location *url.URL, options Options) (*s3Store, error) {

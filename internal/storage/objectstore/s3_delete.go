@@ -1,7 +1,11 @@
 package objectstore
 
 import (
+	"cmp"
 	"context"
+	"errors"
+	"io/fs"
+	"log/slog"
 	"time"
 
 	"github.com/minio/minio-go/v7"
@@ -23,12 +27,23 @@ func (s *s3Store) Delete(ctx context.Context, key string) error {
 		return err
 	}
 	if isVersioned {
-		if err := s.deleteVersions(ctx, key); err != nil && !isPermanentS3Error(err) {
-			return err
+		if err := s.deleteVersions(ctx, key); err != nil {
+			if !isPermanentS3Error(err) {
+				return err
+			}
+			s.logRetainedVersions(err)
 		}
 	}
 	return s.client.sendRequest(ctx, 0, func(ctx context.Context, client *minio.Core) error {
 		return client.RemoveObject(ctx, s.bucket, s.root+key, minio.RemoveObjectOptions{})
+	})
+}
+
+// logRetainedVersions warns once. The refusal is no failure, because a policy is the documented way to keep versions.
+func (s *s3Store) logRetainedVersions(cause error) {
+	s.retentionWarning.Do(func() {
+		cmp.Or(s.options.Logger, slog.Default()).Warn("cannot erase object versions, so deleted rows stay in the bucket if it is versioned; "+
+			"erasure needs s3:GetBucketVersioning, s3:ListBucketVersions, s3:DeleteObjectVersion and no Object Lock", "bucket", s.bucket, "error", cause)
 	})
 }
 
@@ -41,7 +56,9 @@ func (s *s3Store) isBucketVersioned(ctx context.Context) (isVersioned bool, err 
 		configuration, err := client.GetBucketVersioning(ctx, s.bucket)
 		isVersioned = configuration.Enabled() || configuration.Suspended()
 		return err
-	}); err != nil && !isPermanentS3Error(err) {
+	}); errors.Is(err, fs.ErrPermission) {
+		s.logRetainedVersions(err)
+	} else if err != nil && !isPermanentS3Error(err) {
 		return false, err
 	}
 	s.versioning.Store(&versioningStatus{isVersioned, time.Now()})

@@ -1,7 +1,9 @@
 package objectstore
 
 import (
+	"log/slog"
 	"net/http"
+	"strings"
 	"testing"
 
 	"github.com/minio/minio-go/v7"
@@ -50,4 +52,26 @@ func TestDeleteEndsWithADeleteMarker(t *testing.T) {
 	require.NoError(t, store.Delete(t.Context(), "shard/a"))
 	server.SetFaults(nil)
 	require.Equal(t, []bool{true, false}, hasVersionIDs)
+}
+
+func TestDeleteWarnsOnceIfVersionsCannotBeErased(t *testing.T) {
+	// Each permission has its own query parameter. No request has the last one.
+	for deniedParameter, expectedCount := range map[string]int{"versioning": 1, "versions": 1, "versionId": 1, "unused": 0} {
+		server, output := s3test.StartFaultyServer(t), new(strings.Builder)
+		store, err := OpenWithOptions(server.URL, Options{Logger: slog.New(slog.NewTextHandler(output, nil))})
+		require.NoError(t, err)
+		backend := store.(*checkedStore).backend.(*s3Store)
+		require.NoError(t, backend.client.current.Load().EnableVersioning(t.Context(), backend.bucket))
+		server.SetFaults(func(request *http.Request) s3test.Fault {
+			if request.URL.Query().Has(deniedParameter) {
+				return s3test.AccessDenied
+			}
+			return s3test.NoFault
+		})
+		for _, key := range []string{"shard/a", "shard/b"} {
+			require.NoError(t, CreateFromBytes(t.Context(), store, key, []byte("row")))
+			require.NoError(t, store.Delete(t.Context(), key))
+		}
+		require.Equal(t, expectedCount, strings.Count(output.String(), "cannot erase object versions"), deniedParameter)
+	}
 }

@@ -28,6 +28,8 @@ const (
 	LostResponse
 	// BrokenBody serves the request, and closes the connection in the middle of the response.
 	BrokenBody
+	// AccessDenied answers with status 403, without effect. It is permanent, so SetRandomFaults omits it.
+	AccessDenied
 	faultCount
 )
 
@@ -72,7 +74,7 @@ func (s *FaultyServer) SetRandomFaults(probability float64) {
 		if random.Float64() >= probability {
 			return NoFault
 		}
-		return SlowDown + Fault(random.IntN(int(faultCount-SlowDown)))
+		return SlowDown + Fault(random.IntN(int(AccessDenied-SlowDown)))
 	})
 }
 
@@ -108,6 +110,8 @@ func (s *FaultyServer) ServeHTTP(response http.ResponseWriter, request *http.Req
 	switch s.takeFault(request) {
 	case SlowDown:
 		writeError(http.StatusServiceUnavailable, "SlowDown")
+	case AccessDenied:
+		writeError(http.StatusForbidden, "AccessDenied")
 	case LostResponse:
 		s.handler.ServeHTTP(recorded, request)
 		writeError(http.StatusInternalServerError, "InternalError")
