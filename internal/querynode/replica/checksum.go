@@ -5,7 +5,10 @@ import (
 	"errors"
 	"fmt"
 	"hash/crc32"
+	"runtime"
 	"slices"
+
+	"github.com/gunnarsen-visual/veclog/internal/search/vector"
 )
 
 // checksumRowCount trades 4 bytes of heap per checksum against the bytes read to verify one row (journal/cache-scrub.md).
@@ -44,9 +47,8 @@ func encodeVectorChecksums(fields rowFields, vectors []byte, vectorSize int) []b
 }
 
 // computeVectorChecksum includes the position, which locates a candidate's vector and decides its visibility.
-// For a long input, hash/crc32 is fastest with the IEEE polynomial.
 func computeVectorChecksum(position uint64, stored []byte) uint32 {
-	return crc32.Update(uint32(position^position>>32), crc32.IEEETable, stored)
+	return vector.ComputeChecksum(uint32(position^position>>32), stored)
 }
 
 func computeRowChecksums(fields rowFields, rowCount int, vectorValues []byte) *rowChecksums {
@@ -88,17 +90,31 @@ func (v *RowVerifier) VerifyVector(row StoredRow) error {
 // VerifyVectors is VerifyVector for scattered rows whose vectors are in the CPU cache. View.GetCorruption returns the error.
 func (v *RowVerifier) VerifyVectors(rows []StoredRow) {
 	for _, row := range rows {
-		if checksums := row.part.checksums; checksums != nil {
-			v.prefetchedSum += checksums.vectorValues[row.row*crc32.Size] + byte(row.GetPosition())
-		}
+		v.prefetchedSum += row.part.prefetchVectorChecksum(row.row)
 	}
 	for _, row := range rows {
 		_ = v.VerifyVector(row)
 	}
 }
 
-// VerifyVector implements vector.Verifier.
-func (s *SourceRows) VerifyVector(row int) { _ = s.part.verifyVector(row, s.view.reportCorruption) }
+// VerifyVectors implements vector.Verifier. Its first loop lets the CPU overlap the cache misses of the checksums and positions.
+func (s *SourceRows) VerifyVectors(rows []int) {
+	var sum byte
+	for _, row := range rows {
+		sum += s.part.prefetchVectorChecksum(row)
+	}
+	runtime.KeepAlive(sum)
+	for _, row := range rows {
+		_ = s.part.verifyVector(row, s.view.reportCorruption)
+	}
+}
+
+func (p *part) prefetchVectorChecksum(row int) byte {
+	if p.checksums == nil {
+		return 0
+	}
+	return p.checksums.vectorValues[row*crc32.Size] + byte(p.getPosition(row))
+}
 
 // ReportCorruptCodes implements vector.Verifier.
 func (s *SourceRows) ReportCorruptCodes(row int) {

@@ -6,11 +6,29 @@ import (
 	"github.com/gunnarsen-visual/veclog/internal/base/cast"
 )
 
+// checksumKernel is the implementation of ComputeChecksum for one instruction set.
+type checksumKernel struct {
+	name    string
+	compute func(seed uint32, data []byte) uint32
+}
+
+// supportedChecksumKernels is ordered like supportedKernels. For a long input, hash/crc32 is fastest with the IEEE polynomial.
+var supportedChecksumKernels = append(detectChecksumKernels(),
+	checksumKernel{"crc32", func(seed uint32, data []byte) uint32 { return crc32.Update(seed, crc32.IEEETable, data) }})
+
+var activeChecksumKernel = supportedChecksumKernels[0]
+
+// ComputeChecksum detects accidental changes to seed or to data of a known length. The result depends on the CPU, so
+// only this process may compare it.
+func ComputeChecksum(seed uint32, data []byte) uint32 {
+	return activeChecksumKernel.compute(seed, data)
+}
+
 // Verifier belongs to a source whose memory is a mapped file. A scan continues after a mismatch, so its caller must discard
 // the results. The methods are called concurrently.
 type Verifier interface {
-	// VerifyVector is called for each row whose stored vector the scan reads.
-	VerifyVector(row int)
+	// VerifyVectors is called with the rows whose stored vectors the scan reads. It must not retain rows.
+	VerifyVectors(rows []int)
 	// ReportCorruptCodes is called if the codes or sketches that start at row differ from Block.RecordCodeChecksums.
 	ReportCorruptCodes(row int)
 }
@@ -30,11 +48,11 @@ func (b *Block) RecordCodeChecksums(intact *Block) {
 }
 
 func (b *Block) computePanelChecksum(panel int) uint32 {
-	return crc32.ChecksumIEEE(cast.Slice[byte](b.getPanels(panel * PanelRowCount)[:b.space.getPanelLineCount()]))
+	return ComputeChecksum(0, cast.Slice[byte](b.getPanels(panel * PanelRowCount)[:b.space.getPanelLineCount()]))
 }
 
 func (b *Block) computeSketchChecksum(start, tileRowCount int) uint32 {
-	return crc32.ChecksumIEEE(cast.Slice[byte](b.getSketches(start, min(start+tileRowCount, b.sketchedRowCount))))
+	return ComputeChecksum(0, cast.Slice[byte](b.getSketches(start, min(start+tileRowCount, b.sketchedRowCount))))
 }
 
 // tileVerification makes a worker verify each part of a tile once for all queries, at its first use.
@@ -43,21 +61,25 @@ type tileVerification struct {
 	verifier     Verifier
 	verifiedRows tileMask
 	// verifiedPanels has a bit for each of the MaxTileRowCount/PanelRowCount panels.
-	verifiedPanels uint64
+	verifiedPanels    uint64
+	hasIntactSketches bool
+	// pendingRows is the next argument of Verifier.VerifyVectors, which can overlap the cache misses of several rows.
+	pendingRows  [max(maxCandidateCount, PanelRowCount)]int
+	pendingCount int
 }
 
 // verifySketches reports whether the sketches of the current tile are intact.
 func (w *worker) verifySketches() bool {
-	if w.verifier == nil {
+	if w.verifier == nil || w.hasIntactSketches {
 		return true
 	}
 	tileRowCount := w.block.space.getTileRowCount()
 	index := w.firstRow / tileRowCount
-	isIntact := w.block.computeSketchChecksum(index*tileRowCount, tileRowCount) == w.block.checksums.sketches[index]
-	if !isIntact {
+	w.hasIntactSketches = w.block.computeSketchChecksum(index*tileRowCount, tileRowCount) == w.block.checksums.sketches[index]
+	if !w.hasIntactSketches {
 		w.verifier.ReportCorruptCodes(index * tileRowCount)
 	}
-	return isIntact
+	return w.hasIntactSketches
 }
 
 // verifyPanel verifies the stored codes of a panel of the current tile, or the vectors from which the worker computed them.
@@ -69,16 +91,23 @@ func (w *worker) verifyPanel(panel int) {
 	start := w.firstRow + panel*PanelRowCount
 	if w.block.space.OmitsCodes {
 		for row := start; row < min(start+PanelRowCount, w.end); row++ {
-			w.verifyVector(row)
+			w.addPendingRow(row)
 		}
+		w.verifyPendingRows()
 	} else if index := start / PanelRowCount; w.block.computePanelChecksum(index) != w.block.checksums.panels[index] {
 		w.verifier.ReportCorruptCodes(start)
 	}
 }
 
-// verifyVector requires a verifier.
-func (w *worker) verifyVector(row int) {
+func (w *worker) addPendingRow(row int) {
 	if w.verifiedRows.addRow(row - w.firstRow) {
-		w.verifier.VerifyVector(row)
+		w.pendingRows[w.pendingCount] = row
+		w.pendingCount++
 	}
+}
+
+// verifyPendingRows requires a verifier.
+func (w *worker) verifyPendingRows() {
+	w.verifier.VerifyVectors(w.pendingRows[:w.pendingCount])
+	w.pendingCount = 0
 }

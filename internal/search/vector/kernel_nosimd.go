@@ -5,3 +5,5 @@ package vector
 func detectSIMDKernels() []kernel { return nil }
 
 func detectSketchKernels() []*sketchKernel { return nil }
+
+func detectChecksumKernels() []checksumKernel { return nil }

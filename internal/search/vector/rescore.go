@@ -37,8 +37,9 @@ func (w *worker) rescoreCandidates() {
 	}
 	if w.verifier != nil {
 		for _, candidate := range w.candidates.pairs[:count] {
-			w.verifyVector(candidate.row)
+			w.addPendingRow(candidate.row)
 		}
+		w.verifyPendingRows()
 	}
 	w.candidates.loadRows(w.block.storage)
 	if w.skippedStages&estimateStage == 0 && !w.estimateBypass.shouldSkip() {

@@ -89,6 +89,11 @@ func (w *worker) addSketchQuery(query int) bool {
 	if isTight := minCosine >= minSketchCosine; !isTight {
 		return false
 	}
+	// Headers that only made the scan skip the sketches have rejected no row, so they need no verification.
+	if !w.verifySketches() {
+		w.sketches = nil
+		return false
+	}
 	index := len(w.sketchQueries)
 	w.deficits.setInitial(index, int16((minCosine-sketch.maxCosine)/w.deficitUnit)-1)
 	w.deficits.prefixLimits[index] = int16(sketch.getPrefixSlack(&w.summary)/w.deficitUnit) + 1
@@ -129,10 +134,6 @@ func (w *worker) boundResidualCosine(query int) (sketch *querySketch, minCosine 
 		return nil, 0
 	}
 	if w.summary.norms.maximum == 0 {
-		if !w.verifySketches() {
-			w.sketches = nil
-			return nil, 0
-		}
 		w.summary = w.space.summarizeSketches(w.sketches)
 	}
 	centerIndex := int(w.summary.centerIndex)

@@ -242,6 +242,8 @@ func (w *worker) applyCodes(spans []querySpan, start, end int) (isEffective bool
 		if rows == 0 {
 			continue
 		}
+		// The checksum streams the panel into the CPU cache faster than the kernel would.
+		w.verifyPanel(panel)
 		steps, previous := panels[panel*lineCount:][:lineCount-termLineCount], zeroDots
 		for span := range spans {
 			activeKernel.addSpan(steps[span*spanSteps:min((span+1)*spanSteps, len(steps))], &spans[span], previous, &w.dots)
@@ -249,7 +251,6 @@ func (w *worker) applyCodes(spans []querySpan, start, end int) (isEffective bool
 		}
 		discardedRows |= activeKernel.applyBound(&w.dots, (*[termLineCount]panelLine)(steps[len(steps):lineCount]), &w.terms, &w.codeMasks, panel)
 		boundedRows |= rows
-		w.verifyPanel(panel)
 	}
 	return discardedRows != 0 || boundedRows == 0
 }
