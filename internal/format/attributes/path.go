@@ -101,9 +101,12 @@ func ApplyUpdate(stored, set []byte, removedNames []string, createsObjects bool)
 func setPath(object map[string]any, name string, value any, createsObjects bool) (isReplaced bool, err error) {
 	for remainder, depth := name, 1; ; depth++ {
 		first, rest, isDotted := strings.Cut(remainder, ".")
+		if _, isObject := object[first].(map[string]any); depth == 1 && isDotted && (isObject || createsObjects) {
+			first, rest = cutLongestName(object, name)
+		}
 		nested, isObject := object[first].(map[string]any)
 		switch _, exists := object[remainder]; {
-		case exists || !isDotted || !isObject && !createsObjects && depth == 1:
+		case exists || !isDotted || !isObject && !createsObjects && depth == 1 && !strings.Contains(first, "."):
 			object[remainder] = value
 			return exists, nil
 		case depth == MaxDepth:
@@ -116,6 +119,15 @@ func setPath(object map[string]any, name string, value any, createsObjects bool)
 		}
 		object, remainder = nested, rest
 	}
+}
+
+// cutLongestName cuts path after its longest start that is a name in object, as Lookup does, or else at its first dot.
+func cutLongestName(object map[string]any, path string) (first, rest string) {
+	end, firstEnd := strings.LastIndexByte(path, '.'), strings.IndexByte(path, '.')
+	for end > firstEnd && object[path[:end]] == nil {
+		end = strings.LastIndexByte(path[:end], '.')
+	}
+	return path[:end], path[end+1:]
 }
 
 // removePaths removes what AppendSelected would select by names from the object at prefix, which is empty or ends with a dot.

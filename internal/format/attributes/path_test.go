@@ -51,3 +51,22 @@ func TestDottedNameDoesNotShadowAnUpdatedObject(t *testing.T) {
 	require.NoError(t, err)
 	require.Equal(t, map[string]any{"camera": camera, "camera.lens": "retained"}, actual)
 }
+
+func TestDottedObjectNameDoesNotShadowAnUpdateInsideIt(t *testing.T) {
+	set, err := EncodeMap(map[string]any{"camera.lens.make": "new"})
+	require.NoError(t, err)
+	for _, createsObjects := range []bool{false, true} {
+		stored, err := EncodeMap(map[string]any{"camera": map[string]any{"make": "other"}, "camera.lens": map[string]any{"make": "old"}})
+		require.NoError(t, err)
+		updated, err := ApplyUpdate(stored, set, nil, createsObjects)
+		require.NoError(t, err)
+		actual, _ := Lookup(updated, "camera", "lens", "make")
+		expected, _ := Lookup(set, "camera", "lens", "make")
+		require.Equal(t, expected, actual)
+
+		stored, err = EncodeMap(map[string]any{"camera": map[string]any{"make": "other"}, "camera.lens": "prime"})
+		require.NoError(t, err)
+		_, err = ApplyUpdate(stored, set, nil, createsObjects)
+		require.ErrorContains(t, err, `"camera.lens" is not an object`)
+	}
+}
