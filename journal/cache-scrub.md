@@ -111,7 +111,34 @@ On clustered rows, whose sketches prune, the scanner alone with an equivalent ve
 | 1,000,000 x 64 | 1.25, 1.20, 1.12 | 1.65, 1.26, 1.53 |
 | 200,000 x 768 | 1.22, 1.24, 1.19 | 1.02, 1.04, 0.92 |
 
-The batch at 64 dimensions was not profiled. We accept these costs, because a wrong answer comes before speed. The further pass of a load was not measured.
+The further pass of a load was not measured.
+
+### Making it cheaper
+
+Those costs exceed our limit of 10% for a regression. Skipping a verification was rejected on paper: neither the time since the last one nor a count of page faults proves that a page was not read again,
+because readahead or another process can load it. The same bytes are therefore verified at the same times, more cheaply.
+
+`go test ./internal/search/vector -bench Verification` alternates each search with and without verification in one process. The table has the ratios of their CPU times, for 1,000,000 x 64 and
+200,000 x 768 rows at a load average of 37 to 67. Each row adds one change to the previous one; a range covers two to five runs, and a single figure one.
+
+| Change | Gaussian, lone: 64; 768 | Gaussian, batch of 32 | Clustered, lone | Clustered, batch of 32 |
+|---|---|---|---|---|
+| Before: CRC-32 after the kernel | 1.43-1.52; 1.37-1.88 | 1.14-1.18; 1.14-1.28 | 1.17; 1.09 | 1.63; 0.96 |
+| One AES round for each 64 bytes, on four independent registers | 1.17-1.23; 1.19-1.33 | 1.03-1.13; 1.03-1.06 | 0.94; 0.91 | 1.31; 0.93 |
+| Verify a panel before the kernel; load the candidates' checksums together | 1.19-1.25; 0.89-1.18 | 1.13; not run | Not run | 1.13; not run |
+| Verify sketches only if they are used | **0.97-1.19; 0.88-1.16** | **0.98-1.04; 1.01-1.04** | **0.96-1.04; 0.87-0.92** | **1.08-1.14; 0.88-0.96** |
+| The same with CRC-32, as on a CPU without AVX-512 VAES | 1.01-1.29; 1.09-1.47 | 1.03-1.07; 1.05-1.12 | 1.12-1.29; 1.03-1.07 | 1.23-1.30; 0.98-1.03 |
+
+- A scan of Gaussian rows read only the sketches' headers, to find them useless, but verified all their bytes. Headers that only cause a skip reject no row.
+- At 64 dimensions a batch waited for one more cache miss for each candidate, its checksum: 1.2 of 8.6 s in a profile.
+- Ratios below 1 are probably the checksum's sequential loads acting as a prefetch. The highest of a lone Gaussian search are from the run in which the unverified one was fastest, so an idle machine probably **misses** the limit there:
+  the checksum waits for memory while the kernel does not run. Verifying the next panel before the current one's kernel did not help (1.15-1.28; 1.03-1.17). A checksum inside each kernel was not built.
+- `BenchmarkFilteredScan` took 12.6-15.9 ns a row before and 8.9-12.3 after for a lone search, and 0.91-1.44 and 0.86-1.20 in a batch.
+
+A sum in SIMD lanes would be as fast, but two flips of one bit position can cancel in it. Unlike a CRC, the AES state's reduction to 32 bits detects even one flipped bit only with the probability below.
+Indexed searches use the same function for their vectors; that gain was not measured.
+
+### What remains
 
 No checksum of ours covers these:
 

@@ -53,3 +53,5 @@ a second order would need a second key index. A restore changes the ID, which en
 | An alias switch can complete during a partition, if log nodes are added | [Fixed](catalog-transactions.md#which-log-nodes-grant-a-lease) |
 | Removing an object's versions left no delete marker, so a replica of the bucket kept the object | A plain delete follows. Sending it first would not depend on a marker for a key without versions, but a crash between the two would then leave rows in our own bucket, under a key that no listing shows. Not run against Amazon S3 |
 | A log node's lookup of an archived tombstone held back the next catalog for 5 s | A catalog is applied first, and a newer one cancels the lookup |
+| A policy that refuses the removal of versions kept deleted rows without a word | Each process logs one warning. A failure or a health problem would never end for an operator who denies the permissions to keep versions, as the changelog offers |
+| An update of `a.b.c` went into the object `a`, while filters read a stored attribute named `a.b` | The update follows the longest stored name, as filters do |
