@@ -110,3 +110,22 @@ func TestIdenticalVectorsAreNoDriftAndBlockNoOtherIndex(t *testing.T) {
 	require.Equal(t, codebook.Id, index.Codebook.Id)
 	require.Empty(t, index.Extensions)
 }
+
+func TestRunsOfNearDuplicatesAreNoDrift(t *testing.T) {
+	const baseRowCount, runLength, runCount = 30_000, 300, 40
+	c := startSyntheticCollection(t, buildIndexConfig(1, "--index-training-rows=30000"), client.Collection{})
+	c.writeRows(0, baseRowCount, c.generator.FillRow)
+	c.waitForNewCodebook(nil)
+	c.writeRows(baseRowCount, baseRowCount+runCount*runLength, func(output []float32, index uint64) {
+		c.generator.FillRow(output, index/runLength*runLength)
+		output[0] += 1e-5 * float32(index%runLength)
+	})
+
+	// The extension of a topic proves that the leader has checked those rows. It would be a second one, or would include them.
+	const topicStart, topicRowCount = baseRowCount + runCount*runLength, 15_000
+	harness.WaitUntil(t, "every row has an entry", func() bool { return c.sumListMetric("entries") == topicStart })
+	c.writeRows(topicStart, topicStart+topicRowCount, c.generator.SelectTopic(synthetic.UnseenTopic).FillRow)
+	extension := c.waitForExtension(nil, 1, topicStart+topicRowCount)
+	require.Equal(t, 1.0, c.sumListMetric("extensions_total"))
+	require.Less(t, extension.RowCount, uint64(topicRowCount))
+}

@@ -13,6 +13,7 @@ import (
 	"github.com/gunnarsen-visual/veclog/internal/base/parallel"
 	"github.com/gunnarsen-visual/veclog/internal/base/wait"
 	"github.com/gunnarsen-visual/veclog/internal/querynode/replica"
+	"github.com/gunnarsen-visual/veclog/internal/search/ivf"
 )
 
 const (
@@ -26,9 +27,14 @@ const (
 	maxBaseSizeRatio      = 4
 	maxExtensionSizeRatio = 1
 	listSizeSlack         = 64
+	// That must also hold for the mean of its neighborListCount nearest lists. Searches scan those together, so one large list, as
+	// of a run of near-duplicates, adds little to their cost, and no extension would lower it.
+	neighborListCount = 8
 	// usualOutlierShare of the rows may be outliers. minExcessCount further ones on this node suffice to train an extension.
 	usualOutlierShare = 0.03
 	minExcessCount    = 4096
+	// minUrgentExcessCount suffices while reads queue, unless a projection must be fitted.
+	minUrgentExcessCount = 1024
 )
 
 var extensionBackoff = wait.Backoff{Initial: 2 * time.Second, Max: 5 * time.Minute}
@@ -77,6 +83,18 @@ func (w logWindow) countPositions() (count float64) {
 	return count
 }
 
+// findLaterRows returns the positions that have been applied after those of w.
+func (w logWindow) findLaterRows() logWindow {
+	later := logWindow{}
+	for s, positions := range w {
+		if view, isLoaded := s.acquireView(); isLoaded {
+			later[s] = positionRange{positions.end, max(positions.end, view.Applied())}
+			view.Release()
+		}
+	}
+	return later
+}
+
 // chooseRows returns about count evenly spaced positions, or all, and the number that each of them stands for.
 func (w logWindow) chooseRows(count int) (sample rowSample, weight float64) {
 	sample, weight = rowSample{}, max(1, w.countPositions()/float64(count))
@@ -107,13 +125,17 @@ func (g *layerSet) findOutliers(ctx context.Context, window logWindow, sampleCou
 	meanSize, hashes := float64(g.lists.GetEntryCount())/float64(layers[0].ListCount()), map[uint64]bool{}
 	var mutex sync.Mutex
 	err := sample.visitRows(ctx, workers, func() func(*Shard, replica.StoredRow) {
-		encoder := newRowEncoder(g.codebook)
+		encoder, query := newRowEncoder(g.codebook), g.codebook.NewQuery()
 		return func(s *Shard, row replica.StoredRow) {
 			list, layer, maxSize := encoder.encodeVector(g.collection.space.Type, row.GetStoredVector()), 0, maxBaseSizeRatio*meanSize
 			for int(list) >= layers[layer].ListCount() {
 				layer, maxSize = layer+1, maxExtensionSizeRatio*meanSize
 			}
 			isCrowded, hash := float64(g.lists.GetListSize(list)) > maxSize+listSizeSlack, xxhash.Sum64(row.GetStoredVector())
+			if isCrowded {
+				query.Prepare(g.collection.space.Type.Decode(row.GetStoredVector(), &encoder.values))
+				isCrowded = g.computeMeanListSize(query.GetProbes(neighborListCount)) > maxSize+listSizeSlack
+			}
 			mutex.Lock()
 			defer mutex.Unlock()
 			found.excessCount -= usualOutlierShare * weight
@@ -127,6 +149,13 @@ func (g *layerSet) findOutliers(ctx context.Context, window logWindow, sampleCou
 		}
 	})
 	return found, err
+}
+
+func (g *layerSet) computeMeanListSize(probes []ivf.Probe) (meanSize float64) {
+	for _, probe := range probes {
+		meanSize += float64(g.lists.GetListSize(probe.List)) / float64(len(probes))
+	}
+	return meanSize
 }
 
 // driftDetector is a cumulative sum test on the outliers among the rows that arrive for one base codebook. Its first check
@@ -176,6 +205,9 @@ func (d *driftDetector) checkRows(ctx context.Context, g *layerSet) (hasDrifted 
 		if d.usualCount += arrived.countPositions(); d.usualCount > requiredCount {
 			d.attemptCount = 0
 		}
+	}
+	if d.attemptCount == 0 && g.codebook.SketchSize() == 0 && g.collection.HasReadBacklog() {
+		requiredCount = minUrgentExcessCount
 	}
 	return d.excessCount >= requiredCount
 }

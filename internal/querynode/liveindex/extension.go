@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/gunnarsen-visual/veclog/internal/base/parallel"
@@ -28,6 +29,8 @@ const (
 	mergeRatio = 4
 	// A row that is an outlier costs searches about as much as outlierWeight rows of an extension.
 	outlierWeight = 5
+	// An extension is judged by laterSampleCount rows that arrive during its training, if they have minLaterOutlierCount outliers.
+	laterSampleCount, minLaterOutlierCount = 1024, 16
 	// maxUrgentRowCount rows take a few core-seconds to train on, and to encode.
 	maxUrgentRowCount = 50_000
 )
@@ -51,7 +54,7 @@ func countSharedIDs(left, right []uint64) (count int) {
 	return count
 }
 
-// acquireExtensionWorkers returns the workers of an extension for rowCount rows. The first one of a topic is small, and the
+// acquireExtensionWorkers returns the workers of an extension that encodes rowCount rows. The first one of a topic is small, and the
 // searches that wait for it may saturate the node, so it takes half of their cores until release. With a turn for each
 // of its short steps, it would wait for a time slice of those searches each time.
 func (n *Node) acquireExtensionWorkers(ctx context.Context, rowCount int) (_ parallel.Workers, release func()) {
@@ -173,11 +176,11 @@ func (g *layerSet) sampleLayers(kept *ivf.Codebook, count int) rowSample {
 // addExtension trains and publishes an extension for the outliers of window, of which there are about excessCount too many.
 func (g *layerSet) addExtension(ctx context.Context, window logWindow, excessCount float64) error {
 	c, startTime := g.collection, time.Now()
-	workers, release := c.acquireExtensionWorkers(ctx, int(excessCount))
+	workers, release := c.acquireExtensionWorkers(ctx, int(window.countPositions()))
 	defer release()
 	_, sampleCount := g.chooseExtensionSize(excessCount)
 	outliers, err := g.findOutliers(ctx, window, int(min(float64(sampleCount)*window.countPositions()/excessCount, maxWindowSampleCount)), workers)
-	if err != nil || outliers.excessCount < minExcessCount/2 {
+	if err != nil || outliers.excessCount < min(excessCount, minExcessCount)/2 {
 		return err
 	}
 	keptCount := g.chooseKeptLayerCount(outliers)
@@ -214,14 +217,39 @@ func (g *layerSet) addExtension(ctx context.Context, window logWindow, excessCou
 		return err
 	}
 	extended := fitter.FitGate()
-	if release(); extended == nil {
+	if extended == nil {
 		return nil
+	}
+	isUseful, err := g.absorbsLaterOutliers(ctx, extended, window.findLaterRows(), workers)
+	if release(); !isUseful {
+		c.logger.Info("discarded an extension that does not describe the rows after its training", "node_row_count", int64(rowCount))
+		return err
 	}
 	if err := g.publishExtension(ctx, keptCount-1, extended, int64(rowCount)); err != nil {
 		return err
 	}
 	c.logger.Info("extended the codebook", "layer", keptCount, "node_row_count", int64(rowCount), "list_count", extended.ListCount()-kept.ListCount(), "duration", time.Since(startTime))
 	return nil
+}
+
+// absorbsLaterOutliers is false if outliers still arrive in later, but most of them stay out of the last layer of extended. Those
+// are then unrelated bursts and no topic, and a further layer would only slow every row and search.
+func (g *layerSet) absorbsLaterOutliers(ctx context.Context, extended *ivf.Codebook, later logWindow, workers parallel.Workers) (bool, error) {
+	outliers, err := g.findOutliers(ctx, later, laterSampleCount, workers)
+	if err != nil || outliers.excessCount <= 0 || outliers.rows.countRows() < minLaterOutlierCount {
+		return err == nil, err
+	}
+	var absorbedCount atomic.Int64
+	lastLayer := len(extended.ListLayers()) - 1
+	err = outliers.rows.visitRows(ctx, workers, func() func(*Shard, replica.StoredRow) {
+		encoder := newRowEncoder(extended)
+		return func(_ *Shard, row replica.StoredRow) {
+			if extended.GetLayer(encoder.encodeVector(g.collection.space.Type, row.GetStoredVector())) == lastLayer {
+				absorbedCount.Add(1)
+			}
+		}
+	})
+	return err == nil && 2*int(absorbedCount.Load()) >= outliers.rows.countRows(), err
 }
 
 // visitVectors calls visit on each of workers. The vector is valid only during the call.

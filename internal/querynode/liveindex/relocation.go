@@ -58,7 +58,7 @@ func (g *codebookLists) changeExtensions() {
 	hasTopic := func(olderCount int) bool {
 		return float64(next.lists.CountRowsFrom(next.shared.ListCount())-olderCount) >= minRecentShare*float64(expectedCount)
 	}
-	next.addRecentRows(previous, int(float64(expectedCount)/usualOutlierShare), workers, func() bool { return hasTopic(0) })
+	next.addRecentRows(previous, int(float64(expectedCount)/usualOutlierShare), workers, release, func() bool { return hasTopic(0) })
 	release()
 	// Unless the topic is still to arrive, it is among the older rows, which searches would miss until the lists are settled.
 	for r, olderCount := newRelocation(next, next, 0), 0; !hasTopic(olderCount) && !r.isComplete() && g.ctx.Err() == nil; {
@@ -77,7 +77,7 @@ func (g *codebookLists) changeExtensions() {
 }
 
 // addRecentRows adds those of up to maxRowCount newest rows that move from a shared layer to a new one.
-func (l *layerSet) addRecentRows(previous *layerSet, maxRowCount int, workers parallel.Workers, mayStop func() bool) {
+func (l *layerSet) addRecentRows(previous *layerSet, maxRowCount int, workers parallel.Workers, releaseWorkers func(), mayStop func() bool) {
 	ends := map[*Shard]uint64{}
 	for _, s := range l.collection.listShards() {
 		if m := s.findPostings(l.codebookLists); m.isComplete() {
@@ -85,6 +85,10 @@ func (l *layerSet) addRecentRows(previous *layerSet, maxRowCount int, workers pa
 		}
 	}
 	for stepCount, movedCount := 1, 0; (stepCount-1)*recentStepRowCount < maxRowCount && len(ends) > 0 && l.ctx.Err() == nil; stepCount++ {
+		if stepCount*recentStepRowCount > maxUrgentRowCount {
+			releaseWorkers()
+			workers = l.collection.getLargeExtensionWorkers()
+		}
 		sample, stepLength := rowSample{}, uint64(max(1, recentStepRowCount/len(ends)))
 		for s, end := range ends {
 			for position := end - min(end, stepLength) + 1; position <= end; position++ {
