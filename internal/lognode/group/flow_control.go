@@ -63,7 +63,7 @@ func (l *leader) estimateUnappliedBytes(next *batch) int {
 
 // mustAwaitFollower is true if an in-sync follower is late while most nodes are saturated. The quorum would otherwise
 // leave one of them behind, and its catch-up would follow the overload. A slow follower cannot set the pace for long:
-// the wait does not count as latency, so the overload ends.
+// the wait does not count as latency, so the overload expires.
 func (l *leader) mustAwaitFollower() bool {
 	return slices.ContainsFunc(l.delays.followers, func(follower *followerDelay) bool {
 		return follower.awaited.index > follower.matchIndex && l.group.worker.now.Sub(follower.awaited.committedAt) > maxFollowerDelay

@@ -91,6 +91,7 @@ func (l *leader) tick() error {
 	if len(l.proposals.batches) > 0 {
 		// A write that is still waiting counts with its age.
 		g.host.slowness.AddWrites(g.worker.now.Sub(l.proposals.getReadyTime(0)), 0)
+		g.host.slowness.AddQueueAge(g.worker.now.Sub(l.proposals.batches[0].admittedAt))
 	}
 	if l.inSync.update(g.commitIndex, l.listFollowerMatches()) || !slices.Equal(l.listSources(), g.servingTerm.Load().announcement.InSyncFollowers) {
 		l.publishLeadership()

@@ -52,7 +52,7 @@ var minResignationDurations = [...]time.Duration{quietDuration, 30 * time.Second
 type Load struct {
 	// MaxLatency is the longest time from the admission of a write to its acknowledgement.
 	MaxLatency time.Duration
-	// StandingLatency is the least MaxLatency of a sample. A queue raises it, and a stall does not.
+	// StandingLatency is the least latency of a sample, with any wait for the replicas. A queue raises it, and a stall does not.
 	StandingLatency time.Duration
 	CommittedBytes  int64
 }
@@ -160,6 +160,14 @@ func (d *SlownessDetector) AddWrites(latency time.Duration, committedBytes int) 
 	d.sample.CommittedBytes += int64(committedBytes)
 }
 
+// AddQueueAge adds the time since the admission of a waiting write. Unlike its latency, that includes its wait for the
+// replicas, which shows that the node has no spare capacity, but not that it is slow.
+func (d *SlownessDetector) AddQueueAge(age time.Duration) {
+	d.mutex.Lock()
+	defer d.mutex.Unlock()
+	d.sample.StandingLatency = max(d.sample.StandingLatency, age)
+}
+
 // ReportSuccessor notes that the followers of a group could elect one of themselves.
 func (d *SlownessDetector) ReportSuccessor() {
 	d.mutex.Lock()
@@ -197,9 +205,9 @@ func (d *SlownessDetector) getClaim() Claim {
 }
 
 func (d *SlownessDetector) sumWindow() Load {
-	load := Load{StandingLatency: d.window[0].MaxLatency}
+	load := Load{StandingLatency: d.window[0].StandingLatency}
 	for _, sample := range d.window {
-		load = Load{max(load.MaxLatency, sample.MaxLatency), min(load.StandingLatency, sample.MaxLatency), load.CommittedBytes + sample.CommittedBytes}
+		load = Load{max(load.MaxLatency, sample.MaxLatency), min(load.StandingLatency, sample.StandingLatency), load.CommittedBytes + sample.CommittedBytes}
 	}
 	return load
 }
@@ -210,6 +218,7 @@ func (d *SlownessDetector) CloseSample(now, interval time.Duration, isReplaying 
 	defer d.mutex.Unlock()
 	// While the whole process stalls, writes wait in its sockets, where only a late call reveals them.
 	d.sample.MaxLatency = max(d.sample.MaxLatency, now-d.sampleTime-interval)
+	d.sample.StandingLatency = max(d.sample.StandingLatency, d.sample.MaxLatency)
 	copy(d.window[:], d.window[1:])
 	d.window[windowSampleCount-1] = d.sample
 	followerLatency := d.getFollowerLatency(peers)

@@ -220,3 +220,16 @@ func TestIdlePeerIsNoEvidence(t *testing.T) {
 		require.Equal(t, expected, latency > 0)
 	}
 }
+
+// The peers roll a resignation back for the standing latency, but compare the maximum to find a slow node.
+func TestWaitForReplicasRaisesOnlyTheStandingLatency(t *testing.T) {
+	const interval, latency, queueAge = 100 * time.Millisecond, 10 * time.Millisecond, time.Second
+	var detector SlownessDetector
+	for index := range time.Duration(windowSampleCount) {
+		detector.AddWrites(latency, 1)
+		detector.AddQueueAge(queueAge)
+		detector.CloseSample((index+1)*interval, interval, false, nil)
+	}
+	load, _, _ := detector.GetState()
+	require.Equal(t, Load{MaxLatency: latency, StandingLatency: queueAge, CommittedBytes: windowSampleCount}, load)
+}
