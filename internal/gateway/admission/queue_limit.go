@@ -7,8 +7,10 @@ import (
 )
 
 const (
-	// maxQueueDelay is above the delay that the backlog of a failover causes, and below the freshness bound of 1 s.
+	// maxQueueDelay limits a surge. It is below the freshness bound of 1 s.
 	maxQueueDelay = 600 * time.Millisecond
+	// The usual load may queue for maxFailoverDuration before the first refusal, because a slow log leader takes up to 0.8 s to resign.
+	maxFailoverDuration = time.Second
 	// standingQueueDelay applies instead while inserts are being refused, because a queue
 	// that stays full absorbs no burst. It is at least baseLatencyFactor base latencies, which a log needs to fill its batches.
 	standingQueueDelay = 80 * time.Millisecond
@@ -191,7 +193,8 @@ func (q *queueLimit) updateLimitsLocked(now time.Time) {
 	isQueueing := latency >= q.baseLatency+minQueueDelay
 	if isQueueing && q.wasQueueing {
 		q.saturatedBytes, q.saturatedSeconds = (1-weight)*q.saturatedBytes+window.bytes, (1-weight)*q.saturatedSeconds+seconds
-		q.burstLimitBytes = max(int64(max(q.saturatedBytes/q.saturatedSeconds, q.averageBytesPerSecond)*maxLatency.Seconds()), minBurstBytes)
+		failoverBytes := q.averageBytesPerSecond * (q.baseLatency + maxFailoverDuration).Seconds()
+		q.burstLimitBytes = int64(max(q.saturatedBytes/q.saturatedSeconds*maxLatency.Seconds(), failoverBytes, minBurstBytes))
 		q.burstLimitExpiry = now.Add(2 * maxLatency)
 	} else if !isQueueing {
 		q.saturatedBytes, q.saturatedSeconds = 0, 0
