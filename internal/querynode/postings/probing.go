@@ -3,6 +3,7 @@ package postings
 import (
 	"context"
 	"math"
+	"slices"
 
 	"github.com/gunnarsen-visual/veclog/internal/search/vector"
 )
@@ -26,21 +27,22 @@ const (
 const (
 	// marginWeight applies to the margin by which the last hit is nearer than the samples. That counts up to maxMargin, and so
 	// does the margin by which a sample is nearer than the last hit. Beyond maxFewHitMargin, it must hold for minEffortHitCount matches.
-	marginWeight               = 0.6
+	marginWeight               = 0.84
 	maxMargin, maxFewHitMargin = 4, 1.1
 	// These weigh the terms of computeRankEvidence, which count up to maxRewardedProbeCount lists and maxWeightedHitCount hits.
-	probeCountWeight, concentrationWeight      = 0.5, 1.2
-	hitRankWeight, hitRankWeightSlope          = 0.2, 0.3
-	fewHitWeight, manyHitWeight                = 1.55, 0.3
-	maxRewardedProbeCount, maxWeightedHitCount = 1024, 50
+	sampleRankWeight, hitRankWeight, probeCountWeight, fewHitWeight = 1.26, 0.156, 0.61, 1.58
+	maxRewardedProbeCount, maxWeightedHitCount                      = 1024, 50
+	// These weigh the terms of computeDispersionPenalty. Each list beyond usualListCount among dispersionMatchCount matches counts.
+	concentrationWeight, dispersionWeight = 0.63, 0.17
+	dispersionMatchCount, usualListCount  = 32, 24
 	// nearnessWeight applies to the logarithm of the distance ratio between minNearRatio and maxNearRatio.
-	nearnessWeight             = 1.1
+	nearnessWeight             = 1
 	minNearRatio, maxNearRatio = 0.01, 0.5
 	// A search needs probeEvidence at an effort of 0. The slopes apply to efforts above and below that.
-	probeEvidence                    = 7.7
+	probeEvidence                    = 8.55
 	upperProbeSlope, lowerProbeSlope = 1.15, 0.75
 	// A codebook with second entries needs secondEntryEvidence less (journal/index-second-entry.md).
-	secondEntryEvidence = 0.6
+	secondEntryEvidence = 0.57
 	// prober.novelty adds up to maxNoveltyEffort. A filtered search adds it again, with a weight that rises to
 	// remoteNoveltyEffort while its last hit goes from nearHitRatio to remoteHitRatio times as far as the query's centroid.
 	maxNoveltyEffort, remoteNoveltyEffort = 0.3, 1.6
@@ -108,16 +110,16 @@ func (p *prober) widenProbes(ctx context.Context, hitCount, neededCount int) err
 		requiredCount = max(requiredCount, minMatchCount)
 	}
 	for !scanner.hasScannedAllLists() {
-		matches, err := finder.findMatches(ctx, bestCount)
+		matches, err := finder.findMatches(ctx, max(bestCount, dispersionMatchCount))
 		if err != nil {
 			return err
 		}
 		growth := 0.0
-		if len(matches) == bestCount {
+		if len(matches) >= bestCount {
 			samples := p.sampler.listSamples(matches[:neededCount])
 			bound := matches[neededCount-1].estimate
-			evidence := p.computeDistanceEvidence(samples, matches, neededCount) + p.computeRankEvidence(samples, matches, neededCount) +
-				p.computeNearnessEvidence(bound)
+			evidence := p.computeDistanceEvidence(samples, matches, neededCount) + p.computeRankEvidence(samples, matches[:bestCount], neededCount) +
+				p.computeNearnessEvidence(bound) - computeDispersionPenalty(matches, bestCount)
 			effort := p.getEffort(bound)
 			requiredEvidence := probeEvidence + max(upperProbeSlope*effort, lowerProbeSlope*effort)
 			requiredEvidence -= float64(secondEntryEvidence * float64(scanner.lists.codebook.GetEntriesPerRow()-1))
@@ -186,22 +188,34 @@ func (p *prober) computeNearnessEvidence(bound float32) float64 {
 
 // computeRankEvidence grows with how far the search has reached beyond the mean ranks of samples and of the best matches. The
 // probe count also counts by itself, because the ranks of a few lists are a noisy sample. The matches weigh more when more are needed.
-// Near-duplicates are found or missed together, so the share of matches in the list of the first one lowers the evidence.
 func (p *prober) computeRankEvidence(samples []listSample, matches []match, neededCount int) float64 {
 	sampleRankSum, hitRankSum, probeCount := len(samples), len(matches), p.finder.refiner.scanner.probeCount
 	for _, sample := range samples {
 		sampleRankSum += int(sample.rank)
 	}
-	firstListCount := 0
 	for index := range matches {
-		if hitRankSum += int(matches[index].rank); matches[index].rank == matches[0].rank {
-			firstListCount++
-		}
+		hitRankSum += int(matches[index].rank)
 	}
 	sampleReach := math.Log(float64(probeCount*len(samples)) / float64(sampleRankSum))
 	hitReach := math.Log(float64(probeCount*len(matches)) / float64(hitRankSum))
-	logHitCount := math.Log(float64(min(neededCount, maxWeightedHitCount)))
-	return sampleReach + float64(probeCountWeight*math.Log(float64(min(probeCount, maxRewardedProbeCount)))) +
-		float64((hitRankWeight+float64(hitRankWeightSlope*logHitCount))*hitReach) + fewHitWeight/float64(neededCount) - float64(manyHitWeight*logHitCount) -
-		concentrationWeight*float64(firstListCount)/float64(len(matches))
+	return float64(sampleRankWeight*sampleReach) + float64(hitRankWeight*math.Log(float64(min(neededCount, maxWeightedHitCount)))*hitReach) +
+		float64(probeCountWeight*math.Log(float64(min(probeCount, maxRewardedProbeCount)))) + fewHitWeight/float64(neededCount)
+}
+
+// computeDispersionPenalty is positive at both extremes. If the best bestCount matches share one list, they are near-duplicates,
+// which are found or missed together. If nearly every match has its own list, the lists describe the rows badly.
+func computeDispersionPenalty(matches []match, bestCount int) float64 {
+	firstListCount := 0
+	for index := range bestCount {
+		if matches[index].rank == matches[0].rank {
+			firstListCount++
+		}
+	}
+	ranks := make([]uint32, 0, dispersionMatchCount)
+	for index := range min(len(matches), dispersionMatchCount) {
+		if !slices.Contains(ranks, matches[index].rank) {
+			ranks = append(ranks, matches[index].rank)
+		}
+	}
+	return concentrationWeight*float64(firstListCount)/float64(bestCount) + float64(dispersionWeight*float64(max(len(ranks)-usualListCount, 0)))
 }
