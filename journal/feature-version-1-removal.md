@@ -55,3 +55,12 @@ A type-based count of the reads and writes of every function, constant and field
 | Flush storage | An operation has failed | An upload | Gives up its shards |
 
 The isolation check could read the state of the log links instead, and save 45 lines. By their constants it would then take up to 550 ms on a link in use and 3.4 s on an idle one, instead of 500 ms, so it was not built.
+
+## Control loops
+
+Counted by hand, 0daf24f had 45 and 79e2913 has 56. [Many have no ablation](log-control-loops.md#all-loops-of-the-system).
+
+| Change | Loops |
+|---|---|
+| Removed, 4 | Calibration, `outlier`, the diversion of congested streams, the backfill's stall detector |
+| Added, 15 | Resignation, late followers, the proposal delay, the weights of log nodes and of query nodes, extensions, the read scheduler, mirror locks, the idle-core limiter, the search gate, the run queue limit, the recall meter's budget, alias leases, gateway choice, the limit on retried reads |

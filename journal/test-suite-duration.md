@@ -40,3 +40,24 @@ The seeds that revealed the log's real bugs were not recorded, and the handoff s
 
 `TestRollingUpgrade` first failed because the recorder sent `must_exist` and `exact` as `false` over HTTP, which a00c133 rejects. Without those it passed in 84 s:
 30,185 calls, no violation, and no failure among the 10,482 of the Go client, whose reads get 10 s instead of 1.
+
+## Two cores, and the critical path on 32
+
+`make test` at 79e2913 passed on two cores in 56 minutes, with the browser tests and without an S3 server: 9 for the unit tests and simulations, 45 for `./test` and 2 for the audit. Builds and other clusters shared
+the cores at times. Beside a second cluster, `TestMeasuredRecallDescribesTheSearchesOfAllGateways` took 159 s instead of 8, presumably because its comparisons run at a low priority.
+
+On a loaded machine of 32 cores, `./test` started only after 82 s of unit tests. Five of its cluster tests also lacked `t.Parallel`, and so ran alone before all others, for up to 44 s on two cores.
+
+| Option | Assessment |
+|---|---|
+| **Those five in parallel** | No check changes |
+| **From 16 cores, the unit tests beside the clusters**, with one package for four cores | The clusters use about half of the cores |
+| The longest tests first | With the durations on two cores, 16 clusters need 136 s instead of a median of 172 s in a random order. It needs a table of durations, and was not built |
+| Three clusters for four cores | 144 s by the same calculation. Not tried |
+
+With the builds, that computes to about 200 to 220 s, which is not a measurement.
+
+The three calls of `require.Never` now count polls, which cannot elapse during a stall. `TestMirrorsEvictInTurn` passes with batches of 200 rows as it does with its 500.
+The rolling upgrade had ignored the `exact` field of every answer, because a00c133 has none. It now sends and checks the field from feature version 2 on, and passed with 28,747 calls.
+
+The in-process clusters of `lognode`, `querynode` and `gateway` still use real failure detectors. They need sockets, and most an embedded etcd, which `synctest` cannot run.
