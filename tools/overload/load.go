@@ -68,9 +68,9 @@ func measureCapacity(call callFunc) float64 {
 	return o.getGoodput()
 }
 
-func getP99Millis(latencies []time.Duration) int64 {
+func getPercentileMillis(latencies []time.Duration, percent int) int64 {
 	if slices.Sort(latencies); len(latencies) == 0 {
 		return 0
 	}
-	return latencies[len(latencies)*99/100].Milliseconds()
+	return latencies[len(latencies)*percent/100].Milliseconds()
 }

@@ -90,10 +90,11 @@ func runOverloads(ctx context.Context) error {
 			}
 			previousCapacity := capacity
 			capacity = measureCapacity(plainCall)
-			fmt.Printf("%s %s %2.0fx: capacity %.0f and %.0f/s, goodput %.0f%%, %d refused, %d failed; p99 ms: success %d, refusal %d, single-row write %d (%d failed), 5 s later %d\n",
+			fmt.Printf("%s %s %2.0fx: capacity %.0f and %.0f/s, goodput %.0f%%, %d refused, %d failed, median success %d ms; p99 ms: success %d, refusal %d, single-row write %d (%d failed), 5 s later %d\n",
 				*kind, []string{"plain ", "client"}[index], factor, previousCapacity, capacity, 200*overload.getGoodput()/(previousCapacity+capacity),
-				len(overload.refusals), overload.failureCount, getP99Millis(overload.successes), getP99Millis(overload.refusals),
-				getP99Millis(write.successes), len(write.refusals)+write.failureCount, getP99Millis(recovered.successes))
+				len(overload.refusals), overload.failureCount, getPercentileMillis(overload.successes, 50),
+				getPercentileMillis(overload.successes, 99), getPercentileMillis(overload.refusals, 99),
+				getPercentileMillis(write.successes, 99), len(write.refusals)+write.failureCount, getPercentileMillis(recovered.successes, 99))
 		}
 	}
 	return nil
