@@ -35,3 +35,6 @@ Two paths lead back to such a gateway: its probes turn quick between its flush n
 
 One machine did not reproduce the miss. At an eighth of the load, with a flush node on the link, the old client's longest write took 249 ms with a link queue of 100 ms, and 795 ms with 400 ms.
 `congested-gateway`, which adds stalls of the log, gave 499 ms before the change and 518 ms after it, in one run each.
+
+One long call on each other gateway still prevented every move. An alternative now needs only fewer than half as many late attempts. That cause comes from reading the code, and only a unit test shows the gain:
+before the change, the longest calls of `congested-gateway` and `slow-gateway` at an eighth of the load took 580 and 254 ms.

@@ -59,3 +59,32 @@ as in CoDel's split between a burst and a standing queue. That makes 10 constant
 | Goodput of a log that commits in batches | 93% | 88% |
 
 A first attempt kept the low threshold only until the limit expired. Each probe then ended the limit, and the queue refilled to 604 ms.
+
+## Real logs complete in bursts
+
+The simulations passed, but [real clusters missed the targets](edge-control-loops.md#inserts-miss-the-target). A trace of the limit's state in each window showed five causes.
+
+| Cause | Change | Its gain alone |
+|---|---|---|
+| One batch of completions, divided by 50 ms, raised the limit, which made the next batch larger | While refusing, the limit is the queue that inserts met, times the allowed over their actual latency | Not separated. The simulated log that commits in batches fell from 88 to 76% |
+| Single rows that avoid the slowest group made the queue look empty | A window lasts until 1/32 of the bytes in flight have completed | Simulated latency 188 ms instead of 8.8 s |
+| Only successes renewed the limit, so it lapsed when all inserts timed out | Refusals renew it, and a timeout that no later insert has overtaken lowers it | Simulated goodput over 90% instead of 0 |
+| A client's window causes a refusal only every second or two, and the short limit ended in between | It holds for 3 s | One run each, at different dimensions: 12 timeouts at 10x instead of 3,516 |
+| A stall, or a queue of 15 inserts, counted as the base latency | The first refusal drains the queue; only inserts with fewer than 8 others in flight are samples | Simulated latency after a stall under 100 ms instead of 2.6 s |
+
+Failed attempts: bounding each window's progress to four times its bytes (the simulated queue stayed hidden); raising the base latency gradually (23 to 80% goodput at a base of 2 s);
+allowing two base latencies instead of four (70% for the log that commits in batches).
+
+The load of `tools/overload` on the cluster of `tools/network-faults`, with log links of 100 Mbit/s, 64 dimensions, a 2 s timeout, and a core each for the gateway and the generator.
+Three alternating runs of 15 s at 2ea6cab, before the log's own pacing of backlogs. Goodput is in percent.
+
+| Load | Before | After | Refusal p99 in ms, before | After |
+|---|---|---|---|---|
+| Plain, 2x | 77, 77, 97 | **81**, 98, 96 | 1,950, 3, 839 | 1, 2, 2 |
+| Plain, 10x | 9, 29, 29 | **31**, 101, 93 | 1,969, 1,957, 1,659 | 6, 7, 8 |
+| Go client, 2x | 52, 92, 66 | 102, 96, **76** | | |
+| Go client, 10x | 47, 38, 23 | 99, 90, 93 | | |
+
+**Three of twelve runs miss the target.** The one with 31% had 2,206 timeouts, and was not traced. A likely cause is that a single row overtakes the inserts that time out, so that they pass for an unavailable shard.
+The client waits half of its timeout for its window by design, so its refusals take 1 s. With log and query nodes on one core, intermediate versions gave 43 to 115%, and the generator's core saturated at 10x.
+Nothing limits the flood in the first 100 ms of a surge. A window in which inserts wait at the gateway instead of being refused would; it was not built.

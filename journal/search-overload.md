@@ -42,3 +42,37 @@ The remaining loss is the CPU that the starved gateway and generator spent on re
 
 The first calls of a search require lists, and a node without them answers at once that it has none. The requirement is dropped only when every other replica of the
 shard lacks them too, has failed or is unresponsive. A replica that is slow or refuses does not count: scans beside an overloaded mirror are what kept a restarted node from building its lists.
+
+## Slight overloads that took seconds
+
+On machines, a query node that was 2% over its capacity gave searches and probes of 4 to 13 s. Three queues were in series. The gate held the wait at 400 ms. The client queued refused reads,
+oldest first, for up to 8 s, so the whole excess accumulated there. Those reads then filled the generator's 1,024 slots, and all later searches waited in the generator.
+
+| Option | Verdict |
+|---|---|
+| Always limit the wait to 30 ms | Not built. It refuses 200 closed-loop callers that the cluster serves well |
+| **30 ms after an overflow, until 3 s pass without a refusal** | Chosen, for searches of the index. Exact ones need a long queue to share scans |
+| Retry the newest read first | Not built. The excess still holds its callers for 8 s |
+| Drop every waiting read after 500 ms | Not built. It fails finite bursts, and callers that wait for a gateway's memory |
+| **Return refusals at once when 256 reads wait and refusals still arrive after 1 s** | Chosen. A closed loop of more than about 550 callers can now get errors |
+
+The generator lost its cap, and a probe repeats a refused search after the retry delay.
+
+`TestAdmittedSearchesStayFastOnUnequalNodes` has planned searches on seven nodes with capacities of 300 to 2,000/s. It found two defects of the first version:
+
+- With a timeout of 1 s, refusals began below the queue length that ended the burst, and the median stayed at 468 ms.
+- Both nodes of the saturated set counted as late, so the slower one got no call for 5 s, and goodput was 70% in about half of the runs at 2x and 10x. Its estimate now decays if its mirror is late too. Goodput was 97% or more in 45 of 45 runs, with a median near 50 ms.
+
+`tools/overload/run indexed`, 24 dimensions, top 100, 10 s timeout, 15 s, one run each on a shared machine whose capacity varied from 416 to 878/s. The gate and the client were measured only together, but plain callers show the gate alone.
+Cells have goodput; median and p99 of successes; p99 of refusals, in ms. They include the onset.
+
+| Load | Before | After |
+|---|---|---|
+| Plain, 1.15x | 129%; 304, 553; 10 | 98%; 175, 453; 2 |
+| Plain, 2x | 98%; 394, 718; 13 | 123%; 46, 276; 4 |
+| Plain, 10x | 100%; 427, 967; 51 | 83%; 52, 295; 33 |
+| Go client, 1.15x | 97%; 37, 477; no refusal | 100%; 42, 425; 895 |
+| Go client, 2x | 98%; 493, 8,490; 8,003 | 108%; 45, 406; 877 |
+| Go client, 10x | 108%; 806, 8,091; 8,421 | 114%; 48, 325; 934 |
+
+The first overflow still takes 256 searches per gateway. At a capacity of 100/s, the p99 of successes was therefore 2.1 to 4.6 s in runs of 12 s. A client that never has 256 refused reads still retries each until its timeout.
