@@ -154,7 +154,51 @@ With a threshold of 5.6, all 96 cells of `veclog bench recall` that ran met the 
 
 A with three times as many lists has 0.953 instead of 0.936. **The Gaussian rows still miss the target**, with 0.944 as before.
 
+## Where the excess goes
+
+`bench production` with text embeddings, shoots and category filters probed 470 lists a search at a recall of 0.99. The guess was that each node completed its own top 10, and the goal a cost 1.5-2 times lower.
+**The guess was wrong, and the goal is missed.** One of three nodes with 2.4 million such rows, a third of them newer than the codebook, had:
+
+| Query, share that passes | Share of searches | Lists | Recall | Queries below 0.5 |
+|---|---|---|---|---|
+| Held out | 33% | 152 | 0.970 | 0.9%, and 1.2% with a plan |
+| In a shoot | 33% | 117 | 0.992 | 0 |
+| Held out, 50% | 6% | 185 | 0.965 | **1.3%** |
+| Either, 10% | 11% | 303-394 | 0.969-0.981 | 0.5-0.7% |
+| Either, 1% | 11% | 2,600 | 0.985 | 0.2-0.3% |
+
+Two thirds of the probes are the mostly empty lists of the 1% filter. Held-out queries had no excess: a missed shoot takes most of the top 10 with it, so the limit on poor queries binds, not the mean.
+
+New records had about 640 cells, with one and with [two entries](index-second-entry.md) a row, on 1 to 24 nodes. They added keyword queries, new clusters of five spreads, and 8 million Gaussian rows of 32 dimensions.
+**The last had 0.89-0.95 under the old rule.** BFGS fitted a smoothed stop, with a penalty for each cell that missed a limit. Costs are modelled, as entries plus 80-210 for a list and 12,000 for a search, relative to the old rule.
+
+| Evidence | Production mix | Generator | Outcome |
+|---|---|---|---|
+| The old terms, fitted to meet the limits | 1.12 | 1.29 | |
+| Up to 34 linear terms, chosen greedily | 0.80 | 1.2 | An unseen topic of a held-out set had 0.68 |
+| A network that predicts the missed share, with 8 to 24 hidden units | 1.1-1.2 | 1.0-1.1 | Over 30 cells still missed, and the worst had 0.53-0.59 |
+| A network of 4 units, fitted like the linear rule | 0.70 | 0.96 | 100 weights that nobody can review. Fitted without the large Gaussian set |
+| Nearness, the probe count and the number of needed hits (feb7966) | 0.88 | 1.02 | The large Gaussian set fell to 0.88-0.93 |
+| The same, fitted with that set | 1.03 | 1.29 | |
+| **The same with the number of lists among 32 matches** | 0.86 | 1.23 | The worst cell has 0.958 |
+| The same with a bonus for steep keys, in 13 settings | 0.74-0.83 | 0.84-1.18 | Each missed a limit on shoots or on the large Gaussian set |
+
+The production mix rose from 0.87 to 0.92 without nearness, and to 1.03 without the probe count, in fits that lacked the large Gaussian set. Nearness also made searches in tight new clusters 2-25 times cheaper in the model.
+The router was not the Gaussian rows' fault: six times as many groups left their recall at 0.89-0.93.
+
+In the engine, on eight nodes with two entries, the large Gaussian set now has 0.957, and 0.956 with a 10% filter. Keyword queries have 0.957-0.965.
+**The generator pays for that**: it has 0.98-0.995, and no term separated it from the hard sets at the list where it could stop. A difficulty that training measures for each codebook might, and was not tried.
+Under feb7966, 3,000 held-out queries of the production data had 0.9%, **1.1%** and 0.8% below 0.5, without a filter and with those of 50% and 10%.
+
+Two entries a row lowered those shares to 0.2-0.7% of 600 queries. On nodes of 70,000 to 800,000 rows they took 0.76-1.29 times the CPU time, less with selective filters and more without, so their minimum size stays.
+
+## Samples by scan estimate
+
+Finding a list's best match by its refined estimate refined whole shoots, and sampling took 44% of an unfiltered search. A sample is now the match with the lowest *scan* estimate, and only that row is refined.
+On the production data, a search refined 1,077 rows instead of 2,485, or 764 instead of 1,803 in a shoot. It took 22-25% less CPU time in one side-by-side run, and 0-22% less with filters. It probed up to 5% more lists, for a recall up to 0.003 higher.
+Nodes that follow a [plan](search-plan.md) take no samples, and gain nothing.
+
 ## Low targets
 
-The ranks of the sampled lists raised the recall of top-10 searches with a target of 0.5 from 0.970-0.980 to 0.993, in eight runs each of `TestMeasuredRecallDescribesTheSearchesOfAllGateways`.
-On a small collection, a low target therefore hardly lowers the recall. That test needs a recall below 0.99, so it now asks for 50 hits, which gives 0.975.
+The slope below the default target is 0.75: the hardest cells then have 0.84-0.88 for a target of 0.8. On a small collection, the first lists already hold nearly all neighbors, and a top 10 with a target of 0.5 had 0.987.
+`TestMeasuredRecallDescribesTheSearchesOfAllGateways` needs a recall below 0.99, so it asks for 50 hits.
