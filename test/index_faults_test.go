@@ -96,6 +96,26 @@ func TestStalledIndexFilesDelayNeitherTheLogNorTheLists(t *testing.T) {
 	background.StopAndVerify()
 }
 
+func TestShardsThatWaitForIndexFilesDelayNoOtherRebuild(t *testing.T) {
+	const shardCount = 32
+	config := buildIndexConfig(2)
+	config.ExtraFlags["meta"] = []string{"--query-replicas=1"}
+	d := startIndexDriver(t, config, client.Collection{ShardCount: shardCount, SealInterval: time.Hour})
+	d.InsertKeys(0, trainingRowCount)
+	d.WaitUntilIndexReady()
+	d.Flush()
+	d.cluster.AddFaults("query-1", faults.Rule{Point: objectstore.FaultGet, Subject: ".index", Action: faults.Hang})
+	harness.WaitUntil(t, "both nodes have loaded the seals", func() bool { return d.cluster.SumMetric("query", "veclog_query_growing_rows") == 0 })
+	getCount := d.cluster.SumMetric("query-1", "veclog_objectstore_gets_total")
+
+	_, err := d.cluster.RunCommand("drain", "query-0")
+	require.NoError(t, err)
+	// No read starts after the first timeout, so these were concurrent. A node rebuilds 8 key indexes at a time.
+	const segmentCount = shardCount / 2
+	require.Greater(t, d.cluster.SumMetric("query-1", "veclog_objectstore_gets_total")-getCount-segmentCount, 8.0)
+	d.VerifyHistory()
+}
+
 func TestSegmentReloadResumesAfterStorageErrors(t *testing.T) {
 	d := startIndexDriver(t, buildIndexConfig(1, "--map-local-objects=false"), client.Collection{ShardCount: 2})
 	d.InsertKeys(0, trainingRowCount)

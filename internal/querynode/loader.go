@@ -3,6 +3,7 @@ package querynode
 import (
 	"context"
 	"log/slog"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -141,7 +142,8 @@ func (l *shardLoader) RebuildReplica(ctx context.Context, rebuild func(*replica.
 	if err := l.rebuildSlots.Acquire(ctx, 1); err != nil {
 		return err
 	}
-	defer l.rebuildSlots.Release(1)
+	releaseSlot := sync.OnceFunc(func() { l.rebuildSlots.Release(1) })
+	defer releaseSlot()
 	if err := l.memory.checkIndexLimit(l.schema.Id); err != nil {
 		return err
 	}
@@ -155,9 +157,14 @@ func (l *shardLoader) RebuildReplica(ctx context.Context, rebuild func(*replica.
 	if rebuild(detached) {
 		l.metrics.rebuilds.Inc()
 	}
+	// Reading index files waits for the object store, so the budget counts the key index and the next shard takes the slot.
+	keyIndexBytes := detached.GetKeyIndexBytes()
+	l.memory.addKeyIndexBytes(l.schema.Id, keyIndexBytes)
+	releaseSlot()
 	view := detached.AcquireView()
 	defer view.Release()
 	l.shard.index.AddRebuiltRows(ctx, &view)
+	l.memory.addKeyIndexBytes(l.schema.Id, -keyIndexBytes)
 	l.shard.swapReplica(detached)
 	return nil
 }

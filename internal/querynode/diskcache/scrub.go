@@ -16,7 +16,8 @@ import (
 
 const scrubStepSize = 1 << 20
 
-var checksumTable = crc32.MakeTable(crc32.Castagnoli)
+// For a long input, hash/crc32 is fastest with the IEEE polynomial. These checksums are not stored.
+var checksumTable = crc32.IEEETable
 
 // checkedRange is a range of a mapping, with the checksum of its correct content.
 type checkedRange struct {

@@ -28,6 +28,9 @@ const (
 	objectTimeout  = 5 * time.Second
 	minObjectRate  = 4 << 20
 	fileRetryDelay = 30 * time.Second
+	// The read of an index file takes a slot for each fileSlotRowCount rows, up to maxFileSlotCount. Small files wait for round trips,
+	// so many are read at once. Large ones wait for the CPU, so there is one for each core, and at least minFileReaderCount.
+	fileSlotRowCount, maxFileSlotCount, minFileReaderCount = 8192, 8, 8
 	// Lists are built only if they fit with memoryMargin times their size, so that they are not discarded again at once.
 	memoryMargin = 1.3
 	// ServingMemoryShare of the memory limit is for serving lists. They take the rest only while it is a mirror's turn to be without lists.

@@ -51,6 +51,8 @@ type Node struct {
 	metrics *metrics
 	// Beyond the idle cores, a build takes buildSlots while searches wait for it. See getLargeExtensionWorkers for extensionSlot.
 	buildSlots, extensionSlot *semaphore.Weighted
+	// fileSlots bounds the index files that are being read.
+	fileSlots *semaphore.Weighted
 	// urgentExtensionMutex is held with the cores of acquireExtensionWorkers.
 	urgentExtensionMutex sync.Mutex
 	// slotsWithoutSignature has an element for each search that runs while its signature columns are being built.
@@ -72,7 +74,7 @@ func (n *Node) shouldReadFiles() bool {
 // NewNode registers the metrics of config.
 func NewNode(config Config) *Node {
 	n := &Node{Config: config, buildSlots: semaphore.NewWeighted(int64(getUrgentWorkers().Count))}
-	n.extensionSlot = semaphore.NewWeighted(1)
+	n.extensionSlot, n.fileSlots = semaphore.NewWeighted(1), semaphore.NewWeighted(maxFileSlotCount*int64(max(minFileReaderCount, processors.GetComputeWorkerCount())))
 	n.metrics, n.slotsWithoutSignature = newMetrics(n), make(chan struct{}, getUrgentWorkers().Count)
 	return n
 }

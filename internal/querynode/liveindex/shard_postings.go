@@ -100,7 +100,12 @@ func (m *shardPostings) loadNextFile(ctx context.Context, view *replica.View, ro
 	segments := view.Manifest().Segments
 	if index := slices.IndexFunc(segments, func(segment manifest.Segment) bool { return segment.End > rows.start }); index >= 0 {
 		rows.fileEnd = min(segments[index].End, rows.end)
-		if segments[index].RowCount > 0 && m.codebookLists.collection.shouldReadFiles() && m.loadIndexFile(ctx, view, segments[index], rows) == nil {
+		c, slotCount := m.codebookLists.collection, min(1+segments[index].RowCount/fileSlotRowCount, maxFileSlotCount)
+		if segments[index].RowCount == 0 || c.fileSlots.Acquire(ctx, slotCount) != nil {
+			return
+		}
+		defer c.fileSlots.Release(slotCount)
+		if c.shouldReadFiles() && m.loadIndexFile(ctx, view, segments[index], rows) == nil {
 			rows.start = rows.fileEnd
 		}
 	}
