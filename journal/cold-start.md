@@ -33,3 +33,17 @@ is left: quantization takes 33% of the CPU time, checksums 27%, the index 12% an
 |---|---|
 | Keep codes across restarts, and verify vectors lazily | Not built. It would read about a third of the bytes (calculated), but codes would need a stored format, and a node would answer from files that it has not verified |
 | One checksum pass instead of three | Not built. It saves CPU time, and a cold start waits for the disk |
+
+## A restart under load
+
+A query node with 3.4 million rows of 768 dimensions served again 12 s after its start, on separate machines. Its segments were verified after 2 s. For the next 9 s it used 2 to 3 of its 8 cores,
+and read 2,000 index files at about 230 a second: 8 shards were rebuilt at a time, and each read its files in turn. A shard now gives up its slot once its key index is built.
+Up to 64 small files are read at once, but only one large file for each core, or the reads would share the CPU until their timeout. The two checksum passes of the scrub use the faster IEEE polynomial, whose gain was not measured apart.
+
+| 1.5 million rows in 86 shards, 4,000 rows/s, 40 ms for each index file, 6 cores shared with the cluster | All shards have lists, s | All are fresh, s |
+|---|---|---|
+| Before | 7.8, 7.9, 8.5 | 8.5, 9.3, 10.3 |
+| After | 2.5, 3.0, 3.3 | 3.8, 3.8, 4.5 |
+
+The start takes 9 to 11 core-s, so its roofline on these cores is about 2 s. Without the delay, the old build spent about 3 core-s on four checksum passes, 2.3 on adding entries, and then waited 1 s for the [replay pacer](replay-pacing.md) to raise its rate.
+Verifying vectors lazily and a faster start of the pacer were not built.

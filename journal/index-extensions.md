@@ -38,7 +38,7 @@ A row that should move but is not admitted is lost to most queries of its topic,
 | The same for 0.5% | 1.8% / 5.2% | 0.5% / 0.2% |
 | **The same for 0.2%** | 1.8% / 8.7% | 0.2% / 0.05% |
 
-Other entries are copied into a second set of lists. Sharing the unchanged lists would save that memory, but a row that moves must stay visible in the old generation, and any list can have one. It was not built.
+At first, the other entries were copied into a second set of lists. The lists are now [extended in place](#extending-in-place), and a list from which 8 rows moved admits only residuals near theirs.
 
 ## Detection
 
@@ -68,7 +68,7 @@ The command above on a fresh 32-vCPU VM, of which the load takes 20 to 22 and ca
 
 Without drift, 1588790 had a findable p99 of 20 ms. The first two builds with extensions had 196 ms (with a retraining) and 216 ms (without one; the host took 1 core).
 
-## What remains
+## What remained after that
 
 - **The first seconds miss the target.** A query of the topic costs 5 to 10 ms from the start, and 750 a second need more cores than are idle. The first extension serves after 3 to 4 s, and the backlog is gone after 5 to 7 s.
 - A topic with fewer than 4,096 rows on the leader, or under 3% of the arriving rows, gets no extension. A topic that arrives while another extension is being built waits for that.
@@ -78,3 +78,56 @@ A later run, with a training that takes 0.50 instead of 0.68 s for 4,096 rows in
 The first extension was published at 1.7 s, of which it took 1.24, and served at 3.3 and 3.8 s. Meanwhile query nodes took 18 cores or more instead of 8.5, with 200,000 to 300,000 page faults a second, and the backlog lasted until second 7.
 So the copy of the lists now takes longer than the training. A p99 within twice the normal allows 0.6 s in all, which needs lists that are shared with the extension, and a cheaper search of an unknown topic.
 The run also had [slow periods of its disk](background-load.md).
+
+## Where the first seconds go
+
+One query node on 6 shared vCPUs with the rest of the cluster, 1.5 million rows of 768 dimensions, and 8,000 rows/s and about 250 searches/s of the topic. That is a harsher overload than the target's. Single runs.
+A search of the unknown topic probed 1,400-2,000 lists and scanned 250,000-440,000 entries, against 80 and 12,000 afterwards. Nothing else is significant, so the time until the extension serves decides the latency.
+
+| Build, each including the previous | Training, s | From publication to serving, s | Findable p99, s |
+|---|---|---|---|
+| Before, at 400 searches/s | 2.6 | 5.4 | 7.7 |
+| Turns from the read scheduler on all cores; the copy clones whole pages; a tighter gate for open lists | 1.1 | 0.7 | 1.5 |
+| Half of the scheduler's cores are held throughout, since each short turn had waited for a search's time slice | 0.55-0.93 | 0.75-1.1 | 1.1-2.7 |
+| The admitted rows are divided among the workers again: they were in few lists, so one worker encoded nearly all | 0.61 | 0.47 | 1.3 |
+| **In place** | 0.54 | 0.28 | 1.1 |
+
+AVX-512 for the projection, the rotation and dot products takes a row's encoding from 6.2-7.0 to 5.4-5.6 µs, with the same bits. With a center from fewer rows, a training on 4,096 rows went from 0.28-0.31 to 0.22-0.23 core-s. Three alternating runs each.
+The toolchain has no VNNI instruction, and a record of one shard has too few rows to share the loads of the matrices.
+
+## Extending in place
+
+At 360 million rows of 64 dimensions, the copy of 80 million entries took 103 s on a saturated node, which completed a seventh of its searches meanwhile. The gate had also admitted 3 million of its 40 million rows.
+
+| Option | Assessment |
+|---|---|
+| Clone pages (e524812) | About 0.1 µs an entry, but still proportional to the collection, in time and memory |
+| Share unchanged pages | Not built. Encoding the admitted rows alone takes a core-minute at that size |
+| Apply an extension only after a log position | Not built. The leader knows the positions of its own shards only |
+| **Serve with unsettled lists** | Chosen |
+
+A node adds the extension's lists to the same storage, encodes its newest rows until the topic's share of them drops, and serves. Until a pass on idle cores has moved the older rows and removed the earlier entries,
+searches drop repeated rows, and also match the query's own entry under the earlier layers. Invariants 11 and 12 thus hold throughout, and 13 once the lists are settled.
+If the newest rows hold under a fifth of the topic, that pass comes first. The rows of a replaced extension are all encoded before the switch, as before.
+
+With 12 million rows of 64 dimensions and second entries, the change took 0.5 s, and recall was 0.974, and 0.967 in the worst 10 s. It began 4 s late, probably behind the first build of a signature column, which shares its goroutine.
+The detection took 3 s at 1,500 rows/s of the topic, so a codebook without a projection now takes 1,024 outliers while reads queue. That was not measured.
+
+A test also found that the collector of codebooks could delete an extension between its upload and its publication. It now deletes only what it has listed before its grace period.
+
+## Runs of near-duplicates are no topic
+
+On real embeddings with photo shoots, every overload of a 15-machine run coincided with one of four extensions in 70 s. A shoot makes one list crowded, but the next shoot lands elsewhere, so the extensions cured nothing.
+One node with 1 million rows, 10,000 rows/s and 250 searches/s for 40 s, one run each, all extending in place:
+
+| Rule | Extensions | Entries scanned in seconds 9-24 | Query node's cores then | Findable p99, ms | Recall |
+|---|---|---|---|---|---|
+| A row's list is crowded | 3, and a fourth in training | 49,000-58,000 | 1.5-2.7 | 261 | 0.977 |
+| Its 8 nearest lists are, on average | 1, for the 5% of rows with a large residual | 32,000-39,000 | 1.0-1.4 | 66 | 0.973 |
+| **That, and half of the outliers that arrive during the training must move; a long window gets only idle cores** | 0, and 1 discarded | 33,000-41,000 | 0.9-1.7 | 28 | 0.972 |
+
+## What remains
+
+- **The first seconds still miss the target.** Detection, training and the switch take about 0.5, 0.5 and 0.3 s on these cores. Twice the normal p99 needs a search of an unknown topic that is not 15 times as costly.
+- A replacement of over 50,000 rows took 12 s to train and 10 s to apply on half a core, and a further extension waits for it.
+- A finished topic is discarded if unrelated outliers keep arriving during its training. It then waits for the next base.

@@ -48,7 +48,7 @@ The stopping rule judges the ranks of the lists with good rows. A second entry p
 
 At equal recall, both options gain about 1.4 times on A. With the first, a search scanned *more* lists than before, and the threshold had to guess how much the second entries help. A quarter of a unit moved
 the recall from 0.957 to 0.933. With the second, the ranks shrink by themselves where they help, and the same recalls are half a unit apart. It needs no state for each row, but a link of 6 bytes in each entry, which
-names the other list. The link also lets the copy for an [extension](index-extensions.md) decide about each entry alone.
+names the other list. It has had 4 bytes since [extensions](index-extensions.md#extending-in-place) copy no lists.
 
 The second entry is a part of the bytes that `EncodeRow` returns, so index files, backups and builds did not change.
 

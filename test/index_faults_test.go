@@ -101,7 +101,7 @@ func TestShardsThatWaitForIndexFilesDelayNoOtherRebuild(t *testing.T) {
 	config := buildIndexConfig(2)
 	config.ExtraFlags["meta"] = []string{"--query-replicas=1"}
 	d := startIndexDriver(t, config, client.Collection{ShardCount: shardCount, SealInterval: time.Hour})
-	d.InsertKeys(0, trainingRowCount)
+	d.InsertKeys(0, 3*trainingRowCount/2)
 	d.WaitUntilIndexReady()
 	d.Flush()
 	d.cluster.AddFaults("query-1", faults.Rule{Point: objectstore.FaultGet, Subject: ".index", Action: faults.Hang})
