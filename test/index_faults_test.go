@@ -105,14 +105,17 @@ func TestShardsThatWaitForIndexFilesDelayNoOtherRebuild(t *testing.T) {
 	d.WaitUntilIndexReady()
 	d.Flush()
 	d.cluster.AddFaults("query-1", faults.Rule{Point: objectstore.FaultGet, Subject: ".index", Action: faults.Hang})
-	harness.WaitUntil(t, "both nodes have loaded the seals", func() bool { return d.cluster.SumMetric("query", "veclog_query_growing_rows") == 0 })
-	getCount := d.cluster.SumMetric("query-1", "veclog_objectstore_gets_total")
-
-	_, err := d.cluster.RunCommand("drain", "query-0")
-	require.NoError(t, err)
-	// No read starts after the first timeout, so these were concurrent. A node rebuilds 8 key indexes at a time.
-	const segmentCount = shardCount / 2
-	require.Greater(t, d.cluster.SumMetric("query-1", "veclog_objectstore_gets_total")-getCount-segmentCount, 8.0)
+	rebuildCount := d.cluster.SumMetric("query-1", "veclog_query_rebuilds_total")
+	encodedCount := d.cluster.SumMetric("query-1", "veclog_query_list_reassigned_rows_total")
+	drained := make(chan error, 1)
+	go func() {
+		_, err := d.cluster.RunCommand("drain", "query-0")
+		drained <- err
+	}()
+	// A node builds 8 key indexes at a time, and encodes the rows of a shard only after the timeout of an index file.
+	harness.WaitUntil(t, "more than 8 key indexes are built", func() bool { return d.cluster.SumMetric("query-1", "veclog_query_rebuilds_total") > rebuildCount+8 })
+	require.Equal(t, encodedCount, d.cluster.SumMetric("query-1", "veclog_query_list_reassigned_rows_total"))
+	require.NoError(t, <-drained)
 	d.VerifyHistory()
 }
 
