@@ -39,6 +39,10 @@ func (s *Searcher) startPlannedQuery(ctx context.Context, views Views, query *Qu
 	if err := s.finder.refiner.scanner.query.PrepareWithRoute(query.Vector, query.Route); err != nil {
 		return err
 	}
+	if s.finder.refiner.scanner.shouldScanAllLists(query.Extent.ProbeCount) {
+		// rescoreExtent scans the other lists.
+		return s.finder.scanLists(ctx, initialProbeCount)
+	}
 	return s.finder.scanLists(ctx, max(query.Extent.ProbeCount, 1))
 }
 

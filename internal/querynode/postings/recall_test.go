@@ -226,12 +226,18 @@ func TestPlannedSearchFindsItsOwnRowAtAnyExtent(t *testing.T) {
 		c.set.FillRow(query.Vector, index)
 		_, err := c.searcher.Search(t.Context(), c.slots, &query)
 		require.NoError(t, err)
-		query.Extent, query.Route = &postings.Extent{ProbeCount: 1, MaxEstimate: -1000}, c.searcher.GetRoute(1)
 		planned := c.lists.NewSearcher(recallSpace.ComputeDistances)
-		result, err := planned.Search(t.Context(), c.slots, &query)
-		require.NoError(t, err)
-		require.Len(t, result.Hits, 1)
-		require.Equal(t, fmt.Sprint("key-", index), string(result.Hits[0].GetKey()))
+		// The plan of a search of all lists has no route.
+		for _, route := range []ivf.Route{{}, c.searcher.GetRoute(1)} {
+			for _, probeCount := range []int{1, c.codebook.ListCount()} {
+				query.Extent, query.Route = &postings.Extent{ProbeCount: probeCount, MaxEstimate: -1000}, route
+				result, err := planned.Search(t.Context(), c.slots, &query)
+				require.NoError(t, err)
+				require.Equal(t, probeCount, result.ProbeCount)
+				require.Len(t, result.Hits, 1, "ProbeCount is %d", probeCount)
+				require.Equal(t, fmt.Sprint("key-", index), string(result.Hits[0].GetKey()))
+			}
+		}
 
 		query.Route.OwnEntry = nil
 		_, err = planned.Search(t.Context(), c.slots, &query)

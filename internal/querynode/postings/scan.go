@@ -90,11 +90,17 @@ func (s *listScanner) startQuery(query *Query) {
 
 func (s *listScanner) hasScannedAllLists() bool { return s.probeCount == s.lists.codebook.ListCount() }
 
-// scanLists extends the scanned prefix to probeCount lists. If that is half of them, it scans all, which need no order.
+// shouldScanAllLists is true from half of the lists on, because a scan of all needs no order.
+func (s *listScanner) shouldScanAllLists(probeCount int) bool {
+	return probeCount > initialProbeCount && 2*probeCount >= s.lists.codebook.ListCount()
+}
+
+// scanLists extends the scanned prefix to probeCount lists, or to all. shouldScanAllLists must be false for the first call,
+// so that the query's own list has rank 0.
 func (s *listScanner) scanLists(probeCount int, yieldCore func()) {
 	s.pendingLists = s.pendingLists[:0]
 	var probes []ivf.Probe
-	if probeCount > initialProbeCount && 2*probeCount >= s.lists.codebook.ListCount() {
+	if s.shouldScanAllLists(probeCount) {
 		s.addRemainingLists()
 	} else {
 		probes = s.query.GetProbes(probeCount)[s.probeCount:]
