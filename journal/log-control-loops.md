@@ -21,54 +21,47 @@ At a quarter of the rate, 0daf24f fails one seed of that scenario, and all four 
 
 ## The loops
 
-Ablations are simulated with four seeds at a quarter of the production rate, unless stated. Figures are the longest time until a row is findable.
+**The goal of fewer loops is missed: a review counted 45 in 0daf24f, and by the same rule there are now 52.** Four went: `outlier`, the consumers' diversion of congested streams, the recall calibration
+and the backfill's stall timeout. Eleven came, and are bold below. The delay of proposals came and went in between. Only one loop now moves leaders quickly, and no consumer moves load on its own judgment.
 
-| Loop | Signal | With it | Without it |
+The log's ablations are simulated with three seeds at a quarter of the production rate, and give the longest time until a row is findable. Each but the query lag showed a gain, so none led to a deletion.
+Percentages are the goodput at 2 and 10 times the capacity, in [one run each](edge-control-loops.md). **32 loops have no ablation here.**
+
+| Where | 0daf24f / now | Loop | With it / without it |
 |---|---|---|---|
-| [Resignation](slow-log-node.md#resignation-replaces-outlier) | Latency against the peers' | Slow link 0.69 s; a late or stalling node is under 55 ms after 1 s | 5.6 s; 140 to 170 ms throughout |
-| Its use of the latency as a follower | | As above | The late node leads again every few seconds (0.39 s); slow link 1.2 s |
-| Its restraint in an overload, and its rollback | | Every pause recovers | Without restraint, one seed lags 4 s at the end; without both, by 10.7 s at worst |
-| [Coordinator's weights](slow-log-node.md#lasting-moves) | A resignation that lasts 30 s | No lagging follower after 2 minutes (local run) | 4 to 11 lag, as before its first step |
-| [Choice of followers](subscription-sources.md#a-late-follower): in sync | 400 ms behind | Zone cut 0.83 s | 4.9 s |
-| The same: late | 15 ms after a commit | Stalled link 48 ms | 272 ms |
-| [Replay pacer](replay-pacing.md) | Commit and delivery latency | Zone cut 0.83 s | 6.2 s; 2.6 s with the commit latency alone |
-| [Admission](admission-control.md), and its [delay of proposals](replay-pacing.md#commits-outrun-deliveries) | Budgets; the best query replica's lag | Every pause recovers (production rate) | Without the delay, three of four do not. At a quarter of the rate it gains nothing |
+| Log node | 10 / 12 | **[Resignation](slow-log-node.md#resignation-replaces-outlier)** | Slow link: 0.55-0.65 / 7.5-8.4 s |
+| | | Its restraint in an overload | Pauses: no false resignation / one in three of six runs |
+| | | Its rollback | A late node of three at 80% of the links: 1.2, 2.1 / 2.1, 2.4 s. Of six: 1.3 / 0.8 s, a loss |
+| | | [In-sync set](subscription-sources.md#a-late-follower) | Zone cut, on an earlier build: 0.83 / 4.9 s |
+| | | **Late followers** | Stalled link: 0.05 / 0.27 s |
+| | | Their exception at a busy leader | A pause's backlog: 13-17 / 17-22 s |
+| | | **[Proposal window](pause-recovery.md#a-window-of-proposals)** | A pause: 3.8-3.9 s / 4.2-5.4 s without the query replicas' reports |
+| | | Its wait for followers | Three pauses on full cores, six seeds: 4.1 / 23 s |
+| | | [Replay pacer](replay-pacing.md) | Zone cut: 0.65-0.9 / 4.0-4.6 s; 1.2-2.4 s with the commit latency alone |
+| | | [Query lag](admission-control.md) | No gain in a pause. It stays as the only bound on the lag of stuck query nodes, which leave the window |
+| | | Slow disk | Not ablated. Unlike a resignation, it needs no busy peer |
+| | | [Probes](log-failover.md); checkpoint stall; [pressure seals](log-pressure.md); [idle groups](idle-collections.md); [commit notices](log-message-costs.md) | Not ablated |
+| Coordinator | 2 / 4 | **[Weights of log nodes](slow-log-node.md#lasting-moves)** | Lagging followers after 2 minutes of a slow link, local run: 0 / 4-11 |
+| | | **[Weights of query nodes](query-capacity.md)** | Modelled peak utilization 0.49-0.93 / 0.81-1.01 |
+| | | Liveness; placement | Not ablated |
+| Every node | 6 / 6 | [`GOMAXPROCS`](runtime-tweaks.md) | 15% less CPU at `peak` |
+| | | [Parallel delivery](runtime-tweaks.md) | No gain without an index; not ablated with one |
+| | | **[Idle-core limiter](index-build.md)**; [relay](broken-links.md); [frame pacing](write-path-batching.md); etcd endpoint | Not ablated |
+| Gateway | 7 / 9 | Insert queue limit | 91, 76% / 31, 55% |
+| | | Shard backoff | 91, 76% / 73, 47%, which is within the noise |
+| | | **Search gate** | 97, 80% / 41, 23% |
+| | | **[Run queue limit](gateway-run-queue.md)** | 793-1,326 / 1-142 inserts/s at 10 times the capacity |
+| | | Isolation check; [hedging](hedged-reads.md); replica probe; [mirror choice](mirror-choice.md); row estimate | Not ablated |
+| Client | 3 / 4 | Insert window | 54, 48% / 48, 0% |
+| | | **Limit on retried reads** | 18 / 26,037 timeouts at 10 times the capacity |
+| | | [Gateway choice](gateway-choice.md) | 1.1 / 4.7 s at worst on a thin link |
+| | | Coalescing | 18% less gateway CPU |
+| Query node, search | 13 / 14 | [Writeback steering](disk-writeback.md) | Findable maximum 62 / 1,597 ms without its minimum rate |
+| | | **[Drift extension](index-extensions.md)** | Findable p99 1.4 / over 10 s |
+| | | **[Feedback queue](search-preemption.md)**; spill; readahead; signatures; idle proofs; batching; stage skipping; center tracking; the thresholds of retraining, sweeps, eviction and GC | Not ablated |
+| Flush node | 4 / 3 | Memory; storage probe; compaction priority | Not ablated |
 
-Three detectors of failures remain, and were not ablated again: the [probes](log-failover.md), the [relay](broken-links.md), and `detectSlowDisk`, which needs no busy peer.
-
-| Removed | Replaced by |
-|---|---|
-| `outlier`: its stepwise release, and its return by trial | Resignation |
-| The consumers' diversion of congested streams | Resignation |
-| A node's "catching up" flag | Nothing; only clients of feature version 1 read it |
-
-Two loops went and two came, so **the count did not fall**. Only one now moves leaders quickly, and no consumer moves load on its own judgment.
-
-## All loops of the system
-
-The table above has the first rows' ablations. Percentages are the goodput at 2 and 10 times the capacity, in one run each. **Many loops have no ablation.**
-
-| Where | Loop | With it / without it |
-|---|---|---|
-| Log node | Resignation; choice of followers; replay pacer; query lag | Above |
-| | [Probes](log-failover.md); slow disk; checkpoint stall; [pressure seals](log-pressure.md); [idle groups](idle-collections.md); [commit notices](log-message-costs.md) | Not ablated again |
-| Coordinator | Weights of log nodes | Above |
-| | [Weights of query nodes](query-capacity.md) | Modelled peak utilization 0.49-0.93 / 0.81-1.01 |
-| | Liveness | Not ablated |
-| Every node | [`GOMAXPROCS`](peak-cpu.md) | 0.7 core less at `peak` |
-| | [Relay](broken-links.md); [frame pacing](write-path-batching.md); parallel delivery; etcd endpoint | Not ablated again |
-| Gateway | Insert queue limit | 91, 76% / 31, 55% |
-| | Shard backoff | 91, 76% / 73, 47%, which is within the noise |
-| | Search gate | 97, 80% / 41, 23% |
-| | [Run queue limit](gateway-run-queue.md) | 793-1,326 / 1-142 inserts/s at 10 times the capacity |
-| | Isolation check; [hedging](hedged-reads.md); replica probe; [mirror choice](mirror-choice.md); row estimate | Not ablated again |
-| Client | Insert window | 54, 48% / 48, 0% |
-| | [Gateway choice](gateway-choice.md) | 1.1 / 4.7 s at worst on a thin link |
-| | Coalescing | Not ablated again |
-| Query node | [Writeback steering](disk-writeback.md) | Findable maximum 62 / 1,597 ms without its minimum rate |
-| | [Drift extension](index-extensions.md) | Findable p99 1.4 / over 10 s |
-| | Spill; readahead; idle-core limiter; calibration; signatures; idle proofs; batching; stage skipping; center tracking; the thresholds of retraining, sweeps, eviction and GC | Not ablated again |
-| Flush node | Memory; storage probe; backfill stall; compaction priority | Not ablated again |
+The rollback first showed no gain, because the proposal window hid the successors' queues from it. Their standing latency now includes that wait.
 
 ## Local runs of the result
 
@@ -82,8 +75,25 @@ The table above has the first rows' ablations. Percentages are the goodput at 2 
 | `slow-log-link` | 0.48 s | **Findable p99 61 ms, over the limit of 50**, during the node's catch-up on shared cores. An earlier run gave 46 |
 | `slow-query` | 61 ms | Nothing refused, but **findable p99 87 ms**. We infer that gateways still search the stale replica |
 
+With the proposal window, at a tenth of the production load on three cores of a machine with a load average of 60. The healthy findable p99 was already 40 to 85 ms. No run failed a write.
+
+| Scenario | Longest write | Result |
+|---|---|---|
+| `follower-stall`, `slow-log-disk`, `slow-query`, `congested-gateway` | 82 to 462 ms | All targets met |
+| `pauses` | 7.6 s at p99 | **Backlogs of about 21, 24 and 23 s, against a limit of 22**; 25, 19 and 17 s without the window. The simulated gain is not confirmed: up to 12 followers still lag |
+| `slow-log-link`, three times | **1,042, 1,012**, 572 ms | 624 and 865 ms without the window. Both builds resign after 0.5 to 0.7 s. Findable p99 was up to 13% over its limit in two runs of each |
+| `zone-cut` | **1,437 ms** | During the return, with 0.1 to 0.4 idle cores. Nothing refused |
+| `storage-stall` | 569 ms | **Findable maximum 1,679 ms**, during the replay, without an idle core |
+| `log-stall`, `slow-gateway` | 145, 537 ms | **Findable p99 77 and 215 ms, against 76 and 168** |
+| `paused-gateway` | 377 ms | **29 rows refused; findable p99 190 ms against 136.** Not traced |
+
+`lasting-slow-log-link` and `search-overload` need more cores.
+
 ## Open problems
 
+- **A pacer does not see its recipient.** If a node's incoming link becomes slow during a pause, its catch-up takes that link from the writes to its own groups. They wait before their admission, and its
+  replicas count as catching up, so it resigns late or never. `pause beside a slow follower` passes seeds 1 and 10, but lags by 8 to 10 s in seeds 2, 5, 6 and 19; three of those lagged by 8 to 13 s before the proposal window.
+- **A late node at 80% of the links** lags by 1.2 to 2.1 s: its peers have no capacity for its groups, and the window limits a round trip of over 150 ms.
 - **A returning zone's query nodes compete with its followers.** They skip to each new checkpoint, are then live, and read from the leaders. With 3 s seals, three local zone cuts refused 1,100 to 10,000
   rows and took over 1 s; with the default 10 s, none of three refused any. Their subscriptions could wait for the zone's follower, at the cost of search capacity.
 - **A replay still adds its 40 ms.** After a 60 s storage stall on links at 80%, nothing was refused and the longest write took 0.26 s, but the acknowledgement p99 rose from about 50 to 130 ms.
