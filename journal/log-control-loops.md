@@ -19,7 +19,7 @@ We copied it into 0daf24f. At the production rate, all four seeds of a pause on 
 At a quarter of the rate, 0daf24f fails one seed of that scenario, and all four of the zone cut, the slow link, the late node and the stalling node. The simulation then found two faults of our own design, which
 [replay-pacing.md](replay-pacing.md) describes.
 
-## The loops
+## All loops of the system
 
 **The goal of fewer loops is missed: a review counted 45 in 0daf24f, and by the same rule there are now 52.** Four went: `outlier`, the consumers' diversion of congested streams, the recall calibration
 and the backfill's stall timeout. Eleven came, and are bold below. The delay of proposals came and went in between. Only one loop now moves leaders quickly, and no consumer moves load on its own judgment.
@@ -87,7 +87,7 @@ With the proposal window, at a tenth of the production load on three cores of a 
 | `log-stall`, `slow-gateway` | 145, 537 ms | **Findable p99 77 and 215 ms, against 76 and 168** |
 | `paused-gateway` | 377 ms | **29 rows refused; findable p99 190 ms against 136.** Not traced |
 
-`lasting-slow-log-link` and `search-overload` need more cores.
+`lasting-slow-log-link` and `search-overload` need more cores. `paused-gateway` and `storage-stall` overlapped a test suite that loaded every core.
 
 ## Open problems
 
