@@ -111,7 +111,8 @@ searches drop repeated rows, and also match the query's own entry under the earl
 If the newest rows hold under a fifth of the topic, that pass comes first. The rows of a replaced extension are all encoded before the switch, as before.
 
 With 12 million rows of 64 dimensions and second entries, the change took 0.5 s, and recall was 0.974, and 0.967 in the worst 10 s. It began 4 s late, probably behind the first build of a signature column, which shares its goroutine.
-The detection took 3 s at 1,500 rows/s of the topic, so a codebook without a projection now takes 1,024 outliers while reads queue. That was not measured.
+The detection took 3 s at 1,500 rows/s of the topic, so a codebook without a projection now takes 1,024 outliers while reads queue. With 3 million rows, such an extension took 0.18 s to train and 0.09 s to apply,
+and recall was 0.985. That run was on a loaded machine, with a findable p99 of 1.7 s and refused searches, and has no counterpart with the higher threshold.
 
 A test also found that the collector of codebooks could delete an extension between its upload and its publication. It now deletes only what it has listed before its grace period.
 
