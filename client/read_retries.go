@@ -8,9 +8,9 @@ import (
 
 const (
 	maxReadRetryCount = 32
-	// More than maxWaitingReadCount reads may wait only for a burst, whose refusals arrive within readBurstDuration.
-	maxWaitingReadCount = 256
-	readBurstDuration   = time.Second
+	// The refusals of a burst arrive within readBurstDuration. After it, they may outnumber the permits granted by maxExcessReadCount.
+	readBurstDuration  = time.Second
+	maxExcessReadCount = 256
 	// After an overflow, no read is retried until overloadHoldTime passes without a refusal.
 	overloadHoldTime = 2 * time.Second
 )
@@ -23,6 +23,8 @@ type readRetryQueue struct {
 
 	mutex        sync.Mutex
 	waitingCount int
+	// excessCount is the number of waiters added, less the permits granted, since the end of the burst.
+	excessCount int
 	// startTime is when waitingCount last rose from 0.
 	startTime, overloadEndTime time.Time
 	// overflowed is closed and replaced to fail the waiting reads.
@@ -38,12 +40,12 @@ func (c *Client) getReadRetryQueue(collection string) *readRetryQueue {
 }
 
 // acquire reports whether the read may be retried. ctx must have a deadline.
-func (q *readRetryQueue) acquire(ctx context.Context) bool {
+func (q *readRetryQueue) acquire(ctx context.Context) (hasPermit bool) {
 	overflowed, mayWait := q.addWaiter(time.Now())
 	if !mayWait {
 		return false
 	}
-	defer q.removeWaiter()
+	defer func() { q.removeWaiter(hasPermit) }()
 	ctx, cancel := limitQueueWait(ctx)
 	defer cancel()
 	select {
@@ -62,7 +64,10 @@ func (q *readRetryQueue) addWaiter(now time.Time) (overflowed <-chan struct{}, m
 		if q.waitingCount == 0 {
 			q.startTime = now
 		}
-		if q.waitingCount < maxWaitingReadCount || now.Sub(q.startTime) < readBurstDuration {
+		if now.Sub(q.startTime) < readBurstDuration {
+			q.excessCount = 0
+		}
+		if q.excessCount++; q.excessCount <= maxExcessReadCount {
 			q.waitingCount++
 			return q.overflowed, true
 		}
@@ -73,10 +78,12 @@ func (q *readRetryQueue) addWaiter(now time.Time) (overflowed <-chan struct{}, m
 	return nil, false
 }
 
-func (q *readRetryQueue) removeWaiter() {
+func (q *readRetryQueue) removeWaiter(hasPermit bool) {
 	q.mutex.Lock()
 	defer q.mutex.Unlock()
-	q.waitingCount--
+	if q.waitingCount--; hasPermit {
+		q.excessCount--
+	}
 }
 
 func (q *readRetryQueue) release() { <-q.permits }

@@ -43,21 +43,11 @@ func TestRefusedReadsAreRetriedAFewAtATimeAndAllSucceed(t *testing.T) {
 }
 
 func TestLastingOverloadFailsReadsAtOnceAndRetriesResumeAfterIt(t *testing.T) {
-	for _, readsPerSecond := range []time.Duration{1050, 10_000} {
+	for readsPerSecond, timeout := range map[time.Duration]time.Duration{1050: DefaultTimeout, 2000: 2 * time.Second, 10_000: DefaultTimeout} {
 		synctest.Test(t, func(t *testing.T) {
 			const serviceTime, concurrencyLimit, warmUp, duration = 50 * time.Millisecond, 50, 7 * time.Second, 9 * time.Second
-			c := &Client{timeout: DefaultTimeout, balancer: newUnconnectedBalancer("a")}
-			slots := make(chan struct{}, concurrencyLimit)
-			read := call{readCollection: "photos", send: func(context.Context, veclogv1.VeclogClient) error {
-				select {
-				case slots <- struct{}{}:
-					time.Sleep(serviceTime)
-					<-slots
-					return nil
-				default:
-					return newRetryableError(codes.ResourceExhausted, 100*time.Millisecond, &veclogv1.ErrorDetail{})
-				}
-			}}
+			c := &Client{timeout: timeout, balancer: newUnconnectedBalancer("a")}
+			read := newLimitedRead(concurrencyLimit, serviceTime)
 			var readers sync.WaitGroup
 			for elapsed := time.Duration(0); elapsed < duration; elapsed += time.Second / readsPerSecond {
 				readers.Go(func() {
@@ -77,4 +67,38 @@ func TestLastingOverloadFailsReadsAtOnceAndRetriesResumeAfterIt(t *testing.T) {
 			readers.Wait()
 		})
 	}
+}
+
+func TestBurstSucceedsAlthoughLaterReadsAreRefusedToo(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		c := &Client{timeout: DefaultTimeout, balancer: newUnconnectedBalancer("a")}
+		read := newLimitedRead(25, 50*time.Millisecond)
+		var readers sync.WaitGroup
+		var failureCount atomic.Int64
+		for index := range 2500 {
+			readers.Go(func() {
+				time.Sleep(time.Duration(max(index-2000, 0)) * 10 * time.Millisecond)
+				if c.runCall(t.Context(), read) != nil {
+					failureCount.Add(1)
+				}
+			})
+		}
+		readers.Wait()
+		require.Zero(t, failureCount.Load())
+	})
+}
+
+// newLimitedRead returns a read that is refused while concurrencyLimit others are in progress.
+func newLimitedRead(concurrencyLimit int, serviceTime time.Duration) call {
+	slots := make(chan struct{}, concurrencyLimit)
+	return call{readCollection: "photos", send: func(context.Context, veclogv1.VeclogClient) error {
+		select {
+		case slots <- struct{}{}:
+			time.Sleep(serviceTime)
+			<-slots
+			return nil
+		default:
+			return newRetryableError(codes.ResourceExhausted, 100*time.Millisecond, &veclogv1.ErrorDetail{})
+		}
+	}}
 }

@@ -336,8 +336,12 @@ def test_lasting_overload_fails_waiting_and_later_reads(monkeypatch: pytest.Monk
         await asyncio.sleep(0)
         queue.release_permit()
         clock.monotonic = lambda: 1.0
-        assert not await queue.acquire_permit(deadline)
-        assert await burst == [True] * 33 + [False] * 967
+        later = asyncio.gather(*(queue.acquire_permit(deadline) for _ in range(256)))
+        await asyncio.sleep(0)
+        queue.release_permit()
+        assert await asyncio.gather(queue.acquire_permit(deadline), queue.acquire_permit(deadline)) == [False] * 2
+        assert await burst == [True] * 34 + [False] * 966
+        assert not any(await later)
         queue.release_permit()
         assert not await queue.acquire_permit(deadline)
         clock.monotonic = lambda: 3.0

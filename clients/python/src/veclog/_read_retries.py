@@ -8,9 +8,9 @@ from ._insert_window import limit_queue_wait
 from ._scheduler import Scheduler
 
 _MAX_RETRY_COUNT = 32
-# More than this many reads may wait only for a burst, whose refusals arrive within _BURST_SECONDS.
-_MAX_WAITING_COUNT = 256
+# The refusals of a burst arrive within this time. After it, they may outnumber the permits by _MAX_EXCESS_COUNT.
 _BURST_SECONDS = 1.0
+_MAX_EXCESS_COUNT = 256
 # After an overflow, no read is retried until this long passes without a refusal.
 _OVERLOAD_HOLD_SECONDS = 2.0
 
@@ -24,6 +24,8 @@ class ReadRetryQueue:
         self._free_permit_count = _MAX_RETRY_COUNT
         # The keys are in the order of arrival. Each result is whether the read has a permit.
         self._waiters: dict[Future[bool], None] = {}
+        # The number of waiters added, less the permits granted, since the end of the burst.
+        self._excess_count = 0
         # _start_time is when the queue was last empty.
         self._start_time = self._overload_end_time = 0.0
 
@@ -53,8 +55,8 @@ class ReadRetryQueue:
             if not self._waiters:
                 self._start_time = now
             self._waiters[grant] = None
-            is_overflow = len(self._waiters) > _MAX_WAITING_COUNT and now - self._start_time >= _BURST_SECONDS
-            if is_overflow or now < self._overload_end_time:
+            self._excess_count = 1 if now - self._start_time < _BURST_SECONDS else self._excess_count + 1
+            if self._excess_count > _MAX_EXCESS_COUNT or now < self._overload_end_time:
                 self._overload_end_time = now + _OVERLOAD_HOLD_SECONDS
                 while self._waiters:
                     self._waiters.popitem()[0].set_result(False)
@@ -63,6 +65,7 @@ class ReadRetryQueue:
     def _grant_permit(self) -> None:
         if self._waiters and self._free_permit_count > 0:
             self._free_permit_count -= 1
+            self._excess_count -= 1
             grant = next(iter(self._waiters))
             del self._waiters[grant]
             grant.set_result(True)
