@@ -119,3 +119,32 @@ func TestOverloadIsLimitedAlthoughNoInsertSucceeds(t *testing.T) {
 	}
 	assert.Greater(t, completedCount, capacity*1800)
 }
+
+func TestPeriodicBurstsDoNotProlongAnInsertOverload(t *testing.T) {
+	s := newSimulation()
+	assert.Positive(t, s.runPhase(phase{3 * time.Second, 5 * time.Millisecond, 3 * capacity, capacity}).refusedCount)
+	for second := range 10 {
+		refusedCount := s.runPhase(phase{20 * time.Millisecond, 5 * time.Millisecond, 10 * capacity, capacity}).refusedCount
+		refusedCount += s.runPhase(phase{980 * time.Millisecond, 5 * time.Millisecond, 0, capacity}).refusedCount
+		if second > 0 {
+			assert.Zero(t, refusedCount, "second %d", second)
+		}
+	}
+}
+
+func TestOneTimeoutCausesNoRefusal(t *testing.T) {
+	s := newSimulation()
+	ticket, _ := s.limit.tryAcquire(s.now, requestSize)
+	s.runPhase(phase{10 * time.Second, 5 * time.Millisecond, 0, capacity})
+	s.limit.release(ticket, s.now, false)
+	assert.Zero(t, s.runPhase(phase{10 * time.Millisecond, 5 * time.Millisecond, 2 * capacity, capacity}).refusedCount)
+}
+
+func TestRefusalsEndAfterAnOutageAlthoughAShardStaysUnavailable(t *testing.T) {
+	for _, blockedShare := range []float64{0.02, 0.5, 0.9, 0.99} {
+		s := newOutageSimulation()
+		s.countRefusals(30*time.Second, 1, 1)
+		s.countRefusals(5*time.Second, 1, blockedShare)
+		assert.Zero(t, s.countRefusals(time.Minute, 1, blockedShare), "blocked share %g", blockedShare)
+	}
+}

@@ -17,6 +17,8 @@ const (
 	baseLatencyFactor  = 4
 	// An overload ends after overloadHoldTime without a refusal. Clients with a window cause one only every second or two.
 	overloadHoldTime = 3 * time.Second
+	// It also ends once the queue has been short for minIdleDuration. Otherwise periodic bursts would prolong it forever.
+	minIdleDuration = 300 * time.Millisecond
 	// Completions are summed for at least measurementWindow, and until they are 1/windowSizeDivisor of the bytes that were in flight.
 	// A few small inserts that avoid the slowest shard therefore do not hide the large ones that wait for it.
 	windowSizeDivisor = 32
@@ -65,8 +67,8 @@ type queueLimit struct {
 	// burstLimitBytes applies until burstLimitExpiry, and standingLimitBytes until overloadEndTime, which each refusal renews.
 	burstLimitBytes, standingLimitBytes int64
 	burstLimitExpiry, overloadEndTime   time.Time
-	// progressTime is when servedBytes was last set.
-	progressTime time.Time
+	// progressTime is when servedBytes was last set, and longQueueTime when the queue was last seen not to be short.
+	progressTime, longQueueTime time.Time
 	// The first refusal, and any after probeTime, sets isProbing, which refuses all inserts until the queue is short.
 	probeTime time.Time
 	isProbing bool
@@ -91,12 +93,21 @@ func (q *queueLimit) isShortLocked() bool {
 	return q.inFlightCount < minQueuedCount || q.admittedBytes-q.servedBytes < minQueuedBytes
 }
 
+func (q *queueLimit) endOverloadIfIdleLocked(now time.Time) {
+	if !q.isShortLocked() {
+		q.longQueueTime = now
+	} else if now.Sub(q.longQueueTime) >= minIdleDuration {
+		q.overloadEndTime = now
+	}
+}
+
 func (q *queueLimit) isFullLocked(now time.Time) bool {
+	q.endOverloadIfIdleLocked(now)
 	maxLatency, limitBytes := q.baseLatency+maxQueueDelay, int64(math.MaxInt64)
 	if now.Before(q.overloadEndTime) {
 		if limitBytes = q.standingLimitBytes; now.Sub(q.progressTime) > 2*maxLatency {
 			// The whole queue may be waiting for an unavailable shard.
-			q.servedBytes, q.progressTime = q.servedBytes+min(limitBytes, q.admittedBytes-q.servedBytes), now
+			q.servedBytes, q.progressTime = q.admittedBytes, now
 		}
 	} else if now.Before(q.burstLimitExpiry) {
 		limitBytes = q.burstLimitBytes
@@ -146,7 +157,10 @@ func (q *queueLimit) tryAcquire(now time.Time, size int) (_ Ticket, isAdmitted b
 func (q *queueLimit) release(ticket Ticket, now time.Time, succeeded bool) {
 	q.mutex.Lock()
 	defer q.mutex.Unlock()
-	q.servedBytes += ticket.size
+	q.endOverloadIfIdleLocked(now)
+	if succeeded || ticket.offset+ticket.size > q.servedBytes {
+		q.servedBytes += ticket.size
+	}
 	q.inFlightCount, q.inFlightBytes = q.inFlightCount-1, q.inFlightBytes-ticket.size
 	latency, size := now.Sub(ticket.startTime), float64(ticket.size)
 	if !succeeded {

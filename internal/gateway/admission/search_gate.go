@@ -51,6 +51,8 @@ type SearchGate struct {
 	progressTime    time.Time
 	lastOutcome     SearchOutcome
 	overloadEndTime time.Time
+	// longQueueTime is when a search last met minUrgentQueueLength others.
+	longQueueTime time.Time
 }
 
 // SearchOutcome describes an answered search.
@@ -77,8 +79,12 @@ func (g *SearchGate) CheckOpen(now, deadline time.Time) error {
 	g.mutex.Lock()
 	defer g.mutex.Unlock()
 	if g.queueLength < minUrgentQueueLength {
+		if now.Sub(g.longQueueTime) >= minIdleDuration {
+			g.overloadEndTime = now
+		}
 		return nil
 	}
+	g.longQueueTime = now
 	expectedWait, allowedWait := g.predictWaitLocked(g.queueLength), deadline.Sub(now)/2
 	if g.queueLength >= minQueueLength || g.lastOutcome.LacksLists && g.queueLength >= minQueueLengthWithoutLists {
 		expectedWait, allowedWait = max(expectedWait, now.Sub(g.progressTime)), min(allowedWait, maxSearchWait)
