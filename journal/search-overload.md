@@ -54,7 +54,7 @@ oldest first, for up to 8 s, so the whole excess accumulated there. Those reads 
 | **30 ms after an overflow, until 3 s pass without a refusal** | Chosen, for searches of the index. Exact ones need a long queue to share scans |
 | Retry the newest read first | Not built. The excess still holds its callers for 8 s |
 | Drop every waiting read after 500 ms | Not built. It fails finite bursts, and callers that wait for a gateway's memory |
-| **Return refusals at once when 256 reads wait and refusals still arrive after 1 s** | Chosen. A closed loop of more than about 550 callers can now get errors |
+| **Return refusals at once when 256 reads wait and refusals still arrive after 1 s** | Chosen. [Refined below](#bursts-and-closed-loops), because it failed bursts and closed loops |
 
 The generator lost its cap, and a probe repeats a refused search after the retry delay.
 
@@ -76,3 +76,17 @@ Cells have goodput; median and p99 of successes; p99 of refusals, in ms. They in
 | Go client, 10x | 108%; 806, 8,091; 8,421 | 114%; 48, 325; 934 |
 
 The first overflow still takes 256 searches per gateway. At a capacity of 100/s, the p99 of successes was therefore 2.1 to 4.6 s in runs of 12 s. A client that never has 256 refused reads still retries each until its timeout.
+
+## Bursts and closed loops
+
+A separate reading found that the rules above refused loads that the cluster could carry. Each row is a deterministic test.
+
+| Load | Before | Change | After |
+|---|---|---|---|
+| 2,000 reads at once and 100/s beside them, at a capacity of 500/s | 1,615 of 2,500 failed: one late refusal failed the whole queue | The client's queue overflows only if it grows by 256 after its first second. An expired wait does not shrink it | 0 |
+| 100 searches once a second, after one overflow | 61 refused in each burst, without end | An overload also ends once the queue has been short for 300 ms | 0 |
+| 1,200 inserts once a second, after an overload | 601 refused in each burst, without end | The same | 0 |
+| 120 inserts after one timeout on an idle collection | 56 refused | The same | 0 |
+| After a 30 s outage, half of the inserts still go to an unavailable shard | The other half was refused for 10 s; at 99%, without end | After a stall, the whole insert queue counts as blocked, and its timeouts free no space | Refusals end within 5 s. At 2%, 1,770 are refused in that time instead of none |
+
+Bursts that leave no gap of 300 ms still prolong an overload.
