@@ -339,7 +339,7 @@ def test_lasting_overload_fails_waiting_and_later_reads(monkeypatch: pytest.Monk
         later = asyncio.gather(*(queue.acquire_permit(deadline) for _ in range(256)))
         await asyncio.sleep(0)
         queue.release_permit()
-        assert await asyncio.gather(queue.acquire_permit(deadline), queue.acquire_permit(deadline)) == [False] * 2
+        assert not any(await asyncio.gather(queue.acquire_permit(deadline), queue.acquire_permit(deadline)))
         assert await burst == [True] * 34 + [False] * 966
         assert not any(await later)
         queue.release_permit()
