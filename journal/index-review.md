@@ -46,3 +46,24 @@ The first version of the memory test sent 64 MB through an 8 MiB node and then r
 it for query lag, although no lists had ever been built. The test now reads each batch back, fails on every other refusal, and also requires an eviction.
 A second review added the log's counter of `index_memory` refusals, because a failure's message need not name every shard's reason.
 Once retraining began at twofold growth, the test failed every time: a second set of lists reported its shortage before the first was evicted. It now waits for the eviction too.
+
+## Second entries, extensions in place and plans
+
+A later review read [second entries](index-second-entry.md), the relocation for [extensions](index-extensions.md) and [plans](search-plan.md) together. It found one fault.
+
+**A planned search of all lists could miss the query's own row.** Such a scan takes the lists in the order of their numbers, and only the list at rank 0 is searched for the query's own entry.
+A search without a plan has scanned 16 ordered lists by then, but a planned one had scanned none. The row was thus rescored only if its estimate was within the plan's bound.
+A planned search now scans those 16 first. The test of own rows "at any extent" had covered only a plan of one list.
+
+| Run, with second entries forced on, three query nodes and five shared cores | Result |
+|---|---|
+| `bench chaos-index`, 150 s, before the fix | No violation, but little evidence: after the first drop no training finished, and only 1,094 of 7,500 searches used the index |
+| The same for 200 s without drops, with faults on query and flush nodes only | No violation in 14,624 indexed searches, through 3 extensions. Recall 0.997, worst 10 s 0.992. 1,314 searches failed, around three kills of all query nodes |
+
+The audit of a rolling upgrade has no index. `TestRollingUpgradeOfAnIndex` now restores a codebook with second entries into 0daf24f, and searches after each node's upgrade. It passed unchanged.
+
+These were read in the code, and left:
+
+- Until the lists are settled, a result depends on how many rows have moved. Mirrors can then differ, and the model test compares with rebuilt lists only afterwards.
+- The map of the recently moved rows is outside the memory limit. It has an element for each of them until the lists are settled.
+- Replacing an extension waits for every shard that has rows in it and no replica, and no sweep runs meanwhile.
