@@ -184,6 +184,7 @@ An entry is **current** if its decision still holds, **superseded** if a later o
 | [scale-out](scale-out.md) | Scale-out, and 2 billion rows | Current |
 | [separate-machine-faults](separate-machine-faults.md) | Power loss and partitions on VMs | Current |
 | [slow-machine-runs](slow-machine-runs.md) | The whole load with one slow machine | Current |
+| [fifth-scale-runs](fifth-scale-runs.md) | The index at 360 million rows | Current |
 | [index-peers](index-peers.md) | The index against Faiss and ScaNN | Current |
 | [system-peers](system-peers.md) | The whole system against Qdrant | Current |
 

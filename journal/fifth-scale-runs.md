@@ -1,0 +1,46 @@
+# 360 million rows on nine query machines
+
+## Method
+
+3 log, 9 query and 3 gateway and flush machines of 8 vCPUs, one query replica, and 64 dimensions in float16 with four attributes. Three generators send 40,000 rows/s of new keys and 300 probes/s.
+"Filtered" means that a third of the searches have filters that pass 50%, 10% or 1%. Each row is one run, and all are listed. Machines were used as assigned; their hosts took up to 2 cores.
+
+## The first cluster
+
+The load took 13 minutes, limited by a SeaweedFS whose S3 servers had 2 cores. A codebook trained on 305 million rows served on all nodes 35 s after its end.
+
+| Build | Searches/s offered | Completed | Findable p99, ms | Search p99, ms | Remark |
+|---|---|---|---|---|---|
+| 79e2913, one entry | 3,000, 35 s | All | 86 | 65 | Nodes 43-70% busy |
+| | 3,000 filtered, 35 s | All | 549 | 6,504 | The first 12 s built the filter's signatures |
+| | 3,000 filtered, 30 s | 2,950 | **Over 10,000** | 8,421 | One node was 2% over its capacity |
+| | 5,000, 30 s | 3,767 | **8,360** | Over 10,000 | |
+| | 3,000 filtered, 240 s | 2,987 | **8,339** | 6,959 | Overloaded for 70 s, until shards had moved; then a p99 of 70-150 ms, until another node slowed down |
+| d74c40e | 900, 15 s | All | 39 | 27 | Recall 0.968 over 300 queries. Restarted nodes reported a ready index within 14 s |
+| fec0781, two entries | 5,000, 60 s | 4,112 | 761 | Refused | Recall 0.974. A query machine stalled for a second, and 20,584 rows were refused and retried |
+| | 3,000 filtered, 60 s | All | 147 | 120 | |
+| | The same during a retraining, 180 s | All | 245 | 204 | The longest call took 935 ms |
+| | 3,000 filtered, a quarter in a new topic, 75 s | **431** | **4,047** | Refused | The extension was published after 4 s, but copying 80 million entries took 85-110 s |
+
+From `CreateIndex` on 373 million stored rows to lists with two entries on every node took under 3 minutes, of which the training took 39 s.
+
+What followed from these runs:
+
+- A small excess became 10 s of latency in the clients' retry queues: [search-overload](search-overload.md).
+- An extension cost as much as the collection: [index-extensions](index-extensions.md).
+- The same search cost up to 2.5 times as much on one machine as on another, and the order changed within minutes. [Weights](query-capacity.md) ranged from 0.56 to 1.55, and changed about once a minute.
+
+## Profile and roofline
+
+With one entry, a node's search scanned 240 lists and 105,000 entries, which is 2.5 MB. Loading them took 39% of the node's CPU time, the scan kernels 16%, listing the blocks 10%, rescoring 3% and applying writes 3%.
+A throwaway C program loaded random pieces of a 1.5 GB region with huge pages, on seven threads of each query machine. The figures are GB/s for each thread, as the range over the nine machines.
+
+| Piece | Loads only | Loads, then a scan | A scan with real prefetch instructions |
+|---|---|---|---|
+| 1,536 bytes, a page of a list | 2.5-7.6 | 2.2-6.4 | 2.1-4.9 |
+| 9 KB, a whole list | 4.2-12.2 | 3.0-7.2 | 4.0-11.3 |
+| 24 KB | 6.2-13.8 | 5.2-7.9 | 7.2-10.4 |
+
+The server loaded 4.5 GB/s, so it is at the roofline of its layout. The scan alone runs at 11-21 GB/s. That small pieces are slow despite huge pages suggests that the hosts map guest memory in small pages.
+Prefetch instructions, which Go lacks, gain nothing for single pages. Six adjacent pages that are loaded one by one were 0.9 to 1.3 times as fast as scattered ones, with a median of 1.2, which is about a tenth of a search.
+Contiguous lists were therefore not built. Fewer entries are the larger gain: [index-second-entry](index-second-entry.md).
