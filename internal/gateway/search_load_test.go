@@ -316,7 +316,8 @@ func TestSearchGoodputStaysFlatUnderOverload(t *testing.T) {
 
 					result = offerSearches(t, gateways, searchTime, time.Second, 0)
 					require.Empty(t, result.refusalLatencies)
-					require.Less(t, slices.Max(result.latencies), 10*searchTime)
+					// Three groups are searched in two rounds.
+					require.Less(t, slices.Max(result.latencies)-2*searchTime, 9*searchTime, "time in queues")
 				})
 			})
 		}

@@ -19,6 +19,8 @@ type nodeHits struct {
 	// topKs has the number of hits that the node was asked for in each stage.
 	topKs       []uint32
 	followsPlan bool
+	// isFirstRound means that the other calls have waited for this one, even if it has returned no plan.
+	isFirstRound bool
 }
 
 func (n nodeHits) selectStage(stage int) hitList {
@@ -75,7 +77,7 @@ func (h hitRead) sendCall(ctx context.Context, client querypb.QueryClient, selec
 		Exact: query.Exact, TargetRecall: query.TargetRecall, IsBackground: query.IsBackground,
 		IncludeVector: query.IncludeVector, OutputAttributes: query.OutputAttributes, OmitAttributes: query.OmitAttributes,
 	})
-	return nodeHits{response, topKs, selection.Plan != nil}, err
+	return nodeHits{response, topKs, selection.Plan != nil, selection.ReturnsPlan}, err
 }
 
 // mergeResponses is a fanout.Query.Refine.
@@ -114,7 +116,7 @@ func (r *reader) findBestHits(
 	for _, response := range responses {
 		result.isApproximate = result.isApproximate || response.IsApproximate
 		result.lacksLists = result.lacksLists || response.Coverage.LacksLists
-		if result.queueWait = max(result.queueWait, planningWait+time.Duration(response.QueueWaitNs)); response.Coverage.Plan != nil {
+		if result.queueWait = max(result.queueWait, planningWait+time.Duration(response.QueueWaitNs)); response.isFirstRound {
 			planningWait = result.queueWait
 		}
 	}
