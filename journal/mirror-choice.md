@@ -67,3 +67,15 @@ while the estimate lasts. All reads avoid the node, and hedge at once, if its mi
 | After | 24 | 70 | 16 |
 
 The lag and the probes were measured only together. In `TestProbesKeepReadsAwayFromDelayedMachine`, no search is delayed from one second after the onset.
+
+## An estimate that describes a drained queue
+
+Once three mirror sets used a plan, `TestSearchGoodputStaysFlatUnderOverload` began to fail in three ways.
+
+| Failure | Runs | Cause | Change |
+|---|---|---|---|
+| Admitted searches timed out | 5 in 48 | A first round without lists returns no plan, so the gate did not add its wait | It is added for every first round |
+| The longest search after the overload took 100 ms, which was the limit | 5 in 64 | The limit included one round of 10 ms, and there are now two | The test limits the time in queues to the same 90 ms |
+| Goodput was 86% | 1 in 144 | By reading: a mirror kept the estimate of the first long queue, which its partner's short standing queue never reached | An estimate decays 16 times as fast while the mirror reports waits of over 20 ms. That replaced the rule for two late mirrors |
+
+The test then passed 160 of 160 runs, which is too few to prove the last change. `TestLateOrStutteringMirrorDelaysFewSearches`, whose nodes report no waits, reached its limit of 60 once in those runs.

@@ -61,7 +61,7 @@ The generator lost its cap, and a probe repeats a refused search after the retry
 `TestAdmittedSearchesStayFastOnUnequalNodes` has planned searches on seven nodes with capacities of 300 to 2,000/s. It found two defects of the first version:
 
 - With a timeout of 1 s, refusals began below the queue length that ended the burst, and the median stayed at 468 ms.
-- Both nodes of the saturated set counted as late, so the slower one got no call for 5 s, and goodput was 70% in about half of the runs at 2x and 10x. Its estimate now decays if its mirror is late too. Goodput was 97% or more in 45 of 45 runs, with a median near 50 ms.
+- Both nodes of the saturated set counted as late, so the slower one got no call for 5 s, and goodput was 70% in about half of the runs at 2x and 10x. Its estimate then decayed if its mirror was late too ([since replaced](mirror-choice.md#an-estimate-that-describes-a-drained-queue)). Goodput was 97% or more in 45 of 45 runs, with a median near 50 ms.
 
 `tools/overload/run indexed`, 24 dimensions, top 100, 10 s timeout, 15 s, one run each on a shared machine whose capacity varied from 416 to 878/s. The gate and the client were measured only together, but plain callers show the gate alone.
 Cells have goodput; median and p99 of successes; p99 of refusals, in ms. They include the onset.

@@ -235,7 +235,7 @@ func (f *fanOut[Response]) markOverdueCalls(now time.Time) {
 		if slices.Contains(suspects, call.nodeName) || !f.query.IsBackground && f.tracker.isSlow(call, now) && health.reserveHedge() {
 			f.tracker.markOverdue(call)
 			// The call may be canceled, so this is all that the estimate learns of it.
-			f.updateLatency(call, f.tracker.longestCallDuration, nil)
+			f.updateLatency(call, 0, f.tracker.longestCallDuration, nil)
 			f.lastFailure = fmt.Errorf("query node %q has not answered", call.nodeName)
 		}
 	}
@@ -281,7 +281,7 @@ func (f *fanOut[Response]) handleResult(ctx context.Context, result callResult[R
 			return apierror.New(codes.ResourceExhausted, "query node %q: %s", call.nodeName, status.Convert(err).Message())
 		}
 	}
-	f.updateLatency(call, earlierDuration, err)
+	f.updateLatency(call, getQueueWait(result.response), earlierDuration, err)
 	isRedirect := call.noWait && errors.Is(err, errShardOmitted)
 	if err != nil && !isRedirect && status.Code(err) != codes.ResourceExhausted {
 		f.tracker.recordFailure(call, errors.Is(err, errNoLists))
@@ -296,9 +296,17 @@ func (f *fanOut[Response]) handleResult(ctx context.Context, result callResult[R
 	return nil
 }
 
+// getQueueWait returns 0 unless response is that of a search.
+func getQueueWait(response queryResponse) time.Duration {
+	if search, isSearch := response.(interface{ GetQueueWaitNs() uint64 }); isSearch {
+		return time.Duration(search.GetQueueWaitNs())
+	}
+	return 0
+}
+
 // updateLatency passes the outcome of call to the estimate by which searches of the index choose their mirrors.
 // reference is the longest duration of the earlier calls, which have the same cost.
-func (f *fanOut[Response]) updateLatency(call *replicaCall, reference time.Duration, err error) {
+func (f *fanOut[Response]) updateLatency(call *replicaCall, queueWait, reference time.Duration, err error) {
 	if !f.query.UsesIndex {
 		if err == nil && !f.query.IsBackground {
 			f.reader.loads.getLoad(call.nodeName).recordExactCall(time.Since(call.startTime))
@@ -320,7 +328,7 @@ func (f *fanOut[Response]) updateLatency(call *replicaCall, reference time.Durat
 		}
 	}
 	now := time.Now()
-	f.reader.loads.getLoad(call.nodeName).recordCall(now, now.Sub(call.startTime), reference, factor)
+	f.reader.loads.getLoad(call.nodeName).recordCall(now, now.Sub(call.startTime), queueWait, reference, factor)
 }
 
 func (f *fanOut[Response]) acceptResponse(call *replicaCall, response Response) error {

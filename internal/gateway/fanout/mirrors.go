@@ -85,7 +85,7 @@ func chooseMirrors(sets []*mirrorSet, isNeeded func(*mirrorSet) bool, combinesSe
 		}
 		for _, node := range set.nodes {
 			if node != best {
-				loads.getLoad(node.name).recordSkip(now, loads.getLoad(best.name).isLate(now))
+				loads.getLoad(node.name).recordSkip(now, loads.getLoad(best.name).isSaturated())
 			}
 		}
 		chosen[setIndex] = best

@@ -14,6 +14,8 @@ const (
 	// An idle node's estimate falls by 1/skipDecayDivisor with each search that chooses its mirror. A node that stays
 	// slow or failing therefore gets under 1% of the searches at any search rate (journal/mirror-choice.md).
 	skipDecayDivisor = 256
+	// saturatedSkipDecayDivisor applies while that mirror's searches wait longer than lateMargin for its cores.
+	saturatedSkipDecayDivisor = 16
 	// Estimates below minLatency count as equal.
 	minLatency = 100 * time.Microsecond
 	maxLatency = time.Minute
@@ -55,6 +57,8 @@ type nodeLoad struct {
 	latency, measuredLatency time.Duration
 	lateCallCount            int
 	lateEndTime              time.Time
+	// queueWait is the mean of the waits that the node has reported for those searches.
+	queueWait time.Duration
 	// exactLatency is the mean duration of the calls that do not use the index.
 	exactLatency time.Duration
 }
@@ -84,9 +88,10 @@ func (l *nodeLoad) recordExactCall(duration time.Duration) {
 }
 
 // recordCall takes a factor of 0 for an answered call. reference is 0, or how long a healthy node takes for that search.
-func (l *nodeLoad) recordCall(now time.Time, duration, reference, factor time.Duration) {
+func (l *nodeLoad) recordCall(now time.Time, duration, queueWait, reference, factor time.Duration) {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
+	l.queueWait += (queueWait - l.queueWait) / latencyWeightDivisor
 	if factor == failureFactor || reference > 0 && duration > 2*reference+lateMargin {
 		l.lateCallCount++
 	} else {
@@ -102,18 +107,22 @@ func (l *nodeLoad) recordCall(now time.Time, duration, reference, factor time.Du
 	l.measuredLatency = l.latency
 }
 
-func (l *nodeLoad) isLate(now time.Time) bool {
+func (l *nodeLoad) isSaturated() bool {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
-	return now.Before(l.lateEndTime)
+	return l.queueWait > lateMargin
 }
 
 // recordSkip notes that a search chose another node. An unanswered call will update the estimate by itself.
-// If that mirror is late too, the set is overloaded and needs both nodes.
-func (l *nodeLoad) recordSkip(now time.Time, isMirrorLate bool) {
+// If that mirror is saturated, the set needs both nodes, and the estimate may describe a queue that has drained.
+func (l *nodeLoad) recordSkip(now time.Time, isMirrorSaturated bool) {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
-	if l.callCount.Load() == 0 && (isMirrorLate || !now.Before(l.lateEndTime)) {
+	switch {
+	case l.callCount.Load() > 0:
+	case isMirrorSaturated:
+		l.latency -= l.latency / saturatedSkipDecayDivisor
+	case !now.Before(l.lateEndTime):
 		l.latency -= l.latency / skipDecayDivisor
 	}
 }
