@@ -188,7 +188,8 @@ The router was not the Gaussian rows' fault: six times as many groups left their
 
 In the engine, on eight nodes with two entries, the large Gaussian set now has 0.957, and 0.956 with a 10% filter. Keyword queries have 0.957-0.965.
 **The generator pays for that**: it has 0.98-0.995, and no term separated it from the hard sets at the list where it could stop. A difficulty that training measures for each codebook might, and was not tried.
-Under feb7966, 3,000 held-out queries of the production data had 0.9%, **1.1%** and 0.8% below 0.5, without a filter and with those of 50% and 10%.
+With a plan, 3,000 held-out queries of the production data have 0.8%, **1.1%** and 0.9% below 0.5, without a filter and with those of 50% and 10%. They probe 180, 226 and 337 lists.
+Queries in a shoot probe 89, and those with the 1% filter 1,600. The mix thus has about 330 lists instead of 430, and as many entries as before.
 
 Two entries a row lowered those shares to 0.2-0.7% of 600 queries. On nodes of 70,000 to 800,000 rows they took 0.76-1.29 times the CPU time, less with selective filters and more without, so their minimum size stays.
 

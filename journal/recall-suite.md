@@ -31,7 +31,8 @@ over 0.02 off in 61. Real text embeddings passed every held-out cell, and failed
 |---|---|---|
 | 76d694f | `clustered/fresh/excluding/top-100`, 0.947 | In a new topic, a filter that passes every row tripled the scan |
 | 77e742e | The same, 0.937 | With the gateways' measurement on: `measured_recall` was at most 0.0061 off |
-| 5ed5eaa | None | The table below |
+| 5ed5eaa | None | |
+| 6b19498 | None | The table below |
 
 At 5ed5eaa, 0daf24f ran at the same time, at a load average of 46 to 140 on 26 cores, and met the limits in 58 cells. Their median CPU time is 0.83 of its own, but
 10 of them exceed the goal of 1.10, eight of these in `shoots/fresh`, and 30 scan over 1.10 times as many entries. CPU ratios are from one run, and include the fixed cost of a call.
@@ -41,103 +42,113 @@ Training is not seeded, so the small suite varies too. On 77e742e, `shoots/held-
 `shoots/fresh/excluding/top-10` once had a recall of 0.913. On 5ed5eaa the first still reached 1.0% in one of five runs. Six runs of 3,000 queries put its share at 0.4% to 0.6%,
 so the test gives that query set 3,000 queries at `top_k` 10, with the same limits.
 
-| Cell | Recall in 0daf24f | Recall | Scanned | Ratio | Rescored | Ratio | CPU µs | Ratio |
+## Every cell at 6b19498
+
+One run on two pairs; generated rows have 384 dimensions. The text embeddings are another sample than before. `measured_recall` was at most 0.003 off.
+**The cost limit of 1.1 is missed.** 0daf24f met the limits in 56 of the 96 cells that it ran. Of those, 41 scan over 1.1 times as many entries (median 1.48, maximum 5.9), and 20 rescore over 1.1 times as many rows (median 0.9).
+In the 23 such cells of text, the median CPU time is 0.99 of 0daf24f's, and 8 exceed 1.1, up to 2.4. The load average was 100-400, so those times are rough, and the other cells have none.
+
+0daf24f calibrated each collection to its unfiltered queries. One rule for all data must instead reach the target on the hardest, and [the attempts to tell easy data from it](index-stopping.md#where-the-excess-goes) failed.
+The two `clustered/fresh/grouped` cells are still exact searches, at 320 and 530 ms of CPU time.
+The planned cell that [missed on 8 pairs](search-plan.md) had a recall of 0.995 there, with 0.2% of 2,000 queries below 0.5.
+
+| Cell | Recall in 0daf24f | Recall | Below 0.5 | Measured | Scanned | Ratio | Rescored | Ratio |
 |---|---|---|---|---|---|---|---|---|
-| `clustered/held-out/unfiltered/top-10` | 0.997 | 0.998 | 1441 | 1.00 | 75 | 1.15 | 833 | 0.66 |
-| `clustered/held-out/unfiltered/top-100` | 1.000 | 0.999 | 1441 | 1.00 | 284 | 0.93 | 1350 | 0.70 |
-| `clustered/held-out/all-passing/top-10` | 0.997 | 0.998 | 1441 | 1.00 | 75 | 1.15 | 1007 | 0.69 |
-| `clustered/held-out/all-passing/top-100` | 1.000 | 0.999 | 1441 | 1.00 | 284 | 0.94 | 1540 | 0.68 |
-| `clustered/held-out/uncorrelated-1%/top-10` | 0.997 | 0.998 | 4451 | 1.04 | 42 | 0.66 | 1950 | 0.83 |
-| `clustered/held-out/uncorrelated-1%/top-100` | 0.974 | 0.972 | 7977 | 1.03 | 264 | 0.87 | 3000 | 0.85 |
-| `clustered/held-out/correlated-10%/top-10` | 0.767 | 0.990 | 4234 | 4.69 | 142 | 1.94 | 1950 | 1.15 |
-| `clustered/held-out/correlated-10%/top-100` | 0.771 | 0.992 | 5644 | 4.88 | 527 | 1.66 | 2830 | 1.04 |
-| `clustered/held-out/correlated-2%/top-10` | 0.851 | 0.997 | 3090 | 2.97 | 179 | 2.29 | 3340 | 1.27 |
-| `clustered/held-out/correlated-2%/top-100` | 0.872 | 0.995 | 3441 | 2.73 | 467 | 1.45 | 3980 | 1.24 |
-| `clustered/held-out/excluding/top-10` | 0.629 | 0.980 | 9918 | 11.26 | 176 | 2.40 | 1550 | 0.96 |
-| `clustered/held-out/excluding/top-100` | 0.583 | 0.981 | 13821 | 12.81 | 688 | 2.24 | 3080 | 1.23 |
-| `clustered/held-out/grouped/top-10` | 0.662 | 0.979 | 26151 | 4.65 | 2218 | 1.37 | 6600 | 1.01 |
-| `clustered/held-out/grouped/top-100` | 0.862 | 0.981 | 176262 | 2.34 | 20010 | 0.97 | 50540 | 0.70 |
-| `clustered/fresh/unfiltered/top-10` | 0.785 | 0.991 | 154004 | 25.30 | 469 | 1.58 | 6140 | 3.96 |
-| `clustered/fresh/unfiltered/top-100` | 0.818 | 0.999 | 201514 | 26.51 | 718 | 1.50 | 7220 | 3.27 |
-| `clustered/fresh/all-passing/top-10` | 0.785 | 0.991 | 154004 | 25.30 | 469 | 1.58 | 6720 | 3.65 |
-| `clustered/fresh/all-passing/top-100` | 0.818 | 0.999 | 201371 | 26.49 | 718 | 1.50 | 9200 | 3.46 |
-| `clustered/fresh/uncorrelated-1%/top-10` | 0.930 | 0.983 | 30729 | 2.78 | 932 | 2.46 | 6060 | 1.42 |
-| `clustered/fresh/uncorrelated-1%/top-100` | 0.977 | 1.000 | 30732 | 1.00 | 2040 | 1.45 | 8600 | 1.05 |
-| `clustered/fresh/correlated-10%/top-10` | 0.787 | 0.991 | 22515 | 11.72 | 469 | 1.58 | 4330 | 2.34 |
-| `clustered/fresh/correlated-10%/top-100` | 0.807 | 0.999 | 28206 | 13.21 | 718 | 1.51 | 5420 | 2.26 |
-| `clustered/fresh/correlated-2%/top-10` | 0.608 | 1.000 | 4748 | 2.60 | 3829 | 4.11 | 8380 | 1.94 |
-| `clustered/fresh/correlated-2%/top-100` | 0.772 | 1.000 | 4752 | 1.75 | 3931 | 2.44 | 10300 | 1.58 |
-| `clustered/fresh/excluding/top-10` | 0.364 | 0.987 | 237512 | 12.66 | 5474 | 4.49 | 21360 | 5.22 |
-| `clustered/fresh/excluding/top-100` | 0.506 | 0.980 | 201068 | 4.12 | 13504 | 1.51 | 55300 | 2.77 |
-| `clustered/fresh/grouped/top-10` | 0.986 | 1.000 | 317706 | 1.72 | 15419 | 0.67 | 243880 | 0.79 |
-| `clustered/fresh/grouped/top-100` | 1.000 | 1.000 | 256257 | 1.02 | 1902 | 0.41 | 413620 | 0.97 |
-| `real/held-out/unfiltered/top-10` | 0.964 | 0.970 | 12542 | 1.32 | 64 | 0.61 | 1720 | 0.75 |
-| `real/held-out/unfiltered/top-100` | 0.972 | 0.971 | 25567 | 1.14 | 420 | 0.62 | 3580 | 0.82 |
-| `real/held-out/all-passing/top-10` | 0.964 | 0.971 | 13338 | 1.41 | 64 | 0.62 | 2500 | 1.25 |
-| `real/held-out/all-passing/top-100` | 0.972 | 0.971 | 26466 | 1.18 | 424 | 0.62 | 3740 | 0.63 |
-| `real/held-out/uncorrelated-1%/top-10` | 0.986 | 0.988 | 13294 | 1.17 | 101 | 0.98 | 3300 | 0.92 |
-| `real/held-out/uncorrelated-1%/top-100` | 0.999 | 0.990 | 24752 | 0.83 | 388 | 0.71 | 6220 | 0.92 |
-| `real/held-out/correlated-10%/top-10` | 0.971 | 0.973 | 21189 | 1.17 | 73 | 0.68 | 2180 | 0.78 |
-| `real/held-out/correlated-10%/top-100` | 0.984 | 0.968 | 45871 | 0.85 | 439 | 0.61 | 5020 | 0.78 |
-| `real/held-out/correlated-2%/top-10` | 0.973 | 0.981 | 26237 | 1.20 | 138 | 0.83 | 4760 | 0.98 |
-| `real/held-out/correlated-2%/top-100` | 0.997 | 0.985 | 39251 | 0.89 | 534 | 0.63 | 7080 | 0.78 |
-| `real/held-out/excluding/top-10` | 0.964 | 0.970 | 13359 | 1.34 | 67 | 0.62 | 2000 | 0.77 |
-| `real/held-out/excluding/top-100` | 0.970 | 0.968 | 26775 | 1.14 | 431 | 0.62 | 3760 | 0.60 |
-| `real/held-out/grouped/top-10` | 0.984 | 0.982 | 18209 | 1.09 | 168 | 0.46 | 2290 | 0.71 |
-| `real/held-out/grouped/top-100` | 0.987 | 0.989 | 69014 | 1.34 | 2131 | 0.61 | 8500 | 0.69 |
-| `real/fresh/unfiltered/top-10` | 0.945 | 0.998 | 14403 | 2.64 | 430 | 1.04 | 1980 | 0.90 |
-| `real/fresh/unfiltered/top-100` | 0.986 | 0.995 | 21469 | 2.18 | 547 | 0.80 | 2680 | 0.86 |
-| `real/fresh/all-passing/top-10` | 0.945 | 0.998 | 14806 | 2.72 | 430 | 1.04 | 2440 | 0.95 |
-| `real/fresh/all-passing/top-100` | 0.986 | 0.995 | 21469 | 2.18 | 552 | 0.81 | 3380 | 0.92 |
-| `real/fresh/uncorrelated-1%/top-10` | 0.996 | 0.998 | 15877 | 1.76 | 107 | 1.22 | 4000 | 1.17 |
-| `real/fresh/uncorrelated-1%/top-100` | 1.000 | 0.994 | 27772 | 0.91 | 382 | 0.72 | 6080 | 0.96 |
-| `real/fresh/correlated-10%/top-10` | 0.935 | 0.984 | 24546 | 1.56 | 97 | 0.86 | 2730 | 1.09 |
-| `real/fresh/correlated-10%/top-100` | 0.993 | 0.982 | 55468 | 0.96 | 447 | 0.65 | 4890 | 0.73 |
-| `real/fresh/correlated-2%/top-10` | 0.978 | 0.989 | 30038 | 0.98 | 162 | 0.65 | 4230 | 0.86 |
-| `real/fresh/correlated-2%/top-100` | 0.998 | 0.981 | 38630 | 0.88 | 616 | 0.64 | 6140 | 0.82 |
-| `real/fresh/excluding/top-10` | 0.964 | 0.989 | 16239 | 2.22 | 154 | 0.93 | 2100 | 1.01 |
-| `real/fresh/excluding/top-100` | 0.985 | 0.978 | 38108 | 1.89 | 404 | 0.61 | 3460 | 0.76 |
-| `real/fresh/grouped/top-10` | 0.993 | 0.997 | 67937 | 2.31 | 1333 | 0.94 | 5900 | 0.73 |
-| `real/fresh/grouped/top-100` | 0.989 | 0.997 | 225764 | 2.16 | 4763 | 0.84 | 21320 | 0.95 |
-| `shoots/held-out/unfiltered/top-10` | 0.864 | 0.988 | 8127 | 3.85 | 94 | 1.18 | 1167 | 0.96 |
-| `shoots/held-out/unfiltered/top-100` | 0.768 | 0.990 | 10584 | 4.33 | 390 | 1.22 | 1600 | 0.81 |
-| `shoots/held-out/all-passing/top-10` | 0.864 | 0.989 | 8211 | 3.89 | 94 | 1.19 | 1480 | 0.95 |
-| `shoots/held-out/all-passing/top-100` | 0.768 | 0.991 | 10671 | 4.36 | 391 | 1.22 | 2350 | 0.89 |
-| `shoots/held-out/uncorrelated-1%/top-10` | 1.000 | 1.000 | 4331 | 1.01 | 36 | 0.56 | 1900 | 0.82 |
-| `shoots/held-out/uncorrelated-1%/top-100` | 0.999 | 0.997 | 5638 | 0.70 | 168 | 0.55 | 2520 | 0.72 |
-| `shoots/held-out/correlated-10%/top-10` | 0.880 | 0.994 | 7542 | 3.30 | 62 | 0.93 | 1690 | 1.27 |
-| `shoots/held-out/correlated-10%/top-100` | 0.865 | 0.991 | 9901 | 2.44 | 270 | 0.88 | 2260 | 0.98 |
-| `shoots/held-out/correlated-2%/top-10` | 0.953 | 0.998 | 13308 | 1.91 | 192 | 1.76 | 3980 | 1.34 |
-| `shoots/held-out/correlated-2%/top-100` | 0.957 | 0.996 | 14352 | 1.23 | 367 | 1.08 | 4740 | 0.96 |
-| `shoots/held-out/excluding/top-10` | 0.863 | 0.988 | 8581 | 4.05 | 92 | 1.18 | 1240 | 0.84 |
-| `shoots/held-out/excluding/top-100` | 0.758 | 0.991 | 11172 | 4.46 | 389 | 1.22 | 2070 | 0.99 |
-| `shoots/held-out/grouped/top-10` | 0.860 | 0.994 | 11394 | 4.46 | 320 | 1.50 | 1880 | 0.98 |
-| `shoots/held-out/grouped/top-100` | 0.840 | 0.999 | 23859 | 5.43 | 2809 | 1.56 | 8480 | 1.36 |
-| `shoots/near/unfiltered/top-10` | 0.960 | 0.993 | 5560 | 2.96 | 119 | 1.22 | 1100 | 0.82 |
-| `shoots/near/unfiltered/top-100` | 0.994 | 0.994 | 8667 | 1.31 | 420 | 0.94 | 1910 | 0.78 |
-| `shoots/near/all-passing/top-10` | 0.994 | 0.993 | 5569 | 1.58 | 119 | 0.85 | 1367 | 0.73 |
-| `shoots/near/all-passing/top-100` | 0.994 | 0.995 | 8677 | 1.06 | 420 | 0.87 | 2320 | 0.82 |
-| `shoots/near/uncorrelated-1%/top-10` | 1.000 | 0.999 | 4269 | 0.97 | 36 | 0.56 | 2260 | 0.94 |
-| `shoots/near/uncorrelated-1%/top-100` | 1.000 | 0.996 | 5514 | 0.46 | 166 | 0.55 | 2800 | 0.58 |
-| `shoots/near/correlated-10%/top-10` | 0.988 | 0.995 | 7280 | 1.62 | 65 | 0.81 | 1800 | 0.87 |
-| `shoots/near/correlated-10%/top-100` | 0.996 | 0.995 | 9683 | 0.89 | 282 | 0.82 | 2590 | 0.78 |
-| `shoots/near/correlated-2%/top-10` | 0.985 | 0.996 | 12514 | 1.47 | 190 | 1.32 | 3980 | 0.97 |
-| `shoots/near/correlated-2%/top-100` | 0.996 | 0.996 | 13643 | 1.06 | 369 | 0.94 | 4260 | 0.81 |
-| `shoots/near/excluding/top-10` | 0.978 | 0.993 | 8068 | 1.62 | 95 | 0.82 | 1520 | 0.91 |
-| `shoots/near/excluding/top-100` | 0.993 | 0.994 | 10927 | 1.05 | 375 | 0.83 | 2230 | 0.77 |
-| `shoots/near/grouped/top-10` | 0.995 | 0.999 | 16938 | 1.25 | 802 | 1.16 | 3160 | 0.96 |
-| `shoots/near/grouped/top-100` | 0.999 | 1.000 | 31236 | 0.99 | 4255 | 1.14 | 11300 | 0.83 |
-| `shoots/fresh/unfiltered/top-10` | 0.981 | 0.993 | 42825 | 2.34 | 401 | 0.94 | 2630 | 1.26 |
-| `shoots/fresh/unfiltered/top-100` | 0.987 | 0.999 | 50198 | 2.02 | 555 | 0.81 | 3260 | 1.07 |
-| `shoots/fresh/all-passing/top-10` | 0.981 | 0.993 | 65796 | 3.60 | 429 | 1.00 | 4280 | 1.53 |
-| `shoots/fresh/all-passing/top-100` | 0.971 | 1.000 | 103097 | 4.76 | 738 | 1.12 | 6480 | 1.54 |
-| `shoots/fresh/uncorrelated-1%/top-10` | 0.989 | 1.000 | 28742 | 3.03 | 236 | 2.90 | 5980 | 1.79 |
-| `shoots/fresh/uncorrelated-1%/top-100` | 0.999 | 1.000 | 30364 | 0.99 | 663 | 1.60 | 6940 | 1.02 |
-| `shoots/fresh/correlated-10%/top-10` | 0.977 | 0.992 | 60812 | 5.41 | 226 | 2.41 | 6200 | 2.83 |
-| `shoots/fresh/correlated-10%/top-100` | 0.995 | 1.000 | 67432 | 2.07 | 1128 | 1.66 | 8240 | 1.43 |
-| `shoots/fresh/correlated-2%/top-10` | 0.987 | 0.998 | 17447 | 1.05 | 385 | 1.60 | 6180 | 1.11 |
-| `shoots/fresh/correlated-2%/top-100` | 0.986 | 1.000 | 17436 | 0.92 | 1130 | 2.12 | 6900 | 0.92 |
-| `shoots/fresh/excluding/top-10` | 0.957 | 0.998 | 86446 | 6.79 | 303 | 1.41 | 5180 | 2.31 |
-| `shoots/fresh/excluding/top-100` | 0.985 | 1.000 | 121422 | 6.49 | 708 | 1.39 | 7740 | 2.95 |
-| `shoots/fresh/grouped/top-10` | 0.975 | 0.999 | 225167 | 7.06 | 2404 | 1.99 | 12320 | 2.42 |
-| `shoots/fresh/grouped/top-100` | 0.996 | 1.000 | 355361 | 2.61 | 28203 | 2.25 | 56380 | 1.55 |
+| `clustered/held-out/unfiltered/top-10` | 0.995 | 0.998 | 0.0% | 0.998 | 1436 | 1.00 | 74 | 1.14 |
+| `clustered/held-out/unfiltered/top-100` | 1.000 | 0.999 | 0.0% | 0.999 | 1436 | 1.00 | 284 | 0.93 |
+| `clustered/held-out/all-passing/top-10` | 0.995 | 0.998 | 0.0% | 0.999 | 1436 | 1.00 | 74 | 1.14 |
+| `clustered/held-out/all-passing/top-100` | 1.000 | 0.999 | 0.0% | 0.999 | 1436 | 1.00 | 284 | 0.93 |
+| `clustered/held-out/uncorrelated-1%/top-10` | 0.998 | 0.999 | 0.0% | 0.999 | 5526 | 1.31 | 43 | 0.67 |
+| `clustered/held-out/uncorrelated-1%/top-100` | 0.974 | 0.995 | 0.0% | 0.995 | 13756 | 1.80 | 288 | 0.95 |
+| `clustered/held-out/correlated-10%/top-10` | 0.781 (missed) | 0.992 | 0.0% | 0.992 | 3809 | 4.13 | 143 | 1.96 |
+| `clustered/held-out/correlated-10%/top-100` | 0.784 (missed) | 0.993 | 0.0% | 0.993 | 5747 | 4.80 | 536 | 1.69 |
+| `clustered/held-out/correlated-2%/top-10` | 0.845 (missed) | 0.996 | 0.0% | 0.996 | 2657 | 2.62 | 162 | 2.05 |
+| `clustered/held-out/correlated-2%/top-100` | 0.870 (missed) | 0.995 | 0.0% | 0.996 | 3304 | 2.68 | 471 | 1.47 |
+| `clustered/held-out/excluding/top-10` | 0.639 (missed) | 0.989 | 0.0% | 0.987 | 13262 | 15.60 | 180 | 2.43 |
+| `clustered/held-out/excluding/top-100` | 0.591 (missed) | 0.988 | 0.0% | 0.988 | 19183 | 18.22 | 716 | 2.33 |
+| `clustered/held-out/grouped/top-10` | 0.672 (missed) | 0.994 | 0.0% | 0.996 | 34862 | 6.12 | 2254 | 1.39 |
+| `clustered/held-out/grouped/top-100` | 0.863 (missed) | 0.997 | 0.0% | 0.997 | 231229 | 3.11 | 18791 | 0.91 |
+| `clustered/fresh/unfiltered/top-10` | 0.759 (missed) | 0.990 | 0.0% | 0.988 | 55336 | 7.93 | 477 | 1.71 |
+| `clustered/fresh/unfiltered/top-100` | 0.814 (missed) | 0.995 | 0.0% | 0.996 | 65234 | 6.86 | 719 | 1.53 |
+| `clustered/fresh/all-passing/top-10` | 0.759 (missed) | 0.990 | 0.0% | 0.990 | 55336 | 7.93 | 477 | 1.71 |
+| `clustered/fresh/all-passing/top-100` | 0.814 (missed) | 0.995 | 0.0% | 0.995 | 65274 | 6.87 | 719 | 1.53 |
+| `clustered/fresh/uncorrelated-1%/top-10` | 0.932 (missed) | 0.985 | 0.0% | 0.986 | 30429 | 3.25 | 1015 | 3.23 |
+| `clustered/fresh/uncorrelated-1%/top-100` | 0.979 | 1.000 | 0.0% | 1.000 | 30677 | 1.02 | 2040 | 1.47 |
+| `clustered/fresh/correlated-10%/top-10` | 0.763 (missed) | 0.989 | 0.0% | 0.988 | 9888 | 4.30 | 477 | 1.70 |
+| `clustered/fresh/correlated-10%/top-100` | 0.814 (missed) | 0.995 | 0.0% | 0.995 | 11069 | 3.94 | 719 | 1.53 |
+| `clustered/fresh/correlated-2%/top-10` | 0.563 (missed) | 1.000 | 0.0% | 1.000 | 4696 | 2.25 | 3899 | 3.90 |
+| `clustered/fresh/correlated-2%/top-100` | 0.726 (missed) | 1.000 | 0.0% | 1.000 | 4704 | 1.55 | 3942 | 2.29 |
+| `clustered/fresh/excluding/top-10` | 0.476 (missed) | 0.990 | 0.0% | 0.990 | 234283 | 7.64 | 7631 | 5.19 |
+| `clustered/fresh/excluding/top-100` | 0.695 (missed) | 0.988 | 0.0% | 0.989 | 183918 | 2.92 | 15991 | 1.92 |
+| `clustered/fresh/grouped/top-10` | Not run | 1.000 | 0.0% | 1.000 | 148598 |  | 12703 |  |
+| `clustered/fresh/grouped/top-100` | Not run | 1.000 | 0.0% | 1.000 | 226935 |  | 2818 |  |
+| `real/held-out/unfiltered/top-10` | 0.946 (missed) | 0.984 | 0.0% | 0.984 | 17809 | 2.34 | 69 | 0.69 |
+| `real/held-out/unfiltered/top-100` | 0.958 | 0.979 | 0.0% | 0.979 | 29861 | 1.74 | 445 | 0.69 |
+| `real/held-out/all-passing/top-10` | 0.946 (missed) | 0.984 | 0.0% | 0.981 | 18520 | 2.44 | 70 | 0.70 |
+| `real/held-out/all-passing/top-100` | 0.958 | 0.979 | 0.0% | 0.979 | 30606 | 1.79 | 451 | 0.70 |
+| `real/held-out/uncorrelated-1%/top-10` | 0.974 | 0.994 | 0.0% | 0.994 | 17611 | 2.33 | 136 | 1.56 |
+| `real/held-out/uncorrelated-1%/top-100` | 0.999 | 0.997 | 0.0% | 0.997 | 28762 | 0.97 | 409 | 0.78 |
+| `real/held-out/correlated-10%/top-10` | 0.957 | 0.981 | 0.0% | 0.981 | 24361 | 1.82 | 76 | 0.75 |
+| `real/held-out/correlated-10%/top-100` | 0.966 | 0.977 | 0.0% | 0.976 | 50839 | 1.47 | 465 | 0.75 |
+| `real/held-out/correlated-2%/top-10` | 0.957 | 0.982 | 0.0% | 0.981 | 25369 | 1.70 | 134 | 1.01 |
+| `real/held-out/correlated-2%/top-100` | 0.980 | 0.987 | 0.0% | 0.986 | 40419 | 1.13 | 540 | 0.73 |
+| `real/held-out/excluding/top-10` | 0.946 (missed) | 0.983 | 0.0% | 0.980 | 18896 | 2.41 | 71 | 0.70 |
+| `real/held-out/excluding/top-100` | 0.956 | 0.977 | 0.0% | 0.977 | 31741 | 1.77 | 458 | 0.69 |
+| `real/held-out/grouped/top-10` | 0.970 | 0.988 | 0.0% | 0.986 | 23521 | 1.80 | 182 | 0.52 |
+| `real/held-out/grouped/top-100` | 0.978 | 0.992 | 0.0% | 0.991 | 62821 | 1.71 | 2204 | 0.69 |
+| `real/fresh/unfiltered/top-10` | 0.943 (missed) | 0.997 | 0.0% | 0.998 | 13295 | 3.57 | 428 | 1.06 |
+| `real/fresh/unfiltered/top-100` | 0.984 | 0.996 | 0.0% | 0.996 | 21049 | 1.86 | 583 | 0.76 |
+| `real/fresh/all-passing/top-10` | 0.956 (missed) | 0.997 | 0.0% | 0.996 | 13368 | 2.64 | 428 | 1.01 |
+| `real/fresh/all-passing/top-100` | 0.988 | 0.996 | 0.0% | 0.996 | 21206 | 1.77 | 585 | 0.75 |
+| `real/fresh/uncorrelated-1%/top-10` | 0.995 | 0.999 | 0.0% | 0.999 | 21922 | 1.76 | 172 | 1.52 |
+| `real/fresh/uncorrelated-1%/top-100` | 0.998 | 0.997 | 0.0% | 0.996 | 29149 | 0.96 | 433 | 0.72 |
+| `real/fresh/correlated-10%/top-10` | 0.976 | 0.993 | 0.0% | 0.990 | 30620 | 1.49 | 83 | 0.64 |
+| `real/fresh/correlated-10%/top-100` | 0.991 | 0.982 | 0.0% | 0.981 | 63140 | 0.89 | 530 | 0.54 |
+| `real/fresh/correlated-2%/top-10` | 0.988 | 0.993 | 0.0% | 0.991 | 28506 | 1.15 | 160 | 0.80 |
+| `real/fresh/correlated-2%/top-100` | 1.000 | 0.987 | 0.0% | 0.985 | 43295 | 0.91 | 588 | 0.61 |
+| `real/fresh/excluding/top-10` | 0.990 | 0.995 | 0.0% | 0.995 | 18272 | 1.75 | 105 | 0.64 |
+| `real/fresh/excluding/top-100` | 0.989 | 0.984 | 0.0% | 0.984 | 34415 | 1.36 | 489 | 0.53 |
+| `real/fresh/grouped/top-10` | 0.991 | 0.998 | 0.0% | 0.999 | 52014 | 1.73 | 1401 | 0.84 |
+| `real/fresh/grouped/top-100` | 0.994 | 0.996 | 0.0% | 0.996 | 154861 | 1.55 | 5339 | 0.82 |
+| `shoots/held-out/unfiltered/top-10` | 0.874 (missed) | 0.992 | 0.0% | 0.990 | 9968 | 4.78 | 94 | 1.22 |
+| `shoots/held-out/unfiltered/top-100` | 0.787 (missed) | 0.993 | 0.0% | 0.993 | 11551 | 4.63 | 388 | 1.22 |
+| `shoots/held-out/all-passing/top-10` | 0.874 (missed) | 0.992 | 0.0% | 0.994 | 10043 | 4.81 | 94 | 1.22 |
+| `shoots/held-out/all-passing/top-100` | 0.787 (missed) | 0.993 | 0.0% | 0.993 | 11639 | 4.66 | 390 | 1.22 |
+| `shoots/held-out/uncorrelated-1%/top-10` | 1.000 | 1.000 | 0.0% | 1.000 | 4838 | 1.13 | 37 | 0.58 |
+| `shoots/held-out/uncorrelated-1%/top-100` | 0.999 | 0.999 | 0.0% | 0.999 | 7819 | 0.99 | 172 | 0.57 |
+| `shoots/held-out/correlated-10%/top-10` | 0.887 (missed) | 0.994 | 0.0% | 0.996 | 7265 | 3.18 | 64 | 0.96 |
+| `shoots/held-out/correlated-10%/top-100` | 0.851 (missed) | 0.995 | 0.0% | 0.995 | 9270 | 2.27 | 273 | 0.89 |
+| `shoots/held-out/correlated-2%/top-10` | 0.976 | 0.995 | 0.0% | 0.996 | 8365 | 1.56 | 118 | 1.39 |
+| `shoots/held-out/correlated-2%/top-100` | 0.925 (missed) | 0.996 | 0.0% | 0.996 | 12565 | 1.19 | 352 | 1.03 |
+| `shoots/held-out/excluding/top-10` | 0.868 (missed) | 0.991 | 0.0% | 0.988 | 10313 | 4.89 | 93 | 1.24 |
+| `shoots/held-out/excluding/top-100` | 0.771 (missed) | 0.993 | 0.0% | 0.993 | 11936 | 4.62 | 389 | 1.23 |
+| `shoots/held-out/grouped/top-10` | 0.858 (missed) | 0.997 | 0.0% | 0.997 | 12865 | 5.08 | 322 | 1.56 |
+| `shoots/held-out/grouped/top-100` | 0.846 (missed) | 0.999 | 0.0% | 0.999 | 24785 | 5.49 | 2784 | 1.54 |
+| `shoots/near/unfiltered/top-10` | 0.963 (missed) | 0.996 | 0.0% | 0.995 | 5646 | 2.94 | 117 | 1.18 |
+| `shoots/near/unfiltered/top-100` | 0.878 (missed) | 0.994 | 0.0% | 0.995 | 8634 | 3.99 | 420 | 1.18 |
+| `shoots/near/all-passing/top-10` | 0.963 (missed) | 0.996 | 0.0% | 0.997 | 5672 | 2.95 | 117 | 1.18 |
+| `shoots/near/all-passing/top-100` | 0.906 (missed) | 0.994 | 0.0% | 0.994 | 8659 | 2.54 | 421 | 1.10 |
+| `shoots/near/uncorrelated-1%/top-10` | 1.000 | 0.999 | 0.0% | 0.998 | 4735 | 1.10 | 36 | 0.56 |
+| `shoots/near/uncorrelated-1%/top-100` | 1.000 | 0.999 | 0.0% | 0.999 | 7654 | 0.66 | 171 | 0.56 |
+| `shoots/near/correlated-10%/top-10` | 0.975 | 0.995 | 0.2% | 0.994 | 7077 | 1.99 | 65 | 0.86 |
+| `shoots/near/correlated-10%/top-100` | 0.984 | 0.996 | 0.0% | 0.997 | 9238 | 1.14 | 284 | 0.87 |
+| `shoots/near/correlated-2%/top-10` | 0.980 | 0.994 | 0.0% | 0.993 | 7351 | 1.12 | 115 | 0.97 |
+| `shoots/near/correlated-2%/top-100` | 0.990 | 0.994 | 0.0% | 0.995 | 11371 | 0.92 | 363 | 0.96 |
+| `shoots/near/excluding/top-10` | 0.965 (missed) | 0.993 | 0.0% | 0.992 | 8723 | 2.25 | 92 | 0.89 |
+| `shoots/near/excluding/top-100` | 0.986 | 0.994 | 0.0% | 0.994 | 10945 | 1.40 | 379 | 0.93 |
+| `shoots/near/grouped/top-10` | 0.989 | 1.000 | 0.0% | 1.000 | 17261 | 1.70 | 800 | 1.26 |
+| `shoots/near/grouped/top-100` | 0.997 | 1.000 | 0.0% | 1.000 | 30753 | 1.32 | 4234 | 1.16 |
+| `shoots/fresh/unfiltered/top-10` | 0.973 | 0.989 | 0.0% | 0.988 | 28557 | 1.98 | 402 | 1.03 |
+| `shoots/fresh/unfiltered/top-100` | 0.981 | 0.999 | 0.0% | 0.999 | 26991 | 1.36 | 566 | 0.88 |
+| `shoots/fresh/all-passing/top-10` | 0.973 | 0.989 | 0.0% | 0.989 | 57113 | 3.96 | 445 | 1.14 |
+| `shoots/fresh/all-passing/top-100` | 0.981 | 1.000 | 0.0% | 1.000 | 92155 | 4.65 | 863 | 1.34 |
+| `shoots/fresh/uncorrelated-1%/top-10` | 1.000 | 1.000 | 0.0% | 1.000 | 27512 | 1.53 | 229 | 1.67 |
+| `shoots/fresh/uncorrelated-1%/top-100` | 0.999 | 1.000 | 0.0% | 1.000 | 30909 | 1.01 | 827 | 1.74 |
+| `shoots/fresh/correlated-10%/top-10` | 0.982 | 0.983 | 0.0% | 0.986 | 60559 | 3.22 | 259 | 1.95 |
+| `shoots/fresh/correlated-10%/top-100` | 0.998 | 1.000 | 0.0% | 1.000 | 67788 | 1.12 | 1509 | 1.42 |
+| `shoots/fresh/correlated-2%/top-10` | 0.999 | 1.000 | 0.0% | 1.000 | 17950 | 1.00 | 517 | 1.79 |
+| `shoots/fresh/correlated-2%/top-100` | 0.998 | 1.000 | 0.0% | 1.000 | 17949 | 0.96 | 1512 | 2.34 |
+| `shoots/fresh/excluding/top-10` | 0.976 | 0.996 | 0.0% | 0.996 | 98514 | 4.70 | 346 | 1.34 |
+| `shoots/fresh/excluding/top-100` | 0.988 | 1.000 | 0.0% | 1.000 | 100503 | 4.12 | 864 | 1.63 |
+| `shoots/fresh/grouped/top-10` | 0.965 | 1.000 | 0.0% | 1.000 | 204148 | 5.90 | 3095 | 2.64 |
+| `shoots/fresh/grouped/top-100` | 0.996 | 1.000 | 0.0% | 1.000 | 308349 | 2.02 | 35350 | 2.66 |
