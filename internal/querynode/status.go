@@ -70,7 +70,7 @@ func (n *queryNode) GetLoad(context.Context, *querypb.GetLoadRequest) (*querypb.
 		MemoryUtilization: float64(n.memory.keyIndexBytes.Load()+n.indexes.EstimatePeakByteCount()) / float64(n.memory.getInsertLimit()),
 	}
 	for _, collection := range held {
-		response.IsBuildingLists = response.IsBuildingLists || collection.index.IsBuildingFirstLists()
+		response.IsBuildingLists = response.IsBuildingLists || collection.index.IsBuildingLists()
 	}
 	return response, nil
 }

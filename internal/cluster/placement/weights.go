@@ -17,7 +17,7 @@ const (
 	// source's utilization by minImbalanceRatio. Each move therefore lowers the maximum, and noise cannot reverse it.
 	minSourceUtilization, maxTargetUtilization = 0.4, 0.8
 	minImbalanceRatio                          = 1.15
-	// One step moves at most a quarter of a node's shards, and a node keeps a quarter of its share.
+	// One step changes a node's shard count by at most a quarter, and a node keeps a quarter of its share.
 	maxStepDivisor, minShareDivisor = 4, 4
 )
 
@@ -28,6 +28,8 @@ type loadUnit struct {
 	minShardCount                int
 	utilizationPerShard          float64
 }
+
+func (u *loadUnit) getMaxStep() int { return max(1, u.shardCount/maxStepDivisor) }
 
 func (u *loadUnit) predictUtilization(addedShardCount int) float64 {
 	return u.utilizationPerShard * float64(u.targetShardCount+addedShardCount)
@@ -54,7 +56,7 @@ func ChooseQueryWeights(nodes []Node, current *metapb.Placement, utilizations ma
 	}
 	units := listLoadUnits(nodes, current)
 	for _, unit := range units {
-		unit.minShardCount = unit.shardCount - max(1, unit.shardCount/maxStepDivisor)
+		unit.minShardCount = unit.shardCount - unit.getMaxStep()
 		for _, name := range unit.nodeNames {
 			if shares[name] == 0 {
 				return nil
@@ -101,7 +103,9 @@ func listLoadUnits(nodes []Node, current *metapb.Placement) (units []*loadUnit) 
 // balanceUnits treats the whole utilization as proportional to the shards. Part of it is not, so a step never overshoots.
 func balanceUnits(units []*loadUnit, maxShardCount int) (isChanged bool) {
 	for {
-		targets := slices.DeleteFunc(slices.Clone(units), func(unit *loadUnit) bool { return unit.targetShardCount == maxShardCount })
+		targets := slices.DeleteFunc(slices.Clone(units), func(unit *loadUnit) bool {
+			return unit.targetShardCount == min(maxShardCount, unit.shardCount+unit.getMaxStep())
+		})
 		if len(targets) == 0 {
 			return isChanged
 		}

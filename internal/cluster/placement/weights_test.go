@@ -107,3 +107,16 @@ func TestQueryWeightsNeedAnImbalanceAndSpareCapacity(t *testing.T) {
 		}
 	}
 }
+
+func TestOneRoundAddsAtMostAQuarterToANodeThatSeemsIdle(t *testing.T) {
+	for seed := uint64(1); seed < 20; seed += 2 {
+		c := newWeightedCluster(seed, 0.7, 0.7)
+		utilizations, idleUnit := c.measureUtilizations(0), listLoadUnits(c.state.QueryNodes, c.state.Placements[1])[0]
+		for _, name := range idleUnit.nodeNames {
+			utilizations[name] = 0.1
+		}
+		weight := ChooseQueryWeights(c.state.QueryNodes, c.state.Placements[1], utilizations)[idleUnit.nodeNames[0]]
+		require.Greater(t, weight, FullWeight, "seed %d", seed)
+		require.LessOrEqual(t, weight, FullWeight*4/3, "seed %d; equal shares are rounded to whole shards", seed)
+	}
+}

@@ -128,8 +128,10 @@ func (c *Collection) WaitUntilStarted(ctx context.Context) error {
 // IsServing reports whether searches use the lists.
 func (c *Collection) IsServing() bool { return c.serving.Load() != nil }
 
-// IsBuildingFirstLists reports whether searches are exact until a build that is in progress ends.
-func (c *Collection) IsBuildingFirstLists() bool { return !c.IsServing() && len(c.getListSets()) > 0 }
+// IsBuildingLists reports whether the collection has a list set that does not serve yet. Its present use of cores and memory is then temporary.
+func (c *Collection) IsBuildingLists() bool {
+	return slices.ContainsFunc(c.getListSets(), func(g *codebookLists) bool { return g != c.serving.Load() })
+}
 
 // GetStatus returns nil if the collection has no index.
 func (c *Collection) GetStatus() *querypb.IndexStatus {

@@ -2010,7 +2010,7 @@ type GetLoadResponse struct {
 	RunTimesNs map[uint64]int64 `protobuf:"bytes,2,rep,name=run_times_ns,json=runTimesNs,proto3" json:"run_times_ns,omitempty" protobuf_key:"fixed64,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`
 	// The fraction of their limit that key indexes and lists would take during a retraining.
 	MemoryUtilization float64 `protobuf:"fixed64,3,opt,name=memory_utilization,json=memoryUtilization,proto3" json:"memory_utilization,omitempty"`
-	// Searches are exact until lists that are being built serve.
+	// Lists that are being built will change the use of cores and memory.
 	IsBuildingLists bool `protobuf:"varint,4,opt,name=is_building_lists,json=isBuildingLists,proto3" json:"is_building_lists,omitempty"`
 	unknownFields   protoimpl.UnknownFields
 	sizeCache       protoimpl.SizeCache
