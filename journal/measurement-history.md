@@ -52,6 +52,65 @@ The filters below were measured with an earlier format of the index, whose entri
 | Query node CPU per search (target: 5x unfiltered) | 3.0 ms | 4.7 ms | 11 ms | 34 ms: **missed** |
 | Recall | 0.960 | 0.983 | 1 | 0.957-0.999 |
 
+### The production load at 97fbc21 and 5e1c8f2
+
+These are all runs, in their order, on two fresh 32-vCPU VMs without AVX-512, with about 78 GB of free disk and no warming. No run had a violation or a missed probe. No profile was taken,
+and 0daf24f did not run `production` on these VMs, so the runs do not separate the build from the machine. A failed search counts as 10 s.
+
+The first VM ran `production --preload-rows 2500000 --key-count 10000000` at 97fbc21, three times with `--drift-fraction 0.25` (a new topic) and then once without.
+The second ran `production` with its defaults at 5e1c8f2.
+
+| Figure | New topic 1 | New topic 2 | New topic 3 | No new topic | Defaults 1 | Defaults 2 | Defaults 3 |
+|---|---|---|---|---|---|---|---|
+| Cores that the host took away | 3.55 | 0.28 | 0.05 | 0.24 | 1.10 | 0.12 | 0.03 |
+| Rows/s | 38,888 | 39,988 | 38,853 | 38,074 | 34,039 | 37,503 | 39,975 |
+| Searches/s | 2,304 | 2,721 | 2,812 | 3,000 | 2,903 | 2,953 | 2,930 |
+| Findable p50, ms | 924 | 108 | 22 | 20 | 1,256 | 985 | 226 |
+| Findable p99, ms | 2,093 | 1,400 | 1,467 | 2,431 | 2,468 | 2,535 | 2,167 |
+| Findable p99.9, ms | 2,482 | 1,850 | 1,601 | 2,486 | 3,293 | 3,052 | 2,640 |
+| Findable maximum, ms | 2,873 | 2,357 | 2,128 | 2,585 | 3,398 | 3,461 | 3,496 |
+| Search p50, ms | 57 | 7.1 | 4.9 | 3.9 | 14 | 8.0 | 7.6 |
+| Search p99, ms | Failed | Failed | Failed | 108 | Failed | Failed | Failed |
+| Failed searches, of about 180,000 | 41,509 | 16,600 | 11,215 | 0 | 5,786 | 2,730 | 4,075 |
+| Acknowledgement p99, ms | 6,820 | 564 | 1,794 | 10,002 | 17,891 | 10,297 | 672 |
+| Refused rows | 73,562 | 0 | 25,849 | 20,301 | 87,839 | 64,002 | 0 |
+| Unsent rows | 0 | 0 | 0 | 26,257 | 281,137 | 65,629 | 0 |
+| Recall | 0.987 | 0.987 | 0.988 | 0.986 | 0.980 | 0.979 | 0.981 |
+| Recall of rows under 10 s old | 0.989 | 0.993 | 0.986 | 0.980 | 0.993 | 0.979 | 0.976 |
+| Recall in the worst window | 0.983 | 0.983 | 0.981 | 0.980 | 0.973 | 0.973 | 0.975 |
+| Busy cores | 21.9 | 22.3 | 21.7 | 19.7 | 22.3 | 22.9 | 22.9 |
+| CPU seconds of the query nodes | 752 | 751 | 748 | 585 | 767 | 793 | 756 |
+| Disk writes, MB/s | 477 | 494 | 475 | 471 | 518 | 579 | 587 |
+| Mean disk write, ms | 2.5 | 3.2 | 1.9 | 3.2 | 5.8 | 3.5 | 9.1 |
+| Query node memory per row, bytes | 445 | 451 | 405 | 424 | 466 | 473 | 507 |
+
+Recall meets its target; latency, refusals and memory miss theirs. The run without a new topic refused rows too, so it gives no normal p99 to compare with.
+The mean disk write is about ten times that of the 20 s runs below, or more, which suggests that the disk causes the refused rows. Searches failed only with a new topic or 10 million rows.
+
+The second VM then ran `production --dimension 64 --preload-rows 100000000 --vector-type float16` once, with two phases of 30 s. The preload took 190 s and the index 101 s more.
+A time limit ended the run during the final check of every key, so that check is missing.
+
+| Phase | Completed searches/s | Failed searches | Findable p99; maximum | Recall | Cores of the query nodes |
+|---|---|---|---|---|---|
+| 4,000 searches/s and 40,000 rows/s | **426** | 107,144 | 3.3; 4.7 s | 0.968 | 18.3 |
+| 7,000 searches/s, no writes | **753** | 187,218 | | 0.985 | 22.1 |
+
+No row was refused, the acknowledgement p99 was 34 ms, a disk write averaged under 0.6 ms, and the host took 0.05 cores at most. Without writes, the query nodes spent 29 ms of CPU for each completed search.
+These are rates under overload: the capacity at a lower offered rate was not measured.
+
+The first VM also ran `peak` and `peak-768` for 20 s, alternately with 0daf24f. In each pair 0daf24f ran first, which may favor it on the disk. Nothing was refused or failed.
+
+| Three pairs | 0daf24f | 97fbc21 | Change |
+|---|---|---|---|
+| `peak`: server CPU per row, µs | 158, 156, 156 | 144, 142, 143 | -9%, -9%, -8% (target -25%: **missed**) |
+| Findable p99, ms | 12.8, 13.7, 13.6 | 15.5, 15.2, 13.8 | Higher in every pair |
+| Search p99, ms | 6.7, 6.7, 6.4 | 7.8, 7.7, 7.5 | 15-18% higher |
+| `peak-768`: server CPU per row, µs | 240, 240, 250 | 226, 218, 247 | -6%, -9%, -1% (**missed**) |
+| Findable p99, ms | 30, 44, 31 | 106, 149, 39 | Higher in every pair |
+| Acknowledgement p99, ms | 15, 33, 16 | 88, 122, 17 | Higher in every pair |
+
+Most of the saving is on the log nodes, which take 12-19% less CPU. A disk write averaged 0.1-0.2 ms.
+
 ### Real embeddings
 
 These use the [two real sets](../docs/benchmarks.md#vectors), without warming the memory, and were measured at 0daf24f or earlier. Latency is from `peak-768 --vectors FILE --duration 30s --probes-per-s 100
