@@ -269,3 +269,7 @@ The audit had exempted every gateway but the switching one from the alias rule u
 | `TestCatalogModel` accepts "not found" from a drop that took effect | Weaker only after a lost response, when the drop's record is already gone. The collection is then absent whichever call removed it, and the record's removal still needs its own cause |
 | `history_test.go` elects a coordinator instead of creating a collection | As strict. A create now stops at its read, and would no longer test a write |
 | The snapshot tests of `metastore`, `http_snapshot_test.go` | As strict: the same assertions on the new clock, and `keep_live` without `purge` is now valid and changes nothing |
+
+After the last code change (`cc95bde`), an exact and an indexed run had 15 minutes of faults each (seeds 2511 and 2611): 1,855 faults, 310,771 calls, 38 catalogue runs with 209,035 more, and no violation.
+The overload run passed too; S3 was not used. Of the changed tests, those of `8afe761` are as strict, and `TestSearchGoodputStaysFlatUnderOverload` allows 110 instead of 100 ms, for its second round.
+The simulation's new `pause beside a slow follower` allows a lag of 10 s for 38 s, and **still fails 12 of seeds 1 to 20**; the test suite runs only seed 1.
