@@ -111,6 +111,9 @@ The first VM also ran `peak` and `peak-768` for 20 s, alternately with 0daf24f. 
 
 Most of the saving is on the log nodes, which take 12-19% less CPU. A disk write averaged 0.1-0.2 ms.
 
+A third VM ran `peak-768` in the reverse order, with a sync and a 10 s pause between runs: aa7a35f three times, and 0daf24f twice before a time limit.
+Findable p99 was 43, 32 and 38 ms against 33 and 34 ms, and server CPU per row 275, 238 and 262 µs against 247 and 280 µs. The p99 over 100 ms did not recur, and the CPU ranges overlap.
+
 ### Real embeddings
 
 These use the [two real sets](../docs/benchmarks.md#vectors), without warming the memory, and were measured at 0daf24f or earlier. Latency is from `peak-768 --vectors FILE --duration 30s --probes-per-s 100
