@@ -30,6 +30,27 @@ What followed from these runs:
 - An extension cost as much as the collection: [index-extensions](index-extensions.md).
 - The same search cost up to 2.5 times as much on one machine as on another, and the order changed within minutes. [Weights](query-capacity.md) ranged from 0.56 to 1.55, and changed about once a minute.
 
+## The second cluster
+
+The load took 8 minutes, again limited by the object store. A codebook with two entries and 182,938 lists, trained on 258 million rows, served on all nodes 79 s after its end.
+
+| Build | Searches/s offered | Completed | Findable p99, ms | Search p99, ms | Remark |
+|---|---|---|---|---|---|
+| e84b384 | 5,000, 75 s | 4,436 | 689 | Refused | Recall 0.977. One node had been given 45 shards instead of 28, and later 49 |
+| | 3,000 filtered, 60 s | **2,342** | 369 | Refused | Recall 0.980 |
+| | 5,000 filtered, 45 s | 2,411 | **1,263** | Refused | That node then lacked the memory for two entries, and requested a codebook with one |
+| | 3,000 filtered, a quarter in a new topic, 60 s | **61** | **Over 10,000** | Refused | Eight nodes served the extension within 0.2 s. That node began 52 s later |
+| cc95bde, 230,396 lists | 3,000 filtered, 90 s | All | 290 | 264 | Recall 0.972. It began 5 s after the index was ready, which was 4 minutes after `CreateIndex` |
+| | The same with `--drift-fraction 0.25`, 45 s | All | 177 | 155 | **Not a new topic**: the training had seen the rows of the earlier run |
+| | 5,000, 40 s | All | 150 | 137 | |
+| | 3,000 filtered, a quarter from another `--seed`, 60 s | **2,530** | **3,047** | Refused | 6,733 rows were refused and retried. Eight nodes served the extension within 1.1 s of the start. The ninth began 9.5 s later, and the overload ended 2 s after it had finished |
+
+**The weights caused the first four results.** That node still served a small codebook while it built the current one, so it reported little memory in use, and one round gave it 70% more shards.
+A round now needs every node's lists to be complete, and adds at most a quarter to a node. Only the limit has a test.
+
+**A late extension is not fixed.** The ninth node had read the extension at once, and its metrics show a sweep in progress. A step of a sweep waits twice for the running searches, and a costly search
+can wait for a core until its timeout of 10 s. That is the probable cause; no stack was captured. The next step is a wait that an extension can interrupt.
+
 ## Profile and roofline
 
 With one entry, a node's search scanned 240 lists and 105,000 entries, which is 2.5 MB. Loading them took 39% of the node's CPU time, the scan kernels 16%, listing the blocks 10%, rescoring 3% and applying writes 3%.

@@ -87,3 +87,31 @@ This is d4dc51b with a first scheduler level of 32 ms instead of 4. That change 
 
 The real embeddings' p99 comes from one overload between seconds 25 and 35, which was not traced; the other 5 s windows had 53-257 ms.
 At 360 million rows the capacity is about 3,000 searches/s, so that load leaves no reserve. Recall was not measured there. The load took 9.3 minutes, and its final flush call timed out.
+
+## Seventeen faults, at 2ea6cab
+
+The same layout and load for 600 s, one run. Each fault lasted 15 s, a kill or pause 8 s. No answer was wrong, and no write failed. A cell has the findable p99, estimated as above, and the longest call, in ms.
+Without a fault they were 86 and 211, and the p99 of the first 20 s was 65. `veclog bench floor` had a p99 of 34-40 ms in those seconds.
+
+| Fault | Log machine | Query machine | Gateway and flush machine |
+|---|---|---|---|
+| 60 ms late | 114; 293 | **715; 1,223, and 3,353 searches refused** | 142; 280 |
+| 200 Mbit/s | 110; 545 | **872; 1,381, and 5,218 searches refused** | 134; 636 |
+| Stopped for 100 ms of every 400 | 82; 173 | 73; 133 | 86; 171 |
+| Killed | 73; 198 | 83; 161 | 146; 536 |
+| Disk at 40 MiB/s | 86; 426 | 92; 166 | |
+| Paused | | 114; 269 | |
+
+A zone cut of 7 s gave 117 and 709, and **11 rows were refused** by the gateway in that zone after its return. A storage stall of 60 s gave 55 and 179, and its replay 120 and 268.
+
+Both misses are a mirror that completed 2,500-3,400 of 3,300 searches/s by itself, with 6.3-7.4 busy cores. The other pair's mirror had enough. The late node also fell behind the log, so it could take few searches.
+In a profile of such a mirror, searches took 67% of the CPU time, of which loading entries was 26 points, and applying writes 10%. The machine's own network software took another 1.4 cores.
+A search scanned 210 lists and 38,000 entries on each node, for a recall of 0.986. [Every cheaper stopping rule](index-stopping.md) missed a recall limit on other data.
+
+| Further run, one each | Build | Result |
+|---|---|---|
+| All nodes paused for 3 s, three times; the load was not calibrated to 80% | cdd0502 | No write failed, and latency was normal within 3-4 s, with one later call of 1.1 s. 176,000 rows were refused and retried, and 28,800 searches failed |
+| 12,000 searches/s for 30 s | cdd0502 | 6,700 completed in each 5 s. No row was refused; the acknowledgement p99 rose from about 45 to 74 ms, and the findable p99 to 1.1 s |
+| A quarter in a new topic, from 2.5 million rows, 70 s | 02141da | Nothing refused or failed. Findable p99 130-149 ms, longest search 1,211 ms, recall 0.99 |
+| Real embeddings with shoots and category filters, 90 s | 9165fa9 | **2,217 searches/s**, findable p99 1.4 s. Each collapse coincided with an [extension that shoots had triggered](index-extensions.md) |
+| The same for 60 s, without those extensions | 02141da | 2,998 searches/s, findable p99 170-184 ms, recall 0.979 |
