@@ -115,3 +115,19 @@ A search scanned 210 lists and 38,000 entries on each node, for a recall of 0.98
 | A quarter in a new topic, from 2.5 million rows, 70 s | 02141da | Nothing refused or failed. Findable p99 130-149 ms, longest search 1,211 ms, recall 0.99 |
 | Real embeddings with shoots and category filters, 90 s | 9165fa9 | **2,217 searches/s**, findable p99 1.4 s. Each collapse coincided with an [extension that shoots had triggered](index-extensions.md) |
 | The same for 60 s, without those extensions | 02141da | 2,998 searches/s, findable p99 170-184 ms, recall 0.979 |
+| The same on other machines | cc95bde | 2,999 searches/s, findable p99 79-83 ms and maximum 162 ms, search p99 56 ms, recall 0.978 |
+
+## Seven faults, at cc95bde
+
+One run of 240 s on other machines, with nothing refused or failed. Without a fault, the findable p99 was 80 ms in the worst 5 s and 66 ms over 30 s; the floor's was 33-46 ms.
+Its machines differ, so the run does not show that the two earlier misses are fixed.
+
+| Fault | Findable p99; longest call, ms |
+|---|---|
+| Query machine 60 ms late | **169**; 282 |
+| Query machine at 200 Mbit/s | 90; 224 |
+| Query machine killed | 90; 165 |
+| Log machine paused | 85; 637 |
+| Gateway machine paused | **172**; 454 |
+| Gateway machine's disk at 40 MiB/s | 101; 319 |
+| Zone cut | 121; 779 |
