@@ -2,12 +2,16 @@ package devcluster
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"fmt"
 	"io"
 	"log/slog"
 	"net/http"
+	"os/exec"
 	"slices"
+	"strings"
+	"syscall"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -16,13 +20,14 @@ import (
 	"github.com/gunnarsen-visual/veclog/internal/cluster/feature"
 	"github.com/gunnarsen-visual/veclog/internal/cluster/metastore"
 	"github.com/gunnarsen-visual/veclog/internal/cluster/node"
-	"github.com/gunnarsen-visual/veclog/internal/metanode/membership"
+	"github.com/gunnarsen-visual/veclog/internal/cluster/security"
 )
 
 const (
-	slowStartDelay = 15 * time.Second
-	pollInterval   = 20 * time.Millisecond
-	probeTimeout   = 5 * time.Second
+	slowStartDelay   = 15 * time.Second
+	pollInterval     = 20 * time.Millisecond
+	bootstrapTimeout = 5 * time.Minute
+	probeTimeout     = 5 * time.Second
 )
 
 // completeStart waits for the nodes that startAllNodes started and then writes cluster.json.
@@ -62,8 +67,14 @@ func (c *Cluster) bootstrapOnce(ctx context.Context) error {
 	if c.layout.Bootstrapped {
 		return nil
 	}
-	if _, err := membership.Bootstrap(ctx, c.getMetaConfig()); err != nil {
-		return fmt.Errorf("bootstrap: %w", err)
+	// The nodes' executable bootstraps, because a new cluster gets the feature version of the build that does.
+	arguments := append([]string{"bootstrap", "--meta-endpoints", strings.Join(c.GetMetaEndpoints(), ","), "--timeout", bootstrapTimeout.String()},
+		security.Config{Directory: c.config.Security.Directory}.FormatFlags()...)
+	command := exec.CommandContext(ctx, c.config.Binary, arguments...)
+	// As for a node, the terminal's SIGINT must reach only the supervisor.
+	command.SysProcAttr = &syscall.SysProcAttr{Setpgid: true}
+	if output, err := command.CombinedOutput(); err != nil {
+		return fmt.Errorf("bootstrap: %w; output: %q", cmp.Or(ctx.Err(), err), bytes.TrimSpace(output))
 	}
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
