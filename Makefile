@@ -17,6 +17,7 @@ export GOTOOLCHAIN := local
 endif
 
 PREFIX ?= /usr/local
+FUZZ_TIME ?= 30s
 PYTHON ?= python3
 PROMTOOL ?= promtool
 DIST_DIR ?= dist
@@ -37,7 +38,7 @@ CORE_COUNT = $(shell nproc 2>/dev/null || getconf _NPROCESSORS_ONLN)
 # The clusters of ./test use about half of the cores. On a large machine, the audit and the unit tests fit beside them.
 IS_LARGE_MACHINE = $(shell [ $(CORE_COUNT) -ge 16 ] && echo true)
 
-.PHONY: test-long update-seeds
+.PHONY: test-long test-fuzz update-seeds update-fixtures
 
 # The simulations have virtual clocks, so they can run at a low priority.
 test:
@@ -55,8 +56,17 @@ test-long:
 	$(GO) test -timeout 0 -race -p 1 ./test/...
 	$(GO) test -timeout 60m ./test/simulation ./test/simulation/logcluster -run MutationsAreDetected -mutations
 
+test-fuzz:
+	grep -ro --include '*_test.go' '^func Fuzz[A-Za-z0-9]*' client internal | sed 's,/[^/]*:func,,' | while read -r directory name; do \
+		$(GO) test ./$$directory -run '^$$' -fuzz "^$$name\$$" -fuzztime $(FUZZ_TIME) -fuzzminimizetime 100x || exit; done
+
 update-seeds:
 	$(GO) test -timeout 0 ./test/simulation ./test/simulation/logcluster -run MutationsAreDetected -mutations -update-seeds
+
+# Rewrites only the fixtures of the unreleased feature version. After a release, give the next version new file names.
+update-fixtures:
+	$(GO) test ./internal/search/ivf -run TestStoredExtensions -update-fixtures
+	$(GO) test ./test -run 'TestNew.*ArchiveOpens' -archive-output testdata/data-directories/format-3.tar.zst -recovery-archive-output testdata/recovery/format-3.tar.zst
 
 test-python: build
 	cd clients/python && $(PYTHON) -m ruff format --check && $(PYTHON) -m ruff check && $(PYTHON) -m mypy && PYTHONPATH=src $(PYTHON) -m pytest

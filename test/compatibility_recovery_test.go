@@ -1,9 +1,11 @@
 package test
 
 import (
+	"bytes"
 	"flag"
 	"fmt"
 	"os"
+	"os/exec"
 	"path/filepath"
 	"testing"
 
@@ -42,7 +44,7 @@ func TestNewRecoveryArchiveOpens(t *testing.T) {
 	if *recoveryArchiveOutput != "" {
 		require.NoError(t, os.WriteFile(*recoveryArchiveOutput, archive, 0o666))
 	}
-	verifyRecoveryArchive(t, archive)
+	verifyRecoveryArchive(t, archive, true)
 }
 
 func TestStoredRecoveryArchivesOpen(t *testing.T) {
@@ -50,12 +52,12 @@ func TestStoredRecoveryArchivesOpen(t *testing.T) {
 	for _, path := range listMatches(t, "testdata/recovery", "*.tar.zst") {
 		archive, err := os.ReadFile(path)
 		require.NoError(t, err)
-		t.Run(filepath.Base(path), func(t *testing.T) { verifyRecoveryArchive(t, archive) })
+		t.Run(filepath.Base(path), func(t *testing.T) { verifyRecoveryArchive(t, archive, filepath.Base(path) != "format-2.tar.zst") })
 	}
 	require.FileExists(t, "testdata/recovery/format-2.tar.zst")
 }
 
-func verifyRecoveryArchive(t *testing.T, archive []byte) {
+func verifyRecoveryArchive(t *testing.T, archive []byte, hasStoredAliases bool) {
 	directory, name := harness.ExtractArchive(t, archive), archivedIndexedSchema.Name
 	archivedStoreURL := copyStore(t, filepath.Join(directory, "objects"))
 	cluster := harness.StartCluster(t, devcluster.Config{MetaNodeCount: 1, LogNodeCount: 1, DataDirectory: directory})
@@ -63,7 +65,10 @@ func verifyRecoveryArchive(t *testing.T, archive []byte) {
 	requireCommand(t, cluster, "collection", "undrop", "dropped")
 	backupURL := "file://" + filepath.Join(directory, "backup")
 	for targetName, sourceURL := range map[string]string{"backup": backupURL, "store": archivedStoreURL} {
-		requireCommand(t, cluster, "restore", "--from", sourceURL, "--collection", name, "--as", targetName)
+		output, err := exec.CommandContext(t.Context(), harness.GetBinary(t), "restore", "--address", cluster.SelectNodes("gateway")[0].GRPCAddress,
+			"--from", sourceURL, "--collection", name, "--as", targetName).CombinedOutput()
+		require.NoError(t, err, "%s", output)
+		require.Equal(t, hasStoredAliases, bytes.Contains(output, []byte(`Alias "current" of "`+name)), "%s", output)
 	}
 	rows, keys := buildArchivedIndexedRows()
 	for name, deletedCount := range map[string]int{"current": archivedDeletedRowCount, "store": archivedDeletedRowCount, "snapshot": 0, "dropped": 0, "backup": 0} {

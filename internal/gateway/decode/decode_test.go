@@ -2,6 +2,7 @@ package decode
 
 import (
 	"bytes"
+	"slices"
 	"strings"
 	"testing"
 
@@ -9,6 +10,8 @@ import (
 	"google.golang.org/protobuf/encoding/protojson"
 	"google.golang.org/protobuf/encoding/protowire"
 	"google.golang.org/protobuf/proto"
+	"google.golang.org/protobuf/reflect/protoreflect"
+	"google.golang.org/protobuf/reflect/protoregistry"
 	"google.golang.org/protobuf/types/known/structpb"
 	"pgregory.net/rapid"
 
@@ -130,6 +133,54 @@ func FuzzWire(f *testing.F) {
 		request := &veclogv1.InsertRequest{}
 		if UnmarshalProtobuf(data, request) == nil {
 			require.Empty(t, request.ProtoReflect().GetUnknown())
+		}
+	})
+}
+
+// FuzzPeekInsert checks that an early refusal names the collection and the rows that the decoder would find.
+func FuzzPeekInsert(f *testing.F) {
+	f.Add(slices.Concat(encodeField(1, []byte("first")), encodeField(2, nil), encodeField(1, []byte("last")), encodeField(2, encodeField(1, []byte("key")))))
+	f.Fuzz(func(t *testing.T, data []byte) {
+		collection, rowCount := PeekInsert(data)
+		if request := new(Insert); UnmarshalProtobuf(data, request) == nil && rowCount > 0 {
+			require.Equal(t, request.Collection, string(collection))
+			require.Len(t, request.Rows, rowCount)
+		}
+	})
+}
+
+// FuzzEveryRequest decodes its input as the request of each call. The protobuf library must accept whatever our decoders accept.
+func FuzzEveryRequest(f *testing.F) {
+	var requestTypes []protoreflect.MessageType
+	methods := new(veclogv1.InsertRequest).ProtoReflect().Descriptor().ParentFile().Services().Get(0).Methods()
+	for index := range methods.Len() {
+		requestType, err := protoregistry.GlobalTypes.FindMessageByName(methods.Get(index).Input().FullName())
+		require.NoError(f, err)
+		requestTypes = append(requestTypes, requestType)
+		for _, body := range []string{
+			`{}`,
+			`{"rows": [{"key": "a", "set": {"id": 9007199254740993, "camera": {"make": null}}, "remove": ["b"]}], "condition": "true"}`,
+			`{"searches": [{"vector": [1, 2], "top_k": 3, "output_attributes": []}, {"key": "a", "target_recall": 0.9}], "positions": ["x"]}`,
+			`{"name": "a", "dimension": 2, "seal_interval": "1s", "attribute_types": {"a.b": "string"}}`,
+			`{"schedule": {"interval": "60s", "retention": "120s"}}`,
+		} {
+			if request := requestType.New().Interface(); UnmarshalJSON([]byte(body), request) == nil {
+				encoded, err := proto.Marshal(request)
+				require.NoError(f, err)
+				f.Add(uint8(index), []byte(body))
+				f.Add(uint8(index), encoded)
+			}
+		}
+	}
+	f.Fuzz(func(t *testing.T, typeIndex uint8, data []byte) {
+		requestType := requestTypes[int(typeIndex)%len(requestTypes)]
+		if request := requestType.New().Interface(); UnmarshalJSON(data, request) == nil {
+			_, err := proto.Marshal(request)
+			require.NoError(t, err)
+		}
+		if actual, expected := requestType.New().Interface(), requestType.New().Interface(); UnmarshalProtobuf(data, actual.(Request)) == nil {
+			require.NoError(t, proto.Unmarshal(data, expected))
+			require.True(t, proto.Equal(expected, actual), "decoded %v, expected %v", actual, expected)
 		}
 	})
 }

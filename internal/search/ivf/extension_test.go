@@ -1,6 +1,7 @@
 package ivf
 
 import (
+	"bytes"
 	"fmt"
 	"slices"
 	"testing"
@@ -95,10 +96,14 @@ func FuzzDecodeExtension(f *testing.F) {
 		_, err = base.DecodeExtension(changed)
 		require.Error(f, err)
 	}
-	f.Add(data)
-	f.Fuzz(func(t *testing.T, data []byte) {
+	// Both parts get a valid checksum, without which no mutation would reach the decoder.
+	layerStart := bytes.Index(data, []byte(formatMagic))
+	f.Add(trimChecksum(data[:layerStart]), trimChecksum(data[layerStart:]))
+	f.Fuzz(func(t *testing.T, gate, layer []byte) {
+		data := slices.Concat(appendChecksum(gate), appendChecksum(layer))
 		if extended, err := base.DecodeExtension(data); err == nil {
 			require.Equal(t, data, extended.Encode())
+			requireInvariants(t, extended, append(generateTopicRows(8, 0, 4), getExtremeVectors(base.Space())...))
 		}
 	})
 }

@@ -2,10 +2,13 @@ package ivf
 
 import (
 	"encoding/binary"
+	"flag"
+	"fmt"
 	"hash/crc32"
 	"math/rand/v2"
 	"os"
 	"slices"
+	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -26,16 +29,22 @@ func TestDecodeRejectsEveryCorruptByteAndTruncation(t *testing.T) {
 	}
 }
 
+func trimChecksum(data []byte) []byte { return data[:len(data)-checksumSize] }
+
+func appendChecksum(data []byte) []byte {
+	return binary.LittleEndian.AppendUint32(slices.Clip(data), crc32.Checksum(data, checksumTable))
+}
+
 // FuzzDecodeCodebook appends a valid checksum. Any codebook that is accepted must keep the promises of a trained one.
 func FuzzDecodeCodebook(f *testing.F) {
 	for _, metric := range metrics {
-		data := trainCodebook(f, metric, generateRows(2, 0, 10), 3).Encode()
-		f.Add(data[:len(data)-checksumSize])
+		book := trainCodebook(f, metric, generateRows(2, 0, 10), 3)
+		f.Add(trimChecksum(book.Encode()))
+		f.Add(trimChecksum(book.WithSecondEntries().Encode()))
 	}
-	projected := trainCodebook(f, vector.Dot, generateRows(384, 0, 3000), 3).Encode()
-	f.Add(projected[:len(projected)-checksumSize])
+	f.Add(trimChecksum(trainCodebook(f, vector.Dot, generateRows(384, 0, 3000), 3).Encode()))
 	f.Fuzz(func(t *testing.T, data []byte) {
-		data = binary.LittleEndian.AppendUint32(slices.Clip(data), crc32.Checksum(data, checksumTable))
+		data = appendChecksum(data)
 		book, err := DecodeCodebook(data)
 		if err != nil {
 			return
@@ -45,14 +54,20 @@ func FuzzDecodeCodebook(f *testing.F) {
 	})
 }
 
-// hashResults covers every output for rows that are the same on every architecture.
-func hashResults(book *Codebook) uint32 {
+// generateHashedRows returns rows that are the same on every architecture.
+func generateHashedRows(dimension int) [][]float32 {
 	generator, rows := rand.NewPCG(1, 2), make([][]float32, 40)
 	for index := range rows {
-		for range book.Space().Dimension {
+		for range dimension {
 			rows[index] = append(rows[index], float32(int16(generator.Uint64()))/float32(int64(1)<<index))
 		}
 	}
+	return rows
+}
+
+// hashResults covers every output for generateHashedRows.
+func hashResults(book *Codebook) uint32 {
+	rows := generateHashedRows(book.Space().Dimension)
 	index, hash := buildIndex(book, rows), crc32.NewIEEE()
 	for _, row := range rows {
 		results := computeResults(index, book, row)
@@ -78,6 +93,43 @@ func TestStoredCodebooksGiveTheSameResults(t *testing.T) {
 		require.NoError(t, err)
 		for _, kernel := range supportedKernels {
 			require.Equal(t, expected, hashResults(decodeWithKernel(t, book, kernel)), "%s on the %s kernel", name, kernel.name)
+		}
+	}
+}
+
+var shouldUpdateFixtures = flag.Bool("update-fixtures", false, "rewrite the fixtures of the unreleased feature version")
+
+func TestStoredExtensionsGiveTheSameResults(t *testing.T) {
+	for name, space := range map[string]vector.Space{
+		"l2-8-extended":             {Dimension: 8, Metric: vector.L2},
+		"dot-40-second-entries":     {Dimension: 40, Metric: vector.Dot},
+		"cosine-384-second-entries": {Dimension: 384, Metric: vector.Cosine},
+	} {
+		pathPrefix := "testdata/" + name
+		if *shouldUpdateFixtures {
+			base := trainCodebook(t, space.Metric, generateRows(space.Dimension, 0, 3000), 20)
+			if strings.HasSuffix(name, "second-entries") {
+				base = base.WithSecondEntries()
+			}
+			extended := trainExtension(t, base, generateTopicRows(space.Dimension, 0, 3000), 20)
+			for suffix, data := range map[string][]byte{".codebook": base.Encode(), ".extension": extended.Encode(), ".hash": fmt.Appendln(nil, hashResults(extended))} {
+				require.NoError(t, os.WriteFile(pathPrefix+suffix, data, 0o666))
+			}
+		}
+		readFixture := func(suffix string) []byte {
+			data, err := os.ReadFile(pathPrefix + suffix)
+			require.NoError(t, err)
+			return data
+		}
+		base, err := DecodeCodebook(readFixture(".codebook"))
+		require.NoError(t, err)
+		extended, err := base.DecodeExtension(readFixture(".extension"))
+		require.NoError(t, err)
+		rowsByList := buildIndex(extended, generateHashedRows(space.Dimension)).rows
+		require.NotEmpty(t, slices.Concat(rowsByList[:base.ListCount()]...), "the hash of %s must cover both layers", name)
+		require.NotEmpty(t, slices.Concat(rowsByList[base.ListCount():]...), "the hash of %s must cover both layers", name)
+		for _, kernel := range supportedKernels {
+			require.Equal(t, string(readFixture(".hash")), fmt.Sprintln(hashResults(decodeWithKernel(t, extended, kernel))), "%s on the %s kernel", name, kernel.name)
 		}
 	}
 }

@@ -96,7 +96,11 @@ func computeResults(index *testIndex, book *Codebook, values []float32) queryRes
 func decodeWithKernel(t testing.TB, book *Codebook, chosen *kernel) *Codebook {
 	defer func(previous *kernel) { activeKernel = previous }(activeKernel)
 	activeKernel = chosen
-	decoded, err := DecodeCodebook(book.Encode())
+	decode := DecodeCodebook
+	if book.earlier != nil {
+		decode = decodeWithKernel(t, book.earlier, chosen).DecodeExtension
+	}
+	decoded, err := decode(book.Encode())
 	require.NoError(t, err)
 	return decoded
 }
@@ -140,11 +144,10 @@ func requireInvariants(t *testing.T, book *Codebook, rows [][]float32) {
 		}
 		require.Len(t, query.GetProbes(math.MaxInt), book.ListCount())
 
-		entry := make([]byte, book.EntrySize())
+		entry := slices.Clone(results.entry)
 		for position, member := range index.rows[results.list] {
 			block := index.blocks[results.list][position/BlockRowCount*book.BlockSize():][:book.BlockSize()]
 			book.GetEntry(block, position%BlockRowCount, entry)
-			copy(book.GetSketch(entry), book.GetSketch(results.entry))
 			isMatch := query.MatchOwnEntry(block)>>(position%BlockRowCount)&1 == 1
 			require.Equal(t, slices.Equal(entry, results.entry), isMatch)
 			require.True(t, isMatch || member != row)
