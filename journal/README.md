@@ -119,6 +119,7 @@ An entry is **current** if its decision still holds, **superseded** if a later o
 | [index-search-cost](index-search-cost.md) | Lowering the CPU time of an indexed search | Current |
 | [index-second-entry](index-second-entry.md) | Two entries for each row, and more lists, on large nodes | Current |
 | [search-plan](search-plan.md) | A plan value for each search | Current |
+| [search-memory](search-memory.md) | Bounding the estimates that a search keeps | Current |
 | [index-files](index-files.md) | Training and index files on flush nodes | Current |
 | [index-build](index-build.md) | Building lists quickly beside live work | Current |
 | [index-extensions](index-extensions.md) | Absorbing a new topic without retraining | Current |

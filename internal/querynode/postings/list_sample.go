@@ -60,12 +60,17 @@ func (s *listSampler) listSamples(hits []match) []listSample {
 	return s.hitSamples
 }
 
-// getLimit returns the estimate above which a match of the list at rank changes no sample.
-func (s *listSampler) getLimit(rank uint32) float32 {
+// getMaxEstimate returns the estimate above which no match changes a sample.
+func (s *listSampler) getMaxEstimate() float32 {
 	if len(s.samples) < listSampleCount {
-		return s.bestEstimates[rank]
+		return infinity
 	}
-	return min(s.bestEstimates[rank], s.samples[listSampleCount-1].scanEstimate)
+	return s.samples[listSampleCount-1].scanEstimate
+}
+
+// getLimit is getMaxEstimate for the list at rank.
+func (s *listSampler) getLimit(rank uint32) float32 {
+	return min(s.bestEstimates[rank], s.getMaxEstimate())
 }
 
 // sampleLists takes the lists that finder has just scanned, before any other candidate is taken from them.

@@ -114,10 +114,15 @@ func (f *matchFinder) countMatches(ctx context.Context, limit int) (int, error) 
 	return min(len(f.matches), limit), nil
 }
 
-// addMatches resolves about count further candidates whose estimates are at most limit.
+// addMatches resolves about count further candidates whose estimates are at most limit, which exceeds completeThrough.
 func (f *matchFinder) addMatches(ctx context.Context, count int, limit float32) error {
+	if f.completeThrough >= f.refiner.scanner.retentionLimit {
+		if err := f.restoreBlocks(ctx); err != nil {
+			return err
+		}
+	}
 	var taken []candidate
-	taken, f.completeThrough = f.refiner.takeCandidates(count, limit)
+	taken, f.completeThrough = f.refiner.takeCandidates(count, min(limit, f.refiner.scanner.retentionLimit))
 	slices.Sort(taken)
 	for group := range slices.Chunk(taken, filterGroupSize) {
 		if err := f.resolveCandidates(ctx, group); err != nil {

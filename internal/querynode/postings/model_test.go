@@ -216,6 +216,10 @@ func copyHits(hits []replica.Hit) (copied []keyedHit) {
 func (m *model) searchLists(lists *postings.Lists, slots postings.Views, query postings.Query) (hits []keyedHit, isExact bool) {
 	// Half of the searches reach their TopK in a second stage.
 	searcher, first := lists.NewSearcher(m.space.ComputeDistances), query
+	if lists == m.lists {
+		// Only these searches drop blocks, so the comparison with rebuilt lists covers that too.
+		searcher.SetMaxBlockCount(1 << (math.Float32bits(query.Vector[1]) % 11))
+	}
 	if math.Float32bits(query.Vector[0])%2 == 0 {
 		first.TopK = (query.TopK + 2) / 3
 	}

@@ -95,6 +95,9 @@ func (p *prober) getEffort(bound float32) float64 {
 
 // scanLists extends the scanned prefix to probeCount lists, and samples the new ones.
 func (p *prober) scanLists(ctx context.Context, probeCount int) error {
+	if matches := p.finder.matches; len(matches) >= dispersionMatchCount {
+		p.finder.refiner.scanner.minRetentionLimit = max(p.sampler.getMaxEstimate(), matches[dispersionMatchCount-1].estimate)
+	}
 	if err := p.finder.scanLists(ctx, probeCount); err != nil || p.finder.refiner.scanner.hasScannedAllLists() {
 		return err
 	}

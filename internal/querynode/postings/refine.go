@@ -34,11 +34,13 @@ type refiner struct {
 	// The rows of the first completeCount scanned lists with an estimate of at most completeThrough are in rows.
 	completeCount   int
 	completeThrough float32
+	// earlierRows is nil, or holds the rows that were refined before the lists were scanned again.
+	earlierRows map[refinedRow]bool
 }
 
 func (r *refiner) startQuery(query *Query) {
 	r.scanner.startQuery(query)
-	r.estimates, r.rows, r.completeCount, r.completeThrough = r.estimates[:0], r.rows[:0], 0, infinity
+	r.estimates, r.rows, r.completeCount, r.completeThrough, r.earlierRows = r.estimates[:0], r.rows[:0], 0, infinity, nil
 }
 
 // takeCandidates is candidateSelector.takeCandidates for the refined estimates. A candidate's index is that in rows.
@@ -63,6 +65,11 @@ func (r *refiner) refineCandidates(candidates []candidate) {
 	r.estimates = r.estimates[:len(r.rows)]
 	if r.scanner.ranks != nil {
 		candidates = r.scanner.dropRepeated(candidates)
+	}
+	if r.earlierRows != nil {
+		candidates = slices.DeleteFunc(candidates, func(row candidate) bool {
+			return r.earlierRows[refinedRow{r.scanner.getReference(row.getIndex()), r.scanner.blocks[row.getIndex()/ivf.BlockRowCount].rank, row.getEstimate()}]
+		})
 	}
 	for group := range slices.Chunk(candidates, recordGroupSize) {
 		var records [recordGroupSize]rowRecord

@@ -52,9 +52,13 @@ type listScanner struct {
 	// filter is nil if it would exclude nothing.
 	filter                      *attributeindex.SignatureFilter
 	probeCount, scannedRowCount int
-	// Only the blocks with an estimate of at most retentionLimit are kept.
-	retentionLimit float32
-	blocks         []scannedBlock
+	// The first orderedProbeCount lists were scanned in the query's order.
+	orderedProbeCount int
+	// Only the blocks with an estimate of at most retentionLimit are kept. See dropExcessBlocks.
+	retentionLimit, minRetentionLimit float32
+	// blockCountLimit starts at maxBlockCount.
+	blockCountLimit, maxBlockCount int
+	blocks                         []scannedBlock
 	// scannedLists omits the lists without blocks. It ends with newLists, those of the latest step.
 	scannedLists, newLists []scannedList
 	// estimates is NaN for a row that is not selectable, or has been taken as a candidate.
@@ -68,19 +72,25 @@ type listScanner struct {
 	pendingLists []uint32
 	loadedLists  [listGroupSize]loadedList
 	// runs are not yet estimated, and runStarts has the first block of each.
-	runs         []ivf.Run
-	runStarts    []scannedBlock
-	retainedRows []uint32
-	masks        []uint64
+	runs          []ivf.Run
+	runStarts     []scannedBlock
+	retainedRows  []uint32
+	blockMinimums []float32
+	masks         []uint64
 	// prefetchSink keeps the compiler from removing the prefetching loads.
 	prefetchSink byte
 }
 
 func (s *listScanner) startQuery(query *Query) {
-	s.filter, s.probeCount, s.scannedRowCount, s.retentionLimit = query.Signatures, 0, 0, infinity
+	s.clearBlocks()
+	s.filter, s.scannedRowCount, s.minRetentionLimit, s.blockCountLimit = query.Signatures, 0, infinity, s.maxBlockCount
 	if query.Extent != nil {
 		s.retentionLimit = max(query.Extent.MaxEstimate, query.FinalMaxEstimate)
 	}
+}
+
+func (s *listScanner) clearBlocks() {
+	s.probeCount, s.retentionLimit = 0, infinity
 	for _, list := range s.rankedLists {
 		s.ranks[list] = 0
 	}
@@ -104,6 +114,7 @@ func (s *listScanner) scanLists(probeCount int, yieldCore func()) {
 		s.addRemainingLists()
 	} else {
 		probes = s.query.GetProbes(probeCount)[s.probeCount:]
+		s.orderedProbeCount = s.probeCount + len(probes)
 		for _, probe := range probes {
 			s.pendingLists = append(s.pendingLists, probe.List)
 		}
@@ -130,6 +141,7 @@ func (s *listScanner) scanLists(probeCount int, yieldCore func()) {
 		}
 		s.probeCount += len(group)
 		s.estimateRuns(yieldCore, getProbe)
+		s.dropExcessBlocks()
 	}
 	s.newLists = s.scannedLists[firstList:]
 }
@@ -285,7 +297,7 @@ func (s *listScanner) estimateListRuns(probe ivf.Probe, runs []ivf.Run, starts [
 		}
 	}
 	if s.retentionLimit < infinity {
-		s.blocks = s.blocks[:firstBlock+s.retainBlocks(s.blocks[firstBlock:], output)]
+		s.blocks = s.blocks[:s.retainBlocks(firstBlock, firstBlock, len(s.blocks))]
 	}
 	s.estimates = s.estimates[:len(s.blocks)*ivf.BlockRowCount]
 	if last := len(s.scannedLists) - 1; last >= 0 && s.scannedLists[last].rank == starts[0].rank {
@@ -293,19 +305,6 @@ func (s *listScanner) estimateListRuns(probe ivf.Probe, runs []ivf.Run, starts [
 	} else {
 		s.scannedLists = append(s.scannedLists, scannedList{firstBlock, len(s.blocks), starts[0].rank, minEstimate})
 	}
-}
-
-// retainBlocks moves the blocks with an estimate of at most retentionLimit, and their estimates, to the front.
-func (s *listScanner) retainBlocks(blocks []scannedBlock, estimates []float32) (count int) {
-	s.retainedRows = ivf.AppendIndexesAtMost(s.retainedRows[:0], estimates, s.retentionLimit)
-	blockEstimates, previous := cast.Slice[[ivf.BlockRowCount]float32](estimates), -1
-	for _, row := range s.retainedRows {
-		if index := int(row) / ivf.BlockRowCount; index != previous {
-			blocks[count], blockEstimates[count], previous = blocks[index], blockEstimates[index], index
-			count++
-		}
-	}
-	return count
 }
 
 // dropRepeated filters candidates in place.

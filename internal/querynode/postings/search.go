@@ -80,6 +80,8 @@ type DistanceFunc func(query []float32, vectors [][]byte, distances []float32)
 type Searcher struct {
 	prober
 	computeDistances DistanceFunc
+	// isPlanned means that the search began with an Extent, and so has sampled no lists.
+	isPlanned bool
 	// hits holds the rescored rows. It is sorted and cut to TopK after each step.
 	hits             []replica.Hit
 	rescoredRowCount int
@@ -95,7 +97,7 @@ type Searcher struct {
 // NewSearcher returns a searcher of l.
 func (l *Lists) NewSearcher(computeDistances DistanceFunc) *Searcher {
 	s := &Searcher{computeDistances: computeDistances}
-	s.finder.refiner.scanner = listScanner{lists: l, query: l.codebook.NewQuery()}
+	s.finder.refiner.scanner = listScanner{lists: l, query: l.codebook.NewQuery(), maxBlockCount: defaultMaxBlockCount}
 	if l.layout.linkSize > 0 {
 		s.finder.refiner.scanner.ranks = make([]uint32, l.codebook.ListCount())
 	}
@@ -116,7 +118,7 @@ func getCapacitySize[T any](values []T) int { return cap(values) * int(unsafe.Si
 func (s *Searcher) Search(ctx context.Context, views Views, query *Query) (Result, error) {
 	s.Reset()
 	startQuery := s.startQuery
-	if query.Extent != nil {
+	if s.isPlanned = query.Extent != nil; s.isPlanned {
 		startQuery = s.startPlannedQuery
 	}
 	if err := startQuery(ctx, views, query); err != nil {
@@ -133,7 +135,7 @@ func (s *Searcher) Search(ctx context.Context, views Views, query *Query) (Resul
 // and MaxCandidateCount. The counts of the result include the earlier work, unless that is too shallow to be continued.
 func (s *Searcher) Deepen(ctx context.Context, query *Query) (Result, error) {
 	finder, scanner := &s.finder, &s.finder.refiner.scanner
-	if scanner.retentionLimit < infinity && (query.Extent == nil || query.Extent.MaxEstimate > scanner.retentionLimit) {
+	if s.isPlanned && query.Extent == nil {
 		return s.Search(ctx, finder.views, query)
 	}
 	if limit := scanner.lists.getDuplicateLimit(query.TopK); limit > finder.duplicateLimit {

@@ -1,0 +1,74 @@
+package postings
+
+import (
+	"context"
+	"math"
+	"slices"
+
+	"github.com/gunnarsen-visual/veclog/internal/base/cast"
+	"github.com/gunnarsen-visual/veclog/internal/search/ivf"
+)
+
+// A search of an unknown topic can scan a third of the lists, and needs few of their estimates. It keeps only the blocks
+// with the lowest ones, and scans again in the rare case that it needs others. That changes no result (journal/search-memory.md).
+const defaultMaxBlockCount = 1 << 14
+
+// retainBlocks moves the blocks of [start, end) with an estimate of at most retentionLimit, and their estimates, to target,
+// which is at most start. It returns the end of the moved blocks.
+func (s *listScanner) retainBlocks(target, start, end int) int {
+	estimates := s.estimates[:end*ivf.BlockRowCount]
+	s.retainedRows = ivf.AppendIndexesAtMost(s.retainedRows[:0], estimates[start*ivf.BlockRowCount:], s.retentionLimit)
+	blockEstimates, previous := cast.Slice[[ivf.BlockRowCount]float32](estimates), -1
+	for _, row := range s.retainedRows {
+		if index := start + int(row)/ivf.BlockRowCount; index != previous {
+			s.blocks[target], blockEstimates[target], previous = s.blocks[index], blockEstimates[index], index
+			target++
+		}
+	}
+	return target
+}
+
+// dropExcessBlocks keeps a third of the blocks if there are more than blockCountLimit. retentionLimit stays at least minRetentionLimit.
+func (s *listScanner) dropExcessBlocks() {
+	if len(s.blocks) <= s.blockCountLimit || s.retentionLimit <= s.minRetentionLimit {
+		return
+	}
+	s.blockMinimums = s.blockMinimums[:0]
+	for estimates := range slices.Chunk(s.estimates, ivf.BlockRowCount) {
+		minimum := float32(math.MaxFloat32)
+		for _, estimate := range estimates {
+			if estimate < minimum {
+				minimum = estimate
+			}
+		}
+		s.blockMinimums = append(s.blockMinimums, minimum)
+	}
+	s.blockMinimums = padEstimates(s.blockMinimums)
+	s.retentionLimit = max(s.minRetentionLimit, ivf.FindThreshold(s.blockMinimums, (len(s.blocks)+2)/3, s.retentionLimit))
+	blockCount := 0
+	for index := range s.scannedLists {
+		list := &s.scannedLists[index]
+		list.start, list.end = blockCount, s.retainBlocks(blockCount, list.start, list.end)
+		blockCount = list.end
+	}
+	s.blocks, s.estimates = s.blocks[:blockCount], s.estimates[:blockCount*ivf.BlockRowCount]
+	// Equal estimates are all kept.
+	s.blockCountLimit = max(s.blockCountLimit, 2*blockCount)
+}
+
+// restoreBlocks scans the same lists again, and keeps all their blocks from then on.
+func (f *matchFinder) restoreBlocks(ctx context.Context) error {
+	refiner, scanner := &f.refiner, &f.refiner.scanner
+	refiner.earlierRows = make(map[refinedRow]bool, len(refiner.rows))
+	for _, row := range refiner.rows {
+		refiner.earlierRows[row] = true
+	}
+	refiner.completeCount, refiner.completeThrough = 0, infinity
+	orderedProbeCount, probeCount := scanner.orderedProbeCount, scanner.probeCount
+	scanner.clearBlocks()
+	scanner.blockCountLimit = math.MaxInt
+	if err := f.scanLists(ctx, orderedProbeCount); err != nil || orderedProbeCount == probeCount {
+		return err
+	}
+	return f.scanLists(ctx, probeCount)
+}

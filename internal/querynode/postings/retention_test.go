@@ -1,0 +1,35 @@
+package postings_test
+
+import (
+	"math"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+)
+
+func TestDroppingBlocksSavesMemoryAndChangesNoResult(t *testing.T) {
+	t.Parallel()
+	c := newDriftedCorpus(t, 768, 30_000, 100)
+	var smallerCount, rescannedCount int
+	for _, w := range []workload{c.newWorkload(t, 30, 10, ""), c.newWorkload(t, 30, 200, ""), c.newWorkload(t, 30, 10, "attributes.random < 0.1")} {
+		for index, query := range w.queries {
+			query.TargetRecall = 0.999
+			unlimited, limited := c.lists.NewSearcher(c.space.ComputeDistances), c.lists.NewSearcher(c.space.ComputeDistances)
+			unlimited.SetMaxBlockCount(math.MaxInt)
+			limited.SetMaxBlockCount(32 << (index % 6))
+			expected, err := unlimited.Search(t.Context(), c.slots, &query)
+			require.NoError(t, err)
+			actual, err := limited.Search(t.Context(), c.slots, &query)
+			require.NoError(t, err)
+			require.Equal(t, copyHits(expected.Hits), copyHits(actual.Hits))
+			require.Equal(t, unlimited.GetExtent(), limited.GetExtent())
+			if actual.ScannedRowCount > expected.ScannedRowCount {
+				rescannedCount++
+			} else if limited.GetByteCount() < unlimited.GetByteCount()*3/4 {
+				smallerCount++
+			}
+		}
+	}
+	require.Positive(t, smallerCount)
+	require.Positive(t, rescannedCount)
+}
