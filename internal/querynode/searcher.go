@@ -81,7 +81,7 @@ func (a *listAttempt) run(core *scheduler.Core) {
 		search.AddView(served.index, view)
 		read.views = append(read.views, view)
 	})
-	if a.lacksLists = !search.HasLists(); a.lacksLists {
+	if a.lacksLists = !search.FinishViews(); a.lacksLists {
 		return
 	}
 	core.OnSliceEnd = read.leaveEpoch

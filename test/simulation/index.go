@@ -1,6 +1,7 @@
 package simulation
 
 import (
+	"context"
 	"runtime"
 
 	"github.com/gunnarsen-visual/veclog/internal/base/parallel"
@@ -113,7 +114,7 @@ func (x *nodeIndex) startSweepStep() {
 	view, entryCount, isComplete := x.replica.AcquireView(), harness.DrawChoice(x.Random, staticRowCount/4, 4*staticRowCount), make(chan bool, 1)
 	sweep, views := x.sweep, x.lists.buildViews(&view)
 	go func() {
-		isComplete <- sweep.RunStep(views, entryCount, parallel.Workers{})
+		isComplete <- sweep.RunStep(context.Background(), views, entryCount, parallel.Workers{})
 	}()
 	x.finishSweepStep = func() {
 		if <-isComplete {

@@ -27,7 +27,7 @@ var mutations = []harness.Mutation{
 	harness.Mutate("compacted row taken as live", replicaDirectory+"stored_row.go", "return StoredRow{p, v, row}, isStored", "return StoredRow{p, v, row}, isStored || p != nil"),
 	harness.Mutate("own entries not rescored", listDirectory+"scan.go", "s.takeIdenticalCodeRows(&runs[index], starts[index])", ""),
 	harness.Mutate("ties broken by slot", listDirectory+"matches.go", "uint64(f.views[row.getSlot()].ShardIndex)<<", "uint64(row.getSlot())<<"),
-	harness.Mutate("sweep ignores older views", listDirectory+"sweep.go", "new entry.\n\tl.readers.WaitForReaders()", "new entry."),
+	harness.Mutate("sweep ignores older views", listDirectory+"sweep.go", "l.readers.WaitForReaders(ctx)", "ctx.Err()"),
 	harness.Mutate("sweep removes newer rows", listDirectory+"sweep.go", "isLive || !views.includes(row)", "isLive"),
 	harness.Mutate("slot reused with its entries", listDirectory+"sweep.go", "s.isRetired[slot] = true", "s.isRetired[slot] = false"),
 	harness.Mutate("filtered search not widened", listDirectory+"probing.go", "matchCount == requiredCount", "matchCount > 0"),

@@ -3,9 +3,12 @@
 package epoch
 
 import (
+	"context"
 	"slices"
 	"sync"
 	"sync/atomic"
+
+	"github.com/gunnarsen-visual/veclog/internal/base/wait"
 )
 
 // Readers tracks running reads. The zero value is ready for use.
@@ -78,11 +81,11 @@ func (r *Readers) Defer(function func()) {
 	}
 }
 
-// WaitForReaders returns once every read that began before the call has ended.
-func (r *Readers) WaitForReaders() {
-	ended := make(chan struct{})
-	r.Defer(func() { close(ended) })
-	<-ended
+// WaitForReaders returns nil once every read that began before the call has ended, or the error of ctx if that ends first.
+func (r *Readers) WaitForReaders(ctx context.Context) error {
+	ended := wait.NewSignal()
+	r.Defer(ended.Notify)
+	return ended.Wait(ctx)
 }
 
 // Close refuses further reads, and waits for the running ones.
@@ -90,5 +93,5 @@ func (r *Readers) Close() {
 	r.mutex.Lock()
 	r.isClosed = true
 	r.mutex.Unlock()
-	r.WaitForReaders()
+	_ = r.WaitForReaders(context.Background()) // That context does not end.
 }

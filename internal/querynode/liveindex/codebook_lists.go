@@ -5,7 +5,6 @@ import (
 	"slices"
 	"sync"
 	"sync/atomic"
-	"time"
 
 	"github.com/gunnarsen-visual/veclog/internal/base/wait"
 	"github.com/gunnarsen-visual/veclog/internal/querynode/epoch"
@@ -41,20 +40,27 @@ type codebookLists struct {
 	// writtenLayers is layers alone, or the previous and the next one while the extensions change.
 	writtenLayers atomic.Pointer[[]*layerSet]
 	rowWriters    epoch.Readers
+	// viewLoaders are the searches that have chosen their layers but lack views. Arriving rows must still be added to those layers.
+	viewLoaders epoch.Readers
 	// extensionRequest is nil unless the extensions are about to change, or changing.
 	extensionRequest atomic.Pointer[extensionRequest]
 	// driftedRowCount is set on the leader. It counts the node's rows that have arrived unlike those of the base's training.
 	driftedRowCount atomic.Int64
-	// maintenanceRequested signals that a search waits for signatureProgress, or an extensionRequest.
-	maintenanceRequested wait.Signal
-	signatureProgress    atomic.Pointer[signatureProgress]
+	// interruptMaintenance ends the context of the current round of maintainLists.
+	interruptMaintenance atomic.Pointer[context.CancelFunc]
+	// signaturesRequested signals that a search waits for signatureProgress.
+	signaturesRequested wait.Signal
+	signatureProgress   atomic.Pointer[signatureProgress]
+	// signatureKeyMutex keeps a change of the extensions from adding lists while the others change their columns.
+	signatureKeyMutex sync.Mutex
+	// Only maintainSignatures uses signatureKeys.
+	signatureKeys []attributeindex.SignatureKey
 
 	ctx    context.Context
 	cancel context.CancelFunc
 	tasks  sync.WaitGroup
 
 	// Only maintainLists uses these fields.
-	signatureKeys      []attributeindex.SignatureKey
 	previousEntryCount int64
 	isSweepPending     bool
 	// settling is nil unless the lists are unsettled.
@@ -63,7 +69,7 @@ type codebookLists struct {
 
 func newCodebookLists(ctx context.Context, c *Collection, loaded loadedCodebook) *codebookLists {
 	keys, version := c.signatures.listKeys()
-	g := &codebookLists{collection: c, id: loaded.id, base: loaded.codebook.ListLayers()[0], signatureKeys: keys, maintenanceRequested: wait.NewSignal()}
+	g := &codebookLists{collection: c, id: loaded.id, base: loaded.codebook.ListLayers()[0], signatureKeys: keys, signaturesRequested: wait.NewSignal()}
 	g.signatureProgress.Store(&signatureProgress{version, make(chan struct{})})
 	g.layers.Store(g.newLayerSet(loaded, postings.New(loaded.codebook, keys)))
 	g.setWrittenLayers(g.getLayers())
@@ -74,6 +80,7 @@ func newCodebookLists(ctx context.Context, c *Collection, loaded loadedCodebook)
 func (g *codebookLists) start() {
 	g.tasks.Go(g.addMissingShards)
 	g.tasks.Go(g.maintainLists)
+	g.tasks.Go(g.maintainSignatures)
 	g.tasks.Go(g.followDrift)
 }
 
@@ -93,20 +100,26 @@ func (g *codebookLists) isComplete() bool {
 	return loadedShardCount == 0 && !slices.ContainsFunc(missing, func(s *Shard) bool { return s.findPostings(serving) != nil })
 }
 
-// maintainLists builds the signatures that filters need, changes the extensions, and sweeps when too many entries are dead.
+// requestExtensions must not be called while there is an extensionRequest.
+func (g *codebookLists) requestExtensions(request *extensionRequest) {
+	g.extensionRequest.Store(request)
+	if interrupt := g.interruptMaintenance.Load(); interrupt != nil {
+		(*interrupt)()
+	}
+}
+
+// maintainLists changes the extensions, and sweeps when too many entries are dead.
 func (g *codebookLists) maintainLists() {
 	defer g.setSweepPending(false)
 	for g.ctx.Err() == nil {
-		g.updateSignatures()
-		g.changeExtensions()
-		if g.sweepListsIfNeeded(); g.settleLists() {
-			continue
+		ctx, cancel := context.WithCancel(g.ctx)
+		g.interruptMaintenance.Store(&cancel)
+		if request := g.extensionRequest.Load(); request != nil {
+			g.changeExtensions(request)
+		} else if g.sweepListsIfNeeded(ctx); !g.settleLists(ctx) {
+			wait.Sleep(ctx, checkInterval)
 		}
-		select {
-		case <-g.maintenanceRequested:
-		case <-time.After(checkInterval):
-		case <-g.ctx.Done():
-		}
+		cancel()
 	}
 }
 
@@ -124,12 +137,12 @@ func (g *codebookLists) measureGarbage() float64 {
 	return float64(entryCount-neededCount) / (limit * float64(max(entryCount, 1)))
 }
 
-// sweepListsIfNeeded does not wait for a mirror's sweep, because searches may wait for signatures. A later call tries again.
-func (g *codebookLists) sweepListsIfNeeded() {
+// sweepListsIfNeeded does not wait for a mirror's sweep. A later call tries again.
+func (g *codebookLists) sweepListsIfNeeded(ctx context.Context) {
 	garbage, isShort := g.measureGarbage(), g.getLists().GetEntryCount() <= sweepStepEntryCount
 	g.setSweepPending(garbage > 1 && !isShort)
 	if garbage > 1 && (isShort || g.collection.maintenanceLock.isHeld()) || garbage > maxSweepDelayRatio {
-		g.sweepLists()
+		g.sweepLists(ctx)
 		g.setSweepPending(false)
 	}
 }
@@ -143,17 +156,16 @@ func (g *codebookLists) setSweepPending(isPending bool) {
 	g.isSweepPending = isPending
 }
 
-// sweepLists gives way to a change of the extensions, after which it starts again.
-func (g *codebookLists) sweepLists() {
+// sweepLists abandons its pass when ctx ends.
+func (g *codebookLists) sweepLists(ctx context.Context) {
 	sweep, workers := g.getLists().StartSweep(), getRoutineWorkers()
 	for isComplete := false; !isComplete; {
-		if g.ctx.Err() != nil || g.extensionRequest.Load() != nil {
+		if ctx.Err() != nil {
 			return
 		}
 		views := g.acquireViews()
-		isComplete = sweep.RunStep(views.slots, workers.Count*sweepStepEntryCount, workers)
+		isComplete = sweep.RunStep(ctx, views.slots, workers.Count*sweepStepEntryCount, workers)
 		views.release()
-		g.updateSignatures()
 	}
 	g.collection.metrics.sweeps.Inc()
 }

@@ -302,17 +302,16 @@ func (c *Collection) followExtensions(ctx context.Context, metadata *metapb.Inde
 		request.rowCounts = append(request.rowCounts, extension.RowCount)
 	}
 	rowCount := int64(layers.lists.CountRowsFrom(shared.ListCount()))
-	if err := c.checkMemory(rowCount, loaded.codebook.GetByteCount()-shared.GetByteCount()+postings.EstimateByteCount(loaded.codebook, rowCount)-postings.EstimateByteCount(shared, 0)); err != nil {
+	if err := c.checkMemory(rowCount, loaded.codebook.GetByteCount()-shared.GetByteCount()+postings.EstimateByteCount(loaded.codebook, rowCount)-postings.EstimateByteCount(shared, 0), 0); err != nil {
 		return err
 	}
-	g.extensionRequest.Store(request)
-	g.maintenanceRequested.Notify()
+	g.requestExtensions(request)
 	return nil
 }
 
-// checkMemory takes the size of further lists for rowCount rows.
-func (c *Collection) checkMemory(rowCount, byteCount int64) error {
-	size, limit := int64(memoryMargin*float64(byteCount)), c.GetMemoryLimit()
+// checkMemory takes the size of further lists for rowCount rows. signatureByteCount is ignored unless the collection has serving lists.
+func (c *Collection) checkMemory(rowCount, byteCount, signatureByteCount int64) error {
+	size, limit := int64(memoryMargin*float64(byteCount)), c.GetMemoryLimit()-signatureByteCount
 	if !c.IsServing() {
 		limit = c.getServingMemoryLimit()
 	}
@@ -336,7 +335,9 @@ func (c *Collection) openLists(ctx context.Context, metadata *metapb.Index, load
 		return err
 	}
 	rowCount, _ := countLiveRows(c.listShards())
-	if err := c.checkMemory(rowCount, postings.EstimateByteCount(c.waiting.codebook, rowCount)+c.waiting.codebook.GetByteCount()); err != nil {
+	// A successor gets the columns of the serving lists.
+	signatureByteCount := 2 * max(c.getExcessSignatureByteCount(), 0)
+	if err := c.checkMemory(rowCount, postings.EstimateByteCount(c.waiting.codebook, rowCount)+c.waiting.codebook.GetByteCount(), signatureByteCount); err != nil {
 		return err
 	}
 	g := newCodebookLists(ctx, c, c.waiting)

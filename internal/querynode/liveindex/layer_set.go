@@ -1,6 +1,7 @@
 package liveindex
 
 import (
+	"context"
 	"slices"
 	"sync"
 
@@ -52,7 +53,7 @@ func (g *codebookLists) getLists() *postings.Lists { return g.getLayers().lists 
 // setWrittenLayers returns once every row is added to exactly sets.
 func (g *codebookLists) setWrittenLayers(sets ...*layerSet) {
 	g.writtenLayers.Store(&sets)
-	g.rowWriters.WaitForReaders()
+	_ = g.rowWriters.WaitForReaders(context.Background()) // That context does not end.
 }
 
 // rowWriter adds rows to one slot. It must not wait for I/O of the object store, because a change of the extensions waits for it.

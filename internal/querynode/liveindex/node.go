@@ -96,6 +96,15 @@ func (n *Node) sumListSets(getValue func(*codebookLists) int64) (sum int64) {
 	return sum
 }
 
+func (n *Node) sumServingListSets(getValue func(*codebookLists) int64) int64 {
+	return n.sumListSets(func(g *codebookLists) int64 {
+		if g.collection.serving.Load() != g {
+			return 0
+		}
+		return getValue(g)
+	})
+}
+
 func (n *Node) sumLists(getValue func(*postings.Lists) int64) int64 {
 	return n.sumListSets(func(g *codebookLists) int64 { return getValue(g.getLists()) })
 }
@@ -109,10 +118,8 @@ func (n *Node) getServingMemoryLimit() int64 {
 // EstimatePeakByteCount returns the memory that the serving lists need together with the successor of the largest.
 func (n *Node) EstimatePeakByteCount() int64 {
 	var maxByteCount int64
-	servingByteCount := n.sumListSets(func(g *codebookLists) (byteCount int64) {
-		if g.collection.serving.Load() == g {
-			byteCount = g.getByteCount()
-		}
+	servingByteCount := n.sumServingListSets(func(g *codebookLists) int64 {
+		byteCount := g.getByteCount()
 		maxByteCount = max(maxByteCount, byteCount)
 		return byteCount
 	})
@@ -120,7 +127,7 @@ func (n *Node) EstimatePeakByteCount() int64 {
 }
 
 func (g *codebookLists) getByteCount() int64 {
-	return g.getLists().GetByteCount() + g.getLayers().codebook.GetByteCount() + g.getLists().GetSignatureByteCount() - g.getFirstSignatureByteCount()
+	return g.getLists().GetByteCount() + g.getLayers().codebook.GetByteCount()
 }
 
 // chooseEviction returns the largest of the node's list sets that do not serve, or else of all. It must have one.

@@ -53,7 +53,7 @@ func (c *Collection) PlanSearch(ctx context.Context, signatures *attributeindex.
 	now := time.Now()
 	trial := Plan{MethodTrial, g, c.signatures.recordUse(signatures.Keys(), now), now.Add(signatureWaitTimeout)}
 	if g.signatureProgress.Load().version < trial.signatureVersion {
-		if g.maintenanceRequested.Notify(); trial.waitForSignatures(ctx, c.slotsWithoutSignature) {
+		if g.signaturesRequested.Notify(); trial.waitForSignatures(ctx, c.slotsWithoutSignature) {
 			return trial
 		}
 	}

@@ -2,6 +2,7 @@ package liveindex
 
 import (
 	"cmp"
+	"context"
 	"maps"
 	"slices"
 	"sync"
@@ -34,17 +35,17 @@ type extensionRequest struct {
 }
 
 // changeExtensions serves the requested extensions after work that is proportional to their rows. It leaves the other rows to settleLists.
-func (g *codebookLists) changeExtensions() {
-	request, previous := g.extensionRequest.Load(), g.getLayers()
-	if request == nil {
-		return
-	}
+// It waits for no running search, because those of a new topic can take until their timeout.
+func (g *codebookLists) changeExtensions(request *extensionRequest) {
+	previous := g.getLayers()
 	defer g.collection.changed.Notify()
 	defer g.extensionRequest.Store(nil)
 	startTime, sharedCount := time.Now(), countSharedIDs(previous.extensionIDs, request.extensionIDs)
+	g.signatureKeyMutex.Lock()
 	next := g.newLayerSet(request.loadedCodebook, previous.lists.ChangeExtensions(request.codebook, 1+sharedCount))
 	next.shared = next.codebook.ListLayers()[sharedCount]
 	g.setWrittenLayers(previous, next)
+	g.signatureKeyMutex.Unlock()
 
 	replacedCount, expectedCount := previous.lists.CountRowsFrom(next.shared.ListCount()), 0
 	for _, rowCount := range request.rowCounts[sharedCount:] {
@@ -70,9 +71,11 @@ func (g *codebookLists) changeExtensions() {
 	g.layers.Store(next)
 	g.collection.logger.Info("searches use new extensions", "list_count", next.codebook.ListCount(), "duration", time.Since(startTime))
 	g.collection.changed.Notify()
-	next.lists.WaitForSearches()
+	if g.viewLoaders.WaitForReaders(g.ctx) != nil {
+		return
+	}
 	g.setWrittenLayers(next)
-	previous.lists.FreeLists(next.shared.ListCount(), getRoutineWorkers())
+	previous.lists.FreeLists(next.shared.ListCount())
 	g.settling = newRelocation(next, next, 0)
 }
 
@@ -136,6 +139,8 @@ type relocation struct {
 	slots map[postings.Slot]slotOwner
 	// postponedRows were not in a view of their shard.
 	postponedRows []postings.ListedRow
+	// movedRows still have their earlier entries. Only settleLists uses it.
+	movedRows []postings.ListedRow
 }
 
 type slotOwner struct {
@@ -161,14 +166,9 @@ func (r *relocation) isComplete() bool { return r.hasVisitedLists() && len(r.pos
 func (r *relocation) runStepOrWait(workers parallel.Workers, releaseWorkers func()) (movedCount int) {
 	wasRetry := r.hasVisitedLists()
 	movedCount = len(r.runStep(workers))
-	isBlocked := wasRetry && !r.isComplete()
-	if isBlocked {
+	if wasRetry && !r.isComplete() {
 		releaseWorkers()
 		wait.Sleep(r.target.ctx, relocationRetryDelay)
-	}
-	// A change of the signatures waits for searches, so it must not hold their cores, as workers without turns do.
-	if isBlocked || workers.Acquire != nil {
-		r.target.updateSignatures()
 	}
 	return movedCount
 }
@@ -242,20 +242,18 @@ func (r *relocation) moveRows(rows []postings.ListedRow) (moved, postponed []pos
 	return moved, postponed
 }
 
-// settleLists continues for about checkInterval to move the rows that changeExtensions has left. It reports whether it can go on at once.
-func (g *codebookLists) settleLists() (hasWork bool) {
+// settleLists continues to move the rows that changeExtensions has left, for about checkInterval or until ctx ends. It reports whether it can go on at once.
+func (g *codebookLists) settleLists(ctx context.Context) (hasWork bool) {
 	r, workers := g.settling, g.collection.getBuildWorkers(nil)
 	if r == nil {
 		return false
 	}
-	for deadline := time.Now().Add(checkInterval); time.Now().Before(deadline) && g.extensionRequest.Load() == nil; g.updateSignatures() {
+	for deadline := time.Now().Add(checkInterval); time.Now().Before(deadline) && ctx.Err() == nil; {
 		wasRetry := r.hasVisitedLists()
-		movedRows := r.runStep(workers)
-		if g.ctx.Err() != nil {
+		if r.movedRows = append(r.movedRows, r.runStep(workers)...); g.ctx.Err() != nil || r.target.lists.RemoveRows(ctx, r.movedRows, getRoutineWorkers()) != nil {
 			return false
 		}
-		if r.target.lists.RemoveRows(movedRows, getRoutineWorkers()); r.isComplete() {
-			r.target.lists.FinishSettling(getRoutineWorkers())
+		if r.movedRows = nil; r.isComplete() && r.target.lists.FinishSettling(ctx, getRoutineWorkers()) == nil {
 			r.target.recentRows.Clear()
 			g.settling = nil
 			g.collection.logger.Info("every row is in the list that the extensions give it")

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"sort"
 
+	"github.com/gunnarsen-visual/veclog/internal/querynode/epoch"
 	"github.com/gunnarsen-visual/veclog/internal/querynode/postings"
 	"github.com/gunnarsen-visual/veclog/internal/querynode/replica"
 	"github.com/gunnarsen-visual/veclog/internal/search/vector"
@@ -25,8 +26,10 @@ const (
 
 // Search is one use of the lists. It must begin before its views are acquired.
 type Search struct {
-	layers       *layerSet
-	endSearch    func()
+	layers    *layerSet
+	endSearch func()
+	// loadEpoch is that of codebookLists.viewLoaders.
+	loadEpoch    *epoch.Epoch
 	searcher     *searcher
 	targetRecall float64
 	shardCount   int
@@ -52,18 +55,20 @@ func (l *layerSet) returnSearcher(buffers *searcher) {
 }
 
 // BeginSearch returns nil if there are no lists, or only a scan reaches targetRecall, which is 0 for that of the
-// index. Otherwise the caller must call End. runBlocking is scheduler.Core.RunBlocking.
+// index. Otherwise the caller must call FinishViews and End. runBlocking is scheduler.Core.RunBlocking.
 func (c *Collection) BeginSearch(plan Plan, targetRecall float64, runBlocking func(func())) *Search {
 	metadata := c.metadata.Load()
 	targetRecall = cmp.Or(targetRecall, metadata.GetTargetRecall())
 	// Lists are closed only after they have stopped serving.
 	for g := c.serving.Load(); g != nil && metadata != nil && targetRecall <= maxTargetRecall; g = c.serving.Load() {
 		if endSearch, isOpen := g.getLists().BeginSearch(); isOpen {
-			// Rows are added to any layers that are loaded after the search has begun.
+			loadEpoch := g.viewLoaders.BeginRead()
 			layers := g.getLayers()
 			buffers := layers.searchers.Get()
 			buffers.runBlocking = runBlocking
-			return &Search{layers: layers, endSearch: endSearch, searcher: buffers, targetRecall: targetRecall, isCovered: true, isTrial: plan.Method == MethodTrial}
+			return &Search{
+				layers: layers, endSearch: endSearch, loadEpoch: loadEpoch, searcher: buffers, targetRecall: targetRecall, isCovered: true, isTrial: plan.Method == MethodTrial,
+			}
 		}
 	}
 	return nil
@@ -78,8 +83,11 @@ func (s *Search) AddView(source *Shard, view *replica.View) {
 	}
 }
 
-// HasLists reports whether the lists have every live row of the views.
-func (s *Search) HasLists() bool { return s.isCovered }
+// FinishViews follows the last AddView, and reports whether the lists have every live row of the views. A change of the extensions waits for it.
+func (s *Search) FinishViews() (hasLists bool) {
+	s.loadEpoch.EndRead()
+	return s.isCovered
+}
 
 // GetHitShare returns the postings.Query.HitShare of a search for the topK nearest rows. Keys are hashed, so the views hold
 // a proportional share of the collection's hits, and a gateway asks for the most that this share plausibly holds.
@@ -94,7 +102,7 @@ func (s *Search) ScaleMissRate(factor float64) {
 	s.targetRecall = min(1-float64(factor*(1-s.targetRecall)), maxTargetRecall)
 }
 
-// FindHits needs HasLists. Its result is valid until the next call, and its rows until End. It is absent unless isAnswered,
+// FindHits needs lists for all views. Its result is valid until the next call, and its rows until End. It is absent unless isAnswered,
 // because the search has too many candidates for the plan. It chooses the TargetRecall and MaxCandidateCount of query.
 func (s *Search) FindHits(ctx context.Context, query postings.Query) (_ postings.Result, isAnswered bool, _ error) {
 	s.counted = postings.Result{}

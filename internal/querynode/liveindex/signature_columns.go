@@ -3,17 +3,18 @@ package liveindex
 import (
 	"context"
 	"slices"
+	"sync"
+	"sync/atomic"
 	"time"
 
+	"github.com/gunnarsen-visual/veclog/internal/base/parallel"
+	"github.com/gunnarsen-visual/veclog/internal/cluster/node/processors"
 	"github.com/gunnarsen-visual/veclog/internal/querynode/postings"
 	"github.com/gunnarsen-visual/veclog/internal/search/attributeindex"
 )
 
-const (
-	signatureSize = 8
-	// signatureBatchRowCount bounds the temporary memory of a column's build.
-	signatureBatchRowCount = 16 << 20
-)
+// signatureBatchSize bounds the temporary memory of a column's build, apart from one shard for each worker.
+const signatureBatchSize = 512 << 20
 
 // signatureProgress states that a list set has built or rejected every key up to a version of the signatureSet.
 type signatureProgress struct {
@@ -38,21 +39,40 @@ func (g *codebookLists) waitForSignatures(ctx context.Context, version uint64, s
 	return false
 }
 
+// maintainSignatures has a goroutine of its own, so that neither a filter nor an extension waits for the other.
+func (g *codebookLists) maintainSignatures() {
+	for g.ctx.Err() == nil {
+		g.updateSignatures()
+		select {
+		case <-g.signaturesRequested:
+		case <-time.After(checkInterval):
+		case <-g.ctx.Done():
+		}
+	}
+}
+
 // updateSignatures gives the lists the columns that the collection's filters need. Only the serving list set
 // changes that choice.
 func (g *codebookLists) updateSignatures() {
 	c := g.collection
 	if c.serving.Load() == g {
+		if c.problem.Load() != nil && c.getExcessSignatureByteCount() > 0 {
+			c.signatures.removeIdleKeys(time.Now())
+		}
 		c.signatures.updateKeys(g.computeMaxSignatureCount(), time.Now())
 	}
 	keys, version := c.signatures.listKeys()
 	if !slices.Equal(keys, g.signatureKeys) {
+		// The searches that wait for a column leave their cores to it.
+		workers := processors.NewLowPriorityWorkers(max(1, (processors.GetComputeWorkerCount()+1)/2))
+		g.signatureKeyMutex.Lock()
 		for _, set := range *g.writtenLayers.Load() {
-			set.lists.SetSignatureKeys(keys, getUrgentWorkers())
+			set.lists.SetSignatureKeys(keys, workers)
 		}
+		g.signatureKeyMutex.Unlock()
 		for _, key := range keys {
 			if !slices.Contains(g.signatureKeys, key) {
-				g.fillSignatures(key)
+				g.fillSignatures(key, workers)
 			}
 		}
 		g.signatureKeys = keys
@@ -63,34 +83,59 @@ func (g *codebookLists) updateSignatures() {
 	}
 }
 
-// getFirstSignatureByteCount omits the signatures of second entries. Those count as list memory, so that they displace no column.
-func (g *codebookLists) getFirstSignatureByteCount() int64 {
-	return g.getLists().GetSignatureByteCount() / int64(g.base.GetEntriesPerRow())
+// getExcessSignatureByteCount returns what the columns of the serving lists take beyond SignatureMemoryLimit. It may be negative.
+func (n *Node) getExcessSignatureByteCount() int64 {
+	return n.sumServingListSets(func(g *codebookLists) int64 { return g.getLists().GetSignatureByteCount() }) - n.SignatureMemoryLimit
 }
 
+// computeMaxSignatureCount lets columns take the memory that the serving lists leave. A filter without its column costs 10 to 100 times
+// as much, so a column has priority over a retraining (journal/index-filters.md). The first always fits beyond ServingMemoryShare.
 func (g *codebookLists) computeMaxSignatureCount() int {
-	available := g.collection.SignatureMemoryLimit - g.collection.sumListSets((*codebookLists).getFirstSignatureByteCount)
+	c := g.collection
+	available := max(c.getServingMemoryLimit()-c.sumServingListSets((*codebookLists).getByteCount), 0) - c.getExcessSignatureByteCount()
 	if available < 0 {
-		return max(len(g.signatureKeys)-1, 0)
+		return max(len(g.signatureKeys)-1, 1)
 	}
-	// A further column needs room for twice its size, so that growth does not remove it again at once.
-	return int(min(int64(len(g.signatureKeys))+available/(2*signatureSize*max(1, g.getLists().GetRowCount())), maxSignatureKeyCount))
+	// The margin keeps growth from removing a further column again at once.
+	columnSize := int64(memoryMargin * float64(g.getLists().EstimateColumnByteCount()))
+	return int(min(max(int64(len(g.signatureKeys))+available/columnSize, 1), maxSignatureKeyCount))
 }
 
 // fillSignatures leaves the rows of a shard that has no view to the next sweep.
-func (g *codebookLists) fillSignatures(key attributeindex.SignatureKey) {
-	for nextSlot, isComplete := 0, false; !isComplete && g.ctx.Err() == nil; {
-		views := g.acquireViews()
-		batch, rowCount := make(postings.Views, len(views.slots)), int64(0)
-		for ; nextSlot < len(batch) && rowCount < signatureBatchRowCount; nextSlot++ {
-			if batch[nextSlot] = views.slots[nextSlot]; batch[nextSlot].View != nil {
-				rowCount += batch[nextSlot].View.LiveRowCount()
-			}
-		}
+func (g *codebookLists) fillSignatures(key attributeindex.SignatureKey, workers parallel.Workers) {
+	for shards := g.collection.listShards(); len(shards) > 0 && g.ctx.Err() == nil; {
+		var tables []postings.SignatureTable
+		tables, shards = g.buildSignatureTables(key, shards, workers)
 		for _, set := range *g.writtenLayers.Load() {
-			set.lists.FillSignatures(key, batch, getUrgentWorkers())
+			set.lists.FillSignatures(key, tables, workers)
 		}
-		views.release()
-		isComplete = nextSlot >= len(batch)
 	}
+}
+
+// buildSignatureTables takes shards until tables, which is indexed by slot, has signatureBatchSize bytes.
+func (g *codebookLists) buildSignatureTables(key attributeindex.SignatureKey, shards []*Shard, workers parallel.Workers) (tables []postings.SignatureTable, rest []*Shard) {
+	var mutex sync.Mutex
+	var byteCount atomic.Int64
+	workers.ForEach(len(shards), func(index int) {
+		if byteCount.Load() >= signatureBatchSize || g.ctx.Err() != nil {
+			mutex.Lock()
+			defer mutex.Unlock()
+			rest = append(rest, shards[index])
+			return
+		}
+		view, isLoaded := shards[index].acquireView()
+		if !isLoaded {
+			return
+		}
+		defer view.Release()
+		if m := shards[index].findPostings(g); m != nil {
+			table := postings.BuildSignatureTable(key, &view)
+			byteCount.Add(table.GetByteCount())
+			mutex.Lock()
+			defer mutex.Unlock()
+			tables = append(tables, make([]postings.SignatureTable, max(int(m.slot)+1-len(tables), 0))...)
+			tables[m.slot] = table
+		}
+	})
+	return tables, rest
 }

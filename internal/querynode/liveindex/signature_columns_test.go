@@ -17,7 +17,7 @@ func TestOnlySelectiveAndExcessSearchesWaitForANewColumn(t *testing.T) {
 	signatures := compiled.GetSelector().NewSignatureFilter()
 	synctest.Test(t, func(t *testing.T) {
 		c := &Collection{Node: &Node{slotsWithoutSignature: make(chan struct{}, 1)}}
-		g := &codebookLists{ctx: t.Context(), maintenanceRequested: wait.NewSignal()}
+		g := &codebookLists{ctx: t.Context(), signaturesRequested: wait.NewSignal()}
 		building := &signatureProgress{0, make(chan struct{})}
 		g.signatureProgress.Store(building)
 		c.serving.Store(g)

@@ -71,11 +71,19 @@ func (s *signatureSet) recordUse(keys []attributeindex.SignatureKey, now time.Ti
 	return version
 }
 
+func (u signatureUse) isIdle(now time.Time) bool { return now.Sub(u.lastTime) > signatureIdleTime }
+
+func (s *signatureSet) removeIdleKeys(now time.Time) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	s.keys = slices.DeleteFunc(slices.Clone(s.keys), func(key attributeindex.SignatureKey) bool { return s.uses[key].isIdle(now) })
+}
+
 // updateKeys admits candidates, up to maxCount keys.
 func (s *signatureSet) updateKeys(maxCount int, now time.Time) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	isIdle := func(key attributeindex.SignatureKey) bool { return now.Sub(s.uses[key].lastTime) > signatureIdleTime }
+	isIdle := func(key attributeindex.SignatureKey) bool { return s.uses[key].isIdle(now) }
 	keys := slices.Clone(s.keys)
 	for candidate := range s.uses {
 		if slices.Contains(keys, candidate) || isIdle(candidate) {

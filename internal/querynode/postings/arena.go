@@ -70,14 +70,23 @@ func (a *arena) mapSlabLocked() {
 	a.slabs, a.unused = append(a.slabs, slab), slab
 }
 
+// freeAll merges pages into freePages instead of sorting those again, because the last reader of pages calls it.
 func (a *arena) freeAll(pages []page) {
+	slices.SortFunc(pages, func(left, right page) int { return cmp.Compare(uintptr(left.start), uintptr(right.start)) })
 	a.mutex.Lock()
 	defer a.mutex.Unlock()
+	source := len(a.freePages) - 1
 	a.freePages = append(a.freePages, pages...)
-	slices.SortFunc(a.freePages, func(left, right page) int { return cmp.Compare(uintptr(right.start), uintptr(left.start)) })
+	for target := len(a.freePages) - 1; len(pages) > 0; target-- {
+		if source >= 0 && uintptr(a.freePages[source].start) < uintptr(pages[0].start) {
+			a.freePages[target], source = a.freePages[source], source-1
+		} else {
+			a.freePages[target], pages = pages[0], pages[1:]
+		}
+	}
 }
 
-// releaseFreePages returns the long ranges of free pages to the system. Calls must be serial with freeAll and close.
+// releaseFreePages returns the long ranges of free pages to the system. Calls must be serial with close.
 func (a *arena) releaseFreePages() {
 	for _, pages := range a.takeLongRanges() {
 		data, systemPageSize := unsafe.Slice((*byte)(pages[len(pages)-1].start), len(pages)*a.pageSize), os.Getpagesize()

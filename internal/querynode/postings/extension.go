@@ -1,6 +1,7 @@
 package postings
 
 import (
+	"context"
 	"math/bits"
 	"slices"
 
@@ -21,19 +22,19 @@ func (l *Lists) ChangeExtensions(codebook *ivf.Codebook, sharedLayerCount int) *
 		l.settledLayerCount.Store(int32(sharedLayerCount))
 	}
 	if sharedLayerCount < len(l.codebook.ListLayers()) {
-		// Rows may return to the shared lists, where a running search expects no duplicate.
-		l.readers.WaitForReaders()
+		l.hasReplacedLayer.Store(true)
 	}
 	return next
 }
 
-// WaitForSearches returns once every search that began before the call has ended.
-func (l *Lists) WaitForSearches() { l.readers.WaitForReaders() }
-
-// FreeLists empties the lists from firstList on, which no search or call of Add may use any more.
-func (l *Lists) FreeLists(firstList int, workers parallel.Workers) {
-	l.rewriteLists(l.codebook.ListCount()-firstList, workers, func(index int) []page {
-		return l.rewriteList(l.getList(uint32(firstList+index)), func(*listState, int) []retainedRow { return nil })
+// FreeLists empties the lists from firstList on, once the running searches have ended. No later search or call of Add may need them.
+func (l *Lists) FreeLists(firstList int) {
+	l.readers.Defer(func() {
+		var pages []page
+		for index := firstList; index < l.codebook.ListCount(); index++ {
+			pages = append(pages, l.rewriteList(l.getList(uint32(index)), func(*listState, int) []retainedRow { return nil })...)
+		}
+		l.retirePages(pages)
 	})
 }
 
@@ -89,8 +90,11 @@ func (l *Lists) isSecondEntry(state *listState, index int) bool {
 	return l.layout.linkSize > 0 && l.layout.getLink(state.pages[index/pageRowCount], index%pageRowCount).IsSecond()
 }
 
-// RemoveRows takes rows that AddDuplicate has added to another layer.
-func (l *Lists) RemoveRows(rows []ListedRow, workers parallel.Workers) {
+// RemoveRows takes rows that AddDuplicate has added to another layer. It fails without a change if ctx ends before the running searches.
+func (l *Lists) RemoveRows(ctx context.Context, rows []ListedRow, workers parallel.Workers) error {
+	if len(rows) == 0 {
+		return nil
+	}
 	removed, lists := map[uint32]map[reference]bool{}, []uint32{}
 	for _, row := range rows {
 		for _, list := range []uint32{row.List, row.SecondList} {
@@ -100,14 +104,14 @@ func (l *Lists) RemoveRows(rows []ListedRow, workers parallel.Workers) {
 			removed[list][newReference(row.Slot, row.Position)] = true
 		}
 	}
-	l.rewriteLists(len(lists), workers, func(index int) []page {
+	return l.rewriteLists(ctx, len(lists), workers, func(index int) []page {
 		references := removed[lists[index]]
 		return l.filterList(l.getList(lists[index]), func(state *listState, index int) bool { return !references[l.layout.getReference(state, index)] })
 	})
 }
 
-// FinishSettling removes the duplicates, once every row is in its layer only. No call of AddDuplicate may be running.
-func (l *Lists) FinishSettling(workers parallel.Workers) {
+// FinishSettling removes the duplicates, once every row is in its layer only. No call of AddDuplicate may be running. It fails as RemoveRows does.
+func (l *Lists) FinishSettling(ctx context.Context, workers parallel.Workers) error {
 	type entryID struct {
 		row      reference
 		isSecond bool
@@ -116,7 +120,7 @@ func (l *Lists) FinishSettling(workers parallel.Workers) {
 	for target := range l.listsWithDuplicates {
 		lists = append(lists, target)
 	}
-	l.rewriteLists(len(lists), workers, func(index int) []page {
+	err := l.rewriteLists(ctx, len(lists), workers, func(index int) []page {
 		isSeen := map[entryID]bool{}
 		return l.filterList(lists[index], func(state *listState, index int) bool {
 			id := entryID{l.layout.getReference(state, index), l.isSecondEntry(state, index)}
@@ -125,9 +129,14 @@ func (l *Lists) FinishSettling(workers parallel.Workers) {
 			return isRetained
 		})
 	})
+	if err != nil {
+		return err
+	}
 	clear(l.listsWithDuplicates)
+	l.hasReplacedLayer.Store(false)
 	l.settledLayerCount.Store(0)
 	l.arena.releaseFreePages()
+	return nil
 }
 
 func (l *Lists) filterList(target *list, isRetained func(state *listState, index int) bool) (replacedPages []page) {

@@ -3,6 +3,7 @@ package postings_test
 import (
 	"fmt"
 	"slices"
+	"sync"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -58,7 +59,7 @@ func (m *model) changeExtensions(sharedLayerCount int, addsLayer bool) {
 	}
 	m.lists, m.isUnsettled, m.sweep = previous.ChangeExtensions(m.codebook, sharedLayerCount), true, nil
 	m.moveRows(replacedRows, true)
-	previous.FreeLists(shared.ListCount(), parallel.Workers{})
+	previous.FreeLists(shared.ListCount())
 }
 
 func (m *model) listUnsettledRows() (rows []postings.ListedRow) {
@@ -87,13 +88,13 @@ func TestSearchesMatchTheModelWhileExtensionsChange(t *testing.T) {
 				rows := m.listUnsettledRows()
 				m.random.Shuffle(len(rows), func(left, right int) { rows[left], rows[right] = rows[right], rows[left] })
 				moved := m.moveRows(rows[:2*len(rows)/3], false)
-				m.lists.RemoveRows(moved[:len(moved)/2], parallel.Workers{})
+				require.NoError(t, m.lists.RemoveRows(t.Context(), moved[:len(moved)/2], parallel.Workers{}))
 				m.writeRows(0)
 				m.runSweepStep()
 				m.checkSearches()
 				if movedCount += len(moved); change.settles {
-					m.lists.RemoveRows(m.moveRows(m.listUnsettledRows(), false), parallel.Workers{})
-					m.lists.FinishSettling(parallel.Workers{})
+					require.NoError(t, m.lists.RemoveRows(t.Context(), m.moveRows(m.listUnsettledRows(), false), parallel.Workers{}))
+					require.NoError(t, m.lists.FinishSettling(t.Context(), parallel.Workers{}))
 					m.isUnsettled = false
 					m.checkSearches()
 				}
@@ -102,7 +103,7 @@ func TestSearchesMatchTheModelWhileExtensionsChange(t *testing.T) {
 
 			views, slots := m.acquireViews()
 			defer replica.ReleaseAll(views)
-			m.lists.StartSweep().RunStep(slots, 1<<30, parallel.Workers{})
+			m.lists.StartSweep().RunStep(t.Context(), slots, 1<<30, parallel.Workers{})
 			var liveRowCount int64
 			for view := range slices.Values(views) {
 				liveRowCount += view.LiveRowCount()
@@ -110,4 +111,23 @@ func TestSearchesMatchTheModelWhileExtensionsChange(t *testing.T) {
 			require.Equal(t, liveRowCount*int64(m.codebook.GetEntriesPerRow()), m.lists.GetEntryCount())
 		})
 	}
+}
+
+func TestRunningSearchIgnoresTheRowsThatReturnFromAnExtension(t *testing.T) {
+	m := newModel(t, 1)
+	m.changeExtensions(1, true)
+	require.NoError(t, m.lists.FinishSettling(t.Context(), parallel.Workers{}))
+	for step := range 6 {
+		m.writeRows(step % modelShardCount)
+	}
+	require.Positive(t, m.lists.CountRowsFrom(m.codebook.ListLayers()[0].ListCount()))
+	endSearch, _ := m.lists.BeginSearch()
+	defer endSearch()
+	views, slots := m.acquireViews()
+	defer replica.ReleaseAll(views)
+	query := postings.Query{Vector: m.drawVector(), TopK: modelShardCount * modelKeyCount, TargetRecall: 0.5, MaxCandidateCount: 1 << 30}
+	expected, _ := m.searchLists(m.lists, slots, query)
+	query.Yield = sync.OnceFunc(func() { m.changeExtensions(1, false) })
+	actual, _ := m.searchLists(m.lists, slots, query)
+	require.Equal(t, expected, actual)
 }

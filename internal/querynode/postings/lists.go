@@ -42,9 +42,9 @@ type Row struct {
 
 // list is one inverted list. Readers take no lock: they load the state, then its row count.
 type list struct {
-	// mutex serializes the writers.
-	mutex sync.Mutex
-	state atomic.Pointer[listState]
+	// mutex serializes the writers. rewriteMutex is held from the snapshot of a rewrite until it has replaced the state.
+	mutex, rewriteMutex sync.Mutex
+	state               atomic.Pointer[listState]
 }
 
 // listState is replaced when the list gains a page or is rewritten. The rows below rowCount never change.
@@ -64,7 +64,7 @@ func (s *listState) findSignatures(key attributeindex.SignatureKey) []uint64 {
 	return nil
 }
 
-// Lists is safe for concurrent use, except that the calls which rewrite lists, changes of the signatures and Close must be serial.
+// Lists is safe for concurrent use, except that the calls which remove entries must be serial, and so must the changes of the signatures.
 type Lists struct {
 	*storage
 	codebook *ivf.Codebook
@@ -81,9 +81,13 @@ type storage struct {
 	entryCount atomic.Int64
 	// signatureCount is the capacity of all signature columns.
 	signatureCount atomic.Int64
+	// recentFills is the set of the *signatureFill that are newer than a running search.
+	recentFills sync.Map
 
 	// settledLayerCount is 0 if the lists are settled. Otherwise every row is where that many layers, or more, put it.
-	settledLayerCount   atomic.Int32
+	settledLayerCount atomic.Int32
+	// hasReplacedLayer is set while the rows of an extension may have returned to the unsettled lists of earlier layers.
+	hasReplacedLayer    atomic.Bool
 	duplicateMutex      sync.Mutex
 	listsWithDuplicates map[*list]bool
 
@@ -136,7 +140,7 @@ func EstimateSecondEntryByteCount(dimension, listCount int, rowCount int64) int6
 	return (2*rowCount + int64(listCount)*pageRowCount/2) * int64(ivf.GetMaxEntrySize(dimension)+referenceSize+linkSize)
 }
 
-// Close waits for running searches and frees the memory. No call of Add may be running or follow.
+// Close waits for running searches and frees the memory. No other call may be running or follow.
 func (l *Lists) Close() {
 	l.readers.Close()
 	l.arena.close()
@@ -157,6 +161,11 @@ func (l *Lists) GetByteCount() int64 { return l.arena.touchedBytes.Load() }
 
 // GetSignatureByteCount returns the memory of the signature columns.
 func (l *Lists) GetSignatureByteCount() int64 { return 8 * l.signatureCount.Load() }
+
+// EstimateColumnByteCount returns the memory of one signature column.
+func (l *Lists) EstimateColumnByteCount() int64 {
+	return 8 * (l.GetEntryCount() + int64(l.codebook.ListCount())*pageRowCount/2)
+}
 
 // GetEntryCount includes the entries of dead rows.
 func (l *Lists) GetEntryCount() int64 { return l.entryCount.Load() }
@@ -246,7 +255,12 @@ func (l *Lists) addPage(previous *listState) *listState {
 	next := &listState{pages: append(previous.pages, l.arena.allocatePage()), signatureKeys: previous.signatureKeys}
 	next.rowCount.Store(previous.rowCount.Load())
 	for _, column := range previous.signatures {
-		grown := append(column, make([]uint64, pageRowCount)...)
+		grown := column
+		if len(column)+pageRowCount > cap(column) {
+			// append would double the columns of nearly all lists.
+			grown = append(make([]uint64, 0, (len(next.pages)+len(next.pages)/8)*pageRowCount), column...)
+		}
+		grown = grown[:len(column)+pageRowCount]
 		l.signatureCount.Add(int64(cap(grown) - cap(column)))
 		next.signatures = append(next.signatures, grown)
 	}

@@ -52,6 +52,7 @@ type matchFinder struct {
 
 func (f *matchFinder) startQuery(views Views, query *Query) {
 	f.refiner.startQuery(query)
+	f.refiner.scanner.views = views
 	f.views, f.query, f.candidateCount, f.verifier = views, query, 0, replica.RowVerifier{}
 	if f.settledLayerCount = int(f.refiner.scanner.lists.settledLayerCount.Load()); f.settledLayerCount > 0 {
 		f.resolvedRows = map[reference]bool{}
@@ -61,7 +62,7 @@ func (f *matchFinder) startQuery(views Views, query *Query) {
 
 // finishQuery drops the references to the caller's memory.
 func (f *matchFinder) finishQuery() {
-	f.resolvedRows = nil
+	f.resolvedRows, f.refiner.scanner.views = nil, nil
 	clear(f.matches)
 	clear(f.newMatches)
 	f.views, f.query, f.matches, f.newMatches = nil, nil, f.matches[:0], f.newMatches[:0]

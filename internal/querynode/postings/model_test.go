@@ -177,7 +177,7 @@ func (m *model) runSweepStep() {
 	}
 	views, slots := m.acquireBackgroundViews()
 	defer replica.ReleaseAll(views)
-	if m.sweep.RunStep(slots, 2000, parallel.Workers{}) {
+	if m.sweep.RunStep(m.Context(), slots, 2000, parallel.Workers{}) {
 		m.sweep = nil
 	}
 }
@@ -196,9 +196,19 @@ func (m *model) changeSignatures() {
 	for _, key := range keys {
 		views, slots := m.acquireBackgroundViews()
 		m.writeRows(m.random.IntN(modelShardCount))
-		m.lists.FillSignatures(key, slots, parallel.Workers{})
+		fillSignatures(m.lists, key, slots)
 		replica.ReleaseAll(views)
 	}
+}
+
+func fillSignatures(lists *postings.Lists, key attributeindex.SignatureKey, slots postings.Views) {
+	tables := make([]postings.SignatureTable, len(slots))
+	for slot, source := range slots {
+		if source.View != nil {
+			tables[slot] = postings.BuildSignatureTable(key, source.View)
+		}
+	}
+	lists.FillSignatures(key, tables, parallel.Workers{})
 }
 
 type keyedHit struct {
@@ -332,7 +342,7 @@ func TestSweepLeavesOnlyLiveEntriesAndReusesTheirMemory(t *testing.T) {
 		}
 		m.reloadShard(&m.shards[0])
 		views, slots := m.acquireViews()
-		for sweep := m.lists.StartSweep(); !sweep.RunStep(slots, 1000, parallel.Workers{}); {
+		for sweep := m.lists.StartSweep(); !sweep.RunStep(t.Context(), slots, 1000, parallel.Workers{}); {
 		}
 		require.Equal(t, views[0].LiveRowCount()+views[1].LiveRowCount()+views[2].LiveRowCount(), m.lists.GetEntryCount())
 		replica.ReleaseAll(views)
@@ -371,7 +381,7 @@ func TestSweepWaitsForSearchesWithOlderViews(t *testing.T) {
 		}
 		views, slots := m.acquireViews()
 		defer replica.ReleaseAll(views)
-		go m.lists.StartSweep().RunStep(slots, 1<<30, parallel.Workers{})
+		go m.lists.StartSweep().RunStep(t.Context(), slots, 1<<30, parallel.Workers{})
 		synctest.Wait()
 		actual, _ := m.searchLists(m.lists, oldSlots, query)
 		require.Equal(t, expected, actual)
@@ -398,9 +408,37 @@ func TestFilledSignaturesExcludeAllOtherEntries(t *testing.T) {
 	}
 	m.lists.SetSignatureKeys(query.Signatures.Keys(), parallel.Workers{})
 	require.GreaterOrEqual(t, int64(countScannedRows()), m.lists.GetEntryCount())
-	m.lists.FillSignatures(query.Signatures.Keys()[0], slots, parallel.Workers{})
+	fillSignatures(m.lists, query.Signatures.Keys()[0], slots)
 	require.Zero(t, countScannedRows())
 	require.Positive(t, m.lists.GetSignatureByteCount())
 	m.lists.SetSignatureKeys(nil, parallel.Workers{})
 	require.Zero(t, m.lists.GetSignatureByteCount())
+}
+
+func TestFilledSignaturesHideNoRowFromAnOlderSearch(t *testing.T) {
+	m := newModel(t, 1)
+	m.writeRows(0)
+	endSearch, _ := m.lists.BeginSearch()
+	defer endSearch()
+	oldViews, oldSlots := m.acquireViews()
+	defer replica.ReleaseAll(oldViews)
+	query := postings.Query{Vector: m.drawVector(), TopK: modelKeyCount, TargetRecall: 0.5, MaxCandidateCount: 1 << 30}
+	attachFilter(t, &query, "attributes.group < 50.0")
+	expected, _ := m.searchLists(m.lists, oldSlots, query)
+	for range 20 {
+		m.writeRows(0)
+	}
+	views, slots := m.acquireViews()
+	defer replica.ReleaseAll(views)
+	m.lists.SetSignatureKeys(query.Signatures.Keys(), parallel.Workers{})
+	fillSignatures(m.lists, query.Signatures.Keys()[0], slots)
+	actual, _ := m.searchLists(m.lists, oldSlots, query)
+	require.Equal(t, expected, actual)
+
+	accept := query.Accept
+	query.Accept = func(row replica.StoredRow) bool {
+		require.True(t, accept(row), "a search with the newer views does not use the column")
+		return true
+	}
+	m.searchLists(m.lists, slots, query)
 }

@@ -49,6 +49,7 @@ type scannedList struct {
 type listScanner struct {
 	lists *Lists
 	query *ivf.Query
+	views Views
 	// filter is nil if it would exclude nothing.
 	filter                      *attributeindex.SignatureFilter
 	probeCount, scannedRowCount int
@@ -182,12 +183,15 @@ func (s *listScanner) loadLists(indexes []uint32) {
 			s.prefetchSink += byte(len(state.signatures[0]))
 		}
 	}
-	for index := range lists {
-		loaded := &lists[index]
-		loaded.columns = loaded.columns[:0]
-		for _, key := range s.filter.Keys() {
-			column := states[index].findSignatures(key)
-			loaded.columns = append(loaded.columns, column[:min(len(column), loaded.rowCount)])
+	for keyIndex, key := range s.filter.Keys() {
+		// This must follow the loads of the states.
+		isValid := !s.lists.hasNewerFill(key, s.views)
+		for index := range lists {
+			var column []uint64
+			if isValid {
+				column = states[index].findSignatures(key)
+			}
+			lists[index].columns = append(lists[index].columns[:keyIndex], column[:min(len(column), lists[index].rowCount)])
 		}
 	}
 	var columns [listGroupSize][]byte

@@ -134,6 +134,15 @@ func (s *Searcher) Search(ctx context.Context, views Views, query *Query) (Resul
 // Deepen continues the previous search, which must have succeeded. query differs from that search's only in TopK, HitShare, Extent
 // and MaxCandidateCount. The counts of the result include the earlier work, unless that is too shallow to be continued.
 func (s *Searcher) Deepen(ctx context.Context, query *Query) (Result, error) {
+	result, err := s.continueSearch(ctx, query)
+	if err == nil && s.finder.settledLayerCount == 0 && s.finder.refiner.scanner.lists.hasReplacedLayer.Load() {
+		// The search began on settled lists, and so has not allowed for the duplicates that they may have by now.
+		return s.Search(ctx, s.finder.views, query)
+	}
+	return result, err
+}
+
+func (s *Searcher) continueSearch(ctx context.Context, query *Query) (Result, error) {
 	finder, scanner := &s.finder, &s.finder.refiner.scanner
 	if s.isPlanned && query.Extent == nil {
 		return s.Search(ctx, finder.views, query)

@@ -19,7 +19,10 @@ const (
 // signatures of the rows that are added from now on. FillSignatures computes the others.
 func (l *Lists) SetSignatureKeys(keys []attributeindex.SignatureKey, workers parallel.Workers) {
 	workers.ForEach(l.codebook.ListCount(), func(index int) {
-		l.replaceSignatures(l.getList(uint32(index)), keys, func(current *listState, key attributeindex.SignatureKey) []uint64 {
+		target := l.getList(uint32(index))
+		target.rewriteMutex.Lock()
+		defer target.rewriteMutex.Unlock()
+		l.replaceSignatures(target, keys, func(current *listState, key attributeindex.SignatureKey) []uint64 {
 			if column := current.findSignatures(key); column != nil {
 				return column
 			}
@@ -28,7 +31,7 @@ func (l *Lists) SetSignatureKeys(keys []attributeindex.SignatureKey, workers par
 	})
 }
 
-// replaceSignatures calls getColumn with the list's mutex held.
+// replaceSignatures needs the list's rewriteMutex. It calls getColumn with the list's mutex held.
 func (l *Lists) replaceSignatures(target *list, keys []attributeindex.SignatureKey, getColumn func(*listState, attributeindex.SignatureKey) []uint64) {
 	target.mutex.Lock()
 	defer target.mutex.Unlock()
@@ -49,89 +52,145 @@ func (l *Lists) countSignatures(state *listState, sign int) {
 	}
 }
 
-// FillSignatures computes the column of key for the rows that views decide about. No view that a search acquires
-// after views may be older.
-//
-// Reading rows in the order of the lists takes about ten cache misses each. They are therefore read in stored order
-// into a hash table, which takes up to 48 bytes a row during the call.
-func (l *Lists) FillSignatures(key attributeindex.SignatureKey, views Views, workers parallel.Workers) {
-	tables := make([]signatureTable, len(views))
-	workers.ForEach(len(views), func(slot int) {
-		if views[slot].View != nil {
-			tables[slot] = buildSignatureTable(key, views[slot].View)
+// signatureFill describes a call of FillSignatures. applied is indexed by slot.
+type signatureFill struct {
+	key     attributeindex.SignatureKey
+	applied []uint64
+}
+
+// hasNewerFill reports whether the column of key may have deadSignature for a row that is live in views.
+func (l *Lists) hasNewerFill(key attributeindex.SignatureKey, views Views) bool {
+	for element := range l.recentFills.Range {
+		fill := element.(*signatureFill)
+		for slot := 0; fill.key == key && slot < min(len(views), len(fill.applied)); slot++ {
+			if views[slot].View != nil && views[slot].MaxPosition < fill.applied[slot] {
+				return true
+			}
 		}
-	})
-	// A search that began earlier may hold a view in which a row is still live.
-	l.readers.WaitForReaders()
+	}
+	return false
+}
+
+// FillSignatures sets the unknown signatures of key that tables, which is indexed by slot, decides about.
+func (l *Lists) FillSignatures(key attributeindex.SignatureKey, tables []SignatureTable, workers parallel.Workers) {
+	fill := &signatureFill{key: key}
+	for index := range tables {
+		fill.applied = append(fill.applied, tables[index].applied)
+	}
+	l.recentFills.Store(fill, nil)
+	l.readers.Defer(func() { l.recentFills.Delete(fill) })
 	workers.ForEach(l.codebook.ListCount(), func(index int) {
-		previous := l.getList(uint32(index)).state.Load()
-		rowCount := int(previous.rowCount.Load())
-		filled := make([]uint64, rowCount, len(previous.pages)*pageRowCount)
-		copy(filled, previous.findSignatures(key)[:rowCount])
-		l.lookUpSignatures(filled, previous, views, tables)
-		l.replaceSignatures(l.getList(uint32(index)), previous.signatureKeys, func(current *listState, columnKey attributeindex.SignatureKey) []uint64 {
+		target := l.getList(uint32(index))
+		target.rewriteMutex.Lock()
+		defer target.rewriteMutex.Unlock()
+		previous := target.state.Load()
+		column := previous.findSignatures(key)[:previous.rowCount.Load()]
+		if !slices.Contains(column, unknownSignature) {
+			return
+		}
+		filled := append(make([]uint64, 0, len(previous.pages)*pageRowCount), column...)
+		for start := 0; start < len(filled); start += pageRowCount {
+			l.lookUpSignatures(filled[start:min(start+pageRowCount, len(filled))], previous.pages[start/pageRowCount], tables)
+		}
+		l.replaceSignatures(target, previous.signatureKeys, func(current *listState, columnKey attributeindex.SignatureKey) []uint64 {
 			if columnKey != key {
 				return current.findSignatures(columnKey)
 			}
-			return append(filled, current.findSignatures(key)[rowCount:]...)
+			return append(filled, current.findSignatures(key)[len(filled):]...)
 		})
 	})
 }
 
-func (l *Lists) lookUpSignatures(column []uint64, state *listState, views Views, tables []signatureTable) {
-	for pageIndex, signatures := range slices.Collect(slices.Chunk(column, pageRowCount)) {
-		references := make([]reference, 0, pageRowCount)
-		for index := range signatures {
-			references = append(references, *l.layout.getRecord(state.pages[pageIndex], index).reference)
+// lookUpSignatures leaves a known signature unchanged, because its slot may have been reused since its table was built.
+// The first and the last loop have no dependent branch, so the CPU overlaps their cache misses.
+func (l *Lists) lookUpSignatures(signatures []uint64, p page, tables []SignatureTable) {
+	var rows [pageRowCount]reference
+	var blocks [pageRowCount]signatureBlock
+	for index, signature := range signatures {
+		row := *l.layout.getRecord(p, index).reference
+		if slot := int(row.getSlot()); signature == unknownSignature && slot < len(tables) && row.getPosition() <= tables[slot].applied {
+			rows[index], blocks[index] = row, tables[slot].blocks[tables[slot].getHomeIndex(row.getPosition()/blockPositionCount)]
 		}
-		// The first loop has no dependent branch, so the CPU overlaps its cache misses.
-		var homeCells [pageRowCount]signatureCell
-		for index, row := range references {
-			if views.includes(row) {
-				table := tables[row.getSlot()]
-				homeCells[index] = table[table.getHomeIndex(row.getPosition())]
-			}
+	}
+	var sources [pageRowCount]*uint64
+	for index, row := range rows {
+		if row == 0 {
+			continue
 		}
-		for index, row := range references {
-			if homeCells[index].position == row.getPosition() {
-				signatures[index] = homeCells[index].signature
-			} else if views.includes(row) {
-				signatures[index] = tables[row.getSlot()].findCell(row.getPosition()).signature
-			}
+		table, block, bit := &tables[row.getSlot()], &blocks[index], uint64(1)<<(row.getPosition()%blockPositionCount)
+		if number := row.getPosition() / blockPositionCount; block.number != number {
+			block = table.findBlock(number)
+		}
+		if signatures[index] = deadSignature; block.liveRows&bit != 0 {
+			sources[index] = &table.signatures[block.start+bits.OnesCount64(block.liveRows&(bit-1))]
+		}
+	}
+	for index, source := range sources {
+		if source != nil {
+			signatures[index] = *source
 		}
 	}
 }
 
-// signatureTable maps the positions of one shard's live rows to their signatures, by linear probing. Its length is a
-// power of two. An empty cell has position 0 and deadSignature.
-type signatureTable []signatureCell
+// SignatureTable maps the positions of one shard's live rows to their signatures. The zero value decides about no row.
+type SignatureTable struct {
+	applied uint64
+	// signatures ascend by position.
+	signatures []uint64
+	// blocks is a hash table with linear probing. An empty cell has no liveRows.
+	blocks []signatureBlock
+}
 
-type signatureCell struct{ position, signature uint64 }
+const blockPositionCount = 64
 
-func buildSignatureTable(key attributeindex.SignatureKey, view *replica.View) signatureTable {
-	table := signatureTable(slices.Repeat([]signatureCell{{signature: deadSignature}}, 2<<bits.Len64(uint64(view.LiveRowCount()*3/4))))
+// signatureBlock has a bit for each position from number*blockPositionCount on. start is the index of its first signature.
+type signatureBlock struct {
+	number, liveRows uint64
+	start            int
+}
+
+// BuildSignatureTable reads the rows in stored order, because that of the lists takes about ten cache misses for each.
+// No view that a search acquires after view may be older.
+func BuildSignatureTable(key attributeindex.SignatureKey, view *replica.View) SignatureTable {
+	table := SignatureTable{applied: view.Applied(), signatures: make([]uint64, 0, view.LiveRowCount())}
+	var blocks []signatureBlock
 	var verifier replica.RowVerifier
 	for row := range view.IterateLiveRows(0, view.Applied()) {
-		// Corruption discards the replica with its entries.
 		if verifier.VerifyFields(row) != nil {
-			break
+			return SignatureTable{}
 		}
-		*table.findCell(row.GetPosition()) = signatureCell{row.GetPosition(), key.Encode(row.GetKey(), row.GetAttributes())}
+		position := row.GetPosition()
+		if len(blocks) == 0 || blocks[len(blocks)-1].number != position/blockPositionCount {
+			blocks = append(blocks, signatureBlock{number: position / blockPositionCount, start: len(table.signatures)})
+		}
+		blocks[len(blocks)-1].liveRows |= 1 << (position % blockPositionCount)
+		table.signatures = append(table.signatures, key.Encode(row.GetKey(), row.GetAttributes()))
+	}
+	table.blocks = make([]signatureBlock, len(blocks)*3/2+1)
+	for _, block := range blocks {
+		*table.findBlock(block.number) = block
 	}
 	return table
 }
 
-// getHomeIndex is Fibonacci hashing, which spreads consecutive positions evenly.
-func (t signatureTable) getHomeIndex(position uint64) int {
-	index, _ := bits.Mul64(position*0x9e3779b97f4a7c15, uint64(len(t)))
+// GetByteCount returns the memory of the table, which is 9 bytes a row if most positions are live, and at most 44.
+func (t *SignatureTable) GetByteCount() int64 {
+	return int64(getCapacitySize(t.signatures) + getCapacitySize(t.blocks))
+}
+
+// getHomeIndex is Fibonacci hashing, which spreads consecutive numbers evenly.
+func (t *SignatureTable) getHomeIndex(number uint64) int {
+	index, _ := bits.Mul64(number*0x9e3779b97f4a7c15, uint64(len(t.blocks)))
 	return int(index)
 }
 
-// findCell returns the cell of position, or the empty one that ends its probe sequence.
-func (t signatureTable) findCell(position uint64) *signatureCell {
-	index := t.getHomeIndex(position)
-	for t[index].position != position && t[index].position != 0 {
-		index = (index + 1) & (len(t) - 1)
+// findBlock returns the block with number, or the empty cell that ends its probe sequence.
+func (t *SignatureTable) findBlock(number uint64) *signatureBlock {
+	index := t.getHomeIndex(number)
+	for t.blocks[index].number != number && t.blocks[index].liveRows != 0 {
+		if index++; index == len(t.blocks) {
+			index = 0
+		}
 	}
-	return &t[index]
+	return &t.blocks[index]
 }

@@ -1,6 +1,7 @@
 package postings
 
 import (
+	"context"
 	"slices"
 
 	"github.com/gunnarsen-visual/veclog/internal/base/parallel"
@@ -72,14 +73,17 @@ func (l *Lists) StartSweep() *Sweep {
 }
 
 // RunStep rewrites the next lists, with about entryCount entries together, and reports whether the pass is complete.
-// No view that a search acquires after views may be older.
-func (s *Sweep) RunStep(views Views, entryCount int, workers parallel.Workers) (isComplete bool) {
+// No view that a search acquires after views may be older. It changes nothing if ctx ends before the running searches.
+func (s *Sweep) RunStep(ctx context.Context, views Views, entryCount int, workers parallel.Workers) (isComplete bool) {
 	l, firstList := s.lists, s.nextList
-	s.nextList = l.FindStepEnd(firstList, entryCount)
-	l.rewriteLists(s.nextList-firstList, workers, func(index int) []page {
+	endList := l.FindStepEnd(firstList, entryCount)
+	err := l.rewriteLists(ctx, endList-firstList, workers, func(index int) []page {
 		return l.rewriteList(l.getList(uint32(firstList+index)), func(state *listState, rowCount int) []retainedRow { return s.findRetainedRows(state, rowCount, views) })
 	})
-	if s.nextList < l.codebook.ListCount() {
+	if err != nil {
+		return false
+	}
+	if s.nextList = endList; endList < l.codebook.ListCount() {
 		return false
 	}
 	l.arena.releaseFreePages()
@@ -97,18 +101,21 @@ func (l *Lists) FindStepEnd(firstList, entryCount int) (endList int) {
 	return endList
 }
 
-// rewriteLists calls rewrite for the indexes below count, and frees the pages that it returns.
-func (l *Lists) rewriteLists(count int, workers parallel.Workers, rewrite func(index int) (replacedPages []page)) {
-	if count == 0 {
-		return
-	}
+// rewriteLists calls rewrite for the indexes below count, and frees the pages that it returns. It first waits for the running
+// searches, and fails without a call if ctx ends meanwhile.
+func (l *Lists) rewriteLists(ctx context.Context, count int, workers parallel.Workers, rewrite func(index int) (replacedPages []page)) error {
 	// A search that began earlier may hold a view in which a row is still live, or have missed the row's new entry.
-	l.readers.WaitForReaders()
+	if err := l.readers.WaitForReaders(ctx); err != nil {
+		return err
+	}
 	replacedPages := make([][]page, count)
 	workers.ForEach(count, func(index int) { replacedPages[index] = rewrite(index) })
-	l.readers.WaitForReaders()
-	l.arena.freeAll(slices.Concat(replacedPages...))
+	l.retirePages(slices.Concat(replacedPages...))
+	return nil
 }
+
+// retirePages frees pages once no search can read them.
+func (l *Lists) retirePages(pages []page) { l.readers.Defer(func() { l.arena.freeAll(pages) }) }
 
 // retainedRow is a row of the list under rewrite. stored is valid if isResolved.
 type retainedRow struct {
@@ -119,6 +126,8 @@ type retainedRow struct {
 
 // rewriteList returns the pages that it has replaced. It holds the list's mutex only for the rows that are added meanwhile.
 func (l *Lists) rewriteList(target *list, findRetainedRows func(state *listState, rowCount int) []retainedRow) (replacedPages []page) {
+	target.rewriteMutex.Lock()
+	defer target.rewriteMutex.Unlock()
 	previous := target.state.Load()
 	rowCount := int(previous.rowCount.Load())
 	retained := findRetainedRows(previous, rowCount)

@@ -1,0 +1,156 @@
+package liveindex
+
+import (
+	"context"
+	"fmt"
+	"log/slog"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/cespare/xxhash/v2"
+	"github.com/stretchr/testify/require"
+
+	"github.com/gunnarsen-visual/veclog/internal/base/wait"
+	"github.com/gunnarsen-visual/veclog/internal/bench/synthetic"
+	"github.com/gunnarsen-visual/veclog/internal/cluster/feature"
+	"github.com/gunnarsen-visual/veclog/internal/cluster/rpc/metapb"
+	"github.com/gunnarsen-visual/veclog/internal/format/record"
+	"github.com/gunnarsen-visual/veclog/internal/querynode/replica"
+	"github.com/gunnarsen-visual/veclog/internal/querynode/replica/replicatest"
+	"github.com/gunnarsen-visual/veclog/internal/search/filter"
+	"github.com/gunnarsen-visual/veclog/internal/search/ivf"
+	"github.com/gunnarsen-visual/veclog/internal/search/vector"
+)
+
+const fixtureKeyCount = 1000
+
+// listFixture is the serving lists of a collection with one shard.
+type listFixture struct {
+	*codebookLists
+	t       *testing.T
+	log     replicatest.Log
+	replica *replica.Replica
+	shard   *Shard
+}
+
+func addTrainingRows(fillRow func([]float32, uint64), dimension int, addRow func([]float32)) {
+	values := make([]float32, dimension)
+	for index := range uint64(fixtureKeyCount) {
+		fillRow(values, index)
+		addRow(values)
+	}
+}
+
+func startListFixture(t *testing.T, base *ivf.Codebook, memoryLimit int64) *listFixture {
+	node := NewNode(Config{
+		GetMemoryLimit: func() int64 { return memoryLimit }, HasReadBacklog: func() bool { return true },
+		AcquireSearchCore: func(context.Context) (func(), error) { return func() {}, nil },
+	})
+	c := &Collection{
+		Node: node, schema: &metapb.Collection{ShardCount: 1}, space: base.Space(), logger: slog.New(slog.DiscardHandler),
+		changed: wait.NewSignal(), shards: map[*Shard]bool{},
+	}
+	c.metadata.Store(&metapb.Index{TargetRecall: 0.95})
+	c.role.Store(&Role{})
+	f := &listFixture{t: t, log: replicatest.Log{Dimension: c.space.Dimension, FeatureVersion: feature.Latest}}
+	f.replica = replica.New(replica.Config{Space: c.space, Allocator: &replicatest.Allocator{}, HashKey: xxhash.Sum64, MinChunkSize: 4096, MaxChunkSize: 32768})
+	f.codebookLists = newCodebookLists(t.Context(), c, loadedCodebook{codebook: base})
+	c.listSets = []*codebookLists{f.codebookLists}
+	node.listSets.Store(f.codebookLists, nil)
+	c.serving.Store(f.codebookLists)
+	f.shard = c.AddShard(0, func() (replica.View, bool) {
+		f.shard.mutex.Lock()
+		defer f.shard.mutex.Unlock()
+		return f.replica.AcquireView(), true
+	})
+	view := f.replica.AcquireView()
+	f.shard.AddRebuiltRows(t.Context(), &view)
+	view.Release()
+	f.start()
+	t.Cleanup(func() {
+		f.stop()
+		f.getLists().Close()
+	})
+	return f
+}
+
+// overwriteRows gives every key a vector of fillRow.
+func (f *listFixture) overwriteRows(fillRow func([]float32, uint64)) {
+	var rows []record.Row
+	addTrainingRows(fillRow, f.log.Dimension, func(values []float32) {
+		rows = append(rows, record.Row{Key: fmt.Append(nil, len(rows)), Vector: append([]byte{}, vector.AsBytes(values)...)})
+	})
+	start := f.log.Head()
+	f.log.Append(rows...)
+	committed := f.log.GetRecordAfter(start)
+	require.NoError(f.t, f.shard.ApplyRecord(start+1, committed, func() error { return f.replica.Apply(start+1, committed) }))
+}
+
+// requestColumn returns the memory that a filter on an attribute adds, without the passing of time.
+func (f *listFixture) requestColumn(attributeName string) (byteCount int64) {
+	compiled, err := filter.Compile("attributes." + attributeName + " < 5")
+	require.NoError(f.t, err)
+	previousByteCount := f.getLists().GetSignatureByteCount()
+	f.collection.EndAttempt(f.collection.PlanSearch(f.ctx, compiled.GetSelector().NewSignatureFilter()))
+	synctest.Wait()
+	_, version := f.collection.signatures.listKeys()
+	require.Equal(f.t, version, f.signatureProgress.Load().version)
+	return f.getLists().GetSignatureByteCount() - previousByteCount
+}
+
+func trainBase(t *testing.T) (*synthetic.Generator, *ivf.Codebook) {
+	generator, trainer := synthetic.New(1, 32), ivf.NewTrainer(vector.Space{Dimension: 32, Metric: vector.L2}, 20, 1)
+	addTrainingRows(generator.FillRow, 32, trainer.AddRow)
+	base, err := trainer.Train(t.Context(), 1)
+	require.NoError(t, err)
+	return generator, base
+}
+
+func TestExtensionsAndSignaturesWaitForNoSearchOrSweep(t *testing.T) {
+	generator, base := trainBase(t)
+	topic, trainer := generator.SelectTopic(synthetic.UnseenTopic), base.NewExtensionTrainer(20, 1)
+	addTrainingRows(topic.FillRow, base.Space().Dimension, trainer.AddRow)
+	trained, err := trainer.Train(t.Context(), 1)
+	require.NoError(t, err)
+	fitter := trained.NewGateFitter()
+	addTrainingRows(topic.FillRow, base.Space().Dimension, fitter.AddRow)
+	extended := fitter.FitGate()
+
+	synctest.Test(t, func(t *testing.T) {
+		f := startListFixture(t, base, 1<<30)
+		f.overwriteRows(generator.FillRow)
+		func() {
+			slowSearch := f.collection.BeginSearch(Plan{Method: MethodLists}, 0, nil)
+			defer slowSearch.End()
+			slowSearch.FinishViews()
+			// The second extension replaces the first. Each arrives while a sweep of the overwritten rows waits for slowSearch.
+			for _, id := range []uint64{1, 2} {
+				f.overwriteRows(topic.FillRow)
+				time.Sleep(2 * checkInterval)
+				f.requestExtensions(&extensionRequest{loadedCodebook{extensionIDs: []uint64{id}, codebook: extended}, []uint64{fixtureKeyCount}})
+				synctest.Wait()
+				require.Equal(t, []uint64{id}, f.getLayers().extensionIDs)
+			}
+			require.Positive(t, f.requestColumn("rank"))
+			require.Greater(t, f.getLists().GetEntryCount(), int64(3*fixtureKeyCount))
+		}()
+		time.Sleep(3 * checkInterval)
+		require.EqualValues(t, fixtureKeyCount, f.getLists().GetEntryCount())
+	})
+}
+
+func TestSignaturesTakeSpareListMemoryAndAtLeastOneColumn(t *testing.T) {
+	generator, base := trainBase(t)
+	for memoryLimit, expectsSecondColumn := range map[int64]bool{0: false, 1 << 30: true} {
+		synctest.Test(t, func(t *testing.T) {
+			f := startListFixture(t, base, memoryLimit)
+			f.overwriteRows(generator.FillRow)
+			require.Positive(t, f.requestColumn("rank"))
+			require.Equal(t, expectsSecondColumn, f.requestColumn("price") > 0)
+			byteCount := f.getLists().GetSignatureByteCount()
+			time.Sleep(3 * checkInterval)
+			require.Equal(t, byteCount, f.getLists().GetSignatureByteCount())
+		})
+	}
+}
