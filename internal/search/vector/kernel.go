@@ -80,6 +80,8 @@ type kernel struct {
 	quantize func(vector []float32, codes []uint32, stride int) quantization
 	// addSpan sets dots to previous plus the code dot products over one span of a panel.
 	addSpan func(lines []panelLine, span *querySpan, previous, dots *panelDots)
+	// computeLoneDots sets the code dot products of a quad's first query over all spans. It is nil if addSpan is as fast.
+	computeLoneDots func(lines []panelLine, spans []querySpan, dots *[PanelRowCount]int32)
 	// applyBound clears the mask bits of the rows that cannot reach their query's cutoff.
 	applyBound func(dots *panelDots, termLines *[termLineCount]panelLine, queries *quadTerms, masks *quadMasks, panel int) (discardedRows uint32)
 	// computeSums sets the sums, and for Cosine the squared norms.
@@ -91,7 +93,7 @@ type kernel struct {
 
 // supportedKernels lists the kernels that this build and CPU can run, fastest first.
 var supportedKernels = append(detectSIMDKernels(),
-	kernel{"portable", quantizePortable, addSpanPortable, applyBoundPortable, computeSumsPortable, computeSumsPortable, true})
+	kernel{"portable", quantizePortable, addSpanPortable, nil, applyBoundPortable, computeSumsPortable, computeSumsPortable, true})
 
 // supportedSketchKernels is ordered in the same way. The last is nil, which means no sketches.
 var supportedSketchKernels = append(detectSketchKernels(), nil)

@@ -11,10 +11,10 @@ import (
 func detectSIMDKernels() []kernel {
 	var kernels []kernel
 	if archsimd.X86.AVX512() {
-		kernels = append(kernels, kernel{"avx512", quantizeAVX2, addSpanAVX512, applyBoundAVX512, computeSumsAVX2, estimateSumsAVX2, false})
+		kernels = append(kernels, kernel{"avx512", quantizeAVX2, addSpanAVX512, computeLoneDotsAVX2, applyBoundAVX512, computeSumsAVX2, estimateSumsAVX2, false})
 	}
 	if archsimd.X86.AVX2() && archsimd.X86.FMA() {
-		kernels = append(kernels, kernel{"avx2", quantizeAVX2, addSpanAVX2, applyBoundAVX2, computeSumsAVX2, estimateSumsAVX2, false})
+		kernels = append(kernels, kernel{"avx2", quantizeAVX2, addSpanAVX2, computeLoneDotsAVX2, applyBoundAVX2, computeSumsAVX2, estimateSumsAVX2, false})
 	}
 	return kernels
 }
@@ -48,6 +48,33 @@ func addSpanAVX2(lines []panelLine, span *querySpan, previous, dots *panelDots) 
 		widen(2, low2, high2)
 		widen(3, low3, high3)
 	}
+	archsimd.ClearAVXUpperBits()
+}
+
+func computeLoneDotsAVX2(lines []panelLine, spans []querySpan, dots *[PanelRowCount]int32) {
+	var sum0, sum1, sum2, sum3 archsimd.Int32x8
+	ones, line := archsimd.BroadcastInt16x16(1), cast.Pointer[[4][32]uint8](&lines[0])
+	for index := range spans {
+		span := &spans[index]
+		lanes0 := archsimd.BroadcastUint32x8(span.initialLanes[0]).AsInt16x16()
+		lanes1, lanes2, lanes3 := lanes0, lanes0, lanes0
+		codes := cast.Pointer[[quadSize]float32](&span.steps[0])
+		for range min(spanSteps, len(lines)-index*spanSteps) {
+			query := archsimd.BroadcastFloat32x8(codes[0]).AsInt8x32()
+			lanes0 = lanes0.Add(archsimd.LoadUint8x32(&line[0]).DotProductPairsSaturated(query))
+			lanes1 = lanes1.Add(archsimd.LoadUint8x32(&line[1]).DotProductPairsSaturated(query))
+			lanes2 = lanes2.Add(archsimd.LoadUint8x32(&line[2]).DotProductPairsSaturated(query))
+			lanes3 = lanes3.Add(archsimd.LoadUint8x32(&line[3]).DotProductPairsSaturated(query))
+			line, codes = advancePointer(line), advancePointer(codes)
+		}
+		sum0, sum1 = sum0.Add(lanes0.DotProductPairs(ones)), sum1.Add(lanes1.DotProductPairs(ones))
+		sum2, sum3 = sum2.Add(lanes2.DotProductPairs(ones)), sum3.Add(lanes3.DotProductPairs(ones))
+	}
+	output := cast.Pointer[[4][8]int32](dots)
+	sum0.Store(&output[0])
+	sum1.Store(&output[1])
+	sum2.Store(&output[2])
+	sum3.Store(&output[3])
 	archsimd.ClearAVXUpperBits()
 }
 

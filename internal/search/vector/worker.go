@@ -213,7 +213,7 @@ func (w *worker) scanCodes() {
 			for index, query := range queries {
 				w.terms[index].cutoff = w.getCutoff(query)
 			}
-			state.recordResult(w.applyCodes(quad.spans, start*panelsPerElement, min(end*panelsPerElement, w.codedPanelCount)))
+			state.recordResult(w.applyCodes(quad.spans, len(queries), start*panelsPerElement, min(end*panelsPerElement, w.codedPanelCount)))
 		}
 		passedCount := 0
 		for index, query := range queries {
@@ -231,7 +231,7 @@ func (w *worker) scanCodes() {
 
 // applyCodes clears the mask bits of the panels [start, end) that fail the bound. It returns false if it
 // bounded some rows and all passed.
-func (w *worker) applyCodes(spans []querySpan, start, end int) (isEffective bool) {
+func (w *worker) applyCodes(spans []querySpan, queryCount, start, end int) (isEffective bool) {
 	if start >= end {
 		return true
 	}
@@ -244,15 +244,25 @@ func (w *worker) applyCodes(spans []querySpan, start, end int) (isEffective bool
 		}
 		// The checksum streams the panel into the CPU cache faster than the kernel would.
 		w.verifyPanel(panel)
-		steps, previous := panels[panel*lineCount:][:lineCount-termLineCount], zeroDots
-		for span := range spans {
-			activeKernel.addSpan(steps[span*spanSteps:min((span+1)*spanSteps, len(steps))], &spans[span], previous, &w.dots)
-			previous = &w.dots
-		}
+		steps := panels[panel*lineCount:][:lineCount-termLineCount]
+		w.computeDots(steps, spans, queryCount)
 		discardedRows |= activeKernel.applyBound(&w.dots, (*[termLineCount]panelLine)(steps[len(steps):lineCount]), &w.terms, &w.codeMasks, panel)
 		boundedRows |= rows
 	}
 	return discardedRows != 0 || boundedRows == 0
+}
+
+// computeDots sets dots for the first queryCount queries of a quad.
+func (w *worker) computeDots(steps []panelLine, spans []querySpan, queryCount int) {
+	if queryCount == 1 && activeKernel.computeLoneDots != nil {
+		activeKernel.computeLoneDots(steps, spans, &w.dots[0])
+		return
+	}
+	previous := zeroDots
+	for span := range spans {
+		activeKernel.addSpan(steps[span*spanSteps:min((span+1)*spanSteps, len(steps))], &spans[span], previous, &w.dots)
+		previous = &w.dots
+	}
 }
 
 // minEncodingQueryCount is the number of queries whose estimates cost about as much as computing a row's codes.
