@@ -113,6 +113,17 @@ def test_write_moves_to_successor_only_if_nothing_was_written(
         assert client.delete("photos", KEYS) == POSITION
 
 
+def test_drop_of_missing_collection_raises_not_found_on_a_gateway_that_cannot_cancel_a_restore() -> None:
+    with (
+        connect_to_gateway(
+            DescribeCollection=lambda _, context: set_failure(context, NOT_FOUND),
+            DropCollection=lambda _, context: set_failure(context, Failure(grpc.StatusCode.INVALID_ARGUMENT)),
+        ) as client,
+        pytest.raises(veclog.NotFoundError),
+    ):
+        client.drop_collection("photos")
+
+
 def test_calls_avoid_a_gateway_with_a_call_in_progress() -> None:
     has_started, may_finish = threading.Event(), threading.Event()
     gateway_indexes: list[int] = []

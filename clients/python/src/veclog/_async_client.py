@@ -145,7 +145,13 @@ class AsyncClient:
         with contextlib.suppress(NotFoundError):
             expected_id = expected_id or (await self._fetch_collection(name, deadline)).id
         request = api.DropCollectionRequest(name=name, expected_id=expected_id, purge=purge, keep_live=not expected_id)
-        await self._call_deletion("DropCollection", request, api.DropCollectionResponse, deadline)
+        try:
+            await self._call_deletion("DropCollection", request, api.DropCollectionResponse, deadline)
+        except InvalidArgumentError:
+            if expected_id or purge:
+                raise
+            # A gateway of feature version 2 accepts keep_live only with purge.
+            raise NotFoundError(f"collection {name!r} does not exist") from None
         if expected_id:
             self._session.remove_collections(name, {int(expected_id, 16)})
             self._writer.discard_collection_id(name)
