@@ -31,25 +31,20 @@ func encodeVectorType(vectorType VectorType) string {
 	return string(vectorType)
 }
 
-// vectorTypeCache holds the type of the latest collection that the client has seen under each name.
-type vectorTypeCache struct{ entriesByName sync.Map }
-
-type vectorTypeEntry struct {
-	collectionID string
-	vectorType   vectortype.Type
-}
+// vectorTypeCache holds the vectortype.Type of each 16-bit collection that the client has seen.
+type vectorTypeCache struct{ typesByID sync.Map }
 
 // recordCollection ignores nil.
 func (c *vectorTypeCache) recordCollection(collection *veclogv1.Collection) {
 	if vectorType, _ := vectortype.Parse(collection.GetVectorType()); vectorType != vectortype.Float32 {
-		c.entriesByName.Store(collection.Name, vectorTypeEntry{collection.Id, vectorType})
+		c.typesByID.Store(collection.Id, vectorType)
 	}
 }
 
 // getType returns Float32, which every collection accepts, unless it knows the collection.
-func (c *vectorTypeCache) getType(name, collectionID string) vectortype.Type {
-	if entry, _ := c.entriesByName.Load(name); entry != nil && entry.(vectorTypeEntry).collectionID == collectionID {
-		return entry.(vectorTypeEntry).vectorType
+func (c *vectorTypeCache) getType(collectionID string) vectortype.Type {
+	if vectorType, isKnown := c.typesByID.Load(collectionID); isKnown {
+		return vectorType.(vectortype.Type)
 	}
 	return vectortype.Float32
 }

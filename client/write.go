@@ -33,7 +33,7 @@ func (c *Client) Insert(ctx context.Context, collection string, rows []Row, opti
 		return WriteResult{}, (&writeOutcome{rowCount: len(rows)}).annotateError(failure)
 	}
 	return c.runWrite(ctx, collection, len(rows), c.newWindowSlot(collection, request.SizeVT()), options, func(ctx context.Context, attempt writeAttempt) (*veclogv1.WriteResponse, error) {
-		encoder.packVectors(request, rows, c.vectorTypes.getType(collection, attempt.collectionID))
+		encoder.packVectors(request, rows, c.vectorTypes.getType(attempt.collectionID))
 		request.ExpectedId, request.RequestId, request.Producer = attempt.collectionID, attempt.requestID, attempt.producer
 		request.Condition, request.MustExist = attempt.options.condition, attempt.options.mustExist
 		return attempt.stub.Insert(ctx, request, attempt.callOption)
