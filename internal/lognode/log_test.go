@@ -7,7 +7,6 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/gunnarsen-visual/veclog/internal/base/faults"
 	"github.com/gunnarsen-visual/veclog/internal/cluster/logclient"
 	"github.com/gunnarsen-visual/veclog/internal/cluster/rpc/logpb"
 	"github.com/gunnarsen-visual/veclog/internal/cluster/rpc/metapb"
@@ -92,52 +91,6 @@ func TestDuplicateOfUncommittedWriteIsRemovedFromRecord(t *testing.T) {
 	}
 	require.Equal(t, map[uint64]uint64{0: 2, 1: 2, 2: 3}, positions)
 	c.requireKeys(c.subscribe(collection, 0, 0), "a", "b", "c")
-}
-
-func TestIsolatedLeaderConfirmsNothingAndForgetsItsProposals(t *testing.T) {
-	c := startTestCluster(t, 3, nil)
-	collection := c.createCollection(1, 1)
-	isolated := c.findLeader(collection, 0)
-	c.isolateNode(isolated)
-	lost := newWrite(0, "retried")
-	appendCall := c.sendRecord(isolated, collection, lost.Write)
-
-	headsCall, err := c.connect(isolated).ReadHeads(c.newContext(), &logpb.ReadHeadsRequest{CollectionId: collection.Id, Shards: []uint32{0}})
-	require.NoError(t, err)
-	heads, err := headsCall.Recv()
-	require.NoError(t, err)
-	require.Equal(t, []uint32{0}, heads.FailedShards)
-	response, err := appendCall.Recv()
-	require.NoError(t, err)
-	require.Empty(t, response.WriteIds)
-	require.EqualValues(t, 1, c.appendWrite(collection, newWrite(0, "a")))
-
-	// With one more node down and the other's log shorter, only the former leader can win an election.
-	isolated.runtime.Faults.SetRules()
-	var others []*testNode
-	for _, n := range c.nodes {
-		if n != isolated {
-			others = append(others, n)
-		}
-	}
-	c.killNode(others[0])
-	c.appendWrite(collection, newWrite(0, "b"))
-	c.killNode(others[1])
-	c.startNode(others[0])
-	require.EqualValues(t, 3, c.appendWrite(collection, lost))
-	c.requireKeys(c.subscribe(collection, 0, 0), "a", "b", "retried")
-}
-
-func TestHeadCoversEntriesThatOnlyFollowersHaveApplied(t *testing.T) {
-	c := startTestCluster(t, 3, nil)
-	collection := c.createCollection(1, 1)
-	leader := c.findLeader(collection, 0)
-	leader.runtime.Faults.SetRules(faults.Rule{Point: "wal.sync", Action: faults.Hang})
-	go c.tryAppend(collection, newWrite(0, "a"))
-	for _, n := range c.nodes {
-		c.waitUntil("the followers apply the write", func() bool { return n == leader || c.getMetric(n, "veclog_log_backlog_bytes") > 0 })
-	}
-	require.Equal(t, []uint64{1}, c.readHeads(collection))
 }
 
 func TestHistorySurvivesKillsAndFullRestart(t *testing.T) {

@@ -14,6 +14,7 @@ import (
 type volume struct {
 	storeID   uint64
 	clusterID string
+	freeBytes int64
 	data      []byte
 	// pageEnds is nil unless data omits the pages of zeros, so that the volume can hold gigabytes of zero vectors.
 	// Its elements are the ends of the pages in data, or 0.
@@ -28,7 +29,7 @@ type volume struct {
 
 func (c *cluster) createVolume() *volume {
 	c.lastStoreID++
-	return &volume{storeID: c.lastStoreID}
+	return &volume{storeID: c.lastStoreID, freeBytes: 1 << 40}
 }
 
 const (
@@ -172,7 +173,7 @@ func (w *simulatedWAL) GetIdentity() logstore.Identity {
 }
 
 func (w *simulatedWAL) GetUsage() (usage wal.Usage) {
-	if usage.FreeBytes = 1 << 40; w.syncing != nil {
+	if usage.FreeBytes = w.volume.freeBytes; w.syncing != nil {
 		usage.WriteDuration = w.process.Now - w.syncStart
 	}
 	return usage
