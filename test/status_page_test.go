@@ -5,6 +5,7 @@ import (
 	"crypto/tls"
 	"encoding/base64"
 	"fmt"
+	"math/rand/v2"
 	"net/http"
 	"strconv"
 	"strings"
@@ -263,6 +264,43 @@ func TestBrowserNamesDeletesSlowNodesAndUnknownIndexes(t *testing.T) {
 	cluster.KillNodes("query")
 	page.waitForText("#nodes", "query-0 down")
 	page.waitForText("#indexes", "^Indexes Unknown")
+}
+
+func TestBrowserStaysHealthyWhenTheTargetRecallIsRaised(t *testing.T) {
+	const dimension, rowCount, searchCount = 64, 4000, 200
+	config := singleNodeRoles
+	config.ExtraFlags = map[string][]string{"query": {"--index-training-rows", "1000"}, "gateway": {"--recall-cpu-share=1"}}
+	cluster, page := startClusterAndBrowser(t, config)
+	cluster.CreateCollection(client.Collection{ShardCount: 1, Dimension: dimension})
+	rows, random := make([]client.Row, rowCount), rand.New(rand.NewPCG(1, 0))
+	for index := range rows {
+		rows[index] = client.Row{Key: fmt.Sprint(index), Vector: make([]float32, dimension)}
+		for component := range dimension {
+			rows[index].Vector[component] = float32(random.NormFloat64())
+		}
+	}
+	insertRows(t, cluster.Client, "test", rows...)
+	setTargetRecall := func(targetRecall float64) {
+		_, err := cluster.Client.CreateIndex(harness.NewContext(t), "test", client.IndexOptions{TargetRecall: targetRecall})
+		require.NoError(t, err)
+	}
+	setTargetRecall(0.1)
+	page.openPage(getPageURL(cluster))
+	page.waitForText("#indexes", "^Indexes Ready")
+	for _, row := range rows[:searchCount] {
+		_, err := cluster.Client.Search(harness.NewContext(t), "test", client.Query{Vector: row.Vector})
+		require.NoError(t, err)
+	}
+	harness.WaitUntil(t, "the measured recall is below the next target", func() bool {
+		index, err := cluster.Client.DescribeIndex(harness.NewContext(t), "test")
+		require.NoError(t, err)
+		return index.RecallByKind.Unfiltered.SampleCount >= searchCount/2 && index.RecallByKind.Unfiltered.Recall < 0.98
+	})
+
+	setTargetRecall(0.999)
+	page.waitForText("#collections", `test Healthy .*\(target 0\.999\)`)
+	require.Regexp(t, "^Healthy", page.getText("#health"))
+	require.Regexp(t, "^Indexes Ready", page.getText("#indexes"))
 }
 
 func TestBrowserShowsNoFailureWhileALargeCollectionStarts(t *testing.T) {
