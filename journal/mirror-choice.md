@@ -79,3 +79,16 @@ Once three mirror sets used a plan, `TestSearchGoodputStaysFlatUnderOverload` be
 | Goodput was 86% | 1 in 144 | By reading: a mirror kept the estimate of the first long queue, which its partner's short standing queue never reached | An estimate decays 16 times as fast while the mirror reports waits of over 20 ms. That replaced the rule for two late mirrors |
 
 The test then passed 160 of 160 runs, which is too few to prove the last change. `TestLateOrStutteringMirrorDelaysFewSearches`, whose nodes report no waits, reached its limit of 60 once in those runs.
+
+## Late calls that counted as timely
+
+That failure was a bug. In a group of three, each stop that the stuttering node has with its full share delays about 20 searches, so the limit meant three stops in 6 s.
+A trace showed calls of 105 ms that reset the count of late ones. A call is judged by the earlier calls of its search, but a planning call has none, and the next call can go to the same node.
+Both are now judged by the latency of the node's mirrors, as calls to a single pair already were.
+
+| Delayed searches of 6,000 | 1 to 2 | 18 to 23 | 37 to 41 |
+|---|---|---|---|
+| Before, 200 runs | 36 | 144 | 20 |
+| After, 300 runs | 236 | 64 | 0 |
+
+The test is unchanged. It has a virtual clock, but the random part of the cost and the order of goroutines still vary. Seeding the former would have hidden the bug. The change was not measured on machines.

@@ -66,6 +66,7 @@ type coverageTracker struct {
 	uncoveredCount      int
 	activeCalls         []*replicaCall
 	longestCallDuration time.Duration
+	longestCallNodeName string
 	// noWait applies to the calls of the next planCalls only.
 	noWait bool
 	// needsLists is true for a search of the index. failedNodes have not answered it, for another reason than load, and
@@ -271,7 +272,9 @@ func (t *coverageTracker) acceptCoverage(call *replicaCall, coverage *querypb.Co
 		t.appliedPositions[shardIndex] = positions[index]
 	}
 	t.uncoveredCount -= len(shards)
-	t.longestCallDuration = max(t.longestCallDuration, now.Sub(call.startTime))
+	if duration := now.Sub(call.startTime); duration > t.longestCallDuration {
+		t.longestCallDuration, t.longestCallNodeName = duration, call.nodeName
+	}
 	for _, other := range t.activeCalls {
 		if (call.isOverdue || other.isOverdue) && slices.ContainsFunc(other.shards, t.isCovered) {
 			overlapping = append(overlapping, other)

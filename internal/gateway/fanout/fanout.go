@@ -235,7 +235,7 @@ func (f *fanOut[Response]) markOverdueCalls(now time.Time) {
 		if slices.Contains(suspects, call.nodeName) || !f.query.IsBackground && f.tracker.isSlow(call, now) && health.reserveHedge() {
 			f.tracker.markOverdue(call)
 			// The call may be canceled, so this is all that the estimate learns of it.
-			f.updateLatency(call, 0, f.tracker.longestCallDuration, nil)
+			f.updateLatency(call, 0, f.getReferenceDuration(call), nil)
 			f.lastFailure = fmt.Errorf("query node %q has not answered", call.nodeName)
 		}
 	}
@@ -259,7 +259,7 @@ func (f *fanOut[Response]) sendCall(ctx context.Context, call *replicaCall, send
 
 // handleResult returns an error only if the whole read must fail.
 func (f *fanOut[Response]) handleResult(ctx context.Context, result callResult[Response]) error {
-	call, err, earlierDuration := result.call, result.err, f.tracker.longestCallDuration
+	call, err, reference := result.call, result.err, f.getReferenceDuration(result.call)
 	if !f.tracker.removeCall(call) {
 		return nil
 	}
@@ -281,7 +281,7 @@ func (f *fanOut[Response]) handleResult(ctx context.Context, result callResult[R
 			return apierror.New(codes.ResourceExhausted, "query node %q: %s", call.nodeName, status.Convert(err).Message())
 		}
 	}
-	f.updateLatency(call, getQueueWait(result.response), earlierDuration, err)
+	f.updateLatency(call, getQueueWait(result.response), reference, err)
 	isRedirect := call.noWait && errors.Is(err, errShardOmitted)
 	if err != nil && !isRedirect && status.Code(err) != codes.ResourceExhausted {
 		f.tracker.recordFailure(call, errors.Is(err, errNoLists))
@@ -304,8 +304,21 @@ func getQueueWait(response queryResponse) time.Duration {
 	return 0
 }
 
+// getReferenceDuration returns how long a healthy node takes for call. That is the longest earlier call of the search, which has
+// the same cost. If there is none, or the same node has answered it, it is the latency of the node's mirrors.
+func (f *fanOut[Response]) getReferenceDuration(call *replicaCall) (reference time.Duration) {
+	if nodeName := f.tracker.longestCallNodeName; nodeName != "" && nodeName != call.nodeName {
+		return f.tracker.longestCallDuration
+	}
+	for _, mirror := range call.firstSet.nodes {
+		if mirror.name != call.nodeName {
+			reference = max(reference, f.reader.loads.getLoad(mirror.name).getMeasuredLatency(true))
+		}
+	}
+	return reference
+}
+
 // updateLatency passes the outcome of call to the estimate by which searches of the index choose their mirrors.
-// reference is the longest duration of the earlier calls, which have the same cost.
 func (f *fanOut[Response]) updateLatency(call *replicaCall, queueWait, reference time.Duration, err error) {
 	if !f.query.UsesIndex {
 		if err == nil && !f.query.IsBackground {
@@ -318,14 +331,6 @@ func (f *fanOut[Response]) updateLatency(call *replicaCall, queueWait, reference
 		factor = redirectFactor
 	} else if err != nil {
 		factor = failureFactor
-	}
-	if sets := f.reader.getRoutes(f.plan.Collection).mirrorSets; len(sets) == 1 {
-		// The search has no other call to compare with.
-		for _, node := range sets[0].nodes {
-			if node.name != call.nodeName {
-				reference = max(reference, f.reader.loads.getLoad(node.name).getMeasuredLatency(true))
-			}
-		}
 	}
 	now := time.Now()
 	f.reader.loads.getLoad(call.nodeName).recordCall(now, now.Sub(call.startTime), queueWait, reference, factor)
