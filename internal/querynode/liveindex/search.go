@@ -103,8 +103,12 @@ func (s *Search) ScaleMissRate(factor float64) {
 }
 
 // FindHits needs lists for all views. Its result is valid until the next call, and its rows until End. It is absent unless isAnswered,
-// because the search has too many candidates for the plan. It chooses the TargetRecall and MaxCandidateCount of query.
+// because the search has no view, or too many candidates for the plan. It chooses the TargetRecall and MaxCandidateCount of query.
 func (s *Search) FindHits(ctx context.Context, query postings.Query) (_ postings.Result, isAnswered bool, _ error) {
+	if s.shardCount == 0 {
+		// Every selected shard has become unreadable. Without a match to stop at, the search would refine all entries of the node.
+		return postings.Result{}, false, nil
+	}
 	s.counted = postings.Result{}
 	result, isAnswered, err := s.recordResult(s.searcher.Search(ctx, s.searcher.views, s.completeQuery(query)))
 	if isAnswered {
