@@ -64,7 +64,9 @@ func (c *Collection) replaceLostCodebook(ctx context.Context, lost *metapb.Codeb
 		if index.Codebook.GetId() != lost.Id || isBuilding(index) {
 			return false
 		}
-		index.TrainingRequest = &metapb.TrainingRequest{LiveRowCount: lost.RowCount, Reason: "the codebook is missing or corrupt", HasSecondEntries: lost.HasSecondEntries}
+		index.TrainingRequest = &metapb.TrainingRequest{
+			LiveRowCount: lost.RowCount, Reason: "the codebook is missing or corrupt", HasSecondEntries: lost.HasSecondEntries, PreferredListCount: lost.ListCount,
+		}
 		return true
 	})
 }

@@ -271,6 +271,21 @@ func TestLostCodebookIsReplaced(t *testing.T) {
 	f.verifyFiles(codebook)
 }
 
+func TestReplacementOfALostCodebookKeepsItsFurtherLists(t *testing.T) {
+	const liveRowCount = 1_000_000
+	f := newFixture(t, 1)
+	lost := &metapb.Codebook{Id: 1, RowCount: liveRowCount, ListCount: 10_000, HasSecondEntries: true}
+	require.NoError(t, f.Store.UpdateIndex(t.Context(), f.schema.Id, func(index *metapb.Index) bool {
+		index.Codebook = lost
+		return true
+	}))
+	node := f.startNode(func(config *Config) { config.NodeName = "without-shards" })
+	require.NoError(t, node.NewCollection(f.schema).replaceLostCodebook(t.Context(), lost))
+	request := f.waitForIndex("the request is visible", isBuilding).TrainingRequest
+	require.True(t, request.HasSecondEntries)
+	require.EqualValues(t, lost.ListCount, ivf.ClampListCount(int(request.PreferredListCount), liveRowCount))
+}
+
 func TestDeposedTrainerPublishesNothing(t *testing.T) {
 	f := newFixture(t, 1)
 	f.fillShards(200)
