@@ -23,8 +23,8 @@ func computeGCPercent(keyIndexBytes int64) int {
 	return max(percent+gcPercentStep-1, gcPercentStep) / gcPercentStep * gcPercentStep
 }
 
-// followIndexSize calls setGCPercent at once and after each change of the result of computeGCPercent, until ctx ends.
-func (b *memoryBudget) followIndexSize(ctx context.Context, setGCPercent func(int)) {
+// followKeyIndexSize calls setGCPercent at once and after each change of the result of computeGCPercent, until ctx ends.
+func (b *memoryBudget) followKeyIndexSize(ctx context.Context, setGCPercent func(int)) {
 	for previous := 0; ctx.Err() == nil; wait.Sleep(ctx, gcPercentInterval) {
 		if percent := computeGCPercent(b.keyIndexBytes.Load()); percent != previous {
 			setGCPercent(percent)

@@ -11,7 +11,7 @@ import (
 func TestGCPercentFollowsTheKeyIndexes(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		budget, percents := newMemoryBudget(1<<40, 0), make(chan int, 100)
-		go budget.followIndexSize(t.Context(), func(percent int) { percents <- percent })
+		go budget.followKeyIndexSize(t.Context(), func(percent int) { percents <- percent })
 		time.Sleep(gcPercentInterval / 2)
 		for _, change := range []int64{1 << 20, 200 << 20, 100 << 30, -100 << 30} {
 			budget.addKeyIndexBytes(1, change)

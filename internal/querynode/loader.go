@@ -144,7 +144,7 @@ func (l *shardLoader) RebuildReplica(ctx context.Context, rebuild func(*replica.
 	}
 	releaseSlot := sync.OnceFunc(func() { l.rebuildSlots.Release(1) })
 	defer releaseSlot()
-	if err := l.memory.checkIndexLimit(l.schema.Id); err != nil {
+	if err := l.memory.checkKeyIndexLimit(l.schema.Id); err != nil {
 		return err
 	}
 	// A rebuild can take seconds, so it runs on the detached replica and not under the shard's mutex.

@@ -17,9 +17,9 @@ const (
 	maxSpillFileSize   = 8 << 20
 	spillWriterCount   = 4
 	memoryPollInterval = 20 * time.Millisecond
-	// indexFreeMultiple divides the index memory as the log nodes divide their budgets: a collection may hold this
+	// keyIndexFreeMultiple divides the index memory as the log nodes divide their budgets: a collection may hold this
 	// multiple of what is still free. Alone it gets 8/9, and the other collections can still grow after that.
-	indexFreeMultiple = 8
+	keyIndexFreeMultiple = 8
 )
 
 // memoryBudget divides the node's memory limit among its uses, and tracks them.
@@ -91,7 +91,7 @@ func (b *memoryBudget) canApplyRecord(collectionID uint64) bool {
 }
 
 func (b *memoryBudget) isWithinLimits(collectionID uint64, reservedBytes int64) bool {
-	return b.getGrowingBytes()-b.retainedBytes.Load()+reservedBytes <= b.growingLimit && !b.isIndexOverrun(collectionID)
+	return b.getGrowingBytes()-b.retainedBytes.Load()+reservedBytes <= b.growingLimit && !b.isKeyIndexOverrun(collectionID)
 }
 
 // tryReserve admits a record unless the limit is exceeded with those that other log streams are applying. The
@@ -132,10 +132,10 @@ func (b *memoryBudget) getKeyIndexBytes(collectionID uint64) int64 {
 	return b.collectionKeyIndexBytes[collectionID]
 }
 
-// exceedsIndexShare reports whether the collection holds more than its share of limit.
-func (b *memoryBudget) exceedsIndexShare(collectionID uint64, limit int64) bool {
+// exceedsKeyIndexShare reports whether the collection holds more than its share of limit.
+func (b *memoryBudget) exceedsKeyIndexShare(collectionID uint64, limit int64) bool {
 	nodeBytes := b.keyIndexBytes.Load()
-	share := indexFreeMultiple * (limit - nodeBytes)
+	share := keyIndexFreeMultiple * (limit - nodeBytes)
 	// The first comparison usually saves the lock.
 	return nodeBytes > share && b.getKeyIndexBytes(collectionID) > share
 }
@@ -149,22 +149,22 @@ func (b *memoryBudget) getInsertLimit() int64 {
 // getInsertRefusal returns the message with which the log must refuse the collection's inserts, or "".
 func (b *memoryBudget) getInsertRefusal(nodeName string, collectionID uint64) string {
 	limit := b.getInsertLimit()
-	if !b.exceedsIndexShare(collectionID, limit) {
+	if !b.exceedsKeyIndexShare(collectionID, limit) {
 		return ""
 	}
 	return fmt.Sprintf("the collection's indexes on query node %s take %d bytes, its share of %d (at most half of --memory-limit); delete rows, raise the limit or add query nodes",
 		nodeName, b.getKeyIndexBytes(collectionID), limit)
 }
 
-// isIndexOverrun is the final check before the process runs out of memory. Refusals cannot prevent an overrun by
+// isKeyIndexOverrun is the final check before the process runs out of memory. Refusals cannot prevent an overrun by
 // rows that were accepted while the node was down, or by shards that move to it.
-func (b *memoryBudget) isIndexOverrun(collectionID uint64) bool {
-	return b.exceedsIndexShare(collectionID, b.keyIndexLimit+b.keyIndexLimit/4)
+func (b *memoryBudget) isKeyIndexOverrun(collectionID uint64) bool {
+	return b.exceedsKeyIndexShare(collectionID, b.keyIndexLimit+b.keyIndexLimit/4)
 }
 
-// checkIndexLimit returns an error while the collection's shards may neither load nor apply records.
-func (b *memoryBudget) checkIndexLimit(collectionID uint64) error {
-	if b.isIndexOverrun(collectionID) {
+// checkKeyIndexLimit returns an error while the collection's shards may neither load nor apply records.
+func (b *memoryBudget) checkKeyIndexLimit(collectionID uint64) error {
+	if b.isKeyIndexOverrun(collectionID) {
 		return fmt.Errorf("key indexes take %d bytes, over the limit of %d (half of --memory-limit); raise it or add query nodes", b.keyIndexBytes.Load(), b.keyIndexLimit)
 	}
 	return nil

@@ -35,7 +35,7 @@ func TestKeyIndexMemoryRefusesAndPausesOnlyLargeCollections(t *testing.T) {
 	budget.addKeyIndexBytes(large, 100)
 	require.False(t, budget.canApplyRecord(large))
 	require.True(t, budget.canApplyRecord(small))
-	require.NoError(t, budget.checkIndexLimit(small))
+	require.NoError(t, budget.checkKeyIndexLimit(small))
 
 	budget.addKeyIndexBytes(large, -1010)
 	require.Empty(t, budget.getInsertRefusal("query-0", large))

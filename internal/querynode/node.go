@@ -44,7 +44,7 @@ func Run(ctx context.Context, runtime *node.Runtime, config Config) error {
 	}
 	memory := newMemoryBudget(int64(runtime.MemoryLimit), int64(config.GrowingMemoryLimit))
 	debug.SetMemoryLimit(memory.heapLimit)
-	go memory.followIndexSize(ctx, runtime.SetGCPercent)
+	go memory.followKeyIndexSize(ctx, runtime.SetGCPercent)
 	objects, err := objectstore.OpenWithOptions(config.ObjectStore, objectstore.Options{Faults: runtime.Faults, Metrics: runtime.Metrics, Logger: runtime.Logger})
 	if err != nil {
 		return err

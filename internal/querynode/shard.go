@@ -125,7 +125,7 @@ func (s *servedShard) publishProgressLocked() {
 	}
 }
 
-func (s *servedShard) accountIndexLocked() {
+func (s *servedShard) accountKeyIndexLocked() {
 	var keyIndexBytes int64
 	if s.replica != nil {
 		keyIndexBytes = s.replica.GetKeyIndexBytes()
@@ -141,7 +141,7 @@ func (s *servedShard) swapReplica(next *replica.Replica) (previous *replica.Repl
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	previous, s.replica = s.replica, next
-	s.accountIndexLocked()
+	s.accountKeyIndexLocked()
 	s.publishProgressLocked()
 	return previous
 }
@@ -153,7 +153,7 @@ func (s *servedShard) accessReplica(access func(*replica.Replica)) {
 	if s.replica != nil {
 		access(s.replica)
 		s.publishProgressLocked()
-		s.accountIndexLocked()
+		s.accountKeyIndexLocked()
 	}
 }
 

@@ -114,7 +114,7 @@ func (n *queryNode) newShardStatus(served *servedShard) *querypb.ShardStatus {
 	}
 	if err := served.loadError.Load(); err != nil {
 		shardStatus.LoadError = strings.ToValidUTF8((*err).Error(), "?")
-	} else if err := n.memory.checkIndexLimit(served.id.Collection); err != nil {
+	} else if err := n.memory.checkKeyIndexLimit(served.id.Collection); err != nil {
 		shardStatus.LoadError = err.Error()
 	}
 	return shardStatus

@@ -116,7 +116,7 @@ func (r *Reader) ResolveHeads(ctx context.Context, plan *Plan) (*Plan, error) {
 	return NewPlan(plan.Collection, heads), err
 }
 
-// getSnapshotForToken syncs the catalog if a token of another collection may be newer than it.
+// getCatalogStateForToken syncs the catalog if a token of another collection may be newer than it.
 func (r *Reader) getCatalogStateForToken(ctx context.Context, name string, tokenCollectionID uint64) *metastore.CatalogState {
 	state := r.Catalog.GetState()
 	if !state.IsAliasTarget(name, tokenCollectionID) && backend.MayHaveNewerName(state, name, tokenCollectionID) {

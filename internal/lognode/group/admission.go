@@ -18,9 +18,9 @@ type reportedRefusal struct {
 	expiry time.Time
 }
 
-// getIndexRefusal returns nil unless a live query node has no index memory left for the collection.
-func (c *Collection) getIndexRefusal(now time.Time) *failure {
-	if reported := c.indexRefusal.Load(); reported != nil && now.Before(reported.expiry) {
+// getKeyIndexRefusal returns nil unless a live query node has no index memory left for the collection.
+func (c *Collection) getKeyIndexRefusal(now time.Time) *failure {
+	if reported := c.keyIndexRefusal.Load(); reported != nil && now.Before(reported.expiry) {
 		return &reported.failure
 	}
 	return nil
@@ -30,7 +30,7 @@ func (c *Collection) getIndexRefusal(now time.Time) *failure {
 func recordQueryReports(now time.Time, c *Collection, request *logpb.ReadHeadsRequest) {
 	if c != nil && request.InsertRefusal != "" {
 		refusal := failure{code: logpb.Code_CODE_OVERLOADED, message: strings.Clone(request.InsertRefusal), retryDelay: admission.KeyIndexMemory.GetRetryDelay()}
-		c.indexRefusal.Store(&reportedRefusal{refusal, now.Add(admission.ReportLifetime)})
+		c.keyIndexRefusal.Store(&reportedRefusal{refusal, now.Add(admission.ReportLifetime)})
 	}
 	for index := range min(len(request.ServingShards), len(request.AppliedPositions)) {
 		if g := c.GetGroupOfShard(request.ServingShards[index]); g != nil {
@@ -92,8 +92,8 @@ func (a *admissionControl) isDiskLow() bool {
 type admissionDecision struct {
 	insertReason, deleteReason admission.Reason
 	retryEntries               admission.Usage
-	// indexRefusal is set if insertReason is admission.KeyIndexMemory.
-	indexRefusal *failure
+	// keyIndexRefusal is set if insertReason is admission.KeyIndexMemory.
+	keyIndexRefusal *failure
 }
 
 // checkRecord runs on the group's worker.
@@ -126,7 +126,7 @@ func (a *admissionControl) checkSize(g *Group, s *shardLog, size int64) (decisio
 	if decision.insertReason = a.insertLimits.CheckRecord(&state, size); decision.insertReason != admission.Admitted {
 		decision.deleteReason = a.deleteLimits.CheckRecord(&state, 0)
 	}
-	if decision.indexRefusal = g.collection.getIndexRefusal(g.worker.now); decision.indexRefusal != nil {
+	if decision.keyIndexRefusal = g.collection.getKeyIndexRefusal(g.worker.now); decision.keyIndexRefusal != nil {
 		decision.insertReason = admission.KeyIndexMemory
 	}
 	return decision
@@ -150,7 +150,7 @@ func (a *admissionControl) admitWrite(s *shardLog, decision admissionDecision, h
 	}
 	a.refusedRows[reason].Add(float64(rowCount))
 	if reason == admission.KeyIndexMemory {
-		return decision.indexRefusal
+		return decision.keyIndexRefusal
 	}
 	return a.refusals[reason]
 }
@@ -159,8 +159,8 @@ func (a *admissionControl) admitWrite(s *shardLog, decision admissionDecision, h
 // or "". A full queue is left out: it empties within milliseconds.
 func (a *admissionControl) predictRefusal(g *Group, s *shardLog) string {
 	switch decision := a.checkSize(g, s, s.refusedSize); {
-	case decision.indexRefusal != nil:
-		return decision.indexRefusal.message
+	case decision.keyIndexRefusal != nil:
+		return decision.keyIndexRefusal.message
 	case decision.insertReason != admission.Admitted && decision.insertReason != admission.Queue:
 		return a.refusals[decision.insertReason].message
 	case !a.insertLimits.AdmitsRetryEntry(decision.retryEntries):

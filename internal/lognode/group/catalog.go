@@ -52,8 +52,8 @@ type Collection struct {
 	// headVersion increases after a change of a committedHead, and before another node can learn of the change.
 	// It starts at a random positive value, so that no version of an earlier process is current.
 	headVersion atomic.Uint64
-	// indexRefusal is the last insert refusal that a query node has reported, or nil.
-	indexRefusal atomic.Pointer[reportedRefusal]
+	// keyIndexRefusal is the last insert refusal that a query node has reported, or nil.
+	keyIndexRefusal atomic.Pointer[reportedRefusal]
 }
 
 // GetSchema returns the collection's immutable settings.

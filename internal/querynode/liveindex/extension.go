@@ -306,7 +306,7 @@ func (c *Collection) removeUnusedExtensions(ctx context.Context, metadata *metap
 	}
 }
 
-// loadExtensions adds the extensions that metadata lists for a base to codebook, which has those with loadedIDs. It removes a lost
+// loadExtensions adds the extensions that metadata lists for a base to loaded. It removes a lost
 // one and its successors from the metadata. The leader then finds their rows to be outliers again.
 func (c *Collection) loadExtensions(ctx context.Context, metadata *metapb.Index, baseID uint64, loaded loadedCodebook) (loadedCodebook, error) {
 	ids := listExtensionIDs(metadata, baseID)

@@ -1,5 +1,5 @@
 // Package liveindex keeps a query node's inverted lists complete while rows arrive, shards move and codebooks
-// change. It also measures the recall, and asks for training. docs/design.md describes the design.
+// change. It also asks for training. docs/design.md describes the design.
 package liveindex
 
 import (

@@ -68,8 +68,8 @@ func (c *rowChecksums) computeValue(fields rowFields, index int) uint32 {
 // The zero value is ready for use.
 type RowVerifier struct {
 	lastChecksum *uint32
-	// prefetchedSum keeps the compiler from removing the loads that only prefetch.
-	prefetchedSum byte
+	// prefetchSink keeps the compiler from removing the loads that only prefetch.
+	prefetchSink byte
 }
 
 // VerifyRow returns ErrCorrupt, after calling Config.ReportCorruption, if the row's stored bytes have changed.
@@ -90,7 +90,7 @@ func (v *RowVerifier) VerifyVector(row StoredRow) error {
 // VerifyVectors is VerifyVector for scattered rows whose vectors are in the CPU cache. View.GetCorruption returns the error.
 func (v *RowVerifier) VerifyVectors(rows []StoredRow) {
 	for _, row := range rows {
-		v.prefetchedSum += row.part.prefetchVectorChecksum(row.row)
+		v.prefetchSink += row.part.prefetchVectorChecksum(row.row)
 	}
 	for _, row := range rows {
 		_ = v.VerifyVector(row)
@@ -126,7 +126,7 @@ func (s *SourceRows) ReportCorruptCodes(row int) {
 func (v *RowVerifier) VerifyHits(hits []Hit) error {
 	for group := range slices.Chunk(hits, PrefetchRowCount) {
 		for _, hit := range group {
-			v.prefetchedSum += hit.PrefetchFields()
+			v.prefetchSink += hit.PrefetchFields()
 		}
 		for _, hit := range group {
 			if err := v.VerifyFields(hit.StoredRow); err != nil {
@@ -149,7 +149,7 @@ func (v *RowVerifier) AppendLiveRows(rows []StoredRow, view *View, positions []u
 		}
 		located := rows[len(rows)-len(group):]
 		for _, row := range located {
-			v.prefetchedSum += row.PrefetchFields()
+			v.prefetchSink += row.PrefetchFields()
 		}
 		for _, row := range located {
 			if err := v.VerifyFields(row); err != nil {

@@ -30,7 +30,7 @@ type router struct {
 	round         round
 	run           [1]Run
 	indexes       []uint32
-	touched       [][]byte
+	prefetched    [][]byte
 }
 
 // scoredNode is a node with its score.
@@ -83,11 +83,11 @@ func (r *router) runRound() {
 	r.scoreBestNodes(&r.groups, r.round.scoredGroupCount)
 	r.scoreUncertainGroups()
 	groups := r.groups.acceptNodes(r.round.groupCount)
-	r.touched = r.touched[:0]
+	r.prefetched = r.prefetched[:0]
 	for _, group := range groups {
-		r.touched = append(r.touched, r.getChildBlocks(group.index))
+		r.prefetched = append(r.prefetched, r.getChildBlocks(group.index))
 	}
-	vector.PrefetchSlices(r.touched)
+	vector.PrefetchSlices(r.prefetched)
 	for _, group := range groups {
 		r.expandNode(&r.lists, group)
 	}
@@ -157,12 +157,12 @@ func (r *router) scoreNodes(f *frontier) {
 	if len(r.indexes) == 0 {
 		return
 	}
-	r.touched = r.touched[:0]
+	r.prefetched = r.prefetched[:0]
 	for _, row := range r.indexes {
 		index := f.blocks[row/BlockRowCount].index + row%BlockRowCount
-		r.touched = append(r.touched, cast.Slice[byte](r.book.nodes[index:index+1]), cast.Slice[byte](r.book.getOffset(index)))
+		r.prefetched = append(r.prefetched, cast.Slice[byte](r.book.nodes[index:index+1]), cast.Slice[byte](r.book.getOffset(index)))
 	}
-	vector.PrefetchSlices(r.touched)
+	vector.PrefetchSlices(r.prefetched)
 	for _, row := range r.indexes {
 		block := f.blocks[row/BlockRowCount]
 		index := block.index + row%BlockRowCount
