@@ -10,11 +10,13 @@ import (
 )
 
 // The Arrow library allocates whatever lengths a file states, and running out of memory is not recoverable.
-// This file turns an implausible length into a panic first, which visitFile reports.
+// This file turns an implausible length into a panic first, which visitContent reports.
 
 const (
 	minAllocationLimit  = 1 << 30
 	maxCompressionRatio = 256
+	// maxFieldDepth ends the recursion into a corrupt field that is its own descendant. A stack overflow is not recoverable either.
+	maxFieldDepth = 256
 )
 
 // These are vtable offsets of the tables in Arrow's File.fbs, Message.fbs and Schema.fbs.
@@ -64,12 +66,15 @@ func verifySchemaLengths(content []byte) {
 	table := flatbuffers.Table{Bytes: message, Pos: flatbuffers.GetUOffsetT(message)}
 	table.Pos = table.Indirect(table.Pos + flatbuffers.UOffsetT(table.Offset(schemaSlot)))
 	visitTables(table, schemaMetadataSlot, func(flatbuffers.Table) {})
-	visitTables(table, schemaFieldsSlot, verifyFieldLengths)
+	visitTables(table, schemaFieldsSlot, func(field flatbuffers.Table) { verifyFieldLengths(field, 1) })
 }
 
-func verifyFieldLengths(field flatbuffers.Table) {
+func verifyFieldLengths(field flatbuffers.Table, depth int) {
+	if depth > maxFieldDepth {
+		panic(fmt.Errorf("its schema has over %d levels of fields", maxFieldDepth))
+	}
 	visitTables(field, fieldMetadataSlot, func(flatbuffers.Table) {})
-	visitTables(field, fieldChildrenSlot, verifyFieldLengths)
+	visitTables(field, fieldChildrenSlot, func(child flatbuffers.Table) { verifyFieldLengths(child, depth+1) })
 }
 
 // visitTables visits each element of a list. It panics at the first one that is outside the file.

@@ -179,7 +179,10 @@ func FuzzEveryRequest(f *testing.F) {
 			require.NoError(t, err)
 		}
 		if actual, expected := requestType.New().Interface(), requestType.New().Interface(); UnmarshalProtobuf(data, actual.(Request)) == nil {
-			require.NoError(t, proto.Unmarshal(data, expected))
+			if err := proto.Unmarshal(data, expected); err != nil {
+				require.ErrorContains(t, err, "invalid UTF-8", "only that check is left to the service")
+				return
+			}
 			require.True(t, proto.Equal(expected, actual), "decoded %v, expected %v", actual, expected)
 		}
 	})
