@@ -7,6 +7,7 @@ import (
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/backoff"
 	"google.golang.org/grpc/credentials/insecure"
+	"google.golang.org/grpc/experimental"
 	"google.golang.org/grpc/keepalive"
 
 	"github.com/gunnarsen-visual/veclog/internal/cluster/rpc/codec"
@@ -37,6 +38,7 @@ var ReconnectParameters = grpc.ConnectParams{
 func ServerOptions() []grpc.ServerOption {
 	return []grpc.ServerOption{
 		grpc.ForceServerCodecV2(codec.Codec{}),
+		experimental.BufferPool(codec.BufferPool),
 		grpc.MaxRecvMsgSize(MaxMessageSize),
 		grpc.StaticStreamWindowSize(streamWindowSize),
 		grpc.StaticConnWindowSize(connectionWindowSize),
@@ -58,6 +60,7 @@ func DialOptions() []grpc.DialOption {
 	return []grpc.DialOption{
 		grpc.WithTransportCredentials(insecure.NewCredentials()),
 		grpc.WithNoProxy(),
+		experimental.WithBufferPool(codec.BufferPool),
 		grpc.WithDefaultCallOptions(grpc.ForceCodecV2(codec.Codec{}), grpc.MaxCallRecvMsgSize(MaxMessageSize)),
 		grpc.WithStaticStreamWindowSize(streamWindowSize),
 		grpc.WithStaticConnWindowSize(connectionWindowSize),

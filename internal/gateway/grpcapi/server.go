@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"google.golang.org/grpc"
+	"google.golang.org/grpc/experimental"
 	"google.golang.org/grpc/health"
 	"google.golang.org/grpc/health/grpc_health_v1"
 	"google.golang.org/grpc/keepalive"
@@ -46,6 +47,7 @@ func NewServer(api *service.Service, healthServer *health.Server, policy securit
 		screenCalls(api, policy, permissions),
 		authorizeStreamMessages(policy, permissions),
 		grpc.ForceServerCodecV2(codec.Codec{}),
+		experimental.BufferPool(codec.BufferPool),
 		grpc.MaxRecvMsgSize(admission.SmallBodySize), // This applies to health checks and reflection only.
 		grpc.StreamInterceptor(s.interceptStream),
 		grpc.MaxConcurrentStreams(maxStreamsPerConnection),

@@ -51,10 +51,6 @@ type generatedMessage interface {
 
 var standardCodec = encoding.GetCodecV2(proto.Name)
 
-// bufferPool has a tier for each power of two, because a pool clears a buffer's whole capacity and
-// gRPC's default pool has no tier between 32 KiB and 1 MiB.
-var bufferPool = mem.NewTieredBufferPool(2<<10, 4<<10, 8<<10, 16<<10, 32<<10, 64<<10, 128<<10, 256<<10, 512<<10, 1<<20, 2<<20, 4<<20)
-
 // Name implements encoding.CodecV2.
 func (Codec) Name() string { return proto.Name }
 
@@ -82,9 +78,9 @@ func (Codec) Marshal(value any) (mem.BufferSlice, error) {
 		_, err := message.MarshalToSizedBufferVT(data)
 		return mem.BufferSlice{mem.SliceBuffer(data)}, err
 	}
-	data := bufferPool.Get(size)
+	data := BufferPool.Get(size)
 	_, err := message.MarshalToSizedBufferVT(*data)
-	return mem.BufferSlice{mem.NewBuffer(data, bufferPool)}, err
+	return mem.BufferSlice{mem.NewBuffer(data, BufferPool)}, err
 }
 
 // Unmarshal implements encoding.CodecV2.
