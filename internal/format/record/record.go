@@ -157,30 +157,33 @@ func (r Record) GetWrite(index int) (header WriteHeader, rowCount int) {
 
 // Rows iterates over the rows and their indexes in log order. It allocates the vectors of a packed record.
 func (r Record) Rows() iter.Seq2[int, Row] {
-	vectors := r.data[r.vectorStart:]
-	if r.Format().IsPacked {
-		vectors = r.appendUnpackedVectors(nil)
-	}
-	return r.iterateRows(vectors, r.Format().getVectorSize())
+	// This wrapper is inlined, so that neither it nor the caller's loop body is allocated.
+	return func(yield func(int, Row) bool) { r.yieldRows(true, yield) }
 }
 
 // RowsWithoutVectors is Rows with empty vectors.
-func (r Record) RowsWithoutVectors() iter.Seq2[int, Row] { return r.iterateRows(nil, 0) }
+func (r Record) RowsWithoutVectors() iter.Seq2[int, Row] {
+	return func(yield func(int, Row) bool) { r.yieldRows(false, yield) }
+}
 
-func (r Record) iterateRows(allVectors []byte, vectorSize int) iter.Seq2[int, Row] {
-	return func(yield func(int, Row) bool) {
-		headers := r.data[r.rowHeadersStart():r.keysStart]
-		keys, attributes, vectors := r.data[r.keysStart:], r.data[r.attributesStart:], allVectors
-		for index := 0; len(headers) > 0; index, headers = index+1, headers[rowHeaderSize:] {
-			row := Row{Deleted: headers[4] == operationDelete}
-			row.Key, keys = splitAt(keys, int(binary.LittleEndian.Uint16(headers)))
-			row.Attributes, attributes = splitAt(attributes, int(binary.LittleEndian.Uint16(headers[2:])))
-			if !row.Deleted {
-				row.Vector, vectors = splitAt(vectors, vectorSize)
-			}
-			if !yield(index, row) {
-				return
-			}
+func (r Record) yieldRows(includesVectors bool, yield func(int, Row) bool) {
+	var vectors []byte
+	var vectorSize int
+	if includesVectors {
+		if vectors, vectorSize = r.data[r.vectorStart:], r.Format().getVectorSize(); r.Format().IsPacked {
+			vectors = r.appendUnpackedVectors(nil)
+		}
+	}
+	headers, keys, attributes := r.data[r.rowHeadersStart():r.keysStart], r.data[r.keysStart:], r.data[r.attributesStart:]
+	for index := 0; len(headers) > 0; index, headers = index+1, headers[rowHeaderSize:] {
+		row := Row{Deleted: headers[4] == operationDelete}
+		row.Key, keys = splitAt(keys, int(binary.LittleEndian.Uint16(headers)))
+		row.Attributes, attributes = splitAt(attributes, int(binary.LittleEndian.Uint16(headers[2:])))
+		if !row.Deleted {
+			row.Vector, vectors = splitAt(vectors, vectorSize)
+		}
+		if !yield(index, row) {
+			return
 		}
 	}
 }
