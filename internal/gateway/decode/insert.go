@@ -7,6 +7,8 @@ import (
 	"google.golang.org/protobuf/encoding/protowire"
 
 	"github.com/gunnarsen-visual/veclog/api/veclogv1"
+	"github.com/gunnarsen-visual/veclog/internal/base/cast"
+	"github.com/gunnarsen-visual/veclog/internal/cluster/rpc/codec"
 	"github.com/gunnarsen-visual/veclog/internal/format/attributes"
 )
 
@@ -60,16 +62,53 @@ func (i *Insert) encodeNewRow() error {
 }
 
 // unmarshalRowByRow merges the fields of data, which checkMessage has accepted, one at a time, and calls encodeNewRow after each.
-func unmarshalRowByRow(data []byte, request Request, encodeNewRow func() error) error {
-	for len(data) > 0 {
-		_, _, fieldSize := protowire.ConsumeField(data)
-		if err := request.UnmarshalVTUnsafe(data[:fieldSize]); err != nil {
+func unmarshalRowByRow(data []byte, mergeField func([]byte) error, encodeNewRow func() error) error {
+	return visitFields(data, func(field []byte) error {
+		if err := mergeField(field); err != nil {
 			return err
 		}
-		if err := encodeNewRow(); err != nil {
+		return encodeNewRow()
+	})
+}
+
+// visitFields passes each field of data, which checkMessage has accepted, to visit with its tag.
+func visitFields(data []byte, visit func(field []byte) error) error {
+	for len(data) > 0 {
+		_, _, fieldSize := protowire.ConsumeField(data)
+		if err := visit(data[:fieldSize]); err != nil {
 			return err
 		}
 		data = data[fieldSize:]
 	}
 	return nil
+}
+
+var (
+	insertRowsField = codec.FindFieldNumber(&veclogv1.InsertRequest{}, "rows")
+	rowVectorField  = codec.FindFieldNumber(&veclogv1.Row{}, "vector")
+)
+
+// getPayload returns nil unless field is length-delimited and has expectedNumber.
+func getPayload(field []byte, expectedNumber protowire.Number) (payload []byte) {
+	if number, wireType, tagSize := protowire.ConsumeTag(field); number == expectedNumber && wireType == protowire.BytesType {
+		payload, _ = protowire.ConsumeBytes(field[tagSize:])
+	}
+	return payload
+}
+
+// mergeField is UnmarshalVTUnsafe for one field, except that a row's vector aliases it too.
+func (i *Insert) mergeField(field []byte) error {
+	encodedRow := getPayload(field, insertRowsField)
+	if len(encodedRow) == 0 {
+		return i.UnmarshalVTUnsafe(field)
+	}
+	row := new(veclogv1.Row)
+	i.Rows = append(i.Rows, row)
+	return visitFields(encodedRow, func(field []byte) error {
+		if components := getPayload(field, rowVectorField); len(components) > 0 && len(components)%4 == 0 && len(row.Vector) == 0 {
+			row.Vector = cast.Slice[float32](components)
+			return nil
+		}
+		return row.UnmarshalVTUnsafe(field)
+	})
 }

@@ -27,11 +27,14 @@ func UnmarshalProtobuf(data []byte, request Request) error {
 	if err := checkMessage(data, request.ProtoReflect().Descriptor()); err != nil {
 		return err
 	}
-	if insert, isInsert := request.(*Insert); isInsert && len(data) > largeRequestSize {
-		return unmarshalRowByRow(data, insert, insert.encodeNewRow)
+	if insert, isInsert := request.(*Insert); isInsert {
+		if len(data) > largeRequestSize {
+			return unmarshalRowByRow(data, insert.mergeField, insert.encodeNewRow)
+		}
+		return visitFields(data, insert.mergeField)
 	}
 	if update, isUpdate := request.(*Update); isUpdate {
-		return unmarshalRowByRow(data, update, update.encodeNewRow)
+		return unmarshalRowByRow(data, update.UnmarshalVTUnsafe, update.encodeNewRow)
 	}
 	return request.UnmarshalVTUnsafe(data)
 }

@@ -29,7 +29,7 @@ func (s *server) newUnaryHandler(method *service.Method) grpc.MethodHandler {
 		ctx, reservation := method.Pool.AttachReservation(ctx)
 		defer reservation.Release()
 		request := method.NewRequest()
-		if err := s.receiveRequest(ctx, method, request); err != nil {
+		if err := s.receiveRequest(ctx, method, request, nil); err != nil {
 			return nil, fitErrorToTrailer(ctx, err)
 		}
 		result, err := method.Serve(ctx, request)
@@ -62,7 +62,7 @@ func (s *server) interceptStream(implementation any, stream grpc.ServerStream, c
 	if !call.IsClientStream {
 		defer reservation.Release()
 	}
-	return handler(implementation, &apiStream{stream, ctx, s, method})
+	return handler(implementation, &apiStream{ServerStream: stream, ctx: ctx, server: s, method: method})
 }
 
 type apiStream struct {
@@ -70,12 +70,18 @@ type apiStream struct {
 	ctx    context.Context
 	server *server
 	method *service.Method
+	frame  frameBuffer
 }
 
 func (s *apiStream) Context() context.Context { return s.ctx }
 
+// RecvMsg invalidates the previous frame of a write stream.
 func (s *apiStream) RecvMsg(request any) error {
-	return s.server.receiveRequest(s.ctx, s.method, request.(decode.Request))
+	if frame, isFrame := request.(*veclogv1.WriteStreamRequest); isFrame {
+		s.frame.release()
+		return s.server.receiveRequest(s.ctx, s.method, frame, &s.frame)
+	}
+	return s.server.receiveRequest(s.ctx, s.method, request.(decode.Request), nil)
 }
 
 // SendMsg blocks while the client has not taken the previous message.
@@ -87,11 +93,11 @@ func (s *apiStream) SendMsg(response any) error {
 }
 
 // receiveRequest replaces RecvMsg, which buffers the whole message of every concurrent call before any limit can
-// apply, and reports a decoding error as INTERNAL. It returns io.EOF after the call's last message.
-func (s *server) receiveRequest(ctx context.Context, method *service.Method, request decode.Request) error {
+// apply, and reports a decoding error as INTERNAL. It returns io.EOF after the call's last message. frame is nil except for a write stream.
+func (s *server) receiveRequest(ctx context.Context, method *service.Method, request decode.Request, frame *frameBuffer) error {
 	receiving := transfer.New(ctx, s.timeouts)
 	// A write stream may be idle between its frames.
-	if _, isFrame := request.(*veclogv1.WriteStreamRequest); !isFrame {
+	if frame == nil {
 		receiving.Start()
 	}
 	content, size, err := receiving.OpenMessage()
@@ -104,6 +110,9 @@ func (s *server) receiveRequest(ctx context.Context, method *service.Method, req
 	}
 	var buffer []byte
 	body, err := admission.ReadBody(content, size, streamWindowSize, admission.GetReservation(ctx), func(capacity int) []byte {
+		if frame != nil && size <= streamWindowSize {
+			return frame.allocate(capacity)
+		}
 		buffer = reuseOrAllocateBody(capacity)
 		return buffer
 	})
@@ -116,6 +125,21 @@ func (s *server) receiveRequest(ctx context.Context, method *service.Method, req
 		return method.RecordRefusal(service.GetCollectionName(request), err)
 	}
 	return nil
+}
+
+// frameBuffer holds the current frame of a write stream, whose writes are copied out of it.
+type frameBuffer struct{ data *[]byte }
+
+func (b *frameBuffer) allocate(capacity int) []byte {
+	b.data = codec.BufferPool.Get(capacity)
+	return *b.data
+}
+
+func (b *frameBuffer) release() {
+	if b.data != nil {
+		codec.BufferPool.Put(b.data)
+		b.data = nil
+	}
 }
 
 // refusedBodies holds the buffers of shed inserts, which would otherwise be most of the garbage under overload.
