@@ -101,5 +101,5 @@ func writeState(directory string, state memberState) error {
 	if err != nil {
 		return err
 	}
-	return disk.ReplaceFile(filepath.Join(directory, stateFileName), content)
+	return disk.ReplaceFileThroughSpare(filepath.Join(directory, stateFileName), content)
 }

@@ -45,6 +45,27 @@ func ReplaceFile(path string, content []byte) error {
 	return SyncDirectory(directory)
 }
 
+// ReplaceFileThroughSpare is ReplaceFile for a file that changes many times a second. It keeps the previous file
+// as path.spare and overwrites that next time, which saves allocating an inode. Calls must not overlap with each other or a read.
+func ReplaceFileThroughSpare(path string, content []byte) error {
+	sparePath := path + ".spare"
+	spare, err := os.OpenFile(sparePath, os.O_WRONLY|os.O_CREATE, 0o600)
+	if err != nil {
+		return err
+	}
+	_, err = spare.Write(content)
+	if err := errors.Join(err, spare.Truncate(int64(len(content))), spare.Sync(), spare.Close()); err != nil {
+		return err
+	}
+	// The exchange fails if path is absent or the file system does not support it.
+	if exchangeFiles(sparePath, path) != nil {
+		if err := os.Rename(sparePath, path); err != nil {
+			return err
+		}
+	}
+	return SyncDirectory(filepath.Dir(path))
+}
+
 // CreateUnlinkedFile returns a file on the volume of directory whose space is freed when it is closed and
 // unmapped, or when the process exits.
 func CreateUnlinkedFile(directory string) (*os.File, error) {
