@@ -8,7 +8,6 @@ import (
 
 	"github.com/gunnarsen-visual/veclog/api/veclogv1"
 	"github.com/gunnarsen-visual/veclog/internal/base/cast"
-	"github.com/gunnarsen-visual/veclog/internal/cluster/rpc/codec"
 	"github.com/gunnarsen-visual/veclog/internal/format/attributes"
 )
 
@@ -83,10 +82,8 @@ func visitFields(data []byte, visit func(field []byte) error) error {
 	return nil
 }
 
-var (
-	insertRowsField = codec.FindFieldNumber(&veclogv1.InsertRequest{}, "rows")
-	rowVectorField  = codec.FindFieldNumber(&veclogv1.Row{}, "vector")
-)
+// vectorFieldNumber belongs to Row.
+const vectorFieldNumber = 2
 
 // getPayload returns nil unless field is length-delimited and has expectedNumber.
 func getPayload(field []byte, expectedNumber protowire.Number) (payload []byte) {
@@ -98,14 +95,14 @@ func getPayload(field []byte, expectedNumber protowire.Number) (payload []byte) 
 
 // mergeField is UnmarshalVTUnsafe for one field, except that a row's vector aliases it too.
 func (i *Insert) mergeField(field []byte) error {
-	encodedRow := getPayload(field, insertRowsField)
+	encodedRow := getPayload(field, rowsFieldNumber)
 	if len(encodedRow) == 0 {
 		return i.UnmarshalVTUnsafe(field)
 	}
 	row := new(veclogv1.Row)
 	i.Rows = append(i.Rows, row)
 	return visitFields(encodedRow, func(field []byte) error {
-		if components := getPayload(field, rowVectorField); len(components) > 0 && len(components)%4 == 0 && len(row.Vector) == 0 {
+		if components := getPayload(field, vectorFieldNumber); len(components) > 0 && len(components)%4 == 0 && len(row.Vector) == 0 {
 			row.Vector = cast.Slice[float32](components)
 			return nil
 		}

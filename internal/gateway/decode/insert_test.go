@@ -58,3 +58,22 @@ func TestLargeRequestDoesNotExpandInMemory(t *testing.T) {
 		})
 	}
 }
+
+// FuzzInsert compares the decoder that aliases vectors with the generated one.
+func FuzzInsert(f *testing.F) {
+	packed, unpacked := encodeField(vectorFieldNumber, []byte("12345678")), []byte("\x15abcd")
+	for _, row := range [][]byte{
+		nil, packed, encodeField(vectorFieldNumber, []byte("12345")),
+		slices.Concat(encodeField(1, []byte("key")), packed, unpacked, packed), slices.Concat(unpacked, packed, encodeField(5, []byte("12"))),
+	} {
+		f.Add(slices.Concat(encodeField(rowsFieldNumber, row), encodeField(collectionFieldNumber, []byte("name")), encodeField(rowsFieldNumber, row)))
+	}
+	f.Fuzz(func(t *testing.T, data []byte) {
+		data = data[:min(len(data), largeRequestSize)]
+		expected, actual, input := new(veclogv1.InsertRequest), new(Insert), slices.Clone(data)
+		expectedErr, err := UnmarshalProtobuf(data, expected), UnmarshalProtobuf(input, actual)
+		require.Equal(t, data, input)
+		require.Equal(t, expectedErr == nil, err == nil, "the error is %v, expected %v", err, expectedErr)
+		require.True(t, err != nil || proto.Equal(expected, &actual.InsertRequest))
+	})
+}
