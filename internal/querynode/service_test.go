@@ -2,6 +2,7 @@ package querynode
 
 import (
 	"context"
+	"fmt"
 	"slices"
 	"testing"
 	"time"
@@ -43,6 +44,18 @@ func TestReadsSeeOnlyLatestWrites(t *testing.T) {
 	countResponse, err := f.node.Count(t.Context(), &querypb.CountRequest{Selection: selection})
 	require.NoError(t, err)
 	require.EqualValues(t, 2, countResponse.RowCount)
+}
+
+func TestExactSearchFiltersByEitherNameOfTheKey(t *testing.T) {
+	f := newFixture(t).startNode()
+	f.insertRow(makeKey(0, 0), 0)
+	f.insertRow(makeKey(0, 1), 1)
+	for _, variable := range []string{"key", ".key"} {
+		request := &querypb.SearchRequest{Selection: f.selectHeads(testTimeout), Vector: makeVector(0), TopK: 1, Filter: fmt.Sprintf("%s != %q", variable, makeKey(0, 0))}
+		response, err := f.node.Search(t.Context(), request)
+		require.NoError(t, err)
+		require.Equal(t, makeKey(0, 1), response.Hits[0].Key, request.Filter)
+	}
 }
 
 func TestFilterAppliesBeforeTopK(t *testing.T) {

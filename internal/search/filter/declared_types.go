@@ -75,7 +75,7 @@ func (c *declarationChecker) inferType(expression ast.Expr, variables scope) (va
 		value = newComputedValue(expression.AsLiteral().Type().(*types.Type).Kind())
 		value.literal = expression
 	case ast.IdentKind:
-		value = variables[strings.TrimPrefix(expression.AsIdent(), ".")]
+		value = variables[getVariableName(expression)]
 	case ast.SelectKind:
 		value = c.selectField(c.inferType(expression.AsSelect().Operand(), variables), expression.AsSelect().FieldName())
 		if expression.AsSelect().IsTestOnly() {

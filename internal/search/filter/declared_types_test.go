@@ -1,6 +1,7 @@
 package filter
 
 import (
+	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -187,8 +188,8 @@ func TestPathFindsADottedName(t *testing.T) {
 	for expression, isMatch := range map[string]bool{
 		`attributes.a.b.c == "x"`: true, `attributes["a"].b.c != "x"`: false, `has(attributes.a.b.c)`: true, `attributes.a.b.d != null`: false,
 	} {
-		// The second form runs in the interpreter.
-		for _, form := range []string{expression, "[" + expression + "][0]"} {
+		// The later forms run in the interpreter.
+		for _, form := range []string{expression, "[" + expression + "][0]", strings.Replace(expression, "attributes", ".attributes", 1)} {
 			compiled, err := Compile(form)
 			require.NoError(t, err)
 			for _, values := range []object{{"a.b.c": "x"}, {"a.b": object{"c": "x"}}, {"a.b.c": "x", "a": object{"b": object{"c": "replaced"}}}} {

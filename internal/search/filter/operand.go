@@ -2,6 +2,7 @@ package filter
 
 import (
 	"slices"
+	"strings"
 
 	"cel.dev/cel-go/common/ast"
 	"cel.dev/cel-go/common/operators"
@@ -16,6 +17,11 @@ const (
 	keyVariable        = "key"
 	newVariable        = "new"
 )
+
+// getVariableName returns the empty string unless expression is an identifier. In CEL, .key is another name of the global key.
+func getVariableName(expression ast.Expr) string {
+	return strings.TrimPrefix(expression.AsIdent(), ".")
+}
 
 // operand is the key or an attribute, as a direct test reads it.
 type operand struct {

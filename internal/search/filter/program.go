@@ -78,7 +78,9 @@ func compileProgram(parsed parsedExpression, declaresNew bool) (*program, error)
 	return compiled, err
 }
 
-func isKeyVariable(expression ast.NavigableExpr) bool { return expression.AsIdent() == keyVariable }
+func isKeyVariable(expression ast.NavigableExpr) bool {
+	return getVariableName(expression) == keyVariable
+}
 
 func checkTypes(environment *cel.Env, parsed parsedExpression) (*cel.Ast, error) {
 	// A cel.Ast can be built only from the protobuf form.

@@ -85,8 +85,8 @@ func (r *treeRewriter) rewritePath(expression ast.Expr) { r.wrapPathRoot(splitPa
 
 // wrapPathRoot makes a path into the attributes also find a dotted name, as attributes.Lookup does.
 func (r *treeRewriter) wrapPathRoot(root ast.Expr, path []string) {
-	if name := root.AsIdent(); len(path) > 1 && (name == attributesVariable || name == newVariable) {
-		root.SetKindCase(r.NewCall(root.ID(), nestPathFunction, r.NewIdent(r.allocateID(), name), r.buildNameList(path)))
+	if name := getVariableName(root); len(path) > 1 && (name == attributesVariable || name == newVariable) {
+		root.SetKindCase(r.NewCall(root.ID(), nestPathFunction, r.NewIdent(r.allocateID(), root.AsIdent()), r.buildNameList(path)))
 	}
 }
 
