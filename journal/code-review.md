@@ -134,7 +134,28 @@ the gateway's `service`, `backend`, `grpcapi`, `status` and `recallmeter`, `sear
 | `DescribeIndex` gave `training_row_count` as 0 until the first training, the only time at which it matters | It asked the query nodes only once there was a codebook. The test accepted 0, and neither client had the field | It always asks | `TestHTTPContract`; `test_index_states_match_the_go_client`, which found it |
 | A restored index named the extensions of its source, which are not copied | The record was cloned. Query nodes logged a loss, removed them and trained again | The restore clears them, and the lock holders | None: only a warning differs |
 
-**No entry records an independent reading** of the changes since 0daf24f in `lognode`, the rest of `querynode`, `search/ivf`, `search/vector`, `fanout`, `admission`, `placement`, the clients, `cli` and `bench`.
-Between a00c133 and 0daf24f, only [the index](index-review.md) and [five fixes of the log](upgrade-check.md#review-of-the-five-log-fixes) have one.
+Until the fourth review, no entry recorded an independent reading of the changes since 0daf24f in `lognode`, the rest of `querynode`, `search/ivf`, `search/vector`, `fanout`, `admission`, `placement`, the clients, `cli` and `bench`.
+Between a00c133 and 0daf24f, only [the index](index-review.md) and [five fixes of the log](upgrade-check.md#review-of-the-five-log-fixes) had one.
 
 Left as it is: the scheduler looks only at the first request of a queue. If that is a new job at the limit of threads, the preempted jobs behind it wait too. It must then be older than all of them, and its deadline ends the wait.
+
+## Fourth review: the packages that the third omitted
+
+A model that had written none of it read product code at e48b0ab. It found no lost write and one wrong result.
+
+| Extent | Packages |
+|---|---|
+| Whole files | `querynode` with its subpackages, `fanout`, the gateway's `admission` and `conditional`, its search and delete by filter, `search/filter`, `attributeindex`, `conflict`, `retrytable` without its encoding, the Go client |
+| Lines added since 0daf24f | `lognode`, `search/ivf`, `search/vector`, `placement`, `cli`, the Python client, the checker and the recall measurement of `bench` |
+| Lines added since 1d3337a | The rest of `internal`, except `bench` |
+
+| Effect | Cause | Test |
+|---|---|---|
+| **An exact search with `.key != "a"` returned the row `a`.** `.attributes.a.b` missed an attribute named `a.b` | CEL accepts a leading dot on a name. The analysis of which inputs a filter reads did not, so the key was empty | `TestExactSearchFiltersByEitherNameOfTheKey`, `TestPathFindsADottedName` |
+| A late mirror delayed more searches than intended | [Planning calls reset its count of late calls](mirror-choice.md#late-calls-that-counted-as-timely) | `TestLateOrStutteringMirrorDelaysFewSearches`, unchanged |
+| A search whose shards had all become unreadable refined every entry of the node | It had no match to stop at | `TestSearchWithoutAViewScansNoList` |
+| The replacement of a lost codebook could have fewer lists | Its training request had no list count | `TestReplacementOfALostCodebookKeepsItsFurtherLists` |
+| Python's `drop_collection` of a missing name raised `InvalidArgumentError` on a gateway of 0daf24f | That gateway accepts `keep_live` only with `purge` | `test_drop_of_missing_collection_raises_not_found_on_a_gateway_that_cannot_cancel_a_restore` |
+| The Go client sent float32 through the alias of a 16-bit collection | It cached the type by name, not by ID | `TestInsertThroughAliasHasTheVectorTypeOfItsTarget` |
+
+**Still without an independent reader:** the changes between a00c133 and 0daf24f outside the first row and the earlier reviews, the rest of `bench`, the tools, the tests, and the commits after e48b0ab.

@@ -64,3 +64,24 @@ Counted by hand, 0daf24f had 45 and 79e2913 has 56. [Many have no ablation](log-
 |---|---|
 | Removed, 4 | Calibration, `outlier`, the diversion of congested streams, the backfill's stall detector |
 | Added, 15 | Resignation, late followers, the proposal delay, the weights of log nodes and of query nodes, extensions, the read scheduler, mirror locks, the idle-core limiter, the search gate, the run queue limit, the recall meter's budget, alias leases, gateway choice, the limit on retried reads |
+
+The linked table has 52. It omits the mirror locks, the recall meter's budget and the alias leases, and counts gateway choice as part of the client's probe.
+
+## A third search
+
+At e48b0ab, with 109,865 lines, `deadcode -test` reports nothing. The duplicate detector finds 97 pairs outside generated files. Nearly all of the 90 largest are imports, constants, flags and the SIMD widths.
+
+Four mechanisms of the exact search were disabled one at a time. Each ran on one core of a shared machine, alternating with the default after every batch, in 18 cases:
+500,000 rows of 64 dimensions or 100,000 of 768; Gaussian, clustered or nearly duplicate; 1 or 32 queries; top 10 or 1,000. The table has the CPU time relative to the default in three runs.
+
+| Without | The case in which it helps most | There | Gaussian, 64 dimensions, 32 queries, top 10 |
+|---|---|---|---|
+| Sketch prefixes | Clustered, 768, 32 queries, top 10 | 1.09, 1.11, 1.12 | 1.00, 1.00, 1.02 |
+| Distance estimates | Nearly duplicate, 768, 32 queries, top 10 | 1.81, 2.03, 2.14 | 0.99, 1.00, 1.01 |
+| Extrapolated thresholds | Clustered, 64, 32 queries, top 1,000 | 2.64, 2.65, 2.69 | 1.00, 1.01, 1.03 |
+| Stage skipping | Nearly duplicate, 64, 1 query | 1.20, 1.28, 1.31 | 0.98, 0.99, 1.02 |
+
+Each saves more than 5% in some case, so all four stay and **nothing was deleted**. The prefixes are the weakest: without them, nearly duplicate rows of 768 dimensions at top 1,000 take 0.87 to 0.97.
+A first attempt that alternated every 150 ms gave ratios between 0.7 and 1.7, and was discarded as noise.
+
+Retry loops outside `wait.RetryPolicy` remain in the etcd client, the flush call, delete by filter, import, the fan-out and the Go client. They take their delays from the server, or grow their timeouts differently.

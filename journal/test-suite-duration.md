@@ -61,3 +61,13 @@ The three calls of `require.Never` now count polls, which cannot elapse during a
 The rolling upgrade had ignored the `exact` field of every answer, because a00c133 has none. It now sends and checks the field from feature version 2 on, and passed with 28,747 calls.
 
 The in-process clusters of `lognode`, `querynode` and `gateway` still use real failure detectors. They need sockets, and most an embedded etcd, which `synctest` cannot run.
+
+## Scripted simulations
+
+Four tests of `lognode` depended on which node leads, and so on the failure detector. They are now scripts in `test/simulation/logcluster`: the isolated leader, the head that covers followers, idle groups and the small disk.
+Each runs 100 seeds, in about 4 s together. Six faults, put into the product one at a time, each failed the first seed.
+
+- Idle groups must have a leader 1 s after a crash. The old test allowed 60 s.
+- The test of the small disk no longer excuses a false suspicion. The simulated disk does not fill, so only `TestStallOnSharedDiskEndsInRefusals` still checks the space that remains.
+
+The other in-process tests keep their sockets and their failure timeout of 2 s.
