@@ -16,6 +16,9 @@ type Workers struct {
 	Acquire func(context.Context) (release func(), err error)
 }
 
+// WithoutTurns returns the workers for work that calls RunTurn itself.
+func (w Workers) WithoutTurns() Workers { return Workers{Count: w.Count, Prepare: w.Prepare} }
+
 // RunTurn calls work on the caller, once Acquire admits it.
 func (w Workers) RunTurn(ctx context.Context, work func() error) error {
 	if w.Acquire != nil {

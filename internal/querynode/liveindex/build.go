@@ -44,15 +44,20 @@ func (n *Node) getBuildWorkers(slots *semaphore.Weighted) parallel.Workers {
 	return workers
 }
 
+// getSearchCoreWorkers returns workers that share the cores fairly with the reads, which are slow until the work is done.
+func (n *Node) getSearchCoreWorkers() parallel.Workers {
+	workers := processors.NewLowPriorityWorkers(processors.GetComputeWorkerCount())
+	workers.Acquire = n.AcquireSearchCore
+	return workers
+}
+
 // chooseBuildWorkers takes more than the idle cores only if searches are slow without g, and so may leave none.
 func (g *codebookLists) chooseBuildWorkers() parallel.Workers {
 	c := g.collection
 	switch serving := c.serving.Load(); {
 	case serving == nil:
 		// Exact searches leave no core idle.
-		workers := processors.NewLowPriorityWorkers(processors.GetComputeWorkerCount())
-		workers.Acquire = c.AcquireSearchCore
-		return workers
+		return c.getSearchCoreWorkers()
 	case !g.canWait():
 		return c.getBuildWorkers(c.buildSlots)
 	}
@@ -101,8 +106,7 @@ func (g *codebookLists) buildShards(shards []*Shard) {
 			count += float64(build.countBacklog())
 		}
 		isLast, previousCount = count <= finalBacklogCount || count > maxBacklogRatio*previousCount || g.ctx.Err() != nil, count
-		// A worker waits for its turns inside a shard, so these take none for the shard itself.
-		parallel.Workers{Count: workers.Count, Prepare: workers.Prepare}.ForEach(len(builds), func(index int) { builds[index].runPass(g.ctx, workers, isLast) })
+		workers.WithoutTurns().ForEach(len(builds), func(index int) { builds[index].runPass(g.ctx, workers, isLast) })
 	}
 }
 

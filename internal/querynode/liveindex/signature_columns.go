@@ -8,7 +8,6 @@ import (
 	"time"
 
 	"github.com/gunnarsen-visual/veclog/internal/base/parallel"
-	"github.com/gunnarsen-visual/veclog/internal/cluster/node/processors"
 	"github.com/gunnarsen-visual/veclog/internal/querynode/postings"
 	"github.com/gunnarsen-visual/veclog/internal/search/attributeindex"
 )
@@ -63,16 +62,14 @@ func (g *codebookLists) updateSignatures() {
 	}
 	keys, version := c.signatures.listKeys()
 	if !slices.Equal(keys, g.signatureKeys) {
-		// The searches that wait for a column leave their cores to it.
-		workers := processors.NewLowPriorityWorkers(max(1, (processors.GetComputeWorkerCount()+1)/2))
 		g.signatureKeyMutex.Lock()
 		for _, set := range *g.writtenLayers.Load() {
-			set.lists.SetSignatureKeys(keys, workers)
+			set.lists.SetSignatureKeys(keys, getUrgentWorkers())
 		}
 		g.signatureKeyMutex.Unlock()
 		for _, key := range keys {
 			if !slices.Contains(g.signatureKeys, key) {
-				g.fillSignatures(key, workers)
+				g.fillSignatures(key, c.getSearchCoreWorkers())
 			}
 		}
 		g.signatureKeys = keys
@@ -107,7 +104,7 @@ func (g *codebookLists) fillSignatures(key attributeindex.SignatureKey, workers 
 		var tables []postings.SignatureTable
 		tables, shards = g.buildSignatureTables(key, shards, workers)
 		for _, set := range *g.writtenLayers.Load() {
-			set.lists.FillSignatures(key, tables, workers)
+			_ = set.lists.FillSignatures(g.ctx, key, tables, workers) // It fails only when the list set is stopped.
 		}
 	}
 }
@@ -116,7 +113,7 @@ func (g *codebookLists) fillSignatures(key attributeindex.SignatureKey, workers 
 func (g *codebookLists) buildSignatureTables(key attributeindex.SignatureKey, shards []*Shard, workers parallel.Workers) (tables []postings.SignatureTable, rest []*Shard) {
 	var mutex sync.Mutex
 	var byteCount atomic.Int64
-	workers.ForEach(len(shards), func(index int) {
+	workers.WithoutTurns().ForEach(len(shards), func(index int) {
 		if byteCount.Load() >= signatureBatchSize || g.ctx.Err() != nil {
 			mutex.Lock()
 			defer mutex.Unlock()
@@ -129,7 +126,7 @@ func (g *codebookLists) buildSignatureTables(key attributeindex.SignatureKey, sh
 		}
 		defer view.Release()
 		if m := shards[index].findPostings(g); m != nil {
-			table := postings.BuildSignatureTable(key, &view)
+			table := postings.BuildSignatureTable(g.ctx, key, &view, workers)
 			byteCount.Add(table.GetByteCount())
 			mutex.Lock()
 			defer mutex.Unlock()

@@ -196,19 +196,19 @@ func (m *model) changeSignatures() {
 	for _, key := range keys {
 		views, slots := m.acquireBackgroundViews()
 		m.writeRows(m.random.IntN(modelShardCount))
-		fillSignatures(m.lists, key, slots)
+		m.fillSignatures(key, slots)
 		replica.ReleaseAll(views)
 	}
 }
 
-func fillSignatures(lists *postings.Lists, key attributeindex.SignatureKey, slots postings.Views) {
+func (m *model) fillSignatures(key attributeindex.SignatureKey, slots postings.Views) {
 	tables := make([]postings.SignatureTable, len(slots))
 	for slot, source := range slots {
 		if source.View != nil {
-			tables[slot] = postings.BuildSignatureTable(key, source.View)
+			tables[slot] = postings.BuildSignatureTable(m.Context(), key, source.View, parallel.Workers{})
 		}
 	}
-	lists.FillSignatures(key, tables, parallel.Workers{})
+	require.NoError(m, m.lists.FillSignatures(m.Context(), key, tables, parallel.Workers{}))
 }
 
 type keyedHit struct {
@@ -408,7 +408,7 @@ func TestFilledSignaturesExcludeAllOtherEntries(t *testing.T) {
 	}
 	m.lists.SetSignatureKeys(query.Signatures.Keys(), parallel.Workers{})
 	require.GreaterOrEqual(t, int64(countScannedRows()), m.lists.GetEntryCount())
-	fillSignatures(m.lists, query.Signatures.Keys()[0], slots)
+	m.fillSignatures(query.Signatures.Keys()[0], slots)
 	require.Zero(t, countScannedRows())
 	require.Positive(t, m.lists.GetSignatureByteCount())
 	m.lists.SetSignatureKeys(nil, parallel.Workers{})
@@ -431,7 +431,7 @@ func TestFilledSignaturesHideNoRowFromAnOlderSearch(t *testing.T) {
 	views, slots := m.acquireViews()
 	defer replica.ReleaseAll(views)
 	m.lists.SetSignatureKeys(query.Signatures.Keys(), parallel.Workers{})
-	fillSignatures(m.lists, query.Signatures.Keys()[0], slots)
+	m.fillSignatures(query.Signatures.Keys()[0], slots)
 	actual, _ := m.searchLists(m.lists, oldSlots, query)
 	require.Equal(t, expected, actual)
 

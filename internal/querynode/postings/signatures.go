@@ -1,6 +1,7 @@
 package postings
 
 import (
+	"context"
 	"math/bits"
 	"slices"
 
@@ -13,6 +14,8 @@ const (
 	unknownSignature = 0
 	// deadSignature could be any other value, because no search accepts the row.
 	deadSignature = 1
+	// signatureTurnRowCount rows take about 2 ms to read, or to look up.
+	signatureTurnRowCount = 16384
 )
 
 // SetSignatureKeys gives every list columns for exactly keys, which must not change afterwards. A new column gets the
@@ -72,32 +75,39 @@ func (l *Lists) hasNewerFill(key attributeindex.SignatureKey, views Views) bool 
 }
 
 // FillSignatures sets the unknown signatures of key that tables, which is indexed by slot, decides about.
-func (l *Lists) FillSignatures(key attributeindex.SignatureKey, tables []SignatureTable, workers parallel.Workers) {
+func (l *Lists) FillSignatures(ctx context.Context, key attributeindex.SignatureKey, tables []SignatureTable, workers parallel.Workers) error {
 	fill := &signatureFill{key: key}
 	for index := range tables {
 		fill.applied = append(fill.applied, tables[index].applied)
 	}
 	l.recentFills.Store(fill, nil)
 	l.readers.Defer(func() { l.recentFills.Delete(fill) })
-	workers.ForEach(l.codebook.ListCount(), func(index int) {
-		target := l.getList(uint32(index))
-		target.rewriteMutex.Lock()
-		defer target.rewriteMutex.Unlock()
-		previous := target.state.Load()
-		column := previous.findSignatures(key)[:previous.rowCount.Load()]
-		if !slices.Contains(column, unknownSignature) {
-			return
+	listCount := l.codebook.ListCount()
+	return workers.RunBatches(ctx, listCount, 1+signatureTurnRowCount/(1+int(l.GetEntryCount())/listCount), func(start, end int) error {
+		for index := start; index < end; index++ {
+			l.fillColumn(l.getList(uint32(index)), key, tables)
 		}
-		filled := append(make([]uint64, 0, len(previous.pages)*pageRowCount), column...)
-		for start := 0; start < len(filled); start += pageRowCount {
-			l.lookUpSignatures(filled[start:min(start+pageRowCount, len(filled))], previous.pages[start/pageRowCount], tables)
+		return nil
+	})
+}
+
+func (l *Lists) fillColumn(target *list, key attributeindex.SignatureKey, tables []SignatureTable) {
+	target.rewriteMutex.Lock()
+	defer target.rewriteMutex.Unlock()
+	previous := target.state.Load()
+	column := previous.findSignatures(key)[:previous.rowCount.Load()]
+	if !slices.Contains(column, unknownSignature) {
+		return
+	}
+	filled := append(make([]uint64, 0, len(previous.pages)*pageRowCount), column...)
+	for start := 0; start < len(filled); start += pageRowCount {
+		l.lookUpSignatures(filled[start:min(start+pageRowCount, len(filled))], previous.pages[start/pageRowCount], tables)
+	}
+	l.replaceSignatures(target, previous.signatureKeys, func(current *listState, columnKey attributeindex.SignatureKey) []uint64 {
+		if columnKey != key {
+			return current.findSignatures(columnKey)
 		}
-		l.replaceSignatures(target, previous.signatureKeys, func(current *listState, columnKey attributeindex.SignatureKey) []uint64 {
-			if columnKey != key {
-				return current.findSignatures(columnKey)
-			}
-			return append(filled, current.findSignatures(key)[len(filled):]...)
-		})
+		return append(filled, current.findSignatures(key)[len(filled):]...)
 	})
 }
 
@@ -150,21 +160,33 @@ type signatureBlock struct {
 }
 
 // BuildSignatureTable reads the rows in stored order, because that of the lists takes about ten cache misses for each.
-// No view that a search acquires after view may be older.
-func BuildSignatureTable(key attributeindex.SignatureKey, view *replica.View) SignatureTable {
-	table := SignatureTable{applied: view.Applied(), signatures: make([]uint64, 0, view.LiveRowCount())}
+// It runs on the caller, in turns of workers. No view that a search acquires after view may be older.
+// The result is the zero value if ctx ends or a row is corrupt.
+func BuildSignatureTable(ctx context.Context, key attributeindex.SignatureKey, view *replica.View, workers parallel.Workers) SignatureTable {
+	table := SignatureTable{signatures: make([]uint64, 0, view.LiveRowCount())}
 	var blocks []signatureBlock
 	var verifier replica.RowVerifier
-	for row := range view.IterateLiveRows(0, view.Applied()) {
-		if verifier.VerifyFields(row) != nil {
+	readRows := func() error {
+		for row := range view.IterateLiveRows(table.applied, view.Applied()) {
+			if err := verifier.VerifyFields(row); err != nil {
+				return err
+			}
+			table.applied = row.GetPosition()
+			if number := table.applied / blockPositionCount; len(blocks) == 0 || blocks[len(blocks)-1].number != number {
+				blocks = append(blocks, signatureBlock{number: number, start: len(table.signatures)})
+			}
+			blocks[len(blocks)-1].liveRows |= 1 << (table.applied % blockPositionCount)
+			if table.signatures = append(table.signatures, key.Encode(row.GetKey(), row.GetAttributes())); len(table.signatures)%signatureTurnRowCount == 0 {
+				return nil
+			}
+		}
+		table.applied = view.Applied()
+		return nil
+	}
+	for table.applied < view.Applied() {
+		if workers.RunTurn(ctx, readRows) != nil {
 			return SignatureTable{}
 		}
-		position := row.GetPosition()
-		if len(blocks) == 0 || blocks[len(blocks)-1].number != position/blockPositionCount {
-			blocks = append(blocks, signatureBlock{number: position / blockPositionCount, start: len(table.signatures)})
-		}
-		blocks[len(blocks)-1].liveRows |= 1 << (position % blockPositionCount)
-		table.signatures = append(table.signatures, key.Encode(row.GetKey(), row.GetAttributes()))
 	}
 	table.blocks = make([]signatureBlock, len(blocks)*3/2+1)
 	for _, block := range blocks {
