@@ -3,7 +3,6 @@ package postings
 import (
 	"context"
 	"math"
-	"slices"
 
 	"github.com/gunnarsen-visual/veclog/internal/base/cast"
 	"github.com/gunnarsen-visual/veclog/internal/search/ivf"
@@ -12,6 +11,9 @@ import (
 // A search of an unknown topic can scan a third of the lists, and needs few of their estimates. It keeps only the blocks
 // with the lowest ones, and scans again in the rare case that it needs others. That changes no result (journal/search-memory.md).
 const defaultMaxBlockCount = 1 << 14
+
+// sampledBlockCount blocks choose the retentionLimit. The minimums of all took a fifth of a search of 50 million rows.
+const sampledBlockCount = 256
 
 // retainBlocks moves the blocks of [start, end) with an estimate of at most retentionLimit, and their estimates, to target,
 // which is at most start. It returns the end of the moved blocks.
@@ -28,23 +30,22 @@ func (s *listScanner) retainBlocks(target, start, end int) int {
 	return target
 }
 
-// dropExcessBlocks keeps a third of the blocks if there are more than blockCountLimit. retentionLimit stays at least minRetentionLimit.
+// dropExcessBlocks keeps about a third of the blocks if there are more than blockCountLimit. retentionLimit stays at least minRetentionLimit.
 func (s *listScanner) dropExcessBlocks() {
 	if len(s.blocks) <= s.blockCountLimit || s.retentionLimit <= s.minRetentionLimit {
 		return
 	}
 	s.blockMinimums = s.blockMinimums[:0]
-	for estimates := range slices.Chunk(s.estimates, ivf.BlockRowCount) {
+	for block := 0; block < len(s.blocks); block += 1 + len(s.blocks)/sampledBlockCount {
 		minimum := float32(math.MaxFloat32)
-		for _, estimate := range estimates {
+		for _, estimate := range s.estimates[block*ivf.BlockRowCount:][:ivf.BlockRowCount] {
 			if estimate < minimum {
 				minimum = estimate
 			}
 		}
 		s.blockMinimums = append(s.blockMinimums, minimum)
 	}
-	s.blockMinimums = padEstimates(s.blockMinimums)
-	s.retentionLimit = max(s.minRetentionLimit, ivf.FindThreshold(s.blockMinimums, (len(s.blocks)+2)/3, s.retentionLimit))
+	s.retentionLimit = max(s.minRetentionLimit, ivf.FindThreshold(padEstimates(s.blockMinimums), (len(s.blockMinimums)+2)/3, s.retentionLimit))
 	blockCount := 0
 	for index := range s.scannedLists {
 		list := &s.scannedLists[index]
