@@ -141,16 +141,18 @@ Left as it is: the scheduler looks only at the first request of a queue. If that
 
 ## Fourth review: the packages that the third omitted
 
-A model that had written none of it read product code at e48b0ab. It found no lost write and one wrong result.
+A model that had written none of it read product code at e48b0ab. It found one acknowledgement before the commit, and one wrong result.
 
 | Extent | Packages |
 |---|---|
 | Whole files | `querynode` with its subpackages, `fanout`, the gateway's `admission` and `conditional`, its search and delete by filter, `search/filter`, `attributeindex`, `conflict`, `retrytable` without its encoding, the Go client |
-| Lines added since 0daf24f | `lognode`, `search/ivf`, `search/vector`, `placement`, `cli`, the Python client, the checker and the recall measurement of `bench` |
+| Whole files, at 641bb4c | `lognode/group`, `flushnode` without `indexer` and `snapshots`, `compaction`, `restore`, `backup`, the gateway's `service`, `decode` and `encode`, the formats of attributes and records |
+| Lines added since 0daf24f | The rest of `lognode`, `search/ivf`, `search/vector`, `placement`, `cli`, the Python client, the checker and the recall measurement of `bench` |
 | Lines added since 1d3337a | The rest of `internal`, except `bench` |
 
 | Effect | Cause | Test |
 |---|---|---|
+| **A leader could acknowledge a write with the entry before its own**, so that a failure of the leader in between would lose it. Only the test has shown it; 0daf24f is not affected | It chose the open batch once for the waiter and again for the record. Since 63eae10 that choice depends on the sync latency, which the store's goroutine sets. The simulation has one goroutine and cannot produce this, the race detector ignores an atomic, and a reading of only the added lines missed it | `TestWriteWaitsForItsOwnEntryIfTheWindowShrinksDuringItsAppend` |
 | **An exact search with `.key != "a"` returned the row `a`.** `.attributes.a.b` missed an attribute named `a.b` | CEL accepts a leading dot on a name. The analysis of which inputs a filter reads did not, so the key was empty | `TestExactSearchFiltersByEitherNameOfTheKey`, `TestPathFindsADottedName` |
 | A late mirror delayed more searches than intended | [Planning calls reset its count of late calls](mirror-choice.md#late-calls-that-counted-as-timely) | `TestLateOrStutteringMirrorDelaysFewSearches`, unchanged |
 | A search whose shards had all become unreadable refined every entry of the node | It had no match to stop at | `TestSearchWithoutAViewScansNoList` |
@@ -158,4 +160,4 @@ A model that had written none of it read product code at e48b0ab. It found no lo
 | Python's `drop_collection` of a missing name raised `InvalidArgumentError` on a gateway of 0daf24f | That gateway accepts `keep_live` only with `purge` | `test_drop_of_missing_collection_raises_not_found_on_a_gateway_that_cannot_cancel_a_restore` |
 | The Go client sent float32 through the alias of a 16-bit collection | It cached the type by name, not by ID | `TestInsertThroughAliasHasTheVectorTypeOfItsTarget` |
 
-**Still without an independent reader:** the changes between a00c133 and 0daf24f outside the first row and the earlier reviews, the rest of `bench`, the tools, the tests, and the commits after e48b0ab.
+**Still without an independent reader:** the changes between a00c133 and 0daf24f outside the first two rows and the earlier reviews, the rest of `bench`, the tools, the tests, and the commits after e48b0ab.

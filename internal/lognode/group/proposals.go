@@ -72,7 +72,8 @@ func (t *AppendTask) Run() {
 	}
 }
 
-// getOpenBatch returns the batch that takes the next record.
+// getOpenBatch returns the batch that takes the next record. It must be called once per record: another goroutine
+// changes the window, so a second call could separate the record from the writes that wait for its commit.
 func (l *leader) getOpenBatch() *batch {
 	q := &l.proposals
 	if count := len(q.batches); count > q.proposedCount && !l.isBatchFull(q.batches[count-1]) {
@@ -91,14 +92,13 @@ func (l *leader) appendRecord(task *AppendTask) {
 	g := l.group
 	s := g.state.getShard(task.shardIndex)
 	queued := logentry.Record{Record: task.record, ShardIndex: task.shardIndex, FirstPosition: s.retries.GetLastPosition() + 1}
-	accepted := l.assignPositions(s, task)
+	accepted, open := l.assignPositions(s, task)
 	if len(accepted) == 0 {
 		return
 	}
 	if len(accepted) < task.record.WriteCount() {
 		queued.Record = task.record.SelectWrites(accepted)
 	}
-	open := l.getOpenBatch()
 	if len(open.records) == 0 {
 		open.readyAt, open.admittedAt = g.worker.now, g.worker.now
 	}
@@ -109,9 +109,10 @@ func (l *leader) appendRecord(task *AppendTask) {
 }
 
 // assignPositions answers or registers a waiter for each write, and returns the indexes of the new ones.
-func (l *leader) assignPositions(s *shardLog, task *AppendTask) []int {
+// open holds their waiters, and is nil if there are none.
+func (l *leader) assignPositions(s *shardLog, task *AppendTask) (accepted []int, open *batch) {
 	g := l.group
-	accepted := g.worker.writeIndexes[:0]
+	accepted = g.worker.writeIndexes[:0]
 	logTime := g.state.getLogTime()
 	decision := g.host.admission.checkRecord(g, s, task.record)
 	tracker, keyHashes := l.trackRecord(s, task.record)
@@ -146,12 +147,14 @@ func (l *leader) assignPositions(s *shardLog, task *AppendTask) []int {
 		if condition != nil {
 			sender.result = newConditionResult(condition.SkippedRows)
 		}
-		open := l.getOpenBatch()
+		if open == nil {
+			open = l.getOpenBatch()
+		}
 		open.waiters = append(open.waiters, sender)
 		accepted = append(accepted, index)
 	}
 	g.worker.writeIndexes = accepted
-	return accepted
+	return accepted, open
 }
 
 // answerRetry reports whether the retry table determines the result of the write.
