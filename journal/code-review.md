@@ -146,7 +146,7 @@ A model that had written none of it read product code at e48b0ab. It found one a
 | Extent | Packages |
 |---|---|
 | Whole files | `querynode` with its subpackages, `fanout`, the gateway's `admission` and `conditional`, its search and delete by filter, `search/filter`, `attributeindex`, `conflict`, `retrytable` without its encoding, the Go client |
-| Whole files, at 641bb4c | `lognode/group`, `flushnode` without `indexer` and `snapshots`, `compaction`, `restore`, `backup`, the gateway's `service`, `decode` and `encode`, the formats of attributes and records |
+| Whole files, at 38cd658 | `lognode` without `logstore`, `admission`, `leadership` and `diskcheck`; `logclient`, `metastore`, `flushnode` without `indexer`, `compaction`, `shardcopy`, `restore`, `backup`, `quorumrecovery`, the gateway's `service`, `backend`, `grpcapi`, `decode` and `encode`, the formats of attributes and records |
 | Lines added since 0daf24f | The rest of `lognode`, `search/ivf`, `search/vector`, `placement`, `cli`, the Python client, the checker and the recall measurement of `bench` |
 | Lines added since 1d3337a | The rest of `internal`, except `bench` |
 
