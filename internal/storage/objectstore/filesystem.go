@@ -63,7 +63,7 @@ func (f *streamedFile) Write(data []byte) (written int, err error) {
 		count, err = f.lockedFile.Write(data[written:min(len(data), written+int(stepEnd-f.size))])
 		written, f.size = written+count, f.size+int64(count)
 		if err == nil && f.size == stepEnd {
-			err = disk.WriteBackRange(f.File, stepEnd-disk.WritebackStepSize, stepEnd)
+			err = disk.WriteBackUploadStep(f.File, stepEnd)
 		}
 	}
 	return written, err
