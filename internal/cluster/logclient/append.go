@@ -97,6 +97,7 @@ func (c *Client) StartAppend(collection *metapb.Collection, writes []Write, onDo
 }
 
 func (c *Client) newAppendCall(collection *metapb.Collection, writes []Write, onDone func([]AppendResult)) *appendCall {
+	c.runningCallCount.Add(1)
 	call := &appendCall{
 		client: c, collection: collection, startTime: clock.Now(), onDone: onDone, remainingCount: len(writes),
 		pending: make([]pendingWrite, len(writes)), results: make([]AppendResult, len(writes)),
@@ -169,6 +170,7 @@ func (w *pendingWrite) finishWithResult(result AppendResult) {
 	result.MayCommit = result.Condition.GetIsStale() && w.unresolvedAttemptCount > 1
 	*w.result, w.finished = result, true
 	if w.call.remainingCount--; w.call.remainingCount == 0 {
+		w.call.client.runningCallCount.Add(-1)
 		w.call.onDone(w.call.results)
 	}
 }

@@ -21,13 +21,7 @@ import (
 const (
 	// targetFrameSize ends an AppendRequest. A single larger write is sent alone.
 	targetFrameSize = 1 << 20
-	// frameInterval is the period of frames under concurrent load. Each frame wakes every replica and
-	// consumer, so the number of frames, not of rows, sets the CPU cost (journal/write-path-batching.md).
-	frameInterval = 2 * time.Millisecond
 )
-
-// frameEpoch aligns the frames of all streams, so that a log node's own and replicated entries share an fsync.
-var frameEpoch = time.Now()
 
 // appendStream coalesces the writes for one log node into frames. The callers' limits on running
 // Append calls bound its queue.
@@ -133,21 +127,18 @@ func (s *appendStream) run(ctx context.Context, log logpb.LogClient) error {
 func (s *appendStream) sendFrames(ctx context.Context, stream logpb.Log_AppendClient) error {
 	var encoder frameEncoder
 	var batch []*pendingWrite
-	var nextFrameTime time.Time
+	previousFrameTime := frameEpoch
 	for {
 		if err := s.queued.Wait(ctx); err != nil {
 			return err
 		}
-		// A lone writer, whose previous write is already answered, never waits.
-		if s.hasConcurrentWrites() {
-			time.Sleep(time.Until(nextFrameTime))
-		}
+		time.Sleep(time.Until(getNextFrameTime(previousFrameTime, s.peer.client.runningCallCount.Load(), s.hasConcurrentWrites())))
 		for hasMore := true; hasMore; clear(batch) {
 			var firstWriteID uint64
 			if batch, firstWriteID, hasMore = s.takeBatch(batch[:0]); len(batch) == 0 {
 				break
 			}
-			nextFrameTime = frameEpoch.Add(time.Since(frameEpoch).Truncate(frameInterval) + frameInterval)
+			previousFrameTime = time.Now()
 			if err := stream.Send(encoder.encodeFrame(batch, firstWriteID)); err != nil {
 				return err
 			}

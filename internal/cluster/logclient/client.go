@@ -58,6 +58,8 @@ type Client struct {
 	leaders       leaderTable
 	retries       retryQueue
 	subscriptions subscriptionTable
+	// runningCallCount counts the appends that lack a result.
+	runningCallCount atomic.Int64
 	// hasAbortedCalls is set while the append streams may hold writes of aborted calls.
 	hasAbortedCalls atomic.Bool
 	// retryNeeded makes followLeaders run within retryInterval. Without it, only a new leader or catalog does.
