@@ -181,6 +181,7 @@ An entry is **current** if its decision still holds, **superseded** if a later o
 | [production-disk](production-disk.md) | Merges and discards under that load | Current |
 | [production-latency](production-latency.md) | Its tail latency, CPU time and memory | Current |
 | [background-load](background-load.md) | Its stalls on a fresh machine | Current |
+| [slow-disk-periods](slow-disk-periods.md) | Seals that wait out a slow disk | Current |
 | [scale-one-machine](scale-one-machine.md) | 100 processes and 10,000 connections | Current |
 | [scale-out](scale-out.md) | Scale-out, and 2 billion rows | Current |
 | [separate-machine-faults](separate-machine-faults.md) | Power loss and partitions on VMs | Current |

@@ -26,4 +26,6 @@ The limit is chosen by the blocks' lowest estimates. One chosen by single estima
 | Build | Refused searches | Longest probe, ms | From the extension's publication to its use, s |
 |---|---|---|---|
 | Before, two runs | 2,119; 3,249 | 701; 1,413 | 1.3-1.6 in the first |
-| After, one run | 0 | 454 | 0.24-0.34 |
+| After, two runs | 0; 0 | 454; 127 | 0.24-0.34 in the first |
+
+The last run also had the other changes up to b7851bb. Over its 60 s, the findable p99 was 56 ms, while the host took up to 5 cores.
