@@ -9,6 +9,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/gunnarsen-visual/veclog/client"
+	"github.com/gunnarsen-visual/veclog/internal/cluster/rpc/metapb"
 	"github.com/gunnarsen-visual/veclog/test/harness"
 )
 
@@ -60,6 +61,31 @@ func TestMeasuredRecallDescribesTheSearchesOfAllGateways(t *testing.T) {
 	require.NoError(t, err)
 	require.Empty(t, status.Collections[0].Index.RecallByKind)
 	require.NotContains(t, fmt.Sprint(status.Problems), "recall")
+}
+
+func TestLargeIndexIsCalibratedOnceItIsReady(t *testing.T) {
+	const rowCount, queryCount = 100_000, 300
+	c := startSyntheticCollection(t, buildIndexConfig(2, fmt.Sprint("--index-training-rows=", rowCount)), client.Collection{})
+	c.writeRows(0, rowCount, c.generator.FillRow)
+	codebook := c.waitForNewCodebook(nil)
+	calibration := c.getIndex().Calibration
+	require.Equal(t, codebook.Id, calibration.GetCodebookId())
+	require.Negative(t, calibration.Difficulty)
+	countProbes := func() float64 {
+		previousCount := c.sumListMetric("probes_total")
+		require.GreaterOrEqual(t, c.compareWithExact(client.Query{TopK: 10}, queryCount, c.generator.FillQuery), 0.95)
+		return c.sumListMetric("probes_total") - previousCount
+	}
+	c.cluster.RestartNodes("query")
+	c.WaitUntilIndexReady()
+	calibratedProbeCount := countProbes()
+	require.True(t, calibration.EqualVT(c.getIndex().Calibration))
+
+	require.NoError(t, c.metadata.UpdateIndex(t.Context(), c.id, func(index *metapb.Index) bool {
+		index.Calibration.Difficulty = 2
+		return true
+	}))
+	harness.WaitUntil(t, "searches use the stored difficulty", func() bool { return countProbes() > 2*calibratedProbeCount })
 }
 
 func TestEveryKindOfSearchMeetsTheTargetRecall(t *testing.T) {

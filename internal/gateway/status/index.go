@@ -42,7 +42,7 @@ func SummarizeIndex(index *metapb.Index, statuses []*querypb.IndexStatus) *veclo
 		description.Error = cmp.Or(description.Error, status.Error)
 		description.TrainingRowCount = max(description.TrainingRowCount, status.TrainingRowCount)
 		listProgress += status.Progress / float64(len(statuses))
-		if status.CodebookId == index.GetCodebook().GetId() {
+		if status.CodebookId == index.GetCodebook().GetId() && !status.AwaitsCalibration {
 			builtNodeCount++
 		}
 	}

@@ -82,6 +82,7 @@ func (g *codebookLists) start() {
 	g.tasks.Go(g.maintainLists)
 	g.tasks.Go(g.maintainSignatures)
 	g.tasks.Go(g.followDrift)
+	g.tasks.Go(g.maintainCalibration)
 }
 
 func (g *codebookLists) stop() {

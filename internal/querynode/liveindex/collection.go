@@ -43,7 +43,7 @@ func getReadTimeout(size int64) time.Duration {
 
 // Role is a node's relation to the other nodes of a collection.
 type Role struct {
-	// IsLeader is true on the one node that trains extensions and asks for training.
+	// IsLeader is true on the one node that trains extensions, calibrates and asks for training.
 	IsLeader bool
 	// LiveMirrors are the other live nodes that serve one of the node's shards.
 	LiveMirrors []string
@@ -139,7 +139,7 @@ func (c *Collection) GetStatus() *querypb.IndexStatus {
 	if metadata == nil {
 		return nil
 	}
-	status := &querypb.IndexStatus{CollectionId: c.schema.Id}
+	status := &querypb.IndexStatus{CollectionId: c.schema.Id, AwaitsCalibration: c.awaitsCalibration(metadata)}
 	if serving := c.serving.Load(); serving != nil {
 		status.CodebookId = serving.id
 	}

@@ -156,15 +156,15 @@ func (g *layerSet) chooseExtensionSize(rowCount float64) (listCount, sampleCount
 	return listCount, max(minExcessCount, listCount*sampleRowsPerList)
 }
 
-// sampleLayers returns about count rows of the layers after kept.
-func (g *layerSet) sampleLayers(kept *ivf.Codebook, count int) rowSample {
+// sampleLists returns about count rows of the lists from firstList on.
+func (g *layerSet) sampleLists(firstList, count int) rowSample {
 	sample := rowSample{}
 	endSearch, isOpen := g.lists.BeginSearch()
 	if !isOpen {
 		return sample
 	}
 	defer endSearch()
-	positions := g.lists.SampleRows(kept.ListCount(), max(1, g.lists.CountRowsFrom(kept.ListCount())/count))
+	positions := g.lists.SampleRows(firstList, max(1, g.lists.CountRowsFrom(firstList)/count))
 	for _, s := range g.collection.listShards() {
 		if m := s.findPostings(g.codebookLists); m != nil {
 			sample[s] = positions[m.slot]
@@ -201,7 +201,7 @@ func (g *layerSet) addExtension(ctx context.Context, window logWindow, excessCou
 		workers = c.getLargeExtensionWorkers()
 	}
 	listCount, sampleCount := g.chooseExtensionSize(rowCount)
-	samples := []rowSample{outliers.rows, g.sampleLayers(kept, sampleCount)}
+	samples := []rowSample{outliers.rows, g.sampleLists(kept.ListCount(), sampleCount)}
 	trainer := kept.NewExtensionTrainer(min(listCount, (samples[0].countRows()+samples[1].countRows())/sampleRowsPerList), uint64(kept.ListCount()))
 	if err := c.visitVectors(ctx, parallel.Workers{}, samples, trainer.AddRow); err != nil {
 		return err
@@ -213,7 +213,7 @@ func (g *layerSet) addExtension(ctx context.Context, window logWindow, excessCou
 	// The gate must also admit the rows of the topic that are no outliers.
 	recent, _ := window.chooseRows(int(min(gateSampleCount/2*window.countPositions()/rowCount+1, maxWindowSampleCount)))
 	fitter := trained.NewGateFitter()
-	if err := c.visitVectors(ctx, workers, []rowSample{recent, g.sampleLayers(kept, gateSampleCount)}, fitter.AddRow); err != nil {
+	if err := c.visitVectors(ctx, workers, []rowSample{recent, g.sampleLists(kept.ListCount(), gateSampleCount)}, fitter.AddRow); err != nil {
 		return err
 	}
 	extended := fitter.FitGate()

@@ -32,6 +32,7 @@ type Search struct {
 	loadEpoch    *epoch.Epoch
 	searcher     *searcher
 	targetRecall float64
+	calibration  postings.Calibration
 	shardCount   int
 	liveRowCount int64
 	isCovered    bool
@@ -67,7 +68,7 @@ func (c *Collection) BeginSearch(plan Plan, targetRecall float64, runBlocking fu
 			buffers := layers.searchers.Get()
 			buffers.runBlocking = runBlocking
 			return &Search{
-				layers: layers, endSearch: endSearch, loadEpoch: loadEpoch, searcher: buffers, targetRecall: targetRecall, isCovered: true, isTrial: plan.Method == MethodTrial,
+				layers: layers, endSearch: endSearch, loadEpoch: loadEpoch, searcher: buffers, targetRecall: targetRecall, calibration: getCalibration(metadata), isCovered: true, isTrial: plan.Method == MethodTrial,
 			}
 		}
 	}
@@ -103,7 +104,7 @@ func (s *Search) ScaleMissRate(factor float64) {
 }
 
 // FindHits needs lists for all views. Its result is valid until the next call, and its rows until End. It is absent unless isAnswered,
-// because the search has no view, or too many candidates for the plan. It chooses the TargetRecall and MaxCandidateCount of query.
+// because the search has no view, or too many candidates for the plan. It chooses the TargetRecall, Calibration and MaxCandidateCount of query.
 func (s *Search) FindHits(ctx context.Context, query postings.Query) (_ postings.Result, isAnswered bool, _ error) {
 	if s.shardCount == 0 {
 		// Every selected shard has become unreadable. Without a match to stop at, the search would refine all entries of the node.
@@ -123,7 +124,7 @@ func (s *Search) DeepenHits(ctx context.Context, query postings.Query) (_ postin
 }
 
 func (s *Search) completeQuery(query postings.Query) *postings.Query {
-	query.TargetRecall, query.MaxCandidateCount = s.targetRecall, minCandidateCount+candidatesPerHit*query.TopK
+	query.TargetRecall, query.Calibration, query.MaxCandidateCount = s.targetRecall, s.calibration, minCandidateCount+candidatesPerHit*query.TopK
 	if !s.isTrial {
 		query.MaxCandidateCount = max(query.MaxCandidateCount, int(s.liveRowCount/candidateCostRatio))
 	}

@@ -39,10 +39,11 @@ type Query struct {
 	MaxDistance *float32
 	// TargetRecall is below 1.
 	TargetRecall float64
+	Calibration  Calibration
 	// HitShare is 0, or the share of the TopK hits that are expected to outlast a merge with the hits of other shards.
 	// TargetRecall applies to those.
 	HitShare float64
-	// Extent, if not nil, replaces TargetRecall and HitShare. Route may then be that of the same search.
+	// Extent, if not nil, replaces TargetRecall, Calibration and HitShare. Route may then be that of the same search.
 	Extent *Extent
 	Route  ivf.Route
 	// FinalMaxEstimate is the greatest Extent.MaxEstimate to which Deepen can continue without scanning again, if it exceeds this one.
@@ -131,8 +132,8 @@ func (s *Searcher) Search(ctx context.Context, views Views, query *Query) (Resul
 	return s.Deepen(ctx, query)
 }
 
-// Deepen continues the previous search, which must have succeeded. query differs from that search's only in TopK, HitShare, Extent
-// and MaxCandidateCount. The counts of the result include the earlier work, unless that is too shallow to be continued.
+// Deepen continues the previous search, which must have succeeded. query differs from that search's only in TopK, HitShare, Extent,
+// Calibration and MaxCandidateCount. The counts of the result include the earlier work, unless that is too shallow to be continued.
 func (s *Searcher) Deepen(ctx context.Context, query *Query) (Result, error) {
 	result, err := s.continueSearch(ctx, query)
 	if err == nil && s.finder.settledLayerCount == 0 && s.finder.refiner.scanner.lists.hasReplacedLayer.Load() {

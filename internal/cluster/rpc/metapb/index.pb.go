@@ -44,8 +44,10 @@ type Index struct {
 	MaintenanceLockHolders []string `protobuf:"bytes,21,rep,name=maintenance_lock_holders,json=maintenanceLockHolders,proto3" json:"maintenance_lock_holders,omitempty"`
 	// The query nodes whose turn it is to be without lists.
 	EvictionLockHolders []string `protobuf:"bytes,22,rep,name=eviction_lock_holders,json=evictionLockHolders,proto3" json:"eviction_lock_holders,omitempty"`
-	unknownFields       protoimpl.UnknownFields
-	sizeCache           protoimpl.SizeCache
+	// Set by a query node, from feature version 3 on. It also applies to a later codebook until that has its own.
+	Calibration   *Calibration `protobuf:"bytes,25,opt,name=calibration,proto3" json:"calibration,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Index) Reset() {
@@ -148,6 +150,83 @@ func (x *Index) GetEvictionLockHolders() []string {
 	return nil
 }
 
+func (x *Index) GetCalibration() *Calibration {
+	if x != nil {
+		return x.Calibration
+	}
+	return nil
+}
+
+// Calibration is a postings.Calibration.
+type Calibration struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The codebook, and the applied position of shard 0, when it was measured.
+	CodebookId         uint64  `protobuf:"fixed64,1,opt,name=codebook_id,json=codebookId,proto3" json:"codebook_id,omitempty"`
+	FirstShardPosition uint64  `protobuf:"varint,2,opt,name=first_shard_position,json=firstShardPosition,proto3" json:"first_shard_position,omitempty"`
+	Difficulty         float64 `protobuf:"fixed64,3,opt,name=difficulty,proto3" json:"difficulty,omitempty"`
+	UsualProbeCount    uint32  `protobuf:"varint,4,opt,name=usual_probe_count,json=usualProbeCount,proto3" json:"usual_probe_count,omitempty"`
+	unknownFields      protoimpl.UnknownFields
+	sizeCache          protoimpl.SizeCache
+}
+
+func (x *Calibration) Reset() {
+	*x = Calibration{}
+	mi := &file_internal_cluster_rpc_metapb_index_proto_msgTypes[1]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Calibration) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Calibration) ProtoMessage() {}
+
+func (x *Calibration) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_cluster_rpc_metapb_index_proto_msgTypes[1]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Calibration.ProtoReflect.Descriptor instead.
+func (*Calibration) Descriptor() ([]byte, []int) {
+	return file_internal_cluster_rpc_metapb_index_proto_rawDescGZIP(), []int{1}
+}
+
+func (x *Calibration) GetCodebookId() uint64 {
+	if x != nil {
+		return x.CodebookId
+	}
+	return 0
+}
+
+func (x *Calibration) GetFirstShardPosition() uint64 {
+	if x != nil {
+		return x.FirstShardPosition
+	}
+	return 0
+}
+
+func (x *Calibration) GetDifficulty() float64 {
+	if x != nil {
+		return x.Difficulty
+	}
+	return 0
+}
+
+func (x *Calibration) GetUsualProbeCount() uint32 {
+	if x != nil {
+		return x.UsualProbeCount
+	}
+	return 0
+}
+
 // SignatureKey is an attributeindex.SignatureKey.
 type SignatureKey struct {
 	state      protoimpl.MessageState `protogen:"open.v1"`
@@ -160,7 +239,7 @@ type SignatureKey struct {
 
 func (x *SignatureKey) Reset() {
 	*x = SignatureKey{}
-	mi := &file_internal_cluster_rpc_metapb_index_proto_msgTypes[1]
+	mi := &file_internal_cluster_rpc_metapb_index_proto_msgTypes[2]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -172,7 +251,7 @@ func (x *SignatureKey) String() string {
 func (*SignatureKey) ProtoMessage() {}
 
 func (x *SignatureKey) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_rpc_metapb_index_proto_msgTypes[1]
+	mi := &file_internal_cluster_rpc_metapb_index_proto_msgTypes[2]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -185,7 +264,7 @@ func (x *SignatureKey) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SignatureKey.ProtoReflect.Descriptor instead.
 func (*SignatureKey) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_rpc_metapb_index_proto_rawDescGZIP(), []int{1}
+	return file_internal_cluster_rpc_metapb_index_proto_rawDescGZIP(), []int{2}
 }
 
 func (x *SignatureKey) GetColumnName() []byte {
@@ -223,7 +302,7 @@ type Codebook struct {
 
 func (x *Codebook) Reset() {
 	*x = Codebook{}
-	mi := &file_internal_cluster_rpc_metapb_index_proto_msgTypes[2]
+	mi := &file_internal_cluster_rpc_metapb_index_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -235,7 +314,7 @@ func (x *Codebook) String() string {
 func (*Codebook) ProtoMessage() {}
 
 func (x *Codebook) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_rpc_metapb_index_proto_msgTypes[2]
+	mi := &file_internal_cluster_rpc_metapb_index_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -248,7 +327,7 @@ func (x *Codebook) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Codebook.ProtoReflect.Descriptor instead.
 func (*Codebook) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_rpc_metapb_index_proto_rawDescGZIP(), []int{2}
+	return file_internal_cluster_rpc_metapb_index_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *Codebook) GetId() uint64 {
@@ -315,7 +394,7 @@ type TrainingRequest struct {
 
 func (x *TrainingRequest) Reset() {
 	*x = TrainingRequest{}
-	mi := &file_internal_cluster_rpc_metapb_index_proto_msgTypes[3]
+	mi := &file_internal_cluster_rpc_metapb_index_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -327,7 +406,7 @@ func (x *TrainingRequest) String() string {
 func (*TrainingRequest) ProtoMessage() {}
 
 func (x *TrainingRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_rpc_metapb_index_proto_msgTypes[3]
+	mi := &file_internal_cluster_rpc_metapb_index_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -340,7 +419,7 @@ func (x *TrainingRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TrainingRequest.ProtoReflect.Descriptor instead.
 func (*TrainingRequest) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_rpc_metapb_index_proto_rawDescGZIP(), []int{3}
+	return file_internal_cluster_rpc_metapb_index_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *TrainingRequest) GetLiveRowCount() uint64 {
@@ -375,7 +454,7 @@ var File_internal_cluster_rpc_metapb_index_proto protoreflect.FileDescriptor
 
 const file_internal_cluster_rpc_metapb_index_proto_rawDesc = "" +
 	"\n" +
-	"'internal/cluster/rpc/metapb/index.proto\x12\vveclog.meta\"\x8e\x04\n" +
+	"'internal/cluster/rpc/metapb/index.proto\x12\vveclog.meta\"\xca\x04\n" +
 	"\x05Index\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x12#\n" +
 	"\rtarget_recall\x18\x02 \x01(\x01R\ftargetRecall\x121\n" +
@@ -388,7 +467,16 @@ const file_internal_cluster_rpc_metapb_index_proto_rawDesc = "" +
 	"extensions\x18\x14 \x03(\v2\x15.veclog.meta.CodebookR\n" +
 	"extensions\x128\n" +
 	"\x18maintenance_lock_holders\x18\x15 \x03(\tR\x16maintenanceLockHolders\x122\n" +
-	"\x15eviction_lock_holders\x18\x16 \x03(\tR\x13evictionLockHoldersJ\x04\b\a\x10\b\"K\n" +
+	"\x15eviction_lock_holders\x18\x16 \x03(\tR\x13evictionLockHolders\x12:\n" +
+	"\vcalibration\x18\x19 \x01(\v2\x18.veclog.meta.CalibrationR\vcalibrationJ\x04\b\a\x10\b\"\xac\x01\n" +
+	"\vCalibration\x12\x1f\n" +
+	"\vcodebook_id\x18\x01 \x01(\x06R\n" +
+	"codebookId\x120\n" +
+	"\x14first_shard_position\x18\x02 \x01(\x04R\x12firstShardPosition\x12\x1e\n" +
+	"\n" +
+	"difficulty\x18\x03 \x01(\x01R\n" +
+	"difficulty\x12*\n" +
+	"\x11usual_probe_count\x18\x04 \x01(\rR\x0fusualProbeCount\"K\n" +
 	"\fSignatureKey\x12\x1f\n" +
 	"\vcolumn_name\x18\x01 \x01(\fR\n" +
 	"columnName\x12\x1a\n" +
@@ -420,24 +508,26 @@ func file_internal_cluster_rpc_metapb_index_proto_rawDescGZIP() []byte {
 	return file_internal_cluster_rpc_metapb_index_proto_rawDescData
 }
 
-var file_internal_cluster_rpc_metapb_index_proto_msgTypes = make([]protoimpl.MessageInfo, 4)
+var file_internal_cluster_rpc_metapb_index_proto_msgTypes = make([]protoimpl.MessageInfo, 5)
 var file_internal_cluster_rpc_metapb_index_proto_goTypes = []any{
 	(*Index)(nil),           // 0: veclog.meta.Index
-	(*SignatureKey)(nil),    // 1: veclog.meta.SignatureKey
-	(*Codebook)(nil),        // 2: veclog.meta.Codebook
-	(*TrainingRequest)(nil), // 3: veclog.meta.TrainingRequest
+	(*Calibration)(nil),     // 1: veclog.meta.Calibration
+	(*SignatureKey)(nil),    // 2: veclog.meta.SignatureKey
+	(*Codebook)(nil),        // 3: veclog.meta.Codebook
+	(*TrainingRequest)(nil), // 4: veclog.meta.TrainingRequest
 }
 var file_internal_cluster_rpc_metapb_index_proto_depIdxs = []int32{
-	2, // 0: veclog.meta.Index.codebook:type_name -> veclog.meta.Codebook
-	2, // 1: veclog.meta.Index.next_codebook:type_name -> veclog.meta.Codebook
-	3, // 2: veclog.meta.Index.training_request:type_name -> veclog.meta.TrainingRequest
-	1, // 3: veclog.meta.Index.signature_keys:type_name -> veclog.meta.SignatureKey
-	2, // 4: veclog.meta.Index.extensions:type_name -> veclog.meta.Codebook
-	5, // [5:5] is the sub-list for method output_type
-	5, // [5:5] is the sub-list for method input_type
-	5, // [5:5] is the sub-list for extension type_name
-	5, // [5:5] is the sub-list for extension extendee
-	0, // [0:5] is the sub-list for field type_name
+	3, // 0: veclog.meta.Index.codebook:type_name -> veclog.meta.Codebook
+	3, // 1: veclog.meta.Index.next_codebook:type_name -> veclog.meta.Codebook
+	4, // 2: veclog.meta.Index.training_request:type_name -> veclog.meta.TrainingRequest
+	2, // 3: veclog.meta.Index.signature_keys:type_name -> veclog.meta.SignatureKey
+	3, // 4: veclog.meta.Index.extensions:type_name -> veclog.meta.Codebook
+	1, // 5: veclog.meta.Index.calibration:type_name -> veclog.meta.Calibration
+	6, // [6:6] is the sub-list for method output_type
+	6, // [6:6] is the sub-list for method input_type
+	6, // [6:6] is the sub-list for extension type_name
+	6, // [6:6] is the sub-list for extension extendee
+	0, // [0:6] is the sub-list for field type_name
 }
 
 func init() { file_internal_cluster_rpc_metapb_index_proto_init() }
@@ -451,7 +541,7 @@ func file_internal_cluster_rpc_metapb_index_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_cluster_rpc_metapb_index_proto_rawDesc), len(file_internal_cluster_rpc_metapb_index_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   4,
+			NumMessages:   5,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -1667,8 +1667,10 @@ type IndexStatus struct {
 	Error string `protobuf:"bytes,4,opt,name=error,proto3" json:"error,omitempty"`
 	// The value of --index-training-rows.
 	TrainingRowCount uint64 `protobuf:"varint,15,opt,name=training_row_count,json=trainingRowCount,proto3" json:"training_row_count,omitempty"`
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	// Whether Index.codebook needs a calibration that the node has not seen.
+	AwaitsCalibration bool `protobuf:"varint,25,opt,name=awaits_calibration,json=awaitsCalibration,proto3" json:"awaits_calibration,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
 }
 
 func (x *IndexStatus) Reset() {
@@ -1734,6 +1736,13 @@ func (x *IndexStatus) GetTrainingRowCount() uint64 {
 		return x.TrainingRowCount
 	}
 	return 0
+}
+
+func (x *IndexStatus) GetAwaitsCalibration() bool {
+	if x != nil {
+		return x.AwaitsCalibration
+	}
+	return false
 }
 
 type LocateKeyRequest struct {
@@ -2217,14 +2226,15 @@ const file_internal_cluster_rpc_querypb_query_proto_rawDesc = "" +
 	"\x06shards\x18\x01 \x03(\v2\x19.veclog.query.ShardStatusR\x06shards\x12\x1f\n" +
 	"\vkernel_name\x18\x02 \x01(\tR\n" +
 	"kernelName\x123\n" +
-	"\aindexes\x18\x03 \x03(\v2\x19.veclog.query.IndexStatusR\aindexes\"\xb3\x01\n" +
+	"\aindexes\x18\x03 \x03(\v2\x19.veclog.query.IndexStatusR\aindexes\"\xe2\x01\n" +
 	"\vIndexStatus\x12#\n" +
 	"\rcollection_id\x18\x01 \x01(\x06R\fcollectionId\x12\x1f\n" +
 	"\vcodebook_id\x18\x02 \x01(\x06R\n" +
 	"codebookId\x12\x1a\n" +
 	"\bprogress\x18\x03 \x01(\x01R\bprogress\x12\x14\n" +
 	"\x05error\x18\x04 \x01(\tR\x05error\x12,\n" +
-	"\x12training_row_count\x18\x0f \x01(\x04R\x10trainingRowCount\"I\n" +
+	"\x12training_row_count\x18\x0f \x01(\x04R\x10trainingRowCount\x12-\n" +
+	"\x12awaits_calibration\x18\x19 \x01(\bR\x11awaitsCalibration\"I\n" +
 	"\x10LocateKeyRequest\x12#\n" +
 	"\rcollection_id\x18\x01 \x01(\x06R\fcollectionId\x12\x10\n" +
 	"\x03key\x18\x02 \x01(\tR\x03key\"\xcb\x01\n" +

@@ -624,6 +624,7 @@ func (m *IndexStatus) CloneVT() *IndexStatus {
 	r.Progress = m.Progress
 	r.Error = m.Error
 	r.TrainingRowCount = m.TrainingRowCount
+	r.AwaitsCalibration = m.AwaitsCalibration
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -1624,6 +1625,9 @@ func (this *IndexStatus) EqualVT(that *IndexStatus) bool {
 		return false
 	}
 	if this.TrainingRowCount != that.TrainingRowCount {
+		return false
+	}
+	if this.AwaitsCalibration != that.AwaitsCalibration {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -3417,6 +3421,18 @@ func (m *IndexStatus) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.AwaitsCalibration {
+		i--
+		if m.AwaitsCalibration {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xc8
+	}
 	if m.TrainingRowCount != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.TrainingRowCount))
 		i--
@@ -4386,6 +4402,9 @@ func (m *IndexStatus) SizeVT() (n int) {
 	}
 	if m.TrainingRowCount != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.TrainingRowCount))
+	}
+	if m.AwaitsCalibration {
+		n += 3
 	}
 	n += len(m.unknownFields)
 	return n
@@ -8788,6 +8807,26 @@ func (m *IndexStatus) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 25:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field AwaitsCalibration", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.AwaitsCalibration = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -13827,6 +13866,26 @@ func (m *IndexStatus) UnmarshalVTUnsafe(dAtA []byte) error {
 					break
 				}
 			}
+		case 25:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field AwaitsCalibration", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.AwaitsCalibration = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

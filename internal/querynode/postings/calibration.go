@@ -1,0 +1,222 @@
+package postings
+
+import (
+	"context"
+	"errors"
+	"math"
+	"math/rand/v2"
+	"slices"
+	"sync"
+
+	"github.com/gunnarsen-visual/veclog/internal/querynode/replica"
+	"github.com/gunnarsen-visual/veclog/internal/search/vector"
+)
+
+// journal/index-calibration.md has the measurements behind these.
+const (
+	// CalibrationQueryCount queries make a calibration.
+	CalibrationQueryCount = 2048
+	// A query is searched at each multiple of difficultyStep from minDifficulty on. Its result at referenceMargin above the difficulty so far
+	// stands for the exact one.
+	minDifficulty, maxDifficulty, difficultyStep = -2.0, 2.0, 0.5
+	referenceMargin                              = 2.5
+	difficultyLevelCount                         = int((maxDifficulty-minDifficulty)/difficultyStep) + 1
+	// Each kind of query may miss maxMissRate of its neighbors. One that misses a row with minDuplicateCount near-duplicates
+	// loses most of its hits, so it may miss only maxDuplicateMissRate of such rows. So few misses are too noisy to count, but they fall
+	// e times while the difficulty grows by missRateSlope.
+	maxMissRate, maxDuplicateMissRate = 0.025, 0.007
+	missRateSlope                     = 0.9
+	minDuplicateCount                 = 5
+	// Fewer than minMeasuredQueryCount queries of a kind do not justify a negative difficulty.
+	minMeasuredQueryCount = 64
+	// A mixed query is made of mixedRowCount rows.
+	mixedRowCount = 8
+	// The near-duplicates of a row lie within duplicateRadius of the way from it to the median list sample.
+	duplicateRadius = 0.5
+	// maxCalibrationCandidateCount ends a query among identical vectors.
+	maxCalibrationCandidateCount = 8192
+	// usualProbeQuantile of the queries scan at most UsualProbeCount lists. A negative difficulty fades to 0 at maxProbeCountRatio times that.
+	usualProbeQuantile, maxProbeCountRatio = 0.8, 4
+)
+
+// Calibration adapts the rule that ends the scan of lists to a collection. The zero value suits most data.
+type Calibration struct {
+	// Difficulty adds to the evidence that a search needs.
+	Difficulty      float64
+	UsualProbeCount int
+}
+
+// getDifficulty withdraws a negative difficulty from a search that needs far more lists than the measured ones, such as one in a
+// new topic or with a filter that excludes the nearest lists.
+func (c Calibration) getDifficulty(probeCount int) float64 {
+	if c.Difficulty >= 0 || probeCount <= c.UsualProbeCount {
+		return c.Difficulty
+	}
+	return float64(c.Difficulty * max(0, 1-math.Log(float64(probeCount)/float64(c.UsualProbeCount))/math.Log(maxProbeCountRatio)))
+}
+
+// Calibrator finds the lowest difficulty at which searches reach the default target. A stored row would be too easy a query, because
+// its near-duplicates share its lists. Half of the queries are therefore rows whose near-duplicates are held out, and the others mix
+// several rows, which resembles a query from another distribution. It is safe for concurrent use.
+type Calibrator struct {
+	space    vector.Space
+	rows     [][]float32
+	mean     []float32
+	hitShare float64
+
+	mutex          sync.Mutex
+	heldOut, mixed missStatistics
+	probeCounts    [difficultyLevelCount][]int
+	// duplicatedRowCount of sampledRowCount rows have minDuplicateCount near-duplicates.
+	sampledRowCount, duplicatedRowCount int
+}
+
+// missStatistics has a sum over the queries for each difficulty level.
+type missStatistics struct {
+	queryCount   int
+	missRateSums [difficultyLevelCount]float64
+}
+
+// NewCalibrator keeps and modifies rows, a uniform sample that is not empty. The searched views hold hitShare of the collection.
+func NewCalibrator(space vector.Space, rows [][]float32, hitShare float64) *Calibrator {
+	c := &Calibrator{space: space, rows: rows, mean: make([]float32, space.Dimension), hitShare: hitShare}
+	for _, row := range rows {
+		scale := float32(1)
+		if space.Metric == vector.Cosine {
+			scale = float32(1 / math.Sqrt(vector.ComputeWideSquaredNorm(row)))
+		}
+		for index := range row {
+			row[index] *= scale
+			c.mean[index] += row[index] / float32(len(rows))
+		}
+	}
+	return c
+}
+
+// MeasureQuery takes an index below CalibrationQueryCount, and the views that Searcher.Search needs.
+func (c *Calibrator) MeasureQuery(ctx context.Context, searcher *Searcher, views Views, index int) error {
+	defer searcher.Reset()
+	values, statistics := c.rows[index/2%len(c.rows)], &c.heldOut
+	if index%2 == 1 {
+		values, statistics = c.mixRows(rand.New(rand.NewPCG(uint64(index), 0))), &c.mixed
+	}
+	values, err := c.space.RoundQuery(values)
+	if isValid := err == nil; !isValid {
+		return nil
+	}
+	query := &Query{
+		Vector: values, TopK: minEffortHitCount, TargetRecall: 1 - referenceMissRate, HitShare: c.hitShare,
+		Calibration: Calibration{minDifficulty, math.MaxInt}, MaxCandidateCount: maxCalibrationCandidateCount,
+	}
+	if statistics == &c.heldOut {
+		err = c.holdOutNearDuplicates(ctx, searcher, views, query)
+	}
+	if err == nil {
+		err = c.measureMisses(ctx, searcher, views, query, statistics)
+	}
+	if errors.Is(err, ErrTooManyCandidates) {
+		return nil
+	}
+	return err
+}
+
+// mixRows returns a vector with the mean and the covariance of the rows.
+func (c *Calibrator) mixRows(random *rand.Rand) []float32 {
+	mixed := slices.Clone(c.mean)
+	for range mixedRowCount {
+		for index, value := range c.rows[random.IntN(len(c.rows))] {
+			mixed[index] += (value - c.mean[index]) / float32(math.Sqrt(mixedRowCount))
+		}
+	}
+	return mixed
+}
+
+// holdOutNearDuplicates counts them, and sets query.Accept.
+func (c *Calibrator) holdOutNearDuplicates(ctx context.Context, searcher *Searcher, views Views, query *Query) error {
+	result, err := searcher.Search(ctx, views, query)
+	samples := searcher.sampler.samples
+	if err != nil || len(samples) == 0 {
+		return err
+	}
+	ownDistance := result.Hits[0].Distance
+	radius := ownDistance + duplicateRadius*(samples[len(samples)/2].estimate-ownDistance)
+	vectors, distances := make([][]byte, 1), make([]float32, 1)
+	query.Accept = func(row replica.StoredRow) bool {
+		vectors[0] = row.GetStoredVector()
+		searcher.computeDistances(query.Vector, vectors, distances)
+		return distances[0] > radius
+	}
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	if c.sampledRowCount++; result.Hits[min(query.countNeededHits(minDuplicateCount), len(result.Hits)-1)].Distance <= radius {
+		c.duplicatedRowCount++
+	}
+	return nil
+}
+
+// measureMisses deepens one search through the difficulty levels.
+func (c *Calibrator) measureMisses(ctx context.Context, searcher *Searcher, views Views, query *Query, statistics *missStatistics) error {
+	referenceDifficulty := c.findDifficulty() + referenceMargin
+	var results []Result
+	result, err := searcher.Search(ctx, views, query)
+	for ; err == nil && query.Calibration.Difficulty < referenceDifficulty; result, err = searcher.Deepen(ctx, query) {
+		result.Hits = slices.Clone(result.Hits)
+		results, query.Calibration.Difficulty = append(results, result), query.Calibration.Difficulty+difficultyStep
+	}
+	if err != nil || len(results[0].Hits) < query.TopK {
+		return err
+	}
+	neededCount := query.countNeededHits(query.TopK)
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	statistics.queryCount++
+	for level, shallow := range results[:min(len(results), difficultyLevelCount)] {
+		statistics.missRateSums[level] += float64(countMisses(shallow.Hits, result.Hits[:neededCount])) / float64(neededCount)
+		c.probeCounts[level] = append(c.probeCounts[level], shallow.ProbeCount)
+	}
+	return nil
+}
+
+// countMisses compares by distance, so that ties count as found.
+func countMisses(hits, expected []replica.Hit) (missCount int) {
+	for _, hit := range hits[:len(expected)] {
+		if hit.Distance > expected[len(expected)-1].Distance {
+			missCount++
+		}
+	}
+	return missCount
+}
+
+// GetCalibration describes the queries so far.
+func (c *Calibrator) GetCalibration() Calibration {
+	difficulty := c.findDifficulty()
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	probeCounts := slices.Sorted(slices.Values(c.probeCounts[int(math.Round((difficulty-minDifficulty)/difficultyStep))]))
+	if len(probeCounts) == 0 {
+		return Calibration{Difficulty: max(difficulty, 0)}
+	}
+	return Calibration{difficulty, probeCounts[int(usualProbeQuantile*float64(len(probeCounts)))]}
+}
+
+func (c *Calibrator) findDifficulty() float64 {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	missRate := min(maxMissRate, maxDuplicateMissRate*float64(c.sampledRowCount+1)/float64(c.duplicatedRowCount+1))
+	return min(max(c.heldOut.findDifficulty(), c.mixed.findDifficulty())+missRateSlope*math.Log(maxMissRate/missRate), maxDifficulty)
+}
+
+// findDifficulty interpolates the difficulty at which the misses fall to maxMissRate.
+func (s *missStatistics) findDifficulty() float64 {
+	limit, sums := maxMissRate*float64(s.queryCount), s.missRateSums[:]
+	switch level := slices.IndexFunc(sums, func(sum float64) bool { return sum <= limit }); {
+	case s.queryCount < minMeasuredQueryCount:
+		return 0
+	case level < 0:
+		return maxDifficulty
+	case level == 0:
+		return minDifficulty
+	default:
+		return minDifficulty + difficultyStep*(float64(level)-(limit-sums[level])/(sums[level-1]-sums[level]))
+	}
+}

@@ -1,0 +1,90 @@
+package postings_test
+
+import (
+	"math"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/gunnarsen-visual/veclog/internal/bench/synthetic"
+	"github.com/gunnarsen-visual/veclog/internal/querynode/postings"
+	"github.com/gunnarsen-visual/veclog/internal/search/vector"
+)
+
+func (c *corpus) measureCalibration(t *testing.T, queryCount int) postings.Calibration {
+	rows := make([][]float32, queryCount/2)
+	for index := range rows {
+		rows[index] = make([]float32, c.space.Dimension)
+		c.set.FillRow(rows[index], uint64(index*int(c.lists.GetRowCount())/len(rows)))
+	}
+	calibrator := postings.NewCalibrator(c.space, rows, 1)
+	for index := range queryCount {
+		require.NoError(t, calibrator.MeasureQuery(t.Context(), c.searcher, c.slots, index))
+	}
+	t.Logf("%+v", calibrator.GetCalibration())
+	return calibrator.GetCalibration()
+}
+
+func (w workload) setCalibration(calibration postings.Calibration) {
+	for index := range w.queries {
+		w.queries[index].Calibration = calibration
+	}
+}
+
+func TestCalibrationLowersTheCostOfEasyData(t *testing.T) {
+	t.Parallel()
+	for _, metric := range []vector.Metric{vector.L2, vector.Cosine, vector.Dot} {
+		c := newCorpus(t, synthetic.New(1, recallSpace.Dimension), vector.Space{Dimension: recallSpace.Dimension, Metric: metric}, recallRowCount, recallRowCount)
+		calibration := c.measureCalibration(t, postings.CalibrationQueryCount/2)
+		for _, expression := range []string{"", c.getComponentFilter(0.5)} {
+			w := c.newWorkload(t, recallQueryCount, 10, expression)
+			uncalibrated := c.requireRecall(t, w, defaultTarget, 1, "uncalibrated "+expression)
+			w.setCalibration(calibration)
+			require.Less(t, c.requireRecall(t, w, defaultTarget, 1, "calibrated "+expression).probeCount, uncalibrated.probeCount*3/4)
+		}
+	}
+}
+
+func TestNearDuplicatesRaiseTheDifficulty(t *testing.T) {
+	t.Parallel()
+	const groupCount, groupSize = 10_000, 12
+	newFill := func(stream, groupCount uint64) func([]float32, uint64) {
+		return func(output []float32, index uint64) {
+			clear(output)
+			addNoise(output, stream, index%groupCount, 1)
+			addNoise(output, stream+1, index, 0.02)
+		}
+	}
+	space, rowCount := vector.Space{Dimension: 32, Metric: vector.Cosine}, groupCount*groupSize
+	c := newCorpus(t, functionSet{newFill(1, groupCount), newFill(3, math.MaxUint64)}, space, rowCount/2, rowCount)
+	calibration := c.measureCalibration(t, postings.CalibrationQueryCount)
+	require.Positive(t, calibration.Difficulty)
+	w := c.newWorkload(t, 2000, 10, "")
+	w.setCalibration(calibration)
+	c.requireRecall(t, w, defaultTarget, 1, "held-out queries")
+}
+
+func TestNegativeDifficultyIsWithdrawnInATopicThatTheCalibrationLacks(t *testing.T) {
+	t.Parallel()
+	const dimension, trainedRowCount = 128, 30_000
+	calibration := newDriftedCorpus(t, dimension, trainedRowCount, 0).measureCalibration(t, postings.CalibrationQueryCount/2)
+	require.Negative(t, calibration.Difficulty)
+	c := newDriftedCorpus(t, dimension, trainedRowCount, 3000)
+	w := c.newWorkload(t, recallQueryCount, 10, "")
+	w.setCalibration(calibration)
+	limited := c.requireRecall(t, w, defaultTarget, 1, "unseen topic")
+
+	w.setCalibration(postings.Calibration{Difficulty: calibration.Difficulty, UsualProbeCount: math.MaxInt})
+	var unlimited searchTotals
+	for range w.queries {
+		c.runSearch(t, w, defaultTarget, &unlimited)
+	}
+	require.Less(t, 2*(1-limited.getRecall()), 1-unlimited.getRecall())
+}
+
+func TestIdenticalVectorsGiveNoNegativeDifficulty(t *testing.T) {
+	t.Parallel()
+	generator := synthetic.New(1, recallSpace.Dimension)
+	c := newCorpus(t, functionSet{fillRow: func(output []float32, _ uint64) { generator.FillRow(output, 0) }}, recallSpace, 10_000, 10_000)
+	require.GreaterOrEqual(t, c.measureCalibration(t, 256).Difficulty, 0.0)
+}
