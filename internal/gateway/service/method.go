@@ -2,6 +2,7 @@ package service
 
 import (
 	"context"
+	"errors"
 	"log/slog"
 	"time"
 
@@ -93,6 +94,12 @@ func (m *Method) Serve(ctx context.Context, request decode.Request) (_ Response,
 	response, err := m.handle(ctx, request)
 	if err == nil {
 		err = encode.CheckResponseSize(response.SizeVT())
+	} else if failure := apierror.Convert(err); failure.Code == codes.Unavailable && errors.Is(ctx.Err(), context.Canceled) {
+		// A client that moves a late write to another gateway cancels it here, which shows no problem of the cluster.
+		canceled := *failure
+		canceled.Code = codes.Canceled
+		_ = m.RecordOutcome(collectionName, startTime, &canceled) // It returns that error.
+		return nil, failure
 	}
 	if err := m.RecordOutcome(collectionName, startTime, err); err != nil {
 		return nil, err
