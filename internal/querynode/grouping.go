@@ -22,8 +22,8 @@ const (
 	fetchMargin      = 1.5
 	maxFetchGrowth   = 4
 	maxFetchCount    = 2 * limits.MaxTopK
-	// A search of the lists tries initialFetchFactor times top_k rows first.
-	initialFetchFactor = 2
+	// A round of a search of the lists tries initialFetchFactor times top_k rows first, and then deepeningGrowth times as many as before.
+	initialFetchFactor, deepeningGrowth = 2, 2
 	// laterRoundMissFactor scales the misses that a search of the lists may have after its second round. The best row of a
 	// group that has few rows in a round is missed more often than the round's average row.
 	laterRoundMissFactor = 0.5
@@ -108,10 +108,9 @@ func (c *groupCollector[Hit]) buildSelector() *attributeindex.Selector {
 	return c.selectOtherGroups(slices.Collect(maps.Keys(c.fullGroups))...)
 }
 
-// addRound takes the ordered result of a search for fetchCount rows. If isComplete, hits is the grouped result.
-func (c *groupCollector[Hit]) addRound(candidates []Hit, getAttributes func(Hit) []byte, compare func(left, right Hit) int) (hits []Hit, isComplete bool) {
-	hits = slices.Clone(c.finalHits)
-	hitsByGroup := map[attributeindex.Term][]Hit{}
+// selectHits returns finalHits with the hits among the ordered candidates, and the latter by group.
+func (c *groupCollector[Hit]) selectHits(candidates []Hit, getAttributes func(Hit) []byte) (hits []Hit, hitsByGroup map[attributeindex.Term][]Hit) {
+	hits, hitsByGroup = slices.Clone(c.finalHits), map[attributeindex.Term][]Hit{}
 	var group []byte
 	for _, candidate := range candidates {
 		// No later candidate can be among the first topK.
@@ -124,6 +123,12 @@ func (c *groupCollector[Hit]) addRound(candidates []Hit, getAttributes func(Hit)
 			hits, hitsByGroup[attributeindex.Term(group)] = append(hits, candidate), append(members, candidate)
 		}
 	}
+	return hits, hitsByGroup
+}
+
+// addRound takes the ordered result of a search for fetchCount rows. If isComplete, hits is the grouped result.
+func (c *groupCollector[Hit]) addRound(candidates []Hit, getAttributes func(Hit) []byte, compare func(left, right Hit) int) (hits []Hit, isComplete bool) {
+	hits, hitsByGroup := c.selectHits(candidates, getAttributes)
 	if len(hits) >= c.topK || len(candidates) < c.fetchCount {
 		slices.SortFunc(hits, compare)
 		return hits[:min(len(hits), c.topK)], true
@@ -157,10 +162,10 @@ type groupRounds struct {
 func (r *groupRounds) findHits(ctx context.Context, topK int) (_ postings.Result, isAnswered bool, _ error) {
 	findHits := r.search.DeepenHits
 	if r.raiseTopK(topK); r.round.Vector == nil {
-		findHits, r.round, r.fetchCount = r.search.FindHits, r.query, min(initialFetchFactor*topK, maxFetchCount)
+		findHits, r.round = r.search.FindHits, r.query
 	}
 	for {
-		r.round.TopK = r.fetchCount
+		r.round.TopK = min(max(r.round.TopK, initialFetchFactor*topK), r.fetchCount)
 		result, isAnswered, err := findHits(ctx, r.round)
 		if isAnswered {
 			// Corruption could move a row into a full group.
@@ -170,18 +175,20 @@ func (r *groupRounds) findHits(ctx context.Context, topK int) (_ postings.Result
 			return postings.Result{}, false, err
 		}
 		r.isApproximate = r.isApproximate || !result.IsExact
+		// fetchCount follows from the nearer groups, which may be far larger than the next ones, so a round reaches it in steps.
+		if len(result.Hits) == r.round.TopK && r.round.TopK < r.fetchCount {
+			if hits, _ := r.selectHits(result.Hits, replica.Hit.GetAttributes); len(hits) < topK {
+				findHits, r.round.TopK = r.search.DeepenHits, deepeningGrowth*r.round.TopK
+				continue
+			}
+		}
 		if hits, isComplete := r.addRound(result.Hits, replica.Hit.GetAttributes, compareHits); isComplete {
 			return postings.Result{Hits: hits, IsExact: !r.isApproximate}, true, nil
-		}
-		if r.exclusionCount == 0 && r.round.TopK < getFirstFetchCount(topK) {
-			// Continuing the first round costs less than starting another.
-			findHits, r.groupCollector = r.search.DeepenHits, newGroupCollector[replica.Hit](r.grouping, topK)
-			continue
 		}
 		if r.exclusionCount++; r.exclusionCount == 2 {
 			r.search.ScaleMissRate(laterRoundMissFactor)
 		}
-		findHits, r.round.Accept = r.search.FindHits, r.acceptRow
+		findHits, r.round.TopK, r.round.Accept = r.search.FindHits, 0, r.acceptRow
 		r.round.Signatures = attributeindex.Intersect(r.filterSelector, r.buildSelector()).NewSignatureFilter()
 	}
 }
