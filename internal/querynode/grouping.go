@@ -24,6 +24,8 @@ const (
 	maxFetchCount    = 2 * limits.MaxTopK
 	// A round of a search of the lists tries initialFetchFactor times top_k rows first, and then deepeningGrowth times as many as before.
 	initialFetchFactor, deepeningGrowth = 2, 2
+	// roundCost and rescoredRowCost are in scanned entries.
+	roundCost, rescoredRowCost = 10_000, 100
 	// laterRoundMissFactor scales the misses that a search of the lists may have after its second round. The best row of a
 	// group that has few rows in a round is missed more often than the round's average row.
 	laterRoundMissFactor = 0.5
@@ -89,11 +91,6 @@ func newGroupCollector[Hit any](g *grouping, topK int) *groupCollector[Hit] {
 	return &groupCollector[Hit]{grouping: g, topK: topK, fetchCount: getFirstFetchCount(topK), fullGroups: map[attributeindex.Term]bool{}}
 }
 
-// raiseTopK continues a search that is complete.
-func (c *groupCollector[Hit]) raiseTopK(topK int) {
-	c.fetchCount, c.topK = min(max(c.fetchCount*topK/c.topK, topK), maxFetchCount), topK
-}
-
 // countMissingHits returns how many hits the rows outside the full groups must add, after a round that was not complete.
 func (c *groupCollector[Hit]) countMissingHits() int { return c.topK - len(c.finalHits) }
 
@@ -156,16 +153,19 @@ type groupRounds struct {
 	round          postings.Query
 	exclusionCount int
 	isApproximate  bool
+	// hitsPerCost describes the round up to its previous step.
+	hitsPerCost float64
 }
 
 // findHits is liveindex.Search.FindHits. A further call, with a greater topK, continues the last round.
 func (r *groupRounds) findHits(ctx context.Context, topK int) (_ postings.Result, isAnswered bool, _ error) {
 	findHits := r.search.DeepenHits
-	if r.raiseTopK(topK); r.round.Vector == nil {
+	if r.topK = topK; r.round.Vector == nil {
 		findHits, r.round = r.search.FindHits, r.query
 	}
 	for {
-		r.round.TopK = min(max(r.round.TopK, initialFetchFactor*topK), r.fetchCount)
+		r.round.TopK = min(max(r.round.TopK, initialFetchFactor*topK), maxFetchCount)
+		r.fetchCount = r.round.TopK
 		result, isAnswered, err := findHits(ctx, r.round)
 		if isAnswered {
 			// Corruption could move a row into a full group.
@@ -175,12 +175,9 @@ func (r *groupRounds) findHits(ctx context.Context, topK int) (_ postings.Result
 			return postings.Result{}, false, err
 		}
 		r.isApproximate = r.isApproximate || !result.IsExact
-		// fetchCount follows from the nearer groups, which may be far larger than the next ones, so a round reaches it in steps.
-		if len(result.Hits) == r.round.TopK && r.round.TopK < r.fetchCount {
-			if hits, _ := r.selectHits(result.Hits, replica.Hit.GetAttributes); len(hits) < topK {
-				findHits, r.round.TopK = r.search.DeepenHits, deepeningGrowth*r.round.TopK
-				continue
-			}
+		if r.shouldDeepenRound(result) {
+			findHits, r.round.TopK = r.search.DeepenHits, deepeningGrowth*r.round.TopK
+			continue
 		}
 		if hits, isComplete := r.addRound(result.Hits, replica.Hit.GetAttributes, compareHits); isComplete {
 			return postings.Result{Hits: hits, IsExact: !r.isApproximate}, true, nil
@@ -188,9 +185,22 @@ func (r *groupRounds) findHits(ctx context.Context, topK int) (_ postings.Result
 		if r.exclusionCount++; r.exclusionCount == 2 {
 			r.search.ScaleMissRate(laterRoundMissFactor)
 		}
-		findHits, r.round.TopK, r.round.Accept = r.search.FindHits, 0, r.acceptRow
+		findHits, r.round.TopK, r.hitsPerCost, r.round.Accept = r.search.FindHits, 0, 0, r.acceptRow
 		r.round.Signatures = attributeindex.Intersect(r.filterSelector, r.buildSelector()).NewSignatureFilter()
 	}
+}
+
+// shouldDeepenRound reports whether further rows of the round are a cheaper source of hits than a round without the full groups.
+// That holds while rescoring has cost less than the scan, which a new round repeats, or while each step lowers the cost of a hit.
+func (r *groupRounds) shouldDeepenRound(result postings.Result) bool {
+	hits, _ := r.selectHits(result.Hits, replica.Hit.GetAttributes)
+	if len(hits) >= r.topK || len(result.Hits) < r.round.TopK || r.round.TopK == maxFetchCount {
+		return false
+	}
+	scanCost, rescoringCost := roundCost+result.ScannedRowCount, rescoredRowCost*result.RescoredRowCount
+	previousHitsPerCost := r.hitsPerCost
+	r.hitsPerCost = float64(len(hits)-len(r.finalHits)) / float64(scanCost+rescoringCost)
+	return rescoringCost < scanCost || r.hitsPerCost > previousHitsPerCost
 }
 
 func (r *groupRounds) acceptRow(row replica.StoredRow) bool {
