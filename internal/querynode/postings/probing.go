@@ -43,11 +43,12 @@ const (
 	upperProbeSlope, lowerProbeSlope = 1.15, 0.75
 	// A codebook with second entries needs secondEntryEvidence less (journal/index-second-entry.md).
 	secondEntryEvidence = 0.57
-	// prober.novelty adds up to maxNoveltyEffort. A filtered search adds it again, with a weight that rises to
-	// remoteNoveltyEffort while its last hit goes from nearHitRatio to remoteHitRatio times as far as the query's centroid.
-	maxNoveltyEffort, remoteNoveltyEffort = 0.3, 1.6
-	nearHitRatio, remoteHitRatio          = 0.35, 0.75
-	maxRelativeResidual                   = 16
+	// prober.novelty adds up to maxNoveltyEffort. A filtered search adds it again, with a weight that rises to remoteProbeEffort
+	// or remoteRescoringEffort while its last hit goes from nearHitRatio to remoteHitRatio times as far as the query's centroid.
+	maxNoveltyEffort                         = 0.3
+	remoteProbeEffort, remoteRescoringEffort = 1.6, 0.8
+	nearHitRatio, remoteHitRatio             = 0.35, 0.75
+	maxRelativeResidual                      = 16
 	// referenceMissRate is that of the target recall whose effort is 0.
 	referenceMissRate = 0.05
 )
@@ -82,13 +83,13 @@ func (p *prober) getDistanceRatio(distance float32) float64 {
 
 // getEffort is 0 for the default target and a known topic, and grows by 1 when the allowed misses fall e times. bound is
 // the distance of the last hit.
-func (p *prober) getEffort(bound float32) float64 {
+func (p *prober) getEffort(bound float32, remoteWeight float64) float64 {
 	effort := math.Log(referenceMissRate/(1-p.finder.query.TargetRecall)) + min(p.novelty, maxNoveltyEffort)
 	if p.finder.query.Accept != nil {
 		// Hits far nearer than the query's centroid share its lists. If the filter excludes such rows of an unknown
 		// topic, the topic's other rows can be in any list.
 		remoteness := min(max((p.getDistanceRatio(bound)-nearHitRatio)/(remoteHitRatio-nearHitRatio), 0), 1)
-		effort += float64(remoteNoveltyEffort * remoteness * p.novelty)
+		effort += float64(remoteWeight * remoteness * p.novelty)
 	}
 	return effort
 }
@@ -123,7 +124,7 @@ func (p *prober) widenProbes(ctx context.Context, hitCount, neededCount int) err
 			bound := matches[neededCount-1].estimate
 			evidence := p.computeDistanceEvidence(samples, matches, neededCount) + p.computeRankEvidence(samples, matches[:bestCount], neededCount) +
 				p.computeNearnessEvidence(bound) - computeDispersionPenalty(matches, bestCount)
-			effort := p.getEffort(bound)
+			effort := p.getEffort(bound, remoteProbeEffort)
 			requiredEvidence := probeEvidence + finder.query.Calibration.getDifficulty(scanner.probeCount) + max(upperProbeSlope*effort, lowerProbeSlope*effort)
 			requiredEvidence -= float64(secondEntryEvidence * float64(scanner.lists.codebook.GetEntriesPerRow()-1))
 			growth = math.Exp((requiredEvidence - evidence) / evidenceSlope)

@@ -223,7 +223,7 @@ func (s *Searcher) rescoreBestMatches(ctx context.Context, hitCount int) (isExha
 			bound = *query.MaxDistance
 		}
 		standardError, meanBestIndex := computeStandardError(matches[:count]), s.computeMeanBestIndex(matches[:count], bestCount)
-		requiredEvidence := rescoringEvidence + float64(rescoringSlope*s.getEffort(bound))
+		requiredEvidence := rescoringEvidence + float64(rescoringSlope*s.getEffort(bound, remoteRescoringEffort))
 		// The second term stays near log 2 while the codes cannot tell the matches apart, as among near-duplicates, whose
 		// common error says nothing about the next match.
 		isSufficient := func(prefixLength int) bool {
