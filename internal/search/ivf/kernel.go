@@ -1,10 +1,5 @@
 package ivf
 
-import (
-	"math"
-	"math/bits"
-)
-
 const (
 	// A table entry has six bits, so that the sum of four fits a byte, and that of a whole code fits a uint16.
 	maxTableEntry = 63
@@ -26,24 +21,6 @@ type Run struct {
 	Blocks []byte
 	// ExcludedRows has a bit for each of the first 64 rows whose estimate must be NaN.
 	ExcludedRows uint64
-}
-
-// newRunScanner returns a kernel.scanRuns that calls scanBlocks, which excludes no row, for each run.
-func newRunScanner(
-	scanBlocks func(estimates []float32, blocks, table []byte, terms *scanTerms), findMinimum func(values []float32) float32,
-) func([]float32, []Run, []byte, *scanTerms) float32 {
-	return func(estimates []float32, runs []Run, table []byte, terms *scanTerms) float32 {
-		rest := estimates
-		for _, run := range runs {
-			output := rest[:len(run.Blocks)/terms.blockSize*BlockRowCount]
-			scanBlocks(output, run.Blocks, table, terms)
-			for rows := run.ExcludedRows & (1<<len(output) - 1); rows != 0; rows &= rows - 1 {
-				output[bits.TrailingZeros64(rows)] = float32(math.NaN())
-			}
-			rest = rest[len(output):]
-		}
-		return findMinimum(estimates[:len(estimates)-len(rest)])
-	}
 }
 
 // kernel is the implementation of the inner loops for one instruction set. The portable kernel defines the results,

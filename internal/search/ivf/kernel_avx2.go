@@ -6,6 +6,7 @@ import (
 	"math"
 	"math/bits"
 	"simd/archsimd"
+	"unsafe"
 
 	"github.com/gunnarsen-visual/veclog/internal/base/cast"
 )
@@ -23,7 +24,7 @@ func detectSIMDKernels() []*kernel {
 	avx2 := kernel{
 		name: "avx2", combine: combineAVX2, computeDot: computeDotAVX2, applyButterflies: applyButterfliesAVX2,
 		roundValues: roundValuesAVX2, addOffset: addOffsetAVX2, addFixedPoint: addFixedPointAVX2, computeOffsetDot: computeOffsetDotAVX2,
-		encodeLevels: encodeLevelsAVX2, fillTable: fillTableAVX2, tableSizePerByte: 2 * 16, scanRuns: newRunScanner(scanBlocksAVX2, findMinimumAVX2),
+		encodeLevels: encodeLevelsAVX2, fillTable: fillTableAVX2, tableSizePerByte: 2 * 16, scanRuns: scanRunsAVX2,
 		roundToBytes: roundToBytesAVX2, addMatrixProduct: addMatrixProductAVX2, sumDifferences: sumDifferencesPortable,
 		findMinimum: findMinimumAVX2, countAtMost: countAtMostAVX2, appendIndexesAtMost: appendIndexesAtMostAVX2,
 	}
@@ -247,45 +248,81 @@ func separateRows(words, odd archsimd.Uint16x16) (low, high archsimd.Uint16x8) {
 	return evenRows.InterleaveLo(oddRows), evenRows.InterleaveHi(oddRows)
 }
 
-// scanBlocksAVX2 first leaves the sums in estimates, because the terms and the table's operands do not fit the
-// registers together. No loop may carry a 128-bit value: the compiler would move it with an SSE instruction, which
-// some CPUs run very slowly between AVX instructions.
+// scanRunsAVX2 makes two passes, because the terms and the table's operands do not fit the registers together. No loop may
+// carry a 128-bit value: the compiler would move it with an SSE instruction, which some CPUs run very slowly between AVX instructions.
+func scanRunsAVX2(estimates []float32, runs []Run, table []byte, terms *scanTerms) float32 {
+	outputs := cast.Slice[[2]octet](estimates)
+	sumCodesAVX2(outputs, runs, cast.Slice[[2][4][32]byte](table), terms)
+	return applyFactorsAVX2(outputs, runs, terms)
+}
+
+// sumCodesAVX2 writes (sum - terms.zeroSum)*terms.step for each row.
 //
 //go:norace
-func scanBlocksAVX2(estimates []float32, blocks, table []byte, terms *scanTerms) {
-	const headerLineCount = blockHeaderSize / lineSize
-	tables, outputs := cast.Slice[[4][32]byte](table), cast.Slice[[2]octet](estimates)
-	lines, stride, nibbleMask := cast.Slice[[2][32]byte](blocks), headerLineCount+len(tables), archsimd.BroadcastUint8x32(15)
-	nibbleShift, byteShift := archsimd.BroadcastUint16x16(nibbleShiftFactor), archsimd.BroadcastUint16x16(byteShiftFactor)
-	for block := range outputs {
-		codeLines := lines[block*stride+headerLineCount:][:len(tables)]
-		var words, odd archsimd.Uint16x16
-		for index := range tables {
-			entries, codes := &tables[index], &codeLines[index]
-			sums := lookUpHalfLine(archsimd.LoadUint8x32(&codes[0]), &entries[0], &entries[2], nibbleMask, nibbleShift).
-				Add(lookUpHalfLine(archsimd.LoadUint8x32(&codes[1]), &entries[1], &entries[3], nibbleMask, nibbleShift)).AsUint16x16()
-			words, odd = words.Add(sums), odd.Add(sums.MulHigh(byteShift))
-		}
-		low, high := separateRows(words, odd)
-		low.ExtendToUint32().AsInt32x8().ConvertToFloat32().Store(&outputs[block][0])
-		high.ExtendToUint32().AsInt32x8().ConvertToFloat32().Store(&outputs[block][1])
-	}
+func sumCodesAVX2(outputs [][2]octet, runs []Run, tables [][2][4][32]byte, terms *scanTerms) {
+	nibbleMask, nibbleShift, byteShift := archsimd.BroadcastUint8x32(15), archsimd.BroadcastUint16x16(nibbleShiftFactor), archsimd.BroadcastUint16x16(byteShiftFactor)
 	zeroSums, steps := archsimd.BroadcastFloat32x8(terms.zeroSum), archsimd.BroadcastFloat32x8(terms.step)
+	blockIndex, blockSize := 0, terms.blockSize
+	for index := range runs {
+		blocks := runs[index].Blocks
+		for offset := blockHeaderSize; offset < len(blocks); offset, blockIndex = offset+blockSize, blockIndex+1 {
+			var words, odd archsimd.Uint16x16
+			for pair := range tables {
+				entries, codes := &tables[pair], (*[2][2][32]byte)(unsafe.Add(unsafe.Pointer(unsafe.SliceData(blocks)), offset+2*lineSize*pair))
+				first := lookUpHalfLine(archsimd.LoadUint8x32(&codes[0][0]), &entries[0][0], &entries[0][2], nibbleMask, nibbleShift).
+					Add(lookUpHalfLine(archsimd.LoadUint8x32(&codes[0][1]), &entries[0][1], &entries[0][3], nibbleMask, nibbleShift)).AsUint16x16()
+				second := lookUpHalfLine(archsimd.LoadUint8x32(&codes[1][0]), &entries[1][0], &entries[1][2], nibbleMask, nibbleShift).
+					Add(lookUpHalfLine(archsimd.LoadUint8x32(&codes[1][1]), &entries[1][1], &entries[1][3], nibbleMask, nibbleShift)).AsUint16x16()
+				words, odd = words.Add(first.Add(second)), odd.Add(first.MulHigh(byteShift).Add(second.MulHigh(byteShift)))
+			}
+			low, high := separateRows(words, odd)
+			low.ExtendToUint32().AsInt32x8().ConvertToFloat32().Sub(zeroSums).Mul(steps).Store(&outputs[blockIndex][0])
+			high.ExtendToUint32().AsInt32x8().ConvertToFloat32().Sub(zeroSums).Mul(steps).Store(&outputs[blockIndex][1])
+		}
+	}
+	archsimd.ClearAVXUpperBits()
+}
+
+// exclusionMasks[bits][lane] has all bits set, which is a NaN, if bits has the bit of lane.
+var exclusionMasks = func() (masks [256][8]uint32) {
+	for bits := range masks {
+		for lane := range masks[bits] {
+			masks[bits][lane] = -uint32(bits >> lane & 1)
+		}
+	}
+	return masks
+}()
+
+// applyFactorsAVX2 turns the outputs of sumCodesAVX2 into estimates, and returns the lowest.
+//
+//go:norace
+func applyFactorsAVX2(outputs [][2]octet, runs []Run, terms *scanTerms) float32 {
 	weights, tailWeights := archsimd.BroadcastFloat32x8(terms.weight), archsimd.BroadcastFloat32x8(terms.tail.weight)
 	usualNorms, excessWeights := archsimd.BroadcastFloat32x8(terms.tail.usualNorm), archsimd.BroadcastFloat32x8(terms.tail.excessWeight)
 	units, bases, scaleMask := archsimd.BroadcastFloat32x8(terms.unit), archsimd.BroadcastFloat32x8(terms.base), archsimd.BroadcastUint32x8(0xffff0000)
 	maxValues, minValues := archsimd.BroadcastFloat32x8(math.MaxFloat32), archsimd.BroadcastFloat32x8(-math.MaxFloat32)
-	for block := range outputs {
-		factors := cast.Pointer[[2][2]octet](&lines[block*stride])
-		for half := range 2 {
-			halves, output := archsimd.LoadFloat32x8(&factors[0][half]).AsUint32x8(), &outputs[block][half]
-			norms := halves.ShiftAllLeft(16).AsFloat32x8()
-			archsimd.LoadFloat32x8(output).Sub(zeroSums).Mul(steps).Mul(halves.And(scaleMask).AsFloat32x8()).
-				Add(archsimd.LoadFloat32x8(&factors[1][half]).Mul(weights)).Sub(norms.Mul(tailWeights).Add(norms.Max(usualNorms).Sub(usualNorms).Mul(excessWeights))).
-				Mul(units).Add(bases).Min(maxValues).Max(minValues).Store(output)
+	minimums, blockIndex, blockSize := archsimd.BroadcastFloat32x8(-negativeInfinity), 0, terms.blockSize
+	for index := range runs {
+		blocks, excludedRows := runs[index].Blocks, runs[index].ExcludedRows
+		for offset := 0; offset < len(blocks); offset, blockIndex = offset+blockSize, blockIndex+1 {
+			factors, output := (*[2][2]octet)(unsafe.Add(unsafe.Pointer(unsafe.SliceData(blocks)), offset)), &outputs[blockIndex]
+			for half := range output {
+				halves := archsimd.LoadFloat32x8(&factors[0][half]).AsUint32x8()
+				norms := halves.ShiftAllLeft(16).AsFloat32x8()
+				values := archsimd.LoadFloat32x8(&output[half]).Mul(halves.And(scaleMask).AsFloat32x8()).
+					Add(archsimd.LoadFloat32x8(&factors[1][half]).Mul(weights)).Sub(norms.Mul(tailWeights).Add(norms.Max(usualNorms).Sub(usualNorms).Mul(excessWeights))).
+					Mul(units).Add(bases).Min(maxValues).Max(minValues).AsUint32x8().Or(archsimd.LoadUint32x8(&exclusionMasks[uint8(excludedRows)])).AsFloat32x8()
+				values.Store(&output[half])
+				minimums, excludedRows = values.Merge(minimums, values.Less(minimums)), excludedRows>>8
+			}
 		}
 	}
+	var lanes octet
+	minimums = minimums.Min(minimums.Select128FromPair(1, 0, minimums))
+	minimums = minimums.Min(minimums.AsInt32x8().PermuteScalarsGrouped(2, 3, 0, 1).AsFloat32x8())
+	minimums.Min(minimums.AsInt32x8().PermuteScalarsGrouped(1, 0, 3, 2).AsFloat32x8()).Store(&lanes)
 	archsimd.ClearAVXUpperBits()
+	return lanes[0]
 }
 
 // findMinimumAVX2 compares and merges, because the compiler may swap the operands of Min, which decide about NaN.

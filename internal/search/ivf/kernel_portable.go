@@ -11,7 +11,7 @@ var portableKernel = kernel{
 	name: "portable", combine: combinePortable, computeDot: computeDotPortable, applyButterflies: applyButterfliesPortable,
 	roundValues: roundValuesPortable, addOffset: addScaledPortable[int8], addFixedPoint: addScaledPortable[int16], computeOffsetDot: computeOffsetDotPortable,
 	roundToBytes: roundToBytesPortable, addMatrixProduct: addMatrixProductPortable,
-	encodeLevels: encodeLevelsPortable, fillTable: fillTablePortable, tableSizePerByte: len(byteTable{}), scanRuns: newRunScanner(scanBlocksPortable, findMinimumPortable),
+	encodeLevels: encodeLevelsPortable, fillTable: fillTablePortable, tableSizePerByte: len(byteTable{}), scanRuns: scanRunsPortable,
 	sumDifferences: sumDifferencesPortable, findMinimum: findMinimumPortable, countAtMost: countAtMostPortable, appendIndexesAtMost: appendIndexesAtMostPortable,
 }
 
@@ -204,4 +204,17 @@ func appendIndexesFrom(indexes []uint32, values []float32, start int, limit floa
 		}
 	}
 	return indexes
+}
+
+func scanRunsPortable(estimates []float32, runs []Run, table []byte, terms *scanTerms) float32 {
+	rest := estimates
+	for _, run := range runs {
+		output := rest[:len(run.Blocks)/terms.blockSize*BlockRowCount]
+		scanBlocksPortable(output, run.Blocks, table, terms)
+		for rows := run.ExcludedRows & (1<<len(output) - 1); rows != 0; rows &= rows - 1 {
+			output[bits.TrailingZeros64(rows)] = float32(math.NaN())
+		}
+		rest = rest[len(output):]
+	}
+	return findMinimumPortable(estimates[:len(estimates)-len(rest)])
 }
