@@ -42,46 +42,77 @@ type call struct {
 func (c *Client) runCall(ctx context.Context, call call) *Error {
 	ctx, cancel := c.applyTimeout(ctx)
 	defer cancel()
-	deadline, _ := ctx.Deadline()
-	failedAddress, hasRetryPermit := "", false
+	state := callState{call: call, client: c}
+	defer state.releaseRetryPermit()
 	defer call.slot.release()
-	for backoff := initialBackoff; ; backoff = min(2*backoff, maxBackoff) {
-		if call.slot.release(); !call.slot.acquire(ctx, !call.retriesDisabled) {
-			failure := preferCancellation(ctx, newWindowError(call.rowCount))
-			call.handleFailure(failure)
-			return failure
+	// The attempts and delays observe ctx themselves, because a call always ends with the *Error of an attempt.
+	_ = wait.RetryPolicy{
+		Backoff:     wait.Backoff{Initial: initialBackoff, Max: maxBackoff},
+		IsPermanent: func(error) bool { return !state.isRetryable },
+		// The permits bound the rate of retries, so a longer delay would only favor newer reads.
+		HasProgressed: func() bool { return state.retryQueue != nil && state.failure.RetryDelay > 0 },
+		Sleep:         func(_ context.Context, backoff time.Duration) error { return state.waitForRetry(ctx, backoff) },
+	}.Run(context.Background(), func(context.Context) error {
+		if state.failure, state.isRetryable = state.runAttempt(ctx); state.failure != nil {
+			return state.failure
 		}
-		e := c.balancer.pickEndpoint(failedAddress)
-		err := e.runAttempt(ctx, call.isMovable && !call.retriesDisabled, func(ctx context.Context) error { return call.send(ctx, e.stub) })
-		if err == nil {
-			call.slot.recordOutcome(nil)
-			return nil
+		return nil
+	})
+	if state.isRetryable {
+		return preferCancellation(ctx, state.failure)
+	}
+	return state.failure
+}
+
+// callState is what a call keeps between its attempts.
+type callState struct {
+	call
+	client *Client
+	// failure and isRetryable describe the last attempt.
+	failure       *Error
+	isRetryable   bool
+	failedAddress string
+	// retryQueue is nil until the call holds one of its permits.
+	retryQueue *readRetryQueue
+}
+
+func (s *callState) runAttempt(ctx context.Context) (failure *Error, isRetryable bool) {
+	if s.slot.release(); !s.slot.acquire(ctx, !s.retriesDisabled) {
+		failure = preferCancellation(ctx, newWindowError(s.rowCount))
+		s.handleFailure(failure)
+		return failure, false
+	}
+	e := s.client.balancer.pickEndpoint(s.failedAddress)
+	if err := e.runAttempt(ctx, s.isMovable && !s.retriesDisabled, func(ctx context.Context) error { return s.send(ctx, e.stub) }); err != nil {
+		failure = convertError(err)
+	}
+	if s.slot.recordOutcome(failure); failure == nil || s.handleFailure != nil && s.handleFailure(failure) {
+		return nil, false
+	}
+	// A call moves only once, because its own size can be what delays the probes.
+	s.failedAddress, s.isMovable = e.address, s.isMovable && failure.Code != codes.Unavailable
+	return failure, failure.Retryable && !s.retriesDisabled
+}
+
+// waitForRetry fails if ctx ends first, or if too little time would remain for an attempt.
+func (s *callState) waitForRetry(ctx context.Context, backoff time.Duration) error {
+	retryTime := time.Now().Add(getRetryDelay(backoff, s.failure.RetryDelay))
+	if deadline, _ := ctx.Deadline(); deadline.Sub(retryTime) < minAttemptDuration {
+		return context.DeadlineExceeded
+	}
+	if s.readCollection != "" && s.failure.Code == codes.ResourceExhausted && s.retryQueue == nil {
+		queue := s.client.getReadRetryQueue(s.readCollection)
+		if !queue.acquire(ctx) {
+			return s.failure
 		}
-		failure := convertError(err)
-		call.slot.recordOutcome(failure)
-		if call.handleFailure != nil && call.handleFailure(failure) {
-			return nil
-		}
-		if hasRetryPermit && failure.RetryDelay > 0 {
-			// The permits bound the rate of retries, so a longer delay would only favor newer reads.
-			backoff = initialBackoff
-		}
-		retryTime := time.Now().Add(getRetryDelay(backoff, failure.RetryDelay))
-		if !failure.Retryable || call.retriesDisabled || deadline.Sub(retryTime) < minAttemptDuration {
-			return failure
-		}
-		if call.readCollection != "" && failure.Code == codes.ResourceExhausted && !hasRetryPermit {
-			queue := c.getReadRetryQueue(call.readCollection)
-			if hasRetryPermit = queue.acquire(ctx); !hasRetryPermit {
-				return preferCancellation(ctx, failure)
-			}
-			defer queue.release()
-		}
-		if wait.Sleep(ctx, time.Until(retryTime)) != nil {
-			return preferCancellation(ctx, failure)
-		}
-		// A call moves only once, because its own size can be what delays the probes.
-		failedAddress, call.isMovable = e.address, call.isMovable && failure.Code != codes.Unavailable
+		s.retryQueue = queue
+	}
+	return wait.Sleep(ctx, time.Until(retryTime))
+}
+
+func (s *callState) releaseRetryPermit() {
+	if s.retryQueue != nil {
+		s.retryQueue.release()
 	}
 }
 

@@ -3,7 +3,6 @@ package bulk
 import (
 	"cmp"
 	"context"
-	"errors"
 	"fmt"
 	"io"
 	"iter"
@@ -144,16 +143,14 @@ func (r shardReader) startShard(ctx context.Context, shardIndex int) *pendingSha
 
 // readShard leaves the rows of the first complete view in output.
 func (r shardReader) readShard(ctx context.Context, shardIndex int, output *spool) error {
-	for attemptCount := 1; ; attemptCount++ {
-		err := r.source.ExportShard(ctx, r.collection.Name, shardIndex, output.appendRows, client.WithPositions(r.position), client.WithExpectedID(r.collection.ID))
-		failure, isClientError := errors.AsType[*client.Error](err)
-		if !isClientError || !failure.Retryable || attemptCount == maxShardAttemptCount {
-			return err
-		}
+	attemptCount := 0
+	policy := newRetryPolicy(func(failure *client.Error) bool { return failure.Retryable && attemptCount < maxShardAttemptCount })
+	policy.ReportFailure = func(err error, _ int) {
 		output.discardRows()
 		r.reportRetry(err)
-		if err := waitForRetry(ctx, failure); err != nil {
-			return err
-		}
 	}
+	return policy.Run(ctx, func(ctx context.Context) error {
+		attemptCount++
+		return r.source.ExportShard(ctx, r.collection.Name, shardIndex, output.appendRows, client.WithPositions(r.position), client.WithExpectedID(r.collection.ID))
+	})
 }

@@ -301,29 +301,41 @@ func (i *importer) insertRows(ctx context.Context, rows []client.Row) error {
 		// Another import may have taken a key since the check.
 		options = append(options, client.WithCondition("false"))
 	}
-	for {
-		result, err := i.target.Insert(ctx, i.collection.Name, rows, options...)
-		if err == nil && len(result.SkippedKeys) > 0 {
-			return i.keyChecker.compareSkippedRows(ctx, rows, result)
-		}
-		failure, isClientError := errors.AsType[*client.Error](err)
-		if !isClientError || !errors.Is(err, client.ErrOverloaded) || len(failure.UnknownRows) > 0 {
-			return err
-		}
+	var result client.WriteResult
+	policy := newRetryPolicy(func(failure *client.Error) bool {
+		return errors.Is(failure, client.ErrOverloaded) && len(failure.UnknownRows) == 0
+	})
+	policy.ReportFailure = func(err error, _ int) {
 		// An error lists no skipped keys, so a conditional write is resent whole.
-		if i.keyChecker == nil {
+		if failure, _ := errors.AsType[*client.Error](err); i.keyChecker == nil {
 			refusedRows := make([]client.Row, len(failure.RefusedRows))
 			for index, rowIndex := range failure.RefusedRows {
 				refusedRows[index] = rows[rowIndex]
 			}
 			rows = refusedRows
 		}
-		if err := waitForRetry(ctx, failure); err != nil {
-			return err
-		}
 	}
+	err := policy.Run(ctx, func(ctx context.Context) (err error) {
+		result, err = i.target.Insert(ctx, i.collection.Name, rows, options...)
+		return err
+	})
+	if err == nil && len(result.SkippedKeys) > 0 {
+		return i.keyChecker.compareSkippedRows(ctx, rows, result)
+	}
+	return err
 }
 
-func waitForRetry(ctx context.Context, failure *client.Error) error {
-	return wait.Sleep(ctx, max(failure.RetryDelay, minRetryDelay))
+// newRetryPolicy repeats a call after the client errors that isRetryable accepts, with the delay that the server asks for.
+func newRetryPolicy(isRetryable func(*client.Error) bool) wait.RetryPolicy {
+	return wait.RetryPolicy{
+		Backoff: wait.NewConstantBackoff(minRetryDelay),
+		IsPermanent: func(err error) bool {
+			failure, isClientError := errors.AsType[*client.Error](err)
+			return !isClientError || !isRetryable(failure)
+		},
+		GetMinDelay: func(err error) time.Duration {
+			failure, _ := errors.AsType[*client.Error](err)
+			return failure.RetryDelay
+		},
+	}
 }

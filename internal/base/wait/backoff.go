@@ -10,6 +10,9 @@ import (
 // Backoff is a delay that starts at Initial and doubles with each consecutive failure, up to Max.
 type Backoff struct{ Initial, Max time.Duration }
 
+// NewConstantBackoff returns a Backoff that does not grow.
+func NewConstantBackoff(delay time.Duration) Backoff { return Backoff{delay, delay} }
+
 // GetDelay returns the delay after a failure that follows earlierFailureCount others.
 func (b Backoff) GetDelay(earlierFailureCount int) time.Duration {
 	if b.Initial > b.Max>>earlierFailureCount {
@@ -18,14 +21,14 @@ func (b Backoff) GetDelay(earlierFailureCount int) time.Duration {
 	return b.Initial << earlierFailureCount
 }
 
-// maxTimeoutDoublingCount limits the growth of RetryPolicy.AttemptTimeout.
+// maxTimeoutDoublingCount gives the default of RetryPolicy.MaxAttemptTimeout.
 const maxTimeoutDoublingCount = 6
 
 // RetryPolicy describes how a failed operation is repeated. Every field but Backoff is optional.
 type RetryPolicy struct {
 	Backoff Backoff
 	// AttemptTimeout doubles whenever an attempt exceeds it, so that a hung attempt is replaced soon and a slow one still completes.
-	AttemptTimeout time.Duration
+	AttemptTimeout, MaxAttemptTimeout time.Duration
 	// RetryTimeout is the time after the first failure from which the next failure is final.
 	RetryTimeout time.Duration
 	// IsPermanent selects the failures that are final at once.
@@ -34,7 +37,9 @@ type RetryPolicy struct {
 	HasProgressed func() bool
 	// ReportFailure receives each failure that is retried, with the number of consecutive failures.
 	ReportFailure func(err error, failureCount int)
-	// Sleep replaces this package's Sleep.
+	// GetMinDelay returns the delay that a failure asks for. It replaces a shorter backoff.
+	GetMinDelay func(error) time.Duration
+	// Sleep replaces this package's Sleep. If it fails before the context ends, the failure before it is final.
 	Sleep func(context.Context, time.Duration) error
 }
 
@@ -44,11 +49,12 @@ func (p RetryPolicy) Run(ctx context.Context, operation func(context.Context) er
 	if p.Sleep == nil {
 		p.Sleep = Sleep
 	}
+	timeouts := Backoff{p.AttemptTimeout, cmp.Or(p.MaxAttemptTimeout, p.AttemptTimeout<<maxTimeoutDoublingCount)}
 	var firstFailureTime time.Time
 	for failureCount, timeoutCount := 0, 0; ctx.Err() == nil; failureCount++ {
 		attemptContext, cancel := ctx, func() {}
 		if p.AttemptTimeout > 0 {
-			attemptContext, cancel = context.WithTimeout(ctx, p.AttemptTimeout<<min(timeoutCount, maxTimeoutDoublingCount))
+			attemptContext, cancel = context.WithTimeout(ctx, timeouts.GetDelay(timeoutCount))
 		}
 		previousErr := err
 		if err = operation(attemptContext); attemptContext.Err() != nil {
@@ -72,7 +78,13 @@ func (p RetryPolicy) Run(ctx context.Context, operation func(context.Context) er
 		if p.ReportFailure != nil {
 			p.ReportFailure(err, failureCount+1)
 		}
-		_ = p.Sleep(ctx, p.Backoff.GetDelay(failureCount))
+		delay := p.Backoff.GetDelay(failureCount)
+		if p.GetMinDelay != nil {
+			delay = max(delay, p.GetMinDelay(err))
+		}
+		if p.Sleep(ctx, delay) != nil && ctx.Err() == nil {
+			return err
+		}
 	}
 	if err == nil {
 		return ctx.Err()

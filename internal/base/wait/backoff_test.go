@@ -52,3 +52,28 @@ func TestRetryEndsAtItsTimeoutOrAPermanentFailure(t *testing.T) {
 		require.Equal(t, []float64{1, 4, 9, 18}, failureSeconds)
 	})
 }
+
+func TestRetryWaitsForTheRequestedDelayAndLimitsItsTimeouts(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		var timeouts, delays []time.Duration
+		errRefused := errors.New("refused")
+		err := RetryPolicy{
+			Backoff: Backoff{Initial: 2, Max: 100}, AttemptTimeout: 10, MaxAttemptTimeout: 25,
+			GetMinDelay: func(error) time.Duration { return 5 },
+			Sleep: func(_ context.Context, delay time.Duration) error {
+				if delays = append(delays, delay); len(delays) == 3 {
+					return context.DeadlineExceeded
+				}
+				return nil
+			},
+		}.Run(t.Context(), func(ctx context.Context) error {
+			startTime := time.Now()
+			<-ctx.Done()
+			timeouts = append(timeouts, time.Since(startTime))
+			return errRefused
+		})
+		require.Equal(t, errRefused, err)
+		require.Equal(t, []time.Duration{10, 20, 25}, timeouts)
+		require.Equal(t, []time.Duration{5, 5, 8}, delays)
+	})
+}

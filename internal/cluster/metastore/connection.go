@@ -37,30 +37,25 @@ type etcdConnection struct {
 
 // callWithRetry repeats call, on the endpoint selected at the time, until it succeeds.
 func (c *etcdConnection) callWithRetry(ctx context.Context, call func(context.Context, *clientv3.Client) error) error {
-	for timeout := attemptTimeout; ; {
-		selectionCtx, client, release := c.endpoints.acquireClient(ctx)
-		attemptCtx, cancel := context.WithTimeout(selectionCtx, timeout)
-		err := call(attemptCtx, client)
-		cancel()
-		release()
-		if err == nil || isPermanent(err) {
+	err := wait.RetryPolicy{
+		Backoff: wait.NewConstantBackoff(retryDelay), AttemptTimeout: attemptTimeout, MaxAttemptTimeout: maxAttemptTimeout, IsPermanent: isPermanent,
+	}.Run(ctx, func(ctx context.Context) error {
+		ctx, client, release := c.endpoints.acquireClient(ctx)
+		defer release()
+		if err := call(ctx, client); err == nil || isPermanent(err) || c.lifetime.Err() == nil {
 			return err
 		}
-		if errors.Is(attemptCtx.Err(), context.DeadlineExceeded) {
-			timeout = min(2*timeout, maxAttemptTimeout)
-		}
-		if c.lifetime.Err() != nil {
-			return ErrClosed
-		}
-		if wait.Sleep(ctx, retryDelay) != nil {
-			return fmt.Errorf("meta nodes did not answer (last error: %s): %w", err.Error(), ctx.Err())
-		}
+		return ErrClosed
+	})
+	if err != nil && !isPermanent(err) {
+		return fmt.Errorf("meta nodes did not answer: %w", err)
 	}
+	return err
 }
 
 func isPermanent(err error) bool {
 	etcdError, ok := errors.AsType[rpctypes.EtcdError](err)
-	return ok && (etcdError.Code() == codes.InvalidArgument || etcdError.Code() == codes.NotFound)
+	return errors.Is(err, ErrClosed) || ok && (etcdError.Code() == codes.InvalidArgument || etcdError.Code() == codes.NotFound)
 }
 
 // transaction runs onSuccess if all conditions hold, and onFailure otherwise.

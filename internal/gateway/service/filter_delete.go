@@ -5,6 +5,7 @@ import (
 	"context"
 	"slices"
 	"sync"
+	"time"
 
 	"golang.org/x/sync/errgroup"
 	"google.golang.org/grpc/codes"
@@ -134,16 +135,19 @@ func (d *filterDelete) addPositions(seen token.Token) {
 
 // runStep gives step its own reservation, and repeats it while it fails retryably: the call as a whole would start again.
 func (d *filterDelete) runStep(ctx context.Context, step func(context.Context) error) error {
-	for {
-		stepContext, reservation := d.conditionalPool.AttachReservation(ctx)
-		err := step(stepContext)
-		if reservation.Release(); err == nil {
-			return nil
-		}
-		if failure := apierror.Convert(err); !failure.IsRetryable() || d.Collections.CheckNotFenced(d.target) != nil || wait.Sleep(ctx, failure.RetryDelay) != nil {
-			return err
-		}
-	}
+	var stepErr error
+	err := wait.RetryPolicy{
+		IsPermanent: func(err error) bool {
+			return !apierror.Convert(err).IsRetryable() || d.Collections.CheckNotFenced(d.target) != nil
+		},
+		GetMinDelay: func(err error) time.Duration { return apierror.Convert(err).RetryDelay },
+	}.Run(ctx, func(ctx context.Context) error {
+		ctx, reservation := d.conditionalPool.AttachReservation(ctx)
+		defer reservation.Release()
+		stepErr = step(ctx)
+		return stepErr
+	})
+	return cmp.Or(stepErr, err)
 }
 
 // deleteBatch uses one sequence for all attempts, so that each deleted row is counted once.

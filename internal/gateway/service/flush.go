@@ -1,6 +1,7 @@
 package service
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -15,7 +16,6 @@ import (
 	"github.com/gunnarsen-visual/veclog/internal/base/wait"
 	"github.com/gunnarsen-visual/veclog/internal/cluster/rpc/flushpb"
 	"github.com/gunnarsen-visual/veclog/internal/format/token"
-	"github.com/gunnarsen-visual/veclog/internal/gateway/apierror"
 	"github.com/gunnarsen-visual/veclog/internal/gateway/backend"
 )
 
@@ -40,24 +40,34 @@ func (f *flusher) flushCollection(ctx context.Context, request *veclogv1.FlushRe
 	}
 	pending := slices.DeleteFunc(slices.Clone(target.AllShards), func(shardIndex uint32) bool { return heads[shardIndex] == 0 })
 	manifestChecks := rate.Sometimes{Interval: sealAttemptTimeout}
-	for {
-		var sealErr error
-		if pending, sealErr = f.sealShards(ctx, target, pending, heads); len(pending) > 0 {
+	err = f.retryStep(ctx, target, wait.RetryPolicy{}, func(ctx context.Context) (err error) {
+		if pending, err = f.sealShards(ctx, target, pending, heads); len(pending) > 0 {
 			manifestChecks.Do(func() { pending = f.removeFlushedShards(ctx, target, pending, heads) })
 		}
-		if len(pending) == 0 {
-			if err := f.recordCheckpoints(ctx, target, heads, headsTime); err != nil {
-				return nil, err
-			}
-			return &veclogv1.FlushResponse{Position: token.FromPositions(target.Schema.Id, heads).Encode()}, nil
+		if len(pending) > 0 {
+			return fmt.Errorf("%d shards, including shard %d, are not yet in object storage: %w", len(pending), pending[0], err)
 		}
-		if err := f.Collections.CheckNotDropped(target); err != nil {
-			return nil, err
-		}
-		if err := wait.Sleep(ctx, sealRetryInterval); err != nil {
-			return nil, apierror.New(apierror.Convert(err).Code, "%d shards, including shard %d, are not yet in object storage: %v", len(pending), pending[0], sealErr)
-		}
+		return nil
+	})
+	if err == nil {
+		err = f.recordCheckpoints(ctx, target, heads, headsTime)
 	}
+	if err != nil {
+		return nil, err
+	}
+	return &veclogv1.FlushResponse{Position: token.FromPositions(target.Schema.Id, heads).Encode()}, nil
+}
+
+// retryStep repeats step, with the timeouts of policy, until it succeeds, target is dropped or ctx ends.
+func (f *flusher) retryStep(ctx context.Context, target *backend.Collection, policy wait.RetryPolicy, step func(context.Context) error) error {
+	var dropErr error
+	policy.Backoff = wait.NewConstantBackoff(sealRetryInterval)
+	policy.IsPermanent = func(error) bool {
+		dropErr = f.Collections.CheckNotDropped(target)
+		return dropErr != nil
+	}
+	err := policy.Run(ctx, step)
+	return cmp.Or(dropErr, err)
 }
 
 // removeFlushedShards removes the shards whose checkpoint has reached heads. An owner that this gateway cannot reach
@@ -115,24 +125,14 @@ func (f *flusher) sealShards(ctx context.Context, target *backend.Collection, sh
 // recordCheckpoints returns once the bucket records that heads, which were requested at headsTime, are sealed.
 func (f *flusher) recordCheckpoints(ctx context.Context, target *backend.Collection, heads []uint64, headsTime time.Time) error {
 	request := &flushpb.RecordCheckpointsRequest{CollectionId: target.Schema.Id, Checkpoints: heads, CompleteUnixMs: headsTime.UnixMilli()}
-	for attempt, timeout := 0, sealAttemptTimeout; ; attempt++ {
-		attemptCtx, cancel := context.WithTimeout(ctx, timeout)
-		recordErr := f.requestRecord(attemptCtx, request, attempt)
-		if attemptCtx.Err() != nil {
-			// The owner is paused, or the store is slow and needs a longer attempt.
-			timeout = min(timeout+timeout/2, maxTimeout)
-		}
-		cancel()
-		if recordErr == nil || f.isRecorded(ctx, target, heads) {
+	attempt := 0
+	return f.retryStep(ctx, target, wait.RetryPolicy{AttemptTimeout: sealAttemptTimeout, MaxAttemptTimeout: maxTimeout}, func(attemptContext context.Context) error {
+		err := f.requestRecord(attemptContext, request, attempt)
+		if attempt++; err == nil || f.isRecorded(ctx, target, heads) {
 			return nil
 		}
-		if err := f.Collections.CheckNotDropped(target); err != nil {
-			return err
-		}
-		if err := wait.Sleep(ctx, sealRetryInterval); err != nil {
-			return apierror.New(apierror.Convert(err).Code, "the rows are in object storage, but the record of their checkpoints is not: %v", recordErr)
-		}
-	}
+		return fmt.Errorf("the rows are in object storage, but the record of their checkpoints is not: %w", err)
+	})
 }
 
 // requestRecord asks another flush node in each attempt, starting with the owner of shard 0.

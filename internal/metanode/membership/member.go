@@ -266,6 +266,6 @@ func (m *Member) retryUntilSuccess(ctx context.Context, message string, attempt 
 
 // pollUntilSuccess repeats attempt until it succeeds or ctx ends.
 func pollUntilSuccess(ctx context.Context, attempt func() error) error {
-	policy := wait.RetryPolicy{Backoff: wait.Backoff{Initial: pollInterval, Max: pollInterval}}
+	policy := wait.RetryPolicy{Backoff: wait.NewConstantBackoff(pollInterval)}
 	return policy.Run(ctx, func(context.Context) error { return attempt() })
 }
