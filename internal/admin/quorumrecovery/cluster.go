@@ -107,9 +107,10 @@ func (c Cluster) ListManifests(ctx context.Context, collectionID uint64) (map[ui
 
 // PublishCopy implements Operations.
 func (c Cluster) PublishCopy(ctx context.Context, source, replacement *metapb.Collection, manifests map[uint32]manifest.Manifest) error {
-	err := c.describeInBucket(ctx, replacement, manifests)
+	err := c.commitShards(ctx, source.Id, replacement, manifests)
 	if err == nil {
-		if err = c.Meta.ReplaceCollection(ctx, source, replacement, manifests); !errors.Is(err, metastore.ErrConflict) {
+		err = metastore.SnapshotStore{Catalog: c.Catalog}.ReplaceCollection(ctx, source, replacement)
+		if !errors.Is(err, metastore.ErrConflict) {
 			return err
 		}
 	}

@@ -10,6 +10,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/gunnarsen-visual/veclog/internal/base/shard"
+	"github.com/gunnarsen-visual/veclog/internal/cluster/metastore"
 	"github.com/gunnarsen-visual/veclog/internal/cluster/rpc/metapb"
 	"github.com/gunnarsen-visual/veclog/internal/cluster/rpc/peerpb"
 	"github.com/gunnarsen-visual/veclog/internal/format/manifest"
@@ -65,7 +66,9 @@ func (c Cluster) copyShard(ctx context.Context, plan *Plan, index uint32, target
 	}
 	// The log may hold deletes, whose rows must be purged on schedule.
 	copied.Statistics.OldestDeleteUnixMillis = cmp.Or(copied.Statistics.OldestDeleteUnixMillis, time.Now().UnixMilli())
-	return copied.AppendSeal(seal), nil
+	first := copied.AppendSeal(seal)
+	first.Version = copied.Version
+	return first, nil
 }
 
 // copyLog appends the shard's rows in (Checkpoint, LastPosition] to writer.
@@ -104,21 +107,17 @@ func (c Cluster) copyLog(ctx context.Context, collectionID uint64, shardPlan Sha
 	return nil
 }
 
-// describeInBucket lets a restore read the copy. That cannot be left to the flush nodes, which delete the
-// replaced collection's objects whether or not the replacement's shards have an owner.
-func (c Cluster) describeInBucket(ctx context.Context, replacement *metapb.Collection, manifests map[uint32]manifest.Manifest) error {
-	for index, copied := range manifests {
-		if copied.Checkpoint == 0 {
-			continue
-		}
-		// ReplaceCollection commits this version in this epoch.
-		copied.Version, copied.Epoch = 1, 1
-		objects := bucket.Shard{Store: c.Objects, ID: shard.ID{Collection: replacement.Id, Index: index}}
-		if err := objects.WriteManifestCopy(ctx, copied); err != nil {
+// commitShards does for the replacement of sourceID what flush nodes do for a restore before they publish it.
+func (c Cluster) commitShards(ctx context.Context, sourceID uint64, replacement *metapb.Collection, manifests map[uint32]manifest.Manifest) error {
+	commit := func(ctx context.Context, id shard.ID, first manifest.Manifest) error {
+		return metastore.SnapshotStore{Catalog: c.Catalog}.CommitReplacementShard(ctx, sourceID, id, first)
+	}
+	for index, first := range manifests {
+		if err := shardcopy.CommitShard(ctx, bucket.NewShard(c.Objects, replacement, index), first, commit); err != nil {
 			return err
 		}
 	}
-	return bucket.WriteSchema(ctx, c.Objects, replacement, c.Catalog.GetState().Revision+1)
+	return shardcopy.CompleteSchema(ctx, c.Objects, replacement, manifests, c.Catalog.GetState().Revision)
 }
 
 // DeleteCopy implements Operations.

@@ -70,7 +70,7 @@ func TestReplacementInheritsTheIndexSettingWithoutItsCodebook(t *testing.T) {
 	require.NoError(t, server.Store.UpdateIndex(ctx, corrupted.Id, func(index *metapb.Index) bool { index.Codebook = &metapb.Codebook{Id: 5}; return true }))
 	replacement := corrupted.CloneVT()
 	replacement.Id = metastore.NewCollectionID()
-	require.NoError(t, server.Store.ReplaceCollection(ctx, corrupted, replacement, nil))
+	require.NoError(t, metastore.SnapshotStore{Catalog: server.Catalog}.ReplaceCollection(ctx, corrupted, replacement))
 	indexes := readIndexes(t, server)
 	require.Len(t, indexes, 1)
 	require.Equal(t, 0.9, indexes[replacement.Id].GetTargetRecall())

@@ -1,12 +1,10 @@
 package metastore
 
 import (
-	"bytes"
 	"context"
 	"fmt"
 	"math"
 	"math/rand/v2"
-	"slices"
 
 	clientv3 "go.etcd.io/etcd/client/v3"
 
@@ -52,62 +50,39 @@ func (s *Store) buildAbandonment(ctx context.Context, collectionID uint64) (oper
 	return buildDropOperations(replacementID), stored.Header.Revision, err
 }
 
-// ReplaceCollection drops replaced and gives its name to collection, whose segments are already in the object
-// store. collection.Id must come from NewCollectionID and is used once. The manifests, by shard index, get new
-// versions and epochs, and their checkpoints become collection.InitialPositions. The error is
-// ErrConflict if replaced is already dropped, or if a later FenceCollection has abandoned collection.
-func (s *Store) ReplaceCollection(ctx context.Context, replaced, collection *metapb.Collection, manifests map[uint32]manifest.Manifest) error {
-	collection.InitialPositions = make([]uint64, collection.ShardCount)
-	for index, source := range manifests {
-		if source.Checkpoint == 0 {
-			continue
-		}
-		id := shard.ID{Collection: collection.Id, Index: index}
-		first, err := s.FenceShard(ctx, id, "")
-		if err != nil {
-			return err
-		}
-		first.Version, first.Checkpoint, first.Segments, first.Statistics = 1, source.Checkpoint, source.Segments, source.Statistics
-		if err := s.CommitManifest(ctx, id, first); err != nil {
-			return err
-		}
-		collection.InitialPositions[index] = source.Checkpoint
-	}
-	return s.publishCollection(ctx, collection, replaced)
-}
-
-func (s *Store) publishCollection(ctx context.Context, collection, replaced *metapb.Collection) error {
-	value, err := collection.MarshalVT()
-	if err != nil {
-		return err
-	}
-	nameKey := collectionPrefix + collection.Name
-	txn := buildPutIfAbsent(nameKey, value)
-	// A collection holds its name until it has a tombstone.
-	txn.conditions = []clientv3.Cmp{requireNotDropped(replaced.Id), requireNotSoftDeleted(replaced), requireNotDropped(collection.Id)}
-	txn.onSuccess = append(slices.Concat(txn.onSuccess, buildDropOperations(replaced.Id)), clientv3.OpDelete(formatCollectionKey(placementPrefix, replaced.Id)))
-	index, _, err := s.readIndex(ctx, replaced.Id)
-	if err != nil {
-		return err
-	}
-	if index != nil {
-		// The index objects belong to the replaced collection, so the new index trains again.
-		put, err := buildIndexPut(collection.Id, &metapb.Index{Id: NewCollectionID(), TargetRecall: index.TargetRecall})
-		if err != nil {
-			return err
-		}
-		txn.onSuccess = append(txn.onSuccess, put)
-	}
-	schedule, err := s.etcd.readRange(ctx, formatCollectionKey(schedulePrefix, replaced.Id))
-	if err != nil {
-		return err
-	}
-	for _, pair := range schedule.Kvs {
-		txn.onSuccess = append(txn.onSuccess, clientv3.OpPut(formatCollectionKey(schedulePrefix, collection.Id), string(pair.Value)))
-	}
-	response, err := s.etcd.commitTransaction(ctx, txn)
-	if err == nil && !response.Succeeded && !bytes.Equal(getFirstValue(response), value) {
-		return fmt.Errorf("%w: collection %q was dropped or replaced by another call", ErrConflict, collection.Name)
+// CommitReplacementShard is CommitRestoredShard for a shard of the replacement of a fenced collection. It returns ErrConflict
+// if that collection is no longer fenced.
+func (r SnapshotStore) CommitReplacementShard(ctx context.Context, replacedID uint64, id shard.ID, first manifest.Manifest) error {
+	isFenced, err := r.commitFirstManifest(ctx, formatCollectionKey(recoveryFencePrefix, replacedID), id, first)
+	if err == nil && !isFenced {
+		return newReplacedError(replacedID)
 	}
 	return err
+}
+
+func newReplacedError(collectionID uint64) error {
+	return fmt.Errorf("%w: collection %s was dropped or replaced by another call", ErrConflict, shard.FormatCollectionID(collectionID))
+}
+
+// ReplaceCollection drops replaced and gives its name and settings to collection, whose shards are committed. collection.Id
+// must come from NewCollectionID and is used once. The error is ErrConflict if replaced is already dropped, or if a later
+// FenceCollection has abandoned collection.
+func (r SnapshotStore) ReplaceCollection(ctx context.Context, replaced, collection *metapb.Collection) error {
+	return r.commitChange(ctx, func(next *change) error {
+		switch state := next.readState; {
+		case state.Collections[collection.Id] != nil:
+			return nil
+		case state.CollectionsByName[replaced.Name].GetId() != replaced.Id || state.Dropped[collection.Id]:
+			return newReplacedError(replaced.Id)
+		}
+		settings := next.readState.getSettings(replaced.Id)
+		if settings.Schema = collection; settings.Index != nil {
+			// The index objects belong to the replaced collection, so the new index trains again.
+			settings.Index = &metapb.Index{Id: NewCollectionID(), TargetRecall: settings.Index.TargetRecall}
+		}
+		next.writes = buildDropOperations(replaced.Id)
+		next.deleteKey(formatCollectionKey(placementPrefix, replaced.Id))
+		next.putCollection(settings)
+		return nil
+	})
 }

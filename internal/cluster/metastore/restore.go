@@ -103,19 +103,9 @@ func (r SnapshotStore) addRestore(next *change, restore *metapb.Restore, admissi
 // CommitRestoredShard stores the first manifest of a shard, which has version 1, unless it has one. It returns ErrNotFound if
 // the restore is abandoned, and also if it is published.
 func (r SnapshotStore) CommitRestoredShard(ctx context.Context, id shard.ID, first manifest.Manifest) error {
-	restoreKey, fenceKey := formatCollectionKey(restorePrefix, id.Collection), fencePrefix+id.String()
-	response, err := r.store.etcd.commitTransaction(ctx, transaction{
-		conditions: []clientv3.Cmp{clientv3.Compare(clientv3.CreateRevision(restoreKey), ">", 0), requireAbsent(fenceKey)},
-		onSuccess: []clientv3.Op{
-			clientv3.OpPut(manifestPrefix+id.String(), string(first.Encode())),
-			clientv3.OpPut(fenceKey, fmt.Sprintf(fenceFormat, first.Epoch, first.Version)),
-		},
-		onFailure: []clientv3.Op{clientv3.OpGet(restoreKey)},
-	})
-	if err != nil {
+	if isUnfinished, err := r.commitFirstManifest(ctx, formatCollectionKey(restorePrefix, id.Collection), id, first); err != nil {
 		return err
-	}
-	if !response.Succeeded && getFirstValue(response) == nil {
+	} else if !isUnfinished {
 		return newRestoreNotFoundError(id.Collection)
 	}
 	// A renewal time in the future comes from another wall clock.
@@ -124,6 +114,36 @@ func (r SnapshotStore) CommitRestoredShard(ctx context.Context, id shard.ID, fir
 		return nil
 	}
 	return r.updateRestore(ctx, id.Collection, func(*metapb.Restore) {})
+}
+
+// commitFirstManifest writes nothing if the shard has a manifest, its collection has a tombstone, or recordKey, which exists
+// while the copy is unfinished, is absent.
+func (r SnapshotStore) commitFirstManifest(ctx context.Context, recordKey string, id shard.ID, first manifest.Manifest) (hasRecord bool, err error) {
+	if err := first.Validate(); err != nil {
+		return false, fmt.Errorf("commit manifest of shard %s: %w", id, err)
+	}
+	fenceKey := fencePrefix + id.String()
+	response, err := r.store.etcd.commitTransaction(ctx, transaction{
+		conditions: []clientv3.Cmp{clientv3.Compare(clientv3.CreateRevision(recordKey), ">", 0), requireAbsent(fenceKey), requireNotDropped(id.Collection)},
+		onSuccess: []clientv3.Op{
+			clientv3.OpPut(manifestPrefix+id.String(), string(first.Encode())),
+			clientv3.OpPut(fenceKey, fmt.Sprintf(fenceFormat, first.Epoch, first.Version)),
+		},
+		onFailure: []clientv3.Op{clientv3.OpGet(recordKey)},
+	})
+	return err == nil && (response.Succeeded || getFirstValue(response) != nil), err
+}
+
+// putCollection publishes a copy whose shards are committed.
+func (c *change) putCollection(settings *metapb.CollectionSettings) {
+	schema := settings.Schema
+	c.putMessage(collectionPrefix+schema.Name, schema)
+	if settings.Index != nil {
+		c.putMessage(formatCollectionKey(indexPrefix, schema.Id), settings.Index)
+	}
+	if settings.Schedule != nil {
+		c.putMessage(formatCollectionKey(schedulePrefix, schema.Id), settings.Schedule)
+	}
 }
 
 // FailRestore records why flush nodes have stopped a restore.
@@ -169,13 +189,7 @@ func (r SnapshotStore) PublishRestore(ctx context.Context, settings *metapb.Coll
 		case next.readState.nameHolders[schema.Name] != 0:
 			return errNameReserved
 		}
-		next.putMessage(collectionPrefix+schema.Name, schema)
-		if settings.Index != nil {
-			next.putMessage(formatCollectionKey(indexPrefix, schema.Id), settings.Index)
-		}
-		if settings.Schedule != nil {
-			next.putMessage(formatCollectionKey(schedulePrefix, schema.Id), settings.Schedule)
-		}
+		next.putCollection(settings)
 		next.deleteKey(formatCollectionKey(restorePrefix, schema.Id))
 		next.writes = append(next.writes, clientv3.OpPut(formatCollectionKey(restoreSourcePrefix, schema.Id), restore.Source))
 		if source.GetKind() == metapb.SnapshotKind_SNAPSHOT_KIND_DROP {

@@ -71,7 +71,7 @@ func TestClosedCollectionKeepsItsShardsButNotItsName(t *testing.T) {
 	require.NoError(t, snapshotStore.ReleaseName(ctx, softDeleted))
 	successor := createCollection(t, server, "photos")
 	require.NoError(t, snapshotStore.ReleaseName(ctx, softDeleted))
-	require.ErrorIs(t, server.Store.ReplaceCollection(ctx, softDeleted, &metapb.Collection{Id: 1, Name: "photos"}, nil), metastore.ErrConflict)
+	require.ErrorIs(t, snapshotStore.ReplaceCollection(ctx, softDeleted, &metapb.Collection{Id: 1, Name: "photos"}), metastore.ErrConflict)
 	require.Len(t, snapshotStore.GetState().Collections, 2)
 	require.Contains(t, snapshotStore.GetState().Placements, softDeleted.Id)
 

@@ -72,7 +72,7 @@ func (m *Manager) copyShards(ctx context.Context, target *metapb.Collection, sou
 			if err != nil {
 				return err
 			}
-			return m.commitShard(copyContext, bucket.NewShard(m.Store, target, index), first)
+			return shardcopy.CommitShard(copyContext, bucket.NewShard(m.Store, target, index), first, m.Metadata.CommitRestoredShard)
 		})
 	}
 	if err := copies.Wait(); err != nil {
@@ -84,17 +84,6 @@ func (m *Manager) copyShards(ctx context.Context, target *metapb.Collection, sou
 	return nil
 }
 
-// commitShard stores a copy of the manifest first, because the bucket alone does not link compaction outputs.
-func (m *Manager) commitShard(ctx context.Context, objects bucket.Shard, first manifest.Manifest) error {
-	if first.Checkpoint > 0 {
-		if err := shardcopy.Retry(ctx, func() error { return objects.WriteManifestCopy(ctx, first) }); err != nil {
-			return err
-		}
-	}
-	return m.Metadata.CommitRestoredShard(ctx, objects.ID, first)
-}
-
-// publishRestore starts each shard's log after its checkpoint.
 func (m *Manager) publishRestore(ctx context.Context, restore *metapb.Restore) error {
 	settings := restore.Settings.CloneVT()
 	schema := settings.Schema
@@ -105,9 +94,6 @@ func (m *Manager) publishRestore(ctx context.Context, restore *metapb.Restore) e
 	if len(manifests) < int(schema.ShardCount) {
 		return fmt.Errorf("%w: %d of %d are committed", errUncommittedShards, len(manifests), schema.ShardCount)
 	}
-	for index := range schema.ShardCount {
-		schema.InitialPositions = append(schema.InitialPositions, manifests[index].Checkpoint)
-	}
 	settings.Index = m.buildRestoredIndex(ctx, schema.Id, settings.Index)
 	catalog := m.Metadata.GetState()
 	if catalog.Collections[schema.Id] != nil {
@@ -116,8 +102,7 @@ func (m *Manager) publishRestore(ctx context.Context, restore *metapb.Restore) e
 	if err := catalog.CheckNameIsFree(schema.Name); err != nil {
 		return err
 	}
-	// Publication deletes the source of an undrop, so the bucket must describe the copy before.
-	if err := bucket.WriteSchema(ctx, m.Store, schema, catalog.Revision+1); err != nil {
+	if err := shardcopy.CompleteSchema(ctx, m.Store, schema, manifests, catalog.Revision); err != nil {
 		return err
 	}
 	return m.Metadata.PublishRestore(ctx, settings)

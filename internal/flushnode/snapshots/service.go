@@ -23,6 +23,7 @@ import (
 	"github.com/gunnarsen-visual/veclog/internal/format/manifest"
 	"github.com/gunnarsen-visual/veclog/internal/storage/bucket"
 	"github.com/gunnarsen-visual/veclog/internal/storage/objectstore"
+	"github.com/gunnarsen-visual/veclog/internal/storage/shardcopy"
 )
 
 // maxUploadCount bounds the spool files of concurrent WriteRestoreObject calls.
@@ -201,7 +202,7 @@ func (s *Service) commitUploadedShard(ctx context.Context, request *veclogv1.Com
 			return fmt.Errorf("verify %s: %w", entry.GetObjectKey(objects.ID), err)
 		}
 	}
-	return s.manager.commitShard(ctx, objects, first)
+	return shardcopy.CommitShard(ctx, objects, first, s.manager.Metadata.CommitRestoredShard)
 }
 
 // CompleteRestore implements flushpb.RecoveryServer.
