@@ -17,7 +17,7 @@ import (
 	"google.golang.org/grpc/status"
 
 	"github.com/gunnarsen-visual/veclog/api/veclogv1"
-	"github.com/gunnarsen-visual/veclog/internal/base/parallel"
+	"github.com/gunnarsen-visual/veclog/internal/base/probe"
 	"github.com/gunnarsen-visual/veclog/internal/base/wait"
 )
 
@@ -52,8 +52,8 @@ type endpoint struct {
 	load *gatewayLoad
 
 	responseCount atomic.Uint64
-	// unresponsive is set by a transport error or a failed probe, and cleared by a successful probe.
-	unresponsive atomic.Bool
+	// state is down from a transport error or a failed probe until a successful probe.
+	state probe.State
 	// isMonitored is false if there is no other gateway to fail over to.
 	isMonitored bool
 }
@@ -112,7 +112,7 @@ func (b *balancer) pickEndpoint(failedAddress string) *endpoint {
 	bestCost := getCost(best)
 	for offset := 0; offset < len(b.endpoints) && bestCost > 0; offset++ {
 		e := b.endpoints[(start+offset)%len(b.endpoints)]
-		if cost := getCost(e); cost < bestCost && e.isResponsive() {
+		if cost := getCost(e); cost < bestCost && e.state.IsUp() {
 			best, bestCost = e, cost
 		}
 	}
@@ -123,7 +123,7 @@ func (b *balancer) pickEndpoint(failedAddress string) *endpoint {
 func (b *balancer) pickNextEndpoint() *endpoint {
 	start, endpointCount := b.nextIndex.Add(1), uint64(len(b.endpoints))
 	for offset := range endpointCount {
-		if e := b.endpoints[(start+offset)%endpointCount]; e.isResponsive() {
+		if e := b.endpoints[(start+offset)%endpointCount]; e.state.IsUp() {
 			if offset > 0 {
 				// Otherwise the successor of a skipped endpoint would receive its whole share.
 				b.nextIndex.Add(offset)
@@ -144,13 +144,13 @@ func (b *balancer) monitorGateway(ctx context.Context, endpoints []*endpoint) {
 		}
 		delayed := load.listAttempts(monitorInterval, math.MaxInt64)
 		e := chooseEndpoint(endpoints, func(e *endpoint) bool {
-			return !e.isResponsive() || slices.ContainsFunc(delayed, func(a *attempt) bool { return a.endpoint == e })
+			return !e.state.IsUp() || slices.ContainsFunc(delayed, func(a *attempt) bool { return a.endpoint == e })
 		})
 		if isClientActive := b.nextIndex.Load() != pickIndex; e == nil && isClientActive && load.penalty.Load() > 0 {
 			e = endpoints[rand.IntN(len(endpoints))]
 		}
 		for e != nil && b.checkEndpoint(ctx, e, endpoints) {
-			e = chooseEndpoint(endpoints, func(e *endpoint) bool { return !e.isResponsive() })
+			e = chooseEndpoint(endpoints, func(e *endpoint) bool { return !e.state.IsUp() })
 		}
 		b.moveLateAttempts(ctx, load)
 	}
@@ -180,7 +180,7 @@ func (b *balancer) checkEndpoint(ctx context.Context, e *endpoint, endpoints []*
 		return false
 	}
 	isOnlyConnectionSilent := err != nil && countResponses(endpoints) != gatewayResponseCount
-	e.unresponsive.Store(!isServing)
+	e.state.RecordResult(isServing)
 	if isServing || !b.probeAlternative(ctx, func(other *endpoint) bool { return other.address != e.address }) {
 		return isServing
 	}
@@ -188,7 +188,7 @@ func (b *balancer) checkEndpoint(ctx context.Context, e *endpoint, endpoints []*
 		endpoints = []*endpoint{e}
 	}
 	for _, abandoned := range endpoints {
-		abandoned.unresponsive.Store(true)
+		abandoned.state.RecordResult(false)
 	}
 	for _, a := range e.load.listAttempts(0, math.MaxInt64) {
 		if slices.Contains(endpoints, a.endpoint) {
@@ -223,21 +223,19 @@ func (b *balancer) probeAlternative(ctx context.Context, isCandidate func(*endpo
 	var alternatives []*endpoint
 	for range maxAlternativeProbes {
 		alternative := chooseEndpoint(b.endpoints, func(e *endpoint) bool {
-			return e.isResponsive() && !slices.ContainsFunc(alternatives, func(other *endpoint) bool { return other.address == e.address }) && isCandidate(e)
+			return e.state.IsUp() && !slices.ContainsFunc(alternatives, func(other *endpoint) bool { return other.address == e.address }) && isCandidate(e)
 		})
 		if alternative == nil {
 			break
 		}
 		alternatives = append(alternatives, alternative)
 	}
-	return parallel.FindFirst(alternatives, func(e *endpoint) bool {
+	return probe.FindFirst(ctx, b.probeTimeout, alternatives, func(ctx context.Context, e *endpoint) bool {
 		isServing, _ := e.sendProbe(ctx, b.probeTimeout)
-		e.unresponsive.Store(!isServing)
+		e.state.RecordResult(isServing)
 		return isServing
 	}) != nil
 }
-
-func (e *endpoint) isResponsive() bool { return !e.unresponsive.Load() }
 
 // sendProbe fails unless the gateway process replies within timeout. A gateway that is shutting down or
 // cannot reach the log replies that it is not serving.
@@ -268,7 +266,7 @@ func (e *endpoint) runAttempt(ctx context.Context, isMovable bool, send func(con
 	case errorStatus.Code() == codes.Canceled && attemptCtx.Err() != nil && ctx.Err() == nil:
 		return status.Errorf(codes.Unavailable, "gateway %s does not respond in time", e.address)
 	case errorStatus.Code() == codes.Unavailable && len(errorStatus.Details()) == 0:
-		e.unresponsive.Store(true)
+		e.state.RecordResult(false)
 	}
 	return err
 }

@@ -202,7 +202,7 @@ func TestSlowGatewayTakesOnlyTheExcessUntilItsProbesStayQuick(t *testing.T) {
 
 func TestResponsiveEndpointsShareCallsEqually(t *testing.T) {
 	b := newUnconnectedBalancer("a", "b", "c")
-	b.endpoints[1].unresponsive.Store(true)
+	b.endpoints[1].state.RecordResult(false)
 	callCounts := map[string]int{}
 	for range 100 {
 		callCounts[b.pickEndpoint("").address]++

@@ -6,6 +6,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/gunnarsen-visual/veclog/internal/base/probe"
 	"github.com/gunnarsen-visual/veclog/internal/base/wait"
 	"github.com/gunnarsen-visual/veclog/internal/storage/bucket"
 	"github.com/gunnarsen-visual/veclog/internal/storage/objectstore"
@@ -53,18 +54,14 @@ func (m *storageMonitor) probeUpload(ctx context.Context) error {
 // monitorStorage probes the object store from any failed operation until a probe succeeds. It publishes each
 // result in the node's record, so that the coordinator can move the shards to nodes that reach the store.
 func (n *flushNode) monitorStorage(ctx context.Context) {
-	for wait.Sleep(ctx, storageProbeInterval) == nil {
-		select {
-		case <-n.storage.probeNeeded:
-		case <-ctx.Done():
-			return
-		}
-		probeContext, cancel := context.WithTimeout(ctx, storageProbeTimeout)
-		err := n.storage.probeUpload(probeContext)
-		cancel()
-		n.runtime.Registration.SetStorageUnreachable(err != nil)
-		if err != nil {
-			n.reportFailure(ctx, "probe_storage", "", err)
-		}
-	}
+	state := probe.State{ReportChange: func(isUp bool) { n.runtime.Registration.SetStorageUnreachable(!isUp) }}
+	state.MonitorTarget(ctx, storageProbeInterval, n.storage.probeNeeded, func() bool {
+		return probe.Send(ctx, storageProbeTimeout, n.storage, func(probeContext context.Context, storage *storageMonitor) bool {
+			err := storage.probeUpload(probeContext)
+			if err != nil {
+				n.reportFailure(ctx, "probe_storage", "", err)
+			}
+			return err == nil
+		})
+	})
 }

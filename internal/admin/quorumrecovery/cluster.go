@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"slices"
 	"sync"
 	"time"
 
@@ -46,14 +45,7 @@ func (c Cluster) PlanRecovery(ctx context.Context, name string) (*Plan, error) {
 	if err := c.checkBucket(ctx); err != nil {
 		return nil, err
 	}
-	var nodes []string
-	for name, registration := range state.Nodes {
-		if registration.Role == metapb.RoleLog {
-			nodes = append(nodes, name)
-		}
-	}
-	slices.Sort(nodes)
-	plan, err := BuildPlan(ctx, c, collection, nodes)
+	plan, err := BuildPlan(ctx, c, collection, state.ListNodeNames(metapb.RoleLog))
 	if err != nil {
 		return nil, err
 	}

@@ -8,6 +8,7 @@ import (
 
 	"google.golang.org/grpc"
 
+	"github.com/gunnarsen-visual/veclog/internal/base/probe"
 	"github.com/gunnarsen-visual/veclog/internal/base/wait"
 	"github.com/gunnarsen-visual/veclog/internal/cluster/rpc"
 )
@@ -65,8 +66,8 @@ type link struct {
 	// used is notified by every stream operation. hasReceived is set by every response.
 	used        wait.Signal
 	hasReceived atomic.Bool
-	// isBroken is set while the node does not answer directly.
-	isBroken atomic.Bool
+	// direct is down while the node does not answer directly. A change makes the client choose the sources of its subscriptions again.
+	direct probe.State
 	// Only monitorRoute uses backoff.
 	backoff relayBackoff
 }
@@ -81,6 +82,7 @@ type route struct {
 
 func newLink(client *Client, nodeName string) *link {
 	l := &link{client: client, nodeName: nodeName, used: wait.NewSignal()}
+	l.direct.ReportChange = func(bool) { client.retryNeeded.Notify() }
 	l.replaceRoute(nil)
 	return l
 }
@@ -151,17 +153,10 @@ func (s *observedStream) RecvMsg(message any) error {
 // monitorRoute chooses the route until ctx ends. A link with regular responses is never pinged.
 func (l *link) monitorRoute(ctx context.Context) {
 	for l.waitForSilence(ctx) {
-		if l.setBroken(!l.pingDirectly(ctx, pingTimeout)); l.isBroken.Load() {
+		if l.direct.RecordResult(l.pingDirectly(ctx, pingTimeout)); !l.direct.IsUp() {
 			l.tryRelay(ctx)
 			l.used.Notify()
 		}
-	}
-}
-
-// setBroken makes the client choose the sources of its subscriptions again after a change.
-func (l *link) setBroken(isBroken bool) {
-	if l.isBroken.Swap(isBroken) != isBroken {
-		l.client.retryNeeded.Notify()
 	}
 }
 
@@ -173,7 +168,7 @@ func (l *link) waitForSilence(ctx context.Context) bool {
 	case <-ctx.Done():
 	}
 	for wait.Sleep(ctx, silenceInterval) == nil && l.hasReceived.Swap(false) {
-		l.setBroken(false)
+		l.direct.RecordResult(true)
 	}
 	// The ping that follows covers every use so far.
 	select {
@@ -186,13 +181,7 @@ func (l *link) waitForSilence(ctx context.Context) bool {
 // pingDirectly also accepts any response on the direct route, because a ping can wait behind bulk data.
 func (l *link) pingDirectly(ctx context.Context, timeout time.Duration) bool {
 	connection, err := l.client.connect(l.nodeName)
-	return err == nil && pingWithTimeout(ctx, connection, timeout) || l.route.Load().relayed == nil && l.hasReceived.Load()
-}
-
-func pingWithTimeout(ctx context.Context, connection *grpc.ClientConn, timeout time.Duration) bool {
-	ctx, cancel := context.WithTimeout(ctx, timeout)
-	defer cancel()
-	return rpc.PingNode(ctx, connection)
+	return err == nil && probe.Send[grpc.ClientConnInterface](ctx, timeout, connection, rpc.PingNode) || l.route.Load().relayed == nil && l.hasReceived.Load()
 }
 
 // tryRelay uses one other log node for as long as the link's node answers only through it.
@@ -206,7 +195,7 @@ func (l *link) tryRelay(ctx context.Context) {
 		return
 	}
 	defer relayed.Close()
-	if !pingWithTimeout(ctx, relayed, relayPingTimeout) || l.pingDirectly(ctx, finalPingTimeout) {
+	if !probe.Send[grpc.ClientConnInterface](ctx, relayPingTimeout, relayed, rpc.PingNode) || l.pingDirectly(ctx, finalPingTimeout) {
 		return
 	}
 	l.client.logger.Warn("a log node answers only through another; relaying its traffic", "log_node", l.nodeName, "relay", relayName)
@@ -226,7 +215,7 @@ func (l *link) monitorRelay(ctx context.Context, relayed *grpc.ClientConn) {
 		if answerCount++; !l.pingDirectly(ctx, pingTimeout) {
 			answerCount = 0
 		}
-		if !l.hasReceived.Swap(false) && !pingWithTimeout(ctx, relayed, l.backoff.pingTimeout) {
+		if !l.hasReceived.Swap(false) && !probe.Send[grpc.ClientConnInterface](ctx, l.backoff.pingTimeout, relayed, rpc.PingNode) {
 			break
 		}
 	}
@@ -247,7 +236,7 @@ func (c *Client) GetConnection(nodeName string) (grpc.ClientConnInterface, error
 func (c *Client) chooseRelay() string {
 	var names []string
 	for key := range c.links.Range {
-		if candidate := key.(*link); !candidate.isBroken.Load() {
+		if candidate := key.(*link); candidate.direct.IsUp() {
 			names = append(names, candidate.nodeName)
 		}
 	}

@@ -37,7 +37,7 @@ func (c *Client) updateSources(now time.Time, peers map[string]*peer, state *met
 	defer table.mutex.Unlock()
 	table.localSources = maps.Clone(peers)
 	maps.DeleteFunc(table.localSources, func(name string, p *peer) bool {
-		return c.zone == "" || state.Nodes[name].Zone != c.zone || p.link.isBroken.Load()
+		return c.zone == "" || state.Nodes[name].Zone != c.zone || !p.link.direct.IsUp()
 	})
 	maps.DeleteFunc(table.exclusionEnds, func(_ shard.GroupID, end time.Time) bool { return now.After(end) })
 	if len(table.exclusionEnds) > 0 {

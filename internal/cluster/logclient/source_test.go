@@ -56,7 +56,7 @@ func TestSourceIsALocalCandidateOrTheLeader(t *testing.T) {
 		f := newSourceFixture(test.zone, test.inSyncFollowers, test.lateFollowers)
 		f.subscriptions.config.DeliveryInterval = test.deliveryInterval
 		if p := f.peers[test.brokenLink]; p != nil {
-			p.link.isBroken.Store(true)
+			p.link.direct.RecordResult(false)
 		}
 		f.updateSources(time.Now(), f.peers, f.catalogState)
 		require.Equal(t, test.expected, f.getSourceLocked(shard.GroupID{}).name, name)

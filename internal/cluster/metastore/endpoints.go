@@ -16,7 +16,7 @@ import (
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/backoff"
 
-	"github.com/gunnarsen-visual/veclog/internal/base/parallel"
+	"github.com/gunnarsen-visual/veclog/internal/base/probe"
 	"github.com/gunnarsen-visual/veclog/internal/base/wait"
 )
 
@@ -38,7 +38,7 @@ type endpointSelector struct {
 	clients         []*clientv3.Client
 	configuredCount int
 	selected        atomic.Pointer[selection]
-	reachable       atomic.Bool
+	quorum          probe.State
 	// membersMayDiffer is set on each catalog change, which the registration of a new meta node is.
 	membersMayDiffer atomic.Bool
 	// probeTimer expires when the next probe is due.
@@ -79,6 +79,7 @@ func newEndpointSelector(config Config) (*endpointSelector, error) {
 		return nil, errors.New("the list of meta endpoints is empty")
 	}
 	selector := &endpointSelector{logger: config.Logger, dialOptions: config.DialOptions, configuredCount: len(config.Endpoints), probeTimer: time.NewTimer(0)}
+	selector.quorum.RecordResult(false)
 	for _, endpoint := range config.Endpoints {
 		client, err := NewEtcdClient(endpoint, config.DialOptions)
 		if err != nil {
@@ -118,12 +119,12 @@ func (e *endpointSelector) cancelCalls(client *clientv3.Client) {
 
 // postponeProbe is called after a lease renewal, which shows that the endpoint reaches the leader.
 func (e *endpointSelector) postponeProbe(delay time.Duration) {
-	if e.reachable.Load() && !e.membersMayDiffer.Load() {
+	if e.quorum.IsUp() && !e.membersMayDiffer.Load() {
 		e.probeTimer.Reset(delay)
 	}
 }
 
-func (e *endpointSelector) monitorHealth(ctx context.Context, probe probeFunc) {
+func (e *endpointSelector) monitorHealth(ctx context.Context, sendProbe probeFunc) {
 	for delay := time.Duration(0); ; e.probeTimer.Reset(delay) {
 		select {
 		case <-e.probeTimer.C:
@@ -131,9 +132,9 @@ func (e *endpointSelector) monitorHealth(ctx context.Context, probe probeFunc) {
 			return
 		}
 		current := e.selected.Load().client
-		healthy := e.findHealthyClient(ctx, current, probe)
-		if wasReachable := e.reachable.Swap(healthy != nil); healthy == nil {
-			if wasReachable {
+		healthy := e.findHealthyClient(ctx, current, sendProbe)
+		if isChanged := e.quorum.RecordResult(healthy != nil); healthy == nil {
+			if isChanged {
 				delay = 0
 			}
 			delay = min(delay+retryDelay/2, probeInterval)
@@ -194,16 +195,17 @@ func GetMemberEndpoint(clientURLs []string) string {
 
 // findHealthyClient returns the first client that answers a probe, or nil. The others are probed only
 // once preferred has failed or taken probeHedgeDelay.
-func (e *endpointSelector) findHealthyClient(ctx context.Context, preferred *clientv3.Client, probe probeFunc) *clientv3.Client {
-	ctx, cancel := context.WithTimeout(ctx, probeTimeout)
-	defer cancel()
-	hedge, startHedge := context.WithTimeout(ctx, probeHedgeDelay)
+func (e *endpointSelector) findHealthyClient(ctx context.Context, preferred *clientv3.Client, sendProbe probeFunc) *clientv3.Client {
+	ctx, cancel := context.WithCancel(ctx)
+	hedge, startHedge := context.WithTimeout(context.Background(), probeHedgeDelay)
 	defer startHedge()
-	return parallel.FindFirst(e.clients, func(client *clientv3.Client) bool {
+	// This runs before the deferred startHedge, so that no waiting probe is sent after the return.
+	defer cancel()
+	return probe.FindFirst(ctx, probeTimeout, e.clients, func(ctx context.Context, client *clientv3.Client) bool {
 		if client != preferred {
 			<-hedge.Done()
 		}
-		isHealthy := ctx.Err() == nil && probe(ctx, client) == nil
+		isHealthy := ctx.Err() == nil && sendProbe(ctx, client) == nil
 		if !isHealthy {
 			startHedge()
 		}

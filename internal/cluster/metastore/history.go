@@ -72,5 +72,5 @@ type Health struct {
 func (s *Store) GetHealth() Health {
 	s.etcd.history.mutex.Lock()
 	defer s.etcd.history.mutex.Unlock()
-	return Health{s.etcd.endpoints.reachable.Load(), s.etcd.history.foreign, s.etcd.history.regression != nil}
+	return Health{s.etcd.endpoints.quorum.IsUp(), s.etcd.history.foreign, s.etcd.history.regression != nil}
 }

@@ -4,6 +4,8 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"maps"
+	"slices"
 	"sync/atomic"
 	"time"
 
@@ -145,4 +147,9 @@ func (r *Registration) revokeLease(lease clientv3.LeaseID) {
 	if _, err := client.Revoke(ctx, lease); err != nil {
 		r.etcd.logger.Debug("could not revoke the liveness lease", "error", err)
 	}
+}
+
+// ListNodeNames returns the sorted names of the registered nodes of role.
+func (s *CatalogState) ListNodeNames(role string) []string {
+	return slices.DeleteFunc(slices.Sorted(maps.Keys(s.Nodes)), func(name string) bool { return s.Nodes[name].Role != role })
 }
