@@ -89,7 +89,8 @@ func (s *directoryStore) Create(ctx context.Context, key string, write func(io.W
 }
 
 // checkRoot fails if the root is no longer the directory that this store has written to. An object in an
-// empty mount point would be committed to a manifest, and then be hidden by the next mount.
+// empty mount point would be committed to a manifest, and then be hidden by the next mount. An object that is
+// absent from it is neither lost nor deleted.
 func (s *directoryStore) checkRoot() error {
 	if key := s.markerKey.Load(); key != nil {
 		if _, err := os.Stat(s.getPath(*key)); err != nil {
@@ -152,7 +153,7 @@ func (s *directoryStore) removeAbandonedFiles() {
 func (s *directoryStore) openFile(key string) (*os.File, error) {
 	file, err := os.Open(s.getPath(key))
 	if errors.Is(err, fs.ErrNotExist) {
-		return nil, ErrNotFound
+		return nil, cmp.Or(s.checkRoot(), ErrNotFound)
 	}
 	return file, err
 }
@@ -195,7 +196,7 @@ func (s *directoryStore) List(_ context.Context, prefix string) ([]string, error
 		}
 	}
 	if errors.Is(err, fs.ErrNotExist) {
-		return nil, nil
+		return nil, s.checkRoot()
 	} else if err != nil {
 		return nil, err
 	}
@@ -221,9 +222,9 @@ func (s *directoryStore) Delete(_ context.Context, key string) error {
 	if err := disk.RemoveFile(s.getPath(key)); !errors.Is(err, fs.ErrNotExist) {
 		return err
 	}
-	return nil
+	return s.checkRoot()
 }
 
 func (s *directoryStore) DeleteAll(_ context.Context, prefix string) error {
-	return os.RemoveAll(s.getPath(prefix))
+	return cmp.Or(os.RemoveAll(s.getPath(prefix)), s.checkRoot())
 }

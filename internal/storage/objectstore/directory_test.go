@@ -146,3 +146,21 @@ func TestCreateFailsWhileTheRootIsUnmounted(t *testing.T) {
 	require.NoError(t, os.Rename(root+".unmounted", root))
 	require.NoError(t, CreateFromBytes(t.Context(), store, "a/1", nil))
 }
+
+func TestUnmountedRootIsNotReportedAsEmpty(t *testing.T) {
+	root := filepath.Join(t.TempDir(), "objects")
+	store, ctx := openTestDirectory(t, root, nil), t.Context()
+	require.NoError(t, CreateFromBytes(ctx, store, "identity", nil))
+	require.NoError(t, CreateFromBytes(ctx, store, "a/1", []byte{1}))
+	require.NoError(t, os.Rename(root, root+".unmounted"))
+	_, getErr := store.Get(ctx, "a/1")
+	_, sizeErr := store.GetSize(ctx, "a/1")
+	_, listErr := store.List(ctx, "a/")
+	for operation, err := range map[string]error{
+		"Get": getErr, "GetSize": sizeErr, "List": listErr, "ReadAt": store.ReadAt(ctx, "a/1", []byte{0}, 0),
+		"Delete": store.Delete(ctx, "a/1"), "DeleteAll": store.DeleteAll(ctx, "a/"),
+	} {
+		require.ErrorContains(t, err, "was unmounted", operation)
+		require.NotErrorIs(t, err, ErrNotFound, operation)
+	}
+}
