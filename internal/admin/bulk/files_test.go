@@ -12,7 +12,9 @@ import (
 	"os"
 	"path/filepath"
 	"strings"
+	"sync/atomic"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -270,4 +272,35 @@ func TestExportedFilesImportWhole(t *testing.T) {
 			require.ErrorContains(t, err, "unfinished job")
 		}
 	})
+}
+
+func TestKeysWithAnEmptyElementAreListedOnce(t *testing.T) {
+	line := formatLine("a", 0)
+	listings := map[string]string{
+		"":    "<CommonPrefixes><Prefix>/</Prefix></CommonPrefixes>",
+		"a":   "<CommonPrefixes><Prefix>a/</Prefix></CommonPrefixes>",
+		"a/":  "<CommonPrefixes><Prefix>a//</Prefix></CommonPrefixes>",
+		"a//": fmt.Sprintf("<Contents><Key>a//0.jsonl</Key><Size>%d</Size></Contents>", len(line)),
+	}
+	var requestCount atomic.Int32
+	server := httptest.NewServer(http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
+		if requestCount.Add(1) > 100 {
+			http.Error(writer, "<Error><Code>AccessDenied</Code></Error>", http.StatusForbidden)
+		} else if query := request.URL.Query(); query.Has("prefix") {
+			fmt.Fprintf(writer, "<ListBucketResult>%s</ListBucketResult>", listings[query.Get("prefix")])
+		} else {
+			http.ServeContent(writer, request, "", time.Unix(1, 0), strings.NewReader(line))
+		}
+	}))
+	defer server.Close()
+	location, err := url.Parse(s3test.CreateFakeBucket(t))
+	require.NoError(t, err)
+	parameters := location.Query()
+	parameters.Set("endpoint", server.URL)
+
+	inserter, err := importInputs(t, ImportOptions{}, "s3://bucket/a?"+parameters.Encode())
+	require.NoError(t, err)
+	require.Equal(t, 1, inserter.writeCount)
+	_, err = importInputs(t, ImportOptions{}, "s3://bucket?"+parameters.Encode())
+	require.ErrorContains(t, err, "begin with a slash")
 }

@@ -21,6 +21,9 @@ func listEntries(ctx context.Context, files fileSystem, directory string) ([]fil
 	}
 	sortKeys := map[string]string{}
 	for _, entry := range entries {
+		if entry.path == directory {
+			return nil, fmt.Errorf("%s has keys that begin with a slash; import a prefix, or rename those objects", files.formatPath(directory))
+		}
 		name := path.Base(entry.path)
 		if name == "_temporary" {
 			return nil, fmt.Errorf("the directory holds %q, so it is the output of an unfinished job; complete the job, or remove that entry", files.formatPath(entry.path))

@@ -132,7 +132,11 @@ func (b bucketFileSystem) getEntry(ctx context.Context, path string) (fileEntry,
 }
 
 func (b bucketFileSystem) listDirectory(ctx context.Context, directory string) ([]fileEntry, error) {
-	return b.listEntries(ctx, strings.TrimSuffix(directory, "/")+"/")
+	// Any other path that ends in a slash has an empty last element, as in the key "a//b".
+	if directory != "/" {
+		directory += "/"
+	}
+	return b.listEntries(ctx, directory)
 }
 
 func (b bucketFileSystem) openFile(ctx context.Context, path string) (io.ReadCloser, error) {
