@@ -1,6 +1,8 @@
 """Updates, conditions, scans and deletes by filter on a real cluster."""
 
+import json
 import pickle
+from typing import Any
 
 import numpy as np
 import pyarrow as pa
@@ -56,6 +58,12 @@ def test_scan_returns_pages_or_all_rows(client: veclog.Client, collection: str) 
     assert first.keys + client.scan(collection, cursor=first.next_cursor).keys == everything.keys
     nothing = client.scan(collection, filter="key == 'absent'", include_vector=True)
     assert (nothing.to_arrow().num_rows, len(nothing.to_pandas())) == (0, 0)
+
+
+@pytest.mark.parametrize("values", [[[1.5], [True]], [[1.5, True], []], [{"a": [1.5]}, {"a": [False], "b": "x"}]])
+def test_tables_do_not_convert_nested_booleans_to_numbers(values: list[Any]) -> None:
+    scanned = veclog.ScanResult(["a", "b"], np.empty((2, 0), np.float32), [{"x": value} for value in values], "", "")
+    assert scanned.to_arrow()["x"].to_pylist() == [json.dumps(value) for value in values]
 
 
 def test_tables_preserve_every_value(client: veclog.Client, collection: str) -> None:

@@ -62,6 +62,20 @@ class ScanResult(GetResult):
         return columns
 
 
+def _has_one_type(values: list[Any]) -> bool:
+    """Return whether no level of values mixes types. pyarrow would convert a nested True beside a float to 1.0."""
+    types = set(map(type, values)) - {type(None)}
+    if types == {list}:
+        return _has_one_type([element for value in values for element in value or ()])
+    if types == {dict}:
+        values_by_name: dict[str, list[Any]] = {}
+        for value in filter(None, values):
+            for name, member in value.items():
+                values_by_name.setdefault(name, []).append(member)
+        return all(map(_has_one_type, values_by_name.values()))
+    return len(types) <= 1
+
+
 def _build_arrow_column(values: list[Any]) -> "pyarrow.Array":
     import pyarrow as pa
 
@@ -71,7 +85,7 @@ def _build_arrow_column(values: list[Any]) -> "pyarrow.Array":
         integers = [None if value is None else int(value) for value in values]
         candidates = [(integers, pa.int64()), (integers, pa.uint64())]
     else:
-        candidates = [(values, None)] if len(types) == 1 else []
+        candidates = [(values, None)] if types and _has_one_type(values) else []
     for elements, arrow_type in candidates:
         try:
             return pa.array(elements, arrow_type)
