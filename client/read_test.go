@@ -89,3 +89,13 @@ func TestSessionKeepsTheLatestIDsOfAName(t *testing.T) {
 		require.Equal(t, encodeToken(id, 2), positions[len(positions)-1])
 	}
 }
+
+func TestSessionKeepsWritesToTheFormerTargetOfAnAlias(t *testing.T) {
+	var s session
+	s.addPosition("alias", encodeToken(1, 7))
+	s.removeCollection("alias", shard.FormatCollectionID(1))
+	s.addPosition("photos", encodeToken(1, 3))
+	require.True(t, s.hasUnsentPositions("photos", nil))
+	_, positions := s.getPositions("photos")
+	require.Equal(t, []string{encodeToken(1, 7)}, positions)
+}

@@ -14,6 +14,10 @@ import (
 // maxIDsPerName bounds the session of a Client that only writes while a name is dropped and created repeatedly.
 const maxIDsPerName = 4
 
+// detachedName, which no collection can have, holds the collections that were last removed from a name.
+// The former target of an alias can still be read under its own name.
+const detachedName = ""
+
 // session holds the highest position that a Client has written or read in each shard.
 //
 // A name maps to several collection IDs after it is dropped and created again. Responses can arrive
@@ -124,8 +128,13 @@ func (s *session) hasUnsentPositions(name string, sentIDs []string) bool {
 func (s *session) removeCollection(name, collectionID string) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	remaining := slices.DeleteFunc(s.positionsByName[name], func(collection *collectionPositions) bool { return collection.formattedID == collectionID })
-	if len(remaining) == 0 {
+	collections := s.positionsByName[name]
+	index := slices.IndexFunc(collections, func(collection *collectionPositions) bool { return collection.formattedID == collectionID })
+	if index < 0 {
+		return
+	}
+	s.findOrAddCollection(detachedName, collections[index].id)
+	if remaining := slices.Delete(collections, index, index+1); len(remaining) == 0 {
 		delete(s.positionsByName, name)
 	} else {
 		s.positionsByName[name] = remaining

@@ -292,6 +292,43 @@ def test_read_through_alias_sends_the_positions_of_its_target() -> None:
     assert sent_positions == [[], [POSITION], [POSITION]]
 
 
+def test_session_keeps_writes_to_the_former_target_of_an_alias() -> None:
+    ids_by_name = {"alias": 1, "photos": 1}
+
+    def handle_count(encoded: bytes, context: grpc.ServicerContext) -> bytes:
+        request = api.CountRequest.FromString(encoded)
+        collection_id, has_write = ids_by_name[request.collection], POSITION in request.positions
+        if has_write and collection_id != 1:
+            return set_failure(context, Failure(grpc.StatusCode.INVALID_ARGUMENT))
+        position = encode_token(Token(collection_id, {0: 3}))
+        return api.CountResponse(row_count=0 if has_write else len(KEYS), position=position).SerializeToString()
+
+    with connect_to_gateway(
+        Delete=lambda *_: SUCCESS,
+        Count=handle_count,
+        DescribeCollection=lambda *_: api.Collection(id=str(ids_by_name["alias"])).SerializeToString(),
+    ) as client:
+        client.delete("alias", KEYS)
+        ids_by_name["alias"] = 2
+        client.count("alias")
+        assert client.count("photos").row_count == 0
+
+
+def test_failed_delete_by_filter_adds_its_position_to_the_session() -> None:
+    failure = Failure(grpc.StatusCode.INVALID_ARGUMENT, api.ErrorDetail(position=POSITION))
+    sent_positions: list[str] = []
+
+    def handle_count(request: bytes, _: grpc.ServicerContext) -> bytes:
+        sent_positions.extend(api.CountRequest.FromString(request).positions)
+        return b""
+
+    with connect_to_gateway(Delete=lambda _, context: set_failure(context, failure), Count=handle_count) as client:
+        with pytest.raises(veclog.InvalidArgumentError):
+            client.delete("photos", filter="a == 1")
+        client.count("photos")
+    assert sent_positions == [POSITION]
+
+
 def test_retry_avoids_the_gateway_that_refused() -> None:
     refused_requests: list[bytes] = []
 

@@ -6,6 +6,8 @@ from collections.abc import Set
 from ._token import Token, decode_token, encode_token
 
 _MAX_IDS_PER_NAME = 4
+# Holds the collections that were last removed from a name. No collection can have it.
+_DETACHED_NAME = ""
 
 
 class Session:
@@ -26,13 +28,16 @@ class Session:
             return
         token = decode_token(position)
         with self._lock:
-            tokens = self._tokens_by_name.setdefault(name, {})
-            if token.collection_id not in tokens:
-                known = (others.get(token.collection_id) for others in self._tokens_by_name.values())
-                tokens[token.collection_id] = next(filter(None, known), token)
-            tokens[token.collection_id].merge_positions(token)
-            if len(tokens) > _MAX_IDS_PER_NAME:
-                del tokens[next(iter(tokens))]
+            self._add_token(name, token)
+
+    def _add_token(self, name: str, token: Token) -> None:
+        tokens = self._tokens_by_name.setdefault(name, {})
+        if token.collection_id not in tokens:
+            known = (others.get(token.collection_id) for others in self._tokens_by_name.values())
+            tokens[token.collection_id] = next(filter(None, known), token)
+        tokens[token.collection_id].merge_positions(token)
+        if len(tokens) > _MAX_IDS_PER_NAME:
+            del tokens[next(iter(tokens))]
 
     def get_positions(self, name: str) -> dict[int, str]:
         """Return the token of each collection ID seen under name."""
@@ -51,9 +56,11 @@ class Session:
             )
 
     def remove_collections(self, name: str, collection_ids: set[int]) -> None:
-        """Discard the positions of dropped collections."""
+        """Detach collections from name. The former target of an alias can still be read under its own name."""
         with self._lock:
             for collection_id in collection_ids:
-                self._tokens_by_name.get(name, {}).pop(collection_id, None)
+                if token := self._tokens_by_name.get(name, {}).get(collection_id):
+                    self._add_token(_DETACHED_NAME, token)
+                    del self._tokens_by_name[name][collection_id]
             if self._tokens_by_name.get(name) == {}:
                 del self._tokens_by_name[name]

@@ -210,7 +210,15 @@ class Writer:
         deadline = time.monotonic() + max(self._timeout, _MIN_FILTER_DELETE_SECONDS)
         expected_id = expected_id or await self._fetch_collection_id(collection, deadline, allow_stale=False)
         request = api.DeleteRequest(collection=collection, filter=filter, expected_id=expected_id)
-        response = await self._transport.call_method("Delete", request, api.WriteResponse, deadline)
+
+        async def run_attempt() -> api.WriteResponse:
+            try:
+                return await self._transport.send_request("Delete", request, api.WriteResponse, deadline)
+            except VeclogError as error:
+                self._session.add_position(collection, error.position)
+                raise
+
+        response = await self._transport.run_with_retries(run_attempt, deadline)
         self._session.add_position(collection, response.position)
         return WriteResult(response.position, deleted_count=response.deleted_count)
 
