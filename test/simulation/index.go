@@ -81,12 +81,12 @@ func (x *nodeIndex) runRandomOperation() {
 
 // beginSearch acquires a view, and returns the function that searches it and checks the results.
 func (x *nodeIndex) beginSearch() (finishSearch func()) {
-	endSearch, _ := x.lists.BeginSearch()
+	searchEpoch := x.lists.BeginSearch()
 	view, lists := x.replica.AcquireView(), x.lists
 	return func() {
 		x.checkIndexedSearches(lists, &view)
 		view.Release()
-		endSearch()
+		searchEpoch.EndRead()
 	}
 }
 

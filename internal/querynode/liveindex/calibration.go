@@ -114,8 +114,8 @@ func (g *codebookLists) measureCalibration(ctx context.Context, workers parallel
 	calibrator := postings.NewCalibrator(c.space, rows, min(1, float64(len(c.listShards()))/float64(c.schema.ShardCount)))
 	err = workers.RunBatches(ctx, postings.CalibrationQueryCount, calibrationTurnQueryCount, func(start, end int) error {
 		// The lists are closed only after their tasks have ended.
-		endSearch, _ := g.getLists().BeginSearch()
-		defer endSearch()
+		searchEpoch := g.getLists().BeginSearch()
+		defer searchEpoch.EndRead()
 		layers, views := g.getLayers(), g.acquireViews()
 		defer views.release()
 		buffers := layers.searchers.Get()

@@ -159,11 +159,11 @@ func (g *layerSet) chooseExtensionSize(rowCount float64) (listCount, sampleCount
 // sampleLists returns about count rows of the lists from firstList on.
 func (g *layerSet) sampleLists(firstList, count int) rowSample {
 	sample := rowSample{}
-	endSearch, isOpen := g.lists.BeginSearch()
-	if !isOpen {
+	searchEpoch := g.lists.BeginSearch()
+	if searchEpoch == nil {
 		return sample
 	}
-	defer endSearch()
+	defer searchEpoch.EndRead()
 	positions := g.lists.SampleRows(firstList, max(1, g.lists.CountRowsFrom(firstList)/count))
 	for _, s := range g.collection.listShards() {
 		if m := s.findPostings(g.codebookLists); m != nil {

@@ -79,10 +79,12 @@ func (w *rowWriter) endWrite() {
 		set.encoders.Put(w.encoders[index])
 	}
 	w.epoch.EndRead()
+	w.epoch = nil
 }
 
 // encodeRow sets the List and Entry of row.
 func (w *rowWriter) encodeRow(row postings.Row, storedVector []byte) {
+	w.sets[0].rowWriters.AssertReading(w.epoch)
 	vectorType := w.sets[0].collection.space.Type
 	row.List, row.Entry = w.encoders[0].encodeVector(vectorType, storedVector), w.encoders[0].entry
 	if w.sets[0].lists.Add(w.slot, &row); len(w.sets) == 1 || w.sets[1].codebook.KeepsEntry(w.sets[1].shared, row.List, row.Entry) {

@@ -26,9 +26,10 @@ const (
 
 // Search is one use of the lists. It must begin before its views are acquired.
 type Search struct {
-	layers    *layerSet
-	endSearch func()
-	// loadEpoch is that of codebookLists.viewLoaders.
+	layers *layerSet
+	// searchEpoch is that of the lists, and nil after End.
+	searchEpoch *epoch.Epoch
+	// loadEpoch is that of codebookLists.viewLoaders, and nil after FinishViews.
 	loadEpoch    *epoch.Epoch
 	searcher     *searcher
 	targetRecall float64
@@ -62,13 +63,13 @@ func (c *Collection) BeginSearch(plan Plan, targetRecall float64, runBlocking fu
 	targetRecall = cmp.Or(targetRecall, metadata.GetTargetRecall())
 	// Lists are closed only after they have stopped serving.
 	for g := c.serving.Load(); g != nil && metadata != nil && targetRecall <= maxTargetRecall; g = c.serving.Load() {
-		if endSearch, isOpen := g.getLists().BeginSearch(); isOpen {
+		if searchEpoch := g.getLists().BeginSearch(); searchEpoch != nil {
 			loadEpoch := g.viewLoaders.BeginRead()
 			layers := g.getLayers()
 			buffers := layers.searchers.Get()
 			buffers.runBlocking = runBlocking
 			return &Search{
-				layers: layers, endSearch: endSearch, loadEpoch: loadEpoch, searcher: buffers, targetRecall: targetRecall, calibration: getCalibration(metadata), isCovered: true, isTrial: plan.Method == MethodTrial,
+				layers: layers, searchEpoch: searchEpoch, loadEpoch: loadEpoch, searcher: buffers, targetRecall: targetRecall, calibration: getCalibration(metadata), isCovered: true, isTrial: plan.Method == MethodTrial,
 			}
 		}
 	}
@@ -77,6 +78,8 @@ func (c *Collection) BeginSearch(plan Plan, targetRecall float64, runBlocking fu
 
 // AddView includes a shard in the search. view must not move until End.
 func (s *Search) AddView(source *Shard, view *replica.View) {
+	s.layers.lists.AssertSearching(s.searchEpoch)
+	s.layers.viewLoaders.AssertReading(s.loadEpoch)
 	m := source.findPostings(s.layers.codebookLists)
 	if s.isCovered = s.isCovered && m.covers(view); s.isCovered {
 		s.searcher.views.SetView(m.slot, source.id.Index, view)
@@ -87,6 +90,7 @@ func (s *Search) AddView(source *Shard, view *replica.View) {
 // FinishViews follows the last AddView, and reports whether the lists have every live row of the views. A change of the extensions waits for it.
 func (s *Search) FinishViews() (hasLists bool) {
 	s.loadEpoch.EndRead()
+	s.loadEpoch = nil
 	return s.isCovered
 }
 
@@ -106,6 +110,7 @@ func (s *Search) ScaleMissRate(factor float64) {
 // FindHits needs lists for all views. Its result is valid until the next call, and its rows until End. It is absent unless isAnswered,
 // because the search has no view, or too many candidates for the plan. It chooses the TargetRecall, Calibration and MaxCandidateCount of query.
 func (s *Search) FindHits(ctx context.Context, query postings.Query) (_ postings.Result, isAnswered bool, _ error) {
+	s.layers.lists.AssertSearching(s.searchEpoch)
 	if s.shardCount == 0 {
 		// Every selected shard has become unreadable. Without a match to stop at, the search would refine all entries of the node.
 		return postings.Result{}, false, nil
@@ -120,6 +125,7 @@ func (s *Search) FindHits(ctx context.Context, query postings.Query) (_ postings
 
 // DeepenHits is FindHits for a query that differs from the previous one only in TopK, HitShare and Extent. It repeats none of its work.
 func (s *Search) DeepenHits(ctx context.Context, query postings.Query) (_ postings.Result, isAnswered bool, _ error) {
+	s.layers.lists.AssertSearching(s.searchEpoch)
 	return s.recordResult(s.searcher.Deepen(ctx, s.completeQuery(query)))
 }
 
@@ -151,5 +157,6 @@ func (s *Search) End() {
 	clear(s.searcher.views)
 	s.searcher.runBlocking = nil
 	s.layers.returnSearcher(s.searcher)
-	s.endSearch()
+	s.searchEpoch.EndRead()
+	s.searchEpoch = nil
 }

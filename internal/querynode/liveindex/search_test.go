@@ -22,3 +22,25 @@ func TestSearchWithoutAViewScansNoList(t *testing.T) {
 	require.Zero(t, result.RefinedRowCount)
 	require.False(t, isAnswered)
 }
+
+func TestListAccessOutsideItsEpochPanics(t *testing.T) {
+	const message = "epoch: memory is accessed outside a read"
+	generator, base := trainBase(t)
+	f := startListFixture(t, base, 1<<30)
+	f.overwriteRows(generator.FillRow)
+	// The other search keeps the reader counts of both epochs above zero.
+	other := f.collection.BeginSearch(Plan{Method: MethodLists}, 0, nil)
+	defer other.End()
+	defer other.FinishViews()
+
+	search := f.collection.BeginSearch(Plan{Method: MethodLists}, 0, nil)
+	search.FinishViews()
+	require.PanicsWithValue(t, message, func() { search.AddView(f.shard, nil) })
+	search.End()
+	require.PanicsWithValue(t, message, func() { _, _, _ = search.FindHits(t.Context(), postings.Query{}) })
+	require.PanicsWithValue(t, message, func() { _, _, _ = search.DeepenHits(t.Context(), postings.Query{}) })
+
+	writer := f.shard.findPostings(f.codebookLists).beginWrite()
+	writer.endWrite()
+	require.PanicsWithValue(t, message, func() { writer.encodeRow(postings.Row{}, nil) })
+}

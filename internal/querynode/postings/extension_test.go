@@ -121,8 +121,8 @@ func TestRunningSearchIgnoresTheRowsThatReturnFromAnExtension(t *testing.T) {
 		m.writeRows(step % modelShardCount)
 	}
 	require.Positive(t, m.lists.CountRowsFrom(m.codebook.ListLayers()[0].ListCount()))
-	endSearch, _ := m.lists.BeginSearch()
-	defer endSearch()
+	searchEpoch := m.lists.BeginSearch()
+	defer searchEpoch.EndRead()
 	views, slots := m.acquireViews()
 	defer replica.ReleaseAll(views)
 	query := postings.Query{Vector: m.drawVector(), TopK: modelShardCount * modelKeyCount, TargetRecall: 0.5, MaxCandidateCount: 1 << 30}

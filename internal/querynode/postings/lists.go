@@ -146,14 +146,13 @@ func (l *Lists) Close() {
 	l.arena.close()
 }
 
-// BeginSearch keeps the entries of every row that is live in a view acquired after the call, until endSearch is
-// called. It fails after Close.
-func (l *Lists) BeginSearch() (endSearch func(), isOpen bool) {
-	readers := l.readers.BeginRead()
-	if readers == nil {
-		return nil, false
-	}
-	return readers.EndRead, true
+// BeginSearch keeps the entries of every row that is live in a view acquired after the call, until EndRead is
+// called on the result. It returns nil after Close.
+func (l *Lists) BeginSearch() *epoch.Epoch { return l.readers.BeginRead() }
+
+// AssertSearching panics unless search is a running result of BeginSearch.
+func (l *Lists) AssertSearching(search *epoch.Epoch) {
+	l.readers.AssertReading(search)
 }
 
 // GetByteCount returns the memory of the entries.

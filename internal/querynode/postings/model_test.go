@@ -370,8 +370,8 @@ func TestSweepWaitsForSearchesWithOlderViews(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		m := newModel(t, 1)
 		m.writeRows(0)
-		endSearch, isOpen := m.lists.BeginSearch()
-		require.True(t, isOpen)
+		searchEpoch := m.lists.BeginSearch()
+		require.NotNil(t, searchEpoch)
 		oldViews, oldSlots := m.acquireViews()
 		defer replica.ReleaseAll(oldViews)
 		query := postings.Query{Vector: m.drawVector(), TopK: modelKeyCount, TargetRecall: 0.5, MaxCandidateCount: 1 << 30}
@@ -386,7 +386,7 @@ func TestSweepWaitsForSearchesWithOlderViews(t *testing.T) {
 		actual, _ := m.searchLists(m.lists, oldSlots, query)
 		require.Equal(t, expected, actual)
 
-		endSearch()
+		searchEpoch.EndRead()
 		synctest.Wait()
 		require.Equal(t, views[0].LiveRowCount(), m.lists.GetEntryCount())
 	})
@@ -418,8 +418,8 @@ func TestFilledSignaturesExcludeAllOtherEntries(t *testing.T) {
 func TestFilledSignaturesHideNoRowFromAnOlderSearch(t *testing.T) {
 	m := newModel(t, 1)
 	m.writeRows(0)
-	endSearch, _ := m.lists.BeginSearch()
-	defer endSearch()
+	searchEpoch := m.lists.BeginSearch()
+	defer searchEpoch.EndRead()
 	oldViews, oldSlots := m.acquireViews()
 	defer replica.ReleaseAll(oldViews)
 	query := postings.Query{Vector: m.drawVector(), TopK: modelKeyCount, TargetRecall: 0.5, MaxCandidateCount: 1 << 30}
