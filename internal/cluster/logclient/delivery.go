@@ -8,8 +8,8 @@ import (
 	"github.com/gunnarsen-visual/veclog/internal/cluster/rpc/logpb"
 )
 
-// deliverySlice is the least work for which another goroutine is woken.
-const deliverySlice = 200 * time.Microsecond
+// deliverySlice is the least work for which another goroutine is woken, which costs about 100 µs (journal/peak-cpu.md).
+const deliverySlice = 600 * time.Microsecond
 
 // deliverRecords returns once every record of response is delivered. subscriptions[i] is nil, or receives record i.
 // When the records so far show that the rest will take long, it divides those among goroutines by shard.
