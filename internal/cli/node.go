@@ -22,7 +22,7 @@ import (
 
 // minProcessorCounts holds the roles whose GOMAXPROCS follows their load. The others gain nothing, and a query node
 // needs every core for each search. A log node's WAL writer and file preparation can each block one processor.
-var minProcessorCounts = map[string]int{metapb.RoleGateway: 2, metapb.RoleLog: 3}
+var minProcessorCounts = map[string]int{metapb.RoleGateway: 2, metapb.RoleLog: 3, metapb.RoleMeta: 2}
 
 func newNodeCommand() *cobra.Command {
 	command := &cobra.Command{
