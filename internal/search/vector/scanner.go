@@ -109,11 +109,33 @@ func (s *Scanner) runScan(ctx context.Context, space Space, queries []Query, sou
 	return shared.collectors
 }
 
+// A scan for one quad of plain queries waits for memory, whose bandwidth memoryBoundWorkerCount cores can exhaust.
+// More workers would only wait together (journal/peak-cpu.md). A long scan gets one for every componentsPerWorker.
+const (
+	memoryBoundWorkerCount = 6
+	componentsPerWorker    = 96 << 20
+)
+
+func (s *scan) countUsefulWorkers() int {
+	isMemoryBound, rowCount := len(s.quads) == 1, 0
+	for index := range s.collectors {
+		query := &s.collectors[index]
+		isMemoryBound = isMemoryBound && query.Accept == nil && query.Collect == nil && query.TopK < hitsPerWorker
+	}
+	if !isMemoryBound {
+		return len(s.tiles)
+	}
+	for _, source := range s.sources {
+		rowCount += source.End - source.Start
+	}
+	return min(len(s.tiles), max(memoryBoundWorkerCount, rowCount*s.space.Dimension/componentsPerWorker))
+}
+
 func (s *Scanner) scanTiles(ctx context.Context, shared *scan) {
 	// scanning ends when the last tile is taken, which releases the workers that wait for a core.
 	scanning, stop := context.WithCancel(ctx)
 	defer stop()
-	parallel.Workers{Count: min(s.workerCount, len(shared.tiles))}.Run(func() {
+	parallel.Workers{Count: min(s.workerCount, shared.countUsefulWorkers())}.Run(func() {
 		core, err := s.acquireCore(scanning)
 		if err != nil {
 			return
