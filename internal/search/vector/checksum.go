@@ -10,11 +10,13 @@ import (
 type checksumKernel struct {
 	name    string
 	compute func(seed uint32, data []byte) uint32
+	// computeWithLoneDots is nil, or returns compute of a whole panel with the seed 0, and also does kernel.computeLoneDots.
+	computeWithLoneDots func(panel []panelLine, spans []querySpan, dots *[PanelRowCount]int32) uint32
 }
 
 // supportedChecksumKernels is ordered like supportedKernels. For a long input, hash/crc32 is fastest with the IEEE polynomial.
 var supportedChecksumKernels = append(detectChecksumKernels(),
-	checksumKernel{"crc32", func(seed uint32, data []byte) uint32 { return crc32.Update(seed, crc32.IEEETable, data) }})
+	checksumKernel{"crc32", func(seed uint32, data []byte) uint32 { return crc32.Update(seed, crc32.IEEETable, data) }, nil})
 
 var activeChecksumKernel = supportedChecksumKernels[0]
 
@@ -94,8 +96,14 @@ func (w *worker) verifyPanel(panel int) {
 			w.addPendingRow(row)
 		}
 		w.verifyPendingRows()
-	} else if index := start / PanelRowCount; w.block.computePanelChecksum(index) != w.block.checksums.panels[index] {
-		w.verifier.ReportCorruptCodes(start)
+	} else {
+		w.comparePanelChecksum(panel, w.block.computePanelChecksum(start/PanelRowCount))
+	}
+}
+
+func (w *worker) comparePanelChecksum(panel int, checksum uint32) {
+	if index := w.firstRow/PanelRowCount + panel; checksum != w.block.checksums.panels[index] {
+		w.verifier.ReportCorruptCodes(index * PanelRowCount)
 	}
 }
 

@@ -9,6 +9,8 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
+
+	"github.com/gunnarsen-visual/veclog/internal/base/cast"
 )
 
 // Zero-filled and repeated data are the inputs on which equal changes to two lanes would cancel.
@@ -42,6 +44,62 @@ func TestChecksumDetectsChanges(t *testing.T) {
 					data[first] ^= mask
 				}
 			}
+		}
+	}
+}
+
+func TestLoneKernelsMatchTheQuadKernelAndTheChecksum(t *testing.T) {
+	random := rand.New(rand.NewPCG(1, 0))
+	for _, dimension := range []int{1, 8, 63, 64, 65, 200, 768} {
+		space := Space{Dimension: dimension, Metric: L2}
+		vectors := generateVectors(random, space, distributions["gaussian"], nil, PanelRowCount+1)
+		panel, stepCount := make([]panelLine, space.getPanelLineCount()), getStepCount(dimension)
+		space.encodePanels(panel, AsBytes(vectors[dimension:]))
+		spans := space.newQueryQuad([]collector{{Query: Query{Vector: vectors[:dimension]}}}).spans
+		expected := worker{kernelOperands: new(kernelOperands)}
+		expected.computeDots(0, panel, spans, quadSize)
+		if compute := activeKernel.computeLoneDots; compute != nil {
+			dots := [PanelRowCount]int32{1}
+			compute(panel[:stepCount], spans, &dots)
+			require.Equal(t, expected.dots[0], dots, "dimension %d", dimension)
+		}
+		if compute := activeChecksumKernel.computeWithLoneDots; compute != nil {
+			dots := [PanelRowCount]int32{1}
+			require.Equal(t, ComputeChecksum(0, cast.Slice[byte](panel)), compute(panel, spans, &dots), "dimension %d", dimension)
+			require.Equal(t, expected.dots[0], dots, "dimension %d", dimension)
+		}
+	}
+}
+
+// corruptRowRecorder is the Verifier of a scan with one worker.
+type corruptRowRecorder struct{ rows []int }
+
+func (*corruptRowRecorder) VerifyVectors([]int)          {}
+func (r *corruptRowRecorder) ReportCorruptCodes(row int) { r.rows = append(r.rows, row) }
+
+func TestScanReportsCorruptCodesAndTerms(t *testing.T) {
+	const rowCount, corruptPanel = 4 * PanelRowCount, 2
+	space := Space{Dimension: 100, Metric: L2}
+	vectors := generateVectors(rand.New(rand.NewPCG(1, 0)), space, distributions["gaussian"], nil, rowCount+1)
+	block := NewBlock(space, AsBytes(vectors[space.Dimension:]), make([]byte, space.GetCodeSize(rowCount)))
+	block.Freeze(rowCount)
+	block.RecordCodeChecksums(block)
+	findCorruptRows := func(queryCount int) []int {
+		var recorder corruptRowRecorder
+		scanner := NewScanner(1)
+		scanner.skippedStages = sketchStage | extrapolationStage
+		queries := slices.Repeat([]Query{{Vector: vectors[:space.Dimension], TopK: 1, MaxDistance: new(float32(1e-6))}}, queryCount)
+		_, err := scanner.Search(t.Context(), space, queries, []Source{{Block: block, End: rowCount, Verifier: &recorder}})
+		require.NoError(t, err)
+		return recorder.rows
+	}
+	for _, queryCount := range []int{1, 2} {
+		require.Empty(t, findCorruptRows(queryCount))
+		for _, line := range []int{0, space.getPanelLineCount() - 1} {
+			word := &block.getPanels(corruptPanel * PanelRowCount)[line][5]
+			*word ^= 1
+			require.Equal(t, []int{corruptPanel * PanelRowCount}, findCorruptRows(queryCount), "%d queries, line %d", queryCount, line)
+			*word ^= 1
 		}
 	}
 }

@@ -242,18 +242,23 @@ func (w *worker) applyCodes(spans []querySpan, queryCount, start, end int) (isEf
 		if rows == 0 {
 			continue
 		}
-		// The checksum streams the panel into the CPU cache faster than the kernel would.
-		w.verifyPanel(panel)
-		steps := panels[panel*lineCount:][:lineCount-termLineCount]
-		w.computeDots(steps, spans, queryCount)
-		discardedRows |= activeKernel.applyBound(&w.dots, (*[termLineCount]panelLine)(steps[len(steps):lineCount]), &w.terms, &w.codeMasks, panel)
+		lines := panels[panel*lineCount:][:lineCount]
+		w.computeDots(panel, lines, spans, queryCount)
+		discardedRows |= activeKernel.applyBound(&w.dots, (*[termLineCount]panelLine)(lines[lineCount-termLineCount:]), &w.terms, &w.codeMasks, panel)
 		boundedRows |= rows
 	}
 	return discardedRows != 0 || boundedRows == 0
 }
 
-// computeDots sets dots for the first queryCount queries of a quad.
-func (w *worker) computeDots(steps []panelLine, spans []querySpan, queryCount int) {
+// computeDots verifies the lines of panel, and sets dots for the first queryCount queries of a quad.
+func (w *worker) computeDots(panel int, lines []panelLine, spans []querySpan, queryCount int) {
+	if compute := activeChecksumKernel.computeWithLoneDots; compute != nil && queryCount == 1 && w.verifier != nil && !w.block.space.OmitsCodes {
+		w.comparePanelChecksum(panel, compute(lines, spans, &w.dots[0]))
+		return
+	}
+	// The checksum streams the panel into the CPU cache faster than the kernel would.
+	w.verifyPanel(panel)
+	steps := lines[:len(lines)-termLineCount]
 	if queryCount == 1 && activeKernel.computeLoneDots != nil {
 		activeKernel.computeLoneDots(steps, spans, &w.dots[0])
 		return
