@@ -163,3 +163,85 @@ Against 0daf24f, with all other commits of the day, in alternating runs of 10 s 
 
 One 10 s profile of one of six log machines, at 1.26 cores: system calls 27%, rounds 24%, gRPC's writer 15%, the WAL's writer 13%, allocation 11% and the scheduler 10%; these overlap.
 Copies are 3.6% and checksums 1.4%, so the cost is still per message and not per byte. No further change was tried.
+
+## Longer frames, fewer copies, and the lone exact search
+
+At 97fbc21 the CPU per row was 9% below that of 0daf24f at `peak` and about 5% at `peak-768`, and the exact search p99 was 15-18% higher.
+
+### Where the time went
+
+`perf stat` of e48b0ab, confined to 7 cores, at 12,000 rows/s of 64 dimensions. Counts are per second, over the nodes of a role. The servers took 4.1 cores, against 4.4 at 40,000 rows/s, when those cores were short.
+
+| | Cores | Context switches | `write` | `read` | `futex` | `fdatasync` | Page faults |
+|---|---|---|---|---|---|---|---|
+| Gateway | 0.50 | 5,300 | 4,800 | 9,000 | 3,900 | 0 | 100 |
+| Log | 2.04 | 29,100 | 10,400 | 15,100 | 20,000 | 2,600 | 10,300 |
+| Query | 0.77 | 8,900 | 700 | 6,700 | 7,300 | 0 | 3,200 |
+| Flush | 0.30 | 2,600 | 300 | 900 | 1,600 | 0 | 1,700 |
+| Meta | 0.35 | 4,800 | 1,100 | 1,600 | 3,200 | 150 | 1,100 |
+
+**Roofline.** In each 2 ms a log node makes 7 writes: two appends, two responses, one acknowledgement and two deliveries. That is the protocol's minimum. It syncs 1.8 times where once would do, and
+switches threads 19 times where about 7 would do (five received messages, a write and a sync); the rest are hand-offs between the goroutines of gRPC and ours. Messages can therefore only become fewer through longer frames.
+By the profile at 40,000 rows/s, about 1.2 cores are per record, 2.3 per message and 0.7 per seal. Apart from the kernel's switches and wake-ups (17%), no function has over 2%.
+
+At `peak-768`, exact searches are 43-61% of the query nodes' time. Sketches discard little of the generator's data, so each search reads all codes, 780 bytes a row.
+
+**The search p99** rose with the verification of mapped codes. VMs without AVX-512 used CRC-32, which took 20% of a query node's profile, beside 16% for the products.
+
+### Scheduling
+
+`peak --duration 8s` on 32-vCPU VMs with AVX2, one run for each figure. A VM's speed drifted by up to 10% within a series. Some runs changed several roles at once, and then only a role's own cores are given.
+Seven further runs, in which the host took 13 to 16 cores away, are omitted.
+
+| Change alone | Cores | Findable p50 / p99, ms | Verdict |
+|---|---|---|---|
+| *First VM, 1ef3a7c* | 6.49, 5.95 | 10.0 / 22.3, 9.0 / 14.0 | |
+| Wait for the tick also with nothing in flight | 6.00 | 9.0 / 15.6 | No gain at 2 ms |
+| The same with 3 ms frames | 5.35 | 9.9 / 14.0 | |
+| The WAL sleeps 250 µs before a write; one processor on gateway and meta nodes | Log 2.71 for 2.86, gateway 0.62 for 0.82, meta 0.30 for 0.37 | 9.0 / 20.0 | Not kept |
+| One processor on log nodes, which the WAL releases through `entersyscallblock` | Log 2.19 | 10.1 / 17.1 | As much gain as 3 ms frames, for more latency |
+| The same with two processors; the client's streams send on a common tick | Log 2.86, gateway 0.87 | 10.0 / 16.6 | No gain |
+| *Second VM, 0daf24f* | 7.05, 6.33 | 8.6 / 13.6, 8.0 / 12.5 | |
+| 52967eb, which has the first two kernels and the copies below | 5.59 | 8.5 / 13.1 | |
+| **3 ms frames from 32 running appends** (the base of the next rows) | 4.91, 4.42 | 9.5 / 14.9, 9.0 / 13.5 | Kept: 12%; at `peak-768` 7.96 for 8.41 |
+| 4 ms frames | 4.54 | 10.2 / 15.7 | 8% more for another 0.7 ms |
+| 4 ms of timer slack | 4.74, 4.29 | 9.4 / 14.3, 8.9 / 13.3 | 3%. Not kept: reads of cold vectors and of backlogs need the monitor to free their processors |
+| Huge pages for the heap | 4.64, 4.43 | 8.7 / 25.1, 9.0 / 13.7 | Not kept: at `peak-768` no gain, and a p99 of 52 ms for 28 |
+| **Two processors on meta nodes** | Meta 0.28, 0.23 for 0.30, 0.27 | 9.4 / 13.7, 8.9 / 13.3 | Kept, following the load. Flush nodes gained 0.01 |
+| **Delivery slices of 600 µs for 200, and six workers for a scan** | Query 1.29, 1.12 for 1.30, 1.17; at `peak-768` 2.83 for 3.07 | The same runs | Kept |
+
+The limit on a scan's workers alone, in 20 s runs: query nodes took 1.30 cores for 1.57 at `peak`, and 3.50 and 3.50 for 4.17 and 3.44 at `peak-768`. Relative to the log nodes of the same run, which removes the drift, that is 3 to 8% less.
+It applies only to at most four queries without a filter. Such a search of near-duplicates computes more than it reads, so the limit can lengthen it; we did not measure that.
+
+**The price of 3 ms frames** is 0.7 to 1.0 ms at the median of the acknowledgement. Callers that each wait for their previous write lose throughput in that proportion, which is why fewer than 32 keep the earlier rule.
+
+### The lone search
+
+`BenchmarkVerification`, one query over Gaussian rows of 768 dimensions, with AVX-512 disabled, on a shared Zen 5 VM.
+
+| Change alone | CPU time |
+|---|---|
+| A kernel for one query, instead of that for four | 11.1 and 8.4 ms for 17.8 and 11.9, without verification |
+| AES rounds on 256-bit registers instead of CRC-32 | 1.17-1.34x the time without verification, for 1.37-1.70x |
+| The rounds and the products in one loop | 1.06-1.11x, for 1.17-1.21x |
+| Touch the four quarters of a panel together first; touch each page of the next panel | 24 to 109% and 35 to 42% slower |
+
+The AVX-512 checksum was within 6% of the new one in batches, and was deleted.
+
+### Copies and allocations
+
+Each of these is below the noise of a run, so the figures are shares of profiles before the change.
+
+| Change | Removed |
+|---|---|
+| The gateway aliases an insert's vectors, and reuses the buffers of stream frames | Two of three allocations of a streamed vector. Decoding was 3.6% of the gateway at 768 dimensions, and clearing memory 10% |
+| A buffer pool for gRPC that does not clear | One pass over each received byte; part of that 10%, and of 5.5% on log nodes |
+| `Record.Rows` is inlined | The closures that query and flush nodes allocated for each record: half of a query node's objects |
+| `member.json` is exchanged with a spare file | 45 inode allocations a second: 12% of the meta nodes |
+
+### What remains
+
+- Creating files is 8% of the query nodes and 14% of the flush nodes. On ext4 without a journal, which these VMs have, each creation inspects every recently deleted inode of its group. One file for the codes of many segments would avoid that; we did not build it for one file system.
+- A transport that writes from the goroutine of a round, and runs a round on the reader, could gain what one processor does (0.7 core) and two copies for each hop. It would need its own identity checks, TLS and fault rules.
+- With an index, a query node takes about 30 µs for a row: 45% to encode it, 13% to add it to the lists and 29% to store it. No function has over 8% of the node.
+- The generator takes 1.1 and 1.7 cores. Unrolling the first pass of its rotation saved 0.6 of 6.3 µs a row, and was not kept.
