@@ -1,22 +1,12 @@
 package diskcache
 
-import (
-	"os"
-	"slices"
-	"unsafe"
+import "golang.org/x/sys/unix"
 
-	"golang.org/x/sys/unix"
-)
+// A search reads a few scattered rows of a segment. By default the kernel reads up to megabytes around each row
+// that is not in memory, and evicts as much (journal/scale-out.md, journal/vectors-on-disk.md).
 
-// A search scans the codes, and then reads a few scattered rows of the segment. By default the kernel reads up to
-// megabytes around each row that is not in memory, which evicts the codes (journal/scale-out.md).
-
-const (
-	// minRandomAccessSize exempts the many small segments, which hold few of the bytes.
-	minRandomAccessSize = 16 << 20
-	// prefetchStepSize is the most that Linux reads for one MADV_WILLNEED with its default readahead.
-	prefetchStepSize = 128 << 10
-)
+// minRandomAccessSize exempts the many small segments with codes, which hold few of the bytes.
+const minRandomAccessSize = 16 << 20
 
 // disableReadahead makes a page fault in content, the start of a mapping, read one page. That splits the
 // mapping, so it counts as a further one until the result is called.
@@ -28,10 +18,14 @@ func (c *Cache) disableReadahead(content []byte) (release func()) {
 	return func() { c.mappingCount.Add(-1) }
 }
 
-// prefetchMapping starts to read data from the disk, for a sequential reader of a mapping without readahead.
-func prefetchMapping(data []byte) {
-	firstPageOffset := int(-uintptr(unsafe.Pointer(unsafe.SliceData(data))) % uintptr(os.Getpagesize()))
-	for step := range slices.Chunk(data[min(firstPageOffset, len(data)):], prefetchStepSize) {
-		_ = unix.Madvise(step, unix.MADV_WILLNEED) // A failure costs only time.
+// adviseAccess leaves readahead only to the codes, which searches scan. Without them, codes has the checksums of the vectors,
+// and is a mapping of its own or follows content. No mapping is then split, so small segments need no exemption.
+func (l *segmentLoad) adviseAccess(content, codes []byte) (release func()) {
+	if !l.space.OmitsCodes {
+		return l.disableReadahead(content)
 	}
+	for _, data := range [][]byte{content, codes} {
+		_ = unix.Madvise(data[:cap(data)], unix.MADV_RANDOM) // A failure costs only time.
+	}
+	return func() {}
 }

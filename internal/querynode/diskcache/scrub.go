@@ -12,6 +12,7 @@ import (
 	"golang.org/x/time/rate"
 
 	"github.com/gunnarsen-visual/veclog/internal/base/shard"
+	"github.com/gunnarsen-visual/veclog/internal/search/vector"
 )
 
 const scrubStepSize = 1 << 20
@@ -105,7 +106,7 @@ func (t *scrubTarget) updateChecksum(checksum *uint32, data []byte) (isReleased 
 	if t.isReleased {
 		return true, nil
 	}
-	prefetchMapping(data)
+	vector.PrefetchMapping(data)
 	return false, accessMapping(func() { *checksum = crc32.Update(*checksum, checksumTable, data) })
 }
 

@@ -140,7 +140,7 @@ func (l *segmentLoad) mapCachedFile() (*replica.Segment, error) {
 
 // newMappedSegment verifies the mappings again, because the codes and the checksums of rows were computed from them.
 func (l *segmentLoad) newMappedSegment(file *segment.File, content, codes checkedRange, unmap func()) (*replica.Segment, error) {
-	releaseSplitMapping := l.disableReadahead(content.data)
+	releaseSplitMapping := l.adviseAccess(content.data, codes.data)
 	target := &scrubTarget{shardID: l.shardID, name: l.entry.GetName(), ranges: []checkedRange{content, codes}}
 	release := l.addScrubTarget(target, func() { unmap(); releaseSplitMapping() })
 	loaded := replica.NewSegment(l.space, l.entry, file, codes.data, release)

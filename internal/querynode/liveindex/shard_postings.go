@@ -162,6 +162,9 @@ func (m *shardPostings) encodeNextRows(ctx context.Context, view *replica.View, 
 	var verifier replica.RowVerifier
 	rowCount := 0
 	for row := range view.IterateLiveRows(rows.start, rows.fileEnd) {
+		if rowCount == 0 {
+			row.PrefetchFollowingVectors(turnRowCount)
+		}
 		if err := verifier.VerifyRow(row); err != nil {
 			return err
 		}

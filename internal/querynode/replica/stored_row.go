@@ -83,6 +83,13 @@ func (r StoredRow) GetVector() []float32 {
 // PrefetchFields starts to load the row's key and attributes. The result has no meaning, but keeps the loads.
 func (r StoredRow) PrefetchFields() byte { return r.part.fields.PrefetchRow(r.row) }
 
+// PrefetchFollowingVectors starts to read up to rowCount vectors from the row's on, if they are in a file.
+func (r StoredRow) PrefetchFollowingVectors(rowCount int) {
+	if r.part.checksums != nil {
+		r.part.block.PrefetchMappedVectors(r.row, min(r.row+rowCount, r.part.getEndRow(r.view.applied)))
+	}
+}
+
 // Hit is a row with its distance from a query.
 type Hit struct {
 	StoredRow

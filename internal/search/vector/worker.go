@@ -36,6 +36,8 @@ type worker struct {
 	codedPanelCount, unsketchedRowCount int
 	// tilePanels holds the codes of a tile whose block omits them. It is empty until a query needs it.
 	tilePanels []panelLine
+	// needsReadahead is set until scanCodes first reads a mapped tile without codes.
+	needsReadahead bool
 }
 
 // kernelOperands has no pointers, so that it has no allocation header and is aligned to a cache line.
@@ -114,6 +116,7 @@ func (w *worker) scanTile(tileIndex int) {
 		quantizedEnd = w.end
 	}
 	w.codedPanelCount, w.tilePanels = getPanelCount(max(0, min(w.end, quantizedEnd)-w.firstRow)), w.tilePanels[:0]
+	w.needsReadahead = w.block.space.OmitsCodes && source.Verifier != nil
 	fullQuadCount := len(w.collectors) / quadSize
 	for quad := range w.quads {
 		if quad%quadsPerYield == 0 {
@@ -203,6 +206,10 @@ func (w *worker) scanCodes() {
 	queries := w.codeQueries
 	if len(queries) == 0 {
 		return
+	}
+	if w.needsReadahead {
+		w.needsReadahead = false
+		w.block.PrefetchMappedVectors(w.firstRow, w.end)
 	}
 	quad, state, elementCount := w.getCodeQuad(), &w.codeStates[queries[0]/quadSize], w.getElementCount()
 	w.terms, w.codeQueries = quad.terms, queries[:0]
