@@ -25,10 +25,10 @@ type logServer struct {
 // Append implements logpb.LogServer.
 func (s *logServer) Append(call logpb.Log_AppendServer) error {
 	wakeup := wait.NewSignal()
-	stream, tasks := group.NewAppendStream(wakeup), newDispatcher(s.node.scheduler, (*group.AppendTask).Run)
+	stream, tasks := group.NewAppendStream(s.node.host, wakeup), newDispatcher(s.node.scheduler, (*group.AppendTask).Run)
 	addTask := func(task group.AppendTask) { tasks.add(task.GetWorker(), task, task.GetSize()) }
 	handle := func(request *logpb.AppendRequest) error {
-		if err := stream.RouteRequest(&s.node.host.Catalog, request, addTask); err != nil {
+		if err := stream.RouteRequest(request, addTask); err != nil {
 			return err
 		}
 		return tasks.flush(call.Context())

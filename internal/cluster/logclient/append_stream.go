@@ -110,8 +110,9 @@ func (s *appendStream) run(ctx context.Context, log logpb.LogClient) error {
 	if err != nil {
 		return err
 	}
-	group.Go(func() error { return s.sendFrames(ctx, stream) })
-	group.Go(func() error { return s.receiveResults(stream) })
+	var logClock RemoteClock
+	group.Go(func() error { return s.sendFrames(ctx, stream, &logClock) })
+	group.Go(func() error { return s.receiveResults(stream, &logClock) })
 	err = group.Wait()
 
 	s.mutex.Lock()
@@ -124,7 +125,7 @@ func (s *appendStream) run(ctx context.Context, log logpb.LogClient) error {
 	return err
 }
 
-func (s *appendStream) sendFrames(ctx context.Context, stream logpb.Log_AppendClient) error {
+func (s *appendStream) sendFrames(ctx context.Context, stream logpb.Log_AppendClient, logClock *RemoteClock) error {
 	var encoder frameEncoder
 	var batch []*pendingWrite
 	previousFrameTime := frameEpoch
@@ -139,7 +140,9 @@ func (s *appendStream) sendFrames(ctx context.Context, stream logpb.Log_AppendCl
 				break
 			}
 			previousFrameTime = time.Now()
-			if err := stream.Send(encoder.encodeFrame(batch, firstWriteID)); err != nil {
+			frame := encoder.encodeFrame(batch, firstWriteID)
+			frame.SendUptimeNs = logClock.EstimateUptimeNs(time.Since(frameEpoch))
+			if err := stream.Send(frame); err != nil {
 				return err
 			}
 		}
@@ -215,13 +218,14 @@ func (e *frameEncoder) encodeFrame(batch []*pendingWrite, firstWriteID uint64) *
 	return request
 }
 
-func (s *appendStream) receiveResults(stream logpb.Log_AppendClient) error {
+func (s *appendStream) receiveResults(stream logpb.Log_AppendClient, logClock *RemoteClock) error {
 	var writes []*pendingWrite
 	for {
 		response, err := stream.Recv()
 		if err != nil {
 			return err
 		}
+		logClock.RecordResponse(time.Since(frameEpoch), response)
 		writes = s.takeInFlight(writes[:0], response.WriteIds)
 		for index, write := range writes {
 			if write != nil {

@@ -38,6 +38,7 @@ var (
 
 // AppendStream collects the results of one Append call. Workers add results; the call's goroutine sends them.
 type AppendStream struct {
+	host   *Host
 	wakeup wait.Signal
 
 	mutex    sync.Mutex
@@ -47,30 +48,33 @@ type AppendStream struct {
 }
 
 // NewAppendStream returns the state of a new call. wakeup is notified when TakeResponse has results.
-func NewAppendStream(wakeup wait.Signal) *AppendStream {
-	return &AppendStream{wakeup: wakeup, response: &logpb.AppendResponse{}}
+func NewAppendStream(host *Host, wakeup wait.Signal) *AppendStream {
+	return &AppendStream{host: host, wakeup: wakeup, response: &logpb.AppendResponse{}}
 }
 
 // RouteRequest passes each record of request to addTask, or fails its writes if the node holds no replica of its shard.
-func (s *AppendStream) RouteRequest(catalog *Catalog, request *logpb.AppendRequest, addTask func(AppendTask)) error {
+func (s *AppendStream) RouteRequest(request *logpb.AppendRequest, addTask func(AppendTask)) error {
 	if len(request.Shards) != len(request.Records) {
 		return status.Errorf(codes.InvalidArgument, "request has %d shards and %d records", len(request.Shards), len(request.Records))
 	}
-	c := catalog.GetCollection(request.CollectionId)
-	writeID := request.FirstWriteId
+	c := s.host.Catalog.GetCollection(request.CollectionId)
+	writeID, size := request.FirstWriteId, 0
 	for index, shardIndex := range request.Shards {
 		decoded, err := record.Decode(request.Records[index])
 		if err != nil {
 			return status.Errorf(codes.InvalidArgument, "record %d: %v", index, err)
 		}
 		if g := c.GetGroupOfShard(shardIndex); g == nil {
-			s.failWrites(writeID, decoded.WriteCount(), catalog.explainMissingGroup(request.CollectionId))
+			s.failWrites(writeID, decoded.WriteCount(), s.host.Catalog.explainMissingGroup(request.CollectionId))
 		} else if err := decoded.CheckVectors(int(c.schema.Dimension), vectortype.Type(c.schema.VectorType)); err != nil {
 			return status.Errorf(codes.InvalidArgument, "record %d has %v", index, err)
 		} else {
 			addTask(AppendTask{group: g, stream: s, firstWriteID: writeID, shardIndex: shardIndex, record: decoded})
 		}
-		writeID += uint64(decoded.WriteCount())
+		writeID, size = writeID+uint64(decoded.WriteCount()), size+len(decoded.Bytes())
+	}
+	if request.SendUptimeNs != 0 {
+		s.host.slowness.AddArrival(s.host.GetUptime()-time.Duration(request.SendUptimeNs), size)
 	}
 	if count := s.addUnanswered(int(writeID - request.FirstWriteId)); count > maxUnansweredWrites {
 		return status.Errorf(codes.ResourceExhausted, "stream has %d unanswered writes; the limit is %d", count, maxUnansweredWrites)
@@ -94,6 +98,7 @@ func (s *AppendStream) TakeResponse() *logpb.AppendResponse {
 	if count == 0 && len(response.Failures) == 0 && len(response.ConditionResults) == 0 {
 		return nil
 	}
+	response.UptimeNs = int64(s.host.GetUptime())
 	s.response = &logpb.AppendResponse{WriteIds: make([]uint64, 0, count), Positions: make([]uint64, 0, count)}
 	s.unansweredCount -= count + len(response.ConditionResults)
 	for _, failed := range response.Failures {

@@ -110,6 +110,8 @@ type SlownessDetector struct {
 	sample     Load
 	sampleTime time.Duration
 	window     [windowSampleCount]Load
+	// arrivedBytes is the size of the sample's append requests. arrivalDelaySum is weighted by their sizes.
+	arrivedBytes, arrivalDelaySum float64
 	// successorExpiry is successorLifetime after the last ReportSuccessor.
 	successorExpiry time.Duration
 
@@ -166,6 +168,13 @@ func (d *SlownessDetector) AddQueueAge(age time.Duration) {
 	d.mutex.Lock()
 	defer d.mutex.Unlock()
 	d.sample.StandingLatency = max(d.sample.StandingLatency, age)
+}
+
+// AddArrival adds an append request of size bytes, which its gateway has sent delay ago.
+func (d *SlownessDetector) AddArrival(delay time.Duration, size int) {
+	d.mutex.Lock()
+	defer d.mutex.Unlock()
+	d.arrivedBytes, d.arrivalDelaySum = d.arrivedBytes+float64(size), d.arrivalDelaySum+float64(size)*float64(delay)
 }
 
 // ReportSuccessor notes that the followers of a group could elect one of themselves.
@@ -253,7 +262,7 @@ func (d *SlownessDetector) CloseSample(now, interval time.Duration, isReplaying 
 	case d.overload.peakLatency == 0:
 		d.phase = Leading
 	}
-	d.sample, d.sampleTime = Load{}, now
+	d.sample, d.sampleTime, d.arrivedBytes, d.arrivalDelaySum = Load{}, now, 0, 0
 	return d.phase != previousPhase
 }
 
@@ -275,8 +284,8 @@ func (d *SlownessDetector) getFollowerLatency(peers []PeerReport) time.Duration 
 			// The replicas have fallen behind during a series of slow samples, which must not end with their timing.
 			latencies = append(latencies, backlogLatency)
 		case follower.HasBacklog:
-			// A node that catches up is not slow.
-			latencies = append(latencies, 0)
+			// A node that catches up is slow only if its backlog delays the writes to its own groups.
+			latencies = append(latencies, time.Duration(d.arrivalDelaySum/max(d.arrivedBytes, 1)))
 		case follower.MaxLatency > 0:
 			latencies = append(latencies, follower.MaxLatency)
 		}

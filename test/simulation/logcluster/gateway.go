@@ -129,8 +129,8 @@ func (g *gateway) sendWrites(leader *machine, s *shardModel, writes []*write) {
 	}
 	c.sendRequest(func(n *logNode) {
 		wakeup := wait.NewSignal()
-		stream := group.NewAppendStream(wakeup)
-		harness.CheckNoError(stream.RouteRequest(&n.host.Catalog, request, func(task group.AppendTask) { task.GetWorker().Post(task.Run) }))
+		stream := group.NewAppendStream(n.host, wakeup)
+		harness.CheckNoError(stream.RouteRequest(request, func(task group.AppendTask) { task.GetWorker().Post(task.Run) }))
 		n.addCall(c, func() {
 			if takeWakeup(wakeup) {
 				if response := stream.TakeResponse(); response != nil {

@@ -8,6 +8,7 @@ import (
 	"github.com/gunnarsen-visual/veclog/internal/base/limits"
 	"github.com/gunnarsen-visual/veclog/internal/base/shard"
 	"github.com/gunnarsen-visual/veclog/internal/base/wait"
+	"github.com/gunnarsen-visual/veclog/internal/cluster/logclient"
 	"github.com/gunnarsen-visual/veclog/internal/cluster/rpc/logpb"
 	"github.com/gunnarsen-visual/veclog/internal/format/manifest"
 	"github.com/gunnarsen-visual/veclog/internal/format/record"
@@ -78,7 +79,8 @@ type appendCall struct {
 	// stream is nil until the first request arrives.
 	stream *group.AppendStream
 	// writes is indexed by write ID.
-	writes []*loadWrite
+	writes   []*loadWrite
+	logClock logclient.RemoteClock
 }
 
 // getFindableLag returns the age of the oldest request that is not findable, whether or not it has been sent.
@@ -147,7 +149,7 @@ func (w *loadWriter) getCall(m *machine) *appendCall {
 }
 
 func (w *loadWriter) sendDueWrites(shardIndex uint32, call *appendCall) {
-	request := &logpb.AppendRequest{CollectionId: collectionID, FirstWriteId: uint64(len(call.writes))}
+	request := &logpb.AppendRequest{CollectionId: collectionID, FirstWriteId: uint64(len(call.writes)), SendUptimeNs: call.logClock.EstimateUptimeNs(w.Now)}
 	for _, r := range w.requests {
 		if write := &r.writes[shardIndex]; write.position == 0 && write.call != call && write.nextAttemptTime <= w.Now {
 			write.call, call.writes = call, append(call.writes, write)
@@ -161,7 +163,7 @@ func (w *loadWriter) sendDueWrites(shardIndex uint32, call *appendCall) {
 	call.sendPayloadRequest(len(request.Records)*rowBytes, func(n *logNode) {
 		if call.stream == nil {
 			wakeup := wait.NewSignal()
-			call.stream = group.NewAppendStream(wakeup)
+			call.stream = group.NewAppendStream(n.host, wakeup)
 			n.addCall(call.connection, func() {
 				if !takeWakeup(wakeup) {
 					return
@@ -171,11 +173,12 @@ func (w *loadWriter) sendDueWrites(shardIndex uint32, call *appendCall) {
 				}
 			})
 		}
-		harness.CheckNoError(call.stream.RouteRequest(&n.host.Catalog, request, func(task group.AppendTask) { task.GetWorker().Post(task.Run) }))
+		harness.CheckNoError(call.stream.RouteRequest(request, func(task group.AppendTask) { task.GetWorker().Post(task.Run) }))
 	})
 }
 
 func (w *loadWriter) handleResponse(call *appendCall, response *logpb.AppendResponse) {
+	call.logClock.RecordResponse(w.Now, response)
 	for index, writeID := range response.WriteIds {
 		if write := call.writes[writeID]; write.position == 0 {
 			write.position = response.Positions[index]

@@ -260,8 +260,10 @@ type AppendRequest struct {
 	// The writes of all records are numbered consecutively from first_write_id.
 	FirstWriteId uint64 `protobuf:"varint,2,opt,name=first_write_id,json=firstWriteId,proto3" json:"first_write_id,omitempty"`
 	// records[i] belongs to shards[i].
-	Shards        []uint32 `protobuf:"varint,3,rep,packed,name=shards,proto3" json:"shards,omitempty"`
-	Records       [][]byte `protobuf:"bytes,4,rep,name=records,proto3" json:"records,omitempty"`
+	Shards  []uint32 `protobuf:"varint,3,rep,packed,name=shards,proto3" json:"shards,omitempty"`
+	Records [][]byte `protobuf:"bytes,4,rep,name=records,proto3" json:"records,omitempty"`
+	// The uptime_ns of the stream's last response, plus the time since its receipt. 0 if there was none.
+	SendUptimeNs  int64 `protobuf:"varint,5,opt,name=send_uptime_ns,json=sendUptimeNs,proto3" json:"send_uptime_ns,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -324,6 +326,13 @@ func (x *AppendRequest) GetRecords() [][]byte {
 	return nil
 }
 
+func (x *AppendRequest) GetSendUptimeNs() int64 {
+	if x != nil {
+		return x.SendUptimeNs
+	}
+	return 0
+}
+
 type AppendResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// positions[i] is the position of the last row of the committed write write_ids[i].
@@ -332,8 +341,10 @@ type AppendResponse struct {
 	Failures  []*AppendFailure `protobuf:"bytes,3,rep,name=failures,proto3" json:"failures,omitempty"`
 	// Answers the conditional writes that skipped rows or are stale, instead of write_ids.
 	ConditionResults []*ConditionResult `protobuf:"bytes,10,rep,name=condition_results,json=conditionResults,proto3" json:"condition_results,omitempty"`
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	// The log node's clock when it sent the response.
+	UptimeNs      int64 `protobuf:"varint,11,opt,name=uptime_ns,json=uptimeNs,proto3" json:"uptime_ns,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *AppendResponse) Reset() {
@@ -392,6 +403,13 @@ func (x *AppendResponse) GetConditionResults() []*ConditionResult {
 		return x.ConditionResults
 	}
 	return nil
+}
+
+func (x *AppendResponse) GetUptimeNs() int64 {
+	if x != nil {
+		return x.UptimeNs
+	}
+	return 0
 }
 
 type ConditionResult struct {
@@ -1139,18 +1157,20 @@ const file_internal_cluster_rpc_logpb_log_proto_rawDesc = "" +
 	"\x11in_sync_followers\x18\x04 \x03(\tR\x0finSyncFollowers\x12%\n" +
 	"\x0elate_followers\x18\x05 \x03(\tR\rlateFollowers\"P\n" +
 	"\x14WatchLeadersResponse\x128\n" +
-	"\vleaderships\x18\x01 \x03(\v2\x16.veclog.log.LeadershipR\vleaderships\"\x8c\x01\n" +
+	"\vleaderships\x18\x01 \x03(\v2\x16.veclog.log.LeadershipR\vleaderships\"\xb2\x01\n" +
 	"\rAppendRequest\x12#\n" +
 	"\rcollection_id\x18\x01 \x01(\x06R\fcollectionId\x12$\n" +
 	"\x0efirst_write_id\x18\x02 \x01(\x04R\ffirstWriteId\x12\x16\n" +
 	"\x06shards\x18\x03 \x03(\rR\x06shards\x12\x18\n" +
-	"\arecords\x18\x04 \x03(\fR\arecords\"\xcc\x01\n" +
+	"\arecords\x18\x04 \x03(\fR\arecords\x12$\n" +
+	"\x0esend_uptime_ns\x18\x05 \x01(\x03R\fsendUptimeNs\"\xe9\x01\n" +
 	"\x0eAppendResponse\x12\x1b\n" +
 	"\twrite_ids\x18\x01 \x03(\x04R\bwriteIds\x12\x1c\n" +
 	"\tpositions\x18\x02 \x03(\x04R\tpositions\x125\n" +
 	"\bfailures\x18\x03 \x03(\v2\x19.veclog.log.AppendFailureR\bfailures\x12H\n" +
 	"\x11condition_results\x18\n" +
-	" \x03(\v2\x1b.veclog.log.ConditionResultR\x10conditionResults\"\xac\x01\n" +
+	" \x03(\v2\x1b.veclog.log.ConditionResultR\x10conditionResults\x12\x1b\n" +
+	"\tuptime_ns\x18\v \x01(\x03R\buptimeNs\"\xac\x01\n" +
 	"\x0fConditionResult\x12\x19\n" +
 	"\bwrite_id\x18\x01 \x01(\x04R\awriteId\x12\x1a\n" +
 	"\bposition\x18\x02 \x01(\x04R\bposition\x12!\n" +

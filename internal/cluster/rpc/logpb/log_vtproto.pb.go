@@ -96,6 +96,7 @@ func (m *AppendRequest) CloneVT() *AppendRequest {
 	r := new(AppendRequest)
 	r.CollectionId = m.CollectionId
 	r.FirstWriteId = m.FirstWriteId
+	r.SendUptimeNs = m.SendUptimeNs
 	if rhs := m.Shards; rhs != nil {
 		tmpContainer := make([]uint32, len(rhs))
 		copy(tmpContainer, rhs)
@@ -126,6 +127,7 @@ func (m *AppendResponse) CloneVT() *AppendResponse {
 		return (*AppendResponse)(nil)
 	}
 	r := new(AppendResponse)
+	r.UptimeNs = m.UptimeNs
 	if rhs := m.WriteIds; rhs != nil {
 		tmpContainer := make([]uint64, len(rhs))
 		copy(tmpContainer, rhs)
@@ -580,6 +582,9 @@ func (this *AppendRequest) EqualVT(that *AppendRequest) bool {
 			return false
 		}
 	}
+	if this.SendUptimeNs != that.SendUptimeNs {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -647,6 +652,9 @@ func (this *AppendResponse) EqualVT(that *AppendResponse) bool {
 				return false
 			}
 		}
+	}
+	if this.UptimeNs != that.UptimeNs {
+		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
@@ -1252,6 +1260,11 @@ func (m *AppendRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.SendUptimeNs != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.SendUptimeNs))
+		i--
+		dAtA[i] = 0x28
+	}
 	if len(m.Records) > 0 {
 		for iNdEx := len(m.Records) - 1; iNdEx >= 0; iNdEx-- {
 			i -= len(m.Records[iNdEx])
@@ -1324,6 +1337,11 @@ func (m *AppendResponse) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.UptimeNs != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.UptimeNs))
+		i--
+		dAtA[i] = 0x58
 	}
 	if len(m.ConditionResults) > 0 {
 		for iNdEx := len(m.ConditionResults) - 1; iNdEx >= 0; iNdEx-- {
@@ -2268,6 +2286,9 @@ func (m *AppendRequest) SizeVT() (n int) {
 			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
 	}
+	if m.SendUptimeNs != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.SendUptimeNs))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -2303,6 +2324,9 @@ func (m *AppendResponse) SizeVT() (n int) {
 			l = e.SizeVT()
 			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
+	}
+	if m.UptimeNs != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.UptimeNs))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -3063,6 +3087,25 @@ func (m *AppendRequest) UnmarshalVT(dAtA []byte) error {
 			m.Records = append(m.Records, make([]byte, postIndex-iNdEx))
 			copy(m.Records[len(m.Records)-1], dAtA[iNdEx:postIndex])
 			iNdEx = postIndex
+		case 5:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field SendUptimeNs", wireType)
+			}
+			m.SendUptimeNs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.SendUptimeNs |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -3334,6 +3377,25 @@ func (m *AppendResponse) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 11:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field UptimeNs", wireType)
+			}
+			m.UptimeNs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.UptimeNs |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -5912,6 +5974,25 @@ func (m *AppendRequest) UnmarshalVTUnsafe(dAtA []byte) error {
 			}
 			m.Records = append(m.Records, dAtA[iNdEx:postIndex])
 			iNdEx = postIndex
+		case 5:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field SendUptimeNs", wireType)
+			}
+			m.SendUptimeNs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.SendUptimeNs |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -6183,6 +6264,25 @@ func (m *AppendResponse) UnmarshalVTUnsafe(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 11:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field UptimeNs", wireType)
+			}
+			m.UptimeNs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.UptimeNs |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
