@@ -148,3 +148,25 @@ func TestRefusalsEndAfterAnOutageAlthoughAShardStaysUnavailable(t *testing.T) {
 		assert.Zero(t, s.countRefusals(time.Minute, 1, blockedShare), "blocked share %g", blockedShare)
 	}
 }
+
+// The clients leave a gateway that is cut off or paused. Their cancellations reach it only on its return, with new inserts.
+func TestReturningGatewayRefusesNothing(t *testing.T) {
+	for seed := range uint64(200) {
+		s, random := newSimulation(), rand.New(rand.NewPCG(seed, 0))
+		drawDuration := func(minMillis, maxMillis int) time.Duration {
+			return time.Duration(minMillis+random.IntN(maxMillis-minMillis)) * time.Millisecond
+		}
+		s.runPhase(phase{5 * time.Second, 20 * time.Millisecond, 2, capacity})
+		refusedCount := s.runPhase(phase{drawDuration(50, 500), 0, 2, 0}).refusedCount
+		s.runPhase(phase{drawDuration(1000, 8000), 0, 0, 0})
+		canceled := s.queued[:random.IntN(len(s.queued)+1)]
+		s.queued = s.queued[len(canceled):]
+		refusedCount += s.runPhase(phase{drawDuration(0, 20), 0, random.IntN(3), 0}).refusedCount
+		for _, ticket := range canceled {
+			s.limit.release(ticket, s.now, false)
+		}
+		refusedCount += s.runPhase(phase{drawDuration(0, 300), 0, random.IntN(3), 0}).refusedCount
+		refusedCount += s.runPhase(phase{3 * time.Second, drawDuration(20, 200), 2, capacity}).refusedCount
+		assert.Zero(t, refusedCount, "seed %d", seed)
+	}
+}

@@ -1,7 +1,6 @@
 package admission
 
 import (
-	"math"
 	"sync"
 	"time"
 )
@@ -12,8 +11,8 @@ const (
 	// The usual load may queue for maxFailoverDuration before the first refusal, because a slow log leader takes up to 0.8 s to resign.
 	maxFailoverDuration = time.Second
 	// standingQueueDelay applies instead while inserts are being refused, because a queue
-	// that stays full absorbs no burst. It is at least baseLatencyFactor base latencies, which a log needs to fill its batches.
-	standingQueueDelay = 80 * time.Millisecond
+	// that stays full absorbs no burst. It grows by baseLatencyFactor base latencies, which a log needs to fill its batches.
+	standingQueueDelay = 70 * time.Millisecond
 	baseLatencyFactor  = 4
 	// An overload ends after overloadHoldTime without a refusal. Clients with a window cause one only every second or two.
 	overloadHoldTime = 3 * time.Second
@@ -54,8 +53,10 @@ type queueLimit struct {
 	admittedBytes, servedBytes int64
 	inFlightCount              int
 	inFlightBytes              int64
-	// succeededOffset is the highest offset of a successful insert.
-	succeededOffset int64
+	// The inserts before overtakenOffset precede a successful one, or a gap in the traffic.
+	overtakenOffset int64
+	// trafficTime is when an insert was last offered or has succeeded.
+	trafficTime time.Time
 
 	window                completionWindow
 	baseLatency           time.Duration
@@ -64,14 +65,16 @@ type queueLimit struct {
 	// decaying sums over the consecutive such windows, except the first, which may span a stall.
 	wasQueueing                      bool
 	saturatedBytes, saturatedSeconds float64
-	// burstLimitBytes applies until burstLimitExpiry, and standingLimitBytes until overloadEndTime, which each refusal renews.
-	burstLimitBytes, standingLimitBytes int64
-	burstLimitExpiry, overloadEndTime   time.Time
+	// burstLimitBytes applies until burstLimitExpiry, and the standing latency at recentBytesPerSecond until
+	// overloadEndTime, which each refusal renews.
+	burstLimitBytes, recentBytesPerSecond float64
+	burstLimitExpiry, overloadEndTime     time.Time
 	// progressTime is when servedBytes was last set, and longQueueTime when the queue was last seen not to be short.
 	progressTime, longQueueTime time.Time
-	// The first refusal, and any after probeTime, sets isProbing, which refuses all inserts until the queue is short.
-	probeTime time.Time
-	isProbing bool
+	// The first refusal, and any after probeTime, starts a probe. That refuses all inserts until the queue is short, at
+	// drainTime, and then admits them at recentBytesPerSecond until one of them succeeds.
+	probeTime, drainTime time.Time
+	isProbing            bool
 }
 
 // completionWindow sums the inserts that have succeeded since startTime. The sums are weighted by size.
@@ -86,11 +89,24 @@ type Ticket struct {
 	startTime time.Time
 	// queuedBytes includes size.
 	offset, size, queuedBytes int64
-	measuresBaseLatency       bool
+	startsIdle                bool
 }
 
 func (q *queueLimit) isShortLocked() bool {
 	return q.inFlightCount < minQueuedCount || q.admittedBytes-q.servedBytes < minQueuedBytes
+}
+
+func (q *queueLimit) isIdleLocked() bool {
+	return q.inFlightCount < minQueuedCount || q.inFlightBytes < minQueuedBytes
+}
+
+// recordTrafficLocked ignores the inserts that precede a gap of maxFailoverDuration. They have waited
+// because the gateway was paused or cut off, whereas an overload has either arrivals or successes.
+func (q *queueLimit) recordTrafficLocked(now time.Time) {
+	if now.Sub(q.trafficTime) >= maxFailoverDuration {
+		q.servedBytes, q.overtakenOffset, q.overloadEndTime = q.admittedBytes, q.admittedBytes, time.Time{}
+	}
+	q.trafficTime = now
 }
 
 func (q *queueLimit) endOverloadIfIdleLocked(now time.Time) {
@@ -102,23 +118,30 @@ func (q *queueLimit) endOverloadIfIdleLocked(now time.Time) {
 }
 
 func (q *queueLimit) isFullLocked(now time.Time) bool {
+	q.recordTrafficLocked(now)
 	q.endOverloadIfIdleLocked(now)
-	maxLatency, limitBytes := q.baseLatency+maxQueueDelay, int64(math.MaxInt64)
-	if now.Before(q.overloadEndTime) {
-		if limitBytes = q.standingLimitBytes; now.Sub(q.progressTime) > 2*maxLatency {
-			// The whole queue may be waiting for an unavailable shard.
-			q.servedBytes, q.progressTime = q.admittedBytes, now
+	isOverloaded, isFull := now.Before(q.overloadEndTime), false
+	if isOverloaded && now.Sub(q.progressTime) > 2*(q.baseLatency+maxQueueDelay) {
+		// The whole queue may be waiting for an unavailable shard.
+		q.servedBytes, q.progressTime = q.admittedBytes, now
+	}
+	queuedBytes := float64(q.admittedBytes - q.servedBytes)
+	switch {
+	case isOverloaded && q.isProbing:
+		if q.drainTime.IsZero() && q.isShortLocked() {
+			q.drainTime = now
 		}
-	} else if now.Before(q.burstLimitExpiry) {
-		limitBytes = q.burstLimitBytes
+		// A burst would share the batches of the first inserts, and so lengthen their latency.
+		isFull = !q.isShortLocked() && (q.drainTime.IsZero() || queuedBytes >= q.recentBytesPerSecond*now.Sub(q.drainTime).Seconds())
+	case q.isShortLocked() || q.inFlightCount < minInFlightLimit:
+	case isOverloaded:
+		isFull = queuedBytes >= q.recentBytesPerSecond*q.getStandingLatencyLocked().Seconds()
+		q.isProbing, q.drainTime = isFull && now.After(q.probeTime), time.Time{}
+	default:
+		isFull = now.Before(q.burstLimitExpiry) && queuedBytes >= q.burstLimitBytes
+		// An overload starts with a probe, because a stall before it may have counted as the base latency.
+		q.isProbing, q.drainTime = isFull, time.Time{}
 	}
-	if limitBytes == math.MaxInt64 || q.isShortLocked() {
-		q.probeTime, q.isProbing = now.Add(probeIntervalFactor*maxLatency), false
-		return false
-	}
-	isFull := q.isProbing || q.inFlightCount >= minInFlightLimit && q.admittedBytes-q.servedBytes >= limitBytes
-	// An overload starts with a probe, because a stall before it has counted as the base latency.
-	q.isProbing = isFull && (q.isProbing || now.After(q.probeTime) || !now.Before(q.overloadEndTime))
 	if isFull {
 		q.overloadEndTime = now.Add(overloadHoldTime)
 	}
@@ -147,7 +170,7 @@ func (q *queueLimit) tryAcquire(now time.Time, size int) (_ Ticket, isAdmitted b
 	if q.isFullLocked(now) {
 		return Ticket{}, false
 	}
-	ticket := Ticket{startTime: now, offset: q.admittedBytes, size: int64(size), measuresBaseLatency: q.inFlightCount < minQueuedCount || q.inFlightBytes < minQueuedBytes}
+	ticket := Ticket{startTime: now, offset: q.admittedBytes, size: int64(size), startsIdle: q.isIdleLocked()}
 	q.admittedBytes += ticket.size
 	q.inFlightCount, q.inFlightBytes = q.inFlightCount+1, q.inFlightBytes+ticket.size
 	ticket.queuedBytes = max(q.admittedBytes-q.servedBytes, ticket.size)
@@ -164,16 +187,22 @@ func (q *queueLimit) release(ticket Ticket, now time.Time, succeeded bool) {
 	q.inFlightCount, q.inFlightBytes = q.inFlightCount-1, q.inFlightBytes-ticket.size
 	latency, size := now.Sub(ticket.startTime), float64(ticket.size)
 	if !succeeded {
-		// A timeout shows an overload, unless later inserts have succeeded: then it has waited for an unavailable shard.
-		if latency > q.baseLatency+maxQueueDelay && ticket.offset > q.succeededOffset {
-			q.standingLimitBytes = min(q.standingLimitBytes, int64(float64(ticket.queuedBytes)*float64(q.getStandingLatencyLocked())/float64(latency)))
+		// A timeout shows an overload, unless the insert was overtaken: then it has waited for an unavailable shard.
+		if latency > q.baseLatency+maxQueueDelay && ticket.offset >= q.overtakenOffset {
+			q.recentBytesPerSecond = min(q.recentBytesPerSecond, float64(ticket.queuedBytes)/latency.Seconds())
 			q.overloadEndTime = now.Add(overloadHoldTime)
 		}
 		return
 	}
-	q.succeededOffset = max(q.succeededOffset, ticket.offset)
-	if ticket.measuresBaseLatency {
+	q.recordTrafficLocked(now)
+	q.overtakenOffset = max(q.overtakenOffset, ticket.offset)
+	endsProbe := q.isProbing && !q.drainTime.IsZero() && !ticket.startTime.Before(q.drainTime)
+	// The first inserts of a burst also start idle, but share their batches with the rest.
+	if ticket.startsIdle && (endsProbe || q.isIdleLocked()) {
 		q.baseLatency = min(latency, maxBaseLatency)
+	}
+	if endsProbe {
+		q.isProbing, q.probeTime = false, now.Add(probeIntervalFactor*(q.baseLatency+maxQueueDelay))
 	}
 	q.window.bytes += size
 	q.window.latencySum += size * float64(latency)
@@ -186,7 +215,7 @@ func (q *queueLimit) release(ticket Ticket, now time.Time, succeeded bool) {
 }
 
 func (q *queueLimit) getStandingLatencyLocked() time.Duration {
-	return q.baseLatency + min(maxQueueDelay, max(standingQueueDelay, baseLatencyFactor*q.baseLatency))
+	return q.baseLatency + min(maxQueueDelay, standingQueueDelay+baseLatencyFactor*q.baseLatency)
 }
 
 func (q *queueLimit) updateLimitsLocked(now time.Time) {
@@ -199,16 +228,19 @@ func (q *queueLimit) updateLimitsLocked(now time.Time) {
 	// A window that spans a stall or a partition counts like an ordinary one, because it shows no capacity.
 	seconds := min(now.Sub(window.startTime), maxWindowDuration).Seconds()
 	weight := seconds / throughputTimeConstant.Seconds()
-	q.averageBytesPerSecond += weight * (window.bytes/seconds - q.averageBytesPerSecond)
+	isQueueing := latency >= q.baseLatency+minQueueDelay
+	// Neither a failover nor the start of a surge shows the usual load.
+	if !isQueueing || q.saturatedSeconds >= maxFailoverDuration.Seconds() {
+		q.averageBytesPerSecond += weight * (window.bytes/seconds - q.averageBytesPerSecond)
+	}
 
 	// By Little's law, the queue that inserts met, divided by their latency, is the throughput, however bursty the completions are.
-	q.standingLimitBytes = int64(window.queuedBytesSum / max(window.latencySum, 1) * float64(q.getStandingLatencyLocked()))
+	q.recentBytesPerSecond = window.queuedBytesSum / max(window.latencySum, 1) * float64(time.Second)
 
-	isQueueing := latency >= q.baseLatency+minQueueDelay
 	if isQueueing && q.wasQueueing {
 		q.saturatedBytes, q.saturatedSeconds = (1-weight)*q.saturatedBytes+window.bytes, (1-weight)*q.saturatedSeconds+seconds
 		failoverBytes := q.averageBytesPerSecond * (q.baseLatency + maxFailoverDuration).Seconds()
-		q.burstLimitBytes = int64(max(q.saturatedBytes/q.saturatedSeconds*maxLatency.Seconds(), failoverBytes, minBurstBytes))
+		q.burstLimitBytes = max(q.saturatedBytes/q.saturatedSeconds*maxLatency.Seconds(), failoverBytes, minBurstBytes)
 		q.burstLimitExpiry = now.Add(2 * maxLatency)
 	} else if !isQueueing {
 		q.saturatedBytes, q.saturatedSeconds = 0, 0

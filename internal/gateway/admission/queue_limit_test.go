@@ -218,3 +218,15 @@ func TestRefusalsEndWithinASecondAfterAnyHistory(t *testing.T) {
 		require.Zero(t, s.runPhase(phase{3 * time.Second, delay, capacity - 1, capacity}).refusedCount, "seed %d", seed)
 	}
 }
+
+// The first inserts of a burst meet an empty queue, but share their batch with the rest.
+func TestFirstInsertsOfABurstDoNotRaiseTheBaseLatency(t *testing.T) {
+	const frameInterval, timePerRequest = 5 * time.Millisecond, time.Millisecond
+	s := newSimulation()
+	for range 100 {
+		s.runPhase(phase{frameInterval, 0, 50, 0})
+		commitDuration := time.Duration(len(s.queued)) * timePerRequest
+		s.runPhase(phase{commitDuration + time.Millisecond, commitDuration, 0, len(s.queued)})
+		require.Less(t, s.limit.baseLatency, 20*time.Millisecond)
+	}
+}
