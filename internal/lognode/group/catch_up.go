@@ -173,8 +173,10 @@ func (c *catchUp) stepResponse() (isStepped bool) {
 		c.expiry = c.expiry.Add(catchUpTimeout)
 		c.transferDeadline = c.expiry.Add(max(leadership.MinEligibleDuration-c.peer.getEligibleDuration(), 0))
 	}
-	g.stepMessage(response)
-	g.processReady() // This charges the pacer.
+	if !g.router.precedesSnapshot(response) {
+		g.stepMessage(response)
+		g.processReady() // This charges the pacer.
+	}
 	return true
 }
 

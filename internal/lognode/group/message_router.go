@@ -97,7 +97,7 @@ func (m *messageRouter) receiveMessage(sender *Peer, message *raftpb.Message) {
 		if g.isServing() {
 			g.leader.timeAppendResponse(message)
 		}
-		if m.holdCatchUpResponse(sender, message) {
+		if m.holdCatchUpResponse(sender, message) || m.precedesSnapshot(message) {
 			return
 		}
 	case raftpb.MsgHeartbeatResp:
@@ -129,6 +129,13 @@ func (m *messageRouter) receiveMessage(sender *Peer, message *raftpb.Message) {
 		}
 	}
 	g.stepMessage(message)
+}
+
+// precedesSnapshot reports whether an append response acknowledges only entries that the leader has truncated, while
+// it probes the follower. Raft would answer each such response with another copy of the snapshot.
+func (m *messageRouter) precedesSnapshot(response *raftpb.Message) bool {
+	firstIndex, err := m.group.storage.FirstIndex()
+	return err == nil && !response.GetReject() && response.GetIndex()+1 < firstIndex && response.GetTerm() == m.group.term.Load() && m.isProbing(response.GetFrom())
 }
 
 func (m *messageRouter) isProbing(replicaID uint64) (probing bool) {
