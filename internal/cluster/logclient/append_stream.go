@@ -18,11 +18,6 @@ import (
 	"github.com/gunnarsen-visual/veclog/internal/format/vectortype"
 )
 
-const (
-	// targetFrameSize ends an AppendRequest. A single larger write is sent alone.
-	targetFrameSize = 1 << 20
-)
-
 // appendStream coalesces the writes for one log node into frames. The callers' limits on running
 // Append calls bound its queue.
 type appendStream struct {
@@ -39,9 +34,10 @@ type appendStream struct {
 	// mutex is taken before queueMutex.
 	mutex sync.Mutex
 	// unsent holds the writes that precede those of queue.
-	unsent   []*pendingWrite
-	inFlight inFlightTable
-	sortKeys []uint64
+	unsent     []*pendingWrite
+	inFlight   inFlightTable
+	sortKeys   []uint64
+	frameSizer FrameSizer
 }
 
 // enqueueWrites returns false if the peer has been removed.
@@ -164,16 +160,17 @@ func (s *appendStream) takeBatch(batch []*pendingWrite) (_ []*pendingWrite, firs
 	// A sort key holds the shard index in its high half and the index in unsent in its low half. The writes of a
 	// shard therefore keep their order, in which the log's retry table inserts them fastest.
 	size, takenCount, sortKeys := 0, 0, s.sortKeys[:0]
+	frameSize := s.frameSizer.GetSize(time.Since(frameEpoch))
 	for index, write := range s.unsent {
-		size += write.encodedSize
-		if len(sortKeys) > 0 && (size > targetFrameSize || write.group.Collection != s.unsent[uint32(sortKeys[0])].group.Collection) {
+		if len(sortKeys) > 0 && (size+write.encodedSize > frameSize || write.group.Collection != s.unsent[uint32(sortKeys[0])].group.Collection) {
 			break
 		}
-		takenCount++
+		size, takenCount = size+write.encodedSize, takenCount+1
 		if write.beginAttempt() {
 			sortKeys = append(sortKeys, uint64(write.Shard)<<32|uint64(index))
 		}
 	}
+	s.frameSizer.RecordFrame(size)
 	slices.Sort(sortKeys)
 	for _, sortKey := range sortKeys {
 		batch = append(batch, s.unsent[uint32(sortKey)])
@@ -195,7 +192,7 @@ type frameEncoder struct {
 
 // encodeFrame encodes one record for each shard of batch, which is in shard order.
 func (e *frameEncoder) encodeFrame(batch []*pendingWrite, firstWriteID uint64) *logpb.AppendRequest {
-	if cap(e.buffer) > 2*targetFrameSize {
+	if cap(e.buffer) > 2*maxFrameSize {
 		*e = frameEncoder{}
 	}
 	collection, request, now := batch[0].call.collection, &e.request, clock.Now()

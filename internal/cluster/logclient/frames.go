@@ -10,7 +10,7 @@ import (
 
 const (
 	minFrameSize, maxFrameSize = 64 << 10, 1 << 20
-	// A frame holds at most frameDuration of its stream's rate, so the limit adds at most a third to the number of frames.
+	// A frame holds at most frameDuration of its stream's rate, so only bursts are split.
 	frameDuration         = 3 * frameInterval
 	frameRateTimeConstant = 250 * time.Millisecond
 )

@@ -166,6 +166,6 @@ func TestProposalWindowFollowsTheRateAndTheQueue(t *testing.T) {
 		window.RecordProposal(now, 50_000)
 	}
 	require.InEpsilon(t, 7.5e6, window.GetSize(now, 0, 0), 0.01)
-	require.InEpsilon(t, 17.5e6, window.GetSize(now, 0, 100*time.Millisecond), 0.01)
+	require.InEpsilon(t, 27.5e6, window.GetSize(now, 0, 100*time.Millisecond), 0.01)
 	require.Equal(t, minWindowBytes, window.GetSize(now.Add(time.Second), 0, 0))
 }

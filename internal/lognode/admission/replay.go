@@ -72,9 +72,9 @@ type ReplayPacer struct {
 
 // replayInterval holds the observations since the last change of the rate.
 type replayInterval struct {
-	start                                time.Time
-	committedBytes                       int
-	hasReplay, hasFollower, wasThrottled bool
+	start                     time.Time
+	committedBytes            int
+	hasFollower, wasThrottled bool
 }
 
 // latencySignal compares the mean of one kind of latency with its usual value.
@@ -138,7 +138,8 @@ func (p *ReplayPacer) adjustRate(now time.Time) {
 	} else if !p.isSuspended() {
 		p.suspensionStart = now
 	}
-	isUndisturbed := !p.interval.hasReplay && !p.interval.wasThrottled && !p.isSuspended()
+	// On a full link, one read takes several intervals.
+	isUndisturbed := now.Sub(p.lastReadTime) >= idleTimeout && !p.interval.wasThrottled && !p.isSuspended()
 	p.commits.updateBase(isUndisturbed)
 	p.deliveries.updateBase(isUndisturbed)
 	if p.interval.hasFollower {
@@ -197,7 +198,6 @@ func (p *ReplayPacer) RecordRead(sentBytes int) {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
 	p.tokens -= float64(sentBytes)
-	p.interval.hasReplay = true
 }
 
 // CreditedBytes is the part of a log's size that precedes a replay, or that the pacer has credited to it.

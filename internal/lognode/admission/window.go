@@ -10,13 +10,14 @@ const (
 	minWindowBytes = 384 << 10
 	// windowDuration of the group's rate lets a busy group fill the round trip to its replicas. Slow disks prolong it.
 	windowDuration    = 150 * time.Millisecond
-	syncLatencyFactor = 2
+	syncLatencyFactor = 4
 	rateTimeConstant  = 250 * time.Millisecond
 	// queuedFraction of its queue gives the group that is furthest behind the largest share of the links.
 	queuedFraction = 0.15
 )
 
-// ProposalWindow limits the bytes of one group between their proposal and their apply on the best query replica.
+// ProposalWindow limits the bytes of one group between their proposal and their commit, and by a multiple of its size
+// those that the best query replica has not applied.
 //
 // A commit needs only two of a row's five sends. Without the window, a backlog of writes would take the links from the
 // other three, and the replicas that fell behind would overload their leaders. The zero value is ready.

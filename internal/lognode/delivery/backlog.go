@@ -11,8 +11,11 @@ import (
 	"github.com/gunnarsen-visual/veclog/internal/lognode/group"
 )
 
-// replayRetryDelay is the time after which a stream asks the pacer again.
-const replayRetryDelay = 2 * time.Millisecond
+const (
+	// replayRetryDelay is the time after which a stream asks the pacer again.
+	replayRetryDelay        = 2 * time.Millisecond
+	minBacklogResponseBytes = 128 << 10
+)
 
 // AddLagging implements group.Stream.
 func (s *Stream) AddLagging(sub *group.Subscription) {
@@ -69,16 +72,28 @@ func (s *Stream) takeLagging() (taken []*group.Subscription) {
 	return taken
 }
 
-// AdvanceLagging makes one storage read, and returns the subscriptions that have caught up, or whose
-// entries were truncated, to their worker.
+// AdvanceLagging reads backlogs for one response. The short ones of a consumer that has changed its source share it.
 func (s *Stream) AdvanceLagging() error {
+	for totalBytes := 0; totalBytes < minBacklogResponseBytes; {
+		sentBytes, err := s.readBacklog()
+		if err != nil || sentBytes == 0 {
+			return err
+		}
+		totalBytes += sentBytes
+	}
+	return nil
+}
+
+// readBacklog makes one storage read, and returns the subscriptions that have caught up, or whose
+// entries were truncated, to their worker.
+func (s *Stream) readBacklog() (int, error) {
 	subscriptions := s.takeLagging()
 	if len(subscriptions) == 0 {
-		return nil
+		return 0, nil
 	}
 	sentBytes, err := group.ReadBacklog(subscriptions)
 	if err != nil && !errors.Is(err, raft.ErrCompacted) {
-		return err
+		return 0, err
 	}
 	if subscriptions[0].IsReplaying() {
 		s.host.ReplayPacer.RecordRead(sentBytes)
@@ -91,5 +106,5 @@ func (s *Stream) AdvanceLagging() error {
 			s.AddLagging(sub)
 		}
 	}
-	return nil
+	return sentBytes, nil
 }

@@ -8,14 +8,18 @@ import (
 // A leader proposes a backlog of writes no faster than its replicas take it (journal/pause-recovery.md).
 
 const (
-	// A group proposes no further entry while maxProposedBatches or maxProposedBytes are unapplied. Records that
+	// A group proposes only full entries while maxProposedBatches are unapplied, and none at maxProposedBytes. Records that
 	// arrive meanwhile share the next entry, so the cost per entry is spread over more rows as the load rises.
 	// The count covers the gateways' frames of one round trip between zones (journal/write-latency.md).
 	maxProposedBatches = 8
 	maxProposedBytes   = 2 * maxBatchBytes
 	// A batch takes no further record at maxBatchBytes, or at 1/batchesPerWindow of the window.
 	maxBatchBytes    = 1 << 20
-	batchesPerWindow = 4
+	batchesPerWindow = 8
+	// The bytes that are uncommitted or that the query replicas lack may fill unappliedWindowPercent of the window.
+	unappliedWindowPercent = 150
+	// In an overload, a follower may be maxFollowerLag behind the commits. That exceeds the queue of a full link.
+	maxFollowerLag = 100 * time.Millisecond
 	// holdInterval is the time after which a leader that waits for its replicas checks them again.
 	holdInterval = 10 * time.Millisecond
 )
@@ -36,12 +40,12 @@ func (l *leader) admitProposal(next *batch) bool {
 		proposedBytes += proposed.size
 	}
 	// The transfer of a second entry overlaps the fsync of a large first one.
-	isPipelineFull := q.proposedCount >= maxProposedBatches || q.proposedCount >= 2 && proposedBytes >= min(windowBytes, maxProposedBytes)
+	isPipelineFull := q.proposedCount >= maxProposedBatches && !l.isBatchFull(next) || q.proposedCount >= 2 && proposedBytes >= min(windowBytes, maxProposedBytes)
 	if isPipelineFull || g.worker.now.Before(q.holdEnd) {
 		return false
 	}
 	unappliedBytes := l.estimateUnappliedBytes(next)
-	if (unappliedBytes == 0 || proposedBytes+unappliedBytes < windowBytes) && !l.mustAwaitFollower() {
+	if (unappliedBytes == 0 || proposedBytes+unappliedBytes < windowBytes*unappliedWindowPercent/100) && !l.mustAwaitFollower() {
 		return true
 	}
 	q.holdEnd = g.worker.now.Add(holdInterval)
@@ -63,10 +67,11 @@ func (l *leader) estimateUnappliedBytes(next *batch) int {
 
 // mustAwaitFollower is true if an in-sync follower is late while most nodes are saturated. The quorum would otherwise
 // leave one of them behind, and its catch-up would follow the overload. A slow follower cannot set the pace for long:
-// the wait does not count as latency, so the overload expires.
+// the wait does not count as latency, so the overload expires. A node that has resigned or already catches up is not awaited.
 func (l *leader) mustAwaitFollower() bool {
 	return slices.ContainsFunc(l.delays.followers, func(follower *followerDelay) bool {
-		return follower.awaited.index > follower.matchIndex && l.group.worker.now.Sub(follower.awaited.committedAt) > maxFollowerDelay
+		return follower.awaited.index > follower.matchIndex && l.group.worker.now.Sub(follower.awaited.committedAt) > maxFollowerLag &&
+			!follower.peer.followerSamples.getLast().HasBacklog && !follower.peer.isResigned()
 	}) && l.group.host.slowness.IsOverloaded()
 }
 

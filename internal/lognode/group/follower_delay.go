@@ -16,7 +16,7 @@ import (
 
 const (
 	// A follower is late if it lacks an entry for maxFollowerDelay after its commit, or for as long as the commit took.
-	maxFollowerDelay = 15 * time.Millisecond
+	maxFollowerDelay = 10 * time.Millisecond
 	// lateDuration is the time for which it then counts as late.
 	lateDuration = time.Second
 )

@@ -2,6 +2,7 @@ package group
 
 import (
 	"slices"
+	"time"
 
 	"go.etcd.io/raft/v3"
 	"go.etcd.io/raft/v3/raftpb"
@@ -10,6 +11,7 @@ import (
 	"github.com/gunnarsen-visual/veclog/internal/cluster/rpc/logpb"
 	"github.com/gunnarsen-visual/veclog/internal/cluster/rpc/peerpb"
 	"github.com/gunnarsen-visual/veclog/internal/lognode/conflict"
+	"github.com/gunnarsen-visual/veclog/internal/lognode/leadership"
 	"github.com/gunnarsen-visual/veclog/internal/lognode/membership"
 )
 
@@ -22,6 +24,8 @@ type leader struct {
 	queuedBytes int64
 	inSync      inSyncSet
 	delays      followerDelays
+	// The group may resign until successorExpiry. The followers alone could not depose it, because its appends end their pre-votes.
+	successorExpiry time.Time
 	// trackers end with the leadership, because the next leader must reject every read that precedes its own tracking.
 	trackers map[*shardLog]*conflict.Tracker
 }
@@ -111,10 +115,12 @@ func (l *leader) tick() error {
 		g.activate()
 	}
 	if l.hasSuccessor(members) {
-		if g.host.slowness.ReportSuccessor(); g.host.IsResigned() {
-			g.resign()
-			return nil
-		}
+		g.host.slowness.ReportSuccessor()
+		l.successorExpiry = g.worker.now.Add(leadership.SuccessorLifetime)
+	}
+	if g.worker.now.Before(l.successorExpiry) && g.host.IsResigned() {
+		g.resign()
+		return nil
 	}
 	if l.startTransfer(members) {
 		return nil
@@ -177,7 +183,7 @@ func (l *leader) proposeMembershipChange(change *membership.Change) error {
 	// Raft drops the proposal during a leadership transfer. A later tick plans the change again.
 	if g.raft.ProposeConfChange(&raftpb.ConfChange{Type: &change.Type, NodeId: &member.ReplicaId, Context: data}) == nil {
 		l.proposals.lastIndex++
-		l.proposals.membershipIndex = l.proposals.lastIndex
+		l.proposals.membershipIndex, l.successorExpiry = l.proposals.lastIndex, time.Time{}
 		g.host.metrics.MembershipChanges.Inc()
 		g.markDirty()
 	}

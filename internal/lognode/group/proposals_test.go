@@ -46,7 +46,7 @@ func TestWriteWaitsForItsOwnEntryIfTheWindowShrinksDuringItsAppend(t *testing.T)
 	// The store's goroutine can set the latency at any time. Here that happens at the second write, which repeats the first.
 	h.metrics.DuplicateWrites = callbackCounter{onIncrement: func() { h.syncLatency.Store(0) }}
 	write := record.Write{WriteHeader: record.WriteHeader{Producer: record.ProducerID{1}, Sequence: 1}, Rows: []record.Row{{Key: []byte("a"), Deleted: true}}}
-	stream := NewAppendStream(wait.NewSignal())
+	stream := NewAppendStream(h, wait.NewSignal())
 	l.appendRecord(&AppendTask{group: g, stream: stream, record: record.Format{Dimension: 1}.Build([]record.Write{write, write})})
 	require.True(t, l.isBatchFull(earlier))
 

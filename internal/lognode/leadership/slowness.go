@@ -27,13 +27,15 @@ const (
 	maxSpareLatency = 2 * latencyMargin
 	// quietDuration is the time without a slow sample that ends a resignation.
 	quietDuration = 3 * time.Second
-	// successorLifetime lets a node resign although its slow link has just made a probe fail.
-	successorLifetime = 2 * time.Second
+	// SuccessorLifetime lets a node resign although its slow link has just made a probe fail.
+	SuccessorLifetime = 2 * time.Second
 	// relapseInterval is the time after the return of its groups in which a node's slowness is attributed to their load.
 	relapseInterval = 10 * time.Second
 
 	// overloadLatency is the latency of most peers at which an overload begins.
 	overloadLatency = 125 * time.Millisecond
+	// A stall of longStallLatency leaves more writes than the gateways admit at once.
+	longStallLatency = time.Second
 	// maxReplayLatency is the most that a paced replay explains.
 	maxReplayLatency = 250 * time.Millisecond
 	// A node takes the claim from another if it is slower by preemptionPercent. That also bounds a chase.
@@ -112,7 +114,7 @@ type SlownessDetector struct {
 	window     [windowSampleCount]Load
 	// arrivedBytes is the size of the sample's append requests. arrivalDelaySum is weighted by their sizes.
 	arrivedBytes, arrivalDelaySum float64
-	// successorExpiry is successorLifetime after the last ReportSuccessor.
+	// successorExpiry is SuccessorLifetime after the last ReportSuccessor.
 	successorExpiry time.Duration
 
 	phase Phase
@@ -131,23 +133,39 @@ type SlownessDetector struct {
 // one leader after the other holds the whole queue, so its latency alone would make each of them look slow.
 type overload struct {
 	// peakLatency is 0 without an overload.
-	peakLatency        time.Duration
-	quietEnd, deadline time.Duration
+	peakLatency                   time.Duration
+	startTime, quietEnd, deadline time.Duration
+	// hasRollback is set once a resignation has shown that the cluster is saturated.
+	hasRollback bool
 }
 
 func (o *overload) extend(now, latency, maxDuration time.Duration) {
+	if o.peakLatency == 0 {
+		o.startTime = now
+	}
 	o.peakLatency, o.deadline = max(o.peakLatency, latency), max(o.deadline, now+maxDuration)
-	o.quietEnd = now + o.getQuietDuration()
+	o.quietEnd = now + o.getQuietDuration(now)
 }
 
 // getQuietDuration returns the time without a high latency that ends the overload. A short stall leaves only a short
-// backlog, and must not hide a link that becomes slow a moment later.
-func (o *overload) getQuietDuration() time.Duration { return min(o.peakLatency, quietDuration) }
+// backlog, and must not hide a link that becomes slow a moment later. A long overload has quiet moments.
+func (o *overload) getQuietDuration(now time.Duration) time.Duration {
+	if o.hasRollback {
+		return quietDuration
+	}
+	return min(max(o.peakLatency, now-o.startTime), quietDuration)
+}
 
 // endIfQuiet takes the highest standing latency of all nodes.
-func (o *overload) endIfQuiet(now, latency time.Duration) {
-	if latency > min(max(o.peakLatency/latencyRatio, latencyMargin), overloadLatency) {
-		o.quietEnd = now + o.getQuietDuration()
+func (o *overload) endIfQuiet(now, latency, arrivalDelay time.Duration) {
+	quietLatency := min(max(o.peakLatency/latencyRatio, latencyMargin), overloadLatency)
+	if o.hasRollback || o.peakLatency >= longStallLatency {
+		// The backlog waits in the clients or is refused, so the queues of the saturated nodes can be short.
+		// A longer queue before this node is its own.
+		quietLatency = min(max(latencyMargin, arrivalDelay), overloadLatency)
+	}
+	if latency > quietLatency {
+		o.quietEnd = now + o.getQuietDuration(now)
 	}
 	if now >= min(o.quietEnd, o.deadline) {
 		*o = overload{}
@@ -177,11 +195,15 @@ func (d *SlownessDetector) AddArrival(delay time.Duration, size int) {
 	d.arrivedBytes, d.arrivalDelaySum = d.arrivedBytes+float64(size), d.arrivalDelaySum+float64(size)*float64(delay)
 }
 
+func (d *SlownessDetector) getArrivalDelay() time.Duration {
+	return time.Duration(d.arrivalDelaySum / max(d.arrivedBytes, 1))
+}
+
 // ReportSuccessor notes that the followers of a group could elect one of themselves.
 func (d *SlownessDetector) ReportSuccessor() {
 	d.mutex.Lock()
 	defer d.mutex.Unlock()
-	d.successorExpiry = d.sampleTime + successorLifetime
+	d.successorExpiry = d.sampleTime + SuccessorLifetime
 }
 
 // GetState returns the load of the last samples, the phase and the node's claim.
@@ -233,10 +255,14 @@ func (d *SlownessDetector) CloseSample(now, interval time.Duration, isReplaying 
 	followerLatency := d.getFollowerLatency(peers)
 	latency, window := max(d.sample.MaxLatency, followerLatency), d.sumWindow()
 	peerLatency, peerStandingLatency := d.getPeerLatencies(peers)
+	// Alone, the arrival delay could be that of a slow gateway.
+	if followerLatency > latencyRatio*peerLatency {
+		latency = max(latency, d.getArrivalDelay())
+	}
 	if peerLatency > overloadLatency {
 		d.overload.extend(now, peerLatency, maxOverloadDuration)
 	}
-	d.overload.endIfQuiet(now, max(window.StandingLatency, peerStandingLatency))
+	d.overload.endIfQuiet(now, max(window.StandingLatency, peerStandingLatency), d.getArrivalDelay())
 	// One sample is compared with the peers' whole windows, so a stall that they share does not count.
 	isSlow := peerLatency > 0 && latency > max(latencyRatio*peerLatency, peerLatency+latencyMargin)
 	switch {
@@ -251,7 +277,7 @@ func (d *SlownessDetector) CloseSample(now, interval time.Duration, isReplaying 
 		}
 		d.lastSlowTime = now
 	}
-	previousPhase, claim := d.phase, Claim{Node: d.Name, Latency: max(latency, window.MaxLatency)}
+	previousPhase, claim := d.phase, Claim{Node: d.Name, Latency: max(latency, window.MaxLatency, d.getArrivalDelay())}
 	switch {
 	case d.phase != Leading && slices.ContainsFunc(peers, func(peer PeerReport) bool { return peer.Claim.Node != d.Name && peer.Claim.Outranks(d.getClaim()) }):
 		d.phase, d.resignationEnd = Leading, min(d.resignationEnd, now)
@@ -285,7 +311,7 @@ func (d *SlownessDetector) getFollowerLatency(peers []PeerReport) time.Duration 
 			latencies = append(latencies, backlogLatency)
 		case follower.HasBacklog:
 			// A node that catches up is slow only if its backlog delays the writes to its own groups.
-			latencies = append(latencies, time.Duration(d.arrivalDelaySum/max(d.arrivedBytes, 1)))
+			latencies = append(latencies, d.getArrivalDelay())
 		case follower.MaxLatency > 0:
 			latencies = append(latencies, follower.MaxLatency)
 		}
@@ -331,6 +357,8 @@ func (d *SlownessDetector) continueResignation(now, interval, followerLatency, p
 	tolerableLatency := max(d.claimLatency/latencyRatio, latencyMargin)
 	if now-d.lastSlowTime <= maxSlowGap {
 		tolerableLatency = max(d.claimLatency, followerLatency)
+	} else if followerLatency != backlogLatency {
+		tolerableLatency = min(tolerableLatency, maxSpareLatency)
 	}
 	if peerStandingLatency > tolerableLatency {
 		d.harmDuration += interval
@@ -339,6 +367,7 @@ func (d *SlownessDetector) continueResignation(now, interval, followerLatency, p
 	}
 	if d.harmDuration >= rollbackDelay {
 		d.phase, d.resignationEnd, d.claimLatency = RolledBack, now, max(d.claimLatency, peerStandingLatency)
+		d.overload.hasRollback = true
 		d.overload.extend(now, d.claimLatency, maxRollbackDuration)
 	} else if now >= d.resignationEnd {
 		d.phase = Leading

@@ -233,3 +233,16 @@ func TestWaitForReplicasRaisesOnlyTheStandingLatency(t *testing.T) {
 	load, _, _ := detector.GetState()
 	require.Equal(t, Load{MaxLatency: latency, StandingLatency: queueAge, CommittedBytes: windowSampleCount}, load)
 }
+
+func TestArrivalDelayCountsOnlyIfThePeersSeeASlowFollower(t *testing.T) {
+	for follower, isSlow := range map[FollowerSample]bool{{HasBacklog: true}: true, {MaxLatency: 4 * normalLatency}: true, {MaxLatency: normalLatency}: false} {
+		c := runModel(t, time.Minute, func(c *modelCluster, index int) nodeState {
+			if index != 1 {
+				return buildState(normalLatency)
+			}
+			c.detectors[index].AddArrival(300*time.Millisecond, nodeBytes)
+			return nodeState{leaderLatency: normalLatency, follower: follower}
+		})
+		require.Equal(t, isSlow, c.countResignations() > 0, "%+v", follower)
+	}
+}

@@ -47,9 +47,14 @@ type loadWriter struct {
 	maxRequestCount int
 	gate            admission.InsertGate
 	refusalCount    int
+	// callTimeout is 0 unless the requests are plain gRPC calls, which end with a refusal or after that time.
+	callTimeout  time.Duration
+	successCount int
 	// requests holds the started requests that are not findable, oldest first.
-	requests            []*loadRequest
-	startedCount        int
+	requests     []*loadRequest
+	startedCount int
+	// nextRequestTime is the scheduled time of the first request that has not been started.
+	nextRequestTime     time.Duration
 	unacknowledgedCount int
 	calls               map[*machine]*appendCall
 	announcements       []announcement
@@ -66,9 +71,10 @@ type loadRequest struct {
 }
 
 type loadWrite struct {
-	request  *loadRequest
-	header   record.WriteHeader
-	position uint64
+	request    *loadRequest
+	header     record.WriteHeader
+	shardIndex uint32
+	position   uint64
 	// call is nil unless an attempt is unanswered.
 	call            *appendCall
 	nextAttemptTime time.Duration
@@ -79,8 +85,9 @@ type appendCall struct {
 	// stream is nil until the first request arrives.
 	stream *group.AppendStream
 	// writes is indexed by write ID.
-	writes   []*loadWrite
-	logClock logclient.RemoteClock
+	writes     []*loadWrite
+	logClock   logclient.RemoteClock
+	frameSizer logclient.FrameSizer
 }
 
 // getFindableLag returns the age of the oldest request that is not findable, whether or not it has been sent.
@@ -88,7 +95,7 @@ func (w *loadWriter) getFindableLag() time.Duration {
 	if len(w.requests) > 0 {
 		return w.Now - w.requests[0].scheduledTime
 	}
-	return max(w.Now-time.Duration(w.startedCount)*w.requestInterval, 0)
+	return max(w.Now-w.nextRequestTime, 0)
 }
 
 func (w *loadWriter) isFindable(request *loadRequest) bool {
@@ -117,28 +124,42 @@ func (w *loadWriter) advance() {
 	for len(w.requests) > 0 && w.isFindable(w.requests[0]) {
 		w.requests = w.requests[1:]
 	}
-	for w.unacknowledgedCount < w.maxRequestCount && time.Duration(w.startedCount)*w.requestInterval <= w.Now {
-		ticket, err := w.gate.Admit(w.GetTime(), len(w.announcements)*rowBytes, nil)
-		if err != nil {
-			w.refusalCount++
+	for _, request := range w.requests {
+		if w.callTimeout > 0 && w.Now-request.scheduledTime >= w.callTimeout {
+			w.endCall(request, false)
+		}
+	}
+	for ; w.unacknowledgedCount < w.maxRequestCount && w.nextRequestTime <= w.Now; w.nextRequestTime += w.requestInterval {
+		if ticket, err := w.gate.Admit(w.GetTime(), len(w.announcements)*rowBytes, nil); err == nil {
+			w.startRequest(ticket)
+		} else if w.refusalCount++; w.callTimeout == 0 {
 			break
 		}
-		w.startRequest(ticket)
 	}
-	for groupIndex, current := range w.announcements {
-		if current.leader != nil {
-			w.sendDueWrites(uint32(groupIndex), w.getCall(current.leader))
-		}
+	for _, m := range w.machines {
+		w.sendDueWrites(m)
 	}
 }
 
 func (w *loadWriter) startRequest(ticket admission.Ticket) {
-	request := &loadRequest{scheduledTime: time.Duration(w.startedCount) * w.requestInterval, ticket: ticket, unacknowledgedCount: len(w.announcements)}
+	request := &loadRequest{scheduledTime: w.nextRequestTime, ticket: ticket, unacknowledgedCount: len(w.announcements)}
 	w.startedCount++
 	w.unacknowledgedCount++
 	write := loadWrite{request: request}
 	binary.LittleEndian.PutUint64(write.header.Producer[:], uint64(w.startedCount))
-	request.writes, w.requests = slices.Repeat([]loadWrite{write}, len(w.announcements)), append(w.requests, request)
+	for write.shardIndex = range uint32(len(w.announcements)) {
+		request.writes = append(request.writes, write)
+	}
+	w.requests = append(w.requests, request)
+}
+
+// endCall does nothing after a timeout. The log still commits the writes of such a request.
+func (w *loadWriter) endCall(request *loadRequest, succeeded bool) {
+	if succeeded && request.ticket != (admission.Ticket{}) {
+		w.successCount++
+	}
+	w.gate.Release(request.ticket, w.GetTime(), succeeded)
+	request.ticket = admission.Ticket{}
 }
 
 func (w *loadWriter) getCall(m *machine) *appendCall {
@@ -148,17 +169,31 @@ func (w *loadWriter) getCall(m *machine) *appendCall {
 	return w.calls[m]
 }
 
-func (w *loadWriter) sendDueWrites(shardIndex uint32, call *appendCall) {
-	request := &logpb.AppendRequest{CollectionId: collectionID, FirstWriteId: uint64(len(call.writes)), SendUptimeNs: call.logClock.EstimateUptimeNs(w.Now)}
+// sendDueWrites sends the writes for the groups of leader, oldest first and in frames, as logclient does.
+func (w *loadWriter) sendDueWrites(leader *machine) {
+	var dueWrites []*loadWrite
 	for _, r := range w.requests {
-		if write := &r.writes[shardIndex]; write.position == 0 && write.call != call && write.nextAttemptTime <= w.Now {
-			write.call, call.writes = call, append(call.writes, write)
-			request.Shards = append(request.Shards, shardIndex)
-			request.Records = append(request.Records, loadFormat.Append(nil, []record.Write{{WriteHeader: write.header, Rows: loadRows}}))
+		for index := range r.writes {
+			if write := &r.writes[index]; write.position == 0 && w.announcements[index].leader == leader && write.nextAttemptTime <= w.Now && write.call != w.getCall(leader) {
+				dueWrites = append(dueWrites, write)
+			}
 		}
 	}
-	if len(request.Records) == 0 {
-		return
+	for len(dueWrites) > 0 {
+		call := w.getCall(leader)
+		writeCount := min(call.frameSizer.GetSize(w.Now)/rowBytes, len(dueWrites))
+		call.frameSizer.RecordFrame(writeCount * rowBytes)
+		w.sendFrame(call, dueWrites[:writeCount])
+		dueWrites = dueWrites[writeCount:]
+	}
+}
+
+func (w *loadWriter) sendFrame(call *appendCall, writes []*loadWrite) {
+	request := &logpb.AppendRequest{CollectionId: collectionID, FirstWriteId: uint64(len(call.writes)), SendUptimeNs: call.logClock.EstimateUptimeNs(w.Now)}
+	for _, write := range writes {
+		write.call, call.writes = call, append(call.writes, write)
+		request.Shards = append(request.Shards, write.shardIndex)
+		request.Records = append(request.Records, loadFormat.Append(nil, []record.Write{{WriteHeader: write.header, Rows: loadRows}}))
 	}
 	call.sendPayloadRequest(len(request.Records)*rowBytes, func(n *logNode) {
 		if call.stream == nil {
@@ -184,7 +219,7 @@ func (w *loadWriter) handleResponse(call *appendCall, response *logpb.AppendResp
 			write.position = response.Positions[index]
 			if write.request.unacknowledgedCount--; write.request.unacknowledgedCount == 0 {
 				w.unacknowledgedCount--
-				w.gate.Release(write.request.ticket, w.GetTime(), true)
+				w.endCall(write.request, true)
 			}
 		}
 	}

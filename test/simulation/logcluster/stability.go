@@ -3,6 +3,7 @@ package logcluster
 import (
 	"fmt"
 	"log/slog"
+	"math"
 	"slices"
 	"time"
 
@@ -53,6 +54,8 @@ var StabilityScenarios = []StabilityScenario{
 	{"pause on full links", []int{3, 6}, 0.8, false, (*stabilityRun).runPause},
 	{"pause on full cores", []int{3, 6}, 0.8, true, (*stabilityRun).runPause},
 	{"pause beside a slow follower", []int{3}, 0.4, false, (*stabilityRun).runPauseBesideSlowFollower},
+	{"twofold overload", []int{3, 6}, 0.8, false, buildOverloadRun(2, minGoodputFraction)},
+	{"tenfold overload", []int{3, 6}, 0.8, false, buildOverloadRun(10, 0.7)},
 	{"zone cut", []int{6}, 0.77, false, buildFaultRun((*stabilityRun).cutZone, recoveryLag, 50*time.Second, time.Minute)},
 	{"slow link", []int{3, 6}, 0.4, false, buildSlowNodeRun((*stabilityRun).limitLink)},
 	{"slow incoming link", []int{3, 6}, 0.4, false, buildSlowNodeRun((*stabilityRun).limitIncomingLink)},
@@ -119,13 +122,38 @@ func buildFaultRun(inject func(*stabilityRun), finalLag, recoveryTime, duration 
 		inject(r)
 		r.checkLag(recoveryTime, maxFaultLag)
 		r.checkLag(duration-recoveryTime, finalLag)
-		r.checkTarget(r.writer.refusalCount == 0, "the gateway has refused %d times, expected 0", r.writer.refusalCount)
+		r.checkNoRefusal()
 	}
 }
 
 // buildSlowNodeRun is for a fault that lasts slowDuration, and leaves one node's replicas with a backlog.
 func buildSlowNodeRun(inject func(*stabilityRun)) func(*stabilityRun) {
 	return buildFaultRun(inject, recoveryLag, settlingTime, 25*time.Second)
+}
+
+// buildOverloadRun offers factor times the capacity of the links as plain gRPC calls, and expects a goodput of minFraction of it.
+func buildOverloadRun(factor, minFraction float64) func(*stabilityRun) {
+	const duration = 30 * time.Second
+	return func(r *stabilityRun) {
+		w := r.writer
+		normalInterval := w.requestInterval
+		capacity := 1 / (r.utilization * normalInterval.Seconds())
+		w.requestInterval, w.maxRequestCount = time.Duration(float64(time.Second)/(factor*capacity)), math.MaxInt
+		w.callTimeout, w.successCount = 2*time.Second, 0
+		r.checkLag(duration, requestTimeout)
+		fraction := float64(w.successCount) / duration.Seconds() / capacity
+		r.TraceEvent("the goodput is %.2f of the capacity", fraction)
+		r.checkTarget(fraction >= minFraction, "the goodput is %.2f of the capacity, expected at least %.2f", fraction, minFraction)
+		w.requestInterval = normalInterval
+		r.checkLag(settlingTime, requestTimeout)
+		w.refusalCount = 0
+		r.checkLag(settlingTime, recoveryLag)
+		r.checkNoRefusal()
+	}
+}
+
+func (r *stabilityRun) checkNoRefusal() {
+	r.checkTarget(r.writer.refusalCount == 0, "the gateway has refused %d times, expected 0", r.writer.refusalCount)
 }
 
 // runPause also observes the time after the backlog, in which a replay could cause a relapse.
@@ -228,7 +256,7 @@ func (r *stabilityRun) startClients(scale float64) {
 		requiredReplicaCount: 1,
 	}
 	// The load starts after the first elections.
-	r.writer.startedCount = int(time.Second / r.writer.requestInterval)
+	r.writer.nextRequestTime = time.Second.Truncate(r.writer.requestInterval)
 	r.TraceEvent("%d log nodes, a window of %.0f bytes, link queues of %s", len(r.machines), windowBytes, r.bandwidth.maxQueueDelay)
 	r.writer.repeatHandler(clientInterval, r.writer.advance)
 	for index := range 2 * zoneCount {
