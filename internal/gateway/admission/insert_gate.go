@@ -24,13 +24,16 @@ type InsertGate struct {
 func (g *InsertGate) Admit(now time.Time, size int, shards iter.Seq[uint32]) (Ticket, error) {
 	if refusal, isRefused := g.backoff.findRefusal(now, shards); isRefused {
 		err := apierror.New(codes.ResourceExhausted, "shard %d: %s", refusal.Shard, refusal.Message)
-		err.RetryDelay = refusal.Expiry.Sub(now)
+		if err.RetryDelay = refusal.Expiry.Sub(now); !refusal.TrialStartTime.IsZero() {
+			err.RetryDelay = trialRetryDelay
+		}
 		return Ticket{}, err
 	}
 	ticket, isAdmitted := g.queue.tryAcquire(now, size)
 	if !isAdmitted {
 		return Ticket{}, g.newOverloadError()
 	}
+	ticket.isTrial = g.backoff.startTrial(now, shards)
 	return ticket, nil
 }
 
@@ -46,8 +49,11 @@ func (g *InsertGate) newOverloadError() error {
 	return apierror.New(codes.ResourceExhausted, "collection %q is overloaded: an insert would wait more than %s for the log", g.CollectionName, maxQueueDelay)
 }
 
-// Release ends an insert. It ignores the zero Ticket.
+// Release ends an insert, after RecordRefusal for its refused writes. It ignores the zero Ticket.
 func (g *InsertGate) Release(ticket Ticket, now time.Time, succeeded bool) {
+	if ticket.isTrial {
+		g.backoff.endTrial(ticket.startTime)
+	}
 	if ticket.size > 0 {
 		g.queue.release(ticket, now, succeeded)
 	}

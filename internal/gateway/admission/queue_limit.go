@@ -89,7 +89,7 @@ type Ticket struct {
 	startTime time.Time
 	// queuedBytes includes size.
 	offset, size, queuedBytes int64
-	startsIdle                bool
+	startsIdle, isTrial       bool
 }
 
 func (q *queueLimit) isShortLocked() bool {

@@ -23,3 +23,27 @@ func TestBackoffCoversOnlyBrieflyRefusedShards(t *testing.T) {
 	require.Equal(t, "lag", findMessage(50*time.Millisecond, 2, 1))
 	require.Empty(t, findMessage(200*time.Millisecond, 2, 1))
 }
+
+func TestOneInsertTestsARefusedShard(t *testing.T) {
+	const retryDelay = 200 * time.Millisecond
+	var gate InsertGate
+	now := time.Unix(0, 0)
+	admitInsert := func(shard uint32, isAdmitted bool) Ticket {
+		ticket, err := gate.Admit(now, 1, slices.Values([]uint32{shard}))
+		require.Equal(t, isAdmitted, err == nil)
+		return ticket
+	}
+	gate.RecordRefusal(now, 1, "lag", retryDelay)
+	for _, isRefusedAgain := range []bool{true, false} {
+		now = now.Add(retryDelay)
+		trial := admitInsert(1, true)
+		gate.Release(admitInsert(2, true), now, true)
+		admitInsert(1, false)
+		if isRefusedAgain {
+			gate.RecordRefusal(now, 1, "lag", retryDelay)
+		}
+		gate.Release(trial, now, !isRefusedAgain)
+		admitInsert(1, !isRefusedAgain)
+	}
+	admitInsert(1, true)
+}

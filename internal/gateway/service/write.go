@@ -205,11 +205,13 @@ func (w *Writer) finishWrite(prepared *preparedWrite, results []logclient.Append
 	}
 	prepared.calls.GetCounters(target.Schema).RecordAcknowledgedRows(acknowledgedRowCount)
 	succeeded := acknowledgedRowCount == len(prepared.rows)
+	if !succeeded {
+		recordRefusals(target, writes, results)
+	}
 	w.releaseWrite(prepared, succeeded)
 	if succeeded {
 		return encode.NewWriteResponse(acknowledged), nil
 	}
-	recordRefusals(target, writes, results)
 	failure := buildWriteError(target.Schema, prepared.rows, writes, results, w.isTargetDropped(prepared))
 	failure.Position = acknowledged.Encode()
 	return nil, failure
