@@ -35,8 +35,9 @@ const (
 	duplicateRadius = 0.5
 	// maxCalibrationCandidateCount ends a query among identical vectors.
 	maxCalibrationCandidateCount = 8192
-	// usualProbeQuantile of the queries scan at most UsualProbeCount lists. A negative difficulty fades to 0 at maxProbeCountRatio times that.
-	usualProbeQuantile, maxProbeCountRatio = 0.8, 4
+	// usualProbeQuantile of the queries scan at most UsualProbeCount lists. The difficulty rises to at least unusualDifficulty at maxProbeCountRatio times that.
+	usualProbeQuantile, maxProbeCountRatio = 0.8, 8
+	unusualDifficulty                      = 0.5
 )
 
 // Calibration adapts the rule that ends the scan of lists to a collection. The zero value suits most data.
@@ -46,13 +47,18 @@ type Calibration struct {
 	UsualProbeCount int
 }
 
-// getDifficulty withdraws a negative difficulty from a search that needs far more lists than the measured ones, such as one in a
-// new topic or with a filter that excludes the nearest lists.
-func (c Calibration) getDifficulty(probeCount int) float64 {
-	if c.Difficulty >= 0 || probeCount <= c.UsualProbeCount {
+// getDifficulty is higher for a search that needs far more lists than the measured ones, such as one whose filter excludes the nearest
+// lists. A query of a new topic has its own extra effort, so it only loses a negative difficulty.
+func (c Calibration) getDifficulty(probeCount int, isNewTopic bool) float64 {
+	if c.UsualProbeCount == 0 || probeCount <= c.UsualProbeCount {
 		return c.Difficulty
 	}
-	return float64(c.Difficulty * max(0, 1-math.Log(float64(probeCount)/float64(c.UsualProbeCount))/math.Log(maxProbeCountRatio)))
+	limit := max(c.Difficulty, unusualDifficulty)
+	if isNewTopic {
+		limit = max(c.Difficulty, 0)
+	}
+	weight := math.Log(float64(probeCount)/float64(c.UsualProbeCount)) / math.Log(maxProbeCountRatio)
+	return min(c.Difficulty+float64(weight*max(unusualDifficulty-c.Difficulty, 0)), limit)
 }
 
 // Calibrator finds the lowest difficulty at which searches reach the default target. A stored row would be too easy a query, because
@@ -62,7 +68,7 @@ type Calibrator struct {
 	space    vector.Space
 	rows     [][]float32
 	mean     []float32
-	hitShare float64
+	rowShare float64
 
 	mutex          sync.Mutex
 	heldOut, mixed missStatistics
@@ -77,9 +83,9 @@ type missStatistics struct {
 	missRateSums [difficultyLevelCount]float64
 }
 
-// NewCalibrator keeps and modifies rows, a uniform sample that is not empty. The searched views hold hitShare of the collection.
-func NewCalibrator(space vector.Space, rows [][]float32, hitShare float64) *Calibrator {
-	c := &Calibrator{space: space, rows: rows, mean: make([]float32, space.Dimension), hitShare: hitShare}
+// NewCalibrator keeps and modifies rows, a uniform sample that is not empty. The searched views hold rowShare of the collection.
+func NewCalibrator(space vector.Space, rows [][]float32, rowShare float64) *Calibrator {
+	c := &Calibrator{space: space, rows: rows, mean: make([]float32, space.Dimension), rowShare: rowShare}
 	for _, row := range rows {
 		scale := float32(1)
 		if space.Metric == vector.Cosine {
@@ -105,7 +111,7 @@ func (c *Calibrator) MeasureQuery(ctx context.Context, searcher *Searcher, views
 		return nil
 	}
 	query := &Query{
-		Vector: values, TopK: minEffortHitCount, TargetRecall: 1 - referenceMissRate, HitShare: c.hitShare,
+		Vector: values, TopK: minEffortHitCount, TargetRecall: 1 - referenceMissRate,
 		Calibration: Calibration{minDifficulty, math.MaxInt}, MaxCandidateCount: maxCalibrationCandidateCount,
 	}
 	if statistics == &c.heldOut {
@@ -148,7 +154,7 @@ func (c *Calibrator) holdOutNearDuplicates(ctx context.Context, searcher *Search
 	}
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	if c.sampledRowCount++; result.Hits[min(query.countNeededHits(minDuplicateCount), len(result.Hits)-1)].Distance <= radius {
+	if c.sampledRowCount++; result.Hits[min(int(math.Ceil(minDuplicateCount*c.rowShare)), len(result.Hits)-1)].Distance <= radius {
 		c.duplicatedRowCount++
 	}
 	return nil
@@ -166,12 +172,11 @@ func (c *Calibrator) measureMisses(ctx context.Context, searcher *Searcher, view
 	if err != nil || len(results[0].Hits) < query.TopK {
 		return err
 	}
-	neededCount := query.countNeededHits(query.TopK)
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	statistics.queryCount++
 	for level, shallow := range results[:min(len(results), difficultyLevelCount)] {
-		statistics.missRateSums[level] += float64(countMisses(shallow.Hits, result.Hits[:neededCount])) / float64(neededCount)
+		statistics.missRateSums[level] += float64(countMisses(shallow.Hits, result.Hits)) / float64(query.TopK)
 		c.probeCounts[level] = append(c.probeCounts[level], shallow.ProbeCount)
 	}
 	return nil
@@ -179,7 +184,7 @@ func (c *Calibrator) measureMisses(ctx context.Context, searcher *Searcher, view
 
 // countMisses compares by distance, so that ties count as found.
 func countMisses(hits, expected []replica.Hit) (missCount int) {
-	for _, hit := range hits[:len(expected)] {
+	for _, hit := range hits {
 		if hit.Distance > expected[len(expected)-1].Distance {
 			missCount++
 		}

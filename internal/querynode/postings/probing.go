@@ -125,7 +125,7 @@ func (p *prober) widenProbes(ctx context.Context, hitCount, neededCount int) err
 			evidence := p.computeDistanceEvidence(samples, matches, neededCount) + p.computeRankEvidence(samples, matches[:bestCount], neededCount) +
 				p.computeNearnessEvidence(bound) - computeDispersionPenalty(matches, bestCount)
 			effort := p.getEffort(bound, remoteProbeEffort)
-			requiredEvidence := probeEvidence + finder.query.Calibration.getDifficulty(scanner.probeCount) + max(upperProbeSlope*effort, lowerProbeSlope*effort)
+			requiredEvidence := probeEvidence + finder.query.Calibration.getDifficulty(scanner.probeCount, p.novelty > 0) + max(upperProbeSlope*effort, lowerProbeSlope*effort)
 			requiredEvidence -= float64(secondEntryEvidence * float64(scanner.lists.codebook.GetEntriesPerRow()-1))
 			growth = math.Exp((requiredEvidence - evidence) / evidenceSlope)
 		}
