@@ -48,3 +48,4 @@ Nothing had pinned the bits of a second entry or of an extension's gate, which n
 |---|---|
 | `FuzzDecodeExtension` mutated data under two checksums, so no mutation reached the decoder | It appends valid checksums, and checks the invariants of what is accepted |
 | No fuzz test read Parquet or Arrow. The new one overflowed the stack after 4,764 inputs, with a field that is its own child | The depth of a schema is limited. 120,000 further inputs found nothing |
+| A `schema.json` without a checksum could give one shard count in its text and another in its definition. We found this by reading; the fuzzer had not | Restore refuses it |

@@ -30,6 +30,7 @@ func FuzzReadIndexSetting(f *testing.F) {
 // The seeds omit the checksum, as a document may.
 func FuzzReadDocuments(f *testing.F) {
 	f.Add(`{"format_version": 1, "id": "1", "name": "a", "dimension": 2, "metric": "METRIC_L2", "shard_count": 2, "definition": "KAI="}`)
+	f.Add(`{"format_version": 1, "id": "1", "shard_count": 1, "definition": "KAI="}`)
 	f.Add(`{"format_version": 2, "revision": 1, "collections": [{"id": "1", "name": "a"}]}`)
 	f.Add(`{"format_version": 2, "id": "1", "checkpoints": [3, 4]}`)
 	f.Add(`{"format_version": 2, "name": "a", "aliases": {"b": "a"}, "snapshots": [{"collection": "a", "name": "a", "create_unix_ms": 1, "id": "1"}]}`)

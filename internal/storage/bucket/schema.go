@@ -50,6 +50,9 @@ func (s Schema) GetCollection() (*metapb.Collection, error) {
 	if err := collection.UnmarshalVT(s.Definition); err != nil {
 		return nil, fmt.Errorf("%w: definition in %s: %w", ErrCorrupt, GetSchemaKey(s.ID), err)
 	}
+	if collection.ShardCount != s.ShardCount {
+		return nil, fmt.Errorf("%w: definition in %s has %d shards, expected shard_count %d", ErrCorrupt, GetSchemaKey(s.ID), collection.ShardCount, s.ShardCount)
+	}
 	return collection, nil
 }
 
