@@ -21,12 +21,12 @@ const (
 	minDifficulty, maxDifficulty, difficultyStep = -2.0, 2.0, 0.5
 	referenceMargin                              = 2.5
 	difficultyLevelCount                         = int((maxDifficulty-minDifficulty)/difficultyStep) + 1
-	// Each kind of query may miss maxMissRate of its neighbors. One that misses a row with minDuplicateCount near-duplicates
-	// loses most of its hits, so it may miss only maxDuplicateMissRate of such rows. So few misses are too noisy to count, but they fall
-	// e times while the difficulty grows by missRateSlope.
-	maxMissRate, maxDuplicateMissRate = 0.025, 0.007
-	missRateSlope                     = 0.9
-	minDuplicateCount                 = 5
+	// The queries may miss these shares of their neighbors. The rest of referenceMissRate is for rescoring, filters and sampling errors.
+	maxHeldOutMissRate, maxMixedMissRate = 0.025, 0.03
+	// A query that misses a row with minDuplicateCount near-duplicates loses most of its hits, so it may miss only maxDuplicateMissRate of
+	// such rows. So few misses are too noisy to count, but they fall e times while the difficulty grows by missRateSlope.
+	minDuplicateCount, maxDuplicateMissRate = 5, 0.007
+	missRateSlope                           = 1
 	// Fewer than minMeasuredQueryCount queries of a kind do not justify a negative difficulty.
 	minMeasuredQueryCount = 64
 	// A mixed query is made of mixedRowCount rows.
@@ -35,7 +35,7 @@ const (
 	duplicateRadius = 0.5
 	// maxCalibrationCandidateCount ends a query among identical vectors.
 	maxCalibrationCandidateCount = 8192
-	// usualProbeQuantile of the queries scan at most UsualProbeCount lists. The difficulty rises to at least unusualDifficulty at maxProbeCountRatio times that.
+	// usualProbeQuantile of the held-out rows scan at most UsualProbeCount lists. The difficulty rises to at least unusualDifficulty at maxProbeCountRatio times that.
 	usualProbeQuantile, maxProbeCountRatio = 0.8, 8
 	unusualDifficulty                      = 0.5
 )
@@ -112,10 +112,12 @@ func (c *Calibrator) MeasureQuery(ctx context.Context, searcher *Searcher, views
 	}
 	query := &Query{
 		Vector: values, TopK: minEffortHitCount, TargetRecall: 1 - referenceMissRate,
-		Calibration: Calibration{minDifficulty, math.MaxInt}, MaxCandidateCount: maxCalibrationCandidateCount,
+		Calibration: Calibration{Difficulty: minDifficulty}, MaxCandidateCount: maxCalibrationCandidateCount,
 	}
 	if statistics == &c.heldOut {
 		err = c.holdOutNearDuplicates(ctx, searcher, views, query)
+	} else {
+		query.Calibration.UsualProbeCount = c.GetCalibration().UsualProbeCount
 	}
 	if err == nil {
 		err = c.measureMisses(ctx, searcher, views, query, statistics)
@@ -177,7 +179,9 @@ func (c *Calibrator) measureMisses(ctx context.Context, searcher *Searcher, view
 	statistics.queryCount++
 	for level, shallow := range results[:min(len(results), difficultyLevelCount)] {
 		statistics.missRateSums[level] += float64(countMisses(shallow.Hits, result.Hits)) / float64(query.TopK)
-		c.probeCounts[level] = append(c.probeCounts[level], shallow.ProbeCount)
+		if statistics == &c.heldOut {
+			c.probeCounts[level] = append(c.probeCounts[level], shallow.ProbeCount)
+		}
 	}
 	return nil
 }
@@ -207,12 +211,12 @@ func (c *Calibrator) GetCalibration() Calibration {
 func (c *Calibrator) findDifficulty() float64 {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	missRate := min(maxMissRate, maxDuplicateMissRate*float64(c.sampledRowCount+1)/float64(c.duplicatedRowCount+1))
-	return min(max(c.heldOut.findDifficulty(), c.mixed.findDifficulty())+missRateSlope*math.Log(maxMissRate/missRate), maxDifficulty)
+	missRate := min(maxHeldOutMissRate, maxDuplicateMissRate*float64(c.sampledRowCount+1)/float64(c.duplicatedRowCount+1))
+	return min(max(c.heldOut.findDifficulty(maxHeldOutMissRate), c.mixed.findDifficulty(maxMixedMissRate))+missRateSlope*math.Log(maxHeldOutMissRate/missRate), maxDifficulty)
 }
 
 // findDifficulty interpolates the difficulty at which the misses fall to maxMissRate.
-func (s *missStatistics) findDifficulty() float64 {
+func (s *missStatistics) findDifficulty(maxMissRate float64) float64 {
 	limit, sums := maxMissRate*float64(s.queryCount), s.missRateSums[:]
 	switch level := slices.IndexFunc(sums, func(sum float64) bool { return sum <= limit }); {
 	case s.queryCount < minMeasuredQueryCount:
