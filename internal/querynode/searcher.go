@@ -36,6 +36,8 @@ func (n *queryNode) runSearch(ctx context.Context, index *liveindex.Collection, 
 			return nil, status.FromContextError(ctx.Err()).Err()
 		case waitErr != nil:
 			return nil, errDeadlineTooNear
+		case attempt.isOutdated && attempt.response == nil:
+			plan = index.PlanSearch(ctx, query.buildSignatureRequest())
 		case attempt.err != nil:
 			return nil, attempt.err
 		case attempt.response != nil:
@@ -65,6 +67,8 @@ type listAttempt struct {
 	response   *querypb.SearchResponse
 	err        error
 	lacksLists bool
+	// isOutdated means that the attempt was canceled, because the codebook has been extended meanwhile.
+	isOutdated bool
 }
 
 func (a *listAttempt) run(core *scheduler.Core) {
@@ -84,13 +88,21 @@ func (a *listAttempt) run(core *scheduler.Core) {
 	if a.lacksLists = !search.FinishViews(); a.lacksLists {
 		return
 	}
-	core.OnSliceEnd = read.leaveEpoch
+	ctx, cancel := context.WithCancel(a.ctx)
+	defer cancel()
+	core.OnSliceEnd = func() {
+		// A search in a new topic is about a hundred times cheaper once that has an extension.
+		if read.leaveEpoch(); search.IsOutdated() {
+			a.isOutdated = true
+			cancel()
+		}
+	}
 
 	if a.query.returnsPlan {
 		coverage.Plan = &querypb.SearchPlan{}
 	}
 	var results stageResults
-	isExact, isAnswered, err := a.searchStages(search, core, &results, coverage.Plan)
+	isExact, isAnswered, err := a.searchStages(ctx, search, core, &results, coverage.Plan)
 	switch filterErr := a.query.filter.getError(); {
 	case filterErr != nil:
 		a.err = status.Error(codes.InvalidArgument, filterErr.Error())
@@ -107,7 +119,7 @@ func (a *listAttempt) run(core *scheduler.Core) {
 
 // searchStages adds the stages that the lists answer to results, and to exported unless that is nil.
 func (a *listAttempt) searchStages(
-	search *liveindex.Search, core *scheduler.Core, results *stageResults, exported *querypb.SearchPlan,
+	ctx context.Context, search *liveindex.Search, core *scheduler.Core, results *stageResults, exported *querypb.SearchPlan,
 ) (isExact, isAnswered bool, err error) {
 	query := postings.Query{Vector: a.query.Vector, MaxDistance: a.query.MaxDistance, Yield: core.Yield}
 	if a.query.filter != nil {
@@ -128,10 +140,10 @@ func (a *listAttempt) searchStages(
 		}
 		var result postings.Result
 		if rounds != nil {
-			result, isAnswered, err = rounds.findHits(a.ctx, query.TopK)
+			result, isAnswered, err = rounds.findHits(ctx, query.TopK)
 		} else {
 			search.ImportStage(a.query.sharedPlan, stage, &query)
-			result, isAnswered, err = findHits(a.ctx, query)
+			result, isAnswered, err = findHits(ctx, query)
 			findHits = search.DeepenHits
 		}
 		if !isAnswered {

@@ -124,6 +124,7 @@ func TestExtensionsAndSignaturesWaitForNoSearchOrSweep(t *testing.T) {
 			slowSearch := f.collection.BeginSearch(Plan{Method: MethodLists}, 0, nil)
 			defer slowSearch.End()
 			slowSearch.FinishViews()
+			require.False(t, slowSearch.IsOutdated())
 			// The second extension replaces the first. Each arrives while a sweep of the overwritten rows waits for slowSearch.
 			for _, id := range []uint64{1, 2} {
 				f.overwriteRows(topic.FillRow)
@@ -131,6 +132,7 @@ func TestExtensionsAndSignaturesWaitForNoSearchOrSweep(t *testing.T) {
 				f.requestExtensions(&extensionRequest{loadedCodebook{extensionIDs: []uint64{id}, codebook: extended}, []uint64{fixtureKeyCount}})
 				synctest.Wait()
 				require.Equal(t, []uint64{id}, f.getLayers().extensionIDs)
+				require.True(t, slowSearch.IsOutdated())
 			}
 			require.Positive(t, f.requestColumn("rank"))
 			require.Greater(t, f.getLists().GetEntryCount(), int64(3*fixtureKeyCount))

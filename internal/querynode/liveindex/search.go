@@ -94,6 +94,9 @@ func (s *Search) FinishViews() (hasLists bool) {
 	return s.isCovered
 }
 
+// IsOutdated reports whether the extensions have changed since BeginSearch.
+func (s *Search) IsOutdated() bool { return s.layers != s.layers.getLayers() }
+
 // GetHitShare returns the postings.Query.HitShare of a search for the topK nearest rows. Keys are hashed, so the views hold
 // a proportional share of the collection's hits, and a gateway asks for the most that this share plausibly holds.
 func (s *Search) GetHitShare(topK int) float64 {

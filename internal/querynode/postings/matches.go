@@ -76,7 +76,9 @@ func (f *matchFinder) yieldCore() {
 
 func (f *matchFinder) scanLists(ctx context.Context, probeCount int) error {
 	scanner := &f.refiner.scanner
-	scanner.scanLists(probeCount, f.yieldCore)
+	if err := scanner.scanLists(ctx, probeCount, f.yieldCore); err != nil {
+		return err
+	}
 	f.completeThrough = -infinity
 	for _, list := range scanner.newLists {
 		if (list.end-list.start)*ivf.BlockRowCount >= f.duplicateLimit {

@@ -1,10 +1,13 @@
 package postings_test
 
 import (
+	"context"
 	"math"
 	"testing"
 
 	"github.com/stretchr/testify/require"
+
+	"github.com/gunnarsen-visual/veclog/internal/querynode/postings"
 )
 
 func TestDroppingBlocksSavesMemoryAndChangesNoResult(t *testing.T) {
@@ -32,4 +35,20 @@ func TestDroppingBlocksSavesMemoryAndChangesNoResult(t *testing.T) {
 	}
 	require.Positive(t, smallerCount)
 	require.Positive(t, rescannedCount)
+}
+
+func TestCanceledSearchStopsWithinAScan(t *testing.T) {
+	t.Parallel()
+	c := newDriftedCorpus(t, 64, 30_000, 100)
+	ctx, cancel := context.WithCancel(t.Context())
+	defer cancel()
+	query, yieldCount := c.newWorkload(t, 1, 10, "").queries[0], 0
+	query.Extent = &postings.Extent{ProbeCount: c.codebook.ListCount() / 3}
+	query.Yield = func() {
+		yieldCount++
+		cancel()
+	}
+	_, err := c.searcher.Search(ctx, c.slots, &query)
+	require.ErrorIs(t, err, context.Canceled)
+	require.Equal(t, 1, yieldCount)
 }

@@ -1,6 +1,7 @@
 package postings
 
 import (
+	"context"
 	"math"
 	"math/bits"
 	"slices"
@@ -108,7 +109,7 @@ func (s *listScanner) shouldScanAllLists(probeCount int) bool {
 
 // scanLists extends the scanned prefix to probeCount lists, or to all. shouldScanAllLists must be false for the first call,
 // so that the query's own list has rank 0.
-func (s *listScanner) scanLists(probeCount int, yieldCore func()) {
+func (s *listScanner) scanLists(ctx context.Context, probeCount int, yieldCore func()) error {
 	s.pendingLists = s.pendingLists[:0]
 	var probes []ivf.Probe
 	if s.shouldScanAllLists(probeCount) {
@@ -134,7 +135,9 @@ func (s *listScanner) scanLists(probeCount int, yieldCore func()) {
 		return probes[int(rank)-firstRank]
 	}
 	for group := range slices.Chunk(s.pendingLists, listGroupSize) {
-		yieldCore()
+		if yieldCore(); ctx.Err() != nil {
+			return ctx.Err()
+		}
 		s.loadLists(group)
 		s.runs, s.runStarts = s.runs[:0], s.runStarts[:0]
 		for index := range group {
@@ -145,6 +148,7 @@ func (s *listScanner) scanLists(probeCount int, yieldCore func()) {
 		s.dropExcessBlocks()
 	}
 	s.newLists = s.scannedLists[firstList:]
+	return nil
 }
 
 // addRemainingLists sets pendingLists to the lists that are not yet scanned.
