@@ -21,12 +21,12 @@ const (
 	minDifficulty, maxDifficulty, difficultyStep = -2.0, 2.0, 0.5
 	referenceMargin                              = 2.5
 	difficultyLevelCount                         = int((maxDifficulty-minDifficulty)/difficultyStep) + 1
-	// The queries may miss these shares of their neighbors. The rest of referenceMissRate is for rescoring, filters and sampling errors.
-	maxHeldOutMissRate, maxMixedMissRate = 0.025, 0.03
+	// Each kind of query may miss maxMissRate of its neighbors. The rest of referenceMissRate is for rescoring, filters and sampling errors.
+	maxMissRate = 0.025
 	// A query that misses a row with minDuplicateCount near-duplicates loses most of its hits, so it may miss only maxDuplicateMissRate of
 	// such rows. So few misses are too noisy to count, but they fall e times while the difficulty grows by missRateSlope.
 	minDuplicateCount, maxDuplicateMissRate = 5, 0.007
-	missRateSlope                           = 1
+	missRateSlope                           = 0.9
 	// Fewer than minMeasuredQueryCount queries of a kind do not justify a negative difficulty.
 	minMeasuredQueryCount = 64
 	// A mixed query is made of mixedRowCount rows.
@@ -211,12 +211,12 @@ func (c *Calibrator) GetCalibration() Calibration {
 func (c *Calibrator) findDifficulty() float64 {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	missRate := min(maxHeldOutMissRate, maxDuplicateMissRate*float64(c.sampledRowCount+1)/float64(c.duplicatedRowCount+1))
-	return min(max(c.heldOut.findDifficulty(maxHeldOutMissRate), c.mixed.findDifficulty(maxMixedMissRate))+missRateSlope*math.Log(maxHeldOutMissRate/missRate), maxDifficulty)
+	missRate := min(maxMissRate, maxDuplicateMissRate*float64(c.sampledRowCount+1)/float64(c.duplicatedRowCount+1))
+	return min(max(c.heldOut.findDifficulty(), c.mixed.findDifficulty())+missRateSlope*math.Log(maxMissRate/missRate), maxDifficulty)
 }
 
 // findDifficulty interpolates the difficulty at which the misses fall to maxMissRate.
-func (s *missStatistics) findDifficulty(maxMissRate float64) float64 {
+func (s *missStatistics) findDifficulty() float64 {
 	limit, sums := maxMissRate*float64(s.queryCount), s.missRateSums[:]
 	switch level := slices.IndexFunc(sums, func(sum float64) bool { return sum <= limit }); {
 	case s.queryCount < minMeasuredQueryCount:
