@@ -14,6 +14,7 @@ import (
 	"google.golang.org/grpc/health"
 	"google.golang.org/grpc/health/grpc_health_v1"
 	"google.golang.org/grpc/metadata"
+	"google.golang.org/grpc/test/bufconn"
 
 	"github.com/gunnarsen-visual/veclog/api/veclogv1"
 	"github.com/gunnarsen-visual/veclog/internal/base/wait"
@@ -100,14 +101,16 @@ func TestCallsLeaveGatewayThatIsNotServing(t *testing.T) {
 }
 
 func TestSlowCallStaysOnResponsiveGateway(t *testing.T) {
-	const probeTimeout = 2 * time.Second
-	handle := func(ctx context.Context, _ any) (any, error) {
-		wait.Sleep(ctx, probeTimeout+10*monitorInterval)
-		return &veclogv1.CountResponse{}, nil
-	}
-	addresses := []string{serveGateway(t, listenOnLoopback(t), handle), serveGateway(t, listenOnLoopback(t), handle)}
-	_, err := newTestClient(t, Config{Addresses: addresses, ProbeTimeout: probeTimeout}).Count(t.Context(), "photos", WithoutRetries())
-	require.NoError(t, err)
+	synctest.Test(t, func(t *testing.T) {
+		listener := bufconn.Listen(1 << 20)
+		serveGateway(t, listener, func(ctx context.Context, _ any) (any, error) {
+			return &veclogv1.CountResponse{}, wait.Sleep(ctx, 5*time.Second)
+		})
+		dialer := grpc.WithContextDialer(func(ctx context.Context, _ string) (net.Conn, error) { return listener.DialContext(ctx) })
+		c := newTestClient(t, Config{Addresses: []string{"127.0.0.1:1", "127.0.0.1:2"}, dialOptions: []grpc.DialOption{dialer}})
+		_, err := c.Count(t.Context(), "photos", WithoutRetries())
+		require.NoError(t, err)
+	})
 }
 
 func TestLateAttemptsLeaveOnlyAGatewayThatIsSlowerThanAnother(t *testing.T) {

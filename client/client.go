@@ -11,6 +11,7 @@ import (
 	"sync"
 	"time"
 
+	"google.golang.org/grpc"
 	"google.golang.org/grpc/codes"
 
 	"github.com/gunnarsen-visual/veclog/internal/base/clock"
@@ -47,6 +48,9 @@ type Config struct {
 	TLS *tls.Config
 	// APIKey is sent as a bearer token. Without TLS, every address must be a loopback address.
 	APIKey string
+
+	// dialOptions lets a test connect without sockets, and so on a fake clock.
+	dialOptions []grpc.DialOption
 }
 
 // Client is safe for concurrent use. Create one per process and share it.

@@ -53,7 +53,7 @@ func dialGateway(address string, config Config) (*grpc.ClientConn, error) {
 		}
 		options = append(options, grpc.WithPerRPCCredentials(bearerCredentials{"authorization": "Bearer " + config.APIKey}))
 	}
-	return grpc.NewClient("dns:///"+address, options...)
+	return grpc.NewClient("dns:///"+address, append(options, config.dialOptions...)...)
 }
 
 // bearerCredentials is the metadata of every request.

@@ -200,11 +200,18 @@ func TestStalledTransferTimesOut(t *testing.T) {
 	for name, call := range stalledCalls {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
-			gateway := startGatewayWithTimeouts(t, smallLimit, transfer.Timeouts{Idle: 2 * time.Second, Total: time.Hour})
-			requireTimedOut := call.start(t.Context(), gateway)
-			gateway.waitUntilOverLimit(call.method)
-			gateway.waitUntilReleased(call.method)
-			requireTimedOut()
+			// On a starved machine, the call can time out before its memory is observed. It is then repeated.
+			for idleTimeout, wasOverLimit := 2*time.Second, false; !wasOverLimit; idleTimeout *= 2 {
+				require.Less(t, idleTimeout, time.Minute, "no call has exceeded the limit")
+				gateway := startGatewayWithTimeouts(t, smallLimit, transfer.Timeouts{Idle: idleTimeout, Total: time.Hour})
+				requireTimedOut := call.start(t.Context(), gateway)
+				ctx, cancel := context.WithTimeout(t.Context(), idleTimeout)
+				wasOverLimit = wait.PollUntil(ctx, time.Millisecond, func() bool { return gateway.GetUsedBytes(call.method) > smallLimit }) == nil
+				if cancel(); wasOverLimit {
+					gateway.waitUntilReleased(call.method)
+					requireTimedOut()
+				}
+			}
 		})
 	}
 }

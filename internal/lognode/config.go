@@ -39,6 +39,10 @@ type Config struct {
 	CommitInterval    time.Duration
 	// FileSystem holds the WAL. Nil selects the operating system's.
 	FileSystem wal.FileSystem
+
+	// Only tests change the remaining settings.
+	probesPerTimeout        int
+	shutdownTransferTimeout time.Duration
 }
 
 // DefaultConfig returns the default settings.
@@ -53,6 +57,9 @@ func DefaultConfig() Config {
 		MaxQueryLag:       time.Second,
 		RetentionSize:     1 << 30,
 		RetentionTime:     10 * time.Second,
+
+		probesPerTimeout:        4,
+		shutdownTransferTimeout: 3 * time.Second,
 	}
 }
 

@@ -54,8 +54,15 @@ func TestGroupMovesUnderLoadAndBack(t *testing.T) {
 	load.verifyHistory()
 }
 
+// extendShutdownTimeouts keeps the probe interval. A false suspicion of the followers, like the end of
+// shutdownTransferTimeout, would let the leader exit. TestStoppingLeaderTransfersOnceAFollowerIsCurrent checks the duration.
+func extendShutdownTimeouts(config *Config) {
+	config.probesPerTimeout *= int(testTimeout / config.FailureTimeout)
+	config.FailureTimeout, config.shutdownTransferTimeout = testTimeout, testTimeout
+}
+
 func TestStoppingNodeTransfersLeadership(t *testing.T) {
-	c := startTestCluster(t, 3, nil)
+	c := startTestCluster(t, 3, extendShutdownTimeouts)
 	collection := c.createCollection(1, 1)
 	load := c.startWorkload(collection)
 	c.placeGroup(collection, c.nodes[1], c.nodes[2], c.nodes[0])
@@ -66,7 +73,7 @@ func TestStoppingNodeTransfersLeadership(t *testing.T) {
 }
 
 func TestStoppingNodeWaitsForASuccessor(t *testing.T) {
-	c := startTestCluster(t, 3, nil)
+	c := startTestCluster(t, 3, extendShutdownTimeouts)
 	collection := c.createCollection(1, 1)
 	load := c.startWorkload(collection)
 	leader, followers := c.nodes[0], c.nodes[1:]

@@ -96,7 +96,10 @@ func (e environment) Connect(p *group.Peer) group.Link {
 		defer checkMutex.Unlock()
 		return n.checkDiskWithLatePeer(ctx, p.GetName(), client)
 	}
-	return peer.Connect(n.ctx, peer.Config{Runtime: n.runtime, FailureTimeout: n.config.FailureTimeout, GetSyncCounter: getSyncCounter, ConfirmDisk: confirmDisk}, p)
+	return peer.Connect(n.ctx, peer.Config{
+		Runtime: n.runtime, FailureTimeout: n.config.FailureTimeout, ProbesPerTimeout: n.config.probesPerTimeout,
+		GetSyncCounter: getSyncCounter, ConfirmDisk: confirmDisk,
+	}, p)
 }
 
 func (n *logNode) serve(ctx context.Context) error {

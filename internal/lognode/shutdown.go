@@ -7,14 +7,11 @@ import (
 	"github.com/gunnarsen-visual/veclog/internal/lognode/group"
 )
 
-// shutdownTransferTimeout bounds the transfers of a shutdown.
-const shutdownTransferTimeout = 3 * time.Second
-
 // transferAllLeaderships returns once the node leads no group that another node could lead, or after shutdownTransferTimeout.
 func (n *logNode) transferAllLeaderships() {
 	n.host.BeginShutdown()
 	n.runtime.SetReady(false)
-	ctx, cancel := context.WithTimeout(n.ctx, shutdownTransferTimeout)
+	ctx, cancel := context.WithTimeout(n.ctx, n.config.shutdownTransferTimeout)
 	defer cancel()
 	for {
 		pending, err := collectFromGroups(ctx, n, func(g *group.Group) (struct{}, bool) { return struct{}{}, g.ContinueShutdown() })

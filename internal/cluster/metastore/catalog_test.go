@@ -117,10 +117,17 @@ func TestRegisterNodeReplacesALostLease(t *testing.T) {
 	waitForCatalog(t, server.Catalog, func(s *metastore.CatalogState) bool { return s.LiveNodes["log-0"] })
 
 	client := openEtcdClient(t, server)
-	leases, err := client.Leases(t.Context())
-	require.NoError(t, err)
-	revocation, err := client.Revoke(t.Context(), leases.Leases[0].ID)
-	require.NoError(t, err)
+	var revocation *clientv3.LeaseRevokeResponse
+	// The lease may expire by itself before either call.
+	for revocation == nil {
+		leases, err := client.Leases(t.Context())
+		require.NoError(t, err)
+		if len(leases.Leases) == 1 {
+			if revocation, err = client.Revoke(t.Context(), leases.Leases[0].ID); err != nil {
+				require.ErrorContains(t, err, "lease not found")
+			}
+		}
+	}
 	waitForCatalog(t, server.Catalog, func(s *metastore.CatalogState) bool {
 		return s.LiveNodes["log-0"] && s.Revision > revocation.Header.Revision
 	})
@@ -149,14 +156,14 @@ func TestElectionFencesThePreviousCoordinator(t *testing.T) {
 	t.Parallel()
 	server := metatest.Start(t)
 	collection := createCollection(t, server, "photos")
-	firstStore := server.OpenStore(t)
-	firstStore.RegisterNode(t.Context(), &metapb.Node{Name: "meta-0"})
+	require.NoError(t, server.Store.RegisterNodeWithoutLease(t.Context(), &metapb.Node{Name: "meta-0"}))
 	readState := waitForCatalog(t, server.Catalog, func(s *metastore.CatalogState) bool { return s.LiveNodes["meta-0"] })
 	require.NoError(t, server.Store.ElectCoordinator(t.Context(), readState, "meta-0"))
 	readState = syncCatalog(t, server)
 	require.ErrorIs(t, server.Store.ElectCoordinator(t.Context(), readState, "meta-1"), metastore.ErrConflict, "meta-0 is live")
 
-	firstStore.Close()
+	_, err := openEtcdClient(t, server).Delete(t.Context(), "/veclog/catalog/live/meta-0")
+	require.NoError(t, err)
 	readState = waitForCatalog(t, server.Catalog, func(s *metastore.CatalogState) bool { return !s.LiveNodes["meta-0"] })
 	require.NoError(t, server.Store.ElectCoordinator(t.Context(), readState, "meta-1"))
 	require.ErrorIs(t, server.Store.ElectCoordinator(t.Context(), readState, "meta-2"), metastore.ErrConflict)

@@ -79,7 +79,7 @@ func TestRunningVersion1ClusterIsRefusedWithoutAWrite(t *testing.T) {
 	t.Parallel()
 	ctx, server := t.Context(), metatest.StartAtFeatureVersion(t, feature.Version1)
 	registerStoppedNode(t, server, "log-0", 0)
-	server.Store.RegisterNode(ctx, &metapb.Node{Name: "log-1"})
+	require.NoError(t, server.Store.RegisterNodeWithoutLease(ctx, &metapb.Node{Name: "log-1"}))
 	before := waitForCatalog(t, server.Catalog, func(state *metastore.CatalogState) bool { return state.LiveNodes["log-1"] })
 	err := server.Catalog.UpgradeFromVersion1(ctx, "log-0")
 	require.ErrorIs(t, err, metastore.ErrVersion1Cluster)

@@ -3,6 +3,8 @@ package metastore
 import (
 	"context"
 
+	clientv3 "go.etcd.io/etcd/client/v3"
+
 	"github.com/gunnarsen-visual/veclog/internal/cluster/rpc/metapb"
 )
 
@@ -11,4 +13,9 @@ func (s *Store) HoldNodeLease(ctx context.Context, node *metapb.Node) error {
 	registration := &Registration{etcd: &s.etcd}
 	registration.record.Store(node)
 	return registration.holdLease(ctx)
+}
+
+// RegisterNodeWithoutLease keeps a node live however late a renewal would be.
+func (s *Store) RegisterNodeWithoutLease(ctx context.Context, node *metapb.Node) error {
+	return (&Registration{etcd: &s.etcd}).putNode(ctx, node, clientv3.NoLease)
 }

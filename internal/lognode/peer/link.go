@@ -26,6 +26,8 @@ type Config struct {
 	Runtime *node.Runtime
 	// FailureTimeout is the time without a probe response after which a peer counts as failed.
 	FailureTimeout time.Duration
+	// ProbesPerTimeout is the number of probe intervals in FailureTimeout.
+	ProbesPerTimeout int
 	// GetSyncCounter returns the counter that accompanies each batch of messages.
 	GetSyncCounter func() *peerpb.SyncCounter
 	// ConfirmDisk precedes each stream of messages, whose counters replace the one that the peer has recorded.

@@ -14,8 +14,6 @@ import (
 )
 
 const (
-	// probesPerTimeout is the number of probe intervals in Config.FailureTimeout.
-	probesPerTimeout = 4
 	// handshakeIntervals extends the timeout of a reconnection, which takes several round trips.
 	handshakeIntervals   = 10
 	maxOutstandingProbes = 64
@@ -56,10 +54,10 @@ func (l *Link) exchangeProbes(ctx context.Context, client peerpb.PeerClient) err
 }
 
 func (s *probeStream) scheduleProbes(ctx context.Context) error {
-	timeout := s.link.config.FailureTimeout
-	ticker := time.NewTicker(timeout / probesPerTimeout)
+	timeout, probesPerTimeout := s.link.config.FailureTimeout, s.link.config.ProbesPerTimeout
+	ticker := time.NewTicker(timeout / time.Duration(probesPerTimeout))
 	defer ticker.Stop()
-	for s.silentIntervals.Add(1) <= probesPerTimeout {
+	for int(s.silentIntervals.Add(1)) <= probesPerTimeout {
 		s.link.probeDue.Notify()
 		select {
 		case <-ticker.C:

@@ -102,3 +102,28 @@ func TestSmallDiskLosesLeadershipAndStopsOnlyAStalledShard(t *testing.T) {
 		c.commitWrite(c.createWrite(0))
 	})
 }
+
+func TestStoppingLeaderTransfersOnceAFollowerIsCurrent(t *testing.T) {
+	runScript(t, 1, func(c *scriptedCluster) {
+		leader, followers := c.machines[0], c.machines[1:]
+		c.commitWrite(c.createWrite(0))
+		// The pause is too short for a suspicion.
+		pauseDuration := harness.DrawChoice(c.Random, 0, 2*group.TickInterval)
+		for _, follower := range followers {
+			follower.node.pause(pauseDuration)
+		}
+		c.sendWrite(leader, c.createWrite(0))
+		c.AdvanceClock(pauseDuration * 3 / 4)
+
+		leader.node.host.BeginShutdown()
+		g, startTime, mustWait := leader.getGroup(0), c.Now, true
+		c.advanceUntil("the shutdown ends", func() bool {
+			g.GetWorker().Post(func() { mustWait = mustWait && g.ContinueShutdown() })
+			c.AdvanceClock(group.TickInterval / 10)
+			return !mustWait
+		})
+		harness.CheckCondition(len(group.ListLeaderships(&leader.node.host.Catalog)) == 0, "the shutdown has ended while the node leads")
+		c.advanceUntil("a follower leads", func() bool { return slices.Contains(followers, c.drawLeader(0)) })
+		harness.CheckCondition(c.Now-startTime < time.Second, "the transfer took %s, expected less than 1s", c.Now-startTime)
+	})
+}
