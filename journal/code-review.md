@@ -160,4 +160,30 @@ A model that had written none of it read product code at e48b0ab. It found one a
 | Python's `drop_collection` of a missing name raised `InvalidArgumentError` on a gateway of 0daf24f | That gateway accepts `keep_live` only with `purge` | `test_drop_of_missing_collection_raises_not_found_on_a_gateway_that_cannot_cancel_a_restore` |
 | The Go client sent float32 through the alias of a 16-bit collection | It cached the type by name, not by ID | `TestInsertThroughAliasHasTheVectorTypeOfItsTarget` |
 
-**Still without an independent reader:** the changes between a00c133 and 0daf24f outside the first two rows and the earlier reviews, the rest of `bench`, the tools, the tests, and the commits after e48b0ab.
+## Fifth review: the remaining code
+
+A model that had written none of it read these as whole files, between e48b0ab and b31ecf2. It found no lost acknowledged write and no wrong answer of a server.
+
+| Area | Code |
+|---|---|
+| Log | `logstore`, `diskcheck`, `admission`, `leadership` |
+| Storage and formats | `bucket`, `objectstore`, `disk`, `shardcopy`, `segment`, `manifest`, `token`, `indexfile`, `vectortype`, `attributeschema`, `search/vector`, `indexer` |
+| Cluster | `metanode`, `base`, `cluster` without `logclient` and `metastore` |
+| Gateway | Its root package, `httpapi`, `status`, `apierror`, `callstats`, `recallmeter`, the status page's scripts |
+| Commands and clients | `cli`, `bulk`, `rowfile`, `gatewaystore`, `devcluster`, `restore`, `quorumrecovery`, the Python client and its examples |
+| Tools | `bench` with its checker, the Go and Python in `tools`, the scripts in `deploy` |
+
+Each test but the last failed before its fix. The last was written with its fix.
+
+| Effect | Cause | Test |
+|---|---|---|
+| **A client could miss its own write** to a collection, if it wrote through an alias, read through it after a switch, and then read the former target by name | It discarded the token as that of a dropped collection. Both clients now keep the last four such tokens | `TestSessionKeepsWritesToTheFormerTargetOfAnAlias`, and the same in Python |
+| **Python's `to_arrow` turned a nested `True` into 1.0** if the column also had a number there | pyarrow converts it silently, and only the top level was checked | `test_tables_do_not_convert_nested_booleans_to_numbers` |
+| A Python read could return rows that the client's failed delete by filter had deleted | The error's position did not enter the session | `test_failed_delete_by_filter_adds_its_position_to_the_session` |
+| **An unmounted directory store reported objects as absent and deletions as done** | Only `Create` checked the root. The check still needs an earlier write directly under the root by the same process | `TestUnmountedRootIsNotReportedAsEmpty` |
+| An import from S3 listed one prefix without end if a key had an empty element, as `a//b` has | The trailing slash of the subdirectory was trimmed | `TestKeysWithAnEmptyElementAreListedOnce` |
+| `veclog recover` could delete a copy that it had published, if the response was lost and the name was released before its retry | The retry saw a conflict, not its own earlier commit | `TestRepeatedReplacementSucceedsAfterItsNameIsReleased` |
+
+Left as it is: the merged report of several `bench` generators omits the latency of updates.
+
+**Not covered by these five reviews:** the tests, and the commits after e48b0ab, including these fixes.

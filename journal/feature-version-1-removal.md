@@ -31,8 +31,8 @@ The review's estimates, 400 and 150 lines for the first two, were too high.
 
 ## Not deleted
 
-- Recovery keeps its own publication. It replaces a live collection under its name in one transaction and needs no flush node; a restore
-  needs a free name and a restore record.
+- Recovery now commits shards and publishes with restore's code (`shardcopy.CommitShard`, `commitChange`), at 7 more lines. It keeps its own
+  conditions, because it replaces a live collection under its name; a restore needs a free name and a restore record.
 - The four methods named `retryOperation` contain no loop. Each only sets the fields of a `wait.RetryPolicy`.
 - `deadcode` finds four product functions that no program reaches, and tests use them. Among the 200 largest pairs of repeated lines, those in
   product Go are imports, flag and metric declarations, and runs of at most 14 lines.
@@ -42,7 +42,11 @@ The review's estimates, 400 and 150 lines for the first two, were too high.
 A type-based count of the reads and writes of every function, constant and field, exported ones and those of the internal protocols included, found six that nothing reads:
 `wal.Usage.QueuedBytes` and `ReplicaReport.ready_shards`, which are removed, three fields of a query node's shard status, and `backfill_progress`, which 0daf24f needs. Five functions serve only tests.
 
-**The seven probers remain seven.** They share `parallel.FindFirst` and `rpc.PingNode`. One loop would need a parameter for every cell of this table:
+**Five of the seven probers use `internal/base/probe`** for the timeout, the fan-out, the loop or the up/down state. Each keeps its own times, trigger and reaction.
+That added 17 lines, including the new package. Two cannot use it:
+
+- A query replica has no up/down state and no loop. Reads start its probes, and the results feed estimates of its delay and lag.
+- A log peer's probes are pipelined on one stream, and none has a timeout. The node counts silent intervals, so that its own pause does not count against a peer.
 
 | Prober | Probes when | With | Reaction |
 |---|---|---|---|
@@ -84,4 +88,6 @@ Four mechanisms of the exact search were disabled one at a time. Each ran on one
 Each saves more than 5% in some case, so all four stay and **nothing was deleted**. The prefixes are the weakest: without them, nearly duplicate rows of 768 dimensions at top 1,000 take 0.87 to 0.97.
 A first attempt that alternated every 150 ms gave ratios between 0.7 and 1.7, and was discarded as noise.
 
-Retry loops outside `wait.RetryPolicy` remain in the etcd client, the flush call, delete by filter, import, the fan-out and the Go client. They take their delays from the server, or grow their timeouts differently.
+The etcd client, the flush call, delete by filter, import, export and the Go client have since moved to `wait.RetryPolicy`, at 51 more lines.
+One timing changed: the attempt timeout with which a flush is recorded now doubles, where it grew by half.
+The fan-out did not move, because it repeats no single operation: each response or failure regroups the unanswered shards among the nodes.

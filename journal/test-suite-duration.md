@@ -70,4 +70,4 @@ Each runs 100 seeds, in about 4 s together. Six faults, put into the product one
 - Idle groups must have a leader 1 s after a crash. The old test allowed 60 s.
 - The test of the small disk no longer excuses a false suspicion. The simulated disk does not fill, so only `TestStallOnSharedDiskEndsInRefusals` still checks the space that remains.
 
-The other in-process tests keep their sockets and their failure timeout of 2 s.
+The other in-process tests keep their sockets and their failure timeout of 2 s ([the list](log-tests-under-cpu-starvation.md#tests-that-still-meet-a-real-failure-detector)).
