@@ -52,8 +52,9 @@ func (g *codebookLists) maintainCalibration() {
 		if !c.role.Load().IsLeader || c.serving.Load() != g || metadata.GetCodebook().GetId() != g.id || !c.usesCalibration(metadata) {
 			continue
 		}
-		isFirst := c.awaitsCalibration(metadata)
-		if !isFirst && startTime.Before(recalibrationTime) || len(g.listMissingShards(c.listShards())) > 0 {
+		isFirst, shards := c.awaitsCalibration(metadata), c.listShards()
+		// Searches of only a few shards scan all lists, and so look easy.
+		if !isFirst && startTime.Before(recalibrationTime) || 2*len(g.listMissingShards(shards)) >= len(shards) {
 			continue
 		}
 		position, rowCount := g.getFirstShardSize()
