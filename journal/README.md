@@ -113,6 +113,7 @@ An entry is **current** if its decision still holds, **superseded** if a later o
 | [index-projection](index-projection.md) | Short codes of the principal components | Current |
 | [index-probing](index-probing.md) | Calibrated limits on a search's depth | Superseded by [index-stopping](index-stopping.md) |
 | [index-stopping](index-stopping.md) | Stopping a search on its own evidence | Current |
+| [index-calibration](index-calibration.md) | How much evidence the searches of a collection need | Current |
 | [index-filters](index-filters.md) | Attribute signatures in the lists | Current |
 | [index-speed](index-speed.md) | The profile and roofline of one search | Current |
 | [search-fixed-cost](search-fixed-cost.md) | A search's cost per shard and per call | Current |

@@ -68,6 +68,26 @@ A query from a new topic is about equally far from all old topics, and their cod
 
 Exact searches do limit each group inside their second scan, which needs no stopping rule. They make two scans instead of up to `top_k`. The gain was not measured by itself.
 
+## Rounds that end by their cost
+
+A round's size followed from the nearer groups. After a few groups of 400 rows it fetched 10,000, even if the next 40 had enough groups. Each round now starts at twice `top_k` and doubles.
+The extra effort of a filtered search in a new topic was also meant for its lists, and now counts only half for rescoring. Cells have the rows rescored for 100 queries on two pairs.
+
+| Grouped cell | Before | Doubling up to the old size | Also half the rescoring effort | **Also doubling only while a hit gets cheaper** |
+|---|---|---|---|---|
+| Clustered, top 10 | 2,183 | 1,301 | 1,298 | 1,247 |
+| Inside a shoot, top 10 | 780 | 503 | 503 | 526 |
+| Shoots of a new topic, top 10 | 3,467 | 1,551 | 1,128 | 1,109 |
+| The same, top 100 | 36,156 | 19,765 | 11,854 | 9,941 |
+| Its CPU time, ms | 61 | 39 | 27 | 18 |
+| New clusters, top 10: exact searches, ms | 100%, 244 | 100%, 196 | 100%, 197 | 60%, 132 |
+| The same, top 100 | 100%, 421 | 100%, 300 | 100%, 260 | 70%, 281 |
+
+`clustered/fresh/excluding/top-100` has 0.970 with half of that effort, 0.955 with a third and 0.928 with none.
+
+**New clusters are still not bounded.** Their queries are nearly orthogonal to the old rows, so the error of a code exceeds the differences among the distances, and the exact scan's own codes prune little too.
+Ending at a fixed number of rows would give up the recall target without saying so, and was not built. Removing the directions in which the old rows do not vary from the query might help, and was not tried.
+
 ## Batches
 
 A batch is 64 concurrent searches on the gateway with one plan. The search stream already packs them into few messages, and a query

@@ -41,6 +41,7 @@ Rescoring, the suspect for B, took 7%. No part is large enough for a factor of 2
 | The AVX-512 kernel makes two passes. The compiler allocates 15 vector registers, and had kept the sums on the stack | 11%, 3% and 8%; the same results |
 | Signatures are tested with AVX-512, and a set of them with a bitmap and linear probing instead of a Go map | Measured only with the first change, on separate cores: 17-39% on five filtered cases. B at 1% was slower in that run, within the differences among cores |
 | [The reach in ranks counts lists, not rows](index-stopping.md#ranks-of-lists) | B scans 25-45% fewer entries at a threshold of 5.6, and A and C 1-8% more |
+| Later, the AVX2 kernel also masks its rows, instead of a loop over the excluded ones | In the cache, 1.5-3.8 times as fast with a 10% filter, and the same without one. That loop had been about 9% of a filtered search of 10 million rows |
 | The quarters of a run are loaded together | 0-11% in ten cases, 2% at the median. Interleaving gave 40% in a loop of only loads |
 
 ## Not kept

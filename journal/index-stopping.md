@@ -187,7 +187,7 @@ The production mix rose from 0.87 to 0.92 without nearness, and to 1.03 without 
 The router was not the Gaussian rows' fault: six times as many groups left their recall at 0.89-0.93.
 
 In the engine, on eight nodes with two entries, the large Gaussian set now has 0.957, and 0.956 with a 10% filter. Keyword queries have 0.957-0.965.
-**The generator pays for that**: it has 0.98-0.995, and no term separated it from the hard sets at the list where it could stop. A difficulty that training measures for each codebook might, and was not tried.
+**The generator pays for that**: it has 0.98-0.995, and no term separated it from the hard sets at the list where it could stop. A [calibration](index-calibration.md) has since done so.
 With a plan, 3,000 held-out queries of the production data have 0.8%, **1.1%** and 0.9% below 0.5, without a filter and with those of 50% and 10%. They probe 180, 226 and 337 lists.
 Queries in a shoot probe 89, and those with the 1% filter 1,600. The mix thus has about 330 lists instead of 430, and as many entries as before.
 

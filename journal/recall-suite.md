@@ -42,6 +42,12 @@ Training is not seeded, so the small suite varies too. On 77e742e, `shoots/held-
 `shoots/fresh/excluding/top-10` once had a recall of 0.913. On 5ed5eaa the first still reached 1.0% in one of five runs. Six runs of 3,000 queries put its share at 0.4% to 0.6%,
 so the test gives that query set 3,000 queries at `top_k` 10, with the same limits.
 
+## With a calibration
+
+At 2f32dd7, with the [calibration](index-calibration.md), all 98 cells meet the limits in one run. The lowest recall is 0.962, at most 0.2% of a cell's queries are below 0.5, and `measured_recall` is at most 0.004 off.
+**The cost limit is still missed.** Against the counts of 0daf24f behind the next table, 34 of 56 cells scan over 1.1 times as many entries (median 1.17, maximum 4.7), and 15 rescore over 1.1 times as many rows (median 0.86).
+The text embeddings were built again. Searches that need far more lists than usual, as with selective filters, scan up to 27% more than in that table.
+
 ## Every cell at 6b19498
 
 One run on two pairs; generated rows have 384 dimensions. The text embeddings are another sample than before. `measured_recall` was at most 0.003 off.

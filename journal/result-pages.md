@@ -51,3 +51,10 @@ On three query nodes and 200,000 rows in 200 topics, none of 100 queries repeate
 Grouped by topic, page five took 36 ms and page one 10; by shoot, 4.8 and 3.4. Those times include the cluster's own recall measurement, so they understate the ratio.
 
 The split by hash did not hold once a member was impaired. [A plan](search-plan.md) has replaced it.
+
+## What can still change a page
+
+- **A move of shards.** The stopping rules see one mirror set, so other sets give another plan. Only a single shard is always on one node, and a 256th of the rows is too poor a sample to plan with.
+  A later page would have to carry the first one's plan, as a cursor does and `offset` cannot. Neither was built.
+- **The settling of an extension.** It serves before the older rows have moved, and each mirror moves them at its own pace. That is a part of the change of the codebook, but lasts beyond its publication.
+- **A [calibration](index-calibration.md)** whose difficulty differs by 0.25. It follows only writes.
