@@ -22,8 +22,8 @@ const (
 	// are chosen if the node has secondEntryHeadroom times the memory that they need, and are given up once it has too little.
 	minSecondEntryRowCount = 8_000_000
 	secondEntryHeadroom    = 1.25
-	// Such a codebook gets further lists while the node has more than preferredListRowCount rows for each.
-	preferredListRowCount = 160
+	// From minLargeNodeRowCount rows on, a codebook gets further lists while the node has more than preferredListEntryCount entries for each.
+	minLargeNodeRowCount, preferredListEntryCount = 8_000_000, 320
 )
 
 // trainingInputs is what the decision to train depends on.
@@ -51,7 +51,7 @@ func (c *Collection) computeSecondEntryHeadroom(nodeRowCount int64) float64 {
 	for _, g := range c.getListSets() {
 		available += g.getByteCount()
 	}
-	listCount := ivf.ClampListCount(int(nodeRowCount/preferredListRowCount), c.estimateRowCount())
+	listCount := ivf.ClampListCount(int(2*nodeRowCount/preferredListEntryCount), c.estimateRowCount())
 	size := postings.EstimateSecondEntryByteCount(c.space.Dimension, listCount, nodeRowCount)
 	return float64(available) / ((1 + memoryMargin) * float64(max(size, 1)))
 }
@@ -104,8 +104,12 @@ func (c *Collection) requestTrainingIfNeeded(ctx context.Context, metadata *meta
 			return false
 		}
 		index.TrainingRequest = &metapb.TrainingRequest{LiveRowCount: uint64(inputs.liveRowCount), Reason: reason}
-		if nodeRowCount >= minSecondEntryRowCount && headroom >= secondEntryHeadroom && c.GetFeatureVersion() >= feature.Version3 {
-			index.TrainingRequest.HasSecondEntries, index.TrainingRequest.PreferredListCount = true, uint32(nodeRowCount/preferredListRowCount)
+		if nodeRowCount >= minLargeNodeRowCount && c.GetFeatureVersion() >= feature.Version3 {
+			entryCount := nodeRowCount
+			if nodeRowCount >= minSecondEntryRowCount && headroom >= secondEntryHeadroom {
+				index.TrainingRequest.HasSecondEntries, entryCount = true, 2*nodeRowCount
+			}
+			index.TrainingRequest.PreferredListCount = uint32(entryCount / preferredListEntryCount)
 		}
 		return true
 	})
