@@ -48,8 +48,8 @@ The load took 8 minutes, again limited by the object store. A codebook with two 
 **The weights caused the first four results.** That node still served a small codebook while it built the current one, so it reported little memory in use, and one round gave it 70% more shards.
 A round now needs every node's lists to be complete, and adds at most a quarter to a node. Only the limit has a test.
 
-**A late extension is not fixed.** The ninth node had read the extension at once, and its metrics show a sweep in progress. A step of a sweep waits twice for the running searches, and a costly search
-can wait for a core until its timeout of 10 s. That is the probable cause; no stack was captured. The next step is a wait that an extension can interrupt.
+**One extension was late.** The ninth node had read the extension at once, and its metrics show a sweep in progress. A step of a sweep waits twice for the running searches, and a costly search
+can wait for a core until its timeout of 10 s. That is the probable cause; no stack was captured. A test has since reproduced it, and [an extension no longer waits](index-extensions.md#an-extension-waits-for-no-search).
 
 ## Profile and roofline
 

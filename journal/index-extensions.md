@@ -127,6 +127,21 @@ One node with 1 million rows, 10,000 rows/s and 250 searches/s for 40 s, one run
 | Its 8 nearest lists are, on average | 1, for the 5% of rows with a large residual | 32,000-39,000 | 1.0-1.4 | 66 | 0.973 |
 | **That, and half of the outliers that arrive during the training must move; a long window gets only idle cores** | 0, and 1 discarded | 33,000-41,000 | 0.9-1.7 | 28 | 0.972 |
 
+## An extension waits for no search
+
+At 360 million rows, a node that was in a sweep began an extension [9.5 s late](fifth-scale-runs.md). One goroutine swept, built signature columns and changed extensions, and each of those waited for the running searches,
+which in a new topic last until their timeout. `TestExtensionsAndSignaturesWaitForNoSearchOrSweep` holds one search open through a sweep, two extensions and a new column.
+
+| Wait for the running searches | Now |
+|---|---|
+| Before a sweep or a relocation removes entries | An extension cancels it, and the step changes nothing |
+| Before the replaced pages are freed | The last of those searches frees them |
+| Before the rows of a replaced extension return to earlier lists | A search that began on settled lists repeats itself if that has happened |
+| Before arriving rows skip the previous layers, which delayed the next extension | Only searches that are still loading their views count |
+| Before a column marks dead rows | A search with older views ignores that column. Columns also have their own goroutine |
+
+An extension still waits for the computation of one step of a sweep or relocation. The effect at 360 million rows was not measured with this change alone.
+
 ## What remains
 
 - **The first seconds still miss the target.** Detection, training and the switch take about 0.5, 0.5 and 0.3 s on these cores. Twice the normal p99 needs a search of an unknown topic that is not 15 times as costly.

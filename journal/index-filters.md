@@ -54,3 +54,44 @@ One run on a shared machine, at a factor that gives 0.954 without a filter; cali
 
 The target of five times is still **missed** where a search visits half of the lists or more: 11 times at a correlated 1%, and 25 times at 0.01%. Those take 0.7 µs a list, mostly to load its summaries.
 A second column with one byte of each summary's quantile would read 7 cache lines a list instead of 25. By calculation that leaves 7 and 11 times, so it was not built. The target needs an index from values to entries.
+
+## The cliff at 100 million rows
+
+`bench production --dimension 64 --preload-rows 100000000 --vector-type float16` completed 426 of 4,000 searches/s. Signatures had a sixteenth of the memory limit, and a column needed room for twice its size, so there was none.
+One node with 50 million rows and half of that memory reproduced it. These are single runs on 8 shared vCPUs, in ms of the query node's CPU time for a search.
+
+| Passing | All | 50% | 10% | 1% | 0.1% | 0.01% |
+|---|---|---|---|---|---|---|
+| No column | 3.6 | | 11.7 | 50 | | |
+| A column | 2.8 | 4.2 | 4.6 | 3.5 | 6.1 | 8.1, 9.8 |
+| A column, correlated | | 11 | **45** | **47, 69** | | **46, 68** |
+
+Without a column, 69% of the time resolved candidates, half of that to verify the rejected rows. The 24 first searches at 0.01% took 19-21 s.
+
+| Budget of the columns | Outcome |
+|---|---|
+| Also half of the list memory that a retraining would leave, and at least one column | A second attribute had none. Its correlated 10% filter completed 12 searches/s, at 550 ms each |
+| **Also all that the serving lists leave, and at least one column** | Both had one. A retraining then waits for columns in use, and displaces idle ones |
+
+A column now grows by an eighth instead of doubling. Its build reads the signatures into an array with a hash table of 64-position bitmaps, which takes 9 instead of up to 48 bytes a row, and so one pass over the lists for 57 million
+rows instead of 16. That took 3.5 s for 50 million rows on half of the cores, and 2.6 s in turns on all search cores: 6.9 core-s to read the rows, 4.5 to look them up and about 2 in page faults.
+Two nodes with 100 million rows each took 4.3-7.7 s on 32 vCPUs. The earlier build had taken 12 s for 40 million rows with two entries, on other machines and under load.
+
+The whole benchmark, on fresh 32-vCPU VMs without AVX-512. Each row is one run, with phases of 15 or 20 s and without the final check of every key. The last two shared a VM.
+
+| Build | Lists | Of 4,000 searches/s with writes | Of 7,000 without | At 1,500: search p99; query cores |
+|---|---|---|---|---|
+| 5e1c8f2, with phases of 30 s | | 426 | 753 | |
+| c1a18e0, with a column | 53,068 | 1,756 | 2,541 | |
+| With the calibrated stopping rule | 48,656 | 2,190 | 3,052 | 24 ms; 12.8 |
+| **[Twice the lists](index-second-entry.md#more-lists-with-one-entry)** | 97,737 | 2,683 | 3,534 | 23 ms; 11.5 |
+
+**Both targets are missed.** Nothing read the disk. At c1a18e0, 37% of a query node's time loaded memory, 25% ran the AVX2 scan and 10% tested signatures and listed blocks.
+A search of 50 million rows scans 5.6 MB with twice the lists, so one of 100 million scans about 9 MB by extrapolation. 7,000 a second are 63 GB/s, and allow 3.3 ms each where 6.5 are needed.
+Second entries would save about a third, but with room for a retraining they need three times the list memory that these nodes have.
+
+The correlated filters miss their target of five times because a quarter to a half of the searches scan all lists, on average 10,000-20,000 of 42,445. Most of that time loads memory.
+
+## Fewer groups than hits
+
+A grouped search with fewer groups than `top_k` must test every signature, and each of them is in the set of the full groups, so its bitmap rejects none. Such pages are now compared with each hash in SIMD.

@@ -112,3 +112,16 @@ One core loads random pieces of 1,536 bytes at 10 GB/s, and of 6 KB or more at n
 
 These were only estimated. A 16-bit bias would save a sixth of the bytes, or 7% of the time, but equal estimates would no longer imply identical rows. Pages of 128 rows would save as much, and waste twice the memory.
 A first pass over one bit plane would still load about half of the blocks.
+
+## More lists with one entry
+
+A node that holds a whole large collection has lists of 1,000 to 2,000 entries. These are single runs with 64 dimensions.
+
+| | Usual lists | Twice as many |
+|---|---|---|
+| 50 million rows: recall; entries scanned without a filter, and at 10% | 0.972; 324,000; 372,000 | 0.974; 234,000; 290,000 |
+| CPU ms without a filter, at 10% and at 1%, on lightly loaded shared cores with AVX-512 | 2.8, 4.6, 3.5 | 2.7, 4.8, 5.0 |
+| 100 million rows on a saturated fresh VM with AVX2: searches/s with and without writes | 2,190; 3,052 | 2,683; 3,534 |
+| From the end of that load to a ready index | 123 s | 139 s |
+
+The first comparison showed no gain, and the change was dropped until the second. Nodes with at least 8 million rows now ask for a list for each 320 entries, with one or two entries a row.
