@@ -54,11 +54,16 @@ func countSharedIDs(left, right []uint64) (count int) {
 	return count
 }
 
-// acquireExtensionWorkers returns the workers of an extension that encodes rowCount rows. The first one of a topic is small, and the
-// searches that wait for it may saturate the node, so it takes half of their cores until release. With a turn for each
+// isExtensionUrgent takes the number of rows to encode. The first extension of a topic is small, and the searches that wait
+// for it may saturate the node. A replacement only saves them some work, and can wait unless they queue.
+func (n *Node) isExtensionUrgent(rowCount int, isReplacement bool) bool {
+	return rowCount <= maxUrgentRowCount && (!isReplacement || n.HasReadBacklog())
+}
+
+// acquireExtensionWorkers gives an urgent extension half of the searches' cores until release. With a turn for each
 // of its short steps, it would wait for a time slice of those searches each time.
-func (n *Node) acquireExtensionWorkers(ctx context.Context, rowCount int) (_ parallel.Workers, release func()) {
-	if rowCount > maxUrgentRowCount || !n.urgentExtensionMutex.TryLock() {
+func (n *Node) acquireExtensionWorkers(ctx context.Context, isUrgent bool) (_ parallel.Workers, release func()) {
+	if !isUrgent || !n.urgentExtensionMutex.TryLock() {
 		return n.getLargeExtensionWorkers(), func() {}
 	}
 	var releases []func()
@@ -176,7 +181,7 @@ func (g *layerSet) sampleLists(firstList, count int) rowSample {
 // addExtension trains and publishes an extension for the outliers of window, of which there are about excessCount too many.
 func (g *layerSet) addExtension(ctx context.Context, window logWindow, excessCount float64) error {
 	c, startTime := g.collection, time.Now()
-	workers, release := c.acquireExtensionWorkers(ctx, int(window.countPositions()))
+	workers, release := c.acquireExtensionWorkers(ctx, c.isExtensionUrgent(int(window.countPositions()), false))
 	defer release()
 	_, sampleCount := g.chooseExtensionSize(excessCount)
 	outliers, err := g.findOutliers(ctx, window, int(min(float64(sampleCount)*window.countPositions()/excessCount, maxWindowSampleCount)), workers)
@@ -196,7 +201,7 @@ func (g *layerSet) addExtension(ctx context.Context, window logWindow, excessCou
 		}
 		outliers.rows[s], rowCount = positions, rowCount+outliers.weight*float64(len(positions))
 	}
-	if rowCount > maxUrgentRowCount {
+	if !c.isExtensionUrgent(int(rowCount), keptCount < len(g.codebook.ListLayers())) {
 		release()
 		workers = c.getLargeExtensionWorkers()
 	}
