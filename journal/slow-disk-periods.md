@@ -10,7 +10,7 @@ Uploads keep 2 MiB in the device's queue, so they yield only as the WALs' batche
 
 ## Decision
 
-A step of an upload that has waited behind other writers leaves its slot unused for 16 times that wait. It has no state but the fastest step, which keeps a disk that is slow by itself from counting as congested.
+A step of an upload that has waited behind other writers leaves its slot unused for 16 times that wait. It remembers the fastest step, which keeps a disk that is slow by itself from counting as congested.
 It applies only to a directory store. An [earlier attempt](background-load.md) paused only compaction, and was judged on uncontrolled disks.
 
 | Runs of 60 s, in their order | Pauses | Findable p99; maximum, ms | Refused rows |
@@ -27,3 +27,9 @@ Run 4 filled the volume at second 47; until then its maximum was 319 ms. A row t
 
 The deferred rows are read back from the WAL, at up to 250 MB/s. A disk that is too slow on average therefore still ends in refusals, only later.
 No policy covers a period below 330 MB/s: one uncapped VM gave 85 MB/s for 3 s.
+
+## A limit on the pauses
+
+A review found that nothing ended the pauses. On a disk whose steps rose from 0.3 to 40 ms for good, as when a write cache or a burst credit is used up, seals, backups and restores would write for 7% of the time.
+The pauses of both slots may now exceed the elapsed time by only 30 s. A slow period of up to 30 s is paced as before, and a longer one gets half of the slots' time (`TestUploadsResumeOnADiskThatStaysSlow`).
+Forgetting the fastest step would not help where fast and slow steps alternate. The runs above were not repeated.
