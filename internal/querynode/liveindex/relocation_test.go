@@ -53,6 +53,7 @@ func startListFixture(t *testing.T, base *ivf.Codebook, memoryLimit int64) *list
 	}
 	c.metadata.Store(&metapb.Index{TargetRecall: 0.95})
 	c.role.Store(&Role{})
+	c.maintenanceLock = &mirrorLock{collection: c}
 	f := &listFixture{t: t, log: replicatest.Log{Dimension: c.space.Dimension, FeatureVersion: feature.Latest}}
 	f.replica = replica.New(replica.Config{Space: c.space, Allocator: &replicatest.Allocator{}, HashKey: xxhash.Sum64, MinChunkSize: 4096, MaxChunkSize: 32768})
 	f.codebookLists = newCodebookLists(t.Context(), c, loadedCodebook{codebook: base})
@@ -107,16 +108,20 @@ func trainBase(t *testing.T) (*synthetic.Generator, *ivf.Codebook) {
 	return generator, base
 }
 
-func TestExtensionsAndSignaturesWaitForNoSearchOrSweep(t *testing.T) {
-	generator, base := trainBase(t)
-	topic, trainer := generator.SelectTopic(synthetic.UnseenTopic), base.NewExtensionTrainer(20, 1)
+func trainExtension(t *testing.T, base *ivf.Codebook, topic synthetic.Topic) *ivf.Codebook {
+	trainer := base.NewExtensionTrainer(20, 1)
 	addTrainingRows(topic.FillRow, base.Space().Dimension, trainer.AddRow)
 	trained, err := trainer.Train(t.Context(), 1)
 	require.NoError(t, err)
 	fitter := trained.NewGateFitter()
 	addTrainingRows(topic.FillRow, base.Space().Dimension, fitter.AddRow)
-	extended := fitter.FitGate()
+	return fitter.FitGate()
+}
 
+func TestExtensionsAndSignaturesWaitForNoSearchOrSweep(t *testing.T) {
+	generator, base := trainBase(t)
+	topic := generator.SelectTopic(synthetic.UnseenTopic)
+	extended := trainExtension(t, base, topic)
 	synctest.Test(t, func(t *testing.T) {
 		f := startListFixture(t, base, 1<<30)
 		f.overwriteRows(generator.FillRow)
