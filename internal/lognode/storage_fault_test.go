@@ -4,6 +4,8 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"path/filepath"
+	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -94,6 +96,43 @@ func TestStallOnSharedDiskEndsInRefusals(t *testing.T) {
 
 	c.advanceCheckpoint(collection, 0, head)
 	c.waitUntil("inserts are admitted", func() bool { return c.tryAppend(collection, newLargeWrite(0, "key")).Err == nil })
+}
+
+// The simulation has a test of the same name, but no WAL files and no probes over sockets.
+func TestSmallDiskLosesLeadershipAndStopsOnlyAStalledShard(t *testing.T) {
+	small := crashfs.New()
+	small.SetCapacity(64 << 20)
+	c := startClusterOnFileSystems(t, 256<<10, small, crashfs.New(), crashfs.New())
+	collection := c.createCollection(1, 1)
+	c.waitUntil("log-0 leads", func() bool { return c.findLeader(collection, 0) == c.nodes[0] })
+
+	small.SetCapacity(15 << 20) // Another program has taken the rest. The reserve is 16 MiB.
+	c.waitUntil("log-0 gives up leadership", func() bool { return c.findLeader(collection, 0) != c.nodes[0] })
+	// After a probe timeout, which a loaded machine can cause, any voter may win the election. log-0 then refuses
+	// inserts until it has transferred the group again.
+	appendOnOtherLeader := func() (err *logclient.AppendError) {
+		c.waitUntil("a leader other than log-0 answers", func() bool {
+			if err = c.tryAppend(collection, newWrite(0, "key")).Err; err == nil || !strings.Contains(err.Message, "log node log-0") {
+				return true
+			}
+			require.True(t, slices.ContainsFunc(c.nodes, func(n *testNode) bool { return c.getMetric(n, "veclog_log_peer_failures_total") > 0 }),
+				"log-0 leads again although no peer has failed: %s", err.Message)
+			return false
+		})
+		return err
+	}
+	require.Nil(t, appendOnOtherLeader())
+	var refusal *logclient.AppendError
+	c.waitUntil("the overdue checkpoint causes a refusal", func() bool {
+		time.Sleep(100 * time.Millisecond)
+		refusal = appendOnOtherLeader()
+		return refusal != nil
+	})
+	require.Contains(t, refusal.Message, "free disk space of a log replica")
+	requireFreeSpace(t, small, 8<<20)
+
+	c.advanceCheckpoint(collection, 0, c.readHeads(collection)[0])
+	c.waitUntil("inserts are admitted", func() bool { return c.tryAppend(collection, newWrite(0, "key")).Err == nil })
 }
 
 func TestCorruptEntryStopsTheNodeAndIsQuarantinedAtRestart(t *testing.T) {
