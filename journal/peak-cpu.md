@@ -186,7 +186,7 @@ By the profile at 40,000 rows/s, about 1.2 cores are per record, 2.3 per message
 
 At `peak-768`, exact searches are 43-61% of the query nodes' time. Sketches discard little of the generator's data, so each search reads all codes, 780 bytes a row.
 
-**The search p99** rose with the verification of mapped codes. VMs without AVX-512 used CRC-32, which took 20% of a query node's profile, beside 16% for the products.
+**The search p99** rose with the verification of mapped codes. VMs without AVX-512 used CRC-32, which took 20% of a query node's profile, beside 16% for the products. The host took 13 cores away during that profile.
 
 ### Scheduling
 
@@ -238,6 +238,30 @@ Each of these is below the noise of a run, so the figures are shares of profiles
 | A buffer pool for gRPC that does not clear | One pass over each received byte; part of that 10%, and of 5.5% on log nodes |
 | `Record.Rows` is inlined | The closures that query and flush nodes allocated for each record: half of a query node's objects |
 | `member.json` is exchanged with a spare file | 45 inode allocations a second: 12% of the meta nodes |
+
+### Against 0daf24f
+
+One generator drove both builds alternately for 20 s, after one discarded run of `peak-768`. Parentheses have the cores that the host took away, if over 0.1; that spoiled the second and third pair. No run had a violation.
+
+| | 0daf24f | 2f32dd7 |
+|---|---|---|
+| `peak`: server CPU per row, µs | 172, 155, 163 (7.1) | 107, 141 (11.3), 130 (0.35) |
+| Acknowledgement p99, ms | 8.9, 8.6, 331 | 9.2, 1,276, 12.0 |
+| Findable p99, ms | 14.4, 13.0, 364 | 14.4, 1,266, 18.1 |
+| Search p99, ms | 7.2, 6.6, 262 | 6.2, 792, 8.6 |
+| `peak-768`: server CPU per row, µs | 258, 256 (0.22), 264 (9.3) | 187, 239 (11.2, with refusals), 219 (4.0) |
+| Findable p99, ms | 36, 34, 674 | 33, 2,282, 121 |
+| Search p99, ms | 26, 22, 282 | 21, 673, 81 |
+| 64 callers that each wait for one row, rows/s | 14,500, 9,800 (2.6), 11,300 (1.2) | 12,700, 11,300, 7,500 (3.5) |
+| 800,000 rows/s for 5 s: acknowledgement p50 / p99, ms | 10 / 90; refusals twice (9.8, 3.7) | 13 / 93; refusals twice (10.8, 4.7) |
+| Search p50 in the first of those runs, ms | 6.7 | **11.6** |
+
+On a quiet VM, before the checksum and the products shared a loop, `peak` took 112 µs against 151 (findable p99 15.0 against 13.2 ms, search p99 6.5 in both),
+and `peak-768` took 203 and 202 against 264 and 256 (findable p99 32 and 31 against 32 and 33 ms).
+The quiet pairs thus give -26% and -38% at `peak`, and -23%, -21% and then -28% at `peak-768`. Three quiet pairs of the final build are missing.
+
+We attribute the slower search over up to 4 million rows to the limit on workers, which then grew by one for each 96 Mi components. It now grows by one for each 128 Ki rows.
+That changes nothing below 900,000 rows, and so in none of the 20 s runs; its effect above was not measured.
 
 ### What remains
 

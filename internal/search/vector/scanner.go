@@ -110,10 +110,10 @@ func (s *Scanner) runScan(ctx context.Context, space Space, queries []Query, sou
 }
 
 // A scan for one quad of plain queries waits for memory, whose bandwidth memoryBoundWorkerCount cores can exhaust.
-// More workers would only wait together (journal/peak-cpu.md). A long scan gets one for every componentsPerWorker.
+// More workers would only wait together (journal/peak-cpu.md). A long scan gets one for every rowsPerWorker.
 const (
 	memoryBoundWorkerCount = 6
-	componentsPerWorker    = 96 << 20
+	rowsPerWorker          = 128 << 10
 )
 
 func (s *scan) countUsefulWorkers() int {
@@ -128,7 +128,7 @@ func (s *scan) countUsefulWorkers() int {
 	for _, source := range s.sources {
 		rowCount += source.End - source.Start
 	}
-	return min(len(s.tiles), max(memoryBoundWorkerCount, rowCount*s.space.Dimension/componentsPerWorker))
+	return min(len(s.tiles), max(memoryBoundWorkerCount, rowCount/rowsPerWorker))
 }
 
 func (s *Scanner) scanTiles(ctx context.Context, shared *scan) {

@@ -202,13 +202,13 @@ func TestOnlyScansThatWaitForMemoryUseFewerWorkers(t *testing.T) {
 	const tileCount = 1000
 	countWorkers := func(rowCount, quadCount int, query Query) int {
 		return (&scan{
-			space: Space{Dimension: 1}, sources: []Source{{End: rowCount}}, tiles: make([]tile, tileCount),
+			sources: []Source{{End: rowCount}}, tiles: make([]tile, tileCount),
 			quads: make([]queryQuad, quadCount), collectors: []collector{{Query: query}},
 		}).countUsefulWorkers()
 	}
-	require.Equal(t, memoryBoundWorkerCount, countWorkers(componentsPerWorker, 1, Query{TopK: 10}))
-	require.Equal(t, 20, countWorkers(20*componentsPerWorker, 1, Query{TopK: 10}))
-	require.Equal(t, tileCount, countWorkers(componentsPerWorker, 2, Query{TopK: 10}))
-	require.Equal(t, tileCount, countWorkers(componentsPerWorker, 1, Query{TopK: 1000}))
-	require.Equal(t, tileCount, countWorkers(componentsPerWorker, 1, Query{TopK: 10, Accept: func(_, _ int) bool { return true }}))
+	require.Equal(t, memoryBoundWorkerCount, countWorkers(rowsPerWorker, 1, Query{TopK: 10}))
+	require.Equal(t, 20, countWorkers(20*rowsPerWorker, 1, Query{TopK: 10}))
+	require.Equal(t, tileCount, countWorkers(rowsPerWorker, 2, Query{TopK: 10}))
+	require.Equal(t, tileCount, countWorkers(rowsPerWorker, 1, Query{TopK: 1000}))
+	require.Equal(t, tileCount, countWorkers(rowsPerWorker, 1, Query{TopK: 10, Accept: func(_, _ int) bool { return true }}))
 }
