@@ -32,6 +32,9 @@ const (
 
 // getCalibration also returns that of an earlier codebook, because the difficulty depends mostly on the data.
 func getCalibration(metadata *metapb.Index) postings.Calibration {
+	if metadata.GetCodebook().GetRowCount() < minCalibratedRowCount {
+		return postings.Calibration{}
+	}
 	stored := metadata.GetCalibration()
 	return postings.Calibration{Difficulty: stored.GetDifficulty(), UsualProbeCount: int(stored.GetUsualProbeCount())}
 }
