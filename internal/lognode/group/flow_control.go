@@ -13,15 +13,18 @@ const (
 	// The count covers the gateways' frames of one round trip between zones (journal/write-latency.md).
 	maxProposedBatches = 8
 	maxProposedBytes   = 2 * maxBatchBytes
+	// If commits are slow, a batch that has waited for maxBatchDelay may be one of maxDelayedBatches.
+	maxBatchDelay     = 5 * time.Millisecond
+	maxDelayedBatches = 3 * maxProposedBatches
 	// A batch takes no further record at maxBatchBytes, or at 1/batchesPerWindow of the window.
 	maxBatchBytes    = 1 << 20
 	batchesPerWindow = 8
 	// The bytes that are uncommitted or that the query replicas lack may fill unappliedWindowPercent of the window.
-	unappliedWindowPercent = 150
+	unappliedWindowPercent = 160
 	// In an overload, a follower may be maxFollowerLag behind the commits. That exceeds the queue of a full link.
 	maxFollowerLag = 100 * time.Millisecond
 	// holdInterval is the time after which a leader that waits for its replicas checks them again.
-	holdInterval = 10 * time.Millisecond
+	holdInterval = 5 * time.Millisecond
 )
 
 func (l *leader) getWindowSize() int {
@@ -39,8 +42,9 @@ func (l *leader) admitProposal(next *batch) bool {
 	for _, proposed := range q.batches[:q.proposedCount] {
 		proposedBytes += proposed.size
 	}
+	isDue := l.isBatchFull(next) || q.proposedCount < maxDelayedBatches && g.worker.now.Sub(next.admittedAt) >= maxBatchDelay
 	// The transfer of a second entry overlaps the fsync of a large first one.
-	isPipelineFull := q.proposedCount >= maxProposedBatches && !l.isBatchFull(next) || q.proposedCount >= 2 && proposedBytes >= min(windowBytes, maxProposedBytes)
+	isPipelineFull := q.proposedCount >= maxProposedBatches && !isDue || q.proposedCount >= 2 && proposedBytes >= min(windowBytes, maxProposedBytes)
 	if isPipelineFull || g.worker.now.Before(q.holdEnd) {
 		return false
 	}
