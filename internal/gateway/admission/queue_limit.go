@@ -229,8 +229,8 @@ func (q *queueLimit) updateLimitsLocked(now time.Time) {
 	seconds := min(now.Sub(window.startTime), maxWindowDuration).Seconds()
 	weight := seconds / throughputTimeConstant.Seconds()
 	isQueueing := latency >= q.baseLatency+minQueueDelay
-	// Neither a failover nor the start of a surge shows the usual load.
-	if !isQueueing || q.saturatedSeconds >= maxFailoverDuration.Seconds() {
+	// A failover must not lower the usual load.
+	if !isQueueing || window.bytes/seconds > q.averageBytesPerSecond || q.saturatedSeconds >= maxFailoverDuration.Seconds() {
 		q.averageBytesPerSecond += weight * (window.bytes/seconds - q.averageBytesPerSecond)
 	}
 
