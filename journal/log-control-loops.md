@@ -25,13 +25,14 @@ At a quarter of the rate, 0daf24f fails one seed of that scenario, and all four 
 and the backfill's stall timeout. Eleven came, and are bold below. The delay of proposals came and went in between. Only one loop now moves leaders quickly, and no consumer moves load on its own judgment.
 
 The log's ablations are simulated with three seeds at a quarter of the production rate, and give the longest time until a row is findable. Each but the query lag showed a gain, so none led to a deletion.
-Percentages are the goodput at 2 and 10 times the capacity, in [one run each](edge-control-loops.md). **32 loops have no ablation here.**
+Percentages are the goodput at 2 and 10 times the capacity, in [one run each](edge-control-loops.md). "Before" marks the observation that led to a loop, not its removal from a recent build.
+**26 loops have neither, three of them in the log.** The two candidates for deletion on the write path, the shard backoff and the slow-disk rule, both proved necessary.
 
 | Where | 0daf24f / now | Loop | With it / without it |
 |---|---|---|---|
 | Log node | 10 / 12 | **[Resignation](slow-log-node.md#resignation-replaces-outlier)** | Slow link: 0.55-0.65 / 7.5-8.4 s |
 | | | Its restraint in an overload | Pauses: no false resignation / one in three of six runs |
-| | | Its rollback | A late node of three at 80% of the links: 1.2, 2.1 / 2.1, 2.4 s. Of six: 1.3 / 0.8 s, a loss |
+| | | Its rollback | A late node of three at 80% of the links: 1.2, 2.1 / 2.1, 2.4 s. Of six: 1.3 / 0.8 s, a loss. It also [ends false resignations](queue-delay-limit.md#false-resignations) |
 | | | [In-sync set](subscription-sources.md#a-late-follower) | Zone cut, on an earlier build: 0.83 / 4.9 s |
 | | | **Late followers** | Stalled link: 0.05 / 0.27 s |
 | | | Their exception at a busy leader | A pause's backlog: 13-17 / 17-22 s |
@@ -39,19 +40,25 @@ Percentages are the goodput at 2 and 10 times the capacity, in [one run each](ed
 | | | Its wait for followers | Three pauses on full cores, six seeds: 4.1 / 23 s |
 | | | [Replay pacer](replay-pacing.md) | Zone cut: 0.65-0.9 / 4.0-4.6 s; 1.2-2.4 s with the commit latency alone |
 | | | [Query lag](admission-control.md) | No gain in a pause. It stays as the only bound on the lag of stuck query nodes, which leave the window |
-| | | Slow disk | Not ablated. Unlike a resignation, it needs no busy peer |
-| | | [Probes](log-failover.md); checkpoint stall; [pressure seals](log-pressure.md); [idle groups](idle-collections.md); [commit notices](log-message-costs.md) | Not ablated |
+| | | [Slow disk](log-failover.md#slow-disks) | A hung disk under a light load: its groups move in 0.5 s / not within 2 minutes. For syncs of 350 ms, the resignation suffices |
+| | | [Pressure seals](log-pressure.md) | Before them, one unsealed row filled disks of 1.5 GB |
+| | | [Commit notices](log-message-costs.md) | 4 / 8 Raft messages per entry |
+| | | [Probes](log-failover.md); checkpoint stall; [idle groups](idle-collections.md) | Not ablated |
 | Coordinator | 2 / 4 | **[Weights of log nodes](slow-log-node.md#lasting-moves)** | Lagging followers after 2 minutes of a slow link, local run: 0 / 4-11 |
 | | | **[Weights of query nodes](query-capacity.md)** | Modelled peak utilization 0.49-0.93 / 0.81-1.01 |
 | | | Liveness; placement | Not ablated |
 | Every node | 6 / 6 | [`GOMAXPROCS`](runtime-tweaks.md) | 15% less CPU at `peak` |
 | | | [Parallel delivery](runtime-tweaks.md) | No gain without an index; not ablated with one |
-| | | **[Idle-core limiter](index-build.md)**; [relay](broken-links.md); [frame pacing](write-path-batching.md); etcd endpoint | Not ablated |
+| | | [Relay](broken-links.md) | A gateway without a link to one leader: 0.6-0.7 s / before it, failures until the repair |
+| | | [Frame pacing](write-path-batching.md) | 4.2 / 7.0 log cores at `peak` |
+| | | [Its size limit](pause-recovery.md#small-windows-behind-long-link-queues) | Zone cut with a small writers' window: 0.7 / 8.3 s |
+| | | **[Idle-core limiter](index-build.md)**; etcd endpoint | Not ablated |
 | Gateway | 7 / 9 | Insert queue limit | 91, 76% / 31, 55% |
-| | | Shard backoff | 91, 76% / 73, 47%, which is within the noise |
+| | | [Shard backoff](queue-delay-limit.md#thin-query-links) | Thin query links, 10 times the capacity: 115 / 0% |
 | | | **Search gate** | 97, 80% / 41, 23% |
 | | | **[Run queue limit](gateway-run-queue.md)** | 793-1,326 / 1-142 inserts/s at 10 times the capacity |
-| | | Isolation check; [hedging](hedged-reads.md); replica probe; [mirror choice](mirror-choice.md); row estimate | Not ablated |
+| | | [Isolation check](hedged-reads.md#an-isolated-gateway) | Before it, half of the calls waited out a partition |
+| | | [Hedging](hedged-reads.md); replica probe; [mirror choice](mirror-choice.md); row estimate | Not ablated |
 | Client | 3 / 4 | Insert window | 54, 48% / 48, 0% |
 | | | **Limit on retried reads** | 18 / 26,037 timeouts at 10 times the capacity |
 | | | [Gateway choice](gateway-choice.md) | 1.1 / 4.7 s at worst on a thin link |
@@ -91,7 +98,7 @@ With the proposal window, at a tenth of the production load on three cores of a 
 
 ## Open problems
 
-- **A pacer does not see its recipient.** If a node's incoming link becomes slow during a pause, its catch-up takes that link from the writes to its own groups. They wait before their admission, and its
+- **`TestStability` [fails six of 340 runs](pause-recovery.md#result)** over seeds 1 to 20. CI runs only seed 1.
   replicas count as catching up, so it resigns late or never. `pause beside a slow follower` **fails 12 of seeds 1 to 20**, and CI runs only seed 1. It lags by 8 to 10 s in seeds 2, 5, 6 and 19; three of those lagged by 8 to 13 s before the proposal window.
 - **A late node at 80% of the links** lags by 1.2 to 2.1 s: its peers have no capacity for its groups, and the window limits a round trip of over 150 ms.
 - **A returning zone's query nodes compete with its followers.** They skip to each new checkpoint, are then live, and read from the leaders. With 3 s seals, three local zone cuts refused 1,100 to 10,000

@@ -78,5 +78,52 @@ throughput, and it expired in gaps between completions. Repairing the first two 
 The original limits are back: after one pause, at most 5 s of lag, and 150 ms from 27 s after the onset. `pauses on ...` pauses three times, and requires at most 24 s of backlog each time.
 Both draw the writers' window, and run the gateway's real queue limit. `pause beside a slow follower` and `slow disks` guard against the two ways in which the window could limit throughput.
 
-**Still missed:** a fixed writers' window of 155 ms behind link queues of 50 ms, which is one of six draws. The round trip then equals the window, so links stay at 85%. Before the
+**Missed at that point:** a fixed writers' window of 155 ms behind link queues of 50 ms, which is one of six draws. The round trip then equals the window, so links stay at 85%. Before the
 proposal window they stayed at 74%, and the backlog grew. Our clients have no such fixed window.
+
+## Small windows behind long link queues
+
+Over seeds 1 to 20, `TestStability` failed 27 of its 300 runs. Nine had that window. In one zone cut the lag grew to 8.6 s, long after the zone's return, which violates the rule that no overload outlasts its cause.
+We first took the test for wrong, and enlarged its window to 255 ms. The zone cut still lagged by 3 s, so that was undone. A trace of each connection's queue showed the whole window moving as one
+batch: the incoming links were busy while the outgoing ones idled, and then the reverse. A request needs every group, so all requests of a 1 MiB frame complete together.
+
+The simulated writer had sent each group's whole backlog in turn. It now sends frames, oldest first, with the gateway's own size rule. All rows have that; each is one seed.
+
+| Variant | Lag 28 s after the start of a pause | Longest lag of the zone cut |
+|---|---|---|
+| Frames of 1 MiB | 2.4 s | 5.6 s |
+| 256, 128 and 64 KiB | 2.1, 1.7, 1.6 s | 0.7 s |
+| 128 KiB, and a follower may be 100 ms late instead of 15 | 1.3 s | |
+| Also entries of an eighth of the window instead of a quarter | 1.1 s | |
+| Also twice the window for the bytes that query replicas lack | Normal | 0.7 s |
+| All of these, but frames of 1 MiB | 2.7 s | 8.3 s |
+
+With 1 MiB frames, no window between 128 and 768 KiB helped. Twice the window lets a group's measured rate raise its own window without a bound, so the factor is 1.6. Holds of 5 ms instead of 10, and more entries
+in flight while commits are slow, each shorten the backlog by about another second. Fixed small frames would cost CPU time at high rates, so a frame holds 6 ms of its stream's rate, between 64 KiB and 1 MiB.
+**The cost at `peak-768` was not measured.**
+
+| Other cause | Change | Before | After |
+|---|---|---|---|
+| Each held acknowledgement of a truncated entry made Raft send the snapshot again | Those are dropped | 278 copies, and a queue of 30 MB | Not counted |
+| The pacer's base latency rose between its own reads | It rises only a second after the last | A link stayed full for the whole replay | Not measured alone |
+| A paused node's latency counted as an overload on its return, so the leaders waited for its replicas | A node that catches up is not awaited | 156 ms in one seed | Under 150 ms in 20 |
+| Smaller entries limited slow disks, a regression of our own | Full entries are limited only by the window, which grows by four sync latencies instead of two | 10 of 20 seeds over 1 s | 2 with the first part alone |
+| A late follower's readers moved after up to 60 ms, against a limit of 55 | Short backlogs share a response; late means 10 ms instead of 15 | 60 ms | 56 ms; 44 ms with both |
+
+The first version of the snapshot rule also dropped the response by which a follower deposes a stale leader. `TestSimulation` found that in its 24th seed.
+
+### Result
+
+Over seeds 1 to 20, every pause scenario passes with unchanged limits. **Six of 340 runs still fail:**
+
+- `zone cut`, seeds 8, 9, 10, 15 and 17, lags by 151 to 163 ms when it first exceeds the limit of 150, which applies from 50 s on. Their link queues are 50 ms, and in the traced ones the replay still runs. No lag of any seed exceeds 0.93 s.
+  Replay reads of 256 KiB did not help. A pacer that follows the sum of both delays left one of six seeds over the limit, and two others without all their leaderships after 60 s.
+- `twofold overload`, seed 3, lags by 264 ms in the sixth second after the overload. It was not traced.
+
+| `tools/network-faults/run zone-cut` on four cores, one run each | Before: longest write, refused rows | After |
+|---|---|---|
+| `--scale 0.18` | 826 ms, 0 | 816 ms, 0 |
+| The same beside a second loaded cluster | | **1,040 ms, 602** |
+| `--scale 0.1`, where a catch-up's 4 MiB take a third of a second | **1,367 ms**, 0; 4 followers still lagged | **1,519 ms, 300** |
+
+The two runs with refusals had a first version of the [usual load](queue-delay-limit.md#a-gateways-return), which a queue could not raise.

@@ -85,6 +85,66 @@ Three alternating runs of 15 s at 2ea6cab, before the log's own pacing of backlo
 | Go client, 2x | 52, 92, 66 | 102, 96, **76** | | |
 | Go client, 10x | 47, 38, 23 | 99, 90, 93 | | |
 
-**Three of twelve runs miss the target.** The one with 31% had 2,206 timeouts, and was not traced. A likely cause is that a single row overtakes the inserts that time out, so that they pass for an unavailable shard.
+**Three of twelve runs miss the target.** The one with 31% had 2,206 timeouts, and was not traced. We guessed that a single row overtook the inserts that timed out; the next section has the causes that traces showed.
 The client waits half of its timeout for its window by design, so its refusals take 1 s. With log and query nodes on one core, intermediate versions gave 43 to 115%, and the generator's core saturated at 10x.
 Nothing limits the flood in the first 100 ms of a surge. A window in which inserts wait at the gateway instead of being refused would; it was not built.
+
+## Bursts counted as the base latency
+
+In a trace of a run with 71%, the base latency was 200 to 860 ms, although an idle insert took under 15. The first inserts of each burst met an empty queue, but shared their frames with the rest.
+The allowed latency was then over 1 s, and calls timed out. A sample must now also end in an empty queue, unless it ends a probe.
+
+| How a probe gets its sample | Simulated goodput at a base latency of 2 s |
+|---|---|
+| The queue stays short for 20 ms | 77% |
+| The same, and the limit then doubles in each round trip | 82% |
+| **Inserts are admitted at the last throughput until one succeeds** | 92% |
+
+With a true base latency, the log that commits in batches fell to 48%. The allowed wait is now 70 ms plus four base latencies, instead of the larger of 80 ms and those, which gives 71%.
+
+### False resignations
+
+`TestStability` now offers 2 and 10 times the capacity as plain calls. With the short queue, goodput at 2x was 81 to 96% in eight seeds, and 89 to 98% with resignations disabled. The gateway kept every latency below
+the log's threshold for an overload, so the fullest node looked slow, and its successors never looked bad enough for a rollback. One resignation lasted 30 s.
+
+A node that keeps up as a follower now rolls back once a peer's queue exceeds 70 ms. After a rollback or a stall of 1 s, the overload counts until all queues are below 35 ms. Those were not measured alone.
+A flag by which gateways report their refusals was not built: a slow node causes refusals too, and would then never resign. **An overload therefore still has a trial resignation now and then.** The run with 80% below had three.
+
+### Result
+
+The same cluster as above, for 30 s, on four cores that also ran builds and simulations. The capacity is that of 200 closed-loop callers, and varied from 236 to 275 inserts/s.
+The third run shared those cores with a second loaded cluster, which is the likely cause of its late refusals.
+
+| Load | Goodput, % | Refusal p99, ms | p99 5 s later, ms |
+|---|---|---|---|
+| Plain, 2x | 104, 100, 99 | 11, 13, **143** | 12, 15, 51 |
+| Plain, 10x | 80, 98, 101 | 33, 12, **359** | 13, 12, 27 |
+| Go client, 2x | 95, 99, 111 | | 19, 11, 60 |
+| Go client, 10x | 99, 99, 112 | | 5, 42, 27 |
+
+## Thin query links
+
+With query links of 25 or 40 Mbit/s, the log refuses for query lag. Without the shard backoff, goodput at 10x was 0 instead of 115%. With it, closed-loop callers still completed nothing for 10 s after the preload:
+each backoff ended with a burst that one shard refused and all others wrote. One insert now tests a refused shard first. That capacity was then 67 to 211 inserts/s in three runs; without the test it was 0 in five of six.
+
+**This bottleneck misses the targets.** Goodput was 68 to 115% at 2x and 56 to 106% at 10x, and a partly refused insert takes up to 1 s. A shard that lags by 1 s leaves the proposal window, which releases its group's queue at once.
+Keeping it for 3 s was worse: 41 to 44% from plain callers at 10x. These runs shared four cores with up to four others.
+
+## A gateway's return
+
+A gateway refused 11 rows after a zone cut, and 29 after a pause. Neither run was traced, but `TestReturningGatewayRefusesNothing` refused in 199 of 200 seeds. The inserts that had waited out the fault failed on the
+return, and a late failure that nothing has overtaken starts an overload. Inserts that precede a second without any arrival or success are now ignored, and no seed refuses.
+
+A failover of 0.8 s also refused in one of 20 seeds of `slow link with lost packets`, because it lowered the average that stands for the usual load. The first second of a queue can now only raise it.
+
+## Refusals after a pause of all nodes
+
+A pause of 3 s leaves three times the queue that the limit admits, so the rest is refused and retried. `tools/network-faults/run pauses --scale 0.1`, one run each:
+
+| Queue limit | Refused rows | Backlog of each pause | Highest acknowledgement p99 | Lagging followers, of 24 |
+|---|---|---|---|---|
+| With | 55,329 | About 19, 17 and 21 s | 4.7 to 5.7 s | 4, once 8 |
+| Without | 11,983, for the log's own limits | About 13, 15 and 17 s | 6.1 to 6.9 s | 12 |
+
+Neither failed a write. After one of its pauses the first exceeded twice the normal p99, and the second after two. The recovery therefore does not need the refusals. They stay because a gateway cannot tell the backlog
+from the start of a lasting overload. The shorter backlog without them leaves half of the followers behind.

@@ -122,4 +122,23 @@ One run on separate machines took 1,584 ms at the onset of a 200 Mbit/s link. It
 | A shared stall of 350 ms counted as an overload for 3 s, which the slow node's own latency prolonged. A local run took 2.4 s | The quiet time that ends an overload is its peak latency, up to 3 s | 1.7 to 7.6 s | 0.57 to 0.65 s, and one seed 1.7 s |
 | In that seed, writes waited before the incoming link. The commit latency stayed at 40 ms, and so did the follower latency that most peers saw | Half of the peers suffice | 1.7 s | 0.68 s |
 
-A link that becomes slow during an overload is still noticed late.
+## Writes that wait before the node
+
+`pause beside a slow follower` leaves one node 80% of the bytes that it must receive, and failed 12 of seeds 1 to 20 with lags of up to 11.4 s. The test is right: the two other nodes can carry 1.7 times the load.
+A trace of every detector's samples showed that the slow node had a commit latency of 24 ms, like its peers. The writes waited in front of its link, and its replicas counted as catching up, which was never slow.
+
+| Option | Verdict |
+|---|---|
+| Pace a catch-up by its recipient's latency | Rejected by calculation. Live replication alone leaves the writers 80% of what they need |
+| A node that lags never leads | Not built. A returning zone's leaders are what relieves the others |
+| Time the catch-up's appends | Not built. A fast catch-up also has a long queue, and harms nobody |
+| The gateway's clock, less its least offset | Not built. A suspended gateway would shift the offset for good |
+| **The gateway returns the log node's own clock, advanced by the time since its last response** | Chosen. The node gets each request's arrival delay from two optional fields |
+
+A slow gateway raises that delay too, so it counts only if the peers confirm it: half of them see the node lag, or twice as slow as they are.
+The first condition alone passed all 20 seeds, with at most 4.8 s. After [smaller frames](pause-recovery.md#small-windows-behind-long-link-queues), the replicas stayed in sync in two seeds while only the writers starved, which needs the second.
+
+Two more causes appeared in other seeds:
+
+- **A resigned node kept its groups** if a probe failed in the same tick, because only the node's decision remembered a successor for 2 s. Each group does now. The lag was 1.4 to 1.5 s.
+- **The leaders waited for a resigned follower** until their memory of the overload expired. The lag reached 8 s instead of 4.1.
