@@ -208,7 +208,7 @@ An entry is **current** if its decision still holds, **superseded** if a later o
 | [audit](audit.md) | The independent audit of the promises | Current |
 | [upgrade-check](upgrade-check.md) | The rolling upgrade from a00c133 | Superseded by [feature-version-1-removal](feature-version-1-removal.md) |
 | [upgrade-to-version-3](upgrade-to-version-3.md) | The rolling upgrade from 0daf24f | Current |
-| [code-review](code-review.md) | Five reviews against the invariants | Current |
+| [code-review](code-review.md) | Six reviews against the invariants | Current |
 | [index-review](index-review.md) | A review of the index | Current |
 | [caveats](caveats.md) | The manual's warnings, read as bugs | Current |
 | [gateway-split](gateway-split.md) | Dividing the gateway's largest type | Current |

@@ -273,3 +273,34 @@ The audit had exempted every gateway but the switching one from the alias rule u
 After the last code change (`cc95bde`), an exact and an indexed run had 15 minutes of faults each (seeds 2511 and 2611): 1,855 faults, 310,771 calls, 38 catalogue runs with 209,035 more, and no violation.
 The overload run passed too; S3 was not used. Of the changed tests, those of `8afe761` are as strict, and `TestSearchGoodputStaysFlatUnderOverload` allows 110 instead of 100 ms, for its second round.
 The simulation's new `pause beside a slow follower` allows a lag of 10 s for 38 s, and **still fails 12 of seeds 1 to 20**; the test suite runs only seed 1.
+
+## The commits after e48b0ab
+
+The author of this pass wrote none of these commits, but [read them](code-review.md#sixth-review-the-commits-after-e48b0ab) first.
+
+### Promises that the tables above omit
+
+| Promise | Checked by |
+|---|---|
+| An index only omits neighbors; `exact` is exact; a row's own vector finds it; the mean recall; lost index objects cost only time | `content`, `exact`, `findable` and `recall`, in the indexed run |
+| The same while extensions and signature columns change | Not the audit, whose collections are small and have one topic. `TestSearchesHoldWhileRowsExtensionsAndColumnsChangeConcurrently`, written for this pass, in one process |
+| The recall of each kind of search, with a calibration or second entries; equal results through handoffs and restarts; one mirror keeps its lists | Their authors' tests and the recall suite only |
+| No overload outlasts its cause; redundancy hides a slow machine | Their authors' `TestStability` and benchmarks only. The audit requires refusals to end, and checks no latency |
+| No loss in a partition or a power failure | The simulations. The audit on one machine only kills, pauses and replaces disks |
+
+### Changed tests
+
+| Change | Verdict |
+|---|---|
+| Three tests of `lognode` became scripts of the simulation (`30f28ce`): an isolated leader, a head that only followers have applied, idle groups | Stricter: the same steps on 100 seeds, with new assertions that the isolated leader has proposed, that the blocked leader has not applied, and that a failover takes at most 1 s. They use no sockets now; other tests isolate and kill real nodes |
+| So did `TestSmallDiskLosesLeadershipAndStopsOnlyAStalledShard` | **Weaker; now restored.** The script sets the free space as a constant, so no test required the small disk to keep 8 MiB, or a follower's real free space to cause a refusal. Both versions now run |
+| `TestAcknowledgedWriteOutdatesOnlyItsCollectionsVersion` has one node, not three (`30f28ce`) | As strict. It no longer excuses an outdated version of the other collection. With replicas, the simulation detects `head version unchanged by a commit` |
+| The writer of `TestStability` sends frames for each leader, not a request for each group (`86d95b9`) | As strict: the rates, limits and seeds are unchanged, and the new frames are those of `logclient`. All 15 earlier scenarios also pass with the earlier writer. Two are new |
+| The expected size in `TestProposalWindowFollowsTheRateAndTheQueue` (`86d95b9`) | As strict: it follows `syncLatencyFactor`, with the same tolerance |
+| The two `TestStoppingNode` tests allow 60 s for a transfer, not 3 s (`8430c3a`) | As strict together with the new script, which requires 1 s on 100 seeds. Alone they would miss a slow transfer. A delay in only the sockets or the shutdown's own loop is no longer bounded by them |
+| `TestStalledTransferTimesOut` repeats a call whose memory it has not observed (`8430c3a`) | As strict: it still requires one observed call to time out and release its memory, and repeats no failed assertion about that |
+| Three tests of `metastore` no longer depend on a timely renewal (`8430c3a`) | As strict about fencing, the refusal and the new lease. The election test deletes the liveness key itself; two others still wait for `Close` to remove it |
+| `TestSlowCallStaysOnResponsiveGateway` has a fake clock (`8430c3a`) | Stricter: a call of 5 s, with the default probe timeout |
+| The model of `postings` drops blocks in one of the two compared searches; the mutation `sweep ignores older views` has new text | Stricter; still detected at its seed |
+| `FuzzEveryRequest` accepts invalid UTF-8 from our decoder (`bc6dbef`) | Acceptable: the service checks that, and the test is newer than e48b0ab |
+| The pinned seeds of the log simulation, which no commit changed | **Weaker; now replaced.** After the changes to the log, 6 of 24 no longer revealed their mutation. Another seed reveals each |

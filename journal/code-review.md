@@ -186,4 +186,22 @@ Each test but the last failed before its fix. The last was written with its fix.
 
 Left as it is: the merged report of several `bench` generators omits the latency of updates.
 
-**Not covered by these five reviews:** the tests, and the commits after e48b0ab, including these fixes.
+**Not covered by these five reviews:** the tests.
+
+## Sixth review: the commits after e48b0ab
+
+A model that had written none of them read each commit's changes to product code, and the search, sweep, extension, signature and calibration files of `postings` whole. It found no lost write and no wrong answer.
+
+| Effect | Cause | Test |
+|---|---|---|
+| Uploads to a directory could run at 7% of the disk's speed without end | [Their pauses had no limit](slow-disk-periods.md#a-limit-on-the-pauses) | `TestUploadsResumeOnADiskThatStaysSlow` |
+
+These checks found nothing:
+
+- Every user of the uncleared buffers overwrites what it sends, and a streamed write is copied before its frame is reused.
+- Extensions and columns no longer wait for searches, and their tests were sequential. `TestSearchesHoldWhileRowsExtensionsAndColumnsChangeConcurrently` passed 6,913 searches across 400 changes of the extensions, and a shorter run under the race detector.
+  It fails without `hasReplacedLayer`, without `hasNewerFill`, and if `FreeLists` does not wait.
+- Random filters gave the same results with a leading dot on `key` and `attributes`.
+- The log simulation passed 20,000 new schedules, from seed 3,000,001.
+
+Left as it is: if a meta node is killed between the exchange of `member.json` and the sync of its directory, and loses power during its next write, the file can be torn. The node then rejoins as after any damaged disk.
