@@ -90,8 +90,10 @@ The whole benchmark, on fresh 32-vCPU VMs without AVX-512. Each row is one run, 
 A search of 50 million rows scans 5.6 MB with twice the lists, so one of 100 million scans about 9 MB by extrapolation. 7,000 a second are 63 GB/s, and allow 3.3 ms each where 6.5 are needed.
 Second entries would save about a third, but with room for a retraining they need three times the list memory that these nodes have.
 
-The correlated filters miss their target of five times because a quarter to a half of the searches scan all lists, on average 10,000-20,000 of 42,445. Most of that time loads memory.
+The correlated filters miss their target of five times because a search visits 10,000-20,000 of the 42,445 lists on average. Most of that time loads memory.
 
 ## Fewer groups than hits
 
-A grouped search with fewer groups than `top_k` must test every signature, and each of them is in the set of the full groups, so its bitmap rejects none. Such pages are now compared with each hash in SIMD.
+A grouped search with fewer groups than `top_k` must test every signature, and each of them is in the set of the full groups, so its bitmap rejects none.
+With 20 million rows and two entries, 8 groups and a `top_k` of 10 took **112-116 ms** of CPU time, against 2.3-4.0 without grouping, which misses the target. Comparing such pages with each hash in SIMD (e58502b) took 123-169 ms
+in alternating runs, and was removed. Groupings by 100 correlated values, or by thousands of independent ones, took 1.3-5.2 ms.

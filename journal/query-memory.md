@@ -102,3 +102,21 @@ The spill, receive and unpack buffers have about 1 MiB each, so their memory fol
 | `sync.Pool` | 50-53 |
 | `sync.Pool`, `GOMAXPROCS=40` | 51-75; 64 or more in 11 |
 | **One stack, `GOMAXPROCS=40`** | 49-50 |
+
+## Bytes per row at 10 million rows of 768 dimensions
+
+`bench production` reported 466-507 bytes a row against a target of 190. These are single runs of 25 s on one fresh 32-vCPU VM, in bytes a row. The parts are one node's metrics in the last second, so they do not sum exactly.
+
+| | Two entries, the default | One entry, more lists |
+|---|---|---|
+| Lists and codebook | 251 | 123 |
+| Growing rows, which follow the write rate | 58 | 68 |
+| Signatures | 20 | 10 |
+| Key indexes | 17 | 17 |
+| Attribute indexes, which exact searches build | 17 | 6 |
+| The rest of the heap, with its untouched ballast of 13 | 63 | 64 |
+| **Reported, beside 40,000 rows/s** | **415** | **302** |
+| Reported, without writes | 310 | 184 |
+
+[Second entries](index-second-entry.md) are the one large avoidable part. They were kept: the host took 6-8 cores during the run with one entry, which was overloaded, so it does not show what they save in CPU time.
+Under writes, even one entry misses the target at this size, because over 1 GB of a node's memory does not depend on its rows.

@@ -8,9 +8,6 @@ import (
 // maxComparedHashCount is the size up to which comparing with each hash of a set is faster than a table.
 const maxComparedHashCount = 3
 
-// lookupsPerComparison lookups in a table cost about as much as comparing 64 signatures with one hash.
-const lookupsPerComparison = 4
-
 // SignatureFilter applies a Selector to the signatures of rows. It is safe for concurrent use.
 type SignatureFilter struct {
 	keys []SignatureKey
@@ -153,27 +150,19 @@ func buildUnionTest(ranges [][2]uint64) signatureTest {
 
 func buildHashTest(hashes []uint64) signatureTest {
 	if len(hashes) <= maxComparedHashCount {
-		return func(signatures []uint64) uint64 { return compareHashes(signatures, hashes) }
+		ranges := make([][2]uint64, len(hashes))
+		for index, hash := range hashes {
+			ranges[index] = [2]uint64{hash, hash}
+		}
+		return buildUnionTest(ranges)
 	}
 	return newHashSet(hashes).testSignatures
-}
-
-// compareHashes is a signatureTest.
-func compareHashes(signatures, hashes []uint64) (mask uint64) {
-	if len(hashes) == 0 {
-		return testRange(signatures, 0, 0)
-	}
-	for _, hash := range hashes {
-		mask |= testRange(signatures, hash, hash)
-	}
-	return mask
 }
 
 // hashSet is a set of signatures that includes 0.
 type hashSet struct {
 	// bitmap rejects all but 1 in 16 other hashes without a branch. cells is a sparse table with linear probing.
 	bitmap, cells []uint64
-	hashes        []uint64
 }
 
 // A signature selects a bit of a word of hashSet.bitmap, and that word or a cell, by its bits from these on.
@@ -184,7 +173,7 @@ const minBitmapWordCount = 16
 
 func newHashSet(hashes []uint64) *hashSet {
 	size := 1 << bits.Len(uint(len(hashes)))
-	s := &hashSet{make([]uint64, max(size/4, minBitmapWordCount)), make([]uint64, 16*size), hashes}
+	s := &hashSet{make([]uint64, max(size/4, minBitmapWordCount)), make([]uint64, 16*size)}
 	for _, hash := range append(hashes, 0) {
 		s.bitmap[hash>>wordIndexShift&uint64(len(s.bitmap)-1)] |= 1 << (hash >> bitIndexShift % 64)
 		*s.findCell(hash) = hash
@@ -203,9 +192,6 @@ func (s *hashSet) findCell(hash uint64) *uint64 {
 
 func (s *hashSet) testSignatures(signatures []uint64) uint64 {
 	mask := testBitmap(signatures, s.bitmap)
-	if bits.OnesCount64(mask) > lookupsPerComparison*len(s.hashes) {
-		return compareHashes(signatures, s.hashes) & mask
-	}
 	for rows := mask; rows != 0; rows &= rows - 1 {
 		if signature := signatures[bits.TrailingZeros64(rows)]; *s.findCell(signature) != signature {
 			mask &^= rows & -rows
