@@ -65,3 +65,32 @@ A throwaway C program loaded random pieces of a 1.5 GB region with huge pages, o
 The server loaded 4.5 GB/s, so it is at the roofline of its layout. The scan alone runs at 11-21 GB/s. That small pieces are slow despite huge pages suggests that the hosts map guest memory in small pages.
 Prefetch instructions, which Go lacks, gain nothing for single pages. Six adjacent pages that are loaded one by one were 0.9 to 1.3 times as fast as scattered ones, with a median of 1.2, which is about a tenth of a search.
 Contiguous lists were therefore not built. Fewer entries are the larger gain: [index-second-entry](index-second-entry.md).
+
+## The third cluster
+
+Its CPUs lacked AVX-512, and **their hosts were busy**: the last column has the most cores that a host took from one query machine, over 10 to 20 s. With one replica, that machine sets the rate.
+The load took 9 minutes, limited by the object store. A codebook trained on 222 million rows served on all nodes 86 s after its end. A later `CreateIndex` took 5 minutes, and gave 229,742 lists.
+Each run lasted 30 s, and the last 20 s. No row was refused in the last five, and no answer was wrong.
+
+| Build | Searches/s offered | Completed | Findable p99, ms | Search p99, ms | Remark | Cores taken |
+|---|---|---|---|---|---|---|
+| 1f65b74 | 5,000 | All | 149-333 | 125-251 | 138 lists and 74,000 entries on each node | 0.5 |
+| d27588d | 5,000 | 4,604 | **1,138** | Refused | The first [calibration](index-calibration.md) raised that to 175 and 95,000 | 0.6 |
+| | 3,000 filtered | **2,607** | **2,314** | Refused | Just after the signatures were built | 0.5 |
+| | 5,000 filtered | 3,041 | **1,467** | Refused | | 1.9 |
+| | 3,000 filtered | **2,399** | **1,227** | Refused | Recall 0.977. Seven nodes were 30-41% idle | 3.0 |
+| | The same with a new topic | **1,226** | **3,449** | Refused | Every node served the extension within 0.3 s of its publication, but searches that had begun before it took 4 s more | 3.0 on two, 2.2 on a third |
+| 18c17ed | 5,000 | 3,249 | Over 10,000 | Refused | One generator also stalled, and 6,702 of its writes failed; the other two had 604 ms | 3.1 |
+| | 3,000 filtered | All | 249; **1,082** on that generator | 214; 770 | Recall 0.967. A log machine was lost during this run or the previous one | 1.7 |
+| | The same, a quarter from another `--seed` | **2,816** | **1,584** | Refused | 5,459 refusals, all in the first 7 s and most in the first 3 | 1.9 |
+| | 5,000 filtered | 3,684 | **1,763** | Refused | | 0.8 |
+
+What followed:
+
+- The calibration had judged a node's top 2, which stands for a merged top 18. It now gives this collection a difficulty of -0.03.
+- A costly search now starts again when an extension arrives. The peak of the overload lasted 3 s instead of 5, in runs that differ in other ways too.
+- In the second run with a new topic, the replacement of the extension took half of the search cores for 4 s, and probes took up to 1.4 s. A replacement now takes only idle cores unless reads queue. That is not measured at this size.
+
+**A new topic still refuses searches at this size.** Until its extension serves, 1 to 2 s after its first row, each of its searches scans a large share of 80 million entries on every node.
+
+With filters, loading entries took 25% of the nodes' CPU time, the scan 24%, and testing signatures and listing runs 11%. A scalar pass of the AVX2 scan took 6%, and has been removed.
