@@ -49,7 +49,7 @@ The load took 8 minutes, again limited by the object store. A codebook with two 
 A round now needs every node's lists to be complete, and adds at most a quarter to a node. Only the limit has a test.
 
 **One extension was late.** The ninth node had read the extension at once, and its metrics show a sweep in progress. A step of a sweep waits twice for the running searches, and a costly search
-can wait for a core until its timeout of 10 s. That is the probable cause; no stack was captured. A test has since reproduced it, and [an extension no longer waits](index-extensions.md#an-extension-waits-for-no-search).
+can wait for a core until its timeout of 10 s. That is the probable cause; no stack was captured. [An extension no longer waits](index-extensions.md#an-extension-waits-for-no-search).
 
 ## Profile and roofline
 

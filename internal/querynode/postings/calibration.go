@@ -27,6 +27,8 @@ const (
 	// such rows. So few misses are too noisy to count, but they fall e times while the difficulty grows by missRateSlope.
 	minDuplicateCount, maxDuplicateMissRate = 5, 0.007
 	missRateSlope                           = 0.9
+	// That extrapolation ends at maxExtrapolatedDifficulty, which suffices for held-out queries of every measured set.
+	maxExtrapolatedDifficulty = 1.4
 	// Fewer than minMeasuredQueryCount queries of a kind do not justify a negative difficulty.
 	minMeasuredQueryCount = 64
 	// A mixed query is made of mixedRowCount rows.
@@ -212,7 +214,8 @@ func (c *Calibrator) findDifficulty() float64 {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	missRate := min(maxMissRate, maxDuplicateMissRate*float64(c.sampledRowCount+1)/float64(c.duplicatedRowCount+1))
-	return min(max(c.heldOut.findDifficulty(), c.mixed.findDifficulty())+missRateSlope*math.Log(maxMissRate/missRate), maxDifficulty)
+	measured := max(c.heldOut.findDifficulty(), c.mixed.findDifficulty())
+	return max(measured, min(measured+missRateSlope*math.Log(maxMissRate/missRate), maxExtrapolatedDifficulty))
 }
 
 // findDifficulty interpolates the difficulty at which the misses fall to maxMissRate.
