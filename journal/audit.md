@@ -304,3 +304,20 @@ The author of this pass wrote none of these commits, but [read them](code-review
 | The model of `postings` drops blocks in one of the two compared searches; the mutation `sweep ignores older views` has new text | Stricter; still detected at its seed |
 | `FuzzEveryRequest` accepts invalid UTF-8 from our decoder (`bc6dbef`) | Acceptable: the service checks that, and the test is newer than e48b0ab |
 | The pinned seeds of the log simulation, which no commit changed | **Weaker; now replaced.** After the changes to the log, 6 of 24 no longer revealed their mutation. Another seed reveals each |
+
+### Runs
+
+Each ran once, on 4 cores, with gRPC, HTTP, both clients and a directory store. None had a violation. S3 was not used.
+
+| Commit | Run | Faults | Calls | Catalogue runs, their calls |
+|---|---|---|---|---|
+| `96e40c6` | Indexed, seed 2701, 3 minutes | 208 | 37,275 | 5, 23,307 |
+| `96e40c6` | Rolling upgrade through a00c133 and 0daf24f, on the same cores | | 31,123 | |
+| `fdfc84e` | Exact, seed 2801, 12 minutes | 799 | 244,190 | 20, 184,314 |
+| `fdfc84e` | Indexed, seed 2901, 12 minutes; 41,447 approximate searches | 843 | 224,876 | 21, 168,149 |
+| `fdfc84e` | Overload; 109 refusals | | 3,648 | |
+| `fdfc84e` | Rolling upgrade | | 30,653 | |
+| `4d056d8` | Indexed, seed 3001, 3 minutes | 205 | 57,154 | 6, 44,295 |
+
+No call of a client library failed in either upgrade, and the upgrade of an index passed at both commits.
+The only change to code after `fdfc84e` is a limit in the calibration (`9f997a2`), which the audit's collections are too small to use.

@@ -190,7 +190,8 @@ Left as it is: the merged report of several `bench` generators omits the latency
 
 ## Sixth review: the commits after e48b0ab
 
-A model that had written none of them read each commit's changes to product code, and the search, sweep, extension, signature and calibration files of `postings` whole. It found no lost write and no wrong answer.
+A model that had written none of them read the changes to product code through 4d056d8, apart from renames and the calibration's wiring into the index's status, and the search, sweep, extension, signature and calibration files of `postings` whole. It found no lost write and no wrong answer.
+[The audit](audit.md#runs) then found no violation in 1,642 faults at fdfc84e.
 
 | Effect | Cause | Test |
 |---|---|---|
