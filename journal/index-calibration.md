@@ -92,3 +92,8 @@ In three alternating passes, the unfiltered search of the generator took 1,197-1
 A ninth of 90 million generated rows x 64 gets -0.1, because mixes of its four topics are harder than its rows, which alone would give -0.5.
 
 A part of a collection that is much harder than the rest, and too small to show in the sample, is protected only by its number of lists.
+
+## A limit on the extrapolation
+
+The shoots' difficulty of 1.5-2.0 exceeded the 1.2 that their held-out queries need in the records, and [overloaded 15 machines](slow-machine-runs.md#real-embeddings-with-the-calibration).
+The extrapolation for near-duplicates now ends at 1.4, which leaves the derived rows unchanged.

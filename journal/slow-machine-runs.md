@@ -131,3 +131,36 @@ Its machines differ, so the run does not show that the two earlier misses are fi
 | Gateway machine paused | **172**; 454 |
 | Gateway machine's disk at 40 MiB/s | 101; 319 |
 | Zone cut | 121; 779 |
+
+## Twenty faults, at f62b4ff and 9fdb233
+
+Two runs of 330 and 250 s on one cluster, **whose hosts took up to 4 of 8 cores from several machines at a time**. The first run has the first three rows and the zone cut. No row was refused, no write failed, and no answer was wrong.
+Without a fault, the worst 5 s had a findable p99 of 111 and 81 ms, and calm ones about 50. The floor was not measured. Cells are as above.
+
+| Fault | Log machine | Query machine | Gateway and flush machine |
+|---|---|---|---|
+| 60 ms late | 102; 250 | 90; 260 | 95; 244 |
+| 200 Mbit/s | 138; 795 | 70; 177, and **163**; 498 in the second run | 80; 408 |
+| Stopped for 100 ms of every 400 | 94; 322 | 82; 222 | 113; 235 |
+| Killed | 115; 276 | **210**; 643 | 77; 155 |
+| Paused | 87; 612 | **1,713; 2,175, and 687 searches refused** | 75; 418 |
+| Disk at 40 MiB/s | 71; 271 | 78; 147 | 68; 146 |
+
+The zone cut gave 174 and 785. During the query machine's pause, its mirror's host took 3.1-4.0 cores, and the mirror completed 2,500-3,400 searches/s on the rest. The mirror of the second thin link lost 3.5.
+
+The calibration gave a difficulty of -0.8, and a search scanned 23,000-33,000 entries on each node instead of 38,000. The first run's three generators reported recalls of 0.979, **0.904** and 0.960 on small samples of their own rows.
+The second therefore compared 900 searches with exact ones: 0.973, and 0.977 on 885 own rows.
+
+### Real embeddings with the calibration
+
+`--photo-shoots --category-filters --new-keys` over 3 million rows from 120,000 text embeddings, for 60 s. **All three runs missed 3,000 searches/s**, which cc95bde had completed with a findable p99 of 83 ms.
+
+| Difficulty | Searches/s | Findable p99, ms | Recall | Cores that hosts took from the 48 of the query machines |
+|---|---|---|---|---|
+| 1.8 | 2,745 | 1,020-1,159 | 0.988 | 3-10 |
+| 1.4 | 2,865 | 797-838 | 0.983 | 10-13 |
+| 1.4, other machines | 2,451 | 849-2,542 | 0.982 | 9-11 |
+
+There are two causes, which these runs do not separate: the hosts, and the [calibration](index-calibration.md), under which a search probes about 750 lists instead of 330.
+In the first run, searches took 76% of the query nodes' CPU time: 28 points for loading entries and signatures, 11 for the scan, 8 for masks and runs, and 5 for ordering the lists.
+The next steps are a run on calm machines, and a cheaper search of shoots, whose near-duplicates are all scanned although one of each would rank them.
