@@ -97,3 +97,4 @@ A part of a collection that is much harder than the rest, and too small to show 
 
 The shoots' difficulty of 1.5-2.0 exceeded the 1.2 that their held-out queries need in the records, and [overloaded 15 machines](slow-machine-runs.md#real-embeddings-with-the-calibration).
 The extrapolation for near-duplicates now ends at 1.4, which leaves the derived rows unchanged.
+On 2.4 million photos in shoots, 0.2-0.3% of 2,048 held-out queries and 0.1-0.8% of the keyword queries are then below 0.5, with no filter and with two of categories. An unfiltered search probes 410 lists instead of 468.
