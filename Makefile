@@ -47,8 +47,13 @@ test:
 	$(GO) test $(TEST_FLAGS) -timeout 90m -p $(if $(IS_LARGE_MACHINE),2,1) ./test ./test/audit; \
 	status=$$?; for job in $$jobs; do wait $$job || status=1; done; exit $$status
 
+# Timers of testing/synctest that expire on several processors at once can crash the race detector (go.dev/issue/78156).
+TIMER_LOAD_TESTS = 'TestLateOrStutteringMirror|TestProbesKeepReadsAway|TestAdmittedSearchesStayFast|TestSearchGoodputStaysFlat'
+
 test-race:
-	$(GO) test $(TEST_FLAGS) -race -timeout 60m $(UNIT_PACKAGES)
+	$(GO) test $(TEST_FLAGS) -race -timeout 60m -cpu 1 -run $(TIMER_LOAD_TESTS) ./internal/gateway & job=$$!; \
+	$(GO) test $(TEST_FLAGS) -race -timeout 60m -skip $(TIMER_LOAD_TESTS) $(UNIT_PACKAGES); \
+	status=$$?; wait $$job || status=1; exit $$status
 
 test-long:
 	$(GO) test -timeout 60m ./test/audit -run RollingUpgrade -long

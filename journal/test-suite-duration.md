@@ -71,3 +71,10 @@ Each runs 100 seeds, in about 4 s together. Six faults, put into the product one
 - The test of the small disk no longer excuses a false suspicion. The simulated disk does not fill, so only `TestStallOnSharedDiskEndsInRefusals` still checks the space that remains.
 
 The other in-process tests keep their sockets and their failure timeout of 2 s ([the list](log-tests-under-cpu-starvation.md#tests-that-still-meet-a-real-failure-detector)).
+
+## A crash of the race detector
+
+One race pass of `internal/gateway` ended in a failed check of ThreadSanitizer itself, without naming a test. In the runtime's source, all timers of a `synctest` bubble share one race context, which a goroutine
+takes when it finds its timer expired. The four simulations of search load expire the most timers at once, so the race pass runs them on one processor. That cause is inferred: the crash was not reproduced.
+
+At 9fdb233, `make test` passed on two cores in 38 minutes, and `.ci/run` took 12 minutes on 18 cores of a busy machine.
