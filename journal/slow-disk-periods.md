@@ -33,3 +33,8 @@ No policy covers a period below 330 MB/s: one uncapped VM gave 85 MB/s for 3 s.
 A review found that nothing ended the pauses. On a disk whose steps rose from 0.3 to 40 ms for good, as when a write cache or a burst credit is used up, seals, backups and restores would write for 7% of the time.
 The pauses of both slots may now exceed the elapsed time by only 30 s. A slow period of up to 30 s is paced as before, and a longer one gets half of the slots' time (`TestUploadsResumeOnADiskThatStaysSlow`).
 Forgetting the fastest step would not help where fast and slow steps alternate. The runs above were not repeated.
+
+## The default size
+
+`production` over 10 million rows at b807f19, on a 32-vCPU VM with AVX-512 that had been in use for hours, had a findable p99 of 116 ms and a maximum of 191. Nothing was refused, and recall was 0.967.
+The disk took 680 MB/s, and calm 5 s windows had a p99 of 15-18 ms. The machine differs from the fresh ones that gave 2.2-2.5 s, so this is no controlled comparison.

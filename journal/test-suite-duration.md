@@ -77,4 +77,4 @@ The other in-process tests keep their sockets and their failure timeout of 2 s (
 One race pass of `internal/gateway` ended in a failed check of ThreadSanitizer itself, without naming a test. In the runtime's source, all timers of a `synctest` bubble share one race context, which a goroutine
 takes when it finds its timer expired. The four simulations of search load expire the most timers at once, so the race pass runs them on one processor. That cause is inferred: the crash was not reproduced.
 
-At 96e40c6, `make test` passed on two cores in 38 minutes, and `.ci/run` took 12 minutes on 18 cores of a busy machine.
+At 96e40c6, `make test` passed on two cores in 38 minutes, and `.ci/run` took 13 minutes on 18 cores of a busy machine.
