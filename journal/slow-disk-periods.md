@@ -38,3 +38,4 @@ Forgetting the fastest step would not help where fast and slow steps alternate. 
 
 `production` over 10 million rows at b807f19, on a 32-vCPU VM with AVX-512 that had been in use for hours, had a findable p99 of 116 ms and a maximum of 191. Nothing was refused, and recall was 0.967.
 The disk took 680 MB/s, and calm 5 s windows had a p99 of 15-18 ms. The machine differs from the fresh ones that gave 2.2-2.5 s, so this is no controlled comparison.
+A second run gave 109 and 207 ms, and refused nothing either. A time limit ended its final check of every key.
