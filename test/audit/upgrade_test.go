@@ -21,7 +21,7 @@ func TestRollingUpgrade(t *testing.T) {
 	if !harness.IsLongRun() {
 		t.Skip("requires -long")
 	}
-	binaries := map[uint32]string{1: harness.BuildRelease(t, "a00c133"), 2: harness.BuildRelease(t, "0daf24f"), 3: harness.GetBinary(t)}
+	binaries := map[uint32]string{1: harness.BuildRelease(t, "a00c133"), 2: harness.BuildRelease(t, "0daf24f"), 3: harness.BuildRelease(t, "d25c06e"), 4: harness.GetBinary(t)}
 	cluster := startClusterOfBinary(t, binaries[1], "--gateways", "2")
 	connection, err := grpc.NewClient(cluster.GRPCAddress, grpc.WithTransportCredentials(insecure.NewCredentials()))
 	require.NoError(t, err)

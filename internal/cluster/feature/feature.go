@@ -14,6 +14,8 @@ const (
 	Version2 Version = 2
 	// Version3 adds the formats and messages that docs/formats/ and the internal protocols mark with "feature version 3".
 	Version3 Version = 3
+	// Version4 adds the formats and messages that docs/formats/ and the internal protocols mark with "feature version 4".
+	Version4 Version = 4
 	// Latest is the highest version that this build supports, and the version of a new cluster.
-	Latest = Version3
+	Latest = Version4
 )

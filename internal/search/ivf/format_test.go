@@ -2,13 +2,11 @@ package ivf
 
 import (
 	"encoding/binary"
-	"flag"
 	"fmt"
 	"hash/crc32"
 	"math/rand/v2"
 	"os"
 	"slices"
-	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -97,8 +95,6 @@ func TestStoredCodebooksGiveTheSameResults(t *testing.T) {
 	}
 }
 
-var shouldUpdateFixtures = flag.Bool("update-fixtures", false, "rewrite the fixtures of the unreleased feature version")
-
 func TestStoredExtensionsGiveTheSameResults(t *testing.T) {
 	for name, space := range map[string]vector.Space{
 		"l2-8-extended":             {Dimension: 8, Metric: vector.L2},
@@ -106,16 +102,6 @@ func TestStoredExtensionsGiveTheSameResults(t *testing.T) {
 		"cosine-384-second-entries": {Dimension: 384, Metric: vector.Cosine},
 	} {
 		pathPrefix := "testdata/" + name
-		if *shouldUpdateFixtures {
-			base := trainCodebook(t, space.Metric, generateRows(space.Dimension, 0, 3000), 20)
-			if strings.HasSuffix(name, "second-entries") {
-				base = base.WithSecondEntries()
-			}
-			extended := trainExtension(t, base, generateTopicRows(space.Dimension, 0, 3000), 20)
-			for suffix, data := range map[string][]byte{".codebook": base.Encode(), ".extension": extended.Encode(), ".hash": fmt.Appendln(nil, hashResults(extended))} {
-				require.NoError(t, os.WriteFile(pathPrefix+suffix, data, 0o666))
-			}
-		}
 		readFixture := func(suffix string) []byte {
 			data, err := os.ReadFile(pathPrefix + suffix)
 			require.NoError(t, err)
