@@ -26,6 +26,12 @@ func (t ObjectTransfer) ReadSnapshotObject(ctx context.Context, request *veclogv
 	return invokeMethod(ctx, t.client, veclogv1.VeclogClient.ReadSnapshotObject, request)
 }
 
+// RecordBackupTarget reports whether the cluster knew the location as a target of its backups, and records it unless CheckOnly is set.
+func (t ObjectTransfer) RecordBackupTarget(ctx context.Context, request *veclogv1.RecordBackupTargetRequest) (wasRecorded bool, err error) {
+	response, err := invokeMethod(ctx, t.client, veclogv1.VeclogClient.RecordBackupTarget, request)
+	return response.GetWasRecorded(), err
+}
+
 // GetRestoreState returns the sources of the restores under a collection name.
 func (t ObjectTransfer) GetRestoreState(ctx context.Context, name string) (*veclogv1.RestoreState, error) {
 	return invokeMethod(ctx, t.client, veclogv1.VeclogClient.GetRestoreState, &veclogv1.GetRestoreStateRequest{Name: name})
@@ -45,6 +51,12 @@ func (t ObjectTransfer) CommitRestoreShard(ctx context.Context, request *veclogv
 // CompleteRestore publishes a collection whose shards are all committed.
 func (t ObjectTransfer) CompleteRestore(ctx context.Context, collectionID uint64) error {
 	_, err := invokeMethod(ctx, t.client, veclogv1.VeclogClient.CompleteRestore, &veclogv1.CompleteRestoreRequest{CollectionId: collectionID})
+	return err
+}
+
+// ReplaceEmptyCollection is CompleteRestore in place of the collection replacedID. It fails with ErrConflict if that has ever been written.
+func (t ObjectTransfer) ReplaceEmptyCollection(ctx context.Context, collectionID, replacedID uint64) error {
+	_, err := invokeMethod(ctx, t.client, veclogv1.VeclogClient.CompleteRestore, &veclogv1.CompleteRestoreRequest{CollectionId: collectionID, ReplacedId: replacedID})
 	return err
 }
 

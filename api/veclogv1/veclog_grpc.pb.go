@@ -52,6 +52,7 @@ const (
 	Veclog_RestoreSnapshot_FullMethodName     = "/veclog.v1.Veclog/RestoreSnapshot"
 	Veclog_UndropCollection_FullMethodName    = "/veclog.v1.Veclog/UndropCollection"
 	Veclog_ReadSnapshotObject_FullMethodName  = "/veclog.v1.Veclog/ReadSnapshotObject"
+	Veclog_RecordBackupTarget_FullMethodName  = "/veclog.v1.Veclog/RecordBackupTarget"
 	Veclog_GetRestoreState_FullMethodName     = "/veclog.v1.Veclog/GetRestoreState"
 	Veclog_BeginRestore_FullMethodName        = "/veclog.v1.Veclog/BeginRestore"
 	Veclog_WriteRestoreObject_FullMethodName  = "/veclog.v1.Veclog/WriteRestoreObject"
@@ -132,6 +133,8 @@ type VeclogClient interface {
 	UndropCollection(ctx context.Context, in *UndropCollectionRequest, opts ...grpc.CallOption) (*RestoreProgress, error)
 	// `veclog backup` and `veclog restore --from` transfer objects with the remaining calls, over gRPC only.
 	ReadSnapshotObject(ctx context.Context, in *ReadSnapshotObjectRequest, opts ...grpc.CallOption) (*ReadSnapshotObjectResponse, error)
+	// Feature version 4.
+	RecordBackupTarget(ctx context.Context, in *RecordBackupTargetRequest, opts ...grpc.CallOption) (*RecordBackupTargetResponse, error)
 	GetRestoreState(ctx context.Context, in *GetRestoreStateRequest, opts ...grpc.CallOption) (*RestoreState, error)
 	BeginRestore(ctx context.Context, in *BeginRestoreRequest, opts ...grpc.CallOption) (*BeginRestoreResponse, error)
 	WriteRestoreObject(ctx context.Context, opts ...grpc.CallOption) (grpc.ClientStreamingClient[WriteRestoreObjectRequest, WriteRestoreObjectResponse], error)
@@ -489,6 +492,16 @@ func (c *veclogClient) ReadSnapshotObject(ctx context.Context, in *ReadSnapshotO
 	return out, nil
 }
 
+func (c *veclogClient) RecordBackupTarget(ctx context.Context, in *RecordBackupTargetRequest, opts ...grpc.CallOption) (*RecordBackupTargetResponse, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(RecordBackupTargetResponse)
+	err := c.cc.Invoke(ctx, Veclog_RecordBackupTarget_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
 func (c *veclogClient) GetRestoreState(ctx context.Context, in *GetRestoreStateRequest, opts ...grpc.CallOption) (*RestoreState, error) {
 	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
 	out := new(RestoreState)
@@ -615,6 +628,8 @@ type VeclogServer interface {
 	UndropCollection(context.Context, *UndropCollectionRequest) (*RestoreProgress, error)
 	// `veclog backup` and `veclog restore --from` transfer objects with the remaining calls, over gRPC only.
 	ReadSnapshotObject(context.Context, *ReadSnapshotObjectRequest) (*ReadSnapshotObjectResponse, error)
+	// Feature version 4.
+	RecordBackupTarget(context.Context, *RecordBackupTargetRequest) (*RecordBackupTargetResponse, error)
 	GetRestoreState(context.Context, *GetRestoreStateRequest) (*RestoreState, error)
 	BeginRestore(context.Context, *BeginRestoreRequest) (*BeginRestoreResponse, error)
 	WriteRestoreObject(grpc.ClientStreamingServer[WriteRestoreObjectRequest, WriteRestoreObjectResponse]) error
@@ -728,6 +743,9 @@ func (UnimplementedVeclogServer) UndropCollection(context.Context, *UndropCollec
 }
 func (UnimplementedVeclogServer) ReadSnapshotObject(context.Context, *ReadSnapshotObjectRequest) (*ReadSnapshotObjectResponse, error) {
 	return nil, status.Error(codes.Unimplemented, "method ReadSnapshotObject not implemented")
+}
+func (UnimplementedVeclogServer) RecordBackupTarget(context.Context, *RecordBackupTargetRequest) (*RecordBackupTargetResponse, error) {
+	return nil, status.Error(codes.Unimplemented, "method RecordBackupTarget not implemented")
 }
 func (UnimplementedVeclogServer) GetRestoreState(context.Context, *GetRestoreStateRequest) (*RestoreState, error) {
 	return nil, status.Error(codes.Unimplemented, "method GetRestoreState not implemented")
@@ -1341,6 +1359,24 @@ func _Veclog_ReadSnapshotObject_Handler(srv interface{}, ctx context.Context, de
 	return interceptor(ctx, in, info, handler)
 }
 
+func _Veclog_RecordBackupTarget_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(RecordBackupTargetRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(VeclogServer).RecordBackupTarget(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Veclog_RecordBackupTarget_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(VeclogServer).RecordBackupTarget(ctx, req.(*RecordBackupTargetRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
 func _Veclog_GetRestoreState_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
 	in := new(GetRestoreStateRequest)
 	if err := dec(in); err != nil {
@@ -1550,6 +1586,10 @@ var Veclog_ServiceDesc = grpc.ServiceDesc{
 		{
 			MethodName: "ReadSnapshotObject",
 			Handler:    _Veclog_ReadSnapshotObject_Handler,
+		},
+		{
+			MethodName: "RecordBackupTarget",
+			Handler:    _Veclog_RecordBackupTarget_Handler,
 		},
 		{
 			MethodName: "GetRestoreState",

@@ -100,6 +100,18 @@ func (r *SnapshotService) completeRestore(ctx context.Context, request *veclogv1
 	return forwardCall(ctx, r, flushpb.RecoveryClient.CompleteRestore, request)
 }
 
+func (r *SnapshotService) recordBackupTarget(ctx context.Context, request *veclogv1.RecordBackupTargetRequest) (*veclogv1.RecordBackupTargetResponse, error) {
+	// This fails fast without meta nodes.
+	if _, err := r.Collections.SyncCatalog(ctx); err != nil {
+		return nil, err
+	}
+	wasRecorded, err := r.SnapshotStore.HasBackupTarget(ctx, request.Location)
+	if err == nil && !request.CheckOnly {
+		err = r.SnapshotStore.RecordBackupTarget(ctx, request.Location)
+	}
+	return &veclogv1.RecordBackupTargetResponse{WasRecorded: wasRecorded}, err
+}
+
 func (r *SnapshotService) getRestoreState(ctx context.Context, request *veclogv1.GetRestoreStateRequest) (*veclogv1.RestoreState, error) {
 	catalog, err := r.Collections.SyncCatalog(ctx)
 	if err != nil {

@@ -82,6 +82,7 @@ func New(cluster *backend.Cluster, fanOut *fanout.Reader, factory promauto.Facto
 		"RestoreSnapshot":     newMethod(security.Admin, longControl, snapshotService.restoreSnapshot),
 		"UndropCollection":    newMethod(security.Admin, longControl, snapshotService.undropCollection),
 		"ReadSnapshotObject":  newMethod(security.Admin, objects, snapshotService.readSnapshotObject),
+		"RecordBackupTarget":  newMethod(security.Admin, control, snapshotService.recordBackupTarget),
 		"GetRestoreState":     newMethod(security.Admin, control, snapshotService.getRestoreState),
 		"BeginRestore":        newMethod(security.Admin, control, snapshotService.beginRestore),
 		"WriteRestoreObject":  {Permission: security.Admin, requestClass: objects},

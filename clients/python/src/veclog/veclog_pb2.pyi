@@ -140,6 +140,20 @@ class ReadSnapshotObjectResponse(_message.Message):
     object_size: int
     def __init__(self, data: _Optional[bytes] = ..., object_size: _Optional[int] = ...) -> None: ...
 
+class RecordBackupTargetRequest(_message.Message):
+    __slots__ = ("location", "check_only")
+    LOCATION_FIELD_NUMBER: _ClassVar[int]
+    CHECK_ONLY_FIELD_NUMBER: _ClassVar[int]
+    location: str
+    check_only: bool
+    def __init__(self, location: _Optional[str] = ..., check_only: bool = ...) -> None: ...
+
+class RecordBackupTargetResponse(_message.Message):
+    __slots__ = ("was_recorded",)
+    WAS_RECORDED_FIELD_NUMBER: _ClassVar[int]
+    was_recorded: bool
+    def __init__(self, was_recorded: bool = ...) -> None: ...
+
 class GetRestoreStateRequest(_message.Message):
     __slots__ = ("name",)
     NAME_FIELD_NUMBER: _ClassVar[int]
@@ -203,10 +217,12 @@ class CommitRestoreShardResponse(_message.Message):
     def __init__(self) -> None: ...
 
 class CompleteRestoreRequest(_message.Message):
-    __slots__ = ("collection_id",)
+    __slots__ = ("collection_id", "replaced_id")
     COLLECTION_ID_FIELD_NUMBER: _ClassVar[int]
+    REPLACED_ID_FIELD_NUMBER: _ClassVar[int]
     collection_id: int
-    def __init__(self, collection_id: _Optional[int] = ...) -> None: ...
+    replaced_id: int
+    def __init__(self, collection_id: _Optional[int] = ..., replaced_id: _Optional[int] = ...) -> None: ...
 
 class CompleteRestoreResponse(_message.Message):
     __slots__ = ()

@@ -101,6 +101,87 @@ func (x *CreateSnapshotRequest) GetHasDefaultName() bool {
 	return false
 }
 
+type VerifyCopyRequest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Its schema is stored, and its manifests are committed.
+	CollectionId  uint64 `protobuf:"fixed64,1,opt,name=collection_id,json=collectionId,proto3" json:"collection_id,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *VerifyCopyRequest) Reset() {
+	*x = VerifyCopyRequest{}
+	mi := &file_internal_cluster_rpc_flushpb_recovery_proto_msgTypes[1]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *VerifyCopyRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*VerifyCopyRequest) ProtoMessage() {}
+
+func (x *VerifyCopyRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_cluster_rpc_flushpb_recovery_proto_msgTypes[1]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use VerifyCopyRequest.ProtoReflect.Descriptor instead.
+func (*VerifyCopyRequest) Descriptor() ([]byte, []int) {
+	return file_internal_cluster_rpc_flushpb_recovery_proto_rawDescGZIP(), []int{1}
+}
+
+func (x *VerifyCopyRequest) GetCollectionId() uint64 {
+	if x != nil {
+		return x.CollectionId
+	}
+	return 0
+}
+
+type VerifyCopyResponse struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *VerifyCopyResponse) Reset() {
+	*x = VerifyCopyResponse{}
+	mi := &file_internal_cluster_rpc_flushpb_recovery_proto_msgTypes[2]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *VerifyCopyResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*VerifyCopyResponse) ProtoMessage() {}
+
+func (x *VerifyCopyResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_cluster_rpc_flushpb_recovery_proto_msgTypes[2]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use VerifyCopyResponse.ProtoReflect.Descriptor instead.
+func (*VerifyCopyResponse) Descriptor() ([]byte, []int) {
+	return file_internal_cluster_rpc_flushpb_recovery_proto_rawDescGZIP(), []int{2}
+}
+
 var File_internal_cluster_rpc_flushpb_recovery_proto protoreflect.FileDescriptor
 
 const file_internal_cluster_rpc_flushpb_recovery_proto_rawDesc = "" +
@@ -112,13 +193,18 @@ const file_internal_cluster_rpc_flushpb_recovery_proto_rawDesc = "" +
 	"\n" +
 	"request_id\x18\x03 \x01(\tR\trequestId\x12!\n" +
 	"\fretention_ms\x18\x04 \x01(\x03R\vretentionMs\x12(\n" +
-	"\x10has_default_name\x18\x14 \x01(\bR\x0ehasDefaultName2\xe7\x03\n" +
+	"\x10has_default_name\x18\x14 \x01(\bR\x0ehasDefaultName\"8\n" +
+	"\x11VerifyCopyRequest\x12#\n" +
+	"\rcollection_id\x18\x01 \x01(\x06R\fcollectionId\"\x14\n" +
+	"\x12VerifyCopyResponse2\xb8\x04\n" +
 	"\bRecovery\x12V\n" +
 	"\x0eCreateSnapshot\x12#.veclog.flush.CreateSnapshotRequest\x1a\x1f.veclog.meta.CollectionSnapshot\x12a\n" +
 	"\x12ReadSnapshotObject\x12$.veclog.v1.ReadSnapshotObjectRequest\x1a%.veclog.v1.ReadSnapshotObjectResponse\x12c\n" +
 	"\x12WriteRestoreObject\x12$.veclog.v1.WriteRestoreObjectRequest\x1a%.veclog.v1.WriteRestoreObjectResponse(\x01\x12a\n" +
 	"\x12CommitRestoreShard\x12$.veclog.v1.CommitRestoreShardRequest\x1a%.veclog.v1.CommitRestoreShardResponse\x12X\n" +
-	"\x0fCompleteRestore\x12!.veclog.v1.CompleteRestoreRequest\x1a\".veclog.v1.CompleteRestoreResponseBAZ?github.com/gunnarsen-visual/veclog/internal/cluster/rpc/flushpbb\x06proto3"
+	"\x0fCompleteRestore\x12!.veclog.v1.CompleteRestoreRequest\x1a\".veclog.v1.CompleteRestoreResponse\x12O\n" +
+	"\n" +
+	"VerifyCopy\x12\x1f.veclog.flush.VerifyCopyRequest\x1a .veclog.flush.VerifyCopyResponseBAZ?github.com/gunnarsen-visual/veclog/internal/cluster/rpc/flushpbb\x06proto3"
 
 var (
 	file_internal_cluster_rpc_flushpb_recovery_proto_rawDescOnce sync.Once
@@ -132,35 +218,39 @@ func file_internal_cluster_rpc_flushpb_recovery_proto_rawDescGZIP() []byte {
 	return file_internal_cluster_rpc_flushpb_recovery_proto_rawDescData
 }
 
-var file_internal_cluster_rpc_flushpb_recovery_proto_msgTypes = make([]protoimpl.MessageInfo, 1)
+var file_internal_cluster_rpc_flushpb_recovery_proto_msgTypes = make([]protoimpl.MessageInfo, 3)
 var file_internal_cluster_rpc_flushpb_recovery_proto_goTypes = []any{
 	(*CreateSnapshotRequest)(nil),               // 0: veclog.flush.CreateSnapshotRequest
-	(*veclogv1.ReadSnapshotObjectRequest)(nil),  // 1: veclog.v1.ReadSnapshotObjectRequest
-	(*veclogv1.WriteRestoreObjectRequest)(nil),  // 2: veclog.v1.WriteRestoreObjectRequest
-	(*veclogv1.CommitRestoreShardRequest)(nil),  // 3: veclog.v1.CommitRestoreShardRequest
-	(*veclogv1.CompleteRestoreRequest)(nil),     // 4: veclog.v1.CompleteRestoreRequest
-	(*metapb.CollectionSnapshot)(nil),           // 5: veclog.meta.CollectionSnapshot
-	(*veclogv1.ReadSnapshotObjectResponse)(nil), // 6: veclog.v1.ReadSnapshotObjectResponse
-	(*veclogv1.WriteRestoreObjectResponse)(nil), // 7: veclog.v1.WriteRestoreObjectResponse
-	(*veclogv1.CommitRestoreShardResponse)(nil), // 8: veclog.v1.CommitRestoreShardResponse
-	(*veclogv1.CompleteRestoreResponse)(nil),    // 9: veclog.v1.CompleteRestoreResponse
+	(*VerifyCopyRequest)(nil),                   // 1: veclog.flush.VerifyCopyRequest
+	(*VerifyCopyResponse)(nil),                  // 2: veclog.flush.VerifyCopyResponse
+	(*veclogv1.ReadSnapshotObjectRequest)(nil),  // 3: veclog.v1.ReadSnapshotObjectRequest
+	(*veclogv1.WriteRestoreObjectRequest)(nil),  // 4: veclog.v1.WriteRestoreObjectRequest
+	(*veclogv1.CommitRestoreShardRequest)(nil),  // 5: veclog.v1.CommitRestoreShardRequest
+	(*veclogv1.CompleteRestoreRequest)(nil),     // 6: veclog.v1.CompleteRestoreRequest
+	(*metapb.CollectionSnapshot)(nil),           // 7: veclog.meta.CollectionSnapshot
+	(*veclogv1.ReadSnapshotObjectResponse)(nil), // 8: veclog.v1.ReadSnapshotObjectResponse
+	(*veclogv1.WriteRestoreObjectResponse)(nil), // 9: veclog.v1.WriteRestoreObjectResponse
+	(*veclogv1.CommitRestoreShardResponse)(nil), // 10: veclog.v1.CommitRestoreShardResponse
+	(*veclogv1.CompleteRestoreResponse)(nil),    // 11: veclog.v1.CompleteRestoreResponse
 }
 var file_internal_cluster_rpc_flushpb_recovery_proto_depIdxs = []int32{
-	0, // 0: veclog.flush.Recovery.CreateSnapshot:input_type -> veclog.flush.CreateSnapshotRequest
-	1, // 1: veclog.flush.Recovery.ReadSnapshotObject:input_type -> veclog.v1.ReadSnapshotObjectRequest
-	2, // 2: veclog.flush.Recovery.WriteRestoreObject:input_type -> veclog.v1.WriteRestoreObjectRequest
-	3, // 3: veclog.flush.Recovery.CommitRestoreShard:input_type -> veclog.v1.CommitRestoreShardRequest
-	4, // 4: veclog.flush.Recovery.CompleteRestore:input_type -> veclog.v1.CompleteRestoreRequest
-	5, // 5: veclog.flush.Recovery.CreateSnapshot:output_type -> veclog.meta.CollectionSnapshot
-	6, // 6: veclog.flush.Recovery.ReadSnapshotObject:output_type -> veclog.v1.ReadSnapshotObjectResponse
-	7, // 7: veclog.flush.Recovery.WriteRestoreObject:output_type -> veclog.v1.WriteRestoreObjectResponse
-	8, // 8: veclog.flush.Recovery.CommitRestoreShard:output_type -> veclog.v1.CommitRestoreShardResponse
-	9, // 9: veclog.flush.Recovery.CompleteRestore:output_type -> veclog.v1.CompleteRestoreResponse
-	5, // [5:10] is the sub-list for method output_type
-	0, // [0:5] is the sub-list for method input_type
-	0, // [0:0] is the sub-list for extension type_name
-	0, // [0:0] is the sub-list for extension extendee
-	0, // [0:0] is the sub-list for field type_name
+	0,  // 0: veclog.flush.Recovery.CreateSnapshot:input_type -> veclog.flush.CreateSnapshotRequest
+	3,  // 1: veclog.flush.Recovery.ReadSnapshotObject:input_type -> veclog.v1.ReadSnapshotObjectRequest
+	4,  // 2: veclog.flush.Recovery.WriteRestoreObject:input_type -> veclog.v1.WriteRestoreObjectRequest
+	5,  // 3: veclog.flush.Recovery.CommitRestoreShard:input_type -> veclog.v1.CommitRestoreShardRequest
+	6,  // 4: veclog.flush.Recovery.CompleteRestore:input_type -> veclog.v1.CompleteRestoreRequest
+	1,  // 5: veclog.flush.Recovery.VerifyCopy:input_type -> veclog.flush.VerifyCopyRequest
+	7,  // 6: veclog.flush.Recovery.CreateSnapshot:output_type -> veclog.meta.CollectionSnapshot
+	8,  // 7: veclog.flush.Recovery.ReadSnapshotObject:output_type -> veclog.v1.ReadSnapshotObjectResponse
+	9,  // 8: veclog.flush.Recovery.WriteRestoreObject:output_type -> veclog.v1.WriteRestoreObjectResponse
+	10, // 9: veclog.flush.Recovery.CommitRestoreShard:output_type -> veclog.v1.CommitRestoreShardResponse
+	11, // 10: veclog.flush.Recovery.CompleteRestore:output_type -> veclog.v1.CompleteRestoreResponse
+	2,  // 11: veclog.flush.Recovery.VerifyCopy:output_type -> veclog.flush.VerifyCopyResponse
+	6,  // [6:12] is the sub-list for method output_type
+	0,  // [0:6] is the sub-list for method input_type
+	0,  // [0:0] is the sub-list for extension type_name
+	0,  // [0:0] is the sub-list for extension extendee
+	0,  // [0:0] is the sub-list for field type_name
 }
 
 func init() { file_internal_cluster_rpc_flushpb_recovery_proto_init() }
@@ -174,7 +264,7 @@ func file_internal_cluster_rpc_flushpb_recovery_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_cluster_rpc_flushpb_recovery_proto_rawDesc), len(file_internal_cluster_rpc_flushpb_recovery_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   1,
+			NumMessages:   3,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

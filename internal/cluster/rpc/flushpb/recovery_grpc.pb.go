@@ -26,6 +26,7 @@ const (
 	Recovery_WriteRestoreObject_FullMethodName = "/veclog.flush.Recovery/WriteRestoreObject"
 	Recovery_CommitRestoreShard_FullMethodName = "/veclog.flush.Recovery/CommitRestoreShard"
 	Recovery_CompleteRestore_FullMethodName    = "/veclog.flush.Recovery/CompleteRestore"
+	Recovery_VerifyCopy_FullMethodName         = "/veclog.flush.Recovery/VerifyCopy"
 )
 
 // RecoveryClient is the client API for Recovery service.
@@ -40,6 +41,8 @@ type RecoveryClient interface {
 	WriteRestoreObject(ctx context.Context, opts ...grpc.CallOption) (grpc.ClientStreamingClient[veclogv1.WriteRestoreObjectRequest, veclogv1.WriteRestoreObjectResponse], error)
 	CommitRestoreShard(ctx context.Context, in *veclogv1.CommitRestoreShardRequest, opts ...grpc.CallOption) (*veclogv1.CommitRestoreShardResponse, error)
 	CompleteRestore(ctx context.Context, in *veclogv1.CompleteRestoreRequest, opts ...grpc.CallOption) (*veclogv1.CompleteRestoreResponse, error)
+	// Fails with NOT_FOUND unless the node's object store has every object of an unpublished copy. Feature version 4.
+	VerifyCopy(ctx context.Context, in *VerifyCopyRequest, opts ...grpc.CallOption) (*VerifyCopyResponse, error)
 }
 
 type recoveryClient struct {
@@ -103,6 +106,16 @@ func (c *recoveryClient) CompleteRestore(ctx context.Context, in *veclogv1.Compl
 	return out, nil
 }
 
+func (c *recoveryClient) VerifyCopy(ctx context.Context, in *VerifyCopyRequest, opts ...grpc.CallOption) (*VerifyCopyResponse, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(VerifyCopyResponse)
+	err := c.cc.Invoke(ctx, Recovery_VerifyCopy_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
 // RecoveryServer is the server API for Recovery service.
 // All implementations must embed UnimplementedRecoveryServer
 // for forward compatibility.
@@ -115,6 +128,8 @@ type RecoveryServer interface {
 	WriteRestoreObject(grpc.ClientStreamingServer[veclogv1.WriteRestoreObjectRequest, veclogv1.WriteRestoreObjectResponse]) error
 	CommitRestoreShard(context.Context, *veclogv1.CommitRestoreShardRequest) (*veclogv1.CommitRestoreShardResponse, error)
 	CompleteRestore(context.Context, *veclogv1.CompleteRestoreRequest) (*veclogv1.CompleteRestoreResponse, error)
+	// Fails with NOT_FOUND unless the node's object store has every object of an unpublished copy. Feature version 4.
+	VerifyCopy(context.Context, *VerifyCopyRequest) (*VerifyCopyResponse, error)
 	mustEmbedUnimplementedRecoveryServer()
 }
 
@@ -139,6 +154,9 @@ func (UnimplementedRecoveryServer) CommitRestoreShard(context.Context, *veclogv1
 }
 func (UnimplementedRecoveryServer) CompleteRestore(context.Context, *veclogv1.CompleteRestoreRequest) (*veclogv1.CompleteRestoreResponse, error) {
 	return nil, status.Error(codes.Unimplemented, "method CompleteRestore not implemented")
+}
+func (UnimplementedRecoveryServer) VerifyCopy(context.Context, *VerifyCopyRequest) (*VerifyCopyResponse, error) {
+	return nil, status.Error(codes.Unimplemented, "method VerifyCopy not implemented")
 }
 func (UnimplementedRecoveryServer) mustEmbedUnimplementedRecoveryServer() {}
 func (UnimplementedRecoveryServer) testEmbeddedByValue()                  {}
@@ -240,6 +258,24 @@ func _Recovery_CompleteRestore_Handler(srv interface{}, ctx context.Context, dec
 	return interceptor(ctx, in, info, handler)
 }
 
+func _Recovery_VerifyCopy_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(VerifyCopyRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(RecoveryServer).VerifyCopy(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Recovery_VerifyCopy_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(RecoveryServer).VerifyCopy(ctx, req.(*VerifyCopyRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
 // Recovery_ServiceDesc is the grpc.ServiceDesc for Recovery service.
 // It's only intended for direct use with grpc.RegisterService,
 // and not to be introspected or modified (even as a copy)
@@ -262,6 +298,10 @@ var Recovery_ServiceDesc = grpc.ServiceDesc{
 		{
 			MethodName: "CompleteRestore",
 			Handler:    _Recovery_CompleteRestore_Handler,
+		},
+		{
+			MethodName: "VerifyCopy",
+			Handler:    _Recovery_VerifyCopy_Handler,
 		},
 	},
 	Streams: []grpc.StreamDesc{

@@ -335,8 +335,10 @@ type Restore struct {
 	// When it is abandoned. Each copied shard postpones that.
 	ExpireUnixMs int64 `protobuf:"varint,4,opt,name=expire_unix_ms,json=expireUnixMs,proto3" json:"expire_unix_ms,omitempty"`
 	// Set if the snapshot cannot be restored, or if a purge has canceled the restore.
-	Error         string       `protobuf:"bytes,5,opt,name=error,proto3" json:"error,omitempty"`
-	ExpiryTimer   *ExpiryTimer `protobuf:"bytes,20,opt,name=expiry_timer,json=expiryTimer,proto3" json:"expiry_timer,omitempty"`
+	Error       string       `protobuf:"bytes,5,opt,name=error,proto3" json:"error,omitempty"`
+	ExpiryTimer *ExpiryTimer `protobuf:"bytes,20,opt,name=expiry_timer,json=expiryTimer,proto3" json:"expiry_timer,omitempty"`
+	// Feature version 4.
+	Fence         *ReplacementFence `protobuf:"bytes,21,opt,name=fence,proto3" json:"fence,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -413,6 +415,67 @@ func (x *Restore) GetExpiryTimer() *ExpiryTimer {
 	return nil
 }
 
+func (x *Restore) GetFence() *ReplacementFence {
+	if x != nil {
+		return x.Fence
+	}
+	return nil
+}
+
+// ReplacementFence stops gateways from acknowledging writes to the empty collection that a restore is about to replace.
+type ReplacementFence struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Random. A check of the collection is valid only for the fence under which it was made.
+	Id            uint64 `protobuf:"fixed64,1,opt,name=id,proto3" json:"id,omitempty"`
+	CollectionId  uint64 `protobuf:"fixed64,2,opt,name=collection_id,json=collectionId,proto3" json:"collection_id,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ReplacementFence) Reset() {
+	*x = ReplacementFence{}
+	mi := &file_internal_cluster_rpc_metapb_recovery_proto_msgTypes[4]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ReplacementFence) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ReplacementFence) ProtoMessage() {}
+
+func (x *ReplacementFence) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_cluster_rpc_metapb_recovery_proto_msgTypes[4]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ReplacementFence.ProtoReflect.Descriptor instead.
+func (*ReplacementFence) Descriptor() ([]byte, []int) {
+	return file_internal_cluster_rpc_metapb_recovery_proto_rawDescGZIP(), []int{4}
+}
+
+func (x *ReplacementFence) GetId() uint64 {
+	if x != nil {
+		return x.Id
+	}
+	return 0
+}
+
+func (x *ReplacementFence) GetCollectionId() uint64 {
+	if x != nil {
+		return x.CollectionId
+	}
+	return 0
+}
+
 // ExpiryTimer is started by a flush node for a record that expires.
 type ExpiryTimer struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -426,7 +489,7 @@ type ExpiryTimer struct {
 
 func (x *ExpiryTimer) Reset() {
 	*x = ExpiryTimer{}
-	mi := &file_internal_cluster_rpc_metapb_recovery_proto_msgTypes[4]
+	mi := &file_internal_cluster_rpc_metapb_recovery_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -438,7 +501,7 @@ func (x *ExpiryTimer) String() string {
 func (*ExpiryTimer) ProtoMessage() {}
 
 func (x *ExpiryTimer) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_rpc_metapb_recovery_proto_msgTypes[4]
+	mi := &file_internal_cluster_rpc_metapb_recovery_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -451,7 +514,7 @@ func (x *ExpiryTimer) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ExpiryTimer.ProtoReflect.Descriptor instead.
 func (*ExpiryTimer) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_rpc_metapb_recovery_proto_rawDescGZIP(), []int{4}
+	return file_internal_cluster_rpc_metapb_recovery_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *ExpiryTimer) GetExpireUnixMs() int64 {
@@ -496,7 +559,7 @@ const file_internal_cluster_rpc_metapb_recovery_proto_rawDesc = "" +
 	"size_bytes\x18\t \x01(\x03R\tsizeBytes\x12!\n" +
 	"\fretention_ms\x18\x14 \x01(\x03R\vretentionMs\x12(\n" +
 	"\x10has_default_name\x18\x15 \x01(\bR\x0ehasDefaultName\x12;\n" +
-	"\fexpiry_timer\x18\x16 \x01(\v2\x18.veclog.meta.ExpiryTimerR\vexpiryTimer\"\xf8\x01\n" +
+	"\fexpiry_timer\x18\x16 \x01(\v2\x18.veclog.meta.ExpiryTimerR\vexpiryTimer\"\xad\x02\n" +
 	"\aRestore\x12;\n" +
 	"\bsettings\x18\x01 \x01(\v2\x1f.veclog.meta.CollectionSettingsR\bsettings\x12\x1f\n" +
 	"\vsnapshot_id\x18\x02 \x01(\x06R\n" +
@@ -504,7 +567,11 @@ const file_internal_cluster_rpc_metapb_recovery_proto_rawDesc = "" +
 	"\x06source\x18\x03 \x01(\tR\x06source\x12$\n" +
 	"\x0eexpire_unix_ms\x18\x04 \x01(\x03R\fexpireUnixMs\x12\x14\n" +
 	"\x05error\x18\x05 \x01(\tR\x05error\x12;\n" +
-	"\fexpiry_timer\x18\x14 \x01(\v2\x18.veclog.meta.ExpiryTimerR\vexpiryTimer\"T\n" +
+	"\fexpiry_timer\x18\x14 \x01(\v2\x18.veclog.meta.ExpiryTimerR\vexpiryTimer\x123\n" +
+	"\x05fence\x18\x15 \x01(\v2\x1d.veclog.meta.ReplacementFenceR\x05fence\"G\n" +
+	"\x10ReplacementFence\x12\x0e\n" +
+	"\x02id\x18\x01 \x01(\x06R\x02id\x12#\n" +
+	"\rcollection_id\x18\x02 \x01(\x06R\fcollectionId\"T\n" +
 	"\vExpiryTimer\x12$\n" +
 	"\x0eexpire_unix_ms\x18\x01 \x01(\x03R\fexpireUnixMs\x12\x1f\n" +
 	"\vdeadline_ns\x18\x02 \x01(\x03R\n" +
@@ -527,31 +594,33 @@ func file_internal_cluster_rpc_metapb_recovery_proto_rawDescGZIP() []byte {
 }
 
 var file_internal_cluster_rpc_metapb_recovery_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_internal_cluster_rpc_metapb_recovery_proto_msgTypes = make([]protoimpl.MessageInfo, 5)
+var file_internal_cluster_rpc_metapb_recovery_proto_msgTypes = make([]protoimpl.MessageInfo, 6)
 var file_internal_cluster_rpc_metapb_recovery_proto_goTypes = []any{
 	(SnapshotKind)(0),          // 0: veclog.meta.SnapshotKind
 	(*CollectionSettings)(nil), // 1: veclog.meta.CollectionSettings
 	(*SnapshotSchedule)(nil),   // 2: veclog.meta.SnapshotSchedule
 	(*CollectionSnapshot)(nil), // 3: veclog.meta.CollectionSnapshot
 	(*Restore)(nil),            // 4: veclog.meta.Restore
-	(*ExpiryTimer)(nil),        // 5: veclog.meta.ExpiryTimer
-	(*Collection)(nil),         // 6: veclog.meta.Collection
-	(*Index)(nil),              // 7: veclog.meta.Index
+	(*ReplacementFence)(nil),   // 5: veclog.meta.ReplacementFence
+	(*ExpiryTimer)(nil),        // 6: veclog.meta.ExpiryTimer
+	(*Collection)(nil),         // 7: veclog.meta.Collection
+	(*Index)(nil),              // 8: veclog.meta.Index
 }
 var file_internal_cluster_rpc_metapb_recovery_proto_depIdxs = []int32{
-	6, // 0: veclog.meta.CollectionSettings.schema:type_name -> veclog.meta.Collection
-	7, // 1: veclog.meta.CollectionSettings.index:type_name -> veclog.meta.Index
+	7, // 0: veclog.meta.CollectionSettings.schema:type_name -> veclog.meta.Collection
+	8, // 1: veclog.meta.CollectionSettings.index:type_name -> veclog.meta.Index
 	2, // 2: veclog.meta.CollectionSettings.schedule:type_name -> veclog.meta.SnapshotSchedule
 	0, // 3: veclog.meta.CollectionSnapshot.kind:type_name -> veclog.meta.SnapshotKind
 	1, // 4: veclog.meta.CollectionSnapshot.settings:type_name -> veclog.meta.CollectionSettings
-	5, // 5: veclog.meta.CollectionSnapshot.expiry_timer:type_name -> veclog.meta.ExpiryTimer
+	6, // 5: veclog.meta.CollectionSnapshot.expiry_timer:type_name -> veclog.meta.ExpiryTimer
 	1, // 6: veclog.meta.Restore.settings:type_name -> veclog.meta.CollectionSettings
-	5, // 7: veclog.meta.Restore.expiry_timer:type_name -> veclog.meta.ExpiryTimer
-	8, // [8:8] is the sub-list for method output_type
-	8, // [8:8] is the sub-list for method input_type
-	8, // [8:8] is the sub-list for extension type_name
-	8, // [8:8] is the sub-list for extension extendee
-	0, // [0:8] is the sub-list for field type_name
+	6, // 7: veclog.meta.Restore.expiry_timer:type_name -> veclog.meta.ExpiryTimer
+	5, // 8: veclog.meta.Restore.fence:type_name -> veclog.meta.ReplacementFence
+	9, // [9:9] is the sub-list for method output_type
+	9, // [9:9] is the sub-list for method input_type
+	9, // [9:9] is the sub-list for extension type_name
+	9, // [9:9] is the sub-list for extension extendee
+	0, // [0:9] is the sub-list for field type_name
 }
 
 func init() { file_internal_cluster_rpc_metapb_recovery_proto_init() }
@@ -567,7 +636,7 @@ func file_internal_cluster_rpc_metapb_recovery_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_cluster_rpc_metapb_recovery_proto_rawDesc), len(file_internal_cluster_rpc_metapb_recovery_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   5,
+			NumMessages:   6,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
