@@ -113,6 +113,79 @@ func (x *LogDisk) GetHighestEarlierGeneration() uint64 {
 	return 0
 }
 
+// LogExclusions tells a restarted log node which peers it need not wait for. Feature version 4.
+type LogExclusions struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Rises with each write. The high 32 bits count the node's starts.
+	Version uint64 `protobuf:"varint,1,opt,name=version,proto3" json:"version,omitempty"`
+	// The node exchanges no Raft message with these peers until it has replaced or revoked this version. In each group that
+	// it shares with one of them, the other voters have stored every entry that the two may have committed.
+	ExcludedNodes []string `protobuf:"bytes,2,rep,name=excluded_nodes,json=excludedNodes,proto3" json:"excluded_nodes,omitempty"`
+	// Set by a clean stop: a disk with this store ID and sync counter holds all that the node has acknowledged.
+	StoppedStoreId     uint64 `protobuf:"fixed64,3,opt,name=stopped_store_id,json=stoppedStoreId,proto3" json:"stopped_store_id,omitempty"`
+	StoppedSyncCounter uint64 `protobuf:"varint,4,opt,name=stopped_sync_counter,json=stoppedSyncCounter,proto3" json:"stopped_sync_counter,omitempty"`
+	unknownFields      protoimpl.UnknownFields
+	sizeCache          protoimpl.SizeCache
+}
+
+func (x *LogExclusions) Reset() {
+	*x = LogExclusions{}
+	mi := &file_internal_cluster_rpc_metapb_log_disk_proto_msgTypes[1]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *LogExclusions) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*LogExclusions) ProtoMessage() {}
+
+func (x *LogExclusions) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_cluster_rpc_metapb_log_disk_proto_msgTypes[1]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use LogExclusions.ProtoReflect.Descriptor instead.
+func (*LogExclusions) Descriptor() ([]byte, []int) {
+	return file_internal_cluster_rpc_metapb_log_disk_proto_rawDescGZIP(), []int{1}
+}
+
+func (x *LogExclusions) GetVersion() uint64 {
+	if x != nil {
+		return x.Version
+	}
+	return 0
+}
+
+func (x *LogExclusions) GetExcludedNodes() []string {
+	if x != nil {
+		return x.ExcludedNodes
+	}
+	return nil
+}
+
+func (x *LogExclusions) GetStoppedStoreId() uint64 {
+	if x != nil {
+		return x.StoppedStoreId
+	}
+	return 0
+}
+
+func (x *LogExclusions) GetStoppedSyncCounter() uint64 {
+	if x != nil {
+		return x.StoppedSyncCounter
+	}
+	return 0
+}
+
 var File_internal_cluster_rpc_metapb_log_disk_proto protoreflect.FileDescriptor
 
 const file_internal_cluster_rpc_metapb_log_disk_proto_rawDesc = "" +
@@ -126,7 +199,12 @@ const file_internal_cluster_rpc_metapb_log_disk_proto_rawDesc = "" +
 	"\x16earlier_collection_ids\x18\x03 \x03(\x06R\x14earlierCollectionIds\x120\n" +
 	"\breplaced\x18\x04 \x01(\v2\x14.veclog.meta.LogDiskR\breplaced\x122\n" +
 	"\x15replaced_sync_counter\x18\x05 \x01(\x04R\x13replacedSyncCounter\x12<\n" +
-	"\x1ahighest_earlier_generation\x18\x06 \x01(\x04R\x18highestEarlierGenerationB@Z>github.com/gunnarsen-visual/veclog/internal/cluster/rpc/metapbb\x06proto3"
+	"\x1ahighest_earlier_generation\x18\x06 \x01(\x04R\x18highestEarlierGeneration\"\xac\x01\n" +
+	"\rLogExclusions\x12\x18\n" +
+	"\aversion\x18\x01 \x01(\x04R\aversion\x12%\n" +
+	"\x0eexcluded_nodes\x18\x02 \x03(\tR\rexcludedNodes\x12(\n" +
+	"\x10stopped_store_id\x18\x03 \x01(\x06R\x0estoppedStoreId\x120\n" +
+	"\x14stopped_sync_counter\x18\x04 \x01(\x04R\x12stoppedSyncCounterB@Z>github.com/gunnarsen-visual/veclog/internal/cluster/rpc/metapbb\x06proto3"
 
 var (
 	file_internal_cluster_rpc_metapb_log_disk_proto_rawDescOnce sync.Once
@@ -140,9 +218,10 @@ func file_internal_cluster_rpc_metapb_log_disk_proto_rawDescGZIP() []byte {
 	return file_internal_cluster_rpc_metapb_log_disk_proto_rawDescData
 }
 
-var file_internal_cluster_rpc_metapb_log_disk_proto_msgTypes = make([]protoimpl.MessageInfo, 1)
+var file_internal_cluster_rpc_metapb_log_disk_proto_msgTypes = make([]protoimpl.MessageInfo, 2)
 var file_internal_cluster_rpc_metapb_log_disk_proto_goTypes = []any{
-	(*LogDisk)(nil), // 0: veclog.meta.LogDisk
+	(*LogDisk)(nil),       // 0: veclog.meta.LogDisk
+	(*LogExclusions)(nil), // 1: veclog.meta.LogExclusions
 }
 var file_internal_cluster_rpc_metapb_log_disk_proto_depIdxs = []int32{
 	0, // 0: veclog.meta.LogDisk.replaced:type_name -> veclog.meta.LogDisk
@@ -164,7 +243,7 @@ func file_internal_cluster_rpc_metapb_log_disk_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_cluster_rpc_metapb_log_disk_proto_rawDesc), len(file_internal_cluster_rpc_metapb_log_disk_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   1,
+			NumMessages:   2,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

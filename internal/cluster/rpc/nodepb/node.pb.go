@@ -258,8 +258,10 @@ type NodeHealth struct {
 	LogGroups []*LogGroupHealth `protobuf:"bytes,9,rep,name=log_groups,json=logGroups,proto3" json:"log_groups,omitempty"`
 	// The shards that a flush node has not owned for long enough to have sealed them.
 	NewFlushShards []*ShardID `protobuf:"bytes,10,rep,name=new_flush_shards,json=newFlushShards,proto3" json:"new_flush_shards,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// The log nodes without which a restarted log node's replicas elect no leader.
+	AwaitedLogNodes []string `protobuf:"bytes,20,rep,name=awaited_log_nodes,json=awaitedLogNodes,proto3" json:"awaited_log_nodes,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *NodeHealth) Reset() {
@@ -358,6 +360,13 @@ func (x *NodeHealth) GetLogGroups() []*LogGroupHealth {
 func (x *NodeHealth) GetNewFlushShards() []*ShardID {
 	if x != nil {
 		return x.NewFlushShards
+	}
+	return nil
+}
+
+func (x *NodeHealth) GetAwaitedLogNodes() []string {
+	if x != nil {
+		return x.AwaitedLogNodes
 	}
 	return nil
 }
@@ -776,7 +785,7 @@ const file_internal_cluster_rpc_nodepb_node_proto_rawDesc = "" +
 	"\x12GetMetricsResponse\x12\x1a\n" +
 	"\bfamilies\x18\x01 \x03(\fR\bfamilies\x124\n" +
 	"\x16anonymous_memory_bytes\x18\x02 \x01(\x04R\x14anonymousMemoryBytes\"\x12\n" +
-	"\x10GetHealthRequest\"\x88\x04\n" +
+	"\x10GetHealthRequest\"\xb4\x04\n" +
 	"\n" +
 	"NodeHealth\x12\x1d\n" +
 	"\n" +
@@ -791,7 +800,8 @@ const file_internal_cluster_rpc_nodepb_node_proto_rawDesc = "" +
 	"\n" +
 	"log_groups\x18\t \x03(\v2\x1b.veclog.node.LogGroupHealthR\tlogGroups\x12>\n" +
 	"\x10new_flush_shards\x18\n" +
-	" \x03(\v2\x14.veclog.node.ShardIDR\x0enewFlushShards\"D\n" +
+	" \x03(\v2\x14.veclog.node.ShardIDR\x0enewFlushShards\x12*\n" +
+	"\x11awaited_log_nodes\x18\x14 \x03(\tR\x0fawaitedLogNodes\"D\n" +
 	"\aShardID\x12#\n" +
 	"\rcollection_id\x18\x01 \x01(\x06R\fcollectionId\x12\x14\n" +
 	"\x05shard\x18\x02 \x01(\rR\x05shard\"D\n" +

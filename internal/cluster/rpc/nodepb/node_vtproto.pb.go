@@ -154,6 +154,11 @@ func (m *NodeHealth) CloneVT() *NodeHealth {
 		}
 		r.NewFlushShards = tmpContainer
 	}
+	if rhs := m.AwaitedLogNodes; rhs != nil {
+		tmpContainer := make([]string, len(rhs))
+		copy(tmpContainer, rhs)
+		r.AwaitedLogNodes = tmpContainer
+	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -491,6 +496,15 @@ func (this *NodeHealth) EqualVT(that *NodeHealth) bool {
 			if !p.EqualVT(q) {
 				return false
 			}
+		}
+	}
+	if len(this.AwaitedLogNodes) != len(that.AwaitedLogNodes) {
+		return false
+	}
+	for i, vx := range this.AwaitedLogNodes {
+		vy := that.AwaitedLogNodes[i]
+		if vx != vy {
+			return false
 		}
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -911,6 +925,17 @@ func (m *NodeHealth) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if len(m.AwaitedLogNodes) > 0 {
+		for iNdEx := len(m.AwaitedLogNodes) - 1; iNdEx >= 0; iNdEx-- {
+			i -= len(m.AwaitedLogNodes[iNdEx])
+			copy(dAtA[i:], m.AwaitedLogNodes[iNdEx])
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.AwaitedLogNodes[iNdEx])))
+			i--
+			dAtA[i] = 0x1
+			i--
+			dAtA[i] = 0xa2
+		}
 	}
 	if len(m.NewFlushShards) > 0 {
 		for iNdEx := len(m.NewFlushShards) - 1; iNdEx >= 0; iNdEx-- {
@@ -1492,6 +1517,12 @@ func (m *NodeHealth) SizeVT() (n int) {
 		for _, e := range m.NewFlushShards {
 			l = e.SizeVT()
 			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+		}
+	}
+	if len(m.AwaitedLogNodes) > 0 {
+		for _, s := range m.AwaitedLogNodes {
+			l = len(s)
+			n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
 	}
 	n += len(m.unknownFields)
@@ -2305,6 +2336,38 @@ func (m *NodeHealth) UnmarshalVT(dAtA []byte) error {
 			if err := m.NewFlushShards[len(m.NewFlushShards)-1].UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
 				return err
 			}
+			iNdEx = postIndex
+		case 20:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field AwaitedLogNodes", wireType)
+			}
+			var stringLen uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				stringLen |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			intStringLen := int(stringLen)
+			if intStringLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + intStringLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.AwaitedLogNodes = append(m.AwaitedLogNodes, string(dAtA[iNdEx:postIndex]))
 			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
@@ -3795,6 +3858,42 @@ func (m *NodeHealth) UnmarshalVTUnsafe(dAtA []byte) error {
 			if err := m.NewFlushShards[len(m.NewFlushShards)-1].UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
 				return err
 			}
+			iNdEx = postIndex
+		case 20:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field AwaitedLogNodes", wireType)
+			}
+			var stringLen uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				stringLen |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			intStringLen := int(stringLen)
+			if intStringLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + intStringLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			var stringValue string
+			if intStringLen > 0 {
+				stringValue = unsafe.String(&dAtA[iNdEx], intStringLen)
+			}
+			m.AwaitedLogNodes = append(m.AwaitedLogNodes, stringValue)
 			iNdEx = postIndex
 		default:
 			iNdEx = preIndex

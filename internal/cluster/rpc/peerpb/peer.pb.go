@@ -712,6 +712,95 @@ func (x *GetSyncCounterRequest) GetNode() string {
 	return ""
 }
 
+type RevokeExclusionsRequest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Node  string                 `protobuf:"bytes,1,opt,name=node,proto3" json:"node,omitempty"`
+	// The node's LogExclusions up to this version are revoked.
+	Version       uint64 `protobuf:"varint,2,opt,name=version,proto3" json:"version,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *RevokeExclusionsRequest) Reset() {
+	*x = RevokeExclusionsRequest{}
+	mi := &file_internal_cluster_rpc_peerpb_peer_proto_msgTypes[9]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *RevokeExclusionsRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*RevokeExclusionsRequest) ProtoMessage() {}
+
+func (x *RevokeExclusionsRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_cluster_rpc_peerpb_peer_proto_msgTypes[9]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use RevokeExclusionsRequest.ProtoReflect.Descriptor instead.
+func (*RevokeExclusionsRequest) Descriptor() ([]byte, []int) {
+	return file_internal_cluster_rpc_peerpb_peer_proto_rawDescGZIP(), []int{9}
+}
+
+func (x *RevokeExclusionsRequest) GetNode() string {
+	if x != nil {
+		return x.Node
+	}
+	return ""
+}
+
+func (x *RevokeExclusionsRequest) GetVersion() uint64 {
+	if x != nil {
+		return x.Version
+	}
+	return 0
+}
+
+type RevokeExclusionsResponse struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *RevokeExclusionsResponse) Reset() {
+	*x = RevokeExclusionsResponse{}
+	mi := &file_internal_cluster_rpc_peerpb_peer_proto_msgTypes[10]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *RevokeExclusionsResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*RevokeExclusionsResponse) ProtoMessage() {}
+
+func (x *RevokeExclusionsResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_cluster_rpc_peerpb_peer_proto_msgTypes[10]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use RevokeExclusionsResponse.ProtoReflect.Descriptor instead.
+func (*RevokeExclusionsResponse) Descriptor() ([]byte, []int) {
+	return file_internal_cluster_rpc_peerpb_peer_proto_rawDescGZIP(), []int{10}
+}
+
 type DescribeReplicasRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	CollectionId  uint64                 `protobuf:"fixed64,1,opt,name=collection_id,json=collectionId,proto3" json:"collection_id,omitempty"`
@@ -721,7 +810,7 @@ type DescribeReplicasRequest struct {
 
 func (x *DescribeReplicasRequest) Reset() {
 	*x = DescribeReplicasRequest{}
-	mi := &file_internal_cluster_rpc_peerpb_peer_proto_msgTypes[9]
+	mi := &file_internal_cluster_rpc_peerpb_peer_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -733,7 +822,7 @@ func (x *DescribeReplicasRequest) String() string {
 func (*DescribeReplicasRequest) ProtoMessage() {}
 
 func (x *DescribeReplicasRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_rpc_peerpb_peer_proto_msgTypes[9]
+	mi := &file_internal_cluster_rpc_peerpb_peer_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -746,7 +835,7 @@ func (x *DescribeReplicasRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DescribeReplicasRequest.ProtoReflect.Descriptor instead.
 func (*DescribeReplicasRequest) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_rpc_peerpb_peer_proto_rawDescGZIP(), []int{9}
+	return file_internal_cluster_rpc_peerpb_peer_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *DescribeReplicasRequest) GetCollectionId() uint64 {
@@ -768,7 +857,7 @@ type DescribeQuarantinesRequest struct {
 
 func (x *DescribeQuarantinesRequest) Reset() {
 	*x = DescribeQuarantinesRequest{}
-	mi := &file_internal_cluster_rpc_peerpb_peer_proto_msgTypes[10]
+	mi := &file_internal_cluster_rpc_peerpb_peer_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -780,7 +869,7 @@ func (x *DescribeQuarantinesRequest) String() string {
 func (*DescribeQuarantinesRequest) ProtoMessage() {}
 
 func (x *DescribeQuarantinesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_rpc_peerpb_peer_proto_msgTypes[10]
+	mi := &file_internal_cluster_rpc_peerpb_peer_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -793,7 +882,7 @@ func (x *DescribeQuarantinesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DescribeQuarantinesRequest.ProtoReflect.Descriptor instead.
 func (*DescribeQuarantinesRequest) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_rpc_peerpb_peer_proto_rawDescGZIP(), []int{10}
+	return file_internal_cluster_rpc_peerpb_peer_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *DescribeQuarantinesRequest) GetCollectionId() uint64 {
@@ -818,15 +907,17 @@ func (x *DescribeQuarantinesRequest) GetCheckpoints() []uint64 {
 }
 
 type DescribeReplicasResponse struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Replicas      []*ReplicaDescription  `protobuf:"bytes,1,rep,name=replicas,proto3" json:"replicas,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	state    protoimpl.MessageState `protogen:"open.v1"`
+	Replicas []*ReplicaDescription  `protobuf:"bytes,1,rep,name=replicas,proto3" json:"replicas,omitempty"`
+	// The responder's NodeState.revoked_exclusions.
+	RevokedExclusions map[string]uint64 `protobuf:"bytes,2,rep,name=revoked_exclusions,json=revokedExclusions,proto3" json:"revoked_exclusions,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
 }
 
 func (x *DescribeReplicasResponse) Reset() {
 	*x = DescribeReplicasResponse{}
-	mi := &file_internal_cluster_rpc_peerpb_peer_proto_msgTypes[11]
+	mi := &file_internal_cluster_rpc_peerpb_peer_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -838,7 +929,7 @@ func (x *DescribeReplicasResponse) String() string {
 func (*DescribeReplicasResponse) ProtoMessage() {}
 
 func (x *DescribeReplicasResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_rpc_peerpb_peer_proto_msgTypes[11]
+	mi := &file_internal_cluster_rpc_peerpb_peer_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -851,12 +942,19 @@ func (x *DescribeReplicasResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DescribeReplicasResponse.ProtoReflect.Descriptor instead.
 func (*DescribeReplicasResponse) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_rpc_peerpb_peer_proto_rawDescGZIP(), []int{11}
+	return file_internal_cluster_rpc_peerpb_peer_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *DescribeReplicasResponse) GetReplicas() []*ReplicaDescription {
 	if x != nil {
 		return x.Replicas
+	}
+	return nil
+}
+
+func (x *DescribeReplicasResponse) GetRevokedExclusions() map[string]uint64 {
+	if x != nil {
+		return x.RevokedExclusions
 	}
 	return nil
 }
@@ -876,14 +974,18 @@ type ReplicaDescription struct {
 	UnappliedMemberships []*Membership `protobuf:"bytes,9,rep,name=unapplied_memberships,json=unappliedMemberships,proto3" json:"unapplied_memberships,omitempty"`
 	// The name of the quarantined WAL that holds the replica, or empty. Such a replica has no membership, and its
 	// applied_positions are the committed ones.
-	Quarantine    string `protobuf:"bytes,10,opt,name=quarantine,proto3" json:"quarantine,omitempty"`
+	Quarantine string `protobuf:"bytes,10,opt,name=quarantine,proto3" json:"quarantine,omitempty"`
+	// The end of a leader's log, which it may have sent but not stored.
+	LastProposed *EntryID `protobuf:"bytes,11,opt,name=last_proposed,json=lastProposed,proto3" json:"last_proposed,omitempty"`
+	// Set while the replica may lack entries that it acknowledged before its node's start.
+	Requirement   *ReplicaRequirement `protobuf:"bytes,12,opt,name=requirement,proto3" json:"requirement,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *ReplicaDescription) Reset() {
 	*x = ReplicaDescription{}
-	mi := &file_internal_cluster_rpc_peerpb_peer_proto_msgTypes[12]
+	mi := &file_internal_cluster_rpc_peerpb_peer_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -895,7 +997,7 @@ func (x *ReplicaDescription) String() string {
 func (*ReplicaDescription) ProtoMessage() {}
 
 func (x *ReplicaDescription) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_rpc_peerpb_peer_proto_msgTypes[12]
+	mi := &file_internal_cluster_rpc_peerpb_peer_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -908,7 +1010,7 @@ func (x *ReplicaDescription) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReplicaDescription.ProtoReflect.Descriptor instead.
 func (*ReplicaDescription) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_rpc_peerpb_peer_proto_rawDescGZIP(), []int{12}
+	return file_internal_cluster_rpc_peerpb_peer_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *ReplicaDescription) GetGroup() uint32 {
@@ -981,6 +1083,135 @@ func (x *ReplicaDescription) GetQuarantine() string {
 	return ""
 }
 
+func (x *ReplicaDescription) GetLastProposed() *EntryID {
+	if x != nil {
+		return x.LastProposed
+	}
+	return nil
+}
+
+func (x *ReplicaDescription) GetRequirement() *ReplicaRequirement {
+	if x != nil {
+		return x.Requirement
+	}
+	return nil
+}
+
+type EntryID struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Term          uint64                 `protobuf:"varint,1,opt,name=term,proto3" json:"term,omitempty"`
+	Index         uint64                 `protobuf:"varint,2,opt,name=index,proto3" json:"index,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *EntryID) Reset() {
+	*x = EntryID{}
+	mi := &file_internal_cluster_rpc_peerpb_peer_proto_msgTypes[15]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *EntryID) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*EntryID) ProtoMessage() {}
+
+func (x *EntryID) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_cluster_rpc_peerpb_peer_proto_msgTypes[15]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use EntryID.ProtoReflect.Descriptor instead.
+func (*EntryID) Descriptor() ([]byte, []int) {
+	return file_internal_cluster_rpc_peerpb_peer_proto_rawDescGZIP(), []int{15}
+}
+
+func (x *EntryID) GetTerm() uint64 {
+	if x != nil {
+		return x.Term
+	}
+	return 0
+}
+
+func (x *EntryID) GetIndex() uint64 {
+	if x != nil {
+		return x.Index
+	}
+	return 0
+}
+
+// ReplicaRequirement limits the part that a replica takes in its group after a crash.
+type ReplicaRequirement struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The voters whose logs it has yet to learn of. It ignores every message meanwhile.
+	AwaitedNodes []string `protobuf:"bytes,1,rep,name=awaited_nodes,json=awaitedNodes,proto3" json:"awaited_nodes,omitempty"`
+	// The end of the longest log that a voter has reported, and that voter. It helps no shorter log to win an election.
+	LogEnd        *EntryID `protobuf:"bytes,2,opt,name=log_end,json=logEnd,proto3" json:"log_end,omitempty"`
+	LogNode       string   `protobuf:"bytes,3,opt,name=log_node,json=logNode,proto3" json:"log_node,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ReplicaRequirement) Reset() {
+	*x = ReplicaRequirement{}
+	mi := &file_internal_cluster_rpc_peerpb_peer_proto_msgTypes[16]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ReplicaRequirement) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ReplicaRequirement) ProtoMessage() {}
+
+func (x *ReplicaRequirement) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_cluster_rpc_peerpb_peer_proto_msgTypes[16]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ReplicaRequirement.ProtoReflect.Descriptor instead.
+func (*ReplicaRequirement) Descriptor() ([]byte, []int) {
+	return file_internal_cluster_rpc_peerpb_peer_proto_rawDescGZIP(), []int{16}
+}
+
+func (x *ReplicaRequirement) GetAwaitedNodes() []string {
+	if x != nil {
+		return x.AwaitedNodes
+	}
+	return nil
+}
+
+func (x *ReplicaRequirement) GetLogEnd() *EntryID {
+	if x != nil {
+		return x.LogEnd
+	}
+	return nil
+}
+
+func (x *ReplicaRequirement) GetLogNode() string {
+	if x != nil {
+		return x.LogNode
+	}
+	return ""
+}
+
 type FreezeCollectionRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	CollectionId  uint64                 `protobuf:"fixed64,1,opt,name=collection_id,json=collectionId,proto3" json:"collection_id,omitempty"`
@@ -990,7 +1221,7 @@ type FreezeCollectionRequest struct {
 
 func (x *FreezeCollectionRequest) Reset() {
 	*x = FreezeCollectionRequest{}
-	mi := &file_internal_cluster_rpc_peerpb_peer_proto_msgTypes[13]
+	mi := &file_internal_cluster_rpc_peerpb_peer_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1002,7 +1233,7 @@ func (x *FreezeCollectionRequest) String() string {
 func (*FreezeCollectionRequest) ProtoMessage() {}
 
 func (x *FreezeCollectionRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_rpc_peerpb_peer_proto_msgTypes[13]
+	mi := &file_internal_cluster_rpc_peerpb_peer_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1015,7 +1246,7 @@ func (x *FreezeCollectionRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FreezeCollectionRequest.ProtoReflect.Descriptor instead.
 func (*FreezeCollectionRequest) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_rpc_peerpb_peer_proto_rawDescGZIP(), []int{13}
+	return file_internal_cluster_rpc_peerpb_peer_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *FreezeCollectionRequest) GetCollectionId() uint64 {
@@ -1033,7 +1264,7 @@ type FreezeCollectionResponse struct {
 
 func (x *FreezeCollectionResponse) Reset() {
 	*x = FreezeCollectionResponse{}
-	mi := &file_internal_cluster_rpc_peerpb_peer_proto_msgTypes[14]
+	mi := &file_internal_cluster_rpc_peerpb_peer_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1045,7 +1276,7 @@ func (x *FreezeCollectionResponse) String() string {
 func (*FreezeCollectionResponse) ProtoMessage() {}
 
 func (x *FreezeCollectionResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_rpc_peerpb_peer_proto_msgTypes[14]
+	mi := &file_internal_cluster_rpc_peerpb_peer_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1058,7 +1289,7 @@ func (x *FreezeCollectionResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FreezeCollectionResponse.ProtoReflect.Descriptor instead.
 func (*FreezeCollectionResponse) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_rpc_peerpb_peer_proto_rawDescGZIP(), []int{14}
+	return file_internal_cluster_rpc_peerpb_peer_proto_rawDescGZIP(), []int{18}
 }
 
 type ReadFrozenLogRequest struct {
@@ -1075,7 +1306,7 @@ type ReadFrozenLogRequest struct {
 
 func (x *ReadFrozenLogRequest) Reset() {
 	*x = ReadFrozenLogRequest{}
-	mi := &file_internal_cluster_rpc_peerpb_peer_proto_msgTypes[15]
+	mi := &file_internal_cluster_rpc_peerpb_peer_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1087,7 +1318,7 @@ func (x *ReadFrozenLogRequest) String() string {
 func (*ReadFrozenLogRequest) ProtoMessage() {}
 
 func (x *ReadFrozenLogRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_rpc_peerpb_peer_proto_msgTypes[15]
+	mi := &file_internal_cluster_rpc_peerpb_peer_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1100,7 +1331,7 @@ func (x *ReadFrozenLogRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadFrozenLogRequest.ProtoReflect.Descriptor instead.
 func (*ReadFrozenLogRequest) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_rpc_peerpb_peer_proto_rawDescGZIP(), []int{15}
+	return file_internal_cluster_rpc_peerpb_peer_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *ReadFrozenLogRequest) GetCollectionId() uint64 {
@@ -1141,7 +1372,7 @@ type FrozenRecord struct {
 
 func (x *FrozenRecord) Reset() {
 	*x = FrozenRecord{}
-	mi := &file_internal_cluster_rpc_peerpb_peer_proto_msgTypes[16]
+	mi := &file_internal_cluster_rpc_peerpb_peer_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1153,7 +1384,7 @@ func (x *FrozenRecord) String() string {
 func (*FrozenRecord) ProtoMessage() {}
 
 func (x *FrozenRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_rpc_peerpb_peer_proto_msgTypes[16]
+	mi := &file_internal_cluster_rpc_peerpb_peer_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1166,7 +1397,7 @@ func (x *FrozenRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FrozenRecord.ProtoReflect.Descriptor instead.
 func (*FrozenRecord) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_rpc_peerpb_peer_proto_rawDescGZIP(), []int{16}
+	return file_internal_cluster_rpc_peerpb_peer_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *FrozenRecord) GetFirstPosition() uint64 {
@@ -1247,15 +1478,23 @@ const file_internal_cluster_rpc_peerpb_peer_proto_rawDesc = "" +
 	"\vhas_backlog\x18\x02 \x01(\bR\n" +
 	"hasBacklog\"+\n" +
 	"\x15GetSyncCounterRequest\x12\x12\n" +
-	"\x04node\x18\x01 \x01(\tR\x04node\">\n" +
+	"\x04node\x18\x01 \x01(\tR\x04node\"G\n" +
+	"\x17RevokeExclusionsRequest\x12\x12\n" +
+	"\x04node\x18\x01 \x01(\tR\x04node\x12\x18\n" +
+	"\aversion\x18\x02 \x01(\x04R\aversion\"\x1a\n" +
+	"\x18RevokeExclusionsResponse\">\n" +
 	"\x17DescribeReplicasRequest\x12#\n" +
 	"\rcollection_id\x18\x01 \x01(\x06R\fcollectionId\"\x8b\x01\n" +
 	"\x1aDescribeQuarantinesRequest\x12#\n" +
 	"\rcollection_id\x18\x01 \x01(\x06R\fcollectionId\x12&\n" +
 	"\x0flog_group_count\x18\x02 \x01(\rR\rlogGroupCount\x12 \n" +
-	"\vcheckpoints\x18\x03 \x03(\x04R\vcheckpoints\"Z\n" +
+	"\vcheckpoints\x18\x03 \x03(\x04R\vcheckpoints\"\x90\x02\n" +
 	"\x18DescribeReplicasResponse\x12>\n" +
-	"\breplicas\x18\x01 \x03(\v2\".veclog.logpeer.ReplicaDescriptionR\breplicas\"\xab\x03\n" +
+	"\breplicas\x18\x01 \x03(\v2\".veclog.logpeer.ReplicaDescriptionR\breplicas\x12n\n" +
+	"\x12revoked_exclusions\x18\x02 \x03(\v2?.veclog.logpeer.DescribeReplicasResponse.RevokedExclusionsEntryR\x11revokedExclusions\x1aD\n" +
+	"\x16RevokedExclusionsEntry\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
+	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01\"\xaf\x04\n" +
 	"\x12ReplicaDescription\x12\x14\n" +
 	"\x05group\x18\x01 \x01(\rR\x05group\x12\x1d\n" +
 	"\n" +
@@ -1273,7 +1512,16 @@ const file_internal_cluster_rpc_peerpb_peer_proto_rawDesc = "" +
 	"\n" +
 	"quarantine\x18\n" +
 	" \x01(\tR\n" +
-	"quarantine\">\n" +
+	"quarantine\x12<\n" +
+	"\rlast_proposed\x18\v \x01(\v2\x17.veclog.logpeer.EntryIDR\flastProposed\x12D\n" +
+	"\vrequirement\x18\f \x01(\v2\".veclog.logpeer.ReplicaRequirementR\vrequirement\"3\n" +
+	"\aEntryID\x12\x12\n" +
+	"\x04term\x18\x01 \x01(\x04R\x04term\x12\x14\n" +
+	"\x05index\x18\x02 \x01(\x04R\x05index\"\x86\x01\n" +
+	"\x12ReplicaRequirement\x12#\n" +
+	"\rawaited_nodes\x18\x01 \x03(\tR\fawaitedNodes\x120\n" +
+	"\alog_end\x18\x02 \x01(\v2\x17.veclog.logpeer.EntryIDR\x06logEnd\x12\x19\n" +
+	"\blog_node\x18\x03 \x01(\tR\alogNode\">\n" +
 	"\x17FreezeCollectionRequest\x12#\n" +
 	"\rcollection_id\x18\x01 \x01(\x06R\fcollectionId\"\x1a\n" +
 	"\x18FreezeCollectionResponse\"\x98\x01\n" +
@@ -1286,11 +1534,12 @@ const file_internal_cluster_rpc_peerpb_peer_proto_rawDesc = "" +
 	"quarantine\"M\n" +
 	"\fFrozenRecord\x12%\n" +
 	"\x0efirst_position\x18\x01 \x01(\x04R\rfirstPosition\x12\x16\n" +
-	"\x06record\x18\x02 \x01(\fR\x06record2\x88\x05\n" +
+	"\x06record\x18\x02 \x01(\fR\x06record2\xef\x05\n" +
 	"\x04Peer\x12N\n" +
 	"\tReplicate\x12\x1c.veclog.logpeer.MessageBatch\x1a!.veclog.logpeer.ReplicateResponse(\x01\x12H\n" +
 	"\x05Probe\x12\x1c.veclog.logpeer.ProbeRequest\x1a\x1d.veclog.logpeer.ProbeResponse(\x010\x01\x12T\n" +
 	"\x0eGetSyncCounter\x12%.veclog.logpeer.GetSyncCounterRequest\x1a\x1b.veclog.logpeer.SyncCounter\x12e\n" +
+	"\x10RevokeExclusions\x12'.veclog.logpeer.RevokeExclusionsRequest\x1a(.veclog.logpeer.RevokeExclusionsResponse\x12e\n" +
 	"\x10DescribeReplicas\x12'.veclog.logpeer.DescribeReplicasRequest\x1a(.veclog.logpeer.DescribeReplicasResponse\x12k\n" +
 	"\x13DescribeQuarantines\x12*.veclog.logpeer.DescribeQuarantinesRequest\x1a(.veclog.logpeer.DescribeReplicasResponse\x12e\n" +
 	"\x10FreezeCollection\x12'.veclog.logpeer.FreezeCollectionRequest\x1a(.veclog.logpeer.FreezeCollectionResponse\x12U\n" +
@@ -1308,7 +1557,7 @@ func file_internal_cluster_rpc_peerpb_peer_proto_rawDescGZIP() []byte {
 	return file_internal_cluster_rpc_peerpb_peer_proto_rawDescData
 }
 
-var file_internal_cluster_rpc_peerpb_peer_proto_msgTypes = make([]protoimpl.MessageInfo, 17)
+var file_internal_cluster_rpc_peerpb_peer_proto_msgTypes = make([]protoimpl.MessageInfo, 22)
 var file_internal_cluster_rpc_peerpb_peer_proto_goTypes = []any{
 	(*MessageBatch)(nil),               // 0: veclog.logpeer.MessageBatch
 	(*ReplicateResponse)(nil),          // 1: veclog.logpeer.ReplicateResponse
@@ -1319,47 +1568,58 @@ var file_internal_cluster_rpc_peerpb_peer_proto_goTypes = []any{
 	(*LeaderLoad)(nil),                 // 6: veclog.logpeer.LeaderLoad
 	(*FollowerSample)(nil),             // 7: veclog.logpeer.FollowerSample
 	(*GetSyncCounterRequest)(nil),      // 8: veclog.logpeer.GetSyncCounterRequest
-	(*DescribeReplicasRequest)(nil),    // 9: veclog.logpeer.DescribeReplicasRequest
-	(*DescribeQuarantinesRequest)(nil), // 10: veclog.logpeer.DescribeQuarantinesRequest
-	(*DescribeReplicasResponse)(nil),   // 11: veclog.logpeer.DescribeReplicasResponse
-	(*ReplicaDescription)(nil),         // 12: veclog.logpeer.ReplicaDescription
-	(*FreezeCollectionRequest)(nil),    // 13: veclog.logpeer.FreezeCollectionRequest
-	(*FreezeCollectionResponse)(nil),   // 14: veclog.logpeer.FreezeCollectionResponse
-	(*ReadFrozenLogRequest)(nil),       // 15: veclog.logpeer.ReadFrozenLogRequest
-	(*FrozenRecord)(nil),               // 16: veclog.logpeer.FrozenRecord
-	(*SyncCounter)(nil),                // 17: veclog.logpeer.SyncCounter
-	(*metapb.LogDisk)(nil),             // 18: veclog.meta.LogDisk
-	(*Membership)(nil),                 // 19: veclog.logpeer.Membership
+	(*RevokeExclusionsRequest)(nil),    // 9: veclog.logpeer.RevokeExclusionsRequest
+	(*RevokeExclusionsResponse)(nil),   // 10: veclog.logpeer.RevokeExclusionsResponse
+	(*DescribeReplicasRequest)(nil),    // 11: veclog.logpeer.DescribeReplicasRequest
+	(*DescribeQuarantinesRequest)(nil), // 12: veclog.logpeer.DescribeQuarantinesRequest
+	(*DescribeReplicasResponse)(nil),   // 13: veclog.logpeer.DescribeReplicasResponse
+	(*ReplicaDescription)(nil),         // 14: veclog.logpeer.ReplicaDescription
+	(*EntryID)(nil),                    // 15: veclog.logpeer.EntryID
+	(*ReplicaRequirement)(nil),         // 16: veclog.logpeer.ReplicaRequirement
+	(*FreezeCollectionRequest)(nil),    // 17: veclog.logpeer.FreezeCollectionRequest
+	(*FreezeCollectionResponse)(nil),   // 18: veclog.logpeer.FreezeCollectionResponse
+	(*ReadFrozenLogRequest)(nil),       // 19: veclog.logpeer.ReadFrozenLogRequest
+	(*FrozenRecord)(nil),               // 20: veclog.logpeer.FrozenRecord
+	nil,                                // 21: veclog.logpeer.DescribeReplicasResponse.RevokedExclusionsEntry
+	(*SyncCounter)(nil),                // 22: veclog.logpeer.SyncCounter
+	(*metapb.LogDisk)(nil),             // 23: veclog.meta.LogDisk
+	(*Membership)(nil),                 // 24: veclog.logpeer.Membership
 }
 var file_internal_cluster_rpc_peerpb_peer_proto_depIdxs = []int32{
 	2,  // 0: veclog.logpeer.MessageBatch.messages:type_name -> veclog.logpeer.Message
-	17, // 1: veclog.logpeer.MessageBatch.sync_counter:type_name -> veclog.logpeer.SyncCounter
+	22, // 1: veclog.logpeer.MessageBatch.sync_counter:type_name -> veclog.logpeer.SyncCounter
 	3,  // 2: veclog.logpeer.Message.entries:type_name -> veclog.logpeer.Entry
-	18, // 3: veclog.logpeer.ProbeResponse.disk:type_name -> veclog.meta.LogDisk
+	23, // 3: veclog.logpeer.ProbeResponse.disk:type_name -> veclog.meta.LogDisk
 	6,  // 4: veclog.logpeer.ProbeResponse.leader_load:type_name -> veclog.logpeer.LeaderLoad
 	7,  // 5: veclog.logpeer.LeaderLoad.follower:type_name -> veclog.logpeer.FollowerSample
-	12, // 6: veclog.logpeer.DescribeReplicasResponse.replicas:type_name -> veclog.logpeer.ReplicaDescription
-	19, // 7: veclog.logpeer.ReplicaDescription.membership:type_name -> veclog.logpeer.Membership
-	19, // 8: veclog.logpeer.ReplicaDescription.unapplied_memberships:type_name -> veclog.logpeer.Membership
-	0,  // 9: veclog.logpeer.Peer.Replicate:input_type -> veclog.logpeer.MessageBatch
-	4,  // 10: veclog.logpeer.Peer.Probe:input_type -> veclog.logpeer.ProbeRequest
-	8,  // 11: veclog.logpeer.Peer.GetSyncCounter:input_type -> veclog.logpeer.GetSyncCounterRequest
-	9,  // 12: veclog.logpeer.Peer.DescribeReplicas:input_type -> veclog.logpeer.DescribeReplicasRequest
-	10, // 13: veclog.logpeer.Peer.DescribeQuarantines:input_type -> veclog.logpeer.DescribeQuarantinesRequest
-	13, // 14: veclog.logpeer.Peer.FreezeCollection:input_type -> veclog.logpeer.FreezeCollectionRequest
-	15, // 15: veclog.logpeer.Peer.ReadFrozenLog:input_type -> veclog.logpeer.ReadFrozenLogRequest
-	1,  // 16: veclog.logpeer.Peer.Replicate:output_type -> veclog.logpeer.ReplicateResponse
-	5,  // 17: veclog.logpeer.Peer.Probe:output_type -> veclog.logpeer.ProbeResponse
-	17, // 18: veclog.logpeer.Peer.GetSyncCounter:output_type -> veclog.logpeer.SyncCounter
-	11, // 19: veclog.logpeer.Peer.DescribeReplicas:output_type -> veclog.logpeer.DescribeReplicasResponse
-	11, // 20: veclog.logpeer.Peer.DescribeQuarantines:output_type -> veclog.logpeer.DescribeReplicasResponse
-	14, // 21: veclog.logpeer.Peer.FreezeCollection:output_type -> veclog.logpeer.FreezeCollectionResponse
-	16, // 22: veclog.logpeer.Peer.ReadFrozenLog:output_type -> veclog.logpeer.FrozenRecord
-	16, // [16:23] is the sub-list for method output_type
-	9,  // [9:16] is the sub-list for method input_type
-	9,  // [9:9] is the sub-list for extension type_name
-	9,  // [9:9] is the sub-list for extension extendee
-	0,  // [0:9] is the sub-list for field type_name
+	14, // 6: veclog.logpeer.DescribeReplicasResponse.replicas:type_name -> veclog.logpeer.ReplicaDescription
+	21, // 7: veclog.logpeer.DescribeReplicasResponse.revoked_exclusions:type_name -> veclog.logpeer.DescribeReplicasResponse.RevokedExclusionsEntry
+	24, // 8: veclog.logpeer.ReplicaDescription.membership:type_name -> veclog.logpeer.Membership
+	24, // 9: veclog.logpeer.ReplicaDescription.unapplied_memberships:type_name -> veclog.logpeer.Membership
+	15, // 10: veclog.logpeer.ReplicaDescription.last_proposed:type_name -> veclog.logpeer.EntryID
+	16, // 11: veclog.logpeer.ReplicaDescription.requirement:type_name -> veclog.logpeer.ReplicaRequirement
+	15, // 12: veclog.logpeer.ReplicaRequirement.log_end:type_name -> veclog.logpeer.EntryID
+	0,  // 13: veclog.logpeer.Peer.Replicate:input_type -> veclog.logpeer.MessageBatch
+	4,  // 14: veclog.logpeer.Peer.Probe:input_type -> veclog.logpeer.ProbeRequest
+	8,  // 15: veclog.logpeer.Peer.GetSyncCounter:input_type -> veclog.logpeer.GetSyncCounterRequest
+	9,  // 16: veclog.logpeer.Peer.RevokeExclusions:input_type -> veclog.logpeer.RevokeExclusionsRequest
+	11, // 17: veclog.logpeer.Peer.DescribeReplicas:input_type -> veclog.logpeer.DescribeReplicasRequest
+	12, // 18: veclog.logpeer.Peer.DescribeQuarantines:input_type -> veclog.logpeer.DescribeQuarantinesRequest
+	17, // 19: veclog.logpeer.Peer.FreezeCollection:input_type -> veclog.logpeer.FreezeCollectionRequest
+	19, // 20: veclog.logpeer.Peer.ReadFrozenLog:input_type -> veclog.logpeer.ReadFrozenLogRequest
+	1,  // 21: veclog.logpeer.Peer.Replicate:output_type -> veclog.logpeer.ReplicateResponse
+	5,  // 22: veclog.logpeer.Peer.Probe:output_type -> veclog.logpeer.ProbeResponse
+	22, // 23: veclog.logpeer.Peer.GetSyncCounter:output_type -> veclog.logpeer.SyncCounter
+	10, // 24: veclog.logpeer.Peer.RevokeExclusions:output_type -> veclog.logpeer.RevokeExclusionsResponse
+	13, // 25: veclog.logpeer.Peer.DescribeReplicas:output_type -> veclog.logpeer.DescribeReplicasResponse
+	13, // 26: veclog.logpeer.Peer.DescribeQuarantines:output_type -> veclog.logpeer.DescribeReplicasResponse
+	18, // 27: veclog.logpeer.Peer.FreezeCollection:output_type -> veclog.logpeer.FreezeCollectionResponse
+	20, // 28: veclog.logpeer.Peer.ReadFrozenLog:output_type -> veclog.logpeer.FrozenRecord
+	21, // [21:29] is the sub-list for method output_type
+	13, // [13:21] is the sub-list for method input_type
+	13, // [13:13] is the sub-list for extension type_name
+	13, // [13:13] is the sub-list for extension extendee
+	0,  // [0:13] is the sub-list for field type_name
 }
 
 func init() { file_internal_cluster_rpc_peerpb_peer_proto_init() }
@@ -1374,7 +1634,7 @@ func file_internal_cluster_rpc_peerpb_peer_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_cluster_rpc_peerpb_peer_proto_rawDesc), len(file_internal_cluster_rpc_peerpb_peer_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   17,
+			NumMessages:   22,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

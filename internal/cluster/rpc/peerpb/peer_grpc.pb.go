@@ -22,6 +22,7 @@ const (
 	Peer_Replicate_FullMethodName           = "/veclog.logpeer.Peer/Replicate"
 	Peer_Probe_FullMethodName               = "/veclog.logpeer.Peer/Probe"
 	Peer_GetSyncCounter_FullMethodName      = "/veclog.logpeer.Peer/GetSyncCounter"
+	Peer_RevokeExclusions_FullMethodName    = "/veclog.logpeer.Peer/RevokeExclusions"
 	Peer_DescribeReplicas_FullMethodName    = "/veclog.logpeer.Peer/DescribeReplicas"
 	Peer_DescribeQuarantines_FullMethodName = "/veclog.logpeer.Peer/DescribeQuarantines"
 	Peer_FreezeCollection_FullMethodName    = "/veclog.logpeer.Peer/FreezeCollection"
@@ -41,6 +42,9 @@ type PeerClient interface {
 	Probe(ctx context.Context, opts ...grpc.CallOption) (grpc.BidiStreamingClient[ProbeRequest, ProbeResponse], error)
 	// Returns the last counter that a node has announced to this one. It is served during the disk check.
 	GetSyncCounter(ctx context.Context, in *GetSyncCounterRequest, opts ...grpc.CallOption) (*SyncCounter, error)
+	// Durably notes that a node's LogExclusions no longer hold, while it cannot change them. Feature version 4.
+	RevokeExclusions(ctx context.Context, in *RevokeExclusionsRequest, opts ...grpc.CallOption) (*RevokeExclusionsResponse, error)
+	// Answers once the replicas have applied the entries that were stored as committed at the node's start.
 	DescribeReplicas(ctx context.Context, in *DescribeReplicasRequest, opts ...grpc.CallOption) (*DescribeReplicasResponse, error)
 	// Describes what remains of the collection in the quarantined WALs. The first call reads them completely.
 	DescribeQuarantines(ctx context.Context, in *DescribeQuarantinesRequest, opts ...grpc.CallOption) (*DescribeReplicasResponse, error)
@@ -88,6 +92,16 @@ func (c *peerClient) GetSyncCounter(ctx context.Context, in *GetSyncCounterReque
 	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
 	out := new(SyncCounter)
 	err := c.cc.Invoke(ctx, Peer_GetSyncCounter_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
+func (c *peerClient) RevokeExclusions(ctx context.Context, in *RevokeExclusionsRequest, opts ...grpc.CallOption) (*RevokeExclusionsResponse, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(RevokeExclusionsResponse)
+	err := c.cc.Invoke(ctx, Peer_RevokeExclusions_FullMethodName, in, out, cOpts...)
 	if err != nil {
 		return nil, err
 	}
@@ -156,6 +170,9 @@ type PeerServer interface {
 	Probe(grpc.BidiStreamingServer[ProbeRequest, ProbeResponse]) error
 	// Returns the last counter that a node has announced to this one. It is served during the disk check.
 	GetSyncCounter(context.Context, *GetSyncCounterRequest) (*SyncCounter, error)
+	// Durably notes that a node's LogExclusions no longer hold, while it cannot change them. Feature version 4.
+	RevokeExclusions(context.Context, *RevokeExclusionsRequest) (*RevokeExclusionsResponse, error)
+	// Answers once the replicas have applied the entries that were stored as committed at the node's start.
 	DescribeReplicas(context.Context, *DescribeReplicasRequest) (*DescribeReplicasResponse, error)
 	// Describes what remains of the collection in the quarantined WALs. The first call reads them completely.
 	DescribeQuarantines(context.Context, *DescribeQuarantinesRequest) (*DescribeReplicasResponse, error)
@@ -181,6 +198,9 @@ func (UnimplementedPeerServer) Probe(grpc.BidiStreamingServer[ProbeRequest, Prob
 }
 func (UnimplementedPeerServer) GetSyncCounter(context.Context, *GetSyncCounterRequest) (*SyncCounter, error) {
 	return nil, status.Error(codes.Unimplemented, "method GetSyncCounter not implemented")
+}
+func (UnimplementedPeerServer) RevokeExclusions(context.Context, *RevokeExclusionsRequest) (*RevokeExclusionsResponse, error) {
+	return nil, status.Error(codes.Unimplemented, "method RevokeExclusions not implemented")
 }
 func (UnimplementedPeerServer) DescribeReplicas(context.Context, *DescribeReplicasRequest) (*DescribeReplicasResponse, error) {
 	return nil, status.Error(codes.Unimplemented, "method DescribeReplicas not implemented")
@@ -243,6 +263,24 @@ func _Peer_GetSyncCounter_Handler(srv interface{}, ctx context.Context, dec func
 	}
 	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
 		return srv.(PeerServer).GetSyncCounter(ctx, req.(*GetSyncCounterRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
+func _Peer_RevokeExclusions_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(RevokeExclusionsRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(PeerServer).RevokeExclusions(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Peer_RevokeExclusions_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(PeerServer).RevokeExclusions(ctx, req.(*RevokeExclusionsRequest))
 	}
 	return interceptor(ctx, in, info, handler)
 }
@@ -322,6 +360,10 @@ var Peer_ServiceDesc = grpc.ServiceDesc{
 		{
 			MethodName: "GetSyncCounter",
 			Handler:    _Peer_GetSyncCounter_Handler,
+		},
+		{
+			MethodName: "RevokeExclusions",
+			Handler:    _Peer_RevokeExclusions_Handler,
 		},
 		{
 			MethodName: "DescribeReplicas",

@@ -320,6 +320,8 @@ type NodeState struct {
 	SyncCounters map[string]*SyncCounter `protobuf:"bytes,3,rep,name=sync_counters,json=syncCounters,proto3" json:"sync_counters,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
 	// For each peer that has not confirmed the disk, the first start that it missed. Feature version 3.
 	UnconfirmedStarts map[string]*DiskStart `protobuf:"bytes,5,rep,name=unconfirmed_starts,json=unconfirmedStarts,proto3" json:"unconfirmed_starts,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
+	// The highest version of its LogExclusions that each peer has revoked. Feature version 4.
+	RevokedExclusions map[string]uint64 `protobuf:"bytes,6,rep,name=revoked_exclusions,json=revokedExclusions,proto3" json:"revoked_exclusions,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`
 	unknownFields     protoimpl.UnknownFields
 	sizeCache         protoimpl.SizeCache
 }
@@ -378,6 +380,13 @@ func (x *NodeState) GetSyncCounters() map[string]*SyncCounter {
 func (x *NodeState) GetUnconfirmedStarts() map[string]*DiskStart {
 	if x != nil {
 		return x.UnconfirmedStarts
+	}
+	return nil
+}
+
+func (x *NodeState) GetRevokedExclusions() map[string]uint64 {
+	if x != nil {
+		return x.RevokedExclusions
 	}
 	return nil
 }
@@ -465,18 +474,22 @@ const file_internal_cluster_rpc_peerpb_state_proto_rawDesc = "" +
 	"\alearner\x18\x03 \x01(\bR\alearner\">\n" +
 	"\vSyncCounter\x12\x19\n" +
 	"\bstore_id\x18\x01 \x01(\x06R\astoreId\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\x04R\x05value\"\xbe\x03\n" +
+	"\x05value\x18\x02 \x01(\x04R\x05value\"\xe5\x04\n" +
 	"\tNodeState\x12%\n" +
 	"\x0eformat_version\x18\x01 \x01(\rR\rformatVersion\x12\x12\n" +
 	"\x04node\x18\x02 \x01(\tR\x04node\x12P\n" +
 	"\rsync_counters\x18\x03 \x03(\v2+.veclog.logpeer.NodeState.SyncCountersEntryR\fsyncCounters\x12_\n" +
-	"\x12unconfirmed_starts\x18\x05 \x03(\v20.veclog.logpeer.NodeState.UnconfirmedStartsEntryR\x11unconfirmedStarts\x1a\\\n" +
+	"\x12unconfirmed_starts\x18\x05 \x03(\v20.veclog.logpeer.NodeState.UnconfirmedStartsEntryR\x11unconfirmedStarts\x12_\n" +
+	"\x12revoked_exclusions\x18\x06 \x03(\v20.veclog.logpeer.NodeState.RevokedExclusionsEntryR\x11revokedExclusions\x1a\\\n" +
 	"\x11SyncCountersEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x121\n" +
 	"\x05value\x18\x02 \x01(\v2\x1b.veclog.logpeer.SyncCounterR\x05value:\x028\x01\x1a_\n" +
 	"\x16UnconfirmedStartsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12/\n" +
-	"\x05value\x18\x02 \x01(\v2\x19.veclog.logpeer.DiskStartR\x05value:\x028\x01J\x04\b\x04\x10\x05\"t\n" +
+	"\x05value\x18\x02 \x01(\v2\x19.veclog.logpeer.DiskStartR\x05value:\x028\x01\x1aD\n" +
+	"\x16RevokedExclusionsEntry\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
+	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01J\x04\b\x04\x10\x05\"t\n" +
 	"\tDiskStart\x125\n" +
 	"\acounter\x18\x01 \x01(\v2\x1b.veclog.logpeer.SyncCounterR\acounter\x120\n" +
 	"\x14replacement_store_id\x18\x02 \x01(\x06R\x12replacementStoreIdB@Z>github.com/gunnarsen-visual/veclog/internal/cluster/rpc/peerpbb\x06proto3"
@@ -493,7 +506,7 @@ func file_internal_cluster_rpc_peerpb_state_proto_rawDescGZIP() []byte {
 	return file_internal_cluster_rpc_peerpb_state_proto_rawDescData
 }
 
-var file_internal_cluster_rpc_peerpb_state_proto_msgTypes = make([]protoimpl.MessageInfo, 9)
+var file_internal_cluster_rpc_peerpb_state_proto_msgTypes = make([]protoimpl.MessageInfo, 10)
 var file_internal_cluster_rpc_peerpb_state_proto_goTypes = []any{
 	(*GroupState)(nil),  // 0: veclog.logpeer.GroupState
 	(*ShardState)(nil),  // 1: veclog.logpeer.ShardState
@@ -504,6 +517,7 @@ var file_internal_cluster_rpc_peerpb_state_proto_goTypes = []any{
 	(*DiskStart)(nil),   // 6: veclog.logpeer.DiskStart
 	nil,                 // 7: veclog.logpeer.NodeState.SyncCountersEntry
 	nil,                 // 8: veclog.logpeer.NodeState.UnconfirmedStartsEntry
+	nil,                 // 9: veclog.logpeer.NodeState.RevokedExclusionsEntry
 }
 var file_internal_cluster_rpc_peerpb_state_proto_depIdxs = []int32{
 	2, // 0: veclog.logpeer.GroupState.membership:type_name -> veclog.logpeer.Membership
@@ -511,14 +525,15 @@ var file_internal_cluster_rpc_peerpb_state_proto_depIdxs = []int32{
 	3, // 2: veclog.logpeer.Membership.members:type_name -> veclog.logpeer.Member
 	7, // 3: veclog.logpeer.NodeState.sync_counters:type_name -> veclog.logpeer.NodeState.SyncCountersEntry
 	8, // 4: veclog.logpeer.NodeState.unconfirmed_starts:type_name -> veclog.logpeer.NodeState.UnconfirmedStartsEntry
-	4, // 5: veclog.logpeer.DiskStart.counter:type_name -> veclog.logpeer.SyncCounter
-	4, // 6: veclog.logpeer.NodeState.SyncCountersEntry.value:type_name -> veclog.logpeer.SyncCounter
-	6, // 7: veclog.logpeer.NodeState.UnconfirmedStartsEntry.value:type_name -> veclog.logpeer.DiskStart
-	8, // [8:8] is the sub-list for method output_type
-	8, // [8:8] is the sub-list for method input_type
-	8, // [8:8] is the sub-list for extension type_name
-	8, // [8:8] is the sub-list for extension extendee
-	0, // [0:8] is the sub-list for field type_name
+	9, // 5: veclog.logpeer.NodeState.revoked_exclusions:type_name -> veclog.logpeer.NodeState.RevokedExclusionsEntry
+	4, // 6: veclog.logpeer.DiskStart.counter:type_name -> veclog.logpeer.SyncCounter
+	4, // 7: veclog.logpeer.NodeState.SyncCountersEntry.value:type_name -> veclog.logpeer.SyncCounter
+	6, // 8: veclog.logpeer.NodeState.UnconfirmedStartsEntry.value:type_name -> veclog.logpeer.DiskStart
+	9, // [9:9] is the sub-list for method output_type
+	9, // [9:9] is the sub-list for method input_type
+	9, // [9:9] is the sub-list for extension type_name
+	9, // [9:9] is the sub-list for extension extendee
+	0, // [0:9] is the sub-list for field type_name
 }
 
 func init() { file_internal_cluster_rpc_peerpb_state_proto_init() }
@@ -532,7 +547,7 @@ func file_internal_cluster_rpc_peerpb_state_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_cluster_rpc_peerpb_state_proto_rawDesc), len(file_internal_cluster_rpc_peerpb_state_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   9,
+			NumMessages:   10,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
