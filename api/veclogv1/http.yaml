@@ -15,6 +15,7 @@ http:
     - {selector: veclog.v1.Veclog.Insert, post: "/v1/collections/{collection}/insert", body: "*"}
     - {selector: veclog.v1.Veclog.Update, post: "/v1/collections/{collection}/update", body: "*"}
     - {selector: veclog.v1.Veclog.Delete, post: "/v1/collections/{collection}/delete", body: "*"}
+    - {selector: veclog.v1.Veclog.GetWriteTicket, post: "/v1/collections/{collection}/write-ticket", body: "*"}
     - {selector: veclog.v1.Veclog.CloseProducer, post: "/v1/collections/{collection}/close-producer", body: "*"}
     - {selector: veclog.v1.Veclog.Search, post: "/v1/collections/{collection}/search", body: "*"}
     - {selector: veclog.v1.Veclog.BatchSearch, post: "/v1/collections/{collection}/batch-search", body: "*"}

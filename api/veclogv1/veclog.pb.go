@@ -2764,9 +2764,12 @@ type Producer struct {
 	// The lowest sequence that the client may still retry. Later attempts below it are rejected.
 	LowestPendingSequence uint64 `protobuf:"varint,3,opt,name=lowest_pending_sequence,json=lowestPendingSequence,proto3" json:"lowest_pending_sequence,omitempty"`
 	// Milliseconds since the first attempt of this write.
-	RetryAgeMs    uint32 `protobuf:"varint,4,opt,name=retry_age_ms,json=retryAgeMs,proto3" json:"retry_age_ms,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	RetryAgeMs uint32 `protobuf:"varint,4,opt,name=retry_age_ms,json=retryAgeMs,proto3" json:"retry_age_ms,omitempty"`
+	// States that no write below lowest_pending_sequence was abandoned with an unknown outcome. Without it, the gateway also
+	// commits lowest_pending_sequence in every log group before it reports success (feature version 4).
+	HasNoAbandonedWrites bool `protobuf:"varint,5,opt,name=has_no_abandoned_writes,json=hasNoAbandonedWrites,proto3" json:"has_no_abandoned_writes,omitempty"`
+	unknownFields        protoimpl.UnknownFields
+	sizeCache            protoimpl.SizeCache
 }
 
 func (x *Producer) Reset() {
@@ -2827,20 +2830,184 @@ func (x *Producer) GetRetryAgeMs() uint32 {
 	return 0
 }
 
+func (x *Producer) GetHasNoAbandonedWrites() bool {
+	if x != nil {
+		return x.HasNoAbandonedWrites
+	}
+	return false
+}
+
+type GetWriteTicketRequest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// If set, the ticket is the default expected_id of its writes: the ID that this name has now.
+	Collection    string `protobuf:"bytes,1,opt,name=collection,proto3" json:"collection,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *GetWriteTicketRequest) Reset() {
+	*x = GetWriteTicketRequest{}
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[49]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *GetWriteTicketRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*GetWriteTicketRequest) ProtoMessage() {}
+
+func (x *GetWriteTicketRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[49]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use GetWriteTicketRequest.ProtoReflect.Descriptor instead.
+func (*GetWriteTicketRequest) Descriptor() ([]byte, []int) {
+	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{49}
+}
+
+func (x *GetWriteTicketRequest) GetCollection() string {
+	if x != nil {
+		return x.Collection
+	}
+	return ""
+}
+
+type GetWriteTicketResponse struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	WriteTicket   *WriteTicket           `protobuf:"bytes,1,opt,name=write_ticket,json=writeTicket,proto3" json:"write_ticket,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *GetWriteTicketResponse) Reset() {
+	*x = GetWriteTicketResponse{}
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[50]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *GetWriteTicketResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*GetWriteTicketResponse) ProtoMessage() {}
+
+func (x *GetWriteTicketResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[50]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use GetWriteTicketResponse.ProtoReflect.Descriptor instead.
+func (*GetWriteTicketResponse) Descriptor() ([]byte, []int) {
+	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{50}
+}
+
+func (x *GetWriteTicketResponse) GetWriteTicket() *WriteTicket {
+	if x != nil {
+		return x.WriteTicket
+	}
+	return nil
+}
+
+// WriteTicket lets any gateway bound the age of a write without the caller's wall clock (feature version 4).
+// The age is the time since the ticket was issued, less held_ms, plus retry_age_ms. From 4 minutes on, no row is written.
+type WriteTicket struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Opaque. Any number of writes can use it.
+	Value []byte `protobuf:"bytes,1,opt,name=value,proto3" json:"value,omitempty"`
+	// At most the milliseconds between the receipt of value and the sending of this attempt.
+	HeldMs uint32 `protobuf:"varint,2,opt,name=held_ms,json=heldMs,proto3" json:"held_ms,omitempty"`
+	// Milliseconds since the first attempt of this write. It may be 0 if all attempts have the same value and held_ms.
+	RetryAgeMs    uint32 `protobuf:"varint,3,opt,name=retry_age_ms,json=retryAgeMs,proto3" json:"retry_age_ms,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *WriteTicket) Reset() {
+	*x = WriteTicket{}
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[51]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *WriteTicket) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*WriteTicket) ProtoMessage() {}
+
+func (x *WriteTicket) ProtoReflect() protoreflect.Message {
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[51]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use WriteTicket.ProtoReflect.Descriptor instead.
+func (*WriteTicket) Descriptor() ([]byte, []int) {
+	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{51}
+}
+
+func (x *WriteTicket) GetValue() []byte {
+	if x != nil {
+		return x.Value
+	}
+	return nil
+}
+
+func (x *WriteTicket) GetHeldMs() uint32 {
+	if x != nil {
+		return x.HeldMs
+	}
+	return 0
+}
+
+func (x *WriteTicket) GetRetryAgeMs() uint32 {
+	if x != nil {
+		return x.RetryAgeMs
+	}
+	return 0
+}
+
 type CloseProducerRequest struct {
 	state      protoimpl.MessageState `protogen:"open.v1"`
 	Collection string                 `protobuf:"bytes,1,opt,name=collection,proto3" json:"collection,omitempty"`
 	// Producer.id of the earlier writes.
 	ProducerId []byte `protobuf:"bytes,2,opt,name=producer_id,json=producerId,proto3" json:"producer_id,omitempty"`
 	// If set, the call fails with NOT_FOUND unless the collection has this ID.
-	ExpectedId    string `protobuf:"bytes,3,opt,name=expected_id,json=expectedId,proto3" json:"expected_id,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	ExpectedId string `protobuf:"bytes,3,opt,name=expected_id,json=expectedId,proto3" json:"expected_id,omitempty"`
+	// States that no write of the producer is pending or has an unknown outcome, so the log groups that hold none of its
+	// entries need not record the close (feature version 4).
+	HasNoAbandonedWrites bool `protobuf:"varint,4,opt,name=has_no_abandoned_writes,json=hasNoAbandonedWrites,proto3" json:"has_no_abandoned_writes,omitempty"`
+	unknownFields        protoimpl.UnknownFields
+	sizeCache            protoimpl.SizeCache
 }
 
 func (x *CloseProducerRequest) Reset() {
 	*x = CloseProducerRequest{}
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[49]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[52]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2852,7 +3019,7 @@ func (x *CloseProducerRequest) String() string {
 func (*CloseProducerRequest) ProtoMessage() {}
 
 func (x *CloseProducerRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[49]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[52]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2865,7 +3032,7 @@ func (x *CloseProducerRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CloseProducerRequest.ProtoReflect.Descriptor instead.
 func (*CloseProducerRequest) Descriptor() ([]byte, []int) {
-	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{49}
+	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{52}
 }
 
 func (x *CloseProducerRequest) GetCollection() string {
@@ -2889,6 +3056,13 @@ func (x *CloseProducerRequest) GetExpectedId() string {
 	return ""
 }
 
+func (x *CloseProducerRequest) GetHasNoAbandonedWrites() bool {
+	if x != nil {
+		return x.HasNoAbandonedWrites
+	}
+	return false
+}
+
 type CloseProducerResponse struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	unknownFields protoimpl.UnknownFields
@@ -2897,7 +3071,7 @@ type CloseProducerResponse struct {
 
 func (x *CloseProducerResponse) Reset() {
 	*x = CloseProducerResponse{}
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[50]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[53]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2909,7 +3083,7 @@ func (x *CloseProducerResponse) String() string {
 func (*CloseProducerResponse) ProtoMessage() {}
 
 func (x *CloseProducerResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[50]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[53]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2922,7 +3096,7 @@ func (x *CloseProducerResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CloseProducerResponse.ProtoReflect.Descriptor instead.
 func (*CloseProducerResponse) Descriptor() ([]byte, []int) {
-	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{50}
+	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{53}
 }
 
 type InsertRequest struct {
@@ -2943,14 +3117,16 @@ type InsertRequest struct {
 	// replaced only if it yields true.
 	Condition string `protobuf:"bytes,10,opt,name=condition,proto3" json:"condition,omitempty"`
 	// Skips the rows whose key is absent.
-	MustExist     bool `protobuf:"varint,11,opt,name=must_exist,json=mustExist,proto3" json:"must_exist,omitempty"`
+	MustExist bool `protobuf:"varint,11,opt,name=must_exist,json=mustExist,proto3" json:"must_exist,omitempty"`
+	// Bounds the time for which this request can take effect. See GetWriteTicket.
+	WriteTicket   *WriteTicket `protobuf:"bytes,13,opt,name=write_ticket,json=writeTicket,proto3" json:"write_ticket,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *InsertRequest) Reset() {
 	*x = InsertRequest{}
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[51]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[54]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2962,7 +3138,7 @@ func (x *InsertRequest) String() string {
 func (*InsertRequest) ProtoMessage() {}
 
 func (x *InsertRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[51]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[54]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2975,7 +3151,7 @@ func (x *InsertRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use InsertRequest.ProtoReflect.Descriptor instead.
 func (*InsertRequest) Descriptor() ([]byte, []int) {
-	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{51}
+	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{54}
 }
 
 func (x *InsertRequest) GetCollection() string {
@@ -3041,6 +3217,13 @@ func (x *InsertRequest) GetMustExist() bool {
 	return false
 }
 
+func (x *InsertRequest) GetWriteTicket() *WriteTicket {
+	if x != nil {
+		return x.WriteTicket
+	}
+	return nil
+}
+
 type RowUpdate struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Key   string                 `protobuf:"bytes,1,opt,name=key,proto3" json:"key,omitempty"`
@@ -3056,7 +3239,7 @@ type RowUpdate struct {
 
 func (x *RowUpdate) Reset() {
 	*x = RowUpdate{}
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[52]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[55]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3068,7 +3251,7 @@ func (x *RowUpdate) String() string {
 func (*RowUpdate) ProtoMessage() {}
 
 func (x *RowUpdate) ProtoReflect() protoreflect.Message {
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[52]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[55]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3081,7 +3264,7 @@ func (x *RowUpdate) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RowUpdate.ProtoReflect.Descriptor instead.
 func (*RowUpdate) Descriptor() ([]byte, []int) {
-	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{52}
+	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{55}
 }
 
 func (x *RowUpdate) GetKey() string {
@@ -3124,14 +3307,16 @@ type UpdateRequest struct {
 	ExpectedId string `protobuf:"bytes,5,opt,name=expected_id,json=expectedId,proto3" json:"expected_id,omitempty"`
 	// CEL expression over the stored row's `attributes`, its `key` and the merged row's `new`. A row is updated
 	// only if it yields true.
-	Condition     string `protobuf:"bytes,6,opt,name=condition,proto3" json:"condition,omitempty"`
+	Condition string `protobuf:"bytes,6,opt,name=condition,proto3" json:"condition,omitempty"`
+	// Bounds the time for which this request can take effect. See GetWriteTicket.
+	WriteTicket   *WriteTicket `protobuf:"bytes,13,opt,name=write_ticket,json=writeTicket,proto3" json:"write_ticket,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *UpdateRequest) Reset() {
 	*x = UpdateRequest{}
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[53]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[56]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3143,7 +3328,7 @@ func (x *UpdateRequest) String() string {
 func (*UpdateRequest) ProtoMessage() {}
 
 func (x *UpdateRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[53]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[56]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3156,7 +3341,7 @@ func (x *UpdateRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use UpdateRequest.ProtoReflect.Descriptor instead.
 func (*UpdateRequest) Descriptor() ([]byte, []int) {
-	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{53}
+	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{56}
 }
 
 func (x *UpdateRequest) GetCollection() string {
@@ -3201,6 +3386,13 @@ func (x *UpdateRequest) GetCondition() string {
 	return ""
 }
 
+func (x *UpdateRequest) GetWriteTicket() *WriteTicket {
+	if x != nil {
+		return x.WriteTicket
+	}
+	return nil
+}
+
 type DeleteRequest struct {
 	state      protoimpl.MessageState `protogen:"open.v1"`
 	Collection string                 `protobuf:"bytes,1,opt,name=collection,proto3" json:"collection,omitempty"`
@@ -3214,15 +3406,18 @@ type DeleteRequest struct {
 	ExpectedId string `protobuf:"bytes,5,opt,name=expected_id,json=expectedId,proto3" json:"expected_id,omitempty"`
 	// With keys: a CEL expression over the stored row's `attributes` and `key`. A row is deleted only if it yields true.
 	Condition string `protobuf:"bytes,6,opt,name=condition,proto3" json:"condition,omitempty"`
-	// Deletes every row that matches this CEL expression. A repeat is a new evaluation, whatever its request_id.
-	Filter        string `protobuf:"bytes,7,opt,name=filter,proto3" json:"filter,omitempty"`
+	// Deletes every row that matches this CEL expression. A repeat is a new evaluation, unless an attempt with the same
+	// producer and sequence, or with the same request_id and a write_ticket, has succeeded.
+	Filter string `protobuf:"bytes,7,opt,name=filter,proto3" json:"filter,omitempty"`
+	// Bounds the time for which this request can take effect. See GetWriteTicket.
+	WriteTicket   *WriteTicket `protobuf:"bytes,13,opt,name=write_ticket,json=writeTicket,proto3" json:"write_ticket,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *DeleteRequest) Reset() {
 	*x = DeleteRequest{}
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[54]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[57]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3234,7 +3429,7 @@ func (x *DeleteRequest) String() string {
 func (*DeleteRequest) ProtoMessage() {}
 
 func (x *DeleteRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[54]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[57]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3247,7 +3442,7 @@ func (x *DeleteRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DeleteRequest.ProtoReflect.Descriptor instead.
 func (*DeleteRequest) Descriptor() ([]byte, []int) {
-	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{54}
+	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{57}
 }
 
 func (x *DeleteRequest) GetCollection() string {
@@ -3299,6 +3494,13 @@ func (x *DeleteRequest) GetFilter() string {
 	return ""
 }
 
+func (x *DeleteRequest) GetWriteTicket() *WriteTicket {
+	if x != nil {
+		return x.WriteTicket
+	}
+	return nil
+}
+
 type ShardPosition struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Shard         uint32                 `protobuf:"varint,1,opt,name=shard,proto3" json:"shard,omitempty"`
@@ -3309,7 +3511,7 @@ type ShardPosition struct {
 
 func (x *ShardPosition) Reset() {
 	*x = ShardPosition{}
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[55]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[58]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3321,7 +3523,7 @@ func (x *ShardPosition) String() string {
 func (*ShardPosition) ProtoMessage() {}
 
 func (x *ShardPosition) ProtoReflect() protoreflect.Message {
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[55]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[58]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3334,7 +3536,7 @@ func (x *ShardPosition) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ShardPosition.ProtoReflect.Descriptor instead.
 func (*ShardPosition) Descriptor() ([]byte, []int) {
-	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{55}
+	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{58}
 }
 
 func (x *ShardPosition) GetShard() uint32 {
@@ -3367,7 +3569,7 @@ type WriteResponse struct {
 
 func (x *WriteResponse) Reset() {
 	*x = WriteResponse{}
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[56]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[59]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3379,7 +3581,7 @@ func (x *WriteResponse) String() string {
 func (*WriteResponse) ProtoMessage() {}
 
 func (x *WriteResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[56]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[59]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3392,7 +3594,7 @@ func (x *WriteResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WriteResponse.ProtoReflect.Descriptor instead.
 func (*WriteResponse) Descriptor() ([]byte, []int) {
-	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{56}
+	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{59}
 }
 
 func (x *WriteResponse) GetPosition() string {
@@ -3433,7 +3635,7 @@ type WriteStreamRequest struct {
 
 func (x *WriteStreamRequest) Reset() {
 	*x = WriteStreamRequest{}
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[57]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[60]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3445,7 +3647,7 @@ func (x *WriteStreamRequest) String() string {
 func (*WriteStreamRequest) ProtoMessage() {}
 
 func (x *WriteStreamRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[57]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[60]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3458,7 +3660,7 @@ func (x *WriteStreamRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WriteStreamRequest.ProtoReflect.Descriptor instead.
 func (*WriteStreamRequest) Descriptor() ([]byte, []int) {
-	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{57}
+	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{60}
 }
 
 func (x *WriteStreamRequest) GetWrites() []*StreamedWrite {
@@ -3484,7 +3686,7 @@ type StreamedWrite struct {
 
 func (x *StreamedWrite) Reset() {
 	*x = StreamedWrite{}
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[58]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[61]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3496,7 +3698,7 @@ func (x *StreamedWrite) String() string {
 func (*StreamedWrite) ProtoMessage() {}
 
 func (x *StreamedWrite) ProtoReflect() protoreflect.Message {
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[58]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[61]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3509,7 +3711,7 @@ func (x *StreamedWrite) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StreamedWrite.ProtoReflect.Descriptor instead.
 func (*StreamedWrite) Descriptor() ([]byte, []int) {
-	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{58}
+	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{61}
 }
 
 func (x *StreamedWrite) GetId() uint64 {
@@ -3559,7 +3761,7 @@ type WriteStreamResponse struct {
 
 func (x *WriteStreamResponse) Reset() {
 	*x = WriteStreamResponse{}
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[59]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[62]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3571,7 +3773,7 @@ func (x *WriteStreamResponse) String() string {
 func (*WriteStreamResponse) ProtoMessage() {}
 
 func (x *WriteStreamResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[59]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[62]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3584,7 +3786,7 @@ func (x *WriteStreamResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WriteStreamResponse.ProtoReflect.Descriptor instead.
 func (*WriteStreamResponse) Descriptor() ([]byte, []int) {
-	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{59}
+	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{62}
 }
 
 func (x *WriteStreamResponse) GetResults() []*StreamedResult {
@@ -3616,7 +3818,7 @@ type StreamedResult struct {
 
 func (x *StreamedResult) Reset() {
 	*x = StreamedResult{}
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[60]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[63]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3628,7 +3830,7 @@ func (x *StreamedResult) String() string {
 func (*StreamedResult) ProtoMessage() {}
 
 func (x *StreamedResult) ProtoReflect() protoreflect.Message {
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[60]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[63]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3641,7 +3843,7 @@ func (x *StreamedResult) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StreamedResult.ProtoReflect.Descriptor instead.
 func (*StreamedResult) Descriptor() ([]byte, []int) {
-	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{60}
+	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{63}
 }
 
 func (x *StreamedResult) GetId() uint64 {
@@ -3720,7 +3922,7 @@ type SearchRequest struct {
 
 func (x *SearchRequest) Reset() {
 	*x = SearchRequest{}
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[61]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[64]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3732,7 +3934,7 @@ func (x *SearchRequest) String() string {
 func (*SearchRequest) ProtoMessage() {}
 
 func (x *SearchRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[61]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[64]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3745,7 +3947,7 @@ func (x *SearchRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SearchRequest.ProtoReflect.Descriptor instead.
 func (*SearchRequest) Descriptor() ([]byte, []int) {
-	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{61}
+	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{64}
 }
 
 func (x *SearchRequest) GetCollection() string {
@@ -3885,7 +4087,7 @@ type Hit struct {
 
 func (x *Hit) Reset() {
 	*x = Hit{}
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[62]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[65]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3897,7 +4099,7 @@ func (x *Hit) String() string {
 func (*Hit) ProtoMessage() {}
 
 func (x *Hit) ProtoReflect() protoreflect.Message {
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[62]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[65]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3910,7 +4112,7 @@ func (x *Hit) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Hit.ProtoReflect.Descriptor instead.
 func (*Hit) Descriptor() ([]byte, []int) {
-	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{62}
+	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{65}
 }
 
 func (x *Hit) GetKey() string {
@@ -3975,7 +4177,7 @@ type SearchResponse struct {
 
 func (x *SearchResponse) Reset() {
 	*x = SearchResponse{}
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[63]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[66]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3987,7 +4189,7 @@ func (x *SearchResponse) String() string {
 func (*SearchResponse) ProtoMessage() {}
 
 func (x *SearchResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[63]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[66]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4000,7 +4202,7 @@ func (x *SearchResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SearchResponse.ProtoReflect.Descriptor instead.
 func (*SearchResponse) Descriptor() ([]byte, []int) {
-	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{63}
+	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{66}
 }
 
 func (x *SearchResponse) GetHits() []*Hit {
@@ -4040,7 +4242,7 @@ type BatchSearchRequest struct {
 
 func (x *BatchSearchRequest) Reset() {
 	*x = BatchSearchRequest{}
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[64]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[67]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4052,7 +4254,7 @@ func (x *BatchSearchRequest) String() string {
 func (*BatchSearchRequest) ProtoMessage() {}
 
 func (x *BatchSearchRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[64]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[67]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4065,7 +4267,7 @@ func (x *BatchSearchRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BatchSearchRequest.ProtoReflect.Descriptor instead.
 func (*BatchSearchRequest) Descriptor() ([]byte, []int) {
-	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{64}
+	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{67}
 }
 
 func (x *BatchSearchRequest) GetCollection() string {
@@ -4115,7 +4317,7 @@ type BatchSearchResponse struct {
 
 func (x *BatchSearchResponse) Reset() {
 	*x = BatchSearchResponse{}
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[65]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[68]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4127,7 +4329,7 @@ func (x *BatchSearchResponse) String() string {
 func (*BatchSearchResponse) ProtoMessage() {}
 
 func (x *BatchSearchResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[65]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[68]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4140,7 +4342,7 @@ func (x *BatchSearchResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BatchSearchResponse.ProtoReflect.Descriptor instead.
 func (*BatchSearchResponse) Descriptor() ([]byte, []int) {
-	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{65}
+	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{68}
 }
 
 func (x *BatchSearchResponse) GetResults() []*SearchResponse {
@@ -4171,7 +4373,7 @@ type GetRequest struct {
 
 func (x *GetRequest) Reset() {
 	*x = GetRequest{}
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[66]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[69]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4183,7 +4385,7 @@ func (x *GetRequest) String() string {
 func (*GetRequest) ProtoMessage() {}
 
 func (x *GetRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[66]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[69]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4196,7 +4398,7 @@ func (x *GetRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetRequest.ProtoReflect.Descriptor instead.
 func (*GetRequest) Descriptor() ([]byte, []int) {
-	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{66}
+	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{69}
 }
 
 func (x *GetRequest) GetCollection() string {
@@ -4245,7 +4447,7 @@ type GetResponse struct {
 
 func (x *GetResponse) Reset() {
 	*x = GetResponse{}
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[67]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[70]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4257,7 +4459,7 @@ func (x *GetResponse) String() string {
 func (*GetResponse) ProtoMessage() {}
 
 func (x *GetResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[67]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[70]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4270,7 +4472,7 @@ func (x *GetResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetResponse.ProtoReflect.Descriptor instead.
 func (*GetResponse) Descriptor() ([]byte, []int) {
-	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{67}
+	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{70}
 }
 
 func (x *GetResponse) GetRows() []*Row {
@@ -4309,7 +4511,7 @@ type ScanRequest struct {
 
 func (x *ScanRequest) Reset() {
 	*x = ScanRequest{}
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[68]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[71]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4321,7 +4523,7 @@ func (x *ScanRequest) String() string {
 func (*ScanRequest) ProtoMessage() {}
 
 func (x *ScanRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[68]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[71]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4334,7 +4536,7 @@ func (x *ScanRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ScanRequest.ProtoReflect.Descriptor instead.
 func (*ScanRequest) Descriptor() ([]byte, []int) {
-	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{68}
+	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{71}
 }
 
 func (x *ScanRequest) GetCollection() string {
@@ -4415,7 +4617,7 @@ type ScanResponse struct {
 
 func (x *ScanResponse) Reset() {
 	*x = ScanResponse{}
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[69]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[72]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4427,7 +4629,7 @@ func (x *ScanResponse) String() string {
 func (*ScanResponse) ProtoMessage() {}
 
 func (x *ScanResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[69]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[72]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4440,7 +4642,7 @@ func (x *ScanResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ScanResponse.ProtoReflect.Descriptor instead.
 func (*ScanResponse) Descriptor() ([]byte, []int) {
-	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{69}
+	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{72}
 }
 
 func (x *ScanResponse) GetRows() []*Row {
@@ -4486,7 +4688,7 @@ type CountRequest struct {
 
 func (x *CountRequest) Reset() {
 	*x = CountRequest{}
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[70]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[73]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4498,7 +4700,7 @@ func (x *CountRequest) String() string {
 func (*CountRequest) ProtoMessage() {}
 
 func (x *CountRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[70]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[73]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4511,7 +4713,7 @@ func (x *CountRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CountRequest.ProtoReflect.Descriptor instead.
 func (*CountRequest) Descriptor() ([]byte, []int) {
-	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{70}
+	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{73}
 }
 
 func (x *CountRequest) GetCollection() string {
@@ -4559,7 +4761,7 @@ type CountResponse struct {
 
 func (x *CountResponse) Reset() {
 	*x = CountResponse{}
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[71]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[74]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4571,7 +4773,7 @@ func (x *CountResponse) String() string {
 func (*CountResponse) ProtoMessage() {}
 
 func (x *CountResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[71]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[74]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4584,7 +4786,7 @@ func (x *CountResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CountResponse.ProtoReflect.Descriptor instead.
 func (*CountResponse) Descriptor() ([]byte, []int) {
-	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{71}
+	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{74}
 }
 
 func (x *CountResponse) GetRowCount() uint64 {
@@ -4615,7 +4817,7 @@ type ExportShardRequest struct {
 
 func (x *ExportShardRequest) Reset() {
 	*x = ExportShardRequest{}
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[72]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[75]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4627,7 +4829,7 @@ func (x *ExportShardRequest) String() string {
 func (*ExportShardRequest) ProtoMessage() {}
 
 func (x *ExportShardRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[72]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[75]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4640,7 +4842,7 @@ func (x *ExportShardRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ExportShardRequest.ProtoReflect.Descriptor instead.
 func (*ExportShardRequest) Descriptor() ([]byte, []int) {
-	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{72}
+	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{75}
 }
 
 func (x *ExportShardRequest) GetCollection() string {
@@ -4689,7 +4891,7 @@ type ExportShardResponse struct {
 
 func (x *ExportShardResponse) Reset() {
 	*x = ExportShardResponse{}
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[73]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[76]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4701,7 +4903,7 @@ func (x *ExportShardResponse) String() string {
 func (*ExportShardResponse) ProtoMessage() {}
 
 func (x *ExportShardResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[73]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[76]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4714,7 +4916,7 @@ func (x *ExportShardResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ExportShardResponse.ProtoReflect.Descriptor instead.
 func (*ExportShardResponse) Descriptor() ([]byte, []int) {
-	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{73}
+	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{76}
 }
 
 func (x *ExportShardResponse) GetPosition() string {
@@ -4740,7 +4942,7 @@ type FlushRequest struct {
 
 func (x *FlushRequest) Reset() {
 	*x = FlushRequest{}
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[74]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[77]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4752,7 +4954,7 @@ func (x *FlushRequest) String() string {
 func (*FlushRequest) ProtoMessage() {}
 
 func (x *FlushRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[74]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[77]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4765,7 +4967,7 @@ func (x *FlushRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FlushRequest.ProtoReflect.Descriptor instead.
 func (*FlushRequest) Descriptor() ([]byte, []int) {
-	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{74}
+	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{77}
 }
 
 func (x *FlushRequest) GetCollection() string {
@@ -4784,7 +4986,7 @@ type FlushResponse struct {
 
 func (x *FlushResponse) Reset() {
 	*x = FlushResponse{}
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[75]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[78]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4796,7 +4998,7 @@ func (x *FlushResponse) String() string {
 func (*FlushResponse) ProtoMessage() {}
 
 func (x *FlushResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[75]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[78]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4809,7 +5011,7 @@ func (x *FlushResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FlushResponse.ProtoReflect.Descriptor instead.
 func (*FlushResponse) Descriptor() ([]byte, []int) {
-	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{75}
+	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{78}
 }
 
 func (x *FlushResponse) GetPosition() string {
@@ -4828,7 +5030,7 @@ type ListShardsRequest struct {
 
 func (x *ListShardsRequest) Reset() {
 	*x = ListShardsRequest{}
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[76]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[79]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4840,7 +5042,7 @@ func (x *ListShardsRequest) String() string {
 func (*ListShardsRequest) ProtoMessage() {}
 
 func (x *ListShardsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[76]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[79]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4853,7 +5055,7 @@ func (x *ListShardsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListShardsRequest.ProtoReflect.Descriptor instead.
 func (*ListShardsRequest) Descriptor() ([]byte, []int) {
-	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{76}
+	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{79}
 }
 
 func (x *ListShardsRequest) GetCollection() string {
@@ -4880,7 +5082,7 @@ type Shard struct {
 
 func (x *Shard) Reset() {
 	*x = Shard{}
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[77]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[80]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4892,7 +5094,7 @@ func (x *Shard) String() string {
 func (*Shard) ProtoMessage() {}
 
 func (x *Shard) ProtoReflect() protoreflect.Message {
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[77]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[80]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4905,7 +5107,7 @@ func (x *Shard) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Shard.ProtoReflect.Descriptor instead.
 func (*Shard) Descriptor() ([]byte, []int) {
-	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{77}
+	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{80}
 }
 
 func (x *Shard) GetShard() uint32 {
@@ -4966,7 +5168,7 @@ type ListShardsResponse struct {
 
 func (x *ListShardsResponse) Reset() {
 	*x = ListShardsResponse{}
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[78]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[81]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4978,7 +5180,7 @@ func (x *ListShardsResponse) String() string {
 func (*ListShardsResponse) ProtoMessage() {}
 
 func (x *ListShardsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[78]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[81]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4991,7 +5193,7 @@ func (x *ListShardsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListShardsResponse.ProtoReflect.Descriptor instead.
 func (*ListShardsResponse) Descriptor() ([]byte, []int) {
-	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{78}
+	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{81}
 }
 
 func (x *ListShardsResponse) GetShards() []*Shard {
@@ -5011,7 +5213,7 @@ type ExplainRequest struct {
 
 func (x *ExplainRequest) Reset() {
 	*x = ExplainRequest{}
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[79]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[82]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5023,7 +5225,7 @@ func (x *ExplainRequest) String() string {
 func (*ExplainRequest) ProtoMessage() {}
 
 func (x *ExplainRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[79]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[82]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5036,7 +5238,7 @@ func (x *ExplainRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ExplainRequest.ProtoReflect.Descriptor instead.
 func (*ExplainRequest) Descriptor() ([]byte, []int) {
-	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{79}
+	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{82}
 }
 
 func (x *ExplainRequest) GetCollection() string {
@@ -5063,7 +5265,7 @@ type ExplainResponse struct {
 
 func (x *ExplainResponse) Reset() {
 	*x = ExplainResponse{}
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[80]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[83]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5075,7 +5277,7 @@ func (x *ExplainResponse) String() string {
 func (*ExplainResponse) ProtoMessage() {}
 
 func (x *ExplainResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[80]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[83]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5088,7 +5290,7 @@ func (x *ExplainResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ExplainResponse.ProtoReflect.Descriptor instead.
 func (*ExplainResponse) Descriptor() ([]byte, []int) {
-	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{80}
+	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{83}
 }
 
 func (x *ExplainResponse) GetShard() *ShardStatus {
@@ -5128,7 +5330,7 @@ type KeyReplica struct {
 
 func (x *KeyReplica) Reset() {
 	*x = KeyReplica{}
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[81]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[84]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5140,7 +5342,7 @@ func (x *KeyReplica) String() string {
 func (*KeyReplica) ProtoMessage() {}
 
 func (x *KeyReplica) ProtoReflect() protoreflect.Message {
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[81]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[84]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5153,7 +5355,7 @@ func (x *KeyReplica) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use KeyReplica.ProtoReflect.Descriptor instead.
 func (*KeyReplica) Descriptor() ([]byte, []int) {
-	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{81}
+	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{84}
 }
 
 func (x *KeyReplica) GetNode() string {
@@ -5222,7 +5424,7 @@ type GetStatusRequest struct {
 
 func (x *GetStatusRequest) Reset() {
 	*x = GetStatusRequest{}
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[82]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[85]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5234,7 +5436,7 @@ func (x *GetStatusRequest) String() string {
 func (*GetStatusRequest) ProtoMessage() {}
 
 func (x *GetStatusRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[82]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[85]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5247,7 +5449,7 @@ func (x *GetStatusRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetStatusRequest.ProtoReflect.Descriptor instead.
 func (*GetStatusRequest) Descriptor() ([]byte, []int) {
-	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{82}
+	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{85}
 }
 
 func (x *GetStatusRequest) GetSelection() *StatusSelection {
@@ -5270,7 +5472,7 @@ type StatusSelection struct {
 
 func (x *StatusSelection) Reset() {
 	*x = StatusSelection{}
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[83]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[86]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5282,7 +5484,7 @@ func (x *StatusSelection) String() string {
 func (*StatusSelection) ProtoMessage() {}
 
 func (x *StatusSelection) ProtoReflect() protoreflect.Message {
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[83]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[86]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5295,7 +5497,7 @@ func (x *StatusSelection) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StatusSelection.ProtoReflect.Descriptor instead.
 func (*StatusSelection) Descriptor() ([]byte, []int) {
-	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{83}
+	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{86}
 }
 
 func (x *StatusSelection) GetCollectionName() string {
@@ -5329,7 +5531,7 @@ type GetStatusResponse struct {
 
 func (x *GetStatusResponse) Reset() {
 	*x = GetStatusResponse{}
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[84]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[87]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5341,7 +5543,7 @@ func (x *GetStatusResponse) String() string {
 func (*GetStatusResponse) ProtoMessage() {}
 
 func (x *GetStatusResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[84]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[87]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5354,7 +5556,7 @@ func (x *GetStatusResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetStatusResponse.ProtoReflect.Descriptor instead.
 func (*GetStatusResponse) Descriptor() ([]byte, []int) {
-	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{84}
+	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{87}
 }
 
 func (x *GetStatusResponse) GetClusterId() string {
@@ -5414,7 +5616,7 @@ type Problem struct {
 
 func (x *Problem) Reset() {
 	*x = Problem{}
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[85]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[88]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5426,7 +5628,7 @@ func (x *Problem) String() string {
 func (*Problem) ProtoMessage() {}
 
 func (x *Problem) ProtoReflect() protoreflect.Message {
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[85]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[88]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5439,7 +5641,7 @@ func (x *Problem) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Problem.ProtoReflect.Descriptor instead.
 func (*Problem) Descriptor() ([]byte, []int) {
-	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{85}
+	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{88}
 }
 
 func (x *Problem) GetSeverity() string {
@@ -5499,7 +5701,7 @@ type NodeStatus struct {
 
 func (x *NodeStatus) Reset() {
 	*x = NodeStatus{}
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[86]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[89]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5511,7 +5713,7 @@ func (x *NodeStatus) String() string {
 func (*NodeStatus) ProtoMessage() {}
 
 func (x *NodeStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[86]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[89]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5524,7 +5726,7 @@ func (x *NodeStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NodeStatus.ProtoReflect.Descriptor instead.
 func (*NodeStatus) Descriptor() ([]byte, []int) {
-	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{86}
+	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{89}
 }
 
 func (x *NodeStatus) GetName() string {
@@ -5636,7 +5838,7 @@ type GatewayCounters struct {
 
 func (x *GatewayCounters) Reset() {
 	*x = GatewayCounters{}
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[87]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[90]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5648,7 +5850,7 @@ func (x *GatewayCounters) String() string {
 func (*GatewayCounters) ProtoMessage() {}
 
 func (x *GatewayCounters) ProtoReflect() protoreflect.Message {
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[87]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[90]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5661,7 +5863,7 @@ func (x *GatewayCounters) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GatewayCounters.ProtoReflect.Descriptor instead.
 func (*GatewayCounters) Descriptor() ([]byte, []int) {
-	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{87}
+	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{90}
 }
 
 func (x *GatewayCounters) GetAcknowledgedRowCount() uint64 {
@@ -5722,7 +5924,7 @@ type CallCounters struct {
 
 func (x *CallCounters) Reset() {
 	*x = CallCounters{}
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[88]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[91]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5734,7 +5936,7 @@ func (x *CallCounters) String() string {
 func (*CallCounters) ProtoMessage() {}
 
 func (x *CallCounters) ProtoReflect() protoreflect.Message {
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[88]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[91]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5747,7 +5949,7 @@ func (x *CallCounters) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CallCounters.ProtoReflect.Descriptor instead.
 func (*CallCounters) Descriptor() ([]byte, []int) {
-	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{88}
+	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{91}
 }
 
 func (x *CallCounters) GetMethod() string {
@@ -5814,7 +6016,7 @@ type ErrorCounter struct {
 
 func (x *ErrorCounter) Reset() {
 	*x = ErrorCounter{}
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[89]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[92]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5826,7 +6028,7 @@ func (x *ErrorCounter) String() string {
 func (*ErrorCounter) ProtoMessage() {}
 
 func (x *ErrorCounter) ProtoReflect() protoreflect.Message {
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[89]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[92]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5839,7 +6041,7 @@ func (x *ErrorCounter) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ErrorCounter.ProtoReflect.Descriptor instead.
 func (*ErrorCounter) Descriptor() ([]byte, []int) {
-	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{89}
+	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{92}
 }
 
 func (x *ErrorCounter) GetCode() string {
@@ -5881,7 +6083,7 @@ type LatencyBucket struct {
 
 func (x *LatencyBucket) Reset() {
 	*x = LatencyBucket{}
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[90]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[93]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5893,7 +6095,7 @@ func (x *LatencyBucket) String() string {
 func (*LatencyBucket) ProtoMessage() {}
 
 func (x *LatencyBucket) ProtoReflect() protoreflect.Message {
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[90]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[93]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5906,7 +6108,7 @@ func (x *LatencyBucket) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LatencyBucket.ProtoReflect.Descriptor instead.
 func (*LatencyBucket) Descriptor() ([]byte, []int) {
-	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{90}
+	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{93}
 }
 
 func (x *LatencyBucket) GetUpperBoundSeconds() float64 {
@@ -5940,7 +6142,7 @@ type CollectionStatus struct {
 
 func (x *CollectionStatus) Reset() {
 	*x = CollectionStatus{}
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[91]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[94]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5952,7 +6154,7 @@ func (x *CollectionStatus) String() string {
 func (*CollectionStatus) ProtoMessage() {}
 
 func (x *CollectionStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[91]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[94]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5965,7 +6167,7 @@ func (x *CollectionStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CollectionStatus.ProtoReflect.Descriptor instead.
 func (*CollectionStatus) Descriptor() ([]byte, []int) {
-	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{91}
+	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{94}
 }
 
 func (x *CollectionStatus) GetCollection() *Collection {
@@ -6042,7 +6244,7 @@ type CollectionSummary struct {
 
 func (x *CollectionSummary) Reset() {
 	*x = CollectionSummary{}
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[92]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[95]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6054,7 +6256,7 @@ func (x *CollectionSummary) String() string {
 func (*CollectionSummary) ProtoMessage() {}
 
 func (x *CollectionSummary) ProtoReflect() protoreflect.Message {
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[92]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[95]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6067,7 +6269,7 @@ func (x *CollectionSummary) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CollectionSummary.ProtoReflect.Descriptor instead.
 func (*CollectionSummary) Descriptor() ([]byte, []int) {
-	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{92}
+	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{95}
 }
 
 func (x *CollectionSummary) GetState() string {
@@ -6160,7 +6362,7 @@ type ShardMap struct {
 
 func (x *ShardMap) Reset() {
 	*x = ShardMap{}
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[93]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[96]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6172,7 +6374,7 @@ func (x *ShardMap) String() string {
 func (*ShardMap) ProtoMessage() {}
 
 func (x *ShardMap) ProtoReflect() protoreflect.Message {
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[93]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[96]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6185,7 +6387,7 @@ func (x *ShardMap) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ShardMap.ProtoReflect.Descriptor instead.
 func (*ShardMap) Descriptor() ([]byte, []int) {
-	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{93}
+	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{96}
 }
 
 func (x *ShardMap) GetStates() []uint32 {
@@ -6223,7 +6425,7 @@ type ShardDetail struct {
 
 func (x *ShardDetail) Reset() {
 	*x = ShardDetail{}
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[94]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[97]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6235,7 +6437,7 @@ func (x *ShardDetail) String() string {
 func (*ShardDetail) ProtoMessage() {}
 
 func (x *ShardDetail) ProtoReflect() protoreflect.Message {
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[94]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[97]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6248,7 +6450,7 @@ func (x *ShardDetail) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ShardDetail.ProtoReflect.Descriptor instead.
 func (*ShardDetail) Descriptor() ([]byte, []int) {
-	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{94}
+	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{97}
 }
 
 func (x *ShardDetail) GetStatus() *ShardStatus {
@@ -6297,7 +6499,7 @@ type ShardReplica struct {
 
 func (x *ShardReplica) Reset() {
 	*x = ShardReplica{}
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[95]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[98]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6309,7 +6511,7 @@ func (x *ShardReplica) String() string {
 func (*ShardReplica) ProtoMessage() {}
 
 func (x *ShardReplica) ProtoReflect() protoreflect.Message {
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[95]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[98]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6322,7 +6524,7 @@ func (x *ShardReplica) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ShardReplica.ProtoReflect.Descriptor instead.
 func (*ShardReplica) Descriptor() ([]byte, []int) {
-	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{95}
+	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{98}
 }
 
 func (x *ShardReplica) GetNode() string {
@@ -6393,7 +6595,7 @@ type ShardStatus struct {
 
 func (x *ShardStatus) Reset() {
 	*x = ShardStatus{}
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[96]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[99]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6405,7 +6607,7 @@ func (x *ShardStatus) String() string {
 func (*ShardStatus) ProtoMessage() {}
 
 func (x *ShardStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[96]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[99]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6418,7 +6620,7 @@ func (x *ShardStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ShardStatus.ProtoReflect.Descriptor instead.
 func (*ShardStatus) Descriptor() ([]byte, []int) {
-	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{96}
+	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{99}
 }
 
 func (x *ShardStatus) GetShard() uint32 {
@@ -6515,14 +6717,16 @@ type ErrorDetail struct {
 	// Indexes of the rows that may commit, even later.
 	UnknownRows []uint32 `protobuf:"varint,4,rep,packed,name=unknown_rows,json=unknownRows,proto3" json:"unknown_rows,omitempty"`
 	// Position token of the acknowledged rows.
-	Position      string `protobuf:"bytes,5,opt,name=position,proto3" json:"position,omitempty"`
+	Position string `protobuf:"bytes,5,opt,name=position,proto3" json:"position,omitempty"`
+	// A new ticket, if the request's was too old or unknown. The attempt has then written nothing.
+	WriteTicket   *WriteTicket `protobuf:"bytes,6,opt,name=write_ticket,json=writeTicket,proto3" json:"write_ticket,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *ErrorDetail) Reset() {
 	*x = ErrorDetail{}
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[97]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[100]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6534,7 +6738,7 @@ func (x *ErrorDetail) String() string {
 func (*ErrorDetail) ProtoMessage() {}
 
 func (x *ErrorDetail) ProtoReflect() protoreflect.Message {
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[97]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[100]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6547,7 +6751,7 @@ func (x *ErrorDetail) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ErrorDetail.ProtoReflect.Descriptor instead.
 func (*ErrorDetail) Descriptor() ([]byte, []int) {
-	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{97}
+	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{100}
 }
 
 func (x *ErrorDetail) GetMessage() string {
@@ -6583,6 +6787,13 @@ func (x *ErrorDetail) GetPosition() string {
 		return x.Position
 	}
 	return ""
+}
+
+func (x *ErrorDetail) GetWriteTicket() *WriteTicket {
+	if x != nil {
+		return x.WriteTicket
+	}
+	return nil
 }
 
 var File_api_veclogv1_veclog_proto protoreflect.FileDescriptor
@@ -6814,13 +7025,25 @@ const file_api_veclogv1_veclog_proto_rawDesc = "" +
 	"attributes\x12>\n" +
 	"\x0eexact_integers\x18\x04 \x01(\v2\x17.google.protobuf.StructR\rexactIntegers\x12%\n" +
 	"\x0efloat16_vector\x18\x05 \x01(\fR\rfloat16Vector\x12'\n" +
-	"\x0fbfloat16_vector\x18\x06 \x01(\fR\x0ebfloat16Vector\"\x90\x01\n" +
+	"\x0fbfloat16_vector\x18\x06 \x01(\fR\x0ebfloat16Vector\"\xc7\x01\n" +
 	"\bProducer\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\fR\x02id\x12\x1a\n" +
 	"\bsequence\x18\x02 \x01(\x04R\bsequence\x126\n" +
 	"\x17lowest_pending_sequence\x18\x03 \x01(\x04R\x15lowestPendingSequence\x12 \n" +
 	"\fretry_age_ms\x18\x04 \x01(\rR\n" +
-	"retryAgeMs\"x\n" +
+	"retryAgeMs\x125\n" +
+	"\x17has_no_abandoned_writes\x18\x05 \x01(\bR\x14hasNoAbandonedWrites\"7\n" +
+	"\x15GetWriteTicketRequest\x12\x1e\n" +
+	"\n" +
+	"collection\x18\x01 \x01(\tR\n" +
+	"collection\"S\n" +
+	"\x16GetWriteTicketResponse\x129\n" +
+	"\fwrite_ticket\x18\x01 \x01(\v2\x16.veclog.v1.WriteTicketR\vwriteTicket\"^\n" +
+	"\vWriteTicket\x12\x14\n" +
+	"\x05value\x18\x01 \x01(\fR\x05value\x12\x17\n" +
+	"\aheld_ms\x18\x02 \x01(\rR\x06heldMs\x12 \n" +
+	"\fretry_age_ms\x18\x03 \x01(\rR\n" +
+	"retryAgeMs\"\xaf\x01\n" +
 	"\x14CloseProducerRequest\x12\x1e\n" +
 	"\n" +
 	"collection\x18\x01 \x01(\tR\n" +
@@ -6828,8 +7051,9 @@ const file_api_veclogv1_veclog_proto_rawDesc = "" +
 	"\vproducer_id\x18\x02 \x01(\fR\n" +
 	"producerId\x12\x1f\n" +
 	"\vexpected_id\x18\x03 \x01(\tR\n" +
-	"expectedId\"\x17\n" +
-	"\x15CloseProducerResponse\"\xd6\x02\n" +
+	"expectedId\x125\n" +
+	"\x17has_no_abandoned_writes\x18\x04 \x01(\bR\x14hasNoAbandonedWrites\"\x17\n" +
+	"\x15CloseProducerResponse\"\x91\x03\n" +
 	"\rInsertRequest\x12\x1e\n" +
 	"\n" +
 	"collection\x18\x01 \x01(\tR\n" +
@@ -6845,12 +7069,13 @@ const file_api_veclogv1_veclog_proto_rawDesc = "" +
 	"\tcondition\x18\n" +
 	" \x01(\tR\tcondition\x12\x1d\n" +
 	"\n" +
-	"must_exist\x18\v \x01(\bR\tmustExist\"\xa0\x01\n" +
+	"must_exist\x18\v \x01(\bR\tmustExist\x129\n" +
+	"\fwrite_ticket\x18\r \x01(\v2\x16.veclog.v1.WriteTicketR\vwriteTicket\"\xa0\x01\n" +
 	"\tRowUpdate\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12)\n" +
 	"\x03set\x18\x02 \x01(\v2\x17.google.protobuf.StructR\x03set\x12\x16\n" +
 	"\x06remove\x18\x03 \x03(\tR\x06remove\x12>\n" +
-	"\x0eexact_integers\x18\x04 \x01(\v2\x17.google.protobuf.StructR\rexactIntegers\"\xe8\x01\n" +
+	"\x0eexact_integers\x18\x04 \x01(\v2\x17.google.protobuf.StructR\rexactIntegers\"\xa3\x02\n" +
 	"\rUpdateRequest\x12\x1e\n" +
 	"\n" +
 	"collection\x18\x01 \x01(\tR\n" +
@@ -6861,7 +7086,8 @@ const file_api_veclogv1_veclog_proto_rawDesc = "" +
 	"\bproducer\x18\x04 \x01(\v2\x13.veclog.v1.ProducerR\bproducer\x12\x1f\n" +
 	"\vexpected_id\x18\x05 \x01(\tR\n" +
 	"expectedId\x12\x1c\n" +
-	"\tcondition\x18\x06 \x01(\tR\tcondition\"\xea\x01\n" +
+	"\tcondition\x18\x06 \x01(\tR\tcondition\x129\n" +
+	"\fwrite_ticket\x18\r \x01(\v2\x16.veclog.v1.WriteTicketR\vwriteTicket\"\xa5\x02\n" +
 	"\rDeleteRequest\x12\x1e\n" +
 	"\n" +
 	"collection\x18\x01 \x01(\tR\n" +
@@ -6873,7 +7099,8 @@ const file_api_veclogv1_veclog_proto_rawDesc = "" +
 	"\vexpected_id\x18\x05 \x01(\tR\n" +
 	"expectedId\x12\x1c\n" +
 	"\tcondition\x18\x06 \x01(\tR\tcondition\x12\x16\n" +
-	"\x06filter\x18\a \x01(\tR\x06filter\"A\n" +
+	"\x06filter\x18\a \x01(\tR\x06filter\x129\n" +
+	"\fwrite_ticket\x18\r \x01(\v2\x16.veclog.v1.WriteTicketR\vwriteTicket\"A\n" +
 	"\rShardPosition\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x1a\n" +
 	"\bposition\x18\x02 \x01(\x04R\bposition\"\xb6\x01\n" +
@@ -7176,13 +7403,14 @@ const file_api_veclogv1_veclog_proto_rawDesc = "" +
 	"\x16checkpoint_age_seconds\x18\n" +
 	" \x01(\x01R\x14checkpointAgeSeconds\x12+\n" +
 	"\x11staleness_seconds\x18\f \x01(\x01R\x10stalenessSeconds\x12%\n" +
-	"\x0eunknown_values\x18\v \x03(\tR\runknownValues\"\xa7\x01\n" +
+	"\x0eunknown_values\x18\v \x03(\tR\runknownValues\"\xe2\x01\n" +
 	"\vErrorDetail\x12\x18\n" +
 	"\amessage\x18\x01 \x01(\tR\amessage\x12\x1c\n" +
 	"\tretryable\x18\x02 \x01(\bR\tretryable\x12!\n" +
 	"\frefused_rows\x18\x03 \x03(\rR\vrefusedRows\x12!\n" +
 	"\funknown_rows\x18\x04 \x03(\rR\vunknownRows\x12\x1a\n" +
-	"\bposition\x18\x05 \x01(\tR\bposition2\xc6\x17\n" +
+	"\bposition\x18\x05 \x01(\tR\bposition\x129\n" +
+	"\fwrite_ticket\x18\x06 \x01(\v2\x16.veclog.v1.WriteTicketR\vwriteTicket2\x9d\x18\n" +
 	"\x06Veclog\x12M\n" +
 	"\x10CreateCollection\x12\".veclog.v1.CreateCollectionRequest\x1a\x15.veclog.v1.Collection\x12X\n" +
 	"\x0fListCollections\x12!.veclog.v1.ListCollectionsRequest\x1a\".veclog.v1.ListCollectionsResponse\x12Q\n" +
@@ -7194,7 +7422,8 @@ const file_api_veclogv1_veclog_proto_rawDesc = "" +
 	"\x06Insert\x12\x18.veclog.v1.InsertRequest\x1a\x18.veclog.v1.WriteResponse\x12<\n" +
 	"\x06Update\x12\x18.veclog.v1.UpdateRequest\x1a\x18.veclog.v1.WriteResponse\x12<\n" +
 	"\x06Delete\x12\x18.veclog.v1.DeleteRequest\x1a\x18.veclog.v1.WriteResponse\x12P\n" +
-	"\vWriteStream\x12\x1d.veclog.v1.WriteStreamRequest\x1a\x1e.veclog.v1.WriteStreamResponse(\x010\x01\x12R\n" +
+	"\vWriteStream\x12\x1d.veclog.v1.WriteStreamRequest\x1a\x1e.veclog.v1.WriteStreamResponse(\x010\x01\x12U\n" +
+	"\x0eGetWriteTicket\x12 .veclog.v1.GetWriteTicketRequest\x1a!.veclog.v1.GetWriteTicketResponse\x12R\n" +
 	"\rCloseProducer\x12\x1f.veclog.v1.CloseProducerRequest\x1a .veclog.v1.CloseProducerResponse\x12=\n" +
 	"\x06Search\x12\x18.veclog.v1.SearchRequest\x1a\x19.veclog.v1.SearchResponse\x12L\n" +
 	"\vBatchSearch\x12\x1d.veclog.v1.BatchSearchRequest\x1a\x1e.veclog.v1.BatchSearchResponse\x124\n" +
@@ -7237,7 +7466,7 @@ func file_api_veclogv1_veclog_proto_rawDescGZIP() []byte {
 	return file_api_veclogv1_veclog_proto_rawDescData
 }
 
-var file_api_veclogv1_veclog_proto_msgTypes = make([]protoimpl.MessageInfo, 101)
+var file_api_veclogv1_veclog_proto_msgTypes = make([]protoimpl.MessageInfo, 104)
 var file_api_veclogv1_veclog_proto_goTypes = []any{
 	(*Snapshot)(nil),                    // 0: veclog.v1.Snapshot
 	(*CreateSnapshotRequest)(nil),       // 1: veclog.v1.CreateSnapshotRequest
@@ -7288,205 +7517,215 @@ var file_api_veclogv1_veclog_proto_goTypes = []any{
 	(*DropIndexResponse)(nil),           // 46: veclog.v1.DropIndexResponse
 	(*Row)(nil),                         // 47: veclog.v1.Row
 	(*Producer)(nil),                    // 48: veclog.v1.Producer
-	(*CloseProducerRequest)(nil),        // 49: veclog.v1.CloseProducerRequest
-	(*CloseProducerResponse)(nil),       // 50: veclog.v1.CloseProducerResponse
-	(*InsertRequest)(nil),               // 51: veclog.v1.InsertRequest
-	(*RowUpdate)(nil),                   // 52: veclog.v1.RowUpdate
-	(*UpdateRequest)(nil),               // 53: veclog.v1.UpdateRequest
-	(*DeleteRequest)(nil),               // 54: veclog.v1.DeleteRequest
-	(*ShardPosition)(nil),               // 55: veclog.v1.ShardPosition
-	(*WriteResponse)(nil),               // 56: veclog.v1.WriteResponse
-	(*WriteStreamRequest)(nil),          // 57: veclog.v1.WriteStreamRequest
-	(*StreamedWrite)(nil),               // 58: veclog.v1.StreamedWrite
-	(*WriteStreamResponse)(nil),         // 59: veclog.v1.WriteStreamResponse
-	(*StreamedResult)(nil),              // 60: veclog.v1.StreamedResult
-	(*SearchRequest)(nil),               // 61: veclog.v1.SearchRequest
-	(*Hit)(nil),                         // 62: veclog.v1.Hit
-	(*SearchResponse)(nil),              // 63: veclog.v1.SearchResponse
-	(*BatchSearchRequest)(nil),          // 64: veclog.v1.BatchSearchRequest
-	(*BatchSearchResponse)(nil),         // 65: veclog.v1.BatchSearchResponse
-	(*GetRequest)(nil),                  // 66: veclog.v1.GetRequest
-	(*GetResponse)(nil),                 // 67: veclog.v1.GetResponse
-	(*ScanRequest)(nil),                 // 68: veclog.v1.ScanRequest
-	(*ScanResponse)(nil),                // 69: veclog.v1.ScanResponse
-	(*CountRequest)(nil),                // 70: veclog.v1.CountRequest
-	(*CountResponse)(nil),               // 71: veclog.v1.CountResponse
-	(*ExportShardRequest)(nil),          // 72: veclog.v1.ExportShardRequest
-	(*ExportShardResponse)(nil),         // 73: veclog.v1.ExportShardResponse
-	(*FlushRequest)(nil),                // 74: veclog.v1.FlushRequest
-	(*FlushResponse)(nil),               // 75: veclog.v1.FlushResponse
-	(*ListShardsRequest)(nil),           // 76: veclog.v1.ListShardsRequest
-	(*Shard)(nil),                       // 77: veclog.v1.Shard
-	(*ListShardsResponse)(nil),          // 78: veclog.v1.ListShardsResponse
-	(*ExplainRequest)(nil),              // 79: veclog.v1.ExplainRequest
-	(*ExplainResponse)(nil),             // 80: veclog.v1.ExplainResponse
-	(*KeyReplica)(nil),                  // 81: veclog.v1.KeyReplica
-	(*GetStatusRequest)(nil),            // 82: veclog.v1.GetStatusRequest
-	(*StatusSelection)(nil),             // 83: veclog.v1.StatusSelection
-	(*GetStatusResponse)(nil),           // 84: veclog.v1.GetStatusResponse
-	(*Problem)(nil),                     // 85: veclog.v1.Problem
-	(*NodeStatus)(nil),                  // 86: veclog.v1.NodeStatus
-	(*GatewayCounters)(nil),             // 87: veclog.v1.GatewayCounters
-	(*CallCounters)(nil),                // 88: veclog.v1.CallCounters
-	(*ErrorCounter)(nil),                // 89: veclog.v1.ErrorCounter
-	(*LatencyBucket)(nil),               // 90: veclog.v1.LatencyBucket
-	(*CollectionStatus)(nil),            // 91: veclog.v1.CollectionStatus
-	(*CollectionSummary)(nil),           // 92: veclog.v1.CollectionSummary
-	(*ShardMap)(nil),                    // 93: veclog.v1.ShardMap
-	(*ShardDetail)(nil),                 // 94: veclog.v1.ShardDetail
-	(*ShardReplica)(nil),                // 95: veclog.v1.ShardReplica
-	(*ShardStatus)(nil),                 // 96: veclog.v1.ShardStatus
-	(*ErrorDetail)(nil),                 // 97: veclog.v1.ErrorDetail
-	nil,                                 // 98: veclog.v1.Collection.AttributeTypesEntry
-	nil,                                 // 99: veclog.v1.CreateCollectionRequest.AttributeTypesEntry
-	nil,                                 // 100: veclog.v1.Index.RecallByKindEntry
-	(*timestamppb.Timestamp)(nil),       // 101: google.protobuf.Timestamp
-	(*durationpb.Duration)(nil),         // 102: google.protobuf.Duration
-	(*structpb.Struct)(nil),             // 103: google.protobuf.Struct
+	(*GetWriteTicketRequest)(nil),       // 49: veclog.v1.GetWriteTicketRequest
+	(*GetWriteTicketResponse)(nil),      // 50: veclog.v1.GetWriteTicketResponse
+	(*WriteTicket)(nil),                 // 51: veclog.v1.WriteTicket
+	(*CloseProducerRequest)(nil),        // 52: veclog.v1.CloseProducerRequest
+	(*CloseProducerResponse)(nil),       // 53: veclog.v1.CloseProducerResponse
+	(*InsertRequest)(nil),               // 54: veclog.v1.InsertRequest
+	(*RowUpdate)(nil),                   // 55: veclog.v1.RowUpdate
+	(*UpdateRequest)(nil),               // 56: veclog.v1.UpdateRequest
+	(*DeleteRequest)(nil),               // 57: veclog.v1.DeleteRequest
+	(*ShardPosition)(nil),               // 58: veclog.v1.ShardPosition
+	(*WriteResponse)(nil),               // 59: veclog.v1.WriteResponse
+	(*WriteStreamRequest)(nil),          // 60: veclog.v1.WriteStreamRequest
+	(*StreamedWrite)(nil),               // 61: veclog.v1.StreamedWrite
+	(*WriteStreamResponse)(nil),         // 62: veclog.v1.WriteStreamResponse
+	(*StreamedResult)(nil),              // 63: veclog.v1.StreamedResult
+	(*SearchRequest)(nil),               // 64: veclog.v1.SearchRequest
+	(*Hit)(nil),                         // 65: veclog.v1.Hit
+	(*SearchResponse)(nil),              // 66: veclog.v1.SearchResponse
+	(*BatchSearchRequest)(nil),          // 67: veclog.v1.BatchSearchRequest
+	(*BatchSearchResponse)(nil),         // 68: veclog.v1.BatchSearchResponse
+	(*GetRequest)(nil),                  // 69: veclog.v1.GetRequest
+	(*GetResponse)(nil),                 // 70: veclog.v1.GetResponse
+	(*ScanRequest)(nil),                 // 71: veclog.v1.ScanRequest
+	(*ScanResponse)(nil),                // 72: veclog.v1.ScanResponse
+	(*CountRequest)(nil),                // 73: veclog.v1.CountRequest
+	(*CountResponse)(nil),               // 74: veclog.v1.CountResponse
+	(*ExportShardRequest)(nil),          // 75: veclog.v1.ExportShardRequest
+	(*ExportShardResponse)(nil),         // 76: veclog.v1.ExportShardResponse
+	(*FlushRequest)(nil),                // 77: veclog.v1.FlushRequest
+	(*FlushResponse)(nil),               // 78: veclog.v1.FlushResponse
+	(*ListShardsRequest)(nil),           // 79: veclog.v1.ListShardsRequest
+	(*Shard)(nil),                       // 80: veclog.v1.Shard
+	(*ListShardsResponse)(nil),          // 81: veclog.v1.ListShardsResponse
+	(*ExplainRequest)(nil),              // 82: veclog.v1.ExplainRequest
+	(*ExplainResponse)(nil),             // 83: veclog.v1.ExplainResponse
+	(*KeyReplica)(nil),                  // 84: veclog.v1.KeyReplica
+	(*GetStatusRequest)(nil),            // 85: veclog.v1.GetStatusRequest
+	(*StatusSelection)(nil),             // 86: veclog.v1.StatusSelection
+	(*GetStatusResponse)(nil),           // 87: veclog.v1.GetStatusResponse
+	(*Problem)(nil),                     // 88: veclog.v1.Problem
+	(*NodeStatus)(nil),                  // 89: veclog.v1.NodeStatus
+	(*GatewayCounters)(nil),             // 90: veclog.v1.GatewayCounters
+	(*CallCounters)(nil),                // 91: veclog.v1.CallCounters
+	(*ErrorCounter)(nil),                // 92: veclog.v1.ErrorCounter
+	(*LatencyBucket)(nil),               // 93: veclog.v1.LatencyBucket
+	(*CollectionStatus)(nil),            // 94: veclog.v1.CollectionStatus
+	(*CollectionSummary)(nil),           // 95: veclog.v1.CollectionSummary
+	(*ShardMap)(nil),                    // 96: veclog.v1.ShardMap
+	(*ShardDetail)(nil),                 // 97: veclog.v1.ShardDetail
+	(*ShardReplica)(nil),                // 98: veclog.v1.ShardReplica
+	(*ShardStatus)(nil),                 // 99: veclog.v1.ShardStatus
+	(*ErrorDetail)(nil),                 // 100: veclog.v1.ErrorDetail
+	nil,                                 // 101: veclog.v1.Collection.AttributeTypesEntry
+	nil,                                 // 102: veclog.v1.CreateCollectionRequest.AttributeTypesEntry
+	nil,                                 // 103: veclog.v1.Index.RecallByKindEntry
+	(*timestamppb.Timestamp)(nil),       // 104: google.protobuf.Timestamp
+	(*durationpb.Duration)(nil),         // 105: google.protobuf.Duration
+	(*structpb.Struct)(nil),             // 106: google.protobuf.Struct
 }
 var file_api_veclogv1_veclog_proto_depIdxs = []int32{
-	101, // 0: veclog.v1.Snapshot.create_time:type_name -> google.protobuf.Timestamp
-	101, // 1: veclog.v1.Snapshot.expire_time:type_name -> google.protobuf.Timestamp
-	102, // 2: veclog.v1.CreateSnapshotRequest.retention:type_name -> google.protobuf.Duration
-	102, // 3: veclog.v1.SnapshotSchedule.interval:type_name -> google.protobuf.Duration
-	102, // 4: veclog.v1.SnapshotSchedule.retention:type_name -> google.protobuf.Duration
+	104, // 0: veclog.v1.Snapshot.create_time:type_name -> google.protobuf.Timestamp
+	104, // 1: veclog.v1.Snapshot.expire_time:type_name -> google.protobuf.Timestamp
+	105, // 2: veclog.v1.CreateSnapshotRequest.retention:type_name -> google.protobuf.Duration
+	105, // 3: veclog.v1.SnapshotSchedule.interval:type_name -> google.protobuf.Duration
+	105, // 4: veclog.v1.SnapshotSchedule.retention:type_name -> google.protobuf.Duration
 	0,   // 5: veclog.v1.ListSnapshotsResponse.snapshots:type_name -> veclog.v1.Snapshot
 	2,   // 6: veclog.v1.ListSnapshotsResponse.schedule:type_name -> veclog.v1.SnapshotSchedule
 	2,   // 7: veclog.v1.SetSnapshotScheduleRequest.schedule:type_name -> veclog.v1.SnapshotSchedule
 	28,  // 8: veclog.v1.RestoreProgress.collection:type_name -> veclog.v1.Collection
-	102, // 9: veclog.v1.Collection.seal_interval:type_name -> google.protobuf.Duration
-	98,  // 10: veclog.v1.Collection.attribute_types:type_name -> veclog.v1.Collection.AttributeTypesEntry
-	102, // 11: veclog.v1.CreateCollectionRequest.seal_interval:type_name -> google.protobuf.Duration
-	99,  // 12: veclog.v1.CreateCollectionRequest.attribute_types:type_name -> veclog.v1.CreateCollectionRequest.AttributeTypesEntry
+	105, // 9: veclog.v1.Collection.seal_interval:type_name -> google.protobuf.Duration
+	101, // 10: veclog.v1.Collection.attribute_types:type_name -> veclog.v1.Collection.AttributeTypesEntry
+	105, // 11: veclog.v1.CreateCollectionRequest.seal_interval:type_name -> google.protobuf.Duration
+	102, // 12: veclog.v1.CreateCollectionRequest.attribute_types:type_name -> veclog.v1.CreateCollectionRequest.AttributeTypesEntry
 	28,  // 13: veclog.v1.ListCollectionsResponse.collections:type_name -> veclog.v1.Collection
-	100, // 14: veclog.v1.Index.recall_by_kind:type_name -> veclog.v1.Index.RecallByKindEntry
+	103, // 14: veclog.v1.Index.recall_by_kind:type_name -> veclog.v1.Index.RecallByKindEntry
 	39,  // 15: veclog.v1.ListAliasesResponse.aliases:type_name -> veclog.v1.Alias
-	103, // 16: veclog.v1.Row.attributes:type_name -> google.protobuf.Struct
-	103, // 17: veclog.v1.Row.exact_integers:type_name -> google.protobuf.Struct
-	47,  // 18: veclog.v1.InsertRequest.rows:type_name -> veclog.v1.Row
-	48,  // 19: veclog.v1.InsertRequest.producer:type_name -> veclog.v1.Producer
-	103, // 20: veclog.v1.RowUpdate.set:type_name -> google.protobuf.Struct
-	103, // 21: veclog.v1.RowUpdate.exact_integers:type_name -> google.protobuf.Struct
-	52,  // 22: veclog.v1.UpdateRequest.rows:type_name -> veclog.v1.RowUpdate
-	48,  // 23: veclog.v1.UpdateRequest.producer:type_name -> veclog.v1.Producer
-	48,  // 24: veclog.v1.DeleteRequest.producer:type_name -> veclog.v1.Producer
-	55,  // 25: veclog.v1.WriteResponse.shard_positions:type_name -> veclog.v1.ShardPosition
-	58,  // 26: veclog.v1.WriteStreamRequest.writes:type_name -> veclog.v1.StreamedWrite
-	60,  // 27: veclog.v1.WriteStreamResponse.results:type_name -> veclog.v1.StreamedResult
-	56,  // 28: veclog.v1.StreamedResult.response:type_name -> veclog.v1.WriteResponse
-	97,  // 29: veclog.v1.StreamedResult.error:type_name -> veclog.v1.ErrorDetail
-	103, // 30: veclog.v1.Hit.attributes:type_name -> google.protobuf.Struct
-	103, // 31: veclog.v1.Hit.exact_integers:type_name -> google.protobuf.Struct
-	62,  // 32: veclog.v1.SearchResponse.hits:type_name -> veclog.v1.Hit
-	61,  // 33: veclog.v1.BatchSearchRequest.searches:type_name -> veclog.v1.SearchRequest
-	63,  // 34: veclog.v1.BatchSearchResponse.results:type_name -> veclog.v1.SearchResponse
-	47,  // 35: veclog.v1.GetResponse.rows:type_name -> veclog.v1.Row
-	47,  // 36: veclog.v1.ScanResponse.rows:type_name -> veclog.v1.Row
-	47,  // 37: veclog.v1.ExportShardResponse.rows:type_name -> veclog.v1.Row
-	77,  // 38: veclog.v1.ListShardsResponse.shards:type_name -> veclog.v1.Shard
-	96,  // 39: veclog.v1.ExplainResponse.shard:type_name -> veclog.v1.ShardStatus
-	81,  // 40: veclog.v1.ExplainResponse.replicas:type_name -> veclog.v1.KeyReplica
-	83,  // 41: veclog.v1.GetStatusRequest.selection:type_name -> veclog.v1.StatusSelection
-	86,  // 42: veclog.v1.GetStatusResponse.nodes:type_name -> veclog.v1.NodeStatus
-	91,  // 43: veclog.v1.GetStatusResponse.collections:type_name -> veclog.v1.CollectionStatus
-	85,  // 44: veclog.v1.GetStatusResponse.problem_details:type_name -> veclog.v1.Problem
-	87,  // 45: veclog.v1.NodeStatus.counters:type_name -> veclog.v1.GatewayCounters
-	90,  // 46: veclog.v1.GatewayCounters.insert_latency:type_name -> veclog.v1.LatencyBucket
-	90,  // 47: veclog.v1.GatewayCounters.search_latency:type_name -> veclog.v1.LatencyBucket
-	88,  // 48: veclog.v1.GatewayCounters.calls:type_name -> veclog.v1.CallCounters
-	89,  // 49: veclog.v1.CallCounters.errors:type_name -> veclog.v1.ErrorCounter
-	28,  // 50: veclog.v1.CollectionStatus.collection:type_name -> veclog.v1.Collection
-	96,  // 51: veclog.v1.CollectionStatus.shards:type_name -> veclog.v1.ShardStatus
-	92,  // 52: veclog.v1.CollectionStatus.summary:type_name -> veclog.v1.CollectionSummary
-	35,  // 53: veclog.v1.CollectionStatus.index:type_name -> veclog.v1.Index
-	93,  // 54: veclog.v1.CollectionStatus.shard_map:type_name -> veclog.v1.ShardMap
-	94,  // 55: veclog.v1.CollectionStatus.selected_shard:type_name -> veclog.v1.ShardDetail
-	96,  // 56: veclog.v1.ShardDetail.status:type_name -> veclog.v1.ShardStatus
-	95,  // 57: veclog.v1.ShardDetail.replicas:type_name -> veclog.v1.ShardReplica
-	36,  // 58: veclog.v1.Index.RecallByKindEntry.value:type_name -> veclog.v1.RecallMeasurement
-	29,  // 59: veclog.v1.Veclog.CreateCollection:input_type -> veclog.v1.CreateCollectionRequest
-	30,  // 60: veclog.v1.Veclog.ListCollections:input_type -> veclog.v1.ListCollectionsRequest
-	32,  // 61: veclog.v1.Veclog.DescribeCollection:input_type -> veclog.v1.DescribeCollectionRequest
-	33,  // 62: veclog.v1.Veclog.DropCollection:input_type -> veclog.v1.DropCollectionRequest
-	40,  // 63: veclog.v1.Veclog.SetAlias:input_type -> veclog.v1.SetAliasRequest
-	41,  // 64: veclog.v1.Veclog.ListAliases:input_type -> veclog.v1.ListAliasesRequest
-	43,  // 65: veclog.v1.Veclog.DeleteAlias:input_type -> veclog.v1.DeleteAliasRequest
-	51,  // 66: veclog.v1.Veclog.Insert:input_type -> veclog.v1.InsertRequest
-	53,  // 67: veclog.v1.Veclog.Update:input_type -> veclog.v1.UpdateRequest
-	54,  // 68: veclog.v1.Veclog.Delete:input_type -> veclog.v1.DeleteRequest
-	57,  // 69: veclog.v1.Veclog.WriteStream:input_type -> veclog.v1.WriteStreamRequest
-	49,  // 70: veclog.v1.Veclog.CloseProducer:input_type -> veclog.v1.CloseProducerRequest
-	61,  // 71: veclog.v1.Veclog.Search:input_type -> veclog.v1.SearchRequest
-	64,  // 72: veclog.v1.Veclog.BatchSearch:input_type -> veclog.v1.BatchSearchRequest
-	66,  // 73: veclog.v1.Veclog.Get:input_type -> veclog.v1.GetRequest
-	68,  // 74: veclog.v1.Veclog.Scan:input_type -> veclog.v1.ScanRequest
-	70,  // 75: veclog.v1.Veclog.Count:input_type -> veclog.v1.CountRequest
-	72,  // 76: veclog.v1.Veclog.ExportShard:input_type -> veclog.v1.ExportShardRequest
-	74,  // 77: veclog.v1.Veclog.Flush:input_type -> veclog.v1.FlushRequest
-	37,  // 78: veclog.v1.Veclog.CreateIndex:input_type -> veclog.v1.CreateIndexRequest
-	38,  // 79: veclog.v1.Veclog.DescribeIndex:input_type -> veclog.v1.DescribeIndexRequest
-	45,  // 80: veclog.v1.Veclog.DropIndex:input_type -> veclog.v1.DropIndexRequest
-	76,  // 81: veclog.v1.Veclog.ListShards:input_type -> veclog.v1.ListShardsRequest
-	79,  // 82: veclog.v1.Veclog.Explain:input_type -> veclog.v1.ExplainRequest
-	82,  // 83: veclog.v1.Veclog.GetStatus:input_type -> veclog.v1.GetStatusRequest
-	26,  // 84: veclog.v1.Veclog.DrainNode:input_type -> veclog.v1.DrainNodeRequest
-	1,   // 85: veclog.v1.Veclog.CreateSnapshot:input_type -> veclog.v1.CreateSnapshotRequest
-	3,   // 86: veclog.v1.Veclog.ListSnapshots:input_type -> veclog.v1.ListSnapshotsRequest
-	5,   // 87: veclog.v1.Veclog.DeleteSnapshot:input_type -> veclog.v1.DeleteSnapshotRequest
-	7,   // 88: veclog.v1.Veclog.SetSnapshotSchedule:input_type -> veclog.v1.SetSnapshotScheduleRequest
-	9,   // 89: veclog.v1.Veclog.RestoreSnapshot:input_type -> veclog.v1.RestoreSnapshotRequest
-	10,  // 90: veclog.v1.Veclog.UndropCollection:input_type -> veclog.v1.UndropCollectionRequest
-	12,  // 91: veclog.v1.Veclog.ReadSnapshotObject:input_type -> veclog.v1.ReadSnapshotObjectRequest
-	14,  // 92: veclog.v1.Veclog.RecordBackupTarget:input_type -> veclog.v1.RecordBackupTargetRequest
-	16,  // 93: veclog.v1.Veclog.GetRestoreState:input_type -> veclog.v1.GetRestoreStateRequest
-	18,  // 94: veclog.v1.Veclog.BeginRestore:input_type -> veclog.v1.BeginRestoreRequest
-	20,  // 95: veclog.v1.Veclog.WriteRestoreObject:input_type -> veclog.v1.WriteRestoreObjectRequest
-	22,  // 96: veclog.v1.Veclog.CommitRestoreShard:input_type -> veclog.v1.CommitRestoreShardRequest
-	24,  // 97: veclog.v1.Veclog.CompleteRestore:input_type -> veclog.v1.CompleteRestoreRequest
-	28,  // 98: veclog.v1.Veclog.CreateCollection:output_type -> veclog.v1.Collection
-	31,  // 99: veclog.v1.Veclog.ListCollections:output_type -> veclog.v1.ListCollectionsResponse
-	28,  // 100: veclog.v1.Veclog.DescribeCollection:output_type -> veclog.v1.Collection
-	34,  // 101: veclog.v1.Veclog.DropCollection:output_type -> veclog.v1.DropCollectionResponse
-	39,  // 102: veclog.v1.Veclog.SetAlias:output_type -> veclog.v1.Alias
-	42,  // 103: veclog.v1.Veclog.ListAliases:output_type -> veclog.v1.ListAliasesResponse
-	44,  // 104: veclog.v1.Veclog.DeleteAlias:output_type -> veclog.v1.DeleteAliasResponse
-	56,  // 105: veclog.v1.Veclog.Insert:output_type -> veclog.v1.WriteResponse
-	56,  // 106: veclog.v1.Veclog.Update:output_type -> veclog.v1.WriteResponse
-	56,  // 107: veclog.v1.Veclog.Delete:output_type -> veclog.v1.WriteResponse
-	59,  // 108: veclog.v1.Veclog.WriteStream:output_type -> veclog.v1.WriteStreamResponse
-	50,  // 109: veclog.v1.Veclog.CloseProducer:output_type -> veclog.v1.CloseProducerResponse
-	63,  // 110: veclog.v1.Veclog.Search:output_type -> veclog.v1.SearchResponse
-	65,  // 111: veclog.v1.Veclog.BatchSearch:output_type -> veclog.v1.BatchSearchResponse
-	67,  // 112: veclog.v1.Veclog.Get:output_type -> veclog.v1.GetResponse
-	69,  // 113: veclog.v1.Veclog.Scan:output_type -> veclog.v1.ScanResponse
-	71,  // 114: veclog.v1.Veclog.Count:output_type -> veclog.v1.CountResponse
-	73,  // 115: veclog.v1.Veclog.ExportShard:output_type -> veclog.v1.ExportShardResponse
-	75,  // 116: veclog.v1.Veclog.Flush:output_type -> veclog.v1.FlushResponse
-	35,  // 117: veclog.v1.Veclog.CreateIndex:output_type -> veclog.v1.Index
-	35,  // 118: veclog.v1.Veclog.DescribeIndex:output_type -> veclog.v1.Index
-	46,  // 119: veclog.v1.Veclog.DropIndex:output_type -> veclog.v1.DropIndexResponse
-	78,  // 120: veclog.v1.Veclog.ListShards:output_type -> veclog.v1.ListShardsResponse
-	80,  // 121: veclog.v1.Veclog.Explain:output_type -> veclog.v1.ExplainResponse
-	84,  // 122: veclog.v1.Veclog.GetStatus:output_type -> veclog.v1.GetStatusResponse
-	27,  // 123: veclog.v1.Veclog.DrainNode:output_type -> veclog.v1.DrainNodeResponse
-	0,   // 124: veclog.v1.Veclog.CreateSnapshot:output_type -> veclog.v1.Snapshot
-	4,   // 125: veclog.v1.Veclog.ListSnapshots:output_type -> veclog.v1.ListSnapshotsResponse
-	6,   // 126: veclog.v1.Veclog.DeleteSnapshot:output_type -> veclog.v1.DeleteSnapshotResponse
-	8,   // 127: veclog.v1.Veclog.SetSnapshotSchedule:output_type -> veclog.v1.SetSnapshotScheduleResponse
-	11,  // 128: veclog.v1.Veclog.RestoreSnapshot:output_type -> veclog.v1.RestoreProgress
-	11,  // 129: veclog.v1.Veclog.UndropCollection:output_type -> veclog.v1.RestoreProgress
-	13,  // 130: veclog.v1.Veclog.ReadSnapshotObject:output_type -> veclog.v1.ReadSnapshotObjectResponse
-	15,  // 131: veclog.v1.Veclog.RecordBackupTarget:output_type -> veclog.v1.RecordBackupTargetResponse
-	17,  // 132: veclog.v1.Veclog.GetRestoreState:output_type -> veclog.v1.RestoreState
-	19,  // 133: veclog.v1.Veclog.BeginRestore:output_type -> veclog.v1.BeginRestoreResponse
-	21,  // 134: veclog.v1.Veclog.WriteRestoreObject:output_type -> veclog.v1.WriteRestoreObjectResponse
-	23,  // 135: veclog.v1.Veclog.CommitRestoreShard:output_type -> veclog.v1.CommitRestoreShardResponse
-	25,  // 136: veclog.v1.Veclog.CompleteRestore:output_type -> veclog.v1.CompleteRestoreResponse
-	98,  // [98:137] is the sub-list for method output_type
-	59,  // [59:98] is the sub-list for method input_type
-	59,  // [59:59] is the sub-list for extension type_name
-	59,  // [59:59] is the sub-list for extension extendee
-	0,   // [0:59] is the sub-list for field type_name
+	106, // 16: veclog.v1.Row.attributes:type_name -> google.protobuf.Struct
+	106, // 17: veclog.v1.Row.exact_integers:type_name -> google.protobuf.Struct
+	51,  // 18: veclog.v1.GetWriteTicketResponse.write_ticket:type_name -> veclog.v1.WriteTicket
+	47,  // 19: veclog.v1.InsertRequest.rows:type_name -> veclog.v1.Row
+	48,  // 20: veclog.v1.InsertRequest.producer:type_name -> veclog.v1.Producer
+	51,  // 21: veclog.v1.InsertRequest.write_ticket:type_name -> veclog.v1.WriteTicket
+	106, // 22: veclog.v1.RowUpdate.set:type_name -> google.protobuf.Struct
+	106, // 23: veclog.v1.RowUpdate.exact_integers:type_name -> google.protobuf.Struct
+	55,  // 24: veclog.v1.UpdateRequest.rows:type_name -> veclog.v1.RowUpdate
+	48,  // 25: veclog.v1.UpdateRequest.producer:type_name -> veclog.v1.Producer
+	51,  // 26: veclog.v1.UpdateRequest.write_ticket:type_name -> veclog.v1.WriteTicket
+	48,  // 27: veclog.v1.DeleteRequest.producer:type_name -> veclog.v1.Producer
+	51,  // 28: veclog.v1.DeleteRequest.write_ticket:type_name -> veclog.v1.WriteTicket
+	58,  // 29: veclog.v1.WriteResponse.shard_positions:type_name -> veclog.v1.ShardPosition
+	61,  // 30: veclog.v1.WriteStreamRequest.writes:type_name -> veclog.v1.StreamedWrite
+	63,  // 31: veclog.v1.WriteStreamResponse.results:type_name -> veclog.v1.StreamedResult
+	59,  // 32: veclog.v1.StreamedResult.response:type_name -> veclog.v1.WriteResponse
+	100, // 33: veclog.v1.StreamedResult.error:type_name -> veclog.v1.ErrorDetail
+	106, // 34: veclog.v1.Hit.attributes:type_name -> google.protobuf.Struct
+	106, // 35: veclog.v1.Hit.exact_integers:type_name -> google.protobuf.Struct
+	65,  // 36: veclog.v1.SearchResponse.hits:type_name -> veclog.v1.Hit
+	64,  // 37: veclog.v1.BatchSearchRequest.searches:type_name -> veclog.v1.SearchRequest
+	66,  // 38: veclog.v1.BatchSearchResponse.results:type_name -> veclog.v1.SearchResponse
+	47,  // 39: veclog.v1.GetResponse.rows:type_name -> veclog.v1.Row
+	47,  // 40: veclog.v1.ScanResponse.rows:type_name -> veclog.v1.Row
+	47,  // 41: veclog.v1.ExportShardResponse.rows:type_name -> veclog.v1.Row
+	80,  // 42: veclog.v1.ListShardsResponse.shards:type_name -> veclog.v1.Shard
+	99,  // 43: veclog.v1.ExplainResponse.shard:type_name -> veclog.v1.ShardStatus
+	84,  // 44: veclog.v1.ExplainResponse.replicas:type_name -> veclog.v1.KeyReplica
+	86,  // 45: veclog.v1.GetStatusRequest.selection:type_name -> veclog.v1.StatusSelection
+	89,  // 46: veclog.v1.GetStatusResponse.nodes:type_name -> veclog.v1.NodeStatus
+	94,  // 47: veclog.v1.GetStatusResponse.collections:type_name -> veclog.v1.CollectionStatus
+	88,  // 48: veclog.v1.GetStatusResponse.problem_details:type_name -> veclog.v1.Problem
+	90,  // 49: veclog.v1.NodeStatus.counters:type_name -> veclog.v1.GatewayCounters
+	93,  // 50: veclog.v1.GatewayCounters.insert_latency:type_name -> veclog.v1.LatencyBucket
+	93,  // 51: veclog.v1.GatewayCounters.search_latency:type_name -> veclog.v1.LatencyBucket
+	91,  // 52: veclog.v1.GatewayCounters.calls:type_name -> veclog.v1.CallCounters
+	92,  // 53: veclog.v1.CallCounters.errors:type_name -> veclog.v1.ErrorCounter
+	28,  // 54: veclog.v1.CollectionStatus.collection:type_name -> veclog.v1.Collection
+	99,  // 55: veclog.v1.CollectionStatus.shards:type_name -> veclog.v1.ShardStatus
+	95,  // 56: veclog.v1.CollectionStatus.summary:type_name -> veclog.v1.CollectionSummary
+	35,  // 57: veclog.v1.CollectionStatus.index:type_name -> veclog.v1.Index
+	96,  // 58: veclog.v1.CollectionStatus.shard_map:type_name -> veclog.v1.ShardMap
+	97,  // 59: veclog.v1.CollectionStatus.selected_shard:type_name -> veclog.v1.ShardDetail
+	99,  // 60: veclog.v1.ShardDetail.status:type_name -> veclog.v1.ShardStatus
+	98,  // 61: veclog.v1.ShardDetail.replicas:type_name -> veclog.v1.ShardReplica
+	51,  // 62: veclog.v1.ErrorDetail.write_ticket:type_name -> veclog.v1.WriteTicket
+	36,  // 63: veclog.v1.Index.RecallByKindEntry.value:type_name -> veclog.v1.RecallMeasurement
+	29,  // 64: veclog.v1.Veclog.CreateCollection:input_type -> veclog.v1.CreateCollectionRequest
+	30,  // 65: veclog.v1.Veclog.ListCollections:input_type -> veclog.v1.ListCollectionsRequest
+	32,  // 66: veclog.v1.Veclog.DescribeCollection:input_type -> veclog.v1.DescribeCollectionRequest
+	33,  // 67: veclog.v1.Veclog.DropCollection:input_type -> veclog.v1.DropCollectionRequest
+	40,  // 68: veclog.v1.Veclog.SetAlias:input_type -> veclog.v1.SetAliasRequest
+	41,  // 69: veclog.v1.Veclog.ListAliases:input_type -> veclog.v1.ListAliasesRequest
+	43,  // 70: veclog.v1.Veclog.DeleteAlias:input_type -> veclog.v1.DeleteAliasRequest
+	54,  // 71: veclog.v1.Veclog.Insert:input_type -> veclog.v1.InsertRequest
+	56,  // 72: veclog.v1.Veclog.Update:input_type -> veclog.v1.UpdateRequest
+	57,  // 73: veclog.v1.Veclog.Delete:input_type -> veclog.v1.DeleteRequest
+	60,  // 74: veclog.v1.Veclog.WriteStream:input_type -> veclog.v1.WriteStreamRequest
+	49,  // 75: veclog.v1.Veclog.GetWriteTicket:input_type -> veclog.v1.GetWriteTicketRequest
+	52,  // 76: veclog.v1.Veclog.CloseProducer:input_type -> veclog.v1.CloseProducerRequest
+	64,  // 77: veclog.v1.Veclog.Search:input_type -> veclog.v1.SearchRequest
+	67,  // 78: veclog.v1.Veclog.BatchSearch:input_type -> veclog.v1.BatchSearchRequest
+	69,  // 79: veclog.v1.Veclog.Get:input_type -> veclog.v1.GetRequest
+	71,  // 80: veclog.v1.Veclog.Scan:input_type -> veclog.v1.ScanRequest
+	73,  // 81: veclog.v1.Veclog.Count:input_type -> veclog.v1.CountRequest
+	75,  // 82: veclog.v1.Veclog.ExportShard:input_type -> veclog.v1.ExportShardRequest
+	77,  // 83: veclog.v1.Veclog.Flush:input_type -> veclog.v1.FlushRequest
+	37,  // 84: veclog.v1.Veclog.CreateIndex:input_type -> veclog.v1.CreateIndexRequest
+	38,  // 85: veclog.v1.Veclog.DescribeIndex:input_type -> veclog.v1.DescribeIndexRequest
+	45,  // 86: veclog.v1.Veclog.DropIndex:input_type -> veclog.v1.DropIndexRequest
+	79,  // 87: veclog.v1.Veclog.ListShards:input_type -> veclog.v1.ListShardsRequest
+	82,  // 88: veclog.v1.Veclog.Explain:input_type -> veclog.v1.ExplainRequest
+	85,  // 89: veclog.v1.Veclog.GetStatus:input_type -> veclog.v1.GetStatusRequest
+	26,  // 90: veclog.v1.Veclog.DrainNode:input_type -> veclog.v1.DrainNodeRequest
+	1,   // 91: veclog.v1.Veclog.CreateSnapshot:input_type -> veclog.v1.CreateSnapshotRequest
+	3,   // 92: veclog.v1.Veclog.ListSnapshots:input_type -> veclog.v1.ListSnapshotsRequest
+	5,   // 93: veclog.v1.Veclog.DeleteSnapshot:input_type -> veclog.v1.DeleteSnapshotRequest
+	7,   // 94: veclog.v1.Veclog.SetSnapshotSchedule:input_type -> veclog.v1.SetSnapshotScheduleRequest
+	9,   // 95: veclog.v1.Veclog.RestoreSnapshot:input_type -> veclog.v1.RestoreSnapshotRequest
+	10,  // 96: veclog.v1.Veclog.UndropCollection:input_type -> veclog.v1.UndropCollectionRequest
+	12,  // 97: veclog.v1.Veclog.ReadSnapshotObject:input_type -> veclog.v1.ReadSnapshotObjectRequest
+	14,  // 98: veclog.v1.Veclog.RecordBackupTarget:input_type -> veclog.v1.RecordBackupTargetRequest
+	16,  // 99: veclog.v1.Veclog.GetRestoreState:input_type -> veclog.v1.GetRestoreStateRequest
+	18,  // 100: veclog.v1.Veclog.BeginRestore:input_type -> veclog.v1.BeginRestoreRequest
+	20,  // 101: veclog.v1.Veclog.WriteRestoreObject:input_type -> veclog.v1.WriteRestoreObjectRequest
+	22,  // 102: veclog.v1.Veclog.CommitRestoreShard:input_type -> veclog.v1.CommitRestoreShardRequest
+	24,  // 103: veclog.v1.Veclog.CompleteRestore:input_type -> veclog.v1.CompleteRestoreRequest
+	28,  // 104: veclog.v1.Veclog.CreateCollection:output_type -> veclog.v1.Collection
+	31,  // 105: veclog.v1.Veclog.ListCollections:output_type -> veclog.v1.ListCollectionsResponse
+	28,  // 106: veclog.v1.Veclog.DescribeCollection:output_type -> veclog.v1.Collection
+	34,  // 107: veclog.v1.Veclog.DropCollection:output_type -> veclog.v1.DropCollectionResponse
+	39,  // 108: veclog.v1.Veclog.SetAlias:output_type -> veclog.v1.Alias
+	42,  // 109: veclog.v1.Veclog.ListAliases:output_type -> veclog.v1.ListAliasesResponse
+	44,  // 110: veclog.v1.Veclog.DeleteAlias:output_type -> veclog.v1.DeleteAliasResponse
+	59,  // 111: veclog.v1.Veclog.Insert:output_type -> veclog.v1.WriteResponse
+	59,  // 112: veclog.v1.Veclog.Update:output_type -> veclog.v1.WriteResponse
+	59,  // 113: veclog.v1.Veclog.Delete:output_type -> veclog.v1.WriteResponse
+	62,  // 114: veclog.v1.Veclog.WriteStream:output_type -> veclog.v1.WriteStreamResponse
+	50,  // 115: veclog.v1.Veclog.GetWriteTicket:output_type -> veclog.v1.GetWriteTicketResponse
+	53,  // 116: veclog.v1.Veclog.CloseProducer:output_type -> veclog.v1.CloseProducerResponse
+	66,  // 117: veclog.v1.Veclog.Search:output_type -> veclog.v1.SearchResponse
+	68,  // 118: veclog.v1.Veclog.BatchSearch:output_type -> veclog.v1.BatchSearchResponse
+	70,  // 119: veclog.v1.Veclog.Get:output_type -> veclog.v1.GetResponse
+	72,  // 120: veclog.v1.Veclog.Scan:output_type -> veclog.v1.ScanResponse
+	74,  // 121: veclog.v1.Veclog.Count:output_type -> veclog.v1.CountResponse
+	76,  // 122: veclog.v1.Veclog.ExportShard:output_type -> veclog.v1.ExportShardResponse
+	78,  // 123: veclog.v1.Veclog.Flush:output_type -> veclog.v1.FlushResponse
+	35,  // 124: veclog.v1.Veclog.CreateIndex:output_type -> veclog.v1.Index
+	35,  // 125: veclog.v1.Veclog.DescribeIndex:output_type -> veclog.v1.Index
+	46,  // 126: veclog.v1.Veclog.DropIndex:output_type -> veclog.v1.DropIndexResponse
+	81,  // 127: veclog.v1.Veclog.ListShards:output_type -> veclog.v1.ListShardsResponse
+	83,  // 128: veclog.v1.Veclog.Explain:output_type -> veclog.v1.ExplainResponse
+	87,  // 129: veclog.v1.Veclog.GetStatus:output_type -> veclog.v1.GetStatusResponse
+	27,  // 130: veclog.v1.Veclog.DrainNode:output_type -> veclog.v1.DrainNodeResponse
+	0,   // 131: veclog.v1.Veclog.CreateSnapshot:output_type -> veclog.v1.Snapshot
+	4,   // 132: veclog.v1.Veclog.ListSnapshots:output_type -> veclog.v1.ListSnapshotsResponse
+	6,   // 133: veclog.v1.Veclog.DeleteSnapshot:output_type -> veclog.v1.DeleteSnapshotResponse
+	8,   // 134: veclog.v1.Veclog.SetSnapshotSchedule:output_type -> veclog.v1.SetSnapshotScheduleResponse
+	11,  // 135: veclog.v1.Veclog.RestoreSnapshot:output_type -> veclog.v1.RestoreProgress
+	11,  // 136: veclog.v1.Veclog.UndropCollection:output_type -> veclog.v1.RestoreProgress
+	13,  // 137: veclog.v1.Veclog.ReadSnapshotObject:output_type -> veclog.v1.ReadSnapshotObjectResponse
+	15,  // 138: veclog.v1.Veclog.RecordBackupTarget:output_type -> veclog.v1.RecordBackupTargetResponse
+	17,  // 139: veclog.v1.Veclog.GetRestoreState:output_type -> veclog.v1.RestoreState
+	19,  // 140: veclog.v1.Veclog.BeginRestore:output_type -> veclog.v1.BeginRestoreResponse
+	21,  // 141: veclog.v1.Veclog.WriteRestoreObject:output_type -> veclog.v1.WriteRestoreObjectResponse
+	23,  // 142: veclog.v1.Veclog.CommitRestoreShard:output_type -> veclog.v1.CommitRestoreShardResponse
+	25,  // 143: veclog.v1.Veclog.CompleteRestore:output_type -> veclog.v1.CompleteRestoreResponse
+	104, // [104:144] is the sub-list for method output_type
+	64,  // [64:104] is the sub-list for method input_type
+	64,  // [64:64] is the sub-list for extension type_name
+	64,  // [64:64] is the sub-list for extension extendee
+	0,   // [0:64] is the sub-list for field type_name
 }
 
 func init() { file_api_veclogv1_veclog_proto_init() }
@@ -7496,17 +7735,17 @@ func file_api_veclogv1_veclog_proto_init() {
 	}
 	file_api_veclogv1_veclog_proto_msgTypes[29].OneofWrappers = []any{}
 	file_api_veclogv1_veclog_proto_msgTypes[37].OneofWrappers = []any{}
-	file_api_veclogv1_veclog_proto_msgTypes[61].OneofWrappers = []any{}
-	file_api_veclogv1_veclog_proto_msgTypes[68].OneofWrappers = []any{}
-	file_api_veclogv1_veclog_proto_msgTypes[83].OneofWrappers = []any{}
-	file_api_veclogv1_veclog_proto_msgTypes[95].OneofWrappers = []any{}
+	file_api_veclogv1_veclog_proto_msgTypes[64].OneofWrappers = []any{}
+	file_api_veclogv1_veclog_proto_msgTypes[71].OneofWrappers = []any{}
+	file_api_veclogv1_veclog_proto_msgTypes[86].OneofWrappers = []any{}
+	file_api_veclogv1_veclog_proto_msgTypes[98].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_api_veclogv1_veclog_proto_rawDesc), len(file_api_veclogv1_veclog_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   101,
+			NumMessages:   104,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -30,6 +30,7 @@ const (
 	Veclog_Update_FullMethodName              = "/veclog.v1.Veclog/Update"
 	Veclog_Delete_FullMethodName              = "/veclog.v1.Veclog/Delete"
 	Veclog_WriteStream_FullMethodName         = "/veclog.v1.Veclog/WriteStream"
+	Veclog_GetWriteTicket_FullMethodName      = "/veclog.v1.Veclog/GetWriteTicket"
 	Veclog_CloseProducer_FullMethodName       = "/veclog.v1.Veclog/CloseProducer"
 	Veclog_Search_FullMethodName              = "/veclog.v1.Veclog/Search"
 	Veclog_BatchSearch_FullMethodName         = "/veclog.v1.Veclog/BatchSearch"
@@ -89,6 +90,9 @@ type VeclogClient interface {
 	// Carries many independent Insert, Update and Delete calls at a lower cost per call. Each write gets one result,
 	// in any order. If the stream breaks, the writes without a result may still commit.
 	WriteStream(ctx context.Context, opts ...grpc.CallOption) (grpc.BidiStreamingClient[WriteStreamRequest, WriteStreamResponse], error)
+	// Returns a ticket for later writes. With it and a request_id or producer, no attempt of a write changes anything after
+	// another has succeeded, however long it was delayed. Below feature version 4 the response is empty.
+	GetWriteTicket(ctx context.Context, in *GetWriteTicketRequest, opts ...grpc.CallOption) (*GetWriteTicketResponse, error)
 	// Frees the retry table entries of a producer that will write no more, and rejects its late attempts.
 	// Without this call the entries expire after 5 minutes.
 	CloseProducer(ctx context.Context, in *CloseProducerRequest, opts ...grpc.CallOption) (*CloseProducerResponse, error)
@@ -262,6 +266,16 @@ func (c *veclogClient) WriteStream(ctx context.Context, opts ...grpc.CallOption)
 
 // This type alias is provided for backwards compatibility with existing code that references the prior non-generic stream type by name.
 type Veclog_WriteStreamClient = grpc.BidiStreamingClient[WriteStreamRequest, WriteStreamResponse]
+
+func (c *veclogClient) GetWriteTicket(ctx context.Context, in *GetWriteTicketRequest, opts ...grpc.CallOption) (*GetWriteTicketResponse, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(GetWriteTicketResponse)
+	err := c.cc.Invoke(ctx, Veclog_GetWriteTicket_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
 
 func (c *veclogClient) CloseProducer(ctx context.Context, in *CloseProducerRequest, opts ...grpc.CallOption) (*CloseProducerResponse, error) {
 	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
@@ -584,6 +598,9 @@ type VeclogServer interface {
 	// Carries many independent Insert, Update and Delete calls at a lower cost per call. Each write gets one result,
 	// in any order. If the stream breaks, the writes without a result may still commit.
 	WriteStream(grpc.BidiStreamingServer[WriteStreamRequest, WriteStreamResponse]) error
+	// Returns a ticket for later writes. With it and a request_id or producer, no attempt of a write changes anything after
+	// another has succeeded, however long it was delayed. Below feature version 4 the response is empty.
+	GetWriteTicket(context.Context, *GetWriteTicketRequest) (*GetWriteTicketResponse, error)
 	// Frees the retry table entries of a producer that will write no more, and rejects its late attempts.
 	// Without this call the entries expire after 5 minutes.
 	CloseProducer(context.Context, *CloseProducerRequest) (*CloseProducerResponse, error)
@@ -677,6 +694,9 @@ func (UnimplementedVeclogServer) Delete(context.Context, *DeleteRequest) (*Write
 }
 func (UnimplementedVeclogServer) WriteStream(grpc.BidiStreamingServer[WriteStreamRequest, WriteStreamResponse]) error {
 	return status.Error(codes.Unimplemented, "method WriteStream not implemented")
+}
+func (UnimplementedVeclogServer) GetWriteTicket(context.Context, *GetWriteTicketRequest) (*GetWriteTicketResponse, error) {
+	return nil, status.Error(codes.Unimplemented, "method GetWriteTicket not implemented")
 }
 func (UnimplementedVeclogServer) CloseProducer(context.Context, *CloseProducerRequest) (*CloseProducerResponse, error) {
 	return nil, status.Error(codes.Unimplemented, "method CloseProducer not implemented")
@@ -969,6 +989,24 @@ func _Veclog_WriteStream_Handler(srv interface{}, stream grpc.ServerStream) erro
 
 // This type alias is provided for backwards compatibility with existing code that references the prior non-generic stream type by name.
 type Veclog_WriteStreamServer = grpc.BidiStreamingServer[WriteStreamRequest, WriteStreamResponse]
+
+func _Veclog_GetWriteTicket_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(GetWriteTicketRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(VeclogServer).GetWriteTicket(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Veclog_GetWriteTicket_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(VeclogServer).GetWriteTicket(ctx, req.(*GetWriteTicketRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
 
 func _Veclog_CloseProducer_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
 	in := new(CloseProducerRequest)
@@ -1502,6 +1540,10 @@ var Veclog_ServiceDesc = grpc.ServiceDesc{
 		{
 			MethodName: "Delete",
 			Handler:    _Veclog_Delete_Handler,
+		},
+		{
+			MethodName: "GetWriteTicket",
+			Handler:    _Veclog_GetWriteTicket_Handler,
 		},
 		{
 			MethodName: "CloseProducer",

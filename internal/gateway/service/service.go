@@ -45,12 +45,13 @@ func New(cluster *backend.Cluster, fanOut *fanout.Reader, factory promauto.Facto
 	snapshotService, objects := &SnapshotService{cluster, reader}, newClass("object", maxTimeout)
 
 	methods := map[string]*Method{
-		"Insert":        newMethod(security.Write, inserts, writer.insertRows),
-		"Update":        newMethod(security.Write, conditionalWrites, writer.updateRows),
-		"Delete":        newMethod(security.Write, deletes, writer.deleteRows),
-		"WriteStream":   {Permission: security.Write, requestClass: frames},
-		"CloseProducer": newMethod(security.Write, deletes, writer.closeProducer),
-		"Flush":         newMethod(security.Write, longControl, flusher.flushCollection),
+		"Insert":         newMethod(security.Write, inserts, writer.insertRows),
+		"Update":         newMethod(security.Write, conditionalWrites, writer.updateRows),
+		"Delete":         newMethod(security.Write, deletes, writer.deleteRows),
+		"WriteStream":    {Permission: security.Write, requestClass: frames},
+		"CloseProducer":  newMethod(security.Write, deletes, writer.closeProducer),
+		"GetWriteTicket": newMethod(security.Write, deletes, writer.getWriteTicket),
+		"Flush":          newMethod(security.Write, longControl, flusher.flushCollection),
 
 		"Search":      newMethod(security.Read, searches, reader.searchRows),
 		"BatchSearch": newMethod(security.Read, searches, reader.searchBatch),

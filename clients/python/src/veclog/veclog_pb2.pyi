@@ -454,33 +454,59 @@ class Row(_message.Message):
     def __init__(self, key: _Optional[str] = ..., vector: _Optional[_Iterable[float]] = ..., attributes: _Optional[_Union[_struct_pb2.Struct, _Mapping]] = ..., exact_integers: _Optional[_Union[_struct_pb2.Struct, _Mapping]] = ..., float16_vector: _Optional[bytes] = ..., bfloat16_vector: _Optional[bytes] = ...) -> None: ...
 
 class Producer(_message.Message):
-    __slots__ = ("id", "sequence", "lowest_pending_sequence", "retry_age_ms")
+    __slots__ = ("id", "sequence", "lowest_pending_sequence", "retry_age_ms", "has_no_abandoned_writes")
     ID_FIELD_NUMBER: _ClassVar[int]
     SEQUENCE_FIELD_NUMBER: _ClassVar[int]
     LOWEST_PENDING_SEQUENCE_FIELD_NUMBER: _ClassVar[int]
     RETRY_AGE_MS_FIELD_NUMBER: _ClassVar[int]
+    HAS_NO_ABANDONED_WRITES_FIELD_NUMBER: _ClassVar[int]
     id: bytes
     sequence: int
     lowest_pending_sequence: int
     retry_age_ms: int
-    def __init__(self, id: _Optional[bytes] = ..., sequence: _Optional[int] = ..., lowest_pending_sequence: _Optional[int] = ..., retry_age_ms: _Optional[int] = ...) -> None: ...
+    has_no_abandoned_writes: bool
+    def __init__(self, id: _Optional[bytes] = ..., sequence: _Optional[int] = ..., lowest_pending_sequence: _Optional[int] = ..., retry_age_ms: _Optional[int] = ..., has_no_abandoned_writes: bool = ...) -> None: ...
+
+class GetWriteTicketRequest(_message.Message):
+    __slots__ = ("collection",)
+    COLLECTION_FIELD_NUMBER: _ClassVar[int]
+    collection: str
+    def __init__(self, collection: _Optional[str] = ...) -> None: ...
+
+class GetWriteTicketResponse(_message.Message):
+    __slots__ = ("write_ticket",)
+    WRITE_TICKET_FIELD_NUMBER: _ClassVar[int]
+    write_ticket: WriteTicket
+    def __init__(self, write_ticket: _Optional[_Union[WriteTicket, _Mapping]] = ...) -> None: ...
+
+class WriteTicket(_message.Message):
+    __slots__ = ("value", "held_ms", "retry_age_ms")
+    VALUE_FIELD_NUMBER: _ClassVar[int]
+    HELD_MS_FIELD_NUMBER: _ClassVar[int]
+    RETRY_AGE_MS_FIELD_NUMBER: _ClassVar[int]
+    value: bytes
+    held_ms: int
+    retry_age_ms: int
+    def __init__(self, value: _Optional[bytes] = ..., held_ms: _Optional[int] = ..., retry_age_ms: _Optional[int] = ...) -> None: ...
 
 class CloseProducerRequest(_message.Message):
-    __slots__ = ("collection", "producer_id", "expected_id")
+    __slots__ = ("collection", "producer_id", "expected_id", "has_no_abandoned_writes")
     COLLECTION_FIELD_NUMBER: _ClassVar[int]
     PRODUCER_ID_FIELD_NUMBER: _ClassVar[int]
     EXPECTED_ID_FIELD_NUMBER: _ClassVar[int]
+    HAS_NO_ABANDONED_WRITES_FIELD_NUMBER: _ClassVar[int]
     collection: str
     producer_id: bytes
     expected_id: str
-    def __init__(self, collection: _Optional[str] = ..., producer_id: _Optional[bytes] = ..., expected_id: _Optional[str] = ...) -> None: ...
+    has_no_abandoned_writes: bool
+    def __init__(self, collection: _Optional[str] = ..., producer_id: _Optional[bytes] = ..., expected_id: _Optional[str] = ..., has_no_abandoned_writes: bool = ...) -> None: ...
 
 class CloseProducerResponse(_message.Message):
     __slots__ = ()
     def __init__(self) -> None: ...
 
 class InsertRequest(_message.Message):
-    __slots__ = ("collection", "rows", "request_id", "producer", "packed_vectors", "packed_vector_type", "expected_id", "condition", "must_exist")
+    __slots__ = ("collection", "rows", "request_id", "producer", "packed_vectors", "packed_vector_type", "expected_id", "condition", "must_exist", "write_ticket")
     COLLECTION_FIELD_NUMBER: _ClassVar[int]
     ROWS_FIELD_NUMBER: _ClassVar[int]
     REQUEST_ID_FIELD_NUMBER: _ClassVar[int]
@@ -490,6 +516,7 @@ class InsertRequest(_message.Message):
     EXPECTED_ID_FIELD_NUMBER: _ClassVar[int]
     CONDITION_FIELD_NUMBER: _ClassVar[int]
     MUST_EXIST_FIELD_NUMBER: _ClassVar[int]
+    WRITE_TICKET_FIELD_NUMBER: _ClassVar[int]
     collection: str
     rows: _containers.RepeatedCompositeFieldContainer[Row]
     request_id: str
@@ -499,7 +526,8 @@ class InsertRequest(_message.Message):
     expected_id: str
     condition: str
     must_exist: bool
-    def __init__(self, collection: _Optional[str] = ..., rows: _Optional[_Iterable[_Union[Row, _Mapping]]] = ..., request_id: _Optional[str] = ..., producer: _Optional[_Union[Producer, _Mapping]] = ..., packed_vectors: _Optional[bytes] = ..., packed_vector_type: _Optional[str] = ..., expected_id: _Optional[str] = ..., condition: _Optional[str] = ..., must_exist: bool = ...) -> None: ...
+    write_ticket: WriteTicket
+    def __init__(self, collection: _Optional[str] = ..., rows: _Optional[_Iterable[_Union[Row, _Mapping]]] = ..., request_id: _Optional[str] = ..., producer: _Optional[_Union[Producer, _Mapping]] = ..., packed_vectors: _Optional[bytes] = ..., packed_vector_type: _Optional[str] = ..., expected_id: _Optional[str] = ..., condition: _Optional[str] = ..., must_exist: bool = ..., write_ticket: _Optional[_Union[WriteTicket, _Mapping]] = ...) -> None: ...
 
 class RowUpdate(_message.Message):
     __slots__ = ("key", "set", "remove", "exact_integers")
@@ -514,23 +542,25 @@ class RowUpdate(_message.Message):
     def __init__(self, key: _Optional[str] = ..., set: _Optional[_Union[_struct_pb2.Struct, _Mapping]] = ..., remove: _Optional[_Iterable[str]] = ..., exact_integers: _Optional[_Union[_struct_pb2.Struct, _Mapping]] = ...) -> None: ...
 
 class UpdateRequest(_message.Message):
-    __slots__ = ("collection", "rows", "request_id", "producer", "expected_id", "condition")
+    __slots__ = ("collection", "rows", "request_id", "producer", "expected_id", "condition", "write_ticket")
     COLLECTION_FIELD_NUMBER: _ClassVar[int]
     ROWS_FIELD_NUMBER: _ClassVar[int]
     REQUEST_ID_FIELD_NUMBER: _ClassVar[int]
     PRODUCER_FIELD_NUMBER: _ClassVar[int]
     EXPECTED_ID_FIELD_NUMBER: _ClassVar[int]
     CONDITION_FIELD_NUMBER: _ClassVar[int]
+    WRITE_TICKET_FIELD_NUMBER: _ClassVar[int]
     collection: str
     rows: _containers.RepeatedCompositeFieldContainer[RowUpdate]
     request_id: str
     producer: Producer
     expected_id: str
     condition: str
-    def __init__(self, collection: _Optional[str] = ..., rows: _Optional[_Iterable[_Union[RowUpdate, _Mapping]]] = ..., request_id: _Optional[str] = ..., producer: _Optional[_Union[Producer, _Mapping]] = ..., expected_id: _Optional[str] = ..., condition: _Optional[str] = ...) -> None: ...
+    write_ticket: WriteTicket
+    def __init__(self, collection: _Optional[str] = ..., rows: _Optional[_Iterable[_Union[RowUpdate, _Mapping]]] = ..., request_id: _Optional[str] = ..., producer: _Optional[_Union[Producer, _Mapping]] = ..., expected_id: _Optional[str] = ..., condition: _Optional[str] = ..., write_ticket: _Optional[_Union[WriteTicket, _Mapping]] = ...) -> None: ...
 
 class DeleteRequest(_message.Message):
-    __slots__ = ("collection", "keys", "request_id", "producer", "expected_id", "condition", "filter")
+    __slots__ = ("collection", "keys", "request_id", "producer", "expected_id", "condition", "filter", "write_ticket")
     COLLECTION_FIELD_NUMBER: _ClassVar[int]
     KEYS_FIELD_NUMBER: _ClassVar[int]
     REQUEST_ID_FIELD_NUMBER: _ClassVar[int]
@@ -538,6 +568,7 @@ class DeleteRequest(_message.Message):
     EXPECTED_ID_FIELD_NUMBER: _ClassVar[int]
     CONDITION_FIELD_NUMBER: _ClassVar[int]
     FILTER_FIELD_NUMBER: _ClassVar[int]
+    WRITE_TICKET_FIELD_NUMBER: _ClassVar[int]
     collection: str
     keys: _containers.RepeatedScalarFieldContainer[str]
     request_id: str
@@ -545,7 +576,8 @@ class DeleteRequest(_message.Message):
     expected_id: str
     condition: str
     filter: str
-    def __init__(self, collection: _Optional[str] = ..., keys: _Optional[_Iterable[str]] = ..., request_id: _Optional[str] = ..., producer: _Optional[_Union[Producer, _Mapping]] = ..., expected_id: _Optional[str] = ..., condition: _Optional[str] = ..., filter: _Optional[str] = ...) -> None: ...
+    write_ticket: WriteTicket
+    def __init__(self, collection: _Optional[str] = ..., keys: _Optional[_Iterable[str]] = ..., request_id: _Optional[str] = ..., producer: _Optional[_Union[Producer, _Mapping]] = ..., expected_id: _Optional[str] = ..., condition: _Optional[str] = ..., filter: _Optional[str] = ..., write_ticket: _Optional[_Union[WriteTicket, _Mapping]] = ...) -> None: ...
 
 class ShardPosition(_message.Message):
     __slots__ = ("shard", "position")
@@ -1112,15 +1144,17 @@ class ShardStatus(_message.Message):
     def __init__(self, shard: _Optional[int] = ..., log_leader: _Optional[str] = ..., flush_node: _Optional[str] = ..., query_nodes: _Optional[_Iterable[str]] = ..., head: _Optional[int] = ..., checkpoint: _Optional[int] = ..., lag_row_count: _Optional[int] = ..., fresh_replica_count: _Optional[int] = ..., live_row_count: _Optional[int] = ..., checkpoint_age_seconds: _Optional[float] = ..., staleness_seconds: _Optional[float] = ..., unknown_values: _Optional[_Iterable[str]] = ...) -> None: ...
 
 class ErrorDetail(_message.Message):
-    __slots__ = ("message", "retryable", "refused_rows", "unknown_rows", "position")
+    __slots__ = ("message", "retryable", "refused_rows", "unknown_rows", "position", "write_ticket")
     MESSAGE_FIELD_NUMBER: _ClassVar[int]
     RETRYABLE_FIELD_NUMBER: _ClassVar[int]
     REFUSED_ROWS_FIELD_NUMBER: _ClassVar[int]
     UNKNOWN_ROWS_FIELD_NUMBER: _ClassVar[int]
     POSITION_FIELD_NUMBER: _ClassVar[int]
+    WRITE_TICKET_FIELD_NUMBER: _ClassVar[int]
     message: str
     retryable: bool
     refused_rows: _containers.RepeatedScalarFieldContainer[int]
     unknown_rows: _containers.RepeatedScalarFieldContainer[int]
     position: str
-    def __init__(self, message: _Optional[str] = ..., retryable: bool = ..., refused_rows: _Optional[_Iterable[int]] = ..., unknown_rows: _Optional[_Iterable[int]] = ..., position: _Optional[str] = ...) -> None: ...
+    write_ticket: WriteTicket
+    def __init__(self, message: _Optional[str] = ..., retryable: bool = ..., refused_rows: _Optional[_Iterable[int]] = ..., unknown_rows: _Optional[_Iterable[int]] = ..., position: _Optional[str] = ..., write_ticket: _Optional[_Union[WriteTicket, _Mapping]] = ...) -> None: ...

@@ -96,6 +96,95 @@ func (Code) EnumDescriptor() ([]byte, []int) {
 	return file_internal_cluster_rpc_logpb_log_proto_rawDescGZIP(), []int{0}
 }
 
+type ReadClockRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ReadClockRequest) Reset() {
+	*x = ReadClockRequest{}
+	mi := &file_internal_cluster_rpc_logpb_log_proto_msgTypes[0]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ReadClockRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ReadClockRequest) ProtoMessage() {}
+
+func (x *ReadClockRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_cluster_rpc_logpb_log_proto_msgTypes[0]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ReadClockRequest.ProtoReflect.Descriptor instead.
+func (*ReadClockRequest) Descriptor() ([]byte, []int) {
+	return file_internal_cluster_rpc_logpb_log_proto_rawDescGZIP(), []int{0}
+}
+
+// ClockReading is a clock.Reading.
+type ClockReading struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	ClockId       uint64                 `protobuf:"fixed64,1,opt,name=clock_id,json=clockId,proto3" json:"clock_id,omitempty"`
+	TimeNs        int64                  `protobuf:"varint,2,opt,name=time_ns,json=timeNs,proto3" json:"time_ns,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ClockReading) Reset() {
+	*x = ClockReading{}
+	mi := &file_internal_cluster_rpc_logpb_log_proto_msgTypes[1]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ClockReading) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ClockReading) ProtoMessage() {}
+
+func (x *ClockReading) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_cluster_rpc_logpb_log_proto_msgTypes[1]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ClockReading.ProtoReflect.Descriptor instead.
+func (*ClockReading) Descriptor() ([]byte, []int) {
+	return file_internal_cluster_rpc_logpb_log_proto_rawDescGZIP(), []int{1}
+}
+
+func (x *ClockReading) GetClockId() uint64 {
+	if x != nil {
+		return x.ClockId
+	}
+	return 0
+}
+
+func (x *ClockReading) GetTimeNs() int64 {
+	if x != nil {
+		return x.TimeNs
+	}
+	return 0
+}
+
 type WatchLeadersRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	unknownFields protoimpl.UnknownFields
@@ -104,7 +193,7 @@ type WatchLeadersRequest struct {
 
 func (x *WatchLeadersRequest) Reset() {
 	*x = WatchLeadersRequest{}
-	mi := &file_internal_cluster_rpc_logpb_log_proto_msgTypes[0]
+	mi := &file_internal_cluster_rpc_logpb_log_proto_msgTypes[2]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -116,7 +205,7 @@ func (x *WatchLeadersRequest) String() string {
 func (*WatchLeadersRequest) ProtoMessage() {}
 
 func (x *WatchLeadersRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_rpc_logpb_log_proto_msgTypes[0]
+	mi := &file_internal_cluster_rpc_logpb_log_proto_msgTypes[2]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -129,7 +218,7 @@ func (x *WatchLeadersRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WatchLeadersRequest.ProtoReflect.Descriptor instead.
 func (*WatchLeadersRequest) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_rpc_logpb_log_proto_rawDescGZIP(), []int{0}
+	return file_internal_cluster_rpc_logpb_log_proto_rawDescGZIP(), []int{2}
 }
 
 type Leadership struct {
@@ -147,7 +236,7 @@ type Leadership struct {
 
 func (x *Leadership) Reset() {
 	*x = Leadership{}
-	mi := &file_internal_cluster_rpc_logpb_log_proto_msgTypes[1]
+	mi := &file_internal_cluster_rpc_logpb_log_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -159,7 +248,7 @@ func (x *Leadership) String() string {
 func (*Leadership) ProtoMessage() {}
 
 func (x *Leadership) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_rpc_logpb_log_proto_msgTypes[1]
+	mi := &file_internal_cluster_rpc_logpb_log_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -172,7 +261,7 @@ func (x *Leadership) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Leadership.ProtoReflect.Descriptor instead.
 func (*Leadership) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_rpc_logpb_log_proto_rawDescGZIP(), []int{1}
+	return file_internal_cluster_rpc_logpb_log_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *Leadership) GetCollectionId() uint64 {
@@ -219,7 +308,7 @@ type WatchLeadersResponse struct {
 
 func (x *WatchLeadersResponse) Reset() {
 	*x = WatchLeadersResponse{}
-	mi := &file_internal_cluster_rpc_logpb_log_proto_msgTypes[2]
+	mi := &file_internal_cluster_rpc_logpb_log_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -231,7 +320,7 @@ func (x *WatchLeadersResponse) String() string {
 func (*WatchLeadersResponse) ProtoMessage() {}
 
 func (x *WatchLeadersResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_rpc_logpb_log_proto_msgTypes[2]
+	mi := &file_internal_cluster_rpc_logpb_log_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -244,7 +333,7 @@ func (x *WatchLeadersResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WatchLeadersResponse.ProtoReflect.Descriptor instead.
 func (*WatchLeadersResponse) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_rpc_logpb_log_proto_rawDescGZIP(), []int{2}
+	return file_internal_cluster_rpc_logpb_log_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *WatchLeadersResponse) GetLeaderships() []*Leadership {
@@ -263,14 +352,17 @@ type AppendRequest struct {
 	Shards  []uint32 `protobuf:"varint,3,rep,packed,name=shards,proto3" json:"shards,omitempty"`
 	Records [][]byte `protobuf:"bytes,4,rep,name=records,proto3" json:"records,omitempty"`
 	// The uptime_ns of the stream's last response, plus the time since its receipt. 0 if there was none.
-	SendUptimeNs  int64 `protobuf:"varint,5,opt,name=send_uptime_ns,json=sendUptimeNs,proto3" json:"send_uptime_ns,omitempty"`
+	SendUptimeNs int64 `protobuf:"varint,5,opt,name=send_uptime_ns,json=sendUptimeNs,proto3" json:"send_uptime_ns,omitempty"`
+	// A lower bound of the node's ReadClock when the retry ages of the records were measured (feature version 4).
+	// The node ends the stream, without appending the records, if that was too long ago.
+	SendTime      *ClockReading `protobuf:"bytes,6,opt,name=send_time,json=sendTime,proto3" json:"send_time,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *AppendRequest) Reset() {
 	*x = AppendRequest{}
-	mi := &file_internal_cluster_rpc_logpb_log_proto_msgTypes[3]
+	mi := &file_internal_cluster_rpc_logpb_log_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -282,7 +374,7 @@ func (x *AppendRequest) String() string {
 func (*AppendRequest) ProtoMessage() {}
 
 func (x *AppendRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_rpc_logpb_log_proto_msgTypes[3]
+	mi := &file_internal_cluster_rpc_logpb_log_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -295,7 +387,7 @@ func (x *AppendRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AppendRequest.ProtoReflect.Descriptor instead.
 func (*AppendRequest) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_rpc_logpb_log_proto_rawDescGZIP(), []int{3}
+	return file_internal_cluster_rpc_logpb_log_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *AppendRequest) GetCollectionId() uint64 {
@@ -333,6 +425,13 @@ func (x *AppendRequest) GetSendUptimeNs() int64 {
 	return 0
 }
 
+func (x *AppendRequest) GetSendTime() *ClockReading {
+	if x != nil {
+		return x.SendTime
+	}
+	return nil
+}
+
 type AppendResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// positions[i] is the position of the last row of the committed write write_ids[i].
@@ -349,7 +448,7 @@ type AppendResponse struct {
 
 func (x *AppendResponse) Reset() {
 	*x = AppendResponse{}
-	mi := &file_internal_cluster_rpc_logpb_log_proto_msgTypes[4]
+	mi := &file_internal_cluster_rpc_logpb_log_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -361,7 +460,7 @@ func (x *AppendResponse) String() string {
 func (*AppendResponse) ProtoMessage() {}
 
 func (x *AppendResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_rpc_logpb_log_proto_msgTypes[4]
+	mi := &file_internal_cluster_rpc_logpb_log_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -374,7 +473,7 @@ func (x *AppendResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AppendResponse.ProtoReflect.Descriptor instead.
 func (*AppendResponse) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_rpc_logpb_log_proto_rawDescGZIP(), []int{4}
+	return file_internal_cluster_rpc_logpb_log_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *AppendResponse) GetWriteIds() []uint64 {
@@ -429,7 +528,7 @@ type ConditionResult struct {
 
 func (x *ConditionResult) Reset() {
 	*x = ConditionResult{}
-	mi := &file_internal_cluster_rpc_logpb_log_proto_msgTypes[5]
+	mi := &file_internal_cluster_rpc_logpb_log_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -441,7 +540,7 @@ func (x *ConditionResult) String() string {
 func (*ConditionResult) ProtoMessage() {}
 
 func (x *ConditionResult) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_rpc_logpb_log_proto_msgTypes[5]
+	mi := &file_internal_cluster_rpc_logpb_log_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -454,7 +553,7 @@ func (x *ConditionResult) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ConditionResult.ProtoReflect.Descriptor instead.
 func (*ConditionResult) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_rpc_logpb_log_proto_rawDescGZIP(), []int{5}
+	return file_internal_cluster_rpc_logpb_log_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *ConditionResult) GetWriteId() uint64 {
@@ -505,7 +604,7 @@ type AppendFailure struct {
 
 func (x *AppendFailure) Reset() {
 	*x = AppendFailure{}
-	mi := &file_internal_cluster_rpc_logpb_log_proto_msgTypes[6]
+	mi := &file_internal_cluster_rpc_logpb_log_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -517,7 +616,7 @@ func (x *AppendFailure) String() string {
 func (*AppendFailure) ProtoMessage() {}
 
 func (x *AppendFailure) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_rpc_logpb_log_proto_msgTypes[6]
+	mi := &file_internal_cluster_rpc_logpb_log_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -530,7 +629,7 @@ func (x *AppendFailure) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AppendFailure.ProtoReflect.Descriptor instead.
 func (*AppendFailure) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_rpc_logpb_log_proto_rawDescGZIP(), []int{6}
+	return file_internal_cluster_rpc_logpb_log_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *AppendFailure) GetWriteIds() []uint64 {
@@ -578,7 +677,7 @@ type SubscribeRequest struct {
 
 func (x *SubscribeRequest) Reset() {
 	*x = SubscribeRequest{}
-	mi := &file_internal_cluster_rpc_logpb_log_proto_msgTypes[7]
+	mi := &file_internal_cluster_rpc_logpb_log_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -590,7 +689,7 @@ func (x *SubscribeRequest) String() string {
 func (*SubscribeRequest) ProtoMessage() {}
 
 func (x *SubscribeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_rpc_logpb_log_proto_msgTypes[7]
+	mi := &file_internal_cluster_rpc_logpb_log_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -603,7 +702,7 @@ func (x *SubscribeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SubscribeRequest.ProtoReflect.Descriptor instead.
 func (*SubscribeRequest) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_rpc_logpb_log_proto_rawDescGZIP(), []int{7}
+	return file_internal_cluster_rpc_logpb_log_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *SubscribeRequest) GetStarts() []*SubscriptionStart {
@@ -655,7 +754,7 @@ type SubscriptionStart struct {
 
 func (x *SubscriptionStart) Reset() {
 	*x = SubscriptionStart{}
-	mi := &file_internal_cluster_rpc_logpb_log_proto_msgTypes[8]
+	mi := &file_internal_cluster_rpc_logpb_log_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -667,7 +766,7 @@ func (x *SubscriptionStart) String() string {
 func (*SubscriptionStart) ProtoMessage() {}
 
 func (x *SubscriptionStart) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_rpc_logpb_log_proto_msgTypes[8]
+	mi := &file_internal_cluster_rpc_logpb_log_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -680,7 +779,7 @@ func (x *SubscriptionStart) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SubscriptionStart.ProtoReflect.Descriptor instead.
 func (*SubscriptionStart) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_rpc_logpb_log_proto_rawDescGZIP(), []int{8}
+	return file_internal_cluster_rpc_logpb_log_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *SubscriptionStart) GetSubscriptionId() uint64 {
@@ -727,7 +826,7 @@ type SubscribeResponse struct {
 
 func (x *SubscribeResponse) Reset() {
 	*x = SubscribeResponse{}
-	mi := &file_internal_cluster_rpc_logpb_log_proto_msgTypes[9]
+	mi := &file_internal_cluster_rpc_logpb_log_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -739,7 +838,7 @@ func (x *SubscribeResponse) String() string {
 func (*SubscribeResponse) ProtoMessage() {}
 
 func (x *SubscribeResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_rpc_logpb_log_proto_msgTypes[9]
+	mi := &file_internal_cluster_rpc_logpb_log_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -752,7 +851,7 @@ func (x *SubscribeResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SubscribeResponse.ProtoReflect.Descriptor instead.
 func (*SubscribeResponse) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_rpc_logpb_log_proto_rawDescGZIP(), []int{9}
+	return file_internal_cluster_rpc_logpb_log_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *SubscribeResponse) GetSubscriptionIds() []uint64 {
@@ -801,7 +900,7 @@ type SubscriptionEnd struct {
 
 func (x *SubscriptionEnd) Reset() {
 	*x = SubscriptionEnd{}
-	mi := &file_internal_cluster_rpc_logpb_log_proto_msgTypes[10]
+	mi := &file_internal_cluster_rpc_logpb_log_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -813,7 +912,7 @@ func (x *SubscriptionEnd) String() string {
 func (*SubscriptionEnd) ProtoMessage() {}
 
 func (x *SubscriptionEnd) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_rpc_logpb_log_proto_msgTypes[10]
+	mi := &file_internal_cluster_rpc_logpb_log_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -826,7 +925,7 @@ func (x *SubscriptionEnd) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SubscriptionEnd.ProtoReflect.Descriptor instead.
 func (*SubscriptionEnd) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_rpc_logpb_log_proto_rawDescGZIP(), []int{10}
+	return file_internal_cluster_rpc_logpb_log_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *SubscriptionEnd) GetSubscriptionId() uint64 {
@@ -858,7 +957,7 @@ type ReadHeadsRequest struct {
 
 func (x *ReadHeadsRequest) Reset() {
 	*x = ReadHeadsRequest{}
-	mi := &file_internal_cluster_rpc_logpb_log_proto_msgTypes[11]
+	mi := &file_internal_cluster_rpc_logpb_log_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -870,7 +969,7 @@ func (x *ReadHeadsRequest) String() string {
 func (*ReadHeadsRequest) ProtoMessage() {}
 
 func (x *ReadHeadsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_rpc_logpb_log_proto_msgTypes[11]
+	mi := &file_internal_cluster_rpc_logpb_log_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -883,7 +982,7 @@ func (x *ReadHeadsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadHeadsRequest.ProtoReflect.Descriptor instead.
 func (*ReadHeadsRequest) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_rpc_logpb_log_proto_rawDescGZIP(), []int{11}
+	return file_internal_cluster_rpc_logpb_log_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *ReadHeadsRequest) GetCollectionId() uint64 {
@@ -936,7 +1035,7 @@ type ReadHeadsResponse struct {
 
 func (x *ReadHeadsResponse) Reset() {
 	*x = ReadHeadsResponse{}
-	mi := &file_internal_cluster_rpc_logpb_log_proto_msgTypes[12]
+	mi := &file_internal_cluster_rpc_logpb_log_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -948,7 +1047,7 @@ func (x *ReadHeadsResponse) String() string {
 func (*ReadHeadsResponse) ProtoMessage() {}
 
 func (x *ReadHeadsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_rpc_logpb_log_proto_msgTypes[12]
+	mi := &file_internal_cluster_rpc_logpb_log_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -961,7 +1060,7 @@ func (x *ReadHeadsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadHeadsResponse.ProtoReflect.Descriptor instead.
 func (*ReadHeadsResponse) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_rpc_logpb_log_proto_rawDescGZIP(), []int{12}
+	return file_internal_cluster_rpc_logpb_log_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *ReadHeadsResponse) GetShards() []uint32 {
@@ -1004,7 +1103,7 @@ type HeadVersion struct {
 
 func (x *HeadVersion) Reset() {
 	*x = HeadVersion{}
-	mi := &file_internal_cluster_rpc_logpb_log_proto_msgTypes[13]
+	mi := &file_internal_cluster_rpc_logpb_log_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1016,7 +1115,7 @@ func (x *HeadVersion) String() string {
 func (*HeadVersion) ProtoMessage() {}
 
 func (x *HeadVersion) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_rpc_logpb_log_proto_msgTypes[13]
+	mi := &file_internal_cluster_rpc_logpb_log_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1029,7 +1128,7 @@ func (x *HeadVersion) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HeadVersion.ProtoReflect.Descriptor instead.
 func (*HeadVersion) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_rpc_logpb_log_proto_rawDescGZIP(), []int{13}
+	return file_internal_cluster_rpc_logpb_log_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *HeadVersion) GetCollectionId() uint64 {
@@ -1062,7 +1161,7 @@ type ConfirmHeadsRequest struct {
 
 func (x *ConfirmHeadsRequest) Reset() {
 	*x = ConfirmHeadsRequest{}
-	mi := &file_internal_cluster_rpc_logpb_log_proto_msgTypes[14]
+	mi := &file_internal_cluster_rpc_logpb_log_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1074,7 +1173,7 @@ func (x *ConfirmHeadsRequest) String() string {
 func (*ConfirmHeadsRequest) ProtoMessage() {}
 
 func (x *ConfirmHeadsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_rpc_logpb_log_proto_msgTypes[14]
+	mi := &file_internal_cluster_rpc_logpb_log_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1087,7 +1186,7 @@ func (x *ConfirmHeadsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ConfirmHeadsRequest.ProtoReflect.Descriptor instead.
 func (*ConfirmHeadsRequest) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_rpc_logpb_log_proto_rawDescGZIP(), []int{14}
+	return file_internal_cluster_rpc_logpb_log_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *ConfirmHeadsRequest) GetVersions() []*HeadVersion {
@@ -1107,7 +1206,7 @@ type ConfirmHeadsResponse struct {
 
 func (x *ConfirmHeadsResponse) Reset() {
 	*x = ConfirmHeadsResponse{}
-	mi := &file_internal_cluster_rpc_logpb_log_proto_msgTypes[15]
+	mi := &file_internal_cluster_rpc_logpb_log_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1119,7 +1218,7 @@ func (x *ConfirmHeadsResponse) String() string {
 func (*ConfirmHeadsResponse) ProtoMessage() {}
 
 func (x *ConfirmHeadsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_rpc_logpb_log_proto_msgTypes[15]
+	mi := &file_internal_cluster_rpc_logpb_log_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1132,7 +1231,7 @@ func (x *ConfirmHeadsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ConfirmHeadsResponse.ProtoReflect.Descriptor instead.
 func (*ConfirmHeadsResponse) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_rpc_logpb_log_proto_rawDescGZIP(), []int{15}
+	return file_internal_cluster_rpc_logpb_log_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *ConfirmHeadsResponse) GetIsConfirmed() []bool {
@@ -1147,7 +1246,11 @@ var File_internal_cluster_rpc_logpb_log_proto protoreflect.FileDescriptor
 const file_internal_cluster_rpc_logpb_log_proto_rawDesc = "" +
 	"\n" +
 	"$internal/cluster/rpc/logpb/log.proto\x12\n" +
-	"veclog.log\"\x15\n" +
+	"veclog.log\"\x12\n" +
+	"\x10ReadClockRequest\"B\n" +
+	"\fClockReading\x12\x19\n" +
+	"\bclock_id\x18\x01 \x01(\x06R\aclockId\x12\x17\n" +
+	"\atime_ns\x18\x02 \x01(\x03R\x06timeNs\"\x15\n" +
 	"\x13WatchLeadersRequest\"\xae\x01\n" +
 	"\n" +
 	"Leadership\x12#\n" +
@@ -1157,13 +1260,14 @@ const file_internal_cluster_rpc_logpb_log_proto_rawDesc = "" +
 	"\x11in_sync_followers\x18\x04 \x03(\tR\x0finSyncFollowers\x12%\n" +
 	"\x0elate_followers\x18\x05 \x03(\tR\rlateFollowers\"P\n" +
 	"\x14WatchLeadersResponse\x128\n" +
-	"\vleaderships\x18\x01 \x03(\v2\x16.veclog.log.LeadershipR\vleaderships\"\xb2\x01\n" +
+	"\vleaderships\x18\x01 \x03(\v2\x16.veclog.log.LeadershipR\vleaderships\"\xe9\x01\n" +
 	"\rAppendRequest\x12#\n" +
 	"\rcollection_id\x18\x01 \x01(\x06R\fcollectionId\x12$\n" +
 	"\x0efirst_write_id\x18\x02 \x01(\x04R\ffirstWriteId\x12\x16\n" +
 	"\x06shards\x18\x03 \x03(\rR\x06shards\x12\x18\n" +
 	"\arecords\x18\x04 \x03(\fR\arecords\x12$\n" +
-	"\x0esend_uptime_ns\x18\x05 \x01(\x03R\fsendUptimeNs\"\xe9\x01\n" +
+	"\x0esend_uptime_ns\x18\x05 \x01(\x03R\fsendUptimeNs\x125\n" +
+	"\tsend_time\x18\x06 \x01(\v2\x18.veclog.log.ClockReadingR\bsendTime\"\xe9\x01\n" +
 	"\x0eAppendResponse\x12\x1b\n" +
 	"\twrite_ids\x18\x01 \x03(\x04R\bwriteIds\x12\x1c\n" +
 	"\tpositions\x18\x02 \x03(\x04R\tpositions\x125\n" +
@@ -1233,13 +1337,14 @@ const file_internal_cluster_rpc_logpb_log_proto_rawDesc = "" +
 	"\fCODE_DROPPED\x10\x06\x12\x12\n" +
 	"\x0eCODE_TRUNCATED\x10\a\x12\x15\n" +
 	"\x11CODE_KEY_RESERVED\x10\n" +
-	"2\x8c\x03\n" +
+	"2\xd1\x03\n" +
 	"\x03Log\x12S\n" +
 	"\fWatchLeaders\x12\x1f.veclog.log.WatchLeadersRequest\x1a .veclog.log.WatchLeadersResponse0\x01\x12C\n" +
 	"\x06Append\x12\x19.veclog.log.AppendRequest\x1a\x1a.veclog.log.AppendResponse(\x010\x01\x12L\n" +
 	"\tSubscribe\x12\x1c.veclog.log.SubscribeRequest\x1a\x1d.veclog.log.SubscribeResponse(\x010\x01\x12J\n" +
 	"\tReadHeads\x12\x1c.veclog.log.ReadHeadsRequest\x1a\x1d.veclog.log.ReadHeadsResponse0\x01\x12Q\n" +
-	"\fConfirmHeads\x12\x1f.veclog.log.ConfirmHeadsRequest\x1a .veclog.log.ConfirmHeadsResponseB?Z=github.com/gunnarsen-visual/veclog/internal/cluster/rpc/logpbb\x06proto3"
+	"\fConfirmHeads\x12\x1f.veclog.log.ConfirmHeadsRequest\x1a .veclog.log.ConfirmHeadsResponse\x12C\n" +
+	"\tReadClock\x12\x1c.veclog.log.ReadClockRequest\x1a\x18.veclog.log.ClockReadingB?Z=github.com/gunnarsen-visual/veclog/internal/cluster/rpc/logpbb\x06proto3"
 
 var (
 	file_internal_cluster_rpc_logpb_log_proto_rawDescOnce sync.Once
@@ -1254,50 +1359,55 @@ func file_internal_cluster_rpc_logpb_log_proto_rawDescGZIP() []byte {
 }
 
 var file_internal_cluster_rpc_logpb_log_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_internal_cluster_rpc_logpb_log_proto_msgTypes = make([]protoimpl.MessageInfo, 16)
+var file_internal_cluster_rpc_logpb_log_proto_msgTypes = make([]protoimpl.MessageInfo, 18)
 var file_internal_cluster_rpc_logpb_log_proto_goTypes = []any{
 	(Code)(0),                    // 0: veclog.log.Code
-	(*WatchLeadersRequest)(nil),  // 1: veclog.log.WatchLeadersRequest
-	(*Leadership)(nil),           // 2: veclog.log.Leadership
-	(*WatchLeadersResponse)(nil), // 3: veclog.log.WatchLeadersResponse
-	(*AppendRequest)(nil),        // 4: veclog.log.AppendRequest
-	(*AppendResponse)(nil),       // 5: veclog.log.AppendResponse
-	(*ConditionResult)(nil),      // 6: veclog.log.ConditionResult
-	(*AppendFailure)(nil),        // 7: veclog.log.AppendFailure
-	(*SubscribeRequest)(nil),     // 8: veclog.log.SubscribeRequest
-	(*SubscriptionStart)(nil),    // 9: veclog.log.SubscriptionStart
-	(*SubscribeResponse)(nil),    // 10: veclog.log.SubscribeResponse
-	(*SubscriptionEnd)(nil),      // 11: veclog.log.SubscriptionEnd
-	(*ReadHeadsRequest)(nil),     // 12: veclog.log.ReadHeadsRequest
-	(*ReadHeadsResponse)(nil),    // 13: veclog.log.ReadHeadsResponse
-	(*HeadVersion)(nil),          // 14: veclog.log.HeadVersion
-	(*ConfirmHeadsRequest)(nil),  // 15: veclog.log.ConfirmHeadsRequest
-	(*ConfirmHeadsResponse)(nil), // 16: veclog.log.ConfirmHeadsResponse
+	(*ReadClockRequest)(nil),     // 1: veclog.log.ReadClockRequest
+	(*ClockReading)(nil),         // 2: veclog.log.ClockReading
+	(*WatchLeadersRequest)(nil),  // 3: veclog.log.WatchLeadersRequest
+	(*Leadership)(nil),           // 4: veclog.log.Leadership
+	(*WatchLeadersResponse)(nil), // 5: veclog.log.WatchLeadersResponse
+	(*AppendRequest)(nil),        // 6: veclog.log.AppendRequest
+	(*AppendResponse)(nil),       // 7: veclog.log.AppendResponse
+	(*ConditionResult)(nil),      // 8: veclog.log.ConditionResult
+	(*AppendFailure)(nil),        // 9: veclog.log.AppendFailure
+	(*SubscribeRequest)(nil),     // 10: veclog.log.SubscribeRequest
+	(*SubscriptionStart)(nil),    // 11: veclog.log.SubscriptionStart
+	(*SubscribeResponse)(nil),    // 12: veclog.log.SubscribeResponse
+	(*SubscriptionEnd)(nil),      // 13: veclog.log.SubscriptionEnd
+	(*ReadHeadsRequest)(nil),     // 14: veclog.log.ReadHeadsRequest
+	(*ReadHeadsResponse)(nil),    // 15: veclog.log.ReadHeadsResponse
+	(*HeadVersion)(nil),          // 16: veclog.log.HeadVersion
+	(*ConfirmHeadsRequest)(nil),  // 17: veclog.log.ConfirmHeadsRequest
+	(*ConfirmHeadsResponse)(nil), // 18: veclog.log.ConfirmHeadsResponse
 }
 var file_internal_cluster_rpc_logpb_log_proto_depIdxs = []int32{
-	2,  // 0: veclog.log.WatchLeadersResponse.leaderships:type_name -> veclog.log.Leadership
-	7,  // 1: veclog.log.AppendResponse.failures:type_name -> veclog.log.AppendFailure
-	6,  // 2: veclog.log.AppendResponse.condition_results:type_name -> veclog.log.ConditionResult
-	0,  // 3: veclog.log.AppendFailure.code:type_name -> veclog.log.Code
-	9,  // 4: veclog.log.SubscribeRequest.starts:type_name -> veclog.log.SubscriptionStart
-	11, // 5: veclog.log.SubscribeResponse.ends:type_name -> veclog.log.SubscriptionEnd
-	0,  // 6: veclog.log.SubscriptionEnd.code:type_name -> veclog.log.Code
-	14, // 7: veclog.log.ConfirmHeadsRequest.versions:type_name -> veclog.log.HeadVersion
-	1,  // 8: veclog.log.Log.WatchLeaders:input_type -> veclog.log.WatchLeadersRequest
-	4,  // 9: veclog.log.Log.Append:input_type -> veclog.log.AppendRequest
-	8,  // 10: veclog.log.Log.Subscribe:input_type -> veclog.log.SubscribeRequest
-	12, // 11: veclog.log.Log.ReadHeads:input_type -> veclog.log.ReadHeadsRequest
-	15, // 12: veclog.log.Log.ConfirmHeads:input_type -> veclog.log.ConfirmHeadsRequest
-	3,  // 13: veclog.log.Log.WatchLeaders:output_type -> veclog.log.WatchLeadersResponse
-	5,  // 14: veclog.log.Log.Append:output_type -> veclog.log.AppendResponse
-	10, // 15: veclog.log.Log.Subscribe:output_type -> veclog.log.SubscribeResponse
-	13, // 16: veclog.log.Log.ReadHeads:output_type -> veclog.log.ReadHeadsResponse
-	16, // 17: veclog.log.Log.ConfirmHeads:output_type -> veclog.log.ConfirmHeadsResponse
-	13, // [13:18] is the sub-list for method output_type
-	8,  // [8:13] is the sub-list for method input_type
-	8,  // [8:8] is the sub-list for extension type_name
-	8,  // [8:8] is the sub-list for extension extendee
-	0,  // [0:8] is the sub-list for field type_name
+	4,  // 0: veclog.log.WatchLeadersResponse.leaderships:type_name -> veclog.log.Leadership
+	2,  // 1: veclog.log.AppendRequest.send_time:type_name -> veclog.log.ClockReading
+	9,  // 2: veclog.log.AppendResponse.failures:type_name -> veclog.log.AppendFailure
+	8,  // 3: veclog.log.AppendResponse.condition_results:type_name -> veclog.log.ConditionResult
+	0,  // 4: veclog.log.AppendFailure.code:type_name -> veclog.log.Code
+	11, // 5: veclog.log.SubscribeRequest.starts:type_name -> veclog.log.SubscriptionStart
+	13, // 6: veclog.log.SubscribeResponse.ends:type_name -> veclog.log.SubscriptionEnd
+	0,  // 7: veclog.log.SubscriptionEnd.code:type_name -> veclog.log.Code
+	16, // 8: veclog.log.ConfirmHeadsRequest.versions:type_name -> veclog.log.HeadVersion
+	3,  // 9: veclog.log.Log.WatchLeaders:input_type -> veclog.log.WatchLeadersRequest
+	6,  // 10: veclog.log.Log.Append:input_type -> veclog.log.AppendRequest
+	10, // 11: veclog.log.Log.Subscribe:input_type -> veclog.log.SubscribeRequest
+	14, // 12: veclog.log.Log.ReadHeads:input_type -> veclog.log.ReadHeadsRequest
+	17, // 13: veclog.log.Log.ConfirmHeads:input_type -> veclog.log.ConfirmHeadsRequest
+	1,  // 14: veclog.log.Log.ReadClock:input_type -> veclog.log.ReadClockRequest
+	5,  // 15: veclog.log.Log.WatchLeaders:output_type -> veclog.log.WatchLeadersResponse
+	7,  // 16: veclog.log.Log.Append:output_type -> veclog.log.AppendResponse
+	12, // 17: veclog.log.Log.Subscribe:output_type -> veclog.log.SubscribeResponse
+	15, // 18: veclog.log.Log.ReadHeads:output_type -> veclog.log.ReadHeadsResponse
+	18, // 19: veclog.log.Log.ConfirmHeads:output_type -> veclog.log.ConfirmHeadsResponse
+	2,  // 20: veclog.log.Log.ReadClock:output_type -> veclog.log.ClockReading
+	15, // [15:21] is the sub-list for method output_type
+	9,  // [9:15] is the sub-list for method input_type
+	9,  // [9:9] is the sub-list for extension type_name
+	9,  // [9:9] is the sub-list for extension extendee
+	0,  // [0:9] is the sub-list for field type_name
 }
 
 func init() { file_internal_cluster_rpc_logpb_log_proto_init() }
@@ -1311,7 +1421,7 @@ func file_internal_cluster_rpc_logpb_log_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_cluster_rpc_logpb_log_proto_rawDesc), len(file_internal_cluster_rpc_logpb_log_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   16,
+			NumMessages:   18,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -24,6 +24,7 @@ const (
 	Log_Subscribe_FullMethodName    = "/veclog.log.Log/Subscribe"
 	Log_ReadHeads_FullMethodName    = "/veclog.log.Log/ReadHeads"
 	Log_ConfirmHeads_FullMethodName = "/veclog.log.Log/ConfirmHeads"
+	Log_ReadClock_FullMethodName    = "/veclog.log.Log/ReadClock"
 )
 
 // LogClient is the client API for Log service.
@@ -43,6 +44,8 @@ type LogClient interface {
 	ReadHeads(ctx context.Context, in *ReadHeadsRequest, opts ...grpc.CallOption) (grpc.ServerStreamingClient[ReadHeadsResponse], error)
 	// Confirms that the heads which earlier ReadHeads calls returned are still the confirmed heads.
 	ConfirmHeads(ctx context.Context, in *ConfirmHeadsRequest, opts ...grpc.CallOption) (*ConfirmHeadsResponse, error)
+	// Returns the node's uptime, by which gateways and the node bound the age of a write (feature version 4).
+	ReadClock(ctx context.Context, in *ReadClockRequest, opts ...grpc.CallOption) (*ClockReading, error)
 }
 
 type logClient struct {
@@ -127,6 +130,16 @@ func (c *logClient) ConfirmHeads(ctx context.Context, in *ConfirmHeadsRequest, o
 	return out, nil
 }
 
+func (c *logClient) ReadClock(ctx context.Context, in *ReadClockRequest, opts ...grpc.CallOption) (*ClockReading, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(ClockReading)
+	err := c.cc.Invoke(ctx, Log_ReadClock_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
 // LogServer is the server API for Log service.
 // All implementations must embed UnimplementedLogServer
 // for forward compatibility.
@@ -144,6 +157,8 @@ type LogServer interface {
 	ReadHeads(*ReadHeadsRequest, grpc.ServerStreamingServer[ReadHeadsResponse]) error
 	// Confirms that the heads which earlier ReadHeads calls returned are still the confirmed heads.
 	ConfirmHeads(context.Context, *ConfirmHeadsRequest) (*ConfirmHeadsResponse, error)
+	// Returns the node's uptime, by which gateways and the node bound the age of a write (feature version 4).
+	ReadClock(context.Context, *ReadClockRequest) (*ClockReading, error)
 	mustEmbedUnimplementedLogServer()
 }
 
@@ -168,6 +183,9 @@ func (UnimplementedLogServer) ReadHeads(*ReadHeadsRequest, grpc.ServerStreamingS
 }
 func (UnimplementedLogServer) ConfirmHeads(context.Context, *ConfirmHeadsRequest) (*ConfirmHeadsResponse, error) {
 	return nil, status.Error(codes.Unimplemented, "method ConfirmHeads not implemented")
+}
+func (UnimplementedLogServer) ReadClock(context.Context, *ReadClockRequest) (*ClockReading, error) {
+	return nil, status.Error(codes.Unimplemented, "method ReadClock not implemented")
 }
 func (UnimplementedLogServer) mustEmbedUnimplementedLogServer() {}
 func (UnimplementedLogServer) testEmbeddedByValue()             {}
@@ -244,6 +262,24 @@ func _Log_ConfirmHeads_Handler(srv interface{}, ctx context.Context, dec func(in
 	return interceptor(ctx, in, info, handler)
 }
 
+func _Log_ReadClock_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(ReadClockRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(LogServer).ReadClock(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Log_ReadClock_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(LogServer).ReadClock(ctx, req.(*ReadClockRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
 // Log_ServiceDesc is the grpc.ServiceDesc for Log service.
 // It's only intended for direct use with grpc.RegisterService,
 // and not to be introspected or modified (even as a copy)
@@ -254,6 +290,10 @@ var Log_ServiceDesc = grpc.ServiceDesc{
 		{
 			MethodName: "ConfirmHeads",
 			Handler:    _Log_ConfirmHeads_Handler,
+		},
+		{
+			MethodName: "ReadClock",
+			Handler:    _Log_ReadClock_Handler,
 		},
 	},
 	Streams: []grpc.StreamDesc{
