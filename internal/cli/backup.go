@@ -3,6 +3,8 @@ package cli
 import (
 	"context"
 	"fmt"
+	"net/url"
+	"path/filepath"
 
 	"github.com/spf13/cobra"
 
@@ -19,6 +21,7 @@ func newBackupCommand() *cobra.Command {
 	}
 	targetURL := command.Flags().String("to", "", "file:// or s3:// `URL` that is empty or holds this cluster's earlier backups (required)")
 	command.Flags().IntVar(&config.Concurrency, "concurrency", 8, "number of shards that are copied at once; with S3, each spools up to 4 GiB in the temporary directory")
+	command.Flags().BoolVar(&config.AllowsNewTarget, "new-target", false, "start again in an emptied directory that has held this cluster's backups; otherwise that counts as unmounted")
 	command.MarkFlagsOneRequired("to")
 	return bindTransferAction(command, func(ctx context.Context, c *client.Client, output *printer, _ []string) (err error) {
 		if config.Concurrency < 1 {
@@ -26,6 +29,9 @@ func newBackupCommand() *cobra.Command {
 		}
 		if config.Target, err = objectstore.Open(*targetURL, nil); err != nil {
 			return fmt.Errorf("--to: %w", err)
+		}
+		if location, err := url.Parse(*targetURL); err == nil && location.Scheme == "file" {
+			config.TargetDirectory = filepath.Clean(location.Path)
 		}
 		progress := newByteProgress("Backing up")
 		config.Source, config.OnProgress = c, func(size int64) { _ = progress.Add64(size) }
@@ -37,6 +43,9 @@ func newBackupCommand() *cobra.Command {
 		table := [][]any{{"COLLECTION", "BYTES", "COPIED BYTES", "COMPLETE AS OF"}}
 		for _, result := range report.Collections {
 			table = append(table, []any{result.Name, result.SizeBytes, result.CopiedBytes, formatCompletionTime(&result.CompleteAsOf)})
+		}
+		if report.IsNewTarget {
+			table = append(table, nil, []any{"The target was empty, so this backup has started a new one."})
 		}
 		return output.printResult(report, append(table, nil, []any{report.Name + " is complete and verified."})...)
 	})

@@ -6,9 +6,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"slices"
-	"strconv"
-	"sync"
 	"sync/atomic"
 	"time"
 
@@ -16,28 +13,23 @@ import (
 
 	"github.com/gunnarsen-visual/veclog/client"
 	"github.com/gunnarsen-visual/veclog/internal/admin/gatewaystore"
-	"github.com/gunnarsen-visual/veclog/internal/base/wait"
 	"github.com/gunnarsen-visual/veclog/internal/format/manifest"
 	"github.com/gunnarsen-visual/veclog/internal/storage/bucket"
 	"github.com/gunnarsen-visual/veclog/internal/storage/objectstore"
 	"github.com/gunnarsen-visual/veclog/internal/storage/shardcopy"
 )
 
-const (
-	// snapshotRetention is the time for which the snapshot of a killed backup keeps replaced segments in the cluster's store.
-	snapshotRetention = 15 * time.Minute
-	renewalInterval   = snapshotRetention / 5
-	cleanupTimeout    = 5 * time.Second
-	// maxPassCount limits the repeats for aliases that switch.
-	maxPassCount = 3
-)
-
-var errAliasSwitched = errors.New("an alias was switched and its collection dropped during the backup")
+// maxPassCount limits the repeats for collections and aliases that change.
+const maxPassCount = 10
 
 // Config holds the parameters of Run.
 type Config struct {
 	Source *client.Client
 	Target objectstore.Store
+	// TargetDirectory is the clean path of Target, or empty if that is no directory.
+	TargetDirectory string
+	// AllowsNewTarget accepts an empty TargetDirectory that has held backups of the cluster.
+	AllowsNewTarget bool
 	// Concurrency is the number of shards that are copied at once. It is positive.
 	Concurrency int
 	// OnProgress receives the size of each verified segment. Calls are concurrent.
@@ -47,7 +39,9 @@ type Config struct {
 // Report is the outcome of a backup.
 type Report struct {
 	// Name selects the backup in `veclog restore --snapshot`.
-	Name        string   `json:"name"`
+	Name string `json:"name"`
+	// IsNewTarget means that no earlier backup has used the target.
+	IsNewTarget bool     `json:"is_new_target"`
 	Collections []Result `json:"collections"`
 	// Aliases holds the collection name of each alias.
 	Aliases map[string]string `json:"aliases"`
@@ -67,74 +61,69 @@ type Result struct {
 
 // Run writes the object that marks the backup as complete only after it has read every segment back from the target.
 func Run(ctx context.Context, config Config) (report Report, err error) {
+	isNewTarget, err := claimTarget(ctx, config)
+	if err != nil {
+		return Report{}, err
+	}
 	for range maxPassCount {
-		if report, err = runPass(ctx, config); !errors.Is(err, errAliasSwitched) {
+		if report, err = runPass(ctx, config); !errors.Is(err, errCatalogChanged) {
 			break
 		}
 	}
-	return report, err
+	if err != nil {
+		return Report{}, fmt.Errorf("the backup is incomplete, and a repeat reuses its objects: %w", err)
+	}
+	report.IsNewTarget = isNewTarget
+	return report, nil
 }
 
-// runPass reads the aliases before it takes the snapshots, so that each names a collection that was already serving.
+// runPass copies every collection of one catalog, or fails.
 func runPass(ctx context.Context, config Config) (Report, error) {
-	status, err := config.Source.GetStatus(ctx)
+	report := Report{Name: "backup-" + bucket.FormatSnapshotTime(time.Now()), Collections: []Result{}, Warnings: []string{}}
+	if err := checkNameIsNewest(ctx, config, report.Name); err != nil {
+		return Report{}, err
+	}
+	listed, err := readCatalog(ctx, config.Source)
 	if err != nil {
 		return Report{}, err
 	}
-	report := Report{Name: "backup-" + bucket.FormatSnapshotTime(time.Now()), Collections: []Result{}, Aliases: map[string]string{}, Warnings: []string{}}
-	if err := prepareTarget(ctx, config.Target, status.ClusterId, report.Name); err != nil {
-		return Report{}, fmt.Errorf("--to: %w", err)
-	}
-	aliases, err := config.Source.ListAliases(ctx)
-	if err != nil {
+	snapshots := newSnapshotSet(config, report.Name, listed.collections)
+	defer snapshots.deleteSnapshots(ctx)
+	if err := snapshots.createSnapshots(ctx); err != nil {
 		return Report{}, err
 	}
-	collections, err := config.Source.ListCollections(ctx)
-	if err != nil {
-		return Report{}, err
-	}
-	keys := []bucket.SnapshotKey{}
-	for _, collection := range collections {
-		copier := &collectionCopier{Config: config}
-		if err := copier.copyCollection(ctx, collection.Name, report.Name); err != nil {
-			if _, describeErr := config.Source.DescribeCollection(ctx, collection.Name); errors.Is(describeErr, client.ErrNotFound) {
-				continue // It was dropped during the backup.
-			}
-			return Report{}, fmt.Errorf("the backup is incomplete, and a repeat reuses its objects: collection %q: %w", collection.Name, err)
+	report.Aliases = listed.aliases
+	document := bucket.Backup{Name: report.Name, Snapshots: snapshots.keys, Aliases: listed.aliases, CatalogUnixMillis: listed.readTime.UnixMilli()}
+	for index, collection := range listed.collections {
+		copier := &collectionCopier{Config: config, key: snapshots.keys[index]}
+		if err := copier.copySnapshot(ctx, gatewaystore.Store{Transfer: config.Source.GetObjectTransfer(), SnapshotID: copier.key.ID}); err != nil {
+			return Report{}, wrapCollectionError(ctx, config.Source, collection, err)
 		}
+		snapshots.deleteSnapshot(context.WithoutCancel(ctx), index)
 		if copier.indexErr != nil {
 			report.Warnings = append(report.Warnings, fmt.Sprintf("Collection %q lacks index objects, which a restore must rebuild: %v", collection.Name, copier.indexErr))
 		}
-		keys = append(keys, copier.key)
 		report.Collections = append(report.Collections, Result{
-			Name: collection.Name, CompleteAsOf: time.UnixMilli(copier.key.CreateUnixMillis).UTC(), SizeBytes: copier.size.Load(), CopiedBytes: copier.copiedSize.Load(),
+			Name: collection.Name, CompleteAsOf: time.UnixMilli(document.LimitCompletionTime(copier.key.CreateUnixMillis)).UTC(),
+			SizeBytes: copier.size.Load(), CopiedBytes: copier.copiedSize.Load(),
 		})
 	}
-	for _, alias := range aliases {
-		if slices.ContainsFunc(report.Collections, func(result Result) bool { return result.Name == alias.Collection }) {
-			report.Aliases[alias.Alias] = alias.Collection
-		} else if alias.CollectionID != "" {
-			return Report{}, fmt.Errorf("the backup is incomplete: %w: %q of %q", errAliasSwitched, alias.Alias, alias.Collection)
-		}
-	}
-	return report, shardcopy.Retry(ctx, func() error {
-		if err := bucket.WriteBackup(ctx, config.Target, report.Name, keys, report.Aliases); err != nil {
-			return err
-		}
-		_, err := bucket.ReadBackup(ctx, config.Target, report.Name)
-		return err
-	})
+	return report, publishBackup(ctx, config, document)
 }
 
-func prepareTarget(ctx context.Context, target objectstore.Store, clusterID, name string) error {
-	if err := bucket.ClaimForBackups(ctx, target, clusterID); err != nil {
+func publishBackup(ctx context.Context, config Config, document bucket.Backup) error {
+	for _, key := range document.Snapshots {
+		if err := checkSnapshotStored(ctx, config, key); err != nil {
+			return fmt.Errorf("collection %q: %w", key.CollectionName, err)
+		}
+	}
+	return shardcopy.Retry(ctx, func() error {
+		if err := bucket.WriteBackup(ctx, config.Target, document); err != nil {
+			return err
+		}
+		_, err := bucket.ReadBackup(ctx, config.Target, document.Name)
 		return err
-	}
-	names, err := bucket.ListBackups(ctx, target)
-	if err == nil && len(names) > 0 && names[len(names)-1] >= name {
-		return fmt.Errorf("it holds %s, which a restore would prefer to this %s; check this machine's clock", names[len(names)-1], name)
-	}
-	return err
+	})
 }
 
 // collectionCopier copies one snapshot.
@@ -145,41 +134,9 @@ type collectionCopier struct {
 	indexErr         error
 }
 
-// copyCollection holds a snapshot for the duration of the copy.
-func (c *collectionCopier) copyCollection(ctx context.Context, collection, name string) error {
-	options := client.SnapshotOptions{Name: name, RequestID: name, Retention: snapshotRetention}
-	snapshot, err := c.Source.CreateSnapshot(ctx, collection, options)
-	if err != nil {
-		return err
-	}
-	ctx, cancel := context.WithCancel(ctx)
-	var renewal sync.WaitGroup
-	defer func() {
-		cancel()
-		renewal.Wait()
-		cleanupContext, cancel := context.WithTimeout(context.WithoutCancel(ctx), cleanupTimeout)
-		defer cancel()
-		_ = c.Source.DeleteSnapshot(cleanupContext, collection, name) // Otherwise it expires.
-	}()
-	renewal.Go(func() {
-		for wait.Sleep(ctx, renewalInterval) == nil {
-			_, _ = c.Source.CreateSnapshot(ctx, collection, options) // Reads fail if it has expired.
-		}
-	})
-	id, err := strconv.ParseUint(snapshot.ID, 16, 64)
-	if err != nil {
-		return fmt.Errorf("snapshot ID: %w", err)
-	}
-	c.key = bucket.SnapshotKey{CollectionName: collection, Name: name, CreateUnixMillis: snapshot.CreateTime.UnixMilli(), ID: id}
-	return c.copySnapshot(ctx, gatewaystore.Store{Transfer: c.Source.GetObjectTransfer(), SnapshotID: id})
-}
-
 func (c *collectionCopier) copySnapshot(ctx context.Context, source objectstore.Store) error {
-	var snapshot bucket.Snapshot
-	if err := shardcopy.Retry(ctx, func() (err error) {
-		snapshot, err = bucket.ReadSnapshot(ctx, source, c.key)
-		return err
-	}); err != nil {
+	snapshot, err := shardcopy.ReadSnapshot(ctx, source, c.key)
+	if err != nil {
 		return err
 	}
 	copier := &shardcopy.Copier{Source: source, Target: c.Target, Settings: snapshot.Settings, TargetID: snapshot.Settings.Schema.Id}
@@ -213,25 +170,15 @@ func (c *collectionCopier) copySnapshot(ctx context.Context, source objectstore.
 
 // ensureSegment verifies the target's segment, and replaces one that is missing or corrupt.
 func (c *collectionCopier) ensureSegment(ctx context.Context, copier *shardcopy.Copier, index uint32, entry manifest.Segment) error {
-	source, target := copier.GetShards(index)
-	key := entry.GetObjectKey(target.ID)
-	var isStored bool
-	err := shardcopy.Retry(ctx, func() (err error) {
-		if _, err = c.Target.GetSize(ctx, key); errors.Is(err, objectstore.ErrNotFound) {
-			return nil
+	_, target := copier.GetShards(index)
+	state, err := inspectSegment(ctx, target, entry)
+	if err == nil && state != segmentIntact {
+		if state == segmentCorrupt {
+			err = copier.ReplaceSegment(ctx, index, entry)
+		} else {
+			_, err = copier.CopySegment(ctx, index, entry)
 		}
-		isStored = true
-		return shardcopy.VerifySegment(ctx, target, entry)
-	})
-	if bucket.IsMissingOrCorrupt(err) {
-		// Earlier backups may name it too, so it is deleted only if it can be replaced.
-		isStored, err = false, shardcopy.Retry(ctx, func() error { return shardcopy.VerifySegment(ctx, source, entry) })
 		if err == nil {
-			err = shardcopy.Retry(ctx, func() error { return c.Target.Delete(ctx, key) })
-		}
-	}
-	if err == nil && !isStored {
-		if _, err = copier.CopySegment(ctx, index, entry); err == nil {
 			err = shardcopy.Retry(ctx, func() error { return shardcopy.VerifySegment(ctx, target, entry) })
 		}
 		c.copiedSize.Add(entry.Size)
@@ -240,9 +187,41 @@ func (c *collectionCopier) ensureSegment(ctx context.Context, copier *shardcopy.
 		err = copier.CopyMissingIndexFile(ctx, index, entry)
 	}
 	if err != nil {
-		return fmt.Errorf("%s: %w", key, err)
+		return fmt.Errorf("%s: %w", entry.GetObjectKey(target.ID), err)
 	}
 	c.size.Add(entry.Size)
 	c.OnProgress(entry.Size)
 	return nil
+}
+
+type segmentState int
+
+const (
+	segmentMissing segmentState = iota
+	segmentCorrupt
+	segmentIntact
+)
+
+// inspectSegment fails if the key of entry holds another intact segment, which an earlier backup needs.
+func inspectSegment(ctx context.Context, target bucket.Shard, entry manifest.Segment) (segmentState, error) {
+	state, err := shardcopy.RetryWithResult(ctx, func() (segmentState, error) {
+		if _, err := target.Store.GetSize(ctx, entry.GetObjectKey(target.ID)); errors.Is(err, objectstore.ErrNotFound) {
+			return segmentMissing, nil
+		} else if err != nil {
+			return segmentMissing, err
+		}
+		return segmentIntact, shardcopy.VerifySegment(ctx, target, entry)
+	})
+	if !bucket.IsMissingOrCorrupt(err) {
+		return state, err
+	}
+	stored, err := shardcopy.RetryWithResult(ctx, func() (manifest.Segment, error) { return target.VerifyUnlistedSegment(ctx, entry.SegmentID) })
+	switch {
+	case bucket.IsMissingOrCorrupt(err):
+		return segmentCorrupt, nil
+	case err == nil && stored != entry:
+		err = fmt.Errorf("%w: it has an intact segment with checksum %016x under this key, expected %016x, so it holds backups of another copy of this cluster; use an empty one",
+			bucket.ErrUnusable, stored.Checksum, entry.Checksum)
+	}
+	return segmentIntact, err
 }

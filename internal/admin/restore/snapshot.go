@@ -29,7 +29,11 @@ func (s *sourceInspector) selectBackup(ctx context.Context) error {
 		return fmt.Errorf("%w; --snapshot selects another of these backups: [%s]", err, strings.Join(names, ", "))
 	}
 	s.aliases = backup.Aliases
-	return s.selectSnapshots(ctx, backup.Snapshots, "backup "+name)
+	err = s.selectSnapshots(ctx, backup.Snapshots, "backup "+name)
+	for _, collection := range s.collections {
+		collection.record.CompleteUnixMillis = backup.LimitCompletionTime(collection.record.CompleteUnixMillis)
+	}
+	return err
 }
 
 // selectNamedSnapshots selects, in a cluster's store, the snapshots that Config.Snapshot names.

@@ -1,6 +1,7 @@
 package bucket
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"path"
@@ -21,6 +22,13 @@ type Backup struct {
 	Name      string        `json:"name"`
 	Snapshots []SnapshotKey `json:"snapshots"`
 	Aliases   Aliases       `json:"aliases"`
+	// CatalogUnixMillis is a time before the listing of the collections and aliases. Releases before feature version 4 wrote none.
+	CatalogUnixMillis int64 `json:"catalog_unix_ms,omitempty"`
+}
+
+// LimitCompletionTime returns the time to report for a snapshot of b, which lacks the collections that were created after its listing.
+func (b Backup) LimitCompletionTime(snapshotUnixMillis int64) int64 {
+	return min(snapshotUnixMillis, cmp.Or(b.CatalogUnixMillis, snapshotUnixMillis))
 }
 
 // ClaimForBackups reserves a store for the backups of one cluster. It returns ErrUnusable if a cluster uses the store, or if it has
@@ -49,8 +57,9 @@ func IsBackupStore(ctx context.Context, store objectstore.Store) (bool, error) {
 func getBackupKey(name string) string { return backupsPrefix + name + ".json" }
 
 // WriteBackup marks a backup as complete. Names must ascend with time.
-func WriteBackup(ctx context.Context, store objectstore.Store, name string, snapshots []SnapshotKey, aliases Aliases) error {
-	return createDocument(ctx, store, getBackupKey(name), Backup{documentHeader{FormatVersion: recordsFormatVersion}, name, snapshots, aliases})
+func WriteBackup(ctx context.Context, store objectstore.Store, backup Backup) error {
+	backup.documentHeader = documentHeader{FormatVersion: recordsFormatVersion}
+	return createDocument(ctx, store, getBackupKey(backup.Name), backup)
 }
 
 // ListBackups returns the names of the complete backups, oldest first.

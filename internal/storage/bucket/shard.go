@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"io"
+	"slices"
 
 	"github.com/gunnarsen-visual/veclog/internal/base/shard"
 	"github.com/gunnarsen-visual/veclog/internal/cluster/feature"
@@ -33,6 +34,23 @@ func NewShard(store objectstore.Store, schema *metapb.Collection, index uint32) 
 func (s Shard) ListObjects(ctx context.Context) (manifest.Listing, error) {
 	keys, err := s.Store.List(ctx, manifest.GetShardPrefix(s.ID))
 	return manifest.ParseListing(keys), err
+}
+
+// CheckSegmentsListed returns objectstore.ErrNotFound unless a listing of the shard has all of segments.
+func (s Shard) CheckSegmentsListed(ctx context.Context, segments []manifest.Segment) error {
+	if len(segments) == 0 {
+		return nil
+	}
+	keys, err := s.Store.List(ctx, manifest.GetShardPrefix(s.ID))
+	if err != nil {
+		return err
+	}
+	for _, entry := range segments {
+		if _, isListed := slices.BinarySearch(keys, entry.GetObjectKey(s.ID)); !isListed {
+			return fmt.Errorf("%s: %w", entry.GetObjectKey(s.ID), objectstore.ErrNotFound)
+		}
+	}
+	return nil
 }
 
 // CreateSegment stores the rows that appendRows writes, with the semantics of objectstore.Store.Create.
@@ -70,6 +88,15 @@ func (s Shard) openObject(ctx context.Context, key string, size int64) (*segment
 // VerifySeal checks that a seal which no manifest describes is intact and holds every position of
 // its range. It returns a manifest entry with the checksum of the stored object.
 func (s Shard) VerifySeal(ctx context.Context, id manifest.SegmentID) (manifest.Segment, error) {
+	return s.verifyObject(ctx, id, true)
+}
+
+// VerifyUnlistedSegment is VerifySeal for any segment. It accepts a compaction output that has dropped rows.
+func (s Shard) VerifyUnlistedSegment(ctx context.Context, id manifest.SegmentID) (manifest.Segment, error) {
+	return s.verifyObject(ctx, id, id.IsSeal())
+}
+
+func (s Shard) verifyObject(ctx context.Context, id manifest.SegmentID, requiresEveryPosition bool) (manifest.Segment, error) {
 	key := id.GetObjectKey(s.ID)
 	size, err := s.Store.GetSize(ctx, key)
 	if err != nil {
@@ -78,7 +105,9 @@ func (s Shard) VerifySeal(ctx context.Context, id manifest.SegmentID) (manifest.
 	entry := manifest.Segment{SegmentID: id, RowCount: int64(id.End - id.Start), Size: size}
 	reader, err := s.openObject(ctx, key, size)
 	if err == nil {
-		entry.Checksum = reader.Checksum
+		if entry.Checksum = reader.Checksum; !requiresEveryPosition {
+			entry.RowCount = reader.RowCount
+		}
 		err = reader.Verify(s.ID, s.Dimension, s.VectorType, entry)
 	}
 	if err == nil {

@@ -37,6 +37,20 @@ func Retry(ctx context.Context, operation func() error) error {
 	}).Run(ctx, func(context.Context) error { return operation() })
 }
 
+// RetryWithResult is Retry for an operation with a result. It returns only that of the last attempt.
+func RetryWithResult[Result any](ctx context.Context, operation func() (Result, error)) (result Result, err error) {
+	err = Retry(ctx, func() (err error) {
+		result, err = operation()
+		return err
+	})
+	return result, err
+}
+
+// ReadSnapshot is bucket.ReadSnapshot with retries.
+func ReadSnapshot(ctx context.Context, store objectstore.Store, key bucket.SnapshotKey) (bucket.Snapshot, error) {
+	return RetryWithResult(ctx, func() (bucket.Snapshot, error) { return bucket.ReadSnapshot(ctx, store, key) })
+}
+
 // Copier is safe for concurrent use after CopyCodebook.
 type Copier struct {
 	Source, Target objectstore.Store
@@ -152,12 +166,22 @@ func (c *Copier) CopySegment(ctx context.Context, index uint32, entry manifest.S
 	return copySegment(ctx, source, target, entry)
 }
 
-func copySegment(ctx context.Context, source, target bucket.Shard, entry manifest.Segment) (copied manifest.Segment, err error) {
-	err = Retry(ctx, func() (err error) {
-		copied, err = target.CopySegment(ctx, source, entry)
-		return err
-	})
-	return copied, err
+// ReplaceSegment copies a segment that keeps its collection ID over a corrupt object.
+func (c *Copier) ReplaceSegment(ctx context.Context, index uint32, entry manifest.Segment) error {
+	source, target := c.GetShards(index)
+	// Earlier backups may name it too, so it is deleted only if it can be replaced.
+	err := Retry(ctx, func() error { return VerifySegment(ctx, source, entry) })
+	if err == nil {
+		err = Retry(ctx, func() error { return c.Target.Delete(ctx, entry.GetObjectKey(target.ID)) })
+	}
+	if err == nil {
+		_, err = copySegment(ctx, source, target, entry)
+	}
+	return err
+}
+
+func copySegment(ctx context.Context, source, target bucket.Shard, entry manifest.Segment) (manifest.Segment, error) {
+	return RetryWithResult(ctx, func() (manifest.Segment, error) { return target.CopySegment(ctx, source, entry) })
 }
 
 func (c *Copier) getIndexFiles(objects bucket.Shard) indexfile.Shard {

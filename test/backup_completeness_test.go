@@ -1,0 +1,131 @@
+package test
+
+import (
+	"context"
+	"errors"
+	"math/rand/v2"
+	"os"
+	"path/filepath"
+	"strings"
+	"sync"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/gunnarsen-visual/veclog/client"
+	"github.com/gunnarsen-visual/veclog/internal/admin/backup"
+	"github.com/gunnarsen-visual/veclog/internal/admin/devcluster"
+	"github.com/gunnarsen-visual/veclog/internal/storage/objectstore"
+	"github.com/gunnarsen-visual/veclog/test/harness"
+)
+
+func startSmallCluster(t *testing.T) *harness.Cluster {
+	return harness.StartCluster(t, devcluster.Config{MetaNodeCount: 1, LogNodeCount: 1})
+}
+
+// requireRestoredRows restores one collection of a source under a temporary name.
+func requireRestoredRows(t *testing.T, cluster *harness.Cluster, sourceURL, name string, expected map[string]client.Row, flags ...string) {
+	t.Helper()
+	_, err := runRestore(t, cluster, sourceURL, append(flags, "--collection", name, "--as", "restored")...)
+	require.NoError(t, err)
+	requireRows(t, cluster, "restored", expected)
+	require.NoError(t, cluster.Client.PurgeCollection(t.Context(), "restored", ""))
+}
+
+// sizeFailingStore fails the first GetSize of each segment.
+type sizeFailingStore struct {
+	objectstore.Store
+	failedKeys sync.Map
+}
+
+func (s *sizeFailingStore) GetSize(ctx context.Context, key string) (int64, error) {
+	if _, hasFailed := s.failedKeys.LoadOrStore(key, nil); !hasFailed && strings.HasSuffix(key, ".arrow") {
+		return 0, errors.New("injected failure")
+	}
+	return s.Store.GetSize(ctx, key)
+}
+
+func TestBackupCopiesSegmentsAfterTransientErrors(t *testing.T) {
+	t.Parallel()
+	cluster, targetURL := startSmallCluster(t), "file://"+t.TempDir()
+	model := createFlushedCollections(t, cluster, "a")["a"]
+	target, err := objectstore.Open(targetURL, nil)
+	require.NoError(t, err)
+	_, err = backup.Run(t.Context(), backup.Config{Source: cluster.Client, Target: &sizeFailingStore{Store: target}, Concurrency: 4, OnProgress: func(int64) {}})
+	require.NoError(t, err)
+	requireRestoredRows(t, cluster, targetURL, "a", model)
+}
+
+func TestBackupChecksItsResultAndRepairsEarlierBackups(t *testing.T) {
+	t.Parallel()
+	cluster, directory := startSmallCluster(t), t.TempDir()
+	model, targetURL := createFlushedCollections(t, cluster, "a")["a"], "file://"+directory
+	first := runBackup(t, cluster, targetURL)
+	// The segment is removed after the second backup has verified it.
+	require.ErrorIs(t, runBackupWithEvent(t.Context(), t, cluster, targetURL, sync.OnceFunc(func() {
+		require.NoError(t, os.Remove(listMatches(t, directory, "collections/*/0000/*.arrow")[0]))
+	})), objectstore.ErrNotFound)
+	require.Len(t, listMatches(t, directory, "backups/*"), 1)
+
+	// The first backup is now marked as complete and lacks a segment, as some of feature version 3 are.
+	_, err := runRestore(t, cluster, targetURL, "--collection", "a", "--as", "incomplete")
+	require.ErrorContains(t, err, "is missing or corrupt")
+	require.Positive(t, runBackup(t, cluster, targetURL).Collections[0].CopiedBytes)
+	requireRestoredRows(t, cluster, targetURL, "a", model, "--snapshot", first.Name)
+}
+
+func TestBackupKeepsACollectionThatIsRenamedMeanwhile(t *testing.T) {
+	t.Parallel()
+	cluster := startSmallCluster(t)
+	model := createFlushedCollections(t, cluster, "archive", "photos")["photos"]
+	// A drop keeps the backup's snapshot. A purge deletes it, so the backup starts again.
+	for _, step := range []struct {
+		oldName, newName, expectedName string
+		dropFlags                      []string
+	}{{"photos", "photos_v2", "photos", nil}, {"photos_v2", "photos_v3", "photos_v3", []string{"--purge", "--yes"}}} {
+		targetURL := "file://" + t.TempDir()
+		require.NoError(t, runBackupWithEvent(t.Context(), t, cluster, targetURL, sync.OnceFunc(func() {
+			requireCommand(t, cluster, "snapshot", "create", step.oldName, "rename")
+			requireCommand(t, cluster, "restore", "--collection", step.oldName, "--snapshot", "rename", "--as", step.newName)
+			requireCommand(t, cluster, append([]string{"collection", "drop", step.oldName}, step.dropFlags...)...)
+		})))
+		requireRestoredRows(t, cluster, targetURL, step.expectedName, model)
+	}
+}
+
+func TestBackupOfACopiedClusterKeepsTheSegmentsOfTheOriginal(t *testing.T) {
+	t.Parallel()
+	targetURL, model := "file://"+t.TempDir(), map[string]client.Row{}
+	config := devcluster.Config{MetaNodeCount: 1, LogNodeCount: 1, DataDirectory: t.TempDir()}
+	copiedConfig := config
+	copiedConfig.DataDirectory = t.TempDir()
+	require.True(t, t.Run("Common", func(t *testing.T) {
+		harness.StartCluster(t, config).CreateCollection(client.Collection{Dimension: 2, ShardCount: 1, SealInterval: manualSealInterval}).Flush()
+	}))
+	require.NoError(t, os.CopyFS(copiedConfig.DataDirectory, os.DirFS(config.DataDirectory)))
+	require.True(t, t.Run("Original", func(t *testing.T) {
+		cluster := harness.StartCluster(t, config)
+		sendRandomWrites(t, cluster, "test", rand.New(rand.NewPCG(1, 1)), model)
+		runBackup(t, cluster, targetURL)
+	}))
+	// The same number of other writes gives the seal the same key.
+	cluster := harness.StartCluster(t, copiedConfig)
+	sendRandomWrites(t, cluster, "test", rand.New(rand.NewPCG(2, 2)), map[string]client.Row{})
+	_, err := cluster.RunCommand("backup", "--to", targetURL)
+	require.ErrorContains(t, err, "another copy of this cluster")
+	requireRestoredRows(t, cluster, targetURL, "test", model)
+}
+
+func TestBackupRefusesAnUnmountedTarget(t *testing.T) {
+	t.Parallel()
+	cluster, mountPoint := startSmallCluster(t), filepath.Join(t.TempDir(), "volume")
+	createFlushedCollections(t, cluster, "a")
+	const newTargetMessage = "has started a new one"
+	require.Contains(t, requireCommand(t, cluster, "backup", "--to", "file://"+mountPoint), newTargetMessage)
+	require.NotContains(t, requireCommand(t, cluster, "backup", "--to", "file://"+mountPoint), newTargetMessage)
+	require.NoError(t, errors.Join(os.Rename(mountPoint, mountPoint+"-unmounted"), os.Mkdir(mountPoint, 0o700)))
+	_, err := cluster.RunCommand("backup", "--to", "file://"+mountPoint+"/")
+	require.ErrorContains(t, err, "mount its volume")
+	require.Empty(t, listMatches(t, mountPoint, "*"))
+	require.Contains(t, requireCommand(t, cluster, "backup", "--to", "file://"+mountPoint, "--new-target"), newTargetMessage)
+}
