@@ -1459,7 +1459,10 @@ type DrainNodeRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Node  string                 `protobuf:"bytes,1,opt,name=node,proto3" json:"node,omitempty"`
 	// Returns the node to service instead.
-	Cancel        bool `protobuf:"varint,2,opt,name=cancel,proto3" json:"cancel,omitempty"`
+	Cancel bool `protobuf:"varint,2,opt,name=cancel,proto3" json:"cancel,omitempty"`
+	// Also declares that the node's process has ended. A node that was killed cannot say so itself, and may otherwise be
+	// serving in a partition. It excludes cancel, and is refused while the node holds a lease.
+	HasStopped    bool `protobuf:"varint,10,opt,name=has_stopped,json=hasStopped,proto3" json:"has_stopped,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1504,6 +1507,13 @@ func (x *DrainNodeRequest) GetNode() string {
 func (x *DrainNodeRequest) GetCancel() bool {
 	if x != nil {
 		return x.Cancel
+	}
+	return false
+}
+
+func (x *DrainNodeRequest) GetHasStopped() bool {
+	if x != nil {
+		return x.HasStopped
 	}
 	return false
 }
@@ -6911,10 +6921,13 @@ const file_api_veclogv1_veclog_proto_rawDesc = "" +
 	"\rcollection_id\x18\x01 \x01(\x06R\fcollectionId\x12\x1f\n" +
 	"\vreplaced_id\x18\x02 \x01(\x06R\n" +
 	"replacedId\"\x19\n" +
-	"\x17CompleteRestoreResponse\">\n" +
+	"\x17CompleteRestoreResponse\"_\n" +
 	"\x10DrainNodeRequest\x12\x12\n" +
 	"\x04node\x18\x01 \x01(\tR\x04node\x12\x16\n" +
-	"\x06cancel\x18\x02 \x01(\bR\x06cancel\"<\n" +
+	"\x06cancel\x18\x02 \x01(\bR\x06cancel\x12\x1f\n" +
+	"\vhas_stopped\x18\n" +
+	" \x01(\bR\n" +
+	"hasStopped\"<\n" +
 	"\x11DrainNodeResponse\x12'\n" +
 	"\x0fremaining_count\x18\x01 \x01(\rR\x0eremainingCount\"\xa7\x03\n" +
 	"\n" +

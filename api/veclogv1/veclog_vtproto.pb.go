@@ -535,6 +535,7 @@ func (m *DrainNodeRequest) CloneVT() *DrainNodeRequest {
 	r := new(DrainNodeRequest)
 	r.Node = m.Node
 	r.Cancel = m.Cancel
+	r.HasStopped = m.HasStopped
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -3004,6 +3005,9 @@ func (this *DrainNodeRequest) EqualVT(that *DrainNodeRequest) bool {
 		return false
 	}
 	if this.Cancel != that.Cancel {
+		return false
+	}
+	if this.HasStopped != that.HasStopped {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -6970,6 +6974,16 @@ func (m *DrainNodeRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.HasStopped {
+		i--
+		if m.HasStopped {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x50
 	}
 	if m.Cancel {
 		i--
@@ -12285,6 +12299,9 @@ func (m *DrainNodeRequest) SizeVT() (n int) {
 	if m.Cancel {
 		n += 2
 	}
+	if m.HasStopped {
+		n += 2
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -17320,6 +17337,26 @@ func (m *DrainNodeRequest) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.Cancel = bool(v != 0)
+		case 10:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field HasStopped", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.HasStopped = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -33328,6 +33365,26 @@ func (m *DrainNodeRequest) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.Cancel = bool(v != 0)
+		case 10:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field HasStopped", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.HasStopped = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

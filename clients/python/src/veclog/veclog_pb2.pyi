@@ -229,12 +229,14 @@ class CompleteRestoreResponse(_message.Message):
     def __init__(self) -> None: ...
 
 class DrainNodeRequest(_message.Message):
-    __slots__ = ("node", "cancel")
+    __slots__ = ("node", "cancel", "has_stopped")
     NODE_FIELD_NUMBER: _ClassVar[int]
     CANCEL_FIELD_NUMBER: _ClassVar[int]
+    HAS_STOPPED_FIELD_NUMBER: _ClassVar[int]
     node: str
     cancel: bool
-    def __init__(self, node: _Optional[str] = ..., cancel: bool = ...) -> None: ...
+    has_stopped: bool
+    def __init__(self, node: _Optional[str] = ..., cancel: bool = ..., has_stopped: bool = ...) -> None: ...
 
 class DrainNodeResponse(_message.Message):
     __slots__ = ("remaining_count",)

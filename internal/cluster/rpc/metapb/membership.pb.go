@@ -22,9 +22,11 @@ const (
 )
 
 type GetMemberStatusRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Feature version 4. Earlier builds ignore it.
+	IncludesLastEntry bool `protobuf:"varint,1,opt,name=includes_last_entry,json=includesLastEntry,proto3" json:"includes_last_entry,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
 }
 
 func (x *GetMemberStatusRequest) Reset() {
@@ -57,13 +59,24 @@ func (*GetMemberStatusRequest) Descriptor() ([]byte, []int) {
 	return file_internal_cluster_rpc_metapb_membership_proto_rawDescGZIP(), []int{0}
 }
 
+func (x *GetMemberStatusRequest) GetIncludesLastEntry() bool {
+	if x != nil {
+		return x.IncludesLastEntry
+	}
+	return false
+}
+
 type MemberStatus struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Name  string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
 	// The node holds etcd data or is about to.
 	Initialized bool `protobuf:"varint,2,opt,name=initialized,proto3" json:"initialized,omitempty"`
 	// The node runs etcd as a voting member.
-	Voter         bool `protobuf:"varint,3,opt,name=voter,proto3" json:"voter,omitempty"`
+	Voter bool `protobuf:"varint,3,opt,name=voter,proto3" json:"voter,omitempty"`
+	// The end of the node's etcd log, on request. Absent if the node will not vote with that log. Feature version 4.
+	LastEntry *RaftEntryID `protobuf:"bytes,4,opt,name=last_entry,json=lastEntry,proto3" json:"last_entry,omitempty"`
+	// The node has started etcd, or is doing so. Feature version 4.
+	RunsEtcd      bool `protobuf:"varint,5,opt,name=runs_etcd,json=runsEtcd,proto3" json:"runs_etcd,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -119,6 +132,72 @@ func (x *MemberStatus) GetVoter() bool {
 	return false
 }
 
+func (x *MemberStatus) GetLastEntry() *RaftEntryID {
+	if x != nil {
+		return x.LastEntry
+	}
+	return nil
+}
+
+func (x *MemberStatus) GetRunsEtcd() bool {
+	if x != nil {
+		return x.RunsEtcd
+	}
+	return false
+}
+
+type RaftEntryID struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Term          uint64                 `protobuf:"varint,1,opt,name=term,proto3" json:"term,omitempty"`
+	Index         uint64                 `protobuf:"varint,2,opt,name=index,proto3" json:"index,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *RaftEntryID) Reset() {
+	*x = RaftEntryID{}
+	mi := &file_internal_cluster_rpc_metapb_membership_proto_msgTypes[2]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *RaftEntryID) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*RaftEntryID) ProtoMessage() {}
+
+func (x *RaftEntryID) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_cluster_rpc_metapb_membership_proto_msgTypes[2]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use RaftEntryID.ProtoReflect.Descriptor instead.
+func (*RaftEntryID) Descriptor() ([]byte, []int) {
+	return file_internal_cluster_rpc_metapb_membership_proto_rawDescGZIP(), []int{2}
+}
+
+func (x *RaftEntryID) GetTerm() uint64 {
+	if x != nil {
+		return x.Term
+	}
+	return 0
+}
+
+func (x *RaftEntryID) GetIndex() uint64 {
+	if x != nil {
+		return x.Index
+	}
+	return 0
+}
+
 type CreateClusterRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	unknownFields protoimpl.UnknownFields
@@ -127,7 +206,7 @@ type CreateClusterRequest struct {
 
 func (x *CreateClusterRequest) Reset() {
 	*x = CreateClusterRequest{}
-	mi := &file_internal_cluster_rpc_metapb_membership_proto_msgTypes[2]
+	mi := &file_internal_cluster_rpc_metapb_membership_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -139,7 +218,7 @@ func (x *CreateClusterRequest) String() string {
 func (*CreateClusterRequest) ProtoMessage() {}
 
 func (x *CreateClusterRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_rpc_metapb_membership_proto_msgTypes[2]
+	mi := &file_internal_cluster_rpc_metapb_membership_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -152,7 +231,7 @@ func (x *CreateClusterRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CreateClusterRequest.ProtoReflect.Descriptor instead.
 func (*CreateClusterRequest) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_rpc_metapb_membership_proto_rawDescGZIP(), []int{2}
+	return file_internal_cluster_rpc_metapb_membership_proto_rawDescGZIP(), []int{3}
 }
 
 type CreateClusterResponse struct {
@@ -163,7 +242,7 @@ type CreateClusterResponse struct {
 
 func (x *CreateClusterResponse) Reset() {
 	*x = CreateClusterResponse{}
-	mi := &file_internal_cluster_rpc_metapb_membership_proto_msgTypes[3]
+	mi := &file_internal_cluster_rpc_metapb_membership_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -175,7 +254,7 @@ func (x *CreateClusterResponse) String() string {
 func (*CreateClusterResponse) ProtoMessage() {}
 
 func (x *CreateClusterResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_rpc_metapb_membership_proto_msgTypes[3]
+	mi := &file_internal_cluster_rpc_metapb_membership_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -188,7 +267,7 @@ func (x *CreateClusterResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CreateClusterResponse.ProtoReflect.Descriptor instead.
 func (*CreateClusterResponse) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_rpc_metapb_membership_proto_rawDescGZIP(), []int{3}
+	return file_internal_cluster_rpc_metapb_membership_proto_rawDescGZIP(), []int{4}
 }
 
 type SyncCounter struct {
@@ -202,7 +281,7 @@ type SyncCounter struct {
 
 func (x *SyncCounter) Reset() {
 	*x = SyncCounter{}
-	mi := &file_internal_cluster_rpc_metapb_membership_proto_msgTypes[4]
+	mi := &file_internal_cluster_rpc_metapb_membership_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -214,7 +293,7 @@ func (x *SyncCounter) String() string {
 func (*SyncCounter) ProtoMessage() {}
 
 func (x *SyncCounter) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_rpc_metapb_membership_proto_msgTypes[4]
+	mi := &file_internal_cluster_rpc_metapb_membership_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -227,7 +306,7 @@ func (x *SyncCounter) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SyncCounter.ProtoReflect.Descriptor instead.
 func (*SyncCounter) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_rpc_metapb_membership_proto_rawDescGZIP(), []int{4}
+	return file_internal_cluster_rpc_metapb_membership_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *SyncCounter) GetMemberId() uint64 {
@@ -248,12 +327,19 @@ var File_internal_cluster_rpc_metapb_membership_proto protoreflect.FileDescripto
 
 const file_internal_cluster_rpc_metapb_membership_proto_rawDesc = "" +
 	"\n" +
-	",internal/cluster/rpc/metapb/membership.proto\x12\vveclog.meta\"\x18\n" +
-	"\x16GetMemberStatusRequest\"Z\n" +
+	",internal/cluster/rpc/metapb/membership.proto\x12\vveclog.meta\"H\n" +
+	"\x16GetMemberStatusRequest\x12.\n" +
+	"\x13includes_last_entry\x18\x01 \x01(\bR\x11includesLastEntry\"\xb0\x01\n" +
 	"\fMemberStatus\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12 \n" +
 	"\vinitialized\x18\x02 \x01(\bR\vinitialized\x12\x14\n" +
-	"\x05voter\x18\x03 \x01(\bR\x05voter\"\x16\n" +
+	"\x05voter\x18\x03 \x01(\bR\x05voter\x127\n" +
+	"\n" +
+	"last_entry\x18\x04 \x01(\v2\x18.veclog.meta.RaftEntryIDR\tlastEntry\x12\x1b\n" +
+	"\truns_etcd\x18\x05 \x01(\bR\brunsEtcd\"7\n" +
+	"\vRaftEntryID\x12\x12\n" +
+	"\x04term\x18\x01 \x01(\x04R\x04term\x12\x14\n" +
+	"\x05index\x18\x02 \x01(\x04R\x05index\"\x16\n" +
 	"\x14CreateClusterRequest\"\x17\n" +
 	"\x15CreateClusterResponse\"@\n" +
 	"\vSyncCounter\x12\x1b\n" +
@@ -277,26 +363,28 @@ func file_internal_cluster_rpc_metapb_membership_proto_rawDescGZIP() []byte {
 	return file_internal_cluster_rpc_metapb_membership_proto_rawDescData
 }
 
-var file_internal_cluster_rpc_metapb_membership_proto_msgTypes = make([]protoimpl.MessageInfo, 5)
+var file_internal_cluster_rpc_metapb_membership_proto_msgTypes = make([]protoimpl.MessageInfo, 6)
 var file_internal_cluster_rpc_metapb_membership_proto_goTypes = []any{
 	(*GetMemberStatusRequest)(nil), // 0: veclog.meta.GetMemberStatusRequest
 	(*MemberStatus)(nil),           // 1: veclog.meta.MemberStatus
-	(*CreateClusterRequest)(nil),   // 2: veclog.meta.CreateClusterRequest
-	(*CreateClusterResponse)(nil),  // 3: veclog.meta.CreateClusterResponse
-	(*SyncCounter)(nil),            // 4: veclog.meta.SyncCounter
+	(*RaftEntryID)(nil),            // 2: veclog.meta.RaftEntryID
+	(*CreateClusterRequest)(nil),   // 3: veclog.meta.CreateClusterRequest
+	(*CreateClusterResponse)(nil),  // 4: veclog.meta.CreateClusterResponse
+	(*SyncCounter)(nil),            // 5: veclog.meta.SyncCounter
 }
 var file_internal_cluster_rpc_metapb_membership_proto_depIdxs = []int32{
-	0, // 0: veclog.meta.Membership.GetMemberStatus:input_type -> veclog.meta.GetMemberStatusRequest
-	2, // 1: veclog.meta.Membership.CreateCluster:input_type -> veclog.meta.CreateClusterRequest
-	4, // 2: veclog.meta.Membership.ExchangeSyncCounter:input_type -> veclog.meta.SyncCounter
-	1, // 3: veclog.meta.Membership.GetMemberStatus:output_type -> veclog.meta.MemberStatus
-	3, // 4: veclog.meta.Membership.CreateCluster:output_type -> veclog.meta.CreateClusterResponse
-	4, // 5: veclog.meta.Membership.ExchangeSyncCounter:output_type -> veclog.meta.SyncCounter
-	3, // [3:6] is the sub-list for method output_type
-	0, // [0:3] is the sub-list for method input_type
-	0, // [0:0] is the sub-list for extension type_name
-	0, // [0:0] is the sub-list for extension extendee
-	0, // [0:0] is the sub-list for field type_name
+	2, // 0: veclog.meta.MemberStatus.last_entry:type_name -> veclog.meta.RaftEntryID
+	0, // 1: veclog.meta.Membership.GetMemberStatus:input_type -> veclog.meta.GetMemberStatusRequest
+	3, // 2: veclog.meta.Membership.CreateCluster:input_type -> veclog.meta.CreateClusterRequest
+	5, // 3: veclog.meta.Membership.ExchangeSyncCounter:input_type -> veclog.meta.SyncCounter
+	1, // 4: veclog.meta.Membership.GetMemberStatus:output_type -> veclog.meta.MemberStatus
+	4, // 5: veclog.meta.Membership.CreateCluster:output_type -> veclog.meta.CreateClusterResponse
+	5, // 6: veclog.meta.Membership.ExchangeSyncCounter:output_type -> veclog.meta.SyncCounter
+	4, // [4:7] is the sub-list for method output_type
+	1, // [1:4] is the sub-list for method input_type
+	1, // [1:1] is the sub-list for extension type_name
+	1, // [1:1] is the sub-list for extension extendee
+	0, // [0:1] is the sub-list for field type_name
 }
 
 func init() { file_internal_cluster_rpc_metapb_membership_proto_init() }
@@ -310,7 +398,7 @@ func file_internal_cluster_rpc_metapb_membership_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_cluster_rpc_metapb_membership_proto_rawDesc), len(file_internal_cluster_rpc_metapb_membership_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   5,
+			NumMessages:   6,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

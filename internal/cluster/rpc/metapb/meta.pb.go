@@ -199,9 +199,15 @@ type Node struct {
 	// The node's --memory-limit. Zero means unknown.
 	MemoryLimitBytes int64 `protobuf:"varint,16,opt,name=memory_limit_bytes,json=memoryLimitBytes,proto3" json:"memory_limit_bytes,omitempty"`
 	// The version of the node's executable. Empty for the first release.
-	Version       string `protobuf:"bytes,20,opt,name=version,proto3" json:"version,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Version string `protobuf:"bytes,20,opt,name=version,proto3" json:"version,omitempty"`
+	// The process serves no more requests: it said so at its exit, or the operator did. Feature version 4, like the next two.
+	HasStopped bool `protobuf:"varint,21,opt,name=has_stopped,json=hasStopped,proto3" json:"has_stopped,omitempty"`
+	// The meta endpoints that the node was given or has discovered.
+	MetaEndpoints []string `protobuf:"bytes,22,rep,name=meta_endpoints,json=metaEndpoints,proto3" json:"meta_endpoints,omitempty"`
+	// A meta node's --log-replicas.
+	LogReplicaCount uint32 `protobuf:"varint,23,opt,name=log_replica_count,json=logReplicaCount,proto3" json:"log_replica_count,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *Node) Reset() {
@@ -309,6 +315,27 @@ func (x *Node) GetVersion() string {
 		return x.Version
 	}
 	return ""
+}
+
+func (x *Node) GetHasStopped() bool {
+	if x != nil {
+		return x.HasStopped
+	}
+	return false
+}
+
+func (x *Node) GetMetaEndpoints() []string {
+	if x != nil {
+		return x.MetaEndpoints
+	}
+	return nil
+}
+
+func (x *Node) GetLogReplicaCount() uint32 {
+	if x != nil {
+		return x.LogReplicaCount
+	}
+	return 0
 }
 
 // Collection is an immutable schema.
@@ -915,7 +942,7 @@ const file_internal_cluster_rpc_metapb_meta_proto_rawDesc = "" +
 	"&internal/cluster/rpc/metapb/meta.proto\x12\vveclog.meta\"B\n" +
 	"\aCluster\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12'\n" +
-	"\x0ffeature_version\x18\x02 \x01(\rR\x0efeatureVersion\"\xee\x02\n" +
+	"\x0ffeature_version\x18\x02 \x01(\rR\x0efeatureVersion\"\xe2\x03\n" +
 	"\x04Node\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x12\n" +
 	"\x04role\x18\x02 \x01(\tR\x04role\x12\x18\n" +
@@ -927,7 +954,11 @@ const file_internal_cluster_rpc_metapb_meta_proto_rawDesc = "" +
 	"\x0ffeature_version\x18\b \x01(\rR\x0efeatureVersion\x12-\n" +
 	"\x12address_generation\x18\x0f \x01(\rR\x11addressGeneration\x12,\n" +
 	"\x12memory_limit_bytes\x18\x10 \x01(\x03R\x10memoryLimitBytes\x12\x18\n" +
-	"\aversion\x18\x14 \x01(\tR\aversion\"\xd7\x03\n" +
+	"\aversion\x18\x14 \x01(\tR\aversion\x12\x1f\n" +
+	"\vhas_stopped\x18\x15 \x01(\bR\n" +
+	"hasStopped\x12%\n" +
+	"\x0emeta_endpoints\x18\x16 \x03(\tR\rmetaEndpoints\x12*\n" +
+	"\x11log_replica_count\x18\x17 \x01(\rR\x0flogReplicaCount\"\xd7\x03\n" +
 	"\n" +
 	"Collection\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x12\x12\n" +
