@@ -7,6 +7,8 @@ import (
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 
+	"github.com/gunnarsen-visual/veclog/internal/base/clock"
+	"github.com/gunnarsen-visual/veclog/internal/base/limits"
 	"github.com/gunnarsen-visual/veclog/internal/base/wait"
 	"github.com/gunnarsen-visual/veclog/internal/cluster/rpc/codec"
 	"github.com/gunnarsen-visual/veclog/internal/cluster/rpc/logpb"
@@ -31,6 +33,10 @@ func (s *logServer) Append(call logpb.Log_AppendServer) error {
 		if err := stream.RouteRequest(request, addTask); err != nil {
 			return err
 		}
+		// This follows RouteRequest, so the tasks' deadlines cover any pause after the check.
+		if err := checkTransitTime(request.SendTime); err != nil {
+			return err
+		}
 		return tasks.flush(call.Context())
 	}
 	return serveStream(s.node, call.Recv, handle, wakeup, func() error {
@@ -39,6 +45,23 @@ func (s *logServer) Append(call logpb.Log_AppendServer) error {
 		}
 		return nil
 	})
+}
+
+// checkTransitTime returns an error if the retry ages of a request are outdated. The gateway then opens a new stream, and
+// sends the writes that it still awaits with their current ages. sendTime is nil below feature version 4.
+func checkTransitTime(sendTime *logpb.ClockReading) error {
+	now := clock.ReadProcessClock()
+	if sendTime == nil || sendTime.ClockId == now.ClockID && now.Time-time.Duration(sendTime.TimeNs) <= limits.MaxAppendTransitTime {
+		return nil
+	}
+	return status.Errorf(codes.DeadlineExceeded, "request was sent at %s of clock %x and received at %s of clock %x, expected a delay of at most %s",
+		time.Duration(sendTime.TimeNs), sendTime.ClockId, now.Time, now.ClockID, limits.MaxAppendTransitTime)
+}
+
+// ReadClock implements logpb.LogServer.
+func (s *logServer) ReadClock(context.Context, *logpb.ReadClockRequest) (*logpb.ClockReading, error) {
+	now := clock.ReadProcessClock()
+	return &logpb.ClockReading{ClockId: now.ClockID, TimeNs: int64(now.Time)}, nil
 }
 
 // Subscribe implements logpb.LogServer.

@@ -57,7 +57,7 @@ func TestClosedProducerKeepsOneEntryAndRejectsLateAttempts(t *testing.T) {
 		c.appendWrite(collection, writes[index])
 	}
 	for _, id := range []record.ProducerID{{1}, {1}, {2}} {
-		c.appendWrite(collection, logclient.Write{Write: record.Write{WriteHeader: record.NewProducerClose(id)}})
+		c.appendWrite(collection, logclient.Write{Write: record.Write{WriteHeader: record.NewOptionalProducerClose(id)}})
 	}
 	requireClosed := func() {
 		for _, late := range writes {

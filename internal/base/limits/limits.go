@@ -28,10 +28,4 @@ const (
 
 	// AliasCacheDuration is how long a client may use the target of an alias, from when it asked for it. A switch waits that long.
 	AliasCacheDuration = 100 * time.Millisecond
-
-	// RetryWindow is the minimum time for which the log recognizes a write, unless its producer releases it.
-	RetryWindow = 5 * time.Minute
-	// MaxRetryAge is the time after a write's first attempt from which the log refuses it as a new write,
-	// because its entry may have expired. The difference from RetryWindow allows for the time in transit.
-	MaxRetryAge = 4 * time.Minute
 )

@@ -17,6 +17,8 @@ import (
 type Write struct {
 	Shard uint32
 	record.Write
+	// AgeTime is the instant at which the write had RetryAgeMillis. Zero means the start of the append.
+	AgeTime clock.Instant
 }
 
 // AppendResult holds the position of a committed write's last row, or an error.

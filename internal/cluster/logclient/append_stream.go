@@ -106,6 +106,10 @@ func (s *appendStream) run(ctx context.Context, log logpb.LogClient) error {
 	if err != nil {
 		return err
 	}
+	// The previous stream may have ended because the node restarted, or because the sample was too imprecise.
+	if err := s.peer.sampleClock(stream.Context()); err != nil {
+		return err
+	}
 	var logClock RemoteClock
 	group.Go(func() error { return s.sendFrames(ctx, stream, &logClock) })
 	group.Go(func() error { return s.receiveResults(stream, &logClock) })
@@ -136,8 +140,9 @@ func (s *appendStream) sendFrames(ctx context.Context, stream logpb.Log_AppendCl
 				break
 			}
 			previousFrameTime = time.Now()
+			sendTime := s.peer.getSendTime()
 			frame := encoder.encodeFrame(batch, firstWriteID)
-			frame.SendUptimeNs = logClock.EstimateUptimeNs(time.Since(frameEpoch))
+			frame.SendTime, frame.SendUptimeNs = sendTime, logClock.EstimateUptimeNs(time.Since(frameEpoch))
 			if err := stream.Send(frame); err != nil {
 				return err
 			}
@@ -201,7 +206,7 @@ func (e *frameEncoder) encodeFrame(batch []*pendingWrite, firstWriteID uint64) *
 	request.Shards, request.Records, e.buffer = request.Shards[:0], request.Records[:0], e.buffer[:0]
 	for index, pending := range batch {
 		write := pending.Write.Write
-		write.RetryAgeMillis = uint32(min(int64(write.RetryAgeMillis)+now.Sub(pending.call.startTime).Milliseconds(), math.MaxUint32))
+		write.RetryAgeMillis = uint32(min(int64(write.RetryAgeMillis)+now.Sub(cmp.Or(pending.AgeTime, pending.call.startTime)).Milliseconds(), math.MaxUint32))
 		e.writes = append(e.writes, write)
 		if index+1 < len(batch) && batch[index+1].Shard == pending.Shard {
 			continue

@@ -18,6 +18,7 @@ import (
 
 	"github.com/prometheus/client_golang/prometheus"
 
+	"github.com/gunnarsen-visual/veclog/internal/base/clock"
 	"github.com/gunnarsen-visual/veclog/internal/base/faults"
 	"github.com/gunnarsen-visual/veclog/internal/base/shard"
 	"github.com/gunnarsen-visual/veclog/internal/base/wait"
@@ -46,6 +47,8 @@ type dependencies struct {
 	zone                string
 	faults              *faults.Injector
 	logger              *slog.Logger
+	// followsClocks is set on a gateway, which dates writes by the clocks of the log nodes.
+	followsClocks bool
 }
 
 // Client is safe for concurrent use.
@@ -56,6 +59,7 @@ type Client struct {
 	relayedLinkCount atomic.Int64
 
 	leaders       leaderTable
+	clocks        clock.SampleTable
 	retries       retryQueue
 	subscriptions subscriptionTable
 	// runningCallCount counts the appends that lack a result.
@@ -80,12 +84,15 @@ type peer struct {
 
 	appends       appendStream
 	subscriptions subscriptionStream
+	// clockSample is the latest sample of the node's clock.
+	clockSample atomic.Pointer[clock.Sample]
 }
 
 // New returns a client of the log nodes in the runtime's catalog.
 func New(runtime *node.Runtime) *Client {
 	c := newClient(dependencies{
 		getCatalogState: runtime.Catalog.GetState, connect: runtime.Connect, zone: runtime.Zone, faults: runtime.Faults, logger: runtime.Logger,
+		followsClocks: runtime.Role == metapb.RoleGateway,
 		connectThroughRelay: func(relayName, targetName string) (*grpc.ClientConn, error) {
 			return relay.Connect(runtime, relayName, targetName)
 		},
@@ -173,6 +180,9 @@ func (c *Client) updatePeers(ctx context.Context, peers map[string]*peer, state 
 		c.links.Store(p.link, nil)
 		c.goroutines.Go(func() { p.link.monitorRoute(p.lifetime) })
 		p.maintainStream(p.watchLeaders)
+		if c.followsClocks {
+			c.goroutines.Go(p.followClock)
+		}
 	}
 }
 

@@ -1,16 +1,22 @@
 package logclient
 
 import (
+	"github.com/gunnarsen-visual/veclog/internal/base/clock"
 	"github.com/gunnarsen-visual/veclog/internal/cluster/rpc/metapb"
 	"github.com/gunnarsen-visual/veclog/internal/format/record"
 )
 
 // BuildProducerClose returns the writes that close a producer, indexed by log group.
 func BuildProducerClose(schema *metapb.Collection, id record.ProducerID) []Write {
+	return BuildGroupClaims(schema, record.NewProducerClose(id), clock.Instant{})
+}
+
+// BuildGroupClaims returns a claim with header and ageTime for the first shard of each log group, indexed by log group.
+func BuildGroupClaims(schema *metapb.Collection, header record.WriteHeader, ageTime clock.Instant) []Write {
 	// Shard i is the first shard of log group i.
 	writes := make([]Write, schema.LogGroupCount)
 	for index := range writes {
-		writes[index].Shard, writes[index].WriteHeader = uint32(index), record.NewProducerClose(id)
+		writes[index] = Write{Shard: uint32(index), Write: record.Write{WriteHeader: header}, AgeTime: ageTime}
 	}
 	return writes
 }

@@ -58,7 +58,7 @@ func (s *AppendStream) RouteRequest(request *logpb.AppendRequest, addTask func(A
 		return status.Errorf(codes.InvalidArgument, "request has %d shards and %d records", len(request.Shards), len(request.Records))
 	}
 	c := s.host.Catalog.GetCollection(request.CollectionId)
-	writeID, size := request.FirstWriteId, 0
+	writeID, size, deadline := request.FirstWriteId, 0, s.host.Now().Add(limits.MaxAppendQueueTime)
 	for index, shardIndex := range request.Shards {
 		decoded, err := record.Decode(request.Records[index])
 		if err != nil {
@@ -69,7 +69,7 @@ func (s *AppendStream) RouteRequest(request *logpb.AppendRequest, addTask func(A
 		} else if err := decoded.CheckVectors(int(c.schema.Dimension), vectortype.Type(c.schema.VectorType)); err != nil {
 			return status.Errorf(codes.InvalidArgument, "record %d has %v", index, err)
 		} else {
-			addTask(AppendTask{group: g, stream: s, firstWriteID: writeID, shardIndex: shardIndex, record: decoded})
+			addTask(AppendTask{group: g, stream: s, firstWriteID: writeID, shardIndex: shardIndex, record: decoded, deadline: deadline})
 		}
 		writeID, size = writeID+uint64(decoded.WriteCount()), size+len(decoded.Bytes())
 	}

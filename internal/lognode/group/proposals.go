@@ -55,6 +55,8 @@ type AppendTask struct {
 	firstWriteID uint64
 	shardIndex   uint32
 	record       record.Record
+	// deadline is the last time at which the retry ages of the record are valid.
+	deadline time.Time
 }
 
 // GetWorker returns the worker that must call Run.
@@ -65,7 +67,7 @@ func (t *AppendTask) GetSize() int { return len(t.record.Bytes()) }
 
 // Run answers each write of the record on the task's stream, now or when its outcome is known.
 func (t *AppendTask) Run() {
-	if t.group.isServing() {
+	if t.group.isServing() && !t.group.worker.now.After(t.deadline) {
 		t.group.leader.appendRecord(t)
 	} else {
 		t.stream.failWrites(t.firstWriteID, t.record.WriteCount(), failureNotLeader)
@@ -161,17 +163,25 @@ func (l *leader) assignPositions(s *shardLog, task *AppendTask) (accepted []int,
 func (l *leader) answerRetry(s *shardLog, header *record.WriteHeader, rowCount int, condition *record.Condition, sender waiter) bool {
 	g := l.group
 	var outcome retrytable.Outcome
-	if rowCount == 0 && condition == nil {
+	isClaim := rowCount == 0 && condition == nil
+	if isClaim {
 		outcome, sender.position = s.retries.LookupClaim(header)
 	} else {
 		outcome, sender.position = s.retries.Lookup(header)
 	}
-	if outcome == retrytable.Absent && header.Sequence != 0 && g.state.isProducerClosed(header.Producer) {
-		outcome = retrytable.Expired
-	} else if outcome == retrytable.Absent && header.IsProducerClose() && !header.IsLogClose() && !g.state.hasProducer(header.Producer) {
-		// Nothing is to be freed, so the log need not record the close.
+	switch {
+	case outcome == retrytable.Absent && header.Sequence != 0:
+		// The group's first shard holds the closes and the sequence fences of all its shards.
+		if g.state.isProducerClosed(header.Producer) || header.Sequence < g.state.shards[0].retries.GetLowestPendingSequence(header.Producer) && !isClaim {
+			outcome = retrytable.Expired
+		}
+	case header.IsOptionalProducerClose() && !g.state.hasProducer(header.Producer):
+		// Nothing is to be freed or rejected, so the log need not record the close.
 		g.worker.output.acknowledgeWaiters([]waiter{sender})
 		return true
+	case header.IsProducerClose() && !header.IsLogClose():
+		// Every close is recorded, so that it lasts for a whole retry window after its acknowledgement.
+		outcome = retrytable.Absent
 	}
 	switch outcome {
 	case retrytable.Absent:

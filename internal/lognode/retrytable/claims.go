@@ -33,7 +33,10 @@ func (t *Table) HasClaim(id record.ProducerID) bool {
 
 // ProposeClaim records a leader's claim, which CommitClaim or RollBack must follow.
 func (t *Table) ProposeClaim(header *record.WriteHeader, now time.Duration) {
-	t.storeResult(header, proposedClaimPosition, now)
+	// A repeated close must not make the committed one look proposed, which a snapshot or a rollback would omit.
+	if !header.IsProducerClose() || !t.HasClaim(header.Producer) {
+		t.storeResult(header, proposedClaimPosition, now)
+	}
 }
 
 // CommitClaim records an applied claim, which replaces any earlier one of its ID.

@@ -11,7 +11,7 @@ import (
 )
 
 // sweepInterval is the minimum log time between two scans for expired producers.
-const sweepInterval = 30 * time.Second
+var sweepInterval = limits.RetryWindow / 10
 
 // producerTable holds the writes of producers with sequence numbers. Each producer has a sorted run of
 // entries within a block of the arena, which it extends at the end and releases from the start.

@@ -6,12 +6,14 @@ import (
 	"slices"
 	"time"
 
+	"github.com/gunnarsen-visual/veclog/internal/base/limits"
 	"github.com/gunnarsen-visual/veclog/internal/format/record"
 )
 
+// generationSpan trades probes per write against the time by which an entry outlives limits.RetryWindow.
+var generationSpan = limits.RetryWindow / 5
+
 const (
-	// generationSpan trades probes per write against the time by which an entry outlives limits.RetryWindow.
-	generationSpan = time.Minute
 	// A slot holds an entry's index plus 1 in its low ordinalBits, and the top bits of the ID's hash above them.
 	ordinalBits = 24
 	ordinalMask = 1<<ordinalBits - 1
@@ -104,11 +106,11 @@ func (t *requestTable) insert(id record.ProducerID, stored result, now time.Dura
 	t.entryCount++
 }
 
-// remove frees no memory; the entry counts until its generation expires.
-func (t *requestTable) remove(id record.ProducerID) {
+// remove spares the applied entries of id. It frees no memory; the entry counts until its generation expires.
+func (t *requestTable) remove(id record.ProducerID, appliedPosition uint64) {
 	hash := hashID(id)
 	for index := range t.generations {
-		if _, entry := t.generations[index].findSlot(id, hash); entry != nil {
+		if _, entry := t.generations[index].findSlot(id, hash); entry != nil && entry.position > appliedPosition {
 			entry.position = removedPosition
 		}
 	}

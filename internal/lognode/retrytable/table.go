@@ -103,7 +103,7 @@ func (t *Table) RollBack(header *record.WriteHeader, appliedPosition uint64) {
 	t.lastPosition = appliedPosition
 	t.skips.removeAfter(appliedPosition)
 	if header.Sequence == 0 {
-		t.requests.remove(header.Producer)
+		t.requests.remove(header.Producer, appliedPosition)
 	} else {
 		t.producers.remove(header)
 	}
@@ -124,6 +124,11 @@ func (t *Table) Expire(now time.Duration) {
 
 // HasProducer reports whether the table holds state of a producer with sequence numbers.
 func (t *Table) HasProducer(id record.ProducerID) bool { return t.producers.contains(id) }
+
+// GetLowestPendingSequence returns the highest such value that the table holds of a producer, or 0.
+func (t *Table) GetLowestPendingSequence(id record.ProducerID) uint64 {
+	return t.producers.states[id].lowestPending
+}
 
 // RemoveProducer frees a producer's entries. The caller must refuse its later attempts.
 func (t *Table) RemoveProducer(id record.ProducerID) { t.producers.removeProducer(id) }
