@@ -72,7 +72,7 @@ func openS3(location *url.URL, options Options) (*s3Store, error) {
 
 func convertS3Error(err error) error {
 	switch response := minio.ToErrorResponse(err); {
-	case response.Code == minio.NoSuchKey:
+	case response.Code == minio.NoSuchKey && response.StatusCode == http.StatusNotFound:
 		return ErrNotFound
 	case response.StatusCode == http.StatusPreconditionFailed:
 		// Status 409 is not this: it reports a concurrent upload, which may yet fail.
@@ -164,7 +164,17 @@ func (s *s3Store) ReadAt(ctx context.Context, key string, buffer []byte, offset 
 func (s *s3Store) GetSize(ctx context.Context, key string) (size int64, err error) {
 	err = s.client.sendRequest(ctx, 0, func(ctx context.Context, client *minio.Core) error {
 		object, err := client.StatObject(ctx, s.bucket, s.root+key, minio.StatObjectOptions{})
-		size = object.Size
+		// The response to HEAD has no error document. Only that tells an absent object from an absent bucket or a
+		// proxy's error, and an expired token from an invalid request.
+		if status := minio.ToErrorResponse(err).StatusCode; status == http.StatusNotFound || status == http.StatusBadRequest {
+			var body io.ReadCloser
+			if body, object, _, err = client.GetObject(ctx, s.bucket, s.root+key, minio.GetObjectOptions{}); err == nil {
+				_ = body.Close()
+			}
+		}
+		if size = object.Size; err == nil && size < 0 {
+			return errors.New("the response has no Content-Length")
+		}
 		return err
 	})
 	return size, err

@@ -53,7 +53,7 @@ func newS3Client(parameters url.Values, retryTimeout time.Duration) (*s3Client, 
 	if err != nil {
 		return nil, err
 	}
-	transport.MaxIdleConnsPerHost, c.options.Transport = s3IdleConnectionCount, transport
+	transport.MaxIdleConnsPerHost, c.options.Transport = s3IdleConnectionCount, validatingTransport{transport}
 	return c, c.setRegion(cmp.Or(parameters.Get("region"),
 		os.Getenv("AWS_REGION"), os.Getenv("AWS_DEFAULT_REGION"), s3utils.GetRegionFromURL(*endpoint), "us-east-1"))
 }

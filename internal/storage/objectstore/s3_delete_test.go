@@ -75,3 +75,22 @@ func TestDeleteWarnsOnceIfVersionsCannotBeErased(t *testing.T) {
 		require.Equal(t, expectedCount, strings.Count(output.String(), "cannot erase object versions"), deniedParameter)
 	}
 }
+
+func TestDeleteKeepsVersionsOfUserFiles(t *testing.T) {
+	bucket, key, err := OpenS3Location(s3test.CreateFakeBucket(t))
+	require.NoError(t, err)
+	client := bucket.store.client.current.Load()
+	require.NoError(t, client.EnableVersioning(t.Context(), bucket.store.bucket))
+	require.NoError(t, CreateFromBytes(t.Context(), bucket, key, []byte("row")))
+	require.NoError(t, bucket.Delete(t.Context(), key))
+	_, err = bucket.Get(t.Context(), key)
+	require.ErrorIs(t, err, ErrNotFound)
+	var versionSizes []int64
+	for object := range client.ListObjectsIter(t.Context(), bucket.store.bucket, minio.ListObjectsOptions{Recursive: true, WithVersions: true}) {
+		require.NoError(t, object.Err)
+		if !object.IsDeleteMarker {
+			versionSizes = append(versionSizes, object.Size)
+		}
+	}
+	require.Equal(t, []int64{3}, versionSizes)
+}

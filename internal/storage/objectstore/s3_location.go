@@ -50,10 +50,18 @@ func OpenS3Location(location string) (bucket *S3Bucket, key string, err error) {
 // The error is fs.ErrPermission if a policy denies that prefix.
 func (b *S3Bucket) ListObjects(ctx context.Context, prefix string) ([]ObjectInfo, error) {
 	objects, err := b.store.listObjects(ctx, prefix, false)
-	if response, _ := errors.AsType[minio.ErrorResponse](err); response.Code == minio.AccessDenied {
-		return nil, fmt.Errorf("%w: %w", fs.ErrPermission, err)
+	if response, _ := errors.AsType[minio.ErrorResponse](err); errors.Is(err, fs.ErrPermission) && response.Code != minio.AccessDenied {
+		// Status 403 also reports invalid credentials and clock skew, which say nothing about prefix.
+		return nil, response
 	}
 	return objects, err
+}
+
+// Delete keeps the versions of key in a versioned bucket, because other writers may have stored them.
+func (b *S3Bucket) Delete(ctx context.Context, key string) error {
+	return b.store.client.sendRequest(ctx, 0, func(ctx context.Context, client *minio.Core) error {
+		return client.RemoveObject(ctx, b.store.bucket, key, minio.RemoveObjectOptions{})
+	})
 }
 
 // listObjects continues a listing that fails between two pages after its highest key.

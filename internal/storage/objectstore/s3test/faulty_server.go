@@ -30,6 +30,14 @@ const (
 	BrokenBody
 	// AccessDenied answers with status 403, without effect. It is permanent, so SetRandomFaults omits it.
 	AccessDenied
+	// ErrorWithStatusOK answers with status 200 and an error document, without effect. SetRandomFaults omits it and the following faults.
+	ErrorWithStatusOK
+	// EmptyWithStatusOK answers with status 200 and no header or body, without effect.
+	EmptyWithStatusOK
+	// ProxyPageWithStatusOK answers with status 200 and an HTML page that has an ETag, without effect.
+	ProxyPageWithStatusOK
+	// ProxyNotFound answers with status 404 and an HTML page, without effect.
+	ProxyNotFound
 	faultCount
 )
 
@@ -96,11 +104,12 @@ func (s *FaultyServer) takeFault(request *http.Request) (fault Fault) {
 }
 
 func (s *FaultyServer) ServeHTTP(response http.ResponseWriter, request *http.Request) {
-	writeError := func(status int, code string) {
+	writeBody := func(status int, body string) {
 		_, _ = io.Copy(io.Discard, request.Body)
 		response.WriteHeader(status)
-		_, _ = fmt.Fprintf(response, "<Error><Code>%s</Code></Error>", code)
+		_, _ = io.WriteString(response, body)
 	}
+	writeError := func(status int, code string) { writeBody(status, fmt.Sprintf("<Error><Code>%s</Code></Error>", code)) }
 	if request.Method == http.MethodPut && strings.Contains(strings.Trim(request.URL.Path, "/"), "/") && request.Header.Get("Content-MD5") == "" {
 		s.MissingChecksumCount.Add(1)
 		writeError(http.StatusBadRequest, "InvalidRequest")
@@ -112,6 +121,15 @@ func (s *FaultyServer) ServeHTTP(response http.ResponseWriter, request *http.Req
 		writeError(http.StatusServiceUnavailable, "SlowDown")
 	case AccessDenied:
 		writeError(http.StatusForbidden, "AccessDenied")
+	case ErrorWithStatusOK:
+		writeError(http.StatusOK, "InternalError")
+	case EmptyWithStatusOK:
+		writeBody(http.StatusOK, "")
+	case ProxyPageWithStatusOK:
+		response.Header().Set("ETag", `"page"`)
+		writeBody(http.StatusOK, "<html><body>Maintenance</body></html>")
+	case ProxyNotFound:
+		writeBody(http.StatusNotFound, "<html><body>Not Found</body></html>")
 	case LostResponse:
 		s.handler.ServeHTTP(recorded, request)
 		writeError(http.StatusInternalServerError, "InternalError")
