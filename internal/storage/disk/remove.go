@@ -14,7 +14,8 @@ var removalMutex sync.Mutex
 
 // RemoveFile is os.Remove, except that it frees a large file in steps if nothing else refers to it. A file system that
 // is mounted with "discard" would otherwise send one request for the whole file, and every WAL sync on the device
-// would wait for it (journal/production-disk.md).
+// would wait for it (journal/production-disk.md). It must not be used for a file that any process may map, because
+// overlayfs does not report mappings.
 func RemoveFile(path string) error {
 	info, err := os.Lstat(path)
 	if err != nil || !info.Mode().IsRegular() || info.Size() <= removalStepSize {
@@ -33,7 +34,7 @@ func RemoveFile(path string) error {
 	return nil
 }
 
-// truncateInSteps does nothing while file has a name, another descriptor or a mapping in any process.
+// truncateInSteps does nothing while file has a name, or another descriptor in any process.
 func truncateInSteps(file *os.File) error {
 	info, err := file.Stat()
 	if err != nil || info.Sys().(*syscall.Stat_t).Nlink > 0 {

@@ -17,7 +17,7 @@ func syncFileRange(file *os.File, offset, size int64) error {
 	return err
 }
 
-// acquireExclusiveLease fails if any process has another descriptor or a mapping of file. The lease ends with file.
+// acquireExclusiveLease fails if any process has another descriptor of file. The lease ends with file.
 func acquireExclusiveLease(file *os.File) error {
 	return RunSystemCall(file, "fcntl", func(descriptor int) error {
 		_, err := unix.FcntlInt(uintptr(descriptor), unix.F_SETLEASE, unix.F_WRLCK)

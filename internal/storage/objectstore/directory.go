@@ -18,8 +18,6 @@ import (
 	"time"
 
 	"golang.org/x/time/rate"
-
-	"github.com/gunnarsen-visual/veclog/internal/storage/disk"
 )
 
 const (
@@ -81,14 +79,21 @@ func (s *directoryStore) Create(ctx context.Context, key string, write func(io.W
 		return err
 	}
 	err = s.publishFile(file.Name(), s.getPath(key))
-	if !strings.Contains(key, "/") && (err == nil || errors.Is(err, ErrExists)) {
-		s.markerKey.CompareAndSwap(nil, &key)
+	if err == nil || errors.Is(err, ErrExists) {
+		s.recordMarker(key)
 	}
 	// The first check leaves an empty mount point untouched; this one covers an unmount since then.
 	return cmp.Or(s.checkRoot(), err)
 }
 
-// checkRoot fails if the root is no longer the directory that this store has written to. An object in an
+// recordMarker takes the key of an object that exists.
+func (s *directoryStore) recordMarker(key string) {
+	if !strings.Contains(key, "/") {
+		s.markerKey.CompareAndSwap(nil, &key)
+	}
+}
+
+// checkRoot fails if the root is no longer the directory that this store has used. An object in an
 // empty mount point would be committed to a manifest, and then be hidden by the next mount. An object that is
 // absent from it is neither lost nor deleted.
 func (s *directoryStore) checkRoot() error {
@@ -154,6 +159,8 @@ func (s *directoryStore) openFile(key string) (*os.File, error) {
 	file, err := os.Open(s.getPath(key))
 	if errors.Is(err, fs.ErrNotExist) {
 		return nil, cmp.Or(s.checkRoot(), ErrNotFound)
+	} else if err == nil {
+		s.recordMarker(key)
 	}
 	return file, err
 }
@@ -197,7 +204,7 @@ func (s *directoryStore) List(_ context.Context, prefix string) ([]string, error
 	}
 	if errors.Is(err, fs.ErrNotExist) {
 		return nil, s.checkRoot()
-	} else if err != nil {
+	} else if err := cmp.Or(err, s.checkRoot()); err != nil {
 		return nil, err
 	}
 	var keys []string
@@ -215,11 +222,12 @@ func (s *directoryStore) List(_ context.Context, prefix string) ([]string, error
 }
 
 // Delete does not sync. An object that returns after a power loss is garbage, and is collected again.
+// It only unlinks the file, which a query node may still map.
 func (s *directoryStore) Delete(_ context.Context, key string) error {
 	if marker := s.markerKey.Load(); marker != nil && *marker == key {
 		s.markerKey.Store(nil)
 	}
-	if err := disk.RemoveFile(s.getPath(key)); !errors.Is(err, fs.ErrNotExist) {
+	if err := os.Remove(s.getPath(key)); !errors.Is(err, fs.ErrNotExist) {
 		return err
 	}
 	return s.checkRoot()

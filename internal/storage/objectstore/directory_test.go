@@ -164,3 +164,21 @@ func TestUnmountedRootIsNotReportedAsEmpty(t *testing.T) {
 		require.NotErrorIs(t, err, ErrNotFound, operation)
 	}
 }
+
+func TestUnmountedDirectoryIsNotEmptyForAReader(t *testing.T) {
+	ctx, root := t.Context(), filepath.Join(t.TempDir(), "store")
+	writer, reader := newDirectoryStore(root, osFileSystem{}), newDirectoryStore(root, osFileSystem{})
+	for _, key := range []string{"cluster.json", "shard/segment"} {
+		require.NoError(t, CreateFromBytes(ctx, writer, key, nil))
+		_, err := reader.GetSize(ctx, key)
+		require.NoError(t, err)
+	}
+	require.NoError(t, os.Rename(root, root+".unmounted"))
+	require.NoError(t, os.Mkdir(root, 0o700))
+	for _, store := range []Store{writer, reader} {
+		_, err := store.List(ctx, "")
+		require.ErrorContains(t, err, "was unmounted")
+		_, err = store.Get(ctx, "shard/segment")
+		require.ErrorContains(t, err, "was unmounted")
+	}
+}
