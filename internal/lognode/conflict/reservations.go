@@ -6,12 +6,12 @@ import (
 	"time"
 
 	"github.com/gunnarsen-visual/veclog/internal/base/limits"
-	"github.com/gunnarsen-visual/veclog/internal/format/record"
 )
 
 const (
-	// reservationTimeout covers a commit, a read and an append. It bounds the delay that a failed gateway causes.
-	reservationTimeout = 500 * time.Millisecond
+	// reservationTimeout covers a commit, a read and an append, unless a write's attempts are measured to take longer.
+	// It and maxReservationTimeout bound the delay that a failed gateway causes.
+	reservationTimeout, maxReservationTimeout = 500 * time.Millisecond, 30 * time.Second
 	// maxReservedKeyCount is the limit per shard. It admits two of the largest requests.
 	maxReservedKeyCount = 2 * limits.MaxRowCount
 )
@@ -19,8 +19,7 @@ const (
 // reservation lets a rejected write succeed at its next attempt, however often others write its keys. Between
 // two writes the one with the earlier first attempt has priority, so no write waits forever.
 type reservation struct {
-	producer record.ProducerID
-	sequence uint64
+	owner writeID
 	// No key of keyHashes has been written after position.
 	keyHashes                []uint64
 	position                 uint64
@@ -28,7 +27,7 @@ type reservation struct {
 }
 
 func (r *reservation) belongsTo(write Write) bool {
-	return r.producer == write.Header.Producer && r.sequence == write.Header.Sequence
+	return r.owner == write.getID()
 }
 
 func getFirstAttemptTime(write Write, now time.Duration) time.Duration {
@@ -75,7 +74,7 @@ func (t reservationTable) releaseKeys(write Write) {
 }
 
 // reserveKeys does nothing if the table is full.
-func (t *reservationTable) reserveKeys(write Write, lastPosition uint64, now time.Duration) {
+func (t *reservationTable) reserveKeys(write Write, lastPosition uint64, now, timeout time.Duration) {
 	t.releaseKeys(write)
 	keyHashes := slices.Collect(write.visitKeys)
 	if len(*t)+len(keyHashes) > maxReservedKeyCount {
@@ -84,7 +83,7 @@ func (t *reservationTable) reserveKeys(write Write, lastPosition uint64, now tim
 	if *t == nil {
 		*t = reservationTable{}
 	}
-	r := &reservation{write.Header.Producer, write.Header.Sequence, keyHashes, lastPosition, getFirstAttemptTime(write, now), now + reservationTimeout}
+	r := &reservation{write.getID(), keyHashes, lastPosition, getFirstAttemptTime(write, now), now + timeout}
 	for _, hash := range keyHashes {
 		(*t)[hash] = r
 	}

@@ -71,12 +71,13 @@ type Tracker struct {
 	maxKeyCount       int
 	lastConditionTime time.Duration
 	reservations      reservationTable
+	timers            attemptTimers
 }
 
 // New returns the tracker of a shard whose last assigned position is lastPosition. It holds at most 2*maxKeyCount keys.
 func New(lastPosition uint64, maxKeyCount int, now time.Duration) *Tracker {
 	start := generation{startPosition: lastPosition, startTime: now}
-	return &Tracker{previous: start, current: start, maxKeyCount: maxKeyCount, lastConditionTime: now}
+	return &Tracker{previous: start, current: start, maxKeyCount: maxKeyCount, lastConditionTime: now, timers: attemptTimers{}}
 }
 
 // Check decides about a write that would follow lastPosition. For Stale, keyHash is that of a rewritten key, or 0
@@ -84,6 +85,7 @@ func New(lastPosition uint64, maxKeyCount int, now time.Duration) *Tracker {
 func (t *Tracker) Check(write Write, lastPosition uint64, now time.Duration) (decision Decision, keyHash uint64) {
 	if write.Condition != nil {
 		t.lastConditionTime = now
+		t.timers.recordAttempt(write, now)
 	}
 	if t.reservations.blocksWrite(write, now) {
 		return Reserved, 0
@@ -105,7 +107,7 @@ func (t *Tracker) Check(write Write, lastPosition uint64, now time.Duration) (de
 
 func (t *Tracker) rejectWrite(write Write, lastPosition uint64, now time.Duration) Decision {
 	if write.Condition.ReserveKeys {
-		t.reservations.reserveKeys(write, lastPosition, now)
+		t.reservations.reserveKeys(write, lastPosition, now, t.timers.restartTimer(write, now))
 	}
 	return Stale
 }
@@ -113,6 +115,7 @@ func (t *Tracker) rejectWrite(write Write, lastPosition uint64, now time.Duratio
 // RecordWrite records an accepted write whose rows take the positions after lastPosition.
 func (t *Tracker) RecordWrite(write Write, lastPosition uint64, now time.Duration) {
 	t.reservations.releaseKeys(write)
+	delete(t.timers, write.getID())
 	for index, hash := range write.KeyHashes {
 		if len(t.current.positions) >= t.maxKeyCount {
 			t.startGeneration(lastPosition+uint64(index), now)
@@ -134,5 +137,6 @@ func (t *Tracker) Expire(lastPosition uint64, now time.Duration) (isIdle bool) {
 		t.startGeneration(lastPosition, now)
 	}
 	t.reservations.expire(now)
+	t.timers.expireTimers(now)
 	return now-t.lastConditionTime >= idleTimeout
 }

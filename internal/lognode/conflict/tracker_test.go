@@ -81,3 +81,31 @@ func TestReservationLetsTheOldestWriteSucceed(t *testing.T) {
 	now += reservationTimeout
 	requireDecision(Accepted, makeWrite(6, 0, nil, hotKey), 19)
 }
+
+func TestSlowWriteSucceedsBesideInsertsOfItsKey(t *testing.T) {
+	const hotKey, insertInterval, maxAttemptCount = 7, 100 * time.Millisecond, 3
+	for _, attemptDuration := range []time.Duration{200 * time.Millisecond, 600 * time.Millisecond, 1500 * time.Millisecond, 12 * time.Second} {
+		var lastPosition uint64
+		var now time.Duration
+		tracker := New(0, 100, now)
+		sendWrite := func(write Write) bool {
+			tracker.Expire(lastPosition, now)
+			decision, _ := tracker.Check(write, lastPosition, now)
+			if decision == Accepted {
+				tracker.RecordWrite(write, lastPosition, now)
+				lastPosition++
+			}
+			return decision == Accepted
+		}
+		for attemptCount, isAccepted := 0, false; !isAccepted; attemptCount++ {
+			require.Less(t, attemptCount, maxAttemptCount, "an update whose attempts take %s starves", attemptDuration)
+			readPosition := lastPosition
+			for endTime := now + attemptDuration; now < endTime; {
+				now += insertInterval
+				sendWrite(makeWrite(2, 0, nil, hotKey))
+			}
+			isAccepted = sendWrite(makeWrite(1, now, &record.Condition{ReadPosition: readPosition, ReserveKeys: true}, hotKey))
+		}
+		require.True(t, sendWrite(makeWrite(2, 0, nil, hotKey)), "the key stays reserved after the update")
+	}
+}
