@@ -45,6 +45,8 @@ func (f *fakeInserter) Insert(_ context.Context, _ string, rows []client.Row, _ 
 	return client.WriteResult{}, nil
 }
 
+func (*fakeInserter) GetProducerID() (id [16]byte) { return id }
+
 func (*fakeInserter) Scan(context.Context, string, client.ScanQuery, ...client.ReadOption) (client.ScanResult, error) {
 	return client.ScanResult{}, nil
 }

@@ -38,6 +38,7 @@ type Progress struct {
 
 // ImportTarget is implemented by *client.Client.
 type ImportTarget interface {
+	producerCloser
 	Count(ctx context.Context, collection string, options ...client.ReadOption) (client.CountResult, error)
 	Get(ctx context.Context, collection string, keys []string, options ...client.ReadOption) (client.GetResult, error)
 	Scan(ctx context.Context, collection string, query client.ScanQuery, options ...client.ReadOption) (client.ScanResult, error)
@@ -136,7 +137,7 @@ func Import(ctx context.Context, target ImportTarget, collection client.Collecti
 		options.ReportNotice(fmt.Sprintf("Continuing an interrupted import after its first %d rows. To start again, pass --skip-rows 0.", i.skipRowCount))
 	}
 	i.readRowCount = i.start.RowCount
-	if err = i.writeAllRows(ctx); err == nil {
+	if err = i.runFenced(ctx, i.writeAllRows); err == nil {
 		return i.writtenRowCount, errors.Join(i.checkpoint.remove(), i.checkInferredColumns(ctx))
 	}
 	if i.writtenRowCount > 0 {

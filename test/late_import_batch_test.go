@@ -1,0 +1,55 @@
+package test
+
+import (
+	"math"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"strings"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/gunnarsen-visual/veclog/client"
+	"github.com/gunnarsen-visual/veclog/internal/admin/devcluster"
+	"github.com/gunnarsen-visual/veclog/test/harness"
+)
+
+func TestImportFencesInterruptedImportsButNotRunningOnes(t *testing.T) {
+	t.Parallel()
+	cluster := harness.StartCluster(t, devcluster.Config{MetaNodeCount: 1, LogNodeCount: 1})
+	collection := cluster.CreateCollection(client.Collection{Dimension: 1, ShardCount: 4})
+	holder, directory := startAttemptHolder(t, cluster), t.TempDir()
+	// The first batch holds the older row, and the second the newer one.
+	path := filepath.Join(directory, "rows.jsonl")
+	content := strings.Repeat(`{"key": "photo", "vector": [1]}`+"\n", client.MaxRowCount) + `{"key": "photo", "vector": [2]}`
+	require.NoError(t, os.WriteFile(path, []byte(content), 0o600))
+	buildCommand := func(address string) *exec.Cmd {
+		command := exec.CommandContext(t.Context(), harness.GetBinary(t), "import", collection.Name, path, "--address", address, "--timeout", harness.Timeout.String())
+		command.Env, command.Stderr = append(os.Environ(), "XDG_CACHE_HOME="+directory, "HOME="+directory), t.Output()
+		return command
+	}
+	startHeldImport := func() (*exec.Cmd, heldAttempt) {
+		holder.holdCount.Store(math.MaxInt64)
+		command := buildCommand(holder.address)
+		require.NoError(t, command.Start())
+		return command, holder.takeAttempt(t)
+	}
+
+	running, _ := startHeldImport()
+	require.NoError(t, buildCommand(cluster.GetGRPCAddresses()[0]).Run())
+	holder.holdCount.Store(0)
+	require.NoError(t, running.Wait())
+
+	holder = startAttemptHolder(t, cluster)
+	interrupted, firstBatch := startHeldImport()
+	require.NoError(t, interrupted.Process.Kill())
+	require.Error(t, interrupted.Wait())
+	require.NoError(t, buildCommand(cluster.GetGRPCAddresses()[0]).Run())
+	releaseAttempt(t, firstBatch)
+	result, err := cluster.Client.Get(t.Context(), collection.Name, []string{"photo"}, client.WithStrongConsistency())
+	require.NoError(t, err)
+	require.Equal(t, []client.Row{newerRow}, result.Rows)
+	remaining, err := os.ReadDir(filepath.Join(directory, "veclog", "imports"))
+	require.Empty(t, remaining, "%v", err)
+}
