@@ -77,6 +77,9 @@ type execution struct {
 func (e *Executor) Run(ctx context.Context, target *backend.Collection, request *Request, header record.WriteHeader, heldBytes int) (Outcome, error) {
 	x := &execution{e, target, request, header, time.Now()}
 	parts := splitRows(request.Rows, target.Schema.ShardCount)
+	if target.ScopeError != nil {
+		return x.findRecordedOutcome(ctx, parts)
+	}
 	if err := x.computeFirstWrites(ctx, parts, heldBytes); err != nil {
 		return Outcome{}, err
 	}
@@ -93,6 +96,17 @@ func (e *Executor) Run(ctx context.Context, target *backend.Collection, request 
 		})
 	}
 	retries.Wait()
+	return buildOutcome(parts), nil
+}
+
+// findRecordedOutcome asks only the log's retry table, so that neither the answer nor its timing depends on a stored row.
+func (x *execution) findRecordedOutcome(ctx context.Context, parts []*part) (Outcome, error) {
+	for _, p := range parts {
+		p.write = x.buildProbe(p)
+	}
+	if x.appendWrites(ctx, parts, false); len(listPending(parts)) > 0 {
+		return Outcome{}, x.target.ScopeError
+	}
 	return buildOutcome(parts), nil
 }
 
