@@ -55,7 +55,7 @@ type Error struct {
 }
 
 func (e *Error) Error() string {
-	if len(e.UnknownRows) == 0 && e.Position == "" {
+	if len(e.UnknownRows) == 0 && (e.Position == "" || len(e.RefusedRows) == 0) {
 		return e.Message
 	}
 	return fmt.Sprintf("%s (refused rows: %d, rows with unknown outcome: %d)", e.Message, len(e.RefusedRows), len(e.UnknownRows))

@@ -82,6 +82,12 @@ func runRead[Request proto.Message, Response interface{ GetPosition() string }](
 			}
 			continue
 		}
+		if failure.Position != "" {
+			c.session.addPosition(collection, failure.Position)
+			if !options.sessionDisabled && c.session.hasUnsentPositions(collection, collectionIDs) {
+				continue
+			}
+		}
 		if failure.Code != codes.InvalidArgument || len(collectionIDs) == 0 {
 			return response, failure
 		}

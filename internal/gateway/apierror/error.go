@@ -31,7 +31,7 @@ type Error struct {
 	HTTPStatus int
 	// RetryDelay applies to codes.ResourceExhausted only.
 	RetryDelay time.Duration
-	// The remaining fields describe a failed write.
+	// The remaining fields describe a failed write. Position also describes the view in which a search did not find its key.
 	RefusedRows, UnknownRows []uint32
 	Position                 string
 }
@@ -124,6 +124,7 @@ func NewCollectionIDNotFound(name string, id uint64) *Error {
 	return New(codes.NotFound, "collection %.80q with ID %s does not exist", name, shard.FormatCollectionID(id))
 }
 
+// NewCollectionReplaced is retryable, because name may belong to a successor, even since before the call.
 func NewCollectionReplaced(name string) *Error {
-	return New(codes.Unavailable, "collection %q was replaced by a recovery", name)
+	return New(codes.Unavailable, "collection %q was dropped or replaced; a retry resolves the name again", name)
 }

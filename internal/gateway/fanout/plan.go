@@ -88,7 +88,10 @@ func (r *Reader) PlanRead(ctx context.Context, request Request) (*Plan, error) {
 			return nil, apierror.NewInvalid("positions[%d]: value %.64q: %v", index, text, err)
 		}
 		if decoded.CollectionID != schema.Id {
-			state := r.getCatalogStateForToken(ctx, name, decoded.CollectionID)
+			state, err := r.GetCatalogStateForID(ctx, name, decoded.CollectionID)
+			if err != nil {
+				return nil, err
+			}
 			if expectedID == "" && state.ResolveName(name).GetId() != schema.Id {
 				return r.PlanRead(ctx, request)
 			} else if state.IsAliasTarget(name, decoded.CollectionID) {
@@ -116,13 +119,13 @@ func (r *Reader) ResolveHeads(ctx context.Context, plan *Plan) (*Plan, error) {
 	return NewPlan(plan.Collection, heads), err
 }
 
-// getCatalogStateForToken syncs the catalog if a token of another collection may be newer than it.
-func (r *Reader) getCatalogStateForToken(ctx context.Context, name string, tokenCollectionID uint64) *metastore.CatalogState {
+// GetCatalogStateForID syncs the catalog if name can refer to the collectionID of a token or a cursor only in a newer state.
+func (r *Reader) GetCatalogStateForID(ctx context.Context, name string, collectionID uint64) (*metastore.CatalogState, error) {
 	state := r.Catalog.GetState()
-	if !state.IsAliasTarget(name, tokenCollectionID) && backend.MayHaveNewerName(state, name, tokenCollectionID) {
-		return r.Collections.GetLatestCatalogState(ctx)
+	if state.ResolveName(name).GetId() == collectionID || state.IsAliasTarget(name, collectionID) || state.IsDropped(collectionID) {
+		return state, nil
 	}
-	return state
+	return r.Collections.SyncCatalog(ctx)
 }
 
 // requiresOnlyServedPositions reports whether some query node is known to have applied each required position.

@@ -73,7 +73,11 @@ func (a *administrator) publishAliases(ctx context.Context) error {
 }
 
 func (a *administrator) listAliases(ctx context.Context, _ *veclogv1.ListAliasesRequest) (*veclogv1.ListAliasesResponse, error) {
-	state, response := a.Collections.GetLatestCatalogState(ctx), &veclogv1.ListAliasesResponse{}
+	state, err := a.Collections.SyncCatalog(ctx)
+	if err != nil {
+		return nil, err
+	}
+	response := &veclogv1.ListAliasesResponse{}
 	for _, name := range slices.Sorted(maps.Keys(state.Aliases)) {
 		alias := &veclogv1.Alias{Alias: name, Collection: state.Aliases[name].Collection}
 		if target := state.CollectionsByName[alias.Collection]; target != nil {

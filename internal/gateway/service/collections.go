@@ -155,8 +155,11 @@ func admitCollection(state *metastore.CatalogState, schema *metapb.Collection) e
 }
 
 func (a *administrator) listCollections(ctx context.Context, _ *veclogv1.ListCollectionsRequest) (*veclogv1.ListCollectionsResponse, error) {
-	schemas := a.Collections.GetLatestCatalogState(ctx).CollectionsByName
-	response := &veclogv1.ListCollectionsResponse{}
+	state, err := a.Collections.SyncCatalog(ctx)
+	if err != nil {
+		return nil, err
+	}
+	schemas, response := state.CollectionsByName, &veclogv1.ListCollectionsResponse{}
 	for _, name := range slices.Sorted(maps.Keys(schemas)) {
 		if security.GetGrant(ctx).CoversName(name) {
 			response.Collections = append(response.Collections, backend.DescribeSchema(schemas[name]))
@@ -173,11 +176,33 @@ func (a *administrator) describeCollection(ctx context.Context, request *veclogv
 		}
 		return backend.DescribeSchema(target.Schema), nil
 	}
-	schema := a.Collections.GetLatestCatalogState(ctx).ResolveName(request.Name)
+	state, err := a.Collections.SyncCatalog(ctx)
+	if err != nil {
+		if target := a.findConfirmedCollection(ctx, request.Name); target != nil {
+			return backend.DescribeSchema(target.Schema), nil
+		}
+		return nil, err
+	}
+	schema := state.ResolveName(request.Name)
 	if schema == nil {
 		return nil, apierror.NewCollectionNotFound(request.Name)
 	}
 	return backend.DescribeSchema(schema), nil
+}
+
+// findConfirmedCollection resolves name without the meta nodes, or returns nil. A dropped collection keeps its name until
+// this gateway knows of the drop or its logs refuse it, so a confirmed head proves that it has no successor.
+func (a *administrator) findConfirmedCollection(ctx context.Context, name string) *backend.Collection {
+	target := a.Collections.FindCached(name)
+	if target == nil {
+		return nil
+	}
+	ctx, cancel := context.WithTimeout(ctx, backend.CatalogSyncTimeout)
+	defer cancel()
+	if _, err := a.ReadHeads(ctx, target, target.AllShards[:1]); err != nil {
+		return nil
+	}
+	return target
 }
 
 func (a *administrator) listShards(ctx context.Context, request *veclogv1.ListShardsRequest) (*veclogv1.ListShardsResponse, error) {

@@ -42,7 +42,7 @@ func (w *Writer) writeConditionally(ctx context.Context, target *backend.Collect
 	admission.GetReservation(ctx).Release()
 	ctx, reservation := w.conditionalPool.AttachReservation(ctx)
 	defer reservation.Release()
-	err := cmp.Or(ReserveRequest(reservation, request), w.Collections.CheckNotFenced(target))
+	err := cmp.Or(ReserveRequest(reservation, request), w.checkNotFenced(target, request.GetExpectedId() != ""))
 	if err != nil {
 		return nil, apierror.RefuseAllRows(err, countWrittenRows(request))
 	}

@@ -45,7 +45,7 @@ func (a *administrator) dropCollection(ctx context.Context, request *veclogv1.Dr
 	case err != nil:
 		return nil, convertMetadataError(err)
 	}
-	if state := a.Collections.GetLatestCatalogState(ctx); a.syncGateways(ctx, state) && state.SoftDeleted[live.GetId()] {
+	if state := a.Catalog.GetState(); a.syncGateways(ctx, state) && state.SoftDeleted[live.GetId()] {
 		// Otherwise the name becomes free when the collection's logs have ended.
 		if err := a.SnapshotStore.ReleaseName(ctx, live); err != nil {
 			a.Logger.Warn("the name of a dropped collection stays reserved until its last rows are sealed", "collection", live.Name, "error", err)

@@ -60,14 +60,20 @@ func (a *administrator) createIndex(ctx context.Context, request *veclogv1.Creat
 	case err != nil:
 		return nil, fmt.Errorf("create the index of collection %q: %w", request.Collection, err)
 	}
-	description := a.inspectIndex(ctx, a.Collections.GetLatestCatalogState(ctx), target.Schema.Id)
-	// The catalog may be stale, or may show a later call.
+	state, err := a.Collections.SyncCatalog(ctx)
+	if err != nil {
+		return nil, err
+	}
+	description := a.inspectIndex(ctx, state, target.Schema.Id)
+	// The catalog may show a later call.
 	description.TargetRecall = targetRecall
 	return description, nil
 }
 
 func (a *administrator) describeIndex(ctx context.Context, request *veclogv1.DescribeIndexRequest) (*veclogv1.Index, error) {
-	a.Collections.GetLatestCatalogState(ctx)
+	if _, err := a.Collections.SyncCatalog(ctx); err != nil {
+		return nil, err
+	}
 	target, err := a.Collections.ResolveName(ctx, request.Collection)
 	if err != nil {
 		return nil, err
@@ -96,7 +102,11 @@ func (a *administrator) dropIndex(ctx context.Context, request *veclogv1.DropInd
 	if err := a.Catalog.DropIndex(ctx, target.Schema.Id); err != nil {
 		return nil, fmt.Errorf("drop the index of collection %q: %w", request.Collection, err)
 	}
-	a.syncGateways(ctx, a.Collections.GetLatestCatalogState(ctx))
+	state, err := a.Collections.SyncCatalog(ctx)
+	if err != nil {
+		return nil, err
+	}
+	a.syncGateways(ctx, state)
 	return &veclogv1.DropIndexResponse{}, nil
 }
 

@@ -36,7 +36,7 @@ func (w *Writer) claimRequestID(ctx context.Context, prepared *preparedWrite, re
 		return nil
 	case failure.Code == logpb.Code_CODE_PAYLOAD_MISMATCH:
 		return apierror.NewInvalid("request_id: value %.64q was already used for a request with other rows", requestID)
-	case failure.Code == logpb.Code_CODE_DROPPED && w.isTargetDropped(prepared):
+	case failure.Code == logpb.Code_CODE_DROPPED && prepared.hasExpectedID:
 		return apierror.NewCollectionIDNotFound(schema.Name, schema.Id)
 	case failure.Code == logpb.Code_CODE_DROPPED:
 		return apierror.NewCollectionReplaced(schema.Name)

@@ -61,14 +61,19 @@ func (r *reader) planScan(ctx context.Context, request *veclogv1.ScanRequest) (p
 		if cursor, err = decodeCursor(request.Cursor); err != nil {
 			return nil, cursor, apierror.NewInvalid("cursor: value is %.64q, %v", request.Cursor, err)
 		}
+		state, err := r.GetCatalogStateForID(ctx, request.Collection, cursor.collectionID)
+		if err != nil {
+			return nil, cursor, err
+		}
+		if state.IsAliasTarget(request.Collection, cursor.collectionID) {
+			// A scan that a switch of its alias interrupts stays on its collection.
+			request.ExpectedId = cmp.Or(request.ExpectedId, shard.FormatCollectionID(cursor.collectionID))
+		}
 	}
-	if request.Cursor != "" && r.Catalog.GetState().IsAliasTarget(request.Collection, cursor.collectionID) {
-		// A scan that a switch of its alias interrupts stays on its collection.
-		request.ExpectedId = cmp.Or(request.ExpectedId, shard.FormatCollectionID(cursor.collectionID))
-	}
-	if cursor.hasRequirement && len(request.Positions) == 0 {
+	if cursor.hasRequirement && fanout.ValidateConsistency(request.Consistency) == nil {
 		// Later pages read other shards, which must also include the writes that the first page was asked to include.
-		request.Consistency = cmp.Or(request.Consistency, fanout.ConsistencyStrong)
+		// The tokens of this request need not cover those.
+		request.Consistency = fanout.ConsistencyStrong
 	}
 	if plan, err = r.PlanRead(ctx, request); err != nil {
 		return nil, cursor, err

@@ -187,13 +187,15 @@ func (r *reader) resolveQueryVector(ctx context.Context, plan *fanout.Plan, requ
 		return nil, err
 	}
 	// This read advances the served position, so the search sees the row in this version or a later one.
-	rowsByKey, _, err := r.fetchRows(ctx, plan, reservation, []string{request.Key})
+	rowsByKey, position, err := r.fetchRows(ctx, plan, reservation, []string{request.Key})
 	if err != nil {
 		return nil, err
 	}
 	row, exists := rowsByKey[request.Key]
 	if !exists {
-		return nil, apierror.New(codes.NotFound, "key %q does not exist in collection %q", request.Key, plan.Schema.Name)
+		failure := apierror.New(codes.NotFound, "key %q does not exist in collection %q", request.Key, plan.Schema.Name)
+		failure.Position = position
+		return nil, failure
 	}
 	return encode.DecodeVector(row, plan.Space.Type, new([]float32)), nil
 }

@@ -125,7 +125,11 @@ func (r *SnapshotService) createSnapshot(ctx context.Context, request *veclogv1.
 }
 
 func (r *SnapshotService) listSnapshots(ctx context.Context, request *veclogv1.ListSnapshotsRequest) (*veclogv1.ListSnapshotsResponse, error) {
-	catalog, response := r.Collections.GetLatestCatalogState(ctx), &veclogv1.ListSnapshotsResponse{}
+	catalog, err := r.Collections.SyncCatalog(ctx)
+	if err != nil {
+		return nil, err
+	}
+	response := &veclogv1.ListSnapshotsResponse{}
 	for _, record := range catalog.ListCollectionSnapshots(func(record *metapb.CollectionSnapshot) bool {
 		return (record.IsComplete || record.SoftDeletesCollection()) && (request.Collection == "" || record.GetSchema().Name == request.Collection)
 	}) {

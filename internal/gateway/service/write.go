@@ -118,7 +118,7 @@ func (w *Writer) StartWrite(request WriteRequest, now time.Time, onDone func(*ve
 
 // prepareWrite does everything that precedes the append, without blocking.
 func (w *Writer) prepareWrite(target *backend.Collection, request WriteRequest, now time.Time) (prepared preparedWrite, err error) {
-	if err := w.Collections.CheckNotFenced(target); err != nil {
+	if err := w.checkNotFenced(target, request.GetExpectedId() != ""); err != nil {
 		return preparedWrite{}, apierror.RefuseAllRows(err, countWrittenRows(request))
 	}
 	prepared = preparedWrite{target: target, calls: w.getCalls(request), hasExpectedID: request.GetExpectedId() != ""}
@@ -191,7 +191,8 @@ func (w *Writer) releaseWrite(prepared *preparedWrite, succeeded bool) {
 func (w *Writer) finishWrite(prepared *preparedWrite, results []logclient.AppendResult) (*veclogv1.WriteResponse, error) {
 	target, writes := prepared.target, prepared.writes
 	// Log nodes that a recovery took for lost may have committed the write, which its copy would lack.
-	if err := w.Collections.CheckNotFenced(target); err != nil {
+	hasCommitted := slices.ContainsFunc(results, func(result logclient.AppendResult) bool { return result.Err == nil })
+	if err := w.checkNotFenced(target, prepared.hasExpectedID || hasCommitted); err != nil {
 		w.releaseWrite(prepared, false)
 		return nil, listUnknownRows(err, len(prepared.rows), results)
 	}
@@ -212,7 +213,7 @@ func (w *Writer) finishWrite(prepared *preparedWrite, results []logclient.Append
 	if succeeded {
 		return encode.NewWriteResponse(acknowledged), nil
 	}
-	failure := buildWriteError(target.Schema, prepared.rows, writes, results, w.isTargetDropped(prepared))
+	failure := buildWriteError(target.Schema, prepared.rows, writes, results, prepared.hasExpectedID)
 	failure.Position = acknowledged.Encode()
 	return nil, failure
 }

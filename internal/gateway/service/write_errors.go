@@ -35,9 +35,14 @@ func convertLogCode(code logpb.Code) codes.Code {
 	}
 }
 
-// isTargetDropped reports whether a log's CODE_DROPPED is final for the write.
-func (w *Writer) isTargetDropped(prepared *preparedWrite) bool {
-	return prepared.hasExpectedID || w.Collections.IsNameDropped(prepared.target)
+// checkNotFenced is CollectionCache.CheckNotFenced, but a drop is retryable unless isTargetFinal. Without an expected_id
+// or a commit, the write may have been meant for a successor that this gateway did not know.
+func (w *Writer) checkNotFenced(target *backend.Collection, isTargetFinal bool) error {
+	err := w.Collections.CheckNotFenced(target)
+	if err != nil && !isTargetFinal && apierror.Convert(err).Code == codes.NotFound {
+		return apierror.NewCollectionReplaced(target.Schema.Name)
+	}
+	return err
 }
 
 // buildWriteError describes a request of which at least one write failed. results[i] belongs to writes[i].

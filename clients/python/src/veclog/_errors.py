@@ -32,7 +32,7 @@ class VeclogError(Exception):
         self.is_unsent = False
 
     def __str__(self) -> str:
-        if not self.unknown_rows and not self.position:
+        if not self.unknown_rows and not (self.position and self.refused_rows):
             return self.message
         counts = f"refused rows: {len(self.refused_rows)}, rows with unknown outcome: {len(self.unknown_rows)}"
         return f"{self.message} ({counts})"
