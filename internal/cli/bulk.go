@@ -54,8 +54,6 @@ func newImportCommand() *cobra.Command {
 			return err
 		}
 		options.HasNoKeyColumn = options.KeyColumn == "" && flags.Changed("key-column")
-		// An explicitly empty --key-prefix was the first spelling of --replace.
-		options.ReplacesRows = options.ReplacesRows || options.KeyPrefix == "" && flags.Changed("key-prefix")
 		display := newProgressDisplay()
 		options.ReportProgress, options.ReportRetry, options.ReportNotice = display.showProgress, display.showRetry, display.showNotice
 		rowCount, err := bulk.Import(ctx, c, collection, arguments[1:], options)

@@ -214,9 +214,10 @@ def test_second_numpy_file_does_not_replace_the_first(
     np.save(second, [[3.0, 4.0]])
     for _ in range(2):
         assert cluster.run_command("import", collection, first).returncode == 0
-    assert "--key-prefix" in cluster.run_command("import", collection, second).stderr
+    for flags in [(), ("--key-prefix=",)]:
+        assert "--key-prefix" in cluster.run_command("import", collection, second, *flags).stderr
     assert client.get(collection, ["0"], consistency="strong").vectors.tolist() == [[1, 2]]
-    for path, flag, expected in [(second, "--key-prefix=", [[3, 4]]), (first, "--replace", [[1, 2]])]:
+    for path, flag, expected in [(second, "--replace", [[3, 4]]), (first, "--replace", [[1, 2]])]:
         assert cluster.run_command("import", collection, path, flag).returncode == 0
         assert client.get(collection, ["0"], consistency="strong").vectors.tolist() == expected
 
