@@ -282,6 +282,7 @@ func TestKeysWithAnEmptyElementAreListedOnce(t *testing.T) {
 		"a/":  "<CommonPrefixes><Prefix>a//</Prefix></CommonPrefixes>",
 		"a//": fmt.Sprintf("<Contents><Key>a//0.jsonl</Key><Size>%d</Size></Contents>", len(line)),
 	}
+	listings["a//0.jsonl"] = listings["a//"]
 	var requestCount atomic.Int32
 	server := httptest.NewServer(http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
 		if requestCount.Add(1) > 100 {

@@ -17,6 +17,10 @@ type dataFile struct {
 	// name identifies the file in messages. It is empty if the file is the only input.
 	name            string
 	partitionValues map[string]partitionValue
+	// inferredPartitionValues precede BindPartitionTypes, whose result changes once an import has stored a row.
+	inferredPartitionValues map[string]partitionValue
+	// getChecksum hashes the content at its first call. It is nil for a pipe, and for an object, whose version is its ETag.
+	getChecksum func() (uint64, error)
 }
 
 // inputFile is an open dataFile.
@@ -40,6 +44,10 @@ func (f inputFile) verifyCompressedContent() error {
 	if err == nil {
 		defer content.Close()
 		_, err = io.Copy(io.Discard, content)
+	}
+	if f.size == 0 {
+		// The zstd library accepts input without a frame.
+		err = io.ErrUnexpectedEOF
 	}
 	if err != nil {
 		return fmt.Errorf("the file is truncated, corrupt or not compressed as its extension says: %w", err)
@@ -73,7 +81,7 @@ func (f dataFile) visitContent(ctx context.Context, visit func(inputFile) error)
 			err = fmt.Errorf("%s: %w", f.name, err)
 		}
 	}()
-	source, err := f.open(ctx)
+	source, err := f.openUnchanged(ctx)
 	if err != nil {
 		return err
 	}
@@ -95,7 +103,7 @@ func (f dataFile) countFileRows(ctx context.Context, options ReadOptions) (rowCo
 
 func (f dataFile) readFileRows(ctx context.Context, options ReadOptions, handleRow func(Row) error) error {
 	options.partitionValues = f.partitionValues
-	return f.visitContent(ctx, func(source inputFile) error {
+	return f.visitUnchangedContent(ctx, func(source inputFile) error {
 		if f.compression != nil && !f.isPipe() {
 			if err := source.verifyCompressedContent(); err != nil {
 				return err

@@ -5,7 +5,7 @@ import (
 	"context"
 	"crypto/sha256"
 	"fmt"
-	"os"
+	"maps"
 	"path"
 	"slices"
 	"strings"
@@ -21,10 +21,13 @@ type Dataset struct {
 	// MetadataFiles are the files among the inputs that hold no rows, and are skipped.
 	MetadataFiles []string
 	files         []dataFile
+	keysFile      dataFile
 	options       ReadOptions
+	// checkedDirectories belong to no table or incomplete job.
+	checkedDirectories map[string]bool
 	// id identifies the inputs and options, whatever their content.
 	id [sha256.Size]byte
-	// fingerprints[i] identifies the content of the first i files. It ends at the first pipe.
+	// fingerprints[i] identifies the content of the first i files. GetFingerprint extends it.
 	fingerprints [][sha256.Size]byte
 }
 
@@ -38,7 +41,7 @@ type Position struct {
 
 // OpenDataset lists the files of inputs. Each is a file, a directory or a glob, local or below an s3:// URL, or StandardInput.
 func OpenDataset(ctx context.Context, inputs []string, options ReadOptions) (*Dataset, error) {
-	d := &Dataset{options: options, id: extendHash([sha256.Size]byte{}, options)}
+	d := &Dataset{options: options, checkedDirectories: map[string]bool{}, id: extendHash([sha256.Size]byte{}, options)}
 	for _, input := range inputs {
 		files, inputPath, err := openFileSystem(input)
 		if err != nil {
@@ -59,7 +62,7 @@ func (d *Dataset) addInput(ctx context.Context, files fileSystem, inputPath stri
 	if err != nil {
 		return err
 	}
-	if err := checkOutsideTables(ctx, files, directory, entries); err != nil {
+	if err := checkOutsideTables(ctx, files, directory, entries, d.checkedDirectories); err != nil {
 		return err
 	}
 	entries, metadataFiles, err := separateMetadataFiles(ctx, files, entries, d.options)
@@ -86,7 +89,7 @@ func (d *Dataset) addInput(ctx context.Context, files fileSystem, inputPath stri
 		if extension, _ := splitExtensions(entry.path); extension != firstExtension {
 			return fmt.Errorf("the directory holds %q and %q, expected files with one extension", getRelativePath(entries[0]), getRelativePath(entry))
 		}
-		file := dataFile{fileEntry: entry, files: files}
+		file := newDataFile(ctx, files, entry)
 		if d.Name == "" {
 			file.name = files.formatPath(entry.path)
 		} else if entry.path != inputPath {
@@ -101,6 +104,7 @@ func (d *Dataset) addInput(ctx context.Context, files fileSystem, inputPath stri
 				return err
 			}
 		}
+		file.inferredPartitionValues = maps.Clone(file.partitionValues)
 		d.files = append(d.files, file)
 	}
 	return nil
@@ -121,24 +125,28 @@ func (d *Dataset) getTypeName(filePath, inputPath string) string {
 	}
 }
 
+// computeFingerprints computes the first one, which covers the options and the keys file.
 func (d *Dataset) computeFingerprints(ctx context.Context) error {
-	var keysFile fileEntry
 	if d.options.KeysFile != "" {
-		var err error
-		if keysFile, err = (localFileSystem{}).getEntry(ctx, d.options.KeysFile); err != nil {
+		entry, err := localFileSystem{}.getEntry(ctx, d.options.KeysFile)
+		if err != nil {
 			return err
 		}
-	}
-	fingerprint := extendHash(d.id, keysFile)
-	d.fingerprints = append(d.fingerprints, fingerprint)
-	for _, file := range d.files {
-		if file.isPipe() {
-			break
+		if d.keysFile = newDataFile(ctx, localFileSystem{}, entry); d.keysFile.isPipe() {
+			return fmt.Errorf("--keys-file %s is read twice, so it must be a regular file", d.options.KeysFile)
 		}
-		fingerprint = extendHash(fingerprint, []any{file.fileEntry, file.partitionValues})
-		d.fingerprints = append(d.fingerprints, fingerprint)
 	}
-	return nil
+	fingerprint, err := d.keysFile.extendFingerprint(d.id)
+	d.fingerprints = append(d.fingerprints, fingerprint)
+	return err
+}
+
+func (f dataFile) extendFingerprint(fingerprint [sha256.Size]byte) (_ [sha256.Size]byte, err error) {
+	var checksum uint64
+	if f.getChecksum != nil {
+		checksum, err = f.getChecksum()
+	}
+	return extendHash(fingerprint, []any{f.fileEntry, checksum, f.inferredPartitionValues}), err
 }
 
 func extendHash(hash [sha256.Size]byte, value any) [sha256.Size]byte {
@@ -148,10 +156,18 @@ func extendHash(hash [sha256.Size]byte, value any) [sha256.Size]byte {
 // GetID returns the same text for the same inputs and options, whatever their content.
 func (d *Dataset) GetID() string { return fmt.Sprintf("%x", d.id[:16]) }
 
-// GetFingerprint returns a text that changes with the first fileCount files, or "" if they are fewer or include a pipe.
+// GetFingerprint returns a text that changes with the first fileCount files, or "" if they are fewer or include a pipe or
+// an unreadable file. It reads the local ones that ReadRows has not reached. Calls must not overlap.
 func (d *Dataset) GetFingerprint(fileCount int) string {
-	if fileCount < 0 || fileCount >= len(d.fingerprints) {
+	if fileCount < 0 || fileCount > len(d.files) {
 		return ""
+	}
+	for index := len(d.fingerprints) - 1; index < fileCount; index++ {
+		fingerprint, err := d.files[index].extendFingerprint(d.fingerprints[index])
+		if err != nil || d.files[index].isPipe() {
+			return ""
+		}
+		d.fingerprints = append(d.fingerprints, fingerprint)
 	}
 	return fmt.Sprintf("%x", d.fingerprints[fileCount])
 }
@@ -178,17 +194,17 @@ func (d *Dataset) ReadRows(ctx context.Context, start Position, validateRow RowV
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	assigner := keyAssigner{prefix: d.options.KeyPrefix, rowCount: start.RowCount, hasKeys: start.HasKeys}
+	var keysFile inputFile
 	if d.options.KeysFile != "" {
 		rowCount, err := d.CountRows(ctx)
 		if err != nil {
 			return err
 		}
-		keysFile, err := os.Open(d.options.KeysFile)
-		if err != nil {
-			return err
+		if keysFile, err = d.keysFile.openUnchanged(ctx); err != nil {
+			return fmt.Errorf("%s: %w", d.options.KeysFile, err)
 		}
 		defer keysFile.Close()
-		if err := assigner.useKeysFile(keysFile, rowCount); err != nil {
+		if err := assigner.useKeysFile(keysFile.File, rowCount); err != nil {
 			return fmt.Errorf("%s: %w", d.options.KeysFile, err)
 		}
 	}
@@ -209,6 +225,11 @@ func (d *Dataset) ReadRows(ctx context.Context, start Position, validateRow RowV
 			return err
 		}
 		readers, completedSize = slices.Delete(readers, 0, 1), completedSize+fileSize
+	}
+	if d.options.KeysFile != "" {
+		if err := d.keysFile.verifyChecksum(ctx, keysFile); err != nil {
+			return fmt.Errorf("%s: %w", d.options.KeysFile, err)
+		}
 	}
 	return nil
 }

@@ -170,3 +170,78 @@ func TestMarkersAndMetadataFilesAreSkipped(t *testing.T) {
 	require.NoError(t, err)
 	require.Len(t, dataset.MetadataFiles, 3)
 }
+
+func TestNumberedFilesAreReadInNumericOrder(t *testing.T) {
+	for nameFormat, lastName := range map[string]string{
+		"%08x.jsonl": "f.jsonl", "part-%02X.jsonl": "z.jsonl", "file%03x/rows.jsonl": "z.jsonl", "%d.jsonl": "f.jsonl", "a%d.jsonl": "b1.jsonl",
+	} {
+		var expected, actual []string
+		for index := range 200 {
+			expected = append(expected, fmt.Sprintf(nameFormat, index))
+		}
+		expected = append(expected, lastName)
+		contents := map[string]string{}
+		for _, name := range expected {
+			contents[name] = formatLine(name)
+		}
+		rows, err := readPath(writeFiles(t, contents), ReadOptions{})
+		require.NoError(t, err)
+		for _, row := range rows {
+			actual = append(actual, row.Key)
+		}
+		require.Equal(t, expected, actual)
+	}
+}
+
+func TestNoPartOfAnUnfinishedJobIsRead(t *testing.T) {
+	directory := writeFiles(t, map[string]string{
+		"job/_temporary/0/a.jsonl": formatLine("a"), "job/a.jsonl": formatLine("a"), "job/day=1/a.jsonl": formatLine("a"), "links/.empty": "",
+		"export/_export-ABCDEFGHIJKLMNOPQRSTUVWXYZ": "", "export/part-00000.jsonl": formatLine("a"),
+	})
+	require.NoError(t, os.Symlink(filepath.Join(directory, "job/a.jsonl"), filepath.Join(directory, "links/a.jsonl")))
+	for _, input := range []string{"job/a.jsonl", "job/day=1", "job/day=1/*.jsonl", "job/_temporary/0", "links", "export"} {
+		_, err := readPath(filepath.Join(directory, input), ReadOptions{})
+		require.ErrorContains(t, err, "unfinished job", input)
+	}
+}
+
+func TestInvalidDataFileIsNotSkippedAsMetadata(t *testing.T) {
+	for _, content := range []string{
+		`{"key": "b"}` + "\n" + formatLine("c"), `{"title": "b"}` + "\n" + formatLine("c"), `{"key": "b"}`, `[{"key": "b"}]`,
+		`{"price": Infinity, "vector": [1]}`, "header\n" + formatLine("c"), "null\n" + formatLine("c"),
+	} {
+		for name, options := range map[string]ReadOptions{"new-york-state.json": {}, "new-york.txt": {Format: "jsonl"}} {
+			_, err := readPath(writeFiles(t, map[string]string{"a.json": formatLine("a"), name: content}), options)
+			require.ErrorContains(t, err, name, content)
+		}
+	}
+	rows, err := readPath(writeFiles(t, map[string]string{
+		"a.json": formatLine("a"), "README.md": "Example:\n" + formatLine("b"), "stats.json": `{"max": Infinity}`,
+		"manifest.json": `{"files": [{"key": "a.json"}]}`, "state.json": "",
+	}), ReadOptions{})
+	require.NoError(t, err)
+	require.Len(t, rows, 1)
+}
+
+func TestGlobNegatesAClassAsAShellDoes(t *testing.T) {
+	directory := writeFiles(t, map[string]string{"a.jsonl": formatLine("a"), "b.jsonl": formatLine("b")})
+	for _, pattern := range []string{"[!a]*", "[^a]*"} {
+		rows, err := readPath(filepath.Join(directory, pattern), ReadOptions{})
+		require.NoError(t, err)
+		require.Equal(t, []client.Row{{Key: "b", Vector: []float32{1}}}, rows)
+	}
+}
+
+func TestConcatenatedKeysFilesHaveNoByteOrderMarkInAKey(t *testing.T) {
+	directory := writeFiles(t, map[string]string{"keys.txt": "\uFEFFa\r\n\uFEFF\uFEFFb\r\n\uFEFF", "rows.jsonl": "{\"vector\": [1]}\n{\"vector\": [2]}"})
+	rows, err := readPath(filepath.Join(directory, "rows.jsonl"), ReadOptions{KeysFile: filepath.Join(directory, "keys.txt")})
+	require.NoError(t, err)
+	require.Equal(t, []client.Row{{Key: "a", Vector: []float32{1}}, {Key: "b", Vector: []float32{2}}}, rows)
+}
+
+func TestEmptyCompressedFileIsTruncated(t *testing.T) {
+	for _, name := range []string{"a.jsonl.gz", "a.jsonl.zst"} {
+		_, err := readPath(writeFiles(t, map[string]string{name: ""}), ReadOptions{})
+		require.ErrorContains(t, err, "truncated", name)
+	}
+}

@@ -6,12 +6,9 @@ import (
 	"fmt"
 	"io/fs"
 	"path"
-	"regexp"
 	"slices"
 	"strings"
 )
-
-var digitsPattern = regexp.MustCompile(`\d+`)
 
 // listEntries returns the entries of a directory that can hold rows, in natural order.
 func listEntries(ctx context.Context, files fileSystem, directory string) ([]fileEntry, error) {
@@ -19,26 +16,25 @@ func listEntries(ctx context.Context, files fileSystem, directory string) ([]fil
 	if err != nil {
 		return nil, err
 	}
-	sortKeys := map[string]string{}
+	if err := checkJobOutput(ctx, files, entries); err != nil {
+		return nil, err
+	}
+	var visibleEntries []fileEntry
 	for _, entry := range entries {
 		if entry.path == directory {
 			return nil, fmt.Errorf("%s has keys that begin with a slash; import a prefix, or rename those objects", files.formatPath(directory))
 		}
 		name := path.Base(entry.path)
-		if name == "_temporary" {
-			return nil, fmt.Errorf("the directory holds %q, so it is the output of an unfinished job; complete the job, or remove that entry", files.formatPath(entry.path))
-		}
 		if err := checkMetadataDirectory(ctx, files, entry.path); err != nil {
 			return nil, err
 		}
 		// Writers put markers, checksums and summaries in names such as _SUCCESS and .part-0.crc.
 		if !isDirectoryMarker(name) && !strings.HasPrefix(name, ".") && (!strings.HasPrefix(name, "_") || strings.Contains(name, "=")) {
-			sortKeys[entry.path] = digitsPattern.ReplaceAllStringFunc(name, func(digits string) string { return fmt.Sprintf("%020s", digits) })
+			visibleEntries = append(visibleEntries, entry)
 		}
 	}
-	entries = slices.DeleteFunc(entries, func(entry fileEntry) bool { return sortKeys[entry.path] == "" })
-	slices.SortStableFunc(entries, func(a, b fileEntry) int { return strings.Compare(sortKeys[a.path], sortKeys[b.path]) })
-	return entries, nil
+	sortEntries(visibleEntries)
+	return visibleEntries, nil
 }
 
 // findFiles returns the file at inputPath, or the files below that directory, or else those that it matches as a glob.
@@ -73,7 +69,8 @@ func findFiles(ctx context.Context, files fileSystem, inputPath string) (found [
 // An empty pattern matches everything.
 func appendMatchingFiles(ctx context.Context, found []fileEntry, files fileSystem, entry fileEntry, patterns [][]string) ([]fileEntry, error) {
 	if !entry.isDirectory {
-		if slices.ContainsFunc(patterns, func(pattern []string) bool { return len(pattern) == 0 }) {
+		// An entry that cannot be examined may be a directory with matching files.
+		if slices.ContainsFunc(patterns, func(pattern []string) bool { return len(pattern) == 0 }) || entry.err != nil && !errors.Is(entry.err, fs.ErrNotExist) {
 			return append(found, entry), entry.err
 		}
 		return found, nil
@@ -96,6 +93,9 @@ func appendMatchingFiles(ctx context.Context, found []fileEntry, files fileSyste
 	return found, nil
 }
 
+// classNegationReplacer translates a shell's [!a] for path.Match, and keeps escaped characters.
+var classNegationReplacer = strings.NewReplacer(`\\`, `\\`, `\[`, `\[`, "[!", "[^")
+
 // appendRemainders appends what remains of pattern in each way that it can match name. ** matches any number of names.
 func appendRemainders(remainders [][]string, pattern []string, name string) [][]string {
 	if len(pattern) == 0 {
@@ -105,7 +105,7 @@ func appendRemainders(remainders [][]string, pattern []string, name string) [][]
 		return appendRemainders(append(remainders, pattern), pattern[1:], name)
 	}
 	// An invalid pattern matches nothing.
-	if isMatch, _ := path.Match(pattern[0], name); isMatch {
+	if isMatch, _ := path.Match(classNegationReplacer.Replace(pattern[0]), name); isMatch {
 		return append(remainders, pattern[1:])
 	}
 	return remainders

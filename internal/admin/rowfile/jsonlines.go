@@ -58,7 +58,7 @@ type jsonLine struct {
 
 func getLine(scanner *bufio.Scanner) (text []byte, isBlank bool) {
 	// Concatenated files can have a byte order mark on any line.
-	text = bytes.TrimPrefix(scanner.Bytes(), []byte("\uFEFF"))
+	text = bytes.TrimLeft(scanner.Bytes(), "\uFEFF")
 	return text, len(bytes.TrimSpace(text)) == 0
 }
 

@@ -37,7 +37,8 @@ func (a *keyAssigner) assignKey(row *Row) error {
 		if !a.keys.Scan() {
 			return fmt.Errorf("read the keys file: %w", cmp.Or(a.keys.Err(), io.ErrUnexpectedEOF))
 		}
-		row.Key = a.keys.Text()
+		key, _ := getLine(a.keys)
+		row.Key = string(key)
 	case !a.hasKeys:
 		row.Key, row.HasIndexKey = FormatIndexKey("", a.rowCount), true
 	}
@@ -66,16 +67,16 @@ func FormatIndexKey(prefix string, rowIndex int64) string {
 func newKeyScanner(file *os.File, expectedCount int64) (*bufio.Scanner, error) {
 	scanner, keyCount := newLineScanner(decodeText(file)), int64(0)
 	for lineNumber := int64(1); scanner.Scan(); lineNumber++ {
-		trimmed := bytes.TrimSpace(scanner.Bytes())
-		if len(trimmed) == 0 {
+		key, isBlank := getLine(scanner)
+		if isBlank {
 			continue
 		}
 		if keyCount++; keyCount != lineNumber {
 			return nil, fmt.Errorf("line %d is blank, expected a key", keyCount)
 		}
 		// Keeping or trimming the space could both store the row under a key that its owner does not know.
-		if len(trimmed) != len(scanner.Bytes()) {
-			return nil, fmt.Errorf("line %d: key %.64q starts or ends with white space; remove it, or import a .jsonl file to keep it", lineNumber, scanner.Bytes())
+		if len(bytes.TrimSpace(key)) != len(key) {
+			return nil, fmt.Errorf("line %d: key %.64q starts or ends with white space; remove it, or import a .jsonl file to keep it", lineNumber, key)
 		}
 	}
 	if err := scanner.Err(); err != nil {

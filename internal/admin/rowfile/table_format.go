@@ -57,15 +57,20 @@ func checkMetadataDirectory(ctx context.Context, files fileSystem, directory str
 	switch {
 	case isFound:
 		return newTableError(tableFormats[index].name, files.formatPath(directory))
-	case errors.Is(err, fs.ErrNotExist) || errors.Is(err, fs.ErrPermission) || errors.Is(err, syscall.ENOTDIR):
+	case isAbsentOrDenied(err):
 		return nil
 	default:
 		return err
 	}
 }
 
-// checkOutsideTables returns an error if one of entries belongs to a table above directory. listEntries finds those below it.
-func checkOutsideTables(ctx context.Context, files fileSystem, directory string, entries []fileEntry) error {
+func isAbsentOrDenied(err error) bool {
+	return errors.Is(err, fs.ErrNotExist) || errors.Is(err, fs.ErrPermission) || errors.Is(err, syscall.ENOTDIR)
+}
+
+// checkOutsideTables returns an error if one of entries belongs to a table or an incomplete job at or above directory.
+// listEntries finds those below it. isChecked holds the directories that earlier inputs have passed.
+func checkOutsideTables(ctx context.Context, files fileSystem, directory string, entries []fileEntry, isChecked map[string]bool) error {
 	if _, isPipe := files.(standardInput); isPipe {
 		return nil
 	}
@@ -90,10 +95,12 @@ func checkOutsideTables(ctx context.Context, files fileSystem, directory string,
 			}
 		}
 	}
-	isChecked := map[string]bool{}
 	for _, directory := range directories {
-		for ; !isChecked[directory]; directory = path.Dir(directory) {
-			isChecked[directory] = true
+		for ; !isChecked[files.formatPath(directory)]; directory = path.Dir(directory) {
+			isChecked[files.formatPath(directory)] = true
+			if err := checkParentJobOutput(ctx, files, directory); err != nil {
+				return err
+			}
 			for _, format := range tableFormats {
 				if err := checkMetadataDirectory(ctx, files, path.Join(directory, format.metadataDirectory)); err != nil {
 					return err
