@@ -3,20 +3,25 @@ package bulk
 import (
 	"context"
 	"errors"
+	"fmt"
 	"io"
+	"io/fs"
 	"os"
 	"path"
 	"path/filepath"
 	"strings"
+	"syscall"
 
 	"github.com/google/renameio/v2"
 
+	"github.com/gunnarsen-visual/veclog/internal/storage/disk"
 	"github.com/gunnarsen-visual/veclog/internal/storage/objectstore"
 )
 
 // outputStore is the part of objectstore.Store that an export uses.
 type outputStore interface {
 	Create(ctx context.Context, key string, write func(io.Writer) error) error
+	Get(ctx context.Context, key string) (io.ReadCloser, error)
 	List(ctx context.Context, prefix string) ([]string, error)
 	Delete(ctx context.Context, key string) error
 }
@@ -44,13 +49,33 @@ func openDestination(location string) (destination, error) {
 	if info, err := os.Stat(location); err == nil && info.IsDir() || strings.HasSuffix(location, "/") {
 		return destination{localStore{}, path.Clean(location) + "/", location}, os.MkdirAll(location, 0o777)
 	}
-	return destination{localStore{}, location, filepath.Dir(location)}, nil
+	file, err := resolveOutputFile(location)
+	return destination{localStore{}, location, filepath.Dir(file)}, err
+}
+
+// resolveOutputFile follows symbolic links, because a rename would replace the link itself, or a pipe or device.
+func resolveOutputFile(location string) (string, error) {
+	if _, err := os.Lstat(location); errors.Is(err, fs.ErrNotExist) {
+		return location, nil
+	}
+	info, err := os.Stat(location)
+	if err != nil {
+		return "", err
+	}
+	if !info.Mode().IsRegular() {
+		return "", fmt.Errorf("the destination %q has mode %s, expected a regular file or a directory", location, info.Mode())
+	}
+	return filepath.EvalSymlinks(location)
 }
 
 // localStore has paths as keys. Its Create replaces an existing file.
 type localStore struct{}
 
 func (localStore) Create(_ context.Context, key string, write func(io.Writer) error) error {
+	key, err := resolveOutputFile(key)
+	if err != nil {
+		return err
+	}
 	file, err := renameio.NewPendingFile(key, renameio.WithTempDir(filepath.Dir(key)), renameio.WithPermissions(0o666), renameio.WithExistingPermissions())
 	if err != nil {
 		return err
@@ -59,8 +84,22 @@ func (localStore) Create(_ context.Context, key string, write func(io.Writer) er
 	if err := write(file); err != nil {
 		return err
 	}
-	return file.CloseAtomicallyReplace()
+	if err := file.CloseAtomicallyReplace(); err != nil {
+		return err
+	}
+	return syncParentDirectory(key)
 }
+
+// syncParentDirectory ignores a directory that is unreadable, or whose file system cannot sync one.
+func syncParentDirectory(key string) error {
+	err := disk.SyncDirectory(filepath.Dir(key))
+	if errors.Is(err, fs.ErrPermission) || errors.Is(err, syscall.EINVAL) || errors.Is(err, errors.ErrUnsupported) {
+		return nil
+	}
+	return err
+}
+
+func (localStore) Get(_ context.Context, key string) (io.ReadCloser, error) { return os.Open(key) }
 
 func (localStore) List(_ context.Context, prefix string) (keys []string, err error) {
 	entries, err := os.ReadDir(prefix)
@@ -72,4 +111,9 @@ func (localStore) List(_ context.Context, prefix string) (keys []string, err err
 	return keys, err
 }
 
-func (localStore) Delete(_ context.Context, key string) error { return os.Remove(key) }
+func (localStore) Delete(_ context.Context, key string) error {
+	if err := os.Remove(key); err != nil && !errors.Is(err, fs.ErrNotExist) {
+		return err
+	}
+	return syncParentDirectory(key)
+}

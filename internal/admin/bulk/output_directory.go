@@ -3,6 +3,7 @@ package bulk
 import (
 	"context"
 	"crypto/rand"
+	"encoding/json"
 	"errors"
 	"fmt"
 	"io"
@@ -12,13 +13,17 @@ import (
 	"sync"
 	"time"
 
+	"github.com/gunnarsen-visual/veclog/internal/admin/rowfile"
 	"github.com/gunnarsen-visual/veclog/internal/base/wait"
 )
 
 const (
-	// Spark and Hadoop use these names too. Import refuses a directory with unfinishedMarker.
-	unfinishedMarker = "_temporary"
-	successMarker    = "_SUCCESS"
+	// Import refuses a directory with unfinishedMarker, or with other parts than successMarker lists.
+	unfinishedMarker = rowfile.UnfinishedMarker
+	successMarker    = rowfile.SuccessMarker
+	partPrefix       = "part-"
+	// cleanupMarkerPrefix and a random text name an export whose deletions of earlier parts may still be in flight.
+	cleanupMarkerPrefix = "_cleanup-"
 	// ownerMarkerPrefix and a random text name the export that is writing a directory.
 	ownerMarkerPrefix = "_export-"
 	// A running export replaces a file with heartbeatPrefix at each interval. It counts as ended after missedHeartbeatLimit of them.
@@ -28,19 +33,26 @@ const (
 )
 
 // exportFilePattern matches the names that an export writes, and those of its temporary and spool files, which end with digits.
-var exportFilePattern = regexp.MustCompile(`^(\.veclog-|\.?(part-\d{5,}\.(?i:parquet|arrow|feather|ipc|(jsonl|ndjson)(\.gz|\.zstd?)?)|_temporary|_SUCCESS|_(export|heartbeat)-[A-Z2-7]{26}))\d*$`)
+var exportFilePattern = regexp.MustCompile(`^(\.veclog-|\.?(part-\d{5,}(-[A-Z2-7]{26})?\.(?i:parquet|arrow|feather|ipc|(jsonl|ndjson)(\.gz|\.zstd?)?)|_temporary|_SUCCESS|_(export|heartbeat|cleanup)-[A-Z2-7]{26}))\d*$`)
 
 // outputDirectory is a store that refuses every file once another export has taken its directory.
 type outputDirectory struct {
 	outputStore
 	path, ownerKey string
+	// partSuffix is random if another export's cleanup marker remains, so that its deletions cannot name a new part.
+	partSuffix string
 }
+
+var (
+	errDestinationBusy  = errors.New("another export is writing to the destination")
+	errDestinationTaken = errors.New("another export has taken the destination")
+)
 
 func writeNothing(io.Writer) error { return nil }
 
 // claimDirectory takes a directory that is empty or holds only an export that has ended unfinished, which it deletes.
 func claimDirectory(ctx context.Context, target destination, heartbeatInterval time.Duration) (outputDirectory, error) {
-	d := outputDirectory{target.store, target.path, target.path + ownerMarkerPrefix + rand.Text()}
+	d := outputDirectory{outputStore: target.store, path: target.path, ownerKey: target.path + ownerMarkerPrefix + rand.Text()}
 	keys, err := d.List(ctx, d.path)
 	if err != nil {
 		return d, err
@@ -59,15 +71,72 @@ func claimDirectory(ctx context.Context, target destination, heartbeatInterval t
 	if err != nil {
 		return d, err
 	}
+	if err := d.outputStore.Create(ctx, d.ownerKey, writeNothing); err != nil {
+		return d, err
+	}
+	if len(d.filterKeys(keys, cleanupMarkerPrefix)) > 0 {
+		d.partSuffix = "-" + rand.Text()
+	}
+	if err = d.deleteAbandonedFiles(ctx, keys); errors.Is(err, errDestinationBusy) {
+		err = errors.Join(err, d.releaseClaim(ctx, !isUnfinished))
+	}
+	return d, err
+}
+
+// filterKeys returns the keys whose name starts with namePrefix.
+func (d outputDirectory) filterKeys(keys []string, namePrefix string) []string {
+	return slices.DeleteFunc(slices.Clone(keys), func(key string) bool { return !strings.HasPrefix(key, d.path+namePrefix) })
+}
+
+// deleteAbandonedFiles takes the sorted listing that preceded the claim. Another export may have written to the
+// directory since, or may take it during a pause, so the claim is verified before each deletion.
+func (d outputDirectory) deleteAbandonedFiles(ctx context.Context, keys []string) error {
+	cleanupKey := d.path + cleanupMarkerPrefix + rand.Text()
+	expectedKeys := slices.Sorted(slices.Values(append([]string{d.path + unfinishedMarker, d.ownerKey, cleanupKey}, keys...)))
+	if err := d.verifyClaim(ctx, expectedKeys); err != nil || len(keys) == 0 {
+		return err
+	}
+	if err := d.outputStore.Create(ctx, cleanupKey, writeNothing); err != nil {
+		return err
+	}
 	// In key order, the earlier owner loses its marker before its parts.
 	for _, key := range keys {
-		if key != d.path+unfinishedMarker {
-			if err := d.Delete(ctx, key); err != nil {
-				return d, err
-			}
+		if key == d.path+unfinishedMarker || strings.HasPrefix(key, d.path+cleanupMarkerPrefix) {
+			continue
+		}
+		if err := d.verifyClaim(ctx, expectedKeys); err != nil {
+			return errors.Join(err, d.Delete(ctx, cleanupKey))
+		}
+		if err := d.Delete(ctx, key); err != nil {
+			return err
 		}
 	}
-	return d, d.outputStore.Create(ctx, d.ownerKey, writeNothing)
+	return d.Delete(ctx, cleanupKey)
+}
+
+// verifyClaim requires the markers of the claim, and no key outside the sorted expectedKeys.
+func (d outputDirectory) verifyClaim(ctx context.Context, expectedKeys []string) error {
+	keys, err := d.List(ctx, d.path)
+	hasUnexpectedKey := slices.ContainsFunc(keys, func(key string) bool {
+		_, isExpected := slices.BinarySearch(expectedKeys, key)
+		return !isExpected
+	})
+	if err == nil && (hasUnexpectedKey || !slices.Contains(keys, d.ownerKey) || !slices.Contains(keys, d.path+unfinishedMarker)) {
+		return errDestinationBusy
+	}
+	return err
+}
+
+// releaseClaim also removes an unfinishedMarker that this export has added to the complete output of another.
+func (d outputDirectory) releaseClaim(ctx context.Context, hasCreatedMarker bool) error {
+	if err := d.Delete(ctx, d.ownerKey); err != nil || !hasCreatedMarker {
+		return err
+	}
+	keys, err := d.List(ctx, d.path)
+	if err != nil || !slices.Contains(keys, d.path+successMarker) {
+		return err
+	}
+	return d.Delete(ctx, d.path+unfinishedMarker)
 }
 
 // checkAbandoned fails unless the directory still holds exactly keys after missedHeartbeatLimit intervals. It compares no clocks.
@@ -81,7 +150,7 @@ func (d outputDirectory) checkAbandoned(ctx context.Context, keys []string, hear
 			return err
 		}
 		if !slices.Equal(current, keys) {
-			return errors.New("another export is writing to the destination")
+			return errDestinationBusy
 		}
 	}
 	return nil
@@ -105,34 +174,63 @@ func (d outputDirectory) startHeartbeats(ctx context.Context, interval time.Dura
 	}
 }
 
+func (d outputDirectory) verifyOwnership(ctx context.Context) error {
+	keys, err := d.List(ctx, d.path)
+	if err == nil && !slices.Equal(d.filterKeys(keys, ownerMarkerPrefix), []string{d.ownerKey}) {
+		return errDestinationTaken
+	}
+	return err
+}
+
+// Create verifies the ownership again after the upload, which a store cannot make conditional on another key.
 func (d outputDirectory) Create(ctx context.Context, key string, write func(io.Writer) error) error {
-	return d.outputStore.Create(ctx, key, func(output io.Writer) error {
+	if err := d.outputStore.Create(ctx, key, func(output io.Writer) error {
 		if err := write(output); err != nil {
 			return err
 		}
-		keys, err := d.List(ctx, d.path)
-		owners := slices.DeleteFunc(keys, func(key string) bool { return !strings.HasPrefix(key, d.path+ownerMarkerPrefix) })
-		if err == nil && !slices.Equal(owners, []string{d.ownerKey}) {
-			return errors.New("another export has taken the destination")
-		}
+		return d.verifyOwnership(ctx)
+	}); err != nil {
 		return err
-	})
+	}
+	err := d.verifyOwnership(ctx)
+	if errors.Is(err, errDestinationTaken) {
+		d.deleteLatePart(ctx, key)
+	}
+	return err
+}
+
+// deleteLatePart deletes key if it is a part that the directory's complete export does not list. An unfinished export
+// finds the part in markComplete. If the deletion fails, import refuses the directory.
+func (d outputDirectory) deleteLatePart(ctx context.Context, key string) {
+	input, err := d.Get(ctx, d.path+successMarker)
+	if err != nil {
+		return
+	}
+	defer input.Close()
+	manifest, _ := rowfile.DecodeExportManifest(input)
+	if name := strings.TrimPrefix(key, d.path); strings.HasPrefix(name, partPrefix) && manifest.PartNames != nil && !slices.Contains(manifest.PartNames, name) {
+		_ = d.Delete(ctx, key)
+	}
 }
 
 // markComplete fails if an earlier owner has stored a part that it was uploading when it lost the directory.
-func (d outputDirectory) markComplete(ctx context.Context, partCount int) error {
+func (d outputDirectory) markComplete(ctx context.Context, partNames []string) error {
 	keys, err := d.List(ctx, d.path)
 	if err != nil {
 		return err
 	}
-	if parts := slices.DeleteFunc(keys, func(key string) bool { return !strings.HasPrefix(key, d.path+"part-") }); len(parts) != partCount {
-		return fmt.Errorf("the destination holds %d parts, expected %d; another export has written to it", len(parts), partCount)
+	if parts := d.filterKeys(keys, partPrefix); !slices.EqualFunc(parts, slices.Sorted(slices.Values(partNames)), func(key, name string) bool { return key == d.path+name }) {
+		return fmt.Errorf("the destination holds %d parts, expected %d of this export; another export has written to it", len(parts), len(partNames))
 	}
-	if err := d.Create(ctx, d.path+successMarker, writeNothing); err != nil {
+	if err := d.Create(ctx, d.path+successMarker, func(output io.Writer) error {
+		return json.NewEncoder(output).Encode(rowfile.ExportManifest{PartNames: partNames})
+	}); err != nil {
 		return err
 	}
-	if err := d.Delete(ctx, d.ownerKey); err != nil {
-		return err
+	for _, key := range append(d.filterKeys(keys, cleanupMarkerPrefix), d.ownerKey, d.path+unfinishedMarker) {
+		if err := d.Delete(ctx, key); err != nil {
+			return err
+		}
 	}
-	return d.Delete(ctx, d.path+unfinishedMarker)
+	return nil
 }

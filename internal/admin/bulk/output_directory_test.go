@@ -2,6 +2,7 @@ package bulk
 
 import (
 	"os"
+	"syscall"
 	"testing"
 	"time"
 
@@ -92,5 +93,24 @@ func TestExportAndImportSurviveStoreFaults(t *testing.T) {
 	}
 	for _, fault := range []s3test.Fault{s3test.SlowDown, s3test.LostResponse, s3test.BrokenBody} {
 		require.Positive(t, server.CountRequests(fault))
+	}
+}
+
+func TestExportReplacesOnlyARegularFile(t *testing.T) {
+	directory := t.TempDir()
+	writeFile(t, directory+"/target.jsonl", formatLine("old", 0))
+	require.NoError(t, os.Symlink("target.jsonl", directory+"/link.jsonl"))
+	require.NoError(t, exportRows(t, &batchExporter{batchCount: 1}, directory+"/link.jsonl", func(Progress) {}))
+	requireImportedRowCount(t, directory+"/target.jsonl", 2)
+
+	require.NoError(t, syscall.Mkfifo(directory+"/pipe.jsonl", 0o600))
+	require.ErrorContains(t, exportRows(t, &batchExporter{}, directory+"/pipe.jsonl", func(Progress) {}), "expected a regular file")
+}
+
+func TestEmptyCompressedExportImports(t *testing.T) {
+	for _, name := range []string{"/rows.jsonl.gz", "/rows.jsonl.zst"} {
+		location := t.TempDir() + name
+		require.NoError(t, exportRows(t, &batchExporter{}, location, func(Progress) {}))
+		requireImportedRowCount(t, location, 0)
 	}
 }

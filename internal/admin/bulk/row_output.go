@@ -50,14 +50,14 @@ func (o rowOutput) writeRows(ctx context.Context, produceRows rowsProducer) erro
 	}
 	defer directory.startHeartbeats(ctx, o.heartbeatInterval)()
 	o.store = directory
-	var partCount int
+	var partNames []string
 	if err := o.writeParts(ctx, produceRows, func(index int) string {
-		partCount++
-		return fmt.Sprintf("%spart-%05d.%s", o.path, index, o.format)
+		partNames = append(partNames, fmt.Sprintf("%s%05d%s.%s", partPrefix, index, directory.partSuffix, o.format))
+		return o.path + partNames[index]
 	}); err != nil {
 		return err
 	}
-	return directory.markComplete(ctx, partCount)
+	return directory.markComplete(ctx, partNames)
 }
 
 // writeParts starts a new part whenever one has maxPartSize bytes of keys and vectors. It writes at least one.

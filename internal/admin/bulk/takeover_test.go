@@ -1,0 +1,109 @@
+package bulk
+
+import (
+	"net/http"
+	"net/http/httptest"
+	"net/http/httputil"
+	"net/url"
+	"path"
+	"strings"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/gunnarsen-visual/veclog/internal/storage/objectstore/s3test"
+)
+
+// startBlockedExport returns once a proxy holds the export's first request with method for a name with namePrefix.
+// The proxy refuses all heartbeats. finishExport forwards that request, and returns the export's result.
+func startBlockedExport(t *testing.T, location string, batchCount int, method, namePrefix string) (finishExport func() error) {
+	_, address, _ := strings.Cut(location, "endpoint=")
+	endpoint, err := url.Parse(address)
+	require.NoError(t, err)
+	blocked, released, result := make(chan struct{}), make(chan struct{}), make(chan error, 1)
+	var hasBlocked atomic.Bool
+	proxy := httptest.NewServer(http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
+		if strings.HasPrefix(path.Base(request.URL.Path), heartbeatPrefix) {
+			http.Error(writer, "<Error><Code>AccessDenied</Code></Error>", http.StatusForbidden)
+			return
+		}
+		if request.Method == method && strings.HasPrefix(path.Base(request.URL.Path), namePrefix) && !hasBlocked.Swap(true) {
+			close(blocked)
+			<-released
+		}
+		httputil.NewSingleHostReverseProxy(endpoint).ServeHTTP(writer, request)
+	}))
+	releaseRequest := sync.OnceFunc(func() { close(released) })
+	t.Cleanup(proxy.Close)
+	t.Cleanup(releaseRequest)
+	go func() {
+		result <- exportWithHeartbeats(t, &batchExporter{batchCount: batchCount}, strings.Replace(location, address, proxy.URL, 1), 10*time.Millisecond, func(Progress) {})
+	}()
+	select {
+	case <-blocked:
+	case err := <-result:
+		require.FailNow(t, "the export ended before the request", "error: %v", err)
+	}
+	return func() error {
+		releaseRequest()
+		return <-result
+	}
+}
+
+func createOutputLocation(t *testing.T) string {
+	return strings.Replace(s3test.CreateFakeBucket(t), "?", "/output/?", 1)
+}
+
+// replaceExport exports 8 rows. It repeats the export while the last files of the blocked one are appearing.
+func replaceExport(t *testing.T, location string) {
+	require.Eventually(t, func() bool {
+		return exportRows(t, &batchExporter{batchCount: 4}, location, func(Progress) {}) == nil
+	}, time.Minute, time.Millisecond)
+}
+
+func TestLateUploadDoesNotChangeACompleteExport(t *testing.T) {
+	for _, namePrefix := range []string{"_temporary", "_export-", "part-00000", "part-00009", "_SUCCESS"} {
+		t.Run(namePrefix, func(t *testing.T) {
+			location := createOutputLocation(t)
+			finishExport := startBlockedExport(t, location, 30, http.MethodPut, namePrefix)
+			replaceExport(t, location)
+			require.Error(t, finishExport())
+			requireImportedRowCount(t, location, 8)
+		})
+	}
+}
+
+func TestLateDeletionDoesNotChangeACompleteExport(t *testing.T) {
+	for _, namePrefix := range []string{"_export-", "part-00000"} {
+		t.Run(namePrefix, func(t *testing.T) {
+			location := createOutputLocation(t)
+			startBlockedExport(t, location, 30, http.MethodPut, "_SUCCESS")
+			finishExport := startBlockedExport(t, location, 30, http.MethodDelete, namePrefix)
+			replaceExport(t, location)
+			require.Error(t, finishExport())
+			requireImportedRowCount(t, location, 8)
+		})
+	}
+}
+
+func TestImportVerifiesThePartsOfAnExport(t *testing.T) {
+	forEachRoot(t, func(t *testing.T, root inputRoot) {
+		requireRefusal := func(expectedText string) {
+			for _, input := range []string{"", "output", "output/*.parquet", "output/part-00000.parquet"} {
+				inserter, err := importInputs(t, ImportOptions{}, root.getLocation(input))
+				require.ErrorContains(t, err, expectedText, input)
+				require.Zero(t, inserter.writeCount)
+			}
+		}
+		require.NoError(t, exportRows(t, &batchExporter{batchCount: 4}, root.getLocation("output/"), func(Progress) {}))
+		root.writeFile("output/part-00009.parquet", "the late upload of a killed export")
+		requireRefusal(`does not list "part-00009.parquet"`)
+		deleteFile(t, root.getLocation("output/part-00009.parquet"))
+		requireImportedRowCount(t, root.getLocation("output"), 8)
+		deleteFile(t, root.getLocation("output/part-00001.parquet"))
+		requireRefusal(`lists "part-00001.parquet", which is missing`)
+	})
+}
