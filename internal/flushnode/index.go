@@ -6,7 +6,9 @@ import (
 	"runtime"
 
 	"golang.org/x/sync/errgroup"
+	"google.golang.org/grpc"
 
+	"github.com/gunnarsen-visual/veclog/internal/cluster/relay"
 	"github.com/gunnarsen-visual/veclog/internal/cluster/rpc/flushpb"
 	"github.com/gunnarsen-visual/veclog/internal/cluster/rpc/metapb"
 	"github.com/gunnarsen-visual/veclog/internal/flushnode/indexer"
@@ -32,12 +34,23 @@ func (n *flushNode) createIndexer() {
 
 // sealCollection makes the owners of all shards seal the writes that were acknowledged before the call.
 func (n *flushNode) sealCollection(ctx context.Context, schema *metapb.Collection) error {
-	heads, err := n.records.readHeads(ctx, schema)
+	heads, err := n.records.readHeads(ctx, schema, maxHeadsTimeout)
 	if err != nil {
 		return fmt.Errorf("read confirmed heads: %w", err)
 	}
+	manifests, err := n.runtime.Meta.ListManifests(ctx, schema.Id)
+	if err != nil {
+		return err
+	}
+	placements := n.runtime.Catalog.GetState().Placements[schema.Id].GetShards()
+	if len(placements) != len(heads) {
+		return fmt.Errorf("the placement of collection %q has %d shards, expected %d", schema.Name, len(placements), len(heads))
+	}
 	requests := map[string]*flushpb.SealRequest{}
-	for shardIndex, placement := range n.runtime.Catalog.GetState().Placements[schema.Id].GetShards() {
+	for shardIndex, placement := range placements {
+		if manifests[uint32(shardIndex)].Checkpoint >= heads[shardIndex] {
+			continue
+		}
 		if requests[placement.FlushNode] == nil {
 			requests[placement.FlushNode] = &flushpb.SealRequest{CollectionId: schema.Id}
 		}
@@ -47,15 +60,17 @@ func (n *flushNode) sealCollection(ctx context.Context, schema *metapb.Collectio
 	var calls errgroup.Group
 	for owner, request := range requests {
 		calls.Go(func() error {
-			connection, err := n.runtime.Connect(owner)
-			if err != nil {
+			err := relay.CallNode(ctx, n.runtime, owner, func(ctx context.Context, connection *grpc.ClientConn) error {
+				response, err := flushpb.NewFlushClient(connection).Seal(ctx, request)
+				if err == nil && len(response.SealedShards) < len(request.Shards) {
+					return fmt.Errorf("it sealed %d of %d assigned shards", len(response.SealedShards), len(request.Shards))
+				}
 				return err
+			})
+			if err != nil {
+				return fmt.Errorf("flush node %q: %w", owner, err)
 			}
-			response, err := flushpb.NewFlushClient(connection).Seal(ctx, request)
-			if err == nil && len(response.SealedShards) < len(request.Shards) {
-				return fmt.Errorf("flush node %q sealed %d of %d assigned shards", owner, len(response.SealedShards), len(request.Shards))
-			}
-			return err
+			return nil
 		})
 	}
 	return calls.Wait()

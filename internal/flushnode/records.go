@@ -24,6 +24,8 @@ const (
 	// recordInterval is the least time between two periodic checkpoint records of a collection.
 	recordInterval  = time.Second
 	recordOperation = "record_checkpoints"
+	// maxHeadsTimeout applies to the heads that a snapshot or a drop needs, which a slow link must only delay.
+	maxHeadsTimeout = time.Minute
 	// catalogID stands for the catalogs among the collections to clean up. No collection has this ID.
 	catalogID = metastore.AnyCollectionID
 )
@@ -108,7 +110,7 @@ func (r *checkpointRecorder) followCheckpoints(ctx context.Context, collection *
 	var recordedCheckpoints []uint64
 	var recordedMillis int64
 	for {
-		if tracker.AdvanceTime(time.Now(), func() ([]uint64, error) { return r.readHeads(ctx, schema) }) != nil {
+		if tracker.AdvanceTime(time.Now(), func() ([]uint64, error) { return r.readHeads(ctx, schema, recordInterval) }) != nil {
 			updateNeeded.Notify()
 		}
 		if checkpoints, millis := tracker.GetProgress(); millis != recordedMillis || !slices.Equal(checkpoints, recordedCheckpoints) {
@@ -133,8 +135,8 @@ func (r *checkpointRecorder) storeCheckpointRecord(ctx context.Context, schema *
 	}
 }
 
-func (r *checkpointRecorder) readHeads(ctx context.Context, schema *metapb.Collection) ([]uint64, error) {
-	ctx, cancel := context.WithTimeout(ctx, recordInterval)
+func (r *checkpointRecorder) readHeads(ctx context.Context, schema *metapb.Collection, timeout time.Duration) ([]uint64, error) {
+	ctx, cancel := context.WithTimeout(ctx, timeout)
 	defer cancel()
 	heads := make([]uint64, schema.ShardCount)
 	request := logclient.HeadsRequest{OnHead: func(shardIndex uint32, head uint64) { heads[shardIndex] = head }}

@@ -1,4 +1,4 @@
-// Package relay carries a connection to a log node through another log node. It relays bytes, so every protocol
+// Package relay carries a connection to a log node, flush node or gateway through a log node. It relays bytes, so every protocol
 // works unchanged across a broken link (journal/broken-links.md).
 package relay
 
@@ -22,7 +22,7 @@ type server struct {
 	runtime *node.Runtime
 }
 
-// RegisterServer makes the runtime's node relay connections to the cluster's log nodes.
+// RegisterServer makes the runtime's node relay connections to the cluster's nodes.
 func RegisterServer(runtime *node.Runtime) {
 	relaypb.RegisterRelayServer(runtime.Server, &server{runtime: runtime})
 }
@@ -34,8 +34,8 @@ func (s *server) Tunnel(stream relaypb.Relay_TunnelServer) error {
 		return err
 	}
 	target := s.runtime.FindRegistration(s.runtime.Catalog.GetState(), request.TargetNode)
-	if target.GetRole() != metapb.RoleLog {
-		return status.Errorf(codes.NotFound, "target_node is %.128q, expected a registered log node", request.TargetNode)
+	if role := target.GetRole(); role != metapb.RoleLog && role != metapb.RoleFlush && role != metapb.RoleGateway {
+		return status.Errorf(codes.NotFound, "target_node is %.128q, expected a registered log node, flush node or gateway", request.TargetNode)
 	}
 	connection, err := s.runtime.DialNode(stream.Context(), target.Address)
 	if err != nil {
