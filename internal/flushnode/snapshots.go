@@ -3,12 +3,16 @@ package flushnode
 import (
 	"context"
 	"fmt"
+	"slices"
+	"time"
 
 	"golang.org/x/sync/errgroup"
+	"google.golang.org/grpc"
 
 	"github.com/gunnarsen-visual/veclog/internal/cluster/feature"
 	"github.com/gunnarsen-visual/veclog/internal/cluster/logclient"
 	"github.com/gunnarsen-visual/veclog/internal/cluster/metastore"
+	"github.com/gunnarsen-visual/veclog/internal/cluster/relay"
 	"github.com/gunnarsen-visual/veclog/internal/cluster/rpc/gatewaypb"
 	"github.com/gunnarsen-visual/veclog/internal/cluster/rpc/metapb"
 	"github.com/gunnarsen-visual/veclog/internal/flushnode/shardowner"
@@ -16,10 +20,13 @@ import (
 	"github.com/gunnarsen-visual/veclog/internal/format/record"
 )
 
+const gatewaySyncTimeout = 5 * time.Second
+
 func (n *flushNode) createSnapshotManager() {
 	n.snapshots = snapshots.NewManager(snapshots.Config{
 		NodeName: n.runtime.Name, Store: n.environment.Store, Metadata: metastore.SnapshotStore{Catalog: n.runtime.Catalog},
-		SealCollection: n.sealCollection, FenceWrites: n.fenceWrites, RequestCleanup: n.requestCleanup, ReportFailure: n.reportFailure,
+		SealCollection: n.sealCollection, FenceWrites: n.fenceWrites, CheckNeverWritten: n.checkNeverWritten,
+		RequestCleanup: n.requestCleanup, ReportFailure: n.reportFailure,
 	})
 	n.environment.Pins = n.snapshots
 }
@@ -45,13 +52,35 @@ func (n *flushNode) fenceWrites(ctx context.Context, schema *metapb.Collection) 
 	return calls.Wait()
 }
 
-func (n *flushNode) syncGateway(ctx context.Context, name string) error {
-	connection, err := n.runtime.Connect(name)
-	if err == nil {
-		_, err = gatewaypb.NewGatewayClient(connection).SyncCatalog(ctx, &gatewaypb.SyncCatalogRequest{})
+// checkNeverWritten reads the heads of a collection after every gateway has confirmed its replacement fence. A gateway
+// without a lease may still acknowledge writes.
+func (n *flushNode) checkNeverWritten(ctx context.Context, schema *metapb.Collection) error {
+	syncContext, cancel := context.WithTimeout(ctx, gatewaySyncTimeout)
+	defer cancel()
+	var calls errgroup.Group
+	for _, name := range n.runtime.Catalog.GetState().ListNodeNames(metapb.RoleGateway) {
+		calls.Go(func() error { return n.syncGateway(syncContext, name) })
 	}
+	syncErr := calls.Wait()
+	heads, err := n.records.readHeads(ctx, schema, maxHeadsTimeout)
+	switch {
+	case err != nil:
+		return fmt.Errorf("read confirmed heads: %w", err)
+	case slices.Max(heads) > 0:
+		return fmt.Errorf("%w: collection %q has been written, so the restore does not replace it; drop it or choose another name", metastore.ErrConflict, schema.Name)
+	case syncErr != nil:
+		return fmt.Errorf("the empty collection %q may still accept writes, so drop it or restart the gateway: %w", schema.Name, syncErr)
+	}
+	return nil
+}
+
+func (n *flushNode) syncGateway(ctx context.Context, name string) error {
+	err := relay.CallNode(ctx, n.runtime, name, func(ctx context.Context, connection *grpc.ClientConn) error {
+		_, err := gatewaypb.NewGatewayClient(connection).SyncCatalog(ctx, &gatewaypb.SyncCatalogRequest{})
+		return err
+	})
 	if err != nil {
-		return fmt.Errorf("gateway %q did not confirm the drop: %w", name, err)
+		return fmt.Errorf("gateway %q did not confirm the fence: %w", name, err)
 	}
 	return nil
 }

@@ -3,6 +3,7 @@ package backup
 import (
 	"context"
 	"fmt"
+	"slices"
 
 	"github.com/gunnarsen-visual/veclog/api/veclogv1"
 	"github.com/gunnarsen-visual/veclog/internal/cluster/feature"
@@ -56,5 +57,5 @@ func checkSnapshotStored(ctx context.Context, config Config, key bucket.Snapshot
 	if err != nil {
 		return err
 	}
-	return shardcopy.CheckSegmentsStored(ctx, config.Target, snapshot.Settings.Schema, snapshot.Manifests)
+	return shardcopy.CheckSegmentsStored(ctx, config.Target, snapshot.Settings.Schema, slices.All(snapshot.Manifests))
 }

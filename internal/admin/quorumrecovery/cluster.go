@@ -101,6 +101,9 @@ func (c Cluster) ListManifests(ctx context.Context, collectionID uint64) (map[ui
 func (c Cluster) PublishCopy(ctx context.Context, source, replacement *metapb.Collection, manifests map[uint32]manifest.Manifest) error {
 	err := c.commitShards(ctx, source.Id, replacement, manifests)
 	if err == nil {
+		err = c.verifyCopy(ctx, replacement.Id)
+	}
+	if err == nil {
 		err = metastore.SnapshotStore{Catalog: c.Catalog}.ReplaceCollection(ctx, source, replacement)
 		if !errors.Is(err, metastore.ErrConflict) {
 			return err

@@ -9,15 +9,18 @@ import (
 
 	"github.com/gunnarsen-visual/veclog/client"
 	"github.com/gunnarsen-visual/veclog/internal/storage/bucket"
+	"github.com/gunnarsen-visual/veclog/internal/storage/shardcopy"
 )
 
-// readAliases reads those of a cluster's store. No row depends on them, so a failure is only a warning.
+// readAliases reads those of a cluster's store. No row depends on them, so a lost document is only a warning.
 func (s *sourceInspector) readAliases(ctx context.Context) (err error) {
-	if s.aliases, err = bucket.ReadAliases(ctx, s.config.Source); err != nil {
+	s.aliases, err = shardcopy.RetryWithResult(ctx, func() (bucket.Aliases, error) { return bucket.ReadAliases(ctx, s.config.Source) })
+	if bucket.IsMissingOrCorrupt(err) {
 		s.aliases = bucket.Aliases{}
 		s.addWarning("No alias is restored; create them with `veclog alias set`: %v", err)
+		return nil
 	}
-	return nil
+	return err
 }
 
 // restoreAliases creates the source's aliases of a published collection, and adds them to report. It switches no existing alias,

@@ -1,11 +1,11 @@
 package restore
 
 import (
-	"cmp"
 	"context"
 	"errors"
+	"fmt"
 	"slices"
-	"time"
+	"strconv"
 
 	"github.com/gunnarsen-visual/veclog/api/veclogv1"
 	"github.com/gunnarsen-visual/veclog/client"
@@ -41,29 +41,30 @@ func (t *targetCollection) copyShards(ctx context.Context, config Config) error 
 	})
 }
 
-// getStatistics assumes, without a snapshot, that the shard has unpurged deletes.
+// getStatistics continues the source's erasure deadline. If a store does not record that of a shard, its purge is due at once.
 func (c *sourceCollection) getStatistics(index int) manifest.Statistics {
-	if c.snapshot != nil {
-		return c.snapshot.Manifests[index].Statistics
+	statistics, segments := c.statistics[index], c.segments[index]
+	if c.snapshot == nil && statistics.OldestDeleteUnixMillis == 0 && len(segments) > 0 && statistics.Erasure.PurgeEnd < segments[len(segments)-1].End {
+		statistics.OldestDeleteUnixMillis = 1
 	}
-	if len(c.segments[index]) == 0 {
-		return manifest.Statistics{}
-	}
-	return manifest.Statistics{OldestDeleteUnixMillis: cmp.Or(c.record.CompleteUnixMillis, time.Now().UnixMilli())}
+	return statistics
 }
 
 // publishCollection makes the copy visible, in place of an empty collection if there is one.
 func (t *targetCollection) publishCollection(ctx context.Context, config Config) error {
-	if t.existing.ID != "" {
-		if err := t.checkExistingIsEmpty(ctx, config, "which were written during the restore; "); err != nil {
-			return err
-		}
-		// A write that arrives after the check stays recoverable, like the rest of a dropped collection.
-		if err := config.Target.DropCollectionWithID(ctx, t.name, t.existing.ID); err != nil {
-			return err
-		}
+	transfer := config.Target.GetObjectTransfer()
+	if t.existing.ID == "" {
+		return transfer.CompleteRestore(ctx, t.restore.CollectionId)
 	}
-	return config.Target.GetObjectTransfer().CompleteRestore(ctx, t.restore.CollectionId)
+	// This check only spares a collection that is in use the fence, under which the cluster repeats it.
+	if err := t.checkExistingIsEmpty(ctx, config, "which were written during the restore; "); err != nil {
+		return err
+	}
+	replacedID, err := strconv.ParseUint(t.existing.ID, 16, 64)
+	if err != nil {
+		return fmt.Errorf("collection ID: %w", err)
+	}
+	return transfer.ReplaceEmptyCollection(ctx, t.restore.CollectionId, replacedID)
 }
 
 // waitUntilUsable returns the number of rows once query nodes have loaded them, which can take longer than any call's timeout.

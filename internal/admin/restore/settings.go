@@ -11,21 +11,31 @@ import (
 	"github.com/gunnarsen-visual/veclog/internal/storage/bucket"
 	"github.com/gunnarsen-visual/veclog/internal/storage/compaction"
 	"github.com/gunnarsen-visual/veclog/internal/storage/objectstore"
+	"github.com/gunnarsen-visual/veclog/internal/storage/shardcopy"
 )
 
 // readSettings adds the index and the schedule that a cluster's store records for each collection. No row depends on them, so a
-// failure is only a warning.
+// lost document is only a warning.
 func (s *sourceInspector) readSettings(ctx context.Context) error {
 	for _, collection := range s.collections {
-		index, err := bucket.ReadIndexSetting(ctx, s.config.Source, collection.schema.ID)
-		if err != nil {
+		index, err := shardcopy.RetryWithResult(ctx, func() (*metapb.Index, error) {
+			return bucket.ReadIndexSetting(ctx, s.config.Source, collection.schema.ID)
+		})
+		if bucket.IsMissingOrCorrupt(err) {
 			s.addWarning("Collection %q may lack its index; add it with `veclog index create`: %v", collection.schema.Name, err)
+		} else if err != nil {
+			return err
 		} else if index != nil && index.Codebook == nil {
 			index.Codebook = collection.findCodebook(ctx, s.config.Source)
 		}
 		collection.settings.Index = index
-		if collection.settings.Schedule, err = bucket.ReadScheduleSetting(ctx, s.config.Source, collection.schema.ID); err != nil {
+		collection.settings.Schedule, err = shardcopy.RetryWithResult(ctx, func() (*metapb.SnapshotSchedule, error) {
+			return bucket.ReadScheduleSetting(ctx, s.config.Source, collection.schema.ID)
+		})
+		if bucket.IsMissingOrCorrupt(err) {
 			s.addWarning("Collection %q may lack its snapshot schedule; set it with `veclog snapshot schedule`: %v", collection.schema.Name, err)
+		} else if err != nil {
+			return err
 		}
 	}
 	return nil

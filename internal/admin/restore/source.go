@@ -31,7 +31,9 @@ type sourceCollection struct {
 	record bucket.CheckpointRecord
 	// segments holds the intact segments of each shard.
 	segments [][]manifest.Segment
-	settings *metapb.CollectionSettings
+	// statistics holds those of the newest stored manifest of each shard.
+	statistics []manifest.Statistics
+	settings   *metapb.CollectionSettings
 	// snapshot is nil if the segments are the newest that a cluster's store has.
 	snapshot *bucket.Snapshot
 }

@@ -5,12 +5,14 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"maps"
 	"slices"
 	"strings"
 
 	"github.com/gunnarsen-visual/veclog/api/veclogv1"
 	"github.com/gunnarsen-visual/veclog/client"
 	"github.com/gunnarsen-visual/veclog/internal/cluster/feature"
+	"github.com/gunnarsen-visual/veclog/internal/format/vectortype"
 	"github.com/gunnarsen-visual/veclog/internal/storage/bucket"
 )
 
@@ -22,6 +24,8 @@ const selectionSuffix = "/selected"
 type targetCollection struct {
 	source *sourceCollection
 	name   string
+	// featureVersion is that of the target cluster.
+	featureVersion feature.Version
 	// existing has an ID if a collection has the name.
 	existing client.Collection
 	// isBegun and isComplete describe earlier restores of the same data.
@@ -35,12 +39,16 @@ type targetCollection struct {
 
 // prepareTargets begins the restore of each collection. It changes nothing unless all may be loaded.
 func prepareTargets(ctx context.Context, config Config, sources []*sourceCollection) ([]*targetCollection, error) {
-	if err := checkTargetCluster(ctx, config, sources); err != nil {
+	status, err := config.Target.GetStatus(ctx)
+	if err != nil {
+		return nil, err
+	}
+	if err := checkTargetCluster(ctx, config, status, sources); err != nil {
 		return nil, err
 	}
 	var targets []*targetCollection
 	for _, source := range sources {
-		targets = append(targets, &targetCollection{source: source, name: cmp.Or(config.TargetName, source.schema.Name)})
+		targets = append(targets, &targetCollection{source: source, name: cmp.Or(config.TargetName, source.schema.Name), featureVersion: feature.Version(status.FeatureVersion)})
 	}
 	checkBegun := func(target *targetCollection, _ context.Context, _ Config) error { return target.checkBegun(targets) }
 	for _, step := range []func(*targetCollection, context.Context, Config) error{(*targetCollection).inspectCollection, checkBegun, (*targetCollection).beginRestore} {
@@ -54,11 +62,7 @@ func prepareTargets(ctx context.Context, config Config, sources []*sourceCollect
 }
 
 // checkTargetCluster also removes the codebooks that the cluster cannot read from sources, whose indexes then train again.
-func checkTargetCluster(ctx context.Context, config Config, sources []*sourceCollection) error {
-	status, err := config.Target.GetStatus(ctx)
-	if err != nil {
-		return err
-	}
+func checkTargetCluster(ctx context.Context, config Config, status *veclogv1.GetStatusResponse, sources []*sourceCollection) error {
 	if version := max(feature.Version(status.FeatureVersion), feature.Version1); version < feature.Version2 {
 		return fmt.Errorf("the target cluster has feature version %d, expected at least %d; upgrade its nodes first", version, feature.Version2)
 	}
@@ -118,6 +122,19 @@ func (t *targetCollection) inspectCollection(ctx context.Context, config Config)
 		schema.Metric != "METRIC_"+strings.ToUpper(string(t.existing.Metric)) {
 		return fmt.Errorf("the target already has it, with dimension %d, metric %s and shard_count %d, which differ from the source; %s",
 			t.existing.Dimension, t.existing.Metric, t.existing.ShardCount, alternatives)
+	}
+	vectorType, attributeTypes := vectortype.Type(t.source.settings.Schema.VectorType).String(), map[string]string{}
+	for _, declaration := range t.source.settings.Schema.AttributeDeclarations {
+		attributeTypes[declaration.Name] = declaration.Type
+	}
+	switch {
+	case string(t.existing.VectorType) != vectorType:
+		return fmt.Errorf("the target already has it, with vector_type %s, and the source has %s; %s", t.existing.VectorType, vectorType, alternatives)
+	case len(t.existing.AttributeTypes) > 0 && !maps.Equal(t.existing.AttributeTypes, attributeTypes):
+		return fmt.Errorf("the target already has it, with attribute_types that differ from the source; %s", alternatives)
+	case t.featureVersion < feature.Version4:
+		return fmt.Errorf("the target already has it, and replacing an empty collection requires feature version %d, but the cluster has %d; %s",
+			feature.Version4, t.featureVersion, alternatives)
 	}
 	return nil
 }

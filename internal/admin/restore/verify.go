@@ -63,7 +63,7 @@ func (s *sourceInspector) verifyCollections(ctx context.Context) error {
 // verifyCollection stores the intact segments in c.segments, and returns the gaps of each shard.
 func (s *sourceInspector) verifyCollection(ctx context.Context, c *sourceCollection) (shardGaps [][]string, err error) {
 	shardCount := int(c.schema.ShardCount)
-	c.segments, shardGaps = make([][]manifest.Segment, shardCount), make([][]string, shardCount)
+	c.segments, c.statistics, shardGaps = make([][]manifest.Segment, shardCount), make([]manifest.Statistics, shardCount), make([][]string, shardCount)
 	runStep := func(step func(context.Context, objectstore.Store, int) ([]string, error)) error {
 		return runConcurrently(ctx, shardCount, s.config.Concurrency, func(ctx context.Context, index int) error {
 			gaps, err := step(ctx, s.config.Source, index)
@@ -81,30 +81,31 @@ func (s *sourceInspector) verifyCollection(ctx context.Context, c *sourceCollect
 			return nil, err
 		}
 		if restoreSource, _ := c.findEarlierRestore(state); restoreSource != "" {
-			return shardGaps, nil
+			return shardGaps, runStep(func(_ context.Context, _ objectstore.Store, index int) ([]string, error) {
+				return c.listMissingPositions(index), nil
+			})
 		}
 	}
-	return shardGaps, runStep(c.verifySegments)
+	return shardGaps, runStep(func(ctx context.Context, store objectstore.Store, index int) ([]string, error) {
+		missing := c.listMissingPositions(index)
+		gaps, err := c.verifySegments(ctx, store, index)
+		// The other segments beside those of a snapshot belong to other times.
+		if err == nil && s.config.AcceptDataLoss && c.snapshot == nil && len(shardGaps[index])+len(missing)+len(gaps) > 0 {
+			err = c.salvageSegments(ctx, store, index)
+			missing = c.listMissingPositions(index)
+		}
+		return append(missing, gaps...), err
+	})
 }
 
-// listSegments stores a shard's segments in c.segments, and compares their end with the record.
+// listSegments stores a shard's segments in c.segments, and their statistics in c.statistics.
 func (c *sourceCollection) listSegments(ctx context.Context, store objectstore.Store, index int) (gaps []string, err error) {
-	objects := c.getShard(store, index)
 	if c.snapshot != nil {
-		c.segments[index] = c.snapshot.Manifests[index].Segments
-	} else if c.segments[index], err = objects.RecoverSegments(ctx); bucket.IsMissingOrCorrupt(err) {
-		gaps = append(gaps, err.Error())
-	} else if err != nil {
-		return nil, err
+		c.segments[index], c.statistics[index] = c.snapshot.Manifests[index].Segments, c.snapshot.Manifests[index].Statistics
+	} else if c.segments[index], c.statistics[index], err = c.getShard(store, index).RecoverState(ctx); bucket.IsMissingOrCorrupt(err) {
+		return []string{err.Error()}, nil
 	}
-	var end uint64
-	if segments := c.segments[index]; len(segments) > 0 {
-		end = segments[len(segments)-1].End
-	}
-	if c.record.Checkpoints != nil && end < c.record.Checkpoints[index] {
-		gaps = append(gaps, fmt.Sprintf("positions %d to %d are missing from %s", end+1, c.record.Checkpoints[index], manifest.GetShardPrefix(objects.ID)))
-	}
-	return gaps, nil
+	return nil, err
 }
 
 // verifySegments reads a shard's segments in full, and leaves the intact ones in c.segments.

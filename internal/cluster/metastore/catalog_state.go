@@ -41,6 +41,8 @@ type CatalogState struct {
 	Indexes map[uint64]*metapb.Index
 	// Fenced holds the collections that `veclog recover` has begun to replace. They acknowledge no write.
 	Fenced map[uint64]bool
+	// Replacing holds the collections with a metapb.ReplacementFence. They acknowledge no write.
+	Replacing map[uint64]bool
 	// Dropped holds the collections with a tombstone, which alone permits deleting their data.
 	Dropped map[uint64]bool
 	// PendingDrops holds the dropped collections whose name is not yet free.
@@ -115,6 +117,7 @@ func buildState(entries map[string]catalogEntry, revision int64) *CatalogState {
 		Placements:          map[uint64]*metapb.Placement{},
 		Indexes:             map[uint64]*metapb.Index{},
 		Fenced:              map[uint64]bool{},
+		Replacing:           map[uint64]bool{},
 		Dropped:             map[uint64]bool{},
 		PendingDrops:        map[uint64]PendingDrop{},
 		SoftDeleted:         map[uint64]bool{},
@@ -212,7 +215,11 @@ func decodeCatalogEntry(key string, value []byte, createRevision, revision int64
 		return func(s *CatalogState) { s.Schedules[id] = schedule }, errors.Join(err, schedule.UnmarshalVT(value))
 	case restorePrefix:
 		restore := &metapb.Restore{}
-		return func(s *CatalogState) { s.Restores[restore.GetSchema().GetId()] = restore }, restore.UnmarshalVT(value)
+		return func(s *CatalogState) {
+			if s.Restores[restore.GetSchema().GetId()] = restore; restore.Fence != nil {
+				s.Replacing[restore.Fence.CollectionId] = true
+			}
+		}, restore.UnmarshalVT(value)
 	}
 	return ignoreEntry, nil
 }

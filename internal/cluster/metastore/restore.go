@@ -146,6 +146,12 @@ func (c *change) putCollection(settings *metapb.CollectionSettings) {
 	}
 }
 
+func (c *change) putRestoredCollection(settings *metapb.CollectionSettings, restore *metapb.Restore) {
+	c.putCollection(settings)
+	c.deleteKey(formatCollectionKey(restorePrefix, settings.Schema.Id))
+	c.writes = append(c.writes, clientv3.OpPut(formatCollectionKey(restoreSourcePrefix, settings.Schema.Id), restore.Source))
+}
+
 // FailRestore records why flush nodes have stopped a restore.
 func (r SnapshotStore) FailRestore(ctx context.Context, collectionID uint64, cause error) error {
 	return r.updateRestore(ctx, collectionID, func(restore *metapb.Restore) { restore.Error = cause.Error() })
@@ -189,9 +195,7 @@ func (r SnapshotStore) PublishRestore(ctx context.Context, settings *metapb.Coll
 		case next.readState.nameHolders[schema.Name] != 0:
 			return errNameReserved
 		}
-		next.putCollection(settings)
-		next.deleteKey(formatCollectionKey(restorePrefix, schema.Id))
-		next.writes = append(next.writes, clientv3.OpPut(formatCollectionKey(restoreSourcePrefix, schema.Id), restore.Source))
+		next.putRestoredCollection(settings, restore)
 		if source.GetKind() == metapb.SnapshotKind_SNAPSHOT_KIND_DROP {
 			return r.removeSnapshot(ctx, next, source)
 		}

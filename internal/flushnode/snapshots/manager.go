@@ -32,6 +32,8 @@ type Config struct {
 	SealCollection func(context.Context, *metapb.Collection) error
 	// FenceWrites returns once no further write to a soft-deleted collection can be acknowledged.
 	FenceWrites func(context.Context, *metapb.Collection) error
+	// CheckNeverWritten returns nil only if no write to a collection is acknowledged for as long as its replacement fence stays.
+	CheckNeverWritten func(context.Context, *metapb.Collection) error
 	// RequestCleanup asks for the deletion of the objects of a collection that are no longer needed.
 	RequestCleanup func(collectionID uint64)
 	ReportFailure  func(ctx context.Context, operation, subject string, err error)
@@ -106,8 +108,8 @@ func (m *Manager) runTask(ctx context.Context, key taskKey, run task) {
 	}
 }
 
-// planTasks divides restores among the usable flush nodes, and gives all other work to the first. Two nodes that
-// disagree about that only repeat each other's work.
+// planTasks divides restores among the usable flush nodes, and gives all other work but the expiry of fences to the first.
+// Two nodes that disagree about that only repeat each other's work.
 func (m *Manager) planTasks(catalog *metastore.CatalogState, now time.Time) map[taskKey]task {
 	nodes := catalog.ListUsableFlushNodes()
 	rank := slices.Index(nodes, m.NodeName)
@@ -116,6 +118,9 @@ func (m *Manager) planTasks(catalog *metastore.CatalogState, now time.Time) map[
 		if source := catalog.CollectionSnapshots[restore.SnapshotId]; rank >= 0 && source.GetIsComplete() && restore.Error == "" {
 			key := taskKey{"restore_snapshot", fmt.Sprintf("%016x, part %d of %d", id, rank+1, len(nodes))}
 			tasks[key] = func(ctx context.Context) error { return m.restoreSnapshot(ctx, restore, source, rank, len(nodes)) }
+		}
+		if fence := restore.Fence; fence != nil {
+			tasks[taskKey{"expire_fence", fmt.Sprintf("%016x", fence.Id)}] = func(ctx context.Context) error { return m.expireFence(ctx, id, fence) }
 		}
 	}
 	hasExpiryWork := m.expirer.HasWork(catalog)

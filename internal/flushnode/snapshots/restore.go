@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"maps"
 
 	"golang.org/x/sync/errgroup"
 
@@ -26,7 +27,7 @@ func (m *Manager) restoreSnapshot(ctx context.Context, restore *metapb.Restore, 
 	defer m.detectLateWrites(id)
 	err := m.copyShards(ctx, restore.GetSchema(), source, part, partCount)
 	if err == nil {
-		err = m.publishRestore(ctx, restore)
+		err = m.publishRestore(ctx, restore, 0)
 	}
 	switch {
 	case bucket.IsMissingOrCorrupt(err) || errors.Is(err, metastore.ErrConflict):
@@ -50,11 +51,8 @@ func (m *Manager) copyShards(ctx context.Context, target *metapb.Collection, sou
 	if err != nil {
 		return err
 	}
-	var snapshot bucket.Snapshot
-	if err := shardcopy.Retry(ctx, func() (err error) {
-		snapshot, err = bucket.ReadSnapshot(ctx, m.Store, bucket.GetSnapshotKey(source))
-		return err
-	}); err != nil {
+	snapshot, err := shardcopy.ReadSnapshot(ctx, m.Store, bucket.GetSnapshotKey(source))
+	if err != nil {
 		return err
 	}
 	copier := &shardcopy.Copier{Source: m.Store, Target: m.Store, Settings: snapshot.Settings, TargetID: target.Id}
@@ -84,7 +82,8 @@ func (m *Manager) copyShards(ctx context.Context, target *metapb.Collection, sou
 	return nil
 }
 
-func (m *Manager) publishRestore(ctx context.Context, restore *metapb.Restore) error {
+// publishRestore replaces the empty collection replacedID, unless that is 0.
+func (m *Manager) publishRestore(ctx context.Context, restore *metapb.Restore, replacedID uint64) error {
 	settings := restore.Settings.CloneVT()
 	schema := settings.Schema
 	manifests, err := m.Metadata.ListManifests(ctx, schema.Id)
@@ -95,9 +94,19 @@ func (m *Manager) publishRestore(ctx context.Context, restore *metapb.Restore) e
 		return fmt.Errorf("%w: %d of %d are committed", errUncommittedShards, len(manifests), schema.ShardCount)
 	}
 	settings.Index = m.buildRestoredIndex(ctx, schema.Id, settings.Index)
+	err = shardcopy.CheckSegmentsStored(ctx, m.Store, schema, maps.All(manifests))
+	var fence *metapb.ReplacementFence
+	if err == nil && replacedID != 0 {
+		fence, err = m.Metadata.FenceReplacedCollection(ctx, schema.Id, replacedID)
+	}
 	catalog := m.Metadata.GetState()
-	if catalog.Collections[schema.Id] != nil {
+	switch {
+	case catalog.Collections[schema.Id] != nil:
 		return nil
+	case err != nil:
+		return err
+	case fence != nil:
+		return m.replaceFencedCollection(ctx, settings, manifests, fence)
 	}
 	if err := catalog.CheckNameIsFree(schema.Name); err != nil {
 		return err

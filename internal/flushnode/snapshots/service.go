@@ -210,10 +210,23 @@ func (s *Service) CompleteRestore(ctx context.Context, request *veclogv1.Complet
 	defer s.manager.detectLateWrites(request.CollectionId)
 	restore, err := s.findUpload(ctx, request.CollectionId)
 	if err == nil {
-		err = s.manager.publishRestore(ctx, restore)
+		err = s.manager.publishRestore(ctx, restore, request.ReplacedId)
+	}
+	if errors.Is(err, objectstore.ErrNotFound) {
+		// A repeat of this restore would skip the committed shard that has lost a segment.
+		err = errors.Join(err, s.manager.Metadata.AbandonRestore(ctx, request.CollectionId))
 	}
 	if s.manager.Metadata.GetState().Collections[request.CollectionId] != nil {
 		err = nil
 	}
 	return &veclogv1.CompleteRestoreResponse{}, convertError(err)
+}
+
+// VerifyCopy implements flushpb.RecoveryServer.
+func (s *Service) VerifyCopy(ctx context.Context, request *flushpb.VerifyCopyRequest) (*flushpb.VerifyCopyResponse, error) {
+	manifests, err := s.manager.Metadata.ListManifests(ctx, request.CollectionId)
+	if err == nil {
+		err = shardcopy.CheckCollectionStored(ctx, s.manager.Store, request.CollectionId, manifests)
+	}
+	return &flushpb.VerifyCopyResponse{}, convertError(err)
 }

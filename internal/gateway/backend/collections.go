@@ -206,6 +206,9 @@ func (c *CollectionCache) CheckNotFenced(target *Collection) error {
 	if state.Fenced[target.Schema.Id] || state.Dropped[target.Schema.Id] && !c.IsNameDropped(target) {
 		return apierror.New(codes.Unavailable, "collection %q is frozen by veclog recover", target.Schema.Name)
 	}
+	if state.Replacing[target.Schema.Id] {
+		return apierror.New(codes.Unavailable, "collection %q is being replaced by veclog restore", target.Schema.Name)
+	}
 	return nil
 }
 

@@ -43,14 +43,20 @@ func (s Shard) readManifestCopy(ctx context.Context, version uint64) (manifest.M
 // that was ever committed: those of the highest manifest copy, then the chain of seals that reaches
 // furthest. If an object shows that later rows are missing, it returns those segments and ErrCorrupt.
 func (s Shard) RecoverSegments(ctx context.Context) ([]manifest.Segment, error) {
+	segments, _, err := s.RecoverState(ctx)
+	return segments, err
+}
+
+// RecoverState is RecoverSegments, and also returns the statistics of the manifest copy.
+func (s Shard) RecoverState(ctx context.Context) ([]manifest.Segment, manifest.Statistics, error) {
 	listing, err := s.ListObjects(ctx)
 	if err != nil {
-		return nil, err
+		return nil, manifest.Statistics{}, err
 	}
 	var base manifest.Manifest
 	if len(listing.CopyVersions) > 0 {
 		if base, err = s.readManifestCopy(ctx, slices.Max(listing.CopyVersions)); err != nil {
-			return nil, err
+			return nil, manifest.Statistics{}, err
 		}
 	}
 	// A seal that starts below the checkpoint, like an output of an earlier epoch, is in base or is garbage.
@@ -59,15 +65,15 @@ func (s Shard) RecoverSegments(ctx context.Context) ([]manifest.Segment, error) 
 	})
 	chain, end, err := s.findLongestChain(ctx, base.Checkpoint, candidates)
 	if err != nil {
-		return nil, err
+		return nil, manifest.Statistics{}, err
 	}
 	segments := append(base.Segments, chain...)
 	for _, id := range candidates {
 		if id.End > end {
-			return segments, fmt.Errorf("%w: intact segments end at position %d, but %s is corrupt or follows a missing object", ErrCorrupt, end, id.GetObjectKey(s.ID))
+			return segments, base.Statistics, fmt.Errorf("%w: intact segments end at position %d, but %s is corrupt or follows a missing object", ErrCorrupt, end, id.GetObjectKey(s.ID))
 		}
 	}
-	return segments, nil
+	return segments, base.Statistics, nil
 }
 
 // findLongestChain links candidates that hold every position of their range. That excludes a

@@ -38,7 +38,7 @@ type settingDocument struct {
 
 // readSetting returns the keys under prefix, oldest first, and the value of the last.
 func readSetting(ctx context.Context, store objectstore.Store, prefix string) (keys []string, value settingValue, err error) {
-	if keys, err = store.List(ctx, prefix); len(keys) == 0 {
+	if keys, err = store.List(ctx, prefix); err != nil || len(keys) == 0 {
 		return nil, value, err
 	}
 	var stored settingDocument

@@ -1,0 +1,61 @@
+package test
+
+import (
+	"context"
+	"io"
+	"path/filepath"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/gunnarsen-visual/veclog/client"
+	"github.com/gunnarsen-visual/veclog/internal/admin/devcluster"
+	"github.com/gunnarsen-visual/veclog/internal/admin/quorumrecovery"
+	"github.com/gunnarsen-visual/veclog/internal/cluster/rpc"
+	"github.com/gunnarsen-visual/veclog/internal/storage/objectstore"
+	"github.com/gunnarsen-visual/veclog/test/harness"
+)
+
+func newRecoveryCluster(t *testing.T, cluster *harness.Cluster, store objectstore.Store) quorumrecovery.Cluster {
+	recovery := quorumrecovery.Cluster{Objects: store, Connections: rpc.NewPool()}
+	t.Cleanup(recovery.Connections.Close)
+	recovery.Meta, recovery.Catalog = cluster.OpenMetadata()
+	return recovery
+}
+
+// unmountingStore becomes an empty store at its first write. It is not safe for concurrent use.
+type unmountingStore struct {
+	objectstore.Store
+	mountPoint objectstore.Store
+}
+
+func (s *unmountingStore) Create(ctx context.Context, key string, write func(io.Writer) error) error {
+	s.Store = s.mountPoint
+	return s.Store.Create(ctx, key, write)
+}
+
+func TestRecoverPublishesNoCopyOutsideTheClusterStore(t *testing.T) {
+	t.Parallel()
+	cluster, model := harness.StartCluster(t, devcluster.Config{MetaNodeCount: 1}), versionModel{}
+	cluster.CreateCollection(client.Collection{Dimension: 2, ShardCount: 1, SealInterval: manualSealInterval})
+	// With log-1 down, log-0 holds every acknowledged row.
+	cluster.KillNodes("log-1")
+	model.insertRange(t, cluster.Client, 0, 100, 1)
+	cluster.KillNodes("log-2")
+	cluster.DeleteNodeData("log-1")
+	require.NoError(t, cluster.LaunchNode("log-1"))
+
+	store, err := objectstore.Open(cluster.GetObjectStoreURL(), nil)
+	require.NoError(t, err)
+	recovery := newRecoveryCluster(t, cluster, &unmountingStore{store, objectstore.NewMemory()})
+	plan, err := recovery.PlanRecovery(t.Context(), "test")
+	require.NoError(t, err)
+	_, err = recovery.Recover(t.Context(), plan)
+	require.ErrorIs(t, err, objectstore.ErrNotFound)
+
+	_, err = runRecover(t, cluster, "--accept-data-loss", "--object-store", copyStore(t, filepath.Join(cluster.DataDirectory, "objects")))
+	require.ErrorContains(t, err, "did not find the copy")
+	_, err = runRecover(t, cluster, "--accept-data-loss")
+	require.NoError(t, err)
+	model.requireContents(t, cluster.NewClient(client.Config{}))
+}

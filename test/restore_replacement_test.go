@@ -1,0 +1,180 @@
+package test
+
+import (
+	"context"
+	"errors"
+	"io"
+	"net"
+	"os"
+	"path"
+	"path/filepath"
+	"sync/atomic"
+	"testing"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+	"google.golang.org/grpc"
+	"google.golang.org/grpc/credentials/insecure"
+	"google.golang.org/protobuf/types/known/emptypb"
+
+	"github.com/gunnarsen-visual/veclog/client"
+	"github.com/gunnarsen-visual/veclog/internal/admin/devcluster"
+	"github.com/gunnarsen-visual/veclog/internal/admin/restore"
+	"github.com/gunnarsen-visual/veclog/internal/base/faults"
+	"github.com/gunnarsen-visual/veclog/internal/storage/objectstore"
+	"github.com/gunnarsen-visual/veclog/test/harness"
+)
+
+// prepareEmptyTarget backs up a collection, and returns its rows and the configuration that restores it into the new collection "target".
+func prepareEmptyTarget(t *testing.T, cluster *harness.Cluster) (restore.Config, map[string]client.Row) {
+	model, backupURL := createFlushedCollections(t, cluster, "a")["a"], "file://"+t.TempDir()
+	runBackup(t, cluster, backupURL)
+	source, err := objectstore.Open(backupURL, nil)
+	require.NoError(t, err)
+	cluster.CreateCollection(client.Collection{Name: "target", Dimension: 2, ShardCount: 4})
+	return restore.Config{Source: source, Target: cluster.Client, Collection: "a", TargetName: "target", Concurrency: 4, OnProgress: func(int64) {}}, model
+}
+
+// newClientWithEvent returns a client of a proxy that calls beforeCall with the method name of each call.
+func newClientWithEvent(t *testing.T, cluster *harness.Cluster, beforeCall func(method string)) *client.Client {
+	gateway, err := grpc.NewClient(cluster.GetGRPCAddresses()[0], grpc.WithTransportCredentials(insecure.NewCredentials()))
+	require.NoError(t, err)
+	// An empty message keeps all fields as unknown ones.
+	copyMessages := func(send, receive func(any) error) (err error) {
+		for err == nil {
+			var message emptypb.Empty
+			if err = receive(&message); err == nil {
+				err = send(&message)
+			}
+		}
+		return err
+	}
+	proxy := grpc.NewServer(grpc.UnknownServiceHandler(func(_ any, incoming grpc.ServerStream) error {
+		method, _ := grpc.MethodFromServerStream(incoming)
+		beforeCall(path.Base(method))
+		outgoing, err := gateway.NewStream(incoming.Context(), &grpc.StreamDesc{ClientStreams: true, ServerStreams: true}, method)
+		if err != nil {
+			return err
+		}
+		go func() {
+			_ = copyMessages(outgoing.SendMsg, incoming.RecvMsg) // The response has the status.
+			_ = outgoing.CloseSend()
+		}()
+		if err := copyMessages(incoming.SendMsg, outgoing.RecvMsg); !errors.Is(err, io.EOF) {
+			return err
+		}
+		return nil
+	}))
+	listener, err := net.Listen("tcp", "127.0.0.1:0")
+	require.NoError(t, err)
+	go func() { _ = proxy.Serve(listener) }()
+	t.Cleanup(func() {
+		proxy.Stop()
+		gateway.Close()
+	})
+	return cluster.NewClient(client.Config{Addresses: []string{listener.Addr().String()}})
+}
+
+var lateRow = client.Row{Key: "late", Vector: []float32{1, 2}}
+
+func TestRestoreKeepsATargetThatIsWrittenAfterItsLastCheck(t *testing.T) {
+	t.Parallel()
+	cluster := startSmallCluster(t)
+	config, _ := prepareEmptyTarget(t, cluster)
+	config.Target = newClientWithEvent(t, cluster, func(method string) {
+		if method == "DropCollection" || method == "CompleteRestore" {
+			_, _ = cluster.Client.Insert(t.Context(), "target", []client.Row{lateRow}) // requireRows checks the result.
+		}
+	})
+	_, err := restore.Run(harness.NewContext(t), config)
+	requireRows(t, cluster, "target", map[string]client.Row{lateRow.Key: lateRow})
+	require.ErrorContains(t, err, "has been written")
+	_, catalog := cluster.OpenMetadata()
+	require.Empty(t, catalog.GetState().Replacing)
+}
+
+func TestRestoreReplacesOnlyAnEqualAndFencedTarget(t *testing.T) {
+	t.Parallel()
+	cluster := harness.StartCluster(t, devcluster.Config{MetaNodeCount: 1, LogNodeCount: 1, GatewayCount: 2})
+	config, model := prepareEmptyTarget(t, cluster)
+	for field, schema := range map[string]client.Collection{
+		"vector_type": {VectorType: client.Float16}, "attribute_types": {AttributeTypes: map[string]string{"width": "string"}},
+	} {
+		other := config
+		schema.Name, schema.Dimension, schema.ShardCount, other.TargetName = field, 2, 4, field
+		cluster.CreateCollection(schema)
+		_, err := restore.Run(t.Context(), other)
+		require.ErrorContains(t, err, "with "+field)
+	}
+
+	requireCommand(t, cluster, "alias", "set", "photos", "target")
+	// This gateway does not see the fence, and would acknowledge a write.
+	cluster.PartitionNodes("gateway-1", "meta")
+	ctx, cancel := context.WithCancel(t.Context())
+	defer cancel()
+	var attemptCount atomic.Int32
+	config.Target = newClientWithEvent(t, cluster, func(method string) {
+		if method == "CompleteRestore" && attemptCount.Add(1) == 2 {
+			cancel()
+		}
+	})
+	_, err := restore.Run(ctx, config)
+	require.Error(t, err)
+	require.GreaterOrEqual(t, attemptCount.Load(), int32(2), err)
+	cluster.ClearFaults()
+
+	config.Target = cluster.Client
+	_, err = restore.Run(harness.NewContext(t), config)
+	require.NoError(t, err)
+	model[lateRow.Key] = lateRow
+	insertRows(t, cluster.Client, "photos", lateRow)
+	requireRows(t, cluster, "photos", model)
+	require.Empty(t, listSnapshotNames(t, cluster))
+}
+
+func TestFenceOfAnInterruptedRestoreExpires(t *testing.T) {
+	t.Parallel()
+	cluster := startSmallCluster(t)
+	config, _ := prepareEmptyTarget(t, cluster)
+	requireCommand(t, cluster, "flush", "target")
+	cluster.AddFaults("flush", faults.Rule{Point: objectstore.FaultAfterPut, Subject: "schema.json", Action: faults.Hang})
+	ctx, cancel := context.WithCancel(t.Context())
+	waitForRestore := startInBackground(func() error {
+		_, err := restore.Run(ctx, config)
+		return err
+	})
+	directory := filepath.Join(cluster.DataDirectory, "objects")
+	harness.WaitUntil(t, "the copy's schema is stored", func() bool { return len(listMatches(t, directory, "collections/*/schema.json")) == 3 })
+	cluster.KillNodes("flush")
+	cancel()
+	require.Error(t, waitForRestore())
+	_, err := cluster.NewClient(client.Config{}).Insert(newExpiringContext(t), "target", []client.Row{lateRow})
+	requireRetryable(t, err)
+
+	cluster.StartNodes("flush")
+	insertRows(t, cluster.Client, "target", lateRow)
+	requireCommand(t, cluster, "flush", "target")
+	// The store must not take the unpublished copy for a successor.
+	requireRestoredRows(t, cluster, copyStore(t, directory), "target", map[string]client.Row{lateRow.Key: lateRow})
+}
+
+func TestRestoreChecksItsSegmentsBeforeItPublishes(t *testing.T) {
+	t.Parallel()
+	cluster := startSmallCluster(t)
+	config, model := prepareEmptyTarget(t, cluster)
+	earlierPaths := listMatches(t, cluster.DataDirectory, "objects/collections/*/0002/*.arrow")
+	config.TargetName, config.Target = "copy", newClientWithEvent(t, cluster, func(method string) {
+		for _, segmentPath := range listMatches(t, cluster.DataDirectory, "objects/collections/*/0002/*.arrow") {
+			if method == "CompleteRestore" && segmentPath != earlierPaths[0] {
+				assert.NoError(t, os.Remove(segmentPath))
+			}
+		}
+	})
+	_, err := restore.Run(harness.NewContext(t), config)
+	require.ErrorContains(t, err, "check the copy")
+	requireCollectionCount(t, cluster, 2)
+	config.Target, config.Resume = cluster.Client, true
+	_, err = restore.Run(harness.NewContext(t), config)
+	require.NoError(t, err)
+	requireRows(t, cluster, "copy", model)
+}
