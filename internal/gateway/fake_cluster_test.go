@@ -150,7 +150,9 @@ func (c *fakeCluster) DropCollection(_ context.Context, name string, expectedID 
 }
 
 func (c *fakeCluster) SoftDeleteCollection(ctx context.Context, request metastore.DropRequest, _ time.Duration) (*metapb.Collection, error) {
-	return nil, c.DropCollection(ctx, request.Name, request.ExpectedID)
+	dropErr := c.DropCollection(ctx, request.Name, request.ExpectedID)
+	_, err := c.Sync(ctx)
+	return nil, cmp.Or(dropErr, err)
 }
 
 func (c *fakeCluster) ListManifests(context.Context, uint64) (map[uint32]manifest.Manifest, error) {

@@ -51,18 +51,20 @@ func (s *CatalogState) checkNotAliasTarget(name string) error {
 	return nil
 }
 
-// SetAlias creates or switches an alias. It returns ErrNotFound if no collection has collectionName, and ErrConflict if one
-// has aliasName, or if the cluster can have no further alias.
-func (c *Catalog) SetAlias(ctx context.Context, aliasName, collectionName string) (target *metapb.Collection, err error) {
-	err = c.commitChange(ctx, func(next *change) error {
-		previous := next.readState.Aliases[aliasName]
-		switch target = next.readState.CollectionsByName[collectionName]; {
+// SetAlias creates or switches an alias, and returns its target's name and ID. It returns ErrNotFound if no collection has collectionName, and ErrConflict if one
+// has aliasName, or if the cluster can have no further alias. It waits until no dropped collection holds aliasName.
+func (c *Catalog) SetAlias(ctx context.Context, aliasName, collectionName string) (target *metapb.Collection, _ error) {
+	targetID, err := c.commitCall(ctx, func(next *change) error {
+		previous, target := next.readState.Aliases[aliasName], next.readState.CollectionsByName[collectionName]
+		switch next.resultID = target.GetId(); {
 		case next.readState.CollectionsByName[aliasName] != nil:
 			return fmt.Errorf("%w: %q is the name of a collection", ErrConflict, aliasName)
 		case target == nil:
 			return ErrNotFound
 		case previous == nil && len(next.readState.Aliases) >= MaxAliasCount:
 			return fmt.Errorf("%w: the cluster has its limit of %d aliases", ErrConflict, MaxAliasCount)
+		case next.readState.nameHolders[aliasName] != 0:
+			return errNameReserved
 		}
 		targetIDs := slices.Clone(previous.GetTargetIds())
 		for _, added := range []*metapb.Collection{next.readState.ResolveName(aliasName), target} {
@@ -76,15 +78,16 @@ func (c *Catalog) SetAlias(ctx context.Context, aliasName, collectionName string
 		}
 		return nil
 	})
-	return target, err
+	return &metapb.Collection{Name: collectionName, Id: targetID}, err
 }
 
 // DeleteAlias deletes an alias, if it exists.
 func (c *Catalog) DeleteAlias(ctx context.Context, name string) error {
-	return c.commitChange(ctx, func(next *change) error {
+	_, err := c.commitCall(ctx, func(next *change) error {
 		if next.readState.Aliases[name] != nil {
 			next.writes = append(next.writes, clientv3.OpDelete(aliasPrefix+name), clientv3.OpPut(aliasDeletionKey, ""))
 		}
 		return nil
 	})
+	return err
 }

@@ -17,9 +17,13 @@ var errNameReserved = errors.New("the name is reserved for a dropped collection"
 // change collects the writes of one decision.
 type change struct {
 	// readState is the catalog that the writes are applied to.
-	readState *CatalogState
-	writes    []clientv3.Op
-	err       error
+	readState  *CatalogState
+	writes     []clientv3.Op
+	conditions []clientv3.Cmp
+	err        error
+	// The remaining fields belong to commitCall. isResumed means that a decision with isPartial has committed.
+	isPartial, isResumed bool
+	resultID             uint64
 }
 
 func (c *change) putMessage(key string, message interface{ MarshalVT() ([]byte, error) }) {
@@ -48,7 +52,7 @@ func (c *Catalog) commitChange(ctx context.Context, decide func(*change) error) 
 		if err = errors.Join(err, next.err); err != nil || len(next.writes) == 0 {
 			return err
 		}
-		conditions := []clientv3.Cmp{requireNoWriteAfter(recoveryKey, readState.Revision)}
+		conditions := append(next.conditions, requireNoWriteAfter(recoveryKey, readState.Revision))
 		for _, prefix := range []string{collectionPrefix, aliasPrefix, tombstonePrefix, recoveryFencePrefix} {
 			conditions = append(conditions, requireNoWriteAfter(prefix, readState.Revision).WithPrefix())
 		}

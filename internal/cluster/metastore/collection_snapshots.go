@@ -99,7 +99,9 @@ func isSameRequest(stored, requested *metapb.CollectionSnapshot) bool {
 // It returns ErrRequestReused if a snapshot of the collection's name has the request ID, but came from another request.
 func (r SnapshotStore) BeginSnapshot(ctx context.Context, collectionID uint64, requested *metapb.CollectionSnapshot) (record *metapb.CollectionSnapshot, err error) {
 	id := NewCollectionID()
-	err = r.commitChange(ctx, func(next *change) error {
+	resultID, err := r.commitCall(ctx, func(next *change) error {
+		// CompleteSnapshot ends the call.
+		next.isPartial = true
 		if record = next.readState.CollectionSnapshots[id]; record != nil {
 			return nil
 		}
@@ -132,14 +134,24 @@ func (r SnapshotStore) BeginSnapshot(ctx context.Context, collectionID uint64, r
 		next.putSnapshot(record)
 		return next.readState.CheckSnapshotLimit(schema.Name, record)
 	})
+	if err == nil && resultID != 0 {
+		if record = r.GetState().CollectionSnapshots[resultID]; record == nil {
+			return nil, fmt.Errorf("the snapshot was created, and has since been deleted: %w", ErrNotFound)
+		}
+	}
 	return record, err
 }
 
 // CompleteSnapshot stores the size and the expiry of a snapshot whose document is in the bucket, and for a drop the collection's
 // tombstone. It returns ErrNotFound if the snapshot was deleted, or if its collection lost its manifests before.
 func (r SnapshotStore) CompleteSnapshot(ctx context.Context, completed *metapb.CollectionSnapshot) error {
-	return r.commitChange(ctx, func(next *change) error {
+	resultID, err := r.commitCall(ctx, func(next *change) error {
+		next.resultID = completed.Id
 		stored := next.readState.CollectionSnapshots[completed.Id]
+		if stored == nil && next.isResumed {
+			// This error is retryable, because a refusal would also end the attempt that has replaced the record.
+			return fmt.Errorf("snapshot %q was replaced before it was complete", completed.Name)
+		}
 		if stored == nil {
 			return fmt.Errorf("snapshot %q was deleted before it was complete: %w", completed.Name, ErrNotFound)
 		}
@@ -160,16 +172,21 @@ func (r SnapshotStore) CompleteSnapshot(ctx context.Context, completed *metapb.C
 		}
 		return nil
 	})
+	if err == nil && resultID != completed.Id {
+		return fmt.Errorf("another attempt has completed snapshot %q", completed.Name)
+	}
+	return err
 }
 
 // DeleteSnapshot deletes a snapshot, if it exists. Flush nodes then delete the objects that only it needed.
 func (r SnapshotStore) DeleteSnapshot(ctx context.Context, snapshotID uint64) error {
-	return r.commitChange(ctx, func(next *change) error {
+	_, err := r.commitCall(ctx, func(next *change) error {
 		if record := next.readState.CollectionSnapshots[snapshotID]; record != nil {
 			return r.removeSnapshot(ctx, next, record)
 		}
 		return nil
 	})
+	return err
 }
 
 func (r SnapshotStore) removeSnapshot(ctx context.Context, next *change, record *metapb.CollectionSnapshot) error {
@@ -192,7 +209,7 @@ func (r SnapshotStore) removeSnapshots(ctx context.Context, next *change, record
 
 // SetSchedule replaces the snapshot schedule of a collection. A nil schedule removes it.
 func (r SnapshotStore) SetSchedule(ctx context.Context, collectionID uint64, schedule *metapb.SnapshotSchedule) error {
-	return r.commitChange(ctx, func(next *change) error {
+	_, err := r.commitCall(ctx, func(next *change) error {
 		if key := formatCollectionKey(schedulePrefix, collectionID); schedule == nil {
 			next.deleteKey(key)
 		} else {
@@ -200,4 +217,5 @@ func (r SnapshotStore) SetSchedule(ctx context.Context, collectionID uint64, sch
 		}
 		return next.readState.checkLive(collectionID)
 	})
+	return err
 }

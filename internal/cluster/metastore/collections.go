@@ -28,12 +28,12 @@ func (a Admission) admitSchema(catalog *CatalogState, schema *metapb.Collection)
 // collection, it waits until that is freed.
 func (c *Catalog) CreateCollection(ctx context.Context, schema *metapb.Collection, admission Admission) (stored *metapb.Collection, err error) {
 	id := NewCollectionID()
-	err = c.commitChange(ctx, func(next *change) error {
-		if next.readState.Collections[id] != nil || next.readState.Dropped[id] {
+	resultID, err := c.commitCall(ctx, func(next *change) error {
+		if next.resultID = id; next.readState.Collections[id] != nil || next.readState.Dropped[id] {
 			return nil
 		}
 		if existing := next.readState.CollectionsByName[schema.Name]; existing != nil {
-			stored = existing
+			stored, next.resultID = existing, existing.Id
 			return checkSameSchema(existing, schema)
 		}
 		if err := next.readState.CheckNotAlias(schema.Name); err != nil {
@@ -55,6 +55,11 @@ func (c *Catalog) CreateCollection(ctx context.Context, schema *metapb.Collectio
 	})
 	if err != nil {
 		return nil, err
+	}
+	if stored.GetId() != resultID {
+		if stored = c.GetState().Collections[resultID]; stored == nil {
+			return nil, fmt.Errorf("collection %q was created, and has since been dropped: %w", schema.Name, ErrNotFound)
+		}
 	}
 	return stored.CloneVT(), nil
 }

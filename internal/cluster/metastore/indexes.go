@@ -14,58 +14,62 @@ import (
 // collection is dropped.
 func (c *Catalog) CreateIndex(ctx context.Context, collectionID uint64, targetRecall float64) error {
 	newID := NewCollectionID()
-	return c.store.replaceIndex(ctx, collectionID, func(index *metapb.Index) (*metapb.Index, bool) {
-		if index == nil {
-			index = &metapb.Index{Id: newID}
+	_, err := c.commitCall(ctx, func(next *change) error {
+		if next.readState.Dropped[collectionID] {
+			return fmt.Errorf("collection %s: %w", shard.FormatCollectionID(collectionID), ErrNotFound)
 		}
-		isChanged := index.TargetRecall != targetRecall
-		index.TargetRecall = targetRecall
-		return index, isChanged
+		return c.store.replaceIndex(ctx, next, collectionID, func(index *metapb.Index) (*metapb.Index, bool) {
+			if index == nil {
+				index = &metapb.Index{Id: newID}
+			}
+			isChanged := index.TargetRecall != targetRecall
+			index.TargetRecall = targetRecall
+			return index, isChanged
+		})
 	})
+	return err
 }
 
 // DropIndex deletes the index of a collection, if it has one.
 func (c *Catalog) DropIndex(ctx context.Context, collectionID uint64) error {
-	return c.store.replaceIndex(ctx, collectionID, func(index *metapb.Index) (*metapb.Index, bool) { return nil, index != nil })
+	_, err := c.commitCall(ctx, func(next *change) error {
+		return c.store.replaceIndex(ctx, next, collectionID, func(index *metapb.Index) (*metapb.Index, bool) { return nil, index != nil })
+	})
+	return err
 }
 
 // UpdateIndex calls update with a private copy of the collection's current index, and stores the copy if update
 // reports a change. It does nothing if there is no index. After a concurrent write, which may be its own earlier
 // attempt, it calls update again, so update must be idempotent and must check the IDs that its change is meant for.
 func (s *Store) UpdateIndex(ctx context.Context, collectionID uint64, update func(*metapb.Index) (isChanged bool)) error {
-	return s.replaceIndex(ctx, collectionID, func(index *metapb.Index) (*metapb.Index, bool) { return index, index != nil && update(index) })
-}
-
-// replaceIndex is a compare-and-swap loop. In the argument and the result of replace, nil stands for no index.
-func (s *Store) replaceIndex(ctx context.Context, collectionID uint64, replace func(*metapb.Index) (next *metapb.Index, isChanged bool)) error {
-	key := formatCollectionKey(indexPrefix, collectionID)
 	for {
-		current, revision, err := s.readIndex(ctx, collectionID)
-		if err != nil {
+		var next change
+		err := s.replaceIndex(ctx, &next, collectionID, func(index *metapb.Index) (*metapb.Index, bool) { return index, index != nil && update(index) })
+		if err != nil || len(next.writes) == 0 {
 			return err
 		}
-		next, isChanged := replace(current)
-		if !isChanged {
-			return nil
-		}
-		write := clientv3.OpDelete(key)
-		if next != nil {
-			if write, err = buildIndexPut(collectionID, next); err != nil {
-				return err
-			}
-		}
-		response, err := s.etcd.commitTransaction(ctx, transaction{
-			conditions: []clientv3.Cmp{clientv3.Compare(clientv3.ModRevision(key), "=", revision), requireNotDropped(collectionID)},
-			onSuccess:  []clientv3.Op{write},
-			onFailure:  []clientv3.Op{clientv3.OpGet(formatCollectionKey(tombstonePrefix, collectionID))},
-		})
-		if err != nil || response.Succeeded {
+		if response, err := s.etcd.commitTransaction(ctx, transaction{conditions: next.conditions, onSuccess: next.writes}); err != nil || response.Succeeded {
 			return err
-		}
-		if current == nil && response.Responses[0].GetResponseRange().Count > 0 {
-			return fmt.Errorf("collection %s: %w", shard.FormatCollectionID(collectionID), ErrNotFound)
 		}
 	}
+}
+
+// replaceIndex adds a compare-and-swap to next. In the argument and the result of replace, nil stands for no index.
+func (s *Store) replaceIndex(ctx context.Context, next *change, collectionID uint64, replace func(*metapb.Index) (replacement *metapb.Index, isChanged bool)) error {
+	current, revision, err := s.readIndex(ctx, collectionID)
+	if err != nil {
+		return err
+	}
+	key := formatCollectionKey(indexPrefix, collectionID)
+	next.conditions = append(next.conditions, clientv3.Compare(clientv3.ModRevision(key), "=", revision))
+	switch replacement, isChanged := replace(current); {
+	case !isChanged:
+	case replacement == nil:
+		next.deleteKey(key)
+	default:
+		next.putMessage(key, replacement)
+	}
+	return next.err
 }
 
 // readIndex returns nil and revision 0 if the collection has no index.

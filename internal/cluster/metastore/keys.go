@@ -38,6 +38,9 @@ const (
 	// These are outside the catalog, because only gateways read them, and only during a call.
 	recordedPrefix      = "/veclog/recorded/"
 	restoreSourcePrefix = "/veclog/restored/"
+	callPrefix          = "/veclog/calls/"
+	// The version of callCounterKey selects the key of the next call.
+	callCounterKey = "/veclog/call-counter"
 )
 
 func formatCollectionKey(prefix string, collectionID uint64) string {

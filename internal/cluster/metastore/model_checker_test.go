@@ -69,9 +69,7 @@ func (c *modelChecker) checkAliases(current *metastore.CatalogState) {
 // findCalls returns the calls of operation on name that may have written revision.
 func (c *modelChecker) findCalls(operation, name string, revision int64) []modelCall {
 	return slices.DeleteFunc(slices.Clone(c.calls), func(call modelCall) bool {
-		// After a lost response, a drop cannot recognize a record that was meanwhile removed. Its collection is then not found.
-		isRefused := isRefusal(call.err) && (operation != "drop" || !call.hasLostResponse || !errors.Is(call.err, metastore.ErrNotFound))
-		return call.operation != operation || call.name != name || revision <= call.startRevision || revision > call.endRevision || isRefused
+		return call.operation != operation || call.name != name || revision <= call.startRevision || revision > call.endRevision || isRefusal(call.err)
 	})
 }
 

@@ -50,7 +50,6 @@ type modelCall struct {
 	name                       string
 	startRevision, endRevision int64
 	err                        error
-	hasLostResponse            bool
 	// resultID is the ID of the collection or snapshot that the call returned or deleted.
 	resultID uint64
 	snapshot *metapb.CollectionSnapshot
@@ -170,7 +169,6 @@ func (n *modelNode) runCall(call modelCall, send func(context.Context, *modelCal
 		attempt.startRevision = n.readRevision()
 		attempt.err = send(context.WithValue(ctx, faultPlanKey{}, plan), &attempt)
 		attempt.endRevision, hasCrashed = n.readRevision(), errors.Is(attempt.err, context.Canceled) && n.t.Context().Err() == nil
-		attempt.hasLostResponse = plan.isApplied && plan.remainingCount.Load() <= 0
 		cancel()
 		n.mutex.Lock()
 		n.calls = append(n.calls, attempt)

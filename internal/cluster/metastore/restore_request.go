@@ -45,8 +45,8 @@ func (q RestoreRequest) findSnapshot(catalog *CatalogState) (*metapb.CollectionS
 // request is giving the same snapshot the same name, that is the ID of the existing copy. It returns ErrRequestReused if another
 // request for the same collection name or target name has used the request ID, and ErrConflict if the target name is taken.
 func (r SnapshotStore) BeginRestore(ctx context.Context, request RestoreRequest, admission Admission) (collectionID uint64, err error) {
-	err = r.commitChange(ctx, func(next *change) (err error) {
-		if collectionID, err = r.findEarlierAttempt(ctx, next.readState, request); collectionID != 0 || err != nil {
+	return r.commitCall(ctx, func(next *change) (err error) {
+		if next.resultID, err = r.findEarlierAttempt(ctx, next.readState, request); next.resultID != 0 || err != nil {
 			return err
 		}
 		record, err := request.findSnapshot(next.readState)
@@ -58,10 +58,9 @@ func (r SnapshotStore) BeginRestore(ctx context.Context, request RestoreRequest,
 		}
 		restore := &metapb.Restore{Settings: record.Settings.CloneVT(), SnapshotId: record.Id, Source: request.formatSource()}
 		restore.GetSchema().Name = request.TargetName
-		collectionID, err = r.addRestore(next, restore, admission)
+		next.resultID, err = r.addRestore(next, restore, admission)
 		return err
 	})
-	return collectionID, err
 }
 
 // findEarlierAttempt returns the ID of the unfinished restore or the live collection that request has created, or 0.

@@ -42,8 +42,17 @@ type DropRequest struct {
 // the drop's snapshot. Without a live collection, it abandons the unfinished restore of the name and returns nil. The error is
 // ErrNotFound if there is neither, ErrConflict for an alias, and ErrInUse for the target of one or a fenced collection.
 func (c *Catalog) SoftDeleteCollection(ctx context.Context, request DropRequest, retention time.Duration) (live *metapb.Collection, err error) {
+	if GetCall(ctx).ID == "" {
+		// Only the call's record shows a commit whose response was lost, once an undrop or a purge has removed the drop.
+		id, err := c.BeginCall(ctx)
+		if err != nil {
+			return nil, err
+		}
+		ctx = AttachCall(ctx, Call{ID: id})
+	}
 	var restore *metapb.Restore
-	err = c.commitChange(ctx, func(next *change) (err error) {
+	droppedID, err := c.commitCall(ctx, func(next *change) (err error) {
+		defer func() { next.resultID = live.GetId() }()
 		// A repeated decision concerns only what the last one selected.
 		switch {
 		case live != nil && next.readState.CollectionSnapshots[live.Id] != nil:
@@ -75,6 +84,9 @@ func (c *Catalog) SoftDeleteCollection(ctx context.Context, request DropRequest,
 		next.writes = buildDropOperations(restore.GetSchema().Id)
 		return nil
 	})
+	if live.GetId() != droppedID {
+		live = c.GetState().Collections[droppedID]
+	}
 	return live, err
 }
 
@@ -92,7 +104,8 @@ func (r SnapshotStore) ReleaseName(ctx context.Context, schema *metapb.Collectio
 // PurgeCollection erases everything that has had a name: dropped collections, snapshots, an unfinished restore and the live
 // collection. Its errors are those of SoftDeleteCollection. Feature version 2 documented a purge as the way to cancel a restore, so if the
 // name has a restore and snapshots but no live collection, it only cancels the restore and returns ErrInUse. So does every repeat.
-func (r SnapshotStore) PurgeCollection(ctx context.Context, request DropRequest) error {
+func (r SnapshotStore) PurgeCollection(ctx context.Context, request DropRequest) (err error) {
+	const canceledRestoreResult = 1
 	var live *metapb.Collection
 	var isFound, isDone, isCancellation bool
 	var records []*metapb.CollectionSnapshot
@@ -116,27 +129,31 @@ func (r SnapshotStore) PurgeCollection(ctx context.Context, request DropRequest)
 		records = slices.DeleteFunc(next.readState.ListSnapshotsByName(request.Name), func(record *metapb.CollectionSnapshot) bool {
 			return live == nil && record.GetSchema().Id == keptID
 		})
-		if !isFound && live == nil && (request.ExpectedID != AnyCollectionID || len(records) == 0 && restore == nil) {
+		if !isFound && !next.isResumed && live == nil && (request.ExpectedID != AnyCollectionID || len(records) == 0 && restore == nil) {
 			return newCollectionNotFoundError(request.Name)
 		}
 		isFound = true
 		if isCancellation = isCancellation || live == nil && restore != nil && len(records) > 0; !isCancellation {
 			isDone, err = r.addPurge(ctx, next, request.Name, records, live)
+			next.isPartial = !isDone
 			return err
 		}
-		if isDone = true; restore != nil && restore.Error == "" {
+		if isDone, next.resultID = true, canceledRestoreResult; restore != nil && restore.Error == "" {
 			restore = restore.CloneVT()
 			restore.Error = canceledRestoreError
 			r.putRestore(next, restore)
 		}
 		return nil
 	}
+	var result uint64
 	for !isDone {
-		if err := r.commitChange(ctx, decide); err != nil {
+		// A call that is already applied makes no decision.
+		isDone = true
+		if result, err = r.commitCall(ctx, decide); err != nil {
 			return err
 		}
 	}
-	if isCancellation {
+	if result == canceledRestoreResult {
 		return fmt.Errorf("%w: collection %q was being restored, so the purge only cancels that and keeps its drops and snapshots; to erase them, drop the name and then purge it",
 			ErrInUse, request.Name)
 	}

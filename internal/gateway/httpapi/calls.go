@@ -33,6 +33,12 @@ func newCallRouter(api *service.Service, policy security.Policy) (http.Handler, 
 	}
 	router := runtime.NewServeMux(
 		runtime.WithDisablePathLengthFallback(),
+		runtime.WithIncomingHeaderMatcher(func(name string) (string, bool) {
+			if strings.EqualFold(name, veclogv1.CallIDKey) {
+				return name, true
+			}
+			return runtime.DefaultHeaderMatcher(name)
+		}),
 		runtime.WithErrorHandler(func(_ context.Context, _ *runtime.ServeMux, _ runtime.Marshaler, writer http.ResponseWriter, _ *http.Request, err error) {
 			writeHTTPError(writer, err)
 		}),

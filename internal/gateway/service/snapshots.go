@@ -117,6 +117,7 @@ func (r *SnapshotService) createSnapshot(ctx context.Context, request *veclogv1.
 	}
 	record, err := forwardCall(ctx, r, flushpb.RecoveryClient.CreateSnapshot, &flushpb.CreateSnapshotRequest{
 		CollectionId: target.Schema.Id, Name: name, HasDefaultName: request.Name == "", RequestId: requestID, RetentionMs: retention.Milliseconds(),
+		CallId: metastore.GetCall(ctx).ID, RequestHash: metastore.GetCall(ctx).RequestHash,
 	})
 	if err != nil {
 		return nil, cmp.Or(r.Collections.CheckNotDropped(target), err)
@@ -153,6 +154,8 @@ func (r *SnapshotService) deleteSnapshot(ctx context.Context, request *veclogv1.
 	record, err := catalog.FindCollectionSnapshot(request.Collection, request.Name)
 	if err == nil {
 		err = r.SnapshotStore.DeleteSnapshot(ctx, record.Id)
+	} else if isApplied, endErr := r.SnapshotStore.EndCall(ctx); isApplied || endErr != nil {
+		err = endErr
 	}
 	return &veclogv1.DeleteSnapshotResponse{}, convertMetadataError(err)
 }
