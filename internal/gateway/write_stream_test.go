@@ -175,11 +175,11 @@ func TestRecoveredCollectionIsNotReportedMissing(t *testing.T) {
 	gateway.postJSON("/items/delete", `{"keys":["a"]}`, http.StatusServiceUnavailable)
 
 	original := gateway.service.Collections.FindCached("items")
-	for expected, successor := range map[codes.Code]*metapb.Collection{codes.NotFound: nil, codes.Unavailable: {Id: 2, InitialPositions: []uint64{0}}} {
+	for _, successor := range []*metapb.Collection{nil, {Id: 2}, {Id: 2, InitialPositions: []uint64{0}}} {
 		gateway.mutex.Lock()
 		gateway.updateCatalog(func(next *metastore.CatalogState) { next.Dropped[1], next.CollectionsByName["items"] = true, successor })
 		gateway.cached = gateway.latest
 		gateway.mutex.Unlock()
-		requireErrorDetail(t, gateway.service.Collections.CheckNotDropped(original), expected)
+		requireErrorDetail(t, gateway.service.Collections.CheckNotDropped(original), codes.Unavailable)
 	}
 }

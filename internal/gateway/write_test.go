@@ -150,6 +150,10 @@ func TestWriteThatCommitsDuringADropHasUnknownRows(t *testing.T) {
 	}})
 	_, err := gateway.client.Insert(t.Context(), buildInsertRequest(3))
 	require.Equal(t, []uint32{0, 1, 2}, requireErrorDetail(t, err, codes.NotFound).UnknownRows)
-	_, err = gateway.client.Insert(t.Context(), buildInsertRequest(3))
+	pinned := buildInsertRequest(3)
+	pinned.ExpectedId = "0000000000000001"
+	_, err = gateway.client.Insert(t.Context(), pinned)
 	require.Empty(t, requireErrorDetail(t, err, codes.NotFound).UnknownRows)
+	_, err = gateway.client.Insert(t.Context(), buildInsertRequest(3))
+	require.Empty(t, requireErrorDetail(t, err, codes.Unavailable).UnknownRows)
 }

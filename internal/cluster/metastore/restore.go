@@ -68,11 +68,10 @@ func (r SnapshotStore) putRestore(next *change, restore *metapb.Restore) {
 // restore gives the same data the same name, it returns the ID of that one. It abandons an unfinished upload of other data,
 // and otherwise returns ErrConflict.
 func (r SnapshotStore) BeginUpload(ctx context.Context, settings *metapb.CollectionSettings, source string, admission Admission) (collectionID uint64, err error) {
-	err = r.commitChange(ctx, func(next *change) (err error) {
-		collectionID, err = r.addRestore(next, &metapb.Restore{Settings: settings.CloneVT(), Source: source}, admission)
+	return r.commitCall(ctx, func(next *change) (err error) {
+		next.resultID, err = r.addRestore(next, &metapb.Restore{Settings: settings.CloneVT(), Source: source}, admission)
 		return err
 	})
-	return collectionID, err
 }
 
 // addRestore modifies restore.

@@ -56,7 +56,7 @@ func convertError(err error) error {
 		code = codes.AlreadyExists
 	case errors.Is(err, objectstore.ErrNotFound):
 		code = codes.NotFound
-	case errors.Is(err, metastore.ErrNotFound), errors.Is(err, errUncommittedShards):
+	case errors.Is(err, metastore.ErrNotFound), errors.Is(err, metastore.ErrCallEnded), errors.Is(err, errUncommittedShards):
 		code = codes.FailedPrecondition
 	}
 	return status.Error(code, err.Error())
@@ -92,6 +92,7 @@ func (s *Service) CreateSnapshot(ctx context.Context, request *flushpb.CreateSna
 		return nil, convertError(err)
 	}
 	requested := &metapb.CollectionSnapshot{Name: strings.Clone(request.Name), HasDefaultName: request.HasDefaultName, RequestId: strings.Clone(request.RequestId)}
+	ctx = metastore.AttachCall(ctx, metastore.Call{ID: request.CallId, RequestHash: request.RequestHash})
 	record, err := s.manager.createCurrentSnapshot(ctx, schema, requested, time.Duration(request.RetentionMs)*time.Millisecond)
 	return record, convertError(err)
 }

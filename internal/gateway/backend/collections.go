@@ -141,9 +141,13 @@ func (c *CollectionCache) findExpectedID(ctx context.Context, name, expectedID s
 		}
 		return nil
 	}
+	isNameCurrent := c.FindCached(name) != nil
 	state := c.catalog.GetState()
-	if findSchema(state) == nil && MayHaveNewerName(state, name, id) {
-		if state, err = c.SyncCatalog(ctx); err != nil {
+	if !state.IsDropped(id) && (!isNameCurrent || findSchema(state) == nil) {
+		// The alias lease may be renewed during a sync that fails, as after a pause.
+		_, err = c.SyncCatalog(ctx)
+		isNameCurrent = c.FindCached(name) != nil
+		if state = c.catalog.GetState(); err != nil && (!isNameCurrent || findSchema(state) == nil) {
 			return nil, err
 		}
 	}
@@ -151,11 +155,6 @@ func (c *CollectionCache) findExpectedID(ctx context.Context, name, expectedID s
 		return c.GetState(schema), nil
 	}
 	return nil, apierror.NewCollectionIDNotFound(name, id)
-}
-
-// MayHaveNewerName reports whether name can refer to collectionID in a catalog that is newer than state.
-func MayHaveNewerName(state *metastore.CatalogState, name string, collectionID uint64) bool {
-	return !state.IsDropped(collectionID) && (state.Collections[collectionID] == nil || state.CollectionsByName[name] == nil)
 }
 
 // SyncCatalog returns a linearizable catalog state.
@@ -167,14 +166,6 @@ func (c *CollectionCache) SyncCatalog(ctx context.Context) (*metastore.CatalogSt
 		return nil, apierror.New(codes.Unavailable, "the meta nodes are unavailable: %v", err)
 	}
 	return state, nil
-}
-
-// GetLatestCatalogState returns a linearizable catalog state, or the cached one while the meta nodes are unavailable.
-func (c *CollectionCache) GetLatestCatalogState(ctx context.Context) *metastore.CatalogState {
-	if state, err := c.SyncCatalog(ctx); err == nil {
-		return state
-	}
-	return c.catalog.GetState()
 }
 
 // GetState returns the state of a collection that the catalog has or had.
@@ -212,16 +203,12 @@ func (c *CollectionCache) CheckNotFenced(target *Collection) error {
 	return nil
 }
 
-// CheckNotDropped returns an error once the catalog shows that target is dropped or replaced.
+// CheckNotDropped returns a retryable error once the catalog shows that target is dropped or replaced.
 func (c *CollectionCache) CheckNotDropped(target *Collection) error {
-	switch {
-	case !c.catalog.GetState().IsDropped(target.Schema.Id):
-		return nil
-	case c.IsNameDropped(target):
-		return apierror.NewCollectionNotFound(target.Schema.Name)
-	default:
+	if c.catalog.GetState().IsDropped(target.Schema.Id) {
 		return apierror.NewCollectionReplaced(target.Schema.Name)
 	}
+	return nil
 }
 
 // IsNameDropped reports whether the catalog shows a drop of target. A recovery also writes a tombstone,

@@ -32,8 +32,11 @@ type CreateSnapshotRequest struct {
 	RetentionMs int64 `protobuf:"varint,4,opt,name=retention_ms,json=retentionMs,proto3" json:"retention_ms,omitempty"`
 	// The gateway chose name.
 	HasDefaultName bool `protobuf:"varint,20,opt,name=has_default_name,json=hasDefaultName,proto3" json:"has_default_name,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// The fields of a veclog.meta.CatalogCall, if the call has one; feature version 4.
+	CallId        string `protobuf:"bytes,21,opt,name=call_id,json=callId,proto3" json:"call_id,omitempty"`
+	RequestHash   uint64 `protobuf:"fixed64,22,opt,name=request_hash,json=requestHash,proto3" json:"request_hash,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *CreateSnapshotRequest) Reset() {
@@ -99,6 +102,20 @@ func (x *CreateSnapshotRequest) GetHasDefaultName() bool {
 		return x.HasDefaultName
 	}
 	return false
+}
+
+func (x *CreateSnapshotRequest) GetCallId() string {
+	if x != nil {
+		return x.CallId
+	}
+	return ""
+}
+
+func (x *CreateSnapshotRequest) GetRequestHash() uint64 {
+	if x != nil {
+		return x.RequestHash
+	}
+	return 0
 }
 
 type VerifyCopyRequest struct {
@@ -186,14 +203,16 @@ var File_internal_cluster_rpc_flushpb_recovery_proto protoreflect.FileDescriptor
 
 const file_internal_cluster_rpc_flushpb_recovery_proto_rawDesc = "" +
 	"\n" +
-	"+internal/cluster/rpc/flushpb/recovery.proto\x12\fveclog.flush\x1a\x19api/veclogv1/veclog.proto\x1a*internal/cluster/rpc/metapb/recovery.proto\"\xbc\x01\n" +
+	"+internal/cluster/rpc/flushpb/recovery.proto\x12\fveclog.flush\x1a\x19api/veclogv1/veclog.proto\x1a*internal/cluster/rpc/metapb/recovery.proto\"\xf8\x01\n" +
 	"\x15CreateSnapshotRequest\x12#\n" +
 	"\rcollection_id\x18\x01 \x01(\x06R\fcollectionId\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12\x1d\n" +
 	"\n" +
 	"request_id\x18\x03 \x01(\tR\trequestId\x12!\n" +
 	"\fretention_ms\x18\x04 \x01(\x03R\vretentionMs\x12(\n" +
-	"\x10has_default_name\x18\x14 \x01(\bR\x0ehasDefaultName\"8\n" +
+	"\x10has_default_name\x18\x14 \x01(\bR\x0ehasDefaultName\x12\x17\n" +
+	"\acall_id\x18\x15 \x01(\tR\x06callId\x12!\n" +
+	"\frequest_hash\x18\x16 \x01(\x06R\vrequestHash\"8\n" +
 	"\x11VerifyCopyRequest\x12#\n" +
 	"\rcollection_id\x18\x01 \x01(\x06R\fcollectionId\"\x14\n" +
 	"\x12VerifyCopyResponse2\xb8\x04\n" +

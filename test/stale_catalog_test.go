@@ -1,0 +1,83 @@
+package test
+
+import (
+	"context"
+	"sync"
+	"testing"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+
+	"github.com/gunnarsen-visual/veclog/api/veclogv1"
+	"github.com/gunnarsen-visual/veclog/client"
+	"github.com/gunnarsen-visual/veclog/internal/admin/devcluster"
+	"github.com/gunnarsen-visual/veclog/test/harness"
+)
+
+func TestGatewayWithoutMetaNodesGivesNoOutdatedCatalogAnswer(t *testing.T) {
+	t.Parallel()
+	c := harness.StartCluster(t, devcluster.Config{MetaNodeCount: 1, GatewayCount: 2})
+	ctx, partitioned, connected := harness.NewContext(t), connectStub(t, c), c.NewClient(client.Config{Addresses: c.GetGRPCAddresses()[1:]})
+	known := createSmallCollection(t, connected, "known", 1)
+	createSmallCollection(t, connected, "recreated", 1)
+	setAlias(t, connected, "switched", "known")
+	setAlias(t, connected, "deleted", "known")
+
+	c.PartitionNodes("gateway-0", "meta")
+	createSmallCollection(t, connected, "new", 1)
+	setAlias(t, connected, "switched", "new")
+	require.NoError(t, connected.DeleteAlias(ctx, "deleted"))
+	require.NoError(t, connected.DropCollection(ctx, "recreated"))
+	createSmallCollection(t, connected, "recreated", 1)
+	written := insertRows(t, connected, "recreated", client.Row{Key: "a", Vector: []float32{1}}, client.Row{Key: "b", Vector: []float32{2}})
+	page, err := connected.Scan(ctx, "recreated", client.ScanQuery{Limit: 1})
+	require.NoError(t, err)
+	_, err = connected.CreateIndex(ctx, "known", client.IndexOptions{})
+	require.NoError(t, err)
+
+	var calls sync.WaitGroup
+	for name, call := range map[string]func(context.Context) (any, error){
+		"describe a switched alias": func(ctx context.Context) (any, error) {
+			return partitioned.DescribeCollection(ctx, &veclogv1.DescribeCollectionRequest{Name: "switched"})
+		},
+		"describe a new collection": func(ctx context.Context) (any, error) {
+			return partitioned.DescribeCollection(ctx, &veclogv1.DescribeCollectionRequest{Name: "new"})
+		},
+		"describe a recreated collection": func(ctx context.Context) (any, error) {
+			return partitioned.DescribeCollection(ctx, &veclogv1.DescribeCollectionRequest{Name: "recreated"})
+		},
+		"describe a new index": func(ctx context.Context) (any, error) {
+			return partitioned.DescribeIndex(ctx, &veclogv1.DescribeIndexRequest{Collection: "known"})
+		},
+		"list collections": func(ctx context.Context) (any, error) {
+			return partitioned.ListCollections(ctx, &veclogv1.ListCollectionsRequest{})
+		},
+		"list aliases": func(ctx context.Context) (any, error) {
+			return partitioned.ListAliases(ctx, &veclogv1.ListAliasesRequest{})
+		},
+		"list snapshots": func(ctx context.Context) (any, error) {
+			return partitioned.ListSnapshots(ctx, &veclogv1.ListSnapshotsRequest{})
+		},
+		"token of a recreated collection": func(ctx context.Context) (any, error) {
+			return partitioned.Count(ctx, &veclogv1.CountRequest{Collection: "recreated", Positions: []string{written.Position}})
+		},
+		"cursor of a recreated collection": func(ctx context.Context) (any, error) {
+			return partitioned.Scan(ctx, &veclogv1.ScanRequest{Collection: "recreated", Cursor: page.NextCursor})
+		},
+		"expected_id through a deleted alias": func(ctx context.Context) (any, error) {
+			return partitioned.Delete(ctx, &veclogv1.DeleteRequest{Collection: "deleted", ExpectedId: known.ID, Keys: []string{"a"}})
+		},
+	} {
+		calls.Go(func() {
+			response, err := call(harness.NewContext(t))
+			assert.Equal(t, codes.Unavailable, status.Code(err), "%s: response %v, error %v", name, response, err)
+		})
+	}
+	calls.Wait()
+
+	described, err := c.NewClient(client.Config{Addresses: c.GetGRPCAddresses()[:1]}).DescribeCollection(harness.NewContext(t), "known")
+	require.NoError(t, err)
+	require.Equal(t, known.ID, described.ID)
+}
