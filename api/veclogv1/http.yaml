@@ -4,6 +4,7 @@ config_version: 3
 http:
   rules:
     - {selector: veclog.v1.Veclog.CreateCollection, post: /v1/collections, body: "*"}
+    - {selector: veclog.v1.Veclog.BeginCall, post: /v1/calls, body: "*"}
     - {selector: veclog.v1.Veclog.ListCollections, get: /v1/collections}
     - {selector: veclog.v1.Veclog.DescribeCollection, get: "/v1/collections/{name}"}
     - selector: veclog.v1.Veclog.DropCollection

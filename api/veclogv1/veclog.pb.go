@@ -2024,6 +2024,87 @@ func (*DropCollectionResponse) Descriptor() ([]byte, []int) {
 	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{34}
 }
 
+type BeginCallRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *BeginCallRequest) Reset() {
+	*x = BeginCallRequest{}
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[35]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *BeginCallRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*BeginCallRequest) ProtoMessage() {}
+
+func (x *BeginCallRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[35]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use BeginCallRequest.ProtoReflect.Descriptor instead.
+func (*BeginCallRequest) Descriptor() ([]byte, []int) {
+	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{35}
+}
+
+type BeginCallResponse struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Empty before feature version 4.
+	CallId        string `protobuf:"bytes,1,opt,name=call_id,json=callId,proto3" json:"call_id,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *BeginCallResponse) Reset() {
+	*x = BeginCallResponse{}
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[36]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *BeginCallResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*BeginCallResponse) ProtoMessage() {}
+
+func (x *BeginCallResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[36]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use BeginCallResponse.ProtoReflect.Descriptor instead.
+func (*BeginCallResponse) Descriptor() ([]byte, []int) {
+	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{36}
+}
+
+func (x *BeginCallResponse) GetCallId() string {
+	if x != nil {
+		return x.CallId
+	}
+	return ""
+}
+
 type Index struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// "untrained" (too few rows; searches are exact), "building", "ready" or "unknown" (no query node answers).
@@ -2049,7 +2130,7 @@ type Index struct {
 
 func (x *Index) Reset() {
 	*x = Index{}
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[35]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2061,7 +2142,7 @@ func (x *Index) String() string {
 func (*Index) ProtoMessage() {}
 
 func (x *Index) ProtoReflect() protoreflect.Message {
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[35]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2074,7 +2155,7 @@ func (x *Index) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Index.ProtoReflect.Descriptor instead.
 func (*Index) Descriptor() ([]byte, []int) {
-	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{35}
+	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{37}
 }
 
 func (x *Index) GetState() string {
@@ -2149,7 +2230,7 @@ type RecallMeasurement struct {
 
 func (x *RecallMeasurement) Reset() {
 	*x = RecallMeasurement{}
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[36]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2161,7 +2242,7 @@ func (x *RecallMeasurement) String() string {
 func (*RecallMeasurement) ProtoMessage() {}
 
 func (x *RecallMeasurement) ProtoReflect() protoreflect.Message {
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[36]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2174,7 +2255,7 @@ func (x *RecallMeasurement) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RecallMeasurement.ProtoReflect.Descriptor instead.
 func (*RecallMeasurement) Descriptor() ([]byte, []int) {
-	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{36}
+	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{38}
 }
 
 func (x *RecallMeasurement) GetRecall() float64 {
@@ -2218,7 +2299,7 @@ type CreateIndexRequest struct {
 
 func (x *CreateIndexRequest) Reset() {
 	*x = CreateIndexRequest{}
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[37]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[39]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2230,7 +2311,7 @@ func (x *CreateIndexRequest) String() string {
 func (*CreateIndexRequest) ProtoMessage() {}
 
 func (x *CreateIndexRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[37]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[39]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2243,7 +2324,7 @@ func (x *CreateIndexRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CreateIndexRequest.ProtoReflect.Descriptor instead.
 func (*CreateIndexRequest) Descriptor() ([]byte, []int) {
-	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{37}
+	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{39}
 }
 
 func (x *CreateIndexRequest) GetCollection() string {
@@ -2276,7 +2357,7 @@ type DescribeIndexRequest struct {
 
 func (x *DescribeIndexRequest) Reset() {
 	*x = DescribeIndexRequest{}
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[38]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[40]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2288,7 +2369,7 @@ func (x *DescribeIndexRequest) String() string {
 func (*DescribeIndexRequest) ProtoMessage() {}
 
 func (x *DescribeIndexRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[38]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[40]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2301,7 +2382,7 @@ func (x *DescribeIndexRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DescribeIndexRequest.ProtoReflect.Descriptor instead.
 func (*DescribeIndexRequest) Descriptor() ([]byte, []int) {
-	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{38}
+	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{40}
 }
 
 func (x *DescribeIndexRequest) GetCollection() string {
@@ -2323,7 +2404,7 @@ type Alias struct {
 
 func (x *Alias) Reset() {
 	*x = Alias{}
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[39]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[41]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2335,7 +2416,7 @@ func (x *Alias) String() string {
 func (*Alias) ProtoMessage() {}
 
 func (x *Alias) ProtoReflect() protoreflect.Message {
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[39]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[41]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2348,7 +2429,7 @@ func (x *Alias) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Alias.ProtoReflect.Descriptor instead.
 func (*Alias) Descriptor() ([]byte, []int) {
-	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{39}
+	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{41}
 }
 
 func (x *Alias) GetAlias() string {
@@ -2382,7 +2463,7 @@ type SetAliasRequest struct {
 
 func (x *SetAliasRequest) Reset() {
 	*x = SetAliasRequest{}
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[40]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[42]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2394,7 +2475,7 @@ func (x *SetAliasRequest) String() string {
 func (*SetAliasRequest) ProtoMessage() {}
 
 func (x *SetAliasRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[40]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[42]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2407,7 +2488,7 @@ func (x *SetAliasRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetAliasRequest.ProtoReflect.Descriptor instead.
 func (*SetAliasRequest) Descriptor() ([]byte, []int) {
-	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{40}
+	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{42}
 }
 
 func (x *SetAliasRequest) GetAlias() string {
@@ -2432,7 +2513,7 @@ type ListAliasesRequest struct {
 
 func (x *ListAliasesRequest) Reset() {
 	*x = ListAliasesRequest{}
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[41]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[43]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2444,7 +2525,7 @@ func (x *ListAliasesRequest) String() string {
 func (*ListAliasesRequest) ProtoMessage() {}
 
 func (x *ListAliasesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[41]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[43]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2457,7 +2538,7 @@ func (x *ListAliasesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListAliasesRequest.ProtoReflect.Descriptor instead.
 func (*ListAliasesRequest) Descriptor() ([]byte, []int) {
-	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{41}
+	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{43}
 }
 
 type ListAliasesResponse struct {
@@ -2469,7 +2550,7 @@ type ListAliasesResponse struct {
 
 func (x *ListAliasesResponse) Reset() {
 	*x = ListAliasesResponse{}
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[42]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[44]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2481,7 +2562,7 @@ func (x *ListAliasesResponse) String() string {
 func (*ListAliasesResponse) ProtoMessage() {}
 
 func (x *ListAliasesResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[42]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[44]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2494,7 +2575,7 @@ func (x *ListAliasesResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListAliasesResponse.ProtoReflect.Descriptor instead.
 func (*ListAliasesResponse) Descriptor() ([]byte, []int) {
-	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{42}
+	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{44}
 }
 
 func (x *ListAliasesResponse) GetAliases() []*Alias {
@@ -2513,7 +2594,7 @@ type DeleteAliasRequest struct {
 
 func (x *DeleteAliasRequest) Reset() {
 	*x = DeleteAliasRequest{}
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[43]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[45]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2525,7 +2606,7 @@ func (x *DeleteAliasRequest) String() string {
 func (*DeleteAliasRequest) ProtoMessage() {}
 
 func (x *DeleteAliasRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[43]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[45]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2538,7 +2619,7 @@ func (x *DeleteAliasRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DeleteAliasRequest.ProtoReflect.Descriptor instead.
 func (*DeleteAliasRequest) Descriptor() ([]byte, []int) {
-	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{43}
+	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{45}
 }
 
 func (x *DeleteAliasRequest) GetAlias() string {
@@ -2556,7 +2637,7 @@ type DeleteAliasResponse struct {
 
 func (x *DeleteAliasResponse) Reset() {
 	*x = DeleteAliasResponse{}
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[44]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[46]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2568,7 +2649,7 @@ func (x *DeleteAliasResponse) String() string {
 func (*DeleteAliasResponse) ProtoMessage() {}
 
 func (x *DeleteAliasResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[44]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[46]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2581,7 +2662,7 @@ func (x *DeleteAliasResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DeleteAliasResponse.ProtoReflect.Descriptor instead.
 func (*DeleteAliasResponse) Descriptor() ([]byte, []int) {
-	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{44}
+	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{46}
 }
 
 type DropIndexRequest struct {
@@ -2595,7 +2676,7 @@ type DropIndexRequest struct {
 
 func (x *DropIndexRequest) Reset() {
 	*x = DropIndexRequest{}
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[45]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[47]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2607,7 +2688,7 @@ func (x *DropIndexRequest) String() string {
 func (*DropIndexRequest) ProtoMessage() {}
 
 func (x *DropIndexRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[45]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[47]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2620,7 +2701,7 @@ func (x *DropIndexRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DropIndexRequest.ProtoReflect.Descriptor instead.
 func (*DropIndexRequest) Descriptor() ([]byte, []int) {
-	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{45}
+	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{47}
 }
 
 func (x *DropIndexRequest) GetCollection() string {
@@ -2645,7 +2726,7 @@ type DropIndexResponse struct {
 
 func (x *DropIndexResponse) Reset() {
 	*x = DropIndexResponse{}
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[46]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[48]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2657,7 +2738,7 @@ func (x *DropIndexResponse) String() string {
 func (*DropIndexResponse) ProtoMessage() {}
 
 func (x *DropIndexResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[46]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[48]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2670,7 +2751,7 @@ func (x *DropIndexResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DropIndexResponse.ProtoReflect.Descriptor instead.
 func (*DropIndexResponse) Descriptor() ([]byte, []int) {
-	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{46}
+	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{48}
 }
 
 type Row struct {
@@ -2694,7 +2775,7 @@ type Row struct {
 
 func (x *Row) Reset() {
 	*x = Row{}
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[47]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[49]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2706,7 +2787,7 @@ func (x *Row) String() string {
 func (*Row) ProtoMessage() {}
 
 func (x *Row) ProtoReflect() protoreflect.Message {
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[47]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[49]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2719,7 +2800,7 @@ func (x *Row) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Row.ProtoReflect.Descriptor instead.
 func (*Row) Descriptor() ([]byte, []int) {
-	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{47}
+	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{49}
 }
 
 func (x *Row) GetKey() string {
@@ -2784,7 +2865,7 @@ type Producer struct {
 
 func (x *Producer) Reset() {
 	*x = Producer{}
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[48]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[50]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2796,7 +2877,7 @@ func (x *Producer) String() string {
 func (*Producer) ProtoMessage() {}
 
 func (x *Producer) ProtoReflect() protoreflect.Message {
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[48]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[50]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2809,7 +2890,7 @@ func (x *Producer) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Producer.ProtoReflect.Descriptor instead.
 func (*Producer) Descriptor() ([]byte, []int) {
-	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{48}
+	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{50}
 }
 
 func (x *Producer) GetId() []byte {
@@ -2857,7 +2938,7 @@ type GetWriteTicketRequest struct {
 
 func (x *GetWriteTicketRequest) Reset() {
 	*x = GetWriteTicketRequest{}
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[49]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[51]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2869,7 +2950,7 @@ func (x *GetWriteTicketRequest) String() string {
 func (*GetWriteTicketRequest) ProtoMessage() {}
 
 func (x *GetWriteTicketRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[49]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[51]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2882,7 +2963,7 @@ func (x *GetWriteTicketRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetWriteTicketRequest.ProtoReflect.Descriptor instead.
 func (*GetWriteTicketRequest) Descriptor() ([]byte, []int) {
-	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{49}
+	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{51}
 }
 
 func (x *GetWriteTicketRequest) GetCollection() string {
@@ -2901,7 +2982,7 @@ type GetWriteTicketResponse struct {
 
 func (x *GetWriteTicketResponse) Reset() {
 	*x = GetWriteTicketResponse{}
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[50]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[52]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2913,7 +2994,7 @@ func (x *GetWriteTicketResponse) String() string {
 func (*GetWriteTicketResponse) ProtoMessage() {}
 
 func (x *GetWriteTicketResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[50]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[52]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2926,7 +3007,7 @@ func (x *GetWriteTicketResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetWriteTicketResponse.ProtoReflect.Descriptor instead.
 func (*GetWriteTicketResponse) Descriptor() ([]byte, []int) {
-	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{50}
+	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{52}
 }
 
 func (x *GetWriteTicketResponse) GetWriteTicket() *WriteTicket {
@@ -2952,7 +3033,7 @@ type WriteTicket struct {
 
 func (x *WriteTicket) Reset() {
 	*x = WriteTicket{}
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[51]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[53]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2964,7 +3045,7 @@ func (x *WriteTicket) String() string {
 func (*WriteTicket) ProtoMessage() {}
 
 func (x *WriteTicket) ProtoReflect() protoreflect.Message {
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[51]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[53]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2977,7 +3058,7 @@ func (x *WriteTicket) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WriteTicket.ProtoReflect.Descriptor instead.
 func (*WriteTicket) Descriptor() ([]byte, []int) {
-	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{51}
+	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{53}
 }
 
 func (x *WriteTicket) GetValue() []byte {
@@ -3017,7 +3098,7 @@ type CloseProducerRequest struct {
 
 func (x *CloseProducerRequest) Reset() {
 	*x = CloseProducerRequest{}
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[52]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[54]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3029,7 +3110,7 @@ func (x *CloseProducerRequest) String() string {
 func (*CloseProducerRequest) ProtoMessage() {}
 
 func (x *CloseProducerRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[52]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[54]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3042,7 +3123,7 @@ func (x *CloseProducerRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CloseProducerRequest.ProtoReflect.Descriptor instead.
 func (*CloseProducerRequest) Descriptor() ([]byte, []int) {
-	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{52}
+	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{54}
 }
 
 func (x *CloseProducerRequest) GetCollection() string {
@@ -3081,7 +3162,7 @@ type CloseProducerResponse struct {
 
 func (x *CloseProducerResponse) Reset() {
 	*x = CloseProducerResponse{}
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[53]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[55]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3093,7 +3174,7 @@ func (x *CloseProducerResponse) String() string {
 func (*CloseProducerResponse) ProtoMessage() {}
 
 func (x *CloseProducerResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[53]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[55]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3106,7 +3187,7 @@ func (x *CloseProducerResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CloseProducerResponse.ProtoReflect.Descriptor instead.
 func (*CloseProducerResponse) Descriptor() ([]byte, []int) {
-	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{53}
+	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{55}
 }
 
 type InsertRequest struct {
@@ -3136,7 +3217,7 @@ type InsertRequest struct {
 
 func (x *InsertRequest) Reset() {
 	*x = InsertRequest{}
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[54]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[56]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3148,7 +3229,7 @@ func (x *InsertRequest) String() string {
 func (*InsertRequest) ProtoMessage() {}
 
 func (x *InsertRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[54]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[56]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3161,7 +3242,7 @@ func (x *InsertRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use InsertRequest.ProtoReflect.Descriptor instead.
 func (*InsertRequest) Descriptor() ([]byte, []int) {
-	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{54}
+	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{56}
 }
 
 func (x *InsertRequest) GetCollection() string {
@@ -3249,7 +3330,7 @@ type RowUpdate struct {
 
 func (x *RowUpdate) Reset() {
 	*x = RowUpdate{}
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[55]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[57]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3261,7 +3342,7 @@ func (x *RowUpdate) String() string {
 func (*RowUpdate) ProtoMessage() {}
 
 func (x *RowUpdate) ProtoReflect() protoreflect.Message {
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[55]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[57]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3274,7 +3355,7 @@ func (x *RowUpdate) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RowUpdate.ProtoReflect.Descriptor instead.
 func (*RowUpdate) Descriptor() ([]byte, []int) {
-	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{55}
+	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{57}
 }
 
 func (x *RowUpdate) GetKey() string {
@@ -3326,7 +3407,7 @@ type UpdateRequest struct {
 
 func (x *UpdateRequest) Reset() {
 	*x = UpdateRequest{}
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[56]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[58]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3338,7 +3419,7 @@ func (x *UpdateRequest) String() string {
 func (*UpdateRequest) ProtoMessage() {}
 
 func (x *UpdateRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[56]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[58]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3351,7 +3432,7 @@ func (x *UpdateRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use UpdateRequest.ProtoReflect.Descriptor instead.
 func (*UpdateRequest) Descriptor() ([]byte, []int) {
-	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{56}
+	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{58}
 }
 
 func (x *UpdateRequest) GetCollection() string {
@@ -3427,7 +3508,7 @@ type DeleteRequest struct {
 
 func (x *DeleteRequest) Reset() {
 	*x = DeleteRequest{}
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[57]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[59]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3439,7 +3520,7 @@ func (x *DeleteRequest) String() string {
 func (*DeleteRequest) ProtoMessage() {}
 
 func (x *DeleteRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[57]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[59]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3452,7 +3533,7 @@ func (x *DeleteRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DeleteRequest.ProtoReflect.Descriptor instead.
 func (*DeleteRequest) Descriptor() ([]byte, []int) {
-	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{57}
+	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{59}
 }
 
 func (x *DeleteRequest) GetCollection() string {
@@ -3521,7 +3602,7 @@ type ShardPosition struct {
 
 func (x *ShardPosition) Reset() {
 	*x = ShardPosition{}
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[58]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[60]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3533,7 +3614,7 @@ func (x *ShardPosition) String() string {
 func (*ShardPosition) ProtoMessage() {}
 
 func (x *ShardPosition) ProtoReflect() protoreflect.Message {
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[58]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[60]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3546,7 +3627,7 @@ func (x *ShardPosition) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ShardPosition.ProtoReflect.Descriptor instead.
 func (*ShardPosition) Descriptor() ([]byte, []int) {
-	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{58}
+	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{60}
 }
 
 func (x *ShardPosition) GetShard() uint32 {
@@ -3579,7 +3660,7 @@ type WriteResponse struct {
 
 func (x *WriteResponse) Reset() {
 	*x = WriteResponse{}
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[59]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[61]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3591,7 +3672,7 @@ func (x *WriteResponse) String() string {
 func (*WriteResponse) ProtoMessage() {}
 
 func (x *WriteResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[59]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[61]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3604,7 +3685,7 @@ func (x *WriteResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WriteResponse.ProtoReflect.Descriptor instead.
 func (*WriteResponse) Descriptor() ([]byte, []int) {
-	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{59}
+	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{61}
 }
 
 func (x *WriteResponse) GetPosition() string {
@@ -3645,7 +3726,7 @@ type WriteStreamRequest struct {
 
 func (x *WriteStreamRequest) Reset() {
 	*x = WriteStreamRequest{}
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[60]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[62]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3657,7 +3738,7 @@ func (x *WriteStreamRequest) String() string {
 func (*WriteStreamRequest) ProtoMessage() {}
 
 func (x *WriteStreamRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[60]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[62]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3670,7 +3751,7 @@ func (x *WriteStreamRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WriteStreamRequest.ProtoReflect.Descriptor instead.
 func (*WriteStreamRequest) Descriptor() ([]byte, []int) {
-	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{60}
+	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{62}
 }
 
 func (x *WriteStreamRequest) GetWrites() []*StreamedWrite {
@@ -3696,7 +3777,7 @@ type StreamedWrite struct {
 
 func (x *StreamedWrite) Reset() {
 	*x = StreamedWrite{}
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[61]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[63]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3708,7 +3789,7 @@ func (x *StreamedWrite) String() string {
 func (*StreamedWrite) ProtoMessage() {}
 
 func (x *StreamedWrite) ProtoReflect() protoreflect.Message {
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[61]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[63]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3721,7 +3802,7 @@ func (x *StreamedWrite) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StreamedWrite.ProtoReflect.Descriptor instead.
 func (*StreamedWrite) Descriptor() ([]byte, []int) {
-	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{61}
+	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{63}
 }
 
 func (x *StreamedWrite) GetId() uint64 {
@@ -3771,7 +3852,7 @@ type WriteStreamResponse struct {
 
 func (x *WriteStreamResponse) Reset() {
 	*x = WriteStreamResponse{}
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[62]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[64]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3783,7 +3864,7 @@ func (x *WriteStreamResponse) String() string {
 func (*WriteStreamResponse) ProtoMessage() {}
 
 func (x *WriteStreamResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[62]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[64]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3796,7 +3877,7 @@ func (x *WriteStreamResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WriteStreamResponse.ProtoReflect.Descriptor instead.
 func (*WriteStreamResponse) Descriptor() ([]byte, []int) {
-	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{62}
+	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{64}
 }
 
 func (x *WriteStreamResponse) GetResults() []*StreamedResult {
@@ -3828,7 +3909,7 @@ type StreamedResult struct {
 
 func (x *StreamedResult) Reset() {
 	*x = StreamedResult{}
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[63]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[65]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3840,7 +3921,7 @@ func (x *StreamedResult) String() string {
 func (*StreamedResult) ProtoMessage() {}
 
 func (x *StreamedResult) ProtoReflect() protoreflect.Message {
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[63]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[65]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3853,7 +3934,7 @@ func (x *StreamedResult) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StreamedResult.ProtoReflect.Descriptor instead.
 func (*StreamedResult) Descriptor() ([]byte, []int) {
-	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{63}
+	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{65}
 }
 
 func (x *StreamedResult) GetId() uint64 {
@@ -3932,7 +4013,7 @@ type SearchRequest struct {
 
 func (x *SearchRequest) Reset() {
 	*x = SearchRequest{}
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[64]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[66]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3944,7 +4025,7 @@ func (x *SearchRequest) String() string {
 func (*SearchRequest) ProtoMessage() {}
 
 func (x *SearchRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[64]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[66]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3957,7 +4038,7 @@ func (x *SearchRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SearchRequest.ProtoReflect.Descriptor instead.
 func (*SearchRequest) Descriptor() ([]byte, []int) {
-	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{64}
+	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{66}
 }
 
 func (x *SearchRequest) GetCollection() string {
@@ -4097,7 +4178,7 @@ type Hit struct {
 
 func (x *Hit) Reset() {
 	*x = Hit{}
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[65]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[67]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4109,7 +4190,7 @@ func (x *Hit) String() string {
 func (*Hit) ProtoMessage() {}
 
 func (x *Hit) ProtoReflect() protoreflect.Message {
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[65]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[67]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4122,7 +4203,7 @@ func (x *Hit) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Hit.ProtoReflect.Descriptor instead.
 func (*Hit) Descriptor() ([]byte, []int) {
-	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{65}
+	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{67}
 }
 
 func (x *Hit) GetKey() string {
@@ -4187,7 +4268,7 @@ type SearchResponse struct {
 
 func (x *SearchResponse) Reset() {
 	*x = SearchResponse{}
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[66]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[68]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4199,7 +4280,7 @@ func (x *SearchResponse) String() string {
 func (*SearchResponse) ProtoMessage() {}
 
 func (x *SearchResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[66]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[68]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4212,7 +4293,7 @@ func (x *SearchResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SearchResponse.ProtoReflect.Descriptor instead.
 func (*SearchResponse) Descriptor() ([]byte, []int) {
-	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{66}
+	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{68}
 }
 
 func (x *SearchResponse) GetHits() []*Hit {
@@ -4252,7 +4333,7 @@ type BatchSearchRequest struct {
 
 func (x *BatchSearchRequest) Reset() {
 	*x = BatchSearchRequest{}
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[67]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[69]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4264,7 +4345,7 @@ func (x *BatchSearchRequest) String() string {
 func (*BatchSearchRequest) ProtoMessage() {}
 
 func (x *BatchSearchRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[67]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[69]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4277,7 +4358,7 @@ func (x *BatchSearchRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BatchSearchRequest.ProtoReflect.Descriptor instead.
 func (*BatchSearchRequest) Descriptor() ([]byte, []int) {
-	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{67}
+	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{69}
 }
 
 func (x *BatchSearchRequest) GetCollection() string {
@@ -4327,7 +4408,7 @@ type BatchSearchResponse struct {
 
 func (x *BatchSearchResponse) Reset() {
 	*x = BatchSearchResponse{}
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[68]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[70]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4339,7 +4420,7 @@ func (x *BatchSearchResponse) String() string {
 func (*BatchSearchResponse) ProtoMessage() {}
 
 func (x *BatchSearchResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[68]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[70]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4352,7 +4433,7 @@ func (x *BatchSearchResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BatchSearchResponse.ProtoReflect.Descriptor instead.
 func (*BatchSearchResponse) Descriptor() ([]byte, []int) {
-	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{68}
+	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{70}
 }
 
 func (x *BatchSearchResponse) GetResults() []*SearchResponse {
@@ -4383,7 +4464,7 @@ type GetRequest struct {
 
 func (x *GetRequest) Reset() {
 	*x = GetRequest{}
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[69]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[71]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4395,7 +4476,7 @@ func (x *GetRequest) String() string {
 func (*GetRequest) ProtoMessage() {}
 
 func (x *GetRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[69]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[71]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4408,7 +4489,7 @@ func (x *GetRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetRequest.ProtoReflect.Descriptor instead.
 func (*GetRequest) Descriptor() ([]byte, []int) {
-	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{69}
+	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{71}
 }
 
 func (x *GetRequest) GetCollection() string {
@@ -4457,7 +4538,7 @@ type GetResponse struct {
 
 func (x *GetResponse) Reset() {
 	*x = GetResponse{}
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[70]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[72]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4469,7 +4550,7 @@ func (x *GetResponse) String() string {
 func (*GetResponse) ProtoMessage() {}
 
 func (x *GetResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[70]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[72]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4482,7 +4563,7 @@ func (x *GetResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetResponse.ProtoReflect.Descriptor instead.
 func (*GetResponse) Descriptor() ([]byte, []int) {
-	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{70}
+	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{72}
 }
 
 func (x *GetResponse) GetRows() []*Row {
@@ -4521,7 +4602,7 @@ type ScanRequest struct {
 
 func (x *ScanRequest) Reset() {
 	*x = ScanRequest{}
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[71]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[73]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4533,7 +4614,7 @@ func (x *ScanRequest) String() string {
 func (*ScanRequest) ProtoMessage() {}
 
 func (x *ScanRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[71]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[73]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4546,7 +4627,7 @@ func (x *ScanRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ScanRequest.ProtoReflect.Descriptor instead.
 func (*ScanRequest) Descriptor() ([]byte, []int) {
-	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{71}
+	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{73}
 }
 
 func (x *ScanRequest) GetCollection() string {
@@ -4627,7 +4708,7 @@ type ScanResponse struct {
 
 func (x *ScanResponse) Reset() {
 	*x = ScanResponse{}
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[72]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[74]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4639,7 +4720,7 @@ func (x *ScanResponse) String() string {
 func (*ScanResponse) ProtoMessage() {}
 
 func (x *ScanResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[72]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[74]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4652,7 +4733,7 @@ func (x *ScanResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ScanResponse.ProtoReflect.Descriptor instead.
 func (*ScanResponse) Descriptor() ([]byte, []int) {
-	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{72}
+	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{74}
 }
 
 func (x *ScanResponse) GetRows() []*Row {
@@ -4698,7 +4779,7 @@ type CountRequest struct {
 
 func (x *CountRequest) Reset() {
 	*x = CountRequest{}
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[73]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[75]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4710,7 +4791,7 @@ func (x *CountRequest) String() string {
 func (*CountRequest) ProtoMessage() {}
 
 func (x *CountRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[73]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[75]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4723,7 +4804,7 @@ func (x *CountRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CountRequest.ProtoReflect.Descriptor instead.
 func (*CountRequest) Descriptor() ([]byte, []int) {
-	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{73}
+	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{75}
 }
 
 func (x *CountRequest) GetCollection() string {
@@ -4771,7 +4852,7 @@ type CountResponse struct {
 
 func (x *CountResponse) Reset() {
 	*x = CountResponse{}
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[74]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[76]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4783,7 +4864,7 @@ func (x *CountResponse) String() string {
 func (*CountResponse) ProtoMessage() {}
 
 func (x *CountResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[74]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[76]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4796,7 +4877,7 @@ func (x *CountResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CountResponse.ProtoReflect.Descriptor instead.
 func (*CountResponse) Descriptor() ([]byte, []int) {
-	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{74}
+	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{76}
 }
 
 func (x *CountResponse) GetRowCount() uint64 {
@@ -4827,7 +4908,7 @@ type ExportShardRequest struct {
 
 func (x *ExportShardRequest) Reset() {
 	*x = ExportShardRequest{}
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[75]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[77]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4839,7 +4920,7 @@ func (x *ExportShardRequest) String() string {
 func (*ExportShardRequest) ProtoMessage() {}
 
 func (x *ExportShardRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[75]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[77]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4852,7 +4933,7 @@ func (x *ExportShardRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ExportShardRequest.ProtoReflect.Descriptor instead.
 func (*ExportShardRequest) Descriptor() ([]byte, []int) {
-	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{75}
+	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{77}
 }
 
 func (x *ExportShardRequest) GetCollection() string {
@@ -4901,7 +4982,7 @@ type ExportShardResponse struct {
 
 func (x *ExportShardResponse) Reset() {
 	*x = ExportShardResponse{}
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[76]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[78]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4913,7 +4994,7 @@ func (x *ExportShardResponse) String() string {
 func (*ExportShardResponse) ProtoMessage() {}
 
 func (x *ExportShardResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[76]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[78]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4926,7 +5007,7 @@ func (x *ExportShardResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ExportShardResponse.ProtoReflect.Descriptor instead.
 func (*ExportShardResponse) Descriptor() ([]byte, []int) {
-	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{76}
+	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{78}
 }
 
 func (x *ExportShardResponse) GetPosition() string {
@@ -4952,7 +5033,7 @@ type FlushRequest struct {
 
 func (x *FlushRequest) Reset() {
 	*x = FlushRequest{}
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[77]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[79]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4964,7 +5045,7 @@ func (x *FlushRequest) String() string {
 func (*FlushRequest) ProtoMessage() {}
 
 func (x *FlushRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[77]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[79]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4977,7 +5058,7 @@ func (x *FlushRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FlushRequest.ProtoReflect.Descriptor instead.
 func (*FlushRequest) Descriptor() ([]byte, []int) {
-	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{77}
+	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{79}
 }
 
 func (x *FlushRequest) GetCollection() string {
@@ -4996,7 +5077,7 @@ type FlushResponse struct {
 
 func (x *FlushResponse) Reset() {
 	*x = FlushResponse{}
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[78]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[80]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5008,7 +5089,7 @@ func (x *FlushResponse) String() string {
 func (*FlushResponse) ProtoMessage() {}
 
 func (x *FlushResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[78]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[80]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5021,7 +5102,7 @@ func (x *FlushResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FlushResponse.ProtoReflect.Descriptor instead.
 func (*FlushResponse) Descriptor() ([]byte, []int) {
-	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{78}
+	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{80}
 }
 
 func (x *FlushResponse) GetPosition() string {
@@ -5040,7 +5121,7 @@ type ListShardsRequest struct {
 
 func (x *ListShardsRequest) Reset() {
 	*x = ListShardsRequest{}
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[79]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[81]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5052,7 +5133,7 @@ func (x *ListShardsRequest) String() string {
 func (*ListShardsRequest) ProtoMessage() {}
 
 func (x *ListShardsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[79]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[81]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5065,7 +5146,7 @@ func (x *ListShardsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListShardsRequest.ProtoReflect.Descriptor instead.
 func (*ListShardsRequest) Descriptor() ([]byte, []int) {
-	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{79}
+	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{81}
 }
 
 func (x *ListShardsRequest) GetCollection() string {
@@ -5092,7 +5173,7 @@ type Shard struct {
 
 func (x *Shard) Reset() {
 	*x = Shard{}
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[80]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[82]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5104,7 +5185,7 @@ func (x *Shard) String() string {
 func (*Shard) ProtoMessage() {}
 
 func (x *Shard) ProtoReflect() protoreflect.Message {
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[80]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[82]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5117,7 +5198,7 @@ func (x *Shard) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Shard.ProtoReflect.Descriptor instead.
 func (*Shard) Descriptor() ([]byte, []int) {
-	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{80}
+	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{82}
 }
 
 func (x *Shard) GetShard() uint32 {
@@ -5178,7 +5259,7 @@ type ListShardsResponse struct {
 
 func (x *ListShardsResponse) Reset() {
 	*x = ListShardsResponse{}
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[81]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[83]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5190,7 +5271,7 @@ func (x *ListShardsResponse) String() string {
 func (*ListShardsResponse) ProtoMessage() {}
 
 func (x *ListShardsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[81]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[83]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5203,7 +5284,7 @@ func (x *ListShardsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListShardsResponse.ProtoReflect.Descriptor instead.
 func (*ListShardsResponse) Descriptor() ([]byte, []int) {
-	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{81}
+	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{83}
 }
 
 func (x *ListShardsResponse) GetShards() []*Shard {
@@ -5223,7 +5304,7 @@ type ExplainRequest struct {
 
 func (x *ExplainRequest) Reset() {
 	*x = ExplainRequest{}
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[82]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[84]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5235,7 +5316,7 @@ func (x *ExplainRequest) String() string {
 func (*ExplainRequest) ProtoMessage() {}
 
 func (x *ExplainRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[82]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[84]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5248,7 +5329,7 @@ func (x *ExplainRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ExplainRequest.ProtoReflect.Descriptor instead.
 func (*ExplainRequest) Descriptor() ([]byte, []int) {
-	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{82}
+	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{84}
 }
 
 func (x *ExplainRequest) GetCollection() string {
@@ -5275,7 +5356,7 @@ type ExplainResponse struct {
 
 func (x *ExplainResponse) Reset() {
 	*x = ExplainResponse{}
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[83]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[85]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5287,7 +5368,7 @@ func (x *ExplainResponse) String() string {
 func (*ExplainResponse) ProtoMessage() {}
 
 func (x *ExplainResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[83]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[85]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5300,7 +5381,7 @@ func (x *ExplainResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ExplainResponse.ProtoReflect.Descriptor instead.
 func (*ExplainResponse) Descriptor() ([]byte, []int) {
-	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{83}
+	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{85}
 }
 
 func (x *ExplainResponse) GetShard() *ShardStatus {
@@ -5340,7 +5421,7 @@ type KeyReplica struct {
 
 func (x *KeyReplica) Reset() {
 	*x = KeyReplica{}
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[84]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[86]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5352,7 +5433,7 @@ func (x *KeyReplica) String() string {
 func (*KeyReplica) ProtoMessage() {}
 
 func (x *KeyReplica) ProtoReflect() protoreflect.Message {
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[84]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[86]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5365,7 +5446,7 @@ func (x *KeyReplica) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use KeyReplica.ProtoReflect.Descriptor instead.
 func (*KeyReplica) Descriptor() ([]byte, []int) {
-	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{84}
+	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{86}
 }
 
 func (x *KeyReplica) GetNode() string {
@@ -5434,7 +5515,7 @@ type GetStatusRequest struct {
 
 func (x *GetStatusRequest) Reset() {
 	*x = GetStatusRequest{}
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[85]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[87]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5446,7 +5527,7 @@ func (x *GetStatusRequest) String() string {
 func (*GetStatusRequest) ProtoMessage() {}
 
 func (x *GetStatusRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[85]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[87]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5459,7 +5540,7 @@ func (x *GetStatusRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetStatusRequest.ProtoReflect.Descriptor instead.
 func (*GetStatusRequest) Descriptor() ([]byte, []int) {
-	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{85}
+	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{87}
 }
 
 func (x *GetStatusRequest) GetSelection() *StatusSelection {
@@ -5482,7 +5563,7 @@ type StatusSelection struct {
 
 func (x *StatusSelection) Reset() {
 	*x = StatusSelection{}
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[86]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[88]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5494,7 +5575,7 @@ func (x *StatusSelection) String() string {
 func (*StatusSelection) ProtoMessage() {}
 
 func (x *StatusSelection) ProtoReflect() protoreflect.Message {
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[86]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[88]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5507,7 +5588,7 @@ func (x *StatusSelection) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StatusSelection.ProtoReflect.Descriptor instead.
 func (*StatusSelection) Descriptor() ([]byte, []int) {
-	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{86}
+	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{88}
 }
 
 func (x *StatusSelection) GetCollectionName() string {
@@ -5541,7 +5622,7 @@ type GetStatusResponse struct {
 
 func (x *GetStatusResponse) Reset() {
 	*x = GetStatusResponse{}
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[87]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[89]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5553,7 +5634,7 @@ func (x *GetStatusResponse) String() string {
 func (*GetStatusResponse) ProtoMessage() {}
 
 func (x *GetStatusResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[87]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[89]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5566,7 +5647,7 @@ func (x *GetStatusResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetStatusResponse.ProtoReflect.Descriptor instead.
 func (*GetStatusResponse) Descriptor() ([]byte, []int) {
-	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{87}
+	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{89}
 }
 
 func (x *GetStatusResponse) GetClusterId() string {
@@ -5626,7 +5707,7 @@ type Problem struct {
 
 func (x *Problem) Reset() {
 	*x = Problem{}
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[88]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[90]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5638,7 +5719,7 @@ func (x *Problem) String() string {
 func (*Problem) ProtoMessage() {}
 
 func (x *Problem) ProtoReflect() protoreflect.Message {
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[88]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[90]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5651,7 +5732,7 @@ func (x *Problem) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Problem.ProtoReflect.Descriptor instead.
 func (*Problem) Descriptor() ([]byte, []int) {
-	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{88}
+	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{90}
 }
 
 func (x *Problem) GetSeverity() string {
@@ -5711,7 +5792,7 @@ type NodeStatus struct {
 
 func (x *NodeStatus) Reset() {
 	*x = NodeStatus{}
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[89]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[91]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5723,7 +5804,7 @@ func (x *NodeStatus) String() string {
 func (*NodeStatus) ProtoMessage() {}
 
 func (x *NodeStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[89]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[91]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5736,7 +5817,7 @@ func (x *NodeStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NodeStatus.ProtoReflect.Descriptor instead.
 func (*NodeStatus) Descriptor() ([]byte, []int) {
-	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{89}
+	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{91}
 }
 
 func (x *NodeStatus) GetName() string {
@@ -5848,7 +5929,7 @@ type GatewayCounters struct {
 
 func (x *GatewayCounters) Reset() {
 	*x = GatewayCounters{}
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[90]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[92]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5860,7 +5941,7 @@ func (x *GatewayCounters) String() string {
 func (*GatewayCounters) ProtoMessage() {}
 
 func (x *GatewayCounters) ProtoReflect() protoreflect.Message {
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[90]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[92]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5873,7 +5954,7 @@ func (x *GatewayCounters) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GatewayCounters.ProtoReflect.Descriptor instead.
 func (*GatewayCounters) Descriptor() ([]byte, []int) {
-	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{90}
+	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{92}
 }
 
 func (x *GatewayCounters) GetAcknowledgedRowCount() uint64 {
@@ -5934,7 +6015,7 @@ type CallCounters struct {
 
 func (x *CallCounters) Reset() {
 	*x = CallCounters{}
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[91]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[93]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5946,7 +6027,7 @@ func (x *CallCounters) String() string {
 func (*CallCounters) ProtoMessage() {}
 
 func (x *CallCounters) ProtoReflect() protoreflect.Message {
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[91]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[93]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5959,7 +6040,7 @@ func (x *CallCounters) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CallCounters.ProtoReflect.Descriptor instead.
 func (*CallCounters) Descriptor() ([]byte, []int) {
-	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{91}
+	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{93}
 }
 
 func (x *CallCounters) GetMethod() string {
@@ -6026,7 +6107,7 @@ type ErrorCounter struct {
 
 func (x *ErrorCounter) Reset() {
 	*x = ErrorCounter{}
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[92]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[94]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6038,7 +6119,7 @@ func (x *ErrorCounter) String() string {
 func (*ErrorCounter) ProtoMessage() {}
 
 func (x *ErrorCounter) ProtoReflect() protoreflect.Message {
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[92]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[94]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6051,7 +6132,7 @@ func (x *ErrorCounter) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ErrorCounter.ProtoReflect.Descriptor instead.
 func (*ErrorCounter) Descriptor() ([]byte, []int) {
-	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{92}
+	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{94}
 }
 
 func (x *ErrorCounter) GetCode() string {
@@ -6093,7 +6174,7 @@ type LatencyBucket struct {
 
 func (x *LatencyBucket) Reset() {
 	*x = LatencyBucket{}
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[93]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[95]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6105,7 +6186,7 @@ func (x *LatencyBucket) String() string {
 func (*LatencyBucket) ProtoMessage() {}
 
 func (x *LatencyBucket) ProtoReflect() protoreflect.Message {
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[93]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[95]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6118,7 +6199,7 @@ func (x *LatencyBucket) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LatencyBucket.ProtoReflect.Descriptor instead.
 func (*LatencyBucket) Descriptor() ([]byte, []int) {
-	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{93}
+	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{95}
 }
 
 func (x *LatencyBucket) GetUpperBoundSeconds() float64 {
@@ -6152,7 +6233,7 @@ type CollectionStatus struct {
 
 func (x *CollectionStatus) Reset() {
 	*x = CollectionStatus{}
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[94]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[96]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6164,7 +6245,7 @@ func (x *CollectionStatus) String() string {
 func (*CollectionStatus) ProtoMessage() {}
 
 func (x *CollectionStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[94]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[96]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6177,7 +6258,7 @@ func (x *CollectionStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CollectionStatus.ProtoReflect.Descriptor instead.
 func (*CollectionStatus) Descriptor() ([]byte, []int) {
-	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{94}
+	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{96}
 }
 
 func (x *CollectionStatus) GetCollection() *Collection {
@@ -6254,7 +6335,7 @@ type CollectionSummary struct {
 
 func (x *CollectionSummary) Reset() {
 	*x = CollectionSummary{}
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[95]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[97]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6266,7 +6347,7 @@ func (x *CollectionSummary) String() string {
 func (*CollectionSummary) ProtoMessage() {}
 
 func (x *CollectionSummary) ProtoReflect() protoreflect.Message {
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[95]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[97]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6279,7 +6360,7 @@ func (x *CollectionSummary) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CollectionSummary.ProtoReflect.Descriptor instead.
 func (*CollectionSummary) Descriptor() ([]byte, []int) {
-	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{95}
+	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{97}
 }
 
 func (x *CollectionSummary) GetState() string {
@@ -6372,7 +6453,7 @@ type ShardMap struct {
 
 func (x *ShardMap) Reset() {
 	*x = ShardMap{}
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[96]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[98]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6384,7 +6465,7 @@ func (x *ShardMap) String() string {
 func (*ShardMap) ProtoMessage() {}
 
 func (x *ShardMap) ProtoReflect() protoreflect.Message {
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[96]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[98]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6397,7 +6478,7 @@ func (x *ShardMap) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ShardMap.ProtoReflect.Descriptor instead.
 func (*ShardMap) Descriptor() ([]byte, []int) {
-	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{96}
+	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{98}
 }
 
 func (x *ShardMap) GetStates() []uint32 {
@@ -6435,7 +6516,7 @@ type ShardDetail struct {
 
 func (x *ShardDetail) Reset() {
 	*x = ShardDetail{}
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[97]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[99]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6447,7 +6528,7 @@ func (x *ShardDetail) String() string {
 func (*ShardDetail) ProtoMessage() {}
 
 func (x *ShardDetail) ProtoReflect() protoreflect.Message {
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[97]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[99]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6460,7 +6541,7 @@ func (x *ShardDetail) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ShardDetail.ProtoReflect.Descriptor instead.
 func (*ShardDetail) Descriptor() ([]byte, []int) {
-	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{97}
+	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{99}
 }
 
 func (x *ShardDetail) GetStatus() *ShardStatus {
@@ -6509,7 +6590,7 @@ type ShardReplica struct {
 
 func (x *ShardReplica) Reset() {
 	*x = ShardReplica{}
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[98]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[100]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6521,7 +6602,7 @@ func (x *ShardReplica) String() string {
 func (*ShardReplica) ProtoMessage() {}
 
 func (x *ShardReplica) ProtoReflect() protoreflect.Message {
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[98]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[100]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6534,7 +6615,7 @@ func (x *ShardReplica) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ShardReplica.ProtoReflect.Descriptor instead.
 func (*ShardReplica) Descriptor() ([]byte, []int) {
-	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{98}
+	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{100}
 }
 
 func (x *ShardReplica) GetNode() string {
@@ -6605,7 +6686,7 @@ type ShardStatus struct {
 
 func (x *ShardStatus) Reset() {
 	*x = ShardStatus{}
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[99]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[101]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6617,7 +6698,7 @@ func (x *ShardStatus) String() string {
 func (*ShardStatus) ProtoMessage() {}
 
 func (x *ShardStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[99]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[101]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6630,7 +6711,7 @@ func (x *ShardStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ShardStatus.ProtoReflect.Descriptor instead.
 func (*ShardStatus) Descriptor() ([]byte, []int) {
-	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{99}
+	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{101}
 }
 
 func (x *ShardStatus) GetShard() uint32 {
@@ -6726,7 +6807,7 @@ type ErrorDetail struct {
 	RefusedRows []uint32 `protobuf:"varint,3,rep,packed,name=refused_rows,json=refusedRows,proto3" json:"refused_rows,omitempty"`
 	// Indexes of the rows that may commit, even later.
 	UnknownRows []uint32 `protobuf:"varint,4,rep,packed,name=unknown_rows,json=unknownRows,proto3" json:"unknown_rows,omitempty"`
-	// Position token of the acknowledged rows.
+	// Position token of the acknowledged rows, or of the view that lacked the key of a search.
 	Position string `protobuf:"bytes,5,opt,name=position,proto3" json:"position,omitempty"`
 	// A new ticket, if the request's was too old or unknown. The attempt has then written nothing.
 	WriteTicket   *WriteTicket `protobuf:"bytes,6,opt,name=write_ticket,json=writeTicket,proto3" json:"write_ticket,omitempty"`
@@ -6736,7 +6817,7 @@ type ErrorDetail struct {
 
 func (x *ErrorDetail) Reset() {
 	*x = ErrorDetail{}
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[100]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[102]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6748,7 +6829,7 @@ func (x *ErrorDetail) String() string {
 func (*ErrorDetail) ProtoMessage() {}
 
 func (x *ErrorDetail) ProtoReflect() protoreflect.Message {
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[100]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[102]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6761,7 +6842,7 @@ func (x *ErrorDetail) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ErrorDetail.ProtoReflect.Descriptor instead.
 func (*ErrorDetail) Descriptor() ([]byte, []int) {
-	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{100}
+	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{102}
 }
 
 func (x *ErrorDetail) GetMessage() string {
@@ -6975,7 +7056,10 @@ const file_api_veclogv1_veclog_proto_rawDesc = "" +
 	"expectedId\x12\x14\n" +
 	"\x05purge\x18\x03 \x01(\bR\x05purge\x12\x1b\n" +
 	"\tkeep_live\x18\x04 \x01(\bR\bkeepLive\"\x18\n" +
-	"\x16DropCollectionResponse\"\x93\x03\n" +
+	"\x16DropCollectionResponse\"\x12\n" +
+	"\x10BeginCallRequest\",\n" +
+	"\x11BeginCallResponse\x12\x17\n" +
+	"\acall_id\x18\x01 \x01(\tR\x06callId\"\x93\x03\n" +
 	"\x05Index\x12\x14\n" +
 	"\x05state\x18\x01 \x01(\tR\x05state\x12#\n" +
 	"\rtarget_recall\x18\x02 \x01(\x01R\ftargetRecall\x12'\n" +
@@ -7423,9 +7507,10 @@ const file_api_veclogv1_veclog_proto_rawDesc = "" +
 	"\frefused_rows\x18\x03 \x03(\rR\vrefusedRows\x12!\n" +
 	"\funknown_rows\x18\x04 \x03(\rR\vunknownRows\x12\x1a\n" +
 	"\bposition\x18\x05 \x01(\tR\bposition\x129\n" +
-	"\fwrite_ticket\x18\x06 \x01(\v2\x16.veclog.v1.WriteTicketR\vwriteTicket2\x9d\x18\n" +
+	"\fwrite_ticket\x18\x06 \x01(\v2\x16.veclog.v1.WriteTicketR\vwriteTicket2\xe5\x18\n" +
 	"\x06Veclog\x12M\n" +
-	"\x10CreateCollection\x12\".veclog.v1.CreateCollectionRequest\x1a\x15.veclog.v1.Collection\x12X\n" +
+	"\x10CreateCollection\x12\".veclog.v1.CreateCollectionRequest\x1a\x15.veclog.v1.Collection\x12F\n" +
+	"\tBeginCall\x12\x1b.veclog.v1.BeginCallRequest\x1a\x1c.veclog.v1.BeginCallResponse\x12X\n" +
 	"\x0fListCollections\x12!.veclog.v1.ListCollectionsRequest\x1a\".veclog.v1.ListCollectionsResponse\x12Q\n" +
 	"\x12DescribeCollection\x12$.veclog.v1.DescribeCollectionRequest\x1a\x15.veclog.v1.Collection\x12U\n" +
 	"\x0eDropCollection\x12 .veclog.v1.DropCollectionRequest\x1a!.veclog.v1.DropCollectionResponse\x128\n" +
@@ -7479,7 +7564,7 @@ func file_api_veclogv1_veclog_proto_rawDescGZIP() []byte {
 	return file_api_veclogv1_veclog_proto_rawDescData
 }
 
-var file_api_veclogv1_veclog_proto_msgTypes = make([]protoimpl.MessageInfo, 104)
+var file_api_veclogv1_veclog_proto_msgTypes = make([]protoimpl.MessageInfo, 106)
 var file_api_veclogv1_veclog_proto_goTypes = []any{
 	(*Snapshot)(nil),                    // 0: veclog.v1.Snapshot
 	(*CreateSnapshotRequest)(nil),       // 1: veclog.v1.CreateSnapshotRequest
@@ -7516,226 +7601,230 @@ var file_api_veclogv1_veclog_proto_goTypes = []any{
 	(*DescribeCollectionRequest)(nil),   // 32: veclog.v1.DescribeCollectionRequest
 	(*DropCollectionRequest)(nil),       // 33: veclog.v1.DropCollectionRequest
 	(*DropCollectionResponse)(nil),      // 34: veclog.v1.DropCollectionResponse
-	(*Index)(nil),                       // 35: veclog.v1.Index
-	(*RecallMeasurement)(nil),           // 36: veclog.v1.RecallMeasurement
-	(*CreateIndexRequest)(nil),          // 37: veclog.v1.CreateIndexRequest
-	(*DescribeIndexRequest)(nil),        // 38: veclog.v1.DescribeIndexRequest
-	(*Alias)(nil),                       // 39: veclog.v1.Alias
-	(*SetAliasRequest)(nil),             // 40: veclog.v1.SetAliasRequest
-	(*ListAliasesRequest)(nil),          // 41: veclog.v1.ListAliasesRequest
-	(*ListAliasesResponse)(nil),         // 42: veclog.v1.ListAliasesResponse
-	(*DeleteAliasRequest)(nil),          // 43: veclog.v1.DeleteAliasRequest
-	(*DeleteAliasResponse)(nil),         // 44: veclog.v1.DeleteAliasResponse
-	(*DropIndexRequest)(nil),            // 45: veclog.v1.DropIndexRequest
-	(*DropIndexResponse)(nil),           // 46: veclog.v1.DropIndexResponse
-	(*Row)(nil),                         // 47: veclog.v1.Row
-	(*Producer)(nil),                    // 48: veclog.v1.Producer
-	(*GetWriteTicketRequest)(nil),       // 49: veclog.v1.GetWriteTicketRequest
-	(*GetWriteTicketResponse)(nil),      // 50: veclog.v1.GetWriteTicketResponse
-	(*WriteTicket)(nil),                 // 51: veclog.v1.WriteTicket
-	(*CloseProducerRequest)(nil),        // 52: veclog.v1.CloseProducerRequest
-	(*CloseProducerResponse)(nil),       // 53: veclog.v1.CloseProducerResponse
-	(*InsertRequest)(nil),               // 54: veclog.v1.InsertRequest
-	(*RowUpdate)(nil),                   // 55: veclog.v1.RowUpdate
-	(*UpdateRequest)(nil),               // 56: veclog.v1.UpdateRequest
-	(*DeleteRequest)(nil),               // 57: veclog.v1.DeleteRequest
-	(*ShardPosition)(nil),               // 58: veclog.v1.ShardPosition
-	(*WriteResponse)(nil),               // 59: veclog.v1.WriteResponse
-	(*WriteStreamRequest)(nil),          // 60: veclog.v1.WriteStreamRequest
-	(*StreamedWrite)(nil),               // 61: veclog.v1.StreamedWrite
-	(*WriteStreamResponse)(nil),         // 62: veclog.v1.WriteStreamResponse
-	(*StreamedResult)(nil),              // 63: veclog.v1.StreamedResult
-	(*SearchRequest)(nil),               // 64: veclog.v1.SearchRequest
-	(*Hit)(nil),                         // 65: veclog.v1.Hit
-	(*SearchResponse)(nil),              // 66: veclog.v1.SearchResponse
-	(*BatchSearchRequest)(nil),          // 67: veclog.v1.BatchSearchRequest
-	(*BatchSearchResponse)(nil),         // 68: veclog.v1.BatchSearchResponse
-	(*GetRequest)(nil),                  // 69: veclog.v1.GetRequest
-	(*GetResponse)(nil),                 // 70: veclog.v1.GetResponse
-	(*ScanRequest)(nil),                 // 71: veclog.v1.ScanRequest
-	(*ScanResponse)(nil),                // 72: veclog.v1.ScanResponse
-	(*CountRequest)(nil),                // 73: veclog.v1.CountRequest
-	(*CountResponse)(nil),               // 74: veclog.v1.CountResponse
-	(*ExportShardRequest)(nil),          // 75: veclog.v1.ExportShardRequest
-	(*ExportShardResponse)(nil),         // 76: veclog.v1.ExportShardResponse
-	(*FlushRequest)(nil),                // 77: veclog.v1.FlushRequest
-	(*FlushResponse)(nil),               // 78: veclog.v1.FlushResponse
-	(*ListShardsRequest)(nil),           // 79: veclog.v1.ListShardsRequest
-	(*Shard)(nil),                       // 80: veclog.v1.Shard
-	(*ListShardsResponse)(nil),          // 81: veclog.v1.ListShardsResponse
-	(*ExplainRequest)(nil),              // 82: veclog.v1.ExplainRequest
-	(*ExplainResponse)(nil),             // 83: veclog.v1.ExplainResponse
-	(*KeyReplica)(nil),                  // 84: veclog.v1.KeyReplica
-	(*GetStatusRequest)(nil),            // 85: veclog.v1.GetStatusRequest
-	(*StatusSelection)(nil),             // 86: veclog.v1.StatusSelection
-	(*GetStatusResponse)(nil),           // 87: veclog.v1.GetStatusResponse
-	(*Problem)(nil),                     // 88: veclog.v1.Problem
-	(*NodeStatus)(nil),                  // 89: veclog.v1.NodeStatus
-	(*GatewayCounters)(nil),             // 90: veclog.v1.GatewayCounters
-	(*CallCounters)(nil),                // 91: veclog.v1.CallCounters
-	(*ErrorCounter)(nil),                // 92: veclog.v1.ErrorCounter
-	(*LatencyBucket)(nil),               // 93: veclog.v1.LatencyBucket
-	(*CollectionStatus)(nil),            // 94: veclog.v1.CollectionStatus
-	(*CollectionSummary)(nil),           // 95: veclog.v1.CollectionSummary
-	(*ShardMap)(nil),                    // 96: veclog.v1.ShardMap
-	(*ShardDetail)(nil),                 // 97: veclog.v1.ShardDetail
-	(*ShardReplica)(nil),                // 98: veclog.v1.ShardReplica
-	(*ShardStatus)(nil),                 // 99: veclog.v1.ShardStatus
-	(*ErrorDetail)(nil),                 // 100: veclog.v1.ErrorDetail
-	nil,                                 // 101: veclog.v1.Collection.AttributeTypesEntry
-	nil,                                 // 102: veclog.v1.CreateCollectionRequest.AttributeTypesEntry
-	nil,                                 // 103: veclog.v1.Index.RecallByKindEntry
-	(*timestamppb.Timestamp)(nil),       // 104: google.protobuf.Timestamp
-	(*durationpb.Duration)(nil),         // 105: google.protobuf.Duration
-	(*structpb.Struct)(nil),             // 106: google.protobuf.Struct
+	(*BeginCallRequest)(nil),            // 35: veclog.v1.BeginCallRequest
+	(*BeginCallResponse)(nil),           // 36: veclog.v1.BeginCallResponse
+	(*Index)(nil),                       // 37: veclog.v1.Index
+	(*RecallMeasurement)(nil),           // 38: veclog.v1.RecallMeasurement
+	(*CreateIndexRequest)(nil),          // 39: veclog.v1.CreateIndexRequest
+	(*DescribeIndexRequest)(nil),        // 40: veclog.v1.DescribeIndexRequest
+	(*Alias)(nil),                       // 41: veclog.v1.Alias
+	(*SetAliasRequest)(nil),             // 42: veclog.v1.SetAliasRequest
+	(*ListAliasesRequest)(nil),          // 43: veclog.v1.ListAliasesRequest
+	(*ListAliasesResponse)(nil),         // 44: veclog.v1.ListAliasesResponse
+	(*DeleteAliasRequest)(nil),          // 45: veclog.v1.DeleteAliasRequest
+	(*DeleteAliasResponse)(nil),         // 46: veclog.v1.DeleteAliasResponse
+	(*DropIndexRequest)(nil),            // 47: veclog.v1.DropIndexRequest
+	(*DropIndexResponse)(nil),           // 48: veclog.v1.DropIndexResponse
+	(*Row)(nil),                         // 49: veclog.v1.Row
+	(*Producer)(nil),                    // 50: veclog.v1.Producer
+	(*GetWriteTicketRequest)(nil),       // 51: veclog.v1.GetWriteTicketRequest
+	(*GetWriteTicketResponse)(nil),      // 52: veclog.v1.GetWriteTicketResponse
+	(*WriteTicket)(nil),                 // 53: veclog.v1.WriteTicket
+	(*CloseProducerRequest)(nil),        // 54: veclog.v1.CloseProducerRequest
+	(*CloseProducerResponse)(nil),       // 55: veclog.v1.CloseProducerResponse
+	(*InsertRequest)(nil),               // 56: veclog.v1.InsertRequest
+	(*RowUpdate)(nil),                   // 57: veclog.v1.RowUpdate
+	(*UpdateRequest)(nil),               // 58: veclog.v1.UpdateRequest
+	(*DeleteRequest)(nil),               // 59: veclog.v1.DeleteRequest
+	(*ShardPosition)(nil),               // 60: veclog.v1.ShardPosition
+	(*WriteResponse)(nil),               // 61: veclog.v1.WriteResponse
+	(*WriteStreamRequest)(nil),          // 62: veclog.v1.WriteStreamRequest
+	(*StreamedWrite)(nil),               // 63: veclog.v1.StreamedWrite
+	(*WriteStreamResponse)(nil),         // 64: veclog.v1.WriteStreamResponse
+	(*StreamedResult)(nil),              // 65: veclog.v1.StreamedResult
+	(*SearchRequest)(nil),               // 66: veclog.v1.SearchRequest
+	(*Hit)(nil),                         // 67: veclog.v1.Hit
+	(*SearchResponse)(nil),              // 68: veclog.v1.SearchResponse
+	(*BatchSearchRequest)(nil),          // 69: veclog.v1.BatchSearchRequest
+	(*BatchSearchResponse)(nil),         // 70: veclog.v1.BatchSearchResponse
+	(*GetRequest)(nil),                  // 71: veclog.v1.GetRequest
+	(*GetResponse)(nil),                 // 72: veclog.v1.GetResponse
+	(*ScanRequest)(nil),                 // 73: veclog.v1.ScanRequest
+	(*ScanResponse)(nil),                // 74: veclog.v1.ScanResponse
+	(*CountRequest)(nil),                // 75: veclog.v1.CountRequest
+	(*CountResponse)(nil),               // 76: veclog.v1.CountResponse
+	(*ExportShardRequest)(nil),          // 77: veclog.v1.ExportShardRequest
+	(*ExportShardResponse)(nil),         // 78: veclog.v1.ExportShardResponse
+	(*FlushRequest)(nil),                // 79: veclog.v1.FlushRequest
+	(*FlushResponse)(nil),               // 80: veclog.v1.FlushResponse
+	(*ListShardsRequest)(nil),           // 81: veclog.v1.ListShardsRequest
+	(*Shard)(nil),                       // 82: veclog.v1.Shard
+	(*ListShardsResponse)(nil),          // 83: veclog.v1.ListShardsResponse
+	(*ExplainRequest)(nil),              // 84: veclog.v1.ExplainRequest
+	(*ExplainResponse)(nil),             // 85: veclog.v1.ExplainResponse
+	(*KeyReplica)(nil),                  // 86: veclog.v1.KeyReplica
+	(*GetStatusRequest)(nil),            // 87: veclog.v1.GetStatusRequest
+	(*StatusSelection)(nil),             // 88: veclog.v1.StatusSelection
+	(*GetStatusResponse)(nil),           // 89: veclog.v1.GetStatusResponse
+	(*Problem)(nil),                     // 90: veclog.v1.Problem
+	(*NodeStatus)(nil),                  // 91: veclog.v1.NodeStatus
+	(*GatewayCounters)(nil),             // 92: veclog.v1.GatewayCounters
+	(*CallCounters)(nil),                // 93: veclog.v1.CallCounters
+	(*ErrorCounter)(nil),                // 94: veclog.v1.ErrorCounter
+	(*LatencyBucket)(nil),               // 95: veclog.v1.LatencyBucket
+	(*CollectionStatus)(nil),            // 96: veclog.v1.CollectionStatus
+	(*CollectionSummary)(nil),           // 97: veclog.v1.CollectionSummary
+	(*ShardMap)(nil),                    // 98: veclog.v1.ShardMap
+	(*ShardDetail)(nil),                 // 99: veclog.v1.ShardDetail
+	(*ShardReplica)(nil),                // 100: veclog.v1.ShardReplica
+	(*ShardStatus)(nil),                 // 101: veclog.v1.ShardStatus
+	(*ErrorDetail)(nil),                 // 102: veclog.v1.ErrorDetail
+	nil,                                 // 103: veclog.v1.Collection.AttributeTypesEntry
+	nil,                                 // 104: veclog.v1.CreateCollectionRequest.AttributeTypesEntry
+	nil,                                 // 105: veclog.v1.Index.RecallByKindEntry
+	(*timestamppb.Timestamp)(nil),       // 106: google.protobuf.Timestamp
+	(*durationpb.Duration)(nil),         // 107: google.protobuf.Duration
+	(*structpb.Struct)(nil),             // 108: google.protobuf.Struct
 }
 var file_api_veclogv1_veclog_proto_depIdxs = []int32{
-	104, // 0: veclog.v1.Snapshot.create_time:type_name -> google.protobuf.Timestamp
-	104, // 1: veclog.v1.Snapshot.expire_time:type_name -> google.protobuf.Timestamp
-	105, // 2: veclog.v1.CreateSnapshotRequest.retention:type_name -> google.protobuf.Duration
-	105, // 3: veclog.v1.SnapshotSchedule.interval:type_name -> google.protobuf.Duration
-	105, // 4: veclog.v1.SnapshotSchedule.retention:type_name -> google.protobuf.Duration
+	106, // 0: veclog.v1.Snapshot.create_time:type_name -> google.protobuf.Timestamp
+	106, // 1: veclog.v1.Snapshot.expire_time:type_name -> google.protobuf.Timestamp
+	107, // 2: veclog.v1.CreateSnapshotRequest.retention:type_name -> google.protobuf.Duration
+	107, // 3: veclog.v1.SnapshotSchedule.interval:type_name -> google.protobuf.Duration
+	107, // 4: veclog.v1.SnapshotSchedule.retention:type_name -> google.protobuf.Duration
 	0,   // 5: veclog.v1.ListSnapshotsResponse.snapshots:type_name -> veclog.v1.Snapshot
 	2,   // 6: veclog.v1.ListSnapshotsResponse.schedule:type_name -> veclog.v1.SnapshotSchedule
 	2,   // 7: veclog.v1.SetSnapshotScheduleRequest.schedule:type_name -> veclog.v1.SnapshotSchedule
 	28,  // 8: veclog.v1.RestoreProgress.collection:type_name -> veclog.v1.Collection
-	105, // 9: veclog.v1.Collection.seal_interval:type_name -> google.protobuf.Duration
-	101, // 10: veclog.v1.Collection.attribute_types:type_name -> veclog.v1.Collection.AttributeTypesEntry
-	105, // 11: veclog.v1.CreateCollectionRequest.seal_interval:type_name -> google.protobuf.Duration
-	102, // 12: veclog.v1.CreateCollectionRequest.attribute_types:type_name -> veclog.v1.CreateCollectionRequest.AttributeTypesEntry
+	107, // 9: veclog.v1.Collection.seal_interval:type_name -> google.protobuf.Duration
+	103, // 10: veclog.v1.Collection.attribute_types:type_name -> veclog.v1.Collection.AttributeTypesEntry
+	107, // 11: veclog.v1.CreateCollectionRequest.seal_interval:type_name -> google.protobuf.Duration
+	104, // 12: veclog.v1.CreateCollectionRequest.attribute_types:type_name -> veclog.v1.CreateCollectionRequest.AttributeTypesEntry
 	28,  // 13: veclog.v1.ListCollectionsResponse.collections:type_name -> veclog.v1.Collection
-	103, // 14: veclog.v1.Index.recall_by_kind:type_name -> veclog.v1.Index.RecallByKindEntry
-	39,  // 15: veclog.v1.ListAliasesResponse.aliases:type_name -> veclog.v1.Alias
-	106, // 16: veclog.v1.Row.attributes:type_name -> google.protobuf.Struct
-	106, // 17: veclog.v1.Row.exact_integers:type_name -> google.protobuf.Struct
-	51,  // 18: veclog.v1.GetWriteTicketResponse.write_ticket:type_name -> veclog.v1.WriteTicket
-	47,  // 19: veclog.v1.InsertRequest.rows:type_name -> veclog.v1.Row
-	48,  // 20: veclog.v1.InsertRequest.producer:type_name -> veclog.v1.Producer
-	51,  // 21: veclog.v1.InsertRequest.write_ticket:type_name -> veclog.v1.WriteTicket
-	106, // 22: veclog.v1.RowUpdate.set:type_name -> google.protobuf.Struct
-	106, // 23: veclog.v1.RowUpdate.exact_integers:type_name -> google.protobuf.Struct
-	55,  // 24: veclog.v1.UpdateRequest.rows:type_name -> veclog.v1.RowUpdate
-	48,  // 25: veclog.v1.UpdateRequest.producer:type_name -> veclog.v1.Producer
-	51,  // 26: veclog.v1.UpdateRequest.write_ticket:type_name -> veclog.v1.WriteTicket
-	48,  // 27: veclog.v1.DeleteRequest.producer:type_name -> veclog.v1.Producer
-	51,  // 28: veclog.v1.DeleteRequest.write_ticket:type_name -> veclog.v1.WriteTicket
-	58,  // 29: veclog.v1.WriteResponse.shard_positions:type_name -> veclog.v1.ShardPosition
-	61,  // 30: veclog.v1.WriteStreamRequest.writes:type_name -> veclog.v1.StreamedWrite
-	63,  // 31: veclog.v1.WriteStreamResponse.results:type_name -> veclog.v1.StreamedResult
-	59,  // 32: veclog.v1.StreamedResult.response:type_name -> veclog.v1.WriteResponse
-	100, // 33: veclog.v1.StreamedResult.error:type_name -> veclog.v1.ErrorDetail
-	106, // 34: veclog.v1.Hit.attributes:type_name -> google.protobuf.Struct
-	106, // 35: veclog.v1.Hit.exact_integers:type_name -> google.protobuf.Struct
-	65,  // 36: veclog.v1.SearchResponse.hits:type_name -> veclog.v1.Hit
-	64,  // 37: veclog.v1.BatchSearchRequest.searches:type_name -> veclog.v1.SearchRequest
-	66,  // 38: veclog.v1.BatchSearchResponse.results:type_name -> veclog.v1.SearchResponse
-	47,  // 39: veclog.v1.GetResponse.rows:type_name -> veclog.v1.Row
-	47,  // 40: veclog.v1.ScanResponse.rows:type_name -> veclog.v1.Row
-	47,  // 41: veclog.v1.ExportShardResponse.rows:type_name -> veclog.v1.Row
-	80,  // 42: veclog.v1.ListShardsResponse.shards:type_name -> veclog.v1.Shard
-	99,  // 43: veclog.v1.ExplainResponse.shard:type_name -> veclog.v1.ShardStatus
-	84,  // 44: veclog.v1.ExplainResponse.replicas:type_name -> veclog.v1.KeyReplica
-	86,  // 45: veclog.v1.GetStatusRequest.selection:type_name -> veclog.v1.StatusSelection
-	89,  // 46: veclog.v1.GetStatusResponse.nodes:type_name -> veclog.v1.NodeStatus
-	94,  // 47: veclog.v1.GetStatusResponse.collections:type_name -> veclog.v1.CollectionStatus
-	88,  // 48: veclog.v1.GetStatusResponse.problem_details:type_name -> veclog.v1.Problem
-	90,  // 49: veclog.v1.NodeStatus.counters:type_name -> veclog.v1.GatewayCounters
-	93,  // 50: veclog.v1.GatewayCounters.insert_latency:type_name -> veclog.v1.LatencyBucket
-	93,  // 51: veclog.v1.GatewayCounters.search_latency:type_name -> veclog.v1.LatencyBucket
-	91,  // 52: veclog.v1.GatewayCounters.calls:type_name -> veclog.v1.CallCounters
-	92,  // 53: veclog.v1.CallCounters.errors:type_name -> veclog.v1.ErrorCounter
+	105, // 14: veclog.v1.Index.recall_by_kind:type_name -> veclog.v1.Index.RecallByKindEntry
+	41,  // 15: veclog.v1.ListAliasesResponse.aliases:type_name -> veclog.v1.Alias
+	108, // 16: veclog.v1.Row.attributes:type_name -> google.protobuf.Struct
+	108, // 17: veclog.v1.Row.exact_integers:type_name -> google.protobuf.Struct
+	53,  // 18: veclog.v1.GetWriteTicketResponse.write_ticket:type_name -> veclog.v1.WriteTicket
+	49,  // 19: veclog.v1.InsertRequest.rows:type_name -> veclog.v1.Row
+	50,  // 20: veclog.v1.InsertRequest.producer:type_name -> veclog.v1.Producer
+	53,  // 21: veclog.v1.InsertRequest.write_ticket:type_name -> veclog.v1.WriteTicket
+	108, // 22: veclog.v1.RowUpdate.set:type_name -> google.protobuf.Struct
+	108, // 23: veclog.v1.RowUpdate.exact_integers:type_name -> google.protobuf.Struct
+	57,  // 24: veclog.v1.UpdateRequest.rows:type_name -> veclog.v1.RowUpdate
+	50,  // 25: veclog.v1.UpdateRequest.producer:type_name -> veclog.v1.Producer
+	53,  // 26: veclog.v1.UpdateRequest.write_ticket:type_name -> veclog.v1.WriteTicket
+	50,  // 27: veclog.v1.DeleteRequest.producer:type_name -> veclog.v1.Producer
+	53,  // 28: veclog.v1.DeleteRequest.write_ticket:type_name -> veclog.v1.WriteTicket
+	60,  // 29: veclog.v1.WriteResponse.shard_positions:type_name -> veclog.v1.ShardPosition
+	63,  // 30: veclog.v1.WriteStreamRequest.writes:type_name -> veclog.v1.StreamedWrite
+	65,  // 31: veclog.v1.WriteStreamResponse.results:type_name -> veclog.v1.StreamedResult
+	61,  // 32: veclog.v1.StreamedResult.response:type_name -> veclog.v1.WriteResponse
+	102, // 33: veclog.v1.StreamedResult.error:type_name -> veclog.v1.ErrorDetail
+	108, // 34: veclog.v1.Hit.attributes:type_name -> google.protobuf.Struct
+	108, // 35: veclog.v1.Hit.exact_integers:type_name -> google.protobuf.Struct
+	67,  // 36: veclog.v1.SearchResponse.hits:type_name -> veclog.v1.Hit
+	66,  // 37: veclog.v1.BatchSearchRequest.searches:type_name -> veclog.v1.SearchRequest
+	68,  // 38: veclog.v1.BatchSearchResponse.results:type_name -> veclog.v1.SearchResponse
+	49,  // 39: veclog.v1.GetResponse.rows:type_name -> veclog.v1.Row
+	49,  // 40: veclog.v1.ScanResponse.rows:type_name -> veclog.v1.Row
+	49,  // 41: veclog.v1.ExportShardResponse.rows:type_name -> veclog.v1.Row
+	82,  // 42: veclog.v1.ListShardsResponse.shards:type_name -> veclog.v1.Shard
+	101, // 43: veclog.v1.ExplainResponse.shard:type_name -> veclog.v1.ShardStatus
+	86,  // 44: veclog.v1.ExplainResponse.replicas:type_name -> veclog.v1.KeyReplica
+	88,  // 45: veclog.v1.GetStatusRequest.selection:type_name -> veclog.v1.StatusSelection
+	91,  // 46: veclog.v1.GetStatusResponse.nodes:type_name -> veclog.v1.NodeStatus
+	96,  // 47: veclog.v1.GetStatusResponse.collections:type_name -> veclog.v1.CollectionStatus
+	90,  // 48: veclog.v1.GetStatusResponse.problem_details:type_name -> veclog.v1.Problem
+	92,  // 49: veclog.v1.NodeStatus.counters:type_name -> veclog.v1.GatewayCounters
+	95,  // 50: veclog.v1.GatewayCounters.insert_latency:type_name -> veclog.v1.LatencyBucket
+	95,  // 51: veclog.v1.GatewayCounters.search_latency:type_name -> veclog.v1.LatencyBucket
+	93,  // 52: veclog.v1.GatewayCounters.calls:type_name -> veclog.v1.CallCounters
+	94,  // 53: veclog.v1.CallCounters.errors:type_name -> veclog.v1.ErrorCounter
 	28,  // 54: veclog.v1.CollectionStatus.collection:type_name -> veclog.v1.Collection
-	99,  // 55: veclog.v1.CollectionStatus.shards:type_name -> veclog.v1.ShardStatus
-	95,  // 56: veclog.v1.CollectionStatus.summary:type_name -> veclog.v1.CollectionSummary
-	35,  // 57: veclog.v1.CollectionStatus.index:type_name -> veclog.v1.Index
-	96,  // 58: veclog.v1.CollectionStatus.shard_map:type_name -> veclog.v1.ShardMap
-	97,  // 59: veclog.v1.CollectionStatus.selected_shard:type_name -> veclog.v1.ShardDetail
-	99,  // 60: veclog.v1.ShardDetail.status:type_name -> veclog.v1.ShardStatus
-	98,  // 61: veclog.v1.ShardDetail.replicas:type_name -> veclog.v1.ShardReplica
-	51,  // 62: veclog.v1.ErrorDetail.write_ticket:type_name -> veclog.v1.WriteTicket
-	36,  // 63: veclog.v1.Index.RecallByKindEntry.value:type_name -> veclog.v1.RecallMeasurement
+	101, // 55: veclog.v1.CollectionStatus.shards:type_name -> veclog.v1.ShardStatus
+	97,  // 56: veclog.v1.CollectionStatus.summary:type_name -> veclog.v1.CollectionSummary
+	37,  // 57: veclog.v1.CollectionStatus.index:type_name -> veclog.v1.Index
+	98,  // 58: veclog.v1.CollectionStatus.shard_map:type_name -> veclog.v1.ShardMap
+	99,  // 59: veclog.v1.CollectionStatus.selected_shard:type_name -> veclog.v1.ShardDetail
+	101, // 60: veclog.v1.ShardDetail.status:type_name -> veclog.v1.ShardStatus
+	100, // 61: veclog.v1.ShardDetail.replicas:type_name -> veclog.v1.ShardReplica
+	53,  // 62: veclog.v1.ErrorDetail.write_ticket:type_name -> veclog.v1.WriteTicket
+	38,  // 63: veclog.v1.Index.RecallByKindEntry.value:type_name -> veclog.v1.RecallMeasurement
 	29,  // 64: veclog.v1.Veclog.CreateCollection:input_type -> veclog.v1.CreateCollectionRequest
-	30,  // 65: veclog.v1.Veclog.ListCollections:input_type -> veclog.v1.ListCollectionsRequest
-	32,  // 66: veclog.v1.Veclog.DescribeCollection:input_type -> veclog.v1.DescribeCollectionRequest
-	33,  // 67: veclog.v1.Veclog.DropCollection:input_type -> veclog.v1.DropCollectionRequest
-	40,  // 68: veclog.v1.Veclog.SetAlias:input_type -> veclog.v1.SetAliasRequest
-	41,  // 69: veclog.v1.Veclog.ListAliases:input_type -> veclog.v1.ListAliasesRequest
-	43,  // 70: veclog.v1.Veclog.DeleteAlias:input_type -> veclog.v1.DeleteAliasRequest
-	54,  // 71: veclog.v1.Veclog.Insert:input_type -> veclog.v1.InsertRequest
-	56,  // 72: veclog.v1.Veclog.Update:input_type -> veclog.v1.UpdateRequest
-	57,  // 73: veclog.v1.Veclog.Delete:input_type -> veclog.v1.DeleteRequest
-	60,  // 74: veclog.v1.Veclog.WriteStream:input_type -> veclog.v1.WriteStreamRequest
-	49,  // 75: veclog.v1.Veclog.GetWriteTicket:input_type -> veclog.v1.GetWriteTicketRequest
-	52,  // 76: veclog.v1.Veclog.CloseProducer:input_type -> veclog.v1.CloseProducerRequest
-	64,  // 77: veclog.v1.Veclog.Search:input_type -> veclog.v1.SearchRequest
-	67,  // 78: veclog.v1.Veclog.BatchSearch:input_type -> veclog.v1.BatchSearchRequest
-	69,  // 79: veclog.v1.Veclog.Get:input_type -> veclog.v1.GetRequest
-	71,  // 80: veclog.v1.Veclog.Scan:input_type -> veclog.v1.ScanRequest
-	73,  // 81: veclog.v1.Veclog.Count:input_type -> veclog.v1.CountRequest
-	75,  // 82: veclog.v1.Veclog.ExportShard:input_type -> veclog.v1.ExportShardRequest
-	77,  // 83: veclog.v1.Veclog.Flush:input_type -> veclog.v1.FlushRequest
-	37,  // 84: veclog.v1.Veclog.CreateIndex:input_type -> veclog.v1.CreateIndexRequest
-	38,  // 85: veclog.v1.Veclog.DescribeIndex:input_type -> veclog.v1.DescribeIndexRequest
-	45,  // 86: veclog.v1.Veclog.DropIndex:input_type -> veclog.v1.DropIndexRequest
-	79,  // 87: veclog.v1.Veclog.ListShards:input_type -> veclog.v1.ListShardsRequest
-	82,  // 88: veclog.v1.Veclog.Explain:input_type -> veclog.v1.ExplainRequest
-	85,  // 89: veclog.v1.Veclog.GetStatus:input_type -> veclog.v1.GetStatusRequest
-	26,  // 90: veclog.v1.Veclog.DrainNode:input_type -> veclog.v1.DrainNodeRequest
-	1,   // 91: veclog.v1.Veclog.CreateSnapshot:input_type -> veclog.v1.CreateSnapshotRequest
-	3,   // 92: veclog.v1.Veclog.ListSnapshots:input_type -> veclog.v1.ListSnapshotsRequest
-	5,   // 93: veclog.v1.Veclog.DeleteSnapshot:input_type -> veclog.v1.DeleteSnapshotRequest
-	7,   // 94: veclog.v1.Veclog.SetSnapshotSchedule:input_type -> veclog.v1.SetSnapshotScheduleRequest
-	9,   // 95: veclog.v1.Veclog.RestoreSnapshot:input_type -> veclog.v1.RestoreSnapshotRequest
-	10,  // 96: veclog.v1.Veclog.UndropCollection:input_type -> veclog.v1.UndropCollectionRequest
-	12,  // 97: veclog.v1.Veclog.ReadSnapshotObject:input_type -> veclog.v1.ReadSnapshotObjectRequest
-	14,  // 98: veclog.v1.Veclog.RecordBackupTarget:input_type -> veclog.v1.RecordBackupTargetRequest
-	16,  // 99: veclog.v1.Veclog.GetRestoreState:input_type -> veclog.v1.GetRestoreStateRequest
-	18,  // 100: veclog.v1.Veclog.BeginRestore:input_type -> veclog.v1.BeginRestoreRequest
-	20,  // 101: veclog.v1.Veclog.WriteRestoreObject:input_type -> veclog.v1.WriteRestoreObjectRequest
-	22,  // 102: veclog.v1.Veclog.CommitRestoreShard:input_type -> veclog.v1.CommitRestoreShardRequest
-	24,  // 103: veclog.v1.Veclog.CompleteRestore:input_type -> veclog.v1.CompleteRestoreRequest
-	28,  // 104: veclog.v1.Veclog.CreateCollection:output_type -> veclog.v1.Collection
-	31,  // 105: veclog.v1.Veclog.ListCollections:output_type -> veclog.v1.ListCollectionsResponse
-	28,  // 106: veclog.v1.Veclog.DescribeCollection:output_type -> veclog.v1.Collection
-	34,  // 107: veclog.v1.Veclog.DropCollection:output_type -> veclog.v1.DropCollectionResponse
-	39,  // 108: veclog.v1.Veclog.SetAlias:output_type -> veclog.v1.Alias
-	42,  // 109: veclog.v1.Veclog.ListAliases:output_type -> veclog.v1.ListAliasesResponse
-	44,  // 110: veclog.v1.Veclog.DeleteAlias:output_type -> veclog.v1.DeleteAliasResponse
-	59,  // 111: veclog.v1.Veclog.Insert:output_type -> veclog.v1.WriteResponse
-	59,  // 112: veclog.v1.Veclog.Update:output_type -> veclog.v1.WriteResponse
-	59,  // 113: veclog.v1.Veclog.Delete:output_type -> veclog.v1.WriteResponse
-	62,  // 114: veclog.v1.Veclog.WriteStream:output_type -> veclog.v1.WriteStreamResponse
-	50,  // 115: veclog.v1.Veclog.GetWriteTicket:output_type -> veclog.v1.GetWriteTicketResponse
-	53,  // 116: veclog.v1.Veclog.CloseProducer:output_type -> veclog.v1.CloseProducerResponse
-	66,  // 117: veclog.v1.Veclog.Search:output_type -> veclog.v1.SearchResponse
-	68,  // 118: veclog.v1.Veclog.BatchSearch:output_type -> veclog.v1.BatchSearchResponse
-	70,  // 119: veclog.v1.Veclog.Get:output_type -> veclog.v1.GetResponse
-	72,  // 120: veclog.v1.Veclog.Scan:output_type -> veclog.v1.ScanResponse
-	74,  // 121: veclog.v1.Veclog.Count:output_type -> veclog.v1.CountResponse
-	76,  // 122: veclog.v1.Veclog.ExportShard:output_type -> veclog.v1.ExportShardResponse
-	78,  // 123: veclog.v1.Veclog.Flush:output_type -> veclog.v1.FlushResponse
-	35,  // 124: veclog.v1.Veclog.CreateIndex:output_type -> veclog.v1.Index
-	35,  // 125: veclog.v1.Veclog.DescribeIndex:output_type -> veclog.v1.Index
-	46,  // 126: veclog.v1.Veclog.DropIndex:output_type -> veclog.v1.DropIndexResponse
-	81,  // 127: veclog.v1.Veclog.ListShards:output_type -> veclog.v1.ListShardsResponse
-	83,  // 128: veclog.v1.Veclog.Explain:output_type -> veclog.v1.ExplainResponse
-	87,  // 129: veclog.v1.Veclog.GetStatus:output_type -> veclog.v1.GetStatusResponse
-	27,  // 130: veclog.v1.Veclog.DrainNode:output_type -> veclog.v1.DrainNodeResponse
-	0,   // 131: veclog.v1.Veclog.CreateSnapshot:output_type -> veclog.v1.Snapshot
-	4,   // 132: veclog.v1.Veclog.ListSnapshots:output_type -> veclog.v1.ListSnapshotsResponse
-	6,   // 133: veclog.v1.Veclog.DeleteSnapshot:output_type -> veclog.v1.DeleteSnapshotResponse
-	8,   // 134: veclog.v1.Veclog.SetSnapshotSchedule:output_type -> veclog.v1.SetSnapshotScheduleResponse
-	11,  // 135: veclog.v1.Veclog.RestoreSnapshot:output_type -> veclog.v1.RestoreProgress
-	11,  // 136: veclog.v1.Veclog.UndropCollection:output_type -> veclog.v1.RestoreProgress
-	13,  // 137: veclog.v1.Veclog.ReadSnapshotObject:output_type -> veclog.v1.ReadSnapshotObjectResponse
-	15,  // 138: veclog.v1.Veclog.RecordBackupTarget:output_type -> veclog.v1.RecordBackupTargetResponse
-	17,  // 139: veclog.v1.Veclog.GetRestoreState:output_type -> veclog.v1.RestoreState
-	19,  // 140: veclog.v1.Veclog.BeginRestore:output_type -> veclog.v1.BeginRestoreResponse
-	21,  // 141: veclog.v1.Veclog.WriteRestoreObject:output_type -> veclog.v1.WriteRestoreObjectResponse
-	23,  // 142: veclog.v1.Veclog.CommitRestoreShard:output_type -> veclog.v1.CommitRestoreShardResponse
-	25,  // 143: veclog.v1.Veclog.CompleteRestore:output_type -> veclog.v1.CompleteRestoreResponse
-	104, // [104:144] is the sub-list for method output_type
-	64,  // [64:104] is the sub-list for method input_type
+	35,  // 65: veclog.v1.Veclog.BeginCall:input_type -> veclog.v1.BeginCallRequest
+	30,  // 66: veclog.v1.Veclog.ListCollections:input_type -> veclog.v1.ListCollectionsRequest
+	32,  // 67: veclog.v1.Veclog.DescribeCollection:input_type -> veclog.v1.DescribeCollectionRequest
+	33,  // 68: veclog.v1.Veclog.DropCollection:input_type -> veclog.v1.DropCollectionRequest
+	42,  // 69: veclog.v1.Veclog.SetAlias:input_type -> veclog.v1.SetAliasRequest
+	43,  // 70: veclog.v1.Veclog.ListAliases:input_type -> veclog.v1.ListAliasesRequest
+	45,  // 71: veclog.v1.Veclog.DeleteAlias:input_type -> veclog.v1.DeleteAliasRequest
+	56,  // 72: veclog.v1.Veclog.Insert:input_type -> veclog.v1.InsertRequest
+	58,  // 73: veclog.v1.Veclog.Update:input_type -> veclog.v1.UpdateRequest
+	59,  // 74: veclog.v1.Veclog.Delete:input_type -> veclog.v1.DeleteRequest
+	62,  // 75: veclog.v1.Veclog.WriteStream:input_type -> veclog.v1.WriteStreamRequest
+	51,  // 76: veclog.v1.Veclog.GetWriteTicket:input_type -> veclog.v1.GetWriteTicketRequest
+	54,  // 77: veclog.v1.Veclog.CloseProducer:input_type -> veclog.v1.CloseProducerRequest
+	66,  // 78: veclog.v1.Veclog.Search:input_type -> veclog.v1.SearchRequest
+	69,  // 79: veclog.v1.Veclog.BatchSearch:input_type -> veclog.v1.BatchSearchRequest
+	71,  // 80: veclog.v1.Veclog.Get:input_type -> veclog.v1.GetRequest
+	73,  // 81: veclog.v1.Veclog.Scan:input_type -> veclog.v1.ScanRequest
+	75,  // 82: veclog.v1.Veclog.Count:input_type -> veclog.v1.CountRequest
+	77,  // 83: veclog.v1.Veclog.ExportShard:input_type -> veclog.v1.ExportShardRequest
+	79,  // 84: veclog.v1.Veclog.Flush:input_type -> veclog.v1.FlushRequest
+	39,  // 85: veclog.v1.Veclog.CreateIndex:input_type -> veclog.v1.CreateIndexRequest
+	40,  // 86: veclog.v1.Veclog.DescribeIndex:input_type -> veclog.v1.DescribeIndexRequest
+	47,  // 87: veclog.v1.Veclog.DropIndex:input_type -> veclog.v1.DropIndexRequest
+	81,  // 88: veclog.v1.Veclog.ListShards:input_type -> veclog.v1.ListShardsRequest
+	84,  // 89: veclog.v1.Veclog.Explain:input_type -> veclog.v1.ExplainRequest
+	87,  // 90: veclog.v1.Veclog.GetStatus:input_type -> veclog.v1.GetStatusRequest
+	26,  // 91: veclog.v1.Veclog.DrainNode:input_type -> veclog.v1.DrainNodeRequest
+	1,   // 92: veclog.v1.Veclog.CreateSnapshot:input_type -> veclog.v1.CreateSnapshotRequest
+	3,   // 93: veclog.v1.Veclog.ListSnapshots:input_type -> veclog.v1.ListSnapshotsRequest
+	5,   // 94: veclog.v1.Veclog.DeleteSnapshot:input_type -> veclog.v1.DeleteSnapshotRequest
+	7,   // 95: veclog.v1.Veclog.SetSnapshotSchedule:input_type -> veclog.v1.SetSnapshotScheduleRequest
+	9,   // 96: veclog.v1.Veclog.RestoreSnapshot:input_type -> veclog.v1.RestoreSnapshotRequest
+	10,  // 97: veclog.v1.Veclog.UndropCollection:input_type -> veclog.v1.UndropCollectionRequest
+	12,  // 98: veclog.v1.Veclog.ReadSnapshotObject:input_type -> veclog.v1.ReadSnapshotObjectRequest
+	14,  // 99: veclog.v1.Veclog.RecordBackupTarget:input_type -> veclog.v1.RecordBackupTargetRequest
+	16,  // 100: veclog.v1.Veclog.GetRestoreState:input_type -> veclog.v1.GetRestoreStateRequest
+	18,  // 101: veclog.v1.Veclog.BeginRestore:input_type -> veclog.v1.BeginRestoreRequest
+	20,  // 102: veclog.v1.Veclog.WriteRestoreObject:input_type -> veclog.v1.WriteRestoreObjectRequest
+	22,  // 103: veclog.v1.Veclog.CommitRestoreShard:input_type -> veclog.v1.CommitRestoreShardRequest
+	24,  // 104: veclog.v1.Veclog.CompleteRestore:input_type -> veclog.v1.CompleteRestoreRequest
+	28,  // 105: veclog.v1.Veclog.CreateCollection:output_type -> veclog.v1.Collection
+	36,  // 106: veclog.v1.Veclog.BeginCall:output_type -> veclog.v1.BeginCallResponse
+	31,  // 107: veclog.v1.Veclog.ListCollections:output_type -> veclog.v1.ListCollectionsResponse
+	28,  // 108: veclog.v1.Veclog.DescribeCollection:output_type -> veclog.v1.Collection
+	34,  // 109: veclog.v1.Veclog.DropCollection:output_type -> veclog.v1.DropCollectionResponse
+	41,  // 110: veclog.v1.Veclog.SetAlias:output_type -> veclog.v1.Alias
+	44,  // 111: veclog.v1.Veclog.ListAliases:output_type -> veclog.v1.ListAliasesResponse
+	46,  // 112: veclog.v1.Veclog.DeleteAlias:output_type -> veclog.v1.DeleteAliasResponse
+	61,  // 113: veclog.v1.Veclog.Insert:output_type -> veclog.v1.WriteResponse
+	61,  // 114: veclog.v1.Veclog.Update:output_type -> veclog.v1.WriteResponse
+	61,  // 115: veclog.v1.Veclog.Delete:output_type -> veclog.v1.WriteResponse
+	64,  // 116: veclog.v1.Veclog.WriteStream:output_type -> veclog.v1.WriteStreamResponse
+	52,  // 117: veclog.v1.Veclog.GetWriteTicket:output_type -> veclog.v1.GetWriteTicketResponse
+	55,  // 118: veclog.v1.Veclog.CloseProducer:output_type -> veclog.v1.CloseProducerResponse
+	68,  // 119: veclog.v1.Veclog.Search:output_type -> veclog.v1.SearchResponse
+	70,  // 120: veclog.v1.Veclog.BatchSearch:output_type -> veclog.v1.BatchSearchResponse
+	72,  // 121: veclog.v1.Veclog.Get:output_type -> veclog.v1.GetResponse
+	74,  // 122: veclog.v1.Veclog.Scan:output_type -> veclog.v1.ScanResponse
+	76,  // 123: veclog.v1.Veclog.Count:output_type -> veclog.v1.CountResponse
+	78,  // 124: veclog.v1.Veclog.ExportShard:output_type -> veclog.v1.ExportShardResponse
+	80,  // 125: veclog.v1.Veclog.Flush:output_type -> veclog.v1.FlushResponse
+	37,  // 126: veclog.v1.Veclog.CreateIndex:output_type -> veclog.v1.Index
+	37,  // 127: veclog.v1.Veclog.DescribeIndex:output_type -> veclog.v1.Index
+	48,  // 128: veclog.v1.Veclog.DropIndex:output_type -> veclog.v1.DropIndexResponse
+	83,  // 129: veclog.v1.Veclog.ListShards:output_type -> veclog.v1.ListShardsResponse
+	85,  // 130: veclog.v1.Veclog.Explain:output_type -> veclog.v1.ExplainResponse
+	89,  // 131: veclog.v1.Veclog.GetStatus:output_type -> veclog.v1.GetStatusResponse
+	27,  // 132: veclog.v1.Veclog.DrainNode:output_type -> veclog.v1.DrainNodeResponse
+	0,   // 133: veclog.v1.Veclog.CreateSnapshot:output_type -> veclog.v1.Snapshot
+	4,   // 134: veclog.v1.Veclog.ListSnapshots:output_type -> veclog.v1.ListSnapshotsResponse
+	6,   // 135: veclog.v1.Veclog.DeleteSnapshot:output_type -> veclog.v1.DeleteSnapshotResponse
+	8,   // 136: veclog.v1.Veclog.SetSnapshotSchedule:output_type -> veclog.v1.SetSnapshotScheduleResponse
+	11,  // 137: veclog.v1.Veclog.RestoreSnapshot:output_type -> veclog.v1.RestoreProgress
+	11,  // 138: veclog.v1.Veclog.UndropCollection:output_type -> veclog.v1.RestoreProgress
+	13,  // 139: veclog.v1.Veclog.ReadSnapshotObject:output_type -> veclog.v1.ReadSnapshotObjectResponse
+	15,  // 140: veclog.v1.Veclog.RecordBackupTarget:output_type -> veclog.v1.RecordBackupTargetResponse
+	17,  // 141: veclog.v1.Veclog.GetRestoreState:output_type -> veclog.v1.RestoreState
+	19,  // 142: veclog.v1.Veclog.BeginRestore:output_type -> veclog.v1.BeginRestoreResponse
+	21,  // 143: veclog.v1.Veclog.WriteRestoreObject:output_type -> veclog.v1.WriteRestoreObjectResponse
+	23,  // 144: veclog.v1.Veclog.CommitRestoreShard:output_type -> veclog.v1.CommitRestoreShardResponse
+	25,  // 145: veclog.v1.Veclog.CompleteRestore:output_type -> veclog.v1.CompleteRestoreResponse
+	105, // [105:146] is the sub-list for method output_type
+	64,  // [64:105] is the sub-list for method input_type
 	64,  // [64:64] is the sub-list for extension type_name
 	64,  // [64:64] is the sub-list for extension extendee
 	0,   // [0:64] is the sub-list for field type_name
@@ -7747,18 +7836,18 @@ func file_api_veclogv1_veclog_proto_init() {
 		return
 	}
 	file_api_veclogv1_veclog_proto_msgTypes[29].OneofWrappers = []any{}
-	file_api_veclogv1_veclog_proto_msgTypes[37].OneofWrappers = []any{}
-	file_api_veclogv1_veclog_proto_msgTypes[64].OneofWrappers = []any{}
-	file_api_veclogv1_veclog_proto_msgTypes[71].OneofWrappers = []any{}
-	file_api_veclogv1_veclog_proto_msgTypes[86].OneofWrappers = []any{}
-	file_api_veclogv1_veclog_proto_msgTypes[98].OneofWrappers = []any{}
+	file_api_veclogv1_veclog_proto_msgTypes[39].OneofWrappers = []any{}
+	file_api_veclogv1_veclog_proto_msgTypes[66].OneofWrappers = []any{}
+	file_api_veclogv1_veclog_proto_msgTypes[73].OneofWrappers = []any{}
+	file_api_veclogv1_veclog_proto_msgTypes[88].OneofWrappers = []any{}
+	file_api_veclogv1_veclog_proto_msgTypes[100].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_api_veclogv1_veclog_proto_rawDesc), len(file_api_veclogv1_veclog_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   104,
+			NumMessages:   106,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -20,6 +20,7 @@ const _ = grpc.SupportPackageIsVersion9
 
 const (
 	Veclog_CreateCollection_FullMethodName    = "/veclog.v1.Veclog/CreateCollection"
+	Veclog_BeginCall_FullMethodName           = "/veclog.v1.Veclog/BeginCall"
 	Veclog_ListCollections_FullMethodName     = "/veclog.v1.Veclog/ListCollections"
 	Veclog_DescribeCollection_FullMethodName  = "/veclog.v1.Veclog/DescribeCollection"
 	Veclog_DropCollection_FullMethodName      = "/veclog.v1.Veclog/DropCollection"
@@ -69,6 +70,9 @@ const (
 type VeclogClient interface {
 	// Creates a collection and returns once it accepts writes and searches. Repeating an identical call succeeds.
 	CreateCollection(ctx context.Context, in *CreateCollectionRequest, opts ...grpc.CallOption) (*Collection, error)
+	// Returns an ID for one call that changes a collection, alias, index, snapshot or drain. Of all attempts that carry it
+	// in the metadata key "veclog-call-id", or the HTTP header Veclog-Call-Id, at most one takes effect.
+	BeginCall(ctx context.Context, in *BeginCallRequest, opts ...grpc.CallOption) (*BeginCallResponse, error)
 	// Lists the collections in name order.
 	ListCollections(ctx context.Context, in *ListCollectionsRequest, opts ...grpc.CallOption) (*ListCollectionsResponse, error)
 	// Returns the schema of one collection.
@@ -158,6 +162,16 @@ func (c *veclogClient) CreateCollection(ctx context.Context, in *CreateCollectio
 	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
 	out := new(Collection)
 	err := c.cc.Invoke(ctx, Veclog_CreateCollection_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
+func (c *veclogClient) BeginCall(ctx context.Context, in *BeginCallRequest, opts ...grpc.CallOption) (*BeginCallResponse, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(BeginCallResponse)
+	err := c.cc.Invoke(ctx, Veclog_BeginCall_FullMethodName, in, out, cOpts...)
 	if err != nil {
 		return nil, err
 	}
@@ -577,6 +591,9 @@ func (c *veclogClient) CompleteRestore(ctx context.Context, in *CompleteRestoreR
 type VeclogServer interface {
 	// Creates a collection and returns once it accepts writes and searches. Repeating an identical call succeeds.
 	CreateCollection(context.Context, *CreateCollectionRequest) (*Collection, error)
+	// Returns an ID for one call that changes a collection, alias, index, snapshot or drain. Of all attempts that carry it
+	// in the metadata key "veclog-call-id", or the HTTP header Veclog-Call-Id, at most one takes effect.
+	BeginCall(context.Context, *BeginCallRequest) (*BeginCallResponse, error)
 	// Lists the collections in name order.
 	ListCollections(context.Context, *ListCollectionsRequest) (*ListCollectionsResponse, error)
 	// Returns the schema of one collection.
@@ -664,6 +681,9 @@ type UnimplementedVeclogServer struct{}
 
 func (UnimplementedVeclogServer) CreateCollection(context.Context, *CreateCollectionRequest) (*Collection, error) {
 	return nil, status.Error(codes.Unimplemented, "method CreateCollection not implemented")
+}
+func (UnimplementedVeclogServer) BeginCall(context.Context, *BeginCallRequest) (*BeginCallResponse, error) {
+	return nil, status.Error(codes.Unimplemented, "method BeginCall not implemented")
 }
 func (UnimplementedVeclogServer) ListCollections(context.Context, *ListCollectionsRequest) (*ListCollectionsResponse, error) {
 	return nil, status.Error(codes.Unimplemented, "method ListCollections not implemented")
@@ -817,6 +837,24 @@ func _Veclog_CreateCollection_Handler(srv interface{}, ctx context.Context, dec 
 	}
 	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
 		return srv.(VeclogServer).CreateCollection(ctx, req.(*CreateCollectionRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
+func _Veclog_BeginCall_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(BeginCallRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(VeclogServer).BeginCall(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Veclog_BeginCall_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(VeclogServer).BeginCall(ctx, req.(*BeginCallRequest))
 	}
 	return interceptor(ctx, in, info, handler)
 }
@@ -1504,6 +1542,10 @@ var Veclog_ServiceDesc = grpc.ServiceDesc{
 		{
 			MethodName: "CreateCollection",
 			Handler:    _Veclog_CreateCollection_Handler,
+		},
+		{
+			MethodName: "BeginCall",
+			Handler:    _Veclog_BeginCall_Handler,
 		},
 		{
 			MethodName: "ListCollections",

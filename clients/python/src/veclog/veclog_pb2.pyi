@@ -334,6 +334,16 @@ class DropCollectionResponse(_message.Message):
     __slots__ = ()
     def __init__(self) -> None: ...
 
+class BeginCallRequest(_message.Message):
+    __slots__ = ()
+    def __init__(self) -> None: ...
+
+class BeginCallResponse(_message.Message):
+    __slots__ = ("call_id",)
+    CALL_ID_FIELD_NUMBER: _ClassVar[int]
+    call_id: str
+    def __init__(self, call_id: _Optional[str] = ...) -> None: ...
+
 class Index(_message.Message):
     __slots__ = ("state", "target_recall", "measured_recall", "progress", "list_count", "error", "recall_by_kind", "training_row_count")
     class RecallByKindEntry(_message.Message):
