@@ -9,6 +9,7 @@ import (
 	"errors"
 	"fmt"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"google.golang.org/grpc"
@@ -67,8 +68,10 @@ type Client struct {
 	insertWindows sync.Map
 	// readRetryQueues maps the name of each collection that has refused a read to its readRetryQueue.
 	readRetryQueues sync.Map
-	// producerTargets maps the ID of each collection that producer has written to its name.
+	// producerTargets maps the ID of each collection that producer has written to its *producerTarget.
 	producerTargets sync.Map
+	// ticket is nil before the first write.
+	ticket atomic.Pointer[heldTicket]
 }
 
 // New returns a Client. It connects on the first call.

@@ -52,6 +52,9 @@ type Error struct {
 	UnknownRows []int
 	// Position is the token of the other rows of a write, which are durable. It is empty if there are none.
 	Position string
+
+	// newTicket replaces the write ticket that the gateway has rejected.
+	newTicket []byte
 }
 
 func (e *Error) Error() string {
@@ -80,7 +83,8 @@ func convertError(err error) *Error {
 	for _, detail := range details {
 		switch detail := detail.(type) {
 		case *veclogv1.ErrorDetail:
-			result.Retryable = detail.Retryable
+			result.newTicket = detail.WriteTicket.GetValue()
+			result.Retryable = detail.Retryable || len(result.newTicket) > 0
 			result.RefusedRows = convertIndexes(detail.RefusedRows)
 			result.UnknownRows = convertIndexes(detail.UnknownRows)
 			result.Position = detail.Position

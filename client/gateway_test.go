@@ -47,6 +47,9 @@ func serveGatewayWithHealth(t *testing.T, listener net.Listener, healthServer *h
 		if _, isClose := request.(*veclogv1.CloseProducerRequest); isClose {
 			return &veclogv1.CloseProducerResponse{}, nil
 		}
+		if _, isTicketRequest := request.(*veclogv1.GetWriteTicketRequest); isTicketRequest {
+			return &veclogv1.GetWriteTicketResponse{WriteTicket: &veclogv1.WriteTicket{Value: []byte("issued")}}, nil
+		}
 		return handle(ctx, request)
 	}))
 	veclogv1.RegisterVeclogServer(server, veclogv1.UnimplementedVeclogServer{})

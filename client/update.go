@@ -5,7 +5,11 @@ import (
 	"slices"
 	"time"
 
+	"google.golang.org/grpc"
+	"google.golang.org/grpc/peer"
+
 	"github.com/gunnarsen-visual/veclog/api/veclogv1"
+	"github.com/gunnarsen-visual/veclog/internal/base/producer"
 	"github.com/gunnarsen-visual/veclog/internal/format/attributes"
 )
 
@@ -41,12 +45,14 @@ func (c *Client) Update(ctx context.Context, collection string, rows []RowUpdate
 	options = append(slices.Clip(options), writeOptionFunc(func(options *writeOptions) { options.maySkipRows = true }))
 	return c.runWrite(ctx, collection, len(rows), nil, options, func(ctx context.Context, attempt writeAttempt) (*veclogv1.WriteResponse, error) {
 		request.ExpectedId, request.RequestId, request.Producer, request.Condition = attempt.collectionID, attempt.requestID, attempt.producer, attempt.options.condition
+		request.WriteTicket = attempt.ticket
 		return attempt.stub.Update(ctx, request, attempt.callOption)
 	})
 }
 
 // DeleteByFilter deletes every row that matches the CEL expression throughout the call, and none that does not match
-// when it is deleted. Each attempt is a new evaluation. Unless ctx has a deadline, the timeout is at least 60 s.
+// when it is deleted. Each attempt is a new evaluation, and none deletes a row after the call has succeeded.
+// Unless ctx has a deadline, the timeout is at least 60 s.
 func (c *Client) DeleteByFilter(ctx context.Context, collection, filter string, optionList ...WriteOption) (WriteResult, error) {
 	options := applyWriteOptions(optionList)
 	if _, hasDeadline := ctx.Deadline(); !hasDeadline {
@@ -55,6 +61,8 @@ func (c *Client) DeleteByFilter(ctx context.Context, collection, filter string, 
 		defer cancel()
 	}
 	request := &veclogv1.DeleteRequest{Collection: collection, Filter: filter, Condition: options.condition, ExpectedId: options.expectedID}
+	// The call has its own producer, because a long one would keep the Client's from releasing retry table entries.
+	request.Producer = &veclogv1.Producer{Id: producer.New().ID[:], Sequence: 1}
 	var failure *Error
 	if request.ExpectedId == "" {
 		if request.ExpectedId, failure = c.fetchCollectionID(ctx, collection, false, &options); failure != nil {
@@ -62,19 +70,30 @@ func (c *Client) DeleteByFilter(ctx context.Context, collection, filter string, 
 		}
 	}
 	var response *veclogv1.WriteResponse
+	// gRPC sets gateway only if it opened a stream, so an attempt without an address sent nothing.
+	var gateway peer.Peer
+	mayHaveDeleted := false
+	handleFailure := func(failure *Error) bool {
+		options.reportFailure(failure)
+		mayHaveDeleted, gateway = mayHaveDeleted || gateway.Addr != nil && !isRejection(failure.Code), peer.Peer{}
+		c.session.addPosition(collection, failure.Position)
+		return false
+	}
 	failure = c.runCall(ctx, call{
 		retriesDisabled: options.retriesDisabled,
-		send: func(ctx context.Context, stub veclogv1.VeclogClient) (err error) {
-			response, err = stub.Delete(ctx, request)
-			return err
+		send: func(ctx context.Context, stub veclogv1.VeclogClient) error {
+			return c.sendWithTicket(ctx, stub, c.readClocks(), handleFailure, func(ticket *veclogv1.WriteTicket, _ uint32) (err error) {
+				request.WriteTicket = ticket
+				response, err = stub.Delete(ctx, request, grpc.Peer(&gateway))
+				return err
+			})
 		},
-		handleFailure: func(failure *Error) bool {
-			options.reportFailure(failure)
-			c.session.addPosition(collection, failure.Position)
-			return false
-		},
+		handleFailure: handleFailure,
 	})
 	if failure != nil {
+		if mayHaveDeleted {
+			failure.Code = producer.GetPartialWriteCode(failure.Code)
+		}
 		return WriteResult{}, failure
 	}
 	c.session.addPosition(collection, response.Position)

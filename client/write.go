@@ -9,6 +9,7 @@ import (
 
 	"github.com/gunnarsen-visual/veclog/api/veclogv1"
 	"github.com/gunnarsen-visual/veclog/internal/base/limits"
+	"github.com/gunnarsen-visual/veclog/internal/base/parallel"
 )
 
 // WriteResult describes a write whose rows are all durable.
@@ -35,7 +36,7 @@ func (c *Client) Insert(ctx context.Context, collection string, rows []Row, opti
 	return c.runWrite(ctx, collection, len(rows), c.newWindowSlot(collection, request.SizeVT()), options, func(ctx context.Context, attempt writeAttempt) (*veclogv1.WriteResponse, error) {
 		encoder.packVectors(request, rows, c.vectorTypes.getType(attempt.collectionID))
 		request.ExpectedId, request.RequestId, request.Producer = attempt.collectionID, attempt.requestID, attempt.producer
-		request.Condition, request.MustExist = attempt.options.condition, attempt.options.mustExist
+		request.Condition, request.MustExist, request.WriteTicket = attempt.options.condition, attempt.options.mustExist, attempt.ticket
 		return attempt.stub.Insert(ctx, request, attempt.callOption)
 	})
 }
@@ -45,7 +46,7 @@ func (c *Client) Delete(ctx context.Context, collection string, keys []string, o
 	return c.runWrite(ctx, collection, len(keys), nil, options, func(ctx context.Context, attempt writeAttempt) (*veclogv1.WriteResponse, error) {
 		request := &veclogv1.DeleteRequest{
 			Collection: collection, Keys: keys, Condition: attempt.options.condition,
-			ExpectedId: attempt.collectionID, RequestId: attempt.requestID, Producer: attempt.producer,
+			ExpectedId: attempt.collectionID, RequestId: attempt.requestID, Producer: attempt.producer, WriteTicket: attempt.ticket,
 		}
 		return attempt.stub.Delete(ctx, request, attempt.callOption)
 	})
@@ -68,6 +69,7 @@ type writeAttempt struct {
 	collectionID string
 	requestID    string
 	producer     *veclogv1.Producer
+	ticket       *veclogv1.WriteTicket
 	callOption   grpc.CallOption
 	options      *writeOptions
 }
@@ -94,41 +96,53 @@ func (c *Client) runWrite(ctx context.Context, collection string, rowCount int, 
 	var gateway peer.Peer
 	outcome := writeOutcome{rowCount: rowCount}
 	var collectionID string
+	// target is nil without a producer.
+	var target *producerTarget
+	handleFailure := func(failure *Error) bool {
+		options.reportFailure(failure)
+		if gateway.Addr != nil {
+			outcome.addFailure(failure)
+		}
+		gateway = peer.Peer{}
+		c.session.addPosition(collection, failure.Position)
+		// Only a successful attempt lists the skipped keys.
+		return outcome.isComplete() && !options.maySkipRows
+	}
 	attempts := call{
 		retriesDisabled: options.retriesDisabled,
 		isMovable:       true,
 		slot:            slot,
 		rowCount:        rowCount,
-		send: func(ctx context.Context, stub veclogv1.VeclogClient) (err error) {
-			if producer != nil {
-				producer.LowestPendingSequence = c.producer.GetLowestPendingSequence()
-				producer.RetryAgeMs = uint32(min(c.readClocks().Sub(startTime), limits.MaxRetryAge).Milliseconds())
-			}
-			response, err = send(ctx, writeAttempt{stub, collectionID, options.requestID, producer, grpc.Peer(&gateway), &options})
-			return err
+		send: func(ctx context.Context, stub veclogv1.VeclogClient) error {
+			return c.sendWithTicket(ctx, stub, startTime, handleFailure, func(ticket *veclogv1.WriteTicket, retryAgeMillis uint32) (err error) {
+				if producer != nil {
+					// A write is marked as abandoned before it finishes, so this order misses none below the sequence.
+					producer.LowestPendingSequence, producer.RetryAgeMs = c.producer.GetLowestPendingSequence(), retryAgeMillis
+					producer.HasNoAbandonedWrites = ticket != nil && !target.hasUnfencedWrites()
+				}
+				response, err = send(ctx, writeAttempt{stub, collectionID, options.requestID, producer, ticket, grpc.Peer(&gateway), &options})
+				return err
+			})
 		},
-		handleFailure: func(failure *Error) bool {
-			options.reportFailure(failure)
-			if gateway.Addr != nil {
-				outcome.addFailure(failure)
-			}
-			gateway = peer.Peer{}
-			c.session.addPosition(collection, failure.Position)
-			// Only a successful attempt lists the skipped keys.
-			return outcome.isComplete() && !options.maySkipRows
-		},
+		handleFailure: handleFailure,
 	}
 	failure := c.runWithCollectionID(ctx, collection, &options, &outcome, func(resolvedID string) *Error {
 		if collectionID = resolvedID; producer != nil {
-			c.addProducerTarget(collection, collectionID)
+			target = c.addProducerTarget(collection, collectionID)
 		}
 		return c.runCall(ctx, attempts)
 	})
 	if failure != nil {
-		return WriteResult{}, outcome.annotateError(failure)
+		if failure = outcome.annotateError(failure); target != nil && len(failure.UnknownRows) > 0 {
+			parallel.StoreMaximum(&target.highestAbandoned, producer.Sequence)
+		}
+		return WriteResult{}, failure
 	}
 	if response == nil {
 		return outcome.getResult(), nil
+	}
+	if producer != nil && !producer.HasNoAbandonedWrites {
+		parallel.StoreMaximum(&target.highestFenced, producer.LowestPendingSequence-1)
 	}
 	c.session.addPosition(collection, response.Position)
 	return WriteResult{Position: response.Position, ShardPositions: response.ShardPositions, SkippedKeys: response.SkippedKeys}, nil

@@ -104,7 +104,7 @@ func (h *attemptHolder) forwardStreamedWrite(stream veclogv1.Veclog_WriteStreamS
 		if err == nil {
 			err = forwarded.Send(&veclogv1.WriteStreamRequest{Writes: []*veclogv1.StreamedWrite{write}})
 		}
-		for err == nil && len(response.GetResults()) == 0 {
+		for response = nil; err == nil && len(response.GetResults()) == 0; {
 			response, err = forwarded.Recv()
 		}
 		return err

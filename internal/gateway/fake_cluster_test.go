@@ -24,6 +24,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/gunnarsen-visual/veclog/api/veclogv1"
+	"github.com/gunnarsen-visual/veclog/internal/base/clock"
 	"github.com/gunnarsen-visual/veclog/internal/base/limits"
 	"github.com/gunnarsen-visual/veclog/internal/base/shard"
 	"github.com/gunnarsen-visual/veclog/internal/cluster/feature"
@@ -68,6 +69,8 @@ type fakeFaults struct {
 	// beforeAppend runs before every append, streamed or not.
 	beforeAppend func(firstKey string)
 	metaError    error
+	// listMatches returns the keys that a scan finds in a shard. Without it, no row matches.
+	listMatches  func(shardIndex uint32) []*querypb.Row
 	appendErrors map[uint32]*logclient.AppendError
 	// interceptCall runs before every call to a node, which fails if it returns an error.
 	interceptCall func(ctx context.Context, nodeName string, request any) error
@@ -249,11 +252,14 @@ func (c *fakeCluster) answerCall(nodeName string, request any) proto.Message {
 		}
 		return response
 	case *querypb.ScanRequest:
-		// No row matches.
 		coverage, _ := c.readSelection(nodeName, request.Selection)
 		response := &querypb.ScanResponse{Coverage: coverage}
 		for _, shardIndex := range coverage.Shards {
-			response.Pages = append(response.Pages, &querypb.ShardPage{Next: &querypb.ScanCursor{Shard: shardIndex + 1}})
+			page := &querypb.ShardPage{Next: &querypb.ScanCursor{Shard: shardIndex + 1}}
+			if c.faults.listMatches != nil {
+				page.Rows = c.faults.listMatches(shardIndex)
+			}
+			response.Pages = append(response.Pages, page)
 		}
 		return response
 	case *querypb.SearchRequest:
@@ -343,7 +349,7 @@ func newTestService(fake *fakeCluster, maxInFlightBytes int64) *testService {
 func newRestartedService(fake *fakeCluster, maxInFlightBytes int64, strongReadDeadline time.Time) *testService {
 	factory := promauto.With(prometheus.NewRegistry())
 	cluster := &backend.Cluster{
-		Catalog: fake, Store: fake, Log: fake, Logger: slog.New(slog.DiscardHandler),
+		Catalog: fake, Store: fake, Log: fake, Clocks: &clock.SampleTable{}, Logger: slog.New(slog.DiscardHandler),
 		Collections: backend.NewCollectionCache(fake, nil), Metrics: backend.NewMetrics(prometheus.NewRegistry(), fake),
 		Connect: func(nodeName string) (grpc.ClientConnInterface, error) {
 			return fakeConnection{cluster: fake, nodeName: nodeName}, nil

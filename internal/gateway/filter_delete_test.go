@@ -2,13 +2,20 @@ package gateway
 
 import (
 	"context"
+	"slices"
 	"sync"
 	"testing"
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
 
 	"github.com/gunnarsen-visual/veclog/api/veclogv1"
+	"github.com/gunnarsen-visual/veclog/internal/base/shard"
+	"github.com/gunnarsen-visual/veclog/internal/cluster/logclient"
+	"github.com/gunnarsen-visual/veclog/internal/cluster/rpc/logpb"
+	"github.com/gunnarsen-visual/veclog/internal/cluster/rpc/querypb"
 )
 
 // A read with the call's position must not return a match that the call left to a concurrent delete, such as its own earlier attempt.
@@ -31,4 +38,48 @@ func TestDeleteByFilterCoversTheWritesThatItsScanSaw(t *testing.T) {
 	require.Equal(t, concurrent.Position, response.Position)
 	require.Empty(t, response.ShardPositions)
 	require.Zero(t, response.DeletedCount)
+}
+
+// RESOURCE_EXHAUSTED and INVALID_ARGUMENT without row lists mean that nothing was written.
+func TestFailedDeleteByFilterDoesNotDenyItsDeletes(t *testing.T) {
+	for name, test := range map[string]struct {
+		appendErr     logclient.AppendError
+		isScanInvalid bool
+		expectedCode  codes.Code
+	}{
+		"refusal":                          {logclient.AppendError{Code: logpb.Code_CODE_OVERLOADED}, false, codes.ResourceExhausted},
+		"refusal after an unknown outcome": {logclient.AppendError{Code: logpb.Code_CODE_OVERLOADED, MayCommit: true}, false, codes.Unavailable},
+		"invalid filter":                   {logclient.AppendError{Code: logpb.Code_CODE_NOT_LEADER}, true, codes.InvalidArgument},
+		"invalid filter during a commit":   {logclient.AppendError{Code: logpb.Code_CODE_UNKNOWN_OUTCOME, MayCommit: true}, true, codes.FailedPrecondition},
+	} {
+		t.Run(name, func(t *testing.T) {
+			g := startGateway(t, 1<<30)
+			g.insertRows(1)
+			matchShard := shard.RouteKey("key-000", testShardCount)
+			ctx, cancel := context.WithCancel(t.Context())
+			defer cancel()
+			appended := make(chan struct{})
+			faults := fakeFaults{
+				appendErrors: map[uint32]*logclient.AppendError{matchShard: &test.appendErr},
+				beforeAppend: func(string) { cancel() },
+				listMatches: func(shardIndex uint32) []*querypb.Row {
+					return map[uint32][]*querypb.Row{matchShard: {{Key: "key-000"}}}[shardIndex]
+				},
+			}
+			if test.isScanInvalid {
+				reportAppend := sync.OnceFunc(func() { close(appended) })
+				faults.beforeAppend = func(string) { reportAppend() }
+				faults.interceptCall = func(_ context.Context, _ string, request any) error {
+					if scan, isScan := request.(*querypb.ScanRequest); isScan && slices.Contains(scan.Selection.Shards, (matchShard+testShardCount/2)%testShardCount) {
+						<-appended
+						return status.Error(codes.InvalidArgument, "filter: the cost limit is exceeded")
+					}
+					return nil
+				}
+			}
+			g.setFaults(faults)
+			_, err := g.service.serveCall(ctx, "Delete", &veclogv1.DeleteRequest{Collection: "items", Filter: "true"})
+			require.Equal(t, test.expectedCode, status.Code(err), "%v", err)
+		})
+	}
 }

@@ -11,6 +11,7 @@ import (
 	"slices"
 	"sync"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -38,15 +39,26 @@ func IsRaceEnabled() bool {
 	return ok && slices.Contains(info.Settings, debug.BuildSetting{Key: "-race", Value: "true"})
 }
 
-var buildBinary = sync.OnceValues(func() (string, error) {
-	path := filepath.Join(binaryDirectory, "veclog")
-	command := exec.Command("go", "build", "-buildvcs=false", fmt.Sprintf("-race=%t", IsRaceEnabled()), "-o", path,
+var buildBinary = sync.OnceValues(func() (string, error) { return linkBinary(binaryDirectory, "") })
+
+func linkBinary(directory, linkerFlags string) (path string, _ error) {
+	path = filepath.Join(directory, "veclog")
+	command := exec.Command("go", "build", "-buildvcs=false", fmt.Sprintf("-race=%t", IsRaceEnabled()), "-ldflags", linkerFlags, "-o", path,
 		"github.com/gunnarsen-visual/veclog/cmd/veclog")
 	if output, err := command.CombinedOutput(); err != nil {
 		return "", fmt.Errorf("%s: %w\n%s", command, err, output)
 	}
 	return path, nil
-})
+}
+
+// BuildBinaryWithRetryWindow returns the path of a veclog binary that differs only in limits.RetryWindow.
+func BuildBinaryWithRetryWindow(t *testing.T, window time.Duration) string {
+	t.Helper()
+	GetBinary(t) // This compiles the packages once for all tests.
+	path, err := linkBinary(t.TempDir(), "-w -X github.com/gunnarsen-visual/veclog/internal/base/limits.retryWindowText="+window.String())
+	require.NoError(t, err)
+	return path
+}
 
 // GetBinary returns the path of the veclog binary, which the first call builds.
 func GetBinary(t testing.TB) string {

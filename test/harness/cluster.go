@@ -42,7 +42,9 @@ type Cluster struct {
 // ends it stops the cluster, and fails the test if a node panicked, raced or exited unexpectedly.
 func StartCluster(t *testing.T, config devcluster.Config) *Cluster {
 	t.Helper()
-	config.Binary = GetBinary(t)
+	if config.Binary == "" {
+		config.Binary = GetBinary(t)
+	}
 	ReserveCores(t)
 	if config.DataDirectory == "" {
 		config.DataDirectory = t.TempDir()

@@ -194,7 +194,7 @@ def test_insert_is_refused_unsent_while_the_window_is_full(monkeypatch: pytest.M
 def test_retry_age_includes_suspension(monkeypatch: pytest.MonkeyPatch) -> None:
     with connect_to_failing_gateway(REPLY_LOST) as (client, producers):
         clocks = types.SimpleNamespace(monotonic=time.monotonic, time=lambda: 3600 * len(producers))
-        monkeypatch.setattr("veclog._writer.time", clocks)
+        monkeypatch.setattr("veclog._ticket.time", clocks)
         client.delete("photos", KEYS)
     assert producers[1].retry_age_ms == 240_000
 

@@ -83,3 +83,6 @@ func (p *Producer) FinishWrite(sequence uint64) {
 
 // GetLowestPendingSequence returns the lowest sequence that may still be retried.
 func (p *Producer) GetLowestPendingSequence() uint64 { return p.lowestPending.Load() }
+
+// HasPendingWrites reports whether some write has begun and not finished.
+func (p *Producer) HasPendingWrites() bool { return p.lowestPending.Load() <= p.lastSequence.Load() }

@@ -34,6 +34,7 @@ type Error struct {
 	// The remaining fields describe a failed write. Position also describes the view in which a search did not find its key.
 	RefusedRows, UnknownRows []uint32
 	Position                 string
+	WriteTicket              *veclogv1.WriteTicket
 }
 
 // New returns an error with a formatted message.
@@ -92,6 +93,7 @@ func (e *Error) BuildDetail() *veclogv1.ErrorDetail {
 		RefusedRows: e.RefusedRows,
 		UnknownRows: e.UnknownRows,
 		Position:    e.Position,
+		WriteTicket: e.WriteTicket,
 	}
 }
 

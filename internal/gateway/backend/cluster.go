@@ -8,6 +8,7 @@ import (
 
 	"google.golang.org/grpc"
 
+	"github.com/gunnarsen-visual/veclog/internal/base/clock"
 	"github.com/gunnarsen-visual/veclog/internal/cluster/logclient"
 	"github.com/gunnarsen-visual/veclog/internal/cluster/metastore"
 	"github.com/gunnarsen-visual/veclog/internal/cluster/rpc/metapb"
@@ -53,9 +54,11 @@ type Cluster struct {
 	// DropRetention is the time for which a dropped collection can be brought back.
 	DropRetention time.Duration
 	Log           Log
-	Connect       func(nodeName string) (grpc.ClientConnInterface, error)
-	Collections   *CollectionCache
-	Metrics       Metrics
+	// Clocks dates write tickets.
+	Clocks      *clock.SampleTable
+	Connect     func(nodeName string) (grpc.ClientConnInterface, error)
+	Collections *CollectionCache
+	Metrics     Metrics
 	// RecallMeter is nil if recall is not measured.
 	RecallMeter *recallmeter.Meter
 	Logger      *slog.Logger

@@ -9,6 +9,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/gunnarsen-visual/veclog/internal/base/clock"
 	"github.com/gunnarsen-visual/veclog/internal/base/shard"
 	"github.com/gunnarsen-visual/veclog/internal/cluster/logclient"
 	"github.com/gunnarsen-visual/veclog/internal/cluster/rpc/logpb"
@@ -66,16 +67,17 @@ type part struct {
 // execution is one call of Run. Its fields are immutable, and a part belongs to one goroutine at a time.
 type execution struct {
 	*Executor
-	target    *backend.Collection
-	request   *Request
-	header    record.WriteHeader
-	startTime time.Time
+	target  *backend.Collection
+	request *Request
+	header  record.WriteHeader
+	// ageTime is the instant at which the write had the retry age of header.
+	ageTime clock.Instant
 }
 
 // Run executes request under the identity in header. It grows the reservation of ctx, which holds heldBytes, by the
 // rows that it reads. After an error, this call has written nothing.
-func (e *Executor) Run(ctx context.Context, target *backend.Collection, request *Request, header record.WriteHeader, heldBytes int) (Outcome, error) {
-	x := &execution{e, target, request, header, time.Now()}
+func (e *Executor) Run(ctx context.Context, target *backend.Collection, request *Request, header record.WriteHeader, ageTime clock.Instant, heldBytes int) (Outcome, error) {
+	x := &execution{e, target, request, header, ageTime}
 	parts := splitRows(request.Rows, target.Schema.ShardCount)
 	if target.ScopeError != nil {
 		return x.findRecordedOutcome(ctx, parts)
@@ -191,8 +193,7 @@ func (x *execution) appendWrites(ctx context.Context, parts []*part, reserveKeys
 			write = x.buildProbe(p)
 		}
 		write.WriteHeader, write.Condition.ReserveKeys = x.header, reserveKeys
-		write.RetryAgeMillis = uint32(min(int64(x.header.RetryAgeMillis)+time.Since(x.startTime).Milliseconds(), math.MaxUint32))
-		writes[index] = logclient.Write{Shard: p.shardIndex, Write: write}
+		writes[index] = logclient.Write{Shard: p.shardIndex, Write: write, AgeTime: x.ageTime}
 	}
 	for index, result := range x.reader.Log.Append(ctx, x.target.Schema, writes) {
 		p := parts[index]

@@ -28,7 +28,7 @@ func fitErrorToTrailer(ctx context.Context, err error) error {
 		proto.Size(failure.GRPCStatus().Proto()) <= maxPortableStatusSize {
 		return err
 	}
-	shortened := &apierror.Error{Code: failure.Code, Message: failure.Message, RetryDelay: failure.RetryDelay}
+	shortened := &apierror.Error{Code: failure.Code, Message: failure.Message, RetryDelay: failure.RetryDelay, WriteTicket: failure.WriteTicket}
 	if failure.Code == codes.ResourceExhausted && (failure.Position != "" || len(failure.UnknownRows) > 0) {
 		// RESOURCE_EXHAUSTED without row lists means that nothing was written.
 		shortened.Code = codes.Unavailable

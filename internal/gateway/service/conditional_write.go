@@ -54,12 +54,12 @@ func (w *Writer) writeConditionally(ctx context.Context, target *backend.Collect
 		return nil, err
 	}
 	prepared := preparedWrite{target: target, calls: w.getCalls(request), hasExpectedID: request.GetExpectedId() != "", rows: parsed.Rows}
-	header, err := w.buildWriteHeader(&prepared, request.GetRequestId(), request.GetProducer())
+	header, err := w.buildWriteHeader(&prepared, request)
 	if err != nil {
 		return nil, err
 	}
 	header.PayloadHash = parsed.ExtendHash(header.PayloadHash)
-	prepared.writes = partitionRows(parsed.Rows, target.Schema.ShardCount, header)
+	prepared.setWrites(header)
 	if parsed.Operation != conditional.Delete {
 		err = target.InsertGate.CheckOpen(time.Now())
 	}
@@ -68,7 +68,7 @@ func (w *Writer) writeConditionally(ctx context.Context, target *backend.Collect
 	}
 	var outcome conditional.Outcome
 	if err == nil {
-		outcome, err = w.executor.Run(ctx, target, parsed, header, admission.RequestOverheadBytes+request.SizeVT())
+		outcome, err = w.executor.Run(ctx, target, parsed, header, prepared.ageTime, admission.RequestOverheadBytes+request.SizeVT())
 	}
 	if err != nil {
 		w.releaseWrite(&prepared, false)

@@ -5,12 +5,13 @@ import (
 	"context"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"golang.org/x/sync/errgroup"
-	"google.golang.org/grpc/codes"
 
 	"github.com/gunnarsen-visual/veclog/api/veclogv1"
+	"github.com/gunnarsen-visual/veclog/internal/base/producer"
 	"github.com/gunnarsen-visual/veclog/internal/base/wait"
 	"github.com/gunnarsen-visual/veclog/internal/cluster/rpc/querypb"
 	"github.com/gunnarsen-visual/veclog/internal/format/record"
@@ -42,6 +43,10 @@ type filterDelete struct {
 	scan     fanout.Scan
 	// hasExpectedID is that of preparedWrite.
 	hasExpectedID bool
+	// fence is nil if nothing identifies the attempts of the call.
+	fence *callFence
+	// mayHaveDeleted also covers the batches that failed in part or have an unknown outcome.
+	mayHaveDeleted atomic.Bool
 
 	mutex sync.Mutex
 	// positions is indexed by shard. It covers the views of the scan, and so the writes of other calls and of earlier
@@ -63,19 +68,13 @@ func (w *Writer) deleteMatches(ctx context.Context, target *backend.Collection, 
 	if err := d.template.SetCondition(request.Filter, nil); err != nil {
 		return nil, err
 	}
-	heads, err := w.ReadHeads(ctx, target, target.AllShards)
-	if err != nil {
-		return nil, err
+	d.positions, d.isWritten = make([]uint64, target.Schema.ShardCount), make([]bool, target.Schema.ShardCount)
+	d.scan = fanout.Scan{Options: &querypb.ScanRequest{Filter: request.Filter, OmitAttributes: true}, Limit: deleteBatchSize}
+	deleteRows := d.deleteAll
+	if d.fence = w.newCallFence(request); d.fence != nil {
+		deleteRows = d.deleteFenced
 	}
-	d.positions, d.isWritten = slices.Clone(heads), make([]bool, len(heads))
-	d.scan = fanout.Scan{Plan: fanout.NewPlan(target, heads), Options: &querypb.ScanRequest{Filter: request.Filter, OmitAttributes: true}, Limit: deleteBatchSize}
-	workers, workerContext := errgroup.WithContext(ctx)
-	for index, shardCount := uint32(0), target.Schema.ShardCount; index < deleteWorkerCount; index++ {
-		workers.Go(func() error {
-			return d.deleteRange(workerContext, index*shardCount/deleteWorkerCount, (index+1)*shardCount/deleteWorkerCount)
-		})
-	}
-	err = workers.Wait()
+	err := deleteRows(ctx)
 	position := token.FromPositions(target.Schema.Id, d.positions)
 	if err != nil {
 		return nil, d.describeFailure(err, position)
@@ -89,12 +88,27 @@ func (w *Writer) deleteMatches(ctx context.Context, target *backend.Collection, 
 	return response, nil
 }
 
+func (d *filterDelete) deleteAll(ctx context.Context) error {
+	heads, err := d.ReadHeads(ctx, d.target, d.target.AllShards)
+	if err != nil {
+		return err
+	}
+	copy(d.positions, heads)
+	d.scan.Plan = fanout.NewPlan(d.target, heads)
+	workers, workerContext := errgroup.WithContext(ctx)
+	for index, shardCount := uint32(0), d.target.Schema.ShardCount; index < deleteWorkerCount; index++ {
+		workers.Go(func() error {
+			return d.deleteRange(workerContext, index*shardCount/deleteWorkerCount, (index+1)*shardCount/deleteWorkerCount)
+		})
+	}
+	return workers.Wait()
+}
+
 func (d *filterDelete) describeFailure(err error, position token.Token) error {
 	cause := apierror.Convert(err)
 	failure := apierror.New(cause.Code, "%s (the call has deleted at least %d rows)", cause.Message, d.deletedCount)
-	if failure.Position, failure.RetryDelay = position.Encode(), cause.RetryDelay; cause.Code == codes.InvalidArgument && d.deletedCount > 0 {
-		// InvalidArgument would mean that nothing is written.
-		failure.Code = codes.FailedPrecondition
+	if failure.Position, failure.RetryDelay = position.Encode(), cause.RetryDelay; d.mayHaveDeleted.Load() {
+		failure.Code = producer.GetPartialWriteCode(failure.Code)
 	}
 	return failure
 }
@@ -120,6 +134,8 @@ func (d *filterDelete) deleteRange(ctx context.Context, firstShard, endShard uin
 		if err == nil {
 			d.addPositions(page.Position)
 			cursor = page.Next
+			// A long scan without matches must renew the lease too.
+			_, err = d.getLeaseTime(ctx)
 		}
 	}
 	return cmp.Or(deletes.Wait(), err)
@@ -158,18 +174,30 @@ func (d *filterDelete) deleteBatch(ctx context.Context, matches []*querypb.Row) 
 	for _, row := range matches {
 		request.Rows, heldBytes = append(request.Rows, record.Row{Key: aliasBytes(row.Key), Deleted: true}), heldBytes+len(row.Key)
 	}
-	header := record.WriteHeader{Producer: d.producer.ID, Sequence: d.producer.BeginWrite(), LowestPendingSequence: d.producer.GetLowestPendingSequence()}
-	defer d.producer.FinishWrite(header.Sequence)
-	prepared := preparedWrite{
-		target: d.target, calls: d.deleteCalls, hasExpectedID: d.hasExpectedID,
-		rows: request.Rows, writes: partitionRows(request.Rows, d.target.Schema.ShardCount, header),
+	var header record.WriteHeader
+	if d.fence != nil {
+		header.Producer, header.Sequence = d.fence.producerID, d.fence.lastSequence.Add(1)
+	} else {
+		header = record.WriteHeader{Producer: d.producer.ID, Sequence: d.producer.BeginWrite(), LowestPendingSequence: d.producer.GetLowestPendingSequence()}
+		defer d.producer.FinishWrite(header.Sequence)
 	}
+	prepared := preparedWrite{target: d.target, calls: d.deleteCalls, hasExpectedID: d.hasExpectedID, rows: request.Rows}
+	var err error
+	if prepared.ageTime, err = d.getLeaseTime(ctx); err != nil {
+		return err
+	}
+	prepared.setWrites(header)
 	return d.runStep(ctx, func(ctx context.Context) error {
-		outcome, err := d.executor.Run(ctx, d.target, &request, header, heldBytes)
-		if err == nil {
-			_, err = d.finishWrite(&prepared, outcome.Results)
-		}
+		outcome, err := d.executor.Run(ctx, d.target, &request, header, prepared.ageTime, heldBytes)
 		if err != nil {
+			return err
+		}
+		for index, result := range outcome.Results {
+			if result.Err != nil && result.Err.MayCommit || result.Err == nil && !slices.Contains(outcome.UnwrittenShards, prepared.writes[index].Shard) {
+				d.mayHaveDeleted.Store(true)
+			}
+		}
+		if _, err := d.finishWrite(&prepared, outcome.Results); err != nil {
 			return err
 		}
 		d.mutex.Lock()

@@ -4,6 +4,7 @@ import (
 	"context"
 
 	"github.com/gunnarsen-visual/veclog/api/veclogv1"
+	"github.com/gunnarsen-visual/veclog/internal/base/clock"
 	"github.com/gunnarsen-visual/veclog/internal/cluster/logclient"
 	"github.com/gunnarsen-visual/veclog/internal/format/record"
 	"github.com/gunnarsen-visual/veclog/internal/gateway/apierror"
@@ -24,7 +25,11 @@ func (w *Writer) closeProducer(ctx context.Context, request *veclogv1.CloseProdu
 	if target.ScopeError != nil {
 		return &veclogv1.CloseProducerResponse{}, nil
 	}
-	writes := logclient.BuildProducerClose(target.Schema, record.ProducerID(request.ProducerId))
+	header := record.NewProducerClose(record.ProducerID(request.ProducerId))
+	if request.HasNoAbandonedWrites {
+		header = record.NewOptionalProducerClose(header.Producer)
+	}
+	writes := logclient.BuildGroupClaims(target.Schema, header, clock.Now())
 	for index, result := range w.Log.Append(ctx, target.Schema, writes) {
 		if result.Err != nil {
 			return nil, apierror.New(convertLogCode(result.Err.Code), "close producer in log group %d: %s", index, result.Err.Message)

@@ -28,20 +28,29 @@ func (w *Writer) claimRequestID(ctx context.Context, prepared *preparedWrite, re
 		return nil
 	}
 	schema := prepared.target.Schema
-	claim := logclient.Write{Shard: shard.RouteKey(requestID, schema.ShardCount)}
+	claim := logclient.Write{Shard: shard.RouteKey(requestID, schema.ShardCount), AgeTime: prepared.ageTime}
 	claim.WriteHeader = record.NewClaim(hashRequestID(claimPrefix+requestID), prepared.writes[0].PayloadHash, !prepared.rows[0].Deleted)
+	claim.RetryAgeMillis = prepared.writes[0].RetryAgeMillis
 	failure := w.Log.Append(ctx, schema, []logclient.Write{claim})[0].Err
 	switch {
 	case failure == nil:
 		return nil
 	case failure.Code == logpb.Code_CODE_PAYLOAD_MISMATCH:
 		return apierror.NewInvalid("request_id: value %.64q was already used for a request with other rows", requestID)
+	}
+	return convertClaimError(prepared, "request_id", claim.Shard, failure)
+}
+
+// convertClaimError returns the public error for a claim of subject that shardIndex has not acknowledged.
+func convertClaimError(prepared *preparedWrite, subject string, shardIndex uint32, failure *logclient.AppendError) error {
+	schema := prepared.target.Schema
+	switch {
 	case failure.Code == logpb.Code_CODE_DROPPED && prepared.hasExpectedID:
 		return apierror.NewCollectionIDNotFound(schema.Name, schema.Id)
 	case failure.Code == logpb.Code_CODE_DROPPED:
 		return apierror.NewCollectionReplaced(schema.Name)
 	}
-	err := apierror.New(convertLogCode(failure.Code), "record request_id in shard %d: %s", claim.Shard, failure.Message)
+	err := apierror.New(convertLogCode(failure.Code), "record %s in shard %d: %s", subject, shardIndex, failure.Message)
 	if failure.RetryDelay > 0 {
 		err.RetryDelay = failure.RetryDelay
 	}

@@ -36,6 +36,12 @@ func listAccessedNames(request decode.Request) (names []string, isScoped bool) {
 		return []string{request.Alias, request.Collection}, true
 	case *veclogv1.DeleteAliasRequest:
 		return []string{request.Alias}, true
+	case *veclogv1.GetWriteTicketRequest:
+		// A ticket without a collection holds only clock readings, and grants nothing.
+		if request.Collection == "" {
+			return nil, true
+		}
+		return []string{request.Collection}, true
 	case interface{ GetCollection() string }:
 		return []string{request.GetCollection()}, true
 	}

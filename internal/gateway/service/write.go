@@ -8,8 +8,10 @@ import (
 	"time"
 
 	"github.com/cespare/xxhash/v2"
+	"golang.org/x/sync/singleflight"
 
 	"github.com/gunnarsen-visual/veclog/api/veclogv1"
+	"github.com/gunnarsen-visual/veclog/internal/base/clock"
 	"github.com/gunnarsen-visual/veclog/internal/base/limits"
 	"github.com/gunnarsen-visual/veclog/internal/base/producer"
 	"github.com/gunnarsen-visual/veclog/internal/base/shard"
@@ -35,6 +37,7 @@ type Writer struct {
 	// producer identifies the writes that have no ID of their own.
 	producer                              *producer.Producer
 	insertCalls, updateCalls, deleteCalls *callstats.Method
+	sequenceFences                        singleflight.Group
 	// The remaining fields serve the writes that depend on stored rows.
 	reader          *fanout.Reader
 	executor        *conditional.Executor
@@ -49,6 +52,7 @@ type WriteRequest interface {
 	GetCondition() string
 	GetRequestId() string
 	GetProducer() *veclogv1.Producer
+	GetWriteTicket() *veclogv1.WriteTicket
 }
 
 // preparedWrite is a validated and admitted request. It holds resources until finishWrite.
@@ -63,6 +67,15 @@ type preparedWrite struct {
 	ownSequence uint64
 	rows        []record.Row
 	writes      []logclient.Write
+	// ageTime is the instant at which the request had the retry age of its header.
+	ageTime clock.Instant
+}
+
+func (p *preparedWrite) setWrites(header record.WriteHeader) {
+	p.writes = partitionRows(p.rows, p.target.Schema.ShardCount, header)
+	for index := range p.writes {
+		p.writes[index].AgeTime = p.ageTime
+	}
 }
 
 func (w *Writer) insertRows(ctx context.Context, request *decode.Insert) (*veclogv1.WriteResponse, error) {
@@ -75,6 +88,9 @@ func (w *Writer) deleteRows(ctx context.Context, request *veclogv1.DeleteRequest
 
 // WriteRows serves a write, and blocks until it has a result.
 func (w *Writer) WriteRows(ctx context.Context, request WriteRequest) (*veclogv1.WriteResponse, error) {
+	if err := applyTicket(request); err != nil {
+		return nil, err
+	}
 	target, err := w.Collections.ResolveWriteTarget(ctx, request.GetCollection(), request.GetExpectedId())
 	if err != nil {
 		return nil, apierror.RefuseAllRows(err, countWrittenRows(request))
@@ -82,7 +98,11 @@ func (w *Writer) WriteRows(ctx context.Context, request WriteRequest) (*veclogv1
 	if target.ScopeError != nil {
 		return w.findRecordedOutcome(ctx, target, request)
 	}
-	return w.writeToTarget(ctx, target, request)
+	response, err := w.writeToTarget(ctx, target, request)
+	if err == nil && w.needsSequenceFence(request) {
+		w.fenceSequences(ctx, target, request)
+	}
+	return response, w.replaceOutdatedTicket(request, err)
 }
 
 func (w *Writer) writeToTarget(ctx context.Context, target *backend.Collection, request WriteRequest) (*veclogv1.WriteResponse, error) {
@@ -105,6 +125,9 @@ func (w *Writer) writeToTarget(ctx context.Context, target *backend.Collection, 
 // StartWrite is WriteRows without blocking. Unless it returns an error, it calls onDone once, at the latest soon after abort.
 // It returns ErrMustBlock, and does nothing, for a request that must first wait for the meta nodes, its claim or a read.
 func (w *Writer) StartWrite(request WriteRequest, now time.Time, onDone func(*veclogv1.WriteResponse, error)) (abort func(cause error), _ error) {
+	if err := applyTicket(request); err != nil {
+		return nil, err
+	}
 	target := w.Collections.FindCached(request.GetCollection())
 	if target == nil || !target.MatchesID(request.GetExpectedId()) || request.GetRequestId() != "" || dependsOnStoredRows(request) {
 		return nil, ErrMustBlock
@@ -113,7 +136,28 @@ func (w *Writer) StartWrite(request WriteRequest, now time.Time, onDone func(*ve
 	if err != nil {
 		return nil, err
 	}
-	return w.Log.StartAppend(target.Schema, prepared.writes, func(results []logclient.AppendResult) { onDone(w.finishWrite(&prepared, results)) }), nil
+	startAppend := func(onDone func(*veclogv1.WriteResponse, error)) (abort func(cause error)) {
+		return w.Log.StartAppend(target.Schema, prepared.writes, func(results []logclient.AppendResult) {
+			response, err := w.finishWrite(&prepared, results)
+			onDone(response, w.replaceOutdatedTicket(request, err))
+		})
+	}
+	if !w.needsSequenceFence(request) {
+		return startAppend(onDone), nil
+	}
+	ctx, cancel := context.WithCancel(context.Background())
+	abortAppend := startAppend(func(response *veclogv1.WriteResponse, err error) {
+		go func() {
+			if err == nil {
+				w.fenceSequences(ctx, target, request)
+			}
+			onDone(response, err)
+		}()
+	})
+	return func(cause error) {
+		cancel()
+		abortAppend(cause)
+	}, nil
 }
 
 // prepareWrite does everything that precedes the append, without blocking.
@@ -133,13 +177,13 @@ func (w *Writer) prepareWrite(target *backend.Collection, request WriteRequest, 
 	}
 	var header record.WriteHeader
 	if err == nil {
-		header, err = w.buildWriteHeader(&prepared, request.GetRequestId(), request.GetProducer())
+		header, err = w.buildWriteHeader(&prepared, request)
 	}
 	if err != nil {
 		w.releaseWrite(&prepared, false)
 		return preparedWrite{}, err
 	}
-	prepared.writes = partitionRows(prepared.rows, target.Schema.ShardCount, header)
+	prepared.setWrites(header)
 	return prepared, nil
 }
 
@@ -154,8 +198,9 @@ func (w *Writer) getCalls(request WriteRequest) *callstats.Method {
 	}
 }
 
-// buildWriteHeader identifies the write for deduplication. It sets ownSequence if the request has no ID.
-func (w *Writer) buildWriteHeader(prepared *preparedWrite, requestID string, clientProducer *veclogv1.Producer) (header record.WriteHeader, _ error) {
+// buildWriteHeader identifies the write for deduplication. It sets ageTime, and ownSequence if the request has no ID.
+func (w *Writer) buildWriteHeader(prepared *preparedWrite, request WriteRequest) (header record.WriteHeader, _ error) {
+	requestID, clientProducer := request.GetRequestId(), request.GetProducer()
 	if err := validateWriteID(requestID, clientProducer); err != nil {
 		return header, err
 	}
@@ -164,7 +209,7 @@ func (w *Writer) buildWriteHeader(prepared *preparedWrite, requestID string, cli
 	case clientProducer != nil:
 		header = record.WriteHeader{
 			Producer: record.ProducerID(clientProducer.Id), Sequence: clientProducer.Sequence,
-			LowestPendingSequence: clientProducer.LowestPendingSequence, RetryAgeMillis: clientProducer.RetryAgeMs,
+			LowestPendingSequence: clientProducer.LowestPendingSequence,
 		}
 	case requestID != "":
 		header.Producer = hashRequestID(requestID)
@@ -172,6 +217,8 @@ func (w *Writer) buildWriteHeader(prepared *preparedWrite, requestID string, cli
 		prepared.ownSequence = w.producer.BeginWrite()
 		header = record.WriteHeader{Producer: w.producer.ID, Sequence: prepared.ownSequence, LowestPendingSequence: w.producer.GetLowestPendingSequence()}
 	}
+	prepared.ageTime = clock.Now()
+	header.RetryAgeMillis = encodeRetryAge(getSentRetryAge(request) + w.getTransitTime(request, prepared.ageTime))
 	if prepared.target.ScopeError != nil {
 		// The log answers a write of this age only from its retry table.
 		header.RetryAgeMillis = uint32(limits.MaxRetryAge.Milliseconds())

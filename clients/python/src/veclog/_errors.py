@@ -30,6 +30,8 @@ class VeclogError(Exception):
         self.position = ""
         # Whether the request of the last attempt is known not to have left this process.
         self.is_unsent = False
+        # Replaces the write ticket that the gateway has rejected.
+        self.new_ticket = b""
 
     def __str__(self) -> str:
         if not self.unknown_rows and not (self.position and self.refused_rows):
@@ -62,6 +64,14 @@ class UnavailableError(VeclogError):
     """No gateway, log leader or fresh replica answered before the timeout."""
 
 
+class UnimplementedError(VeclogError):
+    """The gateway's release lacks the method."""
+
+
+class ClosedClientError(VeclogError, ValueError):
+    """The Client was closed before or during the call."""
+
+
 _CLASSES_BY_CODE: dict[grpc.StatusCode, type[VeclogError]] = {
     grpc.StatusCode.INVALID_ARGUMENT: InvalidArgumentError,
     grpc.StatusCode.NOT_FOUND: NotFoundError,
@@ -69,6 +79,7 @@ _CLASSES_BY_CODE: dict[grpc.StatusCode, type[VeclogError]] = {
     grpc.StatusCode.UNAUTHENTICATED: AccessDeniedError,
     grpc.StatusCode.PERMISSION_DENIED: AccessDeniedError,
     grpc.StatusCode.RESOURCE_EXHAUSTED: OverloadedError,
+    grpc.StatusCode.UNIMPLEMENTED: UnimplementedError,
     grpc.StatusCode.UNAVAILABLE: UnavailableError,
     grpc.StatusCode.DEADLINE_EXCEEDED: UnavailableError,
     # A gateway or proxy reset the stream. This client never reads the status of a call that it canceled.
@@ -92,7 +103,8 @@ def convert_error(cause: grpc.RpcError) -> VeclogError:
     error.is_unsent = not details and error.message.startswith(_UNSENT_MESSAGE_PREFIXES)
     for packed in details:
         if packed.Unpack(detail := api.ErrorDetail()):
-            error.retryable, error.position = detail.retryable, detail.position
+            error.new_ticket = detail.write_ticket.value
+            error.retryable, error.position = detail.retryable or bool(error.new_ticket), detail.position
             error.refused_rows, error.unknown_rows = list(detail.refused_rows), list(detail.unknown_rows)
         elif packed.Unpack(retry_info := error_details_pb2.RetryInfo()):
             error.retry_delay = retry_info.retry_delay.ToTimedelta().total_seconds()

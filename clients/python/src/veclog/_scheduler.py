@@ -2,9 +2,11 @@
 
 import asyncio
 import contextlib
+import itertools
+import threading
 import time
 from collections.abc import Callable, Coroutine, Sequence
-from concurrent.futures import Future, ThreadPoolExecutor
+from concurrent.futures import Future
 from typing import Any, Protocol, TypeVar
 
 import grpc
@@ -42,8 +44,33 @@ class BlockingScheduler:
         return future.done()
 
     async def run_concurrently(self, function: ItemFunction[Item], items: Sequence[Item], worker_count: int) -> None:
-        with ThreadPoolExecutor(worker_count) as executor:
-            list(executor.map(lambda item: run_coroutine(function(item)), items))
+        # A ThreadPoolExecutor refuses work once the main thread has ended.
+        remaining_items, lock = iter(items), threading.Lock()
+        errors: list[BaseException] = []
+
+        def take_items() -> list[Item]:
+            with lock:
+                return [] if errors else list(itertools.islice(remaining_items, 1))
+
+        def run_worker() -> None:
+            try:
+                while taken := take_items():
+                    run_coroutine(function(taken[0]))
+            except BaseException as error:
+                errors.append(error)
+
+        threads = []
+        # From Python 3.12, no thread starts during the interpreter's shutdown. The calling thread is a worker too.
+        with contextlib.suppress(RuntimeError):
+            for _ in range(min(worker_count, len(items)) - 1):
+                thread = threading.Thread(target=run_worker)
+                thread.start()
+                threads.append(thread)
+        run_worker()
+        for thread in threads:
+            thread.join()
+        if errors:
+            raise errors[0]
 
     async def run_conversion(self, function: Callable[[], Result], *, is_large: bool) -> Result:
         return function()
@@ -91,4 +118,9 @@ class AsyncioScheduler:
                 raise result
 
     async def run_conversion(self, function: Callable[[], Result], *, is_large: bool) -> Result:
-        return await asyncio.to_thread(function) if is_large else function()
+        conversion = None
+        if is_large:
+            # The executor refuses work once the main thread has ended.
+            with contextlib.suppress(RuntimeError):
+                conversion = asyncio.get_running_loop().run_in_executor(None, function)
+        return function() if conversion is None else await conversion

@@ -11,7 +11,7 @@ from typing import TypeVar
 import grpc
 from google.protobuf.message import Message
 
-from ._errors import OverloadedError, UnavailableError, VeclogError, convert_error
+from ._errors import ClosedClientError, OverloadedError, UnavailableError, VeclogError, convert_error
 from ._fork import grpc_runtime
 from ._gateway_load import GatewayLoad
 from ._insert_window import WindowFullError
@@ -70,6 +70,7 @@ class _Gateway:
         self.response_time = 0.0
         # Whether the latest call showed a working connection.
         self.is_connected = False
+        self.is_closed = False
         # The latest probe of a gateway that has failed, or None. Racing threads at worst send an extra probe.
         self._recovery_probe: grpc.Future[bytes] | None = None
 
@@ -104,8 +105,13 @@ class _Gateway:
         self, method: str, request: bytes, timeout: float, metadata: tuple[tuple[str, str], ...] = ()
     ) -> "grpc.Future[bytes]":
         """Start a unary call with an encoded request."""
-        stub: grpc.UnaryUnaryMultiCallable[bytes, bytes] = self.channel.unary_unary(method)
-        return stub.future(request, timeout=timeout, metadata=metadata)
+        try:
+            stub: grpc.UnaryUnaryMultiCallable[bytes, bytes] = self.channel.unary_unary(method)
+            return stub.future(request, timeout=timeout, metadata=metadata)
+        except ValueError:
+            if self.is_closed:
+                raise ClosedClientError("the Client is closed") from None
+            raise
 
 
 def _is_serving(completed_probe: "grpc.Future[bytes]") -> bool:
@@ -159,6 +165,7 @@ class Transport:
                 await self.scheduler.wait_for_future(call, deadline - time.monotonic())
         finally:
             for gateway in self._gateways:
+                gateway.is_closed = True
                 gateway.channel.close()
             self._release_runtime()
 
@@ -252,7 +259,12 @@ class Transport:
     async def _run_call(
         self, gateway: _Gateway, method: str, request: bytes, deadline: float, is_movable: bool
     ) -> bytes:
-        call = gateway.start_call(method, request, deadline - time.monotonic(), self._metadata)
+        try:
+            call = gateway.start_call(method, request, deadline - time.monotonic(), self._metadata)
+        except ClosedClientError as closure:
+            # The same error from a later probe leaves the outcome of the call unknown.
+            closure.is_unsent = True
+            raise
         try:
             response = await self._wait_for_response(gateway, call, deadline, is_movable)
         except grpc.RpcError as cause:

@@ -21,11 +21,13 @@ from ._errors import (
     NotFoundError,
     OverloadedError,
     UnavailableError,
+    UnimplementedError,
     VeclogError,
 )
 from ._insert_window import InsertWindow
 from ._scheduler import MAX_INLINE_ROW_COUNT
 from ._session import Session
+from ._ticket import TicketHolder, read_clocks
 from ._token import Token, decode_token, encode_token
 from ._transport import EncodedFields, Transport
 from ._types import Collection, VectorType, WriteResult
@@ -39,7 +41,7 @@ _CONCURRENT_REQUEST_COUNT = 4
 _ALIAS_CACHE_SECONDS = 0.1
 _MIN_FILTER_DELETE_SECONDS = 60
 # One of these errors that lists no rows implies that none was written.
-_REJECTIONS = (InvalidArgumentError, NotFoundError, OverloadedError, AccessDeniedError)
+_REJECTIONS = (InvalidArgumentError, NotFoundError, OverloadedError, AccessDeniedError, UnimplementedError)
 
 
 class _RowOutcome(enum.IntEnum):
@@ -88,6 +90,9 @@ class _WriteOutcome:
     def may_have_written(self) -> bool:
         return bool(np.any(self._rows != _RowOutcome.REFUSED))
 
+    def has_unknown_rows(self, rows: slice) -> bool:
+        return _RowOutcome.UNKNOWN in self._rows[rows]
+
     def is_acknowledged(self, rows: slice) -> bool:
         return bool(np.all(self._rows[rows] == _RowOutcome.ACKNOWLEDGED))
 
@@ -109,6 +114,10 @@ class _Producer:
         self._lock = threading.Lock()
         self._last_sequence = 0
         self._pending_sequences: collections.deque[int] = collections.deque()
+        # By collection ID: the highest sequence whose request has ended with unknown rows, and the highest
+        # that a later write has made every log group reject.
+        self._highest_abandoned: collections.Counter[str] = collections.Counter()
+        self._highest_fenced: collections.Counter[str] = collections.Counter()
 
     @contextlib.contextmanager
     def reserve_sequence(self) -> Iterator[int]:
@@ -121,11 +130,28 @@ class _Producer:
             with self._lock:
                 self._pending_sequences.remove(sequence)
 
-    def build_header(self, sequence: int, age_seconds: float) -> api.Producer:
-        age_ms = int(1000 * min(age_seconds, _MAX_WRITE_SECONDS))
+    def fill_header(self, request: WriteRequest, sequence: int, age_ms: int) -> None:
+        header = request.producer
+        header.id, header.sequence, header.retry_age_ms = self.id, sequence, age_ms
         with self._lock:
-            lowest_pending = self._pending_sequences[0]
-        return api.Producer(id=self.id, sequence=sequence, lowest_pending_sequence=lowest_pending, retry_age_ms=age_ms)
+            header.lowest_pending_sequence = self._pending_sequences[0]
+            is_fenced = self._highest_abandoned[request.expected_id] <= self._highest_fenced[request.expected_id]
+        header.has_no_abandoned_writes = is_fenced and request.HasField("write_ticket")
+
+    def record_success(self, request: WriteRequest) -> None:
+        if request.HasField("producer") and not request.producer.has_no_abandoned_writes:
+            with self._lock:
+                self._highest_fenced |= collections.Counter(
+                    {request.expected_id: request.producer.lowest_pending_sequence - 1}
+                )
+
+    def record_abandonment(self, request: WriteRequest) -> None:
+        with self._lock:
+            self._highest_abandoned |= collections.Counter({request.expected_id: request.producer.sequence})
+
+    def has_unresolved_writes(self, collection_id: str) -> bool:
+        with self._lock:
+            return bool(self._pending_sequences or self._highest_abandoned[collection_id])
 
 
 class Writer:
@@ -133,7 +159,7 @@ class Writer:
 
     def __init__(self, transport: Transport, session: Session, timeout: float) -> None:
         self._transport, self._session, self._timeout = transport, session, min(timeout, _MAX_WRITE_SECONDS)
-        self._producer = _Producer()
+        self._producer, self._tickets = _Producer(), TicketHolder(transport)
         self._insert_windows: dict[str, InsertWindow] = {}
         # The ID of each name, and the monotonic time until which it is valid.
         self._ids_by_name: dict[str, tuple[str, float]] = {}
@@ -205,27 +231,48 @@ class Writer:
         return WriteResult(position, outcome.get_skipped_keys())
 
     async def delete_matches(self, collection: str, filter: str, expected_id: str) -> WriteResult:
-        """Delete by filter. Every attempt is a new evaluation, but all of them go to the same collection."""
+        """Delete by filter. Every attempt is a new evaluation of the same collection, until one has succeeded."""
         self._transport.check_process()
         deadline = time.monotonic() + max(self._timeout, _MIN_FILTER_DELETE_SECONDS)
         expected_id = expected_id or await self._fetch_collection_id(collection, deadline, allow_stale=False)
-        request = api.DeleteRequest(collection=collection, filter=filter, expected_id=expected_id)
+        # The call has its own producer, because a long one would keep the Client's from releasing retry table entries.
+        producer = api.Producer(id=os.urandom(16), sequence=1)
+        request = api.DeleteRequest(collection=collection, filter=filter, expected_id=expected_id, producer=producer)
+        may_have_deleted = False
 
         async def run_attempt() -> api.WriteResponse:
+            nonlocal may_have_deleted
+            await self._attach_ticket(request, deadline)
             try:
                 return await self._transport.send_request("Delete", request, api.WriteResponse, deadline)
             except VeclogError as error:
+                may_have_deleted = may_have_deleted or not (error.is_unsent or isinstance(error, _REJECTIONS))
+                self._tickets.record_error(error)
                 self._session.add_position(collection, error.position)
                 raise
 
-        response = await self._transport.run_with_retries(run_attempt, deadline)
+        try:
+            response = await self._transport.run_with_retries(run_attempt, deadline)
+        except (InvalidArgumentError, OverloadedError) as error:
+            if not may_have_deleted:
+                raise
+            # Those classes would mean that the call has deleted nothing.
+            replacement = (UnavailableError if error.retryable else VeclogError)(error.message)
+            vars(replacement).update(vars(error))
+            raise replacement from None
         self._session.add_position(collection, response.position)
         return WriteResult(response.position, deleted_count=response.deleted_count)
 
     def build_close_requests(self) -> list[api.CloseProducerRequest]:
         """Return the requests that free the producer's retry table entries, which otherwise expire after 5 minutes."""
+        has_ticket = self._tickets.build_ticket() is not None
         return [
-            api.CloseProducerRequest(collection=name, producer_id=self._producer.id, expected_id=collection_id)
+            api.CloseProducerRequest(
+                collection=name,
+                producer_id=self._producer.id,
+                expected_id=collection_id,
+                has_no_abandoned_writes=has_ticket and not self._producer.has_unresolved_writes(collection_id),
+            )
             for collection_id, name in self._written_names_by_id.copy().items()
         ]
 
@@ -276,35 +323,53 @@ class Writer:
         self._ids_by_name[name] = self.record_schema(message, name).id, expiry_time
         return message.id
 
+    async def _attach_ticket(self, request: WriteRequest, deadline: float) -> None:
+        await self._tickets.refresh_ticket(deadline)
+        request.ClearField("write_ticket")
+        if (ticket := self._tickets.build_ticket()) is not None:
+            request.write_ticket.CopyFrom(ticket)
+
     async def _send_with_retries(
         self, request: WriteRequest, encoded_fields: EncodedFields, rows: slice, outcome: _WriteOutcome, timeout: float
     ) -> None:
         method = type(request).__name__.removesuffix("Request")
         # Only a successful attempt lists the skipped keys.
         may_skip_rows = method == "Update" or request.condition or getattr(request, "must_exist", False)
-        start_time, start_wall_time = time.monotonic(), time.time()
-        deadline, is_movable = start_time + timeout, True
+        start = read_clocks()
+        deadline, is_movable = start.monotonic + timeout, True
 
         async def run_attempt() -> None:
             nonlocal is_movable
+            await self._attach_ticket(request, deadline)
+            age_ms = int(1000 * min(start.get_age_seconds(), _MAX_WRITE_SECONDS))
+            if request.HasField("write_ticket"):
+                request.write_ticket.retry_age_ms = age_ms
             if not request.request_id:
                 self._written_names_by_id[request.expected_id] = request.collection
-                # The monotonic clock stops while the machine is suspended, but the log's retry window does not.
-                age_seconds = max(time.monotonic() - start_time, time.time() - start_wall_time)
-                request.producer.CopyFrom(self._producer.build_header(sequence, age_seconds))
+                self._producer.fill_header(request, sequence, age_ms)
             try:
                 response = await self._transport.send_request(
                     method, request, api.WriteResponse, deadline, encoded_fields, is_movable=is_movable
                 )
             except VeclogError as error:
                 is_movable = is_movable and not isinstance(error, UnavailableError)
+                self._tickets.record_error(error)
                 outcome.add_failure(rows, error)
                 if may_skip_rows or not outcome.is_acknowledged(rows):
                     raise
+            except BaseException as interruption:
+                outcome.add_failure(rows, VeclogError(repr(interruption)))
+                raise
             else:
                 outcome.add_success(rows, response)
+                self._producer.record_success(request)
 
-        with self._producer.reserve_sequence() as sequence:
+        def record_unknown_rows() -> None:
+            if outcome.has_unknown_rows(rows):
+                self._producer.record_abandonment(request)
+
+        with self._producer.reserve_sequence() as sequence, contextlib.ExitStack() as on_exit:
+            on_exit.callback(record_unknown_rows)
             if method != "Insert":
                 return await self._transport.run_with_retries(run_attempt, deadline)
             window = self._insert_windows.setdefault(request.collection, InsertWindow(self._transport.scheduler))
@@ -313,7 +378,7 @@ class Writer:
 
                 async def run_windowed_attempt() -> None:
                     held_slot.close()
-                    slot = await window.acquire_slot(byte_count, deadline, start_time)
+                    slot = await window.acquire_slot(byte_count, deadline, start.monotonic)
                     held_slot.callback(window.release_slot, slot)
                     try:
                         await run_attempt()

@@ -1,0 +1,56 @@
+package client
+
+import (
+	"context"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+
+	"github.com/gunnarsen-visual/veclog/api/veclogv1"
+	"github.com/gunnarsen-visual/veclog/internal/base/clock"
+)
+
+func TestTicketIsRefreshedAndAbsentBelowItsFeatureVersion(t *testing.T) {
+	var sent atomic.Pointer[veclogv1.DeleteRequest]
+	c := connectToFakeGateway(t, func(_ context.Context, request any) (any, error) {
+		sent.Store(request.(*veclogv1.DeleteRequest))
+		return &veclogv1.WriteResponse{}, nil
+	})
+	var now clock.Instant
+	c.readClocks = func() clock.Instant { return now }
+	sendAfter := func(delay time.Duration) *veclogv1.DeleteRequest {
+		now.Monotonic += delay
+		_, err := c.Delete(t.Context(), "photos", []string{"a"})
+		require.NoError(t, err)
+		return sent.Load()
+	}
+	c.storeTicket(nil)
+	// A gateway of an earlier release rejects unknown fields.
+	require.Nil(t, sendAfter(0).WriteTicket)
+	require.False(t, sendAfter(0).Producer.HasNoAbandonedWrites)
+
+	require.True(t, sendAfter(missingTicketRefreshAge).Producer.HasNoAbandonedWrites)
+	now.Wall += 30 * time.Second
+	require.EqualValues(t, 2000, sendAfter(2*time.Second).WriteTicket.HeldMs, "a step of the wall clock must not extend the ticket")
+	require.Zero(t, sendAfter(ticketRefreshAge).WriteTicket.HeldMs)
+}
+
+func TestDeleteByFilterDoesNotDenyAnEarlierAttempt(t *testing.T) {
+	for lastCode, expectedCode := range map[codes.Code]codes.Code{codes.InvalidArgument: codes.FailedPrecondition, codes.ResourceExhausted: codes.Unavailable} {
+		var attemptCount atomic.Int64
+		c := connectToFakeGateway(t, func(context.Context, any) (any, error) {
+			if attemptCount.Add(1) == 1 {
+				return nil, status.Error(codes.Unavailable, "reply lost")
+			}
+			return nil, newRetryableError(lastCode, time.Hour, &veclogv1.ErrorDetail{})
+		})
+		for _, expected := range []codes.Code{expectedCode, lastCode} {
+			_, err := c.DeleteByFilter(t.Context(), "photos", "true", WithExpectedID(cachedCollectionID))
+			require.Equal(t, expected, status.Code(err))
+		}
+	}
+}

@@ -1,0 +1,176 @@
+"""Late attempts of writes, and the outcomes of writes that end abnormally."""
+
+import asyncio
+import contextlib
+import functools
+import subprocess
+import sys
+import threading
+import time
+from collections.abc import Callable, Iterator
+from concurrent.futures import ThreadPoolExecutor
+from typing import Any
+
+import grpc
+import pytest
+from conftest import TIMEOUT_SECONDS, Cluster
+from test_retries import REPLY_LOST, SUCCESS, Failure, connect_to_gateway, run_gateway, set_failure
+
+import veclog
+from veclog import veclog_pb2 as api
+
+Write = Callable[[veclog.Client, str], object]
+WRITES: dict[str, Write] = {
+    "Insert": lambda client, collection: client.insert(collection, ["a"], [[1, 0]]),
+    "Insert with a condition": lambda client, collection: client.insert(collection, ["a"], [[1, 0]], condition="true"),
+    "Insert with a request ID": lambda client, collection: client.insert(collection, ["a"], [[1, 0]], request_id="1"),
+    "Update": lambda client, collection: client.update(collection, ["a"], {"is_newer": False}),
+    "Delete": lambda client, collection: client.delete(collection, ["a"]),
+    "Delete by filter": lambda client, collection: client.delete(collection, filter="true"),
+}
+
+
+@contextlib.contextmanager
+def hold_first_write(cluster: Cluster) -> Iterator[tuple[str, Callable[[], None], list[Failure]]]:
+    """Yield a proxy's address, the function that releases the first write, and the failure that its caller gets."""
+    held: list[Callable[[], bytes]] = []
+    failures = [REPLY_LOST]
+
+    def release_attempt() -> None:
+        try:
+            held[0]()
+        except grpc.RpcError as error:
+            if error.code() != grpc.StatusCode.FAILED_PRECONDITION:
+                raise
+
+    with grpc.insecure_channel(cluster.addresses[0], [("grpc.enable_http_proxy", 0)]) as channel:
+
+        def forward_call(method: str, request: bytes, context: grpc.ServicerContext) -> bytes:
+            stub: grpc.UnaryUnaryMultiCallable[bytes, bytes] = channel.unary_unary(f"/veclog.v1.Veclog/{method}")
+            if held or method not in WRITES:
+                return bytes(stub(request))
+            held.append(lambda: stub(request))
+            return set_failure(context, failures[0])
+
+        methods = ("DescribeCollection", "GetWriteTicket", "CloseProducer", "Insert", "Update", "Delete")
+        with run_gateway(**{method: functools.partial(forward_call, method) for method in methods}) as address:
+            yield address, release_attempt, failures
+
+
+@pytest.mark.parametrize("name", WRITES)
+def test_late_attempt_changes_nothing(cluster: Cluster, client: veclog.Client, collection: str, name: str) -> None:
+    with hold_first_write(cluster) as (address, release_attempt, _), veclog.Client(address) as proxied:
+        WRITES[name](proxied, collection)
+        client.insert(collection, ["a"], [[2, 0]], [{"is_newer": True}])
+        release_attempt()
+    assert client.count(collection, filter="attributes.is_newer", consistency="strong").row_count == 1
+
+
+@pytest.mark.parametrize("closes", [False, True])
+def test_abandoned_write_is_fenced(cluster: Cluster, client: veclog.Client, collection: str, closes: bool) -> None:
+    keys = [str(index) for index in range(40)]
+    client.insert(collection, keys, [[2, 0]] * len(keys))
+    with hold_first_write(cluster) as (address, release_attempt, failures), veclog.Client(address) as proxied:
+        failures[0] = Failure(grpc.StatusCode.INTERNAL)
+        with pytest.raises(veclog.VeclogError):
+            proxied.delete(collection, keys)
+        if closes:
+            proxied.close()
+        else:
+            proxied.delete(collection, ["other"])
+        release_attempt()
+    assert client.count(collection, consistency="strong").row_count == len(keys)
+
+
+@pytest.mark.parametrize("name", WRITES)
+def test_every_attempt_has_the_latest_ticket(name: str) -> None:
+    method = name.split()[0]
+    tickets: list[api.WriteTicket] = []
+    outdated = Failure(grpc.StatusCode.FAILED_PRECONDITION, api.ErrorDetail(write_ticket=api.WriteTicket(value=b"2")))
+
+    def handle_write(request: bytes, context: grpc.ServicerContext) -> bytes:
+        tickets.append(getattr(api, f"{method}Request").FromString(request).write_ticket)
+        return SUCCESS if len(tickets) > 2 else set_failure(context, [REPLY_LOST, outdated][len(tickets) - 1])
+
+    issued = api.GetWriteTicketResponse(write_ticket=api.WriteTicket(value=b"1")).SerializeToString()
+    start_time = time.monotonic()
+    with connect_to_gateway(GetWriteTicket=lambda *_: issued, **{method: handle_write}) as client:
+        WRITES[name](client, "photos")
+    assert [ticket.value for ticket in tickets] == [b"1", b"1", b"2"]
+    assert tickets[0].held_ms < tickets[1].held_ms <= 1000 * (time.monotonic() - start_time)
+    assert name == "Delete by filter" or tickets[0].retry_age_ms < tickets[1].retry_age_ms < tickets[2].retry_age_ms
+
+
+@pytest.mark.parametrize(
+    ("code", "rejection"),
+    [
+        (grpc.StatusCode.INVALID_ARGUMENT, veclog.InvalidArgumentError),
+        (grpc.StatusCode.RESOURCE_EXHAUSTED, veclog.OverloadedError),
+    ],
+)
+def test_delete_by_filter_does_not_deny_an_earlier_attempt(code: grpc.StatusCode, rejection: type[Exception]) -> None:
+    failures = iter([REPLY_LOST])
+    with connect_to_gateway(
+        Delete=lambda _, context: set_failure(context, next(failures, Failure(code, api.ErrorDetail())))
+    ) as client:
+        with pytest.raises(veclog.VeclogError) as after_lost_reply:
+            client.delete("photos", filter="true")
+        assert not isinstance(after_lost_reply.value, rejection)
+        with pytest.raises(rejection):
+            client.delete("photos", filter="true")
+
+
+@pytest.mark.parametrize("gateway_count", [1, 2])
+@pytest.mark.parametrize("is_async", [False, True])
+def test_close_during_write_reports_the_outcome_of_each_row(is_async: bool, gateway_count: int) -> None:
+    requests: list[bytes] = []
+    is_waiting, is_closed = threading.Event(), threading.Event()
+
+    def handle_update(request: bytes, _: grpc.ServicerContext) -> bytes:
+        requests.append(request)
+        if len(requests) > 1:
+            is_waiting.set()
+            is_closed.wait(TIMEOUT_SECONDS)
+        return SUCCESS
+
+    def run_call(call: Callable[[], Any]) -> object:
+        return asyncio.run(call()) if is_async else call()
+
+    with run_gateway(8, Update=handle_update) as address, ThreadPoolExecutor(1) as executor:
+        client = (veclog.AsyncClient if is_async else veclog.Client)([address] * gateway_count)
+        # The repeated key makes the three requests sequential.
+        write = executor.submit(run_call, lambda: client.update("photos", ["a"] * 3000, {"b": 1}))
+        assert is_waiting.wait(TIMEOUT_SECONDS)
+        run_call(client.close)
+        is_closed.set()
+        error = write.exception()
+    assert isinstance(error, veclog.VeclogError)
+    assert (error.unknown_rows, error.refused_rows) == (list(range(1000, 2000)), list(range(2000, 3000)))
+    assert error.position and not error.retryable
+
+
+LATE_WRITER = """
+import asyncio, atexit, sys, threading
+import veclog
+
+def insert_rows(prefix):
+    def list_arguments(kind):
+        return sys.argv[2], [f"{prefix}-{kind}-{index}" for index in range(2500)], [[1, 0]] * 2500, [{"a": 1}] * 2500
+
+    async def insert_asynchronously():
+        async with veclog.AsyncClient(sys.argv[1]) as client:
+            await client.insert(*list_arguments("async"))
+
+    with veclog.Client(sys.argv[1]) as client:
+        client.insert(*list_arguments("blocking"))
+    asyncio.run(insert_asynchronously())
+
+atexit.register(insert_rows, "atexit")
+threading.Thread(target=lambda: (threading.main_thread().join(), insert_rows("thread"))).start()
+"""
+
+
+def test_large_write_after_the_main_thread_has_ended(cluster: Cluster, client: veclog.Client, collection: str) -> None:
+    command = [sys.executable, "-c", LATE_WRITER, cluster.addresses[0], collection]
+    result = subprocess.run(command, capture_output=True, text=True, timeout=TIMEOUT_SECONDS)
+    assert client.count(collection, consistency="strong").row_count == 4 * 2500, result.stderr
