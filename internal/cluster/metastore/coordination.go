@@ -86,6 +86,8 @@ func (s *Store) AddArchivedTombstones(ctx context.Context, state *CatalogState, 
 // DeleteNode deletes the record of a drained node. It returns ErrConflict if the node has registered
 // again or is no longer marked as draining.
 func (s *Store) DeleteNode(ctx context.Context, readState *CatalogState, name string) error {
-	conditions := []clientv3.Cmp{requireAbsent(livenessPrefix + name), clientv3.Compare(clientv3.CreateRevision(drainPrefix+name), ">", 0)}
+	conditions := []clientv3.Cmp{
+		requireNoWriteAfter(nodePrefix+name, readState.Revision), requireAbsent(livenessPrefix + name), clientv3.Compare(clientv3.CreateRevision(drainPrefix+name), ">", 0),
+	}
 	return s.commitDecision(ctx, readState, conditions, clientv3.OpDelete(nodePrefix+name))
 }

@@ -37,8 +37,10 @@ type endpointSelector struct {
 	// from Config, the others from etcd's member list.
 	clients         []*clientv3.Client
 	configuredCount int
-	selected        atomic.Pointer[selection]
-	quorum          probe.State
+	// knownEndpoints are those of clients.
+	knownEndpoints atomic.Pointer[[]string]
+	selected       atomic.Pointer[selection]
+	quorum         probe.State
 	// membersMayDiffer is set on each catalog change, which the registration of a new meta node is.
 	membersMayDiffer atomic.Bool
 	// probeTimer expires when the next probe is due.
@@ -88,6 +90,7 @@ func newEndpointSelector(config Config) (*endpointSelector, error) {
 		}
 		selector.clients = append(selector.clients, client)
 	}
+	selector.knownEndpoints.Store(&config.Endpoints)
 	selector.selected.Store(newSelection(selector.clients[rand.IntN(len(selector.clients))]))
 	return selector, nil
 }
@@ -131,7 +134,7 @@ func (e *endpointSelector) monitorHealth(ctx context.Context, sendProbe probeFun
 		case <-ctx.Done():
 			return
 		}
-		current := e.selected.Load().client
+		current, probeTime := e.selected.Load().client, time.Now()
 		healthy := e.findHealthyClient(ctx, current, sendProbe)
 		if isChanged := e.quorum.RecordResult(healthy != nil); healthy == nil {
 			if isChanged {
@@ -145,15 +148,16 @@ func (e *endpointSelector) monitorHealth(ctx context.Context, sendProbe probeFun
 			e.logger.Info("changed meta endpoint", "from", current.Endpoints()[0], "to", healthy.Endpoints()[0])
 		}
 		if e.membersMayDiffer.Swap(false) {
-			e.discoverEndpoints(ctx, healthy)
+			// The timeout follows the link's latency, because a member that fails meanwhile delays the next probe.
+			e.discoverEndpoints(ctx, healthy, time.Since(probeTime)+probeHedgeDelay)
 		}
 		delay = probeInterval
 	}
 }
 
 // discoverEndpoints follows the member list, so that meta nodes can be replaced under a running node.
-func (e *endpointSelector) discoverEndpoints(ctx context.Context, selected *clientv3.Client) {
-	ctx, cancel := context.WithTimeout(ctx, probeHedgeDelay)
+func (e *endpointSelector) discoverEndpoints(ctx context.Context, selected *clientv3.Client, timeout time.Duration) {
+	ctx, cancel := context.WithTimeout(ctx, timeout)
 	defer cancel()
 	list, err := selected.MemberList(ctx, clientv3.WithSerializable())
 	if err != nil {
@@ -180,7 +184,12 @@ func (e *endpointSelector) discoverEndpoints(ctx context.Context, selected *clie
 			kept = append(kept, client)
 		}
 	}
+	var endpoints []string
+	for _, client := range kept {
+		endpoints = append(endpoints, client.Endpoints()[0])
+	}
 	e.clients = kept
+	e.knownEndpoints.Store(&endpoints)
 }
 
 // GetMemberEndpoint returns the host:port in an etcd member's client URLs, or "" if it has published none.

@@ -25,10 +25,10 @@ func GetSupportedFeatureVersion(node *metapb.Node) feature.Version {
 }
 
 // ListNodesBelowFeatureVersion returns the sorted names of the registered nodes that do not support version.
-// It includes nodes that are down, because they can return with the same build.
+// It includes nodes that are down, because they can return with the same build, unless they are drained.
 func (s *CatalogState) ListNodesBelowFeatureVersion(version feature.Version) (names []string) {
 	for name, node := range s.Nodes {
-		if GetSupportedFeatureVersion(node) < version {
+		if GetSupportedFeatureVersion(node) < version && !s.IsDrainedAndAbsent(name) {
 			names = append(names, name)
 		}
 	}

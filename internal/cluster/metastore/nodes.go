@@ -31,6 +31,19 @@ const (
 type Registration struct {
 	etcd   *etcdConnection
 	record atomic.Pointer[metapb.Node]
+	// isStored is set by the first write of the record.
+	isStored atomic.Bool
+}
+
+// WaitUntilStored returns once the catalog has the node's record.
+func (r *Registration) WaitUntilStored(ctx context.Context) error {
+	return wait.PollUntil(ctx, retryDelay/10, r.isStored.Load)
+}
+
+func (r *Registration) buildRecord() *metapb.Node {
+	record := r.record.Load().CloneVT()
+	record.MetaEndpoints = *r.etcd.endpoints.knownEndpoints.Load()
+	return record
 }
 
 // SetStorageUnreachable changes that field of the record, which is stored after the next lease renewal.
@@ -44,6 +57,7 @@ func (r *Registration) SetStorageUnreachable(isUnreachable bool) {
 
 // RegisterNode returns at once. In the background it stores the node's record and keeps the node in
 // CatalogState.LiveNodes, with a new lease whenever one expires, until ctx ends or the Store is closed.
+// Either declares that the node serves no more requests.
 func (s *Store) RegisterNode(ctx context.Context, node *metapb.Node) *Registration {
 	registration := &Registration{etcd: &s.etcd}
 	registration.record.Store(node)
@@ -71,15 +85,15 @@ func (r *Registration) holdLease(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	defer r.revokeLease(lease.ID)
-	stored := r.record.Load()
+	defer func() { r.revokeLease(lease.ID, ctx.Err() != nil || r.etcd.lifetime.Err() != nil) }()
+	stored := r.buildRecord()
 	err = r.putNode(ctx, stored, lease.ID)
 	keyCheck := rate.Sometimes{Interval: keyCheckInterval}
 	for err == nil && wait.Sleep(ctx, leaseRenewInterval) == nil {
 		if err := r.renewLease(ctx, lease.ID); err != nil {
 			return err
 		}
-		if current := r.record.Load(); current != stored {
+		if current := r.buildRecord(); !current.EqualVT(stored) {
 			stored, err = current, r.putNode(ctx, current, lease.ID)
 		} else {
 			keyCheck.Do(func() { err = r.checkLivenessKey(ctx, stored.Name) })
@@ -111,7 +125,17 @@ func (r *Registration) putNode(ctx context.Context, node *metapb.Node, lease cli
 		}
 		return fmt.Errorf("the cluster has a feature version above %d, the highest that this build supports", feature.Latest)
 	}
+	if err == nil {
+		r.isStored.Store(true)
+	}
 	return err
+}
+
+func buildStoppedNodeWrite(node *metapb.Node) (clientv3.Op, error) {
+	node = node.CloneVT()
+	node.HasStopped = true
+	record, err := node.MarshalVT()
+	return clientv3.OpPut(nodePrefix+node.Name, string(record)), err
 }
 
 func (r *Registration) renewLease(ctx context.Context, lease clientv3.LeaseID) error {
@@ -139,17 +163,47 @@ func (r *Registration) checkLivenessKey(ctx context.Context, nodeName string) er
 }
 
 // revokeLease makes one attempt: a lease that is not revoked expires.
-func (r *Registration) revokeLease(lease clientv3.LeaseID) {
+func (r *Registration) revokeLease(lease clientv3.LeaseID, hasStopped bool) {
 	ctx, cancel := context.WithTimeout(context.Background(), leaseRevokeTimeout)
 	defer cancel()
 	ctx, client, release := r.etcd.endpoints.acquireClient(ctx)
 	defer release()
+	if hasStopped {
+		if err := r.recordStop(ctx, client, lease); err != nil {
+			r.etcd.logger.Debug("could not record the node's exit", "error", err)
+		}
+	}
 	if _, err := client.Revoke(ctx, lease); err != nil {
 		r.etcd.logger.Debug("could not revoke the liveness lease", "error", err)
 	}
 }
 
+// recordStop has no effect once lease has ended, or another process has registered under the same name.
+func (r *Registration) recordStop(ctx context.Context, client *clientv3.Client, lease clientv3.LeaseID) error {
+	node := r.buildRecord()
+	write, err := buildStoppedNodeWrite(node)
+	if err != nil {
+		return err
+	}
+	_, err = r.etcd.attemptTransaction(ctx, client, transaction{
+		conditions: []clientv3.Cmp{clientv3.Compare(clientv3.LeaseValue(livenessPrefix+node.Name), "=", lease)},
+		onSuccess:  []clientv3.Op{write, clientv3.OpDelete(livenessPrefix + node.Name)},
+	})
+	return err
+}
+
 // ListNodeNames returns the sorted names of the registered nodes of role.
 func (s *CatalogState) ListNodeNames(role string) []string {
 	return slices.DeleteFunc(slices.Sorted(maps.Keys(s.Nodes)), func(name string) bool { return s.Nodes[name].Role != role })
+}
+
+// MayServeStaleCatalog reports whether the named node has no lease, but may be running in a partition where it lets a gateway
+// acknowledge writes by an old catalog. Such a node keeps its record after a drain, so that changes of the catalog fence it.
+func (s *CatalogState) MayServeStaleCatalog(name string) bool {
+	node := s.Nodes[name]
+	if s.LiveNodes[name] || node.HasStopped {
+		return false
+	}
+	// A log node renews such a gateway's alias lease.
+	return node.Role == metapb.RoleGateway || node.Role == metapb.RoleLog && slices.ContainsFunc(s.ListNodeNames(metapb.RoleGateway), s.MayServeStaleCatalog)
 }

@@ -61,6 +61,8 @@ type Runtime struct {
 	Catalog *metastore.Catalog
 	// LacksQuorum is set while a log node has started but cannot turn ready without other nodes or a recovery.
 	LacksQuorum atomic.Bool
+	// LogReplicaCount is set by a meta node before Serve.
+	LogReplicaCount int
 	// Registration is set by Serve.
 	Registration *metastore.Registration
 
@@ -204,7 +206,7 @@ func (r *Runtime) ServeUnready() error {
 	r.Registration = r.Meta.RegisterNode(registration, &metapb.Node{
 		Name: r.Name, Role: r.Role, Address: r.AdvertiseAddress, AdminAddress: r.AdminAddress, Zone: r.Zone, Capacity: uint32(r.Capacity),
 		AddressGeneration: r.AddressGeneration, MemoryLimitBytes: int64(r.MemoryLimit), FeatureVersion: uint32(feature.Latest),
-		Version: buildinfo.GetVersion(),
+		Version: buildinfo.GetVersion(), LogReplicaCount: uint32(r.LogReplicaCount),
 	})
 	r.delayReadinessUntilResolved(registration)
 	r.Logger.Info("serving", "role", r.Role, "address", r.AdvertiseAddress, "admin_address", r.AdminAddress, "memory_limit", r.MemoryLimit)

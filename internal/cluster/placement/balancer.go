@@ -175,6 +175,14 @@ func (s *replicaSet) fillEmpty(replicaCount int) (names []string) {
 	return names
 }
 
+// fillWithRemainingNodes is fillEmpty without the draining candidates, which may already have been reported as safe to stop.
+func (s *replicaSet) fillWithRemainingNodes(replicaCount int) []string {
+	candidates := s.candidates
+	defer func() { s.candidates = candidates }()
+	s.candidates = slices.DeleteFunc(slices.Clone(candidates), func(node *loadedNode) bool { return node.Draining })
+	return s.fillEmpty(replicaCount)
+}
+
 // compareMembers orders last the member to release first: the least healthy, then the one in the
 // zone with the most replicas, then the most loaded.
 func (s *replicaSet) compareMembers(x, y *loadedNode) int {

@@ -28,7 +28,7 @@ func planLogReplicas(drafts []draft, state State, policy Policy) {
 	for _, group := range groups {
 		switch {
 		case len(group.Nodes) == 0:
-			group.Nodes = group.set.fillEmpty(policy.LogReplicaCount)
+			group.Nodes = group.set.fillWithRemainingNodes(policy.LogReplicaCount)
 			group.set.recordOverlap()
 		case group.Move != nil:
 			redirectLogMove(group.GroupPlacement, group.set)

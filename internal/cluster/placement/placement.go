@@ -16,7 +16,7 @@ import (
 
 // Policy holds the operator's settings.
 type Policy struct {
-	// LogReplicaCount is exact: a collection is not placed until that many log nodes are registered.
+	// LogReplicaCount is exact: a collection is not placed until that many log nodes are registered and not draining.
 	LogReplicaCount int
 	// QueryReplicaCount is reduced to the number of query nodes that are not draining.
 	QueryReplicaCount int
@@ -172,6 +172,7 @@ func applyMove(names []string, move *metapb.Move) []string {
 // canFoundLogs reports whether a new collection's groups would start with a live majority. A node that
 // returns with an empty disk cannot found a group, so the groups might otherwise never have a quorum.
 func canFoundLogs(logNodes []Node, replicaCount int) bool {
+	logNodes = slices.DeleteFunc(slices.Clone(logNodes), func(node Node) bool { return node.Draining })
 	liveCount := 0
 	for _, node := range logNodes {
 		if node.Liveness == Live {

@@ -215,3 +215,14 @@ func TestMoveToANodeThatCannotBuildListsBlocksNothing(t *testing.T) {
 	require.Zero(t, countShards("n002"), "a repair displaces the waiting moves")
 	require.Equal(t, 32, countShards("n001"))
 }
+
+func TestNewLogGroupsAreNeverPlacedOnDrainingNodes(t *testing.T) {
+	state := State{
+		LogNodes:    []Node{{Name: "a"}, {Name: "b"}, {Name: "c", Draining: true}},
+		Collections: map[uint64]*metapb.Collection{1: {Id: 1, ShardCount: 1, LogGroupCount: 1}},
+	}
+	policy := Policy{LogReplicaCount: 3, QueryReplicaCount: 1, MaxMovesPerNode: 1}
+	require.Empty(t, Plan(state, policy))
+	state.LogNodes = append(state.LogNodes, Node{Name: "d", Liveness: Dead})
+	require.ElementsMatch(t, []string{"a", "b", "d"}, Plan(state, policy)[1].Groups[0].Nodes)
+}

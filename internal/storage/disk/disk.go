@@ -45,10 +45,12 @@ func ReplaceFile(path string, content []byte) error {
 	return SyncDirectory(directory)
 }
 
+const spareSuffix = ".spare"
+
 // ReplaceFileThroughSpare is ReplaceFile for a file that changes many times a second. It keeps the previous file
 // as path.spare and overwrites that next time, which saves allocating an inode. Calls must not overlap with each other or a read.
 func ReplaceFileThroughSpare(path string, content []byte) error {
-	sparePath := path + ".spare"
+	sparePath := path + spareSuffix
 	spare, err := os.OpenFile(sparePath, os.O_WRONLY|os.O_CREATE, 0o600)
 	if err != nil {
 		return err
@@ -62,6 +64,17 @@ func ReplaceFileThroughSpare(path string, content []byte) error {
 		if err := os.Rename(sparePath, path); err != nil {
 			return err
 		}
+	}
+	return SyncDirectory(filepath.Dir(path))
+}
+
+// RemoveSpare must precede a process's first ReplaceFileThroughSpare of path. If the previous process was killed before it
+// synced an exchange, the spare is the file that path names after a power loss, and must not be overwritten.
+func RemoveSpare(path string) error {
+	if err := os.Remove(path + spareSuffix); errors.Is(err, fs.ErrNotExist) {
+		return nil
+	} else if err != nil {
+		return err
 	}
 	return SyncDirectory(filepath.Dir(path))
 }
