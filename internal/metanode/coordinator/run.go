@@ -9,7 +9,6 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/gunnarsen-visual/veclog/internal/cluster/node"
-	"github.com/gunnarsen-visual/veclog/internal/cluster/rpc/nodepb"
 	"github.com/gunnarsen-visual/veclog/internal/metanode/membership"
 )
 
@@ -27,19 +26,20 @@ func Run(ctx context.Context, runtime *node.Runtime, config Config) error {
 		return fmt.Errorf("--etcd-peer-address: %w", err)
 	}
 	member, err := membership.Start(ctx, membership.Config{
-		Etcd: etcdConfig, Endpoints: runtime.MetaEndpoints, Logger: runtime.Logger, DialOptions: runtime.Security.GetDialOptions(),
+		Etcd: etcdConfig, Endpoints: runtime.MetaEndpoints, LostEndpoints: config.LostMetaEndpoints,
+		Logger: runtime.Logger, DialOptions: runtime.Security.GetDialOptions(),
 	})
 	if err != nil {
 		return err
 	}
 	defer member.Close()
 	registerEtcdMetrics(runtime.Metrics, member.GetEtcd)
-	runtime.AddHealthReporter(func(context.Context) *nodepb.NodeHealth {
-		etcd := member.GetEtcd()
-		return &nodepb.NodeHealth{LacksEtcdLeader: etcd == nil || etcd.Server.Lead() == 0}
-	})
 
 	tasks, ctx := errgroup.WithContext(ctx)
+	monitor := newHealthMonitor(ctx, runtime, member)
+	runtime.AddHealthReporter(monitor.reportHealth)
+	runtime.AddReadinessCheck(monitor.checkReadiness)
+	go monitor.probeDiskPeriodically(ctx)
 	tasks.Go(func() error { return member.Maintain(ctx, runtime.SetReady) })
 	tasks.Go(func() error { return runCoordinator(ctx, runtime, config) })
 	return tasks.Wait()
@@ -51,6 +51,7 @@ func runCoordinator(ctx context.Context, runtime *node.Runtime, config Config) e
 	}
 	// Revoking the lease while the local etcd member still runs lets another coordinator start at once.
 	defer runtime.Meta.Close()
+	runtime.LogReplicaCount = config.Policy.LogReplicaCount
 	if err := runtime.Serve(); err != nil {
 		return err
 	}

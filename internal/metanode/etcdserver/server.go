@@ -9,12 +9,15 @@ import (
 	"io"
 	"net/url"
 	"path"
+	"slices"
 	"strings"
 	"sync/atomic"
 	"time"
 
+	"go.etcd.io/etcd/api/v3/etcdserverpb"
 	"go.etcd.io/etcd/server/v3/embed"
 	"go.etcd.io/etcd/server/v3/etcdserver"
+	"go.etcd.io/etcd/server/v3/etcdserver/api/membership"
 	"go.etcd.io/etcd/server/v3/etcdserver/api/v3rpc"
 	"go.uber.org/zap"
 	"go.uber.org/zap/zapcore"
@@ -39,6 +42,8 @@ const (
 	electionTimeoutMs   = 1000
 	transferTimeout     = 300 * time.Millisecond
 )
+
+var errStopped = errors.New("the etcd member has stopped")
 
 // Config describes a member. Addresses are host:port.
 type Config struct {
@@ -72,6 +77,7 @@ type Member struct {
 	clientServer *grpc.Server
 	// acceptsClients opens the key-value and watch services.
 	acceptsClients atomic.Bool
+	checksums      checksumTracker
 }
 
 // Start starts a member without waiting for a quorum. It refuses reads and writes until AcceptClients.
@@ -96,7 +102,7 @@ func Start(config Config) (*Member, error) {
 		return nil, err
 	}
 	member := &Member{Server: etcd.Server, ClientAddress: listener.Addr().String(), AuthoritiesChanged: authoritiesChanged, etcd: etcd}
-	member.clientServer = v3rpc.Server(etcd.Server, nil, nil, append(config.GetServerOptions(), grpc.InTapHandle(member.admitCall))...)
+	member.clientServer = v3rpc.Server(etcd.Server, nil, member.protectOnlyVoter, append(config.GetServerOptions(), grpc.InTapHandle(member.admitCall))...)
 	if config.RegisterServices != nil {
 		config.RegisterServices(member.clientServer)
 	}
@@ -115,6 +121,16 @@ func (m *Member) admitCall(ctx context.Context, call *tap.Info) (context.Context
 		return nil, status.Error(codes.Unavailable, "the meta node has not verified its data yet")
 	}
 	return ctx, nil
+}
+
+// protectOnlyVoter refuses a removal that Raft would commit, and then panic on at every start.
+func (m *Member) protectOnlyVoter(ctx context.Context, request any, _ *grpc.UnaryServerInfo, handler grpc.UnaryHandler) (any, error) {
+	if removal, isRemoval := request.(*etcdserverpb.MemberRemoveRequest); isRemoval {
+		if !slices.ContainsFunc(m.Server.Cluster().Members(), func(member *membership.Member) bool { return !member.IsLearner && uint64(member.ID) != removal.ID }) {
+			return nil, status.Errorf(codes.FailedPrecondition, "etcd member %x is the only voter", removal.ID)
+		}
+	}
+	return handler(ctx, request)
 }
 
 // GetRank returns the number of members with a lower ID.

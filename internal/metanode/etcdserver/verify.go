@@ -11,6 +11,8 @@ import (
 	"go.etcd.io/etcd/server/v3/storage/datadir"
 	"go.etcd.io/etcd/server/v3/storage/wal"
 	"go.uber.org/zap"
+
+	"github.com/gunnarsen-visual/veclog/internal/cluster/rpc/metapb"
 )
 
 // HasData reports whether directory holds the log of a member.
@@ -19,52 +21,58 @@ func HasData(directory string) bool {
 }
 
 // VerifyData reads a stopped member's log and database, on which etcd would panic if they were corrupt,
-// and returns the index of the last log entry. The database has no checksums, so a corrupt value passes.
-func VerifyData(directory string) (lastIndex uint64, err error) {
+// and returns the last log entry. A corrupt value passes if expected does not cover it.
+func VerifyData(directory string, expected Checksum) (lastEntry *metapb.RaftEntryID, err error) {
 	defer debug.SetPanicOnFault(debug.SetPanicOnFault(true))
 	defer func() {
 		if cause := recover(); cause != nil {
 			err = fmt.Errorf("etcd data in %s: %v", directory, cause)
 		}
 	}()
-	if err := verifyDatabase(datadir.ToBackendFileName(directory)); err != nil {
-		return 0, fmt.Errorf("etcd database in %s: %w", directory, err)
+	if err := verifyDatabase(datadir.ToBackendFileName(directory), expected); err != nil {
+		return nil, fmt.Errorf("etcd database in %s: %w", directory, err)
 	}
-	if lastIndex, err = readLastIndex(datadir.ToWALDir(directory)); err != nil {
-		return 0, fmt.Errorf("etcd log in %s: %w", directory, err)
+	if lastEntry, err = ReadLastEntry(directory); err != nil {
+		return nil, fmt.Errorf("etcd log in %s: %w", directory, err)
 	}
-	return lastIndex, nil
+	return lastEntry, nil
 }
 
-func readLastIndex(walDirectory string) (uint64, error) {
+// ReadLastEntry reads the whole log of a stopped or running member.
+func ReadLastEntry(directory string) (*metapb.RaftEntryID, error) {
+	walDirectory := datadir.ToWALDir(directory)
 	snapshots, err := wal.ValidSnapshotEntries(zap.NewNop(), walDirectory)
 	if err != nil {
-		return 0, err
+		return nil, err
 	}
 	if len(snapshots) == 0 {
-		return 0, errors.New("no snapshot record")
+		return nil, errors.New("no snapshot record")
 	}
 	snapshot := snapshots[len(snapshots)-1]
 	log, err := wal.OpenForRead(zap.NewNop(), walDirectory, snapshot)
 	if err != nil {
-		return 0, err
+		return nil, err
 	}
 	defer log.Close()
 	_, _, entries, err := log.ReadAll()
 	if len(entries) == 0 {
-		return snapshot.GetIndex(), err
+		return &metapb.RaftEntryID{Term: snapshot.GetTerm(), Index: snapshot.GetIndex()}, err
 	}
-	return entries[len(entries)-1].GetIndex(), err
+	last := entries[len(entries)-1]
+	return &metapb.RaftEntryID{Term: last.GetTerm(), Index: last.GetIndex()}, err
 }
 
 // verifyDatabase visits every page on the calling goroutine. bbolt's own check panics on another one.
-func verifyDatabase(path string) error {
+func verifyDatabase(path string, expected Checksum) error {
 	database, err := bbolt.Open(path, 0o600, &bbolt.Options{ReadOnly: true, Timeout: 10 * time.Second})
 	if err != nil {
 		return err
 	}
 	defer database.Close()
 	return database.View(func(transaction *bbolt.Tx) error {
+		if err := verifyChecksum(transaction, expected); err != nil {
+			return err
+		}
 		return transaction.ForEach(func(name []byte, bucket *bbolt.Bucket) error {
 			var previousKey []byte
 			return bucket.ForEach(func(key, _ []byte) error {

@@ -11,7 +11,7 @@ import (
 // Every meta node needs the call before any of them starts. It is safe to repeat, and skips a missing or
 // corrupt database, which the node replaces when it rejoins.
 func SetAddresses(directory, nodeName string, addressesByName map[string]etcdserver.MemberAddresses) error {
-	if _, err := etcdserver.VerifyData(directory); err == nil {
+	if _, err := etcdserver.VerifyData(directory, etcdserver.Checksum{}); err == nil {
 		if err := etcdserver.SetMemberAddresses(directory, addressesByName); err != nil {
 			return err
 		}
@@ -21,7 +21,7 @@ func SetAddresses(directory, nodeName string, addressesByName map[string]etcdser
 		return err
 	}
 	_, err := file.updateState(func(state *memberState) {
-		state.PeerEndpoints = nil
+		state.PeerEndpoints, state.LearnerEndpoints, state.AbsentPeers = nil, nil, nil
 		for _, name := range slices.Sorted(maps.Keys(addressesByName)) {
 			if name != nodeName {
 				state.PeerEndpoints = append(state.PeerEndpoints, addressesByName[name].Client)

@@ -8,6 +8,8 @@ import (
 	"strconv"
 	"time"
 
+	"go.etcd.io/etcd/api/v3/etcdserverpb"
+
 	"github.com/gunnarsen-visual/veclog/internal/cluster/metastore"
 	"github.com/gunnarsen-visual/veclog/internal/metanode/etcdserver"
 )
@@ -53,6 +55,8 @@ func (m *Member) joinIfNeeded(ctx context.Context, condition diskCondition, reas
 		defer m.service.phase.Store(phaseStarting)
 	}
 	if condition != diskEmpty {
+		m.service.phase.Store(phaseRejoining)
+		defer m.service.phase.Store(phaseStarting)
 		m.config.Logger.Warn("rejoining the etcd cluster under a new member ID", "reason", reason)
 	}
 	err = m.retryUntilSuccess(ctx, message, func(ctx context.Context) (err error) {
@@ -73,7 +77,7 @@ func (m *Member) getQuarantineDirectory() string {
 }
 
 func (m *Member) listEndpoints() []string {
-	return slices.Compact(slices.Sorted(slices.Values(slices.Concat(m.config.Endpoints, m.state.getState().PeerEndpoints))))
+	return slices.Compact(slices.Sorted(slices.Values(slices.Concat(m.config.Endpoints, m.state.getState().PeerEndpoints, m.quorumEndpoints))))
 }
 
 // findQuorum refuses members of an etcd cluster other than the one that the local data belongs to.
@@ -82,6 +86,14 @@ func (m *Member) findQuorum(ctx context.Context) (*quorum, error) {
 	if expectedID := m.state.getState().EtcdClusterID; err == nil && expectedID != 0 && found.Header.ClusterId != expectedID {
 		return nil, fmt.Errorf("the other meta nodes have etcd cluster ID %x, but the data in %s has %x",
 			found.Header.ClusterId, m.config.Etcd.Directory, expectedID)
+	}
+	if err == nil {
+		m.quorumEndpoints = nil
+		for _, member := range found.Members {
+			if endpoint := metastore.GetMemberEndpoint(member.ClientURLs); endpoint != "" {
+				m.quorumEndpoints = append(m.quorumEndpoints, endpoint)
+			}
+		}
 	}
 	return found, err
 }
@@ -133,7 +145,7 @@ func (m *Member) checkNameIsAvailable(ctx context.Context, cluster *quorum) erro
 	if draining, err := metastore.IsDraining(ctx, cluster.client, name); err != nil {
 		return err
 	} else if draining {
-		return fmt.Errorf("node %s is drained; `veclog drain --cancel %[1]s` returns it to service", name)
+		return m.newDrainedError()
 	}
 	for _, member := range cluster.Members {
 		if endpoint := metastore.GetMemberEndpoint(member.ClientURLs); member.Name == name {
@@ -201,6 +213,17 @@ func (m *Member) promoteLearner(ctx context.Context) error {
 	}
 	ctx, cancel := m.withChangeTimeout(ctx)
 	defer cancel()
-	_, err := m.GetEtcd().Server.PromoteMember(ctx, uint64(m.GetEtcd().Server.MemberID()))
+	// A drain removes only a member that has published its name, so one that came before that must stop the promotion.
+	mark, err := m.GetEtcd().Server.Range(ctx, &etcdserverpb.RangeRequest{Key: []byte(metastore.FormatDrainKey(m.config.Etcd.Name))})
+	if err != nil {
+		return err
+	} else if mark.Count > 0 {
+		return m.newDrainedError()
+	}
+	_, err = m.GetEtcd().Server.PromoteMember(ctx, uint64(m.GetEtcd().Server.MemberID()))
 	return err
+}
+
+func (m *Member) newDrainedError() error {
+	return fmt.Errorf("node %s is drained; `veclog drain --cancel %[1]s` returns it to service", m.config.Etcd.Name)
 }

@@ -43,9 +43,11 @@ var (
 type Config struct {
 	Etcd etcdserver.Config
 	// Endpoints are the etcd client addresses of the meta nodes. They may include this node's.
-	Endpoints   []string
-	DialOptions []grpc.DialOption
-	Logger      *slog.Logger
+	Endpoints []string
+	// LostEndpoints are those of the members for which a start does not wait.
+	LostEndpoints []string
+	DialOptions   []grpc.DialOption
+	Logger        *slog.Logger
 }
 
 // Member keeps this node a voting etcd member. Only GetEtcd may be called concurrently.
@@ -58,8 +60,8 @@ type Member struct {
 	etcd          atomic.Pointer[etcdserver.Member]
 	waitLog       rate.Sometimes
 	changeTimeout time.Duration
-	// confirmedCounter is the last sync counter that every peer has recorded.
-	confirmedCounter *metapb.SyncCounter
+	// quorumEndpoints are those of the last quorum that findQuorum has seen.
+	quorumEndpoints []string
 }
 
 // Start returns once this node is a caught-up, voting member of an etcd cluster that has a quorum.
@@ -69,7 +71,7 @@ func Start(ctx context.Context, config Config) (*Member, error) {
 	}
 	state := &stateFile{directory: config.Etcd.Directory}
 	m := &Member{config: config, peers: newPeerPool(config.DialOptions), state: state, service: &service{name: config.Etcd.Name, state: state}}
-	m.waitLog.Interval = waitLogInterval
+	m.waitLog.Interval, m.service.lastEntryRead.Interval, m.service.getEtcd = waitLogInterval, lastEntryCacheDuration, m.GetEtcd
 	m.config.Etcd.RegisterServices = func(server *grpc.Server) { metapb.RegisterMembershipServer(server, m.service) }
 	err := state.load()
 	if err == nil {
@@ -113,6 +115,7 @@ func (m *Member) stopEtcd() {
 	if etcd := m.etcd.Swap(nil); etcd != nil {
 		etcd.Close()
 	}
+	m.service.runsEtcd.Store(false)
 }
 
 // rejoinAfterFault restarts the member for as long as err asks for that, and returns any other result.
@@ -139,6 +142,7 @@ func (m *Member) startVoter(ctx context.Context, inspect func(context.Context) (
 	}
 	condition, reason := inspect(ctx)
 	learnerID, err := m.joinIfNeeded(ctx, condition, reason)
+	m.service.runsEtcd.Store(true)
 	stopServing()
 	if err = cmp.Or(err, ctx.Err()); err != nil {
 		return err
@@ -182,11 +186,7 @@ func (m *Member) completeStart(ctx context.Context) error {
 			return err
 		}
 	}
-	if err := m.recordProgress(); err != nil {
-		return err
-	}
-	m.announceCounter(ctx)
-	if err := m.compareHashes(ctx); err != nil {
+	if err := m.waitForMatchingHash(ctx); err != nil {
 		return err
 	}
 	m.GetEtcd().AcceptClients()

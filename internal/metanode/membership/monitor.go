@@ -3,14 +3,10 @@ package membership
 import (
 	"context"
 	"errors"
-	"fmt"
 	"maps"
 	"slices"
 	"sync"
 	"time"
-
-	"go.etcd.io/etcd/api/v3/etcdserverpb"
-	clientv3 "go.etcd.io/etcd/client/v3"
 
 	"github.com/gunnarsen-visual/veclog/internal/cluster/metastore"
 	"github.com/gunnarsen-visual/veclog/internal/cluster/rpc/metapb"
@@ -34,12 +30,15 @@ func (m *Member) monitorVoter(ctx context.Context) error {
 	for {
 		select {
 		case <-announcements:
-			if err := errors.Join(m.checkDiskWithLatePeers(ctx), m.recordProgress()); err != nil {
+			if err := m.recordProgress(); err != nil {
 				m.waitLog.Do(func() { m.config.Logger.Error("cannot advance the sync counter", "error", err) })
 			}
 			m.announceCounter(ctx)
+			if err := m.recordAbsentPeers(ctx); err != nil {
+				m.waitLog.Do(func() { m.config.Logger.Error("cannot record the absent meta nodes", "error", err) })
+			}
 		case <-hashChecks:
-			if err := m.compareHashes(ctx); err != nil {
+			if err := m.compareHashes(ctx); errors.Is(err, errMustRejoin) {
 				return err
 			}
 		case <-ctx.Done():
@@ -48,20 +47,31 @@ func (m *Member) monitorVoter(ctx context.Context) error {
 	}
 }
 
-// recordProgress stores the member's identity and peers, and advances its sync counter if Raft has moved.
+// recordProgress stores the member's identity, peers and checksum, and advances its sync counter if Raft has moved.
 func (m *Member) recordProgress() error {
 	server := m.GetEtcd().Server
-	var peerEndpoints []string
+	checksum := m.state.getState().Checksum
+	// The checksum must not cover data that no peer has confirmed.
+	if m.service.phase.Load() == phaseVoter {
+		var err error
+		if checksum, err = m.GetEtcd().UpdateChecksum(); err != nil {
+			return err
+		}
+	}
+	var peerEndpoints, learnerEndpoints []string
 	for _, member := range server.Cluster().Members() {
 		if endpoint := metastore.GetMemberEndpoint(member.ClientURLs); member.ID != server.MemberID() && endpoint != "" {
 			peerEndpoints = append(peerEndpoints, endpoint)
+			if member.IsLearner {
+				learnerEndpoints = append(learnerEndpoints, endpoint)
+			}
 		}
 	}
 	_, err := m.state.updateState(func(state *memberState) {
 		state.EtcdClusterID, state.MemberID = uint64(server.Cluster().ID()), uint64(server.MemberID())
 		state.PeerEndpoints, state.UnfinishedStartCount = peerEndpoints, 0
 		maps.DeleteFunc(state.PeerCounters, func(id, _ uint64) bool { return server.IsIDRemoved(id) })
-		maps.DeleteFunc(state.UnconfirmedCounters, func(endpoint string, _ uint64) bool { return !slices.Contains(peerEndpoints, endpoint) })
+		state.LearnerEndpoints, state.Checksum = learnerEndpoints, checksum
 		if term, index := server.Term(), server.AppliedIndex(); term != state.Term || index != state.AppliedIndex {
 			state.Term, state.AppliedIndex = term, index
 			state.SyncCounter++
@@ -70,49 +80,16 @@ func (m *Member) recordProgress() error {
 	return err
 }
 
-// announceCounter sends the durable sync counter to the peers, unless all of them have confirmed it.
+// announceCounter sends the durable sync counter to the peers, and records which of them answer.
 func (m *Member) announceCounter(ctx context.Context) {
 	state := m.state.getState()
-	counter := &metapb.SyncCounter{MemberId: state.MemberID, Value: state.SyncCounter}
-	if counter.EqualVT(m.confirmedCounter) {
-		return
-	}
 	// A paused peer must not delay the next announcement to the others.
 	ctx, cancel := context.WithTimeout(ctx, announceInterval)
 	defer cancel()
-	endpoints := slices.DeleteFunc(slices.Clone(state.PeerEndpoints), func(endpoint string) bool {
-		_, isUnconfirmed := state.UnconfirmedCounters[endpoint]
-		return isUnconfirmed
-	})
-	if _, err := m.peers.exchangeCounter(ctx, endpoints, counter); err == nil {
-		m.confirmedCounter = counter
-	}
-}
-
-// compareHashes returns errMustRejoin if a majority of the members agree on a hash of the key space that
-// differs from the local one. A peer that is unreachable, behind or compacted differently has no say.
-func (m *Member) compareHashes(ctx context.Context) error {
-	local, _, err := m.GetEtcd().Server.KV().HashStorage().HashByRev(0)
-	if err != nil {
-		return fmt.Errorf("hash the etcd database: %w", err)
-	}
-	endpoints := m.state.getState().PeerEndpoints
-	responses, _ := callPeers(ctx, m.peers, endpoints, func(ctx context.Context, client *clientv3.Client) (*etcdserverpb.HashKVResponse, error) {
-		// The linearizable read makes the peer apply local.Revision first.
-		if _, err := readMemberList(ctx, client); err != nil {
-			return nil, err
-		}
-		return etcdserverpb.NewMaintenanceClient(client.ActiveConnection()).HashKV(ctx, &etcdserverpb.HashKVRequest{Revision: local.Revision})
-	})
-	voteCounts := map[uint32]int{}
-	for _, response := range responses {
-		if response == nil || response.CompactRevision != local.CompactRevision || response.Hash == local.Hash {
-			continue
-		}
-		if voteCounts[response.Hash]++; 2*voteCounts[response.Hash] > len(endpoints)+1 {
-			return fmt.Errorf("%w: the database hash at revision %d is %08x, but the other members have %08x",
-				errMustRejoin, local.Revision, local.Hash, response.Hash)
+	answers, _ := m.peers.exchangeCounter(ctx, state.PeerEndpoints, &metapb.SyncCounter{MemberId: state.MemberID, Value: state.SyncCounter})
+	for _, member := range m.GetEtcd().Server.Cluster().Members() {
+		if index := slices.Index(state.PeerEndpoints, metastore.GetMemberEndpoint(member.ClientURLs)); index >= 0 && answers[index] != nil {
+			m.service.recordContact(uint64(member.ID))
 		}
 	}
-	return nil
 }

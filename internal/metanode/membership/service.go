@@ -2,12 +2,16 @@ package membership
 
 import (
 	"context"
+	"sync"
 	"sync/atomic"
+	"time"
 
+	"golang.org/x/time/rate"
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 
 	"github.com/gunnarsen-visual/veclog/internal/cluster/rpc/metapb"
+	"github.com/gunnarsen-visual/veclog/internal/metanode/etcdserver"
 )
 
 // The phases of a service. Only CreateCluster leads from phaseEmpty to phaseCreating.
@@ -16,7 +20,12 @@ const (
 	phaseEmpty
 	phaseCreating
 	phaseVoter
+	// phaseRejoining replaces the local data.
+	phaseRejoining
 )
+
+// lastEntryCacheDuration is too short for a member to gain a leader and lose it again.
+const lastEntryCacheDuration = time.Second
 
 // service implements the Membership RPCs.
 type service struct {
@@ -24,11 +33,49 @@ type service struct {
 	name  string
 	state *stateFile
 	phase atomic.Int32
+	// getEtcd returns nil until etcd has started. runsEtcd is set from the decision to start it.
+	getEtcd  func() *etcdserver.Member
+	runsEtcd atomic.Bool
+	// contactTimes holds the time of the last exchange of sync counters with each member ID.
+	contactTimes sync.Map
+
+	// lastEntryRead lets a caller that timed out get the result of a slow read at its next attempt.
+	lastEntryRead rate.Sometimes
+	// lastEntry is nil after a failed read.
+	lastEntry atomic.Pointer[metapb.RaftEntryID]
 }
 
-func (s *service) GetMemberStatus(context.Context, *metapb.GetMemberStatusRequest) (*metapb.MemberStatus, error) {
+func (s *service) GetMemberStatus(_ context.Context, request *metapb.GetMemberStatusRequest) (*metapb.MemberStatus, error) {
 	phase := s.phase.Load()
-	return &metapb.MemberStatus{Name: s.name, Initialized: phase != phaseEmpty, Voter: phase == phaseVoter}, nil
+	response := &metapb.MemberStatus{Name: s.name, Initialized: phase != phaseEmpty, Voter: phase == phaseVoter}
+	// A learner has not stored its member ID.
+	if !request.IncludesLastEntry || phase == phaseRejoining || s.state.getState().MemberID == 0 {
+		return response, nil
+	}
+	response.RunsEtcd = s.runsEtcd.Load()
+	if etcd := s.getEtcd(); etcd != nil && etcd.Server.Lead() != 0 {
+		return response, nil
+	}
+	s.lastEntryRead.Do(func() {
+		entry, err := etcdserver.ReadLastEntry(s.state.directory)
+		if err != nil {
+			entry = nil
+		}
+		s.lastEntry.Store(entry)
+	})
+	if response.LastEntry = s.lastEntry.Load(); response.LastEntry == nil {
+		return nil, status.Errorf(codes.Unavailable, "meta node %s cannot read its etcd log", s.name)
+	}
+	return response, nil
+}
+
+func (s *service) recordContact(memberID uint64) {
+	s.contactTimes.Store(memberID, time.Now())
+}
+
+func (s *service) hasRecentContact(memberID uint64) bool {
+	contactTime, exists := s.contactTimes.Load(memberID)
+	return exists && time.Since(contactTime.(time.Time)) < absenceDelay
 }
 
 func (s *service) CreateCluster(context.Context, *metapb.CreateClusterRequest) (*metapb.CreateClusterResponse, error) {
@@ -39,11 +86,14 @@ func (s *service) CreateCluster(context.Context, *metapb.CreateClusterRequest) (
 }
 
 func (s *service) ExchangeSyncCounter(_ context.Context, counter *metapb.SyncCounter) (*metapb.SyncCounter, error) {
+	s.recordContact(counter.MemberId)
 	state := s.state.getState()
-	if counter.Value > state.PeerCounters[counter.MemberId] {
+	// A returning member votes only after this call, so its absence ends durably first.
+	if _, isAbsent := state.AbsentPeers[counter.MemberId]; isAbsent || counter.Value > state.PeerCounters[counter.MemberId] {
 		var err error
 		state, err = s.state.updateState(func(state *memberState) {
 			state.PeerCounters[counter.MemberId] = max(state.PeerCounters[counter.MemberId], counter.Value)
+			delete(state.AbsentPeers, counter.MemberId)
 		})
 		if err != nil {
 			return nil, err

@@ -7,8 +7,10 @@ import (
 	"os"
 	"path/filepath"
 	"reflect"
+	"slices"
 	"sync"
 
+	"github.com/gunnarsen-visual/veclog/internal/metanode/etcdserver"
 	"github.com/gunnarsen-visual/veclog/internal/storage/disk"
 )
 
@@ -32,9 +34,20 @@ type memberState struct {
 	PeerEndpoints []string `json:"peer_endpoints"`
 	// PeerCounters holds the highest sync counter that each member has announced, by member ID.
 	PeerCounters map[uint64]uint64 `json:"peer_counters"`
-	// UnconfirmedCounters holds, for the endpoint of each peer that has not confirmed the disk, the SyncCounter of the
-	// first start that it missed. Such a peer is sent no counter, so that it keeps its record from before.
-	UnconfirmedCounters map[string]uint64 `json:"unconfirmed_counters"`
+	// LearnerEndpoints are those of PeerEndpoints that do not vote.
+	LearnerEndpoints []string `json:"learner_endpoints"`
+	// AbsentPeers holds, by member ID, the endpoints of the voters without which a quorum has continued. A start does not wait for them.
+	AbsentPeers map[uint64]string `json:"absent_peers"`
+	// Checksum describes the database, whose values have no checksums of their own.
+	Checksum etcdserver.Checksum `json:"checksum"`
+}
+
+func (s memberState) listVoterEndpoints() []string {
+	return slices.DeleteFunc(slices.Clone(s.PeerEndpoints), func(endpoint string) bool { return slices.Contains(s.LearnerEndpoints, endpoint) })
+}
+
+func (s memberState) isAbsent(endpoint string) bool {
+	return slices.Contains(slices.Collect(maps.Values(s.AbsentPeers)), endpoint)
 }
 
 // stateFile is the durable memberState. It is safe for concurrent use.
@@ -49,6 +62,9 @@ type stateFile struct {
 func (f *stateFile) load() error {
 	f.mutex.Lock()
 	defer f.mutex.Unlock()
+	if err := disk.RemoveSpare(filepath.Join(f.directory, stateFileName)); err != nil {
+		return err
+	}
 	var stored memberState
 	content, err := os.ReadFile(filepath.Join(f.directory, stateFileName))
 	if err == nil && json.Unmarshal(content, &stored) == nil {
@@ -84,7 +100,7 @@ func (f *stateFile) updateState(modify func(*memberState)) (memberState, error) 
 	defer f.mutex.Unlock()
 	next := f.state
 	next.FormatVersion, next.PeerCounters = stateFormatVersion, maps.Collect(maps.All(next.PeerCounters))
-	next.UnconfirmedCounters = maps.Collect(maps.All(next.UnconfirmedCounters))
+	next.AbsentPeers = maps.Collect(maps.All(next.AbsentPeers))
 	modify(&next)
 	if reflect.DeepEqual(next, f.state) {
 		return next, nil

@@ -1,0 +1,83 @@
+package membership
+
+import (
+	"context"
+	"errors"
+	"fmt"
+
+	"go.etcd.io/etcd/api/v3/etcdserverpb"
+	clientv3 "go.etcd.io/etcd/client/v3"
+	"go.etcd.io/etcd/server/v3/storage/mvcc"
+
+	"github.com/gunnarsen-visual/veclog/internal/base/wait"
+)
+
+// waitForMatchingHash returns once another voter has the same key space, or with errMustRejoin.
+func (m *Member) waitForMatchingHash(ctx context.Context) error {
+	for {
+		// The member already votes, so its sync counter must advance.
+		if err := m.recordProgress(); err != nil {
+			return err
+		}
+		m.announceCounter(ctx)
+		err := m.compareHashes(ctx)
+		if err == nil || errors.Is(err, errMustRejoin) {
+			return err
+		}
+		m.waitLog.Do(func() {
+			m.config.Logger.Warn("refusing clients until another meta node confirms the database", "reason", err)
+		})
+		if err := wait.Sleep(ctx, announceInterval); err != nil {
+			return err
+		}
+	}
+}
+
+// compareHashes returns errMustRejoin if a majority of the voters agree on a hash of the key space that differs from
+// the local one. Otherwise it fails if there are other voters and none reports the local hash.
+func (m *Member) compareHashes(ctx context.Context) error {
+	local, err := m.GetEtcd().HashDatabase()
+	if err != nil {
+		return fmt.Errorf("hash the etcd database: %w", err)
+	}
+	endpoints := m.state.getState().listVoterEndpoints()
+	hashes, err := callPeers(ctx, m.peers, endpoints, func(ctx context.Context, client *clientv3.Client) (*uint32, error) {
+		return readPeerHash(ctx, client, local)
+	})
+	voteCounts := map[uint32]int{}
+	for index, hash := range hashes {
+		if hash == nil {
+			continue
+		}
+		if voteCounts[*hash]++; *hash == local.Hash {
+			continue
+		}
+		if voteCounts[*hash] >= getQuorumSize(endpoints) {
+			return fmt.Errorf("%w: the database hash at revision %d is %08x, but the other members have %08x", errMustRejoin, local.Revision, local.Hash, *hash)
+		}
+		err = errors.Join(err, fmt.Errorf("meta endpoint %s has hash %08x", endpoints[index], *hash))
+	}
+	if len(endpoints) > 0 && voteCounts[local.Hash] == 0 {
+		return fmt.Errorf("no other voter confirms the database hash %08x at revision %d: %w", local.Hash, local.Revision, err)
+	}
+	return nil
+}
+
+// readPeerHash returns a peer's hash of the revisions that local covers.
+func readPeerHash(ctx context.Context, client *clientv3.Client, local mvcc.KeyValueHash) (*uint32, error) {
+	// The linearizable read makes the peer apply local.Revision first.
+	if _, err := readMemberList(ctx, client); err != nil {
+		return nil, err
+	}
+	// For its compacted revision, etcd returns the cached hash from before that compaction. Zero selects the current revision without the cache.
+	for _, revision := range []int64{local.Revision, 0} {
+		response, err := etcdserverpb.NewMaintenanceClient(client.ActiveConnection()).HashKV(ctx, &etcdserverpb.HashKVRequest{Revision: revision})
+		if err != nil {
+			return nil, err
+		}
+		if response.HashRevision == local.Revision && response.CompactRevision == local.CompactRevision {
+			return &response.Hash, nil
+		}
+	}
+	return nil, fmt.Errorf("its compacted revision is not %d", local.CompactRevision)
+}

@@ -1,0 +1,123 @@
+package membership
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"slices"
+
+	clientv3 "go.etcd.io/etcd/client/v3"
+
+	"github.com/gunnarsen-visual/veclog/internal/cluster/rpc/metapb"
+)
+
+// A disk cannot show that it has lost entries. Only a witness can: another member of a quorum that committed them.
+
+// peerReport is a peer's answer to a starting member.
+type peerReport struct {
+	*metapb.MemberStatus
+	// announcedCounter is the highest sync counter that the peer has received from that member.
+	announcedCounter uint64
+}
+
+// waitForWitnesses returns the highest sync counter of this member that its peers have recorded. It waits until that
+// proves the disk old, until no committed entry can be lost by a vote with the log that ends at lastEntry, or until ctx ends.
+func (m *Member) waitForWitnesses(ctx context.Context, lastEntry *metapb.RaftEntryID) (announcedCounter uint64) {
+	_ = m.retryUntilSuccess(ctx, "waiting for the other meta nodes to confirm this disk", func(ctx context.Context) error {
+		state := m.state.getState()
+		reports := m.collectReports(ctx, state.MemberID)
+		for _, report := range reports {
+			announcedCounter = max(announcedCounter, report.announcedCounter)
+		}
+		if announcedCounter > state.SyncCounter {
+			return nil
+		}
+		voterEndpoints := state.listVoterEndpoints()
+		if state.MemberID == 0 {
+			voterEndpoints = slices.DeleteFunc(slices.Clone(m.config.Endpoints), func(endpoint string) bool {
+				return endpoint == m.config.Etcd.ClientAddress || reports[endpoint].GetName() == m.config.Etcd.Name
+			})
+		}
+		err := cmp.Or(m.checkWitnessesAnswered(state, voterEndpoints, reports), m.checkElectionOrder(lastEntry, voterEndpoints, reports))
+		if err != nil {
+			// A quorum without this member has every committed entry.
+			if _, quorumErr := m.findQuorum(ctx); quorumErr == nil {
+				return nil
+			}
+		}
+		return err
+	})
+	return announcedCounter
+}
+
+// collectReports returns the answers of the other meta nodes by endpoint.
+func (m *Member) collectReports(ctx context.Context, memberID uint64) map[string]peerReport {
+	endpoints := slices.DeleteFunc(m.listEndpoints(), func(endpoint string) bool { return endpoint == m.config.Etcd.ClientAddress })
+	results, _ := callPeers(ctx, m.peers, endpoints, func(ctx context.Context, client *clientv3.Client) (*peerReport, error) {
+		peer := metapb.NewMembershipClient(client.ActiveConnection())
+		counter, err := peer.ExchangeSyncCounter(ctx, &metapb.SyncCounter{MemberId: memberID})
+		if err != nil {
+			return nil, err
+		}
+		status, err := peer.GetMemberStatus(ctx, &metapb.GetMemberStatusRequest{IncludesLastEntry: true})
+		if err != nil {
+			return nil, err
+		}
+		return &peerReport{status, counter.Value}, nil
+	})
+	reports := map[string]peerReport{}
+	for index, report := range results {
+		if report != nil {
+			reports[endpoints[index]] = *report
+		}
+	}
+	return reports
+}
+
+// getQuorumSize counts this member too.
+func getQuorumSize(otherVoterEndpoints []string) int {
+	return (len(otherVoterEndpoints)+1)/2 + 1
+}
+
+// checkWitnessesAnswered fails if this member can have formed a quorum with voters that have not answered.
+func (m *Member) checkWitnessesAnswered(state memberState, voterEndpoints []string, reports map[string]peerReport) error {
+	awaitedEndpoints := slices.DeleteFunc(slices.Clone(voterEndpoints), func(endpoint string) bool {
+		_, hasAnswered := reports[endpoint]
+		return hasAnswered || state.isAbsent(endpoint) || slices.Contains(m.config.LostEndpoints, endpoint)
+	})
+	if len(awaitedEndpoints) == 0 || len(awaitedEndpoints)+1 < getQuorumSize(voterEndpoints) {
+		return nil
+	}
+	return fmt.Errorf("the meta nodes at %v may hold the only copy of committed changes: start them, or, if they are lost, restart this node with --lost-meta-endpoints",
+		awaitedEndpoints)
+}
+
+// checkElectionOrder fails if this member could complete a quorum of voters whose logs are all behind another voter's. One of them
+// may have lost entries that no sync counter covers yet. Such voters start in the order of their names, as long as they are a minority.
+func (m *Member) checkElectionOrder(lastEntry *metapb.RaftEntryID, voterEndpoints []string, reports map[string]peerReport) error {
+	latest := &metapb.MemberStatus{LastEntry: lastEntry}
+	for _, endpoint := range voterEndpoints {
+		report := reports[endpoint]
+		if report.GetRunsEtcd() && report.LastEntry == nil {
+			return fmt.Errorf("meta node %s follows a leader that has not confirmed a quorum", report.Name)
+		}
+		if isBehind(latest.LastEntry, report.GetLastEntry()) {
+			latest = report.MemberStatus
+		}
+	}
+	behindCount := 1
+	for _, endpoint := range voterEndpoints {
+		if report := reports[endpoint]; report.GetLastEntry() != nil && isBehind(report.LastEntry, latest.LastEntry) && (report.RunsEtcd || report.Name < m.config.Etcd.Name) {
+			behindCount++
+		}
+	}
+	if isBehind(lastEntry, latest.LastEntry) && behindCount >= getQuorumSize(voterEndpoints) {
+		return fmt.Errorf("meta node %s has the latest log, and must first form a quorum without this node", latest.Name)
+	}
+	return nil
+}
+
+// isBehind orders the last entries of two logs as a Raft election does.
+func isBehind(entry, other *metapb.RaftEntryID) bool {
+	return cmp.Or(cmp.Compare(entry.GetTerm(), other.GetTerm()), cmp.Compare(entry.GetIndex(), other.GetIndex())) < 0
+}

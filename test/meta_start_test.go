@@ -1,0 +1,306 @@
+package test
+
+import (
+	"bytes"
+	"context"
+	"encoding/json"
+	"net"
+	"os"
+	"path/filepath"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+	clientv3 "go.etcd.io/etcd/client/v3"
+	"golang.org/x/sync/errgroup"
+	"google.golang.org/grpc"
+
+	"github.com/gunnarsen-visual/veclog/internal/admin/devcluster"
+	"github.com/gunnarsen-visual/veclog/internal/base/faults"
+	"github.com/gunnarsen-visual/veclog/internal/cluster/metastore"
+	"github.com/gunnarsen-visual/veclog/internal/cluster/rpc/metapb"
+	"github.com/gunnarsen-visual/veclog/test/harness"
+)
+
+const (
+	probeKey, intactValue, corruptValue = "/test/probe", "the-intact-value", "the-broken-value"
+	// metaStartDuration exceeds the time in which meta nodes that do not wait elect a leader and serve.
+	metaStartDuration = 9 * time.Second
+)
+
+// metaCluster is a cluster of which only the three meta nodes run.
+type metaCluster struct {
+	*harness.Cluster
+	t *testing.T
+}
+
+func startMetaCluster(t *testing.T, config devcluster.Config) metaCluster {
+	cluster := metaCluster{harness.StartCluster(t, config), t}
+	cluster.KillNodes("gateway", "flush", "query", "log")
+	return cluster
+}
+
+func (c metaCluster) connectEtcd(name string) *clientv3.Client {
+	etcd, err := metastore.NewEtcdClient(c.SelectNodes(name)[0].EtcdClientAddress, nil)
+	require.NoError(c.t, err)
+	c.t.Cleanup(func() { etcd.Close() })
+	return etcd
+}
+
+func (c metaCluster) runOperation(name string, operation clientv3.Op) (response clientv3.OpResponse) {
+	etcd := c.connectEtcd(name)
+	harness.WaitUntil(c.t, name+" serves", func() bool {
+		ctx, cancel := context.WithTimeout(c.t.Context(), 5*time.Second)
+		defer cancel()
+		var err error
+		response, err = etcd.Do(ctx, operation)
+		return err == nil
+	})
+	return response
+}
+
+func (c metaCluster) putIntactValue() (revision int64) {
+	return c.runOperation("meta-0", clientv3.OpPut(probeKey, intactValue)).Put().Header.Revision
+}
+
+func (c metaCluster) requireIntactValue(names ...string) {
+	c.t.Helper()
+	for _, name := range names {
+		pairs := c.runOperation(name, clientv3.OpGet(probeKey)).Get().Kvs
+		require.Len(c.t, pairs, 1, name)
+		require.Equal(c.t, intactValue, string(pairs[0].Value), name)
+	}
+}
+
+func (c metaCluster) requireNoService(name string) {
+	c.t.Helper()
+	etcd := c.connectEtcd(name)
+	require.Never(c.t, func() bool {
+		_, err := etcd.Get(c.t.Context(), probeKey)
+		return err == nil
+	}, metaStartDuration, 100*time.Millisecond, name+" serves")
+}
+
+func (c metaCluster) launchNodes(names ...string) {
+	for _, name := range names {
+		require.NoError(c.t, c.LaunchNode(name))
+	}
+}
+
+func (c metaCluster) getEtcdDirectory(name string) string {
+	return filepath.Join(c.SelectNodes(name)[0].DataDirectory, "etcd")
+}
+
+// readMemberState returns nil if the read overlapped two writes of the file.
+func (c metaCluster) readMemberState(name string) (fields map[string]json.RawMessage) {
+	content, err := os.ReadFile(filepath.Join(c.getEtcdDirectory(name), "member.json"))
+	require.NoError(c.t, err)
+	if json.Unmarshal(content, &fields) != nil {
+		return nil
+	}
+	return fields
+}
+
+func (c metaCluster) setMemberStateField(name, field string, value json.RawMessage) {
+	fields := c.readMemberState(name)
+	fields[field] = value
+	content, err := json.Marshal(fields)
+	require.NoError(c.t, err)
+	require.NoError(c.t, os.WriteFile(filepath.Join(c.getEtcdDirectory(name), "member.json"), content, 0o600))
+}
+
+func (c metaCluster) corruptStoredValue(name string) {
+	rewriteFiles(c.t, c.getEtcdDirectory(name), "member/snap/db", func(content []byte) []byte {
+		return bytes.ReplaceAll(content, []byte(intactValue), []byte(corruptValue))
+	})
+}
+
+// rollBackCommittedValue stops all meta nodes. Only meta-1 then has a value that it committed with meta-0.
+func (c metaCluster) rollBackCommittedValue() {
+	directory, oldCopy := c.getEtcdDirectory("meta-0"), filepath.Join(c.DataDirectory, "old-copy")
+	harness.WaitUntil(c.t, "meta-0 is paused with no absent peer", func() bool {
+		c.PauseNodes("meta-0")
+		if state := c.readMemberState("meta-0"); state != nil && len(state["absent_peers"]) <= len("{}") {
+			return true
+		}
+		c.ResumeNodes("meta-0")
+		return false
+	})
+	c.KillNodes("meta-2")
+	require.NoError(c.t, os.CopyFS(oldCopy, os.DirFS(directory)))
+	c.ResumeNodes("meta-0")
+	c.putIntactValue()
+	c.KillNodes("meta-0", "meta-1")
+	require.NoError(c.t, os.RemoveAll(directory))
+	require.NoError(c.t, os.Rename(oldCopy, directory))
+}
+
+func TestMetaNodeWaitsForThePeerThatCanShowItsDiskToBeOld(t *testing.T) {
+	t.Parallel()
+	cluster := startMetaCluster(t, devcluster.Config{})
+	cluster.rollBackCommittedValue()
+	cluster.launchNodes("meta-0", "meta-2")
+	cluster.requireNoService("meta-0")
+	cluster.launchNodes("meta-1")
+	cluster.requireIntactValue("meta-0", "meta-1", "meta-2")
+}
+
+// slowWitness is a meta node with the longest log that has recorded no later sync counter, and has not yet started etcd.
+type slowWitness struct {
+	metapb.UnimplementedMembershipServer
+}
+
+func (slowWitness) GetMemberStatus(context.Context, *metapb.GetMemberStatusRequest) (*metapb.MemberStatus, error) {
+	return &metapb.MemberStatus{Name: "meta-1", Initialized: true, LastEntry: &metapb.RaftEntryID{Term: 1000, Index: 1000}}, nil
+}
+
+func (slowWitness) ExchangeSyncCounter(context.Context, *metapb.SyncCounter) (*metapb.SyncCounter, error) {
+	return &metapb.SyncCounter{}, nil
+}
+
+func TestMetaNodesElectNoLeaderWithoutTheLongestLog(t *testing.T) {
+	t.Parallel()
+	cluster := startMetaCluster(t, devcluster.Config{})
+	cluster.rollBackCommittedValue()
+	listener, err := net.Listen("tcp", cluster.SelectNodes("meta-1")[0].EtcdClientAddress)
+	require.NoError(t, err)
+	server := grpc.NewServer()
+	metapb.RegisterMembershipServer(server, slowWitness{})
+	go func() { _ = server.Serve(listener) }()
+	defer server.Stop()
+
+	cluster.launchNodes("meta-0", "meta-2")
+	cluster.requireNoService("meta-0")
+	server.Stop()
+	cluster.launchNodes("meta-1")
+	cluster.requireIntactValue("meta-0", "meta-1", "meta-2")
+}
+
+func TestMetaNodesRestartBesideALongDeadPeer(t *testing.T) {
+	t.Parallel()
+	cluster := startMetaCluster(t, devcluster.Config{})
+	cluster.KillNodes("meta-2")
+	cluster.putIntactValue()
+	for _, name := range []string{"meta-0", "meta-1"} {
+		harness.WaitUntil(t, name+" has recorded the absence", func() bool {
+			return strings.Contains(string(cluster.readMemberState(name)["absent_peers"]), cluster.GetMetaEndpoints()[2])
+		})
+	}
+	for _, names := range [][]string{{"meta-0"}, {"meta-1"}, {"meta-0", "meta-1"}} {
+		cluster.RestartNodes(names...)
+		cluster.requireIntactValue(names...)
+	}
+}
+
+func TestMetaNodesStartWithoutAPeerThatIsDeclaredLost(t *testing.T) {
+	t.Parallel()
+	flags := map[string][]string{}
+	cluster := startMetaCluster(t, devcluster.Config{ExtraFlags: flags})
+	cluster.putIntactValue()
+	cluster.KillNodes("meta")
+	flags["meta"] = []string{"--lost-meta-endpoints", cluster.GetMetaEndpoints()[2]}
+	cluster.launchNodes("meta-0", "meta-1")
+	cluster.requireIntactValue("meta-0", "meta-1")
+}
+
+// etcd answers a request for the hash at its compacted revision from a cache, with a hash of other records.
+func TestMetaNodeStartsAtTheCompactedRevision(t *testing.T) {
+	t.Parallel()
+	cluster := startMetaCluster(t, devcluster.Config{})
+	cluster.StopNodes("meta-2")
+	_, catalog := cluster.OpenMetadata()
+	harness.WaitUntil(t, "the catalog is stable", func() bool {
+		state := catalog.GetState()
+		return len(state.LiveNodes) == 2 && state.LiveNodes[state.Coordinator]
+	})
+	_, err := cluster.connectEtcd("meta-0").Compact(harness.NewContext(t), cluster.putIntactValue(), clientv3.WithCompactPhysical())
+	require.NoError(t, err)
+	cluster.launchNodes("meta-2")
+	cluster.requireIntactValue("meta-2")
+}
+
+func TestMetaNodeDoesNotServeDataThatNoPeerConfirms(t *testing.T) {
+	t.Parallel()
+	cluster := startMetaCluster(t, devcluster.Config{})
+	cluster.putIntactValue()
+	cluster.KillNodes("meta-2")
+	_, catalog := cluster.OpenMetadata()
+	harness.WaitUntil(t, "meta-2 has no lease", func() bool { return !catalog.GetState().LiveNodes["meta-2"] })
+	cluster.StopNodes("meta-0")
+	cluster.corruptStoredValue("meta-0")
+	// Data of earlier releases has no checksum.
+	cluster.setMemberStateField("meta-0", "checksum", json.RawMessage("{}"))
+	cluster.launchNodes("meta-0")
+	cluster.requireNoService("meta-0")
+	cluster.launchNodes("meta-2")
+	cluster.requireIntactValue("meta-0", "meta-1", "meta-2")
+}
+
+func TestCorruptMetaNodeDoesNotSendItsDatabaseToALaggingPeer(t *testing.T) {
+	t.Parallel()
+	cluster := startMetaCluster(t, devcluster.Config{})
+	cluster.StopNodes("meta-2")
+	cluster.putIntactValue()
+	ctx, etcd, peer := harness.NewContext(t), cluster.connectEtcd("meta-0"), cluster.connectEtcd("meta-1")
+	// etcd keeps 5,000 entries for a lagging member, and sends its database to one that needs more.
+	var writers errgroup.Group
+	writers.SetLimit(200)
+	for range 6000 {
+		writers.Go(func() error {
+			for ctx.Err() == nil {
+				if _, err := etcd.Put(ctx, "/test/filler", ""); err == nil {
+					break
+				}
+			}
+			return ctx.Err()
+		})
+	}
+	require.NoError(t, writers.Wait())
+	counter := string(cluster.readMemberState("meta-0")["sync_counter"])
+	harness.WaitUntil(t, "meta-0 leads and has recorded its progress", func() bool {
+		cluster.runOperation("meta-0", clientv3.OpPut("/test/filler", ""))
+		status, err := etcd.Status(ctx, etcd.Endpoints()[0])
+		require.NoError(t, err)
+		_, _ = peer.MoveLeader(ctx, status.Header.MemberId) // Fails unless meta-1 leads.
+		return status.Leader == status.Header.MemberId && string(cluster.readMemberState("meta-0")["sync_counter"]) != counter
+	})
+	// An entry that only meta-0 has makes it win the next election.
+	cluster.KillNodes("meta-1")
+	_, err := etcd.Put(newExpiringContext(t), "/test/filler", "")
+	require.Error(t, err)
+	cluster.KillNodes("meta-0")
+	cluster.corruptStoredValue("meta-0")
+
+	cluster.launchNodes("meta-0", "meta-2")
+	harness.WaitUntil(t, "meta-0 has refused its database or sent it", func() bool {
+		output, err := os.ReadFile(cluster.SelectNodes("meta-0")[0].LogFile)
+		require.NoError(t, err)
+		_, err = cluster.connectEtcd("meta-2").Get(newExpiringContext(t), probeKey)
+		return err == nil || bytes.Contains(output, []byte("the checksum at revision"))
+	})
+	cluster.launchNodes("meta-1")
+	cluster.requireIntactValue("meta-1", "meta-2", "meta-0")
+}
+
+func TestMetaNodeWithoutAQuorumIsNotReady(t *testing.T) {
+	t.Parallel()
+	cluster := startMetaCluster(t, devcluster.Config{})
+	cluster.PauseNodes("meta-1", "meta-2")
+	harness.WaitUntil(t, "meta-0 is not ready", func() bool { return !isNodeReady(t, cluster.Cluster, "meta-0") })
+	cluster.ResumeNodes("meta-1")
+	harness.WaitUntil(t, "meta-0 is ready", func() bool { return isNodeReady(t, cluster.Cluster, "meta-0") })
+}
+
+func TestMetaNodeWithAHungDiskIsReportedAndNotReady(t *testing.T) {
+	t.Parallel()
+	cluster := harness.StartCluster(t, devcluster.Config{MetaNodeCount: 1})
+	cluster.AddFaults("meta-0", faults.Rule{Point: "meta.disk_probe", Action: faults.Hang})
+	harness.WaitUntil(t, "status reports the disk", func() bool {
+		output, _ := cluster.RunCommand("status")
+		return strings.Contains(output, "meta-0 has a slow or hung disk")
+	})
+	require.False(t, isNodeReady(t, cluster, "meta-0"))
+	cluster.ClearFaults()
+	harness.WaitUntil(t, "meta-0 is ready", func() bool { return isNodeReady(t, cluster, "meta-0") })
+}
