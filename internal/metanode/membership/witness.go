@@ -79,9 +79,9 @@ func getQuorumSize(otherVoterEndpoints []string) int {
 	return (len(otherVoterEndpoints)+1)/2 + 1
 }
 
-// checkWitnessesAnswered fails if this member can have formed a quorum with voters that have not answered.
+// checkWitnessesAnswered fails if this member can have formed a quorum with peers that have not answered. A learner may have been promoted since.
 func (m *Member) checkWitnessesAnswered(state memberState, voterEndpoints []string, reports map[string]peerReport) error {
-	awaitedEndpoints := slices.DeleteFunc(slices.Clone(voterEndpoints), func(endpoint string) bool {
+	awaitedEndpoints := slices.DeleteFunc(slices.Concat(voterEndpoints, state.LearnerEndpoints), func(endpoint string) bool {
 		_, hasAnswered := reports[endpoint]
 		return hasAnswered || state.isAbsent(endpoint) || slices.Contains(m.config.LostEndpoints, endpoint)
 	})
