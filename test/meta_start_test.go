@@ -18,6 +18,8 @@ import (
 
 	"github.com/gunnarsen-visual/veclog/internal/admin/devcluster"
 	"github.com/gunnarsen-visual/veclog/internal/base/faults"
+	"github.com/gunnarsen-visual/veclog/internal/base/knownbug"
+	"github.com/gunnarsen-visual/veclog/internal/base/wait"
 	"github.com/gunnarsen-visual/veclog/internal/cluster/metastore"
 	"github.com/gunnarsen-visual/veclog/internal/cluster/rpc/metapb"
 	"github.com/gunnarsen-visual/veclog/test/harness"
@@ -102,6 +104,12 @@ func (c metaCluster) readMemberState(name string) (fields map[string]json.RawMes
 	return fields
 }
 
+func (c metaCluster) waitForRecordedAbsence(name, absentName string) {
+	harness.WaitUntil(c.t, name+" has recorded the absence of "+absentName, func() bool {
+		return strings.Contains(string(c.readMemberState(name)["absent_peers"]), c.SelectNodes(absentName)[0].EtcdClientAddress)
+	})
+}
+
 func (c metaCluster) setMemberStateField(name, field string, value json.RawMessage) {
 	fields := c.readMemberState(name)
 	fields[field] = value
@@ -118,7 +126,6 @@ func (c metaCluster) corruptStoredValue(name string) {
 
 // rollBackCommittedValue stops all meta nodes. Only meta-1 then has a value that it committed with meta-0.
 func (c metaCluster) rollBackCommittedValue() {
-	directory, oldCopy := c.getEtcdDirectory("meta-0"), filepath.Join(c.DataDirectory, "old-copy")
 	harness.WaitUntil(c.t, "meta-0 is paused with no absent peer", func() bool {
 		c.PauseNodes("meta-0")
 		if state := c.readMemberState("meta-0"); state != nil && len(state["absent_peers"]) <= len("{}") {
@@ -127,9 +134,15 @@ func (c metaCluster) rollBackCommittedValue() {
 		c.ResumeNodes("meta-0")
 		return false
 	})
+	c.rollBackPausedNode()
+}
+
+// rollBackPausedNode is rollBackCommittedValue to the disk that the paused meta-0 has now.
+func (c metaCluster) rollBackPausedNode() {
+	directory, oldCopy := c.getEtcdDirectory("meta-0"), filepath.Join(c.DataDirectory, "old-copy")
 	c.KillNodes("meta-2")
 	require.NoError(c.t, os.CopyFS(oldCopy, os.DirFS(directory)))
-	c.ResumeNodes("meta-0")
+	c.ResumeNodes("meta-0", "meta-1")
 	c.putIntactValue()
 	c.KillNodes("meta-0", "meta-1")
 	require.NoError(c.t, os.RemoveAll(directory))
@@ -182,11 +195,8 @@ func TestMetaNodesRestartBesideALongDeadPeer(t *testing.T) {
 	cluster := startMetaCluster(t, devcluster.Config{})
 	cluster.KillNodes("meta-2")
 	cluster.putIntactValue()
-	for _, name := range []string{"meta-0", "meta-1"} {
-		harness.WaitUntil(t, name+" has recorded the absence", func() bool {
-			return strings.Contains(string(cluster.readMemberState(name)["absent_peers"]), cluster.GetMetaEndpoints()[2])
-		})
-	}
+	cluster.waitForRecordedAbsence("meta-0", "meta-2")
+	cluster.waitForRecordedAbsence("meta-1", "meta-2")
 	for _, names := range [][]string{{"meta-0"}, {"meta-1"}, {"meta-0", "meta-1"}} {
 		cluster.RestartNodes(names...)
 		cluster.requireIntactValue(names...)
@@ -303,4 +313,25 @@ func TestMetaNodeWithAHungDiskIsReportedAndNotReady(t *testing.T) {
 	require.False(t, isNodeReady(t, cluster, "meta-0"))
 	cluster.ClearFaults()
 	harness.WaitUntil(t, "meta-0 is ready", func() bool { return isNodeReady(t, cluster, "meta-0") })
+}
+
+func TestMetaDiskCopiedWhileBothPeersAreAwayIsNotUsed(t *testing.T) {
+	t.Parallel()
+	cluster := startMetaCluster(t, devcluster.Config{})
+	cluster.PauseNodes("meta-1")
+	cluster.waitForRecordedAbsence("meta-0", "meta-1")
+	cluster.waitForRecordedAbsence("meta-2", "meta-1")
+	cluster.PauseNodes("meta-0")
+	cluster.rollBackPausedNode()
+	cluster.launchNodes("meta-0", "meta-2")
+	ctx, cancel := context.WithTimeout(t.Context(), harness.Timeout/2)
+	defer cancel()
+	etcd := cluster.connectEtcd("meta-0")
+	response, err := etcd.Get(ctx, probeKey)
+	for err != nil && wait.Sleep(ctx, 100*time.Millisecond) == nil {
+		response, err = etcd.Get(ctx, probeKey)
+	}
+	knownbug.ExpectFailure(t, func(t require.TestingT) {
+		require.True(t, err != nil || response.Count == 1, "the meta nodes serve without a committed key")
+	})
 }
