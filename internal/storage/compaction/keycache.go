@@ -138,8 +138,10 @@ func (c *KeyCache) OpenKeyFile(entry manifest.Segment) *segment.KeyReader {
 		return nil
 	}
 	reader, err := segment.NewKeyFileReader(file.readAt, file.size, entry.Size)
-	if err != nil {
+	// After a lost write, the file can hold the intact key file of another segment.
+	if err != nil || reader.Checksum != entry.Checksum {
 		c.removeSegment(entry.SegmentID)
+		return nil
 	}
 	return reader
 }

@@ -149,6 +149,14 @@ func TestCorruptKeyFileCostsAtMostOneAttempt(t *testing.T) {
 	}
 }
 
+func TestKeyFileWithTheContentOfAnotherLosesNoRow(t *testing.T) {
+	s := newCountingStore(1, 1<<30)
+	m := s.appendDistinctSeals(t, 2, 4)
+	require.Equal(t, m.Segments[0].Size, m.Segments[1].Size)
+	copy(s.files[0].Bytes(), s.files[1].Bytes())
+	require.NoError(t, s.mergeAll(t, m))
+}
+
 func TestCorruptObjectIsReportedDespiteItsKeyFile(t *testing.T) {
 	for name, corruptObject := range map[string]func(data []byte) []byte{
 		"missing":   func([]byte) []byte { return nil },
