@@ -4,6 +4,8 @@ import (
 	"context"
 	"sync/atomic"
 	"testing"
+	"testing/synctest"
+	"time"
 
 	"github.com/stretchr/testify/require"
 	"google.golang.org/grpc/codes"
@@ -98,4 +100,21 @@ func TestSessionKeepsWritesToTheFormerTargetOfAnAlias(t *testing.T) {
 	require.True(t, s.hasUnsentPositions("photos", nil))
 	_, positions := s.getPositions("photos")
 	require.Equal(t, []string{encodeToken(1, 7)}, positions)
+}
+
+func TestSessionKeepsRecentPositionsOfEveryFormerTarget(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		var s session
+		for id := uint64(1); id <= 3*maxIDsPerName; id++ {
+			s.addPosition("alias", encodeToken(id, 2))
+		}
+		s.addPosition("first", encodeToken(1, 1))
+		require.True(t, s.hasUnsentPositions("first", nil))
+		_, positions := s.getPositions("first")
+		require.Equal(t, []string{encodeToken(1, 2)}, positions)
+
+		time.Sleep(2 * detachedRetention)
+		s.addPosition("alias", encodeToken(100, 2))
+		require.Len(t, s.positionsByName[detachedName], 1)
+	})
 }

@@ -4,6 +4,7 @@ import (
 	"slices"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"github.com/gunnarsen-visual/veclog/internal/base/cast"
 	"github.com/gunnarsen-visual/veclog/internal/base/parallel"
@@ -17,6 +18,9 @@ const maxIDsPerName = 4
 // detachedName, which no collection can have, holds the collections that were last removed from a name.
 // The former target of an alias can still be read under its own name.
 const detachedName = ""
+
+// detachedRetention is far longer than the second after which every read includes a write without its token.
+const detachedRetention = time.Minute
 
 // session holds the highest position that a Client has written or read in each shard.
 //
@@ -33,6 +37,8 @@ type collectionPositions struct {
 	id              uint64
 	formattedID     string
 	hasSeveralNames bool
+	// detachTime is when the collection was last removed from a name.
+	detachTime time.Time
 	// positions is indexed by shard. Only the holder of the write lock resizes it or reads it as a whole.
 	positions []atomic.Uint64
 	// encoded is the token of positions, unless isChanged is set.
@@ -86,7 +92,8 @@ func (s *session) findOrAddCollection(name string, id uint64) *collectionPositio
 			return collection
 		}
 	}
-	if len(collections) == maxIDsPerName {
+	if name != detachedName && len(collections) == maxIDsPerName {
+		s.detachCollection(collections[0])
 		collections = collections[1:]
 	}
 	if s.positionsByName == nil {
@@ -100,6 +107,15 @@ func (s *session) findOrAddCollection(name string, id uint64) *collectionPositio
 	}
 	s.positionsByName[name] = append(collections, collection)
 	return collection
+}
+
+// detachCollection must precede the removal of collection from a name.
+func (s *session) detachCollection(collection *collectionPositions) {
+	collection.detachTime = time.Now()
+	s.positionsByName[detachedName] = slices.DeleteFunc(s.positionsByName[detachedName], func(other *collectionPositions) bool {
+		return time.Since(other.detachTime) > detachedRetention
+	})
+	s.findOrAddCollection(detachedName, collection.id)
 }
 
 // getPositions returns a token for each collection ID seen under name.
@@ -133,7 +149,7 @@ func (s *session) removeCollection(name, collectionID string) {
 	if index < 0 {
 		return
 	}
-	s.findOrAddCollection(detachedName, collections[index].id)
+	s.detachCollection(collections[index])
 	if remaining := slices.Delete(collections, index, index+1); len(remaining) == 0 {
 		delete(s.positionsByName, name)
 	} else {

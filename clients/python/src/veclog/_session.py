@@ -1,6 +1,7 @@
 """The positions that a Client has written or read."""
 
 import threading
+import time
 from collections.abc import Set
 
 from ._token import Token, decode_token, encode_token
@@ -8,6 +9,8 @@ from ._token import Token, decode_token, encode_token
 _MAX_IDS_PER_NAME = 4
 # Holds the collections that were last removed from a name. No collection can have it.
 _DETACHED_NAME = ""
+# Far longer than the second after which every read includes a write without its token.
+_DETACHED_RETENTION_SECONDS = 60
 
 
 class Session:
@@ -21,6 +24,7 @@ class Session:
     def __init__(self) -> None:
         self._lock = threading.Lock()
         self._tokens_by_name: dict[str, dict[int, Token]] = {}
+        self._detach_times: dict[int, float] = {}
 
     def add_position(self, name: str, position: str) -> None:
         """Merge the token of a response, unless it is empty."""
@@ -37,7 +41,14 @@ class Session:
             tokens[token.collection_id] = next(filter(None, known), token)
         tokens[token.collection_id].merge_positions(token)
         if len(tokens) > _MAX_IDS_PER_NAME:
-            del tokens[next(iter(tokens))]
+            self._detach_token(tokens.pop(next(iter(tokens))))
+
+    def _detach_token(self, token: Token) -> None:
+        detached, now = self._tokens_by_name.setdefault(_DETACHED_NAME, {}), time.monotonic()
+        detached[token.collection_id], self._detach_times[token.collection_id] = token, now
+        for collection_id, detach_time in list(self._detach_times.items()):
+            if now - detach_time > _DETACHED_RETENTION_SECONDS:
+                del detached[collection_id], self._detach_times[collection_id]
 
     def get_positions(self, name: str) -> dict[int, str]:
         """Return the token of each collection ID seen under name."""
@@ -59,8 +70,7 @@ class Session:
         """Detach collections from name. The former target of an alias can still be read under its own name."""
         with self._lock:
             for collection_id in collection_ids:
-                if token := self._tokens_by_name.get(name, {}).get(collection_id):
-                    self._add_token(_DETACHED_NAME, token)
-                    del self._tokens_by_name[name][collection_id]
+                if token := self._tokens_by_name.get(name, {}).pop(collection_id, None):
+                    self._detach_token(token)
             if self._tokens_by_name.get(name) == {}:
                 del self._tokens_by_name[name]
