@@ -46,8 +46,19 @@ def remove_deleted_rows(
     client: veclog.Client, source: str, target: str, rows: dict[str, veclog.Attributes]
 ) -> dict[str, veclog.Attributes]:
     """Remove from target those of rows that source lacks, and return the others as source has them."""
-    stored = client.get(source, list(rows), consistency="strong")
-    current_rows = dict(zip(stored.keys, stored.attributes, strict=True))
-    for key in rows.keys() - current_rows.keys():
-        client.delete(target, [key], condition=f"attributes.revision <= {rows[key]['revision']!r}")
+    current_rows: dict[str, veclog.Attributes] = {}
+    while rows:
+        current_rows |= get_rows(client, source, list(rows))
+        skipped_keys: list[str] = []
+        for key in rows.keys() - current_rows.keys():
+            condition = f"attributes.revision <= {rows[key]['revision']!r}"
+            skipped_keys += client.delete(target, [key], condition=condition).skipped_keys
+        # A higher revision is a new upload, which source has too, or an update that only the copy has taken.
+        rows = get_rows(client, target, skipped_keys)
     return current_rows
+
+
+def get_rows(client: veclog.Client, collection: str, keys: list[str]) -> dict[str, veclog.Attributes]:
+    """Return the current attributes of those keys that exist."""
+    stored = client.get(collection, keys, consistency="strong")
+    return dict(zip(stored.keys, stored.attributes, strict=True))

@@ -3,6 +3,7 @@
 import itertools
 import random
 import runpy
+from typing import Any
 from unittest import mock
 
 import pytest
@@ -62,4 +63,26 @@ def test_repeated_backfill_removes_a_row_that_was_deleted_meanwhile(client: vecl
     assert client.get(target, ["deleted"]).keys == ["deleted"]
     backfill_collection(client, collection, target, lambda keys, _: [[1.0] * 3] * len(keys))
     assert client.get(target, ["kept", "deleted"]).keys == ["kept"]
+    client.drop_collection(target)
+
+
+def test_backfill_removes_a_taken_down_row_whose_copy_was_updated(client: veclog.Client, collection: str) -> None:
+    target, revisions, get_rows = f"b{collection}", iter([2, 3]), client.get
+    client.insert(collection, ["deleted"], [[0, 0]], [{"revision": 1}])
+    client.create_collection(target, dimension=3, metric="l2", shard_count=3)
+
+    def embed_rows(page_keys: list[str], _: list[veclog.Attributes]) -> list[list[float]]:
+        for name in (collection, target):
+            client.delete(name, page_keys)
+        return [[1.0] * 3]
+
+    def update_and_get(name: str, keys: list[str], **options: Any) -> veclog.GetResult:
+        if name == collection and (revision := next(revisions, None)):
+            for updated_name in (collection, target):
+                client.update(updated_name, ["deleted"], {"revision": revision})
+        return get_rows(name, keys, **options)
+
+    with mock.patch.object(client, "get", side_effect=update_and_get):
+        backfill_collection(client, collection, target, embed_rows)
+    assert client.get(target, ["deleted"]).keys == []
     client.drop_collection(target)
