@@ -147,7 +147,7 @@ func (m *Manager) retryOperation(ctx context.Context, name, subject string, oper
 	return wait.RetryPolicy{
 		Backoff: wait.Backoff{Initial: 50 * time.Millisecond, Max: time.Second}, AttemptTimeout: initialAttemptTimeout,
 		IsPermanent: func(err error) bool {
-			return errors.Is(err, metastore.ErrConflict) || errors.Is(err, metastore.ErrNotFound)
+			return errors.Is(err, metastore.ErrConflict) || errors.Is(err, metastore.ErrNotFound) || errors.Is(err, metastore.ErrCallEnded)
 		},
 		ReportFailure: func(err error, _ int) { m.ReportFailure(ctx, name, subject, err) },
 	}.Run(ctx, operation)

@@ -44,7 +44,10 @@ func (a *administrator) acceptCallID(method *Method) *Method {
 			if isApplied, endErr := a.SnapshotStore.EndCall(ctx); endErr != nil {
 				err = endErr
 			} else if isApplied {
-				response, err = handle(ctx, request)
+				// If another attempt caused the refusal, this returns its result.
+				if result, resultErr := handle(ctx, request); resultErr == nil || apierror.Convert(resultErr).IsRetryable() {
+					return result, resultErr
+				}
 			}
 		}
 		if errors.Is(err, metastore.ErrCallEnded) {
