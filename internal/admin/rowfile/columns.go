@@ -92,6 +92,30 @@ func (o ReadOptions) setMissingColumn(row *client.Row, column string, value any)
 	return o.setColumn(row, column, value)
 }
 
+// selectPartitionValues omits ignored columns, and fileColumns, which take precedence even where they are null.
+func (o ReadOptions) selectPartitionValues(fileColumns []string) map[string]any {
+	values := map[string]any{}
+	for column, value := range o.partitionValues {
+		switch {
+		case o.isIgnored(column) || slices.Contains(fileColumns, column):
+		case o.isKey(column):
+			values[column] = value.text
+		default:
+			values[column] = value.inferred
+		}
+	}
+	return values
+}
+
+func (o ReadOptions) setPartitionColumns(row *client.Row, values map[string]any) error {
+	for column, value := range values {
+		if err := o.setMissingColumn(row, column, value); err != nil {
+			return fmt.Errorf("partition column %.64q: %w", column, err)
+		}
+	}
+	return nil
+}
+
 func formatKey(value any) (string, error) {
 	key, _ := value.(string)
 	if number, isNumber := value.(json.Number); isNumber && strings.Trim(string(number), "-0123456789") == "" {

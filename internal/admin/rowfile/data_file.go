@@ -115,11 +115,6 @@ func (f dataFile) readFileRows(ctx context.Context, options ReadOptions, handleR
 					return fmt.Errorf("%s: %w", row.Location, err)
 				}
 			}
-			for column, value := range f.partitionValues {
-				if err := options.setMissingColumn(&row.Row, column, value.inferred); err != nil {
-					return fmt.Errorf("partition column %.64q: %w", column, err)
-				}
-			}
 			row.Location.File = f.name
 			return handleRow(row)
 		})

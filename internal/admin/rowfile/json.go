@@ -75,7 +75,11 @@ func (p *jsonParser) parseRow(line []byte, options ReadOptions) (row client.Row,
 	if err := p.checkEnd(); err != nil {
 		return row, fmt.Errorf("%w; expected LF or CRLF after each object", err)
 	}
-	return row, options.checkColumns(p.columns, nil)
+	if err := options.checkColumns(p.columns, nil); err != nil || len(options.partitionValues) == 0 {
+		return row, err
+	}
+	err = options.setPartitionColumns(&row, options.selectPartitionValues(p.columns))
+	return row, err
 }
 
 func (p *jsonParser) checkEnd() error {

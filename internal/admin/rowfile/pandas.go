@@ -30,11 +30,13 @@ type pandasRange struct {
 // pandasMetadata describes the whole DataFrame, including the columns that partitioning has removed from a file.
 type pandasMetadata struct {
 	IndexColumns []json.RawMessage `json:"index_columns"`
-	Columns      []struct {
-		FieldName  any    `json:"field_name"`
-		PandasType string `json:"pandas_type"`
-		NumPyType  string `json:"numpy_type"`
-	}
+	Columns      []pandasColumn
+}
+
+type pandasColumn struct {
+	FieldName  any    `json:"field_name"`
+	PandasType string `json:"pandas_type"`
+	NumPyType  string `json:"numpy_type"`
 }
 
 // parsePandasMetadata returns the zero value for a table from another writer.
@@ -45,15 +47,6 @@ func parsePandasMetadata(metadata arrow.Metadata) (parsed pandasMetadata, err er
 		}
 	}
 	return parsed, nil
-}
-
-func (m pandasMetadata) listTextColumns() (names []string) {
-	for _, column := range m.Columns {
-		if column.PandasType == "unicode" || column.NumPyType == "str" || column.NumPyType == "string" {
-			names = append(names, fmt.Sprint(column.FieldName))
-		}
-	}
-	return names
 }
 
 func (m pandasMetadata) parseIndex() (index pandasIndex, err error) {

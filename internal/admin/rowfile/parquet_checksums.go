@@ -13,9 +13,12 @@ import (
 
 // These are field IDs of PageHeader in parquet.thrift.
 const (
-	compressedPageSizeField = 3
-	pageChecksumField       = 4
+	uncompressedPageSizeField = 2
+	compressedPageSizeField   = 3
+	pageChecksumField         = 4
 )
+
+var errPageTooLarge = fmt.Errorf("a page exceeds the limit of %d bytes", maxParquetPageSize)
 
 // checksumVerifier checks the optional CRC-32 of each page, which the library neither checks nor exposes.
 type checksumVerifier struct {
@@ -48,10 +51,13 @@ func (v checksumVerifier) verifyChunk(chunk *metadata.ColumnChunkMetaData) error
 			return err
 		}
 		v.pages.Reset(section)
-		fields, isValid := v.readPageHeader()
+		fields, isValid := readPageFields(&thrift.StreamTransport{Reader: v.pages})
 		pageSize := int64(fields[compressedPageSizeField])
 		if !isValid || pageSize < 0 {
 			return nil // The library reports the header, unless these bytes follow the last page.
+		}
+		if size := max(pageSize, int64(fields[uncompressedPageSizeField])); size > maxParquetPageSize {
+			return fmt.Errorf("%w: the one at byte %d has %d bytes", errPageTooLarge, start+offset, size)
 		}
 		readSize, _ := section.Seek(0, io.SeekCurrent)
 		pageOffset := readSize - int64(v.pages.Buffered())
@@ -69,9 +75,9 @@ func (v checksumVerifier) verifyChunk(chunk *metadata.ColumnChunkMetaData) error
 	return nil
 }
 
-// readPageHeader returns the 32-bit fields of a page header by ID.
-func (v checksumVerifier) readPageHeader() (fields map[int16]int32, isValid bool) {
-	ctx, protocol := context.Background(), newThriftProtocol(&thrift.StreamTransport{Reader: v.pages})
+// readPageFields returns the 32-bit fields of a page header by ID.
+func readPageFields(input thrift.TTransport) (fields map[int16]int32, isValid bool) {
+	ctx, protocol := context.Background(), newThriftProtocol(input)
 	fields = map[int16]int32{}
 	for {
 		_, fieldType, id, err := protocol.ReadFieldBegin(ctx)

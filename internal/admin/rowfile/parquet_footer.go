@@ -149,8 +149,8 @@ func decodeFooter(encoded []byte) (footer parquetFooter, err error) {
 // applyConvertedTypes changes the types that the library reads the leaf columns as.
 func (f parquetFooter) applyConvertedTypes(manifest *pqarrow.SchemaManifest) {
 	for index, column := range manifest.Fields {
-		if manifest.OriginSchema != nil && column.IsLeaf() {
-			column.Field.Type = restoreOriginType(column.Field.Type, manifest.OriginSchema.Field(index).Type)
+		if manifest.OriginSchema != nil {
+			restoreLeafTypes(column, manifest.OriginSchema.Field(index).Type)
 		}
 	}
 	for leafIndex, leaf := range manifest.ColIndexToField {
@@ -162,14 +162,44 @@ func (f parquetFooter) applyConvertedTypes(manifest *pqarrow.SchemaManifest) {
 			})
 		}
 	}
+	for _, column := range manifest.Fields {
+		replaceFixedSizeLists(column)
+	}
+}
+
+func restoreLeafTypes(field pqarrow.SchemaField, origin arrow.DataType) {
+	if field.IsLeaf() {
+		field.Field.Type = restoreOriginType(field.Field.Type, origin)
+	} else if nested, isNested := origin.(arrow.NestedType); isNested && nested.NumFields() == len(field.Children) {
+		for index, child := range field.Children {
+			restoreLeafTypes(child, nested.Fields()[index].Type)
+		}
+	}
+}
+
+// replaceFixedSizeLists reads the fixed-size lists above a converted type as plain lists. The library would fill a null
+// one with values of the original type, and then fail to concatenate them.
+func replaceFixedSizeLists(field pqarrow.SchemaField) (hasConvertedType bool) {
+	_, hasConvertedType = field.Field.Type.(*convertedType)
+	for _, child := range field.Children {
+		hasConvertedType = replaceFixedSizeLists(child) || hasConvertedType
+	}
+	if hasConvertedType && field.Field.Type.ID() == arrow.FIXED_SIZE_LIST {
+		field.Field.Type = arrow.ListOfField(*field.Children[0].Field)
+	}
+	return hasConvertedType
 }
 
 // restoreOriginType applies the types of the stored Arrow schema that the library ignores: a UUID of an older writer,
-// and a dictionary of durations.
+// and the durations of a dictionary or list view.
 func restoreOriginType(current, origin arrow.DataType) arrow.DataType {
 	switch origin := origin.(type) {
 	case *extensions.UUIDType:
 		if current.ID() == arrow.FIXED_SIZE_BINARY {
+			return origin
+		}
+	case *arrow.DurationType:
+		if current.ID() == arrow.INT64 {
 			return origin
 		}
 	case *arrow.DictionaryType:

@@ -2,6 +2,7 @@ package rowfile
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"io"
 	"maps"
@@ -17,6 +18,8 @@ import (
 
 const (
 	parquetBatchRowCount = 1024
+	// maxParquetPageSize bounds the memory for one column. DuckDB ends a page only after 100 MiB, above the library's default limit.
+	maxParquetPageSize = 512 << 20
 	// Only PyArrow reads Hadoop's LZ4, and only DuckDB reads its own overflowing 32-bit deltas.
 	pyArrowRewriteCommand = `python -c "import pyarrow.parquet as pq; pq.write_table(pq.read_table('OLD.parquet'), 'NEW.parquet')"`
 	duckDBRewriteCommand  = `duckdb -c "COPY (FROM 'OLD.parquet') TO 'NEW.parquet'"`
@@ -77,6 +80,7 @@ func openRecordReader(source inputFile, footer parquetFooter, leafIndexes []int)
 	properties := parquet.NewReaderProperties(allocator)
 	// Otherwise the library loads a whole column of a row group, which pandas makes a million rows long.
 	properties.BufferedStreamEnabled = true
+	properties.MaxCompressedPageSize, properties.MaxUncompressedPageSize = min(source.size, maxParquetPageSize), maxParquetPageSize
 	parquetFile, err := file.NewParquetReader(source, file.WithReadProps(properties), file.WithMetadata(footer.FileMetaData))
 	if err != nil {
 		return nil, fmt.Errorf("invalid Parquet file: %w", err)
@@ -107,7 +111,12 @@ func verifyColumnChunks(source inputFile, footer *metadata.FileMetaData, leafInd
 			if _, err := compress.GetCodec(chunk.Compression()); err != nil {
 				return nil, fmt.Errorf("column %.64q has the unsupported compression %s; rewrite it with %s", column, chunk.Compression(), pyArrowRewriteCommand)
 			}
-			if err := verifier.verifyChunk(chunk); err != nil {
+			if chunk.Type() == parquet.Types.FixedLenByteArray && slices.Contains(chunk.Encodings(), parquet.Encodings.DeltaByteArray) {
+				return nil, fmt.Errorf("column %.64q has the unsupported encoding %s for fixed-length values; rewrite it with %s", column, parquet.Encodings.DeltaByteArray, pyArrowRewriteCommand)
+			}
+			if err := verifier.verifyChunk(chunk); errors.Is(err, errPageTooLarge) {
+				return nil, fmt.Errorf("column %.64q: %w; rewrite the file with %s", column, err, pyArrowRewriteCommand)
+			} else if err != nil {
 				return nil, fmt.Errorf("the file is corrupt: column %.64q of row group %d: %w", column, groupIndex, err)
 			}
 			for _, encoding := range chunk.Encodings() {

@@ -23,9 +23,13 @@ func (d *Dataset) BindPartitionTypes(findType func(column string) (attributesche
 			if value.text == nil || d.options.isKey(column) || d.options.isIgnored(column) {
 				continue
 			}
+			inferredType := GetScalarType(value.inferred)
+			if value.inferred == nil {
+				inferredType = attributeschema.Number
+			}
 			if earlier, exists := inferredTypes[column]; !exists {
-				inferredTypes[column] = GetScalarType(value.inferred)
-			} else if earlier != GetScalarType(value.inferred) {
+				inferredTypes[column] = inferredType
+			} else if earlier != inferredType {
 				inferredTypes[column] = attributeschema.String
 			}
 		}
@@ -41,11 +45,11 @@ func (d *Dataset) BindPartitionTypes(findType func(column string) (attributesche
 			if !isPresent || columnType == attributeschema.Any && inferredTypes[column] != attributeschema.String {
 				continue
 			}
-			if value.inferred = convertPartitionText(text, columnType); value.inferred == nil {
+			if value.inferred = convertPartitionText(text, columnType); value.inferred == nil && !isPartitionNaN(text) {
 				return fmt.Errorf("%s: partition column %.64q: value is %.64q, expected type %s as in the collection; --ignore-columns skips a column",
 					file.files.formatPath(file.path), column, text, columnType)
 			}
-			file.partitionValues[column] = partitionValue{value.inferred, value.inferred}
+			file.partitionValues[column] = partitionValue{text, value.inferred, columnType}
 		}
 	}
 	return nil

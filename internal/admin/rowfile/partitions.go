@@ -24,30 +24,32 @@ var partitionNumberPattern = regexp.MustCompile(`^-?(0|[1-9]\d*)(\.(0|\d*[1-9])(
 
 // partitionValue is the text of one partition column, and the value that it has if the file does not record its type.
 type partitionValue struct {
-	// text is a string, or nil for null. BindPartitionTypes may set both fields to one value.
+	// text is a string, or nil for null. BindPartitionTypes may change inferred, which is also nil for NaN.
 	text, inferred any
+	// collectionType is the declared or stored type of the column, or else Any.
+	collectionType attributeschema.Type
 }
 
 // partitionReader finds the columns that a partitioned dataset stores only in directory names, as NAME=VALUE.
 type partitionReader struct {
 	files fileSystem
-	// root is the nearest directory at or above the imported path whose name is not a partition.
+	// root is the parent of the highest partition directory at or above the imported one, or else the imported one.
 	root       string
 	converters map[partitionLevel]func(text string) any
 }
 
 type partitionLevel struct {
-	depth int
-	name  string
+	// parentColumns joins the column of each directory between root and the level, which is empty for a plain one.
+	parentColumns string
+	name          string
 }
 
 func newPartitionReader(files fileSystem, directory string) (partitionReader, error) {
 	root, err := files.getAbsolutePath(directory)
-	for err == nil {
-		if _, _, isPartition := parsePartition(path.Base(root)); !isPartition {
-			break
+	for ancestor := root; ancestor != path.Dir(ancestor); ancestor = path.Dir(ancestor) {
+		if getPartitionColumn(path.Base(ancestor)) != "" {
+			root = path.Dir(ancestor)
 		}
-		root = path.Dir(root)
 	}
 	return partitionReader{files, root, map[partitionLevel]func(string) any{}}, err
 }
@@ -55,6 +57,14 @@ func newPartitionReader(files fileSystem, directory string) (partitionReader, er
 func parsePartition(directoryName string) (name, text string, isPartition bool) {
 	name, text, isPartition = strings.Cut(directoryName, "=")
 	return unescapePartitionText(name), unescapePartitionText(text), isPartition && name != ""
+}
+
+// getPartitionColumn returns "" for a plain directory.
+func getPartitionColumn(directoryName string) string {
+	if name, _, isPartition := parsePartition(directoryName); isPartition {
+		return name
+	}
+	return ""
 }
 
 func unescapePartitionText(text string) string {
@@ -71,20 +81,22 @@ func (r partitionReader) readValues(ctx context.Context, filePath string) (map[s
 		return nil, err
 	}
 	values := map[string]partitionValue{}
-	for depth, directoryName := range strings.Split(strings.Trim(strings.TrimPrefix(directory, r.root), "/"), "/") {
+	var parentColumns []string
+	for _, directoryName := range strings.Split(strings.Trim(strings.TrimPrefix(directory, r.root), "/"), "/") {
 		if name, text, isPartition := parsePartition(directoryName); isPartition && text == nullPartitionValue {
 			values[name] = partitionValue{}
 		} else if isPartition {
-			level := partitionLevel{depth, name}
+			level := partitionLevel{fmt.Sprintf("%q", parentColumns), name}
 			if r.converters[level] == nil {
-				names, err := r.listLevelNames(ctx, r.root, depth)
+				names, err := r.listLevelNames(ctx, r.root, parentColumns)
 				if err != nil {
 					return nil, err
 				}
 				r.converters[level] = inferConverter(name, append(names, directoryName))
 			}
-			values[name] = partitionValue{text, r.converters[level](text)}
+			values[name] = partitionValue{text: text, inferred: r.converters[level](text)}
 		}
+		parentColumns = append(parentColumns, getPartitionColumn(directoryName))
 	}
 	return values, nil
 }
@@ -103,18 +115,23 @@ func isPartitionNumber(text string) bool {
 	return written.Cmp(stored) == 0
 }
 
-// listLevelNames returns the names that are depth directories below the entries of directory.
-func (r partitionReader) listLevelNames(ctx context.Context, directory string, depth int) (names []string, err error) {
+// isPartitionNaN reports whether text is NaN if its column holds numbers. In a column of text, "nan" is a word.
+func isPartitionNaN(text string) bool {
+	return strings.EqualFold(strings.TrimPrefix(text, "-"), nanText)
+}
+
+// listLevelNames returns the names that are one directory for each of parentColumns below directory.
+func (r partitionReader) listLevelNames(ctx context.Context, directory string, parentColumns []string) (names []string, err error) {
 	entries, err := r.files.listDirectory(ctx, directory)
 	// A directory beside the imported one need not be readable.
 	if err != nil && !errors.Is(err, fs.ErrPermission) {
 		return nil, err
 	}
 	for _, entry := range entries {
-		if depth == 0 && !isDirectoryMarker(entry.path) {
+		if len(parentColumns) == 0 && !isDirectoryMarker(entry.path) {
 			names = append(names, path.Base(entry.path))
-		} else if depth > 0 && entry.isDirectory {
-			nestedNames, err := r.listLevelNames(ctx, entry.path, depth-1)
+		} else if len(parentColumns) > 0 && entry.isDirectory && getPartitionColumn(path.Base(entry.path)) == parentColumns[0] {
+			nestedNames, err := r.listLevelNames(ctx, entry.path, parentColumns[1:])
 			if err != nil {
 				return nil, err
 			}
@@ -126,16 +143,19 @@ func (r partitionReader) listLevelNames(ctx context.Context, directory string, d
 
 // inferConverter takes the type from all directories of the level, so that a file has the same values alone as in its dataset.
 func inferConverter(column string, directoryNames []string) func(string) any {
-	isNumber, isBoolean := true, true
+	isNumber, hasNumber, isBoolean := true, false, true
 	for _, directoryName := range directoryNames {
 		if name, text, isPartition := parsePartition(directoryName); isPartition && name == column && text != nullPartitionValue {
-			isNumber = isNumber && isPartitionNumber(text)
+			isNumber, hasNumber = isNumber && (isPartitionNumber(text) || isPartitionNaN(text)), hasNumber || !isPartitionNaN(text)
 			isBoolean = isBoolean && convertPartitionText(text, attributeschema.Boolean) != nil
 		}
 	}
 	return func(text string) any {
 		switch {
-		case isNumber:
+		case isNumber && hasNumber:
+			if isPartitionNaN(text) {
+				return nil
+			}
 			return json.Number(text)
 		case isBoolean:
 			return strings.EqualFold(text, "true")

@@ -55,8 +55,8 @@ type rowDecoder struct {
 	indexes []int
 	// indexRange is nil unless it holds one more column.
 	indexRange *pandasRange
-	// textPartitions names the partition columns that the file records as strings.
-	textPartitions []string
+	// partitionValues holds the partition columns that the file lacks.
+	partitionValues map[string]any
 }
 
 func newRowDecoder(t table, options ReadOptions) (rowDecoder, error) {
@@ -78,7 +78,10 @@ func newRowDecoder(t table, options ReadOptions) (rowDecoder, error) {
 	if err != nil {
 		return d, err
 	}
-	d.textPartitions = slices.DeleteFunc(pandas.listTextColumns(), func(name string) bool { return options.partitionValues[name].text == nil })
+	d.partitionValues = options.selectPartitionValues(d.names)
+	if err := pandas.convertPartitionValues(d.partitionValues, options); err != nil {
+		return d, err
+	}
 	index, err := pandas.parseIndex()
 	if err != nil {
 		return d, err
@@ -109,10 +112,8 @@ func (d rowDecoder) decodeRow(batch arrow.RecordBatch, indexInBatch int, indexIn
 			return row, fmt.Errorf("column %.64q: %w", name, err)
 		}
 	}
-	for _, name := range d.textPartitions {
-		if err := d.options.setMissingColumn(&row, name, d.options.partitionValues[name].text); err != nil {
-			return row, fmt.Errorf("partition column %.64q: %w", name, err)
-		}
+	if err := d.options.setPartitionColumns(&row, d.partitionValues); err != nil {
+		return row, err
 	}
 	if d.indexRange != nil {
 		err = d.options.setMissingColumn(&row, d.indexRange.getColumn(), d.indexRange.getValue(indexInFile))

@@ -49,7 +49,9 @@ func newParquetWriter(output io.Writer, dimension int) (Writer, error) {
 	// Embeddings neither repeat nor compress.
 	properties := parquet.NewWriterProperties(parquet.WithDictionaryDefault(false),
 		parquet.WithCompressionFor(KeyColumn, compress.Codecs.Snappy), parquet.WithCompressionFor(attributesColumn, compress.Codecs.Snappy))
-	writer, err := pqarrow.NewFileWriter(schema, output, properties, pqarrow.NewArrowWriterProperties(pqarrow.WithStoreSchema()))
+	writer := &pageChecksumWriter{output: output, outputOffsets: map[int64]int64{}}
+	var err error
+	writer.encoder, err = pqarrow.NewFileWriter(schema, &writer.encoded, properties, pqarrow.NewArrowWriterProperties(pqarrow.WithStoreSchema()))
 	return &tableWriter{output: writer, builder: array.NewRecordBuilder(memory.DefaultAllocator, schema)}, err
 }
 

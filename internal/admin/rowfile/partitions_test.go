@@ -1,0 +1,63 @@
+package rowfile
+
+import (
+	"encoding/json"
+	"path/filepath"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/gunnarsen-visual/veclog/internal/format/attributeschema"
+)
+
+// readPartitionValues returns the attribute p of each row, for a collection in which it has storedType.
+func readPartitionValues(t *testing.T, input string, storedType attributeschema.Type) (values []any, err error) {
+	dataset, err := OpenDataset(t.Context(), []string{input}, ReadOptions{})
+	require.NoError(t, err)
+	if err := dataset.BindPartitionTypes(func(string) (attributeschema.Type, error) { return storedType, nil }); err != nil {
+		return nil, err
+	}
+	err = dataset.ReadRows(t.Context(), Position{}, nil, func(row Row) error {
+		values = append(values, row.Attributes["p"])
+		return nil
+	})
+	return values, err
+}
+
+func TestPartitionAboveAPlainDirectoryApplies(t *testing.T) {
+	directory := writeFiles(t, map[string]string{"year=2026/shoot/zip=12345/raw/a.jsonl": formatLine("a"), "year=2027/shoot/zip=01234/b.jsonl": formatLine("b")})
+	for input := "year=2026/shoot/zip=12345/raw/a.jsonl"; input != "."; input = filepath.Dir(input) {
+		rows, err := readPath(filepath.Join(directory, input), ReadOptions{})
+		require.NoError(t, err)
+		require.Equal(t, map[string]any{"year": json.Number("2026"), "zip": "12345"}, rows[0].Attributes, input)
+	}
+}
+
+func TestNaNPartitionIsAbsentAmongNumbers(t *testing.T) {
+	for _, test := range []struct {
+		texts      []string
+		storedType attributeschema.Type
+		expected   []any
+	}{
+		{[]string{"3.5", "NaN"}, attributeschema.Any, []any{json.Number("3.5"), nil}},
+		{[]string{"nan"}, attributeschema.Number, []any{nil}},
+		{[]string{"3.5", "nan"}, attributeschema.String, []any{"3.5", "nan"}},
+		{[]string{"eng", "nan"}, attributeschema.Any, []any{"eng", "nan"}},
+		{[]string{"nan"}, attributeschema.Any, []any{"nan"}},
+	} {
+		contents := map[string]string{}
+		for _, text := range test.texts {
+			contents["p="+text+"/a.jsonl"] = formatLine(text)
+		}
+		values, err := readPartitionValues(t, writeFiles(t, contents), test.storedType)
+		require.NoError(t, err)
+		require.Equal(t, test.expected, values)
+	}
+}
+
+func TestNullColumnTakesPrecedenceOverAPartition(t *testing.T) {
+	directory := writeFiles(t, map[string]string{"p=x/a.jsonl": `{"key": "a", "vector": [1], "p": null}` + "\n" + formatLine("b")})
+	values, err := readPartitionValues(t, directory, attributeschema.Any)
+	require.NoError(t, err)
+	require.Equal(t, []any{nil, "x"}, values)
+}
