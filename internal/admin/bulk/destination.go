@@ -43,6 +43,9 @@ func openDestination(location string) (destination, error) {
 		}
 		return destination{bucket, key, os.TempDir()}, nil
 	}
+	if scheme, _, isURL := strings.Cut(location, "://"); isURL && !strings.Contains(scheme, "/") {
+		return destination{}, fmt.Errorf("the destination has the scheme %q, expected a local path or an s3:// URL", scheme)
+	}
 	if location == "" {
 		return destination{}, errors.New("the destination is empty, expected a file, a directory or an s3:// URL")
 	}

@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/gunnarsen-visual/veclog/client"
+	"github.com/gunnarsen-visual/veclog/internal/format/attributeschema"
 )
 
 const (
@@ -43,6 +44,10 @@ type ExportOptions struct {
 func Export(ctx context.Context, source ShardExporter, collection client.Collection, location string, options ExportOptions) (rowCount int64, err error) {
 	output := rowOutput{dimension: collection.Dimension, format: options.Format, maxPartSize: options.MaxPartSize}
 	output.heartbeatInterval = cmp.Or(options.heartbeatInterval, defaultHeartbeatInterval)
+	schema, err := attributeschema.New(collection.AttributeTypes)
+	if err != nil {
+		return 0, fmt.Errorf("attribute types of collection %q: %w", collection.Name, err)
+	}
 	if output.destination, err = openDestination(location); err != nil {
 		return 0, err
 	}
@@ -67,6 +72,9 @@ func Export(ctx context.Context, source ShardExporter, collection client.Collect
 	}
 	err = output.writeRows(ctx, func(ctx context.Context, handleRows rowsHandler) error {
 		return readRows(ctx, func(rows []client.Row) error {
+			for _, row := range rows {
+				schema.NestDeclaredPaths(row.Attributes)
+			}
 			rowCount += int64(len(rows))
 			options.ReportProgress(Progress{rowCount, float64(rowCount) / float64(max(1, start.RowCount))})
 			return handleRows(rows)
