@@ -36,16 +36,29 @@ func findLayout(decoder *jsontext.Decoder, options ReadOptions) (layout jsonLayo
 		if err != nil || depth == 0 {
 			return layout, err
 		}
-		if kind, tokenCount := decoder.StackIndex(depth); kind != '{' || tokenCount%2 == 0 || !options.isVector(token.String()) {
-			continue
-		}
-		if depth == 1 {
-			return jsonLayout{isRow: true}, nil
-		}
-		if kind, _ := decoder.StackIndex(depth - 1); kind == '[' && (layout.listDepth == 0 || depth-1 < layout.listDepth) {
-			layout = jsonLayout{listDepth: depth - 1, listPointer: decoder.StackPointer().Parent().Parent()}
+		if found := getTokenLayout(decoder, token, options); found.isRow {
+			return found, nil
+		} else if found.listDepth > 0 && (layout.listDepth == 0 || found.listDepth < layout.listDepth) {
+			layout = found
 		}
 	}
+}
+
+// getTokenLayout returns the zero value unless token, the decoder's last, names the vector column of the outermost
+// object or of an element of a list.
+func getTokenLayout(decoder *jsontext.Decoder, token jsontext.Token, options ReadOptions) jsonLayout {
+	depth := decoder.StackDepth()
+	if kind, tokenCount := decoder.StackIndex(depth); kind != '{' || tokenCount%2 == 0 || !options.isVector(token.String()) {
+		return jsonLayout{}
+	}
+	if kind, _ := decoder.StackIndex(depth - 1); kind == '[' {
+		return jsonLayout{listDepth: depth - 1, listPointer: decoder.StackPointer().Parent().Parent()}
+	}
+	return jsonLayout{isRow: depth == 1}
+}
+
+func newSeveralListsError(first, second jsonLayout) error {
+	return fmt.Errorf("the document has vectors at %.64q and at %.64q, expected one list of rows", first.listPointer, second.listPointer)
 }
 
 // peekLayout returns the layout that the start of text shows, and a reader of the whole text.
@@ -69,6 +82,9 @@ func scanDocument(text io.Reader, layout jsonLayout, options ReadOptions, handle
 		if token, err = decoder.ReadToken(); err != nil {
 			return err
 		}
+		if earlier := getTokenLayout(decoder, token, options); earlier.listDepth > 0 {
+			return newSeveralListsError(earlier, layout)
+		}
 	}
 	for location := (Location{}); decoder.PeekKind() != ']'; location.Number++ {
 		value, err := decoder.ReadValue()
@@ -83,7 +99,7 @@ func scanDocument(text io.Reader, layout jsonLayout, options ReadOptions, handle
 	case err != nil:
 		return fmt.Errorf("invalid JSON after the rows: %w", err)
 	case rest != jsonLayout{}:
-		return fmt.Errorf("the document has vectors at %.64q and at %.64q, expected one list of rows", layout.listPointer, rest.listPointer)
+		return newSeveralListsError(layout, rest)
 	}
 	if _, err := decoder.ReadToken(); !errors.Is(err, io.EOF) {
 		return errors.New("unexpected text after the JSON document, expected one document or one object per line")

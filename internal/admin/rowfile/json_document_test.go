@@ -47,15 +47,16 @@ func TestDocumentCanExceedThePrefix(t *testing.T) {
 func TestInvalidDocumentIsAnError(t *testing.T) {
 	const row = `{"key": "a", "vector": [1]}`
 	for content, expectedText := range map[string]string{
-		"[" + row:                                        "row index 1: invalid JSON",
-		"[" + row + row + "]":                            "row index 1: invalid JSON",
-		"[" + row + ", 1]":                               "row index 1: value starts with",
-		"[" + row + "]\n[" + row + "]":                   "unexpected text after",
-		`{"a": [` + row + "]":                            "invalid JSON after the rows",
-		`{"a": [` + row + `], "b": [` + row + "]}":       `at "/a" and at "/b"`,
-		`{"a": [` + row + `], "a": [` + row + "]}":       `at "/a" and at "/a"`,
-		"{\n" + `"rows": [{"key": "a", "values": [1]}]}`: "--vector-column",
-		`[{"key": "a", "key": "b", "vector": [1]}]`:      "duplicate",
+		"[" + row:                                         "row index 1: invalid JSON",
+		"[" + row + row + "]":                             "row index 1: invalid JSON",
+		"[" + row + ", 1]":                                "row index 1: value starts with",
+		"[" + row + "]\n[" + row + "]":                    "unexpected text after",
+		`{"a": [` + row + "]":                             "invalid JSON after the rows",
+		`{"a": [` + row + `], "b": [` + row + "]}":        `at "/a" and at "/b"`,
+		`{"a": {"b": [` + row + `]}, "c": [` + row + "]}": `at "/a/b" and at "/c"`,
+		`{"a": [` + row + `], "a": [` + row + "]}":        `at "/a" and at "/a"`,
+		"{\n" + `"rows": [{"key": "a", "values": [1]}]}`:  "--vector-column",
+		`[{"key": "a", "key": "b", "vector": [1]}]`:       "duplicate",
 	} {
 		_, err := readContent(t, filepath.Join(t.TempDir(), "rows.json"), content, ReadOptions{})
 		require.ErrorContains(t, err, expectedText, content)
