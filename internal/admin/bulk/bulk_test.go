@@ -47,6 +47,11 @@ func (f *fakeInserter) Insert(_ context.Context, _ string, rows []client.Row, _ 
 
 func (*fakeInserter) GetProducerID() (id [16]byte) { return id }
 
+// Count reports a row, because tests give each import a new fakeInserter for the same collection.
+func (*fakeInserter) Count(context.Context, string, ...client.ReadOption) (client.CountResult, error) {
+	return client.CountResult{RowCount: 1}, nil
+}
+
 func (*fakeInserter) Scan(context.Context, string, client.ScanQuery, ...client.ReadOption) (client.ScanResult, error) {
 	return client.ScanResult{}, nil
 }

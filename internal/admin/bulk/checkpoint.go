@@ -1,10 +1,13 @@
 package bulk
 
 import (
+	"context"
 	"encoding/json"
+	"io"
 	"os"
 	"path/filepath"
 
+	"github.com/cespare/xxhash/v2"
 	"github.com/google/renameio/v2"
 
 	"github.com/gunnarsen-visual/veclog/internal/admin/rowfile"
@@ -20,6 +23,12 @@ type checkpoint struct {
 	// EarlierFingerprint covers the files before FileStart. Fingerprint also covers the file at it.
 	EarlierFingerprint string `json:"earlier_fingerprint"`
 	Fingerprint        string `json:"fingerprint"`
+	// KeyChecksum covers the keys of the written rows of the file at FileStart.
+	KeyChecksum uint64 `json:"key_checksum,string"`
+	// SentFileCount is zero unless unacknowledged rows with keys of their own may be written. They are from the files
+	// before that index, which SentFingerprint covers.
+	SentFileCount   int    `json:"sent_file_count"`
+	SentFingerprint string `json:"sent_fingerprint"`
 }
 
 // checkpointFile lets an import continue after an interruption. With an empty path it stores nothing.
@@ -36,8 +45,9 @@ func newCheckpointFile(directory, collectionID string, dataset *rowfile.Dataset)
 }
 
 // load returns the file at which to continue, and the number of the dataset's rows that need no write. Rows of a
-// changed file, and of all later ones, are written again. So is everything if the checkpoint is unreadable.
-func (f checkpointFile) load() (start rowfile.Position, writtenRowCount int64) {
+// changed file, and of all later ones, are written again. So is everything if the checkpoint is unreadable, or if the
+// file's former content may have replaced rows of earlier files that its new content does not.
+func (f checkpointFile) load(ctx context.Context) (start rowfile.Position, writtenRowCount int64) {
 	var stored checkpoint
 	content, err := os.ReadFile(f.path)
 	if err != nil || json.Unmarshal(content, &stored) != nil || stored.Version != checkpointVersion {
@@ -47,23 +57,44 @@ func (f checkpointFile) load() (start rowfile.Position, writtenRowCount int64) {
 		return fingerprint != "" && fingerprint == f.dataset.GetFingerprint(fileCount)
 	}
 	switch {
+	case !isUnchanged(stored.SentFileCount, stored.SentFingerprint):
+		return rowfile.Position{}, 0
 	case isUnchanged(stored.FileStart.FileIndex+1, stored.Fingerprint):
 		return stored.FileStart, stored.RowCount
-	case isUnchanged(stored.FileStart.FileIndex, stored.EarlierFingerprint):
+	case isUnchanged(stored.FileStart.FileIndex, stored.EarlierFingerprint) && (!stored.FileStart.HasKeys || f.hasSameKeys(ctx, stored)):
 		return stored.FileStart, stored.FileStart.RowCount
 	default:
 		return rowfile.Position{}, 0
 	}
 }
 
-func (f checkpointFile) save(fileStart rowfile.Position, writtenRowCount int64) error {
+// hasSameKeys reports whether the file at stored.FileStart still begins with the keys that were written from it.
+func (f checkpointFile) hasSameKeys(ctx context.Context, stored checkpoint) bool {
+	var keyChecksum uint64
+	rowCount := stored.FileStart.RowCount
+	_ = f.dataset.ReadRows(ctx, stored.FileStart, nil, func(row rowfile.Row) error {
+		if rowCount, keyChecksum = rowCount+1, extendKeyChecksum(keyChecksum, row.Key); rowCount >= stored.RowCount {
+			return io.EOF
+		}
+		return nil
+	})
+	return rowCount == stored.RowCount && keyChecksum == stored.KeyChecksum
+}
+
+func extendKeyChecksum(checksum uint64, key string) uint64 {
+	digest := xxhash.NewWithSeed(checksum)
+	_, _ = digest.WriteString(key) // Never fails.
+	return digest.Sum64()
+}
+
+// save completes the version and the fingerprints of state.
+func (f checkpointFile) save(state checkpoint) error {
 	if f.path == "" || f.dataset.GetFingerprint(1) == "" {
 		return nil
 	}
-	content, err := json.Marshal(checkpoint{
-		checkpointVersion, fileStart, writtenRowCount,
-		f.dataset.GetFingerprint(fileStart.FileIndex), f.dataset.GetFingerprint(fileStart.FileIndex + 1),
-	})
+	state.Version, state.SentFingerprint = checkpointVersion, f.dataset.GetFingerprint(state.SentFileCount)
+	state.EarlierFingerprint, state.Fingerprint = f.dataset.GetFingerprint(state.FileStart.FileIndex), f.dataset.GetFingerprint(state.FileStart.FileIndex+1)
+	content, err := json.Marshal(state)
 	if err != nil {
 		return err
 	}

@@ -68,6 +68,8 @@ type batch struct {
 	size          int
 	firstLocation rowfile.Location
 	lastRow       rowfile.Row
+	// keyChecksum covers the keys of the file of lastRow, up to that row.
+	keyChecksum uint64
 	// done is closed after err is set.
 	done chan struct{}
 	err  error
@@ -87,6 +89,10 @@ type importer struct {
 	checkpoint        checkpointFile
 	checkpointSaves   rate.Sometimes
 	savesNoCheckpoint bool
+	// progress is the content of the next checkpoint.
+	progress checkpoint
+	// keyChecksum covers the keys that have been read from the current file.
+	keyChecksum uint64
 	// inferredColumns are the partition columns that had no declared or stored type.
 	inferredColumns []string
 	// keyChecker is set before the first batch, if the import must replace no row.
@@ -133,9 +139,10 @@ func Import(ctx context.Context, target ImportTarget, collection client.Collecti
 	if options.SkipRowCount != nil {
 		// A checkpoint would claim that the skipped rows are written.
 		i.skipRowCount, i.savesNoCheckpoint = *options.SkipRowCount, *options.SkipRowCount > 0
-	} else if i.start, i.skipRowCount = i.checkpoint.load(); i.skipRowCount > 0 {
-		options.ReportNotice(fmt.Sprintf("Continuing an interrupted import after its first %d rows. To start again, pass --skip-rows 0.", i.skipRowCount))
+	} else if err := i.loadCheckpoint(ctx); err != nil {
+		return 0, err
 	}
+	i.progress = checkpoint{FileStart: i.start, RowCount: i.skipRowCount}
 	i.readRowCount = i.start.RowCount
 	if err = i.runFenced(ctx, i.writeAllRows); err == nil {
 		return i.writtenRowCount, errors.Join(i.checkpoint.remove(), i.checkInferredColumns(ctx))
@@ -147,6 +154,23 @@ func Import(ctx context.Context, target ImportTarget, collection client.Collecti
 		err = fmt.Errorf("%s: %w", dataset.Name, err)
 	}
 	return i.writtenRowCount, err
+}
+
+// loadCheckpoint ignores the checkpoint of a collection that has been emptied since.
+func (i *importer) loadCheckpoint(ctx context.Context) error {
+	start, writtenRowCount := i.checkpoint.load(ctx)
+	if writtenRowCount == 0 {
+		return nil
+	}
+	stored, err := i.target.Count(ctx, i.collection.Name, client.WithStrongConsistency(), client.WithExpectedID(i.collection.ID))
+	if err != nil {
+		return fmt.Errorf("count the rows of an interrupted import: %w; to continue without that check, pass --skip-rows %d", err, writtenRowCount)
+	}
+	if stored.RowCount > 0 {
+		i.start, i.skipRowCount = start, writtenRowCount
+		i.options.ReportNotice(fmt.Sprintf("Continuing an interrupted import after its first %d rows. To start again, pass --skip-rows 0.", i.skipRowCount))
+	}
+	return nil
 }
 
 func (i *importer) writeAllRows(ctx context.Context) error {
@@ -162,6 +186,9 @@ func (i *importer) writeAllRows(ctx context.Context) error {
 	cancel()
 	for _, abandoned := range i.pending {
 		<-abandoned.done
+	}
+	if i.writeErr == nil {
+		i.progress.SentFileCount = 0
 	}
 	switch {
 	case i.writeErr != nil:
@@ -179,7 +206,7 @@ func (i *importer) saveCheckpoint() {
 	if i.savesNoCheckpoint {
 		return
 	}
-	if err := i.checkpoint.save(i.lastWritten.FileStart, i.skipRowCount+i.writtenRowCount); err != nil {
+	if err := i.checkpoint.save(i.progress); err != nil {
 		i.savesNoCheckpoint = true
 		i.options.ReportNotice(fmt.Sprintf("After an interruption this import will start again, because its checkpoint cannot be saved: %v", err))
 	}
@@ -200,13 +227,18 @@ func (i *importer) describeResumption() string {
 }
 
 func (i *importer) addRow(ctx context.Context, row rowfile.Row) error {
+	if i.readRowCount == row.FileStart.RowCount {
+		i.keyChecksum = 0
+	}
+	i.keyChecksum = extendKeyChecksum(i.keyChecksum, row.Key)
 	if i.readRowCount++; i.readRowCount <= i.skipRowCount {
+		i.progress.KeyChecksum = i.keyChecksum
 		return ctx.Err()
 	}
 	if row.HasIndexKey && i.readRowCount == i.skipRowCount+1 {
 		if !i.options.ReplacesRows {
 			i.keyChecker = &indexKeyChecker{
-				target: i.target, collection: i.collection, vectorType: i.space.Type,
+				target: i.target, collection: i.collection, schema: i.schema, vectorType: i.space.Type,
 				dataset: i.dataset, keyPrefix: i.options.KeyPrefix, skipRowCount: i.skipRowCount, start: i.start,
 			}
 			if err := i.keyChecker.checkKeys(ctx); err != nil {
@@ -225,6 +257,7 @@ func (i *importer) addRow(ctx context.Context, row rowfile.Row) error {
 		i.filling = &batch{keys: map[string]bool{}, firstLocation: row.Location, done: make(chan struct{})}
 	}
 	b := i.filling
+	b.keyChecksum = i.keyChecksum
 	b.rows, b.keys[row.Key], b.size, b.lastRow = append(b.rows, row.Row), true, b.size+len(row.Key)+row.Size, row
 	if b.size >= maxBatchSize || len(b.rows) == client.MaxRowCount {
 		i.sendBatch(ctx)
@@ -258,6 +291,10 @@ func (i *importer) sendBatch(ctx context.Context) {
 		i.completeOldestBatch()
 	}
 	if i.writeErr == nil {
+		if fileCount := b.lastRow.FileStart.FileIndex + 1; b.lastRow.FileStart.HasKeys && fileCount > i.progress.SentFileCount {
+			i.progress.SentFileCount = fileCount
+			i.saveCheckpoint()
+		}
 		i.pending = append(i.pending, b)
 		go func() {
 			b.err = i.insertRows(ctx, b.rows)
@@ -285,6 +322,7 @@ func (i *importer) completeOldestBatch() {
 		return
 	}
 	i.writtenRowCount, i.lastWritten = i.writtenRowCount+int64(len(b.rows)), b.lastRow
+	i.progress.FileStart, i.progress.RowCount, i.progress.KeyChecksum = b.lastRow.FileStart, i.skipRowCount+i.writtenRowCount, b.keyChecksum
 	i.checkpointSaves.Do(i.saveCheckpoint)
 	i.options.ReportProgress(Progress{i.writtenRowCount, b.lastRow.Progress})
 }
@@ -292,12 +330,7 @@ func (i *importer) completeOldestBatch() {
 // insertRows continues through an overload of any length by resending refused rows as a new write. It does not resend
 // rows with an unknown outcome, whose first write could still commit after a later row with the same key.
 func (i *importer) insertRows(ctx context.Context, rows []client.Row) error {
-	observer := client.WithFailureObserver(func(failure *client.Error) {
-		if failure.Retryable {
-			i.options.ReportRetry(failure)
-		}
-	})
-	options := []client.WriteOption{observer, client.WithExpectedID(i.collection.ID)}
+	options := []client.WriteOption{client.WithExpectedID(i.collection.ID)}
 	if i.keyChecker != nil {
 		// Another import may have taken a key since the check.
 		options = append(options, client.WithCondition("false"))
@@ -317,13 +350,40 @@ func (i *importer) insertRows(ctx context.Context, rows []client.Row) error {
 		}
 	}
 	err := policy.Run(ctx, func(ctx context.Context) (err error) {
-		result, err = i.target.Insert(ctx, i.collection.Name, rows, options...)
+		result, err = i.insertUntilRefused(ctx, rows, options)
 		return err
 	})
 	if err == nil && len(result.SkippedKeys) > 0 {
 		return i.keyChecker.compareSkippedRows(ctx, rows, result)
 	}
 	return err
+}
+
+// insertUntilRefused ends the client's call at the first overload, unless an attempt had an unknown outcome. The client
+// would retry until its timeout interrupts an attempt, which turns refused rows into rows with an unknown outcome.
+func (i *importer) insertUntilRefused(ctx context.Context, rows []client.Row, options []client.WriteOption) (client.WriteResult, error) {
+	callCtx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	var refusal *client.Error
+	hasUnknownOutcome := false
+	observer := client.WithFailureObserver(func(failure *client.Error) {
+		if !failure.Retryable {
+			return
+		}
+		i.options.ReportRetry(failure)
+		isOverloaded := errors.Is(failure, client.ErrOverloaded)
+		hasUnknownOutcome = hasUnknownOutcome || len(failure.UnknownRows) > 0 || !isOverloaded && len(failure.RefusedRows) == 0
+		if isOverloaded && !hasUnknownOutcome {
+			refusal = failure
+			cancel()
+		}
+	})
+	result, err := i.target.Insert(callCtx, i.collection.Name, rows, append(slices.Clip(options), observer)...)
+	if outcome, hasFailed := errors.AsType[*client.Error](err); hasFailed && refusal != nil && ctx.Err() == nil {
+		refusal.RefusedRows, refusal.UnknownRows = outcome.RefusedRows, outcome.UnknownRows
+		return result, refusal
+	}
+	return result, err
 }
 
 // newRetryPolicy repeats a call after the client errors that isRetryable accepts, with the delay that the server asks for.

@@ -2,7 +2,6 @@ package bulk
 
 import (
 	"bytes"
-	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -15,6 +14,7 @@ import (
 	"github.com/gunnarsen-visual/veclog/client"
 	"github.com/gunnarsen-visual/veclog/internal/admin/rowfile"
 	"github.com/gunnarsen-visual/veclog/internal/format/attributes"
+	"github.com/gunnarsen-visual/veclog/internal/format/attributeschema"
 	"github.com/gunnarsen-visual/veclog/internal/format/vectortype"
 )
 
@@ -25,6 +25,7 @@ const maxLookupSize = client.MaxMessageSize / 2
 type indexKeyChecker struct {
 	target     ImportTarget
 	collection client.Collection
+	schema     *attributeschema.Schema
 	vectorType vectortype.Type
 	dataset    *rowfile.Dataset
 	keyPrefix  string
@@ -43,8 +44,11 @@ func (c indexKeyChecker) checkKeys(ctx context.Context) error {
 	}
 	c.position = stored.Position
 	rowCount, err := c.dataset.CountRows(ctx)
-	if err != nil {
+	if c.dataset.HasPipe() {
 		return err
+	} else if err != nil {
+		// The rows before an unreadable file are written.
+		return c.compareRows(ctx)
 	}
 	// Looking up the keys alone saves decoding the file twice in the usual case.
 	if isAnyStored, err := c.hasStoredKey(ctx, rowCount); err != nil || !isAnyStored {
@@ -87,7 +91,8 @@ func (c indexKeyChecker) compareRows(ctx context.Context) error {
 		rowsByKey = map[string]client.Row{}
 		lookups.Go(func() error { return c.compareBatch(ctx, batch) })
 	}
-	readErr := c.dataset.ReadRows(ctx, c.start, nil, func(row rowfile.Row) error {
+	// The import meets a read error itself, after it has written the earlier rows. If it does not, its condition protects the later keys.
+	_ = c.dataset.ReadRows(ctx, c.start, nil, func(row rowfile.Row) error {
 		if len(rowsByKey) == c.getLookupRowCount() {
 			startLookup()
 		}
@@ -99,7 +104,7 @@ func (c indexKeyChecker) compareRows(ctx context.Context) error {
 	if len(rowsByKey) > 0 {
 		startLookup()
 	}
-	return cmp.Or(lookups.Wait(), readErr)
+	return lookups.Wait()
 }
 
 // compareSkippedRows fails if an insert of absent keys has skipped one of rows because of a different stored row.
@@ -120,7 +125,7 @@ func (c indexKeyChecker) compareSkippedRows(ctx context.Context, rows []client.R
 func (c indexKeyChecker) compareBatch(ctx context.Context, rowsByKey map[string]client.Row) error {
 	stored, err := c.target.Get(ctx, c.collection.Name, slices.Sorted(maps.Keys(rowsByKey)), client.WithPositions(c.position), client.WithExpectedID(c.collection.ID))
 	for _, row := range stored.Rows {
-		if !areRowsEqual(row, rowsByKey[row.Key], c.vectorType) {
+		if !areRowsEqual(row, rowsByKey[row.Key], c.schema, c.vectorType) {
 			return fmt.Errorf("the file has no keys, and collection %q already has another row under the row index %q; "+
 				"pass --keys-file or another --key-prefix, or --replace to replace the stored rows", c.collection.Name, row.Key)
 		}
@@ -129,9 +134,13 @@ func (c indexKeyChecker) compareBatch(ctx context.Context, rowsByKey map[string]
 }
 
 // areRowsEqual reports whether inserting imported would leave stored unchanged.
-func areRowsEqual(stored, imported client.Row, vectorType vectortype.Type) bool {
+func areRowsEqual(stored, imported client.Row, schema *attributeschema.Schema, vectorType vectortype.Type) bool {
+	schema.NestDeclaredPaths(stored.Attributes)
 	storedAttributes, storedErr := attributes.EncodeMap(stored.Attributes)
 	importedAttributes, importedErr := attributes.EncodeMap(imported.Attributes)
+	if importedErr == nil {
+		importedAttributes, importedErr = schema.BindRow(importedAttributes)
+	}
 	rounded := slices.Clone(imported.Vector)
 	vectorType.Round(rounded)
 	return errors.Join(storedErr, importedErr) == nil && bytes.Equal(storedAttributes, importedAttributes) && slices.Equal(stored.Vector, rounded)

@@ -76,3 +76,29 @@ func TestFileWithoutKeysChangesNoStoredRow(t *testing.T) {
 		}
 	}
 }
+
+func TestRepeatedImportWithoutKeysRecognizesDottedColumns(t *testing.T) {
+	path, collection := filepath.Join(t.TempDir(), "rows.jsonl"), testCollection
+	collection.AttributeTypes = map[string]string{"camera.make": "string"}
+	writeFile(t, path, `{"vector": [1], "camera.make": "Nikon"}`)
+	for storedMake, isRefused := range map[string]bool{"Nikon": false, "Canon": true} {
+		stored := client.Row{Key: "0", Vector: []float32{1}, Attributes: map[string]any{"camera": map[string]any{"make": storedMake}}}
+		target := &memoryTarget{rows: map[string]client.Row{"0": stored}}
+		_, err := Import(t.Context(), target, collection, []string{path}, ImportOptions{ReportNotice: func(string) {}, ReportProgress: func(Progress) {}})
+		require.Equal(t, isRefused, err != nil, "error: %v", err)
+	}
+}
+
+func TestRepeatedImportWithoutKeysWritesTheRowsBeforeAnError(t *testing.T) {
+	for name, content := range map[string]string{"1.jsonl": `{"vector": [NaN]}`, "1.jsonl.gz": "corrupt"} {
+		t.Run(name, func(t *testing.T) {
+			directory := t.TempDir()
+			writeFile(t, directory+"/0.jsonl", strings.Repeat(`{"vector": [1]}`+"\n", 3))
+			writeFile(t, directory+"/"+name, content)
+			target := &memoryTarget{rows: map[string]client.Row{"0": {Key: "0", Vector: []float32{1}}}}
+			_, err := Import(t.Context(), target, testCollection, []string{directory}, ImportOptions{ReportNotice: func(string) {}, ReportProgress: func(Progress) {}})
+			require.ErrorContains(t, err, name)
+			require.Equal(t, 3, target.writeCount)
+		})
+	}
+}

@@ -25,7 +25,7 @@ type Dataset struct {
 	options       ReadOptions
 	// checkedDirectories belong to no table or incomplete job.
 	checkedDirectories map[string]bool
-	// id identifies the inputs and options, whatever their content.
+	// id identifies the inputs and the key prefix, whatever their content.
 	id [sha256.Size]byte
 	// fingerprints[i] identifies the content of the first i files. GetFingerprint extends it.
 	fingerprints [][sha256.Size]byte
@@ -41,7 +41,7 @@ type Position struct {
 
 // OpenDataset lists the files of inputs. Each is a file, a directory or a glob, local or below an s3:// URL, or StandardInput.
 func OpenDataset(ctx context.Context, inputs []string, options ReadOptions) (*Dataset, error) {
-	d := &Dataset{options: options, checkedDirectories: map[string]bool{}, id: extendHash([sha256.Size]byte{}, options)}
+	d := &Dataset{options: options, checkedDirectories: map[string]bool{}, id: extendHash([sha256.Size]byte{}, options.KeyPrefix)}
 	for _, input := range inputs {
 		files, inputPath, err := openFileSystem(input)
 		if err != nil {
@@ -136,7 +136,7 @@ func (d *Dataset) computeFingerprints(ctx context.Context) error {
 			return fmt.Errorf("--keys-file %s is read twice, so it must be a regular file", d.options.KeysFile)
 		}
 	}
-	fingerprint, err := d.keysFile.extendFingerprint(d.id)
+	fingerprint, err := d.keysFile.extendFingerprint(extendHash(d.id, d.options))
 	d.fingerprints = append(d.fingerprints, fingerprint)
 	return err
 }
@@ -153,7 +153,7 @@ func extendHash(hash [sha256.Size]byte, value any) [sha256.Size]byte {
 	return sha256.Sum256(fmt.Appendf(hash[:], "%#v", value))
 }
 
-// GetID returns the same text for the same inputs and options, whatever their content.
+// GetID returns the same text for the same inputs and key prefix, whatever their content and the other options.
 func (d *Dataset) GetID() string { return fmt.Sprintf("%x", d.id[:16]) }
 
 // GetFingerprint returns a text that changes with the first fileCount files, or "" if they are fewer or include a pipe or
@@ -171,6 +171,9 @@ func (d *Dataset) GetFingerprint(fileCount int) string {
 	}
 	return fmt.Sprintf("%x", d.fingerprints[fileCount])
 }
+
+// HasPipe reports whether an input can be read only once.
+func (d *Dataset) HasPipe() bool { return slices.ContainsFunc(d.files, dataFile.isPipe) }
 
 // CountRows returns the number of rows that ReadRows yields if all are valid. It fails for a pipe, which it would drain.
 func (d *Dataset) CountRows(ctx context.Context) (int64, error) {

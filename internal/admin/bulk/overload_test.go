@@ -1,0 +1,62 @@
+package bulk
+
+import (
+	"context"
+	"net"
+	"sync/atomic"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+	"google.golang.org/grpc"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/health"
+	"google.golang.org/grpc/health/grpc_health_v1"
+	"google.golang.org/grpc/status"
+
+	"github.com/gunnarsen-visual/veclog/api/veclogv1"
+	"github.com/gunnarsen-visual/veclog/client"
+)
+
+// overloadedGateway refuses the first writes. Its link is so slow that only one attempt fits into a call's timeout.
+type overloadedGateway struct {
+	veclogv1.UnimplementedVeclogServer
+	lastSequence, writeCount atomic.Uint64
+}
+
+const refusedWriteCount = 3
+
+func (g *overloadedGateway) Insert(ctx context.Context, request *veclogv1.InsertRequest) (*veclogv1.WriteResponse, error) {
+	if sequence := request.Producer.Sequence; g.lastSequence.Swap(sequence) == sequence {
+		<-ctx.Done()
+		return nil, ctx.Err()
+	}
+	if g.writeCount.Add(1) > refusedWriteCount {
+		return &veclogv1.WriteResponse{}, nil
+	}
+	refusal, err := status.New(codes.ResourceExhausted, "the backlog is full").WithDetails(&veclogv1.ErrorDetail{Retryable: true, RefusedRows: []uint32{0}})
+	if err != nil {
+		return nil, err
+	}
+	return nil, refusal.Err()
+}
+
+func TestImportOutlastsAnOverloadOnASlowLink(t *testing.T) {
+	listener, err := net.Listen("tcp", "127.0.0.1:0")
+	require.NoError(t, err)
+	server, gateway := grpc.NewServer(), &overloadedGateway{}
+	veclogv1.RegisterVeclogServer(server, gateway)
+	grpc_health_v1.RegisterHealthServer(server, health.NewServer())
+	go func() { _ = server.Serve(listener) }()
+	defer server.Stop()
+	target, err := client.New(client.Config{Addresses: []string{listener.Addr().String()}})
+	require.NoError(t, err)
+	defer target.Close()
+
+	path, collection := t.TempDir()+"/rows.jsonl", testCollection
+	collection.ID = "0000000000000001"
+	writeFile(t, path, formatLine("a", 1))
+	rowCount, err := Import(t.Context(), target, collection, []string{path}, ImportOptions{ReportProgress: func(Progress) {}, ReportRetry: func(error) {}})
+	require.NoError(t, err)
+	require.EqualValues(t, 1, rowCount)
+	require.EqualValues(t, refusedWriteCount+1, gateway.writeCount.Load())
+}
