@@ -15,7 +15,7 @@ type Alias struct {
 
 // SetAlias creates an alias or switches it to another collection. Calls that start after it returns use that collection.
 func (c *Client) SetAlias(ctx context.Context, alias, collection string) (Alias, error) {
-	response, err := invokeMethod(ctx, c, veclogv1.VeclogClient.SetAlias, &veclogv1.SetAliasRequest{Alias: alias, Collection: collection})
+	response, err := invokeChange(ctx, c, veclogv1.VeclogClient.SetAlias, &veclogv1.SetAliasRequest{Alias: alias, Collection: collection})
 	return decodeAlias(response), err
 }
 
@@ -27,7 +27,7 @@ func (c *Client) ListAliases(ctx context.Context) ([]Alias, error) {
 
 // DeleteAlias deletes an alias and leaves its collection. Deleting a missing alias succeeds.
 func (c *Client) DeleteAlias(ctx context.Context, alias string) error {
-	_, err := invokeMethod(ctx, c, veclogv1.VeclogClient.DeleteAlias, &veclogv1.DeleteAliasRequest{Alias: alias})
+	_, err := invokeChange(ctx, c, veclogv1.VeclogClient.DeleteAlias, &veclogv1.DeleteAliasRequest{Alias: alias})
 	return err
 }
 

@@ -76,7 +76,7 @@ func (c *Client) CreateCollection(ctx context.Context, collection Collection) (C
 	if collection.SealInterval != 0 {
 		request.SealInterval = durationpb.New(collection.SealInterval)
 	}
-	response, err := invokeMethod(ctx, c, veclogv1.VeclogClient.CreateCollection, request)
+	response, err := invokeChange(ctx, c, veclogv1.VeclogClient.CreateCollection, request)
 	c.vectorTypes.recordCollection(response)
 	return decodeCollection(response), err
 }
@@ -141,7 +141,7 @@ func (c *Client) PurgeCollection(ctx context.Context, name, expectedID string) e
 }
 
 func (c *Client) sendDrop(ctx context.Context, request *veclogv1.DropCollectionRequest) error {
-	if err := invokeDeletion(ctx, c, veclogv1.VeclogClient.DropCollection, request); err != nil {
+	if _, err := invokeChange(ctx, c, veclogv1.VeclogClient.DropCollection, request); err != nil {
 		return err
 	}
 	c.session.removeCollection(request.Name, request.ExpectedId)

@@ -66,7 +66,7 @@ type RecallMeasurement struct {
 // itself. Repeating the call changes only the target recall.
 func (c *Client) CreateIndex(ctx context.Context, collection string, options IndexOptions) (Index, error) {
 	request := &veclogv1.CreateIndexRequest{Collection: collection, TargetRecall: encodeTargetRecall(options.TargetRecall)}
-	response, err := invokeMethod(ctx, c, veclogv1.VeclogClient.CreateIndex, request)
+	response, err := invokeChange(ctx, c, veclogv1.VeclogClient.CreateIndex, request)
 	return decodeIndex(response), err
 }
 
@@ -78,7 +78,7 @@ func (c *Client) DescribeIndex(ctx context.Context, collection string) (Index, e
 
 // DropIndex removes a collection's index, which makes its searches exact. Dropping a missing index succeeds.
 func (c *Client) DropIndex(ctx context.Context, collection string) error {
-	_, err := invokeMethod(ctx, c, veclogv1.VeclogClient.DropIndex, &veclogv1.DropIndexRequest{Collection: collection})
+	_, err := invokeChange(ctx, c, veclogv1.VeclogClient.DropIndex, &veclogv1.DropIndexRequest{Collection: collection})
 	return err
 }
 

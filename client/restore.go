@@ -39,7 +39,7 @@ func (t ObjectTransfer) GetRestoreState(ctx context.Context, name string) (*vecl
 
 // BeginRestore begins or continues a restore.
 func (t ObjectTransfer) BeginRestore(ctx context.Context, request *veclogv1.BeginRestoreRequest) (*veclogv1.BeginRestoreResponse, error) {
-	return invokeMethod(ctx, t.client, veclogv1.VeclogClient.BeginRestore, request)
+	return invokeChange(ctx, t.client, veclogv1.VeclogClient.BeginRestore, request)
 }
 
 // CommitRestoreShard stores the manifest of a shard whose segments are uploaded.

@@ -8,6 +8,7 @@ import (
 
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/metadata"
 	"google.golang.org/grpc/status"
 
 	"github.com/gunnarsen-visual/veclog/api/veclogv1"
@@ -153,24 +154,23 @@ func invokeMethod[Request, Response any](ctx context.Context, c *Client, method 
 	return response, nil
 }
 
-// invokeDeletion is invokeMethod for a method that returns NOT_FOUND when it is repeated after it has succeeded.
-func invokeDeletion[Request, Response any](ctx context.Context, c *Client, method unaryMethod[Request, Response], request Request) error {
-	mayHaveCommitted := false
-	failure := c.runCall(ctx, call{
-		send: func(ctx context.Context, stub veclogv1.VeclogClient) error {
-			_, err := method(stub, ctx, request)
-			return err
-		},
-		handleFailure: func(failure *Error) bool {
-			if failure.Code == codes.NotFound {
-				return mayHaveCommitted
-			}
-			mayHaveCommitted = true
-			return false
-		},
-	})
-	if failure != nil {
-		return failure
+// invokeChange is invokeMethod for a method that changes the catalog. Its attempts share a call ID, so that at most one
+// takes effect, and the others return its result.
+func invokeChange[Request, Response any](ctx context.Context, c *Client, method unaryMethod[Request, Response], request Request) (response Response, err error) {
+	ctx, cancel := c.applyTimeout(ctx)
+	defer cancel()
+	if ctx, err = c.beginCall(ctx); err != nil {
+		return response, err
 	}
-	return nil
+	return invokeMethod(ctx, c, method, request)
+}
+
+// beginCall returns a context whose requests carry a new call ID.
+func (c *Client) beginCall(ctx context.Context) (context.Context, error) {
+	begun, err := invokeMethod(ctx, c, veclogv1.VeclogClient.BeginCall, &veclogv1.BeginCallRequest{})
+	// A gateway of feature version 3 has no call IDs.
+	if err != nil && status.Code(err) != codes.Unimplemented {
+		return nil, err
+	}
+	return metadata.AppendToOutgoingContext(ctx, veclogv1.CallIDKey, begun.GetCallId()), nil
 }

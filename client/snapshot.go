@@ -55,7 +55,7 @@ func (c *Client) CreateSnapshot(ctx context.Context, collection string, options 
 	if options.Retention != 0 {
 		request.Retention = durationpb.New(options.Retention)
 	}
-	response, err := invokeMethod(ctx, c, veclogv1.VeclogClient.CreateSnapshot, request)
+	response, err := invokeChange(ctx, c, veclogv1.VeclogClient.CreateSnapshot, request)
 	if err != nil {
 		return Snapshot{}, err
 	}
@@ -70,7 +70,8 @@ func (c *Client) ListSnapshots(ctx context.Context, collection string) ([]Snapsh
 
 // DeleteSnapshot deletes a snapshot, or returns ErrNotFound.
 func (c *Client) DeleteSnapshot(ctx context.Context, collection, name string) error {
-	return invokeDeletion(ctx, c, veclogv1.VeclogClient.DeleteSnapshot, &veclogv1.DeleteSnapshotRequest{Collection: collection, Name: name})
+	_, err := invokeChange(ctx, c, veclogv1.VeclogClient.DeleteSnapshot, &veclogv1.DeleteSnapshotRequest{Collection: collection, Name: name})
+	return err
 }
 
 // GetSnapshotSchedule returns the schedule of a collection.
@@ -85,7 +86,7 @@ func (c *Client) SetSnapshotSchedule(ctx context.Context, collection string, sch
 	if schedule != (SnapshotSchedule{}) {
 		request.Schedule = &veclogv1.SnapshotSchedule{Interval: durationpb.New(schedule.Interval), Retention: durationpb.New(schedule.Retention)}
 	}
-	_, err := invokeMethod(ctx, c, veclogv1.VeclogClient.SetSnapshotSchedule, request)
+	_, err := invokeChange(ctx, c, veclogv1.VeclogClient.SetSnapshotSchedule, request)
 	return err
 }
 
@@ -103,6 +104,11 @@ func (c *Client) UndropCollection(ctx context.Context, name, droppedID string, o
 }
 
 func pollRestore[Request any](ctx context.Context, c *Client, method unaryMethod[Request, *veclogv1.RestoreProgress], options RestoreOptions, request Request) (Collection, error) {
+	// With one call ID, no poll can start a restore again that was canceled.
+	ctx, err := c.beginCall(ctx)
+	if err != nil {
+		return Collection{}, err
+	}
 	for {
 		progress, err := invokeMethod(ctx, c, method, request)
 		if err != nil || progress.IsComplete {

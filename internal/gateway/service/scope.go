@@ -22,6 +22,8 @@ func listAccessedNames(request decode.Request) (names []string, isScoped bool) {
 	case *veclogv1.ListCollectionsRequest, *veclogv1.ListAliasesRequest:
 		// Their handlers filter the result.
 		return nil, true
+	case *veclogv1.BeginCallRequest:
+		return nil, true
 	case *veclogv1.CreateCollectionRequest:
 		return []string{request.Name}, true
 	case *veclogv1.DescribeCollectionRequest:

@@ -2,7 +2,6 @@
 
 import contextlib
 import functools
-import itertools
 import os
 import time
 import uuid
@@ -18,7 +17,7 @@ from numpy.typing import ArrayLike
 from . import _conversion as conversion
 from . import veclog_pb2 as api
 from ._attributes import decode_attributes
-from ._errors import InvalidArgumentError, NotFoundError
+from ._errors import InvalidArgumentError, NotFoundError, UnimplementedError
 from ._integers import IntegerDeclarations, convert_integers
 from ._scan import ScanResult, concatenate_pages, decode_page
 from ._scheduler import MAX_INLINE_ROW_COUNT, AsyncioScheduler, Scheduler
@@ -121,7 +120,7 @@ class AsyncClient:
             request.vector_type = vector_type
         if seal_interval_seconds is not None:
             request.seal_interval.FromTimedelta(timedelta(seconds=seal_interval_seconds))
-        return self._writer.record_schema(await self._call_method("CreateCollection", request, api.Collection))
+        return self._writer.record_schema(await self._change_catalog("CreateCollection", request, api.Collection))
 
     async def list_collections(self) -> list[Collection]:
         """Return all collections in name order."""
@@ -146,7 +145,7 @@ class AsyncClient:
             expected_id = expected_id or (await self._fetch_collection(name, deadline)).id
         request = api.DropCollectionRequest(name=name, expected_id=expected_id, purge=purge, keep_live=not expected_id)
         try:
-            await self._call_deletion("DropCollection", request, api.DropCollectionResponse, deadline)
+            await self._change_catalog("DropCollection", request, api.DropCollectionResponse, deadline)
         except InvalidArgumentError:
             if expected_id or purge:
                 raise
@@ -170,7 +169,7 @@ class AsyncClient:
         request = api.CreateSnapshotRequest(collection=collection, name=name, request_id=uuid.uuid4().hex)
         if retention_seconds is not None:
             request.retention.FromTimedelta(timedelta(seconds=retention_seconds))
-        return conversion.decode_snapshot(await self._call_method("CreateSnapshot", request, api.Snapshot))
+        return conversion.decode_snapshot(await self._change_catalog("CreateSnapshot", request, api.Snapshot))
 
     async def list_snapshots(self, collection: str | None = None) -> list[Snapshot]:
         """Return, oldest first, the snapshots of the live and the dropped collections of a name, or of all."""
@@ -181,7 +180,7 @@ class AsyncClient:
     async def delete_snapshot(self, collection: str, name: str) -> None:
         """Delete a snapshot, or raise NotFoundError."""
         request = api.DeleteSnapshotRequest(collection=collection, name=name)
-        await self._call_deletion("DeleteSnapshot", request, api.DeleteSnapshotResponse, self._start_call())
+        await self._change_catalog("DeleteSnapshot", request, api.DeleteSnapshotResponse)
 
     async def restore_snapshot(self, collection: str, name: str, *, target_name: str | None = None) -> Collection:
         """Copy a snapshot into a new collection, and return once that answers reads, however long that takes.
@@ -206,11 +205,11 @@ class AsyncClient:
         if schedule is not None:
             request.schedule.interval.FromTimedelta(timedelta(seconds=schedule.interval_seconds))
             request.schedule.retention.FromTimedelta(timedelta(seconds=schedule.retention_seconds))
-        await self._call_method("SetSnapshotSchedule", request, api.SetSnapshotScheduleResponse)
+        await self._change_catalog("SetSnapshotSchedule", request, api.SetSnapshotScheduleResponse)
 
     async def set_alias(self, alias: str, collection: str) -> Alias:
         """Create an alias or switch it to another collection. Calls that start after it returns use that collection."""
-        response = await self._call_method(
+        response = await self._change_catalog(
             "SetAlias", api.SetAliasRequest(alias=alias, collection=collection), api.Alias
         )
         return Alias(response.alias, response.collection, response.collection_id)
@@ -222,7 +221,7 @@ class AsyncClient:
 
     async def delete_alias(self, alias: str) -> None:
         """Delete an alias and leave its collection. Deleting a missing alias succeeds."""
-        await self._call_method("DeleteAlias", api.DeleteAliasRequest(alias=alias), api.DeleteAliasResponse)
+        await self._change_catalog("DeleteAlias", api.DeleteAliasRequest(alias=alias), api.DeleteAliasResponse)
 
     async def create_index(self, collection: str, *, target_recall: float | None = None) -> Index:
         """Add an approximate index, which trains by itself, and return at once. A repeat changes only target_recall.
@@ -230,7 +229,7 @@ class AsyncClient:
         target_recall is the share of the 10 nearest neighbors that a search should return on average, by default 0.95.
         """
         request = api.CreateIndexRequest(collection=collection, target_recall=target_recall)
-        return conversion.decode_index(await self._call_method("CreateIndex", request, api.Index))
+        return conversion.decode_index(await self._change_catalog("CreateIndex", request, api.Index))
 
     async def describe_index(self, collection: str) -> Index:
         """Return the state of a collection's index, or raise NotFoundError if it has none."""
@@ -239,7 +238,7 @@ class AsyncClient:
 
     async def drop_index(self, collection: str) -> None:
         """Remove a collection's index, which makes its searches exact. Dropping a missing index succeeds."""
-        await self._call_method("DropIndex", api.DropIndexRequest(collection=collection), api.DropIndexResponse)
+        await self._change_catalog("DropIndex", api.DropIndexRequest(collection=collection), api.DropIndexResponse)
 
     async def insert(
         self,
@@ -509,28 +508,32 @@ class AsyncClient:
     async def _call_method(self, method: str, request: Message, response_class: type[Response]) -> Response:
         return await self._transport.call_method(method, request, response_class, self._start_call())
 
-    async def _call_deletion(
-        self, method: str, request: Message, response_class: type[Response], deadline: float
-    ) -> None:
-        """Call a method that fails with NOT_FOUND when it is repeated after it has succeeded."""
-        attempt_indexes = itertools.count()
+    async def _change_catalog(
+        self, method: str, request: Message, response_class: type[Response], deadline: float | None = None
+    ) -> Response:
+        """Call a method of whose attempts at most one may take effect."""
+        deadline = deadline or self._start_call()
+        call_id = await self._fetch_call_id(deadline)
+        return await self._transport.call_method(method, request, response_class, deadline, call_id)
 
-        async def run_attempt() -> None:
-            may_have_committed = next(attempt_indexes) > 0
-            try:
-                await self._transport.send_request(method, request, response_class, deadline)
-            except NotFoundError:
-                if not may_have_committed:
-                    raise
-
-        await self._transport.run_with_retries(run_attempt, deadline)
+    async def _fetch_call_id(self, deadline: float) -> str:
+        request = api.BeginCallRequest()
+        try:
+            return (await self._transport.call_method("BeginCall", request, api.BeginCallResponse, deadline)).call_id
+        except UnimplementedError:
+            # A gateway of feature version 3 has no call IDs.
+            return ""
 
     async def _poll_restore(
         self, method: str, request: api.RestoreSnapshotRequest | api.UndropCollectionRequest
     ) -> Collection:
-        request.request_id = uuid.uuid4().hex
-        while not (progress := await self._call_method(method, request, api.RestoreProgress)).is_complete:
-            pass
+        request.request_id, progress = uuid.uuid4().hex, api.RestoreProgress()
+        # With one call ID, no poll can start a restore again that was canceled.
+        call_id = await self._fetch_call_id(self._start_call())
+        while not progress.is_complete:
+            progress = await self._transport.call_method(
+                method, request, api.RestoreProgress, self._start_call(), call_id
+            )
         return self._writer.record_schema(progress.collection)
 
     async def _fetch_collection(self, name: str, deadline: float) -> api.Collection:

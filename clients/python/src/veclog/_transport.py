@@ -187,11 +187,11 @@ class Transport:
             backoff = min(2 * backoff, _MAX_BACKOFF_SECONDS)
 
     async def call_method(
-        self, method: str, request: Message, response_class: type[Response], deadline: float
+        self, method: str, request: Message, response_class: type[Response], deadline: float, call_id: str = ""
     ) -> Response:
-        """Call an idempotent method, with retries until the monotonic deadline."""
+        """Call a method that is idempotent or has a call_id, with retries until the monotonic deadline."""
         return await self.run_with_retries(
-            lambda: self.send_request(method, request, response_class, deadline), deadline
+            lambda: self.send_request(method, request, response_class, deadline, call_id=call_id), deadline
         )
 
     async def call_read_method(
@@ -233,6 +233,7 @@ class Transport:
         encoded_fields: EncodedFields = (),
         *,
         is_movable: bool = False,
+        call_id: str = "",
     ) -> Response:
         """Make one attempt, which ends by the monotonic deadline. encoded_fields are appended to request.
 
@@ -244,7 +245,9 @@ class Transport:
                 if not gateway.is_connected:
                     await self._wait_for_connection(gateway, deadline)
                 encoded = b"".join([request.SerializeToString(), *encoded_fields])
-                response = await self._run_call(gateway, _METHOD_PREFIX + method, encoded, deadline, is_movable)
+                response = await self._run_call(
+                    gateway, _METHOD_PREFIX + method, encoded, deadline, is_movable, call_id
+                )
             return response_class.FromString(response)
 
     async def _wait_for_connection(self, gateway: _Gateway, deadline: float) -> None:
@@ -257,10 +260,11 @@ class Transport:
                 raise
 
     async def _run_call(
-        self, gateway: _Gateway, method: str, request: bytes, deadline: float, is_movable: bool
+        self, gateway: _Gateway, method: str, request: bytes, deadline: float, is_movable: bool, call_id: str = ""
     ) -> bytes:
+        metadata = (*self._metadata, ("veclog-call-id", call_id)) if call_id else self._metadata
         try:
-            call = gateway.start_call(method, request, deadline - time.monotonic(), self._metadata)
+            call = gateway.start_call(method, request, deadline - time.monotonic(), metadata)
         except ClosedClientError as closure:
             # The same error from a later probe leaves the outcome of the call unknown.
             closure.is_unsent = True
