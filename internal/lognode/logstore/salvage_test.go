@@ -2,11 +2,15 @@ package logstore
 
 import (
 	"fmt"
+	"os"
+	"path/filepath"
 	"testing"
 
 	"github.com/stretchr/testify/require"
 	pb "go.etcd.io/raft/v3/raftpb"
 
+	"github.com/gunnarsen-visual/veclog/internal/base/knownbug"
+	"github.com/gunnarsen-visual/veclog/internal/base/shard"
 	"github.com/gunnarsen-visual/veclog/internal/lognode/wal/waltest"
 )
 
@@ -40,4 +44,45 @@ func TestSalvageSkipsCorruptFrame(t *testing.T) {
 			require.Equal(t, test.expected, actual)
 		})
 	}
+}
+
+// writeOneEntry returns the directory of a closed WAL in which a group's snapshot and its one entry are in different frames.
+func writeOneEntry(t *testing.T, id shard.GroupID) (directory string) {
+	directory = t.TempDir()
+	store := openStore(t, Config{Directory: directory, FileSize: 1 << 20})
+	group, err := store.CreateGroup(id, 1, newSnapshot(1, 1, "snapshot data"))
+	require.NoError(t, err)
+	require.NoError(t, store.Sync())
+	appendAndWait(t, group, newEntry(2, 1, "entry data"))
+	require.NoError(t, store.Close())
+	return directory
+}
+
+func requireSalvagedEntry(t require.TestingT, directory string, id shard.GroupID) {
+	groups, err := Salvage(directory)
+	require.NoError(t, err)
+	require.Contains(t, groups, id)
+	var actual []string
+	require.NoError(t, groups[id].VisitEntries(func(entry *pb.Entry) error {
+		actual = append(actual, string(entry.Data))
+		return nil
+	}))
+	require.Equal(t, []string{"entry data"}, actual)
+}
+
+func TestSalvageWithoutTheIdentityFile(t *testing.T) {
+	id := shard.GroupID{Collection: 1}
+	directory := writeOneEntry(t, id)
+	require.NoError(t, os.WriteFile(filepath.Join(directory, "identity"), make([]byte, 32), 0o600))
+	requireSalvagedEntry(t, directory, id)
+	require.NoError(t, os.Remove(filepath.Join(directory, "identity")))
+	requireSalvagedEntry(t, directory, id)
+}
+
+// Only a snapshot record maps a group key to its collection.
+func TestSalvageWithoutTheSnapshotFrame(t *testing.T) {
+	id := shard.GroupID{Collection: 1}
+	directory := writeOneEntry(t, id)
+	waltest.CorruptBytes(t, directory, []byte("snapshot data"))
+	knownbug.ExpectFailure(t, func(t require.TestingT) { requireSalvagedEntry(t, directory, id) })
 }

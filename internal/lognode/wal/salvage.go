@@ -2,8 +2,10 @@ package wal
 
 import (
 	"bufio"
+	"errors"
 	"fmt"
 	"os"
+	"slices"
 )
 
 // Salvaged reads spans of a log that Salvage has replayed. It holds no open file.
@@ -15,15 +17,22 @@ type Salvaged struct {
 // each frame that follows corrupted or missing ones.
 func Salvage(directory string, apply ApplyFunc, reportGap func()) (*Salvaged, error) {
 	fileSystem := OSFileSystem{}
-	identity, err := readIdentity(fileSystem, directory)
-	if err != nil {
-		return nil, err
-	}
 	names, err := fileSystem.ListDirectory(directory)
 	if err != nil {
 		return nil, err
 	}
 	s := &Salvaged{files: fileSet{config: &Config{Directory: directory}}}
+	// readIdentity would create a missing file.
+	identity, err := identityFile{}, ErrCorrupt
+	if slices.Contains(names, identityFileName) {
+		identity, err = readIdentity(fileSystem, directory)
+	}
+	if errors.Is(err, ErrCorrupt) {
+		identity.salt, err = s.findSalt(parseFileNames(names))
+	}
+	if err != nil {
+		return nil, err
+	}
 	r := recovery{log: &Log{apply: apply}, salt: identity.salt, reader: bufio.NewReaderSize(nil, recoveryBufferSize), reportGap: reportGap}
 	for _, number := range parseFileNames(names) {
 		if err := s.replayFile(&r, number); err != nil {
