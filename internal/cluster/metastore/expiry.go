@@ -86,12 +86,12 @@ func (e *Expirer) addWork(ctx context.Context, next *change, work expiryWork, no
 	case work.needsClockWrite:
 		// Timers start together with a write of the clock, so that no node counts time from before their start.
 		next.writes = append(next.writes, clientv3.OpPut(expiryClockKey, strconv.FormatInt(int64(now), 10)))
-		for _, record := range work.untimedSnapshots[:min(len(work.untimedSnapshots), maxBatchSize/2)] {
+		for _, record := range selectTimerBatch(work.untimedSnapshots) {
 			record = record.CloneVT()
 			record.ExpiryTimer = &metapb.ExpiryTimer{ExpireUnixMs: record.ExpireUnixMs, DeadlineNs: int64(now + getLifetime(record))}
 			next.putSnapshot(record)
 		}
-		for _, restore := range work.untimedRestores[:min(len(work.untimedRestores), maxBatchSize/2)] {
+		for _, restore := range selectTimerBatch(work.untimedRestores) {
 			restore = restore.CloneVT()
 			restore.ExpiryTimer = &metapb.ExpiryTimer{ExpireUnixMs: restore.ExpireUnixMs, DeadlineNs: int64(now + restoreLifetime)}
 			next.putMessage(formatCollectionKey(restorePrefix, restore.GetSchema().Id), restore)
@@ -102,6 +102,20 @@ func (e *Expirer) addWork(ctx context.Context, next *change, work expiryWork, no
 		return e.snapshotStore.removeSnapshots(ctx, next, work.expiredSnapshots)
 	}
 	return nil
+}
+
+// maxTimerBatchBytes keeps two batches below etcd's limit of 1.5 MiB for a request. Each record holds a schema.
+const maxTimerBatchBytes = 512 << 10
+
+// selectTimerBatch returns the first records that fit into half a transaction, and at least one.
+func selectTimerBatch[Record interface{ SizeVT() int }](records []Record) []Record {
+	size := 0
+	for index, record := range records {
+		if size += record.SizeVT(); index == maxBatchSize/2 || index > 0 && size > maxTimerBatchBytes {
+			return records[:index]
+		}
+	}
+	return records
 }
 
 // getLifetime returns the duration of the timer of a record that expires.
