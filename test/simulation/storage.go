@@ -46,6 +46,10 @@ func (s remoteStore) Create(ctx context.Context, key string, write func(io.Write
 	})
 }
 
+func (remoteStore) Replace(context.Context, string, func(io.Writer) error) error {
+	panic("a node must not overwrite an object")
+}
+
 func (s remoteStore) Delete(ctx context.Context, key string) error {
 	return s.callServer(branchAmbiguousDelete, func() error {
 		s.TraceEvent("storage: epoch %d deletes %s", s.ownerEpoch, key)

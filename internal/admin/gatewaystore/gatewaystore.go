@@ -90,6 +90,11 @@ func (s Store) Get(ctx context.Context, key string) (io.ReadCloser, error) {
 	return io.NopCloser(bufio.NewReaderSize(io.NewSectionReader(object, 0, size), int(min(size, limits.MaxObjectReadSize)))), nil
 }
 
+// Replace implements objectstore.Store.
+func (Store) Replace(context.Context, string, func(io.Writer) error) error {
+	return errors.ErrUnsupported
+}
+
 // List implements objectstore.Store.
 func (Store) List(context.Context, string) ([]string, error) { return nil, errors.ErrUnsupported }
 

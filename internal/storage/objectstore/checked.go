@@ -58,8 +58,16 @@ func (s *checkedStore) runOperation(ctx context.Context, point, key string, vali
 }
 
 func (s *checkedStore) Create(ctx context.Context, key string, write func(io.Writer) error) error {
+	return s.storeObject(ctx, key, write, s.backend.Create)
+}
+
+func (s *checkedStore) Replace(ctx context.Context, key string, write func(io.Writer) error) error {
+	return s.storeObject(ctx, key, write, s.backend.Replace)
+}
+
+func (s *checkedStore) storeObject(ctx context.Context, key string, write func(io.Writer) error, put putFunc) error {
 	return s.runOperation(ctx, FaultPut, key, ValidateKey, func() error {
-		if err := s.backend.Create(ctx, key, write); err != nil {
+		if err := put(ctx, key, write); err != nil {
 			return err
 		}
 		return s.injector.Inject(ctx, FaultAfterPut, key)

@@ -19,7 +19,7 @@ func runConformanceSuite(t *testing.T, openStore func(*testing.T) Store) {
 	for name, check := range map[string]func(*testing.T, Store){
 		"RoundTrip": checkRoundTrip, "AbsentObject": checkAbsentObject, "ConcurrentCreate": checkConcurrentCreate,
 		"FailedWrite": checkFailedWrite, "ListAndDelete": checkListAndDelete, "PagedListing": checkPagedListing,
-		"InvalidKeys": checkInvalidKeys,
+		"InvalidKeys": checkInvalidKeys, "Replace": checkReplace,
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
@@ -151,4 +151,17 @@ func checkInvalidKeys(t *testing.T, store Store) {
 		require.ErrorContains(t, CreateFromBytes(t.Context(), store, key, nil), "empty or starts with a dot")
 	}
 	require.ErrorContains(t, store.DeleteAll(t.Context(), ""), "does not end with a slash")
+}
+
+func checkReplace(t *testing.T, store Store) {
+	for _, expected := range []string{"first", "second"} {
+		require.NoError(t, store.Replace(t.Context(), "a/b", func(output io.Writer) error {
+			_, err := io.WriteString(output, expected)
+			return err
+		}))
+		require.ErrorIs(t, store.Replace(t.Context(), "a/b", func(io.Writer) error { return io.ErrNoProgress }), io.ErrNoProgress)
+		actual, err := ReadAll(t.Context(), store, "a/b")
+		require.NoError(t, err)
+		require.Equal(t, expected, string(actual))
+	}
 }

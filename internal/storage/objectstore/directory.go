@@ -59,6 +59,14 @@ func newDirectoryStore(root string, fileSystem fileSystem) *directoryStore {
 func (s *directoryStore) getPath(key string) string { return filepath.Join(s.root, key) }
 
 func (s *directoryStore) Create(ctx context.Context, key string, write func(io.Writer) error) error {
+	return s.storeObject(ctx, key, write, false)
+}
+
+func (s *directoryStore) Replace(ctx context.Context, key string, write func(io.Writer) error) error {
+	return s.storeObject(ctx, key, write, true)
+}
+
+func (s *directoryStore) storeObject(ctx context.Context, key string, write func(io.Writer) error, overwrites bool) error {
 	if err := s.checkRoot(); err != nil {
 		return err
 	}
@@ -78,7 +86,7 @@ func (s *directoryStore) Create(ctx context.Context, key string, write func(io.W
 	if err := file.Sync(); err != nil {
 		return err
 	}
-	err = s.publishFile(file.Name(), s.getPath(key))
+	err = s.publishFile(file.Name(), s.getPath(key), overwrites)
 	if err == nil || errors.Is(err, ErrExists) {
 		s.recordMarker(key)
 	}
@@ -105,12 +113,16 @@ func (s *directoryStore) checkRoot() error {
 	return nil
 }
 
-func (s *directoryStore) publishFile(temporaryPath, path string) error {
+func (s *directoryStore) publishFile(temporaryPath, path string, overwrites bool) error {
 	directory := filepath.Dir(path)
 	if err := s.fileSystem.MakeDirectories(directory); err != nil {
 		return err
 	}
-	linkErr := s.fileSystem.Link(temporaryPath, path)
+	link := s.fileSystem.Link
+	if overwrites {
+		link = s.fileSystem.Rename
+	}
+	linkErr := link(temporaryPath, path)
 	if linkErr != nil && !errors.Is(linkErr, fs.ErrExist) {
 		return linkErr
 	}

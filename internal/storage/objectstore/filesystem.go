@@ -22,6 +22,7 @@ type fileSystem interface {
 	// RemoveAbandoned removes, as far as it can, the temporary files of processes that have exited.
 	RemoveAbandoned(directory string)
 	Link(oldPath, newPath string) error
+	Rename(oldPath, newPath string) error
 	MakeDirectories(directory string) error
 	ReadDirectory(directory string) ([]fs.DirEntry, error)
 	SyncDirectory(directory string) error
@@ -119,6 +120,8 @@ func removeFileIfUnlocked(path string) {
 }
 
 func (osFileSystem) Link(oldPath, newPath string) error { return os.Link(oldPath, newPath) }
+
+func (osFileSystem) Rename(oldPath, newPath string) error { return os.Rename(oldPath, newPath) }
 
 func (osFileSystem) MakeDirectories(directory string) error { return os.MkdirAll(directory, 0o750) }
 

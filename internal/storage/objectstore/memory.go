@@ -22,13 +22,21 @@ type memoryStore struct {
 }
 
 func (s *memoryStore) Create(ctx context.Context, key string, write func(io.Writer) error) error {
+	return s.storeObject(ctx, key, write, false)
+}
+
+func (s *memoryStore) Replace(ctx context.Context, key string, write func(io.Writer) error) error {
+	return s.storeObject(ctx, key, write, true)
+}
+
+func (s *memoryStore) storeObject(ctx context.Context, key string, write func(io.Writer) error, overwrites bool) error {
 	var content bytes.Buffer
 	if err := errors.Join(write(&content), ctx.Err()); err != nil {
 		return err
 	}
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	if _, exists := s.objects[key]; exists {
+	if _, exists := s.objects[key]; exists && !overwrites {
 		return ErrExists
 	}
 	s.objects[key] = content.Bytes()

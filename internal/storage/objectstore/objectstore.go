@@ -31,6 +31,8 @@ type Store interface {
 	// but ErrExists, the object may exist or may appear later. Create calls write at most once.
 	// It may return nil instead of ErrExists if the stored object has the same bytes.
 	Create(ctx context.Context, key string, write func(io.Writer) error) error
+	// Replace is Create, but overwrites an existing object atomically. It is only for the repair of a corrupt one.
+	Replace(ctx context.Context, key string, write func(io.Writer) error) error
 	// Get opens an object for reading.
 	Get(ctx context.Context, key string) (io.ReadCloser, error)
 	// ReadAt fills a nonempty buffer with the object's bytes at offset. It fails if the object ends earlier.
@@ -45,6 +47,9 @@ type Store interface {
 	// DeleteAll removes everything under a nonempty prefix that is never needed again.
 	DeleteAll(ctx context.Context, prefix string) error
 }
+
+// putFunc is Store.Create or Store.Replace.
+type putFunc func(ctx context.Context, key string, write func(io.Writer) error) error
 
 // Open returns the store at a file:// or s3:// URL, for a command. It performs no I/O. The injector may be nil.
 func Open(storeURL string, injector *faults.Injector) (Store, error) {

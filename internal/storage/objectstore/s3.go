@@ -84,6 +84,14 @@ func convertS3Error(err error) error {
 }
 
 func (s *s3Store) Create(ctx context.Context, key string, write func(io.Writer) error) error {
+	return s.storeObject(ctx, key, write, false)
+}
+
+func (s *s3Store) Replace(ctx context.Context, key string, write func(io.Writer) error) error {
+	return s.storeObject(ctx, key, write, true)
+}
+
+func (s *s3Store) storeObject(ctx context.Context, key string, write func(io.Writer) error, overwrites bool) error {
 	content := &spool{createFile: func() (*os.File, error) { return s.options.createSpoolFile(ctx) }}
 	defer content.discard()
 	digest := sha256.New()
@@ -92,16 +100,16 @@ func (s *s3Store) Create(ctx context.Context, key string, write func(io.Writer) 
 	}
 	// MD5 costs twice the CPU time of SHA-256, so only a bucket that requires it gets it (journal/object-store-retries.md).
 	includesMD5 := s.requiresMD5.Load()
-	err := s.putObject(ctx, key, content, digest.Sum(nil), includesMD5)
+	err := s.putObject(ctx, key, content, digest.Sum(nil), includesMD5, overwrites)
 	if response, _ := errors.AsType[minio.ErrorResponse](err); !includesMD5 && response.StatusCode == http.StatusBadRequest && isPermanentS3Error(response) {
-		if err = s.putObject(ctx, key, content, digest.Sum(nil), true); err == nil {
+		if err = s.putObject(ctx, key, content, digest.Sum(nil), true, overwrites); err == nil {
 			s.requiresMD5.Store(true)
 		}
 	}
 	return err
 }
 
-func (s *s3Store) putObject(ctx context.Context, key string, content *spool, sha256Digest []byte, includesMD5 bool) error {
+func (s *s3Store) putObject(ctx context.Context, key string, content *spool, sha256Digest []byte, includesMD5, overwrites bool) error {
 	var encodedMD5 string
 	if includesMD5 {
 		digest := md5.New()
@@ -112,7 +120,9 @@ func (s *s3Store) putObject(ctx context.Context, key string, content *spool, sha
 	}
 	// DisableContentSha256 turns off only the signing of chunks. The server verifies the digest of the whole body.
 	options := minio.PutObjectOptions{DisableContentSha256: true}
-	options.SetMatchETagExcept("*")
+	if !overwrites {
+		options.SetMatchETagExcept("*")
+	}
 	attemptCount := 0
 	err := s.client.sendRequest(ctx, content.size, func(ctx context.Context, client *minio.Core) error {
 		attemptCount++

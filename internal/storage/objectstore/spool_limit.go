@@ -41,13 +41,21 @@ func newSpoolLimiter(store Store, freeBytes int64) spoolLimiter {
 }
 
 func (s spoolLimiter) Create(ctx context.Context, key string, write func(io.Writer) error) error {
+	return s.storeObject(ctx, key, write, s.Store.Create)
+}
+
+func (s spoolLimiter) Replace(ctx context.Context, key string, write func(io.Writer) error) error {
+	return s.storeObject(ctx, key, write, s.Store.Replace)
+}
+
+func (s spoolLimiter) storeObject(ctx context.Context, key string, write func(io.Writer) error, put putFunc) error {
 	upload := &limitedUpload{ctx: ctx, permits: s.largeUploadPermits}
 	defer func() {
 		if upload.hasPermit {
 			upload.permits.Release(1)
 		}
 	}()
-	return s.Store.Create(ctx, key, func(output io.Writer) error {
+	return put(ctx, key, func(output io.Writer) error {
 		upload.output = output
 		return write(upload)
 	})

@@ -8,6 +8,7 @@ import (
 	"io"
 	"io/fs"
 	"sync/atomic"
+	"time"
 
 	"github.com/gunnarsen-visual/veclog/internal/cluster/feature"
 	"github.com/gunnarsen-visual/veclog/internal/cluster/rpc/metapb"
@@ -21,6 +22,12 @@ import (
 
 // maxCorruptionCount allows for corruption in transit.
 const maxCorruptionCount = 3
+
+const (
+	// The copy of an index object, with its retries, may take indexObjectTimeout plus its size at minIndexBytesPerSecond.
+	indexObjectTimeout     = 10 * time.Second
+	minIndexBytesPerSecond = 256 << 10
+)
 
 // ErrRefused is wrapped by the errors of a store that a retry cannot resolve.
 var ErrRefused = errors.New("refused")
@@ -80,9 +87,11 @@ func (c *Copier) GetIndexError() error {
 }
 
 // copyIndexObject fails only if ctx ends. Index objects are derived data, on which no copy may depend.
-func (c *Copier) copyIndexObject(ctx context.Context, operation func() error) error {
+func (c *Copier) copyIndexObject(ctx context.Context, size int64, operation func(context.Context) error) error {
 	if c.GetIndexError() == nil {
-		if err := Retry(ctx, operation); err != nil && ctx.Err() == nil {
+		copyContext, cancel := context.WithTimeout(ctx, indexObjectTimeout+time.Duration(size/minIndexBytesPerSecond)*time.Second)
+		defer cancel()
+		if err := Retry(copyContext, func() error { return operation(copyContext) }); err != nil && ctx.Err() == nil {
 			c.indexErr.CompareAndSwap(nil, &err)
 		}
 	}
@@ -95,7 +104,7 @@ func (c *Copier) CopyCodebook(ctx context.Context) error {
 	if reference == nil {
 		return nil
 	}
-	return c.copyIndexObject(ctx, func() error {
+	return c.copyIndexObject(ctx, int64(reference.Size), func(ctx context.Context) error {
 		data, err := indexfile.LoadCodebook(ctx, c.Source, c.Settings.Schema.Id, reference)
 		if err != nil {
 			return err
@@ -169,15 +178,16 @@ func (c *Copier) CopySegment(ctx context.Context, index uint32, entry manifest.S
 // ReplaceSegment copies a segment that keeps its collection ID over a corrupt object.
 func (c *Copier) ReplaceSegment(ctx context.Context, index uint32, entry manifest.Segment) error {
 	source, target := c.GetShards(index)
-	// Earlier backups may name it too, so it is deleted only if it can be replaced.
-	err := Retry(ctx, func() error { return VerifySegment(ctx, source, entry) })
-	if err == nil {
-		err = Retry(ctx, func() error { return c.Target.Delete(ctx, entry.GetObjectKey(target.ID)) })
-	}
-	if err == nil {
-		_, err = copySegment(ctx, source, target, entry)
-	}
+	target.Store = replacingStore{c.Target}
+	_, err := copySegment(ctx, source, target, entry)
 	return err
+}
+
+// replacingStore overwrites in one step. A separate deletion could remove the object that a concurrent backup has repaired.
+type replacingStore struct{ objectstore.Store }
+
+func (s replacingStore) Create(ctx context.Context, key string, write func(io.Writer) error) error {
+	return s.Replace(ctx, key, write)
 }
 
 func copySegment(ctx context.Context, source, target bucket.Shard, entry manifest.Segment) (manifest.Segment, error) {
@@ -188,12 +198,16 @@ func (c *Copier) getIndexFiles(objects bucket.Shard) indexfile.Shard {
 	return indexfile.Shard{Store: objects.Store, ID: objects.ID, Layout: *c.layout}
 }
 
+func (c *Copier) estimateIndexFileSize(entry manifest.Segment) int64 {
+	return entry.RowCount * int64(c.layout.EntrySize)
+}
+
 func (c *Copier) copyIndexFile(ctx context.Context, index uint32, entry, copied manifest.Segment) error {
 	if c.layout == nil {
 		return nil
 	}
 	source, target := c.GetShards(index)
-	return c.copyIndexObject(ctx, func() error {
+	return c.copyIndexObject(ctx, c.estimateIndexFileSize(entry), func(ctx context.Context) error {
 		if _, err := c.Target.GetSize(ctx, c.getIndexFiles(target).GetKey(copied.SegmentID)); err == nil {
 			return nil
 		}
@@ -206,9 +220,14 @@ func (c *Copier) CopyMissingIndexFile(ctx context.Context, index uint32, entry m
 	if c.layout == nil || c.GetIndexError() != nil {
 		return nil
 	}
-	// VisitBlocks deletes a corrupt file.
-	if _, target := c.GetShards(index); c.getIndexFiles(target).VisitBlocks(ctx, entry, func(*indexfile.Block) error { return nil }) == nil {
-		return nil
+	_, target := c.GetShards(index)
+	var readErr error
+	if err := c.copyIndexObject(ctx, c.estimateIndexFileSize(entry), func(ctx context.Context) error {
+		// VisitBlocks deletes a corrupt file.
+		readErr = c.getIndexFiles(target).VisitBlocks(ctx, entry, func(*indexfile.Block) error { return nil })
+		return ignoreLoss(readErr)
+	}); err != nil || readErr == nil {
+		return err
 	}
 	return c.copyIndexFile(ctx, index, entry, entry)
 }

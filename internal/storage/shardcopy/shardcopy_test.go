@@ -1,8 +1,10 @@
 package shardcopy
 
 import (
+	"context"
 	"testing"
 	"testing/synctest"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -49,5 +51,32 @@ func TestCopyDoesNotDependOnAnUnreadableIndex(t *testing.T) {
 		require.NoError(t, err)
 		require.Equal(t, source.Checkpoint, copied.Checkpoint)
 		require.ErrorContains(t, copier.GetIndexError(), ".codebook")
+	})
+}
+
+func TestCopyDoesNotWaitForIndexObjects(t *testing.T) {
+	for _, action := range []faults.Action{faults.Fail, faults.Hang} {
+		synctest.Test(t, func(t *testing.T) {
+			copier, _, injector := newCopier(t)
+			copier.Settings.Index = &metapb.Index{Codebook: &metapb.Codebook{Id: 5}}
+			injector.SetRules(faults.Rule{Point: objectstore.FaultGet, Subject: "/index/", Action: action})
+			ctx, cancel := context.WithTimeout(t.Context(), 15*time.Second)
+			defer cancel()
+			require.NoError(t, copier.CopyCodebook(ctx))
+			require.Error(t, copier.GetIndexError())
+		})
+	}
+}
+
+// Another backup may have repaired the segment since this one found it corrupt.
+func TestInterruptedReplacementKeepsTheStoredSegment(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		copier, source, _ := newCopier(t)
+		repaired, _, injector := newCopier(t)
+		copier.Target, copier.TargetID = repaired.Source, 1
+		injector.SetRules(faults.Rule{Point: objectstore.FaultPut, Action: faults.Fail})
+		require.Error(t, copier.ReplaceSegment(t.Context(), 0, source.Segments[0]))
+		_, target := copier.GetShards(0)
+		require.NoError(t, VerifySegment(t.Context(), target, source.Segments[0]))
 	})
 }
