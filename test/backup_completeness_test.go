@@ -9,6 +9,7 @@ import (
 	"strings"
 	"sync"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -128,4 +129,23 @@ func TestBackupRefusesAnUnmountedTarget(t *testing.T) {
 	require.ErrorContains(t, err, "mount its volume")
 	require.Empty(t, listMatches(t, mountPoint, "*"))
 	require.Contains(t, requireCommand(t, cluster, "backup", "--to", "file://"+mountPoint, "--new-target"), newTargetMessage)
+}
+
+func TestBackupThroughAGatewayWithAnOutdatedCatalog(t *testing.T) {
+	t.Parallel()
+	cluster := harness.StartCluster(t, devcluster.Config{MetaNodeCount: 1, LogNodeCount: 1, GatewayCount: 2})
+	cluster.PartitionNodes("gateway-1", "meta")
+	cluster.Client = cluster.NewClient(client.Config{Addresses: cluster.GetGRPCAddresses()[:1]})
+	createFlushedCollections(t, cluster, "a")
+	runBackup := func(timeout time.Duration) (backup.Report, error) {
+		source := cluster.NewClient(client.Config{Addresses: cluster.GetGRPCAddresses()[1:], Timeout: timeout})
+		return backup.Run(t.Context(), backup.Config{Source: source, Target: objectstore.NewMemory(), Concurrency: 4, OnProgress: func(int64) {}})
+	}
+	// The timeout exceeds that of the gateway's own read of the catalog.
+	_, err := runBackup(6 * time.Second)
+	requireRetryable(t, err)
+	cluster.ClearFaults()
+	report, err := runBackup(harness.Timeout)
+	require.NoError(t, err)
+	require.Len(t, report.Collections, 1)
 }

@@ -5,10 +5,14 @@ import (
 	"slices"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
 	"github.com/gunnarsen-visual/veclog/client"
+	"github.com/gunnarsen-visual/veclog/internal/base/faults"
+	"github.com/gunnarsen-visual/veclog/internal/storage/bucket"
+	"github.com/gunnarsen-visual/veclog/internal/storage/objectstore"
 	"github.com/gunnarsen-visual/veclog/test/harness"
 )
 
@@ -40,4 +44,42 @@ func TestSnapshotsCrossABrokenLink(t *testing.T) {
 			requireRestoredRows(t, cluster, backupURL, "a", models["a"])
 		})
 	}
+}
+
+func TestUndropCompletesWhileOneFlushNodeCannotReadSegments(t *testing.T) {
+	t.Parallel()
+	cluster := startSmallCluster(t)
+	model := createFlushedCollections(t, cluster, "a")["a"]
+	cluster.AddFaults("flush-1", faults.Rule{Point: objectstore.FaultGet, Subject: ".arrow", Action: faults.Hang})
+	requireCommand(t, cluster, "collection", "drop", "a")
+	requireCommand(t, cluster, "collection", "undrop", "a")
+	requireRows(t, cluster, "a", model)
+}
+
+func TestFlushNodeWithAnOutdatedCatalogRecordsNoTime(t *testing.T) {
+	t.Parallel()
+	cluster := startSmallCluster(t)
+	createFlushedCollections(t, cluster, "a")
+	cluster.PartitionNodes("flush", "meta")
+	requireCommand(t, cluster, "alias", "set", "photos", "a")
+	aliasTime := time.Now()
+	_, _ = cluster.Client.Flush(newExpiringContext(t), "a") // An earlier record may let it succeed.
+	store, err := objectstore.Open(cluster.GetObjectStoreURL(), nil)
+	require.NoError(t, err)
+	_, catalog := cluster.OpenMetadata()
+	_, bounds, err := bucket.ListCheckpointRecords(t.Context(), store, catalog.GetState().CollectionsByName["a"].Id)
+	require.NoError(t, err)
+	require.Less(t, bounds.CompleteUnixMillis, aliasTime.UnixMilli())
+}
+
+func TestStatusNamesAScheduleThatCreatesNoSnapshot(t *testing.T) {
+	t.Parallel()
+	cluster := startSmallCluster(t)
+	cluster.CreateCollection(client.Collection{ShardCount: 1})
+	cluster.AddFaults("flush", faults.Rule{Point: objectstore.FaultPut, Subject: "snapshots/", Action: faults.Fail})
+	requireCommand(t, cluster, "snapshot", "schedule", "test", "--interval", "1h", "--retention", "1h")
+	harness.WaitUntil(t, "the status names the schedule", func() bool {
+		status, err := cluster.Client.GetStatus(t.Context())
+		return err == nil && strings.Contains(strings.Join(status.Problems, "\n"), `the schedule of collection "test" creates no snapshot`)
+	})
 }

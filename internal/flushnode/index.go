@@ -12,6 +12,7 @@ import (
 	"github.com/gunnarsen-visual/veclog/internal/cluster/rpc/flushpb"
 	"github.com/gunnarsen-visual/veclog/internal/cluster/rpc/metapb"
 	"github.com/gunnarsen-visual/veclog/internal/flushnode/indexer"
+	"github.com/gunnarsen-visual/veclog/internal/format/manifest"
 )
 
 func (n *flushNode) createIndexer() {
@@ -42,20 +43,9 @@ func (n *flushNode) sealCollection(ctx context.Context, schema *metapb.Collectio
 	if err != nil {
 		return err
 	}
-	placements := n.runtime.Catalog.GetState().Placements[schema.Id].GetShards()
-	if len(placements) != len(heads) {
-		return fmt.Errorf("the placement of collection %q has %d shards, expected %d", schema.Name, len(placements), len(heads))
-	}
-	requests := map[string]*flushpb.SealRequest{}
-	for shardIndex, placement := range placements {
-		if manifests[uint32(shardIndex)].Checkpoint >= heads[shardIndex] {
-			continue
-		}
-		if requests[placement.FlushNode] == nil {
-			requests[placement.FlushNode] = &flushpb.SealRequest{CollectionId: schema.Id}
-		}
-		request := requests[placement.FlushNode]
-		request.Shards, request.Positions = append(request.Shards, uint32(shardIndex)), append(request.Positions, heads[shardIndex])
+	requests, err := buildSealRequests(schema, n.runtime.Catalog.GetState().Placements[schema.Id].GetShards(), manifests, heads)
+	if err != nil {
+		return err
 	}
 	var calls errgroup.Group
 	for owner, request := range requests {
@@ -74,4 +64,25 @@ func (n *flushNode) sealCollection(ctx context.Context, schema *metapb.Collectio
 		})
 	}
 	return calls.Wait()
+}
+
+// buildSealRequests returns, by owner, the requests for all shards whose checkpoint is below their head.
+func buildSealRequests(
+	schema *metapb.Collection, placements []*metapb.ShardPlacement, manifests map[uint32]manifest.Manifest, heads []uint64,
+) (map[string]*flushpb.SealRequest, error) {
+	if len(placements) != len(heads) {
+		return nil, fmt.Errorf("the node's catalog has the placements of %d shards, expected %d", len(placements), len(heads))
+	}
+	requests := map[string]*flushpb.SealRequest{}
+	for shardIndex, placement := range placements {
+		if manifests[uint32(shardIndex)].Checkpoint >= heads[shardIndex] {
+			continue
+		}
+		if requests[placement.FlushNode] == nil {
+			requests[placement.FlushNode] = &flushpb.SealRequest{CollectionId: schema.Id}
+		}
+		request := requests[placement.FlushNode]
+		request.Shards, request.Positions = append(request.Shards, uint32(shardIndex)), append(request.Positions, heads[shardIndex])
+	}
+	return requests, nil
 }

@@ -55,7 +55,11 @@ func (s *flushService) RecordCheckpoints(ctx context.Context, request *flushpb.R
 }
 
 func (r *checkpointRecorder) writeRecord(ctx context.Context, collectionID uint64, checkpoints []uint64, completeUnixMillis int64) error {
-	state := r.node.runtime.Catalog.GetState()
+	// A restore takes the record's time as that of the stored collections and aliases too.
+	state, err := r.node.runtime.Catalog.Sync(ctx)
+	if err != nil {
+		return err
+	}
 	if schema := state.Collections[collectionID]; schema == nil || int(schema.ShardCount) != len(checkpoints) {
 		return fmt.Errorf("the node's catalog has no collection %s with %d shards", shard.FormatCollectionID(collectionID), len(checkpoints))
 	}

@@ -32,7 +32,7 @@ func (n *flushNode) createSnapshotManager() {
 }
 
 // fenceWrites closes the logs of a collection, which also stops a gateway that is cut off from the meta nodes. Older log
-// nodes cannot do that, so before feature version 3 it only makes the live gateways read the catalog.
+// nodes cannot do that, so before feature version 3 it waits until every gateway has read the catalog.
 func (n *flushNode) fenceWrites(ctx context.Context, schema *metapb.Collection) error {
 	catalog := n.runtime.Catalog.GetState()
 	if catalog.FeatureVersion >= feature.Version3 {
@@ -43,25 +43,12 @@ func (n *flushNode) fenceWrites(ctx context.Context, schema *metapb.Collection) 
 		}
 		return nil
 	}
-	var calls errgroup.Group
-	for name := range catalog.LiveNodes {
-		if catalog.Nodes[name].GetRole() == metapb.RoleGateway {
-			calls.Go(func() error { return n.syncGateway(ctx, name) })
-		}
-	}
-	return calls.Wait()
+	return n.syncGateways(ctx)
 }
 
-// checkNeverWritten reads the heads of a collection after every gateway has confirmed its replacement fence. A gateway
-// without a lease may still acknowledge writes.
+// checkNeverWritten reads the heads of a collection after every gateway has confirmed its replacement fence.
 func (n *flushNode) checkNeverWritten(ctx context.Context, schema *metapb.Collection) error {
-	syncContext, cancel := context.WithTimeout(ctx, gatewaySyncTimeout)
-	defer cancel()
-	var calls errgroup.Group
-	for _, name := range n.runtime.Catalog.GetState().ListNodeNames(metapb.RoleGateway) {
-		calls.Go(func() error { return n.syncGateway(syncContext, name) })
-	}
-	syncErr := calls.Wait()
+	syncErr := n.syncGateways(ctx)
 	heads, err := n.records.readHeads(ctx, schema, maxHeadsTimeout)
 	switch {
 	case err != nil:
@@ -72,6 +59,17 @@ func (n *flushNode) checkNeverWritten(ctx context.Context, schema *metapb.Collec
 		return fmt.Errorf("the empty collection %q may still accept writes, so drop it or restart the gateway: %w", schema.Name, syncErr)
 	}
 	return nil
+}
+
+// syncGateways includes the gateways without a lease, which may still acknowledge writes.
+func (n *flushNode) syncGateways(ctx context.Context) error {
+	ctx, cancel := context.WithTimeout(ctx, gatewaySyncTimeout)
+	defer cancel()
+	var calls errgroup.Group
+	for _, name := range n.runtime.Catalog.GetState().ListNodeNames(metapb.RoleGateway) {
+		calls.Go(func() error { return n.syncGateway(ctx, name) })
+	}
+	return calls.Wait()
 }
 
 func (n *flushNode) syncGateway(ctx context.Context, name string) error {

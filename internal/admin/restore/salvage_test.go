@@ -89,3 +89,18 @@ func TestRestoredStoreContinuesTheErasureDeadline(t *testing.T) {
 	require.Positive(t, oldestWriteTime)
 	require.LessOrEqual(t, oldestWriteTime, cluster.acknowledgementTimes[shard.ID{Collection: 1, Index: 1}][0])
 }
+
+// A drop without a log quorum gets no snapshot.
+func TestUnsealedDropIsSelectableBesideItsSuccessor(t *testing.T) {
+	cluster := buildTwoCollections(t, feature.Latest)
+	cluster.unlistCollection(1)
+	cluster.flushCollection(cluster.createCollection("a"), 0)
+	plan, err := cluster.getObjects().inspect(t, Config{Snapshot: "drop-0000000000000001"})
+	require.NoError(t, err)
+	require.Empty(t, plan.gaps)
+	require.Len(t, plan.collections, 1)
+	require.Equal(t, cluster.manifests[shard.ID{Collection: 1}].Segments, plan.collections[0].segments[0])
+	plan, err = cluster.getObjects().inspect(t, Config{Collection: "a"})
+	require.NoError(t, err)
+	require.Contains(t, strings.Join(plan.warnings, "\n"), "--snapshot drop-0000000000000001 selects it")
+}

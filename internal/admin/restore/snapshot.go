@@ -6,9 +6,11 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"strconv"
 	"strings"
 
 	"github.com/gunnarsen-visual/veclog/internal/storage/bucket"
+	"github.com/gunnarsen-visual/veclog/internal/storage/objectstore"
 )
 
 // selectBackup selects the snapshots of the backup that Config.Snapshot names, or else of the newest.
@@ -34,6 +36,26 @@ func (s *sourceInspector) selectBackup(ctx context.Context) error {
 		collection.record.CompleteUnixMillis = backup.LimitCompletionTime(collection.record.CompleteUnixMillis)
 	}
 	return err
+}
+
+// dropSnapshotPrefix precedes the collection ID in the name of a drop's snapshot.
+const dropSnapshotPrefix = "drop-"
+
+// findUnsealedDrop returns the collection ID of the drop that Config.Snapshot names, if the store has its schema but not its
+// snapshot, which needs a log quorum. Otherwise it returns 0.
+func (s *sourceInspector) findUnsealedDrop(ctx context.Context) (collectionID uint64, _ error) {
+	formattedID, isDrop := strings.CutPrefix(s.config.Snapshot, dropSnapshotPrefix)
+	if collectionID, _ = strconv.ParseUint(formattedID, 16, 64); !isDrop || collectionID == 0 {
+		return 0, nil
+	}
+	keys, err := bucket.ListSnapshots(ctx, s.config.Source)
+	if err != nil || slices.ContainsFunc(keys, func(key bucket.SnapshotKey) bool { return key.Name == s.config.Snapshot }) {
+		return 0, err
+	}
+	if _, err = bucket.ReadSchema(ctx, s.config.Source, collectionID); errors.Is(err, objectstore.ErrNotFound) {
+		return 0, nil
+	}
+	return collectionID, err
 }
 
 // selectNamedSnapshots selects, in a cluster's store, the snapshots that Config.Snapshot names.

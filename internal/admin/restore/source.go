@@ -45,6 +45,8 @@ type sourceInspector struct {
 	requiresRecords bool
 	// catalog is the newest one. It is nil if the source has none or if that one is corrupt.
 	catalog *bucket.Catalog
+	// unsealedDropID, unless it is 0, is the only collection to select.
+	unsealedDropID uint64
 }
 
 // inspectSource reads every object that the restore needs. It reads the records first, because segments only gain rows.
@@ -57,7 +59,9 @@ func inspectSource(ctx context.Context, config Config) (*sourcePlan, error) {
 	steps := []func(context.Context) error{s.readIdentity, s.readCatalog, s.selectCollections, s.readRecords, s.verifyCollections, s.readSettings, s.readAliases}
 	if isBackupStore {
 		steps = []func(context.Context) error{s.selectBackup, s.verifyCollections}
-	} else if config.Snapshot != "" {
+	} else if s.unsealedDropID, err = s.findUnsealedDrop(ctx); err != nil {
+		return nil, err
+	} else if config.Snapshot != "" && s.unsealedDropID == 0 {
 		steps = []func(context.Context) error{s.readIdentity, s.selectNamedSnapshots, s.verifyCollections, s.readAliases}
 	}
 	for _, step := range steps {
@@ -122,6 +126,9 @@ func (s *sourceInspector) selectCollections(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
+	if s.unsealedDropID != 0 {
+		candidates = slices.DeleteFunc(candidates, func(other candidate) bool { return other.schema.ID != s.unsealedDropID })
+	}
 	latest := map[string]candidate{}
 	for _, next := range candidates {
 		if next.schema.Name == "" {
@@ -139,9 +146,14 @@ func (s *sourceInspector) selectCollections(ctx context.Context) error {
 		}
 		names = []string{name}
 	}
+	for _, other := range candidates {
+		if name := other.schema.Name; slices.Contains(names, name) && other.schema.ID != latest[name].schema.ID {
+			s.addWarning("An earlier collection %q was dropped and is skipped; --snapshot %s%s selects it.", name, dropSnapshotPrefix, shard.FormatCollectionID(other.schema.ID))
+		}
+	}
 	for _, name := range names {
 		switch selected := latest[name]; {
-		case selected.isDropped && s.config.Collection == "":
+		case selected.isDropped && s.config.Collection == "" && s.unsealedDropID == 0:
 			s.addWarning("Collection %q was dropped and is skipped; --collection selects it.", name)
 		case selected.schemaErr != nil:
 			s.addGap("collection %q has no readable schema: %v", name, selected.schemaErr)

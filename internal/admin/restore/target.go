@@ -12,6 +12,7 @@ import (
 	"github.com/gunnarsen-visual/veclog/api/veclogv1"
 	"github.com/gunnarsen-visual/veclog/client"
 	"github.com/gunnarsen-visual/veclog/internal/cluster/feature"
+	"github.com/gunnarsen-visual/veclog/internal/cluster/rpc/metapb"
 	"github.com/gunnarsen-visual/veclog/internal/format/vectortype"
 	"github.com/gunnarsen-visual/veclog/internal/storage/bucket"
 )
@@ -163,11 +164,16 @@ func (t *targetCollection) beginRestore(ctx context.Context, config Config) erro
 	if t.isComplete {
 		return nil
 	}
-	settings := t.source.settings.CloneVT()
-	settings.Schema.Name = t.name
-	encoded, err := settings.MarshalVT()
+	encoded, err := t.buildSettings().MarshalVT()
 	if err == nil {
 		t.restore, err = config.Target.GetObjectTransfer().BeginRestore(ctx, &veclogv1.BeginRestoreRequest{Settings: encoded, Source: t.restoreSource})
 	}
 	return err
+}
+
+func (t *targetCollection) buildSettings() *metapb.CollectionSettings {
+	settings := t.source.settings.CloneVT()
+	// A gateway of feature version 2 would keep the source's secret, which only upgraded query nodes use to order scans.
+	settings.Schema.Name, settings.Schema.KeyHashSecret = t.name, 0
+	return settings
 }

@@ -16,7 +16,7 @@ func (m *Manager) createCurrentSnapshot(
 	ctx context.Context, schema *metapb.Collection, requested *metapb.CollectionSnapshot, retention time.Duration,
 ) (record *metapb.CollectionSnapshot, err error) {
 	requested.CreateUnixMs, requested.RetentionMs = time.Now().UnixMilli(), retention.Milliseconds()
-	err = m.retryOperation(ctx, "create_snapshot", schema.Name, func(ctx context.Context) (err error) {
+	err = m.retrySnapshotStep(ctx, schema, requested, func(ctx context.Context) (err error) {
 		if m.Metadata.GetState().IsDropped(schema.Id) {
 			return fmt.Errorf("collection %q: %w", schema.Name, metastore.ErrNotFound)
 		}
@@ -25,7 +25,7 @@ func (m *Manager) createCurrentSnapshot(
 	if err != nil {
 		return nil, fmt.Errorf("seal the last rows: %w", err)
 	}
-	err = m.retryOperation(ctx, "create_snapshot", schema.Name, func(ctx context.Context) (err error) {
+	err = m.retrySnapshotStep(ctx, schema, requested, func(ctx context.Context) (err error) {
 		if retention > 0 {
 			requested.ExpireUnixMs = time.Now().Add(retention).UnixMilli()
 		}
@@ -33,6 +33,17 @@ func (m *Manager) createCurrentSnapshot(
 		return err
 	})
 	return record, err
+}
+
+// retrySnapshotStep names a failing schedule in the node's status, because it has no caller that would see the error.
+func (m *Manager) retrySnapshotStep(ctx context.Context, schema *metapb.Collection, requested *metapb.CollectionSnapshot, step task) error {
+	return m.retryOperation(ctx, "create_snapshot", schema.Name, func(ctx context.Context) error {
+		err := step(ctx)
+		if err != nil && requested.Kind == metapb.SnapshotKind_SNAPSHOT_KIND_SCHEDULED {
+			return fmt.Errorf("the schedule of collection %q creates no snapshot, while its earlier ones expire: %w", schema.Name, err)
+		}
+		return err
+	})
 }
 
 // isSnapshotDue ignores a snapshot from a clock that was far ahead, which would stop the schedule while the others expire.

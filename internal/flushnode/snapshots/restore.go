@@ -5,9 +5,11 @@ import (
 	"errors"
 	"fmt"
 	"maps"
+	"time"
 
 	"golang.org/x/sync/errgroup"
 
+	"github.com/gunnarsen-visual/veclog/internal/base/wait"
 	"github.com/gunnarsen-visual/veclog/internal/cluster/metastore"
 	"github.com/gunnarsen-visual/veclog/internal/cluster/rpc/metapb"
 	"github.com/gunnarsen-visual/veclog/internal/format/indexfile"
@@ -19,15 +21,25 @@ import (
 // copyConcurrency is the number of shards that a node copies at once for one restore.
 const copyConcurrency = 8
 
+// takeoverDelay is the time after its own part of a restore from which a node also copies the remaining shards, whose
+// nodes may be unable to.
+const takeoverDelay = 5 * time.Second
+
 var errUncommittedShards = errors.New("the restore has uncommitted shards")
 
 // restoreSnapshot copies every partCount-th shard from part on. The node that commits the last shard publishes the collection.
 func (m *Manager) restoreSnapshot(ctx context.Context, restore *metapb.Restore, source *metapb.CollectionSnapshot, part, partCount int) error {
 	id := restore.GetSchema().Id
 	defer m.detectLateWrites(id)
-	err := m.copyShards(ctx, restore.GetSchema(), source, part, partCount)
-	if err == nil {
-		err = m.publishRestore(ctx, restore, 0)
+	restorePart := func(part, partCount int) error {
+		if err := m.copyShards(ctx, restore.GetSchema(), source, part, partCount); err != nil {
+			return err
+		}
+		return m.publishRestore(ctx, restore, 0)
+	}
+	err := restorePart(part, partCount)
+	if errors.Is(err, errUncommittedShards) && wait.Sleep(ctx, takeoverDelay) == nil {
+		err = restorePart(0, 1)
 	}
 	switch {
 	case bucket.IsMissingOrCorrupt(err) || errors.Is(err, metastore.ErrConflict):
@@ -127,6 +139,8 @@ func (m *Manager) buildRestoredIndex(ctx context.Context, collectionID uint64, s
 	// No extension is copied. A query node trains those that the rows need.
 	index.Extensions, index.MaintenanceLockHolders, index.EvictionLockHolders = nil, nil, nil
 	if index.Codebook != nil {
+		ctx, cancel := context.WithTimeout(ctx, initialAttemptTimeout)
+		defer cancel()
 		if _, err := indexfile.LoadCodebook(ctx, m.Store, collectionID, index.Codebook); indexfile.IsLost(err) {
 			index.Codebook = nil
 		}

@@ -7,6 +7,7 @@ import (
 	"maps"
 	"math/rand/v2"
 	"slices"
+	"time"
 
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/codes"
@@ -15,6 +16,7 @@ import (
 	"github.com/gunnarsen-visual/veclog/api/veclogv1"
 	"github.com/gunnarsen-visual/veclog/internal/base/limits"
 	"github.com/gunnarsen-visual/veclog/internal/cluster/metastore"
+	"github.com/gunnarsen-visual/veclog/internal/cluster/rpc"
 	"github.com/gunnarsen-visual/veclog/internal/cluster/rpc/flushpb"
 	"github.com/gunnarsen-visual/veclog/internal/cluster/rpc/metapb"
 	"github.com/gunnarsen-visual/veclog/internal/gateway/admission"
@@ -22,13 +24,27 @@ import (
 	"github.com/gunnarsen-visual/veclog/internal/gateway/backend"
 )
 
+// flushPingTimeout is the time after which another flush node is preferred.
+const flushPingTimeout = 250 * time.Millisecond
+
+// selectFlushNode prefers a node that answers this gateway, because a call over a broken link would hang until its deadline.
+func (r *SnapshotService) selectFlushNode(ctx context.Context, nodes []string) string {
+	rand.Shuffle(len(nodes), func(left, right int) { nodes[left], nodes[right] = nodes[right], nodes[left] })
+	return nodes[max(0, slices.IndexFunc(nodes, func(name string) bool {
+		ctx, cancel := context.WithTimeout(ctx, flushPingTimeout)
+		defer cancel()
+		connection, err := r.Connect(name)
+		return err == nil && rpc.PingNode(ctx, connection)
+	}))]
+}
+
 // callFlushNode runs call with a random flush node, and ends it when that node becomes unusable.
 func (r *SnapshotService) callFlushNode(ctx context.Context, call func(context.Context, flushpb.RecoveryClient) error) error {
 	nodes := r.Catalog.GetState().ListUsableFlushNodes()
 	if len(nodes) == 0 {
 		return errors.New("no live flush node can reach the object store")
 	}
-	name := nodes[rand.IntN(len(nodes))]
+	name := r.selectFlushNode(ctx, nodes)
 	connection, err := r.Connect(name)
 	if err != nil {
 		return err
