@@ -41,7 +41,11 @@ func (n *logNode) openVerifiedStore(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	return n.registerDisk(ctx, check)
+	startCounter := diskcheck.GetOwnCounter(n.store)
+	if err := n.registerDisk(ctx, check); err != nil {
+		return err
+	}
+	return n.prepareVerification(ctx, check, startCounter)
 }
 
 func (n *logNode) openStore() error {

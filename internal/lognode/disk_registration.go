@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"sync"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -66,15 +67,18 @@ func (n *logNode) checkDiskWithPeer(ctx context.Context, peerName string, check 
 func (n *logNode) compareLateWitness(peerName string, recorded *peerpb.SyncCounter) error {
 	if start := n.syncCounters.GetUnconfirmedStart(peerName); start != nil {
 		if err := diskcheck.CompareWitness(start, peerName, recorded); err != nil {
-			return fmt.Errorf("the log groups that this node shares with %s had lost their quorum, and may have lost acknowledged writes: %w", peerName, err)
+			return fmt.Errorf("this disk may have lost acknowledged writes that %s saw, so the next start rebuilds its replicas from its peers: %w", peerName, err)
 		}
 	}
 	return nil
 }
 
-// checkDiskWithLatePeer stops the node if compareLateWitness fails. The calls for one peer must be serial, and one
-// must succeed before the node sends that peer a counter.
+// checkDiskWithLatePeer stops the node if compareLateWitness fails. One call must succeed before the node sends that peer a counter.
 func (n *logNode) checkDiskWithLatePeer(ctx context.Context, peerName string, client peerpb.PeerClient) error {
+	stored, _ := n.lateCheckMutexes.LoadOrStore(peerName, &sync.Mutex{})
+	mutex := stored.(*sync.Mutex)
+	mutex.Lock()
+	defer mutex.Unlock()
 	if n.syncCounters.GetUnconfirmedStart(peerName) == nil {
 		return nil
 	}

@@ -47,6 +47,9 @@ func (n *logNode) registerHealthChecks() {
 	n.runtime.AddHealthReporter(func(ctx context.Context) *nodepb.NodeHealth {
 		return &nodepb.NodeHealth{LogGroups: n.inspectLedGroups(ctx), UnreachableNodes: n.listUnavailablePeers()}
 	})
+	n.runtime.AddHealthReporter(func(ctx context.Context) *nodepb.NodeHealth {
+		return &nodepb.NodeHealth{AwaitedLogNodes: n.listAwaitedNodes(ctx)}
+	})
 }
 
 // checkQuorums fails once a replica has had no leader for longer than an election takes, as on a node that is cut off.
@@ -86,6 +89,15 @@ func (n *logNode) listUnavailablePeers() (names []string) {
 		}
 	}
 	return names
+}
+
+// listAwaitedNodes returns nil if the workers do not answer before ctx ends.
+func (n *logNode) listAwaitedNodes(ctx context.Context) []string {
+	lists, _ := collectFromGroups(ctx, n, func(g *group.Group) ([]string, bool) {
+		nodes := group.ListAwaitedNodes(g)
+		return nodes, len(nodes) > 0
+	})
+	return slices.Compact(slices.Sorted(slices.Values(slices.Concat(lists...))))
 }
 
 // inspectLedGroups gives the followers until ctx ends to sync the entries that are committed at the call.

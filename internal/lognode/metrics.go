@@ -25,6 +25,14 @@ func registerGauges(n *logNode) {
 		func() float64 { return n.store.GetUsage().WriteDuration.Seconds() })
 	registerGauge("veclog_log_disk_generation", "Ordinal of this node's disk. It rises when an empty, old or corrupt disk is replaced.",
 		func() int64 { return int64(n.disk.Generation) })
+	registerGauge("veclog_log_excluded_peers", "Failed log peers for which this node need not wait after a restart.", func() (count int64) {
+		for _, p := range n.host.Peers.List() {
+			if p.IsExcluded() {
+				count++
+			}
+		}
+		return count
+	})
 	registerGauge("veclog_log_led_groups", "Raft groups that this node leads.", n.host.LedGroupCount.Load)
 	factory.NewGaugeFunc(prometheus.GaugeOpts{Name: "veclog_log_max_commit_latency_seconds", Help: "Longest time from admission to acknowledgement in the last 500 ms."},
 		func() float64 { return n.host.GetCommitLatency().Seconds() })

@@ -7,6 +7,7 @@ package lognode
 import (
 	"context"
 	"errors"
+	"iter"
 	"log/slog"
 	"math/rand/v2"
 	"sync"
@@ -22,6 +23,7 @@ import (
 	"github.com/gunnarsen-visual/veclog/internal/lognode/group"
 	"github.com/gunnarsen-visual/veclog/internal/lognode/logstore"
 	"github.com/gunnarsen-visual/veclog/internal/lognode/peer"
+	"github.com/gunnarsen-visual/veclog/internal/lognode/verification"
 )
 
 // logNode runs a group.Host in a process: it supplies the goroutines, timers, connections and files.
@@ -33,17 +35,21 @@ type logNode struct {
 	host      *group.Host
 	scheduler *scheduler
 
-	// started is closed once the disk is verified. The next two fields do not change afterwards.
-	started chan struct{}
-	store   *logstore.Store
-	disk    *metapb.LogDisk
+	// started is closed once the disk is verified. The next four fields do not change afterwards.
+	started  chan struct{}
+	store    *logstore.Store
+	disk     *metapb.LogDisk
+	verifier *verification.Verifier
+	excluder *verification.Excluder
 
 	// ctx ends when the node stops serving. abort ends it with the error that Run returns.
 	ctx   context.Context
 	abort context.CancelCauseFunc
 
 	syncCounters diskcheck.Counters
-	quarantines  quarantineCache
+	// lateCheckMutexes maps a peer's name to the *sync.Mutex of checkDiskWithLatePeer.
+	lateCheckMutexes sync.Map
+	quarantines      quarantineCache
 }
 
 // Run serves the log role until ctx ends or the disk fails.
@@ -64,6 +70,9 @@ func Run(ctx context.Context, runtime *node.Runtime, config Config) error {
 		return errors.Join(err, n.closeStore())
 	}
 	err := n.serve(ctx)
+	if err == nil {
+		n.recordCleanStop()
+	}
 	return errors.Join(err, n.invalidateOldDisk(err), n.closeStore())
 }
 
@@ -90,10 +99,7 @@ func (e environment) Abort(cause error)                      { e.node.abort(caus
 func (e environment) Connect(p *group.Peer) group.Link {
 	n := e.node
 	getSyncCounter := func() *peerpb.SyncCounter { return diskcheck.GetOwnCounter(n.store) }
-	var checkMutex sync.Mutex
 	confirmDisk := func(ctx context.Context, client peerpb.PeerClient) error {
-		checkMutex.Lock()
-		defer checkMutex.Unlock()
 		return n.checkDiskWithLatePeer(ctx, p.GetName(), client)
 	}
 	return peer.Connect(n.ctx, peer.Config{
@@ -121,6 +127,8 @@ func (n *logNode) serve(ctx context.Context) error {
 	tasks.Go(func() { n.runPeriodically(removalCheckInterval, n.deleteRemovedReplicas) })
 	tasks.Go(func() { n.runPeriodically(pressureCheckInterval, n.reduceLogPressure) })
 	tasks.Go(func() { n.runPeriodically(quarantineCheckInterval, n.deleteExpiredQuarantine) })
+	tasks.Go(func() { n.runPeriodically(verification.StepInterval, n.verifier.RunStep) })
+	tasks.Go(func() { n.runPeriodically(verification.StepInterval, n.updateExclusions) })
 	tasks.Go(n.publishSyncCounters)
 	tasks.Go(n.reportReadiness)
 	select {
@@ -210,6 +218,11 @@ func (n *logNode) connectPeer(name string) (peerpb.PeerClient, error) {
 // collectFromGroups runs inspect for every open replica, on the replica's worker, and returns the values
 // that it reports as included.
 func collectFromGroups[T any](ctx context.Context, n *logNode, inspect func(*group.Group) (value T, included bool)) ([]T, error) {
+	return collectFromListedGroups(ctx, n, (*group.Worker).ListGroups, inspect)
+}
+
+// collectFromListedGroups is collectFromGroups for the replicas that listGroups selects on each worker.
+func collectFromListedGroups[T any](ctx context.Context, n *logNode, listGroups func(*group.Worker) iter.Seq[*group.Group], inspect func(*group.Group) (T, bool)) ([]T, error) {
 	if err := n.waitUntilStarted(ctx); err != nil {
 		return nil, err
 	}
@@ -217,7 +230,7 @@ func collectFromGroups[T any](ctx context.Context, n *logNode, inspect func(*gro
 	for _, w := range n.host.Workers {
 		w.Post(func() {
 			var values []T
-			for g := range w.ListGroups() {
+			for g := range listGroups(w) {
 				if value, included := inspect(g); included {
 					values = append(values, value)
 				}

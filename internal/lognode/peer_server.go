@@ -2,10 +2,14 @@ package lognode
 
 import (
 	"context"
+	"iter"
+	"slices"
+	"strings"
 
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 
+	"github.com/gunnarsen-visual/veclog/internal/base/wait"
 	"github.com/gunnarsen-visual/veclog/internal/cluster/rpc/peerpb"
 	"github.com/gunnarsen-visual/veclog/internal/lognode/group"
 	"github.com/gunnarsen-visual/veclog/internal/lognode/peer"
@@ -54,22 +58,49 @@ func (s *peerServer) GetSyncCounter(_ context.Context, request *peerpb.GetSyncCo
 	return s.node.syncCounters.Get(request.Node), nil
 }
 
+// RevokeExclusions implements peerpb.PeerServer.
+func (s *peerServer) RevokeExclusions(ctx context.Context, request *peerpb.RevokeExclusionsRequest) (*peerpb.RevokeExclusionsResponse, error) {
+	if err := s.node.waitUntilStarted(ctx); err != nil {
+		return nil, err
+	}
+	// Each retry would otherwise leave a goroutine behind for as long as the disk hangs.
+	if duration := s.node.store.GetUsage().WriteDuration; duration > peerCallTimeout {
+		return nil, status.Errorf(codes.Unavailable, "a disk write has taken %s", duration)
+	}
+	s.node.syncCounters.RevokeExclusions(strings.Clone(request.Node), request.Version)
+	return &peerpb.RevokeExclusionsResponse{}, s.node.store.Sync()
+}
+
 // DescribeReplicas implements peerpb.PeerServer.
 func (s *peerServer) DescribeReplicas(ctx context.Context, request *peerpb.DescribeReplicasRequest) (*peerpb.DescribeReplicasResponse, error) {
+	return s.node.describeReplicas(ctx, request.CollectionId)
+}
+
+func (n *logNode) describeReplicas(ctx context.Context, collectionID uint64) (*peerpb.DescribeReplicasResponse, error) {
 	type replica struct {
 		group       *group.Group
 		description *peerpb.ReplicaDescription
+		isReplaying bool
 	}
-	replicas, err := collectFromGroups(ctx, s.node, func(g *group.Group) (replica, bool) {
-		if g.GetID().Collection != request.CollectionId {
-			return replica{}, false
+	var replicas []replica
+	listGroups := func(w *group.Worker) iter.Seq[*group.Group] { return w.ListCollectionGroups(collectionID) }
+	for {
+		var err error
+		replicas, err = collectFromListedGroups(ctx, n, listGroups, func(g *group.Group) (replica, bool) {
+			return replica{g, group.DescribeReplica(g), group.IsReplayingLog(g)}, true
+		})
+		if err != nil {
+			return nil, err
 		}
-		return replica{g, group.DescribeReplica(g)}, true
-	})
-	if err != nil {
-		return nil, err
+		// During the replay, each call would read the whole backlog again.
+		if !slices.ContainsFunc(replicas, func(r replica) bool { return r.isReplaying }) {
+			break
+		}
+		if err := wait.Sleep(ctx, syncPollInterval); err != nil {
+			return nil, err
+		}
 	}
-	response := &peerpb.DescribeReplicasResponse{}
+	response := &peerpb.DescribeReplicasResponse{RevokedExclusions: n.syncCounters.ListRevokedExclusions()}
 	for _, r := range replicas {
 		if err := group.DescribeUnappliedEntries(r.group, r.description); err != nil {
 			return nil, status.Errorf(codes.Unavailable, "read group %s: %v", r.group.GetID(), err)

@@ -1,32 +1,26 @@
 package lognode
 
 import (
-	"context"
+	"maps"
 	"slices"
-	"sync"
 	"time"
 
 	"github.com/gunnarsen-visual/veclog/internal/base/shard"
 	"github.com/gunnarsen-visual/veclog/internal/cluster/rpc/peerpb"
 	"github.com/gunnarsen-visual/veclog/internal/lognode/membership"
+	"github.com/gunnarsen-visual/veclog/internal/lognode/verification"
 )
 
 const removalCheckInterval = time.Second
 
-// replicaSource is a peer to ask about its replicas of one collection.
-type replicaSource struct {
-	node         string
-	collectionID uint64
-}
-
 // deleteRemovedReplicas deletes the replicas that their groups have removed. A replica may have been down
 // at that time, so it asks the nodes of the current placement. The placement alone does not show that the removal is committed.
 func (n *logNode) deleteRemovedReplicas() {
-	sources := map[replicaSource]bool{}
+	sources := map[verification.Source]bool{}
 	for g := range n.host.Catalog.ListGroups() {
 		if nodes := g.GetPlacement().Nodes; !slices.Contains(nodes, n.name) {
 			for _, node := range nodes {
-				sources[replicaSource{node, g.GetID().Collection}] = true
+				sources[verification.Source{Node: node, CollectionID: g.GetID().Collection}] = true
 			}
 		}
 	}
@@ -38,30 +32,13 @@ func (n *logNode) deleteRemovedReplicas() {
 }
 
 // describeRemoteReplicas omits the sources that do not answer.
-func (n *logNode) describeRemoteReplicas(sources map[replicaSource]bool) map[shard.GroupID][]*peerpb.ReplicaDescription {
-	ctx, cancel := context.WithTimeout(n.ctx, 2*removalCheckInterval)
-	defer cancel()
+func (n *logNode) describeRemoteReplicas(sources map[verification.Source]bool) map[shard.GroupID][]*peerpb.ReplicaDescription {
 	remotes := map[shard.GroupID][]*peerpb.ReplicaDescription{}
-	var mutex sync.Mutex
-	var calls sync.WaitGroup
-	for source := range sources {
-		calls.Go(func() {
-			var response *peerpb.DescribeReplicasResponse
-			client, err := n.connectPeer(source.node)
-			if err == nil {
-				response, err = client.DescribeReplicas(ctx, &peerpb.DescribeReplicasRequest{CollectionId: source.collectionID})
-			}
-			if err != nil {
-				n.logger.Debug("could not read a peer's memberships", "peer", source.node, "error", err)
-			}
-			mutex.Lock()
-			defer mutex.Unlock()
-			for _, remote := range response.GetReplicas() {
-				id := shard.GroupID{Collection: source.collectionID, Index: remote.Group}
-				remotes[id] = append(remotes[id], remote)
-			}
-		})
+	for source, response := range (verificationOperations{n}).DescribeReplicas(slices.Collect(maps.Keys(sources))) {
+		for _, remote := range response.Replicas {
+			id := shard.GroupID{Collection: source.CollectionID, Index: remote.Group}
+			remotes[id] = append(remotes[id], remote)
+		}
 	}
-	calls.Wait()
 	return remotes
 }

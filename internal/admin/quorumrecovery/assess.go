@@ -72,9 +72,9 @@ func planShard(survivors []replica, slot int, checkpoint uint64) ShardPlan {
 		return plan
 	}
 	best := slices.MaxFunc(survivors, compareLogs)
-	plan.HasQuorum = isMajority(survivors, best.Membership)
+	plan.HasQuorum = isMajority(survivors, best, best.Membership)
 	for _, membership := range best.UnappliedMemberships {
-		plan.HasQuorum = plan.HasQuorum && isMajority(survivors, membership)
+		plan.HasQuorum = plan.HasQuorum && isMajority(survivors, best, membership)
 	}
 	// A minority's unapplied entries may have been replaced by a later leader. They then do not continue a
 	// checkpoint that is past the applied position, and could put an old write after a newer one.
@@ -85,16 +85,27 @@ func planShard(survivors []replica, slot int, checkpoint uint64) ShardPlan {
 	return plan
 }
 
-func isMajority(survivors []replica, membership *peerpb.Membership) bool {
-	voterCount, survivorCount := 0, 0
+// isMajority does not count a survivor that may have lost entries which best lacks, and an absent voter holds.
+func isMajority(survivors []replica, best replica, membership *peerpb.Membership) bool {
+	isAbsent := func(node string) bool {
+		return !slices.ContainsFunc(survivors, func(r replica) bool { return r.node == node })
+	}
+	voterCount, survivorCount, completeCount := 0, 0, 0
 	for _, member := range membership.GetMembers() {
 		if member.Learner {
 			continue
 		}
 		voterCount++
-		if slices.ContainsFunc(survivors, func(r replica) bool { return r.ReplicaId == member.ReplicaId }) {
-			survivorCount++
+		index := slices.IndexFunc(survivors, func(r replica) bool { return r.ReplicaId == member.ReplicaId })
+		if index < 0 {
+			continue
+		}
+		survivorCount++
+		requirement := survivors[index].Requirement
+		exceedsBest := cmp.Or(cmp.Compare(requirement.GetLogEnd().GetTerm(), best.LastTerm), cmp.Compare(requirement.GetLogEnd().GetIndex(), best.LastIndex)) > 0
+		if len(requirement.GetAwaitedNodes()) == 0 && (!exceedsBest || !isAbsent(requirement.GetLogNode())) {
+			completeCount++
 		}
 	}
-	return survivorCount > voterCount/2
+	return completeCount > voterCount/2 || voterCount > 0 && survivorCount == voterCount
 }

@@ -3,6 +3,7 @@ package health
 import (
 	"fmt"
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/gunnarsen-visual/veclog/internal/cluster/rpc/metapb"
@@ -68,7 +69,7 @@ func (d *diagnosis) listUsableNodes(names []string) []string {
 func (d *diagnosis) addLogImpacts(collectionName string, shard Shard) []*finding {
 	if shard.LogLeader == "" {
 		causes := d.explainBy(d.listFaults(shard.LogNodes...), "log groups have no leader")
-		d.addShardImpact(causes, impact{Critical, "writes fail: there is no log leader", writes}, collectionName)
+		d.addShardImpact(causes, impact{Critical, "writes fail: there is no log leader" + d.describeLogWait(shard), writes}, collectionName)
 		return causes
 	}
 	// An idle replica has every entry even if its disk hangs.
@@ -90,6 +91,24 @@ func (d *diagnosis) addLogImpacts(collectionName string, shard Shard) []*finding
 	}
 	d.addShardImpact(causes, impact{description: "writes continue on " + counts + "; do not stop another log node"}, collectionName)
 	return nil
+}
+
+// describeLogWait names the absent nodes for which the shard's restarted log nodes wait, or is empty.
+func (d *diagnosis) describeLogWait(shard Shard) string {
+	var absent []string
+	for _, name := range shard.LogNodes {
+		for _, awaited := range d.findNode(name).Report.GetAwaitedLogNodes() {
+			if d.faults[awaited] != nil || d.findNode(awaited).Name == "" {
+				absent = append(absent, awaited)
+			}
+		}
+	}
+	if len(absent) == 0 {
+		return ""
+	}
+	slices.Sort(absent)
+	return fmt.Sprintf(", because a restarted log node waits for %[1]s, which may hold the only copy of acknowledged writes; "+
+		"bring back %[1]s or, if that is impossible, run `veclog recover`", strings.Join(slices.Compact(absent), " and "))
 }
 
 // addQueryImpacts returns why the shard has no fresh replica, or nil if it has one.

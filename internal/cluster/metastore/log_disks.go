@@ -2,7 +2,9 @@ package metastore
 
 import (
 	"context"
+	"encoding/binary"
 	"fmt"
+	"strings"
 
 	clientv3 "go.etcd.io/etcd/client/v3"
 
@@ -14,6 +16,14 @@ const (
 	syncCounterPrefix = "/veclog/sync-counters/"
 	// syncCounterFormat holds the store ID and the counter. Fixed widths make bytewise order numeric.
 	syncCounterFormat = "%016x/%016x"
+
+	logExclusionsPrefix = "/veclog/log-exclusions/"
+	// logStartKey is written to give each start of a log node its own revision.
+	logStartKey = "/veclog/log-start"
+	// exclusionsVersionSize is the size of the big-endian version that precedes an encoded LogExclusions, and orders the values.
+	exclusionsVersionSize = 8
+	// exclusionsWriteBits is the number of low bits of a version that count the writes of one process.
+	exclusionsWriteBits = 24
 )
 
 // GetLogDisk returns a log node's registered disk, or nil, and the highest sync counter recorded for it.
@@ -66,5 +76,42 @@ func (s *Store) RaiseSyncCounter(ctx context.Context, nodeName string, storeID, 
 		},
 		onSuccess: []clientv3.Op{clientv3.OpPut(key, value)},
 	})
+	return err
+}
+
+// RecordLogStart returns the exclusions of all log nodes by name. firstVersion exceeds every version that the caller's earlier
+// processes have used, also in a write that is still in transit.
+func (s *Store) RecordLogStart(ctx context.Context) (records map[string]*metapb.LogExclusions, firstVersion uint64, err error) {
+	response, err := s.etcd.commitTransaction(ctx, transaction{onSuccess: []clientv3.Op{
+		clientv3.OpGet(logExclusionsPrefix, clientv3.WithPrefix()), clientv3.OpPut(logStartKey, ""),
+	}})
+	if err != nil {
+		return nil, 0, err
+	}
+	records, firstVersion = map[string]*metapb.LogExclusions{}, uint64(response.Header.Revision)<<exclusionsWriteBits
+	for _, pair := range response.Responses[0].GetResponseRange().Kvs {
+		name, record := strings.TrimPrefix(string(pair.Key), logExclusionsPrefix), &metapb.LogExclusions{}
+		if err := record.UnmarshalVT(pair.Value[min(exclusionsVersionSize, len(pair.Value)):]); err != nil {
+			return nil, 0, fmt.Errorf("decode the exclusions of log node %q: %w", name, err)
+		}
+		records[name], firstVersion = record, max(firstVersion, record.Version+1)
+	}
+	return records, firstVersion, nil
+}
+
+// PutLogExclusions replaces a log node's exclusions. It returns ErrConflict if the stored ones have a higher version.
+func (s *Store) PutLogExclusions(ctx context.Context, nodeName string, record *metapb.LogExclusions) error {
+	encoded, err := record.MarshalVT()
+	if err != nil {
+		return err
+	}
+	key, value := logExclusionsPrefix+nodeName, string(append(binary.BigEndian.AppendUint64(nil, record.Version), encoded...))
+	response, err := s.etcd.commitTransaction(ctx, transaction{
+		conditions: []clientv3.Cmp{clientv3.Compare(clientv3.Value(key), ">", value)},
+		onFailure:  []clientv3.Op{clientv3.OpPut(key, value)},
+	})
+	if err == nil && response.Succeeded {
+		return fmt.Errorf("%w: the exclusions of log node %q have a version above %d", ErrConflict, nodeName, record.Version)
+	}
 	return err
 }

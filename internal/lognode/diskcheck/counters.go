@@ -27,7 +27,7 @@ type Counters struct {
 // Load reads the metadata of a store, and verifies that the store belongs to nodeName.
 func (s *Counters) Load(data []byte, nodeName string) error {
 	stored := &peerpb.NodeState{FormatVersion: nodeStateFormatVersion, Node: nodeName, SyncCounters: map[string]*peerpb.SyncCounter{}}
-	stored.UnconfirmedStarts = map[string]*peerpb.DiskStart{}
+	stored.UnconfirmedStarts, stored.RevokedExclusions = map[string]*peerpb.DiskStart{}, map[string]uint64{}
 	if err := stored.UnmarshalVT(data); err != nil {
 		return fmt.Errorf("decode node state: %w", err)
 	}
@@ -54,7 +54,7 @@ func (s *Counters) Attach(store *logstore.Store) {
 func (s *Counters) saveLocked() {
 	stored := s.stored
 	if !s.StoresStarts {
-		stored = &peerpb.NodeState{FormatVersion: stored.FormatVersion, Node: stored.Node, SyncCounters: stored.SyncCounters}
+		stored = &peerpb.NodeState{FormatVersion: stored.FormatVersion, Node: stored.Node, SyncCounters: stored.SyncCounters, RevokedExclusions: stored.RevokedExclusions}
 	}
 	data, err := stored.MarshalVT()
 	if err != nil {
@@ -115,6 +115,21 @@ func (s *Counters) ConfirmStart(peerName string) {
 	defer s.mutex.Unlock()
 	delete(s.stored.UnconfirmedStarts, peerName)
 	s.saveLocked()
+}
+
+// RevokeExclusions notes that a peer's exclusions up to version no longer hold. The caller must sync the store before it confirms that.
+func (s *Counters) RevokeExclusions(peerName string, version uint64) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	s.stored.RevokedExclusions[peerName] = max(s.stored.RevokedExclusions[peerName], version)
+	s.saveLocked()
+}
+
+// ListRevokedExclusions returns the highest revoked version of each peer.
+func (s *Counters) ListRevokedExclusions() map[string]uint64 {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	return maps.Clone(s.stored.RevokedExclusions)
 }
 
 // GetOwnCounter returns the counter that accompanies the messages of the node that runs on store.

@@ -25,6 +25,8 @@ type Catalog struct {
 	unopened    map[shard.GroupID]*logstore.Group
 	random      *rand.Rand
 	checkpoints checkpointTable
+	// openingCount is the number of queued calls of Worker.startGroup.
+	openingCount atomic.Int64
 }
 
 func (t *Catalog) init(host *Host, random *rand.Rand) {
@@ -101,6 +103,9 @@ func (t *Catalog) ListGroups() iter.Seq[*Group] {
 	}
 }
 
+// IsOpeningGroups reports whether ListGroups may still omit replicas of the applied catalog.
+func (t *Catalog) IsOpeningGroups() bool { return t.openingCount.Load() > 0 }
+
 // ListCollectionIDs returns the placed collections and those with stored replicas. It must not run concurrently with Apply.
 func (t *Catalog) ListCollectionIDs() []uint64 {
 	ids := slices.Collect(maps.Keys(t.view.Load().collections))
@@ -170,7 +175,9 @@ func (t *Catalog) startCollection(schema *metapb.Collection, placement *metapb.P
 		id := shard.GroupID{Collection: c.schema.Id, Index: index}
 		storage, w := t.unopened[id], t.host.GetWorker(id)
 		delete(t.unopened, id)
+		t.openingCount.Add(1)
 		w.Post(func() {
+			defer t.openingCount.Add(-1)
 			if err := w.startGroup(c, id, storage); err != nil {
 				t.host.environment.Abort(fmt.Errorf("open group %s: %w", id, err))
 			}

@@ -40,14 +40,9 @@ type election struct {
 	lastEntry entryID
 	// expectedMatch is the leader's last durable index at the previous tick.
 	expectedMatch uint64
-	// voterLogs bounds the ends of the other voters' logs. It is nil except from a leader's restart until the next leader.
-	voterLogs map[uint64]entryID
 }
 
 func (e *election) scheduleFirstCampaign() {
-	if e.group.raft.BasicStatus().GetVote() == e.group.replicaID {
-		e.voterLogs = map[uint64]entryID{}
-	}
 	if nodes := e.group.GetPlacement().GetNodes(); len(nodes) > 0 && nodes[0] == e.group.host.config.Name {
 		e.campaign()
 	} else {

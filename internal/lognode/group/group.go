@@ -10,6 +10,7 @@ import (
 	"github.com/gunnarsen-visual/veclog/internal/base/shard"
 	"github.com/gunnarsen-visual/veclog/internal/cluster/rpc/logpb"
 	"github.com/gunnarsen-visual/veclog/internal/cluster/rpc/metapb"
+	"github.com/gunnarsen-visual/veclog/internal/cluster/rpc/peerpb"
 	"github.com/gunnarsen-visual/veclog/internal/lognode/admission"
 	"github.com/gunnarsen-visual/veclog/internal/lognode/logstore"
 )
@@ -39,12 +40,18 @@ type Group struct {
 	term atomic.Uint64
 	// servingTerm is set whenever leader is.
 	servingTerm atomic.Pointer[servingTerm]
+	// requirement is nil unless the replica may lack entries that an earlier process acknowledged.
+	requirement atomic.Pointer[peerpb.ReplicaRequirement]
 
 	raft        *raft.RawNode
 	role        raft.StateType
 	leaderID    uint64
 	commitIndex uint64
-	state       stateMachine
+	// initialCommitIndex is the stored commit index at the replica's opening.
+	initialCommitIndex uint64
+	// lastQueuedEntry is the last entry that this process has passed to the storage.
+	lastQueuedEntry entryID
+	state           stateMachine
 	// leader is nil unless this replica leads and has applied an entry of its own term.
 	leader   *leader
 	election election
@@ -152,9 +159,6 @@ func (g *Group) processReady() {
 func (g *Group) observeState(softState *raft.SoftState, hardState *raftpb.HardState) {
 	if softState != nil {
 		g.role, g.leaderID = softState.RaftState, softState.Lead
-		if g.leaderID != raft.None {
-			g.election.voterLogs = nil
-		}
 		if g.role != raft.StateLeader {
 			g.endLeadership()
 		}
@@ -205,6 +209,9 @@ func (g *Group) queueStorageUpdate(message *raftpb.Message) error {
 			return err
 		}
 		g.host.metrics.Snapshots.Inc()
+	}
+	if count := len(message.Entries); count > 0 {
+		g.lastQueuedEntry = entryID{term: message.Entries[count-1].GetTerm(), index: message.Entries[count-1].GetIndex()}
 	}
 	output := g.worker.output
 	output.updates = append(output.updates, logstore.NewUpdate(g.storage, message))

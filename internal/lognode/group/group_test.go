@@ -70,25 +70,30 @@ func TestShutdownDoesNotWaitForAFrozenGroup(t *testing.T) {
 	require.False(t, g.ContinueShutdown())
 }
 
-func TestRestartedLeaderHelpsOnlyTheLongestLogToWin(t *testing.T) {
+func TestRestartedReplicaHelpsOnlyTheLongestLogToWin(t *testing.T) {
 	g := newIdleGroup(t)
-	g.state.membership = &peerpb.Membership{Members: []*peerpb.Member{{ReplicaId: 1}, {ReplicaId: 2}, {ReplicaId: 3}, {ReplicaId: 4, Learner: true}}}
-	restart := func() { g.election = election{group: g, lastEntry: entryID{1, 5}, voterLogs: map[uint64]entryID{}} }
-	admit := func(messageType raftpb.MessageType, from, lastIndex uint64) bool {
-		return g.election.admitAfterLeadership(&raftpb.Message{Type: &messageType, From: &from, LogTerm: new(uint64(1)), Index: &lastIndex})
+	admit := func(messageType raftpb.MessageType, term, lastIndex uint64) bool {
+		return g.meetsRequirement(&raftpb.Message{Type: &messageType, Term: &term, LogTerm: &term, Index: &lastIndex})
 	}
-	restart()
-	require.False(t, admit(raftpb.MsgPreVoteResp, 2, 0), "replica 3 may hold an acknowledged entry")
-	require.True(t, admit(raftpb.MsgPreVoteResp, 3, 0))
+	// No time without a leader lifts a requirement.
+	g.election.leaderlessTicks = 100 * fastElectionTicks
+	g.SetRequirement(&peerpb.ReplicaRequirement{AwaitedNodes: []string{"other"}})
+	for messageType := range raftpb.MessageType_name {
+		require.False(t, admit(raftpb.MessageType(messageType), 2, 6), "the awaited node may hold an acknowledged entry")
+	}
 
-	restart()
-	require.False(t, admit(raftpb.MsgPreVote, 2, 5))
-	require.True(t, admit(raftpb.MsgPreVote, 3, 6))
-	require.False(t, admit(raftpb.MsgVote, 2, 5))
-	require.False(t, admit(raftpb.MsgPreVoteResp, 2, 0))
-	require.True(t, admit(raftpb.MsgVote, 3, 6))
-	g.election.leaderlessTicks = fastElectionTicks + 1
-	require.True(t, admit(raftpb.MsgVote, 2, 5), "replica 3 is absent")
+	g.SetRequirement(&peerpb.ReplicaRequirement{LogEnd: &peerpb.EntryID{Term: 2, Index: 6}})
+	for _, messageType := range []raftpb.MessageType{raftpb.MsgPreVote, raftpb.MsgVote} {
+		require.False(t, admit(messageType, 2, 5))
+		require.True(t, admit(messageType, 2, 6))
+	}
+	require.False(t, admit(raftpb.MsgApp, 1, 9), "the sender was deposed in term 2")
+	require.True(t, admit(raftpb.MsgApp, 2, 1))
+	require.False(t, admit(raftpb.MsgTimeoutNow, 2, 0))
+	g.election.lastEntry = entryID{2, 5}
+	require.False(t, admit(raftpb.MsgPreVoteResp, 3, 0))
+	g.election.lastEntry = entryID{2, 6}
+	require.True(t, admit(raftpb.MsgPreVoteResp, 3, 0))
 }
 
 func TestVoteRequestWaitsUntilItsTermIsDurable(t *testing.T) {

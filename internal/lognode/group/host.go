@@ -73,6 +73,9 @@ type Host struct {
 	metrics   *Metrics
 	admission *admissionControl
 
+	// unverifiedCollections is set by RequireVerification.
+	unverifiedCollections map[uint64]bool
+
 	isStopping atomic.Bool
 	// slowDiskUntil is the uptime until which the disk counts as slow.
 	slowDiskUntil atomic.Int64
@@ -116,6 +119,9 @@ func (h *Host) Tick() {
 	}
 	h.environment.StartRounds()
 }
+
+// GetName returns the node's name.
+func (h *Host) GetName() string { return h.config.Name }
 
 // Now returns the time of the Environment.
 func (h *Host) Now() time.Time { return h.environment.Now() }

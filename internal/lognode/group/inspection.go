@@ -36,10 +36,10 @@ func GetStatus(g *Group) Status {
 		return result
 	}
 	if result.LacksLeader = g.leaderID == raft.None; result.LacksLeader {
-		result.IsCatchingUp = !result.IsFrozen && g.election.leaderlessTicks <= fastElectionTicks
+		result.IsCatchingUp = !result.IsFrozen && (g.election.leaderlessTicks <= fastElectionTicks || g.awaitsReachableNodes())
 	} else {
 		member := membership.FindMember(g.state.membership, g.replicaID)
-		result.IsCatchingUp = !result.IsFrozen && (member == nil || member.Learner || g.state.appliedIndex < g.router.firstLeaderCommit)
+		result.IsCatchingUp = !result.IsFrozen && (member == nil || member.Learner || g.state.appliedIndex < g.router.firstLeaderCommit || g.GetRequirement() != nil)
 	}
 	return result
 }
@@ -54,10 +54,17 @@ func ListLeaderships(catalog *Catalog) (leaderships []*logpb.Leadership) {
 	return leaderships
 }
 
+// IsReplayingLog reports whether the replica has yet to apply entries that were stored as committed at its opening.
+func IsReplayingLog(g *Group) bool { return g.state.appliedIndex < g.initialCommitIndex }
+
 // DescribeReplica describes the applied state. DescribeUnappliedEntries completes the result.
 func DescribeReplica(g *Group) *peerpb.ReplicaDescription {
 	description := &peerpb.ReplicaDescription{
 		Group: g.id.Index, ReplicaId: g.replicaID, AppliedIndex: g.state.appliedIndex, Membership: g.state.membership,
+		Requirement: g.GetRequirement(),
+	}
+	if g.role == raft.StateLeader {
+		description.LastProposed = &peerpb.EntryID{Term: g.lastQueuedEntry.term, Index: g.lastQueuedEntry.index}
 	}
 	for _, s := range g.state.shards {
 		description.AppliedPositions = append(description.AppliedPositions, s.head)

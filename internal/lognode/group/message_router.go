@@ -83,7 +83,7 @@ func (m *messageRouter) receiveMessage(sender *Peer, message *raftpb.Message) {
 		m.routes[message.GetFrom()] = sender
 	}
 	g.election.applyCommitHint(message)
-	if !g.election.admitAfterLeadership(message) {
+	if !g.meetsRequirement(message) {
 		return
 	}
 	switch message.GetType() {

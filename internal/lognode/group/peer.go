@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"math"
+	"slices"
 	"strings"
 	"sync"
 	"sync/atomic"
@@ -38,6 +39,11 @@ type Peer struct {
 	// available is true while the probes succeed in both directions. No Raft message is exchanged with an
 	// unavailable peer, which turns a one-way partition into a symmetric one.
 	available atomic.Bool
+	// exclusionMutex orders Exclude with the changes of available to true, which recoveryCount counts.
+	exclusionMutex sync.Mutex
+	recoveryCount  atomic.Uint64
+	// isExcluded keeps the peer unavailable while the node's metapb.LogExclusions may list it.
+	isExcluded atomic.Bool
 	// diskHeadroom is the result of the peer's getDiskHeadroom, as of its last probe response. It is unlimited
 	// before the first.
 	diskHeadroom atomic.Int64
@@ -59,6 +65,8 @@ type PeerSet struct {
 	mutex  sync.Mutex
 	peers  []*Peer
 	byName map[string]*Peer
+	// excludedAtStart names the peers that Get creates as excluded.
+	excludedAtStart []string
 }
 
 // Get returns the peer with the given name, and connects to it on first use.
@@ -72,8 +80,10 @@ func (s *PeerSet) Get(name string) *Peer {
 		s.byName = map[string]*Peer{}
 	}
 	p := &Peer{host: s.host, name: strings.Clone(name), index: len(s.peers)}
-	p.reachable.Store(true)
-	p.available.Store(true)
+	isExcluded := slices.Contains(s.excludedAtStart, name)
+	p.isExcluded.Store(isExcluded)
+	p.reachable.Store(!isExcluded)
+	p.available.Store(!isExcluded)
 	p.diskHeadroom.Store(math.MaxInt64)
 	p.link = s.host.environment.Connect(p)
 	s.peers, s.byName[p.name] = append(s.peers, p), p
@@ -85,6 +95,47 @@ func (s *PeerSet) Find(name string) *Peer {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	return s.byName[name]
+}
+
+// List returns the peers in the order of their first use. The caller must not modify the result.
+func (s *PeerSet) List() []*Peer {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	return s.peers
+}
+
+// ExcludeAtStart must precede Get.
+func (s *PeerSet) ExcludeAtStart(names []string) { s.excludedAtStart = names }
+
+// IsReachable reports whether this node's probes of the peer succeed.
+func (p *Peer) IsReachable() bool { return p.reachable.Load() }
+
+// GetRecoveryCount returns how often the peer has become available again.
+func (p *Peer) GetRecoveryCount() uint64 { return p.recoveryCount.Load() }
+
+// Exclude keeps the peer unavailable until Readmit. It fails if the peer has been available since recoveryCount was read.
+func (p *Peer) Exclude(recoveryCount uint64) bool {
+	p.exclusionMutex.Lock()
+	defer p.exclusionMutex.Unlock()
+	p.isExcluded.Store(!p.available.Load() && p.recoveryCount.Load() == recoveryCount)
+	return p.isExcluded.Load()
+}
+
+// IsExcluded reports whether the peer stays unavailable until Readmit.
+func (p *Peer) IsExcluded() bool { return p.isExcluded.Load() }
+
+// Readmit lets the next probe response make the peer available.
+func (p *Peer) Readmit() { p.isExcluded.Store(false) }
+
+// markAvailable reports whether the peer has become available.
+func (p *Peer) markAvailable() bool {
+	p.exclusionMutex.Lock()
+	defer p.exclusionMutex.Unlock()
+	if p.isExcluded.Load() || p.available.Swap(true) {
+		return false
+	}
+	p.recoveryCount.Add(1)
+	return true
 }
 
 // GetName returns the peer's node name.
@@ -124,7 +175,7 @@ func (p *Peer) HandleProbeResponse(response *peerpb.ProbeResponse) {
 	p.reachable.Store(true)
 	if !response.ReachesSender {
 		p.markUnavailable(errOneWayPartition)
-	} else if !p.available.Swap(true) {
+	} else if p.markAvailable() {
 		p.host.config.Logger.Info("log peer is available", "peer", p.name)
 		p.host.activateAllGroups()
 	}
@@ -158,7 +209,7 @@ func (h *Host) AnswerProbe(request *peerpb.ProbeRequest, includesDisk bool) (*pe
 	sender := h.Peers.Get(request.Sender)
 	response := &peerpb.ProbeResponse{
 		Terms:             make([]uint64, count),
-		ReachesSender:     sender.reachable.Load(),
+		ReachesSender:     sender.reachable.Load() && !sender.isExcluded.Load(),
 		DiskHeadroomBytes: h.admission.getDiskHeadroom(),
 		AcceptsLeadership: h.acceptsLeadership(),
 		Stopping:          h.isStopping.Load(),
@@ -169,8 +220,11 @@ func (h *Host) AnswerProbe(request *peerpb.ProbeRequest, includesDisk bool) (*pe
 	}
 	for index, groupIndex := range request.Groups {
 		g := h.Catalog.GetCollection(request.CollectionIds[index]).GetGroup(groupIndex)
-		if g != nil && g.replicaID == request.ReplicaIds[index] {
-			response.Terms[index] = g.term.Load()
+		if g == nil || g.replicaID != request.ReplicaIds[index] {
+			continue
+		}
+		if requirement, term := g.GetRequirement(), g.term.Load(); admitsTerm(requirement, term) {
+			response.Terms[index] = term
 		}
 	}
 	return response, nil

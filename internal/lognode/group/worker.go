@@ -91,6 +91,18 @@ func (w *Worker) RunRound(now time.Time, tasks []func(), output *Output) {
 // ListGroups iterates over the open replicas. Only a task of the worker may call it.
 func (w *Worker) ListGroups() iter.Seq[*Group] { return slices.Values(w.orderedGroups) }
 
+// ListCollectionGroups is ListGroups for one collection.
+func (w *Worker) ListCollectionGroups(collectionID uint64) iter.Seq[*Group] {
+	return func(yield func(*Group) bool) {
+		c := w.host.Catalog.GetCollection(collectionID)
+		for index := uint32(0); c != nil && index < c.schema.LogGroupCount; index++ {
+			if g := c.GetGroup(index); g != nil && g.worker == w && !yield(g) {
+				return
+			}
+		}
+	}
+}
+
 func (w *Worker) removeGroup(g *Group) {
 	delete(w.groups, g.id)
 	w.orderedGroups = slices.DeleteFunc(slices.Clone(w.orderedGroups), func(other *Group) bool { return other == g })

@@ -21,10 +21,8 @@ type volume struct {
 	pageEnds []int32
 	// frameEnds[i] is the end in data of the frame with sync counter i+1.
 	frameEnds []int
-	// announcedCounter is the highest sync counter that has accompanied a message.
-	announcedCounter uint64
-	// hasLed is set once a replica on the volume has sent entries.
-	hasLed bool
+	// hasLostFrames is set by rollBack.
+	hasLostFrames bool
 }
 
 func (c *cluster) createVolume() *volume {
@@ -80,7 +78,7 @@ func (v *volume) rollBack(frameCount int) {
 	if frameCount > 0 {
 		size = v.frameEnds[frameCount-1]
 	}
-	v.data, v.frameEnds = v.data[:size:size], v.frameEnds[:frameCount]
+	v.data, v.frameEnds, v.hasLostFrames = v.data[:size:size], v.frameEnds[:frameCount], true
 }
 
 // batch is the appends of one group commit.
@@ -101,6 +99,8 @@ type simulatedWAL struct {
 	next      batch
 	// spareBuffer is the payload of the last completed batch.
 	spareBuffer []byte
+	// No write that begins before hangEndTime ends before it.
+	hangEndTime time.Duration
 }
 
 func (w *simulatedWAL) replay(apply wal.ApplyFunc) (logstore.Log, error) {
@@ -133,8 +133,22 @@ func (w *simulatedWAL) startSync() {
 		if duration = p.DrawDuration(p.parameters.maxSyncDuration); p.DrawFault(p.parameters.slowSyncRate) {
 			duration = p.DrawDuration(maxFaultDuration)
 		}
+		duration = max(duration, w.hangEndTime-p.Now)
 	}
-	p.scheduleHandler(duration, w.finishSync)
+	started := w.syncing
+	p.scheduleHandler(duration, func() {
+		if w.syncing == started {
+			w.finishSync()
+		}
+	})
+}
+
+// Sync takes no time, because its callers cannot wait.
+func (w *simulatedWAL) Sync() error {
+	for w.syncing != nil {
+		w.finishSync()
+	}
+	return nil
 }
 
 func (w *simulatedWAL) finishSync() {

@@ -13,7 +13,7 @@ var faultKinds = []func(*cluster){
 	(*cluster).crashNode, (*cluster).crashAllNodes, (*cluster).stopNode, (*cluster).pauseNode,
 	(*cluster).cutLink, (*cluster).splitNetwork, (*cluster).moveGroup, (*cluster).restartConsumer,
 	(*cluster).eraseDisk, (*cluster).loseSyncs, (*cluster).detachDisk, (*cluster).detachAllDisks,
-	(*cluster).loseQuorum, (*cluster).closeProducer,
+	(*cluster).loseQuorum, (*cluster).closeProducer, (*cluster).loseSyncsAndWitness, (*cluster).cutMetadata,
 }
 
 // drawFaultKinds returns a multiset, so that a run has few kinds and repeats them.
@@ -96,6 +96,13 @@ func (c *cluster) splitNetwork() {
 	}
 }
 
+// cutMetadata separates one running log node, or all, from the meta nodes.
+func (c *cluster) cutMetadata() {
+	for _, m := range harness.DrawChoice(c.Random, c.machines, []*machine{c.drawMachine()}) {
+		m.metadataCutUntil = c.Now + maxFaultDuration
+	}
+}
+
 func (c *cluster) restartConsumer() {
 	if index := c.Random.IntN(len(c.shards)); c.Random.IntN(2) == 0 {
 		c.readers[index].restart()
@@ -108,7 +115,7 @@ func (c *cluster) closeProducer() { harness.DrawChoice(c.Random, c.gateways...).
 
 // beginDiskLoss reports whether every group can survive the loss of one disk, which the caller must then cause.
 func (c *cluster) beginDiskLoss() bool {
-	if c.isDiskDetached {
+	if c.isDiskDetached || c.isDiskLossPending {
 		return false
 	}
 	for groupIndex := range c.schema.LogGroupCount {
@@ -126,7 +133,7 @@ func (c *cluster) beginDiskLoss() bool {
 func (c *cluster) isRepaired(groupIndex uint32) bool {
 	var latest *peerpb.ReplicaDescription
 	for _, m := range c.machines {
-		if m.node == nil || m.node.wal.syncing != nil || slices.ContainsFunc(m.node.links, (*link).hasOutdatedDisk) {
+		if m.node == nil || m.node.wal.syncing != nil || slices.ContainsFunc(m.node.links, (*link).hasOutdatedDisk) || m.mayFailLateCheck() {
 			return false
 		}
 		g := m.getGroup(groupIndex)
@@ -134,7 +141,7 @@ func (c *cluster) isRepaired(groupIndex uint32) bool {
 			continue
 		}
 		replica := group.DescribeReplica(g)
-		if group.DescribeUnappliedEntries(g, replica) != nil || len(replica.UnappliedMemberships) > 0 {
+		if group.DescribeUnappliedEntries(g, replica) != nil || len(replica.UnappliedMemberships) > 0 || replica.Requirement != nil {
 			return false
 		}
 		if replica.AppliedIndex > latest.GetAppliedIndex() {
@@ -142,6 +149,11 @@ func (c *cluster) isRepaired(groupIndex uint32) bool {
 		}
 	}
 	return c.areVotersIntact(groupIndex, latest.GetMembership())
+}
+
+// mayFailLateCheck reports whether a returning peer may yet show that the running node's disk is old.
+func (m *machine) mayFailLateCheck() bool {
+	return m.mayHaveOldDisk() && m.node.counters.HasStoredStarts()
 }
 
 // hasOutdatedDisk reports whether the link's node takes an earlier disk for the peer's current one.
@@ -162,7 +174,7 @@ func (c *cluster) eraseDisk() {
 func (c *cluster) loseSyncs() {
 	if m := c.drawMachine(); c.beginDiskLoss() {
 		m.restart(c.drawFaultDuration())
-		m.losesSyncs = true
+		m.lostFrameCount = 1 + c.Random.IntN(harness.DrawChoice(c.Random, 2, 8, 64))
 	}
 }
 

@@ -1,7 +1,7 @@
 package logcluster
 
 import (
-	"fmt"
+	"errors"
 	"slices"
 	"time"
 
@@ -55,11 +55,16 @@ func (m *machine) openNode() *logNode {
 	return n
 }
 
-func (n *logNode) start() {
-	n.counters.Attach(n.store)
+func (n *logNode) start(check *diskcheck.Check) {
+	startCounter := diskcheck.GetOwnCounter(n.store)
+	n.counters.StoresStarts = true
+	if n.counters.Attach(n.store); n.counters.HasStoredStarts() {
+		harness.CheckNoError(n.store.Sync())
+	}
 	config := n.parameters.host
 	config.Name, config.Seed = n.machine.name, n.Random.Uint64()
 	n.host, n.tasks = group.NewHost(config, environment{n}), make([][]func(), config.WorkerCount)
+	n.prepareVerification(check, startCounter)
 	n.host.Start(n.store, n.machine.registered, n.parameters.limits, n.metrics)
 	n.host.Catalog.Apply(n.metadata.catalogState)
 	for _, s := range n.shards {
@@ -71,10 +76,10 @@ func (n *logNode) start() {
 }
 
 func (n *logNode) tick() {
-	if loss := n.machine.loss; loss != nil {
-		loss.tickCount++
-	}
 	n.host.Tick()
+	for g := range n.host.Catalog.ListGroups() {
+		n.RecordBranchIf(n.wal.volume.hasLostFrames && len(group.ListAwaitedNodes(g)) > 0, branchAwaitedWitness)
+	}
 	for _, l := range n.links {
 		l.tick()
 	}
@@ -89,7 +94,8 @@ func (e environment) Now() time.Time { return e.node.GetTime() }
 func (e environment) AfterFunc(delay time.Duration, f func()) { e.node.scheduleHandler(delay, f) }
 
 func (e environment) Abort(cause error) {
-	panic(fmt.Sprintf("%s aborts: %v", e.node.machine.name, cause))
+	harness.CheckCondition(errors.Is(cause, diskcheck.ErrOldDisk), "%s aborts: %v", e.node.machine.name, cause)
+	e.node.exitWithOldDisk(cause)
 }
 
 func (e environment) QueueTask(w *group.Worker, task func()) {
@@ -120,9 +126,6 @@ func (n *logNode) runRound() {
 			n.tasks[index] = nil
 			w.RunRound(n.GetTime(), tasks, &n.output)
 		}
-	}
-	if n.machine.loss != nil {
-		n.machine.followLoss()
 	}
 	n.output.Flush(n.host)
 	n.serveCalls()
@@ -167,7 +170,7 @@ func (n *logNode) receiveMessages(senderName string, counter *peerpb.SyncCounter
 
 // publishSyncCounters sometimes fails to reach the meta nodes.
 func (n *logNode) publishSyncCounters() {
-	if n.DrawFault(0.3) {
+	if n.DrawFault(0.3) || n.Now < n.machine.metadataCutUntil {
 		return
 	}
 	n.machine.raiseSyncCounter(diskcheck.GetOwnCounter(n.store))

@@ -1,6 +1,7 @@
 package logcluster
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -9,7 +10,6 @@ import (
 	"github.com/gunnarsen-visual/veclog/internal/cluster/rpc/peerpb"
 	"github.com/gunnarsen-visual/veclog/internal/lognode/diskcheck"
 	"github.com/gunnarsen-visual/veclog/internal/lognode/group"
-	"github.com/gunnarsen-visual/veclog/internal/lognode/logstore"
 	"github.com/gunnarsen-visual/veclog/test/simulation/harness"
 )
 
@@ -22,16 +22,17 @@ type machine struct {
 	node *logNode
 	// volume is what the next start finds. detached is the real volume while it is not mounted.
 	volume, detached *volume
-	// losesSyncs makes the next start find an earlier state of the volume.
-	losesSyncs bool
-	// loss is nil unless the node runs on an old disk that has passed the check.
-	loss *unannouncedLoss
+	// lostFrameCount makes the next start find an earlier state of the volume.
+	lostFrameCount int
+	// metadataCutUntil is the time until which the running node writes nothing to the metadata store.
+	metadataCutUntil time.Duration
 	// startCount invalidates the scheduled start, if there is one.
 	startCount int
 
-	// registered and registeredCounter are in the metadata store.
+	// The remaining fields are in the metadata store.
 	registered        *metapb.LogDisk
 	registeredCounter uint64
+	exclusions        *metapb.LogExclusions
 }
 
 func (m *machine) scheduleStart(delay time.Duration) {
@@ -51,9 +52,6 @@ func (m *machine) restart(downtime time.Duration) {
 	if n == nil {
 		return
 	}
-	if m.loss != nil {
-		panic(errUndetectable)
-	}
 	m.TraceEvent("%s: crash", m.name)
 	n.isCrashed, m.node = true, nil
 	n.wal.crash()
@@ -66,10 +64,18 @@ func (m *machine) restart(downtime time.Duration) {
 
 func (m *machine) isStopping() bool { return m.node != nil && m.node.host.IsStopping() }
 
+// findWitness returns nil unless the peer answers the machine's calls.
+func (m *machine) findWitness(name string) *logNode {
+	if other := m.getMachine(name); other.node != nil && other.node.resumeTime <= m.Now && !m.isCut(m.endpoint, other.endpoint) {
+		return other.node
+	}
+	return nil
+}
+
 // listWitnesses returns the peers that answer the disk check.
 func (m *machine) listWitnesses() (witnesses []*logNode) {
 	for _, other := range m.machines {
-		if n := other.node; n != nil && n.resumeTime <= m.Now && !m.isCut(m.endpoint, other.endpoint) {
+		if n := m.findWitness(other.name); n != nil {
 			witnesses = append(witnesses, n)
 		}
 	}
@@ -78,13 +84,13 @@ func (m *machine) listWitnesses() (witnesses []*logNode) {
 
 // start follows the order of the real node's openVerifiedStore.
 func (m *machine) start() {
-	if m.losesSyncs {
-		m.losesSyncs = false
-		m.rollBackVolume()
+	if m.lostFrameCount > 0 {
+		m.rollBackVolume(m.lostFrameCount)
+		m.lostFrameCount = 0
 	}
 	check := &diskcheck.Check{Registered: m.registered, SyncCounter: m.registeredCounter, PlacedIDs: []uint64{collectionID}}
 	n := m.openNode()
-	if err := m.checkDisk(check, n.store.GetIdentity()); err != nil {
+	if err := m.checkDisk(check, n); err != nil {
 		m.TraceEvent("%s: quarantine: %v", m.name, err)
 		check.RejectStore(n.store.GetIdentity())
 		m.volume = m.createVolume()
@@ -96,16 +102,27 @@ func (m *machine) start() {
 	}
 	m.TraceEvent("%s: start on store %d, generation %d", m.name, m.volume.storeID, m.registered.Generation)
 	m.volume.clusterID, m.node = clusterID, n
-	n.start()
+	m.RecordBranchIf(m.volume.hasLostFrames, branchUndetectedLoss)
+	n.start(check)
 }
 
-func (m *machine) checkDisk(check *diskcheck.Check, identity logstore.Identity) error {
+func (m *machine) checkDisk(check *diskcheck.Check, n *logNode) error {
+	identity := n.store.GetIdentity()
 	if needsWitnesses, err := check.CompareRegistration(identity); !needsWitnesses {
 		m.RecordBranchIf(err != nil, branchOldByMetadata)
 		return err
 	}
-	for _, witness := range m.listWitnesses() {
-		if err := diskcheck.CompareWitness(check.DescribeStart(identity), witness.machine.name, witness.counters.Get(m.name)); err != nil {
+	start := check.DescribeStart(identity)
+	for _, other := range m.machines {
+		witness := m.findWitness(other.name)
+		if witness == nil {
+			if other != m {
+				n.counters.AddUnconfirmedStart(other.name, start)
+			}
+			continue
+		}
+		recorded, firstStart := witness.counters.Get(m.name), cmp.Or(n.counters.GetUnconfirmedStart(other.name), start)
+		if err := cmp.Or(diskcheck.CompareWitness(firstStart, other.name, recorded), diskcheck.CompareWitness(start, other.name, recorded)); err != nil {
 			m.RecordBranchIf(identity.StoreID == m.registered.StoreId, branchOldByWitness)
 			m.RecordBranchIf(identity.StoreID != m.registered.StoreId, branchRefusedReinstatement)
 			return err

@@ -185,20 +185,18 @@ func (l *link) SendMessages(messages []group.Message) {
 
 func (l *link) sendOnConnection(c **connection, messages []group.Message) {
 	n := l.node
-	if len(messages) == 0 {
+	if len(messages) == 0 || !n.checkDiskWithLatePeer(l.peer.GetName()) {
 		return
 	}
 	if *c == nil {
 		*c = n.connect(n.getMachine(l.peer.GetName()), func() { *c = nil })
 	}
-	counter, v := diskcheck.GetOwnCounter(n.store), n.wal.volume
-	v.announcedCounter = max(v.announcedCounter, counter.Value)
+	counter := diskcheck.GetOwnCounter(n.store)
 	size := 0
 	for _, message := range messages {
 		size += group.GetPayloadSize(message.Raft)
 		// The recipient's Raft may keep and extend the slice.
 		message.Raft.Entries = slices.Clone(message.Raft.Entries)
-		v.hasLed = v.hasLed || len(message.Raft.Entries) > 0
 	}
 	(*c).sendPayloadRequest(size, func(recipient *logNode) { recipient.receiveMessages(n.machine.name, counter, messages) })
 }

@@ -1,74 +1,80 @@
 package logcluster
 
 import (
-	"cmp"
-	"errors"
-
-	"go.etcd.io/raft/v3"
-
-	"github.com/gunnarsen-visual/veclog/internal/lognode/group"
+	"github.com/gunnarsen-visual/veclog/internal/lognode/diskcheck"
 	"github.com/gunnarsen-visual/veclog/test/simulation/harness"
 )
 
-// docs/design.md names the one old disk that is undetectable: it has lost only writes that the meta nodes had
-// not recorded, and every peer that saw those writes is absent. The simulation avoids that case where it can predict
-// it, and otherwise ends the run when the case arises.
-
-// errUndetectable ends a run without a violation.
-var errUndetectable = errors.New("an old disk has become undetectable")
-
-// maxLeaderlessTicks is the time after which a restarted leader regards a silent voter as absent.
-const maxLeaderlessTicks = 20
-
-// unannouncedLoss describes a node whose disk has lost writes that no peer has a sync counter for.
-type unannouncedLoss struct {
-	// heads holds each shard's committed head at the time of the loss. The node is safe once it has applied them.
-	heads []uint64
-	// leaderIDs holds the first leader that the node has seen of each group.
-	leaderIDs []uint64
-	tickCount int
-}
-
-// rollBackVolume removes the last frames of the volume, unless no witness of their announcement would answer.
-func (m *machine) rollBackVolume() {
-	v, recordedCounter := m.volume, m.registeredCounter
-	for _, witness := range m.listWitnesses() {
-		if counter := witness.counters.Get(m.name); counter.StoreId == v.storeID {
-			recordedCounter = max(recordedCounter, counter.Value)
-		}
-	}
-	frameCount := max(len(v.frameEnds)-1-m.Random.IntN(harness.DrawChoice(m.Random, 2, 8, 64)), 0)
-	if uint64(frameCount) >= recordedCounter && uint64(frameCount) < v.announcedCounter {
-		return
-	}
+// rollBackVolume removes the last frames of the volume. The WAL's recovery discards a corrupt last frame, so a count of 1 stands for that too.
+func (m *machine) rollBackVolume(lostFrameCount int) {
+	v := m.volume
+	frameCount := max(len(v.frameEnds)-lostFrameCount, 0)
 	m.TraceEvent("%s: the disk returns with %d of %d frames", m.name, frameCount, len(v.frameEnds))
 	v.rollBack(frameCount)
-	if uint64(frameCount) >= recordedCounter && v.hasLed {
-		m.RecordBranch(branchUnannouncedLoss)
-		m.loss = &unannouncedLoss{leaderIDs: make([]uint64, m.schema.LogGroupCount)}
-		for _, s := range m.shards {
-			m.loss.heads = append(m.loss.heads, s.committedHead)
+}
+
+// loseSyncsAndWitness lets two replicas of a group commit without the third. One of the two then loses its last frames, while the
+// other crashes, pauses or has a hung disk.
+func (c *cluster) loseSyncsAndWitness() {
+	if !c.beginDiskLoss() {
+		return
+	}
+	nodes, order := harness.DrawChoice(c.Random, c.metadata.placement.Groups...).Nodes, c.Random.Perm(3)
+	lagging, damaged, witness := c.getMachine(nodes[order[0]]), c.getMachine(nodes[order[1]]), c.getMachine(nodes[order[2]])
+	lag := c.DrawDuration(maxFaultDuration)
+	if c.Random.IntN(2) == 0 || lagging.node == nil {
+		lagging.restart(lag)
+	} else {
+		lagging.node.pause(lag)
+	}
+	c.isDiskLossPending = true
+	c.ScheduleEvent(lag, func() {
+		if c.isDiskLossPending = false; c.IsHealed {
+			return
 		}
+		damaged.restart(c.DrawDuration(maxBreakDelay))
+		damaged.lostFrameCount = 1 + c.Random.IntN(harness.DrawChoice(c.Random, 1, 4))
+		switch absence := c.DrawDuration(2 * maxFaultDuration); {
+		case witness.node == nil || c.Random.IntN(2) == 0:
+			witness.restart(absence)
+		case c.Random.IntN(2) == 0:
+			witness.node.pause(absence)
+		default:
+			witness.node.wal.hangEndTime = c.Now + absence
+		}
+	})
+}
+
+// checkDiskWithLatePeer reports whether the peer has confirmed every start of the node's disk, as the real node's method does.
+func (n *logNode) checkDiskWithLatePeer(peerName string) bool {
+	start := n.counters.GetUnconfirmedStart(peerName)
+	if start == nil {
+		return true
+	}
+	witness := n.machine.findWitness(peerName)
+	if witness == nil {
+		return false
+	}
+	if err := diskcheck.CompareWitness(start, peerName, witness.counters.Get(n.machine.name)); err != nil {
+		n.exitWithOldDisk(err)
+		return false
+	}
+	n.counters.ConfirmStart(peerName)
+	harness.CheckNoError(n.store.Sync())
+	return true
+}
+
+// exitWithOldDisk makes the next start quarantine the volume.
+func (n *logNode) exitWithOldDisk(cause error) {
+	if m := n.machine; m.node == n {
+		harness.CheckCondition(m.mayHaveOldDisk(), "%s rejects an intact disk: %v", m.name, cause)
+		n.RecordBranch(branchOldByLateWitness)
+		m.registeredCounter = diskcheck.InvalidSyncCounter
+		m.restart(n.DrawDuration(maxBreakDelay))
 	}
 }
 
-// followLoss ends the run if the peer that holds the lost writes may be absent from an election that the node joins.
-func (m *machine) followLoss() {
-	isCaughtUp := true
-	for index := range m.loss.leaderIDs {
-		g := m.getGroup(uint32(index))
-		if g == nil {
-			continue
-		}
-		leaderID, firstLeaderID := group.GetStatus(g).LeaderID, &m.loss.leaderIDs[index]
-		if *firstLeaderID = cmp.Or(*firstLeaderID, leaderID); leaderID != *firstLeaderID || leaderID == raft.None && m.loss.tickCount >= maxLeaderlessTicks {
-			panic(errUndetectable)
-		}
-		for slot, position := range group.DescribeReplica(g).AppliedPositions {
-			isCaughtUp = isCaughtUp && leaderID != raft.None && position >= m.loss.heads[index+slot*len(m.loss.leaderIDs)]
-		}
-	}
-	if isCaughtUp && m.loss.tickCount > 0 {
-		m.loss = nil
-	}
+// mayHaveOldDisk reports whether the running node's volume has lost frames, or was reinstated after another.
+func (m *machine) mayHaveOldDisk() bool {
+	return m.volume.hasLostFrames || m.registered.Generation <= m.registered.HighestEarlierGeneration
 }

@@ -14,7 +14,6 @@ import (
 	"github.com/gunnarsen-visual/veclog/internal/cluster/rpc/metapb"
 	"github.com/gunnarsen-visual/veclog/internal/cluster/rpc/peerpb"
 	"github.com/gunnarsen-visual/veclog/internal/format/manifest"
-	"github.com/gunnarsen-visual/veclog/internal/lognode/group"
 	"github.com/gunnarsen-visual/veclog/internal/lognode/logentry"
 	"github.com/gunnarsen-visual/veclog/test/simulation/harness"
 )
@@ -35,7 +34,7 @@ type operator struct {
 // during which they may return.
 func (c *cluster) loseQuorum() {
 	o := c.operator
-	if o.isStarted || c.isDiskDetached {
+	if o.isStarted || c.isDiskDetached || c.isDiskLossPending {
 		return
 	}
 	o.isStarted, o.isRunning = true, true
@@ -98,13 +97,7 @@ func (o *operator) describeNode(m *machine, freeze bool) (report quorumrecovery.
 	if n == nil || n.isCrashed {
 		return quorumrecovery.NodeReport{Err: errNoAnswer}
 	}
-	for g := range n.host.Catalog.ListGroups() {
-		replica := group.DescribeReplica(g)
-		if err := group.DescribeUnappliedEntries(g, replica); err != nil {
-			return quorumrecovery.NodeReport{Err: err}
-		}
-		report.Replicas = append(report.Replicas, replica)
-	}
+	report.Replicas, report.Err = n.describeReplicas()
 	return report
 }
 

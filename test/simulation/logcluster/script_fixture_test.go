@@ -39,6 +39,7 @@ func runScript(t *testing.T, groupCount uint32, script func(*scriptedCluster)) {
 		defer c.RecoverViolation(seed, &err)
 		c.startMachines(groupCount)
 		script(c)
+		c.finishSteps()
 		return struct{}{}, nil
 	}, func(struct{}) {}))
 }

@@ -30,6 +30,8 @@ func TestIsolatedLeaderConfirmsNothingAndForgetsItsProposals(t *testing.T) {
 		clear(c.cutUntil[:])
 		others[0].crash()
 		c.commitWrite(c.createWrite(0))
+		// Otherwise the first node would wait for the second after its restart.
+		c.advanceUntil("the crashed node is excluded", func() bool { return slices.Contains(others[1].exclusions.ExcludedNodes, others[0].name) })
 		others[1].crash()
 		others[0].scheduleStart(0)
 		position := c.commitWrite(lost)

@@ -48,8 +48,6 @@ func init() { cryptorand.Reader = constantReader{} }
 // Result summarizes a run.
 type Result struct {
 	AcknowledgedCount, HeadCount, FaultCount int64
-	// UndetectableCount is the number of runs that errUndetectable has ended.
-	UndetectableCount int64
 	// MaxConvergenceTime is the longest time from the last fault until convergence.
 	MaxConvergenceTime time.Duration
 	BranchCounts       harness.BranchCounts
@@ -59,7 +57,6 @@ type Result struct {
 func (r *Result) Add(other Result) {
 	r.AcknowledgedCount += other.AcknowledgedCount
 	r.HeadCount += other.HeadCount
-	r.UndetectableCount += other.UndetectableCount
 	r.FaultCount += other.FaultCount
 	r.MaxConvergenceTime = max(r.MaxConvergenceTime, other.MaxConvergenceTime)
 	r.BranchCounts.Add(other.BranchCounts)
@@ -98,7 +95,12 @@ type cluster struct {
 	// hasLostDisk is set from a disk's loss until the groups are seen to be repaired, and isDiskDetached while a
 	// volume that will return is not mounted. No other disk is lost meanwhile.
 	hasLostDisk, isDiskDetached bool
-	lastStoreID                 uint64
+	// isDiskLossPending is set from the choice of a disk until its loss, if that is delayed.
+	isDiskLossPending bool
+	lastStoreID       uint64
+	// runningStepCount counts the tasks of repeatStep, which starts none once hasEnded is set.
+	runningStepCount int
+	hasEnded         bool
 
 	shards   []*shardModel
 	objects  objectstore.Store
@@ -114,12 +116,6 @@ var metricsPool = sync.Pool{New: func() any { return group.NewMetrics(promauto.W
 func Run(seed uint64, trace func(line string)) (result Result, err error) {
 	c := &cluster{World: harness.NewWorld(seed, trace), objects: objectstore.NewMemory(), metrics: metricsPool.Get().(*group.Metrics)}
 	defer metricsPool.Put(c.metrics)
-	defer func() {
-		if errors.Is(err, errUndetectable) {
-			c.result.UndetectableCount++
-			result, err = c.result, nil
-		}
-	}()
 	defer c.RecoverViolation(seed, &err)
 	c.result.BranchCounts = c.BranchCounts
 	c.parameters = c.drawParameters()
@@ -131,6 +127,7 @@ func Run(seed uint64, trace func(line string)) (result Result, err error) {
 		c.AdvanceClock(max(g.resumeTime-c.Now, 0))
 	}
 	c.awaitConvergence()
+	c.finishSteps()
 	return c.result, nil
 }
 

@@ -30,7 +30,6 @@ func runSeedsFrom(t *testing.T, first uint64) Result {
 	require.NoError(t, harness.RunSeeds(first, *scheduleCount, Run, total.Add), "to see the trace: go test ./test/simulation/logcluster -v -run TestReplay -seed SEED")
 	t.Logf("%d seeds from %d: %d faults, %d acknowledgements, %d confirmed heads; convergence took at most %s",
 		*scheduleCount, first, total.FaultCount, total.AcknowledgedCount, total.HeadCount, total.MaxConvergenceTime)
-	t.Logf("%d runs ended early, at an undetectable old disk", total.UndetectableCount)
 	return total
 }
 

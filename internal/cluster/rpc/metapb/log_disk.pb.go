@@ -116,7 +116,7 @@ func (x *LogDisk) GetHighestEarlierGeneration() uint64 {
 // LogExclusions tells a restarted log node which peers it need not wait for. Feature version 4.
 type LogExclusions struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	// Rises with each write. The high 32 bits count the node's starts.
+	// Rises with each write, also across the node's restarts.
 	Version uint64 `protobuf:"varint,1,opt,name=version,proto3" json:"version,omitempty"`
 	// The node exchanges no Raft message with these peers until it has replaced or revoked this version. In each group that
 	// it shares with one of them, the other voters have stored every entry that the two may have committed.

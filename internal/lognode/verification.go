@@ -1,0 +1,170 @@
+package lognode
+
+import (
+	"context"
+	"errors"
+	"slices"
+	"sync"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+
+	"github.com/gunnarsen-visual/veclog/internal/cluster/feature"
+	"github.com/gunnarsen-visual/veclog/internal/cluster/rpc/metapb"
+	"github.com/gunnarsen-visual/veclog/internal/cluster/rpc/peerpb"
+	"github.com/gunnarsen-visual/veclog/internal/lognode/diskcheck"
+	"github.com/gunnarsen-visual/veclog/internal/lognode/verification"
+)
+
+const (
+	// peerCallTimeout bounds one DescribeReplicas or RevokeExclusions call.
+	peerCallTimeout = 2 * time.Second
+	// maxDescribeCalls is the number of concurrent DescribeReplicas calls to one node.
+	maxDescribeCalls     = 16
+	metadataWriteTimeout = 3 * time.Second
+)
+
+var errMetadataUnreachable = errors.New("the node reaches no quorum of meta nodes")
+
+// prepareVerification sets n.verifier and n.excluder. startCounter describes the store before this process wrote to it.
+func (n *logNode) prepareVerification(ctx context.Context, check *diskcheck.Check, startCounter *peerpb.SyncCounter) error {
+	exclusions, firstVersion, err := n.runtime.Meta.RecordLogStart(ctx)
+	if err != nil {
+		return err
+	}
+	isAbsent := func(name string) bool { return n.syncCounters.GetUnconfirmedStart(name) != nil }
+	start := verification.Start{Check: check, Counter: startCounter, Exclusions: exclusions, FirstVersion: firstVersion, IsAbsent: isAbsent}
+	if !n.storesExclusions() {
+		// No record can exist yet. A wait for a node that failed long ago would make an upgrade beside it lose every quorum.
+		state := n.runtime.Catalog.GetState()
+		start.PresumedExclusions = slices.DeleteFunc(state.ListNodeNames(metapb.RoleLog), func(name string) bool { return !isAbsent(name) || state.LiveNodes[name] })
+	}
+	n.verifier, n.excluder = verification.Prepare(n.host, verificationOperations{n}, start)
+	if !n.storesExclusions() {
+		return nil
+	}
+	return n.excluder.StoreInitialExclusions(func(record *metapb.LogExclusions) error { return n.runtime.Meta.PutLogExclusions(ctx, n.name, record) })
+}
+
+// storesExclusions is false while an earlier release, which would not honor the record, can replace this process.
+func (n *logNode) storesExclusions() bool {
+	return n.runtime.Catalog.GetState().FeatureVersion >= feature.Version4
+}
+
+func (n *logNode) updateExclusions() {
+	if n.storesExclusions() {
+		n.excluder.RunStep()
+	}
+}
+
+// recordCleanStop runs after the workers have stopped.
+func (n *logNode) recordCleanStop() {
+	if !n.storesExclusions() {
+		return
+	}
+	if err := n.excluder.RecordCleanStop(diskcheck.GetOwnCounter(n.store)); err != nil {
+		n.logger.Info("could not record the clean stop; the next start compares the replicas with their peers", "error", err)
+	}
+}
+
+// verificationOperations implements verification.Operations.
+type verificationOperations struct{ node *logNode }
+
+func (o verificationOperations) DescribeReplicas(sources []verification.Source) map[verification.Source]*peerpb.DescribeReplicasResponse {
+	sourcesByNode := map[string][]verification.Source{}
+	for _, source := range sources {
+		sourcesByNode[source.Node] = append(sourcesByNode[source.Node], source)
+	}
+	responses := map[verification.Source]*peerpb.DescribeReplicasResponse{}
+	var mutex sync.Mutex
+	var nodes sync.WaitGroup
+	for _, nodeSources := range sourcesByNode {
+		nodes.Go(func() {
+			calls, ctx := errgroup.WithContext(o.node.ctx)
+			calls.SetLimit(maxDescribeCalls)
+			for _, source := range nodeSources {
+				calls.Go(func() error {
+					response, err := o.describeSource(ctx, source)
+					mutex.Lock()
+					defer mutex.Unlock()
+					if err == nil {
+						responses[source] = response
+					} else if errors.Is(err, context.DeadlineExceeded) || status.Code(err) == codes.DeadlineExceeded {
+						return err // This cancels the node's other calls, so that it costs one timeout.
+					}
+					return nil
+				})
+			}
+			if err := calls.Wait(); err != nil {
+				o.node.logger.Debug("a log node did not describe its replicas", "peer", nodeSources[0].Node, "error", err)
+			}
+		})
+	}
+	nodes.Wait()
+	return responses
+}
+
+func (o verificationOperations) describeSource(ctx context.Context, source verification.Source) (*peerpb.DescribeReplicasResponse, error) {
+	n := o.node
+	if err := ctx.Err(); err != nil {
+		return nil, err
+	}
+	ctx, cancel := context.WithTimeout(ctx, peerCallTimeout)
+	defer cancel()
+	if source.Node == n.name {
+		return n.describeReplicas(ctx, source.CollectionID)
+	}
+	client, err := n.connectReachablePeer(source.Node)
+	if err == nil {
+		err = n.checkDiskWithLatePeer(ctx, source.Node, client)
+	}
+	if err != nil {
+		return nil, err
+	}
+	return client.DescribeReplicas(ctx, &peerpb.DescribeReplicasRequest{CollectionId: source.CollectionID})
+}
+
+// connectReachablePeer spares a call to a failed peer its timeout.
+func (n *logNode) connectReachablePeer(name string) (peerpb.PeerClient, error) {
+	if !n.host.Peers.Get(name).IsReachable() {
+		return nil, status.Errorf(codes.Unavailable, "log node %s answers no probe", name)
+	}
+	return n.connectPeer(name)
+}
+
+func (o verificationOperations) RevokeExclusions(peerName string, version uint64) error {
+	client, err := o.node.connectReachablePeer(peerName)
+	if err != nil {
+		return err
+	}
+	ctx, cancel := context.WithTimeout(o.node.ctx, peerCallTimeout)
+	defer cancel()
+	_, err = client.RevokeExclusions(ctx, &peerpb.RevokeExclusionsRequest{Node: o.node.name, Version: version})
+	return err
+}
+
+func (o verificationOperations) PublishSyncCounters(peerName string) error {
+	n := o.node
+	return o.writeMetadata(func(ctx context.Context) error {
+		own, recorded := diskcheck.GetOwnCounter(n.store), n.syncCounters.Get(peerName)
+		return errors.Join(n.runtime.Meta.RaiseSyncCounter(ctx, n.name, own.StoreId, own.Value), n.runtime.Meta.RaiseSyncCounter(ctx, peerName, recorded.StoreId, recorded.Value))
+	})
+}
+
+func (o verificationOperations) PutExclusions(exclusions *metapb.LogExclusions) error {
+	return o.writeMetadata(func(ctx context.Context) error {
+		return o.node.runtime.Meta.PutLogExclusions(ctx, o.node.name, exclusions)
+	})
+}
+
+// writeMetadata also works after the node has stopped serving.
+func (o verificationOperations) writeMetadata(write func(context.Context) error) error {
+	if !o.node.runtime.Meta.GetHealth().Reachable {
+		return errMetadataUnreachable
+	}
+	ctx, cancel := context.WithTimeout(context.Background(), metadataWriteTimeout)
+	defer cancel()
+	return write(ctx)
+}

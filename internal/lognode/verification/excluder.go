@@ -1,0 +1,188 @@
+package verification
+
+import (
+	"slices"
+
+	"github.com/gunnarsen-visual/veclog/internal/cluster/rpc/metapb"
+	"github.com/gunnarsen-visual/veclog/internal/cluster/rpc/peerpb"
+	"github.com/gunnarsen-visual/veclog/internal/lognode/group"
+)
+
+// Excluder maintains a node's metapb.LogExclusions. Calls of its methods must be serial.
+type Excluder struct {
+	host       *group.Host
+	operations Operations
+	// current is immutable. Unless isStored is set, the metadata may hold it or an earlier version.
+	current  *metapb.LogExclusions
+	isStored bool
+	// candidates holds the unreachable peers that are not excluded yet.
+	candidates map[*group.Peer]*candidate
+	// revocations paces the attempts to readmit a peer without the metadata.
+	revocations retrySchedule
+}
+
+// candidate is one period in which a peer is unavailable.
+type candidate struct {
+	retrySchedule
+	recoveryCount uint64
+	// logEnds holds the groups whose other voters are not known to have stored all that this node and the peer may have
+	// committed. A value bounds those entries, or is nil before the first report.
+	logEnds map[*group.Group]*peerpb.EntryID
+}
+
+// StoreInitialExclusions writes the first record with put, which unlike Operations.PutExclusions needs no timeout.
+func (e *Excluder) StoreInitialExclusions(put func(*metapb.LogExclusions) error) error {
+	err := put(e.current)
+	e.isStored = err == nil
+	return err
+}
+
+// RecordCleanStop spares the next process the verification, unless this one has not completed it. The replicas must have stopped.
+func (e *Excluder) RecordCleanStop(counter *peerpb.SyncCounter) error {
+	if e.host.Catalog.IsOpeningGroups() {
+		return nil
+	}
+	for g := range e.host.Catalog.ListGroups() {
+		if g.GetRequirement() != nil {
+			return nil
+		}
+	}
+	e.setExcludedNodes(e.current.ExcludedNodes)
+	e.current.StoppedStoreId, e.current.StoppedSyncCounter = counter.StoreId, counter.Value
+	return e.storeExclusions()
+}
+
+// storeExclusions writes the current record to the metadata, unless that is known to hold it.
+func (e *Excluder) storeExclusions() (err error) {
+	if !e.isStored {
+		err = e.operations.PutExclusions(e.current)
+		e.isStored = err == nil
+	}
+	return err
+}
+
+func (e *Excluder) setExcludedNodes(nodes []string) {
+	e.current, e.isStored = &metapb.LogExclusions{Version: e.current.Version + 1, ExcludedNodes: nodes}, false
+}
+
+// RunStep readmits the excluded peers that answer probes again, and excludes those that have failed.
+func (e *Excluder) RunStep() {
+	isReachable := func(name string) bool { return e.host.Peers.Get(name).IsReachable() }
+	if remaining := slices.DeleteFunc(slices.Clone(e.current.ExcludedNodes), isReachable); len(remaining) < len(e.current.ExcludedNodes) {
+		e.setExcludedNodes(remaining)
+	}
+	_ = e.storeExclusions() // The next step repeats it.
+	mayRevoke := !e.isStored && e.revocations.startAttempt(e.host.Now())
+	for _, p := range e.host.Peers.List() {
+		switch {
+		case slices.Contains(e.current.ExcludedNodes, p.GetName()):
+		case p.IsExcluded():
+			if e.isStored || mayRevoke && e.revokeExclusion(p) {
+				p.Readmit()
+			}
+		case p.IsReachable():
+			delete(e.candidates, p)
+		case e.isStored:
+			e.tryExclusion(p)
+		}
+	}
+}
+
+func (e *Excluder) tryExclusion(p *group.Peer) {
+	recoveryCount := p.GetRecoveryCount()
+	if p.IsAvailable() || e.host.Catalog.IsOpeningGroups() {
+		return
+	}
+	c := e.candidates[p]
+	if c == nil || c.recoveryCount != recoveryCount {
+		c = &candidate{recoveryCount: recoveryCount, logEnds: map[*group.Group]*peerpb.EntryID{}}
+		for g := range e.host.Catalog.ListGroups() {
+			c.logEnds[g] = nil
+		}
+		e.candidates[p] = c
+	}
+	if !c.startAttempt(e.host.Now()) {
+		return
+	}
+	// The logs do not show a vote that either node has forgotten, but the counters do.
+	if e.removeCoveredGroups(c, p.GetName()); len(c.logEnds) == 0 && e.operations.PublishSyncCounters(p.GetName()) == nil && p.Exclude(recoveryCount) {
+		delete(e.candidates, p)
+		e.setExcludedNodes(append(slices.Clone(e.current.ExcludedNodes), p.GetName()))
+		_ = e.storeExclusions() // The next step repeats it.
+	}
+}
+
+// describeOwnReplicas returns no report for a replica that is closed, or has not answered.
+func (e *Excluder) describeOwnReplicas(isSelected func(*group.Group) bool) map[*group.Group]groupReports {
+	reports, sources := map[*group.Group]groupReports{}, sourceSet{}
+	for g := range e.host.Catalog.ListGroups() {
+		if isSelected(g) {
+			reports[g] = nil
+			sources.addNodes(g.GetID(), e.host.GetName())
+		}
+	}
+	responses := e.operations.DescribeReplicas(sources.listSorted())
+	for g := range reports {
+		reports[g] = selectReports(responses, g.GetID(), e.host.GetName())
+	}
+	return reports
+}
+
+// removeCoveredGroups removes from c the groups in which no entry depends on only this node and the peer.
+func (e *Excluder) removeCoveredGroups(c *candidate, peerName string) {
+	name := e.host.GetName()
+	ownReports := e.describeOwnReplicas(func(g *group.Group) bool { _, isUncovered := c.logEnds[g]; return isUncovered })
+	otherVoters, sources := map[*group.Group][]*peerpb.Member{}, sourceSet{}
+	for g, earlierEnd := range c.logEnds {
+		reports, isOpen := ownReports[g]
+		if isOpen && (reports[name] == nil || len(reports[name].Requirement.GetAwaitedNodes()) > 0) {
+			continue
+		}
+		requirement := reports[name].GetRequirement()
+		if !slices.Contains(reports.listVoterNodes(), peerName) {
+			// A replica with a requirement may have lost the entry that made the peer a voter.
+			if requirement == nil {
+				delete(c.logEnds, g)
+			}
+			continue
+		}
+		if end := getLaterLogEnd(getLogEnd(reports[name]), requirement.GetLogEnd()); earlierEnd == nil || group.CompareLogEnds(end, earlierEnd) < 0 {
+			c.logEnds[g] = end
+		}
+		otherVoters[g] = slices.DeleteFunc(listVoters(reports.listMemberships()...), func(voter *peerpb.Member) bool { return voter.Node == name || voter.Node == peerName })
+		for _, voter := range otherVoters[g] {
+			sources.addNodes(g.GetID(), voter.Node)
+		}
+	}
+	responses := e.operations.DescribeReplicas(sources.listSorted())
+	for g, voters := range otherVoters {
+		if !slices.ContainsFunc(voters, func(voter *peerpb.Member) bool {
+			report := selectReports(responses, g.GetID(), voter.Node)[voter.Node]
+			return report.GetReplicaId() != voter.ReplicaId || group.CompareLogEnds(getStoredLogEnd(report), c.logEnds[g]) < 0
+		}) {
+			delete(c.logEnds, g)
+		}
+	}
+}
+
+// revokeExclusion replaces the metadata while that is unavailable. It notifies the other voters of the groups that the node
+// shares with the peer, without whose reports neither of the two relies on the record, and reports whether all have confirmed.
+func (e *Excluder) revokeExclusion(p *group.Peer) bool {
+	var witnesses []string
+	for _, other := range e.host.Peers.List() {
+		if other.IsAvailable() {
+			witnesses = append(witnesses, other.GetName())
+		}
+	}
+	for _, reports := range e.describeOwnReplicas(func(*group.Group) bool { return true }) {
+		if len(reports) == 0 {
+			return false
+		}
+		if nodes := reports.listVoterNodes(); slices.Contains(nodes, p.GetName()) {
+			witnesses = append(witnesses, nodes...)
+		}
+	}
+	return !slices.ContainsFunc(sortUnique(witnesses), func(node string) bool {
+		return node != e.host.GetName() && node != p.GetName() && e.operations.RevokeExclusions(node, e.current.Version-1) != nil
+	})
+}

@@ -1,0 +1,46 @@
+package verification
+
+import (
+	"slices"
+
+	"github.com/gunnarsen-visual/veclog/internal/cluster/rpc/metapb"
+	"github.com/gunnarsen-visual/veclog/internal/cluster/rpc/peerpb"
+	"github.com/gunnarsen-visual/veclog/internal/lognode/diskcheck"
+	"github.com/gunnarsen-visual/veclog/internal/lognode/group"
+)
+
+// Start is what a node knows after its disk check.
+type Start struct {
+	Check *diskcheck.Check
+	// Counter describes the accepted store before this process wrote to it.
+	Counter *peerpb.SyncCounter
+	// Exclusions holds the records of all log nodes by name.
+	Exclusions map[string]*metapb.LogExclusions
+	// PresumedExclusions lists the peers that count as excluded without a record.
+	PresumedExclusions []string
+	// FirstVersion exceeds every version that an earlier process of the node has used.
+	FirstVersion uint64
+	// IsAbsent reports whether a peer has not answered the disk check.
+	IsAbsent func(peerName string) bool
+}
+
+// Prepare must precede the host's first use of its catalog and peers. If the metadata can hold a record of the node, the caller
+// must call Excluder.StoreInitialExclusions before that too.
+func Prepare(host *group.Host, operations Operations, start Start) (*Verifier, *Excluder) {
+	previous, registered, storeID := start.Exclusions[host.GetName()], start.Check.Registered, start.Counter.StoreId
+	wasUsed := storeID == registered.GetStoreId() || storeID == registered.GetReplaced().GetStoreId()
+	hasStoppedCleanly := previous.GetStoppedStoreId() == storeID && previous.GetStoppedSyncCounter() <= start.Counter.Value
+	if wasUsed && !hasStoppedCleanly {
+		host.RequireVerification(start.Check.PlacedIDs)
+	}
+	initial := &metapb.LogExclusions{Version: start.FirstVersion}
+	// The exclusions of another disk say nothing about the entries of this one.
+	if storeID == registered.GetStoreId() {
+		initial.ExcludedNodes = slices.DeleteFunc(slices.Clone(previous.GetExcludedNodes()), func(name string) bool { return !start.IsAbsent(name) })
+	} else {
+		delete(start.Exclusions, host.GetName())
+	}
+	host.Peers.ExcludeAtStart(initial.ExcludedNodes)
+	return &Verifier{host: host, operations: operations, start: start, revokedVersions: map[string]uint64{}},
+		&Excluder{host: host, operations: operations, current: initial, candidates: map[*group.Peer]*candidate{}}
+}

@@ -1,0 +1,155 @@
+package verification
+
+import (
+	"slices"
+	"time"
+
+	"github.com/gunnarsen-visual/veclog/internal/cluster/rpc/peerpb"
+	"github.com/gunnarsen-visual/veclog/internal/lognode/group"
+)
+
+const (
+	// StepInterval is the time between two calls of a RunStep method.
+	StepInterval = 50 * time.Millisecond
+	// maxRetryDelay bounds the time between two requests for the same reports.
+	maxRetryDelay = 500 * time.Millisecond
+)
+
+// retrySchedule doubles the delay between attempts. The first attempt of the zero value is due at once.
+type retrySchedule struct {
+	dueTime time.Time
+	delay   time.Duration
+}
+
+func (s *retrySchedule) startAttempt(now time.Time) (isDue bool) {
+	if now.Before(s.dueTime) {
+		return false
+	}
+	s.delay = min(max(2*s.delay, StepInterval/4), maxRetryDelay)
+	s.dueTime = now.Add(s.delay)
+	return true
+}
+
+// Verifier sets and removes the requirements of a node's replicas.
+type Verifier struct {
+	host       *group.Host
+	operations Operations
+	start      Start
+	// revokedVersions holds the highest version of each node's exclusions that a report has shown as revoked.
+	revokedVersions map[string]uint64
+	replicas        map[*group.Group]*evidence
+}
+
+// evidence is what a replica has learned of its group since the node's start.
+type evidence struct {
+	retrySchedule
+	// initialNodes is this node and, for a replica that a leader's message has created, that leader.
+	initialNodes []string
+	reports      groupReports
+	// logEnds holds the shortest log that each node's current replica has reported. Each report covers the earlier process's entries.
+	logEnds map[string]*peerpb.EntryID
+}
+
+// RunStep asks for the reports that are due, and updates the requirements. Calls must be serial.
+func (v *Verifier) RunStep() {
+	previous, sources := v.replicas, sourceSet{}
+	v.replicas = map[*group.Group]*evidence{}
+	var dueGroups []*group.Group
+	for g := range v.host.Catalog.ListGroups() {
+		if g.GetRequirement() == nil {
+			continue
+		}
+		if v.replicas[g] = previous[g]; previous[g] == nil {
+			v.replicas[g] = &evidence{initialNodes: g.GetRequirement().AwaitedNodes, reports: groupReports{}, logEnds: map[string]*peerpb.EntryID{}}
+		}
+		if v.replicas[g].startAttempt(v.host.Now()) {
+			dueGroups = append(dueGroups, g)
+			sources.addNodes(g.GetID(), v.listSourceNodes(g)...)
+		}
+	}
+	if len(dueGroups) == 0 {
+		return
+	}
+	responses := v.operations.DescribeReplicas(sources.listSorted())
+	for _, response := range responses {
+		for node, version := range response.RevokedExclusions {
+			v.revokedVersions[node] = max(v.revokedVersions[node], version)
+		}
+	}
+	for _, g := range dueGroups {
+		e := v.replicas[g]
+		e.addReports(selectReports(responses, g.GetID(), v.listSourceNodes(g)...))
+		g.SetRequirement(e.deriveRequirement(v.host.GetName(), v.isExcluded))
+	}
+}
+
+// listSourceNodes includes the placement, which locates the voters that have joined since the replica's last entry.
+func (v *Verifier) listSourceNodes(g *group.Group) []string {
+	return slices.Concat(v.replicas[g].initialNodes, g.GetPlacement().Nodes, v.replicas[g].reports.listVoterNodes())
+}
+
+// isExcluded reports whether this node or the peer had excluded the other when this node's previous process ended.
+func (v *Verifier) isExcluded(peerName string) bool {
+	excludes := func(node, other string) bool {
+		record := v.start.Exclusions[node]
+		return record.GetVersion() > v.revokedVersions[node] && slices.Contains(record.ExcludedNodes, other)
+	}
+	return excludes(v.host.GetName(), peerName) || excludes(peerName, v.host.GetName()) || slices.Contains(v.start.PresumedExclusions, peerName)
+}
+
+func (e *evidence) addReports(reports groupReports) {
+	for node, report := range reports {
+		// The first of two changes is committed, so the replica is about to apply it.
+		if len(report.GetUnappliedMemberships()) > 1 {
+			continue
+		}
+		if end := getLogEnd(report); report.GetReplicaId() != e.reports[node].GetReplicaId() || group.CompareLogEnds(end, e.logEnds[node]) < 0 {
+			e.logEnds[node] = end
+		}
+		e.reports[node] = report
+	}
+}
+
+// deriveRequirement returns nil once the replica on nodeName has every entry that its acknowledgement may have committed.
+func (e *evidence) deriveRequirement(nodeName string, isExcluded func(peerName string) bool) *peerpb.ReplicaRequirement {
+	memberships, requirement := e.reports.listMemberships(), &peerpb.ReplicaRequirement{}
+	for _, membership := range memberships {
+		requirement.AwaitedNodes = append(requirement.AwaitedNodes, e.listAwaitedNodes(listVoters(membership), nodeName, isExcluded)...)
+	}
+	if e.reports[nodeName] == nil || memberships[0] == nil {
+		requirement.AwaitedNodes = append(requirement.AwaitedNodes, nodeName)
+	}
+	requirement.AwaitedNodes = sortUnique(requirement.AwaitedNodes)
+	// Only a voter can win an election, so the longer log of another replica would prevent every election.
+	for _, voter := range listVoters(memberships[0]) {
+		if end := e.logEnds[voter.Node]; e.reports[voter.Node].GetReplicaId() == voter.ReplicaId && group.CompareLogEnds(end, requirement.LogEnd) > 0 {
+			requirement.LogEnd, requirement.LogNode = end, voter.Node
+		}
+	}
+	if len(requirement.AwaitedNodes) == 0 && group.CompareLogEnds(getStoredLogEnd(e.reports[nodeName]), requirement.LogEnd) >= 0 {
+		return nil
+	}
+	return requirement
+}
+
+// listAwaitedNodes returns the voters without a report, if they may have formed a majority by themselves or with nodeName.
+func (e *evidence) listAwaitedNodes(voters []*peerpb.Member, nodeName string, isExcluded func(peerName string) bool) (nodes []string) {
+	reportedCount := 0
+	for _, voter := range voters {
+		switch _, hasReported := e.reports[voter.Node]; {
+		case voter.Node == nodeName:
+		case hasReported:
+			reportedCount++
+		default:
+			nodes = append(nodes, voter.Node)
+		}
+	}
+	switch {
+	case len(nodes) > len(voters)/2:
+		return nodes
+	case len(voters)-reportedCount > len(voters)/2:
+		return slices.DeleteFunc(nodes, isExcluded)
+	default:
+		return nil
+	}
+}

@@ -1,0 +1,149 @@
+package test
+
+import (
+	"bytes"
+	"context"
+	"os"
+	"path/filepath"
+	"slices"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/gunnarsen-visual/veclog/client"
+	"github.com/gunnarsen-visual/veclog/internal/admin/devcluster"
+	"github.com/gunnarsen-visual/veclog/test/harness"
+)
+
+const lastAcknowledgedKey = "last-acknowledged-row"
+
+// startVerificationCluster returns the log nodes with the leader of the collection's only shard first.
+func startVerificationCluster(t *testing.T) (cluster *harness.Cluster, collection *harness.Collection, logNodes []string) {
+	t.Parallel()
+	flags := map[string][]string{"log": {"--wal-file-size=4MiB", "--peer-grace-period=500ms"}}
+	cluster = harness.StartCluster(t, devcluster.Config{MetaNodeCount: 1, ExtraFlags: flags})
+	collection = cluster.CreateCollection(client.Collection{Dimension: 8, ShardCount: 1, SealInterval: manualSealInterval})
+	collection.InsertKeys(0, 10)
+	var leader string
+	harness.WaitUntil(t, "the shard has a leader", func() bool {
+		leader = collection.ListShards()[0].LogLeader
+		return leader != ""
+	})
+	followers := slices.DeleteFunc([]string{"log-0", "log-1", "log-2"}, func(name string) bool { return name == leader })
+	return cluster, collection, append([]string{leader}, followers...)
+}
+
+// corruptLastWrite leaves the WAL as if the frame with lastAcknowledgedKey were its last one, and corrupt.
+func corruptLastWrite(t *testing.T, node devcluster.Node) {
+	paths, err := filepath.Glob(filepath.Join(node.DataDirectory, "wal", "*.wal"))
+	require.NoError(t, err)
+	content, err := os.ReadFile(paths[0])
+	require.NoError(t, err)
+	offset := bytes.Index(content, []byte(lastAcknowledgedKey))
+	require.Positive(t, offset)
+	clear(content[offset:])
+	require.NoError(t, os.WriteFile(paths[0], content, 0o600))
+}
+
+// loseWriteAndWitness leaves lastAcknowledgedKey only on witness, which is down, and requires that the other two nodes wait for it.
+func loseWriteAndWitness(t *testing.T, cluster *harness.Cluster, damaged, witness, lagging string) {
+	// The meta nodes learn no sync counter that covers the write.
+	cluster.BlockTraffic(damaged, "meta")
+	cluster.BlockTraffic(witness, "meta")
+	cluster.KillNodes(lagging)
+	insertRows(t, cluster.Client, "test", client.Row{Key: lastAcknowledgedKey, Vector: make([]float32, 8)})
+	cluster.KillNodes(damaged, witness)
+	cluster.ClearFaults("meta")
+	corruptLastWrite(t, cluster.SelectNodes(damaged)[0])
+	cluster.StartNodes(damaged, lagging)
+
+	requireBlockedCall(t, cluster, func(ctx context.Context) error {
+		_, err := cluster.Client.Insert(ctx, "test", []client.Row{{Key: "later-row", Vector: make([]float32, 8)}})
+		return err
+	})
+	waitForProblems(t, cluster, "^critical "+witness+": .*a restarted log node waits for "+witness+", .*`veclog recover`")
+	require.Zero(t, cluster.SumMetric(damaged, "veclog_log_elections_total")+cluster.SumMetric(lagging, "veclog_log_elections_total"))
+}
+
+func TestLogGroupWaitsForTheOnlyHolderOfAWrite(t *testing.T) {
+	cluster, _, nodes := startVerificationCluster(t)
+	loseWriteAndWitness(t, cluster, nodes[0], nodes[1], nodes[2])
+	// A clean stop must not end the wait.
+	cluster.StopNodes(nodes[0], nodes[2])
+	cluster.StartNodes(nodes[0], nodes[2])
+	require.Zero(t, cluster.SumMetric(nodes[0], "veclog_log_elections_total")+cluster.SumMetric(nodes[2], "veclog_log_elections_total"))
+
+	cluster.StartNodes(nodes[1])
+	insertRows(t, cluster.Client, "test", client.Row{Key: "later-row", Vector: make([]float32, 8)})
+	cluster.RestartNodes("query")
+	require.Len(t, getRows(t, cluster.Client, "test", lastAcknowledgedKey, "later-row"), 2)
+}
+
+func TestRecoverEndsTheWaitForALostLogNode(t *testing.T) {
+	cluster, _, nodes := startVerificationCluster(t)
+	loseWriteAndWitness(t, cluster, nodes[1], nodes[0], nodes[2])
+	output, err := runRecover(t, cluster)
+	require.ErrorContains(t, err, "--accept-data-loss")
+	require.Contains(t, output, "Log node "+nodes[0]+" did not answer")
+	_, err = runRecover(t, cluster, "--accept-data-loss")
+	require.NoError(t, err)
+
+	cluster.DeleteNodeData(nodes[0])
+	cluster.StartNodes(nodes[0])
+	count, err := cluster.NewClient(client.Config{}).Count(harness.NewContext(t), "test", client.WithStrongConsistency())
+	require.NoError(t, err)
+	require.EqualValues(t, 10, count.RowCount)
+}
+
+func waitForExclusionCount(t *testing.T, cluster *harness.Cluster, expectedCount float64, nodes ...string) {
+	t.Helper()
+	for _, name := range nodes {
+		harness.WaitUntil(t, name+" has the expected number of excluded peers", func() bool {
+			return cluster.SumMetric(name, "veclog_log_excluded_peers") == expectedCount
+		})
+	}
+}
+
+func TestLogNodesRestartBesideAFailedPeer(t *testing.T) {
+	cluster, collection, nodes := startVerificationCluster(t)
+	cluster.KillNodes(nodes[0])
+	collection.InsertKeys(10, 20)
+	meta, _ := cluster.OpenMetadata()
+	harness.WaitUntil(t, "the metadata holds both exclusions", func() bool {
+		records, _, err := meta.RecordLogStart(harness.NewContext(t))
+		require.NoError(t, err)
+		return len(records[nodes[1]].GetExcludedNodes()) == 1 && len(records[nodes[2]].GetExcludedNodes()) == 1
+	})
+	for range 2 {
+		cluster.KillNodes(nodes[1], nodes[2])
+		cluster.StartNodes(nodes[1], nodes[2])
+		collection.InsertKeys(15, 30)
+	}
+
+	// The node that failed first returns after another has failed.
+	cluster.KillNodes(nodes[1])
+	cluster.StartNodes(nodes[0])
+	collection.InsertKeys(25, 40)
+	collection.VerifyHistory()
+}
+
+func TestTwoLogNodesServeAfterACleanStopOfAll(t *testing.T) {
+	cluster, collection, nodes := startVerificationCluster(t)
+	cluster.StopNodes("log")
+	cluster.StartNodes(nodes[1], nodes[2])
+	collection.InsertKeys(5, 20)
+	collection.VerifyHistory()
+}
+
+func TestExcludedLogNodeReturnsWithoutMetaNodes(t *testing.T) {
+	cluster, collection, nodes := startVerificationCluster(t)
+	cluster.PauseNodes(nodes[0])
+	waitForExclusionCount(t, cluster, 1, nodes[1], nodes[2])
+	cluster.KillNodes("meta")
+	cluster.ResumeNodes(nodes[0])
+	waitForExclusionCount(t, cluster, 0, nodes[1], nodes[2])
+	cluster.KillNodes(nodes[1])
+	collection.InsertKeys(5, 20)
+	cluster.StartNodes("meta")
+	collection.VerifyHistory()
+}

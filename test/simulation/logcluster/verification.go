@@ -1,0 +1,149 @@
+package logcluster
+
+import (
+	"errors"
+
+	"github.com/gunnarsen-visual/veclog/internal/cluster/rpc/metapb"
+	"github.com/gunnarsen-visual/veclog/internal/cluster/rpc/peerpb"
+	"github.com/gunnarsen-visual/veclog/internal/lognode/diskcheck"
+	"github.com/gunnarsen-visual/veclog/internal/lognode/group"
+	"github.com/gunnarsen-visual/veclog/internal/lognode/verification"
+	"github.com/gunnarsen-visual/veclog/test/simulation/harness"
+)
+
+var errMetadataUnavailable = errors.New("the meta nodes do not answer")
+
+// prepareVerification follows the real node's method.
+func (n *logNode) prepareVerification(check *diskcheck.Check, startCounter *peerpb.SyncCounter) {
+	start := verification.Start{
+		Check: check, Counter: startCounter, Exclusions: map[string]*metapb.LogExclusions{}, FirstVersion: n.machine.exclusions.GetVersion() + 1<<24,
+		IsAbsent: func(name string) bool { return n.counters.GetUnconfirmedStart(name) != nil },
+	}
+	for _, m := range n.machines {
+		start.Exclusions[m.name] = m.exclusions
+	}
+	verifier, excluder := verification.Prepare(n.host, verificationOperations{n}, start)
+	harness.CheckNoError(excluder.StoreInitialExclusions(func(record *metapb.LogExclusions) error {
+		n.machine.exclusions = record
+		return nil
+	}))
+	n.repeatStep(verifier.RunStep)
+	n.repeatStep(excluder.RunStep)
+}
+
+// repeatStep runs step as a task, so that its operations can take time.
+func (n *logNode) repeatStep(step func()) {
+	n.scheduleHandler(verification.StepInterval, func() {
+		if n.hasEnded {
+			return
+		}
+		n.runningStepCount++
+		n.StartTask(func() {
+			step()
+			n.runningStepCount--
+			n.repeatStep(step)
+		})
+	})
+}
+
+// finishSteps lets the running tasks end, which would otherwise keep the run's memory.
+func (c *cluster) finishSteps() {
+	for c.hasEnded = true; c.runningStepCount > 0; {
+		c.AdvanceClock(group.TickInterval)
+	}
+}
+
+// verificationOperations implements verification.Operations. A request takes effect even if its sender crashes meanwhile.
+type verificationOperations struct{ *logNode }
+
+// call runs handle after the latency of a request, and returns after that of the response and any pause.
+func (o verificationOperations) call(handle func() error) error {
+	if o.isCrashed {
+		return errNoAnswer
+	}
+	o.Sleep(o.drawLatency())
+	err := handle()
+	for o.Sleep(o.drawLatency()); o.Now < o.resumeTime; {
+		o.Sleep(o.resumeTime - o.Now)
+	}
+	return err
+}
+
+func (o verificationOperations) DescribeReplicas(sources []verification.Source) map[verification.Source]*peerpb.DescribeReplicasResponse {
+	responses := map[verification.Source]*peerpb.DescribeReplicasResponse{}
+	for _, source := range sources {
+		_ = o.call(func() error { // A source without a response is omitted.
+			server := o.logNode
+			if source.Node != o.machine.name {
+				server = o.machine.findWitness(source.Node)
+			}
+			if server == nil || o.isCrashed || !o.checkDiskWithLatePeer(source.Node) {
+				return errNoAnswer
+			}
+			replicas, err := server.describeReplicas()
+			if err == nil {
+				responses[source] = &peerpb.DescribeReplicasResponse{Replicas: replicas, RevokedExclusions: server.counters.ListRevokedExclusions()}
+			}
+			return err
+		})
+	}
+	return responses
+}
+
+// describeReplicas fails where the real call would wait.
+func (n *logNode) describeReplicas() (replicas []*peerpb.ReplicaDescription, err error) {
+	if n.host.Catalog.IsOpeningGroups() {
+		return nil, errNoAnswer
+	}
+	for g := range n.host.Catalog.ListGroups() {
+		replica := group.DescribeReplica(g)
+		if err := group.DescribeUnappliedEntries(g, replica); err != nil {
+			return nil, err
+		}
+		replicas = append(replicas, replica)
+	}
+	return replicas, nil
+}
+
+func (o verificationOperations) RevokeExclusions(peerName string, version uint64) error {
+	return o.call(func() error {
+		server := o.machine.findWitness(peerName)
+		if server == nil {
+			return errNoAnswer
+		}
+		o.RecordBranch(branchRevokedExclusion)
+		server.counters.RevokeExclusions(o.machine.name, version)
+		return server.store.Sync()
+	})
+}
+
+func (o verificationOperations) PublishSyncCounters(peerName string) error {
+	own, recorded := diskcheck.GetOwnCounter(o.store), o.counters.Get(peerName)
+	return o.writeMetadata(func() {
+		o.machine.raiseSyncCounter(own)
+		o.getMachine(peerName).raiseSyncCounter(recorded)
+	})
+}
+
+func (o verificationOperations) PutExclusions(exclusions *metapb.LogExclusions) error {
+	return o.writeMetadata(func() {
+		if exclusions.Version > o.machine.exclusions.Version {
+			o.TraceEvent("%s: excludes %v", o.machine.name, exclusions.ExcludedNodes)
+			o.RecordBranchIf(len(exclusions.ExcludedNodes) > 0, branchExcludedPeer)
+			o.machine.exclusions = exclusions
+		}
+	})
+}
+
+// writeMetadata sometimes fails although write has run.
+func (o verificationOperations) writeMetadata(write func()) error {
+	return o.call(func() error {
+		if o.Now < o.machine.metadataCutUntil {
+			return errMetadataUnavailable
+		}
+		if write(); o.DrawFault(0.1) {
+			return errMetadataUnavailable
+		}
+		return nil
+	})
+}
