@@ -56,7 +56,7 @@ func (n *logNode) registerHealthChecks() {
 func (n *logNode) checkQuorums(ctx context.Context) error {
 	leaderless, err := collectFromGroups(ctx, n, func(g *group.Group) (struct{}, bool) {
 		replica := group.GetStatus(g)
-		return struct{}{}, replica.LacksLeader && !replica.IsCatchingUp && !replica.IsFrozen
+		return struct{}{}, replica.LacksLeader && !replica.IsCatchingUp && !replica.IsFrozen && !replica.IsMoveSource
 	})
 	if len(leaderless) > 0 {
 		return node.ErrNoQuorum

@@ -5,8 +5,11 @@ import (
 	"slices"
 	"time"
 
+	"github.com/gunnarsen-visual/veclog/internal/base/shard"
 	"github.com/gunnarsen-visual/veclog/internal/cluster/rpc/metapb"
+	"github.com/gunnarsen-visual/veclog/internal/cluster/rpc/peerpb"
 	"github.com/gunnarsen-visual/veclog/internal/lognode/group"
+	"github.com/gunnarsen-visual/veclog/internal/lognode/verification"
 )
 
 // joinTimeout is how long a node waits for a leader to add a replica. After that, unless a live peer is
@@ -31,7 +34,7 @@ func (s *reportServer) GetReplicaReport(ctx context.Context, request *metapb.Get
 }
 
 // reportReadiness turns the node ready once it is a caught-up voter of its groups, so that a rolling
-// restart does not stop the next node too early.
+// restart does not stop the next node too early. It waits for the end of each move whose source it is, unless it is such a voter.
 func (n *logNode) reportReadiness() {
 	for start := time.Now(); n.ctx.Err() == nil; time.Sleep(group.TickInterval / 2) {
 		missing := n.host.Catalog.ListMissingReplicas()
@@ -54,13 +57,25 @@ func (n *logNode) reportReadiness() {
 	}
 }
 
-// awaitsReplica reports whether a leader may still add one of the missing replicas.
-func (n *logNode) awaitsReplica(missing []*metapb.GroupPlacement, waited time.Duration) bool {
+// awaitsReplica reports whether a leader may still add or replace one of the missing replicas.
+func (n *logNode) awaitsReplica(missing map[shard.GroupID]*metapb.GroupPlacement, waited time.Duration) bool {
 	liveNodes := n.runtime.Catalog.GetState().LiveNodes
 	isPartitioned := func(node string) bool {
 		return node != n.name && liveNodes[node] && n.host.Peers.Get(node).GetDisk() == nil
 	}
-	return slices.ContainsFunc(missing, func(placement *metapb.GroupPlacement) bool {
-		return waited < joinTimeout || slices.ContainsFunc(placement.Nodes, isPartitioned)
-	})
+	for id, placement := range missing {
+		if waited < joinTimeout || slices.ContainsFunc(placement.Nodes, isPartitioned) || !slices.Contains(placement.Nodes, n.name) && n.hasLeader(id, placement.Nodes) {
+			return true
+		}
+	}
+	return false
+}
+
+// hasLeader asks nodes whether one of them leads the group.
+func (n *logNode) hasLeader(id shard.GroupID, nodes []string) bool {
+	sources := map[verification.Source]bool{}
+	for _, node := range nodes {
+		sources[verification.Source{Node: node, CollectionID: id.Collection}] = true
+	}
+	return slices.ContainsFunc(n.describeRemoteReplicas(sources)[id], func(remote *peerpb.ReplicaDescription) bool { return remote.LastProposed != nil })
 }

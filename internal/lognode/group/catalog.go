@@ -116,12 +116,18 @@ func (t *Catalog) ListCollectionIDs() []uint64 {
 	return slices.Compact(ids)
 }
 
-// ListMissingReplicas returns the placements that assign this node a replica that it does not hold.
-func (t *Catalog) ListMissingReplicas() (missing []*metapb.GroupPlacement) {
-	for _, c := range t.view.Load().collections {
+// isMoveSource reports whether the group still counts on the node's replica, although the placement no longer assigns it.
+func isMoveSource(placement *metapb.GroupPlacement, node string) bool {
+	return placement.Move.GetSource() == node && !slices.Contains(placement.Nodes, node)
+}
+
+// ListMissingReplicas returns the placements that assign this node a replica, or move one away from it, that it does not hold.
+func (t *Catalog) ListMissingReplicas() map[shard.GroupID]*metapb.GroupPlacement {
+	missing, name := map[shard.GroupID]*metapb.GroupPlacement{}, t.host.config.Name
+	for id, c := range t.view.Load().collections {
 		for index, placement := range c.placement.Load().Groups {
-			if c.groups[index].Load() == nil && slices.Contains(placement.Nodes, t.host.config.Name) {
-				missing = append(missing, placement)
+			if c.groups[index].Load() == nil && (slices.Contains(placement.Nodes, name) || isMoveSource(placement, name)) {
+				missing[shard.GroupID{Collection: id, Index: uint32(index)}] = placement
 			}
 		}
 	}

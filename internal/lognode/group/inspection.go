@@ -23,7 +23,9 @@ type Status struct {
 	IsFrozen bool
 	// LeaderID is raft.None unless the replica knows a leader.
 	LeaderID uint64
-	// LacksLeader and IsCatchingUp are false for a replica that the placement no longer assigns to this node.
+	// IsMoveSource means that the replica is being replaced, and may already have been removed.
+	IsMoveSource bool
+	// LacksLeader and IsCatchingUp are false for a replica whose move is complete.
 	LacksLeader bool
 	// IsCatchingUp is false for a group without a quorum, because the replica has nothing to catch up with.
 	IsCatchingUp bool
@@ -31,8 +33,9 @@ type Status struct {
 
 // GetStatus returns the replica's Status.
 func GetStatus(g *Group) Status {
-	result := Status{IsFrozen: g.collection.frozen.Load(), LeaderID: g.leaderID}
-	if !slices.Contains(g.GetPlacement().Nodes, g.host.config.Name) {
+	placement := g.GetPlacement()
+	result := Status{IsFrozen: g.collection.frozen.Load(), LeaderID: g.leaderID, IsMoveSource: isMoveSource(placement, g.host.config.Name)}
+	if !result.IsMoveSource && !slices.Contains(placement.Nodes, g.host.config.Name) {
 		return result
 	}
 	if result.LacksLeader = g.leaderID == raft.None; result.LacksLeader {
