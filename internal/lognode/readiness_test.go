@@ -50,5 +50,6 @@ func TestEmptiedSourceOfAMoveIsReadyOnlyAfterTheMove(t *testing.T) {
 
 	target.runtime.Faults.SetRules()
 	c.placeGroup(collection, c.nodes[0], c.nodes[1], target)
+	c.putGroupPlacement(collection, nil, "log-0", "log-1", target.name)
 	c.waitUntilReady(source)
 }

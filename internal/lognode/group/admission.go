@@ -69,7 +69,15 @@ func newAdmissionControl(h *Host, limits admission.Limits) *admissionControl {
 
 // getDiskHeadroom returns the free disk space less the reserve. At or below 0, inserts are refused.
 func (a *admissionControl) getDiskHeadroom() int64 {
-	return a.usage.FreeDiskBytes.Load() - a.insertLimits.DiskReserveBytes
+	return a.getFreeDiskBytes(0) - a.insertLimits.DiskReserveBytes
+}
+
+// getFreeDiskBytes returns 0 if the WAL has no space for a record of size bytes, as it can on a volume with less than one free file.
+func (a *admissionControl) getFreeDiskBytes(size int64) int64 {
+	if !a.usage.hasWALSpace(size) {
+		return 0
+	}
+	return a.usage.FreeDiskBytes.Load()
 }
 
 // findLeastDiskHeadroom returns the least headroom of this node and the group's available replicas.
@@ -85,7 +93,7 @@ func (a *admissionControl) findLeastDiskHeadroom(g *Group) int64 {
 
 // isDiskLow reports whether this node's disk would make it refuse writes as a leader.
 func (a *admissionControl) isDiskLow() bool {
-	return a.insertLimits.IsDiskLow(a.usage.BacklogBytes.Load(), a.usage.FreeDiskBytes.Load())
+	return a.insertLimits.IsDiskLow(a.usage.BacklogBytes.Load(), a.getFreeDiskBytes(0))
 }
 
 // admissionDecision is the decision for the writes of one record, by kind of write.
@@ -114,7 +122,7 @@ func (a *admissionControl) checkSize(g *Group, s *shardLog, size int64) (decisio
 		Backlog: admission.Usage{Shard: s.backlogBytes, Collection: g.collection.usage.BacklogBytes.Load(), Node: a.usage.BacklogBytes.Load()},
 		// The shards of a group share one queue, so each is charged for all of it.
 		Queued:           admission.Usage{Shard: g.leader.queuedBytes, Collection: g.collection.usage.QueuedBytes.Load(), Node: a.usage.QueuedBytes.Load()},
-		FreeDiskBytes:    a.usage.FreeDiskBytes.Load(),
+		FreeDiskBytes:    a.getFreeDiskBytes(size),
 		StoredEntryCount: a.usage.StoredEntryCount.Load(),
 		QueryLag:         s.queryLag.GetLag(g.worker.now),
 		IsStalled:        s.stall.IsStalled(),

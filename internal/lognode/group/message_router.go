@@ -88,11 +88,14 @@ func (m *messageRouter) receiveMessage(sender *Peer, message *raftpb.Message) {
 	}
 	switch message.GetType() {
 	case raftpb.MsgApp:
-		if g.pendingWriteCount >= maxPendingWrites {
+		m.firstLeaderCommit = cmp.Or(m.firstLeaderCommit, message.GetCommit())
+		if g.pendingWriteCount >= maxPendingWrites || !g.acceptRecords(message) {
 			return
 		}
-		m.firstLeaderCommit = cmp.Or(m.firstLeaderCommit, message.GetCommit())
 	case raftpb.MsgAppResp:
+		if g.isLearnerWithoutSpace(sender, message.GetFrom()) {
+			return
+		}
 		m.observeSubscribers(message)
 		if g.isServing() {
 			g.leader.timeAppendResponse(message)
@@ -101,7 +104,7 @@ func (m *messageRouter) receiveMessage(sender *Peer, message *raftpb.Message) {
 			return
 		}
 	case raftpb.MsgHeartbeatResp:
-		if g.election.handleResignation(message) {
+		if g.election.handleResignation(message) || g.isLearnerWithoutSpace(sender, message.GetFrom()) {
 			return
 		}
 		// Raft would repeat an append on every heartbeat for as long as the follower's disk stalls, or its response is held.

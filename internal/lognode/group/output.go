@@ -14,6 +14,8 @@ type Output struct {
 	responses []storageResponses
 	messages  []peerMessages
 	wakeups   []wait.Signal
+	// acceptedBytes is the part of walSpace.acceptedBytes that updates may hold.
+	acceptedBytes int64
 }
 
 type peerMessages struct {
@@ -48,7 +50,12 @@ func (o *Output) Flush(h *Host) {
 		wakeup.Notify()
 	}
 	o.wakeups = resetSlice(o.wakeups)
-	if len(o.updates) == 0 {
+	acceptedBytes := o.acceptedBytes
+	if o.acceptedBytes = 0; len(o.responses) == 0 {
+		// Every update with entries has a response.
+		h.Usage.walSpace.acceptedBytes.Add(-acceptedBytes)
+	}
+	if len(o.updates) == 0 && len(o.responses) == 0 {
 		return
 	}
 	var done func(error)
@@ -59,6 +66,8 @@ func (o *Output) Flush(h *Host) {
 			// A storage error stops the node, which must acknowledge nothing until it exits.
 			if err == nil {
 				h.syncLatency.Store(int64(h.GetUptime() - start))
+				h.Usage.sampleStore(h.store)
+				h.Usage.walSpace.acceptedBytes.Add(-acceptedBytes)
 				h.postStorageResponses(responses)
 			}
 		}

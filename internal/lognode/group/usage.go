@@ -24,6 +24,7 @@ type NodeUsage struct {
 	PinnedBytes, PinnedEntryCount atomic.Int64
 	// These are copies of the store's usage, which is too slow to read for each record.
 	FreeDiskBytes, WALBytes, StoredEntryCount atomic.Int64
+	walSpace                                  walSpace
 }
 
 func (u *NodeUsage) sampleStore(store *logstore.Store) {
@@ -31,6 +32,8 @@ func (u *NodeUsage) sampleStore(store *logstore.Store) {
 	u.FreeDiskBytes.Store(usage.FreeBytes)
 	u.WALBytes.Store(usage.DiskBytes)
 	u.StoredEntryCount.Store(usage.EntryCount)
+	u.walSpace.limitBytes.Store(usage.SpareBytes - usage.FileSize/2)
+	u.walSpace.fileSize.Store(usage.FileSize)
 }
 
 func (u *NodeUsage) addPinnedLog(added, removed admission.LogSize) {

@@ -18,6 +18,10 @@ func shouldCopyForward(usage Usage, oldestLiveBytes int64) bool {
 	// The newest full file is exempt: most of its entries are about to be truncated.
 	olderBytes := (int64(usage.ActiveFile) - int64(usage.FirstFile) - 1) * usage.FileSize
 	switch {
+	case !hasSpaceForCopies(usage, oldestLiveBytes):
+		return false
+	case usage.SpareBytes == 0:
+		return usage.FirstFile < usage.ActiveFile
 	case olderBytes <= 0:
 		return false
 	case oldestLiveBytes <= usage.FileSize/64:
@@ -26,6 +30,11 @@ func shouldCopyForward(usage Usage, oldestLiveBytes int64) bool {
 		return olderBytes > usage.LiveBytes*3/2
 	}
 	return olderBytes > usage.LiveBytes*3
+}
+
+// hasSpaceForCopies reports whether copies of liveBytes leave as much space again, for the appends and the release that follow.
+func hasSpaceForCopies(usage Usage, liveBytes int64) bool {
+	return 2*liveBytes <= usage.SpareBytes+usage.ActiveFreeBytes
 }
 
 // runReclaimer reclaims space from the first write after Open until the store fails or closes.
@@ -63,7 +72,7 @@ func (s *Store) reclaimSpace(overdueEnd uint32) error {
 		switch {
 		case oldestFile > usage.FirstFile:
 			err = s.log.ReleaseFiles(oldestFile)
-		case shouldCopyForward(usage, oldestLiveBytes) || oldestFile < overdueEnd && overdueEnd <= usage.ActiveFile:
+		case shouldCopyForward(usage, oldestLiveBytes) || oldestFile < overdueEnd && overdueEnd <= usage.ActiveFile && hasSpaceForCopies(usage, oldestLiveBytes):
 			err = s.copyFileForward(oldestFile)
 		default:
 			return nil

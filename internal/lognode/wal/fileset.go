@@ -127,6 +127,7 @@ func (s *fileSet) recordGrowth(size int64) {
 	defer s.mutex.Unlock()
 	file := &s.files[s.active-s.oldest]
 	s.diskBytes += size - file.size
+	s.space.FreeBytes = max(s.space.FreeBytes-(size-file.size), 0)
 	file.size = size
 }
 

@@ -85,7 +85,8 @@ func (s *fileSet) createFile(ctx context.Context, number uint32) error {
 	if err = file.Allocate(s.config.FileSize); err == nil {
 		err = s.writeZeros(ctx, file)
 	}
-	if err := errors.Join(err, file.Sync(), s.syncDirectory()); err != nil {
+	// Without the refresh, Usage.SpareBytes would count the file twice.
+	if err := errors.Join(err, file.Sync(), s.syncDirectory(), s.refreshSpace()); err != nil {
 		return errors.Join(err, s.removeFile(file, path))
 	}
 	return s.addFile(file)

@@ -43,6 +43,7 @@ func (l *Log) recoverState() (*writer, error) {
 	if err := r.rewriteTail(); err != nil {
 		return nil, err
 	}
+	l.activeOffset.Store(r.end.Offset)
 	l.syncCounter.Store(r.last.syncCounter)
 	return &writer{log: l, end: r.end, firstFile: r.last.firstFile}, l.files.refreshSpace()
 }

@@ -87,8 +87,11 @@ type ApplyFunc func(payload []byte, start Location) error
 type Usage struct {
 	disk.Space
 	// DiskBytes is the size of all files, spare ones included.
-	DiskBytes  int64
-	CacheBytes int64
+	DiskBytes int64
+	// SpareBytes is the size of the files that the log can continue in: spare and released ones, and those that fit in
+	// the free space. ActiveFreeBytes is the unwritten part of the active file.
+	SpareBytes, ActiveFreeBytes int64
+	CacheBytes                  int64
 	// WriteDuration is the age of the group commit in progress, or 0 if there is none.
 	WriteDuration time.Duration
 	// FirstFile is the oldest file that has not been released. ActiveFile receives appends, and
@@ -118,6 +121,8 @@ type Log struct {
 	tasks chan func(*writer)
 
 	syncCounter atomic.Uint64
+	// activeOffset is the end of the last frame in its file.
+	activeOffset atomic.Uint32
 	// writeStart is the start of the group commit in progress, or nil.
 	writeStart atomic.Pointer[time.Time]
 }
@@ -242,6 +247,9 @@ func (l *Log) GetUsage() Usage {
 	defer l.files.mutex.RUnlock()
 	usage.Space, usage.DiskBytes = l.files.space, l.files.diskBytes
 	usage.FirstFile, usage.ActiveFile = l.files.firstNeeded, l.files.active
+	unusedFileCount := int64(len(l.files.files)) - int64(usage.ActiveFile-usage.FirstFile+1)
+	usage.SpareBytes = max(unusedFileCount+usage.FreeBytes/usage.FileSize, 0) * usage.FileSize
+	usage.ActiveFreeBytes = max(usage.FileSize-int64(l.activeOffset.Load()), 0)
 	return usage
 }
 

@@ -105,6 +105,7 @@ func (w *writer) writeFrame(frame []byte) (start Location, err error) {
 		return Location{}, err
 	}
 	w.end, w.isUnconfirmed = start.Add(len(frame)), len(payload) > 0
+	l.activeOffset.Store(w.end.Offset)
 	l.syncCounter.Add(1)
 	return start, nil
 }
