@@ -13,6 +13,12 @@ func (c *Client) DrainNode(ctx context.Context, node string) (remainingCount int
 	return int(response.GetRemainingCount()), err
 }
 
+// DrainStoppedNode is DrainNode for a node whose process has ended without a shutdown. Changes of the catalog then stop waiting for it.
+func (c *Client) DrainStoppedNode(ctx context.Context, node string) (remainingCount int, err error) {
+	response, err := invokeMethod(ctx, c, veclogv1.VeclogClient.DrainNode, &veclogv1.DrainNodeRequest{Node: node, HasStopped: true})
+	return int(response.GetRemainingCount()), err
+}
+
 // CancelDrain returns a draining or drained node to service.
 func (c *Client) CancelDrain(ctx context.Context, node string) error {
 	_, err := invokeMethod(ctx, c, veclogv1.VeclogClient.DrainNode, &veclogv1.DrainNodeRequest{Node: node, Cancel: true})

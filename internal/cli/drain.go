@@ -26,6 +26,8 @@ func newDrainCommand() *cobra.Command {
 		Args: requireArguments,
 	}
 	cancel := command.Flags().Bool("cancel", false, "return the node to service")
+	hasStopped := command.Flags().Bool("stopped", false, "declare that the node's process was killed or its machine is off, so that it cannot be serving in a partition")
+	command.MarkFlagsMutuallyExclusive("cancel", "stopped")
 	return bindClientAction(command, func(ctx context.Context, c *client.Client, output *printer, arguments []string) error {
 		node := arguments[0]
 		result := map[string]any{"node": node, "drained": !*cancel}
@@ -35,17 +37,21 @@ func newDrainCommand() *cobra.Command {
 			}
 			return output.printMessage(result, "Returned %s to service.", node)
 		}
-		if err := waitUntilDrained(ctx, c, node, command.ErrOrStderr()); err != nil {
+		drainNode := c.DrainNode
+		if *hasStopped {
+			drainNode = c.DrainStoppedNode
+		}
+		if err := waitUntilDrained(ctx, drainNode, node, command.ErrOrStderr()); err != nil {
 			return err
 		}
 		return output.printMessage(result, "Drained %s. It can be stopped.", node)
 	})
 }
 
-func waitUntilDrained(ctx context.Context, c *client.Client, node string, progressOutput io.Writer) error {
+func waitUntilDrained(ctx context.Context, drainNode func(context.Context, string) (int, error), node string, progressOutput io.Writer) error {
 	progress := rate.Sometimes{Interval: drainProgressInterval}
 	for {
-		remainingCount, err := c.DrainNode(ctx, node)
+		remainingCount, err := drainNode(ctx, node)
 		if err != nil || remainingCount == 0 {
 			return err
 		}

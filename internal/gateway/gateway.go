@@ -116,7 +116,7 @@ func Run(ctx context.Context, runtime *node.Runtime, config Config) error {
 	runtime.AddHealthReporter(api.ReportOutcomes)
 	runtime.ReportUnreachableNodes(metapb.RoleLog, metapb.RoleQuery, metapb.RoleFlush)
 	gatewaypb.RegisterGatewayServer(runtime.Server, &peerService{collections: cluster.Collections, calls: cluster.Metrics.Calls, recallMeter: cluster.RecallMeter})
-	if err := runtime.Serve(); err != nil {
+	if err := registerGateway(ctx, runtime); err != nil {
 		return err
 	}
 	go cluster.RecallMeter.Run(ctx, api.RecallSearcher)
@@ -125,6 +125,19 @@ func Run(ctx context.Context, runtime *node.Runtime, config Config) error {
 	runtime.Logger.Info("serving the public API", "grpc_address", grpcListener.Addr(), "http_address", httpListener.Addr())
 	defer context.AfterFunc(ctx, func() { runtime.SetReady(false) })()
 	return servers.serve(ctx, grpcListener, httpListener)
+}
+
+// registerGateway returns once every change of the catalog is either in the gateway's copy or will fence the gateway.
+func registerGateway(ctx context.Context, runtime *node.Runtime) error {
+	if err := runtime.ServeUnready(); err != nil {
+		return err
+	}
+	if err := runtime.Registration.WaitUntilStored(ctx); err != nil {
+		return err
+	}
+	_, err := runtime.Catalog.Sync(ctx)
+	runtime.SetReady(err == nil)
+	return err
 }
 
 // publicServers holds the two transports of one service.

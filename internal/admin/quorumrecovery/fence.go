@@ -11,7 +11,7 @@ import (
 )
 
 // FenceWrites implements Operations. A gateway without a lease may still reach the absent log nodes, so it must confirm
-// the freeze too, unless the operator has drained it.
+// the freeze too, unless it is drained and known to have stopped.
 func (c Cluster) FenceWrites(ctx context.Context, accepted *Plan, replacementID uint64) error {
 	if err := c.Meta.FenceCollection(ctx, accepted.Collection, replacementID); err != nil {
 		return err
@@ -24,7 +24,7 @@ func (c Cluster) FenceWrites(ctx context.Context, accepted *Plan, replacementID 
 	defer cancel()
 	var calls errgroup.Group
 	for name, node := range state.Nodes {
-		if node.Role == metapb.RoleGateway && (state.LiveNodes[name] || len(accepted.AbsentNodes) > 0 && !state.Draining[name]) {
+		if node.Role == metapb.RoleGateway && (state.LiveNodes[name] || len(accepted.AbsentNodes) > 0 && (!state.Draining[name] || !node.HasStopped)) {
 			calls.Go(func() error { return c.syncGateway(ctx, name) })
 		}
 	}
@@ -37,7 +37,7 @@ func (c Cluster) syncGateway(ctx context.Context, name string) error {
 		_, err = gatewaypb.NewGatewayClient(connection).SyncCatalog(ctx, &gatewaypb.SyncCatalogRequest{})
 	}
 	if err != nil {
-		return fmt.Errorf("gateway %s did not confirm the freeze; restart it, or stop it and run `veclog drain %s`, and then run the recovery again: %w", name, name, err)
+		return fmt.Errorf("gateway %s did not confirm the freeze; restart it, or stop it and run `veclog drain %s --stopped`, and then run the recovery again: %w", name, name, err)
 	}
 	return nil
 }

@@ -24,6 +24,7 @@ type Catalog interface {
 	SoftDeleteCollection(ctx context.Context, request metastore.DropRequest, retention time.Duration) (*metapb.Collection, error)
 	DrainNode(ctx context.Context, name string) (assignmentCount int, err error)
 	CancelDrain(ctx context.Context, name string) error
+	DeclareNodeStopped(ctx context.Context, name string) error
 	CreateIndex(ctx context.Context, collectionID uint64, targetRecall float64) error
 	DropIndex(ctx context.Context, collectionID uint64) error
 	SetAlias(ctx context.Context, aliasName, collectionName string) (target *metapb.Collection, err error)

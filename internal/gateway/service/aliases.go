@@ -13,6 +13,7 @@ import (
 	"github.com/gunnarsen-visual/veclog/internal/base/limits"
 	"github.com/gunnarsen-visual/veclog/internal/base/shard"
 	"github.com/gunnarsen-visual/veclog/internal/base/wait"
+	"github.com/gunnarsen-visual/veclog/internal/cluster/feature"
 	"github.com/gunnarsen-visual/veclog/internal/cluster/metastore"
 	"github.com/gunnarsen-visual/veclog/internal/cluster/security"
 	"github.com/gunnarsen-visual/veclog/internal/gateway/apierror"
@@ -64,7 +65,14 @@ func (a *administrator) publishAliases(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	if !a.syncGateways(ctx, state) {
+	unsyncedGateways := a.listUnsyncedGateways(ctx, state)
+	for _, gateway := range unsyncedGateways {
+		if metastore.GetSupportedFeatureVersion(gateway) < feature.Version3 && !gateway.HasStopped {
+			return apierror.New(codes.Unavailable, "the alias is stored, but gateway %s is unreachable and its release holds no alias lease; "+
+				"start it, or stop it and run `veclog drain %[1]s --stopped`", gateway.Name)
+		}
+	}
+	if len(unsyncedGateways) > 0 {
 		if err := a.Collections.WaitForAliasLeases(ctx, state.AliasesRevision); err != nil {
 			return fmt.Errorf("the alias is stored, but an unreachable gateway may still use its earlier target: %w", err)
 		}

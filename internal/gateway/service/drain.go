@@ -14,9 +14,15 @@ import (
 func (a *administrator) drainNode(ctx context.Context, request *veclogv1.DrainNodeRequest) (*veclogv1.DrainNodeResponse, error) {
 	var remainingCount int
 	var err error
-	if request.Cancel {
+	switch {
+	case request.Cancel && request.HasStopped:
+		return nil, apierror.NewInvalid("has_stopped: value is true, which excludes cancel")
+	case request.Cancel:
 		err = a.Catalog.CancelDrain(ctx, request.Node)
-	} else {
+	case request.HasStopped:
+		err = a.Catalog.DeclareNodeStopped(ctx, request.Node)
+	}
+	if err == nil && !request.Cancel {
 		remainingCount, err = a.Catalog.DrainNode(ctx, request.Node)
 	}
 	switch {

@@ -3,9 +3,8 @@ package service
 import (
 	"context"
 	"errors"
+	"sync"
 	"time"
-
-	"golang.org/x/sync/errgroup"
 
 	"github.com/gunnarsen-visual/veclog/api/veclogv1"
 	"github.com/gunnarsen-visual/veclog/internal/cluster/metastore"
@@ -60,12 +59,18 @@ const notificationTimeout = 500 * time.Millisecond
 // syncGateways makes every gateway read the catalog, and reports whether all have. An unreachable gateway learns of a drop
 // from its watch, or from the log and query nodes, which stop serving the collection ID.
 func (a *administrator) syncGateways(ctx context.Context, state *metastore.CatalogState) (areAllSynced bool) {
-	var calls errgroup.Group
+	return len(a.listUnsyncedGateways(ctx, state)) == 0
+}
+
+// listUnsyncedGateways is syncGateways that returns the records of the gateways that did not confirm.
+func (a *administrator) listUnsyncedGateways(ctx context.Context, state *metastore.CatalogState) (gateways []*metapb.Node) {
+	var calls sync.WaitGroup
+	var mutex sync.Mutex
 	for name, registration := range state.Nodes {
 		if registration.Role != metapb.RoleGateway {
 			continue
 		}
-		calls.Go(func() error {
+		calls.Go(func() {
 			timeout := backend.CatalogSyncTimeout
 			if !state.LiveNodes[name] {
 				timeout = notificationTimeout
@@ -78,9 +83,12 @@ func (a *administrator) syncGateways(ctx context.Context, state *metastore.Catal
 			}
 			if err != nil {
 				a.Logger.Warn("gateway did not confirm a catalog change", "gateway", name, "error", err)
+				mutex.Lock()
+				defer mutex.Unlock()
+				gateways = append(gateways, registration)
 			}
-			return err
 		})
 	}
-	return calls.Wait() == nil
+	calls.Wait()
+	return gateways
 }

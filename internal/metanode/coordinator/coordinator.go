@@ -141,7 +141,7 @@ func (c *coordinator) updatePlacements(ctx context.Context, catalogState *metast
 // deleteDrainedNodes deletes the record of each drained node that has stopped.
 func (c *coordinator) deleteDrainedNodes(ctx context.Context, state *metastore.CatalogState) error {
 	for name := range state.Draining {
-		if state.Nodes[name] == nil || state.LiveNodes[name] || placement.CountAssignments(state.Placements)[name] > 0 {
+		if state.Nodes[name] == nil || !state.IsDrainedAndAbsent(name) || state.MayServeStaleCatalog(name) {
 			continue
 		}
 		if err := c.runtime.Meta.DeleteNode(ctx, state, name); err != nil {
