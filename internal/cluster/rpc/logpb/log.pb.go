@@ -41,6 +41,8 @@ const (
 	Code_CODE_TRUNCATED Code = 7
 	// A conditional write holds one of the keys for a short time (feature version 2). This attempt wrote nothing.
 	Code_CODE_KEY_RESERVED Code = 10
+	// The log lacks the entry of a subscription's last record, and may have assigned its positions again.
+	Code_CODE_DIVERGED Code = 20
 )
 
 // Enum value maps for Code.
@@ -55,6 +57,7 @@ var (
 		6:  "CODE_DROPPED",
 		7:  "CODE_TRUNCATED",
 		10: "CODE_KEY_RESERVED",
+		20: "CODE_DIVERGED",
 	}
 	Code_value = map[string]int32{
 		"CODE_UNSPECIFIED":      0,
@@ -66,6 +69,7 @@ var (
 		"CODE_DROPPED":          6,
 		"CODE_TRUNCATED":        7,
 		"CODE_KEY_RESERVED":     10,
+		"CODE_DIVERGED":         20,
 	}
 )
 
@@ -748,6 +752,9 @@ type SubscriptionStart struct {
 	Shard          uint32 `protobuf:"varint,3,opt,name=shard,proto3" json:"shard,omitempty"`
 	// Delivery starts with the record that contains after_position + 1, which may not exist yet.
 	AfterPosition uint64 `protobuf:"varint,4,opt,name=after_position,json=afterPosition,proto3" json:"after_position,omitempty"`
+	// The Raft entry of the last record that the client has consumed, or 0. No record is sent until the replica has applied that entry.
+	ConsumedTerm  uint64 `protobuf:"varint,5,opt,name=consumed_term,json=consumedTerm,proto3" json:"consumed_term,omitempty"`
+	ConsumedIndex uint64 `protobuf:"varint,6,opt,name=consumed_index,json=consumedIndex,proto3" json:"consumed_index,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -810,6 +817,20 @@ func (x *SubscriptionStart) GetAfterPosition() uint64 {
 	return 0
 }
 
+func (x *SubscriptionStart) GetConsumedTerm() uint64 {
+	if x != nil {
+		return x.ConsumedTerm
+	}
+	return 0
+}
+
+func (x *SubscriptionStart) GetConsumedIndex() uint64 {
+	if x != nil {
+		return x.ConsumedIndex
+	}
+	return 0
+}
+
 type SubscribeResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The first row of records[i] has position first_positions[i] in subscription subscription_ids[i].
@@ -818,6 +839,9 @@ type SubscribeResponse struct {
 	Records         [][]byte `protobuf:"bytes,3,rep,name=records,proto3" json:"records,omitempty"`
 	// Applied after records.
 	Ends []*SubscriptionEnd `protobuf:"bytes,4,rep,name=ends,proto3" json:"ends,omitempty"`
+	// The Raft entry of records[i]. A node below feature version 4 leaves both empty.
+	EntryTerms   []uint64 `protobuf:"varint,20,rep,packed,name=entry_terms,json=entryTerms,proto3" json:"entry_terms,omitempty"`
+	EntryIndexes []uint64 `protobuf:"varint,21,rep,packed,name=entry_indexes,json=entryIndexes,proto3" json:"entry_indexes,omitempty"`
 	// In a sample of the responses, the log node's monotonic time at the commit of one of the records.
 	CommitTimeNs  int64 `protobuf:"varint,10,opt,name=commit_time_ns,json=commitTimeNs,proto3" json:"commit_time_ns,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -882,6 +906,20 @@ func (x *SubscribeResponse) GetEnds() []*SubscriptionEnd {
 	return nil
 }
 
+func (x *SubscribeResponse) GetEntryTerms() []uint64 {
+	if x != nil {
+		return x.EntryTerms
+	}
+	return nil
+}
+
+func (x *SubscribeResponse) GetEntryIndexes() []uint64 {
+	if x != nil {
+		return x.EntryIndexes
+	}
+	return nil
+}
+
 func (x *SubscribeResponse) GetCommitTimeNs() int64 {
 	if x != nil {
 		return x.CommitTimeNs
@@ -892,7 +930,7 @@ func (x *SubscribeResponse) GetCommitTimeNs() int64 {
 type SubscriptionEnd struct {
 	state          protoimpl.MessageState `protogen:"open.v1"`
 	SubscriptionId uint64                 `protobuf:"varint,1,opt,name=subscription_id,json=subscriptionId,proto3" json:"subscription_id,omitempty"`
-	// CODE_NOT_LEADER, CODE_DROPPED or CODE_TRUNCATED.
+	// CODE_NOT_LEADER, CODE_DROPPED, CODE_TRUNCATED or CODE_DIVERGED.
 	Code          Code `protobuf:"varint,2,opt,name=code,proto3,enum=veclog.log.Code" json:"code,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -1292,17 +1330,22 @@ const file_internal_cluster_rpc_logpb_log_proto_rawDesc = "" +
 	"\x14delivery_interval_us\x18\x03 \x01(\rR\x12deliveryIntervalUs\x12)\n" +
 	"\x10confirms_applies\x18\n" +
 	" \x01(\bR\x0fconfirmsApplies\x125\n" +
-	"\x17applied_commit_times_ns\x18\v \x03(\x03R\x14appliedCommitTimesNs\"\x9e\x01\n" +
+	"\x17applied_commit_times_ns\x18\v \x03(\x03R\x14appliedCommitTimesNs\"\xea\x01\n" +
 	"\x11SubscriptionStart\x12'\n" +
 	"\x0fsubscription_id\x18\x01 \x01(\x04R\x0esubscriptionId\x12#\n" +
 	"\rcollection_id\x18\x02 \x01(\x06R\fcollectionId\x12\x14\n" +
 	"\x05shard\x18\x03 \x01(\rR\x05shard\x12%\n" +
-	"\x0eafter_position\x18\x04 \x01(\x04R\rafterPosition\"\xe4\x01\n" +
+	"\x0eafter_position\x18\x04 \x01(\x04R\rafterPosition\x12#\n" +
+	"\rconsumed_term\x18\x05 \x01(\x04R\fconsumedTerm\x12%\n" +
+	"\x0econsumed_index\x18\x06 \x01(\x04R\rconsumedIndex\"\xaa\x02\n" +
 	"\x11SubscribeResponse\x12)\n" +
 	"\x10subscription_ids\x18\x01 \x03(\x04R\x0fsubscriptionIds\x12'\n" +
 	"\x0ffirst_positions\x18\x02 \x03(\x04R\x0efirstPositions\x12\x18\n" +
 	"\arecords\x18\x03 \x03(\fR\arecords\x12/\n" +
-	"\x04ends\x18\x04 \x03(\v2\x1b.veclog.log.SubscriptionEndR\x04ends\x12$\n" +
+	"\x04ends\x18\x04 \x03(\v2\x1b.veclog.log.SubscriptionEndR\x04ends\x12\x1f\n" +
+	"\ventry_terms\x18\x14 \x03(\x04R\n" +
+	"entryTerms\x12#\n" +
+	"\rentry_indexes\x18\x15 \x03(\x04R\fentryIndexes\x12$\n" +
 	"\x0ecommit_time_ns\x18\n" +
 	" \x01(\x03R\fcommitTimeNsJ\x04\b\v\x10\fJ\x04\b\f\x10\r\"`\n" +
 	"\x0fSubscriptionEnd\x12'\n" +
@@ -1326,7 +1369,7 @@ const file_internal_cluster_rpc_logpb_log_proto_rawDesc = "" +
 	"\x13ConfirmHeadsRequest\x123\n" +
 	"\bversions\x18\x01 \x03(\v2\x17.veclog.log.HeadVersionR\bversions\"9\n" +
 	"\x14ConfirmHeadsResponse\x12!\n" +
-	"\fis_confirmed\x18\x01 \x03(\bR\visConfirmed*\xca\x01\n" +
+	"\fis_confirmed\x18\x01 \x03(\bR\visConfirmed*\xdd\x01\n" +
 	"\x04Code\x12\x14\n" +
 	"\x10CODE_UNSPECIFIED\x10\x00\x12\x13\n" +
 	"\x0fCODE_NOT_LEADER\x10\x01\x12\x13\n" +
@@ -1337,7 +1380,8 @@ const file_internal_cluster_rpc_logpb_log_proto_rawDesc = "" +
 	"\fCODE_DROPPED\x10\x06\x12\x12\n" +
 	"\x0eCODE_TRUNCATED\x10\a\x12\x15\n" +
 	"\x11CODE_KEY_RESERVED\x10\n" +
-	"2\xd1\x03\n" +
+	"\x12\x11\n" +
+	"\rCODE_DIVERGED\x10\x142\xd1\x03\n" +
 	"\x03Log\x12S\n" +
 	"\fWatchLeaders\x12\x1f.veclog.log.WatchLeadersRequest\x1a .veclog.log.WatchLeadersResponse0\x01\x12C\n" +
 	"\x06Append\x12\x19.veclog.log.AppendRequest\x1a\x1a.veclog.log.AppendResponse(\x010\x01\x12L\n" +

@@ -839,9 +839,11 @@ func (x *ShardPlacement) GetQueryMove() *Move {
 
 // Move replaces the replica on source by one on target. An empty source adds a replica; an empty target removes one.
 type Move struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Source        string                 `protobuf:"bytes,1,opt,name=source,proto3" json:"source,omitempty"`
-	Target        string                 `protobuf:"bytes,2,opt,name=target,proto3" json:"target,omitempty"`
+	state  protoimpl.MessageState `protogen:"open.v1"`
+	Source string                 `protobuf:"bytes,1,opt,name=source,proto3" json:"source,omitempty"`
+	Target string                 `protobuf:"bytes,2,opt,name=target,proto3" json:"target,omitempty"`
+	// The nodes that have left a log group's nodes during the move, other than source, and may still be voters.
+	OtherSources  []string `protobuf:"bytes,3,rep,name=other_sources,json=otherSources,proto3" json:"other_sources,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -888,6 +890,13 @@ func (x *Move) GetTarget() string {
 		return x.Target
 	}
 	return ""
+}
+
+func (x *Move) GetOtherSources() []string {
+	if x != nil {
+		return x.OtherSources
+	}
+	return nil
 }
 
 // RecordedCheckpoints repeats a checkpoint record of the bucket, for a gateway that reaches no flush node.
@@ -1003,10 +1012,11 @@ const file_internal_cluster_rpc_metapb_meta_proto_rawDesc = "" +
 	"queryNodes\x12.\n" +
 	"\x13loading_query_nodes\x18\x03 \x03(\tR\x11loadingQueryNodes\x120\n" +
 	"\n" +
-	"query_move\x18\x04 \x01(\v2\x11.veclog.meta.MoveR\tqueryMove\"6\n" +
+	"query_move\x18\x04 \x01(\v2\x11.veclog.meta.MoveR\tqueryMove\"[\n" +
 	"\x04Move\x12\x16\n" +
 	"\x06source\x18\x01 \x01(\tR\x06source\x12\x16\n" +
-	"\x06target\x18\x02 \x01(\tR\x06target\"7\n" +
+	"\x06target\x18\x02 \x01(\tR\x06target\x12#\n" +
+	"\rother_sources\x18\x03 \x03(\tR\fotherSources\"7\n" +
 	"\x13RecordedCheckpoints\x12 \n" +
 	"\vcheckpoints\x18\x01 \x03(\x04R\vcheckpoints*R\n" +
 	"\x06Metric\x12\x16\n" +

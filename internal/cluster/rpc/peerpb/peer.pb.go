@@ -345,6 +345,8 @@ type ProbeRequest struct {
 	CollectionIds []uint64 `protobuf:"fixed64,2,rep,packed,name=collection_ids,json=collectionIds,proto3" json:"collection_ids,omitempty"`
 	Groups        []uint32 `protobuf:"varint,3,rep,packed,name=groups,proto3" json:"groups,omitempty"`
 	ReplicaIds    []uint64 `protobuf:"varint,4,rep,packed,name=replica_ids,json=replicaIds,proto3" json:"replica_ids,omitempty"`
+	// The store ID of the sender's disk, or 0 from a node below feature version 4.
+	StoreId       uint64 `protobuf:"fixed64,5,opt,name=store_id,json=storeId,proto3" json:"store_id,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -405,6 +407,13 @@ func (x *ProbeRequest) GetReplicaIds() []uint64 {
 		return x.ReplicaIds
 	}
 	return nil
+}
+
+func (x *ProbeRequest) GetStoreId() uint64 {
+	if x != nil {
+		return x.StoreId
+	}
+	return 0
 }
 
 type ProbeResponse struct {
@@ -1446,13 +1455,14 @@ const file_internal_cluster_rpc_peerpb_peer_proto_rawDesc = "" +
 	"\x05Entry\x12\x12\n" +
 	"\x04term\x18\x01 \x01(\x04R\x04term\x12\x14\n" +
 	"\x05index\x18\x02 \x01(\x04R\x05index\x12\x12\n" +
-	"\x04type\x18\x03 \x01(\x05R\x04type\"\x86\x01\n" +
+	"\x04type\x18\x03 \x01(\x05R\x04type\"\xa1\x01\n" +
 	"\fProbeRequest\x12\x16\n" +
 	"\x06sender\x18\x01 \x01(\tR\x06sender\x12%\n" +
 	"\x0ecollection_ids\x18\x02 \x03(\x06R\rcollectionIds\x12\x16\n" +
 	"\x06groups\x18\x03 \x03(\rR\x06groups\x12\x1f\n" +
 	"\vreplica_ids\x18\x04 \x03(\x04R\n" +
-	"replicaIds\"\xae\x02\n" +
+	"replicaIds\x12\x19\n" +
+	"\bstore_id\x18\x05 \x01(\x06R\astoreId\"\xae\x02\n" +
 	"\rProbeResponse\x12\x14\n" +
 	"\x05terms\x18\x01 \x03(\x04R\x05terms\x12%\n" +
 	"\x0ereaches_sender\x18\x02 \x01(\bR\rreachesSender\x12-\n" +

@@ -155,10 +155,14 @@ func (x *ShardState) GetRetryTable() []byte {
 
 // Membership lists a group's replicas. It is also the context of every configuration change entry.
 type Membership struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Members       []*Member              `protobuf:"bytes,1,rep,name=members,proto3" json:"members,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	Members []*Member              `protobuf:"bytes,1,rep,name=members,proto3" json:"members,omitempty"`
+	// Both are set while one voter replaces another by joint consensus. A quorum is then a majority of the voters
+	// without the first, together with a majority of those without the second. Feature version 4.
+	JoiningReplicaId uint64 `protobuf:"varint,2,opt,name=joining_replica_id,json=joiningReplicaId,proto3" json:"joining_replica_id,omitempty"`
+	LeavingReplicaId uint64 `protobuf:"varint,3,opt,name=leaving_replica_id,json=leavingReplicaId,proto3" json:"leaving_replica_id,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *Membership) Reset() {
@@ -196,6 +200,20 @@ func (x *Membership) GetMembers() []*Member {
 		return x.Members
 	}
 	return nil
+}
+
+func (x *Membership) GetJoiningReplicaId() uint64 {
+	if x != nil {
+		return x.JoiningReplicaId
+	}
+	return 0
+}
+
+func (x *Membership) GetLeavingReplicaId() uint64 {
+	if x != nil {
+		return x.LeavingReplicaId
+	}
+	return 0
 }
 
 type Member struct {
@@ -463,10 +481,12 @@ const file_internal_cluster_rpc_peerpb_state_proto_rawDesc = "" +
 	"ShardState\x12\x1a\n" +
 	"\bposition\x18\x01 \x01(\x04R\bposition\x12\x1f\n" +
 	"\vretry_table\x18\x02 \x01(\fR\n" +
-	"retryTable\">\n" +
+	"retryTable\"\x9a\x01\n" +
 	"\n" +
 	"Membership\x120\n" +
-	"\amembers\x18\x01 \x03(\v2\x16.veclog.logpeer.MemberR\amembers\"U\n" +
+	"\amembers\x18\x01 \x03(\v2\x16.veclog.logpeer.MemberR\amembers\x12,\n" +
+	"\x12joining_replica_id\x18\x02 \x01(\x04R\x10joiningReplicaId\x12,\n" +
+	"\x12leaving_replica_id\x18\x03 \x01(\x04R\x10leavingReplicaId\"U\n" +
 	"\x06Member\x12\x1d\n" +
 	"\n" +
 	"replica_id\x18\x01 \x01(\x04R\treplicaId\x12\x12\n" +

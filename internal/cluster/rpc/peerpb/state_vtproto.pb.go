@@ -75,6 +75,8 @@ func (m *Membership) CloneVT() *Membership {
 		return (*Membership)(nil)
 	}
 	r := new(Membership)
+	r.JoiningReplicaId = m.JoiningReplicaId
+	r.LeavingReplicaId = m.LeavingReplicaId
 	if rhs := m.Members; rhs != nil {
 		tmpContainer := make([]*Member, len(rhs))
 		for k, v := range rhs {
@@ -276,6 +278,12 @@ func (this *Membership) EqualVT(that *Membership) bool {
 				return false
 			}
 		}
+	}
+	if this.JoiningReplicaId != that.JoiningReplicaId {
+		return false
+	}
+	if this.LeavingReplicaId != that.LeavingReplicaId {
+		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
@@ -579,6 +587,16 @@ func (m *Membership) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.LeavingReplicaId != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.LeavingReplicaId))
+		i--
+		dAtA[i] = 0x18
+	}
+	if m.JoiningReplicaId != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.JoiningReplicaId))
+		i--
+		dAtA[i] = 0x10
 	}
 	if len(m.Members) > 0 {
 		for iNdEx := len(m.Members) - 1; iNdEx >= 0; iNdEx-- {
@@ -906,6 +924,12 @@ func (m *Membership) SizeVT() (n int) {
 			l = e.SizeVT()
 			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
+	}
+	if m.JoiningReplicaId != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.JoiningReplicaId))
+	}
+	if m.LeavingReplicaId != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.LeavingReplicaId))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -1361,6 +1385,44 @@ func (m *Membership) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 2:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field JoiningReplicaId", wireType)
+			}
+			m.JoiningReplicaId = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.JoiningReplicaId |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 3:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field LeavingReplicaId", wireType)
+			}
+			m.LeavingReplicaId = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.LeavingReplicaId |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -2498,6 +2560,44 @@ func (m *Membership) UnmarshalVTUnsafe(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 2:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field JoiningReplicaId", wireType)
+			}
+			m.JoiningReplicaId = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.JoiningReplicaId |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 3:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field LeavingReplicaId", wireType)
+			}
+			m.LeavingReplicaId = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.LeavingReplicaId |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
