@@ -200,14 +200,16 @@ type Node struct {
 	MemoryLimitBytes int64 `protobuf:"varint,16,opt,name=memory_limit_bytes,json=memoryLimitBytes,proto3" json:"memory_limit_bytes,omitempty"`
 	// The version of the node's executable. Empty for the first release.
 	Version string `protobuf:"bytes,20,opt,name=version,proto3" json:"version,omitempty"`
-	// The process serves no more requests: it said so at its exit, or the operator did. Feature version 4, like the next two.
+	// The process serves no more requests: it said so at its exit, or the operator did. Feature version 4, like the next three.
 	HasStopped bool `protobuf:"varint,21,opt,name=has_stopped,json=hasStopped,proto3" json:"has_stopped,omitempty"`
 	// The meta endpoints that the node was given or has discovered.
 	MetaEndpoints []string `protobuf:"bytes,22,rep,name=meta_endpoints,json=metaEndpoints,proto3" json:"meta_endpoints,omitempty"`
 	// A meta node's --log-replicas.
 	LogReplicaCount uint32 `protobuf:"varint,23,opt,name=log_replica_count,json=logReplicaCount,proto3" json:"log_replica_count,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// Identifies a gateway's data directory, which only one process can lock.
+	DirectoryId   string `protobuf:"bytes,24,opt,name=directory_id,json=directoryId,proto3" json:"directory_id,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Node) Reset() {
@@ -336,6 +338,13 @@ func (x *Node) GetLogReplicaCount() uint32 {
 		return x.LogReplicaCount
 	}
 	return 0
+}
+
+func (x *Node) GetDirectoryId() string {
+	if x != nil {
+		return x.DirectoryId
+	}
+	return ""
 }
 
 // Collection is an immutable schema.
@@ -951,7 +960,7 @@ const file_internal_cluster_rpc_metapb_meta_proto_rawDesc = "" +
 	"&internal/cluster/rpc/metapb/meta.proto\x12\vveclog.meta\"B\n" +
 	"\aCluster\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12'\n" +
-	"\x0ffeature_version\x18\x02 \x01(\rR\x0efeatureVersion\"\xe2\x03\n" +
+	"\x0ffeature_version\x18\x02 \x01(\rR\x0efeatureVersion\"\x85\x04\n" +
 	"\x04Node\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x12\n" +
 	"\x04role\x18\x02 \x01(\tR\x04role\x12\x18\n" +
@@ -967,7 +976,8 @@ const file_internal_cluster_rpc_metapb_meta_proto_rawDesc = "" +
 	"\vhas_stopped\x18\x15 \x01(\bR\n" +
 	"hasStopped\x12%\n" +
 	"\x0emeta_endpoints\x18\x16 \x03(\tR\rmetaEndpoints\x12*\n" +
-	"\x11log_replica_count\x18\x17 \x01(\rR\x0flogReplicaCount\"\xd7\x03\n" +
+	"\x11log_replica_count\x18\x17 \x01(\rR\x0flogReplicaCount\x12!\n" +
+	"\fdirectory_id\x18\x18 \x01(\tR\vdirectoryId\"\xd7\x03\n" +
 	"\n" +
 	"Collection\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x12\x12\n" +
