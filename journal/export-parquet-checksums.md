@@ -13,4 +13,4 @@ A checksum of the whole file in the footer's metadata would be less code, but no
 
 **Tests.** `TestExportedParquetPagesHaveChecksums` and `test_pyarrow_verifies_the_checksums_of_an_export`.
 
-**Cost.** Up to 6 bytes a page, and a buffer of one row group (30 MiB) for each open part. The time was not measured.
+**Cost.** Up to 6 bytes a page, and a buffer of one row group (30 MiB) for each open part. On a shared machine, three alternating exports of 100,000 rows of 768 dimensions took 1.81, 1.84 and 1.63 s with d25c06e, and 2.13, 1.95 and 1.80 s with all export fixes.

@@ -11,3 +11,4 @@
 **Test.** `TestResumptionDetectsChangedContent`.
 
 **Cost.** Each local file is read once more before its rows, and a resumed import reads the files that it skips. A checkpoint of an earlier release no longer matches, so its import starts again.
+On a shared machine, three alternating imports of a cached 307 MB file took 1.30, 1.94 and 2.21 s with d25c06e, and 1.18, 1.94 and 1.75 s with all import fixes. Files beyond the page cache were not measured.

@@ -15,6 +15,7 @@
 | An empty mount point below a directory store | An empty root; absent objects, for a process that had only read | An error, once the process has read or written an object in the root |
 
 **Tests.** `TestInvalidResponseIsRetried`, `TestPersistentInvalidResponseIsAnError` and `TestUnmountedDirectoryIsNotEmptyForAReader`.
+`TestImportIsCompleteOrFailsAfterEachStoreFault` and `TestExportIsCompleteOrFailsAfterEachStoreFault` fail each request in turn, once and lastingly. Both fail without the fix, and pass with `-store-fault-seed` 1 to 9.
 
 **Option not taken.** A ranged GET could replace HEAD altogether, but S3 refuses a GET of an archived object.
 
