@@ -2,6 +2,8 @@ package test
 
 import (
 	"context"
+	"os/exec"
+	"slices"
 	"testing"
 	"time"
 
@@ -11,6 +13,7 @@ import (
 	"github.com/gunnarsen-visual/veclog/client"
 	"github.com/gunnarsen-visual/veclog/internal/admin/devcluster"
 	"github.com/gunnarsen-visual/veclog/internal/cluster/feature"
+	"github.com/gunnarsen-visual/veclog/internal/cluster/metastore"
 	"github.com/gunnarsen-visual/veclog/test/harness"
 )
 
@@ -39,10 +42,11 @@ func TestAliasSwitchWaitsForDrainedNodesThatMayStillRun(t *testing.T) {
 				cluster.CreateCollection(client.Collection{Name: name, ShardCount: 1})
 			}
 			runOnFirstGateway(t, cluster, "alias", "set", "current", "former")
-			// The two log nodes keep renewing the gateway's alias lease.
-			for _, name := range []string{"gateway-1", "log-1", "log-2"} {
-				cluster.PartitionNodes(name, "meta")
-			}
+			// The two log nodes keep renewing the gateway's alias lease. Their liveness leases end before the gateway's.
+			cluster.PartitionNodes("log-1", "meta")
+			cluster.PartitionNodes("log-2", "meta")
+			time.Sleep(metastore.LeaseTTL / 2)
+			cluster.PartitionNodes("gateway-1", "meta")
 			_, catalog := cluster.OpenMetadata()
 			harness.WaitUntil(t, "gateway-1 has no lease", func() bool { return !catalog.GetState().LiveNodes["gateway-1"] })
 			drainWithoutLease(t, cluster, drainedNodes...)
@@ -135,4 +139,27 @@ func TestAliasSwitchFailsWithoutAGatewayThatHoldsNoAliasLease(t *testing.T) {
 	stopGateway()
 	require.Error(t, err)
 	runOnFirstGateway(t, cluster, "alias", "set", "current", "test")
+}
+
+func TestReplacementOfAGatewayDoesNotConfirmFencesForIt(t *testing.T) {
+	t.Parallel()
+	cluster := harness.StartCluster(t, devcluster.Config{MetaNodeCount: 1, GatewayCount: 2})
+	cluster.CreateCollection(client.Collection{Dimension: 1, ShardCount: 1})
+	_, catalog := cluster.OpenMetadata()
+	// A restart in the same directory leaves no predecessor.
+	cluster.RestartNodes("gateway-0")
+	cluster.KillNodes("gateway-1", "log-1", "log-2")
+	replaced := cluster.SelectNodes("gateway-1")[0]
+	replacement := exec.CommandContext(t.Context(), replaced.Command[0], slices.Concat(replaced.Command[1:], []string{"--data-dir", t.TempDir(), "--listen-address", "127.0.0.1:0"})...)
+	require.NoError(t, replacement.Start())
+	t.Cleanup(func() { _ = replacement.Wait() }) // Reports the kill.
+	harness.WaitUntil(t, "the replacement is registered", func() bool { return catalog.GetState().Nodes["gateway-1"].Address != replaced.Address })
+
+	_, err := runRecover(t, cluster, "--accept-data-loss")
+	require.ErrorContains(t, err, "did not confirm the freeze")
+	names := catalog.GetState().ListNodeNames("gateway")
+	require.Len(t, names, 3)
+	runOnFirstGateway(t, cluster, "drain", names[2], "--stopped")
+	_, err = runRecover(t, cluster, "--accept-data-loss")
+	require.NoError(t, err)
 }

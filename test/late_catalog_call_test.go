@@ -147,6 +147,8 @@ func TestLateAttemptOfACatalogCallChangesNothing(t *testing.T) {
 		{"CreateCollection", "CreateSnapshot", "DropCollection", "RestoreSnapshot", "DropCollection"},
 		{"CreateCollection", "SetSnapshotSchedule", "SetSnapshotSchedule to none"},
 		{"CreateCollection", "DropCollection", "DropCollection with purge", "CreateCollection+DropCollection"},
+		{"DrainNode", "DrainNode with cancel"},
+		{"DrainNode with cancel", "DrainNode"},
 	} {
 		delayed, name := steps[len(steps)-2], fmt.Sprint("photos-", index)
 		t.Run(delayed, func(t *testing.T) {

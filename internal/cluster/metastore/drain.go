@@ -2,13 +2,11 @@ package metastore
 
 import (
 	"context"
-	"errors"
 	"fmt"
 
 	"go.etcd.io/etcd/api/v3/etcdserverpb"
 	clientv3 "go.etcd.io/etcd/client/v3"
 
-	"github.com/gunnarsen-visual/veclog/internal/base/wait"
 	"github.com/gunnarsen-visual/veclog/internal/cluster/placement"
 	"github.com/gunnarsen-visual/veclog/internal/cluster/rpc/metapb"
 )
@@ -19,33 +17,47 @@ import (
 //
 // It returns ErrNotFound for an unknown node, and ErrConflict if too few live nodes of its role would remain.
 func (c *Catalog) DrainNode(ctx context.Context, name string) (assignmentCount int, err error) {
-	for {
+	err = c.commitDrainChange(ctx, func(next *change, members []*etcdserverpb.Member, state *CatalogState) error {
+		if state.Draining[name] {
+			return nil
+		}
+		next.writes = append(next.writes, clientv3.OpPut(FormatDrainKey(name), ""))
+		if state.Nodes[name].GetRole() != metapb.RoleMeta {
+			return checkDrainable(state, name)
+		}
+		if err := c.store.checkQuorumRemains(ctx, members, state, name); err != nil {
+			return err
+		}
+		endpoints := listOtherVoterEndpoints(members, name, state.Draining)
+		if _, err := c.WaitUntil(ctx, func(current *CatalogState) bool { return len(listUninformedNodes(current, endpoints)) == 0 }); err != nil {
+			return fmt.Errorf("nodes %v know no meta node but %s: %w", listUninformedNodes(c.GetState(), endpoints), name, err)
+		}
+		return nil
+	})
+	if err != nil {
+		return 0, err
+	}
+	members, state, err := c.readMembersAndState(ctx)
+	if err != nil {
+		return 0, err
+	}
+	if !state.Draining[name] {
+		return 0, fmt.Errorf("%w: the drain of %s has been canceled", ErrConflict, name)
+	}
+	return placement.CountAssignments(state.Placements)[name], c.store.removeEtcdMember(ctx, members, state, name)
+}
+
+// commitDrainChange is commitCall for a decision that must be made again if a drain follows its state.
+func (c *Catalog) commitDrainChange(ctx context.Context, decide func(*change, []*etcdserverpb.Member, *CatalogState) error) error {
+	_, err := c.commitCall(ctx, func(next *change) error {
 		members, state, err := c.readMembersAndState(ctx)
 		if err != nil {
-			return 0, err
+			return err
 		}
-		if state.Draining[name] {
-			return placement.CountAssignments(state.Placements)[name], c.store.removeEtcdMember(ctx, members, state, name)
-		}
-		if state.Nodes[name].GetRole() == metapb.RoleMeta {
-			err = c.store.checkQuorumRemains(ctx, members, state, name)
-			if names := listUninformedNodes(members, state, name); err == nil && len(names) > 0 {
-				if err := wait.Sleep(ctx, probeInterval); err != nil {
-					return 0, fmt.Errorf("nodes %v know no meta node but %s: %w", names, name, err)
-				}
-				continue
-			}
-		} else {
-			err = checkDrainable(state, name)
-		}
-		if err != nil {
-			return 0, err
-		}
-		err = c.store.commitDecision(ctx, state, nil, clientv3.OpPut(FormatDrainKey(name), ""))
-		if err != nil && !errors.Is(err, ErrConflict) {
-			return 0, err
-		}
-	}
+		next.conditions = append(next.conditions, requireNoWriteAfter(drainPrefix, state.Revision).WithPrefix())
+		return decide(next, members, state)
+	})
+	return err
 }
 
 // readMembersAndState reads in the order that removeEtcdMember requires.
@@ -60,47 +72,38 @@ func (c *Catalog) readMembersAndState(ctx context.Context) ([]*etcdserverpb.Memb
 
 // CancelDrain returns a node to service. It returns ErrNotFound for an unknown node.
 func (c *Catalog) CancelDrain(ctx context.Context, name string) error {
-	for isRetry := false; ; isRetry = true {
-		members, state, err := c.readMembersAndState(ctx)
-		switch {
-		case err != nil:
-			return err
-		case !state.Draining[name] && state.Nodes[name] == nil && !isRetry:
+	isKnown := false
+	return c.commitDrainChange(ctx, func(next *change, members []*etcdserverpb.Member, state *CatalogState) error {
+		if isKnown = isKnown || state.Draining[name] || state.Nodes[name] != nil; !isKnown {
 			return newNodeNotFoundError(name)
-		case !state.Draining[name]:
+		}
+		if !state.Draining[name] {
 			return nil
 		}
+		next.deleteKey(FormatDrainKey(name))
 		// The removal of a meta node may be in flight. Completing it keeps the next drain from counting that member as a voter.
-		if err := c.store.removeEtcdMember(ctx, members, state, name); err != nil {
-			return err
-		}
-		if err := c.store.commitDecision(ctx, state, nil, clientv3.OpDelete(FormatDrainKey(name))); !errors.Is(err, ErrConflict) {
-			return err
-		}
-	}
+		return c.store.removeEtcdMember(ctx, members, state, name)
+	})
 }
 
 // DeclareNodeStopped sets metapb.Node.HasStopped, if the node has a record. It returns ErrConflict while the node holds a lease.
+// It leaves the Call of ctx for DrainNode to complete.
 func (c *Catalog) DeclareNodeStopped(ctx context.Context, name string) error {
-	for {
-		state, err := c.Sync(ctx)
-		switch {
-		case err != nil:
-			return err
-		case state.LiveNodes[name]:
+	_, err := c.commitCall(ctx, func(next *change) error {
+		state := next.readState
+		if state.LiveNodes[name] {
 			return fmt.Errorf("%w: node %s holds a lease, so it ran within the last %s", ErrConflict, name, LeaseTTL)
-		case state.Nodes[name] == nil || state.Nodes[name].HasStopped:
-			return nil
 		}
-		write, err := buildStoppedNodeWrite(state.Nodes[name])
-		if err != nil {
-			return err
+		next.isPartial = true
+		if node := state.Nodes[name]; node != nil && !node.HasStopped {
+			node = node.CloneVT()
+			node.HasStopped = true
+			next.conditions = append(next.conditions, requireNoWriteAfter(nodePrefix+name, state.Revision))
+			next.putMessage(nodePrefix+name, node)
 		}
-		err = c.store.commitDecision(ctx, state, []clientv3.Cmp{requireNoWriteAfter(nodePrefix+name, state.Revision)}, write)
-		if !errors.Is(err, ErrConflict) {
-			return err
-		}
-	}
+		return nil
+	})
+	return err
 }
 
 // FormatDrainKey returns the etcd key of a node's drain mark.

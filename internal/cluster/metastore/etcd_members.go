@@ -97,10 +97,9 @@ func (s *Store) countServingMembers(ctx context.Context, endpoints []string, max
 	return servingCount
 }
 
-// listUninformedNodes returns the live nodes that know none of the voters that remain after the drain of the named node.
+// listUninformedNodes returns the live nodes that know none of remainingEndpoints.
 // Nodes of earlier releases do not report their endpoints.
-func listUninformedNodes(members []*etcdserverpb.Member, state *CatalogState, name string) (names []string) {
-	remainingEndpoints := listOtherVoterEndpoints(members, name, state.Draining)
+func listUninformedNodes(state *CatalogState, remainingEndpoints []string) (names []string) {
 	isRemaining := func(endpoint string) bool { return slices.Contains(remainingEndpoints, endpoint) }
 	for otherName := range state.LiveNodes {
 		if known := state.Nodes[otherName].GetMetaEndpoints(); len(known) > 0 && !slices.ContainsFunc(known, isRemaining) {

@@ -111,31 +111,28 @@ func (r *Registration) putNode(ctx context.Context, node *metapb.Node, lease cli
 	if err != nil {
 		return err
 	}
+	takeover, err := r.planTakeover(ctx, node)
+	if err != nil {
+		return err
+	}
 	// The coordinator can raise the version between a node's OpenCatalog and its first registration.
 	response, err := r.etcd.commitTransaction(ctx, transaction{
-		conditions: requireCluster(seen.clusterID, feature.Latest+1),
-		onSuccess: []clientv3.Op{
+		conditions: append(takeover.conditions, requireCluster(seen.clusterID, feature.Latest+1)...),
+		onSuccess: append(takeover.writes,
 			clientv3.OpPut(nodePrefix+node.Name, string(record)),
 			clientv3.OpPut(livenessPrefix+node.Name, "", clientv3.WithLease(lease)),
-		},
+		),
 	})
 	if err == nil && !response.Succeeded {
 		if seen.clusterID == "" {
 			return errors.New("no meta node had reported a cluster ID before this registration")
 		}
-		return fmt.Errorf("the cluster has a feature version above %d, the highest that this build supports", feature.Latest)
+		return fmt.Errorf("the cluster has a feature version above %d, the highest that this build supports, or the record changed meanwhile", feature.Latest)
 	}
 	if err == nil {
 		r.isStored.Store(true)
 	}
 	return err
-}
-
-func buildStoppedNodeWrite(node *metapb.Node) (clientv3.Op, error) {
-	node = node.CloneVT()
-	node.HasStopped = true
-	record, err := node.MarshalVT()
-	return clientv3.OpPut(nodePrefix+node.Name, string(record)), err
 }
 
 func (r *Registration) renewLease(ctx context.Context, lease clientv3.LeaseID) error {
@@ -178,16 +175,18 @@ func (r *Registration) revokeLease(lease clientv3.LeaseID, hasStopped bool) {
 	}
 }
 
-// recordStop has no effect once lease has ended, or another process has registered under the same name.
+// recordStop changes the record of this process, and not that of another one with the same name.
 func (r *Registration) recordStop(ctx context.Context, client *clientv3.Client, lease clientv3.LeaseID) error {
 	node := r.buildRecord()
-	write, err := buildStoppedNodeWrite(node)
+	node.HasStopped = true
+	record, err := node.MarshalVT()
 	if err != nil {
 		return err
 	}
 	_, err = r.etcd.attemptTransaction(ctx, client, transaction{
 		conditions: []clientv3.Cmp{clientv3.Compare(clientv3.LeaseValue(livenessPrefix+node.Name), "=", lease)},
-		onSuccess:  []clientv3.Op{write, clientv3.OpDelete(livenessPrefix + node.Name)},
+		onSuccess:  []clientv3.Op{clientv3.OpPut(nodePrefix+node.Name, string(record)), clientv3.OpDelete(livenessPrefix + node.Name)},
+		onFailure:  []clientv3.Op{clientv3.OpDelete(nodePrefix + formatReplacedName(node))},
 	})
 	return err
 }

@@ -66,6 +66,7 @@ type Runtime struct {
 	// Registration is set by Serve.
 	Registration *metastore.Registration
 
+	directoryID string
 	dialOptions []grpc.DialOption
 	ready       atomic.Bool
 	cleanups    []func()
@@ -99,7 +100,7 @@ func Open(config Config) (*Runtime, error) {
 	if config.FaultInjection {
 		r.Faults = new(faults.Injector)
 	}
-	for _, step := range []func() error{r.openSecurity, r.lockDataDirectory, r.resolveMemoryLimit, r.serveAdmin} {
+	for _, step := range []func() error{r.openSecurity, r.lockDataDirectory, r.loadDirectoryID, r.resolveMemoryLimit, r.serveAdmin} {
 		if err := step(); err != nil {
 			r.Close()
 			return nil, err
@@ -206,7 +207,7 @@ func (r *Runtime) ServeUnready() error {
 	r.Registration = r.Meta.RegisterNode(registration, &metapb.Node{
 		Name: r.Name, Role: r.Role, Address: r.AdvertiseAddress, AdminAddress: r.AdminAddress, Zone: r.Zone, Capacity: uint32(r.Capacity),
 		AddressGeneration: r.AddressGeneration, MemoryLimitBytes: int64(r.MemoryLimit), FeatureVersion: uint32(feature.Latest),
-		Version: buildinfo.GetVersion(), LogReplicaCount: uint32(r.LogReplicaCount),
+		Version: buildinfo.GetVersion(), LogReplicaCount: uint32(r.LogReplicaCount), DirectoryId: r.directoryID,
 	})
 	r.delayReadinessUntilResolved(registration)
 	r.Logger.Info("serving", "role", r.Role, "address", r.AdvertiseAddress, "admin_address", r.AdminAddress, "memory_limit", r.MemoryLimit)

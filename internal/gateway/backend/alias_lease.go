@@ -2,6 +2,7 @@ package backend
 
 import (
 	"context"
+	"slices"
 	"time"
 
 	"google.golang.org/grpc"
@@ -59,7 +60,10 @@ func (c *CollectionCache) RenewAliasLease(ctx context.Context) {
 
 func (c *CollectionCache) confirmAliases(ctx context.Context) bool {
 	isCurrent := func(revision int64, err error) bool { return err == nil && revision <= c.catalog.GetState().Revision }
-	if c.pollLogNodes(ctx, c.listLogNodes(), aliasGrantorCount, isCurrent) {
+	// The coordinator deletes the record of a drained node without a lease once every gateway has seen that state. A change then no longer asks it.
+	state := c.catalog.GetState()
+	grantors := slices.DeleteFunc(state.ListNodeNames(metapb.RoleLog), func(name string) bool { return state.Draining[name] && !state.LiveNodes[name] })
+	if c.pollLogNodes(ctx, grantors, aliasGrantorCount, isCurrent) {
 		return true
 	}
 	ctx, cancel := context.WithTimeout(ctx, aliasRenewalInterval)

@@ -9,11 +9,13 @@ import (
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
+	"google.golang.org/grpc"
 
 	"github.com/gunnarsen-visual/veclog/internal/cluster/feature"
 	"github.com/gunnarsen-visual/veclog/internal/cluster/metastore"
 	"github.com/gunnarsen-visual/veclog/internal/cluster/node"
 	"github.com/gunnarsen-visual/veclog/internal/cluster/placement"
+	"github.com/gunnarsen-visual/veclog/internal/cluster/rpc/gatewaypb"
 	"github.com/gunnarsen-visual/veclog/internal/cluster/rpc/metapb"
 )
 
@@ -56,6 +58,7 @@ func newCoordinator(runtime *node.Runtime, config Config) *coordinator {
 func (c *coordinator) run(ctx context.Context) {
 	var drops sync.WaitGroup
 	drops.Go(func() { c.repeatStep(ctx, c.completeDrops) })
+	drops.Go(func() { c.repeatStep(ctx, c.deleteDrainedNodes) })
 	c.repeatStep(ctx, c.reconcile)
 	drops.Wait()
 }
@@ -95,9 +98,6 @@ func (c *coordinator) reconcile(ctx context.Context, state *metastore.CatalogSta
 	// While the catalog cannot change, the absence of a lease says nothing about a node.
 	if !state.LiveNodes[name] || !c.runtime.Meta.GetHealth().Reachable {
 		c.term.liveness.startGracePeriod(time.Now())
-	}
-	if err := c.deleteDrainedNodes(ctx, state); err != nil {
-		return err
 	}
 	if err := c.runtime.Meta.RaiseFeatureVersion(ctx, state, feature.Latest); err != nil {
 		return err
@@ -140,8 +140,15 @@ func (c *coordinator) updatePlacements(ctx context.Context, catalogState *metast
 
 // deleteDrainedNodes deletes the record of each drained node that has stopped.
 func (c *coordinator) deleteDrainedNodes(ctx context.Context, state *metastore.CatalogState) error {
+	if state.Coordinator != c.runtime.Name {
+		return nil
+	}
 	for name := range state.Draining {
 		if state.Nodes[name] == nil || !state.IsDrainedAndAbsent(name) || state.MayServeStaleCatalog(name) {
+			continue
+		}
+		// A gateway keeps its liveness lease for seconds after a partition, in which this node could renew its alias lease.
+		if record := state.Nodes[name]; record.Role == metapb.RoleLog && !record.HasStopped && !c.syncLiveGateways(ctx, state) {
 			continue
 		}
 		if err := c.runtime.Meta.DeleteNode(ctx, state, name); err != nil {
@@ -149,4 +156,12 @@ func (c *coordinator) deleteDrainedNodes(ctx context.Context, state *metastore.C
 		}
 	}
 	return nil
+}
+
+// syncLiveGateways reports whether each live gateway has read state or a later one.
+func (c *coordinator) syncLiveGateways(ctx context.Context, state *metastore.CatalogState) bool {
+	names := listLiveNodes(state, metapb.RoleGateway)
+	return len(names) == len(callNodes(ctx, c.runtime, names, func(ctx context.Context, connection *grpc.ClientConn) (*gatewaypb.SyncCatalogResponse, error) {
+		return gatewaypb.NewGatewayClient(connection).SyncCatalog(ctx, &gatewaypb.SyncCatalogRequest{})
+	}))
 }
