@@ -118,7 +118,7 @@ func (s *s3Store) putObject(ctx context.Context, key string, content *spool, sha
 		}
 		encodedMD5 = base64.StdEncoding.EncodeToString(digest.Sum(nil))
 	}
-	// DisableContentSha256 turns off only the signing of chunks. The server verifies the digest of the whole body.
+	// DisableContentSha256 turns off only the signing of chunks. Not every server verifies the digest of the whole body.
 	options := minio.PutObjectOptions{DisableContentSha256: true}
 	if !overwrites {
 		options.SetMatchETagExcept("*")

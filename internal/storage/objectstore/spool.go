@@ -4,7 +4,9 @@ import (
 	"bytes"
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
+	"hash/crc32"
 	"io"
 	"os"
 	"syscall"
@@ -67,11 +69,13 @@ type spool struct {
 	data       []byte
 	file       *os.File
 	size       int64
+	checksum   uint32
 	// err is nil or a *SpoolError. The producer of the object may not wrap the error that it gets.
 	err error
 }
 
 func (s *spool) Write(data []byte) (int, error) {
+	s.checksum = crc32.Update(s.checksum, crc32.IEEETable, data)
 	if s.size += int64(len(data)); s.size <= spoolMemoryLimit {
 		s.data = append(s.data, data...)
 	} else if err := s.writeToFile(data); err != nil {
@@ -95,11 +99,29 @@ func (s *spool) writeToFile(data []byte) (err error) {
 	return err
 }
 
-func (s *spool) newReader() io.ReadSeeker {
+func (s *spool) newReader() io.Reader {
 	if s.file == nil {
 		return bytes.NewReader(s.data)
 	}
-	return io.NewSectionReader(s.file, 0, s.size)
+	return &spoolReader{input: io.NewSectionReader(s.file, 0, s.size), remainingSize: s.size, expectedChecksum: s.checksum}
+}
+
+var errCorruptSpool = errors.New("the local disk returned corrupt data for the upload's spool file")
+
+// spoolReader withholds the last bytes of a corrupt spool file, so that no server receives a complete request.
+type spoolReader struct {
+	input                      io.Reader
+	remainingSize              int64
+	checksum, expectedChecksum uint32
+}
+
+func (r *spoolReader) Read(buffer []byte) (int, error) {
+	count, err := r.input.Read(buffer)
+	r.checksum = crc32.Update(r.checksum, crc32.IEEETable, buffer[:count])
+	if r.remainingSize -= int64(count); r.remainingSize == 0 && r.checksum != r.expectedChecksum {
+		return 0, errCorruptSpool
+	}
+	return count, err
 }
 
 func (s *spool) discard() {
