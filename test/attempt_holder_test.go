@@ -122,6 +122,10 @@ func (h *attemptHolder) takeAttempt(t *testing.T) heldAttempt {
 
 // releaseAttempt requires that the log has answered the attempt.
 func releaseAttempt(t *testing.T, attempt heldAttempt) {
-	err := attempt(harness.NewContext(t))
+	var err error
+	harness.WaitUntil(t, "a gateway serves the attempt", func() bool {
+		err = attempt(harness.NewContext(t))
+		return status.Code(err) != codes.Unavailable
+	})
 	require.Contains(t, []codes.Code{codes.OK, codes.FailedPrecondition}, status.Code(err), "%v", err)
 }

@@ -1,9 +1,11 @@
 package test
 
 import (
+	"bufio"
 	"context"
 	"encoding/json"
 	"fmt"
+	"net"
 	"net/http"
 	"strings"
 	"testing"
@@ -69,8 +71,8 @@ func listChangedKeys(t *testing.T, cluster *harness.Cluster, keys ...string) (ch
 }
 
 // fetchTicketField returns the JSON member that a plain HTTP caller adds to its writes.
-func fetchTicketField(t *testing.T, cluster *harness.Cluster) string {
-	return `"write_ticket": ` + encodeJSON(t, newHTTPAPI(t, cluster).post("/test/write-ticket", "{}", http.StatusOK).fields["write_ticket"])
+func fetchTicketField(t *testing.T, address string) string {
+	return `"write_ticket": ` + encodeJSON(t, httpAPI{t, address}.post("/test/write-ticket", "{}", http.StatusOK).fields["write_ticket"])
 }
 
 // postWrite sends the members of a JSON object, and returns the status and the members of the response.
@@ -121,7 +123,7 @@ func TestLateAttemptsOfSuccessfulWritesChangeNothing(t *testing.T) {
 			return holder.takeAttempt(t)
 		},
 		"HTTP": func(write rowWrite, key string) heldAttempt {
-			members := []string{strings.ReplaceAll(write.body+`, "request_id": "KEY"`, "KEY", key), fetchTicketField(t, cluster)}
+			members := []string{strings.ReplaceAll(write.body+`, "request_id": "KEY"`, "KEY", key), fetchTicketField(t, cluster.GetHTTPAddresses()[0])}
 			httpStatus, fields := postWrite(t, httpAddresses[1], write.path, members...)
 			require.Equal(t, http.StatusOK, httpStatus, "%s: %v", key, fields)
 			return func(context.Context) error {
@@ -143,17 +145,44 @@ func TestLateAttemptsOfSuccessfulWritesChangeNothing(t *testing.T) {
 			insertNewerRow(t, cluster, key)
 		}
 	}
-	for _, phase := range []string{"within the retry window", "after the retry window"} {
-		key := "stalled delete by filter " + phase
-		resumeDelete := stallFilterDelete(t, cluster, holder, key)
-		if phase == "after the retry window" {
-			harness.WaitUntil(t, "the log has forgotten every write", func() bool { return cluster.SumMetric("log", "veclog_log_retry_entries") == 0 })
-		}
-		resumeDelete()
+	releaseAttempts := func() {
 		for _, attempt := range attempts {
 			releaseAttempt(t, attempt)
 		}
-		assert.Empty(t, listChangedKeys(t, cluster, append(keys, key)...), phase)
+	}
+	stallFilterDelete(t, cluster, holder, "briefly stalled")()
+	releaseAttempts()
+	assert.Empty(t, listChangedKeys(t, cluster, append(keys, "briefly stalled")...), "within the retry window")
+
+	resumeDelete := stallFilterDelete(t, cluster, holder, "stalled")
+	resumeGateway := pauseGatewayWithUnreadWrite(t, cluster, "without a ticket")
+	harness.WaitUntil(t, "the log has forgotten every write", func() bool { return cluster.SumMetric("log", "veclog_log_retry_entries") == 0 })
+	resumeGateway()
+	resumeDelete()
+	releaseAttempts()
+	assert.Empty(t, listChangedKeys(t, cluster, append(keys, "stalled", "without a ticket")...), "after the retry window")
+}
+
+// pauseGatewayWithUnreadWrite leaves a delete of key without a ticket in a socket of the paused gateway-0, completes it on
+// gateway-1 and inserts the key again. It returns the function that lets gateway-0 answer.
+func pauseGatewayWithUnreadWrite(t *testing.T, cluster *harness.Cluster, key string) (resume func()) {
+	addresses, members := cluster.GetHTTPAddresses(), fmt.Sprintf(`"keys": [%q], "request_id": "1"`, key)
+	cluster.PauseNodes("gateway-0")
+	connection, err := net.Dial("tcp", addresses[0])
+	require.NoError(t, err)
+	t.Cleanup(func() { connection.Close() })
+	request, err := http.NewRequest(http.MethodPost, "http://"+addresses[0]+"/v1/collections/test/delete", strings.NewReader("{"+members+"}"))
+	require.NoError(t, err)
+	require.NoError(t, request.Write(connection))
+	httpStatus, fields := postWrite(t, addresses[1], "delete", members, fetchTicketField(t, addresses[1]))
+	require.Equal(t, http.StatusOK, httpStatus, fields)
+	insertNewerRow(t, cluster, key)
+	return func() {
+		cluster.ResumeNodes("gateway-0")
+		response, err := http.ReadResponse(bufio.NewReader(connection), request)
+		require.NoError(t, err)
+		require.NoError(t, response.Body.Close())
+		assert.Equal(t, http.StatusServiceUnavailable, response.StatusCode)
 	}
 }
 
@@ -163,6 +192,9 @@ func stallFilterDelete(t *testing.T, cluster *harness.Cluster, holder *attemptHo
 	request := &veclogv1.DeleteRequest{Collection: "test", Filter: fmt.Sprintf("key == %q", key), Producer: &veclogv1.Producer{Id: []byte("0123456789abcdef"), Sequence: 1}}
 	cluster.BlockTraffic("gateway-0", "query-0")
 	ctx, firstErr := harness.NewContext(t), make(chan error, 1)
+	issued, err := veclogv1.NewVeclogClient(holder.gateways[0]).GetWriteTicket(ctx, &veclogv1.GetWriteTicketRequest{})
+	require.NoError(t, err)
+	request.WriteTicket = issued.WriteTicket
 	previousCount := cluster.SumMetric("log", "veclog_log_committed_writes_total")
 	go func() {
 		_, err := veclogv1.NewVeclogClient(holder.gateways[0]).Delete(ctx, request)
@@ -171,7 +203,7 @@ func stallFilterDelete(t *testing.T, cluster *harness.Cluster, holder *attemptHo
 	harness.WaitUntil(t, "both log groups have granted the first attempt its lease", func() bool {
 		return cluster.SumMetric("log", "veclog_log_committed_writes_total") >= previousCount+2
 	})
-	_, err := veclogv1.NewVeclogClient(holder.gateways[1]).Delete(ctx, request)
+	_, err = veclogv1.NewVeclogClient(holder.gateways[1]).Delete(ctx, request)
 	require.NoError(t, err)
 	insertNewerRow(t, cluster, key)
 	return func() {
@@ -223,7 +255,7 @@ func TestTicketIsReplacedAfterAllOfItsNodesRestart(t *testing.T) {
 	cluster.CreateCollection(client.Collection{Dimension: 1, ShardCount: 1})
 	c := cluster.NewClient(client.Config{Addresses: []string{startAttemptHolder(t, cluster).address}})
 	insertRows(t, c, "test", olderRow)
-	outdatedField, address := fetchTicketField(t, cluster), cluster.GetHTTPAddresses()[0]
+	outdatedField, address := fetchTicketField(t, cluster.GetHTTPAddresses()[0]), cluster.GetHTTPAddresses()[0]
 	cluster.RestartNodes("log", "gateway")
 
 	_, err := c.Insert(harness.NewContext(t), "test", []client.Row{newerRow}, client.WithoutRetries())
@@ -241,7 +273,7 @@ func TestLateHTTPWriteDoesNotReachSuccessorOfDroppedCollection(t *testing.T) {
 	t.Parallel()
 	cluster := harness.StartCluster(t, devcluster.Config{MetaNodeCount: 1, LogNodeCount: 1})
 	cluster.CreateCollection(client.Collection{Dimension: 1, ShardCount: 1})
-	withTicket, withoutTicket := `"keys": ["a"], "request_id": "a", `+fetchTicketField(t, cluster), `"keys": ["b"], "request_id": "b"`
+	withTicket, withoutTicket := `"keys": ["a"], "request_id": "a", `+fetchTicketField(t, cluster.GetHTTPAddresses()[0]), `"keys": ["b"], "request_id": "b"`
 	api := newHTTPAPI(t, cluster)
 	api.post("/test/delete", "{"+withTicket+"}", http.StatusOK)
 	api.post("/test/delete", "{"+withoutTicket+"}", http.StatusOK)

@@ -11,6 +11,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/gunnarsen-visual/veclog/api/veclogv1"
+	"github.com/gunnarsen-visual/veclog/internal/base/clock"
 	"github.com/gunnarsen-visual/veclog/internal/base/producer"
 	"github.com/gunnarsen-visual/veclog/internal/base/wait"
 	"github.com/gunnarsen-visual/veclog/internal/cluster/rpc/querypb"
@@ -73,6 +74,9 @@ func (w *Writer) deleteMatches(ctx context.Context, target *backend.Collection, 
 	deleteRows := d.deleteAll
 	if d.fence = w.newCallFence(request); d.fence != nil {
 		deleteRows = d.deleteFenced
+	}
+	if err := w.checkNoRecentPause(request, clock.Now()); err != nil {
+		return nil, err
 	}
 	err := deleteRows(ctx)
 	position := token.FromPositions(target.Schema.Id, d.positions)

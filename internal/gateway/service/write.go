@@ -34,6 +34,7 @@ var ErrMustBlock = errors.New("the write cannot start without blocking")
 // Writer validates writes and appends them to the log.
 type Writer struct {
 	*backend.Cluster
+	pauseDetector
 	// producer identifies the writes that have no ID of their own.
 	producer                              *producer.Producer
 	insertCalls, updateCalls, deleteCalls *callstats.Method
@@ -204,6 +205,10 @@ func (w *Writer) buildWriteHeader(prepared *preparedWrite, request WriteRequest)
 	if err := validateWriteID(requestID, clientProducer); err != nil {
 		return header, err
 	}
+	prepared.ageTime = clock.Now()
+	if err := w.checkNoRecentPause(request, prepared.ageTime); err != nil {
+		return header, err
+	}
 	payloadHash := hashRows(prepared.rows)
 	switch {
 	case clientProducer != nil:
@@ -217,7 +222,6 @@ func (w *Writer) buildWriteHeader(prepared *preparedWrite, request WriteRequest)
 		prepared.ownSequence = w.producer.BeginWrite()
 		header = record.WriteHeader{Producer: w.producer.ID, Sequence: prepared.ownSequence, LowestPendingSequence: w.producer.GetLowestPendingSequence()}
 	}
-	prepared.ageTime = clock.Now()
 	header.RetryAgeMillis = encodeRetryAge(getSentRetryAge(request) + w.getTransitTime(request, prepared.ageTime))
 	if prepared.target.ScopeError != nil {
 		// The log answers a write of this age only from its retry table.
