@@ -174,3 +174,37 @@ def test_large_write_after_the_main_thread_has_ended(cluster: Cluster, client: v
     command = [sys.executable, "-c", LATE_WRITER, cluster.addresses[0], collection]
     result = subprocess.run(command, capture_output=True, text=True, timeout=TIMEOUT_SECONDS)
     assert client.count(collection, consistency="strong").row_count == 4 * 2500, result.stderr
+
+
+def test_resend_of_another_clients_request(cluster: Cluster, client: veclog.Client, collection: str) -> None:
+    keys = [str(index) for index in range(3000)]
+    rows = [api.Row(key=key, vector=[1, 0], attributes={"a": 1}) for key in keys]
+    with grpc.insecure_channel(cluster.addresses[0], [("grpc.enable_http_proxy", 0)]) as channel:
+        insert: grpc.UnaryUnaryMultiCallable[bytes, bytes] = channel.unary_unary("/veclog.v1.Veclog/Insert")
+        insert(api.InsertRequest(collection=collection, rows=rows, request_id="upload").SerializeToString())
+    client.delete(collection, keys)
+    client.insert(collection, keys, [[1, 0]] * len(keys), [{"a": 1}] * len(keys), request_id="upload")
+    assert client.count(collection).row_count == 0
+
+
+def test_reused_request_id_of_a_large_write_writes_nothing(client: veclog.Client, collection: str) -> None:
+    keys, longest_id = [str(index) for index in range(25_000)], "x" * 512
+    client.insert(collection, keys, [[1, 0]] * len(keys), request_id=longest_id)
+    client.delete(collection, ["other"], request_id="deletion")
+    with pytest.raises(veclog.InvalidArgumentError, match="already used"):
+        client.delete(collection, keys, request_id="deletion")
+    assert client.count(collection, consistency="strong").row_count == len(keys)
+
+
+def test_request_above_the_size_limit_is_split(monkeypatch: pytest.MonkeyPatch) -> None:
+    monkeypatch.setattr("veclog._writer._MAX_REQUEST_BYTES", max_size := 30_000, raising=False)
+    keys = [str(index) for index in range(7)]
+    requests: list[api.UpdateRequest] = []
+
+    def handle_update(request: bytes, _: grpc.ServicerContext) -> bytes:
+        requests.append(api.UpdateRequest.FromString(request))
+        return SUCCESS + api.WriteResponse(skipped_keys=[row.key for row in requests[-1].rows]).SerializeToString()
+
+    with connect_to_gateway(Update=handle_update) as client:
+        assert client.update("photos", keys, {"numbers": [1] * 1000}).skipped_keys == keys
+    assert max(request.ByteSize() for request in requests) <= max_size

@@ -48,10 +48,12 @@ ReadResponse = TypeVar(
 RowResult = TypeVar("RowResult", bound=SearchResult | GetResult)
 
 _MAX_REQUEST_ROW_COUNT = 10_000
-# Keeps a request below 64 MiB even if every row has the largest attributes.
+# Keeps a request below 64 MiB unless its attributes are long lists. Writer splits those further.
 _MAX_REQUEST_ROW_COUNT_WITH_ATTRIBUTES = 1000
 _MAX_REQUEST_COMPONENT_COUNT = 1 << 20
 _CLOSE_SECONDS = 1.0
+# About 30 years. Much longer timeouts overflow gRPC's deadline, so that every attempt expires at once.
+_MAX_TIMEOUT_SECONDS = 1e9
 
 
 class AsyncClient:
@@ -78,7 +80,7 @@ class AsyncClient:
         credentials = None
         if tls or tls_ca is not None:
             credentials = grpc.ssl_channel_credentials(None if tls_ca is None else Path(tls_ca).read_bytes())
-        self._timeout = timeout
+        self._timeout = min(timeout, _MAX_TIMEOUT_SECONDS)
         self._transport = Transport(addresses, credentials, (api_key or "").strip(), self._scheduler)
         self._session = Session()
         self._integers = IntegerDeclarations(self._transport)

@@ -4,6 +4,7 @@ import collections
 import contextlib
 import enum
 import functools
+import hashlib
 import math
 import os
 import re
@@ -37,6 +38,8 @@ WriteRequest = api.InsertRequest | api.UpdateRequest | api.DeleteRequest
 # Keeps every attempt inside the log's deduplication window of 5 minutes.
 _MAX_WRITE_SECONDS = 240
 _CONCURRENT_REQUEST_COUNT = 4
+# The API's limits. That of a request leaves room for the fields that each attempt adds.
+_MAX_ROW_COUNT, _MAX_REQUEST_BYTES, _MAX_REQUEST_ID_BYTES = 10_000, (64 << 20) - 256, 512
 # A switch of an alias waits this long. Its earlier target would keep accepting writes.
 _ALIAS_CACHE_SECONDS = 0.1
 _MIN_FILTER_DELETE_SECONDS = 60
@@ -186,11 +189,15 @@ class Writer:
         deadline = time.monotonic() + self._timeout
         outcome = _WriteOutcome(len(keys))
         errors: list[VeclogError] = []
+        if request_id:
+            # The log recognizes only an equal request, so one that another client can send whole must not be split.
+            rows_per_request = _MAX_ROW_COUNT
 
-        async def write_batch(collection_id: str, start: int) -> None:
+        async def write_batch(collection_id: str, start: int, max_row_count: int = rows_per_request) -> None:
             if errors:
                 return
-            rows = slice(start, start + rows_per_request)
+            row_count = min(max_row_count, len(keys) - start)
+            rows = slice(start, start + row_count)
             timeout = self._timeout if start else deadline - time.monotonic()
             try:
                 request, encoded_fields = await self._transport.scheduler.run_conversion(
@@ -198,8 +205,13 @@ class Writer:
                     is_large=len(keys) > MAX_INLINE_ROW_COUNT,
                 )
                 request.collection, request.expected_id, request.condition = collection, collection_id, condition or ""
-                request.request_id = f"{request_id}/rows-from-{start}" if request_id and start else request_id
-                await self._send_with_retries(request, encoded_fields, rows, outcome, timeout)
+                request.request_id = _derive_request_id(request_id, start)
+                if row_count == 1 or _count_bytes(request, encoded_fields) <= _MAX_REQUEST_BYTES:
+                    return await self._send_with_retries(request, encoded_fields, rows, outcome, timeout)
+                # Attributes take up to 11 times their stored size in a request.
+                del request, encoded_fields
+                await write_batch(collection_id, start, row_count // 2)
+                await write_batch(collection_id, start + row_count // 2, row_count - row_count // 2)
             except VeclogError as error:
                 error.message = _shift_row_index(error.message, start)
                 errors.append(error)
@@ -207,8 +219,12 @@ class Writer:
         async def write_batches(collection_id: str) -> None:
             errors.clear()
             starts = range(0, len(keys), rows_per_request)
+            if request_id:
+                # Only the first request detects a reuse of the ID for other rows, which must write nothing.
+                await write_batch(collection_id, 0)
+                starts = starts[1:]
             # The last occurrence of a repeated key wins only if the requests are sequential.
-            if len(starts) == 1 or len(set(keys)) < len(keys):
+            if len(starts) <= 1 or len(set(keys)) < len(keys):
                 for start in starts:
                     await write_batch(collection_id, start)
             else:
@@ -373,7 +389,7 @@ class Writer:
             if method != "Insert":
                 return await self._transport.run_with_retries(run_attempt, deadline)
             window = self._insert_windows.setdefault(request.collection, InsertWindow(self._transport.scheduler))
-            byte_count = request.ByteSize() + sum(memoryview(part).nbytes for part in encoded_fields)
+            byte_count = _count_bytes(request, encoded_fields)
             with contextlib.ExitStack() as held_slot:
 
                 async def run_windowed_attempt() -> None:
@@ -388,6 +404,18 @@ class Writer:
                     window.record_outcome(slot, None)
 
                 await self._transport.run_with_retries(run_windowed_attempt, deadline)
+
+
+def _count_bytes(request: WriteRequest, encoded_fields: EncodedFields) -> int:
+    return request.ByteSize() + sum(memoryview(part).nbytes for part in encoded_fields)
+
+
+def _derive_request_id(request_id: str, start: int) -> str:
+    """Return the ID of the request that begins at row start of a call with request_id."""
+    if not request_id or not start:
+        return request_id
+    derived = f"{request_id}/rows-from-{start}"
+    return derived if len(derived.encode()) <= _MAX_REQUEST_ID_BYTES else hashlib.sha256(derived.encode()).hexdigest()
 
 
 def _shift_row_index(message: str, offset: int) -> str:
