@@ -50,6 +50,8 @@ type endpoint struct {
 	stub       veclogv1.VeclogClient
 	// load is shared by the endpoints of one gateway.
 	load *gatewayLoad
+	// idleConnection carries only the probes that must not wait behind a large message. It connects at the first one.
+	idleConnection *grpc.ClientConn
 
 	responseCount atomic.Uint64
 	// state is down from a transport error or a failed probe until a successful probe.
@@ -71,11 +73,15 @@ func newBalancer(config Config) (*balancer, error) {
 		if err != nil {
 			return nil, errors.Join(err, b.close())
 		}
+		idleConnection, err := dialGateway(address, config)
+		if err != nil {
+			return nil, errors.Join(err, connection.Close(), b.close())
+		}
 		stub := veclogv1.NewVeclogClient(&streamingConnection{ClientConnInterface: connection})
 		if config.UnaryWrites {
 			stub = veclogv1.NewVeclogClient(connection)
 		}
-		b.endpoints = append(b.endpoints, &endpoint{address: address, connection: connection, stub: stub, load: loads[address]})
+		b.endpoints = append(b.endpoints, &endpoint{address: address, connection: connection, idleConnection: idleConnection, stub: stub, load: loads[address]})
 	}
 	if len(config.Addresses) > 1 {
 		endpointsByAddress := map[string][]*endpoint{}
@@ -95,7 +101,7 @@ func (b *balancer) close() error {
 	b.monitors.Wait()
 	var errs []error
 	for _, e := range b.endpoints {
-		errs = append(errs, e.connection.Close())
+		errs = append(errs, e.connection.Close(), e.idleConnection.Close())
 	}
 	return errors.Join(errs...)
 }
@@ -190,12 +196,31 @@ func (b *balancer) checkEndpoint(ctx context.Context, e *endpoint, endpoints []*
 	for _, abandoned := range endpoints {
 		abandoned.state.RecordResult(false)
 	}
+	b.cancelAttempts(ctx, e, endpoints, err != nil)
+	return false
+}
+
+// cancelAttempts cancels the attempts on endpoints after a failed probe of e. A call's own message can delay the probes
+// of every gateway in turn, so one that has failed over stays on a silent connection whose gateway serves on another.
+func (b *balancer) cancelAttempts(ctx context.Context, e *endpoint, endpoints []*endpoint, isSilent bool) {
+	var retried []*attempt
 	for _, a := range e.load.listAttempts(0, math.MaxInt64) {
-		if slices.Contains(endpoints, a.endpoint) {
+		switch {
+		case !slices.Contains(endpoints, a.endpoint):
+		case isSilent && a.followsFailover:
+			retried = append(retried, a)
+		default:
 			a.cancel()
 		}
 	}
-	return false
+	if len(retried) == 0 {
+		return
+	}
+	if isServing, _ := e.checkHealth(ctx, e.idleConnection, b.probeTimeout); !isServing {
+		for _, a := range retried {
+			a.cancel()
+		}
+	}
 }
 
 // chooseEndpoint returns the first match from a random index on, or nil.
@@ -240,30 +265,35 @@ func (b *balancer) probeAlternative(ctx context.Context, isCandidate func(*endpo
 // sendProbe fails unless the gateway process replies within timeout. A gateway that is shutting down or
 // cannot reach the log replies that it is not serving.
 func (e *endpoint) sendProbe(ctx context.Context, timeout time.Duration) (isServing bool, err error) {
+	defer e.load.recordProbe(time.Now())
+	return e.checkHealth(ctx, e.connection, timeout)
+}
+
+func (e *endpoint) checkHealth(ctx context.Context, connection *grpc.ClientConn, timeout time.Duration) (isServing bool, err error) {
 	ctx, cancel := context.WithTimeout(ctx, timeout)
 	defer cancel()
-	defer e.load.recordProbe(time.Now())
-	response, err := grpc_health_v1.NewHealthClient(e.connection).Check(ctx, &grpc_health_v1.HealthCheckRequest{})
+	response, err := grpc_health_v1.NewHealthClient(connection).Check(ctx, &grpc_health_v1.HealthCheckRequest{})
 	if code := status.Code(err); code == codes.Unavailable || code == codes.DeadlineExceeded || code == codes.Canceled {
 		return false, fmt.Errorf("gateway %s does not respond: %s", e.address, status.Convert(err).Message())
 	}
 	return response.GetStatus() != grpc_health_v1.HealthCheckResponse_NOT_SERVING, nil
 }
 
-// runAttempt calls send with a context that ends if the balancer abandons the gateway.
-func (e *endpoint) runAttempt(ctx context.Context, isMovable bool, send func(context.Context) error) error {
+// runAttempt calls send with a context that ends if the balancer abandons the gateway. It then sets hasFailedOver.
+func (e *endpoint) runAttempt(ctx context.Context, isMovable bool, hasFailedOver *bool, send func(context.Context) error) error {
 	if !e.isMonitored {
 		return send(ctx)
 	}
 	attemptCtx, cancel := context.WithCancel(ctx)
 	defer cancel()
-	defer e.load.removeAttempt(e.load.addAttempt(&attempt{e, time.Now(), isMovable, cancel}))
+	defer e.load.removeAttempt(e.load.addAttempt(&attempt{e, time.Now(), isMovable, *hasFailedOver, cancel}))
 
 	err := send(attemptCtx)
 	switch errorStatus := status.Convert(err); {
 	case err == nil:
 		e.responseCount.Add(1)
 	case errorStatus.Code() == codes.Canceled && attemptCtx.Err() != nil && ctx.Err() == nil:
+		*hasFailedOver = true
 		return status.Errorf(codes.Unavailable, "gateway %s does not respond in time", e.address)
 	case errorStatus.Code() == codes.Unavailable && len(errorStatus.Details()) == 0:
 		e.state.RecordResult(false)

@@ -71,9 +71,11 @@ func TestOneServingGatewayAmongFailedOnesIsAnAlternative(t *testing.T) {
 	b := &balancer{probeTimeout: time.Minute, stopMonitors: func() {}}
 	for _, healthServer := range []*health.Server{notServing, notServing, notServing, health.NewServer()} {
 		address := serveGatewayWithHealth(t, listenOnLoopback(t), healthServer, nil)
+		idleConnection, err := dialGateway(address, Config{})
+		require.NoError(t, err)
 		connection, err := dialGateway(address, Config{})
 		require.NoError(t, err)
-		b.endpoints = append(b.endpoints, &endpoint{address: address, connection: connection, load: new(gatewayLoad)})
+		b.endpoints = append(b.endpoints, &endpoint{address: address, connection: connection, idleConnection: idleConnection, load: new(gatewayLoad)})
 	}
 	require.True(t, b.probeAlternative(t.Context(), func(e *endpoint) bool { return e != b.endpoints[0] }))
 	require.NoError(t, b.close())
@@ -139,7 +141,7 @@ func TestLateAttemptsLeaveOnlyAGatewayThatIsSlowerThanAnother(t *testing.T) {
 		isMoved := false
 		slow.load.penalty.Store(test.penalty)
 		for range 4 {
-			slow.load.addAttempt(&attempt{slow, time.Now().Add(-test.age), test.isMovable, func() { isMoved = true }})
+			slow.load.addAttempt(&attempt{slow, time.Now().Add(-test.age), test.isMovable, false, func() { isMoved = true }})
 		}
 		for range test.otherLateCount {
 			other.load.addAttempt(&attempt{endpoint: other, startTime: time.Now().Add(-probeTimeout)})
@@ -160,7 +162,7 @@ func newUnconnectedBalancer(addresses ...string) *balancer {
 
 func TestGatewayWithMoreAttemptsInProgressIsNotPicked(t *testing.T) {
 	b := newUnconnectedBalancer("a", "b", "c")
-	require.NoError(t, b.endpoints[1].runAttempt(t.Context(), false, func(context.Context) error {
+	require.NoError(t, b.endpoints[1].runAttempt(t.Context(), false, new(bool), func(context.Context) error {
 		for range 100 {
 			require.NotEqual(t, "b", b.pickEndpoint("").address)
 		}

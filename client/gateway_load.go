@@ -38,7 +38,9 @@ type attempt struct {
 	startTime time.Time
 	// isMovable allows a cancellation although the gateway responds.
 	isMovable bool
-	cancel    context.CancelFunc
+	// followsFailover is set if the balancer has canceled an earlier attempt of the call.
+	followsFailover bool
+	cancel          context.CancelFunc
 }
 
 func (l *gatewayLoad) getCost() int64 { return l.attemptCount.Load() + l.penalty.Load() }

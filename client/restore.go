@@ -66,7 +66,8 @@ func (t ObjectTransfer) WriteRestoreObject(ctx context.Context, collectionID uin
 	defer cancel()
 	var writeErr error
 	e := t.client.balancer.pickEndpoint("")
-	err := e.runAttempt(ctx, false, func(ctx context.Context) error {
+	// An upload delays the probes of its connection on any slow link, like a call that has failed over.
+	err := e.runAttempt(ctx, false, new(true), func(ctx context.Context) error {
 		stream, err := e.stub.WriteRestoreObject(ctx)
 		if err != nil {
 			return err

@@ -73,6 +73,8 @@ type callState struct {
 	failure       *Error
 	isRetryable   bool
 	failedAddress string
+	// hasFailedOver belongs to endpoint.runAttempt.
+	hasFailedOver bool
 	// retryQueue is nil until the call holds one of its permits.
 	retryQueue *readRetryQueue
 }
@@ -84,7 +86,7 @@ func (s *callState) runAttempt(ctx context.Context) (failure *Error, isRetryable
 		return failure, false
 	}
 	e := s.client.balancer.pickEndpoint(s.failedAddress)
-	if err := e.runAttempt(ctx, s.isMovable && !s.retriesDisabled, func(ctx context.Context) error { return s.send(ctx, e.stub) }); err != nil {
+	if err := e.runAttempt(ctx, s.isMovable && !s.retriesDisabled, &s.hasFailedOver, func(ctx context.Context) error { return s.send(ctx, e.stub) }); err != nil {
 		failure = convertError(err)
 	}
 	if s.slot.recordOutcome(failure); failure == nil || s.handleFailure != nil && s.handleFailure(failure) {
@@ -165,11 +167,17 @@ func invokeChange[Request, Response any](ctx context.Context, c *Client, method 
 	return invokeMethod(ctx, c, method, request)
 }
 
+// isUnknownMethod reports whether err may come from a gateway whose release lacks the method. With API keys, that denies the
+// call. If the key is insufficient instead, the request for which the method prepares is denied too.
+func isUnknownMethod(err error) bool {
+	return status.Code(err) == codes.Unimplemented || status.Code(err) == codes.PermissionDenied
+}
+
 // beginCall returns a context whose requests carry a new call ID.
 func (c *Client) beginCall(ctx context.Context) (context.Context, error) {
 	begun, err := invokeMethod(ctx, c, veclogv1.VeclogClient.BeginCall, &veclogv1.BeginCallRequest{})
 	// A gateway of feature version 3 has no call IDs.
-	if err != nil && status.Code(err) != codes.Unimplemented {
+	if err != nil && !isUnknownMethod(err) {
 		return nil, err
 	}
 	return metadata.AppendToOutgoingContext(ctx, veclogv1.CallIDKey, begun.GetCallId()), nil

@@ -5,9 +5,6 @@ import (
 	"sync/atomic"
 	"time"
 
-	"google.golang.org/grpc/codes"
-	"google.golang.org/grpc/status"
-
 	"github.com/gunnarsen-visual/veclog/api/veclogv1"
 	"github.com/gunnarsen-visual/veclog/internal/base/clock"
 	"github.com/gunnarsen-visual/veclog/internal/base/limits"
@@ -44,7 +41,7 @@ func (c *Client) getTicket(ctx context.Context, stub veclogv1.VeclogClient) (*he
 	}
 	response, err := stub.GetWriteTicket(ctx, &veclogv1.GetWriteTicketRequest{})
 	switch {
-	case err == nil || status.Code(err) == codes.Unimplemented:
+	case err == nil || isUnknownMethod(err):
 		return c.storeTicket(response.GetWriteTicket().GetValue()), nil
 	case isUsable:
 		return held, nil

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
+	"google.golang.org/grpc"
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 
@@ -52,5 +53,22 @@ func TestDeleteByFilterDoesNotDenyAnEarlierAttempt(t *testing.T) {
 			_, err := c.DeleteByFilter(t.Context(), "photos", "true", WithExpectedID(cachedCollectionID))
 			require.Equal(t, expected, status.Code(err))
 		}
+	}
+}
+
+func TestWriteReachesGatewayThatLacksTickets(t *testing.T) {
+	for _, code := range []codes.Code{codes.Unimplemented, codes.PermissionDenied} {
+		listener := listenOnLoopback(t)
+		server := grpc.NewServer(grpc.UnaryInterceptor(func(_ context.Context, request any, _ *grpc.UnaryServerInfo, _ grpc.UnaryHandler) (any, error) {
+			if deletion, isDelete := request.(*veclogv1.DeleteRequest); isDelete && deletion.WriteTicket == nil {
+				return &veclogv1.WriteResponse{}, nil
+			}
+			return nil, status.Error(code, "unknown method")
+		}))
+		veclogv1.RegisterVeclogServer(server, veclogv1.UnimplementedVeclogServer{})
+		go func() { _ = server.Serve(listener) }()
+		t.Cleanup(server.Stop)
+		_, err := newTestClient(t, Config{Addresses: []string{listener.Addr().String()}}).Delete(t.Context(), "photos", []string{"a"}, WithExpectedID(cachedCollectionID))
+		require.NoError(t, err)
 	}
 }

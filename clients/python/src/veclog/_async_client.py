@@ -17,7 +17,7 @@ from numpy.typing import ArrayLike
 from . import _conversion as conversion
 from . import veclog_pb2 as api
 from ._attributes import decode_attributes
-from ._errors import InvalidArgumentError, NotFoundError, UnimplementedError
+from ._errors import AccessDeniedError, InvalidArgumentError, NotFoundError, UnimplementedError
 from ._integers import IntegerDeclarations, convert_integers
 from ._scan import ScanResult, concatenate_pages, decode_page
 from ._scheduler import MAX_INLINE_ROW_COUNT, AsyncioScheduler, Scheduler
@@ -522,8 +522,8 @@ class AsyncClient:
         request = api.BeginCallRequest()
         try:
             return (await self._transport.call_method("BeginCall", request, api.BeginCallResponse, deadline)).call_id
-        except UnimplementedError:
-            # A gateway of feature version 3 has no call IDs.
+        except (UnimplementedError, AccessDeniedError):
+            # A gateway of feature version 3 has no call IDs. With API keys, it denies an unknown method.
             return ""
 
     async def _poll_restore(

@@ -5,7 +5,7 @@ import time
 from typing import NamedTuple
 
 from . import veclog_pb2 as api
-from ._errors import UnimplementedError, VeclogError
+from ._errors import AccessDeniedError, UnimplementedError, VeclogError
 from ._transport import Transport
 
 # After the first age one write fetches a new ticket. The others use the old one until the second.
@@ -58,7 +58,8 @@ class TicketHolder:
             response = await self._transport.send_request(
                 "GetWriteTicket", api.GetWriteTicketRequest(), api.GetWriteTicketResponse, deadline
             )
-        except UnimplementedError:
+        except (UnimplementedError, AccessDeniedError):
+            # With API keys, a gateway that lacks the method denies it. An insufficient key is denied the write too.
             response = api.GetWriteTicketResponse()
         self._held = response.write_ticket.value, read_clocks()
 

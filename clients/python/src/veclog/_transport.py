@@ -1,5 +1,6 @@
 """Connections, failover between gateways, and the retry loop."""
 
+import contextvars
 import ipaddress
 import itertools
 import os
@@ -54,6 +55,8 @@ _MIN_MOVED_AGE_SECONDS, _MAX_MOVED_AGE_SECONDS = 0.25, 1.0
 
 # A private generator leaves the sequence of an application that seeds the global one unchanged.
 _jitter = random.SystemRandom()
+# Whether the call that the thread or task runs in run_with_retries has abandoned an attempt.
+_has_failed_over = contextvars.ContextVar("has_failed_over", default=False)
 
 
 class _Gateway:
@@ -61,10 +64,13 @@ class _Gateway:
         self.address = address
         # gRPC would send even loopback traffic, which may hold an API key in plain text, through http_proxy.
         options = (*_CHANNEL_OPTIONS, ("grpc.enable_http_proxy", int(not _is_loopback(address))))
-        if credentials is None:
-            self.channel = grpc.insecure_channel(address, options)
-        else:
-            self.channel = grpc.secure_channel(address, credentials, options)
+        # idle_channel has its own connection, which its first probe opens, so that no probe waits behind a message.
+        self.channel, self.idle_channel = (
+            grpc.insecure_channel(address, channel_options)
+            if credentials is None
+            else grpc.secure_channel(address, credentials, channel_options)
+            for channel_options in (options, (*options, ("grpc.use_local_subchannel_pool", 1)))
+        )
         self.load = GatewayLoad()
         self._probe_time = 0.0
         self.response_time = 0.0
@@ -95,6 +101,10 @@ class _Gateway:
         # A probe can time out in the queue behind calls that are making progress.
         return _is_serving(probe) or (probe.exception() is not None and self.response_time > start_time)
 
+    async def is_serving_on_idle_channel(self, scheduler: Scheduler, deadline: float) -> bool:
+        probe = self.start_call(_HEALTH_METHOD, b"", _PROBE_TIMEOUT_SECONDS, channel=self.idle_channel)
+        return await scheduler.wait_for_future(probe, deadline - time.monotonic()) and _is_serving(probe)
+
     def _start_probe(self) -> "grpc.Future[bytes]":
         start_time = self._probe_time = time.monotonic()
         load, probe = self.load, self.start_call(_HEALTH_METHOD, b"", _PROBE_TIMEOUT_SECONDS)
@@ -102,11 +112,16 @@ class _Gateway:
         return probe
 
     def start_call(
-        self, method: str, request: bytes, timeout: float, metadata: tuple[tuple[str, str], ...] = ()
+        self,
+        method: str,
+        request: bytes,
+        timeout: float,
+        metadata: tuple[tuple[str, str], ...] = (),
+        channel: grpc.Channel | None = None,
     ) -> "grpc.Future[bytes]":
         """Start a unary call with an encoded request."""
         try:
-            stub: grpc.UnaryUnaryMultiCallable[bytes, bytes] = self.channel.unary_unary(method)
+            stub: grpc.UnaryUnaryMultiCallable[bytes, bytes] = (channel or self.channel).unary_unary(method)
             return stub.future(request, timeout=timeout, metadata=metadata)
         except ValueError:
             if self.is_closed:
@@ -167,11 +182,13 @@ class Transport:
             for gateway in self._gateways:
                 gateway.is_closed = True
                 gateway.channel.close()
+                gateway.idle_channel.close()
             self._release_runtime()
 
     async def run_with_retries(self, run_attempt: Callable[[], Awaitable[Result]], deadline: float) -> Result:
         """Call run_attempt until it succeeds, its error is not retryable, or the monotonic deadline is near."""
         backoff = _INITIAL_BACKOFF_SECONDS
+        _has_failed_over.set(False)
         while True:
             try:
                 return await run_attempt()
@@ -299,6 +316,7 @@ class Transport:
             if not should_leave and is_movable and not call.done():
                 should_leave = await self._should_move(gateway, time.monotonic() - start_time, deadline)
             if should_leave and not call.done():
+                _has_failed_over.set(True)
                 error = UnavailableError(f"gateway {gateway.address} does not respond in time")
                 error.retryable = True
                 raise error
@@ -310,6 +328,9 @@ class Transport:
         if not alternatives or await gateway.check_health(self.scheduler, deadline) is not False:
             return False
         gateway.mark_failed()
+        # A call's own message can delay the probes of every gateway in turn.
+        if _has_failed_over.get() and await gateway.is_serving_on_idle_channel(self.scheduler, deadline):
+            return False
         return await self._is_any_serving(alternatives, deadline)
 
     async def _should_move(self, gateway: _Gateway, attempt_age: float, deadline: float) -> bool:
