@@ -162,4 +162,5 @@ func (d *diagnosis) addMetadataImpacts() {
 		severity:    Critical,
 		description: "the meta nodes are unavailable, so sealing, collection changes and node starts wait, and inserts are refused once the log backlog is full",
 	})
+	addImpact(faults, impact{description: "start every stopped meta node: one that restarts may wait for the others, unless its --lost-meta-endpoints names them"})
 }
