@@ -42,6 +42,8 @@ func TestSnapshotsCrossABrokenLink(t *testing.T) {
 				return slices.ContainsFunc(listSnapshotNames(t, cluster), func(name string) bool { return strings.HasPrefix(name, "scheduled-") })
 			})
 			requireRestoredRows(t, cluster, backupURL, "a", models["a"])
+			sendRandomWrites(t, cluster, "a", random, models["a"])
+			requireCommand(t, cluster, "flush", "a")
 		})
 	}
 }

@@ -50,7 +50,7 @@ func (n *flushNode) sealCollection(ctx context.Context, schema *metapb.Collectio
 	var calls errgroup.Group
 	for owner, request := range requests {
 		calls.Go(func() error {
-			err := relay.CallNode(ctx, n.runtime, owner, func(ctx context.Context, connection *grpc.ClientConn) error {
+			err := relay.CallNode(ctx, n.runtime, owner, func(ctx context.Context, connection grpc.ClientConnInterface) error {
 				response, err := flushpb.NewFlushClient(connection).Seal(ctx, request)
 				if err == nil && len(response.SealedShards) < len(request.Shards) {
 					return fmt.Errorf("it sealed %d of %d assigned shards", len(response.SealedShards), len(request.Shards))

@@ -73,7 +73,7 @@ func (n *flushNode) syncGateways(ctx context.Context) error {
 }
 
 func (n *flushNode) syncGateway(ctx context.Context, name string) error {
-	err := relay.CallNode(ctx, n.runtime, name, func(ctx context.Context, connection *grpc.ClientConn) error {
+	err := relay.CallNode(ctx, n.runtime, name, func(ctx context.Context, connection grpc.ClientConnInterface) error {
 		_, err := gatewaypb.NewGatewayClient(connection).SyncCatalog(ctx, &gatewaypb.SyncCatalogRequest{})
 		return err
 	})

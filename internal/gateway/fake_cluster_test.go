@@ -351,6 +351,9 @@ func newRestartedService(fake *fakeCluster, maxInFlightBytes int64, strongReadDe
 	cluster := &backend.Cluster{
 		Catalog: fake, Store: fake, Log: fake, Clocks: &clock.SampleTable{}, Logger: slog.New(slog.DiscardHandler),
 		Collections: backend.NewCollectionCache(fake, nil), Metrics: backend.NewMetrics(prometheus.NewRegistry(), fake),
+		CallNode: func(ctx context.Context, nodeName string, call func(context.Context, grpc.ClientConnInterface) error) error {
+			return call(ctx, fakeConnection{cluster: fake, nodeName: nodeName})
+		},
 		Connect: func(nodeName string) (grpc.ClientConnInterface, error) {
 			return fakeConnection{cluster: fake, nodeName: nodeName}, nil
 		},

@@ -22,6 +22,7 @@ import (
 	"github.com/gunnarsen-visual/veclog/internal/cluster/logclient"
 	"github.com/gunnarsen-visual/veclog/internal/cluster/metastore"
 	"github.com/gunnarsen-visual/veclog/internal/cluster/node"
+	"github.com/gunnarsen-visual/veclog/internal/cluster/relay"
 	"github.com/gunnarsen-visual/veclog/internal/cluster/rpc/gatewaypb"
 	"github.com/gunnarsen-visual/veclog/internal/cluster/rpc/metapb"
 	"github.com/gunnarsen-visual/veclog/internal/cluster/rpc/searchstream"
@@ -102,6 +103,9 @@ func Run(ctx context.Context, runtime *node.Runtime, config Config) error {
 		Collections: backend.NewCollectionCache(runtime.Catalog, backend.NewAliasesRevisionReader(log.GetConnection)), Metrics: backend.NewMetrics(runtime.Registry, runtime.Catalog),
 		SnapshotStore: metastore.SnapshotStore{Catalog: runtime.Catalog}, DropRetention: config.DropRetention,
 		RecallMeter: recallmeter.New(runtime.Catalog, config.RecallCPUShare, runtime.Metrics),
+		CallNode: func(ctx context.Context, nodeName string, call func(context.Context, grpc.ClientConnInterface) error) error {
+			return relay.CallNode(ctx, runtime, nodeName, call)
+		},
 		Connect: func(nodeName string) (grpc.ClientConnInterface, error) {
 			connection, err := runtime.Connect(nodeName)
 			return searchStreams.WrapConnection(connection), err

@@ -56,8 +56,10 @@ type Cluster struct {
 	DropRetention time.Duration
 	Log           Log
 	// Clocks dates write tickets.
-	Clocks      *clock.SampleTable
-	Connect     func(nodeName string) (grpc.ClientConnInterface, error)
+	Clocks  *clock.SampleTable
+	Connect func(nodeName string) (grpc.ClientConnInterface, error)
+	// CallNode is relay.CallNode.
+	CallNode    func(ctx context.Context, nodeName string, call func(context.Context, grpc.ClientConnInterface) error) error
 	Collections *CollectionCache
 	Metrics     Metrics
 	// RecallMeter is nil if recall is not measured.

@@ -6,10 +6,12 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"sync/atomic"
 	"time"
 
 	"golang.org/x/sync/errgroup"
 	"golang.org/x/time/rate"
+	"google.golang.org/grpc"
 
 	"github.com/gunnarsen-visual/veclog/api/veclogv1"
 	"github.com/gunnarsen-visual/veclog/internal/base/shard"
@@ -92,34 +94,32 @@ func (f *flusher) sealShards(ctx context.Context, target *backend.Collection, sh
 		owner := backend.GetShardPlacement(placement, shardIndex).GetFlushNode()
 		shardsByOwner[owner] = append(shardsByOwner[owner], shardIndex)
 	}
-	isSealed := make([]bool, len(heads))
+	isSealed := make([]atomic.Bool, len(heads))
 	var calls errgroup.Group
 	for owner, ownedShards := range shardsByOwner {
 		calls.Go(func() error {
 			if owner == "" {
 				return errors.New("no flush node is assigned")
 			}
-			connection, err := f.Connect(owner)
-			if err != nil {
-				return err
-			}
-			response, err := flushpb.NewFlushClient(connection).Seal(ctx, &flushpb.SealRequest{
-				CollectionId: target.Schema.Id, Shards: ownedShards, Positions: backend.SelectPositions(heads, ownedShards),
+			return f.CallNode(ctx, owner, func(ctx context.Context, connection grpc.ClientConnInterface) error {
+				response, err := flushpb.NewFlushClient(connection).Seal(ctx, &flushpb.SealRequest{
+					CollectionId: target.Schema.Id, Shards: ownedShards, Positions: backend.SelectPositions(heads, ownedShards),
+				})
+				if err != nil {
+					return fmt.Errorf("flush node %q: %w", owner, err)
+				}
+				for _, shardIndex := range response.SealedShards {
+					isSealed[shardIndex].Store(true)
+				}
+				if len(response.SealedShards) < len(ownedShards) {
+					return fmt.Errorf("flush node %q sealed %d of %d assigned shards", owner, len(response.SealedShards), len(ownedShards))
+				}
+				return nil
 			})
-			if err != nil {
-				return fmt.Errorf("flush node %q: %w", owner, err)
-			}
-			for _, shardIndex := range response.SealedShards {
-				isSealed[shardIndex] = true
-			}
-			if len(response.SealedShards) < len(ownedShards) {
-				return fmt.Errorf("flush node %q sealed %d of %d assigned shards", owner, len(response.SealedShards), len(ownedShards))
-			}
-			return nil
 		})
 	}
 	err := calls.Wait()
-	return slices.DeleteFunc(shards, func(shardIndex uint32) bool { return isSealed[shardIndex] }), err
+	return slices.DeleteFunc(shards, func(shardIndex uint32) bool { return isSealed[shardIndex].Load() }), err
 }
 
 // recordCheckpoints returns once the bucket records that heads, which were requested at headsTime, are sealed.
