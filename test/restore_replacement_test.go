@@ -178,3 +178,18 @@ func TestRestoreChecksItsSegmentsBeforeItPublishes(t *testing.T) {
 	require.NoError(t, err)
 	requireRows(t, cluster, "copy", model)
 }
+
+func TestAcceptedLossTakesALostSchemaFromTheEmptyTarget(t *testing.T) {
+	t.Parallel()
+	cluster := startSmallCluster(t)
+	model := createFlushedCollections(t, cluster, "a")["a"]
+	sourceURL := copyStore(t, filepath.Join(cluster.DataDirectory, "objects"), "collections/*/schema.json")
+	cluster.CreateCollection(client.Collection{Name: "target", Dimension: 2, ShardCount: 4})
+	_, err := runRestore(t, cluster, sourceURL, "--collection", "a", "--as", "target", "--accept-data-loss")
+	require.NoError(t, err)
+	requireRows(t, cluster, "target", model)
+
+	cluster.CreateCollection(client.Collection{Name: "other", Dimension: 2, ShardCount: 2})
+	_, err = runRestore(t, cluster, sourceURL, "--collection", "a", "--as", "other", "--accept-data-loss")
+	require.ErrorContains(t, err, "shard_count 2")
+}

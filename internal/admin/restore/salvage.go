@@ -1,14 +1,53 @@
 package restore
 
 import (
+	"cmp"
 	"context"
+	"errors"
 	"fmt"
+	"maps"
+	"slices"
+	"strings"
 
+	"github.com/gunnarsen-visual/veclog/client"
+	"github.com/gunnarsen-visual/veclog/internal/cluster/rpc/metapb"
 	"github.com/gunnarsen-visual/veclog/internal/format/manifest"
+	"github.com/gunnarsen-visual/veclog/internal/format/vectortype"
 	"github.com/gunnarsen-visual/veclog/internal/storage/bucket"
 	"github.com/gunnarsen-visual/veclog/internal/storage/objectstore"
 	"github.com/gunnarsen-visual/veclog/internal/storage/shardcopy"
 )
+
+// salvageSchema selects a collection whose schema is lost with that of its target collection, if there is one.
+func (s *sourceInspector) salvageSchema(ctx context.Context, lost bucket.Schema) error {
+	if !s.config.AcceptDataLoss {
+		return nil
+	}
+	target, err := s.config.Target.DescribeCollection(ctx, cmp.Or(s.config.TargetName, lost.Name))
+	if errors.Is(err, client.ErrNotFound) {
+		return nil
+	} else if err != nil {
+		return err
+	}
+	schema := bucket.Schema{
+		ID: lost.ID, Name: lost.Name, Revision: lost.Revision, Dimension: uint32(target.Dimension), Metric: "METRIC_" + strings.ToUpper(string(target.Metric)),
+		ShardCount: uint32(target.ShardCount), SealIntervalNanos: int64(target.SealInterval), LogGroupCount: uint32(target.LogGroupCount),
+	}
+	definition, err := schema.GetCollection()
+	if err != nil {
+		return err
+	}
+	vectorType, err := vectortype.Parse(string(target.VectorType))
+	if err != nil {
+		return err
+	}
+	definition.VectorType = metapb.VectorType(vectorType)
+	for _, name := range slices.Sorted(maps.Keys(target.AttributeTypes)) {
+		definition.AttributeDeclarations = append(definition.AttributeDeclarations, &metapb.AttributeDeclaration{Name: name, Type: target.AttributeTypes[name]})
+	}
+	s.collections = append(s.collections, &sourceCollection{schema: schema, settings: &metapb.CollectionSettings{Schema: definition}, hasTargetSchema: true})
+	return nil
+}
 
 // salvageSegments stores in c.segments the most that a shard's intact objects hold, whether or not a manifest copy links them.
 func (c *sourceCollection) salvageSegments(ctx context.Context, store objectstore.Store, index int) error {

@@ -27,6 +27,8 @@ type sourcePlan struct {
 // sourceCollection is one collection of the source.
 type sourceCollection struct {
 	schema bucket.Schema
+	// hasTargetSchema means that the stored schema is lost.
+	hasTargetSchema bool
 	// record is the maximum of the collection's checkpoint records. Its Checkpoints are nil if there is none.
 	record bucket.CheckpointRecord
 	// segments holds the intact segments of each shard.
@@ -156,7 +158,10 @@ func (s *sourceInspector) selectCollections(ctx context.Context) error {
 		case selected.isDropped && s.config.Collection == "" && s.unsealedDropID == 0:
 			s.addWarning("Collection %q was dropped and is skipped; --collection selects it.", name)
 		case selected.schemaErr != nil:
-			s.addGap("collection %q has no readable schema: %v", name, selected.schemaErr)
+			s.addGap("collection %q has no readable schema, so --accept-data-loss needs an empty target collection with that schema: %v", name, selected.schemaErr)
+			if err := s.salvageSchema(ctx, selected.schema); err != nil {
+				return err
+			}
 		default:
 			definition, err := selected.schema.GetCollection()
 			if err != nil {
@@ -223,6 +228,10 @@ func (s *sourceInspector) readRecords(ctx context.Context) error {
 	for _, collection := range s.collections {
 		if err := s.mergeRecords(ctx, collection); err != nil {
 			return err
+		}
+		// With another shard count, reads by key would miss the rows.
+		if collection.hasTargetSchema && collection.record.Checkpoints == nil {
+			return fmt.Errorf("collection %q has no readable schema, and no checkpoint record confirms the target's shard_count %d", collection.schema.Name, collection.schema.ShardCount)
 		}
 		catalogRevision = max(catalogRevision, collection.record.CatalogRevision)
 	}

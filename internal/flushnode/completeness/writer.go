@@ -161,21 +161,22 @@ func (w *Writer) describeCollection(ctx context.Context, collection *metapb.Coll
 	if err := bucket.WriteSchema(ctx, w.store, collection, revision); err != nil {
 		return err
 	}
-	record, err := w.buildCommittedRecord(ctx, collection, bucket.RecordBounds{})
+	record, _, err := w.buildCommittedRecord(ctx, collection, bucket.RecordBounds{})
 	if err != nil {
 		return err
 	}
 	return bucket.WriteCheckpointRecord(ctx, w.store, record)
 }
 
-// buildCommittedRecord returns a record whose checkpoints are at or past those of every record stored before the call.
-func (w *Writer) buildCommittedRecord(ctx context.Context, collection *metapb.Collection, bounds bucket.RecordBounds) (bucket.CheckpointRecord, error) {
+// buildCommittedRecord returns a record whose checkpoints are at or past those of every record stored before the call, unless
+// the collection has no manifests, as after its tombstone.
+func (w *Writer) buildCommittedRecord(ctx context.Context, collection *metapb.Collection, bounds bucket.RecordBounds) (_ bucket.CheckpointRecord, hasManifests bool, _ error) {
 	manifests, err := w.manifests.ListManifests(ctx, collection.Id)
 	record := bucket.CheckpointRecord{CollectionID: collection.Id, RecordBounds: bounds, Checkpoints: make([]uint64, collection.ShardCount)}
 	for index := range collection.ShardCount {
 		record.Checkpoints[index] = manifests[index].Checkpoint
 	}
-	return record, err
+	return record, len(manifests) > 0, err
 }
 
 // SupersedeRecords stores one record that implies all those of a collection, and returns the keys of the others.
@@ -185,8 +186,8 @@ func (w *Writer) SupersedeRecords(ctx context.Context, collection *metapb.Collec
 	if err != nil || len(keys) < 2 {
 		return nil, err
 	}
-	record, err := w.buildCommittedRecord(ctx, collection, bounds)
-	if err != nil {
+	record, hasManifests, err := w.buildCommittedRecord(ctx, collection, bounds)
+	if err != nil || !hasManifests {
 		return nil, err
 	}
 	if index := slices.Index(keys, record.GetKey()); index >= 0 {

@@ -42,3 +42,17 @@ func TestLaggingNodeCannotStoreARevertedAliasChange(t *testing.T) {
 	require.NoError(t, catalog.DeleteAlias(ctx, "temporary"))
 	requireCurrentAliases(added)
 }
+
+func TestRecordsOfADroppedCollectionAreNotSuperseded(t *testing.T) {
+	t.Parallel()
+	server, store := metatest.Start(t), objectstore.NewMemory()
+	collection, err := server.Catalog.CreateCollection(t.Context(), &metapb.Collection{Name: "photos", ShardCount: 1}, nil)
+	require.NoError(t, err)
+	for _, checkpoint := range []uint64{5, 7} {
+		require.NoError(t, bucket.WriteCheckpointRecord(t.Context(), store, bucket.CheckpointRecord{CollectionID: collection.Id, Checkpoints: []uint64{checkpoint}}))
+	}
+	require.NoError(t, server.PurgeCollection(t.Context(), "photos", collection.Id))
+	supersededKeys, err := NewWriter(store, server.Store, nil).SupersedeRecords(t.Context(), collection)
+	require.NoError(t, err)
+	require.Empty(t, supersededKeys)
+}

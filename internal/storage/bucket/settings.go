@@ -6,6 +6,8 @@ import (
 	"encoding/base64"
 	"fmt"
 	"reflect"
+	"slices"
+	"strings"
 
 	"github.com/gunnarsen-visual/veclog/internal/cluster/rpc/metapb"
 	"github.com/gunnarsen-visual/veclog/internal/format/manifest"
@@ -36,9 +38,22 @@ type settingDocument struct {
 	settingValue
 }
 
+// getSettingMarkerKey returns the key of an object that stays once prefix has a document. A copy of a live store can miss both
+// a document and its successor.
+func getSettingMarkerKey(prefix string) string {
+	return strings.TrimSuffix(prefix, "/") + "-recorded.json"
+}
+
 // readSetting returns the keys under prefix, oldest first, and the value of the last.
 func readSetting(ctx context.Context, store objectstore.Store, prefix string) (keys []string, value settingValue, err error) {
-	if keys, err = store.List(ctx, prefix); err != nil || len(keys) == 0 {
+	if keys, err = store.List(ctx, prefix); err != nil {
+		return nil, value, err
+	}
+	if len(keys) == 0 {
+		isRecorded, err := hasObject(ctx, store, getSettingMarkerKey(prefix))
+		if isRecorded {
+			err = fmt.Errorf("%s requires a document in %s: %w", getSettingMarkerKey(prefix), prefix, objectstore.ErrNotFound)
+		}
 		return nil, value, err
 	}
 	var stored settingDocument
@@ -46,7 +61,7 @@ func readSetting(ctx context.Context, store objectstore.Store, prefix string) (k
 	return keys, stored.settingValue, err
 }
 
-// writeSetting writes nothing if the bucket has revision or a later one. It also replaces an equal value, because a lagging
+// writeSetting keeps a document of revision or a later one. It also replaces an equal value, because a lagging
 // node may still write another one with a revision between the two.
 func writeSetting(ctx context.Context, store objectstore.Store, prefix string, value settingValue, revision int64) error {
 	keys, err := store.List(ctx, prefix)
@@ -54,13 +69,22 @@ func writeSetting(ctx context.Context, store objectstore.Store, prefix string, v
 		return err
 	}
 	key := fmt.Sprintf("%s%019d.json", prefix, revision)
-	if len(keys) > 0 && keys[len(keys)-1] >= key {
+	if len(keys) > 0 && keys[len(keys)-1] > key {
 		return nil
 	}
-	if err := createDocument(ctx, store, key, settingDocument{documentHeader{FormatVersion: formatVersion}, value}); err != nil {
+	if !slices.Contains(keys, key) {
+		if err := createDocument(ctx, store, key, settingDocument{documentHeader{FormatVersion: formatVersion}, value}); err != nil {
+			return err
+		}
+	}
+	isRecorded, err := hasObject(ctx, store, getSettingMarkerKey(prefix))
+	if err == nil && !isRecorded {
+		err = createDocument(ctx, store, getSettingMarkerKey(prefix), documentHeader{FormatVersion: formatVersion})
+	}
+	if err != nil {
 		return err
 	}
-	for _, earlierKey := range keys {
+	for _, earlierKey := range slices.DeleteFunc(keys, func(other string) bool { return other == key }) {
 		if err := store.Delete(ctx, earlierKey); err != nil {
 			return err
 		}

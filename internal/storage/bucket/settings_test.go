@@ -41,3 +41,22 @@ func TestCorruptIndexSettingIsReplaced(t *testing.T) {
 	require.NoError(t, err)
 	require.True(t, expected.EqualVT(actual), "index is %v", actual)
 }
+
+func TestSettingThatChangesDuringACopyIsNotAbsent(t *testing.T) {
+	ctx, store, copied := t.Context(), objectstore.NewMemory(), objectstore.NewMemory()
+	require.NoError(t, WriteScheduleSetting(ctx, store, 7, &metapb.SnapshotSchedule{IntervalMs: 1000}, 1))
+	var listedKeys []string
+	for _, directory := range []string{"", scheduleSettingDirectory} {
+		keys, err := store.List(ctx, manifest.GetCollectionPrefix(7)+directory)
+		require.NoError(t, err)
+		listedKeys = append(listedKeys, keys...)
+	}
+	require.NoError(t, WriteScheduleSetting(ctx, store, 7, &metapb.SnapshotSchedule{IntervalMs: 2000}, 2))
+	for _, key := range listedKeys {
+		if data, err := objectstore.ReadAll(ctx, store, key); err == nil {
+			require.NoError(t, objectstore.CreateFromBytes(ctx, copied, key, data))
+		}
+	}
+	_, err := ReadScheduleSetting(ctx, copied, 7)
+	require.ErrorIs(t, err, objectstore.ErrNotFound)
+}
