@@ -81,7 +81,7 @@ func readAPIKeys(path string) (map[keyHash]Grant, error) {
 }
 
 // Authorize checks the value of a request's authorization header. The caller must check the collections of the grant.
-// Its error is a gRPC status.
+// Its error is a gRPC status. The grant of an insufficient key has only its KeyID.
 func (p Policy) Authorize(authorization string, required Permission) (Grant, error) {
 	if !p.IsEnabled() || required == Public {
 		return Grant{}, nil
@@ -96,7 +96,7 @@ func (p Policy) Authorize(authorization string, required Permission) (Grant, err
 	case required < Public:
 		return Grant{}, status.Error(codes.PermissionDenied, "no API key permits this call")
 	case grant.Permission < required:
-		return Grant{}, status.Errorf(codes.PermissionDenied, "the API key has %s permission, and this call requires %s", grant.Permission, required)
+		return Grant{KeyID: grant.KeyID}, status.Errorf(codes.PermissionDenied, "the API key has %s permission, and this call requires %s", grant.Permission, required)
 	default:
 		return grant, nil
 	}

@@ -32,6 +32,29 @@ type credentials struct {
 }
 
 func readCredentials(directory string) (*credentials, error) {
+	c, err := readCertificates(directory)
+	if err == nil {
+		c.grants, err = readAPIKeys(filepath.Join(directory, apiKeysFile))
+	}
+	return c, err
+}
+
+// rereadCredentials keeps the certificates or the grants of previous if their own files are invalid, and then also returns an error.
+func rereadCredentials(directory string, previous credentials) (*credentials, error) {
+	c, certificateErr := readCertificates(directory)
+	if certificateErr != nil {
+		c = &previous
+	}
+	grants, keyErr := readAPIKeys(filepath.Join(directory, apiKeysFile))
+	if keyErr != nil {
+		grants = previous.grants
+	}
+	c.grants = grants
+	return c, errors.Join(certificateErr, keyErr)
+}
+
+// readCertificates returns credentials without grants.
+func readCertificates(directory string) (*credentials, error) {
 	authorities, err := ReadAuthorities(filepath.Join(directory, authorityFile))
 	if err != nil {
 		return nil, err
@@ -47,8 +70,7 @@ func readCredentials(directory string) (*credentials, error) {
 		return nil, err
 	}
 	c.expiry = slices.MinFunc(chain, func(a, b *x509.Certificate) int { return a.NotAfter.Compare(b.NotAfter) }).NotAfter
-	c.grants, err = readAPIKeys(filepath.Join(directory, apiKeysFile))
-	return c, err
+	return c, nil
 }
 
 // ReadAuthorities reads the certificate authorities of a PEM file.

@@ -90,7 +90,7 @@ func (p Policy) GetNodeFiles() (authorityPath, nodePath string) {
 func (p Policy) GetExpiry() time.Time { return p.credentials.Load().expiry }
 
 // ReloadPeriodically applies changes of the credential files until ctx ends. It requires IsEnabled.
-// While a file is invalid, the previous credentials stay in force.
+// While a file is invalid, the previous certificates or API keys stay in force, whichever it holds.
 func (p Policy) ReloadPeriodically(ctx context.Context, logger *slog.Logger) {
 	lastMessage := ""
 	for ticks := time.Tick(reloadInterval); ; {
@@ -99,12 +99,12 @@ func (p Policy) ReloadPeriodically(ctx context.Context, logger *slog.Logger) {
 			return
 		case <-ticks:
 		}
-		if loaded, err := readCredentials(p.config.Directory); err == nil {
-			p.replaceCredentials(loaded)
+		loaded, err := rereadCredentials(p.config.Directory, *p.credentials.Load())
+		if p.replaceCredentials(loaded); err == nil {
 			lastMessage = ""
 		} else if err.Error() != lastMessage {
 			lastMessage = err.Error()
-			logger.Error("credentials were not reloaded; the previous certificates and API keys stay in force", "error", err)
+			logger.Error("a credentials file is invalid, so its previous certificates or API keys stay in force", "error", err)
 		}
 	}
 }

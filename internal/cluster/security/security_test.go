@@ -122,6 +122,22 @@ func TestReloadAppliesRenewalAndRevocation(t *testing.T) {
 	})
 }
 
+func TestKeyIsRevokedWhileAnotherFileIsInvalid(t *testing.T) {
+	for _, invalidFile := range []string{authorityFile, nodeFile, gatewayFile} {
+		synctest.Test(t, func(t *testing.T) {
+			bundle, policy := newBundle(t)
+			go policy.ReloadPeriodically(t.Context(), slog.New(slog.DiscardHandler))
+			key, expiry := readAuthorization(t, bundle, Write), policy.GetExpiry()
+			require.NoError(t, disk.ReplaceFile(filepath.Join(bundle.GetNodeDirectory(), invalidFile), []byte("malformed")))
+			require.NoError(t, disk.ReplaceFile(filepath.Join(bundle.GetNodeDirectory(), apiKeysFile), nil))
+			time.Sleep(reloadInterval)
+			synctest.Wait()
+			require.Equal(t, codes.Unauthenticated, status.Code(checkAuthorization(policy, key, Write)), invalidFile)
+			require.Equal(t, expiry, policy.GetExpiry())
+		})
+	}
+}
+
 func TestGenerateKeepsAuthorityAndRestrictsFiles(t *testing.T) {
 	bundle, before := newBundle(t)
 	require.NoError(t, bundle.Generate([]string{"*.veclog.example"}, time.Hour))
