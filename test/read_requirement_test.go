@@ -41,7 +41,7 @@ func TestReadsMeetTheirRequirementWhileQueryNodesLag(t *testing.T) {
 		for _, isStrong := range []bool{false, true} {
 			reader := c.NewClient(client.Config{})
 			key, position := insertIntoShard(c.Client, collection.ShardCount-1)
-			requirement := client.ReadOption(client.WithPositions(position))
+			requirement := client.WithPositions(position)
 			if isStrong {
 				requirement = client.WithStrongConsistency()
 			}

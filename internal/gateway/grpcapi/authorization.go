@@ -30,14 +30,14 @@ func indexPermissions(api *service.Service) map[string]security.Permission {
 	return permissions
 }
 
-// authorizeCall attaches the grant of the call's API key to ctx.
+// authorizeCall attaches the grant of the call's API key to ctx, also if that is insufficient.
 func authorizeCall(ctx context.Context, policy security.Policy, permission security.Permission, header metadata.MD) (context.Context, error) {
 	if !policy.IsEnabled() {
 		return ctx, nil
 	}
 	grant, err := policy.Authorize(strings.Join(header["authorization"], ","), permission)
 	if err != nil {
-		return ctx, apierror.New(status.Code(err), "%s", status.Convert(err).Message())
+		return security.AttachGrant(ctx, grant), apierror.New(status.Code(err), "%s", status.Convert(err).Message())
 	}
 	return security.AttachGrant(ctx, grant), nil
 }

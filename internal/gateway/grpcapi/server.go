@@ -77,6 +77,9 @@ func screenCalls(api *service.Service, policy security.Policy, permissions map[s
 	}
 	return grpc.InTapHandle(func(ctx context.Context, call *tap.Info) (context.Context, error) {
 		ctx, err := authorizeCall(ctx, policy, permissions[call.FullMethodName], call.Header)
+		if err != nil && permissions[call.FullMethodName] == security.Admin {
+			api.Methods[call.FullMethodName[len(methodPrefix):]].LogDenial(security.GetGrant(ctx).KeyID)
+		}
 		limit, isUnary := limits[call.FullMethodName]
 		if err != nil || !isUnary {
 			return ctx, err

@@ -71,6 +71,7 @@ type callHandler struct {
 func (h *callHandler) serveCall(writer http.ResponseWriter, httpRequest *http.Request, pathParameters map[string]string) {
 	grant, err := h.policy.Authorize(httpRequest.Header.Get("Authorization"), h.method.Permission)
 	if err != nil {
+		h.method.LogDenial(grant.KeyID)
 		refuseBody(writer, httpRequest, err)
 		return
 	}

@@ -68,9 +68,8 @@ func newMethod[Message any, Request interface {
 
 // Serve runs one call. ctx must come from Pool.AttachReservation. Its errors have the type *apierror.Error.
 func (m *Method) Serve(ctx context.Context, request decode.Request) (_ Response, err error) {
-	// A backup logs its snapshots, and not each of its reads.
-	if _, isObjectRead := request.(*veclogv1.ReadSnapshotObjectRequest); m.Permission == security.Admin && !isObjectRead {
-		defer func(ctx context.Context) { m.logAdministrativeCall(ctx, request, err) }(ctx)
+	if m.Permission == security.Admin {
+		defer func(keyID string) { m.LogAdministrativeCall(keyID, request, err) }(security.GetGrant(ctx).KeyID)
 	}
 	collectionName := GetCollectionName(request)
 	if err := CheckScope(ctx, request); err != nil {

@@ -3,10 +3,8 @@ package service
 import (
 	"cmp"
 	"context"
-	"fmt"
 
 	"google.golang.org/grpc/codes"
-	"google.golang.org/protobuf/reflect/protoreflect"
 
 	"github.com/gunnarsen-visual/veclog/api/veclogv1"
 	"github.com/gunnarsen-visual/veclog/internal/cluster/security"
@@ -88,19 +86,4 @@ func (w *Writer) findRecordedOutcome(ctx context.Context, target *backend.Collec
 		}
 	}
 	return nil, failure
-}
-
-// logAdministrativeCall records who made a call, with its scalar fields, and how it ended.
-func (m *Method) logAdministrativeCall(ctx context.Context, request decode.Request, err error) {
-	fields := []any{"method", m.name, "key_id", security.GetGrant(ctx).KeyID, "code", codes.OK.String()}
-	if err != nil {
-		fields[len(fields)-1] = apierror.Convert(err).Code.String()
-	}
-	request.ProtoReflect().Range(func(field protoreflect.FieldDescriptor, value protoreflect.Value) bool {
-		if !field.IsList() && field.Message() == nil && field.Kind() != protoreflect.BytesKind {
-			fields = append(fields, "request."+string(field.Name()), fmt.Sprintf("%.128s", value.String()))
-		}
-		return true
-	})
-	m.logger.Info("administrative call", fields...)
 }
