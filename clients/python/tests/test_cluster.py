@@ -90,7 +90,7 @@ def test_invalid_arguments_write_nothing(client: veclog.Client, collection: str)
         (["a"], [[1, 2, 3]], None, "expected dimension 2"),
         (["a"], [[1, 2]], [], "attributes has 0 elements"),
         (["a"], [[1, 2]], {"width": 1}, "expected a dict or None"),
-        (["a"], [[1, 2]], [{"id": 2**64}], "store it as a string"),
+        (["a"], [[1, 2]], [{"id": 2**64 + 1}], "store it as a string"),
         (["a"], [[1, 2]], [{"exif": {"raw": [1, b"x"]}}], "rows[0].attributes['exif']['raw'][1]: value is b'x'"),
         (["a"], [[1, 2]], [{"exif": {7: 1}}], "attributes['exif'][7]: the name is not a string"),
         (["a"], [[1, 2]], [{"size": np.float32("inf")}], "size"),

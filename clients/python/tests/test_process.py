@@ -18,7 +18,11 @@ from veclog._transport import _Gateway
 
 # A separate interpreter keeps the fork away from the threads of pytest. The child runs its exit handlers.
 FORK_SCRIPT = """
-import os, signal, socket, sys, threading, veclog
+import os, signal, socket, sys, threading, time
+if sys.argv[2] == "probing":
+    # Any build of grpcio then looks like one that restarts its threads in the child.
+    os.register_at_fork(after_in_child=lambda: threading.Thread(target=time.sleep, args=[60], daemon=True).start())
+import veclog
 parent_client = veclog.Client(sys.argv[1])
 parent_client.list_collections()
 if sys.argv[2] == "closed":
@@ -28,6 +32,11 @@ if sys.argv[2] == "calling":
     waiting_client = veclog.Client(f"127.0.0.1:{listener.getsockname()[1]}", timeout=100)
     threading.Thread(target=waiting_client.list_collections, daemon=True).start()
     connection = listener.accept()
+if sys.argv[2] == "probing":
+    listener = socket.create_server(("127.0.0.1", 0))
+    veclog._transport._PROBE_TIMEOUT_SECONDS = 100
+    gateway = veclog._transport._Gateway(f"127.0.0.1:{listener.getsockname()[1]}", None)
+    gateway.mark_failed()
 if os.fork() == 0:
     signal.alarm(60)
     try:
@@ -49,6 +58,7 @@ if sys.argv[2] != "closed":
         ("open", ("returned", "gRPC does not run")),
         ("closed", ("returned",)),
         ("calling", ("gRPC does not run",)),
+        ("probing", ("gRPC does not run",)),
         ("inherited", ("a Client cannot be used after fork",)),
     ],
 )
@@ -91,3 +101,26 @@ def test_deadline_does_not_depend_on_grpc(monkeypatch: pytest.MonkeyPatch, gatew
         with pytest.raises(veclog.UnavailableError) as raised:
             client.delete("photos", ["a"])
     assert raised.value.refused_rows == [0]
+
+
+# Without the delay, each fork is like one after a shutdown that takes longer than the delay.
+SLOW_SHUTDOWN_SCRIPT = """
+import os, signal, sys, veclog
+veclog._fork._SHUTDOWN_SECONDS = 0
+for _ in range(300):
+    with veclog.Client(sys.argv[1]) as client:
+        client.list_collections()
+    if os.fork() == 0:
+        signal.alarm(5)
+        veclog.Client(sys.argv[1]).list_collections()
+        os._exit(0)
+    if os.wait()[1] != 0:
+        sys.exit(3)
+"""
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="nothing reports the end of gRPC's shutdown")
+def test_child_works_however_long_the_shutdown_of_grpc_takes(cluster: Cluster) -> None:
+    result = subprocess.run([sys.executable, "-c", SLOW_SHUTDOWN_SCRIPT, cluster.addresses[0]], timeout=TIMEOUT_SECONDS)
+    assert result.returncode != 3
+    result.check_returncode()

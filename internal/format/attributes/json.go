@@ -67,10 +67,10 @@ func appendInteger(buffer []byte, value Value) []byte {
 	return strconv.AppendUint(buffer, value.Uint64(), 10)
 }
 
-// AppendJSONDouble appends the shortest digits of a finite number. It uses an exponent if those digits, read as
-// an exact integer, would be another number: 2^60 is 1.152921504606847e+18, not 1152921504606847000.
+// AppendJSONDouble appends the shortest digits of a finite number. It uses an exponent if those digits would be read as
+// an exact integer: 2^60 is 1.152921504606847e+18, not 1152921504606847000.
 func AppendJSONDouble(buffer []byte, number float64) []byte {
-	if math.Abs(number) > MaxSafeInteger && strconv.FormatFloat(number, 'f', -1, 64) != strconv.FormatFloat(number, 'f', 0, 64) {
+	if math.Abs(number) > MaxSafeInteger {
 		return strconv.AppendFloat(buffer, number, 'e', -1, 64)
 	}
 	return AppendJSONFloat(buffer, number, 64)

@@ -84,9 +84,10 @@ def _encode_value(message: Value, value: object, depth: int) -> object:
     elif isinstance(value, int):
         message.number_value = value
         if abs(value) > _MAX_SAFE_INTEGER:
-            if int(value) not in _INTEGER_RANGE:
+            if int(value) in _INTEGER_RANGE:
+                return str(int(value))
+            if float(value) != value:
                 raise ValueError(f"integer {value} exceeds 64 bits; store it as a string")
-            return str(int(value))
     elif depth == _MAX_DEPTH:
         raise ValueError(f"nesting exceeds the limit of {_MAX_DEPTH} levels")
     elif isinstance(value, list | tuple | np.ndarray):
@@ -125,11 +126,15 @@ def _convert_value(value: object) -> object:
             return _format_datetime64(value)
         case np.timedelta64():
             return float(value / np.timedelta64(1, "s"))
+        case np.void() if value.dtype.names:
+            return [value[name] for name in value.dtype.names]
         case np.generic():
             scalar = value.item()
             return None if _is_missing(scalar) else scalar
         case np.ndarray(ndim=0):
             return _convert_value(value[()])
+        case datetime.datetime() if not datetime.MINYEAR <= value.year <= datetime.MAXYEAR:
+            raise ValueError(f"time is {value}, expected a year from 1 to 9999")
         case datetime.datetime():
             instant = value if value.utcoffset() is None else value.astimezone(datetime.UTC)
             text = instant.isoformat(timespec="microseconds").removesuffix("+00:00")

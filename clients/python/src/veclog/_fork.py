@@ -10,6 +10,8 @@ import time
 import weakref
 from collections.abc import Callable, Iterator
 
+import grpc
+
 # gRPC shuts down in the background after its last channel has closed, holding a lock that a child would inherit.
 _SHUTDOWN_SECONDS = 0.5
 
@@ -43,6 +45,11 @@ class _GrpcRuntime:
             yield
         finally:
             self._active_calls.discard(call)
+
+    def track_probe(self, probe: "grpc.Future[bytes]") -> None:
+        """Record that a probe, which can outlive the call that started it, is in progress until it completes."""
+        self._active_calls.add(probe)
+        probe.add_done_callback(self._active_calls.discard)
 
     def wait_for_shutdown(self) -> None:
         """Run in the parent before a fork."""

@@ -6,7 +6,7 @@ import itertools
 import threading
 import time
 from collections.abc import Callable, Coroutine, Sequence
-from concurrent.futures import Future
+from concurrent.futures import Future, wait
 from typing import Any, Protocol, TypeVar
 
 import grpc
@@ -39,8 +39,12 @@ class BlockingScheduler:
         time.sleep(seconds)
 
     async def wait_for_future(self, future: Future[Any], timeout: float) -> bool:
-        with contextlib.suppress(grpc.FutureTimeoutError, TimeoutError):
-            future.exception(timeout)
+        # A TimeoutError must pass, because a signal handler can raise one.
+        if isinstance(future, grpc.Future):
+            with contextlib.suppress(grpc.FutureTimeoutError):
+                future.exception(timeout)
+        else:
+            wait([future], timeout)
         return future.done()
 
     async def run_concurrently(self, function: ItemFunction[Item], items: Sequence[Item], worker_count: int) -> None:

@@ -1,7 +1,7 @@
 """The requests and results of searches."""
 
 from collections.abc import Iterable, Mapping
-from typing import Any, TypedDict
+from typing import Any, TypedDict, cast
 
 import numpy as np
 from numpy.typing import ArrayLike
@@ -71,6 +71,9 @@ def fill_batch_request(
     if (names := defaults.get("output_attributes")) is not None:
         # An iterator would be empty from the second search on.
         defaults["output_attributes"] = conversion.convert_strings("output_attributes", names)
+    if getattr(searches, "columns", None) is not None:
+        # A data frame iterates over its columns.
+        searches = conversion.convert_array("searches", cast(ArrayLike, searches), axis_count=2)
     for index, search in enumerate(searches):
         arguments = dict(search) if isinstance(search, Mapping) else {"vector": search}
         try:

@@ -109,6 +109,7 @@ class _Gateway:
         start_time = self._probe_time = time.monotonic()
         load, probe = self.load, self.start_call(_HEALTH_METHOD, b"", _PROBE_TIMEOUT_SECONDS)
         probe.add_done_callback(lambda _: load.record_probe(start_time))
+        grpc_runtime.track_probe(probe)
         return probe
 
     def start_call(
