@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"errors"
 	"fmt"
+	"os"
 	"runtime/debug"
 	"time"
 
@@ -13,11 +14,25 @@ import (
 	"go.uber.org/zap"
 
 	"github.com/gunnarsen-visual/veclog/internal/cluster/rpc/metapb"
+	"github.com/gunnarsen-visual/veclog/internal/storage/disk"
 )
 
 // HasData reports whether directory holds the log of a member.
 func HasData(directory string) bool {
 	return wal.Exist(datadir.ToWALDir(directory))
+}
+
+// CheckSpaceForCopy fails unless a new member fits beside the one in directory: two log segments, a snapshot and a database.
+func CheckSpaceForCopy(directory string) error {
+	requiredBytes := 2 * wal.SegmentSizeBytes
+	if database, err := os.Stat(datadir.ToBackendFileName(directory)); err == nil {
+		requiredBytes += 2 * database.Size()
+	}
+	space, err := disk.GetSpace(directory)
+	if err == nil && space.FreeBytes < requiredBytes {
+		return fmt.Errorf("the volume of %s has %d free bytes, expected at least %d", directory, space.FreeBytes, requiredBytes)
+	}
+	return err
 }
 
 // VerifyData reads a stopped member's log and database, on which etcd would panic if they were corrupt,

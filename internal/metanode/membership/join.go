@@ -41,6 +41,11 @@ func (m *Member) joinIfNeeded(ctx context.Context, condition diskCondition, reas
 	case diskIntact:
 		return 0, nil
 	case diskSuspect:
+		// A full disk also ends starts. Removing this voter would then leave the cluster without it until a quorum can add it again.
+		if err := etcdserver.CheckSpaceForCopy(m.state.directory); err != nil {
+			m.config.Logger.Warn("using suspect etcd data, because its replacement would not fit", "reason", reason, "error", err)
+			return 0, nil
+		}
 		if err := m.waitForQuorum(ctx); err != nil {
 			m.config.Logger.Warn("using suspect etcd data, because no quorum can replace it", "reason", reason)
 			return 0, nil
