@@ -87,7 +87,7 @@ func (c *declarationChecker) inferOperationType(function string, arguments []typ
 		if c.requireContainer(first); first.isStored && first.kind == types.MapKind {
 			c.requireComparable(first.getMember(), last)
 		}
-		return typedValue{}
+		return typedValue{isUnresolved: first.isUnresolved || first.declaresFields}
 	case function == operators.Conditional:
 		c.requireType(first, "a boolean", attributeschema.Boolean)
 		return joinValues(arguments[1], last)
@@ -174,8 +174,9 @@ func (c *declarationChecker) checkEquality(left typedValue, right ast.Expr, vari
 		if left.kind != types.ListKind {
 			c.requireType(left, "a list")
 		}
+		member := left.getMember()
 		for _, element := range right.AsList().Elements() {
-			c.checkEquality(left.getMember(), element, variables)
+			c.checkEquality(member, element, variables)
 		}
 	case ast.MapKind:
 		c.requireType(left, "an object", attributeschema.Object)
@@ -231,13 +232,47 @@ func (c *declarationChecker) requireEquatable(left, right typedValue) {
 	case left.kind == types.ListKind && right.kind == types.ListKind:
 		c.requireEquatable(left.getMember(), right.getMember())
 	case left.isTimeText() && right.kind != types.TimestampKind || right.isTimeText() && left.kind != types.TimestampKind:
-		c.convertToInstant(left, right)
+		c.equateInstants(left, right)
+	case left.isUnresolved && right.isTimeLiteral() || right.isUnresolved && left.isTimeLiteral():
+		c.reportError("an attribute whose declared type depends on the row is compared with a time, expected it inside timestamp() or string()")
 	}
+}
+
+// equateInstants converts an operand that is certain to be a time. timestamp() of any other value would be an evaluation error.
+func (c *declarationChecker) equateInstants(left, right typedValue) {
+	pairs := [...][2]typedValue{{left, right}, {right, left}}
+	form := toDynamicInstant
+	if isDirectOperand(left, right) || isDirectOperand(right, left) {
+		form = toInstant
+	}
+	for _, pair := range pairs {
+		if pair[0].isAlwaysTime() && c.edits.addConversion(pair[0].source, form) {
+			return
+		}
+	}
+	for _, pair := range pairs {
+		if pair[0].isAlwaysTime() && !pair[1].isAlwaysTime() && c.edits.addConversion(pair[0].container, toInstantList) {
+			return
+		}
+	}
+	if !left.isTimeText() {
+		left = right
+	}
+	c.reportTimeAsText(left)
+}
+
+// isDirectOperand reports whether value is stored and is compared with a string literal, which needs no interpreter.
+func isDirectOperand(value, other typedValue) bool {
+	return value.isStored && other.source != nil && isStringLiteral(other.source)
+}
+
+func (c *declarationChecker) reportTimeAsText(value typedValue) {
+	c.reportError("%v would be read as text, expected it inside timestamp()", value)
 }
 
 // convertToInstant puts the first of values that it can inside timestamp().
 func (c *declarationChecker) convertToInstant(values ...typedValue) {
-	if c.err == nil && !slices.ContainsFunc(values, func(value typedValue) bool { return value.source != nil && c.edits.addConversion(value.source) }) {
-		c.reportError("%v would be read as text, expected it inside timestamp()", values[0])
+	if c.err == nil && !slices.ContainsFunc(values, func(value typedValue) bool { return c.edits.addConversion(value.source, toInstant) }) {
+		c.reportTimeAsText(values[0])
 	}
 }

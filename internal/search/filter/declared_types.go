@@ -34,7 +34,7 @@ func (f *Filter) BindDeclarations(schema *attributeschema.Schema) (*Filter, erro
 		return nil, err
 	}
 	root := newStoredValue(attributeschema.Object, "")
-	root.isAttribute = true
+	root.isAttribute, root.declaresFields = true, true
 	checker := declarationChecker{schema: schema, edits: newTextEdits(parsed)}
 	variables := scope{attributesVariable: root, newVariable: root, keyVariable: newStoredValue(attributeschema.String, keyVariable)}
 	if checker.requireType(checker.inferType(parsed.tree.Expr(), variables), "a boolean", attributeschema.Boolean); checker.err != nil {
@@ -93,7 +93,7 @@ func (c *declarationChecker) inferType(expression ast.Expr, variables scope) (va
 		}
 		value = newComputedValue(types.MapKind)
 	}
-	value.source = expression
+	value.source, value.container = expression, nil
 	return value
 }
 
@@ -107,7 +107,7 @@ func (c *declarationChecker) inferTypes(expressions []ast.Expr, variables scope)
 
 func (c *declarationChecker) selectField(object typedValue, name string) typedValue {
 	if c.requireType(object, "an object", attributeschema.Object); !object.isAttribute {
-		return typedValue{}
+		return typedValue{isUnresolved: object.isUnresolved}
 	}
 	path := strings.TrimPrefix(object.text+"."+name, ".")
 	fieldType, err := c.schema.GetType(path)
@@ -115,7 +115,7 @@ func (c *declarationChecker) selectField(object typedValue, name string) typedVa
 		c.reportError("attribute %.64q is nested, so no name is %.64q; write attributes.%.64s", path, name, path)
 	}
 	field := newStoredValue(fieldType, path)
-	field.isAttribute = true
+	field.isAttribute, field.declaresFields = true, c.schema.DeclaresFields(path)
 	return field
 }
 

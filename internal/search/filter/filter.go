@@ -123,6 +123,15 @@ func (f *Filter) Match(key, encodedAttributes []byte) (bool, error) {
 	return f.MatchWrite(key, encodedAttributes, nil)
 }
 
+// RejectsEveryWrite reports whether MatchWrite is certain to return false, whatever its newAttributes.
+func (f *Filter) RejectsEveryWrite(key, encodedAttributes []byte) bool {
+	if f.program != nil && f.program.readsNew {
+		return f.evaluate(key, encodedAttributes) == outcomeFalse
+	}
+	isMatch, err := f.Match(key, encodedAttributes)
+	return err == nil && !isMatch
+}
+
 // MatchWrite is Match with newAttributes as the value of the variable new.
 func (f *Filter) MatchWrite(key, encodedAttributes, newAttributes []byte) (bool, error) {
 	if result := f.evaluate(key, encodedAttributes); result != outcomeUndecided {

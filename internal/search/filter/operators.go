@@ -3,6 +3,7 @@ package filter
 import (
 	"math"
 	"slices"
+	"strconv"
 	"strings"
 	"time"
 
@@ -33,6 +34,10 @@ func (r operatorReplacer) replaceOperator(step interpreter.InterpretableV2) (int
 	var implementation functions.FunctionOp
 	if call.Function() == overloads.TypeConvertTimestamp {
 		implementation = func(arguments ...ref.Val) ref.Val { return convertToTimestamp(arguments[0]) }
+	} else if call.Function() == overloads.TypeConvertString {
+		implementation = func(arguments ...ref.Val) ref.Val { return convertToString(arguments[0]) }
+	} else if call.Function() == operators.Negate && r.checked.GetType(call.ID()).Kind() == types.DynKind {
+		implementation = func(arguments ...ref.Val) ref.Val { return negateNumber(arguments[0]) }
 	} else if operator := r.findBinaryOperator(call); operator != nil {
 		implementation = func(arguments ...ref.Val) ref.Val { return operator(arguments[0], arguments[1]) }
 	} else {
@@ -89,6 +94,32 @@ func convertToTimestamp(value ref.Val) ref.Val {
 		instant = instant.In(withOffset.Location())
 	}
 	return types.Timestamp{Time: instant}
+}
+
+// convertToString writes a double without an exponent where JSON does. cel-go writes the attribute 1234567 as 1.234567e+06.
+func convertToString(value ref.Val) ref.Val {
+	if number, isDouble := value.(types.Double); isDouble && math.Abs(float64(number)) >= 1e-6 && math.Abs(float64(number)) < 1e21 {
+		return types.String(strconv.FormatFloat(float64(number), 'f', -1, 64))
+	}
+	return value.ConvertToType(types.StringType)
+}
+
+// negateNumber returns a double for an exact integer whose negation is no int.
+func negateNumber(value ref.Val) ref.Val {
+	switch number := value.(type) {
+	case types.Double:
+		return -number
+	case types.Int:
+		if number == math.MinInt64 {
+			return -types.Double(number)
+		}
+		return -number
+	case types.Uint:
+		if number > math.MaxInt64 {
+			return -types.Double(number)
+		}
+	}
+	return types.NoSuchOverloadErr()
 }
 
 func isNaN(value ref.Val) bool {

@@ -12,6 +12,7 @@ import (
 	"cel.dev/cel-go/common/operators"
 	"cel.dev/cel-go/common/types"
 	"cel.dev/cel-go/common/types/ref"
+	"cel.dev/cel-go/common/types/traits"
 	"cel.dev/cel-go/interpreter"
 	exprpb "google.golang.org/genproto/googleapis/api/expr/v1alpha1"
 
@@ -28,6 +29,8 @@ var getEnvironment = sync.OnceValues(func() (*cel.Env, error) {
 			cel.BinaryBinding(nestPath))),
 		cel.Function(chargeFunction, cel.Overload(chargeFunction, []*cel.Type{cel.BoolType, cel.UintType}, cel.BoolType,
 			cel.BinaryBinding(func(value, _ ref.Val) ref.Val { return value }))),
+		cel.Function(iterableFunction, cel.Overload(iterableFunction, []*cel.Type{cel.TypeParamType("T")}, cel.TypeParamType("T"),
+			cel.UnaryBinding(requireIterable))),
 		cel.CrossTypeNumericComparisons(true),
 		cel.ASTValidators(cel.ValidateDurationLiterals()),
 	)
@@ -45,6 +48,7 @@ var getConditionEnvironment = sync.OnceValues(func() (*cel.Env, error) {
 type program struct {
 	interpreter cel.Program
 	readsKey    bool
+	readsNew    bool
 	declaresNew bool
 }
 
@@ -73,13 +77,13 @@ func compileProgram(parsed parsedExpression, declaresNew bool) (*program, error)
 		return nil, err
 	}
 	replacer := operatorReplacer{checked: checked.NativeRep(), constantSets: constantSets, patterns: patterns}
-	compiled := &program{declaresNew: declaresNew, readsKey: len(ast.MatchDescendants(ast.NavigateAST(parsed.tree), isKeyVariable)) > 0}
+	compiled := &program{declaresNew: declaresNew, readsKey: readsVariable(parsed.tree, keyVariable), readsNew: readsVariable(parsed.tree, newVariable)}
 	compiled.interpreter, err = environment.Program(checked, append(buildLimitOptions(patterns), cel.CustomDecoratorV2(replacer.replaceOperator))...)
 	return compiled, err
 }
 
-func isKeyVariable(expression ast.NavigableExpr) bool {
-	return getVariableName(expression) == keyVariable
+func readsVariable(tree *ast.AST, name string) bool {
+	return len(ast.MatchDescendants(ast.NavigateAST(tree), func(expression ast.NavigableExpr) bool { return getVariableName(expression) == name })) > 0
 }
 
 func checkTypes(environment *cel.Env, parsed parsedExpression) (*cel.Ast, error) {
@@ -102,20 +106,43 @@ func checkTypes(environment *cel.Env, parsed parsedExpression) (*cel.Ast, error)
 	return checked, nil
 }
 
+var arithmeticOperators = []string{operators.Add, operators.Subtract, operators.Multiply, operators.Divide, operators.Modulo, operators.Negate}
+
 func isIntegerArithmeticOnAttribute(expression ast.NavigableExpr) bool {
-	switch expression.AsCall().FunctionName() {
-	case operators.Add, operators.Subtract, operators.Multiply, operators.Divide, operators.Modulo:
-		operands := expression.Children()
-		return slices.ContainsFunc(operands, func(operand ast.NavigableExpr) bool { return operand.Type().Kind() == types.IntKind }) &&
-			slices.ContainsFunc(operands, isStoredOrNewAttribute)
-	default:
-		return false
-	}
+	return slices.Contains(arithmeticOperators, expression.AsCall().FunctionName()) &&
+		slices.ContainsFunc(expression.Children(), func(operand ast.NavigableExpr) bool { return operand.Type().Kind() == types.IntKind }) &&
+		slices.ContainsFunc(expression.Children(), isStoredOrNewAttribute)
 }
 
+// isStoredOrNewAttribute also recognizes a member of an attribute, and arithmetic on attributes alone.
 func isStoredOrNewAttribute(expression ast.NavigableExpr) bool {
-	root, path := splitPath(expression)
-	return path != nil && (root.AsIdent() == attributesVariable || root.AsIdent() == newVariable || root.AsCall().FunctionName() == nestPathFunction)
+	switch function := expression.AsCall().FunctionName(); {
+	case expression.Kind() == ast.SelectKind || function == operators.Index || function == nestPathFunction || function == iterableFunction:
+		return isStoredOrNewAttribute(expression.Children()[0])
+	case slices.Contains(arithmeticOperators, function):
+		return !slices.ContainsFunc(expression.Children(), func(operand ast.NavigableExpr) bool { return !isStoredOrNewAttribute(operand) })
+	case expression.Kind() != ast.IdentKind:
+		return false
+	}
+	for parent, exists := expression.Parent(); exists; parent, exists = parent.Parent() {
+		if loop := parent.AsComprehension(); parent.Kind() == ast.ComprehensionKind && loop.IterVar() == expression.AsIdent() {
+			container := loop.IterRange().AsCall()
+			return container.FunctionName() == iterableFunction && isAttributePath(container.Args()[0])
+		}
+	}
+	return isAttributePath(expression)
+}
+
+func isAttributePath(expression ast.Expr) bool {
+	root, _ := splitPath(expression)
+	return getVariableName(root) == attributesVariable || getVariableName(root) == newVariable || root.AsCall().FunctionName() == nestPathFunction
+}
+
+func requireIterable(value ref.Val) ref.Val {
+	if _, isIterable := value.(traits.Iterable); !isIterable {
+		return types.NoSuchOverloadErr()
+	}
+	return value
 }
 
 func (p *program) evaluate(key, encodedAttributes, newAttributes []byte) (bool, error) {

@@ -57,8 +57,7 @@ func (p *planner) buildQuantifierPlan(q quantifier, expected outcome) plan {
 	p.testCount, p.memberTestCount = p.testCount+1, members.testCount
 	return plan{selector: selectByMembers(path, predicate, q.deciding, needsOneMember), evaluate: func(_, encodedAttributes []byte) outcome {
 		container, exists := attributes.Lookup(encodedAttributes, path...)
-		// cel-go takes the empty string, and no other, for an empty list.
-		if !exists || !container.IsContainer() && (container.Kind != attributes.KindString || len(container.Bytes()) > 0) {
+		if !exists || !container.IsContainer() {
 			return outcomeFalse
 		}
 		for member := range container.Members() {
@@ -177,8 +176,5 @@ func selectByMembers(path []string, predicate ast.Expr, deciding outcome, needsO
 			selector = combine(selector, lookup)
 		}
 	}
-	if needsOneMember {
-		return selector
-	}
-	return attributeindex.Union(selector, attributeindex.SelectTerms(attributeindex.GetColumnName(path), attributeindex.NewTermSet(attributeindex.EncodeString(""))))
+	return selector
 }

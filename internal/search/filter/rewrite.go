@@ -3,6 +3,7 @@ package filter
 import (
 	"fmt"
 	"slices"
+	"strings"
 
 	"cel.dev/cel-go/common/ast"
 	"cel.dev/cel-go/common/operators"
@@ -17,6 +18,8 @@ const (
 	nestPathFunction = "@nest_path"
 	// chargeFunction returns its first argument, and costs its second.
 	chargeFunction = "@charge"
+	// iterableFunction is requireIterable.
+	iterableFunction = "@iterable"
 )
 
 // maxFreeLiteralCount is the number of literals that the cost of a loop iteration already covers.
@@ -52,6 +55,11 @@ func (r *treeRewriter) rewriteNode(expression ast.Expr) {
 	}
 	if expression.Kind() == ast.ComprehensionKind {
 		r.chargeForLiterals(expression.AsComprehension())
+		r.guardLoopRange(expression.AsComprehension().IterRange())
+	}
+	// In CEL, .matches is another name of the global function matches.
+	if name, hasDot := strings.CutPrefix(expression.AsCall().FunctionName(), "."); hasDot {
+		expression.SetKindCase(r.NewCall(expression.ID(), name, expression.AsCall().Args()...))
 	}
 	r.checkTimestampLiteral(expression)
 	switch function, arguments := expression.AsCall().FunctionName(), expression.AsCall().Args(); function {
@@ -63,6 +71,15 @@ func (r *treeRewriter) rewriteNode(expression ast.Expr) {
 			r.convertTimeLiterals(arguments[0], arguments[1].AsList().Elements())
 			r.extractConstantSet(expression.ID(), arguments[1])
 		}
+	}
+}
+
+// guardLoopRange makes a loop over the empty string an error, as over any other string. cel-go takes it for an empty list.
+func (r *treeRewriter) guardLoopRange(container ast.Expr) {
+	if !isLiteralContainer(container) && container.Kind() != ast.ComprehensionKind {
+		original := r.NewUnspecifiedExpr(r.allocateID())
+		original.SetKindCase(container)
+		container.SetKindCase(r.NewCall(container.ID(), iterableFunction, original))
 	}
 }
 

@@ -101,6 +101,9 @@ func (g grammar) drawRows(t *rapid.T) (rows []map[string]any) {
 	return rows
 }
 
+// loopRange finds the loops over an attribute. CEL defines them for lists and maps, but cel-go also accepts the empty string.
+var loopRange = regexp.MustCompile(`(attributes(?:\.\w|\["a"]))\.(exists|all)\(`)
+
 func TestMatchAgreesWithStandardCEL(t *testing.T) {
 	environment, err := cel.NewEnv(cel.Variable("attributes", cel.MapType(cel.StringType, cel.DynType)), cel.CrossTypeNumericComparisons(true))
 	require.NoError(t, err)
@@ -109,7 +112,7 @@ func TestMatchAgreesWithStandardCEL(t *testing.T) {
 		for range 10 {
 			expression := standardGrammar.drawExpression(t, 2)
 			compiled, err := Compile(expression)
-			checked, issues := environment.Compile(expression)
+			checked, issues := environment.Compile(loopRange.ReplaceAllString(expression, "(type($1) == string ? dyn(0) : $1).$2("))
 			require.Equal(t, issues.Err() != nil, err != nil, "%s: %v, %v", expression, err, issues)
 			if err != nil {
 				continue

@@ -6,7 +6,17 @@ import (
 
 	"cel.dev/cel-go/common/ast"
 	"cel.dev/cel-go/common/operators"
-	"cel.dev/cel-go/common/overloads"
+)
+
+// conversion is the text around a subexpression that makes it yield instants.
+type conversion struct{ prefix, suffix string }
+
+// A leading space separates the name from a keyword, as in `x in"a"`.
+var (
+	toInstant = conversion{" timestamp(", ")"}
+	// toDynamicInstant passes the type checker beside an operand of any type, but needs the interpreter.
+	toDynamicInstant = conversion{" dyn(timestamp(", "))"}
+	toInstantList    = conversion{"", ".map(t, dyn(timestamp(t)))"}
 )
 
 // textEdits puts subexpressions inside timestamp(), and expands dotted names. It edits the text, which is what query nodes receive:
@@ -15,19 +25,22 @@ type textEdits struct {
 	parsed parsedExpression
 	// characters is the expression. The parser's offsets count code points.
 	characters  []rune
-	timeRanges  map[ast.OffsetRange]bool
+	timeRanges  map[ast.OffsetRange]conversion
 	dottedNames []dottedName
 }
 
 func newTextEdits(parsed parsedExpression) textEdits {
-	return textEdits{parsed: parsed, characters: []rune(parsed.source.Content()), timeRanges: map[ast.OffsetRange]bool{}}
+	return textEdits{parsed: parsed, characters: []rune(parsed.source.Content()), timeRanges: map[ast.OffsetRange]conversion{}}
 }
 
 // addConversion returns false unless expression is a literal, a variable or a path from one, without parentheses or comments.
-func (t *textEdits) addConversion(expression ast.Expr) bool {
+func (t *textEdits) addConversion(expression ast.Expr, form conversion) bool {
+	if expression == nil {
+		return false
+	}
 	extent, isFound := t.findExtent(expression)
-	if isFound {
-		t.timeRanges[extent] = true
+	if isFound && t.timeRanges[extent] != toDynamicInstant {
+		t.timeRanges[extent] = form
 	}
 	return isFound
 }
@@ -67,10 +80,9 @@ func (t *textEdits) skipToken(extent *ast.OffsetRange, token string) bool {
 
 func (t *textEdits) applyEdits(replacements map[ast.OffsetRange]string) string {
 	insertions := map[int]string{}
-	for extent := range t.timeRanges {
-		// The space separates the name from a keyword, as in `x in"a"`.
-		insertions[int(extent.Start)] += " " + overloads.TypeConvertTimestamp + "("
-		insertions[int(extent.Stop)] += ")"
+	for extent, form := range t.timeRanges {
+		insertions[int(extent.Start)] += form.prefix
+		insertions[int(extent.Stop)] += form.suffix
 	}
 	isReplaced := make([]bool, len(t.characters))
 	for extent, text := range replacements {

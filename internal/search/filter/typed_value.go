@@ -26,6 +26,12 @@ type typedValue struct {
 	element *typedValue
 	// source is the subexpression. It is nil for a member of a container.
 	source ast.Expr
+	// container is the subexpression of the stored list, for an element that has no source.
+	container ast.Expr
+	// declaresFields is set for an object with declared attributes, and isUnresolved for a value that may be any of several.
+	declaresFields, isUnresolved bool
+	// mayBeOtherText is set for a value that is a time in only some evaluations.
+	mayBeOtherText bool
 }
 
 var (
@@ -63,7 +69,7 @@ func newComputedList(elements ...typedValue) typedValue {
 		for _, other := range elements[1:] {
 			element = joinValues(element, other)
 		}
-		element.source = nil
+		element.source, element.container = nil, nil
 		list.valueType, list.element = "list<"+element.valueType+">", &element
 	}
 	return list
@@ -90,7 +96,9 @@ func (v typedValue) getMember() typedValue {
 	case v.valueType == attributeschema.Object:
 		return newStoredValue(attributeschema.String, "a name in "+v.String())
 	default:
-		return newStoredValue(element, "an element of "+v.String())
+		member := newStoredValue(element, "an element of "+v.String())
+		member.container, member.isUnresolved = v.source, v.isUnresolved
+		return member
 	}
 }
 
@@ -100,6 +108,10 @@ func (v typedValue) isTimeText() bool {
 }
 
 func (v typedValue) isTimeLiteral() bool { return v.literal != nil && getConstant(v.literal).isTime }
+
+func (v typedValue) isAlwaysTime() bool {
+	return !v.mayBeOtherText && (v.isTimeText() || v.isTimeLiteral())
+}
 
 // isUncheckedText reports whether v is a string that the expression supplies and that is not known to be a time.
 func (v typedValue) isUncheckedText() bool {
@@ -120,8 +132,19 @@ func (v typedValue) getComparisonClass() attributeschema.Type {
 	}
 }
 
-// joinValues returns a value that can be left or right. It resembles the one that more checks apply to.
+// joinValues returns a value that can be left or right.
 func joinValues(left, right typedValue) typedValue {
+	if left.declaresFields && right.declaresFields && left.text == right.text {
+		return left
+	}
+	joined := joinTypes(left, right)
+	joined.isUnresolved = !joined.isAttribute && (left.isUnresolved || right.isUnresolved || left.declaresFields || right.declaresFields)
+	joined.mayBeOtherText = !left.isAlwaysTime() || !right.isAlwaysTime()
+	return joined
+}
+
+// joinTypes returns a value that resembles the one of left and right that more checks apply to.
+func joinTypes(left, right typedValue) typedValue {
 	switch {
 	case left.kind == types.NullTypeKind || left.kind == types.ListKind && !left.isStored && left.element == nil:
 		return right
