@@ -27,7 +27,7 @@ const (
 	InsertExisting
 	Update
 	Delete
-	// DeleteMatches is a Delete that fails if the condition exceeds its cost limit, instead of skipping the row.
+	// DeleteMatches is a Delete whose condition is the filter of the request.
 	DeleteMatches
 )
 
@@ -119,6 +119,9 @@ func (r *Request) computeRow(rowIndex int, stored record.Row, exists bool) (row 
 	if r.Operation == Update {
 		row.Vector = stored.Vector
 		if row.Attributes, err = attributes.ApplyUpdate(stored.Attributes, row.Attributes, r.RemovedNames[rowIndex], r.CreatesObjects); err != nil {
+			if r.condition != nil && r.condition.RejectsEveryWrite(row.Key, stored.Attributes) {
+				return row, false, nil
+			}
 			return row, false, fmt.Errorf("rows[%d].set: %w (key %.64q)", rowIndex, err, row.Key)
 		}
 	}
@@ -126,8 +129,12 @@ func (r *Request) computeRow(rowIndex int, stored record.Row, exists bool) (row 
 		return row, true, nil
 	}
 	isWritten, err = r.condition.MatchWrite(row.Key, stored.Attributes, row.Attributes)
-	if err != nil && r.Operation == DeleteMatches {
+	switch {
+	case err == nil:
+		return row, isWritten, nil
+	case r.Operation == DeleteMatches:
 		return row, false, fmt.Errorf("filter: %w (key %.64q)", err, row.Key)
+	default:
+		return row, false, fmt.Errorf("condition: %w (key %.64q)", err, row.Key)
 	}
-	return row, isWritten, nil
 }
