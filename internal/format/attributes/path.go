@@ -106,7 +106,8 @@ func setPath(object map[string]any, name string, value any, createsObjects bool)
 		}
 		nested, isObject := object[first].(map[string]any)
 		switch _, exists := object[remainder]; {
-		case exists || !isDotted || !isObject && !createsObjects && depth == 1 && !strings.Contains(first, "."):
+		// Lookup prefers a dotted name to a path only at the top level.
+		case exists && (depth == 1 || !isObject) || !isDotted || !isObject && !createsObjects && depth == 1 && !strings.Contains(first, "."):
 			object[remainder] = value
 			return exists, nil
 		case depth == MaxDepth:
