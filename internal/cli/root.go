@@ -69,6 +69,7 @@ func newRootCommand() *cobra.Command {
 		newImportCommand(),
 		newExportCommand(),
 	)
+	requireSingleValues(root)
 	return root
 }
 
