@@ -18,11 +18,7 @@ from veclog._transport import _Gateway
 
 # A separate interpreter keeps the fork away from the threads of pytest. The child runs its exit handlers.
 FORK_SCRIPT = """
-import os, signal, socket, sys, threading, time
-if sys.argv[2] == "probing":
-    # Any build of grpcio then looks like one that restarts its threads in the child.
-    os.register_at_fork(after_in_child=lambda: threading.Thread(target=time.sleep, args=[60], daemon=True).start())
-import veclog
+import os, signal, socket, sys, threading, veclog
 parent_client = veclog.Client(sys.argv[1])
 parent_client.list_collections()
 if sys.argv[2] == "closed":
@@ -32,11 +28,6 @@ if sys.argv[2] == "calling":
     waiting_client = veclog.Client(f"127.0.0.1:{listener.getsockname()[1]}", timeout=100)
     threading.Thread(target=waiting_client.list_collections, daemon=True).start()
     connection = listener.accept()
-if sys.argv[2] == "probing":
-    listener = socket.create_server(("127.0.0.1", 0))
-    veclog._transport._PROBE_TIMEOUT_SECONDS = 100
-    gateway = veclog._transport._Gateway(f"127.0.0.1:{listener.getsockname()[1]}", None)
-    gateway.mark_failed()
 if os.fork() == 0:
     signal.alarm(60)
     try:
@@ -58,7 +49,6 @@ if sys.argv[2] != "closed":
         ("open", ("returned", "gRPC does not run")),
         ("closed", ("returned",)),
         ("calling", ("gRPC does not run",)),
-        ("probing", ("gRPC does not run",)),
         ("inherited", ("a Client cannot be used after fork",)),
     ],
 )
@@ -124,3 +114,18 @@ def test_child_works_however_long_the_shutdown_of_grpc_takes(cluster: Cluster) -
     result = subprocess.run([sys.executable, "-c", SLOW_SHUTDOWN_SCRIPT, cluster.addresses[0]], timeout=TIMEOUT_SECONDS)
     assert result.returncode != 3
     result.check_returncode()
+
+
+PROBE_SCRIPT = """
+import os, socket, veclog
+listener = socket.create_server(("127.0.0.1", 0))
+gateway = veclog._transport._Gateway(f"127.0.0.1:{listener.getsockname()[1]}", None)
+gateway.mark_failed()
+if os.fork() == 0:
+    os._exit(0 if gateway._recovery_probe._state.code is not None else 1)
+assert os.wait()[1] == 0
+"""
+
+
+def test_no_probe_is_in_progress_during_a_fork() -> None:
+    subprocess.run([sys.executable, "-c", PROBE_SCRIPT], check=True, timeout=TIMEOUT_SECONDS)

@@ -14,12 +14,15 @@ import grpc
 
 # gRPC shuts down in the background after its last channel has closed, holding a lock that a child would inherit.
 _SHUTDOWN_SECONDS = 0.5
+# A probe ends at its own, much shorter timeout, unless the threads of gRPC have stopped.
+_PROBE_WAIT_SECONDS = 5.0
 
 
 class _GrpcRuntime:
     def __init__(self) -> None:
         self._user_ids: set[int] = set()
         self._active_calls: set[object] = set()
+        self._probes: set[grpc.Future[bytes]] = set()
         self._shutdown_end_time = 0.0
         self._is_usable = True
 
@@ -48,16 +51,20 @@ class _GrpcRuntime:
 
     def track_probe(self, probe: "grpc.Future[bytes]") -> None:
         """Record that a probe, which can outlive the call that started it, is in progress until it completes."""
-        self._active_calls.add(probe)
-        probe.add_done_callback(self._active_calls.discard)
+        self._probes.add(probe)
+        probe.add_done_callback(self._probes.discard)
 
     def wait_for_shutdown(self) -> None:
-        """Run in the parent before a fork."""
+        """Run in the parent before a fork. During a probe, even a child that never uses gRPC can crash."""
+        for probe in list(self._probes):
+            with contextlib.suppress(grpc.FutureTimeoutError, grpc.FutureCancelledError):
+                probe.exception(_PROBE_WAIT_SECONDS)
         if not self._user_ids:
             time.sleep(max(0, self._shutdown_end_time - time.monotonic()))
 
     def detect_threads(self) -> None:
         """Run in the child after a fork, when any second thread was started by a library's fork handler."""
+        self._probes.clear()
         if self._user_ids and self._is_usable:
             self._is_usable = False
             with contextlib.suppress(OSError):
