@@ -197,7 +197,7 @@ func (r *groupRounds) shouldDeepenRound(result postings.Result) bool {
 	if len(hits) >= r.topK || len(result.Hits) < r.round.TopK || r.round.TopK == maxFetchCount {
 		return false
 	}
-	scanCost, rescoringCost := roundCost+result.ScannedRowCount, rescoredRowCost*result.RescoredRowCount
+	scanCost, rescoringCost := roundCost+r.search.EstimateScannedRowCount(result.ProbeCount), rescoredRowCost*result.RescoredRowCount
 	previousHitsPerCost := r.hitsPerCost
 	r.hitsPerCost = float64(len(hits)-len(r.finalHits)) / float64(scanCost+rescoringCost)
 	return rescoringCost < scanCost || r.hitsPerCost > previousHitsPerCost

@@ -13,6 +13,7 @@ import (
 	"github.com/gunnarsen-visual/veclog/internal/querynode/postings"
 	"github.com/gunnarsen-visual/veclog/internal/querynode/replica"
 	"github.com/gunnarsen-visual/veclog/internal/querynode/scheduler"
+	"github.com/gunnarsen-visual/veclog/internal/search/attributeindex"
 )
 
 // errDeadlineTooNear has a code of its own, so that the gateway does not repeat the search on another replica.
@@ -26,7 +27,7 @@ func (n *queryNode) runSearch(ctx context.Context, index *liveindex.Collection, 
 	}
 	for plan.Method.UsesLists() {
 		query.method = plan.Method
-		attempt := listAttempt{ctx: ctx, index: index, shards: shards, query: &query, plan: plan}
+		attempt := listAttempt{ctx: ctx, index: index, shards: shards, query: &query, plan: plan, attributeIndexes: n.memory.attributeIndexes}
 		job := n.cores.StartJob(ctx, query.getClass(shards))
 		waitErr := job.Run(attempt.run)
 		waitTime := job.Finish()
@@ -45,6 +46,8 @@ func (n *queryNode) runSearch(ctx context.Context, index *liveindex.Collection, 
 			return attempt.response, nil
 		case attempt.lacksLists:
 			plan = index.PlanWithoutLists()
+		case attempt.needsPrefiltering:
+			plan = index.PlanPrefiltering()
 		default:
 			plan = index.PlanFallback(ctx, plan)
 		}
@@ -63,10 +66,12 @@ type listAttempt struct {
 	query  *searchQuery
 	plan   liveindex.Plan
 
+	attributeIndexes *attributeindex.Cache
+
 	// An attempt that has neither a response nor an error needs another plan.
-	response   *querypb.SearchResponse
-	err        error
-	lacksLists bool
+	response                      *querypb.SearchResponse
+	err                           error
+	lacksLists, needsPrefiltering bool
 	// isOutdated means that the attempt was canceled, because the codebook has been extended meanwhile.
 	isOutdated bool
 }
@@ -98,6 +103,11 @@ func (a *listAttempt) run(core *scheduler.Core) {
 		}
 	}
 
+	if a.plan.Method == liveindex.MethodPrefilteredLists {
+		search.SelectRows(func(view *replica.View) postings.PositionSet {
+			return postings.SelectPositions(ctx, view, a.query.filter.getSelector(), a.attributeIndexes, core.Yield)
+		})
+	}
 	if a.query.returnsPlan {
 		coverage.Plan = &querypb.SearchPlan{}
 	}
@@ -109,7 +119,11 @@ func (a *listAttempt) run(core *scheduler.Core) {
 	case err != nil:
 		a.err = status.Error(codes.Unavailable, err.Error())
 	case !isAnswered:
-		a.query.finished = results.detachHits(read.views, coverage)
+		a.query.finished, a.needsPrefiltering = results.detachHits(read.views, coverage), search.NeedsPrefiltering()
+		if coverage.Plan != nil && results.stageCount > 0 {
+			liveindex.ExportExactStages(coverage.Plan, len(a.query.stageTopKs))
+			a.query.finished.plan = coverage.Plan
+		}
 	default:
 		if a.err = checkCorruption(read.views); a.err == nil {
 			a.response, a.err = results.buildResponse(coverage, a.query, !isExact)
@@ -141,8 +155,9 @@ func (a *listAttempt) searchStages(
 		var result postings.Result
 		if rounds != nil {
 			result, isAnswered, err = rounds.findHits(ctx, query.TopK)
+		} else if isExactScan := search.ImportStage(a.query.sharedPlan, stage, &query); isExactScan {
+			isAnswered = false
 		} else {
-			search.ImportStage(a.query.sharedPlan, stage, &query)
 			result, isAnswered, err = findHits(ctx, query)
 			findHits = search.DeepenHits
 		}

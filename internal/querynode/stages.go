@@ -64,6 +64,8 @@ func (r *stageResults) buildResponse(coverage *querypb.Coverage, query *searchQu
 type finishedStages struct {
 	count int
 	hits  []finishedHit
+	// plan is nil, or has all stages. Without it, the other nodes would not repeat the finished stages of the earlier pages.
+	plan *querypb.SearchPlan
 }
 
 type finishedHit struct {
@@ -98,6 +100,11 @@ func buildExactResponse(views []replica.View, coverage *querypb.Coverage, exactH
 	}
 	for _, topK := range query.stageTopKs[query.finished.count:] {
 		results.addStage(exactHits[:min(topK, len(exactHits))])
+	}
+	if query.finished.plan != nil {
+		// The searches of a batch share coverage.
+		coverage = coverage.CloneVT()
+		coverage.Plan = query.finished.plan
 	}
 	return results.buildResponse(coverage, query, query.finished.count > 0)
 }

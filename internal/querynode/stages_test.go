@@ -42,9 +42,11 @@ func TestExactScanCompletesTheStagesOfTheLists(t *testing.T) {
 	query, err := parseQuery(shards[0].space, request)
 	require.NoError(t, err)
 	query.finished = results.detachHits([]*replica.View{&view}, &querypb.Coverage{Shards: []uint32{0}})
+	query.finished.plan = &querypb.SearchPlan{ProbeCounts: []uint32{16, 20}}
 	response, err = f.node.searches.Search(t.Context(), shards, query)
 	require.NoError(t, err)
 	require.Equal(t, []uint32{0b1100, 0b1110, 0b1100, 0b1000, 0b0011}, listStages(response))
+	require.Same(t, query.finished.plan, response.Coverage.Plan)
 	require.True(t, response.IsApproximate)
 
 	f.deleteRow(makeKey(0, 4))

@@ -24,10 +24,13 @@ const (
 	// rows, because selective filters would starve the build of the columns (journal/index-filters.md).
 	MethodTrial
 	MethodLists
+	// MethodPrefilteredLists follows postings.ErrTooManyRejections. An exact scan would rank the hits differently from
+	// a mirror that has other signature columns (journal/pages-signature-columns.md).
+	MethodPrefilteredLists
 )
 
 // UsesLists reports whether the method is a search of the lists.
-func (m Method) UsesLists() bool { return m == MethodTrial || m == MethodLists }
+func (m Method) UsesLists() bool { return m >= MethodTrial }
 
 // LacksLists reports whether a replica with lists would have used them.
 func (m Method) LacksLists() bool { return m == MethodScanDuringBuild || m == MethodScanWithoutLists }
@@ -87,6 +90,12 @@ func (c *Collection) PlanFallback(ctx context.Context, previous Plan) Plan {
 	}
 	c.metrics.exactFallbacks.Inc()
 	return Plan{Method: MethodScan}
+}
+
+// PlanPrefiltering returns the plan that follows an attempt for which Search.NeedsPrefiltering is true.
+func (c *Collection) PlanPrefiltering() Plan {
+	c.metrics.prefilteredSearches.Inc()
+	return Plan{Method: MethodPrefilteredLists}
 }
 
 func (p Plan) waitForSignatures(ctx context.Context, slots chan<- struct{}) (hasSlot bool) {

@@ -30,14 +30,15 @@ type Search struct {
 	// searchEpoch is that of the lists, and nil after End.
 	searchEpoch *epoch.Epoch
 	// loadEpoch is that of codebookLists.viewLoaders, and nil after FinishViews.
-	loadEpoch    *epoch.Epoch
-	searcher     *searcher
-	targetRecall float64
-	calibration  postings.Calibration
-	shardCount   int
-	liveRowCount int64
-	isCovered    bool
-	isTrial      bool
+	loadEpoch            *epoch.Epoch
+	searcher             *searcher
+	targetRecall         float64
+	calibration          postings.Calibration
+	shardCount           int
+	liveRowCount         int64
+	isCovered            bool
+	method               Method
+	hasTooManyRejections bool
 	// counted is the latest result, whose work the metrics include.
 	counted postings.Result
 }
@@ -69,7 +70,7 @@ func (c *Collection) BeginSearch(plan Plan, targetRecall float64, runBlocking fu
 			buffers := layers.searchers.Get()
 			buffers.runBlocking = runBlocking
 			return &Search{
-				layers: layers, searchEpoch: searchEpoch, loadEpoch: loadEpoch, searcher: buffers, targetRecall: targetRecall, calibration: getCalibration(metadata), isCovered: true, isTrial: plan.Method == MethodTrial,
+				layers: layers, searchEpoch: searchEpoch, loadEpoch: loadEpoch, searcher: buffers, targetRecall: targetRecall, calibration: getCalibration(metadata), isCovered: true, method: plan.Method,
 			}
 		}
 	}
@@ -92,6 +93,24 @@ func (s *Search) FinishViews() (hasLists bool) {
 	s.loadEpoch.EndRead()
 	s.loadEpoch = nil
 	return s.isCovered
+}
+
+// SelectRows sets the postings.ShardView.SelectedRows of each view.
+func (s *Search) SelectRows(selectPositions func(*replica.View) postings.PositionSet) {
+	for slot, shardView := range s.searcher.views {
+		if shardView.View != nil {
+			s.searcher.views[slot].SelectedRows = selectPositions(shardView.View)
+		}
+	}
+}
+
+// NeedsPrefiltering reports whether the latest result is absent because the filter rejects too many rows that no column excludes.
+func (s *Search) NeedsPrefiltering() bool { return s.hasTooManyRejections && s.method == MethodLists }
+
+// EstimateScannedRowCount returns the mean number of the views' entries in probeCount lists. Unlike the actual number, it is equal on all mirrors.
+func (s *Search) EstimateScannedRowCount(probeCount int) int {
+	codebook := s.layers.codebook
+	return int(s.liveRowCount) * codebook.GetEntriesPerRow() * probeCount / codebook.ListCount()
 }
 
 // IsOutdated reports whether the extensions have changed since BeginSearch.
@@ -134,14 +153,14 @@ func (s *Search) DeepenHits(ctx context.Context, query postings.Query) (_ postin
 
 func (s *Search) completeQuery(query postings.Query) *postings.Query {
 	query.TargetRecall, query.Calibration, query.MaxCandidateCount = s.targetRecall, s.calibration, minCandidateCount+candidatesPerHit*query.TopK
-	if !s.isTrial {
+	if query.IsPrefiltered = s.method == MethodPrefilteredLists; s.method != MethodTrial {
 		query.MaxCandidateCount = max(query.MaxCandidateCount, int(s.liveRowCount/candidateCostRatio))
 	}
 	return &query
 }
 
 func (s *Search) recordResult(result postings.Result, err error) (_ postings.Result, isAnswered bool, _ error) {
-	if errors.Is(err, postings.ErrTooManyCandidates) {
+	if s.hasTooManyRejections = errors.Is(err, postings.ErrTooManyRejections); s.hasTooManyRejections || errors.Is(err, postings.ErrTooManyCandidates) {
 		return result, false, nil
 	} else if err != nil {
 		return result, false, err

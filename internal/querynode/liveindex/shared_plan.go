@@ -1,6 +1,7 @@
 package liveindex
 
 import (
+	"math"
 	"slices"
 
 	"github.com/gunnarsen-visual/veclog/internal/cluster/rpc/querypb"
@@ -10,6 +11,9 @@ import (
 
 // maxPlannedListCount limits a querypb.SearchPlan to 32 KiB. Each node orders any further lists itself.
 const maxPlannedListCount = 4096
+
+// exactProbeCount marks a stage that is an exact scan. A node that does not know the mark rescores the rows of all lists.
+const exactProbeCount = math.MaxInt32
 
 func (l *layerSet) listIDs() []uint64 { return append([]uint64{l.id}, l.extensionIDs...) }
 
@@ -27,10 +31,19 @@ func (s *Search) ExportStage(plan *querypb.SearchPlan) {
 	}
 }
 
-// ImportStage makes query follow a stage of plan, unless plan is nil or belongs to another codebook.
-func (s *Search) ImportStage(plan *querypb.SearchPlan, stage int, query *postings.Query) {
+// ExportExactStages extends plan to stageCount stages with exact scans.
+func ExportExactStages(plan *querypb.SearchPlan, stageCount int) {
+	for len(plan.ProbeCounts) < stageCount {
+		plan.ProbeCounts, plan.MaxEstimates = append(plan.ProbeCounts, exactProbeCount), append(plan.MaxEstimates, float32(math.Inf(1)))
+	}
+}
+
+// ImportStage makes query follow a stage of plan, unless plan is nil or belongs to another codebook, or the stage is an exact scan.
+func (s *Search) ImportStage(plan *querypb.SearchPlan, stage int, query *postings.Query) (isExactScan bool) {
 	if plan == nil || !slices.Equal(plan.CodebookIds, s.layers.listIDs()) {
-		return
+		return false
+	} else if plan.ProbeCounts[stage] == exactProbeCount {
+		return true
 	}
 	if stage == 0 {
 		query.Route = ivf.Route{Probes: make([]ivf.Probe, len(plan.Lists)), OwnEntry: plan.OwnEntry}
@@ -39,5 +52,10 @@ func (s *Search) ImportStage(plan *querypb.SearchPlan, stage int, query *posting
 		}
 	}
 	query.Extent = &postings.Extent{ProbeCount: int(plan.ProbeCounts[stage]), MaxEstimate: plan.MaxEstimates[stage]}
-	query.FinalMaxEstimate = slices.Max(plan.MaxEstimates)
+	listEstimates := plan.MaxEstimates
+	if firstExactStage := slices.Index(plan.ProbeCounts, exactProbeCount); firstExactStage >= 0 {
+		listEstimates = listEstimates[:firstExactStage]
+	}
+	query.FinalMaxEstimate = slices.Max(listEstimates)
+	return false
 }

@@ -124,7 +124,7 @@ func (c *Calibrator) MeasureQuery(ctx context.Context, searcher *Searcher, views
 	if err == nil {
 		err = c.measureMisses(ctx, searcher, views, query, statistics)
 	}
-	if errors.Is(err, ErrTooManyCandidates) {
+	if errors.Is(err, ErrTooManyCandidates) || errors.Is(err, ErrTooManyRejections) {
 		return nil
 	}
 	return err

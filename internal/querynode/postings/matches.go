@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"math/bits"
 	"slices"
 	"sort"
 
@@ -11,9 +12,14 @@ import (
 	"github.com/gunnarsen-visual/veclog/internal/search/ivf"
 )
 
-// ErrTooManyCandidates means that a search has read Query.MaxCandidateCount rows, because its filter rejects them or
-// their codes do not tell them apart.
-var ErrTooManyCandidates = errors.New("the search of the index has too many candidates")
+var (
+	// ErrTooManyCandidates means that a search must rescore over Query.MaxCandidateCount rows, because their codes do not tell
+	// them apart. Like a result, that depends only on the live rows.
+	ErrTooManyCandidates = errors.New("the search of the index has too many candidates")
+	// ErrTooManyRejections means that the filter has rejected over Query.MaxCandidateCount rows. That depends on the signature columns
+	// and on dead entries, so it must not change the result: the caller repeats the search with Query.IsPrefiltered.
+	ErrTooManyRejections = errors.New("the filter rejects too many candidates of the index")
+)
 
 // filterGroupSize is the number of rows whose attributes are loaded together.
 const filterGroupSize = 32
@@ -29,7 +35,7 @@ type match struct {
 }
 
 // matchFinder lists the matches of the scanned lists in the order of their estimates. What it returns depends only
-// on the live rows: dead entries, the order of entries and missing signatures change only the work.
+// on the live rows: dead entries, the order of entries, missing signatures and prefiltering change only the work.
 type matchFinder struct {
 	refiner refiner
 	views   Views
@@ -38,7 +44,7 @@ type matchFinder struct {
 	matches         []match
 	completeThrough float32
 	newMatches      []match
-	candidateCount  int
+	rejectedCount   int
 	// hasHiddenDuplicates is set once a list has had duplicateLimit matches with equal entries.
 	duplicateLimit      int
 	hasHiddenDuplicates bool
@@ -52,8 +58,11 @@ type matchFinder struct {
 
 func (f *matchFinder) startQuery(views Views, query *Query) {
 	f.refiner.startQuery(query)
-	f.refiner.scanner.views = views
-	f.views, f.query, f.candidateCount, f.verifier = views, query, 0, replica.RowVerifier{}
+	f.refiner.scanner.views, f.refiner.scanner.prefilterRows = views, nil
+	if query.IsPrefiltered && query.Accept != nil {
+		f.refiner.scanner.prefilterRows = f.selectMatches
+	}
+	f.views, f.query, f.rejectedCount, f.verifier = views, query, 0, replica.RowVerifier{}
 	if f.settledLayerCount = int(f.refiner.scanner.lists.settledLayerCount.Load()); f.settledLayerCount > 0 {
 		f.resolvedRows = map[reference]bool{}
 	}
@@ -205,6 +214,8 @@ func (f *matchFinder) appendIdenticalCodeMatches(ctx context.Context, output []m
 		}
 		if output, err = f.appendMatches(ctx, output, rows[:len(group)]); err != nil {
 			return output, err
+		} else if len(output) > f.query.MaxCandidateCount {
+			return output, ErrTooManyCandidates
 		}
 	}
 	return output, nil
@@ -221,9 +232,6 @@ func (f *matchFinder) appendMatches(ctx context.Context, output, rows []match) (
 			live = append(live, row)
 		}
 	}
-	if f.candidateCount += len(live); f.candidateCount > f.query.MaxCandidateCount {
-		return output, ErrTooManyCandidates
-	}
 	if f.query.Accept == nil {
 		return append(output, live...), nil
 	}
@@ -236,7 +244,29 @@ func (f *matchFinder) appendMatches(ctx context.Context, output, rows []match) (
 			output = append(output, row)
 		} else if err := f.verifier.VerifyFields(row.row); err != nil {
 			return output, err
+		} else if f.rejectedCount++; f.rejectedCount > f.query.MaxCandidateCount && !f.query.IsPrefiltered {
+			return output, ErrTooManyRejections
 		}
 	}
 	return output, ctx.Err()
+}
+
+// selectMatches is a listScanner.prefilterRows that keeps only the matches.
+func (f *matchFinder) selectMatches(ctx context.Context, p page, rows uint64) (matchingRows uint64, err error) {
+	getReference := func(rows uint64) reference {
+		return *f.refiner.scanner.lists.layout.getRecord(p, bits.TrailingZeros64(rows)).reference
+	}
+	candidates := make([]match, 0, pageRowCount)
+	for remaining := rows; remaining != 0; remaining &= remaining - 1 {
+		if row := getReference(remaining); f.views.includes(row) && f.views[row.getSlot()].SelectedRows.mayContain(row.getPosition()) {
+			candidates = append(candidates, match{refinedRow: refinedRow{reference: row}})
+		}
+	}
+	matches, err := f.appendMatches(ctx, candidates[:0], candidates)
+	for remaining := rows; len(matches) > 0; remaining &= remaining - 1 {
+		if getReference(remaining) == matches[0].reference {
+			matchingRows, matches = matchingRows|remaining&-remaining, matches[1:]
+		}
+	}
+	return matchingRows, err
 }

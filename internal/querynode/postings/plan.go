@@ -53,7 +53,9 @@ func (s *Searcher) rescoreExtent(ctx context.Context, extent Extent) (isExhauste
 		err = finder.scanLists(ctx, extent.ProbeCount)
 	}
 	for batchSize := plannedBatchSize; err == nil && finder.completeThrough < extent.MaxEstimate; batchSize *= 4 {
-		err = finder.addMatches(ctx, batchSize, extent.MaxEstimate)
+		if err = finder.addMatches(ctx, batchSize, extent.MaxEstimate); err == nil && len(finder.matches) > finder.query.MaxCandidateCount {
+			err = ErrTooManyCandidates
+		}
 	}
 	if err != nil {
 		return false, err

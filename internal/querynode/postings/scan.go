@@ -51,6 +51,8 @@ type listScanner struct {
 	lists *Lists
 	query *ivf.Query
 	views Views
+	// prefilterRows is nil, or clears bits of rows, which has one for each row of p that filter allows.
+	prefilterRows func(ctx context.Context, p page, rows uint64) (uint64, error)
 	// filter is nil if it would exclude nothing.
 	filter                      *attributeindex.SignatureFilter
 	probeCount, scannedRowCount int
@@ -141,7 +143,9 @@ func (s *listScanner) scanLists(ctx context.Context, probeCount int, yieldCore f
 		s.loadLists(group)
 		s.runs, s.runStarts = s.runs[:0], s.runStarts[:0]
 		for index := range group {
-			s.addRuns(&s.loadedLists[index], uint32(s.probeCount+index), s.query.GetLayer(group[index]))
+			if err := s.addRuns(ctx, &s.loadedLists[index], uint32(s.probeCount+index), s.query.GetLayer(group[index])); err != nil {
+				return err
+			}
 		}
 		s.probeCount += len(group)
 		s.estimateRuns(yieldCore, getProbe)
@@ -220,8 +224,13 @@ func (s *listScanner) computeMasks(loaded *loadedList) []uint64 {
 }
 
 // addRuns appends the blocks of a list in which a row may match.
-func (s *listScanner) addRuns(loaded *loadedList, rank uint32, layer uint8) {
+func (s *listScanner) addRuns(ctx context.Context, loaded *loadedList, rank uint32, layer uint8) (err error) {
 	for pageIndex, rows := range s.computeMasks(loaded) {
+		if s.prefilterRows != nil && rows != 0 {
+			if rows, err = s.prefilterRows(ctx, loaded.pages[pageIndex], rows); err != nil {
+				return err
+			}
+		}
 		for rows != 0 {
 			firstBlock, blockCount := bits.TrailingZeros64(rows)/ivf.BlockRowCount, 1
 			start := scannedBlock{loaded.pages[pageIndex], rank, uint8(firstBlock * ivf.BlockRowCount), layer}
@@ -234,6 +243,7 @@ func (s *listScanner) addRuns(loaded *loadedList, rank uint32, layer uint8) {
 			s.runs, s.runStarts = append(s.runs, run), append(s.runStarts, start)
 		}
 	}
+	return nil
 }
 
 // getReference takes the index of an estimate.

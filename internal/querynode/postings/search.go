@@ -51,7 +51,9 @@ type Query struct {
 	// Accept is nil, or the filter. Signatures is nil, or excludes only rows that Accept rejects.
 	Accept     func(replica.StoredRow) bool
 	Signatures *attributeindex.SignatureFilter
-	// MaxCandidateCount bounds the live rows that the search reads, and so its memory and its calls of Accept.
+	// IsPrefiltered applies Accept to every row of the scanned lists, so that rejected rows take no memory. It changes no result.
+	IsPrefiltered bool
+	// MaxCandidateCount bounds the memory: the rescored rows and, unless IsPrefiltered, the rejected ones.
 	MaxCandidateCount int
 	// Yield is nil, or is called between steps of the search. It may wait while other searches run.
 	Yield func()
@@ -212,7 +214,9 @@ func (s *Searcher) rescoreBestMatches(ctx context.Context, hitCount int) (isExha
 		if err != nil {
 			return false, err
 		}
-		if s.rescoreMatches(matches[:min(count, len(matches))]); len(matches) <= count {
+		if s.rescoreMatches(matches[:min(count, len(matches))]); s.rescoredRowCount > query.MaxCandidateCount {
+			return false, ErrTooManyCandidates
+		} else if len(matches) <= count {
 			s.maxNeededEstimate = infinity
 			return true, nil
 		}

@@ -16,6 +16,8 @@ type ShardView struct {
 	ShardIndex uint32
 	// MaxPosition hides later rows from a search. It is at most the view's applied position.
 	MaxPosition uint64
+	// SelectedRows is nil, or omits only rows that the filter of a prefiltered search rejects.
+	SelectedRows PositionSet
 }
 
 // Views is indexed by slot. It may be shorter than the number of slots.
@@ -26,7 +28,7 @@ func (v *Views) SetView(slot Slot, shardIndex uint32, view *replica.View) {
 	if missingCount := int(slot) + 1 - len(*v); missingCount > 0 {
 		*v = append(*v, make(Views, missingCount)...)
 	}
-	(*v)[slot] = ShardView{view, shardIndex, view.Applied()}
+	(*v)[slot] = ShardView{View: view, ShardIndex: shardIndex, MaxPosition: view.Applied()}
 }
 
 // includes reports whether a view decides about row.
