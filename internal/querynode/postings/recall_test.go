@@ -278,3 +278,21 @@ func TestIdenticalVectorsCostABoundedNumberOfRows(t *testing.T) {
 	_, err = c.searcher.Search(t.Context(), c.slots, &query)
 	require.ErrorIs(t, err, postings.ErrTooManyCandidates)
 }
+
+func TestPlannedSearchesRescoreAllNearDuplicatesOfTheQuery(t *testing.T) {
+	t.Parallel()
+	// The rows of a group are spread unevenly over the shards, as hashed keys are.
+	const groupCount = recallRowCount / 24
+	groups := newClusteredSet()
+	fillRow := func(output []float32, index uint64) {
+		groups.FillRow(output, rand.New(rand.NewPCG(3, index)).Uint64N(groupCount))
+		addNoise(output, 4, index, 0.02)
+	}
+	c := newCorpus(t, functionSet{fillRow, fillRow}, recallSpace, recallRowCount, recallRowCount)
+	w := c.newWorkload(t, 500, 10, "")
+	for _, nodeCount := range []int{2, 3, 4, 8} {
+		for _, target := range []float64{0.99, 0.999} {
+			c.requireRecall(t, w, target, nodeCount, fmt.Sprint("target ", target))
+		}
+	}
+}

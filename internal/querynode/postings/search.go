@@ -239,7 +239,8 @@ func (s *Searcher) rescoreBestMatches(ctx context.Context, hitCount int) (isExha
 				// Planned searches need no minimum: they neither measure the error nor count the matches.
 				count = minPlannedRescoringCount + sort.Search(count-minPlannedRescoringCount, func(offset int) bool { return isSufficient(minPlannedRescoringCount + offset) })
 			}
-			s.maxNeededEstimate = matches[count-1].estimate
+			// The evidence excludes only rows from the next match on. Other shards can have needed rows in the gap before it.
+			s.maxNeededEstimate = max(matches[count-1].estimate, math.Nextafter32(matches[count].estimate, -infinity))
 			return false, err
 		}
 	}
