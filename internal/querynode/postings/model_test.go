@@ -283,7 +283,7 @@ func (m *model) checkSearches() (approximateCount int) {
 
 // checkHits takes every live row that passes the filter, in exact order.
 func (m *model) checkHits(query postings.Query, hits []keyedHit, isExact bool, all []keyedHit, ownKey string) {
-	if query.Accept != nil && len(all) < 128 {
+	if len(all) < 128 {
 		require.True(m, isExact, "only %d rows pass the filter", len(all))
 	}
 	all = slices.DeleteFunc(slices.Clone(all), func(hit keyedHit) bool { return query.MaxDistance != nil && hit.distance > *query.MaxDistance })

@@ -110,7 +110,7 @@ func (p *prober) widenProbes(ctx context.Context, hitCount, neededCount int) err
 	finder, scanner := &p.finder, &p.finder.refiner.scanner
 	bestCount := max(neededCount, minEffortHitCount)
 	requiredCount := max(hitCount, bestCount)
-	if finder.query.Accept != nil {
+	if finder.query.Accept != nil || !finder.views.hasLiveRows(minMatchCount) {
 		requiredCount = max(requiredCount, minMatchCount)
 	}
 	for !scanner.hasScannedAllLists() {

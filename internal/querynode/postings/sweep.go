@@ -31,6 +31,16 @@ func (v *Views) SetView(slot Slot, shardIndex uint32, view *replica.View) {
 	(*v)[slot] = ShardView{View: view, ShardIndex: shardIndex, MaxPosition: view.Applied()}
 }
 
+// hasLiveRows reports whether the views have at least rowCount live rows.
+func (v Views) hasLiveRows(rowCount int64) bool {
+	for slot := 0; slot < len(v) && rowCount > 0; slot++ {
+		if v[slot].View != nil {
+			rowCount -= v[slot].View.LiveRowCount()
+		}
+	}
+	return rowCount <= 0
+}
+
 // includes reports whether a view decides about row.
 func (v Views) includes(row reference) bool {
 	return int(row.getSlot()) < len(v) && row.getPosition() <= v[row.getSlot()].MaxPosition

@@ -1,0 +1,104 @@
+package test
+
+import (
+	"fmt"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/gunnarsen-visual/veclog/client"
+	"github.com/gunnarsen-visual/veclog/internal/bench/synthetic"
+)
+
+// resultPage omits the position, which writes advance.
+type resultPage struct {
+	keys    []string
+	isExact bool
+}
+
+// readPages returns the first pageCount pages of each of queryCount variants of query.
+func (c *syntheticCollection) readPages(query client.Query, queryCount, pageCount int) (pagesByQuery [][]resultPage) {
+	c.t.Helper()
+	for queryIndex := range uint64(queryCount) {
+		pages := make([]resultPage, pageCount)
+		for pageIndex := range pages {
+			query.Vector, query.TopK, query.Offset = buildVector(c.generator.FillQuery, queryIndex), 20, 20*pageIndex
+			result := c.runSearch(query)
+			pages[pageIndex].isExact = result.Exact
+			for _, hit := range result.Hits {
+				pages[pageIndex].keys = append(pages[pageIndex].keys, hit.Key)
+			}
+		}
+		pagesByQuery = append(pagesByQuery, pages)
+	}
+	return pagesByQuery
+}
+
+func requireNoRepeatedHit(t require.TestingT, pagesByQuery [][]resultPage) {
+	for queryIndex, pages := range pagesByQuery {
+		isReturned := map[string]bool{}
+		for pageIndex, page := range pages {
+			for _, key := range page.keys {
+				require.False(t, isReturned[key], "page %d of query %d repeats key %s", pageIndex, queryIndex, key)
+				isReturned[key] = true
+			}
+		}
+	}
+}
+
+// startGroupOfThree returns a collection with one shard for each pair of three query nodes.
+func startGroupOfThree(t *testing.T, trainedRowCount int) *syntheticCollection {
+	config := buildIndexConfig(3, fmt.Sprint("--index-training-rows=", trainedRowCount))
+	return &syntheticCollection{startIndexDriver(t, config, client.Collection{Dimension: indexDimension, ShardCount: 3}), synthetic.New(1, indexDimension)}
+}
+
+// A filter that has no signatures stands for a mirror that lacks their column. It rejects over 32,768 rows of each shard.
+func TestPagesOfASelectiveFilterAreTheSameWithoutSignatures(t *testing.T) {
+	c := startGroupOfThree(t, 75_000)
+	c.writeRows(0, 85_000, c.generator.FillRow)
+	c.waitForNewCodebook(nil)
+	c.writeRows(85_000, 135_000, c.generator.FillRow)
+	// Without meta nodes, no shard moves.
+	c.cluster.PauseNodes("meta")
+	for _, groupLimit := range []int{1, 4} {
+		expected := c.readPages(client.Query{Filter: fmt.Sprint("attributes.group < ", groupLimit), TargetRecall: 0.5}, 4, 5)
+		actual := c.readPages(client.Query{Filter: fmt.Sprint("int(attributes.group) % 1000 < ", groupLimit), TargetRecall: 0.5}, 4, 5)
+		requireNoRepeatedHit(t, actual)
+		require.Equal(t, expected, actual)
+	}
+	require.Positive(t, c.sumListMetric("prefiltered_searches_total"))
+}
+
+func TestGroupedPagesAreTheSameWithoutSignatures(t *testing.T) {
+	const rowCount = 20_000
+	c := startSyntheticCollection(t, buildIndexConfig(1, fmt.Sprint("--index-training-rows=", rowCount)), client.Collection{})
+	// The rows of a group are near each other, so a search needs several rounds.
+	c.writeRows(0, rowCount, func(output []float32, index uint64) {
+		c.generator.FillRow(output, index%groupCount)
+		for component, noise := range buildVector(c.generator.FillRow, groupCount+index) {
+			output[component] += 0.3 * noise
+		}
+	})
+	c.waitForNewCodebook(nil)
+	c.cluster.PauseNodes("meta")
+	require.Equal(t,
+		c.readPages(client.Query{GroupBy: "group", Filter: "attributes.group < 200", TargetRecall: 0.5}, 60, 2),
+		c.readPages(client.Query{GroupBy: "group", Filter: "int(attributes.group) % 1000 < 200", TargetRecall: 0.5}, 60, 2))
+}
+
+func TestUnfilteredSearchOfFewRowsIsExact(t *testing.T) {
+	const rowCount, remainingRowCount = 12_000, 127
+	c := startSyntheticCollection(t, buildIndexConfig(1, fmt.Sprint("--index-training-rows=", rowCount)), client.Collection{})
+	c.writeRows(0, rowCount, c.generator.FillRow)
+	c.waitForNewCodebook(nil)
+	c.deleteRows(remainingRowCount, rowCount)
+	for _, query := range []client.Query{{TopK: 10}, {TopK: 1, TargetRecall: 0.5}, {TopK: 5, GroupBy: "group"}} {
+		for index := range uint64(50) {
+			query.Vector = buildVector(c.generator.FillQuery, index)
+			result := c.runSearch(query)
+			require.True(t, result.Exact, "%+v", query)
+			require.Equal(t, c.searchExactly(query), result.Hits)
+		}
+	}
+	require.Positive(t, c.sumListMetric("searches_total"))
+}
