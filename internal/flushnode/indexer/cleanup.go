@@ -103,7 +103,10 @@ func (c *Collection) deleteUnusedCodebooks(ctx context.Context, readState *metap
 		return nil
 	}
 	pinnedIDs := c.listPinnedCodebooks(state)
-	for _, id := range slices.DeleteFunc(slices.Clone(storedIDs), func(id uint64) bool { return isUsed(id) || slices.Contains(pinnedIDs, id) }) {
+	isKept := func(id uint64) bool {
+		return isUsed(id) || slices.Contains(pinnedIDs, id) || indexfile.IsPublishableExtension(index, id)
+	}
+	for _, id := range slices.DeleteFunc(slices.Clone(storedIDs), isKept) {
 		if err := c.Store.Delete(ctx, indexfile.GetCodebookKey(c.schema.Id, id)); err != nil {
 			return err
 		}

@@ -2,6 +2,7 @@ package indexfile
 
 import (
 	"context"
+	"encoding/binary"
 	"errors"
 	"fmt"
 	"io"
@@ -37,7 +38,36 @@ func GetFilesPrefix(collectionID, codebookID uint64) string {
 
 // StoreCodebook uploads an encoded codebook under a new ID. The caller sets the result's ListCount and RowCount.
 func StoreCodebook(ctx context.Context, store objectstore.Store, collectionID uint64, data []byte) (*metapb.Codebook, error) {
-	codebook := &metapb.Codebook{Id: 1 + rand.Uint64N(math.MaxUint64), Size: uint64(len(data)), Checksum: xxhash.Sum64(data)}
+	return storeCodebookWithID(ctx, store, collectionID, 1+rand.Uint64N(math.MaxUint64), data)
+}
+
+// StoreExtension is StoreCodebook for an extension that the caller publishes only while the base has exactly extensionIDs.
+func StoreExtension(ctx context.Context, store objectstore.Store, collectionID, baseID uint64, extensionIDs []uint64, data []byte) (*metapb.Codebook, error) {
+	return storeCodebookWithID(ctx, store, collectionID, hashLayerIDs(baseID, extensionIDs)<<32|(1+rand.Uint64N(math.MaxUint32)), data)
+}
+
+// IsPublishableExtension reports whether id is that of an extension that its writer can still add to the codebook of index, which may be nil.
+func IsPublishableExtension(index *metapb.Index, id uint64) bool {
+	baseID, extensionIDs := index.GetCodebook().GetId(), []uint64(nil)
+	for _, extension := range index.GetExtensions() {
+		if extension.BaseId == baseID {
+			extensionIDs = append(extensionIDs, extension.Id)
+		}
+	}
+	return baseID != 0 && id>>32 == hashLayerIDs(baseID, extensionIDs)
+}
+
+// hashLayerIDs returns 32 bits.
+func hashLayerIDs(baseID uint64, extensionIDs []uint64) uint64 {
+	encoded := binary.LittleEndian.AppendUint64(nil, baseID)
+	for _, id := range extensionIDs {
+		encoded = binary.LittleEndian.AppendUint64(encoded, id)
+	}
+	return xxhash.Sum64(encoded) >> 32
+}
+
+func storeCodebookWithID(ctx context.Context, store objectstore.Store, collectionID, id uint64, data []byte) (*metapb.Codebook, error) {
+	codebook := &metapb.Codebook{Id: id, Size: uint64(len(data)), Checksum: xxhash.Sum64(data)}
 	if err := objectstore.CreateFromBytes(ctx, store, GetCodebookKey(collectionID, codebook.Id), data); err != nil {
 		return nil, err
 	}

@@ -174,13 +174,19 @@ type driftDetector struct {
 	failureCount int
 	// extensionIDs are those of the last check.
 	extensionIDs []uint64
+	// extendedLayers are those for which an extension was last published. They remain if that is lost before the node has loaded it.
+	extendedLayers *layerSet
 }
 
 // checkRows samples the rows that have arrived since the last call, and reports whether g needs an extension for d.window.
 func (d *driftDetector) checkRows(ctx context.Context, g *layerSet) (hasDrifted bool) {
-	if count := len(g.extensionIDs); count < len(d.extensionIDs) && countSharedIDs(g.extensionIDs, d.extensionIDs) == count {
+	if d.extendedLayers != g {
+		d.extendedLayers = nil
+	}
+	count := len(g.extensionIDs)
+	if count < len(d.extensionIDs) && countSharedIDs(g.extensionIDs, d.extensionIDs) == count || d.extendedLayers == g && g.hasStoredExtensions(ctx) {
 		// An extension was lost, so the stored rows must be checked again.
-		d.window, d.attemptCount = nil, 0
+		d.window, d.attemptCount, d.extendedLayers = nil, 0, nil
 	}
 	d.extensionIDs = g.extensionIDs
 	arrived, window := logWindow{}, logWindow{}

@@ -125,7 +125,7 @@ func (g *layerSet) checkDrift(detector *driftDetector) {
 	if time.Now().Before(detector.retryTime) {
 		return
 	}
-	err := g.addExtension(g.ctx, detector.window, detector.excessCount)
+	err := g.addExtension(g.ctx, detector)
 	if err != nil && g.ctx.Err() == nil {
 		c.logger.Warn("cannot extend the codebook", "error", err)
 	}
@@ -178,9 +178,9 @@ func (g *layerSet) sampleLists(firstList, count int) rowSample {
 	return sample
 }
 
-// addExtension trains and publishes an extension for the outliers of window, of which there are about excessCount too many.
-func (g *layerSet) addExtension(ctx context.Context, window logWindow, excessCount float64) error {
-	c, startTime := g.collection, time.Now()
+// addExtension trains and publishes an extension for the outliers that detector has found.
+func (g *layerSet) addExtension(ctx context.Context, detector *driftDetector) error {
+	c, startTime, window, excessCount := g.collection, time.Now(), detector.window, detector.excessCount
 	workers, release := c.acquireExtensionWorkers(ctx, c.isExtensionUrgent(int(window.countPositions()), false))
 	defer release()
 	_, sampleCount := g.chooseExtensionSize(excessCount)
@@ -233,6 +233,7 @@ func (g *layerSet) addExtension(ctx context.Context, window logWindow, excessCou
 	if err := g.publishExtension(ctx, keptCount-1, extended, int64(rowCount)); err != nil {
 		return err
 	}
+	detector.extendedLayers = g
 	c.logger.Info("extended the codebook", "layer", keptCount, "node_row_count", int64(rowCount), "list_count", extended.ListCount()-kept.ListCount(), "duration", time.Since(startTime))
 	return nil
 }
@@ -276,7 +277,7 @@ func (g *layerSet) publishExtension(ctx context.Context, keptCount int, extended
 	c, data := g.collection, extended.Encode()
 	ctx, cancel := context.WithTimeout(ctx, getReadTimeout(int64(len(data)))+metadataTimeout)
 	defer cancel()
-	reference, err := indexfile.StoreCodebook(ctx, c.Objects, c.schema.Id, data)
+	reference, err := indexfile.StoreExtension(ctx, c.Objects, c.schema.Id, g.id, g.extensionIDs, data)
 	if err != nil {
 		return fmt.Errorf("store the extension: %w", err)
 	}
@@ -290,6 +291,17 @@ func (g *layerSet) publishExtension(ctx context.Context, keptCount int, extended
 		index.Extensions = append(index.Extensions, reference)
 		return true
 	})
+}
+
+// hasStoredExtensions is hasExtensionsOf for the metadata of the meta nodes, which the node's copy follows with a delay. It is false after an error.
+func (g *layerSet) hasStoredExtensions(ctx context.Context) (isEqual bool) {
+	ctx, cancel := context.WithTimeout(ctx, metadataTimeout)
+	defer cancel()
+	err := g.collection.UpdateIndex(ctx, g.collection.schema.Id, func(index *metapb.Index) (isChanged bool) {
+		isEqual = g.hasExtensionsOf(index)
+		return false
+	})
+	return err == nil && isEqual
 }
 
 func removeExtensions(index *metapb.Index, ids []uint64) (isChanged bool) {
