@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/gunnarsen-visual/veclog/internal/cluster/rpc/metapb"
+	"github.com/gunnarsen-visual/veclog/internal/format/attributes"
 	"github.com/gunnarsen-visual/veclog/internal/search/attributeindex"
 )
 
@@ -60,7 +61,8 @@ func (s *signatureSet) recordUse(keys []attributeindex.SignatureKey, now time.Ti
 	for _, key := range keys {
 		use, isKnown := s.uses[key]
 		if !isKnown {
-			if len(s.uses) >= 2*maxSignatureKeyCount {
+			// No row has a name beyond attributes.MaxSize.
+			if columnName, _ := key.GetFields(); len(s.uses) >= 2*maxSignatureKeyCount || len(columnName) > attributes.MaxSize {
 				continue
 			}
 			s.version++

@@ -28,6 +28,9 @@ const (
 func GetColumnName(path []string) string { return strings.Join(path, pathSeparator) }
 
 func lookupColumn(encodedAttributes []byte, columnName string) (value attributes.Value, exists bool) {
+	if len(columnName) > attributes.MaxSize {
+		return value, false
+	}
 	path := make([]string, 0, 4)
 	for name := range strings.SplitSeq(columnName, pathSeparator) {
 		path = append(path, name)
