@@ -338,7 +338,9 @@ type SearchRequest struct {
 	// that of the first is the result of an ordinary search. It needs feature version 3.
 	EarlierTopKs []uint32 `protobuf:"varint,13,rep,packed,name=earlier_top_ks,json=earlierTopKs,proto3" json:"earlier_top_ks,omitempty"`
 	// The search takes one core, and little time from other searches. It needs feature version 3.
-	IsBackground  bool `protobuf:"varint,20,opt,name=is_background,json=isBackground,proto3" json:"is_background,omitempty"`
+	IsBackground bool `protobuf:"varint,20,opt,name=is_background,json=isBackground,proto3" json:"is_background,omitempty"`
+	// Of a search by key: the key from whose row vector was read. A node before feature version 4 ignores it.
+	Key           string `protobuf:"bytes,21,opt,name=key,proto3" json:"key,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -471,6 +473,13 @@ func (x *SearchRequest) GetIsBackground() bool {
 	return false
 }
 
+func (x *SearchRequest) GetKey() string {
+	if x != nil {
+		return x.Key
+	}
+	return ""
+}
+
 type Hit struct {
 	state      protoimpl.MessageState `protogen:"open.v1"`
 	Key        string                 `protobuf:"bytes,1,opt,name=key,proto3" json:"key,omitempty"`
@@ -575,9 +584,14 @@ type SearchResponse struct {
 	// The index was used, so hits may omit a neighbor.
 	IsApproximate bool `protobuf:"varint,3,opt,name=is_approximate,json=isApproximate,proto3" json:"is_approximate,omitempty"`
 	// How long the search waited for other searches.
-	QueueWaitNs   uint64 `protobuf:"varint,4,opt,name=queue_wait_ns,json=queueWaitNs,proto3" json:"queue_wait_ns,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	QueueWaitNs uint64 `protobuf:"varint,4,opt,name=queue_wait_ns,json=queueWaitNs,proto3" json:"queue_wait_ns,omitempty"`
+	// The remaining fields are set from feature version 4 on.
+	// The searched view of the shard of the request's key lacks that row, or has it with another vector.
+	IsQueryVectorOutdated bool `protobuf:"varint,5,opt,name=is_query_vector_outdated,json=isQueryVectorOutdated,proto3" json:"is_query_vector_outdated,omitempty"`
+	// The search has considered only some of many identical vectors, so its hits depend on which shards share the call.
+	OmitsDuplicates bool `protobuf:"varint,6,opt,name=omits_duplicates,json=omitsDuplicates,proto3" json:"omits_duplicates,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *SearchResponse) Reset() {
@@ -636,6 +650,20 @@ func (x *SearchResponse) GetQueueWaitNs() uint64 {
 		return x.QueueWaitNs
 	}
 	return 0
+}
+
+func (x *SearchResponse) GetIsQueryVectorOutdated() bool {
+	if x != nil {
+		return x.IsQueryVectorOutdated
+	}
+	return false
+}
+
+func (x *SearchResponse) GetOmitsDuplicates() bool {
+	if x != nil {
+		return x.OmitsDuplicates
+	}
+	return false
 }
 
 type SearchCall struct {
@@ -2113,7 +2141,7 @@ const file_internal_cluster_rpc_querypb_query_proto_rawDesc = "" +
 	"\vlacks_lists\x18\x04 \x01(\bR\n" +
 	"lacksLists\x12\x15\n" +
 	"\x06lag_ms\x18\x05 \x01(\rR\x05lagMs\x12,\n" +
-	"\x04plan\x18\x06 \x01(\v2\x18.veclog.query.SearchPlanR\x04plan\"\x81\x04\n" +
+	"\x04plan\x18\x06 \x01(\v2\x18.veclog.query.SearchPlanR\x04plan\"\x93\x04\n" +
 	"\rSearchRequest\x125\n" +
 	"\tselection\x18\x01 \x01(\v2\x17.veclog.query.SelectionR\tselection\x12\x16\n" +
 	"\x06vector\x18\x02 \x03(\x02R\x06vector\x12\x13\n" +
@@ -2130,7 +2158,8 @@ const file_internal_cluster_rpc_querypb_query_proto_rawDesc = "" +
 	"\x11output_attributes\x18\v \x03(\tR\x10outputAttributes\x12'\n" +
 	"\x0fomit_attributes\x18\f \x01(\bR\x0eomitAttributes\x12$\n" +
 	"\x0eearlier_top_ks\x18\r \x03(\rR\fearlierTopKs\x12#\n" +
-	"\ris_background\x18\x14 \x01(\bR\fisBackgroundB\x0f\n" +
+	"\ris_background\x18\x14 \x01(\bR\fisBackground\x12\x10\n" +
+	"\x03key\x18\x15 \x01(\tR\x03keyB\x0f\n" +
 	"\r_max_distance\"\xb5\x01\n" +
 	"\x03Hit\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x1a\n" +
@@ -2141,12 +2170,14 @@ const file_internal_cluster_rpc_querypb_query_proto_rawDesc = "" +
 	"\x06vector\x18\x04 \x01(\fR\x06vector\x12\x14\n" +
 	"\x05group\x18\x05 \x01(\fR\x05group\x12\x16\n" +
 	"\x06stages\x18\x06 \x01(\rR\x06stages\x12\x1a\n" +
-	"\bposition\x18\a \x01(\x04R\bposition\"\xb6\x01\n" +
+	"\bposition\x18\a \x01(\x04R\bposition\"\x9a\x02\n" +
 	"\x0eSearchResponse\x122\n" +
 	"\bcoverage\x18\x01 \x01(\v2\x16.veclog.query.CoverageR\bcoverage\x12%\n" +
 	"\x04hits\x18\x02 \x03(\v2\x11.veclog.query.HitR\x04hits\x12%\n" +
 	"\x0eis_approximate\x18\x03 \x01(\bR\risApproximate\x12\"\n" +
-	"\rqueue_wait_ns\x18\x04 \x01(\x04R\vqueueWaitNs\"r\n" +
+	"\rqueue_wait_ns\x18\x04 \x01(\x04R\vqueueWaitNs\x127\n" +
+	"\x18is_query_vector_outdated\x18\x05 \x01(\bR\x15isQueryVectorOutdated\x12)\n" +
+	"\x10omits_duplicates\x18\x06 \x01(\bR\x0fomitsDuplicates\"r\n" +
 	"\n" +
 	"SearchCall\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x125\n" +
