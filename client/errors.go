@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"strings"
 	"time"
 
 	"google.golang.org/genproto/googleapis/rpc/errdetails"
@@ -74,12 +75,15 @@ func (e *Error) GRPCStatus() *status.Status { return status.New(e.Code, e.Messag
 func convertError(err error) *Error {
 	errorStatus := status.Convert(err)
 	result := &Error{Code: errorStatus.Code(), Message: errorStatus.Message()}
-	result.Retryable = result.Code == codes.Unavailable || result.Code == codes.DeadlineExceeded
 	details := errorStatus.Details()
 	if result.Code == codes.ResourceExhausted && len(details) == 0 {
-		// gRPC itself reports an oversized message this way. An overloaded gateway always adds details.
-		result.Code = codes.InvalidArgument
+		// An overloaded gateway always adds details. gRPC itself reports an oversized message this way, and also some
+		// resets of a stream whose request may have arrived.
+		if result.Code = codes.Unavailable; strings.Contains(result.Message, "larger than max") {
+			result.Code = codes.InvalidArgument
+		}
 	}
+	result.Retryable = result.Code == codes.Unavailable || result.Code == codes.DeadlineExceeded
 	for _, detail := range details {
 		switch detail := detail.(type) {
 		case *veclogv1.ErrorDetail:

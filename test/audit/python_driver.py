@@ -43,7 +43,7 @@ def main():
             try:
                 response = call_method(client, collection, **json.loads(line))
             except veclog.VeclogError as error:
-                response = vars(error)
+                response = {name: value for name, value in vars(error).items() if name != "new_ticket"}
             print(json.dumps(response), flush=True)
 
 

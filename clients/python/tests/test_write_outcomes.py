@@ -208,3 +208,39 @@ def test_request_above_the_size_limit_is_split(monkeypatch: pytest.MonkeyPatch) 
     with connect_to_gateway(Update=handle_update) as client:
         assert client.update("photos", keys, {"numbers": [1] * 1000}).skipped_keys == keys
     assert max(request.ByteSize() for request in requests) <= max_size
+
+
+def test_resource_exhausted_without_details_leaves_rows_unknown() -> None:
+    """A proxy can reset a stream with this code after it has delivered the request."""
+    failures = iter([Failure(grpc.StatusCode.RESOURCE_EXHAUSTED), Failure(grpc.StatusCode.PERMISSION_DENIED)])
+    with (
+        connect_to_gateway(Delete=lambda _, context: set_failure(context, next(failures))) as client,
+        pytest.raises(veclog.VeclogError) as raised,
+    ):
+        client.delete("photos", ["a"])
+    assert raised.value.unknown_rows == [0]
+
+
+@pytest.mark.parametrize(
+    "call",
+    [
+        lambda client: client.delete("photos", filter="\ud800"),
+        lambda client: client.delete("photos", ["a"], condition="\ud800"),
+        lambda client: client.delete("photos", ["a"], condition=False),
+        lambda client: client.search("photos", [1.0], top_k=-1),
+    ],
+)
+def test_argument_that_cannot_be_encoded_is_invalid(call: Callable[[veclog.Client], object]) -> None:
+    with connect_to_gateway() as client, pytest.raises(veclog.InvalidArgumentError):
+        call(client)
+
+
+def test_exception_in_a_later_conversion_reports_the_written_rows() -> None:
+    class BrokenMapping(dict[str, object]):
+        def items(self) -> Any:
+            raise OSError("the source is unreadable")
+
+    values = [{"b": 1}] * 1000 + [BrokenMapping(b=1)] * 2000
+    with connect_to_gateway(Update=lambda *_: SUCCESS) as client, pytest.raises(veclog.VeclogError) as raised:
+        client.update("photos", ["a"] * len(values), values)
+    assert raised.value.refused_rows == list(range(1000, 3000))

@@ -17,7 +17,7 @@ from numpy.typing import ArrayLike
 from . import _conversion as conversion
 from . import veclog_pb2 as api
 from ._attributes import decode_attributes
-from ._errors import AccessDeniedError, InvalidArgumentError, NotFoundError, UnimplementedError
+from ._errors import AccessDeniedError, InvalidArgumentError, NotFoundError, UnimplementedError, convert_encoding_errors
 from ._integers import IntegerDeclarations, convert_integers
 from ._scan import ScanResult, concatenate_pages, decode_page
 from ._scheduler import MAX_INLINE_ROW_COUNT, AsyncioScheduler, Scheduler
@@ -56,6 +56,7 @@ _CLOSE_SECONDS = 1.0
 _MAX_TIMEOUT_SECONDS = 1e9
 
 
+@convert_encoding_errors
 class AsyncClient:
     """A Client for asyncio, with the same arguments, calls and guarantees. Tasks and event loops can share one.
 

@@ -1,12 +1,16 @@
 """Exception classes and their conversion from gRPC errors."""
 
-from collections.abc import Sequence
-from typing import Any
+import functools
+import inspect
+from collections.abc import Awaitable, Callable, Sequence
+from typing import Any, TypeVar
 
 import grpc
 from google.rpc import error_details_pb2, status_pb2
 
 from . import veclog_pb2 as api
+
+Class = TypeVar("Class", bound=type)
 
 
 class VeclogError(Exception):
@@ -96,8 +100,9 @@ def convert_error(cause: grpc.RpcError) -> VeclogError:
     details = status_pb2.Status.FromString(dict(trailers).get("grpc-status-details-bin", b"")).details
     error_class = _CLASSES_BY_CODE.get(cause.code(), VeclogError)
     if error_class is OverloadedError and not details:
-        # gRPC itself reports an oversized message this way. An overloaded gateway always adds details.
-        error_class = InvalidArgumentError
+        # An overloaded gateway always adds details. gRPC itself reports an oversized message this way, and also some
+        # resets of a stream whose request may have arrived.
+        error_class = InvalidArgumentError if "larger than max" in (cause.details() or "") else UnavailableError
     error = error_class(cause.details() or cause.code().name)
     error.retryable = error_class is UnavailableError
     error.is_unsent = not details and error.message.startswith(_UNSENT_MESSAGE_PREFIXES)
@@ -109,3 +114,24 @@ def convert_error(cause: grpc.RpcError) -> VeclogError:
         elif packed.Unpack(retry_info := error_details_pb2.RetryInfo()):
             error.retry_delay = retry_info.retry_delay.ToTimedelta().total_seconds()
     return error
+
+
+def convert_encoding_errors(client_class: Class) -> Class:
+    """Make the public calls raise InvalidArgumentError for protobuf's ValueError, as of a negative count."""
+
+    def wrap_method(method: Callable[..., Awaitable[object]]) -> Callable[..., Awaitable[object]]:
+        @functools.wraps(method)
+        async def run_method(*args: object, **kwargs: object) -> object:
+            try:
+                return await method(*args, **kwargs)
+            except VeclogError:
+                raise
+            except ValueError as error:
+                raise InvalidArgumentError(f"an argument of {method.__name__} is invalid: {error}") from error
+
+        return run_method
+
+    for name, method in inspect.getmembers(client_class, inspect.iscoroutinefunction):
+        if not name.startswith("_"):
+            setattr(client_class, name, wrap_method(method))
+    return client_class

@@ -193,6 +193,19 @@ class Writer:
             # The log recognizes only an equal request, so one that another client can send whole must not be split.
             rows_per_request = _MAX_ROW_COUNT
 
+        def convert_rows(collection_id: str, rows: slice) -> tuple[WriteRequest, EncodedFields]:
+            try:
+                request, encoded_fields = build_request(rows, self._get_vector_type(collection, collection_id))
+                request.collection, request.expected_id = collection, collection_id
+                request.condition = "" if condition is None else condition
+                request.request_id = _derive_request_id(request_id, rows.start)
+            except VeclogError:
+                raise
+            except Exception as error:
+                # Earlier requests may have written rows, which only a VeclogError can report.
+                raise InvalidArgumentError(f"cannot encode the request from row {rows.start}: {error!r}") from error
+            return request, encoded_fields
+
         async def write_batch(collection_id: str, start: int, max_row_count: int = rows_per_request) -> None:
             if errors:
                 return
@@ -201,11 +214,8 @@ class Writer:
             timeout = self._timeout if start else deadline - time.monotonic()
             try:
                 request, encoded_fields = await self._transport.scheduler.run_conversion(
-                    functools.partial(build_request, rows, self._get_vector_type(collection, collection_id)),
-                    is_large=len(keys) > MAX_INLINE_ROW_COUNT,
+                    functools.partial(convert_rows, collection_id, rows), is_large=len(keys) > MAX_INLINE_ROW_COUNT
                 )
-                request.collection, request.expected_id, request.condition = collection, collection_id, condition or ""
-                request.request_id = _derive_request_id(request_id, start)
                 if row_count == 1 or _count_bytes(request, encoded_fields) <= _MAX_REQUEST_BYTES:
                     return await self._send_with_retries(request, encoded_fields, rows, outcome, timeout)
                 # Attributes take up to 11 times their stored size in a request.
