@@ -1,0 +1,25 @@
+# A close or a lowest pending sequence did not reach every shard
+
+**Found by** an independent test of the log (model-run).
+
+**Symptom.** A producer gave up a write of 40 keys, and then closed or raised its lowest pending sequence. The attempt arrived later and replaced 34 and 40 newer rows.
+
+**Cause.** A group that did not know the producer acknowledged its close without recording it, and each shard knew only the lowest pending sequence of its own writes.
+
+**Fix.** Every group records a close. After a successful write, the gateway commits its lowest pending sequence in each group's first shard, which the group's other shards consult.
+A producer can state that it has abandoned nothing, which saves both. Our clients do, except from a call with unknown rows until the next success.
+
+**Still open** while a group is unavailable. A write must need only its own shards, and a group that hears nothing cannot reject the attempt. The gateway waits 2 s for it and then reports the success.
+Only rows that were reported as unknown are affected.
+
+**Tests.** `TestAbandonedWritesAreRejectedOnEveryShard` and `TestFencesCoverShardsThatDoNotKnowTheProducer`. `TestWriteSucceedsOnlyOnceEveryLogGroupHasItsSequenceFence` is the expected failure.
+
+**Cost.** A client of the previous release cannot make that statement, so each of its writes waits for a second commit; concurrent ones share it. Many sequential callers would share less than below, which was not measured.
+
+CPU seconds of a new `veclog dev` cluster after `veclog bench peak --duration 10s --rows-per-s 20000`, with all of this release's changes until then. Three alternating runs, none with a violation, on a shared machine with a load average of 81 to 161:
+
+| Client | Cluster | Gateway | Three log nodes |
+|---|---|---|---|
+| d25c06e | d25c06e | 8.2, 6.7, 6.6 | 26.0, 20.0, 19.6 |
+| New | New | 7.4, 8.0, 7.3 | 17.4, 25.7, 17.4 |
+| d25c06e | New | 10.8, 9.1, 9.6 | 20.9, 17.6, 21.1 |

@@ -1,0 +1,14 @@
+# A large call on a slow link moved between healthy gateways until its deadline
+
+**Found by** an independent test of the clients (model-run).
+
+**Symptom.** With two gateways and a link of 2 MB/s, calls of 4 MB failed after 30 s. With one address they took 2 s.
+
+**Cause.** The health probe waited behind the call's own message, while the idle gateway answered at once. Every attempt therefore looked like a silent gateway.
+
+**Fix.** A call that has failed over once leaves its gateway only if a probe on a second, idle connection fails too. A plain limit of one failover would keep the call on a gateway that really hangs,
+and Python's gRPC does not show the progress of a message. Restore uploads follow that rule from their first attempt.
+
+**Tests.** `TestCallWhoseMessageDelaysTheProbesCompletes`, and the same in Python.
+
+**Cost.** The first attempt is still lost: the four calls of the original case took 3.0 to 4.4 s, against 2.1 to 2.3 s with one address (one run). If only the second attempt's connection is dead, the call waits for the keepalive, up to 15 s.
