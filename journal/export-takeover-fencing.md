@@ -19,6 +19,6 @@
 
 **Limits.** If the former owner dies before it can delete its late part, import refuses the directory, but readers that ignore `_SUCCESS` see that part. The same holds if a timed-out attempt of a deletion arrives after its repetition and the new upload.
 
-**Tests.** `TestLateUploadDoesNotChangeACompleteExport`, `TestLateDeletionDoesNotChangeACompleteExport` and `TestImportVerifiesThePartsOfAnExport`.
+**Tests.** `TestLateUploadDoesNotChangeACompleteExport`, `TestLateDeletionDoesNotChangeACompleteExport` and `TestImportVerifiesThePartsOfAnExport`. `TestLateUploadOfADeadExportDoesNotChangeACompleteExport` is expected to fail.
 
 **Cost.** One more listing for each part that is written or deleted. To import an export whose parts were removed or renamed, remove `_SUCCESS`.

@@ -6,6 +6,7 @@ import (
 	"net/http/httputil"
 	"net/url"
 	"path"
+	"slices"
 	"strings"
 	"sync"
 	"sync/atomic"
@@ -14,19 +15,20 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/gunnarsen-visual/veclog/internal/base/knownbug"
 	"github.com/gunnarsen-visual/veclog/internal/storage/objectstore/s3test"
 )
 
 // startBlockedExport returns once a proxy holds the export's first request with method for a name with namePrefix.
-// The proxy refuses all heartbeats. finishExport forwards that request, and returns the export's result.
-func startBlockedExport(t *testing.T, location string, batchCount int, method, namePrefix string) (finishExport func() error) {
+// The proxy refuses all heartbeats and refusedMethods. finishExport forwards that request, and returns the export's result.
+func startBlockedExport(t *testing.T, location string, batchCount int, method, namePrefix string, refusedMethods ...string) (finishExport func() error) {
 	_, address, _ := strings.Cut(location, "endpoint=")
 	endpoint, err := url.Parse(address)
 	require.NoError(t, err)
 	blocked, released, result := make(chan struct{}), make(chan struct{}), make(chan error, 1)
 	var hasBlocked atomic.Bool
 	proxy := httptest.NewServer(http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
-		if strings.HasPrefix(path.Base(request.URL.Path), heartbeatPrefix) {
+		if strings.HasPrefix(path.Base(request.URL.Path), heartbeatPrefix) || slices.Contains(refusedMethods, request.Method) {
 			http.Error(writer, "<Error><Code>AccessDenied</Code></Error>", http.StatusForbidden)
 			return
 		}
@@ -74,6 +76,15 @@ func TestLateUploadDoesNotChangeACompleteExport(t *testing.T) {
 			requireImportedRowCount(t, location, 8)
 		})
 	}
+}
+
+func TestLateUploadOfADeadExportDoesNotChangeACompleteExport(t *testing.T) {
+	location := createOutputLocation(t)
+	finishExport := startBlockedExport(t, location, 30, http.MethodPut, "part-00009", http.MethodDelete)
+	replaceExport(t, location)
+	require.Error(t, finishExport())
+	_, err := importInputs(t, ImportOptions{}, location)
+	knownbug.ExpectFailure(t, func(t require.TestingT) { require.NoError(t, err) })
 }
 
 func TestLateDeletionDoesNotChangeACompleteExport(t *testing.T) {
