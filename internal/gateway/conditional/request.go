@@ -13,7 +13,6 @@ import (
 
 	"github.com/gunnarsen-visual/veclog/internal/base/limits"
 	"github.com/gunnarsen-visual/veclog/internal/format/attributes"
-	"github.com/gunnarsen-visual/veclog/internal/format/attributeschema"
 	"github.com/gunnarsen-visual/veclog/internal/format/record"
 	"github.com/gunnarsen-visual/veclog/internal/search/filter"
 )
@@ -46,20 +45,12 @@ type Request struct {
 	condition *filter.Filter
 }
 
-// SetCondition compiles expression, which may be empty, for the request's operation.
-func (r *Request) SetCondition(expression string, schema *attributeschema.Schema) (err error) {
-	switch r.expression = expression; {
-	case expression == "":
-		return nil
-	case r.Operation == Delete || r.Operation == DeleteMatches:
-		r.condition, err = filter.Compile(expression)
-	default:
-		r.condition, err = filter.CompileCondition(expression)
+// SetCondition compiles expression, which may be empty, for the request's operation. It returns the errors of filter.CompileContext.
+func (r *Request) SetCondition(ctx context.Context, expression string, options filter.Options) (err error) {
+	if r.expression = expression; expression != "" {
+		options.DeclaresNew = r.Operation != Delete && r.Operation != DeleteMatches
+		r.condition, err = filter.CompileContext(ctx, expression, options)
 	}
-	if err != nil {
-		return err
-	}
-	r.condition, err = r.condition.BindDeclarations(schema)
 	return err
 }
 

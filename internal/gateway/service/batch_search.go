@@ -76,7 +76,7 @@ func (r *reader) planBatch(ctx context.Context, request *veclogv1.BatchSearchReq
 		if err := checkSearchGate(ctx, getSearchGate(plan, search, admission.SearchIsInBatch)); err != nil {
 			return nil, err
 		}
-		if err := cmp.Or(validateSearchTarget(plan, request, search), validateSearch(plan, search)); err != nil {
+		if err := cmp.Or(validateSearchTarget(plan, request, search), r.validateSearch(ctx, plan, search)); err != nil {
 			return nil, prependSearchIndex(index, err)
 		}
 		hitCount += countReadHits(search)

@@ -18,6 +18,7 @@ import (
 	"github.com/gunnarsen-visual/veclog/internal/gateway/backend"
 	"github.com/gunnarsen-visual/veclog/internal/gateway/conditional"
 	"github.com/gunnarsen-visual/veclog/internal/gateway/decode"
+	"github.com/gunnarsen-visual/veclog/internal/search/filter"
 )
 
 // dependsOnStoredRows reports whether request needs a read before its append.
@@ -49,7 +50,7 @@ func (w *Writer) writeConditionally(ctx context.Context, target *backend.Collect
 	if deletion, isDelete := request.(*veclogv1.DeleteRequest); isDelete && deletion.Filter != "" {
 		return w.deleteMatches(ctx, target, deletion)
 	}
-	parsed, err := parseConditionalWrite(request, target)
+	parsed, err := parseConditionalWrite(ctx, request, target)
 	if err != nil {
 		return nil, err
 	}
@@ -88,7 +89,7 @@ func (w *Writer) writeConditionally(ctx context.Context, target *backend.Collect
 	return response, nil
 }
 
-func parseConditionalWrite(request WriteRequest, target *backend.Collection) (parsed *conditional.Request, err error) {
+func parseConditionalWrite(ctx context.Context, request WriteRequest, target *backend.Collection) (parsed *conditional.Request, err error) {
 	parsed = &conditional.Request{}
 	switch typed := request.(type) {
 	case *decode.Insert:
@@ -106,8 +107,8 @@ func parseConditionalWrite(request WriteRequest, target *backend.Collection) (pa
 	if err != nil {
 		return nil, err
 	}
-	if err := parsed.SetCondition(request.GetCondition(), target.Attributes); err != nil {
-		return nil, apierror.NewInvalid("condition: %v", err)
+	if err := parsed.SetCondition(ctx, request.GetCondition(), filter.Options{Schema: target.Attributes, RefusesExcess: true}); err != nil {
+		return nil, apierror.RefuseAllRows(convertCompilationError(ctx, "condition", err), len(parsed.Rows))
 	}
 	return parsed, nil
 }

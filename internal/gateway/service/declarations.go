@@ -1,14 +1,21 @@
 package service
 
 import (
+	"context"
+	"errors"
+	"fmt"
 	"maps"
 	"slices"
 	"strings"
 
+	"google.golang.org/grpc/codes"
+
+	"github.com/gunnarsen-visual/veclog/internal/cluster/feature"
 	"github.com/gunnarsen-visual/veclog/internal/cluster/rpc/metapb"
 	"github.com/gunnarsen-visual/veclog/internal/format/attributeschema"
 	"github.com/gunnarsen-visual/veclog/internal/format/record"
 	"github.com/gunnarsen-visual/veclog/internal/gateway/apierror"
+	"github.com/gunnarsen-visual/veclog/internal/gateway/backend"
 	"github.com/gunnarsen-visual/veclog/internal/search/filter"
 )
 
@@ -37,17 +44,28 @@ func bindDeclaredRows(schema *attributeschema.Schema, rows []record.Row, fieldNa
 }
 
 // bindFilter validates the filter of a request, which may be empty, and replaces it with the one that query nodes evaluate.
-func bindFilter(expression *string, schema *attributeschema.Schema) error {
+func bindFilter(ctx context.Context, cluster *backend.Cluster, expression *string, schema *attributeschema.Schema) error {
 	if *expression == "" {
 		return nil
 	}
-	compiled, err := filter.Compile(*expression)
-	if err == nil {
-		compiled, err = compiled.BindDeclarations(schema)
-	}
+	compiled, err := filter.CompileContext(ctx, *expression, filter.Options{
+		Schema: schema, ExpandsDottedNames: cluster.Catalog.GetState().FeatureVersion < feature.Version3, RefusesExcess: true,
+	})
 	if err != nil {
-		return apierror.NewInvalid("filter: %v", err)
+		return convertCompilationError(ctx, "filter", err)
 	}
 	*expression = compiled.GetExpression()
 	return nil
+}
+
+// convertCompilationError returns the public error for an error of filter.CompileContext in the field fieldName.
+func convertCompilationError(ctx context.Context, fieldName string, err error) error {
+	switch {
+	case errors.Is(err, filter.ErrOverloaded):
+		return apierror.New(codes.ResourceExhausted, "gateway overloaded: %s: %v", fieldName, err)
+	case errors.Is(err, ctx.Err()):
+		return fmt.Errorf("compile %s: %w", fieldName, ctx.Err())
+	default:
+		return apierror.NewInvalid("%s: %v", fieldName, err)
+	}
 }

@@ -23,6 +23,7 @@ import (
 	"github.com/gunnarsen-visual/veclog/internal/gateway/conditional"
 	"github.com/gunnarsen-visual/veclog/internal/gateway/encode"
 	"github.com/gunnarsen-visual/veclog/internal/gateway/fanout"
+	"github.com/gunnarsen-visual/veclog/internal/search/filter"
 )
 
 const (
@@ -63,11 +64,11 @@ func (w *Writer) deleteMatches(ctx context.Context, target *backend.Collection, 
 	if len(request.Keys) > 0 || request.Condition != "" {
 		return nil, apierror.NewInvalid("filter is set together with %d keys and condition %.64q, expected neither", len(request.Keys), request.Condition)
 	}
-	if err := cmp.Or(validateWriteID(request.RequestId, request.Producer), bindFilter(&request.Filter, target.Attributes)); err != nil {
+	if err := cmp.Or(validateWriteID(request.RequestId, request.Producer), bindFilter(ctx, w.Cluster, &request.Filter, target.Attributes)); err != nil {
 		return nil, err
 	}
-	if err := d.template.SetCondition(request.Filter, nil); err != nil {
-		return nil, err
+	if err := d.template.SetCondition(ctx, request.Filter, filter.Options{}); err != nil {
+		return nil, convertCompilationError(ctx, "filter", err)
 	}
 	d.positions, d.isWritten = make([]uint64, target.Schema.ShardCount), make([]bool, target.Schema.ShardCount)
 	d.scan = fanout.Scan{Options: &querypb.ScanRequest{Filter: request.Filter, OmitAttributes: true}, Limit: deleteBatchSize}

@@ -34,7 +34,7 @@ func (r *reader) searchRows(ctx context.Context, request *veclogv1.SearchRequest
 	if err := checkSearchGate(ctx, getSearchGate(plan, request, 0)); err != nil {
 		return nil, err
 	}
-	if err := validateSearch(plan, request); err != nil {
+	if err := r.validateSearch(ctx, plan, request); err != nil {
 		return nil, err
 	}
 	response, _, err := r.runSearch(ctx, plan, request, getSearchGate(plan, request, 0))
@@ -108,7 +108,7 @@ func (r *reader) runSearch(ctx context.Context, plan *fanout.Plan, request *vecl
 	return response, best.position, err
 }
 
-func validateSearch(plan *fanout.Plan, request *veclogv1.SearchRequest) error {
+func (r *reader) validateSearch(ctx context.Context, plan *fanout.Plan, request *veclogv1.SearchRequest) error {
 	maxDistance := float64(request.GetMaxDistance())
 	switch {
 	case request.TopK != nil && (*request.TopK < 1 || *request.TopK > limits.MaxTopK):
@@ -118,7 +118,7 @@ func validateSearch(plan *fanout.Plan, request *veclogv1.SearchRequest) error {
 	case math.IsNaN(maxDistance) || math.IsInf(maxDistance, 0):
 		return apierror.NewInvalid("max_distance: value is %v, expected a finite number", maxDistance)
 	}
-	return cmp.Or(validateQueryVector(plan, request), bindFilter(&request.Filter, plan.Attributes), validateTargetRecall(request.TargetRecall),
+	return cmp.Or(validateQueryVector(plan, request), bindFilter(ctx, r.Cluster, &request.Filter, plan.Attributes), validateTargetRecall(request.TargetRecall),
 		validateGrouping(request, plan.Attributes), validateOutputAttributes(request, plan.Attributes))
 }
 

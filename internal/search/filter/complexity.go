@@ -6,6 +6,7 @@ import (
 	"slices"
 
 	"cel.dev/cel-go/common/ast"
+	"cel.dev/cel-go/common/operators"
 	"cel.dev/cel-go/common/overloads"
 
 	"github.com/gunnarsen-visual/veclog/internal/format/attributes"
@@ -19,9 +20,45 @@ const (
 	maxTypeConstructorCount = 64
 )
 
+// checkPaths refuses a path that no row can have, before it becomes the name of an index column. The type checker
+// also builds the qualified name of every prefix of a path.
+func checkPaths(parsed *ast.AST) (err error) {
+	ast.PreOrderVisit(parsed.Expr(), ast.NewExprVisitor(func(expression ast.Expr) {
+		if err == nil {
+			err = checkPath(getReadPath(expression))
+		}
+	}))
+	return err
+}
+
+// getReadPath returns the constant names that expression selects, or whose presence it tests.
+func getReadPath(expression ast.Expr) []string {
+	if call := expression.AsCall(); call.FunctionName() == operators.In && call.Args()[1].AsIdent() == attributesVariable {
+		return []string{getConstant(call.Args()[0]).text}
+	}
+	_, path, _ := getPresenceTest(expression)
+	if path == nil {
+		_, path = splitPath(expression)
+	}
+	return path
+}
+
+func checkPath(path []string) error {
+	if len(path) > attributes.MaxDepth {
+		return fmt.Errorf("a path has %d names, expected at most %d", len(path), attributes.MaxDepth)
+	}
+	size := 0
+	for _, name := range path {
+		size += len(name)
+	}
+	if size > attributes.MaxSize {
+		return fmt.Errorf("a path has %d bytes of names, expected at most %d, the size of a row's attributes", size, attributes.MaxSize)
+	}
+	return nil
+}
+
 // checkComplexity must precede cel-go's type checker, which has no cost limit. Its time is exponential in
 // the length of [1].map(x, {x: x}).map(x, {x: x})..., and more than quadratic in the depth of a list type.
-// It also builds the qualified name of every prefix of a path.
 func checkComplexity(parsed *ast.AST) error {
 	if nodeCount := ast.NodeCount(parsed); nodeCount > maxNodeCount {
 		return fmt.Errorf("%d operators and operands exceed the limit of %d for an interpreted filter; "+
@@ -30,9 +67,6 @@ func checkComplexity(parsed *ast.AST) error {
 	root := ast.NavigateAST(parsed)
 	textSize := 0
 	for _, expression := range ast.MatchDescendants(root, ast.AllMatcher()) {
-		if _, path := splitPath(expression); len(path) > attributes.MaxDepth {
-			return fmt.Errorf("a path has %d names, expected at most %d", len(path), attributes.MaxDepth)
-		}
 		textSize += len(expression.AsIdent()) + len(expression.AsSelect().FieldName()) + len(expression.AsCall().FunctionName()) +
 			len(expression.AsStruct().TypeName()) + getByteCount(expression.AsLiteral())
 	}

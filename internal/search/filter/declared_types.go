@@ -2,6 +2,7 @@ package filter
 
 import (
 	"cmp"
+	"context"
 	"fmt"
 	"maps"
 	"slices"
@@ -13,21 +14,29 @@ import (
 	"github.com/gunnarsen-visual/veclog/internal/format/attributeschema"
 )
 
-// binding is a result of BindDeclarations.
+// binding is a result of bindDeclarations.
 type binding struct {
-	schema *attributeschema.Schema
-	filter *Filter
+	schema             *attributeschema.Schema
+	expandsDottedNames bool
+	filter             *Filter
 }
 
-// BindDeclarations returns an error if the filter reads an attribute that schema lacks, or uses one as another type. Otherwise it
+// bindDeclarations returns an error if f reads an attribute that c.Schema lacks, or uses one as another type. Otherwise it
 // returns the filter with timestamp() wherever a declared timestamp would be read as text, so evaluating that needs no schema.
 // cel-go's checker cannot do this: it would reject comparisons of integers with doubles and of text with timestamps.
-func (f *Filter) BindDeclarations(schema *attributeschema.Schema) (*Filter, error) {
+func (c *compilation) bindDeclarations(ctx context.Context, f *Filter) (*Filter, error) {
+	schema := c.Schema
 	if schema == nil {
 		return f, nil
 	}
-	if latest := f.latestBinding.Load(); latest != nil && latest.schema == schema {
-		return latest.filter, nil
+	if bound := c.findBound(f); bound != nil {
+		return bound, nil
+	}
+	if err := c.admitParsing(ctx, f.expression); err != nil {
+		return nil, err
+	}
+	if bound := c.findBound(f); bound != nil {
+		return bound, nil
 	}
 	parsed, err := parseExpression(f.expression)
 	if err != nil {
@@ -35,19 +44,27 @@ func (f *Filter) BindDeclarations(schema *attributeschema.Schema) (*Filter, erro
 	}
 	root := newStoredValue(attributeschema.Object, "")
 	root.isAttribute, root.declaresFields = true, true
-	checker := declarationChecker{schema: schema, edits: newTextEdits(parsed)}
+	checker := declarationChecker{schema: schema, edits: newTextEdits(parsed, c.ExpandsDottedNames)}
 	variables := scope{attributesVariable: root, newVariable: root, keyVariable: newStoredValue(attributeschema.String, keyVariable)}
 	if checker.requireType(checker.inferType(parsed.tree.Expr(), variables), "a boolean", attributeschema.Boolean); checker.err != nil {
 		return nil, checker.err
 	}
 	bound := f
-	if edits := &checker.edits; len(edits.timeRanges)+len(edits.dottedNames) > 0 {
-		if bound, err = compileCached(edits.buildAlternatives(edits.dottedNames, nil), f.declaresNew); err != nil {
+	if edits := &checker.edits; len(edits.timeRanges)+len(edits.dottedNames)+len(edits.paths) > 0 {
+		if bound, err = c.compileCached(ctx, edits.buildAlternatives(edits.dottedNames, edits.paths)); err != nil {
 			return nil, err
 		}
 	}
-	f.latestBinding.Store(&binding{schema, bound})
+	f.latestBinding.Store(&binding{schema, c.ExpandsDottedNames, bound})
 	return bound, nil
+}
+
+// findBound returns nil unless the latest binding of f had the options of c.
+func (c *compilation) findBound(f *Filter) *Filter {
+	if latest := f.latestBinding.Load(); latest != nil && latest.schema == c.Schema && latest.expandsDottedNames == c.ExpandsDottedNames {
+		return latest.filter
+	}
+	return nil
 }
 
 // scope holds the variables.

@@ -154,6 +154,11 @@ func TestDeclaredTimestampIsAnInstant(t *testing.T) {
 }
 
 func TestDottedNameFindsBothStoredForms(t *testing.T) {
+	checkBothStoredForms(t, false)
+	checkBothStoredForms(t, true)
+}
+
+func checkBothStoredForms(t *testing.T, expandsDottedNames bool) {
 	type object = map[string]any
 	schema, err := attributeschema.New(map[string]string{"é.text": "string", "é.b.t": "timestamp", "é.absent": "string"})
 	require.NoError(t, err)
@@ -166,9 +171,7 @@ func TestDottedNameFindsBothStoredForms(t *testing.T) {
 		`"é.text" in attributes && !("é.absent"in attributes)`:                                    true,
 		`!("é.b.t" in attributes)`: false,
 	} {
-		compiled, err := CompileCondition(expression)
-		require.NoError(t, err)
-		bound, err := compiled.BindDeclarations(schema)
+		bound, err := CompileContext(t.Context(), expression, Options{DeclaresNew: true, Schema: schema, ExpandsDottedNames: expandsDottedNames})
 		require.NoError(t, err, expression)
 		for _, values := range []object{
 			{"é.text": text, "é.b.t": time}, {"é": object{"text": text, "b": object{"t": time}}},

@@ -58,6 +58,11 @@ func (t *textEdits) addDottedName(object, name ast.Expr, parts []string, isPrese
 		isFound = isFound && hasObject && t.skipToken(&extent, "in") && t.skipToken(&extent, string(t.characters[objectExtent.Start:objectExtent.Stop]))
 		nestedForm = "(" + objectText + subscripts + " != null)"
 	}
+	if isFound && len(path) == 0 && !t.expandsDottedNames {
+		// A path reads a top-level dotted name too, and prefers it.
+		t.paths[extent] = nestedForm
+		return true
+	}
 	wholeName := objectText + formatPath([]string{strings.Join(parts, ".")})
 	index := slices.IndexFunc(t.dottedNames, func(other dottedName) bool { return other.wholeName == wholeName })
 	if !isFound || index < 0 && len(t.dottedNames) == maxDottedNameCount {

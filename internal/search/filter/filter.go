@@ -4,6 +4,8 @@
 package filter
 
 import (
+	"context"
+	"errors"
 	"fmt"
 	"strings"
 	"sync/atomic"
@@ -11,6 +13,7 @@ import (
 
 	lru "github.com/hashicorp/golang-lru/v2"
 
+	"github.com/gunnarsen-visual/veclog/internal/format/attributeschema"
 	"github.com/gunnarsen-visual/veclog/internal/search/attributeindex"
 )
 
@@ -49,21 +52,58 @@ type Filter struct {
 	latestBinding atomic.Pointer[binding]
 }
 
-// Compile returns the filter of expression, from a cache if it was compiled recently.
-func Compile(expression string) (*Filter, error) { return compileCached(expression, false) }
+// Options are the parameters of CompileContext.
+type Options struct {
+	// DeclaresNew is set for the condition of an insert or update, which can also read the written attributes as new.
+	DeclaresNew bool
+	// Schema is nil, or the declarations against which the filter is checked.
+	Schema *attributeschema.Schema
+	// ExpandsDottedNames is for query nodes below feature version 3, on which a path does not read a dotted name.
+	ExpandsDottedNames bool
+	// RefusesExcess returns ErrOverloaded instead of waiting in a full queue.
+	RefusesExcess bool
+}
 
-// CompileCondition is Compile for the condition of an insert or update, which can also read the written attributes as new.
-func CompileCondition(expression string) (*Filter, error) { return compileCached(expression, true) }
+// Compile is CompileContext without options or a deadline.
+func Compile(expression string) (*Filter, error) {
+	return CompileContext(context.Background(), expression, Options{})
+}
 
-func compileCached(expression string, declaresNew bool) (*Filter, error) {
+// CompileContext returns the filter of expression, from a cache if it was compiled recently. An error that wraps
+// neither ErrOverloaded nor the error of ctx means that expression is invalid.
+func CompileContext(ctx context.Context, expression string, options Options) (*Filter, error) {
+	c := compilation{Options: options}
+	defer c.releasePermit()
+	compiled, err := c.compileCached(ctx, expression)
+	if err != nil {
+		return nil, err
+	}
+	return c.bindDeclarations(ctx, compiled)
+}
+
+func selectCache(expression string) *lru.Cache[source, *Filter] {
+	if len(expression) > maxSmallSize {
+		return largeFilters
+	}
+	return smallFilters
+}
+
+func (c *compilation) findCached(expression string) (_ *Filter, exists bool) {
+	return selectCache(expression).Get(source{expression, c.DeclaresNew})
+}
+
+func (c *compilation) compileCached(ctx context.Context, expression string) (*Filter, error) {
 	if len(expression) > MaxSize {
 		return nil, fmt.Errorf("expression of %d bytes exceeds the limit of %d", len(expression), MaxSize)
 	}
-	cache := smallFilters
-	if len(expression) > maxSmallSize {
-		cache = largeFilters
+	if cached, exists := c.findCached(expression); exists {
+		return cached, nil
 	}
-	if cached, exists := cache.Get(source{expression, declaresNew}); exists {
+	if err := c.admitParsing(ctx, expression); err != nil {
+		return nil, err
+	}
+	// An earlier call in the queue may have had the same expression.
+	if cached, exists := c.findCached(expression); exists {
 		return cached, nil
 	}
 	if !utf8.ValidString(expression) {
@@ -71,21 +111,24 @@ func compileCached(expression string, declaresNew bool) (*Filter, error) {
 	}
 	// The cache must not retain the request buffer that expression may alias.
 	expression = strings.Clone(expression)
-	compiled, err := compileUncached(expression, declaresNew)
-	if err != nil {
+	compiled, err := c.compileUncached(ctx, expression)
+	if errors.Is(err, ErrOverloaded) {
+		// The status shows a refusal to other clients, so it must not quote the expression.
+		return nil, err
+	} else if err != nil {
 		return nil, fmt.Errorf("expression %.80q: %w", expression, err)
 	}
-	cache.Add(source{expression, declaresNew}, compiled)
+	selectCache(expression).Add(source{expression, c.DeclaresNew}, compiled)
 	return compiled, nil
 }
 
-func compileUncached(expression string, declaresNew bool) (*Filter, error) {
+func (c *compilation) compileUncached(ctx context.Context, expression string) (*Filter, error) {
 	parsed, err := parseExpression(expression)
 	if err != nil {
 		return nil, err
 	}
-	var p planner
-	compiled := &Filter{expression: expression, declaresNew: declaresNew, plan: p.buildPlan(parsed.tree.Expr(), outcomeTrue)}
+	p := planner{columnNames: map[string]string{}}
+	compiled := &Filter{expression: expression, declaresNew: c.DeclaresNew, plan: p.buildPlan(parsed.tree.Expr(), outcomeTrue)}
 	if p.testCount > maxTestCount {
 		return nil, fmt.Errorf("%d or more tests exceed the limit of %d; write many values as one list, such as attributes.id in [1, 2]", p.testCount, maxTestCount)
 	}
@@ -94,7 +137,13 @@ func compileUncached(expression string, declaresNew bool) (*Filter, error) {
 		compiled.selector = nil
 	}
 	if p.needsInterpreter {
-		if compiled.program, err = compileProgram(parsed, declaresNew); err != nil {
+		if err := c.acquirePermit(ctx, interpretedQueue, len(expression)); err != nil {
+			return nil, err
+		}
+		if cached, exists := c.findCached(expression); exists {
+			return cached, nil
+		}
+		if compiled.program, err = compileProgram(parsed, c.DeclaresNew); err != nil {
 			return nil, err
 		}
 		compiled.readsKey = compiled.program.readsKey

@@ -97,7 +97,7 @@ func TestInvalidExpressions(t *testing.T) {
 		"size([" + strings.Repeat("1,", 10_000) + "]) > 0":                                 "operators and operands exceed the limit",
 		`attributes.a.matches("` + strings.Repeat(strings.Repeat(".", 5000)+"|", 2) + `")`: "to parse, expected at most",
 		"size(attributes" + strings.Repeat(".a", 30) + ") > 0":                             "a path has",
-		"size(attributes." + strings.Repeat("a", 50_000) + ") > 0":                         "bytes of names and strings",
+		"size('" + strings.Repeat("a", 50_000) + "') > 0":                                  "bytes of names and strings",
 		`attributes.a.matches(attributes.b)`:                                               "not a string literal",
 		`attributes.a.matches()`:                                                           "no matching overload",
 	} {

@@ -18,7 +18,7 @@ var celParser, _ = parser.NewParser(
 	parser.ExpressionSizeCodePointLimit(MaxSize), parser.MaxExpressionNodeCount(2*maxTokenCount))
 
 type parsedExpression struct {
-	source common.Source
+	source singleLineSource
 	tree   *ast.AST
 }
 
@@ -28,16 +28,31 @@ func parseExpression(expression string) (parsedExpression, error) {
 			return parsedExpression{}, fmt.Errorf("%d tokens exceed the limit of %d", tokenCount, maxTokenCount)
 		}
 	}
-	source := common.NewTextSource(expression)
+	source := singleLineSource{common.NewTextSource(expression)}
 	tree, issues := celParser.Parse(source)
-	return parsedExpression{source, tree}, describeFirstIssue(issues.GetErrors())
+	if err := describeFirstIssue(source, issues.GetErrors()); err != nil {
+		return parsedExpression{}, err
+	}
+	return parsedExpression{source, tree}, checkPaths(tree)
 }
 
-func describeFirstIssue(issues []*common.Error) error {
+// singleLineSource hides the lines of an expression from cel-go, which scans their offsets for every node.
+// The column of a location is then its offset in code points.
+type singleLineSource struct{ common.Source }
+
+// LineOffsets implements common.Source.
+func (singleLineSource) LineOffsets() []int32 { return nil }
+
+// OffsetLocation implements common.Source.
+func (singleLineSource) OffsetLocation(offset int32) (common.Location, bool) {
+	return common.NewLocation(1, int(offset)), true
+}
+
+func describeFirstIssue(source singleLineSource, issues []*common.Error) error {
 	if len(issues) == 0 {
 		return nil
 	}
-	location := issues[0].Location
+	location, _ := source.Source.OffsetLocation(int32(issues[0].Location.Column()))
 	return fmt.Errorf("line %d, column %d: %.300s", max(location.Line(), 1), location.Column()+1, issues[0].Message)
 }
 

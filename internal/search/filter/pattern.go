@@ -68,7 +68,8 @@ func compilePatterns(parsed *ast.AST) (patternSet, error) {
 		if totalInstructionCount += instructionCount; totalInstructionCount > maxInstructionCount {
 			return nil, fmt.Errorf("the regular expressions expand to %d instructions, expected at most %d", totalInstructionCount, maxInstructionCount)
 		}
-		compiled, err := regexp.Compile(string(source))
+		// The empty group prevents a one-pass program, which holds a copy of a character class for each repetition.
+		compiled, err := regexp.Compile("()" + string(source))
 		if err != nil {
 			return nil, err
 		}

@@ -51,6 +51,17 @@ type planner struct {
 	memberTestCount  int
 	readsKey         bool
 	needsInterpreter bool
+	// columnNames holds one copy of each name, which the selectors of all constants of a loop share.
+	columnNames map[string]string
+}
+
+func (p *planner) internColumnName(o operand) string {
+	name := o.getColumnName()
+	if interned, exists := p.columnNames[name]; exists {
+		return interned
+	}
+	p.columnNames[name] = name
+	return name
 }
 
 func (p *planner) buildPlan(expression ast.Expr, expected outcome) plan {
@@ -82,7 +93,7 @@ func (p *planner) buildTestPlan(test valueTest, expected outcome) (result plan) 
 		if expected == outcomeFalse {
 			test.matches = test.domain.Xor(test.matches)
 		}
-		result.selector = attributeindex.SelectTerms(test.operand.getColumnName(), test.matches)
+		result.selector = attributeindex.SelectTerms(p.internColumnName(test.operand), test.matches)
 	}
 	evaluate, path, ifAbsent := test.evaluate, test.operand.path, convertBool(test.isFalseIfAbsent && expected == outcomeFalse)
 	if test.operand.isKey() {

@@ -93,7 +93,7 @@ func checkTypes(environment *cel.Env, parsed parsedExpression) (*cel.Ast, error)
 		return nil, err
 	}
 	checked, issues := environment.Check(cel.ParsedExprToAstWithSource(&exprpb.ParsedExpr{Expr: message.Expr, SourceInfo: message.SourceInfo}, parsed.source))
-	if err := describeFirstIssue(issues.Errors()); err != nil {
+	if err := describeFirstIssue(parsed.source, issues.Errors()); err != nil {
 		return nil, err
 	}
 	if kind := checked.OutputType().Kind(); kind != types.BoolKind && kind != types.DynKind {

@@ -55,7 +55,7 @@ func (p *planner) buildQuantifierPlan(q quantifier, expected outcome) plan {
 		return plan{}
 	}
 	p.testCount, p.memberTestCount = p.testCount+1, members.testCount
-	return plan{selector: selectByMembers(path, predicate, q.deciding, needsOneMember), evaluate: func(_, encodedAttributes []byte) outcome {
+	return plan{selector: selectByMembers(p.internColumnName(operand{path: path}), predicate, q.deciding, needsOneMember), evaluate: func(_, encodedAttributes []byte) outcome {
 		container, exists := attributes.Lookup(encodedAttributes, path...)
 		if !exists || !container.IsContainer() {
 			return outcomeFalse
@@ -155,9 +155,9 @@ func getMergedMembership(expression ast.Expr) (_ membership, isMembership bool) 
 	return getMembership(expression)
 }
 
-// selectByMembers returns a selector of the containers at path in which one member, or none, gives predicate the
+// selectByMembers returns a selector of the containers in columnName in which one member, or none, gives predicate the
 // deciding outcome. It is nil unless those members are a list of constants.
-func selectByMembers(path []string, predicate ast.Expr, deciding outcome, needsOneMember bool) (selector *attributeindex.Selector) {
+func selectByMembers(columnName string, predicate ast.Expr, deciding outcome, needsOneMember bool) (selector *attributeindex.Selector) {
 	for predicate.AsCall().FunctionName() == operators.LogicalNot {
 		predicate, deciding = predicate.AsCall().Args()[0], deciding.negateIf(true)
 	}
@@ -170,7 +170,7 @@ func selectByMembers(path []string, predicate ast.Expr, deciding outcome, needsO
 		if !needsOneMember {
 			terms, combine = attributeindex.AllContainers.Xor(terms), attributeindex.Intersect
 		}
-		if lookup := attributeindex.SelectTerms(attributeindex.GetColumnName(path), terms); index == 0 {
+		if lookup := attributeindex.SelectTerms(columnName, terms); index == 0 {
 			selector = lookup
 		} else {
 			selector = combine(selector, lookup)

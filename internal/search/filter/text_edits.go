@@ -27,10 +27,23 @@ type textEdits struct {
 	characters  []rune
 	timeRanges  map[ast.OffsetRange]conversion
 	dottedNames []dottedName
+	// paths holds the text that replaces each dotted name that needs no alternatives.
+	paths              map[ast.OffsetRange]string
+	expandsDottedNames bool
+	// conversions holds the results of addConversion, which is called for each constant of a list.
+	conversions map[conversionKey]bool
 }
 
-func newTextEdits(parsed parsedExpression) textEdits {
-	return textEdits{parsed: parsed, characters: []rune(parsed.source.Content()), timeRanges: map[ast.OffsetRange]conversion{}}
+type conversionKey struct {
+	expressionID int64
+	form         conversion
+}
+
+func newTextEdits(parsed parsedExpression, expandsDottedNames bool) textEdits {
+	return textEdits{
+		parsed: parsed, characters: []rune(parsed.source.Content()), timeRanges: map[ast.OffsetRange]conversion{},
+		paths: map[ast.OffsetRange]string{}, expandsDottedNames: expandsDottedNames, conversions: map[conversionKey]bool{},
+	}
 }
 
 // addConversion returns false unless expression is a literal, a variable or a path from one, without parentheses or comments.
@@ -38,7 +51,12 @@ func (t *textEdits) addConversion(expression ast.Expr, form conversion) bool {
 	if expression == nil {
 		return false
 	}
+	key := conversionKey{expression.ID(), form}
+	if isAdded, isKnown := t.conversions[key]; isKnown {
+		return isAdded
+	}
 	extent, isFound := t.findExtent(expression)
+	t.conversions[key] = isFound
 	if isFound && t.timeRanges[extent] != toDynamicInstant {
 		t.timeRanges[extent] = form
 	}

@@ -1,0 +1,11 @@
+# Each dotted name halved the limits of a filter
+
+**Found by** an independent test of limits and access control (model-run), on d25c06e.
+
+**Symptom.** In a declared collection, `attributes["camera.make"] == "x" && attributes.id in [33,000 IDs]` exceeded the token limit.
+
+**Cause.** Binding wrote the whole expression twice for each dotted name, once for each stored form, and the limits applied to the result.
+
+**Fix.** From feature version 3 on, a path reads a top-level dotted name too, so the name is simply replaced by its path. The expression still doubles beside older query nodes, and for a dotted name inside an object, such as `attributes.a["b.c"]`.
+
+**Test.** `TestDottedNamesDoNotReduceTheLimits`. The nested case is open: `TestNestedDottedNameDoesNotReduceTheLimits`.
