@@ -8,6 +8,8 @@
 
 **Fix.** Before the publication, the command lists the committed segments and reads the identity again. From feature version 4 on, a flush node then repeats the listing in its own store. A recovery must work without flush nodes, so with none usable a copy of the store still passes.
 
-**Tests.** `TestRecoverPublishesNoCopyOutsideTheClusterStore`.
+The tester also read that the cleanup after a conflict would delete a copy that had been published and then dropped. It now spares a copy with snapshots; the test calls that step directly.
+
+**Tests.** `TestRecoverPublishesNoCopyOutsideTheClusterStore`, `TestRecoverDeletesNoCopyThatADropRetains`.
 
 **Cost.** Two listings per shard.

@@ -59,3 +59,16 @@ func TestRecoverPublishesNoCopyOutsideTheClusterStore(t *testing.T) {
 	require.NoError(t, err)
 	model.requireContents(t, cluster.NewClient(client.Config{}))
 }
+
+// A recovery sees a conflict if the response to its publication is lost and the copy is dropped before the retry.
+func TestRecoverDeletesNoCopyThatADropRetains(t *testing.T) {
+	t.Parallel()
+	cluster, _, model := startClusterWithOneSegment(t)
+	store, err := objectstore.Open(cluster.GetObjectStoreURL(), nil)
+	require.NoError(t, err)
+	requireCommand(t, cluster, "collection", "drop", "test")
+	recovery := newRecoveryCluster(t, cluster, store)
+	require.NoError(t, recovery.DeleteCopy(t.Context(), recovery.Catalog.GetState().ListSnapshotsByName("test")[0].GetSchema().Id))
+	requireCommand(t, cluster, "collection", "undrop", "test")
+	requireRows(t, cluster, "test", model)
+}

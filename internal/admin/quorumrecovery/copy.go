@@ -122,6 +122,10 @@ func (c Cluster) commitShards(ctx context.Context, sourceID uint64, replacement 
 
 // DeleteCopy implements Operations.
 func (c Cluster) DeleteCopy(ctx context.Context, collectionID uint64) error {
+	// A copy with snapshots was published by an attempt whose response was lost, and has been dropped since.
+	if len(c.Catalog.GetState().ListSnapshotsByID(collectionID)) > 0 {
+		return nil
+	}
 	ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), cleanupTimeout)
 	defer cancel()
 	return bucket.DeleteCollection(ctx, c.Objects, collectionID)

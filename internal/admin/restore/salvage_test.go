@@ -2,8 +2,11 @@ package restore
 
 import (
 	"bytes"
+	"context"
+	"io"
 	"slices"
 	"strings"
+	"sync"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -13,6 +16,7 @@ import (
 	"github.com/gunnarsen-visual/veclog/internal/cluster/rpc/metapb"
 	"github.com/gunnarsen-visual/veclog/internal/format/manifest"
 	"github.com/gunnarsen-visual/veclog/internal/storage/bucket"
+	"github.com/gunnarsen-visual/veclog/internal/storage/objectstore"
 )
 
 // A copy in key order can pass a shard of an unfinished undrop, and then find the schema that completes it.
@@ -103,4 +107,24 @@ func TestUnsealedDropIsSelectableBesideItsSuccessor(t *testing.T) {
 	plan, err = cluster.getObjects().inspect(t, Config{Collection: "a"})
 	require.NoError(t, err)
 	require.Contains(t, strings.Join(plan.warnings, "\n"), "--snapshot drop-0000000000000001 selects it")
+}
+
+// corruptingStore corrupts the first Get of each object in transit.
+type corruptingStore struct {
+	objectstore.Store
+	readKeys sync.Map
+}
+
+func (s *corruptingStore) Get(ctx context.Context, key string) (io.ReadCloser, error) {
+	if _, wasRead := s.readKeys.LoadOrStore(key, nil); !wasRead {
+		return io.NopCloser(strings.NewReader("corrupt")), nil
+	}
+	return s.Store.Get(ctx, key)
+}
+
+func TestCorruptionInTransitIsNoGap(t *testing.T) {
+	plan, err := inspectSource(t.Context(), Config{Source: &corruptingStore{Store: buildTwoCollections(t, feature.Latest)}, Concurrency: 2})
+	require.NoError(t, err)
+	require.Empty(t, slices.Concat(plan.gaps, plan.warnings))
+	require.Len(t, plan.collections, 2)
 }

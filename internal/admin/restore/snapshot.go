@@ -11,6 +11,7 @@ import (
 
 	"github.com/gunnarsen-visual/veclog/internal/storage/bucket"
 	"github.com/gunnarsen-visual/veclog/internal/storage/objectstore"
+	"github.com/gunnarsen-visual/veclog/internal/storage/shardcopy"
 )
 
 // selectBackup selects the snapshots of the backup that Config.Snapshot names, or else of the newest.
@@ -26,7 +27,7 @@ func (s *sourceInspector) selectBackup(ctx context.Context) error {
 	if !slices.Contains(names, name) {
 		return fmt.Errorf("--snapshot is %q, but the source has only these complete backups: [%s]", name, strings.Join(names, ", "))
 	}
-	backup, err := bucket.ReadBackup(ctx, s.config.Source, name)
+	backup, err := shardcopy.RetryWithResult(ctx, func() (bucket.Backup, error) { return bucket.ReadBackup(ctx, s.config.Source, name) })
 	if err != nil {
 		return fmt.Errorf("%w; --snapshot selects another of these backups: [%s]", err, strings.Join(names, ", "))
 	}
@@ -84,7 +85,7 @@ func (s *sourceInspector) selectSnapshots(ctx context.Context, keys []bucket.Sna
 			otherNames = append(otherNames, key.CollectionName)
 			continue
 		}
-		snapshot, err := bucket.ReadSnapshot(ctx, s.config.Source, key)
+		snapshot, err := shardcopy.ReadSnapshot(ctx, s.config.Source, key)
 		if bucket.IsMissingOrCorrupt(err) {
 			s.addGap("collection %q has no readable snapshot: %v", key.CollectionName, err)
 			continue

@@ -13,6 +13,7 @@ import (
 	"github.com/gunnarsen-visual/veclog/internal/cluster/rpc/metapb"
 	"github.com/gunnarsen-visual/veclog/internal/format/manifest"
 	"github.com/gunnarsen-visual/veclog/internal/storage/bucket"
+	"github.com/gunnarsen-visual/veclog/internal/storage/shardcopy"
 )
 
 // sourcePlan is what a restore loads, and what the source lacks.
@@ -75,7 +76,7 @@ func inspectSource(ctx context.Context, config Config) (*sourcePlan, error) {
 }
 
 func (s *sourceInspector) readIdentity(ctx context.Context) error {
-	identity, err := bucket.ReadIdentity(ctx, s.config.Source)
+	identity, err := shardcopy.RetryWithResult(ctx, func() (bucket.Identity, error) { return bucket.ReadIdentity(ctx, s.config.Source) })
 	if err != nil {
 		return fmt.Errorf("the source is not a readable veclog object store: %w", err)
 	}
@@ -105,7 +106,7 @@ func (s *sourceInspector) readCatalog(ctx context.Context) error {
 		return nil
 	}
 	s.requiresRecords = true
-	catalog, err := bucket.ReadCatalog(ctx, s.config.Source, slices.Max(revisions))
+	catalog, err := shardcopy.RetryWithResult(ctx, func() (bucket.Catalog, error) { return bucket.ReadCatalog(ctx, s.config.Source, slices.Max(revisions)) })
 	if bucket.IsMissingOrCorrupt(err) {
 		s.addGap("the list of collections is unreadable: %v", err)
 		return nil
@@ -187,7 +188,7 @@ func (s *sourceInspector) listCandidates(ctx context.Context) (candidates []cand
 	}
 	slices.Sort(storedIDs)
 	for _, id := range slices.Compact(storedIDs) {
-		schema, err := bucket.ReadSchema(ctx, s.config.Source, id)
+		schema, err := shardcopy.RetryWithResult(ctx, func() (bucket.Schema, error) { return bucket.ReadSchema(ctx, s.config.Source, id) })
 		if bucket.IsMissingOrCorrupt(err) {
 			schema = bucket.Schema{ID: id, Name: listedNames[id]}
 		} else if err != nil {
@@ -255,7 +256,10 @@ func (s *sourceInspector) mergeRecords(ctx context.Context, collection *sourceCo
 	}
 	records, failures := make([]bucket.CheckpointRecord, len(keys)), make([]error, len(keys))
 	if err := runConcurrently(ctx, len(keys), s.config.Concurrency, func(ctx context.Context, index int) error {
-		if records[index], failures[index] = bucket.ReadCheckpointRecord(ctx, s.config.Source, keys[index]); bucket.IsMissingOrCorrupt(failures[index]) {
+		records[index], failures[index] = shardcopy.RetryWithResult(ctx, func() (bucket.CheckpointRecord, error) {
+			return bucket.ReadCheckpointRecord(ctx, s.config.Source, keys[index])
+		})
+		if bucket.IsMissingOrCorrupt(failures[index]) {
 			return nil
 		}
 		return failures[index]

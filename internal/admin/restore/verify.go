@@ -102,7 +102,13 @@ func (s *sourceInspector) verifyCollection(ctx context.Context, c *sourceCollect
 func (c *sourceCollection) listSegments(ctx context.Context, store objectstore.Store, index int) (gaps []string, err error) {
 	if c.snapshot != nil {
 		c.segments[index], c.statistics[index] = c.snapshot.Manifests[index].Segments, c.snapshot.Manifests[index].Statistics
-	} else if c.segments[index], c.statistics[index], err = c.getShard(store, index).RecoverState(ctx); bucket.IsMissingOrCorrupt(err) {
+		return nil, nil
+	}
+	err = shardcopy.Retry(ctx, func() (err error) {
+		c.segments[index], c.statistics[index], err = c.getShard(store, index).RecoverState(ctx)
+		return err
+	})
+	if bucket.IsMissingOrCorrupt(err) {
 		return []string{err.Error()}, nil
 	}
 	return nil, err

@@ -10,6 +10,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/gunnarsen-visual/veclog/internal/base/wait"
 	"github.com/gunnarsen-visual/veclog/internal/cluster/feature"
 	"github.com/gunnarsen-visual/veclog/internal/cluster/rpc/metapb"
 	"github.com/gunnarsen-visual/veclog/internal/format/indexfile"
@@ -35,13 +36,21 @@ var ErrRefused = errors.New("refused")
 // Retry repeats an operation of several requests until it succeeds or the failure appears to be lasting. It covers what
 // a store cannot repeat by itself: corruption in transit, and an upload through a gateway.
 func Retry(ctx context.Context, operation func() error) error {
-	corruptionCount := 0
-	return objectstore.NewRetryPolicy(objectstore.CommandRetryTimeout, func(err error) bool {
-		if bucket.IsMissingOrCorrupt(err) || indexfile.IsLost(err) {
+	corruptionCount, isCorrupt := 0, false
+	policy := objectstore.NewRetryPolicy(objectstore.CommandRetryTimeout, func(err error) bool {
+		if isCorrupt = bucket.IsMissingOrCorrupt(err) || indexfile.IsLost(err); isCorrupt {
 			corruptionCount++
 		}
 		return errors.Is(err, ErrRefused) || errors.Is(err, fs.ErrPermission) || errors.Is(err, bucket.ErrUnusable) || corruptionCount == maxCorruptionCount
-	}).Run(ctx, func(context.Context) error { return operation() })
+	})
+	policy.Sleep = func(ctx context.Context, delay time.Duration) error {
+		if isCorrupt {
+			// The store has answered, so it needs no time to recover.
+			return ctx.Err()
+		}
+		return wait.Sleep(ctx, delay)
+	}
+	return policy.Run(ctx, func(context.Context) error { return operation() })
 }
 
 // RetryWithResult is Retry for an operation with a result. It returns only that of the last attempt.
