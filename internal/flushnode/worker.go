@@ -9,6 +9,7 @@ import (
 	"github.com/gunnarsen-visual/veclog/internal/base/shard"
 	"github.com/gunnarsen-visual/veclog/internal/base/wait"
 	"github.com/gunnarsen-visual/veclog/internal/cluster/feature"
+	"github.com/gunnarsen-visual/veclog/internal/cluster/logclient"
 	"github.com/gunnarsen-visual/veclog/internal/flushnode/shardowner"
 	"github.com/gunnarsen-visual/veclog/internal/format/vectortype"
 )
@@ -62,6 +63,10 @@ func (w *shardWorker) runEpochs(ctx context.Context) {
 		err := w.runEpoch(ctx)
 		if wait.Sleep(ctx, refenceDelay) != nil {
 			return
+		}
+		if errors.Is(err, logclient.ErrDiverged) {
+			w.node.runtime.Logger.Error("discarded a write buffer that differs from its log", "shard", w.id, "error", err)
+			w.node.failures.RecordFailure(time.Now(), "read shard "+w.id.String()+": "+err.Error())
 		}
 		w.node.reportFailure(ctx, ownShardOperation, w.id.String(), err)
 	}

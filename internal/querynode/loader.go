@@ -2,6 +2,7 @@ package querynode
 
 import (
 	"context"
+	"errors"
 	"log/slog"
 	"sync"
 	"sync/atomic"
@@ -9,6 +10,7 @@ import (
 
 	"github.com/gunnarsen-visual/veclog/internal/base/shard"
 	"github.com/gunnarsen-visual/veclog/internal/base/wait"
+	"github.com/gunnarsen-visual/veclog/internal/cluster/logclient"
 	"github.com/gunnarsen-visual/veclog/internal/cluster/rpc/metapb"
 	"github.com/gunnarsen-visual/veclog/internal/format/manifest"
 	"github.com/gunnarsen-visual/veclog/internal/querynode/liveindex"
@@ -122,7 +124,15 @@ func (l *shardLoader) ReceiveManifest(ctx context.Context, mayWait bool) (m mani
 }
 
 func (l *shardLoader) Subscribe(ctx context.Context, position uint64, fail context.CancelCauseFunc) (unsubscribe func()) {
-	consumer := newLogConsumer(l.shard, fail)
+	consumer := newLogConsumer(l.shard, func(cause error) {
+		if errors.Is(cause, logclient.ErrDiverged) {
+			// As after a corruption, no read uses the replica from now on, and the loader discards it.
+			l.shard.isCorrupt.Store(true)
+			l.metrics.divergedShards.Inc()
+			l.logger.Error("reloading a shard that differs from its log", "error", cause)
+		}
+		fail(cause)
+	})
 	subscription := l.log.Subscribe(l.schema, l.shard.id.Index, position, consumer)
 	l.failOnCorruption(fail)
 	// Most shards never pause, and a goroutine is a large part of an idle shard's memory.

@@ -12,7 +12,7 @@ type metrics struct {
 	refusedReads, incompleteHeadRounds       prometheus.Counter
 	spillFailures, pauses, discardedReplicas prometheus.Counter
 	spillWrittenBytes, reencodedSeals        prometheus.Counter
-	scrubs, corruptFiles                     prometheus.Counter
+	scrubs, corruptFiles, divergedShards     prometheus.Counter
 	batchSizes, viewWaits                    prometheus.Histogram
 }
 
@@ -32,6 +32,7 @@ func newMetrics(factory promauto.Factory) *metrics {
 		pauses:               newCounter("pauses_total", "Times that a shard stopped reading its log because of a memory limit."),
 		discardedReplicas:    newCounter("discarded_replicas_total", "Replicas discarded because they could neither hand off nor spill."),
 		scrubs:               newCounter("scrubs_total", "Passes that verified every mapped file."),
+		divergedShards:       newCounter("diverged_shards_total", "Shards that were reloaded because their logs had lost applied writes."),
 		corruptFiles:         newCounter("damaged_files_total", "Mapped files that a scrub found changed or unreadable."),
 		batchSizes: factory.NewHistogram(prometheus.HistogramOpts{
 			Name: metricPrefix + "scan_batch_size", Help: "Searches per scan.", Buckets: prometheus.ExponentialBuckets(1, 2, 9),

@@ -37,6 +37,8 @@ var (
 	ErrDropped = errors.New("collection was dropped")
 	// ErrTruncated means that the log no longer holds a subscription's next position.
 	ErrTruncated = errors.New("log is truncated past the subscription's position")
+	// ErrDiverged means that the log has lost records that a subscription has consumed. The consumer must discard its unsealed rows.
+	ErrDiverged = errors.New("the log has lost acknowledged writes that this node had consumed, and assigns their positions again")
 )
 
 // dependencies is everything that a Client uses of its node.

@@ -16,7 +16,11 @@ const deliverySlice = 600 * time.Microsecond
 func deliverRecords(response *logpb.SubscribeResponse, subscriptions []*Subscription, maxWorkerCount int) {
 	deliver := func(index int) {
 		if subscription := subscriptions[index]; subscription != nil {
-			if err := subscription.deliverRecord(response.SubscriptionIds[index], response.FirstPositions[index], response.Records[index]); err != nil {
+			var entry entryID
+			if index < min(len(response.EntryTerms), len(response.EntryIndexes)) {
+				entry = entryID{term: response.EntryTerms[index], index: response.EntryIndexes[index]}
+			}
+			if err := subscription.deliverRecord(response.SubscriptionIds[index], response.FirstPositions[index], entry, response.Records[index]); err != nil {
 				subscription.fail(err)
 			}
 		}

@@ -17,7 +17,7 @@ type Consumer interface {
 	// Consume returns false to leave the record unconsumed and pause the subscription until Resume.
 	// The record is unpacked, and valid only during the call, so a consumer copies what it keeps.
 	Consume(firstPosition uint64, r record.Record) (accepted bool)
-	// Fail ends the subscription, with ErrTruncated, ErrDropped or a protocol error.
+	// Fail ends the subscription, with ErrTruncated, ErrDropped, ErrDiverged or a protocol error.
 	Fail(err error)
 }
 
@@ -32,6 +32,8 @@ type Subscription struct {
 	consumer      Consumer
 	// position is the last consumed position.
 	position atomic.Uint64
+	// consumed is the entry that holds that position.
+	consumed consumedEntry
 	// resumeCount reveals a Resume that is concurrent with the Consume call that pauses.
 	resumeCount atomic.Uint64
 
@@ -45,6 +47,27 @@ type Subscription struct {
 	previousID uint64
 	peer       *peer
 	paused     bool
+}
+
+// entryID names a Raft entry. It is zero if the log node has not named it.
+type entryID struct{ term, index uint64 }
+
+// consumedEntry is safe for concurrent use.
+type consumedEntry struct {
+	mutex sync.Mutex
+	id    entryID
+}
+
+func (e *consumedEntry) load() entryID {
+	e.mutex.Lock()
+	defer e.mutex.Unlock()
+	return e.id
+}
+
+func (e *consumedEntry) store(id entryID) {
+	e.mutex.Lock()
+	defer e.mutex.Unlock()
+	e.id = id
 }
 
 type subscriptionTable struct {
@@ -123,8 +146,10 @@ func (s *Subscription) reconcileLocked() {
 	s.leaveSourceLocked()
 	table.lastID++
 	s.id, s.peer, table.attached[table.lastID] = table.lastID, target, s
+	consumed := s.consumed.load()
 	target.subscriptions.queueStartLocked(&logpb.SubscriptionStart{
 		SubscriptionId: table.lastID, CollectionId: s.group.Collection, Shard: s.shardIndex, AfterPosition: s.position.Load(),
+		ConsumedTerm: consumed.term, ConsumedIndex: consumed.index,
 	})
 }
 

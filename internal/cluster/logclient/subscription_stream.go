@@ -147,6 +147,8 @@ func (s *subscriptionStream) handleEnd(end *logpb.SubscriptionEnd) {
 	switch leader := client.leaders.getPeer(subscription.group); {
 	case end.Code == logpb.Code_CODE_TRUNCATED && leader == s.peer:
 		subscription.fail(ErrTruncated)
+	case end.Code == logpb.Code_CODE_DIVERGED:
+		subscription.fail(fmt.Errorf("%w: the last consumed position is %d", ErrDiverged, subscription.position.Load()))
 	case end.Code == logpb.Code_CODE_DROPPED:
 		subscription.fail(ErrDropped)
 	default:
@@ -163,7 +165,7 @@ func (s *subscriptionStream) handleEnd(end *logpb.SubscriptionEnd) {
 var unpackBuffers bufferpool.Pool[[]byte]
 
 // deliverRecord passes a record that arrived under subscription ID id to the consumer.
-func (s *Subscription) deliverRecord(id, firstPosition uint64, data []byte) error {
+func (s *Subscription) deliverRecord(id, firstPosition uint64, entry entryID, data []byte) error {
 	s.deliveryMutex.Lock()
 	defer s.deliveryMutex.Unlock()
 	if id < s.minValidID.Load() {
@@ -174,6 +176,10 @@ func (s *Subscription) deliverRecord(id, firstPosition uint64, data []byte) erro
 		return fmt.Errorf("record at position %d: %w", firstPosition, err)
 	}
 	position, lastPosition := s.position.Load(), firstPosition+uint64(decoded.RowCount())-1
+	// The source has verified only the entry that was consumed when it was chosen. The previous source may have delivered more since.
+	if consumed := s.consumed.load(); firstPosition <= position && consumed.term != 0 && entry.term > consumed.term {
+		return fmt.Errorf("%w: position %d has term %d, but position %d was consumed with term %d", ErrDiverged, firstPosition, entry.term, position, consumed.term)
+	}
 	if lastPosition <= position {
 		// The other source has delivered this record.
 		return nil
@@ -189,6 +195,7 @@ func (s *Subscription) deliverRecord(id, firstPosition uint64, data []byte) erro
 	defer unpackBuffers.Put(buffer)
 	if s.consumer.Consume(firstPosition, decoded.Unpack(buffer)) {
 		s.position.Store(lastPosition)
+		s.consumed.store(entry)
 		return nil
 	}
 	s.update(func() {

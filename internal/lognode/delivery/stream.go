@@ -150,6 +150,8 @@ func (s *Stream) addRecordLocked(subscriptionID uint64, r *logentry.Record) {
 	s.response.SubscriptionIds = append(s.response.SubscriptionIds, subscriptionID)
 	s.response.FirstPositions = append(s.response.FirstPositions, r.FirstPosition)
 	s.response.Records = append(s.response.Records, r.Bytes())
+	s.response.EntryTerms = append(s.response.EntryTerms, r.EntryTerm)
+	s.response.EntryIndexes = append(s.response.EntryIndexes, r.EntryIndex)
 	s.unsentBytes += len(r.Bytes())
 }
 
@@ -165,6 +167,7 @@ func (s *Stream) TakeResponse() *logpb.SubscribeResponse {
 	s.lastResponseBytes, s.unsentBytes = s.unsentBytes, 0
 	s.response = &logpb.SubscribeResponse{
 		SubscriptionIds: make([]uint64, 0, count), FirstPositions: make([]uint64, 0, count), Records: make([][]byte, 0, count),
+		EntryTerms: make([]uint64, 0, count), EntryIndexes: make([]uint64, 0, count),
 	}
 	return response
 }

@@ -17,7 +17,7 @@ import (
 
 // applyEntry applies one committed entry.
 func (g *Group) applyEntry(entry *raftpb.Entry) error {
-	g.state.appliedIndex = entry.GetIndex()
+	g.state.appliedIndex, g.state.appliedTerm = entry.GetIndex(), entry.GetTerm()
 	if logentry.HoldsRecords(entry) {
 		if err := g.state.applyRecords(entry.Data, g.isServing()); err != nil {
 			return err
@@ -72,6 +72,7 @@ func (g *Group) restoreState(state *peerpb.GroupState, index uint64) error {
 	for _, s := range g.state.shards {
 		s.reattachSubscriptions()
 	}
+	g.reattachWaitingSubscriptions()
 	return nil
 }
 

@@ -57,6 +57,8 @@ type Group struct {
 	election election
 	router   messageRouter
 	activity activityState
+	// waitingSubscriptions have consumed an entry that the replica has not applied yet.
+	waitingSubscriptions []*Subscription
 	// pendingWriteCount is the number of storage appends whose responses are outstanding.
 	pendingWriteCount int
 	dirty             bool
@@ -107,6 +109,7 @@ func (g *Group) close(code logpb.Code) {
 		s.reattachSubscriptions()
 		g.state.addBacklogBytes(-s.backlogBytes)
 	}
+	g.reattachWaitingSubscriptions()
 	g.state.addRetryEntries(-g.state.retryEntryCount)
 	g.host.Usage.addPinnedLog(admission.LogSize{}, g.state.pinned)
 	g.collection.groups[g.id.Index].Store(nil)
@@ -186,6 +189,7 @@ func (g *Group) routeMessage(message *raftpb.Message) error {
 				return fmt.Errorf("apply entry %d: %w", entry.GetIndex(), err)
 			}
 		}
+		g.reattachWaitingSubscriptions()
 		for _, response := range message.Responses {
 			g.stepMessage(response)
 		}

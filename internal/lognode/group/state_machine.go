@@ -22,6 +22,8 @@ type stateMachine struct {
 	// shards[i] is the shard with index i*LogGroupCount plus the group's index.
 	shards       []*shardLog
 	appliedIndex uint64
+	// appliedTerm is the term of the last entry that this process has applied.
+	appliedTerm uint64
 	// appliedBytes counts the record bytes applied since the replica was opened.
 	appliedBytes int64
 	// membership is as of appliedIndex. Values are immutable.
@@ -130,6 +132,7 @@ func (m *stateMachine) applyRecord(r *logentry.Record, logTime time.Duration, is
 	s.appliedBytes += size
 	s.backlogBytes += size
 	m.appliedBytes += size
+	r.EntryTerm, r.EntryIndex = m.appliedTerm, m.appliedIndex
 	m.publishRecord(s, r)
 	return nil
 }

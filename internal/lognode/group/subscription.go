@@ -48,6 +48,8 @@ type Subscription struct {
 
 	// cursor is the last position that was queued for sending.
 	cursor uint64
+	// consumedEntry holds the last record that the consumer had before the subscription. It is zero once the log is known to have it.
+	consumedEntry entryID
 	// A lagging subscription reads the applied entries in [nextIndex, endIndex]. No entry before nextIndex
 	// holds a position after cursor.
 	nextIndex, endIndex uint64
@@ -66,7 +68,10 @@ func NewSubscription(catalog *Catalog, start *logpb.SubscriptionStart, stream St
 		stream.EndSubscription(start.SubscriptionId, catalog.explainMissingGroup(start.CollectionId).code)
 		return nil
 	}
-	return &Subscription{id: start.SubscriptionId, stream: stream, group: g, shard: g.state.getShard(start.Shard), cursor: start.AfterPosition}
+	return &Subscription{
+		id: start.SubscriptionId, stream: stream, group: g, shard: g.state.getShard(start.Shard), cursor: start.AfterPosition,
+		consumedEntry: entryID{term: start.ConsumedTerm, index: start.ConsumedIndex},
+	}
 }
 
 // GetGroup may be called from any goroutine.
@@ -96,6 +101,9 @@ func (sub *Subscription) Attach() {
 		sub.stream.EndSubscription(sub.id, g.closeCode)
 		return
 	}
+	if !sub.verifyConsumedEntry() {
+		return
+	}
 	entryIndex := findIndexEntry(g.state.sparseIndex, g.state.getShardSlot(sub.shard.id.Index), sub.cursor)
 	if entryIndex < 0 {
 		sub.stream.EndSubscription(sub.id, logpb.Code_CODE_TRUNCATED)
@@ -117,6 +125,37 @@ func (sub *Subscription) Attach() {
 		sub.isReplaying, sub.creditedBytes = true, admission.CreditedBytes(sub.shard.publishedBytes.Load())
 	}
 	sub.stream.AddLagging(sub)
+}
+
+// verifyConsumedEntry reports whether the log continues the consumer's history. Otherwise it ends the subscription, or lets it
+// wait for more entries. It cannot compare an entry that is truncated.
+func (sub *Subscription) verifyConsumedEntry() bool {
+	g, consumed := sub.group, sub.consumedEntry
+	hasDiverged := false
+	if consumed.index > g.state.appliedIndex {
+		if hasDiverged = g.state.appliedTerm > consumed.term; !hasDiverged {
+			g.waitingSubscriptions = append(g.waitingSubscriptions, sub)
+			return false
+		}
+	} else if consumed.index > g.state.sparseIndex[0].index {
+		term, err := g.storage.Term(consumed.index)
+		hasDiverged = err == nil && term != consumed.term
+	}
+	if hasDiverged {
+		g.host.config.Logger.Error("the log lacks an entry that a subscriber has consumed; acknowledged writes are lost",
+			"shard", sub.shard.id, "position", sub.cursor, "term", consumed.term, "index", consumed.index)
+		sub.stream.EndSubscription(sub.id, logpb.Code_CODE_DIVERGED)
+	}
+	sub.consumedEntry = entryID{}
+	return !hasDiverged
+}
+
+func (g *Group) reattachWaitingSubscriptions() {
+	waiting := g.waitingSubscriptions
+	g.waitingSubscriptions = nil
+	for _, sub := range waiting {
+		sub.Attach()
+	}
 }
 
 // reattachSubscriptions evaluates a shard's live subscriptions again after a snapshot or a close.
@@ -151,7 +190,9 @@ func (m *stateMachine) publishRecord(s *shardLog, r *logentry.Record) {
 func (sub *Subscription) Cancel() {
 	sub.canceled.Store(true)
 	sub.group.worker.Post(func() {
-		sub.shard.subscriptions = slices.DeleteFunc(sub.shard.subscriptions, func(other *Subscription) bool { return other == sub })
+		isCanceled := func(other *Subscription) bool { return other == sub }
+		sub.shard.subscriptions = slices.DeleteFunc(sub.shard.subscriptions, isCanceled)
+		sub.group.waitingSubscriptions = slices.DeleteFunc(sub.group.waitingSubscriptions, isCanceled)
 	})
 }
 
@@ -178,6 +219,7 @@ func ReadBacklog(subscriptions []*Subscription) (sentBytes int, err error) {
 		}
 		for index := range records {
 			r := &records[index]
+			r.EntryTerm, r.EntryIndex = entry.GetTerm(), entry.GetIndex()
 			for _, sub := range byShard[r.ShardIndex] {
 				if r.GetLastPosition() > sub.cursor {
 					sub.stream.AddRecord(sub.id, r)

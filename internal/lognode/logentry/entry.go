@@ -23,6 +23,8 @@ type Record struct {
 	record.Record
 	ShardIndex    uint32
 	FirstPosition uint64
+	// EntryTerm and EntryIndex name the Raft entry. They are set only for the delivery to subscribers.
+	EntryTerm, EntryIndex uint64
 }
 
 // GetLastPosition returns the position of the last row.

@@ -24,6 +24,8 @@ type subscriber struct {
 	connection *connection
 	// sourceExpiry is when the subscription moves to another replica.
 	sourceExpiry time.Duration
+	// consumedTerm and consumedIndex name the entry of the last consumed record.
+	consumedTerm, consumedIndex uint64
 }
 
 func (s *subscriber) getGroupIndex() uint32 {
@@ -55,6 +57,7 @@ func (s *subscriber) reconcile() {
 
 func (s *subscriber) attach(c *connection, position uint64) {
 	start := &logpb.SubscriptionStart{SubscriptionId: 1, CollectionId: collectionID, Shard: s.shard.index, AfterPosition: position}
+	start.ConsumedTerm, start.ConsumedIndex = s.consumedTerm, s.consumedIndex
 	c.sendRequest(func(n *logNode) {
 		wakeup := wait.NewSignal()
 		stream := delivery.NewStream(n.host, wakeup, func(delay time.Duration) { n.scheduleHandler(delay, wakeup.Notify) })
@@ -82,8 +85,10 @@ func (s *subscriber) handleResponse(response *logpb.SubscribeResponse) {
 		harness.CheckCondition(first == position+1, "a subscription of shard %d continues at position %d, expected %d", s.shard.index, first, position+1)
 		s.shard.observeRecord(first, r)
 		s.consume(first, r)
+		s.consumedTerm, s.consumedIndex = response.EntryTerms[index], response.EntryIndexes[index]
 	}
 	for _, end := range response.Ends {
+		harness.CheckCondition(end.Code != logpb.Code_CODE_DIVERGED, "the log of shard %d lacks entry %d of term %d", s.shard.index, s.consumedIndex, s.consumedTerm)
 		if s.detach(); end.Code == logpb.Code_CODE_TRUNCATED {
 			position, _ := s.getPosition()
 			checkpoint := s.shard.manifest.Checkpoint

@@ -1,0 +1,53 @@
+package test
+
+import (
+	"bytes"
+	"os"
+	"path/filepath"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/gunnarsen-visual/veclog/client"
+	"github.com/gunnarsen-visual/veclog/test/harness"
+)
+
+// All three log disks lose an acknowledged write, which is outside the fault model, so its position is assigned again.
+// The consumers that hold the lost write must not skip its successor.
+func TestConsumersDiscardRowsWhosePositionsAreAssignedAgain(t *testing.T) {
+	cluster, collection, _ := startVerificationCluster(t)
+	collection.Flush()
+	cluster.BlockTraffic("log", "meta")
+	insertRows(t, cluster.Client, "test", client.Row{Key: lastAcknowledgedKey, Vector: make([]float32, 8)})
+	require.Len(t, getRows(t, cluster.Client, "test", lastAcknowledgedKey), 1)
+	harness.WaitUntil(t, "a flush node has buffered the row", func() bool { return cluster.SumMetric("flush", "veclog_flush_buffer_bytes") > 0 })
+	for _, node := range cluster.SelectNodes("log") {
+		harness.WaitUntil(t, node.Name+" has written the row", func() bool {
+			content, err := os.ReadFile(filepath.Join(node.DataDirectory, "wal", "0000000001.wal"))
+			require.NoError(t, err)
+			return bytes.Contains(content, []byte(lastAcknowledgedKey))
+		})
+	}
+	cluster.KillNodes("log")
+	cluster.ClearFaults("meta")
+	for _, node := range cluster.SelectNodes("log") {
+		corruptLastWrite(t, node)
+	}
+	cluster.StartNodes("log")
+
+	insertRows(t, cluster.Client, "test", client.Row{Key: "later-row", Vector: make([]float32, 8)})
+	requireOnlyLaterRow := func() {
+		rows := getRows(t, cluster.Client, "test", lastAcknowledgedKey, "later-row")
+		require.Len(t, rows, 1)
+		require.Equal(t, "later-row", rows[0].Key)
+	}
+	harness.WaitUntil(t, "the query nodes have discarded the lost row", func() bool {
+		return cluster.SumMetric("query", "veclog_query_diverged_shards_total") == 2
+	})
+	requireOnlyLaterRow()
+	collection.Flush()
+	cluster.KillNodes("query")
+	cluster.DeleteNodeData("query")
+	cluster.StartNodes("query")
+	requireOnlyLaterRow()
+}
