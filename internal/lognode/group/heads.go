@@ -33,8 +33,8 @@ type TermQuery struct {
 }
 
 // BuildProbe returns the probe that carries queries.
-func BuildProbe(sender string, queries []*TermQuery) *peerpb.ProbeRequest {
-	request := &peerpb.ProbeRequest{Sender: sender}
+func (p *Peer) BuildProbe(queries []*TermQuery) *peerpb.ProbeRequest {
+	request := &peerpb.ProbeRequest{Sender: p.host.config.Name, StoreId: p.host.disk.GetStoreId()}
 	for _, query := range queries {
 		request.CollectionIds = append(request.CollectionIds, query.collectionIDs...)
 		request.Groups = append(request.Groups, query.groups...)

@@ -49,6 +49,8 @@ type Peer struct {
 	diskHeadroom atomic.Int64
 	// disk is nil until the first probe response.
 	disk atomic.Pointer[metapb.LogDisk]
+	// probingStoreID is the store ID in the peer's last probe of this node, or 0.
+	probingStoreID atomic.Uint64
 	// eligibleSince is this node's uptime when the peer began to accept leadership, or 0 while it does not.
 	eligibleSince atomic.Int64
 	// leaderLoad is from the peer's last probe response.
@@ -144,12 +146,16 @@ func (p *Peer) GetName() string { return p.name }
 // IsAvailable is false for a nil peer.
 func (p *Peer) IsAvailable() bool { return p != nil && p.available.Load() }
 
-// GetDisk returns nil unless the peer is available and has answered a probe.
+// GetDisk returns nil unless the peer is available and has answered a probe. It is also nil while the peer's own probes name
+// another disk, because one of the two messages is from an earlier process.
 func (p *Peer) GetDisk() *metapb.LogDisk {
 	if !p.IsAvailable() {
 		return nil
 	}
-	return p.disk.Load()
+	if disk, storeID := p.disk.Load(), p.probingStoreID.Load(); storeID == 0 || storeID == disk.GetStoreId() {
+		return disk
+	}
+	return nil
 }
 
 func (p *Peer) getEligibleDuration() time.Duration {
@@ -207,6 +213,7 @@ func (h *Host) AnswerProbe(request *peerpb.ProbeRequest, includesDisk bool) (*pe
 		return nil, fmt.Errorf("probe has %d groups, %d collection_ids and %d replica_ids", count, len(request.CollectionIds), len(request.ReplicaIds))
 	}
 	sender := h.Peers.Get(request.Sender)
+	sender.probingStoreID.Store(request.StoreId)
 	response := &peerpb.ProbeResponse{
 		Terms:             make([]uint64, count),
 		ReachesSender:     sender.reachable.Load() && !sender.isExcluded.Load(),

@@ -30,6 +30,10 @@ type Change struct {
 func PlanChange(members []Status, desiredNodes []string, canJoin func(node string) bool) *Change {
 	for _, member := range members {
 		if member.IsLost || (member.Learner && !slices.Contains(desiredNodes, member.Node)) {
+			// If the others cannot commit the removal, it would take effect just when the reinstated disk has restored the quorum.
+			if !member.Learner && !hasQuorumWithout(members, member.Node) {
+				return nil
+			}
 			return &Change{raftpb.ConfChangeRemoveNode, member.Node}
 		}
 	}
@@ -62,7 +66,7 @@ func hasQuorumWithout(members []Status, node string) bool {
 	for _, member := range members {
 		if !member.Learner && member.Node != node {
 			voterCount++
-			if member.IsAvailable && member.IsCaughtUp {
+			if member.IsAvailable && member.IsCaughtUp && !member.IsLost {
 				currentCount++
 			}
 		}

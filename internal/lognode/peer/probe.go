@@ -82,7 +82,7 @@ func (s *probeStream) sendRequests(ctx context.Context) error {
 			group.CompleteQueries(queries, nil)
 			return ctx.Err()
 		}
-		if err := s.call.Send(group.BuildProbe(s.link.config.Runtime.Name, queries)); err != nil {
+		if err := s.call.Send(s.link.peer.BuildProbe(queries)); err != nil {
 			return err
 		}
 	}

@@ -226,7 +226,7 @@ func (l *link) sendProbe(queries []*group.TermQuery) {
 	}
 	l.outstanding = append(l.outstanding, queries)
 	l.probes.requests.arrivalTime = max(l.probes.requests.arrivalTime, l.minProbeArrivalTime)
-	probes, request := l.probes, group.BuildProbe(n.machine.name, queries)
+	probes, request := l.probes, l.peer.BuildProbe(queries)
 	probes.sendRequest(func(server *logNode) {
 		response, err := server.host.AnswerProbe(request, isFirst)
 		harness.CheckNoError(err)

@@ -1,0 +1,55 @@
+//go:build !race
+
+package logcluster
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/gunnarsen-visual/veclog/internal/cluster/rpc/peerpb"
+	"github.com/gunnarsen-visual/veclog/internal/lognode/group"
+	"github.com/gunnarsen-visual/veclog/test/simulation/harness"
+)
+
+// hasVoter reports whether the machine has applied a membership of group 0 in which node votes.
+func (m *machine) hasVoter(node string) bool {
+	return slices.ContainsFunc(m.describeReplica(0).GetMembership().GetMembers(), func(member *peerpb.Member) bool { return member.Node == node && !member.Learner })
+}
+
+// startWithoutVolume returns the machine's real volume, once leader has learned of its empty one.
+func (c *scriptedCluster) startWithoutVolume(m, leader *machine) (detached *volume) {
+	m.restart(0)
+	detached, m.volume = m.volume, c.createVolume()
+	c.advanceUntil("the leader has probed the empty disk", func() bool { return leader.node.host.Peers.Get(m.name).GetDisk().GetStoreId() == m.volume.storeID })
+	return detached
+}
+
+func TestReinstatedVoterCompletesAQuorum(t *testing.T) {
+	runScript(t, 1, func(c *scriptedCluster) {
+		leader, reinstated, failed := c.machines[0], c.machines[1], c.machines[2]
+		failed.crash()
+		c.advanceUntil("the failed node is excluded", func() bool { return len(reinstated.exclusions.ExcludedNodes) == 1 })
+		detached := c.startWithoutVolume(reinstated, leader)
+		c.AdvanceClock(2 * group.TickInterval)
+		reinstated.restart(0)
+		reinstated.volume = detached
+		c.AdvanceClock(3 * time.Second)
+		c.commitWrite(c.createWrite(0))
+	})
+}
+
+func TestOutdatedProbeResponseRemovesNoReinstatedVoter(t *testing.T) {
+	runScript(t, 1, func(c *scriptedCluster) {
+		leader, follower := c.machines[0], c.machines[1]
+		c.AdvanceClock(3 * group.TickInterval)
+		replicaID := follower.describeReplica(0).ReplicaId
+		// This is a delayed response of an earlier process, which ran without the follower's volume.
+		emptyDisk := follower.registered.CloneVT()
+		emptyDisk.StoreId, emptyDisk.Generation, emptyDisk.EarlierCollectionIds = c.createVolume().storeID, 2, []uint64{collectionID}
+		leader.node.host.Peers.Get(follower.name).HandleProbeResponse(&peerpb.ProbeResponse{ReachesSender: true, Disk: emptyDisk})
+		c.AdvanceClock(3 * group.TickInterval)
+		isIntact := leader.hasVoter(follower.name) && follower.describeReplica(0).GetReplicaId() == replicaID
+		harness.CheckCondition(isIntact, "the leader has removed the voter of %s", follower.name)
+	})
+}
