@@ -72,9 +72,11 @@ func planShard(survivors []replica, slot int, checkpoint uint64) ShardPlan {
 		return plan
 	}
 	best := slices.MaxFunc(survivors, compareLogs)
-	plan.HasQuorum = isMajority(survivors, best, best.Membership)
-	for _, membership := range best.UnappliedMemberships {
-		plan.HasQuorum = plan.HasQuorum && isMajority(survivors, best, membership)
+	plan.HasQuorum = true
+	for _, membership := range append([]*peerpb.Membership{best.Membership}, best.UnappliedMemberships...) {
+		for _, voters := range membership.ListVoterSets() {
+			plan.HasQuorum = plan.HasQuorum && isMajority(survivors, best, voters)
+		}
 	}
 	// A minority's unapplied entries may have been replaced by a later leader. They then do not continue a
 	// checkpoint that is past the applied position, and could put an old write after a newer one.
@@ -86,16 +88,12 @@ func planShard(survivors []replica, slot int, checkpoint uint64) ShardPlan {
 }
 
 // isMajority does not count a survivor that may have lost entries which best lacks, and an absent voter holds.
-func isMajority(survivors []replica, best replica, membership *peerpb.Membership) bool {
+func isMajority(survivors []replica, best replica, voters []*peerpb.Member) bool {
 	isAbsent := func(node string) bool {
 		return !slices.ContainsFunc(survivors, func(r replica) bool { return r.node == node })
 	}
-	voterCount, survivorCount, completeCount := 0, 0, 0
-	for _, member := range membership.GetMembers() {
-		if member.Learner {
-			continue
-		}
-		voterCount++
+	voterCount, survivorCount, completeCount := len(voters), 0, 0
+	for _, member := range voters {
 		index := slices.IndexFunc(survivors, func(r replica) bool { return r.ReplicaId == member.ReplicaId })
 		if index < 0 {
 			continue

@@ -25,8 +25,8 @@ func (g *Group) applyEntry(entry *raftpb.Entry) error {
 		if g.isServing() {
 			g.leader.acknowledgeBatch()
 		}
-	} else if entry.GetType() == raftpb.EntryConfChange {
-		if err := g.applyMembershipChange(entry.Data); err != nil {
+	} else if membership.IsChange(entry) {
+		if err := g.applyMembershipChange(entry); err != nil {
 			return err
 		}
 	}
@@ -39,8 +39,8 @@ func (g *Group) applyEntry(entry *raftpb.Entry) error {
 	return nil
 }
 
-func (g *Group) applyMembershipChange(data []byte) error {
-	change, next, err := membership.DecodeChange(data)
+func (g *Group) applyMembershipChange(entry *raftpb.Entry) error {
+	change, next, err := membership.DecodeChange(entry)
 	if err != nil {
 		return err
 	}

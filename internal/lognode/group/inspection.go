@@ -87,10 +87,10 @@ func DescribeUnappliedEntries(g *Group, description *peerpb.ReplicaDescription) 
 		for index := range records {
 			description.LastPositions[g.state.getShardSlot(records[index].ShardIndex)] = records[index].GetLastPosition()
 		}
-		if entry.GetType() != raftpb.EntryConfChange {
+		if !membership.IsChange(entry) {
 			return nil
 		}
-		_, next, err := membership.DecodeChange(entry.Data)
+		_, next, err := membership.DecodeChange(entry)
 		description.UnappliedMemberships = append(description.UnappliedMemberships, next)
 		return err
 	})

@@ -8,6 +8,7 @@ import (
 	"go.etcd.io/raft/v3/raftpb"
 	"go.etcd.io/raft/v3/tracker"
 
+	"github.com/gunnarsen-visual/veclog/internal/cluster/feature"
 	"github.com/gunnarsen-visual/veclog/internal/cluster/rpc/logpb"
 	"github.com/gunnarsen-visual/veclog/internal/cluster/rpc/peerpb"
 	"github.com/gunnarsen-visual/veclog/internal/lognode/conflict"
@@ -156,10 +157,47 @@ func (l *leader) reconcileMembership(members []membership.Status) error {
 	if l.proposals.membershipIndex > g.state.appliedIndex {
 		return nil
 	}
-	canJoin := func(node string) bool { return g.host.Peers.Get(node).GetDisk() != nil }
-	if change := membership.PlanChange(members, g.GetPlacement().Nodes, canJoin); change != nil {
-		return l.proposeMembershipChange(change)
+	if g.state.membership.IsJoint() {
+		return l.finishReplacement()
 	}
+	canJoin := func(node string) bool { return g.host.Peers.Get(node).GetDisk() != nil }
+	desiredNodes := g.GetPlacement().Nodes
+	change := membership.PlanChange(members, desiredNodes, canJoin)
+	if change == nil {
+		return nil
+	}
+	if change.Type == raftpb.ConfChangeAddNode && g.host.Catalog.view.Load().featureVersion >= feature.Version4 {
+		if leaving := membership.FindReplacedVoter(members, desiredNodes); leaving != nil {
+			return l.beginReplacement(change.Node, leaving.ReplicaId)
+		}
+	}
+	return l.proposeMembershipChange(change)
+}
+
+// beginReplacement proposes the joint membership in which the learner on joiningNode replaces a voter.
+func (l *leader) beginReplacement(joiningNode string, leavingID uint64) error {
+	next := l.group.state.membership.CloneVT()
+	joining := next.Members[slices.IndexFunc(next.Members, func(member *peerpb.Member) bool { return member.Node == joiningNode })]
+	joining.Learner, next.JoiningReplicaId, next.LeavingReplicaId = false, joining.ReplicaId, leavingID
+	data, err := next.MarshalVT()
+	if err != nil {
+		return err
+	}
+	l.proposeConfChange(&raftpb.ConfChangeV2{Transition: raftpb.ConfChangeTransitionJointExplicit.Enum(), Context: data, Changes: []*raftpb.ConfChangeSingle{
+		{Type: raftpb.ConfChangeAddNode.Enum(), NodeId: &joining.ReplicaId}, {Type: raftpb.ConfChangeRemoveNode.Enum(), NodeId: &leavingID},
+	}})
+	return nil
+}
+
+// finishReplacement proposes to leave the joint membership.
+func (l *leader) finishReplacement() error {
+	joint := l.group.state.membership
+	next := &peerpb.Membership{Members: slices.DeleteFunc(slices.Clone(joint.Members), func(member *peerpb.Member) bool { return member.ReplicaId == joint.LeavingReplicaId })}
+	data, err := next.MarshalVT()
+	if err != nil {
+		return err
+	}
+	l.proposeConfChange(&raftpb.ConfChangeV2{Context: data})
 	return nil
 }
 
@@ -180,12 +218,16 @@ func (l *leader) proposeMembershipChange(change *membership.Change) error {
 	if err != nil {
 		return err
 	}
+	l.proposeConfChange(&raftpb.ConfChange{Type: &change.Type, NodeId: &member.ReplicaId, Context: data})
+	return nil
+}
+
+func (l *leader) proposeConfChange(change raftpb.ConfChangeI) {
 	// Raft drops the proposal during a leadership transfer. A later tick plans the change again.
-	if g.raft.ProposeConfChange(&raftpb.ConfChange{Type: &change.Type, NodeId: &member.ReplicaId, Context: data}) == nil {
+	if g := l.group; g.raft.ProposeConfChange(change) == nil {
 		l.proposals.lastIndex++
 		l.proposals.membershipIndex, l.successorExpiry = l.proposals.lastIndex, time.Time{}
 		g.host.metrics.MembershipChanges.Inc()
 		g.markDirty()
 	}
-	return nil
 }

@@ -153,7 +153,7 @@ func (m *messageRouter) isProbing(replicaID uint64) (probing bool) {
 func (m *messageRouter) includeRecipient(snapshot *raftpb.Snapshot) {
 	g := m.group
 	confState := raftpb.EnsureSnapshot(snapshot).Metadata.ConfState
-	if !slices.Contains(confState.Voters, g.replicaID) && !slices.Contains(confState.Learners, g.replicaID) {
+	if !slices.Contains(slices.Concat(confState.Voters, confState.VotersOutgoing, confState.Learners), g.replicaID) {
 		confState.Learners = append(confState.Learners, g.replicaID)
 	}
 }

@@ -9,13 +9,26 @@ import (
 	"github.com/gunnarsen-visual/veclog/internal/cluster/rpc/peerpb"
 )
 
+// IsChange reports whether entry changes the configuration.
+func IsChange(entry *raftpb.Entry) bool {
+	return entry.GetType() == raftpb.EntryConfChange || entry.GetType() == raftpb.EntryConfChangeV2
+}
+
 // DecodeChange returns the change in a configuration entry and the membership that results from it.
-func DecodeChange(data []byte) (*raftpb.ConfChange, *peerpb.Membership, error) {
-	change, next := &raftpb.ConfChange{}, &peerpb.Membership{}
-	if err := proto.Unmarshal(data, change); err != nil {
+func DecodeChange(entry *raftpb.Entry) (raftpb.ConfChangeI, *peerpb.Membership, error) {
+	var change interface {
+		raftpb.ConfChangeI
+		proto.Message
+		GetContext() []byte
+	} = &raftpb.ConfChange{}
+	if entry.GetType() == raftpb.EntryConfChangeV2 {
+		change = &raftpb.ConfChangeV2{}
+	}
+	if err := proto.Unmarshal(entry.Data, change); err != nil {
 		return nil, nil, fmt.Errorf("decode configuration change: %w", err)
 	}
-	if err := next.UnmarshalVT(change.Context); err != nil {
+	next := &peerpb.Membership{}
+	if err := next.UnmarshalVT(change.GetContext()); err != nil {
 		return nil, nil, fmt.Errorf("decode membership: %w", err)
 	}
 	return change, next, nil
@@ -27,8 +40,12 @@ func BuildConfState(membership *peerpb.Membership) *raftpb.ConfState {
 	for _, member := range membership.GetMembers() {
 		if member.Learner {
 			confState.Learners = append(confState.Learners, member.ReplicaId)
-		} else {
-			confState.Voters = append(confState.Voters, member.ReplicaId)
+		}
+	}
+	voterIDs := []*[]uint64{&confState.Voters, &confState.VotersOutgoing}
+	for index, voters := range membership.ListVoterSets() {
+		for _, voter := range voters {
+			*voterIDs[index] = append(*voterIDs[index], voter.ReplicaId)
 		}
 	}
 	return confState

@@ -61,6 +61,17 @@ func PlanChange(members []Status, desiredNodes []string, canJoin func(node strin
 	return nil
 }
 
+// FindReplacedVoter returns the failed voter that a promotion should remove in the same change, or nil. Beside it, the
+// promoted replica would be needed for every quorum.
+func FindReplacedVoter(members []Status, desiredNodes []string) *peerpb.Member {
+	voters := slices.DeleteFunc(slices.Clone(members), func(member Status) bool { return member.Learner })
+	index := slices.IndexFunc(voters, func(voter Status) bool { return !voter.IsAvailable && !slices.Contains(desiredNodes, voter.Node) })
+	if index < 0 || len(voters) != len(desiredNodes) {
+		return nil
+	}
+	return voters[index].Member
+}
+
 func hasQuorumWithout(members []Status, node string) bool {
 	voterCount, currentCount := 0, 0
 	for _, member := range members {

@@ -156,7 +156,8 @@ func (e *Excluder) removeCoveredGroups(c *candidate, peerName string) {
 	}
 	responses := e.operations.DescribeReplicas(sources.listSorted())
 	for g, voters := range otherVoters {
-		if !slices.ContainsFunc(voters, func(voter *peerpb.Member) bool {
+		// Without a third voter, the peer may have lost the entry that removed one, and could form a quorum with it.
+		if len(voters) > 0 && !slices.ContainsFunc(voters, func(voter *peerpb.Member) bool {
 			report := selectReports(responses, g.GetID(), voter.Node)[voter.Node]
 			return report.GetReplicaId() != voter.ReplicaId || group.CompareLogEnds(getStoredLogEnd(report), c.logEnds[g]) < 0
 		}) {

@@ -114,7 +114,9 @@ func (e *evidence) addReports(reports groupReports) {
 func (e *evidence) deriveRequirement(nodeName string, isExcluded func(peerName string) bool) *peerpb.ReplicaRequirement {
 	memberships, requirement := e.reports.listMemberships(), &peerpb.ReplicaRequirement{}
 	for _, membership := range memberships {
-		requirement.AwaitedNodes = append(requirement.AwaitedNodes, e.listAwaitedNodes(listVoters(membership), nodeName, isExcluded)...)
+		for _, voters := range membership.ListVoterSets() {
+			requirement.AwaitedNodes = append(requirement.AwaitedNodes, e.listAwaitedNodes(voters, nodeName, isExcluded)...)
+		}
 	}
 	if e.reports[nodeName] == nil || memberships[0] == nil {
 		requirement.AwaitedNodes = append(requirement.AwaitedNodes, nodeName)

@@ -17,6 +17,25 @@ func (m *machine) hasVoter(node string) bool {
 	return slices.ContainsFunc(m.describeReplica(0).GetMembership().GetMembers(), func(member *peerpb.Member) bool { return member.Node == node && !member.Learner })
 }
 
+func TestGroupSurvivesTheFailureOfARepairsTargetAtItsPromotion(t *testing.T) {
+	runScript(t, 1, func(c *scriptedCluster) {
+		leader, target := c.machines[0], &machine{cluster: c.cluster, name: "log-3", endpoint: c.addEndpoint(), volume: c.createVolume()}
+		c.machines = append(c.machines, target)
+		target.start()
+		c.machines[2].crash()
+		c.metadata.placement = c.metadata.placement.CloneVT()
+		c.metadata.placement.Groups[0].Nodes[2] = target.name
+		c.publishCatalog()
+		c.advanceUntil("the target votes", func() bool { return leader.hasVoter(target.name) })
+		target.crash()
+		c.commitWrite(c.createWrite(0))
+		c.advanceUntil("the head is confirmed", func() bool {
+			c.AdvanceClock(group.TickInterval)
+			return len(c.readHead(leader).Heads) == 1
+		})
+	})
+}
+
 // startWithoutVolume returns the machine's real volume, once leader has learned of its empty one.
 func (c *scriptedCluster) startWithoutVolume(m, leader *machine) (detached *volume) {
 	m.restart(0)
