@@ -59,19 +59,27 @@ func recordLogMove(group *metapb.GroupPlacement, move *metapb.Move) {
 }
 
 // redirectLogMove replaces a target that has failed, possibly by the move's own source. It also reverses a
-// repair whose source has returned, if rebalancing would move the replica back afterwards.
+// repair whose source has returned, if rebalancing would move the replica back afterwards. Otherwise it replaces any
+// other dead member, because the move ends only when all members vote.
 func redirectLogMove(group *metapb.GroupPlacement, set *replicaSet) {
-	source, target := group.Move.Source, set.balancer.getNode(group.Move.Target)
-	best := set.findTarget(target)
-	isObsolete := best != nil && best.Name == source && set.compareCosts(best, target, target) < 0
-	if target.Liveness != Dead && !isObsolete {
+	earlier, replaced := group.Move, set.balancer.getNode(group.Move.Target)
+	best := set.findTarget(replaced)
+	isObsolete := best != nil && best.Name == earlier.Source && set.compareCosts(best, replaced, replaced) < 0
+	var next *metapb.Move
+	if replaced.Liveness == Dead || isObsolete {
+		next = set.startMove(replaced, best)
+	}
+	deadIndex := slices.IndexFunc(set.members, func(member *loadedNode) bool { return member.Liveness == Dead })
+	if next == nil && deadIndex >= 0 && 2*set.countLiveMembers() > len(group.Nodes) {
+		next = set.startMove(set.members[deadIndex], set.findTarget(set.members[deadIndex]))
+	}
+	if next == nil {
 		return
 	}
-	recordLogMove(group, set.startMove(target, best))
-	// The first source may still be a voter, so it must not count as drained.
-	if !slices.Contains(group.Nodes, source) {
-		group.Move.Source = source
-	}
+	recordLogMove(group, next)
+	// Each source may still be a voter, so it must not count as drained.
+	sources := slices.DeleteFunc(append(earlier.ListSources(), next.Source), func(name string) bool { return slices.Contains(group.Nodes, name) })
+	next.Source, next.OtherSources = sources[0], sources[1:]
 }
 
 // planLogLeaders chooses the first of each group's nodes, and fixes the initial nodes of new groups.

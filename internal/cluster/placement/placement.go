@@ -135,7 +135,7 @@ func CountAssignments(placements map[uint64]*metapb.Placement) map[string]int {
 	for _, placement := range placements {
 		for _, group := range placement.Groups {
 			addNames(group.Nodes...)
-			addNames(group.Move.GetSource())
+			addNames(group.Move.ListSources()...)
 		}
 		for _, shard := range placement.Shards {
 			addNames(shard.FlushNode)

@@ -120,7 +120,7 @@ func (t *Catalog) ListCollectionIDs() []uint64 {
 
 // isMoveSource reports whether the group still counts on the node's replica, although the placement no longer assigns it.
 func isMoveSource(placement *metapb.GroupPlacement, node string) bool {
-	return placement.Move.GetSource() == node && !slices.Contains(placement.Nodes, node)
+	return slices.Contains(placement.Move.ListSources(), node) && !slices.Contains(placement.Nodes, node)
 }
 
 // ListMissingReplicas returns the placements that assign this node a replica, or move one away from it, that it does not hold.
