@@ -108,9 +108,10 @@ type State struct {
 	FreeDiskBytes, ReplicaFreeDiskBytes int64
 	// IsStalled is true while the shard's checkpoint is overdue. Only then does another replica's disk
 	// count: a log that is being truncated does not grow, and one full disk must not stop a majority.
-	IsStalled        bool
-	StoredEntryCount int64
-	QueryLag         time.Duration
+	IsStalled bool
+	// StoredEntries counts Raft entries. A shard is charged for those of its whole group.
+	StoredEntries Usage
+	QueryLag      time.Duration
 }
 
 // CheckRecord returns the reason to refuse a record of size bytes, or Admitted.
@@ -132,7 +133,7 @@ func (l *Limits) CheckRecord(state *State, size int64) Reason {
 		return DiskSpace
 	case state.IsStalled && exceedsDiskShare(state.ReplicaFreeDiskBytes):
 		return ReplicaDiskSpace
-	case state.StoredEntryCount >= l.StoredEntryCount:
+	case l.exceedsStoredEntryShare(state.StoredEntries):
 		return StoredEntries
 	case state.QueryLag > l.QueryLag:
 		return QueryLag
@@ -140,6 +141,16 @@ func (l *Limits) CheckRecord(state *State, size int64) Reason {
 		return Queue
 	}
 	return Admitted
+}
+
+// exceedsStoredEntryShare limits deletes too, because each takes as much of the index as an insert. They get the share that
+// their shard and collection would have alone.
+func (l *Limits) exceedsStoredEntryShare(entries Usage) bool {
+	if !l.ignoresShares {
+		return l.exceedsShare(entries, 1, l.StoredEntryCount-entries.Node)
+	}
+	return entries.Node >= l.StoredEntryCount || entries.Shard >= shardFreeMultiple*(l.StoredEntryCount-entries.Shard) ||
+		entries.Collection >= collectionFreeMultiple*(l.StoredEntryCount-entries.Collection)
 }
 
 // AdmitsRetryEntry reports whether a shard's retry table may grow. Shares also apply to deletes, because

@@ -84,7 +84,7 @@ func TestReasons(t *testing.T) {
 		"second large record":            {State{Backlog: Usage{1, 1, 1}}, 1 << 30, ShardBacklog, ShardBacklog},
 		"hot shard in the queue":         {State{Queued: Usage{6600 << 10, 6600 << 10, 6600 << 10}}, 1, Queue, Admitted},
 		"its neighbor":                   {State{Queued: Usage{1000, 6600 << 10, 6600 << 10}}, 1, Admitted, Admitted},
-		"entry index":                    {State{StoredEntryCount: 1600}, 1, StoredEntries, Admitted},
+		"entry index":                    {State{StoredEntries: Usage{Node: 1600}}, 1, StoredEntries, Admitted},
 		"query lag":                      {State{QueryLag: 2 * time.Second}, 1, QueryLag, Admitted},
 		"long query lag":                 {State{QueryLag: time.Minute}, 1, QueryLag, QueryLag},
 		"full replica disk":              {State{ReplicaFreeDiskBytes: 9 << 20}, 1, Admitted, Admitted},

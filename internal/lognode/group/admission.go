@@ -55,7 +55,7 @@ func newAdmissionControl(h *Host, limits admission.Limits) *admissionControl {
 		admission.NodeBacklog:      fmt.Sprintf("the unflushed log of the shard or collection has reached its share of max-backlog (%d bytes)", limits.BacklogBytes),
 		admission.DiskSpace:        fmt.Sprintf("the free disk space of log node %s is too close to disk-reserve (%d bytes)", h.config.Name, limits.DiskReserveBytes),
 		admission.ReplicaDiskSpace: "the shard's checkpoint is overdue, and the free disk space of a log replica is too close to its disk-reserve",
-		admission.StoredEntries:    fmt.Sprintf("the log node's entry index has reached max-stored-entries (%d)", limits.StoredEntryCount),
+		admission.StoredEntries:    fmt.Sprintf("the log entries of the shard or collection have reached their share of max-stored-entries (%d)", limits.StoredEntryCount),
 		admission.RetryEntries:     fmt.Sprintf("the retry tables of the shard or collection have reached their share of max-retry-entries (%d)", limits.RetryEntryCount),
 		admission.QueryLag:         fmt.Sprintf("every query replica of the shard is behind by more than max-query-lag (%s)", limits.QueryLag),
 		admission.Queue:            fmt.Sprintf("the uncommitted writes of the shard or collection have reached their share of max-queued (%d bytes)", limits.QueuedBytes),
@@ -121,11 +121,11 @@ func (a *admissionControl) checkSize(g *Group, s *shardLog, size int64) (decisio
 	state := admission.State{
 		Backlog: admission.Usage{Shard: s.backlogBytes, Collection: g.collection.usage.BacklogBytes.Load(), Node: a.usage.BacklogBytes.Load()},
 		// The shards of a group share one queue, so each is charged for all of it.
-		Queued:           admission.Usage{Shard: g.leader.queuedBytes, Collection: g.collection.usage.QueuedBytes.Load(), Node: a.usage.QueuedBytes.Load()},
-		FreeDiskBytes:    a.getFreeDiskBytes(size),
-		StoredEntryCount: a.usage.StoredEntryCount.Load(),
-		QueryLag:         s.queryLag.GetLag(g.worker.now),
-		IsStalled:        s.stall.IsStalled(),
+		Queued:        admission.Usage{Shard: g.leader.queuedBytes, Collection: g.collection.usage.QueuedBytes.Load(), Node: a.usage.QueuedBytes.Load()},
+		FreeDiskBytes: a.getFreeDiskBytes(size),
+		StoredEntries: admission.Usage{Shard: g.state.storedEntryCount, Collection: g.collection.storedEntryCount.Load(), Node: a.usage.StoredEntryCount.Load()},
+		QueryLag:      s.queryLag.GetLag(g.worker.now),
+		IsStalled:     s.stall.IsStalled(),
 	}
 	if state.IsStalled {
 		state.ReplicaFreeDiskBytes = a.findLeastDiskHeadroom(g) + a.insertLimits.DiskReserveBytes

@@ -84,7 +84,9 @@ func (g *Group) runMaintenance() {
 	}
 	if err := g.truncateLog(); err != nil {
 		g.abort(err)
+		return
 	}
+	g.state.countStoredEntries()
 }
 
 // maxTruncationDelay bounds the wait for getMinFreedBytes, so that the rows of an idle group can be erased.

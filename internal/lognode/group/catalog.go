@@ -53,6 +53,8 @@ type Collection struct {
 	// groups is indexed by group. Only a group's worker stores its element, which is nil without a replica.
 	groups []atomic.Pointer[Group]
 	usage  ReplicaUsage
+	// storedEntryCount is the sum of stateMachine.storedEntryCount.
+	storedEntryCount atomic.Int64
 	// headVersion increases after a change of a committedHead, and before another node can learn of the change.
 	// It starts at a random positive value, so that no version of an earlier process is current.
 	headVersion atomic.Uint64

@@ -110,6 +110,7 @@ func (g *Group) close(code logpb.Code) {
 		g.state.addBacklogBytes(-s.backlogBytes)
 	}
 	g.reattachWaitingSubscriptions()
+	g.collection.storedEntryCount.Add(-g.state.storedEntryCount)
 	g.state.addRetryEntries(-g.state.retryEntryCount)
 	g.host.Usage.addPinnedLog(admission.LogSize{}, g.state.pinned)
 	g.collection.groups[g.id.Index].Store(nil)
@@ -189,6 +190,7 @@ func (g *Group) routeMessage(message *raftpb.Message) error {
 				return fmt.Errorf("apply entry %d: %w", entry.GetIndex(), err)
 			}
 		}
+		g.state.countStoredEntries()
 		g.reattachWaitingSubscriptions()
 		for _, response := range message.Responses {
 			g.stepMessage(response)

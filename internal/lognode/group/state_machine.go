@@ -35,6 +35,8 @@ type stateMachine struct {
 	pinned admission.LogSize
 	// retryEntryCount is the sum of shardLog.retryEntryCount.
 	retryEntryCount int64
+	// storedEntryCount is the number of applied entries that are not truncated, as of the last countStoredEntries.
+	storedEntryCount int64
 	// truncationDeadline is zero unless a truncation is waiting for more bytes.
 	truncationDeadline time.Time
 }

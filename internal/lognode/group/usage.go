@@ -61,6 +61,12 @@ func (m *stateMachine) addRetryEntries(change int64) {
 	}
 }
 
+func (m *stateMachine) countStoredEntries() {
+	count := int64(m.appliedIndex - m.sparseIndex[0].index)
+	m.collection.storedEntryCount.Add(count - m.storedEntryCount)
+	m.storedEntryCount = count
+}
+
 func (m *stateMachine) setPinnedLog(lastFlushed *sparseIndexEntry) {
 	pinned := admission.LogSize{Bytes: m.appliedBytes - lastFlushed.appliedBytes, EntryCount: int64(m.appliedIndex - lastFlushed.index)}
 	m.host.Usage.addPinnedLog(pinned, m.pinned)
