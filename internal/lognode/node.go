@@ -126,6 +126,7 @@ func (n *logNode) serve(ctx context.Context) error {
 	tasks.Go(func() { n.runtime.Meta.WatchManifests(n.ctx, n.host.Catalog.ObserveManifest) })
 	tasks.Go(func() { n.runPeriodically(removalCheckInterval, n.deleteRemovedReplicas) })
 	tasks.Go(func() { n.runPeriodically(pressureCheckInterval, n.reduceLogPressure) })
+	tasks.Go(func() { n.runPeriodically(pressureCheckInterval, n.sealFullShards) })
 	tasks.Go(func() { n.runPeriodically(quarantineCheckInterval, n.deleteExpiredQuarantine) })
 	tasks.Go(func() { n.runPeriodically(verification.StepInterval, n.verifier.RunStep) })
 	tasks.Go(func() { n.runPeriodically(verification.StepInterval, n.updateExclusions) })

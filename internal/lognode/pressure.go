@@ -34,6 +34,16 @@ func (n *logNode) reduceLogPressure() {
 	}
 }
 
+// sealFullShards keeps max-shard-backlog from refusing writes until the end of a seal interval.
+func (n *logNode) sealFullShards() {
+	if !n.host.Usage.HasFullShard.Swap(false) {
+		return
+	}
+	if groups, err := collectFromGroups(n.ctx, n, group.DescribeFullShards); err == nil {
+		n.requestSeals(groups)
+	}
+}
+
 // selectGroupsToSeal returns no group if groups together pin less than limit. Otherwise it returns those that
 // pin the most, until the rest pin at most half of limit. It reorders groups.
 func selectGroupsToSeal(groups []group.PinnedLog, limit admission.LogSize) []group.PinnedLog {

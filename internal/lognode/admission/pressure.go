@@ -17,6 +17,11 @@ func (l *Limits) GetPinnedLimit(walBytes, freeDiskBytes int64) LogSize {
 	}
 }
 
+// NeedsShardSeal reports whether a shard's backlog must not wait for its seal interval. refusedSize is that of a record that it has refused, or 0.
+func (l *Limits) NeedsShardSeal(backlogBytes, refusedSize int64) bool {
+	return backlogBytes > l.ShardBacklogBytes/pinnedLimitDivisor || exceedsLimit(backlogBytes, refusedSize, l.ShardBacklogBytes)
+}
+
 // GetFraction returns the larger of the two fractions of limit that s takes.
 func (s LogSize) GetFraction(limit LogSize) float64 {
 	return max(float64(s.Bytes)/float64(limit.Bytes), float64(s.EntryCount)/float64(limit.EntryCount))

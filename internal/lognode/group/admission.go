@@ -12,6 +12,9 @@ import (
 	"github.com/gunnarsen-visual/veclog/internal/lognode/admission"
 )
 
+// refusalLifetime is several retry delays. A refused record that has not been sent again by then was given up.
+const refusalLifetime = 5 * time.Second
+
 // reportedRefusal is a refusal that lasts for as long as a query node repeats it.
 type reportedRefusal struct {
 	failure
@@ -109,8 +112,9 @@ func (a *admissionControl) checkRecord(g *Group, s *shardLog, r record.Record) a
 	size := int64(len(r.Bytes()))
 	decision := a.checkSize(g, s, size)
 	if decision.insertReason != admission.Admitted {
-		s.refusedSize = size
-	} else if s.refusedSize <= size {
+		s.refusedSize, s.refusalTime = size, g.worker.now
+		g.activate() // The maintenance may request a seal.
+	} else if s.refusedSize <= size || g.worker.now.Sub(s.refusalTime) > refusalLifetime {
 		s.refusedSize = 0
 	}
 	return decision
@@ -161,6 +165,11 @@ func (a *admissionControl) admitWrite(s *shardLog, decision admissionDecision, h
 		return decision.keyIndexRefusal
 	}
 	return a.refusals[reason]
+}
+
+// needsEarlySeal reports whether the shard is near its own backlog limit, or that limit refuses its last record.
+func (a *admissionControl) needsEarlySeal(s *shardLog) bool {
+	return a.insertLimits.NeedsShardSeal(s.backlogBytes, s.refusedSize)
 }
 
 // predictRefusal returns the message with which the shard would refuse an insert like the last one that it refused,

@@ -81,6 +81,10 @@ func (g *Group) runMaintenance() {
 	g.state.followCheckpoints()
 	if g.isServing() {
 		g.leader.expireTrackers()
+		if slices.ContainsFunc(g.state.shards, g.host.admission.needsEarlySeal) {
+			g.host.Usage.HasFullShard.Store(true)
+			g.activate()
+		}
 	}
 	if err := g.truncateLog(); err != nil {
 		g.abort(err)

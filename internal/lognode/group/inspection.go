@@ -160,12 +160,22 @@ type PinnedLog struct {
 
 // DescribePinnedLog returns false if the group pins nothing.
 func DescribePinnedLog(g *Group) (PinnedLog, bool) {
+	return describeUnsealedShards(g, func(*shardLog) bool { return true }), g.state.pinned != admission.LogSize{}
+}
+
+// DescribeFullShards lists the led shards that need a seal because of their own backlog limit. It returns false if there are none.
+func DescribeFullShards(g *Group) (PinnedLog, bool) {
+	full := describeUnsealedShards(g, g.host.admission.needsEarlySeal)
+	return full, g.isServing() && len(full.Shards) > 0
+}
+
+func describeUnsealedShards(g *Group, isSelected func(*shardLog) bool) PinnedLog {
 	pinned, placements := PinnedLog{CollectionID: g.id.Collection, Size: g.state.pinned}, g.collection.placement.Load().Shards
 	for _, s := range g.state.shards {
-		if s.checkpoint < s.head && !g.collection.frozen.Load() {
+		if s.checkpoint < s.head && !g.collection.frozen.Load() && isSelected(s) {
 			pinned.Shards, pinned.Positions = append(pinned.Shards, s.id.Index), append(pinned.Positions, s.head)
 			pinned.FlushNodes = append(pinned.FlushNodes, placements[s.id.Index].FlushNode)
 		}
 	}
-	return pinned, g.state.pinned != admission.LogSize{}
+	return pinned
 }

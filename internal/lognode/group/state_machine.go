@@ -56,8 +56,9 @@ type shardLog struct {
 	appliedBytes int64
 	// backlogBytes estimates the record bytes in (checkpoint, head].
 	backlogBytes int64
-	// refusedSize is the size of the last refused record, until one as large is admitted.
+	// refusedSize is the size of the last refused record, until one as large is admitted, or any after refusalLifetime.
 	refusedSize int64
+	refusalTime time.Time
 	stall       admission.StallDetector
 	queryLag    admission.LagTracker
 	// retries also holds a leader's unapplied writes, so its last position is the last one assigned.

@@ -22,6 +22,8 @@ type NodeUsage struct {
 	ReplicaUsage
 	// PinnedBytes and PinnedEntryCount are the sums of stateMachine.pinned.
 	PinnedBytes, PinnedEntryCount atomic.Int64
+	// HasFullShard is set by the maintenance of a group for which DescribeFullShards has a result. Its reader clears it.
+	HasFullShard atomic.Bool
 	// These are copies of the store's usage, which is too slow to read for each record.
 	FreeDiskBytes, WALBytes, StoredEntryCount atomic.Int64
 	walSpace                                  walSpace
