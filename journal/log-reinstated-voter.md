@@ -14,6 +14,7 @@ The leader learned of a disk only from the first response on its own probe strea
 ## Fix
 
 Every probe names its sender's disk. While that contradicts the response, the disk counts as unknown. A lost voter is removed only if the others have a quorum without it.
+A node also keeps its [exclusions](log-restart-verification.md) across a change of disk, so that the reinstated voter does not wait for the third node.
 
 `TestOutdatedProbeResponseRemovesNoReinstatedVoter` and `TestReinstatedVoterCompletesAQuorum` failed before the fix.
 

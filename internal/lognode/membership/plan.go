@@ -77,7 +77,7 @@ func hasQuorumWithout(members []Status, node string) bool {
 	for _, member := range members {
 		if !member.Learner && member.Node != node {
 			voterCount++
-			if member.IsAvailable && member.IsCaughtUp && !member.IsLost {
+			if member.IsAvailable && member.IsCaughtUp {
 				currentCount++
 			}
 		}

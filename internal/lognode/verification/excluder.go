@@ -101,7 +101,8 @@ func (e *Excluder) tryExclusion(p *group.Peer) {
 		}
 		e.candidates[p] = c
 	}
-	if !c.startAttempt(e.host.Now()) {
+	// A missing replica may be on a disk that is reinstated later, and then relies on this record.
+	if !c.startAttempt(e.host.Now()) || len(e.host.Catalog.ListMissingReplicas()) > 0 {
 		return
 	}
 	// The logs do not show a vote that either node has forgotten, but the counters do.

@@ -33,13 +33,9 @@ func Prepare(host *group.Host, operations Operations, start Start) (*Verifier, *
 	if wasUsed && !hasStoppedCleanly {
 		host.RequireVerification(start.Check.PlacedIDs)
 	}
-	initial := &metapb.LogExclusions{Version: start.FirstVersion}
-	// The exclusions of another disk say nothing about the entries of this one.
-	if storeID == registered.GetStoreId() {
-		initial.ExcludedNodes = slices.DeleteFunc(slices.Clone(previous.GetExcludedNodes()), func(name string) bool { return !start.IsAbsent(name) })
-	} else {
-		delete(start.Exclusions, host.GetName())
-	}
+	// A new store has had no disk check, and keeps every exclusion.
+	hasReturned := func(name string) bool { return wasUsed && !start.IsAbsent(name) }
+	initial := &metapb.LogExclusions{Version: start.FirstVersion, ExcludedNodes: slices.DeleteFunc(slices.Clone(previous.GetExcludedNodes()), hasReturned)}
 	host.Peers.ExcludeAtStart(initial.ExcludedNodes)
 	return &Verifier{host: host, operations: operations, start: start, revokedVersions: map[string]uint64{}},
 		&Excluder{host: host, operations: operations, current: initial, candidates: map[*group.Peer]*candidate{}}

@@ -23,6 +23,8 @@ func TestGroupSurvivesTheFailureOfARepairsTargetAtItsPromotion(t *testing.T) {
 		c.machines = append(c.machines, target)
 		target.start()
 		c.machines[2].crash()
+		// The coordinator starts a repair many seconds later.
+		c.advanceUntil("the leader has detected the failure", func() bool { return !leader.node.host.Peers.Get("log-2").IsAvailable() })
 		c.metadata.placement = c.metadata.placement.CloneVT()
 		c.metadata.placement.Groups[0].Nodes[2] = target.name
 		c.publishCatalog()
@@ -48,7 +50,7 @@ func TestReinstatedVoterCompletesAQuorum(t *testing.T) {
 	runScript(t, 1, func(c *scriptedCluster) {
 		leader, reinstated, failed := c.machines[0], c.machines[1], c.machines[2]
 		failed.crash()
-		c.advanceUntil("the failed node is excluded", func() bool { return len(reinstated.exclusions.ExcludedNodes) == 1 })
+		c.advanceUntil("the failed node is excluded", func() bool { return len(reinstated.exclusions.ExcludedNodes)+len(leader.exclusions.ExcludedNodes) == 2 })
 		detached := c.startWithoutVolume(reinstated, leader)
 		c.AdvanceClock(2 * group.TickInterval)
 		reinstated.restart(0)
