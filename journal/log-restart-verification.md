@@ -5,6 +5,7 @@
 An independent test of suspected faults (model-run) let log nodes A and B acknowledge a write while C was down. B restarted with one
 inverted bit in its last WAL frame, or from a copy made just before the write, while A was down or had a hung fsync. B and C elected a leader,
 and the next write got the same position. One of the two acknowledged rows was lost for good, and status ended healthy.
+A later independent test (model-run) lost the row with every witness up: all nodes were killed at once, and A paused after it had answered the disk check.
 
 ## Cause
 
