@@ -10,6 +10,6 @@
 
 The tester also read that the cleanup after a conflict would delete a copy that had been published and then dropped. It now spares a copy with snapshots; the test calls that step directly.
 
-**Tests.** `TestRecoverPublishesNoCopyOutsideTheClusterStore`, `TestRecoverDeletesNoCopyThatADropRetains`.
+**Tests.** `TestRecoverPublishesNoCopyOutsideTheClusterStore`, `TestRecoverDeletesNoCopyThatADropRetains`. `TestRecoverWithoutFlushNodesRefusesACopyOfTheStore` is expected to fail.
 
 **Cost.** Two listings per shard.

@@ -11,6 +11,7 @@ import (
 	"github.com/gunnarsen-visual/veclog/client"
 	"github.com/gunnarsen-visual/veclog/internal/admin/devcluster"
 	"github.com/gunnarsen-visual/veclog/internal/admin/quorumrecovery"
+	"github.com/gunnarsen-visual/veclog/internal/base/knownbug"
 	"github.com/gunnarsen-visual/veclog/internal/cluster/rpc"
 	"github.com/gunnarsen-visual/veclog/internal/storage/objectstore"
 	"github.com/gunnarsen-visual/veclog/test/harness"
@@ -58,6 +59,22 @@ func TestRecoverPublishesNoCopyOutsideTheClusterStore(t *testing.T) {
 	_, err = runRecover(t, cluster, "--accept-data-loss")
 	require.NoError(t, err)
 	model.requireContents(t, cluster.NewClient(client.Config{}))
+}
+
+func TestRecoverWithoutFlushNodesRefusesACopyOfTheStore(t *testing.T) {
+	t.Parallel()
+	cluster := harness.StartCluster(t, devcluster.Config{MetaNodeCount: 1})
+	cluster.CreateCollection(client.Collection{Dimension: 2, ShardCount: 1, SealInterval: manualSealInterval})
+	versionModel{}.insertRange(t, cluster.Client, 0, 100, 1)
+	requireCommand(t, cluster, "flush", "test")
+	_, catalog := cluster.OpenMetadata()
+	cluster.KillNodes("flush", "log-1", "log-2")
+	harness.WaitUntil(t, "the killed nodes have no lease", func() bool {
+		state := catalog.GetState()
+		return len(state.ListUsableFlushNodes()) == 0 && !state.LiveNodes["log-1"] && !state.LiveNodes["log-2"]
+	})
+	_, err := runRecover(t, cluster, "--accept-data-loss", "--object-store", copyStore(t, filepath.Join(cluster.DataDirectory, "objects")))
+	knownbug.ExpectFailure(t, func(t require.TestingT) { require.Error(t, err) })
 }
 
 // A recovery sees a conflict if the response to its publication is lost and the copy is dropped before the retry.
