@@ -6,7 +6,7 @@ import (
 	"github.com/gunnarsen-visual/veclog/api/veclogv1"
 )
 
-// Alias is a second name of a collection, which every call but a drop accepts.
+// Alias is a second name of a collection, which every call but a drop and those for snapshots accepts.
 type Alias struct {
 	Alias        string `json:"alias"`
 	Collection   string `json:"collection"`

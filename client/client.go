@@ -37,7 +37,7 @@ type Config struct {
 	Addresses []string
 	// Timeout limits a call, including its retries, whose context has no deadline.
 	Timeout time.Duration
-	// ProbeTimeout is how long a call waits for a silent or slow gateway before it moves to another.
+	// ProbeTimeout is the timeout of a health probe. Calls leave a gateway that fails one.
 	ProbeTimeout time.Duration
 	// ConnectionsPerGateway defaults to 1. One goroutine reads each connection, which limits its request rate.
 	ConnectionsPerGateway int

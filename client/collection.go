@@ -33,7 +33,7 @@ type Collection struct {
 	// VectorType is Float32 if empty.
 	VectorType VectorType
 	ShardCount int
-	// SealInterval is the maximum age of a row before it is written to object storage.
+	// SealInterval is the age of a row at which its upload to object storage begins at the latest.
 	SealInterval time.Duration
 	// LogGroupCount is the number of Raft groups that replicate the shard logs.
 	LogGroupCount int

@@ -1684,7 +1684,7 @@ type CreateCollectionRequest struct {
 	Metric string `protobuf:"bytes,3,opt,name=metric,proto3" json:"metric,omitempty"`
 	// 1 to 4,096; default 256.
 	ShardCount *uint32 `protobuf:"varint,4,opt,name=shard_count,json=shardCount,proto3,oneof" json:"shard_count,omitempty"`
-	// Maximum age of a row before it is sealed; default 10 s.
+	// The age of a row at which its seal begins at the latest; default 10 s.
 	SealInterval *durationpb.Duration `protobuf:"bytes,5,opt,name=seal_interval,json=sealInterval,proto3" json:"seal_interval,omitempty"`
 	// Number of Raft groups that replicate the shard logs, 1 to shard_count.
 	LogGroupCount *uint32 `protobuf:"varint,6,opt,name=log_group_count,json=logGroupCount,proto3,oneof" json:"log_group_count,omitempty"`
@@ -2392,7 +2392,7 @@ func (x *DescribeIndexRequest) GetCollection() string {
 	return ""
 }
 
-// A second name of a collection, which every call but a drop accepts.
+// A second name of a collection, which every call but a drop and those for snapshots accepts.
 type Alias struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Alias         string                 `protobuf:"bytes,1,opt,name=alias,proto3" json:"alias,omitempty"`
@@ -3318,7 +3318,8 @@ func (x *InsertRequest) GetWriteTicket() *WriteTicket {
 type RowUpdate struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Key   string                 `protobuf:"bytes,1,opt,name=key,proto3" json:"key,omitempty"`
-	// Attributes to add or replace. Null removes one. A dot in a name leads into a nested object.
+	// Attributes to add or replace. Null removes one. A dot in a name leads into a nested object. Without declarations,
+	// it can be part of the name instead; see "Updates" in docs/integrating.md.
 	Set *structpb.Struct `protobuf:"bytes,2,opt,name=set,proto3" json:"set,omitempty"`
 	// Names of attributes to remove.
 	Remove []string `protobuf:"bytes,3,rep,name=remove,proto3" json:"remove,omitempty"`

@@ -77,7 +77,8 @@ type VeclogClient interface {
 	ListCollections(ctx context.Context, in *ListCollectionsRequest, opts ...grpc.CallOption) (*ListCollectionsResponse, error)
 	// Returns the schema of one collection.
 	DescribeCollection(ctx context.Context, in *DescribeCollectionRequest, opts ...grpc.CallOption) (*Collection, error)
-	// Removes a collection and frees its name. Unless purge is set, UndropCollection can bring it back for 24 hours.
+	// Removes a collection and frees its name: at once, or after its last seal if a gateway is unreachable.
+	// Unless purge is set, UndropCollection can bring it back for 24 hours.
 	DropCollection(ctx context.Context, in *DropCollectionRequest, opts ...grpc.CallOption) (*DropCollectionResponse, error)
 	// Creates an alias, or switches it to another collection.
 	SetAlias(ctx context.Context, in *SetAliasRequest, opts ...grpc.CallOption) (*Alias, error)
@@ -598,7 +599,8 @@ type VeclogServer interface {
 	ListCollections(context.Context, *ListCollectionsRequest) (*ListCollectionsResponse, error)
 	// Returns the schema of one collection.
 	DescribeCollection(context.Context, *DescribeCollectionRequest) (*Collection, error)
-	// Removes a collection and frees its name. Unless purge is set, UndropCollection can bring it back for 24 hours.
+	// Removes a collection and frees its name: at once, or after its last seal if a gateway is unreachable.
+	// Unless purge is set, UndropCollection can bring it back for 24 hours.
 	DropCollection(context.Context, *DropCollectionRequest) (*DropCollectionResponse, error)
 	// Creates an alias, or switches it to another collection.
 	SetAlias(context.Context, *SetAliasRequest) (*Alias, error)

@@ -71,9 +71,9 @@ func describeTransferTarget(ctx context.Context, c *client.Client, name string) 
 func newExportCommand() *cobra.Command {
 	command := &cobra.Command{
 		Use: "export COLLECTION DESTINATION", Short: "Write rows to JSON Lines, Parquet or Arrow files", Args: requireArguments,
-		Long: "Write all rows to a .jsonl (also .gz or .zst), .parquet or .arrow file, which is replaced only once the export is complete.\n" +
+		Long: "Write all rows to a .jsonl (also .gz or .zst), .parquet or .arrow file. A local file is replaced once the export is complete; an S3 object never is.\n" +
 			"A destination that ends with a slash, or is an empty directory, gets part files. It can be an s3:// URL.\n\n" +
-			"The export holds one consistent view of each shard, with every write acknowledged before it began.",
+			"The export holds one consistent view of each shard, with every write acknowledged before it began. With --filter, it is a scan.",
 		Example: "  veclog export photos photos.parquet\n  veclog export photos s3://exports/photos/ --format jsonl.zst",
 	}
 	var options bulk.ExportOptions

@@ -46,7 +46,7 @@ func newInsertCommand() *cobra.Command {
 }
 
 func registerConditionFlag(command *cobra.Command) *string {
-	return command.Flags().String("condition", "", "skip a stored row unless this CEL `expression` over its attributes, and the written ones as new, is true")
+	return command.Flags().String("condition", "", "skip a stored row unless this CEL `expression` over its attributes, and any written ones as new, is true")
 }
 
 func newUpdateCommand() *cobra.Command {

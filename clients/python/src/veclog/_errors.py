@@ -61,7 +61,7 @@ class AccessDeniedError(VeclogError):
 
 
 class OverloadedError(VeclogError):
-    """The cluster refused the call until the timeout. The message names the limit."""
+    """The cluster refused the call until the timeout, or a read in a lasting overload. The message names the limit."""
 
 
 class UnavailableError(VeclogError):

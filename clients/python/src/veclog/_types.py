@@ -144,7 +144,7 @@ class CountResult:
 
 @dataclass(frozen=True)
 class Alias:
-    """A second name of a collection, which every call but a drop accepts."""
+    """A second name of a collection, which every call but a drop and those for snapshots accepts."""
 
     alias: str
     collection: str
