@@ -15,7 +15,7 @@ import (
 // bytes, each row's Struct is therefore replaced by its stored encoding as soon as it is read.
 const largeRequestSize = 256 << 10
 
-// Insert is a decoded insert. Callers must use AppendAttributes instead of the attribute fields of its rows.
+// Insert is a decoded insert. Callers must use EncodeAttributes instead of the attribute fields of its rows.
 type Insert struct {
 	veclogv1.InsertRequest
 	// storedAttributes is indexed by row in a large request, and nil in another. storedSize is its size in bytes.
@@ -26,12 +26,16 @@ type Insert struct {
 // SizeVT includes the attributes that have been removed from the rows.
 func (i *Insert) SizeVT() int { return i.InsertRequest.SizeVT() + i.storedSize }
 
-// AppendAttributes validates the attributes of a row and appends their stored encoding to buffer.
-func (i *Insert) AppendAttributes(buffer []byte, rowIndex int) ([]byte, error) {
-	if i.storedAttributes == nil {
-		return attributes.Append(buffer, attributes.FromMessage(i.Rows[rowIndex]))
+// EncodeAttributes validates the attributes of a row and returns their stored encoding. A small request appends that to buffer.
+func (i *Insert) EncodeAttributes(buffer *[]byte, rowIndex int) (_ []byte, err error) {
+	if i.storedAttributes != nil {
+		return i.storedAttributes[rowIndex], nil
 	}
-	return append(buffer, i.storedAttributes[rowIndex]...), nil
+	start := len(*buffer)
+	if *buffer, err = attributes.Append(*buffer, attributes.FromMessage(i.Rows[rowIndex])); err != nil {
+		return nil, err
+	}
+	return (*buffer)[start:], nil
 }
 
 // encodeRowAttributes must be called once for each row, in order.

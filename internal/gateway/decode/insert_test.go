@@ -47,7 +47,7 @@ func TestLargeRequestDoesNotExpandInMemory(t *testing.T) {
 			runtime.KeepAlive(data)
 			require.Len(t, request.Rows, len(rows))
 			for index := range request.Rows {
-				actual, err := request.AppendAttributes(nil, index)
+				actual, err := request.EncodeAttributes(new([]byte), index)
 				require.NoError(t, err)
 				require.Equal(t, expected, actual)
 			}

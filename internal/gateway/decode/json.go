@@ -46,6 +46,7 @@ func UnmarshalJSON(data []byte, request proto.Message) error {
 
 type jsonDecoder struct {
 	*jsontext.Decoder
+	stringCounter
 	// largeInsert is the request, if the attributes of each row are to be encoded as soon as it is read.
 	largeInsert *Insert
 	// update is the request, if it is one.
@@ -207,6 +208,9 @@ func (d *jsonDecoder) readField(message protoreflect.Message, field protoreflect
 	}
 	list := message.Mutable(field).List()
 	err := d.readArray(getElementLimit(field), func() error {
+		if err := d.countValue(field); err != nil {
+			return err
+		}
 		value, err := d.readSingular(field, list.NewElement())
 		if err == nil {
 			list.Append(value)

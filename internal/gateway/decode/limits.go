@@ -16,6 +16,8 @@ import (
 const (
 	// maxTokenCount is the limit on the position tokens of one read.
 	maxTokenCount = 100_000
+	// maxStringCount is the limit on the strings in all lists of one request. Each takes 16 bytes, for as few as 2 on the wire.
+	maxStringCount = 256 * limits.MaxRowCount
 
 	structName   protoreflect.FullName = "google.protobuf.Struct"
 	durationName protoreflect.FullName = "google.protobuf.Duration"
@@ -38,6 +40,19 @@ func getElementLimit(field protoreflect.FieldDescriptor) int {
 	default:
 		return limits.MaxRowCount
 	}
+}
+
+// stringCounter counts the strings in the lists of one request.
+type stringCounter struct{ stringCount int }
+
+// countValue must be called before each value of field is decoded.
+func (c *stringCounter) countValue(field protoreflect.FieldDescriptor) error {
+	if field.Kind() == protoreflect.StringKind && field.IsList() {
+		if c.stringCount++; c.stringCount > maxStringCount {
+			return fmt.Errorf("the lists of the request exceed the limit of %d strings in all", maxStringCount)
+		}
+	}
+	return nil
 }
 
 func newElementCountError(elementCount, limit int) error {

@@ -24,7 +24,7 @@ type Request interface {
 
 // UnmarshalProtobuf parses protobuf data into request, whose strings and bytes then alias data. It does not validate UTF-8.
 func UnmarshalProtobuf(data []byte, request Request) error {
-	if err := checkMessage(data, request.ProtoReflect().Descriptor()); err != nil {
+	if err := checkMessage(data, request.ProtoReflect().Descriptor(), new(stringCounter)); err != nil {
 		return err
 	}
 	if insert, isInsert := request.(*Insert); isInsert {
@@ -39,7 +39,7 @@ func UnmarshalProtobuf(data []byte, request Request) error {
 	return request.UnmarshalVTUnsafe(data)
 }
 
-func checkMessage(data []byte, descriptor protoreflect.MessageDescriptor) error {
+func checkMessage(data []byte, descriptor protoreflect.MessageDescriptor, counter *stringCounter) error {
 	fields := descriptor.Fields()
 	elementCounts := append(make([]int, 0, 16), make([]int, fields.Len())...)
 	for len(data) > 0 {
@@ -55,7 +55,7 @@ func checkMessage(data []byte, descriptor protoreflect.MessageDescriptor) error 
 		if wireType == protowire.BytesType {
 			_, _, tagSize := protowire.ConsumeTag(data)
 			payload, _ := protowire.ConsumeBytes(data[tagSize:])
-			if err := checkPayload(payload, field); err != nil {
+			if err := checkPayload(payload, field, counter); err != nil {
 				if field.IsList() && field.Message() != nil {
 					err = prependPath(err, "[%d]", elementCounts[index])
 				}
@@ -77,8 +77,10 @@ func checkMessage(data []byte, descriptor protoreflect.MessageDescriptor) error 
 }
 
 // checkPayload checks one length-delimited value of field.
-func checkPayload(payload []byte, field protoreflect.FieldDescriptor) error {
+func checkPayload(payload []byte, field protoreflect.FieldDescriptor, counter *stringCounter) error {
 	switch field.Kind() {
+	case protoreflect.StringKind:
+		return counter.countValue(field)
 	case protoreflect.FloatKind:
 		if len(payload)%4 != 0 {
 			return fmt.Errorf("malformed protobuf: %d bytes is not a whole number of float32 values", len(payload))
@@ -88,7 +90,7 @@ func checkPayload(payload []byte, field protoreflect.FieldDescriptor) error {
 		}
 	case protoreflect.MessageKind:
 		if field.Message().FullName() != structName {
-			return checkMessage(payload, field.Message())
+			return checkMessage(payload, field.Message(), counter)
 		}
 		if len(payload) > maxStructWireSize {
 			return fmt.Errorf("%d bytes: %w", len(payload), attributes.ErrTooLarge)

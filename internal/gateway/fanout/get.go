@@ -23,6 +23,7 @@ func (r *Reader) GetRows(ctx context.Context, plan *Plan, reservation *RowReserv
 			for _, shardIndex := range selection.Shards {
 				request.Keys = append(request.Keys, keysByShard[shardIndex]...)
 			}
+			selection.ReservedResponseSize = reservation.getAllowedShare(len(request.Keys))
 			return client.Get(ctx, request)
 		},
 	})

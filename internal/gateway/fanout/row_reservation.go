@@ -28,6 +28,8 @@ type RowReservation struct {
 	// sharedRowEstimate starts the collection's next reads at the estimate that this one needed.
 	sharedRowEstimate          *atomic.Int64
 	rowEstimate, reservedBytes int
+	// isDivided is set by DivideByKeys.
+	isDivided bool
 }
 
 // ReserveRows grows the reservation of the call of ctx by the estimated size of rowCount rows.
@@ -43,8 +45,18 @@ func ReserveRows(ctx context.Context, plan *Plan, request interface{ SizeVT() in
 	return reservation, reservation.resize(max(int(estimate), minRowEstimate))
 }
 
+// DivideByKeys makes GetRows allow each query node only the share of its keys. The reservation then covers the responses
+// of all nodes, whose sum can exceed the limit of one response.
+func (r *RowReservation) DivideByKeys() error {
+	r.isDivided = true
+	return r.resize(r.rowEstimate)
+}
+
 func (r *RowReservation) resize(rowEstimate int) error {
-	r.rowEstimate, r.reservedBytes = rowEstimate, min(r.rowCount*(rowEstimate+r.vectorBytes), limits.MaxMessageSize)
+	r.rowEstimate, r.reservedBytes = rowEstimate, r.rowCount*(rowEstimate+r.vectorBytes)
+	if !r.isDivided {
+		r.reservedBytes = min(r.reservedBytes, limits.MaxMessageSize)
+	}
 	return r.memory.GrowTo(r.requestBytes + r.reservedBytes)
 }
 
@@ -60,6 +72,14 @@ func (r *RowReservation) getAllowedSize() uint32 {
 		return 0
 	}
 	return uint32(max(responseSizeTolerance*r.reservedBytes, minAllowedResponseSize))
+}
+
+// getAllowedShare is getAllowedSize for a query node that reads keyCount of the rows.
+func (r *RowReservation) getAllowedShare(keyCount int) uint32 {
+	if r == nil || !r.isDivided {
+		return r.getAllowedSize()
+	}
+	return uint32(max(responseSizeTolerance*keyCount*(r.rowEstimate+r.vectorBytes), minAllowedResponseSize))
 }
 
 // HoldRows takes the results of encode.NewRows. Query nodes tolerate rows above the estimate, which may not fit. The

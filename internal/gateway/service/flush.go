@@ -24,8 +24,8 @@ import (
 // sealAttemptTimeout bounds the wait on a flush node that may have lost its shards. Repeating a seal call is harmless.
 const sealAttemptTimeout = time.Second
 
-// sealRetryInterval separates two attempts.
-const sealRetryInterval = 25 * time.Millisecond
+// sealRetryInterval separates the first two attempts, and doubles up to maxSealRetryInterval.
+const sealRetryInterval, maxSealRetryInterval = 25 * time.Millisecond, 500 * time.Millisecond
 
 // flusher serves the flush call.
 type flusher struct{ *backend.Cluster }
@@ -63,7 +63,7 @@ func (f *flusher) flushCollection(ctx context.Context, request *veclogv1.FlushRe
 // retryStep repeats step, with the timeouts of policy, until it succeeds, target is dropped or ctx ends.
 func (f *flusher) retryStep(ctx context.Context, target *backend.Collection, policy wait.RetryPolicy, step func(context.Context) error) error {
 	var dropErr error
-	policy.Backoff = wait.NewConstantBackoff(sealRetryInterval)
+	policy.Backoff = wait.Backoff{Initial: sealRetryInterval, Max: maxSealRetryInterval}
 	policy.IsPermanent = func(error) bool {
 		dropErr = f.Collections.CheckNotDropped(target)
 		return dropErr != nil

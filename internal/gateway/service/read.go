@@ -47,6 +47,9 @@ func (r *reader) getRows(ctx context.Context, request *veclogv1.GetRequest) (*en
 		return nil, err
 	}
 	reservation, err := fanout.ReserveRows(ctx, plan, request, len(request.Keys), 4*plan.Space.Dimension)
+	if err == nil {
+		err = reservation.DivideByKeys()
+	}
 	if err != nil {
 		return nil, err
 	}

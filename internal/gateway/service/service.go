@@ -41,7 +41,9 @@ func New(cluster *backend.Cluster, fanOut *fanout.Reader, factory promauto.Facto
 	searches, gets, exports, control := newClass("search", maxTimeout), newClass("get", maxTimeout), newClass("export", maxTimeout), newClass("control", maxTimeout)
 	conditionalWrites := newClass("conditional", maxWriteTimeout)
 	writer.conditionalPool = conditionalWrites.Pool
-	longControl := requestClass{control.Pool, longTimeout, maxTimeout}
+	// These calls wait for object storage, so in a stall they would fill any class that they shared.
+	flushes, longControl := newClass("flush", maxTimeout), newClass("long_control", maxTimeout)
+	flushes.defaultTimeout, longControl.defaultTimeout = longTimeout, longTimeout
 	snapshotService, objects := &SnapshotService{cluster, reader}, newClass("object", maxTimeout)
 
 	methods := map[string]*Method{
@@ -51,7 +53,7 @@ func New(cluster *backend.Cluster, fanOut *fanout.Reader, factory promauto.Facto
 		"WriteStream":    {Permission: security.Write, requestClass: frames},
 		"CloseProducer":  newMethod(security.Write, deletes, writer.closeProducer),
 		"GetWriteTicket": newMethod(security.Write, deletes, writer.getWriteTicket),
-		"Flush":          newMethod(security.Write, longControl, flusher.flushCollection),
+		"Flush":          newMethod(security.Write, flushes, flusher.flushCollection),
 
 		"Search":      newMethod(security.Read, searches, reader.searchRows),
 		"BatchSearch": newMethod(security.Read, searches, reader.searchBatch),

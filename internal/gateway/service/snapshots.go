@@ -29,7 +29,7 @@ const (
 	maxSnapshotDuration = 100 * 365 * 24 * time.Hour
 	// maxScheduledCount leaves room for other snapshots below limits.MaxSnapshotCount.
 	maxScheduledCount = limits.MaxSnapshotCount / 2
-	// maxSourceSize limits the request IDs and fingerprints that the catalog holds.
+	// maxSourceSize limits the fingerprints that the catalog holds.
 	maxSourceSize = 256
 )
 
@@ -82,8 +82,8 @@ func checkSnapshotDuration(field string, duration, minimum, maximum time.Duratio
 
 // resolveRequestID returns a random ID for an empty one.
 func resolveRequestID(requestID string) (string, error) {
-	if len(requestID) > maxSourceSize {
-		return "", apierror.NewInvalid("request_id: value has %d bytes, expected at most %d", len(requestID), maxSourceSize)
+	if len(requestID) > maxRequestIDSize {
+		return "", apierror.NewInvalid("request_id: value has %d bytes, expected at most %d", len(requestID), maxRequestIDSize)
 	}
 	return cmp.Or(requestID, rand.Text()), nil
 }

@@ -71,11 +71,11 @@ func buildInsertRows(request *decode.Insert, target *backend.Collection) ([]reco
 		if err != nil {
 			return nil, apierror.NewInvalid("rows[%d].vector: %v (key %.64q)", index, err, row.Key)
 		}
-		attributeOffset := len(attributeBuffer)
-		if attributeBuffer, err = request.AppendAttributes(attributeBuffer, index); err != nil {
+		storedAttributes, err := request.EncodeAttributes(&attributeBuffer, index)
+		if err != nil {
 			return nil, apierror.NewInvalid("rows[%d].%v (key %.64q)", index, err, row.Key)
 		}
-		rows[index] = record.Row{Key: aliasBytes(row.Key), Attributes: attributeBuffer[attributeOffset:], Vector: storedVector}
+		rows[index] = record.Row{Key: aliasBytes(row.Key), Attributes: storedAttributes, Vector: storedVector}
 	}
 	return rows, bindDeclaredRows(target.Attributes, rows, "attributes")
 }

@@ -16,7 +16,7 @@ type vectorConverter struct {
 	request    *veclogv1.InsertRequest
 	space      vector.Space
 	packedType vectortype.Type
-	// values is the current row, if that has a 16-bit type. converted holds the rows whose type differs from that of space.
+	// values is the current row, if that has a 16-bit type. converted holds the latest rows whose type differs from that of space.
 	values    []float32
 	converted []byte
 }
@@ -43,8 +43,9 @@ func (c *vectorConverter) convertRow(index int) ([]byte, error) {
 	if err := c.space.Validate(values); err != nil || dataType == c.space.Type {
 		return data, err
 	}
-	if c.converted == nil {
-		c.converted = make([]byte, 0, min(len(c.request.Rows)*c.space.GetVectorSize(), maxPreallocatedSize))
+	// Growing the buffer instead would leave each outgrown array to the earlier rows.
+	if size := c.space.GetVectorSize(); cap(c.converted)-len(c.converted) < size {
+		c.converted = make([]byte, 0, min((len(c.request.Rows)-index)*size, maxPreallocatedSize))
 	}
 	start := len(c.converted)
 	c.converted = c.space.Type.AppendEncoded(c.converted, values)
