@@ -4,6 +4,7 @@ import (
 	"context"
 	"slices"
 	"sync"
+	"sync/atomic"
 
 	"github.com/gunnarsen-visual/veclog/internal/base/bufferpool"
 	"github.com/gunnarsen-visual/veclog/internal/querynode/epoch"
@@ -21,11 +22,15 @@ type layerSet struct {
 	// shared is the last layer in common with the previous layerSet.
 	shared *ivf.Codebook
 	// recentRows maps each slotRow that addRecentRows has added to its *shardPostings, until the lists are settled.
-	recentRows sync.Map
+	recentRows     sync.Map
+	recentRowCount atomic.Int64
 	// encoders holds *rowEncoder.
 	encoders  sync.Pool
 	searchers bufferpool.Pool[searcher]
 }
+
+// recentRowSize estimates the bytes of an element of recentRows, with its key and its share of the map's nodes.
+const recentRowSize = 128
 
 type slotRow struct {
 	slot     postings.Slot

@@ -127,7 +127,8 @@ func (n *Node) EstimatePeakByteCount() int64 {
 }
 
 func (g *codebookLists) getByteCount() int64 {
-	return g.getLists().GetByteCount() + g.getLayers().codebook.GetByteCount()
+	layers := g.getLayers()
+	return layers.lists.GetByteCount() + layers.codebook.GetByteCount() + recentRowSize*layers.recentRowCount.Load()
 }
 
 // chooseEviction returns the largest of the node's list sets that do not serve, or else of all. It must have one.

@@ -19,6 +19,8 @@ const (
 	// A step of a relocation reads settlingStepEntryCount entries, or encodes the rows of encodingStepEntryCount.
 	settlingStepEntryCount, encodingStepEntryCount = 200_000, 16_384
 	relocationRetryDelay                           = 50 * time.Millisecond
+	// After unloadedShardTimeout, a relocation discards the entries of the shards that it waits for. They are rebuilt with their replicas.
+	unloadedShardTimeout = 30 * time.Second
 	// The newest rows are searched for a new layer's rows in steps of recentStepRowCount, until a step has under
 	// minRecentMovedRatio of the mean so far.
 	recentStepRowCount  = 2048
@@ -109,6 +111,7 @@ func (l *layerSet) addRecentRows(previous *layerSet, maxRowCount int, workers pa
 				// An incomplete shard could add the row again once the lists are settled.
 				if m.isComplete() && row.GetPosition() <= m.lastCovered.Load() && !isReplaced && l.moveRow(encoder, m.slot, row, l.codebook.GetLayer(uint32(l.shared.ListCount()-1))) {
 					l.recentRows.Store(slotRow{m.slot, row.GetPosition()}, m)
+					l.recentRowCount.Add(1)
 					count.Add(1)
 				}
 			}
@@ -139,6 +142,8 @@ type relocation struct {
 	slots map[postings.Slot]slotOwner
 	// postponedRows were not in a view of their shard.
 	postponedRows []postings.ListedRow
+	// firstRetryTime is when the postponed rows were first visited again, or zero.
+	firstRetryTime time.Time
 	// movedRows still have their earlier entries. Only settleLists uses it.
 	movedRows []postings.ListedRow
 }
@@ -177,7 +182,7 @@ func (r *relocation) runStepOrWait(workers parallel.Workers, releaseWorkers func
 func (r *relocation) runStep(workers parallel.Workers) (movedRows []postings.ListedRow) {
 	rows, lists, ctx := []postings.ListedRow{}, r.source.lists, r.target.ctx
 	if r.hasVisitedLists() {
-		rows, r.postponedRows = r.postponedRows, nil
+		rows, r.postponedRows, r.firstRetryTime = r.postponedRows, nil, cmp.Or(r.firstRetryTime, time.Now())
 	}
 	appendRows, entryCount := lists.AppendRows, encodingStepEntryCount
 	if r.source == r.target {
@@ -218,6 +223,11 @@ func (r *relocation) moveRows(rows []postings.ListedRow) (moved, postponed []pos
 	}
 	view, isLoaded := owner.shard.acquireView()
 	if !isLoaded {
+		// The mutex is held while a rebuilt replica adds its rows, which then ends the wait.
+		if !r.firstRetryTime.IsZero() && time.Since(r.firstRetryTime) > unloadedShardTimeout && owner.shard.mutex.TryLock() {
+			defer owner.shard.mutex.Unlock()
+			owner.shard.removePostingsLocked(func(m *shardPostings) bool { return m == owner.postings })
+		}
 		return nil, rows
 	}
 	defer view.Release()
@@ -255,6 +265,7 @@ func (g *codebookLists) settleLists(ctx context.Context) (hasWork bool) {
 		}
 		if r.movedRows = nil; r.isComplete() && r.target.lists.FinishSettling(ctx, getRoutineWorkers()) == nil {
 			r.target.recentRows.Clear()
+			r.target.recentRowCount.Store(0)
 			g.settling = nil
 			g.collection.logger.Info("every row is in the list that the extensions give it")
 			return false
