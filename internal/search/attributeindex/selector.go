@@ -28,7 +28,8 @@ const (
 func GetColumnName(path []string) string { return strings.Join(path, pathSeparator) }
 
 func lookupColumn(encodedAttributes []byte, columnName string) (value attributes.Value, exists bool) {
-	if len(columnName) > attributes.MaxSize {
+	// This bounds the work by the size of the row, whatever name a request has chosen.
+	if len(columnName) > len(encodedAttributes) {
 		return value, false
 	}
 	path := make([]string, 0, 4)
