@@ -8,6 +8,7 @@ import (
 	"github.com/stretchr/testify/require"
 	"pgregory.net/rapid"
 
+	"github.com/gunnarsen-visual/veclog/internal/base/knownbug"
 	"github.com/gunnarsen-visual/veclog/internal/cluster/rpc/metapb"
 )
 
@@ -209,6 +210,7 @@ func TestMoveToANodeThatCannotBuildListsBlocksNothing(t *testing.T) {
 
 	m.QueryNodes[1].Draining = true
 	require.Equal(t, map[[2]string]int{{"n001", failed}: m.policy.MaxMovesPerNode}, planMoves(), "a drain without another target waits")
+	knownbug.ExpectFailure(t, func(t require.TestingT) { require.Zero(t, countShards("n001"), "the wait of the drain has no limit") })
 
 	m.QueryNodes[2].Liveness = Dead
 	planMoves()
