@@ -25,7 +25,9 @@ func TestUnpublishedExtensionIsNotCollectedAndIsReplacedIfLost(t *testing.T) {
 	c.writeRows(baseRowCount, rowCount, c.generator.SelectTopic(synthetic.UnseenTopic).FillRow)
 	var paths []string
 	harness.WaitUntil(t, "an extension is stored", func() bool {
-		paths = slices.DeleteFunc(c.listIndexKeys(), func(path string) bool { return !strings.HasSuffix(path, ".codebook") || strings.HasSuffix(path, baseKey) })
+		paths = slices.DeleteFunc(c.listIndexKeys(), func(path string) bool {
+			return !strings.HasSuffix(path, ".codebook") || strings.HasSuffix(path, baseKey)
+		})
 		return len(paths) > 0
 	})
 

@@ -2,12 +2,17 @@ package test
 
 import (
 	"fmt"
+	"os"
+	"reflect"
 	"testing"
 
 	"github.com/stretchr/testify/require"
 
 	"github.com/gunnarsen-visual/veclog/client"
+	"github.com/gunnarsen-visual/veclog/internal/base/knownbug"
 	"github.com/gunnarsen-visual/veclog/internal/bench/synthetic"
+	"github.com/gunnarsen-visual/veclog/internal/cluster/rpc/metapb"
+	"github.com/gunnarsen-visual/veclog/test/harness"
 )
 
 // resultPage omits the position, which writes advance.
@@ -101,4 +106,76 @@ func TestUnfilteredSearchOfFewRowsIsExact(t *testing.T) {
 		}
 	}
 	require.Positive(t, c.sumListMetric("searches_total"))
+}
+
+func TestPagesOfIdenticalVectorsAreTheSameWhicheverNodesAnswer(t *testing.T) {
+	const distinctRowCount, rowCount = 5000, 7400
+	c := startGroupOfThree(t, trainingRowCount)
+	c.writeRows(0, distinctRowCount, c.generator.FillRow)
+	c.waitForNewCodebook(nil)
+	// Two shards together have over 1,024 copies. They are written in the reverse order of their keys.
+	for end := uint64(rowCount); end > distinctRowCount; end -= 200 {
+		c.writeRows(end-200, end, func(output []float32, _ uint64) {
+			c.generator.FillQuery(output, 0)
+			output[0] += 0.05
+		})
+	}
+	c.cluster.PauseNodes("meta")
+	expected := c.readPages(client.Query{}, 1, 3)
+	for _, node := range c.cluster.SelectNodes("query") {
+		c.cluster.PauseNodes(node.Name)
+		require.Equal(t, expected, c.readPages(client.Query{}, 1, 3), "without %s", node.Name)
+		c.cluster.ResumeNodes(node.Name)
+	}
+}
+
+// expectRepeatedHits reads the first page of each query before change, and the second after it.
+func expectRepeatedHits(t *testing.T, queryNodeCount int, change func(*syntheticCollection)) {
+	c := startSyntheticCollection(t, buildIndexConfig(queryNodeCount), client.Collection{})
+	c.writeRows(0, trainingRowCount+1000, c.generator.FillRow)
+	c.waitForNewCodebook(nil)
+	const queryCount = 150
+	query := client.Query{TargetRecall: 0.5}
+	before := c.readPages(query, queryCount, 2)
+	requireNoRepeatedHit(t, before)
+	change(c)
+	after := c.readPages(query, queryCount, 2)
+	for queryIndex := range after {
+		after[queryIndex][0] = before[queryIndex][0]
+	}
+	knownbug.ExpectFailure(t, func(t require.TestingT) { requireNoRepeatedHit(t, after) })
+}
+
+func TestPagesRepeatNoHitAcrossAMoveOfShards(t *testing.T) {
+	expectRepeatedHits(t, 3, func(c *syntheticCollection) {
+		output, err := c.cluster.RunCommand("drain", c.cluster.SelectNodes("query")[0].Name)
+		require.NoError(t, err, output)
+		c.WaitUntilIndexReady()
+	})
+}
+
+func TestPagesRepeatNoHitAcrossALossOfLists(t *testing.T) {
+	expectRepeatedHits(t, 1, func(c *syntheticCollection) {
+		c.cluster.PauseNodes("flush")
+		for _, path := range c.listIndexKeys() {
+			require.NoError(t, os.RemoveAll(path))
+		}
+		c.cluster.RestartNodes("query")
+		require.True(t, c.isSearchExact())
+	})
+}
+
+func TestPagesRepeatNoHitAcrossACalibration(t *testing.T) {
+	expectRepeatedHits(t, 1, func(c *syntheticCollection) {
+		before := c.readPages(client.Query{TargetRecall: 0.5}, 30, 1)
+		store, _ := c.cluster.OpenMetadata()
+		require.NoError(t, store.UpdateIndex(t.Context(), c.id, func(index *metapb.Index) bool {
+			// Only a codebook of 100,000 rows uses a calibration.
+			index.Codebook.RowCount, index.Calibration = 100_000, &metapb.Calibration{CodebookId: index.Codebook.Id, Difficulty: 2}
+			return true
+		}))
+		harness.WaitUntil(t, "searches use the calibration", func() bool {
+			return !reflect.DeepEqual(before, c.readPages(client.Query{TargetRecall: 0.5}, 30, 1))
+		})
+	})
 }

@@ -128,6 +128,9 @@ func (n *queryNode) scanShards(ctx context.Context, space vector.Space, shards [
 		} else {
 			results[index].response, results[index].err = buildExactResponse(input.views, coverage, input.sources.LocateHits(hits[index]), &queries[index])
 		}
+		if response := results[index].response; response != nil {
+			response.IsQueryVectorOutdated = queries[index].row.isOutdated(coverage, func(viewIndex int) *replica.View { return &input.views[viewIndex] })
+		}
 	})
 	return results
 }

@@ -32,6 +32,8 @@ type searchQuery struct {
 	// sharedPlan may be nil.
 	sharedPlan  *querypb.SearchPlan
 	returnsPlan bool
+	// row is nil unless the search is by a key of its shards.
+	row *queryRow
 	// deadline may be zero.
 	deadline time.Time
 	// method is that of the current attempt.

@@ -43,6 +43,7 @@ func (n *queryNode) runSearch(ctx context.Context, index *liveindex.Collection, 
 			return nil, attempt.err
 		case attempt.response != nil:
 			attempt.response.QueueWaitNs, attempt.response.Coverage.LagMs = uint64(waitTime), n.lagMs.Load()
+			attempt.response.OmitsDuplicates = attempt.omitsDuplicates
 			return attempt.response, nil
 		case attempt.lacksLists:
 			plan = index.PlanWithoutLists()
@@ -73,7 +74,8 @@ type listAttempt struct {
 	err                           error
 	lacksLists, needsPrefiltering bool
 	// isOutdated means that the attempt was canceled, because the codebook has been extended meanwhile.
-	isOutdated bool
+	isOutdated      bool
+	omitsDuplicates bool
 }
 
 func (a *listAttempt) run(core *scheduler.Core) {
@@ -128,6 +130,9 @@ func (a *listAttempt) run(core *scheduler.Core) {
 		if a.err = checkCorruption(read.views); a.err == nil {
 			a.response, a.err = results.buildResponse(coverage, a.query, !isExact)
 		}
+		if a.err == nil {
+			a.response.IsQueryVectorOutdated = a.query.row.isOutdated(coverage, func(index int) *replica.View { return read.views[index] })
+		}
 	}
 }
 
@@ -164,7 +169,7 @@ func (a *listAttempt) searchStages(
 		if !isAnswered {
 			return false, false, err
 		}
-		isExact = isExact && result.IsExact
+		isExact, a.omitsDuplicates = isExact && result.IsExact, a.omitsDuplicates || result.OmitsDuplicates
 		if results.addStage(result.Hits); exported != nil {
 			search.ExportStage(exported)
 		}

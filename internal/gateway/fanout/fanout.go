@@ -86,6 +86,8 @@ type fanOut[Response queryResponse] struct {
 	tokenErrors chan error
 	responses   []Response
 	lastFailure error
+	// separatesPlannedSets is set once a planned call of several sets has omitted duplicates, which calls of other sets would not.
+	separatesPlannedSets bool
 }
 
 // ReadShards returns responses that together cover each of query.Shards exactly once, and their position token.
@@ -304,6 +306,11 @@ func getQueueWait(response queryResponse) time.Duration {
 	return 0
 }
 
+func omitsDuplicates(response queryResponse) bool {
+	search, isSearch := response.(interface{ GetOmitsDuplicates() bool })
+	return isSearch && search.GetOmitsDuplicates()
+}
+
 // getReferenceDuration returns how long a healthy node takes for call. That is the longest earlier call of the search, which has
 // the same cost. If there is none, or the same node has answered it, it is the latency of the node's mirrors.
 func (f *fanOut[Response]) getReferenceDuration(call *replicaCall) (reference time.Duration) {
@@ -348,7 +355,11 @@ func (f *fanOut[Response]) acceptResponse(call *replicaCall, response Response) 
 	}
 	if f.tracker.phase.planningSet != nil {
 		f.tracker.phase = getSecondPhase(f.reader.getRoutes(f.plan.Collection), response.GetCoverage().Plan)
+		f.tracker.phase.separatesSets = f.tracker.phase.separatesSets || f.separatesPlannedSets
 		f.preferMirrors()
+	} else if f.tracker.phase.plan != nil && !f.tracker.phase.separatesSets && omitsDuplicates(response) && len(call.shards) > len(call.firstSet.shards) {
+		f.separatesPlannedSets = true
+		f.restart()
 	}
 	return nil
 }

@@ -37,6 +37,8 @@ type searchResult struct {
 	ranking                   []*querypb.Hit
 	position                  string
 	isApproximate, lacksLists bool
+	// isQueryVectorOutdated means that the row of a search by key has changed since its vector was read.
+	isQueryVectorOutdated bool
 	// queueWait is that of the planning node, plus the longest of the others.
 	queueWait time.Duration
 }
@@ -72,7 +74,7 @@ func (h hitRead) sendCall(ctx context.Context, client querypb.QueryClient, selec
 	}
 	// Package searchstream carries this call to querynode's Search.
 	response, err := client.Search(ctx, &querypb.SearchRequest{
-		Selection: selection, Vector: query.Vector, TopK: topKs[len(topKs)-1], EarlierTopKs: topKs[:len(topKs)-1],
+		Selection: selection, Vector: query.Vector, Key: query.Key, TopK: topKs[len(topKs)-1], EarlierTopKs: topKs[:len(topKs)-1],
 		Filter: query.Filter, MaxDistance: query.MaxDistance, GroupBy: query.GroupBy, GroupSize: query.GroupSize,
 		Exact: query.Exact, TargetRecall: query.TargetRecall, IsBackground: query.IsBackground,
 		IncludeVector: query.IncludeVector, OutputAttributes: query.OutputAttributes, OmitAttributes: query.OmitAttributes,
@@ -115,6 +117,7 @@ func (r *reader) findBestHits(
 	var planningWait time.Duration
 	for _, response := range responses {
 		result.isApproximate = result.isApproximate || response.IsApproximate
+		result.isQueryVectorOutdated = result.isQueryVectorOutdated || response.IsQueryVectorOutdated
 		result.lacksLists = result.lacksLists || response.Coverage.LacksLists
 		if result.queueWait = max(result.queueWait, planningWait+time.Duration(response.QueueWaitNs)); response.isFirstRound {
 			planningWait = result.queueWait

@@ -3,6 +3,7 @@ package service
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"math"
 	"slices"
@@ -25,6 +26,8 @@ import (
 )
 
 const defaultTopK = 10
+
+var errQueryVectorOutdated = errors.New("the row of a search by key has changed since its vector was read")
 
 func (r *reader) searchRows(ctx context.Context, request *veclogv1.SearchRequest) (*encode.Rows, error) {
 	plan, err := r.PlanRead(ctx, request)
@@ -68,6 +71,15 @@ func checkSearchGate(ctx context.Context, gate *admission.SearchGate) error {
 
 // runSearch answers a request that has passed validateSearch and checkSearchGate.
 func (r *reader) runSearch(ctx context.Context, plan *fanout.Plan, request *veclogv1.SearchRequest, gate *admission.SearchGate) (_ *encode.Rows, position string, err error) {
+	for {
+		// Each attempt fails with another error once ctx has ended.
+		if response, position, err := r.attemptSearch(ctx, plan, request, gate); !errors.Is(err, errQueryVectorOutdated) {
+			return response, position, err
+		}
+	}
+}
+
+func (r *reader) attemptSearch(ctx context.Context, plan *fanout.Plan, request *veclogv1.SearchRequest, gate *admission.SearchGate) (_ *encode.Rows, position string, err error) {
 	queryVector, err := r.resolveQueryVector(ctx, plan, request)
 	if err != nil {
 		return nil, "", err
@@ -85,7 +97,7 @@ func (r *reader) runSearch(ctx context.Context, plan *fanout.Plan, request *vecl
 		return nil, "", err
 	}
 	query := &querypb.SearchRequest{
-		Vector: queryVector, Filter: request.Filter, MaxDistance: request.MaxDistance,
+		Vector: queryVector, Key: request.Key, Filter: request.Filter, MaxDistance: request.MaxDistance,
 		Exact: request.Exact, TargetRecall: request.GetTargetRecall(),
 		IncludeVector: request.IncludeVector, OutputAttributes: request.OutputAttributes, OmitAttributes: request.OmitAttributes,
 	}
@@ -100,6 +112,9 @@ func (r *reader) runSearch(ctx context.Context, plan *fanout.Plan, request *vecl
 		return nil, "", err
 	}
 	gate.FinishSearch(time.Now(), ticket, &admission.SearchOutcome{QueueWait: best.queueWait, IsExact: !best.isApproximate, LacksLists: best.lacksLists})
+	if best.isQueryVectorOutdated {
+		return nil, "", errQueryVectorOutdated
+	}
 	if r.usesIndex(plan, request.Exact) {
 		r.RecallMeter.RecordSearch(plan.Schema.Id, query, best.buildAnswer(offset+topK))
 	}

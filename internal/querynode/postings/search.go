@@ -72,7 +72,9 @@ type Result struct {
 	// Hits ascend by distance, then by key.
 	Hits []replica.Hit
 	// IsExact means that every live row that passes the filter was rescored.
-	IsExact                                                        bool
+	IsExact bool
+	// OmitsDuplicates means that only some of many identical vectors were considered. Which ones depends on all the views.
+	OmitsDuplicates                                                bool
 	ProbeCount, ScannedRowCount, RefinedRowCount, RescoredRowCount int
 }
 
@@ -189,7 +191,7 @@ func (s *Searcher) continueSearch(ctx context.Context, query *Query) (Result, er
 func (s *Searcher) buildResult(isExhausted bool) Result {
 	finder, scanner := &s.finder, &s.finder.refiner.scanner
 	isExact := isExhausted && scanner.hasScannedAllLists() && !finder.hasHiddenDuplicates
-	return Result{s.hits, isExact, scanner.probeCount, scanner.scannedRowCount, len(finder.refiner.rows), s.rescoredRowCount}
+	return Result{s.hits, isExact, finder.hasHiddenDuplicates, scanner.probeCount, scanner.scannedRowCount, len(finder.refiner.rows), s.rescoredRowCount}
 }
 
 // Reset drops the references to the memory of the previous search.
