@@ -213,3 +213,133 @@ An entry is **current** if its decision still holds, **superseded** if a later o
 | [caveats](caveats.md) | The manual's warnings, read as bugs | Current |
 | [gateway-split](gateway-split.md) | Dividing the gateway's largest type | Current |
 | [layout](layout.md) | Grouping packages by role | Current |
+
+## Bugs
+
+Each entry gives the finder, the symptom, the cause, the fix and its cost. An **open** bug has a test that is expected to fail.
+
+| Entry | Subject | Status |
+|---|---|---|
+| [write-tickets](write-tickets.md) | An attempt that outlived the retry table was applied again | Fixed |
+| [late-filter-delete](late-filter-delete.md) | A late attempt of a delete by filter removed newer rows | Fixed |
+| [abandoned-write-fence](abandoned-write-fence.md) | A close or a lowest pending sequence did not reach every shard | Fixed |
+| [late-write-successor](late-write-successor.md) | A late write without a ticket or ID reaches the successor of a dropped collection | Open |
+| [import-producer-fence](import-producer-fence.md) | A batch of a killed import replaced the rows of its successor | Fixed |
+| [filter-delete-outcome](filter-delete-outcome.md) | A failed delete by filter denied its deletes | Fixed |
+| [slow-update-starvation](slow-update-starvation.md) | A slow update starved beside inserts of its key | Fixed |
+| [slow-link-failover](slow-link-failover.md) | A large call moved between healthy gateways until its deadline | Fixed |
+| [python-close-during-write](python-close-during-write.md) | Python writes failed without the outcomes of their rows | Fixed |
+| [python-write-after-main-thread](python-write-after-main-thread.md) | A large Python write failed once the main thread had ended | Fixed |
+| [python-request-splitting](python-request-splitting.md) | Python's resend of another client's request wrote its rows again | Fixed |
+| [late-catalog-calls](late-catalog-calls.md) | A late attempt undid a later catalog call | Fixed |
+| [false-deletion-success](false-deletion-success.md) | A deletion that removed nothing succeeded | Fixed |
+| [drop-lost-response](drop-lost-response.md) | A drop that took effect returned "not found" | Fixed |
+| [canceled-restore-restart](canceled-restore-restart.md) | A waiting client restarted a canceled restore | Fixed |
+| [outdated-alias-description](outdated-alias-description.md) | An alias was described as its former target | Fixed |
+| [recreated-collection-not-found](recreated-collection-not-found.md) | An existing collection was reported as absent | Fixed |
+| [alias-of-dropped-name](alias-of-dropped-name.md) | An alias took a dropped collection's name too early | Fixed |
+| [outdated-key-file](outdated-key-file.md) | An outdated key file made compaction drop live rows | Fixed |
+| [scan-page-requirement](scan-page-requirement.md) | Later scan pages dropped the first page's requirement | Fixed |
+| [search-by-key-session](search-by-key-session.md) | A search by key missed the client's own insert | Fixed |
+| [session-eviction](session-eviction.md) | A client lost its token after a fifth alias target | Fixed |
+| [reembed-takedown](reembed-takedown.md) | `reembed.py` brought taken-down photos back | Fixed |
+| [scope-condition-leak](scope-condition-leak.md) | A condition revealed rows outside a key's scope | Fixed |
+| [audit-log-omissions](audit-log-omissions.md) | The audit log omitted fields and calls | Fixed |
+| [revocation-with-invalid-certificate](revocation-with-invalid-certificate.md) | A revoked key stayed valid beside an invalid certificate | Fixed |
+| [scan-large-double](scan-large-double.md) | A Python scan returned a large double as an integer | Fixed |
+| [batch-search-data-frame](batch-search-data-frame.md) | `batch_search` searched for the columns of a data frame | Fixed |
+| [python-time-conversion](python-time-conversion.md) | Python stored some times wrongly | Fixed |
+| [python-signal-timeout](python-signal-timeout.md) | Python suppressed a signal handler's `TimeoutError` | Fixed |
+| [fork-with-probe](fork-with-probe.md) | Forked Python workers crashed while a gateway was paused | Fixed |
+| [fork-after-close](fork-after-close.md) | The delay before a fork is a guess | Open |
+| [backup-skipped-segments](backup-skipped-segments.md) | A backup skipped segments after a transient error | Fixed |
+| [backup-outdated-catalog](backup-outdated-catalog.md) | A backup trusted a gateway's outdated catalog | Fixed |
+| [backup-renamed-collection](backup-renamed-collection.md) | A backup omitted a collection that was renamed meanwhile | Fixed |
+| [backup-replaced-intact-segments](backup-replaced-intact-segments.md) | A backup destroyed segments of an earlier backup | Fixed |
+| [backup-unmounted-target](backup-unmounted-target.md) | A backup to an unmounted volume succeeded | Fixed |
+| [restore-dropped-written-target](restore-dropped-written-target.md) | A restore dropped its target with an acknowledged row | Fixed |
+| [restore-partial-undrop](restore-partial-undrop.md) | A restore published a partly copied undrop | Fixed |
+| [restore-omitted-intact-segments](restore-omitted-intact-segments.md) | Accepted data loss omitted intact segments | Fixed |
+| [restore-erasure-deadline](restore-erasure-deadline.md) | Restoring a store restarted the erasure deadline | Fixed |
+| [recover-wrong-store](recover-wrong-store.md) | A recovery published objects outside the cluster's store | Fixed |
+| [snapshots-over-broken-links](snapshots-over-broken-links.md) | One broken link stopped snapshots, drops and flush calls | Fixed |
+| [snapshot-without-placement](snapshot-without-placement.md) | A snapshot of a new collection was empty | Fixed |
+| [expiry-batch-size](expiry-batch-size.md) | Large schemas stopped every expiry | Fixed |
+| [wal-salvage-without-identity](wal-salvage-without-identity.md) | A recovery kept nothing of a WAL without its identity file | Fixed; a lost snapshot frame is open |
+| [checkpoint-record-outdated-catalog](checkpoint-record-outdated-catalog.md) | A checkpoint record vouched for an outdated catalog | Fixed |
+| [checkpoint-record-of-dropped-collection](checkpoint-record-of-dropped-collection.md) | A drop replaced checkpoint records by zeros | Fixed |
+| [restore-lost-settings](restore-lost-settings.md) | A copy of a live store lost the index and the schedule | Fixed |
+| [restore-dropped-namesake](restore-dropped-namesake.md) | A drop without a quorum could not be restored once its name was reused | Fixed |
+| [restore-scan-secret](restore-scan-secret.md) | A restored scan secret reordered scans during an upgrade | Fixed |
+| [drop-during-upgrade](drop-during-upgrade.md) | A drop lost writes at feature version 2 | Fixed |
+| [undrop-stalls](undrop-stalls.md) | One faulty flush node or index object stalled an undrop | Fixed |
+| [corrupt-upload-spool](corrupt-upload-spool.md) | A corrupt spool file was uploaded and committed | Fixed |
+| [s3-upload-confirmation](s3-upload-confirmation.md) | An upload counted as stored without a confirmation | Fixed |
+| [s3-errors-as-empty-answers](s3-errors-as-empty-answers.md) | Store errors passed for empty listings and absent objects | Fixed |
+| [mapped-segment-truncation](mapped-segment-truncation.md) | Garbage collection truncated a mapped segment | Fixed |
+| [export-erased-versions](export-erased-versions.md) | A repeated export erased the versions of an earlier one | Fixed |
+| [export-takeover-fencing](export-takeover-fencing.md) | A replaced export changed the output of its successor | Fixed |
+| [export-parquet-checksums](export-parquet-checksums.md) | Exported Parquet files had no checksums | Fixed |
+| [export-special-files](export-special-files.md) | An export replaced a symbolic link or a pipe | Fixed |
+| [export-url-as-path](export-url-as-path.md) | An export took a URL for a relative path | Fixed |
+| [export-literal-dotted-names](export-literal-dotted-names.md) | Rows of 0daf24f were exported but not importable | Fixed |
+| [import-part-order](import-part-order.md) | Hexadecimal part files were imported out of order | Fixed |
+| [import-empty-key-prefix](import-empty-key-prefix.md) | An empty `--key-prefix` acted as `--replace` | Fixed |
+| [import-unfinished-job-files](import-unfinished-job-files.md) | A shell glob imported an unfinished export | Fixed |
+| [import-data-skipped-as-metadata](import-data-skipped-as-metadata.md) | A data file with an invalid first row was skipped as metadata | Fixed |
+| [import-changed-content](import-changed-content.md) | Resumption missed a changed file | Fixed |
+| [import-replaced-inputs](import-replaced-inputs.md) | Inputs that were replaced during an import were mixed | Fixed |
+| [import-stale-checkpoint](import-stale-checkpoint.md) | A resumed import skipped rows that were no longer stored | Fixed |
+| [import-document-with-two-lists](import-document-with-two-lists.md) | A JSON document lost the deeper of two lists of rows | Fixed |
+| [import-glob-negation](import-glob-negation.md) | The glob `[!a]*` selected the opposite of a shell | Fixed |
+| [import-empty-zstd-file](import-empty-zstd-file.md) | A zstd file of zero bytes imported as no rows | Fixed |
+| [import-keys-byte-order-mark](import-keys-byte-order-mark.md) | A byte order mark became part of a key | Fixed |
+| [import-partition-above-input](import-partition-above-input.md) | A partition above a plain directory was dropped | Fixed |
+| [import-nan-partition](import-nan-partition.md) | One NaN turned a partition column into text | Fixed |
+| [import-pandas-partition-types](import-pandas-partition-types.md) | Partition columns lost their pandas types | Fixed |
+| [import-large-parquet-pages](import-large-parquet-pages.md) | DuckDB's default Parquet files were refused as corrupt | Fixed |
+| [import-unsupported-parquet-encoding](import-unsupported-parquet-encoding.md) | An unsupported Parquet encoding was reported as corruption | Fixed |
+| [import-nested-durations](import-nested-durations.md) | Durations in Parquet lists were misread or refused | Fixed |
+| [import-overload-on-slow-link](import-overload-on-slow-link.md) | Overload ended an import on a slow link | Fixed |
+| [import-dotted-column-resumption](import-dotted-column-resumption.md) | An import without keys refused its own rows | Fixed |
+| [import-rows-before-an-error](import-rows-before-an-error.md) | A repeated import without keys omitted the rows before an invalid one | Fixed |
+| [import-concurrent-partition-types](import-concurrent-partition-types.md) | Concurrent first imports can store two types for a partition column | Open |
+| [alias-switch-old-gateway](alias-switch-old-gateway.md) | An alias switch ignored a gateway of release 0daf24f | Fixed |
+| [condition-outcomes](condition-outcomes.md) | A condition skipped a row that passed it, and a skipped row failed an update | Fixed |
+| [declared-timestamp-operand-order](declared-timestamp-operand-order.md) | Equality with a declared timestamp depended on the order of its operands | Fixed |
+| [dotted-names-filter-limits](dotted-names-filter-limits.md) | Each dotted name halved the limits of a filter | Fixed |
+| [drain-last-meta-voter](drain-last-meta-voter.md) | Drains could remove the last meta voter | Fixed |
+| [drained-gateway-fence](drained-gateway-fence.md) | A drained gateway was skipped by every fence | Fixed |
+| [drained-log-nodes-alias-lease](drained-log-nodes-alias-lease.md) | Drained log nodes renewed a partitioned gateway's alias lease | Fixed |
+| [filter-cache-memory](filter-cache-memory.md) | Cached filters retained hundreds of times their size | Fixed |
+| [filter-compilation-admission](filter-compilation-admission.md) | Filter compilation had no admission | Fixed |
+| [filter-silent-mismatches](filter-silent-mismatches.md) | Five filter forms silently matched the wrong rows | Fixed |
+| [filter-white-space](filter-white-space.md) | White space made compilation quadratic | Fixed |
+| [log-dead-learner](log-dead-learner.md) | A dead learner blocked its replacement and its drain | Fixed |
+| [log-diverged-consumers](log-diverged-consumers.md) | Consumers missed a position that was assigned again | Fixed |
+| [log-four-voters](log-four-voters.md) | A repair passed through four voters | Fixed |
+| [log-full-disk](log-full-disk.md) | A repair filled a log disk, and its node exited at every start | Fixed |
+| [log-readiness-during-moves](log-readiness-during-moves.md) | An emptied log node was ready before its groups were repaired | Fixed |
+| [log-reinstated-voter](log-reinstated-voter.md) | A leader removed a voter whose disk was reinstated | Fixed |
+| [log-restart-verification](log-restart-verification.md) | A restarted log replica voted without its last write | Fixed |
+| [log-shard-backlog-seal](log-shard-backlog-seal.md) | A shard at its backlog limit got no early seal | Fixed |
+| [log-stale-refusal](log-stale-refusal.md) | Status reported refused inserts long after they had ended | Fixed |
+| [log-stored-entry-shares](log-stored-entry-shares.md) | One shard could take all stored entries | Fixed |
+| [meta-corrupt-database](meta-corrupt-database.md) | A meta node served a corrupt database | Fixed |
+| [meta-disk-rollback](meta-disk-rollback.md) | A meta node voted with an old disk | Open |
+| [meta-full-disk](meta-full-disk.md) | A full disk made a meta node give up its vote | Fixed |
+| [meta-hung-disk](meta-hung-disk.md) | A meta node with a hung disk was ready and healthy | Fixed |
+| [meta-move-disconnects-nodes](meta-move-disconnects-nodes.md) | Moving the only meta node disconnected the running nodes | Fixed |
+| [meta-ready-without-quorum](meta-ready-without-quorum.md) | A meta node without a quorum was ready | Fixed |
+| [meta-rejoin-after-replacement](meta-rejoin-after-replacement.md) | A meta node whose peers were replaced could not rejoin | Fixed |
+| [meta-rollback-with-witness](meta-rollback-with-witness.md) | A slightly old meta disk erased a change although its witness was up | Fixed |
+| [oversized-get-memory](oversized-get-memory.md) | An oversized get held uncounted memory | Fixed |
+| [pending-flushes](pending-flushes.md) | Pending flush calls caused refusals of status and new clients | Fixed |
+| [placement-on-drained-log-nodes](placement-on-drained-log-nodes.md) | A new collection was placed on drained log nodes | Fixed |
+| [repeated-flags](repeated-flags.md) | A second `--set` discarded the first | Fixed |
+| [replaced-gateway-fence](replaced-gateway-fence.md) | A gateway's replacement confirmed fences for it | Fixed |
+| [restart-script-rollback](restart-script-rollback.md) | `restart.sh` could not roll back a broken pod | Fixed |
+| [single-request-memory](single-request-memory.md) | One request took many times its size | Fixed |
+| [snapshot-request-id](snapshot-request-id.md) | Snapshots refused a valid request ID | Fixed |
+| [torn-member-state](torn-member-state.md) | A kill and a power loss could tear `member.json` | Fixed |
+| [update-nested-dotted-name](update-nested-dotted-name.md) | An update changed a name that its path does not read | Fixed |

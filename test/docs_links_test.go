@@ -65,7 +65,7 @@ func TestMarkdownLinksResolve(t *testing.T) {
 
 func TestJournalIndexListsEachEntryWithAStatus(t *testing.T) {
 	t.Parallel()
-	rowPattern := regexp.MustCompile(`(?m)^\| \[[\w-]+\]\(([\w-]+\.md)\) \| .+ \| (?:Current|Rejected|Superseded by \[)`)
+	rowPattern := regexp.MustCompile(`(?m)^\| \[[\w-]+\]\(([\w-]+\.md)\) \| .+ \| (?:Current|Rejected|Fixed|Open|Superseded by \[)`)
 	listedNames := append(findInMarkdown(t, "../journal/README.md", rowPattern), "README.md")
 	var fileNames []string
 	for _, path := range listMarkdownFiles(t, "journal") {
