@@ -41,21 +41,27 @@ func newS3Client(parameters url.Values, retryTimeout time.Duration) (*s3Client, 
 	}
 	// MaxRetries counts attempts. minio-go would repeat no broken body, and would hide from Create that it has repeated a PUT.
 	c := &s3Client{host: endpoint.Host, retryTimeout: retryTimeout, options: minio.Options{Secure: endpoint.Scheme == "https", MaxRetries: 1}}
-	switch source := parameters.Get("credentials"); source {
-	case "", "env":
-		c.options.Creds = credentials.NewEnvAWS()
-	case "iam":
-		c.options.Creds = credentials.NewIAM("")
-	default:
-		return nil, fmt.Errorf("credentials is %q, expected env or iam", source)
-	}
 	transport, err := minio.DefaultTransport(c.options.Secure)
 	if err != nil {
 		return nil, err
 	}
+	switch source := parameters.Get("credentials"); source {
+	case "", "env":
+		c.options.Creds = credentials.NewEnvAWS()
+	case "iam":
+		c.options.Creds = newIAMCredentials("", transport)
+	default:
+		return nil, fmt.Errorf("credentials is %q, expected env or iam", source)
+	}
 	transport.MaxIdleConnsPerHost, c.options.Transport = s3IdleConnectionCount, validatingTransport{transport}
 	return c, c.setRegion(cmp.Or(parameters.Get("region"),
 		os.Getenv("AWS_REGION"), os.Getenv("AWS_DEFAULT_REGION"), s3utils.GetRegionFromURL(*endpoint), "us-east-1"))
+}
+
+// newIAMCredentials keeps the requests for credentials out of the validatingTransport, because their responses are not S3 results.
+// An empty endpoint selects that of the environment.
+func newIAMCredentials(endpoint string, transport *http.Transport) *credentials.Credentials {
+	return credentials.New(&credentials.IAM{Endpoint: endpoint, Client: &http.Client{Transport: transport}})
 }
 
 func (c *s3Client) setRegion(region string) error {
