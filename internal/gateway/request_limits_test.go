@@ -4,7 +4,9 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"io"
 	"net/http"
+	"strings"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -16,7 +18,9 @@ import (
 	"google.golang.org/grpc/status"
 
 	"github.com/gunnarsen-visual/veclog/api/veclogv1"
+	"github.com/gunnarsen-visual/veclog/internal/base/knownbug"
 	"github.com/gunnarsen-visual/veclog/internal/cluster/rpc/querypb"
+	"github.com/gunnarsen-visual/veclog/internal/cluster/rpc/transfer"
 	"github.com/gunnarsen-visual/veclog/internal/gateway/admission"
 )
 
@@ -87,4 +91,18 @@ func TestGetReservesWhatAllQueryNodesMayReturn(t *testing.T) {
 	_, err := gateway.service.serveCall(t.Context(), "Get", request)
 	require.NoError(t, err)
 	require.NotZero(t, callCount.Load())
+}
+
+func TestTimedOutResponseLeavesNoUncountedBytes(t *testing.T) {
+	// clientWindowSize is what the client of sendRaw receives without reading.
+	const clientWindowSize = 64 << 10
+	gateway := startGatewayWithTimeouts(t, smallLimit, transfer.Timeouts{Idle: 2 * time.Second, Total: time.Hour})
+	response := gateway.startRead(t.Context(), true, "Get", gateway.insertRowsWithAttribute(30, strings.Repeat("x", 16_000)))
+	defer response.Body.Close()
+	gateway.waitUntilReleased("Get")
+	// A reset of the stream would be a correct end too.
+	receivedSize, _ := io.Copy(io.Discard, response.Body)
+	knownbug.ExpectFailure(t, func(t require.TestingT) {
+		require.LessOrEqual(t, int(receivedSize)-clientWindowSize, transfer.MaxQueuedSize)
+	})
 }
