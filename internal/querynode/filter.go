@@ -2,7 +2,11 @@ package querynode
 
 import (
 	"context"
+	"errors"
 	"sync/atomic"
+
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
 
 	"github.com/gunnarsen-visual/veclog/internal/querynode/postings"
 	"github.com/gunnarsen-visual/veclog/internal/querynode/replica"
@@ -19,15 +23,23 @@ type rowFilter struct {
 }
 
 // compileRowFilter returns nil for an empty expression.
-func compileRowFilter(expression string) (*rowFilter, error) {
+func compileRowFilter(ctx context.Context, expression string) (*rowFilter, error) {
 	if expression == "" {
 		return nil, nil
 	}
-	compiled, err := filter.Compile(expression)
+	compiled, err := filter.CompileContext(ctx, expression, filter.Options{})
 	if err != nil {
 		return nil, err
 	}
 	return &rowFilter{compiled: compiled}, nil
+}
+
+// convertRequestError returns the status of a request that is invalid, or whose context ended before its filter was compiled.
+func convertRequestError(ctx context.Context, err error) error {
+	if errors.Is(err, ctx.Err()) {
+		return status.FromContextError(ctx.Err()).Err()
+	}
+	return status.Error(codes.InvalidArgument, err.Error())
 }
 
 // attachToQuery makes the attribute indexes exclude rows in bulk. The expression itself decides about the

@@ -128,7 +128,7 @@ func drawBenchmarkFilter(b *testing.B, random *rand.Rand, expression string) *ro
 	for strings.Contains(expression, "OWNER") {
 		expression = strings.Replace(expression, "OWNER", fmt.Sprintf(`"owner-%d"`, random.IntN(100_000)), 1)
 	}
-	filter, err := compileRowFilter(expression)
+	filter, err := compileRowFilter(b.Context(), expression)
 	require.NoError(b, err)
 	return filter
 }

@@ -2,6 +2,7 @@ package querynode
 
 import (
 	"context"
+	"fmt"
 	"iter"
 	"math"
 	"math/bits"
@@ -92,9 +93,9 @@ func checkFilterResult(ctx context.Context, filter *rowFilter) error {
 
 // countMatches counts the live rows that match expression in shards, which must not be empty.
 func (n *queryNode) countMatches(ctx context.Context, shards []*servedShard, expression string) (*querypb.CountResponse, error) {
-	filter, err := compileRowFilter(expression)
+	filter, err := compileRowFilter(ctx, expression)
 	if err != nil {
-		return nil, status.Errorf(codes.InvalidArgument, "filter: %v", err)
+		return nil, convertRequestError(ctx, fmt.Errorf("filter: %w", err))
 	}
 	input, coverage := acquireScanInput(shards)
 	defer n.releaseInBackground(input)

@@ -23,7 +23,7 @@ func TestSearchByKeyReportsOnlyAChangedVectorOrADelete(t *testing.T) {
 		f.insertRow(key, 1)
 		f.requireCurrentRows()
 		request, shards := &querypb.SearchRequest{Key: key, Vector: makeVector(1), TopK: 1}, []*servedShard{f.getShard(1), f.getShard(0)}
-		query, err := parseQuery(shards[0].space, request)
+		query, err := parseQuery(t.Context(), shards[0].space, request)
 		require.NoError(t, err)
 		query.row = findQueryRow(request, shards, f.node.getAssignment()[shards[0].id.Collection].schema.ShardCount)
 		testCase.write()

@@ -5,6 +5,7 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"fmt"
 	"math"
 	"slices"
 	"time"
@@ -81,8 +82,8 @@ func (n *queryNode) Scan(ctx context.Context, request *querypb.ScanRequest) (*qu
 		node: n, schema: collection.schema, request: request, deadline: n.readClock() + maxScanDuration,
 		remainingRowCount: max(int(request.Limit), 1), remainingSize: min(getResponseLimit(request.Selection), limits.MaxMessageSize/2),
 	}
-	if scan.filter, err = compileRowFilter(request.Filter); err != nil {
-		return nil, status.Errorf(codes.InvalidArgument, "filter: %v", err)
+	if scan.filter, err = compileRowFilter(ctx, request.Filter); err != nil {
+		return nil, convertRequestError(ctx, fmt.Errorf("filter: %w", err))
 	}
 	slices.SortFunc(shards, func(left, right *servedShard) int { return cmp.Compare(left.id.Index, right.id.Index) })
 	for index, served := range shards {

@@ -1,6 +1,7 @@
 package querynode
 
 import (
+	"context"
 	"fmt"
 	"slices"
 	"time"
@@ -42,7 +43,7 @@ type searchQuery struct {
 	finished finishedStages
 }
 
-func parseQuery(space vector.Space, request *querypb.SearchRequest) (searchQuery, error) {
+func parseQuery(ctx context.Context, space vector.Space, request *querypb.SearchRequest) (searchQuery, error) {
 	rounded, err := space.RoundQuery(request.Vector)
 	if err != nil {
 		return searchQuery{}, fmt.Errorf("vector: %w", err)
@@ -62,7 +63,7 @@ func parseQuery(space vector.Space, request *querypb.SearchRequest) (searchQuery
 		return searchQuery{}, fmt.Errorf("plan has %d probe_counts, %d max_estimates and %d list_distances, expected %d stages and %d lists",
 			len(plan.ProbeCounts), len(plan.MaxEstimates), len(plan.ListDistances), len(stageTopKs), len(plan.Lists))
 	}
-	filter, err := compileRowFilter(request.Filter)
+	filter, err := compileRowFilter(ctx, request.Filter)
 	return searchQuery{
 		Query: vector.Query{Vector: rounded, TopK: int(request.TopK), MaxDistance: request.MaxDistance}, stageTopKs: stageTopKs,
 		filter: filter, grouping: parseGrouping(request), output: parseOutputOptions(request), targetRecall: request.TargetRecall,

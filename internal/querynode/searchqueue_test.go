@@ -105,7 +105,7 @@ func TestInterpretedFilterDelaysNoOtherSearch(t *testing.T) {
 	shards := []*servedShard{newServedShard(shard.ID{}, vector.Space{}, nil)}
 	// Each search starts although the limit is one scan and none finishes.
 	for _, expression := range []string{`attributes.a == 1 && !attributes.b.matches("x")`, `attributes.a == 1 && !attributes.b.contains("x")`} {
-		filter, err := compileRowFilter(expression)
+		filter, err := compileRowFilter(t.Context(), expression)
 		require.NoError(t, err)
 		queue.joinBatch(vector.Space{}, shards, searchQuery{filter: filter})
 		defer close((<-scans).finish)

@@ -62,9 +62,9 @@ func (n *queryNode) Search(ctx context.Context, request *querypb.SearchRequest) 
 	if len(shards) == 0 {
 		return &querypb.SearchResponse{Coverage: n.startCoverage(request.Selection, shards)}, nil
 	}
-	query, err := parseQuery(shards[0].space, request)
+	query, err := parseQuery(ctx, shards[0].space, request)
 	if err != nil {
-		return nil, status.Error(codes.InvalidArgument, err.Error())
+		return nil, convertRequestError(ctx, err)
 	}
 	defer query.filter.stopEvaluation()
 	query.deadline, _ = ctx.Deadline()

@@ -39,7 +39,7 @@ func TestExactScanCompletesTheStagesOfTheLists(t *testing.T) {
 	results.addStage([]replica.Hit{getHit(1), getHit(4)})
 	require.Equal(t, []uint32{0b10, 0b11}, results.stages)
 	shards := []*servedShard{f.getShard(1), f.getShard(0)}
-	query, err := parseQuery(shards[0].space, request)
+	query, err := parseQuery(t.Context(), shards[0].space, request)
 	require.NoError(t, err)
 	query.finished = results.detachHits([]*replica.View{&view}, &querypb.Coverage{Shards: []uint32{0}})
 	query.finished.plan = &querypb.SearchPlan{ProbeCounts: []uint32{16, 20}}

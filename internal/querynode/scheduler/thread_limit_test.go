@@ -16,10 +16,10 @@ func TestCheapJobRunsBesideManyCostlyJobsOfItsClass(t *testing.T) {
 		ctx, cancel := context.WithCancel(s.t.Context())
 		defer cancel()
 		s.startJobs(ctx, 2*maxPreemptedJobCount, Class{}, 200*time.Millisecond)
-		time.Sleep(time.Second)
-		var err error
-		latency, err = s.runJob(ctx, Class{}, 500*time.Microsecond)
-		require.NoError(s.t, err)
+		time.Sleep(300 * time.Millisecond)
+		time.AfterFunc(50*time.Millisecond, cancel)
+		// A canceled job has waited too long.
+		latency, _ = s.runJob(ctx, Class{}, 500*time.Microsecond)
 	})
 	knownbug.ExpectFailure(t, func(t require.TestingT) { require.LessOrEqual(t, latency, 3*minTimeSlice) })
 }

@@ -1,0 +1,19 @@
+package querynode
+
+import (
+	"context"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+)
+
+func TestCanceledReadCompilesNoFilter(t *testing.T) {
+	ctx, cancel := context.WithCancel(t.Context())
+	_, err := new(queryNode).countMatches(ctx, nil, "invalid syntax")
+	require.Equal(t, codes.InvalidArgument, status.Code(err))
+	cancel()
+	_, err = new(queryNode).countMatches(ctx, nil, "invalid syntax")
+	require.Equal(t, codes.Canceled, status.Code(err))
+}
