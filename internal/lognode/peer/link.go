@@ -7,6 +7,8 @@ import (
 	"sync"
 	"time"
 
+	"google.golang.org/grpc"
+
 	"github.com/gunnarsen-visual/veclog/internal/base/wait"
 	"github.com/gunnarsen-visual/veclog/internal/cluster/node"
 	"github.com/gunnarsen-visual/veclog/internal/cluster/rpc/peerpb"
@@ -43,6 +45,8 @@ type Link struct {
 	// appends carries the messages for which IsOrderedWithAppends is true, and control all others.
 	appends, control *sender
 	probeDue         wait.Signal
+	// backoff belongs to the current probe stream.
+	backoff timeoutBackoff
 
 	mutex   sync.Mutex
 	queries []*group.TermQuery
@@ -52,28 +56,39 @@ type Link struct {
 func Connect(ctx context.Context, config Config, peer *group.Peer) *Link {
 	l := &Link{ctx: ctx, config: config, peer: peer, appends: newSender(config), control: newSender(config), probeDue: wait.NewSignal()}
 	for _, s := range []*sender{l.appends, l.control} {
-		go l.repeatStream(func(ctx context.Context, client peerpb.PeerClient) error {
+		go l.repeatStream(l.dialPeer, func(ctx context.Context, client peerpb.PeerClient) error {
 			if err := config.ConfirmDisk(ctx, client); err != nil {
 				return err
 			}
 			return s.sendQueuedMessages(ctx, client)
 		}, func(error) { s.takeMessages() })
 	}
-	go l.repeatStream(l.exchangeProbes, func(err error) {
-		peer.HandleProbeFailure(err)
-		group.CompleteQueries(l.takeQueries(), nil)
-	})
+	go func() {
+		dialer := &probeDialer{link: l}
+		defer dialer.closeSlowConnection()
+		l.repeatStream(dialer.dial, l.exchangeProbes, func(err error) {
+			peer.HandleProbeFailure(err)
+			group.CompleteQueries(l.takeQueries(), nil)
+		})
+	}()
 	return l
+}
+
+// dialFunc returns a connection that the caller must close.
+type dialFunc func(address string) (*grpc.ClientConn, error)
+
+func (l *Link) dialPeer(address string) (*grpc.ClientConn, error) {
+	return l.config.Runtime.Connections.Dial(l.config.Runtime.GetIdentity(l.peer.GetName()), address)
 }
 
 // repeatStream calls run, and then handleFailure, repeatedly until the node stops. Each stream has its own
 // connection, so that probes do not wait behind entries in the socket buffers.
-func (l *Link) repeatStream(run func(context.Context, peerpb.PeerClient) error, handleFailure func(error)) {
+func (l *Link) repeatStream(dial dialFunc, run func(context.Context, peerpb.PeerClient) error, handleFailure func(error)) {
 	wait.Repeat(l.ctx, func() (time.Duration, <-chan struct{}) {
 		state := l.config.Runtime.Catalog.GetState()
 		err, delay := errUnregisteredPeer, unregisteredPeerDelay
 		if registration := l.config.Runtime.FindRegistration(state, l.peer.GetName()); registration != nil {
-			err, delay = l.runStream(registration.Address, run), ReconnectDelay
+			err, delay = l.runStream(dial, registration.Address, run), ReconnectDelay
 		}
 		if l.ctx.Err() == nil {
 			handleFailure(err)
@@ -83,8 +98,8 @@ func (l *Link) repeatStream(run func(context.Context, peerpb.PeerClient) error, 
 }
 
 // runStream uses a new connection, which after a partition is not held up by TCP's retransmission backoff.
-func (l *Link) runStream(address string, run func(context.Context, peerpb.PeerClient) error) error {
-	connection, err := l.config.Runtime.Connections.Dial(l.config.Runtime.GetIdentity(l.peer.GetName()), address)
+func (l *Link) runStream(dial dialFunc, address string, run func(context.Context, peerpb.PeerClient) error) error {
+	connection, err := dial(address)
 	if err != nil {
 		return err
 	}

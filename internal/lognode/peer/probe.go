@@ -28,6 +28,7 @@ type probeStream struct {
 	// silentIntervals counts the probe intervals since the last response. Counting intervals instead of
 	// elapsed time keeps a node that was itself paused from suspecting its peers.
 	silentIntervals atomic.Int32
+	responseCount   atomic.Int64
 }
 
 // exchangeProbes returns when the stream breaks, which detects a killed peer at once, or times out.
@@ -57,7 +58,13 @@ func (s *probeStream) scheduleProbes(ctx context.Context) error {
 	timeout, probesPerTimeout := s.link.config.FailureTimeout, s.link.config.ProbesPerTimeout
 	ticker := time.NewTicker(timeout / time.Duration(probesPerTimeout))
 	defer ticker.Stop()
-	for int(s.silentIntervals.Add(1)) <= probesPerTimeout {
+	for backoff := &s.link.backoff; ; {
+		silentCount := int(s.silentIntervals.Add(1))
+		backoff.recordInterval(silentCount > probesPerTimeout)
+		if factor := backoff.getFactor(); silentCount > factor*probesPerTimeout {
+			backoff.recordTimeout(s.responseCount.Load())
+			return fmt.Errorf("no probe response within failure-timeout (%s)", time.Duration(factor)*timeout)
+		}
 		s.link.probeDue.Notify()
 		select {
 		case <-ticker.C:
@@ -65,7 +72,6 @@ func (s *probeStream) scheduleProbes(ctx context.Context) error {
 			return ctx.Err()
 		}
 	}
-	return fmt.Errorf("no probe response within failure-timeout (%s)", timeout)
 }
 
 func (s *probeStream) sendRequests(ctx context.Context) error {
@@ -101,6 +107,7 @@ func (s *probeStream) receiveResponses() error {
 			return errors.New("probe response without a request")
 		}
 		s.silentIntervals.Store(0)
+		s.responseCount.Add(1)
 		s.link.peer.HandleProbeResponse(response)
 	}
 }
