@@ -156,12 +156,15 @@ func (s *Scheduler) dequeueLocked(request *Core) {
 // findNextRequestLocked returns nil if no request can run.
 func (s *Scheduler) findNextRequestLocked() (next *Core) {
 	for _, q := range s.waitingQueues {
-		first := q.requests.Front().Value.(*Core)
-		if first.work != nil && first.job.state.threadCount >= s.coreCount+maxPreemptedJobCount {
+		if next != nil && q.virtualTime >= next.queue.virtualTime {
 			continue
 		}
-		if next == nil || q.virtualTime < next.queue.virtualTime {
-			next = first
+		// A request that lacks a thread must not block those that would free one.
+		for element := q.requests.Front(); element != nil; element = element.Next() {
+			if request := element.Value.(*Core); request.work == nil || request.job.state.threadCount < s.coreCount+maxPreemptedJobCount {
+				next = request
+				break
+			}
 		}
 	}
 	return next

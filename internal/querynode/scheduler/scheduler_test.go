@@ -182,3 +182,21 @@ func TestBlockedJobsHoldNoCoreAndAreBounded(t *testing.T) {
 		require.EqualValues(t, 2*maxPreemptedJobCount, finishedCount.Load())
 	})
 }
+
+func TestJobAtTheThreadLimitDoesNotBlockTheJobsThatHoldThreads(t *testing.T) {
+	runSimulation(t, 1, func(s *simulation) {
+		ctx, cancel := context.WithTimeout(s.t.Context(), time.Minute)
+		defer cancel()
+		oldest := s.StartJob(ctx, Class{})
+		defer oldest.Finish()
+		for range 1 + maxPreemptedJobCount {
+			s.jobs.Go(func() {
+				job := s.StartJob(s.t.Context(), Class{})
+				defer job.Finish()
+				assert.NoError(t, job.Run(func(core *Core) { core.RunBlocking(func() { time.Sleep(time.Second) }) }))
+			})
+		}
+		synctest.Wait()
+		assert.NoError(t, oldest.Run(func(*Core) {}))
+	})
+}
