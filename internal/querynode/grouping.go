@@ -47,7 +47,8 @@ func parseGrouping(request *querypb.SearchRequest) *grouping {
 	}
 	// An attribute index keeps the name, which must not retain the request.
 	parsed := &grouping{name: strings.Clone(request.GroupBy), size: max(int(request.GroupSize), 1)}
-	if strings.Contains(parsed.name, ".") {
+	// A name with more parts than a row has levels is only a name. As a path, it would be split again for every row.
+	if dotCount := strings.Count(parsed.name, "."); dotCount > 0 && dotCount < attributes.MaxDepth {
 		parsed.nestedPath = strings.Split(parsed.name, ".")
 	}
 	return parsed
