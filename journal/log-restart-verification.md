@@ -37,6 +37,10 @@ after restarts beside a failed peer, after a clean stop of all nodes, and after 
 
 The log simulation used to avoid such schedules or end them early. It now runs them, with the real verification, lost last frames, hung and paused witnesses, and outages of the metadata.
 
+Our first version had two faults of its own, which 100,000 schedules had missed. Schedule 148,480 found the first, and reading its trace the second. A node without replicas
+counted a revocation as done although it had notified nobody. A restart copied a revoked exclusion into a record with a higher version, which made it valid again. A revocation now needs a witness, and each
+entry keeps the version that added it (`TestNodeWithoutReplicasRevokesItsExclusionOnAnotherNode`, `TestRevokedExclusionStaysRevokedAcrossRestarts`).
+
 ## Cost
 
 - If two log nodes of a group fail before the first is excluded, and only one returns, the group waits for the other or for `veclog recover`, even if no disk lost anything. So does

@@ -67,7 +67,7 @@ func (s *peerServer) RevokeExclusions(ctx context.Context, request *peerpb.Revok
 	if duration := s.node.store.GetUsage().WriteDuration; duration > peerCallTimeout {
 		return nil, status.Errorf(codes.Unavailable, "a disk write has taken %s", duration)
 	}
-	s.node.syncCounters.RevokeExclusions(strings.Clone(request.Node), request.Version)
+	s.node.syncCounters.RevokeExclusions(strings.Clone(request.Key), request.Version)
 	return &peerpb.RevokeExclusionsResponse{}, s.node.store.Sync()
 }
 

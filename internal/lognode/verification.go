@@ -134,14 +134,14 @@ func (n *logNode) connectReachablePeer(name string) (peerpb.PeerClient, error) {
 	return n.connectPeer(name)
 }
 
-func (o verificationOperations) RevokeExclusions(peerName string, version uint64) error {
+func (o verificationOperations) RevokeExclusions(peerName string, request *peerpb.RevokeExclusionsRequest) error {
 	client, err := o.node.connectReachablePeer(peerName)
 	if err != nil {
 		return err
 	}
 	ctx, cancel := context.WithTimeout(o.node.ctx, peerCallTimeout)
 	defer cancel()
-	_, err = client.RevokeExclusions(ctx, &peerpb.RevokeExclusionsRequest{Node: o.node.name, Version: version})
+	_, err = client.RevokeExclusions(ctx, request)
 	return err
 }
 

@@ -117,15 +117,15 @@ func (s *Counters) ConfirmStart(peerName string) {
 	s.saveLocked()
 }
 
-// RevokeExclusions notes that a peer's exclusions up to version no longer hold. The caller must sync the store before it confirms that.
-func (s *Counters) RevokeExclusions(peerName string, version uint64) {
+// RevokeExclusions notes that the exclusions with key no longer hold, up to version. The caller must sync the store before it confirms that.
+func (s *Counters) RevokeExclusions(key string, version uint64) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	s.stored.RevokedExclusions[peerName] = max(s.stored.RevokedExclusions[peerName], version)
+	s.stored.RevokedExclusions[key] = max(s.stored.RevokedExclusions[key], version)
 	s.saveLocked()
 }
 
-// ListRevokedExclusions returns the highest revoked version of each peer.
+// ListRevokedExclusions returns the highest revoked version of each key.
 func (s *Counters) ListRevokedExclusions() map[string]uint64 {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()

@@ -17,8 +17,15 @@ type Excluder struct {
 	isStored bool
 	// candidates holds the unreachable peers that are not excluded yet.
 	candidates map[*group.Peer]*candidate
-	// revocations paces the attempts to readmit a peer without the metadata.
-	revocations retrySchedule
+	// revocations holds the returned peers that the metadata may still list, and revocationRetries paces their calls.
+	revocations       map[*group.Peer]*revocation
+	revocationRetries retrySchedule
+}
+
+// revocation is the state of one exclusion that ended while the metadata was unavailable.
+type revocation struct {
+	request        *peerpb.RevokeExclusionsRequest
+	confirmedNodes []string
 }
 
 // candidate is one period in which a peer is unavailable.
@@ -47,7 +54,7 @@ func (e *Excluder) RecordCleanStop(counter *peerpb.SyncCounter) error {
 			return nil
 		}
 	}
-	e.setExcludedNodes(e.current.ExcludedNodes)
+	e.beginVersion(func(string) bool { return false })
 	e.current.StoppedStoreId, e.current.StoppedSyncCounter = counter.StoreId, counter.Value
 	return e.storeExclusions()
 }
@@ -61,22 +68,44 @@ func (e *Excluder) storeExclusions() (err error) {
 	return err
 }
 
-func (e *Excluder) setExcludedNodes(nodes []string) {
-	e.current, e.isStored = &metapb.LogExclusions{Version: e.current.Version + 1, ExcludedNodes: nodes}, false
+// getExclusionVersion returns 0, which counts as revoked, if the record has no version for the entry.
+func getExclusionVersion(record *metapb.LogExclusions, index int) uint64 {
+	if index >= len(record.ExclusionVersions) {
+		return 0
+	}
+	return record.ExclusionVersions[index]
+}
+
+func copyExclusions(record *metapb.LogExclusions, version uint64, isOmitted func(name string) bool) *metapb.LogExclusions {
+	next := &metapb.LogExclusions{Version: version}
+	for index, name := range record.GetExcludedNodes() {
+		if !isOmitted(name) {
+			next.ExcludedNodes, next.ExclusionVersions = append(next.ExcludedNodes, name), append(next.ExclusionVersions, getExclusionVersion(record, index))
+		}
+	}
+	return next
+}
+
+// beginVersion replaces current by a copy, which the caller may change until it is stored.
+func (e *Excluder) beginVersion(isOmitted func(name string) bool) {
+	e.current, e.isStored = copyExclusions(e.current, e.current.Version+1, isOmitted), false
 }
 
 // RunStep readmits the excluded peers that answer probes again, and excludes those that have failed.
 func (e *Excluder) RunStep() {
 	isReachable := func(name string) bool { return e.host.Peers.Get(name).IsReachable() }
-	if remaining := slices.DeleteFunc(slices.Clone(e.current.ExcludedNodes), isReachable); len(remaining) < len(e.current.ExcludedNodes) {
-		e.setExcludedNodes(remaining)
+	if slices.ContainsFunc(e.current.ExcludedNodes, isReachable) {
+		e.beginVersion(isReachable)
 	}
-	_ = e.storeExclusions() // The next step repeats it.
-	mayRevoke := !e.isStored && e.revocations.startAttempt(e.host.Now())
+	if e.storeExclusions() == nil {
+		clear(e.revocations)
+	}
+	mayRevoke := !e.isStored && e.revocationRetries.startAttempt(e.host.Now())
 	for _, p := range e.host.Peers.List() {
 		switch {
 		case slices.Contains(e.current.ExcludedNodes, p.GetName()):
-		case p.IsExcluded():
+		case p.IsExcluded() || e.revocations[p] != nil:
+			// A revocation continues after the readmission, because the groups can gain voters.
 			if e.isStored || mayRevoke && e.revokeExclusion(p) {
 				p.Readmit()
 			}
@@ -108,7 +137,9 @@ func (e *Excluder) tryExclusion(p *group.Peer) {
 	// The logs do not show a vote that either node has forgotten, but the counters do.
 	if e.removeCoveredGroups(c, p.GetName()); len(c.logEnds) == 0 && e.operations.PublishSyncCounters(p.GetName()) == nil && p.Exclude(recoveryCount) {
 		delete(e.candidates, p)
-		e.setExcludedNodes(append(slices.Clone(e.current.ExcludedNodes), p.GetName()))
+		e.beginVersion(func(string) bool { return false })
+		e.current.ExcludedNodes = append(e.current.ExcludedNodes, p.GetName())
+		e.current.ExclusionVersions = append(e.current.ExclusionVersions, e.current.Version)
 		_ = e.storeExclusions() // The next step repeats it.
 	}
 }
@@ -167,24 +198,50 @@ func (e *Excluder) removeCoveredGroups(c *candidate, peerName string) {
 	}
 }
 
-// revokeExclusion replaces the metadata while that is unavailable. It notifies the other voters of the groups that the node
-// shares with the peer, without whose reports neither of the two relies on the record, and reports whether all have confirmed.
+// revokeExclusion replaces the metadata while that is unavailable. It notifies the nodes without whose reports neither this node nor
+// the peer relies on the record, and reports whether there are any and all have confirmed.
 func (e *Excluder) revokeExclusion(p *group.Peer) bool {
+	if e.revocations[p] == nil {
+		e.revocations[p] = &revocation{request: &peerpb.RevokeExclusionsRequest{Key: formatRevocationKey(e.host.GetName(), p.GetName()), Version: e.current.Version}}
+	}
+	r, isComplete := e.revocations[p], true
 	var witnesses []string
+	if p.IsExcluded() {
+		witnesses, isComplete = e.listSharingNodes(p.GetName())
+	}
 	for _, other := range e.host.Peers.List() {
 		if other.IsAvailable() {
 			witnesses = append(witnesses, other.GetName())
 		}
 	}
-	for _, reports := range e.describeOwnReplicas(func(*group.Group) bool { return true }) {
-		if len(reports) == 0 {
-			return false
-		}
-		if nodes := reports.listVoterNodes(); slices.Contains(nodes, p.GetName()) {
-			witnesses = append(witnesses, nodes...)
+	for _, node := range sortUnique(witnesses) {
+		switch {
+		case node == e.host.GetName() || node == p.GetName() || slices.Contains(r.confirmedNodes, node):
+		case e.operations.RevokeExclusions(node, r.request) == nil:
+			r.confirmedNodes = append(r.confirmedNodes, node)
+		default:
+			isComplete = false
 		}
 	}
-	return !slices.ContainsFunc(sortUnique(witnesses), func(node string) bool {
-		return node != e.host.GetName() && node != p.GetName() && e.operations.RevokeExclusions(node, e.current.Version-1) != nil
-	})
+	return isComplete && len(r.confirmedNodes) > 0
+}
+
+// listSharingNodes returns the voters of the groups that this node shares with the peer, or will share once it has joined them.
+func (e *Excluder) listSharingNodes(peerName string) (nodes []string, isComplete bool) {
+	isComplete = !e.host.Catalog.IsOpeningGroups()
+	for _, placement := range e.host.Catalog.ListMissingReplicas() {
+		if slices.Contains(placement.Nodes, peerName) {
+			nodes = append(nodes, placement.Nodes...)
+		}
+	}
+	for g, reports := range e.describeOwnReplicas(func(*group.Group) bool { return true }) {
+		voters := reports.listVoterNodes()
+		if len(voters) == 0 {
+			voters = g.GetPlacement().Nodes
+		}
+		if isComplete = isComplete && len(reports) > 0; slices.Contains(voters, peerName) {
+			nodes = append(nodes, voters...)
+		}
+	}
+	return nodes, isComplete
 }

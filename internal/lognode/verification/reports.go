@@ -26,9 +26,11 @@ type Operations interface {
 	PublishSyncCounters(peerName string) error
 	// PutExclusions replaces this node's exclusions in the metadata. After an error, it may still take effect.
 	PutExclusions(exclusions *metapb.LogExclusions) error
-	// RevokeExclusions returns once the peer has stored that this node's exclusions up to version are revoked.
-	RevokeExclusions(peerName string, version uint64) error
+	// RevokeExclusions returns once the peer has stored request.
+	RevokeExclusions(peerName string, request *peerpb.RevokeExclusionsRequest) error
 }
+
+func formatRevocationKey(nodeName, excludedName string) string { return nodeName + "/" + excludedName }
 
 // Source is a node to ask about its replicas of one collection.
 type Source struct {

@@ -1,8 +1,6 @@
 package verification
 
 import (
-	"slices"
-
 	"github.com/gunnarsen-visual/veclog/internal/cluster/rpc/metapb"
 	"github.com/gunnarsen-visual/veclog/internal/cluster/rpc/peerpb"
 	"github.com/gunnarsen-visual/veclog/internal/lognode/diskcheck"
@@ -35,8 +33,8 @@ func Prepare(host *group.Host, operations Operations, start Start) (*Verifier, *
 	}
 	// A new store has had no disk check, and keeps every exclusion.
 	hasReturned := func(name string) bool { return wasUsed && !start.IsAbsent(name) }
-	initial := &metapb.LogExclusions{Version: start.FirstVersion, ExcludedNodes: slices.DeleteFunc(slices.Clone(previous.GetExcludedNodes()), hasReturned)}
+	initial := copyExclusions(previous, start.FirstVersion, hasReturned)
 	host.Peers.ExcludeAtStart(initial.ExcludedNodes)
 	return &Verifier{host: host, operations: operations, start: start, revokedVersions: map[string]uint64{}},
-		&Excluder{host: host, operations: operations, current: initial, candidates: map[*group.Peer]*candidate{}}
+		&Excluder{host: host, operations: operations, current: initial, revocations: map[*group.Peer]*revocation{}, candidates: map[*group.Peer]*candidate{}}
 }

@@ -35,7 +35,7 @@ type Verifier struct {
 	host       *group.Host
 	operations Operations
 	start      Start
-	// revokedVersions holds the highest version of each node's exclusions that a report has shown as revoked.
+	// revokedVersions holds the highest reported version for each result of formatRevocationKey.
 	revokedVersions map[string]uint64
 	replicas        map[*group.Group]*evidence
 }
@@ -92,7 +92,8 @@ func (v *Verifier) listSourceNodes(g *group.Group) []string {
 func (v *Verifier) isExcluded(peerName string) bool {
 	excludes := func(node, other string) bool {
 		record := v.start.Exclusions[node]
-		return record.GetVersion() > v.revokedVersions[node] && slices.Contains(record.ExcludedNodes, other)
+		index := slices.Index(record.GetExcludedNodes(), other)
+		return index >= 0 && getExclusionVersion(record, index) > v.revokedVersions[formatRevocationKey(node, other)]
 	}
 	return excludes(v.host.GetName(), peerName) || excludes(peerName, v.host.GetName()) || slices.Contains(v.start.PresumedExclusions, peerName)
 }

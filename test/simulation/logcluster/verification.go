@@ -105,14 +105,14 @@ func (n *logNode) describeReplicas() (replicas []*peerpb.ReplicaDescription, err
 	return replicas, nil
 }
 
-func (o verificationOperations) RevokeExclusions(peerName string, version uint64) error {
+func (o verificationOperations) RevokeExclusions(peerName string, request *peerpb.RevokeExclusionsRequest) error {
 	return o.call(func() error {
 		server := o.machine.findWitness(peerName)
 		if server == nil {
 			return errNoAnswer
 		}
 		o.RecordBranch(branchRevokedExclusion)
-		server.counters.RevokeExclusions(o.machine.name, version)
+		server.counters.RevokeExclusions(request.Key, request.Version)
 		return server.store.Sync()
 	})
 }

@@ -118,9 +118,11 @@ type LogExclusions struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Rises with each write, also across the node's restarts.
 	Version uint64 `protobuf:"varint,1,opt,name=version,proto3" json:"version,omitempty"`
-	// The node exchanges no Raft message with these peers until it has replaced or revoked this version. In each group that
+	// The node exchanges no Raft message with these peers until it has removed or revoked their entries. In each group that
 	// it shares with one of them, the other voters have stored every entry that the two may have committed.
 	ExcludedNodes []string `protobuf:"bytes,2,rep,name=excluded_nodes,json=excludedNodes,proto3" json:"excluded_nodes,omitempty"`
+	// The version that added excluded_nodes[i]. A restart keeps it, because the earlier process may have revoked the entry.
+	ExclusionVersions []uint64 `protobuf:"varint,5,rep,packed,name=exclusion_versions,json=exclusionVersions,proto3" json:"exclusion_versions,omitempty"`
 	// Set by a clean stop: a disk with this store ID and sync counter holds all that the node has acknowledged.
 	StoppedStoreId     uint64 `protobuf:"fixed64,3,opt,name=stopped_store_id,json=stoppedStoreId,proto3" json:"stopped_store_id,omitempty"`
 	StoppedSyncCounter uint64 `protobuf:"varint,4,opt,name=stopped_sync_counter,json=stoppedSyncCounter,proto3" json:"stopped_sync_counter,omitempty"`
@@ -172,6 +174,13 @@ func (x *LogExclusions) GetExcludedNodes() []string {
 	return nil
 }
 
+func (x *LogExclusions) GetExclusionVersions() []uint64 {
+	if x != nil {
+		return x.ExclusionVersions
+	}
+	return nil
+}
+
 func (x *LogExclusions) GetStoppedStoreId() uint64 {
 	if x != nil {
 		return x.StoppedStoreId
@@ -199,10 +208,11 @@ const file_internal_cluster_rpc_metapb_log_disk_proto_rawDesc = "" +
 	"\x16earlier_collection_ids\x18\x03 \x03(\x06R\x14earlierCollectionIds\x120\n" +
 	"\breplaced\x18\x04 \x01(\v2\x14.veclog.meta.LogDiskR\breplaced\x122\n" +
 	"\x15replaced_sync_counter\x18\x05 \x01(\x04R\x13replacedSyncCounter\x12<\n" +
-	"\x1ahighest_earlier_generation\x18\x06 \x01(\x04R\x18highestEarlierGeneration\"\xac\x01\n" +
+	"\x1ahighest_earlier_generation\x18\x06 \x01(\x04R\x18highestEarlierGeneration\"\xdb\x01\n" +
 	"\rLogExclusions\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x12%\n" +
-	"\x0eexcluded_nodes\x18\x02 \x03(\tR\rexcludedNodes\x12(\n" +
+	"\x0eexcluded_nodes\x18\x02 \x03(\tR\rexcludedNodes\x12-\n" +
+	"\x12exclusion_versions\x18\x05 \x03(\x04R\x11exclusionVersions\x12(\n" +
 	"\x10stopped_store_id\x18\x03 \x01(\x06R\x0estoppedStoreId\x120\n" +
 	"\x14stopped_sync_counter\x18\x04 \x01(\x04R\x12stoppedSyncCounterB@Z>github.com/gunnarsen-visual/veclog/internal/cluster/rpc/metapbb\x06proto3"
 

@@ -723,8 +723,9 @@ func (x *GetSyncCounterRequest) GetNode() string {
 
 type RevokeExclusionsRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	Node  string                 `protobuf:"bytes,1,opt,name=node,proto3" json:"node,omitempty"`
-	// The node's LogExclusions up to this version are revoked.
+	// The key in NodeState.revoked_exclusions.
+	Key string `protobuf:"bytes,1,opt,name=key,proto3" json:"key,omitempty"`
+	// The exclusion is revoked if it was added up to this version.
 	Version       uint64 `protobuf:"varint,2,opt,name=version,proto3" json:"version,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -760,9 +761,9 @@ func (*RevokeExclusionsRequest) Descriptor() ([]byte, []int) {
 	return file_internal_cluster_rpc_peerpb_peer_proto_rawDescGZIP(), []int{9}
 }
 
-func (x *RevokeExclusionsRequest) GetNode() string {
+func (x *RevokeExclusionsRequest) GetKey() string {
 	if x != nil {
-		return x.Node
+		return x.Key
 	}
 	return ""
 }
@@ -1488,9 +1489,9 @@ const file_internal_cluster_rpc_peerpb_peer_proto_rawDesc = "" +
 	"\vhas_backlog\x18\x02 \x01(\bR\n" +
 	"hasBacklog\"+\n" +
 	"\x15GetSyncCounterRequest\x12\x12\n" +
-	"\x04node\x18\x01 \x01(\tR\x04node\"G\n" +
-	"\x17RevokeExclusionsRequest\x12\x12\n" +
-	"\x04node\x18\x01 \x01(\tR\x04node\x12\x18\n" +
+	"\x04node\x18\x01 \x01(\tR\x04node\"E\n" +
+	"\x17RevokeExclusionsRequest\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\tR\x03key\x12\x18\n" +
 	"\aversion\x18\x02 \x01(\x04R\aversion\"\x1a\n" +
 	"\x18RevokeExclusionsResponse\">\n" +
 	"\x17DescribeReplicasRequest\x12#\n" +

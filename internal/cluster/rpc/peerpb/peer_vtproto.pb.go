@@ -265,7 +265,7 @@ func (m *RevokeExclusionsRequest) CloneVT() *RevokeExclusionsRequest {
 		return (*RevokeExclusionsRequest)(nil)
 	}
 	r := new(RevokeExclusionsRequest)
-	r.Node = m.Node
+	r.Key = m.Key
 	r.Version = m.Version
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
@@ -866,7 +866,7 @@ func (this *RevokeExclusionsRequest) EqualVT(that *RevokeExclusionsRequest) bool
 	} else if this == nil || that == nil {
 		return false
 	}
-	if this.Node != that.Node {
+	if this.Key != that.Key {
 		return false
 	}
 	if this.Version != that.Version {
@@ -1909,10 +1909,10 @@ func (m *RevokeExclusionsRequest) MarshalToSizedBufferVT(dAtA []byte) (int, erro
 		i--
 		dAtA[i] = 0x10
 	}
-	if len(m.Node) > 0 {
-		i -= len(m.Node)
-		copy(dAtA[i:], m.Node)
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.Node)))
+	if len(m.Key) > 0 {
+		i -= len(m.Key)
+		copy(dAtA[i:], m.Key)
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.Key)))
 		i--
 		dAtA[i] = 0xa
 	}
@@ -2804,7 +2804,7 @@ func (m *RevokeExclusionsRequest) SizeVT() (n int) {
 	}
 	var l int
 	_ = l
-	l = len(m.Node)
+	l = len(m.Key)
 	if l > 0 {
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
@@ -4771,7 +4771,7 @@ func (m *RevokeExclusionsRequest) UnmarshalVT(dAtA []byte) error {
 		switch fieldNum {
 		case 1:
 			if wireType != 2 {
-				return fmt.Errorf("proto: wrong wireType = %d for field Node", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field Key", wireType)
 			}
 			var stringLen uint64
 			for shift := uint(0); ; shift += 7 {
@@ -4799,7 +4799,7 @@ func (m *RevokeExclusionsRequest) UnmarshalVT(dAtA []byte) error {
 			if postIndex > l {
 				return io.ErrUnexpectedEOF
 			}
-			m.Node = string(dAtA[iNdEx:postIndex])
+			m.Key = string(dAtA[iNdEx:postIndex])
 			iNdEx = postIndex
 		case 2:
 			if wireType != 0 {
@@ -8098,7 +8098,7 @@ func (m *RevokeExclusionsRequest) UnmarshalVTUnsafe(dAtA []byte) error {
 		switch fieldNum {
 		case 1:
 			if wireType != 2 {
-				return fmt.Errorf("proto: wrong wireType = %d for field Node", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field Key", wireType)
 			}
 			var stringLen uint64
 			for shift := uint(0); ; shift += 7 {
@@ -8130,7 +8130,7 @@ func (m *RevokeExclusionsRequest) UnmarshalVTUnsafe(dAtA []byte) error {
 			if intStringLen > 0 {
 				stringValue = unsafe.String(&dAtA[iNdEx], intStringLen)
 			}
-			m.Node = stringValue
+			m.Key = stringValue
 			iNdEx = postIndex
 		case 2:
 			if wireType != 0 {

@@ -338,7 +338,7 @@ type NodeState struct {
 	SyncCounters map[string]*SyncCounter `protobuf:"bytes,3,rep,name=sync_counters,json=syncCounters,proto3" json:"sync_counters,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
 	// For each peer that has not confirmed the disk, the first start that it missed. Feature version 3.
 	UnconfirmedStarts map[string]*DiskStart `protobuf:"bytes,5,rep,name=unconfirmed_starts,json=unconfirmedStarts,proto3" json:"unconfirmed_starts,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
-	// The highest version of its LogExclusions that each peer has revoked. Feature version 4.
+	// By "NODE/PEER", the version up to which NODE has revoked its exclusions of PEER. Feature version 4.
 	RevokedExclusions map[string]uint64 `protobuf:"bytes,6,rep,name=revoked_exclusions,json=revokedExclusions,proto3" json:"revoked_exclusions,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`
 	unknownFields     protoimpl.UnknownFields
 	sizeCache         protoimpl.SizeCache

@@ -1,0 +1,56 @@
+//go:build !race
+
+package logcluster
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/gunnarsen-visual/veclog/test/simulation/harness"
+)
+
+// excludeWitness leaves witness paused, and listed in the exclusions of m, which can no longer change them.
+func (c *scriptedCluster) excludeWitness(m, witness *machine) {
+	witness.node.pause(2 * time.Second)
+	c.advanceUntil("the witness is excluded", func() bool { return slices.Contains(m.exclusions.ExcludedNodes, witness.name) })
+	m.metadataCutUntil, witness.metadataCutUntil = time.Hour, time.Hour
+}
+
+// checkWaitForWitness lets damaged lose a write that only witness has, and requires that no leader is elected without that.
+func (c *scriptedCluster) checkWaitForWitness(damaged, witness, lagging *machine, startCount int) {
+	c.advanceUntil("the damaged node leads three voters", func() bool {
+		return c.drawLeader(0) == damaged && c.checkPlacementReached(0) == nil && damaged.node.host.Peers.Get(witness.name).IsAvailable()
+	})
+	c.AdvanceClock(time.Second)
+	c.cutUntil[damaged.endpoint][lagging.endpoint] = time.Hour
+	c.commitWrite(c.createWrite(0))
+	witness.crash()
+	damaged.lostFrameCount = 1
+	clear(c.cutUntil[:])
+	for range startCount {
+		damaged.restart(0)
+		c.AdvanceClock(3 * time.Second)
+		harness.CheckCondition(c.drawLeader(0) == nil, "the group has a leader without %s", witness.name)
+	}
+}
+
+func TestRevokedExclusionStaysRevokedAcrossRestarts(t *testing.T) {
+	runScript(t, 1, func(c *scriptedCluster) {
+		c.excludeWitness(c.machines[0], c.machines[1])
+		c.checkWaitForWitness(c.machines[0], c.machines[1], c.machines[2], 2)
+	})
+}
+
+func TestNodeWithoutReplicasRevokesItsExclusionOnAnotherNode(t *testing.T) {
+	runScript(t, 1, func(c *scriptedCluster) {
+		emptied, witness, third := c.machines[0], c.machines[1], c.machines[2]
+		c.excludeWitness(emptied, witness)
+		emptied.crash()
+		c.AdvanceClock(3 * time.Second)
+		c.cutUntil[third.endpoint][emptied.endpoint] = c.Now + time.Second
+		emptied.volume = c.createVolume()
+		emptied.start()
+		c.checkWaitForWitness(emptied, witness, third, 1)
+	})
+}
