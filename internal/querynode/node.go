@@ -71,6 +71,7 @@ func Run(ctx context.Context, runtime *node.Runtime, config Config) error {
 		getFeatureVersion: func() feature.Version { return runtime.Catalog.GetState().FeatureVersion },
 	})
 	n.registerService(runtime.Server)
+	runtime.AddReadinessCheck(n.checkShardsLoaded)
 	runtime.ReportUnreachableNodes(metapb.RoleLog)
 	runtime.ReportObjectStore(func(ctx context.Context) error { return bucket.ProbeRead(ctx, objects) })
 	if err := runtime.ServeUnready(); err != nil {

@@ -46,6 +46,8 @@ type servedShard struct {
 	// replica is nil while the loader rebuilds it.
 	replica   *replica.Replica
 	freshness replica.Freshness
+	// attachTime is when replica was last replaced.
+	attachTime time.Time
 	// keyIndexBytes is the shard's share of memory.keyIndexBytes.
 	keyIndexBytes int64
 	// head is the highest confirmed head received.
@@ -140,7 +142,7 @@ func (s *servedShard) accountKeyIndexLocked() {
 func (s *servedShard) swapReplica(next *replica.Replica) (previous *replica.Replica) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	previous, s.replica = s.replica, next
+	previous, s.replica, s.attachTime = s.replica, next, time.Now()
 	s.accountKeyIndexLocked()
 	s.publishProgressLocked()
 	return previous

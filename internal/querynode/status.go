@@ -2,11 +2,14 @@ package querynode
 
 import (
 	"context"
+	"errors"
+	"fmt"
 	"strings"
 	"time"
 
 	"github.com/gunnarsen-visual/veclog/internal/base/shard"
 	"github.com/gunnarsen-visual/veclog/internal/base/wait"
+	"github.com/gunnarsen-visual/veclog/internal/cluster/node"
 	"github.com/gunnarsen-visual/veclog/internal/cluster/rpc/querypb"
 	"github.com/gunnarsen-visual/veclog/internal/querynode/replica"
 	"github.com/gunnarsen-visual/veclog/internal/search/vector"
@@ -18,8 +21,28 @@ const (
 	catchUpTimeout = 5 * time.Second
 )
 
-// waitUntilReady waits until the shards are loaded and have caught up, so that a rolling restart does
-// not stop their other replica too early. It waits for no shard whose load has failed.
+// checkShardsLoaded fails unless every shard is loaded and has caught up, so that a rolling restart does not stop
+// its other replica too early.
+func (n *queryNode) checkShardsLoaded(context.Context) (err error) {
+	for loader := range n.getAssignment().iterateLoaders() {
+		served := loader.shard
+		var attachTime time.Time
+		served.accessReplica(func(*replica.Replica) { attachTime = served.attachTime })
+		isLoaded := !attachTime.IsZero() && !served.isCorrupt.Load()
+		// After a failed handoff, the replica still serves.
+		hasFailed := served.loadError.Load() != nil && (!isLoaded || !n.isFresh(served))
+		if hasFailed || n.memory.isKeyIndexOverrun(served.id.Collection) {
+			// The admin address answers without a key, so only status gives the cause.
+			return fmt.Errorf("%w: see veclog status", node.ErrLoadFailed)
+		}
+		if !isLoaded || !n.isFresh(served) && time.Since(attachTime) < catchUpTimeout {
+			err = errors.New("a shard is loading")
+		}
+	}
+	return err
+}
+
+// waitUntilReady waits until each shard has caught up or has failed to load. checkShardsLoaded decides from then on.
 func (n *queryNode) waitUntilReady(ctx context.Context) bool {
 	n.waitForShards(ctx, func(served *servedShard) (isLoaded bool) {
 		served.accessReplica(func(*replica.Replica) { isLoaded = true })

@@ -11,6 +11,7 @@ import (
 	"github.com/gunnarsen-visual/veclog/internal/base/faults"
 	"github.com/gunnarsen-visual/veclog/internal/base/shard"
 	"github.com/gunnarsen-visual/veclog/internal/base/wait"
+	"github.com/gunnarsen-visual/veclog/internal/cluster/node"
 	"github.com/gunnarsen-visual/veclog/internal/cluster/rpc/querypb"
 	"github.com/gunnarsen-visual/veclog/internal/format/manifest"
 	"github.com/gunnarsen-visual/veclog/internal/storage/objectstore"
@@ -36,7 +37,8 @@ func TestStatusReportsLoadProgressAndKeyLocation(t *testing.T) {
 	f.faults.SetRules(faults.Rule{Point: objectstore.FaultGet, Action: faults.Fail})
 	f.startNode().waitUntil("the load error is reported", func() bool { return f.getShardStatus(0).LoadError != "" })
 	require.False(t, f.getShardStatus(0).IsFresh)
-	f.waitUntil("a failed load does not block readiness", f.isReady.Load)
+	f.waitUntil("a failed load does not block the start", f.isReady.Load)
+	require.ErrorIs(t, f.node.checkShardsLoaded(t.Context()), node.ErrLoadFailed)
 
 	f.faults.SetRules()
 	f.waitUntil("the shard is fresh", func() bool { return f.getShardStatus(0).IsFresh })

@@ -104,7 +104,7 @@ func (c *Cluster) waitUntilServing(ctx context.Context, names []string) error {
 	return c.pollReadiness(ctx, slices.DeleteFunc(slices.Clone(names), func(name string) bool { return state.Draining[name] }))
 }
 
-// WaitUntilReady waits until each named node passes /readyz or reports a lost quorum. It fails if one of them is not running.
+// WaitUntilReady waits until each named node passes /readyz or reports a lost quorum or a failed load. It fails if one of them is not running.
 func (c *Cluster) WaitUntilReady(ctx context.Context, names ...string) error {
 	return c.runUntilExit(ctx, names, func(ctx context.Context) error { return c.pollReadiness(ctx, names) })
 }
@@ -165,7 +165,7 @@ func (c *Cluster) isReady(ctx context.Context, adminAddress string) bool {
 		return false
 	}
 	defer response.Body.Close()
-	// A cluster that has lost a quorum must start, so that it can be recovered.
+	// A cluster that has lost a quorum or an object must start, so that it can be recovered.
 	body, _ := io.ReadAll(response.Body)
-	return response.StatusCode == http.StatusOK || bytes.HasPrefix(body, []byte(node.NoQuorumMessage))
+	return response.StatusCode == http.StatusOK || bytes.HasPrefix(body, []byte(node.NoQuorumMessage)) || bytes.HasPrefix(body, []byte(node.LoadFailedMessage))
 }

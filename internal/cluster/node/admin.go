@@ -24,6 +24,12 @@ var ErrNoQuorum = errors.New("a log group has no quorum")
 // NoQuorumMessage is the body of /readyz for ErrNoQuorum, and while Runtime.LacksQuorum is set.
 var NoQuorumMessage = unreadyPrefix + ErrNoQuorum.Error()
 
+// ErrLoadFailed is wrapped by the result of a readiness check of a query node that has failed to load a shard.
+var ErrLoadFailed = errors.New("a shard cannot be loaded")
+
+// LoadFailedMessage begins the body of /readyz for ErrLoadFailed.
+var LoadFailedMessage = unreadyPrefix + ErrLoadFailed.Error()
+
 // serveAdmin starts the HTTP server of metrics, health checks and profiles.
 func (r *Runtime) serveAdmin() error {
 	listener, err := r.Security.ListenAdmin(r.AdminAddress)
