@@ -9,6 +9,7 @@ import (
 	"github.com/gunnarsen-visual/veclog/internal/format/segment"
 	"github.com/gunnarsen-visual/veclog/internal/querynode/replica"
 	"github.com/gunnarsen-visual/veclog/internal/storage/disk"
+	"github.com/gunnarsen-visual/veclog/internal/storage/objectstore"
 )
 
 var errObjectNotLocal = errors.New("the object is not a file on the cache's file system")
@@ -34,7 +35,7 @@ func (l *segmentLoad) mapLocalObject(ctx context.Context) (*replica.Segment, err
 	if err := os.MkdirAll(directory, 0o700); err != nil {
 		return nil, err
 	}
-	object, isFile := input.(*os.File)
+	object, isFile := objectstore.GetLocalFile(input)
 	if !isFile || !disk.IsOnSameLocalFileSystem(object, directory) {
 		l.MapsLocalObjects.Store(false)
 		return nil, errObjectNotLocal

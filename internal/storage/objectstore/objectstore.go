@@ -79,7 +79,10 @@ func OpenWithOptions(storeURL string, options Options) (Store, error) {
 	var backend Store
 	switch parsed.Scheme {
 	case "file":
-		backend, err = openDirectory(parsed)
+		// A command has nothing else to do while its file system hangs.
+		if backend, err = openDirectory(parsed); options.retryTimeout != CommandRetryTimeout {
+			backend = cancelableStore{backend}
+		}
 	case "s3":
 		backend, err = openS3(parsed, options)
 	default:

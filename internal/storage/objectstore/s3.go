@@ -91,7 +91,14 @@ func (s *s3Store) Replace(ctx context.Context, key string, write func(io.Writer)
 	return s.storeObject(ctx, key, write, true)
 }
 
+// storeObject ends with ctx even if the spool's disk hangs.
 func (s *s3Store) storeObject(ctx context.Context, key string, write func(io.Writer) error, overwrites bool) error {
+	return putCancelably(ctx, key, write, func(ctx context.Context, key string, write func(io.Writer) error) error {
+		return s.spoolAndPutObject(ctx, key, write, overwrites)
+	})
+}
+
+func (s *s3Store) spoolAndPutObject(ctx context.Context, key string, write func(io.Writer) error, overwrites bool) error {
 	content := &spool{createFile: func() (*os.File, error) { return s.options.createSpoolFile(ctx) }}
 	defer content.discard()
 	digest := sha256.New()

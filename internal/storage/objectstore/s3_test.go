@@ -108,8 +108,8 @@ func TestSpoolProbeRepeatsTheFailureOfAnUpload(t *testing.T) {
 	store, err := OpenWithOptions(s3test.CreateFakeBucket(t), options)
 	require.NoError(t, err)
 	var failure *SpoolError
-	require.ErrorAs(t, CreateFromBytes(t.Context(), store, "key", make([]byte, 3<<20)), &failure)
-	require.EqualValues(t, 3<<20, failure.Size)
+	require.ErrorAs(t, CreateFromBytes(t.Context(), store, "key", make([]byte, spoolMemoryLimit+1)), &failure)
+	require.EqualValues(t, spoolMemoryLimit+1, failure.Size)
 	require.ErrorAs(t, ProbeSpool(t.Context(), options, failure.Size), &failure)
 
 	require.NoError(t, os.Mkdir(options.SpoolDirectory, 0o700))
