@@ -42,8 +42,13 @@ func (m *Machine) planCommit(now time.Time) {
 		erasure.PurgePosition = m.compaction.getPurgePosition(merge)
 	}
 	erasure.OldestGarbageUnixMillis = cmp.Or(m.garbage.coveredGarbageMillis, m.garbage.laterGarbageMillis)
+	erasure.NewestGarbageUnixMillis = m.garbage.newestGarbageMillis
 	if merge != nil {
 		erasure.OldestGarbageUnixMillis = cmp.Or(erasure.OldestGarbageUnixMillis, now.UnixMilli())
+		erasure.NewestGarbageUnixMillis = now.UnixMilli()
+	}
+	if m.config.GetFeatureVersion() < feature.Version4 {
+		erasure.NewestGarbageUnixMillis = 0
 	}
 	if m.config.GetFeatureVersion() < feature.Version3 {
 		*erasure = manifest.Erasure{}
@@ -86,6 +91,7 @@ func (c *commit) applyResult(m *Machine, now time.Time) {
 	m.manifest = c.next
 	if c.merge != nil {
 		m.compaction.removeMerge(c.merge)
+		m.garbage.newestGarbageMillis = now.UnixMilli()
 		m.garbage.laterGarbageMillis = cmp.Or(m.garbage.laterGarbageMillis, now.UnixMilli())
 	}
 }

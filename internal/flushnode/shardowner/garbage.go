@@ -38,13 +38,17 @@ type garbageState struct {
 	isRequested bool
 	// These are the times of the first replacement of a segment that the current cycle covers, and of the first that it does not, or zero.
 	coveredGarbageMillis, laterGarbageMillis int64
-	// inheritedDeadline is zero, or the latest end of this epoch's first cycle.
+	// newestGarbageMillis is at or after the last replacement of a segment.
+	newestGarbageMillis int64
+	// graceEnd is when all garbage of the current cycle has had its grace period.
+	graceEnd time.Time
+	// inheritedDeadline is zero, or the latest time of this epoch's first deletion.
 	inheritedDeadline time.Time
 }
 
-// resumeGarbageCollection keeps the deadline of the segments that earlier owners have replaced. That can shorten the grace period of
-// those that were replaced last, which is safe.
-func (m *Machine) resumeGarbageCollection() {
+// resumeGarbageCollection keeps the deadline of the segments that earlier owners have replaced.
+func (m *Machine) resumeGarbageCollection(now time.Time) {
+	m.garbage.newestGarbageMillis = min(cmp.Or(m.manifest.Statistics.Erasure.NewestGarbageUnixMillis, now.UnixMilli()), now.UnixMilli())
 	if erasure := m.manifest.Statistics.Erasure; erasure.OldestGarbageUnixMillis != 0 {
 		m.garbage.laterGarbageMillis, m.garbage.inheritedDeadline = erasure.OldestGarbageUnixMillis, erasure.GetGarbageDeadline(m.config.Garbage.GracePeriod)
 	}
@@ -111,7 +115,11 @@ func (m *Machine) planGarbageCollection(now time.Time) {
 	}
 	if g.copied {
 		if m.isDue(now, g.dueTime) {
-			m.startAction(Collect, &garbageCollection{readState: g.readState})
+			collection := &garbageCollection{readState: g.readState}
+			if now.Before(g.graceEnd) && !g.readState.isFirstManifest() {
+				collection.replacementLimit = now.Add(-m.config.Garbage.GracePeriod)
+			}
+			m.startAction(Collect, collection)
 		}
 		return
 	}
@@ -127,6 +135,8 @@ func (m *Machine) planGarbageCollection(now time.Time) {
 	if isContinuing || readState.isFirstManifest() || m.isDue(now, g.startTime) {
 		g.readState, g.startTime, g.isRequested = readState, time.Time{}, false
 		g.coveredGarbageMillis, g.laterGarbageMillis = cmp.Or(g.coveredGarbageMillis, g.laterGarbageMillis), 0
+		// The age is bounded, and added to now, so that a step of the wall clock delays no deletion.
+		g.graceEnd = now.Add(m.config.Garbage.GracePeriod - max(now.Sub(time.UnixMilli(g.newestGarbageMillis)), 0))
 		m.startAction(CopyManifest, &manifestCopy{manifest: readState.manifest})
 	}
 }
@@ -168,6 +178,10 @@ func (o *manifestCopy) applyResult(m *Machine, now time.Time) {
 // its manifests after it was begun. One that it misses therefore has a manifest at or after the read state, which names no garbage.
 type garbageCollection struct {
 	readState garbageReadState
+	// replacementLimit, unless it is zero, restricts the deletions to segments that were replaced by then.
+	replacementLimit time.Time
+	// nextCopyMillis is zero, or the lowest replacementLimit that would cover another manifest copy.
+	nextCopyMillis int64
 	// isDeferred is set if an incomplete snapshot has prevented the deletions.
 	isDeferred bool
 }
@@ -179,6 +193,11 @@ func (o *garbageCollection) execute(ctx context.Context, environment *Environmen
 	listing, err := objects.ListObjects(ctx)
 	if err != nil {
 		return err
+	}
+	if !o.replacementLimit.IsZero() {
+		if err := o.removeRecentGarbage(ctx, objects, &listing); err != nil {
+			return err
+		}
 	}
 	var keys []string
 	for _, version := range listing.CopyVersions {
@@ -202,6 +221,28 @@ func (o *garbageCollection) execute(ctx context.Context, environment *Environmen
 	return nil
 }
 
+// removeRecentGarbage reduces listing to the objects that a manifest copy shows as replaced by replacementLimit.
+func (o *garbageCollection) removeRecentGarbage(ctx context.Context, objects bucket.Shard, listing *manifest.Listing) error {
+	earlier, err := objects.FindNewestManifestCopy(ctx, listing.CopyVersions, func(stored manifest.Manifest) bool {
+		millis := stored.Statistics.Erasure.NewestGarbageUnixMillis
+		if millis > o.replacementLimit.UnixMilli() {
+			o.nextCopyMillis = millis
+			return false
+		}
+		return millis != 0
+	})
+	listing.CopyVersions = slices.DeleteFunc(listing.CopyVersions, func(version uint64) bool { return version >= earlier.Version })
+	listing.Segments = slices.DeleteFunc(listing.Segments, func(id manifest.SegmentID) bool {
+		return !slices.ContainsFunc(earlier.Segments, func(output manifest.Segment) bool { return isReplacedBy(id, output.SegmentID) })
+	})
+	return err
+}
+
+// isReplacedBy relies on the order of IDs: that of an output is allocated after the commits of its inputs.
+func isReplacedBy(id, output manifest.SegmentID) bool {
+	return output.Start <= id.Start && id.End <= output.End && cmp.Or(cmp.Compare(id.Epoch, output.Epoch), cmp.Compare(id.Sequence, output.Sequence)) < 0
+}
+
 func (o *garbageCollection) selectUnpinnedGarbage(ctx context.Context, pins PinReader, shardID shard.ID, stored []manifest.SegmentID) ([]manifest.SegmentID, error) {
 	garbage := slices.DeleteFunc(stored, func(id manifest.SegmentID) bool { return !o.readState.isGarbage(id) })
 	if len(garbage) == 0 {
@@ -217,6 +258,13 @@ func (o *garbageCollection) selectUnpinnedGarbage(ctx context.Context, pins PinR
 func (o *garbageCollection) applyResult(m *Machine, now time.Time) {
 	if o.isDeferred {
 		m.garbage.dueTime = now.Add(pinRetryDelay)
+		return
+	}
+	if !o.replacementLimit.IsZero() {
+		m.garbage.dueTime = m.garbage.graceEnd
+		if next := time.UnixMilli(o.nextCopyMillis).Add(m.config.Garbage.GracePeriod); o.nextCopyMillis != 0 && next.Before(m.garbage.dueTime) {
+			m.garbage.dueTime = next
+		}
 		return
 	}
 	m.garbage.coveredGarbageMillis, m.garbage.inheritedDeadline = 0, time.Time{}

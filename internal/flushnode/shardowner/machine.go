@@ -69,7 +69,7 @@ func New(config Config, current manifest.Manifest, now time.Time) *Machine {
 	m := &Machine{config: config, manifest: current, sealing: newSealingState(config, now), keys: compaction.NewKeyCache(config.Compaction.KeyDisk)}
 	m.compaction.statistics, m.compaction.idleSince = current.Statistics, now
 	m.resumePurge(now)
-	m.resumeGarbageCollection()
+	m.resumeGarbageCollection(now)
 	m.startAction(Adopt, &adoption{checkpoint: current.Checkpoint})
 	return m
 }

@@ -2,6 +2,7 @@ package shardowner
 
 import (
 	"fmt"
+	"slices"
 	"testing"
 	"time"
 
@@ -92,4 +93,35 @@ func TestRowThatAnEarlierReleaseReplacedIsPurged(t *testing.T) {
 	f.advanceClock(f.replaceOwner(m), 24*time.Hour+2*time.Minute)
 	require.False(t, f.isTextStored("replaced"))
 	require.Zero(t, f.committed.Statistics.Erasure)
+}
+
+func TestEverySegmentStaysOneToTwoGracePeriodsThroughChangesOfOwner(t *testing.T) {
+	for _, ownerLifetimeSeconds := range []int{1000, 170, 125, 110, 50, 7} {
+		f := newCompactingFixture(t, 1)
+		m, gracePeriod := f.fenceShard(), f.config.Garbage.GracePeriod
+		// lastCommittedTimes holds the last time at which the manifest named each stored segment.
+		lastCommittedTimes, deletedCount := map[manifest.SegmentID]time.Time{}, 0
+		for second := 1; second < 900; second++ {
+			if second%ownerLifetimeSeconds == 0 {
+				m = f.replaceOwner(m)
+			}
+			f.writeKeys("a")
+			f.advanceClock(m, time.Second)
+			for _, entry := range f.committed.Segments {
+				lastCommittedTimes[entry.SegmentID] = f.now
+			}
+			listing, err := f.getObjects().ListObjects(t.Context())
+			require.NoError(t, err)
+			for id, committedTime := range lastCommittedTimes {
+				if age := f.now.Sub(committedTime); slices.Contains(listing.Segments, id) {
+					require.LessOrEqual(t, age, 2*gracePeriod+time.Second, "owner lifetime %d s", ownerLifetimeSeconds)
+				} else {
+					require.GreaterOrEqual(t, age, gracePeriod, "owner lifetime %d s", ownerLifetimeSeconds)
+					delete(lastCommittedTimes, id)
+					deletedCount++
+				}
+			}
+		}
+		require.Greater(t, deletedCount, 50)
+	}
 }

@@ -23,6 +23,7 @@ func (m Manifest) Encode() []byte {
 		Version: m.Version, Epoch: m.Epoch, Owner: m.Owner, Checkpoint: m.Checkpoint,
 		OldestDeleteUnixMs: m.Statistics.OldestDeleteUnixMillis, LiveSize: m.Statistics.LiveSize, LiveSizeExpiry: m.Statistics.LiveSizeExpiry,
 		PurgeEnd: erasure.PurgeEnd, PurgePosition: erasure.PurgePosition, PurgeStartUnixMs: erasure.PurgeStartUnixMillis, OldestGarbageUnixMs: erasure.OldestGarbageUnixMillis,
+		NewestGarbageUnixMs: erasure.NewestGarbageUnixMillis,
 	}
 	for _, s := range m.Segments {
 		message.Segments = append(message.Segments, &manifestpb.Segment{
@@ -55,7 +56,7 @@ func Decode(data []byte) (Manifest, error) {
 		return Manifest{}, fmt.Errorf("%w: %w", ErrMalformed, err)
 	}
 	m := Manifest{Version: message.Version, Epoch: message.Epoch, Owner: message.Owner, Checkpoint: message.Checkpoint}
-	erasure := Erasure{message.PurgeEnd, message.PurgePosition, message.PurgeStartUnixMs, message.OldestGarbageUnixMs}
+	erasure := Erasure{message.PurgeEnd, message.PurgePosition, message.PurgeStartUnixMs, message.OldestGarbageUnixMs, message.NewestGarbageUnixMs}
 	m.Statistics = Statistics{message.OldestDeleteUnixMs, message.LiveSize, message.LiveSizeExpiry, erasure}
 	for _, s := range message.Segments {
 		m.Segments = append(m.Segments, Segment{

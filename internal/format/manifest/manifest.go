@@ -67,6 +67,8 @@ type Erasure struct {
 	PurgeStartUnixMillis    int64
 	// OldestGarbageUnixMillis is when the earliest segment was replaced that may still be stored, or zero.
 	OldestGarbageUnixMillis int64
+	// NewestGarbageUnixMillis is at or after the last replacement of a segment, or zero if that is unknown. It needs feature version 4.
+	NewestGarbageUnixMillis int64
 }
 
 // GetGarbageDeadline returns when the segments that are replaced so far must be deleted. It is in the past if there are none.

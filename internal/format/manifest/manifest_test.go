@@ -28,7 +28,7 @@ func TestReplaceSegmentsLeavesThePreviousVersionIntact(t *testing.T) {
 	require.Panics(t, func() { previous.ReplaceSegments(0, 1, output) })
 	require.Panics(t, func() { previous.AppendSeal(buildSeal(21, 22)) })
 
-	next.Statistics = Statistics{1, 2, 3, Erasure{4, 5, 6, 7}}
+	next.Statistics = Statistics{1, 2, 3, Erasure{4, 5, 6, 7, 1_700_000_000_123}}
 	decoded, err := Decode(next.Encode())
 	require.NoError(t, err)
 	require.Equal(t, next, decoded)

@@ -100,3 +100,15 @@ func (s Shard) findLongestChain(ctx context.Context, start uint64, candidates []
 	slices.Reverse(chain)
 	return chain, end, nil
 }
+
+// FindNewestManifestCopy returns the newest intact copy among versions that satisfies condition, or the zero value.
+func (s Shard) FindNewestManifestCopy(ctx context.Context, versions []uint64, condition func(manifest.Manifest) bool) (manifest.Manifest, error) {
+	for _, version := range slices.Backward(slices.Sorted(slices.Values(versions))) {
+		if stored, err := s.readManifestCopy(ctx, version); err == nil && condition(stored) {
+			return stored, nil
+		} else if err != nil && !errors.Is(err, manifest.ErrMalformed) && !errors.Is(err, objectstore.ErrNotFound) {
+			return manifest.Manifest{}, err
+		}
+	}
+	return manifest.Manifest{}, nil
+}

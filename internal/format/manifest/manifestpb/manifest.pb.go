@@ -37,6 +37,8 @@ type Manifest struct {
 	PurgePosition       uint64 `protobuf:"varint,10,opt,name=purge_position,json=purgePosition,proto3" json:"purge_position,omitempty"`
 	PurgeStartUnixMs    int64  `protobuf:"varint,11,opt,name=purge_start_unix_ms,json=purgeStartUnixMs,proto3" json:"purge_start_unix_ms,omitempty"`
 	OldestGarbageUnixMs int64  `protobuf:"varint,12,opt,name=oldest_garbage_unix_ms,json=oldestGarbageUnixMs,proto3" json:"oldest_garbage_unix_ms,omitempty"`
+	// Needs feature version 4.
+	NewestGarbageUnixMs int64 `protobuf:"varint,13,opt,name=newest_garbage_unix_ms,json=newestGarbageUnixMs,proto3" json:"newest_garbage_unix_ms,omitempty"`
 	unknownFields       protoimpl.UnknownFields
 	sizeCache           protoimpl.SizeCache
 }
@@ -155,6 +157,13 @@ func (x *Manifest) GetOldestGarbageUnixMs() int64 {
 	return 0
 }
 
+func (x *Manifest) GetNewestGarbageUnixMs() int64 {
+	if x != nil {
+		return x.NewestGarbageUnixMs
+	}
+	return 0
+}
+
 type Segment struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Start         uint64                 `protobuf:"varint,1,opt,name=start,proto3" json:"start,omitempty"`
@@ -251,7 +260,7 @@ var File_internal_format_manifest_manifestpb_manifest_proto protoreflect.FileDes
 
 const file_internal_format_manifest_manifestpb_manifest_proto_rawDesc = "" +
 	"\n" +
-	"2internal/format/manifest/manifestpb/manifest.proto\x12\x0fveclog.manifest\"\xc8\x03\n" +
+	"2internal/format/manifest/manifestpb/manifest.proto\x12\x0fveclog.manifest\"\xfd\x03\n" +
 	"\bManifest\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x12\x14\n" +
@@ -267,7 +276,8 @@ const file_internal_format_manifest_manifestpb_manifest_proto_rawDesc = "" +
 	"\x0epurge_position\x18\n" +
 	" \x01(\x04R\rpurgePosition\x12-\n" +
 	"\x13purge_start_unix_ms\x18\v \x01(\x03R\x10purgeStartUnixMs\x123\n" +
-	"\x16oldest_garbage_unix_ms\x18\f \x01(\x03R\x13oldestGarbageUnixMs\"\xb0\x01\n" +
+	"\x16oldest_garbage_unix_ms\x18\f \x01(\x03R\x13oldestGarbageUnixMs\x123\n" +
+	"\x16newest_garbage_unix_ms\x18\r \x01(\x03R\x13newestGarbageUnixMs\"\xb0\x01\n" +
 	"\aSegment\x12\x14\n" +
 	"\x05start\x18\x01 \x01(\x04R\x05start\x12\x10\n" +
 	"\x03end\x18\x02 \x01(\x04R\x03end\x12\x14\n" +

@@ -37,6 +37,7 @@ func (m *Manifest) CloneVT() *Manifest {
 	r.PurgePosition = m.PurgePosition
 	r.PurgeStartUnixMs = m.PurgeStartUnixMs
 	r.OldestGarbageUnixMs = m.OldestGarbageUnixMs
+	r.NewestGarbageUnixMs = m.NewestGarbageUnixMs
 	if rhs := m.Segments; rhs != nil {
 		tmpContainer := make([]*Segment, len(rhs))
 		for k, v := range rhs {
@@ -134,6 +135,9 @@ func (this *Manifest) EqualVT(that *Manifest) bool {
 	if this.OldestGarbageUnixMs != that.OldestGarbageUnixMs {
 		return false
 	}
+	if this.NewestGarbageUnixMs != that.NewestGarbageUnixMs {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -210,6 +214,11 @@ func (m *Manifest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.NewestGarbageUnixMs != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.NewestGarbageUnixMs))
+		i--
+		dAtA[i] = 0x68
 	}
 	if m.OldestGarbageUnixMs != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.OldestGarbageUnixMs))
@@ -397,6 +406,9 @@ func (m *Manifest) SizeVT() (n int) {
 	}
 	if m.OldestGarbageUnixMs != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.OldestGarbageUnixMs))
+	}
+	if m.NewestGarbageUnixMs != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.NewestGarbageUnixMs))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -714,6 +726,25 @@ func (m *Manifest) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.OldestGarbageUnixMs |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 13:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field NewestGarbageUnixMs", wireType)
+			}
+			m.NewestGarbageUnixMs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.NewestGarbageUnixMs |= int64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -1200,6 +1231,25 @@ func (m *Manifest) UnmarshalVTUnsafe(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.OldestGarbageUnixMs |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 13:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field NewestGarbageUnixMs", wireType)
+			}
+			m.NewestGarbageUnixMs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.NewestGarbageUnixMs |= int64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
