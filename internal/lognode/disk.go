@@ -45,7 +45,11 @@ func (n *logNode) openVerifiedStore(ctx context.Context) error {
 	if err := n.registerDisk(ctx, check); err != nil {
 		return err
 	}
-	return n.prepareVerification(ctx, check, startCounter)
+	if err := n.prepareVerification(ctx, check, startCounter); err != nil {
+		return err
+	}
+	n.store.AllowReclamation()
+	return nil
 }
 
 func (n *logNode) openStore() error {

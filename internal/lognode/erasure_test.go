@@ -2,6 +2,7 @@ package lognode
 
 import (
 	"os"
+	"path/filepath"
 	"testing"
 	"time"
 
@@ -55,4 +56,21 @@ func TestExpiredQuarantineOutlastsAnUnfinishedMove(t *testing.T) {
 	c.waitForDiskGeneration(source)
 	time.Sleep(quarantineCheckInterval + 2*time.Second)
 	require.DirExists(t, path)
+}
+
+func TestIdleNodeReplacesOverdueFilesAfterItsStart(t *testing.T) {
+	c := startTestCluster(t, 1, nil)
+	n := c.nodes[0]
+	c.waitForDiskGeneration(n)
+	c.killNode(n)
+	paths, err := filepath.Glob(filepath.Join(n.directory, walDirectoryName, "*.wal"))
+	require.NoError(t, err)
+	require.NotEmpty(t, paths)
+	erasureTime := time.Now().Add(-48 * time.Hour)
+	require.NoError(t, os.Chtimes(filepath.Join(n.directory, erasureFileName), erasureTime, erasureTime))
+	c.startNode(n)
+	c.waitUntil("the first WAL file is deleted", func() bool {
+		_, err := os.Stat(paths[0])
+		return os.IsNotExist(err)
+	})
 }

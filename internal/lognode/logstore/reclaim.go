@@ -37,7 +37,11 @@ func hasSpaceForCopies(usage Usage, liveBytes int64) bool {
 	return 2*liveBytes <= usage.SpareBytes+usage.ActiveFreeBytes
 }
 
-// runReclaimer reclaims space from the first write after Open until the store fails or closes.
+// AllowReclamation lets a store that has had no write since Open reclaim space. That raises the sync counter, so
+// the disk must have passed its checks.
+func (s *Store) AllowReclamation() { s.isReclamationAllowed.Store(true) }
+
+// runReclaimer reclaims space from the first write after Open, or from AllowReclamation, until the store fails or closes.
 func (s *Store) runReclaimer(recoveredSyncCounter uint64, retirements *retirementSchedule) {
 	ticker := time.NewTicker(reclaimInterval)
 	defer ticker.Stop()
@@ -47,7 +51,7 @@ func (s *Store) runReclaimer(recoveredSyncCounter uint64, retirements *retiremen
 			return
 		case <-ticker.C:
 		}
-		if s.GetIdentity().SyncCounter == recoveredSyncCounter {
+		if s.GetIdentity().SyncCounter == recoveredSyncCounter && !s.isReclamationAllowed.Load() {
 			continue
 		}
 		if err := s.reclaimSpace(retirements.advance(s)); err != nil {

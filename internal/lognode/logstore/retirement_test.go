@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"math"
 	"strings"
+	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -72,5 +73,30 @@ func TestRestartsPostponeNoErasure(t *testing.T) {
 		require.False(t, isTextOnDisk(t, fileSystem, "erased"))
 		require.True(t, isTextOnDisk(t, fileSystem, "retained"))
 		require.True(t, config.ErasureTime.After(start))
+	})
+}
+
+func TestEntryThatIsTruncatedSoonAfterALateStartIsErased(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		fileSystem := crashfs.New()
+		var erasureCount atomic.Int64
+		config := Config{FileSystem: fileSystem, ErasureTime: time.Now(), OnErased: func(time.Time) { erasureCount.Add(1) }}
+		store := openStore(t, config)
+		appendAndWait(t, createGroup(t, store, 0), newEntry(1, 1, "erased first"), newEntry(2, 1, "erased second"), newEntry(3, 1, "retained"))
+		require.NoError(t, store.ListGroups()[0].Truncate(1, nil, nil))
+		require.NoError(t, store.Sync())
+		require.NoError(t, store.Close())
+		time.Sleep(48 * time.Hour)
+
+		store = openStore(t, config)
+		store.AllowReclamation()
+		time.Sleep(2 * time.Minute)
+		require.False(t, isTextOnDisk(t, fileSystem, "erased first"))
+		require.Zero(t, erasureCount.Load(), "another restart must repeat the erasure")
+		require.NoError(t, store.ListGroups()[0].Truncate(2, nil, nil))
+		time.Sleep(4 * time.Minute)
+		require.False(t, isTextOnDisk(t, fileSystem, "erased second"))
+		require.True(t, isTextOnDisk(t, fileSystem, "retained"))
+		require.EqualValues(t, 1, erasureCount.Load())
 	})
 }

@@ -60,6 +60,8 @@ type Store struct {
 	log       Log
 	reclaimer sync.WaitGroup
 
+	isReclamationAllowed atomic.Bool
+
 	liveBytes, entryCount, copiedBytes atomic.Int64
 
 	metadata atomic.Pointer[nodeMetadata]
