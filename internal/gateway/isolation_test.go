@@ -32,5 +32,15 @@ func TestHealthFollowsIsolation(t *testing.T) {
 		require.True(t, isServingWithout("log-1"))
 		require.False(t, isServingWithout("log-0", "log-1"))
 		require.True(t, isServingWithout())
+
+		isServingAfterTimeoutWithout := func(unreachable ...string) bool {
+			isServingWithout(unreachable...)
+			time.Sleep(2 * queryPingTimeout)
+			return isServingWithout(unreachable...)
+		}
+		require.True(t, isServingAfterTimeoutWithout("query-0"))
+		require.False(t, isServingAfterTimeoutWithout("query-0", "query-1"))
+		require.False(t, isServingAfterTimeoutWithout("log-0", "log-1"))
+		require.True(t, isServingAfterTimeoutWithout())
 	})
 }
