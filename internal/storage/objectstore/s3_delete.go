@@ -6,6 +6,7 @@ import (
 	"errors"
 	"io/fs"
 	"log/slog"
+	"net/http"
 	"time"
 
 	"github.com/minio/minio-go/v7"
@@ -27,22 +28,47 @@ func (s *s3Store) Delete(ctx context.Context, key string) error {
 		return err
 	}
 	if isVersioned {
-		if err := s.deleteVersions(ctx, key); err != nil {
-			if !isPermanentS3Error(err) {
-				return err
-			}
-			s.logRetainedVersions(err)
-		}
+		return s.deleteVersionedObject(ctx, key)
 	}
-	return s.client.sendRequest(ctx, 0, func(ctx context.Context, client *minio.Core) error {
+	hasMarker, err := s.deleteCurrentVersion(ctx, key)
+	if err != nil || !hasMarker {
+		return err
+	}
+	// The cached status was outdated. The key is no longer listed, so only this call can erase its versions.
+	s.versioning.Store(&versioningStatus{true, time.Now()})
+	err = NewRetryPolicy(CommandRetryTimeout, isPermanentS3Error).Run(ctx, func(ctx context.Context) error { return s.deleteVersionedObject(ctx, key) })
+	if err != nil {
+		s.getLogger().Warn("cannot erase the versions of an object that was deleted just after versioning was enabled", "bucket", s.bucket, "key", s.root+key, "error", err)
+	}
+	return err
+}
+
+func (s *s3Store) deleteVersionedObject(ctx context.Context, key string) error {
+	if err := s.deleteVersions(ctx, key); err != nil {
+		if !isPermanentS3Error(err) {
+			return err
+		}
+		s.logRetainedVersions(err)
+	}
+	_, err := s.deleteCurrentVersion(ctx, key)
+	return err
+}
+
+// deleteCurrentVersion reports whether the bucket has stored a delete marker, and so has kept the object as a version.
+func (s *s3Store) deleteCurrentVersion(ctx context.Context, key string) (hasMarker bool, err error) {
+	var header http.Header
+	err = s.client.sendRequest(context.WithValue(ctx, responseHeaderKey{}, &header), 0, func(ctx context.Context, client *minio.Core) error {
 		return client.RemoveObject(ctx, s.bucket, s.root+key, minio.RemoveObjectOptions{})
 	})
+	return header.Get("X-Amz-Delete-Marker") == "true", err
 }
+
+func (s *s3Store) getLogger() *slog.Logger { return cmp.Or(s.options.Logger, slog.Default()) }
 
 // logRetainedVersions warns once. The refusal is no failure, because a policy is the documented way to keep versions.
 func (s *s3Store) logRetainedVersions(cause error) {
 	s.retentionWarning.Do(func() {
-		cmp.Or(s.options.Logger, slog.Default()).Warn("cannot erase object versions, so deleted rows stay in the bucket if it is versioned; "+
+		s.getLogger().Warn("cannot erase object versions, so deleted rows stay in the bucket if it is versioned; "+
 			"erasure needs s3:GetBucketVersioning, s3:ListBucketVersions, s3:DeleteObjectVersion and no Object Lock", "bucket", s.bucket, "error", cause)
 	})
 }

@@ -15,6 +15,17 @@ import (
 func TestDeleteLeavesNoVersionInAVersionedBucket(t *testing.T) {
 	store, err := OpenWithOptions(s3test.CreateFakeBucket(t), Options{})
 	require.NoError(t, err)
+	checkErasureWithVersioning(t, store)
+}
+
+func TestDeleteLeavesNoVersionJustAfterVersioningIsEnabled(t *testing.T) {
+	store, err := OpenWithOptions(s3test.CreateFakeBucket(t), Options{})
+	require.NoError(t, err)
+	require.NoError(t, store.Delete(t.Context(), "shard/absent"), "this caches the status")
+	checkErasureWithVersioning(t, store)
+}
+
+func checkErasureWithVersioning(t *testing.T, store Store) {
 	backend := store.(*checkedStore).backend.(*s3Store)
 	client := backend.client.current.Load()
 	require.NoError(t, client.EnableVersioning(t.Context(), backend.bucket))

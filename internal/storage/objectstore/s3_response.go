@@ -16,6 +16,9 @@ const maxDocumentSize = 32 << 20
 // element. The whole name differs between servers, as in ListVersionsResult and ListBucketVersionsResult.
 var rootNamesByParameter = map[string]string{"list-type": "List", "versions": "List", "versioning": "Versioning"}
 
+// responseHeaderKey is the context key of an *http.Header that receives the header of a response, which minio-go does not return.
+type responseHeaderKey struct{}
+
 // validatingTransport fails the responses that minio-go would misread. That library takes any status 200 for a stored
 // object, any XML document for the last page of a listing, and any status 404 for an absent object.
 type validatingTransport struct{ http.RoundTripper }
@@ -24,6 +27,9 @@ func (t validatingTransport) RoundTrip(request *http.Request) (*http.Response, e
 	response, err := t.RoundTripper.RoundTrip(request)
 	if err != nil || request.Method == http.MethodHead {
 		return response, err
+	}
+	if header, isRequested := request.Context().Value(responseHeaderKey{}).(*http.Header); isRequested {
+		*header = response.Header
 	}
 	isSuccess := response.StatusCode/100 == 2
 	expectedRoot := getExpectedRootName(request, response.StatusCode)
