@@ -42,6 +42,9 @@ func (d *epochDriver) run(ctx context.Context) error {
 	ctx, d.cancel = context.WithCancelCause(ctx)
 	defer d.releaseResources()
 	d.index = d.worker.collection.index.OpenShard(ctx, d.worker.id.Index, d.machine.GetManifest(), d.machine.GetKeyCache())
+	if d.machine.GetManifest().Epoch > 1 {
+		d.actions.Go(func() { d.sealInheritedRows(ctx) })
+	}
 	timer := time.NewTimer(0)
 	defer timer.Stop()
 	for {
@@ -58,6 +61,15 @@ func (d *epochDriver) run(ctx context.Context) error {
 		}
 		d.updateSubscription()
 	}
+}
+
+// sealInheritedRows requests a seal of the rows that earlier owners have left in the log. They may be a whole seal interval old.
+func (d *epochDriver) sealInheritedRows(ctx context.Context) {
+	w := d.worker
+	// ReadHeads fails only if the epoch has ended or the collection was dropped.
+	_ = w.node.log.ReadHeads(ctx, w.collection.schema, logclient.HeadsRequest{
+		Shards: []uint32{w.id.Index}, OnHead: func(_ uint32, head uint64) { w.requestSeal(head) },
+	})
 }
 
 func (d *epochDriver) pollMachine(ctx context.Context) (deadline time.Time) {
