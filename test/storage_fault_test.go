@@ -1,17 +1,27 @@
 package test
 
 import (
+	"bytes"
 	"net/http"
+	"net/http/httptest"
+	"net/http/httputil"
+	"net/url"
 	"os"
 	"path/filepath"
+	"slices"
+	"strings"
+	"sync/atomic"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
 	"github.com/gunnarsen-visual/veclog/client"
 	"github.com/gunnarsen-visual/veclog/internal/admin/devcluster"
 	"github.com/gunnarsen-visual/veclog/internal/base/faults"
+	"github.com/gunnarsen-visual/veclog/internal/storage/bucket"
 	"github.com/gunnarsen-visual/veclog/internal/storage/objectstore"
+	"github.com/gunnarsen-visual/veclog/internal/storage/objectstore/s3test"
 	"github.com/gunnarsen-visual/veclog/test/harness"
 )
 
@@ -49,4 +59,66 @@ func TestFlushNodeThatWritesOnlySmallObjectsLosesItsShardsUntilItRecovers(t *tes
 	waitForFlushOwnership(t, collection, "flush-0", true)
 	require.NoFileExists(t, filepath.Join(cluster.DataDirectory, "objects", "upload-probe-flush-0"))
 	collection.VerifyHistory()
+}
+
+func TestPurgeFreesAFullStore(t *testing.T) {
+	t.Parallel()
+	cluster := harness.StartCluster(t, devcluster.Config{MetaNodeCount: 1})
+	collection := cluster.CreateCollection(client.Collection{})
+	collection.InsertKeys(0, 100)
+	collection.Flush()
+	hasSegments := func() bool { return slices.ContainsFunc(listStoredObjects(t, cluster), bucket.IsBulkKey) }
+	require.True(t, hasSegments())
+	cluster.AddFaults("flush", faults.Rule{Point: objectstore.FaultPut, Action: faults.NoSpace})
+	require.NoError(t, cluster.Client.PurgeCollection(t.Context(), collection.Name, ""))
+	harness.WaitUntil(t, "the segments are deleted", func() bool { return !hasSegments() })
+
+	cluster.ClearFaults()
+	store, err := objectstore.Open(cluster.GetObjectStoreURL(), nil)
+	require.NoError(t, err)
+	harness.WaitUntil(t, "the newest catalog omits the collection", func() bool {
+		revisions, err := bucket.ListCatalogs(t.Context(), store)
+		require.NoError(t, err)
+		catalog, err := objectstore.ReadAll(t.Context(), store, bucket.GetCatalogKey(slices.Max(revisions)))
+		return err == nil && bytes.Contains(catalog, []byte(`"collections": []`))
+	})
+}
+
+func TestNewFlushOwnerSealsInheritedRowsAtOnce(t *testing.T) {
+	t.Parallel()
+	cluster := harness.StartCluster(t, devcluster.Config{MetaNodeCount: 1, FlushNodeCount: 1})
+	collection := cluster.CreateCollection(client.Collection{ShardCount: 2, SealInterval: manualSealInterval})
+	collection.InsertKeys(0, 100)
+	collection.Flush()
+	collection.DeleteKeys(0, 50)
+	cluster.KillNodes("flush")
+	cluster.StartNodes("flush")
+	collection.WaitUntilSealed()
+	collection.VerifyHistory()
+}
+
+func TestOneFlushNodeWritesTheIdentityOfANewBucket(t *testing.T) {
+	t.Parallel()
+	storeURL, err := url.Parse(s3test.CreateFakeBucket(t))
+	require.NoError(t, err)
+	parameters := storeURL.Query()
+	endpoint, err := url.Parse(parameters.Get("endpoint"))
+	require.NoError(t, err)
+	var activePutCount atomic.Int64
+	var hasOverlap atomic.Bool
+	proxy := httptest.NewServer(http.HandlerFunc(func(response http.ResponseWriter, request *http.Request) {
+		if request.Method == http.MethodPut && strings.HasSuffix(request.URL.Path, "/cluster.json") {
+			if activePutCount.Add(1) > 1 {
+				hasOverlap.Store(true)
+			}
+			defer activePutCount.Add(-1)
+			time.Sleep(500 * time.Millisecond)
+		}
+		httputil.NewSingleHostReverseProxy(endpoint).ServeHTTP(response, request)
+	}))
+	t.Cleanup(proxy.Close)
+	parameters.Set("endpoint", proxy.URL)
+	storeURL.RawQuery = parameters.Encode()
+	harness.StartCluster(t, devcluster.Config{MetaNodeCount: 1, FlushNodeCount: 4, ObjectStore: storeURL.String()})
+	require.False(t, hasOverlap.Load())
 }

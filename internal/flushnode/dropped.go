@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/gunnarsen-visual/veclog/internal/storage/bucket"
+	"github.com/gunnarsen-visual/veclog/internal/storage/objectstore"
 )
 
 // pruneConcurrency is the number of shards of a dropped collection that are listed at once.
@@ -38,8 +39,10 @@ func (n *flushNode) deleteDroppedObjects(ctx context.Context) error {
 	if len(state.Dropped) == 0 {
 		return nil
 	}
-	if err := n.records.unlistDroppedCollections(ctx, state); err != nil {
-		return err
+	// On a full store the deletions must come first. A restore from it reports the collections as incomplete until the retry.
+	unlistErr := n.records.unlistDroppedCollections(ctx, state)
+	if unlistErr != nil && !objectstore.IsFull(unlistErr) {
+		return unlistErr
 	}
 	collectionIDs, err := bucket.ListCollections(ctx, n.environment.Store)
 	if err != nil {
@@ -52,5 +55,5 @@ func (n *flushNode) deleteDroppedObjects(ctx context.Context) error {
 			err = errors.Join(err, n.snapshots.DeleteDroppedCollection(ctx, state, id, pruneConcurrency))
 		}
 	}
-	return err
+	return errors.Join(unlistErr, err)
 }

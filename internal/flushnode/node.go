@@ -73,7 +73,7 @@ func Run(ctx context.Context, runtime *node.Runtime, config Config) error {
 	}
 	config.applyMemoryLimit(runtime.MemoryLimit)
 	runtime.SetGCPercent(gcPercent)
-	storeOptions := objectstore.Options{Faults: runtime.Faults, SpoolDirectory: runtime.DataDirectory, Metrics: runtime.Metrics, Logger: runtime.Logger}
+	storeOptions := objectstore.Options{Faults: runtime.Faults, SpoolDirectory: runtime.DataDirectory, Metrics: runtime.Metrics, Logger: runtime.Logger, IsBulkKey: bucket.IsBulkKey}
 	store, err := objectstore.OpenWithOptions(config.ObjectStore, storeOptions)
 	if err != nil {
 		return err
@@ -135,6 +135,9 @@ func (n *flushNode) serveShards(ctx context.Context) {
 
 func (n *flushNode) claimBucket(ctx context.Context) error {
 	return n.retryOperation(ctx, "claim_bucket", "", func(ctx context.Context) error {
+		if err := n.runtime.Meta.WaitForBucketClaimLock(ctx); err != nil {
+			return err
+		}
 		state := n.runtime.Catalog.GetState()
 		return bucket.Claim(ctx, n.environment.Store, state.ClusterID, state.FeatureVersion, n.runtime.Meta)
 	})

@@ -75,13 +75,17 @@ func (s *Store) RegisterNode(ctx context.Context, node *metapb.Node) *Registrati
 	return registration
 }
 
-// holdLease registers a node under one lease and renews it until it expires or ctx ends.
-func (r *Registration) holdLease(ctx context.Context) error {
-	var lease *clientv3.LeaseGrantResponse
-	err := r.etcd.callWithRetry(ctx, func(ctx context.Context, client *clientv3.Client) (err error) {
+func (c *etcdConnection) grantLease(ctx context.Context) (lease *clientv3.LeaseGrantResponse, err error) {
+	err = c.callWithRetry(ctx, func(ctx context.Context, client *clientv3.Client) (err error) {
 		lease, err = client.Grant(ctx, int64(LeaseTTL/time.Second))
 		return err
 	})
+	return lease, err
+}
+
+// holdLease registers a node under one lease and renews it until it expires or ctx ends.
+func (r *Registration) holdLease(ctx context.Context) error {
+	lease, err := r.etcd.grantLease(ctx)
 	if err != nil {
 		return err
 	}

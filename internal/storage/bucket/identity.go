@@ -146,7 +146,8 @@ func MarkRecordsRequired(ctx context.Context, store objectstore.Store) error {
 // verifyConditionalCreate refuses a server that ignores If-None-Match, as older S3 implementations do.
 func verifyConditionalCreate(ctx context.Context, store objectstore.Store) error {
 	for range 2 {
-		if err := createProbe(ctx, store); errors.Is(err, objectstore.ErrExists) {
+		// A directory store is always conditional, and only a running flush node can free a full one.
+		if err := createProbe(ctx, store); errors.Is(err, objectstore.ErrExists) || objectstore.IsFull(err) {
 			return nil
 		} else if err != nil {
 			return err

@@ -10,6 +10,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/gunnarsen-visual/veclog/internal/base/faults"
 	"github.com/gunnarsen-visual/veclog/internal/cluster/feature"
 	"github.com/gunnarsen-visual/veclog/internal/storage/objectstore"
 	"github.com/gunnarsen-visual/veclog/internal/storage/objectstore/s3test"
@@ -86,4 +87,13 @@ func TestClaimAcceptsAStoreThatThrottlesEachProbe(t *testing.T) {
 	for range 2 {
 		require.NoError(t, Claim(t.Context(), store, "cluster", feature.Latest, registry))
 	}
+}
+
+func TestClaimIsConfirmedOnAFullStore(t *testing.T) {
+	injector, registry := new(faults.Injector), new(memoryRegistry)
+	store, err := objectstore.Open("file://"+t.TempDir(), injector)
+	require.NoError(t, err)
+	require.NoError(t, Claim(t.Context(), store, "cluster", feature.Latest, registry))
+	injector.SetRules(faults.Rule{Point: objectstore.FaultPut, Action: faults.NoSpace})
+	require.NoError(t, Claim(t.Context(), store, "cluster", feature.Latest, registry))
 }

@@ -18,6 +18,8 @@ import (
 	"time"
 
 	"golang.org/x/time/rate"
+
+	"github.com/gunnarsen-visual/veclog/internal/storage/disk"
 )
 
 const (
@@ -34,6 +36,7 @@ type directoryStore struct {
 	root       string
 	fileSystem fileSystem
 	cleanup    rate.Sometimes
+	reserve    spaceReserve
 	// markerKey is nil, or the key of an object that this store has confirmed directly under root.
 	markerKey atomic.Pointer[string]
 
@@ -42,11 +45,13 @@ type directoryStore struct {
 	durableDirectories map[string]bool
 }
 
-func openDirectory(location *url.URL) (Store, error) {
+func openDirectory(location *url.URL, isBulkKey func(string) bool) (Store, error) {
 	if location.Host != "" || !filepath.IsAbs(location.Path) || location.RawQuery != "" || location.Fragment != "" {
 		return nil, errors.New("expected file:///ABSOLUTE/PATH, with any ? or # percent-encoded")
 	}
-	return newDirectoryStore(filepath.Clean(location.Path), osFileSystem{}), nil
+	store := newDirectoryStore(filepath.Clean(location.Path), osFileSystem{})
+	store.reserve = spaceReserve{isBulkKey: isBulkKey, getSpace: func() (disk.Space, error) { return disk.GetSpace(store.root) }}
+	return store, nil
 }
 
 func newDirectoryStore(root string, fileSystem fileSystem) *directoryStore {
@@ -71,6 +76,10 @@ func (s *directoryStore) storeObject(ctx context.Context, key string, write func
 		return err
 	}
 	s.removeAbandonedFiles()
+	// This check keeps repeated uploads from occupying the reserve, and the second one counts the object's own size.
+	if err := s.reserve.checkUpload(key); err != nil {
+		return err
+	}
 	file, err := s.fileSystem.CreateTemporary(s.getPath(temporaryDirectoryName))
 	if err != nil {
 		return err
@@ -83,7 +92,7 @@ func (s *directoryStore) storeObject(ctx context.Context, key string, write func
 	if err := errors.Join(buffered.Flush(), ctx.Err()); err != nil {
 		return err
 	}
-	if err := file.Sync(); err != nil {
+	if err := cmp.Or(file.Sync(), s.reserve.checkUpload(key)); err != nil {
 		return err
 	}
 	err = s.publishFile(file.Name(), s.getPath(key), overwrites)

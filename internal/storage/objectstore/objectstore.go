@@ -66,6 +66,8 @@ type Options struct {
 	Metrics promauto.Factory
 	// Logger is slog.Default if it is nil.
 	Logger *slog.Logger
+	// IsBulkKey, if not nil, selects the objects that may not use the last free space of a directory store.
+	IsBulkKey func(key string) bool
 	// retryTimeout is nodeRetryTimeout if it is zero.
 	retryTimeout time.Duration
 }
@@ -80,7 +82,7 @@ func OpenWithOptions(storeURL string, options Options) (Store, error) {
 	switch parsed.Scheme {
 	case "file":
 		// A command has nothing else to do while its file system hangs.
-		if backend, err = openDirectory(parsed); options.retryTimeout != CommandRetryTimeout {
+		if backend, err = openDirectory(parsed, options.IsBulkKey); options.retryTimeout != CommandRetryTimeout {
 			backend = cancelableStore{backend}
 		}
 	case "s3":
