@@ -84,17 +84,18 @@ func TestPurgeFreesAFullStore(t *testing.T) {
 	})
 }
 
-func TestNewFlushOwnerSealsInheritedRowsAtOnce(t *testing.T) {
+func TestOwnersThatLiveLessThanTheSealIntervalStillSeal(t *testing.T) {
 	t.Parallel()
+	const sealInterval = 6 * time.Second
 	cluster := harness.StartCluster(t, devcluster.Config{MetaNodeCount: 1, FlushNodeCount: 1})
-	collection := cluster.CreateCollection(client.Collection{ShardCount: 2, SealInterval: manualSealInterval})
+	collection := cluster.CreateCollection(client.Collection{ShardCount: 1, SealInterval: sealInterval})
 	collection.InsertKeys(0, 100)
-	collection.Flush()
-	collection.DeleteKeys(0, 50)
-	cluster.KillNodes("flush")
-	cluster.StartNodes("flush")
-	collection.WaitUntilSealed()
-	collection.VerifyHistory()
+	harness.WaitUntil(t, "the rows are sealed", func() bool {
+		cluster.KillNodes("flush")
+		cluster.StartNodes("flush")
+		time.Sleep(sealInterval / 3)
+		return collection.ListShards()[0].Checkpoint > 0
+	})
 }
 
 func TestOneFlushNodeWritesTheIdentityOfANewBucket(t *testing.T) {

@@ -5,6 +5,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/gunnarsen-visual/veclog/internal/base/wait"
 	"github.com/gunnarsen-visual/veclog/internal/cluster/logclient"
 	"github.com/gunnarsen-visual/veclog/internal/cluster/metastore"
 	"github.com/gunnarsen-visual/veclog/internal/flushnode/indexer"
@@ -63,13 +64,18 @@ func (d *epochDriver) run(ctx context.Context) error {
 	}
 }
 
-// sealInheritedRows requests a seal of the rows that earlier owners have left in the log. They may be a whole seal interval old.
+// sealInheritedRows requests a seal of the rows that earlier owners have left in the log, as soon as they may be a seal interval old.
 func (d *epochDriver) sealInheritedRows(ctx context.Context) {
 	w := d.worker
+	var inheritedHead uint64
 	// ReadHeads fails only if the epoch has ended or the collection was dropped.
 	_ = w.node.log.ReadHeads(ctx, w.collection.schema, logclient.HeadsRequest{
-		Shards: []uint32{w.id.Index}, OnHead: func(_ uint32, head uint64) { w.requestSeal(head) },
+		Shards: []uint32{w.id.Index}, OnHead: func(_ uint32, head uint64) { inheritedHead = head },
 	})
+	firstFenceTime, _ := w.node.runtime.Meta.GetFirstFenceTime(ctx, w.id) // Without it, the seal is due at once.
+	if wait.Sleep(ctx, time.Until(firstFenceTime.Add(time.Duration(w.collection.schema.SealIntervalNs)))) == nil {
+		w.requestSeal(inheritedHead)
+	}
 }
 
 func (d *epochDriver) pollMachine(ctx context.Context) (deadline time.Time) {

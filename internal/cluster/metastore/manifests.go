@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"context"
 	"fmt"
+	"time"
 
 	"go.etcd.io/etcd/api/v3/mvccpb"
 	clientv3 "go.etcd.io/etcd/client/v3"
@@ -15,6 +16,18 @@ import (
 // fenceFormat is the value of a fence key: the owner epoch, then the manifest version. etcd compares
 // only whole values, so the two numbers that a commit depends on have a key of their own.
 const fenceFormat = "%d/%d"
+
+// firstFenceTimeSuffix follows a fence key, so that a drop by any release deletes both keys.
+const firstFenceTimeSuffix = "/first-time"
+
+// GetFirstFenceTime returns when the shard got its first owner, or the zero time if that is not recorded.
+func (s *Store) GetFirstFenceTime(ctx context.Context, id shard.ID) (time.Time, error) {
+	stored, err := s.etcd.readRange(ctx, fencePrefix+id.String()+firstFenceTimeSuffix)
+	if err != nil || stored.Count == 0 {
+		return time.Time{}, err
+	}
+	return time.Parse(time.RFC3339Nano, string(stored.Kvs[0].Value))
+}
 
 // FenceShard takes a new owner epoch, after which no commit of an earlier epoch succeeds. It returns
 // the manifest as of the fence, with Epoch and Owner replaced; the stored manifest and its version do not
@@ -32,13 +45,14 @@ func (s *Store) FenceShard(ctx context.Context, id shard.ID, owner string) (mani
 				return manifest.Manifest{}, fmt.Errorf("decode fence of shard %s: %w", id, err)
 			}
 		}
+		operations := []clientv3.Op{clientv3.OpGet(manifestPrefix + id.String()), clientv3.OpPut(fenceKey, fmt.Sprintf(fenceFormat, epoch+1, version))}
+		if epoch == 0 {
+			operations = append(operations, clientv3.OpPut(fenceKey+firstFenceTimeSuffix, time.Now().UTC().Format(time.RFC3339Nano)))
+		}
 		response, err := s.etcd.commitTransaction(ctx, transaction{
 			conditions: []clientv3.Cmp{requireNoWriteAfter(fenceKey, fence.Header.Revision), requireNotDropped(id.Collection)},
-			onSuccess: []clientv3.Op{
-				clientv3.OpGet(manifestPrefix + id.String()),
-				clientv3.OpPut(fenceKey, fmt.Sprintf(fenceFormat, epoch+1, version)),
-			},
-			onFailure: []clientv3.Op{clientv3.OpGet(formatCollectionKey(tombstonePrefix, id.Collection))},
+			onSuccess:  operations,
+			onFailure:  []clientv3.Op{clientv3.OpGet(formatCollectionKey(tombstonePrefix, id.Collection))},
 		})
 		if err != nil {
 			return manifest.Manifest{}, err
