@@ -36,7 +36,7 @@ func getFirstFetchCount(topK int) int { return min(firstFetchFactor*topK, maxFet
 // grouping is the group_by and group_size of a search.
 type grouping struct {
 	name string
-	// nestedPath is read in a row that has no attribute called name. It is nil if name has no dot.
+	// nestedPath is read in a row that has no attribute called name. It is nil if name has no dot, or more parts than a row has levels.
 	nestedPath []string
 	size       int
 }

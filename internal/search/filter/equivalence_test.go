@@ -7,6 +7,7 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
+	"github.com/gunnarsen-visual/veclog/internal/base/knownbug"
 	"github.com/gunnarsen-visual/veclog/internal/format/attributeschema"
 )
 
@@ -101,4 +102,11 @@ func TestIntegerArithmeticOnDerivedAttributeIsRefused(t *testing.T) {
 		_, err := Compile(expression)
 		assert.NoError(t, err, expression)
 	}
+}
+
+func TestLoopOverTimestampsAndTimeTextIsAccepted(t *testing.T) {
+	compiled, err := Compile(`[timestamp("2024-03-01"), "20240301"].all(z, z in attributes.dates)`)
+	require.NoError(t, err)
+	_, err = compiled.BindDeclarations(newTimeSchema(t))
+	knownbug.ExpectFailure(t, func(t require.TestingT) { require.NoError(t, err) })
 }
