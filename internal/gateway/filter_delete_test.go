@@ -2,6 +2,7 @@ package gateway
 
 import (
 	"context"
+	"net/http"
 	"slices"
 	"sync"
 	"testing"
@@ -15,6 +16,7 @@ import (
 	"github.com/gunnarsen-visual/veclog/internal/base/shard"
 	"github.com/gunnarsen-visual/veclog/internal/cluster/logclient"
 	"github.com/gunnarsen-visual/veclog/internal/cluster/rpc/logpb"
+	"github.com/gunnarsen-visual/veclog/internal/cluster/rpc/metapb"
 	"github.com/gunnarsen-visual/veclog/internal/cluster/rpc/querypb"
 )
 
@@ -55,7 +57,14 @@ func TestFailedDeleteByFilterDoesNotDenyItsDeletes(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			g := startGateway(t, 1<<30)
 			g.insertRows(1)
-			matchShard := shard.RouteKey("key-000", testShardCount)
+			collectionName, matchShard := "items", shard.RouteKey("key-000", testShardCount)
+			if !test.isScanInvalid {
+				// With several shards, the cancellation could fail another shard's scan first.
+				collectionName, matchShard = "single", 0
+				_, err := g.CreateCollection(t.Context(), &metapb.Collection{Name: collectionName, Dimension: 2, ShardCount: 1}, nil)
+				require.NoError(t, err)
+				g.postJSON("/single/insert", `{"rows": [{"key": "key-000", "vector": [1, 0]}]}`, http.StatusOK)
+			}
 			ctx, cancel := context.WithCancel(t.Context())
 			defer cancel()
 			appended := make(chan struct{})
@@ -78,7 +87,7 @@ func TestFailedDeleteByFilterDoesNotDenyItsDeletes(t *testing.T) {
 				}
 			}
 			g.setFaults(faults)
-			_, err := g.service.serveCall(ctx, "Delete", &veclogv1.DeleteRequest{Collection: "items", Filter: "true"})
+			_, err := g.service.serveCall(ctx, "Delete", &veclogv1.DeleteRequest{Collection: collectionName, Filter: "true"})
 			require.Equal(t, test.expectedCode, status.Code(err), "%v", err)
 		})
 	}
