@@ -90,8 +90,3 @@ func (s *Store) readIndex(ctx context.Context, collectionID uint64) (index *meta
 	}
 	return index, stored.Kvs[0].ModRevision, nil
 }
-
-func buildIndexPut(collectionID uint64, index *metapb.Index) (clientv3.Op, error) {
-	value, err := index.MarshalVT()
-	return clientv3.OpPut(formatCollectionKey(indexPrefix, collectionID), string(value)), err
-}
