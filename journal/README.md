@@ -220,6 +220,33 @@ Each entry gives the finder, the symptom, the cause, the fix and its cost. An **
 
 | Entry | Subject | Status |
 |---|---|---|
+| [log-restart-verification](log-restart-verification.md) | A restarted log replica voted without its last write | Fixed |
+| [log-diverged-consumers](log-diverged-consumers.md) | Consumers missed a position that was assigned again | Fixed |
+| [log-readiness-during-moves](log-readiness-during-moves.md) | An emptied log node was ready too early | Fixed |
+| [log-full-disk](log-full-disk.md) | A repair filled a log disk | Fixed |
+| [log-reinstated-voter](log-reinstated-voter.md) | A leader removed a reinstated voter | Fixed |
+| [log-four-voters](log-four-voters.md) | A repair passed through four voters | Fixed |
+| [log-dead-learner](log-dead-learner.md) | A dead learner blocked its replacement | Fixed |
+| [log-stored-entry-shares](log-stored-entry-shares.md) | One shard could take all stored entries | Fixed |
+| [log-shard-backlog-seal](log-shard-backlog-seal.md) | No early seal at a shard's backlog limit | Fixed |
+| [log-stale-refusal](log-stale-refusal.md) | Status reported ended refusals | Fixed |
+| [log-slow-probes](log-slow-probes.md) | Slow probes and reconnections sustained each other | Fixed |
+| [drained-gateway-fence](drained-gateway-fence.md) | A drained gateway was skipped by every fence | Fixed |
+| [replaced-gateway-fence](replaced-gateway-fence.md) | A gateway's replacement confirmed fences for it | Fixed |
+| [drained-log-nodes-alias-lease](drained-log-nodes-alias-lease.md) | Drained log nodes renewed an alias lease | Fixed |
+| [alias-switch-old-gateway](alias-switch-old-gateway.md) | An alias switch ignored a gateway of 0daf24f | Fixed |
+| [meta-corrupt-database](meta-corrupt-database.md) | A meta node served and spread a corrupt database | Fixed |
+| [meta-disk-rollback](meta-disk-rollback.md) | A meta node voted with an old disk; one history remains | Open |
+| [meta-rollback-with-witness](meta-rollback-with-witness.md) | A slightly old meta disk erased a change | Fixed |
+| [meta-full-disk](meta-full-disk.md) | A full disk made a meta node give up its vote | Fixed |
+| [drain-last-meta-voter](drain-last-meta-voter.md) | Drains could remove the last meta voter | Fixed |
+| [placement-on-drained-log-nodes](placement-on-drained-log-nodes.md) | A collection was placed on drained log nodes | Fixed |
+| [meta-hung-disk](meta-hung-disk.md) | A meta node with a hung disk was ready | Fixed |
+| [meta-ready-without-quorum](meta-ready-without-quorum.md) | A meta node without a quorum was ready | Fixed |
+| [meta-move-disconnects-nodes](meta-move-disconnects-nodes.md) | Moving the only meta node disconnected nodes | Fixed |
+| [meta-rejoin-after-replacement](meta-rejoin-after-replacement.md) | A meta node could not rejoin replaced peers | Fixed |
+| [torn-member-state](torn-member-state.md) | A kill and a power loss could tear `member.json` | Fixed |
+| [restart-script-rollback](restart-script-rollback.md) | `restart.sh` could not roll back | Fixed |
 | [write-tickets](write-tickets.md) | An attempt that outlived the retry table was applied again | Fixed |
 | [late-filter-delete](late-filter-delete.md) | A late attempt of a delete by filter removed newer rows | Fixed |
 | [abandoned-write-fence](abandoned-write-fence.md) | A close or a lowest pending sequence did not reach every shard | Fixed |
@@ -304,42 +331,45 @@ Each entry gives the finder, the symptom, the cause, the fix and its cost. An **
 | [import-dotted-column-resumption](import-dotted-column-resumption.md) | An import without keys refused its own rows | Fixed |
 | [import-rows-before-an-error](import-rows-before-an-error.md) | A repeated import without keys omitted the rows before an invalid one | Fixed |
 | [import-concurrent-partition-types](import-concurrent-partition-types.md) | Concurrent first imports can store two types for a partition column | Open |
-| [alias-switch-old-gateway](alias-switch-old-gateway.md) | An alias switch ignored a gateway of release 0daf24f | Fixed |
-| [condition-outcomes](condition-outcomes.md) | A condition skipped a row that passed it, and a skipped row failed an update | Fixed |
-| [declared-timestamp-operand-order](declared-timestamp-operand-order.md) | Equality with a declared timestamp depended on the order of its operands | Fixed |
-| [dotted-names-filter-limits](dotted-names-filter-limits.md) | Each dotted name halved the limits of a filter | Fixed |
-| [drain-last-meta-voter](drain-last-meta-voter.md) | Drains could remove the last meta voter | Fixed |
-| [drained-gateway-fence](drained-gateway-fence.md) | A drained gateway was skipped by every fence | Fixed |
-| [drained-log-nodes-alias-lease](drained-log-nodes-alias-lease.md) | Drained log nodes renewed a partitioned gateway's alias lease | Fixed |
-| [filter-cache-memory](filter-cache-memory.md) | Cached filters retained hundreds of times their size | Fixed |
-| [filter-compilation-admission](filter-compilation-admission.md) | Filter compilation had no admission | Fixed |
-| [filter-silent-mismatches](filter-silent-mismatches.md) | Five filter forms silently matched the wrong rows | Fixed |
-| [filter-white-space](filter-white-space.md) | White space made compilation quadratic | Fixed |
-| [log-dead-learner](log-dead-learner.md) | A dead learner blocked its replacement and its drain | Fixed |
-| [log-diverged-consumers](log-diverged-consumers.md) | Consumers missed a position that was assigned again | Fixed |
-| [log-four-voters](log-four-voters.md) | A repair passed through four voters | Fixed |
-| [log-full-disk](log-full-disk.md) | A repair filled a log disk, and its node exited at every start | Fixed |
-| [log-readiness-during-moves](log-readiness-during-moves.md) | An emptied log node was ready before its groups were repaired | Fixed |
-| [log-reinstated-voter](log-reinstated-voter.md) | A leader removed a voter whose disk was reinstated | Fixed |
-| [log-restart-verification](log-restart-verification.md) | A restarted log replica voted without its last write | Fixed |
-| [log-shard-backlog-seal](log-shard-backlog-seal.md) | A shard at its backlog limit got no early seal | Fixed |
-| [log-stale-refusal](log-stale-refusal.md) | Status reported refused inserts long after they had ended | Fixed |
-| [log-stored-entry-shares](log-stored-entry-shares.md) | One shard could take all stored entries | Fixed |
-| [meta-corrupt-database](meta-corrupt-database.md) | A meta node served a corrupt database | Fixed |
-| [meta-disk-rollback](meta-disk-rollback.md) | A meta node voted with an old disk | Open |
-| [meta-full-disk](meta-full-disk.md) | A full disk made a meta node give up its vote | Fixed |
-| [meta-hung-disk](meta-hung-disk.md) | A meta node with a hung disk was ready and healthy | Fixed |
-| [meta-move-disconnects-nodes](meta-move-disconnects-nodes.md) | Moving the only meta node disconnected the running nodes | Fixed |
-| [meta-ready-without-quorum](meta-ready-without-quorum.md) | A meta node without a quorum was ready | Fixed |
-| [meta-rejoin-after-replacement](meta-rejoin-after-replacement.md) | A meta node whose peers were replaced could not rejoin | Fixed |
-| [meta-rollback-with-witness](meta-rollback-with-witness.md) | A slightly old meta disk erased a change although its witness was up | Fixed |
-| [oversized-get-memory](oversized-get-memory.md) | An oversized get held uncounted memory | Fixed |
-| [pending-flushes](pending-flushes.md) | Pending flush calls caused refusals of status and new clients | Fixed |
-| [placement-on-drained-log-nodes](placement-on-drained-log-nodes.md) | A new collection was placed on drained log nodes | Fixed |
-| [repeated-flags](repeated-flags.md) | A second `--set` discarded the first | Fixed |
-| [replaced-gateway-fence](replaced-gateway-fence.md) | A gateway's replacement confirmed fences for it | Fixed |
-| [restart-script-rollback](restart-script-rollback.md) | `restart.sh` could not roll back a broken pod | Fixed |
-| [single-request-memory](single-request-memory.md) | One request took many times its size | Fixed |
-| [snapshot-request-id](snapshot-request-id.md) | Snapshots refused a valid request ID | Fixed |
-| [torn-member-state](torn-member-state.md) | A kill and a power loss could tear `member.json` | Fixed |
+| [extension-lost-before-load](extension-lost-before-load.md) | An extension that was collected before its publication | Fixed |
+| [pages-signature-columns](pages-signature-columns.md) | Pages that depended on a mirror's signature columns | Fixed |
+| [pages-after-exact-scan](pages-after-exact-scan.md) | Pages that lost the shared plan | Fixed |
+| [pages-identical-vectors](pages-identical-vectors.md) | Pages among many identical vectors | Fixed |
+| [plan-near-duplicates](plan-near-duplicates.md) | A plan that cut through near-duplicates | Fixed |
+| [few-rows-exact](few-rows-exact.md) | An unfiltered search of 127 rows was not exact | Fixed |
+| [long-signature-names](long-signature-names.md) | A long attribute name stopped retraining | Fixed |
+| [search-by-key-versions](search-by-key-versions.md) | A search by key mixed two versions of its row | Fixed |
+| [relocation-limits](relocation-limits.md) | The wait and memory of a relocation (fixed), and a waiting drain | Open |
+| [pages-across-index-changes](pages-across-index-changes.md) | Pages across a change of the index or the placement | Open |
+| [recall-mixed-density](recall-mixed-density.md) | Recall of remote queries among clusters of mixed density | Open |
+| [declared-timestamp-operand-order](declared-timestamp-operand-order.md) | Equality with a declared timestamp depended on operand order | Fixed |
+| [filter-silent-mismatches](filter-silent-mismatches.md) | Five filter forms matched the wrong rows | Fixed |
+| [condition-outcomes](condition-outcomes.md) | Costly conditions skipped rows; skipped rows failed updates | Fixed |
 | [update-nested-dotted-name](update-nested-dotted-name.md) | An update changed a name that its path does not read | Fixed |
+| [repeated-flags](repeated-flags.md) | A second `--set` discarded the first | Fixed |
+| [filter-compilation-admission](filter-compilation-admission.md) | Filter compilation had no admission | Fixed |
+| [filter-cache-memory](filter-cache-memory.md) | Cached filters retained hundreds of times their size | Fixed |
+| [filter-white-space](filter-white-space.md) | White space made compilation quadratic | Fixed |
+| [dotted-names-filter-limits](dotted-names-filter-limits.md) | Dotted names halved a filter's limits; nested ones still do | Open |
+| [group-by-path-depth](group-by-path-depth.md) | A long `group_by` stopped other searches | Fixed |
+| [pending-flushes](pending-flushes.md) | Pending flush calls caused refusals of status | Fixed |
+| [single-request-memory](single-request-memory.md) | One request took many times its size | Fixed |
+| [oversized-get-memory](oversized-get-memory.md) | An oversized get held uncounted memory | Fixed |
+| [snapshot-request-id](snapshot-request-id.md) | Snapshots refused a valid request ID | Fixed |
+| [timed-out-response-memory](timed-out-response-memory.md) | A timed-out gRPC response holds uncounted memory | Open |
+| [keys-chosen-from-scan-order](keys-chosen-from-scan-order.md) | Chosen keys slow a shard | Open |
+| [costly-searches-block-their-class](costly-searches-block-their-class.md) | Costly searches block cheap ones of their kind | Open |
+| [first-bucket-claim](first-bucket-claim.md) | Flush nodes raced to claim a new bucket | Fixed |
+| [full-store](full-store.md) | A full directory store could not be freed | Fixed |
+| [gateway-without-query-nodes](gateway-without-query-nodes.md) | A gateway that reached no query node kept its clients | Fixed |
+| [grace-period-after-owner-change](grace-period-after-owner-change.md) | A new flush owner shortened the grace period | Fixed |
+| [hung-key-disk](hung-key-disk.md) | A flush node's hung data directory stopped its seals | Fixed |
+| [hung-store-mount](hung-store-mount.md) | A hung mount of the store blocked flush and query nodes | Fixed |
+| [iam-response-validation](iam-response-validation.md) | The check of S3 responses refused IAM credentials | Fixed |
+| [inherited-rows](inherited-rows.md) | A new flush owner began the seal interval again | Fixed |
+| [query-readiness](query-readiness.md) | A query node was ready without its shards | Fixed |
+| [scheduler-thread-limit](scheduler-thread-limit.md) | A job at the thread limit blocked the jobs that held the threads | Fixed |
+| [ticket-former-target](ticket-former-target.md) | A write ticket sent new writes to an alias's former target | Fixed |
+| [upload-probe](upload-probe.md) | A small probe passed while every seal failed | Fixed |
+| [versioning-enabled-later](versioning-enabled-later.md) | Rows stayed in a bucket that had just become versioned | Fixed |
+| [wal-erasure-after-start](wal-erasure-after-start.md) | Deleted rows stayed in the WAL after a start | Fixed |

@@ -6,7 +6,7 @@
 
 **Cause.** The request names its collection only by name, and the successor's retry table is empty.
 
-**Fix.** A [write ticket](write-tickets.md) that is fetched for a name holds that name's ID, which is the default `expected_id`. A caller that follows the one documented rule is therefore covered.
+**Fix.** A [write ticket](write-tickets.md) that is fetched for a name holds that name's ID, and is [refused](ticket-former-target.md) once the name has another. A caller that follows the one documented rule is therefore covered.
 
 **Still open** for a request with neither a ticket nor `expected_id`. It is byte for byte a valid new write to the successor. Carrying request IDs over to the successor would tell the two apart wrongly:
 a script that recreates a collection and loads it again under the same IDs would get successes and no rows. Refusing such requests would break every plain caller. Neither was built.

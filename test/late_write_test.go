@@ -282,11 +282,28 @@ func TestLateHTTPWriteDoesNotReachSuccessorOfDroppedCollection(t *testing.T) {
 	insertNewerRow(t, cluster, "a")
 	insertNewerRow(t, cluster, "b")
 
-	api.post("/test/delete", "{"+withTicket+"}", http.StatusNotFound)
+	api.post("/test/delete", "{"+withTicket+"}", http.StatusBadRequest)
 	require.Empty(t, listChangedKeys(t, cluster, "a"))
 
 	// Nothing in this request tells it from a new one for the successor.
 	postWrite(t, api.address, "delete", withoutTicket)
 	changedKeys := listChangedKeys(t, cluster, "b")
 	knownbug.ExpectFailure(t, func(t require.TestingT) { require.Empty(t, changedKeys) })
+}
+
+func TestTicketSendsNoWriteToTheFormerTargetOfAnAlias(t *testing.T) {
+	t.Parallel()
+	cluster := harness.StartCluster(t, devcluster.Config{MetaNodeCount: 1, LogNodeCount: 1})
+	for _, name := range []string{"v1", "v2"} {
+		createSmallCollection(t, cluster.Client, name, 1)
+	}
+	setAlias(t, cluster.Client, "test", "v1")
+	api, ticketField := newHTTPAPI(t, cluster), fetchTicketField(t, cluster.GetHTTPAddresses()[0])
+	setAlias(t, cluster.Client, "test", "v2")
+
+	const insert = `{"rows": [{"key": "a", "vector": [1]}], "request_id": "a", %s}`
+	refusal := api.post("/test/insert", fmt.Sprintf(insert, ticketField), http.StatusBadRequest)
+	api.post("/test/insert", fmt.Sprintf(insert, `"write_ticket": `+encodeJSON(t, refusal.fields["write_ticket"])), http.StatusOK)
+	require.Empty(t, getRows(t, cluster.Client, "v1", "a"))
+	require.Len(t, getRows(t, cluster.Client, "v2", "a"), 1)
 }

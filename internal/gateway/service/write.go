@@ -89,7 +89,7 @@ func (w *Writer) deleteRows(ctx context.Context, request *veclogv1.DeleteRequest
 
 // WriteRows serves a write, and blocks until it has a result.
 func (w *Writer) WriteRows(ctx context.Context, request WriteRequest) (*veclogv1.WriteResponse, error) {
-	if err := applyTicket(request); err != nil {
+	if err := w.applyTicket(ctx, request); err != nil {
 		return nil, err
 	}
 	target, err := w.Collections.ResolveWriteTarget(ctx, request.GetCollection(), request.GetExpectedId())
@@ -126,8 +126,10 @@ func (w *Writer) writeToTarget(ctx context.Context, target *backend.Collection, 
 // StartWrite is WriteRows without blocking. Unless it returns an error, it calls onDone once, at the latest soon after abort.
 // It returns ErrMustBlock, and does nothing, for a request that must first wait for the meta nodes, its claim or a read.
 func (w *Writer) StartWrite(request WriteRequest, now time.Time, onDone func(*veclogv1.WriteResponse, error)) (abort func(cause error), _ error) {
-	if err := applyTicket(request); err != nil {
+	if ticketCollectionID, err := getTicketCollection(request); err != nil {
 		return nil, err
+	} else if ticketCollectionID != 0 {
+		return nil, ErrMustBlock
 	}
 	target := w.Collections.FindCached(request.GetCollection())
 	if target == nil || !target.MatchesID(request.GetExpectedId()) || request.GetRequestId() != "" || dependsOnStoredRows(request) {

@@ -42,19 +42,46 @@ func (w *Writer) issueTicket(collectionID uint64) *veclogv1.WriteTicket {
 	return &veclogv1.WriteTicket{Value: ticket.Ticket{CollectionID: collectionID, Readings: w.Clocks.ReadClocks()}.Encode()}
 }
 
-// applyTicket validates the ticket of request, if it has one, and makes its collection the default expected_id.
-func applyTicket(request WriteRequest) error {
+// getTicketCollection validates the ticket of request, and returns its collection ID. That is 0 without one, or with an expected_id.
+func getTicketCollection(request WriteRequest) (uint64, error) {
 	if request.GetWriteTicket() == nil {
-		return nil
+		return 0, nil
 	}
 	decoded, err := ticket.Decode(request.GetWriteTicket().Value)
 	if err != nil {
-		return apierror.NewInvalid("write_ticket.value: %v", err)
+		return 0, apierror.NewInvalid("write_ticket.value: %v", err)
 	}
-	if decoded.CollectionID != 0 && request.GetExpectedId() == "" {
-		message := request.ProtoReflect()
-		message.Set(message.Descriptor().Fields().ByName("expected_id"), protoreflect.ValueOfString(shard.FormatCollectionID(decoded.CollectionID)))
+	if request.GetExpectedId() != "" {
+		return 0, nil
 	}
+	return decoded.CollectionID, nil
+}
+
+// applyTicket makes the collection of a ticket the default expected_id. A ticket also serves new calls, so unlike
+// an expected_id it must not select the former target of an alias.
+func (w *Writer) applyTicket(ctx context.Context, request WriteRequest) error {
+	collectionID, err := getTicketCollection(request)
+	if collectionID == 0 {
+		return err
+	}
+	name := request.GetCollection()
+	target, err := w.Collections.ResolveName(ctx, name)
+	if err == nil && target.Schema.Id != collectionID {
+		if _, err = w.Collections.SyncCatalog(ctx); err == nil {
+			target, err = w.Collections.ResolveName(ctx, name)
+		}
+	}
+	if err != nil {
+		return apierror.RefuseAllRows(err, countWrittenRows(request))
+	}
+	if target.Schema.Id != collectionID {
+		failure := apierror.New(codes.FailedPrecondition, "write_ticket was issued for collection ID %s, and the ID of %q is now %s",
+			shard.FormatCollectionID(collectionID), name, shard.FormatCollectionID(target.Schema.Id))
+		failure.WriteTicket = w.issueTicket(target.Schema.Id)
+		return failure
+	}
+	message := request.ProtoReflect()
+	message.Set(message.Descriptor().Fields().ByName("expected_id"), protoreflect.ValueOfString(shard.FormatCollectionID(collectionID)))
 	return nil
 }
 
@@ -65,7 +92,7 @@ func (w *Writer) getTransitTime(request WriteRequest, now clock.Instant) time.Du
 	if sent == nil {
 		return 0
 	}
-	decoded, _ := ticket.Decode(sent.Value) // applyTicket has validated it.
+	decoded, _ := ticket.Decode(sent.Value) // getTicketCollection has validated it.
 	ticketAge, isKnown := w.Clocks.GetMaxAge(decoded.Readings, now)
 	if !isKnown {
 		return limits.MaxRetryAge
