@@ -154,6 +154,13 @@ func (l *shardLoader) RebuildReplica(ctx context.Context, rebuild func(*replica.
 	}
 	releaseSlot := sync.OnceFunc(func() { l.rebuildSlots.Release(1) })
 	defer releaseSlot()
+	// Such a replica applies no deletes, so only its replacement can free memory.
+	if l.memory.isKeyIndexOverrun(l.schema.Id) {
+		if paused := l.shard.swapReplica(nil); paused != nil {
+			paused.Close()
+			l.metrics.discardedReplicas.Inc()
+		}
+	}
 	if err := l.memory.checkKeyIndexLimit(l.schema.Id); err != nil {
 		return err
 	}

@@ -157,3 +157,24 @@ func TestIndexLimitPausesSubscription(t *testing.T) {
 	require.EqualValues(t, backlogRowCount, status.Applied)
 	require.Contains(t, status.LoadError, "--memory-limit")
 }
+
+func TestSealedDeletesEndAKeyIndexOverrun(t *testing.T) {
+	const rowCount = 5000
+	f := newFixture(t)
+	f.memoryLimit = 64 << 10
+	for index := range rowCount {
+		f.insertRow(makeKey(0, index), 1)
+	}
+	f.sealShard(0)
+	f.startNode().waitForHandoff(0)
+	require.Error(t, f.node.memory.checkKeyIndexLimit(f.schema.Id))
+
+	for index := range rowCount - 1 {
+		f.deleteRow(makeKey(0, index))
+	}
+	f.sealShard(0)
+	f.compactShard(0)
+	f.waitUntil("both shards serve their heads", func() bool { return len(f.getCoveredShards(f.selectHeads(0))) == testShardCount })
+	require.NoError(t, f.node.memory.checkKeyIndexLimit(f.schema.Id))
+	require.EqualValues(t, 1, f.getShardStatus(0).LiveRowCount)
+}
