@@ -5,6 +5,7 @@ import (
 	"slices"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"github.com/gunnarsen-visual/veclog/internal/base/wait"
 	"github.com/gunnarsen-visual/veclog/internal/querynode/epoch"
@@ -19,6 +20,8 @@ const (
 	idleGarbageRatio = 0.02
 	// At maxSweepDelayRatio times that ratio, it no longer waits for its turn.
 	maxSweepDelayRatio = 1.5
+	// maxGarbageAge is when a sweep is due for any number of dead entries, which hold the codes of deleted rows.
+	maxGarbageAge = time.Hour
 	// sweepStepEntryCount takes a worker about 50 ms, for which the step holds a view of every shard.
 	sweepStepEntryCount = 50_000
 )
@@ -63,6 +66,8 @@ type codebookLists struct {
 	// Only maintainLists uses these fields.
 	previousEntryCount int64
 	isSweepPending     bool
+	// garbageTime is zero, or when the first dead entry since the last sweep was noticed.
+	garbageTime time.Time
 	// settling is nil unless the lists are unsettled.
 	settling *relocation
 }
@@ -135,7 +140,14 @@ func (g *codebookLists) measureGarbage() float64 {
 	for _, s := range g.collection.listShards() {
 		neededCount += s.countNeededRows() * int64(g.base.GetEntriesPerRow())
 	}
-	return float64(entryCount-neededCount) / (limit * float64(max(entryCount, 1)))
+	garbage := float64(entryCount-neededCount) / (limit * float64(max(entryCount, 1)))
+	switch {
+	case g.garbageTime.IsZero() && garbage > 0:
+		g.garbageTime = time.Now()
+	case !g.garbageTime.IsZero() && time.Since(g.garbageTime) > maxGarbageAge:
+		return max(garbage, maxSweepDelayRatio)
+	}
+	return garbage
 }
 
 // sweepListsIfNeeded does not wait for a mirror's sweep. A later call tries again.
@@ -168,5 +180,6 @@ func (g *codebookLists) sweepLists(ctx context.Context) {
 		isComplete = sweep.RunStep(ctx, views.slots, workers.Count*sweepStepEntryCount, workers)
 		views.release()
 	}
+	g.garbageTime = time.Time{}
 	g.collection.metrics.sweeps.Inc()
 }

@@ -11,6 +11,7 @@ import (
 	"github.com/cespare/xxhash/v2"
 	"github.com/stretchr/testify/require"
 
+	"github.com/gunnarsen-visual/veclog/internal/base/knownbug"
 	"github.com/gunnarsen-visual/veclog/internal/base/wait"
 	"github.com/gunnarsen-visual/veclog/internal/bench/synthetic"
 	"github.com/gunnarsen-visual/veclog/internal/cluster/feature"
@@ -160,4 +161,20 @@ func TestSignaturesTakeSpareListMemoryAndAtLeastOneColumn(t *testing.T) {
 			require.Equal(t, byteCount, f.getLists().GetSignatureByteCount())
 		})
 	}
+}
+
+func TestEntryOfASingleDeletedRowIsErased(t *testing.T) {
+	generator, base := trainBase(t)
+	synctest.Test(t, func(t *testing.T) {
+		f := startListFixture(t, base, 1<<30)
+		f.overwriteRows(generator.FillRow)
+		f.log.Append(record.Row{Key: []byte("0"), Deleted: true})
+		committed := f.log.GetRecordAfter(fixtureKeyCount)
+		require.NoError(t, f.shard.ApplyRecord(fixtureKeyCount+1, committed, func() error { return f.replica.Apply(fixtureKeyCount+1, committed) }))
+		// A query node does not know --purge-delay, with which the erasure deadline can be this short.
+		time.Sleep(10 * time.Minute)
+		knownbug.ExpectFailure(t, func(t require.TestingT) { require.EqualValues(t, fixtureKeyCount-1, f.getLists().GetEntryCount()) })
+		time.Sleep(time.Hour)
+		require.EqualValues(t, fixtureKeyCount-1, f.getLists().GetEntryCount())
+	})
 }
