@@ -2,6 +2,7 @@ package test
 
 import (
 	"bytes"
+	"context"
 	"net/http"
 	"net/http/httptest"
 	"net/http/httputil"
@@ -19,6 +20,7 @@ import (
 	"github.com/gunnarsen-visual/veclog/client"
 	"github.com/gunnarsen-visual/veclog/internal/admin/devcluster"
 	"github.com/gunnarsen-visual/veclog/internal/base/faults"
+	"github.com/gunnarsen-visual/veclog/internal/base/knownbug"
 	"github.com/gunnarsen-visual/veclog/internal/storage/bucket"
 	"github.com/gunnarsen-visual/veclog/internal/storage/objectstore"
 	"github.com/gunnarsen-visual/veclog/internal/storage/objectstore/s3test"
@@ -122,4 +124,59 @@ func TestOneFlushNodeWritesTheIdentityOfANewBucket(t *testing.T) {
 	storeURL.RawQuery = parameters.Encode()
 	harness.StartCluster(t, devcluster.Config{MetaNodeCount: 1, FlushNodeCount: 4, ObjectStore: storeURL.String()})
 	require.False(t, hasOverlap.Load())
+}
+
+func TestQueryNodeSurvivesAReadErrorInAMappedFile(t *testing.T) {
+	t.Parallel()
+	cluster := harness.StartCluster(t, devcluster.Config{MetaNodeCount: 1, QueryNodeCount: 1})
+	collection := cluster.CreateCollection(client.Collection{Dimension: 1, ShardCount: 1, SealInterval: manualSealInterval})
+	insertRows(t, cluster.Client, collection.Name, client.Row{Key: "photo", Vector: []float32{1}})
+	collection.Flush()
+	waitUntilGrowingRowsDrain(t, cluster)
+	paths, err := filepath.Glob(filepath.Join(cluster.SelectNodes("query")[0].DataDirectory, "cache", "segments", "*", "*"))
+	require.NoError(t, err)
+	require.Len(t, paths, 1)
+	// The kernel reports a missing page as it does an unreadable one, with SIGBUS.
+	require.NoError(t, os.Truncate(paths[0], 0))
+	ctx, cancel := context.WithCancel(harness.NewContext(t))
+	defer cancel()
+	go func() {
+		defer cancel()
+		_, _ = cluster.Client.Get(ctx, collection.Name, []string{"photo"})
+	}()
+	hasCrashed := func() bool { return cluster.SelectNodes("query")[0].UnexpectedExitCount > 0 }
+	harness.WaitUntil(t, "the read or the node ends", func() bool { return ctx.Err() != nil || hasCrashed() })
+	knownbug.ExpectFailure(t, func(t require.TestingT) { require.False(t, hasCrashed()) })
+
+	// The harness would fail the test for this exit and its report.
+	cluster.WaitForCrash("query-0")
+	logPath := cluster.SelectNodes("query")[0].LogFile
+	output, err := os.ReadFile(logPath)
+	require.NoError(t, err)
+	require.Contains(t, string(output), "SIGBUS")
+	require.NoError(t, os.Truncate(logPath, 0))
+}
+
+func TestStatusReportsVersionsThatCannotBeErased(t *testing.T) {
+	t.Parallel()
+	server := s3test.StartFaultyServer(t)
+	server.SetFaults(func(request *http.Request) s3test.Fault {
+		if request.URL.Query().Has("versioning") {
+			return s3test.AccessDenied
+		}
+		return s3test.NoFault
+	})
+	cluster := harness.StartCluster(t, devcluster.Config{MetaNodeCount: 1, FlushNodeCount: 1, ObjectStore: server.URL})
+	collection := cluster.CreateCollection(client.Collection{ShardCount: 1})
+	collection.InsertKeys(0, 1)
+	collection.Flush()
+	require.NoError(t, cluster.Client.PurgeCollection(t.Context(), collection.Name, ""))
+	const warning = "cannot erase object versions"
+	harness.WaitUntil(t, "the flush node logs its warning", func() bool {
+		output, err := os.ReadFile(cluster.SelectNodes("flush")[0].LogFile)
+		return err == nil && bytes.Contains(output, []byte(warning))
+	})
+	status, err := cluster.Client.GetStatus(t.Context())
+	require.NoError(t, err)
+	knownbug.ExpectFailure(t, func(t require.TestingT) { require.Contains(t, strings.Join(status.Problems, "\n"), warning) })
 }

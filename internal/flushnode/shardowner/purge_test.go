@@ -8,6 +8,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/gunnarsen-visual/veclog/internal/base/knownbug"
 	"github.com/gunnarsen-visual/veclog/internal/cluster/feature"
 	"github.com/gunnarsen-visual/veclog/internal/format/manifest"
 )
@@ -124,4 +125,18 @@ func TestEverySegmentStaysOneToTwoGracePeriodsThroughChangesOfOwner(t *testing.T
 		}
 		require.Greater(t, deletedCount, 50)
 	}
+}
+
+func TestPurgeContinuesBehindACorruptSegment(t *testing.T) {
+	f := newCompactingFixture(t, 24)
+	f.config.Compaction.PurgeDelay = 10 * time.Minute
+	m := f.fenceShard()
+	f.sealKeys(m, "other")
+	f.corruptObject(f.committed.Segments[0].GetObjectKey(f.config.Shard))
+	f.sealMarkedRow(m, "a", "replaced")
+	f.sealKeys(m, "a")
+	f.advanceClock(m, time.Hour)
+	require.Positive(t, f.environment.Counters.CorruptObjects.Load())
+	isStored := f.isTextStored("replaced")
+	knownbug.ExpectFailure(t, func(t require.TestingT) { require.False(t, isStored, "an intact segment keeps the replaced row") })
 }
