@@ -3,7 +3,6 @@ package lognode
 import (
 	"context"
 	"errors"
-	"slices"
 	"sync"
 	"time"
 
@@ -35,11 +34,8 @@ func (n *logNode) prepareVerification(ctx context.Context, check *diskcheck.Chec
 		return err
 	}
 	isAbsent := func(name string) bool { return n.syncCounters.GetUnconfirmedStart(name) != nil }
-	start := verification.Start{Check: check, Counter: startCounter, Exclusions: exclusions, FirstVersion: firstVersion, IsAbsent: isAbsent}
-	if !n.storesExclusions() {
-		// No record can exist yet. A wait for a node that failed long ago would make an upgrade beside it lose every quorum.
-		state := n.runtime.Catalog.GetState()
-		start.PresumedExclusions = slices.DeleteFunc(state.ListNodeNames(metapb.RoleLog), func(name string) bool { return !isAbsent(name) || state.LiveNodes[name] })
+	start := verification.Start{
+		Check: check, Counter: startCounter, Catalog: n.runtime.Catalog.GetState(), Exclusions: exclusions, FirstVersion: firstVersion, IsAbsent: isAbsent,
 	}
 	n.verifier, n.excluder = verification.Prepare(n.host, verificationOperations{n}, start)
 	if !n.storesExclusions() {

@@ -1,6 +1,8 @@
 package verification
 
 import (
+	"github.com/gunnarsen-visual/veclog/internal/cluster/feature"
+	"github.com/gunnarsen-visual/veclog/internal/cluster/metastore"
 	"github.com/gunnarsen-visual/veclog/internal/cluster/rpc/metapb"
 	"github.com/gunnarsen-visual/veclog/internal/cluster/rpc/peerpb"
 	"github.com/gunnarsen-visual/veclog/internal/lognode/diskcheck"
@@ -14,12 +16,17 @@ type Start struct {
 	Counter *peerpb.SyncCounter
 	// Exclusions holds the records of all log nodes by name.
 	Exclusions map[string]*metapb.LogExclusions
-	// PresumedExclusions lists the peers that count as excluded without a record.
-	PresumedExclusions []string
+	Catalog    *metastore.CatalogState
 	// FirstVersion exceeds every version that an earlier process of the node has used.
 	FirstVersion uint64
 	// IsAbsent reports whether a peer has not answered the disk check.
 	IsAbsent func(peerName string) bool
+}
+
+// presumesExclusion reports whether a peer counts as excluded because no record can exist yet. A wait for a node that failed
+// long ago would make an upgrade beside it lose every quorum.
+func (s *Start) presumesExclusion(peerName string) bool {
+	return s.Catalog.FeatureVersion < feature.Version4 && s.IsAbsent(peerName) && !s.Catalog.LiveNodes[peerName]
 }
 
 // Prepare must precede the host's first use of its catalog and peers. If the metadata can hold a record of the node, the caller

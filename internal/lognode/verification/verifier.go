@@ -95,7 +95,7 @@ func (v *Verifier) isExcluded(peerName string) bool {
 		index := slices.Index(record.GetExcludedNodes(), other)
 		return index >= 0 && getExclusionVersion(record, index) > v.revokedVersions[formatRevocationKey(node, other)]
 	}
-	return excludes(v.host.GetName(), peerName) || excludes(peerName, v.host.GetName()) || slices.Contains(v.start.PresumedExclusions, peerName)
+	return excludes(v.host.GetName(), peerName) || excludes(peerName, v.host.GetName()) || v.start.presumesExclusion(peerName)
 }
 
 func (e *evidence) addReports(reports groupReports) {

@@ -4,9 +4,14 @@ package logcluster
 
 import (
 	"slices"
+	"sync/atomic"
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/require"
+
+	"github.com/gunnarsen-visual/veclog/internal/base/knownbug"
+	"github.com/gunnarsen-visual/veclog/internal/cluster/feature"
 	"github.com/gunnarsen-visual/veclog/test/simulation/harness"
 )
 
@@ -17,8 +22,8 @@ func (c *scriptedCluster) excludeWitness(m, witness *machine) {
 	m.metadataCutUntil, witness.metadataCutUntil = time.Hour, time.Hour
 }
 
-// checkWaitForWitness lets damaged lose a write that only witness has, and requires that no leader is elected without that.
-func (c *scriptedCluster) checkWaitForWitness(damaged, witness, lagging *machine, startCount int) {
+// loseWriteAndWitness makes the next start of damaged lose a write that only witness has, and crashes that.
+func (c *scriptedCluster) loseWriteAndWitness(damaged, witness, lagging *machine) {
 	c.advanceUntil("the damaged node leads three voters", func() bool {
 		return c.drawLeader(0) == damaged && c.checkPlacementReached(0) == nil && damaged.node.host.Peers.Get(witness.name).IsAvailable()
 	})
@@ -28,6 +33,11 @@ func (c *scriptedCluster) checkWaitForWitness(damaged, witness, lagging *machine
 	witness.crash()
 	damaged.lostFrameCount = 1
 	clear(c.cutUntil[:])
+}
+
+// checkWaitForWitness requires that no leader is elected after loseWriteAndWitness.
+func (c *scriptedCluster) checkWaitForWitness(damaged, witness, lagging *machine, startCount int) {
+	c.loseWriteAndWitness(damaged, witness, lagging)
 	for range startCount {
 		damaged.restart(0)
 		c.AdvanceClock(3 * time.Second)
@@ -52,5 +62,20 @@ func TestNodeWithoutReplicasRevokesItsExclusionOnAnotherNode(t *testing.T) {
 		emptied.volume = c.createVolume()
 		emptied.start()
 		c.checkWaitForWitness(emptied, witness, third, 1)
+	})
+}
+
+func TestGroupWaitsForAnAbsentWitnessDuringAnUpgrade(t *testing.T) {
+	var hasElectedLeader atomic.Bool
+	runScript(t, 1, func(c *scriptedCluster) {
+		c.metadata.catalogState.FeatureVersion = feature.Version3
+		c.loseWriteAndWitness(c.machines[0], c.machines[1], c.machines[2])
+		c.machines[0].restart(0)
+		if c.AdvanceClock(3 * time.Second); c.drawLeader(0) != nil {
+			hasElectedLeader.Store(true)
+		}
+	})
+	knownbug.ExpectFailure(t, func(t require.TestingT) {
+		require.False(t, hasElectedLeader.Load(), "the group has a leader without the only holder of a write")
 	})
 }

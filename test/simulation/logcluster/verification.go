@@ -17,7 +17,7 @@ var errMetadataUnavailable = errors.New("the meta nodes do not answer")
 func (n *logNode) prepareVerification(check *diskcheck.Check, startCounter *peerpb.SyncCounter) {
 	start := verification.Start{
 		Check: check, Counter: startCounter, Exclusions: map[string]*metapb.LogExclusions{}, FirstVersion: n.machine.exclusions.GetVersion() + 1<<24,
-		IsAbsent: func(name string) bool { return n.counters.GetUnconfirmedStart(name) != nil },
+		Catalog: n.metadata.catalogState, IsAbsent: func(name string) bool { return n.counters.GetUnconfirmedStart(name) != nil },
 	}
 	for _, m := range n.machines {
 		start.Exclusions[m.name] = m.exclusions
