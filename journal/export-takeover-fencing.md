@@ -10,15 +10,17 @@
 
 | Late request | Fence |
 |---|---|
-| Upload of a part | It cannot replace a part. `_SUCCESS` lists the parts, and import refuses any other set. The former owner checks again after the upload, and deletes an unlisted part |
+| Upload of a part | It cannot replace a part. The name of an empty `_parts` marker identifies the parts, and import refuses any other set. The former owner checks again after the upload, and deletes an unlisted part |
 | Claim | An export writes its marker first, and then requires that no other file has appeared. Otherwise it removes its markers |
 | Deletion of an old part | The claim is verified before each. A `_cleanup-` marker exists until all are answered, and an export that finds one gives its parts a random suffix |
 | Deletion of `_temporary` | Import also refuses a directory with an owner's marker and no `_SUCCESS` |
 
+**Failed attempt.** A list of the parts inside `_SUCCESS` [broke other readers](export-marker-content.md).
+
 **Options not taken.** Random part names in every export would break documented names, and a late part would never collide with its successor's. Uploading to a hidden name and copying would double the requests, and a running copy is not fenced either.
 
-**Limits.** If the former owner dies before it can delete its late part, import refuses the directory, but readers that ignore `_SUCCESS` see that part. The same holds if a timed-out attempt of a deletion arrives after its repetition and the new upload.
+**Limits.** If the former owner dies before it can delete its late part, import refuses the directory, but readers that ignore the marker see that part. The same holds if a timed-out attempt of a deletion arrives after its repetition and the new upload.
 
 **Tests.** `TestLateUploadDoesNotChangeACompleteExport`, `TestLateDeletionDoesNotChangeACompleteExport` and `TestImportVerifiesThePartsOfAnExport`. `TestLateUploadOfADeadExportDoesNotChangeACompleteExport` is expected to fail.
 
-**Cost.** One more listing for each part that is written or deleted. To import an export whose parts were removed or renamed, remove `_SUCCESS`.
+**Cost.** One more listing for each part that is written or deleted. To import an export whose parts were removed or renamed, remove the `_parts` marker.

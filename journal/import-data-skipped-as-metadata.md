@@ -6,11 +6,11 @@
 
 **Cause.** A file with a metadata name counted as holding no row if its first JSON value had no vector.
 
-**Fix.** Among JSON inputs, such a file is also data if that value has the key column, or if the file is not exactly one JSON value and names the key or vector column anywhere.
+**Fix.** Among JSON inputs, such a file is also data if a vector occurs later in it, and either that value has the key column or the file is not exactly one JSON value.
 The import then stops at the invalid row. A README may still quote a row.
 
-**Option not taken.** Taking any `key` member for a row would refuse manifests of the form `{"files": [{"key": ...}]}`.
+**Failed attempt.** Taking a key alone for a row [refused manifests](import-metadata-with-keys.md).
 
 **Test.** `TestInvalidDataFileIsNotSkippedAsMetadata`.
 
-**Cost.** A JSON metadata file is read up to three times. One with a top-level `key` now stops the import; a glob can exclude it.
+**Cost.** A JSON metadata file is read up to three times. A file with a metadata name and no vector at all is still skipped, with the notice.

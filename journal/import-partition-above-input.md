@@ -6,8 +6,8 @@
 
 **Cause.** The search for the dataset's root stopped at the first plain directory above the input.
 
-**Fix.** The root is the parent of the highest partition directory. Type inference descends only into siblings with the same column, so that it does not list unrelated trees.
+**Fix.** The root is the parent of the highest partition directory that can [belong to the dataset](import-unrelated-ancestors.md). Type inference descends only into siblings with the same column, so that it does not list unrelated trees.
 
 **Test.** `TestPartitionAboveAPlainDirectoryApplies`.
 
-**Cost.** Any `NAME=VALUE` in an input's absolute path now adds a column; `--ignore-columns` skips it.
+**Cost.** Such a directory now adds a column, with a notice; `--ignore-columns` skips it.

@@ -6,8 +6,10 @@
 
 **Cause.** Only a directory listing looked for `_temporary`, and a file argument lists nothing. One partition of an unfinished Spark job passed for the same reason.
 
-**Fix.** The walk that looks for table metadata above each input, and above the targets of links, also looks for `_temporary` and an export's `_SUCCESS`. It visits each directory once for all inputs.
+**Fix.** Import looks for `_temporary` and an export's `_SUCCESS` in the directory of each input and of each link's target, and in the parents of partition directories. It visits each directory once for all inputs.
 
-**Test.** `TestNoPartOfAnUnfinishedJobIsRead`.
+**Failed attempt.** Looking in every ancestor let one `_temporary` in a bucket's root block all imports from the bucket, as an independent test of the fix (model-run) noted.
 
-**Cost.** Two more lookups for each ancestor. A stray `_temporary` blocks imports below its directory, with a message that names it.
+**Tests.** `TestUnfinishedJobDoesNotBlockAnotherDirectory` and `TestNoPartOfAnUnfinishedJobIsRead`.
+
+**Cost.** Two more lookups for each of those directories, and a listing of one with a marker.

@@ -9,6 +9,7 @@ import (
 	"os"
 	"path"
 	"path/filepath"
+	"regexp"
 	"strings"
 	"syscall"
 
@@ -21,7 +22,6 @@ import (
 // outputStore is the part of objectstore.Store that an export uses.
 type outputStore interface {
 	Create(ctx context.Context, key string, write func(io.Writer) error) error
-	Get(ctx context.Context, key string) (io.ReadCloser, error)
 	List(ctx context.Context, prefix string) ([]string, error)
 	Delete(ctx context.Context, key string) error
 }
@@ -56,19 +56,41 @@ func openDestination(location string) (destination, error) {
 	return destination{localStore{}, location, filepath.Dir(file)}, err
 }
 
+// maxLinkCount is the number of symbolic links that Linux follows in a path.
+const maxLinkCount = 40
+
+// descriptorDirectoryPattern matches the directories whose entries are open files, which a shell may have opened for appending.
+var descriptorDirectoryPattern = regexp.MustCompile(`^/(dev|proc/.+)/fd$`)
+
 // resolveOutputFile follows symbolic links, because a rename would replace the link itself, or a pipe or device.
 func resolveOutputFile(location string) (string, error) {
-	if _, err := os.Lstat(location); errors.Is(err, fs.ErrNotExist) {
-		return location, nil
+	file := location
+	for range maxLinkCount {
+		directory, name := filepath.Split(file)
+		directory, err := filepath.EvalSymlinks(directory + ".")
+		if err != nil {
+			return "", err
+		}
+		if descriptorDirectoryPattern.MatchString(directory) {
+			return "", fmt.Errorf("the destination %q is a file descriptor, expected the path of a regular file or a directory", location)
+		}
+		file = filepath.Join(directory, name)
+		switch info, err := os.Lstat(file); {
+		case errors.Is(err, fs.ErrNotExist) || err == nil && info.Mode().IsRegular():
+			return file, nil
+		case err != nil:
+			return "", err
+		case info.Mode().Type() != fs.ModeSymlink:
+			return "", fmt.Errorf("the destination %q has mode %s, expected a regular file or a directory", location, info.Mode())
+		}
+		if file, err = os.Readlink(file); err != nil {
+			return "", err
+		}
+		if !filepath.IsAbs(file) {
+			file = directory + "/" + file
+		}
 	}
-	info, err := os.Stat(location)
-	if err != nil {
-		return "", err
-	}
-	if !info.Mode().IsRegular() {
-		return "", fmt.Errorf("the destination %q has mode %s, expected a regular file or a directory", location, info.Mode())
-	}
-	return filepath.EvalSymlinks(location)
+	return "", fmt.Errorf("the destination %q: %w", location, syscall.ELOOP)
 }
 
 // localStore has paths as keys. Its Create replaces an existing file.
@@ -101,8 +123,6 @@ func syncParentDirectory(key string) error {
 	}
 	return err
 }
-
-func (localStore) Get(_ context.Context, key string) (io.ReadCloser, error) { return os.Open(key) }
 
 func (localStore) List(_ context.Context, prefix string) (keys []string, err error) {
 	entries, err := os.ReadDir(prefix)

@@ -132,6 +132,9 @@ func Import(ctx context.Context, target ImportTarget, collection client.Collecti
 		space:      vector.Space{Dimension: collection.Dimension, Metric: metricsByName[collection.Metric], Type: vectorType},
 		checkpoint: newCheckpointFile(options.CheckpointDirectory, collection.ID, dataset),
 	}
+	if columns := dataset.SelectOuterPartitions(i.isAllowedColumn); len(columns) > 0 {
+		options.ReportNotice(fmt.Sprintf("Directories above the input add the columns %q. To skip them, pass --ignore-columns.", columns))
+	}
 	if err := dataset.BindPartitionTypes(func(column string) (attributeschema.Type, error) { return i.findColumnType(ctx, column) }); err != nil {
 		return 0, err
 	}

@@ -3,7 +3,6 @@ package bulk
 import (
 	"context"
 	"crypto/rand"
-	"encoding/json"
 	"errors"
 	"fmt"
 	"io"
@@ -18,7 +17,7 @@ import (
 )
 
 const (
-	// Import refuses a directory with unfinishedMarker, or with other parts than successMarker lists.
+	// Import refuses a directory with unfinishedMarker, or with other parts than its rowfile.ExportManifest lists.
 	unfinishedMarker = rowfile.UnfinishedMarker
 	successMarker    = rowfile.SuccessMarker
 	partPrefix       = "part-"
@@ -33,7 +32,7 @@ const (
 )
 
 // exportFilePattern matches the names that an export writes, and those of its temporary and spool files, which end with digits.
-var exportFilePattern = regexp.MustCompile(`^(\.veclog-|\.?(part-\d{5,}(-[A-Z2-7]{26})?\.(?i:parquet|arrow|feather|ipc|(jsonl|ndjson)(\.gz|\.zstd?)?)|_temporary|_SUCCESS|_(export|heartbeat|cleanup)-[A-Z2-7]{26}))\d*$`)
+var exportFilePattern = regexp.MustCompile(`^(\.veclog-|\.?(part-\d{5,}(-[A-Z2-7]{26})?\.(?i:parquet|arrow|feather|ipc|(jsonl|ndjson)(\.gz|\.zstd?)?)|_temporary|_SUCCESS|_parts(-[A-Z2-7]{26})?_\w+-\d|_(export|heartbeat|cleanup)-[A-Z2-7]{26}))\d*$`)
 
 // outputDirectory is a store that refuses every file once another export has taken its directory.
 type outputDirectory struct {
@@ -81,6 +80,14 @@ func claimDirectory(ctx context.Context, target destination, heartbeatInterval t
 		err = errors.Join(err, d.releaseClaim(ctx, !isUnfinished))
 	}
 	return d, err
+}
+
+func (d outputDirectory) getNames(keys []string) []string {
+	names := make([]string, len(keys))
+	for index, key := range keys {
+		names[index] = strings.TrimPrefix(key, d.path)
+	}
+	return names
 }
 
 // filterKeys returns the keys whose name starts with namePrefix.
@@ -202,30 +209,29 @@ func (d outputDirectory) Create(ctx context.Context, key string, write func(io.W
 // deleteLatePart deletes key if it is a part that the directory's complete export does not list. An unfinished export
 // finds the part in markComplete. If the deletion fails, import refuses the directory.
 func (d outputDirectory) deleteLatePart(ctx context.Context, key string) {
-	input, err := d.Get(ctx, d.path+successMarker)
-	if err != nil {
+	keys, err := d.List(ctx, d.path)
+	if err != nil || !strings.HasPrefix(key, d.path+partPrefix) || !slices.Contains(keys, d.path+successMarker) {
 		return
 	}
-	defer input.Close()
-	manifest, _ := rowfile.DecodeExportManifest(input)
-	if name := strings.TrimPrefix(key, d.path); strings.HasPrefix(name, partPrefix) && manifest.PartNames != nil && !slices.Contains(manifest.PartNames, name) {
+	manifests := rowfile.ParseExportManifests(d.getNames(keys))
+	if len(manifests) > 0 && !slices.ContainsFunc(manifests, func(m rowfile.ExportManifest) bool { return m.HasPart(strings.TrimPrefix(key, d.path)) }) {
 		_ = d.Delete(ctx, key)
 	}
 }
 
 // markComplete fails if an earlier owner has stored a part that it was uploading when it lost the directory.
-func (d outputDirectory) markComplete(ctx context.Context, partNames []string) error {
+func (d outputDirectory) markComplete(ctx context.Context, manifest rowfile.ExportManifest) error {
 	keys, err := d.List(ctx, d.path)
 	if err != nil {
 		return err
 	}
-	if parts := d.filterKeys(keys, partPrefix); !slices.EqualFunc(parts, slices.Sorted(slices.Values(partNames)), func(key, name string) bool { return key == d.path+name }) {
-		return fmt.Errorf("the destination holds %d parts, expected %d of this export; another export has written to it", len(parts), len(partNames))
+	if names := d.getNames(d.filterKeys(keys, partPrefix)); len(names) != manifest.PartCount || slices.ContainsFunc(names, func(name string) bool { return !manifest.HasPart(name) }) {
+		return fmt.Errorf("the destination holds %d parts, expected %d of this export; another export has written to it", len(names), manifest.PartCount)
 	}
-	if err := d.Create(ctx, d.path+successMarker, func(output io.Writer) error {
-		return json.NewEncoder(output).Encode(rowfile.ExportManifest{PartNames: partNames})
-	}); err != nil {
-		return err
+	for _, name := range []string{manifest.FormatMarkerName(), successMarker} {
+		if err := d.Create(ctx, d.path+name, writeNothing); err != nil {
+			return err
+		}
 	}
 	for _, key := range append(d.filterKeys(keys, cleanupMarkerPrefix), d.ownerKey, d.path+unfinishedMarker) {
 		if err := d.Delete(ctx, key); err != nil {

@@ -1,7 +1,9 @@
 package bulk
 
 import (
+	"fmt"
 	"os"
+	"strings"
 	"syscall"
 	"testing"
 	"time"
@@ -113,4 +115,36 @@ func TestEmptyCompressedExportImports(t *testing.T) {
 		require.NoError(t, exportRows(t, &batchExporter{}, location, func(Progress) {}))
 		requireImportedRowCount(t, location, 0)
 	}
+}
+
+// Polars and DuckDB read every file of a directory that is not empty.
+func TestExportMarkersAreEmpty(t *testing.T) {
+	directory := t.TempDir() + "/"
+	require.NoError(t, exportRows(t, &batchExporter{batchCount: 4}, directory, func(Progress) {}))
+	entries, err := os.ReadDir(directory)
+	require.NoError(t, err)
+	require.FileExists(t, directory+successMarker)
+	for _, entry := range entries {
+		info, err := entry.Info()
+		require.NoError(t, err)
+		require.Equal(t, strings.HasSuffix(entry.Name(), "parquet"), info.Size() > 0, entry.Name())
+	}
+}
+
+func TestExportDoesNotReplaceTheFileOfADescriptor(t *testing.T) {
+	directory := t.TempDir()
+	writeFile(t, directory+"/all.jsonl", formatLine("earlier", 0))
+	file, err := os.OpenFile(directory+"/all.jsonl", os.O_WRONLY|os.O_APPEND, 0)
+	require.NoError(t, err)
+	defer file.Close()
+	require.NoError(t, os.Symlink(fmt.Sprint("/dev/fd/", file.Fd()), directory+"/link.jsonl"))
+	require.ErrorContains(t, exportRows(t, &batchExporter{batchCount: 1}, directory+"/link.jsonl", func(Progress) {}), "is a file descriptor")
+	requireImportedRowCount(t, directory+"/all.jsonl", 1)
+}
+
+func TestExportCreatesTheTargetOfADanglingLink(t *testing.T) {
+	directory := t.TempDir()
+	require.NoError(t, os.Symlink("target.jsonl", directory+"/link.jsonl"))
+	require.NoError(t, exportRows(t, &batchExporter{batchCount: 1}, directory+"/link.jsonl", func(Progress) {}))
+	requireImportedRowCount(t, directory+"/target.jsonl", 2)
 }

@@ -12,6 +12,15 @@ import (
 // typeFilterFormats select the rows in which an attribute is a string, a number and a boolean.
 var typeFilterFormats = []string{`%[1]s.startsWith("")`, `%[1]s < 0 || %[1]s >= 0`, `%[1]s in [true, false]`}
 
+// isAllowedColumn reports whether the collection declares column, or has no declarations.
+func (i *importer) isAllowedColumn(column string) bool {
+	if i.schema == nil {
+		return true
+	}
+	_, err := i.schema.GetType(column)
+	return err == nil
+}
+
 // findColumnType returns the declared type of an attribute, or else its type in a stored row, or else Any.
 func (i *importer) findColumnType(ctx context.Context, column string) (attributeschema.Type, error) {
 	if i.schema != nil {

@@ -75,3 +75,14 @@ func TestPartitionColumnHasOneType(t *testing.T) {
 		require.Equal(t, test.expected, actual, name)
 	}
 }
+
+func TestOuterPartitionAppliesUnlessUndeclared(t *testing.T) {
+	path, target, collection := t.TempDir()+"/run=7/licence=editorial/shoot/a.jsonl", &rowRecorder{}, testCollection
+	writeFile(t, path, formatLine("a", 1))
+	collection.AttributeTypes = map[string]string{"licence": "string"}
+	var notice string
+	_, err := Import(t.Context(), target, collection, []string{path}, ImportOptions{ReportProgress: func(Progress) {}, ReportNotice: func(text string) { notice = text }})
+	require.NoError(t, err)
+	require.Equal(t, map[string]any{"licence": "editorial"}, target.rows[0].Attributes)
+	require.Contains(t, notice, `["licence"]`)
+}

@@ -50,14 +50,14 @@ func (o rowOutput) writeRows(ctx context.Context, produceRows rowsProducer) erro
 	}
 	defer directory.startHeartbeats(ctx, o.heartbeatInterval)()
 	o.store = directory
-	var partNames []string
+	manifest := rowfile.ExportManifest{NameSuffix: directory.partSuffix + "." + o.format}
 	if err := o.writeParts(ctx, produceRows, func(index int) string {
-		partNames = append(partNames, fmt.Sprintf("%s%05d%s.%s", partPrefix, index, directory.partSuffix, o.format))
-		return o.path + partNames[index]
+		manifest.PartCount++
+		return o.path + manifest.FormatPartName(index)
 	}); err != nil {
 		return err
 	}
-	return directory.markComplete(ctx, partNames)
+	return directory.markComplete(ctx, manifest)
 }
 
 // writeParts starts a new part whenever one has maxPartSize bytes of keys and vectors. It writes at least one.

@@ -67,7 +67,7 @@ func replaceExport(t *testing.T, location string) {
 }
 
 func TestLateUploadDoesNotChangeACompleteExport(t *testing.T) {
-	for _, namePrefix := range []string{"_temporary", "_export-", "part-00000", "part-00009", "_SUCCESS"} {
+	for _, namePrefix := range []string{"_temporary", "_export-", "part-00000", "part-00009", "_parts", "_SUCCESS"} {
 		t.Run(namePrefix, func(t *testing.T) {
 			location := createOutputLocation(t)
 			finishExport := startBlockedExport(t, location, 30, http.MethodPut, namePrefix)

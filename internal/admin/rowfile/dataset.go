@@ -77,7 +77,7 @@ func (d *Dataset) addInput(ctx context.Context, files fileSystem, inputPath stri
 		return err
 	}
 	d.id = extendHash(d.id, files.formatPath(absolutePath))
-	partitions, err := newPartitionReader(files, directory)
+	partitions, err := newPartitionReader(ctx, files, directory, d.options)
 	if err != nil {
 		return err
 	}

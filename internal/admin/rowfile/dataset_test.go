@@ -207,7 +207,7 @@ func TestNoPartOfAnUnfinishedJobIsRead(t *testing.T) {
 
 func TestInvalidDataFileIsNotSkippedAsMetadata(t *testing.T) {
 	for _, content := range []string{
-		`{"key": "b"}` + "\n" + formatLine("c"), `{"title": "b"}` + "\n" + formatLine("c"), `{"key": "b"}`, `[{"key": "b"}]`,
+		`{"key": "b"}` + "\n" + formatLine("c"), `{"title": "b"}` + "\n" + formatLine("c"), `[{"key": "b"}, ` + formatLine("c") + "]",
 		`{"price": Infinity, "vector": [1]}`, "header\n" + formatLine("c"), "null\n" + formatLine("c"),
 	} {
 		for name, options := range map[string]ReadOptions{"new-york-state.json": {}, "new-york.txt": {Format: "jsonl"}} {
@@ -243,5 +243,45 @@ func TestEmptyCompressedFileIsTruncated(t *testing.T) {
 	for _, name := range []string{"a.jsonl.gz", "a.jsonl.zst"} {
 		_, err := readPath(writeFiles(t, map[string]string{name: ""}), ReadOptions{})
 		require.ErrorContains(t, err, "truncated", name)
+	}
+}
+
+func TestOnlyHexadecimalCountersLeaveNaturalOrder(t *testing.T) {
+	for _, expected := range [][]string{
+		{"batch9a", "batch9b", "batch10"}, {"20260101_8", "20260101_9a", "20260101_9b", "20260101_10"}, {"1a", "1b", "19"},
+		{"9f3c2a1b", "10ab44ef"}, {"00000002", "0000000c", "00000011"},
+	} {
+		contents := map[string]string{}
+		for _, name := range expected {
+			contents[name+".jsonl"] = formatLine(name)
+		}
+		rows, err := readPath(writeFiles(t, contents), ReadOptions{})
+		require.NoError(t, err)
+		var actual []string
+		for _, row := range rows {
+			actual = append(actual, row.Key)
+		}
+		require.Equal(t, expected, actual)
+	}
+}
+
+func TestMetadataWithKeysIsSkipped(t *testing.T) {
+	for _, content := range []string{
+		`[{"key": "a.jsonl", "size": 30}]`, `{"key": "photo_id", "columns": ["photo_id", "vector"]}`, `{"key": "a.jsonl"}` + "\n" + `{"key": "b.jsonl"}`,
+	} {
+		for _, name := range []string{"a.json", "a.jsonl"} {
+			rows, err := readPath(writeFiles(t, map[string]string{name: formatLine("a"), "manifest.json": content}), ReadOptions{})
+			require.NoError(t, err, content)
+			require.Len(t, rows, 1)
+		}
+	}
+}
+
+func TestUnfinishedJobDoesNotBlockAnotherDirectory(t *testing.T) {
+	directory := writeFiles(t, map[string]string{"_temporary/0/a.jsonl": "", "photos/day=1/a.jsonl": formatLine("a")})
+	for _, input := range []string{"photos", "photos/day=1/a.jsonl"} {
+		rows, err := readPath(filepath.Join(directory, input), ReadOptions{})
+		require.NoError(t, err)
+		require.Len(t, rows, 1)
 	}
 }

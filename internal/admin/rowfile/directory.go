@@ -16,7 +16,7 @@ func listEntries(ctx context.Context, files fileSystem, directory string) ([]fil
 	if err != nil {
 		return nil, err
 	}
-	if err := checkJobOutput(ctx, files, entries); err != nil {
+	if err := checkJobOutput(files, directory, entries); err != nil {
 		return nil, err
 	}
 	var visibleEntries []fileEntry

@@ -52,7 +52,7 @@ func FuzzPartitionValue(f *testing.F) {
 		if !isPartition || text == nullPartitionValue {
 			return
 		}
-		if number, isNumber := inferConverter(name, []string{directoryName})(text).(json.Number); isNumber {
+		if number, isNumber := inferConverter(name, []string{directoryName})(text).inferred.(json.Number); isNumber {
 			require.True(t, json.Valid([]byte(number)))
 			_, err := attributes.FromMap(map[string]any{"value": number})
 			require.NoError(t, err)

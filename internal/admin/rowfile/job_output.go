@@ -2,13 +2,12 @@ package rowfile
 
 import (
 	"context"
-	"encoding/json"
 	"fmt"
-	"io"
-	"maps"
 	"path"
 	"regexp"
 	"slices"
+	"strconv"
+	"strings"
 )
 
 // Spark and Hadoop use these names too.
@@ -17,17 +16,49 @@ const (
 	SuccessMarker    = "_SUCCESS"
 )
 
-// maxExportManifestSize holds the names of a million parts.
-const maxExportManifestSize = 64 << 20
-
 var (
-	exportPartPattern  = regexp.MustCompile(`^part-\d{5,}[-.]`)
-	exportOwnerPattern = regexp.MustCompile(`^_export-[A-Z2-7]{26}$`)
+	exportPartPattern     = regexp.MustCompile(`^part-(\d{5,})[-.]`)
+	exportOwnerPattern    = regexp.MustCompile(`^_export-[A-Z2-7]{26}$`)
+	exportManifestPattern = regexp.MustCompile(`^_parts((?:-[A-Z2-7]{26})?_\w+)-([1-9]\d{0,8})$`)
 )
 
-// ExportManifest is the JSON content of an export's SuccessMarker.
+// ExportManifest identifies the parts of an export. It is stored as the name of an empty file, because Polars and
+// DuckDB take any other file of a directory for data.
 type ExportManifest struct {
-	PartNames []string `json:"veclog_parts"`
+	PartCount int
+	// NameSuffix follows the index in the name of each part, and includes the extension.
+	NameSuffix string
+}
+
+// FormatPartName returns the name of the part at index.
+func (m ExportManifest) FormatPartName(index int) string {
+	return fmt.Sprintf("part-%05d%s", index, m.NameSuffix)
+}
+
+// FormatMarkerName returns a name without an extension, such as _parts_jsonl_gz-12.
+func (m ExportManifest) FormatMarkerName() string {
+	return fmt.Sprintf("_parts%s-%d", strings.ReplaceAll(m.NameSuffix, ".", "_"), m.PartCount)
+}
+
+// HasPart reports whether name is that of one of the parts.
+func (m ExportManifest) HasPart(name string) bool {
+	match := exportPartPattern.FindStringSubmatch(name)
+	if match == nil {
+		return false
+	}
+	index, err := strconv.Atoi(match[1])
+	return err == nil && index < m.PartCount && name == m.FormatPartName(index)
+}
+
+// ParseExportManifests returns the manifests among the names in a directory. A replaced export can add its own late.
+func ParseExportManifests(names []string) (manifests []ExportManifest) {
+	for _, name := range names {
+		if match := exportManifestPattern.FindStringSubmatch(name); match != nil {
+			partCount, _ := strconv.Atoi(match[2]) // At most nine digits.
+			manifests = append(manifests, ExportManifest{partCount, strings.ReplaceAll(match[1], "_", ".")})
+		}
+	}
+	return manifests
 }
 
 func newUnfinishedJobError(marker string) error {
@@ -35,84 +66,86 @@ func newUnfinishedJobError(marker string) error {
 }
 
 // checkJobOutput returns an error if entries, the whole listing of a directory, are not the output of one complete job.
-func checkJobOutput(ctx context.Context, files fileSystem, entries []fileEntry) error {
-	successIndex := slices.IndexFunc(entries, func(entry fileEntry) bool { return path.Base(entry.path) == SuccessMarker })
+func checkJobOutput(files fileSystem, directory string, entries []fileEntry) error {
+	names := make([]string, len(entries))
+	for index, entry := range entries {
+		names[index] = path.Base(entry.path)
+	}
+	hasSuccessMarker := slices.Contains(names, SuccessMarker)
 	for _, entry := range entries {
 		// The delayed last request of an earlier export can delete the UnfinishedMarker of its successor.
-		if name := path.Base(entry.path); name == UnfinishedMarker || successIndex < 0 && exportOwnerPattern.MatchString(name) {
+		if name := path.Base(entry.path); name == UnfinishedMarker || !hasSuccessMarker && exportOwnerPattern.MatchString(name) {
 			return newUnfinishedJobError(files.formatPath(entry.path))
 		}
 	}
-	if successIndex < 0 {
-		return nil
+	if err := verifyExportParts(names); hasSuccessMarker && err != nil {
+		return fmt.Errorf("export %q: %w", files.formatPath(directory), err)
 	}
-	manifest, err := readExportManifest(ctx, files, entries[successIndex])
-	if err != nil || manifest.PartNames == nil {
-		return err
-	}
-	return manifest.verifyParts(entries, files.formatPath(entries[successIndex].path))
+	return nil
 }
 
-// checkParentJobOutput is checkJobOutput for a directory above an input, which it lists only if it holds an export.
-func checkParentJobOutput(ctx context.Context, files fileSystem, directory string) error {
-	if marker, err := files.getEntry(ctx, path.Join(directory, UnfinishedMarker)); err == nil {
-		return newUnfinishedJobError(files.formatPath(marker.path))
-	} else if !isAbsentOrDenied(err) {
-		return err
+// checkParentJobOutputs is checkJobOutput for the directories whose job can have written to directory: itself, and the
+// parent of each partition directory or UnfinishedMarker. isChecked holds the markers that earlier inputs have looked up.
+func checkParentJobOutputs(ctx context.Context, files fileSystem, directory string, isChecked map[string]bool) error {
+	if parent, _, isFound := strings.Cut(directory+"/", "/"+UnfinishedMarker+"/"); isFound {
+		return newUnfinishedJobError(files.formatPath(parent + "/" + UnfinishedMarker))
 	}
-	var manifest ExportManifest
-	var entries []fileEntry
-	marker, err := files.getEntry(ctx, path.Join(directory, SuccessMarker))
-	if err == nil {
-		manifest, err = readExportManifest(ctx, files, marker)
-	}
-	if manifest.PartNames != nil {
-		if entries, err = files.listDirectory(ctx, directory); err == nil {
-			return manifest.verifyParts(entries, files.formatPath(marker.path))
+	for isInJobOutput := true; isInJobOutput; directory = path.Dir(directory) {
+		if marker := files.formatPath(path.Join(directory, UnfinishedMarker)); !isChecked[marker] {
+			isChecked[marker] = true
+			if err := checkParentJobOutput(ctx, files, directory); err != nil {
+				return err
+			}
 		}
+		isInJobOutput = getPartitionColumn(path.Base(directory)) != ""
 	}
-	if isAbsentOrDenied(err) {
-		return nil
+	return nil
+}
+
+// checkParentJobOutput lists directory only if it holds a marker.
+func checkParentJobOutput(ctx context.Context, files fileSystem, directory string) error {
+	for _, name := range []string{UnfinishedMarker, SuccessMarker} {
+		marker, err := files.getEntry(ctx, path.Join(directory, name))
+		if isAbsentOrDenied(err) {
+			continue
+		} else if err != nil {
+			return err
+		}
+		entries, err := files.listDirectory(ctx, directory)
+		if err != nil && !isAbsentOrDenied(err) {
+			return err
+		}
+		// The job may have ended since its files were selected.
+		if !slices.ContainsFunc(entries, func(entry fileEntry) bool { return entry.path == marker.path }) {
+			entries = []fileEntry{marker}
+		}
+		return checkJobOutput(files, directory, entries)
+	}
+	return nil
+}
+
+// verifyExportParts returns an error if names has manifests, but not exactly the parts of one of them.
+func verifyExportParts(names []string) (err error) {
+	for _, manifest := range ParseExportManifests(names) {
+		if err = manifest.verifyParts(names); err == nil {
+			break
+		}
 	}
 	return err
 }
 
-// readExportManifest returns no part names for the SuccessMarker of another writer.
-func readExportManifest(ctx context.Context, files fileSystem, marker fileEntry) (ExportManifest, error) {
-	if marker.isDirectory || marker.size == 0 {
-		return ExportManifest{}, nil
-	}
-	input, err := files.openFile(ctx, marker.path)
-	if err != nil {
-		return ExportManifest{}, err
-	}
-	defer input.Close()
-	return DecodeExportManifest(input)
-}
-
-// DecodeExportManifest fails only if input does. It returns no part names for any other content than an ExportManifest.
-func DecodeExportManifest(input io.Reader) (manifest ExportManifest, err error) {
-	content, err := io.ReadAll(io.LimitReader(input, maxExportManifestSize))
-	if err != nil || json.Unmarshal(content, &manifest) != nil {
-		return ExportManifest{}, err
-	}
-	return manifest, nil
-}
-
-func (m ExportManifest) verifyParts(entries []fileEntry, marker string) error {
-	missingNames := map[string]bool{}
-	for _, name := range m.PartNames {
-		missingNames[name] = true
-	}
-	for _, entry := range entries {
-		name := path.Base(entry.path)
-		if !missingNames[name] && exportPartPattern.MatchString(name) && !metadataFilePattern.MatchString(name) {
-			return fmt.Errorf("%q does not list %q, so that part is not from the same export; remove the part, or remove %s to import all files", marker, name, SuccessMarker)
+func (m ExportManifest) verifyParts(names []string) error {
+	isPresent := map[string]bool{}
+	for _, name := range names {
+		if !m.HasPart(name) && exportPartPattern.MatchString(name) && !metadataFilePattern.MatchString(name) {
+			return fmt.Errorf("the marker %q does not list %q, so that part is not from the same export; remove the part, or remove the marker to import all files", m.FormatMarkerName(), name)
 		}
-		delete(missingNames, name)
+		isPresent[name] = true
 	}
-	if len(missingNames) > 0 {
-		return fmt.Errorf("%q lists %q, which is missing; restore the part, or remove %s to import the others", marker, slices.Sorted(maps.Keys(missingNames))[0], SuccessMarker)
+	for index := range m.PartCount {
+		if name := m.FormatPartName(index); !isPresent[name] {
+			return fmt.Errorf("the marker %q lists %q, which is missing; restore the part, or remove the marker to import the others", m.FormatMarkerName(), name)
+		}
 	}
 	return nil
 }

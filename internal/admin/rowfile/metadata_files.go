@@ -1,7 +1,6 @@
 package rowfile
 
 import (
-	"bytes"
 	"cmp"
 	"context"
 	"errors"
@@ -78,14 +77,14 @@ func startsWithRow(text io.Reader, options ReadOptions) (bool, error) {
 
 var errNotOneValue = errors.New("the text is not one JSON value")
 
-// hasInvalidRows takes a file whose first JSON value has no vector. It reports whether that value is a row or a list
-// of rows with keys, or else whether the file is not one JSON value and names the key or vector column.
+// hasInvalidRows takes a file whose first JSON value has no vector. It reports whether a vector occurs later, in a file
+// that begins with a row or a list of rows with keys, or that is not one JSON value.
 func hasInvalidRows(ctx context.Context, files fileSystem, entry fileEntry, options ReadOptions) (bool, error) {
 	hasKeys, err := inspectText(ctx, files, entry, options, isValueWithKeys)
-	if errors.Is(err, errNotOneValue) {
-		return inspectText(ctx, files, entry, options, containsColumnName)
+	if hasKeys || errors.Is(err, errNotOneValue) {
+		return inspectText(ctx, files, entry, options, containsVector)
 	}
-	return hasKeys, err
+	return false, err
 }
 
 func isValueWithKeys(text io.Reader, options ReadOptions) (bool, error) {
@@ -107,13 +106,16 @@ func isValueWithKeys(text io.Reader, options ReadOptions) (bool, error) {
 	}
 }
 
-func containsColumnName(text io.Reader, options ReadOptions) (bool, error) {
+// containsVector reports whether the vector column occurs with a list or the text of one. text need not be valid JSON.
+func containsVector(text io.Reader, options ReadOptions) (bool, error) {
+	pattern, err := regexp.Compile(`"` + regexp.QuoteMeta(cmp.Or(options.VectorColumn, VectorColumn)) + `"\s*:\s*(\[|"\s*[\[{(]|$)`)
+	if err != nil {
+		return false, err
+	}
 	scanner := newLineScanner(text)
 	for scanner.Scan() {
-		for _, column := range []string{cmp.Or(options.KeyColumn, KeyColumn), cmp.Or(options.VectorColumn, VectorColumn)} {
-			if bytes.Contains(scanner.Bytes(), []byte(`"`+column+`"`)) {
-				return true, nil
-			}
+		if pattern.Match(scanner.Bytes()) {
+			return true, nil
 		}
 	}
 	return false, scanner.Err()

@@ -9,7 +9,6 @@ import (
 
 	"github.com/apache/arrow-go/v18/arrow"
 
-	"github.com/gunnarsen-visual/veclog/internal/format/attributes"
 	"github.com/gunnarsen-visual/veclog/internal/format/attributeschema"
 )
 
@@ -43,17 +42,11 @@ func (c pandasColumn) convertPartitionValue(value partitionValue) (any, error) {
 	case isNew && c.PandasType == "categorical" && GetScalarType(value.inferred) != attributeschema.String:
 		return nil, errors.New("the file does not record whether this categorical pandas column holds text; " +
 			"declare the attribute's type, write the column after astype(), or skip it with --ignore-columns")
-	case isNew && (c.PandasType == "decimal" || strings.HasPrefix(c.PandasType, "float")):
-		if number := convertPartitionText(text, attributeschema.Number); number != nil || isPartitionNaN(text) {
-			return number, nil
-		}
+	case isNew && value.hasOnlyNumbers && (c.PandasType == "decimal" || strings.HasPrefix(c.PandasType, "float")):
+		return convertPartitionText(text, attributeschema.Number), nil
 	case unit != nil && value.collectionType != attributeschema.String:
 		if count, err := strconv.ParseInt(text, 10, 64); err == nil {
 			return convertToSeconds(count, timeUnitsByName[unit[1]]), nil
-		}
-	case strings.HasPrefix(c.PandasType, "datetime"):
-		if instant, isTime := attributes.ParseTime([]byte(text)); isTime {
-			return attributes.FormatTime(instant)
 		}
 	}
 	return value.inferred, nil

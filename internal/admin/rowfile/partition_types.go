@@ -17,12 +17,13 @@ var paddedNumberPattern = regexp.MustCompile(`^(-?)0*(\d+)(?:(\.\d*[1-9])0*|\.0+
 // BindPartitionTypes gives each partition column one type in all files: the one that findType returns, unless that is Any.
 // It returns an error if a directory's value cannot have that type.
 func (d *Dataset) BindPartitionTypes(findType func(column string) (attributeschema.Type, error)) error {
-	inferredTypes := map[string]attributeschema.Type{}
+	inferredTypes, hasText := map[string]attributeschema.Type{}, map[string]bool{}
 	for _, file := range d.files {
 		for column, value := range file.partitionValues {
 			if value.text == nil || d.options.isKey(column) || d.options.isIgnored(column) {
 				continue
 			}
+			hasText[column] = hasText[column] || !value.hasOnlyNumbers
 			inferredType := GetScalarType(value.inferred)
 			if value.inferred == nil {
 				inferredType = attributeschema.Number
@@ -49,7 +50,8 @@ func (d *Dataset) BindPartitionTypes(findType func(column string) (attributesche
 				return fmt.Errorf("%s: partition column %.64q: value is %.64q, expected type %s as in the collection; --ignore-columns skips a column",
 					file.files.formatPath(file.path), column, text, columnType)
 			}
-			file.partitionValues[column] = partitionValue{text, value.inferred, columnType}
+			value.collectionType, value.hasOnlyNumbers = columnType, !hasText[column]
+			file.partitionValues[column] = value
 		}
 	}
 	return nil

@@ -6,10 +6,12 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
+	"maps"
 	"math/big"
 	"net/url"
 	"path"
 	"regexp"
+	"slices"
 	"strings"
 
 	"github.com/gunnarsen-visual/veclog/internal/format/attributes"
@@ -28,14 +30,21 @@ type partitionValue struct {
 	text, inferred any
 	// collectionType is the declared or stored type of the column, or else Any.
 	collectionType attributeschema.Type
+	// hasOnlyNumbers reports whether every value of the column is NaN or a number, with or without padding zeros.
+	hasOnlyNumbers bool
+	// isOuter reports whether a plain directory is between the partition directory and the input below it.
+	isOuter bool
 }
 
 // partitionReader finds the columns that a partitioned dataset stores only in directory names, as NAME=VALUE.
 type partitionReader struct {
 	files fileSystem
-	// root is the parent of the highest partition directory at or above the imported one, or else the imported one.
-	root       string
-	converters map[partitionLevel]func(text string) any
+	// innerRoot is the first plain directory at or above the imported one. root is the parent of the highest outer
+	// partition directory, or else innerRoot.
+	root, innerRoot string
+	converters      map[partitionLevel]func(text string) partitionValue
+	// hasSuccessMarker caches a lookup for each directory.
+	hasSuccessMarker map[string]bool
 }
 
 type partitionLevel struct {
@@ -44,14 +53,65 @@ type partitionLevel struct {
 	name          string
 }
 
-func newPartitionReader(files fileSystem, directory string) (partitionReader, error) {
-	root, err := files.getAbsolutePath(directory)
+func newPartitionReader(ctx context.Context, files fileSystem, directory string, options ReadOptions) (partitionReader, error) {
+	directory, err := files.getAbsolutePath(directory)
+	if err != nil {
+		return partitionReader{}, err
+	}
+	root := directory
+	for getPartitionColumn(path.Base(root)) != "" {
+		root = path.Dir(root)
+	}
+	r := partitionReader{files, root, root, map[partitionLevel]func(string) partitionValue{}, map[string]bool{}}
 	for ancestor := root; ancestor != path.Dir(ancestor); ancestor = path.Dir(ancestor) {
-		if getPartitionColumn(path.Base(ancestor)) != "" {
-			root = path.Dir(ancestor)
+		column := getPartitionColumn(path.Base(ancestor))
+		if column == "" {
+			continue
+		}
+		// Writers of partitions escape "=" in a value. An outer partition supplies the key only if KeyColumn selects it.
+		if strings.Count(path.Base(ancestor), "=") > 1 || options.KeyColumn == "" && options.isKey(column) || options.isVector(column) || column == attributesColumn {
+			break
+		}
+		if isJobOutput, err := r.isJobOutput(ctx, directory, ancestor); err != nil || isJobOutput {
+			return r, err
+		}
+		r.root = path.Dir(ancestor)
+	}
+	return r, nil
+}
+
+// isJobOutput reports whether directory, or a parent of it below ancestor, has the SuccessMarker of a dataset's root.
+func (r partitionReader) isJobOutput(ctx context.Context, directory, ancestor string) (bool, error) {
+	for ; len(directory) > len(ancestor); directory = path.Dir(directory) {
+		if _, isCached := r.hasSuccessMarker[directory]; !isCached {
+			_, err := r.files.getEntry(ctx, path.Join(directory, SuccessMarker))
+			if err != nil && !isAbsentOrDenied(err) {
+				return false, err
+			}
+			r.hasSuccessMarker[directory] = err == nil
+		}
+		if r.hasSuccessMarker[directory] {
+			return true, nil
 		}
 	}
-	return partitionReader{files, root, map[partitionLevel]func(string) any{}}, err
+	return false, nil
+}
+
+// SelectOuterPartitions removes the outer partition columns that isAllowed refuses, and returns the names of the others.
+func (d *Dataset) SelectOuterPartitions(isAllowed func(column string) bool) []string {
+	columns := map[string]bool{}
+	for _, file := range d.files {
+		for column, value := range file.partitionValues {
+			switch {
+			case !value.isOuter || d.options.isKey(column) || d.options.isIgnored(column):
+			case isAllowed(column):
+				columns[column] = true
+			default:
+				delete(file.partitionValues, column)
+			}
+		}
+	}
+	return slices.Sorted(maps.Keys(columns))
 }
 
 func parsePartition(directoryName string) (name, text string, isPartition bool) {
@@ -82,9 +142,20 @@ func (r partitionReader) readValues(ctx context.Context, filePath string) (map[s
 	}
 	values := map[string]partitionValue{}
 	var parentColumns []string
+	ancestor := r.root
 	for _, directoryName := range strings.Split(strings.Trim(strings.TrimPrefix(directory, r.root), "/"), "/") {
-		if name, text, isPartition := parsePartition(directoryName); isPartition && text == nullPartitionValue {
-			values[name] = partitionValue{}
+		ancestor = path.Join(ancestor, directoryName)
+		name, text, isPartition := parsePartition(directoryName)
+		isOuter := len(ancestor) < len(r.innerRoot)
+		if isPartition && isOuter {
+			isJobOutput, err := r.isJobOutput(ctx, directory, ancestor)
+			if err != nil {
+				return nil, err
+			}
+			isPartition = !isJobOutput
+		}
+		if isPartition && text == nullPartitionValue {
+			values[name] = partitionValue{isOuter: isOuter}
 		} else if isPartition {
 			level := partitionLevel{fmt.Sprintf("%q", parentColumns), name}
 			if r.converters[level] == nil {
@@ -94,7 +165,9 @@ func (r partitionReader) readValues(ctx context.Context, filePath string) (map[s
 				}
 				r.converters[level] = inferConverter(name, append(names, directoryName))
 			}
-			values[name] = partitionValue{text: text, inferred: r.converters[level](text)}
+			value := r.converters[level](text)
+			value.isOuter = isOuter
+			values[name] = value
 		}
 		parentColumns = append(parentColumns, getPartitionColumn(directoryName))
 	}
@@ -142,25 +215,25 @@ func (r partitionReader) listLevelNames(ctx context.Context, directory string, p
 }
 
 // inferConverter takes the type from all directories of the level, so that a file has the same values alone as in its dataset.
-func inferConverter(column string, directoryNames []string) func(string) any {
-	isNumber, hasNumber, isBoolean := true, false, true
+func inferConverter(column string, directoryNames []string) func(string) partitionValue {
+	isNumber, hasNumber, isBoolean, hasOnlyNumbers := true, false, true, true
 	for _, directoryName := range directoryNames {
 		if name, text, isPartition := parsePartition(directoryName); isPartition && name == column && text != nullPartitionValue {
 			isNumber, hasNumber = isNumber && (isPartitionNumber(text) || isPartitionNaN(text)), hasNumber || !isPartitionNaN(text)
+			hasOnlyNumbers = hasOnlyNumbers && (convertPartitionText(text, attributeschema.Number) != nil || isPartitionNaN(text))
 			isBoolean = isBoolean && convertPartitionText(text, attributeschema.Boolean) != nil
 		}
 	}
-	return func(text string) any {
+	return func(text string) partitionValue {
+		value := partitionValue{text: text, inferred: text, hasOnlyNumbers: hasOnlyNumbers}
 		switch {
+		case isNumber && hasNumber && isPartitionNaN(text):
+			value.inferred = nil
 		case isNumber && hasNumber:
-			if isPartitionNaN(text) {
-				return nil
-			}
-			return json.Number(text)
+			value.inferred = json.Number(text)
 		case isBoolean:
-			return strings.EqualFold(text, "true")
-		default:
-			return text
+			value.inferred = strings.EqualFold(text, "true")
 		}
+		return value
 	}
 }

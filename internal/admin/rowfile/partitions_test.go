@@ -61,3 +61,30 @@ func TestNullColumnTakesPrecedenceOverAPartition(t *testing.T) {
 	require.NoError(t, err)
 	require.Equal(t, []any{nil, "x"}, values)
 }
+
+func TestUnrelatedAncestorIsNoPartition(t *testing.T) {
+	directory := writeFiles(t, map[string]string{
+		"date=1/exports/photos/a.jsonl": `{"vector": [1]}`, "date=1/exports/photos/_SUCCESS": "", "key=abc/output/a.jsonl": `{"vector": [1]}`,
+		"model=clip,lr=0.1/output/a.jsonl": `{"vector": [1]}`, "attributes=all/output/a.jsonl": `{"vector": [1]}`,
+	})
+	for _, input := range []string{
+		"date=1/exports", "date=1/exports/photos", "date=1/exports/photos/a.jsonl", "key=abc/output/a.jsonl", "model=clip,lr=0.1/output", "attributes=all/output",
+	} {
+		rows, err := readPath(filepath.Join(directory, input), ReadOptions{})
+		require.NoError(t, err, input)
+		require.Equal(t, "0", rows[0].Key, input)
+		require.Empty(t, rows[0].Attributes, input)
+	}
+}
+
+func TestNumericPandasPartitionHasOneType(t *testing.T) {
+	for pandasType, text := range map[string]string{"float64": "inf", "decimal": "12345678901234567890.12"} {
+		content := encodeParquetRow(t, "a", `"pandas_type": "`+pandasType+`"`)
+		directory := writeFiles(t, map[string]string{"p=1.5/a.parquet": content, "p=" + text + "/a.parquet": content})
+		for input, expected := range map[string][]any{"": {"1.5", text}, "p=1.5": {"1.5"}} {
+			values, err := readPartitionValues(t, filepath.Join(directory, input), attributeschema.Any)
+			require.NoError(t, err)
+			require.Equal(t, expected, values)
+		}
+	}
+}

@@ -96,11 +96,11 @@ func checkOutsideTables(ctx context.Context, files fileSystem, directory string,
 		}
 	}
 	for _, directory := range directories {
+		if err := checkParentJobOutputs(ctx, files, directory, isChecked); err != nil {
+			return err
+		}
 		for ; !isChecked[files.formatPath(directory)]; directory = path.Dir(directory) {
 			isChecked[files.formatPath(directory)] = true
-			if err := checkParentJobOutput(ctx, files, directory); err != nil {
-				return err
-			}
 			for _, format := range tableFormats {
 				if err := checkMetadataDirectory(ctx, files, path.Join(directory, format.metadataDirectory)); err != nil {
 					return err
