@@ -210,14 +210,17 @@ func (l *link) tryRelay(ctx context.Context) {
 // monitorRelay returns when the relay fails, the direct route works again, or ctx ends.
 func (l *link) monitorRelay(ctx context.Context, relayed *grpc.ClientConn) {
 	l.backoff.resetIfExpired(time.Now())
-	answerCount := 0
-	for answerCount < l.backoff.returnPingCount && wait.Sleep(ctx, silenceInterval) == nil {
+	answerCount, isTransferring := 0, false
+	for (answerCount < l.backoff.returnPingCount || isTransferring) && wait.Sleep(ctx, silenceInterval) == nil {
 		if answerCount++; !l.pingDirectly(ctx, pingTimeout) {
 			answerCount = 0
 		}
+		pingTime := time.Now()
 		if !l.hasReceived.Swap(false) && !probe.Send[grpc.ClientConnInterface](ctx, l.backoff.pingTimeout, relayed, rpc.PingNode) {
 			break
 		}
+		// A late answer without any response has waited behind a large message, which a return would restart.
+		isTransferring = time.Since(pingTime) > pingTimeout && !l.hasReceived.Load()
 	}
 	l.backoff.recordEnd(time.Now(), answerCount > 0)
 }
