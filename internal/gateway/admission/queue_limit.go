@@ -16,8 +16,6 @@ const (
 	baseLatencyFactor  = 4
 	// An overload ends after overloadHoldTime without a refusal. Clients with a window cause one only every second or two.
 	overloadHoldTime = 3 * time.Second
-	// It also ends once the queue has been short for minIdleDuration. Otherwise periodic bursts would prolong it forever.
-	minIdleDuration = 300 * time.Millisecond
 	// Completions are summed for at least measurementWindow, and until they are 1/windowSizeDivisor of the bytes that were in flight.
 	// A few small inserts that avoid the slowest shard therefore do not hide the large ones that wait for it.
 	windowSizeDivisor = 32
@@ -69,8 +67,9 @@ type queueLimit struct {
 	// overloadEndTime, which each refusal renews.
 	burstLimitBytes, recentBytesPerSecond float64
 	burstLimitExpiry, overloadEndTime     time.Time
-	// progressTime is when servedBytes was last set, and longQueueTime when the queue was last seen not to be short.
-	progressTime, longQueueTime time.Time
+	// progressTime is when servedBytes was last set.
+	progressTime time.Time
+	idleBalance  idleBalance
 	// The first refusal, and any after probeTime, starts a probe. That refuses all inserts until the queue is short, at
 	// drainTime, and then admits them at recentBytesPerSecond until one of them succeeds.
 	probeTime, drainTime time.Time
@@ -100,19 +99,24 @@ func (q *queueLimit) isIdleLocked() bool {
 	return q.inFlightCount < minQueuedCount || q.inFlightBytes < minQueuedBytes
 }
 
+// skipQueueLocked stops counting the inserts in flight. It discards the window's completions, whose offsets
+// would move the start of the queue back before those inserts.
+func (q *queueLimit) skipQueueLocked() {
+	q.servedBytes, q.window = q.admittedBytes, completionWindow{startTime: q.window.startTime, minBytes: q.window.minBytes}
+}
+
 // recordTrafficLocked ignores the inserts that precede a gap of maxFailoverDuration. They have waited
 // because the gateway was paused or cut off, whereas an overload has either arrivals or successes.
 func (q *queueLimit) recordTrafficLocked(now time.Time) {
 	if now.Sub(q.trafficTime) >= maxFailoverDuration {
-		q.servedBytes, q.overtakenOffset, q.overloadEndTime = q.admittedBytes, q.admittedBytes, time.Time{}
+		q.skipQueueLocked()
+		q.overtakenOffset, q.overloadEndTime = q.admittedBytes, time.Time{}
 	}
 	q.trafficTime = now
 }
 
 func (q *queueLimit) endOverloadIfIdleLocked(now time.Time) {
-	if !q.isShortLocked() {
-		q.longQueueTime = now
-	} else if now.Sub(q.longQueueTime) >= minIdleDuration {
+	if q.idleBalance.recordInterval(now, q.overloadEndTime, q.isShortLocked()) {
 		q.overloadEndTime = now
 	}
 }
@@ -123,7 +127,8 @@ func (q *queueLimit) isFullLocked(now time.Time) bool {
 	isOverloaded, isFull := now.Before(q.overloadEndTime), false
 	if isOverloaded && now.Sub(q.progressTime) > 2*(q.baseLatency+maxQueueDelay) {
 		// The whole queue may be waiting for an unavailable shard.
-		q.servedBytes, q.progressTime = q.admittedBytes, now
+		q.skipQueueLocked()
+		q.progressTime = now
 	}
 	queuedBytes := float64(q.admittedBytes - q.servedBytes)
 	switch {

@@ -51,8 +51,7 @@ type SearchGate struct {
 	progressTime    time.Time
 	lastOutcome     SearchOutcome
 	overloadEndTime time.Time
-	// longQueueTime is when a search last met minUrgentQueueLength others.
-	longQueueTime time.Time
+	idleBalance     idleBalance
 }
 
 // SearchOutcome describes an answered search.
@@ -74,17 +73,20 @@ func (g *SearchGate) predictWaitLocked(queueLength int) time.Duration {
 	return time.Duration(float64(queueLength) * math.Exp(g.logWaitPerSearch) * float64(minWaitPerSearch))
 }
 
+func (g *SearchGate) endOverloadIfIdleLocked(now time.Time) {
+	if g.idleBalance.recordInterval(now, g.overloadEndTime, g.queueLength < minUrgentQueueLength) {
+		g.overloadEndTime = now
+	}
+}
+
 // CheckOpen returns the refusal of a search that has until deadline.
 func (g *SearchGate) CheckOpen(now, deadline time.Time) error {
 	g.mutex.Lock()
 	defer g.mutex.Unlock()
+	g.endOverloadIfIdleLocked(now)
 	if g.queueLength < minUrgentQueueLength {
-		if now.Sub(g.longQueueTime) >= minIdleDuration {
-			g.overloadEndTime = now
-		}
 		return nil
 	}
-	g.longQueueTime = now
 	expectedWait, allowedWait := g.predictWaitLocked(g.queueLength), deadline.Sub(now)/2
 	if g.queueLength >= minQueueLength || g.lastOutcome.LacksLists && g.queueLength >= minQueueLengthWithoutLists {
 		expectedWait, allowedWait = max(expectedWait, now.Sub(g.progressTime)), min(allowedWait, maxSearchWait)
@@ -121,6 +123,7 @@ func (g *SearchGate) StartSearch(now time.Time) SearchTicket {
 func (g *SearchGate) FinishSearch(now time.Time, ticket SearchTicket, outcome *SearchOutcome) {
 	g.mutex.Lock()
 	defer g.mutex.Unlock()
+	g.endOverloadIfIdleLocked(now)
 	if g.queueLength--; outcome == nil {
 		return
 	}
