@@ -1,6 +1,7 @@
 package logcluster
 
 import (
+	"errors"
 	"fmt"
 	"log/slog"
 	"math"
@@ -35,6 +36,9 @@ const (
 	// minGoodputFraction is the fraction of the capacity at which the backlog of a pause must become findable.
 	minGoodputFraction = 0.9
 )
+
+// errMissedTarget distinguishes an exceeded limit from a violated invariant.
+var errMissedTarget = errors.New("missed target")
 
 // StabilityScenario is one fault under a load that the cluster can carry.
 type StabilityScenario struct {
@@ -90,7 +94,7 @@ func (s StabilityScenario) Run(scale float64, seed uint64, trace func(line strin
 	counts := r.countLedGroups()
 	r.checkTarget(slices.Min(counts) == groupsPerNode, "the nodes lead %v groups at the end, expected %d each", counts, groupsPerNode)
 	if r.missedTarget != nil {
-		return r.maxLag, fmt.Errorf("seed %d: %w", seed, r.missedTarget)
+		return r.maxLag, fmt.Errorf("seed %d: %w: %w", seed, errMissedTarget, r.missedTarget)
 	}
 	return r.maxLag, nil
 }
