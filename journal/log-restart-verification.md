@@ -41,8 +41,11 @@ Our first version had two faults of its own, which 100,000 schedules had missed.
 counted a revocation as done although it had notified nobody. A restart copied a revoked exclusion into a record with a higher version, which made it valid again. A revocation now needs a witness, and each
 entry keeps the version that added it (`TestNodeWithoutReplicasRevokesItsExclusionOnAnotherNode`, `TestRevokedExclusionStaysRevokedAcrossRestarts`).
 
+`TestTwoLogNodesServeAfterACleanStopOfAll` then failed once under load. Two nodes were stopped about 0.1 s after their start, before a probe of the meta nodes had succeeded, and skipped the record of their stop. A stop now always attempts it.
+
 ## Cost
 
+- Without meta nodes, a log node takes up to 3 s longer to stop.
 - If two log nodes of a group fail before the first is excluded, and only one returns, the group waits for the other or for `veclog recover`, even if no disk lost anything. So does
   a cluster after a power loss from which one of the three does not return. One scripted simulation test relied on the old behavior, and now waits for the exclusion.
 - An excluded peer returns only after a write to the metadata or to the other voters. If both are down, it waits for one of them.

@@ -60,7 +60,11 @@ func (n *logNode) recordCleanStop() {
 	if !n.storesExclusions() {
 		return
 	}
-	if err := n.excluder.RecordCleanStop(diskcheck.GetOwnCounter(n.store)); err != nil {
+	// No retry follows, so unlike writeMetadata this does not trust the last probe of the meta nodes.
+	ctx, cancel := context.WithTimeout(context.Background(), metadataWriteTimeout)
+	defer cancel()
+	put := func(record *metapb.LogExclusions) error { return n.runtime.Meta.PutLogExclusions(ctx, n.name, record) }
+	if err := n.excluder.RecordCleanStop(diskcheck.GetOwnCounter(n.store), put); err != nil {
 		n.logger.Info("could not record the clean stop; the next start compares the replicas with their peers", "error", err)
 	}
 }
@@ -155,12 +159,12 @@ func (o verificationOperations) PutExclusions(exclusions *metapb.LogExclusions) 
 	})
 }
 
-// writeMetadata also works after the node has stopped serving.
+// writeMetadata fails at once without a quorum, so that a revocation is not delayed.
 func (o verificationOperations) writeMetadata(write func(context.Context) error) error {
 	if !o.node.runtime.Meta.GetHealth().Reachable {
 		return errMetadataUnreachable
 	}
-	ctx, cancel := context.WithTimeout(context.Background(), metadataWriteTimeout)
+	ctx, cancel := context.WithTimeout(o.node.ctx, metadataWriteTimeout)
 	defer cancel()
 	return write(ctx)
 }

@@ -45,7 +45,8 @@ func (e *Excluder) StoreInitialExclusions(put func(*metapb.LogExclusions) error)
 }
 
 // RecordCleanStop spares the next process the verification, unless this one has not completed it. The replicas must have stopped.
-func (e *Excluder) RecordCleanStop(counter *peerpb.SyncCounter) error {
+// It calls put at most once.
+func (e *Excluder) RecordCleanStop(counter *peerpb.SyncCounter, put func(*metapb.LogExclusions) error) error {
 	if e.host.Catalog.IsOpeningGroups() {
 		return nil
 	}
@@ -56,7 +57,7 @@ func (e *Excluder) RecordCleanStop(counter *peerpb.SyncCounter) error {
 	}
 	e.beginVersion(func(string) bool { return false })
 	e.current.StoppedStoreId, e.current.StoppedSyncCounter = counter.StoreId, counter.Value
-	return e.storeExclusions()
+	return put(e.current)
 }
 
 // storeExclusions writes the current record to the metadata, unless that is known to hold it.
