@@ -19,7 +19,7 @@
 
 **Options not taken.** Random part names in every export would break documented names, and a late part would never collide with its successor's. Uploading to a hidden name and copying would double the requests, and a running copy is not fenced either.
 
-**Limits.** If the former owner dies before it can delete its late part, import refuses the directory, but readers that ignore the marker see that part. The same holds if a timed-out attempt of a deletion arrives after its repetition and the new upload.
+**Limits.** If the former owner dies before it can delete its late part, import refuses the directory, but readers that ignore the marker see that part. An export's own late attempts have [their own entry](export-own-late-attempts.md).
 
 **Tests.** `TestLateUploadDoesNotChangeACompleteExport`, `TestLateDeletionDoesNotChangeACompleteExport` and `TestImportVerifiesThePartsOfAnExport`. `TestLateUploadOfADeadExportDoesNotChangeACompleteExport` is expected to fail.
 

@@ -10,9 +10,9 @@
 |---|---|
 | The second file had overwritten keys of the first, and was replaced | The checkpoint has a checksum of that file's written keys. If the new file begins with other keys, the import starts again. So it does after a change of any file with unacknowledged rows |
 | The same inputs were imported with `--ignore-columns` | Imports of the same inputs and key prefix share one checkpoint |
-| The collection was emptied | A resumption counts the rows first |
+| The collection was emptied | A resumption first [looks up some of its keys](import-refilled-collection.md) |
 
-**Limits.** Other writers' changes to single rows stay, as if the import had run without an interruption; comparing every skipped row would undo takedowns. A resumed import that is interrupted again forgets the files that only its predecessor had reached.
+**Limits.** Other writers' changes to single rows stay, as if the import had run without an interruption; comparing every skipped row would undo takedowns.
 
 **Tests.** `TestResumptionRewritesRowsThatAreNoLongerStored` and `TestResumptionUndoesUnacknowledgedRowsOfAReplacedFile`.
 

@@ -12,11 +12,23 @@ import (
 
 	"github.com/gunnarsen-visual/veclog/client"
 	"github.com/gunnarsen-visual/veclog/internal/admin/devcluster"
+	"github.com/gunnarsen-visual/veclog/internal/base/knownbug"
 	"github.com/gunnarsen-visual/veclog/test/harness"
 )
 
 func TestImportFencesInterruptedImportsButNotRunningOnes(t *testing.T) {
 	t.Parallel()
+	require.Equal(t, []client.Row{newerRow}, repeatImportBeforeLateBatch(t, false))
+}
+
+func TestImportWithANewCacheFencesAnInterruptedImport(t *testing.T) {
+	t.Parallel()
+	rows := repeatImportBeforeLateBatch(t, true)
+	knownbug.ExpectFailure(t, func(t require.TestingT) { require.Equal(t, []client.Row{newerRow}, rows) })
+}
+
+// repeatImportBeforeLateBatch returns the stored rows after a batch of a killed import has followed its repetition.
+func repeatImportBeforeLateBatch(t *testing.T, removesCache bool) []client.Row {
 	cluster := harness.StartCluster(t, devcluster.Config{MetaNodeCount: 1, LogNodeCount: 1})
 	collection := cluster.CreateCollection(client.Collection{Dimension: 1, ShardCount: 4})
 	holder, directory := startAttemptHolder(t, cluster), t.TempDir()
@@ -45,11 +57,14 @@ func TestImportFencesInterruptedImportsButNotRunningOnes(t *testing.T) {
 	interrupted, firstBatch := startHeldImport()
 	require.NoError(t, interrupted.Process.Kill())
 	require.Error(t, interrupted.Wait())
+	if removesCache {
+		require.NoError(t, os.RemoveAll(filepath.Join(directory, "veclog")))
+	}
 	require.NoError(t, buildCommand(cluster.GetGRPCAddresses()[0]).Run())
 	releaseAttempt(t, firstBatch)
 	result, err := cluster.Client.Get(t.Context(), collection.Name, []string{"photo"}, client.WithStrongConsistency())
 	require.NoError(t, err)
-	require.Equal(t, []client.Row{newerRow}, result.Rows)
 	remaining, err := os.ReadDir(filepath.Join(directory, "veclog", "imports"))
 	require.Empty(t, remaining, "%v", err)
+	return result.Rows
 }

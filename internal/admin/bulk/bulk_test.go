@@ -52,6 +52,11 @@ func (*fakeInserter) Count(context.Context, string, ...client.ReadOption) (clien
 	return client.CountResult{RowCount: 1}, nil
 }
 
+// Get reports a row, as Count does.
+func (*fakeInserter) Get(_ context.Context, _ string, keys []string, _ ...client.ReadOption) (client.GetResult, error) {
+	return client.GetResult{Rows: []client.Row{{Key: keys[0]}}}, nil
+}
+
 func (*fakeInserter) Scan(context.Context, string, client.ScanQuery, ...client.ReadOption) (client.ScanResult, error) {
 	return client.ScanResult{}, nil
 }

@@ -4,6 +4,7 @@ import (
 	"context"
 	"encoding/json"
 	"io"
+	"math/bits"
 	"os"
 	"path/filepath"
 
@@ -29,6 +30,8 @@ type checkpoint struct {
 	// before that index, which SentFingerprint covers.
 	SentFileCount   int    `json:"sent_file_count"`
 	SentFingerprint string `json:"sent_fingerprint"`
+	// SampleKeys are the keys of rows 1, 2, 4, 8 and so on, of which the last may be beyond RowCount.
+	SampleKeys []string `json:"sample_keys"`
 }
 
 // checkpointFile lets an import continue after an interruption. With an empty path it stores nothing.
@@ -47,29 +50,34 @@ func newCheckpointFile(directory, collectionID string, dataset *rowfile.Dataset)
 // load returns the file at which to continue, and the number of the dataset's rows that need no write. Rows of a
 // changed file, and of all later ones, are written again. So is everything if the checkpoint is unreadable, or if the
 // file's former content may have replaced rows of earlier files that its new content does not.
-func (f checkpointFile) load(ctx context.Context) (start rowfile.Position, writtenRowCount int64) {
+func (f checkpointFile) load(ctx context.Context) checkpoint {
 	var stored checkpoint
 	content, err := os.ReadFile(f.path)
 	if err != nil || json.Unmarshal(content, &stored) != nil || stored.Version != checkpointVersion {
-		return rowfile.Position{}, 0
+		return checkpoint{}
 	}
 	isUnchanged := func(fileCount int, fingerprint string) bool {
 		return fingerprint != "" && fingerprint == f.dataset.GetFingerprint(fileCount)
 	}
 	switch {
 	case !isUnchanged(stored.SentFileCount, stored.SentFingerprint):
-		return rowfile.Position{}, 0
+		return checkpoint{}
 	case isUnchanged(stored.FileStart.FileIndex+1, stored.Fingerprint):
-		return stored.FileStart, stored.RowCount
 	case isUnchanged(stored.FileStart.FileIndex, stored.EarlierFingerprint) && (!stored.FileStart.HasKeys || f.hasSameKeys(ctx, stored)):
-		return stored.FileStart, stored.FileStart.RowCount
+		stored.RowCount = stored.FileStart.RowCount
 	default:
-		return rowfile.Position{}, 0
+		return checkpoint{}
 	}
+	stored.SampleKeys = stored.SampleKeys[:min(len(stored.SampleKeys), bits.Len64(uint64(stored.RowCount)))]
+	return stored
 }
 
 // hasSameKeys reports whether the file at stored.FileStart still begins with the keys that were written from it.
 func (f checkpointFile) hasSameKeys(ctx context.Context, stored checkpoint) bool {
+	// ReadRows also opens later files, and would drain a pipe among them.
+	if f.dataset.HasPipe() {
+		return false
+	}
 	var keyChecksum uint64
 	rowCount := stored.FileStart.RowCount
 	_ = f.dataset.ReadRows(ctx, stored.FileStart, nil, func(row rowfile.Row) error {

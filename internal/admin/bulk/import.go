@@ -6,9 +6,12 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"strings"
+	"sync/atomic"
 	"time"
 
 	"golang.org/x/time/rate"
+	"google.golang.org/grpc/codes"
 
 	"github.com/gunnarsen-visual/veclog/client"
 	"github.com/gunnarsen-visual/veclog/internal/admin/rowfile"
@@ -91,6 +94,8 @@ type importer struct {
 	savesNoCheckpoint bool
 	// progress is the content of the next checkpoint.
 	progress checkpoint
+	// inheritedSentFileCount is the SentFileCount of the interrupted import that this one continues.
+	inheritedSentFileCount int
 	// keyChecksum covers the keys that have been read from the current file.
 	keyChecksum uint64
 	// inferredColumns are the partition columns that had no declared or stored type.
@@ -107,10 +112,15 @@ type importer struct {
 	lastWritten     rowfile.Row
 	// writeErr is the error of the first batch that failed. No batch is sent after it.
 	writeErr error
+	// abandonedWriteCount writes have ended with unknown rows that were then resent. No batch that was pending during
+	// the first drainedWriteCount of them still is.
+	abandonedWriteCount atomic.Int64
+	drainedWriteCount   int64
 }
 
 // Import inserts the rows of inputs, which rowfile.OpenDataset describes, and returns their number. It stops at the first
-// invalid row, after writing every row before it. An error states which rows were written.
+// invalid row, after writing every row before it. An error states which rows were written. It closes the producer of
+// target if it has resent rows with an unknown outcome.
 func Import(ctx context.Context, target ImportTarget, collection client.Collection, inputs []string, options ImportOptions) (rowCount int64, err error) {
 	vectorType, err := vectortype.Parse(string(collection.VectorType))
 	if err != nil {
@@ -145,7 +155,7 @@ func Import(ctx context.Context, target ImportTarget, collection client.Collecti
 	} else if err := i.loadCheckpoint(ctx); err != nil {
 		return 0, err
 	}
-	i.progress = checkpoint{FileStart: i.start, RowCount: i.skipRowCount}
+	i.progress.FileStart, i.progress.RowCount, i.progress.SentFileCount = i.start, i.skipRowCount, i.inheritedSentFileCount
 	i.readRowCount = i.start.RowCount
 	if err = i.runFenced(ctx, i.writeAllRows); err == nil {
 		return i.writtenRowCount, errors.Join(i.checkpoint.remove(), i.checkInferredColumns(ctx))
@@ -159,25 +169,28 @@ func Import(ctx context.Context, target ImportTarget, collection client.Collecti
 	return i.writtenRowCount, err
 }
 
-// loadCheckpoint ignores the checkpoint of a collection that has been emptied since.
+// loadCheckpoint ignores a checkpoint whose sample keys have all been deleted since, as when the collection was emptied.
 func (i *importer) loadCheckpoint(ctx context.Context) error {
-	start, writtenRowCount := i.checkpoint.load(ctx)
-	if writtenRowCount == 0 {
+	saved := i.checkpoint.load(ctx)
+	if len(saved.SampleKeys) == 0 {
 		return nil
 	}
-	stored, err := i.target.Count(ctx, i.collection.Name, client.WithStrongConsistency(), client.WithExpectedID(i.collection.ID))
-	if err != nil {
-		return fmt.Errorf("count the rows of an interrupted import: %w; to continue without that check, pass --skip-rows %d", err, writtenRowCount)
+	var stored client.GetResult
+	if err := i.retryDuringOverload(ctx, func(ctx context.Context) (err error) {
+		stored, err = i.target.Get(ctx, i.collection.Name, saved.SampleKeys, client.WithStrongConsistency(), client.WithExpectedID(i.collection.ID))
+		return err
+	}); err != nil {
+		return fmt.Errorf("look up the rows of an interrupted import: %w; to continue without that check, pass --skip-rows %d", err, saved.RowCount)
 	}
-	if stored.RowCount > 0 {
-		i.start, i.skipRowCount = start, writtenRowCount
+	if len(stored.Rows) > 0 {
+		i.start, i.skipRowCount, i.inheritedSentFileCount, i.progress.SampleKeys = saved.FileStart, saved.RowCount, saved.SentFileCount, saved.SampleKeys
 		i.options.ReportNotice(fmt.Sprintf("Continuing an interrupted import after its first %d rows. To start again, pass --skip-rows 0.", i.skipRowCount))
 	}
 	return nil
 }
 
-func (i *importer) writeAllRows(ctx context.Context) error {
-	ctx, cancel := context.WithCancel(ctx)
+func (i *importer) writeAllRows(parentCtx context.Context) error {
+	ctx, cancel := context.WithCancel(parentCtx)
 	defer cancel()
 	readErr := i.dataset.ReadRows(ctx, i.start, i.validateRow, func(row rowfile.Row) error { return i.addRow(ctx, row) })
 	if i.filling != nil {
@@ -192,6 +205,9 @@ func (i *importer) writeAllRows(ctx context.Context) error {
 	}
 	if i.writeErr == nil {
 		i.progress.SentFileCount = 0
+		if i.progress.FileStart.FileIndex < i.inheritedSentFileCount {
+			i.progress.SentFileCount = i.inheritedSentFileCount
+		}
 	}
 	switch {
 	case i.writeErr != nil:
@@ -200,6 +216,10 @@ func (i *importer) writeAllRows(ctx context.Context) error {
 		return fmt.Errorf("%w\n%s%s", readErr, i.describeWrittenRows(), i.describeResumption())
 	case i.readRowCount < i.skipRowCount:
 		return fmt.Errorf("--skip-rows is %d, but the input has only %d rows", i.skipRowCount, i.readRowCount)
+	case i.abandonedWriteCount.Load() > 0:
+		if err := i.closeProducer(parentCtx, i.target.GetProducerID()); err != nil {
+			return fmt.Errorf("all rows are written, but an earlier attempt may still write some again: %w", err)
+		}
 	}
 	return nil
 }
@@ -256,6 +276,9 @@ func (i *importer) addRow(ctx context.Context, row rowfile.Row) error {
 	if row.ValidationErr != nil {
 		return fmt.Errorf("%s: %w (key %.64q)", row.Location, row.ValidationErr, row.Key)
 	}
+	if i.readRowCount == 1<<len(i.progress.SampleKeys) {
+		i.progress.SampleKeys = append(i.progress.SampleKeys, strings.Clone(row.Key))
+	}
 	if i.filling == nil {
 		i.filling = &batch{keys: map[string]bool{}, firstLocation: row.Location, done: make(chan struct{})}
 	}
@@ -290,8 +313,13 @@ func (i *importer) validateRow(row client.Row) (size int, err error) {
 func (i *importer) sendBatch(ctx context.Context) {
 	b := i.filling
 	i.filling = nil
-	for i.writeErr == nil && (len(i.pending) == maxPendingBatchCount || i.hasPendingKey(b.rows)) {
+	// A batch fences an abandoned write in its shards only if no write with a lower sequence is pending.
+	for i.writeErr == nil && len(i.pending) > 0 &&
+		(len(i.pending) == maxPendingBatchCount || i.hasPendingKey(b.rows) || i.abandonedWriteCount.Load() > i.drainedWriteCount) {
 		i.completeOldestBatch()
+	}
+	if len(i.pending) == 0 {
+		i.drainedWriteCount = i.abandonedWriteCount.Load()
 	}
 	if i.writeErr == nil {
 		if fileCount := b.lastRow.FileStart.FileIndex + 1; b.lastRow.FileStart.HasKeys && fileCount > i.progress.SentFileCount {
@@ -330,8 +358,8 @@ func (i *importer) completeOldestBatch() {
 	i.options.ReportProgress(Progress{i.writtenRowCount, b.lastRow.Progress})
 }
 
-// insertRows continues through an overload of any length by resending refused rows as a new write. It does not resend
-// rows with an unknown outcome, whose first write could still commit after a later row with the same key.
+// insertRows continues through an overload of any length by resending refused rows as a new write. It resends rows with
+// an unknown outcome only after an overload has outlasted their call. sendBatch and writeAllRows fence that call's attempts.
 func (i *importer) insertRows(ctx context.Context, rows []client.Row) error {
 	options := []client.WriteOption{client.WithExpectedID(i.collection.ID)}
 	if i.keyChecker != nil {
@@ -339,21 +367,24 @@ func (i *importer) insertRows(ctx context.Context, rows []client.Row) error {
 		options = append(options, client.WithCondition("false"))
 	}
 	var result client.WriteResult
+	var isAbandoned bool
 	policy := newRetryPolicy(func(failure *client.Error) bool {
-		return errors.Is(failure, client.ErrOverloaded) && len(failure.UnknownRows) == 0
+		return isAbandoned || errors.Is(failure, client.ErrOverloaded) && len(failure.UnknownRows) == 0
 	})
 	policy.ReportFailure = func(err error, _ int) {
 		// An error lists no skipped keys, so a conditional write is resent whole.
 		if failure, _ := errors.AsType[*client.Error](err); i.keyChecker == nil {
-			refusedRows := make([]client.Row, len(failure.RefusedRows))
-			for index, rowIndex := range failure.RefusedRows {
-				refusedRows[index] = rows[rowIndex]
+			var remainingRows []client.Row
+			for _, rowIndex := range slices.Sorted(slices.Values(slices.Concat(failure.RefusedRows, failure.UnknownRows))) {
+				remainingRows = append(remainingRows, rows[rowIndex])
 			}
-			rows = refusedRows
+			rows = remainingRows
 		}
 	}
 	err := policy.Run(ctx, func(ctx context.Context) (err error) {
-		result, err = i.insertUntilRefused(ctx, rows, options)
+		if result, isAbandoned, err = i.insertUntilRefused(ctx, rows, options); isAbandoned {
+			i.abandonedWriteCount.Add(1)
+		}
 		return err
 	})
 	if err == nil && len(result.SkippedKeys) > 0 {
@@ -364,29 +395,42 @@ func (i *importer) insertRows(ctx context.Context, rows []client.Row) error {
 
 // insertUntilRefused ends the client's call at the first overload, unless an attempt had an unknown outcome. The client
 // would retry until its timeout interrupts an attempt, which turns refused rows into rows with an unknown outcome.
-func (i *importer) insertUntilRefused(ctx context.Context, rows []client.Row, options []client.WriteOption) (client.WriteResult, error) {
+// isAbandoned reports that the call has reached its timeout with such rows, and that its last answer was an overload.
+func (i *importer) insertUntilRefused(ctx context.Context, rows []client.Row, options []client.WriteOption) (result client.WriteResult, isAbandoned bool, err error) {
 	callCtx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	var refusal *client.Error
-	hasUnknownOutcome := false
+	var hasUnknownOutcome, isOverloaded bool
 	observer := client.WithFailureObserver(func(failure *client.Error) {
 		if !failure.Retryable {
 			return
 		}
 		i.options.ReportRetry(failure)
-		isOverloaded := errors.Is(failure, client.ErrOverloaded)
-		hasUnknownOutcome = hasUnknownOutcome || len(failure.UnknownRows) > 0 || !isOverloaded && len(failure.RefusedRows) == 0
-		if isOverloaded && !hasUnknownOutcome {
+		isRefusal := errors.Is(failure, client.ErrOverloaded)
+		isOverloaded = isRefusal || isOverloaded && failure.Code == codes.DeadlineExceeded
+		hasUnknownOutcome = hasUnknownOutcome || len(failure.UnknownRows) > 0 || !isRefusal && len(failure.RefusedRows) == 0
+		if isRefusal && !hasUnknownOutcome {
 			refusal = failure
 			cancel()
 		}
 	})
-	result, err := i.target.Insert(callCtx, i.collection.Name, rows, append(slices.Clip(options), observer)...)
-	if outcome, hasFailed := errors.AsType[*client.Error](err); hasFailed && refusal != nil && ctx.Err() == nil {
-		refusal.RefusedRows, refusal.UnknownRows = outcome.RefusedRows, outcome.UnknownRows
-		return result, refusal
+	result, err = i.target.Insert(callCtx, i.collection.Name, rows, append(slices.Clip(options), observer)...)
+	outcome, hasFailed := errors.AsType[*client.Error](err)
+	if !hasFailed || ctx.Err() != nil {
+		return result, false, err
 	}
-	return result, err
+	if refusal != nil {
+		refusal.RefusedRows, refusal.UnknownRows = outcome.RefusedRows, outcome.UnknownRows
+		return result, false, refusal
+	}
+	return result, isOverloaded && len(outcome.UnknownRows) > 0 && (outcome.Retryable || outcome.Code == codes.DeadlineExceeded), err
+}
+
+// retryDuringOverload repeats an idempotent call while the cluster refuses it as overloaded.
+func (i *importer) retryDuringOverload(ctx context.Context, call func(context.Context) error) error {
+	policy := newRetryPolicy(func(failure *client.Error) bool { return errors.Is(failure, client.ErrOverloaded) })
+	policy.ReportFailure = func(err error, _ int) { i.options.ReportRetry(err) }
+	return policy.Run(ctx, call)
 }
 
 // newRetryPolicy repeats a call after the client errors that isRetryable accepts, with the delay that the server asks for.

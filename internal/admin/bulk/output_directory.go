@@ -6,10 +6,12 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"net/http/httptrace"
 	"regexp"
 	"slices"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/gunnarsen-visual/veclog/internal/admin/rowfile"
@@ -38,7 +40,7 @@ var exportFilePattern = regexp.MustCompile(`^(\.veclog-|\.?(part-\d{5,}(-[A-Z2-7
 type outputDirectory struct {
 	outputStore
 	path, ownerKey string
-	// partSuffix is random if another export's cleanup marker remains, so that its deletions cannot name a new part.
+	// partSuffix is random if a cleanup marker remains, so that a deletion in flight cannot name a new part.
 	partSuffix string
 }
 
@@ -56,7 +58,7 @@ func claimDirectory(ctx context.Context, target destination, heartbeatInterval t
 	if err != nil {
 		return d, err
 	}
-	isUnfinished := slices.Contains(keys, d.path+unfinishedMarker)
+	isUnfinished := slices.Contains(keys, d.path+unfinishedMarker) && !rowfile.IsCompleteExport(d.getNames(keys))
 	for _, key := range keys {
 		if !isUnfinished || !exportFilePattern.MatchString(strings.TrimPrefix(key, d.path)) {
 			return d, fmt.Errorf("the destination already holds %q, expected an empty or new directory, or only an unfinished export", key)
@@ -73,10 +75,11 @@ func claimDirectory(ctx context.Context, target destination, heartbeatInterval t
 	if err := d.outputStore.Create(ctx, d.ownerKey, writeNothing); err != nil {
 		return d, err
 	}
-	if len(d.filterKeys(keys, cleanupMarkerPrefix)) > 0 {
+	isRetried, err := d.deleteAbandonedFiles(ctx, keys)
+	if isRetried || len(d.filterKeys(keys, cleanupMarkerPrefix)) > 0 {
 		d.partSuffix = "-" + rand.Text()
 	}
-	if err = d.deleteAbandonedFiles(ctx, keys); errors.Is(err, errDestinationBusy) {
+	if errors.Is(err, errDestinationBusy) {
 		err = errors.Join(err, d.releaseClaim(ctx, !isUnfinished))
 	}
 	return d, err
@@ -97,28 +100,36 @@ func (d outputDirectory) filterKeys(keys []string, namePrefix string) []string {
 
 // deleteAbandonedFiles takes the sorted listing that preceded the claim. Another export may have written to the
 // directory since, or may take it during a pause, so the claim is verified before each deletion.
-func (d outputDirectory) deleteAbandonedFiles(ctx context.Context, keys []string) error {
+// isRetried reports that an earlier attempt of a deletion may be in flight. The cleanup marker then remains.
+func (d outputDirectory) deleteAbandonedFiles(ctx context.Context, keys []string) (isRetried bool, err error) {
 	cleanupKey := d.path + cleanupMarkerPrefix + rand.Text()
 	expectedKeys := slices.Sorted(slices.Values(append([]string{d.path + unfinishedMarker, d.ownerKey, cleanupKey}, keys...)))
 	if err := d.verifyClaim(ctx, expectedKeys); err != nil || len(keys) == 0 {
-		return err
+		return false, err
 	}
 	if err := d.outputStore.Create(ctx, cleanupKey, writeNothing); err != nil {
-		return err
+		return false, err
 	}
+	// Both the store and the HTTP transport repeat requests.
+	var requestCount atomic.Int64
+	deleteCtx := httptrace.WithClientTrace(ctx, &httptrace.ClientTrace{GetConn: func(string) { requestCount.Add(1) }})
 	// In key order, the earlier owner loses its marker before its parts.
 	for _, key := range keys {
 		if key == d.path+unfinishedMarker || strings.HasPrefix(key, d.path+cleanupMarkerPrefix) {
 			continue
 		}
-		if err := d.verifyClaim(ctx, expectedKeys); err != nil {
-			return errors.Join(err, d.Delete(ctx, cleanupKey))
+		if err = d.verifyClaim(ctx, expectedKeys); err != nil {
+			break
 		}
-		if err := d.Delete(ctx, key); err != nil {
-			return err
+		if err := d.Delete(deleteCtx, key); err != nil {
+			return isRetried, err
 		}
+		isRetried = requestCount.Swap(0) > 1 || isRetried
 	}
-	return d.Delete(ctx, cleanupKey)
+	if isRetried {
+		return true, err
+	}
+	return false, errors.Join(err, d.Delete(ctx, cleanupKey))
 }
 
 // verifyClaim requires the markers of the claim, and no key outside the sorted expectedKeys.

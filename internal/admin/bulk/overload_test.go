@@ -5,6 +5,8 @@ import (
 	"net"
 	"sync/atomic"
 	"testing"
+	"testing/synctest"
+	"time"
 
 	"github.com/stretchr/testify/require"
 	"google.golang.org/grpc"
@@ -21,11 +23,16 @@ import (
 type overloadedGateway struct {
 	veclogv1.UnimplementedVeclogServer
 	lastSequence, writeCount atomic.Uint64
+	// losesResponse gives the next attempt an unknown outcome.
+	losesResponse, isProducerClosed atomic.Bool
 }
 
 const refusedWriteCount = 3
 
 func (g *overloadedGateway) Insert(ctx context.Context, request *veclogv1.InsertRequest) (*veclogv1.WriteResponse, error) {
+	if g.losesResponse.Swap(false) {
+		return nil, status.Error(codes.Unavailable, "the connection is closed")
+	}
 	if sequence := request.Producer.Sequence; g.lastSequence.Swap(sequence) == sequence {
 		<-ctx.Done()
 		return nil, ctx.Err()
@@ -40,15 +47,30 @@ func (g *overloadedGateway) Insert(ctx context.Context, request *veclogv1.Insert
 	return nil, refusal.Err()
 }
 
+func (g *overloadedGateway) CloseProducer(context.Context, *veclogv1.CloseProducerRequest) (*veclogv1.CloseProducerResponse, error) {
+	g.isProducerClosed.Store(true)
+	return &veclogv1.CloseProducerResponse{}, nil
+}
+
 func TestImportOutlastsAnOverloadOnASlowLink(t *testing.T) {
+	requireImportDuringOverload(t, false, 0)
+}
+
+func TestImportOutlastsAnOverloadAfterADisconnection(t *testing.T) {
+	t.Parallel()
+	requireImportDuringOverload(t, true, 5*time.Second)
+}
+
+func requireImportDuringOverload(t *testing.T, losesResponse bool, timeout time.Duration) {
 	listener, err := net.Listen("tcp", "127.0.0.1:0")
 	require.NoError(t, err)
 	server, gateway := grpc.NewServer(), &overloadedGateway{}
+	gateway.losesResponse.Store(losesResponse)
 	veclogv1.RegisterVeclogServer(server, gateway)
 	grpc_health_v1.RegisterHealthServer(server, health.NewServer())
 	go func() { _ = server.Serve(listener) }()
 	defer server.Stop()
-	target, err := client.New(client.Config{Addresses: []string{listener.Addr().String()}})
+	target, err := client.New(client.Config{Addresses: []string{listener.Addr().String()}, Timeout: timeout})
 	require.NoError(t, err)
 	defer target.Close()
 
@@ -59,4 +81,23 @@ func TestImportOutlastsAnOverloadOnASlowLink(t *testing.T) {
 	require.NoError(t, err)
 	require.EqualValues(t, 1, rowCount)
 	require.EqualValues(t, refusedWriteCount+1, gateway.writeCount.Load())
+	require.Equal(t, losesResponse, gateway.isProducerClosed.Load())
+}
+
+func TestBatchAfterAnAbandonedWriteWaitsForPendingBatches(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		inserter, pending := &fakeInserter{intercept: acceptAllRows, components: map[string]float32{}}, &batch{done: make(chan struct{})}
+		i := importer{
+			target: inserter, options: ImportOptions{ReportProgress: func(Progress) {}}, pending: []*batch{pending},
+			filling: &batch{rows: []client.Row{{Key: "a", Vector: []float32{1}}}, done: make(chan struct{})},
+		}
+		i.abandonedWriteCount.Add(1)
+		go i.sendBatch(t.Context())
+		synctest.Wait()
+		earlyWriteCount := inserter.writeCount
+		close(pending.done)
+		synctest.Wait()
+		require.Zero(t, earlyWriteCount)
+		require.Equal(t, 1, inserter.writeCount)
+	})
 }

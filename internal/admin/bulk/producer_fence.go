@@ -11,8 +11,6 @@ import (
 	"strings"
 
 	"github.com/gofrs/flock"
-
-	"github.com/gunnarsen-visual/veclog/client"
 )
 
 // A batch of an interrupted import can still be in transit. Each import therefore holds a lock on a file that names its
@@ -75,14 +73,16 @@ func (i *importer) closeUnlockedProducer(ctx context.Context, path string, produ
 	if isLocked, err := lock.TryRLock(); !isLocked {
 		return err
 	}
-	policy := newRetryPolicy(func(failure *client.Error) bool { return errors.Is(failure, client.ErrOverloaded) })
-	policy.ReportFailure = func(err error, _ int) { i.options.ReportRetry(err) }
-	if err := policy.Run(ctx, func(ctx context.Context) error {
-		return i.target.CloseProducer(ctx, i.collection.Name, i.collection.ID, producerID)
-	}); err != nil {
+	if err := i.closeProducer(ctx, producerID); err != nil {
 		return err
 	}
 	return os.Remove(path)
+}
+
+func (i *importer) closeProducer(ctx context.Context, producerID [16]byte) error {
+	return i.retryDuringOverload(ctx, func(ctx context.Context) error {
+		return i.target.CloseProducer(ctx, i.collection.Name, i.collection.ID, producerID)
+	})
 }
 
 // createLockedFile creates a durable, empty file that is never visible at path without its lock.

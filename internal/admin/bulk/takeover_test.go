@@ -16,6 +16,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/gunnarsen-visual/veclog/internal/base/knownbug"
+	"github.com/gunnarsen-visual/veclog/internal/storage/objectstore"
 	"github.com/gunnarsen-visual/veclog/internal/storage/objectstore/s3test"
 )
 
@@ -116,5 +117,37 @@ func TestImportVerifiesThePartsOfAnExport(t *testing.T) {
 		requireImportedRowCount(t, root.getLocation("output"), 8)
 		deleteFile(t, root.getLocation("output/part-00001.parquet"))
 		requireRefusal(`lists "part-00001.parquet", which is missing`)
+	})
+}
+
+func TestLateFirstAttemptDoesNotChangeItsOwnExport(t *testing.T) {
+	t.Run("upload of the unfinished marker", func(t *testing.T) {
+		forEachRoot(t, func(t *testing.T, root inputRoot) {
+			location := root.getLocation("output/")
+			require.NoError(t, exportRows(t, &batchExporter{batchCount: 4}, location, func(Progress) {}))
+			root.writeFile("output/"+unfinishedMarker, "")
+			require.ErrorContains(t, exportRows(t, &batchExporter{}, location, func(Progress) {}), "already holds")
+			requireImportedRowCount(t, location, 8)
+		})
+	})
+	t.Run("deletion of a part", func(t *testing.T) {
+		server := s3test.StartFaultyServer(t)
+		location := server.GetURL("output/")
+		bucket, prefix, err := objectstore.OpenS3Location(location)
+		require.NoError(t, err)
+		const partName = "part-00000.parquet"
+		for _, name := range []string{unfinishedMarker, partName} {
+			require.NoError(t, objectstore.CreateFromBytes(t.Context(), bucket, prefix+name, nil))
+		}
+		var hasFailed atomic.Bool
+		server.SetFaults(func(request *http.Request) s3test.Fault {
+			if request.Method == http.MethodDelete && path.Base(request.URL.Path) == partName && !hasFailed.Swap(true) {
+				return s3test.LostResponse
+			}
+			return s3test.NoFault
+		})
+		replaceExport(t, location)
+		deleteFile(t, server.GetURL("output/"+partName))
+		requireImportedRowCount(t, location, 8)
 	})
 }

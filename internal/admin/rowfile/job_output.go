@@ -61,6 +61,13 @@ func ParseExportManifests(names []string) (manifests []ExportManifest) {
 	return manifests
 }
 
+// IsCompleteExport reports whether the names in a directory are those of an export that has ended with all its parts.
+// They may include an UnfinishedMarker, which a delayed attempt of its upload can create again.
+func IsCompleteExport(names []string) bool {
+	return slices.Contains(names, SuccessMarker) && !slices.ContainsFunc(names, exportOwnerPattern.MatchString) &&
+		len(ParseExportManifests(names)) > 0 && verifyExportParts(names) == nil
+}
+
 func newUnfinishedJobError(marker string) error {
 	return fmt.Errorf("%q shows that the input is the output of an unfinished job; complete the job, or remove that entry", marker)
 }
@@ -73,8 +80,9 @@ func checkJobOutput(files fileSystem, directory string, entries []fileEntry) err
 	}
 	hasSuccessMarker := slices.Contains(names, SuccessMarker)
 	for _, entry := range entries {
+		isUnfinished := path.Base(entry.path) == UnfinishedMarker && (entry.isDirectory || !IsCompleteExport(names))
 		// The delayed last request of an earlier export can delete the UnfinishedMarker of its successor.
-		if name := path.Base(entry.path); name == UnfinishedMarker || !hasSuccessMarker && exportOwnerPattern.MatchString(name) {
+		if isUnfinished || !hasSuccessMarker && exportOwnerPattern.MatchString(path.Base(entry.path)) {
 			return newUnfinishedJobError(files.formatPath(entry.path))
 		}
 	}

@@ -2,13 +2,16 @@ package rowfile
 
 import (
 	"context"
+	"encoding/base64"
 	"errors"
 	"fmt"
 	"io"
 	"maps"
 	"slices"
+	"strings"
 
 	"github.com/apache/arrow-go/v18/arrow"
+	"github.com/apache/arrow-go/v18/arrow/ipc"
 	"github.com/apache/arrow-go/v18/parquet"
 	"github.com/apache/arrow-go/v18/parquet/compress"
 	"github.com/apache/arrow-go/v18/parquet/file"
@@ -90,12 +93,42 @@ func openRecordReader(source inputFile, footer parquetFooter, leafIndexes []int)
 	if err != nil {
 		return nil, fmt.Errorf("unsupported Parquet schema: %w", err)
 	}
+	if err := verifyExportColumns(footer); err != nil {
+		return nil, err
+	}
 	footer.applyConvertedTypes(fileReader.Manifest)
 	reader, err := fileReader.GetRecordReader(context.Background(), leafIndexes, nil)
 	if err != nil {
 		return nil, fmt.Errorf("invalid Parquet file: %w", err)
 	}
 	return reader, nil
+}
+
+// verifyExportColumns compares the two copies of the columns in the footer of an export, which has no checksum.
+func verifyExportColumns(footer parquetFooter) error {
+	text := footer.KeyValueMetadata().FindValue("ARROW:schema")
+	if text == nil || !strings.HasPrefix(footer.GetCreatedBy(), "parquet-go ") {
+		return nil
+	}
+	type column struct {
+		Name       string
+		IsRequired bool
+	}
+	var arrowColumns, columns []column
+	if reader, err := ipc.NewReader(base64.NewDecoder(base64.RawStdEncoding, strings.NewReader(strings.TrimRight(*text, "=")))); err == nil {
+		defer reader.Release()
+		for _, field := range reader.Schema().Fields() {
+			arrowColumns = append(arrowColumns, column{field.Name, !field.Nullable})
+		}
+	}
+	for index := range footer.Schema.Root().NumFields() {
+		field := footer.Schema.Root().Field(index)
+		columns = append(columns, column{field.Name(), field.RepetitionType() == parquet.Repetitions.Required})
+	}
+	if slices.Equal(arrowColumns, []column{{KeyColumn, true}, {VectorColumn, true}, {attributesColumn, true}}) && !slices.Equal(columns, arrowColumns) {
+		return errors.New("the file is corrupt: the Parquet schema in its footer has other columns than the Arrow schema")
+	}
+	return nil
 }
 
 // verifyColumnChunks checks the compression and the checksums of the given columns, and returns their encodings.

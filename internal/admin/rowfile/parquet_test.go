@@ -101,3 +101,21 @@ func TestPartitionHasTheTypeThatPandasRecords(t *testing.T) {
 		})
 	}
 }
+
+func TestCorruptSchemaOfAnExportIsRefused(t *testing.T) {
+	var file bytes.Buffer
+	writer, err := NewWriter(&file, "rows.parquet", 1)
+	require.NoError(t, err)
+	expected := []client.Row{{Key: "a", Vector: []float32{1}, Attributes: map[string]any{"title": "b"}}}
+	require.NoError(t, writer.WriteRows(expected))
+	require.NoError(t, writer.Close())
+	path, footerEnd := filepath.Join(t.TempDir(), "rows.parquet"), file.Len()-footerLengthSize-len(parquetMagic)
+	footerStart := footerEnd - int(binary.LittleEndian.Uint32(file.Bytes()[footerEnd:]))
+	for offset := range bytes.Index(file.Bytes()[footerStart:], []byte(attributesColumn)) + len(attributesColumn) {
+		corrupted := bytes.Clone(file.Bytes())
+		corrupted[footerStart+offset] ^= 2
+		if actual, err := readContent(t, path, string(corrupted), ReadOptions{}); err == nil {
+			require.Equal(t, expected, actual, "byte %d of the footer", offset)
+		}
+	}
+}
