@@ -75,8 +75,8 @@ func TestDeletedRowsAndDroppedCollectionsLeaveTheObjectStore(t *testing.T) {
 	cluster.KillNodes("flush")
 	require.NoError(t, cluster.Client.PurgeCollection(t.Context(), other.Name, ""))
 	cluster.StartNodes("flush")
-	harness.WaitUntil(t, "only cluster.json, create-probe, an empty catalog and empty aliases remain", func() bool {
-		return len(listStoredObjects(t, cluster)) == 4 && isStored(`"collections": []`) && isStored(`"aliases": {}`)
+	harness.WaitUntil(t, "only cluster.json, create-probe, aliases-recorded.json, an empty catalog and empty aliases remain", func() bool {
+		return len(listStoredObjects(t, cluster)) == 5 && isStored(`"collections": []`) && isStored(`"aliases": {}`)
 	})
 }
 
