@@ -56,8 +56,8 @@ type endpoint struct {
 	responseCount atomic.Uint64
 	// state is down from a transport error or a failed probe until a successful probe.
 	state probe.State
-	// isMonitored is false if there is no other gateway to fail over to.
-	isMonitored bool
+	// alternativeCount is the number of other gateways to fail over to.
+	alternativeCount int
 }
 
 func newBalancer(config Config) (*balancer, error) {
@@ -86,7 +86,7 @@ func newBalancer(config Config) (*balancer, error) {
 	if len(config.Addresses) > 1 {
 		endpointsByAddress := map[string][]*endpoint{}
 		for _, e := range b.endpoints {
-			e.isMonitored = true
+			e.alternativeCount = len(config.Addresses) - 1
 			endpointsByAddress[e.address] = append(endpointsByAddress[e.address], e)
 		}
 		for _, endpoints := range endpointsByAddress {
@@ -201,7 +201,7 @@ func (b *balancer) checkEndpoint(ctx context.Context, e *endpoint, endpoints []*
 }
 
 // cancelAttempts cancels the attempts on endpoints after a failed probe of e. A call's own message can delay the probes
-// of every gateway in turn, so one that has failed over stays on a silent connection whose gateway serves on another.
+// of every gateway in turn, so one that has left all the others stays on a silent connection whose gateway serves on another.
 func (b *balancer) cancelAttempts(ctx context.Context, e *endpoint, endpoints []*endpoint, isSilent bool) {
 	var retried []*attempt
 	for _, a := range e.load.listAttempts(0, math.MaxInt64) {
@@ -279,21 +279,21 @@ func (e *endpoint) checkHealth(ctx context.Context, connection *grpc.ClientConn,
 	return response.GetStatus() != grpc_health_v1.HealthCheckResponse_NOT_SERVING, nil
 }
 
-// runAttempt calls send with a context that ends if the balancer abandons the gateway. It then sets hasFailedOver.
-func (e *endpoint) runAttempt(ctx context.Context, isMovable bool, hasFailedOver *bool, send func(context.Context) error) error {
-	if !e.isMonitored {
+// runAttempt calls send with a context that ends if the balancer abandons the gateway. It then increments failoverCount.
+func (e *endpoint) runAttempt(ctx context.Context, isMovable bool, failoverCount *int, send func(context.Context) error) error {
+	if e.alternativeCount == 0 {
 		return send(ctx)
 	}
 	attemptCtx, cancel := context.WithCancel(ctx)
 	defer cancel()
-	defer e.load.removeAttempt(e.load.addAttempt(&attempt{e, time.Now(), isMovable, *hasFailedOver, cancel}))
+	defer e.load.removeAttempt(e.load.addAttempt(&attempt{e, time.Now(), isMovable, *failoverCount >= e.alternativeCount, cancel}))
 
 	err := send(attemptCtx)
 	switch errorStatus := status.Convert(err); {
 	case err == nil:
 		e.responseCount.Add(1)
 	case errorStatus.Code() == codes.Canceled && attemptCtx.Err() != nil && ctx.Err() == nil:
-		*hasFailedOver = true
+		*failoverCount++
 		return status.Errorf(codes.Unavailable, "gateway %s does not respond in time", e.address)
 	case errorStatus.Code() == codes.Unavailable && len(errorStatus.Details()) == 0:
 		e.state.RecordResult(false)

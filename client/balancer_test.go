@@ -155,14 +155,14 @@ func TestLateAttemptsLeaveOnlyAGatewayThatIsSlowerThanAnother(t *testing.T) {
 func newUnconnectedBalancer(addresses ...string) *balancer {
 	b := &balancer{}
 	for _, address := range addresses {
-		b.endpoints = append(b.endpoints, &endpoint{address: address, load: new(gatewayLoad), isMonitored: true})
+		b.endpoints = append(b.endpoints, &endpoint{address: address, load: new(gatewayLoad), alternativeCount: 1})
 	}
 	return b
 }
 
 func TestGatewayWithMoreAttemptsInProgressIsNotPicked(t *testing.T) {
 	b := newUnconnectedBalancer("a", "b", "c")
-	require.NoError(t, b.endpoints[1].runAttempt(t.Context(), false, new(bool), func(context.Context) error {
+	require.NoError(t, b.endpoints[1].runAttempt(t.Context(), false, new(int), func(context.Context) error {
 		for range 100 {
 			require.NotEqual(t, "b", b.pickEndpoint("").address)
 		}

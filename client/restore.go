@@ -67,7 +67,7 @@ func (t ObjectTransfer) WriteRestoreObject(ctx context.Context, collectionID uin
 	var writeErr error
 	e := t.client.balancer.pickEndpoint("")
 	// An upload delays the probes of its connection on any slow link, like a call that has failed over.
-	err := e.runAttempt(ctx, false, new(true), func(ctx context.Context) error {
+	err := e.runAttempt(ctx, false, new(e.alternativeCount), func(ctx context.Context) error {
 		stream, err := e.stub.WriteRestoreObject(ctx)
 		if err != nil {
 			return err

@@ -73,8 +73,8 @@ type callState struct {
 	failure       *Error
 	isRetryable   bool
 	failedAddress string
-	// hasFailedOver belongs to endpoint.runAttempt.
-	hasFailedOver bool
+	// failoverCount belongs to endpoint.runAttempt.
+	failoverCount int
 	// retryQueue is nil until the call holds one of its permits.
 	retryQueue *readRetryQueue
 }
@@ -86,7 +86,7 @@ func (s *callState) runAttempt(ctx context.Context) (failure *Error, isRetryable
 		return failure, false
 	}
 	e := s.client.balancer.pickEndpoint(s.failedAddress)
-	if err := e.runAttempt(ctx, s.isMovable && !s.retriesDisabled, &s.hasFailedOver, func(ctx context.Context) error { return s.send(ctx, e.stub) }); err != nil {
+	if err := e.runAttempt(ctx, s.isMovable && !s.retriesDisabled, &s.failoverCount, func(ctx context.Context) error { return s.send(ctx, e.stub) }); err != nil {
 		failure = convertError(err)
 	}
 	if s.slot.recordOutcome(failure); failure == nil || s.handleFailure != nil && s.handleFailure(failure) {

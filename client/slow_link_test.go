@@ -5,10 +5,14 @@ import (
 	"net"
 	"slices"
 	"strings"
+	"sync"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"github.com/stretchr/testify/require"
+	"google.golang.org/grpc"
+	"google.golang.org/grpc/test/bufconn"
 
 	"github.com/gunnarsen-visual/veclog/api/veclogv1"
 )
@@ -39,4 +43,28 @@ func TestCallWhoseMessageDelaysTheProbesCompletes(t *testing.T) {
 	c := newTestClient(t, Config{Addresses: addresses, ProbeTimeout: 50 * time.Millisecond})
 	_, err := c.Delete(t.Context(), "photos", slices.Repeat([]string{strings.Repeat("a", 500)}, 6000))
 	require.NoError(t, err)
+}
+
+func TestCallLeavesEachDeadConnection(t *testing.T) {
+	// The order of the attempts is random.
+	for range 20 {
+		synctest.Test(t, func(t *testing.T) {
+			serving := bufconn.Listen(1 << 20)
+			serveGateway(t, serving, func(context.Context, any) (any, error) { return &veclogv1.ListAliasesResponse{}, nil })
+			addresses := []string{"127.0.0.1:1", "127.0.0.1:2", "127.0.0.1:3"}
+			var dialed sync.Map
+			dial := func(ctx context.Context, address string) (net.Conn, error) {
+				if _, isRepeated := dialed.LoadOrStore(address, nil); isRepeated || address == addresses[2] {
+					return serving.DialContext(ctx)
+				}
+				silent, _ := net.Pipe()
+				return silent, nil
+			}
+			c := newTestClient(t, Config{Addresses: addresses, dialOptions: []grpc.DialOption{grpc.WithContextDialer(dial)}})
+			startTime := time.Now()
+			_, err := c.ListAliases(t.Context())
+			require.NoError(t, err)
+			require.Less(t, time.Since(startTime), 2*time.Second)
+		})
+	}
 }

@@ -6,9 +6,11 @@
 
 **Cause.** The health probe waited behind the call's own message, while the idle gateway answered at once. Every attempt therefore looked like a silent gateway.
 
-**Fix.** A call that has failed over once leaves its gateway only if a probe on a second, idle connection fails too. A plain limit of one failover would keep the call on a gateway that really hangs,
+**Fix.** A call that has failed over from every other gateway leaves its gateway only if a probe on a second, idle connection fails too. A plain limit of one failover would keep the call on a gateway that really hangs,
 and Python's gRPC does not show the progress of a message. Restore uploads follow that rule from their first attempt.
 
-**Tests.** `TestCallWhoseMessageDelaysTheProbesCompletes`, and the same in Python.
+The first version applied it after one failover, as Python still does. An independent test (model-run) then saw Go calls wait 15 s on a second dead connection beside a healthy third gateway; Python moved in 0.8 s.
 
-**Cost.** The first attempt is still lost: the four calls of the original case took 3.0 to 4.4 s, against 2.1 to 2.3 s with one address (one run). If only the second attempt's connection is dead, the call waits for the keepalive, up to 15 s.
+**Tests.** `TestCallWhoseMessageDelaysTheProbesCompletes`, the same in Python, and `TestCallLeavesEachDeadConnection`.
+
+**Cost.** The first attempt is still lost: the four calls of the original case took 3.0 to 4.4 s, against 2.1 to 2.3 s with one address (one run). If only the last attempt's connection is dead, the call waits for the keepalive, up to 15 s.
