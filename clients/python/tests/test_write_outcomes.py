@@ -244,3 +244,16 @@ def test_exception_in_a_later_conversion_reports_the_written_rows() -> None:
     with connect_to_gateway(Update=lambda *_: SUCCESS) as client, pytest.raises(veclog.VeclogError) as raised:
         client.update("photos", ["a"] * len(values), values)
     assert raised.value.refused_rows == list(range(1000, 3000))
+
+
+def test_call_with_a_request_id_is_split_as_by_earlier_releases() -> None:
+    row_counts: dict[str, int] = {}
+
+    def handle_update(encoded: bytes, _: grpc.ServicerContext) -> bytes:
+        request = api.UpdateRequest.FromString(encoded)
+        row_counts[request.request_id] = len(request.rows)
+        return SUCCESS
+
+    with connect_to_gateway(Update=handle_update) as client:
+        client.update("photos", map(str, range(1500)), {"a": 1}, request_id="upload")
+    assert row_counts == {"upload": 1000, "upload/rows-from-1000": 500}

@@ -189,9 +189,6 @@ class Writer:
         deadline = time.monotonic() + self._timeout
         outcome = _WriteOutcome(len(keys))
         errors: list[VeclogError] = []
-        if request_id:
-            # The log recognizes only an equal request, so one that another client can send whole must not be split.
-            rows_per_request = _MAX_ROW_COUNT
 
         def convert_rows(collection_id: str, rows: slice) -> tuple[WriteRequest, EncodedFields]:
             try:
@@ -233,6 +230,11 @@ class Writer:
                 # Only the first request detects a reuse of the ID for other rows, which must write nothing.
                 await write_batch(collection_id, 0)
                 starts = starts[1:]
+                if starts and len(keys) <= _MAX_ROW_COUNT and errors and errors[0].message.startswith("request_id:"):
+                    # Another client may have sent these rows as one request, and the log recognizes only an equal one.
+                    errors.clear()
+                    await write_batch(collection_id, 0, len(keys))
+                    starts = range(0)
             # The last occurrence of a repeated key wins only if the requests are sequential.
             if len(starts) <= 1 or len(set(keys)) < len(keys):
                 for start in starts:
