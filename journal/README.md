@@ -359,6 +359,11 @@ Each entry gives the finder, the symptom, the cause, the fix and its cost. An **
 | [timed-out-response-memory](timed-out-response-memory.md) | A timed-out gRPC response holds uncounted memory | Open |
 | [keys-chosen-from-scan-order](keys-chosen-from-scan-order.md) | Chosen keys slow a shard | Open |
 | [costly-searches-block-their-class](costly-searches-block-their-class.md) | Costly searches block cheap ones of their kind | Open |
+| [bursts-prolong-overload](bursts-prolong-overload.md) | Frequent bursts prolonged an overload | Open |
+| [codes-of-deleted-rows](codes-of-deleted-rows.md) | The codes of a few deleted rows stayed in a query node's memory | Fixed |
+| [expiry-during-downtime](expiry-during-downtime.md) | Expiry does not count the downtime of all flush nodes | Fixed |
+| [export-file-descriptor](export-file-descriptor.md) | An export replaced the file behind a descriptor | Fixed |
+| [export-marker-content](export-marker-content.md) | A part list in `_SUCCESS` broke other readers | Fixed |
 | [first-bucket-claim](first-bucket-claim.md) | Flush nodes raced to claim a new bucket | Fixed |
 | [full-store](full-store.md) | A full directory store could not be freed | Fixed |
 | [gateway-without-query-nodes](gateway-without-query-nodes.md) | A gateway that reached no query node kept its clients | Fixed |
@@ -366,9 +371,21 @@ Each entry gives the finder, the symptom, the cause, the fix and its cost. An **
 | [hung-key-disk](hung-key-disk.md) | A flush node's hung data directory stopped its seals | Fixed |
 | [hung-store-mount](hung-store-mount.md) | A hung mount of the store blocked flush and query nodes | Fixed |
 | [iam-response-validation](iam-response-validation.md) | The check of S3 responses refused IAM credentials | Fixed |
+| [import-lettered-names](import-lettered-names.md) | `batch10` was imported before `batch9a` | Fixed |
+| [import-metadata-with-keys](import-metadata-with-keys.md) | A manifest with a `key` member stopped an import | Fixed |
+| [import-mixed-pandas-partition](import-mixed-pandas-partition.md) | One pandas partition column got two types | Fixed |
+| [import-unrelated-ancestors](import-unrelated-ancestors.md) | Directories far above an input changed its rows | Fixed |
 | [inherited-rows](inherited-rows.md) | A new flush owner began the seal interval again | Fixed |
+| [key-index-overrun](key-index-overrun.md) | Deletes could not end a key index overrun | Fixed |
+| [mapped-read-error](mapped-read-error.md) | A read error in a mapped file ends a query node | Fixed |
+| [purge-behind-corrupt-segment](purge-behind-corrupt-segment.md) | A corrupt segment stops the purge of its shard | Fixed |
 | [query-readiness](query-readiness.md) | A query node was ready without its shards | Fixed |
+| [refusals-after-outage](refusals-after-outage.md) | Inserts were refused for seconds after an outage | Open |
+| [relay-restarts](relay-restarts.md) | A return from a relay restarted a large message | Fixed |
+| [retained-versions-status](retained-versions-status.md) | Status omits versions that cannot be erased | Fixed |
 | [scheduler-thread-limit](scheduler-thread-limit.md) | A job at the thread limit blocked the jobs that held the threads | Fixed |
+| [stability-open-cases](stability-open-cases.md) | Slow recoveries of the log | Fixed |
+| [surge-onset](surge-onset.md) | The start of a surge is not limited | Open |
 | [ticket-former-target](ticket-former-target.md) | A write ticket sent new writes to an alias's former target | Fixed |
 | [upload-probe](upload-probe.md) | A small probe passed while every seal failed | Fixed |
 | [versioning-enabled-later](versioning-enabled-later.md) | Rows stayed in a bucket that had just become versioned | Fixed |

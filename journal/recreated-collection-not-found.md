@@ -12,4 +12,7 @@ Looking for a successor in the cache would not do, because the watch can deliver
 
 **Cost.** A plain caller whose call overlaps a drop gets 503 and then 404, instead of 404 at once.
 
+**Still open**, from an independent test of this fix (model-run): such a gateway validates requests against the dropped schema, so one that is valid only for the successor gets 400. No fix was attempted yet;
+it would have to confirm the collection before each refusal. The first test below has it as an expected failure.
+
 **Tests.** `TestGatewayWithoutMetaNodesGivesNoOutdatedCatalogAnswer` and `TestRecoveredCollectionIsNotReportedMissing`.

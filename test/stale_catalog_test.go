@@ -13,6 +13,7 @@ import (
 	"github.com/gunnarsen-visual/veclog/api/veclogv1"
 	"github.com/gunnarsen-visual/veclog/client"
 	"github.com/gunnarsen-visual/veclog/internal/admin/devcluster"
+	"github.com/gunnarsen-visual/veclog/internal/base/knownbug"
 	"github.com/gunnarsen-visual/veclog/test/harness"
 )
 
@@ -22,6 +23,12 @@ func TestGatewayWithoutMetaNodesGivesNoOutdatedCatalogAnswer(t *testing.T) {
 	ctx, partitioned, connected := harness.NewContext(t), connectStub(t, c), c.NewClient(client.Config{Addresses: c.GetGRPCAddresses()[1:]})
 	known := createSmallCollection(t, connected, "known", 1)
 	createSmallCollection(t, connected, "recreated", 1)
+	createSmallCollection(t, connected, "former", 1)
+	session := c.NewClient(client.Config{Addresses: c.GetGRPCAddresses()[:1]})
+	setAlias(t, connected, "reused", "former")
+	insertRows(t, session, "reused", client.Row{Key: "a", Vector: []float32{1}})
+	require.NoError(t, connected.DeleteAlias(ctx, "reused"))
+	createSmallCollection(t, connected, "reused", 1)
 	setAlias(t, connected, "switched", "known")
 	setAlias(t, connected, "deleted", "known")
 
@@ -30,8 +37,8 @@ func TestGatewayWithoutMetaNodesGivesNoOutdatedCatalogAnswer(t *testing.T) {
 	setAlias(t, connected, "switched", "new")
 	require.NoError(t, connected.DeleteAlias(ctx, "deleted"))
 	require.NoError(t, connected.DropCollection(ctx, "recreated"))
-	createSmallCollection(t, connected, "recreated", 1)
-	written := insertRows(t, connected, "recreated", client.Row{Key: "a", Vector: []float32{1}}, client.Row{Key: "b", Vector: []float32{2}})
+	createSmallCollection(t, connected, "recreated", 2)
+	written := insertRows(t, connected, "recreated", client.Row{Key: "a", Vector: []float32{1, 0}}, client.Row{Key: "b", Vector: []float32{2, 0}})
 	page, err := connected.Scan(ctx, "recreated", client.ScanQuery{Limit: 1})
 	require.NoError(t, err)
 	_, err = connected.CreateIndex(ctx, "known", client.IndexOptions{})
@@ -77,7 +84,12 @@ func TestGatewayWithoutMetaNodesGivesNoOutdatedCatalogAnswer(t *testing.T) {
 	}
 	calls.Wait()
 
-	described, err := c.NewClient(client.Config{Addresses: c.GetGRPCAddresses()[:1]}).DescribeCollection(harness.NewContext(t), "known")
+	// The session holds the token of another collection under this name.
+	require.Empty(t, getRows(t, session, "reused", "a"))
+	described, err := session.DescribeCollection(harness.NewContext(t), "known")
 	require.NoError(t, err)
 	require.Equal(t, known.ID, described.ID)
+
+	_, err = partitioned.Search(harness.NewContext(t), &veclogv1.SearchRequest{Collection: "recreated", Vector: []float32{1, 0}})
+	knownbug.ExpectFailure(t, func(t require.TestingT) { require.NotEqual(t, codes.InvalidArgument, status.Code(err)) })
 }

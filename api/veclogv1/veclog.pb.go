@@ -1867,7 +1867,9 @@ type DescribeCollectionRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Name  string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
 	// Permits an answer from the gateway's cache, which can still hold a dropped collection. It is for gRPC only.
-	AllowStale    bool `protobuf:"varint,2,opt,name=allow_stale,json=allowStale,proto3" json:"allow_stale,omitempty"`
+	AllowStale bool `protobuf:"varint,2,opt,name=allow_stale,json=allowStale,proto3" json:"allow_stale,omitempty"`
+	// With allow_stale, selects the collection, or the target of the alias, with this ID (feature version 4).
+	ExpectedId    string `protobuf:"bytes,3,opt,name=expected_id,json=expectedId,proto3" json:"expected_id,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1914,6 +1916,13 @@ func (x *DescribeCollectionRequest) GetAllowStale() bool {
 		return x.AllowStale
 	}
 	return false
+}
+
+func (x *DescribeCollectionRequest) GetExpectedId() string {
+	if x != nil {
+		return x.ExpectedId
+	}
+	return ""
 }
 
 type DropCollectionRequest struct {
@@ -7046,11 +7055,13 @@ const file_api_veclogv1_veclog_proto_rawDesc = "" +
 	"\x10_log_group_count\"\x18\n" +
 	"\x16ListCollectionsRequest\"R\n" +
 	"\x17ListCollectionsResponse\x127\n" +
-	"\vcollections\x18\x01 \x03(\v2\x15.veclog.v1.CollectionR\vcollections\"P\n" +
+	"\vcollections\x18\x01 \x03(\v2\x15.veclog.v1.CollectionR\vcollections\"q\n" +
 	"\x19DescribeCollectionRequest\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x1f\n" +
 	"\vallow_stale\x18\x02 \x01(\bR\n" +
-	"allowStale\"\x7f\n" +
+	"allowStale\x12\x1f\n" +
+	"\vexpected_id\x18\x03 \x01(\tR\n" +
+	"expectedId\"\x7f\n" +
 	"\x15DropCollectionRequest\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x1f\n" +
 	"\vexpected_id\x18\x02 \x01(\tR\n" +

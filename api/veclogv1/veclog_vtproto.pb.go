@@ -677,6 +677,7 @@ func (m *DescribeCollectionRequest) CloneVT() *DescribeCollectionRequest {
 	r := new(DescribeCollectionRequest)
 	r.Name = m.Name
 	r.AllowStale = m.AllowStale
+	r.ExpectedId = m.ExpectedId
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -3232,6 +3233,9 @@ func (this *DescribeCollectionRequest) EqualVT(that *DescribeCollectionRequest) 
 		return false
 	}
 	if this.AllowStale != that.AllowStale {
+		return false
+	}
+	if this.ExpectedId != that.ExpectedId {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -7421,6 +7425,13 @@ func (m *DescribeCollectionRequest) MarshalToSizedBufferVT(dAtA []byte) (int, er
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if len(m.ExpectedId) > 0 {
+		i -= len(m.ExpectedId)
+		copy(dAtA[i:], m.ExpectedId)
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.ExpectedId)))
+		i--
+		dAtA[i] = 0x1a
 	}
 	if m.AllowStale {
 		i--
@@ -12588,6 +12599,10 @@ func (m *DescribeCollectionRequest) SizeVT() (n int) {
 	}
 	if m.AllowStale {
 		n += 2
+	}
+	l = len(m.ExpectedId)
+	if l > 0 {
+		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -18599,6 +18614,38 @@ func (m *DescribeCollectionRequest) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.AllowStale = bool(v != 0)
+		case 3:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ExpectedId", wireType)
+			}
+			var stringLen uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				stringLen |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			intStringLen := int(stringLen)
+			if intStringLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + intStringLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.ExpectedId = string(dAtA[iNdEx:postIndex])
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -34809,6 +34856,42 @@ func (m *DescribeCollectionRequest) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.AllowStale = bool(v != 0)
+		case 3:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ExpectedId", wireType)
+			}
+			var stringLen uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				stringLen |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			intStringLen := int(stringLen)
+			if intStringLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + intStringLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			var stringValue string
+			if intStringLen > 0 {
+				stringValue = unsafe.String(&dAtA[iNdEx], intStringLen)
+			}
+			m.ExpectedId = stringValue
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -1,6 +1,8 @@
 """A client's reads include its own writes, under every name of their collection."""
 
 import json
+import os
+import signal
 import time
 import urllib.request
 from pathlib import Path
@@ -37,3 +39,18 @@ def test_session_keeps_recent_positions_of_every_former_target() -> None:
     session.add_position("first", encode_token(Token(1, {0: 1})))
     assert session.has_unsent_positions("first", set())
     assert session.get_positions("first") == {1: encode_token(Token(1, {0: 2}))}
+
+
+def test_former_target_is_read_without_meta_nodes(tmp_path: Path) -> None:
+    with run_cluster(tmp_path, "--no-restart") as cluster, veclog.Client(cluster.addresses) as client:
+        former = client.create_collection(
+            "v1", dimension=1, metric="l2", shard_count=1, attribute_types={"a": "integer"}
+        )
+        client.create_collection("v2", dimension=1, metric="l2", shard_count=1)
+        client.insert("v1", ["a"], [[1]], [{"a": 7}])
+        for name in ("v1", "v2"):
+            client.set_alias("live", name)
+        for node in json.loads((tmp_path / "cluster.json").read_text())["nodes"]:
+            if node["role"] == "meta":
+                os.kill(node["pid"], signal.SIGKILL)
+        assert repr(client.get("live", ["a"], expected_id=former.id).attributes) == "[{'a': 7}]"

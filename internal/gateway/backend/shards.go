@@ -6,6 +6,7 @@ import (
 	"fmt"
 
 	"github.com/gunnarsen-visual/veclog/internal/cluster/logclient"
+	"github.com/gunnarsen-visual/veclog/internal/cluster/metastore"
 	"github.com/gunnarsen-visual/veclog/internal/cluster/rpc/metapb"
 )
 
@@ -46,4 +47,20 @@ func (c *Cluster) ReadHeads(ctx context.Context, target *Collection, shards []ui
 		return nil, cmp.Or(c.Collections.CheckNotDropped(target), fmt.Errorf("read confirmed heads from the log leaders: %w", err))
 	}
 	return heads, nil
+}
+
+// SyncName returns a catalog state that is current for name. For a cached collection it needs no meta nodes: a dropped one keeps
+// its name until this gateway knows of the drop or its logs refuse it, so a confirmed head proves that it has no successor.
+func (c *Cluster) SyncName(ctx context.Context, name string) (*metastore.CatalogState, error) {
+	state, err := c.Collections.SyncCatalog(ctx)
+	target := c.Collections.FindCached(name)
+	if err == nil || target == nil {
+		return state, err
+	}
+	ctx, cancel := context.WithTimeout(ctx, CatalogSyncTimeout)
+	defer cancel()
+	if _, headErr := c.ReadHeads(ctx, target, target.AllShards[:1]); headErr != nil {
+		return nil, err
+	}
+	return c.Catalog.GetState(), nil
 }

@@ -125,7 +125,7 @@ func (r *Reader) GetCatalogStateForID(ctx context.Context, name string, collecti
 	if state.ResolveName(name).GetId() == collectionID || state.IsAliasTarget(name, collectionID) || state.IsDropped(collectionID) {
 		return state, nil
 	}
-	return r.Collections.SyncCatalog(ctx)
+	return r.SyncName(ctx, name)
 }
 
 // requiresOnlyServedPositions reports whether some query node is known to have applied each required position.

@@ -170,17 +170,17 @@ func (a *administrator) listCollections(ctx context.Context, _ *veclogv1.ListCol
 
 func (a *administrator) describeCollection(ctx context.Context, request *veclogv1.DescribeCollectionRequest) (*veclogv1.Collection, error) {
 	if request.AllowStale {
-		target, err := a.Collections.ResolveName(ctx, request.Name)
+		target, err := a.Collections.ResolveExpectedID(ctx, request.Name, request.ExpectedId)
 		if err != nil {
 			return nil, err
 		}
 		return backend.DescribeSchema(target.Schema), nil
 	}
-	state, err := a.Collections.SyncCatalog(ctx)
+	if request.ExpectedId != "" {
+		return nil, apierror.NewInvalid("expected_id: value is %.64q, which requires allow_stale", request.ExpectedId)
+	}
+	state, err := a.SyncName(ctx, request.Name)
 	if err != nil {
-		if target := a.findConfirmedCollection(ctx, request.Name); target != nil {
-			return backend.DescribeSchema(target.Schema), nil
-		}
 		return nil, err
 	}
 	schema := state.ResolveName(request.Name)
@@ -188,21 +188,6 @@ func (a *administrator) describeCollection(ctx context.Context, request *veclogv
 		return nil, apierror.NewCollectionNotFound(request.Name)
 	}
 	return backend.DescribeSchema(schema), nil
-}
-
-// findConfirmedCollection resolves name without the meta nodes, or returns nil. A dropped collection keeps its name until
-// this gateway knows of the drop or its logs refuse it, so a confirmed head proves that it has no successor.
-func (a *administrator) findConfirmedCollection(ctx context.Context, name string) *backend.Collection {
-	target := a.Collections.FindCached(name)
-	if target == nil {
-		return nil
-	}
-	ctx, cancel := context.WithTimeout(ctx, backend.CatalogSyncTimeout)
-	defer cancel()
-	if _, err := a.ReadHeads(ctx, target, target.AllShards[:1]); err != nil {
-		return nil
-	}
-	return target
 }
 
 func (a *administrator) listShards(ctx context.Context, request *veclogv1.ListShardsRequest) (*veclogv1.ListShardsResponse, error) {

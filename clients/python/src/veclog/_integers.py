@@ -5,7 +5,7 @@ from collections.abc import Iterable
 from typing import Any
 
 from . import veclog_pb2 as api
-from ._errors import NotFoundError
+from ._errors import AccessDeniedError, InvalidArgumentError, NotFoundError
 from ._token import decode_collection_id
 from ._transport import Transport
 from ._types import Attributes
@@ -23,13 +23,16 @@ class IntegerDeclarations:
     async def fetch_names(self, collection: str, position: str, deadline: float) -> list[str]:
         """Return the dotted names of the integer attributes of the collection that a read returned position for."""
         collection_id = decode_collection_id(position)
-        if collection_id not in self._names_by_id:
-            request = api.DescribeCollectionRequest(name=collection, allow_stale=True)
-            with contextlib.suppress(NotFoundError):
+        # The second request is for a read that went to an earlier target of an alias.
+        for expected_id in ("", f"{collection_id:016x}"):
+            if collection_id in self._names_by_id:
+                break
+            request = api.DescribeCollectionRequest(name=collection, allow_stale=True, expected_id=expected_id)
+            with contextlib.suppress(NotFoundError, InvalidArgumentError, AccessDeniedError):
                 schema = await self._transport.call_method("DescribeCollection", request, api.Collection, deadline)
                 self._add_schema(schema)
         if collection_id not in self._names_by_id:
-            # The read went to an earlier target of an alias.
+            # The name no longer leads there, or the gateway is of an earlier release. This needs the meta nodes.
             listing = await self._transport.call_method(
                 "ListCollections", api.ListCollectionsRequest(), api.ListCollectionsResponse, deadline
             )

@@ -311,12 +311,14 @@ class ListCollectionsResponse(_message.Message):
     def __init__(self, collections: _Optional[_Iterable[_Union[Collection, _Mapping]]] = ...) -> None: ...
 
 class DescribeCollectionRequest(_message.Message):
-    __slots__ = ("name", "allow_stale")
+    __slots__ = ("name", "allow_stale", "expected_id")
     NAME_FIELD_NUMBER: _ClassVar[int]
     ALLOW_STALE_FIELD_NUMBER: _ClassVar[int]
+    EXPECTED_ID_FIELD_NUMBER: _ClassVar[int]
     name: str
     allow_stale: bool
-    def __init__(self, name: _Optional[str] = ..., allow_stale: bool = ...) -> None: ...
+    expected_id: str
+    def __init__(self, name: _Optional[str] = ..., allow_stale: bool = ..., expected_id: _Optional[str] = ...) -> None: ...
 
 class DropCollectionRequest(_message.Message):
     __slots__ = ("name", "expected_id", "purge", "keep_live")
