@@ -1,7 +1,9 @@
 package bulk
 
 import (
+	"bytes"
 	"context"
+	"io"
 	"os"
 	"testing"
 
@@ -46,4 +48,17 @@ func TestExportOfLiteralDottedNamesImportsUnderTheSameDeclarations(t *testing.T)
 		require.NoError(t, err)
 		require.Equal(t, test.expected, target.rows[0].Attributes)
 	}
+}
+
+func TestCorruptShardSpoolIsAnError(t *testing.T) {
+	s := spool{directory: t.TempDir()}
+	defer s.discardRows()
+	for range maxMemoryBatchCount + 1 {
+		require.NoError(t, s.appendRows([]client.Row{{Key: "photo", Vector: []float32{1}}}))
+	}
+	content, err := io.ReadAll(io.NewSectionReader(s.file, 0, 1<<20))
+	require.NoError(t, err)
+	_, err = s.file.WriteAt([]byte("q"), int64(bytes.Index(content, []byte("photo"))))
+	require.NoError(t, err)
+	require.ErrorContains(t, s.replayRows(func([]client.Row) error { return nil }), "is corrupt")
 }

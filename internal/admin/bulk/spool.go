@@ -2,8 +2,11 @@ package bulk
 
 import (
 	"encoding/gob"
+	"fmt"
 	"io"
 	"os"
+
+	"github.com/cespare/xxhash/v2"
 
 	"github.com/gunnarsen-visual/veclog/client"
 	"github.com/gunnarsen-visual/veclog/internal/format/attributes"
@@ -23,6 +26,7 @@ type spool struct {
 	file           *os.File
 	encoder        *gob.Encoder
 	fileBatchCount int
+	writtenDigest  *xxhash.Digest
 }
 
 // spooledRow holds bytes, because gob encodes each float separately and turns an empty list into nil.
@@ -41,7 +45,8 @@ func (s *spool) appendRows(rows []client.Row) (err error) {
 		if s.file, err = disk.CreateUnlinkedFile(s.directory); err != nil {
 			return err
 		}
-		s.encoder = gob.NewEncoder(io.NewOffsetWriter(s.file, 0))
+		s.writtenDigest = xxhash.New()
+		s.encoder = gob.NewEncoder(io.MultiWriter(io.NewOffsetWriter(s.file, 0), s.writtenDigest))
 	}
 	spooled := make([]spooledRow, len(rows))
 	for index, row := range rows {
@@ -60,7 +65,8 @@ func (s *spool) replayRows(handleRows rowsHandler) error {
 			return err
 		}
 	}
-	decoder := gob.NewDecoder(s.file)
+	readDigest := xxhash.New()
+	decoder := gob.NewDecoder(io.TeeReader(s.file, readDigest))
 	for range s.fileBatchCount {
 		var spooled []spooledRow
 		if err := decoder.Decode(&spooled); err != nil {
@@ -77,6 +83,9 @@ func (s *spool) replayRows(handleRows rowsHandler) error {
 		if err := handleRows(rows); err != nil {
 			return err
 		}
+	}
+	if s.file != nil && readDigest.Sum64() != s.writtenDigest.Sum64() {
+		return fmt.Errorf("the temporary copy of a shard in %q is corrupt: its checksum is %x, expected %x", s.directory, readDigest.Sum64(), s.writtenDigest.Sum64())
 	}
 	return nil
 }
