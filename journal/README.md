@@ -331,6 +331,19 @@ Each entry gives the finder, the symptom, the cause, the fix and its cost. An **
 | [import-dotted-column-resumption](import-dotted-column-resumption.md) | An import without keys refused its own rows | Fixed |
 | [import-rows-before-an-error](import-rows-before-an-error.md) | A repeated import without keys omitted the rows before an invalid one | Fixed |
 | [import-concurrent-partition-types](import-concurrent-partition-types.md) | Concurrent first imports can store two types for a partition column | Open |
+| [export-marker-content](export-marker-content.md) | A part list in `_SUCCESS` broke other readers | Fixed |
+| [export-file-descriptor](export-file-descriptor.md) | An export replaced the file behind a descriptor | Fixed |
+| [export-own-late-attempts](export-own-late-attempts.md) | A late first attempt destroyed its own export | Fixed |
+| [export-corrupt-footer](export-corrupt-footer.md) | An export with a corrupt footer imported wrong rows | Fixed |
+| [import-lettered-names](import-lettered-names.md) | `batch10` was imported before `batch9a` | Fixed |
+| [import-metadata-with-keys](import-metadata-with-keys.md) | A manifest with a `key` member stopped an import | Fixed |
+| [import-mixed-pandas-partition](import-mixed-pandas-partition.md) | One pandas partition column got two types | Fixed |
+| [import-unrelated-ancestors](import-unrelated-ancestors.md) | Directories far above an input changed its rows | Fixed |
+| [import-refilled-collection](import-refilled-collection.md) | A checkpoint outlived its rows in a refilled collection | Fixed |
+| [import-twice-interrupted](import-twice-interrupted.md) | A second interruption forgot unacknowledged rows | Fixed |
+| [import-drained-pipe](import-drained-pipe.md) | A checkpoint's check drained a pipe | Fixed |
+| [import-overload-after-disconnection](import-overload-after-disconnection.md) | Overload ended an import after a broken connection | Fixed |
+| [import-late-batch-new-cache](import-late-batch-new-cache.md) | A batch of a killed import outlives a repetition with another cache directory | Open |
 | [extension-lost-before-load](extension-lost-before-load.md) | An extension that was collected before its publication | Fixed |
 | [pages-signature-columns](pages-signature-columns.md) | Pages that depended on a mirror's signature columns | Fixed |
 | [pages-after-exact-scan](pages-after-exact-scan.md) | Pages that lost the shared plan | Fixed |
@@ -342,6 +355,23 @@ Each entry gives the finder, the symptom, the cause, the fix and its cost. An **
 | [relocation-limits](relocation-limits.md) | The wait and memory of a relocation (fixed), and a waiting drain | Open |
 | [pages-across-index-changes](pages-across-index-changes.md) | Pages across a change of the index or the placement | Open |
 | [recall-mixed-density](recall-mixed-density.md) | Recall of remote queries among clusters of mixed density | Open |
+| [query-readiness](query-readiness.md) | A query node was ready without its shards | Fixed |
+| [hung-store-mount](hung-store-mount.md) | A hung mount of the store blocked flush and query nodes | Fixed |
+| [hung-key-disk](hung-key-disk.md) | A flush node's hung data directory stopped its seals | Fixed |
+| [upload-probe](upload-probe.md) | A small probe passed while every seal failed | Fixed |
+| [full-store](full-store.md) | A full directory store could not be freed | Fixed |
+| [versioning-enabled-later](versioning-enabled-later.md) | Rows stayed in a bucket that had just become versioned | Fixed |
+| [inherited-rows](inherited-rows.md) | A new flush owner began the seal interval again | Fixed |
+| [grace-period-after-owner-change](grace-period-after-owner-change.md) | A new flush owner shortened the grace period | Fixed |
+| [wal-erasure-after-start](wal-erasure-after-start.md) | Deleted rows stayed in the WAL after a start | Fixed |
+| [gateway-without-query-nodes](gateway-without-query-nodes.md) | A gateway that reached no query node kept its clients | Fixed |
+| [first-bucket-claim](first-bucket-claim.md) | Flush nodes raced to claim a new bucket | Fixed |
+| [key-index-overrun](key-index-overrun.md) | Deletes could not end a key index overrun | Fixed |
+| [codes-of-deleted-rows](codes-of-deleted-rows.md) | The codes of a few deleted rows stayed in a query node's memory | Fixed |
+| [mapped-read-error](mapped-read-error.md) | A read error in a mapped file ends a query node | Open |
+| [purge-behind-corrupt-segment](purge-behind-corrupt-segment.md) | A corrupt segment stops the purge of its shard | Open |
+| [retained-versions-status](retained-versions-status.md) | Status omits versions that cannot be erased | Open |
+| [expiry-during-downtime](expiry-during-downtime.md) | Expiry does not count the downtime of all flush nodes | Open |
 | [declared-timestamp-operand-order](declared-timestamp-operand-order.md) | Equality with a declared timestamp depended on operand order | Fixed |
 | [filter-silent-mismatches](filter-silent-mismatches.md) | Five filter forms matched the wrong rows | Fixed |
 | [condition-outcomes](condition-outcomes.md) | Costly conditions skipped rows; skipped rows failed updates | Fixed |
@@ -360,33 +390,10 @@ Each entry gives the finder, the symptom, the cause, the fix and its cost. An **
 | [keys-chosen-from-scan-order](keys-chosen-from-scan-order.md) | Chosen keys slow a shard | Open |
 | [costly-searches-block-their-class](costly-searches-block-their-class.md) | Costly searches block cheap ones of their kind | Open |
 | [bursts-prolong-overload](bursts-prolong-overload.md) | Frequent bursts prolonged an overload | Open |
-| [codes-of-deleted-rows](codes-of-deleted-rows.md) | The codes of a few deleted rows stayed in a query node's memory | Fixed |
-| [expiry-during-downtime](expiry-during-downtime.md) | Expiry does not count the downtime of all flush nodes | Fixed |
-| [export-file-descriptor](export-file-descriptor.md) | An export replaced the file behind a descriptor | Fixed |
-| [export-marker-content](export-marker-content.md) | A part list in `_SUCCESS` broke other readers | Fixed |
-| [first-bucket-claim](first-bucket-claim.md) | Flush nodes raced to claim a new bucket | Fixed |
-| [full-store](full-store.md) | A full directory store could not be freed | Fixed |
-| [gateway-without-query-nodes](gateway-without-query-nodes.md) | A gateway that reached no query node kept its clients | Fixed |
-| [grace-period-after-owner-change](grace-period-after-owner-change.md) | A new flush owner shortened the grace period | Fixed |
-| [hung-key-disk](hung-key-disk.md) | A flush node's hung data directory stopped its seals | Fixed |
-| [hung-store-mount](hung-store-mount.md) | A hung mount of the store blocked flush and query nodes | Fixed |
 | [iam-response-validation](iam-response-validation.md) | The check of S3 responses refused IAM credentials | Fixed |
-| [import-lettered-names](import-lettered-names.md) | `batch10` was imported before `batch9a` | Fixed |
-| [import-metadata-with-keys](import-metadata-with-keys.md) | A manifest with a `key` member stopped an import | Fixed |
-| [import-mixed-pandas-partition](import-mixed-pandas-partition.md) | One pandas partition column got two types | Fixed |
-| [import-unrelated-ancestors](import-unrelated-ancestors.md) | Directories far above an input changed its rows | Fixed |
-| [inherited-rows](inherited-rows.md) | A new flush owner began the seal interval again | Fixed |
-| [key-index-overrun](key-index-overrun.md) | Deletes could not end a key index overrun | Fixed |
-| [mapped-read-error](mapped-read-error.md) | A read error in a mapped file ends a query node | Fixed |
-| [purge-behind-corrupt-segment](purge-behind-corrupt-segment.md) | A corrupt segment stops the purge of its shard | Fixed |
-| [query-readiness](query-readiness.md) | A query node was ready without its shards | Fixed |
 | [refusals-after-outage](refusals-after-outage.md) | Inserts were refused for seconds after an outage | Open |
 | [relay-restarts](relay-restarts.md) | A return from a relay restarted a large message | Fixed |
-| [retained-versions-status](retained-versions-status.md) | Status omits versions that cannot be erased | Fixed |
 | [scheduler-thread-limit](scheduler-thread-limit.md) | A job at the thread limit blocked the jobs that held the threads | Fixed |
 | [stability-open-cases](stability-open-cases.md) | Slow recoveries of the log | Fixed |
 | [surge-onset](surge-onset.md) | The start of a surge is not limited | Open |
 | [ticket-former-target](ticket-former-target.md) | A write ticket sent new writes to an alias's former target | Fixed |
-| [upload-probe](upload-probe.md) | A small probe passed while every seal failed | Fixed |
-| [versioning-enabled-later](versioning-enabled-later.md) | Rows stayed in a bucket that had just become versioned | Fixed |
-| [wal-erasure-after-start](wal-erasure-after-start.md) | Deleted rows stayed in the WAL after a start | Fixed |
