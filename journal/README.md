@@ -335,6 +335,7 @@ Each entry gives the finder, the symptom, the cause, the fix and its cost. An **
 | [export-file-descriptor](export-file-descriptor.md) | An export replaced the file behind a descriptor | Fixed |
 | [export-own-late-attempts](export-own-late-attempts.md) | A late first attempt destroyed its own export | Fixed |
 | [export-corrupt-footer](export-corrupt-footer.md) | An export with a corrupt footer imported wrong rows | Fixed |
+| [export-corrupt-shard-spool](export-corrupt-shard-spool.md) | An export copied a corrupt spool file into its output | Fixed |
 | [import-lettered-names](import-lettered-names.md) | `batch10` was imported before `batch9a` | Fixed |
 | [import-metadata-with-keys](import-metadata-with-keys.md) | A manifest with a `key` member stopped an import | Fixed |
 | [import-mixed-pandas-partition](import-mixed-pandas-partition.md) | One pandas partition column got two types | Fixed |
@@ -389,8 +390,10 @@ Each entry gives the finder, the symptom, the cause, the fix and its cost. An **
 | [timed-out-response-memory](timed-out-response-memory.md) | A timed-out gRPC response holds uncounted memory | Open |
 | [keys-chosen-from-scan-order](keys-chosen-from-scan-order.md) | Chosen keys slow a shard | Open |
 | [costly-searches-block-their-class](costly-searches-block-their-class.md) | Costly searches block cheap ones of their kind | Open |
+| [abandoned-filter-delete](abandoned-filter-delete.md) | Closing a producer does not fence its delete by filter | Open |
 | [bursts-prolong-overload](bursts-prolong-overload.md) | Frequent bursts prolonged an overload | Open |
 | [iam-response-validation](iam-response-validation.md) | The check of S3 responses refused IAM credentials | Fixed |
+| [late-attempt-of-resend](late-attempt-of-resend.md) | A late attempt of a resend outlives the first call's entry | Open |
 | [refusals-after-outage](refusals-after-outage.md) | Inserts were refused for seconds after an outage | Open |
 | [relay-restarts](relay-restarts.md) | A return from a relay restarted a large message | Fixed |
 | [scheduler-thread-limit](scheduler-thread-limit.md) | A job at the thread limit blocked the jobs that held the threads | Fixed |
