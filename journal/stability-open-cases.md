@@ -9,7 +9,21 @@ Each is a subtest of `TestKnownInstabilities`, which is expected to fail. It tri
 
 | Subtest | Symptom | Cause |
 |---|---|---|
-| `zone cut` | Seeds 9, 10 and 17 lag by 156 to 212 ms 51 s after the cut, against a limit of 150 | The returning followers still catch up, over links that are nearly full |
-| `twofold overload` | Seed 3 lags by 1.8 s after the overload, and by 264 ms in the sixth second | A healthy node resigns in the last second of the overload, and its successors have no capacity for its groups |
-| `late node on full links` | Lags of 1.2 to 1.7 s in four of four seeds | [Its peers have no capacity for its groups](log-control-loops.md#open-problems) |
+| `zone cut` | Six of 60 seeds still lag by over 150 ms 50 s after the cut; at first by at most 171 | [The returning followers still catch up](successor-precedence.md), over links that are nearly full |
+| `slow link with lost packets` | Seed 9 lags by 1.3 s at the onset | The node resigns only after 1.4 s, also without the two fixes of the pacer and the slowness rule. Not traced further |
+| `late node on full links` | Lags of up to 1.7 s | [Its peers have no capacity for its groups](log-control-loops.md#open-problems) |
 | `overload on slow query links` | Goodput of 83 to 89% in four seeds, against 90%, and lags of up to 4.6 s | Not traced again. A shard that lags by 1 s leaves the proposal window |
+
+## Seen on clusters, and not reproduced
+
+These stay open without a test. None was run again on a cluster.
+
+| Case | Why no deterministic test shows it |
+|---|---|
+| [Refusals after a zone cut with 3 s seals](log-control-loops.md#open-problems) | Ten simulated runs, at a quarter or a tenth of the load, refused nothing and lagged by at most 0.94 s |
+| [A zone's return beside a slow machine](recovery-order.md) | With a node 60 ms late, two of ten runs exceeded 1 s, both first in the failover, and none 1.25 s. Links that cannot carry the load were not simulated |
+| [The replay after a storage stall](storage-stall.md) | After a stall of 60 s, at 80% of the links or up to 97% of the cores, no lag exceeded 60 ms in 14 runs. The simulated roles share no disk or core |
+| [Three pauses on nine machines](separate-machine-faults.md) | The simulated pauses recover within their limits. At 80% of the capacity, the backlog of a 3 s pause takes at least 12 s, and [its refusals are intended](queue-delay-limit.md#refusals-after-a-pause-of-all-nodes) |
+| [16,000 gRPC callers that ignore the retry delay, and HTTP callers](gateway-run-queue.md) | Receiving the refused bodies takes the gateway's cores, and a simulated clock has no CPU time |
+| [Snapshots of large retry tables](retry-table-limits.md#memory-and-snapshots) | The suspected cause is the time to encode and write 50 MB, which is not simulated |
+| Single events of the runs on separate machines | Their triggers are unknown |

@@ -44,7 +44,7 @@ type Reader uint8
 const (
 	Follower Reader = iota
 	Subscriber
-	// A Successor is a Follower that will take over the group. That relieves the node, so no overload suspends it.
+	// A Successor is a Follower that will take over the group. That relieves the node, so it precedes other followers, and no overload suspends it.
 	Successor
 )
 
@@ -62,9 +62,9 @@ type ReplayPacer struct {
 	// suspensionStart is zero unless replay is suspended.
 	suspensionStart time.Time
 	lastReadTime    time.Time
-	// Subscribers are refused until followerWaitEnd.
-	followerWaitEnd     time.Time
-	commits, deliveries latencySignal
+	// Subscribers are refused until followerWaitEnd, and followers other than successors until successorWaitEnd.
+	followerWaitEnd, successorWaitEnd time.Time
+	commits, deliveries               latencySignal
 	// commitRate is in bytes per second, averaged like a base latency.
 	commitRate float64
 	interval   replayInterval
@@ -171,7 +171,7 @@ func (p *ReplayPacer) IsReplaying(now time.Time) bool {
 func (p *ReplayPacer) AdmitRead(now time.Time, reader Reader, appendedBytes int64) bool {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
-	if reader == Subscriber && now.Before(p.followerWaitEnd) {
+	if reader == Subscriber && now.Before(p.followerWaitEnd) || reader == Follower && now.Before(p.successorWaitEnd) {
 		return false
 	}
 	p.interval.hasFollower = p.interval.hasFollower || reader != Subscriber
@@ -189,6 +189,9 @@ func (p *ReplayPacer) AdmitRead(now time.Time, reader Reader, appendedBytes int6
 		p.lastReadTime = now
 	} else if p.interval.wasThrottled = true; reader != Subscriber {
 		p.followerWaitEnd = now.Add(followerPrecedence)
+		if reader == Successor {
+			p.successorWaitEnd = p.followerWaitEnd
+		}
 	}
 	return isAdmitted
 }

@@ -131,3 +131,29 @@ func TestSlowFollowerDoesNotStarveSubscribers(t *testing.T) {
 	}
 	require.Greater(t, subscriberBytes, 10*maxRateFloor*3/4)
 }
+
+func TestSuccessorPrecedesOtherFollowers(t *testing.T) {
+	const readSize, step = 1 << 19, time.Millisecond
+	var pacer ReplayPacer
+	now := time.Unix(1000, 0)
+	countReadsInOneSecond := func(readers ...Reader) map[Reader]int {
+		readCounts := map[Reader]int{}
+		for range time.Second / step {
+			now = now.Add(step)
+			pacer.RecordCommit(now, time.Millisecond, commitBytes)
+			for _, reader := range readers {
+				for pacer.AdmitRead(now, reader, 0) {
+					pacer.RecordRead(readSize)
+					readCounts[reader]++
+				}
+			}
+		}
+		return readCounts
+	}
+	countReadsInOneSecond(Follower, Successor)
+	readCounts := countReadsInOneSecond(Follower, Successor)
+	require.Zero(t, readCounts[Follower])
+	require.Positive(t, readCounts[Successor])
+	countReadsInOneSecond(Follower)
+	require.Positive(t, countReadsInOneSecond(Follower)[Follower])
+}

@@ -120,8 +120,9 @@ type SlownessDetector struct {
 	phase Phase
 	// resignationEnd is in the future while the phase is Resigned. It is 0 before the first resignation.
 	resignationEnd time.Duration
-	// firstSlowTime and lastSlowTime bound the latest series of slow samples.
+	// firstSlowTime and lastSlowTime bound the latest series of slow samples, the first of which had firstSlowLatency.
 	firstSlowTime, lastSlowTime time.Duration
+	firstSlowLatency            time.Duration
 	relapseCount                int
 	claimLatency                time.Duration
 	// harmDuration is the time for which a peer has since been no faster, less the time for which all have been.
@@ -272,8 +273,10 @@ func (d *SlownessDetector) CloseSample(now, interval time.Duration, isReplaying 
 		isSlow = peerStandingLatency <= maxSpareLatency
 	}
 	if isSlow {
-		if now-d.lastSlowTime > maxSlowGap || d.lastSlowTime == 0 {
-			d.firstSlowTime = now
+		// The fullest node's latency rises first, so an overload can explain the start of a series in retrospect.
+		isStartExplained := d.phase != Resigned && d.firstSlowLatency <= latencyRatio*d.overload.peakLatency
+		if now-d.lastSlowTime > maxSlowGap || d.lastSlowTime == 0 || isStartExplained {
+			d.firstSlowTime, d.firstSlowLatency = now, latency
 		}
 		d.lastSlowTime = now
 	}

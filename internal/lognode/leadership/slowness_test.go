@@ -246,3 +246,24 @@ func TestArrivalDelayCountsOnlyIfThePeersSeeASlowFollower(t *testing.T) {
 		require.Equal(t, isSlow, c.countResignations() > 0, "%+v", follower)
 	}
 }
+
+// The fullest node's latency rises before that of its peers.
+func TestSlowSamplesThatAnOverloadExplainsCauseNoResignation(t *testing.T) {
+	detector, now := SlownessDetector{Name: "a"}, time.Duration(0)
+	addSamples := func(sampleCount int, latency, peerLatency time.Duration) Phase {
+		peer := PeerReport{Load: Load{MaxLatency: peerLatency, StandingLatency: peerLatency, CommittedBytes: nodeBytes}}
+		for range sampleCount {
+			now += sampleInterval
+			detector.AddWrites(latency, nodeBytes)
+			detector.ReportSuccessor()
+			detector.CloseSample(now, sampleInterval, false, []PeerReport{peer, peer})
+		}
+		return detector.phase
+	}
+	const sharedLatency = overloadLatency + normalLatency
+	addSamples(10, normalLatency, normalLatency)
+	addSamples(2, sharedLatency, normalLatency)
+	addSamples(3, sharedLatency, sharedLatency)
+	require.Equal(t, Leading, addSamples(1, 3*sharedLatency, sharedLatency))
+	require.Equal(t, Resigned, addSamples(4, 3*sharedLatency, sharedLatency))
+}

@@ -17,16 +17,12 @@ func TestKnownInstabilities(t *testing.T) {
 	const scale, seedCount = 0.25, 20
 	previous := debug.SetGCPercent(400)
 	t.Cleanup(func() { debug.SetGCPercent(previous) })
-	scenarios := map[string]StabilityScenario{}
-	for _, scenario := range StabilityScenarios {
-		scenarios[scenario.Name] = scenario
-	}
 	for _, c := range []struct {
 		scenario  StabilityScenario
 		firstSeed uint64
 	}{
-		{scenarios["zone cut"], 9},
-		{scenarios["twofold overload"], 3},
+		{getStabilityScenario("zone cut"), 8},
+		{getStabilityScenario("slow link with lost packets"), 9},
 		{StabilityScenario{"late node on full links", []int{3}, 0.8, false, buildFaultRun((*stabilityRun).delayNode, maxFaultLag, 0, slowDuration)}, 2},
 		{StabilityScenario{"overload on slow query links", []int{3}, 0.4, false, (*stabilityRun).runQueryLinkOverload}, 1},
 	} {

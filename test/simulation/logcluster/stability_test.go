@@ -5,6 +5,7 @@ package logcluster
 import (
 	"flag"
 	"runtime/debug"
+	"slices"
 	"testing"
 	"time"
 
@@ -39,4 +40,15 @@ func TestStability(t *testing.T) {
 			t.Logf("the longest findable lag is %s", maxLag)
 		})
 	}
+}
+
+func getStabilityScenario(name string) StabilityScenario {
+	return StabilityScenarios[slices.IndexFunc(StabilityScenarios, func(s StabilityScenario) bool { return s.Name == name })]
+}
+
+// In seed 3, the fullest node's latency rises first (journal/resignation-at-overload-start.md).
+func TestOverloadEndsWithoutARelapse(t *testing.T) {
+	t.Parallel()
+	_, err := getStabilityScenario("twofold overload").Run(0.25, 3, nil)
+	require.NoError(t, err)
 }
