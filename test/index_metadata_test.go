@@ -17,7 +17,8 @@ import (
 )
 
 func TestUnpublishedExtensionIsNotCollectedAndIsReplacedIfLost(t *testing.T) {
-	const baseRowCount, rowCount = 20_000, 28_000
+	// About 55% of the topic's rows are outliers. Their number must exceed the threshold of 4,096 by more than its sampling error.
+	const baseRowCount, rowCount = 20_000, 32_000
 	c := startSyntheticCollection(t, buildIndexConfig(1, "--index-training-rows=20000"), client.Collection{})
 	c.writeRows(0, baseRowCount, c.generator.FillRow)
 	baseKey := indexfile.GetCodebookKey(c.id, c.waitForNewCodebook(nil).Id)

@@ -21,6 +21,8 @@ const (
 	// risingDriftCheckInterval applies while outliers arrive quickly.
 	risingDriftCheckInterval = 50 * time.Millisecond
 	driftSampleCount         = 256
+	// storedSampleCount applies to the first check of a shard's stored rows, whose sampling error no later check corrects.
+	storedSampleCount = 4096
 	// A row is an outlier if its relative residual exceeds maxRelativeResidual, or if its list is larger than the mean
 	// of the base by one of the size ratios and listSizeSlack. That of an extension leaves time to replace it on idle cores.
 	maxRelativeResidual   = 1.3
@@ -176,20 +178,25 @@ type driftDetector struct {
 	extensionIDs []uint64
 	// extendedLayers are those for which an extension was last published. They remain if that is lost before the node has loaded it.
 	extendedLayers *layerSet
+	// extendedWindow and extendedExcessCount are the window and excessCount of that extension.
+	extendedWindow      logWindow
+	extendedExcessCount float64
 }
 
 // checkRows samples the rows that have arrived since the last call, and reports whether g needs an extension for d.window.
 func (d *driftDetector) checkRows(ctx context.Context, g *layerSet) (hasDrifted bool) {
 	if d.extendedLayers != g {
-		d.extendedLayers = nil
+		d.extendedLayers, d.extendedWindow = nil, nil
 	}
 	count := len(g.extensionIDs)
-	if count < len(d.extensionIDs) && countSharedIDs(g.extensionIDs, d.extensionIDs) == count || d.extendedLayers == g && g.hasStoredExtensions(ctx) {
+	if count < len(d.extensionIDs) && countSharedIDs(g.extensionIDs, d.extensionIDs) == count {
 		// An extension was lost, so the stored rows must be checked again.
 		d.window, d.attemptCount, d.extendedLayers = nil, 0, nil
+	} else if d.extendedLayers == g && g.hasStoredExtensions(ctx) {
+		d.restoreExtendedWindow()
 	}
 	d.extensionIDs = g.extensionIDs
-	arrived, window := logWindow{}, logWindow{}
+	arrived, window, sampleCount := logWindow{}, logWindow{}, driftSampleCount
 	for _, s := range g.collection.listShards() {
 		previous, isKnown := d.window[s]
 		end := previous.end
@@ -201,10 +208,12 @@ func (d *driftDetector) checkRows(ctx context.Context, g *layerSet) (hasDrifted 
 		}
 		if arrived[s], window[s] = (positionRange{previous.end, end}), (positionRange{previous.start, end}); isKnown {
 			d.arrivedCount += float64(end - previous.end)
+		} else {
+			sampleCount = storedSampleCount
 		}
 	}
 	d.window = window
-	found, _ := g.findOutliers(ctx, arrived, driftSampleCount, parallel.Workers{}) // It fails only when ctx ends.
+	found, _ := g.findOutliers(ctx, arrived, sampleCount, parallel.Workers{}) // It fails only when ctx ends.
 	requiredCount := float64(int64(minExcessCount) << d.attemptCount)
 	if d.excessCount += found.excessCount; d.excessCount <= 0 {
 		d.clearWindow()
@@ -216,6 +225,20 @@ func (d *driftDetector) checkRows(ctx context.Context, g *layerSet) (hasDrifted 
 		requiredCount = minUrgentExcessCount
 	}
 	return d.excessCount >= requiredCount
+}
+
+// recordPublication precedes the recordAttempt of an extension of g.
+func (d *driftDetector) recordPublication(g *layerSet) {
+	d.extendedLayers, d.extendedWindow, d.extendedExcessCount = g, maps.Clone(d.window), d.excessCount
+}
+
+// restoreExtendedWindow follows the loss of the published extension. A check of all stored rows would not replace it if
+// its outliers are less than usualOutlierShare of those.
+func (d *driftDetector) restoreExtendedWindow() {
+	for s, positions := range d.window {
+		d.window[s] = positionRange{min(d.extendedWindow[s].start, positions.start), positions.end}
+	}
+	d.excessCount, d.attemptCount, d.extendedLayers = d.excessCount+d.extendedExcessCount, 0, nil
 }
 
 // recordAttempt keeps the window after an error, because no further row of its topic may arrive.

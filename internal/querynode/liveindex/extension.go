@@ -233,7 +233,7 @@ func (g *layerSet) addExtension(ctx context.Context, detector *driftDetector) er
 	if err := g.publishExtension(ctx, keptCount-1, extended, int64(rowCount)); err != nil {
 		return err
 	}
-	detector.extendedLayers = g
+	detector.recordPublication(g)
 	c.logger.Info("extended the codebook", "layer", keptCount, "node_row_count", int64(rowCount), "list_count", extended.ListCount()-kept.ListCount(), "duration", time.Since(startTime))
 	return nil
 }

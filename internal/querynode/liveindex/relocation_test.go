@@ -83,6 +83,10 @@ func (f *listFixture) overwriteRows(fillRow func([]float32, uint64)) {
 	addTrainingRows(fillRow, f.log.Dimension, func(values []float32) {
 		rows = append(rows, record.Row{Key: fmt.Append(nil, len(rows)), Vector: append([]byte{}, vector.AsBytes(values)...)})
 	})
+	f.applyRows(rows)
+}
+
+func (f *listFixture) applyRows(rows []record.Row) {
 	start := f.log.Head()
 	f.log.Append(rows...)
 	committed := f.log.GetRecordAfter(start)

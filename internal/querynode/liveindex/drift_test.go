@@ -1,0 +1,85 @@
+package liveindex
+
+import (
+	"context"
+	"fmt"
+	"math/rand/v2"
+	"slices"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/gunnarsen-visual/veclog/internal/cluster/rpc/metapb"
+	"github.com/gunnarsen-visual/veclog/internal/format/record"
+	"github.com/gunnarsen-visual/veclog/internal/search/ivf"
+	"github.com/gunnarsen-visual/veclog/internal/search/vector"
+)
+
+// insertRows adds rowCount new keys.
+func (f *listFixture) insertRows(rowCount int, fillRow func([]float32, uint64)) {
+	rows := make([]record.Row, rowCount)
+	for index := range rows {
+		position, values := f.log.Head()+uint64(index), make([]float32, f.log.Dimension)
+		fillRow(values, position)
+		rows[index] = record.Row{Key: fmt.Append(nil, position), Vector: vector.AsBytes(values)}
+	}
+	for batch := range slices.Chunk(rows, fixtureKeyCount) {
+		f.applyRows(batch)
+	}
+}
+
+// startDriftFixture returns functions that insert rows that the base describes, and rows that are all outliers.
+func startDriftFixture(t *testing.T) (f *listFixture, insertUsualRows, insertOutliers func(rowCount int)) {
+	const dimension, clusterCount = 32, 16
+	random := rand.New(rand.NewPCG(1, 0))
+	fillUsualRow := func(output []float32, index uint64) {
+		for component := range output {
+			output[component] = random.Float32()
+		}
+		output[index%clusterCount] += 100
+	}
+	trainer := ivf.NewTrainer(vector.Space{Dimension: dimension, Metric: vector.L2}, 2*clusterCount, 1)
+	addTrainingRows(fillUsualRow, dimension, trainer.AddRow)
+	base, err := trainer.Train(t.Context(), 1)
+	require.NoError(t, err)
+	f = startListFixture(t, base, 1<<30)
+	return f, func(rowCount int) { f.insertRows(rowCount, fillUsualRow) }, func(rowCount int) {
+		f.insertRows(rowCount, func(output []float32, index uint64) {
+			fillUsualRow(output, index)
+			slices.Reverse(output)
+		})
+	}
+}
+
+func TestOutliersOfALostExtensionAreFoundAmongManyUsualRows(t *testing.T) {
+	const outlierCount = minUrgentExcessCount + 100
+	f, insertUsualRows, insertOutliers := startDriftFixture(t)
+	f.collection.UpdateIndex = func(_ context.Context, _ uint64, update func(*metapb.Index) bool) error {
+		update(&metapb.Index{})
+		return nil
+	}
+	detector, layers := &driftDetector{}, f.getLayers()
+	insertUsualRows(50_000)
+	require.False(t, detector.checkRows(t.Context(), layers))
+	insertOutliers(outlierCount)
+	require.True(t, detector.checkRows(t.Context(), layers))
+	detector.recordPublication(layers)
+	detector.recordAttempt(nil)
+	require.True(t, detector.checkRows(t.Context(), layers))
+	require.EqualValues(t, outlierCount, detector.window.countPositions())
+}
+
+func TestFirstDriftCheckHasASmallSamplingError(t *testing.T) {
+	f, insertUsualRows, insertOutliers := startDriftFixture(t)
+	for rowCount := range 60 {
+		insertUsualRows(rowCount)
+		insertOutliers(rowCount)
+	}
+	var excessCounts []float64
+	for range 10 {
+		detector := &driftDetector{}
+		detector.checkRows(t.Context(), f.getLayers())
+		excessCounts = append(excessCounts, detector.excessCount)
+	}
+	require.InEpsilon(t, slices.Max(excessCounts), slices.Min(excessCounts), 0.01)
+}
