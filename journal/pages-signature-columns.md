@@ -6,13 +6,12 @@
 One mirror thus ranked exactly, and the other approximately. Grouped searches had the same mistake: they chose between a deeper and a new round by the number of scanned entries.
 
 **Fix.** Too many rejections now change only the method. The search starts again, and applies the filter while it scans the lists, so rejected rows take no memory.
-The attribute indexes of exact searches preselect the rows. Only the number of rescored rows, which depends on live rows alone, still leads to an exact scan.
+A pass over the stored rows preselects them. Only the number of rescored rows, which depends on live rows alone, still leads to an exact scan.
 Grouped searches estimate the scanned entries from the live rows.
 
 Equal columns on all mirrors would not suffice, because columns also change between pages. Removing the limit would leave the memory of a search unbounded.
 
 **Tests.** `TestPagesOfASelectiveFilterAreTheSameWithoutSignatures`, `TestGroupedPagesAreTheSameWithoutSignatures`. The original case now has 0 of 480.
 
-**Cost.** A very selective filter that has neither signatures nor an attribute index reads scattered rows on one core, where the scan read them in order on all cores.
-With 200,000 rows and a `contains` filter that passes 0 or 0.1%, the median search took 172-227 ms instead of 41-55 ms (three alternating runs on a loaded machine).
-Expect that to grow with the rows of a node. Larger collections were not measured.
+**Cost.** The first version preselected only by the attribute indexes, and read all other rows in scattered order on one core. With 200,000 rows and a `contains` filter,
+the median search took 172-227 ms instead of 41-55 ms, and at 4 million rows searches timed out. [selective-filter-timeout](selective-filter-timeout.md) has the correction and the present cost.

@@ -72,6 +72,11 @@ func TestPagesOfASelectiveFilterAreTheSameWithoutSignatures(t *testing.T) {
 		require.Equal(t, expected, actual)
 	}
 	require.Positive(t, c.sumListMetric("prefiltered_searches_total"))
+
+	// A search that scans all lists must not read their rows one by one, on one core.
+	rejectedCount := c.sumListMetric("rejected_rows_total")
+	require.Equal(t, 1.0, c.compareWithExact(client.Query{TopK: 20, Filter: `key.endsWith("0007")`}, 1, c.generator.FillQuery))
+	require.Less(t, c.sumListMetric("rejected_rows_total")-rejectedCount, 135_000/10.0)
 }
 
 func TestGroupedPagesAreTheSameWithoutSignatures(t *testing.T) {

@@ -45,13 +45,13 @@ type rowSelection struct {
 }
 
 // selectCandidates returns the rows of rows that the attribute indexes do not exclude, superseded ones included.
-func (s *scanInput) selectCandidates(rows rowRange, filter *rowFilter, cache *attributeindex.Cache) rowSelection {
+func (s *scanInput) selectCandidates(rows rowRange, selector *attributeindex.Selector, cache *attributeindex.Cache) rowSelection {
 	const maskSize = vector.PanelRowCount
 	firstRow := rows.start - rows.start%maskSize
 	masks := slices.Repeat([]uint32{math.MaxUint32}, (rows.end-firstRow+maskSize-1)/maskSize)
 	masks[0] &= math.MaxUint32 << (rows.start - firstRow)
 	masks[len(masks)-1] &= math.MaxUint32 >> (firstRow + len(masks)*maskSize - rows.end)
-	if selector := filter.compiled.GetSelector(); selector != nil {
+	if selector != nil {
 		s.attributes.FilterMasks(cache, selector, rows.source, firstRow, masks)
 	}
 	return rowSelection{rows.source, firstRow, masks}
@@ -111,7 +111,7 @@ func (n *queryNode) countMatches(ctx context.Context, shards []*servedShard, exp
 		}
 		defer core.Release()
 		var count uint64
-		for row := range input.selectCandidates(ranges[index], filter, n.memory.attributeIndexes).iterateRows {
+		for row := range input.selectCandidates(ranges[index], filter.getSelector(), n.memory.attributeIndexes).iterateRows {
 			if core.Yield(); input.isLiveMatch(ctx, filter, ranges[index].source, row) {
 				count++
 			}

@@ -183,7 +183,7 @@ func (s *rowScan) readCandidates(ctx context.Context, served *servedShard, page 
 	remainingCount := int(2 * math.Sqrt(float64(s.request.Limit)*float64(input.views[0].LiveRowCount())))
 	var selections []rowSelection
 	for rows := range input.iterateRanges() {
-		selection := input.selectCandidates(rows, s.filter, s.node.memory.attributeIndexes)
+		selection := input.selectCandidates(rows, s.filter.getSelector(), s.node.memory.attributeIndexes)
 		if count := selection.countRows(); count > remainingCount {
 			return false, nil
 		} else if count > 0 {

@@ -13,7 +13,6 @@ import (
 	"github.com/gunnarsen-visual/veclog/internal/querynode/postings"
 	"github.com/gunnarsen-visual/veclog/internal/querynode/replica"
 	"github.com/gunnarsen-visual/veclog/internal/querynode/scheduler"
-	"github.com/gunnarsen-visual/veclog/internal/search/attributeindex"
 )
 
 // errDeadlineTooNear has a code of its own, so that the gateway does not repeat the search on another replica.
@@ -27,7 +26,7 @@ func (n *queryNode) runSearch(ctx context.Context, index *liveindex.Collection, 
 	}
 	for plan.Method.UsesLists() {
 		query.method = plan.Method
-		attempt := listAttempt{ctx: ctx, index: index, shards: shards, query: &query, plan: plan, attributeIndexes: n.memory.attributeIndexes}
+		attempt := listAttempt{ctx: ctx, index: index, shards: shards, query: &query, plan: plan, node: n}
 		job := n.cores.StartJob(ctx, query.getClass(shards))
 		waitErr := job.Run(attempt.run)
 		waitTime := job.Finish()
@@ -66,8 +65,7 @@ type listAttempt struct {
 	shards []*servedShard
 	query  *searchQuery
 	plan   liveindex.Plan
-
-	attributeIndexes *attributeindex.Cache
+	node   *queryNode
 
 	// An attempt that has neither a response nor an error needs another plan.
 	response                      *querypb.SearchResponse
@@ -105,11 +103,6 @@ func (a *listAttempt) run(core *scheduler.Core) {
 		}
 	}
 
-	if a.plan.Method == liveindex.MethodPrefilteredLists {
-		search.SelectRows(func(view *replica.View) postings.PositionSet {
-			return postings.SelectPositions(ctx, view, a.query.filter.getSelector(), a.attributeIndexes, core.Yield)
-		})
-	}
 	if a.query.returnsPlan {
 		coverage.Plan = &querypb.SearchPlan{}
 	}
@@ -144,9 +137,18 @@ func (a *listAttempt) searchStages(
 	if a.query.filter != nil {
 		a.query.filter.attachToListQuery(a.ctx, &query)
 	}
-	var rounds *groupRounds
+	var collector *groupCollector[replica.Hit]
 	if a.query.grouping != nil {
-		collector := newGroupCollector[replica.Hit](a.query.grouping, a.query.stageTopKs[0])
+		collector = newGroupCollector[replica.Hit](a.query.grouping, a.query.stageTopKs[0])
+	}
+	if a.plan.Method == liveindex.MethodPrefilteredLists {
+		rows := prefilter{node: a.node, class: a.query.getClass(a.shards), views: search.ListViews(), filter: a.query.filter, groups: collector}
+		if err := rows.attachToListQuery(ctx, core, &query); err != nil {
+			return false, false, err
+		}
+	}
+	var rounds *groupRounds
+	if collector != nil {
 		rounds = &groupRounds{groupCollector: collector, search: search, query: query, filterSelector: a.query.filter.getSelector()}
 	}
 	isExact = true

@@ -95,13 +95,14 @@ func (s *Search) FinishViews() (hasLists bool) {
 	return s.isCovered
 }
 
-// SelectRows sets the postings.ShardView.SelectedRows of each view.
-func (s *Search) SelectRows(selectPositions func(*replica.View) postings.PositionSet) {
+// ListViews returns the views of the search, so that the caller can set their SelectedRows.
+func (s *Search) ListViews() (views []*postings.ShardView) {
 	for slot, shardView := range s.searcher.views {
 		if shardView.View != nil {
-			s.searcher.views[slot].SelectedRows = selectPositions(shardView.View)
+			views = append(views, &s.searcher.views[slot])
 		}
 	}
+	return views
 }
 
 // NeedsPrefiltering reports whether the latest result is absent because the filter rejects too many rows that no column excludes.
@@ -169,6 +170,7 @@ func (s *Search) recordResult(result postings.Result, err error) (_ postings.Res
 	metrics.probes.Add(float64(max(result.ProbeCount-s.counted.ProbeCount, 0)))
 	metrics.scannedRows.Add(float64(max(result.ScannedRowCount-s.counted.ScannedRowCount, 0)))
 	metrics.rescoredRows.Add(float64(max(result.RescoredRowCount-s.counted.RescoredRowCount, 0)))
+	metrics.rejectedRows.Add(float64(max(result.RejectedRowCount-s.counted.RejectedRowCount, 0)))
 	s.counted = result
 	return result, true, nil
 }

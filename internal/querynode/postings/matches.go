@@ -45,6 +45,7 @@ type matchFinder struct {
 	completeThrough float32
 	newMatches      []match
 	rejectedCount   int
+	hasSelectedRows bool
 	// hasHiddenDuplicates is set once a list has had duplicateLimit matches with equal entries.
 	duplicateLimit      int
 	hasHiddenDuplicates bool
@@ -62,7 +63,7 @@ func (f *matchFinder) startQuery(views Views, query *Query) {
 	if query.IsPrefiltered && query.Accept != nil {
 		f.refiner.scanner.prefilterRows = f.selectMatches
 	}
-	f.views, f.query, f.rejectedCount, f.verifier = views, query, 0, replica.RowVerifier{}
+	f.views, f.query, f.rejectedCount, f.hasSelectedRows, f.verifier = views, query, 0, false, replica.RowVerifier{}
 	if f.settledLayerCount = int(f.refiner.scanner.lists.settledLayerCount.Load()); f.settledLayerCount > 0 {
 		f.resolvedRows = map[reference]bool{}
 	}
@@ -253,14 +254,23 @@ func (f *matchFinder) appendMatches(ctx context.Context, output, rows []match) (
 
 // selectMatches is a listScanner.prefilterRows that keeps only the matches.
 func (f *matchFinder) selectMatches(ctx context.Context, p page, rows uint64) (matchingRows uint64, err error) {
+	if f.query.SelectRows != nil && !f.hasSelectedRows && f.rejectedCount > f.query.MaxCandidateCount {
+		f.hasSelectedRows = true
+		if err := f.query.SelectRows(); err != nil {
+			return 0, err
+		}
+	}
 	getReference := func(rows uint64) reference {
 		return *f.refiner.scanner.lists.layout.getRecord(p, bits.TrailingZeros64(rows)).reference
 	}
 	candidates := make([]match, 0, pageRowCount)
 	for remaining := rows; remaining != 0; remaining &= remaining - 1 {
-		if row := getReference(remaining); f.views.includes(row) && f.views[row.getSlot()].SelectedRows.mayContain(row.getPosition()) {
+		if row := getReference(remaining); f.views.includes(row) && f.views[row.getSlot()].SelectedRows.MayContain(row.getPosition()) {
 			candidates = append(candidates, match{refinedRow: refinedRow{reference: row}})
 		}
+	}
+	if len(candidates) == 0 {
+		return 0, nil
 	}
 	matches, err := f.appendMatches(ctx, candidates[:0], candidates)
 	for remaining := rows; len(matches) > 0; remaining &= remaining - 1 {

@@ -53,6 +53,9 @@ type Query struct {
 	Signatures *attributeindex.SignatureFilter
 	// IsPrefiltered applies Accept to every row of the scanned lists, so that rejected rows take no memory. It changes no result.
 	IsPrefiltered bool
+	// SelectRows is nil, or removes the rows that Accept rejects from ShardView.SelectedRows. A prefiltered search calls it
+	// once, when it has rejected over MaxCandidateCount rows itself.
+	SelectRows func() error
 	// MaxCandidateCount bounds the memory: the rescored rows and, unless IsPrefiltered, the rejected ones.
 	MaxCandidateCount int
 	// Yield is nil, or is called between steps of the search. It may wait while other searches run.
@@ -76,6 +79,8 @@ type Result struct {
 	// OmitsDuplicates means that only some of many identical vectors were considered. Which ones depends on all the views.
 	OmitsDuplicates                                                bool
 	ProbeCount, ScannedRowCount, RefinedRowCount, RescoredRowCount int
+	// RejectedRowCount counts the calls of Query.Accept that returned false.
+	RejectedRowCount int
 }
 
 // DistanceFunc writes the exact distance from query to each of vectors.
@@ -191,7 +196,7 @@ func (s *Searcher) continueSearch(ctx context.Context, query *Query) (Result, er
 func (s *Searcher) buildResult(isExhausted bool) Result {
 	finder, scanner := &s.finder, &s.finder.refiner.scanner
 	isExact := isExhausted && scanner.hasScannedAllLists() && !finder.hasHiddenDuplicates
-	return Result{s.hits, isExact, finder.hasHiddenDuplicates, scanner.probeCount, scanner.scannedRowCount, len(finder.refiner.rows), s.rescoredRowCount}
+	return Result{s.hits, isExact, finder.hasHiddenDuplicates, scanner.probeCount, scanner.scannedRowCount, len(finder.refiner.rows), s.rescoredRowCount, finder.rejectedCount}
 }
 
 // Reset drops the references to the memory of the previous search.
