@@ -6,7 +6,7 @@
 
 **Cause.** The command listed once, took each snapshot only at its turn, and skipped a collection that was dropped by then.
 
-**Fix.** All snapshots are taken directly after the listing. They survive a drop. If a listed collection cannot be copied and is no longer live, the backup starts again from a new listing, at most 10 times. The reported time is no later than the listing, so no collection created before it is absent.
+**Fix.** All snapshots are taken directly after the listing. They survive a drop. If a listed collection cannot be copied and is no longer live, the backup starts again from a new listing. That first [starved backups beside short-lived collections](backup-short-lived-collections.md). The reported time is no later than the listing, so no collection created before it is absent.
 
 We considered adding new collections until a listing is covered. That pairs an early snapshot with a late catalog, and loses rows that were moved into an existing collection before their source was dropped.
 

@@ -3,6 +3,7 @@ package test
 import (
 	"context"
 	"errors"
+	"fmt"
 	"math/rand/v2"
 	"os"
 	"path/filepath"
@@ -91,6 +92,43 @@ func TestBackupKeepsACollectionThatIsRenamedMeanwhile(t *testing.T) {
 			requireCommand(t, cluster, append([]string{"collection", "drop", step.oldName}, step.dropFlags...)...)
 		})))
 		requireRestoredRows(t, cluster, targetURL, step.expectedName, model)
+	}
+}
+
+func TestBackupCompletesBesideShortLivedCollections(t *testing.T) {
+	t.Parallel()
+	// A scratch collection lives for callCount calls of method, which suffice for it but not for the collections before it.
+	for method, test := range map[string]struct {
+		callCount int
+		dropFlags []string
+	}{"CreateSnapshot": {3, nil}, "ReadSnapshotObject": {5, []string{"--purge", "--yes"}}} {
+		t.Run(method, func(t *testing.T) {
+			t.Parallel()
+			cluster, targetURL := startSmallCluster(t), "file://"+t.TempDir()
+			model := createFlushedCollections(t, cluster, "a", "b", "c", "d")["a"]
+			var mutex sync.Mutex
+			callCount := 0
+			getScratchName := func() string { return fmt.Sprint("scratch-", callCount/test.callCount) }
+			cluster.CreateCollection(client.Collection{Name: getScratchName(), Dimension: 2, ShardCount: 1})
+			source := newClientWithEvent(t, cluster, func(calledMethod string) {
+				mutex.Lock()
+				defer mutex.Unlock()
+				oldName := getScratchName()
+				if calledMethod == method {
+					callCount++
+				}
+				if getScratchName() != oldName {
+					cluster.CreateCollection(client.Collection{Name: getScratchName(), Dimension: 2, ShardCount: 1})
+					requireCommand(t, cluster, append([]string{"collection", "drop", oldName}, test.dropFlags...)...)
+				}
+			})
+			target, err := objectstore.Open(targetURL, nil)
+			require.NoError(t, err)
+			report, err := backup.Run(t.Context(), backup.Config{Source: source, Target: target, Concurrency: 1, OnProgress: func(int64) {}})
+			require.NoError(t, err)
+			require.Len(t, report.Collections, 5)
+			requireRestoredRows(t, cluster, targetURL, "a", model)
+		})
 	}
 }
 

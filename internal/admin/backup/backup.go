@@ -19,8 +19,9 @@ import (
 	"github.com/gunnarsen-visual/veclog/internal/storage/shardcopy"
 )
 
-// maxPassCount limits the repeats for collections and aliases that change.
-const maxPassCount = 10
+// maxPassCount limits the repeats for collections and aliases that change. The count restarts when a collection of the first listing
+// is removed, which happens a bounded number of times.
+const maxPassCount = 30
 
 // Config holds the parameters of Run.
 type Config struct {
@@ -65,9 +66,14 @@ func Run(ctx context.Context, config Config) (report Report, err error) {
 	if err != nil {
 		return Report{}, err
 	}
-	for range maxPassCount {
-		if report, err = runPass(ctx, config); !errors.Is(err, errCatalogChanged) {
+	history := &passHistory{copiedIDs: map[string]bool{}}
+	for passCount := 0; passCount < maxPassCount; passCount++ {
+		initialCount := len(history.initialIDs)
+		if report, err = runPass(ctx, config, history); !errors.Is(err, errCatalogChanged) {
 			break
+		}
+		if len(history.initialIDs) < initialCount {
+			passCount = 0
 		}
 	}
 	if err != nil {
@@ -78,8 +84,8 @@ func Run(ctx context.Context, config Config) (report Report, err error) {
 }
 
 // runPass copies every collection of one catalog, or fails.
-func runPass(ctx context.Context, config Config) (Report, error) {
-	report := Report{Name: "backup-" + bucket.FormatSnapshotTime(time.Now()), Collections: []Result{}, Warnings: []string{}}
+func runPass(ctx context.Context, config Config, history *passHistory) (Report, error) {
+	report := Report{Name: "backup-" + bucket.FormatSnapshotTime(time.Now()), Warnings: []string{}}
 	if err := checkNameIsNewest(ctx, config, report.Name); err != nil {
 		return Report{}, err
 	}
@@ -89,24 +95,28 @@ func runPass(ctx context.Context, config Config) (Report, error) {
 	}
 	snapshots := newSnapshotSet(config, report.Name, listed.collections)
 	defer snapshots.deleteSnapshots(ctx)
-	if err := snapshots.createSnapshots(ctx); err != nil {
-		return Report{}, err
-	}
-	report.Aliases = listed.aliases
+	report.Aliases, report.Collections = listed.aliases, make([]Result, len(listed.collections))
 	document := bucket.Backup{Name: report.Name, Snapshots: snapshots.keys, Aliases: listed.aliases, CatalogUnixMillis: listed.readTime.UnixMilli()}
-	for index, collection := range listed.collections {
-		copier := &collectionCopier{Config: config, key: snapshots.keys[index]}
-		if err := copier.copySnapshot(ctx, gatewaystore.Store{Transfer: config.Source.GetObjectTransfer(), SnapshotID: copier.key.ID}); err != nil {
-			return Report{}, wrapCollectionError(ctx, config.Source, collection, err)
+	for _, indexes := range history.planStages(listed.collections) {
+		if err := snapshots.createSnapshots(ctx, indexes); err != nil {
+			return Report{}, err
 		}
-		snapshots.deleteSnapshot(context.WithoutCancel(ctx), index)
-		if copier.indexErr != nil {
-			report.Warnings = append(report.Warnings, fmt.Sprintf("Collection %q lacks index objects, which a restore must rebuild: %v", collection.Name, copier.indexErr))
+		for _, index := range indexes {
+			collection := listed.collections[index]
+			copier := &collectionCopier{Config: config, key: snapshots.keys[index]}
+			if err := copier.copySnapshot(ctx, gatewaystore.Store{Transfer: config.Source.GetObjectTransfer(), SnapshotID: copier.key.ID}); err != nil {
+				return Report{}, wrapCollectionError(ctx, config.Source, collection, err)
+			}
+			history.copiedIDs[collection.ID] = true
+			snapshots.deleteSnapshot(context.WithoutCancel(ctx), index)
+			if copier.indexErr != nil {
+				report.Warnings = append(report.Warnings, fmt.Sprintf("Collection %q lacks index objects, which a restore must rebuild: %v", collection.Name, copier.indexErr))
+			}
+			report.Collections[index] = Result{
+				Name: collection.Name, CompleteAsOf: time.UnixMilli(document.LimitCompletionTime(copier.key.CreateUnixMillis)).UTC(),
+				SizeBytes: copier.size.Load(), CopiedBytes: copier.copiedSize.Load(),
+			}
 		}
-		report.Collections = append(report.Collections, Result{
-			Name: collection.Name, CompleteAsOf: time.UnixMilli(document.LimitCompletionTime(copier.key.CreateUnixMillis)).UTC(),
-			SizeBytes: copier.size.Load(), CopiedBytes: copier.copiedSize.Load(),
-		})
 	}
 	return report, publishBackup(ctx, config, document)
 }

@@ -35,18 +35,18 @@ func newSnapshotSet(config Config, name string, collections []client.Collection)
 	return &snapshotSet{config, name, collections, make([]bucket.SnapshotKey, len(collections)), make([]func(), len(collections))}
 }
 
-// createSnapshots precedes every copy, so that a later drop or rename cannot remove a collection from the backup.
-func (s *snapshotSet) createSnapshots(ctx context.Context) error {
+// createSnapshots precedes the copy of each collection of indexes, so that a later drop or rename cannot remove a collection from the backup.
+func (s *snapshotSet) createSnapshots(ctx context.Context, indexes []int) error {
 	calls, groupContext := errgroup.WithContext(ctx)
 	calls.SetLimit(s.Concurrency)
-	for index, collection := range s.collections {
+	for _, index := range indexes {
 		calls.Go(func() error {
 			// A failure cancels no running call, whose snapshot would then stay until it expires.
 			if err := groupContext.Err(); err != nil {
 				return err
 			}
 			if err := s.createSnapshot(ctx, index); err != nil {
-				return wrapCollectionError(ctx, s.Source, collection, err)
+				return wrapCollectionError(ctx, s.Source, s.collections[index], err)
 			}
 			return nil
 		})
