@@ -7,6 +7,7 @@ import (
 	"maps"
 	"math/rand/v2"
 	"slices"
+	"sync"
 	"time"
 
 	"google.golang.org/grpc"
@@ -24,12 +25,29 @@ import (
 	"github.com/gunnarsen-visual/veclog/internal/gateway/backend"
 )
 
-// flushPingTimeout is the time after which another flush node is preferred.
-const flushPingTimeout = 250 * time.Millisecond
+const (
+	// flushPingTimeout is the time after which another flush node is preferred.
+	flushPingTimeout = 250 * time.Millisecond
+	// initialFlushHedgeDelay is the time after which a call is also sent to a second flush node. It doubles for each further one.
+	initialFlushHedgeDelay = 2 * time.Second
+	// slowNodePenalty is the time for which other nodes are preferred to one that a hedged attempt has overtaken.
+	slowNodePenalty = time.Minute
+)
+
+var errNoFlushNode = errors.New("no live flush node can reach the object store")
 
 // selectFlushNode prefers a node that answers this gateway, because a call over a broken link would hang until its deadline.
 func (r *SnapshotService) selectFlushNode(ctx context.Context, nodes []string) string {
 	rand.Shuffle(len(nodes), func(left, right int) { nodes[left], nodes[right] = nodes[right], nodes[left] })
+	var preferred, slow []string
+	for _, name := range nodes {
+		if since, isSlow := r.slowFlushNodes.Load(name); isSlow && time.Since(since.(time.Time)) < slowNodePenalty {
+			slow = append(slow, name)
+		} else {
+			preferred = append(preferred, name)
+		}
+	}
+	nodes = slices.Concat(preferred, slow)
 	return nodes[max(0, slices.IndexFunc(nodes, func(name string) bool {
 		ctx, cancel := context.WithTimeout(ctx, flushPingTimeout)
 		defer cancel()
@@ -42,9 +60,12 @@ func (r *SnapshotService) selectFlushNode(ctx context.Context, nodes []string) s
 func (r *SnapshotService) callFlushNode(ctx context.Context, call func(context.Context, flushpb.RecoveryClient) error) error {
 	nodes := r.Catalog.GetState().ListUsableFlushNodes()
 	if len(nodes) == 0 {
-		return errors.New("no live flush node can reach the object store")
+		return errNoFlushNode
 	}
-	name := r.selectFlushNode(ctx, nodes)
+	return r.callNamedFlushNode(ctx, r.selectFlushNode(ctx, nodes), call)
+}
+
+func (r *SnapshotService) callNamedFlushNode(ctx context.Context, name string, call func(context.Context, flushpb.RecoveryClient) error) error {
 	connection, err := r.Connect(name)
 	if err != nil {
 		return err
@@ -58,10 +79,10 @@ func (r *SnapshotService) callFlushNode(ctx context.Context, call func(context.C
 		})
 	}()
 	err = call(ctx, flushpb.NewRecoveryClient(connection))
-	switch failure := status.Convert(err); failure.Code() {
-	case codes.OK:
+	switch failure := status.Convert(err); {
+	case err == nil:
 		return nil
-	case codes.InvalidArgument, codes.NotFound, codes.AlreadyExists, codes.FailedPrecondition, codes.ResourceExhausted:
+	case isDefiniteRefusal(failure.Code()):
 		return apierror.New(failure.Code(), "%s", failure.Message())
 	default:
 		return apierror.New(codes.Unavailable, "flush node %q: %s", name, failure.Message())
@@ -78,11 +99,71 @@ func forwardCall[Request, Response any](
 	return response, err
 }
 
+// forwardHedgedCall is forwardCall for an idempotent method. A node that answers pings can still hang in its object store, so
+// the call goes to further nodes while it has no result. No attempt has a timeout, because the work has no upper bound.
+func forwardHedgedCall[Request, Response any](
+	ctx context.Context, r *SnapshotService, method func(flushpb.RecoveryClient, context.Context, Request, ...grpc.CallOption) (Response, error), request Request,
+) (response Response, _ error) {
+	nodes := r.Catalog.GetState().ListUsableFlushNodes()
+	if len(nodes) == 0 {
+		return response, errNoFlushNode
+	}
+	type attemptResult struct {
+		earlierNodes []string
+		response     Response
+		err          error
+	}
+	results := make(chan attemptResult, len(nodes))
+	var attempts sync.WaitGroup
+	defer attempts.Wait()
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	var calledNodes []string
+	var hedgeTimer <-chan time.Time
+	startAttempt := func() {
+		name, result := r.selectFlushNode(ctx, nodes), attemptResult{earlierNodes: calledNodes}
+		nodes, hedgeTimer = slices.DeleteFunc(nodes, func(other string) bool { return other == name }), nil
+		if len(nodes) > 0 {
+			hedgeTimer = time.After(initialFlushHedgeDelay << len(calledNodes))
+		}
+		calledNodes = append(calledNodes, name)
+		attempts.Go(func() {
+			result.err = r.callNamedFlushNode(ctx, name, func(ctx context.Context, client flushpb.RecoveryClient) (err error) {
+				result.response, err = method(client, ctx, request)
+				return err
+			})
+			results <- result
+		})
+	}
+	startAttempt()
+	for resultCount := 0; ; {
+		select {
+		case <-hedgeTimer:
+			startAttempt()
+		case result := <-results:
+			if result.err == nil {
+				for _, name := range result.earlierNodes {
+					r.slowFlushNodes.Store(name, time.Now())
+				}
+				return result.response, nil
+			}
+			if resultCount++; resultCount == len(calledNodes) || isDefiniteRefusal(status.Code(result.err)) {
+				return response, result.err
+			}
+		}
+	}
+}
+
+// isDefiniteRefusal reports whether code is a flush node's answer to the request, instead of a failure of that node.
+func isDefiniteRefusal(code codes.Code) bool {
+	return slices.Contains([]codes.Code{codes.InvalidArgument, codes.NotFound, codes.AlreadyExists, codes.FailedPrecondition, codes.ResourceExhausted}, code)
+}
+
 func (r *SnapshotService) readSnapshotObject(ctx context.Context, request *veclogv1.ReadSnapshotObjectRequest) (*veclogv1.ReadSnapshotObjectResponse, error) {
 	if err := admission.GetReservation(ctx).GrowTo(int(min(request.Size, limits.MaxObjectReadSize))); err != nil {
 		return nil, err
 	}
-	return forwardCall(ctx, r, flushpb.RecoveryClient.ReadSnapshotObject, request)
+	return forwardHedgedCall(ctx, r, flushpb.RecoveryClient.ReadSnapshotObject, request)
 }
 
 // WriteRestoreObject forwards the parts of one upload, up to the last.
@@ -109,11 +190,11 @@ func (r *SnapshotService) WriteRestoreObject(ctx context.Context, receivePart fu
 }
 
 func (r *SnapshotService) commitRestoreShard(ctx context.Context, request *veclogv1.CommitRestoreShardRequest) (*veclogv1.CommitRestoreShardResponse, error) {
-	return forwardCall(ctx, r, flushpb.RecoveryClient.CommitRestoreShard, request)
+	return forwardHedgedCall(ctx, r, flushpb.RecoveryClient.CommitRestoreShard, request)
 }
 
 func (r *SnapshotService) completeRestore(ctx context.Context, request *veclogv1.CompleteRestoreRequest) (*veclogv1.CompleteRestoreResponse, error) {
-	return forwardCall(ctx, r, flushpb.RecoveryClient.CompleteRestore, request)
+	return forwardHedgedCall(ctx, r, flushpb.RecoveryClient.CompleteRestore, request)
 }
 
 func (r *SnapshotService) recordBackupTarget(ctx context.Context, request *veclogv1.RecordBackupTargetRequest) (*veclogv1.RecordBackupTargetResponse, error) {

@@ -44,7 +44,7 @@ func New(cluster *backend.Cluster, fanOut *fanout.Reader, factory promauto.Facto
 	// These calls wait for object storage, so in a stall they would fill any class that they shared.
 	flushes, longControl := newClass("flush", maxTimeout), newClass("long_control", maxTimeout)
 	flushes.defaultTimeout, longControl.defaultTimeout = longTimeout, longTimeout
-	snapshotService, objects := &SnapshotService{cluster, reader}, newClass("object", maxTimeout)
+	snapshotService, objects := &SnapshotService{Cluster: cluster, reader: reader}, newClass("object", maxTimeout)
 
 	methods := map[string]*Method{
 		"Insert":         newMethod(security.Write, inserts, writer.insertRows),

@@ -7,6 +7,7 @@ import (
 	"errors"
 	"regexp"
 	"strings"
+	"sync"
 	"time"
 
 	"google.golang.org/grpc/codes"
@@ -39,6 +40,8 @@ var snapshotNamePattern = regexp.MustCompile(`^[A-Za-z0-9][A-Za-z0-9_-]{0,63}$`)
 type SnapshotService struct {
 	*backend.Cluster
 	reader *reader
+	// slowFlushNodes holds, by node name, the time.Time at which a hedged attempt last overtook the node.
+	slowFlushNodes sync.Map
 }
 
 // convertMetadataError gives the refusals of package metastore their public codes.
