@@ -20,7 +20,16 @@ func (s *sourceInspector) readAliases(ctx context.Context) (err error) {
 		s.addWarning("No alias is restored; create them with `veclog alias set`: %v", err)
 		return nil
 	}
-	return err
+	if err != nil || s.config.Collection != "" || s.config.Snapshot != "" {
+		return err
+	}
+	// In a copy of a live store, an alias can be newer than every object of its collection.
+	for _, name := range slices.Sorted(maps.Keys(s.aliases)) {
+		if !slices.ContainsFunc(s.collections, func(collection *sourceCollection) bool { return collection.schema.Name == s.aliases[name] }) {
+			s.addWarning("Alias %q is not restored, because its collection %q is not.", name, s.aliases[name])
+		}
+	}
+	return nil
 }
 
 // restoreAliases creates the source's aliases of a published collection, and adds them to report. It switches no existing alias,

@@ -88,6 +88,11 @@ func (w *Writer) WriteAliases(ctx context.Context, state *metastore.CatalogState
 	if err := bucket.WriteAliases(ctx, w.store, aliases, state.Revision); err != nil {
 		return err
 	}
+	if state.FeatureVersion >= feature.Version4 && state.AliasesRevision > 0 {
+		if err := bucket.WriteAliasesCopy(ctx, w.store, aliases, state.Revision); err != nil {
+			return err
+		}
+	}
 	w.aliasesRevision.Store(state.AliasesRevision)
 	return nil
 }

@@ -20,6 +20,8 @@ const (
 	scheduleSettingDirectory = "schedule-settings/"
 	// aliasesPrefix is at the root, because aliases belong to the cluster.
 	aliasesPrefix = "aliases/"
+	// aliasesCopyPrefix sorts after checkpointsPrefix, so a copy in key order has aliases that are as recent as its records.
+	aliasesCopyPrefix = "cluster-aliases/"
 )
 
 // settingValue has only the fields of its directory set. The zero value means that the index or the schedule was removed.
@@ -134,10 +136,27 @@ func WriteScheduleSetting(ctx context.Context, store objectstore.Store, collecti
 // Aliases holds the collection name of each alias. It is nil if a store does not record them.
 type Aliases map[string]string
 
-// ReadAliases returns the aliases of a cluster's store.
-func ReadAliases(ctx context.Context, store objectstore.Store) (Aliases, error) {
-	_, value, err := readSetting(ctx, store, aliasesPrefix)
-	return value.Aliases, err
+// ReadAliases returns the newest aliases of a cluster's store.
+func ReadAliases(ctx context.Context, store objectstore.Store) (aliases Aliases, _ error) {
+	var newestName string
+	for _, prefix := range []string{aliasesPrefix, aliasesCopyPrefix} {
+		keys, value, err := readSetting(ctx, store, prefix)
+		if err != nil {
+			return nil, err
+		}
+		if len(keys) == 0 {
+			continue
+		}
+		if name := strings.TrimPrefix(keys[len(keys)-1], prefix); name > newestName {
+			newestName, aliases = name, value.Aliases
+		}
+	}
+	return aliases, nil
+}
+
+// WriteAliasesCopy follows WriteAliases with the same arguments. It requires feature version 4.
+func WriteAliasesCopy(ctx context.Context, store objectstore.Store, aliases Aliases, revision int64) error {
+	return writeSetting(ctx, store, aliasesCopyPrefix, settingValue{Aliases: aliases}, revision)
 }
 
 // WriteAliases records the aliases, which are not nil, that the cluster had at revision.
