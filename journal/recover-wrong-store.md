@@ -6,10 +6,12 @@
 
 **Cause.** The store's identity was read once, at the start, and copies share it. Nothing checked the result.
 
-**Fix.** Before the publication, the command lists the committed segments and reads the identity again. From feature version 4 on, a flush node then repeats the listing in its own store. A recovery must work without flush nodes, so with none usable a copy of the store still passes.
+**Fix.** Before the publication, the command lists the committed segments and reads the identity again. A flush node then repeats the listing in its own store. Without a live flush node that supports feature version 4, the command refuses before it fences anything.
+
+The first fix skipped that step while the cluster was below feature version 4 or had no flush node. An independent test of the fix (model-run) lost the segments in both cases. It proposed that flush nodes verify the replacement before they delete the source. We did not build that: the name would still move to a collection that cannot be read.
 
 The tester also read that the cleanup after a conflict would delete a copy that had been published and then dropped. It now spares a copy with snapshots; the test calls that step directly.
 
-**Tests.** `TestRecoverPublishesNoCopyOutsideTheClusterStore`, `TestRecoverDeletesNoCopyThatADropRetains`. `TestRecoverWithoutFlushNodesRefusesACopyOfTheStore` is expected to fail.
+**Tests.** `TestRecoverPublishesNoCopyOutsideTheClusterStore`, `TestRecoverDeletesNoCopyThatADropRetains`, `TestRecoverWithoutFlushNodesRefusesACopyOfTheStore`. `TestRecoverWhileTheLostNodesAreDown` stopped the flush nodes so that they added nothing to the replacement; it now blocks their writes instead.
 
-**Cost.** Two listings per shard.
+**Cost.** Two listings per shard. A recovery needs one flush node of this release, which starts without a log quorum.

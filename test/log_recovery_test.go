@@ -14,6 +14,7 @@ import (
 	"github.com/gunnarsen-visual/veclog/client"
 	"github.com/gunnarsen-visual/veclog/internal/admin/devcluster"
 	"github.com/gunnarsen-visual/veclog/internal/admin/quorumrecovery"
+	"github.com/gunnarsen-visual/veclog/internal/base/faults"
 	"github.com/gunnarsen-visual/veclog/internal/base/shard"
 	"github.com/gunnarsen-visual/veclog/internal/cluster/rpc"
 	"github.com/gunnarsen-visual/veclog/internal/lognode/wal/waltest"
@@ -100,9 +101,12 @@ func TestRecoverWhileTheLostNodesAreDown(t *testing.T) {
 		return cluster.SumMetric("flush", "veclog_flush_compactions_total") > 0
 	})
 	_, catalog := cluster.OpenMetadata()
-	cluster.StopNodes("flush", "log-1", "log-2")
+	// Flush nodes verify the replacement, but add no object to it.
+	cluster.AddFaults("flush", faults.Rule{Point: objectstore.FaultPut, Subject: "collections/", Action: faults.Hang})
+	cluster.StopNodes("log-1", "log-2")
 	_, err := runRecover(t, cluster, "--accept-data-loss")
 	require.NoError(t, err)
+	cluster.KillNodes("flush")
 
 	state, err := catalog.Sync(harness.NewContext(t))
 	require.NoError(t, err)

@@ -11,7 +11,7 @@ import (
 	"github.com/gunnarsen-visual/veclog/client"
 	"github.com/gunnarsen-visual/veclog/internal/admin/devcluster"
 	"github.com/gunnarsen-visual/veclog/internal/admin/quorumrecovery"
-	"github.com/gunnarsen-visual/veclog/internal/base/knownbug"
+	"github.com/gunnarsen-visual/veclog/internal/cluster/feature"
 	"github.com/gunnarsen-visual/veclog/internal/cluster/rpc"
 	"github.com/gunnarsen-visual/veclog/internal/storage/objectstore"
 	"github.com/gunnarsen-visual/veclog/test/harness"
@@ -64,6 +64,7 @@ func TestRecoverPublishesNoCopyOutsideTheClusterStore(t *testing.T) {
 func TestRecoverWithoutFlushNodesRefusesACopyOfTheStore(t *testing.T) {
 	t.Parallel()
 	cluster := harness.StartCluster(t, devcluster.Config{MetaNodeCount: 1})
+	holdEmptyClusterAtVersion(t, cluster, feature.Version3)
 	cluster.CreateCollection(client.Collection{Dimension: 2, ShardCount: 1, SealInterval: manualSealInterval})
 	versionModel{}.insertRange(t, cluster.Client, 0, 100, 1)
 	requireCommand(t, cluster, "flush", "test")
@@ -73,8 +74,19 @@ func TestRecoverWithoutFlushNodesRefusesACopyOfTheStore(t *testing.T) {
 		state := catalog.GetState()
 		return len(state.ListUsableFlushNodes()) == 0 && !state.LiveNodes["log-1"] && !state.LiveNodes["log-2"]
 	})
-	_, err := runRecover(t, cluster, "--accept-data-loss", "--object-store", copyStore(t, filepath.Join(cluster.DataDirectory, "objects")))
-	knownbug.ExpectFailure(t, func(t require.TestingT) { require.Error(t, err) })
+	copyURL := copyStore(t, filepath.Join(cluster.DataDirectory, "objects"))
+	_, err := runRecover(t, cluster, "--accept-data-loss", "--object-store", copyURL)
+	require.ErrorContains(t, err, "no live flush node")
+	require.Empty(t, catalog.GetState().Fenced)
+
+	// A flush node starts without a log quorum, and verifies the copy before the cluster has its feature version.
+	require.NoError(t, cluster.LaunchNode("flush-0"))
+	harness.WaitUntil(t, "flush-0 is usable", func() bool { return len(catalog.GetState().ListUsableFlushNodes()) == 1 })
+	require.Equal(t, feature.Version3, catalog.GetState().FeatureVersion)
+	_, err = runRecover(t, cluster, "--accept-data-loss", "--object-store", copyURL)
+	require.ErrorContains(t, err, "did not find the copy")
+	_, err = runRecover(t, cluster, "--accept-data-loss")
+	require.NoError(t, err)
 }
 
 // A recovery sees a conflict if the response to its publication is lost and the copy is dropped before the retry.

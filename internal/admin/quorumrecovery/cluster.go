@@ -65,8 +65,11 @@ func (c Cluster) checkBucket(ctx context.Context) error {
 	return err
 }
 
-// Recover is Execute under a new collection ID.
+// Recover is Execute under a new collection ID. It fences nothing unless a flush node can verify the copy.
 func (c Cluster) Recover(ctx context.Context, accepted *Plan) (*Plan, error) {
+	if len(c.listVerifyingNodes()) == 0 {
+		return nil, errNoVerifyingNode
+	}
 	return Execute(ctx, c, accepted, metastore.NewCollectionID())
 }
 

@@ -2,7 +2,9 @@ package quorumrecovery
 
 import (
 	"context"
+	"errors"
 	"fmt"
+	"slices"
 
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
@@ -13,6 +15,17 @@ import (
 	"github.com/gunnarsen-visual/veclog/internal/storage/shardcopy"
 )
 
+var errNoVerifyingNode = errors.New("no live flush node of feature version 4 or later reaches the object store; " +
+	"start or upgrade one, because it must confirm that --object-store is the cluster's store and not a copy")
+
+// listVerifyingNodes returns the usable flush nodes that implement VerifyCopy, whatever the cluster's feature version is.
+func (c Cluster) listVerifyingNodes() []string {
+	state := c.Catalog.GetState()
+	return slices.DeleteFunc(state.ListUsableFlushNodes(), func(name string) bool {
+		return feature.Version(state.Nodes[name].GetFeatureVersion()) < feature.Version4
+	})
+}
+
 // verifyCopy precedes the publication of a copy, which deletes the source. It reads the committed manifests again.
 func (c Cluster) verifyCopy(ctx context.Context, collectionID uint64) error {
 	manifests, err := c.Meta.ListManifests(ctx, collectionID)
@@ -22,22 +35,21 @@ func (c Cluster) verifyCopy(ctx context.Context, collectionID uint64) error {
 	if err := shardcopy.CheckCollectionStored(ctx, c.Objects, collectionID, manifests); err != nil {
 		return err
 	}
-	if err := c.checkBucket(ctx); err != nil || c.Catalog.GetState().FeatureVersion < feature.Version4 {
+	if err := c.checkBucket(ctx); err != nil {
 		return err
 	}
 	return c.verifyOnFlushNode(ctx, collectionID)
 }
 
-// verifyOnFlushNode detects that c.Objects is only a copy of the cluster's store, which has the same identity. A recovery
-// does not require a flush node, so it succeeds if none is usable.
+// verifyOnFlushNode detects that c.Objects is only a copy of the cluster's store, which has the same identity.
 func (c Cluster) verifyOnFlushNode(ctx context.Context, collectionID uint64) error {
 	policy := objectstore.NewRetryPolicy(objectstore.CommandRetryTimeout, func(err error) bool { return status.Code(err) == codes.NotFound })
 	policy.AttemptTimeout = nodeTimeout
 	attemptCount := 0
 	return policy.Run(ctx, func(ctx context.Context) error {
-		nodes := c.Catalog.GetState().ListUsableFlushNodes()
+		nodes := c.listVerifyingNodes()
 		if attemptCount++; len(nodes) == 0 {
-			return nil
+			return errNoVerifyingNode
 		}
 		name := nodes[attemptCount%len(nodes)]
 		connection, err := c.connectNode(name)
