@@ -5,9 +5,9 @@ An alias switch returned at once, and the first process acknowledged inserts int
 
 **Cause.** Fences address gateways by name, and a registration overwrote the earlier record.
 
-**Fix.** The registration keeps that record as a drained node named `NAME~DIRECTORY_ID`, which every fence then covers. It does not if the earlier process reported its exit, or had the same data directory, whose lock the new one holds,
+**Fix.** The registration keeps that record as a drained node named `NAME~ID`, which every fence then covers. It does not if the earlier process reported its exit, or had the same data directory, whose lock the new one holds,
 or the same IP address and port. Refusing the second process would have kept a lost machine's gateway down until an operator acts.
 
 **Test.** `TestReplacementOfAGatewayDoesNotConfirmFencesForIt` failed before the fix.
 
-**Cost.** That of [an unreachable gateway](drained-gateway-fence.md), until `veclog drain NAME~DIRECTORY_ID --stopped`. A predecessor of an earlier release, or with a copy of the same directory, is not detected.
+**Cost.** That of [an unreachable gateway](drained-gateway-fence.md), until `veclog drain NAME~ID --stopped`. This fix missed [three other replacements](replaced-node-fence.md), and [failed on a full volume](gateway-start-on-full-volume.md).

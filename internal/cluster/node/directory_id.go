@@ -15,9 +15,9 @@ const (
 	directoryIDBytes    = 6
 )
 
-// loadDirectoryID sets a gateway's directoryID. It replaces an unreadable one, which at worst makes the previous process count as running.
+// loadDirectoryID sets the directoryID of a gateway or log node. An ID that cannot be read or stored at worst makes an ended process count as running.
 func (r *Runtime) loadDirectoryID() error {
-	if r.Role != metapb.RoleGateway {
+	if r.Role != metapb.RoleGateway && r.Role != metapb.RoleLog {
 		return nil
 	}
 	path := filepath.Join(r.DataDirectory, directoryIDFileName)
@@ -25,8 +25,10 @@ func (r *Runtime) loadDirectoryID() error {
 	if err != nil || len(id) != directoryIDBytes {
 		id = make([]byte, directoryIDBytes)
 		_, _ = rand.Read(id) // Never fails.
-		err = disk.ReplaceFile(path, id)
+		if err := disk.ReplaceFile(path, id); err != nil {
+			r.Logger.Warn("cannot store the directory ID", "error", err)
+		}
 	}
 	r.directoryID = hex.EncodeToString(id)
-	return err
+	return nil
 }
