@@ -18,4 +18,4 @@ and `TestMetaNodeStartsAtTheCompactedRevision` guard against false alarms.
 
 **Cost.** Up to five more database commits a second, and a map entry for each key; neither was measured. A cluster's only meta node now refuses to start with a corrupt value.
 
-**Not covered.** Records after the last stored checksum, about 200 ms, and data of earlier releases have only the comparison. A database that is corrupted under a running member is still found only by the comparison each minute.
+**Not covered.** Records after the last stored checksum, about 200 ms, and data of earlier releases have only the comparison. Corruption [under a running member](meta-corruption-while-running.md) needed another fix.

@@ -113,6 +113,7 @@ func (c metaCluster) waitForRecordedAbsence(name, absentName string) {
 func (c metaCluster) setMemberStateField(name, field string, value json.RawMessage) {
 	fields := c.readMemberState(name)
 	fields[field] = value
+	delete(fields, "file_crc")
 	content, err := json.Marshal(fields)
 	require.NoError(c.t, err)
 	require.NoError(c.t, os.WriteFile(filepath.Join(c.getEtcdDirectory(name), "member.json"), content, 0o600))

@@ -7,6 +7,7 @@ import (
 
 	"go.etcd.io/bbolt"
 	"go.etcd.io/etcd/api/v3/mvccpb"
+	"go.etcd.io/etcd/server/v3/storage/backend"
 	"go.etcd.io/etcd/server/v3/storage/mvcc"
 	"go.etcd.io/etcd/server/v3/storage/schema"
 	"google.golang.org/protobuf/proto"
@@ -21,8 +22,18 @@ type Checksum struct {
 
 // checksumTracker computes a Checksum incrementally. The zero value is that of an empty database.
 type checksumTracker struct {
-	checksum   Checksum
-	recordCRCs map[string]uint32
+	checksum Checksum
+	digests  map[string]recordDigest
+}
+
+// recordDigest describes the latest record of a key.
+type recordDigest struct {
+	revision            int64
+	recordCRC, valueCRC uint32
+}
+
+func computeValueCRC(pair *mvccpb.KeyValue) uint32 {
+	return crc32.ChecksumIEEE(pair.Value)
 }
 
 // addRecord takes the records of the key bucket in order.
@@ -31,16 +42,17 @@ func (t *checksumTracker) addRecord(revisionKey, record []byte) error {
 	if err := proto.Unmarshal(record, &pair); err != nil {
 		return err
 	}
-	if t.recordCRCs == nil {
-		t.recordCRCs = map[string]uint32{}
+	if t.digests == nil {
+		t.digests = map[string]recordDigest{}
 	}
 	key := string(pair.Key)
 	t.checksum.Revision = mvcc.BytesToRev(revisionKey).Main
-	t.checksum.Sum -= t.recordCRCs[key]
-	delete(t.recordCRCs, key)
+	t.checksum.Sum -= t.digests[key].recordCRC
+	delete(t.digests, key)
 	if !mvcc.IsTombstone(revisionKey) {
-		t.recordCRCs[key] = crc32.Update(crc32.ChecksumIEEE(revisionKey), crc32.IEEETable, record)
-		t.checksum.Sum += t.recordCRCs[key]
+		recordCRC := crc32.Update(crc32.ChecksumIEEE(revisionKey), crc32.IEEETable, record)
+		t.digests[key] = recordDigest{pair.ModRevision, recordCRC, computeValueCRC(&pair)}
+		t.checksum.Sum += recordCRC
 	}
 	return nil
 }
@@ -51,9 +63,8 @@ func (m *Member) UpdateChecksum() (Checksum, error) {
 	previous := tracker.checksum
 	err := m.runWithOpenDatabase(func() error {
 		err := m.addNewRecords(tracker)
-		if err != nil {
-			*tracker = checksumTracker{}
-		} else if tracker.checksum != previous {
+		m.recordCorruption(err)
+		if err == nil && tracker.checksum != previous {
 			m.Server.KV().Commit()
 		}
 		return err
@@ -65,13 +76,19 @@ func (m *Member) addNewRecords(tracker *checksumTracker) error {
 	transaction := m.Server.Backend().ConcurrentReadTx()
 	transaction.RLock()
 	defer transaction.RUnlock()
+	m.checksumMutex.Lock()
+	defer m.checksumMutex.Unlock()
 	if compactedRevision, _ := mvcc.UnsafeReadScheduledCompact(transaction); compactedRevision > tracker.checksum.Revision {
 		*tracker = checksumTracker{}
 	}
+	return tracker.addRecordsBefore(transaction, math.MaxInt64)
+}
+
+func (t *checksumTracker) addRecordsBefore(transaction backend.ReadTx, endRevision int64) error {
 	encodeRevision := func(revision int64) []byte { return mvcc.RevToBytes(mvcc.Revision{Main: revision}, mvcc.NewRevBytes()) }
-	revisionKeys, records := transaction.UnsafeRange(schema.Key, encodeRevision(tracker.checksum.Revision+1), encodeRevision(math.MaxInt64), 0)
+	revisionKeys, records := transaction.UnsafeRange(schema.Key, encodeRevision(t.checksum.Revision+1), encodeRevision(endRevision), 0)
 	for index, revisionKey := range revisionKeys {
-		if err := tracker.addRecord(revisionKey, records[index]); err != nil {
+		if err := t.addRecord(revisionKey, records[index]); err != nil {
 			return err
 		}
 	}
@@ -94,8 +111,15 @@ func verifyChecksum(transaction *bbolt.Tx, expected Checksum) error {
 			return err
 		}
 	}
-	if isEarlier := revisionKey == nil && tracker.checksum.Revision < expected.Revision; !isEarlier && tracker.checksum.Sum != expected.Sum {
-		return fmt.Errorf("the checksum at revision %d is %08x, expected %08x", expected.Revision, tracker.checksum.Sum, expected.Sum)
+	if isEarlier := revisionKey == nil && tracker.checksum.Revision < expected.Revision; !isEarlier {
+		return tracker.compareSum(expected)
+	}
+	return nil
+}
+
+func (t *checksumTracker) compareSum(expected Checksum) error {
+	if t.checksum.Sum != expected.Sum {
+		return fmt.Errorf("the checksum at revision %d is %08x, expected %08x", expected.Revision, t.checksum.Sum, expected.Sum)
 	}
 	return nil
 }

@@ -42,13 +42,16 @@ func TestChecksumFailsOnlyForACorruptDatabase(t *testing.T) {
 			checksum, err := member.UpdateChecksum()
 			require.NoError(t, err)
 			checksums = append(checksums, checksum)
+			member.ScrubDatabase()
 			require.NoError(t, writers.Wait())
 			// Compactions alternate between revisions that the checksum has and has not reached.
 			if round%3 == 2 {
 				_, err = server.Compact(ctx, &etcdserverpb.CompactionRequest{Revision: []int64{server.KV().Rev(), checksum.Revision}[round%2]})
 				require.NoError(t, err)
 			}
+			member.ScrubDatabase()
 		}
+		require.NoError(t, member.GetCorruption())
 		member.Close()
 		for _, checksum := range checksums {
 			require.NoError(t, verifyDatabase(datadir.ToBackendFileName(directory), checksum))

@@ -11,6 +11,7 @@ import (
 	"path"
 	"slices"
 	"strings"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -77,7 +78,10 @@ type Member struct {
 	clientServer *grpc.Server
 	// acceptsClients opens the key-value and watch services.
 	acceptsClients atomic.Bool
-	checksums      checksumTracker
+	corruption     atomic.Pointer[error]
+
+	checksumMutex sync.RWMutex
+	checksums     checksumTracker
 }
 
 // Start starts a member without waiting for a quorum. It refuses reads and writes until AcceptClients.
@@ -102,7 +106,8 @@ func Start(config Config) (*Member, error) {
 		return nil, err
 	}
 	member := &Member{Server: etcd.Server, ClientAddress: listener.Addr().String(), AuthoritiesChanged: authoritiesChanged, etcd: etcd}
-	member.clientServer = v3rpc.Server(etcd.Server, nil, member.protectOnlyVoter, append(config.GetServerOptions(), grpc.InTapHandle(member.admitCall))...)
+	member.clientServer = v3rpc.Server(etcd.Server, nil, member.protectOnlyVoter,
+		append(config.GetServerOptions(), grpc.InTapHandle(member.admitCall), grpc.ChainUnaryInterceptor(member.verifyResponse))...)
 	if config.RegisterServices != nil {
 		config.RegisterServices(member.clientServer)
 	}
@@ -117,10 +122,13 @@ func (m *Member) AcceptClients() {
 
 func (m *Member) admitCall(ctx context.Context, call *tap.Info) (context.Context, error) {
 	service := path.Dir(call.FullMethodName)
-	if !m.acceptsClients.Load() && (service == "/etcdserverpb.KV" || service == "/etcdserverpb.Watch") {
+	if service != "/etcdserverpb.KV" && service != "/etcdserverpb.Watch" {
+		return ctx, nil
+	}
+	if !m.acceptsClients.Load() {
 		return nil, status.Error(codes.Unavailable, "the meta node has not verified its data yet")
 	}
-	return ctx, nil
+	return ctx, m.checkIntact()
 }
 
 // protectOnlyVoter refuses a removal that Raft would commit, and then panic on at every start.

@@ -6,10 +6,12 @@ import (
 	"fmt"
 	"os"
 	"runtime/debug"
+	"strconv"
 	"time"
 
 	"go.etcd.io/bbolt"
 	"go.etcd.io/etcd/server/v3/storage/datadir"
+	"go.etcd.io/etcd/server/v3/storage/schema"
 	"go.etcd.io/etcd/server/v3/storage/wal"
 	"go.uber.org/zap"
 
@@ -77,9 +79,34 @@ func ReadLastEntry(directory string) (*metapb.RaftEntryID, error) {
 	return &metapb.RaftEntryID{Term: last.GetTerm(), Index: last.GetIndex()}, err
 }
 
+// ReadRemovedMemberIDs returns the members whose removal a stopped member has applied. Call VerifyData first.
+func ReadRemovedMemberIDs(directory string) (ids []uint64, err error) {
+	database, err := openDatabase(datadir.ToBackendFileName(directory))
+	if err != nil {
+		return nil, err
+	}
+	defer database.Close()
+	err = database.View(func(transaction *bbolt.Tx) error {
+		bucket := transaction.Bucket(schema.MembersRemoved.Name())
+		if bucket == nil {
+			return nil
+		}
+		return bucket.ForEach(func(key, _ []byte) error {
+			id, err := strconv.ParseUint(string(key), 16, 64)
+			ids = append(ids, id)
+			return err
+		})
+	})
+	return ids, err
+}
+
+func openDatabase(path string) (*bbolt.DB, error) {
+	return bbolt.Open(path, 0o600, &bbolt.Options{ReadOnly: true, Timeout: 10 * time.Second})
+}
+
 // verifyDatabase visits every page on the calling goroutine. bbolt's own check panics on another one.
 func verifyDatabase(path string, expected Checksum) error {
-	database, err := bbolt.Open(path, 0o600, &bbolt.Options{ReadOnly: true, Timeout: 10 * time.Second})
+	database, err := openDatabase(path)
 	if err != nil {
 		return err
 	}

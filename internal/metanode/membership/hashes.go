@@ -1,6 +1,7 @@
 package membership
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -10,7 +11,37 @@ import (
 	"go.etcd.io/etcd/server/v3/storage/mvcc"
 
 	"github.com/gunnarsen-visual/veclog/internal/base/wait"
+	"github.com/gunnarsen-visual/veclog/internal/cluster/metastore"
 )
+
+// checkLearnerHash keeps a learner that has copied a corrupt database from becoming a voter. Unlike a voter, a learner
+// can discard its data at no risk, so one voter with another hash is enough for errMustRejoin.
+func (m *Member) checkLearnerHash(ctx context.Context) error {
+	etcd := m.GetEtcd()
+	if self := etcd.Server.Cluster().Member(etcd.Server.MemberID()); self != nil && !self.IsLearner {
+		return nil
+	}
+	local, err := etcd.HashDatabase()
+	if err != nil {
+		return fmt.Errorf("hash the etcd database: %w", err)
+	}
+	var endpoints []string
+	for _, member := range etcd.Server.Cluster().Members() {
+		if endpoint := metastore.GetMemberEndpoint(member.ClientURLs); endpoint != "" && !member.IsLearner {
+			endpoints = append(endpoints, endpoint)
+		}
+	}
+	hashes, err := m.readPeerHashes(ctx, endpoints, local)
+	for index, hash := range hashes {
+		if hash != nil && *hash != local.Hash {
+			return fmt.Errorf("%w: the copied database has hash %08x at revision %d, but meta endpoint %s has %08x", errMustRejoin, local.Hash, local.Revision, endpoints[index], *hash)
+		}
+	}
+	if cmp.Or(hashes...) == nil {
+		return fmt.Errorf("no voter reports a hash at revision %d: %w", local.Revision, err)
+	}
+	return nil
+}
 
 // waitForMatchingHash returns once another voter has the same key space, or with errMustRejoin.
 func (m *Member) waitForMatchingHash(ctx context.Context) error {
@@ -41,9 +72,7 @@ func (m *Member) compareHashes(ctx context.Context) error {
 		return fmt.Errorf("hash the etcd database: %w", err)
 	}
 	endpoints := m.state.getState().listVoterEndpoints()
-	hashes, err := callPeers(ctx, m.peers, endpoints, func(ctx context.Context, client *clientv3.Client) (*uint32, error) {
-		return readPeerHash(ctx, client, local)
-	})
+	hashes, err := m.readPeerHashes(ctx, endpoints, local)
 	voteCounts := map[uint32]int{}
 	for index, hash := range hashes {
 		if hash == nil {
@@ -61,6 +90,12 @@ func (m *Member) compareHashes(ctx context.Context) error {
 		return fmt.Errorf("no other voter confirms the database hash %08x at revision %d: %w", local.Hash, local.Revision, err)
 	}
 	return nil
+}
+
+func (m *Member) readPeerHashes(ctx context.Context, endpoints []string, local mvcc.KeyValueHash) ([]*uint32, error) {
+	return callPeers(ctx, m.peers, endpoints, func(ctx context.Context, client *clientv3.Client) (*uint32, error) {
+		return readPeerHash(ctx, client, local)
+	})
 }
 
 // readPeerHash returns a peer's hash of the revisions that local covers.

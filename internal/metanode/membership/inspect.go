@@ -44,7 +44,11 @@ func (m *Member) inspectDisk(ctx context.Context) (condition diskCondition, reas
 	if err != nil {
 		return diskUnusable, err
 	}
-	if announced := m.waitForWitnesses(ctx, lastEntry); announced > state.SyncCounter {
+	removedIDs, err := etcdserver.ReadRemovedMemberIDs(directory)
+	if err != nil {
+		return diskUnusable, err
+	}
+	if announced := m.waitForWitnesses(ctx, lastEntry, removedIDs...); announced > state.SyncCounter {
 		return diskUnusable, fmt.Errorf("the disk is old: its sync counter is %d, but this member has announced %d", state.SyncCounter, announced)
 	}
 	if state.MemberID == 0 {

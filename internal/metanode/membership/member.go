@@ -179,6 +179,7 @@ func (m *Member) completeStart(ctx context.Context) error {
 		{"waiting to catch up with an etcd quorum", m.checkCaughtUp},
 		{"waiting for etcd to publish this member", m.checkPublished},
 		{"waiting for the stored addresses of the members", m.checkClientURLs},
+		{"waiting for a voter to confirm the copied database", m.checkLearnerHash},
 		{"waiting for promotion to a voting etcd member", m.promoteLearner},
 		{"waiting to apply the promotion", m.checkCaughtUp},
 	} {
@@ -254,14 +255,21 @@ func (m *Member) serveWithoutEtcd() (stop func(), err error) {
 	}, nil
 }
 
+// retryUntilSuccess also ends at errMustRejoin.
 func (m *Member) retryUntilSuccess(ctx context.Context, message string, attempt func(context.Context) error) error {
-	return pollUntilSuccess(ctx, func() error {
+	var rejoinErr error
+	err := pollUntilSuccess(ctx, func() error {
 		err := attempt(ctx)
+		if errors.Is(err, errMustRejoin) {
+			rejoinErr = err
+			return nil
+		}
 		if err != nil {
 			m.waitLog.Do(func() { m.config.Logger.Info(message, "reason", err) })
 		}
 		return err
 	})
+	return cmp.Or(rejoinErr, err)
 }
 
 // pollUntilSuccess repeats attempt until it succeeds or ctx ends.

@@ -3,11 +3,13 @@ package membership
 import (
 	"context"
 	"errors"
+	"fmt"
 	"maps"
 	"slices"
 	"sync"
 	"time"
 
+	"github.com/gunnarsen-visual/veclog/internal/base/wait"
 	"github.com/gunnarsen-visual/veclog/internal/cluster/metastore"
 	"github.com/gunnarsen-visual/veclog/internal/cluster/rpc/metapb"
 )
@@ -16,20 +18,29 @@ const (
 	// announceInterval bounds how far a disk can go back in time without its sync counter showing it.
 	announceInterval  = 200 * time.Millisecond
 	hashCheckInterval = time.Minute
+	scrubInterval     = 5 * time.Second
 )
 
 // monitorVoter returns when ctx ends or the local data turns out to be corrupt.
 func (m *Member) monitorVoter(ctx context.Context) error {
-	var defragmentation sync.WaitGroup
-	defer defragmentation.Wait()
+	var background sync.WaitGroup
+	defer background.Wait()
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
-	defragmentation.Go(func() { m.GetEtcd().DefragmentPeriodically(ctx, m.config.Logger) })
+	background.Go(func() { m.GetEtcd().DefragmentPeriodically(ctx, m.config.Logger) })
+	background.Go(func() {
+		for wait.Sleep(ctx, scrubInterval) == nil {
+			m.GetEtcd().ScrubDatabase()
+		}
+	})
 
 	announcements, hashChecks := time.Tick(announceInterval), time.Tick(hashCheckInterval)
 	for {
 		select {
 		case <-announcements:
+			if err := m.handleCorruption(); err != nil {
+				return err
+			}
 			if err := m.recordProgress(); err != nil {
 				m.waitLog.Do(func() { m.config.Logger.Error("cannot advance the sync counter", "error", err) })
 			}
@@ -47,6 +58,25 @@ func (m *Member) monitorVoter(ctx context.Context) error {
 	}
 }
 
+// handleCorruption returns errMustRejoin if the database is corrupt, unless the only other voter needs this one for a quorum.
+// The member then votes with its log, which has its own checksums, until a third one has joined.
+func (m *Member) handleCorruption() error {
+	etcd := m.GetEtcd()
+	evidence := etcd.GetCorruption()
+	if evidence == nil {
+		return nil
+	}
+	if len(m.state.getState().listVoterEndpoints()) != 1 {
+		return fmt.Errorf("%w: %w", errMustRejoin, evidence)
+	}
+	m.waitLog.Do(func() {
+		m.config.Logger.Error("the database is corrupt: add a third meta node, so that this one can rejoin", "reason", evidence)
+	})
+	// A leader sends its database to new members. A failed transfer is repeated by the next call.
+	_ = etcd.Server.TryTransferLeadershipOnShutdown()
+	return nil
+}
+
 // recordProgress stores the member's identity, peers and checksum, and advances its sync counter if Raft has moved.
 func (m *Member) recordProgress() error {
 	server := m.GetEtcd().Server
@@ -59,9 +89,11 @@ func (m *Member) recordProgress() error {
 		}
 	}
 	var peerEndpoints, learnerEndpoints []string
+	peerIDs := map[string]uint64{}
 	for _, member := range server.Cluster().Members() {
 		if endpoint := metastore.GetMemberEndpoint(member.ClientURLs); member.ID != server.MemberID() && endpoint != "" {
 			peerEndpoints = append(peerEndpoints, endpoint)
+			peerIDs[endpoint] = uint64(member.ID)
 			if member.IsLearner {
 				learnerEndpoints = append(learnerEndpoints, endpoint)
 			}
@@ -69,7 +101,7 @@ func (m *Member) recordProgress() error {
 	}
 	_, err := m.state.updateState(func(state *memberState) {
 		state.EtcdClusterID, state.MemberID = uint64(server.Cluster().ID()), uint64(server.MemberID())
-		state.PeerEndpoints, state.UnfinishedStartCount = peerEndpoints, 0
+		state.PeerEndpoints, state.PeerIDs, state.UnfinishedStartCount = peerEndpoints, peerIDs, 0
 		maps.DeleteFunc(state.PeerCounters, func(id, _ uint64) bool { return server.IsIDRemoved(id) })
 		state.LearnerEndpoints, state.Checksum = learnerEndpoints, checksum
 		if term, index := server.Term(), server.AppliedIndex(); term != state.Term || index != state.AppliedIndex {

@@ -88,7 +88,7 @@ func (s *service) CreateCluster(context.Context, *metapb.CreateClusterRequest) (
 func (s *service) ExchangeSyncCounter(_ context.Context, counter *metapb.SyncCounter) (*metapb.SyncCounter, error) {
 	s.recordContact(counter.MemberId)
 	state := s.state.getState()
-	// A returning member votes only after this call, so its absence ends durably first.
+	// A restarted member votes only after this call, so its absence ends durably first. One that was paused or partitioned does not wait.
 	if _, isAbsent := state.AbsentPeers[counter.MemberId]; isAbsent || counter.Value > state.PeerCounters[counter.MemberId] {
 		var err error
 		state, err = s.state.updateState(func(state *memberState) {

@@ -1,8 +1,10 @@
 package membership
 
 import (
+	"bytes"
 	"encoding/json"
 	"fmt"
+	"hash/crc32"
 	"maps"
 	"os"
 	"path/filepath"
@@ -17,6 +19,7 @@ import (
 const (
 	stateFileName      = "member.json"
 	stateFormatVersion = 1
+	crcFieldPrefix     = `,"file_crc":`
 )
 
 // memberState is stored inside etcd's directory, so that an old copy of one is an old copy of both.
@@ -32,6 +35,8 @@ type memberState struct {
 	UnfinishedStartCount int `json:"unfinished_start_count"`
 	// PeerEndpoints are the client addresses of the other members.
 	PeerEndpoints []string `json:"peer_endpoints"`
+	// PeerIDs holds the member ID at each of PeerEndpoints. It is nil if a release that records no AbsentPeers ran last.
+	PeerIDs map[string]uint64 `json:"peer_ids"`
 	// PeerCounters holds the highest sync counter that each member has announced, by member ID.
 	PeerCounters map[uint64]uint64 `json:"peer_counters"`
 	// LearnerEndpoints are those of PeerEndpoints that do not vote.
@@ -58,7 +63,7 @@ type stateFile struct {
 	state memberState
 }
 
-// load reads the file. A missing or undecodable file gives the zero state, whose MemberID is 0.
+// load reads the file. A missing or corrupt file gives the zero state, whose MemberID is 0.
 func (f *stateFile) load() error {
 	f.mutex.Lock()
 	defer f.mutex.Unlock()
@@ -67,7 +72,7 @@ func (f *stateFile) load() error {
 	}
 	var stored memberState
 	content, err := os.ReadFile(filepath.Join(f.directory, stateFileName))
-	if err == nil && json.Unmarshal(content, &stored) == nil {
+	if err == nil && json.Unmarshal(content, &stored) == nil && hasValidCRC(content) {
 		f.state = stored
 	}
 	if f.state.FormatVersion > stateFormatVersion {
@@ -117,5 +122,16 @@ func writeState(directory string, state memberState) error {
 	if err != nil {
 		return err
 	}
-	return disk.ReplaceFileThroughSpare(filepath.Join(directory, stateFileName), content)
+	return disk.ReplaceFileThroughSpare(filepath.Join(directory, stateFileName), appendCRC(bytes.TrimSuffix(content, []byte("}"))))
+}
+
+// appendCRC closes the JSON object that begins with prefix, with the CRC of prefix as its last field.
+func appendCRC(prefix []byte) []byte {
+	return fmt.Appendf(nil, "%s%s%d}", prefix, crcFieldPrefix, crc32.ChecksumIEEE(prefix))
+}
+
+// hasValidCRC also accepts a file without a CRC, as earlier releases write it.
+func hasValidCRC(content []byte) bool {
+	prefix, _, hasCRC := bytes.Cut(content, []byte(crcFieldPrefix))
+	return !hasCRC || bytes.Equal(content, appendCRC(prefix))
 }

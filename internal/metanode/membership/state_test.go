@@ -27,3 +27,26 @@ func TestRestartDoesNotOverwriteTheLastDurableStateFile(t *testing.T) {
 	require.NoError(t, err)
 	require.Equal(t, string(expected), string(actual))
 }
+
+func TestStateFileWithAFlippedBitLoadsUnchangedOrAsMissing(t *testing.T) {
+	directory := t.TempDir()
+	path := filepath.Join(directory, stateFileName)
+	expected := memberState{FormatVersion: stateFormatVersion, MemberID: 7, SyncCounter: 41}
+	require.NoError(t, writeState(directory, expected))
+	content, err := os.ReadFile(path)
+	require.NoError(t, err)
+	loadState := func() memberState {
+		require.NoError(t, os.WriteFile(path, content, 0o600))
+		file := &stateFile{directory: directory}
+		require.NoError(t, file.load(), "%s", content)
+		return file.getState()
+	}
+	require.Equal(t, expected, loadState())
+	for index := range content {
+		content[index] ^= 2
+		require.Contains(t, []memberState{expected, {}}, loadState(), "%s", content)
+		content[index] ^= 2
+	}
+	require.NoError(t, writeState(directory, memberState{FormatVersion: stateFormatVersion + 1}))
+	require.ErrorContains(t, (&stateFile{directory: directory}).load(), "format_version")
+}

@@ -22,9 +22,13 @@ type peerReport struct {
 
 // waitForWitnesses returns the highest sync counter of this member that its peers have recorded. It waits until that
 // proves the disk old, until no committed entry can be lost by a vote with the log that ends at lastEntry, or until ctx ends.
-func (m *Member) waitForWitnesses(ctx context.Context, lastEntry *metapb.RaftEntryID) (announcedCounter uint64) {
+// It ignores the peers with removedIDs, which the state file lists until its first write after their removal.
+func (m *Member) waitForWitnesses(ctx context.Context, lastEntry *metapb.RaftEntryID, removedIDs ...uint64) (announcedCounter uint64) {
 	_ = m.retryUntilSuccess(ctx, "waiting for the other meta nodes to confirm this disk", func(ctx context.Context) error {
 		state := m.state.getState()
+		isRemoved := func(endpoint string) bool { return slices.Contains(removedIDs, state.PeerIDs[endpoint]) }
+		state.PeerEndpoints = slices.DeleteFunc(slices.Clone(state.PeerEndpoints), isRemoved)
+		state.LearnerEndpoints = slices.DeleteFunc(slices.Clone(state.LearnerEndpoints), isRemoved)
 		reports := m.collectReports(ctx, state.MemberID)
 		for _, report := range reports {
 			announcedCounter = max(announcedCounter, report.announcedCounter)
@@ -86,6 +90,11 @@ func (m *Member) checkWitnessesAnswered(state memberState, voterEndpoints []stri
 		return hasAnswered || state.isAbsent(endpoint) || slices.Contains(m.config.LostEndpoints, endpoint)
 	})
 	if len(awaitedEndpoints) == 0 || len(awaitedEndpoints)+1 < getQuorumSize(voterEndpoints) {
+		return nil
+	}
+	// Earlier releases recorded no absences. At the upgrade, voters that have served since their own start confirm the disk instead.
+	servingEndpoints := slices.DeleteFunc(slices.Clone(voterEndpoints), func(endpoint string) bool { return !reports[endpoint].GetVoter() })
+	if state.MemberID != 0 && state.PeerIDs == nil && len(servingEndpoints)+1 >= getQuorumSize(voterEndpoints) {
 		return nil
 	}
 	return fmt.Errorf("the meta nodes at %v may hold the only copy of committed changes: start them, or, if they are lost, restart this node with --lost-meta-endpoints",
