@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"runtime"
+	"slices"
 	"sync/atomic"
 
 	"golang.org/x/sync/semaphore"
@@ -23,19 +24,35 @@ const (
 var ErrOverloaded = errors.New("too many filters are being compiled")
 
 // The queues are separate, so that long lists of IDs delay no short filter. A short filter of direct tests needs neither.
-var largeQueue, interpretedQueue = newCompilationQueue(), newCompilationQueue()
+var largeQueue, interpretedQueues = newCompilationQueues(1)[0], newCompilationQueues(len(interpretedSizeLimits) + 1)
+
+// interpretedSizeLimits are the greatest expression sizes of interpretedQueues, except for the last.
+var interpretedSizeLimits = [...]int{maxSmallSize / 64, maxSmallSize / 8}
+
+func selectInterpretedQueue(expressionSize int) *compilationQueue {
+	index, _ := slices.BinarySearch(interpretedSizeLimits[:], expressionSize)
+	return interpretedQueues[index]
+}
 
 // compilationQueue limits the concurrency of a kind of compilation, which cannot be preempted or canceled once it runs.
 type compilationQueue struct {
-	permits *semaphore.Weighted
+	// A compilation needs one of permits, and then one of sharedPermits. The queues that share those therefore get them in rotation.
+	permits, sharedPermits *semaphore.Weighted
 	// queuedBytes includes the running compilations.
 	queuedBytes    atomic.Int64
 	maxQueuedBytes int64
 }
 
-func newCompilationQueue() *compilationQueue {
+// newCompilationQueues returns queueCount queues that share a quarter of the cores.
+func newCompilationQueues(queueCount int) (queues []*compilationQueue) {
 	concurrency := int64(min(max(runtime.GOMAXPROCS(0)/4, 1), maxCompilationCount))
-	return &compilationQueue{permits: semaphore.NewWeighted(concurrency), maxQueuedBytes: concurrency * queuedBytesPerCompilation}
+	sharedPermits := semaphore.NewWeighted(concurrency)
+	for range queueCount {
+		queues = append(queues, &compilationQueue{
+			permits: semaphore.NewWeighted(concurrency), sharedPermits: sharedPermits, maxQueuedBytes: concurrency * queuedBytesPerCompilation,
+		})
+	}
+	return queues
 }
 
 // compilation is one call of CompileContext.
@@ -55,8 +72,10 @@ func (c *compilation) acquirePermit(ctx context.Context, queue *compilationQueue
 	var err error
 	if queuedBytes := queue.queuedBytes.Add(size); c.RefusesExcess && queuedBytes > queue.maxQueuedBytes {
 		err = fmt.Errorf("%w: %d bytes of expressions exceed the limit of %d", ErrOverloaded, queuedBytes, queue.maxQueuedBytes)
-	} else {
-		err = queue.permits.Acquire(ctx, 1)
+	} else if err = queue.permits.Acquire(ctx, 1); err == nil {
+		if err = queue.sharedPermits.Acquire(ctx, 1); err != nil {
+			queue.permits.Release(1)
+		}
 	}
 	if err != nil {
 		queue.queuedBytes.Add(-size)
@@ -69,6 +88,7 @@ func (c *compilation) acquirePermit(ctx context.Context, queue *compilationQueue
 func (c *compilation) releasePermit() {
 	if c.queue != nil {
 		c.queue.queuedBytes.Add(-c.queuedSize)
+		c.queue.sharedPermits.Release(1)
 		c.queue.permits.Release(1)
 	}
 }

@@ -44,3 +44,36 @@ func TestLargeCompilationsWaitInABoundedQueue(t *testing.T) {
 	waiters.Wait()
 	require.Zero(t, largeQueue.queuedBytes.Load())
 }
+
+func TestShortInterpretedFilterPassesAFullQueueOfLongOnes(t *testing.T) {
+	// These compilations stand for long ones that run, and that wait.
+	queue, release := selectInterpretedQueue(maxSmallSize), make(chan struct{})
+	var compilations sync.WaitGroup
+	defer compilations.Wait()
+	defer close(release)
+	for range queue.maxQueuedBytes / maxSmallSize {
+		compilations.Go(func() {
+			var c compilation
+			defer c.releasePermit()
+			assert.NoError(t, c.acquirePermit(t.Context(), queue, maxSmallSize))
+			<-release
+		})
+	}
+	require.Eventually(t, func() bool { return queue.queuedBytes.Load() == queue.maxQueuedBytes }, time.Minute, time.Millisecond)
+
+	result := make(chan error, 1)
+	compilations.Go(func() {
+		_, err := CompileContext(t.Context(), fmt.Sprintf("size(key + %q) > 0", rand.Text()), Options{RefusesExcess: true})
+		result <- err
+	})
+	for range 200 {
+		select {
+		case err := <-result:
+			require.NoError(t, err)
+			return
+		case <-time.After(100 * time.Millisecond):
+			release <- struct{}{}
+		}
+	}
+	t.Fatal("the short filter has waited for 200 long ones")
+}

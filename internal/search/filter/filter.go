@@ -137,7 +137,7 @@ func (c *compilation) compileUncached(ctx context.Context, expression string) (*
 		compiled.selector = nil
 	}
 	if p.needsInterpreter {
-		if err := c.acquirePermit(ctx, interpretedQueue, len(expression)); err != nil {
+		if err := c.acquirePermit(ctx, selectInterpretedQueue(len(expression)), len(expression)); err != nil {
 			return nil, err
 		}
 		if cached, exists := c.findCached(expression); exists {

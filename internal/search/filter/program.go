@@ -100,7 +100,7 @@ func checkTypes(environment *cel.Env, parsed parsedExpression) (*cel.Ast, error)
 		return nil, fmt.Errorf("result type is %s, expected bool", checked.OutputType())
 	}
 	if len(ast.MatchDescendants(ast.NavigateAST(checked.NativeRep()), isIntegerArithmeticOnAttribute)) > 0 {
-		return nil, errors.New("arithmetic on an attribute and an integer fails on every row, because attributes are doubles in arithmetic; " +
+		return nil, errors.New("arithmetic on an attribute and an integer fails for every value up to 2^53, because those are doubles in arithmetic; " +
 			"write 2.0 for 2, or convert with int(attributes.name)")
 	}
 	return checked, nil
