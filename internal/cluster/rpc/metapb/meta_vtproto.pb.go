@@ -51,6 +51,7 @@ func (m *Node) CloneVT() *Node {
 	r.Zone = m.Zone
 	r.Capacity = m.Capacity
 	r.StorageUnreachable = m.StorageUnreachable
+	r.LogUnreachable = m.LogUnreachable
 	r.FeatureVersion = m.FeatureVersion
 	r.AddressGeneration = m.AddressGeneration
 	r.MemoryLimitBytes = m.MemoryLimitBytes
@@ -389,6 +390,9 @@ func (this *Node) EqualVT(that *Node) bool {
 		return false
 	}
 	if this.DirectoryId != that.DirectoryId {
+		return false
+	}
+	if this.LogUnreachable != that.LogUnreachable {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -828,6 +832,18 @@ func (m *Node) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.LogUnreachable {
+		i--
+		if m.LogUnreachable {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xf0
 	}
 	if len(m.DirectoryId) > 0 {
 		i -= len(m.DirectoryId)
@@ -1610,6 +1626,9 @@ func (m *Node) SizeVT() (n int) {
 	if l > 0 {
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
+	if m.LogUnreachable {
+		n += 3
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -2374,6 +2393,26 @@ func (m *Node) UnmarshalVT(dAtA []byte) error {
 			}
 			m.DirectoryId = string(dAtA[iNdEx:postIndex])
 			iNdEx = postIndex
+		case 30:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field LogUnreachable", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.LogUnreachable = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -4469,6 +4508,26 @@ func (m *Node) UnmarshalVTUnsafe(dAtA []byte) error {
 			}
 			m.DirectoryId = stringValue
 			iNdEx = postIndex
+		case 30:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field LogUnreachable", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.LogUnreachable = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
