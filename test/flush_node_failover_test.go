@@ -1,11 +1,9 @@
 package test
 
 import (
-	"context"
 	"fmt"
 	"math/rand/v2"
 	"testing"
-	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -32,24 +30,31 @@ func TestRestoreCompletesWhileOneFlushNodeCannotList(t *testing.T) {
 	}
 }
 
-func TestFlushNodeThatCannotSealLosesItsShards(t *testing.T) {
+func TestFlushNodeWithoutLogLinksLosesItsShards(t *testing.T) {
 	t.Parallel()
-	for name, injectFault := range map[string]func(*harness.Cluster){
-		"NoLogLink": func(cluster *harness.Cluster) { cluster.PartitionNodes("flush-0", "log") },
-		"OnlySegmentUploadsHang": func(cluster *harness.Cluster) {
-			cluster.AddFaults("flush-0", faults.Rule{Point: objectstore.FaultPut, Subject: ".arrow", Action: faults.Hang})
-		},
-	} {
-		t.Run(name, func(t *testing.T) {
-			t.Parallel()
-			cluster := startSmallCluster(t)
-			model := createFlushedCollections(t, cluster, "a")["a"]
-			injectFault(cluster)
-			sendRandomWrites(t, cluster, "a", rand.New(rand.NewPCG(1, 2)), model)
-			ctx, cancel := context.WithTimeout(t.Context(), 20*time.Second)
-			defer cancel()
-			_, err := cluster.Client.Flush(ctx, "a")
-			knownbug.ExpectFailure(t, func(t require.TestingT) { require.NoError(t, err) })
-		})
+	cluster := startSmallCluster(t)
+	model := createFlushedCollections(t, cluster, "a")["a"]
+	cluster.PartitionNodes("flush-0", "log")
+	sendRandomWrites(t, cluster, "a", rand.New(rand.NewPCG(1, 2)), model)
+	harness.WaitUntil(t, "a flush call succeeds", func() bool {
+		_, err := cluster.Client.Flush(newExpiringContext(t), "a")
+		return err == nil
+	})
+	// The gateway selects a random flush node for each snapshot, which needs the log's heads.
+	for index := range 6 {
+		requireCommand(t, cluster, "snapshot", "create", "a", fmt.Sprint("manual-", index))
 	}
+	requireCommand(t, cluster, "collection", "drop", "a")
+	requireCommand(t, cluster, "collection", "undrop", "a")
+	requireRows(t, cluster, "a", model)
+}
+
+func TestFlushNodeWhoseUploadsHangOnlyForSegmentKeysLosesItsShards(t *testing.T) {
+	t.Parallel()
+	cluster := startSmallCluster(t)
+	model := createFlushedCollections(t, cluster, "a")["a"]
+	cluster.AddFaults("flush-0", faults.Rule{Point: objectstore.FaultPut, Subject: ".arrow", Action: faults.Hang})
+	sendRandomWrites(t, cluster, "a", rand.New(rand.NewPCG(1, 2)), model)
+	_, err := cluster.RunCommand("flush", "a")
+	knownbug.ExpectFailure(t, func(t require.TestingT) { require.NoError(t, err) })
 }

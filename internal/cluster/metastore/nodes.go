@@ -47,11 +47,22 @@ func (r *Registration) buildRecord() *metapb.Node {
 }
 
 // SetStorageUnreachable changes that field of the record, which is stored after the next lease renewal.
-// Calls must be serial.
 func (r *Registration) SetStorageUnreachable(isUnreachable bool) {
-	if next := r.record.Load().CloneVT(); next.StorageUnreachable != isUnreachable {
-		next.StorageUnreachable = isUnreachable
-		r.record.Store(next)
+	r.updateRecord(func(record *metapb.Node) { record.StorageUnreachable = isUnreachable })
+}
+
+// SetLogUnreachable changes that field of the record, which is stored after the next lease renewal.
+func (r *Registration) SetLogUnreachable(isUnreachable bool) {
+	r.updateRecord(func(record *metapb.Node) { record.LogUnreachable = isUnreachable })
+}
+
+func (r *Registration) updateRecord(update func(*metapb.Node)) {
+	for {
+		current := r.record.Load()
+		next := current.CloneVT()
+		if update(next); next.EqualVT(current) || r.record.CompareAndSwap(current, next) {
+			return
+		}
 	}
 }
 

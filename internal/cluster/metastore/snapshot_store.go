@@ -27,7 +27,8 @@ func (r SnapshotStore) addTombstone(ctx context.Context, next *change, schema *m
 	return err
 }
 
-// ListUsableFlushNodes returns the sorted names of the live flush nodes that can write to the object store.
+// ListUsableFlushNodes returns the sorted names of the live flush nodes that can write to the object store. It omits those
+// that reach no log node, unless that leaves none.
 func (s *CatalogState) ListUsableFlushNodes() (names []string) {
 	for name, node := range s.Nodes {
 		if node.Role == metapb.RoleFlush && s.LiveNodes[name] && !node.StorageUnreachable {
@@ -35,5 +36,8 @@ func (s *CatalogState) ListUsableFlushNodes() (names []string) {
 		}
 	}
 	slices.Sort(names)
+	if connected := slices.DeleteFunc(slices.Clone(names), func(name string) bool { return s.Nodes[name].LogUnreachable }); len(connected) > 0 {
+		return connected
+	}
 	return names
 }

@@ -46,13 +46,12 @@ func (t *livenessTracker) classifyNodes(state *metastore.CatalogState, now time.
 	nodes := map[string][]placement.Node{}
 	absences := map[string]absence{}
 	// While no flush node reaches the store, a move would only discard write buffers.
-	isStorageUp := slices.ContainsFunc(listLiveNodes(state, metapb.RoleFlush), func(name string) bool {
-		return !state.Nodes[name].StorageUnreachable
-	})
+	usableFlushNodes := state.ListUsableFlushNodes()
 	for _, name := range slices.Sorted(maps.Keys(state.Nodes)) {
 		record := state.Nodes[name]
 		node := placement.Node{Name: name, Zone: record.Zone, Capacity: int(record.Capacity), Draining: state.Draining[name]}
-		if isLive := state.LiveNodes[name]; !isLive || record.StorageUnreachable && isStorageUp {
+		isUnusable := record.Role == metapb.RoleFlush && len(usableFlushNodes) > 0 && !slices.Contains(usableFlushNodes, name)
+		if isLive := state.LiveNodes[name]; !isLive || isUnusable {
 			absences[name] = t.extendAbsence(record, isLive, now)
 			node.Liveness = placement.Suspect
 			if absences[name].isDead {
