@@ -247,6 +247,11 @@ Each entry gives the finder, the symptom, the cause, the fix and its cost. An **
 | [meta-rejoin-after-replacement](meta-rejoin-after-replacement.md) | A meta node could not rejoin replaced peers | Fixed |
 | [torn-member-state](torn-member-state.md) | A kill and a power loss could tear `member.json` | Fixed |
 | [restart-script-rollback](restart-script-rollback.md) | `restart.sh` could not roll back | Fixed |
+| [meta-waits-for-gone-peer](meta-waits-for-gone-peer.md) | A meta node waited for a drained or long-dead peer | Fixed |
+| [gateway-start-on-full-volume](gateway-start-on-full-volume.md) | A gateway did not start on a full volume | Fixed |
+| [corrupt-member-state](corrupt-member-state.md) | One changed bit in `member.json` kept a meta node down | Fixed |
+| [meta-corruption-while-running](meta-corruption-while-running.md) | A running meta node served and spread a corrupt value | Fixed |
+| [replaced-node-fence](replaced-node-fence.md) | Three replacements escaped the alias fence; two cases of log nodes remain | Open |
 | [write-tickets](write-tickets.md) | An attempt that outlived the retry table was applied again | Fixed |
 | [late-filter-delete](late-filter-delete.md) | A late attempt of a delete by filter removed newer rows | Fixed |
 | [abandoned-write-fence](abandoned-write-fence.md) | A close or a lowest pending sequence did not reach every shard | Fixed |
@@ -300,6 +305,10 @@ Each entry gives the finder, the symptom, the cause, the fix and its cost. An **
 | [restore-scan-secret](restore-scan-secret.md) | A restored scan secret reordered scans during an upgrade | Fixed |
 | [drop-during-upgrade](drop-during-upgrade.md) | A drop lost writes at feature version 2 | Fixed |
 | [undrop-stalls](undrop-stalls.md) | One faulty flush node or index object stalled an undrop | Fixed |
+| [backup-short-lived-collections](backup-short-lived-collections.md) | Short-lived collections stopped every backup | Fixed |
+| [restore-outdated-alias](restore-outdated-alias.md) | A copy of a live store restored an alias's former target | Fixed |
+| [flush-node-hangs-object-transfer](flush-node-hangs-object-transfer.md) | One flush node that could not list stopped a restore | Fixed |
+| [flush-node-without-log-links](flush-node-without-log-links.md) | A flush node that reached no log node kept its shards | Fixed; uploads that hang only for segment keys are open |
 | [corrupt-upload-spool](corrupt-upload-spool.md) | A corrupt spool file was uploaded and committed | Fixed |
 | [s3-upload-confirmation](s3-upload-confirmation.md) | An upload counted as stored without a confirmation | Fixed |
 | [s3-errors-as-empty-answers](s3-errors-as-empty-answers.md) | Store errors passed for empty listings and absent objects | Fixed |
@@ -346,6 +355,8 @@ Each entry gives the finder, the symptom, the cause, the fix and its cost. An **
 | [import-overload-after-disconnection](import-overload-after-disconnection.md) | Overload ended an import after a broken connection | Fixed |
 | [import-late-batch-new-cache](import-late-batch-new-cache.md) | A batch of a killed import outlives a repetition with another cache directory | Open |
 | [extension-lost-before-load](extension-lost-before-load.md) | An extension that was collected before its publication | Fixed |
+| [extension-test-threshold](extension-test-threshold.md) | A lost extension that was not replaced, and a test at the drift threshold | Fixed |
+| [selective-filter-timeout](selective-filter-timeout.md) | A selective filter timed out after the fix of its pages | Fixed |
 | [pages-signature-columns](pages-signature-columns.md) | Pages that depended on a mirror's signature columns | Fixed |
 | [pages-after-exact-scan](pages-after-exact-scan.md) | Pages that lost the shared plan | Fixed |
 | [pages-identical-vectors](pages-identical-vectors.md) | Pages among many identical vectors | Fixed |
@@ -379,6 +390,7 @@ Each entry gives the finder, the symptom, the cause, the fix and its cost. An **
 | [update-nested-dotted-name](update-nested-dotted-name.md) | An update changed a name that its path does not read | Fixed |
 | [repeated-flags](repeated-flags.md) | A second `--set` discarded the first | Fixed |
 | [filter-compilation-admission](filter-compilation-admission.md) | Filter compilation had no admission | Fixed |
+| [compilation-queue-sizes](compilation-queue-sizes.md) | Long interpreted filters delayed the compilation of short ones | Fixed |
 | [filter-cache-memory](filter-cache-memory.md) | Cached filters retained hundreds of times their size | Fixed |
 | [filter-white-space](filter-white-space.md) | White space made compilation quadratic | Fixed |
 | [dotted-names-filter-limits](dotted-names-filter-limits.md) | Dotted names halved a filter's limits; nested ones still do | Open |
@@ -390,13 +402,15 @@ Each entry gives the finder, the symptom, the cause, the fix and its cost. An **
 | [timed-out-response-memory](timed-out-response-memory.md) | A timed-out gRPC response holds uncounted memory | Open |
 | [keys-chosen-from-scan-order](keys-chosen-from-scan-order.md) | Chosen keys slow a shard | Open |
 | [costly-searches-block-their-class](costly-searches-block-their-class.md) | Costly searches block cheap ones of their kind | Open |
+| [successor-precedence](successor-precedence.md) | Other followers delayed the return of a zone's leaderships | Open |
+| [resignation-at-overload-start](resignation-at-overload-start.md) | A healthy log node resigned in an overload | Fixed |
+| [stability-open-cases](stability-open-cases.md) | Slow recoveries of the log | Open |
+| [bursts-prolong-overload](bursts-prolong-overload.md) | Frequent bursts prolonged an overload; partly fixed | Open |
+| [refusals-after-outage](refusals-after-outage.md) | Inserts were refused after an outage; partly fixed | Open |
+| [surge-onset](surge-onset.md) | The start of a surge is not limited | Open |
+| [relay-restarts](relay-restarts.md) | Large messages restarted on slow links; partly fixed | Open |
 | [abandoned-filter-delete](abandoned-filter-delete.md) | Closing a producer does not fence its delete by filter | Open |
-| [bursts-prolong-overload](bursts-prolong-overload.md) | Frequent bursts prolonged an overload | Open |
 | [iam-response-validation](iam-response-validation.md) | The check of S3 responses refused IAM credentials | Fixed |
 | [late-attempt-of-resend](late-attempt-of-resend.md) | A late attempt of a resend outlives the first call's entry | Open |
-| [refusals-after-outage](refusals-after-outage.md) | Inserts were refused for seconds after an outage | Open |
-| [relay-restarts](relay-restarts.md) | A return from a relay restarted a large message | Fixed |
 | [scheduler-thread-limit](scheduler-thread-limit.md) | A job at the thread limit blocked the jobs that held the threads | Fixed |
-| [stability-open-cases](stability-open-cases.md) | Slow recoveries of the log | Fixed |
-| [surge-onset](surge-onset.md) | The start of a surge is not limited | Open |
 | [ticket-former-target](ticket-former-target.md) | A write ticket sent new writes to an alias's former target | Fixed |
