@@ -14,6 +14,7 @@ import (
 
 	"github.com/gunnarsen-visual/veclog/client"
 	"github.com/gunnarsen-visual/veclog/internal/admin/devcluster"
+	"github.com/gunnarsen-visual/veclog/internal/format/manifest"
 	"github.com/gunnarsen-visual/veclog/test/harness"
 )
 
@@ -105,9 +106,12 @@ func TestStoredDataDirectoriesOpen(t *testing.T) {
 }
 
 func verifyArchive(t *testing.T, archive []byte) *harness.Cluster {
+	// A flush node seals overdue rows as soon as it starts, so a second copy shows which rows the archive had sealed.
+	archivedStore := filepath.Join(harness.ExtractArchive(t, archive), "objects")
 	cluster := harness.StartCluster(t, devcluster.Config{DataDirectory: harness.ExtractArchive(t, archive)})
 	schema, err := cluster.Client.DescribeCollection(t.Context(), archivedSchema.Name)
 	require.NoError(t, err)
+	collectionID := schema.ID
 	schema.ID = ""
 	require.Equal(t, archivedSchema, schema)
 	model := map[string]client.Row{}
@@ -118,7 +122,12 @@ func verifyArchive(t *testing.T, archive []byte) *harness.Cluster {
 	shards, err := cluster.Client.ListShards(t.Context(), schema.Name)
 	require.NoError(t, err)
 	for _, shard := range shards {
-		require.True(t, 0 < shard.Checkpoint && shard.Checkpoint < shard.Head, "expected sealed and unflushed rows in %+v", shard)
+		var sealedEnd uint64
+		for _, id := range manifest.ParseListing(listMatches(t, archivedStore, fmt.Sprintf("%s%s/%04d/*", manifest.CollectionsPrefix, collectionID, shard.Index))).Segments {
+			sealedEnd = max(sealedEnd, id.End)
+		}
+		require.True(t, 0 < sealedEnd && sealedEnd < shard.Head, "expected sealed rows through %d and unflushed rows in %+v", sealedEnd, shard)
+		require.GreaterOrEqual(t, shard.Checkpoint, sealedEnd)
 	}
 
 	resendArchivedRequests(t, cluster.Client)
