@@ -211,6 +211,7 @@ An entry is **current** if its decision still holds, **superseded** if a later o
 | [code-review](code-review.md) | Six reviews against the invariants | Current |
 | [index-review](index-review.md) | A review of the index | Current |
 | [caveats](caveats.md) | The manual's warnings, read as bugs | Current |
+| [untried-leads](untried-leads.md) | Suspects that nobody has reproduced | Current |
 | [gateway-split](gateway-split.md) | Dividing the gateway's largest type | Current |
 | [layout](layout.md) | Grouping packages by role | Current |
 

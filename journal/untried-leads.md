@@ -1,0 +1,68 @@
+# Suspects that nobody has reproduced
+
+Independent tests (model-run) and the authors of fixes noted these. Most come from reading the code, so reproduce one before fixing it, and then remove its line.
+
+## The log
+
+- `hasConfirmedMajorities` ignores a move's further sources, so a drop can count a learner.
+- A leader without meta nodes may add a drained node again, from its outdated placement.
+- The consumers' check for reassigned positions sees nothing below a checkpoint.
+- Log time stops while a group is down, so frequent restarts may keep a retry table full. Seen once, for 150 s.
+- One producer sequence that is reused for keys of other shards is accepted. Seen once.
+- Beside one broken link between log nodes, a restarted end stayed unready for 45 s; with a hung leader disk too, strong reads failed for 73 s. Each seen once.
+- Repair targets are chosen without regard to free space. A full volume of an earlier release, or a large quarantine, needs space from outside.
+- A voter that drops appends for lack of space, or a replacement under a new name, may be ready too early.
+- A peer with a hung disk still answers probes, and stopping all nodes at once can leave some without a record of their clean stop. Either could make a restart wait.
+- `TestSmallDiskLosesLeadershipAndStopsOnlyAStalledShard` fails at seed 173, which CI does not run.
+- `TestAcknowledgementRequiresSyncOnMajority` once timed out while waiting for responsive nodes, at a load average of 100.
+
+## Meta nodes and fences
+
+- etcd's `meta`, `members` and `lease` buckets have no checksum.
+- A gateway that stops without meta nodes cannot record that, and its record then stays.
+- A `--lost-meta-endpoints` that stays configured also exempts a later node at that endpoint.
+- A meta node that dies between its promotion and its registration cannot be drained. A move of all meta nodes does not wait for nodes without a lease.
+- `restart.sh` waits an hour for a drained pod. It has run only against a mock.
+- While an alias switches back, a lagging gateway ignores the new target's token.
+
+## Writes and clients
+
+- `fenceSequences` ignores a refusal for overload, and the clients do not repeat that fence.
+- A key's reservation lasts up to 30 s, which can exceed the timeout of an insert.
+- If the probe of an invalid update is refused, other shards are written, and the retry reports invalid input.
+- Conditions are evaluated without a limit on concurrency. Reservations count neither converted vectors nor JSON nulls.
+- In Go, `FAILED_PRECONDITION` matches no sentinel error, and `WithPositions("")` is invalid although an error's position can be empty.
+- A dropped collection cannot be purged while its name is an alias. A purge with `keep_live` erases the snapshots from before an undrop or a recovery.
+
+## Backup, restore and recovery
+
+- Repeating a restore after the flush nodes completed it fails with a conflict. A second undrop replaces the first one's `request_id`.
+- `restoreAliases` can switch an alias that is created between its listing and its call.
+- A late PUT of an earlier setting can bring back a dropped index or schedule.
+- `checkStillAbsent` ignores a returned node whose WAL is quarantined. A third quarantine deletes the first, even without a quorum.
+- A gateway of 0daf24f can drop a collection that a recovery has fenced.
+- A backup during a long `undrop --as` has the collection under neither name. Backups of over 15 minutes have not run.
+- `PublishReplacement` frees a name without waiting for the log groups.
+- A corrupt `cluster.json` prevents the restore of an intact store. Listing a directory store deletes temporary files, also in a restore's source.
+- A drained flush node still gets restores, drops and schedules.
+
+## Storage, import and export
+
+- A hung cache disk blocks a query node's placement changes. A flush node's `/readyz` ignores its store.
+- An exhausted S3 quota is not recognized as a full store. The checks of S3 responses have run only on mocks and SeaweedFS.
+- Erasure and the grace period use wall clock times, which skew shifts.
+- Arrow and JSON Lines exports, and import's temporary copy of an object, have no checksum.
+- An import without keys ends on a refused read. `s3://b/data/` is ambiguous beside an object `data`.
+- A pandas period inside a struct is imported as a number. Decimal and timestamp partitions of PyArrow and DuckDB stay text.
+
+## Searches and filters
+
+- Recall before the first calibration, the 1.8% of keyword queries below 0.5, and the few samples of large collections were measured earlier, and have no test.
+- After a restart, a topic with under 3% of the rows may get no extension.
+- A node that follows a plan can become exact depending on how sets share a call, above about 16,000 near-duplicates in each.
+- Concurrent searches with the same new 1 MB filter can be refused, although one compilation would serve all. Seen once.
+- `--filter ""` on a read or an export means no filter.
+
+## Never tested
+
+Torn sectors; power loss with an index or on S3; 4,096 shards; corrupt extensions; hard memory limits; steps of the wall clock on real nodes; the status page in a browser, by an independent test.
