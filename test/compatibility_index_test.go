@@ -46,7 +46,7 @@ func writeIndexedCollection(t *testing.T, cluster *harness.Cluster) {
 	insertRows(t, cluster.Client, collection.Name, rows[archivedIndexedRowCount:]...)
 }
 
-func verifyIndexedCollection(t *testing.T, cluster *harness.Cluster) {
+func verifyIndexedCollection(t *testing.T, cluster *harness.Cluster, archive []byte) {
 	name := archivedIndexedSchema.Name
 	rows, keys := buildArchivedIndexedRows()
 	require.Equal(t, rows, getRows(t, cluster.Client, name, keys...))
@@ -62,8 +62,9 @@ func verifyIndexedCollection(t *testing.T, cluster *harness.Cluster) {
 		require.Equal(t, row.Key, searchHits(t, cluster.Client, name, client.Query{Vector: row.Vector, TopK: 1})[0].Key)
 	}
 
+	// The running cluster may have sealed the remaining rows, which are overdue.
 	output, err := harness.RunCommand(t, "restore", "--address", cluster.SelectNodes("gateway")[0].GRPCAddress,
-		"--from", cluster.GetObjectStoreURL(), "--collection", name, "--as", "restored")
+		"--from", copyStore(t, filepath.Join(harness.ExtractArchive(t, archive), "objects")), "--collection", name, "--as", "restored")
 	require.NoError(t, err)
 	require.Contains(t, output, "complete as of")
 	require.Equal(t, rows[:archivedIndexedRowCount], getRows(t, cluster.Client, "restored", keys...))

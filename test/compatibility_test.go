@@ -83,7 +83,7 @@ func TestNewDataDirectoryArchiveOpens(t *testing.T) {
 	}
 	writeIndexedCollection(t, cluster)
 	archive := cluster.ArchiveDataDirectory()
-	verifyIndexedCollection(t, verifyArchive(t, archive))
+	verifyIndexedCollection(t, verifyArchive(t, archive), archive)
 	if *archiveOutput != "" {
 		require.NoError(t, os.WriteFile(*archiveOutput, archive, 0o666))
 	}
@@ -99,7 +99,7 @@ func TestStoredDataDirectoriesOpen(t *testing.T) {
 			archive, err := os.ReadFile(path)
 			require.NoError(t, err)
 			if cluster := verifyArchive(t, archive); !strings.HasPrefix(filepath.Base(path), "format-1") {
-				verifyIndexedCollection(t, cluster)
+				verifyIndexedCollection(t, cluster, archive)
 			}
 		})
 	}
