@@ -9,3 +9,5 @@
 **Fix.** A get reserves the estimate of all its rows, and allows each node the share of its keys. A get whose rows exceed the estimate therefore repeats sooner. Searches and the reads of conditional writes keep the earlier rule.
 
 **Test.** `TestGetReservesWhatAllQueryNodesMayReturn`.
+
+The first version computed a call's share on that call's goroutine, which the race detector reported under load.

@@ -77,7 +77,11 @@ func TestGetReservesWhatAllQueryNodesMayReturn(t *testing.T) {
 	}
 	var callCount atomic.Int64
 	gateway.setFaults(fakeFaults{interceptCall: func(ctx context.Context, _ string, call any) error {
-		get, reservedSize := call.(*querypb.GetRequest), gateway.GetUsedBytes("Get")
+		get, isGet := call.(*querypb.GetRequest)
+		if !isGet {
+			return nil // A slow call causes a probe.
+		}
+		reservedSize := gateway.GetUsedBytes("Get")
 		allowedRowSize := int(get.Selection.ReservedResponseSize) / len(get.Keys)
 		if ctx.Err() == nil {
 			callCount.Add(1)

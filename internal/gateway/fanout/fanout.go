@@ -53,7 +53,9 @@ type Query[Response queryResponse] struct {
 	Shards []uint32
 	// Rows is nil for a read that returns no rows.
 	Rows *RowReservation
-	Send SendFunc[Response]
+	// countKeys is nil unless the read is a get.
+	countKeys func(shards []uint32) int
+	Send      SendFunc[Response]
 	// UsesIndex is true for a search that query nodes are expected to answer from their inverted lists. Its QueryHash
 	// is the same for all its pages.
 	UsesIndex bool
@@ -207,6 +209,9 @@ func (f *fanOut[Response]) startCalls(ctx context.Context, now time.Time) {
 			ReturnsPlan:          f.tracker.phase.planningSet != nil,
 			Plan:                 f.tracker.phase.plan,
 			ReservedResponseSize: f.query.Rows.getAllowedSize(),
+		}
+		if f.query.countKeys != nil {
+			selection.ReservedResponseSize = f.query.Rows.getAllowedShare(f.query.countKeys(call.shards))
 		}
 		f.reader.goroutines.Go(func() {
 			response, err := f.sendCall(callContext, call, send, selection)

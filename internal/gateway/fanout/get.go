@@ -18,12 +18,17 @@ func (r *Reader) GetRows(ctx context.Context, plan *Plan, reservation *RowReserv
 	}
 	return ReadShards(ctx, r, plan, Query[*querypb.GetResponse]{
 		Shards: slices.Sorted(maps.Keys(keysByShard)), Rows: reservation,
+		countKeys: func(shards []uint32) (keyCount int) {
+			for _, shardIndex := range shards {
+				keyCount += len(keysByShard[shardIndex])
+			}
+			return keyCount
+		},
 		Send: func(ctx context.Context, client querypb.QueryClient, selection *querypb.Selection) (*querypb.GetResponse, error) {
 			request := &querypb.GetRequest{Selection: selection, OmitVectors: omitVectors}
 			for _, shardIndex := range selection.Shards {
 				request.Keys = append(request.Keys, keysByShard[shardIndex]...)
 			}
-			selection.ReservedResponseSize = reservation.getAllowedShare(len(request.Keys))
 			return client.Get(ctx, request)
 		},
 	})
