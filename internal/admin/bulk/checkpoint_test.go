@@ -13,6 +13,7 @@ import (
 
 	"github.com/gunnarsen-visual/veclog/client"
 	"github.com/gunnarsen-visual/veclog/internal/admin/rowfile"
+	"github.com/gunnarsen-visual/veclog/internal/base/knownbug"
 )
 
 func TestResumptionRewritesRowsThatAreNoLongerStored(t *testing.T) {
@@ -142,4 +143,16 @@ func TestResumptionDoesNotDrainAPipe(t *testing.T) {
 	inserter, err := importInputs(t, options, path, pipePath)
 	require.NoError(t, err)
 	require.Contains(t, inserter.components, "piped")
+}
+
+func TestResumptionRewritesRowsIfOnlyOneSampleKeyIsStored(t *testing.T) {
+	inserter, directory, runImport := prepareResumableImport(t)
+	writeFile(t, directory+"/0.jsonl", formatLines(1000, 1000))
+	writeFile(t, directory+"/1.jsonl", formatLine("b", 7)+"invalid")
+	require.ErrorContains(t, runImport(), "Rows written: 1001")
+	inserter.components = map[string]float32{"0": 0}
+	writeFile(t, directory+"/1.jsonl", formatLine("b", 2))
+	require.NoError(t, runImport())
+	rowCount := len(inserter.components)
+	knownbug.ExpectFailure(t, func(t require.TestingT) { require.Equal(t, 1001, rowCount) })
 }

@@ -10,6 +10,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/gunnarsen-visual/veclog/client"
+	"github.com/gunnarsen-visual/veclog/internal/base/knownbug"
 )
 
 func writeFiles(t *testing.T, contentsByPath map[string]string) (directory string) {
@@ -284,4 +285,13 @@ func TestUnfinishedJobDoesNotBlockAnotherDirectory(t *testing.T) {
 		require.NoError(t, err)
 		require.Len(t, rows, 1)
 	}
+}
+
+func TestMetadataWithANestedVectorIsSkipped(t *testing.T) {
+	directory := writeFiles(t, map[string]string{"a.jsonl": formatLine("a"), "manifest.json": `[{"key": "a.jsonl", "shapes": {"vector": [10, 2]}}]`})
+	rows, err := readPath(directory, ReadOptions{})
+	knownbug.ExpectFailure(t, func(t require.TestingT) {
+		require.NoError(t, err)
+		require.Len(t, rows, 1)
+	})
 }

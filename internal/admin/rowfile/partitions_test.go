@@ -7,6 +7,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/gunnarsen-visual/veclog/internal/base/knownbug"
 	"github.com/gunnarsen-visual/veclog/internal/format/attributeschema"
 )
 
@@ -87,4 +88,11 @@ func TestNumericPandasPartitionHasOneType(t *testing.T) {
 			require.Equal(t, expected, values)
 		}
 	}
+}
+
+func TestPartitionAboveTheSuccessMarkerOfAJobApplies(t *testing.T) {
+	directory := writeFiles(t, map[string]string{"p=1/out/a.jsonl": formatLine("a"), "p=1/out/_SUCCESS": ""})
+	values, err := readPartitionValues(t, filepath.Join(directory, "p=1/out/a.jsonl"), attributeschema.Any)
+	require.NoError(t, err)
+	knownbug.ExpectFailure(t, func(t require.TestingT) { require.Equal(t, []any{json.Number("1")}, values) })
 }
