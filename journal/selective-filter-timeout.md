@@ -23,3 +23,4 @@ The first attempt of the search has already shown that scattered reads do not su
 | `matches` | 4.3-5.3 s (11-14 s) | 4.7-6.8 s (18-21 s) |
 
 The pass evaluates the filter on every row that the attribute indexes allow. The exact scan skipped rows that were too distant, which should be cheaper for a costly filter with thousands of matches. That case was not measured.
+Such a search [can time out](prefilter-evaluates-all-rows.md).

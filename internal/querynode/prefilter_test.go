@@ -6,11 +6,13 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/gunnarsen-visual/veclog/internal/base/knownbug"
 	"github.com/gunnarsen-visual/veclog/internal/cluster/rpc/querypb"
 	"github.com/gunnarsen-visual/veclog/internal/format/attributes"
 	"github.com/gunnarsen-visual/veclog/internal/format/record"
 	"github.com/gunnarsen-visual/veclog/internal/querynode/postings"
 	"github.com/gunnarsen-visual/veclog/internal/querynode/replica"
+	"github.com/gunnarsen-visual/veclog/internal/querynode/scheduler"
 	"github.com/gunnarsen-visual/veclog/internal/search/attributeindex"
 	"github.com/gunnarsen-visual/veclog/internal/search/vector"
 )
@@ -53,4 +55,38 @@ func TestPrefilterSelectsTheMatchesOutsideFullGroups(t *testing.T) {
 	canceled, cancel := context.WithCancel(t.Context())
 	cancel()
 	require.ErrorIs(t, rows.selectRows(canceled), context.Canceled)
+}
+
+// The evaluations of a costly filter on all rows can exceed the deadline (journal/prefilter-evaluates-all-rows.md).
+func TestPrefilterDoesNotEvaluateMostRowsOfAFilterWithManyMatches(t *testing.T) {
+	const rowCount = 300
+	f := newFixture(t).startNode()
+	for id := range rowCount {
+		encoded, err := attributes.EncodeMap(map[string]any{"id": id})
+		require.NoError(t, err)
+		f.appendRow(record.Row{Key: []byte(makeKey(0, id)), Vector: vector.AsBytes(makeVector(float32(id))), Attributes: encoded})
+	}
+	require.Contains(t, f.getCoveredShards(f.selectHeads(testTimeout)), uint32(0))
+	view, _, _ := f.getShard(0).acquireView(nil)
+	defer view.Release()
+	require.EqualValues(t, rowCount, view.LiveRowCount())
+	filter, err := compileRowFilter(t.Context(), "int(attributes.id) % 10 == 0")
+	require.NoError(t, err)
+	require.Nil(t, filter.getSelector(), "only an evaluation of the filter may exclude a row")
+
+	rows := prefilter{node: f.node, views: []*postings.ShardView{{View: &view}}, filter: filter}
+	job := f.node.cores.StartJob(t.Context(), rows.class)
+	defer job.Finish()
+	require.NoError(t, job.Run(func(core *scheduler.Core) {
+		err = rows.attachToListQuery(t.Context(), core, &postings.Query{Vector: makeVector(0), TopK: 1})
+	}))
+	require.NoError(t, err)
+	rejectedCount := 0
+	for id := range rowCount {
+		if !rows.views[0].SelectedRows.MayContain(uint64(id + 1)) {
+			require.NotZero(t, id%10, "the matching id %d is excluded", id)
+			rejectedCount++
+		}
+	}
+	knownbug.ExpectFailure(t, func(t require.TestingT) { require.Less(t, rejectedCount, rowCount/2) })
 }
