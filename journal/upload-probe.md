@@ -6,10 +6,8 @@
 
 **Cause.** The probe was a 26-byte PUT of an existing key, and status 412 counted as success. It tested no read either.
 
-**Fix.** After a failed seal, the node counts as without storage until a seal or a probe object of that size is stored. The probe also reads.
+**Open; the fix was undone.** After a failed seal, a node counted as without storage until it had stored a probe of that size. That caused [a permanent outage](upload-probe-never-passes.md) and [stopped expiry](full-store-stops-expiry.md) in plain use. Only the read probe remains.
 
 **Rejected.** Judging by real seals alone. A node without shards has none, so it would never get shards back, or would get them back while still broken.
 
-**Test.** `TestUploadProbeHasTheSizeOfTheFailedSeal`, `TestStorageProbeFailsWithoutReads`, `TestFlushNodeThatWritesOnlySmallObjectsLosesItsShardsUntilItRecovers`.
-
-**Cost.** At most one more upload at a time for each node, only while its seals fail and small requests succeed.
+**Test.** `TestStorageProbeFailsIfOnlySmallUploadsSucceed` (expected failure), `TestStorageProbeFailsWithoutReads`.

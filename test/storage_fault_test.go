@@ -46,21 +46,22 @@ func TestQueryNodeIsNotReadyUntilAFailedLoadSucceeds(t *testing.T) {
 	collection.VerifyHistory()
 }
 
-func TestFlushNodeThatWritesOnlySmallObjectsLosesItsShardsUntilItRecovers(t *testing.T) {
+func TestSnapshotSucceedsAfterACollectionWithFailingSealsIsPurged(t *testing.T) {
 	t.Parallel()
-	cluster := harness.StartCluster(t, devcluster.Config{MetaNodeCount: 1, ExtraFlags: map[string][]string{"meta": {"--replacement-delay=2s"}}})
-	collection := cluster.CreateCollection(client.Collection{})
-	cluster.AddFaults("flush-0", faults.Rule{Point: objectstore.FaultPut, Subject: "seal-", Action: faults.Fail},
-		faults.Rule{Point: objectstore.FaultPut, Subject: "upload-probe-", Action: faults.Fail})
-	collection.InsertKeys(0, 1000)
-	collection.Flush()
-	cluster.WaitForMetricIncrease("flush-0", "veclog_flush_failures_total", 2)
-	waitForFlushOwnership(t, collection, "flush-0", false)
-
-	cluster.ClearFaults("flush-0")
-	waitForFlushOwnership(t, collection, "flush-0", true)
-	require.NoFileExists(t, filepath.Join(cluster.DataDirectory, "objects", "upload-probe-flush-0"))
-	collection.VerifyHistory()
+	cluster := harness.StartCluster(t, devcluster.Config{MetaNodeCount: 1})
+	large := cluster.CreateCollection(client.Collection{Name: "large", SealInterval: time.Second})
+	nodeNames := []string{"flush-0", "flush-1"}
+	for _, name := range nodeNames {
+		// A probe of the seal's size would fail as the seal does.
+		cluster.AddFaults(name, faults.Rule{Point: objectstore.FaultPut, Subject: "seal-", Action: faults.Fail},
+			faults.Rule{Point: objectstore.FaultPut, Subject: "upload-probe-", Action: faults.Fail})
+	}
+	large.InsertKeys(0, 1000)
+	for _, name := range nodeNames {
+		cluster.WaitForMetricIncrease(name, "veclog_flush_failures_total", 20)
+	}
+	require.NoError(t, cluster.Client.PurgeCollection(t.Context(), large.Name, ""))
+	requireCommand(t, cluster, "snapshot", "create", cluster.CreateCollection(client.Collection{}).Name)
 }
 
 func TestPurgeFreesAFullStore(t *testing.T) {

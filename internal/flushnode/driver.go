@@ -112,9 +112,6 @@ func (d *epochDriver) sealIfPausedLocked(now time.Time) time.Time {
 func (d *epochDriver) runAction(ctx context.Context, action *shardowner.Action) {
 	w := d.worker
 	err := w.node.executeAction(ctx, action)
-	if action.Kind == shardowner.Upload && ctx.Err() == nil {
-		w.node.storage.recordUpload(action.Size, err)
-	}
 	if err != nil {
 		w.node.reportFailure(ctx, string(action.Kind), w.id.String(), err)
 	} else if seal, visitRows := action.GetUploadedSeal(); visitRows != nil {

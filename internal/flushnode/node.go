@@ -89,7 +89,7 @@ func Run(ctx context.Context, runtime *node.Runtime, config Config) error {
 		uploadPermits:     semaphore.NewWeighted(int64(config.UploadConcurrency)),
 		compactionConfig:  config.buildCompactionConfig(runtime.MemoryLimit, runtime.DataDirectory),
 		dropCleanupNeeded: wait.NewSignal(),
-		storage:           &storageMonitor{nodeName: runtime.Name, store: store, options: storeOptions, probeNeeded: wait.NewSignal()},
+		storage:           &storageMonitor{store: store, options: storeOptions, probeNeeded: wait.NewSignal()},
 		failureLog:        rate.NewLimiter(1, 10),
 		workers:           map[shard.ID]*shardWorker{},
 	}

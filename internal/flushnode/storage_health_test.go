@@ -1,12 +1,12 @@
 package flushnode
 
 import (
-	"context"
 	"net/http"
 	"testing"
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/gunnarsen-visual/veclog/internal/base/knownbug"
 	"github.com/gunnarsen-visual/veclog/internal/storage/objectstore"
 	"github.com/gunnarsen-visual/veclog/internal/storage/objectstore/s3test"
 )
@@ -21,21 +21,19 @@ func startStorageMonitor(t *testing.T, isRefused func(*http.Request) bool) (*sto
 		}
 		return s3test.NoFault
 	})
-	return &storageMonitor{nodeName: "flush-0", store: store}, server
+	return &storageMonitor{store: store}, server
 }
 
-func TestUploadProbeHasTheSizeOfTheFailedSeal(t *testing.T) {
-	const bodyLimit = 4 * minUploadProbeSize
+func TestStorageProbeFailsIfOnlySmallUploadsSucceed(t *testing.T) {
+	const bodyLimit = 256 << 10
 	monitor, server := startStorageMonitor(t, func(request *http.Request) bool { return request.ContentLength > bodyLimit })
-	monitor.recordUpload(bodyLimit+1, context.DeadlineExceeded)
-	monitor.recordUpload(bodyLimit, nil)
-	require.NoError(t, monitor.probeAccess(t.Context()))
-	for range 2 {
-		require.Error(t, monitor.probeUpload(t.Context()))
-	}
+	err := objectstore.CreateFromBytes(t.Context(), monitor.store, "segment", make([]byte, bodyLimit+1))
+	require.Error(t, err)
+	monitor.recordFailure(err)
+	err = monitor.probeAccess(t.Context())
+	knownbug.ExpectFailure(t, func(t require.TestingT) { require.Error(t, err) })
 	server.SetFaults(nil)
-	require.NoError(t, monitor.probeUpload(t.Context()))
-	require.Zero(t, monitor.failedUploadSize)
+	require.NoError(t, monitor.probeAccess(t.Context()))
 }
 
 func TestStorageProbeFailsWithoutReads(t *testing.T) {

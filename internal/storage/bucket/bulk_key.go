@@ -4,5 +4,5 @@ import "strings"
 
 // IsBulkKey is true for segments, index objects and upload probes.
 func IsBulkKey(key string) bool {
-	return strings.HasSuffix(key, ".arrow") || strings.Contains(key, "/index/") || strings.HasPrefix(key, uploadProbePrefix)
+	return strings.HasSuffix(key, ".arrow") || strings.Contains(key, "/index/")
 }

@@ -5,7 +5,6 @@ import (
 	"crypto/rand"
 	"errors"
 	"fmt"
-	"io"
 
 	"github.com/gunnarsen-visual/veclog/internal/cluster/feature"
 	"github.com/gunnarsen-visual/veclog/internal/format/manifest"
@@ -17,7 +16,6 @@ const (
 	// upgradedIdentityKey holds the identity in recordsFormatVersion if identityKey, which is immutable, has an older one.
 	upgradedIdentityKey = "cluster-v2.json"
 	probeKey            = "create-probe"
-	uploadProbePrefix   = "upload-probe-"
 )
 
 // Identity pairs a bucket with one cluster.
@@ -162,17 +160,6 @@ func ProbeWrite(ctx context.Context, store objectstore.Store) error {
 		return err
 	}
 	return nil
-}
-
-// ProbeUpload returns nil if the store accepts an object of size bytes. Each node has its own key, which the next probe
-// overwrites if this one cannot delete it.
-func ProbeUpload(ctx context.Context, store objectstore.Store, nodeName string, size int64) error {
-	key := uploadProbePrefix + nodeName
-	defer func() { _ = store.Delete(ctx, key) }()
-	return store.Replace(ctx, key, func(output io.Writer) error {
-		_, err := io.CopyN(output, rand.Reader, size)
-		return err
-	})
 }
 
 // createProbe writes random content, because a store takes an equal object for the result of its own repeated request.

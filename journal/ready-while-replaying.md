@@ -1,0 +1,9 @@
+# A query node is ready while it replays the log
+
+**Found by** an independent test of the storage fixes (model-run).
+
+**Symptom.** With a backlog of 18 million writes, a node was ready after 5.2 s, and a get failed in the rolling restart.
+
+**Cause.** `catchUpTimeout` applies even while the log is available.
+
+**Open.** No fix was attempted.
