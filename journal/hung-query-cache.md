@@ -7,3 +7,5 @@
 **Cause.** `applyAssignment` waits for a canceled loader without a timeout, and readiness checks only the applied assignment.
 
 **Open.** No fix was attempted.
+
+**Test.** `TestNodeLoadsNewShardsOrIsNotReadyWhileALoaderHangs` (expected failure). It blocks the stop of a loader, not a real disk.

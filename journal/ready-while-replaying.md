@@ -7,3 +7,5 @@
 **Cause.** `catchUpTimeout` applies even while the log is available.
 
 **Open.** No fix was attempted.
+
+**Test.** `TestNodeIsNotReadyDuringALongReplay` (expected failure).

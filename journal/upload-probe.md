@@ -11,3 +11,5 @@
 **Rejected.** Judging by real seals alone. A node without shards has none, so it would never get shards back, or would get them back while still broken.
 
 **Test.** `TestStorageProbeFailsIfOnlySmallUploadsSucceed` (expected failure), `TestStorageProbeFailsWithoutReads`.
+
+**Other routes, also open.** Even with that probe, an independent test of the storage fixes (model-run) saw a node keep its shards, and erasure stop, if it could not write below `collections/`, if only its compactions were refused, or if its spool disk hung during a compaction, which has no timeout. The last shows in neither status nor metrics, and has no test.
