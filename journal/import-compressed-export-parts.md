@@ -6,6 +6,8 @@
 
 **Cause.** `verifyParts` compares names with the extension of the compression.
 
-**Status: open.** No fix was built. The comparison would have to ignore that extension.
+**Fix.** The complete set of parts is also accepted without compression, or with one other compression. The error no longer advises removing a part. The cost is up to four more passes over the names after a mismatch.
 
-**Test.** `TestPartsCompressedAfterTheExportAreRead` is expected to fail.
+**Still open.** A decompressed copy beside its original, as after `gunzip -k`, is refused: by name it could be a part of another export.
+
+**Test.** `TestPartsCompressedAfterTheExportAreRead` shows the fix. `TestDecompressedCopyOfAnExportPartIsRead` is expected to fail.

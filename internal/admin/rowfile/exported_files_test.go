@@ -32,6 +32,20 @@ func TestExportedFileGainsNoPartitionColumn(t *testing.T) {
 func TestPartsCompressedAfterTheExportAreRead(t *testing.T) {
 	const name = "part-00000.jsonl.gz"
 	rows, err := readPath(writeFiles(t, map[string]string{name: encodeExportedRow(t, name), "_parts_jsonl-1": "", SuccessMarker: ""}), ReadOptions{})
+	require.NoError(t, err)
+	require.Len(t, rows, 1)
+	require.NoError(t, verifyExportParts([]string{"_parts_jsonl_gz-1", "part-00000.jsonl"}))
+	require.Error(t, verifyExportParts([]string{"_parts_jsonl-2", name}))
+	require.Error(t, verifyExportParts([]string{"_parts_jsonl-1", name, "part-00000.jsonl"}))
+	require.Error(t, verifyExportParts([]string{"_parts_jsonl-1", name, "part-00001.jsonl.gz"}))
+}
+
+func TestDecompressedCopyOfAnExportPartIsRead(t *testing.T) {
+	const name = "part-00000.jsonl"
+	directory := writeFiles(t, map[string]string{
+		name: encodeExportedRow(t, name), name + ".gz": encodeExportedRow(t, name+".gz"), "_parts_jsonl_gz-1": "", SuccessMarker: "",
+	})
+	rows, err := readPath(filepath.Join(directory, name), ReadOptions{})
 	knownbug.ExpectFailure(t, func(t require.TestingT) {
 		require.NoError(t, err)
 		require.Len(t, rows, 1)

@@ -135,18 +135,31 @@ func checkParentJobOutput(ctx context.Context, files fileSystem, directory strin
 // verifyExportParts returns an error if names has manifests, but not exactly the parts of one of them.
 func verifyExportParts(names []string) (err error) {
 	for _, manifest := range ParseExportManifests(names) {
-		if err = manifest.verifyParts(names); err == nil {
-			break
+		if err = manifest.verifyParts(names); err == nil || manifest.hasRecompressedParts(names) {
+			return nil
 		}
 	}
 	return err
+}
+
+// hasRecompressedParts reports whether names has exactly the parts of m, all uncompressed or all with one compression.
+func (m ExportManifest) hasRecompressedParts(names []string) bool {
+	if extension := path.Ext(m.NameSuffix); compressionsByExtension[extension] != nil {
+		m.NameSuffix = strings.TrimSuffix(m.NameSuffix, extension)
+	}
+	for extension := range compressionsByExtension {
+		if (ExportManifest{m.PartCount, m.NameSuffix + extension}).verifyParts(names) == nil {
+			return true
+		}
+	}
+	return m.verifyParts(names) == nil
 }
 
 func (m ExportManifest) verifyParts(names []string) error {
 	isPresent := map[string]bool{}
 	for _, name := range names {
 		if !m.HasPart(name) && exportPartPattern.MatchString(name) && !metadataFilePattern.MatchString(name) {
-			return fmt.Errorf("the marker %q does not list %q, so that part is not from the same export; remove the part, or remove the marker to import all files", m.FormatMarkerName(), name)
+			return fmt.Errorf("the marker %q does not list %q, so that part was renamed or is from another export; restore its name, move it out of the directory, or remove the marker to import all files", m.FormatMarkerName(), name)
 		}
 		isPresent[name] = true
 	}
