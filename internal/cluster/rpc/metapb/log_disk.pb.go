@@ -126,8 +126,10 @@ type LogExclusions struct {
 	// Set by a clean stop: a disk with this store ID and sync counter holds all that the node has acknowledged.
 	StoppedStoreId     uint64 `protobuf:"fixed64,3,opt,name=stopped_store_id,json=stoppedStoreId,proto3" json:"stopped_store_id,omitempty"`
 	StoppedSyncCounter uint64 `protobuf:"varint,4,opt,name=stopped_sync_counter,json=stoppedSyncCounter,proto3" json:"stopped_sync_counter,omitempty"`
-	unknownFields      protoimpl.UnknownFields
-	sizeCache          protoimpl.SizeCache
+	// The groups to which an exclusion does not apply, because their other voters have not reported those entries.
+	UncoveredGroups []*LogExclusions_UncoveredGroup `protobuf:"bytes,6,rep,name=uncovered_groups,json=uncoveredGroups,proto3" json:"uncovered_groups,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *LogExclusions) Reset() {
@@ -195,6 +197,73 @@ func (x *LogExclusions) GetStoppedSyncCounter() uint64 {
 	return 0
 }
 
+func (x *LogExclusions) GetUncoveredGroups() []*LogExclusions_UncoveredGroup {
+	if x != nil {
+		return x.UncoveredGroups
+	}
+	return nil
+}
+
+type LogExclusions_UncoveredGroup struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	ExcludedNode  string                 `protobuf:"bytes,1,opt,name=excluded_node,json=excludedNode,proto3" json:"excluded_node,omitempty"`
+	CollectionId  uint64                 `protobuf:"fixed64,2,opt,name=collection_id,json=collectionId,proto3" json:"collection_id,omitempty"`
+	Group         uint32                 `protobuf:"varint,3,opt,name=group,proto3" json:"group,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *LogExclusions_UncoveredGroup) Reset() {
+	*x = LogExclusions_UncoveredGroup{}
+	mi := &file_internal_cluster_rpc_metapb_log_disk_proto_msgTypes[2]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *LogExclusions_UncoveredGroup) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*LogExclusions_UncoveredGroup) ProtoMessage() {}
+
+func (x *LogExclusions_UncoveredGroup) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_cluster_rpc_metapb_log_disk_proto_msgTypes[2]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use LogExclusions_UncoveredGroup.ProtoReflect.Descriptor instead.
+func (*LogExclusions_UncoveredGroup) Descriptor() ([]byte, []int) {
+	return file_internal_cluster_rpc_metapb_log_disk_proto_rawDescGZIP(), []int{1, 0}
+}
+
+func (x *LogExclusions_UncoveredGroup) GetExcludedNode() string {
+	if x != nil {
+		return x.ExcludedNode
+	}
+	return ""
+}
+
+func (x *LogExclusions_UncoveredGroup) GetCollectionId() uint64 {
+	if x != nil {
+		return x.CollectionId
+	}
+	return 0
+}
+
+func (x *LogExclusions_UncoveredGroup) GetGroup() uint32 {
+	if x != nil {
+		return x.Group
+	}
+	return 0
+}
+
 var File_internal_cluster_rpc_metapb_log_disk_proto protoreflect.FileDescriptor
 
 const file_internal_cluster_rpc_metapb_log_disk_proto_rawDesc = "" +
@@ -208,13 +277,18 @@ const file_internal_cluster_rpc_metapb_log_disk_proto_rawDesc = "" +
 	"\x16earlier_collection_ids\x18\x03 \x03(\x06R\x14earlierCollectionIds\x120\n" +
 	"\breplaced\x18\x04 \x01(\v2\x14.veclog.meta.LogDiskR\breplaced\x122\n" +
 	"\x15replaced_sync_counter\x18\x05 \x01(\x04R\x13replacedSyncCounter\x12<\n" +
-	"\x1ahighest_earlier_generation\x18\x06 \x01(\x04R\x18highestEarlierGeneration\"\xdb\x01\n" +
+	"\x1ahighest_earlier_generation\x18\x06 \x01(\x04R\x18highestEarlierGeneration\"\xa3\x03\n" +
 	"\rLogExclusions\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x12%\n" +
 	"\x0eexcluded_nodes\x18\x02 \x03(\tR\rexcludedNodes\x12-\n" +
 	"\x12exclusion_versions\x18\x05 \x03(\x04R\x11exclusionVersions\x12(\n" +
 	"\x10stopped_store_id\x18\x03 \x01(\x06R\x0estoppedStoreId\x120\n" +
-	"\x14stopped_sync_counter\x18\x04 \x01(\x04R\x12stoppedSyncCounterB@Z>github.com/gunnarsen-visual/veclog/internal/cluster/rpc/metapbb\x06proto3"
+	"\x14stopped_sync_counter\x18\x04 \x01(\x04R\x12stoppedSyncCounter\x12T\n" +
+	"\x10uncovered_groups\x18\x06 \x03(\v2).veclog.meta.LogExclusions.UncoveredGroupR\x0funcoveredGroups\x1ap\n" +
+	"\x0eUncoveredGroup\x12#\n" +
+	"\rexcluded_node\x18\x01 \x01(\tR\fexcludedNode\x12#\n" +
+	"\rcollection_id\x18\x02 \x01(\x06R\fcollectionId\x12\x14\n" +
+	"\x05group\x18\x03 \x01(\rR\x05groupB@Z>github.com/gunnarsen-visual/veclog/internal/cluster/rpc/metapbb\x06proto3"
 
 var (
 	file_internal_cluster_rpc_metapb_log_disk_proto_rawDescOnce sync.Once
@@ -228,18 +302,20 @@ func file_internal_cluster_rpc_metapb_log_disk_proto_rawDescGZIP() []byte {
 	return file_internal_cluster_rpc_metapb_log_disk_proto_rawDescData
 }
 
-var file_internal_cluster_rpc_metapb_log_disk_proto_msgTypes = make([]protoimpl.MessageInfo, 2)
+var file_internal_cluster_rpc_metapb_log_disk_proto_msgTypes = make([]protoimpl.MessageInfo, 3)
 var file_internal_cluster_rpc_metapb_log_disk_proto_goTypes = []any{
-	(*LogDisk)(nil),       // 0: veclog.meta.LogDisk
-	(*LogExclusions)(nil), // 1: veclog.meta.LogExclusions
+	(*LogDisk)(nil),                      // 0: veclog.meta.LogDisk
+	(*LogExclusions)(nil),                // 1: veclog.meta.LogExclusions
+	(*LogExclusions_UncoveredGroup)(nil), // 2: veclog.meta.LogExclusions.UncoveredGroup
 }
 var file_internal_cluster_rpc_metapb_log_disk_proto_depIdxs = []int32{
 	0, // 0: veclog.meta.LogDisk.replaced:type_name -> veclog.meta.LogDisk
-	1, // [1:1] is the sub-list for method output_type
-	1, // [1:1] is the sub-list for method input_type
-	1, // [1:1] is the sub-list for extension type_name
-	1, // [1:1] is the sub-list for extension extendee
-	0, // [0:1] is the sub-list for field type_name
+	2, // 1: veclog.meta.LogExclusions.uncovered_groups:type_name -> veclog.meta.LogExclusions.UncoveredGroup
+	2, // [2:2] is the sub-list for method output_type
+	2, // [2:2] is the sub-list for method input_type
+	2, // [2:2] is the sub-list for extension type_name
+	2, // [2:2] is the sub-list for extension extendee
+	0, // [0:2] is the sub-list for field type_name
 }
 
 func init() { file_internal_cluster_rpc_metapb_log_disk_proto_init() }
@@ -253,7 +329,7 @@ func file_internal_cluster_rpc_metapb_log_disk_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_cluster_rpc_metapb_log_disk_proto_rawDesc), len(file_internal_cluster_rpc_metapb_log_disk_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   2,
+			NumMessages:   3,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
