@@ -43,6 +43,8 @@ entry keeps the version that added it (`TestNodeWithoutReplicasRevokesItsExclusi
 
 `TestTwoLogNodesServeAfterACleanStopOfAll` then failed once under load. Two nodes were stopped about 0.1 s after their start, before a probe of the meta nodes had succeeded, and skipped the record of their stop. A stop now always attempts it.
 
+An independent test then found that [two followers still committed together](log-excluded-followers.md), and that [an exclusion could be blocked](log-blocked-exclusion.md).
+
 ## Cost
 
 - Without meta nodes, a log node takes up to 3 s longer to stop.

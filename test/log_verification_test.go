@@ -147,3 +147,26 @@ func TestExcludedLogNodeReturnsWithoutMetaNodes(t *testing.T) {
 	cluster.StartNodes("meta")
 	collection.VerifyHistory()
 }
+
+func TestGroupWithoutQuorumBlocksNoRestartOfAnotherGroup(t *testing.T) {
+	t.Parallel()
+	flags := map[string][]string{"log": {"--wal-file-size=4MiB", "--peer-grace-period=500ms"}}
+	cluster := harness.StartCluster(t, devcluster.Config{MetaNodeCount: 1, LogNodeCount: 4, ExtraFlags: flags})
+	collection := cluster.CreateCollection(client.Collection{Dimension: 8, ShardCount: 1, SealInterval: manualSealInterval})
+	collection.InsertKeys(0, 10)
+	cluster.CreateCollection(client.Collection{Name: "other", Dimension: 8, ShardCount: 8, SealInterval: manualSealInterval}).InsertKeys(0, 100)
+	meta, catalog := cluster.OpenMetadata()
+	state := catalog.GetState()
+	nodes := state.Placements[state.CollectionsByName["test"].Id].Groups[0].Nodes
+	cluster.KillNodes(slices.DeleteFunc([]string{"log-0", "log-1", "log-2", "log-3"}, func(name string) bool { return slices.Contains(nodes[:2], name) })...)
+	collection.InsertKeys(10, 20)
+	harness.WaitUntil(t, "the metadata holds the exclusion", func() bool {
+		records, _, err := meta.RecordLogStart(harness.NewContext(t))
+		require.NoError(t, err)
+		return slices.Contains(records[nodes[0]].GetExcludedNodes(), nodes[2])
+	})
+	cluster.KillNodes(nodes[0])
+	cluster.StartNodes(nodes[0])
+	collection.InsertKeys(15, 30)
+	collection.VerifyHistory()
+}

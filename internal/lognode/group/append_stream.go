@@ -26,11 +26,12 @@ type failure struct {
 }
 
 var (
-	failureNotLeader      = &failure{code: logpb.Code_CODE_NOT_LEADER, message: "the log node does not lead the shard"}
-	failureUnknownOutcome = &failure{code: logpb.Code_CODE_UNKNOWN_OUTCOME, message: "the log leader changed after the proposal"}
-	failureDropped        = &failure{code: logpb.Code_CODE_DROPPED, message: "the collection was dropped"}
-	failureMismatch       = &failure{code: logpb.Code_CODE_PAYLOAD_MISMATCH, message: "the request_id or producer.sequence was already used with other rows"}
-	failureExpired        = &failure{
+	failureNotLeader        = &failure{code: logpb.Code_CODE_NOT_LEADER, message: "the log node does not lead the shard"}
+	failureUnknownOutcome   = &failure{code: logpb.Code_CODE_UNKNOWN_OUTCOME, message: "the log leader changed after the proposal"}
+	failureBehindCheckpoint = &failure{code: logpb.Code_CODE_NOT_LEADER, message: "the leader's log ends before the shard's checkpoint"}
+	failureDropped          = &failure{code: logpb.Code_CODE_DROPPED, message: "the collection was dropped"}
+	failureMismatch         = &failure{code: logpb.Code_CODE_PAYLOAD_MISMATCH, message: "the request_id or producer.sequence was already used with other rows"}
+	failureExpired          = &failure{
 		code:    logpb.Code_CODE_EXPIRED,
 		message: fmt.Sprintf("the sequence is below the producer's lowest_pending_sequence, the producer is closed, or the first attempt is older than %s", limits.MaxRetryAge),
 	}

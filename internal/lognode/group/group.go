@@ -13,6 +13,7 @@ import (
 	"github.com/gunnarsen-visual/veclog/internal/cluster/rpc/peerpb"
 	"github.com/gunnarsen-visual/veclog/internal/lognode/admission"
 	"github.com/gunnarsen-visual/veclog/internal/lognode/logstore"
+	"github.com/gunnarsen-visual/veclog/internal/lognode/membership"
 )
 
 const (
@@ -51,7 +52,9 @@ type Group struct {
 	initialCommitIndex uint64
 	// lastQueuedEntry is the last entry that this process has passed to the storage.
 	lastQueuedEntry entryID
-	state           stateMachine
+	// maxMembershipIndex is at least the index of the last membership change in the log.
+	maxMembershipIndex uint64
+	state              stateMachine
 	// leader is nil unless this replica leads and has applied an entry of its own term.
 	leader   *leader
 	election election
@@ -219,6 +222,11 @@ func (g *Group) queueStorageUpdate(message *raftpb.Message) error {
 	if count := len(message.Entries); count > 0 {
 		g.lastQueuedEntry = entryID{term: message.Entries[count-1].GetTerm(), index: message.Entries[count-1].GetIndex()}
 	}
+	for _, entry := range message.Entries {
+		if membership.IsChange(entry) {
+			g.maxMembershipIndex = entry.GetIndex()
+		}
+	}
 	output := g.worker.output
 	output.updates = append(output.updates, logstore.NewUpdate(g.storage, message))
 	if len(message.Responses) > 0 {
@@ -246,6 +254,7 @@ func (g *Group) handleStorageResponses(messages []*raftpb.Message) {
 			g.router.sendMessage(message)
 		}
 	}
+	g.router.retryConditionalResponses()
 }
 
 func (g *Group) tick(slow bool) {

@@ -56,6 +56,8 @@ type messageRouter struct {
 	subscribedFollowers []uint64
 	// catchUps holds the elements of Worker.catchUps that belong to the group.
 	catchUps []*catchUp
+	// conditionalResponses wait for the leader's own copy of their entries.
+	conditionalResponses []*raftpb.Message
 	// firstLeaderCommit is the commit index in the first append that this process received.
 	firstLeaderCommit uint64
 }
@@ -93,7 +95,7 @@ func (m *messageRouter) receiveMessage(sender *Peer, message *raftpb.Message) {
 			return
 		}
 	case raftpb.MsgAppResp:
-		if g.isLearnerWithoutSpace(sender, message.GetFrom()) {
+		if g.isLearnerWithoutSpace(sender, message.GetFrom()) || m.holdConditionalResponse(message) {
 			return
 		}
 		m.observeSubscribers(message)
@@ -175,6 +177,9 @@ func (m *messageRouter) sendMessage(message *raftpb.Message) {
 		m.chargeCatchUp(message)
 	case raftpb.MsgAppResp:
 		m.reportSubscribers(message)
+		if !message.GetReject() && m.mayHaveUnavailableVoter() {
+			message.RejectHint = new(conditionalResponseHint)
+		}
 	case raftpb.MsgPreVote:
 		g.election.lastEntry = entryID{term: message.GetLogTerm(), index: message.GetIndex()}
 	case raftpb.MsgHeartbeatResp:

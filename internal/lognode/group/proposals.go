@@ -118,6 +118,7 @@ func (l *leader) assignPositions(s *shardLog, task *AppendTask) (accepted []int,
 	logTime := g.state.getLogTime()
 	decision := g.host.admission.checkRecord(g, s, task.record)
 	tracker, keyHashes := l.trackRecord(s, task.record)
+	checkpoint := g.host.Catalog.checkpoints.get(s.id)
 	endRow, isLogClosed := 0, g.state.isLogClosed()
 	for index := range task.record.WriteCount() {
 		header, rowCount := task.record.GetWrite(index)
@@ -128,6 +129,11 @@ func (l *leader) assignPositions(s *shardLog, task *AppendTask) (accepted []int,
 		}
 		if isLogClosed {
 			task.stream.failWrites(sender.writeID, 1, failureDropped)
+			continue
+		}
+		// Consumers start after the checkpoint, and would never read these positions.
+		if rowCount > 0 && s.retries.GetLastPosition() < checkpoint {
+			task.stream.failWrites(sender.writeID, 1, failureBehindCheckpoint)
 			continue
 		}
 		// A claim counts as a delete, because it may precede one.

@@ -84,6 +84,9 @@ func (w *Worker) openGroup(c *Collection, storage *logstore.Group, otherNodes ..
 	}
 	g.term.Store(g.raft.BasicStatus().GetTerm())
 	g.initialCommitIndex = g.raft.BasicStatus().GetCommit()
+	if g.maxMembershipIndex, err = storage.LastIndex(); err != nil {
+		return err
+	}
 	if w.host.unverifiedCollections[g.id.Collection] {
 		g.SetRequirement(&peerpb.ReplicaRequirement{AwaitedNodes: append(otherNodes, w.host.config.Name)})
 	}

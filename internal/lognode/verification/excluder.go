@@ -15,7 +15,7 @@ type Excluder struct {
 	// current is immutable. Unless isStored is set, the metadata may hold it or an earlier version.
 	current  *metapb.LogExclusions
 	isStored bool
-	// candidates holds the unreachable peers that are not excluded yet.
+	// candidates holds the unreachable peers that are not yet excluded from every group.
 	candidates map[*group.Peer]*candidate
 	// revocations holds the returned peers that the metadata may still list, and revocationRetries paces their calls.
 	revocations       map[*group.Peer]*revocation
@@ -35,6 +35,8 @@ type candidate struct {
 	// logEnds holds the groups whose other voters are not known to have stored all that this node and the peer may have
 	// committed. A value bounds those entries, or is nil before the first report.
 	logEnds map[*group.Group]*peerpb.EntryID
+	// needsRecord is set while the record omits the peer, or lists a group as uncovered, although a group is covered.
+	needsRecord bool
 }
 
 // StoreInitialExclusions writes the first record with put, which unlike Operations.PutExclusions needs no timeout.
@@ -84,6 +86,11 @@ func copyExclusions(record *metapb.LogExclusions, version uint64, isOmitted func
 			next.ExcludedNodes, next.ExclusionVersions = append(next.ExcludedNodes, name), append(next.ExclusionVersions, getExclusionVersion(record, index))
 		}
 	}
+	for _, uncovered := range record.GetUncoveredGroups() {
+		if !isOmitted(uncovered.ExcludedNode) {
+			next.UncoveredGroups = append(next.UncoveredGroups, uncovered)
+		}
+	}
 	return next
 }
 
@@ -105,6 +112,9 @@ func (e *Excluder) RunStep() {
 	for _, p := range e.host.Peers.List() {
 		switch {
 		case slices.Contains(e.current.ExcludedNodes, p.GetName()):
+			if e.isStored && e.hasUncoveredGroups(p.GetName()) {
+				e.tryExclusion(p)
+			}
 		case p.IsExcluded() || e.revocations[p] != nil:
 			// A revocation continues after the readmission, because the groups can gain voters.
 			if e.isStored || mayRevoke && e.revokeExclusion(p) {
@@ -135,14 +145,32 @@ func (e *Excluder) tryExclusion(p *group.Peer) {
 	if !c.startAttempt(e.host.Now()) || len(e.host.Catalog.ListMissingReplicas()) > 0 {
 		return
 	}
+	previousCount := len(c.logEnds)
+	e.removeCoveredGroups(c, p.GetName())
+	c.needsRecord = c.needsRecord || len(c.logEnds) < previousCount || len(c.logEnds) == 0
 	// The logs do not show a vote that either node has forgotten, but the counters do.
-	if e.removeCoveredGroups(c, p.GetName()); len(c.logEnds) == 0 && e.operations.PublishSyncCounters(p.GetName()) == nil && p.Exclude(recoveryCount) {
-		delete(e.candidates, p)
-		e.beginVersion(func(string) bool { return false })
-		e.current.ExcludedNodes = append(e.current.ExcludedNodes, p.GetName())
-		e.current.ExclusionVersions = append(e.current.ExclusionVersions, e.current.Version)
-		_ = e.storeExclusions() // The next step repeats it.
+	if c.needsRecord && e.operations.PublishSyncCounters(p.GetName()) == nil && p.Exclude(recoveryCount) {
+		e.recordExclusion(c, p.GetName())
+		if c.needsRecord = false; len(c.logEnds) == 0 {
+			delete(e.candidates, p)
+		}
 	}
+}
+
+// recordExclusion adds or replaces the peer's entry.
+func (e *Excluder) recordExclusion(c *candidate, peerName string) {
+	e.beginVersion(func(name string) bool { return name == peerName })
+	e.current.ExcludedNodes = append(e.current.ExcludedNodes, peerName)
+	e.current.ExclusionVersions = append(e.current.ExclusionVersions, e.current.Version)
+	for g := range c.logEnds {
+		uncovered := &metapb.LogExclusions_UncoveredGroup{ExcludedNode: peerName, CollectionId: g.GetID().Collection, Group: g.GetID().Index}
+		e.current.UncoveredGroups = append(e.current.UncoveredGroups, uncovered)
+	}
+	_ = e.storeExclusions() // The next step repeats it.
+}
+
+func (e *Excluder) hasUncoveredGroups(peerName string) bool {
+	return slices.ContainsFunc(e.current.UncoveredGroups, func(uncovered *metapb.LogExclusions_UncoveredGroup) bool { return uncovered.ExcludedNode == peerName })
 }
 
 // describeOwnReplicas returns no report for a replica that is closed, or has not answered.

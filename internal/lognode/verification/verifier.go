@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/gunnarsen-visual/veclog/internal/cluster/rpc/metapb"
 	"github.com/gunnarsen-visual/veclog/internal/cluster/rpc/peerpb"
 	"github.com/gunnarsen-visual/veclog/internal/lognode/group"
 )
@@ -79,7 +80,7 @@ func (v *Verifier) RunStep() {
 	for _, g := range dueGroups {
 		e := v.replicas[g]
 		e.addReports(selectReports(responses, g.GetID(), v.listSourceNodes(g)...))
-		g.SetRequirement(e.deriveRequirement(v.host.GetName(), v.isExcluded))
+		g.SetRequirement(e.deriveRequirement(v.host.GetName(), func(peerName string) bool { return v.isExcluded(g, peerName) }))
 	}
 }
 
@@ -88,12 +89,15 @@ func (v *Verifier) listSourceNodes(g *group.Group) []string {
 	return slices.Concat(v.replicas[g].initialNodes, g.GetPlacement().Nodes, v.replicas[g].reports.listVoterNodes())
 }
 
-// isExcluded reports whether this node or the peer had excluded the other when this node's previous process ended.
-func (v *Verifier) isExcluded(peerName string) bool {
+// isExcluded reports whether this node or the peer had excluded the other from g when this node's previous process ended.
+func (v *Verifier) isExcluded(g *group.Group, peerName string) bool {
 	excludes := func(node, other string) bool {
 		record := v.start.Exclusions[node]
 		index := slices.Index(record.GetExcludedNodes(), other)
-		return index >= 0 && getExclusionVersion(record, index) > v.revokedVersions[formatRevocationKey(node, other)]
+		return index >= 0 && getExclusionVersion(record, index) > v.revokedVersions[formatRevocationKey(node, other)] &&
+			!slices.ContainsFunc(record.UncoveredGroups, func(uncovered *metapb.LogExclusions_UncoveredGroup) bool {
+				return uncovered.ExcludedNode == other && uncovered.CollectionId == g.GetID().Collection && uncovered.Group == g.GetID().Index
+			})
 	}
 	return excludes(v.host.GetName(), peerName) || excludes(peerName, v.host.GetName()) || v.start.presumesExclusion(peerName)
 }

@@ -11,7 +11,9 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/gunnarsen-visual/veclog/internal/base/knownbug"
+	"github.com/gunnarsen-visual/veclog/internal/base/shard"
 	"github.com/gunnarsen-visual/veclog/internal/cluster/feature"
+	"github.com/gunnarsen-visual/veclog/internal/format/manifest"
 	"github.com/gunnarsen-visual/veclog/test/simulation/harness"
 )
 
@@ -77,5 +79,51 @@ func TestGroupWaitsForAnAbsentWitnessDuringAnUpgrade(t *testing.T) {
 	})
 	knownbug.ExpectFailure(t, func(t require.TestingT) {
 		require.False(t, hasElectedLeader.Load(), "the group has a leader without the only holder of a write")
+	})
+}
+
+func TestFollowersThatExcludeEachOtherCommitOnlyWithTheLeader(t *testing.T) {
+	runScript(t, 1, func(c *scriptedCluster) {
+		leader, first, second := c.machines[0], c.machines[1], c.machines[2]
+		c.commitWrite(c.createWrite(0))
+		c.cutUntil[first.endpoint][second.endpoint] = time.Hour
+		c.advanceUntil("a follower excludes the other", func() bool { return slices.Contains(first.exclusions.ExcludedNodes, second.name) })
+		c.AdvanceClock(time.Second)
+		leader.node.wal.hangEndTime = c.Now + 300*time.Millisecond
+		pending := c.createWrite(0)
+		c.sendWrite(leader, pending)
+		c.AdvanceClock(100 * time.Millisecond)
+		harness.CheckCondition(c.readHead(leader).Heads[0] == 1, "a write is committed on only %s and %s", first.name, second.name)
+		c.commitWrite(pending)
+	})
+}
+
+func TestNodeRestartsBesideAPeerThatFailedWithoutMetaNodes(t *testing.T) {
+	var lacksLeader atomic.Bool
+	runScript(t, 1, func(c *scriptedCluster) {
+		restarted := c.machines[0]
+		restarted.metadataCutUntil = time.Hour
+		c.machines[2].crash()
+		c.commitWrite(c.createWrite(0))
+		c.AdvanceClock(5 * time.Second)
+		restarted.restart(time.Second)
+		c.AdvanceClock(time.Second / 2)
+		restarted.metadataCutUntil = 0
+		if c.AdvanceClock(5 * time.Second); c.drawLeader(0) == nil {
+			lacksLeader.Store(true)
+		}
+	})
+	knownbug.ExpectFailure(t, func(t require.TestingT) {
+		require.False(t, lacksLeader.Load(), "two intact replicas wait for a peer that failed before their last write")
+	})
+}
+
+func TestLeaderAssignsNoPositionThroughTheCheckpoint(t *testing.T) {
+	runScript(t, 1, func(c *scriptedCluster) {
+		leader, refused := c.machines[0], c.createWrite(0)
+		leader.node.host.Catalog.ObserveManifest(shard.ID{Collection: collectionID}, manifest.Manifest{Checkpoint: 1})
+		c.sendWrite(leader, refused)
+		c.AdvanceClock(2 * time.Second)
+		harness.CheckCondition(c.readHead(leader).Heads[0] == 0, "position 1 was assigned despite checkpoint 1")
 	})
 }
