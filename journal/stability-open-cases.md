@@ -5,12 +5,12 @@ None loses a write or gives a wrong answer. All figures are simulated at a quart
 
 ## Open
 
-Each is a subtest of `TestKnownInstabilities`, which is expected to fail. It tries seeds 1 to 20 until one misses a target, because every change of the log shifts them.
+Each is a subtest of `TestKnownInstabilities`, which is expected to fail. It tries 20 seeds until one misses a target, because every change of the log shifts them.
 
 | Subtest | Symptom | Cause |
 |---|---|---|
 | `zone cut` | Six of 60 seeds still lag by over 150 ms 50 s after the cut; at first by at most 171 | [The returning followers still catch up](successor-precedence.md), over links that are nearly full |
-| `slow link with lost packets` | Seed 9 lags by 1.3 s at the onset | The node resigns only after 1.4 s, also without the two fixes of the pacer and the slowness rule. Not traced further |
+| `slow link with lost packets` | Seed 9 lagged by 1.3 s at the onset. After [a later fix](log-excluded-followers.md), only seed 101 of 170 misses the target, with 1.4 s | The node resigns only after 1.4 s, also without the two fixes of the pacer and the slowness rule. Not traced further |
 | `late node on full links` | Lags of up to 1.7 s | [Its peers have no capacity for its groups](log-control-loops.md#open-problems) |
 | `overload on slow query links` | Goodput of 83 to 89% in four seeds, against 90%, and lags of up to 4.6 s | Not traced again. A shard that lags by 1 s leaves the proposal window |
 
