@@ -201,7 +201,7 @@ func (b *balancer) checkEndpoint(ctx context.Context, e *endpoint, endpoints []*
 }
 
 // cancelAttempts cancels the attempts on endpoints after a failed probe of e. A call's own message can delay the probes
-// of every gateway in turn, so one that has left all the others stays on a silent connection whose gateway serves on another.
+// of every gateway in turn, so one that has left maxUncheckedFailovers of them, or all the others, stays on a silent connection whose gateway serves on another.
 func (b *balancer) cancelAttempts(ctx context.Context, e *endpoint, endpoints []*endpoint, isSilent bool) {
 	var retried []*attempt
 	for _, a := range e.load.listAttempts(0, math.MaxInt64) {
@@ -279,6 +279,9 @@ func (e *endpoint) checkHealth(ctx context.Context, connection *grpc.ClientConn,
 	return response.GetStatus() != grpc_health_v1.HealthCheckResponse_NOT_SERVING, nil
 }
 
+// maxUncheckedFailovers limits how often a call whose own message delays the probes is restarted.
+const maxUncheckedFailovers = 2
+
 // runAttempt calls send with a context that ends if the balancer abandons the gateway. It then increments failoverCount.
 func (e *endpoint) runAttempt(ctx context.Context, isMovable bool, failoverCount *int, send func(context.Context) error) error {
 	if e.alternativeCount == 0 {
@@ -286,7 +289,7 @@ func (e *endpoint) runAttempt(ctx context.Context, isMovable bool, failoverCount
 	}
 	attemptCtx, cancel := context.WithCancel(ctx)
 	defer cancel()
-	defer e.load.removeAttempt(e.load.addAttempt(&attempt{e, time.Now(), isMovable, *failoverCount >= e.alternativeCount, cancel}))
+	defer e.load.removeAttempt(e.load.addAttempt(&attempt{e, time.Now(), isMovable, *failoverCount >= min(e.alternativeCount, maxUncheckedFailovers), cancel}))
 
 	err := send(attemptCtx)
 	switch errorStatus := status.Convert(err); {

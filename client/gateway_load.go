@@ -38,7 +38,7 @@ type attempt struct {
 	startTime time.Time
 	// isMovable allows a cancellation although the gateway responds.
 	isMovable bool
-	// followsFailover is set if the balancer has canceled an earlier attempt of the call.
+	// followsFailover is set if the balancer has canceled enough earlier attempts of the call; see cancelAttempts.
 	followsFailover bool
 	cancel          context.CancelFunc
 }

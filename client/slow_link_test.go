@@ -2,10 +2,12 @@ package client
 
 import (
 	"context"
+	"fmt"
 	"net"
 	"slices"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -43,6 +45,31 @@ func TestCallWhoseMessageDelaysTheProbesCompletes(t *testing.T) {
 	c := newTestClient(t, Config{Addresses: addresses, ProbeTimeout: 50 * time.Millisecond})
 	_, err := c.Delete(t.Context(), "photos", slices.Repeat([]string{strings.Repeat("a", 500)}, 6000))
 	require.NoError(t, err)
+}
+
+func TestLargeMessageIsNotRestartedOnEveryGateway(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		listener := bufconn.Listen(1 << 20)
+		serveGateway(t, slowListener{listener}, func(context.Context, any) (any, error) { return &veclogv1.WriteResponse{}, nil })
+		var addresses []string
+		for index := range 12 {
+			addresses = append(addresses, fmt.Sprintf("127.0.0.1:%d", index+1))
+		}
+		var attemptCount atomic.Int32
+		c := newTestClient(t, Config{Addresses: addresses, ProbeTimeout: 50 * time.Millisecond, dialOptions: []grpc.DialOption{
+			grpc.WithContextDialer(func(ctx context.Context, _ string) (net.Conn, error) { return listener.DialContext(ctx) }),
+			grpc.WithChainUnaryInterceptor(func(ctx context.Context, method string, request, response any, connection *grpc.ClientConn, invoke grpc.UnaryInvoker, options ...grpc.CallOption) error {
+				if strings.HasSuffix(method, "/Delete") {
+					attemptCount.Add(1)
+				}
+				return invoke(ctx, method, request, response, connection, options...)
+			}),
+		}})
+		_, err := c.Delete(t.Context(), "photos", slices.Repeat([]string{strings.Repeat("a", 500)}, 6000))
+		require.NoError(t, err)
+		require.EqualValues(t, maxUncheckedFailovers+1, attemptCount.Load())
+		time.Sleep(time.Second) // The listener's reads sleep, and must end before the test does.
+	})
 }
 
 func TestCallLeavesEachDeadConnection(t *testing.T) {
