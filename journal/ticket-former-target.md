@@ -9,3 +9,6 @@
 **Fix.** Such a ticket is refused, and the error has one for the current target. That costs a plain writer one resend after each switch.
 
 **Test.** `TestTicketSendsNoWriteToTheFormerTargetOfAnAlias`.
+
+**Still open.** Another test (model-run) showed that the refusal neither looks up nor claims the `request_id` in the ticket's collection. A write whose response was lost before the switch is therefore applied to both targets,
+and a delayed attempt is accepted after a rollback of the alias: `TestLateAttemptAfterAnAliasRollbackChangesNothing`. `expected_id` avoids both.

@@ -75,8 +75,9 @@ func TestIndexIsAddedToAndDroppedFromABusyCollection(t *testing.T) {
 		d.WaitUntilIndexReady()
 		background.WaitForApproximateSearches(50)
 		require.NoError(t, d.cluster.Client.DropIndex(t.Context(), d.Name))
-		require.True(t, d.isSearchExact())
+		// Query nodes learn of the drop from their catalog watch.
 		harness.WaitUntil(t, "the lists are freed", func() bool { return d.sumListMetric("bytes") == 0 })
+		require.True(t, d.isSearchExact())
 	}
 	background.StopAndVerify()
 }

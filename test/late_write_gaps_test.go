@@ -55,3 +55,23 @@ func TestLateDeleteByFilterOfAPlainCallerChangesNothing(t *testing.T) {
 		})
 	}
 }
+
+func TestLateAttemptAfterAnAliasRollbackChangesNothing(t *testing.T) {
+	t.Parallel()
+	cluster := harness.StartCluster(t, devcluster.Config{MetaNodeCount: 1, LogNodeCount: 1})
+	for _, name := range []string{"v1", "v2"} {
+		createSmallCollection(t, cluster.Client, name, 1)
+	}
+	address := cluster.GetHTTPAddresses()[0]
+	const insert = `"rows": [{"key": "a", "vector": [1]}], "request_id": "a", `
+	setAlias(t, cluster.Client, "test", "v1")
+	lateAttempt := insert + fetchTicketField(t, address)
+	setAlias(t, cluster.Client, "test", "v2")
+	httpStatus, _ := postWrite(t, address, "insert", insert+fetchTicketField(t, address))
+	require.Equal(t, http.StatusOK, httpStatus)
+	setAlias(t, cluster.Client, "test", "v1")
+
+	postWrite(t, address, "insert", lateAttempt)
+	rows := getRows(t, cluster.Client, "v1", "a")
+	knownbug.ExpectFailure(t, func(t require.TestingT) { require.Empty(t, rows) })
+}
