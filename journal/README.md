@@ -222,6 +222,8 @@ Each entry gives the finder, the symptom, the cause, the fix and its cost. An **
 | Entry | Subject | Status |
 |---|---|---|
 | [log-restart-verification](log-restart-verification.md) | A restarted log replica voted without its last write | Fixed |
+| [log-excluded-followers](log-excluded-followers.md) | Followers that excluded each other still committed together | Fixed |
+| [log-blocked-exclusion](log-blocked-exclusion.md) | A restart waited for a peer that had failed long before | Open |
 | [log-diverged-consumers](log-diverged-consumers.md) | Consumers missed a position that was assigned again | Fixed |
 | [log-readiness-during-moves](log-readiness-during-moves.md) | An emptied log node was ready too early | Fixed |
 | [log-full-disk](log-full-disk.md) | A repair filled a log disk | Fixed |
@@ -264,6 +266,7 @@ Each entry gives the finder, the symptom, the cause, the fix and its cost. An **
 | [python-close-during-write](python-close-during-write.md) | Python writes failed without the outcomes of their rows | Fixed |
 | [python-write-after-main-thread](python-write-after-main-thread.md) | A large Python write failed once the main thread had ended | Fixed |
 | [python-request-splitting](python-request-splitting.md) | Python's resend of another client's request wrote its rows again | Fixed |
+| [peak-768-tail-latency](peak-768-tail-latency.md) | The write tail latency of peak-768 has grown since d25c06e | Open |
 | [late-catalog-calls](late-catalog-calls.md) | A late attempt undid a later catalog call | Fixed |
 | [false-deletion-success](false-deletion-success.md) | A deletion that removed nothing succeeded | Fixed |
 | [drop-lost-response](drop-lost-response.md) | A drop that took effect returned "not found" | Fixed |
@@ -355,6 +358,12 @@ Each entry gives the finder, the symptom, the cause, the fix and its cost. An **
 | [import-drained-pipe](import-drained-pipe.md) | A checkpoint's check drained a pipe | Fixed |
 | [import-overload-after-disconnection](import-overload-after-disconnection.md) | Overload ended an import after a broken connection | Fixed |
 | [import-late-batch-new-cache](import-late-batch-new-cache.md) | A batch of a killed import outlives a repetition with another cache directory | Open |
+| [import-partial-sample](import-partial-sample.md) | One stored sample key keeps a stale checkpoint | Open |
+| [import-partition-above-success-marker](import-partition-above-success-marker.md) | A `_SUCCESS` marker hides an outer partition | Open |
+| [import-exported-file-gains-column](import-exported-file-gains-column.md) | An export to one file gains an outer partition column | Open |
+| [import-compressed-export-parts](import-compressed-export-parts.md) | Parts compressed after an export were refused; a copy beside its original still is | Open |
+| [import-metadata-with-nested-vector](import-metadata-with-nested-vector.md) | A manifest with a nested `vector` stops an import | Open |
+| [prefilter-evaluates-all-rows](prefilter-evaluates-all-rows.md) | A costly filter with thousands of matches can time out | Open |
 | [extension-lost-before-load](extension-lost-before-load.md) | An extension that was collected before its publication | Fixed |
 | [extension-test-threshold](extension-test-threshold.md) | A lost extension that was not replaced, and a test at the drift threshold | Fixed |
 | [selective-filter-timeout](selective-filter-timeout.md) | A selective filter timed out after the fix of its pages | Fixed |
@@ -411,7 +420,11 @@ Each entry gives the finder, the symptom, the cause, the fix and its cost. An **
 | [surge-onset](surge-onset.md) | The start of a surge is not limited | Open |
 | [relay-restarts](relay-restarts.md) | Large messages restarted on slow links; partly fixed | Open |
 | [abandoned-filter-delete](abandoned-filter-delete.md) | Closing a producer does not fence its delete by filter | Open |
+| [full-store-stops-expiry](full-store-stops-expiry.md) | A full store stopped the expiry that would free it | Fixed |
+| [hung-query-cache](hung-query-cache.md) | A hung cache disk blocks the placement changes of a query node | Open |
 | [iam-response-validation](iam-response-validation.md) | The check of S3 responses refused IAM credentials | Fixed |
 | [late-attempt-of-resend](late-attempt-of-resend.md) | A late attempt of a resend outlives the first call's entry | Open |
+| [ready-while-replaying](ready-while-replaying.md) | A query node is ready while it replays the log | Open |
 | [scheduler-thread-limit](scheduler-thread-limit.md) | A job at the thread limit blocked the jobs that held the threads | Fixed |
 | [ticket-former-target](ticket-former-target.md) | A write ticket sent new writes to an alias's former target | Fixed |
+| [upload-probe-never-passes](upload-probe-never-passes.md) | A failed seal left every flush node unusable | Fixed |
