@@ -28,6 +28,7 @@ Independent tests (model-run) and the authors of fixes noted these. Most come fr
 ## Writes and clients
 
 - `fenceSequences` ignores a refusal for overload, and the clients do not repeat that fence.
+- Below feature version 4, an import's resend of unknown rows may lack its fence.
 - A key's reservation lasts up to 30 s, which can exceed the timeout of an insert.
 - If the probe of an invalid update is refused, other shards are written, and the retry reports invalid input.
 - Conditions are evaluated without a limit on concurrency. Reservations count neither converted vectors nor JSON nulls.
@@ -48,7 +49,11 @@ Independent tests (model-run) and the authors of fixes noted these. Most come fr
 
 ## Storage, import and export
 
-- A hung cache disk blocks a query node's placement changes. A flush node's `/readyz` ignores its store.
+- A flush node's `/readyz` ignores its store, and a node whose DELETE requests alone fail keeps its shards.
+- One corrupt segment fails `/readyz` on all its query replicas, which stops `restart.sh`.
+- Deleting rows cannot free a full directory store, because the deletes cannot be sealed. Seen twice. A purge can.
+- The WAL skips an overdue erasure while it has no space for copies. A hung key cache disk shares its 2,048 threads with the store.
+- A decimal file name beside hexadecimal ones disables their numeric order. Seen once.
 - An exhausted S3 quota is not recognized as a full store. The checks of S3 responses have run only on mocks and SeaweedFS.
 - Erasure and the grace period use wall clock times, which skew shifts.
 - Arrow and JSON Lines exports, and import's temporary copy of an object, have no checksum.
@@ -61,6 +66,8 @@ Independent tests (model-run) and the authors of fixes noted these. Most come fr
 - After a restart, a topic with under 3% of the rows may get no extension.
 - A node that follows a plan can become exact depending on how sets share a call, above about 16,000 near-duplicates in each.
 - Concurrent searches with the same new 1 MB filter can be refused, although one compilation would serve all. Seen once.
+- With one query node of d25c06e among three, pages repeated hits in 2 of 112 queries. A second such cluster did not.
+- A distant row above the cost limit may fail a prefiltered search. Prefiltering has not run under faults.
 - `--filter ""` on a read or an export means no filter.
 
 ## Never tested
