@@ -12,4 +12,5 @@
 
 **Cost.** One ping per second for each pair of a flush node and a log node.
 
-**Still open.** A node also keeps its shards if only its uploads of `.arrow` keys hang, because the upload probe has a seal's size but another key. Giving the probe that suffix would only satisfy the fault rule; no other fix was attempted. `TestFlushNodeWhoseUploadsHangOnlyForSegmentKeysLosesItsShards` is expected to fail.
+**Still open.** Any log node's answer counts, even if that node is itself cut off from every leader: `TestFlushNodeThatReachesOnlyAnIsolatedLogNodeLosesItsShards` is expected to fail.
+So is `TestFlushNodeWhoseUploadsHangOnlyForSegmentKeysLosesItsShards`, because the [probe](upload-probe.md) uploads no segment.

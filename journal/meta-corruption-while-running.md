@@ -14,5 +14,6 @@ Stopping at once would end the quorum of two voters for good, as in the middle o
 
 **Cost.** A CRC for each value read, and a pass over the database every 5 s. Neither was measured.
 
-**Not covered, and not tested.** Until the next pass, a corrupt key or revision, or a value that a lagging watcher reads from the file, can be served, and a leader can send its database to a voter that is over 5,000 entries behind.
+**Open.** Another independent test (model-run) changed one bit of an alias's key, and a starting gateway wrote to the wrong collection in 14 of 14 runs. `TestReadOfACorruptKeyIsDetected` is expected to fail.
+Until the next pass, a corrupt key or revision, or a value that a lagging watcher reads from the file, can be served, and a leader can send its database to a voter that is over 5,000 entries behind.
 etcd's records of members and leases have no checksum.

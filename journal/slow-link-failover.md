@@ -15,3 +15,6 @@ The second version applied it after every other gateway had been tried. Another 
 **Tests.** `TestCallWhoseMessageDelaysTheProbesCompletes`, the same in Python, `TestCallLeavesEachDeadConnection` and `TestLargeMessageIsNotRestartedOnEveryGateway`.
 
 **Cost.** The first attempt is still lost: the four calls of the original case took 3.0 to 4.4 s, against 2.1 to 2.3 s with one address (one run). If the connection of that attempt is dead too while its gateway serves, the call waits for the keepalive, up to 15 s.
+
+**Still open.** With three or more addresses, two attempts are lost, and the import on the link of 1 MB/s still times out (one run). The last of these tests has an expected failure for it.
+The count should depend on whether the call has a large message.

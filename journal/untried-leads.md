@@ -22,6 +22,8 @@ Independent tests (model-run) and the authors of fixes noted these. Most come fr
 - A gateway that stops without meta nodes cannot record that, and its record then stays.
 - A `--lost-meta-endpoints` that stays configured also exempts a later node at that endpoint.
 - A meta node that dies between its promotion and its registration cannot be drained. A move of all meta nodes does not wait for nodes without a lease.
+- A gateway with one meta endpoint can stay without meta nodes after that node rejoins. Seen in 4 of 14 runs.
+- `handleCorruption` counts voters, not live ones, so a corrupt member stops while the third is down.
 - `restart.sh` waits an hour for a drained pod. It has run only against a mock.
 - While an alias switches back, a lagging gateway ignores the new target's token.
 
@@ -45,6 +47,8 @@ Independent tests (model-run) and the authors of fixes noted these. Most come fr
 - A backup during a long `undrop --as` has the collection under neither name. Backups of over 15 minutes have not run.
 - `PublishReplacement` frees a name without waiting for the log groups.
 - A corrupt `cluster.json` prevents the restore of an intact store. Listing a directory store deletes temporary files, also in a restore's source.
+- One corrupt copy of the aliases prevents their restore, although the other is intact. Hedged reads double the load on a slow store.
+- Beside ten short-lived collections, a backup took 39 to 88 s, against 11 to 13 s with d25c06e. Four runs each.
 - A drained flush node still gets restores, drops and schedules.
 
 ## Storage, import and export

@@ -7,6 +7,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/gunnarsen-visual/veclog/internal/admin/devcluster"
 	"github.com/gunnarsen-visual/veclog/internal/base/faults"
 	"github.com/gunnarsen-visual/veclog/internal/base/knownbug"
 	"github.com/gunnarsen-visual/veclog/internal/storage/objectstore"
@@ -54,6 +55,19 @@ func TestFlushNodeWhoseUploadsHangOnlyForSegmentKeysLosesItsShards(t *testing.T)
 	cluster := startSmallCluster(t)
 	model := createFlushedCollections(t, cluster, "a")["a"]
 	cluster.AddFaults("flush-0", faults.Rule{Point: objectstore.FaultPut, Subject: ".arrow", Action: faults.Hang})
+	sendRandomWrites(t, cluster, "a", rand.New(rand.NewPCG(1, 2)), model)
+	_, err := cluster.RunCommand("flush", "a")
+	knownbug.ExpectFailure(t, func(t require.TestingT) { require.NoError(t, err) })
+}
+
+func TestFlushNodeThatReachesOnlyAnIsolatedLogNodeLosesItsShards(t *testing.T) {
+	t.Parallel()
+	cluster := harness.StartCluster(t, devcluster.Config{MetaNodeCount: 1, LogNodeCount: 3})
+	model := createFlushedCollections(t, cluster, "a")["a"]
+	for _, name := range []string{"log-1", "log-2"} {
+		cluster.PartitionNodes("flush-0", name)
+		cluster.PartitionNodes("log-0", name)
+	}
 	sendRandomWrites(t, cluster, "a", rand.New(rand.NewPCG(1, 2)), model)
 	_, err := cluster.RunCommand("flush", "a")
 	knownbug.ExpectFailure(t, func(t require.TestingT) { require.NoError(t, err) })
