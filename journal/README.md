@@ -253,8 +253,9 @@ Each entry gives the finder, the symptom, the cause, the fix and its cost. An **
 | [meta-waits-for-gone-peer](meta-waits-for-gone-peer.md) | A meta node waited for a drained or long-dead peer | Fixed |
 | [gateway-start-on-full-volume](gateway-start-on-full-volume.md) | A gateway did not start on a full volume | Fixed |
 | [corrupt-member-state](corrupt-member-state.md) | One changed bit in `member.json` kept a meta node down | Fixed |
-| [meta-corruption-while-running](meta-corruption-while-running.md) | A running meta node served and spread a corrupt value | Fixed |
+| [meta-corruption-while-running](meta-corruption-while-running.md) | A running meta node served and spread a corrupt value | Open |
 | [replaced-node-fence](replaced-node-fence.md) | Three replacements escaped the alias fence; two cases of log nodes remain | Open |
+| [replaced-nodes-block-aliases](replaced-nodes-block-aliases.md) | Records of replaced nodes block alias switches | Open |
 | [write-tickets](write-tickets.md) | An attempt that outlived the retry table was applied again | Fixed |
 | [late-filter-delete](late-filter-delete.md) | A late attempt of a delete by filter removed newer rows | Fixed |
 | [abandoned-write-fence](abandoned-write-fence.md) | A close or a lowest pending sequence did not reach every shard | Fixed |
@@ -262,10 +263,13 @@ Each entry gives the finder, the symptom, the cause, the fix and its cost. An **
 | [import-producer-fence](import-producer-fence.md) | A batch of a killed import replaced the rows of its successor | Fixed |
 | [filter-delete-outcome](filter-delete-outcome.md) | A failed delete by filter denied its deletes | Fixed |
 | [slow-update-starvation](slow-update-starvation.md) | A slow update starved beside inserts of its key | Fixed |
-| [slow-link-failover](slow-link-failover.md) | A large call moved between healthy gateways until its deadline | Fixed |
+| [slow-link-failover](slow-link-failover.md) | A large call moved between healthy gateways until its deadline | Open |
 | [python-close-during-write](python-close-during-write.md) | Python writes failed without the outcomes of their rows | Fixed |
 | [python-write-after-main-thread](python-write-after-main-thread.md) | A large Python write failed once the main thread had ended | Fixed |
 | [python-request-splitting](python-request-splitting.md) | Python's resend of another client's request wrote its rows again | Fixed |
+| [backup-new-collections-order](backup-new-collections-order.md) | New collections delay a short-lived one in every backup pass | Open |
+| [edited-tests](edited-tests.md) | Tests that an edit has weakened | Open |
+| [ticket-former-target](ticket-former-target.md) | A write that is resent across an alias switch can reach both targets | Open |
 | [peak-768-tail-latency](peak-768-tail-latency.md) | The write tail latency of peak-768 has grown since d25c06e | Open |
 | [late-catalog-calls](late-catalog-calls.md) | A late attempt undid a later catalog call | Fixed |
 | [false-deletion-success](false-deletion-success.md) | A deletion that removed nothing succeeded | Fixed |
@@ -380,7 +384,11 @@ Each entry gives the finder, the symptom, the cause, the fix and its cost. An **
 | [query-readiness](query-readiness.md) | A query node was ready without its shards | Fixed |
 | [hung-store-mount](hung-store-mount.md) | A hung mount of the store blocked flush and query nodes | Fixed |
 | [hung-key-disk](hung-key-disk.md) | A flush node's hung data directory stopped its seals | Fixed |
-| [upload-probe](upload-probe.md) | A small probe passed while every seal failed | Fixed |
+| [upload-probe](upload-probe.md) | A small probe passed while every seal failed | Open |
+| [upload-probe-never-passes](upload-probe-never-passes.md) | A failed seal left every flush node unusable | Fixed |
+| [full-store-stops-expiry](full-store-stops-expiry.md) | A full store stopped the expiry that would free it | Fixed |
+| [ready-while-replaying](ready-while-replaying.md) | A query node is ready while it replays the log | Open |
+| [hung-query-cache](hung-query-cache.md) | A hung cache disk blocks the placement changes of a query node | Open |
 | [full-store](full-store.md) | A full directory store could not be freed | Fixed |
 | [versioning-enabled-later](versioning-enabled-later.md) | Rows stayed in a bucket that had just become versioned | Fixed |
 | [inherited-rows](inherited-rows.md) | A new flush owner began the seal interval again | Fixed |
@@ -420,11 +428,6 @@ Each entry gives the finder, the symptom, the cause, the fix and its cost. An **
 | [surge-onset](surge-onset.md) | The start of a surge is not limited | Open |
 | [relay-restarts](relay-restarts.md) | Large messages restarted on slow links; partly fixed | Open |
 | [abandoned-filter-delete](abandoned-filter-delete.md) | Closing a producer does not fence its delete by filter | Open |
-| [full-store-stops-expiry](full-store-stops-expiry.md) | A full store stopped the expiry that would free it | Fixed |
-| [hung-query-cache](hung-query-cache.md) | A hung cache disk blocks the placement changes of a query node | Open |
 | [iam-response-validation](iam-response-validation.md) | The check of S3 responses refused IAM credentials | Fixed |
 | [late-attempt-of-resend](late-attempt-of-resend.md) | A late attempt of a resend outlives the first call's entry | Open |
-| [ready-while-replaying](ready-while-replaying.md) | A query node is ready while it replays the log | Open |
 | [scheduler-thread-limit](scheduler-thread-limit.md) | A job at the thread limit blocked the jobs that held the threads | Fixed |
-| [ticket-former-target](ticket-former-target.md) | A write ticket sent new writes to an alias's former target | Fixed |
-| [upload-probe-never-passes](upload-probe-never-passes.md) | A failed seal left every flush node unusable | Fixed |
