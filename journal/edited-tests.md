@@ -12,4 +12,4 @@ Independent tests (model-run) compared edited tests with their earlier versions,
 | `TestEveryDropAttemptCarriesTheCollectionID` | The case below feature version 4 |
 | `TestRecoverWhileTheLostNodesAreDown` | Stopped flush nodes, without which `recover` now refuses to run |
 
-Seven replaced seeds of the log's mutation tests were not judged.
+Seven replaced seeds of the log's mutation tests were not judged. The seed of `reinstatement refused for an earlier disk's record` does not reveal its mutation, and needs `make update-seeds`.
