@@ -267,6 +267,7 @@ Each entry gives the finder, the symptom, the cause, the fix and its cost. An **
 | [python-close-during-write](python-close-during-write.md) | Python writes failed without the outcomes of their rows | Fixed |
 | [python-write-after-main-thread](python-write-after-main-thread.md) | A large Python write failed once the main thread had ended | Fixed |
 | [python-request-splitting](python-request-splitting.md) | Python's resend of another client's request wrote its rows again | Fixed |
+| [meta-quarantine-during-replacement](meta-quarantine-during-replacement.md) | A corrupt meta node can end the quorum during a replacement | Open |
 | [pages-beside-a-paused-node](pages-beside-a-paused-node.md) | Pages differed once beside a paused query node | Open |
 | [backup-new-collections-order](backup-new-collections-order.md) | New collections delay a short-lived one in every backup pass | Open |
 | [edited-tests](edited-tests.md) | Tests that an edit has weakened | Open |

@@ -23,7 +23,6 @@ Independent tests (model-run) and the authors of fixes noted these. Most come fr
 - A `--lost-meta-endpoints` that stays configured also exempts a later node at that endpoint.
 - A meta node that dies between its promotion and its registration cannot be drained. A move of all meta nodes does not wait for nodes without a lease.
 - A gateway with one meta endpoint can stay without meta nodes after that node rejoins. Seen in 4 of 14 runs.
-- `handleCorruption` counts voters, not live ones, so a corrupt member stops while the third is down.
 - `restart.sh` waits an hour for a drained pod. It has run only against a mock.
 - While an alias switches back, a lagging gateway ignores the new target's token.
 
