@@ -1,7 +1,20 @@
-# Open: pages differed once beside a paused query node
+# Pages differed beside a paused query node
 
-**Found by** the test suite, at a load average of about 130 on 32 cores. In `TestPagesAreTheSameWhileANodeOfAGroupOfThreeIsPaused`, a few adjacent pages of 160 changed after the pause, without a write or a move.
+**Found by** the test suite, at a load average of about 130 on 32 cores. In `TestPagesAreTheSameWhileANodeOfAGroupOfThreeIsPaused`, a few adjacent pages of 160 changed after the pause,
+without a write or a move. 48 more runs, 24 at a time, passed.
 
-**Cause.** Unknown. In the first of them, the hits after the pause were nearer. A guess is that a second node was late, so that the shards were divided differently among the calls.
+**Cause.** A node's result depends on all shards of its call, and the gateway could split a mirror set among calls in two ways:
 
-**Attempts.** 48 more runs, 24 at a time, passed. The test is unchanged, and no test forces the case yet.
+- If it suspected every replica of a set, each shard went to its own first replica. A pause of the remaining mirror forces this on real nodes, and fits the failure: one node was paused, and the other late.
+- A node that had waited 100 ms for a lagging shard answered the others.
+
+**Fix.** All shards of a set go to one node. If the responses still split a set, the search starts again, with calls that cover all their shards or none.
+
+Refusing partial responses from the start would need a timeout too, because mirrors can lag on different shards. That timeout would also pass while a shard is
+unavailable on every replica, so it starts only when the replicas together have covered the set.
+
+**Tests.** The test above now pauses each remaining mirror, and failed in both runs without the fix. `TestIndexSearchUsesNoResponseForAPartOfAMirrorSet` forces both causes.
+`TestIndexSearchCombinesMirrorsThatLagOnDifferentShards` required that split without a delay, and now bounds the delay.
+
+**Cost.** A search that met a lagging shard can run twice. While no replica has all shards of a set, it takes 1 s longer, or half its remaining timeout, and then uses the split.
+Only a [page token](pages-across-index-changes.md) keeps such pages apart.

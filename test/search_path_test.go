@@ -7,8 +7,11 @@ import (
 	"slices"
 	"strconv"
 	"strings"
+	"sync"
 	"testing"
+	"time"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"github.com/gunnarsen-visual/veclog/client"
@@ -52,9 +55,10 @@ func TestPagesAreTheSameWhileANodeOfAGroupOfThreeIsPaused(t *testing.T) {
 	c := startSyntheticCollection(t, buildIndexConfig(3), client.Collection{})
 	c.writeRows(0, trainingRowCount+1000, c.generator.FillRow)
 	c.waitForNewCodebook(nil)
+	const queryCount = 40
 	readPages := func() (pages [][]client.Hit) {
 		for _, query := range []client.Query{{}, {Offset: 20}, {Filter: "attributes.group < 300"}, {GroupBy: "group", Offset: 10}} {
-			for index := range uint64(40) {
+			for index := range uint64(queryCount) {
 				// A low target makes results depend most on where the searches stop.
 				query.Vector, query.TargetRecall = buildVector(c.generator.FillQuery, index), 0.5
 				pages = append(pages, c.runSearch(query).Hits)
@@ -67,6 +71,24 @@ func TestPagesAreTheSameWhileANodeOfAGroupOfThreeIsPaused(t *testing.T) {
 	expected := readPages()
 	c.cluster.PauseNodes("query-1")
 	require.Equal(t, expected, readPages())
+
+	// Searches that start while the gateway suspects both nodes of a set must still read that set in one call.
+	for _, mirror := range []string{"query-0", "query-2"} {
+		c.cluster.PauseNodes(mirror)
+		var searches sync.WaitGroup
+		actual := make([][]client.Hit, queryCount)
+		for index := range actual {
+			searches.Go(func() {
+				result, err := c.cluster.Client.Search(t.Context(), c.Name, client.Query{Vector: buildVector(c.generator.FillQuery, uint64(index)), TargetRecall: 0.5})
+				assert.NoError(t, err)
+				actual[index] = result.Hits
+			})
+			time.Sleep(10 * time.Millisecond)
+		}
+		c.cluster.ResumeNodes(mirror)
+		searches.Wait()
+		require.Equal(t, expected[:queryCount], actual, "after a pause of %s", mirror)
+	}
 }
 
 func TestCostlySearchesStopNoOthers(t *testing.T) {

@@ -5,12 +5,13 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"strings"
 	"sync"
 	"sync/atomic"
 	"testing"
 	"time"
 
-	"github.com/prometheus/client_golang/prometheus/testutil"
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 	"google.golang.org/protobuf/proto"
 
@@ -20,6 +21,9 @@ import (
 	"github.com/gunnarsen-visual/veclog/internal/cluster/rpc/metapb"
 	"github.com/gunnarsen-visual/veclog/internal/cluster/rpc/querypb"
 )
+
+// wholeSetTimeout is that of package fanout.
+const wholeSetTimeout = time.Second
 
 // searchRecorder counts the search calls of a collection with a codebook, by node.
 type searchRecorder struct {
@@ -120,7 +124,76 @@ func TestIndexSearchCombinesMirrorsThatLagOnDifferentShards(t *testing.T) {
 	runHedgeTest(t, func(t *testing.T, fixture hedgeFixture) {
 		recorder := newSearchRecorder(fixture, func(context.Context, string) error { return nil })
 		fixture.faults.isStale = func(nodeName string, shardIndex uint32) bool { return nodeName == fmt.Sprint("query-", shardIndex) }
-		require.Zero(t, recorder.runSearches(1, false), "no attempt is delayed")
-		require.EqualValues(t, 200, testutil.ToFloat64(fixture.service.Metrics.ReadRedirects))
+		require.Less(t, recorder.runSearches(1, false), wholeSetTimeout+100*time.Millisecond)
+
+		ctx, cancel := context.WithTimeout(t.Context(), wholeSetTimeout/4)
+		defer cancel()
+		require.NoError(t, sendSearch(ctx, fixture.service, 0), "the wait for a whole set leaves time for the search")
 	})
+}
+
+// The result of a call depends on all its shards, so pages agree only if each mirror set is in one call.
+func TestIndexSearchUsesNoResponseForAPartOfAMirrorSet(t *testing.T) {
+	for name, fault := range map[string]struct {
+		isStale  func(elapsed time.Duration, nodeName string, shardIndex uint32) bool
+		getDelay func(elapsed time.Duration, nodeName string) time.Duration
+	}{
+		"one mirror lags on a shard": {isStale: func(_ time.Duration, nodeName string, shardIndex uint32) bool {
+			return nodeName == "a" && shardIndex < 3
+		}},
+		"all nodes lag on a shard for seconds": {isStale: func(elapsed time.Duration, _ string, shardIndex uint32) bool {
+			return elapsed < 3*time.Second && shardIndex < 3
+		}},
+		"mirrors lag on different shards": {isStale: func(elapsed time.Duration, nodeName string, shardIndex uint32) bool {
+			return elapsed < wholeSetTimeout/2 && int(shardIndex%5) == int(nodeName[0]-'a')
+		}},
+		"both mirrors are unresponsive": {getDelay: func(elapsed time.Duration, nodeName string) time.Duration {
+			return max(0, map[string]time.Duration{"a": time.Hour, "b": 700 * time.Millisecond, "c": 700 * time.Millisecond}[nodeName]-elapsed)
+		}},
+	} {
+		for _, placement := range []string{"ab", "ab bc ca", "abc"} {
+			for _, groupBy := range []string{"", "shoot"} {
+				t.Run(fmt.Sprint(name, "/", placement, "/", groupBy), func(t *testing.T) {
+					runHedgeTest(t, func(t *testing.T, fixture hedgeFixture) {
+						setCount, start := len(strings.Fields(placement)), time.Now()
+						startIndexedCluster(fixture, placement, func(_ context.Context, _ string, request *querypb.SearchRequest, response *querypb.SearchResponse) error {
+							if request.Selection.ReturnsPlan {
+								response.Coverage.Plan = &querypb.SearchPlan{}
+							}
+							// The hit of a response with a part of a set has the key "partial".
+							for _, shardIndex := range response.Coverage.Shards {
+								for other := shardIndex % uint32(setCount); other < testShardCount; other += uint32(setCount) {
+									if !slices.Contains(response.Coverage.Shards, other) {
+										response.Hits = []*querypb.Hit{{Key: "partial"}}
+									}
+								}
+							}
+							return nil
+						})
+						fixture.faults.isStale = func(nodeName string, shardIndex uint32) bool {
+							return fault.isStale != nil && fault.isStale(time.Since(start), nodeName, shardIndex)
+						}
+						fixture.faults.interceptCall = func(ctx context.Context, nodeName string, _ any) error {
+							if fault.getDelay == nil {
+								return nil
+							}
+							return wait.Sleep(ctx, fault.getDelay(time.Since(start), nodeName))
+						}
+						var searches sync.WaitGroup
+						for index := range 40 {
+							searches.Go(func() {
+								request := &veclogv1.SearchRequest{Collection: "items", Vector: []float32{float32(index), 0}, GroupBy: groupBy}
+								if index%2 == 1 {
+									request.Consistency = "strong"
+								}
+								assert.Empty(t, fixture.searchRows(request).Hits)
+							})
+							time.Sleep(10 * time.Millisecond)
+						}
+						searches.Wait()
+					})
+				})
+			}
+		}
+	}
 }

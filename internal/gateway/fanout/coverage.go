@@ -31,7 +31,7 @@ type replicaCall struct {
 	isHedge bool
 	// isOverdue is true once the read no longer relies on this call. Its response may still be used.
 	isOverdue bool
-	// noWait is described in querypb.Selection. Such a call does not count as an attempt.
+	// noWait is described in querypb.Selection. Such a call counts as an attempt only with requiresWholeSets.
 	noWait bool
 	// requiresLists is true if another replica of one of the shards may have the lists of the index.
 	requiresLists bool
@@ -69,6 +69,8 @@ type coverageTracker struct {
 	longestCallNodeName string
 	// noWait applies to the calls of the next planCalls only.
 	noWait bool
+	// requiresWholeSets gives every call noWait. hasSplitSet is set once a used response of the lists has omitted a shard of its call.
+	requiresWholeSets, hasSplitSet bool
 	// needsLists is true for a search of the index. failedNodes have not answered it, for another reason than load, and
 	// nodesWithoutLists are those of them that lack the lists.
 	needsLists                     bool
@@ -120,6 +122,7 @@ func (t *coverageTracker) isAwaitingAllShards() bool {
 }
 
 // planCalls assigns each shard of the phase that is neither covered nor awaited to its next replica, with one call per node.
+// A search of the index assigns all such shards of a mirror set to the same node.
 func (t *coverageTracker) planCalls(routes *routeTable, suspects []string, now time.Time) []*replicaCall {
 	// latestCalls is indexed by mirror set, whose shards usually share a call.
 	calls, latestCalls := make([]*replicaCall, 0, len(routes.mirrorSets)), make([]*replicaCall, len(routes.mirrorSets))
@@ -132,20 +135,21 @@ func (t *coverageTracker) planCalls(routes *routeTable, suspects []string, now t
 		if progress.isCovered || progress.isAwaited {
 			continue
 		}
-		nodeName := ""
-		if replicaIndex := t.chooseReplica(shardIndex, replicas, suspects); replicaIndex >= 0 {
+		nodeName, set := "", routes.setsByShard[shardIndex]
+		call := latestCalls[set.index]
+		if call != nil && t.needsLists {
+			nodeName, progress.nextReplicaIndex = call.nodeName, uint16(slices.Index(replicas, call.nodeName)+1)
+		} else if replicaIndex := t.chooseReplica(shardIndex, replicas, suspects); replicaIndex >= 0 {
 			nodeName, progress.nextReplicaIndex = replicas[replicaIndex], uint16(replicaIndex+1)
 		} else if progress.overdueCallCount > 0 {
 			continue
 		}
-		set := routes.setsByShard[shardIndex]
-		call := latestCalls[set.index]
 		if call == nil || call.nodeName != nodeName {
 			callIndex := slices.IndexFunc(calls, func(call *replicaCall) bool {
 				return call.nodeName == nodeName && (!t.phase.separatesSets || call.firstSet == set)
 			})
 			if callIndex < 0 {
-				added := &replicaCall{nodeName: nodeName, firstSet: set, shards: make([]uint32, 0, min(len(set.shards), len(shards))), startTime: now, noWait: t.noWait}
+				added := &replicaCall{nodeName: nodeName, firstSet: set, shards: make([]uint32, 0, min(len(set.shards), len(shards))), startTime: now, noWait: t.noWait || t.requiresWholeSets}
 				callIndex, calls = len(calls), append(calls, added)
 			}
 			call, latestCalls[set.index] = calls[callIndex], calls[callIndex]
@@ -154,7 +158,7 @@ func (t *coverageTracker) planCalls(routes *routeTable, suspects []string, now t
 		call.shards = append(call.shards, shardIndex)
 		call.isRepeat = call.isRepeat || int(progress.attemptCount) >= len(replicas)
 		call.isHedge = call.isHedge || progress.overdueCallCount > 0
-		if !call.noWait {
+		if !t.noWait {
 			progress.attemptCount++
 		}
 		progress.isAwaited = true
@@ -272,6 +276,7 @@ func (t *coverageTracker) acceptCoverage(call *replicaCall, coverage *querypb.Co
 		t.appliedPositions[shardIndex] = positions[index]
 	}
 	t.uncoveredCount -= len(shards)
+	t.hasSplitSet = t.hasSplitSet || t.needsLists && len(shards) < len(call.shards) && !coverage.LacksLists
 	if duration := now.Sub(call.startTime); duration > t.longestCallDuration {
 		t.longestCallDuration, t.longestCallNodeName = duration, call.nodeName
 	}

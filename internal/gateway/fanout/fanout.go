@@ -32,6 +32,9 @@ const (
 	hedgeCheckInterval    = 20 * time.Millisecond
 	hedgeCheckDivisor     = 8
 	maxHedgeCheckInterval = 100 * time.Millisecond
+	// wholeSetTimeout is how long a search of the index waits for one replica with all shards of a mirror set, once the
+	// replicas together have them.
+	wholeSetTimeout = time.Second
 )
 
 var (
@@ -90,6 +93,8 @@ type fanOut[Response queryResponse] struct {
 	lastFailure error
 	// separatesPlannedSets is set once a planned call of several sets has omitted duplicates, which calls of other sets would not.
 	separatesPlannedSets bool
+	// wholeSetDeadline is zero until responses have split a mirror set. Until that time, each call covers all its shards or none.
+	wholeSetDeadline time.Time
 }
 
 // ReadShards returns responses that together cover each of query.Shards exactly once, and their position token.
@@ -121,7 +126,7 @@ func (f *fanOut[Response]) run(ctx context.Context) error {
 	startTime, hedgeChecks := time.Now(), time.NewTimer(hedgeCheckInterval)
 	defer hedgeChecks.Stop()
 	f.startFirstPhase()
-	for !f.isComplete() {
+	for !f.isComplete(ctx) {
 		if err := f.reader.Collections.CheckNotDropped(f.plan.Collection); err != nil {
 			return err
 		}
@@ -166,9 +171,19 @@ func (f *fanOut[Response]) preferMirrors() {
 	}
 }
 
-// isComplete reports whether the read has its responses. It restarts a read whose responses query.Refine rejects.
-func (f *fanOut[Response]) isComplete() bool {
+// isComplete reports whether the read has its responses. It restarts a read whose responses split a mirror set, or
+// are rejected by query.Refine.
+func (f *fanOut[Response]) isComplete(ctx context.Context) bool {
 	if f.tracker.uncoveredCount > 0 {
+		return false
+	}
+	if f.tracker.hasSplitSet && f.wholeSetDeadline.IsZero() {
+		timeout := wholeSetTimeout
+		if deadline, hasDeadline := ctx.Deadline(); hasDeadline {
+			timeout = min(timeout, time.Until(deadline)/2)
+		}
+		f.wholeSetDeadline = time.Now().Add(timeout)
+		f.restart()
 		return false
 	}
 	if f.query.Refine != nil {
@@ -191,6 +206,7 @@ func (f *fanOut[Response]) restart() {
 }
 
 func (f *fanOut[Response]) startCalls(ctx context.Context, now time.Time) {
+	f.tracker.requiresWholeSets = now.Before(f.wholeSetDeadline)
 	for _, call := range f.tracker.planCalls(f.reader.getRoutes(f.plan.Collection), f.reader.health.listSuspects(now), now) {
 		if call.isHedge {
 			f.reader.Metrics.Hedges.Inc()

@@ -11,7 +11,8 @@ const minPlannedSetCount = 3
 
 // searchPhase decides which shards of an indexed search may share a call. The pages of a query must agree whichever
 // mirrors answer, but the stopping rules of a node depend on all the shards of its call. They therefore see one mirror set
-// at a time: either each set in a call of its own, or only the first, whose plan the others follow.
+// at a time: either each set in a call of its own, or only the first, whose plan the others follow. For the same
+// reason, no set is split among calls, unless no replica has had all its shards for wholeSetTimeout.
 //
 // The zero value allows any calls.
 type searchPhase struct {
