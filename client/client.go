@@ -58,7 +58,6 @@ type Config struct {
 type Client struct {
 	timeout    time.Duration
 	balancer   *balancer
-	producer   *producer.Producer
 	session    session
 	readClocks func() clock.Instant
 	// collectionIDs maps the name of each collection that the Client writes to its last resolvedName.
@@ -68,8 +67,8 @@ type Client struct {
 	insertWindows sync.Map
 	// readRetryQueues maps the name of each collection that has refused a read to its readRetryQueue.
 	readRetryQueues sync.Map
-	// producerTargets maps the ID of each collection that producer has written to its *producerTarget.
-	producerTargets sync.Map
+	// The deletes by filter have their own producer, because a long one would keep the other from releasing retry table entries.
+	producer, filterProducer *fencedProducer
 	// ticket is nil before the first write.
 	ticket atomic.Pointer[heldTicket]
 }
@@ -90,8 +89,8 @@ func New(config Config) (*Client, error) {
 		return nil, err
 	}
 	return &Client{
-		timeout: cmp.Or(config.Timeout, DefaultTimeout), balancer: balancer, producer: producer.New(),
-		readClocks: clock.Now,
+		timeout: cmp.Or(config.Timeout, DefaultTimeout), balancer: balancer, readClocks: clock.Now,
+		producer: &fencedProducer{Producer: producer.New()}, filterProducer: &fencedProducer{Producer: producer.New()},
 	}, nil
 }
 

@@ -30,7 +30,7 @@ func (c *Client) runWithCollectionID(ctx context.Context, name string, options *
 			return writeFailure
 		}
 		c.collectionIDs.Delete(name)
-		c.producerTargets.Delete(collectionID)
+		c.producer.targets.Delete(collectionID)
 		if outcome.mayHaveWritten() {
 			return writeFailure
 		}

@@ -56,6 +56,8 @@ type Error struct {
 
 	// newTicket replaces the write ticket that the gateway has rejected.
 	newTicket []byte
+	// isFenceMissing means that the attempt has made every row durable.
+	isFenceMissing bool
 }
 
 func (e *Error) Error() string {
@@ -91,7 +93,7 @@ func convertError(err error) *Error {
 			result.Retryable = detail.Retryable || len(result.newTicket) > 0
 			result.RefusedRows = convertIndexes(detail.RefusedRows)
 			result.UnknownRows = convertIndexes(detail.UnknownRows)
-			result.Position = detail.Position
+			result.Position, result.isFenceMissing = detail.Position, detail.IsFenceMissing
 		case *errdetails.RetryInfo:
 			result.RetryDelay = detail.RetryDelay.AsDuration()
 		}

@@ -30,7 +30,7 @@ type writeOutcome struct {
 // addFailure records the error of an attempt that reached a connection.
 func (o *writeOutcome) addFailure(failure *Error) {
 	unlistedOutcome := rowUnknown
-	if len(failure.RefusedRows)+len(failure.UnknownRows) == 0 {
+	if len(failure.RefusedRows)+len(failure.UnknownRows) == 0 && !failure.isFenceMissing {
 		if isRejection(failure.Code) {
 			return
 		}

@@ -116,9 +116,9 @@ func (c *Client) runWrite(ctx context.Context, collection string, rowCount int, 
 		send: func(ctx context.Context, stub veclogv1.VeclogClient) error {
 			return c.sendWithTicket(ctx, stub, startTime, handleFailure, func(ticket *veclogv1.WriteTicket, retryAgeMillis uint32) (err error) {
 				if producer != nil {
-					// A write is marked as abandoned before it finishes, so this order misses none below the sequence.
-					producer.LowestPendingSequence, producer.RetryAgeMs = c.producer.GetLowestPendingSequence(), retryAgeMillis
-					producer.HasNoAbandonedWrites = ticket != nil && !target.hasUnfencedWrites()
+					producer.RetryAgeMs = retryAgeMillis
+					c.producer.fillHeader(producer, target, ticket)
+					defer func() { target.recordAttempt(producer, ticket, err) }()
 				}
 				response, err = send(ctx, writeAttempt{stub, collectionID, options.requestID, producer, ticket, grpc.Peer(&gateway), &options})
 				return err
@@ -128,7 +128,7 @@ func (c *Client) runWrite(ctx context.Context, collection string, rowCount int, 
 	}
 	failure := c.runWithCollectionID(ctx, collection, &options, &outcome, func(resolvedID string) *Error {
 		if collectionID = resolvedID; producer != nil {
-			target = c.addProducerTarget(collection, collectionID)
+			target = c.producer.addTarget(collection, collectionID)
 		}
 		return c.runCall(ctx, attempts)
 	})
@@ -140,9 +140,6 @@ func (c *Client) runWrite(ctx context.Context, collection string, rowCount int, 
 	}
 	if response == nil {
 		return outcome.getResult(), nil
-	}
-	if producer != nil && !producer.HasNoAbandonedWrites {
-		parallel.StoreMaximum(&target.highestFenced, producer.LowestPendingSequence-1)
 	}
 	c.session.addPosition(collection, response.Position)
 	return WriteResult{Position: response.Position, ShardPositions: response.ShardPositions, SkippedKeys: response.SkippedKeys}, nil

@@ -72,3 +72,28 @@ func TestWriteReachesGatewayThatLacksTickets(t *testing.T) {
 		require.NoError(t, err)
 	}
 }
+
+func TestMissedFenceFailsNoWriteAndIsRepeated(t *testing.T) {
+	var failure atomic.Pointer[veclogv1.ErrorDetail]
+	var hasFence atomic.Bool
+	c := connectToFakeGateway(t, func(_ context.Context, request any) (any, error) {
+		hasFence.Store(!request.(*veclogv1.DeleteRequest).Producer.HasNoAbandonedWrites)
+		if detail := failure.Swap(nil); detail != nil {
+			return nil, newRetryableError(codes.Unavailable, 0, detail)
+		}
+		return &veclogv1.WriteResponse{}, nil
+	})
+	sendsFence := func(detail *veclogv1.ErrorDetail) bool {
+		failure.Store(detail)
+		result, err := c.Delete(t.Context(), "photos", []string{"a"}, WithoutRetries())
+		require.Equal(t, len(detail.GetUnknownRows()) > 0, err != nil, "%v", err)
+		require.Equal(t, detail.GetPosition(), result.Position)
+		return hasFence.Load()
+	}
+	require.False(t, sendsFence(&veclogv1.ErrorDetail{UnknownRows: []uint32{0}}))
+	require.True(t, sendsFence(&veclogv1.ErrorDetail{IsFenceMissing: true, Position: encodeToken(1, 5)}))
+	require.False(t, sendsFence(nil), "every write would wait for the unavailable log group")
+	c.producer.addTarget("photos", cachedCollectionID).fenceRetryTime.Store(new(time.Now()))
+	require.True(t, sendsFence(nil))
+	require.False(t, sendsFence(nil))
+}

@@ -1,11 +1,19 @@
-# Closing a producer does not fence its delete by filter
+# Closing a producer did not fence its delete by filter
 
-**Found by** an independent test of the [fence of abandoned writes](abandoned-write-fence.md) (model-run). **Open.**
+**Found by** an independent test of the [fence of abandoned writes](abandoned-write-fence.md) (model-run).
 
 **Symptom.** A delete by filter was given up, and its producer closed. The attempt then arrived, and deleted 40 newer rows.
 
-**Cause.** [Such a call](late-filter-delete.md) writes under a derived producer ID, which neither a close nor a lowest pending sequence names. A request with neither a producer nor a ticket has no fence at all.
+**Cause.** [Such a call](late-filter-delete.md) writes under a derived producer ID, which neither a close nor a lowest pending sequence names. Our clients also used a new producer for each call, and never closed it.
 
-**Not yet attempted.** Its batches would have to name the caller's producer too.
+**Fix.** From feature version 4, each batch and each renewal of the lease names the caller's producer and sequence as its *parent*, and the leader applies the parent's fences too.
+A check by the gateway alone would have left a running attempt deleting until its next renewal, up to 30 s after the close.
+Each client numbers its deletes by filter with a second producer, so a later one or the client's close fences those that it gave up.
 
-**Test.** `TestLateDeleteByFilterOfAPlainCallerChangesNothing` is expected to fail.
+**Cost.** 24 bytes for each shard of a batch. A client's close takes one more request for each collection in which it has deleted by filter.
+
+**No fix is possible** for a request with neither a `producer` nor a ticket. The previous release promises that "a repeat is a new evaluation, whatever its `request_id`". Such a repeat and a late attempt
+have the same bytes and can arrive at the same time, so the cluster must treat them alike. Ignoring both would report a takedown as complete while matching rows remain.
+
+**Tests.** `TestCloseOfItsProducerEndsARunningDeleteByFilter`, `TestAbandonedDeleteByFilterOfAClientIsRejected`, `test_abandoned_delete_by_filter_is_fenced`,
+and `TestLateDeleteByFilterOfAPlainCallerChangesNothing`, whose last case is the expected failure.

@@ -9,12 +9,17 @@
 **Fix.** Every group records a close. After a successful write, the gateway commits its lowest pending sequence in each group's first shard, which the group's other shards consult.
 A producer can state that it has abandoned nothing, which saves both. Our clients do, except from a call with unknown rows until the next success.
 
-**Still open** while a group is unavailable. A write must need only its own shards, and a group that hears nothing cannot reject the attempt. The gateway waits 2 s for it and then reports the success.
-Only rows that were reported as unknown are affected.
+**An unavailable group.** The first fix waited 2 s for each group, ignored refusals, and then reported the success. The clients took that as proof, and never repeated the fence.
+Now a write with a ticket fails in that case, with `is_fence_missing` and the position of its durable rows. The clients return such a write as successful, and repeat the fence every 10 s until all groups have it.
 
-**Tests.** `TestAbandonedWritesAreRejectedOnEveryShard` and `TestFencesCoverShardsThatDoNotKnowTheProducer`. `TestWriteSucceedsOnlyOnceEveryLogGroupHasItsSequenceFence` is the expected failure.
+**No write can both succeed without a group and fence it.** Partition that group, with a gateway and the abandoned attempt, from the client. The group cannot tell this from a run in which the attempt is current and must commit.
+So either the later write waits for the group, or the attempt can commit. The error leaves that choice to the caller. A caller without a ticket, such as a client of the previous release, cannot read it:
+each of its writes would fail while any group of the collection lacks its quorum. Those writes therefore still succeed. Only rows that were reported as unknown can commit afterwards.
 
-**Cost.** A client of the previous release cannot make that statement, so each of its writes waits for a second commit; concurrent ones share it. Many sequential callers would share less than below, which was not measured.
+**Tests.** `TestAbandonedWritesAreRejectedOnEveryShard`, `TestFencesCoverShardsThatDoNotKnowTheProducer`, `TestMissedFenceFailsNoWriteAndIsRepeated` and the same in Python.
+In `TestWriteSucceedsOnlyOnceEveryLogGroupHasItsSequenceFence`, the write without a ticket is the expected failure.
+
+**Cost.** While a group is unavailable, a client that has given up a write waits 2 s for it every 10 s; with `WithoutRetries`, an update or conditional write then fails although its rows are durable. A client of the previous release cannot make that statement, so each of its writes waits for a second commit; concurrent ones share it. Many sequential callers would share less than below, which was not measured.
 
 CPU seconds of a new `veclog dev` cluster after `veclog bench peak --duration 10s --rows-per-s 20000`, with all of this release's changes until then. Three alternating runs, none with a violation, on a shared machine with a load average of 81 to 161:
 

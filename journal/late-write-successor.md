@@ -8,7 +8,8 @@
 
 **Fix.** A [write ticket](write-tickets.md) that is fetched for a name holds that name's ID, and is [refused](ticket-former-target.md) once the name has another. A caller that follows the one documented rule is therefore covered.
 
-**Still open** for a request with neither a ticket nor `expected_id`. It is byte for byte a valid new write to the successor. Carrying request IDs over to the successor would tell the two apart wrongly:
+**No fix is possible** for a request with neither a ticket nor `expected_id`. Take two runs with the same write, drop and create. In one, a proxy then delivers a held attempt; in the other, the caller sends the same bytes as a new call.
+The cluster receives the same messages at the same times, so it writes in both or in neither, and the second run needs the write. Carrying request IDs over to the successor chooses neither:
 a script that recreates a collection and loads it again under the same IDs would get successes and no rows. Refusing such requests would break every plain caller. Neither was built.
 
 **Test.** `TestLateHTTPWriteDoesNotReachSuccessorOfDroppedCollection`, whose second half is an expected failure.

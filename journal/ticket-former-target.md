@@ -10,5 +10,20 @@
 
 **Test.** `TestTicketSendsNoWriteToTheFormerTargetOfAnAlias`.
 
-**Still open.** Another test (model-run) showed that the refusal neither looks up nor claims the `request_id` in the ticket's collection. A write whose response was lost before the switch is therefore applied to both targets,
-and a delayed attempt is accepted after a rollback of the alias: `TestLateAttemptAfterAnAliasRollbackChangesNothing`. `expected_id` avoids both.
+## A resend reached both targets
+
+**Found by** another independent test (model-run).
+
+**Symptom.** A write whose response was lost before the switch was applied to both targets, and a delayed attempt was accepted after a rollback of the alias.
+
+**Cause.** The refusal neither looked up nor recorded anything in the ticket's collection, and a ticket became valid again when its collection did.
+
+**Options.** A lookup of the `request_id` alone misses an attempt that has resolved the alias and not yet reached the log. Recording the refusal in the claim of the `request_id`
+would make that ID invalid in its own collection after a quick rollback, and would not cover producers. Neither was built.
+
+**Fix.** The ticket holds the revision of the alias's last switch. The first attempt of a call commits [one claim](../docs/formats/ticket.md) for that revision in the ticket's collection, which accepts or refuses all of its attempts.
+
+**Cost.** One more commit and retry entry for each plain write through an alias that has a ticket and no `expected_id`. While the former target's log is unavailable, a ticket from before the switch
+gets a retryable error instead of a new ticket. An API key for the alias can record that claim in a former target.
+
+**Tests.** `TestLateAttemptAfterAnAliasRollbackChangesNothing`, `TestWriteThatIsResentAcrossAnAliasSwitchReachesOneTarget` and `TestAttemptThatWaitsInAGatewayThroughAnAliasSwitchReachesOneTarget`.

@@ -2866,7 +2866,8 @@ type Producer struct {
 	// Milliseconds since the first attempt of this write.
 	RetryAgeMs uint32 `protobuf:"varint,4,opt,name=retry_age_ms,json=retryAgeMs,proto3" json:"retry_age_ms,omitempty"`
 	// States that no write below lowest_pending_sequence was abandoned with an unknown outcome. Without it, the gateway also
-	// commits lowest_pending_sequence in every log group before it reports success (feature version 4).
+	// commits lowest_pending_sequence in every log group before it reports success (feature version 4). If a group
+	// does not within 2 s, a write with a write_ticket fails with ErrorDetail.is_fence_missing.
 	HasNoAbandonedWrites bool `protobuf:"varint,5,opt,name=has_no_abandoned_writes,json=hasNoAbandonedWrites,proto3" json:"has_no_abandoned_writes,omitempty"`
 	unknownFields        protoimpl.UnknownFields
 	sizeCache            protoimpl.SizeCache
@@ -6820,9 +6821,11 @@ type ErrorDetail struct {
 	// Position token of the acknowledged rows, or of the view that lacked the key of a search.
 	Position string `protobuf:"bytes,5,opt,name=position,proto3" json:"position,omitempty"`
 	// A new ticket, if the request's was too old or unknown. The attempt has then written nothing.
-	WriteTicket   *WriteTicket `protobuf:"bytes,6,opt,name=write_ticket,json=writeTicket,proto3" json:"write_ticket,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	WriteTicket *WriteTicket `protobuf:"bytes,6,opt,name=write_ticket,json=writeTicket,proto3" json:"write_ticket,omitempty"`
+	// Every row is durable, but some log group has not committed Producer.lowest_pending_sequence.
+	IsFenceMissing bool `protobuf:"varint,7,opt,name=is_fence_missing,json=isFenceMissing,proto3" json:"is_fence_missing,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *ErrorDetail) Reset() {
@@ -6895,6 +6898,13 @@ func (x *ErrorDetail) GetWriteTicket() *WriteTicket {
 		return x.WriteTicket
 	}
 	return nil
+}
+
+func (x *ErrorDetail) GetIsFenceMissing() bool {
+	if x != nil {
+		return x.IsFenceMissing
+	}
+	return false
 }
 
 var File_api_veclogv1_veclog_proto protoreflect.FileDescriptor
@@ -7512,14 +7522,15 @@ const file_api_veclogv1_veclog_proto_rawDesc = "" +
 	"\x16checkpoint_age_seconds\x18\n" +
 	" \x01(\x01R\x14checkpointAgeSeconds\x12+\n" +
 	"\x11staleness_seconds\x18\f \x01(\x01R\x10stalenessSeconds\x12%\n" +
-	"\x0eunknown_values\x18\v \x03(\tR\runknownValues\"\xe2\x01\n" +
+	"\x0eunknown_values\x18\v \x03(\tR\runknownValues\"\x8c\x02\n" +
 	"\vErrorDetail\x12\x18\n" +
 	"\amessage\x18\x01 \x01(\tR\amessage\x12\x1c\n" +
 	"\tretryable\x18\x02 \x01(\bR\tretryable\x12!\n" +
 	"\frefused_rows\x18\x03 \x03(\rR\vrefusedRows\x12!\n" +
 	"\funknown_rows\x18\x04 \x03(\rR\vunknownRows\x12\x1a\n" +
 	"\bposition\x18\x05 \x01(\tR\bposition\x129\n" +
-	"\fwrite_ticket\x18\x06 \x01(\v2\x16.veclog.v1.WriteTicketR\vwriteTicket2\xe5\x18\n" +
+	"\fwrite_ticket\x18\x06 \x01(\v2\x16.veclog.v1.WriteTicketR\vwriteTicket\x12(\n" +
+	"\x10is_fence_missing\x18\a \x01(\bR\x0eisFenceMissing2\xe5\x18\n" +
 	"\x06Veclog\x12M\n" +
 	"\x10CreateCollection\x12\".veclog.v1.CreateCollectionRequest\x1a\x15.veclog.v1.Collection\x12F\n" +
 	"\tBeginCall\x12\x1b.veclog.v1.BeginCallRequest\x1a\x1c.veclog.v1.BeginCallResponse\x12X\n" +

@@ -2398,6 +2398,7 @@ func (m *ErrorDetail) CloneVT() *ErrorDetail {
 	r.Retryable = m.Retryable
 	r.Position = m.Position
 	r.WriteTicket = m.WriteTicket.CloneVT()
+	r.IsFenceMissing = m.IsFenceMissing
 	if rhs := m.RefusedRows; rhs != nil {
 		tmpContainer := make([]uint32, len(rhs))
 		copy(tmpContainer, rhs)
@@ -5706,6 +5707,9 @@ func (this *ErrorDetail) EqualVT(that *ErrorDetail) bool {
 		return false
 	}
 	if !this.WriteTicket.EqualVT(that.WriteTicket) {
+		return false
+	}
+	if this.IsFenceMissing != that.IsFenceMissing {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -11881,6 +11885,16 @@ func (m *ErrorDetail) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.IsFenceMissing {
+		i--
+		if m.IsFenceMissing {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x38
+	}
 	if m.WriteTicket != nil {
 		size, err := m.WriteTicket.MarshalToSizedBufferVT(dAtA[:i])
 		if err != nil {
@@ -14443,6 +14457,9 @@ func (m *ErrorDetail) SizeVT() (n int) {
 	if m.WriteTicket != nil {
 		l = m.WriteTicket.SizeVT()
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.IsFenceMissing {
+		n += 2
 	}
 	n += len(m.unknownFields)
 	return n
@@ -30520,6 +30537,26 @@ func (m *ErrorDetail) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 7:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsFenceMissing", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsFenceMissing = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -47234,6 +47271,26 @@ func (m *ErrorDetail) UnmarshalVTUnsafe(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 7:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsFenceMissing", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsFenceMissing = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

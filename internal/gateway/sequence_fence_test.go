@@ -4,6 +4,8 @@ import (
 	"testing"
 
 	"github.com/stretchr/testify/require"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
 
 	"github.com/gunnarsen-visual/veclog/api/veclogv1"
 	"github.com/gunnarsen-visual/veclog/internal/base/knownbug"
@@ -12,14 +14,26 @@ import (
 	"github.com/gunnarsen-visual/veclog/internal/format/record"
 )
 
-// A write needs only its own shards, so its success cannot prove that every log group rejects the sequences below it.
 func TestWriteSucceedsOnlyOnceEveryLogGroupHasItsSequenceFence(t *testing.T) {
 	g := startGateway(t, defaultMaxInFlightBytes)
-	g.setFaults(fakeFaults{appendErrors: map[uint32]*logclient.AppendError{0: {Code: logpb.Code_CODE_NOT_LEADER}}})
+	issued, err := g.client.GetWriteTicket(t.Context(), &veclogv1.GetWriteTicketRequest{})
+	require.NoError(t, err)
 	id := record.ProducerID{1}
-	_, err := g.client.Delete(t.Context(), &veclogv1.DeleteRequest{
-		Collection: "items", Keys: []string{"a"}, Producer: &veclogv1.Producer{Id: id[:], Sequence: 2, LowestPendingSequence: 2},
-	})
-	require.Contains(t, g.getHeaders(), record.NewSequenceFence(id, 2))
-	knownbug.ExpectFailure(t, func(t require.TestingT) { require.Error(t, err, "the log group of shard 0 still accepts sequence 1") })
+	request := &veclogv1.DeleteRequest{
+		Collection: "items", Keys: []string{"a"}, Producer: &veclogv1.Producer{Id: id[:], Sequence: 2, LowestPendingSequence: 2}, WriteTicket: issued.WriteTicket,
+	}
+	for _, code := range []logpb.Code{logpb.Code_CODE_OVERLOADED, logpb.Code_CODE_NOT_LEADER} {
+		g.setFaults(fakeFaults{appendErrors: map[uint32]*logclient.AppendError{0: {Code: code}}})
+		_, err = g.client.Delete(t.Context(), request)
+		require.Contains(t, g.getHeaders(), record.NewSequenceFence(id, 2))
+		require.Equal(t, codes.Unavailable, status.Code(err), "the log group of shard 0 still accepts sequence 1")
+		detail := status.Convert(err).Details()[0].(*veclogv1.ErrorDetail)
+		require.True(t, detail.IsFenceMissing)
+		require.NotEmpty(t, detail.Position)
+	}
+
+	// Without a ticket, a write needs only its own shards.
+	request.WriteTicket = nil
+	_, err = g.client.Delete(t.Context(), request)
+	knownbug.ExpectFailure(t, func(t require.TestingT) { require.Error(t, err) })
 }

@@ -65,3 +65,22 @@ func TestAppendRequestThatWasDelayedInTransitIsNotAppended(t *testing.T) {
 	require.NoError(t, sendRequest(now))
 	require.Equal(t, []uint64{2}, c.readHeads(collection))
 }
+
+func TestDuplicateOfARequestIDKeepsItsPositionThroughRenewals(t *testing.T) {
+	c := startTestCluster(t, 3, disableRetention)
+	collection := c.createCollection(1, 1)
+	first, second := newWrite(0, "a"), newWrite(0, "b")
+	claim := logclient.Write{Write: record.Write{WriteHeader: record.NewClaim(record.ProducerID{9}, 7, true)}}
+	for round := range 3 {
+		results := c.client.Append(c.newContext(), collection, []logclient.Write{first, claim, second, first})
+		for index, expected := range map[int]uint64{0: 1, 2: 2, 3: 1} {
+			require.Nil(t, results[index].Err)
+			require.Equal(t, expected, results[index].Position)
+		}
+		require.Nil(t, results[1].Err)
+		if round == 1 {
+			c.killNode(c.findLeader(collection, 0))
+		}
+	}
+	require.Equal(t, []uint64{2}, c.readHeads(collection))
+}

@@ -82,6 +82,46 @@ def test_abandoned_write_is_fenced(cluster: Cluster, client: veclog.Client, coll
     assert client.count(collection, consistency="strong").row_count == len(keys)
 
 
+@pytest.mark.parametrize("closes", [False, True])
+def test_abandoned_delete_by_filter_is_fenced(
+    cluster: Cluster, client: veclog.Client, collection: str, closes: bool
+) -> None:
+    with hold_first_write(cluster) as (address, release_attempt, failures), veclog.Client(address) as proxied:
+        failures[0] = Failure(grpc.StatusCode.INTERNAL)
+        with pytest.raises(veclog.VeclogError):
+            proxied.delete(collection, filter="true")
+        if closes:
+            proxied.close()
+        else:
+            proxied.delete(collection, filter="true")
+        client.insert(collection, ["a"], [[2, 0]])
+        release_attempt()
+    assert client.count(collection, consistency="strong").row_count == 1
+
+
+def test_missed_fence_fails_no_write_and_is_repeated(monkeypatch: pytest.MonkeyPatch) -> None:
+    monkeypatch.setattr("veclog._writer._FENCE_RETRY_SECONDS", 0)
+    detail = api.ErrorDetail(
+        retryable=True, is_fence_missing=True, position=api.WriteResponse.FromString(SUCCESS).position
+    )
+    failures = [Failure(grpc.StatusCode.INTERNAL), Failure(grpc.StatusCode.UNAVAILABLE, detail)]
+    has_fences: list[bool] = []
+
+    def handle_delete(request: bytes, context: grpc.ServicerContext) -> bytes:
+        has_fences.append(not api.DeleteRequest.FromString(request).producer.has_no_abandoned_writes)
+        return set_failure(context, failures.pop(0)) if failures else SUCCESS
+
+    issued = api.GetWriteTicketResponse(write_ticket=api.WriteTicket(value=b"1")).SerializeToString()
+    with connect_to_gateway(GetWriteTicket=lambda *_: issued, Delete=handle_delete) as client:
+        with pytest.raises(veclog.VeclogError):
+            client.delete("photos", ["a"])
+        assert client.delete("photos", ["a"]) == detail.position
+        assert len(has_fences) == 2
+        for _ in range(2):
+            client.delete("photos", ["a"])
+    assert has_fences == [False, True, True, False]
+
+
 @pytest.mark.parametrize("name", WRITES)
 def test_every_attempt_has_the_latest_ticket(name: str) -> None:
     method = name.split()[0]

@@ -31,6 +31,8 @@ type CatalogState struct {
 	DiscoveryTimes map[uint64]time.Time
 	// Aliases is keyed by their names.
 	Aliases map[string]*metapb.Alias
+	// AliasRevisions holds the revision of the last change of each of Aliases.
+	AliasRevisions map[string]int64
 	// AliasesRevision is the revision of the last change of Aliases. It misses a deletion by a gateway of feature version 2.
 	AliasesRevision int64
 	// CollectionsRevision is the revision of the last creation or drop. States that agree on it have the same collections.
@@ -114,6 +116,7 @@ func buildState(entries map[string]catalogEntry, revision int64) *CatalogState {
 		CollectionsByName:   map[string]*metapb.Collection{},
 		DiscoveryTimes:      map[uint64]time.Time{},
 		Aliases:             map[string]*metapb.Alias{},
+		AliasRevisions:      map[string]int64{},
 		Placements:          map[uint64]*metapb.Placement{},
 		Indexes:             map[uint64]*metapb.Index{},
 		Fenced:              map[uint64]bool{},
@@ -176,7 +179,9 @@ func decodeCatalogEntry(key string, value []byte, createRevision, revision int64
 		}, collection.UnmarshalVT(value)
 	case aliasPrefix:
 		alias := &metapb.Alias{}
-		return func(s *CatalogState) { s.Aliases[name], s.AliasesRevision = alias, max(s.AliasesRevision, revision) }, alias.UnmarshalVT(value)
+		return func(s *CatalogState) {
+			s.Aliases[name], s.AliasRevisions[name], s.AliasesRevision = alias, revision, max(s.AliasesRevision, revision)
+		}, alias.UnmarshalVT(value)
 	case aliasDeletionKey:
 		return func(s *CatalogState) { s.AliasesRevision = max(s.AliasesRevision, revision) }, nil
 	case placementPrefix:

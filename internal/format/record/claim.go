@@ -7,6 +7,8 @@ const (
 	deleteClaimKind   = 0
 	insertClaimKind   = 1
 	producerCloseKind = math.MaxUint64
+	// The kind of a renewal is renewalKind plus a position, which is less than renewalKind.
+	renewalKind = 1 << 62
 )
 
 // NewClaim returns the header of a write without rows that binds id to the payload hash of an insert or a delete.
@@ -45,6 +47,26 @@ func (h *WriteHeader) IsOptionalProducerClose() bool {
 // from that of every close, so the log answers with a mismatch if the producer is closed.
 func NewSequenceFence(id ProducerID, lowestPending uint64) WriteHeader {
 	return WriteHeader{Producer: id, Sequence: lowestPending - 1, LowestPendingSequence: lowestPending, PayloadHash: math.MaxUint64}
+}
+
+// IsSequenceFence reports whether h is a result of NewSequenceFence.
+func (h *WriteHeader) IsSequenceFence() bool {
+	return h.Sequence != 0 && h.Sequence < h.LowestPendingSequence
+}
+
+// NewRenewal returns a claim that restarts the retry window of original, a write without a sequence that has position and
+// skippedRows in the retry table. It needs feature version 4.
+func NewRenewal(original *WriteHeader, position uint64, skippedRows RowSet) Write {
+	renewal := Write{WriteHeader: WriteHeader{Producer: original.Producer, PayloadHash: original.PayloadHash, LowestPendingSequence: renewalKind + position}}
+	if len(skippedRows) > 0 {
+		renewal.Condition = &Condition{SkippedRows: skippedRows}
+	}
+	return renewal
+}
+
+// GetRenewedPosition returns the position that was passed to NewRenewal, if h is the header of its result.
+func (h *WriteHeader) GetRenewedPosition() (position uint64, isRenewal bool) {
+	return h.LowestPendingSequence % renewalKind, h.Sequence == 0 && h.LowestPendingSequence/renewalKind == 1
 }
 
 // AllProducers is a reserved ID. After its close, which needs feature version 3, a log group refuses every new write.

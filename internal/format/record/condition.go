@@ -12,6 +12,8 @@ const (
 	conditionFlag       = 1 << 31
 	conditionHeaderSize = 17
 	reserveKeysFlag     = 1
+	parentFlag          = 2
+	parentSize          = 24
 )
 
 // Condition marks a write whose rows were computed from stored rows. It needs feature version 2. The log leader
@@ -24,6 +26,23 @@ type Condition struct {
 	SkippedRows RowSet
 	// SkippedKeyHashes holds HashKey of each skipped row.
 	SkippedKeyHashes []uint64
+	// Parent, if set, is the call of which the write is one step. The leader rejects the write if it would reject
+	// that sequence of that producer. It needs feature version 4, and is the only field that a sequence fence uses.
+	Parent *WriteID
+}
+
+// WriteID identifies one call of a producer.
+type WriteID struct {
+	Producer ProducerID
+	Sequence uint64
+}
+
+// GetParent returns nil if c is nil.
+func (c *Condition) GetParent() *WriteID {
+	if c == nil {
+		return nil
+	}
+	return c.Parent
 }
 
 // HashKey identifies a key in conflict checks. A collision causes a needless retry.
@@ -58,7 +77,11 @@ func (c *Condition) getEncodedSize() int {
 	if c == nil {
 		return 0
 	}
-	return conditionHeaderSize + len(c.SkippedRows) + 8*len(c.SkippedKeyHashes)
+	size := conditionHeaderSize + len(c.SkippedRows) + 8*len(c.SkippedKeyHashes)
+	if c.Parent != nil {
+		size += parentSize
+	}
+	return size
 }
 
 func appendCondition(buffer []byte, c *Condition) []byte {
@@ -72,9 +95,15 @@ func appendCondition(buffer []byte, c *Condition) []byte {
 	if c.ReserveKeys {
 		flags = reserveKeysFlag
 	}
+	if c.Parent != nil {
+		flags |= parentFlag
+	}
 	buffer = append(append(buffer, flags), c.SkippedRows...)
 	for _, hash := range c.SkippedKeyHashes {
 		buffer = binary.LittleEndian.AppendUint64(buffer, hash)
+	}
+	if c.Parent != nil {
+		buffer = binary.LittleEndian.AppendUint64(append(buffer, c.Parent.Producer[:]...), c.Parent.Sequence)
 	}
 	return buffer
 }
@@ -91,13 +120,17 @@ func (r *Record) decodeConditions(offset int) error {
 		}
 		header, body := r.data[offset:], r.data[offset+conditionHeaderSize:]
 		setSize, hashCount, flags := int(binary.LittleEndian.Uint32(header[8:])), int(binary.LittleEndian.Uint32(header[12:])), header[16]
-		if setSize+8*hashCount > len(body) || flags > reserveKeysFlag {
+		parentStart, hasParent := setSize+8*hashCount, flags&parentFlag != 0
+		if parentStart > len(body) || hasParent && parentStart+parentSize > len(body) || flags > reserveKeysFlag|parentFlag {
 			return fmt.Errorf("%w: the condition of write %d has flags %#x, and %d bitmap bytes and %d hashes in %d bytes",
 				ErrMalformed, index, flags, setSize, hashCount, len(body))
 		}
-		c := &Condition{ReadPosition: binary.LittleEndian.Uint64(header), ReserveKeys: flags == reserveKeysFlag, SkippedRows: body[:setSize:setSize]}
+		c := &Condition{ReadPosition: binary.LittleEndian.Uint64(header), ReserveKeys: flags&reserveKeysFlag != 0, SkippedRows: body[:setSize:setSize]}
 		for hashIndex := range hashCount {
 			c.SkippedKeyHashes = append(c.SkippedKeyHashes, binary.LittleEndian.Uint64(body[setSize+8*hashIndex:]))
+		}
+		if hasParent {
+			c.Parent = &WriteID{ProducerID(body[parentStart:]), binary.LittleEndian.Uint64(body[parentStart+len(ProducerID{}):])}
 		}
 		r.conditions[index], offset = c, offset+c.getEncodedSize()
 	}

@@ -12,7 +12,7 @@ import (
 
 const (
 	formatVersion = 1
-	headerSize    = 9
+	headerSize    = 17
 	readingSize   = 16
 	// maxTime keeps the difference of two times within a time.Duration.
 	maxTime = 1 << 62
@@ -22,6 +22,8 @@ const (
 type Ticket struct {
 	// CollectionID is 0 if the ticket is for any collection.
 	CollectionID uint64
+	// AliasRevision is 0 unless the ticket is for an alias. It is then the catalog revision of that alias's last switch.
+	AliasRevision int64
 	// Readings has 1 to clock.MaxReadingCount elements.
 	Readings []clock.Reading
 }
@@ -29,6 +31,7 @@ type Ticket struct {
 // Encode returns the value of t.
 func (t Ticket) Encode() []byte {
 	value := binary.LittleEndian.AppendUint64([]byte{formatVersion}, t.CollectionID)
+	value = binary.LittleEndian.AppendUint64(value, uint64(t.AliasRevision))
 	for _, reading := range t.Readings {
 		value = binary.LittleEndian.AppendUint64(value, reading.ClockID)
 		value = binary.LittleEndian.AppendUint64(value, uint64(reading.Time))
@@ -42,7 +45,7 @@ func Decode(value []byte) (Ticket, error) {
 	if readingCount < 1 || readingCount > clock.MaxReadingCount || len(value) != headerSize+readingCount*readingSize || value[0] != formatVersion {
 		return Ticket{}, fmt.Errorf("%d bytes are not a ticket of format version %d", len(value), formatVersion)
 	}
-	t := Ticket{binary.LittleEndian.Uint64(value[1:]), make([]clock.Reading, readingCount)}
+	t := Ticket{binary.LittleEndian.Uint64(value[1:]), int64(binary.LittleEndian.Uint64(value[9:])), make([]clock.Reading, readingCount)}
 	for index := range t.Readings {
 		encoded := value[headerSize+index*readingSize:]
 		nanoseconds := binary.LittleEndian.Uint64(encoded[8:])

@@ -35,6 +35,7 @@ type Error struct {
 	RefusedRows, UnknownRows []uint32
 	Position                 string
 	WriteTicket              *veclogv1.WriteTicket
+	IsFenceMissing           bool
 }
 
 // New returns an error with a formatted message.
@@ -88,12 +89,13 @@ func (e *Error) IsRetryable() bool {
 // BuildDetail returns the error as the API sends it.
 func (e *Error) BuildDetail() *veclogv1.ErrorDetail {
 	return &veclogv1.ErrorDetail{
-		Message:     e.Message,
-		Retryable:   e.IsRetryable(),
-		RefusedRows: e.RefusedRows,
-		UnknownRows: e.UnknownRows,
-		Position:    e.Position,
-		WriteTicket: e.WriteTicket,
+		Message:        e.Message,
+		Retryable:      e.IsRetryable(),
+		RefusedRows:    e.RefusedRows,
+		UnknownRows:    e.UnknownRows,
+		Position:       e.Position,
+		WriteTicket:    e.WriteTicket,
+		IsFenceMissing: e.IsFenceMissing,
 	}
 }
 

@@ -39,6 +39,8 @@ type Request struct {
 	RemovedNames [][]string
 	// CreatesObjects is the parameter of attributes.ApplyUpdate.
 	CreatesObjects bool
+	// Parent is the record.Condition.Parent of the writes.
+	Parent *record.WriteID
 
 	expression string
 	// condition is nil if expression is empty.

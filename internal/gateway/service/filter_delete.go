@@ -76,6 +76,9 @@ func (w *Writer) deleteMatches(ctx context.Context, target *backend.Collection, 
 	if d.fence = w.newCallFence(request); d.fence != nil {
 		deleteRows = d.deleteFenced
 	}
+	if caller := request.Producer; caller != nil && w.hasWriteFences() {
+		d.template.Parent = &record.WriteID{Producer: record.ProducerID(caller.Id), Sequence: caller.Sequence}
+	}
 	if err := w.checkNoRecentPause(request, clock.Now()); err != nil {
 		return nil, err
 	}

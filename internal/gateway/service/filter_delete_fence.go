@@ -25,6 +25,7 @@ import (
 // All attempts of one delete by filter write as one producer. The first to finish closes it in every log group before it
 // reports success, so the log rejects the batches of the others. A close expires, so an attempt also holds a lease: its
 // batches are as old as its last proof that no group had the close (journal/late-filter-delete.md).
+// The batches and the lease name the caller's producer as their parent, so that its close or its sequence fence ends the call too.
 
 const (
 	// filterDeletePrefix separates these producers from those of request IDs, which are UTF-8, and from claimPrefix.
@@ -72,7 +73,13 @@ func (d *filterDelete) renewLease(ctx context.Context, minAge time.Duration) (cl
 	if now := clock.Now(); now.Sub(f.leaseTime) >= minAge {
 		header := record.NewSequenceFence(f.producerID, firstBatchSequence)
 		header.RetryAgeMillis = encodeRetryAge(f.leaseAge)
-		results := d.Log.Append(ctx, d.target.Schema, logclient.BuildGroupClaims(d.target.Schema, header, f.leaseTime))
+		claims := logclient.BuildGroupClaims(d.target.Schema, header, f.leaseTime)
+		if d.template.Parent != nil {
+			for index := range claims {
+				claims[index].Condition = &record.Condition{Parent: d.template.Parent}
+			}
+		}
+		results := d.Log.Append(ctx, d.target.Schema, claims)
 		if slices.ContainsFunc(results, func(r logclient.AppendResult) bool {
 			return r.Err != nil && r.Err.Code == logpb.Code_CODE_PAYLOAD_MISMATCH
 		}) {
@@ -107,9 +114,9 @@ func (d *filterDelete) deleteFenced(ctx context.Context) error {
 	err := d.runStep(ctx, renewLease)
 	if err == nil {
 		if err = d.deleteAll(ctx); err != nil && apierror.Convert(err).Code == codes.FailedPrecondition {
-			// The log has rejected a batch, because of a close or of its age.
+			// The log has rejected a batch, because of a fence or of its age.
 			if err = d.runStep(ctx, renewLease); !errors.Is(err, errCallClosed) {
-				err = apierror.New(codes.Unavailable, "the attempt was interrupted for too long to continue")
+				err = apierror.New(codes.Unavailable, "the attempt was given up by its producer, or interrupted for too long to continue")
 			}
 		}
 	}

@@ -101,7 +101,7 @@ func (w *Writer) WriteRows(ctx context.Context, request WriteRequest) (*veclogv1
 	}
 	response, err := w.writeToTarget(ctx, target, request)
 	if err == nil && w.needsSequenceFence(request) {
-		w.fenceSequences(ctx, target, request)
+		return w.fenceSequences(ctx, target, request, response)
 	}
 	return response, w.replaceOutdatedTicket(request, err)
 }
@@ -126,9 +126,9 @@ func (w *Writer) writeToTarget(ctx context.Context, target *backend.Collection, 
 // StartWrite is WriteRows without blocking. Unless it returns an error, it calls onDone once, at the latest soon after abort.
 // It returns ErrMustBlock, and does nothing, for a request that must first wait for the meta nodes, its claim or a read.
 func (w *Writer) StartWrite(request WriteRequest, now time.Time, onDone func(*veclogv1.WriteResponse, error)) (abort func(cause error), _ error) {
-	if ticketCollectionID, err := getTicketCollection(request); err != nil {
+	if binding, err := getTicketBinding(request); err != nil {
 		return nil, err
-	} else if ticketCollectionID != 0 {
+	} else if binding.CollectionID != 0 {
 		return nil, ErrMustBlock
 	}
 	target := w.Collections.FindCached(request.GetCollection())
@@ -152,7 +152,7 @@ func (w *Writer) StartWrite(request WriteRequest, now time.Time, onDone func(*ve
 	abortAppend := startAppend(func(response *veclogv1.WriteResponse, err error) {
 		go func() {
 			if err == nil {
-				w.fenceSequences(ctx, target, request)
+				response, err = w.fenceSequences(ctx, target, request, response)
 			}
 			onDone(response, err)
 		}()

@@ -23,65 +23,86 @@ func (w *Writer) hasWriteFences() bool {
 	return w.Catalog.GetState().FeatureVersion >= feature.Version4
 }
 
-func (w *Writer) getWriteTicket(ctx context.Context, request *veclogv1.GetWriteTicketRequest) (*veclogv1.GetWriteTicketResponse, error) {
-	var collectionID uint64
+func (w *Writer) getWriteTicket(ctx context.Context, request *veclogv1.GetWriteTicketRequest) (_ *veclogv1.GetWriteTicketResponse, err error) {
+	var binding ticket.Ticket
 	if request.Collection != "" {
-		target, err := w.Collections.ResolveName(ctx, request.Collection)
-		if err != nil {
+		if binding, err = w.resolveBinding(ctx, request.Collection); err != nil {
 			return nil, err
 		}
-		collectionID = target.Schema.Id
 	}
 	if !w.hasWriteFences() {
 		return &veclogv1.GetWriteTicketResponse{}, nil
 	}
-	return &veclogv1.GetWriteTicketResponse{WriteTicket: w.issueTicket(collectionID)}, nil
+	return &veclogv1.GetWriteTicketResponse{WriteTicket: w.issueTicket(binding)}, nil
 }
 
-func (w *Writer) issueTicket(collectionID uint64) *veclogv1.WriteTicket {
-	return &veclogv1.WriteTicket{Value: ticket.Ticket{CollectionID: collectionID, Readings: w.Clocks.ReadClocks()}.Encode()}
+// resolveBinding returns the current ticket for name, without readings.
+func (w *Writer) resolveBinding(ctx context.Context, name string) (ticket.Ticket, error) {
+	if _, err := w.Collections.ResolveName(ctx, name); err != nil {
+		return ticket.Ticket{}, err
+	}
+	// Both fields must come from one state. This one is at least as recent as that of the resolution.
+	state := w.Catalog.GetState()
+	schema := state.ResolveName(name)
+	if schema == nil {
+		return ticket.Ticket{}, apierror.NewCollectionReplaced(name)
+	}
+	return ticket.Ticket{CollectionID: schema.Id, AliasRevision: state.AliasRevisions[name]}, nil
 }
 
-// getTicketCollection validates the ticket of request, and returns its collection ID. That is 0 without one, or with an expected_id.
-func getTicketCollection(request WriteRequest) (uint64, error) {
+// issueTicket returns binding with the current readings.
+func (w *Writer) issueTicket(binding ticket.Ticket) *veclogv1.WriteTicket {
+	binding.Readings = w.Clocks.ReadClocks()
+	return &veclogv1.WriteTicket{Value: binding.Encode()}
+}
+
+// getTicketBinding validates and decodes the ticket of request. The result is zero without one, or with an expected_id.
+func getTicketBinding(request WriteRequest) (ticket.Ticket, error) {
 	if request.GetWriteTicket() == nil {
-		return 0, nil
+		return ticket.Ticket{}, nil
 	}
 	decoded, err := ticket.Decode(request.GetWriteTicket().Value)
 	if err != nil {
-		return 0, apierror.NewInvalid("write_ticket.value: %v", err)
+		return ticket.Ticket{}, apierror.NewInvalid("write_ticket.value: %v", err)
 	}
 	if request.GetExpectedId() != "" {
-		return 0, nil
+		return ticket.Ticket{}, nil
 	}
-	return decoded.CollectionID, nil
+	return decoded, nil
 }
 
-// applyTicket makes the collection of a ticket the default expected_id. A ticket also serves new calls, so unlike
-// an expected_id it must not select the former target of an alias.
+// applyTicket makes the collection of a ticket the default expected_id. A ticket also serves new calls, so it selects
+// the former target of an alias only for a call that had an attempt accepted before the switch.
 func (w *Writer) applyTicket(ctx context.Context, request WriteRequest) error {
-	collectionID, err := getTicketCollection(request)
-	if collectionID == 0 {
+	sent, err := getTicketBinding(request)
+	if sent.CollectionID == 0 {
 		return err
 	}
 	name := request.GetCollection()
-	target, err := w.Collections.ResolveName(ctx, name)
-	if err == nil && target.Schema.Id != collectionID {
+	current, err := w.resolveBinding(ctx, name)
+	isCurrent := func() bool {
+		return current.CollectionID == sent.CollectionID && current.AliasRevision == sent.AliasRevision
+	}
+	if err == nil && !isCurrent() && current.AliasRevision <= sent.AliasRevision {
 		if _, err = w.Collections.SyncCatalog(ctx); err == nil {
-			target, err = w.Collections.ResolveName(ctx, name)
+			current, err = w.resolveBinding(ctx, name)
 		}
 	}
-	if err != nil {
-		return apierror.RefuseAllRows(err, countWrittenRows(request))
+	isAccepted := isCurrent()
+	if err == nil && sent.AliasRevision != 0 {
+		isAccepted, err = w.claimAliasTarget(ctx, request, sent, isAccepted)
 	}
-	if target.Schema.Id != collectionID {
-		failure := apierror.New(codes.FailedPrecondition, "write_ticket was issued for collection ID %s, and the ID of %q is now %s",
-			shard.FormatCollectionID(collectionID), name, shard.FormatCollectionID(target.Schema.Id))
-		failure.WriteTicket = w.issueTicket(target.Schema.Id)
+	if err != nil {
+		return w.replaceOutdatedTicket(request, apierror.RefuseAllRows(err, countWrittenRows(request)))
+	}
+	if !isAccepted {
+		failure := apierror.New(codes.FailedPrecondition, "write_ticket was issued for collection ID %s, and %q has since been switched or created again; its ID is now %s",
+			shard.FormatCollectionID(sent.CollectionID), name, shard.FormatCollectionID(current.CollectionID))
+		failure.WriteTicket = w.issueTicket(current)
 		return failure
 	}
 	message := request.ProtoReflect()
-	message.Set(message.Descriptor().Fields().ByName("expected_id"), protoreflect.ValueOfString(shard.FormatCollectionID(collectionID)))
+	message.Set(message.Descriptor().Fields().ByName("expected_id"), protoreflect.ValueOfString(shard.FormatCollectionID(sent.CollectionID)))
 	return nil
 }
 
@@ -92,7 +113,7 @@ func (w *Writer) getTransitTime(request WriteRequest, now clock.Instant) time.Du
 	if sent == nil {
 		return 0
 	}
-	decoded, _ := ticket.Decode(sent.Value) // getTicketCollection has validated it.
+	decoded, _ := ticket.Decode(sent.Value) // getTicketBinding has validated it.
 	ticketAge, isKnown := w.Clocks.GetMaxAge(decoded.Readings, now)
 	if !isKnown {
 		return limits.MaxRetryAge
@@ -118,7 +139,7 @@ func (w *Writer) replaceOutdatedTicket(request WriteRequest, err error) error {
 	failure, retryAge := apierror.Convert(err), getSentRetryAge(request)
 	if failure.Code == codes.FailedPrecondition && retryAge < limits.MaxRetryAge && retryAge+w.getTransitTime(request, clock.Now()) >= limits.MaxRetryAge {
 		outdated, _ := ticket.Decode(request.GetWriteTicket().Value)
-		failure.WriteTicket = w.issueTicket(outdated.CollectionID)
+		failure.WriteTicket = w.issueTicket(outdated)
 		failure.Message = "write_ticket has expired, or the nodes that dated it have restarted: " + failure.Message
 	}
 	return failure

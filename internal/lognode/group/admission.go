@@ -167,6 +167,11 @@ func (a *admissionControl) admitWrite(s *shardLog, decision admissionDecision, h
 	return a.refusals[reason]
 }
 
+// admitRenewal treats a renewal like a delete, but admits it to a full retry table: it adds no ID.
+func (a *admissionControl) admitRenewal(decision admissionDecision) *failure {
+	return a.refusals[decision.deleteReason]
+}
+
 // needsEarlySeal reports whether the shard is near its own backlog limit, or that limit refuses its last record.
 func (a *admissionControl) needsEarlySeal(s *shardLog) bool {
 	return a.insertLimits.NeedsShardSeal(s.backlogBytes, s.refusedSize)

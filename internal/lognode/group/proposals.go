@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/gunnarsen-visual/veclog/internal/cluster/feature"
 	"github.com/gunnarsen-visual/veclog/internal/cluster/rpc/logpb"
 	"github.com/gunnarsen-visual/veclog/internal/format/record"
 	"github.com/gunnarsen-visual/veclog/internal/lognode/admission"
@@ -46,6 +47,12 @@ type waiter struct {
 	position uint64
 	// result is nil unless a conditional write has skipped rows or is stale.
 	result *logpb.ConditionResult
+}
+
+// renewalList holds the renewals that the duplicates of one record need, and the senders that wait for them.
+type renewalList struct {
+	writes  []record.Write
+	senders []waiter
 }
 
 // AppendTask is one record of an append request.
@@ -94,13 +101,23 @@ func (l *leader) appendRecord(task *AppendTask) {
 	g := l.group
 	s := g.state.getShard(task.shardIndex)
 	queued := logentry.Record{Record: task.record, ShardIndex: task.shardIndex, FirstPosition: s.retries.GetLastPosition() + 1}
-	accepted, open := l.assignPositions(s, task)
-	if len(accepted) == 0 {
-		return
+	var renewals renewalList
+	if accepted, open := l.assignPositions(s, task, &renewals); len(accepted) > 0 {
+		if len(accepted) < task.record.WriteCount() {
+			queued.Record = task.record.SelectWrites(accepted)
+		}
+		l.queueRecord(open, queued)
 	}
-	if len(accepted) < task.record.WriteCount() {
-		queued.Record = task.record.SelectWrites(accepted)
+	if len(renewals.writes) > 0 {
+		open := l.getOpenBatch()
+		open.retries = append(open.retries, renewals.senders...)
+		queued.Record, queued.FirstPosition = task.record.Format().Build(renewals.writes), s.retries.GetLastPosition()+1
+		l.queueRecord(open, queued)
 	}
+}
+
+func (l *leader) queueRecord(open *batch, queued logentry.Record) {
+	g := l.group
 	if len(open.records) == 0 {
 		open.readyAt, open.admittedAt = g.worker.now, g.worker.now
 	}
@@ -112,7 +129,7 @@ func (l *leader) appendRecord(task *AppendTask) {
 
 // assignPositions answers or registers a waiter for each write, and returns the indexes of the new ones.
 // open holds their waiters, and is nil if there are none.
-func (l *leader) assignPositions(s *shardLog, task *AppendTask) (accepted []int, open *batch) {
+func (l *leader) assignPositions(s *shardLog, task *AppendTask, renewals *renewalList) (accepted []int, open *batch) {
 	g := l.group
 	accepted = g.worker.writeIndexes[:0]
 	logTime := g.state.getLogTime()
@@ -124,8 +141,12 @@ func (l *leader) assignPositions(s *shardLog, task *AppendTask) (accepted []int,
 		header, rowCount := task.record.GetWrite(index)
 		endRow += rowCount
 		condition, sender := task.record.GetCondition(index), waiter{stream: task.stream, writeID: task.firstWriteID + uint64(index)}
-		if l.answerRetry(s, &header, rowCount, condition, sender) {
+		if l.answerRetry(s, &header, rowCount, condition, sender, decision, renewals) {
 			continue
+		}
+		if header.IsSequenceFence() {
+			// Its condition holds only a parent, which answerRetry has checked.
+			condition = nil
 		}
 		if isLogClosed {
 			task.stream.failWrites(sender.writeID, 1, failureDropped)
@@ -165,20 +186,23 @@ func (l *leader) assignPositions(s *shardLog, task *AppendTask) (accepted []int,
 	return accepted, open
 }
 
-// answerRetry reports whether the retry table determines the result of the write.
-func (l *leader) answerRetry(s *shardLog, header *record.WriteHeader, rowCount int, condition *record.Condition, sender waiter) bool {
+// answerRetry reports whether the retry table determines the result of the write. It leaves the answer to a
+// duplicate of a request ID to renewals.
+func (l *leader) answerRetry(s *shardLog, header *record.WriteHeader, rowCount int, condition *record.Condition, sender waiter,
+	decision admissionDecision, renewals *renewalList,
+) bool {
 	g := l.group
 	var outcome retrytable.Outcome
-	isClaim := rowCount == 0 && condition == nil
-	if isClaim {
+	if rowCount == 0 && (condition == nil || header.IsSequenceFence()) {
 		outcome, sender.position = s.retries.LookupClaim(header)
 	} else {
 		outcome, sender.position = s.retries.Lookup(header)
 	}
 	switch {
 	case outcome == retrytable.Absent && header.Sequence != 0:
-		// The group's first shard holds the closes and the sequence fences of all its shards.
-		if g.state.isProducerClosed(header.Producer) || header.Sequence < g.state.shards[0].retries.GetLowestPendingSequence(header.Producer) && !isClaim {
+		// A sequence fence below the recorded one is committed too. One of a closed producer is a Mismatch.
+		isFenced := !header.IsSequenceFence() && g.state.isWriteFenced(record.WriteID{Producer: header.Producer, Sequence: header.Sequence})
+		if parent := condition.GetParent(); isFenced || parent != nil && g.state.isWriteFenced(*parent) {
 			outcome = retrytable.Expired
 		}
 	case header.IsOptionalProducerClose() && !g.state.hasProducer(header.Producer):
@@ -198,11 +222,17 @@ func (l *leader) answerRetry(s *shardLog, header *record.WriteHeader, rowCount i
 		sender.stream.failWrites(sender.writeID, 1, failureExpired)
 	case retrytable.Duplicate:
 		g.host.metrics.DuplicateWrites.Inc()
-		isApplied := sender.position <= s.head
+		storedPosition := sender.position
 		if condition != nil {
 			describeDuplicate(s, &sender, rowCount+len(condition.SkippedKeyHashes))
 		}
-		l.acknowledgeWhenApplied(sender, isApplied)
+		if header.Sequence != 0 || g.state.isLogClosed() || g.host.Catalog.view.Load().featureVersion < feature.Version4 {
+			l.acknowledgeWhenApplied(sender, storedPosition <= s.head)
+		} else if refusal := g.host.admission.admitRenewal(decision); refusal != nil {
+			sender.stream.failWrites(sender.writeID, 1, refusal)
+		} else {
+			renewals.writes, renewals.senders = append(renewals.writes, s.retries.BuildRenewal(header, storedPosition)), append(renewals.senders, sender)
+		}
 	}
 	return true
 }

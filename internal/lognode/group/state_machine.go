@@ -122,7 +122,9 @@ func (m *stateMachine) applyRecord(r *logentry.Record, logTime time.Duration, is
 	if position := s.head; position >= s.retries.GetLastPosition() || r.HasClaims() && isServing {
 		for index := range r.WriteCount() {
 			header, rowCount := r.GetWrite(index)
-			if position += uint64(rowCount); rowCount == 0 {
+			if renewedPosition, isRenewal := header.GetRenewedPosition(); isRenewal {
+				s.retries.CommitRenewal(&header, renewedPosition, r.GetCondition(index), logTime)
+			} else if position += uint64(rowCount); rowCount == 0 {
 				m.applyClaim(s, &header, logTime)
 			} else {
 				s.retries.Insert(&header, position, logTime)
@@ -158,6 +160,11 @@ func (m *stateMachine) applyClaim(s *shardLog, header *record.WriteHeader, logTi
 
 func (m *stateMachine) isProducerClosed(id record.ProducerID) bool {
 	return m.shards[0].retries.HasClaim(id)
+}
+
+// isWriteFenced reports whether the group rejects a sequence. Its first shard holds the closes and the sequence fences of all its shards.
+func (m *stateMachine) isWriteFenced(id record.WriteID) bool {
+	return m.isProducerClosed(id.Producer) || id.Sequence < m.shards[0].retries.GetLowestPendingSequence(id.Producer)
 }
 
 // isLogClosed is true on a leader from the proposal of the close on, so no write follows it in the log.

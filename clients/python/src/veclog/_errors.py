@@ -36,6 +36,8 @@ class VeclogError(Exception):
         self.is_unsent = False
         # Replaces the write ticket that the gateway has rejected.
         self.new_ticket = b""
+        # Whether the last attempt has made every row durable, but a log group has missed the producer's fence.
+        self.is_fence_missing = False
 
     def __str__(self) -> str:
         if not self.unknown_rows and not (self.position and self.refused_rows):
@@ -108,7 +110,7 @@ def convert_error(cause: grpc.RpcError) -> VeclogError:
     error.is_unsent = not details and error.message.startswith(_UNSENT_MESSAGE_PREFIXES)
     for packed in details:
         if packed.Unpack(detail := api.ErrorDetail()):
-            error.new_ticket = detail.write_ticket.value
+            error.new_ticket, error.is_fence_missing = detail.write_ticket.value, detail.is_fence_missing
             error.retryable, error.position = detail.retryable or bool(error.new_ticket), detail.position
             error.refused_rows, error.unknown_rows = list(detail.refused_rows), list(detail.unknown_rows)
         elif packed.Unpack(retry_info := error_details_pb2.RetryInfo()):

@@ -43,6 +43,8 @@ _MAX_ROW_COUNT, _MAX_REQUEST_BYTES, _MAX_REQUEST_ID_BYTES = 10_000, (64 << 20) -
 # A switch of an alias waits this long. Its earlier target would keep accepting writes.
 _ALIAS_CACHE_SECONDS = 0.1
 _MIN_FILTER_DELETE_SECONDS = 60
+# After a log group has missed a fence, writes omit it for this long, and so do not wait for that group.
+_FENCE_RETRY_SECONDS = 10
 # One of these errors that lists no rows implies that none was written.
 _REJECTIONS = (InvalidArgumentError, NotFoundError, OverloadedError, AccessDeniedError, UnimplementedError)
 
@@ -73,7 +75,7 @@ class _WriteOutcome:
         return [key for _, keys in sorted(self._skipped_keys_by_start.items()) for key in keys]
 
     def add_failure(self, rows: slice, error: VeclogError) -> None:
-        lists_rows = bool(error.refused_rows or error.unknown_rows)
+        lists_rows = bool(error.refused_rows or error.unknown_rows or error.is_fence_missing)
         if error.is_unsent or (not lists_rows and isinstance(error, _REJECTIONS)):
             return
         is_partial = lists_rows and error.position != ""
@@ -121,6 +123,10 @@ class _Producer:
         # that a later write has made every log group reject.
         self._highest_abandoned: collections.Counter[str] = collections.Counter()
         self._highest_fenced: collections.Counter[str] = collections.Counter()
+        # By collection ID: the monotonic time from which a write repeats a missed fence.
+        self._fence_retry_times: dict[str, float] = {}
+        # The collections whose retry tables may hold the producer.
+        self._written_names_by_id: dict[str, str] = {}
 
     @contextlib.contextmanager
     def reserve_sequence(self) -> Iterator[int]:
@@ -134,27 +140,44 @@ class _Producer:
                 self._pending_sequences.remove(sequence)
 
     def fill_header(self, request: WriteRequest, sequence: int, age_ms: int) -> None:
+        self._written_names_by_id[request.expected_id] = request.collection
         header = request.producer
         header.id, header.sequence, header.retry_age_ms = self.id, sequence, age_ms
         with self._lock:
             header.lowest_pending_sequence = self._pending_sequences[0]
             is_fenced = self._highest_abandoned[request.expected_id] <= self._highest_fenced[request.expected_id]
-        header.has_no_abandoned_writes = is_fenced and request.HasField("write_ticket")
+        is_fence_deferred = time.monotonic() < self._fence_retry_times.get(request.expected_id, -math.inf)
+        header.has_no_abandoned_writes = (is_fenced or is_fence_deferred) and request.HasField("write_ticket")
 
     def record_success(self, request: WriteRequest) -> None:
-        if request.HasField("producer") and not request.producer.has_no_abandoned_writes:
+        # Only with a ticket does a success prove the fence.
+        has_fence = request.HasField("producer") and not request.producer.has_no_abandoned_writes
+        if has_fence and request.HasField("write_ticket"):
             with self._lock:
                 self._highest_fenced |= collections.Counter(
                     {request.expected_id: request.producer.lowest_pending_sequence - 1}
                 )
 
+    def record_error(self, request: WriteRequest, error: VeclogError) -> None:
+        if error.is_fence_missing:
+            self._fence_retry_times[request.expected_id] = time.monotonic() + _FENCE_RETRY_SECONDS
+
     def record_abandonment(self, request: WriteRequest) -> None:
         with self._lock:
             self._highest_abandoned |= collections.Counter({request.expected_id: request.producer.sequence})
 
-    def has_unresolved_writes(self, collection_id: str) -> bool:
+    def build_close_requests(self, has_ticket: bool) -> list[api.CloseProducerRequest]:
         with self._lock:
-            return bool(self._pending_sequences or self._highest_abandoned[collection_id])
+            is_idle = has_ticket and not self._pending_sequences
+            return [
+                api.CloseProducerRequest(
+                    collection=name,
+                    producer_id=self.id,
+                    expected_id=collection_id,
+                    has_no_abandoned_writes=is_idle and not self._highest_abandoned[collection_id],
+                )
+                for collection_id, name in self._written_names_by_id.copy().items()
+            ]
 
 
 class Writer:
@@ -163,12 +186,12 @@ class Writer:
     def __init__(self, transport: Transport, session: Session, timeout: float) -> None:
         self._transport, self._session, self._timeout = transport, session, min(timeout, _MAX_WRITE_SECONDS)
         self._producer, self._tickets = _Producer(), TicketHolder(transport)
+        # A long delete by filter would keep the other producer from releasing retry table entries.
+        self._filter_producer = _Producer()
         self._insert_windows: dict[str, InsertWindow] = {}
         # The ID of each name, and the monotonic time until which it is valid.
         self._ids_by_name: dict[str, tuple[str, float]] = {}
         self._schemas_by_name: dict[str, Collection] = {}
-        # The collections whose retry tables may hold the producer.
-        self._written_names_by_id: dict[str, str] = {}
         _raise_malloc_thresholds()
 
     async def write_rows(
@@ -263,24 +286,32 @@ class Writer:
         self._transport.check_process()
         deadline = time.monotonic() + max(self._timeout, _MIN_FILTER_DELETE_SECONDS)
         expected_id = expected_id or await self._fetch_collection_id(collection, deadline, allow_stale=False)
-        # The call has its own producer, because a long one would keep the Client's from releasing retry table entries.
-        producer = api.Producer(id=os.urandom(16), sequence=1)
-        request = api.DeleteRequest(collection=collection, filter=filter, expected_id=expected_id, producer=producer)
+        request = api.DeleteRequest(collection=collection, filter=filter, expected_id=expected_id)
         may_have_deleted = False
 
         async def run_attempt() -> api.WriteResponse:
             nonlocal may_have_deleted
             await self._attach_ticket(request, deadline)
+            self._filter_producer.fill_header(request, sequence, 0)
+            # An interruption leaves the outcome unknown.
+            earlier_may_have_deleted, may_have_deleted = may_have_deleted, True
             try:
                 return await self._transport.send_request("Delete", request, api.WriteResponse, deadline)
             except VeclogError as error:
-                may_have_deleted = may_have_deleted or not (error.is_unsent or isinstance(error, _REJECTIONS))
+                may_have_deleted = earlier_may_have_deleted or not (error.is_unsent or isinstance(error, _REJECTIONS))
                 self._tickets.record_error(error)
+                self._filter_producer.record_error(request, error)
                 self._session.add_position(collection, error.position)
                 raise
 
         try:
-            response = await self._transport.run_with_retries(run_attempt, deadline)
+            with self._filter_producer.reserve_sequence() as sequence:
+                try:
+                    response = await self._transport.run_with_retries(run_attempt, deadline)
+                except BaseException:
+                    if may_have_deleted:
+                        self._filter_producer.record_abandonment(request)
+                    raise
         except (InvalidArgumentError, OverloadedError) as error:
             if not may_have_deleted:
                 raise
@@ -288,21 +319,14 @@ class Writer:
             replacement = (UnavailableError if error.retryable else VeclogError)(error.message)
             vars(replacement).update(vars(error))
             raise replacement from None
+        self._filter_producer.record_success(request)
         self._session.add_position(collection, response.position)
         return WriteResult(response.position, deleted_count=response.deleted_count)
 
     def build_close_requests(self) -> list[api.CloseProducerRequest]:
         """Return the requests that free the producer's retry table entries, which otherwise expire after 5 minutes."""
         has_ticket = self._tickets.build_ticket() is not None
-        return [
-            api.CloseProducerRequest(
-                collection=name,
-                producer_id=self._producer.id,
-                expected_id=collection_id,
-                has_no_abandoned_writes=has_ticket and not self._producer.has_unresolved_writes(collection_id),
-            )
-            for collection_id, name in self._written_names_by_id.copy().items()
-        ]
+        return self._producer.build_close_requests(has_ticket) + self._filter_producer.build_close_requests(has_ticket)
 
     def discard_collection_id(self, name: str) -> None:
         """Make the next write to the collection look up its ID."""
@@ -373,7 +397,6 @@ class Writer:
             if request.HasField("write_ticket"):
                 request.write_ticket.retry_age_ms = age_ms
             if not request.request_id:
-                self._written_names_by_id[request.expected_id] = request.collection
                 self._producer.fill_header(request, sequence, age_ms)
             try:
                 response = await self._transport.send_request(
@@ -382,6 +405,7 @@ class Writer:
             except VeclogError as error:
                 is_movable = is_movable and not isinstance(error, UnavailableError)
                 self._tickets.record_error(error)
+                self._producer.record_error(request, error)
                 outcome.add_failure(rows, error)
                 if may_skip_rows or not outcome.is_acknowledged(rows):
                     raise

@@ -1158,17 +1158,19 @@ class ShardStatus(_message.Message):
     def __init__(self, shard: _Optional[int] = ..., log_leader: _Optional[str] = ..., flush_node: _Optional[str] = ..., query_nodes: _Optional[_Iterable[str]] = ..., head: _Optional[int] = ..., checkpoint: _Optional[int] = ..., lag_row_count: _Optional[int] = ..., fresh_replica_count: _Optional[int] = ..., live_row_count: _Optional[int] = ..., checkpoint_age_seconds: _Optional[float] = ..., staleness_seconds: _Optional[float] = ..., unknown_values: _Optional[_Iterable[str]] = ...) -> None: ...
 
 class ErrorDetail(_message.Message):
-    __slots__ = ("message", "retryable", "refused_rows", "unknown_rows", "position", "write_ticket")
+    __slots__ = ("message", "retryable", "refused_rows", "unknown_rows", "position", "write_ticket", "is_fence_missing")
     MESSAGE_FIELD_NUMBER: _ClassVar[int]
     RETRYABLE_FIELD_NUMBER: _ClassVar[int]
     REFUSED_ROWS_FIELD_NUMBER: _ClassVar[int]
     UNKNOWN_ROWS_FIELD_NUMBER: _ClassVar[int]
     POSITION_FIELD_NUMBER: _ClassVar[int]
     WRITE_TICKET_FIELD_NUMBER: _ClassVar[int]
+    IS_FENCE_MISSING_FIELD_NUMBER: _ClassVar[int]
     message: str
     retryable: bool
     refused_rows: _containers.RepeatedScalarFieldContainer[int]
     unknown_rows: _containers.RepeatedScalarFieldContainer[int]
     position: str
     write_ticket: WriteTicket
-    def __init__(self, message: _Optional[str] = ..., retryable: bool = ..., refused_rows: _Optional[_Iterable[int]] = ..., unknown_rows: _Optional[_Iterable[int]] = ..., position: _Optional[str] = ..., write_ticket: _Optional[_Union[WriteTicket, _Mapping]] = ...) -> None: ...
+    is_fence_missing: bool
+    def __init__(self, message: _Optional[str] = ..., retryable: bool = ..., refused_rows: _Optional[_Iterable[int]] = ..., unknown_rows: _Optional[_Iterable[int]] = ..., position: _Optional[str] = ..., write_ticket: _Optional[_Union[WriteTicket, _Mapping]] = ..., is_fence_missing: bool = ...) -> None: ...

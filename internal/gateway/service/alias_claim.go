@@ -1,0 +1,51 @@
+package service
+
+import (
+	"context"
+	"fmt"
+
+	"google.golang.org/grpc/codes"
+
+	"github.com/gunnarsen-visual/veclog/internal/base/clock"
+	"github.com/gunnarsen-visual/veclog/internal/base/shard"
+	"github.com/gunnarsen-visual/veclog/internal/cluster/logclient"
+	"github.com/gunnarsen-visual/veclog/internal/cluster/rpc/logpb"
+	"github.com/gunnarsen-visual/veclog/internal/format/record"
+	"github.com/gunnarsen-visual/veclog/internal/format/ticket"
+	"github.com/gunnarsen-visual/veclog/internal/gateway/apierror"
+)
+
+// aliasClaimPrefix separates these claims from those of request IDs, and from filterDeletePrefix.
+const aliasClaimPrefix = "\xfd"
+
+// claimAliasTarget reports whether the call of request writes to the target that sent, a ticket for an alias, names. The first
+// attempt to commit a claim in that collection decides for all: it accepts the call if the ticket isCurrent. A call that is
+// refused, and then resent to another target, can therefore never write here (journal/ticket-former-target.md).
+func (w *Writer) claimAliasTarget(ctx context.Context, request WriteRequest, sent ticket.Ticket, isCurrent bool) (isAccepted bool, _ error) {
+	requestID, producer := request.GetRequestId(), request.GetProducer()
+	if err := validateWriteID(requestID, producer); err != nil || requestID == "" && producer == nil {
+		return isCurrent, err
+	}
+	state := w.Catalog.GetState()
+	schema := state.Collections[sent.CollectionID]
+	if schema == nil || state.IsDropped(schema.Id) || !state.IsAliasTarget(request.GetCollection(), schema.Id) {
+		return false, nil
+	}
+	identity := fmt.Sprintf("%s%d %q %x %d", aliasClaimPrefix, sent.AliasRevision, requestID, producer.GetId(), producer.GetSequence())
+	isInsert := w.getCalls(request) != w.deleteCalls
+	// A mismatch can come from a claim that is only proposed, so the other decision needs a commit too.
+	for _, isAccepted = range []bool{isCurrent, !isCurrent} {
+		claim := logclient.Write{Shard: shard.RouteKey(identity, schema.ShardCount), AgeTime: clock.Now()}
+		claim.WriteHeader = record.NewClaim(hashRequestID(identity), 0, isInsert)
+		if isAccepted {
+			claim.PayloadHash, claim.RetryAgeMillis = 1, encodeRetryAge(getSentRetryAge(request)+w.getTransitTime(request, claim.AgeTime))
+		}
+		switch failure := w.Log.Append(ctx, schema, []logclient.Write{claim})[0].Err; {
+		case failure == nil:
+			return isAccepted, nil
+		case failure.Code != logpb.Code_CODE_PAYLOAD_MISMATCH:
+			return false, convertClaimError(&preparedWrite{target: w.Collections.GetState(schema)}, "the target of the alias", claim.Shard, failure)
+		}
+	}
+	return false, apierror.New(codes.Unavailable, "another attempt of the call is claiming the target of alias %q", request.GetCollection())
+}
