@@ -52,4 +52,4 @@ An independent test then found that [two followers still committed together](log
   a cluster after a power loss from which one of the three does not return. One scripted simulation test relied on the old behavior, and now waits for the exclusion.
 - An excluded peer returns only after a write to the metadata or to the other voters. If both are down, it waits for one of them.
 - After a crash, a replica acknowledges nothing until it has replayed its log. Each failure of a peer costs two metadata writes for counters and one for the record, and one call to each other voter per collection.
-- During an upgrade no record can be written, so a peer that is absent and has no lease counts as excluded. The bug remains possible then, as `TestGroupWaitsForAnAbsentWitnessDuringAnUpgrade` shows.
+- During an upgrade no exclusion can be written, so [more restarts wait](log-upgrade-absent-witness.md).

@@ -12,6 +12,9 @@ import (
 
 	"github.com/gunnarsen-visual/veclog/client"
 	"github.com/gunnarsen-visual/veclog/internal/admin/devcluster"
+	"github.com/gunnarsen-visual/veclog/internal/cluster/feature"
+	"github.com/gunnarsen-visual/veclog/internal/cluster/rpc"
+	"github.com/gunnarsen-visual/veclog/internal/cluster/rpc/peerpb"
 	"github.com/gunnarsen-visual/veclog/test/harness"
 )
 
@@ -19,9 +22,16 @@ const lastAcknowledgedKey = "last-acknowledged-row"
 
 // startVerificationCluster returns the log nodes with the leader of the collection's only shard first.
 func startVerificationCluster(t *testing.T) (cluster *harness.Cluster, collection *harness.Collection, logNodes []string) {
+	return startVerificationClusterAtVersion(t, feature.Latest)
+}
+
+func startVerificationClusterAtVersion(t *testing.T, version feature.Version) (cluster *harness.Cluster, collection *harness.Collection, logNodes []string) {
 	t.Parallel()
 	flags := map[string][]string{"log": {"--wal-file-size=4MiB", "--peer-grace-period=500ms"}}
 	cluster = harness.StartCluster(t, devcluster.Config{MetaNodeCount: 1, ExtraFlags: flags})
+	if version < feature.Latest {
+		holdEmptyClusterAtVersion(t, cluster, version)
+	}
 	collection = cluster.CreateCollection(client.Collection{Dimension: 8, ShardCount: 1, SealInterval: manualSealInterval})
 	collection.InsertKeys(0, 10)
 	var leader string
@@ -135,6 +145,38 @@ func TestTwoLogNodesServeAfterACleanStopOfAll(t *testing.T) {
 	collection.VerifyHistory()
 }
 
+func TestLogNodeRestartsBesideAFailedPeerDuringAnUpgrade(t *testing.T) {
+	cluster, collection, nodes := startVerificationClusterAtVersion(t, feature.Version3)
+	cluster.KillNodes(nodes[0])
+	cluster.StopNodes(nodes[1])
+	cluster.StartNodes(nodes[1])
+	collection.InsertKeys(5, 20)
+	collection.VerifyHistory()
+}
+
+func TestCleanStopBeforeARollbackEndsNoWait(t *testing.T) {
+	cluster, collection, nodes := startVerificationClusterAtVersion(t, feature.Version3)
+	meta, catalog := cluster.OpenMetadata()
+	cluster.KillNodes(nodes[0])
+	cluster.StopNodes(nodes[1])
+	// This is all that a process of the earlier release leaves in the metadata.
+	registration := catalog.GetState().Nodes[nodes[1]].CloneVT()
+	registration.FeatureVersion = uint32(feature.Version3)
+	ctx, cancel := context.WithCancel(t.Context())
+	meta.RegisterNode(ctx, registration)
+	harness.WaitUntil(t, "the earlier release is registered", func() bool {
+		return catalog.GetState().Nodes[nodes[1]].FeatureVersion == registration.FeatureVersion
+	})
+	cancel()
+	cluster.StartNodes(nodes[1])
+	waitForProblems(t, cluster, "^critical "+nodes[0]+": .*a restarted log node waits for "+nodes[0], "node old does not answer")
+
+	cluster.DeleteNodeData(nodes[0])
+	cluster.StartNodes(nodes[0])
+	collection.InsertKeys(5, 20)
+	collection.VerifyHistory()
+}
+
 func TestExcludedLogNodeReturnsWithoutMetaNodes(t *testing.T) {
 	cluster, collection, nodes := startVerificationCluster(t)
 	cluster.PauseNodes(nodes[0])
@@ -145,6 +187,29 @@ func TestExcludedLogNodeReturnsWithoutMetaNodes(t *testing.T) {
 	cluster.KillNodes(nodes[1])
 	collection.InsertKeys(5, 20)
 	cluster.StartNodes("meta")
+	collection.VerifyHistory()
+}
+
+func TestLogNodeRestartsBesideAPeerThatFailedWithoutMetaNodes(t *testing.T) {
+	cluster, collection, nodes := startVerificationCluster(t)
+	_, catalog := cluster.OpenMetadata()
+	state, pool := catalog.GetState(), rpc.NewPool()
+	defer pool.Close()
+	cluster.KillNodes("meta")
+	cluster.KillNodes(nodes[0])
+	collection.InsertKeys(10, 20)
+	harness.WaitUntil(t, "both nodes hold the other's exclusion", func() bool {
+		return !slices.ContainsFunc(nodes[1:], func(name string) bool {
+			connection, err := pool.Get(rpc.Identity{ClusterID: state.ClusterID, NodeName: name}, state.Nodes[name].Address)
+			require.NoError(t, err)
+			response, err := peerpb.NewPeerClient(connection).DescribeReplicas(harness.NewContext(t), &peerpb.DescribeReplicasRequest{})
+			require.NoError(t, err)
+			return len(response.StoredExclusions) == 0
+		})
+	})
+	cluster.KillNodes(nodes[1], nodes[2])
+	cluster.StartNodes("meta", nodes[1], nodes[2])
+	collection.InsertKeys(15, 30)
 	collection.VerifyHistory()
 }
 

@@ -28,6 +28,9 @@ func (n *logNode) openVerifiedStore(ctx context.Context) error {
 	}
 	// The registration can itself cause a placement, which no earlier disk has seen.
 	check := &diskcheck.Check{PlacedIDs: slices.Sorted(maps.Keys(n.runtime.Catalog.GetState().Placements))}
+	if err := n.discardOutdatedCleanStop(ctx); err != nil {
+		return err
+	}
 	if err := n.runtime.ServeUnready(); err != nil {
 		return err
 	}

@@ -58,17 +58,28 @@ func (s *peerServer) GetSyncCounter(_ context.Context, request *peerpb.GetSyncCo
 	return s.node.syncCounters.Get(request.Node), nil
 }
 
+// StoreExclusion implements peerpb.PeerServer.
+func (s *peerServer) StoreExclusion(ctx context.Context, request *peerpb.StoreExclusionRequest) (*peerpb.StoreExclusionResponse, error) {
+	request.Key, request.Sender = strings.Clone(request.Key), strings.Clone(request.Sender)
+	return &peerpb.StoreExclusionResponse{}, s.node.updateNodeState(ctx, func() { s.node.syncCounters.StoreExclusion(request) })
+}
+
 // RevokeExclusions implements peerpb.PeerServer.
 func (s *peerServer) RevokeExclusions(ctx context.Context, request *peerpb.RevokeExclusionsRequest) (*peerpb.RevokeExclusionsResponse, error) {
-	if err := s.node.waitUntilStarted(ctx); err != nil {
-		return nil, err
+	return &peerpb.RevokeExclusionsResponse{}, s.node.updateNodeState(ctx, func() { s.node.syncCounters.RevokeExclusions(strings.Clone(request.Key), request.Version) })
+}
+
+// updateNodeState returns once the changes that update makes to n.syncCounters are durable.
+func (n *logNode) updateNodeState(ctx context.Context, update func()) error {
+	if err := n.waitUntilStarted(ctx); err != nil {
+		return err
 	}
 	// Each retry would otherwise leave a goroutine behind for as long as the disk hangs.
-	if duration := s.node.store.GetUsage().WriteDuration; duration > peerCallTimeout {
-		return nil, status.Errorf(codes.Unavailable, "a disk write has taken %s", duration)
+	if duration := n.store.GetUsage().WriteDuration; duration > peerCallTimeout {
+		return status.Errorf(codes.Unavailable, "a disk write has taken %s", duration)
 	}
-	s.node.syncCounters.RevokeExclusions(strings.Clone(request.Key), request.Version)
-	return &peerpb.RevokeExclusionsResponse{}, s.node.store.Sync()
+	update()
+	return n.store.Sync()
 }
 
 // DescribeReplicas implements peerpb.PeerServer.
@@ -100,7 +111,8 @@ func (n *logNode) describeReplicas(ctx context.Context, collectionID uint64) (*p
 			return nil, err
 		}
 	}
-	response := &peerpb.DescribeReplicasResponse{RevokedExclusions: n.syncCounters.ListRevokedExclusions()}
+	response := &peerpb.DescribeReplicasResponse{}
+	response.StoredExclusions, response.RevokedExclusions = n.syncCounters.ListExclusions()
 	for _, r := range replicas {
 		if err := group.DescribeUnappliedEntries(r.group, r.description); err != nil {
 			return nil, status.Errorf(codes.Unavailable, "read group %s: %v", r.group.GetID(), err)

@@ -18,7 +18,7 @@ import (
 )
 
 const (
-	// peerCallTimeout bounds one DescribeReplicas or RevokeExclusions call.
+	// peerCallTimeout bounds one call of verificationOperations to a peer.
 	peerCallTimeout = 2 * time.Second
 	// maxDescribeCalls is the number of concurrent DescribeReplicas calls to one node.
 	maxDescribeCalls     = 16
@@ -34,32 +34,34 @@ func (n *logNode) prepareVerification(ctx context.Context, check *diskcheck.Chec
 		return err
 	}
 	isAbsent := func(name string) bool { return n.syncCounters.GetUnconfirmedStart(name) != nil }
-	start := verification.Start{
-		Check: check, Counter: startCounter, Catalog: n.runtime.Catalog.GetState(), Exclusions: exclusions, FirstVersion: firstVersion, IsAbsent: isAbsent,
-	}
+	start := verification.Start{Check: check, Counter: startCounter, Exclusions: exclusions, FirstVersion: firstVersion, IsAbsent: isAbsent}
 	n.verifier, n.excluder = verification.Prepare(n.host, verificationOperations{n}, start)
-	if !n.storesExclusions() {
-		return nil
-	}
 	return n.excluder.StoreInitialExclusions(func(record *metapb.LogExclusions) error { return n.runtime.Meta.PutLogExclusions(ctx, n.name, record) })
 }
 
-// storesExclusions is false while an earlier release, which would not honor the record, can replace this process.
-func (n *logNode) storesExclusions() bool {
-	return n.runtime.Catalog.GetState().FeatureVersion >= feature.Version4
+// discardOutdatedCleanStop removes a clean stop that an earlier release has ignored, after a rollback. It must precede this
+// process's registration, which replaces the evidence of that release.
+func (n *logNode) discardOutdatedCleanStop(ctx context.Context) error {
+	previous := n.runtime.Catalog.GetState().Nodes[n.name]
+	if previous == nil || feature.Version(previous.FeatureVersion) >= feature.Version4 {
+		return nil
+	}
+	_, version, err := n.runtime.Meta.RecordLogStart(ctx)
+	if err != nil {
+		return err
+	}
+	return n.runtime.Meta.PutLogExclusions(ctx, n.name, &metapb.LogExclusions{Version: version})
 }
 
+// updateExclusions does nothing while a log node can run an earlier release, which would ignore exclusions and conditional responses.
 func (n *logNode) updateExclusions() {
-	if n.storesExclusions() {
+	if n.runtime.Catalog.GetState().FeatureVersion >= feature.Version4 {
 		n.excluder.RunStep()
 	}
 }
 
 // recordCleanStop runs after the workers have stopped.
 func (n *logNode) recordCleanStop() {
-	if !n.storesExclusions() {
-		return
-	}
 	// No retry follows, so unlike writeMetadata this does not trust the last probe of the meta nodes.
 	ctx, cancel := context.WithTimeout(context.Background(), metadataWriteTimeout)
 	defer cancel()
@@ -132,6 +134,21 @@ func (n *logNode) connectReachablePeer(name string) (peerpb.PeerClient, error) {
 		return nil, status.Errorf(codes.Unavailable, "log node %s answers no probe", name)
 	}
 	return n.connectPeer(name)
+}
+
+func (o verificationOperations) StoreExclusion(peerName, key string, version uint64) error {
+	n := o.node
+	client, err := n.connectReachablePeer(peerName)
+	if err != nil {
+		return err
+	}
+	ctx, cancel := context.WithTimeout(n.ctx, peerCallTimeout)
+	defer cancel()
+	if err := n.checkDiskWithLatePeer(ctx, peerName, client); err != nil {
+		return err
+	}
+	_, err = client.StoreExclusion(ctx, &peerpb.StoreExclusionRequest{Key: key, Version: version, Sender: n.name, SyncCounter: diskcheck.GetOwnCounter(n.store)})
+	return err
 }
 
 func (o verificationOperations) RevokeExclusions(peerName string, request *peerpb.RevokeExclusionsRequest) error {

@@ -28,6 +28,7 @@ type Counters struct {
 func (s *Counters) Load(data []byte, nodeName string) error {
 	stored := &peerpb.NodeState{FormatVersion: nodeStateFormatVersion, Node: nodeName, SyncCounters: map[string]*peerpb.SyncCounter{}}
 	stored.UnconfirmedStarts, stored.RevokedExclusions = map[string]*peerpb.DiskStart{}, map[string]uint64{}
+	stored.StoredExclusions = map[string]uint64{}
 	if err := stored.UnmarshalVT(data); err != nil {
 		return fmt.Errorf("decode node state: %w", err)
 	}
@@ -54,7 +55,10 @@ func (s *Counters) Attach(store *logstore.Store) {
 func (s *Counters) saveLocked() {
 	stored := s.stored
 	if !s.StoresStarts {
-		stored = &peerpb.NodeState{FormatVersion: stored.FormatVersion, Node: stored.Node, SyncCounters: stored.SyncCounters, RevokedExclusions: stored.RevokedExclusions}
+		stored = &peerpb.NodeState{
+			FormatVersion: stored.FormatVersion, Node: stored.Node, SyncCounters: stored.SyncCounters,
+			RevokedExclusions: stored.RevokedExclusions, StoredExclusions: stored.StoredExclusions,
+		}
 	}
 	data, err := stored.MarshalVT()
 	if err != nil {
@@ -117,6 +121,15 @@ func (s *Counters) ConfirmStart(peerName string) {
 	s.saveLocked()
 }
 
+// StoreExclusion notes a peer's exclusion and its counter. The caller must sync the store before it confirms that.
+func (s *Counters) StoreExclusion(request *peerpb.StoreExclusionRequest) {
+	s.Record(request.Sender, request.SyncCounter)
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	s.stored.StoredExclusions[request.Key] = max(s.stored.StoredExclusions[request.Key], request.Version)
+	s.saveLocked()
+}
+
 // RevokeExclusions notes that the exclusions with key no longer hold, up to version. The caller must sync the store before it confirms that.
 func (s *Counters) RevokeExclusions(key string, version uint64) {
 	s.mutex.Lock()
@@ -125,11 +138,11 @@ func (s *Counters) RevokeExclusions(key string, version uint64) {
 	s.saveLocked()
 }
 
-// ListRevokedExclusions returns the highest revoked version of each key.
-func (s *Counters) ListRevokedExclusions() map[string]uint64 {
+// ListExclusions returns the highest stored and the highest revoked version of each key.
+func (s *Counters) ListExclusions() (storedVersions, revokedVersions map[string]uint64) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	return maps.Clone(s.stored.RevokedExclusions)
+	return maps.Clone(s.stored.StoredExclusions), maps.Clone(s.stored.RevokedExclusions)
 }
 
 // GetOwnCounter returns the counter that accompanies the messages of the node that runs on store.

@@ -1,12 +1,18 @@
 package verification
 
 import (
+	"maps"
 	"slices"
+	"time"
 
 	"github.com/gunnarsen-visual/veclog/internal/cluster/rpc/metapb"
 	"github.com/gunnarsen-visual/veclog/internal/cluster/rpc/peerpb"
 	"github.com/gunnarsen-visual/veclog/internal/lognode/group"
 )
+
+// witnessedExclusionDelay is how long a peer must have been unreachable before it is excluded without the metadata. Its
+// readmission then needs the other voters, so a short pause must not cause that.
+const witnessedExclusionDelay = 3 * time.Second
 
 // Excluder maintains a node's metapb.LogExclusions. Calls of its methods must be serial.
 type Excluder struct {
@@ -20,6 +26,9 @@ type Excluder struct {
 	// revocations holds the returned peers that the metadata may still list, and revocationRetries paces their calls.
 	revocations       map[*group.Peer]*revocation
 	revocationRetries retrySchedule
+	// witnesses has a key for each peer that current excludes from every group, while the metadata may lack that entry and
+	// the sync counters that must precede it. The value lists the nodes that have stored the exclusion.
+	witnesses map[string][]string
 }
 
 // revocation is the state of one exclusion that ended while the metadata was unavailable.
@@ -32,6 +41,7 @@ type revocation struct {
 type candidate struct {
 	retrySchedule
 	recoveryCount uint64
+	startTime     time.Time
 	// logEnds holds the groups whose other voters are not known to have stored all that this node and the peer may have
 	// committed. A value bounds those entries, or is nil before the first report.
 	logEnds map[*group.Group]*peerpb.EntryID
@@ -57,18 +67,27 @@ func (e *Excluder) RecordCleanStop(counter *peerpb.SyncCounter, put func(*metapb
 			return nil
 		}
 	}
-	e.beginVersion(func(string) bool { return false })
+	e.beginVersion(func(name string) bool { _, isUnpublished := e.witnesses[name]; return isUnpublished })
 	e.current.StoppedStoreId, e.current.StoppedSyncCounter = counter.StoreId, counter.Value
 	return put(e.current)
 }
 
 // storeExclusions writes the current record to the metadata, unless that is known to hold it.
-func (e *Excluder) storeExclusions() (err error) {
-	if !e.isStored {
-		err = e.operations.PutExclusions(e.current)
-		e.isStored = err == nil
+func (e *Excluder) storeExclusions() error {
+	if e.isStored {
+		return nil
 	}
-	return err
+	for _, name := range slices.Sorted(maps.Keys(e.witnesses)) {
+		if err := e.operations.PublishSyncCounters(name); err != nil {
+			return err
+		}
+	}
+	if err := e.operations.PutExclusions(e.current); err != nil {
+		return err
+	}
+	e.isStored = true
+	clear(e.witnesses)
+	return nil
 }
 
 // getExclusionVersion returns 0, which counts as revoked, if the record has no version for the entry.
@@ -104,26 +123,46 @@ func (e *Excluder) RunStep() {
 	isReachable := func(name string) bool { return e.host.Peers.Get(name).IsReachable() }
 	if slices.ContainsFunc(e.current.ExcludedNodes, isReachable) {
 		e.beginVersion(isReachable)
+		maps.DeleteFunc(e.witnesses, func(name string, _ []string) bool { return !slices.Contains(e.current.ExcludedNodes, name) })
 	}
 	if e.storeExclusions() == nil {
 		clear(e.revocations)
 	}
-	mayRevoke := !e.isStored && e.revocationRetries.startAttempt(e.host.Now())
+	mayCallPeers := !e.isStored && e.revocationRetries.startAttempt(e.host.Now())
 	for _, p := range e.host.Peers.List() {
-		switch {
-		case slices.Contains(e.current.ExcludedNodes, p.GetName()):
-			if e.isStored && e.hasUncoveredGroups(p.GetName()) {
+		if slices.Contains(e.current.ExcludedNodes, p.GetName()) {
+			if e.hasUncoveredGroups(p.GetName()) {
 				e.tryExclusion(p)
+			} else if mayCallPeers {
+				e.storeOnWitnesses(p.GetName())
 			}
-		case p.IsExcluded() || e.revocations[p] != nil:
-			// A revocation continues after the readmission, because the groups can gain voters.
-			if e.isStored || mayRevoke && e.revokeExclusion(p) {
-				p.Readmit()
-			}
+			continue
+		}
+		// A revocation continues after the readmission, because the groups can gain voters.
+		if (p.IsExcluded() || e.revocations[p] != nil) && (e.isStored || mayCallPeers && e.revokeExclusion(p)) {
+			p.Readmit()
+		}
+		switch {
+		case p.IsExcluded():
 		case p.IsReachable():
 			delete(e.candidates, p)
-		case e.isStored:
+		default:
 			e.tryExclusion(p)
+		}
+	}
+}
+
+// storeOnWitnesses replaces the metadata for an exclusion that it may lack. This node's next process needs a report from the
+// other voters anyway, and finds the exclusion there.
+func (e *Excluder) storeOnWitnesses(peerName string) {
+	if _, isUnpublished := e.witnesses[peerName]; !isUnpublished {
+		return
+	}
+	version := getExclusionVersion(e.current, slices.Index(e.current.ExcludedNodes, peerName))
+	for _, other := range e.host.Peers.List() {
+		if name := other.GetName(); other.IsAvailable() && !slices.Contains(e.witnesses[peerName], name) &&
+			e.operations.StoreExclusion(name, formatRevocationKey(e.host.GetName(), peerName), version) == nil {
+			e.witnesses[peerName] = append(e.witnesses[peerName], name)
 		}
 	}
 }
@@ -135,7 +174,7 @@ func (e *Excluder) tryExclusion(p *group.Peer) {
 	}
 	c := e.candidates[p]
 	if c == nil || c.recoveryCount != recoveryCount {
-		c = &candidate{recoveryCount: recoveryCount, logEnds: map[*group.Group]*peerpb.EntryID{}}
+		c = &candidate{recoveryCount: recoveryCount, startTime: e.host.Now(), logEnds: map[*group.Group]*peerpb.EntryID{}}
 		for g := range e.host.Catalog.ListGroups() {
 			c.logEnds[g] = nil
 		}
@@ -148,13 +187,22 @@ func (e *Excluder) tryExclusion(p *group.Peer) {
 	previousCount := len(c.logEnds)
 	e.removeCoveredGroups(c, p.GetName())
 	c.needsRecord = c.needsRecord || len(c.logEnds) < previousCount || len(c.logEnds) == 0
-	// The logs do not show a vote that either node has forgotten, but the counters do.
-	if c.needsRecord && e.operations.PublishSyncCounters(p.GetName()) == nil && p.Exclude(recoveryCount) {
-		e.recordExclusion(c, p.GetName())
-		if c.needsRecord = false; len(c.logEnds) == 0 {
-			delete(e.candidates, p)
-		}
+	if !c.needsRecord {
+		return
 	}
+	// The logs do not show a vote that either node has forgotten, but the counters do.
+	isPublished := e.isStored && e.operations.PublishSyncCounters(p.GetName()) == nil
+	mayUseWitnesses := len(c.logEnds) == 0 && e.host.Now().Sub(c.startTime) >= witnessedExclusionDelay
+	if !isPublished && !mayUseWitnesses || !p.Exclude(recoveryCount) {
+		return
+	}
+	if c.needsRecord = false; len(c.logEnds) == 0 {
+		delete(e.candidates, p)
+		// The new entry promises all that a revoked one did, and its own revocation needs a higher version.
+		delete(e.revocations, p)
+		e.witnesses[p.GetName()] = nil
+	}
+	e.recordExclusion(c, p.GetName())
 }
 
 // recordExclusion adds or replaces the peer's entry.

@@ -26,6 +26,8 @@ type Operations interface {
 	PublishSyncCounters(peerName string) error
 	// PutExclusions replaces this node's exclusions in the metadata. After an error, it may still take effect.
 	PutExclusions(exclusions *metapb.LogExclusions) error
+	// StoreExclusion returns once the peer has stored version under key, together with this node's current sync counter.
+	StoreExclusion(peerName, key string, version uint64) error
 	// RevokeExclusions returns once the peer has stored request.
 	RevokeExclusions(peerName string, request *peerpb.RevokeExclusionsRequest) error
 }

@@ -36,9 +36,9 @@ type Verifier struct {
 	host       *group.Host
 	operations Operations
 	start      Start
-	// revokedVersions holds the highest reported version for each result of formatRevocationKey.
-	revokedVersions map[string]uint64
-	replicas        map[*group.Group]*evidence
+	// storedVersions and revokedVersions hold the highest reported version for each result of formatRevocationKey.
+	storedVersions, revokedVersions map[string]uint64
+	replicas                        map[*group.Group]*evidence
 }
 
 // evidence is what a replica has learned of its group since the node's start.
@@ -76,6 +76,12 @@ func (v *Verifier) RunStep() {
 		for node, version := range response.RevokedExclusions {
 			v.revokedVersions[node] = max(v.revokedVersions[node], version)
 		}
+		for key, version := range response.StoredExclusions {
+			// An exclusion by this process covers only the entries that its disk still has.
+			if version < v.start.FirstVersion {
+				v.storedVersions[key] = max(v.storedVersions[key], version)
+			}
+		}
 	}
 	for _, g := range dueGroups {
 		e := v.replicas[g]
@@ -99,7 +105,11 @@ func (v *Verifier) isExcluded(g *group.Group, peerName string) bool {
 				return uncovered.ExcludedNode == other && uncovered.CollectionId == g.GetID().Collection && uncovered.Group == g.GetID().Index
 			})
 	}
-	return excludes(v.host.GetName(), peerName) || excludes(peerName, v.host.GetName()) || v.start.presumesExclusion(peerName)
+	// A later record in the metadata replaces an exclusion that other nodes have stored. The peer's own such exclusions do not
+	// count, because no record holds its counter for this node's disk.
+	name := v.host.GetName()
+	key := formatRevocationKey(name, peerName)
+	return excludes(name, peerName) || excludes(peerName, name) || v.storedVersions[key] > max(v.start.Exclusions[name].GetVersion(), v.revokedVersions[key])
 }
 
 func (e *evidence) addReports(reports groupReports) {

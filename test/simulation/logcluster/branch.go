@@ -5,13 +5,14 @@ import (
 )
 
 var (
-	branchTwoLeaders       = harness.RegisterBranch("group: two replicas are in the leader state")
-	branchTransfer         = harness.RegisterBranch("group: leadership is transferred")
-	branchResignation      = harness.RegisterBranch("group: slow leader resigns")
-	branchSnapshot         = harness.RegisterBranch("group: follower receives a snapshot")
-	branchExcludedPeer     = harness.RegisterBranch("group: failed peer is excluded")
-	branchRevokedExclusion = harness.RegisterBranch("group: exclusion is revoked without the meta nodes")
-	branchDeletedReplica   = harness.RegisterBranch("group: removed replica is deleted")
+	branchTwoLeaders         = harness.RegisterBranch("group: two replicas are in the leader state")
+	branchTransfer           = harness.RegisterBranch("group: leadership is transferred")
+	branchResignation        = harness.RegisterBranch("group: slow leader resigns")
+	branchSnapshot           = harness.RegisterBranch("group: follower receives a snapshot")
+	branchExcludedPeer       = harness.RegisterBranch("group: failed peer is excluded")
+	branchWitnessedExclusion = harness.RegisterBranch("group: exclusion is stored without the meta nodes")
+	branchRevokedExclusion   = harness.RegisterBranch("group: exclusion is revoked without the meta nodes")
+	branchDeletedReplica     = harness.RegisterBranch("group: removed replica is deleted")
 
 	branchLostSync             = harness.RegisterBranch("disk: crash loses the frame that is being written")
 	branchEmptyDisk            = harness.RegisterBranch("disk: is erased")

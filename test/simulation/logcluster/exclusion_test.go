@@ -4,13 +4,9 @@ package logcluster
 
 import (
 	"slices"
-	"sync/atomic"
 	"testing"
 	"time"
 
-	"github.com/stretchr/testify/require"
-
-	"github.com/gunnarsen-visual/veclog/internal/base/knownbug"
 	"github.com/gunnarsen-visual/veclog/internal/base/shard"
 	"github.com/gunnarsen-visual/veclog/internal/cluster/feature"
 	"github.com/gunnarsen-visual/veclog/internal/format/manifest"
@@ -68,17 +64,9 @@ func TestNodeWithoutReplicasRevokesItsExclusionOnAnotherNode(t *testing.T) {
 }
 
 func TestGroupWaitsForAnAbsentWitnessDuringAnUpgrade(t *testing.T) {
-	var hasElectedLeader atomic.Bool
 	runScript(t, 1, func(c *scriptedCluster) {
 		c.metadata.catalogState.FeatureVersion = feature.Version3
-		c.loseWriteAndWitness(c.machines[0], c.machines[1], c.machines[2])
-		c.machines[0].restart(0)
-		if c.AdvanceClock(3 * time.Second); c.drawLeader(0) != nil {
-			hasElectedLeader.Store(true)
-		}
-	})
-	knownbug.ExpectFailure(t, func(t require.TestingT) {
-		require.False(t, hasElectedLeader.Load(), "the group has a leader without the only holder of a write")
+		c.checkWaitForWitness(c.machines[0], c.machines[1], c.machines[2], 1)
 	})
 }
 
@@ -99,7 +87,6 @@ func TestFollowersThatExcludeEachOtherCommitOnlyWithTheLeader(t *testing.T) {
 }
 
 func TestNodeRestartsBesideAPeerThatFailedWithoutMetaNodes(t *testing.T) {
-	var lacksLeader atomic.Bool
 	runScript(t, 1, func(c *scriptedCluster) {
 		restarted := c.machines[0]
 		restarted.metadataCutUntil = time.Hour
@@ -109,12 +96,51 @@ func TestNodeRestartsBesideAPeerThatFailedWithoutMetaNodes(t *testing.T) {
 		restarted.restart(time.Second)
 		c.AdvanceClock(time.Second / 2)
 		restarted.metadataCutUntil = 0
-		if c.AdvanceClock(5 * time.Second); c.drawLeader(0) == nil {
-			lacksLeader.Store(true)
-		}
+		c.AdvanceClock(5 * time.Second)
+		harness.CheckCondition(c.drawLeader(0) != nil, "two intact replicas wait for a peer that failed before their last write")
 	})
-	knownbug.ExpectFailure(t, func(t require.TestingT) {
-		require.False(t, lacksLeader.Load(), "two intact replicas wait for a peer that failed before their last write")
+}
+
+// excludeWithoutMetaNodes leaves peer paused, and excluded by m in a record that only third has.
+func (c *scriptedCluster) excludeWithoutMetaNodes(m, peer, third *machine) {
+	m.metadataCutUntil, peer.metadataCutUntil = time.Hour, time.Hour
+	peer.node.pause(6 * time.Second)
+	c.advanceUntil("the third node holds an unrevoked exclusion", func() bool {
+		stored, revoked := third.node.counters.ListExclusions()
+		key := m.name + "/" + peer.name
+		return stored[key] > revoked[key]
+	})
+}
+
+func TestExclusionWithoutMetaNodesEndsWithEachRevocation(t *testing.T) {
+	runScript(t, 1, func(c *scriptedCluster) {
+		damaged, witness, third := c.machines[0], c.machines[1], c.machines[2]
+		for range 2 {
+			c.excludeWithoutMetaNodes(damaged, witness, third)
+			c.advanceUntil("the witness is readmitted", damaged.node.host.Peers.Get(witness.name).IsAvailable)
+		}
+		c.checkWaitForWitness(damaged, witness, third, 2)
+	})
+}
+
+func TestExclusionWithoutMetaNodesEndsWithALaterRecord(t *testing.T) {
+	runScript(t, 1, func(c *scriptedCluster) {
+		damaged, witness, third := c.machines[0], c.machines[1], c.machines[2]
+		c.excludeWithoutMetaNodes(damaged, witness, third)
+		damaged.metadataCutUntil = 0
+		c.checkWaitForWitness(damaged, witness, third, 2)
+	})
+}
+
+func TestShortPauseWithoutMetaNodesCausesNoExclusion(t *testing.T) {
+	runScript(t, 1, func(c *scriptedCluster) {
+		for _, m := range c.machines {
+			m.metadataCutUntil = time.Hour
+		}
+		c.machines[1].node.pause(2500 * time.Millisecond)
+		c.AdvanceClock(2 * time.Second)
+		c.machines[2].crash()
+		c.commitWrite(c.createWrite(0))
 	})
 }
 

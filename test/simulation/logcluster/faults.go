@@ -96,10 +96,21 @@ func (c *cluster) splitNetwork() {
 	}
 }
 
-// cutMetadata separates one running log node, or all, from the meta nodes.
+// cutMetadata separates one running log node, or all, from the meta nodes. A peer sometimes pauses for long enough to be
+// excluded without them, and then returns to witness a loss.
 func (c *cluster) cutMetadata() {
+	duration := harness.DrawChoice(c.Random, maxFaultDuration, 3*maxFaultDuration)
 	for _, m := range harness.DrawChoice(c.Random, c.machines, []*machine{c.drawMachine()}) {
-		m.metadataCutUntil = c.Now + maxFaultDuration
+		m.metadataCutUntil = c.Now + duration
+	}
+	if m := c.drawMachine(); m.node != nil && duration > maxFaultDuration {
+		pauseDuration := maxFaultDuration + c.DrawDuration(maxFaultDuration)
+		m.node.pause(pauseDuration)
+		c.ScheduleEvent(pauseDuration+c.DrawDuration(time.Second)-time.Second/2, func() {
+			if !c.IsHealed && !c.operator.isRunning && !c.operator.hasReplaced {
+				c.loseSyncsAndWitness()
+			}
+		})
 	}
 }
 

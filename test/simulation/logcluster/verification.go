@@ -17,7 +17,7 @@ var errMetadataUnavailable = errors.New("the meta nodes do not answer")
 func (n *logNode) prepareVerification(check *diskcheck.Check, startCounter *peerpb.SyncCounter) {
 	start := verification.Start{
 		Check: check, Counter: startCounter, Exclusions: map[string]*metapb.LogExclusions{}, FirstVersion: n.machine.exclusions.GetVersion() + 1<<24,
-		Catalog: n.metadata.catalogState, IsAbsent: func(name string) bool { return n.counters.GetUnconfirmedStart(name) != nil },
+		IsAbsent: func(name string) bool { return n.counters.GetUnconfirmedStart(name) != nil },
 	}
 	for _, m := range n.machines {
 		start.Exclusions[m.name] = m.exclusions
@@ -82,7 +82,8 @@ func (o verificationOperations) DescribeReplicas(sources []verification.Source) 
 			}
 			replicas, err := server.describeReplicas()
 			if err == nil {
-				responses[source] = &peerpb.DescribeReplicasResponse{Replicas: replicas, RevokedExclusions: server.counters.ListRevokedExclusions()}
+				stored, revoked := server.counters.ListExclusions()
+				responses[source] = &peerpb.DescribeReplicasResponse{Replicas: replicas, StoredExclusions: stored, RevokedExclusions: revoked}
 			}
 			return err
 		})
@@ -103,6 +104,22 @@ func (n *logNode) describeReplicas() (replicas []*peerpb.ReplicaDescription, err
 		replicas = append(replicas, replica)
 	}
 	return replicas, nil
+}
+
+func (o verificationOperations) StoreExclusion(peerName, key string, version uint64) error {
+	if o.isCrashed || !o.checkDiskWithLatePeer(peerName) {
+		return errNoAnswer
+	}
+	request := &peerpb.StoreExclusionRequest{Key: key, Version: version, Sender: o.machine.name, SyncCounter: diskcheck.GetOwnCounter(o.store)}
+	return o.call(func() error {
+		server := o.machine.findWitness(peerName)
+		if server == nil {
+			return errNoAnswer
+		}
+		o.RecordBranch(branchWitnessedExclusion)
+		server.counters.StoreExclusion(request)
+		return server.store.Sync()
+	})
 }
 
 func (o verificationOperations) RevokeExclusions(peerName string, request *peerpb.RevokeExclusionsRequest) error {

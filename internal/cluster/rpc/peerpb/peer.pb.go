@@ -721,6 +721,113 @@ func (x *GetSyncCounterRequest) GetNode() string {
 	return ""
 }
 
+type StoreExclusionRequest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The key in NodeState.stored_exclusions.
+	Key string `protobuf:"bytes,1,opt,name=key,proto3" json:"key,omitempty"`
+	// The version that added the entry.
+	Version uint64 `protobuf:"varint,2,opt,name=version,proto3" json:"version,omitempty"`
+	// The excluding node, and a counter that covers every vote that it gave to the excluded one.
+	Sender        string       `protobuf:"bytes,3,opt,name=sender,proto3" json:"sender,omitempty"`
+	SyncCounter   *SyncCounter `protobuf:"bytes,4,opt,name=sync_counter,json=syncCounter,proto3" json:"sync_counter,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *StoreExclusionRequest) Reset() {
+	*x = StoreExclusionRequest{}
+	mi := &file_internal_cluster_rpc_peerpb_peer_proto_msgTypes[9]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *StoreExclusionRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*StoreExclusionRequest) ProtoMessage() {}
+
+func (x *StoreExclusionRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_cluster_rpc_peerpb_peer_proto_msgTypes[9]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use StoreExclusionRequest.ProtoReflect.Descriptor instead.
+func (*StoreExclusionRequest) Descriptor() ([]byte, []int) {
+	return file_internal_cluster_rpc_peerpb_peer_proto_rawDescGZIP(), []int{9}
+}
+
+func (x *StoreExclusionRequest) GetKey() string {
+	if x != nil {
+		return x.Key
+	}
+	return ""
+}
+
+func (x *StoreExclusionRequest) GetVersion() uint64 {
+	if x != nil {
+		return x.Version
+	}
+	return 0
+}
+
+func (x *StoreExclusionRequest) GetSender() string {
+	if x != nil {
+		return x.Sender
+	}
+	return ""
+}
+
+func (x *StoreExclusionRequest) GetSyncCounter() *SyncCounter {
+	if x != nil {
+		return x.SyncCounter
+	}
+	return nil
+}
+
+type StoreExclusionResponse struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *StoreExclusionResponse) Reset() {
+	*x = StoreExclusionResponse{}
+	mi := &file_internal_cluster_rpc_peerpb_peer_proto_msgTypes[10]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *StoreExclusionResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*StoreExclusionResponse) ProtoMessage() {}
+
+func (x *StoreExclusionResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_cluster_rpc_peerpb_peer_proto_msgTypes[10]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use StoreExclusionResponse.ProtoReflect.Descriptor instead.
+func (*StoreExclusionResponse) Descriptor() ([]byte, []int) {
+	return file_internal_cluster_rpc_peerpb_peer_proto_rawDescGZIP(), []int{10}
+}
+
 type RevokeExclusionsRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The key in NodeState.revoked_exclusions.
@@ -733,7 +840,7 @@ type RevokeExclusionsRequest struct {
 
 func (x *RevokeExclusionsRequest) Reset() {
 	*x = RevokeExclusionsRequest{}
-	mi := &file_internal_cluster_rpc_peerpb_peer_proto_msgTypes[9]
+	mi := &file_internal_cluster_rpc_peerpb_peer_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -745,7 +852,7 @@ func (x *RevokeExclusionsRequest) String() string {
 func (*RevokeExclusionsRequest) ProtoMessage() {}
 
 func (x *RevokeExclusionsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_rpc_peerpb_peer_proto_msgTypes[9]
+	mi := &file_internal_cluster_rpc_peerpb_peer_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -758,7 +865,7 @@ func (x *RevokeExclusionsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RevokeExclusionsRequest.ProtoReflect.Descriptor instead.
 func (*RevokeExclusionsRequest) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_rpc_peerpb_peer_proto_rawDescGZIP(), []int{9}
+	return file_internal_cluster_rpc_peerpb_peer_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *RevokeExclusionsRequest) GetKey() string {
@@ -783,7 +890,7 @@ type RevokeExclusionsResponse struct {
 
 func (x *RevokeExclusionsResponse) Reset() {
 	*x = RevokeExclusionsResponse{}
-	mi := &file_internal_cluster_rpc_peerpb_peer_proto_msgTypes[10]
+	mi := &file_internal_cluster_rpc_peerpb_peer_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -795,7 +902,7 @@ func (x *RevokeExclusionsResponse) String() string {
 func (*RevokeExclusionsResponse) ProtoMessage() {}
 
 func (x *RevokeExclusionsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_rpc_peerpb_peer_proto_msgTypes[10]
+	mi := &file_internal_cluster_rpc_peerpb_peer_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -808,7 +915,7 @@ func (x *RevokeExclusionsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RevokeExclusionsResponse.ProtoReflect.Descriptor instead.
 func (*RevokeExclusionsResponse) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_rpc_peerpb_peer_proto_rawDescGZIP(), []int{10}
+	return file_internal_cluster_rpc_peerpb_peer_proto_rawDescGZIP(), []int{12}
 }
 
 type DescribeReplicasRequest struct {
@@ -820,7 +927,7 @@ type DescribeReplicasRequest struct {
 
 func (x *DescribeReplicasRequest) Reset() {
 	*x = DescribeReplicasRequest{}
-	mi := &file_internal_cluster_rpc_peerpb_peer_proto_msgTypes[11]
+	mi := &file_internal_cluster_rpc_peerpb_peer_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -832,7 +939,7 @@ func (x *DescribeReplicasRequest) String() string {
 func (*DescribeReplicasRequest) ProtoMessage() {}
 
 func (x *DescribeReplicasRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_rpc_peerpb_peer_proto_msgTypes[11]
+	mi := &file_internal_cluster_rpc_peerpb_peer_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -845,7 +952,7 @@ func (x *DescribeReplicasRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DescribeReplicasRequest.ProtoReflect.Descriptor instead.
 func (*DescribeReplicasRequest) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_rpc_peerpb_peer_proto_rawDescGZIP(), []int{11}
+	return file_internal_cluster_rpc_peerpb_peer_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *DescribeReplicasRequest) GetCollectionId() uint64 {
@@ -867,7 +974,7 @@ type DescribeQuarantinesRequest struct {
 
 func (x *DescribeQuarantinesRequest) Reset() {
 	*x = DescribeQuarantinesRequest{}
-	mi := &file_internal_cluster_rpc_peerpb_peer_proto_msgTypes[12]
+	mi := &file_internal_cluster_rpc_peerpb_peer_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -879,7 +986,7 @@ func (x *DescribeQuarantinesRequest) String() string {
 func (*DescribeQuarantinesRequest) ProtoMessage() {}
 
 func (x *DescribeQuarantinesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_rpc_peerpb_peer_proto_msgTypes[12]
+	mi := &file_internal_cluster_rpc_peerpb_peer_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -892,7 +999,7 @@ func (x *DescribeQuarantinesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DescribeQuarantinesRequest.ProtoReflect.Descriptor instead.
 func (*DescribeQuarantinesRequest) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_rpc_peerpb_peer_proto_rawDescGZIP(), []int{12}
+	return file_internal_cluster_rpc_peerpb_peer_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *DescribeQuarantinesRequest) GetCollectionId() uint64 {
@@ -921,13 +1028,15 @@ type DescribeReplicasResponse struct {
 	Replicas []*ReplicaDescription  `protobuf:"bytes,1,rep,name=replicas,proto3" json:"replicas,omitempty"`
 	// The responder's NodeState.revoked_exclusions.
 	RevokedExclusions map[string]uint64 `protobuf:"bytes,2,rep,name=revoked_exclusions,json=revokedExclusions,proto3" json:"revoked_exclusions,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`
-	unknownFields     protoimpl.UnknownFields
-	sizeCache         protoimpl.SizeCache
+	// The responder's NodeState.stored_exclusions.
+	StoredExclusions map[string]uint64 `protobuf:"bytes,3,rep,name=stored_exclusions,json=storedExclusions,proto3" json:"stored_exclusions,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *DescribeReplicasResponse) Reset() {
 	*x = DescribeReplicasResponse{}
-	mi := &file_internal_cluster_rpc_peerpb_peer_proto_msgTypes[13]
+	mi := &file_internal_cluster_rpc_peerpb_peer_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -939,7 +1048,7 @@ func (x *DescribeReplicasResponse) String() string {
 func (*DescribeReplicasResponse) ProtoMessage() {}
 
 func (x *DescribeReplicasResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_rpc_peerpb_peer_proto_msgTypes[13]
+	mi := &file_internal_cluster_rpc_peerpb_peer_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -952,7 +1061,7 @@ func (x *DescribeReplicasResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DescribeReplicasResponse.ProtoReflect.Descriptor instead.
 func (*DescribeReplicasResponse) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_rpc_peerpb_peer_proto_rawDescGZIP(), []int{13}
+	return file_internal_cluster_rpc_peerpb_peer_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *DescribeReplicasResponse) GetReplicas() []*ReplicaDescription {
@@ -965,6 +1074,13 @@ func (x *DescribeReplicasResponse) GetReplicas() []*ReplicaDescription {
 func (x *DescribeReplicasResponse) GetRevokedExclusions() map[string]uint64 {
 	if x != nil {
 		return x.RevokedExclusions
+	}
+	return nil
+}
+
+func (x *DescribeReplicasResponse) GetStoredExclusions() map[string]uint64 {
+	if x != nil {
+		return x.StoredExclusions
 	}
 	return nil
 }
@@ -995,7 +1111,7 @@ type ReplicaDescription struct {
 
 func (x *ReplicaDescription) Reset() {
 	*x = ReplicaDescription{}
-	mi := &file_internal_cluster_rpc_peerpb_peer_proto_msgTypes[14]
+	mi := &file_internal_cluster_rpc_peerpb_peer_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1007,7 +1123,7 @@ func (x *ReplicaDescription) String() string {
 func (*ReplicaDescription) ProtoMessage() {}
 
 func (x *ReplicaDescription) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_rpc_peerpb_peer_proto_msgTypes[14]
+	mi := &file_internal_cluster_rpc_peerpb_peer_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1020,7 +1136,7 @@ func (x *ReplicaDescription) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReplicaDescription.ProtoReflect.Descriptor instead.
 func (*ReplicaDescription) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_rpc_peerpb_peer_proto_rawDescGZIP(), []int{14}
+	return file_internal_cluster_rpc_peerpb_peer_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *ReplicaDescription) GetGroup() uint32 {
@@ -1117,7 +1233,7 @@ type EntryID struct {
 
 func (x *EntryID) Reset() {
 	*x = EntryID{}
-	mi := &file_internal_cluster_rpc_peerpb_peer_proto_msgTypes[15]
+	mi := &file_internal_cluster_rpc_peerpb_peer_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1129,7 +1245,7 @@ func (x *EntryID) String() string {
 func (*EntryID) ProtoMessage() {}
 
 func (x *EntryID) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_rpc_peerpb_peer_proto_msgTypes[15]
+	mi := &file_internal_cluster_rpc_peerpb_peer_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1142,7 +1258,7 @@ func (x *EntryID) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use EntryID.ProtoReflect.Descriptor instead.
 func (*EntryID) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_rpc_peerpb_peer_proto_rawDescGZIP(), []int{15}
+	return file_internal_cluster_rpc_peerpb_peer_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *EntryID) GetTerm() uint64 {
@@ -1173,7 +1289,7 @@ type ReplicaRequirement struct {
 
 func (x *ReplicaRequirement) Reset() {
 	*x = ReplicaRequirement{}
-	mi := &file_internal_cluster_rpc_peerpb_peer_proto_msgTypes[16]
+	mi := &file_internal_cluster_rpc_peerpb_peer_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1185,7 +1301,7 @@ func (x *ReplicaRequirement) String() string {
 func (*ReplicaRequirement) ProtoMessage() {}
 
 func (x *ReplicaRequirement) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_rpc_peerpb_peer_proto_msgTypes[16]
+	mi := &file_internal_cluster_rpc_peerpb_peer_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1198,7 +1314,7 @@ func (x *ReplicaRequirement) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReplicaRequirement.ProtoReflect.Descriptor instead.
 func (*ReplicaRequirement) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_rpc_peerpb_peer_proto_rawDescGZIP(), []int{16}
+	return file_internal_cluster_rpc_peerpb_peer_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *ReplicaRequirement) GetAwaitedNodes() []string {
@@ -1231,7 +1347,7 @@ type FreezeCollectionRequest struct {
 
 func (x *FreezeCollectionRequest) Reset() {
 	*x = FreezeCollectionRequest{}
-	mi := &file_internal_cluster_rpc_peerpb_peer_proto_msgTypes[17]
+	mi := &file_internal_cluster_rpc_peerpb_peer_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1243,7 +1359,7 @@ func (x *FreezeCollectionRequest) String() string {
 func (*FreezeCollectionRequest) ProtoMessage() {}
 
 func (x *FreezeCollectionRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_rpc_peerpb_peer_proto_msgTypes[17]
+	mi := &file_internal_cluster_rpc_peerpb_peer_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1256,7 +1372,7 @@ func (x *FreezeCollectionRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FreezeCollectionRequest.ProtoReflect.Descriptor instead.
 func (*FreezeCollectionRequest) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_rpc_peerpb_peer_proto_rawDescGZIP(), []int{17}
+	return file_internal_cluster_rpc_peerpb_peer_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *FreezeCollectionRequest) GetCollectionId() uint64 {
@@ -1274,7 +1390,7 @@ type FreezeCollectionResponse struct {
 
 func (x *FreezeCollectionResponse) Reset() {
 	*x = FreezeCollectionResponse{}
-	mi := &file_internal_cluster_rpc_peerpb_peer_proto_msgTypes[18]
+	mi := &file_internal_cluster_rpc_peerpb_peer_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1286,7 +1402,7 @@ func (x *FreezeCollectionResponse) String() string {
 func (*FreezeCollectionResponse) ProtoMessage() {}
 
 func (x *FreezeCollectionResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_rpc_peerpb_peer_proto_msgTypes[18]
+	mi := &file_internal_cluster_rpc_peerpb_peer_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1299,7 +1415,7 @@ func (x *FreezeCollectionResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FreezeCollectionResponse.ProtoReflect.Descriptor instead.
 func (*FreezeCollectionResponse) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_rpc_peerpb_peer_proto_rawDescGZIP(), []int{18}
+	return file_internal_cluster_rpc_peerpb_peer_proto_rawDescGZIP(), []int{20}
 }
 
 type ReadFrozenLogRequest struct {
@@ -1316,7 +1432,7 @@ type ReadFrozenLogRequest struct {
 
 func (x *ReadFrozenLogRequest) Reset() {
 	*x = ReadFrozenLogRequest{}
-	mi := &file_internal_cluster_rpc_peerpb_peer_proto_msgTypes[19]
+	mi := &file_internal_cluster_rpc_peerpb_peer_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1328,7 +1444,7 @@ func (x *ReadFrozenLogRequest) String() string {
 func (*ReadFrozenLogRequest) ProtoMessage() {}
 
 func (x *ReadFrozenLogRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_rpc_peerpb_peer_proto_msgTypes[19]
+	mi := &file_internal_cluster_rpc_peerpb_peer_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1341,7 +1457,7 @@ func (x *ReadFrozenLogRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadFrozenLogRequest.ProtoReflect.Descriptor instead.
 func (*ReadFrozenLogRequest) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_rpc_peerpb_peer_proto_rawDescGZIP(), []int{19}
+	return file_internal_cluster_rpc_peerpb_peer_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *ReadFrozenLogRequest) GetCollectionId() uint64 {
@@ -1382,7 +1498,7 @@ type FrozenRecord struct {
 
 func (x *FrozenRecord) Reset() {
 	*x = FrozenRecord{}
-	mi := &file_internal_cluster_rpc_peerpb_peer_proto_msgTypes[20]
+	mi := &file_internal_cluster_rpc_peerpb_peer_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1394,7 +1510,7 @@ func (x *FrozenRecord) String() string {
 func (*FrozenRecord) ProtoMessage() {}
 
 func (x *FrozenRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_rpc_peerpb_peer_proto_msgTypes[20]
+	mi := &file_internal_cluster_rpc_peerpb_peer_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1407,7 +1523,7 @@ func (x *FrozenRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FrozenRecord.ProtoReflect.Descriptor instead.
 func (*FrozenRecord) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_rpc_peerpb_peer_proto_rawDescGZIP(), []int{20}
+	return file_internal_cluster_rpc_peerpb_peer_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *FrozenRecord) GetFirstPosition() uint64 {
@@ -1489,7 +1605,13 @@ const file_internal_cluster_rpc_peerpb_peer_proto_rawDesc = "" +
 	"\vhas_backlog\x18\x02 \x01(\bR\n" +
 	"hasBacklog\"+\n" +
 	"\x15GetSyncCounterRequest\x12\x12\n" +
-	"\x04node\x18\x01 \x01(\tR\x04node\"E\n" +
+	"\x04node\x18\x01 \x01(\tR\x04node\"\x9b\x01\n" +
+	"\x15StoreExclusionRequest\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\tR\x03key\x12\x18\n" +
+	"\aversion\x18\x02 \x01(\x04R\aversion\x12\x16\n" +
+	"\x06sender\x18\x03 \x01(\tR\x06sender\x12>\n" +
+	"\fsync_counter\x18\x04 \x01(\v2\x1b.veclog.logpeer.SyncCounterR\vsyncCounter\"\x18\n" +
+	"\x16StoreExclusionResponse\"E\n" +
 	"\x17RevokeExclusionsRequest\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x18\n" +
 	"\aversion\x18\x02 \x01(\x04R\aversion\"\x1a\n" +
@@ -1499,11 +1621,15 @@ const file_internal_cluster_rpc_peerpb_peer_proto_rawDesc = "" +
 	"\x1aDescribeQuarantinesRequest\x12#\n" +
 	"\rcollection_id\x18\x01 \x01(\x06R\fcollectionId\x12&\n" +
 	"\x0flog_group_count\x18\x02 \x01(\rR\rlogGroupCount\x12 \n" +
-	"\vcheckpoints\x18\x03 \x03(\x04R\vcheckpoints\"\x90\x02\n" +
+	"\vcheckpoints\x18\x03 \x03(\x04R\vcheckpoints\"\xc2\x03\n" +
 	"\x18DescribeReplicasResponse\x12>\n" +
 	"\breplicas\x18\x01 \x03(\v2\".veclog.logpeer.ReplicaDescriptionR\breplicas\x12n\n" +
-	"\x12revoked_exclusions\x18\x02 \x03(\v2?.veclog.logpeer.DescribeReplicasResponse.RevokedExclusionsEntryR\x11revokedExclusions\x1aD\n" +
+	"\x12revoked_exclusions\x18\x02 \x03(\v2?.veclog.logpeer.DescribeReplicasResponse.RevokedExclusionsEntryR\x11revokedExclusions\x12k\n" +
+	"\x11stored_exclusions\x18\x03 \x03(\v2>.veclog.logpeer.DescribeReplicasResponse.StoredExclusionsEntryR\x10storedExclusions\x1aD\n" +
 	"\x16RevokedExclusionsEntry\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
+	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01\x1aC\n" +
+	"\x15StoredExclusionsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01\"\xaf\x04\n" +
 	"\x12ReplicaDescription\x12\x14\n" +
@@ -1545,11 +1671,12 @@ const file_internal_cluster_rpc_peerpb_peer_proto_rawDesc = "" +
 	"quarantine\"M\n" +
 	"\fFrozenRecord\x12%\n" +
 	"\x0efirst_position\x18\x01 \x01(\x04R\rfirstPosition\x12\x16\n" +
-	"\x06record\x18\x02 \x01(\fR\x06record2\xef\x05\n" +
+	"\x06record\x18\x02 \x01(\fR\x06record2\xd0\x06\n" +
 	"\x04Peer\x12N\n" +
 	"\tReplicate\x12\x1c.veclog.logpeer.MessageBatch\x1a!.veclog.logpeer.ReplicateResponse(\x01\x12H\n" +
 	"\x05Probe\x12\x1c.veclog.logpeer.ProbeRequest\x1a\x1d.veclog.logpeer.ProbeResponse(\x010\x01\x12T\n" +
-	"\x0eGetSyncCounter\x12%.veclog.logpeer.GetSyncCounterRequest\x1a\x1b.veclog.logpeer.SyncCounter\x12e\n" +
+	"\x0eGetSyncCounter\x12%.veclog.logpeer.GetSyncCounterRequest\x1a\x1b.veclog.logpeer.SyncCounter\x12_\n" +
+	"\x0eStoreExclusion\x12%.veclog.logpeer.StoreExclusionRequest\x1a&.veclog.logpeer.StoreExclusionResponse\x12e\n" +
 	"\x10RevokeExclusions\x12'.veclog.logpeer.RevokeExclusionsRequest\x1a(.veclog.logpeer.RevokeExclusionsResponse\x12e\n" +
 	"\x10DescribeReplicas\x12'.veclog.logpeer.DescribeReplicasRequest\x1a(.veclog.logpeer.DescribeReplicasResponse\x12k\n" +
 	"\x13DescribeQuarantines\x12*.veclog.logpeer.DescribeQuarantinesRequest\x1a(.veclog.logpeer.DescribeReplicasResponse\x12e\n" +
@@ -1568,7 +1695,7 @@ func file_internal_cluster_rpc_peerpb_peer_proto_rawDescGZIP() []byte {
 	return file_internal_cluster_rpc_peerpb_peer_proto_rawDescData
 }
 
-var file_internal_cluster_rpc_peerpb_peer_proto_msgTypes = make([]protoimpl.MessageInfo, 22)
+var file_internal_cluster_rpc_peerpb_peer_proto_msgTypes = make([]protoimpl.MessageInfo, 25)
 var file_internal_cluster_rpc_peerpb_peer_proto_goTypes = []any{
 	(*MessageBatch)(nil),               // 0: veclog.logpeer.MessageBatch
 	(*ReplicateResponse)(nil),          // 1: veclog.logpeer.ReplicateResponse
@@ -1579,58 +1706,65 @@ var file_internal_cluster_rpc_peerpb_peer_proto_goTypes = []any{
 	(*LeaderLoad)(nil),                 // 6: veclog.logpeer.LeaderLoad
 	(*FollowerSample)(nil),             // 7: veclog.logpeer.FollowerSample
 	(*GetSyncCounterRequest)(nil),      // 8: veclog.logpeer.GetSyncCounterRequest
-	(*RevokeExclusionsRequest)(nil),    // 9: veclog.logpeer.RevokeExclusionsRequest
-	(*RevokeExclusionsResponse)(nil),   // 10: veclog.logpeer.RevokeExclusionsResponse
-	(*DescribeReplicasRequest)(nil),    // 11: veclog.logpeer.DescribeReplicasRequest
-	(*DescribeQuarantinesRequest)(nil), // 12: veclog.logpeer.DescribeQuarantinesRequest
-	(*DescribeReplicasResponse)(nil),   // 13: veclog.logpeer.DescribeReplicasResponse
-	(*ReplicaDescription)(nil),         // 14: veclog.logpeer.ReplicaDescription
-	(*EntryID)(nil),                    // 15: veclog.logpeer.EntryID
-	(*ReplicaRequirement)(nil),         // 16: veclog.logpeer.ReplicaRequirement
-	(*FreezeCollectionRequest)(nil),    // 17: veclog.logpeer.FreezeCollectionRequest
-	(*FreezeCollectionResponse)(nil),   // 18: veclog.logpeer.FreezeCollectionResponse
-	(*ReadFrozenLogRequest)(nil),       // 19: veclog.logpeer.ReadFrozenLogRequest
-	(*FrozenRecord)(nil),               // 20: veclog.logpeer.FrozenRecord
-	nil,                                // 21: veclog.logpeer.DescribeReplicasResponse.RevokedExclusionsEntry
-	(*SyncCounter)(nil),                // 22: veclog.logpeer.SyncCounter
-	(*metapb.LogDisk)(nil),             // 23: veclog.meta.LogDisk
-	(*Membership)(nil),                 // 24: veclog.logpeer.Membership
+	(*StoreExclusionRequest)(nil),      // 9: veclog.logpeer.StoreExclusionRequest
+	(*StoreExclusionResponse)(nil),     // 10: veclog.logpeer.StoreExclusionResponse
+	(*RevokeExclusionsRequest)(nil),    // 11: veclog.logpeer.RevokeExclusionsRequest
+	(*RevokeExclusionsResponse)(nil),   // 12: veclog.logpeer.RevokeExclusionsResponse
+	(*DescribeReplicasRequest)(nil),    // 13: veclog.logpeer.DescribeReplicasRequest
+	(*DescribeQuarantinesRequest)(nil), // 14: veclog.logpeer.DescribeQuarantinesRequest
+	(*DescribeReplicasResponse)(nil),   // 15: veclog.logpeer.DescribeReplicasResponse
+	(*ReplicaDescription)(nil),         // 16: veclog.logpeer.ReplicaDescription
+	(*EntryID)(nil),                    // 17: veclog.logpeer.EntryID
+	(*ReplicaRequirement)(nil),         // 18: veclog.logpeer.ReplicaRequirement
+	(*FreezeCollectionRequest)(nil),    // 19: veclog.logpeer.FreezeCollectionRequest
+	(*FreezeCollectionResponse)(nil),   // 20: veclog.logpeer.FreezeCollectionResponse
+	(*ReadFrozenLogRequest)(nil),       // 21: veclog.logpeer.ReadFrozenLogRequest
+	(*FrozenRecord)(nil),               // 22: veclog.logpeer.FrozenRecord
+	nil,                                // 23: veclog.logpeer.DescribeReplicasResponse.RevokedExclusionsEntry
+	nil,                                // 24: veclog.logpeer.DescribeReplicasResponse.StoredExclusionsEntry
+	(*SyncCounter)(nil),                // 25: veclog.logpeer.SyncCounter
+	(*metapb.LogDisk)(nil),             // 26: veclog.meta.LogDisk
+	(*Membership)(nil),                 // 27: veclog.logpeer.Membership
 }
 var file_internal_cluster_rpc_peerpb_peer_proto_depIdxs = []int32{
 	2,  // 0: veclog.logpeer.MessageBatch.messages:type_name -> veclog.logpeer.Message
-	22, // 1: veclog.logpeer.MessageBatch.sync_counter:type_name -> veclog.logpeer.SyncCounter
+	25, // 1: veclog.logpeer.MessageBatch.sync_counter:type_name -> veclog.logpeer.SyncCounter
 	3,  // 2: veclog.logpeer.Message.entries:type_name -> veclog.logpeer.Entry
-	23, // 3: veclog.logpeer.ProbeResponse.disk:type_name -> veclog.meta.LogDisk
+	26, // 3: veclog.logpeer.ProbeResponse.disk:type_name -> veclog.meta.LogDisk
 	6,  // 4: veclog.logpeer.ProbeResponse.leader_load:type_name -> veclog.logpeer.LeaderLoad
 	7,  // 5: veclog.logpeer.LeaderLoad.follower:type_name -> veclog.logpeer.FollowerSample
-	14, // 6: veclog.logpeer.DescribeReplicasResponse.replicas:type_name -> veclog.logpeer.ReplicaDescription
-	21, // 7: veclog.logpeer.DescribeReplicasResponse.revoked_exclusions:type_name -> veclog.logpeer.DescribeReplicasResponse.RevokedExclusionsEntry
-	24, // 8: veclog.logpeer.ReplicaDescription.membership:type_name -> veclog.logpeer.Membership
-	24, // 9: veclog.logpeer.ReplicaDescription.unapplied_memberships:type_name -> veclog.logpeer.Membership
-	15, // 10: veclog.logpeer.ReplicaDescription.last_proposed:type_name -> veclog.logpeer.EntryID
-	16, // 11: veclog.logpeer.ReplicaDescription.requirement:type_name -> veclog.logpeer.ReplicaRequirement
-	15, // 12: veclog.logpeer.ReplicaRequirement.log_end:type_name -> veclog.logpeer.EntryID
-	0,  // 13: veclog.logpeer.Peer.Replicate:input_type -> veclog.logpeer.MessageBatch
-	4,  // 14: veclog.logpeer.Peer.Probe:input_type -> veclog.logpeer.ProbeRequest
-	8,  // 15: veclog.logpeer.Peer.GetSyncCounter:input_type -> veclog.logpeer.GetSyncCounterRequest
-	9,  // 16: veclog.logpeer.Peer.RevokeExclusions:input_type -> veclog.logpeer.RevokeExclusionsRequest
-	11, // 17: veclog.logpeer.Peer.DescribeReplicas:input_type -> veclog.logpeer.DescribeReplicasRequest
-	12, // 18: veclog.logpeer.Peer.DescribeQuarantines:input_type -> veclog.logpeer.DescribeQuarantinesRequest
-	17, // 19: veclog.logpeer.Peer.FreezeCollection:input_type -> veclog.logpeer.FreezeCollectionRequest
-	19, // 20: veclog.logpeer.Peer.ReadFrozenLog:input_type -> veclog.logpeer.ReadFrozenLogRequest
-	1,  // 21: veclog.logpeer.Peer.Replicate:output_type -> veclog.logpeer.ReplicateResponse
-	5,  // 22: veclog.logpeer.Peer.Probe:output_type -> veclog.logpeer.ProbeResponse
-	22, // 23: veclog.logpeer.Peer.GetSyncCounter:output_type -> veclog.logpeer.SyncCounter
-	10, // 24: veclog.logpeer.Peer.RevokeExclusions:output_type -> veclog.logpeer.RevokeExclusionsResponse
-	13, // 25: veclog.logpeer.Peer.DescribeReplicas:output_type -> veclog.logpeer.DescribeReplicasResponse
-	13, // 26: veclog.logpeer.Peer.DescribeQuarantines:output_type -> veclog.logpeer.DescribeReplicasResponse
-	18, // 27: veclog.logpeer.Peer.FreezeCollection:output_type -> veclog.logpeer.FreezeCollectionResponse
-	20, // 28: veclog.logpeer.Peer.ReadFrozenLog:output_type -> veclog.logpeer.FrozenRecord
-	21, // [21:29] is the sub-list for method output_type
-	13, // [13:21] is the sub-list for method input_type
-	13, // [13:13] is the sub-list for extension type_name
-	13, // [13:13] is the sub-list for extension extendee
-	0,  // [0:13] is the sub-list for field type_name
+	25, // 6: veclog.logpeer.StoreExclusionRequest.sync_counter:type_name -> veclog.logpeer.SyncCounter
+	16, // 7: veclog.logpeer.DescribeReplicasResponse.replicas:type_name -> veclog.logpeer.ReplicaDescription
+	23, // 8: veclog.logpeer.DescribeReplicasResponse.revoked_exclusions:type_name -> veclog.logpeer.DescribeReplicasResponse.RevokedExclusionsEntry
+	24, // 9: veclog.logpeer.DescribeReplicasResponse.stored_exclusions:type_name -> veclog.logpeer.DescribeReplicasResponse.StoredExclusionsEntry
+	27, // 10: veclog.logpeer.ReplicaDescription.membership:type_name -> veclog.logpeer.Membership
+	27, // 11: veclog.logpeer.ReplicaDescription.unapplied_memberships:type_name -> veclog.logpeer.Membership
+	17, // 12: veclog.logpeer.ReplicaDescription.last_proposed:type_name -> veclog.logpeer.EntryID
+	18, // 13: veclog.logpeer.ReplicaDescription.requirement:type_name -> veclog.logpeer.ReplicaRequirement
+	17, // 14: veclog.logpeer.ReplicaRequirement.log_end:type_name -> veclog.logpeer.EntryID
+	0,  // 15: veclog.logpeer.Peer.Replicate:input_type -> veclog.logpeer.MessageBatch
+	4,  // 16: veclog.logpeer.Peer.Probe:input_type -> veclog.logpeer.ProbeRequest
+	8,  // 17: veclog.logpeer.Peer.GetSyncCounter:input_type -> veclog.logpeer.GetSyncCounterRequest
+	9,  // 18: veclog.logpeer.Peer.StoreExclusion:input_type -> veclog.logpeer.StoreExclusionRequest
+	11, // 19: veclog.logpeer.Peer.RevokeExclusions:input_type -> veclog.logpeer.RevokeExclusionsRequest
+	13, // 20: veclog.logpeer.Peer.DescribeReplicas:input_type -> veclog.logpeer.DescribeReplicasRequest
+	14, // 21: veclog.logpeer.Peer.DescribeQuarantines:input_type -> veclog.logpeer.DescribeQuarantinesRequest
+	19, // 22: veclog.logpeer.Peer.FreezeCollection:input_type -> veclog.logpeer.FreezeCollectionRequest
+	21, // 23: veclog.logpeer.Peer.ReadFrozenLog:input_type -> veclog.logpeer.ReadFrozenLogRequest
+	1,  // 24: veclog.logpeer.Peer.Replicate:output_type -> veclog.logpeer.ReplicateResponse
+	5,  // 25: veclog.logpeer.Peer.Probe:output_type -> veclog.logpeer.ProbeResponse
+	25, // 26: veclog.logpeer.Peer.GetSyncCounter:output_type -> veclog.logpeer.SyncCounter
+	10, // 27: veclog.logpeer.Peer.StoreExclusion:output_type -> veclog.logpeer.StoreExclusionResponse
+	12, // 28: veclog.logpeer.Peer.RevokeExclusions:output_type -> veclog.logpeer.RevokeExclusionsResponse
+	15, // 29: veclog.logpeer.Peer.DescribeReplicas:output_type -> veclog.logpeer.DescribeReplicasResponse
+	15, // 30: veclog.logpeer.Peer.DescribeQuarantines:output_type -> veclog.logpeer.DescribeReplicasResponse
+	20, // 31: veclog.logpeer.Peer.FreezeCollection:output_type -> veclog.logpeer.FreezeCollectionResponse
+	22, // 32: veclog.logpeer.Peer.ReadFrozenLog:output_type -> veclog.logpeer.FrozenRecord
+	24, // [24:33] is the sub-list for method output_type
+	15, // [15:24] is the sub-list for method input_type
+	15, // [15:15] is the sub-list for extension type_name
+	15, // [15:15] is the sub-list for extension extendee
+	0,  // [0:15] is the sub-list for field type_name
 }
 
 func init() { file_internal_cluster_rpc_peerpb_peer_proto_init() }
@@ -1645,7 +1779,7 @@ func file_internal_cluster_rpc_peerpb_peer_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_cluster_rpc_peerpb_peer_proto_rawDesc), len(file_internal_cluster_rpc_peerpb_peer_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   22,
+			NumMessages:   25,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

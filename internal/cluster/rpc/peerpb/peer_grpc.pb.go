@@ -22,6 +22,7 @@ const (
 	Peer_Replicate_FullMethodName           = "/veclog.logpeer.Peer/Replicate"
 	Peer_Probe_FullMethodName               = "/veclog.logpeer.Peer/Probe"
 	Peer_GetSyncCounter_FullMethodName      = "/veclog.logpeer.Peer/GetSyncCounter"
+	Peer_StoreExclusion_FullMethodName      = "/veclog.logpeer.Peer/StoreExclusion"
 	Peer_RevokeExclusions_FullMethodName    = "/veclog.logpeer.Peer/RevokeExclusions"
 	Peer_DescribeReplicas_FullMethodName    = "/veclog.logpeer.Peer/DescribeReplicas"
 	Peer_DescribeQuarantines_FullMethodName = "/veclog.logpeer.Peer/DescribeQuarantines"
@@ -42,6 +43,8 @@ type PeerClient interface {
 	Probe(ctx context.Context, opts ...grpc.CallOption) (grpc.BidiStreamingClient[ProbeRequest, ProbeResponse], error)
 	// Returns the last counter that a node has announced to this one. It is served during the disk check.
 	GetSyncCounter(ctx context.Context, in *GetSyncCounterRequest, opts ...grpc.CallOption) (*SyncCounter, error)
+	// Durably notes an entry of a node's LogExclusions, while the node cannot add it to the metadata. Feature version 4.
+	StoreExclusion(ctx context.Context, in *StoreExclusionRequest, opts ...grpc.CallOption) (*StoreExclusionResponse, error)
 	// Durably notes that an entry of a node's LogExclusions no longer holds, while the node cannot remove it. Feature version 4.
 	RevokeExclusions(ctx context.Context, in *RevokeExclusionsRequest, opts ...grpc.CallOption) (*RevokeExclusionsResponse, error)
 	// Answers once the replicas have applied the entries that were stored as committed at the node's start.
@@ -92,6 +95,16 @@ func (c *peerClient) GetSyncCounter(ctx context.Context, in *GetSyncCounterReque
 	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
 	out := new(SyncCounter)
 	err := c.cc.Invoke(ctx, Peer_GetSyncCounter_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
+func (c *peerClient) StoreExclusion(ctx context.Context, in *StoreExclusionRequest, opts ...grpc.CallOption) (*StoreExclusionResponse, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(StoreExclusionResponse)
+	err := c.cc.Invoke(ctx, Peer_StoreExclusion_FullMethodName, in, out, cOpts...)
 	if err != nil {
 		return nil, err
 	}
@@ -170,6 +183,8 @@ type PeerServer interface {
 	Probe(grpc.BidiStreamingServer[ProbeRequest, ProbeResponse]) error
 	// Returns the last counter that a node has announced to this one. It is served during the disk check.
 	GetSyncCounter(context.Context, *GetSyncCounterRequest) (*SyncCounter, error)
+	// Durably notes an entry of a node's LogExclusions, while the node cannot add it to the metadata. Feature version 4.
+	StoreExclusion(context.Context, *StoreExclusionRequest) (*StoreExclusionResponse, error)
 	// Durably notes that an entry of a node's LogExclusions no longer holds, while the node cannot remove it. Feature version 4.
 	RevokeExclusions(context.Context, *RevokeExclusionsRequest) (*RevokeExclusionsResponse, error)
 	// Answers once the replicas have applied the entries that were stored as committed at the node's start.
@@ -198,6 +213,9 @@ func (UnimplementedPeerServer) Probe(grpc.BidiStreamingServer[ProbeRequest, Prob
 }
 func (UnimplementedPeerServer) GetSyncCounter(context.Context, *GetSyncCounterRequest) (*SyncCounter, error) {
 	return nil, status.Error(codes.Unimplemented, "method GetSyncCounter not implemented")
+}
+func (UnimplementedPeerServer) StoreExclusion(context.Context, *StoreExclusionRequest) (*StoreExclusionResponse, error) {
+	return nil, status.Error(codes.Unimplemented, "method StoreExclusion not implemented")
 }
 func (UnimplementedPeerServer) RevokeExclusions(context.Context, *RevokeExclusionsRequest) (*RevokeExclusionsResponse, error) {
 	return nil, status.Error(codes.Unimplemented, "method RevokeExclusions not implemented")
@@ -263,6 +281,24 @@ func _Peer_GetSyncCounter_Handler(srv interface{}, ctx context.Context, dec func
 	}
 	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
 		return srv.(PeerServer).GetSyncCounter(ctx, req.(*GetSyncCounterRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
+func _Peer_StoreExclusion_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(StoreExclusionRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(PeerServer).StoreExclusion(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Peer_StoreExclusion_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(PeerServer).StoreExclusion(ctx, req.(*StoreExclusionRequest))
 	}
 	return interceptor(ctx, in, info, handler)
 }
@@ -360,6 +396,10 @@ var Peer_ServiceDesc = grpc.ServiceDesc{
 		{
 			MethodName: "GetSyncCounter",
 			Handler:    _Peer_GetSyncCounter_Handler,
+		},
+		{
+			MethodName: "StoreExclusion",
+			Handler:    _Peer_StoreExclusion_Handler,
 		},
 		{
 			MethodName: "RevokeExclusions",

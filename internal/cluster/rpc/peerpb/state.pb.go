@@ -340,8 +340,10 @@ type NodeState struct {
 	UnconfirmedStarts map[string]*DiskStart `protobuf:"bytes,5,rep,name=unconfirmed_starts,json=unconfirmedStarts,proto3" json:"unconfirmed_starts,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
 	// By "NODE/PEER", the version up to which NODE has revoked its exclusions of PEER. Feature version 4.
 	RevokedExclusions map[string]uint64 `protobuf:"bytes,6,rep,name=revoked_exclusions,json=revokedExclusions,proto3" json:"revoked_exclusions,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`
-	unknownFields     protoimpl.UnknownFields
-	sizeCache         protoimpl.SizeCache
+	// By "NODE/PEER", the version at which NODE excluded PEER from all their groups without the meta nodes. Feature version 4.
+	StoredExclusions map[string]uint64 `protobuf:"bytes,7,rep,name=stored_exclusions,json=storedExclusions,proto3" json:"stored_exclusions,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *NodeState) Reset() {
@@ -405,6 +407,13 @@ func (x *NodeState) GetUnconfirmedStarts() map[string]*DiskStart {
 func (x *NodeState) GetRevokedExclusions() map[string]uint64 {
 	if x != nil {
 		return x.RevokedExclusions
+	}
+	return nil
+}
+
+func (x *NodeState) GetStoredExclusions() map[string]uint64 {
+	if x != nil {
+		return x.StoredExclusions
 	}
 	return nil
 }
@@ -494,13 +503,14 @@ const file_internal_cluster_rpc_peerpb_state_proto_rawDesc = "" +
 	"\alearner\x18\x03 \x01(\bR\alearner\">\n" +
 	"\vSyncCounter\x12\x19\n" +
 	"\bstore_id\x18\x01 \x01(\x06R\astoreId\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\x04R\x05value\"\xe5\x04\n" +
+	"\x05value\x18\x02 \x01(\x04R\x05value\"\x88\x06\n" +
 	"\tNodeState\x12%\n" +
 	"\x0eformat_version\x18\x01 \x01(\rR\rformatVersion\x12\x12\n" +
 	"\x04node\x18\x02 \x01(\tR\x04node\x12P\n" +
 	"\rsync_counters\x18\x03 \x03(\v2+.veclog.logpeer.NodeState.SyncCountersEntryR\fsyncCounters\x12_\n" +
 	"\x12unconfirmed_starts\x18\x05 \x03(\v20.veclog.logpeer.NodeState.UnconfirmedStartsEntryR\x11unconfirmedStarts\x12_\n" +
-	"\x12revoked_exclusions\x18\x06 \x03(\v20.veclog.logpeer.NodeState.RevokedExclusionsEntryR\x11revokedExclusions\x1a\\\n" +
+	"\x12revoked_exclusions\x18\x06 \x03(\v20.veclog.logpeer.NodeState.RevokedExclusionsEntryR\x11revokedExclusions\x12\\\n" +
+	"\x11stored_exclusions\x18\a \x03(\v2/.veclog.logpeer.NodeState.StoredExclusionsEntryR\x10storedExclusions\x1a\\\n" +
 	"\x11SyncCountersEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x121\n" +
 	"\x05value\x18\x02 \x01(\v2\x1b.veclog.logpeer.SyncCounterR\x05value:\x028\x01\x1a_\n" +
@@ -508,6 +518,9 @@ const file_internal_cluster_rpc_peerpb_state_proto_rawDesc = "" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12/\n" +
 	"\x05value\x18\x02 \x01(\v2\x19.veclog.logpeer.DiskStartR\x05value:\x028\x01\x1aD\n" +
 	"\x16RevokedExclusionsEntry\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
+	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01\x1aC\n" +
+	"\x15StoredExclusionsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01J\x04\b\x04\x10\x05\"t\n" +
 	"\tDiskStart\x125\n" +
@@ -526,7 +539,7 @@ func file_internal_cluster_rpc_peerpb_state_proto_rawDescGZIP() []byte {
 	return file_internal_cluster_rpc_peerpb_state_proto_rawDescData
 }
 
-var file_internal_cluster_rpc_peerpb_state_proto_msgTypes = make([]protoimpl.MessageInfo, 10)
+var file_internal_cluster_rpc_peerpb_state_proto_msgTypes = make([]protoimpl.MessageInfo, 11)
 var file_internal_cluster_rpc_peerpb_state_proto_goTypes = []any{
 	(*GroupState)(nil),  // 0: veclog.logpeer.GroupState
 	(*ShardState)(nil),  // 1: veclog.logpeer.ShardState
@@ -538,22 +551,24 @@ var file_internal_cluster_rpc_peerpb_state_proto_goTypes = []any{
 	nil,                 // 7: veclog.logpeer.NodeState.SyncCountersEntry
 	nil,                 // 8: veclog.logpeer.NodeState.UnconfirmedStartsEntry
 	nil,                 // 9: veclog.logpeer.NodeState.RevokedExclusionsEntry
+	nil,                 // 10: veclog.logpeer.NodeState.StoredExclusionsEntry
 }
 var file_internal_cluster_rpc_peerpb_state_proto_depIdxs = []int32{
-	2, // 0: veclog.logpeer.GroupState.membership:type_name -> veclog.logpeer.Membership
-	1, // 1: veclog.logpeer.GroupState.shards:type_name -> veclog.logpeer.ShardState
-	3, // 2: veclog.logpeer.Membership.members:type_name -> veclog.logpeer.Member
-	7, // 3: veclog.logpeer.NodeState.sync_counters:type_name -> veclog.logpeer.NodeState.SyncCountersEntry
-	8, // 4: veclog.logpeer.NodeState.unconfirmed_starts:type_name -> veclog.logpeer.NodeState.UnconfirmedStartsEntry
-	9, // 5: veclog.logpeer.NodeState.revoked_exclusions:type_name -> veclog.logpeer.NodeState.RevokedExclusionsEntry
-	4, // 6: veclog.logpeer.DiskStart.counter:type_name -> veclog.logpeer.SyncCounter
-	4, // 7: veclog.logpeer.NodeState.SyncCountersEntry.value:type_name -> veclog.logpeer.SyncCounter
-	6, // 8: veclog.logpeer.NodeState.UnconfirmedStartsEntry.value:type_name -> veclog.logpeer.DiskStart
-	9, // [9:9] is the sub-list for method output_type
-	9, // [9:9] is the sub-list for method input_type
-	9, // [9:9] is the sub-list for extension type_name
-	9, // [9:9] is the sub-list for extension extendee
-	0, // [0:9] is the sub-list for field type_name
+	2,  // 0: veclog.logpeer.GroupState.membership:type_name -> veclog.logpeer.Membership
+	1,  // 1: veclog.logpeer.GroupState.shards:type_name -> veclog.logpeer.ShardState
+	3,  // 2: veclog.logpeer.Membership.members:type_name -> veclog.logpeer.Member
+	7,  // 3: veclog.logpeer.NodeState.sync_counters:type_name -> veclog.logpeer.NodeState.SyncCountersEntry
+	8,  // 4: veclog.logpeer.NodeState.unconfirmed_starts:type_name -> veclog.logpeer.NodeState.UnconfirmedStartsEntry
+	9,  // 5: veclog.logpeer.NodeState.revoked_exclusions:type_name -> veclog.logpeer.NodeState.RevokedExclusionsEntry
+	10, // 6: veclog.logpeer.NodeState.stored_exclusions:type_name -> veclog.logpeer.NodeState.StoredExclusionsEntry
+	4,  // 7: veclog.logpeer.DiskStart.counter:type_name -> veclog.logpeer.SyncCounter
+	4,  // 8: veclog.logpeer.NodeState.SyncCountersEntry.value:type_name -> veclog.logpeer.SyncCounter
+	6,  // 9: veclog.logpeer.NodeState.UnconfirmedStartsEntry.value:type_name -> veclog.logpeer.DiskStart
+	10, // [10:10] is the sub-list for method output_type
+	10, // [10:10] is the sub-list for method input_type
+	10, // [10:10] is the sub-list for extension type_name
+	10, // [10:10] is the sub-list for extension extendee
+	0,  // [0:10] is the sub-list for field type_name
 }
 
 func init() { file_internal_cluster_rpc_peerpb_state_proto_init() }
@@ -567,7 +582,7 @@ func file_internal_cluster_rpc_peerpb_state_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_cluster_rpc_peerpb_state_proto_rawDesc), len(file_internal_cluster_rpc_peerpb_state_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   10,
+			NumMessages:   11,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
