@@ -86,7 +86,13 @@ func TestSmallDiskLosesLeadershipAndStopsOnlyAStalledShard(t *testing.T) {
 		small := c.machines[0]
 		small.volume.freeBytes = c.parameters.limits.DiskReserveBytes - 1
 		c.advanceUntil("another machine leads", func() bool { return slices.Contains(c.machines[1:], c.drawLeader(0)) })
-		successor, acknowledgedCount := c.drawLeader(0), 0
+		// The third machine leads first if it becomes eligible a probe earlier than the second, which the placement prefers.
+		successor, acknowledgedCount := c.machines[1], 0
+		c.advanceUntil("the preferred successor leads", func() bool {
+			leader := c.drawLeader(0)
+			harness.CheckCondition(leader != small, "%s leads again", small.name)
+			return leader == successor
+		})
 		c.advanceUntil("the overdue checkpoint causes a refusal", func() bool {
 			w := c.createWrite(0)
 			c.sendWrite(successor, w)
