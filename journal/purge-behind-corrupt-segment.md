@@ -6,6 +6,9 @@
 
 **Cause.** A purge proceeds in log order, and repeats the job that reads the corrupt segment.
 
-**Fix.** Not attempted. The purge would have to skip that range, keep tombstones, and return to it later.
+**Fix.** The purge skips a segment that it finds corrupt. It keeps the rows that this segment may supersede, and all later tombstones, since it may hold their keys.
+Such a purge stores no progress, does not count as complete, and is repeated after 3 minutes.
 
-**Test.** `TestPurgeContinuesBehindACorruptSegment`, an expected failure.
+**Cost.** A scan of the shard's keys every few minutes until the object is restored.
+
+**Tests.** `TestPurgeContinuesBehindACorruptSegment`, `TestPurgeKeepsTombstonesUntilACorruptSegmentIsRestored`.

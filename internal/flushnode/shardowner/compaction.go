@@ -73,6 +73,9 @@ type compactionState struct {
 	// Until corruptionRetryTime, jobs read no segment that ends at or before corruptEnd.
 	corruptEnd          uint64
 	corruptionRetryTime time.Time
+	// skippedSegments are the corrupt segments that the running purge leaves out. It is then repeated at purgeRetryTime.
+	skippedSegments []manifest.SegmentID
+	purgeRetryTime  time.Time
 }
 
 func (m *Machine) planCompaction(now time.Time) {
@@ -162,16 +165,41 @@ func (m *Machine) tryMergeWithin(kind Kind, bounds compaction.Window, maxSize in
 
 func (m *Machine) tryReclaimSpace() bool {
 	c := &m.compaction
-	if len(c.rewrites) > 0 {
-		return m.tryJob(Compact, compaction.SelectRewrite(m.manifest.Segments, c.rewrites[0], smallJobSize/2), true)
+	if window, found := m.selectRewrite(); found {
+		return m.tryJob(Compact, window, true)
 	}
 	return c.estimatedVersion != m.manifest.Version && compaction.NeedsSpaceEstimate(m.manifest, c.statistics) &&
 		m.tryStartWithPermit(Estimate, &spaceEstimation{manifest: m.manifest, memoryLimit: m.getJobMemoryLimit(), keys: m.keys}, m.getKeyScanSize())
 }
 
+// selectRewrite first removes skippedSegments from the start of rewrites.
+func (m *Machine) selectRewrite() (_ compaction.Window, found bool) {
+	c := &m.compaction
+	for len(c.rewrites) > 0 {
+		job := compaction.Job{Segments: m.manifest.Segments, Unreadable: c.skippedSegments}
+		job.Window = compaction.SelectRewrite(job.Segments, c.rewrites[0], smallJobSize/2)
+		index := slices.IndexFunc(job.GetInputs(), job.IsUnreadable)
+		if index > 0 {
+			job.Limit = job.First + index
+		}
+		if index != 0 {
+			return job.Window, true
+		}
+		c.advanceRewrites(job.Segments[job.First].End)
+	}
+	return compaction.Window{}, false
+}
+
+func (c *compactionState) advanceRewrites(position uint64) {
+	if c.rewrites[0].Start = position; position >= c.rewrites[0].End {
+		c.rewrites = c.rewrites[1:]
+	}
+}
+
 func (m *Machine) tryJob(kind Kind, window compaction.Window, exhaustive bool) bool {
 	operation := &merge{keys: m.keys, job: compaction.Job{Segments: m.manifest.Segments, Window: window, Exhaustive: exhaustive, MemoryLimit: m.getJobMemoryLimit()}}
 	operation.isPurge = exhaustive && m.compaction.isPurging()
+	operation.job.Unreadable = m.compaction.skippedSegments
 	inputs := operation.job.GetInputs()
 	size := compaction.SumSizes(inputs)
 	if exhaustive {
@@ -234,5 +262,8 @@ func (c *compactionState) abandonJob(now time.Time, job operation, err error) {
 	c.retryTime = now.Add(RetryBackoff.GetDelay(c.failureCount - 1))
 	if corruption, ok := errors.AsType[*compaction.CorruptSegmentError](err); ok {
 		c.corruptEnd, c.corruptionRetryTime = corruption.Segment.End, now.Add(corruptionRetryDelay)
+		if failed, isMerge := job.(*merge); isMerge && failed.isPurge {
+			c.skippedSegments = append(c.skippedSegments, corruption.Segment)
+		}
 	}
 }

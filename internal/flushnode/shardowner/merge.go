@@ -64,9 +64,7 @@ func (o *merge) applyResult(m *Machine, _ time.Time) {
 	c := &m.compaction
 	c.failureCount = 0
 	if o.job.Exhaustive {
-		if c.rewrites[0].Start = o.id.End; o.id.End >= c.rewrites[0].End {
-			c.rewrites = c.rewrites[1:]
-		}
+		c.advanceRewrites(o.id.End)
 	}
 	if o.skipped {
 		c.removeMerge(o)

@@ -10,6 +10,9 @@ import (
 // A purge rewrites each segment that holds a deleted or replaced row. Any write may replace one, which only
 // the purge's scan of keys can tell, so every seal schedules a purge (journal/erasure-of-replaced-rows.md).
 
+// purgeRetryDelay follows a purge that has skipped a corrupt segment.
+const purgeRetryDelay = 3 * time.Minute
+
 // recordSeal notes that the seal which ends at end is about to be committed.
 func (c *compactionState) recordSeal(now time.Time, end uint64) {
 	c.lastSealEnd = end
@@ -39,6 +42,9 @@ func (m *Machine) resumePurge(now time.Time) {
 
 // getPurgePosition returns the position through which a running purge is complete, once committedMerge, which may be nil, is committed.
 func (c *compactionState) getPurgePosition(committedMerge *merge) uint64 {
+	if len(c.skippedSegments) > 0 {
+		return 0
+	}
 	position := c.statistics.Erasure.PurgeEnd
 	if len(c.rewrites) > 0 {
 		position = c.rewrites[0].Start
@@ -55,17 +61,21 @@ func (c *compactionState) getPurgePosition(committedMerge *merge) uint64 {
 func (m *Machine) planPurge(now time.Time) {
 	c := &m.compaction
 	erasure := &c.statistics.Erasure
-	if c.isPurging() && len(c.rewrites) == 0 {
-		c.statistics.OldestDeleteUnixMillis = 0
-		if c.lastSealEnd > erasure.PurgeEnd {
+	if _, hasRewrite := m.selectRewrite(); c.isPurging() && !hasRewrite {
+		switch {
+		case len(c.skippedSegments) > 0:
+			c.skippedSegments, c.purgeRetryTime = nil, now.Add(purgeRetryDelay)
+		case c.lastSealEnd > erasure.PurgeEnd:
 			c.statistics.OldestDeleteUnixMillis = erasure.PurgeStartUnixMillis
+		default:
+			c.statistics.OldestDeleteUnixMillis = 0
 		}
 		erasure.PurgeStartUnixMillis, erasure.PurgePosition, m.commitRequested = 0, 0, true
 	}
 	// The time in the committed manifest, unlike that in c.statistics, refers to a write at or below the checkpoint.
 	oldestWrite := m.manifest.Statistics.OldestDeleteUnixMillis
 	if !c.isPurging() && m.manifest.Checkpoint > 0 && oldestWrite != 0 && oldestWrite == c.statistics.OldestDeleteUnixMillis &&
-		m.isDue(now, time.UnixMilli(oldestWrite).Add(m.config.Compaction.PurgeDelay)) {
+		m.isDue(now, time.UnixMilli(oldestWrite).Add(m.config.Compaction.PurgeDelay)) && m.isDue(now, c.purgeRetryTime) {
 		erasure.PurgeEnd, erasure.PurgeStartUnixMillis = m.manifest.Checkpoint, now.UnixMilli()
 		c.rewrites = []compaction.Range{{End: erasure.PurgeEnd}}
 	}

@@ -8,9 +8,9 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/gunnarsen-visual/veclog/internal/base/knownbug"
 	"github.com/gunnarsen-visual/veclog/internal/cluster/feature"
 	"github.com/gunnarsen-visual/veclog/internal/format/manifest"
+	"github.com/gunnarsen-visual/veclog/internal/storage/objectstore"
 )
 
 // sealMarkedRow writes key with a vector that holds marker.
@@ -137,6 +137,34 @@ func TestPurgeContinuesBehindACorruptSegment(t *testing.T) {
 	f.sealKeys(m, "a")
 	f.advanceClock(m, time.Hour)
 	require.Positive(t, f.environment.Counters.CorruptObjects.Load())
-	isStored := f.isTextStored("replaced")
-	knownbug.ExpectFailure(t, func(t require.TestingT) { require.False(t, isStored, "an intact segment keeps the replaced row") })
+	require.False(t, f.isTextStored("replaced"), "an intact segment keeps the replaced row")
+}
+
+func TestPurgeKeepsTombstonesUntilACorruptSegmentIsRestored(t *testing.T) {
+	for _, replacesOwner := range []bool{false, true} {
+		f := newCompactingFixture(t, 24)
+		f.config.Compaction.PurgeDelay, f.config.Compaction.KeyDisk = 10*time.Minute, nil
+		m := f.fenceShard()
+		f.sealMarkedRow(m, "a", "early")
+		f.sealMarkedRow(m, "b", "takedown")
+		key := f.committed.Segments[1].GetObjectKey(f.config.Shard)
+		intact, err := objectstore.ReadAll(t.Context(), f.environment.Store, key)
+		require.NoError(t, err)
+		f.corruptObject(key)
+		f.sealKeys(m, "-a", "-b")
+		f.advanceClock(m, time.Hour)
+		require.False(t, f.isTextStored("early"))
+		require.NotZero(t, f.committed.Statistics.OldestDeleteUnixMillis, "the purge is incomplete")
+
+		require.NoError(t, f.environment.Store.Delete(t.Context(), key))
+		require.NoError(t, objectstore.CreateFromBytes(t.Context(), f.environment.Store, key, intact))
+		f.requireManifestMatchesLog(f.committed)
+		if replacesOwner {
+			m = f.replaceOwner(m)
+		}
+		f.advanceClock(m, time.Hour)
+		require.False(t, f.isTextStored("takedown"))
+		require.Zero(t, f.committed.Statistics.OldestDeleteUnixMillis)
+		f.requireManifestMatchesLog(f.committed)
+	}
 }

@@ -4,6 +4,7 @@ package compaction
 
 import (
 	"context"
+	"slices"
 
 	"github.com/bits-and-blooms/bitset"
 
@@ -23,12 +24,19 @@ type Job struct {
 	// Exhaustive makes the job read the keys of the other segments too. It then also drops rows that
 	// later segments supersede, and tombstones whose key no earlier segment holds.
 	Exhaustive bool
+	// Unreadable lists other segments whose keys an exhaustive job does not read. It keeps the rows that they may need or supersede.
+	Unreadable []manifest.SegmentID
 	// MemoryLimit bounds the key table, in bytes. More keys take more passes.
 	MemoryLimit int64
 }
 
 // GetInputs returns the segments to merge.
 func (j Job) GetInputs() []manifest.Segment { return j.Segments[j.First:j.Limit] }
+
+// IsUnreadable reports whether Unreadable lists entry.
+func (j Job) IsUnreadable(entry manifest.Segment) bool {
+	return slices.Contains(j.Unreadable, entry.SegmentID)
+}
 
 // Selection is the set of input rows that a job keeps.
 type Selection struct {
@@ -51,7 +59,7 @@ func (j Job) SelectRows(ctx context.Context, store Store) (Selection, error) {
 				return Selection{}, err
 			}
 		}
-		earlierKeysUnknown := !j.Exhaustive && j.First > 0
+		earlierKeysUnknown := !j.Exhaustive && j.First > 0 || slices.ContainsFunc(j.Segments[:j.First], j.IsUnreadable)
 		for _, entry := range table.entries {
 			if !entry.inLaterSegment && (!entry.deleted || entry.inEarlierSegment || earlierKeysUnknown) {
 				selection.rows.Set(entry.rowNumber)
@@ -62,8 +70,8 @@ func (j Job) SelectRows(ctx context.Context, store Store) (Selection, error) {
 }
 
 func (j Job) markKeysOfOtherSegments(ctx context.Context, store Store, table *keyTable) error {
-	err := table.markKeys(ctx, store, j.Segments[j.Limit:], func(entry *keyEntry) { entry.inLaterSegment = true })
-	if err != nil || !table.hasCurrentTombstone() {
+	err := table.markKeys(ctx, store, slices.DeleteFunc(slices.Clone(j.Segments[j.Limit:]), j.IsUnreadable), func(entry *keyEntry) { entry.inLaterSegment = true })
+	if err != nil || !table.hasCurrentTombstone() || slices.ContainsFunc(j.Segments[:j.First], j.IsUnreadable) {
 		return err
 	}
 	return table.markKeys(ctx, store, j.Segments[:j.First], func(entry *keyEntry) { entry.inEarlierSegment = true })
