@@ -6,6 +6,8 @@
 
 **Cause.** The expiry clock adds only the monotonic time of flush nodes, so that a wrong wall clock cannot delete a snapshot early.
 
-**Fix.** Not attempted. Other roles could advance the clock while they run.
+**Fix.** The meta nodes follow the clock too, and run the expiry while no flush node is usable. The first flush node to return deletes the objects.
 
-**Test.** `TestExpiryCountsTheDowntimeOfAllFlushNodes`, an expected failure.
+**Limit.** Time without a meta quorum is still lost if the flush nodes restart too. Only wall clocks span it, and they need not agree.
+
+**Test.** `TestExpiryCountsTheDowntimeOfAllFlushNodes`.

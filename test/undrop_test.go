@@ -188,3 +188,20 @@ func TestGatewayWithoutMetaNodesAcknowledgesNoWriteThatTheDropLacks(t *testing.T
 	requireCommand(t, cluster, "collection", "undrop", "test")
 	requireRows(t, cluster, "test", map[string]client.Row{row.Key: row})
 }
+
+func TestExpiryCountsTheDowntimeOfAllFlushNodes(t *testing.T) {
+	t.Parallel()
+	cluster := harness.StartCluster(t, devcluster.Config{MetaNodeCount: 1, ExtraFlags: map[string][]string{"gateway": {"--drop-retention=5s"}}})
+	collection := cluster.CreateCollection(client.Collection{Dimension: 1, ShardCount: 1})
+	insertRows(t, cluster.Client, collection.Name, client.Row{Key: "secret", Vector: []float32{1}})
+	collection.Flush()
+	cluster.KillNodes("flush")
+	require.NoError(t, cluster.Client.DropCollection(t.Context(), collection.Name))
+	_, catalog := cluster.OpenMetadata()
+	harness.WaitUntil(t, "the drop expires", func() bool {
+		state := catalog.GetState()
+		return len(state.Dropped) == 1 && len(state.CollectionSnapshots) == 0
+	})
+	cluster.StartNodes("flush")
+	harness.WaitUntil(t, "its rows are erased", func() bool { return !isTextStored(t, cluster, "secret") })
+}

@@ -7,7 +7,6 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/gunnarsen-visual/veclog/internal/base/knownbug"
 	"github.com/gunnarsen-visual/veclog/internal/cluster/metastore"
 	"github.com/gunnarsen-visual/veclog/internal/cluster/metastore/metatest"
 	"github.com/gunnarsen-visual/veclog/internal/cluster/rpc/metapb"
@@ -28,15 +27,3 @@ func TestSnapshotsWithLargeSchemasExpire(t *testing.T) {
 	require.Empty(t, snapshotStore.GetState().CollectionSnapshots)
 }
 
-func TestExpiryCountsTheDowntimeOfAllFlushNodes(t *testing.T) {
-	t.Parallel()
-	server := metatest.Start(t)
-	snapshotStore := metastore.SnapshotStore{Catalog: server.Catalog}
-	record, err := snapshotStore.BeginSnapshot(t.Context(), createCollection(t, server, "photos").Id, &metapb.CollectionSnapshot{Name: "a", RequestId: "a", RetentionMs: 50})
-	require.NoError(t, err)
-	require.NoError(t, snapshotStore.CompleteSnapshot(t.Context(), record))
-	expireAfter(t, snapshotStore, 0)
-	time.Sleep(100 * time.Millisecond)
-	expireAfter(t, snapshotStore, 0)
-	knownbug.ExpectFailure(t, func(t require.TestingT) { require.Empty(t, snapshotStore.GetState().CollectionSnapshots) })
-}

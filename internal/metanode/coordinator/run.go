@@ -5,6 +5,7 @@ package coordinator
 import (
 	"context"
 	"fmt"
+	"sync"
 
 	"golang.org/x/sync/errgroup"
 
@@ -55,6 +56,9 @@ func runCoordinator(ctx context.Context, runtime *node.Runtime, config Config) e
 	if err := runtime.Serve(); err != nil {
 		return err
 	}
+	var expiry sync.WaitGroup
+	defer expiry.Wait()
+	expiry.Go(func() { expireWithoutFlushNodes(ctx, runtime) })
 	newCoordinator(runtime, config).run(ctx)
 	return nil
 }
