@@ -6,11 +6,11 @@
 
 **Cause.** The node kept its lease, and only a failed storage probe took shards and snapshot work from a live node.
 
-**Fix.** A flush node pings the live log nodes every second. After five rounds without an answer it sets `log_unreachable` in its record, from feature version 4 on. The coordinator, the gateways and the snapshot tasks then use other flush nodes, if any is usable. In one run each, the four commands completed within 15 s with refused connections, and within 21 s with hanging ones.
+**Fix.** A flush node pings the live log nodes every second, and a silent one also through those that answer. From feature version 4 on, its record counts the nodes that have missed five rounds.
+The coordinator, the gateways and the snapshot tasks use the flush nodes with the lowest count, so a log node that none reaches moves nothing.
 
-**Test.** `TestFlushNodeWithoutLogLinksLosesItsShards`.
+**Failed attempt.** At first any log node's answer sufficed, because that node relays calls. It may itself be cut off from every leader.
 
-**Cost.** One ping per second for each pair of a flush node and a log node.
+**Tests.** `TestFlushNodeWithoutLogLinksLosesItsShards`, `TestFlushNodeThatReachesOnlyAnIsolatedLogNodeLosesItsShards`.
 
-**Still open.** Any log node's answer counts, even if that node is itself cut off from every leader: `TestFlushNodeThatReachesOnlyAnIsolatedLogNodeLosesItsShards` is expected to fail.
-So is `TestFlushNodeWhoseUploadsHangOnlyForSegmentKeysLosesItsShards`, because the [probe](upload-probe.md) uploads no segment.
+**Cost.** One ping per second for each pair of a flush node and a log node, and a tunnel per second and relay beside a broken link.

@@ -6,6 +6,8 @@
 
 **Cause.** `applyAssignment` waits for a canceled loader without a timeout, and readiness checks only the applied assignment.
 
-**Open.** No fix was attempted.
+**Fix.** `/readyz` fails while a change of the placement has taken 5 s, or a probe of the data directory 10 s. The status reports the latter. The other replicas answer.
 
-**Test.** `TestNodeLoadsNewShardsOrIsNotReadyWhileALoaderHangs` (expected failure). It blocks the stop of a loader, not a real disk.
+**Rejected.** Abandoning the loader. Its successor would share its cache files, and would hang on the same disk.
+
+**Tests.** `TestNodeLoadsNewShardsOrIsNotReadyWhileALoaderHangs`, `TestHungDataDirectoryIsReportedAndMovesFlushShards`. They block a loader and the probe, not a real disk.

@@ -6,6 +6,8 @@
 
 **Cause.** `catchUpTimeout` applies even while the log is available.
 
-**Open.** No fix was attempted.
+**Fix.** The timeout applies only to a shard that has applied every position that it knows of. A stale shard behind a known head is not ready.
 
-**Test.** `TestNodeIsNotReadyDuringALongReplay` (expected failure).
+**Cost.** A node that lags by over a second under overload also fails `/readyz`.
+
+**Test.** `TestNodeIsNotReadyDuringALongReplay`.

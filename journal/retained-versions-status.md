@@ -6,6 +6,8 @@
 
 **Cause.** The store does not report the refusal to its node.
 
-**Fix.** Not attempted.
+**Fix.** The store reports the result of each erasure, and the status warns while a flush node's latest one was refused.
 
-**Test.** `TestStatusReportsVersionsThatCannotBeErased`, an expected failure.
+**Cost.** A bucket whose policy keeps versions on purpose has a lasting warning. After a restart the warning returns with the node's next deletion.
+
+**Test.** `TestStatusReportsVersionsThatCannotBeErased`.

@@ -6,6 +6,6 @@
 
 **Cause.** Only an unconditional PUT of the failed seal's size made a node without shards usable again.
 
-**Fix.** That probe is removed, which reopens [its bug](upload-probe.md).
+**Fix.** That probe is removed. [Its bug](upload-probe.md) has another fix.
 
 **Test.** `TestSnapshotSucceedsAfterACollectionWithFailingSealsIsPurged`.

@@ -3,13 +3,15 @@ package test
 import (
 	"fmt"
 	"math/rand/v2"
+	"slices"
 	"testing"
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/gunnarsen-visual/veclog/client"
 	"github.com/gunnarsen-visual/veclog/internal/admin/devcluster"
 	"github.com/gunnarsen-visual/veclog/internal/base/faults"
-	"github.com/gunnarsen-visual/veclog/internal/base/knownbug"
+	"github.com/gunnarsen-visual/veclog/internal/cluster/node"
 	"github.com/gunnarsen-visual/veclog/internal/storage/objectstore"
 	"github.com/gunnarsen-visual/veclog/test/harness"
 )
@@ -37,10 +39,7 @@ func TestFlushNodeWithoutLogLinksLosesItsShards(t *testing.T) {
 	model := createFlushedCollections(t, cluster, "a")["a"]
 	cluster.PartitionNodes("flush-0", "log")
 	sendRandomWrites(t, cluster, "a", rand.New(rand.NewPCG(1, 2)), model)
-	harness.WaitUntil(t, "a flush call succeeds", func() bool {
-		_, err := cluster.Client.Flush(newExpiringContext(t), "a")
-		return err == nil
-	})
+	waitUntilFlushSucceeds(t, cluster, "a")
 	// The gateway selects a random flush node for each snapshot, which needs the log's heads.
 	for index := range 6 {
 		requireCommand(t, cluster, "snapshot", "create", "a", fmt.Sprint("manual-", index))
@@ -56,8 +55,8 @@ func TestFlushNodeWhoseUploadsHangOnlyForSegmentKeysLosesItsShards(t *testing.T)
 	model := createFlushedCollections(t, cluster, "a")["a"]
 	cluster.AddFaults("flush-0", faults.Rule{Point: objectstore.FaultPut, Subject: ".arrow", Action: faults.Hang})
 	sendRandomWrites(t, cluster, "a", rand.New(rand.NewPCG(1, 2)), model)
-	_, err := cluster.RunCommand("flush", "a")
-	knownbug.ExpectFailure(t, func(t require.TestingT) { require.NoError(t, err) })
+	waitUntilFlushSucceeds(t, cluster, "a")
+	requireRows(t, cluster, "a", model)
 }
 
 func TestFlushNodeThatReachesOnlyAnIsolatedLogNodeLosesItsShards(t *testing.T) {
@@ -69,6 +68,50 @@ func TestFlushNodeThatReachesOnlyAnIsolatedLogNodeLosesItsShards(t *testing.T) {
 		cluster.PartitionNodes("log-0", name)
 	}
 	sendRandomWrites(t, cluster, "a", rand.New(rand.NewPCG(1, 2)), model)
-	_, err := cluster.RunCommand("flush", "a")
-	knownbug.ExpectFailure(t, func(t require.TestingT) { require.NoError(t, err) })
+	waitUntilFlushSucceeds(t, cluster, "a")
+	requireRows(t, cluster, "a", model)
+}
+
+func TestFlushNodeThatCannotStoreASchemaLosesItsShards(t *testing.T) {
+	t.Parallel()
+	cluster := startSmallCluster(t)
+	for _, point := range []string{objectstore.FaultPut, objectstore.FaultGet} {
+		cluster.AddFaults("flush-0", faults.Rule{Point: point, Subject: "collections/", Action: faults.Fail})
+	}
+	collection := cluster.CreateCollection(client.Collection{ShardCount: 4})
+	collection.InsertKeys(0, 100)
+	waitUntilFlushSucceeds(t, cluster, collection.Name)
+}
+
+func TestHungDataDirectoryIsReportedAndMovesFlushShards(t *testing.T) {
+	t.Parallel()
+	cluster := startSmallCluster(t)
+	collection := cluster.CreateCollection(client.Collection{ShardCount: 4})
+	names := []string{"flush-0", "query-0"}
+	for _, name := range names {
+		cluster.AddFaults(name, faults.Rule{Point: node.FaultDiskProbe, Action: faults.Hang})
+	}
+	waitForProblems(t, cluster, "(flush|query)-0 has a slow or hung disk", "(flush|query)-0 has a slow or hung disk")
+	for _, name := range names {
+		require.False(t, isNodeReady(t, cluster, name), name)
+	}
+	ownsShards := func() bool {
+		shards, err := cluster.Client.ListShards(newExpiringContext(t), collection.Name)
+		require.NoError(t, err)
+		return slices.ContainsFunc(shards, func(shard client.Shard) bool { return shard.FlushNode == "flush-0" })
+	}
+	harness.WaitUntil(t, "flush-0 owns no shard", func() bool { return !ownsShards() })
+	for _, name := range names {
+		cluster.ClearFaults(name)
+	}
+	harness.WaitUntil(t, "flush-0 owns shards again", ownsShards)
+	waitForProblems(t, cluster)
+}
+
+func waitUntilFlushSucceeds(t *testing.T, cluster *harness.Cluster, collectionName string) {
+	t.Helper()
+	harness.WaitUntil(t, "a flush call succeeds", func() bool {
+		_, err := cluster.Client.Flush(newExpiringContext(t), collectionName)
+		return err == nil
+	})
 }

@@ -172,12 +172,5 @@ func TestStatusReportsVersionsThatCannotBeErased(t *testing.T) {
 	collection.InsertKeys(0, 1)
 	collection.Flush()
 	require.NoError(t, cluster.Client.PurgeCollection(t.Context(), collection.Name, ""))
-	const warning = "cannot erase object versions"
-	harness.WaitUntil(t, "the flush node logs its warning", func() bool {
-		output, err := os.ReadFile(cluster.SelectNodes("flush")[0].LogFile)
-		return err == nil && bytes.Contains(output, []byte(warning))
-	})
-	status, err := cluster.Client.GetStatus(t.Context())
-	require.NoError(t, err)
-	knownbug.ExpectFailure(t, func(t require.TestingT) { require.Contains(t, strings.Join(status.Problems, "\n"), warning) })
+	waitForProblems(t, cluster, "warning flush-0: .*cannot erase object versions")
 }

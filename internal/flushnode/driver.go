@@ -112,6 +112,9 @@ func (d *epochDriver) sealIfPausedLocked(now time.Time) time.Time {
 func (d *epochDriver) runAction(ctx context.Context, action *shardowner.Action) {
 	w := d.worker
 	err := w.node.executeAction(ctx, action)
+	if ctx.Err() == nil {
+		w.node.shardHealth.recordResult(time.Now(), w.id, action.Kind, err)
+	}
 	if err != nil {
 		w.node.reportFailure(ctx, string(action.Kind), w.id.String(), err)
 	} else if seal, visitRows := action.GetUploadedSeal(); visitRows != nil {

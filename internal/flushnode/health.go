@@ -2,9 +2,12 @@ package flushnode
 
 import (
 	"context"
+	"strings"
+	"sync/atomic"
 	"time"
 
 	"github.com/gunnarsen-visual/veclog/internal/cluster/health"
+	"github.com/gunnarsen-visual/veclog/internal/cluster/node"
 	"github.com/gunnarsen-visual/veclog/internal/cluster/rpc/metapb"
 	"github.com/gunnarsen-visual/veclog/internal/cluster/rpc/nodepb"
 	"github.com/gunnarsen-visual/veclog/internal/storage/bucket"
@@ -19,6 +22,18 @@ func (n *flushNode) registerHealthReporters() {
 	n.runtime.AddHealthReporter(func(context.Context) *nodepb.NodeHealth {
 		return &nodepb.NodeHealth{Outcomes: []*nodepb.Outcomes{n.failures.GetOutcomes(time.Now(), "flush")}, NewFlushShards: n.listNewShards()}
 	})
+}
+
+// registerVersionErasureReporter returns an objectstore.Options.ReportVersionErasure whose latest argument the status shows.
+func registerVersionErasureReporter(runtime *node.Runtime) func(refusal error) {
+	var latest atomic.Pointer[error]
+	runtime.AddHealthReporter(func(context.Context) *nodepb.NodeHealth {
+		if refusal := latest.Load(); refusal != nil && *refusal != nil {
+			return &nodepb.NodeHealth{VersionErasureError: strings.ToValidUTF8((*refusal).Error(), "?")}
+		}
+		return &nodepb.NodeHealth{}
+	})
+	return func(refusal error) { latest.Store(&refusal) }
 }
 
 // listNewShards returns the shards whose overdue checkpoint would be due to their previous owner.

@@ -56,6 +56,7 @@ type flushNode struct {
 	compactionConfig  shardowner.CompactionConfig
 	dropCleanupNeeded wait.Signal
 	storage           *storageMonitor
+	shardHealth       shardHealth
 	// failureLog limits the log volume when an outage fails every shard at once.
 	failureLog *rate.Limiter
 	failures   sensor.Window
@@ -74,6 +75,7 @@ func Run(ctx context.Context, runtime *node.Runtime, config Config) error {
 	config.applyMemoryLimit(runtime.MemoryLimit)
 	runtime.SetGCPercent(gcPercent)
 	storeOptions := objectstore.Options{Faults: runtime.Faults, SpoolDirectory: runtime.DataDirectory, Metrics: runtime.Metrics, Logger: runtime.Logger, IsBulkKey: bucket.IsBulkKey}
+	storeOptions.ReportVersionErasure = registerVersionErasureReporter(runtime)
 	store, err := objectstore.OpenWithOptions(config.ObjectStore, storeOptions)
 	if err != nil {
 		return err
@@ -90,6 +92,7 @@ func Run(ctx context.Context, runtime *node.Runtime, config Config) error {
 		compactionConfig:  config.buildCompactionConfig(runtime.MemoryLimit, runtime.DataDirectory),
 		dropCleanupNeeded: wait.NewSignal(),
 		storage:           &storageMonitor{store: store, options: storeOptions, probeNeeded: wait.NewSignal()},
+		shardHealth:       shardHealth{series: map[operationKey]failureSeries{}},
 		failureLog:        rate.NewLimiter(1, 10),
 		workers:           map[shard.ID]*shardWorker{},
 	}
@@ -117,7 +120,7 @@ func (n *flushNode) serveShards(ctx context.Context) {
 	defer n.goroutines.Wait()
 	workContext, stopWork := context.WithCancel(context.WithoutCancel(ctx))
 	defer stopWork()
-	for _, run := range []func(context.Context){n.followPlacement, n.reduceMemoryPressure, n.removeDroppedCollections, n.monitorStorage, n.monitorLogLinks, n.records.deleteSupersededRecords, n.records.followAliases, n.snapshots.Run} {
+	for _, run := range []func(context.Context){n.followPlacement, n.reduceMemoryPressure, n.removeDroppedCollections, n.monitorStorage, n.monitorShards, n.monitorLogLinks, n.records.deleteSupersededRecords, n.records.followAliases, n.snapshots.Run} {
 		n.goroutines.Go(func() { run(workContext) })
 	}
 	<-ctx.Done()

@@ -77,8 +77,10 @@ func (n *flushNode) openCollection(ctx context.Context, schema *metapb.Collectio
 		if n.staggerSharedWrite(ctx, state) != nil {
 			return
 		}
-		err := n.retryOperation(ctx, "write_schema", schema.Name, func(ctx context.Context) error {
-			return bucket.WriteSchema(ctx, n.environment.Store, schema, state.Revision)
+		err := n.retryOperation(ctx, string(writeSchemaKind), schema.Name, func(ctx context.Context) error {
+			err := bucket.WriteSchema(ctx, n.environment.Store, schema, state.Revision)
+			n.shardHealth.recordResult(time.Now(), shard.ID{Collection: schema.Id}, writeSchemaKind, err)
+			return err
 		})
 		if err == nil {
 			close(collection.schemaStored)

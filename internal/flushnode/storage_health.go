@@ -23,6 +23,7 @@ type storageMonitor struct {
 	store       objectstore.Store
 	options     objectstore.Options
 	probeNeeded wait.Signal
+	state       probe.State
 
 	mutex sync.Mutex
 	// failedSpoolSize is the largest size at which spooling has failed since the last successful probe of the spool.
@@ -60,8 +61,8 @@ func (m *storageMonitor) probeAccess(ctx context.Context) error {
 // monitorStorage probes the object store from any failed operation until a probe succeeds. It publishes each
 // result in the node's record, so that the coordinator can move the shards to nodes that reach the store.
 func (n *flushNode) monitorStorage(ctx context.Context) {
-	state := probe.State{ReportChange: func(isUp bool) { n.runtime.Registration.SetStorageUnreachable(!isUp) }}
-	state.MonitorTarget(ctx, storageProbeInterval, n.storage.probeNeeded, func() bool {
+	n.storage.state.ReportChange = func(isUp bool) { n.runtime.Registration.SetStorageUnreachable(!isUp) }
+	n.storage.state.MonitorTarget(ctx, storageProbeInterval, n.storage.probeNeeded, func() bool {
 		err := n.storage.probeAccess(ctx)
 		if err != nil {
 			n.reportFailure(ctx, "probe_storage", "", err)

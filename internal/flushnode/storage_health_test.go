@@ -6,7 +6,6 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/gunnarsen-visual/veclog/internal/base/knownbug"
 	"github.com/gunnarsen-visual/veclog/internal/storage/objectstore"
 	"github.com/gunnarsen-visual/veclog/internal/storage/objectstore/s3test"
 )
@@ -22,18 +21,6 @@ func startStorageMonitor(t *testing.T, isRefused func(*http.Request) bool) (*sto
 		return s3test.NoFault
 	})
 	return &storageMonitor{store: store}, server
-}
-
-func TestStorageProbeFailsIfOnlySmallUploadsSucceed(t *testing.T) {
-	const bodyLimit = 256 << 10
-	monitor, server := startStorageMonitor(t, func(request *http.Request) bool { return request.ContentLength > bodyLimit })
-	err := objectstore.CreateFromBytes(t.Context(), monitor.store, "segment", make([]byte, bodyLimit+1))
-	require.Error(t, err)
-	monitor.recordFailure(err)
-	err = monitor.probeAccess(t.Context())
-	knownbug.ExpectFailure(t, func(t require.TestingT) { require.Error(t, err) })
-	server.SetFaults(nil)
-	require.NoError(t, monitor.probeAccess(t.Context()))
 }
 
 func TestStorageProbeFailsWithoutReads(t *testing.T) {

@@ -72,6 +72,7 @@ func Run(ctx context.Context, runtime *node.Runtime, config Config) error {
 	})
 	n.registerService(runtime.Server)
 	runtime.AddReadinessCheck(n.checkShardsLoaded)
+	runtime.MonitorDataDirectory(ctx)
 	runtime.ReportUnreachableNodes(metapb.RoleLog)
 	runtime.ReportObjectStore(func(ctx context.Context) error { return bucket.ProbeRead(ctx, objects) })
 	if err := runtime.ServeUnready(); err != nil {
@@ -164,6 +165,8 @@ type queryNode struct {
 	// Only followPlacement replaces assignment.
 	assignment       atomic.Pointer[assignment]
 	pendingReadCount atomic.Int64
+	// placementChangeStart is nil while followPlacement waits for the next change.
+	placementChangeStart atomic.Pointer[time.Time]
 	// lagMs is querypb.Coverage.LagMs as of the latest poll of the heads.
 	lagMs atomic.Uint32
 }

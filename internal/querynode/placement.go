@@ -63,8 +63,10 @@ func (n *queryNode) followPlacement(ctx context.Context, catalog *metastore.Cata
 	defer n.applyAssignment(ctx, assignment{})
 	for ctx.Err() == nil {
 		state := catalog.GetState()
+		n.placementChangeStart.Store(new(time.Now()))
 		n.applyAssignment(ctx, n.buildAssignment(ctx, state, time.Now()))
 		n.removeUnassignedCacheFiles()
+		n.placementChangeStart.Store(nil)
 		select {
 		case <-state.Changed():
 		case <-n.getAssignment().startUnloadTimer():

@@ -5,7 +5,6 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/gunnarsen-visual/veclog/internal/base/knownbug"
 	"github.com/gunnarsen-visual/veclog/internal/cluster/rpc/metapb"
 	"github.com/gunnarsen-visual/veclog/internal/querynode/replica"
 )
@@ -18,8 +17,9 @@ func TestNodeIsNotReadyDuringALongReplay(t *testing.T) {
 	served := f.getShard(0)
 	served.accessReplica(func(*replica.Replica) { served.attachTime = served.attachTime.Add(-catchUpTimeout) })
 	require.False(t, f.getShardStatus(0).IsFresh)
-	err := f.node.checkShardsLoaded(t.Context())
-	knownbug.ExpectFailure(t, func(t require.TestingT) { require.Error(t, err) })
+	require.Error(t, f.node.checkShardsLoaded(t.Context()))
+	f.log.updateShard(0, func(s *fakeShardLog) { s.isDeliveryStopped = false })
+	f.waitUntil("the node is ready", func() bool { return f.node.checkShardsLoaded(t.Context()) == nil })
 }
 
 func TestNodeLoadsNewShardsOrIsNotReadyWhileALoaderHangs(t *testing.T) {
@@ -38,7 +38,7 @@ func TestNodeLoadsNewShardsOrIsNotReadyWhileALoaderHangs(t *testing.T) {
 	f.placeShards(unassigned, unassigned)
 	f.waitUntil("the node waits for the loader", func() bool { return len(canceled) > 0 })
 	f.placeShards(serving, unassigned)
-	isAssigned := f.node.getAssignment()[f.schema.Id] != nil
-	err := f.node.checkShardsLoaded(t.Context())
-	knownbug.ExpectFailure(t, func(t require.TestingT) { require.True(t, isAssigned || err != nil) })
+	f.waitUntil("the node loads the shard or is not ready", func() bool {
+		return f.node.getAssignment()[f.schema.Id] != nil || f.node.checkShardsLoaded(t.Context()) != nil
+	})
 }

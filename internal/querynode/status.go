@@ -24,6 +24,9 @@ const (
 // checkShardsLoaded fails unless every shard is loaded and has caught up, so that a rolling restart does not stop
 // its other replica too early.
 func (n *queryNode) checkShardsLoaded(context.Context) (err error) {
+	if start := n.placementChangeStart.Load(); start != nil && time.Since(*start) >= catchUpTimeout {
+		return errors.New("a change of the placement waits for the disk")
+	}
 	for loader := range n.getAssignment().iterateLoaders() {
 		served := loader.shard
 		var attachTime time.Time
@@ -35,7 +38,7 @@ func (n *queryNode) checkShardsLoaded(context.Context) (err error) {
 			// The admin address answers without a key, so only status gives the cause.
 			return fmt.Errorf("%w: see veclog status", node.ErrLoadFailed)
 		}
-		if !isLoaded || !n.isFresh(served) && time.Since(attachTime) < catchUpTimeout {
+		if !isLoaded || !n.isFresh(served) && (served.getLag() > 0 || time.Since(attachTime) < catchUpTimeout) {
 			err = errors.New("a shard is loading")
 		}
 	}

@@ -120,6 +120,7 @@ func Diagnose(observations Observations) (problems []Problem, verdicts map[strin
 	}
 	d.findUnreadyNodes()
 	d.addRequestImpacts()
+	d.addErasureImpacts()
 
 	for _, f := range d.findings {
 		problems = append(problems, f.buildProblem())

@@ -164,3 +164,14 @@ func (d *diagnosis) addMetadataImpacts() {
 	})
 	addImpact(faults, impact{description: "start every stopped meta node: one that restarts may wait for the others, unless its --lost-meta-endpoints names them"})
 }
+
+// addErasureImpacts reports a setting of the bucket, which is no fault of a node.
+func (d *diagnosis) addErasureImpacts() {
+	for _, node := range d.Nodes {
+		if refusal := node.Report.GetVersionErasureError(); refusal != "" {
+			addImpact(d.explainBy(nil, node.Name+" cannot erase object versions: "+refusal, node.Name), impact{
+				description: "deleted rows stay in the bucket if it is versioned; erasure needs s3:GetBucketVersioning, s3:ListBucketVersions, s3:DeleteObjectVersion and no Object Lock",
+			})
+		}
+	}
+}

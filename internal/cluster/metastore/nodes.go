@@ -51,9 +51,14 @@ func (r *Registration) SetStorageUnreachable(isUnreachable bool) {
 	r.updateRecord(func(record *metapb.Node) { record.StorageUnreachable = isUnreachable })
 }
 
-// SetLogUnreachable changes that field of the record, which is stored after the next lease renewal.
-func (r *Registration) SetLogUnreachable(isUnreachable bool) {
-	r.updateRecord(func(record *metapb.Node) { record.LogUnreachable = isUnreachable })
+// SetUnreachableLogNodeCount changes that field of the record, which is stored after the next lease renewal.
+func (r *Registration) SetUnreachableLogNodeCount(count uint32) {
+	r.updateRecord(func(record *metapb.Node) { record.UnreachableLogNodeCount = count })
+}
+
+// SetHasFailingShards changes that field of the record, which is stored after the next lease renewal.
+func (r *Registration) SetHasFailingShards(hasFailingShards bool) {
+	r.updateRecord(func(record *metapb.Node) { record.HasFailingShards = hasFailingShards })
 }
 
 func (r *Registration) updateRecord(update func(*metapb.Node)) {

@@ -2,6 +2,7 @@ package metastore
 
 import (
 	"context"
+	"math"
 	"slices"
 
 	"github.com/gunnarsen-visual/veclog/internal/cluster/rpc/metapb"
@@ -28,7 +29,7 @@ func (r SnapshotStore) addTombstone(ctx context.Context, next *change, schema *m
 }
 
 // ListUsableFlushNodes returns the sorted names of the live flush nodes that can write to the object store. It omits those
-// that reach no log node, unless that leaves none.
+// that reach fewer log nodes than another. It also omits those with failing shards, unless they are a majority: the cause is then in the store.
 func (s *CatalogState) ListUsableFlushNodes() (names []string) {
 	for name, node := range s.Nodes {
 		if node.Role == metapb.RoleFlush && s.LiveNodes[name] && !node.StorageUnreachable {
@@ -36,8 +37,13 @@ func (s *CatalogState) ListUsableFlushNodes() (names []string) {
 		}
 	}
 	slices.Sort(names)
-	if connected := slices.DeleteFunc(slices.Clone(names), func(name string) bool { return s.Nodes[name].LogUnreachable }); len(connected) > 0 {
-		return connected
+	minUnreachableCount := uint32(math.MaxUint32)
+	for _, name := range names {
+		minUnreachableCount = min(minUnreachableCount, s.Nodes[name].UnreachableLogNodeCount)
+	}
+	names = slices.DeleteFunc(names, func(name string) bool { return s.Nodes[name].UnreachableLogNodeCount > minUnreachableCount })
+	if working := slices.DeleteFunc(slices.Clone(names), func(name string) bool { return s.Nodes[name].HasFailingShards }); 2*len(working) >= len(names) {
+		return working
 	}
 	return names
 }

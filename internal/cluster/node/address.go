@@ -44,7 +44,7 @@ func (r *Runtime) delayReadinessUntilResolved(ctx context.Context) {
 		confirmed := map[string]bool{}
 		if err := wait.PollUntil(ctx, resolutionPollInterval, func() bool {
 			names := slices.DeleteFunc(r.listLiveNodes(), func(name string) bool { return confirmed[name] })
-			for _, name := range selectConcurrently(names, func(name string) bool { return r.isReachableFrom(ctx, name) }) {
+			for _, name := range SelectConcurrently(names, func(name string) bool { return r.isReachableFrom(ctx, name) }) {
 				confirmed[name] = true
 			}
 			// The catalog lists this node once it has the node's registration.

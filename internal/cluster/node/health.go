@@ -61,7 +61,7 @@ func (r *Runtime) runReadinessChecks(ctx context.Context) error {
 func (r *Runtime) ReportUnreachableNodes(roles ...string) {
 	r.AddHealthReporter(func(ctx context.Context) *nodepb.NodeHealth {
 		names := r.listLiveNodes(roles...)
-		return &nodepb.NodeHealth{UnreachableNodes: selectConcurrently(names, func(name string) bool {
+		return &nodepb.NodeHealth{UnreachableNodes: SelectConcurrently(names, func(name string) bool {
 			connection, err := r.Connect(name)
 			return err != nil || !rpc.PingNode(ctx, connection)
 		})}
@@ -92,8 +92,8 @@ func (r *Runtime) listLiveNodes(roles ...string) (names []string) {
 	return names
 }
 
-// selectConcurrently returns the names that satisfy isSelected, in order.
-func selectConcurrently(names []string, isSelected func(name string) bool) []string {
+// SelectConcurrently returns the names that satisfy isSelected, in order.
+func SelectConcurrently(names []string, isSelected func(name string) bool) []string {
 	selected := make([]string, len(names))
 	var calls sync.WaitGroup
 	for index, name := range names {

@@ -68,6 +68,8 @@ type Options struct {
 	Logger *slog.Logger
 	// IsBulkKey, if not nil, selects the objects that may not use the last free space of a directory store.
 	IsBulkKey func(key string) bool
+	// ReportVersionErasure, if not nil, learns why a bucket has refused to erase versions, and gets nil once it has not.
+	ReportVersionErasure func(refusal error)
 	// retryTimeout is nodeRetryTimeout if it is zero.
 	retryTimeout time.Duration
 }

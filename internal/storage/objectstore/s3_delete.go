@@ -44,13 +44,12 @@ func (s *s3Store) Delete(ctx context.Context, key string) error {
 }
 
 func (s *s3Store) deleteVersionedObject(ctx context.Context, key string) error {
-	if err := s.deleteVersions(ctx, key); err != nil {
-		if !isPermanentS3Error(err) {
-			return err
-		}
-		s.logRetainedVersions(err)
+	err := s.deleteVersions(ctx, key)
+	if err != nil && !isPermanentS3Error(err) {
+		return err
 	}
-	_, err := s.deleteCurrentVersion(ctx, key)
+	s.reportVersionErasure(err)
+	_, err = s.deleteCurrentVersion(ctx, key)
 	return err
 }
 
@@ -65,8 +64,14 @@ func (s *s3Store) deleteCurrentVersion(ctx context.Context, key string) (hasMark
 
 func (s *s3Store) getLogger() *slog.Logger { return cmp.Or(s.options.Logger, slog.Default()) }
 
-// logRetainedVersions warns once. The refusal is no failure, because a policy is the documented way to keep versions.
-func (s *s3Store) logRetainedVersions(cause error) {
+// reportVersionErasure logs only the first refusal, which is no failure: a policy is the documented way to keep versions.
+func (s *s3Store) reportVersionErasure(cause error) {
+	if s.options.ReportVersionErasure != nil {
+		s.options.ReportVersionErasure(cause)
+	}
+	if cause == nil {
+		return
+	}
 	s.retentionWarning.Do(func() {
 		s.getLogger().Warn("cannot erase object versions, so deleted rows stay in the bucket if it is versioned; "+
 			"erasure needs s3:GetBucketVersioning, s3:ListBucketVersions, s3:DeleteObjectVersion and no Object Lock", "bucket", s.bucket, "error", cause)
@@ -82,8 +87,8 @@ func (s *s3Store) isBucketVersioned(ctx context.Context) (isVersioned bool, err 
 		configuration, err := client.GetBucketVersioning(ctx, s.bucket)
 		isVersioned = configuration.Enabled() || configuration.Suspended()
 		return err
-	}); errors.Is(err, fs.ErrPermission) {
-		s.logRetainedVersions(err)
+	}); errors.Is(err, fs.ErrPermission) || err == nil && !isVersioned {
+		s.reportVersionErasure(err)
 	} else if err != nil && !isPermanentS3Error(err) {
 		return false, err
 	}

@@ -192,8 +192,10 @@ type Node struct {
 	Capacity uint32 `protobuf:"varint,6,opt,name=capacity,proto3" json:"capacity,omitempty"`
 	// Set by a flush node while its writes to the object store fail.
 	StorageUnreachable bool `protobuf:"varint,7,opt,name=storage_unreachable,json=storageUnreachable,proto3" json:"storage_unreachable,omitempty"`
-	// Set by a flush node while no live log node answers it. Feature version 4.
-	LogUnreachable bool `protobuf:"varint,30,opt,name=log_unreachable,json=logUnreachable,proto3" json:"log_unreachable,omitempty"`
+	// The live log nodes that answer a flush node neither directly nor through a relay. Feature version 4, like the next.
+	UnreachableLogNodeCount uint32 `protobuf:"varint,30,opt,name=unreachable_log_node_count,json=unreachableLogNodeCount,proto3" json:"unreachable_log_node_count,omitempty"`
+	// Set by a flush node whose shards' operations fail, or whose disk hangs, although its probe of the object store passes.
+	HasFailingShards bool `protobuf:"varint,33,opt,name=has_failing_shards,json=hasFailingShards,proto3" json:"has_failing_shards,omitempty"`
 	// The highest feature version that the node supports. Zero means 1.
 	FeatureVersion uint32 `protobuf:"varint,8,opt,name=feature_version,json=featureVersion,proto3" json:"feature_version,omitempty"`
 	// The node's --address-generation. A node with a higher one does not use address.
@@ -293,9 +295,16 @@ func (x *Node) GetStorageUnreachable() bool {
 	return false
 }
 
-func (x *Node) GetLogUnreachable() bool {
+func (x *Node) GetUnreachableLogNodeCount() uint32 {
 	if x != nil {
-		return x.LogUnreachable
+		return x.UnreachableLogNodeCount
+	}
+	return 0
+}
+
+func (x *Node) GetHasFailingShards() bool {
+	if x != nil {
+		return x.HasFailingShards
 	}
 	return false
 }
@@ -969,7 +978,7 @@ const file_internal_cluster_rpc_metapb_meta_proto_rawDesc = "" +
 	"&internal/cluster/rpc/metapb/meta.proto\x12\vveclog.meta\"B\n" +
 	"\aCluster\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12'\n" +
-	"\x0ffeature_version\x18\x02 \x01(\rR\x0efeatureVersion\"\xae\x04\n" +
+	"\x0ffeature_version\x18\x02 \x01(\rR\x0efeatureVersion\"\xf0\x04\n" +
 	"\x04Node\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x12\n" +
 	"\x04role\x18\x02 \x01(\tR\x04role\x12\x18\n" +
@@ -977,8 +986,9 @@ const file_internal_cluster_rpc_metapb_meta_proto_rawDesc = "" +
 	"\radmin_address\x18\x04 \x01(\tR\fadminAddress\x12\x12\n" +
 	"\x04zone\x18\x05 \x01(\tR\x04zone\x12\x1a\n" +
 	"\bcapacity\x18\x06 \x01(\rR\bcapacity\x12/\n" +
-	"\x13storage_unreachable\x18\a \x01(\bR\x12storageUnreachable\x12'\n" +
-	"\x0flog_unreachable\x18\x1e \x01(\bR\x0elogUnreachable\x12'\n" +
+	"\x13storage_unreachable\x18\a \x01(\bR\x12storageUnreachable\x12;\n" +
+	"\x1aunreachable_log_node_count\x18\x1e \x01(\rR\x17unreachableLogNodeCount\x12,\n" +
+	"\x12has_failing_shards\x18! \x01(\bR\x10hasFailingShards\x12'\n" +
 	"\x0ffeature_version\x18\b \x01(\rR\x0efeatureVersion\x12-\n" +
 	"\x12address_generation\x18\x0f \x01(\rR\x11addressGeneration\x12,\n" +
 	"\x12memory_limit_bytes\x18\x10 \x01(\x03R\x10memoryLimitBytes\x12\x18\n" +

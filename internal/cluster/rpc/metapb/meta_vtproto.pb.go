@@ -51,7 +51,8 @@ func (m *Node) CloneVT() *Node {
 	r.Zone = m.Zone
 	r.Capacity = m.Capacity
 	r.StorageUnreachable = m.StorageUnreachable
-	r.LogUnreachable = m.LogUnreachable
+	r.UnreachableLogNodeCount = m.UnreachableLogNodeCount
+	r.HasFailingShards = m.HasFailingShards
 	r.FeatureVersion = m.FeatureVersion
 	r.AddressGeneration = m.AddressGeneration
 	r.MemoryLimitBytes = m.MemoryLimitBytes
@@ -392,7 +393,10 @@ func (this *Node) EqualVT(that *Node) bool {
 	if this.DirectoryId != that.DirectoryId {
 		return false
 	}
-	if this.LogUnreachable != that.LogUnreachable {
+	if this.UnreachableLogNodeCount != that.UnreachableLogNodeCount {
+		return false
+	}
+	if this.HasFailingShards != that.HasFailingShards {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -833,13 +837,20 @@ func (m *Node) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
-	if m.LogUnreachable {
+	if m.HasFailingShards {
 		i--
-		if m.LogUnreachable {
+		if m.HasFailingShards {
 			dAtA[i] = 1
 		} else {
 			dAtA[i] = 0
 		}
+		i--
+		dAtA[i] = 0x2
+		i--
+		dAtA[i] = 0x88
+	}
+	if m.UnreachableLogNodeCount != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.UnreachableLogNodeCount))
 		i--
 		dAtA[i] = 0x1
 		i--
@@ -1626,7 +1637,10 @@ func (m *Node) SizeVT() (n int) {
 	if l > 0 {
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
-	if m.LogUnreachable {
+	if m.UnreachableLogNodeCount != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.UnreachableLogNodeCount))
+	}
+	if m.HasFailingShards {
 		n += 3
 	}
 	n += len(m.unknownFields)
@@ -2395,7 +2409,26 @@ func (m *Node) UnmarshalVT(dAtA []byte) error {
 			iNdEx = postIndex
 		case 30:
 			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field LogUnreachable", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field UnreachableLogNodeCount", wireType)
+			}
+			m.UnreachableLogNodeCount = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.UnreachableLogNodeCount |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 33:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field HasFailingShards", wireType)
 			}
 			var v int
 			for shift := uint(0); ; shift += 7 {
@@ -2412,7 +2445,7 @@ func (m *Node) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
-			m.LogUnreachable = bool(v != 0)
+			m.HasFailingShards = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -4510,7 +4543,26 @@ func (m *Node) UnmarshalVTUnsafe(dAtA []byte) error {
 			iNdEx = postIndex
 		case 30:
 			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field LogUnreachable", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field UnreachableLogNodeCount", wireType)
+			}
+			m.UnreachableLogNodeCount = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.UnreachableLogNodeCount |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 33:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field HasFailingShards", wireType)
 			}
 			var v int
 			for shift := uint(0); ; shift += 7 {
@@ -4527,7 +4579,7 @@ func (m *Node) UnmarshalVTUnsafe(dAtA []byte) error {
 					break
 				}
 			}
-			m.LogUnreachable = bool(v != 0)
+			m.HasFailingShards = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -260,8 +260,10 @@ type NodeHealth struct {
 	NewFlushShards []*ShardID `protobuf:"bytes,10,rep,name=new_flush_shards,json=newFlushShards,proto3" json:"new_flush_shards,omitempty"`
 	// The log nodes without which a restarted log node's replicas elect no leader.
 	AwaitedLogNodes []string `protobuf:"bytes,20,rep,name=awaited_log_nodes,json=awaitedLogNodes,proto3" json:"awaited_log_nodes,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// Why the bucket has refused a flush node's latest erasure of object versions.
+	VersionErasureError string `protobuf:"bytes,34,opt,name=version_erasure_error,json=versionErasureError,proto3" json:"version_erasure_error,omitempty"`
+	unknownFields       protoimpl.UnknownFields
+	sizeCache           protoimpl.SizeCache
 }
 
 func (x *NodeHealth) Reset() {
@@ -369,6 +371,13 @@ func (x *NodeHealth) GetAwaitedLogNodes() []string {
 		return x.AwaitedLogNodes
 	}
 	return nil
+}
+
+func (x *NodeHealth) GetVersionErasureError() string {
+	if x != nil {
+		return x.VersionErasureError
+	}
+	return ""
 }
 
 type ShardID struct {
@@ -785,7 +794,7 @@ const file_internal_cluster_rpc_nodepb_node_proto_rawDesc = "" +
 	"\x12GetMetricsResponse\x12\x1a\n" +
 	"\bfamilies\x18\x01 \x03(\fR\bfamilies\x124\n" +
 	"\x16anonymous_memory_bytes\x18\x02 \x01(\x04R\x14anonymousMemoryBytes\"\x12\n" +
-	"\x10GetHealthRequest\"\xb4\x04\n" +
+	"\x10GetHealthRequest\"\xe8\x04\n" +
 	"\n" +
 	"NodeHealth\x12\x1d\n" +
 	"\n" +
@@ -801,7 +810,8 @@ const file_internal_cluster_rpc_nodepb_node_proto_rawDesc = "" +
 	"log_groups\x18\t \x03(\v2\x1b.veclog.node.LogGroupHealthR\tlogGroups\x12>\n" +
 	"\x10new_flush_shards\x18\n" +
 	" \x03(\v2\x14.veclog.node.ShardIDR\x0enewFlushShards\x12*\n" +
-	"\x11awaited_log_nodes\x18\x14 \x03(\tR\x0fawaitedLogNodes\"D\n" +
+	"\x11awaited_log_nodes\x18\x14 \x03(\tR\x0fawaitedLogNodes\x122\n" +
+	"\x15version_erasure_error\x18\" \x01(\tR\x13versionErasureError\"D\n" +
 	"\aShardID\x12#\n" +
 	"\rcollection_id\x18\x01 \x01(\x06R\fcollectionId\x12\x14\n" +
 	"\x05shard\x18\x02 \x01(\rR\x05shard\"D\n" +

@@ -128,6 +128,7 @@ func (m *NodeHealth) CloneVT() *NodeHealth {
 	r.LacksEtcdLeader = m.LacksEtcdLeader
 	r.Disk = m.Disk.CloneVT()
 	r.ObjectStore = m.ObjectStore.CloneVT()
+	r.VersionErasureError = m.VersionErasureError
 	if rhs := m.UnreachableNodes; rhs != nil {
 		tmpContainer := make([]string, len(rhs))
 		copy(tmpContainer, rhs)
@@ -506,6 +507,9 @@ func (this *NodeHealth) EqualVT(that *NodeHealth) bool {
 		if vx != vy {
 			return false
 		}
+	}
+	if this.VersionErasureError != that.VersionErasureError {
+		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
@@ -925,6 +929,15 @@ func (m *NodeHealth) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if len(m.VersionErasureError) > 0 {
+		i -= len(m.VersionErasureError)
+		copy(dAtA[i:], m.VersionErasureError)
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.VersionErasureError)))
+		i--
+		dAtA[i] = 0x2
+		i--
+		dAtA[i] = 0x92
 	}
 	if len(m.AwaitedLogNodes) > 0 {
 		for iNdEx := len(m.AwaitedLogNodes) - 1; iNdEx >= 0; iNdEx-- {
@@ -1524,6 +1537,10 @@ func (m *NodeHealth) SizeVT() (n int) {
 			l = len(s)
 			n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
+	}
+	l = len(m.VersionErasureError)
+	if l > 0 {
+		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -2368,6 +2385,38 @@ func (m *NodeHealth) UnmarshalVT(dAtA []byte) error {
 				return io.ErrUnexpectedEOF
 			}
 			m.AwaitedLogNodes = append(m.AwaitedLogNodes, string(dAtA[iNdEx:postIndex]))
+			iNdEx = postIndex
+		case 34:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field VersionErasureError", wireType)
+			}
+			var stringLen uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				stringLen |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			intStringLen := int(stringLen)
+			if intStringLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + intStringLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.VersionErasureError = string(dAtA[iNdEx:postIndex])
 			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
@@ -3894,6 +3943,42 @@ func (m *NodeHealth) UnmarshalVTUnsafe(dAtA []byte) error {
 				stringValue = unsafe.String(&dAtA[iNdEx], intStringLen)
 			}
 			m.AwaitedLogNodes = append(m.AwaitedLogNodes, stringValue)
+			iNdEx = postIndex
+		case 34:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field VersionErasureError", wireType)
+			}
+			var stringLen uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				stringLen |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			intStringLen := int(stringLen)
+			if intStringLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + intStringLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			var stringValue string
+			if intStringLen > 0 {
+				stringValue = unsafe.String(&dAtA[iNdEx], intStringLen)
+			}
+			m.VersionErasureError = stringValue
 			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
