@@ -26,4 +26,3 @@ func TestSnapshotsWithLargeSchemasExpire(t *testing.T) {
 	expireAfter(t, snapshotStore, time.Hour)
 	require.Empty(t, snapshotStore.GetState().CollectionSnapshots)
 }
-
