@@ -9,4 +9,4 @@
 **Fix.** Only an operand that is certain to be a time is converted; a list of timestamps is converted with `map`. Swapping the operands was not enough: `timestamp(x) != key` fails the type checker, so the conversion is wrapped in `dyn`. Comparisons with constants keep their direct form.
 Where no operand can be converted, or the declaration depends on the row, the filter is now refused, and the error asks for an explicit `timestamp()`.
 
-**Test.** `TestEqualityWithDeclaredTimestampIsSymmetric`, `TestAmbiguousTimeEqualityIsRefused`. A loop over a list that mixes `timestamp()` and time text is still refused: `TestLoopOverTimestampsAndTimeTextIsAccepted` is an expected failure.
+**Test.** `TestEqualityWithDeclaredTimestampIsSymmetric`, `TestAmbiguousTimeEqualityIsRefused`. A list that mixed `timestamp()` and time text lost what was known about the text, so a loop over it was refused: `TestLoopOverTimestampsAndTimeTextIsAccepted`.

@@ -9,6 +9,8 @@ import (
 	"cel.dev/cel-go/common/types"
 	"cel.dev/cel-go/common/types/ref"
 	"cel.dev/cel-go/common/types/traits"
+
+	"github.com/gunnarsen-visual/veclog/internal/format/attributes"
 )
 
 const (
@@ -17,6 +19,8 @@ const (
 	maxRowCost = 200_000
 	// maxRowMemory is in list elements, or tens of string bytes. It stops values that double in size at a constant cost.
 	maxRowMemory = 1 << 17
+	// maxValueDepth allows the deepest attribute under the longest dotted name, inside every container that an expression can build.
+	maxValueDepth = 2*attributes.MaxDepth + maxTypeConstructorCount + 1
 
 	bytesPerCostUnit = 32
 	// trackedElementsPerCostUnit covers the memory tracker, which measures the result of map() after every iteration.
@@ -31,8 +35,8 @@ var (
 )
 
 func buildLimitOptions(patterns patternSet) []cel.ProgramOption {
-	// By default, a list of over 10,000 elements counts as infinitely large.
-	sizes := types.NewSizeCalculator(types.SizeCalculatorMaxTraversal(maxRowMemory))
+	// By default, a list of over 10,000 elements, or a value of over 5 levels, counts as infinitely large.
+	sizes := types.NewSizeCalculator(types.SizeCalculatorMaxTraversal(maxRowMemory), types.SizeCalculatorMaxDepth(maxValueDepth))
 	return []cel.ProgramOption{
 		cel.CostTracking(costEstimator{patterns}), cel.CostLimit(maxRowCost),
 		cel.MemoryTracking(types.MemoryTrackerSizeCalculator(sizes)), cel.MemoryLimit(maxRowMemory),
@@ -52,6 +56,8 @@ func (e costEstimator) CallCost(function, _ string, arguments []ref.Val, _ ref.V
 	switch function {
 	case chargeFunction:
 		cost = uint64(arguments[1].(types.Uint))
+	case eraseTypeFunction:
+		cost = 0
 	case operators.Add:
 		if list, isList := arguments[0].(traits.Lister); isList {
 			cost += uint64(list.Size().(types.Int)) / trackedElementsPerCostUnit

@@ -1,13 +1,16 @@
 package filter
 
 import (
+	"errors"
+	"fmt"
 	"math"
+	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
-	"github.com/gunnarsen-visual/veclog/internal/base/knownbug"
+	"github.com/gunnarsen-visual/veclog/internal/format/attributes"
 	"github.com/gunnarsen-visual/veclog/internal/format/attributeschema"
 )
 
@@ -94,6 +97,8 @@ func TestOperatorsApplyToEveryStoredValue(t *testing.T) {
 func TestIntegerArithmeticOnDerivedAttributeIsRefused(t *testing.T) {
 	for _, expression := range []string{
 		`attributes.a * attributes.b / 2 > 1`, `-attributes.a + 1 > 0`, `attributes.sizes[0] * 2 > 1`, `attributes.faces.exists(f, f.age + 1 > 18)`,
+		`attributes.exif["iso"] * 2 > 1`, `attributes.exif["faces"].exists(f, f["age"] + 1 > 18)`, `attributes.exif["sizes"]["all"][0] % 2 == 1`,
+		`(attributes.sizes + [0]).exists(s, s + 1 > 1)`, `(attributes.sizes + [0])[0] * 2 > 1`,
 	} {
 		_, err := Compile(expression)
 		assert.ErrorContains(t, err, "write 2.0 for 2", expression)
@@ -105,8 +110,82 @@ func TestIntegerArithmeticOnDerivedAttributeIsRefused(t *testing.T) {
 }
 
 func TestLoopOverTimestampsAndTimeTextIsAccepted(t *testing.T) {
-	compiled, err := Compile(`[timestamp("2024-03-01"), "20240301"].all(z, z in attributes.dates)`)
+	checkOutcomes(t, newTimeSchema(t), map[string]any{"t": "2024-03-01T01:00:00+01:00", "dates": []string{"2024-03-01T00:00:00Z"}, "text": "unknown", "day": "2024-061"}, map[string]outcome{
+		`[timestamp("2024-03-01"), "20240301"].all(z, z in attributes.dates)`:      outcomeTrue,
+		`["20240301", timestamp("2024-03-01")].all(z, attributes.t == z)`:          outcomeTrue,
+		`["20240302", timestamp("2024-03-02")].exists(z, z in attributes.dates)`:   outcomeFalse,
+		`[timestamp("2024-03-01"), attributes.day].all(z, z in attributes.dates)`:  outcomeTrue,
+		`[timestamp("2024-03-01"), attributes.text].all(z, z in attributes.dates)`: outcomeFalse,
+		`[timestamp("2024-03-01"), attributes.t].all(z, z in attributes.dates)`:    outcomeTrue,
+		`[timestamp("2024-03-01"), attributes.t].all(z, z == "20240301")`:          outcomeTrue,
+		`[attributes.t, timestamp("2024-03-01")].all(z, z.getFullYear() == 2024)`:  outcomeTrue,
+	})
+	compiled, err := Compile(`[timestamp("2024-03-01"), "2024"].all(z, z in attributes.dates)`)
 	require.NoError(t, err)
 	_, err = compiled.BindDeclarations(newTimeSchema(t))
-	knownbug.ExpectFailure(t, func(t require.TestingT) { require.NoError(t, err) })
+	require.ErrorContains(t, err, "is no ISO 8601 date or time")
+}
+
+// The type checker must infer no static type for a stored value, however an expression selects it.
+func TestResultDoesNotDependOnHowAValueIsSelected(t *testing.T) {
+	values := []any{7, -3, 2.5, 1<<53 + 1, uint64(1<<63 + 5), "7", "2024-03-01", "1h", true, []any{1, 2}, map[string]any{"k": 1}}
+	forms := [][3]string{
+		{`attributes.o["x"]`, `attributes["o"]["y"]`, `%s`},
+		{`attributes.o["l"][0]`, `attributes.l[1u]`, `%s`},
+		{`v["x"]`, `v["y"]`, `[attributes.o].exists(v, %s)`},
+		{`v["x"]`, `v["y"]`, `attributes.objects.exists(v, %s)`},
+		{`(key != "" ? attributes.o["x"] : 0)`, `(key == "" ? "" : new.o["y"])`, `%s`},
+		{`(attributes.l + [0])[0]`, `([""] + [""] + attributes.l)[3]`, `%s`},
+		{`v`, `attributes.y`, `(attributes.xs + [0].filter(z, false)).exists(v, %s)`},
+		{`v`, `attributes.y`, `[[0]].exists(list, (list.filter(z, false) + attributes.o["xs"]).exists(v, %s))`},
+	}
+	for _, test := range []string{
+		`int(X) == 7`, `uint(X) > 2u`, `double(X) > 2.0`, `string(X) == "7"`, `bytes(X) == b"7"`, `bool(X)`, `size(X) == 1`, `-X < 0.0`, `X + Y > 3.0`, `X - Y == 0.0`,
+		`X * Y > 5.0`, `int(X / Y) == 1`, `X < Y`, `X == Y`, `X in Y`, `X.startsWith(Y)`, `duration(X) > duration("1m")`, `timestamp(X) + duration(Y) > timestamp("2024-03-01")`,
+		`X + Y == [1, 2, 1, 2]`, `int(X["k"]) == 1`, `int(X[0]) == 1`,
+	} {
+		reference, err := CompileCondition(strings.NewReplacer("X", "attributes.x", "Y", "attributes.y").Replace(test))
+		require.NoError(t, err, test)
+		for _, form := range forms {
+			expression := fmt.Sprintf(form[2], strings.NewReplacer("X", form[0], "Y", form[1]).Replace(test))
+			compiled, err := CompileCondition(expression)
+			// As in standard CEL, the checker may refuse a use that does not suit the elements of a concatenated literal.
+			if err != nil && strings.Contains(form[0]+form[2], " + ") && strings.Contains(err.Error(), "no matching overload") || !assert.NoError(t, err) {
+				continue
+			}
+			mismatchCount := 0
+			for _, x := range values {
+				for _, y := range values {
+					object := map[string]any{"x": x, "y": y, "l": []any{x, y}, "xs": []any{x}}
+					data := encodeMap(t, map[string]any{"x": x, "y": y, "l": []any{x, y}, "xs": []any{x}, "o": object, "objects": []any{object}})
+					expected, expectedErr := reference.MatchWrite(photoKey, data, data)
+					if actual, err := compiled.MatchWrite(photoKey, data, data); actual != expected || errors.Join(expectedErr, err) != nil {
+						mismatchCount++
+					}
+				}
+			}
+			assert.Zero(t, mismatchCount, expression)
+		}
+	}
+}
+
+func TestInterpreterReadsRowsOfEveryDepth(t *testing.T) {
+	var nested any = 1
+	for range attributes.MaxDepth - 1 {
+		nested = map[string]any{"a": nested}
+	}
+	checkOutcomes(t, nil, map[string]any{"exif": map[string]any{"iso": 200}, "deep": nested, "x.y.z": nested}, map[string]outcome{
+		`int(attributes.exif.iso) == 200`:              outcomeTrue,
+		`size([[attributes.deep], [attributes]]) == 2`: outcomeTrue,
+		`size(attributes.x.y.z) == 1`:                  outcomeTrue,
+	})
+}
+
+func TestNestedLoopsOverSumsCompileQuickly(t *testing.T) {
+	expression := "v60 * 2 > 1"
+	for depth := 60; depth > 0; depth-- {
+		expression = fmt.Sprintf("(v%d + v%[1]d).all(v%d, %s)", depth-1, depth, expression)
+	}
+	_, err := Compile("attributes.l.all(v0, " + expression + ")")
+	require.ErrorContains(t, err, "write 2.0 for 2")
 }

@@ -31,6 +31,8 @@ var getEnvironment = sync.OnceValues(func() (*cel.Env, error) {
 			cel.BinaryBinding(func(value, _ ref.Val) ref.Val { return value }))),
 		cel.Function(iterableFunction, cel.Overload(iterableFunction, []*cel.Type{cel.TypeParamType("T")}, cel.TypeParamType("T"),
 			cel.UnaryBinding(requireIterable))),
+		cel.Function(eraseTypeFunction, cel.Overload(eraseTypeFunction, []*cel.Type{cel.DynType}, cel.DynType,
+			cel.UnaryBinding(func(value ref.Val) ref.Val { return value }))),
 		cel.CrossTypeNumericComparisons(true),
 		cel.ASTValidators(cel.ValidateDurationLiterals()),
 	)
@@ -72,14 +74,29 @@ func compileProgram(parsed parsedExpression, declaresNew bool) (*program, error)
 	if err != nil {
 		return nil, err
 	}
+	eraseTypes(parsed.tree, isMapSubscript)
 	checked, err := checkTypes(environment, parsed)
+	if err == nil && concatenatesDynamicList(checked.NativeRep()) {
+		eraseTypes(parsed.tree, func(call ast.Expr) bool { return isListConcatenation(call, checked.NativeRep()) })
+		checked, err = checkTypes(environment, parsed)
+	}
 	if err != nil {
 		return nil, err
+	}
+	if len(ast.MatchDescendants(ast.NavigateAST(checked.NativeRep()), storedValues{}.isIntegerArithmeticOnAttribute)) > 0 {
+		return nil, errors.New("arithmetic on an attribute and an integer fails for every value up to 2^53, because those are doubles in arithmetic; " +
+			"write 2.0 for 2, or convert with int(attributes.name)")
 	}
 	replacer := operatorReplacer{checked: checked.NativeRep(), constantSets: constantSets, patterns: patterns}
 	compiled := &program{declaresNew: declaresNew, readsKey: readsVariable(parsed.tree, keyVariable), readsNew: readsVariable(parsed.tree, newVariable)}
 	compiled.interpreter, err = environment.Program(checked, append(buildLimitOptions(patterns), cel.CustomDecoratorV2(replacer.replaceOperator))...)
 	return compiled, err
+}
+
+func concatenatesDynamicList(checked *ast.AST) bool {
+	return len(ast.MatchDescendants(ast.NavigateAST(checked), func(call ast.NavigableExpr) bool {
+		return isListConcatenation(call, checked) && slices.ContainsFunc(call.Children(), func(operand ast.NavigableExpr) bool { return operand.Type().Kind() == types.DynKind })
+	})) > 0
 }
 
 func readsVariable(tree *ast.AST, name string) bool {
@@ -99,43 +116,53 @@ func checkTypes(environment *cel.Env, parsed parsedExpression) (*cel.Ast, error)
 	if kind := checked.OutputType().Kind(); kind != types.BoolKind && kind != types.DynKind {
 		return nil, fmt.Errorf("result type is %s, expected bool", checked.OutputType())
 	}
-	if len(ast.MatchDescendants(ast.NavigateAST(checked.NativeRep()), isIntegerArithmeticOnAttribute)) > 0 {
-		return nil, errors.New("arithmetic on an attribute and an integer fails for every value up to 2^53, because those are doubles in arithmetic; " +
-			"write 2.0 for 2, or convert with int(attributes.name)")
-	}
 	return checked, nil
 }
 
 var arithmeticOperators = []string{operators.Add, operators.Subtract, operators.Multiply, operators.Divide, operators.Modulo, operators.Negate}
 
-func isIntegerArithmeticOnAttribute(expression ast.NavigableExpr) bool {
+// storedValues caches the results of isStoredOrNewAttribute by expression ID, because many variables can lead to one range of a loop.
+type storedValues map[int64]bool
+
+func (s storedValues) isIntegerArithmeticOnAttribute(expression ast.NavigableExpr) bool {
 	return slices.Contains(arithmeticOperators, expression.AsCall().FunctionName()) &&
 		slices.ContainsFunc(expression.Children(), func(operand ast.NavigableExpr) bool { return operand.Type().Kind() == types.IntKind }) &&
-		slices.ContainsFunc(expression.Children(), isStoredOrNewAttribute)
+		slices.ContainsFunc(expression.Children(), s.isStoredOrNewAttribute)
 }
 
-// isStoredOrNewAttribute also recognizes a member of an attribute, and arithmetic on attributes alone.
-func isStoredOrNewAttribute(expression ast.NavigableExpr) bool {
-	switch function := expression.AsCall().FunctionName(); {
-	case expression.Kind() == ast.SelectKind || function == operators.Index || function == nestPathFunction || function == iterableFunction:
-		return isStoredOrNewAttribute(expression.Children()[0])
-	case slices.Contains(arithmeticOperators, function):
-		return !slices.ContainsFunc(expression.Children(), func(operand ast.NavigableExpr) bool { return !isStoredOrNewAttribute(operand) })
-	case expression.Kind() != ast.IdentKind:
-		return false
+// isStoredOrNewAttribute also recognizes a member of an attribute, a list that includes its elements, and arithmetic on attributes alone.
+func (s storedValues) isStoredOrNewAttribute(expression ast.NavigableExpr) (isStored bool) {
+	if isStored, isKnown := s[expression.ID()]; isKnown {
+		return isStored
 	}
-	for parent, exists := expression.Parent(); exists; parent, exists = parent.Parent() {
-		if loop := parent.AsComprehension(); parent.Kind() == ast.ComprehensionKind && loop.IterVar() == expression.AsIdent() {
-			container := loop.IterRange().AsCall()
-			return container.FunctionName() == iterableFunction && isAttributePath(container.Args()[0])
+	switch function := expression.AsCall().FunctionName(); {
+	case expression.Kind() == ast.SelectKind || slices.Contains([]string{operators.Index, nestPathFunction, iterableFunction, eraseTypeFunction}, function):
+		isStored = s.isStoredOrNewAttribute(expression.Children()[0])
+	case function == operators.Add && expression.Type().Kind() == types.ListKind:
+		isStored = slices.ContainsFunc(expression.Children(), s.isStoredOrNewAttribute)
+	case slices.Contains(arithmeticOperators, function):
+		isStored = !slices.ContainsFunc(expression.Children(), func(operand ast.NavigableExpr) bool { return !s.isStoredOrNewAttribute(operand) })
+	case expression.Kind() == ast.IdentKind:
+		if container := findLoopRange(expression); container != nil {
+			isStored = s.isStoredOrNewAttribute(container)
+		} else {
+			isStored = getVariableName(expression) == attributesVariable || getVariableName(expression) == newVariable
 		}
 	}
-	return isAttributePath(expression)
+	s[expression.ID()] = isStored
+	return isStored
 }
 
-func isAttributePath(expression ast.Expr) bool {
-	root, _ := splitPath(expression)
-	return getVariableName(root) == attributesVariable || getVariableName(root) == newVariable || root.AsCall().FunctionName() == nestPathFunction
+// findLoopRange returns the container whose members variable takes, or nil if variable is global.
+func findLoopRange(variable ast.NavigableExpr) ast.NavigableExpr {
+	child := variable
+	for parent, exists := child.Parent(); exists; parent, exists = child.Parent() {
+		if loop := parent.AsComprehension(); parent.Kind() == ast.ComprehensionKind && loop.IterVar() == variable.AsIdent() && loop.IterRange().ID() != child.ID() {
+			return parent.Children()[0]
+		}
+		child = parent
+	}
+	return nil
 }
 
 func requireIterable(value ref.Val) ref.Val {

@@ -9,6 +9,7 @@ import (
 	"cel.dev/cel-go/common/operators"
 	"cel.dev/cel-go/common/overloads"
 	"cel.dev/cel-go/common/types"
+	"cel.dev/cel-go/parser"
 )
 
 // An expression cannot contain these function names.
@@ -20,6 +21,8 @@ const (
 	chargeFunction = "@charge"
 	// iterableFunction is requireIterable.
 	iterableFunction = "@iterable"
+	// eraseTypeFunction is dyn() without a cost.
+	eraseTypeFunction = "@erase_type"
 )
 
 // maxFreeLiteralCount is the number of literals that the cost of a loop iteration already covers.
@@ -39,6 +42,40 @@ func rewriteTree(tree *ast.AST) (constantSets map[int64]*constantSet, err error)
 	ast.PostOrderVisit(tree.Expr(), ast.NewExprVisitor(r.rewriteNode))
 	ast.PreOrderVisit(tree.Expr(), ast.NewExprVisitor(r.rewritePath))
 	return r.constantSets, r.err
+}
+
+// eraseTypes puts each call that isAffected selects inside eraseTypeFunction. From a dyn operand, cel-go's checker can infer a type that
+// the stored value lacks, and then selects overloads that fail on it.
+func eraseTypes(tree *ast.AST, isAffected func(call ast.Expr) bool) {
+	r := treeRewriter{ExprFactory: ast.NewExprFactory(), lastID: ast.MaxID(tree)}
+	ast.PostOrderVisit(tree.Expr(), ast.NewExprVisitor(func(expression ast.Expr) {
+		if expression.Kind() == ast.CallKind && isAffected(expression) {
+			r.wrapInCall(expression, eraseTypeFunction)
+		}
+	}))
+}
+
+// isMapSubscript reports whether call can only index a map. On a dyn operand, its type would be that of the first overload that takes it.
+func isMapSubscript(call ast.Expr) bool {
+	if call.AsCall().FunctionName() != operators.Index {
+		return false
+	}
+	container, subscript := call.AsCall().Args()[0], call.AsCall().Args()[1]
+	_, isListIndex := subscript.AsLiteral().(types.Int)
+	return !isListIndex && !isLiteralContainer(container) && getVariableName(container) != attributesVariable
+}
+
+// isListConcatenation excludes the steps of loops. With a dyn operand, call would have the element type of the other.
+func isListConcatenation(call ast.Expr, checked *ast.AST) bool {
+	return call.AsCall().FunctionName() == operators.Add && checked.GetType(call.ID()).Kind() == types.ListKind &&
+		call.AsCall().Args()[0].AsIdent() != parser.HiddenAccumulatorName
+}
+
+// wrapInCall replaces expression with function(expression).
+func (r *treeRewriter) wrapInCall(expression ast.Expr, function string) {
+	original := r.NewUnspecifiedExpr(r.allocateID())
+	original.SetKindCase(expression)
+	expression.SetKindCase(r.NewCall(expression.ID(), function, original))
 }
 
 func (r *treeRewriter) allocateID() int64 {
@@ -77,9 +114,7 @@ func (r *treeRewriter) rewriteNode(expression ast.Expr) {
 // guardLoopRange makes a loop over the empty string an error, as over any other string. cel-go takes it for an empty list.
 func (r *treeRewriter) guardLoopRange(container ast.Expr) {
 	if !isLiteralContainer(container) && container.Kind() != ast.ComprehensionKind {
-		original := r.NewUnspecifiedExpr(r.allocateID())
-		original.SetKindCase(container)
-		container.SetKindCase(r.NewCall(container.ID(), iterableFunction, original))
+		r.wrapInCall(container, iterableFunction)
 	}
 }
 

@@ -110,7 +110,7 @@ func (v typedValue) isTimeText() bool {
 func (v typedValue) isTimeLiteral() bool { return v.literal != nil && getConstant(v.literal).isTime }
 
 func (v typedValue) isAlwaysTime() bool {
-	return !v.mayBeOtherText && (v.isTimeText() || v.isTimeLiteral())
+	return !v.mayBeOtherText && (v.isTimeText() || v.isTimeLiteral() || v.kind == types.TimestampKind)
 }
 
 // isUncheckedText reports whether v is a string that the expression supplies and that is not known to be a time.
@@ -154,6 +154,10 @@ func joinTypes(left, right typedValue) typedValue {
 		return typedValue{}
 	case left.kind == types.ListKind:
 		return newComputedList(left.getMember(), right.getMember())
+	case left.kind == types.TimestampKind && right.kind != types.TimestampKind:
+		return joinWithTimestamp(right)
+	case right.kind == types.TimestampKind && left.kind != types.TimestampKind:
+		return joinWithTimestamp(left)
 	case left.kind != right.kind:
 		return typedValue{valueType: left.getComparisonClass()}
 	case left.valueType == attributeschema.Object:
@@ -163,4 +167,12 @@ func joinTypes(left, right typedValue) typedValue {
 	default:
 		return left
 	}
+}
+
+// joinWithTimestamp returns a value that can be text or a computed timestamp. It needs the checks and conversions of text.
+func joinWithTimestamp(text typedValue) typedValue {
+	if !text.isTimeText() {
+		text.kind = types.UnspecifiedKind
+	}
+	return text
 }
