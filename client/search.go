@@ -25,6 +25,9 @@ type Query struct {
 	TargetRecall float64
 	// Offset is the number of hits to skip. Offset + TopK is at most 16,384.
 	Offset int
+	// PageToken is the NextPageToken of the previous page, which must have ended at Offset. The skipped hits are then exactly
+	// those that the earlier pages returned, even if the rows, the index or the placement have changed since.
+	PageToken string
 	// GroupBy is an attribute, such as "shoot" or "camera.make". Of the rows with one value, only the nearest GroupSize
 	// are hits; zero selects 1. A row without a string, number or boolean there belongs to no group, and is not limited.
 	GroupBy   string
@@ -49,6 +52,8 @@ type SearchResult struct {
 	Position string `json:"position"`
 	// Exact is false if the index was used, so that Hits may omit a neighbor.
 	Exact bool `json:"exact"`
+	// NextPageToken is the Query.PageToken for the next page. It does not tell whether more hits exist.
+	NextPageToken string `json:"next_page_token"`
 }
 
 // Search returns the nearest neighbors of the query. They are exact unless the collection has an index.
@@ -95,7 +100,7 @@ func (q Query) encode() *veclogv1.SearchRequest {
 	return &veclogv1.SearchRequest{
 		Vector: q.Vector, Key: q.Key, TopK: encodeOptionalCount(q.TopK), Filter: q.Filter, MaxDistance: q.MaxDistance,
 		Exact: q.Exact, TargetRecall: encodeTargetRecall(q.TargetRecall),
-		Offset: uint32(q.Offset), GroupBy: q.GroupBy, GroupSize: encodeOptionalCount(q.GroupSize), IncludeVector: q.IncludeVector,
+		Offset: uint32(q.Offset), PageToken: q.PageToken, GroupBy: q.GroupBy, GroupSize: encodeOptionalCount(q.GroupSize), IncludeVector: q.IncludeVector,
 		OutputAttributes: q.OutputAttributes, OmitAttributes: q.OutputAttributes != nil && len(q.OutputAttributes) == 0,
 	}
 }
@@ -104,5 +109,5 @@ func decodeSearchResult(response *veclogv1.SearchResponse) SearchResult {
 	hits := convertSlice(response.Hits, func(hit *veclogv1.Hit) Hit {
 		return Hit{Key: hit.Key, Distance: hit.Distance, Attributes: attributes.ToMap(attributes.FromMessage(hit)), Vector: decodeVector(hit)}
 	})
-	return SearchResult{Hits: hits, Position: response.Position, Exact: response.Exact}
+	return SearchResult{Hits: hits, Position: response.Position, Exact: response.Exact, NextPageToken: response.NextPageToken}
 }

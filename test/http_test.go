@@ -62,6 +62,7 @@ func (a httpAPI) requireResult(path, body, expected string) (position string) {
 	require.NotEmpty(a.t, position)
 	require.Equal(a.t, url.QueryEscape(position), position)
 	delete(fields, "position")
+	delete(fields, "next_page_token")
 	require.JSONEq(a.t, expected, encodeJSON(a.t, fields), "%s %s", path, body)
 	return position
 }

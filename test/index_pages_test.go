@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"os"
 	"reflect"
+	"slices"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -134,17 +135,41 @@ func TestPagesOfIdenticalVectorsAreTheSameWhicheverNodesAnswer(t *testing.T) {
 	}
 }
 
-// expectRepeatedHits reads the first page of each query before change, and the second after it.
-func expectRepeatedHits(t *testing.T, queryNodeCount int, change func(*syntheticCollection)) {
+// checkPagesAcrossChange reads the first page of each query before change, and the second after it.
+func checkPagesAcrossChange(t *testing.T, queryNodeCount int, change func(*syntheticCollection)) {
 	c := startSyntheticCollection(t, buildIndexConfig(queryNodeCount), client.Collection{})
 	c.writeRows(0, trainingRowCount+1000, c.generator.FillRow)
 	c.waitForNewCodebook(nil)
-	const queryCount = 150
-	query := client.Query{TargetRecall: 0.5}
-	before := c.readPages(query, queryCount, 2)
+	const queryCount, topK = 150, 20
+	before := c.readPages(client.Query{TargetRecall: 0.5}, queryCount, 2)
 	requireNoRepeatedHit(t, before)
+	queries, firstPages := make([]client.Query, queryCount), make([]client.SearchResult, queryCount)
+	for index := range queries {
+		if queries[index] = (client.Query{Vector: buildVector(c.generator.FillQuery, uint64(index)), TopK: topK, TargetRecall: 0.5}); index%3 == 2 {
+			queries[index].GroupBy = "group"
+		}
+		firstPages[index] = c.runSearch(queries[index])
+	}
 	change(c)
-	after := c.readPages(query, queryCount, 2)
+	for index, query := range queries {
+		query.Offset, query.PageToken = topK, firstPages[index].NextPageToken
+		hits := slices.Concat(firstPages[index].Hits, c.runSearch(query).Hits)
+		query.Offset, query.PageToken, query.TopK = 0, "", 2*topK
+		require.Equal(t, hits, selectPage(hits, query), "a group exceeds its size")
+		distinctKeys := map[string]bool{}
+		for _, hit := range hits {
+			distinctKeys[hit.Key] = true
+		}
+		require.Len(t, distinctKeys, 2*topK, "query %d repeats a hit", index)
+		if query.GroupBy == "" {
+			for _, hit := range c.runSearch(query).Hits[:topK] {
+				require.True(t, distinctKeys[hit.Key], "query %d skips key %s", index, hit.Key)
+			}
+		}
+	}
+
+	// Without a token, the request for the second page does not tell which first page its caller has (journal/pages-across-index-changes.md).
+	after := c.readPages(client.Query{TargetRecall: 0.5}, queryCount, 2)
 	for queryIndex := range after {
 		after[queryIndex][0] = before[queryIndex][0]
 	}
@@ -152,7 +177,7 @@ func expectRepeatedHits(t *testing.T, queryNodeCount int, change func(*synthetic
 }
 
 func TestPagesRepeatNoHitAcrossAMoveOfShards(t *testing.T) {
-	expectRepeatedHits(t, 3, func(c *syntheticCollection) {
+	checkPagesAcrossChange(t, 3, func(c *syntheticCollection) {
 		output, err := c.cluster.RunCommand("drain", c.cluster.SelectNodes("query")[0].Name)
 		require.NoError(t, err, output)
 		c.WaitUntilIndexReady()
@@ -160,7 +185,7 @@ func TestPagesRepeatNoHitAcrossAMoveOfShards(t *testing.T) {
 }
 
 func TestPagesRepeatNoHitAcrossALossOfLists(t *testing.T) {
-	expectRepeatedHits(t, 1, func(c *syntheticCollection) {
+	checkPagesAcrossChange(t, 1, func(c *syntheticCollection) {
 		c.cluster.PauseNodes("flush")
 		for _, path := range c.listIndexKeys() {
 			require.NoError(t, os.RemoveAll(path))
@@ -171,7 +196,7 @@ func TestPagesRepeatNoHitAcrossALossOfLists(t *testing.T) {
 }
 
 func TestPagesRepeatNoHitAcrossACalibration(t *testing.T) {
-	expectRepeatedHits(t, 1, func(c *syntheticCollection) {
+	checkPagesAcrossChange(t, 1, func(c *syntheticCollection) {
 		before := c.readPages(client.Query{TargetRecall: 0.5}, 30, 1)
 		store, _ := c.cluster.OpenMetadata()
 		require.NoError(t, store.UpdateIndex(t.Context(), c.id, func(index *metapb.Index) bool {

@@ -4005,6 +4005,9 @@ type SearchRequest struct {
 	TargetRecall *float64 `protobuf:"fixed64,10,opt,name=target_recall,json=targetRecall,proto3,oneof" json:"target_recall,omitempty"`
 	// Skips this many hits. offset + top_k is at most 16,384.
 	Offset uint32 `protobuf:"varint,11,opt,name=offset,proto3" json:"offset,omitempty"`
+	// The next_page_token of the previous page, which must have ended at offset. The skipped hits are then exactly those that
+	// the earlier pages returned. Without it, they are found again, and can differ after a change of the rows, the index or the placement.
+	PageToken string `protobuf:"bytes,18,opt,name=page_token,json=pageToken,proto3" json:"page_token,omitempty"`
 	// An attribute, such as "shoot" or "camera.make". Of the rows with one value, only the nearest group_size are hits.
 	// A row without a string, number or boolean there belongs to no group, and is not limited.
 	GroupBy string `protobuf:"bytes,12,opt,name=group_by,json=groupBy,proto3" json:"group_by,omitempty"`
@@ -4127,6 +4130,13 @@ func (x *SearchRequest) GetOffset() uint32 {
 		return x.Offset
 	}
 	return 0
+}
+
+func (x *SearchRequest) GetPageToken() string {
+	if x != nil {
+		return x.PageToken
+	}
+	return ""
 }
 
 func (x *SearchRequest) GetGroupBy() string {
@@ -4272,7 +4282,9 @@ type SearchResponse struct {
 	Hits     []*Hit `protobuf:"bytes,1,rep,name=hits,proto3" json:"hits,omitempty"`
 	Position string `protobuf:"bytes,2,opt,name=position,proto3" json:"position,omitempty"`
 	// False if the index was used, so that hits may omit a neighbor.
-	Exact         bool `protobuf:"varint,3,opt,name=exact,proto3" json:"exact,omitempty"`
+	Exact bool `protobuf:"varint,3,opt,name=exact,proto3" json:"exact,omitempty"`
+	// The page_token for the next page. It is empty below feature version 4, and does not tell whether more hits exist.
+	NextPageToken string `protobuf:"bytes,4,opt,name=next_page_token,json=nextPageToken,proto3" json:"next_page_token,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -4326,6 +4338,13 @@ func (x *SearchResponse) GetExact() bool {
 		return x.Exact
 	}
 	return false
+}
+
+func (x *SearchResponse) GetNextPageToken() string {
+	if x != nil {
+		return x.NextPageToken
+	}
+	return ""
 }
 
 type BatchSearchRequest struct {
@@ -7246,7 +7265,7 @@ const file_api_veclogv1_veclog_proto_rawDesc = "" +
 	"\bresponse\x18\x02 \x01(\v2\x18.veclog.v1.WriteResponseR\bresponse\x12\x12\n" +
 	"\x04code\x18\x03 \x01(\rR\x04code\x12,\n" +
 	"\x05error\x18\x04 \x01(\v2\x16.veclog.v1.ErrorDetailR\x05error\x12$\n" +
-	"\x0eretry_delay_ms\x18\x05 \x01(\rR\fretryDelayMs\"\xe4\x04\n" +
+	"\x0eretry_delay_ms\x18\x05 \x01(\rR\fretryDelayMs\"\x83\x05\n" +
 	"\rSearchRequest\x12\x1e\n" +
 	"\n" +
 	"collection\x18\x01 \x01(\tR\n" +
@@ -7261,7 +7280,9 @@ const file_api_veclogv1_veclog_proto_rawDesc = "" +
 	"\x05exact\x18\t \x01(\bR\x05exact\x12(\n" +
 	"\rtarget_recall\x18\n" +
 	" \x01(\x01H\x02R\ftargetRecall\x88\x01\x01\x12\x16\n" +
-	"\x06offset\x18\v \x01(\rR\x06offset\x12\x19\n" +
+	"\x06offset\x18\v \x01(\rR\x06offset\x12\x1d\n" +
+	"\n" +
+	"page_token\x18\x12 \x01(\tR\tpageToken\x12\x19\n" +
 	"\bgroup_by\x18\f \x01(\tR\agroupBy\x12\"\n" +
 	"\n" +
 	"group_size\x18\r \x01(\rH\x03R\tgroupSize\x88\x01\x01\x12%\n" +
@@ -7283,11 +7304,12 @@ const file_api_veclogv1_veclog_proto_rawDesc = "" +
 	"\x0eexact_integers\x18\x04 \x01(\v2\x17.google.protobuf.StructR\rexactIntegers\x12\x16\n" +
 	"\x06vector\x18\x05 \x03(\x02R\x06vector\x12%\n" +
 	"\x0efloat16_vector\x18\x06 \x01(\fR\rfloat16Vector\x12'\n" +
-	"\x0fbfloat16_vector\x18\a \x01(\fR\x0ebfloat16Vector\"f\n" +
+	"\x0fbfloat16_vector\x18\a \x01(\fR\x0ebfloat16Vector\"\x8e\x01\n" +
 	"\x0eSearchResponse\x12\"\n" +
 	"\x04hits\x18\x01 \x03(\v2\x0e.veclog.v1.HitR\x04hits\x12\x1a\n" +
 	"\bposition\x18\x02 \x01(\tR\bposition\x12\x14\n" +
-	"\x05exact\x18\x03 \x01(\bR\x05exact\"\xcb\x01\n" +
+	"\x05exact\x18\x03 \x01(\bR\x05exact\x12&\n" +
+	"\x0fnext_page_token\x18\x04 \x01(\tR\rnextPageToken\"\xcb\x01\n" +
 	"\x12BatchSearchRequest\x12\x1e\n" +
 	"\n" +
 	"collection\x18\x01 \x01(\tR\n" +

@@ -31,6 +31,7 @@ func newSearchCommand() *cobra.Command {
 	flags.BoolVar(&query.Exact, "exact", false, "bypass the collection's index")
 	flags.Var((*recallFlag)(&query.TargetRecall), "target-recall", "target recall of this search, above 0 and at most 1 (default: the index's)")
 	flags.IntVar(&query.Offset, "offset", 0, "number of hits to skip")
+	flags.StringVar(&query.PageToken, "page-token", "", "with --offset, skip exactly the hits of the earlier pages: the next_page_token in the previous page's JSON")
 	flags.StringVar(&query.GroupBy, "group-by", "", "return only the nearest rows of each value of this `attribute`")
 	flags.IntVar(&query.GroupSize, "group-size", 0, "maximum number of hits of each group (default 1)")
 	flags.BoolVar(&query.IncludeVector, "include-vector", false, "also print the vectors")
@@ -163,7 +164,7 @@ func parseQuery(line []byte) (client.Query, error) {
 	}
 	return client.Query{
 		Vector: request.Vector, Key: request.Key, TopK: int(request.GetTopK()), Filter: request.Filter, MaxDistance: request.MaxDistance,
-		Exact: request.Exact, TargetRecall: request.GetTargetRecall(), Offset: int(request.Offset), GroupBy: request.GroupBy,
+		Exact: request.Exact, TargetRecall: request.GetTargetRecall(), Offset: int(request.Offset), PageToken: request.PageToken, GroupBy: request.GroupBy,
 		GroupSize: int(request.GetGroupSize()), IncludeVector: request.IncludeVector, OutputAttributes: request.OutputAttributes,
 	}, nil
 }

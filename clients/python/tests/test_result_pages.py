@@ -21,6 +21,12 @@ def test_result_options_apply_to_searches_and_batches(client: veclog.Client, vec
     assert client.search(name, key="a", top_k=1, output_attributes=[]).attributes == [{}]
     assert client.search(name, key="a").vectors is None
 
+    # A nearer row would push "d" onto the second page.
+    first_page = client.search(name, [2.9, 1], top_k=1)
+    client.insert(name, ["e"], [[2.9, 1]])
+    assert client.search(name, [2.9, 1], top_k=1, offset=1, page_token=first_page.next_page_token).keys == ["e"]
+    client.delete(name, ["e"])
+
     assert [result.keys for result in client.batch_search(name, vectors, top_k=1)] == [["a"], ["b"], ["c"], ["d"]]
     searches: list[veclog.Search] = [{"key": "a", "group_size": 2}, {"vector": [0, 0]}, {"key": "d", "top_k": 1}]
     results = client.batch_search(name, searches, top_k=2, group_by="shoot", output_attributes=iter(["shoot"]))

@@ -85,8 +85,12 @@ func (r *reader) attemptSearch(ctx context.Context, plan *fanout.Plan, request *
 		return nil, "", err
 	}
 	offset, topK, vectorSize := int(request.Offset), int(cmp.Or(request.GetTopK(), defaultTopK)), 0
-	depths := []int{offset + topK}
-	if offset > 0 && r.usesIndex(plan, request.Exact) && r.Catalog.GetState().FeatureVersion >= feature.Version3 {
+	earlierPages, err := decodePageToken(request)
+	if err != nil {
+		return nil, "", err
+	}
+	depths, featureVersion := []int{offset + topK}, r.Catalog.GetState().FeatureVersion
+	if offset > 0 && request.PageToken == "" && r.usesIndex(plan, request.Exact) && featureVersion >= feature.Version3 {
 		depths = listStageDepths(offset, topK)
 	}
 	if request.IncludeVector {
@@ -118,8 +122,18 @@ func (r *reader) attemptSearch(ctx context.Context, plan *fanout.Plan, request *
 	if r.usesIndex(plan, request.Exact) {
 		r.RecallMeter.RecordSearch(plan.Schema.Id, query, best.buildAnswer(offset+topK))
 	}
-	hits := encode.ConvertHits(ctx, selectPage(best.ranking, offset, topK), plan.Space.Type)
-	response, err := reservation.HoldRows(encode.NewRows(&veclogv1.SearchResponse{Position: best.position, Exact: !best.isApproximate}, "hits", hits))
+	var page []*querypb.Hit
+	if request.PageToken == "" {
+		earlierPages, page = earlierPages.appendHits(best.ranking[:min(offset, len(best.ranking))], offset), selectPage(best.ranking, offset, topK)
+	} else {
+		page = earlierPages.selectUnreturnedHits(best.ranking, topK, int(query.GroupSize))
+	}
+	envelope := &veclogv1.SearchResponse{Position: best.position, Exact: !best.isApproximate}
+	// An older gateway would refuse the token.
+	if featureVersion >= feature.Version4 {
+		envelope.NextPageToken = earlierPages.appendHits(page, offset+topK).encode()
+	}
+	response, err := reservation.HoldRows(encode.NewRows(envelope, "hits", encode.ConvertHits(ctx, page, plan.Space.Type)))
 	return response, best.position, err
 }
 
@@ -133,7 +147,8 @@ func (r *reader) validateSearch(ctx context.Context, plan *fanout.Plan, request 
 	case math.IsNaN(maxDistance) || math.IsInf(maxDistance, 0):
 		return apierror.NewInvalid("max_distance: value is %v, expected a finite number", maxDistance)
 	}
-	return cmp.Or(validateQueryVector(plan, request), bindFilter(ctx, r.Cluster, &request.Filter, plan.Attributes), validateTargetRecall(request.TargetRecall),
+	_, tokenErr := decodePageToken(request)
+	return cmp.Or(tokenErr, validateQueryVector(plan, request), bindFilter(ctx, r.Cluster, &request.Filter, plan.Attributes), validateTargetRecall(request.TargetRecall),
 		validateGrouping(request, plan.Attributes), validateOutputAttributes(request, plan.Attributes))
 }
 

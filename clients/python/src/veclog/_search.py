@@ -25,6 +25,8 @@ class SearchOptions(TypedDict, total=False):
         exact: Bypass the collection's index.
         target_recall: Override that of the index.
         offset: Skip this many hits. offset + top_k is at most 16,384.
+        page_token: The next_page_token of the previous page, which must have ended at offset. The skipped hits are then
+            exactly those that the earlier pages returned, even if the rows, the index or the placement have changed.
         group_by: An attribute, such as "shoot" or "camera.make". Of the rows with one value, only the nearest
             group_size are hits. A row without a string, number or boolean there is not limited.
         group_size: Default 1.
@@ -39,6 +41,7 @@ class SearchOptions(TypedDict, total=False):
     exact: bool
     target_recall: float | None
     offset: int
+    page_token: str | None
     group_by: str | None
     group_size: int | None
     include_vector: bool
@@ -92,4 +95,5 @@ def decode_search_result(response: api.SearchResponse, include_vector: bool) -> 
         position=response.position,
         exact=response.exact,
         vectors=extract_vectors(hits) if include_vector else None,
+        next_page_token=response.next_page_token,
     )

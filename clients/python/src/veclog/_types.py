@@ -113,6 +113,8 @@ class SearchResult:
     exact: bool = True
     # With include_vector, one row for each of `keys`.
     vectors: NDArray[np.float32] | None = None
+    # The page_token for the next page. It does not tell whether more hits exist.
+    next_page_token: str = ""
 
     def __len__(self) -> int:
         return len(self.keys)

@@ -656,7 +656,7 @@ class StreamedResult(_message.Message):
     def __init__(self, id: _Optional[int] = ..., response: _Optional[_Union[WriteResponse, _Mapping]] = ..., code: _Optional[int] = ..., error: _Optional[_Union[ErrorDetail, _Mapping]] = ..., retry_delay_ms: _Optional[int] = ...) -> None: ...
 
 class SearchRequest(_message.Message):
-    __slots__ = ("collection", "vector", "key", "top_k", "filter", "max_distance", "positions", "consistency", "exact", "target_recall", "offset", "group_by", "group_size", "include_vector", "output_attributes", "omit_attributes", "expected_id")
+    __slots__ = ("collection", "vector", "key", "top_k", "filter", "max_distance", "positions", "consistency", "exact", "target_recall", "offset", "page_token", "group_by", "group_size", "include_vector", "output_attributes", "omit_attributes", "expected_id")
     COLLECTION_FIELD_NUMBER: _ClassVar[int]
     VECTOR_FIELD_NUMBER: _ClassVar[int]
     KEY_FIELD_NUMBER: _ClassVar[int]
@@ -668,6 +668,7 @@ class SearchRequest(_message.Message):
     EXACT_FIELD_NUMBER: _ClassVar[int]
     TARGET_RECALL_FIELD_NUMBER: _ClassVar[int]
     OFFSET_FIELD_NUMBER: _ClassVar[int]
+    PAGE_TOKEN_FIELD_NUMBER: _ClassVar[int]
     GROUP_BY_FIELD_NUMBER: _ClassVar[int]
     GROUP_SIZE_FIELD_NUMBER: _ClassVar[int]
     INCLUDE_VECTOR_FIELD_NUMBER: _ClassVar[int]
@@ -685,13 +686,14 @@ class SearchRequest(_message.Message):
     exact: bool
     target_recall: float
     offset: int
+    page_token: str
     group_by: str
     group_size: int
     include_vector: bool
     output_attributes: _containers.RepeatedScalarFieldContainer[str]
     omit_attributes: bool
     expected_id: str
-    def __init__(self, collection: _Optional[str] = ..., vector: _Optional[_Iterable[float]] = ..., key: _Optional[str] = ..., top_k: _Optional[int] = ..., filter: _Optional[str] = ..., max_distance: _Optional[float] = ..., positions: _Optional[_Iterable[str]] = ..., consistency: _Optional[str] = ..., exact: bool = ..., target_recall: _Optional[float] = ..., offset: _Optional[int] = ..., group_by: _Optional[str] = ..., group_size: _Optional[int] = ..., include_vector: bool = ..., output_attributes: _Optional[_Iterable[str]] = ..., omit_attributes: bool = ..., expected_id: _Optional[str] = ...) -> None: ...
+    def __init__(self, collection: _Optional[str] = ..., vector: _Optional[_Iterable[float]] = ..., key: _Optional[str] = ..., top_k: _Optional[int] = ..., filter: _Optional[str] = ..., max_distance: _Optional[float] = ..., positions: _Optional[_Iterable[str]] = ..., consistency: _Optional[str] = ..., exact: bool = ..., target_recall: _Optional[float] = ..., offset: _Optional[int] = ..., page_token: _Optional[str] = ..., group_by: _Optional[str] = ..., group_size: _Optional[int] = ..., include_vector: bool = ..., output_attributes: _Optional[_Iterable[str]] = ..., omit_attributes: bool = ..., expected_id: _Optional[str] = ...) -> None: ...
 
 class Hit(_message.Message):
     __slots__ = ("key", "distance", "attributes", "exact_integers", "vector", "float16_vector", "bfloat16_vector")
@@ -712,14 +714,16 @@ class Hit(_message.Message):
     def __init__(self, key: _Optional[str] = ..., distance: _Optional[float] = ..., attributes: _Optional[_Union[_struct_pb2.Struct, _Mapping]] = ..., exact_integers: _Optional[_Union[_struct_pb2.Struct, _Mapping]] = ..., vector: _Optional[_Iterable[float]] = ..., float16_vector: _Optional[bytes] = ..., bfloat16_vector: _Optional[bytes] = ...) -> None: ...
 
 class SearchResponse(_message.Message):
-    __slots__ = ("hits", "position", "exact")
+    __slots__ = ("hits", "position", "exact", "next_page_token")
     HITS_FIELD_NUMBER: _ClassVar[int]
     POSITION_FIELD_NUMBER: _ClassVar[int]
     EXACT_FIELD_NUMBER: _ClassVar[int]
+    NEXT_PAGE_TOKEN_FIELD_NUMBER: _ClassVar[int]
     hits: _containers.RepeatedCompositeFieldContainer[Hit]
     position: str
     exact: bool
-    def __init__(self, hits: _Optional[_Iterable[_Union[Hit, _Mapping]]] = ..., position: _Optional[str] = ..., exact: bool = ...) -> None: ...
+    next_page_token: str
+    def __init__(self, hits: _Optional[_Iterable[_Union[Hit, _Mapping]]] = ..., position: _Optional[str] = ..., exact: bool = ..., next_page_token: _Optional[str] = ...) -> None: ...
 
 class BatchSearchRequest(_message.Message):
     __slots__ = ("collection", "searches", "positions", "consistency", "expected_id")
