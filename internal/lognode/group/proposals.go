@@ -201,8 +201,8 @@ func (l *leader) answerRetry(s *shardLog, header *record.WriteHeader, rowCount i
 	switch {
 	case outcome == retrytable.Absent && header.Sequence != 0:
 		// A sequence fence below the recorded one is committed too. One of a closed producer is a Mismatch.
-		isFenced := !header.IsSequenceFence() && g.state.isWriteFenced(record.WriteID{Producer: header.Producer, Sequence: header.Sequence})
-		if parent := condition.GetParent(); isFenced || parent != nil && g.state.isWriteFenced(*parent) {
+		isFenced := !header.IsSequenceFence() && g.isWriteFenced(record.WriteID{Producer: header.Producer, Sequence: header.Sequence})
+		if parent := condition.GetParent(); isFenced || parent != nil && g.isWriteFenced(*parent) {
 			outcome = retrytable.Expired
 		}
 	case header.IsOptionalProducerClose() && !g.state.hasProducer(header.Producer):
@@ -222,12 +222,13 @@ func (l *leader) answerRetry(s *shardLog, header *record.WriteHeader, rowCount i
 		sender.stream.failWrites(sender.writeID, 1, failureExpired)
 	case retrytable.Duplicate:
 		g.host.metrics.DuplicateWrites.Inc()
+		isApplied := sender.position <= s.head
 		storedPosition := sender.position
 		if condition != nil {
 			describeDuplicate(s, &sender, rowCount+len(condition.SkippedKeyHashes))
 		}
 		if header.Sequence != 0 || g.state.isLogClosed() || g.host.Catalog.view.Load().featureVersion < feature.Version4 {
-			l.acknowledgeWhenApplied(sender, storedPosition <= s.head)
+			l.acknowledgeWhenApplied(sender, isApplied)
 		} else if refusal := g.host.admission.admitRenewal(decision); refusal != nil {
 			sender.stream.failWrites(sender.writeID, 1, refusal)
 		} else {
@@ -235,6 +236,11 @@ func (l *leader) answerRetry(s *shardLog, header *record.WriteHeader, rowCount i
 		}
 	}
 	return true
+}
+
+// isWriteFenced reports whether the group rejects a sequence. Its first shard holds the closes and the sequence fences of all its shards.
+func (g *Group) isWriteFenced(header record.WriteID) bool {
+	return g.state.isProducerClosed(header.Producer) || header.Sequence < g.state.shards[0].retries.GetLowestPendingSequence(header.Producer)
 }
 
 // acknowledgeWhenApplied answers now if isApplied is set, and otherwise once every queued write is applied.

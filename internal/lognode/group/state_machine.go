@@ -162,11 +162,6 @@ func (m *stateMachine) isProducerClosed(id record.ProducerID) bool {
 	return m.shards[0].retries.HasClaim(id)
 }
 
-// isWriteFenced reports whether the group rejects a sequence. Its first shard holds the closes and the sequence fences of all its shards.
-func (m *stateMachine) isWriteFenced(id record.WriteID) bool {
-	return m.isProducerClosed(id.Producer) || id.Sequence < m.shards[0].retries.GetLowestPendingSequence(id.Producer)
-}
-
 // isLogClosed is true on a leader from the proposal of the close on, so no write follows it in the log.
 func (m *stateMachine) isLogClosed() bool { return m.isProducerClosed(record.AllProducers) }
 
