@@ -44,13 +44,18 @@ func (s *s3Store) Delete(ctx context.Context, key string) error {
 }
 
 func (s *s3Store) deleteVersionedObject(ctx context.Context, key string) error {
-	err := s.deleteVersions(ctx, key)
-	if err != nil && !isPermanentS3Error(err) {
+	refusal := s.deleteVersions(ctx, key, func(minio.ObjectInfo) bool { return true })
+	if refusal != nil && !isPermanentS3Error(refusal) {
+		return refusal
+	}
+	s.reportVersionErasure(refusal)
+	if _, err := s.deleteCurrentVersion(ctx, key); err != nil || refusal != nil {
 		return err
 	}
-	s.reportVersionErasure(err)
-	_, err = s.deleteCurrentVersion(ctx, key)
-	return err
+	// A delayed attempt of the upload may have arrived before the marker. No listing returns the key again, so only this call can erase that version.
+	return NewRetryPolicy(CommandRetryTimeout, isPermanentS3Error).Run(ctx, func(ctx context.Context) error {
+		return s.deleteVersions(ctx, key, func(version minio.ObjectInfo) bool { return !version.IsDeleteMarker && !version.IsLatest })
+	})
 }
 
 // deleteCurrentVersion reports whether the bucket has stored a delete marker, and so has kept the object as a version.
@@ -96,11 +101,11 @@ func (s *s3Store) isBucketVersioned(ctx context.Context) (isVersioned bool, err 
 	return isVersioned, nil
 }
 
-func (s *s3Store) deleteVersions(ctx context.Context, key string) error {
+func (s *s3Store) deleteVersions(ctx context.Context, key string, isSelected func(minio.ObjectInfo) bool) error {
 	return s.client.sendRequest(ctx, 0, func(ctx context.Context, client *minio.Core) error {
 		for object := range client.ListObjectsIter(ctx, s.bucket, minio.ListObjectsOptions{Prefix: s.root + key, Recursive: true, WithVersions: true}) {
 			err := object.Err
-			if err == nil && object.Key == s.root+key {
+			if err == nil && object.Key == s.root+key && isSelected(object) {
 				err = client.RemoveObject(ctx, s.bucket, object.Key, minio.RemoveObjectOptions{VersionID: object.VersionID})
 			}
 			if err != nil {

@@ -3,12 +3,17 @@ package objectstore
 import (
 	"log/slog"
 	"net/http"
+	"net/http/httptest"
+	"net/http/httputil"
+	"net/url"
 	"strings"
 	"testing"
 
 	"github.com/minio/minio-go/v7"
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
+	"github.com/gunnarsen-visual/veclog/internal/base/knownbug"
 	"github.com/gunnarsen-visual/veclog/internal/storage/objectstore/s3test"
 )
 
@@ -104,4 +109,56 @@ func TestDeleteKeepsVersionsOfUserFiles(t *testing.T) {
 		}
 	}
 	require.Equal(t, []int64{3}, versionSizes)
+}
+
+// newVersionedStore also returns a function that lists the keys of the versions that hold data.
+func newVersionedStore(t *testing.T, storeURL string) (_ Store, _ *s3Store, listVersionKeys func() []string) {
+	store, err := OpenWithOptions(storeURL, Options{})
+	require.NoError(t, err)
+	backend := store.(*checkedStore).backend.(*s3Store)
+	client := backend.client.current.Load()
+	require.NoError(t, client.EnableVersioning(t.Context(), backend.bucket))
+	return store, backend, func() (keys []string) {
+		for object := range client.ListObjectsIter(t.Context(), backend.bucket, minio.ListObjectsOptions{Recursive: true, WithVersions: true}) {
+			require.NoError(t, object.Err)
+			if !object.IsDeleteMarker {
+				keys = append(keys, strings.TrimPrefix(object.Key, backend.root))
+			}
+		}
+		return keys
+	}
+}
+
+func TestDeleteErasesAnUploadThatArrivesBeforeItsMarker(t *testing.T) {
+	target, err := url.Parse(s3test.StartFaultyServer(t).URL)
+	require.NoError(t, err)
+	_, direct, listVersionKeys := newVersionedStore(t, target.String())
+	endpoint, err := url.Parse(target.Query().Get("endpoint"))
+	require.NoError(t, err)
+	forwarder := httputil.NewSingleHostReverseProxy(endpoint)
+	proxy := httptest.NewServer(http.HandlerFunc(func(response http.ResponseWriter, request *http.Request) {
+		if request.Method == http.MethodDelete && !request.URL.Query().Has("versionId") {
+			assert.NoError(t, CreateFromBytes(t.Context(), direct, "shard/a", []byte("row")))
+		}
+		forwarder.ServeHTTP(response, request)
+	}))
+	defer proxy.Close()
+	query := target.Query()
+	query.Set("endpoint", proxy.URL)
+	target.RawQuery = query.Encode()
+	store, _, _ := newVersionedStore(t, target.String())
+	require.NoError(t, CreateFromBytes(t.Context(), store, "shard/a", []byte("row")))
+	require.NoError(t, store.Delete(t.Context(), "shard/a"))
+	require.Empty(t, listVersionKeys())
+}
+
+// A second late request, or a crash of the deleting node, leaves a marker that no erasure follows.
+func TestVersionBehindALateMarkerIsErased(t *testing.T) {
+	store, backend, listVersionKeys := newVersionedStore(t, s3test.CreateFakeBucket(t))
+	require.NoError(t, CreateFromBytes(t.Context(), store, "shard/a", []byte("row")))
+	_, err := backend.deleteCurrentVersion(t.Context(), "shard/a")
+	require.NoError(t, err)
+	require.NoError(t, store.DeleteAll(t.Context(), "shard/"))
+	keys := listVersionKeys()
+	knownbug.ExpectFailure(t, func(t require.TestingT) { require.Empty(t, keys) })
 }
