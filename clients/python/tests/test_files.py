@@ -145,10 +145,15 @@ def test_bfloat16_vectors(cluster: Cluster, client: veclog.Client, collection: s
     np.testing.assert_array_equal(rows.vectors, np.vstack([VECTORS, VECTORS]))
 
 
+PERIODS = pyarrow.array(pandas.period_range("2024-01", periods=1, freq="M").array)
+
+
 @pytest.mark.parametrize(
     ("columns", "expected_text"),
     [
-        ({"month": pyarrow.array(pandas.period_range("2024-01", periods=1, freq="M").array)}, "pandas periods"),
+        ({"month": PERIODS}, "pandas periods"),
+        ({"shoot": pyarrow.StructArray.from_arrays([PERIODS], ["month"])}, "pandas periods"),
+        ({"months": pyarrow.ListArray.from_arrays([0, 1], PERIODS)}, "pandas periods"),
         ({"length": pyarrow.array([90_000_000_000], pyarrow.time64("us"))}, "time of day is 90000 s"),
         ({"sizes": pyarrow.array([[("a", 1), ("a", 2)]], pyarrow.map_(pyarrow.string(), pyarrow.int8()))}, "twice"),
         ({"key": ["b"]}, 'column "key" occurs twice'),

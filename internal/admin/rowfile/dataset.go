@@ -54,6 +54,9 @@ func OpenDataset(ctx context.Context, inputs []string, options ReadOptions) (*Da
 			return nil, fmt.Errorf("%s: %w", files.formatPath(inputPath), err)
 		}
 	}
+	if err := removeOuterPartitionsOfExports(ctx, d.files); err != nil {
+		return nil, err
+	}
 	return d, d.computeFingerprints(ctx)
 }
 
@@ -77,7 +80,7 @@ func (d *Dataset) addInput(ctx context.Context, files fileSystem, inputPath stri
 		return err
 	}
 	d.id = extendHash(d.id, files.formatPath(absolutePath))
-	partitions, err := newPartitionReader(ctx, files, directory, d.options)
+	partitions, err := newPartitionReader(files, directory, d.options)
 	if err != nil {
 		return err
 	}

@@ -10,7 +10,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/gunnarsen-visual/veclog/client"
-	"github.com/gunnarsen-visual/veclog/internal/base/knownbug"
 )
 
 func writeFiles(t *testing.T, contentsByPath map[string]string) (directory string) {
@@ -209,6 +208,7 @@ func TestNoPartOfAnUnfinishedJobIsRead(t *testing.T) {
 func TestInvalidDataFileIsNotSkippedAsMetadata(t *testing.T) {
 	for _, content := range []string{
 		`{"key": "b"}` + "\n" + formatLine("c"), `{"title": "b"}` + "\n" + formatLine("c"), `[{"key": "b"}, ` + formatLine("c") + "]",
+		`{"key": "b"}`, `[{"key": "b"}]`,
 		`{"price": Infinity, "vector": [1]}`, "header\n" + formatLine("c"), "null\n" + formatLine("c"),
 	} {
 		for name, options := range map[string]ReadOptions{"new-york-state.json": {}, "new-york.txt": {Format: "jsonl"}} {
@@ -250,7 +250,7 @@ func TestEmptyCompressedFileIsTruncated(t *testing.T) {
 func TestOnlyHexadecimalCountersLeaveNaturalOrder(t *testing.T) {
 	for _, expected := range [][]string{
 		{"batch9a", "batch9b", "batch10"}, {"20260101_8", "20260101_9a", "20260101_9b", "20260101_10"}, {"1a", "1b", "19"},
-		{"9f3c2a1b", "10ab44ef"}, {"00000002", "0000000c", "00000011"},
+		{"9f3c2a1b", "10ab44ef"}, {"00000002", "0000000c", "00000011"}, {"00000009", "0000000a", "00000010", "20260101"},
 	} {
 		contents := map[string]string{}
 		for _, name := range expected {
@@ -288,10 +288,12 @@ func TestUnfinishedJobDoesNotBlockAnotherDirectory(t *testing.T) {
 }
 
 func TestMetadataWithANestedVectorIsSkipped(t *testing.T) {
-	directory := writeFiles(t, map[string]string{"a.jsonl": formatLine("a"), "manifest.json": `[{"key": "a.jsonl", "shapes": {"vector": [10, 2]}}]`})
-	rows, err := readPath(directory, ReadOptions{})
-	knownbug.ExpectFailure(t, func(t require.TestingT) {
-		require.NoError(t, err)
-		require.Len(t, rows, 1)
-	})
+	const entry = `{"key": "a.jsonl", "shapes": {"vector": [10, 2]}}`
+	for _, content := range []string{entry, "[" + entry + "]", entry + "\n" + entry} {
+		for dataName, name := range map[string]string{"a.jsonl": "manifest.json", "a.json": "photo-metadata.json"} {
+			rows, err := readPath(writeFiles(t, map[string]string{dataName: formatLine("a"), name: content}), ReadOptions{})
+			require.NoError(t, err, content)
+			require.Len(t, rows, 1)
+		}
+	}
 }

@@ -45,7 +45,7 @@ func findFiles(ctx context.Context, files fileSystem, inputPath string) (found [
 	if wildcardIndex := strings.IndexAny(inputPath, "*?["); errors.Is(err, fs.ErrNotExist) && wildcardIndex >= 0 {
 		parent, _ := path.Split(inputPath[:wildcardIndex])
 		pattern = strings.Split(path.Clean(inputPath[len(parent):]), "/")
-		root, err = files.getEntry(ctx, path.Clean(parent))
+		root, err = files.getEntry(ctx, strings.TrimSuffix(path.Clean(parent), "/")+"/")
 	}
 	if err != nil {
 		return nil, "", err

@@ -21,12 +21,27 @@ func encodeExportedRow(t *testing.T, name string) string {
 	return content.String()
 }
 
-func TestExportedFileGainsNoPartitionColumn(t *testing.T) {
-	const name = "date=2026-01-01/backup/photos.parquet"
+func readExportBelowPartition(t *testing.T, fileName string) client.Row {
+	name := "date=2026-01-01/backup/" + fileName
 	rows, err := readPath(filepath.Join(writeFiles(t, map[string]string{name: encodeExportedRow(t, name)}), name), ReadOptions{})
 	require.NoError(t, err)
 	require.Len(t, rows, 1)
-	knownbug.ExpectFailure(t, func(t require.TestingT) { require.Empty(t, rows[0].Attributes) })
+	return rows[0]
+}
+
+func TestExportedFileGainsNoPartitionColumn(t *testing.T) {
+	for _, name := range []string{"photos.parquet", "photos.arrow"} {
+		require.Empty(t, readExportBelowPartition(t, name).Attributes, name)
+	}
+	directory := writeFiles(t, map[string]string{"q=1/out/a.parquet": encodeParquetRow(t, "a", `"pandas_type": "unicode"`)})
+	rows, err := readPath(filepath.Join(directory, "q=1/out"), ReadOptions{})
+	require.NoError(t, err)
+	require.Contains(t, rows[0].Attributes, "q", "the file of another writer")
+}
+
+func TestExportedJSONLinesFileGainsNoPartitionColumn(t *testing.T) {
+	row := readExportBelowPartition(t, "photos.jsonl")
+	knownbug.ExpectFailure(t, func(t require.TestingT) { require.Empty(t, row.Attributes) })
 }
 
 func TestPartsCompressedAfterTheExportAreRead(t *testing.T) {
@@ -36,7 +51,7 @@ func TestPartsCompressedAfterTheExportAreRead(t *testing.T) {
 	require.Len(t, rows, 1)
 	require.NoError(t, verifyExportParts([]string{"_parts_jsonl_gz-1", "part-00000.jsonl"}))
 	require.Error(t, verifyExportParts([]string{"_parts_jsonl-2", name}))
-	require.Error(t, verifyExportParts([]string{"_parts_jsonl-1", name, "part-00000.jsonl"}))
+	require.Error(t, verifyExportParts([]string{"_parts_jsonl-2", name, "part-00000.jsonl"}))
 	require.Error(t, verifyExportParts([]string{"_parts_jsonl-1", name, "part-00001.jsonl.gz"}))
 }
 
@@ -46,8 +61,6 @@ func TestDecompressedCopyOfAnExportPartIsRead(t *testing.T) {
 		name: encodeExportedRow(t, name), name + ".gz": encodeExportedRow(t, name+".gz"), "_parts_jsonl_gz-1": "", SuccessMarker: "",
 	})
 	rows, err := readPath(filepath.Join(directory, name), ReadOptions{})
-	knownbug.ExpectFailure(t, func(t require.TestingT) {
-		require.NoError(t, err)
-		require.Len(t, rows, 1)
-	})
+	require.NoError(t, err)
+	require.Len(t, rows, 1)
 }

@@ -19,10 +19,12 @@ const StandardInput = "-"
 
 // fileSystem holds input files under slash-separated paths.
 type fileSystem interface {
-	// getEntry fails with fs.ErrNotExist if nothing is at path.
+	// getEntry fails with fs.ErrNotExist if nothing is at path. A final slash selects a directory, beside which a bucket can have an object.
 	getEntry(ctx context.Context, path string) (fileEntry, error)
 	listDirectory(ctx context.Context, path string) ([]fileEntry, error)
 	openFile(ctx context.Context, path string) (io.ReadCloser, error)
+	// readRange fills buffer from a file that is no pipe.
+	readRange(ctx context.Context, path string, buffer []byte, offset int64) error
 	getAbsolutePath(path string) (string, error)
 	// formatPath returns path as the user would write it.
 	formatPath(path string) string
@@ -44,7 +46,10 @@ func openFileSystem(input string) (files fileSystem, inputPath string, err error
 		return standardInput{}, input, nil
 	case objectstore.IsS3URL(input):
 		bucket, key, err := objectstore.OpenS3Location(input)
-		return bucketFileSystem{bucket}, path.Clean("/" + key), err
+		if inputPath = path.Clean("/" + key); inputPath != "/" && strings.HasSuffix(key, "/") {
+			inputPath += "/"
+		}
+		return bucketFileSystem{bucket}, inputPath, err
 	default:
 		return localFileSystem{}, input, nil
 	}
@@ -76,6 +81,16 @@ func (l localFileSystem) listDirectory(ctx context.Context, directory string) ([
 
 func (localFileSystem) openFile(_ context.Context, path string) (io.ReadCloser, error) {
 	return os.Open(path)
+}
+
+func (localFileSystem) readRange(_ context.Context, path string, buffer []byte, offset int64) error {
+	file, err := os.Open(path)
+	if err != nil {
+		return err
+	}
+	defer file.Close()
+	_, err = file.ReadAt(buffer, offset)
+	return err
 }
 
 func (localFileSystem) getAbsolutePath(path string) (string, error) { return filepath.Abs(path) }
@@ -119,12 +134,13 @@ func (b bucketFileSystem) getEntry(ctx context.Context, path string) (fileEntry,
 	if path == "/" {
 		return fileEntry{path: path, isDirectory: true}, nil
 	}
+	path, requiresDirectory := strings.CutSuffix(path, "/")
 	entries, err := b.listEntries(ctx, path)
 	if err != nil {
 		return fileEntry{}, err
 	}
 	for _, entry := range entries {
-		if entry.path == path {
+		if entry.path == path && (entry.isDirectory || !requiresDirectory) {
 			return entry, nil
 		}
 	}
@@ -143,7 +159,11 @@ func (b bucketFileSystem) openFile(ctx context.Context, path string) (io.ReadClo
 	return b.bucket.Get(ctx, path[1:])
 }
 
-func (bucketFileSystem) getAbsolutePath(path string) (string, error) { return path, nil }
+func (b bucketFileSystem) readRange(ctx context.Context, path string, buffer []byte, offset int64) error {
+	return b.bucket.ReadAt(ctx, path[1:], buffer, offset)
+}
+
+func (bucketFileSystem) getAbsolutePath(name string) (string, error) { return path.Clean(name), nil }
 
 func (b bucketFileSystem) formatPath(path string) string { return b.bucket.URL + path }
 

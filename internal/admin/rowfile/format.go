@@ -28,19 +28,22 @@ var (
 	arrowFormat     = format{readArrow, countArrowRows, newArrowWriter, false}
 )
 
-const numPyExtension = ".npy"
+const (
+	numPyExtension   = ".npy"
+	parquetExtension = ".parquet"
+)
 
 var formatsByExtension = map[string]format{
 	".jsonl":  jsonLinesFormat,
 	".ndjson": jsonLinesFormat,
 	// Spark gives this extension to JSON Lines.
-	".json":        {readJSONRows, countJSONRows, nil, true},
-	".parquet":     {readParquet, countParquetRows, newParquetWriter, false},
-	".arrow":       arrowFormat,
-	".arrows":      {readArrow, countArrowRows, nil, false},
-	".feather":     arrowFormat,
-	".ipc":         arrowFormat,
-	numPyExtension: {readNumPy, countNumPyRows, nil, false},
+	".json":          {readJSONRows, countJSONRows, nil, true},
+	parquetExtension: {readParquet, countParquetRows, newParquetWriter, false},
+	".arrow":         arrowFormat,
+	".arrows":        {readArrow, countArrowRows, nil, false},
+	".feather":       arrowFormat,
+	".ipc":           arrowFormat,
+	numPyExtension:   {readNumPy, countNumPyRows, nil, false},
 }
 
 type compression struct {

@@ -135,36 +135,31 @@ func checkParentJobOutput(ctx context.Context, files fileSystem, directory strin
 // verifyExportParts returns an error if names has manifests, but not exactly the parts of one of them.
 func verifyExportParts(names []string) (err error) {
 	for _, manifest := range ParseExportManifests(names) {
-		if err = manifest.verifyParts(names); err == nil || manifest.hasRecompressedParts(names) {
+		if err = manifest.verifyParts(names); err == nil {
 			return nil
 		}
 	}
 	return err
 }
 
-// hasRecompressedParts reports whether names has exactly the parts of m, all uncompressed or all with one compression.
-func (m ExportManifest) hasRecompressedParts(names []string) bool {
-	if extension := path.Ext(m.NameSuffix); compressionsByExtension[extension] != nil {
-		m.NameSuffix = strings.TrimSuffix(m.NameSuffix, extension)
+func trimCompression(name string) string {
+	if extension := path.Ext(name); compressionsByExtension[strings.ToLower(extension)] != nil {
+		return strings.TrimSuffix(name, extension)
 	}
-	for extension := range compressionsByExtension {
-		if (ExportManifest{m.PartCount, m.NameSuffix + extension}).verifyParts(names) == nil {
-			return true
-		}
-	}
-	return m.verifyParts(names) == nil
+	return name
 }
 
+// verifyParts ignores compressions, because a part may be compressed or decompressed after the export.
 func (m ExportManifest) verifyParts(names []string) error {
-	isPresent := map[string]bool{}
+	isPresent, uncompressed := map[string]bool{}, ExportManifest{m.PartCount, trimCompression(m.NameSuffix)}
 	for _, name := range names {
-		if !m.HasPart(name) && exportPartPattern.MatchString(name) && !metadataFilePattern.MatchString(name) {
+		if !uncompressed.HasPart(trimCompression(name)) && exportPartPattern.MatchString(name) && !metadataFilePattern.MatchString(name) {
 			return fmt.Errorf("the marker %q does not list %q, so that part was renamed or is from another export; restore its name, move it out of the directory, or remove the marker to import all files", m.FormatMarkerName(), name)
 		}
-		isPresent[name] = true
+		isPresent[trimCompression(name)] = true
 	}
 	for index := range m.PartCount {
-		if name := m.FormatPartName(index); !isPresent[name] {
+		if name := m.FormatPartName(index); !isPresent[trimCompression(name)] {
 			return fmt.Errorf("the marker %q lists %q, which is missing; restore the part, or remove the marker to import the others", m.FormatMarkerName(), name)
 		}
 	}

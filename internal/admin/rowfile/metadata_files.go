@@ -8,6 +8,7 @@ import (
 	"path"
 	"regexp"
 	"slices"
+	"strings"
 
 	"github.com/go-json-experiment/json/jsontext"
 )
@@ -75,34 +76,36 @@ func startsWithRow(text io.Reader, options ReadOptions) (bool, error) {
 	return layout != jsonLayout{}, nil
 }
 
-var errNotOneValue = errors.New("the text is not one JSON value")
-
-// hasInvalidRows takes a file whose first JSON value has no vector. It reports whether a vector occurs later, in a file
-// that begins with a row or a list of rows with keys, or that is not one JSON value.
+// hasInvalidRows takes a file whose first JSON value has no vector. Where the JSON is invalid, it searches the text.
 func hasInvalidRows(ctx context.Context, files fileSystem, entry fileEntry, options ReadOptions) (bool, error) {
-	hasKeys, err := inspectText(ctx, files, entry, options, isValueWithKeys)
-	if hasKeys || errors.Is(err, errNotOneValue) {
+	isManifest := strings.Contains(strings.ToLower(path.Base(entry.path)), "manifest")
+	hasRows, err := inspectText(ctx, files, entry, options, func(text io.Reader, options ReadOptions) (bool, error) { return containsRow(text, options, isManifest) })
+	if err != nil && !isReadError(err) {
 		return inspectText(ctx, files, entry, options, containsVector)
 	}
-	return false, err
+	return hasRows, err
 }
 
-func isValueWithKeys(text io.Reader, options ReadOptions) (bool, error) {
+// containsRow reports whether an outermost object, or an element of a list, has a vector. Except in a manifest, whose keys
+// name files, an outermost object or an element of an outermost list also counts if it has a key and nothing else.
+func containsRow(text io.Reader, options ReadOptions, isManifest bool) (bool, error) {
 	decoder := newDocumentDecoder(text)
-	layout, err := findLayout(decoder, ReadOptions{VectorColumn: cmp.Or(options.KeyColumn, KeyColumn)})
-	if layout.isRow || layout.listDepth == 1 {
-		return true, nil
-	}
-	if err == nil {
-		_, err = decoder.ReadToken()
-	}
-	switch {
-	case isReadError(err):
-		return false, err
-	case errors.Is(err, io.EOF):
-		return false, nil
-	default:
-		return false, errNotOneValue
+	for isAfterKey := false; ; {
+		token, err := decoder.ReadToken()
+		if errors.Is(err, io.EOF) {
+			return false, nil
+		} else if err != nil {
+			return false, err
+		}
+		depth := decoder.StackDepth()
+		kind, tokenCount := decoder.StackIndex(depth)
+		outerKind, _ := decoder.StackIndex(min(depth, 1))
+		isOnlyMember := isAfterKey && tokenCount == 2
+		isAfterKey = kind == '{' && tokenCount == 1 && (depth == 1 || depth == 2 && outerKind == '[') && options.isKey(token.String())
+		hasVectorName := getTokenLayout(decoder, token, options) != jsonLayout{}
+		if next := decoder.PeekKind(); hasVectorName && (next == '[' || next == '"') || isOnlyMember && next == '}' && !isManifest {
+			return true, nil
+		}
 	}
 }
 

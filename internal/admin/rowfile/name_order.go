@@ -29,6 +29,10 @@ func sortEntries(entries []fileEntry) {
 	indexesByTemplate := map[string][]int{}
 	for index, entry := range entries {
 		template := hexDigitPattern.ReplaceAllString(path.Base(entry.path), "/")
+		if polarsPartPattern.MatchString(path.Base(entry.path)) {
+			// Another name of the same width, such as a date, is not part of the counter.
+			template = "000" + template[len("000"):]
+		}
 		indexesByTemplate[template] = append(indexesByTemplate[template], index)
 	}
 	for _, indexes := range indexesByTemplate {

@@ -3,9 +3,11 @@ package rowfile
 import (
 	"encoding/json"
 	"fmt"
+	"slices"
 	"strconv"
 
 	"github.com/apache/arrow-go/v18/arrow"
+	"github.com/apache/arrow-go/v18/arrow/ipc"
 )
 
 // pandas stores an unnamed index in columns with unnamedIndexPrefix.
@@ -89,4 +91,20 @@ func (r pandasRange) checkRowCount(rowCount int64) error {
 			r.getColumn(), expectedCount, rowCount)
 	}
 	return nil
+}
+
+// rejectPeriods fails for a column with pandas periods, which the library would read as their number since 1970.
+func rejectPeriods(schema *arrow.Schema, options ReadOptions) error {
+	for _, field := range schema.Fields() {
+		if !options.isIgnored(field.Name) && hasPeriods(field) {
+			return fmt.Errorf("column %.64q holds pandas periods; convert it with to_timestamp(), or skip it with --ignore-columns", field.Name)
+		}
+	}
+	return nil
+}
+
+func hasPeriods(field arrow.Field) bool {
+	name, _ := field.Metadata.GetValue(ipc.ExtensionTypeKeyName)
+	nested, isNested := field.Type.(arrow.NestedType)
+	return name == "pandas.period" || isNested && slices.ContainsFunc(nested.Fields(), hasPeriods)
 }

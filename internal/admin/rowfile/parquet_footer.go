@@ -6,6 +6,7 @@ import (
 	"encoding/binary"
 	"errors"
 	"fmt"
+	"io"
 	"time"
 
 	"github.com/apache/arrow-go/v18/arrow"
@@ -23,6 +24,8 @@ import (
 const (
 	parquetMagic          = "PAR1"
 	encryptedParquetMagic = "PARE"
+	// exportCreatorPrefix begins the created_by of the library that writes exports.
+	exportCreatorPrefix = "parquet-go "
 )
 
 // convertedType makes the library return a column in a storage type that it can read, and decodes its values.
@@ -69,7 +72,7 @@ type parquetFooter struct {
 }
 
 func readParquetFooter(source inputFile) (footer parquetFooter, err error) {
-	encoded, err := readEncodedFooter(source)
+	encoded, err := readEncodedFooter(io.NewSectionReader(source, 0, source.size))
 	if err == nil {
 		footer, err = decodeFooter(encoded)
 	}
@@ -84,12 +87,12 @@ func readParquetFooter(source inputFile) (footer parquetFooter, err error) {
 	return footer, nil
 }
 
-func readEncodedFooter(source inputFile) ([]byte, error) {
+func readEncodedFooter(source *io.SectionReader) ([]byte, error) {
 	var trailer [8]byte
-	if source.size < int64(len(trailer)) {
-		return nil, fmt.Errorf("it has only %d bytes", source.size)
+	if source.Size() < int64(len(trailer)) {
+		return nil, fmt.Errorf("it has only %d bytes", source.Size())
 	}
-	end := source.size - int64(len(trailer))
+	end := source.Size() - int64(len(trailer))
 	if _, err := source.ReadAt(trailer[:], end); err != nil {
 		return nil, err
 	}
@@ -144,6 +147,14 @@ func decodeFooter(encoded []byte) (footer parquetFooter, err error) {
 	}
 	footer.FileMetaData, err = metadata.NewFileMetaData(encoded, nil)
 	return footer, err
+}
+
+func (f parquetFooter) listColumns() (columns []tableColumn) {
+	for index := range f.Schema.Root().NumFields() {
+		field := f.Schema.Root().Field(index)
+		columns = append(columns, tableColumn{field.Name(), field.RepetitionType() == parquet.Repetitions.Required})
+	}
+	return columns
 }
 
 // applyConvertedTypes changes the types that the library reads the leaf columns as.

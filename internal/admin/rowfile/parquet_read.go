@@ -51,7 +51,7 @@ func readParquet(source inputFile, options ReadOptions, handleRow func(Row) erro
 	if err != nil {
 		return err
 	}
-	reader, err := openRecordReader(source, footer, leafIndexes)
+	reader, err := openRecordReader(source, footer, leafIndexes, options)
 	if err != nil {
 		return err
 	}
@@ -78,7 +78,7 @@ func readParquet(source inputFile, options ReadOptions, handleRow func(Row) erro
 	}.readRows(options, handleRow)
 }
 
-func openRecordReader(source inputFile, footer parquetFooter, leafIndexes []int) (pqarrow.RecordReader, error) {
+func openRecordReader(source inputFile, footer parquetFooter, leafIndexes []int, options ReadOptions) (pqarrow.RecordReader, error) {
 	allocator := newLimitedAllocator(source.size)
 	properties := parquet.NewReaderProperties(allocator)
 	// Otherwise the library loads a whole column of a row group, which pandas makes a million rows long.
@@ -96,6 +96,12 @@ func openRecordReader(source inputFile, footer parquetFooter, leafIndexes []int)
 	if err := verifyExportColumns(footer); err != nil {
 		return nil, err
 	}
+	// The library keeps the metadata of a nested field only in the stored schema.
+	if stored := fileReader.Manifest.OriginSchema; stored != nil {
+		if err := rejectPeriods(stored, options); err != nil {
+			return nil, err
+		}
+	}
 	footer.applyConvertedTypes(fileReader.Manifest)
 	reader, err := fileReader.GetRecordReader(context.Background(), leafIndexes, nil)
 	if err != nil {
@@ -107,25 +113,15 @@ func openRecordReader(source inputFile, footer parquetFooter, leafIndexes []int)
 // verifyExportColumns compares the two copies of the columns in the footer of an export, which has no checksum.
 func verifyExportColumns(footer parquetFooter) error {
 	text := footer.KeyValueMetadata().FindValue("ARROW:schema")
-	if text == nil || !strings.HasPrefix(footer.GetCreatedBy(), "parquet-go ") {
+	if text == nil || !strings.HasPrefix(footer.GetCreatedBy(), exportCreatorPrefix) {
 		return nil
 	}
-	type column struct {
-		Name       string
-		IsRequired bool
-	}
-	var arrowColumns, columns []column
+	var arrowColumns []tableColumn
 	if reader, err := ipc.NewReader(base64.NewDecoder(base64.RawStdEncoding, strings.NewReader(strings.TrimRight(*text, "=")))); err == nil {
 		defer reader.Release()
-		for _, field := range reader.Schema().Fields() {
-			arrowColumns = append(arrowColumns, column{field.Name, !field.Nullable})
-		}
+		arrowColumns = listArrowColumns(reader.Schema())
 	}
-	for index := range footer.Schema.Root().NumFields() {
-		field := footer.Schema.Root().Field(index)
-		columns = append(columns, column{field.Name(), field.RepetitionType() == parquet.Repetitions.Required})
-	}
-	if slices.Equal(arrowColumns, []column{{KeyColumn, true}, {VectorColumn, true}, {attributesColumn, true}}) && !slices.Equal(columns, arrowColumns) {
+	if slices.Equal(arrowColumns, exportColumns) && !slices.Equal(footer.listColumns(), exportColumns) {
 		return errors.New("the file is corrupt: the Parquet schema in its footer has other columns than the Arrow schema")
 	}
 	return nil

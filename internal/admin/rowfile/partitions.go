@@ -43,8 +43,6 @@ type partitionReader struct {
 	// partition directory, or else innerRoot.
 	root, innerRoot string
 	converters      map[partitionLevel]func(text string) partitionValue
-	// hasSuccessMarker caches a lookup for each directory.
-	hasSuccessMarker map[string]bool
 }
 
 type partitionLevel struct {
@@ -53,7 +51,7 @@ type partitionLevel struct {
 	name          string
 }
 
-func newPartitionReader(ctx context.Context, files fileSystem, directory string, options ReadOptions) (partitionReader, error) {
+func newPartitionReader(files fileSystem, directory string, options ReadOptions) (partitionReader, error) {
 	directory, err := files.getAbsolutePath(directory)
 	if err != nil {
 		return partitionReader{}, err
@@ -62,7 +60,7 @@ func newPartitionReader(ctx context.Context, files fileSystem, directory string,
 	for getPartitionColumn(path.Base(root)) != "" {
 		root = path.Dir(root)
 	}
-	r := partitionReader{files, root, root, map[partitionLevel]func(string) partitionValue{}, map[string]bool{}}
+	r := partitionReader{files, root, root, map[partitionLevel]func(string) partitionValue{}}
 	for ancestor := root; ancestor != path.Dir(ancestor); ancestor = path.Dir(ancestor) {
 		column := getPartitionColumn(path.Base(ancestor))
 		if column == "" {
@@ -72,29 +70,9 @@ func newPartitionReader(ctx context.Context, files fileSystem, directory string,
 		if strings.Count(path.Base(ancestor), "=") > 1 || options.KeyColumn == "" && options.isKey(column) || options.isVector(column) || column == attributesColumn {
 			break
 		}
-		if isJobOutput, err := r.isJobOutput(ctx, directory, ancestor); err != nil || isJobOutput {
-			return r, err
-		}
 		r.root = path.Dir(ancestor)
 	}
 	return r, nil
-}
-
-// isJobOutput reports whether directory, or a parent of it below ancestor, has the SuccessMarker of a dataset's root.
-func (r partitionReader) isJobOutput(ctx context.Context, directory, ancestor string) (bool, error) {
-	for ; len(directory) > len(ancestor); directory = path.Dir(directory) {
-		if _, isCached := r.hasSuccessMarker[directory]; !isCached {
-			_, err := r.files.getEntry(ctx, path.Join(directory, SuccessMarker))
-			if err != nil && !isAbsentOrDenied(err) {
-				return false, err
-			}
-			r.hasSuccessMarker[directory] = err == nil
-		}
-		if r.hasSuccessMarker[directory] {
-			return true, nil
-		}
-	}
-	return false, nil
 }
 
 // SelectOuterPartitions removes the outer partition columns that isAllowed refuses, and returns the names of the others.
@@ -147,13 +125,6 @@ func (r partitionReader) readValues(ctx context.Context, filePath string) (map[s
 		ancestor = path.Join(ancestor, directoryName)
 		name, text, isPartition := parsePartition(directoryName)
 		isOuter := len(ancestor) < len(r.innerRoot)
-		if isPartition && isOuter {
-			isJobOutput, err := r.isJobOutput(ctx, directory, ancestor)
-			if err != nil {
-				return nil, err
-			}
-			isPartition = !isJobOutput
-		}
 		if isPartition && text == nullPartitionValue {
 			values[name] = partitionValue{isOuter: isOuter}
 		} else if isPartition {

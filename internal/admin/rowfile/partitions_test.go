@@ -7,7 +7,6 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/gunnarsen-visual/veclog/internal/base/knownbug"
 	"github.com/gunnarsen-visual/veclog/internal/format/attributeschema"
 )
 
@@ -65,11 +64,11 @@ func TestNullColumnTakesPrecedenceOverAPartition(t *testing.T) {
 
 func TestUnrelatedAncestorIsNoPartition(t *testing.T) {
 	directory := writeFiles(t, map[string]string{
-		"date=1/exports/photos/a.jsonl": `{"vector": [1]}`, "date=1/exports/photos/_SUCCESS": "", "key=abc/output/a.jsonl": `{"vector": [1]}`,
+		"date=1/exports/photos/part-00000.jsonl": `{"vector": [1]}`, "date=1/exports/photos/_SUCCESS": "", "key=abc/output/a.jsonl": `{"vector": [1]}`,
 		"model=clip,lr=0.1/output/a.jsonl": `{"vector": [1]}`, "attributes=all/output/a.jsonl": `{"vector": [1]}`,
 	})
 	for _, input := range []string{
-		"date=1/exports", "date=1/exports/photos", "date=1/exports/photos/a.jsonl", "key=abc/output/a.jsonl", "model=clip,lr=0.1/output", "attributes=all/output",
+		"date=1/exports", "date=1/exports/photos", "date=1/exports/photos/part-00000.jsonl", "key=abc/output/a.jsonl", "model=clip,lr=0.1/output", "attributes=all/output",
 	} {
 		rows, err := readPath(filepath.Join(directory, input), ReadOptions{})
 		require.NoError(t, err, input)
@@ -94,5 +93,5 @@ func TestPartitionAboveTheSuccessMarkerOfAJobApplies(t *testing.T) {
 	directory := writeFiles(t, map[string]string{"p=1/out/a.jsonl": formatLine("a"), "p=1/out/_SUCCESS": ""})
 	values, err := readPartitionValues(t, filepath.Join(directory, "p=1/out/a.jsonl"), attributeschema.Any)
 	require.NoError(t, err)
-	knownbug.ExpectFailure(t, func(t require.TestingT) { require.Equal(t, []any{json.Number("1")}, values) })
+	require.Equal(t, []any{json.Number("1")}, values)
 }

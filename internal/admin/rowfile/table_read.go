@@ -6,7 +6,6 @@ import (
 	"slices"
 
 	"github.com/apache/arrow-go/v18/arrow"
-	"github.com/apache/arrow-go/v18/arrow/ipc"
 
 	"github.com/gunnarsen-visual/veclog/client"
 )
@@ -68,11 +67,10 @@ func newRowDecoder(t table, options ReadOptions) (rowDecoder, error) {
 		if slices.Contains(d.names, field.Name) {
 			return d, fmt.Errorf("column %.64q occurs twice", field.Name)
 		}
-		// The library would yield the number of periods since 1970.
-		if name, _ := field.Metadata.GetValue(ipc.ExtensionTypeKeyName); name == "pandas.period" {
-			return d, fmt.Errorf("column %.64q holds pandas periods; convert it with to_timestamp(), or skip it with --ignore-columns", field.Name)
-		}
 		d.names, d.indexes = append(d.names, field.Name), append(d.indexes, index)
+	}
+	if err := rejectPeriods(t.schema, options); err != nil {
+		return d, err
 	}
 	pandas, err := parsePandasMetadata(t.schema.Metadata())
 	if err != nil {

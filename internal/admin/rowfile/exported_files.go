@@ -1,0 +1,114 @@
+package rowfile
+
+import (
+	"bytes"
+	"context"
+	"io"
+	"maps"
+	"path"
+	"regexp"
+	"slices"
+	"strings"
+
+	"github.com/apache/arrow-go/v18/arrow"
+	"github.com/apache/arrow-go/v18/arrow/ipc"
+	"golang.org/x/sync/errgroup"
+)
+
+const (
+	maxInspectedFileCount = 32
+	// exportHeaderSize bytes hold the schema at the start of an exported Arrow file, which follows arrowMagicSize bytes.
+	exportHeaderSize = 1024
+	arrowMagicSize   = 8
+)
+
+// exportPartNamePattern excludes the names that Spark, Hadoop and Beam give their parts.
+var exportPartNamePattern = regexp.MustCompile(`^part-\d{5,}(-[A-Z2-7]{26})?\.`)
+
+// tableColumn is a top-level column of a Parquet or Arrow schema.
+type tableColumn struct {
+	Name       string
+	IsRequired bool
+}
+
+var exportColumns = []tableColumn{{KeyColumn, true}, {VectorColumn, true}, {attributesColumn, true}}
+
+func listArrowColumns(schema *arrow.Schema) (columns []tableColumn) {
+	for _, field := range schema.Fields() {
+		columns = append(columns, tableColumn{field.Name, !field.Nullable})
+	}
+	return columns
+}
+
+// removeOuterPartitionsOfExports keeps the rows of an export as they were, wherever it is stored.
+func removeOuterPartitionsOfExports(ctx context.Context, files []dataFile) error {
+	inspections, ctx := errgroup.WithContext(ctx)
+	inspections.SetLimit(maxInspectedFileCount)
+	for _, file := range files {
+		if file.isPipe() || !slices.ContainsFunc(slices.Collect(maps.Values(file.partitionValues)), func(value partitionValue) bool { return value.isOuter }) {
+			continue
+		}
+		inspections.Go(func() error {
+			isExport, err := file.isExport(ctx)
+			if isExport {
+				maps.DeleteFunc(file.partitionValues, func(_ string, value partitionValue) bool { return value.isOuter })
+			}
+			return err
+		})
+	}
+	return inspections.Wait()
+}
+
+// isExport recognizes a table by its schema, and JSON Lines, which has none, only as a part of an export's directory.
+func (f dataFile) isExport(ctx context.Context) (bool, error) {
+	if !f.isSequential {
+		content := &rangeReader{ctx: ctx, file: f}
+		return f.hasExportSchema(io.NewSectionReader(content, 0, f.size)), content.err
+	}
+	if !exportPartNamePattern.MatchString(path.Base(f.path)) {
+		return false, nil
+	}
+	_, err := f.files.getEntry(ctx, path.Join(path.Dir(f.path), SuccessMarker))
+	if isAbsentOrDenied(err) {
+		return false, nil
+	}
+	return err == nil, err
+}
+
+// hasExportSchema is false for a corrupt file, which fails when its rows are read.
+func (f dataFile) hasExportSchema(content *io.SectionReader) bool {
+	defer func() { _ = recover() }()
+	if f.extension == parquetExtension {
+		encoded, err := readEncodedFooter(content)
+		if err != nil {
+			return false
+		}
+		footer, err := decodeFooter(encoded)
+		return err == nil && strings.HasPrefix(footer.GetCreatedBy(), exportCreatorPrefix) && slices.Equal(footer.listColumns(), exportColumns)
+	}
+	header := make([]byte, min(exportHeaderSize, f.size))
+	if _, err := content.ReadAt(header, 0); err != nil || !bytes.HasPrefix(header, ipc.Magic) {
+		return false
+	}
+	verifySchemaLengths(header[arrowMagicSize:])
+	reader, err := ipc.NewReader(bytes.NewReader(header[arrowMagicSize:]), ipc.WithMetadataSizeLimit(exportHeaderSize))
+	if err != nil {
+		return false
+	}
+	defer reader.Release()
+	return slices.Equal(listArrowColumns(reader.Schema()), exportColumns)
+}
+
+// rangeReader reads parts of a file without a download. err is that of its last read.
+type rangeReader struct {
+	ctx  context.Context
+	file dataFile
+	err  error
+}
+
+func (r *rangeReader) ReadAt(buffer []byte, offset int64) (int, error) {
+	if r.err = r.file.files.readRange(r.ctx, r.file.path, buffer, offset); r.err != nil {
+		return 0, r.err
+	}
+	return len(buffer), nil
+}
