@@ -2,6 +2,7 @@ package cli
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"math"
 	"os"
@@ -80,6 +81,12 @@ func newExportCommand() *cobra.Command {
 	command.Flags().StringVar(&options.Format, "format", "", "`extension` that selects the format (default: that of the file, or parquet for part files)")
 	command.Flags().StringVar(&options.Filter, "filter", "", "CEL `expression` that selects the rows")
 	partSizeText := command.Flags().String("part-size", "256MiB", "`size` of the keys and vectors in one part file")
+	command.PreRunE = func(*cobra.Command, []string) error {
+		if options.Filter == "" && command.Flags().Changed("filter") {
+			return errors.New("--filter is empty, expected a CEL expression; omit the flag to export every row")
+		}
+		return nil
+	}
 	return bindClientAction(command, func(ctx context.Context, c *client.Client, output *printer, arguments []string) error {
 		partSize, err := humanize.ParseBytes(*partSizeText)
 		if err != nil || partSize == 0 {

@@ -52,9 +52,12 @@ func (*fakeInserter) Count(context.Context, string, ...client.ReadOption) (clien
 	return client.CountResult{RowCount: 1}, nil
 }
 
-// Get reports a row, as Count does.
-func (*fakeInserter) Get(_ context.Context, _ string, keys []string, _ ...client.ReadOption) (client.GetResult, error) {
-	return client.GetResult{Rows: []client.Row{{Key: keys[0]}}}, nil
+// Get reports every key as stored, for the same reason.
+func (*fakeInserter) Get(_ context.Context, _ string, keys []string, _ ...client.ReadOption) (result client.GetResult, _ error) {
+	for _, key := range keys {
+		result.Rows = append(result.Rows, client.Row{Key: key})
+	}
+	return result, nil
 }
 
 func (*fakeInserter) Scan(context.Context, string, client.ScanQuery, ...client.ReadOption) (client.ScanResult, error) {

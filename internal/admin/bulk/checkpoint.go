@@ -4,7 +4,6 @@ import (
 	"context"
 	"encoding/json"
 	"io"
-	"math/bits"
 	"os"
 	"path/filepath"
 
@@ -30,8 +29,6 @@ type checkpoint struct {
 	// before that index, which SentFingerprint covers.
 	SentFileCount   int    `json:"sent_file_count"`
 	SentFingerprint string `json:"sent_fingerprint"`
-	// SampleKeys are the keys of rows 1, 2, 4, 8 and so on, of which the last may be beyond RowCount.
-	SampleKeys []string `json:"sample_keys"`
 }
 
 // checkpointFile lets an import continue after an interruption. With an empty path it stores nothing.
@@ -60,7 +57,8 @@ func (f checkpointFile) load(ctx context.Context) checkpoint {
 		return fingerprint != "" && fingerprint == f.dataset.GetFingerprint(fileCount)
 	}
 	switch {
-	case !isUnchanged(stored.SentFileCount, stored.SentFingerprint):
+	// The written rows are read again, and ReadRows also opens later files, which would drain a pipe.
+	case f.dataset.HasPipe() || !isUnchanged(stored.SentFileCount, stored.SentFingerprint):
 		return checkpoint{}
 	case isUnchanged(stored.FileStart.FileIndex+1, stored.Fingerprint):
 	case isUnchanged(stored.FileStart.FileIndex, stored.EarlierFingerprint) && (!stored.FileStart.HasKeys || f.hasSameKeys(ctx, stored)):
@@ -68,16 +66,11 @@ func (f checkpointFile) load(ctx context.Context) checkpoint {
 	default:
 		return checkpoint{}
 	}
-	stored.SampleKeys = stored.SampleKeys[:min(len(stored.SampleKeys), bits.Len64(uint64(stored.RowCount)))]
 	return stored
 }
 
 // hasSameKeys reports whether the file at stored.FileStart still begins with the keys that were written from it.
 func (f checkpointFile) hasSameKeys(ctx context.Context, stored checkpoint) bool {
-	// ReadRows also opens later files, and would drain a pipe among them.
-	if f.dataset.HasPipe() {
-		return false
-	}
 	var keyChecksum uint64
 	rowCount := stored.FileStart.RowCount
 	_ = f.dataset.ReadRows(ctx, stored.FileStart, nil, func(row rowfile.Row) error {
@@ -114,8 +107,9 @@ func (f checkpointFile) save(state checkpoint) error {
 
 // remove fails only if a checkpoint remains, which would make the next import skip rows.
 func (f checkpointFile) remove() error {
-	if _, err := os.Stat(f.path); err != nil {
+	err := os.Remove(f.path)
+	if _, statErr := os.Stat(f.path); statErr != nil {
 		return nil
 	}
-	return os.Remove(f.path)
+	return err
 }

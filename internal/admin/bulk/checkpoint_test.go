@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"maps"
 	"os"
 	"strings"
 	"testing"
@@ -13,7 +14,6 @@ import (
 
 	"github.com/gunnarsen-visual/veclog/client"
 	"github.com/gunnarsen-visual/veclog/internal/admin/rowfile"
-	"github.com/gunnarsen-visual/veclog/internal/base/knownbug"
 )
 
 func TestResumptionRewritesRowsThatAreNoLongerStored(t *testing.T) {
@@ -153,6 +153,39 @@ func TestResumptionRewritesRowsIfOnlyOneSampleKeyIsStored(t *testing.T) {
 	inserter.components = map[string]float32{"0": 0}
 	writeFile(t, directory+"/1.jsonl", formatLine("b", 2))
 	require.NoError(t, runImport())
-	rowCount := len(inserter.components)
-	knownbug.ExpectFailure(t, func(t require.TestingT) { require.Equal(t, 1001, rowCount) })
+	require.Len(t, inserter.components, 1001)
+}
+
+func TestResumptionContinuesAtTheFirstDeletedKey(t *testing.T) {
+	const keyCount, deletedIndex = 6_000, 5_000
+	inserter, directory, runImport := prepareResumableImport(t)
+	writeFile(t, directory+"/0.jsonl", formatLines(2*keyCount, keyCount))
+	writeFile(t, directory+"/1.jsonl", formatLine("b", 7)+"invalid")
+	require.ErrorContains(t, runImport(), "Rows written: 12001")
+	expected := maps.Clone(inserter.components)
+	delete(inserter.components, fmt.Sprint(deletedIndex))
+	writeFile(t, directory+"/1.jsonl", formatLine("b", 7))
+	inserter.writeCount = 0
+	require.NoError(t, runImport())
+	require.Equal(t, expected, inserter.components)
+	require.Equal(t, 2*keyCount+1-deletedIndex, inserter.writeCount)
+}
+
+func TestInterruptedRepetitionReplacesTheEarlierCheckpoint(t *testing.T) {
+	for _, skipRowCount := range []int64{0, 1} {
+		inserter, path := &fakeInserter{intercept: acceptAllRows, components: map[string]float32{}}, t.TempDir()+"/rows.jsonl"
+		options := ImportOptions{CheckpointDirectory: t.TempDir(), ReportNotice: func(string) {}, ReportProgress: func(Progress) {}}
+		requireError := func(expectedText string) {
+			_, err := Import(t.Context(), countingInserter{inserter}, testCollection, []string{path}, options)
+			require.ErrorContains(t, err, expectedText)
+		}
+		writeFile(t, path, formatLines(2*client.MaxRowCount, 1)+"invalid")
+		requireError("Rows written: 20000")
+		// The first batch is stored, but not acknowledged.
+		options.SkipRowCount, inserter.intercept = &skipRowCount, func([]client.Row) *client.Error { return &client.Error{Code: codes.Unavailable} }
+		requireError("Rows written: 0")
+		options.SkipRowCount, inserter.intercept = nil, acceptAllRows
+		requireError("invalid JSON")
+		require.EqualValues(t, 2*client.MaxRowCount-1, inserter.components["0"])
+	}
 }

@@ -305,3 +305,40 @@ func TestKeysWithAnEmptyElementAreListedOnce(t *testing.T) {
 	_, err = importInputs(t, ImportOptions{}, "s3://bucket?"+parameters.Encode())
 	require.ErrorContains(t, err, "begin with a slash")
 }
+
+func TestFinalSlashSelectsAPrefixBesideAnObject(t *testing.T) {
+	location := s3test.CreateFakeBucket(t)
+	bucket, prefix, err := objectstore.OpenS3Location(location)
+	require.NoError(t, err)
+	for key, content := range map[string]string{"data.jsonl": formatLine("object", 1), "data.jsonl/a.jsonl": formatLine("prefix", 1)} {
+		require.NoError(t, objectstore.CreateFromBytes(t.Context(), bucket, prefix+"/"+key, []byte(content)))
+	}
+	for input, expectedKey := range map[string]string{"data.jsonl": "object", "data.jsonl/": "prefix", "data.jsonl/*.jsonl": "prefix"} {
+		inserter, err := importInputs(t, ImportOptions{}, strings.Replace(location, "?", "/"+input+"?", 1))
+		require.NoError(t, err, input)
+		require.Equal(t, map[string]float32{expectedKey: 1}, inserter.components, input)
+	}
+}
+
+func TestExportBelowAPartitionKeepsItsAttributesInEveryStore(t *testing.T) {
+	forEachRoot(t, func(t *testing.T, root inputRoot) {
+		for _, name := range []string{"rows.parquet", "rows.arrow", "parts/"} {
+			var content strings.Builder
+			path := "date=1/backup/" + name
+			if name == "parts/" {
+				_, err := Export(t.Context(), &fakeExporter{}, testCollection, root.getLocation(path), ExportOptions{Format: "jsonl", MaxPartSize: 1 << 20, ReportProgress: func(Progress) {}})
+				require.NoError(t, err)
+			} else {
+				writer, err := rowfile.NewWriter(&content, name, 1)
+				require.NoError(t, err)
+				require.NoError(t, writer.WriteRows([]client.Row{{Key: "a", Vector: []float32{1}}}))
+				require.NoError(t, writer.Close())
+				root.writeFile(path, content.String())
+			}
+			target := &rowRecorder{}
+			_, err := Import(t.Context(), target, testCollection, []string{root.getLocation(path)}, ImportOptions{ReportProgress: func(Progress) {}})
+			require.NoError(t, err)
+			require.Empty(t, target.rows[0].Attributes, name)
+		}
+	})
+}

@@ -6,7 +6,6 @@ import (
 	"errors"
 	"fmt"
 	"slices"
-	"strings"
 	"sync/atomic"
 	"time"
 
@@ -92,6 +91,7 @@ type importer struct {
 	checkpoint        checkpointFile
 	checkpointSaves   rate.Sometimes
 	savesNoCheckpoint bool
+	hasSentBatch      bool
 	// progress is the content of the next checkpoint.
 	progress checkpoint
 	// inheritedSentFileCount is the SentFileCount of the interrupted import that this one continues.
@@ -138,7 +138,7 @@ func Import(ctx context.Context, target ImportTarget, collection client.Collecti
 		options.ReportNotice(fmt.Sprintf("Metadata files skipped: %d, such as %q.", len(names), names[:min(len(names), 5)]))
 	}
 	i := importer{
-		target: target, dataset: dataset, collection: collection, options: options, schema: schema,
+		target: retryingTarget{target, options.ReportRetry}, dataset: dataset, collection: collection, options: options, schema: schema,
 		space:      vector.Space{Dimension: collection.Dimension, Metric: metricsByName[collection.Metric], Type: vectorType},
 		checkpoint: newCheckpointFile(options.CheckpointDirectory, collection.ID, dataset),
 	}
@@ -167,26 +167,6 @@ func Import(ctx context.Context, target ImportTarget, collection client.Collecti
 		err = fmt.Errorf("%s: %w", dataset.Name, err)
 	}
 	return i.writtenRowCount, err
-}
-
-// loadCheckpoint ignores a checkpoint whose sample keys have all been deleted since, as when the collection was emptied.
-func (i *importer) loadCheckpoint(ctx context.Context) error {
-	saved := i.checkpoint.load(ctx)
-	if len(saved.SampleKeys) == 0 {
-		return nil
-	}
-	var stored client.GetResult
-	if err := i.retryDuringOverload(ctx, func(ctx context.Context) (err error) {
-		stored, err = i.target.Get(ctx, i.collection.Name, saved.SampleKeys, client.WithStrongConsistency(), client.WithExpectedID(i.collection.ID))
-		return err
-	}); err != nil {
-		return fmt.Errorf("look up the rows of an interrupted import: %w; to continue without that check, pass --skip-rows %d", err, saved.RowCount)
-	}
-	if len(stored.Rows) > 0 {
-		i.start, i.skipRowCount, i.inheritedSentFileCount, i.progress.SampleKeys = saved.FileStart, saved.RowCount, saved.SentFileCount, saved.SampleKeys
-		i.options.ReportNotice(fmt.Sprintf("Continuing an interrupted import after its first %d rows. To start again, pass --skip-rows 0.", i.skipRowCount))
-	}
-	return nil
 }
 
 func (i *importer) writeAllRows(parentCtx context.Context) error {
@@ -235,6 +215,14 @@ func (i *importer) saveCheckpoint() {
 	}
 }
 
+// replaceCheckpoint precedes the first batch, which can revert keys to rows from before the end of an earlier checkpoint.
+func (i *importer) replaceCheckpoint() error {
+	if i.saveCheckpoint(); i.savesNoCheckpoint {
+		return i.checkpoint.remove()
+	}
+	return nil
+}
+
 func (i *importer) describeWrittenRows() string {
 	if i.writtenRowCount == 0 {
 		return "Rows written: 0."
@@ -275,9 +263,6 @@ func (i *importer) addRow(ctx context.Context, row rowfile.Row) error {
 	}
 	if row.ValidationErr != nil {
 		return fmt.Errorf("%s: %w (key %.64q)", row.Location, row.ValidationErr, row.Key)
-	}
-	if i.readRowCount == 1<<len(i.progress.SampleKeys) {
-		i.progress.SampleKeys = append(i.progress.SampleKeys, strings.Clone(row.Key))
 	}
 	if i.filling == nil {
 		i.filling = &batch{keys: map[string]bool{}, firstLocation: row.Location, done: make(chan struct{})}
@@ -320,6 +305,9 @@ func (i *importer) sendBatch(ctx context.Context) {
 	}
 	if len(i.pending) == 0 {
 		i.drainedWriteCount = i.abandonedWriteCount.Load()
+	}
+	if i.writeErr == nil && !i.hasSentBatch {
+		i.hasSentBatch, i.writeErr = true, i.replaceCheckpoint()
 	}
 	if i.writeErr == nil {
 		if fileCount := b.lastRow.FileStart.FileIndex + 1; b.lastRow.FileStart.HasKeys && fileCount > i.progress.SentFileCount {
@@ -424,13 +412,6 @@ func (i *importer) insertUntilRefused(ctx context.Context, rows []client.Row, op
 		return result, false, refusal
 	}
 	return result, isOverloaded && len(outcome.UnknownRows) > 0 && (outcome.Retryable || outcome.Code == codes.DeadlineExceeded), err
-}
-
-// retryDuringOverload repeats an idempotent call while the cluster refuses it as overloaded.
-func (i *importer) retryDuringOverload(ctx context.Context, call func(context.Context) error) error {
-	policy := newRetryPolicy(func(failure *client.Error) bool { return errors.Is(failure, client.ErrOverloaded) })
-	policy.ReportFailure = func(err error, _ int) { i.options.ReportRetry(err) }
-	return policy.Run(ctx, call)
 }
 
 // newRetryPolicy repeats a call after the client errors that isRetryable accepts, with the delay that the server asks for.

@@ -57,8 +57,8 @@ func (c indexKeyChecker) checkKeys(ctx context.Context) error {
 	return c.compareRows(ctx)
 }
 
-func (c indexKeyChecker) getLookupRowCount() int {
-	return min(client.MaxRowCount, maxLookupSize/(4*c.collection.Dimension+attributes.MaxSize))
+func getLookupRowCount(collection client.Collection) int {
+	return min(client.MaxRowCount, maxLookupSize/(4*collection.Dimension+attributes.MaxSize))
 }
 
 func (c indexKeyChecker) hasStoredKey(ctx context.Context, rowCount int64) (bool, error) {
@@ -67,7 +67,7 @@ func (c indexKeyChecker) hasStoredKey(ctx context.Context, rowCount int64) (bool
 	var isFound atomic.Bool
 	for rowIndex := c.skipRowCount; rowIndex < rowCount && !isFound.Load() && ctx.Err() == nil; {
 		var keys []string
-		for ; rowIndex < rowCount && len(keys) < c.getLookupRowCount(); rowIndex++ {
+		for ; rowIndex < rowCount && len(keys) < getLookupRowCount(c.collection); rowIndex++ {
 			keys = append(keys, rowfile.FormatIndexKey(c.keyPrefix, rowIndex))
 		}
 		lookups.Go(func() error {
@@ -93,7 +93,7 @@ func (c indexKeyChecker) compareRows(ctx context.Context) error {
 	}
 	// The import meets a read error itself, after it has written the earlier rows. If it does not, its condition protects the later keys.
 	_ = c.dataset.ReadRows(ctx, c.start, nil, func(row rowfile.Row) error {
-		if len(rowsByKey) == c.getLookupRowCount() {
+		if len(rowsByKey) == getLookupRowCount(c.collection) {
 			startLookup()
 		}
 		if readRowCount++; readRowCount > c.skipRowCount {
@@ -110,7 +110,7 @@ func (c indexKeyChecker) compareRows(ctx context.Context) error {
 // compareSkippedRows fails if an insert of absent keys has skipped one of rows because of a different stored row.
 func (c indexKeyChecker) compareSkippedRows(ctx context.Context, rows []client.Row, result client.WriteResult) error {
 	c.position = result.Position
-	for chunk := range slices.Chunk(rows, c.getLookupRowCount()) {
+	for chunk := range slices.Chunk(rows, getLookupRowCount(c.collection)) {
 		rowsByKey := map[string]client.Row{}
 		for _, row := range chunk {
 			rowsByKey[row.Key] = row

@@ -101,3 +101,36 @@ func TestBatchAfterAnAbandonedWriteWaitsForPendingBatches(t *testing.T) {
 		require.Equal(t, 1, inserter.writeCount)
 	})
 }
+
+// refusingReader refuses every other read.
+type refusingReader struct {
+	*memoryTarget
+	readCount atomic.Int64
+}
+
+func (r *refusingReader) refuseRead() error {
+	if r.readCount.Add(1)%2 == 1 {
+		return &client.Error{Code: codes.ResourceExhausted, Retryable: true}
+	}
+	return nil
+}
+
+func (r *refusingReader) Count(context.Context, string, ...client.ReadOption) (client.CountResult, error) {
+	return client.CountResult{RowCount: 1}, r.refuseRead()
+}
+
+func (r *refusingReader) Get(context.Context, string, []string, ...client.ReadOption) (client.GetResult, error) {
+	return client.GetResult{}, r.refuseRead()
+}
+
+func (r *refusingReader) Scan(context.Context, string, client.ScanQuery, ...client.ReadOption) (client.ScanResult, error) {
+	return client.ScanResult{}, r.refuseRead()
+}
+
+func TestImportOutlastsRefusedReads(t *testing.T) {
+	path, target := t.TempDir()+"/month=1/rows.jsonl", &refusingReader{memoryTarget: &memoryTarget{}}
+	writeFile(t, path, `{"vector": [1]}`)
+	_, err := Import(t.Context(), target, testCollection, []string{path}, ImportOptions{ReportNotice: func(string) {}, ReportProgress: func(Progress) {}, ReportRetry: func(error) {}})
+	require.NoError(t, err)
+	require.Equal(t, 1, target.writeCount)
+}

@@ -80,9 +80,7 @@ func (i *importer) closeUnlockedProducer(ctx context.Context, path string, produ
 }
 
 func (i *importer) closeProducer(ctx context.Context, producerID [16]byte) error {
-	return i.retryDuringOverload(ctx, func(ctx context.Context) error {
-		return i.target.CloseProducer(ctx, i.collection.Name, i.collection.ID, producerID)
-	})
+	return i.target.CloseProducer(ctx, i.collection.Name, i.collection.ID, producerID)
 }
 
 // createLockedFile creates a durable, empty file that is never visible at path without its lock.
