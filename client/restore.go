@@ -60,6 +60,12 @@ func (t ObjectTransfer) ReplaceEmptyCollection(ctx context.Context, collectionID
 	return err
 }
 
+// RestoreAlias is Client.SetAlias, but fails with ErrConflict if the alias names another collection.
+func (t ObjectTransfer) RestoreAlias(ctx context.Context, alias, collection string) error {
+	_, err := invokeChange(ctx, t.client, veclogv1.VeclogClient.SetAlias, &veclogv1.SetAliasRequest{Alias: alias, Collection: collection, IfAbsent: true})
+	return err
+}
+
 // WriteRestoreObject uploads what write produces. It makes one attempt, without a timeout. An error of write is returned as it is.
 func (t ObjectTransfer) WriteRestoreObject(ctx context.Context, collectionID uint64, key string, write func(io.Writer) error) error {
 	ctx, cancel := context.WithCancel(ctx)

@@ -1,6 +1,7 @@
 package test
 
 import (
+	"context"
 	"os"
 	"path/filepath"
 	"reflect"
@@ -8,10 +9,10 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/gunnarsen-visual/veclog/api/veclogv1"
 	"github.com/gunnarsen-visual/veclog/client"
 	"github.com/gunnarsen-visual/veclog/internal/admin/bulk"
 	"github.com/gunnarsen-visual/veclog/internal/admin/devcluster"
-	"github.com/gunnarsen-visual/veclog/internal/base/knownbug"
 	"github.com/gunnarsen-visual/veclog/test/harness"
 )
 
@@ -62,5 +63,40 @@ func TestConcurrentFirstImportsStoreOnePartitionType(t *testing.T) {
 		storedTypes[reflect.TypeOf(row.Attributes["month"])] = true
 	}
 	require.NotEmpty(t, storedTypes)
-	knownbug.ExpectFailure(t, func(t require.TestingT) { require.Len(t, storedTypes, 1) })
+	require.Len(t, storedTypes, 1)
+}
+
+// insertObserver calls beforeInsert in each insert.
+type insertObserver struct {
+	*client.Client
+	beforeInsert func()
+}
+
+func (o insertObserver) Insert(ctx context.Context, collection string, rows []client.Row, options ...client.WriteOption) (client.WriteResult, error) {
+	o.beforeInsert()
+	return o.Client.Insert(ctx, collection, rows, options...)
+}
+
+func TestPartitionTypeOfARunningImportAppliesBeforeItsFirstRow(t *testing.T) {
+	t.Parallel()
+	cluster := startSmallCluster(t)
+	collection := createSmallCollection(t, cluster.Client, "photos", 1)
+	importMonth := func(month string, beforeInsert func()) error {
+		directory := filepath.Join(t.TempDir(), "month="+month)
+		require.NoError(t, os.Mkdir(directory, 0o700))
+		require.NoError(t, os.WriteFile(filepath.Join(directory, "a.jsonl"), []byte(`{"key": "`+month+`", "vector": [1]}`), 0o600))
+		options := bulk.ImportOptions{ReportNotice: func(string) {}, ReportProgress: func(bulk.Progress) {}, ReportRetry: func(error) {}}
+		_, err := bulk.Import(harness.NewContext(t), insertObserver{newClientWithEvent(t, cluster, func(string) {}), beforeInsert}, collection, []string{directory}, options)
+		return err
+	}
+	var concurrentErr error
+	require.NoError(t, importMonth("12", func() { concurrentErr = importMonth("01", func() {}) }))
+	require.ErrorContains(t, concurrentErr, `partition column "month" another type`)
+	require.Empty(t, getRows(t, cluster.Client, "photos", "01"))
+	require.NoError(t, importMonth("01", func() {}))
+	require.EqualValues(t, 1, getRows(t, cluster.Client, "photos", "01")[0].Attributes["month"])
+
+	remaining, err := cluster.Client.RecordImport(t.Context(), &veclogv1.RecordImportRequest{Collection: "photos", ListsRecords: true})
+	require.NoError(t, err)
+	require.Empty(t, remaining.Records)
 }

@@ -10,9 +10,9 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/gunnarsen-visual/veclog/api/veclogv1"
 	"github.com/gunnarsen-visual/veclog/client"
 	"github.com/gunnarsen-visual/veclog/internal/admin/devcluster"
-	"github.com/gunnarsen-visual/veclog/internal/base/knownbug"
 	"github.com/gunnarsen-visual/veclog/test/harness"
 )
 
@@ -23,8 +23,24 @@ func TestImportFencesInterruptedImportsButNotRunningOnes(t *testing.T) {
 
 func TestImportWithANewCacheFencesAnInterruptedImport(t *testing.T) {
 	t.Parallel()
-	rows := repeatImportBeforeLateBatch(t, true)
-	knownbug.ExpectFailure(t, func(t require.TestingT) { require.Equal(t, []client.Row{newerRow}, rows) })
+	require.Equal(t, []client.Row{newerRow}, repeatImportBeforeLateBatch(t, true))
+}
+
+func TestLateRenewalOfAnImportRecordChangesNothing(t *testing.T) {
+	t.Parallel()
+	cluster := startSmallCluster(t)
+	createSmallCollection(t, cluster.Client, "photos", 1)
+	sendRecord := func(record *veclogv1.ImportRecord) *veclogv1.RecordImportResponse {
+		record.ProducerId = make([]byte, 16)
+		response, err := cluster.Client.RecordImport(t.Context(), &veclogv1.RecordImportRequest{Collection: "photos", Record: record, ListsRecords: true})
+		require.NoError(t, err)
+		return response
+	}
+	revision, types := sendRecord(&veclogv1.ImportRecord{}).Revision, map[string]string{"month": "number"}
+	require.True(t, sendRecord(&veclogv1.ImportRecord{SeenRevision: revision, AttributeTypes: types}).IsStored)
+	late := sendRecord(&veclogv1.ImportRecord{SeenRevision: revision})
+	require.False(t, late.IsStored)
+	require.Equal(t, types, late.Records[0].AttributeTypes)
 }
 
 // repeatImportBeforeLateBatch returns the stored rows after a batch of a killed import has followed its repetition.
@@ -48,7 +64,14 @@ func repeatImportBeforeLateBatch(t *testing.T, removesCache bool) []client.Row {
 		return command, holder.takeAttempt(t)
 	}
 
+	removeCache := func() {
+		if removesCache {
+			require.NoError(t, os.RemoveAll(filepath.Join(directory, "veclog")))
+		}
+	}
+
 	running, _ := startHeldImport()
+	removeCache()
 	require.NoError(t, buildCommand(cluster.GetGRPCAddresses()[0]).Run())
 	holder.holdCount.Store(0)
 	require.NoError(t, running.Wait())
@@ -57,9 +80,7 @@ func repeatImportBeforeLateBatch(t *testing.T, removesCache bool) []client.Row {
 	interrupted, firstBatch := startHeldImport()
 	require.NoError(t, interrupted.Process.Kill())
 	require.Error(t, interrupted.Wait())
-	if removesCache {
-		require.NoError(t, os.RemoveAll(filepath.Join(directory, "veclog")))
-	}
+	removeCache()
 	require.NoError(t, buildCommand(cluster.GetGRPCAddresses()[0]).Run())
 	releaseAttempt(t, firstBatch)
 	result, err := cluster.Client.Get(t.Context(), collection.Name, []string{"photo"}, client.WithStrongConsistency())

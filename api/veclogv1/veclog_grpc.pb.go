@@ -60,6 +60,7 @@ const (
 	Veclog_WriteRestoreObject_FullMethodName  = "/veclog.v1.Veclog/WriteRestoreObject"
 	Veclog_CommitRestoreShard_FullMethodName  = "/veclog.v1.Veclog/CommitRestoreShard"
 	Veclog_CompleteRestore_FullMethodName     = "/veclog.v1.Veclog/CompleteRestore"
+	Veclog_RecordImport_FullMethodName        = "/veclog.v1.Veclog/RecordImport"
 )
 
 // VeclogClient is the client API for Veclog service.
@@ -149,6 +150,8 @@ type VeclogClient interface {
 	WriteRestoreObject(ctx context.Context, opts ...grpc.CallOption) (grpc.ClientStreamingClient[WriteRestoreObjectRequest, WriteRestoreObjectResponse], error)
 	CommitRestoreShard(ctx context.Context, in *CommitRestoreShardRequest, opts ...grpc.CallOption) (*CommitRestoreShardResponse, error)
 	CompleteRestore(ctx context.Context, in *CompleteRestoreRequest, opts ...grpc.CallOption) (*CompleteRestoreResponse, error)
+	// Lets runs of `veclog import` find each other. gRPC only; feature version 4.
+	RecordImport(ctx context.Context, in *RecordImportRequest, opts ...grpc.CallOption) (*RecordImportResponse, error)
 }
 
 type veclogClient struct {
@@ -584,6 +587,16 @@ func (c *veclogClient) CompleteRestore(ctx context.Context, in *CompleteRestoreR
 	return out, nil
 }
 
+func (c *veclogClient) RecordImport(ctx context.Context, in *RecordImportRequest, opts ...grpc.CallOption) (*RecordImportResponse, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(RecordImportResponse)
+	err := c.cc.Invoke(ctx, Veclog_RecordImport_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
 // VeclogServer is the server API for Veclog service.
 // All implementations must embed UnimplementedVeclogServer
 // for forward compatibility.
@@ -671,6 +684,8 @@ type VeclogServer interface {
 	WriteRestoreObject(grpc.ClientStreamingServer[WriteRestoreObjectRequest, WriteRestoreObjectResponse]) error
 	CommitRestoreShard(context.Context, *CommitRestoreShardRequest) (*CommitRestoreShardResponse, error)
 	CompleteRestore(context.Context, *CompleteRestoreRequest) (*CompleteRestoreResponse, error)
+	// Lets runs of `veclog import` find each other. gRPC only; feature version 4.
+	RecordImport(context.Context, *RecordImportRequest) (*RecordImportResponse, error)
 	mustEmbedUnimplementedVeclogServer()
 }
 
@@ -803,6 +818,9 @@ func (UnimplementedVeclogServer) CommitRestoreShard(context.Context, *CommitRest
 }
 func (UnimplementedVeclogServer) CompleteRestore(context.Context, *CompleteRestoreRequest) (*CompleteRestoreResponse, error) {
 	return nil, status.Error(codes.Unimplemented, "method CompleteRestore not implemented")
+}
+func (UnimplementedVeclogServer) RecordImport(context.Context, *RecordImportRequest) (*RecordImportResponse, error) {
+	return nil, status.Error(codes.Unimplemented, "method RecordImport not implemented")
 }
 func (UnimplementedVeclogServer) mustEmbedUnimplementedVeclogServer() {}
 func (UnimplementedVeclogServer) testEmbeddedByValue()                {}
@@ -1534,6 +1552,24 @@ func _Veclog_CompleteRestore_Handler(srv interface{}, ctx context.Context, dec f
 	return interceptor(ctx, in, info, handler)
 }
 
+func _Veclog_RecordImport_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(RecordImportRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(VeclogServer).RecordImport(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Veclog_RecordImport_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(VeclogServer).RecordImport(ctx, req.(*RecordImportRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
 // Veclog_ServiceDesc is the grpc.ServiceDesc for Veclog service.
 // It's only intended for direct use with grpc.RegisterService,
 // and not to be introspected or modified (even as a copy)
@@ -1692,6 +1728,10 @@ var Veclog_ServiceDesc = grpc.ServiceDesc{
 		{
 			MethodName: "CompleteRestore",
 			Handler:    _Veclog_CompleteRestore_Handler,
+		},
+		{
+			MethodName: "RecordImport",
+			Handler:    _Veclog_RecordImport_Handler,
 		},
 	},
 	Streams: []grpc.StreamDesc{

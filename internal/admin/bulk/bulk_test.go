@@ -2,6 +2,7 @@ package bulk
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"os"
 	"path/filepath"
@@ -15,14 +16,24 @@ import (
 	"github.com/stretchr/testify/require"
 	"google.golang.org/grpc/codes"
 
+	"github.com/gunnarsen-visual/veclog/api/veclogv1"
 	"github.com/gunnarsen-visual/veclog/client"
 )
 
 var testCollection = client.Collection{Name: "photos", Dimension: 1, Metric: client.L2, ShardCount: 2}
 
+// unrecordedTarget is a cluster that keeps no records of imports.
+type unrecordedTarget struct{ ImportTarget }
+
+func (unrecordedTarget) GetProducerID() (id [16]byte) { return id }
+
+func (unrecordedTarget) RecordImport(context.Context, *veclogv1.RecordImportRequest) (*veclogv1.RecordImportResponse, error) {
+	return nil, errors.ErrUnsupported
+}
+
 // fakeInserter stores the first component of each row that intercept does not list in an error.
 type fakeInserter struct {
-	ImportTarget
+	unrecordedTarget
 	intercept  func([]client.Row) *client.Error
 	mutex      sync.Mutex
 	components map[string]float32
@@ -44,8 +55,6 @@ func (f *fakeInserter) Insert(_ context.Context, _ string, rows []client.Row, _ 
 	}
 	return client.WriteResult{}, nil
 }
-
-func (*fakeInserter) GetProducerID() (id [16]byte) { return id }
 
 // Count reports a row, because tests give each import a new fakeInserter for the same collection.
 func (*fakeInserter) Count(context.Context, string, ...client.ReadOption) (client.CountResult, error) {

@@ -100,6 +100,12 @@ type importer struct {
 	keyChecksum uint64
 	// inferredColumns are the partition columns that had no declared or stored type.
 	inferredColumns []string
+	// claimedTypes holds the type that this import gives each of them, from its first row with the column.
+	claimedTypes map[string]string
+	// record is nil if the cluster keeps none.
+	record *importRecord
+	// hasUnfencedWrites is set if the import has ended while a batch may still be in transit.
+	hasUnfencedWrites bool
 	// keyChecker is set before the first batch, if the import must replace no row.
 	keyChecker *indexKeyChecker
 
@@ -139,8 +145,9 @@ func Import(ctx context.Context, target ImportTarget, collection client.Collecti
 	}
 	i := importer{
 		target: retryingTarget{target, options.ReportRetry}, dataset: dataset, collection: collection, options: options, schema: schema,
-		space:      vector.Space{Dimension: collection.Dimension, Metric: metricsByName[collection.Metric], Type: vectorType},
-		checkpoint: newCheckpointFile(options.CheckpointDirectory, collection.ID, dataset),
+		claimedTypes: map[string]string{},
+		space:        vector.Space{Dimension: collection.Dimension, Metric: metricsByName[collection.Metric], Type: vectorType},
+		checkpoint:   newCheckpointFile(options.CheckpointDirectory, collection.ID, dataset),
 	}
 	if columns := dataset.SelectOuterPartitions(i.isAllowedColumn); len(columns) > 0 {
 		options.ReportNotice(fmt.Sprintf("Directories above the input add the columns %q. To skip them, pass --ignore-columns.", columns))
@@ -189,6 +196,7 @@ func (i *importer) writeAllRows(parentCtx context.Context) error {
 			i.progress.SentFileCount = i.inheritedSentFileCount
 		}
 	}
+	i.hasUnfencedWrites = i.writeErr != nil && i.hasSentBatch || i.abandonedWriteCount.Load() > 0
 	switch {
 	case i.writeErr != nil:
 		return fmt.Errorf("%w\n%s Later rows may have been written too.%s", i.writeErr, i.describeWrittenRows(), i.describeResumption())
@@ -200,6 +208,7 @@ func (i *importer) writeAllRows(parentCtx context.Context) error {
 		if err := i.closeProducer(parentCtx, i.target.GetProducerID()); err != nil {
 			return fmt.Errorf("all rows are written, but an earlier attempt may still write some again: %w", err)
 		}
+		i.hasUnfencedWrites = false
 	}
 	return nil
 }
@@ -263,6 +272,9 @@ func (i *importer) addRow(ctx context.Context, row rowfile.Row) error {
 	}
 	if row.ValidationErr != nil {
 		return fmt.Errorf("%s: %w (key %.64q)", row.Location, row.ValidationErr, row.Key)
+	}
+	if err := i.claimColumnTypes(ctx, row.Row); err != nil {
+		return fmt.Errorf("%s: %w", row.Location, err)
 	}
 	if i.filling == nil {
 		i.filling = &batch{keys: map[string]bool{}, firstLocation: row.Location, done: make(chan struct{})}

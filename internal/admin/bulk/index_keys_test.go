@@ -16,7 +16,7 @@ import (
 
 // memoryTarget is a collection in memory.
 type memoryTarget struct {
-	ImportTarget
+	unrecordedTarget
 	mutex      sync.Mutex
 	rows       map[string]client.Row
 	writeCount int

@@ -1,9 +1,12 @@
 package bulk
 
 import (
+	"cmp"
 	"context"
 	"fmt"
+	"slices"
 
+	"github.com/gunnarsen-visual/veclog/api/veclogv1"
 	"github.com/gunnarsen-visual/veclog/client"
 	"github.com/gunnarsen-visual/veclog/internal/admin/rowfile"
 	"github.com/gunnarsen-visual/veclog/internal/format/attributeschema"
@@ -28,7 +31,7 @@ func (i *importer) findColumnType(ctx context.Context, column string) (attribute
 		declaredType, _ := i.schema.GetType(column)
 		return declaredType, nil
 	}
-	row, err := i.findRow(ctx, fmt.Sprintf("attributes[%q] != null", column))
+	row, err := i.findColumnRow(ctx, column)
 	if row == nil {
 		i.inferredColumns = append(i.inferredColumns, column)
 		return attributeschema.Any, err
@@ -36,7 +39,38 @@ func (i *importer) findColumnType(ctx context.Context, column string) (attribute
 	return rowfile.GetScalarType(row.Attributes[column]), nil
 }
 
-// checkInferredColumns follows the writes, so of two concurrent imports with different types, the one that ends later fails.
+// claimColumnTypes precedes the write of row. It records the type of each new column, and then looks for another type: first among
+// the running imports, and then among the rows of those that have ended. Of two concurrent imports, the later therefore fails.
+func (i *importer) claimColumnTypes(ctx context.Context, row client.Row) error {
+	for _, column := range i.inferredColumns {
+		columnType := rowfile.GetScalarType(row.Attributes[column])
+		if i.record == nil || i.claimedTypes[column] != "" || columnType == attributeschema.Any {
+			continue
+		}
+		i.claimedTypes[column] = string(columnType)
+		others, err := i.record.renewRecord(ctx, i.claimedTypes, true)
+		if err != nil {
+			return fmt.Errorf("record the type of partition column %.64q: %w", column, err)
+		}
+		if slices.ContainsFunc(others, func(other *veclogv1.ImportRecord) bool {
+			return cmp.Or(other.AttributeTypes[column], string(columnType)) != string(columnType)
+		}) {
+			return newTypeConflictError(column)
+		}
+		if stored, err := i.findColumnRow(ctx, column); err != nil {
+			return fmt.Errorf("partition column %.64q: %w", column, err)
+		} else if stored != nil && !slices.Contains([]attributeschema.Type{columnType, attributeschema.Any}, rowfile.GetScalarType(stored.Attributes[column])) {
+			return newTypeConflictError(column)
+		}
+	}
+	return nil
+}
+
+func newTypeConflictError(column string) error {
+	return fmt.Errorf("a concurrent writer gave partition column %.64q another type, and filters on two types would omit rows; repeat the imports one after another", column)
+}
+
+// checkInferredColumns follows the writes, and finds the types of writers that have no importRecord.
 func (i *importer) checkInferredColumns(ctx context.Context) error {
 	for _, column := range i.inferredColumns {
 		storedTypes := map[attributeschema.Type]bool{}
@@ -48,10 +82,14 @@ func (i *importer) checkInferredColumns(ctx context.Context) error {
 			}
 		}
 		if len(storedTypes) > 1 {
-			return fmt.Errorf("a concurrent writer gave partition column %.64q another type, so filters on it omit rows; repeat the imports one after another", column)
+			return newTypeConflictError(column)
 		}
 	}
 	return nil
+}
+
+func (i *importer) findColumnRow(ctx context.Context, column string) (*client.Row, error) {
+	return i.findRow(ctx, fmt.Sprintf("attributes[%q] != null", column))
 }
 
 // findRow returns the first row that matches filter, or nil.

@@ -14,7 +14,7 @@ import (
 
 // rowRecorder has one page without rows before its first row.
 type rowRecorder struct {
-	ImportTarget
+	unrecordedTarget
 	rows []client.Row
 }
 

@@ -11,44 +11,60 @@ import (
 	"strings"
 
 	"github.com/gofrs/flock"
+
+	"github.com/gunnarsen-visual/veclog/api/veclogv1"
 )
 
-// A batch of an interrupted import can still be in transit. Each import therefore holds a lock on a file that names its
-// producer, and closes the producers of the unlocked files before it reads or writes a row.
-// docs/formats/import-checkpoint.md describes the files.
+// A batch of an interrupted import can still be in transit, so each import closes the producers of those before it writes a
+// row. It finds them by their importRecord, and at once by a local file that names the producer and is no longer locked.
+// docs/formats/import-checkpoint.md describes both.
 
 // producerCloser is the part of ImportTarget that fences interrupted imports.
 type producerCloser interface {
 	GetProducerID() [16]byte
 	CloseProducer(ctx context.Context, collection, collectionID string, producerID [16]byte) error
+	RecordImport(ctx context.Context, request *veclogv1.RecordImportRequest) (*veclogv1.RecordImportResponse, error)
 }
 
 func (i *importer) getProducerFilePrefix() string { return i.collection.ID + "-producer-" }
 
 // runFenced calls write once no batch of an interrupted import into the collection can commit any more.
 func (i *importer) runFenced(ctx context.Context, write func(context.Context) error) error {
-	if i.options.CheckpointDirectory == "" {
-		return write(ctx)
-	}
-	if err := i.closeInterruptedProducers(ctx); err != nil {
+	isRunning, err := i.closeInterruptedProducers(ctx)
+	if err != nil {
 		return fmt.Errorf("stop the batches of an interrupted import: %w", err)
 	}
-	path := filepath.Join(i.options.CheckpointDirectory, fmt.Sprintf("%s%x", i.getProducerFilePrefix(), i.target.GetProducerID()))
-	lock, err := createLockedFile(path)
-	if err != nil {
-		i.options.ReportNotice(fmt.Sprintf("After an interruption, wait 5 minutes before the next import, because the producer of this one cannot be saved: %v", err))
-		return write(ctx)
+	var lockErr error
+	if i.options.CheckpointDirectory != "" {
+		path := filepath.Join(i.options.CheckpointDirectory, fmt.Sprintf("%s%x", i.getProducerFilePrefix(), i.target.GetProducerID()))
+		var lock *flock.Flock
+		if lock, lockErr = createLockedFile(path); lockErr == nil {
+			defer lock.Close()
+			defer func() {
+				// A file that remains only costs the next import one call.
+				if !i.hasUnfencedWrites {
+					_ = os.Remove(path)
+				}
+			}()
+		}
 	}
-	defer lock.Close()
-	if err := write(ctx); err != nil {
+	others, endRecord, err := i.startRecord(ctx)
+	if err != nil {
 		return err
 	}
-	// A file that remains only costs the next import one call.
-	_ = os.Remove(path)
-	return nil
+	defer endRecord()
+	if lockErr != nil && i.record == nil {
+		i.options.ReportNotice(fmt.Sprintf("After an interruption, wait 5 minutes before the next import, because the producer of this one cannot be saved: %v", lockErr))
+	}
+	if err := i.closeSilentProducers(ctx, others, isRunning); err != nil {
+		return fmt.Errorf("stop the batches of an interrupted import: %w", err)
+	}
+	return write(ctx)
 }
 
-func (i *importer) closeInterruptedProducers(ctx context.Context) error {
+// closeInterruptedProducers reports for each local file whether its import runs.
+func (i *importer) closeInterruptedProducers(ctx context.Context) (isRunning map[[16]byte]bool, _ error) {
+	isRunning = map[[16]byte]bool{}
 	// No import has saved its producer in a missing or unusable directory.
 	entries, _ := os.ReadDir(i.options.CheckpointDirectory)
 	for _, entry := range entries {
@@ -58,25 +74,27 @@ func (i *importer) closeInterruptedProducers(ctx context.Context) error {
 			continue
 		}
 		// Another import may remove the file at any time.
-		if err := i.closeUnlockedProducer(ctx, filepath.Join(i.options.CheckpointDirectory, entry.Name()), [16]byte(id)); err != nil && !errors.Is(err, fs.ErrNotExist) {
-			return err
+		if runs, err := i.closeUnlockedProducer(ctx, filepath.Join(i.options.CheckpointDirectory, entry.Name()), [16]byte(id)); err == nil {
+			isRunning[[16]byte(id)] = runs
+		} else if !errors.Is(err, fs.ErrNotExist) {
+			return nil, err
 		}
 	}
-	return nil
+	return isRunning, nil
 }
 
 // closeUnlockedProducer does nothing if the import of the file at path still runs.
-func (i *importer) closeUnlockedProducer(ctx context.Context, path string, producerID [16]byte) error {
+func (i *importer) closeUnlockedProducer(ctx context.Context, path string, producerID [16]byte) (isRunning bool, _ error) {
 	// The lock is shared, so a concurrent import does not take this one for the file's owner.
 	lock := flock.New(path, flock.SetFlag(os.O_RDONLY))
 	defer lock.Close()
 	if isLocked, err := lock.TryRLock(); !isLocked {
-		return err
+		return true, err
 	}
 	if err := i.closeProducer(ctx, producerID); err != nil {
-		return err
+		return false, err
 	}
-	return os.Remove(path)
+	return false, os.Remove(path)
 }
 
 func (i *importer) closeProducer(ctx context.Context, producerID [16]byte) error {

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 
+	"github.com/gunnarsen-visual/veclog/api/veclogv1"
 	"github.com/gunnarsen-visual/veclog/client"
 )
 
@@ -47,4 +48,12 @@ func (t retryingTarget) CloseProducer(ctx context.Context, collection, collectio
 	return t.retryDuringOverload(ctx, func(ctx context.Context) error {
 		return t.ImportTarget.CloseProducer(ctx, collection, collectionID, producerID)
 	})
+}
+
+func (t retryingTarget) RecordImport(ctx context.Context, request *veclogv1.RecordImportRequest) (response *veclogv1.RecordImportResponse, err error) {
+	err = t.retryDuringOverload(ctx, func(ctx context.Context) (err error) {
+		response, err = t.ImportTarget.RecordImport(ctx, request)
+		return err
+	})
+	return response, err
 }

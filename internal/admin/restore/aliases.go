@@ -49,7 +49,7 @@ func (t *targetCollection) restoreAliases(ctx context.Context, config Config, al
 		case t.name != t.source.schema.Name:
 			refusals[index] = "--as has renamed its collection"
 		case found < 0:
-			_, err := config.Target.SetAlias(ctx, names[index], t.name)
+			err := config.Target.GetObjectTransfer().RestoreAlias(ctx, names[index], t.name)
 			if !errors.Is(err, client.ErrConflict) {
 				return err
 			}

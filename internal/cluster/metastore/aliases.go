@@ -54,6 +54,15 @@ func (s *CatalogState) checkNotAliasTarget(name string) error {
 // SetAlias creates or switches an alias, and returns its target's name and ID. It returns ErrNotFound if no collection has collectionName, and ErrConflict if one
 // has aliasName, or if the cluster can have no further alias. It waits until no dropped collection holds aliasName.
 func (c *Catalog) SetAlias(ctx context.Context, aliasName, collectionName string) (target *metapb.Collection, _ error) {
+	return c.putAlias(ctx, aliasName, collectionName, true)
+}
+
+// CreateAlias is SetAlias, but returns ErrConflict if the alias names another collection.
+func (c *Catalog) CreateAlias(ctx context.Context, aliasName, collectionName string) (target *metapb.Collection, _ error) {
+	return c.putAlias(ctx, aliasName, collectionName, false)
+}
+
+func (c *Catalog) putAlias(ctx context.Context, aliasName, collectionName string, allowsSwitch bool) (target *metapb.Collection, _ error) {
 	targetID, err := c.commitCall(ctx, func(next *change) error {
 		previous, target := next.readState.Aliases[aliasName], next.readState.CollectionsByName[collectionName]
 		switch next.resultID = target.GetId(); {
@@ -61,6 +70,8 @@ func (c *Catalog) SetAlias(ctx context.Context, aliasName, collectionName string
 			return fmt.Errorf("%w: %q is the name of a collection", ErrConflict, aliasName)
 		case target == nil:
 			return ErrNotFound
+		case previous != nil && previous.Collection != collectionName && !allowsSwitch:
+			return fmt.Errorf("%w: alias %q names another collection", ErrConflict, aliasName)
 		case previous == nil && len(next.readState.Aliases) >= MaxAliasCount:
 			return fmt.Errorf("%w: the cluster has its limit of %d aliases", ErrConflict, MaxAliasCount)
 		case next.readState.nameHolders[aliasName] != 0:

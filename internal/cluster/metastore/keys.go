@@ -38,6 +38,7 @@ const (
 	// These are outside the catalog, because only gateways read them, and only during a call.
 	recordedPrefix      = "/veclog/recorded/"
 	restoreSourcePrefix = "/veclog/restored/"
+	importPrefix        = "/veclog/imports/"
 	callPrefix          = "/veclog/calls/"
 	// The version of callCounterKey selects the key of the next call.
 	callCounterKey = "/veclog/call-counter"

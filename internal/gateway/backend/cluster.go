@@ -28,6 +28,7 @@ type Catalog interface {
 	CreateIndex(ctx context.Context, collectionID uint64, targetRecall float64) error
 	DropIndex(ctx context.Context, collectionID uint64) error
 	SetAlias(ctx context.Context, aliasName, collectionName string) (target *metapb.Collection, err error)
+	CreateAlias(ctx context.Context, aliasName, collectionName string) (target *metapb.Collection, err error)
 	DeleteAlias(ctx context.Context, name string) error
 }
 
@@ -35,6 +36,7 @@ type Catalog interface {
 type Store interface {
 	ListManifests(ctx context.Context, collectionID uint64) (map[uint32]manifest.Manifest, error)
 	GetRecordedCheckpoints(ctx context.Context, collectionID uint64) ([]uint64, error)
+	UpdateImports(ctx context.Context, update metastore.ImportUpdate) (metastore.ImportState, error)
 }
 
 // Log is the client of the log nodes.

@@ -37,7 +37,11 @@ func (a *administrator) setAlias(ctx context.Context, request *veclogv1.SetAlias
 	if _, err := a.Collections.SyncCatalog(ctx); err != nil {
 		return nil, err
 	}
-	target, err := a.Catalog.SetAlias(ctx, request.Alias, request.Collection)
+	putAlias := a.Catalog.SetAlias
+	if request.IfAbsent {
+		putAlias = a.Catalog.CreateAlias
+	}
+	target, err := putAlias(ctx, request.Alias, request.Collection)
 	switch {
 	case errors.Is(err, metastore.ErrNotFound):
 		return nil, apierror.NewCollectionNotFound(request.Collection)

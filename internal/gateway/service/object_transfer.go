@@ -218,6 +218,12 @@ func (r *SnapshotService) getRestoreState(ctx context.Context, request *veclogv1
 		return nil, err
 	}
 	state := &veclogv1.RestoreState{UnfinishedSource: catalog.FindRestoreByName(request.Name).GetSource()}
+	for _, restore := range catalog.Restores {
+		if request.Name == "" && restore.Error == "" {
+			state.UnfinishedNames = append(state.UnfinishedNames, restore.GetSchema().Name)
+		}
+	}
+	slices.Sort(state.UnfinishedNames)
 	if live := catalog.CollectionsByName[request.Name]; live != nil {
 		state.CompletedSource, err = r.SnapshotStore.GetRestoreSource(ctx, live.Id)
 	}

@@ -53,6 +53,7 @@ func New(cluster *backend.Cluster, fanOut *fanout.Reader, factory promauto.Facto
 		"WriteStream":    {Permission: security.Write, requestClass: frames},
 		"CloseProducer":  newMethod(security.Write, deletes, writer.closeProducer),
 		"GetWriteTicket": newMethod(security.Write, deletes, writer.getWriteTicket),
+		"RecordImport":   newMethod(security.Write, control, admin.recordImport),
 		"Flush":          newMethod(security.Write, flushes, flusher.flushCollection),
 
 		"Search":      newMethod(security.Read, searches, reader.searchRows),

@@ -161,12 +161,14 @@ class GetRestoreStateRequest(_message.Message):
     def __init__(self, name: _Optional[str] = ...) -> None: ...
 
 class RestoreState(_message.Message):
-    __slots__ = ("completed_source", "unfinished_source")
+    __slots__ = ("completed_source", "unfinished_source", "unfinished_names")
     COMPLETED_SOURCE_FIELD_NUMBER: _ClassVar[int]
     UNFINISHED_SOURCE_FIELD_NUMBER: _ClassVar[int]
+    UNFINISHED_NAMES_FIELD_NUMBER: _ClassVar[int]
     completed_source: str
     unfinished_source: str
-    def __init__(self, completed_source: _Optional[str] = ..., unfinished_source: _Optional[str] = ...) -> None: ...
+    unfinished_names: _containers.RepeatedScalarFieldContainer[str]
+    def __init__(self, completed_source: _Optional[str] = ..., unfinished_source: _Optional[str] = ..., unfinished_names: _Optional[_Iterable[str]] = ...) -> None: ...
 
 class BeginRestoreRequest(_message.Message):
     __slots__ = ("settings", "source")
@@ -227,6 +229,47 @@ class CompleteRestoreRequest(_message.Message):
 class CompleteRestoreResponse(_message.Message):
     __slots__ = ()
     def __init__(self) -> None: ...
+
+class ImportRecord(_message.Message):
+    __slots__ = ("producer_id", "seen_revision", "attribute_types")
+    class AttributeTypesEntry(_message.Message):
+        __slots__ = ("key", "value")
+        KEY_FIELD_NUMBER: _ClassVar[int]
+        VALUE_FIELD_NUMBER: _ClassVar[int]
+        key: str
+        value: str
+        def __init__(self, key: _Optional[str] = ..., value: _Optional[str] = ...) -> None: ...
+    PRODUCER_ID_FIELD_NUMBER: _ClassVar[int]
+    SEEN_REVISION_FIELD_NUMBER: _ClassVar[int]
+    ATTRIBUTE_TYPES_FIELD_NUMBER: _ClassVar[int]
+    producer_id: bytes
+    seen_revision: int
+    attribute_types: _containers.ScalarMap[str, str]
+    def __init__(self, producer_id: _Optional[bytes] = ..., seen_revision: _Optional[int] = ..., attribute_types: _Optional[_Mapping[str, str]] = ...) -> None: ...
+
+class RecordImportRequest(_message.Message):
+    __slots__ = ("collection", "expected_id", "record", "ended_producer_id", "lists_records")
+    COLLECTION_FIELD_NUMBER: _ClassVar[int]
+    EXPECTED_ID_FIELD_NUMBER: _ClassVar[int]
+    RECORD_FIELD_NUMBER: _ClassVar[int]
+    ENDED_PRODUCER_ID_FIELD_NUMBER: _ClassVar[int]
+    LISTS_RECORDS_FIELD_NUMBER: _ClassVar[int]
+    collection: str
+    expected_id: str
+    record: ImportRecord
+    ended_producer_id: bytes
+    lists_records: bool
+    def __init__(self, collection: _Optional[str] = ..., expected_id: _Optional[str] = ..., record: _Optional[_Union[ImportRecord, _Mapping]] = ..., ended_producer_id: _Optional[bytes] = ..., lists_records: bool = ...) -> None: ...
+
+class RecordImportResponse(_message.Message):
+    __slots__ = ("revision", "is_stored", "records")
+    REVISION_FIELD_NUMBER: _ClassVar[int]
+    IS_STORED_FIELD_NUMBER: _ClassVar[int]
+    RECORDS_FIELD_NUMBER: _ClassVar[int]
+    revision: int
+    is_stored: bool
+    records: _containers.RepeatedCompositeFieldContainer[ImportRecord]
+    def __init__(self, revision: _Optional[int] = ..., is_stored: bool = ..., records: _Optional[_Iterable[_Union[ImportRecord, _Mapping]]] = ...) -> None: ...
 
 class DrainNodeRequest(_message.Message):
     __slots__ = ("node", "cancel", "has_stopped")
@@ -412,12 +455,14 @@ class Alias(_message.Message):
     def __init__(self, alias: _Optional[str] = ..., collection: _Optional[str] = ..., collection_id: _Optional[str] = ...) -> None: ...
 
 class SetAliasRequest(_message.Message):
-    __slots__ = ("alias", "collection")
+    __slots__ = ("alias", "collection", "if_absent")
     ALIAS_FIELD_NUMBER: _ClassVar[int]
     COLLECTION_FIELD_NUMBER: _ClassVar[int]
+    IF_ABSENT_FIELD_NUMBER: _ClassVar[int]
     alias: str
     collection: str
-    def __init__(self, alias: _Optional[str] = ..., collection: _Optional[str] = ...) -> None: ...
+    if_absent: bool
+    def __init__(self, alias: _Optional[str] = ..., collection: _Optional[str] = ..., if_absent: bool = ...) -> None: ...
 
 class ListAliasesRequest(_message.Message):
     __slots__ = ()

@@ -1,0 +1,139 @@
+package bulk
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"fmt"
+	"maps"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/gunnarsen-visual/veclog/api/veclogv1"
+	"github.com/gunnarsen-visual/veclog/client"
+	"github.com/gunnarsen-visual/veclog/internal/base/wait"
+)
+
+const (
+	// A running import renews its record at each recordInterval. It counts as interrupted after missedRenewalLimit of them.
+	recordInterval     = 500 * time.Millisecond
+	missedRenewalLimit = 20
+	// recordRemovalTimeout bounds the end of an import. A record that remains only delays the next one.
+	recordRemovalTimeout = 3 * time.Second
+)
+
+// importRecord is an import's record in the cluster, by which imports on any machine find each other.
+// docs/formats/import-checkpoint.md describes the protocol.
+type importRecord struct {
+	target     ImportTarget
+	collection client.Collection
+	// firstRevision is that of the first write of the record.
+	firstRevision int64
+
+	mutex          sync.Mutex
+	seenRevision   int64
+	attributeTypes map[string]string
+}
+
+// sendRequest completes the collection of request.
+func (r *importRecord) sendRequest(ctx context.Context, request *veclogv1.RecordImportRequest) (*veclogv1.RecordImportResponse, error) {
+	request.Collection, request.ExpectedId = r.collection.Name, r.collection.ID
+	return r.target.RecordImport(ctx, request)
+}
+
+// renewRecord stores the record with addedTypes. If listsRecords is set, it returns those that other imports had then.
+func (r *importRecord) renewRecord(ctx context.Context, addedTypes map[string]string, listsRecords bool) ([]*veclogv1.ImportRecord, error) {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	maps.Copy(r.attributeTypes, addedTypes)
+	for producerID := r.target.GetProducerID(); ; {
+		response, err := r.sendRequest(ctx, &veclogv1.RecordImportRequest{
+			Record:       &veclogv1.ImportRecord{ProducerId: producerID[:], SeenRevision: r.seenRevision, AttributeTypes: r.attributeTypes},
+			ListsRecords: listsRecords,
+		})
+		if err != nil {
+			return nil, err
+		}
+		if r.seenRevision = response.Revision; response.IsStored {
+			return slices.DeleteFunc(response.Records, func(other *veclogv1.ImportRecord) bool { return bytes.Equal(other.ProducerId, producerID[:]) }), nil
+		}
+	}
+}
+
+func (r *importRecord) removeRecord(ctx context.Context, producerID [16]byte) error {
+	_, err := r.sendRequest(ctx, &veclogv1.RecordImportRequest{EndedProducerId: producerID[:]})
+	return err
+}
+
+// startRecord does nothing if the cluster keeps no records. Otherwise it renews one until endRecord is called, and
+// returns the other imports. endRecord keeps the record of an import whose batches may still be in transit.
+func (i *importer) startRecord(ctx context.Context) (others []*veclogv1.ImportRecord, endRecord func(), err error) {
+	record := &importRecord{target: i.target, collection: i.collection, attributeTypes: map[string]string{}}
+	if others, err = record.renewRecord(ctx, nil, true); errors.Is(err, errors.ErrUnsupported) {
+		return nil, func() {}, nil
+	} else if err != nil {
+		return nil, nil, fmt.Errorf("record the import: %w", err)
+	}
+	i.record, record.firstRevision = record, record.seenRevision
+	// A canceled renewal could follow the removal, so the last one gets time to end.
+	callContext, cancelCalls := context.WithCancel(context.WithoutCancel(ctx))
+	sleepContext, cancelSleep := context.WithCancel(callContext)
+	var renewals sync.WaitGroup
+	renewals.Go(func() {
+		for wait.Sleep(sleepContext, recordInterval) == nil {
+			_, _ = record.renewRecord(callContext, nil, false) // A failure only lets another import stop this one.
+		}
+	})
+	return others, func() {
+		defer cancelCalls()
+		defer time.AfterFunc(recordRemovalTimeout, cancelCalls).Stop()
+		cancelSleep()
+		renewals.Wait()
+		if !i.hasUnfencedWrites {
+			_ = record.removeRecord(callContext, i.target.GetProducerID())
+		}
+	}, nil
+}
+
+// closeSilentProducers waits until each of others has ended, or has renewed its record with a revision that it cannot have
+// seen before this import began. It closes the producers of the rest. isRunning holds those that local files decide.
+func (i *importer) closeSilentProducers(ctx context.Context, others []*veclogv1.ImportRecord, isRunning map[[16]byte]bool) error {
+	isUndecided := map[[16]byte]bool{}
+	for _, other := range others {
+		producerID := [16]byte(other.ProducerId)
+		if runs, isLocal := isRunning[producerID]; !isLocal {
+			isUndecided[producerID] = true
+		} else if !runs {
+			if err := i.record.removeRecord(ctx, producerID); err != nil {
+				return err
+			}
+		}
+	}
+	for missedCount := 0; len(isUndecided) > 0 && missedCount < missedRenewalLimit; missedCount++ {
+		if missedCount == missedRenewalLimit/4 {
+			i.options.ReportNotice("Another import into the collection does not respond. It is stopped unless it does within a few seconds.")
+		}
+		if err := wait.Sleep(ctx, recordInterval); err != nil {
+			return err
+		}
+		current, err := i.record.sendRequest(ctx, &veclogv1.RecordImportRequest{ListsRecords: true})
+		if err != nil {
+			return err
+		}
+		maps.DeleteFunc(isUndecided, func(producerID [16]byte, _ bool) bool {
+			return !slices.ContainsFunc(current.Records, func(other *veclogv1.ImportRecord) bool {
+				return bytes.Equal(other.ProducerId, producerID[:]) && other.SeenRevision < i.record.firstRevision
+			})
+		})
+	}
+	for producerID := range isUndecided {
+		if err := i.closeProducer(ctx, producerID); err != nil {
+			return err
+		}
+		if err := i.record.removeRecord(ctx, producerID); err != nil {
+			return err
+		}
+	}
+	return nil
+}

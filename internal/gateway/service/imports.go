@@ -1,0 +1,72 @@
+package service
+
+import (
+	"bytes"
+	"context"
+
+	"google.golang.org/grpc/codes"
+
+	"github.com/gunnarsen-visual/veclog/api/veclogv1"
+	"github.com/gunnarsen-visual/veclog/internal/cluster/feature"
+	"github.com/gunnarsen-visual/veclog/internal/cluster/metastore"
+	"github.com/gunnarsen-visual/veclog/internal/format/record"
+	"github.com/gunnarsen-visual/veclog/internal/gateway/apierror"
+)
+
+const maxImportRecordSize = 16 << 10
+
+func validateImportRequest(request *veclogv1.RecordImportRequest) error {
+	const producerIDSize = len(record.ProducerID{})
+	own := request.Record
+	switch {
+	case own != nil && len(own.ProducerId) != producerIDSize:
+		return apierror.NewInvalid("record.producer_id: value has %d bytes, expected %d", len(own.ProducerId), producerIDSize)
+	case own.SizeVT() > maxImportRecordSize || own.GetSeenRevision() < 0:
+		return apierror.NewInvalid("record: value has %d bytes and seen_revision %d, expected at most %d and at least 0", own.SizeVT(), own.SeenRevision, maxImportRecordSize)
+	case len(request.EndedProducerId) != 0 && len(request.EndedProducerId) != producerIDSize:
+		return apierror.NewInvalid("ended_producer_id: value has %d bytes, expected 0 or %d", len(request.EndedProducerId), producerIDSize)
+	case own != nil && bytes.Equal(own.ProducerId, request.EndedProducerId):
+		return apierror.NewInvalid("ended_producer_id: value equals record.producer_id, expected another import's")
+	}
+	return nil
+}
+
+func (a *administrator) recordImport(ctx context.Context, request *veclogv1.RecordImportRequest) (*veclogv1.RecordImportResponse, error) {
+	if err := validateImportRequest(request); err != nil {
+		return nil, err
+	}
+	// This fails fast without meta nodes.
+	catalog, err := a.Collections.SyncCatalog(ctx)
+	if err != nil {
+		return nil, err
+	}
+	if catalog.FeatureVersion < feature.Version4 {
+		return nil, apierror.New(codes.Unimplemented, "the cluster has feature version %d, expected at least %d", catalog.FeatureVersion, feature.Version4)
+	}
+	target, err := a.Collections.ResolveWriteTarget(ctx, request.Collection, request.ExpectedId)
+	if err != nil {
+		return nil, err
+	} else if target.ScopeError != nil {
+		return nil, target.ScopeError
+	}
+	update := metastore.ImportUpdate{
+		CollectionID: target.Schema.Id, ProducerID: request.Record.GetProducerId(), SeenRevision: request.Record.GetSeenRevision(),
+		EndedProducerID: request.EndedProducerId, ListsRecords: request.ListsRecords,
+	}
+	if update.Record, err = request.Record.MarshalVT(); err != nil {
+		return nil, err
+	}
+	state, err := a.Store.UpdateImports(ctx, update)
+	if err != nil {
+		return nil, err
+	}
+	response := &veclogv1.RecordImportResponse{Revision: state.Revision, IsStored: state.IsStored}
+	for _, encoded := range state.Records {
+		stored := &veclogv1.ImportRecord{}
+		if err := stored.UnmarshalVT(encoded); err != nil {
+			return nil, err
+		}
+		response.Records = append(response.Records, stored)
+	}
+	return response, nil
+}
