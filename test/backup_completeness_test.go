@@ -12,11 +12,13 @@ import (
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"github.com/gunnarsen-visual/veclog/client"
 	"github.com/gunnarsen-visual/veclog/internal/admin/backup"
 	"github.com/gunnarsen-visual/veclog/internal/admin/devcluster"
+	"github.com/gunnarsen-visual/veclog/internal/base/faults"
 	"github.com/gunnarsen-visual/veclog/internal/storage/objectstore"
 	"github.com/gunnarsen-visual/veclog/test/harness"
 )
@@ -93,6 +95,73 @@ func TestBackupKeepsACollectionThatIsRenamedMeanwhile(t *testing.T) {
 		})))
 		requireRestoredRows(t, cluster, targetURL, step.expectedName, model)
 	}
+}
+
+func TestBackupCopiesTheDropOfAListedCollection(t *testing.T) {
+	t.Parallel()
+	cluster, targetURL := startSmallCluster(t), "file://"+t.TempDir()
+	model := createFlushedCollections(t, cluster, "a")["a"]
+	sendRandomWrites(t, cluster, "a", rand.New(rand.NewPCG(3, 3)), model)
+	dropCollection := sync.OnceFunc(func() { assert.NoError(t, cluster.Client.DropCollection(t.Context(), "a")) })
+	source := newClientWithEvent(t, cluster, func(method string) {
+		if method == "CreateSnapshot" {
+			dropCollection()
+		}
+	})
+	target, err := objectstore.Open(targetURL, nil)
+	require.NoError(t, err)
+	_, err = backup.Run(t.Context(), backup.Config{Source: source, Target: target, Concurrency: 1, OnProgress: func(int64) {}})
+	require.NoError(t, err)
+	requireRestoredRows(t, cluster, targetURL, "a", model)
+	requireCommand(t, cluster, "collection", "undrop", "a")
+}
+
+// readCountingStore counts the calls of GetSize for each key, of which each verification of a segment makes at least one.
+type readCountingStore struct {
+	objectstore.Store
+	mutex  sync.Mutex
+	counts map[string]int
+}
+
+func (s *readCountingStore) GetSize(ctx context.Context, key string) (int64, error) {
+	s.mutex.Lock()
+	s.counts[key]++
+	s.mutex.Unlock()
+	return s.Store.GetSize(ctx, key)
+}
+
+func TestRepeatedBackupPassVerifiesNoSegmentAgain(t *testing.T) {
+	t.Parallel()
+	cluster := startSmallCluster(t)
+	createFlushedCollections(t, cluster, "a", "b")
+	countReads := func(onProgress func(int64)) map[string]int {
+		target := &readCountingStore{Store: objectstore.NewMemory(), counts: map[string]int{}}
+		_, err := backup.Run(t.Context(), backup.Config{Source: cluster.Client, Target: target, Concurrency: 1, OnProgress: onProgress})
+		require.NoError(t, err)
+		return target.counts
+	}
+	purgeCollection := sync.OnceFunc(func() { assert.NoError(t, cluster.Client.PurgeCollection(t.Context(), "b", "")) })
+	twoPassCounts := countReads(func(int64) { purgeCollection() })
+	for key, count := range countReads(func(int64) {}) {
+		if strings.HasSuffix(key, ".arrow") {
+			require.LessOrEqual(t, twoPassCounts[key], count, key)
+		}
+	}
+}
+
+func TestBackupNamesACollectionThatIsBeingUndropped(t *testing.T) {
+	t.Parallel()
+	cluster := startSmallCluster(t)
+	createFlushedCollections(t, cluster, "a")
+	requireCommand(t, cluster, "collection", "drop", "a")
+	cluster.AddFaults("flush", faults.Rule{Point: objectstore.FaultPut, Subject: ".arrow", Action: faults.Hang})
+	ctx, cancel := context.WithCancel(t.Context())
+	defer cancel()
+	_, err := cluster.Client.UndropCollection(ctx, "a", "", client.RestoreOptions{TargetName: "b", OnProgress: func(int, int) { cancel() }})
+	require.Error(t, err)
+	report := runBackup(t, cluster, "file://"+t.TempDir())
+	require.Len(t, report.Warnings, 1)
+	require.Contains(t, report.Warnings[0], `Collection "b" is not in this backup`)
 }
 
 func TestBackupCompletesBesideShortLivedCollections(t *testing.T) {

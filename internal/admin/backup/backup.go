@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"golang.org/x/sync/errgroup"
+	"golang.org/x/sync/semaphore"
 
 	"github.com/gunnarsen-visual/veclog/client"
 	"github.com/gunnarsen-visual/veclog/internal/admin/gatewaystore"
@@ -46,7 +47,7 @@ type Report struct {
 	Collections []Result `json:"collections"`
 	// Aliases holds the collection name of each alias.
 	Aliases map[string]string `json:"aliases"`
-	// Warnings names the collections whose index objects could not be copied.
+	// Warnings names the collections whose index objects could not be copied, and those that were not live yet.
 	Warnings []string `json:"warnings"`
 }
 
@@ -93,29 +94,51 @@ func runPass(ctx context.Context, config Config, history *passHistory) (Report, 
 	if err != nil {
 		return Report{}, err
 	}
+	for _, name := range listed.restoringNames {
+		report.Warnings = append(report.Warnings, fmt.Sprintf("Collection %q is not in this backup, because its undrop or restore was not complete; repeat the backup afterwards.", name))
+	}
 	snapshots := newSnapshotSet(config, report.Name, listed.collections)
 	defer snapshots.deleteSnapshots(ctx)
 	report.Aliases, report.Collections = listed.aliases, make([]Result, len(listed.collections))
 	document := bucket.Backup{Name: report.Name, Snapshots: snapshots.keys, Aliases: listed.aliases, CatalogUnixMillis: listed.readTime.UnixMilli()}
+	shardPermits, copiers := semaphore.NewWeighted(int64(config.Concurrency)), make([]collectionCopier, len(listed.collections))
 	for _, indexes := range history.planStages(listed.collections) {
 		if err := snapshots.createSnapshots(ctx, indexes); err != nil {
 			return Report{}, err
 		}
+		copies, copyContext := errgroup.WithContext(ctx)
+		copies.SetLimit(config.Concurrency)
 		for _, index := range indexes {
-			collection := listed.collections[index]
-			copier := &collectionCopier{Config: config, key: snapshots.keys[index]}
-			if err := copier.copySnapshot(ctx, gatewaystore.Store{Transfer: config.Source.GetObjectTransfer(), SnapshotID: copier.key.ID}); err != nil {
-				return Report{}, wrapCollectionError(ctx, config.Source, collection, err)
+			copier := &copiers[index]
+			copier.Config, copier.history, copier.shardPermits = config, history, shardPermits
+			copier.sourceKey, copier.key = snapshots.sourceKeys[index], snapshots.keys[index]
+			copies.Go(func() error {
+				if err := copier.copySnapshot(copyContext, gatewaystore.Store{Transfer: config.Source.GetObjectTransfer(), SnapshotID: copier.key.ID}); err != nil {
+					return wrapCollectionError(copyContext, config.Source, listed.collections[index], err)
+				}
+				copier.isComplete = true
+				snapshots.deleteSnapshot(context.WithoutCancel(ctx), index)
+				return nil
+			})
+		}
+		err := copies.Wait()
+		for _, index := range indexes {
+			if copiers[index].isComplete {
+				history.copiedIDs[listed.collections[index].ID] = true
 			}
-			history.copiedIDs[collection.ID] = true
-			snapshots.deleteSnapshot(context.WithoutCancel(ctx), index)
-			if copier.indexErr != nil {
-				report.Warnings = append(report.Warnings, fmt.Sprintf("Collection %q lacks index objects, which a restore must rebuild: %v", collection.Name, copier.indexErr))
-			}
-			report.Collections[index] = Result{
-				Name: collection.Name, CompleteAsOf: time.UnixMilli(document.LimitCompletionTime(copier.key.CreateUnixMillis)).UTC(),
-				SizeBytes: copier.size.Load(), CopiedBytes: copier.copiedSize.Load(),
-			}
+		}
+		if err != nil {
+			return Report{}, err
+		}
+	}
+	for index, collection := range listed.collections {
+		copier := &copiers[index]
+		if copier.indexErr != nil {
+			report.Warnings = append(report.Warnings, fmt.Sprintf("Collection %q lacks index objects, which a restore must rebuild: %v", collection.Name, copier.indexErr))
+		}
+		report.Collections[index] = Result{
+			Name: collection.Name, CompleteAsOf: time.UnixMilli(document.LimitCompletionTime(copier.key.CreateUnixMillis)).UTC(),
+			SizeBytes: copier.size.Load(), CopiedBytes: copier.copiedSize.Load(),
 		}
 	}
 	return report, publishBackup(ctx, config, document)
@@ -139,13 +162,17 @@ func publishBackup(ctx context.Context, config Config, document bucket.Backup) e
 // collectionCopier copies one snapshot.
 type collectionCopier struct {
 	Config
-	key              bucket.SnapshotKey
+	history          *passHistory
+	sourceKey, key   bucket.SnapshotKey
 	size, copiedSize atomic.Int64
 	indexErr         error
+	isComplete       bool
+	// shardPermits limits the shards of all collections to Concurrency.
+	shardPermits *semaphore.Weighted
 }
 
 func (c *collectionCopier) copySnapshot(ctx context.Context, source objectstore.Store) error {
-	snapshot, err := shardcopy.ReadSnapshot(ctx, source, c.key)
+	snapshot, err := shardcopy.ReadSnapshot(ctx, source, c.sourceKey)
 	if err != nil {
 		return err
 	}
@@ -157,6 +184,10 @@ func (c *collectionCopier) copySnapshot(ctx context.Context, source objectstore.
 	copies.SetLimit(c.Concurrency)
 	for index, pinned := range snapshot.Manifests {
 		copies.Go(func() error {
+			if err := c.shardPermits.Acquire(copyContext, 1); err != nil {
+				return err
+			}
+			defer c.shardPermits.Release(1)
 			for _, entry := range pinned.Segments {
 				if err := c.ensureSegment(copyContext, copier, uint32(index), entry); err != nil {
 					return err
@@ -178,20 +209,15 @@ func (c *collectionCopier) copySnapshot(ctx context.Context, source objectstore.
 	})
 }
 
-// ensureSegment verifies the target's segment, and replaces one that is missing or corrupt.
+// ensureSegment calls repairSegment once for each backup, so that a repeated pass is short.
 func (c *collectionCopier) ensureSegment(ctx context.Context, copier *shardcopy.Copier, index uint32, entry manifest.Segment) error {
 	_, target := copier.GetShards(index)
-	state, err := inspectSegment(ctx, target, entry)
-	if err == nil && state != segmentIntact {
-		if state == segmentCorrupt {
-			err = copier.ReplaceSegment(ctx, index, entry)
-		} else {
-			_, err = copier.CopySegment(ctx, index, entry)
+	var err error
+	isCopied, isVerified := c.history.verifiedSegments.Load(verifiedSegment{target.ID, entry})
+	if !isVerified {
+		if isCopied, err = repairSegment(ctx, copier, index, entry); err == nil {
+			c.history.verifiedSegments.Store(verifiedSegment{target.ID, entry}, isCopied)
 		}
-		if err == nil {
-			err = shardcopy.Retry(ctx, func() error { return shardcopy.VerifySegment(ctx, target, entry) })
-		}
-		c.copiedSize.Add(entry.Size)
 	}
 	if err == nil {
 		err = copier.CopyMissingIndexFile(ctx, index, entry)
@@ -199,9 +225,30 @@ func (c *collectionCopier) ensureSegment(ctx context.Context, copier *shardcopy.
 	if err != nil {
 		return fmt.Errorf("%s: %w", entry.GetObjectKey(target.ID), err)
 	}
+	if isCopied.(bool) {
+		c.copiedSize.Add(entry.Size)
+	}
 	c.size.Add(entry.Size)
 	c.OnProgress(entry.Size)
 	return nil
+}
+
+// repairSegment verifies the target's segment, and replaces one that is missing or corrupt.
+func repairSegment(ctx context.Context, copier *shardcopy.Copier, index uint32, entry manifest.Segment) (isCopied bool, _ error) {
+	_, target := copier.GetShards(index)
+	state, err := inspectSegment(ctx, target, entry)
+	switch {
+	case err != nil || state == segmentIntact:
+		return false, err
+	case state == segmentCorrupt:
+		err = copier.ReplaceSegment(ctx, index, entry)
+	default:
+		_, err = copier.CopySegment(ctx, index, entry)
+	}
+	if err != nil {
+		return false, err
+	}
+	return true, shardcopy.Retry(ctx, func() error { return shardcopy.VerifySegment(ctx, target, entry) })
 }
 
 type segmentState int

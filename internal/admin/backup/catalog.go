@@ -18,11 +18,17 @@ type catalog struct {
 	collections []client.Collection
 	// aliases holds the collection name of each alias.
 	aliases map[string]string
+	// restoringNames are the collections that an undrop or a restore had not published yet.
+	restoringNames []string
 }
 
 // readCatalog lists the aliases before and after the collections, because no call returns both.
 func readCatalog(ctx context.Context, source *client.Client) (catalog, error) {
 	result := catalog{readTime: time.Now(), aliases: map[string]string{}}
+	restores, err := source.GetObjectTransfer().GetRestoreState(ctx, "")
+	if err != nil {
+		return catalog{}, err
+	}
 	earlierAliases, err := source.ListAliases(ctx)
 	if err != nil {
 		return catalog{}, err
@@ -30,6 +36,9 @@ func readCatalog(ctx context.Context, source *client.Client) (catalog, error) {
 	if result.collections, err = source.ListCollections(ctx); err != nil {
 		return catalog{}, err
 	}
+	result.restoringNames = slices.DeleteFunc(restores.UnfinishedNames, func(name string) bool {
+		return slices.ContainsFunc(result.collections, func(collection client.Collection) bool { return collection.Name == name })
+	})
 	aliases, err := source.ListAliases(ctx)
 	if err != nil {
 		return catalog{}, err

@@ -1,8 +1,11 @@
 package backup
 
 import (
+	"cmp"
 	"context"
+	"errors"
 	"fmt"
+	"slices"
 	"strconv"
 	"sync"
 	"time"
@@ -10,8 +13,10 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/gunnarsen-visual/veclog/client"
+	"github.com/gunnarsen-visual/veclog/internal/admin/gatewaystore"
 	"github.com/gunnarsen-visual/veclog/internal/base/wait"
 	"github.com/gunnarsen-visual/veclog/internal/storage/bucket"
+	"github.com/gunnarsen-visual/veclog/internal/storage/objectstore"
 )
 
 const (
@@ -19,6 +24,9 @@ const (
 	snapshotRetention = 15 * time.Minute
 	renewalInterval   = snapshotRetention / 5
 	cleanupTimeout    = 5 * time.Second
+	// After dropSealTimeout, as without a log quorum, the backup starts again without the dropped collection.
+	dropSealTimeout  = 10 * time.Second
+	dropPollInterval = 100 * time.Millisecond
 )
 
 // snapshotSet holds one snapshot of each collection of a backup, all with its name.
@@ -26,13 +34,15 @@ type snapshotSet struct {
 	Config
 	name        string
 	collections []client.Collection
-	// keys and renewalStoppers are parallel to collections. A stopper is nil unless its snapshot exists.
-	keys            []bucket.SnapshotKey
-	renewalStoppers []func()
+	// These are parallel to collections. A snapshot has sourceKey in the cluster, and key in the target. A stopper is nil unless
+	// the backup has created its snapshot.
+	sourceKeys, keys []bucket.SnapshotKey
+	renewalStoppers  []func()
 }
 
 func newSnapshotSet(config Config, name string, collections []client.Collection) *snapshotSet {
-	return &snapshotSet{config, name, collections, make([]bucket.SnapshotKey, len(collections)), make([]func(), len(collections))}
+	count := len(collections)
+	return &snapshotSet{config, name, collections, make([]bucket.SnapshotKey, count), make([]bucket.SnapshotKey, count), make([]func(), count)}
 }
 
 // createSnapshots precedes the copy of each collection of indexes, so that a later drop or rename cannot remove a collection from the backup.
@@ -45,10 +55,14 @@ func (s *snapshotSet) createSnapshots(ctx context.Context, indexes []int) error 
 			if err := groupContext.Err(); err != nil {
 				return err
 			}
-			if err := s.createSnapshot(ctx, index); err != nil {
-				return wrapCollectionError(ctx, s.Source, s.collections[index], err)
+			err := s.createSnapshot(ctx, index)
+			if err == nil {
+				return nil
 			}
-			return nil
+			if err = wrapCollectionError(ctx, s.Source, s.collections[index], err); errors.Is(err, errCatalogChanged) && s.selectDrop(groupContext, index) == nil {
+				return nil
+			}
+			return err
 		})
 	}
 	return calls.Wait()
@@ -74,11 +88,43 @@ func (s *snapshotSet) createSnapshot(ctx context.Context, index int) error {
 	if snapshot.CollectionID != collection.ID {
 		return fmt.Errorf("its ID is %s, expected %s", snapshot.CollectionID, collection.ID)
 	}
+	return s.selectSnapshot(index, snapshot)
+}
+
+// selectDrop takes the last state of a collection that was dropped after the listing. That exists once its last rows are sealed.
+func (s *snapshotSet) selectDrop(ctx context.Context, index int) error {
+	ctx, cancel := context.WithTimeout(ctx, dropSealTimeout)
+	defer cancel()
+	for collection := s.collections[index]; ; {
+		snapshots, err := s.Source.ListSnapshots(ctx, collection.Name)
+		dropIndex := slices.IndexFunc(snapshots, func(snapshot client.Snapshot) bool {
+			return snapshot.Kind == "drop" && snapshot.CollectionID == collection.ID
+		})
+		if dropIndex < 0 {
+			return cmp.Or(err, client.ErrNotFound)
+		}
+		if err := s.selectSnapshot(index, snapshots[dropIndex]); err != nil {
+			return err
+		}
+		key := s.sourceKeys[index]
+		source := gatewaystore.Store{Transfer: s.Source.GetObjectTransfer(), SnapshotID: key.ID}
+		if _, err := source.GetSize(ctx, key.String()); !errors.Is(err, objectstore.ErrNotFound) {
+			return err
+		}
+		if err := wait.Sleep(ctx, dropPollInterval); err != nil {
+			return err
+		}
+	}
+}
+
+func (s *snapshotSet) selectSnapshot(index int, snapshot client.Snapshot) error {
 	id, err := strconv.ParseUint(snapshot.ID, 16, 64)
 	if err != nil {
 		return fmt.Errorf("snapshot ID: %w", err)
 	}
-	s.keys[index] = bucket.SnapshotKey{CollectionName: collection.Name, Name: s.name, CreateUnixMillis: snapshot.CreateTime.UnixMilli(), ID: id}
+	key := bucket.SnapshotKey{CollectionName: s.collections[index].Name, Name: snapshot.Name, CreateUnixMillis: snapshot.CreateTime.UnixMilli(), ID: id}
+	s.sourceKeys[index], s.keys[index] = key, key
+	s.keys[index].Name = s.name
 	return nil
 }
 
