@@ -42,8 +42,7 @@ a second order would need a second key index. A restore changes the ID, which en
 
 **A backup rereads its target.** That is how it finds a corrupt object. Skipping it would turn a cost into a silent loss.
 
-**Pages across a move of shards.** Each node stops a search on its own evidence, so a page depends on which shards each node answers. Only a result that is independent of that
-[split](result-pages.md#different-answering-nodes), or a token with the keys already shown, would remove this. Neither was built.
+**Pages by `offset` alone** cannot survive every change of the index. [A token with the keys already shown](pages-across-index-changes.md) does.
 
 ## The third reading
 

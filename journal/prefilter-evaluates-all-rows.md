@@ -1,24 +1,29 @@
-# A costly filter with thousands of matches can time out (open)
+# A costly filter with thousands of matches timed out
 
-**Found by** an independent test of the search fixes (model-run), on two query nodes that shared 4 cores. It is a regression from d25c06e, in time only.
-The tester measured `attributes.title.matches("(?i)sunset")` with 4,000 matches, in three searches each:
+**Found by** an independent test of the search fixes (model-run), on two query nodes that shared 4 cores. It was a regression from d25c06e, in time only.
+`attributes.title.matches("(?i)sunset")` with 4,000 matches in 3 million rows got 504 after 10 s, where d25c06e took 1.3-1.5 s.
 
-| Rows | d25c06e | Now | Now, with `exact` |
-|---|---|---|---|
-| 2 million | 0.8-0.9 s | 8.5-9.9 s | 0.2 s |
-| 3 million | 1.3-1.5 s | 504 after 10 s | 0.2 s |
-
-With 8,000 matches in 4 million rows, both builds took 0.9-1.6 s.
-
-**Cause.** The [prefilter](selective-filter-timeout.md) evaluates the filter on every row that the attribute indexes allow.
+**Cause.** The [prefilter](selective-filter-timeout.md) evaluated the filter on every row that the attribute indexes allow.
 The exact fallback of d25c06e evaluated it only on rows near enough to enter the top k.
 
-**No fix was attempted,** because the find came too late to measure one. The options:
+**Fix.** A filter that needs the interpreter, or has over 64 tests, is evaluated only on the rows of the lists that the search is about to scan. Each step covers half as many lists again,
+and is a pass in stored order on all cores that tests no row twice. Hits do not depend on it.
 
-- Predict from the accepted and rejected rows of the first attempt whether the lists finish early, and then defer the pass through `Query.SelectRows`.
-  Hits do not depend on that choice, but it needs new counts from the failed attempt and a measured threshold.
-- Always deferring the pass nearly tripled the time of a filter with few matches in an earlier attempt.
-- Restoring the exact fallback would restore [wrong pages](pages-signature-columns.md), which is worse.
+| Other option | Verdict |
+|---|---|
+| Defer the whole pass until scattered reads have cost as much | It nearly tripled the time of a filter with few matches in an earlier attempt |
+| Predict from the first attempt whether the lists finish early | Not built. It needs a threshold, and the other case stays on one core |
+| Restore the exact fallback | It would restore [wrong pages](pages-signature-columns.md) |
 
-**Test.** `TestPrefilterDoesNotEvaluateMostRowsOfAFilterWithManyMatches` is an expected failure. It shows the cause, not the timeout:
-it counts the rows that the prefilter rejects before any list is scanned. A fix by prediction must also give it the counts of a first attempt.
+**Tests.** `TestPrefilterDoesNotEvaluateMostRowsOfAFilterWithManyMatches`, `TestPrefilteredSearchSelectsAmongLittleMoreThanItsScannedRows`.
+
+**Cost.** `matches` on 3 million rows of 16 dimensions, with two query nodes on a loaded machine. Cells have the wall time and the query nodes' CPU time of three searches in one run:
+
+| Matches | d25c06e | Before the fix | Now |
+|---|---|---|---|
+| 4,000 | 0.5 s (1.1-1.4 s) | 3.8-4.8 s (28-29 s) | 0.8-1.6 s (2.6-6.7 s) |
+| 4,000, grouped | 0.6-0.7 s (1.1-1.7 s) | 4.0-4.4 s (14-15 s) | 1.1-1.2 s (2.7-3.5 s) |
+| 500 | 0.5-0.6 s (1.9-2.7 s) | 3.4-3.6 s (24 s) | 1.9-2.7 s (11-17 s) |
+| 40 | 2.1-2.7 s (14 s) | 3.5-4.6 s (24-25 s) | 3.5-5.2 s (24-26 s) |
+
+Such a search stays slower than in d25c06e. It must find 128 matches to rank them as a mirror with signatures does, where an exact scan needs about `top_k`. `exact` is the faster choice for it.

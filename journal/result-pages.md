@@ -52,9 +52,10 @@ Grouped by topic, page five took 36 ms and page one 10; by shoot, 4.8 and 3.4. T
 
 The split by hash did not hold once a member was impaired. [A plan](search-plan.md) has replaced it.
 
-## What can still change a page
+## What can still change a page by `offset` alone
+
+[A page token](pages-across-index-changes.md) now covers these.
 
 - **A move of shards.** The stopping rules see one mirror set, so other sets give another plan. Only a single shard is always on one node, and a 256th of the rows is too poor a sample to plan with.
-  A later page would have to carry the first one's plan, as a cursor does and `offset` cannot. Neither was built.
 - **The settling of an extension.** It serves before the older rows have moved, and each mirror moves them at its own pace. That is a part of the change of the codebook, but lasts beyond its publication.
 - **A [calibration](index-calibration.md)** whose difficulty differs by 0.25. It follows only writes.

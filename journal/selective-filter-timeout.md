@@ -22,5 +22,4 @@ The first attempt of the search has already shown that scattered reads do not su
 | `key.endsWith` | 0.3-0.4 s (0.7-0.8 s) | 0.4-0.5 s (0.7-1.0 s) |
 | `matches` | 4.3-5.3 s (11-14 s) | 4.7-6.8 s (18-21 s) |
 
-The pass evaluates the filter on every row that the attribute indexes allow. The exact scan skipped rows that were too distant, which should be cheaper for a costly filter with thousands of matches. That case was not measured.
-Such a search [can time out](prefilter-evaluates-all-rows.md).
+That pass evaluated the filter on every row that the attribute indexes allow, so a costly filter with thousands of matches [timed out](prefilter-evaluates-all-rows.md).

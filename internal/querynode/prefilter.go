@@ -2,6 +2,7 @@ package querynode
 
 import (
 	"context"
+	"slices"
 
 	"github.com/gunnarsen-visual/veclog/internal/base/parallel"
 	"github.com/gunnarsen-visual/veclog/internal/querynode/postings"
@@ -21,23 +22,53 @@ type prefilter struct {
 	groups *groupCollector[replica.Hit]
 }
 
-// attachToListQuery applies the filter at once, and the full groups in each round in which they reject many rows.
+// attachToListQuery applies a cheap filter to all rows at once, and an expensive one to the rows of the scanned lists as those grow.
+// It applies the full groups in each round in which they reject many rows.
 func (p prefilter) attachToListQuery(ctx context.Context, core *scheduler.Core, query *postings.Query) error {
-	selectRows := func() (err error) {
-		core.RunBlocking(func() { err = p.selectRows(ctx) })
-		return err
+	runBlocking := func(selectRows func(context.Context) error) func() error {
+		return func() (err error) {
+			core.RunBlocking(func() { err = selectRows(ctx) })
+			return err
+		}
+	}
+	if p.filter.isExpensive() {
+		query.SelectScannedRows = runBlocking(p.newScannedRowSelector())
+		p.filter = nil
 	}
 	if p.groups != nil {
-		query.SelectRows = selectRows
+		query.SelectRows = runBlocking(p.selectRows)
 	}
 	if p.filter == nil {
 		return nil
 	}
-	return selectRows()
+	return runBlocking(p.selectRows)()
 }
 
-// selectRows tests the rows in stored order on all cores. It fails only if ctx ends, and SelectedRows is then incomplete.
+// newScannedRowSelector returns a postings.Query.SelectScannedRows that tests each row at most once.
+func (p prefilter) newScannedRowSelector() func(context.Context) error {
+	testedRows := make([]postings.PositionSet, len(p.views))
+	for index, view := range p.views {
+		view.ScannedRows, testedRows[index] = postings.NewPositionSet(view.View.LiveRowCount()), postings.NewPositionSet(view.View.LiveRowCount())
+	}
+	return func(ctx context.Context) error {
+		newRows := make([]postings.PositionSet, len(p.views))
+		for index, view := range p.views {
+			newRows[index] = testedRows[index]
+			for wordIndex, word := range view.ScannedRows {
+				newRows[index][wordIndex] ^= word
+			}
+			testedRows[index] = slices.Clone(view.ScannedRows)
+		}
+		return p.selectAmongRows(ctx, newRows)
+	}
+}
+
 func (p prefilter) selectRows(ctx context.Context) error {
+	return p.selectAmongRows(ctx, make([]postings.PositionSet, len(p.views)))
+}
+
+// selectAmongRows tests rowsByView[i] of p.views[i] in stored order on all cores. It fails only if ctx ends, and SelectedRows is then incomplete.
+func (p prefilter) selectAmongRows(ctx context.Context, rowsByView []postings.PositionSet) error {
 	selector, hasFullGroups := p.filter.getSelector(), p.groups != nil && len(p.groups.fullGroups) > 0
 	if hasFullGroups {
 		selector = attributeindex.Intersect(selector, p.groups.buildSelector())
@@ -49,11 +80,18 @@ func (p prefilter) selectRows(ctx context.Context) error {
 		return p.filter == nil || input.isLiveMatch(ctx, p.filter, source, row)
 	}
 	var tasks []func(*scheduler.Core)
-	for _, view := range p.views {
-		input, previous := &scanInput{views: []replica.View{*view.View}}, view.SelectedRows
+	for index, view := range p.views {
+		if view.SelectedRows == nil {
+			view.SelectedRows = postings.NewPositionSet(view.View.LiveRowCount())
+			view.SelectedRows.AddAllPositions()
+		}
+		candidates := view.SelectedRows.ExtractPositions(rowsByView[index])
+		if candidates.IsEmpty() {
+			continue
+		}
+		input := &scanInput{views: []replica.View{*view.View}}
 		input.sources.Reset(input.views)
 		input.attributes.Reset(&input.sources)
-		view.SelectedRows = postings.NewPositionSet(view.View.LiveRowCount())
 		for rows := range input.iterateRanges() {
 			tasks = append(tasks, func(core *scheduler.Core) {
 				for row := range input.selectCandidates(rows, selector, p.node.memory.attributeIndexes).iterateRows {
@@ -61,7 +99,7 @@ func (p prefilter) selectRows(ctx context.Context) error {
 					// The read of the attributes verifies the stored position.
 					input.attributes.GetAttributes(rows.source, row)
 					position := input.sources.Rows[rows.source].GetStoredRow(row).GetPosition()
-					if previous.MayContain(position) && isAccepted(input, rows.source, row) {
+					if candidates.MayContain(position) && isAccepted(input, rows.source, row) {
 						view.SelectedRows.AddPosition(position)
 					}
 				}

@@ -4,9 +4,9 @@ import (
 	"context"
 	"testing"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
-	"github.com/gunnarsen-visual/veclog/internal/base/knownbug"
 	"github.com/gunnarsen-visual/veclog/internal/cluster/rpc/querypb"
 	"github.com/gunnarsen-visual/veclog/internal/format/attributes"
 	"github.com/gunnarsen-visual/veclog/internal/format/record"
@@ -77,16 +77,30 @@ func TestPrefilterDoesNotEvaluateMostRowsOfAFilterWithManyMatches(t *testing.T) 
 	rows := prefilter{node: f.node, views: []*postings.ShardView{{View: &view}}, filter: filter}
 	job := f.node.cores.StartJob(t.Context(), rows.class)
 	defer job.Finish()
-	require.NoError(t, job.Run(func(core *scheduler.Core) {
-		err = rows.attachToListQuery(t.Context(), core, &postings.Query{Vector: makeVector(0), TopK: 1})
-	}))
-	require.NoError(t, err)
-	rejectedCount := 0
-	for id := range rowCount {
-		if !rows.views[0].SelectedRows.MayContain(uint64(id + 1)) {
-			require.NotZero(t, id%10, "the matching id %d is excluded", id)
-			rejectedCount++
+	countRejectedRows := func() (rejectedCount int) {
+		for id := range rowCount {
+			if !rows.views[0].SelectedRows.MayContain(uint64(id + 1)) {
+				assert.NotZero(t, id%10, "the matching id %d is excluded", id)
+				rejectedCount++
+			}
 		}
+		return rejectedCount
 	}
-	knownbug.ExpectFailure(t, func(t require.TestingT) { require.Less(t, rejectedCount, rowCount/2) })
+	require.NoError(t, job.Run(func(core *scheduler.Core) {
+		query := &postings.Query{Vector: makeVector(0), TopK: 1}
+		if !assert.NoError(t, rows.attachToListQuery(t.Context(), core, query)) || !assert.Zero(t, countRejectedRows()) {
+			return
+		}
+		for _, scannedCount := range []int{20, 20, 100, rowCount} {
+			for id := range scannedCount {
+				rows.views[0].ScannedRows.AddPosition(uint64(id + 1))
+			}
+			assert.NoError(t, query.SelectScannedRows())
+			assert.Equal(t, scannedCount*9/10, countRejectedRows())
+		}
+		// A stopped filter would reject the matches if it were evaluated on them again.
+		filter.stopEvaluation()
+		assert.NoError(t, query.SelectScannedRows())
+		assert.Equal(t, rowCount*9/10, countRejectedRows())
+	}))
 }

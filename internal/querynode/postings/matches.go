@@ -21,8 +21,12 @@ var (
 	ErrTooManyRejections = errors.New("the filter rejects too many candidates of the index")
 )
 
-// filterGroupSize is the number of rows whose attributes are loaded together.
-const filterGroupSize = 32
+const (
+	// filterGroupSize is the number of rows whose attributes are loaded together.
+	filterGroupSize = 32
+	// A call of Query.SelectScannedRows covers at least 1/maxSelectionDivisor of the lists, and selectionGrowth times as many as the previous one.
+	maxSelectionDivisor, selectionGrowth = 32, 1.5
+)
 
 // match is a live row that passes the filter.
 type match struct {
@@ -46,6 +50,8 @@ type matchFinder struct {
 	newMatches      []match
 	rejectedCount   int
 	hasSelectedRows bool
+	// selectedProbeCount lists have been passed to Query.SelectScannedRows.
+	selectedProbeCount int
 	// hasHiddenDuplicates is set once a list has had duplicateLimit matches with equal entries.
 	duplicateLimit      int
 	hasHiddenDuplicates bool
@@ -63,7 +69,7 @@ func (f *matchFinder) startQuery(views Views, query *Query) {
 	if query.IsPrefiltered && query.Accept != nil {
 		f.refiner.scanner.prefilterRows = f.selectMatches
 	}
-	f.views, f.query, f.rejectedCount, f.hasSelectedRows, f.verifier = views, query, 0, false, replica.RowVerifier{}
+	f.views, f.query, f.rejectedCount, f.hasSelectedRows, f.selectedProbeCount, f.verifier = views, query, 0, false, 0, replica.RowVerifier{}
 	if f.settledLayerCount = int(f.refiner.scanner.lists.settledLayerCount.Load()); f.settledLayerCount > 0 {
 		f.resolvedRows = map[reference]bool{}
 	}
@@ -86,6 +92,9 @@ func (f *matchFinder) yieldCore() {
 
 func (f *matchFinder) scanLists(ctx context.Context, probeCount int) error {
 	scanner := &f.refiner.scanner
+	if err := f.selectScannedRows(probeCount); err != nil {
+		return err
+	}
 	if err := scanner.scanLists(ctx, probeCount, f.yieldCore); err != nil {
 		return err
 	}
@@ -98,6 +107,37 @@ func (f *matchFinder) scanLists(ctx context.Context, probeCount int) error {
 		}
 	}
 	return ctx.Err()
+}
+
+// selectScannedRows passes at least probeCount lists to Query.SelectScannedRows. Each call reads all stored positions, so
+// it takes a share of the lists that allows only a few calls.
+func (f *matchFinder) selectScannedRows(probeCount int) error {
+	scanner := &f.refiner.scanner
+	listCount := scanner.lists.codebook.ListCount()
+	if scanner.shouldScanAllLists(probeCount) || probeCount > listCount {
+		probeCount = listCount
+	}
+	if f.query.SelectScannedRows == nil || probeCount <= f.selectedProbeCount {
+		return nil
+	} else if probeCount == listCount {
+		for _, view := range f.views {
+			view.ScannedRows.AddAllPositions()
+		}
+		f.selectedProbeCount = listCount
+		return f.query.SelectScannedRows()
+	}
+	probes := scanner.query.GetProbes(max(probeCount, int(selectionGrowth*float64(f.selectedProbeCount)), listCount/maxSelectionDivisor))
+	for _, probe := range probes[f.selectedProbeCount:] {
+		f.yieldCore()
+		state := scanner.lists.getList(probe.List).state.Load()
+		for index := range int(state.rowCount.Load()) {
+			if row := scanner.lists.layout.getReference(state, index); f.views.includes(row) {
+				f.views[row.getSlot()].ScannedRows.AddPosition(row.getPosition())
+			}
+		}
+	}
+	f.selectedProbeCount = len(probes)
+	return f.query.SelectScannedRows()
 }
 
 // findMatches returns the count matches with the lowest estimates, or all if the scanned lists have fewer.

@@ -1,7 +1,9 @@
 package postings
 
 import (
+	"math"
 	"math/bits"
+	"slices"
 	"sync/atomic"
 )
 
@@ -19,6 +21,30 @@ func NewPositionSet(liveRowCount int64) PositionSet {
 // AddPosition may be called concurrently with itself.
 func (s PositionSet) AddPosition(position uint64) {
 	atomic.OrUint64(s.getWord(position), 1<<(position%64))
+}
+
+// AddAllPositions makes s contain every position.
+func (s PositionSet) AddAllPositions() {
+	for index := range s {
+		s[index] = math.MaxUint64
+	}
+}
+
+// ExtractPositions removes the positions of other, which is nil or has the size of s, and returns those that s had.
+func (s PositionSet) ExtractPositions(other PositionSet) PositionSet {
+	extracted := slices.Clone(s)
+	for index := range s {
+		if other != nil {
+			extracted[index] &= other[index]
+		}
+		s[index] &^= extracted[index]
+	}
+	return extracted
+}
+
+// IsEmpty reports whether MayContain is always false.
+func (s PositionSet) IsEmpty() bool {
+	return s != nil && !slices.ContainsFunc(s, func(word uint64) bool { return word != 0 })
 }
 
 // MayContain is true for every added position.

@@ -56,6 +56,9 @@ type Query struct {
 	// SelectRows is nil, or removes the rows that Accept rejects from ShardView.SelectedRows. A prefiltered search calls it
 	// once, when it has rejected over MaxCandidateCount rows itself.
 	SelectRows func() error
+	// SelectScannedRows is nil, or is SelectRows for only the ShardView.ScannedRows, which the caller allocates. A prefiltered
+	// search adds the rows of further lists to those and calls it, before it scans these lists.
+	SelectScannedRows func() error
 	// MaxCandidateCount bounds the memory: the rescored rows and, unless IsPrefiltered, the rejected ones.
 	MaxCandidateCount int
 	// Yield is nil, or is called between steps of the search. It may wait while other searches run.

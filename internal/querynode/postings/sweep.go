@@ -18,6 +18,8 @@ type ShardView struct {
 	MaxPosition uint64
 	// SelectedRows is nil, or omits only rows that the filter of a prefiltered search rejects.
 	SelectedRows PositionSet
+	// ScannedRows is described at Query.SelectScannedRows.
+	ScannedRows PositionSet
 }
 
 // Views is indexed by slot. It may be shorter than the number of slots.
