@@ -16,6 +16,7 @@ import (
 
 	"github.com/gunnarsen-visual/veclog/internal/admin/rowfile"
 	"github.com/gunnarsen-visual/veclog/internal/base/wait"
+	"github.com/gunnarsen-visual/veclog/internal/storage/objectstore"
 )
 
 const (
@@ -104,7 +105,7 @@ func (d outputDirectory) filterKeys(keys []string, namePrefix string) []string {
 func (d outputDirectory) deleteAbandonedFiles(ctx context.Context, keys []string) (isRetried bool, err error) {
 	cleanupKey := d.path + cleanupMarkerPrefix + rand.Text()
 	expectedKeys := slices.Sorted(slices.Values(append([]string{d.path + unfinishedMarker, d.ownerKey, cleanupKey}, keys...)))
-	if err := d.verifyClaim(ctx, expectedKeys); err != nil || len(keys) == 0 {
+	if err := d.abortAbandonedUploads(ctx, expectedKeys); err != nil || len(keys) == 0 {
 		return false, err
 	}
 	if err := d.outputStore.Create(ctx, cleanupKey, writeNothing); err != nil {
@@ -130,6 +131,25 @@ func (d outputDirectory) deleteAbandonedFiles(ctx context.Context, keys []string
 		return true, err
 	}
 	return false, errors.Join(err, d.Delete(ctx, cleanupKey))
+}
+
+// abortAbandonedUploads verifies the claim after the listing, so that it aborts no upload of a later owner. An earlier
+// owner completes only the uploads that it began before this claim.
+func (d outputDirectory) abortAbandonedUploads(ctx context.Context, expectedKeys []string) (err error) {
+	bucket, isBucket := d.outputStore.(*objectstore.S3Bucket)
+	var uploads []objectstore.Upload
+	if isBucket {
+		if uploads, err = bucket.ListUploads(ctx, d.path+partPrefix); err != nil {
+			return err
+		}
+	}
+	err = d.verifyClaim(ctx, expectedKeys)
+	for _, upload := range uploads {
+		if err == nil && exportFilePattern.MatchString(strings.TrimPrefix(upload.Key, d.path)) {
+			err = bucket.AbortUpload(ctx, upload)
+		}
+	}
+	return err
 }
 
 // verifyClaim requires the markers of the claim, and no key outside the sorted expectedKeys.
@@ -200,14 +220,24 @@ func (d outputDirectory) verifyOwnership(ctx context.Context) error {
 	return err
 }
 
-// Create verifies the ownership again after the upload, which a store cannot make conditional on another key.
-func (d outputDirectory) Create(ctx context.Context, key string, write func(io.Writer) error) error {
-	if err := d.outputStore.Create(ctx, key, func(output io.Writer) error {
+// createWhileOwned stores a part so that the next owner can cancel it: by deleting its temporary file, or by aborting its upload.
+func (d outputDirectory) createWhileOwned(ctx context.Context, key string, write func(io.Writer) error) error {
+	if bucket, isBucket := d.outputStore.(*objectstore.S3Bucket); isBucket && strings.HasPrefix(key, d.path+partPrefix) {
+		return bucket.CreateAbortably(ctx, key, write, d.verifyOwnership)
+	}
+	return d.outputStore.Create(ctx, key, func(output io.Writer) error {
 		if err := write(output); err != nil {
 			return err
 		}
 		return d.verifyOwnership(ctx)
-	}); err != nil {
+	})
+}
+
+// Create verifies the ownership again after the upload, which a store cannot make conditional on another key.
+func (d outputDirectory) Create(ctx context.Context, key string, write func(io.Writer) error) error {
+	if err := d.createWhileOwned(ctx, key, write); errors.Is(err, objectstore.ErrAborted) {
+		return errors.Join(errDestinationTaken, err)
+	} else if err != nil {
 		return err
 	}
 	err := d.verifyOwnership(ctx)

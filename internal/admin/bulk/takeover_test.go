@@ -5,6 +5,7 @@ import (
 	"net/http/httptest"
 	"net/http/httputil"
 	"net/url"
+	"os"
 	"path"
 	"slices"
 	"strings"
@@ -15,10 +16,12 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/gunnarsen-visual/veclog/internal/base/knownbug"
 	"github.com/gunnarsen-visual/veclog/internal/storage/objectstore"
 	"github.com/gunnarsen-visual/veclog/internal/storage/objectstore/s3test"
 )
+
+// completionMethod selects the POST that completes a multipart upload.
+const completionMethod = "completion"
 
 // startBlockedExport returns once a proxy holds the export's first request with method for a name with namePrefix.
 // The proxy refuses all heartbeats and refusedMethods. finishExport forwards that request, and returns the export's result.
@@ -33,7 +36,8 @@ func startBlockedExport(t *testing.T, location string, batchCount int, method, n
 			http.Error(writer, "<Error><Code>AccessDenied</Code></Error>", http.StatusForbidden)
 			return
 		}
-		if request.Method == method && strings.HasPrefix(path.Base(request.URL.Path), namePrefix) && !hasBlocked.Swap(true) {
+		isCompletion := request.Method == http.MethodPost && request.URL.Query().Has("uploadId")
+		if (request.Method == method || isCompletion && method == completionMethod) && strings.HasPrefix(path.Base(request.URL.Path), namePrefix) && !hasBlocked.Swap(true) {
 			close(blocked)
 			<-released
 		}
@@ -80,12 +84,33 @@ func TestLateUploadDoesNotChangeACompleteExport(t *testing.T) {
 }
 
 func TestLateUploadOfADeadExportDoesNotChangeACompleteExport(t *testing.T) {
-	location := createOutputLocation(t)
-	finishExport := startBlockedExport(t, location, 30, http.MethodPut, "part-00009", http.MethodDelete)
-	replaceExport(t, location)
-	require.Error(t, finishExport())
-	_, err := importInputs(t, ImportOptions{}, location)
-	knownbug.ExpectFailure(t, func(t require.TestingT) { require.NoError(t, err) })
+	for name, createBucket := range map[string]func(testing.TB) string{"fake S3": s3test.CreateFakeBucket, "S3 server": s3test.CreateServerBucket} {
+		for _, method := range []string{http.MethodPost, http.MethodPut, completionMethod} {
+			t.Run(name+" "+method, func(t *testing.T) {
+				location := strings.Replace(createBucket(t), "?", "/output/?", 1)
+				finishExport := startBlockedExport(t, location, 30, method, "part-00009", http.MethodDelete)
+				replaceExport(t, location)
+				require.Error(t, finishExport())
+				requireImportedRowCount(t, location, 8)
+			})
+		}
+	}
+}
+
+func TestExportNeedsNoMultipartUploads(t *testing.T) {
+	for _, parameter := range []string{"uploads", "uploadId"} {
+		server := s3test.StartFaultyServer(t)
+		server.SetFaults(func(request *http.Request) s3test.Fault {
+			if request.URL.Query().Has(parameter) {
+				return s3test.AccessDenied
+			}
+			return s3test.NoFault
+		})
+		location := server.GetURL("output/")
+		require.ErrorIs(t, exportRows(t, &batchExporter{batchCount: 30, err: os.ErrClosed}, location, func(Progress) {}), os.ErrClosed)
+		replaceExport(t, location)
+		requireImportedRowCount(t, location, 8)
+	}
 }
 
 func TestLateDeletionDoesNotChangeACompleteExport(t *testing.T) {

@@ -94,11 +94,14 @@ func (s *s3Store) Replace(ctx context.Context, key string, write func(io.Writer)
 // storeObject ends with ctx even if the spool's disk hangs.
 func (s *s3Store) storeObject(ctx context.Context, key string, write func(io.Writer) error, overwrites bool) error {
 	return putCancelably(ctx, key, write, func(ctx context.Context, key string, write func(io.Writer) error) error {
-		return s.spoolAndPutObject(ctx, key, write, overwrites)
+		return s.spoolObject(ctx, write, func(content *spool, sha256Digest []byte, includesMD5 bool) error {
+			return s.putObject(ctx, key, content, sha256Digest, includesMD5, overwrites)
+		})
 	})
 }
 
-func (s *s3Store) spoolAndPutObject(ctx context.Context, key string, write func(io.Writer) error, overwrites bool) error {
+// spoolObject calls upload with what write produces.
+func (s *s3Store) spoolObject(ctx context.Context, write func(io.Writer) error, upload func(content *spool, sha256Digest []byte, includesMD5 bool) error) error {
 	content := &spool{createFile: func() (*os.File, error) { return s.options.createSpoolFile(ctx) }}
 	defer content.discard()
 	digest := sha256.New()
@@ -107,23 +110,31 @@ func (s *s3Store) spoolAndPutObject(ctx context.Context, key string, write func(
 	}
 	// MD5 costs twice the CPU time of SHA-256, so only a bucket that requires it gets it (journal/object-store-retries.md).
 	includesMD5 := s.requiresMD5.Load()
-	err := s.putObject(ctx, key, content, digest.Sum(nil), includesMD5, overwrites)
+	err := upload(content, digest.Sum(nil), includesMD5)
 	if response, _ := errors.AsType[minio.ErrorResponse](err); !includesMD5 && response.StatusCode == http.StatusBadRequest && isPermanentS3Error(response) {
-		if err = s.putObject(ctx, key, content, digest.Sum(nil), true, overwrites); err == nil {
+		if err = upload(content, digest.Sum(nil), true); err == nil {
 			s.requiresMD5.Store(true)
 		}
 	}
 	return err
 }
 
+// encodeMD5 returns "" unless includesMD5 is set.
+func encodeMD5(content *spool, includesMD5 bool) (string, error) {
+	if !includesMD5 {
+		return "", nil
+	}
+	digest := md5.New()
+	if _, err := io.Copy(digest, content.newReader()); err != nil {
+		return "", &SpoolError{content.size, err}
+	}
+	return base64.StdEncoding.EncodeToString(digest.Sum(nil)), nil
+}
+
 func (s *s3Store) putObject(ctx context.Context, key string, content *spool, sha256Digest []byte, includesMD5, overwrites bool) error {
-	var encodedMD5 string
-	if includesMD5 {
-		digest := md5.New()
-		if _, err := io.Copy(digest, content.newReader()); err != nil {
-			return &SpoolError{content.size, err}
-		}
-		encodedMD5 = base64.StdEncoding.EncodeToString(digest.Sum(nil))
+	encodedMD5, err := encodeMD5(content, includesMD5)
+	if err != nil {
+		return err
 	}
 	// DisableContentSha256 turns off only the signing of chunks. Not every server verifies the digest of the whole body.
 	options := minio.PutObjectOptions{DisableContentSha256: true}
@@ -131,7 +142,7 @@ func (s *s3Store) putObject(ctx context.Context, key string, content *spool, sha
 		options.SetMatchETagExcept("*")
 	}
 	attemptCount := 0
-	err := s.client.sendRequest(ctx, content.size, func(ctx context.Context, client *minio.Core) error {
+	err = s.client.sendRequest(ctx, content.size, func(ctx context.Context, client *minio.Core) error {
 		attemptCount++
 		_, err := client.PutObject(ctx, s.bucket, s.root+key, content.newReader(), content.size, encodedMD5, hex.EncodeToString(sha256Digest), options)
 		return err

@@ -12,9 +12,9 @@ import (
 // maxDocumentSize exceeds a listing page of 1,000 keys of the maximum length.
 const maxDocumentSize = 32 << 20
 
-// rootNamesByParameter maps the query parameter that selects a bucket operation to a substring of its result's root
+// rootNamesByParameter maps the query parameter that selects an operation to a substring of its result's root
 // element. The whole name differs between servers, as in ListVersionsResult and ListBucketVersionsResult.
-var rootNamesByParameter = map[string]string{"list-type": "List", "versions": "List", "versioning": "Versioning"}
+var rootNamesByParameter = map[string]string{"list-type": "List", "versions": "List", "versioning": "Versioning", "uploads": "MultipartUpload", "uploadId": "MultipartUpload"}
 
 // responseHeaderKey is the context key of an *http.Header that receives the header of a response, which minio-go does not return.
 type responseHeaderKey struct{}
