@@ -150,6 +150,9 @@ func TestFenceOfAnInterruptedRestoreExpires(t *testing.T) {
 	require.Error(t, waitForRestore())
 	_, err := cluster.NewClient(client.Config{}).Insert(newExpiringContext(t), "target", []client.Row{lateRow})
 	requireRetryable(t, err)
+	// A gateway that misses the end of the fence cannot know that the name still has this collection.
+	_, err = cluster.Client.Count(newExpiringContext(t), "target")
+	require.Error(t, err)
 
 	cluster.StartNodes("flush")
 	insertRows(t, cluster.Client, "target", lateRow)

@@ -2,6 +2,7 @@ package restore
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"maps"
 	"slices"
@@ -77,7 +78,12 @@ func inspectSource(ctx context.Context, config Config) (*sourcePlan, error) {
 
 func (s *sourceInspector) readIdentity(ctx context.Context) error {
 	identity, err := shardcopy.RetryWithResult(ctx, func() (bucket.Identity, error) { return bucket.ReadIdentity(ctx, s.config.Source) })
-	if err != nil {
+	if errors.Is(err, bucket.ErrCorrupt) {
+		// The identity only tells whether the source may lack completeness records.
+		s.requiresRecords = true
+		s.addWarning("The source's identity is ignored: %v", err)
+		return nil
+	} else if err != nil {
 		return fmt.Errorf("the source is not a readable veclog object store: %w", err)
 	}
 	s.requiresRecords, err = identity.RequiresRecords(ctx, s.config.Source)

@@ -197,3 +197,16 @@ func TestSelectionIgnoresOtherCollectionsAndFindsDroppedOnes(t *testing.T) {
 	cluster.flushCollection(successorID, 0)
 	requireSelection(cluster.getObjects(), "a", successorID)
 }
+
+func TestCorruptIdentityDoesNotPreventARestore(t *testing.T) {
+	objects := buildTwoCollections(t, feature.Latest).getObjects()
+	objects["cluster.json"] = []byte("{")
+	plan, err := objects.inspect(t, Config{})
+	require.NoError(t, err)
+	require.Empty(t, plan.gaps)
+	require.Len(t, plan.collections, 2)
+
+	plan, err = objects.deleteKeys(t, "catalog/", "checkpoints/").inspect(t, Config{})
+	require.NoError(t, err)
+	require.NotEmpty(t, plan.gaps)
+}

@@ -8,6 +8,7 @@ import (
 	clientv3 "go.etcd.io/etcd/client/v3"
 
 	"github.com/gunnarsen-visual/veclog/internal/base/shard"
+	"github.com/gunnarsen-visual/veclog/internal/cluster/feature"
 	"github.com/gunnarsen-visual/veclog/internal/cluster/rpc/metapb"
 	"github.com/gunnarsen-visual/veclog/internal/format/manifest"
 )
@@ -86,7 +87,9 @@ func (r SnapshotStore) addRestore(next *change, restore *metapb.Restore, admissi
 		next.writes = buildDropOperations(other.GetSchema().Id)
 	case other.SnapshotId == restore.SnapshotId:
 		other = other.CloneVT()
-		other.Source = restore.Source
+		if other.Source = appendSource(other.Source, restore.Source); next.readState.FeatureVersion < feature.Version4 {
+			other.Source = restore.Source
+		}
 		r.putRestore(next, other)
 		return other.GetSchema().Id, nil
 	default:
@@ -177,7 +180,7 @@ func (r SnapshotStore) AbandonRestore(ctx context.Context, collectionID uint64) 
 	})
 }
 
-// PublishRestore creates the collection of a restore whose shards are all committed. The restore of a drop deletes the
+// PublishRestore creates the collection of a restore whose shards are all committed. An undrop deletes the
 // drop's snapshot. It returns ErrConflict if the name is taken, and ErrNotFound if the restore is abandoned.
 func (r SnapshotStore) PublishRestore(ctx context.Context, settings *metapb.CollectionSettings) error {
 	schema := settings.Schema
@@ -195,7 +198,7 @@ func (r SnapshotStore) PublishRestore(ctx context.Context, settings *metapb.Coll
 			return errNameReserved
 		}
 		next.putRestoredCollection(settings, restore)
-		if source.GetKind() == metapb.SnapshotKind_SNAPSHOT_KIND_DROP {
+		if source.GetKind() == metapb.SnapshotKind_SNAPSHOT_KIND_DROP && !hasSnapshotRequest(restore.Source) {
 			return r.removeSnapshot(ctx, next, source)
 		}
 		return nil

@@ -3,6 +3,7 @@ package metastore
 import (
 	"context"
 	"fmt"
+	"slices"
 	"strings"
 
 	clientv3 "go.etcd.io/etcd/client/v3"
@@ -10,6 +11,9 @@ import (
 	"github.com/gunnarsen-visual/veclog/internal/base/shard"
 	"github.com/gunnarsen-visual/veclog/internal/cluster/rpc/metapb"
 )
+
+// maxSourceCount requests are remembered for one restore.
+const maxSourceCount = 8
 
 // RestoreRequest is a call that copies a snapshot or a retained drop of CollectionName to TargetName.
 type RestoreRequest struct {
@@ -22,6 +26,21 @@ type RestoreRequest struct {
 // formatSource returns the Source of the request's restore. Its prefixes identify the request ID, and then the collection name.
 func (q RestoreRequest) formatSource() string {
 	return fmt.Sprintf("%q %q %t %q %q", q.RequestID, q.CollectionName, q.IsUndrop, strings.ToLower(q.DropID), q.SnapshotName)
+}
+
+// appendSource adds a line for a request that joins an unfinished restore. It keeps the last maxSourceCount.
+func appendSource(sources, added string) string {
+	lines := append(strings.Split(sources, "\n"), added)
+	return strings.Join(lines[max(0, len(lines)-maxSourceCount):], "\n")
+}
+
+// hasSnapshotRequest reports whether a line of sources comes from a request that is no undrop.
+func hasSnapshotRequest(sources string) bool {
+	return slices.ContainsFunc(strings.Split(sources, "\n"), func(source string) bool {
+		var request RestoreRequest
+		_, err := fmt.Sscanf(source, "%q %q %t", &request.RequestID, &request.CollectionName, &request.IsUndrop)
+		return err == nil && !request.IsUndrop
+	})
 }
 
 func (q RestoreRequest) findSnapshot(catalog *CatalogState) (*metapb.CollectionSnapshot, error) {
@@ -81,14 +100,19 @@ func (r SnapshotStore) findEarlierAttempt(ctx context.Context, readState *Catalo
 	}
 	expected, idPrefix := request.formatSource(), fmt.Sprintf("%q ", request.RequestID)
 	collectionPrefix := fmt.Sprintf("%s%q ", idPrefix, request.CollectionName)
-	for schema, source := range sources {
+	for schema, lines := range sources {
 		isSameTarget := schema.Name == request.TargetName
 		// An older gateway stores the request ID alone.
-		if isSameTarget && (source == expected || source == request.RequestID) {
+		if isSameTarget && lines == request.RequestID {
 			return schema.Id, nil
 		}
-		if isSameTarget && strings.HasPrefix(source, idPrefix) || strings.HasPrefix(source, collectionPrefix) {
-			err = fmt.Errorf("%w %.64q was already used for another request, whose target_name is %q", ErrRequestReused, request.RequestID, schema.Name)
+		for source := range strings.SplitSeq(lines, "\n") {
+			if isSameTarget && (source == expected || source == request.RequestID) {
+				return schema.Id, nil
+			}
+			if isSameTarget && strings.HasPrefix(source, idPrefix) || strings.HasPrefix(source, collectionPrefix) {
+				err = fmt.Errorf("%w %.64q was already used for another request, whose target_name is %q", ErrRequestReused, request.RequestID, schema.Name)
+			}
 		}
 	}
 	return 0, err

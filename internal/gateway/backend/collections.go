@@ -203,9 +203,10 @@ func (c *CollectionCache) CheckNotFenced(target *Collection) error {
 	return nil
 }
 
-// CheckNotDropped returns a retryable error once the catalog shows that target is dropped or replaced.
+// CheckNotDropped returns a retryable error once the catalog shows that target is dropped or replaced. So it does under the fence
+// of a restore, which frees the name without waiting for this gateway again.
 func (c *CollectionCache) CheckNotDropped(target *Collection) error {
-	if c.catalog.GetState().IsDropped(target.Schema.Id) {
+	if state := c.catalog.GetState(); state.IsDropped(target.Schema.Id) || state.Replacing[target.Schema.Id] {
 		return apierror.NewCollectionReplaced(target.Schema.Name)
 	}
 	return nil

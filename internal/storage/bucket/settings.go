@@ -5,7 +5,7 @@ import (
 	"context"
 	"encoding/base64"
 	"fmt"
-	"reflect"
+	"path"
 	"slices"
 	"strings"
 
@@ -63,11 +63,11 @@ func readSetting(ctx context.Context, store objectstore.Store, prefix string) (k
 	return keys, stored.settingValue, err
 }
 
-// writeSetting keeps a document of revision or a later one. It also replaces an equal value, because a lagging
-// node may still write another one with a revision between the two.
+// writeSetting keeps a document of revision or a later one. It also writes an equal value, and a zero one where none is stored,
+// because a lagging node or a delayed request may still write another one with a lower revision.
 func writeSetting(ctx context.Context, store objectstore.Store, prefix string, value settingValue, revision int64) error {
 	keys, err := store.List(ctx, prefix)
-	if err != nil || len(keys) == 0 && reflect.ValueOf(value).IsZero() {
+	if err != nil {
 		return err
 	}
 	key := fmt.Sprintf("%s%019d.json", prefix, revision)
@@ -136,22 +136,28 @@ func WriteScheduleSetting(ctx context.Context, store objectstore.Store, collecti
 // Aliases holds the collection name of each alias. It is nil if a store does not record them.
 type Aliases map[string]string
 
-// ReadAliases returns the newest aliases of a cluster's store.
-func ReadAliases(ctx context.Context, store objectstore.Store) (aliases Aliases, _ error) {
-	var newestName string
-	for _, prefix := range []string{aliasesPrefix, aliasesCopyPrefix} {
-		keys, value, err := readSetting(ctx, store, prefix)
-		if err != nil {
-			return nil, err
-		}
+// ReadAliases returns the newest aliases of a cluster's store. Either directory replaces the other if that is missing or
+// corrupt, except that aliasesPrefix can be too old for the records if it is older than the copy.
+func ReadAliases(ctx context.Context, store objectstore.Store) (Aliases, error) {
+	getNewestName := func(keys []string) string {
 		if len(keys) == 0 {
-			continue
+			return ""
 		}
-		if name := strings.TrimPrefix(keys[len(keys)-1], prefix); name > newestName {
-			newestName, aliases = name, value.Aliases
-		}
+		return path.Base(keys[len(keys)-1])
 	}
-	return aliases, nil
+	keys, value, err := readSetting(ctx, store, aliasesPrefix)
+	if err != nil && !IsMissingOrCorrupt(err) {
+		return nil, err
+	}
+	copyKeys, copyValue, copyErr := readSetting(ctx, store, aliasesCopyPrefix)
+	switch name, copyName := getNewestName(keys), getNewestName(copyKeys); {
+	case copyErr == nil && copyName != "" && (err != nil || copyName > name):
+		return copyValue.Aliases, nil
+	case copyErr == nil || IsMissingOrCorrupt(copyErr) && copyName != "" && name >= copyName:
+		return value.Aliases, err
+	default:
+		return nil, copyErr
+	}
 }
 
 // WriteAliasesCopy follows WriteAliases with the same arguments. It requires feature version 4.

@@ -17,7 +17,7 @@ func TestIndexSettingOfTheHighestRevisionWins(t *testing.T) {
 		revision         int64
 		expectedRecall   float64
 		expectedKeyCount int
-	}{{0, 5, 0, 0}, {0.9, 9, 0.9, 1}, {0.9, 10, 0.9, 1}, {0.99, 11, 0.99, 1}, {0.9, 10, 0.99, 1}, {0, 100, 0, 1}, {0.99, 11, 0, 1}} {
+	}{{0, 5, 0, 1}, {0.9, 4, 0, 1}, {0.9, 9, 0.9, 1}, {0.9, 10, 0.9, 1}, {0.99, 11, 0.99, 1}, {0.9, 10, 0.99, 1}, {0, 100, 0, 1}, {0.99, 11, 0, 1}} {
 		var index *metapb.Index
 		if step.targetRecall != 0 {
 			index = &metapb.Index{TargetRecall: step.targetRecall}
@@ -59,4 +59,27 @@ func TestSettingThatChangesDuringACopyIsNotAbsent(t *testing.T) {
 	}
 	_, err := ReadScheduleSetting(ctx, copied, 7)
 	require.ErrorIs(t, err, objectstore.ErrNotFound)
+}
+
+func TestOneIntactCopyOfTheAliasesSuffices(t *testing.T) {
+	expected := Aliases{"current": "photos"}
+	for _, test := range []struct {
+		corruptPrefix string
+		// The corrupt document has revision 5.
+		intactRevision int64
+		isReadable     bool
+	}{{aliasesPrefix, 5, true}, {aliasesCopyPrefix, 5, true}, {aliasesCopyPrefix, 4, false}} {
+		ctx, store := t.Context(), objectstore.NewMemory()
+		require.NoError(t, WriteAliases(ctx, store, expected, test.intactRevision))
+		require.NoError(t, WriteAliasesCopy(ctx, store, expected, test.intactRevision))
+		require.NoError(t, store.DeleteAll(ctx, test.corruptPrefix))
+		require.NoError(t, objectstore.CreateFromBytes(ctx, store, test.corruptPrefix+"0000000000000000005.json", []byte("{")))
+		actual, err := ReadAliases(ctx, store)
+		if test.isReadable {
+			require.NoError(t, err)
+			require.Equal(t, expected, actual)
+		} else {
+			require.ErrorIs(t, err, ErrCorrupt)
+		}
+	}
 }

@@ -37,6 +37,8 @@ type directoryStore struct {
 	fileSystem fileSystem
 	cleanup    rate.Sometimes
 	reserve    spaceReserve
+	// isWriter is set by the first upload. A reader, such as a restore, changes nothing in the directory.
+	isWriter atomic.Bool
 	// markerKey is nil, or the key of an object that this store has confirmed directly under root.
 	markerKey atomic.Pointer[string]
 
@@ -75,6 +77,7 @@ func (s *directoryStore) storeObject(ctx context.Context, key string, write func
 	if err := s.checkRoot(); err != nil {
 		return err
 	}
+	s.isWriter.Store(true)
 	s.removeAbandonedFiles()
 	// This check keeps repeated uploads from occupying the reserve, and the second one counts the object's own size.
 	if err := s.reserve.checkUpload(key); err != nil {
@@ -214,7 +217,9 @@ func (s *directoryStore) GetSize(_ context.Context, key string) (int64, error) {
 }
 
 func (s *directoryStore) List(_ context.Context, prefix string) ([]string, error) {
-	s.removeAbandonedFiles()
+	if s.isWriter.Load() {
+		s.removeAbandonedFiles()
+	}
 	entries, err := s.fileSystem.ReadDirectory(s.getPath(prefix))
 	if err == nil {
 		// A listed file may have been linked by a writer that has not synced the directory yet.

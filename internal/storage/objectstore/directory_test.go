@@ -102,12 +102,17 @@ func TestExactlyOneProcessCreatesAnObject(t *testing.T) {
 func TestOnlyTemporaryFilesOfDeadWritersAreRemoved(t *testing.T) {
 	root := t.TempDir()
 	writer := startWriter(t, root)
-	requireListing(t, openTestDirectory(t, root, nil), "")
+	store := openTestDirectory(t, root, nil)
+	require.NoError(t, CreateFromBytes(t.Context(), store, "a", nil))
+	requireListing(t, store, "", "a")
 	requireTemporaryFileCount(t, root, 1)
 
 	require.NoError(t, writer.Process.Kill())
 	require.Error(t, writer.Wait())
-	requireListing(t, openTestDirectory(t, root, nil), "")
+	requireListing(t, openTestDirectory(t, root, nil), "", "a")
+	requireTemporaryFileCount(t, root, 1) // A store that only reads changes nothing.
+	time.Sleep(cleanupInterval)
+	requireListing(t, store, "", "a")
 	requireTemporaryFileCount(t, root, 0)
 }
 
