@@ -53,7 +53,9 @@ func (f lockedFile) Discard() {
 
 // streamedFile writes each full step to the device before it accepts the next, so that its sync has little to write.
 type streamedFile struct {
-	lockedFile
+	// Embedding the *os.File would promote its ReadFrom, through which io.Copy bypasses Write.
+	temporaryFile
+	file *os.File
 	size int64
 }
 
@@ -61,10 +63,10 @@ func (f *streamedFile) Write(data []byte) (written int, err error) {
 	for written < len(data) && err == nil {
 		stepEnd := (f.size/disk.WritebackStepSize + 1) * disk.WritebackStepSize
 		var count int
-		count, err = f.lockedFile.Write(data[written:min(len(data), written+int(stepEnd-f.size))])
+		count, err = f.file.Write(data[written:min(len(data), written+int(stepEnd-f.size))])
 		written, f.size = written+count, f.size+int64(count)
 		if err == nil && f.size == stepEnd {
-			err = disk.WriteBackUploadStep(f.File, stepEnd)
+			err = disk.WriteBackUploadStep(f.file, stepEnd)
 		}
 	}
 	return written, err
@@ -89,7 +91,7 @@ func (f osFileSystem) CreateTemporary(directory string) (temporaryFile, error) {
 			_, err = os.Stat(file.Name())
 		}
 		if err == nil {
-			return &streamedFile{lockedFile: lockedFile{file}}, nil
+			return &streamedFile{temporaryFile: lockedFile{file}, file: file}, nil
 		}
 		lockedFile{file}.Discard()
 		if !errors.Is(err, syscall.EWOULDBLOCK) && !errors.Is(err, fs.ErrNotExist) {
