@@ -20,16 +20,23 @@ Sync counters are announced every 200 ms, so they miss the loss of the last entr
 **Cost.** A node that restarts without a quorum waits for a peer that failed with it or after it, although two intact disks of three may be up. If that peer is lost, `--lost-meta-endpoints` ends the wait; `veclog drain` cannot, as it needs a quorum.
 Counters are now exchanged in an idle cluster too. At first the wait also covered [peers that were gone](meta-waits-for-gone-peer.md).
 
-**Open.** The record of an absence is on the disk that is in doubt. A is paused or partitioned, C stops, and B's disk is copied. A resumes without a restart and commits with B. The copy and C then start without A.
-Their disks equal those of a full restart beside a long-dead peer, which must need no operator. Closing this would need a resumed A to wait for C, which stops a healthy majority.
-An independent test of this fix (model-run) lost a collection that way in 3 of 3 runs. `TestMetaDiskCopiedWhileBothPeersAreAwayIsNotUsed` is expected to fail.
+## The record of an absence is on the disk that is in doubt
 
-No rule that reads only the two disks can separate those histories. These options were worked out on paper, and none was built:
+A is paused or partitioned, C stops, and B's disk is copied. A resumes without a restart and commits with B. The copy and C then start without A. An independent test of the first fix (model-run) lost a collection that way in 3 of 3 runs.
+Those two disks equal the ones of a full restart beside a long-dead peer, which must need no operator. So no rule at the start can help, and A and B must not commit.
 
-| Option | Obstacle |
+**Fix.** B sends no Raft message to a peer that it has recorded as absent. When A returns, B drops the record and readmits A once C has stored a later sync counter of B, by which C recognizes every copy with the record.
+A starting A waits for that within its first call, so C may stop as soon as A is ready. Among more than three voters, B and A could commit through a third one, so those record no absences.
+
+| Option | Result |
 |---|---|
-| B exchanges no Raft messages with an absent A (etcd's `CutPeer`) until C has stored a later sync counter of B | It would close the history, and is the one to try next. But A and B would have no quorum while C is down or has an empty disk, and a link slower than the 200 ms exchange would lose its Raft traffic |
-| B drops its record when it loses its quorum | A copy from just before that still has it, and a full restart with a second between two stops would wait for a dead peer |
-| Trust the record only after a clean shutdown | A power loss beside a long-dead peer would need an operator |
-| Recognize a copy by its inode | It would pass the test, but not notice a volume snapshot or lost writes |
-| Store the revision outside the meta nodes | A new durable format, and meta nodes would depend on another service to start |
+| etcd's `CutPeer` | Rejected after reading it: on a member that has joined, it also stops a pipeline, so a second call or a shutdown panics. We pause the peer in etcd's transport, which takes reflection |
+| Our first version | Bootstraps hung. etcd lets a learner answer no call of our service, so each learner was absent and excluded. Its refusal now counts as an answer |
+| B drops its record when it loses its quorum | On paper: a copy from just before that still has it |
+| Trust the record only after a clean shutdown | On paper: a power loss beside a long-dead peer would need an operator |
+| Recognize a copy by its inode | On paper: it would not notice a volume snapshot or lost writes |
+
+**Tests.** `TestMetaDiskCopiedWhileBothPeersAreAwayIsNotUsed` failed before the fix. `TestReturnedMetaNodeIsReadmitted` covers a restart, and a third node that is empty or lost.
+
+**Cost.** If A was paused or partitioned for over 1 s, and C fails before or within about 0.5 s after A's return, A and B have no quorum until C answers or `--lost-meta-endpoints` names it. A restarted A already waited in the same way.
+Of five meta nodes, a third that restarts beside two dead ones waits for one of them.

@@ -1,7 +1,11 @@
-# Open: a corrupt meta node can end the quorum during a replacement
+# A corrupt meta node ended the quorum during a replacement
 
-**Found by** the test suite. `TestJoiningMetaNodeDoesNotKeepTheDatabaseOfACorruptLeader` failed once: the corrupt node quarantined its data while a second node was joining with an empty disk. The third had no quorum for the remaining 2 minutes.
+**Found by** the test suite. `TestJoiningMetaNodeDoesNotKeepTheDatabaseOfACorruptLeader` failed once: the corrupt node stopped while a second node had an empty disk. The third had no quorum for good.
 
-**Cause.** From the logs and a reading, not confirmed: `handleCorruption` counts voters, not live ones, so it stops the member if the emptied node's former member has not been removed yet.
+**Cause.** `handleCorruption` counted the voters of the member list, which still had the emptied node's former member.
 
-**Attempts.** None. The test is unchanged, and no test forces that order yet.
+**Fix.** A corrupt member keeps voting with its log until a quorum of the other voters answers a linearizable read. It refuses such reads before it asks, so two corrupt members cannot count each other.
+
+**Test.** `TestCorruptMetaNodeVotesUntilItsPeersHaveAQuorumWithoutIt` forces that order, and failed before the fix.
+
+**Cost.** Beside a dead peer, a corrupt node stays unready instead of ending the quorum. If it is restarted before the other has rejoined, it refuses its database as before: two of three disks are then lost, which is outside the fault model.

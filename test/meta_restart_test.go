@@ -2,12 +2,17 @@ package test
 
 import (
 	"bytes"
+	"encoding/binary"
 	"encoding/json"
+	"fmt"
 	"os"
 	"path/filepath"
 	"testing"
 
 	"github.com/stretchr/testify/require"
+	"go.etcd.io/bbolt"
+	clientv3 "go.etcd.io/etcd/client/v3"
+	"go.etcd.io/etcd/server/v3/storage/schema"
 
 	"github.com/gunnarsen-visual/veclog/internal/admin/devcluster"
 	"github.com/gunnarsen-visual/veclog/internal/metanode/etcdserver"
@@ -94,4 +99,80 @@ func TestJoiningMetaNodeDoesNotKeepTheDatabaseOfACorruptLeader(t *testing.T) {
 	cluster.corruptMappedValue("meta-0")
 	cluster.launchNodes("meta-2")
 	cluster.requireIntactValue("meta-2", "meta-1", "meta-0")
+}
+
+func TestCorruptMetaNodeVotesUntilItsPeersHaveAQuorumWithoutIt(t *testing.T) {
+	t.Parallel()
+	cluster := startMetaCluster(t, devcluster.Config{})
+	cluster.StopNodes("meta-2")
+	require.NoError(t, os.RemoveAll(cluster.getEtcdDirectory("meta-2")))
+	cluster.putChecksummedValue()
+	cluster.corruptMappedValue("meta-0")
+	harness.WaitUntil(t, "meta-0 has reacted to its corruption", func() bool {
+		output, err := os.ReadFile(cluster.SelectNodes("meta-0")[0].LogFile)
+		require.NoError(t, err)
+		return bytes.Contains(output, []byte("checksum")) || bytes.Contains(output, []byte("differs from every record"))
+	})
+	cluster.requireIntactValue("meta-1")
+	cluster.launchNodes("meta-2")
+	cluster.requireIntactValue("meta-2", "meta-1", "meta-0")
+}
+
+// etcd skips the entries up to the applied index of its database, and still answers reads.
+func TestMetaNodeWithACorruptAppliedIndexServesNoOutdatedValue(t *testing.T) {
+	t.Parallel()
+	for _, skippedCount := range []uint64{1 << 6, 1 << 24} {
+		t.Run(fmt.Sprint(skippedCount), func(t *testing.T) {
+			t.Parallel()
+			cluster := startMetaCluster(t, devcluster.Config{})
+			cluster.StopNodes("meta-0")
+			database, err := bbolt.Open(filepath.Join(cluster.getEtcdDirectory("meta-0"), "member/snap/db"), 0o600, nil)
+			require.NoError(t, err)
+			require.NoError(t, database.Update(func(transaction *bbolt.Tx) error {
+				bucket, key := transaction.Bucket(schema.Meta.Name()), schema.MetaConsistentIndexKeyName
+				return bucket.Put(key, binary.BigEndian.AppendUint64(nil, binary.BigEndian.Uint64(bucket.Get(key))+skippedCount))
+			}))
+			require.NoError(t, database.Close())
+			cluster.runOperation("meta-1", clientv3.OpPut(probeKey, intactValue))
+			// These entries change no key.
+			etcd := cluster.connectEtcd("meta-1")
+			for range 1 << 6 {
+				_, _ = etcd.Delete(harness.NewContext(t), "/test/absent") // A failure only weakens the test.
+			}
+			cluster.launchNodes("meta-0")
+			cluster.requireIntactValue("meta-0")
+		})
+	}
+}
+
+func TestRunningMetaNodeDoesNotServeTheSnapshotOfACorruptLeader(t *testing.T) {
+	t.Parallel()
+	cluster := startMetaCluster(t, devcluster.Config{})
+	cluster.PauseNodes("meta-2")
+	cluster.waitForRecordedAbsence("meta-0", "meta-2")
+	cluster.waitForRecordedAbsence("meta-1", "meta-2")
+	cluster.putChecksummedValue()
+	cluster.exceedRetainedEntries()
+	// Both are corrupt, so that either sends a corrupt database and neither confirms it.
+	cluster.corruptMappedValue("meta-0")
+	cluster.corruptMappedValue("meta-1")
+	cluster.ResumeNodes("meta-2")
+	harness.WaitUntil(t, "meta-2 has received a snapshot", func() bool {
+		content, err := os.ReadFile(filepath.Join(cluster.getEtcdDirectory("meta-2"), "member/snap/db"))
+		return err == nil && bytes.Contains(content, []byte(corruptValue))
+	})
+	cluster.requireNoService("meta-2")
+}
+
+func TestRunningMetaNodeServesAfterASnapshot(t *testing.T) {
+	t.Parallel()
+	cluster := startMetaCluster(t, devcluster.Config{})
+	cluster.PauseNodes("meta-2")
+	cluster.waitForRecordedAbsence("meta-0", "meta-2")
+	cluster.waitForRecordedAbsence("meta-1", "meta-2")
+	cluster.putIntactValue()
+	cluster.exceedRetainedEntries()
+	cluster.ResumeNodes("meta-2")
+	cluster.requireIntactValue("meta-2")
+	require.NoDirExists(t, cluster.getEtcdDirectory("meta-2")+".quarantine")
 }

@@ -18,7 +18,6 @@ import (
 
 	"github.com/gunnarsen-visual/veclog/internal/admin/devcluster"
 	"github.com/gunnarsen-visual/veclog/internal/base/faults"
-	"github.com/gunnarsen-visual/veclog/internal/base/knownbug"
 	"github.com/gunnarsen-visual/veclog/internal/base/wait"
 	"github.com/gunnarsen-visual/veclog/internal/cluster/metastore"
 	"github.com/gunnarsen-visual/veclog/internal/cluster/rpc/metapb"
@@ -125,6 +124,24 @@ func (c metaCluster) corruptStoredValue(name string) {
 	})
 }
 
+// exceedRetainedEntries writes more than the 5,000 entries that etcd keeps for a lagging member, which then needs the leader's database.
+func (c metaCluster) exceedRetainedEntries() {
+	ctx, etcd := harness.NewContext(c.t), c.connectEtcd("meta-0")
+	var writers errgroup.Group
+	writers.SetLimit(200)
+	for range 6000 {
+		writers.Go(func() error {
+			for ctx.Err() == nil {
+				if _, err := etcd.Put(ctx, "/test/filler", ""); err == nil {
+					break
+				}
+			}
+			return ctx.Err()
+		})
+	}
+	require.NoError(c.t, writers.Wait())
+}
+
 // rollBackCommittedValue stops all meta nodes. Only meta-1 then has a value that it committed with meta-0.
 func (c metaCluster) rollBackCommittedValue() {
 	harness.WaitUntil(c.t, "meta-0 is paused with no absent peer", func() bool {
@@ -135,16 +152,16 @@ func (c metaCluster) rollBackCommittedValue() {
 		c.ResumeNodes("meta-0")
 		return false
 	})
-	c.rollBackPausedNode()
+	c.rollBackPausedNode(func() { c.putIntactValue() })
 }
 
-// rollBackPausedNode is rollBackCommittedValue to the disk that the paused meta-0 has now.
-func (c metaCluster) rollBackPausedNode() {
+// rollBackPausedNode kills meta-2, runs write with the other two, kills them, and restores the disk that the paused meta-0 has now.
+func (c metaCluster) rollBackPausedNode(write func()) {
 	directory, oldCopy := c.getEtcdDirectory("meta-0"), filepath.Join(c.DataDirectory, "old-copy")
 	c.KillNodes("meta-2")
 	require.NoError(c.t, os.CopyFS(oldCopy, os.DirFS(directory)))
 	c.ResumeNodes("meta-0", "meta-1")
-	c.putIntactValue()
+	write()
 	c.KillNodes("meta-0", "meta-1")
 	require.NoError(c.t, os.RemoveAll(directory))
 	require.NoError(c.t, os.Rename(oldCopy, directory))
@@ -254,20 +271,7 @@ func TestCorruptMetaNodeDoesNotSendItsDatabaseToALaggingPeer(t *testing.T) {
 	cluster.StopNodes("meta-2")
 	cluster.putIntactValue()
 	ctx, etcd, peer := harness.NewContext(t), cluster.connectEtcd("meta-0"), cluster.connectEtcd("meta-1")
-	// etcd keeps 5,000 entries for a lagging member, and sends its database to one that needs more.
-	var writers errgroup.Group
-	writers.SetLimit(200)
-	for range 6000 {
-		writers.Go(func() error {
-			for ctx.Err() == nil {
-				if _, err := etcd.Put(ctx, "/test/filler", ""); err == nil {
-					break
-				}
-			}
-			return ctx.Err()
-		})
-	}
-	require.NoError(t, writers.Wait())
+	cluster.exceedRetainedEntries()
 	counter := string(cluster.readMemberState("meta-0")["sync_counter"])
 	harness.WaitUntil(t, "meta-0 leads and has recorded its progress", func() bool {
 		cluster.runOperation("meta-0", clientv3.OpPut("/test/filler", ""))
@@ -316,23 +320,63 @@ func TestMetaNodeWithAHungDiskIsReportedAndNotReady(t *testing.T) {
 	harness.WaitUntil(t, "meta-0 is ready", func() bool { return isNodeReady(t, cluster, "meta-0") })
 }
 
-func TestMetaDiskCopiedWhileBothPeersAreAwayIsNotUsed(t *testing.T) {
-	t.Parallel()
-	cluster := startMetaCluster(t, devcluster.Config{})
+// startClusterWithAnAbsentPeer returns once meta-0 and meta-2 have recorded the absence of the paused meta-1.
+func startClusterWithAnAbsentPeer(t *testing.T, config devcluster.Config) metaCluster {
+	cluster := startMetaCluster(t, config)
 	cluster.PauseNodes("meta-1")
 	cluster.waitForRecordedAbsence("meta-0", "meta-1")
 	cluster.waitForRecordedAbsence("meta-2", "meta-1")
+	return cluster
+}
+
+func TestMetaDiskCopiedWhileBothPeersAreAwayIsNotUsed(t *testing.T) {
+	t.Parallel()
+	cluster := startClusterWithAnAbsentPeer(t, devcluster.Config{})
 	cluster.PauseNodes("meta-0")
-	cluster.rollBackPausedNode()
-	cluster.launchNodes("meta-0", "meta-2")
-	ctx, cancel := context.WithTimeout(t.Context(), harness.Timeout/2)
-	defer cancel()
-	etcd := cluster.connectEtcd("meta-0")
-	response, err := etcd.Get(ctx, probeKey)
-	for err != nil && wait.Sleep(ctx, 100*time.Millisecond) == nil {
-		response, err = etcd.Get(ctx, probeKey)
-	}
-	knownbug.ExpectFailure(t, func(t require.TestingT) {
-		require.True(t, err != nil || response.Count == 1, "the meta nodes serve without a committed key")
+	var isAcknowledged bool
+	cluster.rollBackPausedNode(func() {
+		ctx, cancel := context.WithTimeout(t.Context(), metaStartDuration)
+		defer cancel()
+		etcd := cluster.connectEtcd("meta-1")
+		isAcknowledged = nil == wait.PollUntil(ctx, 100*time.Millisecond, func() bool {
+			_, err := etcd.Put(clientv3.WithRequireLeader(ctx), probeKey, intactValue)
+			return err == nil
+		})
 	})
+	cluster.launchNodes("meta-0", "meta-2")
+	keyCount := cluster.runOperation("meta-0", clientv3.OpGet(probeKey)).Get().Count
+	require.True(t, !isAcknowledged || keyCount == 1, "the meta nodes serve without a committed key")
+}
+
+func TestReturnedMetaNodeIsReadmitted(t *testing.T) {
+	t.Parallel()
+	for name, readmit := range map[string]func(metaCluster, map[string][]string){
+		"before its readiness": func(cluster metaCluster, _ map[string][]string) {
+			cluster.KillNodes("meta-1")
+			cluster.launchNodes("meta-1")
+			cluster.runOperation("meta-1", clientv3.OpGet(probeKey))
+			cluster.KillNodes("meta-2")
+		},
+		"by a peer with an empty disk": func(cluster metaCluster, _ map[string][]string) {
+			cluster.KillNodes("meta-2")
+			require.NoError(cluster.t, os.RemoveAll(cluster.getEtcdDirectory("meta-2")))
+			cluster.ResumeNodes("meta-1")
+			cluster.launchNodes("meta-2")
+		},
+		"without a lost peer": func(cluster metaCluster, flags map[string][]string) {
+			cluster.KillNodes("meta-2", "meta-0")
+			cluster.ResumeNodes("meta-1")
+			flags["meta"] = []string{"--lost-meta-endpoints", cluster.GetMetaEndpoints()[2]}
+			cluster.launchNodes("meta-0")
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			flags := map[string][]string{}
+			cluster := startClusterWithAnAbsentPeer(t, devcluster.Config{ExtraFlags: flags})
+			readmit(cluster, flags)
+			cluster.putIntactValue()
+			cluster.requireIntactValue("meta-1")
+		})
+	}
 }

@@ -66,8 +66,8 @@ func (h *healthMonitor) checkReadiness(ctx context.Context) error {
 	if etcd == nil {
 		return errors.New("the etcd member is not running")
 	}
-	if err := etcd.GetCorruption(); err != nil {
-		return fmt.Errorf("the etcd database is corrupt: %w", err)
+	if err := etcd.CheckServing(); err != nil {
+		return err
 	}
 	if err := etcd.Server.LinearizableReadNotify(ctx); err != nil {
 		return fmt.Errorf("the etcd member has not caught up with a quorum: %w", err)

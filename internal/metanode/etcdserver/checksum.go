@@ -1,8 +1,10 @@
 package etcdserver
 
 import (
+	"bytes"
 	"fmt"
 	"hash/crc32"
+	"maps"
 	"math"
 
 	"go.etcd.io/bbolt"
@@ -20,73 +22,163 @@ type Checksum struct {
 	Sum uint32 `json:"sum"`
 }
 
-// checksumTracker computes a Checksum incrementally. The zero value is that of an empty database.
+// checksumTracker computes a Checksum incrementally, and describes every record that a read or a watch can return.
+// The zero value is that of an empty database.
 type checksumTracker struct {
 	checksum Checksum
-	digests  map[string]recordDigest
+	// digests has the latest record of each key.
+	digests map[string]recordDigest
+	// The history begins after compactedRevision.
+	compactedRevision int64
+	// replacedPairs holds the revision that replaced or deleted each earlier pair.
+	replacedPairs map[pairDigest]int64
+	// revisionSums adds the CRC-32 of the records of each revision.
+	revisionSums map[int64]uint32
 }
 
-// recordDigest describes the latest record of a key.
 type recordDigest struct {
-	revision            int64
-	recordCRC, valueCRC uint32
+	pair      pairDigest
+	revision  mvcc.Revision
+	recordCRC uint32
 }
 
-func computeValueCRC(pair *mvccpb.KeyValue) uint32 {
-	return crc32.ChecksumIEEE(pair.Value)
+// pairDigest covers all fields of a mvccpb.KeyValue.
+type pairDigest struct {
+	key                                         string
+	createRevision, modRevision, version, lease int64
+	valueCRC                                    uint32
+}
+
+func computePairDigest(pair *mvccpb.KeyValue) pairDigest {
+	return pairDigest{string(pair.Key), pair.CreateRevision, pair.ModRevision, pair.Version, pair.Lease, crc32.ChecksumIEEE(pair.Value)}
+}
+
+func computeRecordCRC(revisionKey, record []byte) uint32 {
+	return crc32.Update(crc32.ChecksumIEEE(revisionKey), crc32.IEEETable, record)
 }
 
 // addRecord takes the records of the key bucket in order.
 func (t *checksumTracker) addRecord(revisionKey, record []byte) error {
+	_, err := t.replaceRecord(revisionKey, record)
+	return err
+}
+
+// replaceRecord is addRecord, and returns the key's previous record, or the zero value.
+func (t *checksumTracker) replaceRecord(revisionKey, record []byte) (previous recordDigest, _ error) {
 	var pair mvccpb.KeyValue
 	if err := proto.Unmarshal(record, &pair); err != nil {
-		return err
+		return previous, err
 	}
 	if t.digests == nil {
-		t.digests = map[string]recordDigest{}
+		t.digests, t.replacedPairs, t.revisionSums = map[string]recordDigest{}, map[pairDigest]int64{}, map[int64]uint32{}
 	}
-	key := string(pair.Key)
-	t.checksum.Revision = mvcc.BytesToRev(revisionKey).Main
-	t.checksum.Sum -= t.digests[key].recordCRC
-	delete(t.digests, key)
+	digest := recordDigest{computePairDigest(&pair), mvcc.BytesToRev(revisionKey), computeRecordCRC(revisionKey, record)}
+	t.checksum.Revision = digest.revision.Main
+	t.revisionSums[t.checksum.Revision] += digest.recordCRC
+	previous, exists := t.digests[digest.pair.key]
+	if exists {
+		t.checksum.Sum -= previous.recordCRC
+		t.replacedPairs[previous.pair] = t.checksum.Revision
+		delete(t.digests, digest.pair.key)
+	}
 	if !mvcc.IsTombstone(revisionKey) {
-		recordCRC := crc32.Update(crc32.ChecksumIEEE(revisionKey), crc32.IEEETable, record)
-		t.digests[key] = recordDigest{pair.ModRevision, recordCRC, computeValueCRC(&pair)}
-		t.checksum.Sum += recordCRC
+		t.digests[digest.pair.key] = digest
+		t.checksum.Sum += digest.recordCRC
 	}
-	return nil
+	return previous, nil
+}
+
+func (t *checksumTracker) compactHistory(revision int64) {
+	if revision > t.compactedRevision {
+		t.compactedRevision = revision
+		maps.DeleteFunc(t.replacedPairs, func(_ pairDigest, replacementRevision int64) bool { return replacementRevision <= revision })
+		maps.DeleteFunc(t.revisionSums, func(recordRevision int64, _ uint32) bool { return recordRevision <= revision })
+	}
 }
 
 // UpdateChecksum returns the Checksum of the latest revision, once the database file has that revision. Calls must be serial.
 func (m *Member) UpdateChecksum() (Checksum, error) {
-	tracker := &m.checksums
-	previous := tracker.checksum
-	err := m.runWithOpenDatabase(func() error {
-		err := m.addNewRecords(tracker)
-		m.recordCorruption(err)
-		if err == nil && tracker.checksum != previous {
-			m.Server.KV().Commit()
-		}
-		return err
+	if err := m.addNewRecords(); err != nil {
+		return Checksum{}, err
+	}
+	checksum := m.getChecksum()
+	if checksum == m.committedChecksum {
+		return checksum, nil
+	}
+	return checksum, m.runWithOpenDatabase(func() error {
+		m.Server.KV().Commit()
+		m.committedChecksum = checksum
+		return nil
 	})
-	return tracker.checksum, err
 }
 
-func (m *Member) addNewRecords(tracker *checksumTracker) error {
-	transaction := m.Server.Backend().ConcurrentReadTx()
-	transaction.RLock()
-	defer transaction.RUnlock()
-	m.checksumMutex.Lock()
-	defer m.checksumMutex.Unlock()
-	if compactedRevision, _ := mvcc.UnsafeReadScheduledCompact(transaction); compactedRevision > tracker.checksum.Revision {
-		*tracker = checksumTracker{}
+func (m *Member) getChecksum() Checksum {
+	m.checksumMutex.RLock()
+	defer m.checksumMutex.RUnlock()
+	return m.checksums.checksum
+}
+
+func (m *Member) addNewRecords() error {
+	return m.readDatabase(func(transaction backend.ReadTx, compactedRevision int64) error {
+		m.checksumMutex.Lock()
+		defer m.checksumMutex.Unlock()
+		if compactedRevision > m.checksums.checksum.Revision {
+			m.checksums = checksumTracker{}
+		}
+		err := m.checksums.addLaterRecords(transaction, compactedRevision)
+		m.checksums.compactHistory(compactedRevision)
+		m.recordCorruption(err)
+		return err
+	})
+}
+
+// addLaterRecords also verifies each record that a new one replaces. If it is corrupt, this member alone may have applied that write.
+func (t *checksumTracker) addLaterRecords(transaction backend.ReadTx, compactedRevision int64) error {
+	revisionKeys, records := readRecords(transaction, t.checksum.Revision+1, math.MaxInt64)
+	for index, revisionKey := range revisionKeys {
+		previous, err := t.replaceRecord(revisionKey, records[index])
+		if err != nil {
+			return err
+		}
+		if previous == (recordDigest{}) || t.checksum.Revision <= compactedRevision {
+			continue
+		}
+		previousKey := mvcc.RevToBytes(previous.revision, mvcc.NewRevBytes())
+		if _, stored := transaction.UnsafeRange(schema.Key, previousKey, nil, 0); len(stored) == 0 || computeRecordCRC(previousKey, stored[0]) != previous.recordCRC {
+			return fmt.Errorf("key %q at revision %d fails its checksum", previous.pair.key, previous.revision.Main)
+		}
 	}
-	return tracker.addRecordsBefore(transaction, math.MaxInt64)
+	return nil
+}
+
+// readDatabase runs task on one state of the database. Its caller must not hold checksumMutex, which task may lock.
+func (m *Member) readDatabase(task func(transaction backend.ReadTx, compactedRevision int64) error) error {
+	return m.runWithOpenDatabase(func() error {
+		transaction := m.Server.Backend().ConcurrentReadTx()
+		transaction.RLock()
+		defer transaction.RUnlock()
+		compactedRevision, _ := mvcc.UnsafeReadScheduledCompact(transaction)
+		return task(transaction, compactedRevision)
+	})
+}
+
+// readRecords returns the records from startRevision to before endRevision.
+func readRecords(transaction backend.ReadTx, startRevision, endRevision int64) (revisionKeys, records [][]byte) {
+	encodeRevision := func(revision int64) []byte { return mvcc.RevToBytes(mvcc.Revision{Main: revision}, mvcc.NewRevBytes()) }
+	revisionKeys, records = transaction.UnsafeRange(schema.Key, encodeRevision(startRevision), encodeRevision(endRevision), 0)
+	// After a commit, etcd appends its cached copies of the committed records to those of the file.
+	count := 0
+	for index, revisionKey := range revisionKeys {
+		if count == 0 || bytes.Compare(revisionKeys[count-1], revisionKey) < 0 {
+			revisionKeys[count], records[count] = revisionKey, records[index]
+			count++
+		}
+	}
+	return revisionKeys[:count], records[:count]
 }
 
 func (t *checksumTracker) addRecordsBefore(transaction backend.ReadTx, endRevision int64) error {
-	encodeRevision := func(revision int64) []byte { return mvcc.RevToBytes(mvcc.Revision{Main: revision}, mvcc.NewRevBytes()) }
-	revisionKeys, records := transaction.UnsafeRange(schema.Key, encodeRevision(t.checksum.Revision+1), encodeRevision(endRevision), 0)
+	revisionKeys, records := readRecords(transaction, t.checksum.Revision+1, endRevision)
 	for index, revisionKey := range revisionKeys {
 		if err := t.addRecord(revisionKey, records[index]); err != nil {
 			return err

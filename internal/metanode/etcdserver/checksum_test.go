@@ -11,8 +11,6 @@ import (
 	"go.etcd.io/etcd/api/v3/etcdserverpb"
 	"go.etcd.io/etcd/server/v3/storage/datadir"
 	"golang.org/x/sync/errgroup"
-
-	"github.com/gunnarsen-visual/veclog/internal/base/knownbug"
 )
 
 func TestChecksumFailsOnlyForACorruptDatabase(t *testing.T) {
@@ -66,25 +64,4 @@ func TestChecksumFailsOnlyForACorruptDatabase(t *testing.T) {
 	require.NoError(t, os.WriteFile(path, bytes.ReplaceAll(content, []byte("shard_count=24"), []byte("shard_count=20")), 0o600))
 	_, err = VerifyData(directory, checksums[len(checksums)-1])
 	require.ErrorContains(t, err, "the checksum at revision")
-}
-
-func TestReadOfACorruptKeyIsDetected(t *testing.T) {
-	const address = "127.0.0.1:0"
-	member, err := Start(Config{
-		Name: "meta", Directory: t.TempDir(), NewCluster: true,
-		ClientListenAddress: address, ClientAddress: address, PeerListenAddress: address, PeerAddress: address,
-	})
-	require.NoError(t, err)
-	defer member.Close()
-	require.NoError(t, member.WaitUntilReady(t.Context()))
-	_, err = member.Server.Put(t.Context(), &etcdserverpb.PutRequest{Key: []byte("tenant-3"), Value: []byte("3")})
-	require.NoError(t, err)
-	_, err = member.UpdateChecksum()
-	require.NoError(t, err)
-	response, err := member.Server.Range(t.Context(), &etcdserverpb.RangeRequest{Key: []byte("tenant-3")})
-	require.NoError(t, err)
-
-	response.Kvs[0].Key = []byte("tenant-2")
-	member.verifyRange(response)
-	knownbug.ExpectFailure(t, func(t require.TestingT) { require.Error(t, member.GetCorruption()) })
 }

@@ -19,7 +19,9 @@ import (
 	"go.etcd.io/etcd/server/v3/embed"
 	"go.etcd.io/etcd/server/v3/etcdserver"
 	"go.etcd.io/etcd/server/v3/etcdserver/api/membership"
+	"go.etcd.io/etcd/server/v3/etcdserver/api/rafthttp"
 	"go.etcd.io/etcd/server/v3/etcdserver/api/v3rpc"
+	"go.etcd.io/etcd/server/v3/storage/backend"
 	"go.uber.org/zap"
 	"go.uber.org/zap/zapcore"
 	"google.golang.org/grpc"
@@ -75,16 +77,19 @@ type Member struct {
 	AuthoritiesChanged <-chan struct{}
 
 	etcd         *embed.Etcd
+	transport    *rafthttp.Transport
 	clientServer *grpc.Server
-	// acceptsClients opens the key-value and watch services.
-	acceptsClients atomic.Bool
-	corruption     atomic.Pointer[error]
+	// confirmedDatabase opens the key-value and watch services.
+	confirmedDatabase atomic.Pointer[backend.Backend]
+	corruption        atomic.Pointer[error]
 
 	checksumMutex sync.RWMutex
 	checksums     checksumTracker
+	// committedChecksum is the last result of UpdateChecksum.
+	committedChecksum Checksum
 }
 
-// Start starts a member without waiting for a quorum. It refuses reads and writes until AcceptClients.
+// Start starts a member without waiting for a quorum. It refuses reads and writes until ConfirmDatabase.
 //
 // The client listener is ours, not embed's, which answers nothing until there is a quorum and waits
 // seconds for open watches at shutdown.
@@ -105,9 +110,10 @@ func Start(config Config) (*Member, error) {
 		etcd.Close()
 		return nil, err
 	}
-	member := &Member{Server: etcd.Server, ClientAddress: listener.Addr().String(), AuthoritiesChanged: authoritiesChanged, etcd: etcd}
+	member := &Member{Server: etcd.Server, ClientAddress: listener.Addr().String(), AuthoritiesChanged: authoritiesChanged, etcd: etcd, transport: getTransport(etcd.Server)}
 	member.clientServer = v3rpc.Server(etcd.Server, nil, member.protectOnlyVoter,
-		append(config.GetServerOptions(), grpc.InTapHandle(member.admitCall), grpc.ChainUnaryInterceptor(member.verifyResponse))...)
+		append(config.GetServerOptions(), grpc.InTapHandle(member.admitCall),
+			grpc.ChainUnaryInterceptor(member.verifyResponse), grpc.ChainStreamInterceptor(member.verifyStream))...)
 	if config.RegisterServices != nil {
 		config.RegisterServices(member.clientServer)
 	}
@@ -115,18 +121,14 @@ func Start(config Config) (*Member, error) {
 	return member, nil
 }
 
-// AcceptClients makes the member serve reads and writes.
-func (m *Member) AcceptClients() {
-	m.acceptsClients.Store(true)
-}
-
+// admitCall must not block, so it leaves the check for a replaced database to the responses.
 func (m *Member) admitCall(ctx context.Context, call *tap.Info) (context.Context, error) {
 	service := path.Dir(call.FullMethodName)
 	if service != "/etcdserverpb.KV" && service != "/etcdserverpb.Watch" {
 		return ctx, nil
 	}
-	if !m.acceptsClients.Load() {
-		return nil, status.Error(codes.Unavailable, "the meta node has not verified its data yet")
+	if m.confirmedDatabase.Load() == nil {
+		return nil, errUnconfirmed
 	}
 	return ctx, m.checkIntact()
 }

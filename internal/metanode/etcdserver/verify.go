@@ -2,6 +2,8 @@ package etcdserver
 
 import (
 	"bytes"
+	"encoding/binary"
+	"encoding/json"
 	"errors"
 	"fmt"
 	"os"
@@ -10,10 +12,14 @@ import (
 	"time"
 
 	"go.etcd.io/bbolt"
+	"go.etcd.io/etcd/client/pkg/v3/types"
+	"go.etcd.io/etcd/server/v3/etcdserver/api/membership"
+	"go.etcd.io/etcd/server/v3/lease/leasepb"
 	"go.etcd.io/etcd/server/v3/storage/datadir"
 	"go.etcd.io/etcd/server/v3/storage/schema"
 	"go.etcd.io/etcd/server/v3/storage/wal"
 	"go.uber.org/zap"
+	"google.golang.org/protobuf/proto"
 
 	"github.com/gunnarsen-visual/veclog/internal/cluster/rpc/metapb"
 	"github.com/gunnarsen-visual/veclog/internal/storage/disk"
@@ -98,6 +104,39 @@ func ReadRemovedMemberIDs(directory string) (ids []uint64, err error) {
 		})
 	})
 	return ids, err
+}
+
+// CheckMembersAndLeases fails unless a stopped member has a record of each of memberIDs, and of the lease of each key.
+// No checksum covers those. Call VerifyData first.
+func CheckMembersAndLeases(directory string, memberIDs []uint64) error {
+	database, err := openDatabase(datadir.ToBackendFileName(directory))
+	if err != nil {
+		return err
+	}
+	defer database.Close()
+	return database.View(func(transaction *bbolt.Tx) error {
+		members, leases, keys := transaction.Bucket(schema.Members.Name()), transaction.Bucket(schema.Lease.Name()), transaction.Bucket(schema.Key.Name())
+		if members == nil || leases == nil || keys == nil {
+			return errors.New("the etcd database lacks a bucket")
+		}
+		for _, id := range memberIDs {
+			var member membership.Member
+			if json.Unmarshal(members.Get(schema.BackendMemberKey(types.ID(id))), &member) != nil || uint64(member.ID) != id {
+				return fmt.Errorf("the etcd database lacks member %x", id)
+			}
+		}
+		var tracker checksumTracker
+		if err := keys.ForEach(tracker.addRecord); err != nil {
+			return err
+		}
+		for key, digest := range tracker.digests {
+			var lease leasepb.Lease
+			if id := digest.pair.lease; id != 0 && (proto.Unmarshal(leases.Get(binary.BigEndian.AppendUint64(nil, uint64(id))), &lease) != nil || lease.ID != id) {
+				return fmt.Errorf("the etcd database lacks lease %x of key %q", id, key)
+			}
+		}
+		return nil
+	})
 }
 
 func openDatabase(path string) (*bbolt.DB, error) {

@@ -2,19 +2,39 @@ package membership
 
 import (
 	"context"
+	"fmt"
 	"maps"
 	"slices"
 	"time"
 
+	"go.etcd.io/etcd/server/v3/etcdserver/api/membership"
+	"golang.org/x/time/rate"
+
+	"github.com/gunnarsen-visual/veclog/internal/base/wait"
 	"github.com/gunnarsen-visual/veclog/internal/cluster/metastore"
+	"github.com/gunnarsen-visual/veclog/internal/cluster/rpc/metapb"
+	"github.com/gunnarsen-visual/veclog/internal/metanode/etcdserver"
 )
 
-// absenceDelay is the time without an exchange of sync counters after which a peer counts as absent.
-const absenceDelay = time.Second
+// A start does not wait for an absent peer, and that record is on the disk that may be an old copy. So a member commits nothing
+// with an absent peer alone: it excludes the peer from Raft until the third voter can show every copy with the record to be old.
+const (
+	// absenceDelay is the time without an exchange of sync counters after which a peer counts as absent.
+	absenceDelay = time.Second
+	// maxAbsenceVoterCount is the most voters among which an exclusion keeps two of them from forming a quorum with a third.
+	maxAbsenceVoterCount = 3
+)
+
+func countVoters(etcd *etcdserver.Member) int {
+	return len(slices.DeleteFunc(etcd.Server.Cluster().Members(), func(member *membership.Member) bool { return member.IsLearner }))
+}
 
 // listSilentPeers returns the endpoints, by member ID, of the other members with no contact within absenceDelay.
 func (m *Member) listSilentPeers() map[uint64]string {
 	server, endpoints := m.GetEtcd().Server, map[uint64]string{}
+	if countVoters(m.GetEtcd()) > maxAbsenceVoterCount {
+		return endpoints
+	}
 	for _, member := range server.Cluster().Members() {
 		if endpoint := metastore.GetMemberEndpoint(member.ClientURLs); member.ID != server.MemberID() && endpoint != "" && !m.service.hasRecentContact(uint64(member.ID)) {
 			endpoints[uint64(member.ID)] = endpoint
@@ -35,12 +55,82 @@ func (m *Member) recordAbsentPeers(ctx context.Context) error {
 	answeringEndpoints := slices.DeleteFunc(slices.Clone(voterEndpoints), memberState{AbsentPeers: silentPeers}.isAbsent)
 	hasQuorum := len(answeringEndpoints)+1 >= getQuorumSize(voterEndpoints) && m.checkCaughtUp(ctx) == nil
 	_, err := m.state.updateState(func(state *memberState) {
-		if hasQuorum {
-			maps.Copy(state.AbsentPeers, silentPeers)
-		}
 		// A peer may have returned during the read.
 		remainingPeers := m.listSilentPeers()
-		maps.DeleteFunc(state.AbsentPeers, func(id uint64, endpoint string) bool { return remainingPeers[id] != endpoint })
+		for id, endpoint := range state.AbsentPeers {
+			if remainingPeers[id] != endpoint {
+				state.endAbsence(id)
+			}
+		}
+		for id, endpoint := range silentPeers {
+			if hasQuorum && remainingPeers[id] == endpoint {
+				state.AbsentPeers[id] = endpoint
+				delete(state.ReturnedPeers, id)
+			}
+		}
+		m.GetEtcd().ExcludePeers(state.isExcluded)
 	})
 	return err
+}
+
+// maintainExclusions keeps the transport of etcd in line with the state, and readmits the peers that have returned, until ctx ends.
+func (m *Member) maintainExclusions(ctx context.Context, etcd *etcdserver.Member) {
+	errorLog := rate.Sometimes{Interval: waitLogInterval}
+	for ctx.Err() == nil {
+		m.state.inspectState(func(state memberState) { etcd.ExcludePeers(state.isExcluded) })
+		if err := m.readmitPeers(ctx); err != nil && ctx.Err() == nil {
+			errorLog.Do(func() {
+				m.config.Logger.Warn("a returned meta node stays excluded until the other one answers: start that, or, if it is lost, restart this node with --lost-meta-endpoints", "reason", err)
+			})
+		}
+		_ = wait.Sleep(ctx, pollInterval)
+	}
+}
+
+// readmitPeers ends the exclusion of each of memberState.ReturnedPeers for which all other voters store the required sync counter.
+func (m *Member) readmitPeers(ctx context.Context) error {
+	// Before etcd starts, a higher counter could hide that the disk is old.
+	etcd := m.GetEtcd()
+	if etcd == nil || len(m.state.getState().ReturnedPeers) == 0 {
+		return nil
+	}
+	announced, err := m.state.updateState(func(state *memberState) {
+		for _, requiredCounter := range state.ReturnedPeers {
+			state.SyncCounter = max(state.SyncCounter, requiredCounter)
+		}
+	})
+	if err != nil {
+		return err
+	}
+	for id, requiredCounter := range announced.ReturnedPeers {
+		endpoints := m.listWitnessEndpoints(etcd, id)
+		answers, _ := m.peers.exchangeCounter(ctx, endpoints, &metapb.SyncCounter{MemberId: announced.MemberID, Value: announced.SyncCounter})
+		if index := slices.IndexFunc(answers, func(stored *metapb.SyncCounter) bool { return stored.GetValue() < requiredCounter }); index >= 0 {
+			err = fmt.Errorf("the meta node at %s has not stored sync counter %d", endpoints[index], requiredCounter)
+			continue
+		}
+		if _, err := m.state.updateState(func(state *memberState) {
+			if state.ReturnedPeers[id] == requiredCounter {
+				delete(state.ReturnedPeers, id)
+			}
+			etcd.ExcludePeers(state.isExcluded)
+		}); err != nil {
+			return err
+		}
+	}
+	return err
+}
+
+// listWitnessEndpoints returns the voters beside which an old copy of this disk could start without the member returnedID.
+func (m *Member) listWitnessEndpoints(etcd *etcdserver.Member, returnedID uint64) (endpoints []string) {
+	if countVoters(etcd) > maxAbsenceVoterCount || etcd.Server.IsIDRemoved(returnedID) {
+		return nil
+	}
+	for _, member := range etcd.Server.Cluster().Members() {
+		endpoint := metastore.GetMemberEndpoint(member.ClientURLs)
+		if !member.IsLearner && member.ID != etcd.Server.MemberID() && uint64(member.ID) != returnedID && !slices.Contains(m.config.LostEndpoints, endpoint) {
+			endpoints = append(endpoints, endpoint)
+		}
+	}
+	return endpoints
 }

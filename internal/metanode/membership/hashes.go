@@ -51,17 +51,34 @@ func (m *Member) waitForMatchingHash(ctx context.Context) error {
 			return err
 		}
 		m.announceCounter(ctx)
-		err := m.compareHashes(ctx)
-		if err == nil || errors.Is(err, errMustRejoin) {
+		if err := m.verifyDatabase(ctx); err != nil || m.GetEtcd().IsConfirmed() {
 			return err
 		}
-		m.waitLog.Do(func() {
-			m.config.Logger.Warn("refusing clients until another meta node confirms the database", "reason", err)
-		})
 		if err := wait.Sleep(ctx, announceInterval); err != nil {
 			return err
 		}
 	}
+}
+
+// verifyDatabase asks the other voters to confirm a database that they have not confirmed yet. Its only error is errMustRejoin.
+func (m *Member) verifyDatabase(ctx context.Context) error {
+	etcd := m.GetEtcd()
+	if evidence := etcd.GetCorruption(); evidence != nil {
+		return m.handleCorruption(ctx, evidence)
+	}
+	if etcd.IsConfirmed() {
+		return nil
+	}
+	readContext, cancel := context.WithTimeout(ctx, requestTimeout)
+	defer cancel()
+	err := etcd.ConfirmDatabase(readContext, func() error { return m.compareHashes(ctx) })
+	if err == nil || errors.Is(err, errMustRejoin) {
+		return err
+	}
+	m.waitLog.Do(func() {
+		m.config.Logger.Warn("refusing clients until another meta node confirms the database", "reason", err)
+	})
+	return nil
 }
 
 // compareHashes returns errMustRejoin if a majority of the voters agree on a hash of the key space that differs from
@@ -94,12 +111,12 @@ func (m *Member) compareHashes(ctx context.Context) error {
 
 func (m *Member) readPeerHashes(ctx context.Context, endpoints []string, local mvcc.KeyValueHash) ([]*uint32, error) {
 	return callPeers(ctx, m.peers, endpoints, func(ctx context.Context, client *clientv3.Client) (*uint32, error) {
-		return readPeerHash(ctx, client, local)
+		return m.readPeerHash(ctx, client, local)
 	})
 }
 
 // readPeerHash returns a peer's hash of the revisions that local covers.
-func readPeerHash(ctx context.Context, client *clientv3.Client, local mvcc.KeyValueHash) (*uint32, error) {
+func (m *Member) readPeerHash(ctx context.Context, client *clientv3.Client, local mvcc.KeyValueHash) (*uint32, error) {
 	// The linearizable read makes the peer apply local.Revision first.
 	if _, err := readMemberList(ctx, client); err != nil {
 		return nil, err
@@ -110,9 +127,17 @@ func readPeerHash(ctx context.Context, client *clientv3.Client, local mvcc.KeyVa
 		if err != nil {
 			return nil, err
 		}
-		if response.HashRevision == local.Revision && response.CompactRevision == local.CompactRevision {
-			return &response.Hash, nil
+		if response.HashRevision != local.Revision || response.CompactRevision != local.CompactRevision {
+			continue
 		}
+		// A member that has skipped entries still has the right hash at its own revision.
+		if err := m.checkCaughtUp(ctx); err != nil {
+			return nil, err
+		}
+		if localRevision := m.GetEtcd().Server.KV().Rev(); response.Hash == local.Hash && localRevision < response.Header.Revision {
+			return nil, fmt.Errorf("it has revision %d, but the same log gives this member %d", response.Header.Revision, localRevision)
+		}
+		return &response.Hash, nil
 	}
 	return nil, fmt.Errorf("its compacted revision is not %d", local.CompactRevision)
 }

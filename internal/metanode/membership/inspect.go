@@ -4,7 +4,9 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"maps"
 	"os"
+	"slices"
 	"time"
 
 	"github.com/gunnarsen-visual/veclog/internal/metanode/etcdserver"
@@ -57,6 +59,10 @@ func (m *Member) inspectDisk(ctx context.Context) (condition diskCondition, reas
 	// Not a proof: a follower can apply a committed entry just before it has stored it.
 	if lastEntry.Index < state.AppliedIndex {
 		return diskSuspect, fmt.Errorf("the etcd log ends at index %d, but index %d was applied", lastEntry.Index, state.AppliedIndex)
+	}
+	memberIDs := slices.DeleteFunc(slices.AppendSeq([]uint64{state.MemberID}, maps.Values(state.PeerIDs)), func(id uint64) bool { return slices.Contains(removedIDs, id) })
+	if err := etcdserver.CheckMembersAndLeases(directory, memberIDs); err != nil {
+		return diskSuspect, err
 	}
 	if state.UnfinishedStartCount >= maxUnfinishedStartCount {
 		return diskSuspect, fmt.Errorf("%d starts in a row did not finish", state.UnfinishedStartCount)

@@ -12,6 +12,7 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -72,6 +73,7 @@ func Start(ctx context.Context, config Config) (*Member, error) {
 	state := &stateFile{directory: config.Etcd.Directory}
 	m := &Member{config: config, peers: newPeerPool(config.DialOptions), state: state, service: &service{name: config.Etcd.Name, state: state}}
 	m.waitLog.Interval, m.service.lastEntryRead.Interval, m.service.getEtcd = waitLogInterval, lastEntryCacheDuration, m.GetEtcd
+	m.service.readmitPeers = m.readmitPeers
 	m.config.Etcd.RegisterServices = func(server *grpc.Server) { metapb.RegisterMembershipServer(server, m.service) }
 	err := state.load()
 	if err == nil {
@@ -190,7 +192,6 @@ func (m *Member) completeStart(ctx context.Context) error {
 	if err := m.waitForMatchingHash(ctx); err != nil {
 		return err
 	}
-	m.GetEtcd().AcceptClients()
 	m.service.phase.Store(phaseVoter)
 	return nil
 }
@@ -219,9 +220,12 @@ func (m *Member) checkCaughtUp(ctx context.Context) error {
 
 // runWhileEtcdRuns cancels task if etcd stops by itself or must restart, and then returns errEtcdStopped or errAuthoritiesChanged.
 func (m *Member) runWhileEtcdRuns(ctx context.Context, task func(context.Context) error) error {
+	var background sync.WaitGroup
+	defer background.Wait()
 	ctx, cancel := context.WithCancelCause(ctx)
 	defer cancel(nil)
 	etcd := m.GetEtcd()
+	background.Go(func() { m.maintainExclusions(ctx, etcd) })
 	go func() {
 		select {
 		case <-etcd.Server.StoppingNotify():

@@ -9,6 +9,9 @@ import (
 	"sync"
 	"time"
 
+	"go.etcd.io/etcd/api/v3/etcdserverpb"
+	clientv3 "go.etcd.io/etcd/client/v3"
+
 	"github.com/gunnarsen-visual/veclog/internal/base/wait"
 	"github.com/gunnarsen-visual/veclog/internal/cluster/metastore"
 	"github.com/gunnarsen-visual/veclog/internal/cluster/rpc/metapb"
@@ -38,7 +41,7 @@ func (m *Member) monitorVoter(ctx context.Context) error {
 	for {
 		select {
 		case <-announcements:
-			if err := m.handleCorruption(); err != nil {
+			if err := m.verifyDatabase(ctx); err != nil {
 				return err
 			}
 			if err := m.recordProgress(); err != nil {
@@ -58,22 +61,23 @@ func (m *Member) monitorVoter(ctx context.Context) error {
 	}
 }
 
-// handleCorruption returns errMustRejoin if the database is corrupt, unless the only other voter needs this one for a quorum.
-// The member then votes with its log, which has its own checksums, until a third one has joined.
-func (m *Member) handleCorruption() error {
-	etcd := m.GetEtcd()
-	evidence := etcd.GetCorruption()
-	if evidence == nil {
-		return nil
-	}
-	if len(m.state.getState().listVoterEndpoints()) != 1 {
+// handleCorruption returns errMustRejoin once the other voters that serve are a quorum. Until then they need this member, which
+// votes with its log, because that has its own checksums. It already refuses reads, so two corrupt members never count each other.
+func (m *Member) handleCorruption(ctx context.Context, evidence error) error {
+	// A leader sends its database to new members. A failed transfer is repeated by the next call.
+	_ = m.GetEtcd().Server.TryTransferLeadershipOnShutdown()
+	endpoints := m.state.getState().listVoterEndpoints()
+	results, err := callPeers(ctx, m.peers, endpoints, func(ctx context.Context, client *clientv3.Client) (*etcdserverpb.RangeResponse, error) {
+		request := &etcdserverpb.RangeRequest{Key: []byte(metastore.FormatDrainKey(m.config.Etcd.Name))}
+		return etcdserverpb.NewKVClient(client.ActiveConnection()).Range(clientv3.WithRequireLeader(ctx), request)
+	})
+	servingCount := len(slices.DeleteFunc(results, func(result *etcdserverpb.RangeResponse) bool { return result == nil }))
+	if len(endpoints) == 0 || servingCount >= getQuorumSize(endpoints) {
 		return fmt.Errorf("%w: %w", errMustRejoin, evidence)
 	}
 	m.waitLog.Do(func() {
-		m.config.Logger.Error("the database is corrupt: add a third meta node, so that this one can rejoin", "reason", evidence)
+		m.config.Logger.Error("the database is corrupt: start or add meta nodes until the others have a quorum, so that this one can rejoin", "reason", evidence, "error", err)
 	})
-	// A leader sends its database to new members. A failed transfer is repeated by the next call.
-	_ = etcd.Server.TryTransferLeadershipOnShutdown()
 	return nil
 }
 
@@ -82,7 +86,7 @@ func (m *Member) recordProgress() error {
 	server := m.GetEtcd().Server
 	checksum := m.state.getState().Checksum
 	// The checksum must not cover data that no peer has confirmed.
-	if m.service.phase.Load() == phaseVoter {
+	if m.GetEtcd().IsConfirmed() {
 		var err error
 		if checksum, err = m.GetEtcd().UpdateChecksum(); err != nil {
 			return err

@@ -8,6 +8,7 @@ import (
 	"sync"
 
 	"go.etcd.io/etcd/api/v3/etcdserverpb"
+	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
 	clientv3 "go.etcd.io/etcd/client/v3"
 	"google.golang.org/grpc"
 
@@ -19,7 +20,9 @@ import (
 // clients' own methods wait for a stopped peer.
 type peerPool struct {
 	dialOptions []grpc.DialOption
-	clients     map[string]*clientv3.Client
+
+	mutex   sync.Mutex
+	clients map[string]*clientv3.Client
 }
 
 func newPeerPool(dialOptions []grpc.DialOption) *peerPool {
@@ -27,6 +30,8 @@ func newPeerPool(dialOptions []grpc.DialOption) *peerPool {
 }
 
 func (p *peerPool) getClient(endpoint string) (*clientv3.Client, error) {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
 	if client := p.clients[endpoint]; client != nil {
 		return client, nil
 	}
@@ -38,6 +43,8 @@ func (p *peerPool) getClient(endpoint string) (*clientv3.Client, error) {
 }
 
 func (p *peerPool) close() {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
 	for _, client := range p.clients {
 		client.Close()
 	}
@@ -75,8 +82,17 @@ func (p *peerPool) getStatuses(ctx context.Context, endpoints []string) ([]*meta
 // exchangeCounter announces counter and returns the value that each peer holds, with the result of callPeers.
 func (p *peerPool) exchangeCounter(ctx context.Context, endpoints []string, counter *metapb.SyncCounter) ([]*metapb.SyncCounter, error) {
 	return callPeers(ctx, p, endpoints, func(ctx context.Context, client *clientv3.Client) (*metapb.SyncCounter, error) {
-		return metapb.NewMembershipClient(client.ActiveConnection()).ExchangeSyncCounter(ctx, counter)
+		stored, err := metapb.NewMembershipClient(client.ActiveConnection()).ExchangeSyncCounter(ctx, counter)
+		if isLearnerRefusal(err) {
+			return &metapb.SyncCounter{}, nil
+		}
+		return stored, err
 	})
+}
+
+// isLearnerRefusal reports whether err comes from a running learner, which etcd lets answer no call of the Membership service.
+func isLearnerRefusal(err error) bool {
+	return errors.Is(err, rpctypes.ErrGRPCNotSupportedForLearner)
 }
 
 // quorum is a linearizable member list and the client that returned it.

@@ -34,8 +34,9 @@ type service struct {
 	state *stateFile
 	phase atomic.Int32
 	// getEtcd returns nil until etcd has started. runsEtcd is set from the decision to start it.
-	getEtcd  func() *etcdserver.Member
-	runsEtcd atomic.Bool
+	getEtcd      func() *etcdserver.Member
+	runsEtcd     atomic.Bool
+	readmitPeers func(context.Context) error
 	// contactTimes holds the time of the last exchange of sync counters with each member ID.
 	contactTimes sync.Map
 
@@ -85,19 +86,28 @@ func (s *service) CreateCluster(context.Context, *metapb.CreateClusterRequest) (
 	return &metapb.CreateClusterResponse{}, nil
 }
 
-func (s *service) ExchangeSyncCounter(_ context.Context, counter *metapb.SyncCounter) (*metapb.SyncCounter, error) {
+func (s *service) ExchangeSyncCounter(ctx context.Context, counter *metapb.SyncCounter) (*metapb.SyncCounter, error) {
 	s.recordContact(counter.MemberId)
 	state := s.state.getState()
-	// A restarted member votes only after this call, so its absence ends durably first. One that was paused or partitioned does not wait.
+	// A node without a log may have no directory for a record, and will not vote beside an old copy of the caller's disk.
+	if !etcdserver.HasData(s.state.directory) {
+		return &metapb.SyncCounter{MemberId: counter.MemberId, Value: max(state.PeerCounters[counter.MemberId], counter.Value)}, nil
+	}
 	if _, isAbsent := state.AbsentPeers[counter.MemberId]; isAbsent || counter.Value > state.PeerCounters[counter.MemberId] {
 		var err error
 		state, err = s.state.updateState(func(state *memberState) {
 			state.PeerCounters[counter.MemberId] = max(state.PeerCounters[counter.MemberId], counter.Value)
-			delete(state.AbsentPeers, counter.MemberId)
+			state.endAbsence(counter.MemberId)
 		})
 		if err != nil {
 			return nil, err
 		}
+	}
+	// A starting member only reads. Its readmission precedes its readiness, after which the third member may stop.
+	if counter.Value == 0 && state.isExcluded(counter.MemberId) {
+		ctx, cancel := context.WithTimeout(ctx, requestTimeout/2)
+		defer cancel()
+		_ = s.readmitPeers(ctx) // maintainExclusions repeats it.
 	}
 	return &metapb.SyncCounter{MemberId: counter.MemberId, Value: state.PeerCounters[counter.MemberId]}, nil
 }

@@ -43,6 +43,8 @@ type memberState struct {
 	LearnerEndpoints []string `json:"learner_endpoints"`
 	// AbsentPeers holds, by member ID, the endpoints of the voters without which a quorum has continued. A start does not wait for them.
 	AbsentPeers map[uint64]string `json:"absent_peers"`
+	// ReturnedPeers holds, by member ID, the peers whose absence has ended, and the SyncCounter that the other voters must store before their readmission.
+	ReturnedPeers map[uint64]uint64 `json:"returned_peers"`
 	// Checksum describes the database, whose values have no checksums of their own.
 	Checksum etcdserver.Checksum `json:"checksum"`
 }
@@ -53,6 +55,18 @@ func (s memberState) listVoterEndpoints() []string {
 
 func (s memberState) isAbsent(endpoint string) bool {
 	return slices.Contains(slices.Collect(maps.Values(s.AbsentPeers)), endpoint)
+}
+
+// isExcluded reports whether this member must send no Raft message to a peer.
+func (s memberState) isExcluded(memberID uint64) bool {
+	return s.AbsentPeers[memberID] != "" || s.ReturnedPeers[memberID] != 0
+}
+
+func (s *memberState) endAbsence(memberID uint64) {
+	if s.AbsentPeers[memberID] != "" {
+		delete(s.AbsentPeers, memberID)
+		s.ReturnedPeers[memberID] = s.SyncCounter + 1
+	}
 }
 
 // stateFile is the durable memberState. It is safe for concurrent use.
@@ -99,13 +113,20 @@ func (f *stateFile) getState() memberState {
 	return f.state
 }
 
+// inspectState calls inspect while no update is in progress.
+func (f *stateFile) inspectState(inspect func(memberState)) {
+	f.mutex.Lock()
+	defer f.mutex.Unlock()
+	inspect(f.state)
+}
+
 // updateState applies modify to a copy of the state, and returns the result once it is durable.
 func (f *stateFile) updateState(modify func(*memberState)) (memberState, error) {
 	f.mutex.Lock()
 	defer f.mutex.Unlock()
 	next := f.state
 	next.FormatVersion, next.PeerCounters = stateFormatVersion, maps.Collect(maps.All(next.PeerCounters))
-	next.AbsentPeers = maps.Collect(maps.All(next.AbsentPeers))
+	next.AbsentPeers, next.ReturnedPeers = maps.Collect(maps.All(next.AbsentPeers)), maps.Collect(maps.All(next.ReturnedPeers))
 	modify(&next)
 	if reflect.DeepEqual(next, f.state) {
 		return next, nil

@@ -60,7 +60,9 @@ func (m *Member) collectReports(ctx context.Context, memberID uint64) map[string
 	results, _ := callPeers(ctx, m.peers, endpoints, func(ctx context.Context, client *clientv3.Client) (*peerReport, error) {
 		peer := metapb.NewMembershipClient(client.ActiveConnection())
 		counter, err := peer.ExchangeSyncCounter(ctx, &metapb.SyncCounter{MemberId: memberID})
-		if err != nil {
+		if isLearnerRefusal(err) {
+			return &peerReport{}, nil
+		} else if err != nil {
 			return nil, err
 		}
 		status, err := peer.GetMemberStatus(ctx, &metapb.GetMemberStatusRequest{IncludesLastEntry: true})

@@ -37,7 +37,7 @@ func StartEtcd(t testing.TB) []string {
 	require.NoError(t, err)
 	t.Cleanup(member.Close)
 	require.NoError(t, member.WaitUntilReady(t.Context()))
-	member.AcceptClients()
+	require.NoError(t, member.ConfirmDatabase(t.Context(), func() error { return nil }))
 	return []string{member.ClientAddress}
 }
 
