@@ -80,6 +80,9 @@ func redirectLogMove(group *metapb.GroupPlacement, set *replicaSet) {
 	// Each source may still be a voter, so it must not count as drained.
 	sources := slices.DeleteFunc(append(earlier.ListSources(), next.Source), func(name string) bool { return slices.Contains(group.Nodes, name) })
 	next.Source, next.OtherSources = sources[0], sources[1:]
+	next.OtherTargets = slices.DeleteFunc(slices.Concat(earlier.OtherTargets, []string{earlier.Target}), func(name string) bool {
+		return name == next.Target || !slices.Contains(group.Nodes, name)
+	})
 }
 
 // planLogLeaders chooses the first of each group's nodes, and fixes the initial nodes of new groups.

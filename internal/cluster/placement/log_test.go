@@ -23,6 +23,8 @@ func TestDeadMemberIsReplacedDuringAnotherMove(t *testing.T) {
 	for _, source := range []string{"n000", "n002"} {
 		require.Equal(t, 1, CountAssignments(m.Placements)[source], "%s may still be a voter", source)
 	}
+	move := m.Placements[1].Groups[0].Move
+	require.ElementsMatch(t, []string{"n003", "n004"}, append([]string{move.Target}, move.OtherTargets...))
 	require.False(t, m.runRound())
 
 	m.GroupReports = map[Replica]*metapb.GroupReport{{1, 0, "n001"}: {Voters: expectedNodes}}

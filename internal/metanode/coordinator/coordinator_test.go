@@ -83,3 +83,15 @@ func TestUnreachableStorageCountsOnlyWhileAnotherFlushNodeReachesIt(t *testing.T
 		require.Equal(t, step.expected, nodes[metapb.RoleFlush][0].Liveness, "at %d s", step.unixTime)
 	}
 }
+
+func TestDropCountsNoTargetOfARedirectedMoveAsAVoter(t *testing.T) {
+	group := &metapb.GroupPlacement{Nodes: []string{"b", "d", "e"}}
+	current := &metapb.Placement{Groups: []*metapb.GroupPlacement{group}}
+	group.Move = &metapb.Move{Source: "a", OtherSources: []string{"c"}, Target: "e", OtherTargets: []string{"d"}}
+	require.False(t, hasConfirmedMajorities(current, map[string]bool{"b": true, "d": true, "e": true}), "a and c can still commit")
+	require.True(t, hasConfirmedMajorities(current, map[string]bool{"a": true, "b": true, "d": true, "e": true}))
+
+	// Here c was a target that failed, and b and d have been voters throughout.
+	group.Move.OtherTargets = nil
+	require.True(t, hasConfirmedMajorities(current, map[string]bool{"b": true, "d": true, "e": true}))
+}

@@ -3,6 +3,7 @@ package coordinator
 import (
 	"context"
 	"math"
+	"slices"
 
 	"google.golang.org/grpc"
 
@@ -63,17 +64,19 @@ func confirmDrop(ctx context.Context, connection *grpc.ClientConn, collectionID 
 	}
 }
 
-// hasConfirmedMajorities reports whether every group has more confirmed replicas than others. A moving
-// group may still have the configuration from before the move.
+// hasConfirmedMajorities reports whether no group can form a quorum of unconfirmed replicas. The voters of a moving
+// group are the nodes that the move has not changed, and any of its sources and targets, at least len(group.Nodes) in all.
 func hasConfirmedMajorities(placement *metapb.Placement, confirmed map[string]bool) bool {
+	countUnconfirmed := func(names []string) int {
+		return len(slices.DeleteFunc(slices.Clone(names), func(name string) bool { return confirmed[name] }))
+	}
 	for _, group := range placement.GetGroups() {
-		confirmedCount := 0
-		for _, name := range group.Nodes {
-			if confirmed[name] && (name != group.Move.GetTarget() || confirmed[group.Move.Source]) {
-				confirmedCount++
-			}
-		}
-		if 2*confirmedCount <= len(group.Nodes) {
+		unchanged := slices.DeleteFunc(slices.Clone(group.Nodes), func(name string) bool {
+			return name == group.Move.GetTarget() || slices.Contains(group.Move.GetOtherTargets(), name)
+		})
+		unconfirmedUnchangedCount, unconfirmedCount := countUnconfirmed(unchanged), countUnconfirmed(slices.Concat(group.Nodes, group.Move.ListSources()))
+		voterCount := max(len(unchanged)+unconfirmedCount-unconfirmedUnchangedCount, len(group.Nodes))
+		if 2*unconfirmedUnchangedCount >= len(group.Nodes) || 2*unconfirmedCount > voterCount {
 			return false
 		}
 	}

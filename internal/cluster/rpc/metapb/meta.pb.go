@@ -870,7 +870,9 @@ type Move struct {
 	Source string                 `protobuf:"bytes,1,opt,name=source,proto3" json:"source,omitempty"`
 	Target string                 `protobuf:"bytes,2,opt,name=target,proto3" json:"target,omitempty"`
 	// The nodes that have left a log group's nodes during the move, other than source, and may still be voters.
-	OtherSources  []string `protobuf:"bytes,3,rep,name=other_sources,json=otherSources,proto3" json:"other_sources,omitempty"`
+	OtherSources []string `protobuf:"bytes,3,rep,name=other_sources,json=otherSources,proto3" json:"other_sources,omitempty"`
+	// The nodes that have entered a log group's nodes during the move, other than target, and may not be voters yet.
+	OtherTargets  []string `protobuf:"bytes,4,rep,name=other_targets,json=otherTargets,proto3" json:"other_targets,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -922,6 +924,13 @@ func (x *Move) GetTarget() string {
 func (x *Move) GetOtherSources() []string {
 	if x != nil {
 		return x.OtherSources
+	}
+	return nil
+}
+
+func (x *Move) GetOtherTargets() []string {
+	if x != nil {
+		return x.OtherTargets
 	}
 	return nil
 }
@@ -1042,11 +1051,12 @@ const file_internal_cluster_rpc_metapb_meta_proto_rawDesc = "" +
 	"queryNodes\x12.\n" +
 	"\x13loading_query_nodes\x18\x03 \x03(\tR\x11loadingQueryNodes\x120\n" +
 	"\n" +
-	"query_move\x18\x04 \x01(\v2\x11.veclog.meta.MoveR\tqueryMove\"[\n" +
+	"query_move\x18\x04 \x01(\v2\x11.veclog.meta.MoveR\tqueryMove\"\x80\x01\n" +
 	"\x04Move\x12\x16\n" +
 	"\x06source\x18\x01 \x01(\tR\x06source\x12\x16\n" +
 	"\x06target\x18\x02 \x01(\tR\x06target\x12#\n" +
-	"\rother_sources\x18\x03 \x03(\tR\fotherSources\"7\n" +
+	"\rother_sources\x18\x03 \x03(\tR\fotherSources\x12#\n" +
+	"\rother_targets\x18\x04 \x03(\tR\fotherTargets\"7\n" +
 	"\x13RecordedCheckpoints\x12 \n" +
 	"\vcheckpoints\x18\x01 \x03(\x04R\vcheckpoints*R\n" +
 	"\x06Metric\x12\x16\n" +

@@ -282,6 +282,11 @@ func (m *Move) CloneVT() *Move {
 		copy(tmpContainer, rhs)
 		r.OtherSources = tmpContainer
 	}
+	if rhs := m.OtherTargets; rhs != nil {
+		tmpContainer := make([]string, len(rhs))
+		copy(tmpContainer, rhs)
+		r.OtherTargets = tmpContainer
+	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -723,6 +728,15 @@ func (this *Move) EqualVT(that *Move) bool {
 	}
 	for i, vx := range this.OtherSources {
 		vy := that.OtherSources[i]
+		if vx != vy {
+			return false
+		}
+	}
+	if len(this.OtherTargets) != len(that.OtherTargets) {
+		return false
+	}
+	for i, vx := range this.OtherTargets {
+		vy := that.OtherTargets[i]
 		if vx != vy {
 			return false
 		}
@@ -1480,6 +1494,15 @@ func (m *Move) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if len(m.OtherTargets) > 0 {
+		for iNdEx := len(m.OtherTargets) - 1; iNdEx >= 0; iNdEx-- {
+			i -= len(m.OtherTargets[iNdEx])
+			copy(dAtA[i:], m.OtherTargets[iNdEx])
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.OtherTargets[iNdEx])))
+			i--
+			dAtA[i] = 0x22
+		}
+	}
 	if len(m.OtherSources) > 0 {
 		for iNdEx := len(m.OtherSources) - 1; iNdEx >= 0; iNdEx-- {
 			i -= len(m.OtherSources[iNdEx])
@@ -1860,6 +1883,12 @@ func (m *Move) SizeVT() (n int) {
 	}
 	if len(m.OtherSources) > 0 {
 		for _, s := range m.OtherSources {
+			l = len(s)
+			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+		}
+	}
+	if len(m.OtherTargets) > 0 {
+		for _, s := range m.OtherTargets {
 			l = len(s)
 			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
@@ -3833,6 +3862,38 @@ func (m *Move) UnmarshalVT(dAtA []byte) error {
 				return io.ErrUnexpectedEOF
 			}
 			m.OtherSources = append(m.OtherSources, string(dAtA[iNdEx:postIndex]))
+			iNdEx = postIndex
+		case 4:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field OtherTargets", wireType)
+			}
+			var stringLen uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				stringLen |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			intStringLen := int(stringLen)
+			if intStringLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + intStringLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.OtherTargets = append(m.OtherTargets, string(dAtA[iNdEx:postIndex]))
 			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
@@ -6019,6 +6080,42 @@ func (m *Move) UnmarshalVTUnsafe(dAtA []byte) error {
 				stringValue = unsafe.String(&dAtA[iNdEx], intStringLen)
 			}
 			m.OtherSources = append(m.OtherSources, stringValue)
+			iNdEx = postIndex
+		case 4:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field OtherTargets", wireType)
+			}
+			var stringLen uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				stringLen |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			intStringLen := int(stringLen)
+			if intStringLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + intStringLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			var stringValue string
+			if intStringLen > 0 {
+				stringValue = unsafe.String(&dAtA[iNdEx], intStringLen)
+			}
+			m.OtherTargets = append(m.OtherTargets, stringValue)
 			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
