@@ -13,6 +13,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/gunnarsen-visual/veclog/internal/cluster/feature"
 	"github.com/gunnarsen-visual/veclog/internal/cluster/metastore"
 	"github.com/gunnarsen-visual/veclog/internal/cluster/node"
 	"github.com/gunnarsen-visual/veclog/internal/cluster/relay"
@@ -178,6 +179,9 @@ func (n *logNode) applyArchivedTombstones(state *metastore.CatalogState) {
 }
 
 func (n *logNode) applyCatalog(state *metastore.CatalogState) {
+	if state.FeatureVersion >= feature.Version4 {
+		n.store.EnableGroupIDRecords()
+	}
 	if hasDropped := n.host.Catalog.Apply(state); hasDropped {
 		n.quarantines.replicas.Store(nil)
 	}

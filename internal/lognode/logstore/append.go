@@ -42,7 +42,7 @@ func (s *Store) Append(updates []Update, done func(error)) {
 	var snapshotBodies map[int][]byte // by index in updates
 	for index := range updates {
 		update := &updates[index]
-		maxSize += maxRecordOverhead
+		maxSize += 2 * maxRecordOverhead
 		for _, entry := range update.Entries {
 			maxSize += maxRecordOverhead + len(entry.GetData())
 		}
@@ -75,6 +75,9 @@ func (u *Update) appendRecords(buffer, snapshotBody []byte) []byte {
 	}
 	if snapshotBody != nil {
 		buffer = g.appendQueuedSnapshot(buffer, kindReset, u.Snapshot.GetMetadata(), snapshotBody)
+	}
+	if len(u.Entries) > 0 {
+		buffer = appendGroupIDRecord(buffer, g)
 	}
 	for _, entry := range u.Entries {
 		buffer = appendEntryRecord(buffer, g.key, entry)

@@ -27,6 +27,8 @@ const (
 	kindReset
 	// kindDelete removes the group.
 	kindDelete
+	// kindGroupID names the group of a key, for a salvage that lacks the snapshot. Feature version 4.
+	kindGroupID
 )
 
 // maxRecordOverhead bounds the size of a record without the entry's data or the encoded snapshot.
@@ -71,6 +73,14 @@ func appendEntryRecord(buffer []byte, key uint64, entry *pb.Entry) []byte {
 	return appendBody(buffer, []byte{byte(entry.GetType())}, entry.GetData())
 }
 
+// appendGroupIDRecord precedes entries, so that any intact frame identifies its own.
+func appendGroupIDRecord(buffer []byte, group *Group) []byte {
+	if !group.store.writesGroupIDs.Load() {
+		return buffer
+	}
+	return appendRecordHeader(buffer, kindGroupID, group.key, group.id.Collection, uint64(group.id.Index))
+}
+
 // appendSnapshotRecords appends a kindTruncate or kindReset record and then the HardState. Thus the
 // latest HardState is never in an older file than the snapshot, and needs no space accounting.
 func appendSnapshotRecords(buffer []byte, kind recordKind, group *Group, index, term uint64, body []byte, state HardState) []byte {
@@ -101,10 +111,9 @@ func (d *recordDecoder) decodeRecord() (walRecord, error) {
 		d.isMalformed = d.isMalformed || record.index == 0 || record.body.Size == 0
 	case kindTruncate, kindReset:
 		record.index, record.term = d.decodeInteger(), d.decodeInteger()
-		collection, groupIndex := d.decodeInteger(), d.decodeInteger()
-		record.groupID = shard.GroupID{Collection: collection, Index: uint32(groupIndex)}
-		record.replicaID, record.body = d.decodeInteger(), d.decodeBody()
-		d.isMalformed = d.isMalformed || groupIndex > math.MaxUint32
+		record.groupID, record.replicaID, record.body = d.decodeGroupID(), d.decodeInteger(), d.decodeBody()
+	case kindGroupID:
+		record.groupID = d.decodeGroupID()
 	case kindDelete:
 	default:
 		d.isMalformed = true
@@ -123,6 +132,12 @@ func (d *recordDecoder) decodeInteger() uint64 {
 	}
 	d.offset += size
 	return value
+}
+
+func (d *recordDecoder) decodeGroupID() shard.GroupID {
+	collection, index := d.decodeInteger(), d.decodeInteger()
+	d.isMalformed = d.isMalformed || index > math.MaxUint32
+	return shard.GroupID{Collection: collection, Index: uint32(index)}
 }
 
 func (d *recordDecoder) decodeBody() wal.Span {

@@ -156,14 +156,26 @@ func (s *Store) writeCopies(records []liveRecord, maxSize int) error {
 		return nil
 	}
 	return s.log.AppendExclusive(maxSize, func(buffer []byte) []byte {
+		var namedGroup *Group
 		for _, record := range records {
 			if record.group.isCurrent(record.index, record.slot) {
+				// maxSize allows two records for each copy. A copied snapshot has two, and names its group.
+				if record.group != namedGroup && !record.isSnapshot() {
+					buffer = appendGroupIDRecord(buffer, record.group)
+				}
+				namedGroup = record.group
 				buffer = record.appendCopy(buffer)
 				s.copiedBytes.Add(int64(len(record.body)))
 			}
 		}
 		return buffer
 	})
+}
+
+func (r liveRecord) isSnapshot() bool {
+	r.group.mutex.RLock()
+	defer r.group.mutex.RUnlock()
+	return r.index == r.group.snapshotIndex
 }
 
 func (r liveRecord) appendCopy(buffer []byte) []byte {

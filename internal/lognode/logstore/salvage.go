@@ -23,11 +23,13 @@ type salvageReplay struct {
 	store *Store
 	// unconfirmed holds the groups whose uncommitted entries a lost frame may have replaced.
 	unconfirmed map[uint64]*Group
+	// namedKeys holds the groups that have had a kindGroupID record.
+	namedKeys map[uint64]bool
 }
 
-// Salvage reads the groups of the WAL in directory without modifying it. It omits a group whose snapshot is lost.
+// Salvage reads the groups of the WAL in directory without modifying it. It omits a group that no intact record names.
 func Salvage(directory string) (map[shard.GroupID]SalvagedGroup, error) {
-	replay := salvageReplay{store: &Store{groupsByKey: map[uint64]*Group{}, liveBytesByFile: map[uint32]int64{}, isRecovering: true}}
+	replay := salvageReplay{store: &Store{groupsByKey: map[uint64]*Group{}, liveBytesByFile: map[uint32]int64{}, isRecovering: true}, namedKeys: map[uint64]bool{}}
 	log, err := wal.Salvage(directory, replay.applyPayload, func() { replay.unconfirmed = maps.Clone(replay.store.groupsByKey) })
 	if err != nil {
 		return nil, err
@@ -35,7 +37,7 @@ func Salvage(directory string) (map[shard.GroupID]SalvagedGroup, error) {
 	groups := map[shard.GroupID]SalvagedGroup{}
 	// If a deletion is lost, the later of a group's two replicas has the higher key.
 	for _, key := range slices.Sorted(maps.Keys(replay.store.groupsByKey)) {
-		if group := replay.store.groupsByKey[key]; key != metadataKey && group.snapshot.body.File != 0 {
+		if group := replay.store.groupsByKey[key]; key != metadataKey && (group.snapshot.body.File != 0 || replay.namedKeys[key]) {
 			groups[group.id] = SalvagedGroup{group, log}
 		}
 	}
@@ -44,6 +46,9 @@ func Salvage(directory string) (map[shard.GroupID]SalvagedGroup, error) {
 
 func (r *salvageReplay) applyPayload(payload []byte, start wal.Location) error {
 	return r.store.visitRecords(payload, start, func(group *Group, record *walRecord) error {
+		if record.kind == kindGroupID {
+			group.id, r.namedKeys[group.key] = record.groupID, true
+		}
 		if r.unconfirmed[group.key] != nil && (record.kind == kindEntry || record.kind == kindHardState) {
 			delete(r.unconfirmed, group.key)
 			// Only the leader of a later term than the last entry's can have replaced entries.
@@ -65,8 +70,11 @@ func (g *Group) getLastEntryTerm() uint64 {
 // GetCommitIndex returns the last index that the replica knew to be committed.
 func (s SalvagedGroup) GetCommitIndex() uint64 { return s.group.hardState.Commit }
 
-// ReadSnapshot returns the snapshot that precedes the entries.
+// ReadSnapshot returns the snapshot that precedes the entries. It is empty if it is lost.
 func (s SalvagedGroup) ReadSnapshot() (*pb.Snapshot, error) {
+	if s.group.snapshot.body.File == 0 {
+		return &pb.Snapshot{}, nil
+	}
 	body, err := s.log.Read(s.group.snapshot.body)
 	if err != nil {
 		return nil, err

@@ -9,7 +9,6 @@ import (
 	"github.com/stretchr/testify/require"
 	pb "go.etcd.io/raft/v3/raftpb"
 
-	"github.com/gunnarsen-visual/veclog/internal/base/knownbug"
 	"github.com/gunnarsen-visual/veclog/internal/base/shard"
 	"github.com/gunnarsen-visual/veclog/internal/lognode/wal/waltest"
 )
@@ -58,7 +57,7 @@ func writeOneEntry(t *testing.T, id shard.GroupID) (directory string) {
 	return directory
 }
 
-func requireSalvagedEntry(t require.TestingT, directory string, id shard.GroupID) {
+func requireSalvagedEntry(t *testing.T, directory string, id shard.GroupID) {
 	groups, err := Salvage(directory)
 	require.NoError(t, err)
 	require.Contains(t, groups, id)
@@ -79,10 +78,9 @@ func TestSalvageWithoutTheIdentityFile(t *testing.T) {
 	requireSalvagedEntry(t, directory, id)
 }
 
-// Only a snapshot record maps a group key to its collection.
 func TestSalvageWithoutTheSnapshotFrame(t *testing.T) {
 	id := shard.GroupID{Collection: 1}
 	directory := writeOneEntry(t, id)
 	waltest.CorruptBytes(t, directory, []byte("snapshot data"))
-	knownbug.ExpectFailure(t, func(t require.TestingT) { requireSalvagedEntry(t, directory, id) })
+	requireSalvagedEntry(t, directory, id)
 }
