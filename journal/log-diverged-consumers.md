@@ -20,4 +20,4 @@ We rejected sending the last record again and comparing checksums: it detects no
 
 ## Cost and limits
 
-Each delivered record has two more integers. The check cannot compare an entry that is truncated, or one that was sealed before the consumer started. A read can still use the old rows until the subscription has reached a restarted replica.
+Each delivered record has two more integers. The check cannot compare an entry that is truncated, or one that was sealed before the consumer started; [the leader checks that](log-behind-checkpoint.md). A read can still use the old rows until the subscription has reached a restarted replica.

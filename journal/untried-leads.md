@@ -4,17 +4,9 @@ Independent tests (model-run) and the authors of fixes noted these. Most come fr
 
 ## The log
 
-- `hasConfirmedMajorities` ignores a move's further sources, so a drop can count a learner.
-- A leader without meta nodes may add a drained node again, from its outdated placement.
-- The consumers' check for reassigned positions sees nothing below a checkpoint.
-- Log time stops while a group is down, so frequent restarts may keep a retry table full. Seen once, for 150 s.
-- One producer sequence that is reused for keys of other shards is accepted. Seen once.
-- Beside one broken link between log nodes, a restarted end stayed unready for 45 s; with a hung leader disk too, strong reads failed for 73 s. Each seen once.
+- One producer sequence that is reused for keys of other shards is accepted, because each shard has its own retry table. Seen once.
 - Repair targets are chosen without regard to free space. A full volume of an earlier release, or a large quarantine, needs space from outside.
-- A voter that drops appends for lack of space, or a replacement under a new name, may be ready too early.
-- A peer with a hung disk still answers probes, and stopping all nodes at once can leave some without a record of their clean stop. Either could make a restart wait.
-- `TestSmallDiskLosesLeadershipAndStopsOnlyAStalledShard` fails at seed 173, which CI does not run.
-- `TestAcknowledgementRequiresSyncOnMajority` once timed out while waiting for responsive nodes, at a load average of 100.
+- A peer whose hung disk also blocks reads still answers probes. If its unapplied entries are not cached, it gives no report, and a restart beside it waits.
 
 ## Meta nodes and fences
 
@@ -41,7 +33,6 @@ Independent tests (model-run) and the authors of fixes noted these. Most come fr
 - Repeating a restore after the flush nodes completed it fails with a conflict. A second undrop replaces the first one's `request_id`.
 - `restoreAliases` can switch an alias that is created between its listing and its call.
 - A late PUT of an earlier setting can bring back a dropped index or schedule.
-- `checkStillAbsent` ignores a returned node whose WAL is quarantined. A third quarantine deletes the first, even without a quorum.
 - A gateway of 0daf24f can drop a collection that a recovery has fenced.
 - A backup during a long `undrop --as` has the collection under neither name. Backups of over 15 minutes have not run.
 - `PublishReplacement` frees a name without waiting for the log groups.

@@ -8,8 +8,11 @@
 
 **Fix.** XXH64 of 24 bytes is a bijection of its seed, so each header determines the salt. The salvage takes the first on which two headers agree, and follows frames from the start of a file so that no payload can supply one.
 
-**The second part is open.** Entries hold shard indexes and positions, but no collection. Matching them to a checkpoint could give one collection another's rows. A fix needs a WAL format that repeats the mapping, which we did not attempt.
+From feature version 4, a record with the group's ID precedes its entries in every frame. Without the snapshot, a shard's rows count if they begin at position 1, or are committed and continue its checkpoint.
 
-**Tests.** `TestSalvageWithoutTheIdentityFile`. `TestSalvageWithoutTheSnapshotFrame` is expected to fail.
+**Rejected.** Matching entries to a checkpoint could give one collection another's rows. An outdated truncate record would name the group in the existing format, but earlier releases take it for the snapshot once the real one's file is released.
+Writing the ID once after each snapshot needs knowledge of frame boundaries, and misses copied entries.
 
-**Cost.** None while the identity file is intact.
+**Tests.** `TestSalvageWithoutTheIdentityFile`, `TestSalvageWithoutTheSnapshotFrame` and, with real nodes, `TestRecoverIncludesANodeThatReturnsWithAQuarantinedWAL`. Each failed without its fix.
+
+**Cost.** About 14 bytes for each group in each append. Entries that were written before feature version 4 still need their snapshot.

@@ -6,6 +6,7 @@ import (
 	"io"
 	"net/http"
 	"path/filepath"
+	"slices"
 	"strings"
 	"testing"
 
@@ -259,6 +260,49 @@ func TestRecoverReadsQuarantinedWALs(t *testing.T) {
 	require.NoError(t, err)
 	require.Contains(t, output, "log-0/quarantine-")
 	harness.WaitUntil(t, "log-2 is ready", func() bool { return isNodeReady(t, cluster, "log-2") })
+	model.requireContents(t, cluster.NewClient(client.Config{}))
+}
+
+// startClusterWithOneCopy leaves the rows of model only on log-1, and every log node down. A corrupt frame there holds the group's snapshot.
+func startClusterWithOneCopy(t *testing.T) (cluster *harness.Cluster, model versionModel) {
+	t.Parallel()
+	flags := map[string][]string{"log": {"--wal-file-size=4MiB", "--peer-grace-period=1s"}}
+	cluster, model = harness.StartCluster(t, devcluster.Config{MetaNodeCount: 1, ExtraFlags: flags}), versionModel{}
+	cluster.CreateCollection(client.Collection{Dimension: 2, ShardCount: 1, SealInterval: manualSealInterval})
+	cluster.KillNodes("log-2")
+	model.insertRange(t, cluster.Client, 0, 100, 1)
+	cluster.KillNodes("log-0", "log-1")
+	cluster.DeleteNodeData("log-0", "log-2")
+	// The snapshot's membership is the first mention of another node.
+	waltest.CorruptBytes(t, filepath.Join(cluster.SelectNodes("log-1")[0].DataDirectory, "wal"), []byte("log-2"))
+	return cluster, model
+}
+
+// launchAndPlan returns a plan in which nodes are present. They take much longer to report that they have no quorum.
+func launchAndPlan(t *testing.T, cluster *harness.Cluster, subject quorumrecovery.Cluster, nodes ...string) (plan *quorumrecovery.Plan) {
+	for _, name := range nodes {
+		require.NoError(t, cluster.LaunchNode(name))
+	}
+	harness.WaitUntil(t, "the launched nodes answer", func() bool {
+		var err error
+		plan, err = subject.PlanRecovery(harness.NewContext(t), "test")
+		require.NoError(t, err)
+		return !slices.ContainsFunc(plan.AbsentNodes, func(node quorumrecovery.AbsentNode) bool { return slices.Contains(nodes, node.Name) })
+	})
+	return plan
+}
+
+func TestRecoverIncludesANodeThatReturnsWithAQuarantinedWAL(t *testing.T) {
+	cluster, model := startClusterWithOneCopy(t)
+	subject := connectRecovery(t, cluster)
+	plan := launchAndPlan(t, cluster, subject, "log-0", "log-2")
+	launchAndPlan(t, cluster, subject, "log-1")
+	_, err := subject.Recover(harness.NewContext(t), plan)
+	require.ErrorContains(t, err, "log node log-1 has returned")
+
+	output, err := runRecover(t, cluster, "--accept-data-loss")
+	require.NoError(t, err)
+	require.Contains(t, output, "log-1/quarantine-")
 	model.requireContents(t, cluster.NewClient(client.Config{}))
 }
 

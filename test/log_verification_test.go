@@ -83,8 +83,16 @@ func TestLogGroupWaitsForTheOnlyHolderOfAWrite(t *testing.T) {
 	cluster.StartNodes(nodes[0], nodes[2])
 	require.Zero(t, cluster.SumMetric(nodes[0], "veclog_log_elections_total")+cluster.SumMetric(nodes[2], "veclog_log_elections_total"))
 
-	cluster.StartNodes(nodes[1])
-	insertRows(t, cluster.Client, "test", client.Row{Key: "later-row", Vector: make([]float32, 8)})
+	require.NoError(t, cluster.LaunchNode(nodes[1]))
+	// If the damaged node stored the write before it sent it, the witness has its counter and makes it exit, as documented.
+	harness.WaitUntil(t, "a write is acknowledged", func() bool {
+		if !cluster.SelectNodes(nodes[0])[0].Running {
+			cluster.WaitForCrash(nodes[0])
+			cluster.StartNodes(nodes[0])
+		}
+		_, err := cluster.Client.Insert(newExpiringContext(t), "test", []client.Row{{Key: "later-row", Vector: make([]float32, 8)}})
+		return err == nil
+	})
 	cluster.RestartNodes("query")
 	require.Len(t, getRows(t, cluster.Client, "test", lastAcknowledgedKey, "later-row"), 2)
 }

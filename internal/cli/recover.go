@@ -88,14 +88,15 @@ func printRecoveryPlan(output io.Writer, plan *quorumrecovery.Plan) error {
 		fmt.Fprintf(output, "Log node %s did not answer: %v\n", node.Name, node.Err)
 	}
 	table := tabwriter.NewWriter(output, 0, 0, 2, ' ', 0)
-	fmt.Fprintln(table, "SHARD\tCHECKPOINT\tLAST POSITION\tLOG SOURCE")
+	fmt.Fprintln(table, "SHARD\tCHECKPOINT\tLAST POSITION\tLOG SOURCE\tCOMMITTED")
 	lostQuorumCount := 0
 	for _, s := range plan.Shards {
 		if !s.HasQuorum {
 			lostQuorumCount++
-			fmt.Fprintf(table, "%d\t%d\t%d\t%s\n", s.Index, s.Checkpoint, s.LastPosition, cmp.Or(path.Join(s.SourceNode, s.SourceQuarantine), "-"))
+			fmt.Fprintf(table, "%d\t%d\t%d\t%s\t%d\n", s.Index, s.Checkpoint, s.LastPosition, cmp.Or(path.Join(s.SourceNode, s.SourceQuarantine), "-"), s.CommittedPosition)
 		}
 	}
 	fmt.Fprintf(table, "%d of %d shards lost their quorum. Their acknowledged writes after LAST POSITION, if any, are not recovered.\n", lostQuorumCount, len(plan.Shards))
+	fmt.Fprintln(table, "Kept positions after COMMITTED may hold unacknowledged writes in place of acknowledged ones.")
 	return table.Flush()
 }

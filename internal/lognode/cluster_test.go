@@ -91,8 +91,9 @@ func (c *testCluster) openRuntime(name, role, directory string) *node.Runtime {
 	return runtime
 }
 
-func (c *testCluster) startNode(n *testNode) {
+func (c *testCluster) startNode(n *testNode, rules ...faults.Rule) {
 	runtime := c.openRuntime(n.name, "log", n.directory)
+	runtime.Faults.SetRules(rules...)
 	adminAddress := runtime.AdminAddress
 	ctx, cancel := context.WithCancel(context.Background())
 	n.runtime, n.cancel, n.result = runtime, cancel, make(chan error, 1)
@@ -102,13 +103,15 @@ func (c *testCluster) startNode(n *testNode) {
 	c.waitUntil(n.name+" is registered", func() bool { return c.meta.Catalog.GetState().Nodes[n.name].GetAdminAddress() == adminAddress })
 }
 
+func (c *testCluster) isReady(n *testNode) bool {
+	response, err := http.Get("http://" + n.runtime.AdminAddress + "/readyz")
+	require.NoError(c.t, err)
+	defer response.Body.Close()
+	return response.StatusCode == http.StatusOK
+}
+
 func (c *testCluster) waitUntilReady(n *testNode) {
-	c.waitUntil(n.name+" is ready", func() bool {
-		response, err := http.Get("http://" + n.runtime.AdminAddress + "/readyz")
-		require.NoError(c.t, err)
-		defer response.Body.Close()
-		return response.StatusCode == http.StatusOK
-	})
+	c.waitUntil(n.name+" is ready", func() bool { return c.isReady(n) })
 }
 
 // stopNode acts as SIGTERM does.

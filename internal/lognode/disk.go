@@ -48,6 +48,10 @@ func (n *logNode) openVerifiedStore(ctx context.Context) error {
 	if err := n.registerDisk(ctx, check); err != nil {
 		return err
 	}
+	// A leader that has lost flushed entries must know the checkpoints before it assigns a position.
+	if err := n.runtime.Meta.VisitManifests(ctx, n.host.Catalog.ObserveManifest); err != nil {
+		return err
+	}
 	if err := n.prepareVerification(ctx, check, startCounter); err != nil {
 		return err
 	}
@@ -95,7 +99,7 @@ func (n *logNode) replaceStore(cause error) error {
 		return err
 	}
 	n.store = nil
-	path, err := quarantineWAL(n.runtime.DataDirectory, time.Now())
+	path, err := quarantineWAL(n.runtime.DataDirectory, time.Now(), n.mayHoldReplica)
 	if err != nil {
 		return fmt.Errorf("quarantine the WAL (%w): %w", cause, err)
 	}

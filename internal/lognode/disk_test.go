@@ -1,6 +1,7 @@
 package lognode
 
 import (
+	"context"
 	"os"
 	"path/filepath"
 	"testing"
@@ -9,6 +10,8 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/gunnarsen-visual/veclog/internal/base/faults"
+	"github.com/gunnarsen-visual/veclog/internal/base/shard"
+	"github.com/gunnarsen-visual/veclog/internal/cluster/logclient"
 	"github.com/gunnarsen-visual/veclog/internal/lognode/logstore"
 )
 
@@ -125,12 +128,63 @@ func TestDiskOfAnotherNodeIsRefused(t *testing.T) {
 	require.ErrorContains(t, Run(c.newContext(), runtime, c.config), `belongs to node "log-0"`)
 }
 
+func isAnyGroup(shard.GroupID) bool { return true }
+
+func TestQuarantineKeepsTheOnlyCopyOfAGroup(t *testing.T) {
+	directory, isFirstGroupPlaced := t.TempDir(), true
+	var paths []string
+	// commitIndexes is indexed by group.
+	quarantine := func(commitIndexes ...uint64) (remaining []string) {
+		store, err := logstore.Open(logstore.Config{Directory: filepath.Join(directory, walDirectoryName), FileSize: 1 << 20})
+		require.NoError(t, err)
+		for index, commitIndex := range commitIndexes {
+			storage, err := store.CreateGroup(shard.GroupID{Collection: 1, Index: uint32(index)}, 1, nil)
+			require.NoError(t, err)
+			store.Append([]logstore.Update{{Group: storage, HardState: logstore.HardState{Term: 1, Commit: commitIndex}}}, nil)
+		}
+		require.NoError(t, store.Close())
+		path, err := quarantineWAL(directory, time.Unix(int64(len(paths)), 0), func(id shard.GroupID) bool { return id.Index > 0 || isFirstGroupPlaced })
+		require.NoError(t, err)
+		paths = append(paths, path)
+		remaining, err = filepath.Glob(filepath.Join(directory, "*"))
+		require.NoError(t, err)
+		return remaining
+	}
+	quarantine(5, 5)
+	quarantine(0, 6)
+	remaining := quarantine(0, 7)
+	require.Equal(t, []string{paths[0], paths[2]}, remaining)
+	remaining = quarantine()
+	require.Equal(t, []string{paths[0], paths[2], paths[3]}, remaining)
+	isFirstGroupPlaced = false
+	remaining = quarantine(0, 8)
+	require.Equal(t, paths[3:], remaining)
+}
+
+func TestRestartedLeaderKnowsTheCheckpointBeforeItsFirstWrite(t *testing.T) {
+	c := startTestCluster(t, 1, nil)
+	collection, n := c.createCollection(1, 1), c.nodes[0]
+	c.appendWrite(collection, newWrite(0, "a"))
+	c.stopNode(n)
+	c.advanceCheckpoint(collection, 0, 2)
+	// The delay lets a write precede the first response to the watch of the manifests.
+	c.startNode(n, faults.Rule{Point: faults.NetworkSend, Subject: c.meta.Endpoints[0], Action: faults.Delay, Delay: 300 * time.Millisecond})
+	ctx, cancel := context.WithCancel(c.newContext())
+	defer cancel()
+	results := make(chan logclient.AppendResult, 1)
+	go func() { results <- c.client.Append(ctx, collection, []logclient.Write{newWrite(0, "b")})[0] }()
+	c.waitUntilReady(n)
+	time.Sleep(time.Second)
+	cancel()
+	require.NotNil(t, (<-results).Err, "position 2 was assigned despite checkpoint 2")
+}
+
 func TestQuarantineKeepsNewestDirectories(t *testing.T) {
 	directory := t.TempDir()
 	var paths []string
 	for index := range int64(4) {
 		require.NoError(t, os.Mkdir(filepath.Join(directory, walDirectoryName), 0o700))
-		path, err := quarantineWAL(directory, time.Unix(index, 0))
+		path, err := quarantineWAL(directory, time.Unix(index, 0), isAnyGroup)
 		require.NoError(t, err)
 		paths = append(paths, path)
 	}

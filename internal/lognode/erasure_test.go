@@ -20,7 +20,7 @@ func TestExpiredQuarantineIsDeletedOnlyIfItsGroupsHaveAQuorum(t *testing.T) {
 		}
 		for _, n := range nodes {
 			var err error
-			path, err = quarantineWAL(n.directory, time.Now().Add(-quarantineRetention))
+			path, err = quarantineWAL(n.directory, time.Now().Add(-quarantineRetention), isAnyGroup)
 			require.NoError(t, err)
 			c.startNode(n)
 		}
@@ -50,7 +50,7 @@ func TestExpiredQuarantineOutlastsAnUnfinishedMove(t *testing.T) {
 	placement := state.Placements[collection.Id].CloneVT()
 	placement.Groups[0].Nodes[0], placement.Groups[0].Move = target.name, &metapb.Move{Source: source.name, Target: target.name}
 	c.meta.PutPlacement(t, collection.Id, placement)
-	path, err := quarantineWAL(source.directory, time.Now().Add(-quarantineRetention))
+	path, err := quarantineWAL(source.directory, time.Now().Add(-quarantineRetention), isAnyGroup)
 	require.NoError(t, err)
 	c.startNode(source)
 	c.waitForDiskGeneration(source)

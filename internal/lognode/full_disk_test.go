@@ -65,6 +65,7 @@ func TestVoterWithAFullDiskRestartsAndCatchesUp(t *testing.T) {
 	collection, follower := c.createUnsealedCollection(), c.nodes[2]
 	head := c.appendBacklog(collection)
 	c.requireRunningWhileFull(follower)
+	c.waitUntil("the full voter is not ready", func() bool { return !c.isReady(follower) })
 	c.killNode(follower)
 	c.startNode(follower)
 	c.requireRunningWhileFull(follower)

@@ -2,6 +2,7 @@ package lognode
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"os"
 	"path/filepath"
@@ -26,17 +27,18 @@ const (
 )
 
 func (n *logNode) registerHealthChecks() {
-	probe := &sensor.Probe{Run: n.writeProbeFile}
+	probe := &sensor.Probe{Run: n.writeProbeFile, HungDuration: health.HungDiskDuration}
 	measureDisk := func(ctx context.Context, maxAge time.Duration) *nodepb.ProbeResult {
 		result := probe.Measure(ctx, maxAge)
 		result.DurationNs = max(result.DurationNs, int64(n.store.GetUsage().WriteDuration))
 		return result
 	}
 	n.runtime.AddReadinessCheck(func(ctx context.Context) error {
-		ctx, cancel := context.WithTimeout(ctx, health.HungDiskDuration+group.TickInterval)
-		defer cancel()
 		if duration := time.Duration(measureDisk(ctx, readinessProbeInterval).DurationNs); duration >= health.HungDiskDuration {
 			return fmt.Errorf("a disk write has taken %s", duration.Round(time.Millisecond))
+		}
+		if n.host.IsDroppingAppends() {
+			return errors.New("the WAL has no space for the entries of a leader")
 		}
 		return nil
 	})

@@ -11,6 +11,7 @@ import (
 	"github.com/gunnarsen-visual/veclog/internal/cluster/rpc/metapb"
 	"github.com/gunnarsen-visual/veclog/internal/lognode/group"
 	"github.com/gunnarsen-visual/veclog/internal/lognode/wal"
+	"github.com/gunnarsen-visual/veclog/internal/lognode/wal/crashfs"
 )
 
 // placeGroup replaces the nodes of the collection's only group.
@@ -55,25 +56,47 @@ func TestGroupMovesUnderLoadAndBack(t *testing.T) {
 }
 
 // extendShutdownTimeouts keeps the probe interval. A false suspicion of the followers, like the end of
-// shutdownTransferTimeout, would let the leader exit. TestStoppingLeaderTransfersOnceAFollowerIsCurrent checks the duration.
+// shutdownTransferTimeout, would let the leader exit.
 func extendShutdownTimeouts(config *Config) {
 	config.probesPerTimeout *= int(testTimeout / config.FailureTimeout)
 	config.FailureTimeout, config.shutdownTransferTimeout = testTimeout, testTimeout
 }
 
+// startShutdownCluster keeps the WALs in memory, so that no other program's disk writes delay a transfer.
+func startShutdownCluster(t *testing.T) *testCluster {
+	c := startTestCluster(t, 0, extendShutdownTimeouts)
+	c.startNodesOnFileSystems(crashfs.New(), crashfs.New(), crashfs.New())
+	return c
+}
+
+// requirePromptExit requires that n, whose shutdown has begun, transfers its group within the default shutdownTransferTimeout,
+// and then exits. It counts ticks, so that a pause of the whole process adds little.
+func (c *testCluster) requirePromptExit(n *testNode) {
+	ticker := time.NewTicker(group.TickInterval)
+	defer ticker.Stop()
+	requireWithin := func(timeout time.Duration, description string, condition func() bool) {
+		for tickCount := timeout / group.TickInterval; !condition(); tickCount-- {
+			require.Positive(c.t, tickCount, "timed out after %s waiting until %s", timeout, description)
+			<-ticker.C
+		}
+	}
+	requireWithin(DefaultConfig().shutdownTransferTimeout, "the node leads no group", func() bool { return c.getMetric(n, "veclog_log_led_groups") == 0 })
+	requireWithin(2*metadataWriteTimeout, "the node has exited", func() bool { return len(n.result) > 0 })
+}
+
 func TestStoppingNodeTransfersLeadership(t *testing.T) {
-	c := startTestCluster(t, 3, extendShutdownTimeouts)
+	c := startShutdownCluster(t)
 	collection := c.createCollection(1, 1)
 	load := c.startWorkload(collection)
 	c.placeGroup(collection, c.nodes[1], c.nodes[2], c.nodes[0])
 	leader := c.nodes[1]
 	leader.cancel()
-	c.waitUntil("the node leads no group", func() bool { return c.getMetric(leader, "veclog_log_led_groups") == 0 })
+	c.requirePromptExit(leader)
 	load.verifyHistory()
 }
 
 func TestStoppingNodeWaitsForASuccessor(t *testing.T) {
-	c := startTestCluster(t, 3, extendShutdownTimeouts)
+	c := startShutdownCluster(t)
 	collection := c.createCollection(1, 1)
 	load := c.startWorkload(collection)
 	leader, followers := c.nodes[0], c.nodes[1:]
@@ -88,7 +111,7 @@ func TestStoppingNodeWaitsForASuccessor(t *testing.T) {
 	for _, follower := range followers {
 		follower.runtime.Faults.SetRules()
 	}
-	c.waitUntil("the node leads no group", func() bool { return c.getMetric(leader, "veclog_log_led_groups") == 0 })
+	c.requirePromptExit(leader)
 	load.verifyHistory()
 }
 

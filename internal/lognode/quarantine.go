@@ -4,6 +4,7 @@ import (
 	"context"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 	"sync"
 	"sync/atomic"
@@ -23,7 +24,7 @@ import (
 const (
 	quarantinePrefix     = "quarantine-"
 	quarantineTimeLayout = "20060102T150405.000000000Z"
-	// maxQuarantineCount bounds the disk space of quarantined WALs. The oldest is deleted first.
+	// maxQuarantineCount bounds the disk space of quarantined WALs, except for those that a recovery may need.
 	maxQuarantineCount = 2
 )
 
@@ -38,18 +39,43 @@ func listQuarantines(dataDirectory string) (names []string, err error) {
 	return names, err
 }
 
-func quarantineWAL(dataDirectory string, now time.Time) (path string, err error) {
-	names, err := listQuarantines(dataDirectory)
-	if err != nil {
+// quarantineWAL deletes the oldest quarantined WALs beyond maxQuarantineCount. It keeps one that alone has the most committed
+// entries of a group for which isNeeded is true, because that group may have lacked a quorum ever since.
+func quarantineWAL(dataDirectory string, now time.Time, isNeeded func(shard.GroupID) bool) (path string, err error) {
+	path = filepath.Join(dataDirectory, quarantinePrefix+now.UTC().Format(quarantineTimeLayout))
+	if err := os.Rename(filepath.Join(dataDirectory, walDirectoryName), path); err != nil {
 		return "", err
 	}
-	for ; len(names) >= maxQuarantineCount; names = names[1:] {
-		if err := os.RemoveAll(filepath.Join(dataDirectory, names[0])); err != nil {
+	names, err := listQuarantines(dataDirectory)
+	if err != nil || len(names) <= maxQuarantineCount {
+		return path, err
+	}
+	var obsoleteNames []string
+	commitIndexes := map[shard.GroupID]uint64{}
+	for _, name := range slices.Backward(names) {
+		replicas, _ := logstore.Salvage(filepath.Join(dataDirectory, name)) // An unreadable WAL is of no use to a recovery.
+		isObsolete := true
+		for id, replica := range replicas {
+			if laterIndex, exists := commitIndexes[id]; isNeeded(id) && (!exists || replica.GetCommitIndex() > laterIndex) {
+				commitIndexes[id], isObsolete = replica.GetCommitIndex(), false
+			}
+		}
+		if isObsolete && name != filepath.Base(path) {
+			obsoleteNames = append(obsoleteNames, name)
+		}
+	}
+	for _, name := range obsoleteNames[max(len(obsoleteNames)-(len(names)-maxQuarantineCount), 0):] {
+		if err := os.RemoveAll(filepath.Join(dataDirectory, name)); err != nil {
 			return "", err
 		}
 	}
-	path = filepath.Join(dataDirectory, quarantinePrefix+now.UTC().Format(quarantineTimeLayout))
-	return path, os.Rename(filepath.Join(dataDirectory, walDirectoryName), path)
+	return path, nil
+}
+
+// mayHoldReplica reports whether the group's placement includes this node, or a move away from it is incomplete.
+func (n *logNode) mayHoldReplica(id shard.GroupID) bool {
+	groups := n.runtime.Catalog.GetState().Placements[id.Collection].GetGroups()
+	return int(id.Index) < len(groups) && slices.Contains(slices.Concat(groups[id.Index].Nodes, groups[id.Index].Move.ListSources()), n.name)
 }
 
 // quarantinedReplicas maps the name of each readable quarantined WAL to its replicas.
@@ -122,13 +148,14 @@ func describeSalvagedGroup(description *peerpb.ReplicaDescription, replica logst
 	for slot, shardState := range state.Shards {
 		committed[slot], last[slot] = shardState.Position, shardState.Position
 	}
-	description.AppliedPositions, description.LastPositions = committed, last
+	description.AppliedPositions, description.LastPositions, description.LastPositionTerms = committed, last, make([]uint64, slotCount)
 	return replica.VisitEntries(logentry.DecodeBeforeVisit(func(entry *raftpb.Entry, records []logentry.Record) error {
 		description.LastIndex, description.LastTerm = entry.GetIndex(), entry.GetTerm()
 		isCommitted := entry.GetIndex() <= replica.GetCommitIndex()
 		for _, r := range records {
 			slot := r.ShardIndex / request.LogGroupCount
 			if r.FirstPosition == last[slot]+1 || isCommitted && r.FirstPosition <= request.Checkpoints[r.ShardIndex]+1 {
+				description.LastPositionTerms[slot] = entry.GetTerm()
 				if last[slot] = r.GetLastPosition(); isCommitted {
 					committed[slot] = last[slot]
 				}

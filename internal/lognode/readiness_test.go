@@ -8,6 +8,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/gunnarsen-visual/veclog/internal/base/faults"
+	"github.com/gunnarsen-visual/veclog/internal/cluster/health"
 	"github.com/gunnarsen-visual/veclog/internal/cluster/rpc/metapb"
 	"github.com/gunnarsen-visual/veclog/internal/lognode/group"
 	"github.com/gunnarsen-visual/veclog/internal/lognode/wal"
@@ -52,4 +53,17 @@ func TestEmptiedSourceOfAMoveIsReadyOnlyAfterTheMove(t *testing.T) {
 	c.placeGroup(collection, c.nodes[0], c.nodes[1], target)
 	c.putGroupPlacement(collection, nil, "log-0", "log-1", target.name)
 	c.waitUntilReady(source)
+}
+
+func TestReadinessDoesNotWaitForAProbeThatIsKnownToHang(t *testing.T) {
+	c := startTestCluster(t, 1, nil)
+	n := c.nodes[0]
+	n.runtime.Faults.SetRules(faults.Rule{Point: wal.FaultPointSync, Action: faults.Hang})
+	defer n.runtime.Faults.SetRules()
+	c.waitUntil("the node is not ready", func() bool { return !c.isReady(n) })
+	c.waitUntil("an answer takes less than HungDiskDuration", func() bool {
+		startTime := time.Now()
+		require.False(t, c.isReady(n))
+		return time.Since(startTime) < health.HungDiskDuration
+	})
 }

@@ -25,6 +25,12 @@ import (
 // startClusterOnFileSystems starts one node for each file system.
 func startClusterOnFileSystems(t *testing.T, fileSize node.ByteSize, fileSystems ...*crashfs.FileSystem) *testCluster {
 	c := startTestCluster(t, 0, func(config *Config) { config.FileSize, config.RetentionTime = fileSize, 0 })
+	c.startNodesOnFileSystems(fileSystems...)
+	return c
+}
+
+func (c *testCluster) startNodesOnFileSystems(fileSystems ...*crashfs.FileSystem) {
+	t := c.t
 	for index, fileSystem := range fileSystems {
 		n := &testNode{name: fmt.Sprintf("log-%d", index), directory: t.TempDir(), fileSystem: fileSystem}
 		c.nodes = append(c.nodes, n)
@@ -34,7 +40,6 @@ func startClusterOnFileSystems(t *testing.T, fileSize node.ByteSize, fileSystems
 	for _, n := range c.nodes {
 		c.waitUntilReady(n)
 	}
-	return c
 }
 
 func TestPowerLossOnAllReplicasKeepsAcknowledgedRows(t *testing.T) {

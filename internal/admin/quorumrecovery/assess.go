@@ -6,6 +6,7 @@ import (
 
 	"github.com/gunnarsen-visual/veclog/internal/base/shard"
 	"github.com/gunnarsen-visual/veclog/internal/cluster/rpc/peerpb"
+	"github.com/gunnarsen-visual/veclog/internal/format/manifest"
 )
 
 // replica is a replica on a log node that answered.
@@ -14,18 +15,39 @@ type replica struct {
 	node string
 }
 
+// getLastPositionTerm returns an upper bound for the quarantined replica of an earlier release.
+func (r replica) getLastPositionTerm(slot int) uint64 {
+	if slot >= len(r.LastPositionTerms) {
+		return r.LastTerm
+	}
+	return r.LastPositionTerms[slot]
+}
+
 // ShardPlan describes what a recovery keeps of one shard.
 type ShardPlan struct {
 	Index uint32
-	// HasQuorum means that a majority of the shard's log replicas survives, so no acknowledged write is lost.
+	// HasQuorum means that a majority of the shard's log replicas survives with every flushed position, so no acknowledged write is lost.
 	HasQuorum  bool
 	Checkpoint uint64
 	// LastPosition is the last position that is kept. Without a quorum, later writes may have been acknowledged.
 	LastPosition uint64
+	// CommittedPosition is set without a quorum. A later leader may have assigned the kept positions after it to other writes.
+	CommittedPosition uint64
 	// SourceNode holds the positions in (Checkpoint, LastPosition]. It is empty if there are none.
 	SourceNode string
 	// SourceQuarantine names the quarantined WAL of SourceNode that holds them, or is empty for its running replica.
 	SourceQuarantine string
+}
+
+// findOutdatedGroups needs manifests that were read before the survivors. The leader of such a group refuses writes.
+func (p *Plan) findOutdatedGroups(manifests map[uint32]manifest.Manifest) {
+	p.outdatedGroups = map[uint32]bool{}
+	for index, current := range manifests {
+		group, slot := shard.GetLogGroup(index, p.Collection.LogGroupCount), index/p.Collection.LogGroupCount
+		if survivors := p.survivors[group]; len(survivors) > 0 && slices.MaxFunc(survivors, compareLogs).LastPositions[slot] < current.Checkpoint {
+			p.outdatedGroups[group] = true
+		}
+	}
 }
 
 func (p *Plan) updateShards(checkpoints []uint64) {
@@ -38,7 +60,7 @@ func (p *Plan) updateShards(checkpoints []uint64) {
 func (p *Plan) UpdateShard(index uint32, checkpoint uint64) ShardPlan {
 	group, slot := shard.GetLogGroup(index, p.Collection.LogGroupCount), int(index/p.Collection.LogGroupCount)
 	plan := planShard(p.survivors[group], slot, checkpoint)
-	if !plan.HasQuorum {
+	if plan.HasQuorum = plan.HasQuorum && !p.outdatedGroups[group]; !plan.HasQuorum {
 		plan.extendFromQuarantines(p.survivors[group], p.quarantined[group], slot)
 	}
 	plan.Index = index
@@ -46,9 +68,20 @@ func (p *Plan) UpdateShard(index uint32, checkpoint uint64) ShardPlan {
 	return plan
 }
 
-// extendFromQuarantines takes a quarantined log that reaches further. Its uncommitted records count only if no log has
+// extendFromQuarantines takes a quarantined log that reaches further, or a later term. Its uncommitted records count only if no log has
 // a later term and they continue the checkpoint, as in planShard.
 func (p *ShardPlan) extendFromQuarantines(survivors, quarantined []replica, slot int) {
+	p.CommittedPosition = p.Checkpoint
+	if p.SourceNode != "" {
+		best := slices.MaxFunc(survivors, compareLogs)
+		p.CommittedPosition = max(p.Checkpoint, best.AppliedPositions[slot])
+		// A log that reaches a record of a later term has every committed record of best.
+		if slices.ContainsFunc(quarantined, func(candidate replica) bool { return candidate.getLastPositionTerm(slot) > best.LastTerm }) {
+			if p.LastPosition = p.CommittedPosition; p.LastPosition == p.Checkpoint {
+				p.SourceNode = ""
+			}
+		}
+	}
 	for _, candidate := range quarantined {
 		position := candidate.AppliedPositions[slot]
 		if position >= p.Checkpoint && candidate.LastTerm == slices.MaxFunc(slices.Concat(survivors, quarantined), compareLogs).LastTerm {
@@ -56,6 +89,7 @@ func (p *ShardPlan) extendFromQuarantines(survivors, quarantined []replica, slot
 		}
 		if position > p.LastPosition {
 			p.LastPosition, p.SourceNode, p.SourceQuarantine = position, candidate.node, candidate.Quarantine
+			p.CommittedPosition = max(p.Checkpoint, candidate.AppliedPositions[slot])
 		}
 	}
 }

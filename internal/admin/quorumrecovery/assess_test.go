@@ -6,6 +6,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/gunnarsen-visual/veclog/internal/cluster/rpc/metapb"
 	"github.com/gunnarsen-visual/veclog/internal/cluster/rpc/peerpb"
 )
 
@@ -45,5 +46,25 @@ func TestPlanShard(t *testing.T) {
 	} {
 		test.expected.Checkpoint = checkpoint
 		require.Equal(t, test.expected, planShard(test.survivors, 0, checkpoint), name)
+	}
+}
+
+func TestQuarantineOfALaterTermReplacesAnUncommittedSuffix(t *testing.T) {
+	for name, test := range map[string]struct {
+		lastPositionTerms []uint64
+		expected          ShardPlan
+	}{
+		"later rows":                   {[]uint64{3}, ShardPlan{LastPosition: 40, CommittedPosition: 30, SourceNode: "log-2", SourceQuarantine: "q"}},
+		"hole before the later term":   {[]uint64{2}, ShardPlan{LastPosition: 110, CommittedPosition: 12, SourceNode: "log-1"}},
+		"report of an earlier release": {nil, ShardPlan{LastPosition: 40, CommittedPosition: 30, SourceNode: "log-2", SourceQuarantine: "q"}},
+	} {
+		quarantined := buildReplica(2, 3, 30, 40)
+		quarantined.Quarantine, quarantined.LastPositionTerms = "q", test.lastPositionTerms
+		plan := &Plan{
+			Collection: &metapb.Collection{LogGroupCount: 1}, Shards: make([]ShardPlan, 1),
+			survivors: map[uint32][]replica{0: {buildReplica(1, 2, 12, 110)}}, quarantined: map[uint32][]replica{0: {quarantined}},
+		}
+		test.expected.Checkpoint = 10
+		require.Equal(t, test.expected, plan.UpdateShard(0, 10), name)
 	}
 }

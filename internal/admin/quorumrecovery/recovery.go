@@ -52,6 +52,8 @@ type Plan struct {
 
 	// survivors and quarantined hold the running and the quarantined replicas of PresentNodes, by group.
 	survivors, quarantined map[uint32][]replica
+	// outdatedGroups holds the groups whose longest surviving log lacks a flushed position.
+	outdatedGroups map[uint32]bool
 }
 
 // AbsentNode is a log node that did not answer.
@@ -77,6 +79,11 @@ func buildPlan(ctx context.Context, operations Operations, collection *metapb.Co
 		Collection: collection, Shards: make([]ShardPlan, collection.ShardCount),
 		survivors: map[uint32][]replica{}, quarantined: map[uint32][]replica{},
 	}
+	// A later checkpoint can pass the described end of an intact log.
+	earlierManifests, err := operations.ListManifests(ctx, collection.Id)
+	if err != nil {
+		return nil, err
+	}
 	for index, report := range operations.DescribeNodes(ctx, nodes, collection.Id, freeze) {
 		node := nodes[index]
 		if report.Err != nil {
@@ -88,6 +95,7 @@ func buildPlan(ctx context.Context, operations Operations, collection *metapb.Co
 			plan.survivors[description.Group] = append(plan.survivors[description.Group], replica{description, node})
 		}
 	}
+	plan.findOutdatedGroups(earlierManifests)
 	manifests, err := operations.ListManifests(ctx, collection.Id)
 	if err != nil {
 		return nil, err
@@ -102,9 +110,13 @@ func buildPlan(ctx context.Context, operations Operations, collection *metapb.Co
 	return plan, err
 }
 
+func buildQuarantinesRequest(collection *metapb.Collection, checkpoints []uint64) *peerpb.DescribeQuarantinesRequest {
+	return &peerpb.DescribeQuarantinesRequest{CollectionId: collection.Id, LogGroupCount: collection.LogGroupCount, Checkpoints: checkpoints}
+}
+
 // addQuarantines extends plan with the quarantined WALs of its present nodes.
 func addQuarantines(ctx context.Context, operations Operations, plan *Plan, checkpoints []uint64) error {
-	request := &peerpb.DescribeQuarantinesRequest{CollectionId: plan.Collection.Id, LogGroupCount: plan.Collection.LogGroupCount, Checkpoints: checkpoints}
+	request := buildQuarantinesRequest(plan.Collection, checkpoints)
 	for _, node := range plan.PresentNodes {
 		response, err := operations.DescribeQuarantines(ctx, node, request)
 		if err != nil {
@@ -149,14 +161,22 @@ func Execute(ctx context.Context, operations Operations, accepted *Plan, replace
 	return plan, nil
 }
 
-// checkStillAbsent fails if an absent node has returned with replicas. They may hold
+// checkStillAbsent fails if an absent node has returned with replicas, even quarantined ones. They may hold
 // acknowledged writes that the copy lacks.
 func checkStillAbsent(ctx context.Context, operations Operations, plan *Plan) error {
 	var nodes []string
 	for _, node := range plan.AbsentNodes {
 		nodes = append(nodes, node.Name)
 	}
+	request := buildQuarantinesRequest(plan.Collection, make([]uint64, plan.Collection.ShardCount))
 	for index, report := range operations.DescribeNodes(ctx, nodes, plan.Collection.Id, false) {
+		if report.Err == nil && len(report.Replicas) == 0 && plan.lacksQuorum() {
+			response, err := operations.DescribeQuarantines(ctx, nodes[index], request)
+			if err != nil {
+				return fmt.Errorf("read the quarantined WALs of node %s: %w", nodes[index], err)
+			}
+			report.Replicas = response.Replicas
+		}
 		if len(report.Replicas) > 0 {
 			return fmt.Errorf("log node %s has returned with replicas of the collection; run the recovery again to include them", nodes[index])
 		}

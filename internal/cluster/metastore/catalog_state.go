@@ -39,6 +39,8 @@ type CatalogState struct {
 	CollectionsRevision int64
 	// Placements lacks a new collection until the coordinator has placed it.
 	Placements map[uint64]*metapb.Placement
+	// PlacementRevisions holds the revision of the last change of each of Placements.
+	PlacementRevisions map[uint64]int64
 	// Indexes holds the approximate index of each collection that has one.
 	Indexes map[uint64]*metapb.Index
 	// Fenced holds the collections that `veclog recover` has begun to replace. They acknowledge no write.
@@ -118,6 +120,7 @@ func buildState(entries map[string]catalogEntry, revision int64) *CatalogState {
 		Aliases:             map[string]*metapb.Alias{},
 		AliasRevisions:      map[string]int64{},
 		Placements:          map[uint64]*metapb.Placement{},
+		PlacementRevisions:  map[uint64]int64{},
 		Indexes:             map[uint64]*metapb.Index{},
 		Fenced:              map[uint64]bool{},
 		Replacing:           map[uint64]bool{},
@@ -190,7 +193,7 @@ func decodeCatalogEntry(key string, value []byte, createRevision, revision int64
 			return nil, err
 		}
 		placement, err := decodePlacement(value)
-		return func(s *CatalogState) { s.Placements[id] = placement }, err
+		return func(s *CatalogState) { s.Placements[id], s.PlacementRevisions[id] = placement, revision }, err
 	case indexPrefix:
 		id, err := parseCollectionID(name)
 		if err != nil {

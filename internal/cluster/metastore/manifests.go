@@ -130,6 +130,15 @@ func (s *Store) WatchManifests(ctx context.Context, onManifest func(shard.ID, ma
 	s.etcd.followPrefix(ctx, manifestPrefix, manifestObserver{store: s, onManifest: onManifest})
 }
 
+// VisitManifests calls onManifest with every current manifest.
+func (s *Store) VisitManifests(ctx context.Context, onManifest func(shard.ID, manifest.Manifest)) error {
+	listing, err := s.etcd.readRange(ctx, manifestPrefix, clientv3.WithPrefix())
+	if err == nil {
+		manifestObserver{store: s, onManifest: onManifest}.applyListing(listing.Kvs, listing.Header.Revision)
+	}
+	return err
+}
+
 // WatchCollectionManifests is WatchManifests for one collection.
 func (s *Store) WatchCollectionManifests(ctx context.Context, collectionID uint64, onManifest func(shard.ID, manifest.Manifest)) {
 	s.etcd.followPrefix(ctx, formatCollectionKey(manifestPrefix, collectionID), manifestObserver{store: s, onManifest: onManifest})

@@ -172,6 +172,13 @@ func (a *admissionControl) admitRenewal(decision admissionDecision) *failure {
 	return a.refusals[decision.deleteReason]
 }
 
+// isRetryTableHalfFull reports whether twice the current retry entries would make the shard refuse an insert.
+func (a *admissionControl) isRetryTableHalfFull(g *Group, s *shardLog) bool {
+	return !a.insertLimits.AdmitsRetryEntry(admission.Usage{
+		Shard: 2 * s.retryEntryCount, Collection: 2 * g.collection.usage.RetryEntryCount.Load(), Node: 2 * a.usage.RetryEntryCount.Load(),
+	})
+}
+
 // needsEarlySeal reports whether the shard is near its own backlog limit, or that limit refuses its last record.
 func (a *admissionControl) needsEarlySeal(s *shardLog) bool {
 	return a.insertLimits.NeedsShardSeal(s.backlogBytes, s.refusedSize)
@@ -181,6 +188,8 @@ func (a *admissionControl) needsEarlySeal(s *shardLog) bool {
 // or "". A full queue is left out: it empties within milliseconds.
 func (a *admissionControl) predictRefusal(g *Group, s *shardLog) string {
 	switch decision := a.checkSize(g, s, s.refusedSize); {
+	case s.retries.GetLastPosition() < g.host.Catalog.checkpoints.get(s.id):
+		return failureBehindCheckpoint.message + ", because several log disks have lost writes; run `veclog recover`"
 	case decision.keyIndexRefusal != nil:
 		return decision.keyIndexRefusal.message
 	case decision.insertReason != admission.Admitted && decision.insertReason != admission.Queue:

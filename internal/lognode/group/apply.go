@@ -81,6 +81,7 @@ func (g *Group) runMaintenance() {
 	g.state.followCheckpoints()
 	if g.isServing() {
 		g.leader.expireTrackers()
+		g.leader.recordLogTime()
 		if slices.ContainsFunc(g.state.shards, g.host.admission.needsEarlySeal) {
 			g.host.Usage.HasFullShard.Store(true)
 			g.activate()

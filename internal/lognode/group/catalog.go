@@ -48,6 +48,8 @@ type catalogView struct {
 type Collection struct {
 	schema    *metapb.Collection
 	placement atomic.Pointer[metapb.Placement]
+	// placementRevision is stored after placement, so a reader that loads it first gets a lower bound.
+	placementRevision atomic.Int64
 	// frozen is set by a recovery, and is never cleared.
 	frozen atomic.Bool
 	// groups is indexed by group. Only a group's worker stores its element, which is nil without a replica.
@@ -155,6 +157,7 @@ func (t *Catalog) Apply(state *metastore.CatalogState) (hasDropped bool) {
 			t.FreezeCollection(collections[id])
 		}
 		collections[id].placement.Store(placement)
+		collections[id].placementRevision.Store(state.PlacementRevisions[id])
 	}
 	for id, storage := range t.unopened {
 		if state.Dropped[id.Collection] {

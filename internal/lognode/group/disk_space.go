@@ -3,6 +3,7 @@ package group
 import (
 	"slices"
 	"sync/atomic"
+	"time"
 
 	"go.etcd.io/raft/v3/raftpb"
 
@@ -21,6 +22,16 @@ type walSpace struct {
 	limitBytes, fileSize atomic.Int64
 	// acceptedBytes counts the records that followers have taken and not stored yet.
 	acceptedBytes atomic.Int64
+	// droppingUntil is the uptime until which the last refused append counts as recent.
+	droppingUntil atomic.Int64
+}
+
+// droppedAppendLifetime exceeds the interval at which a leader repeats a refused append.
+const droppedAppendLifetime = 5 * time.Second
+
+// IsDroppingAppends reports whether a replica falls behind its leader for lack of space.
+func (h *Host) IsDroppingAppends() bool {
+	return h.GetUptime() < time.Duration(h.Usage.walSpace.droppingUntil.Load())
 }
 
 // hasWALSpace reports whether size more bytes of records fit in the WAL, after those that are not stored yet.
@@ -46,6 +57,7 @@ func (g *Group) acceptRecords(message *raftpb.Message) bool {
 	}
 	size := int64(GetPayloadSize(message))
 	if !g.host.Usage.hasWALSpace(size) {
+		g.host.Usage.walSpace.droppingUntil.Store(int64(g.host.GetUptime() + droppedAppendLifetime))
 		return false
 	}
 	g.host.Usage.walSpace.acceptedBytes.Add(size)

@@ -145,6 +145,13 @@ func (e *election) admitPreVote(request *raftpb.Message) bool {
 		e.awaitElectionResult()
 		return true
 	}
+	// A leader with a hung disk commits nothing with one follower, and has no evidence of a better leader. The request shows
+	// that another voter reaches this replica, but not the leader.
+	if status.RaftState == raft.StateFollower && g.router.routes[status.Lead].hasRefusedLeadership(slowDiskDuration) && g.host.acceptsLeadership() {
+		_ = g.raft.ForgetLeader() // A follower returns no error.
+		e.campaign()
+		return false
+	}
 	if status.RaftState != raft.StatePreCandidate || request.GetTerm() != status.GetTerm()+1 || e.leaderlessTicks > fastElectionTicks {
 		return true
 	}

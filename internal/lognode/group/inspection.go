@@ -77,9 +77,14 @@ func DescribeReplica(g *Group) *peerpb.ReplicaDescription {
 }
 
 // DescribeUnappliedEntries may be called from any goroutine.
-func DescribeUnappliedEntries(g *Group, description *peerpb.ReplicaDescription) (err error) {
-	description.LastIndex = description.AppliedIndex
-	if description.LastTerm, err = g.storage.Term(description.AppliedIndex); err != nil {
+func DescribeUnappliedEntries(g *Group, description *peerpb.ReplicaDescription) error {
+	storedIndex, err := g.storage.LastIndex()
+	if err != nil {
+		return err
+	}
+	// A snapshot is applied before it is stored, which a hung disk delays without limit.
+	description.LastIndex = min(description.AppliedIndex, storedIndex)
+	if description.LastTerm, err = g.storage.Term(description.LastIndex); err != nil || storedIndex < description.AppliedIndex {
 		return err
 	}
 	return logentry.VisitStored(g.storage, description.AppliedIndex+1, func(entry *raftpb.Entry, records []logentry.Record) error {

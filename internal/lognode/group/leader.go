@@ -29,6 +29,9 @@ type leader struct {
 	successorExpiry time.Time
 	// trackers end with the leadership, because the next leader must reject every read that precedes its own tracking.
 	trackers map[*shardLog]*conflict.Tracker
+	// timeCheckIndex was the last index at timeCheckTime, when recordLogTime last found itself due.
+	timeCheckIndex uint64
+	timeCheckTime  time.Time
 }
 
 // servingTerm is an immutable description of a serving leader's term and configuration.
@@ -160,23 +163,29 @@ func (l *leader) reconcileMembership(members []membership.Status) error {
 	if g.state.membership.IsJoint() {
 		return l.finishReplacement()
 	}
+	// A leader that lacks the meta nodes would undo a completed move, and add a node that may be drained.
+	revision := g.collection.placementRevision.Load()
+	if revision < g.state.membership.PlacementRevision {
+		return nil
+	}
 	canJoin := func(node string) bool { return g.host.Peers.Get(node).GetDisk() != nil }
 	desiredNodes := g.GetPlacement().Nodes
 	change := membership.PlanChange(members, desiredNodes, canJoin)
 	if change == nil {
 		return nil
 	}
+	next := g.state.membership.CloneVT()
+	next.PlacementRevision = revision
 	if change.Type == raftpb.ConfChangeAddNode && g.host.Catalog.view.Load().featureVersion >= feature.Version4 {
 		if leaving := membership.FindReplacedVoter(members, desiredNodes); leaving != nil {
-			return l.beginReplacement(change.Node, leaving.ReplicaId)
+			return l.beginReplacement(next, change.Node, leaving.ReplicaId)
 		}
 	}
-	return l.proposeMembershipChange(change)
+	return l.proposeMembershipChange(next, change)
 }
 
 // beginReplacement proposes the joint membership in which the learner on joiningNode replaces a voter.
-func (l *leader) beginReplacement(joiningNode string, leavingID uint64) error {
-	next := l.group.state.membership.CloneVT()
+func (l *leader) beginReplacement(next *peerpb.Membership, joiningNode string, leavingID uint64) error {
 	joining := next.Members[slices.IndexFunc(next.Members, func(member *peerpb.Member) bool { return member.Node == joiningNode })]
 	joining.Learner, next.JoiningReplicaId, next.LeavingReplicaId = false, joining.ReplicaId, leavingID
 	data, err := next.MarshalVT()
@@ -193,6 +202,7 @@ func (l *leader) beginReplacement(joiningNode string, leavingID uint64) error {
 func (l *leader) finishReplacement() error {
 	joint := l.group.state.membership
 	next := &peerpb.Membership{Members: slices.DeleteFunc(slices.Clone(joint.Members), func(member *peerpb.Member) bool { return member.ReplicaId == joint.LeavingReplicaId })}
+	next.PlacementRevision = joint.PlacementRevision
 	data, err := next.MarshalVT()
 	if err != nil {
 		return err
@@ -201,9 +211,8 @@ func (l *leader) finishReplacement() error {
 	return nil
 }
 
-func (l *leader) proposeMembershipChange(change *membership.Change) error {
+func (l *leader) proposeMembershipChange(next *peerpb.Membership, change *membership.Change) error {
 	g := l.group
-	next := g.state.membership.CloneVT()
 	if change.Type == raftpb.ConfChangeAddLearnerNode {
 		replicaID := membership.BuildReplicaID(l.proposals.lastIndex+1, g.host.Peers.Get(change.Node).disk.Load())
 		next.Members = append(next.Members, &peerpb.Member{ReplicaId: replicaID, Node: change.Node})

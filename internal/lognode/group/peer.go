@@ -53,6 +53,8 @@ type Peer struct {
 	probingStoreID atomic.Uint64
 	// eligibleSince is this node's uptime when the peer began to accept leadership, or 0 while it does not.
 	eligibleSince atomic.Int64
+	// ineligibleSince is this node's uptime when the peer began to refuse leadership, or 0 while it accepts it.
+	ineligibleSince atomic.Int64
 	// leaderLoad is from the peer's last probe response.
 	leaderLoad atomic.Pointer[peerpb.LeaderLoad]
 	// isStopping is true if the peer was shutting down as of its last probe response.
@@ -165,6 +167,15 @@ func (p *Peer) getEligibleDuration() time.Duration {
 	return 0
 }
 
+// hasRefusedLeadership reports whether the peer has refused leadership for at least duration. It is false for a nil peer.
+func (p *Peer) hasRefusedLeadership(duration time.Duration) bool {
+	if p == nil {
+		return false
+	}
+	since := p.ineligibleSince.Load()
+	return since != 0 && p.host.GetUptime()-time.Duration(since) >= duration
+}
+
 // HandleProbeResponse records the answer to a probe.
 func (p *Peer) HandleProbeResponse(response *peerpb.ProbeResponse) {
 	if response.Disk != nil {
@@ -175,8 +186,10 @@ func (p *Peer) HandleProbeResponse(response *peerpb.ProbeResponse) {
 	p.leaderLoad.Store(response.LeaderLoad)
 	if response.AcceptsLeadership {
 		p.eligibleSince.CompareAndSwap(0, int64(p.host.GetUptime()))
+		p.ineligibleSince.Store(0)
 	} else {
 		p.eligibleSince.Store(0)
+		p.ineligibleSince.CompareAndSwap(0, int64(p.host.GetUptime()))
 	}
 	p.reachable.Store(true)
 	if !response.ReachesSender {

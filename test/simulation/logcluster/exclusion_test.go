@@ -153,3 +153,37 @@ func TestLeaderAssignsNoPositionThroughTheCheckpoint(t *testing.T) {
 		harness.CheckCondition(c.readHead(leader).Heads[0] == 0, "position 1 was assigned despite checkpoint 1")
 	})
 }
+
+func TestNodeRestartsBesideAPeerWhoseDiskHangsBeforeASnapshot(t *testing.T) {
+	runScript(t, 1, func(c *scriptedCluster) {
+		restarted, hung := c.machines[0], c.machines[2]
+		c.parameters.host.RetentionTime = 0
+		for _, m := range c.machines {
+			m.restart(0)
+		}
+		c.commitWrite(c.createWrite(0))
+		c.startOwner(c.shards[0])
+		c.AdvanceClock(5 * time.Second)
+		missingIndex := hung.describeReplica(0).AppliedIndex + 1
+		hung.crash()
+		for range 20 {
+			c.commitWrite(c.createWrite(0))
+		}
+		c.advanceUntil("the leader has truncated the missed entries", func() bool {
+			firstIndex, err := restarted.getGroup(0).GetStorage().FirstIndex()
+			return err == nil && firstIndex > missingIndex
+		})
+		hung.start()
+		hung.node.wal.hangEndTime = time.Hour
+		c.advanceUntil("a snapshot is applied but not stored", func() bool {
+			if hung.getGroup(0) == nil {
+				return false
+			}
+			storedIndex, err := hung.getGroup(0).GetStorage().LastIndex()
+			return err == nil && storedIndex < hung.describeReplica(0).AppliedIndex
+		})
+		c.AdvanceClock(time.Second)
+		restarted.restart(0)
+		c.commitWrite(c.createWrite(0))
+	})
+}

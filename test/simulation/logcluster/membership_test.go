@@ -74,3 +74,23 @@ func TestOutdatedProbeResponseRemovesNoReinstatedVoter(t *testing.T) {
 		harness.CheckCondition(isIntact, "the leader has removed the voter of %s", follower.name)
 	})
 }
+
+func TestLeaderWithAnOutdatedPlacementUndoesNoMove(t *testing.T) {
+	runScript(t, 1, func(c *scriptedCluster) {
+		leader, outdated, drained := c.machines[0], c.machines[1], c.machines[2]
+		target := &machine{cluster: c.cluster, name: "log-3", endpoint: c.addEndpoint(), volume: c.createVolume()}
+		c.machines = append(c.machines, target)
+		target.start()
+		earlierState := c.metadata.catalogState
+		c.metadata.placement = c.metadata.placement.CloneVT()
+		c.metadata.placement.Groups[0].Nodes[2] = target.name
+		c.publishCatalog()
+		c.advanceUntil("the move is complete", func() bool { return c.checkPlacementReached(0) == nil })
+		// The node has not seen the change.
+		outdated.node.host.Catalog.Apply(earlierState)
+		leader.node.host.BeginShutdown()
+		c.advanceUntil("the outdated node leads", func() bool { return c.drawLeader(0) == outdated })
+		c.AdvanceClock(3 * time.Second)
+		harness.CheckCondition(outdated.hasVoter(target.name) && !outdated.hasVoter(drained.name), "the membership is %v", outdated.describeReplica(0).Membership)
+	})
+}

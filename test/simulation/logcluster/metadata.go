@@ -12,6 +12,7 @@ import (
 type metadata struct {
 	placement *metapb.Placement
 	isFrozen  bool
+	revision  int64
 	// snapshot is the current catalog.
 	catalogState *metastore.CatalogState
 }
@@ -44,11 +45,13 @@ func (c *cluster) publishCatalog() {
 	for index, placement := range c.metadata.placement.Groups {
 		c.TraceEvent("metadata: group %d is placed on %v", index, placement.Nodes)
 	}
+	c.metadata.revision++
 	c.metadata.catalogState = &metastore.CatalogState{
-		FeatureVersion: feature.Latest,
-		Collections:    map[uint64]*metapb.Collection{collectionID: c.schema},
-		Placements:     map[uint64]*metapb.Placement{collectionID: c.metadata.placement},
-		Fenced:         map[uint64]bool{collectionID: c.metadata.isFrozen},
+		FeatureVersion:     feature.Latest,
+		Collections:        map[uint64]*metapb.Collection{collectionID: c.schema},
+		Placements:         map[uint64]*metapb.Placement{collectionID: c.metadata.placement},
+		PlacementRevisions: map[uint64]int64{collectionID: c.metadata.revision},
+		Fenced:             map[uint64]bool{collectionID: c.metadata.isFrozen},
 	}
 	c.notifyNodes(func(n *logNode) { n.host.Catalog.Apply(c.metadata.catalogState) })
 }

@@ -7,6 +7,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/gunnarsen-visual/veclog/internal/base/limits"
 	"github.com/gunnarsen-visual/veclog/internal/lognode/admission"
 	"github.com/gunnarsen-visual/veclog/internal/lognode/group"
 	"github.com/gunnarsen-visual/veclog/test/simulation/harness"
@@ -133,5 +134,42 @@ func TestStoppingLeaderTransfersOnceAFollowerIsCurrent(t *testing.T) {
 		harness.CheckCondition(len(group.ListLeaderships(&leader.node.host.Catalog)) == 0, "the shutdown has ended while the node leads")
 		c.advanceUntil("a follower leads", func() bool { return slices.Contains(followers, c.drawLeader(0)) })
 		harness.CheckCondition(c.Now-startTime < time.Second, "the transfer took %s, expected less than 1s", c.Now-startTime)
+	})
+}
+
+func TestFullRetryTableExpiresDespiteRestarts(t *testing.T) {
+	runScript(t, 1, func(c *scriptedCluster) {
+		c.parameters.limits.RetryEntryCount = 8
+		restartMachines := func() {
+			for _, m := range c.machines {
+				m.restart(0)
+			}
+			c.AdvanceClock(time.Second)
+			c.advanceUntil("the first machine leads", func() bool { return c.drawLeader(0) == c.machines[0] })
+		}
+		tryWrite := func() bool {
+			w := c.createWrite(0)
+			c.sendWrite(c.machines[0], w)
+			c.AdvanceClock(2 * time.Second)
+			return w.isAcknowledged
+		}
+		restartMachines()
+		c.advanceUntil("the retry table is full", func() bool { return !tryWrite() })
+		for range 3 {
+			c.AdvanceClock(limits.RetryWindow / 2)
+			restartMachines()
+		}
+		c.advanceUntil("the retry table admits a write", tryWrite)
+	})
+}
+
+func TestFollowersReplaceALeaderWithAHungDiskBesideABrokenLink(t *testing.T) {
+	runScript(t, 1, func(c *scriptedCluster) {
+		leader, separated := c.machines[0], c.machines[2]
+		c.cutUntil[leader.endpoint][separated.endpoint], c.cutUntil[separated.endpoint][leader.endpoint] = time.Hour, time.Hour
+		c.AdvanceClock(3 * time.Second)
+		c.commitWrite(c.createWrite(0))
+		leader.node.wal.hangEndTime = time.Hour
+		c.commitWrite(c.createWrite(0))
 	})
 }

@@ -1104,9 +1104,11 @@ type ReplicaDescription struct {
 	// The end of a leader's log, which it may have sent but not stored.
 	LastProposed *EntryID `protobuf:"bytes,11,opt,name=last_proposed,json=lastProposed,proto3" json:"last_proposed,omitempty"`
 	// Set while the replica may lack entries that it acknowledged before its node's start.
-	Requirement   *ReplicaRequirement `protobuf:"bytes,12,opt,name=requirement,proto3" json:"requirement,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Requirement *ReplicaRequirement `protobuf:"bytes,12,opt,name=requirement,proto3" json:"requirement,omitempty"`
+	// For a quarantined replica, whose log can have holes, the term of each of last_positions. Empty from earlier releases.
+	LastPositionTerms []uint64 `protobuf:"varint,13,rep,packed,name=last_position_terms,json=lastPositionTerms,proto3" json:"last_position_terms,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
 }
 
 func (x *ReplicaDescription) Reset() {
@@ -1219,6 +1221,13 @@ func (x *ReplicaDescription) GetLastProposed() *EntryID {
 func (x *ReplicaDescription) GetRequirement() *ReplicaRequirement {
 	if x != nil {
 		return x.Requirement
+	}
+	return nil
+}
+
+func (x *ReplicaDescription) GetLastPositionTerms() []uint64 {
+	if x != nil {
+		return x.LastPositionTerms
 	}
 	return nil
 }
@@ -1631,7 +1640,7 @@ const file_internal_cluster_rpc_peerpb_peer_proto_rawDesc = "" +
 	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01\x1aC\n" +
 	"\x15StoredExclusionsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01\"\xaf\x04\n" +
+	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01\"\xdf\x04\n" +
 	"\x12ReplicaDescription\x12\x14\n" +
 	"\x05group\x18\x01 \x01(\rR\x05group\x12\x1d\n" +
 	"\n" +
@@ -1651,7 +1660,8 @@ const file_internal_cluster_rpc_peerpb_peer_proto_rawDesc = "" +
 	" \x01(\tR\n" +
 	"quarantine\x12<\n" +
 	"\rlast_proposed\x18\v \x01(\v2\x17.veclog.logpeer.EntryIDR\flastProposed\x12D\n" +
-	"\vrequirement\x18\f \x01(\v2\".veclog.logpeer.ReplicaRequirementR\vrequirement\"3\n" +
+	"\vrequirement\x18\f \x01(\v2\".veclog.logpeer.ReplicaRequirementR\vrequirement\x12.\n" +
+	"\x13last_position_terms\x18\r \x03(\x04R\x11lastPositionTerms\"3\n" +
 	"\aEntryID\x12\x12\n" +
 	"\x04term\x18\x01 \x01(\x04R\x04term\x12\x14\n" +
 	"\x05index\x18\x02 \x01(\x04R\x05index\"\x86\x01\n" +

@@ -161,8 +161,10 @@ type Membership struct {
 	// without the first, together with a majority of those without the second. Feature version 4.
 	JoiningReplicaId uint64 `protobuf:"varint,2,opt,name=joining_replica_id,json=joiningReplicaId,proto3" json:"joining_replica_id,omitempty"`
 	LeavingReplicaId uint64 `protobuf:"varint,3,opt,name=leaving_replica_id,json=leavingReplicaId,proto3" json:"leaving_replica_id,omitempty"`
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	// The metadata revision of the latest placement that a change has followed. Earlier releases keep but ignore it.
+	PlacementRevision int64 `protobuf:"varint,4,opt,name=placement_revision,json=placementRevision,proto3" json:"placement_revision,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
 }
 
 func (x *Membership) Reset() {
@@ -212,6 +214,13 @@ func (x *Membership) GetJoiningReplicaId() uint64 {
 func (x *Membership) GetLeavingReplicaId() uint64 {
 	if x != nil {
 		return x.LeavingReplicaId
+	}
+	return 0
+}
+
+func (x *Membership) GetPlacementRevision() int64 {
+	if x != nil {
+		return x.PlacementRevision
 	}
 	return 0
 }
@@ -490,12 +499,13 @@ const file_internal_cluster_rpc_peerpb_state_proto_rawDesc = "" +
 	"ShardState\x12\x1a\n" +
 	"\bposition\x18\x01 \x01(\x04R\bposition\x12\x1f\n" +
 	"\vretry_table\x18\x02 \x01(\fR\n" +
-	"retryTable\"\x9a\x01\n" +
+	"retryTable\"\xc9\x01\n" +
 	"\n" +
 	"Membership\x120\n" +
 	"\amembers\x18\x01 \x03(\v2\x16.veclog.logpeer.MemberR\amembers\x12,\n" +
 	"\x12joining_replica_id\x18\x02 \x01(\x04R\x10joiningReplicaId\x12,\n" +
-	"\x12leaving_replica_id\x18\x03 \x01(\x04R\x10leavingReplicaId\"U\n" +
+	"\x12leaving_replica_id\x18\x03 \x01(\x04R\x10leavingReplicaId\x12-\n" +
+	"\x12placement_revision\x18\x04 \x01(\x03R\x11placementRevision\"U\n" +
 	"\x06Member\x12\x1d\n" +
 	"\n" +
 	"replica_id\x18\x01 \x01(\x04R\treplicaId\x12\x12\n" +

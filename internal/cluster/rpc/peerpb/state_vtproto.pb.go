@@ -77,6 +77,7 @@ func (m *Membership) CloneVT() *Membership {
 	r := new(Membership)
 	r.JoiningReplicaId = m.JoiningReplicaId
 	r.LeavingReplicaId = m.LeavingReplicaId
+	r.PlacementRevision = m.PlacementRevision
 	if rhs := m.Members; rhs != nil {
 		tmpContainer := make([]*Member, len(rhs))
 		for k, v := range rhs {
@@ -290,6 +291,9 @@ func (this *Membership) EqualVT(that *Membership) bool {
 		return false
 	}
 	if this.LeavingReplicaId != that.LeavingReplicaId {
+		return false
+	}
+	if this.PlacementRevision != that.PlacementRevision {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -606,6 +610,11 @@ func (m *Membership) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.PlacementRevision != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.PlacementRevision))
+		i--
+		dAtA[i] = 0x20
 	}
 	if m.LeavingReplicaId != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.LeavingReplicaId))
@@ -966,6 +975,9 @@ func (m *Membership) SizeVT() (n int) {
 	}
 	if m.LeavingReplicaId != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.LeavingReplicaId))
+	}
+	if m.PlacementRevision != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.PlacementRevision))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -1463,6 +1475,25 @@ func (m *Membership) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.LeavingReplicaId |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 4:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field PlacementRevision", wireType)
+			}
+			m.PlacementRevision = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.PlacementRevision |= int64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -2751,6 +2782,25 @@ func (m *Membership) UnmarshalVTUnsafe(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.LeavingReplicaId |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 4:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field PlacementRevision", wireType)
+			}
+			m.PlacementRevision = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.PlacementRevision |= int64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
