@@ -30,6 +30,9 @@ const maxAlternativeProbes = 3
 // An attempt older than maxMovedAgeFactor probe timeouts stays on a slow gateway, so that a long call keeps its progress.
 const maxMovedAgeFactor = 4
 
+// slowLinkDuration is the time for which the client's own link counts as slow after calls have delayed the probes of several gateways.
+const slowLinkDuration = 30 * time.Second
+
 // balancer sends each attempt to the gateway with the least load, and moves attempts off a gateway that is slow or stops responding.
 //
 // A slow call says nothing about its gateway: it may be a large search or be waiting for an election.
@@ -39,6 +42,8 @@ type balancer struct {
 	endpoints    []*endpoint
 	nextIndex    atomic.Uint64
 	probeTimeout time.Duration
+	// slowLinkTime is nil until detectSlowLink first succeeds.
+	slowLinkTime atomic.Pointer[time.Time]
 	stopMonitors context.CancelFunc
 	monitors     sync.WaitGroup
 }
@@ -170,7 +175,7 @@ func (b *balancer) moveLateAttempts(ctx context.Context, load *gatewayLoad) {
 	isQuicker := func(e *endpoint) bool {
 		return e.load.penalty.Load() < load.penalty.Load() && 2*len(e.load.listAttempts(b.probeTimeout-monitorInterval, maxAge)) < len(late)
 	}
-	if len(late) > 0 && b.probeAlternative(ctx, isQuicker) {
+	if len(late) > 0 && !b.isLinkSlow() && b.probeAlternative(ctx, isQuicker) {
 		for _, a := range late {
 			a.cancel()
 		}
@@ -187,8 +192,14 @@ func (b *balancer) checkEndpoint(ctx context.Context, e *endpoint, endpoints []*
 	}
 	isOnlyConnectionSilent := err != nil && countResponses(endpoints) != gatewayResponseCount
 	e.state.RecordResult(isServing)
-	if isServing || !b.probeAlternative(ctx, func(other *endpoint) bool { return other.address != e.address }) {
-		return isServing
+	if isServing {
+		return true
+	}
+	if !b.probeAlternative(ctx, func(other *endpoint) bool { return other.address != e.address }) {
+		if err != nil && e.load.attemptCount.Load() > 0 {
+			b.detectSlowLink(ctx, e)
+		}
+		return false
 	}
 	if isOnlyConnectionSilent {
 		endpoints = []*endpoint{e}
@@ -201,26 +212,43 @@ func (b *balancer) checkEndpoint(ctx context.Context, e *endpoint, endpoints []*
 }
 
 // cancelAttempts cancels the attempts on endpoints after a failed probe of e. A call's own message can delay the probes
-// of every gateway in turn, so one that has left maxUncheckedFailovers of them, or all the others, stays on a silent connection whose gateway serves on another.
+// of every gateway in turn. After a failover it therefore stays on a silent connection, if that has answered just
+// before the message and its gateway serves on another. So do all attempts while that has shown a slow link.
 func (b *balancer) cancelAttempts(ctx context.Context, e *endpoint, endpoints []*endpoint, isSilent bool) {
 	var retried []*attempt
-	for _, a := range e.load.listAttempts(0, math.MaxInt64) {
-		switch {
-		case !slices.Contains(endpoints, a.endpoint):
-		case isSilent && a.followsFailover:
-			retried = append(retried, a)
-		default:
-			a.cancel()
+	attempts := e.load.listAttempts(0, math.MaxInt64)
+	for _, abandoned := range endpoints {
+		hasProbed := slices.ContainsFunc(attempts, func(a *attempt) bool { return a.endpoint == abandoned && a.hasProbed.Load() })
+		for _, a := range attempts {
+			switch {
+			case a.endpoint != abandoned:
+			case isSilent && (hasProbed && a.followsFailover || b.isLinkSlow()):
+				retried = append(retried, a)
+			default:
+				a.cancel()
+			}
 		}
 	}
-	if len(retried) == 0 {
-		return
-	}
-	if isServing, _ := e.checkHealth(ctx, e.idleConnection, b.probeTimeout); !isServing {
+	if len(retried) > 0 && !b.detectSlowLink(ctx, e) {
 		for _, a := range retried {
 			a.cancel()
 		}
 	}
+}
+
+// detectSlowLink reports whether the gateway of the silent endpoint e serves on an idle connection, and records that.
+func (b *balancer) detectSlowLink(ctx context.Context, e *endpoint) bool {
+	isServing, _ := e.checkHealth(ctx, e.idleConnection, b.probeTimeout)
+	if isServing {
+		b.slowLinkTime.Store(new(time.Now()))
+	}
+	return isServing
+}
+
+// isLinkSlow reports whether a move to another gateway would only send a message again.
+func (b *balancer) isLinkSlow() bool {
+	observed := b.slowLinkTime.Load()
+	return observed != nil && time.Since(*observed) < slowLinkDuration
 }
 
 // chooseEndpoint returns the first match from a random index on, or nil.
@@ -279,9 +307,6 @@ func (e *endpoint) checkHealth(ctx context.Context, connection *grpc.ClientConn,
 	return response.GetStatus() != grpc_health_v1.HealthCheckResponse_NOT_SERVING, nil
 }
 
-// maxUncheckedFailovers limits how often a call whose own message delays the probes is restarted.
-const maxUncheckedFailovers = 2
-
 // runAttempt calls send with a context that ends if the balancer abandons the gateway. It then increments failoverCount.
 func (e *endpoint) runAttempt(ctx context.Context, isMovable bool, failoverCount *int, send func(context.Context) error) error {
 	if e.alternativeCount == 0 {
@@ -289,7 +314,13 @@ func (e *endpoint) runAttempt(ctx context.Context, isMovable bool, failoverCount
 	}
 	attemptCtx, cancel := context.WithCancel(ctx)
 	defer cancel()
-	defer e.load.removeAttempt(e.load.addAttempt(&attempt{e, time.Now(), isMovable, *failoverCount >= min(e.alternativeCount, maxUncheckedFailovers), cancel}))
+	current := &attempt{endpoint: e, startTime: time.Now(), isMovable: isMovable, followsFailover: *failoverCount > 0, cancel: cancel}
+	defer e.load.removeAttempt(e.load.addAttempt(current))
+	if current.followsFailover {
+		// If this probe fails, send reports the cause.
+		_, err := e.checkHealth(attemptCtx, e.connection, math.MaxInt64)
+		current.hasProbed.Store(err == nil)
+	}
 
 	err := send(attemptCtx)
 	switch errorStatus := status.Convert(err); {

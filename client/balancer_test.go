@@ -141,7 +141,7 @@ func TestLateAttemptsLeaveOnlyAGatewayThatIsSlowerThanAnother(t *testing.T) {
 		isMoved := false
 		slow.load.penalty.Store(test.penalty)
 		for range 4 {
-			slow.load.addAttempt(&attempt{slow, time.Now().Add(-test.age), test.isMovable, false, func() { isMoved = true }})
+			slow.load.addAttempt(&attempt{endpoint: slow, startTime: time.Now().Add(-test.age), isMovable: test.isMovable, cancel: func() { isMoved = true }})
 		}
 		for range test.otherLateCount {
 			other.load.addAttempt(&attempt{endpoint: other, startTime: time.Now().Add(-probeTimeout)})

@@ -38,9 +38,11 @@ type attempt struct {
 	startTime time.Time
 	// isMovable allows a cancellation although the gateway responds.
 	isMovable bool
-	// followsFailover is set if the balancer has canceled enough earlier attempts of the call; see cancelAttempts.
+	// followsFailover is set if the balancer has canceled an earlier attempt of the call; see cancelAttempts.
 	followsFailover bool
-	cancel          context.CancelFunc
+	// hasProbed is set once the connection has answered the probe that precedes such an attempt.
+	hasProbed atomic.Bool
+	cancel    context.CancelFunc
 }
 
 func (l *gatewayLoad) getCost() int64 { return l.attemptCount.Load() + l.penalty.Load() }

@@ -17,7 +17,6 @@ import (
 	"google.golang.org/grpc/test/bufconn"
 
 	"github.com/gunnarsen-visual/veclog/api/veclogv1"
-	"github.com/gunnarsen-visual/veclog/internal/base/knownbug"
 )
 
 // slowListener's connections receive 1 MB a second.
@@ -66,11 +65,12 @@ func TestLargeMessageIsNotRestartedOnEveryGateway(t *testing.T) {
 				return invoke(ctx, method, request, response, connection, options...)
 			}),
 		}})
-		_, err := c.Delete(t.Context(), "photos", slices.Repeat([]string{strings.Repeat("a", 500)}, 6000))
-		require.NoError(t, err)
-		require.EqualValues(t, maxUncheckedFailovers+1, attemptCount.Load())
-		// On a link of 1 MB/s, an import has time for only two attempts.
-		knownbug.ExpectFailure(t, func(t require.TestingT) { require.LessOrEqual(t, attemptCount.Load(), int32(2)) })
+		// On a link of 1 MB/s, an import has time for only two attempts of its first batches.
+		for _, maxAttemptCount := range []int32{2, 1, 1} {
+			_, err := c.Delete(t.Context(), "photos", slices.Repeat([]string{strings.Repeat("a", 500)}, 6000))
+			require.NoError(t, err)
+			require.LessOrEqual(t, attemptCount.Swap(0), maxAttemptCount)
+		}
 		time.Sleep(time.Second) // The listener's reads sleep, and must end before the test does.
 	})
 }

@@ -3,6 +3,7 @@
 import contextvars
 import ipaddress
 import itertools
+import math
 import os
 import random
 import time
@@ -32,9 +33,10 @@ _CHANNEL_OPTIONS = (
     ("grpc.initial_reconnect_backoff_ms", 100),
     ("grpc.max_reconnect_backoff_ms", 1000),
     # These replace a connection on which calls get no byte in return. TCP alone takes about 15 minutes.
-    ("grpc.keepalive_time_ms", 10_000),
-    ("grpc.keepalive_timeout_ms", 5000),
-    ("grpc.http2.ping_timeout_ms", 5000),
+    # The timeout also applies to the pings that measure the bandwidth, which wait behind large requests.
+    ("grpc.keepalive_time_ms", 3000),
+    ("grpc.keepalive_timeout_ms", 12_000),
+    ("grpc.http2.ping_timeout_ms", 12_000),
     ("grpc.http2.max_pings_without_data", 0),
 )
 _METHOD_PREFIX = "/veclog.v1.Veclog/"
@@ -52,6 +54,8 @@ _MIN_ATTEMPT_SECONDS = 0.05
 _DEADLINE_GRACE_SECONDS = 0.5
 # An attempt of an age in this range leaves a slow gateway. An older one is a long call, which keeps its progress.
 _MIN_MOVED_AGE_SECONDS, _MAX_MOVED_AGE_SECONDS = 0.25, 1.0
+# The client's own link counts as slow for this long after calls have delayed the probes of several gateways.
+_SLOW_LINK_SECONDS = 30
 
 # A private generator leaves the sequence of an application that seeds the global one unchanged.
 _jitter = random.SystemRandom()
@@ -158,6 +162,8 @@ class Transport:
         self._metadata = (ACCEPT_16_BIT_VECTORS, *authorization)
         self._call_numbers = itertools.count(_jitter.randrange(len(addresses)))
         self._read_retry_queues: dict[str, ReadRetryQueue] = {}
+        # Until this monotonic time, a move to another gateway would only send a message again.
+        self._slow_link_end_time = -math.inf
         self._process_id, self._is_closed = os.getpid(), False
 
     def check_process(self) -> None:
@@ -330,13 +336,19 @@ class Transport:
             return False
         gateway.mark_failed()
         # A call's own message can delay the probes of every gateway in turn.
-        if _has_failed_over.get() and await gateway.is_serving_on_idle_channel(self.scheduler, deadline):
+        may_stay = _has_failed_over.get() or time.monotonic() < self._slow_link_end_time
+        if not may_stay and await self._is_any_serving(alternatives, deadline):
+            return True
+        if await gateway.is_serving_on_idle_channel(self.scheduler, deadline):
+            self._slow_link_end_time = time.monotonic() + _SLOW_LINK_SECONDS
             return False
-        return await self._is_any_serving(alternatives, deadline)
+        return may_stay and await self._is_any_serving(alternatives, deadline)
 
     async def _should_move(self, gateway: _Gateway, attempt_age: float, deadline: float) -> bool:
         """Return whether a quicker gateway has under half as many late attempts. An overload delays them on all."""
         if not _MIN_MOVED_AGE_SECONDS <= attempt_age <= _MAX_MOVED_AGE_SECONDS:
+            return False
+        if time.monotonic() < self._slow_link_end_time:
             return False
         late_ages = _MIN_MOVED_AGE_SECONDS, _MAX_MOVED_AGE_SECONDS
         alternatives = [
