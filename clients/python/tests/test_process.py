@@ -109,11 +109,25 @@ for _ in range(300):
 """
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="nothing reports the end of gRPC's shutdown")
 def test_child_works_however_long_the_shutdown_of_grpc_takes(cluster: Cluster) -> None:
     result = subprocess.run([sys.executable, "-c", SLOW_SHUTDOWN_SCRIPT, cluster.addresses[0]], timeout=TIMEOUT_SECONDS)
     assert result.returncode != 3
     result.check_returncode()
+
+
+OWN_CHANNEL_SCRIPT = """
+import grpc, os, sys, time, veclog
+channel = grpc.insecure_channel(sys.argv[1])
+veclog.Client(sys.argv[1]).close()
+start_time = time.monotonic()
+veclog._fork.grpc_runtime.wait_for_shutdown()
+assert time.monotonic() - start_time < veclog._fork._MAX_SHUTDOWN_SECONDS / 2
+"""
+
+
+def test_fork_does_not_wait_for_the_channels_of_the_application(cluster: Cluster) -> None:
+    command = [sys.executable, "-c", OWN_CHANNEL_SCRIPT, cluster.addresses[0]]
+    subprocess.run(command, check=True, timeout=TIMEOUT_SECONDS)
 
 
 PROBE_SCRIPT = """

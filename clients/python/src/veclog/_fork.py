@@ -5,6 +5,7 @@ never do, and work only if gRPC had shut down. No API reports either (journal/py
 """
 
 import contextlib
+import math
 import os
 import time
 import weakref
@@ -13,7 +14,13 @@ from collections.abc import Callable, Iterator
 import grpc
 
 # gRPC shuts down in the background after its last channel has closed, holding a lock that a child would inherit.
+# Its threads end with that. Without /proc they are not visible, and this is the assumed duration.
 _SHUTDOWN_SECONDS = 0.5
+_MAX_SHUTDOWN_SECONDS = 60
+# Linux truncates a thread's name to 15 bytes.
+_THREAD_NAME_PREFIXES = ("event_engine", "lifeguard", "grpc_", "default-executo", "resolver-execut", "timer_manager")
+# Threads that sleep at this many polls serve the application's own channels, and will not end.
+_POLL_SECONDS, _MAX_IDLE_POLL_COUNT = 0.005, 100
 # A probe ends at its own, much shorter timeout, unless the threads of gRPC have stopped.
 _PROBE_WAIT_SECONDS = 5.0
 
@@ -23,7 +30,7 @@ class _GrpcRuntime:
         self._user_ids: set[int] = set()
         self._active_calls: set[object] = set()
         self._probes: set[grpc.Future[bytes]] = set()
-        self._shutdown_end_time = 0.0
+        self._shutdown_start_time = -math.inf
         self._is_usable = True
 
     def add_user(self, user: object) -> Callable[[], object]:
@@ -37,7 +44,7 @@ class _GrpcRuntime:
         return weakref.finalize(user, self._remove_user, id(user))
 
     def _remove_user(self, user_id: int) -> None:
-        self._shutdown_end_time = time.monotonic() + _SHUTDOWN_SECONDS
+        self._shutdown_start_time = time.monotonic()
         self._user_ids.discard(user_id)
 
     @contextlib.contextmanager
@@ -59,8 +66,19 @@ class _GrpcRuntime:
         for probe in list(self._probes):
             with contextlib.suppress(grpc.FutureTimeoutError, grpc.FutureCancelledError):
                 probe.exception(_PROBE_WAIT_SECONDS)
-        if not self._user_ids:
-            time.sleep(max(0, self._shutdown_end_time - time.monotonic()))
+        if self._user_ids:
+            return
+        start_time, idle_poll_count = self._shutdown_start_time, 0
+        try:
+            while idle_poll_count < _MAX_IDLE_POLL_COUNT and time.monotonic() < start_time + _MAX_SHUTDOWN_SECONDS:
+                if not (states := _list_grpc_thread_states()):
+                    break
+                idle_poll_count += set(states) == {"S"}
+                time.sleep(_POLL_SECONDS)
+        except OSError:
+            time.sleep(max(0, start_time + _SHUTDOWN_SECONDS - time.monotonic()))
+        if self._shutdown_start_time == start_time:
+            self._shutdown_start_time = -math.inf
 
     def detect_threads(self) -> None:
         """Run in the child after a fork, when any second thread was started by a library's fork handler."""
@@ -69,6 +87,22 @@ class _GrpcRuntime:
             self._is_usable = False
             with contextlib.suppress(OSError):
                 self._is_usable = not self._active_calls and len(os.listdir("/proc/self/task")) > 1
+
+
+def _list_grpc_thread_states() -> list[str]:
+    """Return the state of each thread of gRPC, as in proc_pid_stat(5). Raise OSError without /proc."""
+    states = []
+    for thread_id in os.listdir("/proc/self/task"):
+        try:
+            with open(f"/proc/self/task/{thread_id}/stat", errors="replace") as stat_file:
+                name, _, fields = stat_file.read().partition("(")[2].rpartition(") ")
+        except (FileNotFoundError, ProcessLookupError):
+            # The thread has ended since the listing, and may have started one that is not listed.
+            states.append("X")
+        else:
+            if name.startswith(_THREAD_NAME_PREFIXES):
+                states.append(fields[0])
+    return states
 
 
 grpc_runtime = _GrpcRuntime()
