@@ -8,6 +8,6 @@
 
 **Fix.** With a [call ID](late-catalog-calls.md), the gateway knows whether an earlier attempt took effect, so the clients report its answer unchanged.
 
-**Cost.** Before feature version 4, a deletion whose response is lost reports "not found" although it took effect.
+**Cost.** Before feature version 4, a deletion whose response is lost reports "not found" although it took effect. A plain drop is exempt: it has just found its collection, so that collection's absence after a failed attempt is a success.
 
-**Tests.** `TestRetriedDeletionReportsItsTrueOutcome` and `test_call_ids.py`.
+**Tests.** `TestRetriedDeletionReportsItsTrueOutcome`, `TestEveryDropAttemptCarriesTheCollectionID` and `test_call_ids.py`.

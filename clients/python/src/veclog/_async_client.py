@@ -144,11 +144,27 @@ class AsyncClient:
         if expected_id == "":
             raise InvalidArgumentError(f"expected_id is empty, expected the ID of collection {name!r}")
         deadline = self._start_call()
+        is_found_by_call = not expected_id and not purge
         with contextlib.suppress(NotFoundError):
             expected_id = expected_id or (await self._fetch_collection(name, deadline)).id
         request = api.DropCollectionRequest(name=name, expected_id=expected_id, purge=purge, keep_live=not expected_id)
+        call_id, may_have_dropped = await self._fetch_call_id(deadline), False
+
+        async def run_attempt() -> None:
+            nonlocal may_have_dropped
+            try:
+                await self._transport.send_request(
+                    "DropCollection", request, api.DropCollectionResponse, deadline, call_id=call_id
+                )
+            except NotFoundError:
+                if not may_have_dropped:
+                    raise
+            finally:
+                # Without a call ID, a gateway cannot tell that an earlier attempt has dropped the collection.
+                may_have_dropped = is_found_by_call and bool(expected_id) and not call_id
+
         try:
-            await self._change_catalog("DropCollection", request, api.DropCollectionResponse, deadline)
+            await self._transport.run_with_retries(run_attempt, deadline)
         except InvalidArgumentError:
             if expected_id or purge:
                 raise
