@@ -18,7 +18,6 @@ import (
 	"google.golang.org/grpc/status"
 
 	"github.com/gunnarsen-visual/veclog/api/veclogv1"
-	"github.com/gunnarsen-visual/veclog/internal/base/knownbug"
 	"github.com/gunnarsen-visual/veclog/internal/cluster/rpc/querypb"
 	"github.com/gunnarsen-visual/veclog/internal/cluster/rpc/transfer"
 	"github.com/gunnarsen-visual/veclog/internal/gateway/admission"
@@ -106,7 +105,5 @@ func TestTimedOutResponseLeavesNoUncountedBytes(t *testing.T) {
 	gateway.waitUntilReleased("Get")
 	// A reset of the stream would be a correct end too.
 	receivedSize, _ := io.Copy(io.Discard, response.Body)
-	knownbug.ExpectFailure(t, func(t require.TestingT) {
-		require.LessOrEqual(t, int(receivedSize)-clientWindowSize, transfer.MaxQueuedSize)
-	})
+	require.LessOrEqual(t, int(receivedSize)-clientWindowSize, transfer.MaxQueuedSize)
 }

@@ -8,7 +8,7 @@ import (
 	"google.golang.org/grpc/status"
 
 	"github.com/gunnarsen-visual/veclog/api/veclogv1"
-	"github.com/gunnarsen-visual/veclog/internal/cluster/rpc/codec"
+	"github.com/gunnarsen-visual/veclog/internal/cluster/rpc/transfer"
 	"github.com/gunnarsen-visual/veclog/internal/gateway/admission"
 	"github.com/gunnarsen-visual/veclog/internal/gateway/apierror"
 	"github.com/gunnarsen-visual/veclog/internal/gateway/encode"
@@ -32,11 +32,7 @@ func (s *server) ExportShard(request *veclogv1.ExportShardRequest, stream veclog
 
 	err = source.(service.ExportSource).ForwardRows(ctx, func(response *encode.Rows) error {
 		idleTimer.Reset(s.timeouts.Idle)
-		data, err := response.MarshalVT()
-		if err != nil {
-			return err
-		}
-		return stream.SendMsg(codec.Encoded(data))
+		return transfer.SendMessage(ctx, s.timeouts, response)
 	})
 	switch {
 	case err == nil:

@@ -16,13 +16,10 @@ import (
 	"google.golang.org/grpc/status"
 )
 
-const (
-	// MaxQueuedSize is the size up to which a handler may leave a response to grpc-go's queue. Such a response takes
-	// about as much memory as its stream.
-	MaxQueuedSize = 16 << 10
-	// grpc-go blocks a write while its stream has 64 KiB queued, so a call that times out leaves at most three chunks.
-	chunkSize = 32 << 10
-)
+// MaxQueuedSize is the size up to which a handler may leave a response to grpc-go's queue. Such a response takes
+// about as much memory as its stream. A larger one is queued in chunks of this size, one at a time, because a handler
+// cannot reset its stream: what is queued when a call times out stays until the client reads it.
+const MaxQueuedSize = 16 << 10
 
 // Marshaler is implemented by generated messages.
 type Marshaler interface {
@@ -44,20 +41,20 @@ func (responseSent) GRPCStatus() *status.Status { return status.New(codes.OK, ""
 // SendResponse sends the response of a unary call, and blocks until the connection has taken its last byte. The
 // handler must return the result as its error, which is never nil.
 func SendResponse(ctx context.Context, timeouts Timeouts, response Marshaler) error {
+	return cmp.Or(SendMessage(ctx, timeouts, response), error(responseSent{}))
+}
+
+// SendMessage sends a message that is not empty, and blocks until the connection has taken its last byte.
+func SendMessage(ctx context.Context, timeouts Timeouts, message Marshaler) error {
 	t := New(ctx, timeouts)
 	t.Start()
 	defer t.Stop()
 	// Write has a parameter of an internal type, so no interface can declare it.
-	writer := &messageWriter{transfer: t, write: reflect.ValueOf(t.stream).MethodByName("Write"), isSent: make(chan struct{})}
-	if err := writer.writeMessage(response); err != nil {
+	writer := &messageWriter{ctx: ctx, transfer: t, write: reflect.ValueOf(t.stream).MethodByName("Write"), isQueued: make(chan struct{}, 1)}
+	if err := writer.writeMessage(message); err != nil {
 		return err
 	}
-	select {
-	case <-writer.isSent:
-		return responseSent{}
-	case <-ctx.Done():
-		return t.describeFailure(ctx.Err(), 0)
-	}
+	return writer.acquireQueue()
 }
 
 func encodeMessage(output io.Writer, message Marshaler) error {
@@ -73,13 +70,24 @@ func encodeMessage(output io.Writer, message Marshaler) error {
 
 // messageWriter writes one message that is not empty.
 type messageWriter struct {
+	ctx      context.Context
 	transfer *Transfer
 	write    reflect.Value
 	// header is nil after the first chunk.
 	header        []byte
 	remainingSize int
-	// isSent is closed when grpc-go frees the last chunk.
-	isSent chan struct{}
+	// isQueued has an element until grpc-go frees the last chunk.
+	isQueued chan struct{}
+}
+
+// acquireQueue waits until no chunk is queued.
+func (w *messageWriter) acquireQueue() error {
+	select {
+	case w.isQueued <- struct{}{}:
+		return nil
+	case <-w.ctx.Done():
+		return w.transfer.describeFailure(w.ctx.Err(), w.remainingSize)
+	}
 }
 
 func (w *messageWriter) writeMessage(message Marshaler) error {
@@ -103,13 +111,14 @@ func (w *messageWriter) setHeader(compressionFlag byte, size int) {
 
 // Write copies data, so that a queued chunk retains nothing else.
 func (w *messageWriter) Write(data []byte) (int, error) {
-	for chunk := range slices.Chunk(data, chunkSize) {
-		pool := mem.DefaultBufferPool()
-		if w.remainingSize -= len(chunk); w.remainingSize == 0 {
-			pool = notifyingPool{pool, w.isSent}
+	for chunk := range slices.Chunk(data, MaxQueuedSize) {
+		if err := w.acquireQueue(); err != nil {
+			return 0, err
 		}
+		w.remainingSize -= len(chunk)
+		pool := notifyingPool{mem.DefaultBufferPool(), w.isQueued}
 		// grpc-go would not return a buffer of a small capacity to its pool.
-		storage := pool.Get(chunkSize)
+		storage := pool.Get(MaxQueuedSize)
 		*storage = append((*storage)[:0], chunk...)
 		buffers := mem.BufferSlice{mem.NewBuffer(storage, pool)}
 		results := w.write.Call([]reflect.Value{reflect.ValueOf(w.header), reflect.ValueOf(buffers), reflect.Zero(w.write.Type().In(2))})
@@ -125,10 +134,10 @@ func (w *messageWriter) Write(data []byte) (int, error) {
 
 type notifyingPool struct {
 	mem.BufferPool
-	isFreed chan<- struct{}
+	isQueued <-chan struct{}
 }
 
 func (p notifyingPool) Put(buffer *[]byte) {
 	p.BufferPool.Put(buffer)
-	close(p.isFreed)
+	<-p.isQueued
 }
