@@ -12,7 +12,8 @@ Looking for a successor in the cache would not do, because the watch can deliver
 
 **Cost.** A plain caller whose call overlaps a drop gets 503 and then 404, instead of 404 at once.
 
-**Still open**, from an independent test of this fix (model-run): such a gateway validates requests against the dropped schema, so one that is valid only for the successor gets 400. No fix was attempted yet;
-it would have to confirm the collection before each refusal. The first test below has it as an expected failure.
+**The dropped schema.** An independent test of this fix (model-run) showed that such a gateway still validated requests against the dropped schema, so one that was valid only for the successor got 400.
+A read or write without `expected_id` is now refused as invalid only once a confirmed head, or else the meta nodes, prove that the cached collection has no successor. That covers every validation, present or future, in one function.
+It costs each invalid request a round trip to the log. With neither that log group nor the meta nodes, it gets a retryable error that includes the reason.
 
 **Tests.** `TestGatewayWithoutMetaNodesGivesNoOutdatedCatalogAnswer` and `TestRecoveredCollectionIsNotReportedMissing`.

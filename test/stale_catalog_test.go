@@ -13,7 +13,6 @@ import (
 	"github.com/gunnarsen-visual/veclog/api/veclogv1"
 	"github.com/gunnarsen-visual/veclog/client"
 	"github.com/gunnarsen-visual/veclog/internal/admin/devcluster"
-	"github.com/gunnarsen-visual/veclog/internal/base/knownbug"
 	"github.com/gunnarsen-visual/veclog/test/harness"
 )
 
@@ -42,6 +41,10 @@ func TestGatewayWithoutMetaNodesGivesNoOutdatedCatalogAnswer(t *testing.T) {
 	page, err := connected.Scan(ctx, "recreated", client.ScanQuery{Limit: 1})
 	require.NoError(t, err)
 	_, err = connected.CreateIndex(ctx, "known", client.IndexOptions{})
+	require.NoError(t, err)
+
+	successorInsert := &veclogv1.InsertRequest{Collection: "recreated", Rows: []*veclogv1.Row{{Key: "c", Vector: []float32{1, 0}}}}
+	encodedInsert, err := successorInsert.MarshalVT()
 	require.NoError(t, err)
 
 	var calls sync.WaitGroup
@@ -73,6 +76,26 @@ func TestGatewayWithoutMetaNodesGivesNoOutdatedCatalogAnswer(t *testing.T) {
 		"cursor of a recreated collection": func(ctx context.Context) (any, error) {
 			return partitioned.Scan(ctx, &veclogv1.ScanRequest{Collection: "recreated", Cursor: page.NextCursor})
 		},
+		"search with the schema of a recreated collection": func(ctx context.Context) (any, error) {
+			return partitioned.Search(ctx, &veclogv1.SearchRequest{Collection: "recreated", Vector: []float32{1, 0}})
+		},
+		"insert with the schema of a recreated collection": func(ctx context.Context) (any, error) {
+			return partitioned.Insert(ctx, successorInsert)
+		},
+		"streamed insert with the schema of a recreated collection": func(ctx context.Context) (any, error) {
+			stream, err := partitioned.WriteStream(ctx)
+			if err == nil {
+				err = stream.Send(&veclogv1.WriteStreamRequest{Writes: []*veclogv1.StreamedWrite{{InsertRequest: encodedInsert}}})
+			}
+			var response *veclogv1.WriteStreamResponse
+			for err == nil && len(response.GetResults()) == 0 {
+				response, err = stream.Recv()
+			}
+			if err != nil {
+				return nil, err
+			}
+			return response, status.Error(codes.Code(response.Results[0].Code), "")
+		},
 		"expected_id through a deleted alias": func(ctx context.Context) (any, error) {
 			return partitioned.Delete(ctx, &veclogv1.DeleteRequest{Collection: "deleted", ExpectedId: known.ID, Keys: []string{"a"}})
 		},
@@ -90,6 +113,6 @@ func TestGatewayWithoutMetaNodesGivesNoOutdatedCatalogAnswer(t *testing.T) {
 	require.NoError(t, err)
 	require.Equal(t, known.ID, described.ID)
 
-	_, err = partitioned.Search(harness.NewContext(t), &veclogv1.SearchRequest{Collection: "recreated", Vector: []float32{1, 0}})
-	knownbug.ExpectFailure(t, func(t require.TestingT) { require.NotEqual(t, codes.InvalidArgument, status.Code(err)) })
+	_, err = partitioned.Search(harness.NewContext(t), &veclogv1.SearchRequest{Collection: "known", Vector: []float32{1, 0}})
+	require.Equal(t, codes.InvalidArgument, status.Code(err), "%v", err)
 }

@@ -96,6 +96,9 @@ func New(cluster *backend.Cluster, fanOut *fanout.Reader, factory promauto.Facto
 	}
 	for name, method := range methods {
 		method.name, method.logger, method.calls = name, cluster.Logger, cluster.Metrics.Calls.GetMethod(name)
+		if method.Permission == security.Read {
+			confirmSchemaErrors(cluster, method)
+		}
 	}
 	writer.insertCalls, writer.updateCalls, writer.deleteCalls = methods["Insert"].calls, methods["Update"].calls, methods["Delete"].calls
 	return &Service{methods, writer, snapshotService, recallSearcher{reader, admission.NewPool(factory, "recall", maxInFlightBytes)}}

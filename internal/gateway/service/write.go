@@ -9,6 +9,7 @@ import (
 
 	"github.com/cespare/xxhash/v2"
 	"golang.org/x/sync/singleflight"
+	"google.golang.org/grpc/codes"
 
 	"github.com/gunnarsen-visual/veclog/api/veclogv1"
 	"github.com/gunnarsen-visual/veclog/internal/base/clock"
@@ -89,6 +90,10 @@ func (w *Writer) deleteRows(ctx context.Context, request *veclogv1.DeleteRequest
 
 // WriteRows serves a write, and blocks until it has a result.
 func (w *Writer) WriteRows(ctx context.Context, request WriteRequest) (*veclogv1.WriteResponse, error) {
+	return serveWithCurrentSchema(ctx, w.Cluster, request, func() (*veclogv1.WriteResponse, error) { return w.resolveAndWrite(ctx, request) })
+}
+
+func (w *Writer) resolveAndWrite(ctx context.Context, request WriteRequest) (*veclogv1.WriteResponse, error) {
 	if err := w.applyTicket(ctx, request); err != nil {
 		return nil, err
 	}
@@ -137,6 +142,10 @@ func (w *Writer) StartWrite(request WriteRequest, now time.Time, onDone func(*ve
 	}
 	prepared, err := w.prepareWrite(target, request, now)
 	if err != nil {
+		if request.GetExpectedId() == "" && apierror.Convert(err).Code == codes.InvalidArgument {
+			// WriteRows confirms the schema.
+			return nil, ErrMustBlock
+		}
 		return nil, err
 	}
 	startAppend := func(onDone func(*veclogv1.WriteResponse, error)) (abort func(cause error)) {
