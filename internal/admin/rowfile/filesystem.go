@@ -1,6 +1,7 @@
 package rowfile
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"io"
@@ -51,8 +52,26 @@ func openFileSystem(input string) (files fileSystem, inputPath string, err error
 		}
 		return bucketFileSystem{bucket}, inputPath, err
 	default:
-		return localFileSystem{}, input, nil
+		return localFileSystem{}, resolveParentElements(input), nil
 	}
+}
+
+// resolveParentElements replaces input up to its last "..", if that follows a symbolic link. Paths are otherwise joined
+// lexically, which would select another directory than the kernel does.
+func resolveParentElements(input string) string {
+	index := strings.LastIndex("/"+input+"/", "/../")
+	if index < 0 {
+		return input
+	}
+	prefix, remainder := input[:index+len("..")], input[index+len(".."):]
+	if workingDirectory, err := os.Getwd(); err == nil && !filepath.IsAbs(prefix) {
+		prefix = workingDirectory + "/" + prefix
+	}
+	resolved, err := filepath.EvalSymlinks(prefix)
+	if lexical, _ := filepath.EvalSymlinks(filepath.Clean(prefix)); err != nil || lexical == resolved {
+		return input
+	}
+	return strings.TrimSuffix(resolved, "/") + cmp.Or(remainder, "/")
 }
 
 // localFileSystem follows symbolic links.
