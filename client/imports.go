@@ -16,3 +16,8 @@ func (c *Client) RecordImport(ctx context.Context, request *veclogv1.RecordImpor
 	}
 	return response, err
 }
+
+// GetWithoutVectors is Get for a caller that needs no vector. Gateways before feature version 4 return them nevertheless.
+func (c *Client) GetWithoutVectors(ctx context.Context, collection string, keys []string, options ...ReadOption) (GetResult, error) {
+	return c.getRows(ctx, collection, keys, true, options)
+}

@@ -25,8 +25,12 @@ type CountResult struct {
 
 // Get returns the rows that exist among keys, with their vectors as stored.
 func (c *Client) Get(ctx context.Context, collection string, keys []string, options ...ReadOption) (GetResult, error) {
+	return c.getRows(ctx, collection, keys, false, options)
+}
+
+func (c *Client) getRows(ctx context.Context, collection string, keys []string, omitsVectors bool, options []ReadOption) (GetResult, error) {
 	response, err := runRead(accept16BitVectors(ctx), c, collection, options, veclogv1.VeclogClient.Get, func(positions []string, consistency string) *veclogv1.GetRequest {
-		return &veclogv1.GetRequest{Collection: collection, Keys: keys, Positions: positions, Consistency: consistency}
+		return &veclogv1.GetRequest{Collection: collection, Keys: keys, Positions: positions, Consistency: consistency, OmitVectors: omitsVectors}
 	})
 	if err != nil {
 		return GetResult{}, err

@@ -4706,6 +4706,8 @@ type GetRequest struct {
 	Keys        []string               `protobuf:"bytes,2,rep,name=keys,proto3" json:"keys,omitempty"`
 	Positions   []string               `protobuf:"bytes,3,rep,name=positions,proto3" json:"positions,omitempty"`
 	Consistency string                 `protobuf:"bytes,4,opt,name=consistency,proto3" json:"consistency,omitempty"`
+	// Returns the rows without their vectors. Gateways before feature version 4 ignore it.
+	OmitVectors bool `protobuf:"varint,5,opt,name=omit_vectors,json=omitVectors,proto3" json:"omit_vectors,omitempty"`
 	// If set, the call fails with NOT_FOUND unless the collection, or a target of the alias, has this ID.
 	ExpectedId    string `protobuf:"bytes,15,opt,name=expected_id,json=expectedId,proto3" json:"expected_id,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -4768,6 +4770,13 @@ func (x *GetRequest) GetConsistency() string {
 		return x.Consistency
 	}
 	return ""
+}
+
+func (x *GetRequest) GetOmitVectors() bool {
+	if x != nil {
+		return x.OmitVectors
+	}
+	return false
 }
 
 func (x *GetRequest) GetExpectedId() string {
@@ -7564,7 +7573,7 @@ const file_api_veclogv1_veclog_proto_rawDesc = "" +
 	"expectedId\"f\n" +
 	"\x13BatchSearchResponse\x123\n" +
 	"\aresults\x18\x01 \x03(\v2\x19.veclog.v1.SearchResponseR\aresults\x12\x1a\n" +
-	"\bposition\x18\x02 \x01(\tR\bposition\"\xa1\x01\n" +
+	"\bposition\x18\x02 \x01(\tR\bposition\"\xc4\x01\n" +
 	"\n" +
 	"GetRequest\x12\x1e\n" +
 	"\n" +
@@ -7572,7 +7581,8 @@ const file_api_veclogv1_veclog_proto_rawDesc = "" +
 	"collection\x12\x12\n" +
 	"\x04keys\x18\x02 \x03(\tR\x04keys\x12\x1c\n" +
 	"\tpositions\x18\x03 \x03(\tR\tpositions\x12 \n" +
-	"\vconsistency\x18\x04 \x01(\tR\vconsistency\x12\x1f\n" +
+	"\vconsistency\x18\x04 \x01(\tR\vconsistency\x12!\n" +
+	"\fomit_vectors\x18\x05 \x01(\bR\vomitVectors\x12\x1f\n" +
 	"\vexpected_id\x18\x0f \x01(\tR\n" +
 	"expectedId\"M\n" +
 	"\vGetResponse\x12\"\n" +

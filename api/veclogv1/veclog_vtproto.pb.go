@@ -1678,6 +1678,7 @@ func (m *GetRequest) CloneVT() *GetRequest {
 	r := new(GetRequest)
 	r.Collection = m.Collection
 	r.Consistency = m.Consistency
+	r.OmitVectors = m.OmitVectors
 	r.ExpectedId = m.ExpectedId
 	if rhs := m.Keys; rhs != nil {
 		tmpContainer := make([]string, len(rhs))
@@ -4687,6 +4688,9 @@ func (this *GetRequest) EqualVT(that *GetRequest) bool {
 		}
 	}
 	if this.Consistency != that.Consistency {
+		return false
+	}
+	if this.OmitVectors != that.OmitVectors {
 		return false
 	}
 	if this.ExpectedId != that.ExpectedId {
@@ -10230,6 +10234,16 @@ func (m *GetRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0x7a
 	}
+	if m.OmitVectors {
+		i--
+		if m.OmitVectors {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x28
+	}
 	if len(m.Consistency) > 0 {
 		i -= len(m.Consistency)
 		copy(dAtA[i:], m.Consistency)
@@ -14087,6 +14101,9 @@ func (m *GetRequest) SizeVT() (n int) {
 	l = len(m.Consistency)
 	if l > 0 {
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.OmitVectors {
+		n += 2
 	}
 	l = len(m.ExpectedId)
 	if l > 0 {
@@ -25915,6 +25932,26 @@ func (m *GetRequest) UnmarshalVT(dAtA []byte) error {
 			}
 			m.Consistency = string(dAtA[iNdEx:postIndex])
 			iNdEx = postIndex
+		case 5:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field OmitVectors", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.OmitVectors = bool(v != 0)
 		case 15:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field ExpectedId", wireType)
@@ -43082,6 +43119,26 @@ func (m *GetRequest) UnmarshalVTUnsafe(dAtA []byte) error {
 			}
 			m.Consistency = stringValue
 			iNdEx = postIndex
+		case 5:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field OmitVectors", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.OmitVectors = bool(v != 0)
 		case 15:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field ExpectedId", wireType)

@@ -69,6 +69,10 @@ func (*fakeInserter) Get(_ context.Context, _ string, keys []string, _ ...client
 	return result, nil
 }
 
+func (f *fakeInserter) GetWithoutVectors(ctx context.Context, collection string, keys []string, _ ...client.ReadOption) (client.GetResult, error) {
+	return f.Get(ctx, collection, keys)
+}
+
 func (*fakeInserter) Scan(context.Context, string, client.ScanQuery, ...client.ReadOption) (client.ScanResult, error) {
 	return client.ScanResult{}, nil
 }

@@ -84,7 +84,7 @@ func (c countingInserter) Count(context.Context, string, ...client.ReadOption) (
 	return client.CountResult{RowCount: uint64(len(c.components))}, nil
 }
 
-func (c countingInserter) Get(_ context.Context, _ string, keys []string, _ ...client.ReadOption) (result client.GetResult, _ error) {
+func (c countingInserter) GetWithoutVectors(_ context.Context, _ string, keys []string, _ ...client.ReadOption) (result client.GetResult, _ error) {
 	for _, key := range keys {
 		if _, exists := c.components[key]; exists {
 			result.Rows = append(result.Rows, client.Row{Key: key})

@@ -43,6 +43,7 @@ type ImportTarget interface {
 	producerCloser
 	Count(ctx context.Context, collection string, options ...client.ReadOption) (client.CountResult, error)
 	Get(ctx context.Context, collection string, keys []string, options ...client.ReadOption) (client.GetResult, error)
+	GetWithoutVectors(ctx context.Context, collection string, keys []string, options ...client.ReadOption) (client.GetResult, error)
 	Scan(ctx context.Context, collection string, query client.ScanQuery, options ...client.ReadOption) (client.ScanResult, error)
 	Insert(ctx context.Context, collection string, rows []client.Row, options ...client.WriteOption) (client.WriteResult, error)
 }

@@ -11,8 +11,10 @@ import (
 	"strings"
 
 	"github.com/gofrs/flock"
+	"google.golang.org/grpc/codes"
 
 	"github.com/gunnarsen-visual/veclog/api/veclogv1"
+	"github.com/gunnarsen-visual/veclog/client"
 )
 
 // A batch of an interrupted import can still be in transit, so each import closes the producers of those before it writes a
@@ -59,7 +61,11 @@ func (i *importer) runFenced(ctx context.Context, write func(context.Context) er
 	if err := i.closeSilentProducers(ctx, others, isRunning); err != nil {
 		return fmt.Errorf("stop the batches of an interrupted import: %w", err)
 	}
-	return write(ctx)
+	err = write(ctx)
+	if failure, _ := errors.AsType[*client.Error](err); failure != nil && failure.Code == codes.FailedPrecondition && i.record != nil {
+		err = fmt.Errorf("%w\nAn import that starts stops any other that is paused or disconnected for %v.", err, missedRenewalLimit*recordInterval) //nolint:staticcheck // The error is a paragraph.
+	}
+	return err
 }
 
 // closeInterruptedProducers reports for each local file whether its import runs.

@@ -55,7 +55,7 @@ func (i *importer) findFirstMissingRow(ctx context.Context, rowCount int64) (fir
 	var mutex sync.Mutex
 	var batch []inputRow
 	var readRowCount int64
-	readErr := i.dataset.ReadRows(ctx, rowfile.Position{}, nil, func(row rowfile.Row) error {
+	readErr := i.dataset.ReadKeys(ctx, func(row rowfile.Row) error {
 		batch = append(batch, inputRow{row.Key, readRowCount, row.FileStart})
 		if readRowCount++; readRowCount < rowCount && len(batch) < getLookupRowCount(i.collection) {
 			return nil
@@ -94,7 +94,7 @@ func (i *importer) findMissingRow(ctx context.Context, rows []inputRow) (*inputR
 	for index, row := range rows {
 		keys[index] = row.key
 	}
-	stored, err := i.target.Get(ctx, i.collection.Name, keys, client.WithStrongConsistency(), client.WithExpectedID(i.collection.ID))
+	stored, err := i.target.GetWithoutVectors(ctx, i.collection.Name, keys, client.WithStrongConsistency(), client.WithExpectedID(i.collection.ID))
 	isStored := make(map[string]bool, len(stored.Rows))
 	for _, row := range stored.Rows {
 		isStored[row.Key] = true

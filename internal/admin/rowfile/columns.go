@@ -29,6 +29,8 @@ type ReadOptions struct {
 	// Format is an extension without its first dot, which replaces that of every file.
 	Format string
 
+	// readsOnlyKeys ignores every other column of a Parquet file, whose decoding is slow.
+	readsOnlyKeys bool
 	// partitionValues holds the columns that the current file has in its path.
 	partitionValues map[string]partitionValue
 }
@@ -45,11 +47,14 @@ func (o ReadOptions) isVector(column string) bool {
 }
 
 func (o ReadOptions) isIgnored(column string) bool {
-	return slices.Contains(o.IgnoredColumns, column) || strings.HasPrefix(column, unnamedIndexPrefix) && !o.isKey(column)
+	return slices.Contains(o.IgnoredColumns, column) || (o.readsOnlyKeys || strings.HasPrefix(column, unnamedIndexPrefix)) && !o.isKey(column)
 }
 
 // checkColumns requires the vector among columns, and the key unless the file can be taken to have none.
 func (o ReadOptions) checkColumns(columns, pandasIndexColumns []string) error {
+	if o.readsOnlyKeys {
+		return nil
+	}
 	shownColumns := columns[:min(len(columns), 20)]
 	if _, isPartition := o.partitionValues[cmp.Or(o.KeyColumn, KeyColumn)]; !isPartition && !o.HasNoKeyColumn && !slices.ContainsFunc(columns, o.isKey) {
 		if o.KeyColumn != "" {

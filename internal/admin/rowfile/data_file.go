@@ -102,7 +102,7 @@ func (f dataFile) countFileRows(ctx context.Context, options ReadOptions) (rowCo
 }
 
 func (f dataFile) readFileRows(ctx context.Context, options ReadOptions, handleRow func(Row) error) error {
-	options.partitionValues = f.partitionValues
+	options.partitionValues, options.readsOnlyKeys = f.partitionValues, options.readsOnlyKeys && f.extension == parquetExtension
 	return f.visitUnchangedContent(ctx, func(source inputFile) error {
 		if f.compression != nil && !f.isPipe() {
 			if err := source.verifyCompressedContent(); err != nil {
@@ -110,7 +110,7 @@ func (f dataFile) readFileRows(ctx context.Context, options ReadOptions, handleR
 			}
 		}
 		return f.readRows(source, options, func(row Row) (err error) {
-			if options.VectorBytes != "" {
+			if options.VectorBytes != "" && !options.readsOnlyKeys {
 				if row.Vector, err = decodeVectorBytes(row.Vector, options.VectorBytes); err != nil {
 					return fmt.Errorf("%s: %w", row.Location, err)
 				}

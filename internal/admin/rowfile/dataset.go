@@ -240,6 +240,13 @@ func (d *Dataset) ReadRows(ctx context.Context, start Position, validateRow RowV
 	return nil
 }
 
+// ReadKeys is ReadRows from the first file, for valid rows of which handleRow needs neither the vector nor the attributes.
+func (d *Dataset) ReadKeys(ctx context.Context, handleRow func(Row) error) error {
+	keys := *d
+	keys.options.readsOnlyKeys = true
+	return keys.ReadRows(ctx, Position{}, nil, handleRow)
+}
+
 func sumFileSizes(files []dataFile) (size float64) {
 	for _, file := range files {
 		size += float64(file.size)

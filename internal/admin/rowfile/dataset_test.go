@@ -297,3 +297,36 @@ func TestMetadataWithANestedVectorIsSkipped(t *testing.T) {
 		}
 	}
 }
+
+func TestKeysAloneEqualThoseOfTheRows(t *testing.T) {
+	content := encodeExportedRow(t, ".parquet")
+	directory := writeFiles(t, map[string]string{"p=x/a.parquet": content, "p=y/b.parquet": content})
+	for _, options := range []ReadOptions{{}, {KeyPrefix: "p"}, {HasNoKeyColumn: true}, {KeyColumn: "p"}} {
+		expected, err := readPath(directory, options)
+		require.NoError(t, err)
+		dataset, err := OpenDataset(t.Context(), []string{directory}, options)
+		require.NoError(t, err)
+		var keys []string
+		require.NoError(t, dataset.ReadKeys(t.Context(), func(row Row) error {
+			keys = append(keys, row.Key)
+			return nil
+		}))
+		require.Equal(t, []string{expected[0].Key, expected[1].Key}, keys)
+	}
+}
+
+func TestParentOfASymbolicLinkIsThatOfItsTarget(t *testing.T) {
+	directory := writeFiles(t, map[string]string{
+		"volume/work/.empty": "", "volume/daily/day=1/a.jsonl": formatLine("a"), "daily/day=2/a.jsonl": formatLine("other"),
+		"volume/table/_delta_log/0.json": "", "volume/table/a.jsonl": formatLine("a"),
+	})
+	require.NoError(t, os.Symlink(directory+"/volume/work", directory+"/link"))
+	t.Chdir(directory + "/link")
+	for _, parent := range []string{"..", directory + "/link/.."} {
+		_, err := readPath(parent+"/table/a.jsonl", ReadOptions{})
+		require.ErrorContains(t, err, "Delta Lake")
+		rows, err := readPath(parent+"/daily", ReadOptions{})
+		require.NoError(t, err)
+		require.Equal(t, []client.Row{{Key: "a", Vector: []float32{1}, Attributes: map[string]any{"day": json.Number("1")}}}, rows)
+	}
+}

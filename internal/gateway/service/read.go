@@ -46,14 +46,18 @@ func (r *reader) getRows(ctx context.Context, request *veclogv1.GetRequest) (*en
 	if err := validateKeys(request.Keys); err != nil {
 		return nil, err
 	}
-	reservation, err := fanout.ReserveRows(ctx, plan, request, len(request.Keys), 4*plan.Space.Dimension)
+	vectorSize := 4 * plan.Space.Dimension
+	if request.OmitVectors {
+		vectorSize = 0
+	}
+	reservation, err := fanout.ReserveRows(ctx, plan, request, len(request.Keys), vectorSize)
 	if err == nil {
 		err = reservation.DivideByKeys()
 	}
 	if err != nil {
 		return nil, err
 	}
-	rowsByKey, position, err := r.fetchRows(ctx, plan, reservation, request.Keys)
+	rowsByKey, position, err := r.fetchRows(ctx, plan, reservation, request.Keys, request.OmitVectors)
 	if err != nil {
 		return nil, err
 	}
@@ -68,8 +72,8 @@ func (r *reader) getRows(ctx context.Context, request *veclogv1.GetRequest) (*en
 }
 
 // fetchRows reads the rows that exist among keys, from the shards of those keys only.
-func (r *reader) fetchRows(ctx context.Context, plan *fanout.Plan, reservation *fanout.RowReservation, keys []string) (rowsByKey map[string]*querypb.Row, position string, err error) {
-	responses, position, err := r.GetRows(ctx, plan, reservation, keys, false)
+func (r *reader) fetchRows(ctx context.Context, plan *fanout.Plan, reservation *fanout.RowReservation, keys []string, omitsVectors bool) (rowsByKey map[string]*querypb.Row, position string, err error) {
+	responses, position, err := r.GetRows(ctx, plan, reservation, keys, omitsVectors)
 	if err != nil {
 		return nil, "", err
 	}

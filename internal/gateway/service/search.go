@@ -217,7 +217,7 @@ func (r *reader) resolveQueryVector(ctx context.Context, plan *fanout.Plan, requ
 		return nil, err
 	}
 	// This read advances the served position, so the search sees the row in this version or a later one.
-	rowsByKey, position, err := r.fetchRows(ctx, plan, reservation, []string{request.Key})
+	rowsByKey, position, err := r.fetchRows(ctx, plan, reservation, []string{request.Key}, false)
 	if err != nil {
 		return nil, err
 	}
