@@ -12,4 +12,4 @@ Keeping the earlier snapshots would pair them with a later catalog, and skipping
 
 **Test.** `TestBackupCompletesBesideShortLivedCollections`.
 
-**Cost.** A restart reads the copied segments back again. With 40 collections and the drops, two backups took 6.1 and 9.1 s on a loaded machine. The command of d25c06e, which skips a dropped collection, took 3.2 and 2.7 s.
+**Cost.** Restarts made such backups slower than with d25c06e, until [passes became short](backup-new-collections-order.md).

@@ -7,7 +7,6 @@ Independent tests (model-run) compared edited tests with their earlier versions,
 | `TestEqualQueriesSplitTheShardsEqually` | An imbalance short of starvation |
 | `TestLateOrStutteringMirrorDelaysFewSearches` | 3 ms of margin and one placement. The earlier version passed one run |
 | `TestSearchGoodputStaysFlatUnderOverload` | 10 ms of latency |
-| `TestInvalidDataFileIsNotSkippedAsMetadata` | A JSON file whose rows have only a key, which is skipped as metadata |
 | `TestEveryDropAttemptCarriesTheCollectionID` | The case below feature version 4 |
 | `TestRecoverWhileTheLostNodesAreDown` | Stopped flush nodes, without which `recover` now refuses to run |
 

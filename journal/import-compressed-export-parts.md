@@ -1,13 +1,15 @@
-# Parts compressed after an export are refused
+# Parts that were compressed or decompressed after an export were refused
 
 **Found by** an independent test of the import and export fixes (model-run).
 
-**Symptom.** Import refuses an export directory whose parts were compressed or decompressed later; d25c06e read it. Remove the `_parts` marker, not the parts.
+**Symptom.** Import refused an export directory whose parts were compressed later, or that had a decompressed copy beside its original, as after `gunzip -k`. d25c06e read both.
 
-**Cause.** `verifyParts` compares names with the extension of the compression.
+**Cause.** `verifyParts` compared names with the extension of the compression.
 
-**Fix.** The complete set of parts is also accepted without compression, or with one other compression. The error no longer advises removing a part. The cost is up to four more passes over the names after a mismatch.
+**Failed attempt.** Accepting the complete set of parts with one other compression still refused the copy, which by its name could be a late part of another export.
 
-**Still open.** A decompressed copy beside its original, as after `gunzip -k`, is refused: by name it could be a part of another export.
+**Fix.** Names are compared without their compression. [Late parts are aborted](export-takeover-fencing.md) instead.
 
-**Test.** `TestPartsCompressedAfterTheExportAreRead` shows the fix. `TestDecompressedCopyOfAnExportPartIsRead` is expected to fail.
+**Tests.** `TestPartsCompressedAfterTheExportAreRead` and `TestDecompressedCopyOfAnExportPartIsRead`.
+
+**Cost.** An import of the whole directory reads both the copy and its original. Where a bucket refuses aborts, a late part that differs from a listed one only in its compression is read too.

@@ -6,7 +6,7 @@
 
 **Cause.** The [fix for skipped data files](import-data-skipped-as-metadata.md) took a key for evidence of a row.
 
-**Fix.** A file with a metadata name is data only if it also has a vector.
+**Fix.** A file with a metadata name is data only if it also has a vector, or is no manifest and has nothing but a key in a row.
 
 **Test.** `TestMetadataWithKeysIsSkipped`.
 

@@ -1,11 +1,11 @@
-# A manifest with a nested `vector` stops an import
+# A manifest with a nested `vector` stopped an import
 
 **Found by** an independent test of the import and export fixes (model-run).
 
-**Symptom.** Import refuses a JSON Lines directory whose metadata file has a `key` and a nested `vector` list; d25c06e read it. Select the data files with a glob.
+**Symptom.** Import refused a JSON Lines directory whose metadata file had a `key` and a nested `vector` list; d25c06e read it.
 
-**Cause.** `containsVector` matches at any depth, because it also reads invalid JSON.
+**Cause.** `containsVector` searched the text at any depth, because it also had to read invalid JSON.
 
-**Status: open.** No fix was built. A narrower match risks skipping an invalid data file as metadata.
+**Fix.** Valid JSON is parsed, and a vector counts only where a row can be: in an outermost object or an element of a list. The text search remains for invalid JSON.
 
-**Test.** `TestMetadataWithANestedVectorIsSkipped` is expected to fail.
+**Test.** `TestMetadataWithANestedVectorIsSkipped`.

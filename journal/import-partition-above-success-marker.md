@@ -1,11 +1,13 @@
-# A `_SUCCESS` marker hides an outer partition
+# A `_SUCCESS` marker hid an outer partition
 
 **Found by** an independent test of the import and export fixes (model-run).
 
-**Symptom.** Importing `daily/day=1/out/a.jsonl` omits `day` without a notice if `out` holds `_SUCCESS`. Import `daily` instead.
+**Symptom.** Importing `daily/day=1/out/a.jsonl` omitted `day` without a notice if `out` held `_SUCCESS`.
 
-**Cause.** `isJobOutput` takes any `_SUCCESS` for the root of a dataset.
+**Cause.** Any `_SUCCESS` counted as the root of a dataset, to [keep columns out of exports](import-unrelated-ancestors.md).
 
-**Status: open.** No fix was built. Only exports have a `_parts` marker, but those of d25c06e lack it and would gain columns.
+**Fix.** The marker ends no dataset. An outer partition applies to every file but [an export](import-exported-file-gains-column.md).
 
-**Test.** `TestPartitionAboveTheSuccessMarkerOfAJobApplies` is expected to fail.
+**Test.** `TestPartitionAboveTheSuccessMarkerOfAJobApplies`.
+
+**Cost.** Another job's output below `run=7/output/` gains `run`, with a notice.

@@ -7,7 +7,7 @@
 **Cause.** The second process had a new producer, and nothing stopped the first one's batch.
 
 **Fix.** An import locks a file that names its producer, and first closes the producers of its collection's unlocked files. The ID is not in the checkpoint, because a pipe has none, other inputs have
-another, and a running import must not be closed. It needs [a close that every group records](abandoned-write-fence.md). An import from another cache directory cannot know the interrupted one, whose batches expire after 5 minutes.
+another, and a running import must not be closed. It needs [a close that every group records](abandoned-write-fence.md). An import from another cache directory needs [a record in the cluster](import-late-batch-new-cache.md).
 
 **Test.** `TestImportFencesInterruptedImportsButNotRunningOnes`.
 

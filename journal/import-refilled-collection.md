@@ -7,8 +7,6 @@
 **Cause.** A resumption required only that the collection had some row.
 
 **Fix.** The checkpoint holds the keys of rows 1, 2, 4, 8 and so on. If none is stored, the import starts again.
-After a deletion that leaves one of them, it still continues, as if the deletion had followed an uninterrupted import's write. Starting again for any missing key would undo takedowns.
+After a deletion that leaves one of them, it still continues, as if the deletion had followed an uninterrupted import's write. That sample [was not enough](import-partial-sample.md), and is gone.
 
 **Test.** `TestResumptionRewritesRowsThatAreNoLongerStored`.
-
-**Cost.** The checkpoint file contains up to 64 keys.

@@ -10,9 +10,9 @@
 |---|---|
 | The second file had overwritten keys of the first, and was replaced | The checkpoint has a checksum of that file's written keys. If the new file begins with other keys, the import starts again. So it does after a change of any file with unacknowledged rows |
 | The same inputs were imported with `--ignore-columns` | Imports of the same inputs and key prefix share one checkpoint |
-| The collection was emptied | A resumption first [looks up some of its keys](import-refilled-collection.md) |
+| The collection was emptied | A resumption first [looks up its keys](import-partial-sample.md) |
 
-**Limits.** Other writers' changes to single rows stay, as if the import had run without an interruption; comparing every skipped row would undo takedowns.
+**Limits.** Rows that other writers have overwritten stay, as if the import had run without an interruption.
 
 **Tests.** `TestResumptionRewritesRowsThatAreNoLongerStored` and `TestResumptionUndoesUnacknowledgedRowsOfAReplacedFile`.
 

@@ -6,7 +6,7 @@
 
 **Cause.** The [fix for partitions above a plain directory](import-partition-above-input.md) applied every ancestor with `=` in its name.
 
-**Fix.** Such an outer directory does not apply above a `_SUCCESS`, which marks a dataset's root. Nor does it with a second `=` (`model=clip,lr=0.1`), as an undeclared attribute, as the vector or `attributes`, or as a key that `--key-column` does not select.
+**Fix.** Such an outer directory does not apply to [an export](import-exported-file-gains-column.md); ending at any `_SUCCESS` [was too wide](import-partition-above-success-marker.md). Nor does it with a second `=` (`model=clip,lr=0.1`), as an undeclared attribute, as the vector or `attributes`, or as a key that `--key-column` does not select.
 
 **Test.** `TestUnrelatedAncestorIsNoPartition` and `TestOuterPartitionAppliesUnlessUndeclared`.
 

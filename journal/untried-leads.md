@@ -30,15 +30,9 @@ Independent tests (model-run) and the authors of fixes noted these. Most come fr
 
 ## Backup, restore and recovery
 
-- Repeating a restore after the flush nodes completed it fails with a conflict. A second undrop replaces the first one's `request_id`.
-- `restoreAliases` can switch an alias that is created between its listing and its call.
-- A late PUT of an earlier setting can bring back a dropped index or schedule.
 - A gateway of 0daf24f can drop a collection that a recovery has fenced.
-- A backup during a long `undrop --as` has the collection under neither name. Backups of over 15 minutes have not run.
-- `PublishReplacement` frees a name without waiting for the log groups.
-- A corrupt `cluster.json` prevents the restore of an intact store. Listing a directory store deletes temporary files, also in a restore's source.
-- One corrupt copy of the aliases prevents their restore, although the other is intact. Hedged reads double the load on a slow store.
-- Beside ten short-lived collections, a backup took 39 to 88 s, against 11 to 13 s with d25c06e. Four runs each.
+- Backups of over 15 minutes have not run.
+- Hedged reads double the load on a slow store.
 - A drained flush node still gets restores, drops and schedules.
 
 ## Storage, import and export
@@ -47,12 +41,9 @@ Independent tests (model-run) and the authors of fixes noted these. Most come fr
 - One corrupt segment fails `/readyz` on all its query replicas, which stops `restart.sh`.
 - Deleting rows cannot free a full directory store, because the deletes cannot be sealed. Seen twice. A purge can.
 - The WAL skips an overdue erasure while it has no space for copies. A hung key cache disk shares its 2,048 threads with the store.
-- A decimal file name beside hexadecimal ones disables their numeric order. Seen once.
 - An exhausted S3 quota is not recognized as a full store. The checks of S3 responses have run only on mocks and SeaweedFS.
 - Erasure and the grace period use wall clock times, which skew shifts.
 - Arrow and JSON Lines exports, and import's temporary copy of an object, have no checksum.
-- An import without keys ends on a refused read. `s3://b/data/` is ambiguous beside an object `data`.
-- A pandas period inside a struct is imported as a number. Decimal and timestamp partitions of PyArrow and DuckDB stay text.
 
 ## Searches and filters
 
@@ -62,7 +53,7 @@ Independent tests (model-run) and the authors of fixes noted these. Most come fr
 - Concurrent searches with the same new 1 MB filter can be refused, although one compilation would serve all. Seen once.
 - With one query node of d25c06e among three, pages repeated hits in 2 of 112 queries. A second such cluster did not.
 - A distant row above the cost limit may fail a prefiltered search. Prefiltering has not run under faults.
-- `--filter ""` on a read or an export means no filter.
+- `--filter ""` on a read means no filter.
 
 ## Never tested
 
