@@ -31,6 +31,8 @@ type devCluster struct {
 	directory   string
 	// objectStore is the URL from which the recorder reads flushed rows.
 	objectStore string
+	// proxyAddress, if not nil, returns the address through which clients reach that of a gateway.
+	proxyAddress func(gatewayAddress string) string
 }
 
 type devNode struct {
@@ -40,6 +42,8 @@ type devNode struct {
 	DataDirectory string   `json:"data_dir"`
 	Command       []string `json:"command"`
 	AdminAddress  string   `json:"admin_address"`
+	// EtcdClientAddress is empty except for a meta node.
+	EtcdClientAddress string `json:"etcd_client_address"`
 
 	logPath string
 	process *os.Process // nil while the node is stopped
@@ -97,11 +101,15 @@ func (c *devCluster) getNodes(role string) (nodes []*devNode) {
 	return nodes
 }
 
-// getGatewayFlags returns the value of a flag in each gateway's command.
+// getGatewayFlags returns the address that a flag has in each gateway's command, or that of its proxy.
 func (c *devCluster) getGatewayFlags(flag string) (values []string) {
 	pattern := regexp.MustCompile(flag + `[= ]([^ \]]+)`)
 	for _, node := range c.getNodes("gateway") {
-		values = append(values, pattern.FindStringSubmatch(fmt.Sprint(node.Command))[1])
+		address := pattern.FindStringSubmatch(fmt.Sprint(node.Command))[1]
+		if c.proxyAddress != nil {
+			address = c.proxyAddress(address)
+		}
+		values = append(values, address)
 	}
 	return values
 }

@@ -41,11 +41,16 @@ func TestGuaranteesUnderFaults(t *testing.T) {
 	t.Run("indexed", func(t *testing.T) { runFaults(t, true) })
 }
 
-func runFaults(t *testing.T, hasIndex bool) {
+func getRunParameters(t *testing.T) (duration time.Duration, seed uint64) {
 	duration, err := time.ParseDuration(cmp.Or(os.Getenv("VECLOG_TEST_AUDIT_DURATION"), "8s"))
 	require.NoError(t, err)
-	seed, err := strconv.ParseUint(cmp.Or(os.Getenv("VECLOG_TEST_AUDIT_SEED"), "1"), 10, 64)
+	seed, err = strconv.ParseUint(cmp.Or(os.Getenv("VECLOG_TEST_AUDIT_SEED"), "1"), 10, 64)
 	require.NoError(t, err)
+	return duration, seed
+}
+
+func runFaults(t *testing.T, hasIndex bool) {
+	duration, seed := getRunParameters(t)
 	// Compaction, purging, garbage collection and log truncation all happen within seconds.
 	t.Setenv("VECLOG_TARGET_SEGMENT_COUNT", "4")
 	t.Setenv("VECLOG_PURGE_DELAY", "3s")
