@@ -1,17 +1,21 @@
-# The write tail latency of peak-768 has grown since d25c06e
+# Uploads to a directory store stopped yielding to the WAL
 
-**Found by** the measurement of the cost of the fixes (model-run). Open, without a test.
+**Found by** the measurement of the cost of the fixes (model-run). No release has it.
 
-**Symptom.** `veclog bench peak-768` on one machine with 32 cores and one disk, three alternating runs each:
+**Symptom.** `veclog bench peak-768` on one machine with 32 cores and one disk had a far longer tail than d25c06e. Findable p99 in ms, three alternating runs each:
 
-| | d25c06e | 93a27c1 |
-|---|---|---|
-| Acknowledgement p99, ms | 79, 69, 244 | 1,170, 697, 286 |
-| Findable p99, ms | 122, 110, 327 | 1,027, 680, 338 |
-| Rows refused, and accepted on a retry | 0, 0, 0 | 8,713, 18,103, 0 |
-| Seals | 2,268, 2,020, 2,210 | 1,553, 1,536, 1,536 |
-| Mean disk write, ms | 0.6, 0.5, 0.7 | 1.1, 0.9, 0.8 |
+| Commit | d25c06e | That commit | Disk |
+|---|---|---|---|
+| 93a27c1 | 122, 110, 327 | 1,027, 680, 338, with refusals in two | Slow periods |
+| baf3ea7 | 98, 115, 106 | 463, 252, 723 | Slow periods |
+| 6166bcf, with the fix | 88, 79, 62 | 60, 65, 60 | No slow period, so these runs cannot confirm the fix |
 
-No row was lost. Medians and CPU time did not grow.
+**Wrong guess.** d25c06e made up to 2,268 seals instead of 1,536, so we suspected that the log requested fewer early seals. On a fast disk both make 1,536.
+The time series showed the opposite order: in a slow period the handoffs of d25c06e [pause](slow-disk-periods.md), and the extra seals follow. The newer build never paused.
 
-**Cause.** Not measured. A guess is that the log requests fewer early seals, so that more shards reach their size limit together.
+**Cause.** The [fix for hung mounts](hung-store-mount.md) passes each upload through a pipe and `io.Copy`. `streamedFile` embedded an `*os.File`, so the copy used its `ReadFrom`
+and bypassed `Write`, which does the stepwise writeback and the pacing.
+
+**Fix.** `streamedFile` embeds only the interface. No other type both embeds a file and overrides `Write`.
+
+**Test.** `TestEveryByteOfANodesUploadPassesTheStepwiseWriteback`.
