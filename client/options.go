@@ -1,5 +1,7 @@
 package client
 
+import "slices"
+
 // WriteOption changes one write call.
 type WriteOption interface{ applyToWrite(*writeOptions) }
 
@@ -96,8 +98,11 @@ func WithFailureObserver(observe func(*Error)) WriteOption {
 }
 
 // WithPositions makes the read include the writes of the given position tokens, such as another process's.
+// It ignores an empty one, such as the Position of a write that failed entirely.
 func WithPositions(positions ...string) ReadOption {
-	return readOptionFunc(func(options *readOptions) { options.positions = append(options.positions, positions...) })
+	return readOptionFunc(func(options *readOptions) {
+		options.positions = slices.DeleteFunc(append(options.positions, positions...), func(position string) bool { return position == "" })
+	})
 }
 
 // WithoutSessionPositions omits the positions of the Client's earlier calls. The read does not wait

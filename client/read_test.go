@@ -118,3 +118,10 @@ func TestSessionKeepsRecentPositionsOfEveryFormerTarget(t *testing.T) {
 		require.Len(t, s.positionsByName[detachedName], 1)
 	})
 }
+
+func TestEmptyPositionIsIgnored(t *testing.T) {
+	_, getSentPositions := connectToTokenGateway(t, "")
+	positions, err := getSentPositions(WithPositions("", encodeToken(2, 1)))
+	require.NoError(t, err)
+	require.Equal(t, []string{encodeToken(2, 1)}, positions)
+}
