@@ -7,6 +7,7 @@ import (
 	"io"
 	"log/slog"
 	"maps"
+	"math"
 	"net"
 	"net/http"
 	"slices"
@@ -70,7 +71,9 @@ type fakeFaults struct {
 	beforeAppend func(firstKey string)
 	metaError    error
 	// listMatches returns the keys that a scan finds in a shard. Without it, no row matches.
-	listMatches  func(shardIndex uint32) []*querypb.Row
+	listMatches func(shardIndex uint32) []*querypb.Row
+	// isProbeStale decides the answer to a conditional write that only looks for an earlier attempt. Otherwise there is one.
+	isProbeStale func(shardIndex uint32) bool
 	appendErrors map[uint32]*logclient.AppendError
 	// interceptCall runs before every call to a node, which fails if it returns an error.
 	interceptCall func(ctx context.Context, nodeName string, request any) error
@@ -180,6 +183,9 @@ func (c *fakeCluster) Append(_ context.Context, schema *metapb.Collection, write
 			id := shard.ID{Collection: schema.Id, Index: write.Shard}
 			c.logs[id] = append(c.logs[id], write.Rows...)
 			results[index].Position = uint64(len(c.logs[id]))
+			if c.faults.isProbeStale != nil && write.Condition != nil && write.Condition.ReadPosition == math.MaxUint64 {
+				results[index].Condition = &logpb.ConditionResult{IsStale: c.faults.isProbeStale(write.Shard)}
+			}
 		}
 	}
 	return results

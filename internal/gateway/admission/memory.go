@@ -150,5 +150,8 @@ func (r *Reservation) HoldResponse(responseSize int) {
 	}
 }
 
+// GetSize returns the reserved bytes.
+func (r *Reservation) GetSize() int { return int(r.size) }
+
 // Release may be called repeatedly.
 func (r *Reservation) Release() { r.tryResize(0) }

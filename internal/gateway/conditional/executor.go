@@ -7,11 +7,15 @@ import (
 	"math"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
+
+	"golang.org/x/sync/semaphore"
 
 	"github.com/gunnarsen-visual/veclog/internal/base/clock"
 	"github.com/gunnarsen-visual/veclog/internal/base/shard"
 	"github.com/gunnarsen-visual/veclog/internal/cluster/logclient"
+	"github.com/gunnarsen-visual/veclog/internal/cluster/node/processors"
 	"github.com/gunnarsen-visual/veclog/internal/cluster/rpc/logpb"
 	"github.com/gunnarsen-visual/veclog/internal/format/record"
 	"github.com/gunnarsen-visual/veclog/internal/gateway/admission"
@@ -25,11 +29,14 @@ type Executor struct {
 	reader  *fanout.Reader
 	locks   keyLocks
 	batcher readBatcher
+	// permits limits the concurrent time slices of costly requests.
+	permits *semaphore.Weighted
 }
 
 // NewExecutor returns an executor that reads and appends through reader.
 func NewExecutor(reader *fanout.Reader) *Executor {
 	e := &Executor{reader: reader, locks: keyLocks{locks: map[lockID]*keyLock{}}}
+	e.permits = semaphore.NewWeighted(int64(max(1, processors.GetComputeWorkerCount()/2)))
 	e.batcher.queues = map[queueID][]*readBatch{}
 	e.batcher.readRows = func(ctx context.Context, id queueID, keys []string) (storedRows, error) {
 		return e.readRows(ctx, id, keys, nil, nil)
@@ -64,7 +71,7 @@ type part struct {
 	mayCommit bool
 }
 
-// execution is one call of Run. Its fields are immutable, and a part belongs to one goroutine at a time.
+// execution is one call of Run. Its fields but computeTime are immutable, and a part belongs to one goroutine at a time.
 type execution struct {
 	*Executor
 	target  *backend.Collection
@@ -72,12 +79,14 @@ type execution struct {
 	header  record.WriteHeader
 	// ageTime is the instant at which the write had the retry age of header.
 	ageTime clock.Instant
+	// computeTime is the total duration of the ended time slices.
+	computeTime atomic.Int64
 }
 
 // Run executes request under the identity in header. It grows the reservation of ctx, which holds heldBytes, by the
 // rows that it reads. After an error, this call has written nothing.
 func (e *Executor) Run(ctx context.Context, target *backend.Collection, request *Request, header record.WriteHeader, ageTime clock.Instant, heldBytes int) (Outcome, error) {
-	x := &execution{e, target, request, header, ageTime}
+	x := &execution{Executor: e, target: target, request: request, header: header, ageTime: ageTime}
 	parts := splitRows(request.Rows, target.Schema.ShardCount)
 	if target.ScopeError != nil {
 		return x.findRecordedOutcome(ctx, parts)
@@ -138,23 +147,54 @@ func (x *execution) computeFirstWrites(ctx context.Context, parts []*part, heldB
 	if err != nil {
 		return err
 	}
-	invalid := slices.DeleteFunc(slices.Clone(parts), func(p *part) bool { return p.computeErr == nil })
-	if len(invalid) > 0 {
-		// The view may be stale, or an earlier attempt may have committed. The log detects both.
-		x.appendWrites(ctx, invalid, false)
-		if err := x.computeWrites(ctx, listPending(invalid), reservation); err != nil {
+	if slices.ContainsFunc(parts, func(p *part) bool { return p.computeErr != nil }) {
+		if err := x.confirmInvalidResult(ctx, parts, reservation); err != nil {
 			return err
 		}
 	}
 	for _, p := range listPending(parts) {
-		if p.computeErr != nil {
-			return apierror.NewInvalid("%v", p.computeErr)
-		}
 		if x.request.Operation == Update {
 			heldBytes += p.write.EncodedSize()
 		}
 	}
 	return admission.GetReservation(ctx).GrowTo(heldBytes)
+}
+
+// confirmInvalidResult probes every part, because the view may be stale and an earlier attempt may have committed.
+// Unless it returns an error, the parts that are still pending are valid, and so is the whole request.
+func (x *execution) confirmInvalidResult(ctx context.Context, parts []*part, reservation *fanout.RowReservation) error {
+	wasInvalid := make([]bool, len(parts))
+	for index, p := range parts {
+		wasInvalid[index], p.write = p.computeErr != nil, x.buildProbe(p)
+	}
+	x.appendWrites(ctx, parts, false)
+	refusePending := func(failure logclient.AppendError) {
+		for _, p := range listPending(parts) {
+			p.result, p.isDone = logclient.AppendResult{Err: &logclient.AppendError{Code: failure.Code, Message: failure.Message, RetryDelay: failure.RetryDelay}}, true
+		}
+	}
+	for index, p := range parts {
+		if p.result.Err != nil && wasInvalid[index] {
+			refusePending(*p.result.Err)
+		}
+	}
+	if err := x.computeWrites(ctx, listPending(parts), reservation); err != nil {
+		return err
+	}
+	invalidIndex := slices.IndexFunc(parts, func(p *part) bool { return !p.isDone && p.computeErr != nil })
+	if invalidIndex < 0 {
+		return nil
+	}
+	// INVALID_ARGUMENT means that no attempt has written a row. A delete by filter makes that decision for all of its batches.
+	if x.request.Operation == DeleteMatches || !slices.ContainsFunc(parts, func(p *part) bool { return p.isDone }) {
+		return apierror.NewInvalid("%v", parts[invalidIndex].computeErr)
+	}
+	if index := slices.IndexFunc(parts, func(p *part) bool { return p.result.Err != nil }); index >= 0 {
+		refusePending(*parts[index].result.Err)
+	} else {
+		refusePending(logclient.AppendError{Code: logpb.Code_CODE_PAYLOAD_MISMATCH, Message: parts[invalidIndex].computeErr.Error()})
+	}
+	return nil
 }
 
 type byteCount int
@@ -164,6 +204,9 @@ func (c byteCount) SizeVT() int { return int(c) }
 // appendFirstWrites passes inserts and updates through the insert gate. Their ticket covers only this append, because
 // a wait for a query node or for a hot key says nothing about the log, and must not cause refusals of other inserts.
 func (x *execution) appendFirstWrites(ctx context.Context, parts []*part) (err error) {
+	if len(parts) == 0 {
+		return nil
+	}
 	var ticket admission.Ticket
 	if !x.request.Rows[0].Deleted {
 		size := admission.RequestOverheadBytes

@@ -48,8 +48,10 @@ func (x *execution) computeGroup(ctx context.Context, parts []*part, reservation
 	if err != nil {
 		return err
 	}
+	slice := timeSlice{execution: x}
+	defer slice.end()
 	for _, p := range parts {
-		p.write, p.computeErr = x.request.computeWrite(ctx, p.rowIndexes, stored.rows)
+		p.write, p.computeErr = x.request.computeWrite(ctx, p.rowIndexes, stored.rows, &slice)
 		p.write.Condition.ReadPosition = stored.positions[p.shardIndex]
 	}
 	return ctx.Err()

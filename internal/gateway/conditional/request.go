@@ -75,11 +75,14 @@ func (r *Request) ExtendHash(rowsHash uint64) uint64 {
 }
 
 // computeWrite applies the rows at rowIndexes, in order, to storedRows. It leaves the header and the read position unset.
-func (r *Request) computeWrite(ctx context.Context, rowIndexes []int, storedRows map[string]record.Row) (record.Write, error) {
+func (r *Request) computeWrite(ctx context.Context, rowIndexes []int, storedRows map[string]record.Row, slice *timeSlice) (record.Write, error) {
 	write, size := record.Write{Condition: &record.Condition{}, Rows: make([]record.Row, 0, len(rowIndexes))}, 0
 	// writtenIndexes holds the index in write.Rows of each key's latest row.
 	writtenIndexes := map[string]int{}
 	for offset, rowIndex := range rowIndexes {
+		if err := slice.renew(ctx); err != nil {
+			return write, err
+		}
 		key := r.Rows[rowIndex].Key
 		stored, exists := storedRows[string(key)]
 		if index, isRepeated := writtenIndexes[string(key)]; isRepeated {

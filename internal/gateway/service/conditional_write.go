@@ -40,10 +40,12 @@ func (w *Writer) updateRows(ctx context.Context, request *decode.Update) (*veclo
 // writeConditionally serves a request that dependsOnStoredRows. It waits for query nodes and for other writes, so it
 // moves to its own memory class, where those waits cannot cause a refusal of plain writes.
 func (w *Writer) writeConditionally(ctx context.Context, target *backend.Collection, request WriteRequest) (*veclogv1.WriteResponse, error) {
+	// The request can alias a body that is far larger than its decoded form, which has no nulls.
+	heldBytes := max(admission.GetReservation(ctx).GetSize(), countHeldBytes(request, target))
 	admission.GetReservation(ctx).Release()
 	ctx, reservation := w.conditionalPool.AttachReservation(ctx)
 	defer reservation.Release()
-	err := cmp.Or(ReserveRequest(reservation, request), w.checkNotFenced(target, request.GetExpectedId() != ""))
+	err := cmp.Or(reservation.GrowTo(heldBytes), w.checkNotFenced(target, request.GetExpectedId() != ""))
 	if err != nil {
 		return nil, apierror.RefuseAllRows(err, countWrittenRows(request))
 	}
@@ -69,7 +71,7 @@ func (w *Writer) writeConditionally(ctx context.Context, target *backend.Collect
 	}
 	var outcome conditional.Outcome
 	if err == nil {
-		outcome, err = w.executor.Run(ctx, target, parsed, header, prepared.ageTime, admission.RequestOverheadBytes+request.SizeVT())
+		outcome, err = w.executor.Run(ctx, target, parsed, header, prepared.ageTime, heldBytes)
 	}
 	if err != nil {
 		w.releaseWrite(&prepared, false)

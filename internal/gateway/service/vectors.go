@@ -6,7 +6,10 @@ import (
 
 	"github.com/gunnarsen-visual/veclog/api/veclogv1"
 	"github.com/gunnarsen-visual/veclog/internal/format/vectortype"
+	"github.com/gunnarsen-visual/veclog/internal/gateway/admission"
 	"github.com/gunnarsen-visual/veclog/internal/gateway/apierror"
+	"github.com/gunnarsen-visual/veclog/internal/gateway/backend"
+	"github.com/gunnarsen-visual/veclog/internal/gateway/decode"
 	"github.com/gunnarsen-visual/veclog/internal/search/vector"
 )
 
@@ -50,6 +53,24 @@ func (c *vectorConverter) convertRow(index int) ([]byte, error) {
 	start := len(c.converted)
 	c.converted = c.space.Type.AppendEncoded(c.converted, values)
 	return c.converted[start:], nil
+}
+
+// countHeldBytes returns the memory of request and of the vectors that a write to target converts.
+func countHeldBytes(request WriteRequest, target *backend.Collection) int {
+	size := admission.RequestOverheadBytes + request.SizeVT()
+	insert, isInsert := request.(*decode.Insert)
+	if !isInsert {
+		return size
+	}
+	// An invalid request converts nothing after its first error.
+	converter, err := newVectorConverter(&insert.InsertRequest, target.Space)
+	for index := 0; err == nil && index < len(insert.Rows); index++ {
+		data, dataType, _ := converter.getRequestVector(index)
+		if dataType != target.Space.Type && len(data) == dataType.GetSize(target.Space.Dimension) {
+			size += target.Space.GetVectorSize()
+		}
+	}
+	return size
 }
 
 // maxPreallocatedSize limits the memory of a request whose later rows have no vectors.

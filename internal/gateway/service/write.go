@@ -1,6 +1,7 @@
 package service
 
 import (
+	"cmp"
 	"context"
 	"encoding/binary"
 	"errors"
@@ -115,7 +116,7 @@ func (w *Writer) writeToTarget(ctx context.Context, target *backend.Collection, 
 	if dependsOnStoredRows(request) {
 		return w.writeConditionally(ctx, target, request)
 	}
-	prepared, err := w.prepareWrite(target, request, time.Now())
+	prepared, err := w.prepareWrite(target, request, admission.GetReservation(ctx), time.Now())
 	if err != nil {
 		return nil, err
 	}
@@ -130,7 +131,7 @@ func (w *Writer) writeToTarget(ctx context.Context, target *backend.Collection, 
 
 // StartWrite is WriteRows without blocking. Unless it returns an error, it calls onDone once, at the latest soon after abort.
 // It returns ErrMustBlock, and does nothing, for a request that must first wait for the meta nodes, its claim or a read.
-func (w *Writer) StartWrite(request WriteRequest, now time.Time, onDone func(*veclogv1.WriteResponse, error)) (abort func(cause error), _ error) {
+func (w *Writer) StartWrite(request WriteRequest, reservation *admission.Reservation, now time.Time, onDone func(*veclogv1.WriteResponse, error)) (abort func(cause error), _ error) {
 	if binding, err := getTicketBinding(request); err != nil {
 		return nil, err
 	} else if binding.CollectionID != 0 {
@@ -140,7 +141,7 @@ func (w *Writer) StartWrite(request WriteRequest, now time.Time, onDone func(*ve
 	if target == nil || !target.MatchesID(request.GetExpectedId()) || request.GetRequestId() != "" || dependsOnStoredRows(request) {
 		return nil, ErrMustBlock
 	}
-	prepared, err := w.prepareWrite(target, request, now)
+	prepared, err := w.prepareWrite(target, request, reservation, now)
 	if err != nil {
 		if request.GetExpectedId() == "" && apierror.Convert(err).Code == codes.InvalidArgument {
 			// WriteRows confirms the schema.
@@ -173,8 +174,8 @@ func (w *Writer) StartWrite(request WriteRequest, now time.Time, onDone func(*ve
 }
 
 // prepareWrite does everything that precedes the append, without blocking.
-func (w *Writer) prepareWrite(target *backend.Collection, request WriteRequest, now time.Time) (prepared preparedWrite, err error) {
-	if err := w.checkNotFenced(target, request.GetExpectedId() != ""); err != nil {
+func (w *Writer) prepareWrite(target *backend.Collection, request WriteRequest, reservation *admission.Reservation, now time.Time) (prepared preparedWrite, err error) {
+	if err := cmp.Or(reservation.GrowTo(countHeldBytes(request, target)), w.checkNotFenced(target, request.GetExpectedId() != "")); err != nil {
 		return preparedWrite{}, apierror.RefuseAllRows(err, countWrittenRows(request))
 	}
 	prepared = preparedWrite{target: target, calls: w.getCalls(request), hasExpectedID: request.GetExpectedId() != ""}
