@@ -18,16 +18,6 @@ Independent tests (model-run) and the authors of fixes noted these. Most come fr
 - `restart.sh` waits an hour for a drained pod. It has run only against a mock.
 - While an alias switches back, a lagging gateway ignores the new target's token.
 
-## Writes and clients
-
-- `fenceSequences` ignores a refusal for overload, and the clients do not repeat that fence.
-- Below feature version 4, an import's resend of unknown rows may lack its fence.
-- A key's reservation lasts up to 30 s, which can exceed the timeout of an insert.
-- If the probe of an invalid update is refused, other shards are written, and the retry reports invalid input.
-- Conditions are evaluated without a limit on concurrency. Reservations count neither converted vectors nor JSON nulls.
-- In Go, `FAILED_PRECONDITION` matches no sentinel error, and `WithPositions("")` is invalid although an error's position can be empty.
-- A dropped collection cannot be purged while its name is an alias. A purge with `keep_live` erases the snapshots from before an undrop or a recovery.
-
 ## Backup, restore and recovery
 
 - A gateway of 0daf24f can drop a collection that a recovery has fenced.
