@@ -223,7 +223,7 @@ Each entry gives the finder, the symptom, the cause, the fix and its cost. An **
 |---|---|---|
 | [log-restart-verification](log-restart-verification.md) | A restarted log replica voted without its last write | Fixed |
 | [log-excluded-followers](log-excluded-followers.md) | Followers that excluded each other still committed together | Fixed |
-| [log-blocked-exclusion](log-blocked-exclusion.md) | A restart waited for a peer that had failed long before | Open |
+| [log-blocked-exclusion](log-blocked-exclusion.md) | A restart waited for a peer that had failed long before | Fixed |
 | [log-diverged-consumers](log-diverged-consumers.md) | Consumers missed a position that was assigned again | Fixed |
 | [log-readiness-during-moves](log-readiness-during-moves.md) | An emptied log node was ready too early | Fixed |
 | [log-full-disk](log-full-disk.md) | A repair filled a log disk | Fixed |
@@ -239,7 +239,7 @@ Each entry gives the finder, the symptom, the cause, the fix and its cost. An **
 | [drained-log-nodes-alias-lease](drained-log-nodes-alias-lease.md) | Drained log nodes renewed an alias lease | Fixed |
 | [alias-switch-old-gateway](alias-switch-old-gateway.md) | An alias switch ignored a gateway of 0daf24f | Fixed |
 | [meta-corrupt-database](meta-corrupt-database.md) | A meta node served and spread a corrupt database | Fixed |
-| [meta-disk-rollback](meta-disk-rollback.md) | A meta node voted with an old disk; one history remains | Open |
+| [meta-disk-rollback](meta-disk-rollback.md) | A meta node voted with an old disk | Fixed |
 | [meta-rollback-with-witness](meta-rollback-with-witness.md) | A slightly old meta disk erased a change | Fixed |
 | [meta-full-disk](meta-full-disk.md) | A full disk made a meta node give up its vote | Fixed |
 | [drain-last-meta-voter](drain-last-meta-voter.md) | Drains could remove the last meta voter | Fixed |
@@ -253,7 +253,7 @@ Each entry gives the finder, the symptom, the cause, the fix and its cost. An **
 | [meta-waits-for-gone-peer](meta-waits-for-gone-peer.md) | A meta node waited for a drained or long-dead peer | Fixed |
 | [gateway-start-on-full-volume](gateway-start-on-full-volume.md) | A gateway did not start on a full volume | Fixed |
 | [corrupt-member-state](corrupt-member-state.md) | One changed bit in `member.json` kept a meta node down | Fixed |
-| [meta-corruption-while-running](meta-corruption-while-running.md) | A running meta node served and spread a corrupt value | Open |
+| [meta-corruption-while-running](meta-corruption-while-running.md) | A running meta node served and spread a corrupt record | Fixed |
 | [replaced-node-fence](replaced-node-fence.md) | Three replacements escaped the alias fence; two cases of log nodes remain | Open |
 | [replaced-nodes-block-aliases](replaced-nodes-block-aliases.md) | Records of replaced nodes block alias switches | Open |
 | [write-tickets](write-tickets.md) | An attempt that outlived the retry table was applied again | Fixed |
@@ -263,22 +263,22 @@ Each entry gives the finder, the symptom, the cause, the fix and its cost. An **
 | [import-producer-fence](import-producer-fence.md) | A batch of a killed import replaced the rows of its successor | Fixed |
 | [filter-delete-outcome](filter-delete-outcome.md) | A failed delete by filter denied its deletes | Fixed |
 | [slow-update-starvation](slow-update-starvation.md) | A slow update starved beside inserts of its key | Fixed |
-| [slow-link-failover](slow-link-failover.md) | A large call moved between healthy gateways until its deadline | Open |
+| [slow-link-failover](slow-link-failover.md) | A large call on a slow link moved between healthy gateways | Fixed |
 | [python-close-during-write](python-close-during-write.md) | Python writes failed without the outcomes of their rows | Fixed |
 | [python-write-after-main-thread](python-write-after-main-thread.md) | A large Python write failed once the main thread had ended | Fixed |
 | [python-request-splitting](python-request-splitting.md) | Python's resend of another client's request wrote its rows again | Fixed |
-| [meta-quarantine-during-replacement](meta-quarantine-during-replacement.md) | A corrupt meta node can end the quorum during a replacement | Open |
-| [pages-beside-a-paused-node](pages-beside-a-paused-node.md) | Pages differed once beside a paused query node | Open |
-| [backup-new-collections-order](backup-new-collections-order.md) | New collections delay a short-lived one in every backup pass | Open |
+| [meta-quarantine-during-replacement](meta-quarantine-during-replacement.md) | A corrupt meta node ended the quorum during a replacement | Fixed |
+| [pages-beside-a-paused-node](pages-beside-a-paused-node.md) | Pages differed beside a paused query node | Fixed |
+| [backup-new-collections-order](backup-new-collections-order.md) | New collections delayed a short-lived one in every backup pass | Fixed |
 | [edited-tests](edited-tests.md) | Tests that an edit has weakened | Open |
-| [ticket-former-target](ticket-former-target.md) | A write that is resent across an alias switch can reach both targets | Open |
-| [peak-768-tail-latency](peak-768-tail-latency.md) | The write tail latency of peak-768 has grown since d25c06e | Open |
+| [ticket-former-target](ticket-former-target.md) | A write ticket sent writes to an alias's former target, or to both | Fixed |
+| [peak-768-tail-latency](peak-768-tail-latency.md) | Uploads to a directory store stopped yielding to the WAL | Fixed |
 | [late-catalog-calls](late-catalog-calls.md) | A late attempt undid a later catalog call | Fixed |
 | [false-deletion-success](false-deletion-success.md) | A deletion that removed nothing succeeded | Fixed |
 | [drop-lost-response](drop-lost-response.md) | A drop that took effect returned "not found" | Fixed |
 | [canceled-restore-restart](canceled-restore-restart.md) | A waiting client restarted a canceled restore | Fixed |
 | [outdated-alias-description](outdated-alias-description.md) | An alias was described as its former target | Fixed |
-| [recreated-collection-not-found](recreated-collection-not-found.md) | An existing collection was reported as absent | Fixed |
+| [recreated-collection-not-found](recreated-collection-not-found.md) | An existing collection was reported as absent, or its requests as invalid | Fixed |
 | [alias-of-dropped-name](alias-of-dropped-name.md) | An alias took a dropped collection's name too early | Fixed |
 | [outdated-key-file](outdated-key-file.md) | An outdated key file made compaction drop live rows | Fixed |
 | [scan-page-requirement](scan-page-requirement.md) | Later scan pages dropped the first page's requirement | Fixed |
@@ -293,7 +293,7 @@ Each entry gives the finder, the symptom, the cause, the fix and its cost. An **
 | [python-time-conversion](python-time-conversion.md) | Python stored some times wrongly | Fixed |
 | [python-signal-timeout](python-signal-timeout.md) | Python suppressed a signal handler's `TimeoutError` | Fixed |
 | [fork-with-probe](fork-with-probe.md) | Forked Python workers crashed while a gateway was paused | Fixed |
-| [fork-after-close](fork-after-close.md) | The delay before a fork is a guess | Open |
+| [fork-after-close](fork-after-close.md) | The delay before a fork was a guess | Fixed |
 | [backup-skipped-segments](backup-skipped-segments.md) | A backup skipped segments after a transient error | Fixed |
 | [backup-outdated-catalog](backup-outdated-catalog.md) | A backup trusted a gateway's outdated catalog | Fixed |
 | [backup-renamed-collection](backup-renamed-collection.md) | A backup omitted a collection that was renamed meanwhile | Fixed |
@@ -307,7 +307,7 @@ Each entry gives the finder, the symptom, the cause, the fix and its cost. An **
 | [snapshots-over-broken-links](snapshots-over-broken-links.md) | One broken link stopped snapshots, drops and flush calls | Fixed |
 | [snapshot-without-placement](snapshot-without-placement.md) | A snapshot of a new collection was empty | Fixed |
 | [expiry-batch-size](expiry-batch-size.md) | Large schemas stopped every expiry | Fixed |
-| [wal-salvage-without-identity](wal-salvage-without-identity.md) | A recovery kept nothing of a WAL without its identity file | Fixed; a lost snapshot frame is open |
+| [wal-salvage-without-identity](wal-salvage-without-identity.md) | A recovery kept nothing of a WAL without its identity file | Fixed |
 | [checkpoint-record-outdated-catalog](checkpoint-record-outdated-catalog.md) | A checkpoint record vouched for an outdated catalog | Fixed |
 | [checkpoint-record-of-dropped-collection](checkpoint-record-of-dropped-collection.md) | A drop replaced checkpoint records by zeros | Fixed |
 | [restore-lost-settings](restore-lost-settings.md) | A copy of a live store lost the index and the schedule | Fixed |
@@ -349,7 +349,7 @@ Each entry gives the finder, the symptom, the cause, the fix and its cost. An **
 | [import-overload-on-slow-link](import-overload-on-slow-link.md) | Overload ended an import on a slow link | Fixed |
 | [import-dotted-column-resumption](import-dotted-column-resumption.md) | An import without keys refused its own rows | Fixed |
 | [import-rows-before-an-error](import-rows-before-an-error.md) | A repeated import without keys omitted the rows before an invalid one | Fixed |
-| [import-concurrent-partition-types](import-concurrent-partition-types.md) | Concurrent first imports can store two types for a partition column | Open |
+| [import-concurrent-partition-types](import-concurrent-partition-types.md) | Concurrent first imports stored two types for a partition column | Fixed |
 | [export-marker-content](export-marker-content.md) | A part list in `_SUCCESS` broke other readers | Fixed |
 | [export-file-descriptor](export-file-descriptor.md) | An export replaced the file behind a descriptor | Fixed |
 | [export-own-late-attempts](export-own-late-attempts.md) | A late first attempt destroyed its own export | Fixed |
@@ -363,13 +363,13 @@ Each entry gives the finder, the symptom, the cause, the fix and its cost. An **
 | [import-twice-interrupted](import-twice-interrupted.md) | A second interruption forgot unacknowledged rows | Fixed |
 | [import-drained-pipe](import-drained-pipe.md) | A checkpoint's check drained a pipe | Fixed |
 | [import-overload-after-disconnection](import-overload-after-disconnection.md) | Overload ended an import after a broken connection | Fixed |
-| [import-late-batch-new-cache](import-late-batch-new-cache.md) | A batch of a killed import outlives a repetition with another cache directory | Open |
-| [import-partial-sample](import-partial-sample.md) | One stored sample key keeps a stale checkpoint | Open |
-| [import-partition-above-success-marker](import-partition-above-success-marker.md) | A `_SUCCESS` marker hides an outer partition | Open |
-| [import-exported-file-gains-column](import-exported-file-gains-column.md) | An export to one file gains an outer partition column | Open |
-| [import-compressed-export-parts](import-compressed-export-parts.md) | Parts compressed after an export were refused; a copy beside its original still is | Open |
-| [import-metadata-with-nested-vector](import-metadata-with-nested-vector.md) | A manifest with a nested `vector` stops an import | Open |
-| [prefilter-evaluates-all-rows](prefilter-evaluates-all-rows.md) | A costly filter with thousands of matches can time out | Open |
+| [import-late-batch-new-cache](import-late-batch-new-cache.md) | A batch of a killed import outlived a repetition with another cache directory | Fixed |
+| [import-partial-sample](import-partial-sample.md) | One stored sample key kept a stale checkpoint | Fixed |
+| [import-partition-above-success-marker](import-partition-above-success-marker.md) | A `_SUCCESS` marker hid an outer partition | Fixed |
+| [import-exported-file-gains-column](import-exported-file-gains-column.md) | An export to one JSON Lines file gains an outer partition column | Open |
+| [import-compressed-export-parts](import-compressed-export-parts.md) | Parts compressed or decompressed after an export were refused | Fixed |
+| [import-metadata-with-nested-vector](import-metadata-with-nested-vector.md) | A manifest with a nested `vector` stopped an import | Fixed |
+| [prefilter-evaluates-all-rows](prefilter-evaluates-all-rows.md) | A costly filter with thousands of matches timed out | Fixed |
 | [extension-lost-before-load](extension-lost-before-load.md) | An extension that was collected before its publication | Fixed |
 | [extension-test-threshold](extension-test-threshold.md) | A lost extension that was not replaced, and a test at the drift threshold | Fixed |
 | [selective-filter-timeout](selective-filter-timeout.md) | A selective filter timed out after the fix of its pages | Fixed |
@@ -380,17 +380,17 @@ Each entry gives the finder, the symptom, the cause, the fix and its cost. An **
 | [few-rows-exact](few-rows-exact.md) | An unfiltered search of 127 rows was not exact | Fixed |
 | [long-signature-names](long-signature-names.md) | A long attribute name stopped retraining | Fixed |
 | [search-by-key-versions](search-by-key-versions.md) | A search by key mixed two versions of its row | Fixed |
-| [relocation-limits](relocation-limits.md) | The wait and memory of a relocation (fixed), and a waiting drain | Open |
-| [pages-across-index-changes](pages-across-index-changes.md) | Pages across a change of the index or the placement | Open |
+| [relocation-limits](relocation-limits.md) | The wait and the memory of a relocation | Fixed |
+| [pages-across-index-changes](pages-across-index-changes.md) | Pages across a change of the index or the placement; open for `offset` without a token | Fixed |
 | [recall-mixed-density](recall-mixed-density.md) | Recall of remote queries among clusters of mixed density | Open |
 | [query-readiness](query-readiness.md) | A query node was ready without its shards | Fixed |
 | [hung-store-mount](hung-store-mount.md) | A hung mount of the store blocked flush and query nodes | Fixed |
 | [hung-key-disk](hung-key-disk.md) | A flush node's hung data directory stopped its seals | Fixed |
-| [upload-probe](upload-probe.md) | A small probe passed while every seal failed | Open |
+| [upload-probe](upload-probe.md) | A small probe passed while every seal failed | Fixed |
 | [upload-probe-never-passes](upload-probe-never-passes.md) | A failed seal left every flush node unusable | Fixed |
 | [full-store-stops-expiry](full-store-stops-expiry.md) | A full store stopped the expiry that would free it | Fixed |
-| [ready-while-replaying](ready-while-replaying.md) | A query node is ready while it replays the log | Open |
-| [hung-query-cache](hung-query-cache.md) | A hung cache disk blocks the placement changes of a query node | Open |
+| [ready-while-replaying](ready-while-replaying.md) | A query node was ready while it replayed the log | Fixed |
+| [hung-query-cache](hung-query-cache.md) | A query node with a hung cache disk stayed ready | Fixed |
 | [full-store](full-store.md) | A full directory store could not be freed | Fixed |
 | [versioning-enabled-later](versioning-enabled-later.md) | Rows stayed in a bucket that had just become versioned | Fixed |
 | [inherited-rows](inherited-rows.md) | A new flush owner began the seal interval again | Fixed |
@@ -401,9 +401,9 @@ Each entry gives the finder, the symptom, the cause, the fix and its cost. An **
 | [key-index-overrun](key-index-overrun.md) | Deletes could not end a key index overrun | Fixed |
 | [codes-of-deleted-rows](codes-of-deleted-rows.md) | The codes of a few deleted rows stayed in a query node's memory | Fixed |
 | [mapped-read-error](mapped-read-error.md) | A read error in a mapped file ends a query node | Open |
-| [purge-behind-corrupt-segment](purge-behind-corrupt-segment.md) | A corrupt segment stops the purge of its shard | Open |
-| [retained-versions-status](retained-versions-status.md) | Status omits versions that cannot be erased | Open |
-| [expiry-during-downtime](expiry-during-downtime.md) | Expiry does not count the downtime of all flush nodes | Open |
+| [purge-behind-corrupt-segment](purge-behind-corrupt-segment.md) | A corrupt segment stopped the purge of its shard | Fixed |
+| [retained-versions-status](retained-versions-status.md) | Status omitted versions that cannot be erased | Fixed |
+| [expiry-during-downtime](expiry-during-downtime.md) | Expiry does not count the downtime of all flush nodes, as documented | Current |
 | [declared-timestamp-operand-order](declared-timestamp-operand-order.md) | Equality with a declared timestamp depended on operand order | Fixed |
 | [filter-silent-mismatches](filter-silent-mismatches.md) | Five filter forms matched the wrong rows | Fixed |
 | [condition-outcomes](condition-outcomes.md) | Costly conditions skipped rows; skipped rows failed updates | Fixed |
@@ -419,9 +419,9 @@ Each entry gives the finder, the symptom, the cause, the fix and its cost. An **
 | [single-request-memory](single-request-memory.md) | One request took many times its size | Fixed |
 | [oversized-get-memory](oversized-get-memory.md) | An oversized get held uncounted memory | Fixed |
 | [snapshot-request-id](snapshot-request-id.md) | Snapshots refused a valid request ID | Fixed |
-| [timed-out-response-memory](timed-out-response-memory.md) | A timed-out gRPC response holds uncounted memory | Open |
+| [timed-out-response-memory](timed-out-response-memory.md) | A timed-out gRPC response held uncounted memory | Fixed |
 | [keys-chosen-from-scan-order](keys-chosen-from-scan-order.md) | Chosen keys slow a shard | Open |
-| [costly-searches-block-their-class](costly-searches-block-their-class.md) | Costly searches block cheap ones of their kind | Open |
+| [costly-searches-block-their-class](costly-searches-block-their-class.md) | Many costly searches blocked the cheap ones of their kind | Fixed |
 | [successor-precedence](successor-precedence.md) | Other followers delayed the return of a zone's leaderships | Open |
 | [resignation-at-overload-start](resignation-at-overload-start.md) | A healthy log node resigned in an overload | Fixed |
 | [stability-open-cases](stability-open-cases.md) | Slow recoveries of the log | Open |
@@ -429,7 +429,43 @@ Each entry gives the finder, the symptom, the cause, the fix and its cost. An **
 | [refusals-after-outage](refusals-after-outage.md) | Inserts were refused after an outage; partly fixed | Open |
 | [surge-onset](surge-onset.md) | The start of a surge is not limited | Open |
 | [relay-restarts](relay-restarts.md) | Large messages restarted on slow links; partly fixed | Open |
-| [abandoned-filter-delete](abandoned-filter-delete.md) | Closing a producer does not fence its delete by filter | Open |
+| [abandoned-filter-delete](abandoned-filter-delete.md) | Closing a producer did not fence its delete by filter; one without a ticket or producer has no fence | Open |
 | [iam-response-validation](iam-response-validation.md) | The check of S3 responses refused IAM credentials | Fixed |
-| [late-attempt-of-resend](late-attempt-of-resend.md) | A late attempt of a resend outlives the first call's entry | Open |
+| [late-attempt-of-resend](late-attempt-of-resend.md) | A late attempt of a resend outlived the first call's entry | Fixed |
 | [scheduler-thread-limit](scheduler-thread-limit.md) | A job at the thread limit blocked the jobs that held the threads | Fixed |
+| [import-stale-checkpoint-after-restart](import-stale-checkpoint-after-restart.md) | An import that started again kept its predecessor's checkpoint | Fixed |
+| [import-refused-reads](import-refused-reads.md) | A refused read ended an import | Fixed |
+| [import-nested-periods](import-nested-periods.md) | A nested pandas period was imported as a number | Fixed |
+| [import-prefix-beside-object](import-prefix-beside-object.md) | An S3 prefix was taken for the object of the same name | Fixed |
+| [import-parent-of-link](import-parent-of-link.md) | `..` after a symbolic link skipped import's checks | Fixed |
+| [export-empty-filter](export-empty-filter.md) | An empty `--filter` exported every row | Fixed |
+| [backup-unfinished-undrop](backup-unfinished-undrop.md) | A backup was silent about a collection that was being undropped | Fixed |
+| [restore-switched-alias](restore-switched-alias.md) | A restore switched an alias that had just been created | Fixed |
+| [restore-consumed-drop](restore-consumed-drop.md) | A restore of a drop's snapshot deleted the drop | Fixed |
+| [restore-joined-request](restore-joined-request.md) | A second undrop replaced the `request_id` of the first | Fixed |
+| [restore-late-setting](restore-late-setting.md) | A delayed upload could bring back a dropped index or schedule | Fixed |
+| [restore-corrupt-documents](restore-corrupt-documents.md) | A corrupt identity or one corrupt copy of the aliases stopped their restore | Fixed |
+| [restore-changed-source](restore-changed-source.md) | A restore deleted temporary files in its source | Fixed |
+| [restore-replaced-target-reads](restore-replaced-target-reads.md) | A gateway served reads of a restore's fenced target | Fixed |
+| [late-upload-leaves-version](late-upload-leaves-version.md) | A late upload left a version in a versioned bucket; one order remains | Open |
+| [log-upgrade-absent-witness](log-upgrade-absent-witness.md) | During an upgrade, a restarted replica did not wait for an absent witness | Fixed |
+| [log-small-disk-test](log-small-disk-test.md) | The small-disk script failed at seed 173 | Fixed |
+| [log-behind-checkpoint](log-behind-checkpoint.md) | A log that ended before its checkpoint had no status problem and no repair | Fixed |
+| [log-restart-beside-hung-disk](log-restart-beside-hung-disk.md) | A restart beside a peer with a hung disk stopped the collection | Fixed |
+| [log-hung-leader-beside-broken-link](log-hung-leader-beside-broken-link.md) | A leader with a hung disk kept its groups beside a broken link | Fixed |
+| [log-readiness-disk](log-readiness-disk.md) | The readiness of a log node with a hung or full disk | Fixed |
+| [log-time-across-restarts](log-time-across-restarts.md) | Restarts kept a full retry table full | Fixed |
+| [log-outdated-placement](log-outdated-placement.md) | A leader with an outdated placement undid a move | Fixed |
+| [drop-counts-a-learner](drop-counts-a-learner.md) | A drop counted a learner towards its majority | Fixed |
+| [recover-quarantined-writes](recover-quarantined-writes.md) | A recovery lost writes that a quarantined WAL held | Fixed |
+| [log-witness-test-exit](log-witness-test-exit.md) | The test of an absent witness failed on a documented exit | Fixed |
+| [meta-corrupt-applied-index](meta-corrupt-applied-index.md) | A meta node with a corrupt applied index skipped entries | Fixed |
+| [filter-subscript-types](filter-subscript-types.md) | Conversions of a nested subscript matched nothing | Fixed |
+| [filter-deep-rows](filter-deep-rows.md) | One deeply nested row failed interpreted filters | Fixed |
+| [drain-without-room-for-lists](drain-without-room-for-lists.md) | A drain waited forever for lists that no node could build | Fixed |
+| [sequence-reuse](sequence-reuse.md) | A sequence that is reused for other shards is accepted | Open |
+| [costly-conditions](costly-conditions.md) | Costly conditions delayed every call of a gateway | Fixed |
+| [invalid-update-partial-write](invalid-update-partial-write.md) | An invalid update wrote some shards | Fixed |
+| [uncounted-write-memory](uncounted-write-memory.md) | Writes held memory that their reservations omitted | Fixed |
+| [empty-position](empty-position.md) | The Go client sent an empty position | Fixed |
+| [write-leads](write-leads.md) | Suspects about writes that were no bugs | Current |
