@@ -26,9 +26,12 @@ func (n *queryNode) runSearch(ctx context.Context, index *liveindex.Collection, 
 	}
 	for plan.Method.UsesLists() {
 		query.method = plan.Method
-		attempt := listAttempt{ctx: ctx, index: index, shards: shards, query: &query, plan: plan, node: n}
+		var attempt listAttempt
 		job := n.cores.StartJob(ctx, query.getClass(shards))
-		waitErr := job.Run(attempt.run)
+		waitErr := job.Run(func(core *scheduler.Core) {
+			attempt = listAttempt{ctx: ctx, index: index, shards: shards, query: &query, plan: plan, node: n}
+			attempt.run(core)
+		})
 		waitTime := job.Finish()
 		index.EndAttempt(plan)
 		switch {
@@ -95,6 +98,7 @@ func (a *listAttempt) run(core *scheduler.Core) {
 	}
 	ctx, cancel := context.WithCancel(a.ctx)
 	defer cancel()
+	core.Abort = cancel
 	core.OnSliceEnd = func() {
 		// A search in a new topic is about a hundred times cheaper once that has an extension.
 		if read.leaveEpoch(); search.IsOutdated() {
@@ -135,7 +139,7 @@ func (a *listAttempt) searchStages(
 ) (isExact, isAnswered bool, err error) {
 	query := postings.Query{Vector: a.query.Vector, MaxDistance: a.query.MaxDistance, Yield: core.Yield}
 	if a.query.filter != nil {
-		a.query.filter.attachToListQuery(a.ctx, &query)
+		a.query.filter.attachToListQuery(ctx, &query)
 	}
 	var collector *groupCollector[replica.Hit]
 	if a.query.grouping != nil {

@@ -18,12 +18,17 @@ type Job struct {
 	sequence  uint64
 	// The scheduler's mutex guards these sums over the job's cores.
 	runTime, waitTime time.Duration
+	// isLong is set once work of Run has outlasted a time slice on a thread. isAborted is set from Core.Abort until work starts again.
+	isLong, isAborted bool
 }
 
 // Core is the right to compute on one core, or a request for it. Only one goroutine may use it.
 type Core struct {
 	// OnSliceEnd is nil, or is called before Yield may wait.
 	OnSliceEnd func()
+	// Abort is nil, or makes the work of Job.Run return soon. Yield calls it at most once for a job, if the threads for the long
+	// jobs of its class are taken. Run then calls work again when one of those is free.
+	Abort func()
 
 	job *Job
 	// work is set in the request of Job.Run.
@@ -31,6 +36,8 @@ type Core struct {
 	// outcome receives the grant, or the end of work.
 	outcome    chan error
 	yieldCount int
+	// hasThread is set in the Core that work receives on a thread of the scheduler.
+	hasThread bool
 
 	// The scheduler's mutex guards the changes of the remaining fields.
 	queue *queue
@@ -61,6 +68,9 @@ func (j *Job) Finish() (waitTime time.Duration) {
 	s := j.scheduler
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
+	if j.isLong {
+		j.state.longJobCount--
+	}
 	if j.state.jobCount--; j.state.jobCount == 0 {
 		delete(s.classes, j.class)
 	}
@@ -83,7 +93,11 @@ func (j *Job) Run(work func(*Core)) error {
 		return nil
 	}
 	core.work = work
-	return core.waitForOutcome(j.ctx)
+	if err := core.waitForOutcome(j.ctx); err != nil || !j.isAborted {
+		return err
+	}
+	// The thread has released the core of the first request.
+	return (&Core{job: j, work: work, outcome: make(chan error, 1)}).waitForOutcome(j.ctx)
 }
 
 // takeIdleCore succeeds for the first few concurrent jobs. Waking a thread and being woken by it costs 40 us.
@@ -140,8 +154,28 @@ func (c *Core) Yield() {
 		if c.OnSliceEnd != nil {
 			c.OnSliceEnd()
 		}
-		_ = c.waitForOutcome(c.job.ctx) // The caller checks that context.
+		if c.hasThread && !c.job.isLong && !c.admitLongJob() {
+			c.Abort()
+		}
+		// Aborted work keeps its core, so that it frees its thread at once.
+		if !c.job.isAborted {
+			_ = c.waitForOutcome(c.job.ctx) // The caller checks that context.
+		}
 	}
+}
+
+// admitLongJob reports whether the job may keep its thread after its first time slice.
+func (c *Core) admitLongJob() bool {
+	s, job, state := c.job.scheduler, c.job, c.job.state
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	// Jobs that end soon free their threads anyway, and would lose much of their work.
+	endsSoon := state.meanLongRunTime > 0 && state.meanLongRunTime < minAbortedSliceCount*s.timeSlice
+	job.isLong, job.isAborted = true, c.Abort != nil && !endsSoon && state.longJobCount >= s.getLongThreadLimit()
+	if state.longJobCount++; !job.isAborted {
+		state.longThreadCount++
+	}
+	return !job.isAborted
 }
 
 // RunBlocking lets other jobs use the core while call waits for a disk. If the job's context ends meanwhile, it may

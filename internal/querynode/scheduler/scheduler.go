@@ -29,6 +29,8 @@ const (
 	lowerLevelCost, backgroundCost = 4, 64
 	// maxPreemptedJobCount bounds the calls of Job.Run of one class that hold a thread and buffers, but no core.
 	maxPreemptedJobCount = 64
+	// A job is aborted only if the long jobs of its class take minAbortedSliceCount time slices, of which it repeats one.
+	minAbortedSliceCount = 16
 	// One core in inlineCoreDivisor may run a job at the normal priority.
 	inlineCoreDivisor = 3
 	// The mean run time moves by 1/runTimeWeightDivisor towards that of each job.
@@ -70,6 +72,9 @@ type classState struct {
 	// threadCount and meanRunTime describe the calls of Job.Run.
 	threadCount int
 	meanRunTime time.Duration
+	// These describe the jobs with isLong. longThreadCount and meanLongRunTime exclude those with isAborted.
+	longJobCount, longThreadCount int
+	meanLongRunTime               time.Duration
 }
 
 type queue struct {
@@ -156,18 +161,26 @@ func (s *Scheduler) dequeueLocked(request *Core) {
 // findNextRequestLocked returns nil if no request can run.
 func (s *Scheduler) findNextRequestLocked() (next *Core) {
 	for _, q := range s.waitingQueues {
-		if next != nil && q.virtualTime >= next.queue.virtualTime {
+		// A tie goes to the queue that was empty last.
+		if next != nil && q.virtualTime > next.queue.virtualTime {
 			continue
 		}
 		// A request that lacks a thread must not block those that would free one.
 		for element := q.requests.Front(); element != nil; element = element.Next() {
-			if request := element.Value.(*Core); request.work == nil || request.job.state.threadCount < s.coreCount+maxPreemptedJobCount {
+			if request := element.Value.(*Core); request.work == nil || request.job.canTakeThreadLocked() {
 				next = request
 				break
 			}
 		}
 	}
 	return next
+}
+
+// getLongThreadLimit leaves the other threads of a class to the jobs that have not run yet, which may be cheap.
+func (s *Scheduler) getLongThreadLimit() int { return max(s.coreCount, maxPreemptedJobCount) }
+
+func (j *Job) canTakeThreadLocked() bool {
+	return j.state.threadCount < j.scheduler.coreCount+maxPreemptedJobCount && (!j.isAborted || j.state.longThreadCount < j.scheduler.getLongThreadLimit())
 }
 
 // dispatchLocked grants the free cores.
@@ -189,7 +202,9 @@ func (s *Scheduler) dispatchLocked(now time.Time) {
 		if request.isGranted, request.changeTime = true, now; request.work == nil {
 			request.outcome <- nil
 		} else {
-			job.state.threadCount++
+			if job.state.threadCount++; job.isAborted {
+				job.isAborted, job.state.longThreadCount = false, job.state.longThreadCount+1
+			}
 			s.takeThreadLocked() <- request
 		}
 	}
@@ -215,6 +230,12 @@ func (s *Scheduler) releaseLocked(core *Core, now time.Time) {
 	}
 }
 
+// updateMean takes a mean of 0 for the first sample.
+func updateMean(mean, sample time.Duration) time.Duration {
+	mean = cmp.Or(mean, sample)
+	return mean + (sample-mean)/runTimeWeightDivisor
+}
+
 func (s *Scheduler) takeThreadLocked() (thread chan *Core) {
 	if last := len(s.idleThreads) - 1; last >= 0 {
 		thread, s.idleThreads = s.idleThreads[last], s.idleThreads[:last]
@@ -229,14 +250,17 @@ func (s *Scheduler) takeThreadLocked() (thread chan *Core) {
 func (s *Scheduler) runThread(thread chan *Core) {
 	processors.LowerThreadPriority()
 	for request := range thread {
-		core := &Core{job: request.job, outcome: make(chan error, 1), queue: request.queue, isGranted: true, changeTime: request.changeTime}
+		core := &Core{job: request.job, outcome: make(chan error, 1), hasThread: true, queue: request.queue, isGranted: true, changeTime: request.changeTime}
 		request.work(core)
 		s.mutex.Lock()
 		now, state := time.Now(), core.job.state
 		s.releaseLocked(core, now)
-		state.threadCount--
-		state.meanRunTime = cmp.Or(state.meanRunTime, core.job.runTime)
-		state.meanRunTime += (core.job.runTime - state.meanRunTime) / runTimeWeightDivisor
+		if state.threadCount--; !core.job.isAborted {
+			state.meanRunTime = updateMean(state.meanRunTime, core.job.runTime)
+		}
+		if core.job.isLong && !core.job.isAborted {
+			state.longThreadCount, state.meanLongRunTime = state.longThreadCount-1, updateMean(state.meanLongRunTime, core.job.runTime)
+		}
 		if len(s.idleThreads) < s.coreCount+maxPreemptedJobCount {
 			s.idleThreads = append(s.idleThreads, thread)
 		} else {

@@ -19,9 +19,9 @@ const workStep = 50 * time.Microsecond
 // simulation runs jobs on a simulated clock.
 type simulation struct {
 	*Scheduler
-	t                         *testing.T
-	jobs                      sync.WaitGroup
-	runningCount, threadCount atomic.Int64
+	t                                         *testing.T
+	jobs                                      sync.WaitGroup
+	runningCount, threadCount, completedCount atomic.Int64
 }
 
 func runSimulation(t *testing.T, coreCount int, test func(*simulation)) {
@@ -52,7 +52,14 @@ func (s *simulation) runJob(ctx context.Context, class Class, cost time.Duration
 	err := job.Run(func(core *Core) {
 		s.threadCount.Add(1)
 		defer s.threadCount.Add(-1)
-		s.compute(ctx, core, cost)
+		isAborted, remaining := false, cost
+		core.Abort = func() { isAborted = true }
+		for ; remaining > 0 && !isAborted && ctx.Err() == nil; remaining -= workStep {
+			s.compute(ctx, core, workStep)
+		}
+		if remaining <= 0 && !isAborted {
+			s.completedCount.Add(1)
+		}
 	})
 	return time.Since(start), err
 }

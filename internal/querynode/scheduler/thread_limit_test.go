@@ -6,8 +6,6 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
-
-	"github.com/gunnarsen-visual/veclog/internal/base/knownbug"
 )
 
 func TestCheapJobRunsBesideManyCostlyJobsOfItsClass(t *testing.T) {
@@ -21,5 +19,18 @@ func TestCheapJobRunsBesideManyCostlyJobsOfItsClass(t *testing.T) {
 		// A canceled job has waited too long.
 		latency, _ = s.runJob(ctx, Class{}, 500*time.Microsecond)
 	})
-	knownbug.ExpectFailure(t, func(t require.TestingT) { require.LessOrEqual(t, latency, 3*minTimeSlice) })
+	require.LessOrEqual(t, latency, 3*minTimeSlice)
+}
+
+func TestAbortedJobsCompleteAndRepeatLittleWork(t *testing.T) {
+	const coreCount, jobCount = 2, 2 * maxPreemptedJobCount
+	for _, cost := range []time.Duration{2 * minTimeSlice, 20 * minTimeSlice} {
+		runSimulation(t, coreCount, func(s *simulation) {
+			start := time.Now()
+			s.startJobs(s.t.Context(), jobCount, Class{}, cost)
+			s.jobs.Wait()
+			require.EqualValues(t, jobCount, s.completedCount.Load())
+			require.Less(t, time.Since(start), jobCount*cost/coreCount*107/100, "cost is %s", cost)
+		})
+	}
 }
