@@ -6,8 +6,8 @@
 
 **Cause.** A sweep started only at 2% of dead entries.
 
-**Fix.** A sweep is also due one hour after the first dead entry. A `--purge-delay` below that is still missed, because query nodes do not know it.
+**Fix.** A sweep is also due one hour after the first dead entry. Query nodes did not know a shorter `--purge-delay`, so the flush owner of shard 0 now stores one in the index's metadata.
 
-**Test.** `TestEntryOfASingleDeletedRowIsErased`, with an expected failure for the short delay.
+**Test.** `TestEntryOfASingleDeletedRowIsErased`, and `TestListsEraseADeletedRowAfterThePurgeDelay` on real nodes.
 
-**Cost.** At most one more sweep an hour for each collection.
+**Cost.** At most one more sweep an hour, or a `--purge-delay`, for each collection.

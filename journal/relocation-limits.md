@@ -6,6 +6,3 @@
 |---|---|---|---|
 | The replacement of an extension waited without a limit for a shard that had entries but no replica. No sweep ran meanwhile | After 30 s the shard's entries are discarded | `TestReplacementOfAnExtensionDoesNotWaitForeverForAnUnloadedShard` | They are built again with the replica |
 | The map of recently moved rows was outside the memory limit | It counts as list memory, at an estimated 128 bytes a row | `TestRecentlyMovedRowsCountAsListMemoryUntilTheListsAreSettled` | Lists near the limit are evicted earlier |
-
-**Open.** A drain whose only target cannot build lists waits until capacity is added. Completing it would turn that collection's searches into exact scans,
-so it was not changed. `TestMoveToANodeThatCannotBuildListsBlocksNothing` has the expected failure.

@@ -89,6 +89,18 @@ func TestMirrorsEvictInTurn(t *testing.T) {
 	})
 	require.Equal(t, 1.0, d.sumListMetric("evictions_total"))
 
+	// A drain of the node with the only lists could never finish.
+	for _, node := range d.cluster.SelectNodes("query") {
+		if d.cluster.SumMetric(node.Name, "veclog_query_list_evictions_total") == 0 {
+			harness.WaitUntil(t, "the drain fails", func() bool {
+				remainingCount, err := d.cluster.Client.DrainNode(t.Context(), node.Name)
+				require.True(t, err != nil || remainingCount == 2, "%d shards remain", remainingCount)
+				return err != nil && strings.Contains(err.Error(), "cannot finish") && strings.Contains(err.Error(), "--memory-limit")
+			})
+			require.NoError(t, d.cluster.Client.CancelDrain(t.Context(), node.Name))
+		}
+	}
+
 	for getListLimit()/2 >= d.sumListMetric("bytes") && d.sumListMetric("evictions_total") == 1 {
 		insertBatch()
 	}
@@ -134,4 +146,14 @@ func TestShardLeavesItsListsOnlyForOtherLists(t *testing.T) {
 	require.NoError(t, <-drained)
 	d.WaitUntilIndexReady()
 	require.False(t, d.isSearchExact())
+}
+
+func TestListsEraseADeletedRowAfterThePurgeDelay(t *testing.T) {
+	config := buildIndexConfig(1)
+	config.ExtraFlags["flush"] = append(config.ExtraFlags["flush"], "--purge-delay=1s")
+	c := startSyntheticCollection(t, config, client.Collection{})
+	c.writeRows(0, trainingRowCount, c.generator.FillRow)
+	c.waitForNewCodebook(nil)
+	c.deleteRows(0, 1)
+	harness.WaitUntil(t, "the lists lack the entry of the deleted row", func() bool { return c.sumListMetric("entries") == trainingRowCount-1 })
 }

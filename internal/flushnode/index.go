@@ -20,7 +20,7 @@ func (n *flushNode) createIndexer() {
 		NodeName: n.runtime.Name, Store: n.environment.Store, Catalog: n.runtime.Catalog, Metadata: n.runtime.Meta,
 		SealCollection: n.sealCollection, ReportFailure: n.reportFailure, Logger: n.runtime.Logger, Faults: n.runtime.Faults,
 		CoreCount: runtime.GOMAXPROCS(0), MemoryLimit: int64(n.runtime.MemoryLimit),
-		GracePeriod: n.config.GarbageGracePeriod, IdleInterval: n.config.getIdleCollectionInterval(),
+		GracePeriod: n.config.GarbageGracePeriod, IdleInterval: n.config.getIdleCollectionInterval(), PurgeDelay: n.config.PurgeDelay,
 	})
 	counters := &n.indexer.Counters
 	n.registerCounter("index_trainings_total", "Codebooks trained and stored.", &counters.Trainings)

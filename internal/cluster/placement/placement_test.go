@@ -8,7 +8,6 @@ import (
 	"github.com/stretchr/testify/require"
 	"pgregory.net/rapid"
 
-	"github.com/gunnarsen-visual/veclog/internal/base/knownbug"
 	"github.com/gunnarsen-visual/veclog/internal/cluster/rpc/metapb"
 )
 
@@ -210,7 +209,9 @@ func TestMoveToANodeThatCannotBuildListsBlocksNothing(t *testing.T) {
 
 	m.QueryNodes[1].Draining = true
 	require.Equal(t, map[[2]string]int{{"n001", failed}: m.policy.MaxMovesPerNode}, planMoves(), "a drain without another target waits")
-	knownbug.ExpectFailure(t, func(t require.TestingT) { require.Zero(t, countShards("n001"), "the wait of the drain has no limit") })
+	for _, shard := range m.Placements[1].Shards {
+		require.Equal(t, shard.QueryMove != nil, shard.QueryMove.GetHasFailedTarget(), "the drain call can tell that it is blocked")
+	}
 
 	m.QueryNodes[2].Liveness = Dead
 	planMoves()

@@ -65,7 +65,9 @@ func planQueryReplicas(drafts []draft, state State, policy Policy) {
 	for _, shard := range shards {
 		if shard.QueryMove == nil && len(shard.set.failedNodes) > 0 {
 			shard.set.failedNodes = nil
-			recordQueryMove(shard.ShardPlacement, shard.set.startRepair())
+			if recordQueryMove(shard.ShardPlacement, shard.set.startRepair()); shard.QueryMove != nil {
+				shard.QueryMove.HasFailedTarget = true
+			}
 		}
 	}
 }

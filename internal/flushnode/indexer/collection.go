@@ -5,6 +5,7 @@ import (
 	"slices"
 	"sync"
 
+	"github.com/gunnarsen-visual/veclog/internal/cluster/feature"
 	"github.com/gunnarsen-visual/veclog/internal/cluster/metastore"
 	"github.com/gunnarsen-visual/veclog/internal/cluster/rpc/metapb"
 )
@@ -33,6 +34,7 @@ func (c *Collection) Run(ctx context.Context) {
 	var build keyedTask[buildKey]
 	var recording keyedTask[settingKey]
 	var cleanup keyedTask[bool]
+	var publication keyedTask[uint64]
 	for {
 		state := c.Catalog.GetState()
 		index := state.Indexes[c.schema.Id]
@@ -41,12 +43,33 @@ func (c *Collection) Run(ctx context.Context) {
 		build.update(ctx, &c.goroutines, isLeader && isBuilding(index), getBuildKey(index), func(ctx context.Context) { c.buildIndex(ctx, index) })
 		recording.update(ctx, &c.goroutines, isLeader, getSettingKey(index), func(ctx context.Context) { c.recordSetting(ctx, state) })
 		cleanup.update(ctx, &c.goroutines, isLeader, true, c.collectCodebooks)
+		isDelayOutdated := index != nil && index.PurgeDelayNs != c.getIndexPurgeDelay() && state.FeatureVersion >= feature.Version4
+		publication.update(ctx, &c.goroutines, isLeader && isDelayOutdated, index.GetId(), c.publishPurgeDelay)
 		select {
 		case <-state.Changed():
 		case <-ctx.Done():
 			return
 		}
 	}
+}
+
+// getIndexPurgeDelay returns the node's value of metapb.Index.PurgeDelayNs.
+func (c *Collection) getIndexPurgeDelay() int64 {
+	if c.PurgeDelay >= metapb.MaxIndexPurgeDelay {
+		return 0
+	}
+	return int64(c.PurgeDelay)
+}
+
+// publishPurgeDelay tells the query nodes how long their lists may keep the entries of deleted rows.
+func (c *Collection) publishPurgeDelay(ctx context.Context) {
+	c.retryOperation(ctx, "publish_purge_delay", c.schema.Name, func(ctx context.Context) error {
+		return c.Metadata.UpdateIndex(ctx, c.schema.Id, func(index *metapb.Index) bool {
+			isChanged := index.PurgeDelayNs != c.getIndexPurgeDelay()
+			index.PurgeDelayNs = c.getIndexPurgeDelay()
+			return isChanged
+		})
+	})
 }
 
 // isLeader reports whether this node does the work that belongs to no shard. Two nodes may briefly both do so.

@@ -65,8 +65,8 @@ type Config struct {
 	// CoreCount and MemoryLimit are those of the whole node.
 	CoreCount   int
 	MemoryLimit int64
-	// GracePeriod and IdleInterval have the meaning that they have for segments.
-	GracePeriod, IdleInterval time.Duration
+	// GracePeriod, IdleInterval and PurgeDelay have the meaning that they have for segments.
+	GracePeriod, IdleInterval, PurgeDelay time.Duration
 }
 
 // Counters accumulate the work of an Indexer.

@@ -1,6 +1,7 @@
 package liveindex
 
 import (
+	"cmp"
 	"context"
 	"slices"
 	"sync"
@@ -8,6 +9,7 @@ import (
 	"time"
 
 	"github.com/gunnarsen-visual/veclog/internal/base/wait"
+	"github.com/gunnarsen-visual/veclog/internal/cluster/rpc/metapb"
 	"github.com/gunnarsen-visual/veclog/internal/querynode/epoch"
 	"github.com/gunnarsen-visual/veclog/internal/querynode/postings"
 	"github.com/gunnarsen-visual/veclog/internal/search/attributeindex"
@@ -20,8 +22,6 @@ const (
 	idleGarbageRatio = 0.02
 	// At maxSweepDelayRatio times that ratio, it no longer waits for its turn.
 	maxSweepDelayRatio = 1.5
-	// maxGarbageAge is when a sweep is due for any number of dead entries, which hold the codes of deleted rows.
-	maxGarbageAge = time.Hour
 	// sweepStepEntryCount takes a worker about 50 ms, for which the step holds a view of every shard.
 	sweepStepEntryCount = 50_000
 )
@@ -141,6 +141,8 @@ func (g *codebookLists) measureGarbage() float64 {
 		neededCount += s.countNeededRows() * int64(g.base.GetEntriesPerRow())
 	}
 	garbage := float64(entryCount-neededCount) / (limit * float64(max(entryCount, 1)))
+	// Dead entries hold the codes of deleted rows, so any number of them is swept at this age.
+	maxGarbageAge := cmp.Or(time.Duration(g.collection.metadata.Load().GetPurgeDelayNs()), metapb.MaxIndexPurgeDelay)
 	switch {
 	case g.garbageTime.IsZero() && garbage > 0:
 		g.garbageTime = time.Now()

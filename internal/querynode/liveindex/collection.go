@@ -3,6 +3,7 @@ package liveindex
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"log/slog"
 	"maps"
@@ -36,6 +37,8 @@ const (
 	// ServingMemoryShare of the memory limit is for serving lists. They take the rest only while it is a mirror's turn to be without lists.
 	ServingMemoryShare = 0.8
 )
+
+var errInsufficientMemory = errors.New("raise --memory-limit or add query nodes")
 
 func getReadTimeout(size int64) time.Duration {
 	return objectTimeout + time.Duration(size/minObjectRate)*time.Second
@@ -148,7 +151,7 @@ func (c *Collection) GetStatus() *querypb.IndexStatus {
 		status.Progress = min(1, float64(current.getLists().GetRowCount()+1)/float64(rowCount+1))
 	}
 	if problem := c.problem.Load(); problem != nil {
-		status.Error = (*problem).Error()
+		status.Error, status.LacksMemory = (*problem).Error(), errors.Is(*problem, errInsufficientMemory)
 	}
 	return status
 }
@@ -316,7 +319,7 @@ func (c *Collection) checkMemory(rowCount, byteCount, signatureByteCount int64) 
 		limit = c.getServingMemoryLimit()
 	}
 	if available := limit - c.getByteCount(); size > available {
-		return fmt.Errorf("the lists of %d rows need %d bytes, and %d are available; raise --memory-limit or add query nodes", rowCount, size, max(available, 0))
+		return fmt.Errorf("the lists of %d rows need %d bytes, and %d are available; %w", rowCount, size, max(available, 0), errInsufficientMemory)
 	}
 	return nil
 }

@@ -11,7 +11,6 @@ import (
 	"github.com/cespare/xxhash/v2"
 	"github.com/stretchr/testify/require"
 
-	"github.com/gunnarsen-visual/veclog/internal/base/knownbug"
 	"github.com/gunnarsen-visual/veclog/internal/base/wait"
 	"github.com/gunnarsen-visual/veclog/internal/bench/synthetic"
 	"github.com/gunnarsen-visual/veclog/internal/cluster/feature"
@@ -169,16 +168,14 @@ func TestSignaturesTakeSpareListMemoryAndAtLeastOneColumn(t *testing.T) {
 
 func TestEntryOfASingleDeletedRowIsErased(t *testing.T) {
 	generator, base := trainBase(t)
-	synctest.Test(t, func(t *testing.T) {
-		f := startListFixture(t, base, 1<<30)
-		f.overwriteRows(generator.FillRow)
-		f.log.Append(record.Row{Key: []byte("0"), Deleted: true})
-		committed := f.log.GetRecordAfter(fixtureKeyCount)
-		require.NoError(t, f.shard.ApplyRecord(fixtureKeyCount+1, committed, func() error { return f.replica.Apply(fixtureKeyCount+1, committed) }))
-		// A query node does not know --purge-delay, with which the erasure deadline can be this short.
-		time.Sleep(10 * time.Minute)
-		knownbug.ExpectFailure(t, func(t require.TestingT) { require.EqualValues(t, fixtureKeyCount-1, f.getLists().GetEntryCount()) })
-		time.Sleep(time.Hour)
-		require.EqualValues(t, fixtureKeyCount-1, f.getLists().GetEntryCount())
-	})
+	for purgeDelay, deadline := range map[time.Duration]time.Duration{0: time.Hour, time.Minute: time.Minute} {
+		synctest.Test(t, func(t *testing.T) {
+			f := startListFixture(t, base, 1<<30)
+			f.collection.metadata.Store(&metapb.Index{TargetRecall: 0.95, PurgeDelayNs: int64(purgeDelay)})
+			f.overwriteRows(generator.FillRow)
+			f.applyRows([]record.Row{{Key: []byte("0"), Deleted: true}})
+			time.Sleep(deadline + 3*checkInterval)
+			require.EqualValues(t, fixtureKeyCount-1, f.getLists().GetEntryCount())
+		})
+	}
 }

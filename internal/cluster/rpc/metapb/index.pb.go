@@ -45,7 +45,9 @@ type Index struct {
 	// The query nodes whose turn it is to be without lists.
 	EvictionLockHolders []string `protobuf:"bytes,22,rep,name=eviction_lock_holders,json=evictionLockHolders,proto3" json:"eviction_lock_holders,omitempty"`
 	// Set by a query node, from feature version 3 on. It also applies to a later codebook until that has its own.
-	Calibration   *Calibration `protobuf:"bytes,25,opt,name=calibration,proto3" json:"calibration,omitempty"`
+	Calibration *Calibration `protobuf:"bytes,25,opt,name=calibration,proto3" json:"calibration,omitempty"`
+	// The --purge-delay of the flush owner of shard 0 if that is below an hour, and otherwise zero. Set from feature version 4 on.
+	PurgeDelayNs  int64 `protobuf:"varint,26,opt,name=purge_delay_ns,json=purgeDelayNs,proto3" json:"purge_delay_ns,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -155,6 +157,13 @@ func (x *Index) GetCalibration() *Calibration {
 		return x.Calibration
 	}
 	return nil
+}
+
+func (x *Index) GetPurgeDelayNs() int64 {
+	if x != nil {
+		return x.PurgeDelayNs
+	}
+	return 0
 }
 
 // Calibration is a postings.Calibration.
@@ -454,7 +463,7 @@ var File_internal_cluster_rpc_metapb_index_proto protoreflect.FileDescriptor
 
 const file_internal_cluster_rpc_metapb_index_proto_rawDesc = "" +
 	"\n" +
-	"'internal/cluster/rpc/metapb/index.proto\x12\vveclog.meta\"\xca\x04\n" +
+	"'internal/cluster/rpc/metapb/index.proto\x12\vveclog.meta\"\xf0\x04\n" +
 	"\x05Index\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x12#\n" +
 	"\rtarget_recall\x18\x02 \x01(\x01R\ftargetRecall\x121\n" +
@@ -468,7 +477,8 @@ const file_internal_cluster_rpc_metapb_index_proto_rawDesc = "" +
 	"extensions\x128\n" +
 	"\x18maintenance_lock_holders\x18\x15 \x03(\tR\x16maintenanceLockHolders\x122\n" +
 	"\x15eviction_lock_holders\x18\x16 \x03(\tR\x13evictionLockHolders\x12:\n" +
-	"\vcalibration\x18\x19 \x01(\v2\x18.veclog.meta.CalibrationR\vcalibrationJ\x04\b\a\x10\b\"\xac\x01\n" +
+	"\vcalibration\x18\x19 \x01(\v2\x18.veclog.meta.CalibrationR\vcalibration\x12$\n" +
+	"\x0epurge_delay_ns\x18\x1a \x01(\x03R\fpurgeDelayNsJ\x04\b\a\x10\b\"\xac\x01\n" +
 	"\vCalibration\x12\x1f\n" +
 	"\vcodebook_id\x18\x01 \x01(\x06R\n" +
 	"codebookId\x120\n" +

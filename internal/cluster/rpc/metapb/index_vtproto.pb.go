@@ -34,6 +34,7 @@ func (m *Index) CloneVT() *Index {
 	r.BackfillProgress = m.BackfillProgress
 	r.TrainingRequest = m.TrainingRequest.CloneVT()
 	r.Calibration = m.Calibration.CloneVT()
+	r.PurgeDelayNs = m.PurgeDelayNs
 	if rhs := m.SignatureKeys; rhs != nil {
 		tmpContainer := make([]*SignatureKey, len(rhs))
 		for k, v := range rhs {
@@ -233,6 +234,9 @@ func (this *Index) EqualVT(that *Index) bool {
 	if !this.Calibration.EqualVT(that.Calibration) {
 		return false
 	}
+	if this.PurgeDelayNs != that.PurgeDelayNs {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -387,6 +391,13 @@ func (m *Index) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.PurgeDelayNs != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.PurgeDelayNs))
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xd0
 	}
 	if m.Calibration != nil {
 		size, err := m.Calibration.MarshalToSizedBufferVT(dAtA[:i])
@@ -789,6 +800,9 @@ func (m *Index) SizeVT() (n int) {
 	if m.Calibration != nil {
 		l = m.Calibration.SizeVT()
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.PurgeDelayNs != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.PurgeDelayNs))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -1224,6 +1238,25 @@ func (m *Index) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 26:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field PurgeDelayNs", wireType)
+			}
+			m.PurgeDelayNs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.PurgeDelayNs |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -2104,6 +2137,25 @@ func (m *Index) UnmarshalVTUnsafe(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 26:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field PurgeDelayNs", wireType)
+			}
+			m.PurgeDelayNs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.PurgeDelayNs |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -872,9 +872,11 @@ type Move struct {
 	// The nodes that have left a log group's nodes during the move, other than source, and may still be voters.
 	OtherSources []string `protobuf:"bytes,3,rep,name=other_sources,json=otherSources,proto3" json:"other_sources,omitempty"`
 	// The nodes that have entered a log group's nodes during the move, other than target, and may not be voters yet.
-	OtherTargets  []string `protobuf:"bytes,4,rep,name=other_targets,json=otherTargets,proto3" json:"other_targets,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	OtherTargets []string `protobuf:"bytes,4,rep,name=other_targets,json=otherTargets,proto3" json:"other_targets,omitempty"`
+	// Set in a drain of a query node if every possible target has recently been unable to build the lists of the index.
+	HasFailedTarget bool `protobuf:"varint,10,opt,name=has_failed_target,json=hasFailedTarget,proto3" json:"has_failed_target,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *Move) Reset() {
@@ -933,6 +935,13 @@ func (x *Move) GetOtherTargets() []string {
 		return x.OtherTargets
 	}
 	return nil
+}
+
+func (x *Move) GetHasFailedTarget() bool {
+	if x != nil {
+		return x.HasFailedTarget
+	}
+	return false
 }
 
 // RecordedCheckpoints repeats a checkpoint record of the bucket, for a gateway that reaches no flush node.
@@ -1051,12 +1060,14 @@ const file_internal_cluster_rpc_metapb_meta_proto_rawDesc = "" +
 	"queryNodes\x12.\n" +
 	"\x13loading_query_nodes\x18\x03 \x03(\tR\x11loadingQueryNodes\x120\n" +
 	"\n" +
-	"query_move\x18\x04 \x01(\v2\x11.veclog.meta.MoveR\tqueryMove\"\x80\x01\n" +
+	"query_move\x18\x04 \x01(\v2\x11.veclog.meta.MoveR\tqueryMove\"\xac\x01\n" +
 	"\x04Move\x12\x16\n" +
 	"\x06source\x18\x01 \x01(\tR\x06source\x12\x16\n" +
 	"\x06target\x18\x02 \x01(\tR\x06target\x12#\n" +
 	"\rother_sources\x18\x03 \x03(\tR\fotherSources\x12#\n" +
-	"\rother_targets\x18\x04 \x03(\tR\fotherTargets\"7\n" +
+	"\rother_targets\x18\x04 \x03(\tR\fotherTargets\x12*\n" +
+	"\x11has_failed_target\x18\n" +
+	" \x01(\bR\x0fhasFailedTarget\"7\n" +
 	"\x13RecordedCheckpoints\x12 \n" +
 	"\vcheckpoints\x18\x01 \x03(\x04R\vcheckpoints*R\n" +
 	"\x06Metric\x12\x16\n" +

@@ -277,6 +277,7 @@ func (m *Move) CloneVT() *Move {
 	r := new(Move)
 	r.Source = m.Source
 	r.Target = m.Target
+	r.HasFailedTarget = m.HasFailedTarget
 	if rhs := m.OtherSources; rhs != nil {
 		tmpContainer := make([]string, len(rhs))
 		copy(tmpContainer, rhs)
@@ -740,6 +741,9 @@ func (this *Move) EqualVT(that *Move) bool {
 		if vx != vy {
 			return false
 		}
+	}
+	if this.HasFailedTarget != that.HasFailedTarget {
+		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
@@ -1494,6 +1498,16 @@ func (m *Move) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.HasFailedTarget {
+		i--
+		if m.HasFailedTarget {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x50
+	}
 	if len(m.OtherTargets) > 0 {
 		for iNdEx := len(m.OtherTargets) - 1; iNdEx >= 0; iNdEx-- {
 			i -= len(m.OtherTargets[iNdEx])
@@ -1892,6 +1906,9 @@ func (m *Move) SizeVT() (n int) {
 			l = len(s)
 			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
+	}
+	if m.HasFailedTarget {
+		n += 2
 	}
 	n += len(m.unknownFields)
 	return n
@@ -3895,6 +3912,26 @@ func (m *Move) UnmarshalVT(dAtA []byte) error {
 			}
 			m.OtherTargets = append(m.OtherTargets, string(dAtA[iNdEx:postIndex]))
 			iNdEx = postIndex
+		case 10:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field HasFailedTarget", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.HasFailedTarget = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -6117,6 +6154,26 @@ func (m *Move) UnmarshalVTUnsafe(dAtA []byte) error {
 			}
 			m.OtherTargets = append(m.OtherTargets, stringValue)
 			iNdEx = postIndex
+		case 10:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field HasFailedTarget", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.HasFailedTarget = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

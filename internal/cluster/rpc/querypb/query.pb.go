@@ -1697,8 +1697,10 @@ type IndexStatus struct {
 	TrainingRowCount uint64 `protobuf:"varint,15,opt,name=training_row_count,json=trainingRowCount,proto3" json:"training_row_count,omitempty"`
 	// Whether Index.codebook needs a calibration that the node has not seen.
 	AwaitsCalibration bool `protobuf:"varint,25,opt,name=awaits_calibration,json=awaitsCalibration,proto3" json:"awaits_calibration,omitempty"`
-	unknownFields     protoimpl.UnknownFields
-	sizeCache         protoimpl.SizeCache
+	// The error is that the lists do not fit in the node's memory.
+	LacksMemory   bool `protobuf:"varint,26,opt,name=lacks_memory,json=lacksMemory,proto3" json:"lacks_memory,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *IndexStatus) Reset() {
@@ -1769,6 +1771,13 @@ func (x *IndexStatus) GetTrainingRowCount() uint64 {
 func (x *IndexStatus) GetAwaitsCalibration() bool {
 	if x != nil {
 		return x.AwaitsCalibration
+	}
+	return false
+}
+
+func (x *IndexStatus) GetLacksMemory() bool {
+	if x != nil {
+		return x.LacksMemory
 	}
 	return false
 }
@@ -2257,7 +2266,7 @@ const file_internal_cluster_rpc_querypb_query_proto_rawDesc = "" +
 	"\x06shards\x18\x01 \x03(\v2\x19.veclog.query.ShardStatusR\x06shards\x12\x1f\n" +
 	"\vkernel_name\x18\x02 \x01(\tR\n" +
 	"kernelName\x123\n" +
-	"\aindexes\x18\x03 \x03(\v2\x19.veclog.query.IndexStatusR\aindexes\"\xe2\x01\n" +
+	"\aindexes\x18\x03 \x03(\v2\x19.veclog.query.IndexStatusR\aindexes\"\x85\x02\n" +
 	"\vIndexStatus\x12#\n" +
 	"\rcollection_id\x18\x01 \x01(\x06R\fcollectionId\x12\x1f\n" +
 	"\vcodebook_id\x18\x02 \x01(\x06R\n" +
@@ -2265,7 +2274,8 @@ const file_internal_cluster_rpc_querypb_query_proto_rawDesc = "" +
 	"\bprogress\x18\x03 \x01(\x01R\bprogress\x12\x14\n" +
 	"\x05error\x18\x04 \x01(\tR\x05error\x12,\n" +
 	"\x12training_row_count\x18\x0f \x01(\x04R\x10trainingRowCount\x12-\n" +
-	"\x12awaits_calibration\x18\x19 \x01(\bR\x11awaitsCalibration\"I\n" +
+	"\x12awaits_calibration\x18\x19 \x01(\bR\x11awaitsCalibration\x12!\n" +
+	"\flacks_memory\x18\x1a \x01(\bR\vlacksMemory\"I\n" +
 	"\x10LocateKeyRequest\x12#\n" +
 	"\rcollection_id\x18\x01 \x01(\x06R\fcollectionId\x12\x10\n" +
 	"\x03key\x18\x02 \x01(\tR\x03key\"\xcb\x01\n" +

@@ -628,6 +628,7 @@ func (m *IndexStatus) CloneVT() *IndexStatus {
 	r.Error = m.Error
 	r.TrainingRowCount = m.TrainingRowCount
 	r.AwaitsCalibration = m.AwaitsCalibration
+	r.LacksMemory = m.LacksMemory
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -1640,6 +1641,9 @@ func (this *IndexStatus) EqualVT(that *IndexStatus) bool {
 		return false
 	}
 	if this.AwaitsCalibration != that.AwaitsCalibration {
+		return false
+	}
+	if this.LacksMemory != that.LacksMemory {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -3462,6 +3466,18 @@ func (m *IndexStatus) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.LacksMemory {
+		i--
+		if m.LacksMemory {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xd0
+	}
 	if m.AwaitsCalibration {
 		i--
 		if m.AwaitsCalibration {
@@ -4455,6 +4471,9 @@ func (m *IndexStatus) SizeVT() (n int) {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.TrainingRowCount))
 	}
 	if m.AwaitsCalibration {
+		n += 3
+	}
+	if m.LacksMemory {
 		n += 3
 	}
 	n += len(m.unknownFields)
@@ -8950,6 +8969,26 @@ func (m *IndexStatus) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.AwaitsCalibration = bool(v != 0)
+		case 26:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field LacksMemory", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.LacksMemory = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -14085,6 +14124,26 @@ func (m *IndexStatus) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.AwaitsCalibration = bool(v != 0)
+		case 26:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field LacksMemory", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.LacksMemory = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
