@@ -33,8 +33,9 @@ type Excluder struct {
 
 // revocation is the state of one exclusion that ended while the metadata was unavailable.
 type revocation struct {
-	request        *peerpb.RevokeExclusionsRequest
-	confirmedNodes []string
+	request *peerpb.RevokeExclusionsRequest
+	// recoveryCounts holds each confirming node's recovery count. After a restart, it may have lost its disk, and must confirm again.
+	recoveryCounts map[string]uint64
 }
 
 // candidate is one period in which a peer is unavailable.
@@ -141,6 +142,8 @@ func (e *Excluder) RunStep() {
 		// A revocation continues after the readmission, because the groups can gain voters.
 		if (p.IsExcluded() || e.revocations[p] != nil) && (e.isStored || mayCallPeers && e.revokeExclusion(p)) {
 			p.Readmit()
+			// The next step then notifies a new learner, whose promotion takes several ticks.
+			e.revocationRetries = retrySchedule{}
 		}
 		switch {
 		case p.IsExcluded():
@@ -279,7 +282,8 @@ func (e *Excluder) removeCoveredGroups(c *candidate, peerName string) {
 // the peer relies on the record, and reports whether there are any and all have confirmed.
 func (e *Excluder) revokeExclusion(p *group.Peer) bool {
 	if e.revocations[p] == nil {
-		e.revocations[p] = &revocation{request: &peerpb.RevokeExclusionsRequest{Key: formatRevocationKey(e.host.GetName(), p.GetName()), Version: e.current.Version}}
+		request := &peerpb.RevokeExclusionsRequest{Key: formatRevocationKey(e.host.GetName(), p.GetName()), Version: e.current.Version}
+		e.revocations[p] = &revocation{request: request, recoveryCounts: map[string]uint64{}}
 	}
 	r, isComplete := e.revocations[p], true
 	var witnesses []string
@@ -292,15 +296,19 @@ func (e *Excluder) revokeExclusion(p *group.Peer) bool {
 		}
 	}
 	for _, node := range sortUnique(witnesses) {
-		switch {
-		case node == e.host.GetName() || node == p.GetName() || slices.Contains(r.confirmedNodes, node):
+		if node == e.host.GetName() || node == p.GetName() {
+			continue
+		}
+		recoveryCount := e.host.Peers.Get(node).GetRecoveryCount()
+		switch confirmedCount, hasConfirmed := r.recoveryCounts[node]; {
+		case hasConfirmed && confirmedCount == recoveryCount:
 		case e.operations.RevokeExclusions(node, r.request) == nil:
-			r.confirmedNodes = append(r.confirmedNodes, node)
+			r.recoveryCounts[node] = recoveryCount
 		default:
 			isComplete = false
 		}
 	}
-	return isComplete && len(r.confirmedNodes) > 0
+	return isComplete && len(r.recoveryCounts) > 0
 }
 
 // listSharingNodes returns the voters of the groups that this node shares with the peer, or will share once it has joined them.

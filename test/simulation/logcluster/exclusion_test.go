@@ -63,6 +63,16 @@ func TestNodeWithoutReplicasRevokesItsExclusionOnAnotherNode(t *testing.T) {
 	})
 }
 
+func TestRevocationIsRepeatedOnAReplacedDisk(t *testing.T) {
+	runScript(t, 1, func(c *scriptedCluster) {
+		damaged, witness, emptied := c.machines[0], c.machines[1], c.machines[2]
+		c.excludeWitness(damaged, witness)
+		c.advanceUntil("the witness is readmitted", damaged.node.host.Peers.Get(witness.name).IsAvailable)
+		c.startWithoutVolume(emptied, damaged)
+		c.checkWaitForWitness(damaged, witness, emptied, 1)
+	})
+}
+
 func TestGroupWaitsForAnAbsentWitnessDuringAnUpgrade(t *testing.T) {
 	runScript(t, 1, func(c *scriptedCluster) {
 		c.metadata.catalogState.FeatureVersion = feature.Version3
