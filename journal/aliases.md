@@ -15,6 +15,9 @@ The client learns the target only from the first response, and repeats that one 
 
 An alias stores its target's name, because `veclog recover` changes the ID. It also stores the last 64 IDs, so that a token of an unrelated collection stays an error.
 
+A gateway that has not seen a switch learns of it from a token of the new target, unless that was a target before. By our reading, it then ignores the token while the switch is in progress, as it does those of other targets.
+A sync for each such token was rejected: sessions keep them for good, and aliases must resolve without the meta nodes.
+
 ## Scoped keys
 
 A scope is checked against the name in the request, before any lookup. Checking the resolved collection would let a switch silently widen or break a key, and would tell a

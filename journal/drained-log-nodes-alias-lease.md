@@ -9,4 +9,4 @@ and the coordinator deletes such a record only once every gateway has stopped or
 
 **Test.** `TestAliasSwitchWaitsForDrainedNodesThatMayStillRun/log` failed before the fix, and with the first version.
 
-**Cost.** While a gateway is unreachable, a killed log node stays registered after its drain, unless that has `--stopped`.
+**Cost.** While a gateway is unreachable, a killed log node stays registered after its drain until [all other log nodes have answered once](replaced-nodes-block-aliases.md).

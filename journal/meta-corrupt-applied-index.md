@@ -5,11 +5,11 @@ and a gateway wrote through an alias to its former target. Nodes that read its l
 
 **Cause.** etcd skips each entry up to that index, and still answers reads. The comparison of hashes used the member's own revision, at which its outdated database is right.
 
-**Fix.** Before it serves, a caught-up member requires that the stored index is committed, and that it has at least the revision that the confirming peer had. A start also replaces data that lacks the record of a known member, or of a key's lease.
+**Fix.** Before it serves, a caught-up member requires that the stored index is committed, and that it has at least the revision that the confirming peer had. A start also replaces data that lacks a known member's address or a key's lease, or that is compacted beyond its last record; the same test had shown those to matter.
 
 **Failed attempts.** Comparing the index with the end of the log, before etcd starts, proves nothing: a follower can apply an entry before it has stored it. Comparing it with etcd's `AppliedIndex` quarantined
 an intact member, because a snapshot does not advance that.
 
-**Tests.** `TestMetaNodeWithACorruptAppliedIndexServesNoOutdatedValue` failed before the fix. `TestCorruptMemberOrLeaseIsDetected` covers the other two buckets.
+**Tests.** `TestMetaNodeWithACorruptAppliedIndexServesNoOutdatedValue` failed before the fix. `TestCorruptMemberOrLeaseIsDetected` covers the other records.
 
-**Not covered.** A cluster's only meta node has no peer to show an index that is too low. A corrupt address or lease duration is not detected; by our reading, it affects only liveness.
+**Not covered.** A cluster's only meta node has no peer to show an index that is too low. A corrupt client address or lease duration is not detected; by our reading, it affects only liveness.

@@ -9,6 +9,8 @@ If a new member copied that database, the two outvoted the intact one.
 After a mismatch it refuses clients, and rejoins [once the others can spare it](meta-quarantine-during-replacement.md). A learner compares hashes before its promotion, and copies the database again if any voter disagrees.
 
 That looked the CRC up by key and revision, and passed whatever it did not find. Another independent test (model-run) changed one bit of an alias's key, and a starting gateway wrote to the wrong collection in 14 of 14 runs.
+In 4 of them the gateway then stayed without meta nodes. Two keys had become one, so its catalog had one key too few for any sync, and its watch resumed on the rejoined member without a new listing.
+With the gateway paused during the rejoin, we saw that in 5 of 7 runs before the second fix, and in none of 7 after it.
 
 **Second fix.** The member keeps a digest of every field of every record since the last compaction, and an unknown record is a corrupt one. The other ways in which a record reaches a client are covered too:
 

@@ -9,3 +9,5 @@
 **Test.** `TestNodesFollowAMoveOfTheOnlyMetaNode` failed before the fix.
 
 **Cost.** Such a drain waits for the nodes' next probe and lease renewal. It does not wait for a node without a lease, or of an earlier release.
+
+The drain cannot wait for a node without a lease, which may be dead. If that one knows no remaining meta node, it needs a restart with a current endpoint.

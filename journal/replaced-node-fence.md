@@ -9,7 +9,8 @@ a log node that renewed its alias lease, or of the gateway itself, either from a
 
 **Tests.** `TestRegistrationKeepsAPredecessorThatMayStillRun` (two gateway cases) and `TestLogNodeKeepsItsDirectoryID` failed before the fix.
 
-**Cost.** Earlier releases do not record their exit, so an upgrade that changes a gateway's address, as on Kubernetes, leaves `NAME~ID` until `veclog drain NAME~ID --stopped`. So does a killed gateway that returns with its directory on another host.
+**Cost.** A killed gateway that returns with its directory on another host leaves `NAME~ID` until `veclog drain NAME~ID --stopped`. At first [upgrades did too](replaced-nodes-block-aliases.md).
 
-**Open.** A log node that is replaced from a copy of its directory, or while it runs an earlier release, is not kept. Its record equals that of a pod that got a new address. Keeping those would block
-alias switches after a restart of all pods, which must need no operator. `TestRegistrationKeepsACopiedOrEarlierLogNode` is expected to fail.
+**Second fix.** A log node that was replaced from a copy of its directory, or while it ran an earlier release, was still not kept. Its record equals that of a pod that got a new address, and counting each of those would block
+alias switches after a crash of all pods. They are now kept, and together count as one process: a copy beside a running original is an outdated disk, which the fault model allows for one node at a time.
+`TestRegistrationKeepsACopiedOrEarlierLogNode` and `TestReplacedLogNodeRenewsNoAliasLeaseAfterASwitch` failed before it.

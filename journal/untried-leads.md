@@ -10,13 +10,7 @@ Independent tests (model-run) and the authors of fixes noted these. Most come fr
 
 ## Meta nodes and fences
 
-- etcd's `meta`, `members` and `lease` buckets have no checksum.
-- A gateway that stops without meta nodes cannot record that, and its record then stays.
-- A `--lost-meta-endpoints` that stays configured also exempts a later node at that endpoint.
-- A meta node that dies between its promotion and its registration cannot be drained. A move of all meta nodes does not wait for nodes without a lease.
-- A gateway with one meta endpoint can stay without meta nodes after that node rejoins. Seen in 4 of 14 runs.
 - `restart.sh` waits an hour for a drained pod. It has run only against a mock.
-- While an alias switches back, a lagging gateway ignores the new target's token.
 
 ## Backup, restore and recovery
 

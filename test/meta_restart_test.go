@@ -176,3 +176,14 @@ func TestRunningMetaNodeServesAfterASnapshot(t *testing.T) {
 	cluster.requireIntactValue("meta-2")
 	require.NoDirExists(t, cluster.getEtcdDirectory("meta-2")+".quarantine")
 }
+
+func TestMetaNodeThatDiedBeforeItsRegistrationCanBeDrained(t *testing.T) {
+	t.Parallel()
+	cluster := metaCluster{harness.StartCluster(t, devcluster.Config{}), t}
+	cluster.StopNodes("meta-2")
+	cluster.runOperation("meta-0", clientv3.OpDelete("/veclog/catalog/nodes/meta-2"))
+	runOnFirstGateway(t, cluster.Cluster, "drain", "meta-2")
+	list, err := cluster.connectEtcd("meta-0").MemberList(harness.NewContext(t))
+	require.NoError(t, err)
+	require.Len(t, list.Members, 2)
+}

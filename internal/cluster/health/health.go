@@ -23,6 +23,10 @@ type Observations struct {
 	// Nodes excludes drained nodes.
 	Nodes       []Node
 	Collections []Collection
+	// UnstoppedGateways are the drained gateways that may still run, and that were replaced or block alias switches.
+	UnstoppedGateways []string
+	// AreAliasSwitchesBlocked means that enough log nodes lack a lease to let those gateways resolve aliases.
+	AreAliasSwitchesBlocked bool
 }
 
 // Node holds the observations of one registered node.
@@ -121,6 +125,7 @@ func Diagnose(observations Observations) (problems []Problem, verdicts map[strin
 	d.findUnreadyNodes()
 	d.addRequestImpacts()
 	d.addErasureImpacts()
+	d.addFenceImpacts()
 
 	for _, f := range d.findings {
 		problems = append(problems, f.buildProblem())

@@ -175,3 +175,16 @@ func (d *diagnosis) addErasureImpacts() {
 		}
 	}
 }
+
+// addFenceImpacts reports the gateways that only the operator can declare stopped.
+func (d *diagnosis) addFenceImpacts() {
+	for _, name := range d.UnstoppedGateways {
+		findings := d.explainBy(nil, fmt.Sprintf("gateway %s may still run; once it has ended, run `veclog drain %[1]s --stopped`", name), name)
+		aliasImpact := impact{description: "alias switches take 2 s longer"}
+		if d.AreAliasSwitchesBlocked {
+			aliasImpact = impact{severity: Critical, description: "alias switches fail, because two log nodes are absent too"}
+		}
+		addImpact(findings, aliasImpact)
+		addImpact(findings, impact{description: "`recover`, and a restore into an empty collection, fail"})
+	}
+}

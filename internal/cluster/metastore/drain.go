@@ -3,6 +3,7 @@ package metastore
 import (
 	"context"
 	"fmt"
+	"slices"
 
 	"go.etcd.io/etcd/api/v3/etcdserverpb"
 	clientv3 "go.etcd.io/etcd/client/v3"
@@ -22,7 +23,9 @@ func (c *Catalog) DrainNode(ctx context.Context, name string) (assignmentCount i
 			return nil
 		}
 		next.writes = append(next.writes, clientv3.OpPut(FormatDrainKey(name), ""))
-		if state.Nodes[name].GetRole() != metapb.RoleMeta {
+		// A meta node joins etcd before it registers.
+		isMember := name != "" && slices.ContainsFunc(members, func(member *etcdserverpb.Member) bool { return member.Name == name })
+		if role := state.Nodes[name].GetRole(); role != metapb.RoleMeta && (role != "" || !isMember) {
 			return checkDrainable(state, name)
 		}
 		if err := c.store.checkQuorumRemains(ctx, members, state, name); err != nil {

@@ -26,7 +26,7 @@ const (
 	schedulePrefix      = catalogPrefix + "schedules/"
 	restorePrefix       = catalogPrefix + "restoring/"
 	expiryClockKey      = catalogPrefix + "expiry-clock"
-	// aliasDeletionKey records the revision of the last deletion of an alias.
+	// aliasDeletionKey records the revision of the last deletion of an alias, or of EndAliasLeases.
 	aliasDeletionKey = catalogPrefix + "alias-deletion"
 	// recoveryKey is written with every change, because etcd cannot compare with a deletion.
 	recoveryKey = catalogPrefix + "recovery"

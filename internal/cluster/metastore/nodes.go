@@ -198,16 +198,12 @@ func (r *Registration) revokeLease(lease clientv3.LeaseID, hasStopped bool) {
 // recordStop changes the record of this process, and not that of another one with the same name.
 func (r *Registration) recordStop(ctx context.Context, client *clientv3.Client, lease clientv3.LeaseID) error {
 	node := r.buildRecord()
-	node.HasStopped = true
-	record, err := node.MarshalVT()
+	stop, err := planStop(node, lease)
 	if err != nil {
 		return err
 	}
-	_, err = r.etcd.attemptTransaction(ctx, client, transaction{
-		conditions: []clientv3.Cmp{clientv3.Compare(clientv3.LeaseValue(livenessPrefix+node.Name), "=", lease)},
-		onSuccess:  []clientv3.Op{clientv3.OpPut(nodePrefix+node.Name, string(record)), clientv3.OpDelete(livenessPrefix + node.Name)},
-		onFailure:  []clientv3.Op{clientv3.OpDelete(nodePrefix + formatReplacedName(node))},
-	})
+	stop.onFailure = []clientv3.Op{clientv3.OpDelete(nodePrefix + formatReplacedName(node))}
+	_, err = r.etcd.attemptTransaction(ctx, client, stop)
 	return err
 }
 

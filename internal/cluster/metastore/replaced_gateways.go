@@ -7,11 +7,18 @@ import (
 	"fmt"
 	"net"
 	"net/netip"
+	"slices"
+	"strings"
 
+	"go.etcd.io/etcd/api/v3/mvccpb"
 	clientv3 "go.etcd.io/etcd/client/v3"
 
+	"github.com/gunnarsen-visual/veclog/internal/cluster/feature"
 	"github.com/gunnarsen-visual/veclog/internal/cluster/rpc/metapb"
 )
+
+// AliasGrantorCount log nodes renew a gateway's alias lease. It is the quorum of a log group, so a gateway that can serve a collection has one.
+const AliasGrantorCount = 2
 
 // formatReplacedName returns the name of a node's record after another process has taken its own name. No node can have it.
 func formatReplacedName(node *metapb.Node) string {
@@ -27,11 +34,80 @@ func mayOutliveTakeover(previous, next *metapb.Node) bool {
 	if previous.HasStopped || previous.Address == next.Address && (addressErr == nil || previous.DirectoryId == "") {
 		return false
 	}
-	if previous.Role == metapb.RoleLog {
-		// A log node's volume moves between hosts. Counting each move would block alias switches after a restart of all pods.
-		return previous.DirectoryId != "" && previous.DirectoryId != next.DirectoryId
+	// No node of a later generation can dial an earlier one.
+	return (previous.Role == metapb.RoleGateway || previous.Role == metapb.RoleLog) &&
+		previous.AddressGeneration >= next.AddressGeneration && formatReplacedName(previous) != formatReplacedName(next)
+}
+
+// GetSuccessor returns the record that has taken the name of the named one, or nil.
+func (s *CatalogState) GetSuccessor(name string) *metapb.Node {
+	if originalName, _, isReplaced := strings.Cut(name, "~"); isReplaced {
+		return s.Nodes[originalName]
 	}
-	return previous.Role == metapb.RoleGateway && formatReplacedName(previous) != formatReplacedName(next)
+	return nil
+}
+
+// CanGrantAliasLease reports whether the log nodes that are not in isExcluded may suffice to renew a gateway's alias lease.
+//
+// A successor with the same directory has a moved volume, or else a copy that becomes an outdated disk, which the fault model
+// allows for one node at a time. All such predecessors count as one, together with those of earlier releases, which name no directory.
+func (s *CatalogState) CanGrantAliasLease(isExcluded map[string]bool) bool {
+	var count, movedCount int
+	for name, node := range s.Nodes {
+		if node.Role != metapb.RoleLog || isExcluded[name] {
+			continue
+		}
+		if successor := s.GetSuccessor(name); successor != nil && (node.DirectoryId == "" || node.DirectoryId == successor.DirectoryId) {
+			movedCount = 1
+		} else {
+			count++
+		}
+	}
+	return count+movedCount >= AliasGrantorCount
+}
+
+// EndAliasLeases advances CatalogState.AliasesRevision, after which a log node renews no alias lease for an earlier catalog.
+func (s *Store) EndAliasLeases(ctx context.Context, readState *CatalogState) error {
+	return s.commitDecision(ctx, readState, nil, clientv3.OpPut(aliasDeletionKey, ""))
+}
+
+// RecordExitOfEarlierRelease sets metapb.Node.HasStopped if the node that holds lease predates that field. Call it before
+// that node's revocation of lease: while its liveness key has the lease, it revokes that only after its last request.
+func (c *Catalog) RecordExitOfEarlierRelease(ctx context.Context, lease int64) error {
+	if c.GetState().FeatureVersion >= feature.Version4 {
+		return nil
+	}
+	liveness, err := c.store.etcd.readRange(ctx, livenessPrefix, clientv3.WithPrefix())
+	if err != nil {
+		return err
+	}
+	index := slices.IndexFunc(liveness.Kvs, func(pair *mvccpb.KeyValue) bool { return pair.Lease == lease })
+	if index < 0 {
+		return nil
+	}
+	state, err := c.WaitUntil(ctx, func(state *CatalogState) bool { return state.Revision >= liveness.Kvs[index].ModRevision })
+	if err != nil {
+		return err
+	}
+	node := state.Nodes[strings.TrimPrefix(string(liveness.Kvs[index].Key), livenessPrefix)].CloneVT()
+	if node == nil || GetSupportedFeatureVersion(node) >= feature.Version4 {
+		return nil
+	}
+	stop, err := planStop(node, clientv3.LeaseID(lease))
+	if err == nil {
+		_, err = c.store.etcd.commitTransaction(ctx, stop)
+	}
+	return err
+}
+
+// planStop sets node.HasStopped, and returns the write of that record, which requires that the node still holds lease.
+func planStop(node *metapb.Node, lease clientv3.LeaseID) (transaction, error) {
+	node.HasStopped = true
+	record, err := node.MarshalVT()
+	return transaction{
+		conditions: []clientv3.Cmp{clientv3.Compare(clientv3.LeaseValue(livenessPrefix+node.Name), "=", lease)},
+		onSuccess:  []clientv3.Op{clientv3.OpPut(nodePrefix+node.Name, string(record)), clientv3.OpDelete(livenessPrefix + node.Name)},
+	}, err
 }
 
 // planTakeover returns what must accompany the write of node's record. If that replaces a process that may still run, the

@@ -6,7 +6,6 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/gunnarsen-visual/veclog/internal/base/knownbug"
 	"github.com/gunnarsen-visual/veclog/internal/cluster/metastore/metatest"
 	"github.com/gunnarsen-visual/veclog/internal/cluster/rpc/metapb"
 )
@@ -20,14 +19,13 @@ func TestRegistrationKeepsAPredecessorThatMayStillRun(t *testing.T) {
 		previous, next process
 		isKept         bool
 	}{
-		"replaced-log":           {metapb.RoleLog, process{"a", "127.0.0.1:1"}, process{"b", "127.0.0.2:1"}, true},
-		"moved-log":              {metapb.RoleLog, process{"a", "127.0.0.1:1"}, process{"a", "127.0.0.2:1"}, false},
-		"erased-log":             {metapb.RoleLog, process{"a", "127.0.0.1:1"}, process{"b", "127.0.0.1:1"}, false},
-		"moved-and-upgraded-log": {metapb.RoleLog, process{"", "127.0.0.1:1"}, process{"a", "127.0.0.2:1"}, false},
-		"copied-gateway":         {metapb.RoleGateway, process{"a", "127.0.0.1:1"}, process{"a", "127.0.0.2:1"}, true},
-		"restarted-gateway":      {metapb.RoleGateway, process{"a", "localhost:1"}, process{"a", "localhost:2"}, false},
-		"replaced-old-gateway":   {metapb.RoleGateway, process{"", "127.0.0.1:1"}, process{"a", "127.0.0.2:1"}, true},
-		"upgraded-gateway":       {metapb.RoleGateway, process{"", "localhost:1"}, process{"a", "localhost:1"}, false},
+		"replaced-log":         {metapb.RoleLog, process{"a", "127.0.0.1:1"}, process{"b", "127.0.0.2:1"}, true},
+		"restarted-log":        {metapb.RoleLog, process{"a", "127.0.0.1:1"}, process{"a", "127.0.0.1:2"}, false},
+		"erased-log":           {metapb.RoleLog, process{"a", "127.0.0.1:1"}, process{"b", "127.0.0.1:1"}, false},
+		"copied-gateway":       {metapb.RoleGateway, process{"a", "127.0.0.1:1"}, process{"a", "127.0.0.2:1"}, true},
+		"restarted-gateway":    {metapb.RoleGateway, process{"a", "localhost:1"}, process{"a", "localhost:2"}, false},
+		"replaced-old-gateway": {metapb.RoleGateway, process{"", "127.0.0.1:1"}, process{"a", "127.0.0.2:1"}, true},
+		"upgraded-gateway":     {metapb.RoleGateway, process{"", "localhost:1"}, process{"a", "localhost:1"}, false},
 	} {
 		t.Run(name, func(t *testing.T) {
 			for _, process := range []process{test.previous, test.next, test.next} {
@@ -43,20 +41,22 @@ func TestRegistrationKeepsAPredecessorThatMayStillRun(t *testing.T) {
 	}
 }
 
-// The catalog cannot tell these predecessors from a log node that has ended and returns at another address.
+// These predecessors look like a log node that has ended and returns at another address, as each does after a restart of all pods.
 func TestRegistrationKeepsACopiedOrEarlierLogNode(t *testing.T) {
 	t.Parallel()
 	for _, previousDirectoryID := range []string{"a", ""} {
 		server := metatest.Start(t)
-		for _, node := range []*metapb.Node{
-			{Name: "log-0", Role: metapb.RoleLog, DirectoryId: previousDirectoryID, Address: "127.0.0.1:1"},
-			{Name: "log-0", Role: metapb.RoleLog, DirectoryId: "a", Address: "127.0.0.2:1"},
-		} {
-			require.NoError(t, server.Store.RegisterNodeWithoutLease(t.Context(), node))
+		for _, name := range []string{"log-0", "log-1", "log-2"} {
+			for _, node := range []*metapb.Node{
+				{Name: name, Role: metapb.RoleLog, DirectoryId: previousDirectoryID, Address: "127.0.0.1:1"},
+				{Name: name, Role: metapb.RoleLog, DirectoryId: "a", Address: "127.0.0.2:1"},
+			} {
+				require.NoError(t, server.Store.RegisterNodeWithoutLease(t.Context(), node))
+			}
 		}
-		names := syncCatalog(t, server).ListNodeNames(metapb.RoleLog)
-		knownbug.ExpectFailure(t, func(t require.TestingT) {
-			require.Len(t, names, 2, "an alias switch does not wait for a log node that may still grant leases")
-		})
+		state := syncCatalog(t, server)
+		require.Len(t, state.ListNodeNames(metapb.RoleLog), 6)
+		require.True(t, state.CanGrantAliasLease(map[string]bool{"log-0": true, "log-1": true}), "log-2 and a predecessor may still grant leases")
+		require.False(t, state.CanGrantAliasLease(map[string]bool{"log-0": true, "log-1": true, "log-2": true}))
 	}
 }

@@ -10,19 +10,18 @@ import (
 	"google.golang.org/grpc/status"
 
 	"github.com/gunnarsen-visual/veclog/internal/base/wait"
+	"github.com/gunnarsen-visual/veclog/internal/cluster/metastore"
 	"github.com/gunnarsen-visual/veclog/internal/cluster/rpc/metapb"
 	"github.com/gunnarsen-visual/veclog/internal/cluster/rpc/nodepb"
 )
 
-// A gateway resolves an alias from its cached catalog only under a lease: when that began, the meta nodes or aliasGrantorCount log nodes
+// A gateway resolves an alias from its cached catalog only under a lease: when that began, the meta nodes or metastore.AliasGrantorCount log nodes
 // knew of no later change. A change that some gateway does not confirm is complete once fewer log nodes than that may lack it,
 // and the leases have then expired. Unlike two majorities, those sets intersect whichever log nodes were added since the
 // gateway read its catalog (journal/catalog-transactions.md).
 const (
 	aliasLeaseDuration   = 2 * time.Second
 	aliasRenewalInterval = aliasLeaseDuration / 4
-	// aliasGrantorCount is the quorum of a log group, so a gateway that can serve a collection can also renew its lease.
-	aliasGrantorCount = 2
 )
 
 // ReadAliasesRevision returns the metastore.CatalogState.AliasesRevision of a node.
@@ -63,7 +62,7 @@ func (c *CollectionCache) confirmAliases(ctx context.Context) bool {
 	// The coordinator deletes the record of a drained node without a lease once every gateway has seen that state. A change then no longer asks it.
 	state := c.catalog.GetState()
 	grantors := slices.DeleteFunc(state.ListNodeNames(metapb.RoleLog), func(name string) bool { return state.Draining[name] && !state.LiveNodes[name] })
-	if c.pollLogNodes(ctx, grantors, aliasGrantorCount, isCurrent) {
+	if c.pollLogNodes(ctx, grantors, isCurrent, func(accepted map[string]bool) bool { return len(accepted) >= metastore.AliasGrantorCount }) {
 		return true
 	}
 	ctx, cancel := context.WithTimeout(ctx, aliasRenewalInterval)
@@ -79,7 +78,8 @@ func (c *CollectionCache) WaitForAliasLeases(ctx context.Context, aliasesRevisio
 		return err == nil && revision >= aliasesRevision || status.Code(err) == codes.Unimplemented
 	}
 	for {
-		if names := c.listLogNodes(); c.pollLogNodes(ctx, names, len(names)-aliasGrantorCount+1, deniesLease) {
+		state := c.catalog.GetState()
+		if c.pollLogNodes(ctx, state.ListNodeNames(metapb.RoleLog), deniesLease, func(accepted map[string]bool) bool { return !state.CanGrantAliasLease(accepted) }) {
 			return wait.Sleep(ctx, aliasLeaseDuration)
 		}
 		if err := wait.Sleep(ctx, aliasRenewalInterval); err != nil {
@@ -88,27 +88,25 @@ func (c *CollectionCache) WaitForAliasLeases(ctx context.Context, aliasesRevisio
 	}
 }
 
-func (c *CollectionCache) listLogNodes() (names []string) {
-	for name, registration := range c.catalog.GetState().Nodes {
-		if registration.Role == metapb.RoleLog {
-			names = append(names, name)
-		}
-	}
-	return names
-}
-
-// pollLogNodes reports whether the answers of requiredCount of the nodes satisfy isAccepted.
-func (c *CollectionCache) pollLogNodes(ctx context.Context, names []string, requiredCount int, isAccepted func(revision int64, err error) bool) bool {
+// pollLogNodes reports whether the nodes whose answers satisfy isAccepted satisfy isEnough. It returns as soon as that is decided.
+func (c *CollectionCache) pollLogNodes(ctx context.Context, names []string, isAccepted func(revision int64, err error) bool, isEnough func(accepted map[string]bool) bool) bool {
 	ctx, cancel := context.WithTimeout(ctx, aliasLeaseDuration/2)
 	defer cancel()
-	results := make(chan bool, len(names))
-	for _, name := range names {
-		go func() { results <- isAccepted(c.readAliasesRevision(ctx, name)) }()
+	type answer struct {
+		name       string
+		isAccepted bool
 	}
-	for pendingCount := len(names); 0 < requiredCount && requiredCount <= pendingCount; pendingCount-- {
-		if <-results {
-			requiredCount--
+	answers, accepted, unrefused := make(chan answer, len(names)), map[string]bool{}, map[string]bool{}
+	for _, name := range names {
+		unrefused[name] = true
+		go func() { answers <- answer{name, isAccepted(c.readAliasesRevision(ctx, name))} }()
+	}
+	for !isEnough(accepted) && isEnough(unrefused) {
+		if next := <-answers; next.isAccepted {
+			accepted[next.name] = true
+		} else {
+			delete(unrefused, next.name)
 		}
 	}
-	return requiredCount <= 0
+	return isEnough(accepted)
 }

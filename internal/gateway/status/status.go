@@ -12,6 +12,7 @@ import (
 	"github.com/gunnarsen-visual/veclog/internal/cluster/health"
 	"github.com/gunnarsen-visual/veclog/internal/cluster/metastore"
 	"github.com/gunnarsen-visual/veclog/internal/cluster/placement"
+	"github.com/gunnarsen-visual/veclog/internal/cluster/rpc/metapb"
 	"github.com/gunnarsen-visual/veclog/internal/gateway/backend"
 	"github.com/gunnarsen-visual/veclog/internal/gateway/recallmeter"
 )
@@ -40,6 +41,7 @@ func (i *Inspector) GetStatus(ctx context.Context, request *veclogv1.GetStatusRe
 
 	response := &veclogv1.GetStatusResponse{ClusterId: state.ClusterID, FeatureVersion: uint32(state.FeatureVersion)}
 	assignmentCounts := placement.CountAssignments(state.Placements)
+	observations.AreAliasSwitchesBlocked = state.CanGrantAliasLease(state.LiveNodes)
 	for _, report := range nodes {
 		report.State = describeNodeState(report.Error == "", state.Draining[report.Name], assignmentCounts[report.Name])
 		if report.State == nodeStateDown && report.hasTimedOut && state.LiveNodes[report.Name] && observations.MetadataError == "" {
@@ -49,6 +51,9 @@ func (i *Inspector) GetStatus(ctx context.Context, request *veclogv1.GetStatusRe
 		response.Nodes = append(response.Nodes, report.NodeStatus)
 		if report.State != nodeStateDrained {
 			observations.Nodes = append(observations.Nodes, report.buildObservation(state))
+		} else if state.Nodes[report.Name].Role == metapb.RoleGateway && state.MayServeStaleCatalog(report.Name) &&
+			(state.GetSuccessor(report.Name) != nil || observations.AreAliasSwitchesBlocked) {
+			observations.UnstoppedGateways = append(observations.UnstoppedGateways, report.Name)
 		}
 	}
 	for _, name := range slices.Sorted(maps.Keys(state.CollectionsByName)) {

@@ -14,6 +14,7 @@ import (
 	"go.etcd.io/etcd/api/v3/etcdserverpb"
 	clientv3 "go.etcd.io/etcd/client/v3"
 	"go.etcd.io/etcd/server/v3/storage/datadir"
+	"go.etcd.io/etcd/server/v3/storage/mvcc"
 	"go.etcd.io/etcd/server/v3/storage/schema"
 	"go.uber.org/zap"
 	"golang.org/x/sync/errgroup"
@@ -155,8 +156,11 @@ func TestCorruptMemberOrLeaseIsDetected(t *testing.T) {
 	for name, corrupt := range map[string]func(*bbolt.Tx) error{
 		"member": func(transaction *bbolt.Tx) error {
 			members := transaction.Bucket(schema.Members.Name())
-			key, _ := members.Cursor().First()
-			return members.Delete(key)
+			key, record := members.Cursor().First()
+			return members.Put(key, bytes.ReplaceAll(record, []byte("127.0.0.1"), []byte("127.0.0.3")))
+		},
+		"compacted revision": func(transaction *bbolt.Tx) error {
+			return transaction.Bucket(schema.Meta.Name()).Put(schema.FinishedCompactKeyName, mvcc.RevToBytes(mvcc.Revision{Main: 1 << 16}, mvcc.NewRevBytes()))
 		},
 		"lease": func(transaction *bbolt.Tx) error {
 			return transaction.Bucket(schema.Lease.Name()).Put(binary.BigEndian.AppendUint64(nil, leaseID), []byte("\x08\x01\x10\x03"))
@@ -170,14 +174,14 @@ func TestCorruptMemberOrLeaseIsDetected(t *testing.T) {
 			_, err = client.Put(t.Context(), "live", "", clientv3.WithLease(leaseID))
 			require.NoError(t, err)
 			member.Close()
-			memberIDs := []uint64{uint64(member.Server.MemberID())}
-			require.NoError(t, CheckMembersAndLeases(directory, memberIDs))
+			peerURLs := map[uint64]string{uint64(member.Server.MemberID()): "http://127.0.0.1:0"}
+			require.NoError(t, CheckMembersAndLeases(directory, peerURLs))
 
 			database, err := bbolt.Open(datadir.ToBackendFileName(directory), 0o600, nil)
 			require.NoError(t, err)
 			require.NoError(t, database.Update(corrupt))
 			require.NoError(t, database.Close())
-			require.ErrorContains(t, CheckMembersAndLeases(directory, memberIDs), name)
+			require.ErrorContains(t, CheckMembersAndLeases(directory, peerURLs), name)
 		})
 	}
 }

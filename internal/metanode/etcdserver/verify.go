@@ -8,6 +8,7 @@ import (
 	"fmt"
 	"os"
 	"runtime/debug"
+	"slices"
 	"strconv"
 	"time"
 
@@ -106,28 +107,34 @@ func ReadRemovedMemberIDs(directory string) (ids []uint64, err error) {
 	return ids, err
 }
 
-// CheckMembersAndLeases fails unless a stopped member has a record of each of memberIDs, and of the lease of each key.
-// No checksum covers those. Call VerifyData first.
-func CheckMembersAndLeases(directory string, memberIDs []uint64) error {
+// CheckMembersAndLeases fails unless a stopped member has a record of each member ID of peerURLs with that URL, and of the lease
+// of each key, and has compacted no future revision. No checksum covers those records. Call VerifyData first.
+func CheckMembersAndLeases(directory string, peerURLs map[uint64]string) error {
 	database, err := openDatabase(datadir.ToBackendFileName(directory))
 	if err != nil {
 		return err
 	}
 	defer database.Close()
 	return database.View(func(transaction *bbolt.Tx) error {
-		members, leases, keys := transaction.Bucket(schema.Members.Name()), transaction.Bucket(schema.Lease.Name()), transaction.Bucket(schema.Key.Name())
-		if members == nil || leases == nil || keys == nil {
+		meta, members := transaction.Bucket(schema.Meta.Name()), transaction.Bucket(schema.Members.Name())
+		leases, keys := transaction.Bucket(schema.Lease.Name()), transaction.Bucket(schema.Key.Name())
+		if meta == nil || members == nil || leases == nil || keys == nil {
 			return errors.New("the etcd database lacks a bucket")
 		}
-		for _, id := range memberIDs {
+		for id, peerURL := range peerURLs {
 			var member membership.Member
-			if json.Unmarshal(members.Get(schema.BackendMemberKey(types.ID(id))), &member) != nil || uint64(member.ID) != id {
-				return fmt.Errorf("the etcd database lacks member %x", id)
+			if json.Unmarshal(members.Get(schema.BackendMemberKey(types.ID(id))), &member) != nil || uint64(member.ID) != id || !slices.Contains(member.PeerURLs, peerURL) {
+				return fmt.Errorf("the etcd database lacks member %x at %s", id, peerURL)
 			}
 		}
 		var tracker checksumTracker
 		if err := keys.ForEach(tracker.addRecord); err != nil {
 			return err
+		}
+		for _, key := range [][]byte{schema.ScheduledCompactKeyName, schema.FinishedCompactKeyName} {
+			if compacted := meta.Get(key); compacted != nil && (len(compacted) < 8 || binary.BigEndian.Uint64(compacted) > uint64(max(1, tracker.checksum.Revision))) {
+				return fmt.Errorf("the etcd database has compacted revision 0x%.8x, but its last record has 0x%x", compacted, tracker.checksum.Revision)
+			}
 		}
 		for key, digest := range tracker.digests {
 			var lease leasepb.Lease

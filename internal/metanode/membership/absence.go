@@ -128,7 +128,10 @@ func (m *Member) listWitnessEndpoints(etcd *etcdserver.Member, returnedID uint64
 	}
 	for _, member := range etcd.Server.Cluster().Members() {
 		endpoint := metastore.GetMemberEndpoint(member.ClientURLs)
-		if !member.IsLearner && member.ID != etcd.Server.MemberID() && uint64(member.ID) != returnedID && !slices.Contains(m.config.LostEndpoints, endpoint) {
+		// A node that has since appeared at a lost endpoint is not lost.
+		_, hasAppeared := m.service.contactTimes.Load(uint64(member.ID))
+		isLost := slices.Contains(m.config.LostEndpoints, endpoint) && !hasAppeared
+		if !member.IsLearner && member.ID != etcd.Server.MemberID() && uint64(member.ID) != returnedID && !isLost {
 			endpoints = append(endpoints, endpoint)
 		}
 	}

@@ -21,7 +21,7 @@ func SetAddresses(directory, nodeName string, addressesByName map[string]etcdser
 		return err
 	}
 	_, err := file.updateState(func(state *memberState) {
-		state.PeerEndpoints, state.LearnerEndpoints, state.AbsentPeers = nil, nil, nil
+		state.PeerEndpoints, state.LearnerEndpoints, state.AbsentPeers, state.PeerURLs = nil, nil, nil, nil
 		for _, name := range slices.Sorted(maps.Keys(addressesByName)) {
 			if name != nodeName {
 				state.PeerEndpoints = append(state.PeerEndpoints, addressesByName[name].Client)

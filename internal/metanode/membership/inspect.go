@@ -60,8 +60,9 @@ func (m *Member) inspectDisk(ctx context.Context) (condition diskCondition, reas
 	if lastEntry.Index < state.AppliedIndex {
 		return diskSuspect, fmt.Errorf("the etcd log ends at index %d, but index %d was applied", lastEntry.Index, state.AppliedIndex)
 	}
-	memberIDs := slices.DeleteFunc(slices.AppendSeq([]uint64{state.MemberID}, maps.Values(state.PeerIDs)), func(id uint64) bool { return slices.Contains(removedIDs, id) })
-	if err := etcdserver.CheckMembersAndLeases(directory, memberIDs); err != nil {
+	peerURLs := maps.Clone(state.PeerURLs)
+	maps.DeleteFunc(peerURLs, func(id uint64, _ string) bool { return slices.Contains(removedIDs, id) })
+	if err := etcdserver.CheckMembersAndLeases(directory, peerURLs); err != nil {
 		return diskSuspect, err
 	}
 	if state.UnfinishedStartCount >= maxUnfinishedStartCount {

@@ -93,8 +93,9 @@ func (m *Member) recordProgress() error {
 		}
 	}
 	var peerEndpoints, learnerEndpoints []string
-	peerIDs := map[string]uint64{}
+	peerIDs, peerURLs := map[string]uint64{}, map[uint64]string{}
 	for _, member := range server.Cluster().Members() {
+		peerURLs[uint64(member.ID)] = member.PeerURLs[0]
 		if endpoint := metastore.GetMemberEndpoint(member.ClientURLs); member.ID != server.MemberID() && endpoint != "" {
 			peerEndpoints = append(peerEndpoints, endpoint)
 			peerIDs[endpoint] = uint64(member.ID)
@@ -107,7 +108,7 @@ func (m *Member) recordProgress() error {
 		state.EtcdClusterID, state.MemberID = uint64(server.Cluster().ID()), uint64(server.MemberID())
 		state.PeerEndpoints, state.PeerIDs, state.UnfinishedStartCount = peerEndpoints, peerIDs, 0
 		maps.DeleteFunc(state.PeerCounters, func(id, _ uint64) bool { return server.IsIDRemoved(id) })
-		state.LearnerEndpoints, state.Checksum = learnerEndpoints, checksum
+		state.LearnerEndpoints, state.PeerURLs, state.Checksum = learnerEndpoints, peerURLs, checksum
 		if term, index := server.Term(), server.AppliedIndex(); term != state.Term || index != state.AppliedIndex {
 			state.Term, state.AppliedIndex = term, index
 			state.SyncCounter++

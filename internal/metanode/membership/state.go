@@ -37,6 +37,8 @@ type memberState struct {
 	PeerEndpoints []string `json:"peer_endpoints"`
 	// PeerIDs holds the member ID at each of PeerEndpoints. It is nil if a release that records no AbsentPeers ran last.
 	PeerIDs map[string]uint64 `json:"peer_ids"`
+	// PeerURLs holds the peer URL of each member, including this one, by member ID.
+	PeerURLs map[uint64]string `json:"peer_urls"`
 	// PeerCounters holds the highest sync counter that each member has announced, by member ID.
 	PeerCounters map[uint64]uint64 `json:"peer_counters"`
 	// LearnerEndpoints are those of PeerEndpoints that do not vote.
