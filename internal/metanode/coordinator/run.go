@@ -5,7 +5,6 @@ package coordinator
 import (
 	"context"
 	"fmt"
-	"sync"
 	"sync/atomic"
 
 	"golang.org/x/sync/errgroup"
@@ -74,9 +73,6 @@ func runCoordinator(ctx context.Context, runtime *node.Runtime, config Config, s
 	if err := runtime.Serve(); err != nil {
 		return err
 	}
-	var expiry sync.WaitGroup
-	defer expiry.Wait()
-	expiry.Go(func() { expireWithoutFlushNodes(ctx, runtime) })
 	newCoordinator(runtime, config).run(ctx)
 	return nil
 }
