@@ -156,7 +156,9 @@ func TestExitOfAnEarlierReleaseIsRecorded(t *testing.T) {
 	}
 	stoppedLease := register("stopped", harness.Timeout)
 	register("killed", metastore.LeaseTTL)
-	harness.WaitUntil(t, "one lease has expired", func() bool { return catalog.GetState().Nodes["killed"] != nil && !catalog.GetState().LiveNodes["killed"] })
+	harness.WaitUntil(t, "one lease has expired", func() bool {
+		return catalog.GetState().Nodes["killed"] != nil && !catalog.GetState().LiveNodes["killed"]
+	})
 	_, err := etcd.Revoke(ctx, stoppedLease)
 	require.NoError(t, err)
 	state, err := catalog.Sync(ctx)
