@@ -15,7 +15,7 @@
 | Deletion of an old part | The claim is verified before each. A `_cleanup-` marker exists until all are answered, and an export that finds one gives its parts a random suffix |
 | Deletion of `_temporary` | Import also refuses a directory with an owner's marker and no `_SUCCESS` |
 
-**Failed attempt.** A list of the parts inside `_SUCCESS` [broke other readers](export-marker-content.md).
+**Failed attempts.** A list of the parts inside `_SUCCESS` [broke other readers](export-marker-content.md). The first multipart version retried until its timeout on a server that answers the listing of uploads with one of objects (`TestExportWorksOnAServerThatIgnoresMultipartParameters`).
 
 **Options not taken.** Random part names in every export would break documented names, and a late part would never collide with its successor's. Uploading to a hidden name and copying would double the requests, and a running copy is not fenced either. Empty parts under the former owner's next names would stop its PUTs, but only if both use one format.
 

@@ -113,6 +113,26 @@ func TestExportNeedsNoMultipartUploads(t *testing.T) {
 	}
 }
 
+func TestExportWorksOnAServerThatIgnoresMultipartParameters(t *testing.T) {
+	location := createOutputLocation(t)
+	_, address, _ := strings.Cut(location, "endpoint=")
+	endpoint, err := url.Parse(address)
+	require.NoError(t, err)
+	proxy := httptest.NewServer(http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
+		switch {
+		case request.Method == http.MethodPost:
+			http.Error(writer, "Unsupported method", http.StatusNotImplemented)
+		case request.URL.Query().Has("uploads"):
+			_, _ = writer.Write([]byte("<ListBucketResult><IsTruncated>true</IsTruncated></ListBucketResult>"))
+		default:
+			httputil.NewSingleHostReverseProxy(endpoint).ServeHTTP(writer, request)
+		}
+	}))
+	defer proxy.Close()
+	require.NoError(t, exportRows(t, &batchExporter{batchCount: 4}, strings.Replace(location, address, proxy.URL, 1), func(Progress) {}))
+	requireImportedRowCount(t, location, 8)
+}
+
 func TestLateDeletionDoesNotChangeACompleteExport(t *testing.T) {
 	for _, namePrefix := range []string{"_export-", "part-00000"} {
 		t.Run(namePrefix, func(t *testing.T) {

@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"io"
 	"net/http"
+	"slices"
 	"time"
 
 	"github.com/minio/minio-go/v7"
@@ -44,7 +45,8 @@ func (b *S3Bucket) CreateAbortably(ctx context.Context, key string, write func(i
 // isRefusedOperation reports whether the server lacks an operation, or a policy denies it.
 func isRefusedOperation(err error) bool {
 	response, _ := errors.AsType[minio.ErrorResponse](err)
-	return response.Code == minio.AccessDenied || response.StatusCode == http.StatusNotImplemented || response.StatusCode == http.StatusMethodNotAllowed
+	return response.Code == minio.AccessDenied ||
+		isPermanentS3Error(response) && slices.Contains([]int{http.StatusBadRequest, http.StatusMethodNotAllowed, http.StatusNotImplemented}, response.StatusCode)
 }
 
 func isAbsentUpload(err error) bool {
@@ -59,7 +61,9 @@ func (b *S3Bucket) uploadPart(ctx context.Context, key string, content *spool, s
 		return err
 	}
 	if err := s.client.sendRequest(ctx, 0, func(ctx context.Context, client *minio.Core) (err error) {
-		upload.ID, err = client.NewMultipartUpload(ctx, s.bucket, key, minio.PutObjectOptions{})
+		if upload.ID, err = client.NewMultipartUpload(ctx, s.bucket, key, minio.PutObjectOptions{}); err == nil && upload.ID == "" {
+			return errors.New("the response to the start of an upload has no UploadId")
+		}
 		return err
 	}); err != nil {
 		return err
@@ -99,7 +103,7 @@ func (b *S3Bucket) uploadPart(ctx context.Context, key string, content *spool, s
 
 // ListUploads returns the uploads whose keys start with prefix, or none if the bucket refuses their listing.
 func (b *S3Bucket) ListUploads(ctx context.Context, prefix string) (uploads []Upload, _ error) {
-	for page := (minio.ListMultipartUploadsResult{IsTruncated: true}); page.IsTruncated; {
+	for page := (minio.ListMultipartUploadsResult{}); ; {
 		keyMarker, uploadIDMarker := page.NextKeyMarker, page.NextUploadIDMarker
 		if err := b.store.client.sendRequest(ctx, 0, func(ctx context.Context, client *minio.Core) (err error) {
 			page, err = client.ListMultipartUploads(ctx, b.store.bucket, prefix, keyMarker, uploadIDMarker, "", 0)
@@ -112,8 +116,10 @@ func (b *S3Bucket) ListUploads(ctx context.Context, prefix string) (uploads []Up
 		for _, upload := range page.Uploads {
 			uploads = append(uploads, Upload{upload.Key, upload.UploadID})
 		}
+		if !page.IsTruncated || page.NextKeyMarker == "" {
+			return uploads, nil
+		}
 	}
-	return uploads, nil
 }
 
 // AbortUpload also succeeds if the upload has ended, or if the bucket refuses aborts.

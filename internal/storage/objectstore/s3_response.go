@@ -13,8 +13,9 @@ import (
 const maxDocumentSize = 32 << 20
 
 // rootNamesByParameter maps the query parameter that selects an operation to a substring of its result's root
-// element. The whole name differs between servers, as in ListVersionsResult and ListBucketVersionsResult.
-var rootNamesByParameter = map[string]string{"list-type": "List", "versions": "List", "versioning": "Versioning", "uploads": "MultipartUpload", "uploadId": "MultipartUpload"}
+// element. The whole name differs between servers, as in ListVersionsResult and ListBucketVersionsResult. A server without
+// multipart uploads can answer their listing with a ListBucketResult.
+var rootNamesByParameter = map[string]string{"list-type": "List", "versions": "List", "versioning": "Versioning", "uploads": "Result", "uploadId": "MultipartUpload"}
 
 // responseHeaderKey is the context key of an *http.Header that receives the header of a response, which minio-go does not return.
 type responseHeaderKey struct{}
