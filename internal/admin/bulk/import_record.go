@@ -99,18 +99,18 @@ func (i *importer) startRecord(ctx context.Context) (others []*veclogv1.ImportRe
 // closeSilentProducers waits until each of others has ended, or has renewed its record with a revision that it cannot have
 // seen before this import began. It closes the producers of the rest. isRunning holds those that local files decide.
 func (i *importer) closeSilentProducers(ctx context.Context, others []*veclogv1.ImportRecord, isRunning map[[16]byte]bool) error {
-	isUndecided := map[[16]byte]bool{}
+	undecidedRevisions := map[[16]byte]int64{}
 	for _, other := range others {
 		producerID := [16]byte(other.ProducerId)
 		if runs, isLocal := isRunning[producerID]; !isLocal {
-			isUndecided[producerID] = true
+			undecidedRevisions[producerID] = other.SeenRevision
 		} else if !runs {
 			if err := i.record.removeRecord(ctx, producerID); err != nil {
 				return err
 			}
 		}
 	}
-	for missedCount := 0; len(isUndecided) > 0 && missedCount < missedRenewalLimit; missedCount++ {
+	for missedCount := 0; len(undecidedRevisions) > 0 && missedCount < missedRenewalLimit; missedCount++ {
 		if missedCount == missedRenewalLimit/4 {
 			i.options.ReportNotice("Another import into the collection does not respond. It is stopped unless it does within a few seconds.")
 		}
@@ -121,13 +121,18 @@ func (i *importer) closeSilentProducers(ctx context.Context, others []*veclogv1.
 		if err != nil {
 			return err
 		}
-		maps.DeleteFunc(isUndecided, func(producerID [16]byte, _ bool) bool {
-			return !slices.ContainsFunc(current.Records, func(other *veclogv1.ImportRecord) bool {
-				return bytes.Equal(other.ProducerId, producerID[:]) && other.SeenRevision < i.record.firstRevision
-			})
-		})
+		earlierRevisions := undecidedRevisions
+		undecidedRevisions = map[[16]byte]int64{}
+		for _, other := range current.Records {
+			if earlier, exists := earlierRevisions[[16]byte(other.ProducerId)]; exists && other.SeenRevision < i.record.firstRevision {
+				// An answer takes two renewals, and on a slow link each gets the whole time.
+				if undecidedRevisions[[16]byte(other.ProducerId)] = other.SeenRevision; other.SeenRevision > earlier {
+					missedCount = 0
+				}
+			}
+		}
 	}
-	for producerID := range isUndecided {
+	for producerID := range undecidedRevisions {
 		if err := i.closeProducer(ctx, producerID); err != nil {
 			return err
 		}
