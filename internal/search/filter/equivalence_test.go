@@ -99,11 +99,16 @@ func TestIntegerArithmeticOnDerivedAttributeIsRefused(t *testing.T) {
 		`attributes.a * attributes.b / 2 > 1`, `-attributes.a + 1 > 0`, `attributes.sizes[0] * 2 > 1`, `attributes.faces.exists(f, f.age + 1 > 18)`,
 		`attributes.exif["iso"] * 2 > 1`, `attributes.exif["faces"].exists(f, f["age"] + 1 > 18)`, `attributes.exif["sizes"]["all"][0] % 2 == 1`,
 		`(attributes.sizes + [0]).exists(s, s + 1 > 1)`, `(attributes.sizes + [0])[0] * 2 > 1`,
+		`(has(attributes.x) ? attributes.x : 0) + 1 == 2`, `attributes.x + 1u == 2u`, `attributes.l.filter(v, v > 0)[0] + 1 == 4`, `attributes.l.map(v, v).exists(v, v % 2 == 0)`,
+		`attributes.l[0] % attributes.l[1] == 3`, `[attributes.x, 1].exists(v, 1 - v > 0)`, `{"a": attributes.x}.a * 2 > 1`, `dyn(attributes.x) / size(key) > 1`,
 	} {
 		_, err := Compile(expression)
 		assert.ErrorContains(t, err, "write 2.0 for 2", expression)
 	}
-	for _, expression := range []string{`attributes.tags.exists(t, size(t) + 1 > 2)`, `attributes.sizes.exists(s, [1].exists(s, s + 1 > 1))`} {
+	for _, expression := range []string{`attributes.tags.exists(t, size(t) + 1 > 2)`, `attributes.sizes.exists(s, [1].exists(s, s + 1 > 1))`,
+		`int(has(attributes.x) ? attributes.x : 0) + 1 == 2`, `(attributes.safe ? 1 : 0) + 1 == 2`, `{"a": 1}[attributes.name] + 1 == 2`, `uint(attributes.x) % 2u == 0u`,
+		`attributes.tags.map(t, size(t))[0] + 1 > 2`, `[1, "a"][0] + 1 == 2`, `attributes.a * attributes.b + 1.0 > 2`,
+	} {
 		_, err := Compile(expression)
 		assert.NoError(t, err, expression)
 	}

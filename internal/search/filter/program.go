@@ -83,7 +83,7 @@ func compileProgram(parsed parsedExpression, declaresNew bool) (*program, error)
 	if err != nil {
 		return nil, err
 	}
-	if len(ast.MatchDescendants(ast.NavigateAST(checked.NativeRep()), storedValues{}.isIntegerArithmeticOnAttribute)) > 0 {
+	if len(ast.MatchDescendants(ast.NavigateAST(checked.NativeRep()), isIntegerArithmeticOnAttribute)) > 0 {
 		return nil, errors.New("arithmetic on an attribute and an integer fails for every value up to 2^53, because those are doubles in arithmetic; " +
 			"write 2.0 for 2, or convert with int(attributes.name)")
 	}
@@ -121,48 +121,24 @@ func checkTypes(environment *cel.Env, parsed parsedExpression) (*cel.Ast, error)
 
 var arithmeticOperators = []string{operators.Add, operators.Subtract, operators.Multiply, operators.Divide, operators.Modulo, operators.Negate}
 
-// storedValues caches the results of isStoredOrNewAttribute by expression ID, because many variables can lead to one range of a loop.
-type storedValues map[int64]bool
-
-func (s storedValues) isIntegerArithmeticOnAttribute(expression ast.NavigableExpr) bool {
-	return slices.Contains(arithmeticOperators, expression.AsCall().FunctionName()) &&
-		slices.ContainsFunc(expression.Children(), func(operand ast.NavigableExpr) bool { return operand.Type().Kind() == types.IntKind }) &&
-		slices.ContainsFunc(expression.Children(), s.isStoredOrNewAttribute)
+func isIntegerArithmeticOnAttribute(expression ast.NavigableExpr) bool {
+	function := expression.AsCall().FunctionName()
+	isInteger := func(operand ast.NavigableExpr) bool {
+		return operand.Type().Kind() == types.IntKind || operand.Type().Kind() == types.UintKind
+	}
+	return slices.Contains(arithmeticOperators, function) && (function == operators.Modulo || slices.ContainsFunc(expression.Children(), isInteger)) &&
+		slices.ContainsFunc(expression.Children(), mayBeStoredValue)
 }
 
-// isStoredOrNewAttribute also recognizes a member of an attribute, a list that includes its elements, and arithmetic on attributes alone.
-func (s storedValues) isStoredOrNewAttribute(expression ast.NavigableExpr) (isStored bool) {
-	if isStored, isKnown := s[expression.ID()]; isKnown {
-		return isStored
-	}
-	switch function := expression.AsCall().FunctionName(); {
-	case expression.Kind() == ast.SelectKind || slices.Contains([]string{operators.Index, nestPathFunction, iterableFunction, eraseTypeFunction}, function):
-		isStored = s.isStoredOrNewAttribute(expression.Children()[0])
-	case function == operators.Add && expression.Type().Kind() == types.ListKind:
-		isStored = slices.ContainsFunc(expression.Children(), s.isStoredOrNewAttribute)
-	case slices.Contains(arithmeticOperators, function):
-		isStored = !slices.ContainsFunc(expression.Children(), func(operand ast.NavigableExpr) bool { return !s.isStoredOrNewAttribute(operand) })
-	case expression.Kind() == ast.IdentKind:
-		if container := findLoopRange(expression); container != nil {
-			isStored = s.isStoredOrNewAttribute(container)
-		} else {
-			isStored = getVariableName(expression) == attributesVariable || getVariableName(expression) == newVariable
-		}
-	}
-	s[expression.ID()] = isStored
-	return isStored
+// mayBeStoredValue reports whether expression has no static type, and reads a variable whose members have none, as the attributes do.
+func mayBeStoredValue(expression ast.NavigableExpr) bool {
+	return expression.Type().Kind() == types.DynKind && len(ast.MatchDescendants(expression, func(operand ast.NavigableExpr) bool {
+		return operand.Kind() == ast.IdentKind && mayHoldDynamicValue(operand.Type())
+	})) > 0
 }
 
-// findLoopRange returns the container whose members variable takes, or nil if variable is global.
-func findLoopRange(variable ast.NavigableExpr) ast.NavigableExpr {
-	child := variable
-	for parent, exists := child.Parent(); exists; parent, exists = child.Parent() {
-		if loop := parent.AsComprehension(); parent.Kind() == ast.ComprehensionKind && loop.IterVar() == variable.AsIdent() && loop.IterRange().ID() != child.ID() {
-			return parent.Children()[0]
-		}
-		child = parent
-	}
-	return nil
+func mayHoldDynamicValue(valueType *types.Type) bool {
+	return valueType.Kind() == types.DynKind || slices.ContainsFunc(valueType.Parameters(), mayHoldDynamicValue)
 }
 
 func requireIterable(value ref.Val) ref.Val {

@@ -1,0 +1,14 @@
+# Integer arithmetic on a computed attribute matched nothing
+
+**Found by** an independent test of filters (model-run).
+
+**Symptom.** `(has(attributes.x) ? attributes.x : 0) + 1 == 2`, `attributes.x + 1u == 2u` and `attributes.a % attributes.b == 3` were accepted, and matched no row.
+
+**Cause.** An attribute is a double in arithmetic, and CEL has no operator for a double and an integer. The [check that refuses this](filter-silent-mismatches.md) followed only paths, loops over paths, and `int` operands.
+
+**Fix.** It now refuses `%`, and arithmetic with an `int` or `uint`, on any operand that has no static type and reads a variable without one. That replaces the tracing of paths.
+Computing such operations as doubles was rejected: query nodes of an earlier release would still match nothing, and `/` would have two meanings.
+
+**Test.** `TestIntegerArithmeticOnDerivedAttributeIsRefused`. `TestDeclarationsAreChecked` had one such filter among its valid ones, and one with `%` that is now refused before binding.
+
+**Cost.** An operand such as `dyn(int(attributes.x))` is refused too, and so is such arithmetic on attributes that all exceed 2^53. `int()` around the operand accepts both.
