@@ -64,6 +64,7 @@ func WithoutRetries() CallOption { return withoutRetries{} }
 
 // WithRequestID deduplicates the write by requestID instead of by the Client's own sequence numbers,
 // so that a later call, from any process, can safely resend the same rows for 5 minutes.
+// It does not apply to DeleteByFilter, each call of which is a new evaluation.
 func WithRequestID(requestID string) WriteOption {
 	return writeOptionFunc(func(options *writeOptions) { options.requestID = requestID })
 }

@@ -7,3 +7,4 @@
 | `FAILED_PRECONDITION` matches no sentinel error in Go | None is documented. `Error.Code` has it |
 | A dropped collection cannot be purged while its name is an alias | Reproduced, and intended: a purge of an alias could be meant for its target. `snapshot list` and `snapshot delete` under that name erased the drop |
 | A purge with `keep_live` erases the snapshots from before an undrop or a recovery | By reading: they belong to an earlier collection of the name, with another ID, and a purge must erase those |
+| Both clients ignore a request ID on a delete by filter | True, and promised: a repeat is a new evaluation. Sending the ID with their ticket would make a repeated takedown delete nothing. They fence the attempts of one call [as a producer](abandoned-filter-delete.md) |

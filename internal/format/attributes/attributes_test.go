@@ -3,8 +3,10 @@ package attributes
 import (
 	"bytes"
 	"encoding/json"
+	"fmt"
 	"math"
 	"math/big"
+	"net"
 	"strings"
 	"testing"
 	"time"
@@ -249,4 +251,21 @@ func FuzzDecode(f *testing.F) {
 		}
 		require.Equal(t, decoded.Values.Fields["d"] != nil, exists)
 	})
+}
+
+// hexID is a byte array with a text form, like a UUID.
+type hexID [2]byte
+
+func (id hexID) MarshalText() ([]byte, error) { return fmt.Appendf(nil, "%x", id[:]), nil }
+
+func TestNamedByteTypesAreNotStoredAsLists(t *testing.T) {
+	encoded, err := EncodeMap(map[string]any{
+		"id": &hexID{1, 2}, "address": net.IPv4(127, 0, 0, 1), "raw": json.RawMessage(`{"n": 9007199254740993}`), "absent": json.RawMessage(nil),
+	})
+	require.NoError(t, err)
+	decoded, err := DecodeMap(encoded)
+	require.NoError(t, err)
+	require.Equal(t, map[string]any{"id": "0102", "address": "127.0.0.1", "raw": map[string]any{"n": int64(9007199254740993)}}, decoded)
+	_, err = EncodeMap(map[string]any{"raw": json.RawMessage("1 2")})
+	require.ErrorContains(t, err, "expected one JSON value")
 }

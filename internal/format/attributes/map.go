@@ -1,6 +1,8 @@
 package attributes
 
 import (
+	"bytes"
+	"encoding"
 	"encoding/base64"
 	"encoding/json"
 	"fmt"
@@ -29,6 +31,7 @@ func DecodeMap(data []byte) (map[string]any, error) {
 // FromMap converts Go values to an attribute object, and leaves the validation of that object to Encode.
 // It accepts nil, strings, booleans, numbers, json.Number, time.Time, time.Duration (as seconds) and []byte (as
 // base64), and pointers to, slices of and string-keyed maps of those. A float32 keeps its shortest decimal digits.
+// A json.RawMessage becomes its value, and another named slice or array of bytes its text, if it has a MarshalText method.
 func FromMap(values map[string]any) (Object, error) {
 	if len(values) == 0 {
 		return Object{}, nil
@@ -67,6 +70,8 @@ func convertGoValue(value any, depth int) (node, error) {
 			return node{}, err
 		}
 		return convertGoValue(number, depth)
+	case json.RawMessage:
+		return convertRawMessage(typed, depth)
 	case time.Time:
 		text, err := FormatTime(typed)
 		return node{value: structpb.NewStringValue(text)}, err
@@ -77,6 +82,19 @@ func convertGoValue(value any, depth int) (node, error) {
 	default:
 		return convertByKind(reflect.ValueOf(value), depth)
 	}
+}
+
+func convertRawMessage(message json.RawMessage, depth int) (node, error) {
+	if message == nil {
+		return node{}, nil
+	}
+	var value any
+	decoder := json.NewDecoder(bytes.NewReader(message))
+	decoder.UseNumber()
+	if !json.Valid(message) || decoder.Decode(&value) != nil {
+		return node{}, fmt.Errorf("json.RawMessage is %.64q, expected one JSON value", message)
+	}
+	return convertGoValue(value, depth)
 }
 
 func convertByKind(value reflect.Value, depth int) (node, error) {
@@ -100,6 +118,10 @@ func convertByKind(value reflect.Value, depth int) (node, error) {
 		// Counting a pointer as a level ends a cycle of pointers.
 		return convertGoValue(value.Elem().Interface(), depth+1)
 	case kind == reflect.Slice || kind == reflect.Array:
+		if marshaler, hasText := value.Interface().(encoding.TextMarshaler); hasText && value.Type().Elem().Kind() == reflect.Uint8 {
+			text, err := marshaler.MarshalText()
+			return node{value: structpb.NewStringValue(string(text))}, err
+		}
 		return convertGoList(value, depth+1)
 	case kind == reflect.Map && value.Type().Key().Kind() == reflect.String:
 		fields := make(map[string]any, value.Len())

@@ -362,7 +362,8 @@ class AsyncClient:
         """Delete rows by key, with the guarantees of insert, or all that match the CEL expression filter.
 
         Deleting a missing key succeeds. With keys, a row is skipped unless the CEL expression condition is true for
-        its `attributes`. With filter, the result has a deleted_count, and the timeout is at least 60 s.
+        its `attributes`. With filter, the result has a deleted_count, and the timeout is at least 60 s; each such
+        call is a new evaluation, whatever its request_id.
         """
         if keys is None and filter and not condition:
             return await self._writer.delete_matches(collection, filter, expected_id)
