@@ -9,6 +9,6 @@
 **Fix.** It now refuses `%`, and arithmetic with an `int` or `uint`, on any operand that has no static type and reads a variable without one. That replaces the tracing of paths.
 Computing such operations as doubles was rejected: query nodes of an earlier release would still match nothing, and `/` would have two meanings.
 
-**Test.** `TestIntegerArithmeticOnDerivedAttributeIsRefused`. `TestDeclarationsAreChecked` had one such filter among its valid ones, and one with `%` that is now refused before binding.
+**Test.** `TestIntegerArithmeticOnDerivedAttributeIsRefused`. It has three cases of `TestDeclarationsAreChecked`, which only declarations used to refuse.
 
 **Cost.** An operand such as `dyn(int(attributes.x))` is refused too, and so is such arithmetic on attributes that all exceed 2^53. `int()` around the operand accepts both.

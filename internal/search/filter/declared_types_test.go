@@ -50,8 +50,6 @@ func TestDeclarationsAreChecked(t *testing.T) {
 		`attributes.licence.getFullYear() == 2027`:                            `"getFullYear" is not defined for attribute "licence" of type string`,
 		`attributes.width + duration("1h") > new.taken`:                       `"+" is not defined for attribute "width" of type integer`,
 		`timestamp(attributes.width) > new.taken`:                             `convert it with int()`,
-		`dyn(attributes.width) * attributes.price + 1.0 > 2`:                  `write 2.0 for 2`,
-		`attributes.sizes.exists(s, -dyn(s) + 1 == 2)`:                        `write 2.0 for 2`,
 		`attributes.licence - new.licence == ""`:                              `"-" is not defined`,
 		`attributes.width == 1.5`:                                             `the value 1.5 has a fraction`,
 		`type(attributes.width) == int`:                                       `its declared type integer`,

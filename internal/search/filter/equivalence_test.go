@@ -101,6 +101,7 @@ func TestIntegerArithmeticOnDerivedAttributeIsRefused(t *testing.T) {
 		`(attributes.sizes + [0]).exists(s, s + 1 > 1)`, `(attributes.sizes + [0])[0] * 2 > 1`,
 		`(has(attributes.x) ? attributes.x : 0) + 1 == 2`, `attributes.x + 1u == 2u`, `attributes.l.filter(v, v > 0)[0] + 1 == 4`, `attributes.l.map(v, v).exists(v, v % 2 == 0)`,
 		`attributes.l[0] % attributes.l[1] == 3`, `[attributes.x, 1].exists(v, 1 - v > 0)`, `{"a": attributes.x}.a * 2 > 1`, `dyn(attributes.x) / size(key) > 1`,
+		`dyn(attributes.width) * attributes.price + 1 > 2`, `attributes.width % attributes.width == 0`, `attributes.sizes.exists(s, -dyn(s) + 1 == 2)`,
 	} {
 		_, err := Compile(expression)
 		assert.ErrorContains(t, err, "write 2.0 for 2", expression)
