@@ -3,21 +3,53 @@ package client
 import (
 	"context"
 	"errors"
+	"strings"
+
+	"google.golang.org/grpc/codes"
 
 	"github.com/gunnarsen-visual/veclog/api/veclogv1"
 )
 
+// maxMetaFailureCount attempts outlast an election of the meta nodes, and try a second gateway.
+const maxMetaFailureCount = 2
+
 // RecordImport is the call with which runs of `veclog import` find each other. Applications do not need it. The error is
-// errors.ErrUnsupported below feature version 4.
-func (c *Client) RecordImport(ctx context.Context, request *veclogv1.RecordImportRequest) (*veclogv1.RecordImportResponse, error) {
-	response, err := invokeMethod(ctx, c, veclogv1.VeclogClient.RecordImport, request)
-	if err != nil && isUnknownMethod(err) {
-		err = errors.Join(errors.ErrUnsupported, err)
+// errors.ErrUnsupported below feature version 4. The response is nil, without an error, if gateways reach no meta quorum.
+func (c *Client) RecordImport(ctx context.Context, request *veclogv1.RecordImportRequest) (response *veclogv1.RecordImportResponse, _ error) {
+	metaFailureCount := 0
+	failure := c.runCall(ctx, call{
+		send: func(ctx context.Context, stub veclogv1.VeclogClient) (err error) {
+			response, err = stub.RecordImport(ctx, request)
+			return err
+		},
+		handleFailure: func(failure *Error) bool {
+			if strings.HasPrefix(failure.Message, veclogv1.ImportRecordsUnavailable) {
+				metaFailureCount++
+			}
+			return metaFailureCount == maxMetaFailureCount
+		},
+	})
+	switch {
+	case failure == nil:
+		return response, nil
+	case isUnknownMethod(failure):
+		return nil, errors.Join(errors.ErrUnsupported, failure)
+	default:
+		return nil, failure
 	}
-	return response, err
 }
 
 // GetWithoutVectors is Get for a caller that needs no vector. Gateways before feature version 4 return them nevertheless.
 func (c *Client) GetWithoutVectors(ctx context.Context, collection string, keys []string, options ...ReadOption) (GetResult, error) {
-	return c.getRows(ctx, collection, keys, true, options)
+	result, err := c.getRows(ctx, collection, keys, true, options)
+	if isUnknownField(err) {
+		return c.Get(ctx, collection, keys, options...)
+	}
+	return result, err
+}
+
+// isUnknownField reports whether a gateway has refused a request because its release lacks one of the fields.
+func isUnknownField(err error) bool {
+	failure, isCallError := errors.AsType[*Error](err)
+	return isCallError && failure.Code == codes.InvalidArgument && strings.Contains(failure.Message, "unknown field number")
 }

@@ -11,7 +11,10 @@ A plain heartbeat would not do, because the fault that delays a batch also delay
 
 **Options not taken.** A producer ID derived from the inputs would close a running import of the same path, such as standard input on another machine. Closing every other import, which then resends under a new producer, would write rows twice without any fault.
 
-**Tests.** `TestImportWithANewCacheFencesAnInterruptedImport`, which also has a running import, and `TestLateRenewalOfAnImportRecordChangesNothing`.
+**Still open** while the meta nodes have no quorum. The first version then refused to start, which an independent test (model-run) reported against the promise that writes continue. Waiting until earlier batches expire would delay every import of an outage by 5 minutes.
+The import therefore continues with a notice, and so without the records of [partition types](import-concurrent-partition-types.md) too. Only records in the log would serve both promises.
+
+**Tests.** `TestImportWithANewCacheFencesAnInterruptedImportWithoutMetaNodes` is expected to fail. `TestImportNeedsNoMetaNodes`, `TestOnlyAnImportThatAnswersKeepsItsProducer`, `TestImportWithANewCacheFencesAnInterruptedImport`, which also has a running import, and `TestLateRenewalOfAnImportRecordChangesNothing`.
 
 **Cost.** Two metadata writes per second for each import. An import of one row took 0.06 to 0.09 s, against 0.04 to 0.05 s with the command of d25c06e; 1.1 s beside a running import with another cache directory; and 10.2 s beside a paused one, which then failed.
 Thirty that started together with separate cache directories took 1.7 to 1.8 s in four runs.

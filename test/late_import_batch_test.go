@@ -13,17 +13,35 @@ import (
 	"github.com/gunnarsen-visual/veclog/api/veclogv1"
 	"github.com/gunnarsen-visual/veclog/client"
 	"github.com/gunnarsen-visual/veclog/internal/admin/devcluster"
+	"github.com/gunnarsen-visual/veclog/internal/base/knownbug"
 	"github.com/gunnarsen-visual/veclog/test/harness"
 )
 
 func TestImportFencesInterruptedImportsButNotRunningOnes(t *testing.T) {
 	t.Parallel()
-	require.Equal(t, []client.Row{newerRow}, repeatImportBeforeLateBatch(t, false))
+	require.Equal(t, []client.Row{newerRow}, repeatImportBeforeLateBatch(t, false, false))
 }
 
 func TestImportWithANewCacheFencesAnInterruptedImport(t *testing.T) {
 	t.Parallel()
-	require.Equal(t, []client.Row{newerRow}, repeatImportBeforeLateBatch(t, true))
+	require.Equal(t, []client.Row{newerRow}, repeatImportBeforeLateBatch(t, true, false))
+}
+
+func TestImportWithANewCacheFencesAnInterruptedImportWithoutMetaNodes(t *testing.T) {
+	t.Parallel()
+	rows := repeatImportBeforeLateBatch(t, true, true)
+	knownbug.ExpectFailure(t, func(t require.TestingT) { require.Equal(t, []client.Row{newerRow}, rows) })
+}
+
+func TestImportNeedsNoMetaNodes(t *testing.T) {
+	t.Parallel()
+	cluster, directory := startSmallCluster(t), filepath.Join(t.TempDir(), "month=1")
+	createSmallCollection(t, cluster.Client, "photos", 1)
+	require.NoError(t, os.Mkdir(directory, 0o700))
+	require.NoError(t, os.WriteFile(filepath.Join(directory, "a.jsonl"), []byte(`{"key": "a", "vector": [1]}`), 0o600))
+	cluster.KillNodes("meta")
+	requireCommand(t, cluster, "import", "photos", directory)
+	require.Len(t, getRows(t, cluster.Client, "photos", "a"), 1)
 }
 
 func TestLateRenewalOfAnImportRecordChangesNothing(t *testing.T) {
@@ -44,7 +62,7 @@ func TestLateRenewalOfAnImportRecordChangesNothing(t *testing.T) {
 }
 
 // repeatImportBeforeLateBatch returns the stored rows after a batch of a killed import has followed its repetition.
-func repeatImportBeforeLateBatch(t *testing.T, removesCache bool) []client.Row {
+func repeatImportBeforeLateBatch(t *testing.T, removesCache, killsMetaNodes bool) []client.Row {
 	cluster := harness.StartCluster(t, devcluster.Config{MetaNodeCount: 1, LogNodeCount: 1})
 	collection := cluster.CreateCollection(client.Collection{Dimension: 1, ShardCount: 4})
 	holder, directory := startAttemptHolder(t, cluster), t.TempDir()
@@ -80,6 +98,9 @@ func repeatImportBeforeLateBatch(t *testing.T, removesCache bool) []client.Row {
 	interrupted, firstBatch := startHeldImport()
 	require.NoError(t, interrupted.Process.Kill())
 	require.Error(t, interrupted.Wait())
+	if killsMetaNodes {
+		cluster.KillNodes("meta")
+	}
 	removeCache()
 	require.NoError(t, buildCommand(cluster.GetGRPCAddresses()[0]).Run())
 	releaseAttempt(t, firstBatch)

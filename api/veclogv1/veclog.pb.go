@@ -2677,7 +2677,7 @@ type SetAliasRequest struct {
 	state      protoimpl.MessageState `protogen:"open.v1"`
 	Alias      string                 `protobuf:"bytes,1,opt,name=alias,proto3" json:"alias,omitempty"`
 	Collection string                 `protobuf:"bytes,2,opt,name=collection,proto3" json:"collection,omitempty"`
-	// Makes an alias of another collection a conflict. Gateways before feature version 4 ignore it.
+	// Makes an alias of another collection a conflict. Gateways before feature version 4 refuse it.
 	IfAbsent      bool `protobuf:"varint,3,opt,name=if_absent,json=ifAbsent,proto3" json:"if_absent,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -4706,7 +4706,7 @@ type GetRequest struct {
 	Keys        []string               `protobuf:"bytes,2,rep,name=keys,proto3" json:"keys,omitempty"`
 	Positions   []string               `protobuf:"bytes,3,rep,name=positions,proto3" json:"positions,omitempty"`
 	Consistency string                 `protobuf:"bytes,4,opt,name=consistency,proto3" json:"consistency,omitempty"`
-	// Returns the rows without their vectors. Gateways before feature version 4 ignore it.
+	// Returns the rows without their vectors. Gateways before feature version 4 refuse it.
 	OmitVectors bool `protobuf:"varint,5,opt,name=omit_vectors,json=omitVectors,proto3" json:"omit_vectors,omitempty"`
 	// If set, the call fails with NOT_FOUND unless the collection, or a target of the alias, has this ID.
 	ExpectedId    string `protobuf:"bytes,15,opt,name=expected_id,json=expectedId,proto3" json:"expected_id,omitempty"`

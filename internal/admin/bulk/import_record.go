@@ -36,10 +36,17 @@ type importRecord struct {
 	attributeTypes map[string]string
 }
 
+// errNoMetaNodes ends no import, because writes continue without the meta nodes.
+var errNoMetaNodes = errors.New("the meta nodes are unavailable")
+
 // sendRequest completes the collection of request.
 func (r *importRecord) sendRequest(ctx context.Context, request *veclogv1.RecordImportRequest) (*veclogv1.RecordImportResponse, error) {
 	request.Collection, request.ExpectedId = r.collection.Name, r.collection.ID
-	return r.target.RecordImport(ctx, request)
+	response, err := r.target.RecordImport(ctx, request)
+	if response == nil && err == nil {
+		return nil, errNoMetaNodes
+	}
+	return response, err
 }
 
 // renewRecord stores the record with addedTypes. If listsRecords is set, it returns those that other imports had then.
@@ -63,6 +70,9 @@ func (r *importRecord) renewRecord(ctx context.Context, addedTypes map[string]st
 
 func (r *importRecord) removeRecord(ctx context.Context, producerID [16]byte) error {
 	_, err := r.sendRequest(ctx, &veclogv1.RecordImportRequest{EndedProducerId: producerID[:]})
+	if errors.Is(err, errNoMetaNodes) {
+		return nil
+	}
 	return err
 }
 
@@ -72,6 +82,8 @@ func (i *importer) startRecord(ctx context.Context) (others []*veclogv1.ImportRe
 	record := &importRecord{target: i.target, collection: i.collection, attributeTypes: map[string]string{}}
 	if others, err = record.renewRecord(ctx, nil, true); errors.Is(err, errors.ErrUnsupported) {
 		return nil, func() {}, nil
+	} else if errors.Is(err, errNoMetaNodes) {
+		i.reportMissingFence()
 	} else if err != nil {
 		return nil, nil, fmt.Errorf("record the import: %w", err)
 	}
@@ -96,6 +108,11 @@ func (i *importer) startRecord(ctx context.Context) (others []*veclogv1.ImportRe
 	}, nil
 }
 
+func (i *importer) reportMissingFence() {
+	i.options.ReportNotice("The meta nodes are unavailable, so this import stops no batch of an interrupted one with another cache directory. " +
+		"If there was one in the last 5 minutes, repeat this import after that time.")
+}
+
 // closeSilentProducers waits until each of others has ended, or has renewed its record with a revision that it cannot have
 // seen before this import began. It closes the producers of the rest. isRunning holds those that local files decide.
 func (i *importer) closeSilentProducers(ctx context.Context, others []*veclogv1.ImportRecord, isRunning map[[16]byte]bool) error {
@@ -118,7 +135,10 @@ func (i *importer) closeSilentProducers(ctx context.Context, others []*veclogv1.
 			return err
 		}
 		current, err := i.record.sendRequest(ctx, &veclogv1.RecordImportRequest{ListsRecords: true})
-		if err != nil {
+		if errors.Is(err, errNoMetaNodes) {
+			i.reportMissingFence()
+			return nil
+		} else if err != nil {
 			return err
 		}
 		earlierRevisions := undecidedRevisions

@@ -3,6 +3,7 @@ package bulk
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"slices"
 
@@ -49,7 +50,7 @@ func (i *importer) claimColumnTypes(ctx context.Context, row client.Row) error {
 		}
 		i.claimedTypes[column] = string(columnType)
 		others, err := i.record.renewRecord(ctx, i.claimedTypes, true)
-		if err != nil {
+		if err != nil && !errors.Is(err, errNoMetaNodes) {
 			return fmt.Errorf("record the type of partition column %.64q: %w", column, err)
 		}
 		if slices.ContainsFunc(others, func(other *veclogv1.ImportRecord) bool {

@@ -11,6 +11,7 @@ import (
 	"github.com/gunnarsen-visual/veclog/internal/cluster/metastore"
 	"github.com/gunnarsen-visual/veclog/internal/format/record"
 	"github.com/gunnarsen-visual/veclog/internal/gateway/apierror"
+	"github.com/gunnarsen-visual/veclog/internal/gateway/backend"
 )
 
 const maxImportRecordSize = 16 << 10
@@ -31,17 +32,20 @@ func validateImportRequest(request *veclogv1.RecordImportRequest) error {
 	return nil
 }
 
+func newImportRecordsError(cause error) error {
+	return apierror.New(codes.Unavailable, "%s: %v", veclogv1.ImportRecordsUnavailable, cause)
+}
+
 func (a *administrator) recordImport(ctx context.Context, request *veclogv1.RecordImportRequest) (*veclogv1.RecordImportResponse, error) {
 	if err := validateImportRequest(request); err != nil {
 		return nil, err
 	}
-	// This fails fast without meta nodes.
-	catalog, err := a.Collections.SyncCatalog(ctx)
-	if err != nil {
-		return nil, err
-	}
-	if catalog.FeatureVersion < feature.Version4 {
-		return nil, apierror.New(codes.Unimplemented, "the cluster has feature version %d, expected at least %d", catalog.FeatureVersion, feature.Version4)
+	// The cached version may be older than the cluster's.
+	_, syncErr := a.Collections.SyncCatalog(ctx)
+	if version := a.Catalog.GetState().FeatureVersion; version < feature.Version4 {
+		return nil, apierror.New(codes.Unimplemented, "the cluster has feature version %d, expected at least %d", version, feature.Version4)
+	} else if syncErr != nil {
+		return nil, newImportRecordsError(syncErr)
 	}
 	target, err := a.Collections.ResolveWriteTarget(ctx, request.Collection, request.ExpectedId)
 	if err != nil {
@@ -56,9 +60,11 @@ func (a *administrator) recordImport(ctx context.Context, request *veclogv1.Reco
 	if update.Record, err = request.Record.MarshalVT(); err != nil {
 		return nil, err
 	}
+	ctx, cancel := context.WithTimeout(ctx, backend.CatalogSyncTimeout)
+	defer cancel()
 	state, err := a.Store.UpdateImports(ctx, update)
 	if err != nil {
-		return nil, err
+		return nil, newImportRecordsError(err)
 	}
 	response := &veclogv1.RecordImportResponse{Revision: state.Revision, IsStored: state.IsStored}
 	for _, encoded := range state.Records {
