@@ -7,11 +7,13 @@ import (
 	"sync"
 	"sync/atomic"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
 	"github.com/gunnarsen-visual/veclog/client"
 	"github.com/gunnarsen-visual/veclog/internal/admin/devcluster"
+	"github.com/gunnarsen-visual/veclog/internal/cluster/metastore"
 	"github.com/gunnarsen-visual/veclog/test/harness"
 )
 
@@ -189,19 +191,17 @@ func TestGatewayWithoutMetaNodesAcknowledgesNoWriteThatTheDropLacks(t *testing.T
 	requireRows(t, cluster, "test", map[string]client.Row{row.Key: row})
 }
 
-func TestExpiryCountsTheDowntimeOfAllFlushNodes(t *testing.T) {
+func TestRetentionDoesNotCountTheDowntimeOfAllFlushNodes(t *testing.T) {
 	t.Parallel()
-	cluster := harness.StartCluster(t, devcluster.Config{MetaNodeCount: 1, ExtraFlags: map[string][]string{"gateway": {"--drop-retention=5s"}}})
+	const retention = time.Second
+	cluster := harness.StartCluster(t, devcluster.Config{MetaNodeCount: 1, ExtraFlags: map[string][]string{"gateway": {"--drop-retention=" + retention.String()}}})
 	collection := cluster.CreateCollection(client.Collection{Dimension: 1, ShardCount: 1})
 	insertRows(t, cluster.Client, collection.Name, client.Row{Key: "secret", Vector: []float32{1}})
 	collection.Flush()
 	cluster.KillNodes("flush")
 	require.NoError(t, cluster.Client.DropCollection(t.Context(), collection.Name))
 	_, catalog := cluster.OpenMetadata()
-	harness.WaitUntil(t, "the drop expires", func() bool {
-		state := catalog.GetState()
-		return len(state.Dropped) == 1 && len(state.CollectionSnapshots) == 0
-	})
+	require.Never(t, func() bool { return len(catalog.GetState().CollectionSnapshots) == 0 }, metastore.LeaseTTL+5*retention, retention/10)
 	cluster.StartNodes("flush")
-	harness.WaitUntil(t, "its rows are erased", func() bool { return !isTextStored(t, cluster, "secret") })
+	harness.WaitUntil(t, "the drop expires", func() bool { return !isTextStored(t, cluster, "secret") })
 }

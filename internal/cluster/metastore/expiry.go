@@ -13,12 +13,12 @@ import (
 	"github.com/gunnarsen-visual/veclog/internal/cluster/rpc/metapb"
 )
 
-// expiryClockWriteInterval bounds the time that a restart of all nodes adds to a retention.
+// expiryClockWriteInterval bounds the time that a restart of all flush nodes adds to a retention.
 const expiryClockWriteInterval = time.Minute
 
 // Expirer deletes expired snapshots and restores, and is safe for concurrent use. It reads no wall clock: the cluster's expiry
 // clock is a stored duration, to which a node adds only the monotonic time since it saw the stored value. That clock can be
-// late but never early, and it stops while the meta nodes are down (journal/catalog-transactions.md).
+// late but never early, and it stops while no flush node runs (journal/catalog-transactions.md).
 type Expirer struct {
 	snapshotStore      SnapshotStore
 	readMonotonicClock func() time.Duration
@@ -53,7 +53,7 @@ func (e *Expirer) readClock(catalog *CatalogState) clockReading {
 	return clockReading{stored.value + now - stored.monotonicTime, now}
 }
 
-// HasWork reports whether DeleteExpired would change catalog. Every flush and meta node must call it with each catalog, so that
+// HasWork reports whether DeleteExpired would change catalog. Every flush node must call it with each catalog, so that
 // it can continue the clock of another.
 func (e *Expirer) HasWork(catalog *CatalogState) bool {
 	work := catalog.planExpiry(e.readClock(catalog).value)
