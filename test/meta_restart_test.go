@@ -187,3 +187,29 @@ func TestMetaNodeThatDiedBeforeItsRegistrationCanBeDrained(t *testing.T) {
 	require.NoError(t, err)
 	require.Len(t, list.Members, 2)
 }
+
+// The last entries are newer than every announced sync counter.
+func TestMetaNodeThatLostItsLastEntriesDoesNotCrash(t *testing.T) {
+	t.Parallel()
+	cluster := startMetaCluster(t, devcluster.Config{})
+	ctx, etcd, peer := harness.NewContext(t), cluster.connectEtcd("meta-1"), cluster.connectEtcd("meta-0")
+	harness.WaitUntil(t, "meta-0 follows", func() bool {
+		status, err := etcd.Status(ctx, etcd.Endpoints()[0])
+		require.NoError(t, err)
+		_, _ = peer.MoveLeader(ctx, status.Header.MemberId) // Fails unless meta-0 leads.
+		return status.Leader != 0 && string(cluster.readMemberState("meta-0")["member_id"]) != fmt.Sprint(status.Leader)
+	})
+	directory, oldCopy := cluster.getEtcdDirectory("meta-0"), filepath.Join(cluster.DataDirectory, "old-copy")
+	cluster.PauseNodes("meta-0")
+	require.NoError(t, os.CopyFS(oldCopy, os.DirFS(directory)))
+	cluster.ResumeNodes("meta-0")
+	cluster.putIntactValue()
+	cluster.putIntactValue()
+	cluster.KillNodes("meta-0")
+	counter := cluster.readMemberState("meta-0")["sync_counter"]
+	require.NoError(t, os.RemoveAll(directory))
+	require.NoError(t, os.Rename(oldCopy, directory))
+	cluster.setMemberStateField("meta-0", "sync_counter", counter)
+	cluster.StartNodes("meta-0")
+	cluster.requireIntactValue("meta-0")
+}

@@ -95,3 +95,10 @@ func TestDropCountsNoTargetOfARedirectedMoveAsAVoter(t *testing.T) {
 	group.Move.OtherTargets = nil
 	require.True(t, hasConfirmedMajorities(current, map[string]bool{"b": true, "d": true, "e": true}))
 }
+
+func TestDropCountsARemovedNodeAfterItsDrainIsCanceled(t *testing.T) {
+	state := &metastore.CatalogState{Nodes: map[string]*metapb.Node{"a": {}, "b": {}}}
+	placement, confirmed := &metapb.Placement{Groups: []*metapb.GroupPlacement{{Nodes: []string{"a", "b", "removed"}}}}, map[string]bool{"a": true}
+	confirmRemovedNodes(state, placement, confirmed)
+	require.Equal(t, map[string]bool{"a": true, "b": false, "removed": true}, confirmed)
+}

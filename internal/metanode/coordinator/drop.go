@@ -23,7 +23,7 @@ func (c *coordinator) completeDrops(ctx context.Context, state *metastore.Catalo
 			func(ctx context.Context, connection *grpc.ClientConn) (bool, error) {
 				return confirmDrop(ctx, connection, id)
 			})
-		confirmRemovedNodes(state, confirmed)
+		confirmRemovedNodes(state, drop.Placement, confirmed)
 		if !hasConfirmedMajorities(drop.Placement, confirmed) {
 			continue
 		}
@@ -35,10 +35,11 @@ func (c *coordinator) completeDrops(ctx context.Context, state *metastore.Catalo
 }
 
 // confirmRemovedNodes adds the nodes that were drained and have stopped, because they never answer again.
-func confirmRemovedNodes(state *metastore.CatalogState, confirmed map[string]bool) {
-	for name := range state.Draining {
-		if state.Nodes[name] == nil {
-			confirmed[name] = true
+// Only a drain deletes a record, and its mark may have been canceled since.
+func confirmRemovedNodes(state *metastore.CatalogState, placement *metapb.Placement, confirmed map[string]bool) {
+	for _, group := range placement.GetGroups() {
+		for _, name := range slices.Concat(group.Nodes, group.Move.ListSources()) {
+			confirmed[name] = confirmed[name] || state.Nodes[name] == nil
 		}
 	}
 }

@@ -87,6 +87,8 @@ func TestReadOfACorruptKeyIsDetected(t *testing.T) {
 				_, err := client.Do(t.Context(), operation)
 				require.ErrorContains(t, err, "corrupt")
 				require.Error(t, member.GetCorruption())
+				_, err = client.Grant(t.Context(), 1)
+				require.ErrorContains(t, err, "corrupt")
 			})
 		}
 		t.Run(field+"/after a replacement", func(t *testing.T) {

@@ -22,6 +22,7 @@ import (
 	"go.etcd.io/etcd/server/v3/etcdserver/api/rafthttp"
 	"go.etcd.io/etcd/server/v3/etcdserver/api/v3rpc"
 	"go.etcd.io/etcd/server/v3/storage/backend"
+	"go.etcd.io/raft/v3"
 	"go.uber.org/zap"
 	"go.uber.org/zap/zapcore"
 	"google.golang.org/grpc"
@@ -79,9 +80,10 @@ type Member struct {
 	AuthoritiesChanged <-chan struct{}
 
 	etcd         *embed.Etcd
+	raftNode     raft.Node
 	transport    *rafthttp.Transport
 	clientServer *grpc.Server
-	// confirmedDatabase opens the key-value and watch services.
+	// confirmedDatabase opens the key-value, watch and lease services.
 	confirmedDatabase atomic.Pointer[backend.Backend]
 	corruption        atomic.Pointer[error]
 
@@ -112,7 +114,8 @@ func Start(config Config) (*Member, error) {
 		etcd.Close()
 		return nil, err
 	}
-	member := &Member{Server: etcd.Server, ClientAddress: listener.Addr().String(), AuthoritiesChanged: authoritiesChanged, etcd: etcd, transport: getTransport(etcd.Server)}
+	member := &Member{Server: etcd.Server, ClientAddress: listener.Addr().String(), AuthoritiesChanged: authoritiesChanged, etcd: etcd}
+	member.raftNode, member.transport = getRaftField[raft.Node](etcd.Server, "Node"), getRaftField[rafthttp.Transporter](etcd.Server, "transport").(*rafthttp.Transport)
 	member.clientServer = v3rpc.Server(etcd.Server, nil, member.protectOnlyVoter,
 		append(config.GetServerOptions(), grpc.InTapHandle(member.admitCall),
 			grpc.ChainUnaryInterceptor(member.verifyResponse, config.reportRevocation), grpc.ChainStreamInterceptor(member.verifyStream))...)
@@ -126,7 +129,8 @@ func Start(config Config) (*Member, error) {
 // admitCall must not block, so it leaves the check for a replaced database to the responses.
 func (m *Member) admitCall(ctx context.Context, call *tap.Info) (context.Context, error) {
 	service := path.Dir(call.FullMethodName)
-	if service != "/etcdserverpb.KV" && service != "/etcdserverpb.Watch" {
+	// A renewed lease tells a client that this member serves.
+	if service != "/etcdserverpb.KV" && service != "/etcdserverpb.Watch" && service != "/etcdserverpb.Lease" {
 		return ctx, nil
 	}
 	if m.confirmedDatabase.Load() == nil {

@@ -50,11 +50,16 @@ func (m *Member) inspectDisk(ctx context.Context) (condition diskCondition, reas
 	if err != nil {
 		return diskUnusable, err
 	}
-	if announced := m.waitForWitnesses(ctx, lastEntry, removedIDs...); announced > state.SyncCounter {
+	announced, acknowledgedIndex := m.waitForWitnesses(ctx, lastEntry, removedIDs...)
+	if announced > state.SyncCounter {
 		return diskUnusable, fmt.Errorf("the disk is old: its sync counter is %d, but this member has announced %d", state.SyncCounter, announced)
 	}
 	if state.MemberID == 0 {
 		return diskSuspect, fmt.Errorf("%s gives no member ID, although the etcd log exists", stateFileName)
+	}
+	// No sync counter covers the last entries yet, but etcd would panic at the leader's first heartbeat.
+	if lastEntry.Index < acknowledgedIndex {
+		return diskSuspect, fmt.Errorf("the etcd log ends at index %d, but this member has acknowledged %d", lastEntry.Index, acknowledgedIndex)
 	}
 	// Not a proof: a follower can apply a committed entry just before it has stored it.
 	if lastEntry.Index < state.AppliedIndex {

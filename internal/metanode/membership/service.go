@@ -55,6 +55,7 @@ func (s *service) GetMemberStatus(_ context.Context, request *metapb.GetMemberSt
 	}
 	response.RunsEtcd = s.runsEtcd.Load()
 	if etcd := s.getEtcd(); etcd != nil && etcd.Server.Lead() != 0 {
+		response.AcknowledgedIndexes = etcd.GetAcknowledgedIndexes()
 		return response, nil
 	}
 	s.lastEntryRead.Do(func() {

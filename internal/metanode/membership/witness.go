@@ -23,7 +23,8 @@ type peerReport struct {
 // waitForWitnesses returns the highest sync counter of this member that its peers have recorded. It waits until that
 // proves the disk old, until no committed entry can be lost by a vote with the log that ends at lastEntry, or until ctx ends.
 // It ignores the peers with removedIDs, which the state file lists until its first write after their removal.
-func (m *Member) waitForWitnesses(ctx context.Context, lastEntry *metapb.RaftEntryID, removedIDs ...uint64) (announcedCounter uint64) {
+// acknowledgedIndex is the last entry that a leader knows this member to have stored.
+func (m *Member) waitForWitnesses(ctx context.Context, lastEntry *metapb.RaftEntryID, removedIDs ...uint64) (announcedCounter, acknowledgedIndex uint64) {
 	_ = m.retryUntilSuccess(ctx, "waiting for the other meta nodes to confirm this disk", func(ctx context.Context) error {
 		state := m.state.getState()
 		isRemoved := func(endpoint string) bool { return slices.Contains(removedIDs, state.PeerIDs[endpoint]) }
@@ -32,6 +33,7 @@ func (m *Member) waitForWitnesses(ctx context.Context, lastEntry *metapb.RaftEnt
 		reports := m.collectReports(ctx, state.MemberID)
 		for _, report := range reports {
 			announcedCounter = max(announcedCounter, report.announcedCounter)
+			acknowledgedIndex = max(acknowledgedIndex, report.GetAcknowledgedIndexes()[state.MemberID])
 		}
 		if announcedCounter > state.SyncCounter {
 			return nil
@@ -51,7 +53,7 @@ func (m *Member) waitForWitnesses(ctx context.Context, lastEntry *metapb.RaftEnt
 		}
 		return err
 	})
-	return announcedCounter
+	return announcedCounter, acknowledgedIndex
 }
 
 // collectReports returns the answers of the other meta nodes by endpoint.

@@ -31,7 +31,8 @@ func TestLatePeerReportsAnOldDiskBeforeTheStart(t *testing.T) {
 				state: &stateFile{state: memberState{MemberID: memberID, SyncCounter: startCounter, PeerEndpoints: []string{listener.Addr().String()}}},
 			}
 			defer member.peers.close()
-			require.Equal(t, recordedCounter, member.waitForWitnesses(t.Context(), &metapb.RaftEntryID{}))
+			announcedCounter, _ := member.waitForWitnesses(t.Context(), &metapb.RaftEntryID{})
+			require.Equal(t, recordedCounter, announcedCounter)
 		})
 	}
 }

@@ -76,9 +76,11 @@ type MemberStatus struct {
 	// The end of the node's etcd log, on request. Absent if the node will not vote with that log. Feature version 4.
 	LastEntry *RaftEntryID `protobuf:"bytes,4,opt,name=last_entry,json=lastEntry,proto3" json:"last_entry,omitempty"`
 	// The node has started etcd, or is doing so. Feature version 4.
-	RunsEtcd      bool `protobuf:"varint,5,opt,name=runs_etcd,json=runsEtcd,proto3" json:"runs_etcd,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	RunsEtcd bool `protobuf:"varint,5,opt,name=runs_etcd,json=runsEtcd,proto3" json:"runs_etcd,omitempty"`
+	// From the leader, with includes_last_entry: the last index that each member has acknowledged, by member ID. Feature version 4.
+	AcknowledgedIndexes map[uint64]uint64 `protobuf:"bytes,6,rep,name=acknowledged_indexes,json=acknowledgedIndexes,proto3" json:"acknowledged_indexes,omitempty" protobuf_key:"fixed64,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`
+	unknownFields       protoimpl.UnknownFields
+	sizeCache           protoimpl.SizeCache
 }
 
 func (x *MemberStatus) Reset() {
@@ -144,6 +146,13 @@ func (x *MemberStatus) GetRunsEtcd() bool {
 		return x.RunsEtcd
 	}
 	return false
+}
+
+func (x *MemberStatus) GetAcknowledgedIndexes() map[uint64]uint64 {
+	if x != nil {
+		return x.AcknowledgedIndexes
+	}
+	return nil
 }
 
 type RaftEntryID struct {
@@ -329,14 +338,18 @@ const file_internal_cluster_rpc_metapb_membership_proto_rawDesc = "" +
 	"\n" +
 	",internal/cluster/rpc/metapb/membership.proto\x12\vveclog.meta\"H\n" +
 	"\x16GetMemberStatusRequest\x12.\n" +
-	"\x13includes_last_entry\x18\x01 \x01(\bR\x11includesLastEntry\"\xb0\x01\n" +
+	"\x13includes_last_entry\x18\x01 \x01(\bR\x11includesLastEntry\"\xdf\x02\n" +
 	"\fMemberStatus\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12 \n" +
 	"\vinitialized\x18\x02 \x01(\bR\vinitialized\x12\x14\n" +
 	"\x05voter\x18\x03 \x01(\bR\x05voter\x127\n" +
 	"\n" +
 	"last_entry\x18\x04 \x01(\v2\x18.veclog.meta.RaftEntryIDR\tlastEntry\x12\x1b\n" +
-	"\truns_etcd\x18\x05 \x01(\bR\brunsEtcd\"7\n" +
+	"\truns_etcd\x18\x05 \x01(\bR\brunsEtcd\x12e\n" +
+	"\x14acknowledged_indexes\x18\x06 \x03(\v22.veclog.meta.MemberStatus.AcknowledgedIndexesEntryR\x13acknowledgedIndexes\x1aF\n" +
+	"\x18AcknowledgedIndexesEntry\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\x06R\x03key\x12\x14\n" +
+	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01\"7\n" +
 	"\vRaftEntryID\x12\x12\n" +
 	"\x04term\x18\x01 \x01(\x04R\x04term\x12\x14\n" +
 	"\x05index\x18\x02 \x01(\x04R\x05index\"\x16\n" +
@@ -363,7 +376,7 @@ func file_internal_cluster_rpc_metapb_membership_proto_rawDescGZIP() []byte {
 	return file_internal_cluster_rpc_metapb_membership_proto_rawDescData
 }
 
-var file_internal_cluster_rpc_metapb_membership_proto_msgTypes = make([]protoimpl.MessageInfo, 6)
+var file_internal_cluster_rpc_metapb_membership_proto_msgTypes = make([]protoimpl.MessageInfo, 7)
 var file_internal_cluster_rpc_metapb_membership_proto_goTypes = []any{
 	(*GetMemberStatusRequest)(nil), // 0: veclog.meta.GetMemberStatusRequest
 	(*MemberStatus)(nil),           // 1: veclog.meta.MemberStatus
@@ -371,20 +384,22 @@ var file_internal_cluster_rpc_metapb_membership_proto_goTypes = []any{
 	(*CreateClusterRequest)(nil),   // 3: veclog.meta.CreateClusterRequest
 	(*CreateClusterResponse)(nil),  // 4: veclog.meta.CreateClusterResponse
 	(*SyncCounter)(nil),            // 5: veclog.meta.SyncCounter
+	nil,                            // 6: veclog.meta.MemberStatus.AcknowledgedIndexesEntry
 }
 var file_internal_cluster_rpc_metapb_membership_proto_depIdxs = []int32{
 	2, // 0: veclog.meta.MemberStatus.last_entry:type_name -> veclog.meta.RaftEntryID
-	0, // 1: veclog.meta.Membership.GetMemberStatus:input_type -> veclog.meta.GetMemberStatusRequest
-	3, // 2: veclog.meta.Membership.CreateCluster:input_type -> veclog.meta.CreateClusterRequest
-	5, // 3: veclog.meta.Membership.ExchangeSyncCounter:input_type -> veclog.meta.SyncCounter
-	1, // 4: veclog.meta.Membership.GetMemberStatus:output_type -> veclog.meta.MemberStatus
-	4, // 5: veclog.meta.Membership.CreateCluster:output_type -> veclog.meta.CreateClusterResponse
-	5, // 6: veclog.meta.Membership.ExchangeSyncCounter:output_type -> veclog.meta.SyncCounter
-	4, // [4:7] is the sub-list for method output_type
-	1, // [1:4] is the sub-list for method input_type
-	1, // [1:1] is the sub-list for extension type_name
-	1, // [1:1] is the sub-list for extension extendee
-	0, // [0:1] is the sub-list for field type_name
+	6, // 1: veclog.meta.MemberStatus.acknowledged_indexes:type_name -> veclog.meta.MemberStatus.AcknowledgedIndexesEntry
+	0, // 2: veclog.meta.Membership.GetMemberStatus:input_type -> veclog.meta.GetMemberStatusRequest
+	3, // 3: veclog.meta.Membership.CreateCluster:input_type -> veclog.meta.CreateClusterRequest
+	5, // 4: veclog.meta.Membership.ExchangeSyncCounter:input_type -> veclog.meta.SyncCounter
+	1, // 5: veclog.meta.Membership.GetMemberStatus:output_type -> veclog.meta.MemberStatus
+	4, // 6: veclog.meta.Membership.CreateCluster:output_type -> veclog.meta.CreateClusterResponse
+	5, // 7: veclog.meta.Membership.ExchangeSyncCounter:output_type -> veclog.meta.SyncCounter
+	5, // [5:8] is the sub-list for method output_type
+	2, // [2:5] is the sub-list for method input_type
+	2, // [2:2] is the sub-list for extension type_name
+	2, // [2:2] is the sub-list for extension extendee
+	0, // [0:2] is the sub-list for field type_name
 }
 
 func init() { file_internal_cluster_rpc_metapb_membership_proto_init() }
@@ -398,7 +413,7 @@ func file_internal_cluster_rpc_metapb_membership_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_cluster_rpc_metapb_membership_proto_rawDesc), len(file_internal_cluster_rpc_metapb_membership_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   6,
+			NumMessages:   7,
 			NumExtensions: 0,
 			NumServices:   1,
 		},
