@@ -67,8 +67,9 @@ type Client struct {
 	insertWindows sync.Map
 	// readRetryQueues maps the name of each collection that has refused a read to its readRetryQueue.
 	readRetryQueues sync.Map
-	// The deletes by filter have their own producer, because a long one would keep the other from releasing retry table entries.
-	producer, filterProducer *fencedProducer
+	producer        *fencedProducer
+	// filterDeletes holds, as keys, each *filterDelete that is running, or has failed and is not yet closed.
+	filterDeletes sync.Map
 	// ticket is nil before the first write.
 	ticket atomic.Pointer[heldTicket]
 }
@@ -90,7 +91,7 @@ func New(config Config) (*Client, error) {
 	}
 	return &Client{
 		timeout: cmp.Or(config.Timeout, DefaultTimeout), balancer: balancer, readClocks: clock.Now,
-		producer: &fencedProducer{Producer: producer.New()}, filterProducer: &fencedProducer{Producer: producer.New()},
+		producer: &fencedProducer{Producer: producer.New()},
 	}, nil
 }
 

@@ -72,19 +72,50 @@ func (c *Client) closeProducer() {
 	calls.SetLimit(producerCloseConcurrency)
 	held := c.ticket.Load()
 	hasTicket := held != nil && len(held.value) > 0
-	for _, p := range []*fencedProducer{c.producer, c.filterProducer} {
-		for collectionID, stored := range p.targets.Range {
-			target := stored.(*producerTarget)
-			request := &veclogv1.CloseProducerRequest{
-				Collection: target.name, ExpectedId: collectionID.(string), ProducerId: p.ID[:],
-				HasNoAbandonedWrites: hasTicket && !p.HasPendingWrites() && target.highestAbandoned.Load() == 0,
-			}
-			calls.Go(func() error {
-				_, err := c.balancer.pickEndpoint("").stub.CloseProducer(ctx, request)
-				return err
-			})
-		}
-		p.targets.Clear()
+	sendClose := func(request *veclogv1.CloseProducerRequest) {
+		calls.Go(func() error {
+			_, err := c.balancer.pickEndpoint("").stub.CloseProducer(ctx, request)
+			return err
+		})
+	}
+	for stored := range c.filterDeletes.Range {
+		sendClose(stored.(*filterDelete).closeRequest)
+	}
+	for collectionID, stored := range c.producer.targets.Range {
+		target := stored.(*producerTarget)
+		sendClose(&veclogv1.CloseProducerRequest{
+			Collection: target.name, ExpectedId: collectionID.(string), ProducerId: c.producer.ID[:],
+			HasNoAbandonedWrites: hasTicket && !c.producer.HasPendingWrites() && target.highestAbandoned.Load() == 0,
+		})
 	}
 	_ = calls.Wait()
+	c.producer.targets.Clear()
+	c.filterDeletes.Clear()
+}
+
+// filterDelete is one call of DeleteByFilter. It has its own producer: a long call would keep a shared one from
+// releasing retry table entries, and from fencing later calls.
+type filterDelete struct {
+	closeRequest *veclogv1.CloseProducerRequest
+	isAbandoned  atomic.Bool
+}
+
+// closeAbandonedDeletes ends the attempts of the failed deletes by filter in the collection with collectionID, which name selects.
+func (c *Client) closeAbandonedDeletes(ctx context.Context, name, collectionID string, options *writeOptions) *Error {
+	for stored := range c.filterDeletes.Range {
+		earlier := stored.(*filterDelete)
+		if !earlier.isAbandoned.Load() || earlier.closeRequest.ExpectedId != collectionID {
+			continue
+		}
+		request := &veclogv1.CloseProducerRequest{Collection: name, ExpectedId: collectionID, ProducerId: earlier.closeRequest.ProducerId}
+		failure := c.runCall(ctx, call{retriesDisabled: options.retriesDisabled, send: func(ctx context.Context, stub veclogv1.VeclogClient) error {
+			_, err := stub.CloseProducer(ctx, request)
+			return err
+		}})
+		if failure != nil {
+			return failure
+		}
+		c.filterDeletes.Delete(earlier)
+	}
+	return nil
 }

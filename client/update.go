@@ -9,7 +9,6 @@ import (
 	"google.golang.org/grpc/peer"
 
 	"github.com/gunnarsen-visual/veclog/api/veclogv1"
-	"github.com/gunnarsen-visual/veclog/internal/base/parallel"
 	"github.com/gunnarsen-visual/veclog/internal/base/producer"
 	"github.com/gunnarsen-visual/veclog/internal/format/attributes"
 )
@@ -53,7 +52,7 @@ func (c *Client) Update(ctx context.Context, collection string, rows []RowUpdate
 
 // DeleteByFilter deletes every row that matches the CEL expression throughout the call, and none that does not match
 // when it is deleted. Each attempt is a new evaluation, and none deletes a row after the call has succeeded.
-// Nor does an attempt of a failed call, once a later DeleteByFilter of the collection has succeeded or the Client is closed.
+// Nor does an attempt of a failed call, once a later DeleteByFilter of the collection has succeeded, or Close has reached the log.
 // Unless ctx has a deadline, the timeout is at least 60 s.
 func (c *Client) DeleteByFilter(ctx context.Context, collection, filter string, optionList ...WriteOption) (WriteResult, error) {
 	options := applyWriteOptions(optionList)
@@ -69,9 +68,12 @@ func (c *Client) DeleteByFilter(ctx context.Context, collection, filter string, 
 			return WriteResult{}, failure
 		}
 	}
-	target := c.filterProducer.addTarget(collection, request.ExpectedId)
-	request.Producer = &veclogv1.Producer{Id: c.filterProducer.ID[:], Sequence: c.filterProducer.BeginWrite()}
-	defer c.filterProducer.FinishWrite(request.Producer.Sequence)
+	if failure = c.closeAbandonedDeletes(ctx, collection, request.ExpectedId, &options); failure != nil {
+		return WriteResult{}, failure
+	}
+	request.Producer = &veclogv1.Producer{Id: producer.New().ID[:], Sequence: 1}
+	running := &filterDelete{closeRequest: &veclogv1.CloseProducerRequest{Collection: collection, ExpectedId: request.ExpectedId, ProducerId: request.Producer.Id}}
+	c.filterDeletes.Store(running, nil)
 	var response *veclogv1.WriteResponse
 	// gRPC sets gateway only if it opened a stream, so an attempt without an address sent nothing.
 	var gateway peer.Peer
@@ -87,17 +89,18 @@ func (c *Client) DeleteByFilter(ctx context.Context, collection, filter string, 
 		send: func(ctx context.Context, stub veclogv1.VeclogClient) error {
 			return c.sendWithTicket(ctx, stub, c.readClocks(), handleFailure, func(ticket *veclogv1.WriteTicket, _ uint32) (err error) {
 				request.WriteTicket = ticket
-				c.filterProducer.fillHeader(request.Producer, target, ticket)
 				response, err = stub.Delete(ctx, request, grpc.Peer(&gateway))
-				target.recordAttempt(request.Producer, ticket, err)
 				return err
 			})
 		},
 		handleFailure: handleFailure,
 	})
+	if failure == nil || !mayHaveDeleted {
+		c.filterDeletes.Delete(running)
+	}
 	if failure != nil {
 		if mayHaveDeleted {
-			parallel.StoreMaximum(&target.highestAbandoned, request.Producer.Sequence)
+			running.isAbandoned.Store(true)
 			failure.Code = producer.GetPartialWriteCode(failure.Code)
 		}
 		return WriteResult{}, failure

@@ -8,9 +8,11 @@
 
 **Fix.** From feature version 4, each batch and each renewal of the lease names the caller's producer and sequence as its *parent*, and the leader applies the parent's fences too.
 A check by the gateway alone would have left a running attempt deleting until its next renewal, up to 30 s after the close.
-Each client numbers its deletes by filter with a second producer, so a later one or the client's close fences those that it gave up.
+A client remembers the producers of its failed calls. It closes them before its next delete by filter in that collection, and at its own close.
 
-**Cost.** 24 bytes for each shard of a batch. A client's close takes one more request for each collection in which it has deleted by filter.
+A first version numbered all such calls with one producer, and relied on its lowest pending sequence. An independent test (model-run) showed that an older call, running in any collection, kept that sequence too low: a late attempt deleted 20 newer rows.
+
+**Cost.** 24 bytes for each shard of a batch. One more request for each failed call.
 
 **No fix is possible** for a request with neither a `producer` nor a ticket. The previous release promises that "a repeat is a new evaluation, whatever its `request_id`". Such a repeat and a late attempt
 have the same bytes and can arrive at the same time, so the cluster must treat them alike. Ignoring both would report a takedown as complete while matching rows remain.

@@ -81,6 +81,15 @@ func TestAbandonedDeleteByFilterOfAClientIsRejected(t *testing.T) {
 		c, err := client.New(client.Config{Addresses: []string{holder.address}, Timeout: harness.Timeout})
 		require.NoError(t, err)
 		t.Cleanup(func() { c.Close() })
+		// An older call stays in progress, in its failure observer.
+		isObserved := make(chan struct{})
+		go func() {
+			_, _ = c.DeleteByFilter(t.Context(), "test", "invalid syntax", client.WithFailureObserver(func(*client.Error) {
+				close(isObserved)
+				<-t.Context().Done()
+			}))
+		}()
+		<-isObserved
 		holder.holdCount.Store(1)
 		_, err = c.DeleteByFilter(t.Context(), "test", "true", client.WithoutRetries())
 		require.ErrorIs(t, err, client.ErrUnavailable)
@@ -172,6 +181,10 @@ func TestWriteThatIsResentAcrossAnAliasSwitchReachesOneTarget(t *testing.T) {
 		postInsertWithTicket(t, address, insert, ticketField)
 	}
 	keys := []string{"request ID", "producer", "new call"}
+	require.NoError(t, cluster.Client.DeleteAlias(t.Context(), "test"))
+	setAlias(t, cluster.Client, "test", "v2")
+	httpStatus, fields := postWrite(t, address, "insert", inserts[0], ticketField)
+	require.Equal(t, http.StatusNotFound, httpStatus, fields)
 	require.Equal(t, keys[:2], listStoredKeys(t, cluster, "v1", keys...))
 	require.Equal(t, keys[2:], listStoredKeys(t, cluster, "v2", keys...))
 }

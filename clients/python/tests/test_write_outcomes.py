@@ -151,7 +151,8 @@ def test_every_attempt_has_the_latest_ticket(name: str) -> None:
 def test_delete_by_filter_does_not_deny_an_earlier_attempt(code: grpc.StatusCode, rejection: type[Exception]) -> None:
     failures = iter([REPLY_LOST])
     with connect_to_gateway(
-        Delete=lambda _, context: set_failure(context, next(failures, Failure(code, api.ErrorDetail())))
+        CloseProducer=lambda *_: b"",
+        Delete=lambda _, context: set_failure(context, next(failures, Failure(code, api.ErrorDetail()))),
     ) as client:
         with pytest.raises(veclog.VeclogError) as after_lost_reply:
             client.delete("photos", filter="true")

@@ -10,6 +10,7 @@ import (
 	"github.com/gunnarsen-visual/veclog/internal/base/shard"
 	"github.com/gunnarsen-visual/veclog/internal/cluster/logclient"
 	"github.com/gunnarsen-visual/veclog/internal/cluster/rpc/logpb"
+	"github.com/gunnarsen-visual/veclog/internal/cluster/security"
 	"github.com/gunnarsen-visual/veclog/internal/format/record"
 	"github.com/gunnarsen-visual/veclog/internal/format/ticket"
 	"github.com/gunnarsen-visual/veclog/internal/gateway/apierror"
@@ -28,7 +29,8 @@ func (w *Writer) claimAliasTarget(ctx context.Context, request WriteRequest, sen
 	}
 	state := w.Catalog.GetState()
 	schema := state.Collections[sent.CollectionID]
-	if schema == nil || state.IsDropped(schema.Id) || !state.IsAliasTarget(request.GetCollection(), schema.Id) {
+	// A deletion erases an alias's former targets, and a ticket is not signed: it must not reach beyond the caller's scope.
+	if schema == nil || state.IsDropped(schema.Id) || !state.IsAliasTarget(request.GetCollection(), schema.Id) && !security.GetGrant(ctx).CoversName(schema.Name) {
 		return false, nil
 	}
 	identity := fmt.Sprintf("%s%d %q %x %d", aliasClaimPrefix, sent.AliasRevision, requestID, producer.GetId(), producer.GetSequence())

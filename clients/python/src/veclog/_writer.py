@@ -186,8 +186,9 @@ class Writer:
     def __init__(self, transport: Transport, session: Session, timeout: float) -> None:
         self._transport, self._session, self._timeout = transport, session, min(timeout, _MAX_WRITE_SECONDS)
         self._producer, self._tickets = _Producer(), TicketHolder(transport)
-        # A long delete by filter would keep the other producer from releasing retry table entries.
-        self._filter_producer = _Producer()
+        # By producer ID: the closes of the deletes by filter that are running, and of those that have failed.
+        self._running_deletes: dict[bytes, api.CloseProducerRequest] = {}
+        self._abandoned_deletes: dict[bytes, api.CloseProducerRequest] = {}
         self._insert_windows: dict[str, InsertWindow] = {}
         # The ID of each name, and the monotonic time until which it is valid.
         self._ids_by_name: dict[str, tuple[str, float]] = {}
@@ -286,13 +287,19 @@ class Writer:
         self._transport.check_process()
         deadline = time.monotonic() + max(self._timeout, _MIN_FILTER_DELETE_SECONDS)
         expected_id = expected_id or await self._fetch_collection_id(collection, deadline, allow_stale=False)
-        request = api.DeleteRequest(collection=collection, filter=filter, expected_id=expected_id)
+        for earlier in self._abandoned_deletes.copy().values():
+            if earlier.expected_id == expected_id:
+                earlier.collection = collection
+                await self._transport.call_method("CloseProducer", earlier, api.CloseProducerResponse, deadline)
+                self._abandoned_deletes.pop(earlier.producer_id, None)
+        # A long call would keep a shared producer from releasing retry table entries, and from fencing later calls.
+        producer = api.Producer(id=os.urandom(16), sequence=1)
+        request = api.DeleteRequest(collection=collection, filter=filter, expected_id=expected_id, producer=producer)
         may_have_deleted = False
 
         async def run_attempt() -> api.WriteResponse:
             nonlocal may_have_deleted
             await self._attach_ticket(request, deadline)
-            self._filter_producer.fill_header(request, sequence, 0)
             # An interruption leaves the outcome unknown.
             earlier_may_have_deleted, may_have_deleted = may_have_deleted, True
             try:
@@ -300,18 +307,13 @@ class Writer:
             except VeclogError as error:
                 may_have_deleted = earlier_may_have_deleted or not (error.is_unsent or isinstance(error, _REJECTIONS))
                 self._tickets.record_error(error)
-                self._filter_producer.record_error(request, error)
                 self._session.add_position(collection, error.position)
                 raise
 
+        closure = api.CloseProducerRequest(collection=collection, expected_id=expected_id, producer_id=producer.id)
+        self._running_deletes[producer.id], response = closure, None
         try:
-            with self._filter_producer.reserve_sequence() as sequence:
-                try:
-                    response = await self._transport.run_with_retries(run_attempt, deadline)
-                except BaseException:
-                    if may_have_deleted:
-                        self._filter_producer.record_abandonment(request)
-                    raise
+            response = await self._transport.run_with_retries(run_attempt, deadline)
         except (InvalidArgumentError, OverloadedError) as error:
             if not may_have_deleted:
                 raise
@@ -319,14 +321,18 @@ class Writer:
             replacement = (UnavailableError if error.retryable else VeclogError)(error.message)
             vars(replacement).update(vars(error))
             raise replacement from None
-        self._filter_producer.record_success(request)
+        finally:
+            if response is None and may_have_deleted:
+                self._abandoned_deletes[producer.id] = closure
+            del self._running_deletes[producer.id]
         self._session.add_position(collection, response.position)
         return WriteResult(response.position, deleted_count=response.deleted_count)
 
     def build_close_requests(self) -> list[api.CloseProducerRequest]:
         """Return the requests that free the producer's retry table entries, which otherwise expire after 5 minutes."""
         has_ticket = self._tickets.build_ticket() is not None
-        return self._producer.build_close_requests(has_ticket) + self._filter_producer.build_close_requests(has_ticket)
+        deletes = self._running_deletes.copy() | self._abandoned_deletes.copy()
+        return [*deletes.values(), *self._producer.build_close_requests(has_ticket)]
 
     def discard_collection_id(self, name: str) -> None:
         """Make the next write to the collection look up its ID."""
