@@ -254,8 +254,8 @@ Each entry gives the finder, the symptom, the cause, the fix and its cost. An **
 | [gateway-start-on-full-volume](gateway-start-on-full-volume.md) | A gateway did not start on a full volume | Fixed |
 | [corrupt-member-state](corrupt-member-state.md) | One changed bit in `member.json` kept a meta node down | Fixed |
 | [meta-corruption-while-running](meta-corruption-while-running.md) | A running meta node served and spread a corrupt record | Fixed |
-| [replaced-node-fence](replaced-node-fence.md) | Three replacements escaped the alias fence; two cases of log nodes remain | Open |
-| [replaced-nodes-block-aliases](replaced-nodes-block-aliases.md) | Records of replaced nodes block alias switches | Open |
+| [replaced-node-fence](replaced-node-fence.md) | Three replacements under one name escaped the alias fence | Fixed |
+| [replaced-nodes-block-aliases](replaced-nodes-block-aliases.md) | Records of replaced nodes blocked alias switches | Fixed |
 | [write-tickets](write-tickets.md) | An attempt that outlived the retry table was applied again | Fixed |
 | [late-filter-delete](late-filter-delete.md) | A late attempt of a delete by filter removed newer rows | Fixed |
 | [abandoned-write-fence](abandoned-write-fence.md) | A close or a lowest pending sequence did not reach every shard | Fixed |
@@ -363,7 +363,7 @@ Each entry gives the finder, the symptom, the cause, the fix and its cost. An **
 | [import-twice-interrupted](import-twice-interrupted.md) | A second interruption forgot unacknowledged rows | Fixed |
 | [import-drained-pipe](import-drained-pipe.md) | A checkpoint's check drained a pipe | Fixed |
 | [import-overload-after-disconnection](import-overload-after-disconnection.md) | Overload ended an import after a broken connection | Fixed |
-| [import-late-batch-new-cache](import-late-batch-new-cache.md) | A batch of a killed import outlived a repetition with another cache directory | Fixed |
+| [import-late-batch-new-cache](import-late-batch-new-cache.md) | Without a meta quorum, a batch of a killed import outlives a repetition with another cache directory | Open |
 | [import-partial-sample](import-partial-sample.md) | One stored sample key kept a stale checkpoint | Fixed |
 | [import-partition-above-success-marker](import-partition-above-success-marker.md) | A `_SUCCESS` marker hid an outer partition | Fixed |
 | [import-exported-file-gains-column](import-exported-file-gains-column.md) | An export to one JSON Lines file gains an outer partition column | Open |
@@ -469,3 +469,7 @@ Each entry gives the finder, the symptom, the cause, the fix and its cost. An **
 | [uncounted-write-memory](uncounted-write-memory.md) | Writes held memory that their reservations omitted | Fixed |
 | [empty-position](empty-position.md) | The Go client sent an empty position | Fixed |
 | [write-leads](write-leads.md) | Suspects about writes that were no bugs | Current |
+| [log-revocation-on-replaced-disk](log-revocation-on-replaced-disk.md) | A replaced disk forgot the revocation of an exclusion | Fixed |
+| [meta-drain-unregistered-member](meta-drain-unregistered-member.md) | A meta node that died before its registration could not be drained | Fixed |
+| [filter-integer-arithmetic](filter-integer-arithmetic.md) | Integer arithmetic on a computed attribute matched nothing | Fixed |
+| [named-byte-types](named-byte-types.md) | The Go client stored a UUID as a list of numbers | Fixed |
