@@ -72,6 +72,11 @@ func loseWriteAndWitness(t *testing.T, cluster *harness.Cluster, damaged, witnes
 		return err
 	})
 	waitForProblems(t, cluster, "^critical "+witness+": .*a restarted log node waits for "+witness+", .*`veclog recover`")
+	harness.WaitUntil(t, "the damaged node logs its wait", func() bool {
+		output, err := os.ReadFile(cluster.SelectNodes(damaged)[0].LogFile)
+		require.NoError(t, err)
+		return bytes.Contains(output, []byte("awaited_nodes=["+witness+"]"))
+	})
 	require.Zero(t, cluster.SumMetric(damaged, "veclog_log_elections_total")+cluster.SumMetric(lagging, "veclog_log_elections_total"))
 }
 
