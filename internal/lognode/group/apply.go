@@ -87,6 +87,7 @@ func (g *Group) runMaintenance() {
 			g.activate()
 		}
 	}
+	g.updateErasureDeadline()
 	if err := g.truncateLog(); err != nil {
 		g.abort(err)
 		return

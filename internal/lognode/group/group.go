@@ -60,6 +60,7 @@ type Group struct {
 	election election
 	router   messageRouter
 	activity activityState
+	erasure  erasureDeadline
 	// waitingSubscriptions have consumed an entry that the replica has not applied yet.
 	waitingSubscriptions []*Subscription
 	// pendingWriteCount is the number of storage appends whose responses are outstanding.

@@ -168,8 +168,12 @@ func DescribePinnedLog(g *Group) (PinnedLog, bool) {
 	return describeUnsealedShards(g, func(*shardLog) bool { return true }), g.state.pinned != admission.LogSize{}
 }
 
-// DescribeFullShards lists the led shards that need a seal because of their own backlog limit. It returns false if there are none.
+// DescribeFullShards lists the led shards that need a seal because of their own backlog limit, or all unsealed shards if
+// they delay an erasure. It returns false if there are none.
 func DescribeFullShards(g *Group) (PinnedLog, bool) {
+	if g.needsSealForErasure() {
+		return DescribePinnedLog(g)
+	}
 	full := describeUnsealedShards(g, g.host.admission.needsEarlySeal)
 	return full, g.isServing() && len(full.Shards) > 0
 }

@@ -93,6 +93,7 @@ func (w *Worker) openGroup(c *Collection, storage *logstore.Group, otherNodes ..
 	if g.term.Load() > 1 {
 		// A restart must not begin maxTruncationDelay again. The index staggers the snapshots.
 		g.state.truncationDeadline = w.host.Now().Add(time.Duration(60+g.id.Index%60) * time.Second)
+		g.erasure = erasureDeadline{index: g.initialCommitIndex, time: g.state.truncationDeadline}
 	}
 	w.groups[g.id], w.orderedGroups = g, append(w.orderedGroups, g)
 	c.groups[g.id.Index].Store(g)

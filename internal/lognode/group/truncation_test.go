@@ -1,6 +1,7 @@
 package group
 
 import (
+	"slices"
 	"testing"
 	"time"
 
@@ -41,5 +42,31 @@ func TestSmallLogIsTruncatedAfterTheMaxDelay(t *testing.T) {
 		firstIndex, err := g.storage.FirstIndex()
 		require.NoError(t, err)
 		require.Greater(t, firstIndex, uint64(4), name)
+	}
+}
+
+func TestUnsealedRowDelaysNoErasureOfAnotherShard(t *testing.T) {
+	for name, isSealedRowPinned := range map[string]bool{"sealed row last": true, "sealed row first": false} {
+		g, store := newStoredGroup(t)
+		g.host.Start(store, nil, admission.Limits{}, NewMetrics(promauto.With(nil)))
+		g.worker.now = time.Now()
+		m := &g.state
+		m.host, m.worker, m.appliedIndex = g.host, g.worker, 3
+		m.shards = []*shardLog{{head: 1, checkpoint: 1}, {head: 1}}
+		first := []shardOffset{{position: 1}, {}}
+		if isSealedRowPinned {
+			slices.Reverse(first)
+		}
+		m.sparseIndex = []sparseIndexEntry{{index: 1, shards: make([]shardOffset, 2)}, {index: 2, shards: first}, {index: 3, shards: []shardOffset{{position: 1}, {position: 1}}}}
+		g.updateErasureDeadline()
+		require.False(t, g.host.Usage.HasFullShard.Load(), name)
+		g.worker.now = g.worker.now.Add(maxPinDelay)
+		g.updateErasureDeadline()
+		require.Equal(t, isSealedRowPinned, g.host.Usage.HasFullShard.Swap(false), name)
+
+		m.shards[1].checkpoint = 1
+		g.updateErasureDeadline()
+		require.False(t, g.host.Usage.HasFullShard.Load(), name)
+		require.Equal(t, isSealedRowPinned, m.truncationDeadline.Equal(g.worker.now), name)
 	}
 }
