@@ -7,7 +7,6 @@ Independent tests (model-run) compared edited tests with their earlier versions,
 | `TestEqualQueriesSplitTheShardsEqually` | An imbalance short of starvation |
 | `TestLateOrStutteringMirrorDelaysFewSearches` | 3 ms of margin and one placement. The earlier version passed one run |
 | `TestSearchGoodputStaysFlatUnderOverload` | 10 ms of latency |
-| `TestEveryDropAttemptCarriesTheCollectionID` | The case below feature version 4 |
 | `TestRecoverWhileTheLostNodesAreDown` | Stopped flush nodes, without which `recover` now refuses to run |
 
-Seven replaced seeds of the log's mutation tests were not judged. The seed of `reinstatement refused for an earlier disk's record` does not reveal its mutation, and needs `make update-seeds`.
+Seven replaced seeds of the log's mutation tests were not judged.
