@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"context"
 	"encoding/json"
+	"fmt"
 	"net"
 	"os"
 	"path/filepath"
@@ -379,4 +380,56 @@ func TestReturnedMetaNodeIsReadmitted(t *testing.T) {
 			cluster.requireIntactValue("meta-1")
 		})
 	}
+}
+
+// slowDiskPeer answers only the calls that need no disk in time.
+type slowDiskPeer struct{ slowWitness }
+
+func (slowDiskPeer) ExchangeSyncCounter(ctx context.Context, _ *metapb.SyncCounter) (*metapb.SyncCounter, error) {
+	<-ctx.Done()
+	return nil, ctx.Err()
+}
+
+func TestMetaNodeWithASlowDiskIsAbsentOnlyOnceThatHangs(t *testing.T) {
+	t.Parallel()
+	cluster := startMetaCluster(t, devcluster.Config{})
+	cluster.KillNodes("meta-1")
+	var memberID uint64
+	require.NoError(t, json.Unmarshal(cluster.readMemberState("meta-1")["member_id"], &memberID))
+	listener, err := net.Listen("tcp", cluster.SelectNodes("meta-1")[0].EtcdClientAddress)
+	require.NoError(t, err)
+	server := grpc.NewServer()
+	metapb.RegisterMembershipServer(server, slowDiskPeer{})
+	go func() { _ = server.Serve(listener) }()
+	defer server.Stop()
+
+	peer := metapb.NewMembershipClient(cluster.connectEtcd("meta-0").ActiveConnection())
+	harness.WaitUntil(t, "meta-1 is not absent 4 s after an announcement", func() bool {
+		_, err := peer.ExchangeSyncCounter(harness.NewContext(t), &metapb.SyncCounter{MemberId: memberID, Value: 1})
+		time.Sleep(4 * time.Second)
+		return err == nil && string(cluster.readMemberState("meta-0")["absent_peers"]) == "{}"
+	})
+	cluster.waitForRecordedAbsence("meta-0", "meta-1")
+}
+
+func TestLearnerIsReadmittedBesideAnAbsentVoter(t *testing.T) {
+	t.Parallel()
+	cluster := startClusterWithAnAbsentPeer(t, devcluster.Config{})
+	ctx, etcd := harness.NewContext(t), cluster.connectEtcd("meta-0")
+	// The learner has no process, so meta-0 gets its return from its state file.
+	listener, err := net.Listen("tcp", "127.0.0.1:0")
+	require.NoError(t, err)
+	defer listener.Close()
+	var learnerID uint64
+	harness.WaitUntil(t, "the learner is added", func() bool {
+		added, err := etcd.MemberAddAsLearner(ctx, []string{"http://" + listener.Addr().String()})
+		if err == nil {
+			learnerID = added.Member.ID
+		}
+		return err == nil
+	})
+	cluster.StopNodes("meta-0")
+	cluster.setMemberStateField("meta-0", "returned_peers", fmt.Appendf(nil, `{"%d":1}`, learnerID))
+	cluster.launchNodes("meta-0")
+	harness.WaitUntil(t, "the learner is readmitted", func() bool { return string(cluster.readMemberState("meta-0")["returned_peers"]) == "{}" })
 }

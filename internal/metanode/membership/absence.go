@@ -5,8 +5,8 @@ import (
 	"fmt"
 	"maps"
 	"slices"
-	"time"
 
+	"go.etcd.io/etcd/client/pkg/v3/types"
 	"go.etcd.io/etcd/server/v3/etcdserver/api/membership"
 	"golang.org/x/time/rate"
 
@@ -18,25 +18,23 @@ import (
 
 // A start does not wait for an absent peer, and that record is on the disk that may be an old copy. So a member commits nothing
 // with an absent peer alone: it excludes the peer from Raft until the third voter can show every copy with the record to be old.
-const (
-	// absenceDelay is the time without an exchange of sync counters after which a peer counts as absent.
-	absenceDelay = time.Second
-	// maxAbsenceVoterCount is the most voters among which an exclusion keeps two of them from forming a quorum with a third.
-	maxAbsenceVoterCount = 3
-)
+
+// maxAbsenceVoterCount is the most voters among which an exclusion keeps two of them from forming a quorum with a third.
+const maxAbsenceVoterCount = 3
 
 func countVoters(etcd *etcdserver.Member) int {
 	return len(slices.DeleteFunc(etcd.Server.Cluster().Members(), func(member *membership.Member) bool { return member.IsLearner }))
 }
 
-// listSilentPeers returns the endpoints, by member ID, of the other members with no contact within absenceDelay.
-func (m *Member) listSilentPeers() map[uint64]string {
+// listSilentPeers returns the endpoints, by member ID, of the other members that are silent, or that are in absentPeers and have not answered since.
+func (m *Member) listSilentPeers(absentPeers map[uint64]string) map[uint64]string {
 	server, endpoints := m.GetEtcd().Server, map[uint64]string{}
 	if countVoters(m.GetEtcd()) > maxAbsenceVoterCount {
 		return endpoints
 	}
 	for _, member := range server.Cluster().Members() {
-		if endpoint := metastore.GetMemberEndpoint(member.ClientURLs); member.ID != server.MemberID() && endpoint != "" && !m.service.hasRecentContact(uint64(member.ID)) {
+		endpoint, contact := metastore.GetMemberEndpoint(member.ClientURLs), m.service.contacts.getContact(uint64(member.ID))
+		if endpoint != "" && (contact.isSilent() || absentPeers[uint64(member.ID)] != "" && !contact.hasAnswered) {
 			endpoints[uint64(member.ID)] = endpoint
 		}
 	}
@@ -45,7 +43,8 @@ func (m *Member) listSilentPeers() map[uint64]string {
 
 // recordAbsentPeers updates memberState.AbsentPeers. It adds a peer only while the others are a working quorum.
 func (m *Member) recordAbsentPeers(ctx context.Context) error {
-	state, silentPeers := m.state.getState(), m.listSilentPeers()
+	state := m.state.getState()
+	silentPeers := m.listSilentPeers(state.AbsentPeers)
 	if maps.Equal(silentPeers, state.AbsentPeers) {
 		return nil
 	}
@@ -56,7 +55,7 @@ func (m *Member) recordAbsentPeers(ctx context.Context) error {
 	hasQuorum := len(answeringEndpoints)+1 >= getQuorumSize(voterEndpoints) && m.checkCaughtUp(ctx) == nil
 	_, err := m.state.updateState(func(state *memberState) {
 		// A peer may have returned during the read.
-		remainingPeers := m.listSilentPeers()
+		remainingPeers := m.listSilentPeers(state.AbsentPeers)
 		for id, endpoint := range state.AbsentPeers {
 			if remainingPeers[id] != endpoint {
 				state.endAbsence(id)
@@ -103,7 +102,7 @@ func (m *Member) readmitPeers(ctx context.Context) error {
 		return err
 	}
 	for id, requiredCounter := range announced.ReturnedPeers {
-		endpoints := m.listWitnessEndpoints(etcd, id)
+		endpoints := m.listWitnessEndpoints(etcd, announced, id)
 		answers, _ := m.peers.exchangeCounter(ctx, endpoints, &metapb.SyncCounter{MemberId: announced.MemberID, Value: announced.SyncCounter})
 		if index := slices.IndexFunc(answers, func(stored *metapb.SyncCounter) bool { return stored.GetValue() < requiredCounter }); index >= 0 {
 			err = fmt.Errorf("the meta node at %s has not stored sync counter %d", endpoints[index], requiredCounter)
@@ -122,16 +121,18 @@ func (m *Member) readmitPeers(ctx context.Context) error {
 }
 
 // listWitnessEndpoints returns the voters beside which an old copy of this disk could start without the member returnedID.
-func (m *Member) listWitnessEndpoints(etcd *etcdserver.Member, returnedID uint64) (endpoints []string) {
+func (m *Member) listWitnessEndpoints(etcd *etcdserver.Member, state memberState, returnedID uint64) (endpoints []string) {
 	if countVoters(etcd) > maxAbsenceVoterCount || etcd.Server.IsIDRemoved(returnedID) {
 		return nil
 	}
+	returned := etcd.Server.Cluster().Member(types.ID(returnedID))
 	for _, member := range etcd.Server.Cluster().Members() {
-		endpoint := metastore.GetMemberEndpoint(member.ClientURLs)
+		id, endpoint := uint64(member.ID), metastore.GetMemberEndpoint(member.ClientURLs)
 		// A node that has since appeared at a lost endpoint is not lost.
-		_, hasAppeared := m.service.contactTimes.Load(uint64(member.ID))
-		isLost := slices.Contains(m.config.LostEndpoints, endpoint) && !hasAppeared
-		if !member.IsLearner && member.ID != etcd.Server.MemberID() && uint64(member.ID) != returnedID && !isLost {
+		isLost := slices.Contains(m.config.LostEndpoints, endpoint) && !m.service.contacts.getContact(id).hasAnswered
+		// A learner may replace an absent voter. The copy then cannot start without the remaining one.
+		isReplaced := returned != nil && returned.IsLearner && state.AbsentPeers[id] != ""
+		if !member.IsLearner && member.ID != etcd.Server.MemberID() && id != returnedID && !isLost && !isReplaced {
 			endpoints = append(endpoints, endpoint)
 		}
 	}

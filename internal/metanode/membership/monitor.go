@@ -30,6 +30,7 @@ func (m *Member) monitorVoter(ctx context.Context) error {
 	defer background.Wait()
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
+	background.Go(func() { m.probePeers(ctx, m.GetEtcd()) })
 	background.Go(func() { m.GetEtcd().DefragmentPeriodically(ctx, m.config.Logger) })
 	background.Go(func() {
 		for wait.Sleep(ctx, scrubInterval) == nil {
@@ -126,7 +127,7 @@ func (m *Member) announceCounter(ctx context.Context) {
 	answers, _ := m.peers.exchangeCounter(ctx, state.PeerEndpoints, &metapb.SyncCounter{MemberId: state.MemberID, Value: state.SyncCounter})
 	for _, member := range m.GetEtcd().Server.Cluster().Members() {
 		if index := slices.Index(state.PeerEndpoints, metastore.GetMemberEndpoint(member.ClientURLs)); index >= 0 && answers[index] != nil {
-			m.service.recordContact(uint64(member.ID))
+			m.service.contacts.recordExchange(uint64(member.ID), 0)
 		}
 	}
 }

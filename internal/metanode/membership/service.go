@@ -2,7 +2,6 @@ package membership
 
 import (
 	"context"
-	"sync"
 	"sync/atomic"
 	"time"
 
@@ -37,8 +36,7 @@ type service struct {
 	getEtcd      func() *etcdserver.Member
 	runsEtcd     atomic.Bool
 	readmitPeers func(context.Context) error
-	// contactTimes holds the time of the last exchange of sync counters with each member ID.
-	contactTimes sync.Map
+	contacts     contactTable
 
 	// lastEntryRead lets a caller that timed out get the result of a slow read at its next attempt.
 	lastEntryRead rate.Sometimes
@@ -71,15 +69,6 @@ func (s *service) GetMemberStatus(_ context.Context, request *metapb.GetMemberSt
 	return response, nil
 }
 
-func (s *service) recordContact(memberID uint64) {
-	s.contactTimes.Store(memberID, time.Now())
-}
-
-func (s *service) hasRecentContact(memberID uint64) bool {
-	contactTime, exists := s.contactTimes.Load(memberID)
-	return exists && time.Since(contactTime.(time.Time)) < absenceDelay
-}
-
 func (s *service) CreateCluster(context.Context, *metapb.CreateClusterRequest) (*metapb.CreateClusterResponse, error) {
 	if !s.phase.CompareAndSwap(phaseEmpty, phaseCreating) {
 		return nil, status.Errorf(codes.FailedPrecondition, "meta node %s already has etcd data", s.name)
@@ -88,7 +77,7 @@ func (s *service) CreateCluster(context.Context, *metapb.CreateClusterRequest) (
 }
 
 func (s *service) ExchangeSyncCounter(ctx context.Context, counter *metapb.SyncCounter) (*metapb.SyncCounter, error) {
-	s.recordContact(counter.MemberId)
+	s.contacts.recordExchange(counter.MemberId, counter.Value)
 	state := s.state.getState()
 	// A node without a log may have no directory for a record, and will not vote beside an old copy of the caller's disk.
 	if !etcdserver.HasData(s.state.directory) {
@@ -97,7 +86,10 @@ func (s *service) ExchangeSyncCounter(ctx context.Context, counter *metapb.SyncC
 	if _, isAbsent := state.AbsentPeers[counter.MemberId]; isAbsent || counter.Value > state.PeerCounters[counter.MemberId] {
 		var err error
 		state, err = s.state.updateState(func(state *memberState) {
-			state.PeerCounters[counter.MemberId] = max(state.PeerCounters[counter.MemberId], counter.Value)
+			// On a slow disk, one write serves all the calls that have queued.
+			if counter.Value > state.PeerCounters[counter.MemberId] {
+				state.PeerCounters[counter.MemberId] = s.contacts.getContact(counter.MemberId).receivedCounter
+			}
 			state.endAbsence(counter.MemberId)
 		})
 		if err != nil {
