@@ -22,7 +22,7 @@
 would make that ID invalid in its own collection after a quick rollback, and would not cover producers. Neither was built.
 
 **Fix.** The ticket holds the revision of the alias's last switch. The first attempt of a call commits [one claim](../docs/formats/ticket.md) for that revision in the ticket's collection, which accepts or refuses all of its attempts.
-A first version skipped the claim once the alias had been deleted, which erases its former targets; an independent test (model-run) then saw writes reach both. Now an accepted call fails with 404, as with an `expected_id`.
+A first version skipped the claim once the alias had been deleted, which erases its former targets; an independent test (model-run) then saw writes reach both. Now an accepted call still completes there.
 The claim is still skipped if the caller's API key does not cover that collection, because a forged ticket could name any.
 
 **Cost.** One more commit and retry entry for each plain write through an alias that has a ticket and no `expected_id`. While the former target's log is unavailable, a ticket from before the switch

@@ -184,7 +184,7 @@ func TestWriteThatIsResentAcrossAnAliasSwitchReachesOneTarget(t *testing.T) {
 	require.NoError(t, cluster.Client.DeleteAlias(t.Context(), "test"))
 	setAlias(t, cluster.Client, "test", "v2")
 	httpStatus, fields := postWrite(t, address, "insert", inserts[0], ticketField)
-	require.Equal(t, http.StatusNotFound, httpStatus, fields)
+	require.Equal(t, http.StatusOK, httpStatus, fields)
 	require.Equal(t, keys[:2], listStoredKeys(t, cluster, "v1", keys...))
 	require.Equal(t, keys[2:], listStoredKeys(t, cluster, "v2", keys...))
 }

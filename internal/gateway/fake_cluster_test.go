@@ -72,6 +72,8 @@ type fakeFaults struct {
 	metaError    error
 	// listMatches returns the keys that a scan finds in a shard. Without it, no row matches.
 	listMatches func(shardIndex uint32) []*querypb.Row
+	// stallsFirstShard makes an append to shard 0 wait until its context ends.
+	stallsFirstShard bool
 	// isProbeStale decides the answer to a conditional write that only looks for an earlier attempt. Otherwise there is one.
 	isProbeStale func(shardIndex uint32) bool
 	appendErrors map[uint32]*logclient.AppendError
@@ -167,10 +169,15 @@ func (c *fakeCluster) ListManifests(context.Context, uint64) (map[uint32]manifes
 	return maps.Clone(c.checkpoints), c.faults.metaError
 }
 
-func (c *fakeCluster) Append(_ context.Context, schema *metapb.Collection, writes []logclient.Write) []logclient.AppendResult {
+func (c *fakeCluster) Append(ctx context.Context, schema *metapb.Collection, writes []logclient.Write) []logclient.AppendResult {
 	c.mutex.Lock()
-	beforeAppend := c.faults.beforeAppend
+	beforeAppend, isStalled := c.faults.beforeAppend, c.faults.stallsFirstShard && len(writes) > 0 && writes[0].Shard == 0
 	c.mutex.Unlock()
+	if len(writes) == 0 {
+		return nil
+	} else if isStalled {
+		<-ctx.Done()
+	}
 	if beforeAppend != nil {
 		beforeAppend(string(writes[0].Rows[0].Key))
 	}

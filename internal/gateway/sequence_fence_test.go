@@ -1,7 +1,9 @@
 package gateway
 
 import (
+	"context"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 	"google.golang.org/grpc/codes"
@@ -12,6 +14,7 @@ import (
 	"github.com/gunnarsen-visual/veclog/internal/cluster/logclient"
 	"github.com/gunnarsen-visual/veclog/internal/cluster/rpc/logpb"
 	"github.com/gunnarsen-visual/veclog/internal/format/record"
+	"github.com/gunnarsen-visual/veclog/internal/gateway/apierror"
 )
 
 func TestWriteSucceedsOnlyOnceEveryLogGroupHasItsSequenceFence(t *testing.T) {
@@ -36,4 +39,28 @@ func TestWriteSucceedsOnlyOnceEveryLogGroupHasItsSequenceFence(t *testing.T) {
 	request.WriteTicket = nil
 	_, err = g.client.Delete(t.Context(), request)
 	knownbug.ExpectFailure(t, func(t require.TestingT) { require.Error(t, err) })
+}
+
+func TestUnavailableLogGroupDelaysFewWrites(t *testing.T) {
+	g := startGateway(t, defaultMaxInFlightBytes)
+	issued, err := g.client.GetWriteTicket(t.Context(), &veclogv1.GetWriteTicketRequest{})
+	require.NoError(t, err)
+	g.setFaults(fakeFaults{stallsFirstShard: true, appendErrors: map[uint32]*logclient.AppendError{0: {Code: logpb.Code_CODE_NOT_LEADER}}})
+	id := record.ProducerID{1}
+	request := &veclogv1.DeleteRequest{Collection: "items", Keys: []string{"a"}, Producer: &veclogv1.Producer{Id: id[:]}}
+	startTime := time.Now()
+	for sequence := uint64(2); sequence < 12; sequence++ {
+		request.Producer.Sequence, request.Producer.LowestPendingSequence = sequence, sequence
+		_, err = g.client.Delete(t.Context(), request)
+		require.NoError(t, err)
+	}
+	require.Less(t, time.Since(startTime), 12*time.Second, "most writes without a ticket have waited 2 s")
+
+	ctx, cancel := context.WithTimeout(t.Context(), 2*time.Second)
+	defer cancel()
+	request.Producer.Sequence, request.Producer.LowestPendingSequence, request.WriteTicket = 12, 12, issued.WriteTicket
+	_, err = g.service.serveCall(ctx, "Delete", request)
+	require.True(t, apierror.Convert(err).IsFenceMissing, "%v", err)
+	deadline, _ := ctx.Deadline()
+	require.Greater(t, time.Until(deadline), 100*time.Millisecond, "no time remains for a retry")
 }

@@ -43,6 +43,8 @@ type Collection struct {
 	AllShards []uint32
 	// ServedPositions[s] is the highest applied position of shard s in any read of this gateway. It never decreases.
 	ServedPositions []atomic.Uint64
+	// FenceMissTimes[g] is nil unless log group g has missed its latest sequence fence.
+	FenceMissTimes []atomic.Pointer[time.Time]
 	// RowEstimate and Routes belong to package fanout.
 	RowEstimate atomic.Int64
 	Routes      atomic.Value
@@ -60,6 +62,7 @@ func NewCollection(schema *metapb.Collection) *Collection {
 		Space:           vector.Space{Dimension: int(schema.Dimension), Metric: vector.Metric(schema.Metric), Type: vectortype.Type(schema.VectorType)},
 		AllShards:       ListIndexes(int(schema.ShardCount)),
 		ServedPositions: make([]atomic.Uint64, schema.ShardCount),
+		FenceMissTimes:  make([]atomic.Pointer[time.Time], schema.LogGroupCount),
 		InsertGate:      admission.InsertGate{CollectionName: schema.Name},
 	}
 }

@@ -95,10 +95,13 @@ func (w *Writer) WriteRows(ctx context.Context, request WriteRequest) (*veclogv1
 }
 
 func (w *Writer) resolveAndWrite(ctx context.Context, request WriteRequest) (*veclogv1.WriteResponse, error) {
-	if err := w.applyTicket(ctx, request); err != nil {
+	target, err := w.applyTicket(ctx, request)
+	if err != nil {
 		return nil, err
 	}
-	target, err := w.Collections.ResolveWriteTarget(ctx, request.GetCollection(), request.GetExpectedId())
+	if target == nil {
+		target, err = w.Collections.ResolveWriteTarget(ctx, request.GetCollection(), request.GetExpectedId())
+	}
 	if err != nil {
 		return nil, apierror.RefuseAllRows(err, countWrittenRows(request))
 	}
@@ -131,7 +134,7 @@ func (w *Writer) writeToTarget(ctx context.Context, target *backend.Collection, 
 
 // StartWrite is WriteRows without blocking. Unless it returns an error, it calls onDone once, at the latest soon after abort.
 // It returns ErrMustBlock, and does nothing, for a request that must first wait for the meta nodes, its claim or a read.
-func (w *Writer) StartWrite(request WriteRequest, reservation *admission.Reservation, now time.Time, onDone func(*veclogv1.WriteResponse, error)) (abort func(cause error), _ error) {
+func (w *Writer) StartWrite(request WriteRequest, reservation *admission.Reservation, now, deadline time.Time, onDone func(*veclogv1.WriteResponse, error)) (abort func(cause error), _ error) {
 	if binding, err := getTicketBinding(request); err != nil {
 		return nil, err
 	} else if binding.CollectionID != 0 {
@@ -158,9 +161,10 @@ func (w *Writer) StartWrite(request WriteRequest, reservation *admission.Reserva
 	if !w.needsSequenceFence(request) {
 		return startAppend(onDone), nil
 	}
-	ctx, cancel := context.WithCancel(context.Background())
+	ctx, cancel := context.WithDeadline(context.Background(), deadline)
 	abortAppend := startAppend(func(response *veclogv1.WriteResponse, err error) {
 		go func() {
+			defer cancel()
 			if err == nil {
 				response, err = w.fenceSequences(ctx, target, request, response)
 			}

@@ -12,8 +12,10 @@ import (
 	"github.com/gunnarsen-visual/veclog/internal/base/limits"
 	"github.com/gunnarsen-visual/veclog/internal/base/shard"
 	"github.com/gunnarsen-visual/veclog/internal/cluster/feature"
+	"github.com/gunnarsen-visual/veclog/internal/cluster/security"
 	"github.com/gunnarsen-visual/veclog/internal/format/ticket"
 	"github.com/gunnarsen-visual/veclog/internal/gateway/apierror"
+	"github.com/gunnarsen-visual/veclog/internal/gateway/backend"
 )
 
 // The log forgets a write after limits.RetryWindow, and so must know the true age of each attempt. A ticket supplies the
@@ -72,11 +74,12 @@ func getTicketBinding(request WriteRequest) (ticket.Ticket, error) {
 }
 
 // applyTicket makes the collection of a ticket the default expected_id. A ticket also serves new calls, so it selects
-// the former target of an alias only for a call that had an attempt accepted before the switch.
-func (w *Writer) applyTicket(ctx context.Context, request WriteRequest) error {
+// the former target of an alias only for a call that had an attempt accepted before the switch. It returns that target if
+// the caller's scope covers it, because an expected_id cannot select it once the alias has been deleted.
+func (w *Writer) applyTicket(ctx context.Context, request WriteRequest) (formerTarget *backend.Collection, _ error) {
 	sent, err := getTicketBinding(request)
 	if sent.CollectionID == 0 {
-		return err
+		return nil, err
 	}
 	name := request.GetCollection()
 	current, err := w.resolveBinding(ctx, name)
@@ -93,17 +96,20 @@ func (w *Writer) applyTicket(ctx context.Context, request WriteRequest) error {
 		isAccepted, err = w.claimAliasTarget(ctx, request, sent, isAccepted)
 	}
 	if err != nil {
-		return w.replaceOutdatedTicket(request, apierror.RefuseAllRows(err, countWrittenRows(request)))
+		return nil, w.replaceOutdatedTicket(request, apierror.RefuseAllRows(err, countWrittenRows(request)))
 	}
 	if !isAccepted {
 		failure := apierror.New(codes.FailedPrecondition, "write_ticket was issued for collection ID %s, and %q has since been switched or created again; its ID is now %s",
 			shard.FormatCollectionID(sent.CollectionID), name, shard.FormatCollectionID(current.CollectionID))
 		failure.WriteTicket = w.issueTicket(current)
-		return failure
+		return nil, failure
 	}
 	message := request.ProtoReflect()
 	message.Set(message.Descriptor().Fields().ByName("expected_id"), protoreflect.ValueOfString(shard.FormatCollectionID(sent.CollectionID)))
-	return nil
+	if schema := w.Catalog.GetState().Collections[sent.CollectionID]; !isCurrent() && schema != nil && security.GetGrant(ctx).CoversName(schema.Name) {
+		return w.Collections.GetState(schema), nil
+	}
+	return nil, nil
 }
 
 // getTransitTime returns an upper bound of the time from the sending of request to now, or 0 without a ticket.
