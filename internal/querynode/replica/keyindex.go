@@ -2,6 +2,7 @@ package replica
 
 import (
 	"math"
+	"slices"
 	"unsafe"
 )
 
@@ -11,6 +12,8 @@ const (
 	minimumPartitionSize  = 8
 	partitionGrowthFactor = 1.5
 	maxLoadPercent        = 85
+	// With uniform hashes, a longer probe sequence practically never occurs.
+	maxProbeDistance = 2048
 )
 
 // keyStore resolves the positions that a keyIndex holds.
@@ -30,6 +33,8 @@ type keyIndex struct {
 type indexPartition struct {
 	entries  []indexEntry
 	keyCount int
+	// sorted replaces entries from a probe sequence above maxProbeDistance until the next resize.
+	sorted *sortedEntries
 }
 
 // indexEntry splits the position to avoid padding. Position 0 marks an empty slot.
@@ -45,18 +50,24 @@ func (x *keyIndex) getPartition(hash uint64) *indexPartition {
 
 // get returns the position of key, or 0 if it is absent.
 func (x *keyIndex) get(hash uint64, key []byte, keys keyStore) uint64 {
-	_, position := x.getPartition(hash).findSlot(uint32(hash), key, keys)
+	partition := x.getPartition(hash)
+	if partition.sorted != nil {
+		_, _, position := partition.sorted.findEntry(uint32(hash), key, keys)
+		return position
+	}
+	_, position := partition.findSlot(uint32(hash), key, keys)
 	return position
 }
 
 // put maps key to position. It returns the previous position, or 0 if key was absent.
 func (x *keyIndex) put(hash uint64, key []byte, position uint64, keys keyStore) uint64 {
 	partition := x.getPartition(hash)
-	if (partition.keyCount+1)*100 > len(partition.entries)*maxLoadPercent {
+	if partition.sorted == nil && (partition.keyCount+1)*100 > len(partition.entries)*maxLoadPercent {
 		x.resizePartition(int(hash>>(64-partitionBits)), partition.keyCount+1)
 	}
-	slot, previous := partition.findSlot(uint32(hash), key, keys)
-	partition.entries[slot] = indexEntry{uint32(hash), uint32(position), uint32(position >> 32)}
+	slotCount := partition.getSlotCount()
+	previous := partition.putEntry(indexEntry{uint32(hash), uint32(position), uint32(position >> 32)}, key, keys)
+	x.slotCount += partition.getSlotCount() - slotCount
 	if previous == 0 {
 		partition.keyCount++
 		x.keyCount++
@@ -67,9 +78,10 @@ func (x *keyIndex) put(hash uint64, key []byte, position uint64, keys keyStore) 
 // remove deletes key. It returns the previous position, or 0 if key was absent.
 func (x *keyIndex) remove(hash uint64, key []byte, keys keyStore) uint64 {
 	partition := x.getPartition(hash)
-	slot, previous := partition.findSlot(uint32(hash), key, keys)
+	slotCount := partition.getSlotCount()
+	previous := partition.removeEntry(uint32(hash), key, keys)
 	if previous != 0 {
-		partition.clearSlot(slot)
+		x.slotCount += partition.getSlotCount() - slotCount
 		partition.keyCount--
 		x.keyCount--
 	}
@@ -80,7 +92,8 @@ func (x *keyIndex) remove(hash uint64, key []byte, keys keyStore) uint64 {
 func (x *keyIndex) shrink() {
 	for index := range x.partitions {
 		partition := &x.partitions[index]
-		if len(partition.entries) > max(2*partition.keyCount, 2*minimumPartitionSize) {
+		// Sorted blocks are half full after their splits.
+		if len(partition.entries) > max(2*partition.keyCount, 2*minimumPartitionSize) || partition.sorted != nil && partition.getSlotCount() >= 3*partition.keyCount {
 			x.resizePartition(index, partition.keyCount)
 		}
 	}
@@ -102,13 +115,44 @@ func (x *keyIndex) resizePartition(index, keyCount int) {
 		slotCount *= partitionGrowthFactor
 	}
 	partition := &x.partitions[index]
-	x.slotCount -= len(partition.entries)
+	x.slotCount -= partition.getSlotCount()
 	partition.resize(int(slotCount))
-	x.slotCount += len(partition.entries)
+	x.slotCount += partition.getSlotCount()
 }
 
 func (x *keyIndex) getByteCount() int64 {
 	return int64(x.slotCount) * int64(unsafe.Sizeof(indexEntry{}))
+}
+
+func (p *indexPartition) getSlotCount() int {
+	if p.sorted != nil {
+		return len(p.sorted.blocks) * sortedBlockSize
+	}
+	return len(p.entries)
+}
+
+// putEntry returns the previous position of key, or 0.
+func (p *indexPartition) putEntry(entry indexEntry, key []byte, keys keyStore) uint64 {
+	if p.sorted != nil {
+		return p.sorted.putEntry(entry, key, keys)
+	}
+	slot, previous := p.findSlot(entry.hash, key, keys)
+	if p.entries[slot] = entry; p.getProbeDistance(p.getHomeSlot(entry.hash), slot) > maxProbeDistance {
+		p.entries, p.sorted = nil, newSortedEntries(p.entries)
+	}
+	return previous
+}
+
+// removeEntry returns the previous position of key, or 0.
+func (p *indexPartition) removeEntry(hash uint32, key []byte, keys keyStore) uint64 {
+	if p.sorted != nil {
+		return p.sorted.removeEntry(hash, key, keys)
+	}
+	slot, previous := p.findSlot(hash, key, keys)
+	if previous != 0 {
+		p.clearSlot(slot)
+	}
+	return previous
 }
 
 // getHomeSlot is monotonic in hash, so a resize reads and writes memory sequentially.
@@ -156,7 +200,10 @@ func (p *indexPartition) clearSlot(emptySlot int) {
 
 func (p *indexPartition) resize(slotCount int) {
 	previous := p.entries
-	p.entries = make([]indexEntry, slotCount)
+	if p.sorted != nil {
+		previous = slices.Concat(p.sorted.blocks...)
+	}
+	p.entries, p.sorted = make([]indexEntry, slotCount), nil
 	// A new page that is read first faults twice, and the second fault interrupts every CPU. See journal/cold-start.md.
 	clear(p.entries)
 	for _, entry := range previous {
@@ -164,7 +211,11 @@ func (p *indexPartition) resize(slotCount int) {
 			continue
 		}
 		slot := p.getHomeSlot(entry.hash)
-		for p.entries[slot].getPosition() != 0 {
+		for distance := 0; p.entries[slot].getPosition() != 0; distance++ {
+			if distance == maxProbeDistance {
+				p.entries, p.sorted = nil, newSortedEntries(previous)
+				return
+			}
 			slot = p.getNextSlot(slot)
 		}
 		p.entries[slot] = entry

@@ -18,6 +18,12 @@ type ScanEntry struct{ Order, Position uint64 }
 func (r *Replica) AppendScanRange(entries []ScanEntry, start uint64, slotCount int) (_ []ScanEntry, end uint64) {
 	for end = start; end < EndScanOrder && slotCount > 0; {
 		partition, base := &r.index.partitions[end>>32], end>>32<<32
+		if partition.sorted != nil {
+			previousCount := len(entries)
+			entries, end = partition.sorted.appendHashRange(entries, base, uint32(end), slotCount)
+			end, slotCount = base+end, slotCount-(len(entries)-previousCount)
+			continue
+		}
 		firstSlot := partition.getHomeSlot(uint32(end))
 		endHash := uint64(1) << 32
 		if endSlot := firstSlot + slotCount; endSlot < len(partition.entries) {
