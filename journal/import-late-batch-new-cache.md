@@ -16,5 +16,5 @@ The import therefore continues with a notice, and so without the records of [par
 
 **Tests.** `TestImportWithANewCacheFencesAnInterruptedImportWithoutMetaNodes` is expected to fail. `TestImportNeedsNoMetaNodes`, `TestOnlyAnImportThatAnswersKeepsItsProducer`, `TestImportWithANewCacheFencesAnInterruptedImport`, which also has a running import, and `TestLateRenewalOfAnImportRecordChangesNothing`.
 
-**Cost.** Two metadata writes per second for each import. An import of one row took 0.06 to 0.09 s, against 0.04 to 0.05 s with the command of d25c06e; 1.1 s beside a running import with another cache directory; and 10.2 s beside a paused one, which then failed.
+**Cost.** Two metadata writes per second for each import. An import of one row took 0.06 to 0.09 s, against 0.04 to 0.05 s with the command of d25c06e; 1.1 s beside a running import with another cache directory; and 10.2 s beside a paused one, which then failed. So does one whose only gateway is cut off from the meta nodes, because it cannot be told from a killed one.
 Thirty that started together with separate cache directories took 1.7 to 1.8 s in four runs.

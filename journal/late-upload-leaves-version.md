@@ -8,8 +8,11 @@
 
 **Fix.** It lists them again after the marker. A PUT that arrives later is current, and garbage collection finds it.
 
-**Cost.** One more listing for each deletion in a versioned bucket.
+That missed a marker whose own request is also late, which a soak then showed, and a crash just after the marker. One flush node therefore also lists the noncurrent versions below `collections/` every hour.
+It erases those of index objects, and of segments that no manifest or snapshot can name again. Any other may be the only copy of an object that was deleted by mistake, and stays.
 
-**Still open.** If the marker's own request is also late, or the node crashes just after it, nothing erases the version. Garbage collection would have to list every version and marker of a shard.
+**Option not taken.** Removing the marker would let garbage collection decide, but under Object Lock it would bring back all garbage in every cycle.
 
-**Tests.** `TestDeleteErasesAnUploadThatArrivesBeforeItsMarker`; `TestVersionBehindALateMarkerIsErased` is expected to fail.
+**Cost.** One more listing for each deletion in a versioned bucket. A sweep takes one listing for each directory and each 1,000 markers, and at most a twentieth of the time. It has not run on a large bucket.
+
+**Tests.** `TestDeleteErasesAnUploadThatArrivesBeforeItsMarker`, `TestVersionBehindALateMarkerIsErased` and `TestFlushNodesEraseOnlyTheHiddenVersionsOfGarbage`.

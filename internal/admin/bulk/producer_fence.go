@@ -63,7 +63,7 @@ func (i *importer) runFenced(ctx context.Context, write func(context.Context) er
 	}
 	err = write(ctx)
 	if failure, _ := errors.AsType[*client.Error](err); failure != nil && failure.Code == codes.FailedPrecondition && i.record != nil {
-		err = fmt.Errorf("%w\nAn import that starts stops any other that is paused or disconnected for %v.", err, missedRenewalLimit*recordInterval) //nolint:staticcheck // The error is a paragraph.
+		err = fmt.Errorf("%w\nAn import that starts stops any other that is paused, or cannot reach the meta nodes through its gateways, for %v.", err, missedRenewalLimit*recordInterval) //nolint:staticcheck // The error is a paragraph.
 	}
 	return err
 }

@@ -97,6 +97,13 @@ func (b garbageReadState) isGarbage(id manifest.SegmentID) bool {
 	}
 }
 
+// IsReplaced reports whether neither committed nor a later manifest can name a segment. It needs no state of the owner, so it
+// accepts an output of the current epoch only once a later output covers that.
+func IsReplaced(committed manifest.Manifest, id manifest.SegmentID) bool {
+	return garbageReadState{manifest: committed}.isGarbage(id) ||
+		!id.IsSeal() && slices.ContainsFunc(committed.Segments, func(output manifest.Segment) bool { return isReplacedBy(id, output.SegmentID) })
+}
+
 func (m *Machine) getLowWatermark() uint64 {
 	lowWatermark := m.lastSequence
 	if m.sealing.pendingSequence != 0 {

@@ -13,7 +13,6 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
-	"github.com/gunnarsen-visual/veclog/internal/base/knownbug"
 	"github.com/gunnarsen-visual/veclog/internal/storage/objectstore/s3test"
 )
 
@@ -154,11 +153,19 @@ func TestDeleteErasesAnUploadThatArrivesBeforeItsMarker(t *testing.T) {
 
 // A second late request, or a crash of the deleting node, leaves a marker that no erasure follows.
 func TestVersionBehindALateMarkerIsErased(t *testing.T) {
-	store, backend, listVersionKeys := newVersionedStore(t, s3test.CreateFakeBucket(t))
-	require.NoError(t, CreateFromBytes(t.Context(), store, "shard/a", []byte("row")))
-	_, err := backend.deleteCurrentVersion(t.Context(), "shard/a")
-	require.NoError(t, err)
-	require.NoError(t, store.DeleteAll(t.Context(), "shard/"))
-	keys := listVersionKeys()
-	knownbug.ExpectFailure(t, func(t require.TestingT) { require.Empty(t, keys) })
+	t.Run("fake S3", func(t *testing.T) { checkHiddenVersions(t, s3test.CreateFakeBucket(t)) })
+	t.Run("S3 server", func(t *testing.T) { checkHiddenVersions(t, s3test.CreateServerBucket(t)) })
+}
+
+func checkHiddenVersions(t *testing.T, storeURL string) {
+	store, backend, listVersionKeys := newVersionedStore(t, storeURL)
+	for _, key := range []string{"other/a", "shard/a", "shard/current", "shard/needed"} {
+		require.NoError(t, CreateFromBytes(t.Context(), store, key, []byte("row")))
+		if key != "shard/current" {
+			_, err := backend.deleteCurrentVersion(t.Context(), key)
+			require.NoError(t, err)
+		}
+	}
+	require.NoError(t, EraseHiddenVersions(t.Context(), store, "shard/", func(key string) (bool, error) { return key != "shard/needed", nil }))
+	require.Equal(t, []string{"other/a", "shard/current", "shard/needed"}, listVersionKeys())
 }
