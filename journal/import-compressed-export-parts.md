@@ -8,8 +8,10 @@
 
 **Failed attempt.** Accepting the complete set of parts with one other compression still refused the copy, which by its name could be a late part of another export.
 
-**Fix.** Names are compared without their compression. [Late parts are aborted](export-takeover-fencing.md) instead.
+Ignoring compressions altogether then let another export's part bring back a deleted row, as an independent test (model-run) showed.
 
-**Tests.** `TestPartsCompressedAfterTheExportAreRead` and `TestDecompressedCopyOfAnExportPartIsRead`.
+**Fix.** Names are compared without their compression. If the inputs select a part twice, both files must have the same decompressed content.
 
-**Cost.** An import of the whole directory reads both the copy and its original. Where a bucket refuses aborts, a late part that differs from a listed one only in its compression is read too.
+**Tests.** `TestPartsCompressedAfterTheExportAreRead`, `TestPartInTwoCompressionsMustHaveOneContent` and `TestDecompressedCopyOfAnExportPartIsRead`.
+
+**Cost.** An import of the whole directory reads both the copy and its original twice.

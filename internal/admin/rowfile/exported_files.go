@@ -3,6 +3,7 @@ package rowfile
 import (
 	"bytes"
 	"context"
+	"fmt"
 	"io"
 	"maps"
 	"path"
@@ -12,6 +13,7 @@ import (
 
 	"github.com/apache/arrow-go/v18/arrow"
 	"github.com/apache/arrow-go/v18/arrow/ipc"
+	"github.com/cespare/xxhash/v2"
 	"golang.org/x/sync/errgroup"
 )
 
@@ -38,6 +40,55 @@ func listArrowColumns(schema *arrow.Schema) (columns []tableColumn) {
 		columns = append(columns, tableColumn{field.Name, !field.Nullable})
 	}
 	return columns
+}
+
+// verifyPartCopies fails if files hold a part of an export in two compressions, unless one is a copy of the other.
+func verifyPartCopies(ctx context.Context, files []dataFile) error {
+	partsByPath := map[string]dataFile{}
+	for _, file := range files {
+		if file.isPipe() || !exportPartNamePattern.MatchString(path.Base(file.path)) {
+			continue
+		}
+		partPath, err := file.files.getAbsolutePath(trimCompression(file.path))
+		if err != nil {
+			return err
+		}
+		partPath = file.files.formatPath(partPath)
+		if first, exists := partsByPath[partPath]; !exists {
+			partsByPath[partPath] = file
+		} else if path.Base(first.path) != path.Base(file.path) {
+			if err := comparePartCopies(ctx, first, file); err != nil {
+				return err
+			}
+		}
+	}
+	return nil
+}
+
+func comparePartCopies(ctx context.Context, first, second dataFile) error {
+	entries, err := first.files.listDirectory(ctx, path.Dir(first.path))
+	if err != nil || !slices.ContainsFunc(entries, func(entry fileEntry) bool { return exportManifestPattern.MatchString(path.Base(entry.path)) }) {
+		return err
+	}
+	digests := [2]*xxhash.Digest{xxhash.New(), xxhash.New()}
+	for index, file := range []dataFile{first, second} {
+		if err := file.visitContent(ctx, func(source inputFile) error {
+			content, err := source.openContent()
+			if err != nil {
+				return err
+			}
+			defer content.Close()
+			_, err = io.Copy(digests[index], content)
+			return err
+		}); err != nil {
+			return err
+		}
+	}
+	if digests[0].Sum64() != digests[1].Sum64() {
+		return fmt.Errorf("%q and %q have different content, so one is from another export; move it out of the directory",
+			first.files.formatPath(first.path), second.files.formatPath(second.path))
+	}
+	return nil
 }
 
 // removeOuterPartitionsOfExports keeps the rows of an export as they were, wherever it is stored.

@@ -64,3 +64,17 @@ func TestDecompressedCopyOfAnExportPartIsRead(t *testing.T) {
 	require.NoError(t, err)
 	require.Len(t, rows, 1)
 }
+
+func TestPartInTwoCompressionsMustHaveOneContent(t *testing.T) {
+	const name = "part-00000.jsonl"
+	for content, isCopy := range map[string]bool{encodeExportedRow(t, name): true, formatLine("deleted"): false} {
+		directory := writeFiles(t, map[string]string{name: content, name + ".gz": encodeExportedRow(t, name+".gz"), "_parts_jsonl_gz-1": "", SuccessMarker: ""})
+		for _, inputs := range [][]string{{directory}, {directory + "/part-*"}, {directory + "/" + name, directory + "/" + name + ".gz"}} {
+			if _, err := OpenDataset(t.Context(), inputs, ReadOptions{}); isCopy {
+				require.NoError(t, err)
+			} else {
+				require.ErrorContains(t, err, "from another export")
+			}
+		}
+	}
+}
