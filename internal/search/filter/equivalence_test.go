@@ -109,6 +109,9 @@ func TestIntegerArithmeticOnDerivedAttributeIsRefused(t *testing.T) {
 	for _, expression := range []string{`attributes.tags.exists(t, size(t) + 1 > 2)`, `attributes.sizes.exists(s, [1].exists(s, s + 1 > 1))`,
 		`int(has(attributes.x) ? attributes.x : 0) + 1 == 2`, `(attributes.safe ? 1 : 0) + 1 == 2`, `{"a": 1}[attributes.name] + 1 == 2`, `uint(attributes.x) % 2u == 0u`,
 		`attributes.tags.map(t, size(t))[0] + 1 > 2`, `[1, "a"][0] + 1 == 2`, `attributes.a * attributes.b + 1.0 > 2`,
+		`[{"low": 1, "kind": "a"}].exists(r, r.kind == attributes.kind && attributes.x > r.low + 1)`, `attributes.x > {"a": {"max": 1}}[attributes.kind]["max"] + 1`,
+		`[[1, 2]][int(attributes.i)][int(attributes.j)] % 2 == 0`, `attributes.sizes.map(v, int(v))[size(attributes.sizes) - 1] + 1 > 4`, `dyn(int(attributes.x)) + 1 == 2`,
+		`(attributes.safe ? dyn(1) : 0) + 1 == 2`, `[1, "a"].filter(v, v == attributes.x)[0] + 1 == 2`,
 	} {
 		_, err := Compile(expression)
 		assert.NoError(t, err, expression)

@@ -83,7 +83,7 @@ func compileProgram(parsed parsedExpression, declaresNew bool) (*program, error)
 	if err != nil {
 		return nil, err
 	}
-	if len(ast.MatchDescendants(ast.NavigateAST(checked.NativeRep()), isIntegerArithmeticOnAttribute)) > 0 {
+	if len(ast.MatchDescendants(ast.NavigateAST(checked.NativeRep()), storedValues{}.isIntegerArithmeticOnAttribute)) > 0 {
 		return nil, errors.New("arithmetic on an attribute and an integer fails for every value up to 2^53, because those are doubles in arithmetic; " +
 			"write 2.0 for 2, or convert with int(attributes.name)")
 	}
@@ -121,20 +121,55 @@ func checkTypes(environment *cel.Env, parsed parsedExpression) (*cel.Ast, error)
 
 var arithmeticOperators = []string{operators.Add, operators.Subtract, operators.Multiply, operators.Divide, operators.Modulo, operators.Negate}
 
-func isIntegerArithmeticOnAttribute(expression ast.NavigableExpr) bool {
+// storedValues caches the results of mayHoldStoredValue by expression ID, because many variables can lead to one range of a loop.
+type storedValues map[int64]bool
+
+func (s storedValues) isIntegerArithmeticOnAttribute(expression ast.NavigableExpr) bool {
 	function := expression.AsCall().FunctionName()
 	isInteger := func(operand ast.NavigableExpr) bool {
 		return operand.Type().Kind() == types.IntKind || operand.Type().Kind() == types.UintKind
 	}
 	return slices.Contains(arithmeticOperators, function) && (function == operators.Modulo || slices.ContainsFunc(expression.Children(), isInteger)) &&
-		slices.ContainsFunc(expression.Children(), mayBeStoredValue)
+		slices.ContainsFunc(expression.Children(), s.mayHoldStoredValue)
 }
 
-// mayBeStoredValue reports whether expression has no static type, and reads a variable whose members have none, as the attributes do.
-func mayBeStoredValue(expression ast.NavigableExpr) bool {
-	return expression.Type().Kind() == types.DynKind && len(ast.MatchDescendants(expression, func(operand ast.NavigableExpr) bool {
-		return operand.Kind() == ast.IdentKind && mayHoldDynamicValue(operand.Type())
-	})) > 0
+// mayHoldStoredValue reports whether an attribute can reach the value of expression, or a member of it, without a conversion to a static type.
+func (s storedValues) mayHoldStoredValue(expression ast.NavigableExpr) bool {
+	function := expression.AsCall().FunctionName()
+	// The element type of a concatenation may be that of only one operand.
+	isConcatenation := function == operators.Add && expression.Type().Kind() == types.ListKind
+	if isStored, isKnown := s[expression.ID()]; isKnown || !isConcatenation && !mayHoldDynamicValue(expression.Type()) {
+		return isStored
+	}
+	sources := expression.Children()
+	switch {
+	case function == operators.Index:
+		sources = sources[:1]
+	case function == operators.Conditional:
+		sources = sources[1:]
+	case expression.Kind() == ast.ComprehensionKind:
+		sources = slices.DeleteFunc(sources, func(part ast.NavigableExpr) bool { return part.ID() != expression.AsComprehension().LoopStep().ID() })
+	case expression.Kind() == ast.IdentKind:
+		container := findLoopRange(expression)
+		if container == nil {
+			return getVariableName(expression) == attributesVariable || getVariableName(expression) == newVariable
+		}
+		sources = []ast.NavigableExpr{container}
+	}
+	s[expression.ID()] = slices.ContainsFunc(sources, s.mayHoldStoredValue)
+	return s[expression.ID()]
+}
+
+// findLoopRange returns the container whose members variable takes, or nil if no loop declares variable.
+func findLoopRange(variable ast.NavigableExpr) ast.NavigableExpr {
+	child := variable
+	for parent, exists := child.Parent(); exists; parent, exists = child.Parent() {
+		if loop := parent.AsComprehension(); parent.Kind() == ast.ComprehensionKind && loop.IterVar() == variable.AsIdent() && loop.IterRange().ID() != child.ID() {
+			return parent.Children()[0]
+		}
+		child = parent
+	}
+	return nil
 }
 
 func mayHoldDynamicValue(valueType *types.Type) bool {
