@@ -17,6 +17,9 @@ That needs no agreement between the searches, so it also holds across writes, re
 
 The first three tests assert this on real nodes, and `TestPagesWithATokenRepeatAndSkipNoHitWhicheverRowsASearchMisses` for arbitrary misses.
 
+An independent test (model-run) found that a returned row which then changed its group displaced two hits, so the page was short and looked like the last.
+A returned row now counts for its present group: `TestPageIsFullAfterReturnedRowsChangeTheirGroups`.
+
 **Cost.** A response grows by 14 characters and 11 for each hit so far, or 22 with groups, and the gateway computes a SHA-256 for each. Not timed. A later page needs one stage instead of several.
 
 ## Why `offset` alone cannot be fixed

@@ -88,17 +88,26 @@ func (t pageToken) encode() string {
 }
 
 // selectUnreturnedHits returns the first topK of the ordered hits that t lacks, with at most groupSize of a group on all pages together.
-// Each hit of t displaces at most one of hits, so len(t.hits)+topK of them fill the page.
+// It first moves each hit of t to the group that it has in hits. Each then displaces at most one of hits, so len(t.hits)+topK of them fill the page.
 func (t pageToken) selectUnreturnedHits(hits []*querypb.Hit, topK, groupSize int) (page []*querypb.Hit) {
-	isReturned, groupCounts := make(map[uint64]bool, len(t.hits)), map[uint64]int{}
+	returnedByKey, hashes := make(map[uint64]*hitHashes, len(t.hits)), make([]hitHashes, len(hits))
+	for index := range t.hits {
+		returnedByKey[t.hits[index].key] = &t.hits[index]
+	}
+	for index, hit := range hits {
+		hashes[index] = computeHitHashes(hit)
+		if returned := returnedByKey[hashes[index].key]; returned != nil {
+			returned.group = hashes[index].group
+		}
+	}
+	groupCounts := map[uint64]int{}
 	for _, returned := range t.hits {
-		isReturned[returned.key] = true
 		groupCounts[returned.group]++
 	}
-	for index := 0; index < len(hits) && len(page) < topK; index++ {
-		if hashes := computeHitHashes(hits[index]); !isReturned[hashes.key] && (hashes.group == 0 || groupCounts[hashes.group] < groupSize) {
+	for index, hit := range hashes {
+		if len(page) < topK && returnedByKey[hit.key] == nil && (hit.group == 0 || groupCounts[hit.group] < groupSize) {
 			page = append(page, hits[index])
-			groupCounts[hashes.group]++
+			groupCounts[hit.group]++
 		}
 	}
 	return page

@@ -65,3 +65,27 @@ func TestInvalidPageTokenIsRefused(t *testing.T) {
 		require.ErrorContains(t, err, "expected 3, where the page of page_token ended")
 	}
 }
+
+func TestPageIsFullAfterReturnedRowsChangeTheirGroups(t *testing.T) {
+	rapid.Check(t, func(t *rapid.T) {
+		const topK, groupCount = 4, 60
+		groupSize, rows := rapid.IntRange(1, 2).Draw(t, "groupSize"), make([]*querypb.Hit, 3*groupCount)
+		for index := range rows {
+			rows[index] = &querypb.Hit{Key: strconv.Itoa(1000 + index), Distance: float32(index), Group: []byte{byte(index / 3)}}
+		}
+		var token pageToken
+		var returned []*querypb.Hit
+		for offset := 0; offset < 5*topK; offset += topK {
+			ranking, _ := mergeHits([]hitList{{hits: rows}}, offset+topK, groupSize)
+			page := token.selectUnreturnedHits(ranking, topK, groupSize)
+			require.Len(t, page, topK)
+			for _, hit := range page {
+				require.NotContains(t, returned, hit)
+			}
+			token, returned = token.appendHits(page, offset+topK), append(returned, page...)
+			for _, hit := range rapid.SliceOfN(rapid.SampledFrom(returned), 0, 3).Draw(t, "updated") {
+				hit.Group = []byte{byte(rapid.IntRange(0, 2*groupCount).Draw(t, "group"))}
+			}
+		}
+	})
+}
