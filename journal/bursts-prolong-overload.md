@@ -6,11 +6,10 @@
 
 **Cause.** An overload lowers the queue limit, and each refusal renews the overload. Only 300 ms of a short queue without an interruption ended it.
 
-**Fix.** Both gates share `idleBalance`, which subtracts the time with a long queue from the time with a short one. The overload ends at a balance of 300 ms.
+**Fix.** Both gates share `idleBalance`, which subtracts a quarter of the time with a long queue from the time with a short one. The overload ends at a balance of 300 ms.
+The first version subtracted all of that time, and bursts at 80% of the capacity then still prolonged the overload.
 Rejected on paper: renewing the overload only if the refused work would also exceed the higher limit. Clients with a window hide that work, so their queue would grow to 600 ms again.
 
-**Cost.** A true overload whose queue is short for over half of the time returns to the higher limit until its next refusal. The existing simulations pass unchanged. It was not measured on a cluster.
+**Cost.** A true overload whose queue is short for over a fifth of the time returns to the higher limit until its next refusal. The existing simulations pass unchanged. It was not measured on a cluster.
 
-**Test.** `TestFrequentBurstsDoNotProlongAnOverload`.
-
-**Open.** Bursts whose admitted part keeps the queue long for over half of the time still prolong the overload. `TestBurstsNearTheCapacityDoNotProlongAnOverload` shows that at 80% of the capacity, and is expected to fail.
+**Tests.** `TestFrequentBurstsDoNotProlongAnOverload` and `TestBurstsNearTheCapacityDoNotProlongAnOverload`.

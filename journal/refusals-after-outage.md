@@ -16,5 +16,23 @@ The first success averaged their offsets with its own, which moved the start of 
 
 **Test.** `TestFirstSuccessesAfterAnOutageEndTheRefusals`.
 
-**Open.** The limit does not know an insert's shards. The first trial can be 1.2 s away, and inserts for the unavailable shard can use it up.
-`TestAvailableShardsAreServedWithinASecondAfterAnOutage` is expected to fail. More frequent trials would add load to a log that is only stalled; they were not tried.
+## While one shard stays unavailable
+
+The limit does not know an insert's shards. The first trial could be 1.2 s away, inserts for the unavailable shard could use it up, and their timeouts renewed the overload.
+
+**Fix.** Once no insert has succeeded for 2.4 s and four base latencies, a trial follows every 300 ms. The first success that met no queue ends the overload, and the earlier inserts' timeouts start no other.
+
+Outages of 24 lengths, after which a share of the inserts stays blocked. The table counts those with a refusal more than 1 s after the end:
+
+| Variant | 2% | 50% | 90% |
+|---|---|---|---|
+| Before | 5 | 14 | 13 |
+| Only trials every 400 ms | 0 | 3 | 10 |
+| Only trials every 200 ms | 0 | 6 | 24 |
+| **Trials every 300 ms, and the first quick success ends it** | 0 | 0 | 2 |
+
+More trials alone failed `TestRefusalsEndAfterAnOutageAlthoughAShardStaysUnavailable`. Shortening the interval after the first write-off also lowered the goodput of a log with a base latency of 2 s below 90%.
+
+**Cost.** During an outage, a gateway admits 128 KiB, or one larger insert, four times as often. It was not measured on a cluster.
+
+**Test.** `TestAvailableShardsAreServedWithinASecondAfterAnOutage`.

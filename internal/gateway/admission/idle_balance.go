@@ -2,11 +2,11 @@ package admission
 
 import "time"
 
-// An overload ends once its queue has been short for minIdleDuration longer than it has been long.
+// An overload ends once its queue has been short for minIdleDuration longer than 1/longQueueDivisor of the time for which it has been long.
 // Otherwise periodic bursts would prolong it forever, because its low limit refuses a part of each.
-const minIdleDuration = 300 * time.Millisecond
+const minIdleDuration, longQueueDivisor = 300 * time.Millisecond, 4
 
-// idleBalance is the time of an overload with a short queue, less the time with a long one. It is never negative.
+// idleBalance is the time of an overload with a short queue, less a share of the time with a long one. It is never negative.
 type idleBalance struct {
 	balance    time.Duration
 	updateTime time.Time
@@ -25,7 +25,7 @@ func (b *idleBalance) recordInterval(now, overloadEndTime time.Time, isShort boo
 	case !now.Before(overloadEndTime):
 		b.balance = 0
 	case !isShort:
-		b.balance = max(b.balance-elapsed, 0)
+		b.balance = max(b.balance-elapsed/longQueueDivisor, 0)
 	case elapsed < minIdleDuration-b.balance:
 		b.balance += elapsed
 	default:

@@ -16,6 +16,8 @@ const (
 	baseLatencyFactor  = 4
 	// An overload ends after overloadHoldTime without a refusal. Clients with a window cause one only every second or two.
 	overloadHoldTime = 3 * time.Second
+	// During an outage, a short queue is admitted in each outageTrialInterval (journal/refusals-after-outage.md).
+	outageTrialInterval = 300 * time.Millisecond
 	// Completions are summed for at least measurementWindow, and until they are 1/windowSizeDivisor of the bytes that were in flight.
 	// A few small inserts that avoid the slowest shard therefore do not hide the large ones that wait for it.
 	windowSizeDivisor = 32
@@ -55,6 +57,7 @@ type queueLimit struct {
 	overtakenOffset int64
 	// trafficTime is when an insert was last offered or has succeeded.
 	trafficTime time.Time
+	successTime time.Time
 
 	window                completionWindow
 	baseLatency           time.Duration
@@ -109,10 +112,20 @@ func (q *queueLimit) skipQueueLocked() {
 // because the gateway was paused or cut off, whereas an overload has either arrivals or successes.
 func (q *queueLimit) recordTrafficLocked(now time.Time) {
 	if now.Sub(q.trafficTime) >= maxFailoverDuration {
-		q.skipQueueLocked()
-		q.overtakenOffset, q.overloadEndTime = q.admittedBytes, time.Time{}
+		q.forgetQueueLocked()
 	}
 	q.trafficTime = now
+}
+
+// forgetQueueLocked ends an overload, and keeps the timeouts of the inserts in flight from starting another.
+func (q *queueLimit) forgetQueueLocked() {
+	q.skipQueueLocked()
+	q.overtakenOffset, q.overloadEndTime = q.admittedBytes, time.Time{}
+}
+
+// isInOutageLocked reports whether no insert has succeeded for far longer than any queue of an overload lasts.
+func (q *queueLimit) isInOutageLocked(now time.Time) bool {
+	return now.Sub(q.successTime) > 4*(q.baseLatency+maxQueueDelay)
 }
 
 func (q *queueLimit) endOverloadIfIdleLocked(now time.Time) {
@@ -125,7 +138,11 @@ func (q *queueLimit) isFullLocked(now time.Time) bool {
 	q.recordTrafficLocked(now)
 	q.endOverloadIfIdleLocked(now)
 	isOverloaded, isFull := now.Before(q.overloadEndTime), false
-	if isOverloaded && now.Sub(q.progressTime) > 2*(q.baseLatency+maxQueueDelay) {
+	trialInterval := 2 * (q.baseLatency + maxQueueDelay)
+	if q.isInOutageLocked(now) {
+		trialInterval = outageTrialInterval
+	}
+	if isOverloaded && now.Sub(q.progressTime) > trialInterval {
 		// The whole queue may be waiting for an unavailable shard.
 		q.skipQueueLocked()
 		q.progressTime = now
@@ -199,7 +216,12 @@ func (q *queueLimit) release(ticket Ticket, now time.Time, succeeded bool) {
 		}
 		return
 	}
+	if q.isInOutageLocked(now) && latency <= q.baseLatency+minQueueDelay {
+		// This insert met no queue, so the earlier ones wait for an unavailable shard.
+		q.forgetQueueLocked()
+	}
 	q.recordTrafficLocked(now)
+	q.successTime = now
 	q.overtakenOffset = max(q.overtakenOffset, ticket.offset)
 	endsProbe := q.isProbing && !q.drainTime.IsZero() && !ticket.startTime.Before(q.drainTime)
 	// The first inserts of a burst also start idle, but share their batches with the rest.

@@ -77,7 +77,7 @@ func TestFrequentBurstsDoNotProlongAnOverload(t *testing.T) {
 // The admitted part of each burst keeps the queue long for over half of the time (journal/bursts-prolong-overload.md).
 func TestBurstsNearTheCapacityDoNotProlongAnOverload(t *testing.T) {
 	refusedCount := countLastingRefusals(t, newInsertBurstLoad(3), burstInterval*8/10)
-	knownbug.ExpectFailure(t, func(t require.TestingT) { require.Zero(t, refusedCount) })
+	require.Zero(t, refusedCount)
 }
 
 // During an outage, the limit admits a few inserts in each trialInterval.
@@ -91,14 +91,15 @@ func TestFirstSuccessesAfterAnOutageEndTheRefusals(t *testing.T) {
 	}
 }
 
-// The limit does not know an insert's shards, so those for the unavailable one use up its trials (journal/refusals-after-outage.md).
+// The limit does not know an insert's shards, so those for the unavailable one use up some of its trials (journal/refusals-after-outage.md).
 func TestAvailableShardsAreServedWithinASecondAfterAnOutage(t *testing.T) {
 	const blockedShare = 0.5
-	s := newOutageSimulation()
-	s.countRefusals(30*time.Second, 1, 1)
-	s.countRefusals(time.Second, 1, blockedShare)
-	refusedCount := s.countRefusals(5*time.Second, 1, blockedShare)
-	knownbug.ExpectFailure(t, func(t require.TestingT) { require.Zero(t, refusedCount) })
+	for outage := 30 * time.Second; outage < 32*time.Second; outage += 100 * time.Millisecond {
+		s := newOutageSimulation()
+		s.countRefusals(outage, 1, 1)
+		s.countRefusals(time.Second, 1, blockedShare)
+		assert.Zero(t, s.countRefusals(15*time.Second, 1, blockedShare), "outage of %s", outage)
+	}
 }
 
 // The limit admits everything until it has measured the capacity (journal/surge-onset.md).
