@@ -56,7 +56,8 @@ func (s *server) WriteStream(stream veclogv1.Veclog_WriteStreamServer) error {
 	return nil
 }
 
-// sendResults returns the cause of the queue's closing once every started write has been answered.
+// sendResults returns the cause of the queue's closing once every started write has been answered. It returns at once
+// if the stream is canceled: a shutdown waits for the handler, and a write's timeout can be an hour.
 func (w *writeStream) sendResults() error {
 	draining := w.server.draining
 	var drainExpiry <-chan time.Time
@@ -73,6 +74,8 @@ func (w *writeStream) sendResults() error {
 			err = w.stream.Send(&veclogv1.WriteStreamResponse{IsDraining: true})
 		case <-drainExpiry:
 			w.results.close(apierror.New(codes.Unavailable, "the gateway is shutting down"))
+		case <-w.stream.Context().Done():
+			err = w.stream.Context().Err()
 		}
 		if err != nil {
 			return err
