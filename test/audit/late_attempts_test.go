@@ -1,8 +1,11 @@
 package audit
 
 import (
+	"bytes"
 	"cmp"
+	"context"
 	"errors"
+	"fmt"
 	"io"
 	"math/rand/v2"
 	"net"
@@ -14,6 +17,7 @@ import (
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sync/errgroup"
 
+	"github.com/gunnarsen-visual/veclog/client"
 	"github.com/gunnarsen-visual/veclog/internal/base/faults"
 )
 
@@ -29,7 +33,8 @@ const (
 func TestGuaranteesWithLateAttempts(t *testing.T) {
 	duration, seed := getRunParameters(t)
 	cluster := startDevCluster(t, "--gateways", "2", "--fault-injection")
-	proxy := &holdingProxy{t: t}
+	holder := startCallHolder(t, cluster)
+	proxy := &holdingProxy{t: t, waitForDelivery: func() { time.Sleep(rand.N(maxFaultDuration)) }}
 	cluster.proxyAddress = proxy.listenBefore
 	config := Config{Seed: seed}
 	events := recordHistory(t, cluster, config, func(*Recorder) error {
@@ -52,9 +57,86 @@ func TestGuaranteesWithLateAttempts(t *testing.T) {
 			}
 			return nil
 		})
-		return group.Wait()
+		// The recorder's client libraries neither delete by filter nor set aliases.
+		err := errors.Join(holder.checkLateDeleteByFilter(t.Context()), holder.checkLateAliasSwitch(t.Context()))
+		return errors.Join(err, group.Wait())
 	})
 	t.Logf("seed %d; %d late deliveries; %s", seed, proxy.deliveryCount.Load(), SummarizeHistory(events))
+}
+
+// heldName is the attribute and the alias whose calls a callHolder holds.
+const heldName = "held_name"
+
+// callHolder holds the first attempt of a call until another client has reversed that call.
+type callHolder struct {
+	proxy           *holdingProxy
+	release         chan struct{}
+	proxied, direct *client.Client
+}
+
+func startCallHolder(t *testing.T, cluster *devCluster) *callHolder {
+	h := &callHolder{release: make(chan struct{}, 1)}
+	h.proxy = &holdingProxy{t: t, trigger: []byte(heldName), waitForDelivery: func() { <-h.release }}
+	t.Cleanup(func() { close(h.release) })
+	openClient := func(addresses []string) *client.Client {
+		library, err := client.New(client.Config{Addresses: addresses, Timeout: recoveryTimeout})
+		require.NoError(t, err)
+		t.Cleanup(func() { _ = library.Close() })
+		return library
+	}
+	addresses := cluster.getGatewayFlags("--grpc-address")
+	h.direct = openClient(addresses)
+	h.proxied = openClient([]string{h.proxy.listenBefore(addresses[0]), h.proxy.listenBefore(addresses[1])})
+	for _, name := range []string{"former", "current"} {
+		_, err := h.direct.CreateCollection(t.Context(), client.Collection{Name: name, Dimension: 1, Metric: client.L2, ShardCount: 1})
+		require.NoError(t, err)
+	}
+	return h
+}
+
+// deliverAfterReversal completes call through a retry, runs reverseCall, and then delivers the first attempt of call.
+func (h *callHolder) deliverAfterReversal(call, reverseCall func() error) error {
+	expectedCount := h.proxy.deliveryCount.Load() + 1
+	h.proxy.isArmed.Store(true)
+	err := errors.Join(call(), reverseCall())
+	h.release <- struct{}{}
+	return errors.Join(err, waitUntil("the held call is delivered", func() bool { return h.proxy.deliveryCount.Load() == expectedCount }))
+}
+
+func (h *callHolder) checkLateDeleteByFilter(ctx context.Context) error {
+	err := h.deliverAfterReversal(func() error {
+		_, err := h.proxied.DeleteByFilter(ctx, "current", "attributes."+heldName+" == true")
+		return err
+	}, func() error {
+		_, err := h.direct.Insert(ctx, "current", []client.Row{{Key: "later", Vector: []float32{1}, Attributes: map[string]any{heldName: true}}})
+		return err
+	})
+	if err != nil {
+		return err
+	}
+	result, err := h.direct.Get(ctx, "current", []string{"later"}, client.WithStrongConsistency())
+	if err == nil && len(result.Rows) == 0 {
+		return errors.New("a late attempt of a successful delete by filter has deleted a later row")
+	}
+	return err
+}
+
+func (h *callHolder) checkLateAliasSwitch(ctx context.Context) error {
+	err := h.deliverAfterReversal(func() error {
+		_, err := h.proxied.SetAlias(ctx, heldName, "former")
+		return err
+	}, func() error {
+		_, err := h.direct.SetAlias(ctx, heldName, "current")
+		return err
+	})
+	if err != nil {
+		return err
+	}
+	target, err := h.direct.DescribeCollection(ctx, heldName)
+	if err == nil && target.Name != "current" {
+		return fmt.Errorf("after a late attempt of a successful SetAlias, the alias names %q, expected \"current\"", target.Name)
+	}
+	return err
 }
 
 func (f faultInjector) partitionFromMetaNodes(metaNodes []*devNode) error {
@@ -72,10 +154,12 @@ func (f faultInjector) partitionFromMetaNodes(metaNodes []*devNode) error {
 	return errors.Join(err, faults.SetRules(f.t.Context(), target.AdminAddress))
 }
 
-// holdingProxy closes a client's connection, and delivers its last bytes to the gateway up to maxFaultDuration later.
+// holdingProxy closes a client's connection, and delivers its last bytes to the gateway after waitForDelivery.
 type holdingProxy struct {
-	t *testing.T
-	// isArmed selects the next connection that sends.
+	t               *testing.T
+	waitForDelivery func()
+	trigger         []byte
+	// isArmed selects the next connection that sends bytes which contain trigger.
 	isArmed                  atomic.Bool
 	holdCount, deliveryCount atomic.Int64
 	mutex                    sync.Mutex
@@ -118,7 +202,7 @@ func (p *holdingProxy) forwardConnection(client net.Conn, gatewayAddress string)
 	buffer := make([]byte, 1<<16)
 	for {
 		size, err := client.Read(buffer)
-		if size > 0 && p.isArmed.CompareAndSwap(true, false) {
+		if size > 0 && bytes.Contains(buffer[:size], p.trigger) && p.isArmed.CompareAndSwap(true, false) {
 			p.deliverLate(client, gateway, buffer[:size])
 			return
 		}
@@ -134,7 +218,7 @@ func (p *holdingProxy) deliverLate(client, gateway net.Conn, held []byte) {
 	_ = client.SetReadDeadline(time.Now().Add(holdWindow))
 	rest, _ := io.ReadAll(client)
 	_ = client.Close()
-	time.Sleep(rand.N(maxFaultDuration))
+	p.waitForDelivery()
 	_, _ = gateway.Write(append(held, rest...))
 	// Closing the connection would cancel the call.
 	time.Sleep(time.Second)
