@@ -420,13 +420,13 @@ Each entry gives the finder, the symptom, the cause, the fix and its cost. An **
 | [oversized-get-memory](oversized-get-memory.md) | An oversized get held uncounted memory | Fixed |
 | [snapshot-request-id](snapshot-request-id.md) | Snapshots refused a valid request ID | Fixed |
 | [timed-out-response-memory](timed-out-response-memory.md) | A timed-out gRPC response held uncounted memory | Fixed |
-| [keys-chosen-from-scan-order](keys-chosen-from-scan-order.md) | Chosen keys slow a shard | Open |
+| [keys-chosen-from-scan-order](keys-chosen-from-scan-order.md) | Keys chosen from the scan order slowed a shard | Fixed |
 | [costly-searches-block-their-class](costly-searches-block-their-class.md) | Many costly searches blocked the cheap ones of their kind | Fixed |
 | [successor-precedence](successor-precedence.md) | Other followers delayed the return of a zone's leaderships | Open |
 | [resignation-at-overload-start](resignation-at-overload-start.md) | A healthy log node resigned in an overload | Fixed |
 | [stability-open-cases](stability-open-cases.md) | Slow recoveries of the log | Open |
-| [bursts-prolong-overload](bursts-prolong-overload.md) | Frequent bursts prolonged an overload; partly fixed | Open |
-| [refusals-after-outage](refusals-after-outage.md) | Inserts were refused after an outage; partly fixed | Open |
+| [bursts-prolong-overload](bursts-prolong-overload.md) | Frequent bursts prolonged an overload | Fixed |
+| [refusals-after-outage](refusals-after-outage.md) | Inserts were refused for seconds after an outage | Fixed |
 | [surge-onset](surge-onset.md) | The start of a surge is not limited | Open |
 | [relay-restarts](relay-restarts.md) | Large messages restarted on slow links; partly fixed | Open |
 | [abandoned-filter-delete](abandoned-filter-delete.md) | Closing a producer did not fence its delete by filter; one without a ticket or producer has no fence | Open |
@@ -447,7 +447,7 @@ Each entry gives the finder, the symptom, the cause, the fix and its cost. An **
 | [restore-corrupt-documents](restore-corrupt-documents.md) | A corrupt identity or one corrupt copy of the aliases stopped their restore | Fixed |
 | [restore-changed-source](restore-changed-source.md) | A restore deleted temporary files in its source | Fixed |
 | [restore-replaced-target-reads](restore-replaced-target-reads.md) | A gateway served reads of a restore's fenced target | Fixed |
-| [late-upload-leaves-version](late-upload-leaves-version.md) | A late upload left a version in a versioned bucket; one order remains | Open |
+| [late-upload-leaves-version](late-upload-leaves-version.md) | A late upload left a version in a versioned bucket | Fixed |
 | [log-upgrade-absent-witness](log-upgrade-absent-witness.md) | During an upgrade, a restarted replica did not wait for an absent witness | Fixed |
 | [log-small-disk-test](log-small-disk-test.md) | The small-disk script failed at seed 173 | Fixed |
 | [log-behind-checkpoint](log-behind-checkpoint.md) | A log that ended before its checkpoint had no status problem and no repair | Fixed |
@@ -473,3 +473,5 @@ Each entry gives the finder, the symptom, the cause, the fix and its cost. An **
 | [meta-drain-unregistered-member](meta-drain-unregistered-member.md) | A meta node that died before its registration could not be drained | Fixed |
 | [filter-integer-arithmetic](filter-integer-arithmetic.md) | Integer arithmetic on a computed attribute matched nothing | Fixed |
 | [named-byte-types](named-byte-types.md) | The Go client stored a UUID as a list of numbers | Fixed |
+| [gateway-shutdown-write-stream](gateway-shutdown-write-stream.md) | A streamed write kept a gateway running after SIGTERM | Fixed |
+| [wal-erasure-long-seal-interval](wal-erasure-long-seal-interval.md) | An unsealed row kept another shard's deleted rows in the WAL | Fixed |
