@@ -475,3 +475,5 @@ Each entry gives the finder, the symptom, the cause, the fix and its cost. An **
 | [named-byte-types](named-byte-types.md) | The Go client stored a UUID as a list of numbers | Fixed |
 | [gateway-shutdown-write-stream](gateway-shutdown-write-stream.md) | A streamed write kept a gateway running after SIGTERM | Fixed |
 | [wal-erasure-long-seal-interval](wal-erasure-long-seal-interval.md) | An unsealed row kept another shard's deleted rows in the WAL | Fixed |
+| [meta-lost-last-entries](meta-lost-last-entries.md) | A meta node that lost its last entries crashed twice | Fixed |
+| [drop-after-canceled-drain](drop-after-canceled-drain.md) | A pending drop waited for a removed log node after `drain --cancel` | Fixed |
