@@ -43,6 +43,9 @@ The price is a slow figure for a very large collection. By extrapolation, not by
 about a second, so the default share gives 360 samples an hour at 2 billion rows. A search that exceeds 30 s is abandoned and counted as a failure.
 Answers that were exact need no comparison and never fail, so at first they alone remained when comparisons timed out, and the figure read 1. They are now thinned by the share of failures.
 
+**Open.** A collection whose exact search takes one core over 30 s therefore reports no recall: `TestRecallIsReportedIfAnExactSearchTakesAMinute` is an expected failure. A longer timeout was not built.
+A tenth of a core would give six samples an hour at a minute each, and a scan that long keeps its views from being released.
+
 ## Accuracy
 
 On the small suite, with the engine of 0daf24f, 70 cells with a recall of 0.87 or more each got 250 samples from their 500 queries.

@@ -10,4 +10,7 @@ The first attempt had no effect, because the search stream copies each response 
 
 **Test.** `TestPagesOfIdenticalVectorsAreTheSameWhicheverNodesAnswer`.
 
+**The same for near-duplicates.** Two sets in one call could exceed the limit of 32,768 candidates and become an exact scan, where each alone used the lists.
+Such a call is now repeated in the same way: `TestNoSetBecomesExactBecauseItSharesACall`. Only the method was seen to differ, not the hits.
+
 **Cost.** In a group of three, such a search can run twice. Not timed.

@@ -34,13 +34,8 @@ Independent tests (model-run) and the authors of fixes noted these. Most come fr
 
 ## Searches and filters
 
-- Recall before the first calibration, the 1.8% of keyword queries below 0.5, and the few samples of large collections were measured earlier, and have no test.
 - After a restart, a topic with under 3% of the rows may get no extension.
-- A node that follows a plan can become exact depending on how sets share a call, above about 16,000 near-duplicates in each.
-- Concurrent searches with the same new 1 MB filter can be refused, although one compilation would serve all. Seen once.
-- With one query node of d25c06e among three, pages repeated hits in 2 of 112 queries. A second such cluster did not.
-- A distant row above the cost limit may fail a prefiltered search. Prefiltering has not run under faults.
-- `--filter ""` on a read means no filter.
+- Prefiltering has not run under faults.
 
 ## Never tested
 

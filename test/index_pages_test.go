@@ -209,3 +209,26 @@ func TestPagesRepeatNoHitAcrossACalibration(t *testing.T) {
 		})
 	})
 }
+
+// The near-duplicates of one shard stay below the limit on candidates. Those of two shards in one call exceed it.
+func TestNoSetBecomesExactBecauseItSharesACall(t *testing.T) {
+	const distinctRowCount, rowCount = 5000, 80_000
+	c := startGroupOfThree(t, trainingRowCount)
+	c.writeRows(0, distinctRowCount, c.generator.FillRow)
+	c.waitForNewCodebook(nil)
+	c.cluster.PauseNodes("flush", "meta")
+	c.writeRows(distinctRowCount, rowCount, func(output []float32, index uint64) {
+		c.generator.FillQuery(output, 0)
+		output[0] += 0.05
+		for component, noise := range buildVector(c.generator.FillRow, index) {
+			output[component] += 0.0001 * noise
+		}
+	})
+	for _, node := range c.cluster.SelectNodes("query") {
+		previousCount := c.sumListMetric("searches_total")
+		c.cluster.PauseNodes(node.Name)
+		c.readPages(client.Query{TargetRecall: 0.5}, 1, 1)
+		c.cluster.ResumeNodes(node.Name)
+		require.GreaterOrEqual(t, c.sumListMetric("searches_total")-previousCount, 3.0, "without %s, the lists have not answered each set", node.Name)
+	}
+}

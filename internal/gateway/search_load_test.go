@@ -83,6 +83,11 @@ func TestStoppingRulesSeeTheSameShardsWhicheverMirrorsAnswer(t *testing.T) {
 					})
 				}
 				clients.Wait()
+				if nodeName == "" {
+					for _, member := range []string{"a", "b", "c"} {
+						require.InEpsilon(t, callCounts["a"]+callCounts["b"]+callCounts["c"], 3*callCounts[member], 0.25, "the healthy nodes share the calls: %v", callCounts)
+					}
+				}
 			}
 			for _, distinct := range selections {
 				require.Len(t, distinct, expectedSelectionCount)
@@ -104,7 +109,9 @@ var mirrorDelays = map[string]func(elapsed time.Duration) time.Duration{
 func TestLateOrStutteringMirrorDelaysFewSearches(t *testing.T) {
 	for name, getDelay := range mirrorDelays {
 		// A group of three makes two calls in sequence.
-		for placement, healthyLatency := range map[string]time.Duration{"ab": 10 * time.Millisecond, "ab cd": 10 * time.Millisecond, "ab bc ca": 20 * time.Millisecond} {
+		for placement, healthyLatency := range map[string]time.Duration{
+			"ab": 10 * time.Millisecond, "ab cd": 10 * time.Millisecond, "ab bc ca": 20 * time.Millisecond, "bc ca ab": 20 * time.Millisecond,
+		} {
 			t.Run(name+"/"+placement, func(t *testing.T) {
 				t.Parallel()
 				runHedgeTest(t, func(t *testing.T, fixture hedgeFixture) {
@@ -118,7 +125,7 @@ func TestLateOrStutteringMirrorDelaysFewSearches(t *testing.T) {
 					result := offerSearches(t, []*testService{fixture.service}, time.Millisecond, 7*time.Second, time.Second)
 					require.Empty(t, result.refusalLatencies)
 					require.Zero(t, result.failedCount)
-					delayedCount := len(slices.DeleteFunc(result.latencies, func(latency time.Duration) bool { return latency < healthyLatency+10*time.Millisecond }))
+					delayedCount := len(slices.DeleteFunc(result.latencies, func(latency time.Duration) bool { return latency < healthyLatency+7*time.Millisecond }))
 					t.Log("delayed searches of 6,000:", delayedCount)
 					require.Less(t, delayedCount, 60)
 				})
@@ -318,6 +325,8 @@ func TestSearchGoodputStaysFlatUnderOverload(t *testing.T) {
 					require.Empty(t, result.refusalLatencies)
 					// Three groups are searched in two rounds.
 					require.Less(t, slices.Max(result.latencies)-2*searchTime, 9*searchTime, "time in queues")
+					slices.Sort(result.latencies)
+					require.Less(t, result.latencies[len(result.latencies)*9/10], 10*searchTime)
 				})
 			})
 		}

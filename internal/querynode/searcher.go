@@ -24,6 +24,7 @@ func (n *queryNode) runSearch(ctx context.Context, index *liveindex.Collection, 
 	if !query.isExact {
 		plan = index.PlanSearch(ctx, query.buildSignatureRequest())
 	}
+	dependsOnShards := false
 	for plan.Method.UsesLists() {
 		query.method = plan.Method
 		var attempt listAttempt
@@ -52,13 +53,17 @@ func (n *queryNode) runSearch(ctx context.Context, index *liveindex.Collection, 
 		case attempt.needsPrefiltering:
 			plan = index.PlanPrefiltering()
 		default:
-			plan = index.PlanFallback(ctx, plan)
+			plan, dependsOnShards = index.PlanFallback(ctx, plan), attempt.omitsDuplicates
 		}
 	}
 	if query.method = plan.Method; query.requiresLists && plan.Method.LacksLists() {
 		return newResponseWithoutLists(), nil
 	}
-	return n.searches.Search(ctx, shards, query)
+	response, err := n.searches.Search(ctx, shards, query)
+	if err == nil {
+		response.OmitsDuplicates = dependsOnShards
+	}
+	return response, err
 }
 
 // listAttempt is one attempt to answer a search from the lists.
@@ -171,6 +176,8 @@ func (a *listAttempt) searchStages(
 		} else {
 			result, isAnswered, err = findHits(ctx, query)
 			findHits = search.DeepenHits
+			// A call with other shards has another limit on its candidates, and other rows that count against it.
+			a.omitsDuplicates = a.omitsDuplicates || !isAnswered || result.RescoredRowCount > liveindex.MinCandidateCount
 		}
 		if !isAnswered {
 			return false, false, err

@@ -15,6 +15,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/gunnarsen-visual/veclog/api/veclogv1"
+	"github.com/gunnarsen-visual/veclog/internal/base/knownbug"
 	"github.com/gunnarsen-visual/veclog/internal/cluster/feature"
 	"github.com/gunnarsen-visual/veclog/internal/cluster/metastore"
 	"github.com/gunnarsen-visual/veclog/internal/cluster/rpc/gatewaypb"
@@ -241,4 +242,18 @@ func TestFailedComparisonsDoNotInflateRecall(t *testing.T) {
 		recordBothAnswers()
 		require.Equal(t, 0.75, f.describeIndex(1).MeasuredRecall)
 	})
+}
+
+// An exact search of tens of millions of long vectors on one core takes this long (journal/measured-recall.md).
+func TestRecallIsReportedIfAnExactSearchTakesAMinute(t *testing.T) {
+	var kindCount int
+	synctest.Test(t, func(t *testing.T) {
+		f := startFixture(t, time.Minute)
+		for range 60 {
+			f.recordSearches(1, 100, &querypb.SearchRequest{}, 1, 3)
+			time.Sleep(time.Minute)
+		}
+		kindCount = len(f.describeIndex(1).RecallByKind)
+	})
+	knownbug.ExpectFailure(t, func(t require.TestingT) { require.Equal(t, 1, kindCount) })
 }

@@ -31,9 +31,11 @@ const (
 )
 
 // getCalibration also returns that of an earlier codebook, because the difficulty depends mostly on the data.
-func getCalibration(metadata *metapb.Index) postings.Calibration {
-	if metadata.GetCodebook().GetRowCount() < minCalibratedRowCount {
+func (c *Collection) getCalibration(metadata *metapb.Index) postings.Calibration {
+	if !c.usesCalibration(metadata) {
 		return postings.Calibration{}
+	} else if metadata.Calibration == nil {
+		return postings.GetHardestCalibration()
 	}
 	stored := metadata.GetCalibration()
 	return postings.Calibration{Difficulty: stored.GetDifficulty(), UsualProbeCount: int(stored.GetUsualProbeCount())}
@@ -97,7 +99,7 @@ func (g *codebookLists) calibrateIndex(firstShardPosition uint64, isFirst bool) 
 	c.logger.Info("calibrated the index", "difficulty", measured.Difficulty, "usual_probe_count", measured.UsualProbeCount, "duration", time.Since(startTime))
 	return c.updateMetadata(g.ctx, g.id, func(index *metapb.Index) bool {
 		next := measured
-		if previous := getCalibration(index); !isFirst && math.Abs(next.Difficulty-previous.Difficulty) < minDifficultyChange {
+		if previous := c.getCalibration(index); !isFirst && math.Abs(next.Difficulty-previous.Difficulty) < minDifficultyChange {
 			next = previous
 		}
 		index.Calibration = &metapb.Calibration{CodebookId: g.id, FirstShardPosition: firstShardPosition, Difficulty: next.Difficulty, UsualProbeCount: uint32(next.UsualProbeCount)}

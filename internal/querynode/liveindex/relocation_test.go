@@ -45,6 +45,7 @@ func addTrainingRows(fillRow func([]float32, uint64), dimension int, addRow func
 func startListFixture(t *testing.T, base *ivf.Codebook, memoryLimit int64) *listFixture {
 	node := NewNode(Config{
 		GetMemoryLimit: func() int64 { return memoryLimit }, HasReadBacklog: func() bool { return true },
+		GetFeatureVersion: func() feature.Version { return feature.Latest },
 		AcquireSearchCore: func(context.Context) (func(), error) { return func() {}, nil },
 	})
 	c := &Collection{

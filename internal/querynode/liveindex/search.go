@@ -6,6 +6,7 @@ import (
 	"errors"
 	"sort"
 
+	"github.com/gunnarsen-visual/veclog/internal/cluster/feature"
 	"github.com/gunnarsen-visual/veclog/internal/querynode/epoch"
 	"github.com/gunnarsen-visual/veclog/internal/querynode/postings"
 	"github.com/gunnarsen-visual/veclog/internal/querynode/replica"
@@ -15,8 +16,8 @@ import (
 const (
 	// Reading a scattered row costs about as much as scanning candidateCostRatio rows exactly.
 	candidateCostRatio = 50
-	// The limit on candidates is at least minCandidateCount, plus candidatesPerHit for each hit.
-	minCandidateCount = 32768
+	// The limit on candidates is at least MinCandidateCount, plus candidatesPerHit for each hit.
+	MinCandidateCount = 32768
 	candidatesPerHit  = 16
 	// maxIdleSearcherSize suffices for a search that scans about a million rows.
 	maxIdleSearcherSize = 6 << 20
@@ -70,7 +71,7 @@ func (c *Collection) BeginSearch(plan Plan, targetRecall float64, runBlocking fu
 			buffers := layers.searchers.Get()
 			buffers.runBlocking = runBlocking
 			return &Search{
-				layers: layers, searchEpoch: searchEpoch, loadEpoch: loadEpoch, searcher: buffers, targetRecall: targetRecall, calibration: getCalibration(metadata), isCovered: true, method: plan.Method,
+				layers: layers, searchEpoch: searchEpoch, loadEpoch: loadEpoch, searcher: buffers, targetRecall: targetRecall, calibration: c.getCalibration(metadata), isCovered: true, method: plan.Method,
 			}
 		}
 	}
@@ -153,7 +154,8 @@ func (s *Search) DeepenHits(ctx context.Context, query postings.Query) (_ postin
 }
 
 func (s *Search) completeQuery(query postings.Query) *postings.Query {
-	query.TargetRecall, query.Calibration, query.MaxCandidateCount = s.targetRecall, s.calibration, minCandidateCount+candidatesPerHit*query.TopK
+	query.TargetRecall, query.Calibration, query.MaxCandidateCount = s.targetRecall, s.calibration, MinCandidateCount+candidatesPerHit*query.TopK
+	query.OmitsRemoteEffort = s.layers.collection.GetFeatureVersion() < feature.Version4
 	if query.IsPrefiltered = s.method == MethodPrefilteredLists; s.method != MethodTrial {
 		query.MaxCandidateCount = max(query.MaxCandidateCount, int(s.liveRowCount/candidateCostRatio))
 	}

@@ -5,6 +5,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/gunnarsen-visual/veclog/internal/cluster/rpc/metapb"
 	"github.com/gunnarsen-visual/veclog/internal/querynode/postings"
 )
 
@@ -43,4 +44,19 @@ func TestListAccessOutsideItsEpochPanics(t *testing.T) {
 	writer := f.shard.findPostings(f.codebookLists).beginWrite()
 	writer.endWrite()
 	require.PanicsWithValue(t, message, func() { writer.encodeRow(postings.Row{}, nil) })
+}
+
+func TestSearchesAssumeTheHardestDataUntilTheFirstCalibration(t *testing.T) {
+	generator, base := trainBase(t)
+	f := startListFixture(t, base, 1<<30)
+	f.overwriteRows(generator.FillRow)
+	getDifficulty := func(calibration *metapb.Calibration) float64 {
+		f.collection.metadata.Store(&metapb.Index{TargetRecall: 0.95, Codebook: &metapb.Codebook{Id: 2, RowCount: minCalibratedRowCount}, Calibration: calibration})
+		search := f.collection.BeginSearch(Plan{Method: MethodLists}, 0, nil)
+		defer search.End()
+		search.FinishViews()
+		return search.completeQuery(postings.Query{}).Calibration.Difficulty
+	}
+	require.Equal(t, 2.0, getDifficulty(nil))
+	require.Equal(t, -1.0, getDifficulty(&metapb.Calibration{CodebookId: 1, Difficulty: -1}))
 }

@@ -49,6 +49,9 @@ type Calibration struct {
 	UsualProbeCount int
 }
 
+// GetHardestCalibration returns a calibration that needs at least the evidence of any measured one.
+func GetHardestCalibration() Calibration { return Calibration{Difficulty: maxDifficulty} }
+
 // getDifficulty is higher for a search that needs far more lists than the measured ones, such as one whose filter excludes the nearest
 // lists. A query of a new topic has its own extra effort, so it only loses a negative difficulty.
 func (c Calibration) getDifficulty(probeCount int, isNewTopic bool) float64 {
@@ -114,7 +117,7 @@ func (c *Calibrator) MeasureQuery(ctx context.Context, searcher *Searcher, views
 	}
 	query := &Query{
 		Vector: values, TopK: minEffortHitCount, TargetRecall: 1 - referenceMissRate,
-		Calibration: Calibration{Difficulty: minDifficulty}, MaxCandidateCount: maxCalibrationCandidateCount,
+		Calibration: Calibration{Difficulty: minDifficulty}, MaxCandidateCount: maxCalibrationCandidateCount, OmitsRemoteEffort: true,
 	}
 	if statistics == &c.heldOut {
 		err = c.holdOutNearDuplicates(ctx, searcher, views, query)

@@ -1,12 +1,13 @@
 package postings_test
 
 import (
+	"fmt"
 	"math"
 	"testing"
 
-	"github.com/stretchr/testify/require"
+	"github.com/stretchr/testify/assert"
 
-	"github.com/gunnarsen-visual/veclog/internal/base/knownbug"
+	"github.com/gunnarsen-visual/veclog/internal/bench/synthetic"
 	"github.com/gunnarsen-visual/veclog/internal/querynode/postings"
 	"github.com/gunnarsen-visual/veclog/internal/search/vector"
 )
@@ -26,11 +27,49 @@ func TestRecallHoldsForRemoteQueriesAmongClustersOfMixedDensity(t *testing.T) {
 	}
 	const rowCount = 90_011
 	c := newCorpus(t, functionSet{newFill(1, 1), newFill(2, -1)}, vector.Space{Dimension: 64, Metric: vector.L2}, rowCount, rowCount)
-	w := c.newWorkload(t, 500, 10, "")
+	negated := c.newWorkload(t, 500, 10, "")
+	// These queries lie in a cluster, which their filter excludes.
+	filtered := workload{queries: make([]postings.Query, 500)}
+	for index := range filtered.queries {
+		query := &filtered.queries[index]
+		query.Vector, query.TopK = make([]float32, c.space.Dimension), 10
+		newFill(2, 1)(query.Vector, uint64(index))
+		attachFilter(t, query, fmt.Sprint("attributes.topic != ", index%topicCount))
+	}
+	filtered.expected = searchExactly(t, c.space, &c.sources, filtered.queries...)
+	calibration := c.measureCalibration(t, postings.CalibrationQueryCount)
+	for name, w := range map[string]workload{"negated": negated, "filtered": filtered} {
+		w.setCalibration(calibration)
+		var totals searchTotals
+		for range w.queries {
+			c.runSearch(t, w, defaultTarget, &totals)
+		}
+		assert.GreaterOrEqual(t, totals.getRecall(), defaultTarget, name)
+	}
+}
+
+// Like keywords among texts, these queries are far from every row. One that misses a group of near-duplicates loses most of its hits.
+func TestFewQueriesOfAnotherDistributionMissTheirNearDuplicates(t *testing.T) {
+	t.Parallel()
+	const dimension, groupCount, rowCount = 96, 6000, 100_000
+	generator := synthetic.New(1, dimension)
+	c := newCorpus(t, functionSet{func(output []float32, index uint64) {
+		generator.FillRow(output, index%groupCount)
+		addNoise(output, 1, index, 0.005)
+	}, func(output []float32, index uint64) {
+		generator.FillQuery(output, index)
+		addNoise(output, 2, index, 0.25)
+	}}, vector.Space{Dimension: dimension, Metric: vector.Cosine}, rowCount, rowCount)
+	w := c.newWorkload(t, 1500, 10, "")
 	w.setCalibration(c.measureCalibration(t, postings.CalibrationQueryCount))
 	var totals searchTotals
+	poorCount := 0
 	for range w.queries {
-		c.runSearch(t, w, defaultTarget, &totals)
+		previousCount := totals.foundCount
+		if c.runSearch(t, w, defaultTarget, &totals); totals.foundCount-previousCount < 5 {
+			poorCount++
+		}
 	}
-	knownbug.ExpectFailure(t, func(t require.TestingT) { require.GreaterOrEqual(t, totals.getRecall(), defaultTarget) })
+	// This set is easier than real texts, whose limit is 1%.
+	assert.LessOrEqual(t, poorCount, len(w.queries)/500)
 }

@@ -49,6 +49,11 @@ const (
 	remoteProbeEffort, remoteRescoringEffort = 1.6, 0.8
 	nearHitRatio, remoteHitRatio             = 0.35, 0.75
 	maxRelativeResidual                      = 16
+	// An unfiltered search adds unfilteredRemoteShare of that while the ratio goes on to isolatedHitRatio. A filtered one adds those
+	// weights once more while it goes from excludedClusterRatio to e times that (journal/recall-mixed-density.md).
+	unfilteredRemoteShare, isolatedHitRatio, excludedClusterRatio = 0.5, 0.95, 4
+	// For an unfiltered search, remoteDifficultyShare of the difficulty replaces a lower novelty.
+	remoteDifficultyShare = 0.5
 	// referenceMissRate is that of the target recall whose effort is 0.
 	referenceMissRate = 0.05
 )
@@ -84,15 +89,28 @@ func (p *prober) getDistanceRatio(distance float32) float64 {
 // getEffort is 0 for the default target and a known topic, and grows by 1 when the allowed misses fall e times. bound is
 // the distance of the last hit.
 func (p *prober) getEffort(bound float32, remoteWeight float64) float64 {
-	effort := math.Log(referenceMissRate/(1-p.finder.query.TargetRecall)) + min(p.novelty, maxNoveltyEffort)
-	if p.finder.query.Accept != nil {
+	query, ratio := p.finder.query, p.getDistanceRatio(bound)
+	effort := math.Log(referenceMissRate/(1-query.TargetRecall)) + min(p.novelty, maxNoveltyEffort)
+	if query.Accept != nil {
 		// Hits far nearer than the query's centroid share its lists. If the filter excludes such rows of an unknown
 		// topic, the topic's other rows can be in any list.
-		remoteness := min(max((p.getDistanceRatio(bound)-nearHitRatio)/(remoteHitRatio-nearHitRatio), 0), 1)
-		effort += float64(remoteWeight * remoteness * p.novelty)
+		effort += float64(remoteWeight * computeRamp(ratio, nearHitRatio, remoteHitRatio) * p.novelty)
+	}
+	// Seen from far outside the clusters of its hits, a wide list can have nearer rows than many dense ones that precede it.
+	switch {
+	case query.OmitsRemoteEffort:
+	case query.Accept != nil:
+		effort += float64(remoteWeight * min(math.Log(max(ratio/excludedClusterRatio, 1)), 1))
+	case p.finder.refiner.scanner.lists.codebook.Space().Metric != vector.Dot:
+		// Among near-duplicates, which raise the difficulty, such a query loses most of its hits with one list.
+		risk := max(p.novelty, float64(remoteDifficultyShare*query.Calibration.Difficulty))
+		effort += float64(unfilteredRemoteShare * remoteWeight * computeRamp(ratio, remoteHitRatio, isolatedHitRatio) * risk)
 	}
 	return effort
 }
+
+// computeRamp rises from 0 to 1 while value goes from start to end.
+func computeRamp(value, start, end float64) float64 { return min(max((value-start)/(end-start), 0), 1) }
 
 // scanLists extends the scanned prefix to probeCount lists, and samples the new ones.
 func (p *prober) scanLists(ctx context.Context, probeCount int) error {

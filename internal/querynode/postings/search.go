@@ -40,6 +40,9 @@ type Query struct {
 	// TargetRecall is below 1.
 	TargetRecall float64
 	Calibration  Calibration
+	// OmitsRemoteEffort is set while mirrors may have a release that lacks it, and in a calibration, where it would lower the
+	// difficulty for the queries that do not get it.
+	OmitsRemoteEffort bool
 	// HitShare is 0, or the share of the TopK hits that are expected to outlast a merge with the hits of other shards.
 	// TargetRecall applies to those.
 	HitShare float64

@@ -588,7 +588,8 @@ type SearchResponse struct {
 	// The remaining fields are set from feature version 4 on.
 	// The searched view of the shard of the request's key lacks that row, or has it with another vector.
 	IsQueryVectorOutdated bool `protobuf:"varint,5,opt,name=is_query_vector_outdated,json=isQueryVectorOutdated,proto3" json:"is_query_vector_outdated,omitempty"`
-	// The search has considered only some of many identical vectors, so its hits depend on which shards share the call.
+	// The search has considered only some of many identical vectors, or has had so many candidates that it may have become an exact scan.
+	// Its hits then depend on which shards share the call.
 	OmitsDuplicates bool `protobuf:"varint,6,opt,name=omits_duplicates,json=omitsDuplicates,proto3" json:"omits_duplicates,omitempty"`
 	unknownFields   protoimpl.UnknownFields
 	sizeCache       protoimpl.SizeCache
