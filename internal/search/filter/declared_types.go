@@ -51,7 +51,7 @@ func (c *compilation) bindDeclarations(ctx context.Context, f *Filter) (*Filter,
 	}
 	bound := f
 	if edits := &checker.edits; len(edits.timeRanges)+len(edits.dottedNames)+len(edits.paths) > 0 {
-		if bound, err = c.compileCached(ctx, edits.buildAlternatives(edits.dottedNames, edits.paths)); err != nil {
+		if bound, err = c.compileCached(ctx, edits.buildExpression()); err != nil {
 			return nil, err
 		}
 	}

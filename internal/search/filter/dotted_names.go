@@ -12,7 +12,7 @@ import (
 	"github.com/gunnarsen-visual/veclog/internal/format/attributeschema"
 )
 
-// maxDottedNameCount limits the bound expression, which doubles with each name.
+// maxDottedNameCount limits the bound expression, a part of which doubles with each name.
 const maxDottedNameCount = 4
 
 // dottedName is a declared path that a filter reads as one name, as in attributes["camera.make"]. Rows of feature
@@ -75,14 +75,31 @@ func (t *textEdits) addDottedName(object, name ast.Expr, parts []string, isPrese
 	return true
 }
 
-// buildAlternatives returns the edited expression with replacements, once for each form of each of names.
-func (t *textEdits) buildAlternatives(names []dottedName, replacements map[ast.OffsetRange]string) string {
+// buildExpression returns the edited expression. It repeats only the logical operands from the first to the last use of a dotted name.
+func (t *textEdits) buildExpression() string {
+	end := int32(len(t.characters))
+	if len(t.dottedNames) == 0 {
+		return strings.TrimSpace(t.applyEdits(ast.OffsetRange{Stop: end}, t.paths))
+	}
+	uses := ast.OffsetRange{Start: end}
+	for _, name := range t.dottedNames {
+		for extent := range name.nestedForms {
+			uses.Start, uses.Stop = min(uses.Start, extent.Start), max(uses.Stop, extent.Stop)
+		}
+	}
+	operands := findLogicalOperands(string(t.characters), uses)
+	return t.applyEdits(ast.OffsetRange{Stop: operands.Start}, t.paths) + "(" + t.buildAlternatives(operands, t.dottedNames, t.paths) + ")" +
+		t.applyEdits(ast.OffsetRange{Start: operands.Stop, Stop: end}, t.paths)
+}
+
+// buildAlternatives returns the edited operands with replacements, once for each form of each of names.
+func (t *textEdits) buildAlternatives(operands ast.OffsetRange, names []dottedName, replacements map[ast.OffsetRange]string) string {
 	if len(names) == 0 {
-		return t.applyEdits(replacements)
+		return t.applyEdits(operands, replacements)
 	}
 	nested := maps.Clone(names[0].nestedForms)
 	maps.Copy(nested, replacements)
 	// The line breaks end any comment.
 	return fmt.Sprintf("%[1]s != null && (%[2]s\n) || %[1]s == null && (%[3]s\n)",
-		names[0].wholeName, t.buildAlternatives(names[1:], replacements), t.buildAlternatives(names[1:], nested))
+		names[0].wholeName, t.buildAlternatives(operands, names[1:], replacements), t.buildAlternatives(operands, names[1:], nested))
 }

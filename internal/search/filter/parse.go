@@ -3,6 +3,7 @@ package filter
 import (
 	"fmt"
 	"strings"
+	"unicode/utf8"
 
 	"cel.dev/cel-go/common"
 	"cel.dev/cel-go/common/ast"
@@ -58,6 +59,12 @@ func describeFirstIssue(source singleLineSource, issues []*common.Error) error {
 
 // countTokens counts each string, word and punctuation character. The parser has no such limit of its own.
 func countTokens(expression string) (tokenCount int) {
+	visitTokens(expression, func(int, int) { tokenCount++ })
+	return tokenCount
+}
+
+// visitTokens passes the byte range of each token to visit.
+func visitTokens(expression string, visit func(start, end int)) {
 	for offset := 0; offset < len(expression); {
 		start := offset
 		switch character := expression[offset]; {
@@ -75,9 +82,43 @@ func countTokens(expression string) (tokenCount int) {
 				offset++
 			}
 		}
-		tokenCount++
+		visit(start, offset)
 	}
-	return tokenCount
+}
+
+// findLogicalOperands widens extent, a range of code points, to whole operands of the outermost operator if that is && or ||,
+// and otherwise to the whole expression.
+func findLogicalOperands(expression string, extent ast.OffsetRange) ast.OffsetRange {
+	offsetsByOperator := map[string][]int32{}
+	var depth, byteOffset int
+	var offset int32
+	visitTokens(expression, func(start, _ int) {
+		offset, byteOffset = offset+int32(utf8.RuneCountInString(expression[byteOffset:start])), start
+		if strings.IndexByte("([{", expression[start]) >= 0 {
+			depth++
+		} else if strings.IndexByte(")]}", expression[start]) >= 0 {
+			depth--
+		}
+		for _, operator := range [...]string{"?", "||", "&&"} {
+			if depth == 0 && strings.HasPrefix(expression[start:], operator) {
+				offsetsByOperator[operator] = append(offsetsByOperator[operator], offset)
+			}
+		}
+	})
+	operands, outermost := ast.OffsetRange{Stop: int32(utf8.RuneCountInString(expression))}, "&&"
+	if offsetsByOperator["?"] != nil {
+		return operands
+	} else if offsetsByOperator["||"] != nil {
+		outermost = "||"
+	}
+	for _, offset := range offsetsByOperator[outermost] {
+		if offset < extent.Start {
+			operands.Start = offset + int32(len(outermost))
+		} else if offset >= extent.Stop {
+			operands.Stop = min(operands.Stop, offset)
+		}
+	}
+	return operands
 }
 
 func isWordCharacter(character byte) bool {

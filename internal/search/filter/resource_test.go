@@ -105,7 +105,27 @@ func TestDottedNamesDoNotReduceTheLimits(t *testing.T) {
 func TestNestedDottedNameDoesNotReduceTheLimits(t *testing.T) {
 	schema, err := attributeschema.New(map[string]string{"id": "integer", "a.b.c": "string"})
 	require.NoError(t, err)
-	compiled, err := Compile(`attributes.a["b.c"] == "x" && attributes.id in ` + formatIDList(40_000))
+	for _, object := range []map[string]any{{"b.c": "é"}, {"b": map[string]any{"c": "é"}}} {
+		row := map[string]any{"id": 7, "a": object}
+		checkOutcomes(t, schema, row, map[string]outcome{
+			`key == "é || (" || attributes.a["b.c"] == "é" && attributes.id == 7 // && ?` + "\n":             outcomeTrue,
+			`attributes.a["b.c"] == "x"&&key != ""||"b.c" in attributes.a&&attributes.id == 8`:               outcomeFalse,
+			`attributes.id == 8 && attributes.a["b.c"] == "é" ? false : attributes.a["b.c"] != "x" || false`: outcomeTrue,
+		})
+		compiled, err := Compile(`attributes.a["b.c"] == "é" && attributes.id in ` + formatIDList(65_000))
+		require.NoError(t, err)
+		bound, err := compiled.BindDeclarations(schema)
+		require.NoError(t, err)
+		isMatch, err := bound.Match(nil, encodeMap(t, row))
+		require.NoError(t, err)
+		require.True(t, isMatch)
+	}
+}
+
+func TestNestedDottedNameDoesNotReduceTheLimitsOfItsOwnTest(t *testing.T) {
+	schema, err := attributeschema.New(map[string]string{"a.b.c": "integer"})
+	require.NoError(t, err)
+	compiled, err := Compile(`attributes.a["b.c"] in ` + formatIDList(40_000))
 	require.NoError(t, err)
 	_, err = compiled.BindDeclarations(schema)
 	knownbug.ExpectFailure(t, func(t require.TestingT) { require.NoError(t, err) })

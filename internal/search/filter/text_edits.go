@@ -96,24 +96,30 @@ func (t *textEdits) skipToken(extent *ast.OffsetRange, token string) bool {
 	return true
 }
 
-func (t *textEdits) applyEdits(replacements map[ast.OffsetRange]string) string {
-	insertions := map[int]string{}
+// applyEdits returns the edited text of part. An edit lies entirely inside or outside it.
+func (t *textEdits) applyEdits(part ast.OffsetRange, replacements map[ast.OffsetRange]string) string {
+	insertions := map[int32]string{}
+	isInside := func(extent ast.OffsetRange) bool { return extent.Start >= part.Start && extent.Start < part.Stop }
 	for extent, form := range t.timeRanges {
-		insertions[int(extent.Start)] += form.prefix
-		insertions[int(extent.Stop)] += form.suffix
+		if isInside(extent) {
+			insertions[extent.Start] += form.prefix
+			insertions[extent.Stop] += form.suffix
+		}
 	}
-	isReplaced := make([]bool, len(t.characters))
+	isReplaced := make([]bool, part.Stop-part.Start)
 	for extent, text := range replacements {
-		insertions[int(extent.Start)] += text
-		for offset := extent.Start; offset < extent.Stop; offset++ {
-			isReplaced[offset] = true
+		if isInside(extent) {
+			insertions[extent.Start] += text
+			for offset := extent.Start; offset < extent.Stop; offset++ {
+				isReplaced[offset-part.Start] = true
+			}
 		}
 	}
 	var result strings.Builder
-	for offset, character := range t.characters {
-		if result.WriteString(insertions[offset]); !isReplaced[offset] {
-			result.WriteRune(character)
+	for offset := part.Start; offset < part.Stop; offset++ {
+		if result.WriteString(insertions[offset]); !isReplaced[offset-part.Start] {
+			result.WriteRune(t.characters[offset])
 		}
 	}
-	return strings.TrimSpace(result.String() + insertions[len(t.characters)])
+	return result.String() + insertions[part.Stop]
 }
