@@ -75,11 +75,21 @@ func TestIndexIsAddedToAndDroppedFromABusyCollection(t *testing.T) {
 		d.WaitUntilIndexReady()
 		background.WaitForApproximateSearches(50)
 		require.NoError(t, d.cluster.Client.DropIndex(t.Context(), d.Name))
-		// Query nodes learn of the drop from their catalog watch.
-		harness.WaitUntil(t, "the lists are freed", func() bool { return d.sumListMetric("bytes") == 0 })
 		require.True(t, d.isSearchExact())
+		harness.WaitUntil(t, "the lists are freed", func() bool { return d.sumListMetric("bytes") == 0 })
 	}
 	background.StopAndVerify()
+}
+
+func TestSearchIsExactBeforeQueryNodesLearnOfAnIndexDrop(t *testing.T) {
+	d := startIndexDriver(t, buildIndexConfig(2), client.Collection{})
+	d.InsertKeys(0, 2*trainingRowCount)
+	d.WaitUntilIndexReady()
+	harness.WaitUntil(t, "a search uses the index", func() bool { return !d.isSearchExact() })
+	d.cluster.PartitionNodes("query", "meta")
+	require.NoError(t, d.cluster.Client.DropIndex(t.Context(), d.Name))
+	require.True(t, d.isSearchExact())
+	d.cluster.ClearFaults()
 }
 
 func TestKillsDuringTrainingAndCodebookSwitches(t *testing.T) {

@@ -56,6 +56,8 @@ type hitRead struct {
 	query      *querypb.SearchRequest
 	depths     []int
 	shardCount int
+	// hasIndex is from the gateway's catalog. DropIndex waits for the gateways, but query nodes may learn of it later.
+	hasIndex bool
 	// A node is asked for all hits from firstFullStage on, or from firstFullPlannedStage if it follows a plan.
 	firstFullStage, firstFullPlannedStage int
 	ranking                               []*querypb.Hit
@@ -76,7 +78,7 @@ func (h hitRead) sendCall(ctx context.Context, client querypb.QueryClient, selec
 	response, err := client.Search(ctx, &querypb.SearchRequest{
 		Selection: selection, Vector: query.Vector, Key: query.Key, TopK: topKs[len(topKs)-1], EarlierTopKs: topKs[:len(topKs)-1],
 		Filter: query.Filter, MaxDistance: query.MaxDistance, GroupBy: query.GroupBy, GroupSize: query.GroupSize,
-		Exact: query.Exact, TargetRecall: query.TargetRecall, IsBackground: query.IsBackground,
+		Exact: query.Exact || !h.hasIndex, TargetRecall: query.TargetRecall, IsBackground: query.IsBackground,
 		IncludeVector: query.IncludeVector, OutputAttributes: query.OutputAttributes, OmitAttributes: query.OmitAttributes,
 	})
 	return nodeHits{response, topKs, selection.Plan != nil, selection.ReturnsPlan}, err
@@ -101,6 +103,7 @@ func (r *reader) findBestHits(
 	ctx context.Context, plan *fanout.Plan, reservation *fanout.RowReservation, query *querypb.SearchRequest, depths []int, expectedWait time.Duration,
 ) (searchResult, error) {
 	hits := &hitRead{query: query, depths: depths, shardCount: len(plan.AllShards), firstFullStage: len(depths), firstFullPlannedStage: len(depths)}
+	hits.hasIndex = r.Catalog.GetState().Indexes[plan.Schema.Id] != nil
 	if query.GroupBy != "" {
 		// Other nodes can hold nearer rows of the groups of all of a node's hits.
 		hits.firstFullStage = 0
