@@ -16,6 +16,7 @@ etcd answers a request for the hash at its compacted revision from a cache, with
 **Tests.** `TestMetaNodeDoesNotServeDataThatNoPeerConfirms` and `TestCorruptMetaNodeDoesNotSendItsDatabaseToALaggingPeer` failed before the fix. `TestChecksumFailsOnlyForACorruptDatabase`
 and `TestMetaNodeStartsAtTheCompactedRevision` guard against false alarms.
 
-**Cost.** Up to five more database commits a second, and a map entry for each key; neither was measured. A cluster's only meta node now refuses to start with a corrupt value.
+**Cost.** A map entry for each key. At first each checksum also forced a commit of the database. With 500 ms for each fsync of all three disks, 15 of 21 flush calls then succeeded within 15 s, against 24 of 24 with d25c06e, as an independent test (model-run) noticed.
+The stored checksum now lags by one interval, in which etcd commits by itself, and 26 of 26 succeeded. At 300 ms, 30 s still allow only 15 to 18 flush calls, against 28 to 31. A cluster's only meta node now refuses to start with a corrupt value.
 
-**Not covered.** Records after the last stored checksum, about 200 ms, and data of earlier releases have only the comparison. Corruption [under a running member](meta-corruption-while-running.md) needed another fix.
+**Not covered.** Records after the last stored checksum, about 400 ms, a database that a crash left behind it, and data of earlier releases have only the comparison. Corruption [under a running member](meta-corruption-while-running.md) needed another fix.

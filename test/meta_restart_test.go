@@ -33,9 +33,11 @@ func (c metaCluster) putChecksummedValue() (state map[string]json.RawMessage) {
 // corruptMappedValue overwrites intactValue in place, so that the running node reads corruptValue.
 func (c metaCluster) corruptMappedValue(name string) {
 	path := filepath.Join(c.getEtcdDirectory(name), "member/snap/db")
-	content, err := os.ReadFile(path)
-	require.NoError(c.t, err)
-	require.True(c.t, bytes.Contains(content, []byte(intactValue)))
+	var content []byte
+	harness.WaitUntil(c.t, "the database of "+name+" has the value", func() bool {
+		content, _ = os.ReadFile(path) // A failed read is repeated.
+		return bytes.Contains(content, []byte(intactValue)) || bytes.Contains(content, []byte(corruptValue))
+	})
 	file, err := os.OpenFile(path, os.O_WRONLY, 0)
 	require.NoError(c.t, err)
 	defer file.Close()
@@ -43,6 +45,16 @@ func (c metaCluster) corruptMappedValue(name string) {
 		_, err = file.WriteAt([]byte(corruptValue), int64(offset))
 		require.NoError(c.t, err)
 	}
+}
+
+// corruptUntilDetected repeats corruptMappedValue, because a concurrent commit can move the value to another page.
+func (c metaCluster) corruptUntilDetected(name string) {
+	harness.WaitUntil(c.t, name+" has detected its corruption", func() bool {
+		c.corruptMappedValue(name)
+		output, err := os.ReadFile(c.SelectNodes(name)[0].LogFile)
+		require.NoError(c.t, err)
+		return bytes.Contains(output, []byte("checksum")) || bytes.Contains(output, []byte("differs from every record"))
+	})
 }
 
 func TestMetaNodeDoesNotWaitForARemovedPeer(t *testing.T) {
@@ -107,12 +119,7 @@ func TestCorruptMetaNodeVotesUntilItsPeersHaveAQuorumWithoutIt(t *testing.T) {
 	cluster.StopNodes("meta-2")
 	require.NoError(t, os.RemoveAll(cluster.getEtcdDirectory("meta-2")))
 	cluster.putChecksummedValue()
-	cluster.corruptMappedValue("meta-0")
-	harness.WaitUntil(t, "meta-0 has reacted to its corruption", func() bool {
-		output, err := os.ReadFile(cluster.SelectNodes("meta-0")[0].LogFile)
-		require.NoError(t, err)
-		return bytes.Contains(output, []byte("checksum")) || bytes.Contains(output, []byte("differs from every record"))
-	})
+	cluster.corruptUntilDetected("meta-0")
 	cluster.requireIntactValue("meta-1")
 	cluster.launchNodes("meta-2")
 	cluster.requireIntactValue("meta-2", "meta-1", "meta-0")
@@ -154,8 +161,8 @@ func TestRunningMetaNodeDoesNotServeTheSnapshotOfACorruptLeader(t *testing.T) {
 	cluster.putChecksummedValue()
 	cluster.exceedRetainedEntries()
 	// Both are corrupt, so that either sends a corrupt database and neither confirms it.
-	cluster.corruptMappedValue("meta-0")
-	cluster.corruptMappedValue("meta-1")
+	cluster.corruptUntilDetected("meta-0")
+	cluster.corruptUntilDetected("meta-1")
 	cluster.ResumeNodes("meta-2")
 	harness.WaitUntil(t, "meta-2 has received a snapshot", func() bool {
 		content, err := os.ReadFile(filepath.Join(cluster.getEtcdDirectory("meta-2"), "member/snap/db"))

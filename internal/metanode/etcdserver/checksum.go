@@ -96,20 +96,16 @@ func (t *checksumTracker) compactHistory(revision int64) {
 	}
 }
 
-// UpdateChecksum returns the Checksum of the latest revision, once the database file has that revision. Calls must be serial.
+// UpdateChecksum returns the Checksum of the revision that was the latest at the previous call. If that was over 100 ms ago, etcd
+// has normally written it to the file, so that the next start can verify it. Forcing that write would halve the rate of a slow disk.
+// Calls must be serial.
 func (m *Member) UpdateChecksum() (Checksum, error) {
 	if err := m.addNewRecords(); err != nil {
 		return Checksum{}, err
 	}
-	checksum := m.getChecksum()
-	if checksum == m.committedChecksum {
-		return checksum, nil
-	}
-	return checksum, m.runWithOpenDatabase(func() error {
-		m.Server.KV().Commit()
-		m.committedChecksum = checksum
-		return nil
-	})
+	checksum := m.previousChecksum
+	m.previousChecksum = m.getChecksum()
+	return checksum, nil
 }
 
 func (m *Member) getChecksum() Checksum {

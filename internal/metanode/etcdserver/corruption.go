@@ -35,6 +35,7 @@ func (m *Member) recordCorruption(evidence error) {
 }
 
 // ConfirmDatabase makes the member serve reads and writes if confirm succeeds. That lasts until a leader's snapshot replaces the database.
+// Calls must be serial with those of UpdateChecksum.
 func (m *Member) ConfirmDatabase(ctx context.Context, confirm func() error) error {
 	database := m.Server.Backend()
 	// A record that is corrupted after this call fails its checksum, and one that was corrupted before fails confirm.
@@ -44,6 +45,7 @@ func (m *Member) ConfirmDatabase(ctx context.Context, confirm func() error) erro
 	if err := confirm(); err != nil {
 		return err
 	}
+	m.previousChecksum = m.getChecksum()
 	m.confirmedDatabase.Store(&database)
 	return nil
 }

@@ -76,6 +76,7 @@ func TestReadOfACorruptKeyIsDetected(t *testing.T) {
 				require.NoError(t, err)
 				_, err = member.UpdateChecksum()
 				require.NoError(t, err)
+				member.Server.KV().Commit()
 			}
 			corruptMappedBytes(t, directory, record, corruptRecord)
 			return member, client

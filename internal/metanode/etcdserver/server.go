@@ -89,8 +89,8 @@ type Member struct {
 
 	checksumMutex sync.RWMutex
 	checksums     checksumTracker
-	// committedChecksum is the last result of UpdateChecksum.
-	committedChecksum Checksum
+	// previousChecksum is the next result of UpdateChecksum.
+	previousChecksum Checksum
 }
 
 // Start starts a member without waiting for a quorum. It refuses reads and writes until ConfirmDatabase.

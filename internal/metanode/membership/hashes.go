@@ -81,14 +81,34 @@ func (m *Member) verifyDatabase(ctx context.Context) error {
 	return nil
 }
 
-// compareHashes returns errMustRejoin if a majority of the voters agree on a hash of the key space that differs from
-// the local one. Otherwise it fails if there are other voters and none reports the local hash.
+// compareHashes returns errMustRejoin if a majority of the voters agree on a hash of the key space that differs from the local
+// one, or have a later revision with the same log. Otherwise it fails if there are other voters and none reports the local hash.
 func (m *Member) compareHashes(ctx context.Context) error {
+	voterEndpoints := m.state.getState().listVoterEndpoints()
+	// A member that has skipped entries has the right hash at an earlier revision, so the peers' revisions are read first.
+	statuses, statusErr := callPeers(ctx, m.peers, voterEndpoints, readCurrentStatus)
+	readContext, cancel := context.WithTimeout(ctx, requestTimeout)
+	defer cancel()
+	if err := m.checkCaughtUp(readContext); err != nil {
+		return err
+	}
 	local, err := m.GetEtcd().HashDatabase()
 	if err != nil {
 		return fmt.Errorf("hash the etcd database: %w", err)
 	}
-	endpoints := m.state.getState().listVoterEndpoints()
+	var endpoints []string
+	var aheadCount int
+	for index, status := range statuses {
+		if revision := status.GetHeader().GetRevision(); revision > local.Revision {
+			statusErr = errors.Join(statusErr, fmt.Errorf("meta endpoint %s has revision %d, but the same log gives this member %d", voterEndpoints[index], revision, local.Revision))
+			aheadCount++
+		} else if status != nil {
+			endpoints = append(endpoints, voterEndpoints[index])
+		}
+	}
+	if aheadCount >= getQuorumSize(voterEndpoints) {
+		return fmt.Errorf("%w: %w", errMustRejoin, statusErr)
+	}
 	hashes, err := m.readPeerHashes(ctx, endpoints, local)
 	voteCounts := map[uint32]int{}
 	for index, hash := range hashes {
@@ -98,25 +118,33 @@ func (m *Member) compareHashes(ctx context.Context) error {
 		if voteCounts[*hash]++; *hash == local.Hash {
 			continue
 		}
-		if voteCounts[*hash] >= getQuorumSize(endpoints) {
+		if voteCounts[*hash] >= getQuorumSize(voterEndpoints) {
 			return fmt.Errorf("%w: the database hash at revision %d is %08x, but the other members have %08x", errMustRejoin, local.Revision, local.Hash, *hash)
 		}
 		err = errors.Join(err, fmt.Errorf("meta endpoint %s has hash %08x", endpoints[index], *hash))
 	}
-	if len(endpoints) > 0 && voteCounts[local.Hash] == 0 {
-		return fmt.Errorf("no other voter confirms the database hash %08x at revision %d: %w", local.Hash, local.Revision, err)
+	if len(voterEndpoints) > 0 && voteCounts[local.Hash] == 0 {
+		return fmt.Errorf("no other voter confirms the database hash %08x at revision %d: %w", local.Hash, local.Revision, errors.Join(statusErr, err))
 	}
 	return nil
 }
 
+// readCurrentStatus returns a status whose revision includes every write that was committed before the call.
+func readCurrentStatus(ctx context.Context, client *clientv3.Client) (*etcdserverpb.StatusResponse, error) {
+	if _, err := readMemberList(ctx, client); err != nil {
+		return nil, err
+	}
+	return etcdserverpb.NewMaintenanceClient(client.ActiveConnection()).Status(ctx, &etcdserverpb.StatusRequest{})
+}
+
 func (m *Member) readPeerHashes(ctx context.Context, endpoints []string, local mvcc.KeyValueHash) ([]*uint32, error) {
 	return callPeers(ctx, m.peers, endpoints, func(ctx context.Context, client *clientv3.Client) (*uint32, error) {
-		return m.readPeerHash(ctx, client, local)
+		return readPeerHash(ctx, client, local)
 	})
 }
 
 // readPeerHash returns a peer's hash of the revisions that local covers.
-func (m *Member) readPeerHash(ctx context.Context, client *clientv3.Client, local mvcc.KeyValueHash) (*uint32, error) {
+func readPeerHash(ctx context.Context, client *clientv3.Client, local mvcc.KeyValueHash) (*uint32, error) {
 	// The linearizable read makes the peer apply local.Revision first.
 	if _, err := readMemberList(ctx, client); err != nil {
 		return nil, err
@@ -127,17 +155,9 @@ func (m *Member) readPeerHash(ctx context.Context, client *clientv3.Client, loca
 		if err != nil {
 			return nil, err
 		}
-		if response.HashRevision != local.Revision || response.CompactRevision != local.CompactRevision {
-			continue
+		if response.HashRevision == local.Revision && response.CompactRevision == local.CompactRevision {
+			return &response.Hash, nil
 		}
-		// A member that has skipped entries still has the right hash at its own revision.
-		if err := m.checkCaughtUp(ctx); err != nil {
-			return nil, err
-		}
-		if localRevision := m.GetEtcd().Server.KV().Rev(); response.Hash == local.Hash && localRevision < response.Header.Revision {
-			return nil, fmt.Errorf("it has revision %d, but the same log gives this member %d", response.Header.Revision, localRevision)
-		}
-		return &response.Hash, nil
 	}
 	return nil, fmt.Errorf("its compacted revision is not %d", local.CompactRevision)
 }
