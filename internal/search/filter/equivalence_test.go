@@ -120,14 +120,15 @@ func TestIntegerArithmeticOnDerivedAttributeIsRefused(t *testing.T) {
 
 func TestLoopOverTimestampsAndTimeTextIsAccepted(t *testing.T) {
 	checkOutcomes(t, newTimeSchema(t), map[string]any{"t": "2024-03-01T01:00:00+01:00", "dates": []string{"2024-03-01T00:00:00Z"}, "text": "unknown", "day": "2024-061"}, map[string]outcome{
-		`[timestamp("2024-03-01"), "20240301"].all(z, z in attributes.dates)`:      outcomeTrue,
-		`["20240301", timestamp("2024-03-01")].all(z, attributes.t == z)`:          outcomeTrue,
-		`["20240302", timestamp("2024-03-02")].exists(z, z in attributes.dates)`:   outcomeFalse,
-		`[timestamp("2024-03-01"), attributes.day].all(z, z in attributes.dates)`:  outcomeTrue,
-		`[timestamp("2024-03-01"), attributes.text].all(z, z in attributes.dates)`: outcomeFalse,
-		`[timestamp("2024-03-01"), attributes.t].all(z, z in attributes.dates)`:    outcomeTrue,
-		`[timestamp("2024-03-01"), attributes.t].all(z, z == "20240301")`:          outcomeTrue,
-		`[attributes.t, timestamp("2024-03-01")].all(z, z.getFullYear() == 2024)`:  outcomeTrue,
+		`[timestamp("2024-03-01"), "20240301"].all(z, z in attributes.dates)`:                                                    outcomeTrue,
+		`[timestamp("2024-03-01"), "20240301", "2024-061", timestamp("20240301"), attributes.day].all(z, z in attributes.dates)`: outcomeTrue,
+		`["20240301", timestamp("2024-03-01")].all(z, attributes.t == z)`:                                                        outcomeTrue,
+		`["20240302", timestamp("2024-03-02")].exists(z, z in attributes.dates)`:                                                 outcomeFalse,
+		`[timestamp("2024-03-01"), attributes.day].all(z, z in attributes.dates)`:                                                outcomeTrue,
+		`[timestamp("2024-03-01"), attributes.text].all(z, z in attributes.dates)`:                                               outcomeFalse,
+		`[timestamp("2024-03-01"), attributes.t].all(z, z in attributes.dates)`:                                                  outcomeTrue,
+		`[timestamp("2024-03-01"), attributes.t].all(z, z == "20240301")`:                                                        outcomeTrue,
+		`[attributes.t, timestamp("2024-03-01")].all(z, z.getFullYear() == 2024)`:                                                outcomeTrue,
 	})
 	compiled, err := Compile(`[timestamp("2024-03-01"), "2024"].all(z, z in attributes.dates)`)
 	require.NoError(t, err)

@@ -158,6 +158,10 @@ func joinTypes(left, right typedValue) typedValue {
 		return joinWithTimestamp(right)
 	case right.kind == types.TimestampKind && left.kind != types.TimestampKind:
 		return joinWithTimestamp(left)
+	case left.getComparisonClass() == attributeschema.String && (left.kind == types.UnspecifiedKind || right.kind == types.UnspecifiedKind):
+		// One of them is already the result of joinWithTimestamp.
+		left.kind, right.kind = types.StringKind, types.StringKind
+		return joinWithTimestamp(joinTypes(left, right))
 	case left.kind != right.kind:
 		return typedValue{valueType: left.getComparisonClass()}
 	case left.valueType == attributeschema.Object:
