@@ -4,4 +4,4 @@
 
 **Cause.** The test was wrong. If the leader stores the write before it sends it, the witness records a counter that covers it. The damaged node then exits when the witness returns, as documented, and the test did not restart it.
 
-**Fix.** The test restarts that node if it exits. It still requires the wait, no election during it, and both rows afterwards.
+**Fix.** The test restarts that node if it exits with that report. It still requires the wait, no election during it, and both rows afterwards.

@@ -6,6 +6,7 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -55,6 +56,12 @@ func corruptLastWrite(t *testing.T, node devcluster.Node) {
 	require.NoError(t, os.WriteFile(paths[0], content, 0o600))
 }
 
+func readNodeLog(t *testing.T, cluster *harness.Cluster, name string) string {
+	output, err := os.ReadFile(cluster.SelectNodes(name)[0].LogFile)
+	require.NoError(t, err)
+	return string(output)
+}
+
 // loseWriteAndWitness leaves lastAcknowledgedKey only on witness, which is down, and requires that the other two nodes wait for it.
 func loseWriteAndWitness(t *testing.T, cluster *harness.Cluster, damaged, witness, lagging string) {
 	// The meta nodes learn no sync counter that covers the write.
@@ -73,9 +80,7 @@ func loseWriteAndWitness(t *testing.T, cluster *harness.Cluster, damaged, witnes
 	})
 	waitForProblems(t, cluster, "^critical "+witness+": .*a restarted log node waits for "+witness+", .*`veclog recover`")
 	harness.WaitUntil(t, "the damaged node logs its wait", func() bool {
-		output, err := os.ReadFile(cluster.SelectNodes(damaged)[0].LogFile)
-		require.NoError(t, err)
-		return bytes.Contains(output, []byte("awaited_nodes=["+witness+"]"))
+		return strings.Contains(readNodeLog(t, cluster, damaged), "awaited_nodes=["+witness+"]")
 	})
 	require.Zero(t, cluster.SumMetric(damaged, "veclog_log_elections_total")+cluster.SumMetric(lagging, "veclog_log_elections_total"))
 }
@@ -93,6 +98,7 @@ func TestLogGroupWaitsForTheOnlyHolderOfAWrite(t *testing.T) {
 	harness.WaitUntil(t, "a write is acknowledged", func() bool {
 		if !cluster.SelectNodes(nodes[0])[0].Running {
 			cluster.WaitForCrash(nodes[0])
+			require.Contains(t, readNodeLog(t, cluster, nodes[0]), "this disk may have lost acknowledged writes that "+nodes[1]+" saw")
 			cluster.StartNodes(nodes[0])
 		}
 		_, err := cluster.Client.Insert(newExpiringContext(t), "test", []client.Row{{Key: "later-row", Vector: make([]float32, 8)}})

@@ -29,7 +29,10 @@ func (g *Group) isErasureDue() bool {
 	return g.state.sparseIndex[0].index < g.erasure.index && !g.worker.now.Before(g.erasure.time)
 }
 
-func (g *Group) needsSealForErasure() bool { return g.isErasureDue() && g.state.hasPinnedSealedRows() }
+// needsSealForErasure is false while only the retention time delays the truncation.
+func (g *Group) needsSealForErasure() bool {
+	return g.isErasureDue() && g.state.stampFlushedEntries().index < g.erasure.index && g.state.hasPinnedSealedRows()
+}
 
 // updateErasureDeadline is part of the maintenance, and precedes truncateLog.
 func (g *Group) updateErasureDeadline() {

@@ -64,7 +64,9 @@ func TestUnsealedRowDelaysNoErasureOfAnotherShard(t *testing.T) {
 		g.updateErasureDeadline()
 		require.Equal(t, isSealedRowPinned, g.host.Usage.HasFullShard.Swap(false), name)
 
-		m.shards[1].checkpoint = 1
+		// Later rows are pinned in the same way, but their deadline has not begun.
+		m.shards[0].head, m.shards[0].checkpoint, m.shards[1].head, m.shards[1].checkpoint, m.appliedIndex = 2, 2, 2, 1, 4
+		m.sparseIndex = append(m.sparseIndex, sparseIndexEntry{index: 4, shards: []shardOffset{{position: 2}, {position: 2}}})
 		g.updateErasureDeadline()
 		require.False(t, g.host.Usage.HasFullShard.Load(), name)
 		require.Equal(t, isSealedRowPinned, m.truncationDeadline.Equal(g.worker.now), name)
