@@ -382,7 +382,7 @@ Each entry gives the finder, the symptom, the cause, the fix and its cost. An **
 | [search-by-key-versions](search-by-key-versions.md) | A search by key mixed two versions of its row | Fixed |
 | [relocation-limits](relocation-limits.md) | The wait and the memory of a relocation | Fixed |
 | [pages-across-index-changes](pages-across-index-changes.md) | Pages across a change of the index or the placement; open for `offset` without a token | Fixed |
-| [recall-mixed-density](recall-mixed-density.md) | Recall of remote queries among clusters of mixed density | Open |
+| [recall-mixed-density](recall-mixed-density.md) | Recall of remote queries, and before the first calibration | Fixed |
 | [query-readiness](query-readiness.md) | A query node was ready without its shards | Fixed |
 | [hung-store-mount](hung-store-mount.md) | A hung mount of the store blocked flush and query nodes | Fixed |
 | [hung-key-disk](hung-key-disk.md) | A flush node's hung data directory stopped its seals | Fixed |
@@ -477,3 +477,4 @@ Each entry gives the finder, the symptom, the cause, the fix and its cost. An **
 | [wal-erasure-long-seal-interval](wal-erasure-long-seal-interval.md) | An unsealed row kept another shard's deleted rows in the WAL | Fixed |
 | [meta-lost-last-entries](meta-lost-last-entries.md) | A meta node that lost its last entries crashed twice | Fixed |
 | [drop-after-canceled-drain](drop-after-canceled-drain.md) | A pending drop waited for a removed log node after `drain --cancel` | Fixed |
+| [index-used-after-drop](index-used-after-drop.md) | Searches used an index after its drop | Fixed |
