@@ -12,4 +12,5 @@ each started write. A write's timeout is the client's, up to an hour.
 
 **Cost.** None.
 
-**Test.** `TestEveryRoleExitsSoonAfterSIGTERM` stops a node of each role under load: in a healthy cluster, beside a paused peer, and with every other node paused. Without the fix, the gateway's last case fails.
+**Test.** `TestEveryRoleExitsSoonAfterSIGTERM` stops a node of each role under load: in a healthy cluster, beside a paused peer, and with every other node paused. Without the fix, the gateway's last case fails whenever a write is in flight there.
+`TestShutdownDoesNotWaitForTheWritesOfACanceledStream` forces that.

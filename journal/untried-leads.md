@@ -34,6 +34,7 @@ Independent tests (model-run) and the authors of fixes noted these. Most come fr
 
 ## Searches and filters
 
+- Under CPU starvation, reads of spilled rows beside writes took a 64 MiB query node to [74 MiB](edited-tests.md#intermittent-failures-whose-fix-was-unproven). Seen in 4 of 60 runs, and not traced. Larger nodes were not tried.
 - After a restart, a topic with under 3% of the rows may get no extension.
 - Prefiltering has not run under faults.
 

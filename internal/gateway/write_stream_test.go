@@ -113,6 +113,28 @@ func TestShutdownDrainsWriteStream(t *testing.T) {
 	require.Contains(t, requireErrorDetail(t, err, codes.Unavailable).Message, "shutting down")
 }
 
+func TestShutdownDoesNotWaitForTheWritesOfACanceledStream(t *testing.T) {
+	gateway := startGateway(t, defaultMaxInFlightBytes)
+	started, released, stopped := make(chan struct{}), make(chan struct{}), make(chan struct{})
+	defer close(released)
+	gateway.setFaults(fakeFaults{beforeStreamedAppend: func(string) {
+		close(started)
+		<-released
+	}})
+	gateway.openWriteStream(&veclogv1.StreamedWrite{DeleteRequest: encodeDelete(t, "items", "a"), TimeoutMs: uint32(time.Hour.Milliseconds())})
+	<-started
+	require.NoError(t, gateway.connection.Close())
+	go func() {
+		gateway.stop()
+		close(stopped)
+	}()
+	select {
+	case <-stopped:
+	case <-time.After(3 * shutdownTimeout):
+		t.Fatal("the shutdown still waits for the write")
+	}
+}
+
 // connectStreamingClient returns a Go client whose write stream is open.
 func (g *testGateway) connectStreamingClient() *client.Client {
 	goClient, err := client.New(client.Config{Addresses: []string{g.connection.Target()}})
