@@ -27,7 +27,7 @@ The checksum had tolerated that by accident.
 **Tests.** `TestRunningMetaNodeDoesNotServeACorruptValue`, `TestJoiningMetaNodeDoesNotKeepTheDatabaseOfACorruptLeader`, `TestReadOfACorruptKeyIsDetected` and `TestRunningMetaNodeDoesNotServeTheSnapshotOfACorruptLeader` failed before their fixes.
 `TestIntactDatabaseIsServedDuringWritesAndCompactions` and `TestRunningMetaNodeServesAfterASnapshot` guard against false alarms.
 
-**Cost.** A CRC for each record read, two more reads for each condition, and a pass over the database every 5 s. A sync of the catalog now reads its values too. None was measured.
+**Cost.** A CRC for each record read, two more reads for each condition, and a pass over the database every 5 s. A sync of the catalog now reads its values too. Idle meta nodes with 2,048 shards used 1.7 s of CPU in 10 s, against 0.5 s with d25c06e (one run each).
 
 **Not covered.** A record that is corrupted within 200 ms of its write, while it is in the page cache, has only the comparison of hashes, once a minute. The fault model excludes corrupt memory.
 A lease that is corrupted in a running leader and then copied by a new member is found only by that comparison, or at the next start.

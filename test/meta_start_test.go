@@ -354,8 +354,7 @@ func TestReturnedMetaNodeIsReadmitted(t *testing.T) {
 	for name, readmit := range map[string]func(metaCluster, map[string][]string){
 		"before its readiness": func(cluster metaCluster, _ map[string][]string) {
 			cluster.KillNodes("meta-1")
-			cluster.launchNodes("meta-1")
-			cluster.runOperation("meta-1", clientv3.OpGet(probeKey))
+			cluster.StartNodes("meta-1")
 			cluster.KillNodes("meta-2")
 		},
 		"by a peer with an empty disk": func(cluster metaCluster, _ map[string][]string) {

@@ -162,6 +162,11 @@ func TestCorruptMemberOrLeaseIsDetected(t *testing.T) {
 			key, record := members.Cursor().First()
 			return members.Put(key, bytes.ReplaceAll(record, []byte("127.0.0.1"), []byte("127.0.0.3")))
 		},
+		"lacks member": func(transaction *bbolt.Tx) error {
+			members := transaction.Bucket(schema.Members.Name())
+			key, _ := members.Cursor().First()
+			return members.Delete(key)
+		},
 		"compacted revision": func(transaction *bbolt.Tx) error {
 			return transaction.Bucket(schema.Meta.Name()).Put(schema.FinishedCompactKeyName, mvcc.RevToBytes(mvcc.Revision{Main: 1 << 16}, mvcc.NewRevBytes()))
 		},

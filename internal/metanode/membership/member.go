@@ -189,7 +189,14 @@ func (m *Member) completeStart(ctx context.Context) error {
 			return err
 		}
 	}
-	if err := m.waitForMatchingHash(ctx); err != nil {
+	// A slow start of etcd may have been a new absence. This read makes the peers readmit the member before it is ready.
+	var readmission sync.WaitGroup
+	state := m.state.getState()
+	readmission.Go(func() {
+		_, _ = m.peers.exchangeCounter(ctx, state.PeerEndpoints, &metapb.SyncCounter{MemberId: state.MemberID})
+	})
+	err := m.waitForMatchingHash(ctx)
+	if readmission.Wait(); err != nil {
 		return err
 	}
 	m.service.phase.Store(phaseVoter)
