@@ -32,7 +32,8 @@ A starting A waits for that within its first call, so C may stop as soon as A is
 |---|---|
 | etcd's `CutPeer` | Rejected after reading it: on a member that has joined, it also stops a pipeline, so a second call or a shutdown panics. We pause the peer in etcd's transport, which takes reflection |
 | Our first version | Bootstraps hung. etcd lets a learner answer no call of our service, so each learner was absent and excluded. Its refusal now counts as an answer |
-| Our second version | An independent test (model-run) found two regressions. Contact needed an fsync, so a slow disk was excluded, and one more failure ended the quorum in 4 of 5 runs. And a learner could be absent before its first call, and then waited for the dead voter that it replaced, in 5 of 8. Now a probe without disk access decides within 1 s, a hung disk counts after 10 s, and a learner needs no absent witness |
+| Our second version | An independent test (model-run) found two regressions. Contact needed an fsync, so a slow disk was excluded, and one more failure ended the quorum in 4 of 5 runs. And a learner could be absent before its first call, and then waited for the dead voter that it replaced, in 5 of 8. Now a probe without disk access decides within 1 s, and a learner needs no absent witness |
+| A hung disk counts as absent after 10 s without an exchange of counters | Two independent tests (model-run) showed that queued writes reach that at 1.5 s for each fsync. The peer now reports a hung disk itself, once a single write has taken 15 s |
 | B drops its record when it loses its quorum | On paper: a copy from just before that still has it |
 | Trust the record only after a clean shutdown | On paper: a power loss beside a long-dead peer would need an operator |
 | Recognize a copy by its inode | On paper: it would not notice a volume snapshot or lost writes |
@@ -40,5 +41,5 @@ A starting A waits for that within its first call, so C may stop as soon as A is
 **Tests.** `TestMetaDiskCopiedWhileBothPeersAreAwayIsNotUsed` failed before the fix. `TestReturnedMetaNodeIsReadmitted` covers a restart, and a third node that is empty or lost.
 `TestMetaNodeWithASlowDiskIsAbsentOnlyOnceThatHangs` and `TestLearnerIsReadmittedBesideAnAbsentVoter` failed with the second version.
 
-**Cost.** If A was paused or partitioned for over 1 s, and C fails before or within about 0.5 s after A's return, A and B have no quorum until C answers or `--lost-meta-endpoints` names it. A restarted A already waited in the same way. A node that crashes within 10 s after a peer's disk began to hang waits for that peer.
+**Cost.** If A was paused or partitioned for over 1 s, and C fails before or within about 0.5 s after A's return, A and B have no quorum until C answers or `--lost-meta-endpoints` names it. A restarted A already waited in the same way. A node that crashes within 15 s after a peer's disk began to hang waits for that peer.
 `--lost-meta-endpoints` applies to every start that has it, also for a later node at that endpoint, so the runbook says to remove it. Of five meta nodes, a third that restarts beside two dead ones waits for one of them.

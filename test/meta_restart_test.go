@@ -8,6 +8,7 @@ import (
 	"os"
 	"path/filepath"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 	"go.etcd.io/bbolt"
@@ -34,7 +35,12 @@ func (c metaCluster) putChecksummedValue() (state map[string]json.RawMessage) {
 func (c metaCluster) corruptMappedValue(name string) {
 	path := filepath.Join(c.getEtcdDirectory(name), "member/snap/db")
 	var content []byte
+	// A commit could otherwise reuse a page between the read and the write.
+	defer c.ResumeNodes(name)
 	harness.WaitUntil(c.t, "the database of "+name+" has the value", func() bool {
+		c.ResumeNodes(name)
+		time.Sleep(10 * time.Millisecond)
+		c.PauseNodes(name)
 		content, _ = os.ReadFile(path) // A failed read is repeated.
 		return bytes.Contains(content, []byte(intactValue)) || bytes.Contains(content, []byte(corruptValue))
 	})

@@ -9,6 +9,7 @@ import (
 	"os"
 	"path/filepath"
 	"strings"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -382,7 +383,14 @@ func TestReturnedMetaNodeIsReadmitted(t *testing.T) {
 }
 
 // slowDiskPeer answers only the calls that need no disk in time.
-type slowDiskPeer struct{ slowWitness }
+type slowDiskPeer struct {
+	metapb.UnimplementedMembershipServer
+	isHung *atomic.Bool
+}
+
+func (p slowDiskPeer) GetMemberStatus(context.Context, *metapb.GetMemberStatusRequest) (*metapb.MemberStatus, error) {
+	return &metapb.MemberStatus{Name: "meta-1", Initialized: true, Voter: true, HasHungDisk: p.isHung.Load()}, nil
+}
 
 func (slowDiskPeer) ExchangeSyncCounter(ctx context.Context, _ *metapb.SyncCounter) (*metapb.SyncCounter, error) {
 	<-ctx.Done()
@@ -393,21 +401,17 @@ func TestMetaNodeWithASlowDiskIsAbsentOnlyOnceThatHangs(t *testing.T) {
 	t.Parallel()
 	cluster := startMetaCluster(t, devcluster.Config{})
 	cluster.KillNodes("meta-1")
-	var memberID uint64
-	require.NoError(t, json.Unmarshal(cluster.readMemberState("meta-1")["member_id"], &memberID))
+	var isHung atomic.Bool
 	listener, err := net.Listen("tcp", cluster.SelectNodes("meta-1")[0].EtcdClientAddress)
 	require.NoError(t, err)
 	server := grpc.NewServer()
-	metapb.RegisterMembershipServer(server, slowDiskPeer{})
+	metapb.RegisterMembershipServer(server, slowDiskPeer{isHung: &isHung})
 	go func() { _ = server.Serve(listener) }()
 	defer server.Stop()
 
-	peer := metapb.NewMembershipClient(cluster.connectEtcd("meta-0").ActiveConnection())
-	harness.WaitUntil(t, "meta-1 is not absent 4 s after an announcement", func() bool {
-		_, err := peer.ExchangeSyncCounter(harness.NewContext(t), &metapb.SyncCounter{MemberId: memberID, Value: 1})
-		time.Sleep(4 * time.Second)
-		return err == nil && string(cluster.readMemberState("meta-0")["absent_peers"]) == "{}"
-	})
+	time.Sleep(12 * time.Second)
+	harness.WaitUntil(t, "meta-1 is not absent", func() bool { return string(cluster.readMemberState("meta-0")["absent_peers"]) == "{}" })
+	isHung.Store(true)
 	cluster.waitForRecordedAbsence("meta-0", "meta-1")
 }
 

@@ -117,7 +117,7 @@ func Start(config Config) (*Member, error) {
 	member := &Member{Server: etcd.Server, ClientAddress: listener.Addr().String(), AuthoritiesChanged: authoritiesChanged, etcd: etcd}
 	member.raftNode, member.transport = getRaftField[raft.Node](etcd.Server, "Node"), getRaftField[rafthttp.Transporter](etcd.Server, "transport").(*rafthttp.Transport)
 	member.clientServer = v3rpc.Server(etcd.Server, nil, member.protectOnlyVoter,
-		append(config.GetServerOptions(), grpc.InTapHandle(member.admitCall),
+		append(slices.Concat(config.GetServerOptions(), getRemovalOptions()), grpc.InTapHandle(member.admitCall),
 			grpc.ChainUnaryInterceptor(member.verifyResponse, config.reportRevocation), grpc.ChainStreamInterceptor(member.verifyStream))...)
 	if config.RegisterServices != nil {
 		config.RegisterServices(member.clientServer)

@@ -9,17 +9,13 @@ import (
 	"github.com/gunnarsen-visual/veclog/internal/metanode/etcdserver"
 )
 
-// Silence is counted in intervals of probePeers, so that neither a pause of this process nor a peer's recent arrival counts.
-const (
-	// A peer is silent after maxUnansweredCount intervals without an answer to a probe, which needs no disk.
-	maxUnansweredCount = int(time.Second / announceInterval)
-	// A peer whose disk hangs answers probes. It is silent after maxUnexchangedCount intervals without an exchange of sync counters.
-	maxUnexchangedCount = 10 * maxUnansweredCount
-)
+// maxUnansweredCount intervals of probePeers without an answer make a peer silent. Unlike a duration, the count includes
+// neither a pause of this process nor the time before a peer's arrival.
+const maxUnansweredCount = int(time.Second / announceInterval)
 
 type peerContact struct {
-	unansweredCount, unexchangedCount int
-	hasAnswered                       bool
+	unansweredCount int
+	hasAnswered     bool
 	// receivedCounter is the highest sync counter that the peer has announced, which may not be stored yet.
 	receivedCounter uint64
 }
@@ -54,10 +50,10 @@ func (t *contactTable) recordExchange(memberID, receivedCounter uint64) {
 }
 
 func (c peerContact) isSilent() bool {
-	return c.unansweredCount > maxUnansweredCount || c.unexchangedCount > maxUnexchangedCount
+	return c.unansweredCount > maxUnansweredCount
 }
 
-// probePeers waits neither for a disk nor for a peer, and runs until ctx ends.
+// probePeers waits neither for a disk nor for a peer, and runs until ctx ends. A report of a hung disk counts as no answer.
 func (m *Member) probePeers(ctx context.Context, etcd *etcdserver.Member) {
 	var probes sync.WaitGroup
 	defer probes.Wait()
@@ -67,9 +63,9 @@ func (m *Member) probePeers(ctx context.Context, etcd *etcdserver.Member) {
 			if member.ID == etcd.Server.MemberID() || endpoint == "" {
 				continue
 			}
-			m.service.contacts.updateContact(uint64(member.ID), func(contact *peerContact) { contact.unansweredCount++; contact.unexchangedCount++ })
+			m.service.contacts.updateContact(uint64(member.ID), func(contact *peerContact) { contact.unansweredCount++ })
 			probes.Go(func() {
-				if _, err := m.peers.getStatuses(ctx, []string{endpoint}); err == nil || isLearnerRefusal(err) {
+				if statuses, err := m.peers.getStatuses(ctx, []string{endpoint}); err == nil && !statuses[0].HasHungDisk || isLearnerRefusal(err) {
 					m.service.contacts.updateContact(uint64(member.ID), func(contact *peerContact) { contact.unansweredCount, contact.hasAnswered = 0, true })
 				}
 			})

@@ -86,7 +86,7 @@ func (m *Member) verifyDatabase(ctx context.Context) error {
 func (m *Member) compareHashes(ctx context.Context) error {
 	voterEndpoints := m.state.getState().listVoterEndpoints()
 	// A member that has skipped entries has the right hash at an earlier revision, so the peers' revisions are read first.
-	statuses, statusErr := callPeers(ctx, m.peers, voterEndpoints, readCurrentStatus)
+	revisions, revisionErr := callPeers(ctx, m.peers, voterEndpoints, readCurrentRevision)
 	readContext, cancel := context.WithTimeout(ctx, requestTimeout)
 	defer cancel()
 	if err := m.checkCaughtUp(readContext); err != nil {
@@ -98,16 +98,16 @@ func (m *Member) compareHashes(ctx context.Context) error {
 	}
 	var endpoints []string
 	var aheadCount int
-	for index, status := range statuses {
-		if revision := status.GetHeader().GetRevision(); revision > local.Revision {
-			statusErr = errors.Join(statusErr, fmt.Errorf("meta endpoint %s has revision %d, but the same log gives this member %d", voterEndpoints[index], revision, local.Revision))
+	for index, revision := range revisions {
+		if revision != nil && *revision > local.Revision {
+			revisionErr = errors.Join(revisionErr, fmt.Errorf("meta endpoint %s has revision %d, but the same log gives this member %d", voterEndpoints[index], *revision, local.Revision))
 			aheadCount++
-		} else if status != nil {
+		} else if revision != nil {
 			endpoints = append(endpoints, voterEndpoints[index])
 		}
 	}
 	if aheadCount >= getQuorumSize(voterEndpoints) {
-		return fmt.Errorf("%w: %w", errMustRejoin, statusErr)
+		return fmt.Errorf("%w: %w", errMustRejoin, revisionErr)
 	}
 	hashes, err := m.readPeerHashes(ctx, endpoints, local)
 	voteCounts := map[uint32]int{}
@@ -124,17 +124,22 @@ func (m *Member) compareHashes(ctx context.Context) error {
 		err = errors.Join(err, fmt.Errorf("meta endpoint %s has hash %08x", endpoints[index], *hash))
 	}
 	if len(voterEndpoints) > 0 && voteCounts[local.Hash] == 0 {
-		return fmt.Errorf("no other voter confirms the database hash %08x at revision %d: %w", local.Hash, local.Revision, errors.Join(statusErr, err))
+		return fmt.Errorf("no other voter confirms the database hash %08x at revision %d: %w", local.Hash, local.Revision, errors.Join(revisionErr, err))
 	}
 	return nil
 }
 
-// readCurrentStatus returns a status whose revision includes every write that was committed before the call.
-func readCurrentStatus(ctx context.Context, client *clientv3.Client) (*etcdserverpb.StatusResponse, error) {
+// readCurrentRevision includes every write that was committed before the call. A peer refuses reads until it is confirmed
+// itself, and one of an earlier release panics in Status after its removal.
+func readCurrentRevision(ctx context.Context, client *clientv3.Client) (*int64, error) {
 	if _, err := readMemberList(ctx, client); err != nil {
 		return nil, err
 	}
-	return etcdserverpb.NewMaintenanceClient(client.ActiveConnection()).Status(ctx, &etcdserverpb.StatusRequest{})
+	response, err := etcdserverpb.NewMaintenanceClient(client.ActiveConnection()).HashKV(ctx, &etcdserverpb.HashKVRequest{})
+	if err != nil {
+		return nil, err
+	}
+	return &response.Header.Revision, nil
 }
 
 func (m *Member) readPeerHashes(ctx context.Context, endpoints []string, local mvcc.KeyValueHash) ([]*uint32, error) {

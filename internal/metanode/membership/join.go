@@ -213,7 +213,7 @@ func (m *Member) tryStartLearner(cluster *quorum, learnerID uint64) (*etcdserver
 
 // promoteLearner fails until the leader sees that this member has caught up.
 func (m *Member) promoteLearner(ctx context.Context) error {
-	if !m.GetEtcd().Server.IsLearner() {
+	if !m.GetEtcd().IsLearner() {
 		return nil
 	}
 	ctx, cancel := m.withChangeTimeout(ctx)

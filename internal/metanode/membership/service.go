@@ -46,7 +46,7 @@ type service struct {
 
 func (s *service) GetMemberStatus(_ context.Context, request *metapb.GetMemberStatusRequest) (*metapb.MemberStatus, error) {
 	phase := s.phase.Load()
-	response := &metapb.MemberStatus{Name: s.name, Initialized: phase != phaseEmpty, Voter: phase == phaseVoter}
+	response := &metapb.MemberStatus{Name: s.name, Initialized: phase != phaseEmpty, Voter: phase == phaseVoter, HasHungDisk: s.state.isHung()}
 	// A learner has not stored its member ID.
 	if !request.IncludesLastEntry || phase == phaseRejoining || s.state.getState().MemberID == 0 {
 		return response, nil

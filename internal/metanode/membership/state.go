@@ -11,6 +11,8 @@ import (
 	"reflect"
 	"slices"
 	"sync"
+	"sync/atomic"
+	"time"
 
 	"github.com/gunnarsen-visual/veclog/internal/metanode/etcdserver"
 	"github.com/gunnarsen-visual/veclog/internal/storage/disk"
@@ -20,6 +22,8 @@ const (
 	stateFileName      = "member.json"
 	stateFormatVersion = 1
 	crcFieldPrefix     = `,"file_crc":`
+	// hungWriteDuration allows each of a write's two syncs more than the 7 s after which etcd fails a request.
+	hungWriteDuration = 15 * time.Second
 )
 
 // memberState is stored inside etcd's directory, so that an old copy of one is an old copy of both.
@@ -77,6 +81,14 @@ type stateFile struct {
 
 	mutex sync.Mutex
 	state memberState
+	// writeStartTime is nil unless a write is in progress.
+	writeStartTime atomic.Pointer[time.Time]
+}
+
+// isHung does not wait for a write.
+func (f *stateFile) isHung() bool {
+	startTime := f.writeStartTime.Load()
+	return startTime != nil && time.Since(*startTime) > hungWriteDuration
 }
 
 // load reads the file. A missing or corrupt file gives the zero state, whose MemberID is 0.
@@ -133,6 +145,8 @@ func (f *stateFile) updateState(modify func(*memberState)) (memberState, error) 
 	if reflect.DeepEqual(next, f.state) {
 		return next, nil
 	}
+	f.writeStartTime.Store(new(time.Now()))
+	defer f.writeStartTime.Store(nil)
 	if err := writeState(f.directory, next); err != nil {
 		return memberState{}, fmt.Errorf("write %s: %w", stateFileName, err)
 	}

@@ -79,8 +79,10 @@ type MemberStatus struct {
 	RunsEtcd bool `protobuf:"varint,5,opt,name=runs_etcd,json=runsEtcd,proto3" json:"runs_etcd,omitempty"`
 	// From the leader, with includes_last_entry: the last index that each member has acknowledged, by member ID. Feature version 4.
 	AcknowledgedIndexes map[uint64]uint64 `protobuf:"bytes,6,rep,name=acknowledged_indexes,json=acknowledgedIndexes,proto3" json:"acknowledged_indexes,omitempty" protobuf_key:"fixed64,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`
-	unknownFields       protoimpl.UnknownFields
-	sizeCache           protoimpl.SizeCache
+	// One write of the node's state file has lasted far longer than on a slow disk. Feature version 4.
+	HasHungDisk   bool `protobuf:"varint,7,opt,name=has_hung_disk,json=hasHungDisk,proto3" json:"has_hung_disk,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *MemberStatus) Reset() {
@@ -153,6 +155,13 @@ func (x *MemberStatus) GetAcknowledgedIndexes() map[uint64]uint64 {
 		return x.AcknowledgedIndexes
 	}
 	return nil
+}
+
+func (x *MemberStatus) GetHasHungDisk() bool {
+	if x != nil {
+		return x.HasHungDisk
+	}
+	return false
 }
 
 type RaftEntryID struct {
@@ -338,7 +347,7 @@ const file_internal_cluster_rpc_metapb_membership_proto_rawDesc = "" +
 	"\n" +
 	",internal/cluster/rpc/metapb/membership.proto\x12\vveclog.meta\"H\n" +
 	"\x16GetMemberStatusRequest\x12.\n" +
-	"\x13includes_last_entry\x18\x01 \x01(\bR\x11includesLastEntry\"\xdf\x02\n" +
+	"\x13includes_last_entry\x18\x01 \x01(\bR\x11includesLastEntry\"\x83\x03\n" +
 	"\fMemberStatus\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12 \n" +
 	"\vinitialized\x18\x02 \x01(\bR\vinitialized\x12\x14\n" +
@@ -346,7 +355,8 @@ const file_internal_cluster_rpc_metapb_membership_proto_rawDesc = "" +
 	"\n" +
 	"last_entry\x18\x04 \x01(\v2\x18.veclog.meta.RaftEntryIDR\tlastEntry\x12\x1b\n" +
 	"\truns_etcd\x18\x05 \x01(\bR\brunsEtcd\x12e\n" +
-	"\x14acknowledged_indexes\x18\x06 \x03(\v22.veclog.meta.MemberStatus.AcknowledgedIndexesEntryR\x13acknowledgedIndexes\x1aF\n" +
+	"\x14acknowledged_indexes\x18\x06 \x03(\v22.veclog.meta.MemberStatus.AcknowledgedIndexesEntryR\x13acknowledgedIndexes\x12\"\n" +
+	"\rhas_hung_disk\x18\a \x01(\bR\vhasHungDisk\x1aF\n" +
 	"\x18AcknowledgedIndexesEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\x06R\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01\"7\n" +

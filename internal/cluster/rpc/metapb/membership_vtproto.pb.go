@@ -48,6 +48,7 @@ func (m *MemberStatus) CloneVT() *MemberStatus {
 	r.Voter = m.Voter
 	r.LastEntry = m.LastEntry.CloneVT()
 	r.RunsEtcd = m.RunsEtcd
+	r.HasHungDisk = m.HasHungDisk
 	if rhs := m.AcknowledgedIndexes; rhs != nil {
 		tmpContainer := make(map[uint64]uint64, len(rhs))
 		for k, v := range rhs {
@@ -185,6 +186,9 @@ func (this *MemberStatus) EqualVT(that *MemberStatus) bool {
 		if vx != vy {
 			return false
 		}
+	}
+	if this.HasHungDisk != that.HasHungDisk {
+		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
@@ -344,6 +348,16 @@ func (m *MemberStatus) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.HasHungDisk {
+		i--
+		if m.HasHungDisk {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x38
 	}
 	if len(m.AcknowledgedIndexes) > 0 {
 		for k := range m.AcknowledgedIndexes {
@@ -607,6 +621,9 @@ func (m *MemberStatus) SizeVT() (n int) {
 			mapEntrySize := 1 + 8 + 1 + protohelpers.SizeOfVarint(uint64(v))
 			n += mapEntrySize + 1 + protohelpers.SizeOfVarint(uint64(mapEntrySize))
 		}
+	}
+	if m.HasHungDisk {
+		n += 2
 	}
 	n += len(m.unknownFields)
 	return n
@@ -982,6 +999,26 @@ func (m *MemberStatus) UnmarshalVT(dAtA []byte) error {
 			}
 			m.AcknowledgedIndexes[mapkey] = mapvalue
 			iNdEx = postIndex
+		case 7:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field HasHungDisk", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.HasHungDisk = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -1597,6 +1634,26 @@ func (m *MemberStatus) UnmarshalVTUnsafe(dAtA []byte) error {
 			}
 			m.AcknowledgedIndexes[mapkey] = mapvalue
 			iNdEx = postIndex
+		case 7:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field HasHungDisk", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.HasHungDisk = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
