@@ -38,6 +38,14 @@ Independent tests (model-run) and the authors of fixes noted these. Most come fr
 - After a restart, a topic with under 3% of the rows may get no extension.
 - Prefiltering has not run under faults.
 
+## Writes and clients
+
+- A renewal adds an entry to a full retry table, so resending every `request_id` each minute could hold about six times the limit.
+- A short stall of all connections can make a client take its link as slow. A dead connection then delays calls by up to 15 s.
+- A former target of an alias that is dropped and undropped between two attempts of a plain write may not recognize the second.
+- In Go, a byte type whose `MarshalText` has a pointer receiver is still stored as a list, and a nil `net.IP` as empty text.
+- The permits for costly conditions count wall time, so a gateway that lacks CPU also queues cheap updates.
+
 ## Never tested
 
 Torn sectors; power loss with an index or on S3; 4,096 shards; corrupt extensions; hard memory limits; steps of the wall clock on real nodes; the status page in a browser, by an independent test.
