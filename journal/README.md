@@ -270,7 +270,7 @@ Each entry gives the finder, the symptom, the cause, the fix and its cost. An **
 | [meta-quarantine-during-replacement](meta-quarantine-during-replacement.md) | A corrupt meta node ended the quorum during a replacement | Fixed |
 | [pages-beside-a-paused-node](pages-beside-a-paused-node.md) | Pages differed beside a paused query node | Fixed |
 | [backup-new-collections-order](backup-new-collections-order.md) | New collections delayed a short-lived one in every backup pass | Fixed |
-| [edited-tests](edited-tests.md) | Tests that an edit has weakened | Open |
+| [edited-tests](edited-tests.md) | Tests that were edited after a failure, and unproven fixes of intermittent failures | Fixed |
 | [ticket-former-target](ticket-former-target.md) | A write ticket sent writes to an alias's former target, or to both | Fixed |
 | [peak-768-tail-latency](peak-768-tail-latency.md) | Uploads to a directory store stopped yielding to the WAL | Fixed |
 | [late-catalog-calls](late-catalog-calls.md) | A late attempt undid a later catalog call | Fixed |
@@ -478,3 +478,4 @@ Each entry gives the finder, the symptom, the cause, the fix and its cost. An **
 | [meta-lost-last-entries](meta-lost-last-entries.md) | A meta node that lost its last entries crashed twice | Fixed |
 | [drop-after-canceled-drain](drop-after-canceled-drain.md) | A pending drop waited for a removed log node after `drain --cancel` | Fixed |
 | [index-used-after-drop](index-used-after-drop.md) | Searches used an index after its drop | Fixed |
+| [meta-panic-at-removal](meta-panic-at-removal.md) | A drained meta node panicked at its removal | Fixed |
