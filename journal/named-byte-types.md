@@ -7,7 +7,8 @@
 **Cause.** Only the unnamed `[]byte` had its own conversion.
 
 **Fix.** A slice or array of bytes with a `MarshalText` method is stored as its text, and a `json.RawMessage` as its value. Other named types keep their conversion, so that enumerations stay numbers.
+The first fix looked only at the value's methods, so a `MarshalText` with a pointer receiver still gave a list, and it stored a nil `net.IP` as empty text, for which `has()` is true. Both receivers now count, and a nil slice of such a type is null.
 
 **Cost.** Rows that an earlier client wrote keep their lists.
 
-**Test.** `TestNamedByteTypesAreNotStoredAsLists`.
+**Test.** `TestNamedByteTypesAreNotStoredAsLists`, `TestByteTypeWithAPointerReceiverIsTextAndANilOneIsAbsent`.

@@ -269,3 +269,17 @@ func TestNamedByteTypesAreNotStoredAsLists(t *testing.T) {
 	_, err = EncodeMap(map[string]any{"raw": json.RawMessage("1 2")})
 	require.ErrorContains(t, err, "expected one JSON value")
 }
+
+type pointerHexID [2]byte
+
+func (id *pointerHexID) MarshalText() ([]byte, error) { return hexID(*id).MarshalText() }
+
+func TestByteTypeWithAPointerReceiverIsTextAndANilOneIsAbsent(t *testing.T) {
+	encoded, err := EncodeMap(map[string]any{
+		"pointer": &pointerHexID{1, 2}, "value": pointerHexID{3, 4}, "list": []pointerHexID{{5, 6}}, "address": net.IP(nil), "id": (*pointerHexID)(nil),
+	})
+	require.NoError(t, err)
+	decoded, err := DecodeMap(encoded)
+	require.NoError(t, err)
+	require.Equal(t, map[string]any{"pointer": "0102", "value": "0304", "list": []string{"0506"}}, decoded)
+}

@@ -32,6 +32,7 @@ func DecodeMap(data []byte) (map[string]any, error) {
 // It accepts nil, strings, booleans, numbers, json.Number, time.Time, time.Duration (as seconds) and []byte (as
 // base64), and pointers to, slices of and string-keyed maps of those. A float32 keeps its shortest decimal digits.
 // A json.RawMessage becomes its value, and another named slice or array of bytes its text, if it has a MarshalText method.
+// Either is null if it is nil.
 func FromMap(values map[string]any) (Object, error) {
 	if len(values) == 0 {
 		return Object{}, nil
@@ -118,9 +119,8 @@ func convertByKind(value reflect.Value, depth int) (node, error) {
 		// Counting a pointer as a level ends a cycle of pointers.
 		return convertGoValue(value.Elem().Interface(), depth+1)
 	case kind == reflect.Slice || kind == reflect.Array:
-		if marshaler, hasText := value.Interface().(encoding.TextMarshaler); hasText && value.Type().Elem().Kind() == reflect.Uint8 {
-			text, err := marshaler.MarshalText()
-			return node{value: structpb.NewStringValue(string(text))}, err
+		if value.Type().Elem().Kind() == reflect.Uint8 && reflect.PointerTo(value.Type()).Implements(reflect.TypeFor[encoding.TextMarshaler]()) {
+			return convertBytesToText(value)
 		}
 		return convertGoList(value, depth+1)
 	case kind == reflect.Map && value.Type().Key().Kind() == reflect.String:
@@ -132,6 +132,17 @@ func convertByKind(value reflect.Value, depth int) (node, error) {
 	default:
 		return node{}, fmt.Errorf("value has type %s, expected a string, number, boolean, time.Time, slice or map with string keys", value.Type())
 	}
+}
+
+// convertBytesToText calls MarshalText on a pointer to a copy of value, which has the methods of both receiver kinds.
+func convertBytesToText(value reflect.Value) (node, error) {
+	if value.Kind() == reflect.Slice && value.IsNil() {
+		return node{}, nil
+	}
+	pointer := reflect.New(value.Type())
+	pointer.Elem().Set(value)
+	text, err := pointer.Interface().(encoding.TextMarshaler).MarshalText()
+	return node{value: structpb.NewStringValue(string(text))}, err
 }
 
 func convertGoList(list reflect.Value, depth int) (node, error) {
