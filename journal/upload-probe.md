@@ -14,8 +14,10 @@ and [stopped expiry](full-store-stops-expiry.md) in plain use, and missed the ot
 its compaction or garbage collection has failed three times, or a write to its data directory has hung for 10 s. That is only a preference: it is ignored if most flush nodes set it,
 so a fault of the store leaves them all usable. A node without shards has no evidence, so it keeps the flag for 5 minutes after a failing shard has left.
 
+An independent test of this fix (model-run) saw a drain of the other flush node wait for those minutes, with a healthy status. The flag is now ignored if all other nodes are draining, and the status reports it.
+
 **Cost.** A node that is still broken then delays flush calls again, for about 12 s, or 22 s if its uploads hang. A repaired one stays idle for up to 5 minutes.
 A store that refuses one shard's objects from every node makes shards move every few minutes. Each query and flush node writes 1 MiB to an unlinked file every 2 s, without a sync.
 
 **Tests.** `TestFlushNodeWhoseUploadsHangOnlyForSegmentKeysLosesItsShards`, `TestFlushNodeThatCannotStoreASchemaLosesItsShards`, `TestHungDataDirectoryIsReportedAndMovesFlushShards`,
-`TestShardHealthFollowsRealOperations`, `TestStorageProbeFailsWithoutReads`.
+`TestShardHealthFollowsRealOperations`, `TestFlushNodeWithFailingShardsIsUsedIfNoBetterOneRemains`, `TestStorageProbeFailsWithoutReads`.

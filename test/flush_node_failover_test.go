@@ -57,6 +57,8 @@ func TestFlushNodeWhoseUploadsHangOnlyForSegmentKeysLosesItsShards(t *testing.T)
 	sendRandomWrites(t, cluster, "a", rand.New(rand.NewPCG(1, 2)), model)
 	waitUntilFlushSucceeds(t, cluster, "a")
 	requireRows(t, cluster, "a", model)
+	cluster.ClearFaults("flush-0")
+	waitForProblems(t, cluster, "warning flush-0: .*gets no shards")
 }
 
 func TestFlushNodeThatReachesOnlyAnIsolatedLogNodeLosesItsShards(t *testing.T) {

@@ -20,7 +20,10 @@ func (n *flushNode) registerHealthReporters() {
 	n.runtime.ReportUnreachableNodes(metapb.RoleLog)
 	n.runtime.ReportObjectStore(func(ctx context.Context) error { return bucket.ProbeWrite(ctx, n.storage.store) })
 	n.runtime.AddHealthReporter(func(context.Context) *nodepb.NodeHealth {
-		return &nodepb.NodeHealth{Outcomes: []*nodepb.Outcomes{n.failures.GetOutcomes(time.Now(), "flush")}, NewFlushShards: n.listNewShards()}
+		return &nodepb.NodeHealth{
+			Outcomes: []*nodepb.Outcomes{n.failures.GetOutcomes(time.Now(), "flush")}, NewFlushShards: n.listNewShards(),
+			HasLostFailingShards: n.shardHealth.isRetained(time.Now()),
+		}
 	})
 }
 

@@ -94,6 +94,12 @@ func (h *shardHealth) hasFailingShards(now time.Time, getState func(operationKey
 	return isFailing || now.Before(h.retentionEnd)
 }
 
+func (h *shardHealth) isRetained(now time.Time) bool {
+	h.mutex.Lock()
+	defer h.mutex.Unlock()
+	return now.Before(h.retentionEnd)
+}
+
 func (h *shardHealth) reset() {
 	h.mutex.Lock()
 	defer h.mutex.Unlock()

@@ -71,6 +71,8 @@ func (d *diagnosis) describeFault(node Node) string {
 		return "is not connected to the etcd leader"
 	case node.Role == metapb.RoleFlush && len(report.GetOutcomes()) > 0 && report.Outcomes[0].FailureCount > 0:
 		return fmt.Sprintf("failed %d operations in the last %s, most recently %s", report.Outcomes[0].FailureCount, OutcomeWindow, report.Outcomes[0].LastError)
+	case report.GetHasLostFailingShards():
+		return "has failed to store or delete objects, so it gets no shards for 5 minutes or until a restart, unless no other flush node can take them"
 	case !node.HasLease:
 		return "holds no lease"
 	default:

@@ -102,3 +102,19 @@ func TestDropCountsARemovedNodeAfterItsDrainIsCanceled(t *testing.T) {
 	confirmRemovedNodes(state, placement, confirmed)
 	require.Equal(t, map[string]bool{"a": true, "b": false, "removed": true}, confirmed)
 }
+
+func TestFlushNodeWithFailingShardsIsUsedIfNoBetterOneRemains(t *testing.T) {
+	failing := &metapb.Node{Name: "flush-0", Role: metapb.RoleFlush, HasFailingShards: true}
+	other := &metapb.Node{Name: "flush-1", Role: metapb.RoleFlush}
+	state := &metastore.CatalogState{
+		Nodes:     map[string]*metapb.Node{failing.Name: failing, other.Name: other},
+		LiveNodes: map[string]bool{failing.Name: true, other.Name: true},
+	}
+	require.Equal(t, []string{other.Name}, state.ListUsableFlushNodes())
+	other.UnreachableLogNodeCount = 1
+	require.Equal(t, []string{other.Name}, state.ListUsableFlushNodes())
+	other.UnreachableLogNodeCount, state.Draining = 0, map[string]bool{other.Name: true}
+	require.Contains(t, state.ListUsableFlushNodes(), failing.Name, "the drain of the other node needs a target")
+	other.HasFailingShards, state.Draining = true, nil
+	require.Len(t, state.ListUsableFlushNodes(), 2)
+}

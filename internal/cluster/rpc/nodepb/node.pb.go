@@ -262,8 +262,10 @@ type NodeHealth struct {
 	AwaitedLogNodes []string `protobuf:"bytes,20,rep,name=awaited_log_nodes,json=awaitedLogNodes,proto3" json:"awaited_log_nodes,omitempty"`
 	// Why the bucket has refused a flush node's latest erasure of object versions.
 	VersionErasureError string `protobuf:"bytes,34,opt,name=version_erasure_error,json=versionErasureError,proto3" json:"version_erasure_error,omitempty"`
-	unknownFields       protoimpl.UnknownFields
-	sizeCache           protoimpl.SizeCache
+	// A flush node has lost shards whose operations failed, and does not ask for shards yet.
+	HasLostFailingShards bool `protobuf:"varint,35,opt,name=has_lost_failing_shards,json=hasLostFailingShards,proto3" json:"has_lost_failing_shards,omitempty"`
+	unknownFields        protoimpl.UnknownFields
+	sizeCache            protoimpl.SizeCache
 }
 
 func (x *NodeHealth) Reset() {
@@ -378,6 +380,13 @@ func (x *NodeHealth) GetVersionErasureError() string {
 		return x.VersionErasureError
 	}
 	return ""
+}
+
+func (x *NodeHealth) GetHasLostFailingShards() bool {
+	if x != nil {
+		return x.HasLostFailingShards
+	}
+	return false
 }
 
 type ShardID struct {
@@ -794,7 +803,7 @@ const file_internal_cluster_rpc_nodepb_node_proto_rawDesc = "" +
 	"\x12GetMetricsResponse\x12\x1a\n" +
 	"\bfamilies\x18\x01 \x03(\fR\bfamilies\x124\n" +
 	"\x16anonymous_memory_bytes\x18\x02 \x01(\x04R\x14anonymousMemoryBytes\"\x12\n" +
-	"\x10GetHealthRequest\"\xe8\x04\n" +
+	"\x10GetHealthRequest\"\x9f\x05\n" +
 	"\n" +
 	"NodeHealth\x12\x1d\n" +
 	"\n" +
@@ -811,7 +820,8 @@ const file_internal_cluster_rpc_nodepb_node_proto_rawDesc = "" +
 	"\x10new_flush_shards\x18\n" +
 	" \x03(\v2\x14.veclog.node.ShardIDR\x0enewFlushShards\x12*\n" +
 	"\x11awaited_log_nodes\x18\x14 \x03(\tR\x0fawaitedLogNodes\x122\n" +
-	"\x15version_erasure_error\x18\" \x01(\tR\x13versionErasureError\"D\n" +
+	"\x15version_erasure_error\x18\" \x01(\tR\x13versionErasureError\x125\n" +
+	"\x17has_lost_failing_shards\x18# \x01(\bR\x14hasLostFailingShards\"D\n" +
 	"\aShardID\x12#\n" +
 	"\rcollection_id\x18\x01 \x01(\x06R\fcollectionId\x12\x14\n" +
 	"\x05shard\x18\x02 \x01(\rR\x05shard\"D\n" +

@@ -129,6 +129,7 @@ func (m *NodeHealth) CloneVT() *NodeHealth {
 	r.Disk = m.Disk.CloneVT()
 	r.ObjectStore = m.ObjectStore.CloneVT()
 	r.VersionErasureError = m.VersionErasureError
+	r.HasLostFailingShards = m.HasLostFailingShards
 	if rhs := m.UnreachableNodes; rhs != nil {
 		tmpContainer := make([]string, len(rhs))
 		copy(tmpContainer, rhs)
@@ -509,6 +510,9 @@ func (this *NodeHealth) EqualVT(that *NodeHealth) bool {
 		}
 	}
 	if this.VersionErasureError != that.VersionErasureError {
+		return false
+	}
+	if this.HasLostFailingShards != that.HasLostFailingShards {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -929,6 +933,18 @@ func (m *NodeHealth) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.HasLostFailingShards {
+		i--
+		if m.HasLostFailingShards {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x2
+		i--
+		dAtA[i] = 0x98
 	}
 	if len(m.VersionErasureError) > 0 {
 		i -= len(m.VersionErasureError)
@@ -1541,6 +1557,9 @@ func (m *NodeHealth) SizeVT() (n int) {
 	l = len(m.VersionErasureError)
 	if l > 0 {
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.HasLostFailingShards {
+		n += 3
 	}
 	n += len(m.unknownFields)
 	return n
@@ -2418,6 +2437,26 @@ func (m *NodeHealth) UnmarshalVT(dAtA []byte) error {
 			}
 			m.VersionErasureError = string(dAtA[iNdEx:postIndex])
 			iNdEx = postIndex
+		case 35:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field HasLostFailingShards", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.HasLostFailingShards = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -3980,6 +4019,26 @@ func (m *NodeHealth) UnmarshalVTUnsafe(dAtA []byte) error {
 			}
 			m.VersionErasureError = stringValue
 			iNdEx = postIndex
+		case 35:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field HasLostFailingShards", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.HasLostFailingShards = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
