@@ -28,7 +28,7 @@ All runs were on a machine with 32 cores and a load average of 50 to 490. The la
 | `TestBoundedStallIsSearchableWithinMemoryLimit` | 68, of which 20 had `GOMAXPROCS=24` on two busy cores | 0 | 4.4% |
 
 The last test samples rarely, so 60 of its runs were also sampled every 2 ms, by phase. On the 64 MiB node, the two phases that it checks peaked at 46 and 55 MiB.
-**The phase of reads beside writes, which it does not check, reached 64 MiB or more in 4 runs, at most 74.** An earlier run had 78 in an unknown phase. The heap's limit is soft, and that node's reserve is 8 MiB. The excess was not traced.
+**The phase of reads beside writes, which it does not check, reached 64 MiB or more in 4 runs, at most 74.** An earlier run had 78 in an unknown phase. The heap's limit is soft, and that node's reserve is 8 MiB. The excess came from [the copies that gets make](query-read-memory.md).
 
 ## Fuzzing
 

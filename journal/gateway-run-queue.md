@@ -41,4 +41,15 @@ Goodput at 10x is 69 to 119% of the capacity, against a target of 70%. The refus
 The 16,000 callers offer 20 to 25 times the capacity, and receiving their bodies takes most of the cores. gRPC's smallest stream window of 64 KiB lets each
 body be sent before any answer. Only holding refusals back would slow those callers, and that was not built, because it is the opposite of a quick refusal.
 
-HTTP has no such limit. A connection there has one goroutine and one request at a time.
+HTTP has no such limit. A connection there has one goroutine and one request at a time. An HTTP insert is also decoded before the insert gate refuses it.
+
+## Tests of what remains open
+
+Goodput depends on the machine, so two expected failures assert its causes. They run the real servers on in-memory connections and a simulated clock, which keeps the gate closed at any speed.
+
+| Test | Expected | Actual |
+|---|---|---|
+| `TestCallerThatIgnoresTheRetryDelayCostsAGatewayFewBodies` | Within one retry delay, the gateway receives fewer than 20 bodies from one refused caller | All 200, over gRPC and HTTP |
+| `TestOverloadedGatewayRefusesAnHTTPInsertBeforeDecodingIt` | A malformed insert is refused, as over gRPC | 400, so it was decoded |
+
+An HTTP refusal before decoding was not built. It would lose `refused_rows`, which only a parse can count, and the body would still be received.

@@ -11,3 +11,7 @@
 **Test.** `TestQueryNodeIsNotReadyUntilAFailedLoadSucceeds`.
 
 **Cost.** A node is also unready while a shard moves to it. A corrupt segment keeps restarted replicas unready until it is restored or its collection is dropped.
+
+**One corrupt segment fails `/readyz` on all its replicas,** which stops `restart.sh`. That was seen on real nodes, and breaks no promise: `/readyz` means that a node has loaded its shards, and a corrupt object is never served.
+A node cannot tell whether another replica still holds the only intact copy, so stopping the restart is the safe answer. Gateways keep using an unready query node, and Kubernetes keeps publishing its address.
+`TestQueryNodesThatACorruptSegmentMakesUnreadyServeOtherCollections` shows that other collections stay readable, and that restoring the object makes the nodes ready.

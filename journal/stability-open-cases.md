@@ -24,6 +24,5 @@ These stay open without a test. None was run again on a cluster.
 | [A zone's return beside a slow machine](recovery-order.md) | With a node 60 ms late, two of ten runs exceeded 1 s, both first in the failover, and none 1.25 s. Links that cannot carry the load were not simulated |
 | [The replay after a storage stall](storage-stall.md) | After a stall of 60 s, at 80% of the links or up to 97% of the cores, no lag exceeded 60 ms in 14 runs. The simulated roles share no disk or core |
 | [Three pauses on nine machines](separate-machine-faults.md) | The simulated pauses recover within their limits. At 80% of the capacity, the backlog of a 3 s pause takes at least 12 s, and [its refusals are intended](queue-delay-limit.md#refusals-after-a-pause-of-all-nodes) |
-| [16,000 gRPC callers that ignore the retry delay, and HTTP callers](gateway-run-queue.md) | Receiving the refused bodies takes the gateway's cores, and a simulated clock has no CPU time |
 | [Snapshots of large retry tables](retry-table-limits.md#memory-and-snapshots) | The suspected cause is the time to encode and write 50 MB, which is not simulated |
 | Single events of the runs on separate machines | Their triggers are unknown |
