@@ -25,8 +25,6 @@ Independent tests (model-run) and the authors of fixes noted these. Most come fr
 ## Storage, import and export
 
 - A flush node's `/readyz` ignores its store, and a node whose DELETE requests alone fail keeps its shards.
-- One corrupt segment fails `/readyz` on all its query replicas, which stops `restart.sh`.
-- Deleting rows cannot free a full directory store, because the deletes cannot be sealed. Seen twice. A purge can.
 - The WAL skips an overdue erasure while it has no space for copies. A hung key cache disk shares its 2,048 threads with the store.
 - An exhausted S3 quota is not recognized as a full store. The checks of S3 responses have run only on mocks and SeaweedFS.
 - Erasure and the grace period use wall clock times, which skew shifts.
@@ -34,7 +32,6 @@ Independent tests (model-run) and the authors of fixes noted these. Most come fr
 
 ## Searches and filters
 
-- Under CPU starvation, reads of spilled rows beside writes took a 64 MiB query node to [74 MiB](edited-tests.md#intermittent-failures-whose-fix-was-unproven). Seen in 4 of 60 runs, and not traced. Larger nodes were not tried.
 - After a restart, a topic with under 3% of the rows may get no extension.
 - Prefiltering has not run under faults.
 
@@ -43,7 +40,6 @@ Independent tests (model-run) and the authors of fixes noted these. Most come fr
 - A renewal adds an entry to a full retry table, so resending every `request_id` each minute could hold about six times the limit.
 - A short stall of all connections can make a client take its link as slow. A dead connection then delays calls by up to 15 s.
 - A former target of an alias that is dropped and undropped between two attempts of a plain write may not recognize the second.
-- In Go, a byte type whose `MarshalText` has a pointer receiver is still stored as a list, and a nil `net.IP` as empty text.
 - The permits for costly conditions count wall time, so a gateway that lacks CPU also queues cheap updates.
 
 ## Never tested
