@@ -263,6 +263,33 @@ func TestRecoverReadsQuarantinedWALs(t *testing.T) {
 	model.requireContents(t, cluster.NewClient(client.Config{}))
 }
 
+func TestRecoverCombinesQuarantinedWALsWithDifferentCorruptFrames(t *testing.T) {
+	t.Parallel()
+	flags := map[string][]string{"log": {"--wal-file-size=4MiB", "--peer-grace-period=1s"}}
+	cluster, model := harness.StartCluster(t, devcluster.Config{MetaNodeCount: 1, ExtraFlags: flags}), versionModel{}
+	cluster.CreateCollection(client.Collection{Dimension: 2, ShardCount: 1, SealInterval: manualSealInterval})
+	// With log-2 down, the other two sync every write before its acknowledgement, so each marker has its own frame.
+	cluster.KillNodes("log-2")
+	markerKeys := []string{"first-marker", "second-marker", "third-marker"}
+	for index, key := range markerKeys {
+		model.insertRange(t, cluster.Client, 100*index, 100*index+150, 1)
+		insertRows(t, cluster.Client, "test", client.Row{Key: key, Vector: []float32{0, 0}})
+	}
+	model.insertRange(t, cluster.Client, 50, 400, 2)
+	model.insertRange(t, cluster.Client, 400, 500, 3)
+
+	cluster.KillNodes("log-0", "log-1")
+	cluster.DeleteNodeData("log-2")
+	for index, key := range markerKeys {
+		waltest.CorruptBytes(t, filepath.Join(cluster.SelectNodes("log")[index%2].DataDirectory, "wal"), []byte(key))
+	}
+	cluster.StartNodes("log")
+	output, err := runRecover(t, cluster, "--accept-data-loss")
+	require.NoError(t, err)
+	model.requireContents(t, cluster.NewClient(client.Config{}))
+	require.Regexp(t, `log-1/quarantine-\S+,log-0/quarantine-\S+,log-1/quarantine-`, output)
+}
+
 // startClusterWithOneCopy leaves the rows of model only on log-1, and every log node down. A corrupt frame there holds the group's snapshot.
 func startClusterWithOneCopy(t *testing.T) (cluster *harness.Cluster, model versionModel) {
 	t.Parallel()

@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"io"
 	"path"
+	"strings"
 	"text/tabwriter"
 
 	"github.com/spf13/cobra"
@@ -93,7 +94,11 @@ func printRecoveryPlan(output io.Writer, plan *quorumrecovery.Plan) error {
 	for _, s := range plan.Shards {
 		if !s.HasQuorum {
 			lostQuorumCount++
-			fmt.Fprintf(table, "%d\t%d\t%d\t%s\t%d\n", s.Index, s.Checkpoint, s.LastPosition, cmp.Or(path.Join(s.SourceNode, s.SourceQuarantine), "-"), s.CommittedPosition)
+			var sources []string
+			for _, source := range s.ListSources() {
+				sources = append(sources, path.Join(source.Node, source.Quarantine))
+			}
+			fmt.Fprintf(table, "%d\t%d\t%d\t%s\t%d\n", s.Index, s.Checkpoint, s.LastPosition, cmp.Or(strings.Join(sources, ","), "-"), s.CommittedPosition)
 		}
 	}
 	fmt.Fprintf(table, "%d of %d shards lost their quorum. Their acknowledged writes after LAST POSITION, if any, are not recovered.\n", lostQuorumCount, len(plan.Shards))

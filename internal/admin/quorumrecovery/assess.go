@@ -33,10 +33,33 @@ type ShardPlan struct {
 	LastPosition uint64
 	// CommittedPosition is set without a quorum. A later leader may have assigned the kept positions after it to other writes.
 	CommittedPosition uint64
-	// SourceNode holds the positions in (Checkpoint, LastPosition]. It is empty if there are none.
+	// EarlierSources hold the first positions after Checkpoint, in order, if SourceNode lacks some of them.
+	EarlierSources []LogSource
+	// SourceNode holds the remaining positions through LastPosition. It is empty if LastPosition equals Checkpoint.
 	SourceNode string
 	// SourceQuarantine names the quarantined WAL of SourceNode that holds them, or is empty for its running replica.
 	SourceQuarantine string
+}
+
+// LogSource is a log that holds a shard's positions after those of the preceding source, through LastPosition.
+type LogSource struct {
+	// Quarantine is empty for the running replica of Node.
+	Node, Quarantine string
+	LastPosition     uint64
+}
+
+// ListSources returns the logs that hold the positions in (Checkpoint, LastPosition], in order.
+func (p ShardPlan) ListSources() []LogSource {
+	if p.SourceNode == "" {
+		return nil
+	}
+	return append(slices.Clone(p.EarlierSources), LogSource{p.SourceNode, p.SourceQuarantine, p.LastPosition})
+}
+
+// continuation describes by group how far the quarantined replicas continue each shard's element of startPositions.
+type continuation struct {
+	startPositions []uint64
+	replicas       map[uint32][]replica
 }
 
 // findOutdatedGroups needs manifests that were read before the survivors. The leader of such a group refuses writes.
@@ -59,9 +82,14 @@ func (p *Plan) updateShards(checkpoints []uint64) {
 // UpdateShard plans one shard for its current checkpoint. Calls for different shards may be concurrent.
 func (p *Plan) UpdateShard(index uint32, checkpoint uint64) ShardPlan {
 	group, slot := shard.GetLogGroup(index, p.Collection.LogGroupCount), int(index/p.Collection.LogGroupCount)
-	plan := planShard(p.survivors[group], slot, checkpoint)
+	plan := planShard(p.survivors[group], p.PresentNodes, slot, checkpoint)
 	if plan.HasQuorum = plan.HasQuorum && !p.outdatedGroups[group]; !plan.HasQuorum {
 		plan.extendFromQuarantines(p.survivors[group], p.quarantined[group], slot)
+		for _, next := range p.continuations {
+			if next.startPositions[index] <= plan.CommittedPosition {
+				plan.appendSource(p.survivors[group], next.replicas[group], slot)
+			}
+		}
 	}
 	plan.Index = index
 	p.Shards[index] = plan
@@ -94,31 +122,61 @@ func (p *ShardPlan) extendFromQuarantines(survivors, quarantined []replica, slot
 	}
 }
 
+// appendSource continues the committed positions with a quarantined log that reaches further. Only committed records are the same in all logs.
+func (p *ShardPlan) appendSource(survivors, quarantined []replica, slot int) {
+	next := ShardPlan{Checkpoint: p.CommittedPosition, LastPosition: p.LastPosition}
+	if next.extendFromQuarantines(survivors, quarantined, slot); next.SourceNode == "" {
+		return
+	}
+	next.Checkpoint, next.EarlierSources = p.Checkpoint, p.EarlierSources
+	if p.CommittedPosition > p.Checkpoint {
+		next.EarlierSources = append(next.EarlierSources, LogSource{p.SourceNode, p.SourceQuarantine, p.CommittedPosition})
+	}
+	*p = next
+}
+
 // compareLogs orders replicas as a Raft election does.
 func compareLogs(a, b replica) int {
 	return cmp.Or(cmp.Compare(a.LastTerm, b.LastTerm), cmp.Compare(a.LastIndex, b.LastIndex), cmp.Compare(a.AppliedIndex, b.AppliedIndex))
 }
 
 // planShard takes the log that would win a Raft election among the survivors. slot is the shard's rank in its group.
-func planShard(survivors []replica, slot int, checkpoint uint64) ShardPlan {
+func planShard(survivors []replica, presentNodes []string, slot int, checkpoint uint64) ShardPlan {
 	plan := ShardPlan{Checkpoint: checkpoint, LastPosition: checkpoint}
 	if len(survivors) == 0 {
 		return plan
 	}
 	best := slices.MaxFunc(survivors, compareLogs)
 	plan.HasQuorum = true
+	canElectBest := true
 	for _, membership := range append([]*peerpb.Membership{best.Membership}, best.UnappliedMemberships...) {
 		for _, voters := range membership.ListVoterSets() {
 			plan.HasQuorum = plan.HasQuorum && isMajority(survivors, best, voters)
+			canElectBest = canElectBest && isMajorityOfPresentVoters(survivors, presentNodes, voters)
 		}
 	}
 	// A minority's unapplied entries may have been replaced by a later leader. They then do not continue a
 	// checkpoint that is past the applied position, and could put an old write after a newer one.
-	continuesCheckpoint := plan.HasQuorum || best.AppliedPositions[slot] >= checkpoint
+	continuesCheckpoint := plan.HasQuorum || canElectBest || best.AppliedPositions[slot] >= checkpoint
 	if continuesCheckpoint && best.LastPositions[slot] > checkpoint {
 		plan.LastPosition, plan.SourceNode = best.LastPositions[slot], best.node
 	}
 	return plan
+}
+
+// isMajorityOfPresentVoters reports whether the nodes of all voters have answered, and most of them with their replica. Those replicas
+// may still await each other's reports, but no absent node holds a later log.
+func isMajorityOfPresentVoters(survivors []replica, presentNodes []string, voters []*peerpb.Member) bool {
+	survivorCount := 0
+	for _, member := range voters {
+		if !slices.Contains(presentNodes, member.Node) {
+			return false
+		}
+		if slices.ContainsFunc(survivors, func(r replica) bool { return r.ReplicaId == member.ReplicaId }) {
+			survivorCount++
+		}
+	}
+	return survivorCount > len(voters)/2
 }
 
 // isMajority does not count a survivor that may have lost entries which best lacks, and an absent voter holds.

@@ -13,7 +13,7 @@ import (
 func buildMembership(voterIDs ...uint64) *peerpb.Membership {
 	membership := &peerpb.Membership{}
 	for _, id := range voterIDs {
-		membership.Members = append(membership.Members, &peerpb.Member{ReplicaId: id})
+		membership.Members = append(membership.Members, &peerpb.Member{ReplicaId: id, Node: fmt.Sprintf("log-%d", id)})
 	}
 	return membership
 }
@@ -45,7 +45,37 @@ func TestPlanShard(t *testing.T) {
 		},
 	} {
 		test.expected.Checkpoint = checkpoint
-		require.Equal(t, test.expected, planShard(test.survivors, 0, checkpoint), name)
+		require.Equal(t, test.expected, planShard(test.survivors, nil, 0, checkpoint), name)
+	}
+}
+
+func TestWaitingMajorityKeepsItsUnappliedRowsIfNoVoterIsAbsent(t *testing.T) {
+	survivors := []replica{buildReplica(1, 3, 14, 21), buildReplica(2, 2, 11, 11)}
+	for _, survivor := range survivors {
+		survivor.Requirement = &peerpb.ReplicaRequirement{AwaitedNodes: []string{"log-3"}}
+	}
+	nodes, flushedOnly := []string{"log-1", "log-2", "log-3"}, ShardPlan{Checkpoint: 20, LastPosition: 20}
+	require.Equal(t, ShardPlan{Checkpoint: 20, LastPosition: 21, SourceNode: "log-1"}, planShard(survivors, nodes, 0, 20))
+	require.Equal(t, flushedOnly, planShard(survivors, nodes[:2], 0, 20), "log-3 is absent")
+	require.Equal(t, flushedOnly, planShard(survivors[:1], nodes, 0, 20), "the survivor is a minority")
+}
+
+func TestContinuationFollowsOnlyCommittedPositions(t *testing.T) {
+	first, second := buildReplica(1, 2, 20, 25), buildReplica(2, 2, 35, 40)
+	for name, test := range map[string]struct {
+		checkpoint, startPosition uint64
+		expected                  []LogSource
+	}{
+		"start at the committed position":    {10, 20, []LogSource{{"log-1", "", 20}, {"log-2", "", 40}}},
+		"start after the committed position": {10, 21, []LogSource{{"log-1", "", 25}}},
+		"checkpoint past the first source":   {30, 20, []LogSource{{"log-2", "", 40}}},
+		"checkpoint past both sources":       {40, 20, nil},
+	} {
+		plan := &Plan{
+			Collection: &metapb.Collection{LogGroupCount: 1}, Shards: make([]ShardPlan, 1), survivors: map[uint32][]replica{0: {first}},
+			continuations: []continuation{{[]uint64{test.startPosition}, map[uint32][]replica{0: {second}}}},
+		}
+		require.Equal(t, test.expected, plan.UpdateShard(0, test.checkpoint).ListSources(), name)
 	}
 }
 

@@ -59,7 +59,14 @@ func (c Cluster) copyShard(ctx context.Context, plan *Plan, index uint32, target
 		return copied, err
 	}
 	seal, err := target.CreateSegment(ctx, manifest.SegmentID{Start: shardPlan.Checkpoint, End: shardPlan.LastPosition}, func(writer *segment.Writer) error {
-		return c.copyLog(ctx, plan.Collection.Id, shardPlan, writer)
+		afterPosition := shardPlan.Checkpoint
+		for _, logSource := range shardPlan.ListSources() {
+			if err := c.copyLog(ctx, source.ID, logSource, afterPosition, writer); err != nil {
+				return err
+			}
+			afterPosition = logSource.LastPosition
+		}
+		return nil
 	})
 	if err != nil {
 		return manifest.Manifest{}, err
@@ -71,27 +78,27 @@ func (c Cluster) copyShard(ctx context.Context, plan *Plan, index uint32, target
 	return first, nil
 }
 
-// copyLog appends the shard's rows in (Checkpoint, LastPosition] to writer.
-func (c Cluster) copyLog(ctx context.Context, collectionID uint64, shardPlan ShardPlan, writer *segment.Writer) error {
+// copyLog appends the shard's rows in (afterPosition, source.LastPosition] to writer.
+func (c Cluster) copyLog(ctx context.Context, id shard.ID, source LogSource, afterPosition uint64, writer *segment.Writer) error {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
-	client, err := c.connectLogNode(shardPlan.SourceNode)
+	client, err := c.connectLogNode(source.Node)
 	if err != nil {
 		return err
 	}
 	call, err := client.ReadFrozenLog(ctx, &peerpb.ReadFrozenLogRequest{
-		CollectionId: collectionID, Shard: shardPlan.Index, AfterPosition: shardPlan.Checkpoint, Quarantine: shardPlan.SourceQuarantine,
+		CollectionId: id.Collection, Shard: id.Index, AfterPosition: afterPosition, Quarantine: source.Quarantine,
 	})
 	if err != nil {
 		return err
 	}
-	for position := shardPlan.Checkpoint + 1; position <= shardPlan.LastPosition; {
+	for position := afterPosition + 1; position <= source.LastPosition; {
 		response, err := call.Recv()
 		if err != nil {
-			return fmt.Errorf("read position %d from node %s: %w", position, shardPlan.SourceNode, err)
+			return fmt.Errorf("read position %d from node %s: %w", position, source.Node, err)
 		}
 		if response.FirstPosition != position {
-			return fmt.Errorf("node %s returned position %d, expected %d", shardPlan.SourceNode, response.FirstPosition, position)
+			return fmt.Errorf("node %s returned position %d, expected %d", source.Node, response.FirstPosition, position)
 		}
 		decoded, err := record.Decode(response.Record)
 		if err != nil {

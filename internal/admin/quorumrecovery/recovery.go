@@ -52,6 +52,8 @@ type Plan struct {
 
 	// survivors and quarantined hold the running and the quarantined replicas of PresentNodes, by group.
 	survivors, quarantined map[uint32][]replica
+	// continuations describe the quarantined replicas after their holes, in the order of their start positions.
+	continuations []continuation
 	// outdatedGroups holds the groups whose longest surviving log lacks a flushed position.
 	outdatedGroups map[uint32]bool
 }
@@ -114,20 +116,41 @@ func buildQuarantinesRequest(collection *metapb.Collection, checkpoints []uint64
 	return &peerpb.DescribeQuarantinesRequest{CollectionId: collection.Id, LogGroupCount: collection.LogGroupCount, Checkpoints: checkpoints}
 }
 
-// addQuarantines extends plan with the quarantined WALs of its present nodes.
-func addQuarantines(ctx context.Context, operations Operations, plan *Plan, checkpoints []uint64) error {
-	request := buildQuarantinesRequest(plan.Collection, checkpoints)
+// addQuarantines extends plan with the quarantined WALs of its present nodes. A node describes a WAL only up to its first hole after
+// the requested position, so the request is repeated from the committed positions until those no longer advance.
+func addQuarantines(ctx context.Context, operations Operations, plan *Plan, checkpoints []uint64) (err error) {
+	if plan.quarantined, err = listQuarantinedReplicas(ctx, operations, plan, checkpoints); err != nil || len(plan.quarantined) == 0 {
+		return err
+	}
+	for previous := checkpoints; ; {
+		plan.updateShards(checkpoints)
+		next := continuation{startPositions: slices.Clone(previous)}
+		for index, s := range plan.Shards {
+			next.startPositions[index] = max(previous[index], s.CommittedPosition)
+		}
+		if slices.Equal(next.startPositions, previous) {
+			return nil
+		}
+		if next.replicas, err = listQuarantinedReplicas(ctx, operations, plan, next.startPositions); err != nil {
+			return err
+		}
+		plan.continuations, previous = append(plan.continuations, next), next.startPositions
+	}
+}
+
+// listQuarantinedReplicas returns the quarantined replicas of the plan's present nodes by group.
+func listQuarantinedReplicas(ctx context.Context, operations Operations, plan *Plan, startPositions []uint64) (map[uint32][]replica, error) {
+	request, replicas := buildQuarantinesRequest(plan.Collection, startPositions), map[uint32][]replica{}
 	for _, node := range plan.PresentNodes {
 		response, err := operations.DescribeQuarantines(ctx, node, request)
 		if err != nil {
-			return fmt.Errorf("read the quarantined WALs of node %s: %w", node, err)
+			return nil, fmt.Errorf("read the quarantined WALs of node %s: %w", node, err)
 		}
 		for _, description := range response.Replicas {
-			plan.quarantined[description.Group] = append(plan.quarantined[description.Group], replica{description, node})
+			replicas[description.Group] = append(replicas[description.Group], replica{description, node})
 		}
 	}
-	plan.updateShards(checkpoints)
-	return nil
+	return replicas, nil
 }
 
 // Execute freezes the logs of an accepted plan, copies the data under replacementID, and replaces the
