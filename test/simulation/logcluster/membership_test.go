@@ -4,9 +4,13 @@ package logcluster
 
 import (
 	"slices"
+	"sync/atomic"
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/require"
+
+	"github.com/gunnarsen-visual/veclog/internal/base/knownbug"
 	"github.com/gunnarsen-visual/veclog/internal/cluster/rpc/peerpb"
 	"github.com/gunnarsen-visual/veclog/internal/lognode/group"
 	"github.com/gunnarsen-visual/veclog/test/simulation/harness"
@@ -35,6 +39,50 @@ func TestGroupSurvivesTheFailureOfARepairsTargetAtItsPromotion(t *testing.T) {
 			c.AdvanceClock(group.TickInterval)
 			return len(c.readHead(leader).Heads) == 1
 		})
+	})
+}
+
+// startDrainOfLastVoter moves the replica of log-2 to a fourth machine, after injectFault has run for that.
+func (c *scriptedCluster) startDrainOfLastVoter(injectFault func(target *machine)) (target *machine) {
+	target = &machine{cluster: c.cluster, name: "log-3", endpoint: c.addEndpoint(), volume: c.createVolume()}
+	c.machines = append(c.machines, target)
+	target.start()
+	c.AdvanceClock(time.Second)
+	injectFault(target)
+	c.metadata.placement = c.metadata.placement.CloneVT()
+	c.metadata.placement.Groups[0].Nodes[2] = target.name
+	c.publishCatalog()
+	return target
+}
+
+// Without the drained voter, the group would have two working disks.
+func TestDrainWaitsForTheHungDiskOfItsTarget(t *testing.T) {
+	runScript(t, 1, func(c *scriptedCluster) {
+		leader := c.machines[0]
+		target := c.startDrainOfLastVoter(func(target *machine) { target.node.wal.hangEndTime = c.Now + 12*time.Second })
+		c.AdvanceClock(10 * time.Second)
+		c.commitWrite(c.createWrite(0))
+		harness.CheckCondition(leader.hasVoter("log-2") && !leader.hasVoter(target.name), "log-2 was replaced by a replica on a hung disk")
+		c.advanceUntil("the move is complete", func() bool { return leader.hasVoter(target.name) && !leader.hasVoter("log-2") })
+	})
+}
+
+// log-1 reaches every node, so it could complete the move as the leader (journal/log-drain-beside-fault.md).
+func TestDrainEndsBesideABrokenLinkBetweenLeaderAndTarget(t *testing.T) {
+	var stalledCount atomic.Int64
+	t.Cleanup(func() {
+		knownbug.ExpectFailure(t, func(t require.TestingT) { require.Zero(t, stalledCount.Load(), "seeds in which log-2 still votes") })
+	})
+	runScript(t, 1, func(c *scriptedCluster) {
+		leader, follower := c.machines[0], c.machines[1]
+		target := c.startDrainOfLastVoter(func(target *machine) { c.cutUntil[leader.endpoint][target.endpoint] = time.Hour })
+		c.AdvanceClock(40 * time.Second)
+		c.commitWrite(c.createWrite(0))
+		if follower.hasVoter("log-2") {
+			stalledCount.Add(1)
+		}
+		clear(c.cutUntil[:])
+		c.advanceUntil("the move is complete", func() bool { return follower.hasVoter(target.name) && !follower.hasVoter("log-2") })
 	})
 }
 
