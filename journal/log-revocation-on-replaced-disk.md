@@ -9,7 +9,21 @@ It found the exclusion in the metadata and no revocation, did not wait, and the 
 
 **Fix.** It repeats the revocation after each return of a node, and checks for new peers every 50 ms instead of every 500 ms.
 
-**Limit.** Nothing orders that call before the new replica's promotion, which takes at least 100 ms. A loss would need the call to be late, and a second disk to fail before it arrives. No schedule has shown that.
-Binding an exclusion to the replicas that covered it would close the gap, but needs an entry for every group in the record.
-
 **Test.** `TestRevocationIsRepeatedOnAReplacedDisk` failed without the fix.
+
+## The repetition could come too late
+
+**Found by** the author of that fix, who took the window for about 100 ms. No random schedule showed it. A script of the log simulation does.
+
+**Cause.** Nothing orders the repetition before the new replica's promotion. While the link between the revoking follower and the new disk is broken, the leader promotes the replica
+and the call never arrives. The same two failures then assigned position 1 twice, whichever of the two nodes lost its frame.
+
+**Fix.** Only the two nodes of an exclusion rely on it, and each reads its own report after a crash. Both now store the revocation before they exchange a Raft message. The other voters still store it, for a disk that is older than the revocation.
+Binding an exclusion to the replicas that covered it was rejected on paper: it needs an entry for every group, and each repair would make a restart wait again.
+
+**Cost.** Without meta nodes, a readmission takes one more call and two more syncs, and waits while the disk of either node hangs.
+
+**Limit.** By reasoning, a loss remains possible if all of these coincide: the metadata is outdated, the third voter's new disk was never notified, one of the two nodes is absent,
+and the other starts from an undetected copy that is older than the revocation, or from a disk that was itself replaced and never notified.
+
+**Test.** Both cases of `TestRevocationHoldsWithoutItsRepetitionOnAReplacedDisk` failed without the fix. It has not been forced on real processes.

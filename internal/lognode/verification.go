@@ -151,15 +151,32 @@ func (o verificationOperations) StoreExclusion(peerName, key string, version uin
 	return err
 }
 
-func (o verificationOperations) RevokeExclusions(peerName string, request *peerpb.RevokeExclusionsRequest) error {
-	client, err := o.node.connectReachablePeer(peerName)
+func (o verificationOperations) RevokeExclusions(nodeName string, request *peerpb.RevokeExclusionsRequest) error {
+	ctx, cancel := context.WithTimeout(o.node.ctx, peerCallTimeout)
+	defer cancel()
+	if nodeName == o.node.name {
+		return o.node.storeOwnRevocation(ctx, request)
+	}
+	client, err := o.node.connectReachablePeer(nodeName)
 	if err != nil {
 		return err
 	}
-	ctx, cancel := context.WithTimeout(o.node.ctx, peerCallTimeout)
-	defer cancel()
 	_, err = client.RevokeExclusions(ctx, request)
 	return err
+}
+
+// storeOwnRevocation returns at the end of ctx even if the disk hangs.
+func (n *logNode) storeOwnRevocation(ctx context.Context, request *peerpb.RevokeExclusionsRequest) error {
+	result := make(chan error, 1)
+	go func() {
+		result <- n.updateNodeState(ctx, func() { n.syncCounters.RevokeExclusions(request.Key, request.Version) })
+	}()
+	select {
+	case err := <-result:
+		return err
+	case <-ctx.Done():
+		return ctx.Err()
+	}
 }
 
 func (o verificationOperations) PublishSyncCounters(peerName string) error {

@@ -34,6 +34,8 @@ type Excluder struct {
 // revocation is the state of one exclusion that ended while the metadata was unavailable.
 type revocation struct {
 	request *peerpb.RevokeExclusionsRequest
+	// isStoredOnBothNodes is set once the excluded peer and this node have stored request.
+	isStoredOnBothNodes bool
 	// recoveryCounts holds each confirming node's recovery count. After a restart, it may have lost its disk, and must confirm again.
 	recoveryCounts map[string]uint64
 }
@@ -286,6 +288,12 @@ func (e *Excluder) revokeExclusion(p *group.Peer) bool {
 		e.revocations[p] = &revocation{request: request, recoveryCounts: map[string]uint64{}}
 	}
 	r, isComplete := e.revocations[p], true
+	// A replica can join and vote before it is notified, so the two nodes that rely on the record also keep the revocation.
+	r.isStoredOnBothNodes = r.isStoredOnBothNodes ||
+		e.operations.RevokeExclusions(p.GetName(), r.request) == nil && e.operations.RevokeExclusions(e.host.GetName(), r.request) == nil
+	if !r.isStoredOnBothNodes {
+		return false
+	}
 	var witnesses []string
 	if p.IsExcluded() {
 		witnesses, isComplete = e.listSharingNodes(p.GetName())

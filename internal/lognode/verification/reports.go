@@ -28,8 +28,8 @@ type Operations interface {
 	PutExclusions(exclusions *metapb.LogExclusions) error
 	// StoreExclusion returns once the peer has stored version under key, together with this node's current sync counter.
 	StoreExclusion(peerName, key string, version uint64) error
-	// RevokeExclusions returns once the peer has stored request.
-	RevokeExclusions(peerName string, request *peerpb.RevokeExclusionsRequest) error
+	// RevokeExclusions returns once the node, which may be this one, has stored request.
+	RevokeExclusions(nodeName string, request *peerpb.RevokeExclusionsRequest) error
 }
 
 func formatRevocationKey(nodeName, excludedName string) string { return nodeName + "/" + excludedName }

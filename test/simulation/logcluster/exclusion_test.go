@@ -73,6 +73,37 @@ func TestRevocationIsRepeatedOnAReplacedDisk(t *testing.T) {
 	})
 }
 
+// The revoking node never reaches the third voter's new disk, so it cannot repeat the revocation there.
+func TestRevocationHoldsWithoutItsRepetitionOnAReplacedDisk(t *testing.T) {
+	for name, damagedIndex := range map[string]int{"excluded node loses a frame": 0, "revoking node loses a frame": 1} {
+		t.Run(name, func(t *testing.T) {
+			runScript(t, 1, func(c *scriptedCluster) {
+				leader, revoking, emptied := c.machines[0], c.machines[1], c.machines[2]
+				damaged, witness := c.machines[damagedIndex], c.machines[1-damagedIndex]
+				c.excludeWitness(revoking, leader)
+				c.advanceUntil("the excluded node leads again", func() bool {
+					return c.drawLeader(0) == leader && revoking.node.host.Peers.Get(leader.name).IsAvailable()
+				})
+				c.cutUntil[revoking.endpoint][emptied.endpoint] = time.Hour
+				c.startWithoutVolume(emptied, leader)
+				c.advanceUntil("the new replica votes", func() bool {
+					return emptied.node != nil && emptied.getGroup(0) != nil && c.checkPlacementReached(0) == nil
+				})
+				c.AdvanceClock(time.Second)
+				c.cutUntil[leader.endpoint][emptied.endpoint] = time.Hour
+				c.commitWrite(c.createWrite(0))
+				witness.crash()
+				damaged.lostFrameCount = 1
+				clear(c.cutUntil[:])
+				damaged.restart(0)
+				damaged.metadataCutUntil = 0
+				c.AdvanceClock(5 * time.Second)
+				harness.CheckCondition(c.drawLeader(0) == nil, "the group has a leader without %s", witness.name)
+			})
+		})
+	}
+}
+
 func TestGroupWaitsForAnAbsentWitnessDuringAnUpgrade(t *testing.T) {
 	runScript(t, 1, func(c *scriptedCluster) {
 		c.metadata.catalogState.FeatureVersion = feature.Version3

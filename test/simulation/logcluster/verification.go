@@ -122,10 +122,13 @@ func (o verificationOperations) StoreExclusion(peerName, key string, version uin
 	})
 }
 
-func (o verificationOperations) RevokeExclusions(peerName string, request *peerpb.RevokeExclusionsRequest) error {
+func (o verificationOperations) RevokeExclusions(nodeName string, request *peerpb.RevokeExclusionsRequest) error {
 	return o.call(func() error {
-		server := o.machine.findWitness(peerName)
-		if server == nil {
+		server := o.logNode
+		if nodeName != o.machine.name {
+			server = o.machine.findWitness(nodeName)
+		}
+		if server == nil || server.isCrashed {
 			return errNoAnswer
 		}
 		o.RecordBranch(branchRevokedExclusion)
