@@ -6,9 +6,6 @@ Independent tests (model-run) and the authors of fixes noted these. Most come fr
 
 - One producer sequence that is reused for keys of other shards is accepted, because each shard has its own retry table. Seen once.
 - Repair targets are chosen without regard to free space. A full volume of an earlier release, or a large quarantine, needs space from outside.
-- A new replica can be promoted before [a revocation is repeated](log-revocation-on-replaced-disk.md) on its node.
-- With four log nodes, a drain had not ended after 40 s beside a hung disk or a broken link. Placement considers neither. Seen three times.
-- `recover` takes one source for each shard, although two quarantined WALs with different corrupt frames may together hold more rows.
 - A peer whose hung disk also blocks reads still answers probes. If its unapplied entries are not cached, it gives no report, and a restart beside it waits.
 
 ## Meta nodes and fences
