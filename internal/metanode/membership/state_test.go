@@ -3,9 +3,13 @@ package membership
 import (
 	"os"
 	"path/filepath"
+	"syscall"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
+
+	"github.com/gunnarsen-visual/veclog/internal/cluster/rpc/metapb"
 )
 
 func TestRestartDoesNotOverwriteTheLastDurableStateFile(t *testing.T) {
@@ -49,4 +53,33 @@ func TestStateFileWithAFlippedBitLoadsUnchangedOrAsMissing(t *testing.T) {
 	}
 	require.NoError(t, writeState(directory, memberState{FormatVersion: stateFormatVersion + 1}))
 	require.ErrorContains(t, (&stateFile{directory: directory}).load(), "format_version")
+}
+
+func TestMemberStatusReportsAHungDiskOnlyDuringALongWrite(t *testing.T) {
+	file := &stateFile{directory: t.TempDir()}
+	server := &service{state: file}
+	hasHungDisk := func() bool {
+		response, err := server.GetMemberStatus(t.Context(), &metapb.GetMemberStatusRequest{})
+		require.NoError(t, err)
+		return response.HasHungDisk
+	}
+	// A write begins by opening the spare file, which blocks until this FIFO has a reader.
+	sparePath := filepath.Join(file.directory, stateFileName+".spare")
+	require.NoError(t, syscall.Mkfifo(sparePath, 0o600))
+	writeErr := make(chan error, 1)
+	go func() {
+		_, err := file.updateState(func(state *memberState) { state.SyncCounter++ })
+		writeErr <- err
+	}()
+	require.Eventually(t, func() bool { return file.writeStartTime.Load() != nil }, time.Minute, time.Millisecond)
+	require.False(t, hasHungDisk(), "at the start of the write")
+
+	file.writeStartTime.Store(new(file.writeStartTime.Load().Add(-hungWriteDuration)))
+	require.True(t, hasHungDisk(), "after hungWriteDuration")
+
+	reader, err := os.Open(sparePath)
+	require.NoError(t, err)
+	defer reader.Close()
+	require.Error(t, <-writeErr, "a FIFO cannot be truncated")
+	require.False(t, hasHungDisk(), "after the write")
 }
