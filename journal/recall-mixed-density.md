@@ -40,3 +40,29 @@ The first index of a collection used a difficulty of 0 until it was calibrated. 
 
 The limit is 1% below 0.5. The last rule costs collections of near-duplicates 40% more lists for an unfiltered search, and others nothing, because their difficulty is negative.
 The set of 2 million rows on which 1.8% of the keywords were below 0.5 was not rebuilt.
+
+## Open: remote queries under L2 at 32 dimensions
+
+**Found by** an independent test of the rules above (model-run), on a real cluster with 2 query nodes: 160,000 rows in 120 clusters with deviations from 0.001 to 2, calibrated to a difficulty of -1.9.
+
+| Recall of 500 queries, standard error up to 0.011 | With the rules | d25c06e |
+|---|---|---|
+| Held out | 0.990 | 0.990 |
+| Negated row | 0.931 | 0.857 |
+| Center of an unseen cluster | 0.930 | 0.854 |
+| Own cluster filtered out | 0.939 | 0.911 |
+
+Another seed gave 0.895 for negated rows. Cosine reached at least 0.977, and 64 dimensions at least 0.949.
+
+**Cause, not confirmed.** The calibration on stored rows gives a negative difficulty, which also lowers the effort of remote queries unless their novelty is positive. Four sets of 90,011 rows in one process fit that guess:
+
+| Dimensions | Difficulty | Recall of 500 negated rows |
+|---|---|---|
+| 32 (the test's set) | -2.0 | 0.929 |
+| 32, other centers | -1.5 | 0.947 |
+| 24 | -1.3 | 0.931 |
+| 16 | 0.7 | 0.962 |
+
+No fix was tried, because there was no time to measure its recall and cost. The next attempt should ignore a negative difficulty for a query whose last hit is remote.
+
+**Test.** `TestRecallHoldsForRemoteQueriesAt32Dimensions` is an expected failure.

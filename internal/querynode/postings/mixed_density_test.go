@@ -6,34 +6,43 @@ import (
 	"testing"
 
 	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
 
+	"github.com/gunnarsen-visual/veclog/internal/base/knownbug"
 	"github.com/gunnarsen-visual/veclog/internal/bench/synthetic"
 	"github.com/gunnarsen-visual/veclog/internal/querynode/postings"
 	"github.com/gunnarsen-visual/veclog/internal/search/vector"
 )
 
-func TestRecallHoldsForRemoteQueriesAmongClustersOfMixedDensity(t *testing.T) {
-	t.Parallel()
-	// The deviations of the clusters range from 0.001 to 2. A query is a negated row, and so lies in no cluster.
+// newMixedDensitySet has clusters whose deviations range from 0.001 to 2. A query is a negated row, and so lies in no cluster.
+func newMixedDensitySet(centerStream uint64) functionSet {
 	newFill := func(stream uint64, sign float32) func([]float32, uint64) {
 		return func(output []float32, index uint64) {
 			clear(output)
-			addNoise(output, 0, index%topicCount, 1)
+			addNoise(output, centerStream, index%topicCount, 1)
 			addNoise(output, stream, index, math.Pow(10, -3+3.3*float64(index%topicCount)/(topicCount-1)))
 			for component := range output {
 				output[component] *= sign
 			}
 		}
 	}
+	return functionSet{newFill(1, 1), newFill(2, -1)}
+}
+
+func TestRecallHoldsForRemoteQueriesAmongClustersOfMixedDensity(t *testing.T) {
+	t.Parallel()
 	const rowCount = 90_011
-	c := newCorpus(t, functionSet{newFill(1, 1), newFill(2, -1)}, vector.Space{Dimension: 64, Metric: vector.L2}, rowCount, rowCount)
+	c := newCorpus(t, newMixedDensitySet(0), vector.Space{Dimension: 64, Metric: vector.L2}, rowCount, rowCount)
 	negated := c.newWorkload(t, 500, 10, "")
 	// These queries lie in a cluster, which their filter excludes.
 	filtered := workload{queries: make([]postings.Query, 500)}
 	for index := range filtered.queries {
 		query := &filtered.queries[index]
 		query.Vector, query.TopK = make([]float32, c.space.Dimension), 10
-		newFill(2, 1)(query.Vector, uint64(index))
+		c.set.FillQuery(query.Vector, uint64(index))
+		for component := range query.Vector {
+			query.Vector[component] *= -1
+		}
 		attachFilter(t, query, fmt.Sprint("attributes.topic != ", index%topicCount))
 	}
 	filtered.expected = searchExactly(t, c.space, &c.sources, filtered.queries...)
@@ -46,6 +55,19 @@ func TestRecallHoldsForRemoteQueriesAmongClustersOfMixedDensity(t *testing.T) {
 		}
 		assert.GreaterOrEqual(t, totals.getRecall(), defaultTarget, name)
 	}
+}
+
+func TestRecallHoldsForRemoteQueriesAt32Dimensions(t *testing.T) {
+	t.Parallel()
+	const rowCount = 90_011
+	c := newCorpus(t, newMixedDensitySet(7), vector.Space{Dimension: 32, Metric: vector.L2}, rowCount, rowCount)
+	w := c.newWorkload(t, 500, 10, "")
+	w.setCalibration(c.measureCalibration(t, postings.CalibrationQueryCount))
+	var totals searchTotals
+	for range w.queries {
+		c.runSearch(t, w, defaultTarget, &totals)
+	}
+	knownbug.ExpectFailure(t, func(t require.TestingT) { require.GreaterOrEqual(t, totals.getRecall(), defaultTarget) })
 }
 
 // Like keywords among texts, these queries are far from every row. One that misses a group of near-duplicates loses most of its hits.
