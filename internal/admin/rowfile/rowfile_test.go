@@ -35,6 +35,17 @@ func encodeRows(t require.TestingT, path string, dimension int, rows []client.Ro
 	return content.String()
 }
 
+func TestParquetHoldsLongKeysAndAttributes(t *testing.T) {
+	path := filepath.Join(t.TempDir(), "rows.parquet")
+	for size := 64; size < 6000; size += 64 {
+		text := strings.Repeat("x", size)
+		expected := []client.Row{{Key: text, Vector: []float32{1}, Attributes: map[string]any{"caption": text}}}
+		rows, err := readContent(t, path, encodeRows(t, path, 1, expected), ReadOptions{})
+		require.NoError(t, err)
+		require.Equal(t, expected, rows)
+	}
+}
+
 func TestRowsRoundTripExactly(t *testing.T) {
 	scalars := rapid.OneOf(rapid.String().AsAny(), rapid.Float64().AsAny(), rapid.Just(1e17).AsAny(), rapid.Bool().AsAny(), rapid.SliceOf(rapid.String()).AsAny(),
 		rapid.Int64Min(1<<53+1).AsAny(), rapid.Int64Max(-1<<53-1).AsAny(), rapid.Uint64Min(1<<63).AsAny(), rapid.Just("NaN \\\" NaN").AsAny())

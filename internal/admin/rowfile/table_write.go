@@ -44,10 +44,14 @@ func newArrowWriter(output io.Writer, dimension int) (Writer, error) {
 	return &tableWriter{output: writer, builder: array.NewRecordBuilder(memory.DefaultAllocator, schema)}, err
 }
 
+// maxStatisticSize keeps the metadata of a column chunk, with up to four such values, below 4 KiB. The library encodes it into a buffer
+// of that size and never flushes it, so any excess would put part of it between the pages, where pageChecksumWriter expects none.
+const maxStatisticSize = 512
+
 func newParquetWriter(output io.Writer, dimension int) (Writer, error) {
 	schema := newTableSchema(dimension)
 	// Embeddings neither repeat nor compress.
-	properties := parquet.NewWriterProperties(parquet.WithDictionaryDefault(false),
+	properties := parquet.NewWriterProperties(parquet.WithDictionaryDefault(false), parquet.WithMaxStatsSize(maxStatisticSize),
 		parquet.WithCompressionFor(KeyColumn, compress.Codecs.Snappy), parquet.WithCompressionFor(attributesColumn, compress.Codecs.Snappy))
 	writer := &pageChecksumWriter{output: output, outputOffsets: map[int64]int64{}}
 	var err error
