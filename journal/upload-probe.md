@@ -15,6 +15,7 @@ its compaction or garbage collection has failed three times, or a write to its d
 so a fault of the store leaves them all usable. A node without shards has no evidence, so it keeps the flag for 5 minutes after a failing shard has left.
 
 An independent test of this fix (model-run) saw a drain of the other flush node wait for those minutes, with a healthy status. The flag is now ignored if all other nodes are draining, and the status reports it.
+We also let the flag outweigh [unreachable log nodes](flush-node-without-log-links.md), and undid that: the next test cut the other node off from the log, and the repaired one stayed idle.
 
 **Cost.** A node that is still broken then delays flush calls again, for about 12 s, or 22 s if its uploads hang. A repaired one stays idle for up to 5 minutes.
 A store that refuses one shard's objects from every node makes shards move every few minutes. Each query and flush node writes 1 MiB to an unlinked file every 2 s, without a sync.

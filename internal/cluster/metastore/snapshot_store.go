@@ -29,8 +29,8 @@ func (r SnapshotStore) addTombstone(ctx context.Context, next *change, schema *m
 }
 
 // ListUsableFlushNodes returns the sorted names of the live flush nodes that can write to the object store. It omits those
-// with failing shards, unless all others are draining, or they are a majority: the cause is then in the store. It then omits those that
-// reach fewer log nodes than another.
+// that reach fewer log nodes than another. It then omits those with failing shards, unless all others are draining, or they are a
+// majority: the cause is then in the store.
 func (s *CatalogState) ListUsableFlushNodes() (names []string) {
 	for name, node := range s.Nodes {
 		if node.Role == metapb.RoleFlush && s.LiveNodes[name] && !node.StorageUnreachable {
@@ -38,13 +38,14 @@ func (s *CatalogState) ListUsableFlushNodes() (names []string) {
 		}
 	}
 	slices.Sort(names)
-	working := slices.DeleteFunc(slices.Clone(names), func(name string) bool { return s.Nodes[name].HasFailingShards })
-	if 2*len(working) >= len(names) && slices.ContainsFunc(working, func(name string) bool { return !s.Draining[name] }) {
-		names = working
-	}
 	minUnreachableCount := uint32(math.MaxUint32)
 	for _, name := range names {
 		minUnreachableCount = min(minUnreachableCount, s.Nodes[name].UnreachableLogNodeCount)
 	}
-	return slices.DeleteFunc(names, func(name string) bool { return s.Nodes[name].UnreachableLogNodeCount > minUnreachableCount })
+	names = slices.DeleteFunc(names, func(name string) bool { return s.Nodes[name].UnreachableLogNodeCount > minUnreachableCount })
+	working := slices.DeleteFunc(slices.Clone(names), func(name string) bool { return s.Nodes[name].HasFailingShards })
+	if 2*len(working) >= len(names) && slices.ContainsFunc(working, func(name string) bool { return !s.Draining[name] }) {
+		return working
+	}
+	return names
 }

@@ -111,8 +111,8 @@ func TestFlushNodeWithFailingShardsIsUsedIfNoBetterOneRemains(t *testing.T) {
 		LiveNodes: map[string]bool{failing.Name: true, other.Name: true},
 	}
 	require.Equal(t, []string{other.Name}, state.ListUsableFlushNodes())
-	other.UnreachableLogNodeCount = 1
-	require.Equal(t, []string{other.Name}, state.ListUsableFlushNodes())
+	other.UnreachableLogNodeCount = 3
+	require.Equal(t, []string{failing.Name}, state.ListUsableFlushNodes(), "its failure may have ended")
 	other.UnreachableLogNodeCount, state.Draining = 0, map[string]bool{other.Name: true}
 	require.Contains(t, state.ListUsableFlushNodes(), failing.Name, "the drain of the other node needs a target")
 	other.HasFailingShards, state.Draining = true, nil
