@@ -479,3 +479,8 @@ Each entry gives the finder, the symptom, the cause, the fix and its cost. An **
 | [drop-after-canceled-drain](drop-after-canceled-drain.md) | A pending drop waited for a removed log node after `drain --cancel` | Fixed |
 | [index-used-after-drop](index-used-after-drop.md) | Searches used an index after its drop | Fixed |
 | [meta-panic-at-removal](meta-panic-at-removal.md) | A drained meta node panicked at its removal | Fixed |
+| [export-parquet-long-attributes](export-parquet-long-attributes.md) | An export to Parquet failed for attributes of 2 to 4 KiB | Fixed |
+| [query-read-memory](query-read-memory.md) | Reads take a small query node over its memory limit | Open |
+| [recover-combined-quarantines](recover-combined-quarantines.md) | A recovery stopped at a hole that another WAL could fill | Fixed |
+| [recover-waiting-majority](recover-waiting-majority.md) | A recovery dropped a row that a waiting majority held | Fixed |
+| [log-drain-beside-fault](log-drain-beside-fault.md) | A drain waits beside a broken link or a hung disk | Open |
