@@ -382,7 +382,7 @@ Each entry gives the finder, the symptom, the cause, the fix and its cost. An **
 | [search-by-key-versions](search-by-key-versions.md) | A search by key mixed two versions of its row | Fixed |
 | [relocation-limits](relocation-limits.md) | The wait and the memory of a relocation | Fixed |
 | [pages-across-index-changes](pages-across-index-changes.md) | Pages across a change of the index or the placement; open for `offset` without a token | Fixed |
-| [recall-mixed-density](recall-mixed-density.md) | Recall of remote queries, and before the first calibration | Fixed |
+| [recall-mixed-density](recall-mixed-density.md) | Recall of remote queries, and before the first calibration | Open |
 | [query-readiness](query-readiness.md) | A query node was ready without its shards | Fixed |
 | [hung-store-mount](hung-store-mount.md) | A hung mount of the store blocked flush and query nodes | Fixed |
 | [hung-key-disk](hung-key-disk.md) | A flush node's hung data directory stopped its seals | Fixed |
@@ -484,3 +484,4 @@ Each entry gives the finder, the symptom, the cause, the fix and its cost. An **
 | [recover-combined-quarantines](recover-combined-quarantines.md) | A recovery stopped at a hole that another WAL could fill | Fixed |
 | [recover-waiting-majority](recover-waiting-majority.md) | A recovery dropped a row that a waiting majority held | Fixed |
 | [log-drain-beside-fault](log-drain-beside-fault.md) | A drain waits beside a broken link or a hung disk | Open |
+| [scoped-ticket-denied](scoped-ticket-denied.md) | A key for only the alias is denied at a switch | Open |

@@ -4,24 +4,34 @@ Independent tests (model-run) and the authors of fixes noted these. Most come fr
 
 ## The log
 
-- One producer sequence that is reused for keys of other shards is accepted, because each shard has its own retry table. Seen once.
+- A [revocation](log-revocation-on-replaced-disk.md) could still be lost through an undetected older disk copy, or a second replaced disk.
+- `predictRefusal` on a deposed leader that already knows a later checkpoint advises `veclog recover`.
+- The commit rule for followers that exclude each other has run in simulation and random faults, but no directed test on real nodes reaches it.
 - Repair targets are chosen without regard to free space. A full volume of an earlier release, or a large quarantine, needs space from outside.
 - A peer whose hung disk also blocks reads still answers probes. If its unapplied entries are not cached, it gives no report, and a restart beside it waits.
 
 ## Meta nodes and fences
 
 - `restart.sh` waits an hour for a drained pod. It has run only against a mock.
+- A lease that is corrupted in a running leader and copied by a learner is caught only by the hash comparison, within a minute.
+- A `--lost-meta-endpoints` that stays configured applies at every start.
+- While an alias switches back, a lagging gateway ignores the new target's token.
+- With fsyncs of 300 ms on all meta nodes, flush calls run at about half the rate of d25c06e. From 400 ms a meta node is often unready without a problem in the status. Idle CPU time with 2,048 shards tripled. One run each.
+- A hung meta disk counts as absent only after 10 s, so a peer that crashes meanwhile waits for it. Five meta nodes have not run.
 
 ## Backup, restore and recovery
 
 - A gateway of 0daf24f can drop a collection that a recovery has fenced.
-- Backups of over 15 minutes have not run.
+- Replacing an empty collection discards its index, schedule and `seal_interval` without a warning.
+- A restore from a store may prefer the `schema.json` of an unpublished restore, or of a drop that is not complete, to that of the live collection.
 - Hedged reads double the load on a slow store.
 - A drained flush node still gets restores, drops and schedules.
 
 ## Storage, import and export
 
-- A flush node's `/readyz` ignores its store, and a node whose DELETE requests alone fail keeps its shards.
+- A flush node's `/readyz` ignores its store. A node with a hung disk is preferred to a healthy one that misses one log node.
+- `eraseDirectoryVersions` passes a listed version ID unchecked, so an empty one would delete the current version.
+- An import on a link of 4 Mbit/s with a queue of 2 s timed out. Seen once, without a control.
 - The WAL skips an overdue erasure while it has no space for copies. A hung key cache disk shares its 2,048 threads with the store.
 - An exhausted S3 quota is not recognized as a full store. The checks of S3 responses have run only on mocks and SeaweedFS.
 - Erasure and the grace period use wall clock times, which skew shifts.
@@ -31,6 +41,8 @@ Independent tests (model-run) and the authors of fixes noted these. Most come fr
 
 - After a restart, a topic with under 3% of the rows may get no extension.
 - Prefiltering has not run under faults.
+- One indexed page of 54,415 changed beside single pauses of query nodes, before the fix of split mirror sets. Not traced.
+- Linux limits `veclog search --page-token` to about 12,000 hits, or 6,000 with groups. A group that is full in a token stays full after its rows are deleted.
 
 ## Writes and clients
 
@@ -38,7 +50,10 @@ Independent tests (model-run) and the authors of fixes noted these. Most come fr
 - A short stall of all connections can make a client take its link as slow. A dead connection then delays calls by up to 15 s.
 - A former target of an alias that is dropped and undropped between two attempts of a plain write may not recognize the second.
 - The permits for costly conditions count wall time, so a gateway that lacks CPU also queues cheap updates.
+- A `json.RawMessage` with invalid UTF-8 is stored with U+FFFD, without an error.
+- Go's `Close` tries one gateway once and returns nil, so it may not end the attempts of a failed `DeleteByFilter`.
+- A write without a ticket skips a log group's fence for 4 s after a miss, even if that group is back.
 
 ## Never tested
 
-Torn sectors; power loss with an index or on S3; 4,096 shards; corrupt extensions; hard memory limits; steps of the wall clock on real nodes; the status page in a browser, by an independent test.
+Torn sectors; power loss on S3; memory limits of a cgroup; steps of the wall clock on real nodes; an upgrade with TLS; Amazon S3 and its policies.
