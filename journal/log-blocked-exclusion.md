@@ -10,7 +10,7 @@ The record now lists the groups that it does not cover, and shrinks as they are 
 The node now stores the exclusion's version on the other log nodes, as it does a revocation, together with its sync counter. Its next start needs their reports anyway. Any later record in the metadata replaces that copy.
 `TestNodeRestartsBesideAPeerThatFailedWithoutMetaNodes` failed without the fix. Three more scripts in its file failed when we removed the check for a revocation, the check for a later record, or the delay. 30,000 random schedules stored 4,930 such exclusions and passed.
 
-**Cost.** An excluded peer returns only after a write to the metadata or to the other voters. So if the meta nodes are down, a node is paused or cut off for over 3 s, and a second node fails before it returns, the group waits for the second node or the meta nodes.
+**Cost.** An excluded peer returns only after a write to the metadata or to the other voters. So if the meta nodes are down, a node is paused or cut off for over 3 s, and a second node fails before [its readmission](log-readmission-metadata-timeout.md), the group waits for the second node or the meta nodes.
 It did not before. No design avoids both waits: a third voter that was down cannot know whether the other two have committed since. We chose the wait that ends with the outage of the meta nodes, and delay the exclusion so that short pauses do not cause it.
 
 **Waits that remain**, all documented with their remedy:

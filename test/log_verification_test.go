@@ -8,6 +8,7 @@ import (
 	"slices"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -206,6 +207,37 @@ func TestExcludedLogNodeReturnsWithoutMetaNodes(t *testing.T) {
 	cluster.KillNodes(nodes[1])
 	collection.InsertKeys(5, 20)
 	cluster.StartNodes("meta")
+	collection.VerifyHistory()
+}
+
+func TestReadmissionDoesNotWaitForAMetadataTimeout(t *testing.T) {
+	// A node that waits needs at least metadataWriteTimeout in every attempt. Further attempts only tolerate a stalled machine.
+	const metadataWriteTimeout, maxAttemptCount = 3 * time.Second, 3
+	cluster, collection, nodes := startVerificationCluster(t)
+	meta, _ := cluster.OpenMetadata()
+	for attempt := 1; ; attempt++ {
+		cluster.PauseNodes(nodes[0])
+		harness.WaitUntil(t, "the metadata holds both exclusions", func() bool {
+			records, _, err := meta.RecordLogStart(harness.NewContext(t))
+			return err == nil && slices.Contains(records[nodes[1]].GetExcludedNodes(), nodes[0]) && slices.Contains(records[nodes[2]].GetExcludedNodes(), nodes[0])
+		})
+		cluster.PauseNodes("meta")
+		startTime := time.Now()
+		cluster.ResumeNodes(nodes[0])
+		waitForExclusionCount(t, cluster, 0, nodes[1], nodes[2])
+		if time.Since(startTime) < metadataWriteTimeout {
+			break
+		}
+		require.Less(t, attempt, maxAttemptCount, "each readmission took at least %s", metadataWriteTimeout)
+		cluster.ResumeNodes("meta")
+		harness.WaitUntil(t, "the metadata holds neither exclusion", func() bool {
+			records, _, err := meta.RecordLogStart(harness.NewContext(t))
+			return err == nil && len(records[nodes[1]].GetExcludedNodes())+len(records[nodes[2]].GetExcludedNodes()) == 0
+		})
+	}
+	cluster.KillNodes(nodes[1])
+	collection.InsertKeys(5, 20)
+	cluster.ResumeNodes("meta")
 	collection.VerifyHistory()
 }
 

@@ -34,7 +34,7 @@ func (n *logNode) deleteRemovedReplicas() {
 // describeRemoteReplicas omits the sources that do not answer.
 func (n *logNode) describeRemoteReplicas(sources map[verification.Source]bool) map[shard.GroupID][]*peerpb.ReplicaDescription {
 	remotes := map[shard.GroupID][]*peerpb.ReplicaDescription{}
-	for source, response := range (verificationOperations{n}).DescribeReplicas(slices.Collect(maps.Keys(sources))) {
+	for source, response := range (&verificationOperations{node: n}).DescribeReplicas(slices.Collect(maps.Keys(sources))) {
 		for _, remote := range response.Replicas {
 			id := shard.GroupID{Collection: source.CollectionID, Index: remote.Group}
 			remotes[id] = append(remotes[id], remote)

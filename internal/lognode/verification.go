@@ -25,7 +25,10 @@ const (
 	metadataWriteTimeout = 3 * time.Second
 )
 
-var errMetadataUnreachable = errors.New("the node reaches no quorum of meta nodes")
+var (
+	errMetadataUnreachable  = errors.New("the node reaches no quorum of meta nodes")
+	errMetadataWritePending = errors.New("the meta nodes have not yet answered the write")
+)
 
 // prepareVerification sets n.verifier and n.excluder. startCounter describes the store before this process wrote to it.
 func (n *logNode) prepareVerification(ctx context.Context, check *diskcheck.Check, startCounter *peerpb.SyncCounter) error {
@@ -35,7 +38,7 @@ func (n *logNode) prepareVerification(ctx context.Context, check *diskcheck.Chec
 	}
 	isAbsent := func(name string) bool { return n.syncCounters.GetUnconfirmedStart(name) != nil }
 	start := verification.Start{Check: check, Counter: startCounter, Exclusions: exclusions, FirstVersion: firstVersion, IsAbsent: isAbsent}
-	n.verifier, n.excluder = verification.Prepare(n.host, verificationOperations{n}, start)
+	n.verifier, n.excluder = verification.Prepare(n.host, &verificationOperations{node: n}, start)
 	return n.excluder.StoreInitialExclusions(func(record *metapb.LogExclusions) error { return n.runtime.Meta.PutLogExclusions(ctx, n.name, record) })
 }
 
@@ -72,9 +75,14 @@ func (n *logNode) recordCleanStop() {
 }
 
 // verificationOperations implements verification.Operations.
-type verificationOperations struct{ node *logNode }
+type verificationOperations struct {
+	node *logNode
+	// pendingRecord is the record whose write will send its error to pendingResult, or nil. Only PutExclusions uses them.
+	pendingRecord *metapb.LogExclusions
+	pendingResult <-chan error
+}
 
-func (o verificationOperations) DescribeReplicas(sources []verification.Source) map[verification.Source]*peerpb.DescribeReplicasResponse {
+func (o *verificationOperations) DescribeReplicas(sources []verification.Source) map[verification.Source]*peerpb.DescribeReplicasResponse {
 	sourcesByNode := map[string][]verification.Source{}
 	for _, source := range sources {
 		sourcesByNode[source.Node] = append(sourcesByNode[source.Node], source)
@@ -108,7 +116,7 @@ func (o verificationOperations) DescribeReplicas(sources []verification.Source) 
 	return responses
 }
 
-func (o verificationOperations) describeSource(ctx context.Context, source verification.Source) (*peerpb.DescribeReplicasResponse, error) {
+func (o *verificationOperations) describeSource(ctx context.Context, source verification.Source) (*peerpb.DescribeReplicasResponse, error) {
 	n := o.node
 	if err := ctx.Err(); err != nil {
 		return nil, err
@@ -136,7 +144,7 @@ func (n *logNode) connectReachablePeer(name string) (peerpb.PeerClient, error) {
 	return n.connectPeer(name)
 }
 
-func (o verificationOperations) StoreExclusion(peerName, key string, version uint64) error {
+func (o *verificationOperations) StoreExclusion(peerName, key string, version uint64) error {
 	n := o.node
 	client, err := n.connectReachablePeer(peerName)
 	if err != nil {
@@ -151,7 +159,7 @@ func (o verificationOperations) StoreExclusion(peerName, key string, version uin
 	return err
 }
 
-func (o verificationOperations) RevokeExclusions(nodeName string, request *peerpb.RevokeExclusionsRequest) error {
+func (o *verificationOperations) RevokeExclusions(nodeName string, request *peerpb.RevokeExclusionsRequest) error {
 	ctx, cancel := context.WithTimeout(o.node.ctx, peerCallTimeout)
 	defer cancel()
 	if nodeName == o.node.name {
@@ -179,7 +187,7 @@ func (n *logNode) storeOwnRevocation(ctx context.Context, request *peerpb.Revoke
 	}
 }
 
-func (o verificationOperations) PublishSyncCounters(peerName string) error {
+func (o *verificationOperations) PublishSyncCounters(peerName string) error {
 	n := o.node
 	return o.writeMetadata(func(ctx context.Context) error {
 		own, recorded := diskcheck.GetOwnCounter(n.store), n.syncCounters.Get(peerName)
@@ -187,14 +195,29 @@ func (o verificationOperations) PublishSyncCounters(peerName string) error {
 	})
 }
 
-func (o verificationOperations) PutExclusions(exclusions *metapb.LogExclusions) error {
-	return o.writeMetadata(func(ctx context.Context) error {
-		return o.node.runtime.Meta.PutLogExclusions(ctx, o.node.name, exclusions)
-	})
+// PutExclusions waits for only one step interval, because the probes of the meta nodes take seconds to detect an outage, and a
+// revocation must not wait for that. The write continues, and a later call with the same record returns its result.
+func (o *verificationOperations) PutExclusions(exclusions *metapb.LogExclusions) error {
+	if o.pendingRecord != exclusions {
+		result := make(chan error, 1)
+		o.pendingRecord, o.pendingResult = exclusions, result
+		go func() {
+			result <- o.writeMetadata(func(ctx context.Context) error {
+				return o.node.runtime.Meta.PutLogExclusions(ctx, o.node.name, exclusions)
+			})
+		}()
+	}
+	select {
+	case err := <-o.pendingResult:
+		o.pendingRecord = nil
+		return err
+	case <-time.After(verification.StepInterval):
+		return errMetadataWritePending
+	}
 }
 
 // writeMetadata fails at once without a quorum, so that a revocation is not delayed.
-func (o verificationOperations) writeMetadata(write func(context.Context) error) error {
+func (o *verificationOperations) writeMetadata(write func(context.Context) error) error {
 	if !o.node.runtime.Meta.GetHealth().Reachable {
 		return errMetadataUnreachable
 	}
