@@ -485,3 +485,4 @@ Each entry gives the finder, the symptom, the cause, the fix and its cost. An **
 | [recover-waiting-majority](recover-waiting-majority.md) | A recovery dropped a row that a waiting majority held | Fixed |
 | [log-drain-beside-fault](log-drain-beside-fault.md) | A drain waits beside a broken link or a hung disk | Open |
 | [scoped-ticket-denied](scoped-ticket-denied.md) | A key for only the alias is denied at a switch | Open |
+| [log-readmission-metadata-timeout](log-readmission-metadata-timeout.md) | A returned log node stayed excluded until a metadata write timed out | Fixed |
