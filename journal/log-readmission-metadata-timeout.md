@@ -13,6 +13,7 @@ Revoking before every write was rejected on paper, because a hung third voter wo
 **Cost.** If a write of the record takes over 50 ms, the node also stores the revocation or exclusion on the other log nodes, which takes a sync on each.
 
 **Limit.** Without meta nodes, a second failure still stops the group if it precedes the end of the revocation: about 0.1 s after the first answered probe, plus one sync on each node.
+In an independent test of this fix (model-run) on a loaded machine, a failure 0.3 s after the return still did so in 2 of 4 runs, and one after 0.5 to 3 s in none of 12.
 [That wait cannot be avoided](log-blocked-exclusion.md). By reading, a write of the sync counters can still delay a readmission by 3 s, if the meta nodes stop answering while the node is excluding a peer.
 
 **Test.** `TestReadmissionDoesNotWaitForAMetadataTimeout` failed without the fix.

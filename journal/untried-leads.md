@@ -5,6 +5,7 @@ Independent tests (model-run) and the authors of fixes noted these. Most come fr
 ## The log
 
 - A [revocation](log-revocation-on-replaced-disk.md) could still be lost through an undetected older disk copy, or a second replaced disk.
+- The write of a sync counter can still delay a readmission by 3 s, if the meta nodes stop while a peer is being excluded.
 - `predictRefusal` on a deposed leader that already knows a later checkpoint advises `veclog recover`.
 - The commit rule for followers that exclude each other has run in simulation and random faults, but no directed test on real nodes reaches it.
 - Repair targets are chosen without regard to free space. A full volume of an earlier release, or a large quarantine, needs space from outside.
@@ -29,7 +30,7 @@ Independent tests (model-run) and the authors of fixes noted these. Most come fr
 
 ## Storage, import and export
 
-- A flush node's `/readyz` ignores its store. A node with a hung disk is preferred to a healthy one that misses one log node.
+- A flush node's `/readyz` ignores its store. A node with a hung disk is preferred to a healthy one that misses one log node, and a drain may wait for such a node.
 - `eraseDirectoryVersions` passes a listed version ID unchecked, so an empty one would delete the current version.
 - An import on a link of 4 Mbit/s with a queue of 2 s timed out. Seen once, without a control.
 - The WAL skips an overdue erasure while it has no space for copies. A hung key cache disk shares its 2,048 threads with the store.
@@ -41,6 +42,7 @@ Independent tests (model-run) and the authors of fixes noted these. Most come fr
 
 - After a restart, a topic with under 3% of the rows may get no extension.
 - Prefiltering has not run under faults.
+- A query node with old lists, and no memory for a retraining, may still block a drain without a report.
 - One indexed page of 54,415 changed beside single pauses of query nodes, before the fix of split mirror sets. Not traced.
 - Linux limits `veclog search --page-token` to about 12,000 hits, or 6,000 with groups. A group that is full in a token stays full after its rows are deleted.
 
@@ -50,6 +52,8 @@ Independent tests (model-run) and the authors of fixes noted these. Most come fr
 - A short stall of all connections can make a client take its link as slow. A dead connection then delays calls by up to 15 s.
 - A former target of an alias that is dropped and undropped between two attempts of a plain write may not recognize the second.
 - The permits for costly conditions count wall time, so a gateway that lacks CPU also queues cheap updates.
+- `CloseProducer` with a key for only an alias does not fence its former target, so a held attempt may commit after a rollback.
+- An open health `Watch` seems to hold a gateway for its whole 11 s after SIGTERM. Seen once.
 - A `json.RawMessage` with invalid UTF-8 is stored with U+FFFD, without an error.
 - Go's `Close` tries one gateway once and returns nil, so it may not end the attempts of a failed `DeleteByFilter`.
 - A write without a ticket skips a log group's fence for 4 s after a miss, even if that group is back.
