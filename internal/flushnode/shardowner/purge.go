@@ -72,6 +72,10 @@ func (m *Machine) planPurge(now time.Time) {
 		}
 		erasure.PurgeStartUnixMillis, erasure.PurgePosition, m.commitRequested = 0, 0, true
 	}
+	if c.statistics.OldestDeleteUnixMillis > now.UnixMilli() {
+		// A wall clock that was ahead would delay the purge by its error.
+		c.statistics.OldestDeleteUnixMillis, m.commitRequested = now.UnixMilli(), true
+	}
 	// The time in the committed manifest, unlike that in c.statistics, refers to a write at or below the checkpoint.
 	oldestWrite := m.manifest.Statistics.OldestDeleteUnixMillis
 	if !c.isPurging() && m.manifest.Checkpoint > 0 && oldestWrite != 0 && oldestWrite == c.statistics.OldestDeleteUnixMillis &&

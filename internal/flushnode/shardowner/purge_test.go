@@ -8,6 +8,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/gunnarsen-visual/veclog/internal/base/knownbug"
 	"github.com/gunnarsen-visual/veclog/internal/cluster/feature"
 	"github.com/gunnarsen-visual/veclog/internal/format/manifest"
 	"github.com/gunnarsen-visual/veclog/internal/storage/objectstore"
@@ -167,4 +168,56 @@ func TestPurgeKeepsTombstonesUntilACorruptSegmentIsRestored(t *testing.T) {
 		require.Zero(t, f.committed.Statistics.OldestDeleteUnixMillis)
 		f.requireManifestMatchesLog(f.committed)
 	}
+}
+
+// replaceOwnerWithSkew gives the next owner a wall clock that differs from that of m by skew.
+func (f *fixture) replaceOwnerWithSkew(m *Machine, skew time.Duration) *Machine {
+	f.now = f.now.Add(skew)
+	return f.replaceOwner(m)
+}
+
+func TestWallClockSkewDeletesNoCommittedSegment(t *testing.T) {
+	for _, skew := range []time.Duration{30 * time.Second, time.Hour, 365 * 24 * time.Hour} {
+		f := newCompactingFixture(t, 1)
+		m := f.fenceShard()
+		for second := 1; second < 400; second++ {
+			if second%25 == 0 {
+				m, skew = f.replaceOwnerWithSkew(m, skew), -skew
+			}
+			f.writeKeys(fmt.Sprint(second % 7))
+			f.advanceClock(m, time.Second)
+			f.requireManifestMatchesLog(f.committed)
+		}
+		require.Positive(t, f.environment.Counters.DeletedObjects.Load())
+	}
+}
+
+func TestReplacedRowIsErasedAfterAnOwnerWhoseWallClockWasAhead(t *testing.T) {
+	for _, ownerLifetime := range []time.Duration{time.Hour, 50 * time.Second} {
+		for _, skewedDuration := range []time.Duration{0, 10*time.Minute + time.Second} {
+			f := newCompactingFixture(t, 24)
+			f.config.Compaction.PurgeDelay = 10 * time.Minute
+			m := f.fenceShard()
+			f.sealMarkedRow(m, "a", "replaced")
+			f.sealKeys(m, "a")
+			// After the longer duration, the purge has ended and only the deletion remains.
+			f.advanceClock(m, skewedDuration)
+			require.True(t, f.isTextStored("replaced"))
+			m = f.replaceOwnerWithSkew(m, -365*24*time.Hour)
+			for deadline := f.now.Add(f.config.Compaction.PurgeDelay + 2*f.config.Garbage.GracePeriod); f.now.Before(deadline); m = f.replaceOwner(m) {
+				f.advanceClock(m, min(ownerLifetime, deadline.Sub(f.now)))
+			}
+			require.False(t, f.isTextStored("replaced"), "ownerLifetime %s, skewedDuration %s", ownerLifetime, skewedDuration)
+		}
+	}
+}
+
+func TestNewOwnerWhoseWallClockIsAheadKeepsTheGracePeriod(t *testing.T) {
+	f := newCompactingFixture(t, 1)
+	m := f.fenceShard()
+	f.sealMarkedRow(m, "a", "replaced")
+	f.sealKeys(m, "a")
+	require.True(t, f.isTextStored("replaced"))
+	f.advanceClock(f.replaceOwnerWithSkew(m, 2*f.config.Garbage.GracePeriod), time.Second)
+	knownbug.ExpectFailure(t, func(t require.TestingT) { require.True(t, f.isTextStored("replaced")) })
 }
