@@ -64,7 +64,7 @@ func (s *s3Store) eraseDirectoryVersions(ctx context.Context, prefix string, isG
 				continue
 			}
 			if err := s.client.sendRequest(ctx, 0, func(ctx context.Context, client *minio.Core) error {
-				return client.RemoveObject(ctx, s.bucket, version.Key, minio.RemoveObjectOptions{VersionID: version.VersionID})
+				return s.deleteListedVersion(ctx, client, version)
 			}); err != nil {
 				return subdirectories, err
 			}

@@ -30,7 +30,8 @@ func NewRetryPolicy(retryTimeout time.Duration, isPermanent func(error) bool) wa
 
 // isPermanentS3Error is false for every failure without an HTTP status, such as a broken connection, body or listing.
 func isPermanentS3Error(err error) bool {
-	if errors.Is(err, ErrNotFound) || errors.Is(err, ErrExists) || errors.Is(err, errUnreadable) || errors.Is(err, errCorruptSpool) || errors.Is(err, fs.ErrPermission) {
+	if errors.Is(err, ErrNotFound) || errors.Is(err, ErrExists) || errors.Is(err, errUnreadable) || errors.Is(err, errCorruptSpool) || errors.Is(err, fs.ErrPermission) ||
+		errors.Is(err, errMissingVersionID) {
 		return true
 	}
 	response := minio.ToErrorResponse(err)

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"fmt"
 	"io/fs"
 	"log/slog"
 	"net/http"
@@ -13,6 +14,8 @@ import (
 )
 
 const versioningCacheDuration = time.Minute
+
+var errMissingVersionID = errors.New("the listing has no version ID")
 
 type versioningStatus struct {
 	isVersioned bool
@@ -106,7 +109,7 @@ func (s *s3Store) deleteVersions(ctx context.Context, key string, isSelected fun
 		for object := range client.ListObjectsIter(ctx, s.bucket, minio.ListObjectsOptions{Prefix: s.root + key, Recursive: true, WithVersions: true}) {
 			err := object.Err
 			if err == nil && object.Key == s.root+key && isSelected(object) {
-				err = client.RemoveObject(ctx, s.bucket, object.Key, minio.RemoveObjectOptions{VersionID: object.VersionID})
+				err = s.deleteListedVersion(ctx, client, object)
 			}
 			if err != nil {
 				return err
@@ -114,4 +117,12 @@ func (s *s3Store) deleteVersions(ctx context.Context, key string, isSelected fun
 		}
 		return ctx.Err()
 	})
+}
+
+// deleteListedVersion refuses a version without an ID, because that request would delete the current version.
+func (s *s3Store) deleteListedVersion(ctx context.Context, client *minio.Core, version minio.ObjectInfo) error {
+	if version.VersionID == "" {
+		return fmt.Errorf("%w for %s", errMissingVersionID, version.Key)
+	}
+	return client.RemoveObject(ctx, s.bucket, version.Key, minio.RemoveObjectOptions{VersionID: version.VersionID})
 }

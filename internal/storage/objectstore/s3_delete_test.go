@@ -1,12 +1,14 @@
 package objectstore
 
 import (
+	"io"
 	"log/slog"
 	"net/http"
 	"net/http/httptest"
 	"net/http/httputil"
 	"net/url"
 	"strings"
+	"sync/atomic"
 	"testing"
 
 	"github.com/minio/minio-go/v7"
@@ -168,4 +170,31 @@ func checkHiddenVersions(t *testing.T, storeURL string) {
 	}
 	require.NoError(t, EraseHiddenVersions(t.Context(), store, "shard/", func(key string) (bool, error) { return key != "shard/needed", nil }))
 	require.Equal(t, []string{"other/a", "shard/current", "shard/needed"}, listVersionKeys())
+}
+
+// A DELETE request without a version ID applies to the current version.
+func TestListedVersionWithoutAnIDIsNotDeleted(t *testing.T) {
+	var deleteCount atomic.Int64
+	storeURL := s3test.CreateMockBucket(t, func(response http.ResponseWriter, request *http.Request) {
+		switch {
+		case request.Method == http.MethodDelete:
+			deleteCount.Add(1)
+			response.WriteHeader(http.StatusNoContent)
+		case request.URL.Query().Has("versioning"):
+			_, _ = io.WriteString(response, "<VersioningConfiguration><Status>Enabled</Status></VersioningConfiguration>")
+		default:
+			_, _ = io.WriteString(response, "<ListVersionsResult><Version><Key>test/objects/index/a</Key></Version></ListVersionsResult>")
+		}
+	})
+	var refusal error
+	store, err := OpenWithOptions(storeURL, Options{Logger: slog.New(slog.DiscardHandler), ReportVersionErasure: func(err error) { refusal = err }})
+	require.NoError(t, err)
+	require.NoError(t, EraseHiddenVersions(t.Context(), store, "index/", func(string) (bool, error) { return true, nil }))
+	require.Zero(t, deleteCount.Load())
+	require.ErrorContains(t, refusal, "no version ID")
+
+	refusal = nil
+	require.NoError(t, store.Delete(t.Context(), "index/a"))
+	require.EqualValues(t, 1, deleteCount.Load())
+	require.ErrorContains(t, refusal, "no version ID")
 }

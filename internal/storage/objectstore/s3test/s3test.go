@@ -28,6 +28,18 @@ func CreateFakeBucket(t testing.TB) string {
 	return createBucket(t, server.Listener.Addr().String())
 }
 
+// CreateMockBucket returns the URL of a bucket whose requests handler answers.
+func CreateMockBucket(t testing.TB, handler http.HandlerFunc) string {
+	var isCreated atomic.Bool
+	server := httptest.NewServer(http.HandlerFunc(func(response http.ResponseWriter, request *http.Request) {
+		if isCreated.Swap(true) {
+			handler(response, request)
+		}
+	}))
+	t.Cleanup(server.Close)
+	return createBucket(t, server.Listener.Addr().String())
+}
+
 // CreateRegionalBucket is CreateFakeBucket with a server that passes every request that is not signed for region to
 // refuse. The URL names no region.
 func CreateRegionalBucket(t testing.TB, region string, refuse http.HandlerFunc) string {
