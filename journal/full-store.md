@@ -10,7 +10,7 @@
 
 **Test.** `TestPurgeFreesAFullStore`, `TestBulkObjectsLeaveSpaceForMetadata`, `TestClaimIsConfirmedOnAFullStore`.
 
-**Cost.** The reserve, and two `statfs` calls for each segment. Between such a deletion and the next catalog, a restore from the store reports the purged collection as incomplete. An exhausted S3 quota is not recognized.
+**Cost.** The reserve, and two `statfs` calls for each segment. Between such a deletion and the next catalog, a restore from the store reports the purged collection as incomplete.
 
 **Deleting rows frees no full store.** Seen twice on real nodes. Segments are immutable, so the deletes must be sealed and the segments rewritten first, and both need space.
 That breaks no promise: sealing [needs the store](../docs/guarantees.md#fault-model), and lagging compaction is documented to delay erasure. The deletes stay durable in the log, and reads apply them, as in any storage stall.

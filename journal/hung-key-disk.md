@@ -8,6 +8,8 @@
 
 **Fix.** A call to a key file fails after 5 s, and further calls fail at once until it returns. Sealing and compaction already work without the cache. Files are closed in the background.
 
+Hung calls cannot use up the 2,048 threads that they share with a directory store: only the 64 uploads and the few compaction jobs make them, and none starts once one is overdue.
+
 **Test.** `TestSealsContinueWhileTheKeyDiskHangs`.
 
 **Cost.** One more copy of the keys. Not measured.

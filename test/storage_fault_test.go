@@ -174,3 +174,14 @@ func TestStatusReportsVersionsThatCannotBeErased(t *testing.T) {
 	require.NoError(t, cluster.Client.PurgeCollection(t.Context(), collection.Name, ""))
 	waitForProblems(t, cluster, "warning flush-0: .*cannot erase object versions")
 }
+
+func TestFlushNodeIsNotReadyWhileItsStoreFails(t *testing.T) {
+	t.Parallel()
+	cluster := harness.StartCluster(t, devcluster.Config{MetaNodeCount: 1, QueryNodeCount: 1, FlushNodeCount: 1})
+	collection := cluster.CreateCollection(client.Collection{ShardCount: 1, SealInterval: 100 * time.Millisecond})
+	cluster.AddFaults("flush", faults.Rule{Point: objectstore.FaultPut, Action: faults.Fail})
+	collection.InsertKeys(0, 1)
+	waitForReadiness(t, cluster, "flush-0", http.StatusServiceUnavailable)
+	cluster.ClearFaults()
+	waitForReadiness(t, cluster, "flush-0", http.StatusOK)
+}

@@ -2,6 +2,7 @@ package flushnode
 
 import (
 	"context"
+	"errors"
 	"strings"
 	"sync/atomic"
 	"time"
@@ -19,6 +20,12 @@ const ownShardOperation = "own_shard"
 func (n *flushNode) registerHealthReporters() {
 	n.runtime.ReportUnreachableNodes(metapb.RoleLog)
 	n.runtime.ReportObjectStore(func(ctx context.Context) error { return bucket.ProbeWrite(ctx, n.storage.store) })
+	n.runtime.AddReadinessCheck(func(context.Context) error {
+		if !n.storage.state.IsUp() {
+			return errors.New("the object store is unreachable: see veclog status")
+		}
+		return nil
+	})
 	n.runtime.AddHealthReporter(func(context.Context) *nodepb.NodeHealth {
 		return &nodepb.NodeHealth{
 			Outcomes: []*nodepb.Outcomes{n.failures.GetOutcomes(time.Now(), "flush")}, NewFlushShards: n.listNewShards(),

@@ -52,7 +52,8 @@ func (m *storageMonitor) probeAccess(ctx context.Context) error {
 			return err
 		}
 	}
-	if err := bucket.ProbeWrite(ctx, m.store); err != nil {
+	// A full store is no fault of this node, and only a usable node deletes the expired snapshots that fill it.
+	if err := bucket.ProbeWrite(ctx, m.store); err != nil && !objectstore.IsFull(err) {
 		return err
 	}
 	return bucket.ProbeRead(ctx, m.store)

@@ -1,6 +1,7 @@
 package flushnode
 
 import (
+	"fmt"
 	"net/http"
 	"testing"
 
@@ -26,4 +27,24 @@ func startStorageMonitor(t *testing.T, isRefused func(*http.Request) bool) (*sto
 func TestStorageProbeFailsWithoutReads(t *testing.T) {
 	monitor, _ := startStorageMonitor(t, func(request *http.Request) bool { return request.Method != http.MethodPut })
 	require.Error(t, monitor.probeAccess(t.Context()))
+}
+
+// Only a usable flush node deletes expired snapshots, which is what frees a full store.
+func TestExhaustedS3QuotaIsAFullStoreThatPassesTheProbe(t *testing.T) {
+	for code, status := range map[string]int{
+		"QuotaExceeded": http.StatusForbidden, "XMinioAdminBucketQuotaExceeded": http.StatusBadRequest, "XMinioStorageFull": http.StatusInsufficientStorage,
+	} {
+		store, err := objectstore.OpenWithOptions(s3test.CreateMockBucket(t, func(response http.ResponseWriter, request *http.Request) {
+			code, status := code, status
+			if request.Method != http.MethodPut {
+				code, status = "NoSuchKey", http.StatusNotFound
+			}
+			response.WriteHeader(status)
+			_, _ = fmt.Fprintf(response, "<Error><Code>%s</Code></Error>", code)
+		}), objectstore.Options{})
+		require.NoError(t, err)
+		err = objectstore.CreateFromBytes(t.Context(), store, "catalog", []byte("{}"))
+		require.True(t, objectstore.IsFull(err), "%s: %v", code, err)
+		require.NoError(t, (&storageMonitor{store: store}).probeAccess(t.Context()), code)
+	}
 }

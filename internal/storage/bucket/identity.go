@@ -144,7 +144,7 @@ func MarkRecordsRequired(ctx context.Context, store objectstore.Store) error {
 // verifyConditionalCreate refuses a server that ignores If-None-Match, as older S3 implementations do.
 func verifyConditionalCreate(ctx context.Context, store objectstore.Store) error {
 	for range 2 {
-		// A directory store is always conditional, and only a running flush node can free a full one.
+		// Only a running flush node can free a full store, which an earlier start has verified.
 		if err := createProbe(ctx, store); errors.Is(err, objectstore.ErrExists) || objectstore.IsFull(err) {
 			return nil
 		} else if err != nil {

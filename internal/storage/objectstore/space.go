@@ -3,7 +3,11 @@ package objectstore
 import (
 	"errors"
 	"fmt"
+	"net/http"
+	"strings"
 	"syscall"
+
+	"github.com/minio/minio-go/v7"
 
 	"github.com/gunnarsen-visual/veclog/internal/storage/disk"
 )
@@ -32,8 +36,12 @@ func (r spaceReserve) checkUpload(key string) error {
 	return nil
 }
 
-// IsFull reports whether err means that the volume of a directory store has no space or quota left.
+// IsFull reports whether err means that the store has no space or quota left.
 func IsFull(err error) bool {
+	// Amazon S3 has no quota. Other servers use codes such as QuotaExceeded and XMinioAdminBucketQuotaExceeded.
+	if response, isResponse := errors.AsType[minio.ErrorResponse](err); isResponse {
+		return response.StatusCode == http.StatusInsufficientStorage || strings.HasSuffix(response.Code, "QuotaExceeded")
+	}
 	_, isSpoolError := errors.AsType[*SpoolError](err)
 	return !isSpoolError && (errors.Is(err, syscall.ENOSPC) || errors.Is(err, syscall.EDQUOT))
 }
