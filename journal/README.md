@@ -486,3 +486,8 @@ Each entry gives the finder, the symptom, the cause, the fix and its cost. An **
 | [log-drain-beside-fault](log-drain-beside-fault.md) | A drain waits beside a broken link or a hung disk | Open |
 | [scoped-ticket-denied](scoped-ticket-denied.md) | A key for only the alias is denied at a switch | Open |
 | [log-readmission-metadata-timeout](log-readmission-metadata-timeout.md) | A returned log node stayed excluded until a metadata write timed out | Fixed |
+| [meta-corruption-test-race](meta-corruption-test-race.md) | A test of corrupt meta keys raced with commits | Fixed |
+| [wall-clock-skew-in-erasure](wall-clock-skew-in-erasure.md) | Wall clock skew delayed erasure without limit; it still shortens a new owner's grace period | Open |
+| [s3-version-without-id](s3-version-without-id.md) | A listed version without an ID deleted the current one | Fixed |
+| [s3-quota](s3-quota.md) | An exhausted S3 quota was not a full store | Fixed |
+| [flush-readiness-ignored-store](flush-readiness-ignored-store.md) | A flush node was ready without its store | Fixed |

@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"os"
+	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -36,7 +37,11 @@ func startServingMember(t *testing.T, directory string) (*Member, *clientv3.Clie
 }
 
 // corruptMappedBytes overwrites the database in place, so that the running member reads the replacement.
-func corruptMappedBytes(t *testing.T, directory, original, replacement string) {
+func corruptMappedBytes(t *testing.T, member *Member, directory, original, replacement string) {
+	// A commit between the read and the writes would reuse the pages at those offsets.
+	transaction := member.Server.Backend().BatchTx()
+	transaction.LockOutsideApply()
+	defer transaction.Unlock()
 	path := datadir.ToBackendFileName(directory)
 	content, err := os.ReadFile(path)
 	require.NoError(t, err)
@@ -70,15 +75,15 @@ func TestReadOfACorruptKeyIsDetected(t *testing.T) {
 			directory := t.TempDir()
 			member, client := startServingMember(t, directory)
 			t.Cleanup(member.Close)
-			// etcd serves only its last batch from memory.
-			for _, key := range []string{"a/tenant-3", "a/tenant-4"} {
-				_, err := client.Put(t.Context(), key, "v")
+			// etcd serves only its last batch from memory. bbolt may copy a bucket of under a quarter page to memory.
+			for _, pair := range [][2]string{{"a/tenant-3", "v"}, {"a/tenant-4", strings.Repeat("v", os.Getpagesize()/2)}} {
+				_, err := client.Put(t.Context(), pair[0], pair[1])
 				require.NoError(t, err)
 				_, err = member.UpdateChecksum()
 				require.NoError(t, err)
 				member.Server.KV().Commit()
 			}
-			corruptMappedBytes(t, directory, record, corruptRecord)
+			corruptMappedBytes(t, member, directory, record, corruptRecord)
 			return member, client
 		}
 		for name, operation := range operations {
