@@ -4,7 +4,6 @@ Independent tests (model-run) and the authors of fixes noted these. Most come fr
 
 ## The log
 
-- A [revocation](log-revocation-on-replaced-disk.md) could still be lost through an undetected older disk copy, or a second replaced disk.
 - The write of a sync counter can still delay a readmission by 3 s, if the meta nodes stop while a peer is being excluded.
 - `predictRefusal` on a deposed leader that already knows a later checkpoint advises `veclog recover`.
 - The commit rule for followers that exclude each other has run in simulation and random faults, but no directed test on real nodes reaches it.

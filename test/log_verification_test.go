@@ -210,6 +210,44 @@ func TestExcludedLogNodeReturnsWithoutMetaNodes(t *testing.T) {
 	collection.VerifyHistory()
 }
 
+// The revoking node reaches neither the meta nodes nor the third voter's new disk, and then returns from a copy that precedes the revocation.
+func TestRevocationHoldsOnAReplacedDiskAndAnOlderCopy(t *testing.T) {
+	cluster, collection, _ := startVerificationCluster(t)
+	meta, catalog := cluster.OpenMetadata()
+	state := catalog.GetState()
+	nodes := state.Placements[state.CollectionsByName["test"].Id].Groups[0].Nodes
+	leader, revoking, third := nodes[0], nodes[1], nodes[2]
+	cluster.PauseNodes(leader)
+	harness.WaitUntil(t, "the metadata holds the exclusion", func() bool {
+		records, _, err := meta.RecordLogStart(harness.NewContext(t))
+		return err == nil && slices.Contains(records[revoking].GetExcludedNodes(), leader)
+	})
+	collection.InsertKeys(10, 20)
+	cluster.BlockTraffic(revoking, "meta")
+	directory, copyDirectory := filepath.Join(cluster.SelectNodes(revoking)[0].DataDirectory, "wal"), t.TempDir()
+	cluster.PauseNodes(revoking)
+	require.NoError(t, os.CopyFS(copyDirectory, os.DirFS(directory)))
+	cluster.ResumeNodes(revoking, leader)
+	cluster.BlockTraffic(leader, "meta")
+	waitForExclusionCount(t, cluster, 0, revoking, third)
+	cluster.KillNodes(third)
+	cluster.BlockTraffic(revoking, third)
+	cluster.DeleteNodeData(third)
+	cluster.StartNodes(third)
+
+	cluster.BlockTraffic(leader, third)
+	insertRows(t, cluster.Client, "test", client.Row{Key: lastAcknowledgedKey, Vector: make([]float32, 8)})
+	cluster.KillNodes(leader, revoking)
+	cluster.ClearFaults("meta")
+	require.NoError(t, os.RemoveAll(directory))
+	require.NoError(t, os.CopyFS(directory, os.DirFS(copyDirectory)))
+	cluster.StartNodes(revoking)
+	requireBlockedCall(t, cluster, func(ctx context.Context) error {
+		_, err := cluster.Client.Insert(ctx, "test", []client.Row{{Key: "later-row", Vector: make([]float32, 8)}})
+		return err
+	})
+}
+
 func TestReadmissionDoesNotWaitForAMetadataTimeout(t *testing.T) {
 	// A node that waits needs at least metadataWriteTimeout in every attempt. Further attempts only tolerate a stalled machine.
 	const metadataWriteTimeout, maxAttemptCount = 3 * time.Second, 3

@@ -66,7 +66,7 @@ func (s *peerServer) StoreExclusion(ctx context.Context, request *peerpb.StoreEx
 
 // RevokeExclusions implements peerpb.PeerServer.
 func (s *peerServer) RevokeExclusions(ctx context.Context, request *peerpb.RevokeExclusionsRequest) (*peerpb.RevokeExclusionsResponse, error) {
-	return &peerpb.RevokeExclusionsResponse{}, s.node.updateNodeState(ctx, func() { s.node.syncCounters.RevokeExclusions(strings.Clone(request.Key), request.Version) })
+	return &peerpb.RevokeExclusionsResponse{}, s.node.updateNodeState(ctx, func() { s.node.syncCounters.RevokeExclusions(request.Key, request.Version) })
 }
 
 // updateNodeState returns once the changes that update makes to n.syncCounters are durable.

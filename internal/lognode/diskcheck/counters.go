@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"fmt"
 	"maps"
+	"strings"
 	"sync"
 
 	"github.com/gunnarsen-visual/veclog/internal/cluster/rpc/peerpb"
@@ -22,6 +23,8 @@ type Counters struct {
 	// The values in the maps of stored are immutable.
 	stored *peerpb.NodeState
 	store  *logstore.Store
+	// revocationChangeCount counts the changes of stored.RevokedExclusions, including Load.
+	revocationChangeCount uint64
 }
 
 // Load reads the metadata of a store, and verifies that the store belongs to nodeName.
@@ -41,6 +44,7 @@ func (s *Counters) Load(data []byte, nodeName string) error {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	s.stored = stored
+	s.revocationChangeCount++
 	return nil
 }
 
@@ -134,8 +138,30 @@ func (s *Counters) StoreExclusion(request *peerpb.StoreExclusionRequest) {
 func (s *Counters) RevokeExclusions(key string, version uint64) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	s.stored.RevokedExclusions[key] = max(s.stored.RevokedExclusions[key], version)
-	s.saveLocked()
+	if version > s.stored.RevokedExclusions[key] {
+		// key may alias a receive buffer.
+		s.stored.RevokedExclusions[strings.Clone(key)] = version
+		s.revocationChangeCount++
+		s.saveLocked()
+	}
+}
+
+// RecordRevocations notes the revocations that accompanied a peer's messages. They become durable with the first write that
+// those messages cause, so a new replica has them before it votes, even if the revoking node does not reach it.
+func (s *Counters) RecordRevocations(versions map[string]uint64) {
+	for key, version := range versions {
+		s.RevokeExclusions(key, version)
+	}
+}
+
+// ListChangedRevocations returns nil versions if none has changed since the call that returned previousChangeCount. The first call passes 0.
+func (s *Counters) ListChangedRevocations(previousChangeCount uint64) (versions map[string]uint64, changeCount uint64) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if previousChangeCount != s.revocationChangeCount && len(s.stored.RevokedExclusions) > 0 {
+		versions = maps.Clone(s.stored.RevokedExclusions)
+	}
+	return versions, s.revocationChangeCount
 }
 
 // ListExclusions returns the highest stored and the highest revoked version of each key.

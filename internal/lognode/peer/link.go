@@ -12,6 +12,7 @@ import (
 	"github.com/gunnarsen-visual/veclog/internal/base/wait"
 	"github.com/gunnarsen-visual/veclog/internal/cluster/node"
 	"github.com/gunnarsen-visual/veclog/internal/cluster/rpc/peerpb"
+	"github.com/gunnarsen-visual/veclog/internal/lognode/diskcheck"
 	"github.com/gunnarsen-visual/veclog/internal/lognode/group"
 )
 
@@ -32,6 +33,8 @@ type Config struct {
 	ProbesPerTimeout int
 	// GetSyncCounter returns the counter that accompanies each batch of messages.
 	GetSyncCounter func() *peerpb.SyncCounter
+	// Counters holds the revocations that precede the messages.
+	Counters *diskcheck.Counters
 	// ConfirmDisk precedes each stream of messages, whose counters replace the one that the peer has recorded.
 	ConfirmDisk func(context.Context, peerpb.PeerClient) error
 }

@@ -20,7 +20,7 @@ type Receiver struct {
 	snapshot []byte
 }
 
-// HandleBatch records the sender's sync counter, and passes each message of a known group to addTask.
+// HandleBatch records the sender's sync counter and revocations, and passes each message of a known group to addTask.
 func (r *Receiver) HandleBatch(batch *peerpb.MessageBatch, addTask func(task group.ReceivedMessage, size int)) error {
 	if len(batch.SnapshotChunk) > 0 {
 		r.snapshot = append(r.snapshot, batch.SnapshotChunk...)
@@ -28,6 +28,7 @@ func (r *Receiver) HandleBatch(batch *peerpb.MessageBatch, addTask func(task gro
 	}
 	sender := r.Host.Peers.Get(batch.Sender)
 	r.Counters.Record(sender.GetName(), batch.SyncCounter)
+	r.Counters.RecordRevocations(batch.RevokedExclusions)
 	for _, encoded := range batch.Messages {
 		if len(batch.EntryData) < len(encoded.Entries) {
 			return fmt.Errorf("message has %d entries, but entry_data has %d left", len(encoded.Entries), len(batch.EntryData))

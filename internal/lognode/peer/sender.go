@@ -32,6 +32,8 @@ type frameSender func(*codec.PayloadMessage) error
 type sender struct {
 	config         Config
 	messagesQueued wait.Signal
+	// revocationChangeCount identifies the revocations that the current stream has sent.
+	revocationChangeCount uint64
 
 	mutex       sync.Mutex
 	messages    []group.Message
@@ -86,6 +88,7 @@ func (s *sender) sendQueuedMessages(ctx context.Context, client peerpb.PeerClien
 	s.mutex.Lock()
 	s.cancelReplication = cancel
 	s.mutex.Unlock()
+	s.revocationChangeCount = 0
 	call, err := client.Replicate(ctx)
 	if err != nil {
 		return err
@@ -128,6 +131,7 @@ func (s *sender) sendBatch(send frameSender, messages []group.Message) ([]group.
 		}
 	}
 	batch := &peerpb.MessageBatch{Sender: s.config.Runtime.Name, SyncCounter: s.config.GetSyncCounter(), Messages: make([]*peerpb.Message, count)}
+	batch.RevokedExclusions, s.revocationChangeCount = s.config.Counters.ListChangedRevocations(s.revocationChangeCount)
 	encoded := make([]peerpb.Message, count)
 	frame := &codec.PayloadMessage{Header: batch, Field: entryDataField, Payloads: make([][]byte, 0, count)}
 	for index := range encoded {

@@ -226,18 +226,18 @@ func (e *Excluder) hasUncoveredGroups(peerName string) bool {
 	return slices.ContainsFunc(e.current.UncoveredGroups, func(uncovered *metapb.LogExclusions_UncoveredGroup) bool { return uncovered.ExcludedNode == peerName })
 }
 
-// describeOwnReplicas returns no report for a replica that is closed, or has not answered.
-func (e *Excluder) describeOwnReplicas(isSelected func(*group.Group) bool) map[*group.Group]groupReports {
+// describeGroups asks nodes about this node's open groups. It returns no report for a node that has not answered.
+func (e *Excluder) describeGroups(isSelected func(*group.Group) bool, nodes ...string) map[*group.Group]groupReports {
 	reports, sources := map[*group.Group]groupReports{}, sourceSet{}
 	for g := range e.host.Catalog.ListGroups() {
 		if isSelected(g) {
 			reports[g] = nil
-			sources.addNodes(g.GetID(), e.host.GetName())
+			sources.addNodes(g.GetID(), nodes...)
 		}
 	}
 	responses := e.operations.DescribeReplicas(sources.listSorted())
 	for g := range reports {
-		reports[g] = selectReports(responses, g.GetID(), e.host.GetName())
+		reports[g] = selectReports(responses, g.GetID(), nodes...)
 	}
 	return reports
 }
@@ -245,7 +245,7 @@ func (e *Excluder) describeOwnReplicas(isSelected func(*group.Group) bool) map[*
 // removeCoveredGroups removes from c the groups in which no entry depends on only this node and the peer.
 func (e *Excluder) removeCoveredGroups(c *candidate, peerName string) {
 	name := e.host.GetName()
-	ownReports := e.describeOwnReplicas(func(g *group.Group) bool { _, isUncovered := c.logEnds[g]; return isUncovered })
+	ownReports := e.describeGroups(func(g *group.Group) bool { _, isUncovered := c.logEnds[g]; return isUncovered }, name)
 	otherVoters, sources := map[*group.Group][]*peerpb.Member{}, sourceSet{}
 	for g, earlierEnd := range c.logEnds {
 		reports, isOpen := ownReports[g]
@@ -327,13 +327,18 @@ func (e *Excluder) listSharingNodes(peerName string) (nodes []string, isComplete
 			nodes = append(nodes, placement.Nodes...)
 		}
 	}
-	for g, reports := range e.describeOwnReplicas(func(*group.Group) bool { return true }) {
-		voters := reports.listVoterNodes()
+	name := e.host.GetName()
+	for g, reports := range e.describeGroups(func(*group.Group) bool { return true }, name, peerName) {
+		isComplete = isComplete && len(reports) == 2
+		voters := groupReports{name: reports[name]}.listVoterNodes()
 		if len(voters) == 0 {
 			voters = g.GetPlacement().Nodes
 		}
-		if isComplete = isComplete && len(reports) > 0; slices.Contains(voters, peerName) {
-			nodes = append(nodes, voters...)
+		// This node has missed the moves that the peer has led since the exclusion.
+		for _, voters := range [][]string{voters, groupReports{peerName: reports[peerName]}.listVoterNodes()} {
+			if slices.Contains(voters, peerName) {
+				nodes = append(nodes, voters...)
+			}
 		}
 	}
 	return nodes, isComplete

@@ -1,6 +1,7 @@
 package verification
 
 import (
+	"maps"
 	"slices"
 	"time"
 
@@ -72,10 +73,10 @@ func (v *Verifier) RunStep() {
 		return
 	}
 	responses := v.operations.DescribeReplicas(sources.listSorted())
+	if v.storeRevocations(responses) != nil {
+		return
+	}
 	for _, response := range responses {
-		for node, version := range response.RevokedExclusions {
-			v.revokedVersions[node] = max(v.revokedVersions[node], version)
-		}
 		for key, version := range response.StoredExclusions {
 			// An exclusion by this process covers only the entries that its disk still has.
 			if version < v.start.FirstVersion {
@@ -88,6 +89,25 @@ func (v *Verifier) RunStep() {
 		e.addReports(selectReports(responses, g.GetID(), v.listSourceNodes(g)...))
 		g.SetRequirement(e.deriveRequirement(v.host.GetName(), func(peerName string) bool { return v.isExcluded(g, peerName) }))
 	}
+}
+
+// storeRevocations restores the reported revocations on this node's disk, which may have lost them. Other nodes rely on its report.
+func (v *Verifier) storeRevocations(responses map[Source]*peerpb.DescribeReplicasResponse) error {
+	versions := map[string]uint64{}
+	for _, response := range responses {
+		for key, version := range response.RevokedExclusions {
+			versions[key] = max(versions[key], version)
+		}
+	}
+	for _, key := range slices.Sorted(maps.Keys(versions)) {
+		if version := versions[key]; version > v.revokedVersions[key] {
+			if err := v.operations.RevokeExclusions(v.host.GetName(), &peerpb.RevokeExclusionsRequest{Key: key, Version: version}); err != nil {
+				return err
+			}
+			v.revokedVersions[key] = version
+		}
+	}
+	return nil
 }
 
 // listSourceNodes includes the placement, which locates the voters that have joined since the replica's last entry.

@@ -4,9 +4,13 @@ package logcluster
 
 import (
 	"slices"
+	"sync/atomic"
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/require"
+
+	"github.com/gunnarsen-visual/veclog/internal/base/knownbug"
 	"github.com/gunnarsen-visual/veclog/internal/base/shard"
 	"github.com/gunnarsen-visual/veclog/internal/cluster/feature"
 	"github.com/gunnarsen-visual/veclog/internal/format/manifest"
@@ -104,10 +108,181 @@ func TestRevocationHoldsWithoutItsRepetitionOnAReplacedDisk(t *testing.T) {
 	}
 }
 
+// checkWaitWithoutThirdVoter commits a write on only damaged and witness. Both crash, and damaged returns with the first
+// frameCount frames of its volume. The group must then elect no leader.
+func (c *scriptedCluster) checkWaitWithoutThirdVoter(damaged, witness *machine, frameCount int) {
+	c.commitWrite(c.createWrite(0))
+	witness.crash()
+	damaged.crash()
+	damaged.rollBackVolume(len(damaged.volume.frameEnds) - frameCount)
+	clear(c.cutUntil[:])
+	damaged.restart(0)
+	c.AdvanceClock(5 * time.Second)
+	harness.CheckCondition(c.drawLeader(0) == nil, "the group has a leader without %s", witness.name)
+}
+
+// replaceDisk returns once the machine's new replica votes.
+func (c *scriptedCluster) replaceDisk(m, other *machine) {
+	c.startWithoutVolume(m, other)
+	c.advanceUntil("the new replica votes", func() bool { return m.node != nil && m.getGroup(0) != nil && c.checkPlacementReached(0) == nil })
+	c.AdvanceClock(time.Second)
+}
+
+// The revoking node never reaches the third voter's new disk. One disk at a time loses writes.
+func TestRevocationReachesAReplacedDiskThroughTheLeader(t *testing.T) {
+	start := func(c *scriptedCluster) (leader, revoking, third *machine, frameCount int) {
+		leader, revoking, third = c.machines[0], c.machines[1], c.machines[2]
+		c.excludeWitness(revoking, leader)
+		frameCount = len(revoking.volume.frameEnds)
+		c.advanceUntil("the excluded node leads again", func() bool {
+			return c.drawLeader(0) == leader && revoking.node.host.Peers.Get(leader.name).IsAvailable()
+		})
+		return leader, revoking, third, frameCount
+	}
+	t.Run("revoking node returns from an older copy", func(t *testing.T) {
+		runScript(t, 1, func(c *scriptedCluster) {
+			leader, revoking, third, frameCount := start(c)
+			c.cutUntil[revoking.endpoint][third.endpoint] = time.Hour
+			c.replaceDisk(third, leader)
+			c.cutUntil[leader.endpoint][third.endpoint] = time.Hour
+			c.checkWaitWithoutThirdVoter(revoking, leader, frameCount)
+		})
+	})
+	t.Run("excluded node loses a frame of a replaced disk", func(t *testing.T) {
+		runScript(t, 1, func(c *scriptedCluster) {
+			leader, revoking, third, _ := start(c)
+			c.replaceDisk(leader, revoking)
+			c.cutUntil[revoking.endpoint][third.endpoint] = time.Hour
+			c.replaceDisk(third, leader)
+			c.cutUntil[leader.endpoint][third.endpoint] = time.Hour
+			c.checkWaitWithoutThirdVoter(leader, revoking, len(leader.volume.frameEnds))
+		})
+	})
+}
+
+// While its link to the leader is broken, the revoking node learns nothing of a move.
+func TestRevocationReachesAVoterThatOnlyThePeerKnows(t *testing.T) {
+	runScript(t, 1, func(c *scriptedCluster) {
+		leader, revoking, drained := c.machines[0], c.machines[1], c.machines[2]
+		c.cutUntil[revoking.endpoint][leader.endpoint] = time.Hour
+		c.advanceUntil("the leader is excluded", func() bool { return slices.Contains(revoking.exclusions.ExcludedNodes, leader.name) })
+		revoking.metadataCutUntil = time.Hour
+		target := c.startDrainOfLastVoter(func(target *machine) { c.cutUntil[revoking.endpoint][target.endpoint] = time.Hour })
+		c.advanceUntil("the move is complete", func() bool { return target.hasVoter(target.name) && !target.hasVoter(drained.name) })
+		c.AdvanceClock(time.Second)
+		frameCount := len(revoking.volume.frameEnds)
+		c.cutUntil[leader.endpoint][target.endpoint], c.cutUntil[revoking.endpoint][leader.endpoint] = time.Hour, 0
+		c.AdvanceClock(3 * time.Second)
+		if !revoking.node.host.Peers.Get(leader.name).IsAvailable() {
+			c.cutUntil[revoking.endpoint][target.endpoint] = 0
+			c.advanceUntil("the leader is readmitted", revoking.node.host.Peers.Get(leader.name).IsAvailable)
+			c.cutUntil[revoking.endpoint][target.endpoint] = time.Hour
+		}
+		drained.crash()
+		leader.metadataCutUntil = time.Hour
+		c.checkWaitWithoutThirdVoter(revoking, leader, frameCount)
+	})
+}
+
+// The third voter loses the revocation, and afterwards receives only reports. Its disk no longer counts as lost when the next one fails.
+func TestRestartRestoresALostRevocation(t *testing.T) {
+	runScript(t, 1, func(c *scriptedCluster) {
+		revoking, witness, third := c.machines[0], c.machines[1], c.machines[2]
+		c.excludeWitness(revoking, witness)
+		third.metadataCutUntil = time.Hour
+		frameCount, thirdFrameCount := len(revoking.volume.frameEnds), 0
+		c.advanceUntil("the third voter stores the revocation", func() bool {
+			_, revoked := third.node.counters.ListExclusions()
+			if revoked[revoking.name+"/"+witness.name] == 0 {
+				thirdFrameCount = len(third.volume.frameEnds)
+				return false
+			}
+			return true
+		})
+		third.crash()
+		third.rollBackVolume(len(third.volume.frameEnds) - thirdFrameCount)
+		c.cutUntil[revoking.endpoint][third.endpoint], c.cutUntil[witness.endpoint][third.endpoint] = time.Hour, time.Hour
+		c.AdvanceClock(time.Second)
+		third.start()
+		c.AdvanceClock(time.Second)
+		c.checkWaitWithoutThirdVoter(revoking, witness, frameCount)
+	})
+}
+
 func TestGroupWaitsForAnAbsentWitnessDuringAnUpgrade(t *testing.T) {
 	runScript(t, 1, func(c *scriptedCluster) {
 		c.metadata.catalogState.FeatureVersion = feature.Version3
 		c.checkWaitForWitness(c.machines[0], c.machines[1], c.machines[2], 1)
+	})
+}
+
+// returnBesideAFailedWitness lets an excluded node return after the meta nodes and the third voter have failed.
+func (c *scriptedCluster) returnBesideAFailedWitness() (excluding, returned, third *machine, frameCount int) {
+	excluding, returned, third = c.machines[0], c.machines[1], c.machines[2]
+	c.excludeWitness(excluding, returned)
+	c.advanceUntil("the third voter has its exclusion too", func() bool { return slices.Contains(third.exclusions.ExcludedNodes, returned.name) })
+	third.crash()
+	frameCount = len(excluding.volume.frameEnds)
+	c.AdvanceClock(5 * time.Second)
+	return excluding, returned, third, frameCount
+}
+
+// tryWrite reports whether a write is acknowledged within timeout.
+func (c *scriptedCluster) tryWrite(timeout time.Duration) bool {
+	w := c.createWrite(0)
+	w.nextAttemptTime, c.gateway.pending = c.Now, append(c.gateway.pending, w)
+	c.AdvanceClock(timeout)
+	c.gateway.pending = nil
+	return w.isAcknowledged
+}
+
+// runScriptWithKnownStall expects the group to acknowledge no write after script, in at least one seed.
+func runScriptWithKnownStall(t *testing.T, script func(*scriptedCluster)) {
+	var stalledCount atomic.Int64
+	t.Cleanup(func() {
+		knownbug.ExpectFailure(t, func(t require.TestingT) {
+			require.Zero(t, stalledCount.Load(), "seeds in which two intact replicas commit nothing")
+		})
+	})
+	runScript(t, 1, func(c *scriptedCluster) {
+		if script(c); !c.tryWrite(5 * time.Second) {
+			stalledCount.Add(1)
+		}
+	})
+}
+
+// Service here would fail the next test (journal/log-unavoidable-waits.md).
+func TestReturnedNodeCompletesAQuorumWithoutMetaNodes(t *testing.T) {
+	runScriptWithKnownStall(t, func(c *scriptedCluster) { c.returnBesideAFailedWitness() })
+}
+
+// To the restarted nodes and the metadata, the excluded node has never returned. They must therefore serve, and lack no acknowledged write.
+func TestReturnWithoutAWitnessLosesNoWrite(t *testing.T) {
+	runScript(t, 1, func(c *scriptedCluster) {
+		excluding, returned, third, frameCount := c.returnBesideAFailedWitness()
+		c.tryWrite(2 * time.Second)
+		returned.crash()
+		excluding.crash()
+		excluding.rollBackVolume(len(excluding.volume.frameEnds) - frameCount)
+		c.AdvanceClock(time.Second)
+		excluding.metadataCutUntil = 0
+		excluding.start()
+		third.start()
+		c.commitWrite(c.createWrite(0))
+	})
+}
+
+// An earlier release records no clean stop, so this start equals that of TestGroupWaitsForAnAbsentWitnessDuringAnUpgrade.
+func TestUpgradedNodeCompletesAQuorumBesideADeadOne(t *testing.T) {
+	runScriptWithKnownStall(t, func(c *scriptedCluster) {
+		// Below feature version 4, no node records an exclusion.
+		for _, m := range c.machines {
+			m.metadataCutUntil = time.Hour
+		}
+		c.machines[2].crash()
+		c.commitWrite(c.createWrite(0))
+		c.AdvanceClock(time.Second)
+		c.machines[1].restart(0)
 	})
 }
 

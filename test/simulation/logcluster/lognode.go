@@ -152,9 +152,10 @@ func takeWakeup(wakeup wait.Signal) bool {
 	}
 }
 
-func (n *logNode) receiveMessages(senderName string, counter *peerpb.SyncCounter, messages []group.Message) {
+func (n *logNode) receiveMessages(senderName string, counter *peerpb.SyncCounter, revocations map[string]uint64, messages []group.Message) {
 	sender := n.host.Peers.Get(senderName)
 	n.counters.Record(senderName, counter)
+	n.counters.RecordRevocations(revocations)
 	for _, message := range messages {
 		if m := message.Raft; n.IsTracing() && n.bandwidth == nil {
 			n.TraceEvent("%s > %s: group %d: %s", senderName, n.machine.name, message.GroupID.Index, raft.DescribeMessage(m, func([]byte) string { return "" }))

@@ -192,13 +192,14 @@ func (l *link) sendOnConnection(c **connection, messages []group.Message) {
 		*c = n.connect(n.getMachine(l.peer.GetName()), func() { *c = nil })
 	}
 	counter := diskcheck.GetOwnCounter(n.store)
+	revocations, _ := n.counters.ListChangedRevocations(0)
 	size := 0
 	for _, message := range messages {
 		size += group.GetPayloadSize(message.Raft)
 		// The recipient's Raft may keep and extend the slice.
 		message.Raft.Entries = slices.Clone(message.Raft.Entries)
 	}
-	(*c).sendPayloadRequest(size, func(recipient *logNode) { recipient.receiveMessages(n.machine.name, counter, messages) })
+	(*c).sendPayloadRequest(size, func(recipient *logNode) { recipient.receiveMessages(n.machine.name, counter, revocations, messages) })
 }
 
 func (l *link) ResetReplication() {

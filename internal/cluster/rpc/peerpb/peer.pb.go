@@ -31,9 +31,11 @@ type MessageBatch struct {
 	// Covers every vote and append that the messages acknowledge.
 	SyncCounter *SyncCounter `protobuf:"bytes,4,opt,name=sync_counter,json=syncCounter,proto3" json:"sync_counter,omitempty"`
 	// The data of the messages' entries, in order. As a top-level field it can be sent without a copy.
-	EntryData     [][]byte `protobuf:"bytes,5,rep,name=entry_data,json=entryData,proto3" json:"entry_data,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	EntryData [][]byte `protobuf:"bytes,5,rep,name=entry_data,json=entryData,proto3" json:"entry_data,omitempty"`
+	// The sender's NodeState.revoked_exclusions, if they have changed since the stream's previous batch. Feature version 4.
+	RevokedExclusions map[string]uint64 `protobuf:"bytes,6,rep,name=revoked_exclusions,json=revokedExclusions,proto3" json:"revoked_exclusions,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
 }
 
 func (x *MessageBatch) Reset() {
@@ -97,6 +99,13 @@ func (x *MessageBatch) GetSyncCounter() *SyncCounter {
 func (x *MessageBatch) GetEntryData() [][]byte {
 	if x != nil {
 		return x.EntryData
+	}
+	return nil
+}
+
+func (x *MessageBatch) GetRevokedExclusions() map[string]uint64 {
+	if x != nil {
+		return x.RevokedExclusions
 	}
 	return nil
 }
@@ -1553,14 +1562,18 @@ var File_internal_cluster_rpc_peerpb_peer_proto protoreflect.FileDescriptor
 
 const file_internal_cluster_rpc_peerpb_peer_proto_rawDesc = "" +
 	"\n" +
-	"&internal/cluster/rpc/peerpb/peer.proto\x12\x0eveclog.logpeer\x1a'internal/cluster/rpc/peerpb/state.proto\x1a*internal/cluster/rpc/metapb/log_disk.proto\"\xe1\x01\n" +
+	"&internal/cluster/rpc/peerpb/peer.proto\x12\x0eveclog.logpeer\x1a'internal/cluster/rpc/peerpb/state.proto\x1a*internal/cluster/rpc/metapb/log_disk.proto\"\x8b\x03\n" +
 	"\fMessageBatch\x12\x16\n" +
 	"\x06sender\x18\x01 \x01(\tR\x06sender\x123\n" +
 	"\bmessages\x18\x02 \x03(\v2\x17.veclog.logpeer.MessageR\bmessages\x12%\n" +
 	"\x0esnapshot_chunk\x18\x03 \x01(\fR\rsnapshotChunk\x12>\n" +
 	"\fsync_counter\x18\x04 \x01(\v2\x1b.veclog.logpeer.SyncCounterR\vsyncCounter\x12\x1d\n" +
 	"\n" +
-	"entry_data\x18\x05 \x03(\fR\tentryData\"\x13\n" +
+	"entry_data\x18\x05 \x03(\fR\tentryData\x12b\n" +
+	"\x12revoked_exclusions\x18\x06 \x03(\v23.veclog.logpeer.MessageBatch.RevokedExclusionsEntryR\x11revokedExclusions\x1aD\n" +
+	"\x16RevokedExclusionsEntry\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
+	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01\"\x13\n" +
 	"\x11ReplicateResponse\"\xdd\x02\n" +
 	"\aMessage\x12#\n" +
 	"\rcollection_id\x18\x01 \x01(\x06R\fcollectionId\x12\x14\n" +
@@ -1705,7 +1718,7 @@ func file_internal_cluster_rpc_peerpb_peer_proto_rawDescGZIP() []byte {
 	return file_internal_cluster_rpc_peerpb_peer_proto_rawDescData
 }
 
-var file_internal_cluster_rpc_peerpb_peer_proto_msgTypes = make([]protoimpl.MessageInfo, 25)
+var file_internal_cluster_rpc_peerpb_peer_proto_msgTypes = make([]protoimpl.MessageInfo, 26)
 var file_internal_cluster_rpc_peerpb_peer_proto_goTypes = []any{
 	(*MessageBatch)(nil),               // 0: veclog.logpeer.MessageBatch
 	(*ReplicateResponse)(nil),          // 1: veclog.logpeer.ReplicateResponse
@@ -1730,51 +1743,53 @@ var file_internal_cluster_rpc_peerpb_peer_proto_goTypes = []any{
 	(*FreezeCollectionResponse)(nil),   // 20: veclog.logpeer.FreezeCollectionResponse
 	(*ReadFrozenLogRequest)(nil),       // 21: veclog.logpeer.ReadFrozenLogRequest
 	(*FrozenRecord)(nil),               // 22: veclog.logpeer.FrozenRecord
-	nil,                                // 23: veclog.logpeer.DescribeReplicasResponse.RevokedExclusionsEntry
-	nil,                                // 24: veclog.logpeer.DescribeReplicasResponse.StoredExclusionsEntry
-	(*SyncCounter)(nil),                // 25: veclog.logpeer.SyncCounter
-	(*metapb.LogDisk)(nil),             // 26: veclog.meta.LogDisk
-	(*Membership)(nil),                 // 27: veclog.logpeer.Membership
+	nil,                                // 23: veclog.logpeer.MessageBatch.RevokedExclusionsEntry
+	nil,                                // 24: veclog.logpeer.DescribeReplicasResponse.RevokedExclusionsEntry
+	nil,                                // 25: veclog.logpeer.DescribeReplicasResponse.StoredExclusionsEntry
+	(*SyncCounter)(nil),                // 26: veclog.logpeer.SyncCounter
+	(*metapb.LogDisk)(nil),             // 27: veclog.meta.LogDisk
+	(*Membership)(nil),                 // 28: veclog.logpeer.Membership
 }
 var file_internal_cluster_rpc_peerpb_peer_proto_depIdxs = []int32{
 	2,  // 0: veclog.logpeer.MessageBatch.messages:type_name -> veclog.logpeer.Message
-	25, // 1: veclog.logpeer.MessageBatch.sync_counter:type_name -> veclog.logpeer.SyncCounter
-	3,  // 2: veclog.logpeer.Message.entries:type_name -> veclog.logpeer.Entry
-	26, // 3: veclog.logpeer.ProbeResponse.disk:type_name -> veclog.meta.LogDisk
-	6,  // 4: veclog.logpeer.ProbeResponse.leader_load:type_name -> veclog.logpeer.LeaderLoad
-	7,  // 5: veclog.logpeer.LeaderLoad.follower:type_name -> veclog.logpeer.FollowerSample
-	25, // 6: veclog.logpeer.StoreExclusionRequest.sync_counter:type_name -> veclog.logpeer.SyncCounter
-	16, // 7: veclog.logpeer.DescribeReplicasResponse.replicas:type_name -> veclog.logpeer.ReplicaDescription
-	23, // 8: veclog.logpeer.DescribeReplicasResponse.revoked_exclusions:type_name -> veclog.logpeer.DescribeReplicasResponse.RevokedExclusionsEntry
-	24, // 9: veclog.logpeer.DescribeReplicasResponse.stored_exclusions:type_name -> veclog.logpeer.DescribeReplicasResponse.StoredExclusionsEntry
-	27, // 10: veclog.logpeer.ReplicaDescription.membership:type_name -> veclog.logpeer.Membership
-	27, // 11: veclog.logpeer.ReplicaDescription.unapplied_memberships:type_name -> veclog.logpeer.Membership
-	17, // 12: veclog.logpeer.ReplicaDescription.last_proposed:type_name -> veclog.logpeer.EntryID
-	18, // 13: veclog.logpeer.ReplicaDescription.requirement:type_name -> veclog.logpeer.ReplicaRequirement
-	17, // 14: veclog.logpeer.ReplicaRequirement.log_end:type_name -> veclog.logpeer.EntryID
-	0,  // 15: veclog.logpeer.Peer.Replicate:input_type -> veclog.logpeer.MessageBatch
-	4,  // 16: veclog.logpeer.Peer.Probe:input_type -> veclog.logpeer.ProbeRequest
-	8,  // 17: veclog.logpeer.Peer.GetSyncCounter:input_type -> veclog.logpeer.GetSyncCounterRequest
-	9,  // 18: veclog.logpeer.Peer.StoreExclusion:input_type -> veclog.logpeer.StoreExclusionRequest
-	11, // 19: veclog.logpeer.Peer.RevokeExclusions:input_type -> veclog.logpeer.RevokeExclusionsRequest
-	13, // 20: veclog.logpeer.Peer.DescribeReplicas:input_type -> veclog.logpeer.DescribeReplicasRequest
-	14, // 21: veclog.logpeer.Peer.DescribeQuarantines:input_type -> veclog.logpeer.DescribeQuarantinesRequest
-	19, // 22: veclog.logpeer.Peer.FreezeCollection:input_type -> veclog.logpeer.FreezeCollectionRequest
-	21, // 23: veclog.logpeer.Peer.ReadFrozenLog:input_type -> veclog.logpeer.ReadFrozenLogRequest
-	1,  // 24: veclog.logpeer.Peer.Replicate:output_type -> veclog.logpeer.ReplicateResponse
-	5,  // 25: veclog.logpeer.Peer.Probe:output_type -> veclog.logpeer.ProbeResponse
-	25, // 26: veclog.logpeer.Peer.GetSyncCounter:output_type -> veclog.logpeer.SyncCounter
-	10, // 27: veclog.logpeer.Peer.StoreExclusion:output_type -> veclog.logpeer.StoreExclusionResponse
-	12, // 28: veclog.logpeer.Peer.RevokeExclusions:output_type -> veclog.logpeer.RevokeExclusionsResponse
-	15, // 29: veclog.logpeer.Peer.DescribeReplicas:output_type -> veclog.logpeer.DescribeReplicasResponse
-	15, // 30: veclog.logpeer.Peer.DescribeQuarantines:output_type -> veclog.logpeer.DescribeReplicasResponse
-	20, // 31: veclog.logpeer.Peer.FreezeCollection:output_type -> veclog.logpeer.FreezeCollectionResponse
-	22, // 32: veclog.logpeer.Peer.ReadFrozenLog:output_type -> veclog.logpeer.FrozenRecord
-	24, // [24:33] is the sub-list for method output_type
-	15, // [15:24] is the sub-list for method input_type
-	15, // [15:15] is the sub-list for extension type_name
-	15, // [15:15] is the sub-list for extension extendee
-	0,  // [0:15] is the sub-list for field type_name
+	26, // 1: veclog.logpeer.MessageBatch.sync_counter:type_name -> veclog.logpeer.SyncCounter
+	23, // 2: veclog.logpeer.MessageBatch.revoked_exclusions:type_name -> veclog.logpeer.MessageBatch.RevokedExclusionsEntry
+	3,  // 3: veclog.logpeer.Message.entries:type_name -> veclog.logpeer.Entry
+	27, // 4: veclog.logpeer.ProbeResponse.disk:type_name -> veclog.meta.LogDisk
+	6,  // 5: veclog.logpeer.ProbeResponse.leader_load:type_name -> veclog.logpeer.LeaderLoad
+	7,  // 6: veclog.logpeer.LeaderLoad.follower:type_name -> veclog.logpeer.FollowerSample
+	26, // 7: veclog.logpeer.StoreExclusionRequest.sync_counter:type_name -> veclog.logpeer.SyncCounter
+	16, // 8: veclog.logpeer.DescribeReplicasResponse.replicas:type_name -> veclog.logpeer.ReplicaDescription
+	24, // 9: veclog.logpeer.DescribeReplicasResponse.revoked_exclusions:type_name -> veclog.logpeer.DescribeReplicasResponse.RevokedExclusionsEntry
+	25, // 10: veclog.logpeer.DescribeReplicasResponse.stored_exclusions:type_name -> veclog.logpeer.DescribeReplicasResponse.StoredExclusionsEntry
+	28, // 11: veclog.logpeer.ReplicaDescription.membership:type_name -> veclog.logpeer.Membership
+	28, // 12: veclog.logpeer.ReplicaDescription.unapplied_memberships:type_name -> veclog.logpeer.Membership
+	17, // 13: veclog.logpeer.ReplicaDescription.last_proposed:type_name -> veclog.logpeer.EntryID
+	18, // 14: veclog.logpeer.ReplicaDescription.requirement:type_name -> veclog.logpeer.ReplicaRequirement
+	17, // 15: veclog.logpeer.ReplicaRequirement.log_end:type_name -> veclog.logpeer.EntryID
+	0,  // 16: veclog.logpeer.Peer.Replicate:input_type -> veclog.logpeer.MessageBatch
+	4,  // 17: veclog.logpeer.Peer.Probe:input_type -> veclog.logpeer.ProbeRequest
+	8,  // 18: veclog.logpeer.Peer.GetSyncCounter:input_type -> veclog.logpeer.GetSyncCounterRequest
+	9,  // 19: veclog.logpeer.Peer.StoreExclusion:input_type -> veclog.logpeer.StoreExclusionRequest
+	11, // 20: veclog.logpeer.Peer.RevokeExclusions:input_type -> veclog.logpeer.RevokeExclusionsRequest
+	13, // 21: veclog.logpeer.Peer.DescribeReplicas:input_type -> veclog.logpeer.DescribeReplicasRequest
+	14, // 22: veclog.logpeer.Peer.DescribeQuarantines:input_type -> veclog.logpeer.DescribeQuarantinesRequest
+	19, // 23: veclog.logpeer.Peer.FreezeCollection:input_type -> veclog.logpeer.FreezeCollectionRequest
+	21, // 24: veclog.logpeer.Peer.ReadFrozenLog:input_type -> veclog.logpeer.ReadFrozenLogRequest
+	1,  // 25: veclog.logpeer.Peer.Replicate:output_type -> veclog.logpeer.ReplicateResponse
+	5,  // 26: veclog.logpeer.Peer.Probe:output_type -> veclog.logpeer.ProbeResponse
+	26, // 27: veclog.logpeer.Peer.GetSyncCounter:output_type -> veclog.logpeer.SyncCounter
+	10, // 28: veclog.logpeer.Peer.StoreExclusion:output_type -> veclog.logpeer.StoreExclusionResponse
+	12, // 29: veclog.logpeer.Peer.RevokeExclusions:output_type -> veclog.logpeer.RevokeExclusionsResponse
+	15, // 30: veclog.logpeer.Peer.DescribeReplicas:output_type -> veclog.logpeer.DescribeReplicasResponse
+	15, // 31: veclog.logpeer.Peer.DescribeQuarantines:output_type -> veclog.logpeer.DescribeReplicasResponse
+	20, // 32: veclog.logpeer.Peer.FreezeCollection:output_type -> veclog.logpeer.FreezeCollectionResponse
+	22, // 33: veclog.logpeer.Peer.ReadFrozenLog:output_type -> veclog.logpeer.FrozenRecord
+	25, // [25:34] is the sub-list for method output_type
+	16, // [16:25] is the sub-list for method input_type
+	16, // [16:16] is the sub-list for extension type_name
+	16, // [16:16] is the sub-list for extension extendee
+	0,  // [0:16] is the sub-list for field type_name
 }
 
 func init() { file_internal_cluster_rpc_peerpb_peer_proto_init() }
@@ -1789,7 +1804,7 @@ func file_internal_cluster_rpc_peerpb_peer_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_cluster_rpc_peerpb_peer_proto_rawDesc), len(file_internal_cluster_rpc_peerpb_peer_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   25,
+			NumMessages:   26,
 			NumExtensions: 0,
 			NumServices:   1,
 		},
