@@ -6,4 +6,4 @@
 
 **Fix.** It counts each node of the placement that has no record, because only a drain deletes one.
 
-**Test.** `TestDropCountsARemovedNodeAfterItsDrainIsCanceled`.
+**Test.** `TestDropCountsARemovedNodeAfterItsDrainIsCanceled` fails if only nodes with a drain mark count.

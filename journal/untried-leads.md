@@ -16,8 +16,8 @@ Independent tests (model-run) and the authors of fixes noted these. Most come fr
 - A lease that is corrupted in a running leader and copied by a learner is caught only by the hash comparison, within a minute.
 - A `--lost-meta-endpoints` that stays configured applies at every start.
 - While an alias switches back, a lagging gateway ignores the new target's token.
-- With fsyncs of 300 ms on all meta nodes, flush calls run at about half the rate of d25c06e. From 400 ms a meta node is often unready without a problem in the status. Idle CPU time with 2,048 shards tripled. One run each.
-- A hung meta disk counts as absent only after 10 s, so a peer that crashes meanwhile waits for it. Five meta nodes have not run.
+- A meta node with fsyncs of 600 ms is unready, because it lags by over 1 s. Only `/readyz` says so, not the status. Idle CPU time with 2,048 shards is three times that of d25c06e (one run).
+- A hung meta disk counts as absent only after 15 s, so a peer that crashes meanwhile waits for it. Five meta nodes have not run.
 
 ## Backup, restore and recovery
 
