@@ -29,12 +29,10 @@ Independent tests (model-run) and the authors of fixes noted these. Most come fr
 
 ## Storage, import and export
 
-- A flush node's `/readyz` ignores its store. A node with a hung disk is preferred to a healthy one that misses one log node, and a drain may wait for such a node.
-- `eraseDirectoryVersions` passes a listed version ID unchecked, so an empty one would delete the current version.
+- A flush node with a hung disk is preferred to a healthy one that misses one log node, and a drain may wait for such a node.
 - An import on a link of 4 Mbit/s with a queue of 2 s timed out. Seen once, without a control.
-- The WAL skips an overdue erasure while it has no space for copies. A hung key cache disk shares its 2,048 threads with the store.
-- An exhausted S3 quota is not recognized as a full store. The checks of S3 responses have run only on mocks and SeaweedFS.
-- Erasure and the grace period use wall clock times, which skew shifts.
+- The WAL skips an overdue erasure while it has no space for copies.
+- The checks of S3 responses have run only on mocks and SeaweedFS.
 - Arrow and JSON Lines exports, and import's temporary copy of an object, have no checksum.
 
 ## Searches and filters

@@ -2,7 +2,6 @@ package test
 
 import (
 	"bytes"
-	"context"
 	"net/http"
 	"net/http/httptest"
 	"net/http/httputil"
@@ -10,6 +9,7 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"strconv"
 	"strings"
 	"sync/atomic"
 	"testing"
@@ -20,7 +20,6 @@ import (
 	"github.com/gunnarsen-visual/veclog/client"
 	"github.com/gunnarsen-visual/veclog/internal/admin/devcluster"
 	"github.com/gunnarsen-visual/veclog/internal/base/faults"
-	"github.com/gunnarsen-visual/veclog/internal/base/knownbug"
 	"github.com/gunnarsen-visual/veclog/internal/storage/bucket"
 	"github.com/gunnarsen-visual/veclog/internal/storage/objectstore"
 	"github.com/gunnarsen-visual/veclog/internal/storage/objectstore/s3test"
@@ -139,23 +138,11 @@ func TestQueryNodeSurvivesAReadErrorInAMappedFile(t *testing.T) {
 	require.Len(t, paths, 1)
 	// The kernel reports a missing page as it does an unreadable one, with SIGBUS.
 	require.NoError(t, os.Truncate(paths[0], 0))
-	ctx, cancel := context.WithCancel(harness.NewContext(t))
-	defer cancel()
-	go func() {
-		defer cancel()
-		_, _ = cluster.Client.Get(ctx, collection.Name, []string{"photo"})
-	}()
-	hasCrashed := func() bool { return cluster.SelectNodes("query")[0].UnexpectedExitCount > 0 }
-	harness.WaitUntil(t, "the read or the node ends", func() bool { return ctx.Err() != nil || hasCrashed() })
-	knownbug.ExpectFailure(t, func(t require.TestingT) { require.False(t, hasCrashed()) })
-
-	// The harness would fail the test for this exit and its report.
-	cluster.WaitForCrash("query-0")
-	logPath := cluster.SelectNodes("query")[0].LogFile
-	output, err := os.ReadFile(logPath)
+	result, err := cluster.Client.Get(harness.NewContext(t), collection.Name, []string{"photo"})
 	require.NoError(t, err)
-	require.Contains(t, string(output), "SIGBUS")
-	require.NoError(t, os.Truncate(logPath, 0))
+	require.Len(t, result.Rows, 1)
+	require.Equal(t, []float32{1}, result.Rows[0].Vector)
+	require.Zero(t, cluster.SelectNodes("query")[0].UnexpectedExitCount)
 }
 
 func TestStatusReportsVersionsThatCannotBeErased(t *testing.T) {
@@ -184,4 +171,30 @@ func TestFlushNodeIsNotReadyWhileItsStoreFails(t *testing.T) {
 	waitForReadiness(t, cluster, "flush-0", http.StatusServiceUnavailable)
 	cluster.ClearFaults()
 	waitForReadiness(t, cluster, "flush-0", http.StatusOK)
+}
+
+func TestIndexedSearchSurvivesAReadErrorInAMappedFile(t *testing.T) {
+	config := buildIndexConfig(1)
+	// Without compaction, each shard keeps the one file that is truncated.
+	delete(config.ExtraFlags, "flush")
+	c := startSyntheticCollection(t, config, client.Collection{SealInterval: manualSealInterval})
+	c.writeRows(0, trainingRowCount*3/2, c.generator.FillRow)
+	c.Flush()
+	c.waitForNewCodebook(nil)
+	waitUntilGrowingRowsDrain(t, c.cluster)
+	node := c.cluster.SelectNodes("query")[0]
+	for index := uint64(0); c.cluster.SumMetric("query", "veclog_query_damaged_files_total") == 0; index++ {
+		paths, err := filepath.Glob(filepath.Join(node.DataDirectory, "cache", "segments", "*", "*"))
+		require.NoError(t, err)
+		for _, path := range paths {
+			// The node replaces the files after its lists have started to serve.
+			if err := os.Truncate(path, 0); !os.IsNotExist(err) {
+				require.NoError(t, err)
+			}
+		}
+		hits := c.runSearch(client.Query{Vector: buildVector(c.generator.FillRow, index), TopK: 10}).Hits
+		require.Len(t, hits, 10)
+		require.Equal(t, strconv.FormatUint(index, 10), hits[0].Key)
+	}
+	require.Zero(t, c.cluster.SelectNodes("query")[0].UnexpectedExitCount)
 }

@@ -48,6 +48,14 @@ func acquireScanInput(shards []*servedShard) (input *scanInput, coverage *queryp
 	return input, coverage
 }
 
+func (s *scanInput) iterateViews(yield func(*replica.View) bool) {
+	for index := range s.views {
+		if !yield(&s.views[index]) {
+			return
+		}
+	}
+}
+
 func (s *scanInput) release() {
 	s.sources.Reset(nil)
 	s.attributes.Reset(&s.sources)
@@ -90,9 +98,21 @@ func (n *queryNode) newScanner(job *scheduler.Job, query *searchQuery) *vector.S
 }
 
 // scanShards is the node's scanFunc.
-func (n *queryNode) scanShards(ctx context.Context, space vector.Space, shards []*servedShard, queries []searchQuery) []searchResult {
+func (n *queryNode) scanShards(ctx context.Context, space vector.Space, shards []*servedShard, queries []searchQuery) (results []searchResult) {
 	input, coverage := acquireScanInput(shards)
 	defer n.releaseInBackground(input)
+	if err := replica.GuardReads(input.iterateViews, func() error {
+		results = n.scanViews(ctx, space, queries[0].getClass(shards), input, coverage, queries)
+		return nil
+	}); err != nil {
+		return slices.Repeat([]searchResult{{err: status.Error(codes.Unavailable, err.Error())}}, len(queries))
+	}
+	return results
+}
+
+func (n *queryNode) scanViews(
+	ctx context.Context, space vector.Space, class scheduler.Class, input *scanInput, coverage *querypb.Coverage, queries []searchQuery,
+) []searchResult {
 	coverage.LacksLists, coverage.LagMs = queries[0].method.LacksLists(), n.lagMs.Load()
 	scanQueries := make([]vector.Query, len(queries))
 	for index := range queries {
@@ -102,7 +122,7 @@ func (n *queryNode) scanShards(ctx context.Context, space vector.Space, shards [
 		}
 	}
 	n.metrics.batchSizes.Observe(float64(len(queries)))
-	job := n.cores.StartJob(ctx, queries[0].getClass(shards))
+	job := n.cores.StartJob(ctx, class)
 	defer job.Finish()
 	scanner := n.newScanner(job, &queries[0])
 	scan := func(queries []vector.Query) ([][]vector.Hit, error) {

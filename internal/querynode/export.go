@@ -30,7 +30,7 @@ func (n *queryNode) ExportShard(request *querypb.ExportShardRequest, stream quer
 	if len(shards) == 1 {
 		if view, _, isReadable := shards[0].acquireView(nil); isReadable {
 			defer view.Release()
-			return sendLiveRows(view, stream)
+			return convertCorruption(view.GuardRead(func() error { return sendLiveRows(view, stream) }))
 		}
 	}
 	return status.Errorf(codes.Unavailable, "query node %s cannot export shard %d: it %s", n.name, request.Selection.Shards[0], n.describeOmission(request.Selection))
@@ -50,7 +50,7 @@ func sendLiveRows(view replica.View, stream querypb.Query_ExportShardServer) err
 		for rowIndex := source.Start; rowIndex < source.End; rowIndex++ {
 			// Visibility depends on the row's stored position.
 			if err := verifier.VerifyRow(rows.GetStoredRow(rowIndex)); err != nil {
-				return status.Error(codes.Unavailable, err.Error())
+				return err
 			}
 			if !rows.IsVisible(rowIndex) {
 				continue

@@ -14,6 +14,7 @@ import (
 
 	"github.com/gunnarsen-visual/veclog/internal/base/parallel"
 	"github.com/gunnarsen-visual/veclog/internal/cluster/rpc/querypb"
+	"github.com/gunnarsen-visual/veclog/internal/querynode/replica"
 	"github.com/gunnarsen-visual/veclog/internal/search/attributeindex"
 	"github.com/gunnarsen-visual/veclog/internal/search/vector"
 )
@@ -103,7 +104,7 @@ func (n *queryNode) countMatches(ctx context.Context, shards []*servedShard, exp
 	defer job.Finish()
 	var total atomic.Uint64
 	ranges := slices.Collect(input.iterateRanges())
-	parallel.Workers{Count: n.cores.GetCoreCount()}.ForEach(len(ranges), func(index int) {
+	countRange := func(index int) {
 		core, err := job.AcquireCore(ctx)
 		if err != nil {
 			// checkFilterResult returns this error of ctx.
@@ -117,6 +118,10 @@ func (n *queryNode) countMatches(ctx context.Context, shards []*servedShard, exp
 			}
 		}
 		total.Add(count)
+	}
+	_ = replica.GuardReads(input.iterateViews, func() error { // checkCorruption returns the error.
+		parallel.Workers{Count: n.cores.GetCoreCount()}.ForEach(len(ranges), countRange)
+		return nil
 	})
 	if err := checkFilterResult(ctx, filter); err != nil {
 		return nil, err

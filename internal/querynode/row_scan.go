@@ -133,7 +133,7 @@ func (s *rowScan) readShard(ctx context.Context, served *servedShard, page *quer
 }
 
 // readIndexRange reads the rows of the next slotCount slots of the key index.
-func (s *rowScan) readIndexRange(ctx context.Context, served *servedShard, page *querypb.ShardPage, slotCount int) (err error) {
+func (s *rowScan) readIndexRange(ctx context.Context, served *servedShard, page *querypb.ShardPage, slotCount int) error {
 	var entries []replica.ScanEntry
 	var end uint64
 	view, isReadable := served.acquireViewWith(func(r *replica.Replica) {
@@ -143,6 +143,11 @@ func (s *rowScan) readIndexRange(ctx context.Context, served *servedShard, page 
 		return errShardUnreadable
 	}
 	defer view.Release()
+	return view.GuardRead(func() error { return s.readEntries(ctx, &view, page, entries, end) })
+}
+
+// readEntries takes all live rows with scan orders from that of page.Next to before end.
+func (s *rowScan) readEntries(ctx context.Context, view *replica.View, page *querypb.ShardPage, entries []replica.ScanEntry, end uint64) (err error) {
 	slices.SortFunc(entries, func(left, right replica.ScanEntry) int { return cmp.Compare(left.Order, right.Order) })
 	// The rows are scattered in memory, so only those that the page can still take are read.
 	var positions []uint64
@@ -153,7 +158,7 @@ func (s *rowScan) readIndexRange(ctx context.Context, served *servedShard, page 
 		for index := 0; index < len(entries) && (index < replica.PrefetchRowCount || entries[index].Order == entries[index-1].Order); index++ {
 			positions = append(positions, entries[index].Position)
 		}
-		if rows, err = s.verifier.AppendLiveRows(rows[:0], &view, positions); err != nil {
+		if rows, err = s.verifier.AppendLiveRows(rows[:0], view, positions); err != nil {
 			return err
 		}
 		for index, row := range rows {
@@ -180,6 +185,14 @@ func (s *rowScan) readCandidates(ctx context.Context, served *servedShard, page 
 	if len(input.views) == 0 {
 		return false, errShardUnreadable
 	}
+	err = input.views[0].GuardRead(func() (err error) {
+		isSelective, err = s.matchCandidates(ctx, input, page)
+		return err
+	})
+	return isSelective, err
+}
+
+func (s *rowScan) matchCandidates(ctx context.Context, input *scanInput, page *querypb.ShardPage) (isSelective bool, err error) {
 	remainingCount := int(2 * math.Sqrt(float64(s.request.Limit)*float64(input.views[0].LiveRowCount())))
 	var selections []rowSelection
 	for rows := range input.iterateRanges() {

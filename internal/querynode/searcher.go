@@ -111,7 +111,15 @@ func (a *listAttempt) run(core *scheduler.Core) {
 			cancel()
 		}
 	}
+	if err := search.GuardReads(func() error {
+		a.searchViews(ctx, search, core, read, coverage)
+		return nil
+	}); err != nil {
+		a.response, a.err = nil, status.Error(codes.Unavailable, err.Error())
+	}
+}
 
+func (a *listAttempt) searchViews(ctx context.Context, search *liveindex.Search, core *scheduler.Core, read *viewRead, coverage *querypb.Coverage) {
 	if a.query.returnsPlan {
 		coverage.Plan = &querypb.SearchPlan{}
 	}

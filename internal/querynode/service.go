@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"cmp"
 	"context"
+	"errors"
 	"slices"
 
 	"google.golang.org/grpc/codes"
@@ -32,6 +33,14 @@ func checkResponseSize(size, limit int) error {
 	default:
 		return nil
 	}
+}
+
+// convertCorruption makes the gateway repeat a read on another replica if err is replica.ErrCorrupt. It returns any other err unchanged.
+func convertCorruption(err error) error {
+	if errors.Is(err, replica.ErrCorrupt) {
+		return status.Error(codes.Unavailable, err.Error())
+	}
+	return err
 }
 
 // admitRead counts a read against the queue limit. After a nil error the caller must call finishRead.
@@ -99,9 +108,15 @@ func (n *queryNode) Get(ctx context.Context, request *querypb.GetRequest) (*quer
 	responseSize, responseLimit := 0, getResponseLimit(request.Selection)
 	for _, served := range shards {
 		if view, positions, isReadable := served.acquireView(keysByShard[served.id.Index]); isReadable {
-			if areRowsIntact(view, positions, request.OmitVectors) {
-				addCoverage(response.Coverage, served, view.Applied())
-				responseSize += copyRows(response, view, positions, request.OmitVectors, responseLimit-responseSize)
+			previousCount := len(response.Rows)
+			if view.GuardRead(func() error {
+				if areRowsIntact(view, positions, request.OmitVectors) {
+					responseSize += copyRows(response, view, positions, request.OmitVectors, responseLimit-responseSize)
+					addCoverage(response.Coverage, served, view.Applied())
+				}
+				return nil
+			}) != nil {
+				response.Rows = response.Rows[:previousCount]
 			}
 			view.Release()
 		}

@@ -7,6 +7,9 @@ import (
 	"strings"
 	"time"
 
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+
 	"github.com/gunnarsen-visual/veclog/internal/base/shard"
 	"github.com/gunnarsen-visual/veclog/internal/base/wait"
 	"github.com/gunnarsen-visual/veclog/internal/cluster/node"
@@ -128,7 +131,12 @@ func (n *queryNode) LocateKey(_ context.Context, request *querypb.LocateKeyReque
 	}
 	if view, isReadable := loader.shard.acquireViewWith(func(*replica.Replica) {}); isReadable {
 		defer view.Release()
-		response.DeletePosition = view.FindLastDelete([]byte(request.Key))
+		if err := view.GuardRead(func() error {
+			response.DeletePosition = view.FindLastDelete([]byte(request.Key))
+			return nil
+		}); err != nil {
+			return nil, status.Error(codes.Unavailable, err.Error())
+		}
 	}
 	return response, nil
 }

@@ -5,6 +5,8 @@ import (
 	"context"
 	"sync"
 	"sync/atomic"
+
+	"github.com/gunnarsen-visual/veclog/internal/base/pagefault"
 )
 
 // Workers describes the goroutines of one call. The zero value runs the work on the caller.
@@ -31,8 +33,20 @@ func (w Workers) RunTurn(ctx context.Context, work func() error) error {
 	return work()
 }
 
-// Run calls work once on each worker, and waits for all calls.
+// Run calls work once on each worker, and waits for all calls. Inside pagefault.Catch, it then passes a worker's fault to that.
 func (w Workers) Run(work func()) {
+	if w.Count <= 1 && w.Prepare == nil || !pagefault.IsCatching() {
+		w.runWorkers(work)
+		return
+	}
+	var firstFault atomic.Pointer[pagefault.Fault]
+	w.runWorkers(func() { firstFault.CompareAndSwap(nil, pagefault.Catch(work)) })
+	if fault := firstFault.Load(); fault != nil {
+		panic(fault)
+	}
+}
+
+func (w Workers) runWorkers(work func()) {
 	var group sync.WaitGroup
 	defer group.Wait()
 	if w.Prepare != nil {

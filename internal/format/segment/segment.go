@@ -67,6 +67,8 @@ type File struct {
 	Metadata
 	// Batches is empty if the segment has no rows.
 	Batches []Batch
+	// Data is what the batches alias.
+	Data []byte
 }
 
 // Decode verifies every byte of data and validates its structure, so that no method of the result
@@ -86,7 +88,7 @@ func Decode(data []byte) (*File, error) {
 	if err := compareChecksum("file", digest.Sum64(), index.Checksum); err != nil {
 		return nil, err
 	}
-	file := &File{Metadata: index.Metadata, Batches: make([]Batch, len(index.entries))}
+	file := &File{Metadata: index.Metadata, Batches: make([]Batch, len(index.entries)), Data: data}
 	lastPosition := index.Start
 	for batchIndex, entry := range index.entries {
 		batch, err := decodeBatch(data[entry.BodyOffset:], index.getLayout(entry), lastPosition, index.End)

@@ -67,7 +67,7 @@ func (l *segmentLoad) writeAndMapCodes(ctx context.Context, directory string, fi
 	}
 	defer output.Close()
 	writer := &checksumWriter{output: output}
-	if err := replica.WriteSegmentCodes(writer, l.space, file); err != nil {
+	if err := accessMapping(func() error { return replica.WriteSegmentCodes(writer, l.space, file) }); err != nil {
 		return codes, nil, err
 	}
 	// A build without quantized kernels has no codes, and a mapping cannot be empty.

@@ -2,15 +2,16 @@ package diskcache
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"hash/crc32"
 	"io"
-	"runtime/debug"
 	"slices"
 	"sync"
 
 	"golang.org/x/time/rate"
 
+	"github.com/gunnarsen-visual/veclog/internal/base/pagefault"
 	"github.com/gunnarsen-visual/veclog/internal/base/shard"
 	"github.com/gunnarsen-visual/veclog/internal/search/vector"
 )
@@ -107,24 +108,18 @@ func (t *scrubTarget) updateChecksum(checksum *uint32, data []byte) (isReleased 
 		return true, nil
 	}
 	vector.PrefetchMapping(data)
-	return false, accessMapping(func() { *checksum = crc32.Update(*checksum, checksumTable, data) })
+	return false, accessMapping(func() error {
+		*checksum = crc32.Update(*checksum, checksumTable, data)
+		return nil
+	})
 }
 
-// accessMapping returns an error if access touches an unreadable page. Otherwise a truncated file or a bad
-// sector would crash the process with SIGBUS.
-func accessMapping(access func()) (err error) {
-	defer debug.SetPanicOnFault(debug.SetPanicOnFault(true))
-	defer func() {
-		switch recovered := recover().(type) {
-		case nil:
-		case interface{ Addr() uintptr }:
-			err = fmt.Errorf("read mapped file: %v", recovered)
-		default:
-			panic(recovered)
-		}
-	}()
-	access()
-	return nil
+// accessMapping returns the result of access, or an error if that touches an unreadable page, as of a truncated file or a bad sector.
+func accessMapping(access func() error) (err error) {
+	if pagefault.Catch(func() { err = access() }) != nil {
+		return errors.New("read mapped file: a page is unreadable")
+	}
+	return err
 }
 
 // checksumWriter computes the checksum of bytes before the disk can change them.

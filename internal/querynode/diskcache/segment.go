@@ -129,7 +129,7 @@ func (l *segmentLoad) mapCachedFile() (*replica.Segment, error) {
 	file, verified, err := l.verifySegment(data[:l.entry.Size])
 	codes := &checksumWriter{output: io.NewOffsetWriter(cached, codeOffset)}
 	if err == nil {
-		err = replica.WriteSegmentCodes(codes, l.space, file)
+		err = accessMapping(func() error { return replica.WriteSegmentCodes(codes, l.space, file) })
 	}
 	if err != nil {
 		unmap()
@@ -143,9 +143,13 @@ func (l *segmentLoad) newMappedSegment(file *segment.File, content, codes checke
 	releaseSplitMapping := l.adviseAccess(content.data, codes.data)
 	target := &scrubTarget{shardID: l.shardID, name: l.entry.GetName(), ranges: []checkedRange{content, codes}}
 	release := l.addScrubTarget(target, func() { unmap(); releaseSplitMapping() })
-	loaded := replica.NewSegment(l.space, l.entry, file, codes.data, release)
-	if err := errors.Join(content.verifyContent(), codes.verifyContent()); err != nil {
-		loaded.Release()
+	var loaded *replica.Segment
+	if err := accessMapping(func() error {
+		loaded = replica.NewSegment(l.space, l.entry, file, codes.data, release)
+		return errors.Join(content.verifyContent(), codes.verifyContent())
+	}); err != nil {
+		// No search has read the segment, so it holds nothing but its mappings.
+		release()
 		return nil, err
 	}
 	return loaded, nil
@@ -153,13 +157,14 @@ func (l *segmentLoad) newMappedSegment(file *segment.File, content, codes checke
 
 // verifySegment computes the scrub's checksum first, so that a change during the call cannot become the expected content.
 func (l *segmentLoad) verifySegment(data []byte) (file *segment.File, verified checkedRange, err error) {
-	accessErr := accessMapping(func() {
+	err = accessMapping(func() (err error) {
 		verified = checkedRange{data, crc32.Checksum(data, checksumTable)}
-		if file, err = segment.Decode(data); err == nil {
-			err = file.Verify(l.shardID, l.space.Dimension, l.space.Type, l.entry)
+		if file, err = segment.Decode(data); err != nil {
+			return err
 		}
+		return file.Verify(l.shardID, l.space.Dimension, l.space.Type, l.entry)
 	})
-	return file, verified, errors.Join(accessErr, err)
+	return file, verified, err
 }
 
 func (l *segmentLoad) createFile(ctx context.Context, write func(io.Writer) error) error {

@@ -128,7 +128,7 @@ func (g *codebookLists) measureCalibration(ctx context.Context, workers parallel
 		defer layers.returnSearcher(buffers)
 		buffers.runBlocking = func(read func()) { read() }
 		for index := start; index < end; index++ {
-			if err := calibrator.MeasureQuery(ctx, buffers.Searcher, views.slots, index); err != nil {
+			if err := buffers.guardReads(views.slots, func() error { return calibrator.MeasureQuery(ctx, buffers.Searcher, views.slots, index) }); err != nil {
 				return err
 			}
 		}

@@ -63,11 +63,14 @@ func (s rowSample) visitRows(ctx context.Context, workers parallel.Workers, newV
 		visit := visitors.Get().(func(*Shard, replica.StoredRow))
 		defer visitors.Put(visit)
 		var verifier replica.RowVerifier
-		for _, position := range s[shards[index]] {
-			if row, isLive := view.FindLiveRow(position); isLive && position <= view.Applied() && verifier.VerifyRow(row) == nil {
-				visit(shards[index], row)
+		_ = view.GuardRead(func() error { // The shard's remaining rows are not intact.
+			for _, position := range s[shards[index]] {
+				if row, isLive := view.FindLiveRow(position); isLive && position <= view.Applied() && verifier.VerifyRow(row) == nil {
+					visit(shards[index], row)
+				}
 			}
-		}
+			return nil
+		})
 		return nil
 	})
 }

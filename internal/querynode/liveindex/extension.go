@@ -263,7 +263,11 @@ func (c *Collection) visitVectors(ctx context.Context, workers parallel.Workers,
 	for _, sample := range samples {
 		err := sample.visitRows(ctx, workers, func() func(*Shard, replica.StoredRow) {
 			var values []float32
-			return func(_ *Shard, row replica.StoredRow) { visit(c.space.Type.Decode(row.GetStoredVector(), &values)) }
+			return func(_ *Shard, row replica.StoredRow) {
+				// The copy keeps a read error from interrupting visit.
+				values = c.space.Type.AppendDecoded(values[:0], row.GetStoredVector())
+				visit(values)
+			}
 		})
 		if err != nil {
 			return err

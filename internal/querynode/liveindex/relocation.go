@@ -243,10 +243,15 @@ func (r *relocation) moveRows(rows []postings.ListedRow) (moved, postponed []pos
 			moved = append(moved, listed)
 		} else if listed.Position > view.Applied() {
 			postponed = append(postponed, listed)
-		} else if row, isLive := view.FindLiveRow(listed.Position); isLive && verifier.VerifyRow(row) != nil {
+		} else if view.GuardRead(func() (err error) {
+			if row, isLive := view.FindLiveRow(listed.Position); isLive {
+				if err = verifier.VerifyRow(row); err == nil && r.target.moveRow(encoder, listed.Slot, row, maxKeptLayer) {
+					moved = append(moved, listed)
+				}
+			}
+			return err
+		}) != nil {
 			postponed = append(postponed, listed)
-		} else if isLive && r.target.moveRow(encoder, listed.Slot, row, maxKeptLayer) {
-			moved = append(moved, listed)
 		}
 	}
 	return moved, postponed

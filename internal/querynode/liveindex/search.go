@@ -49,11 +49,22 @@ type searcher struct {
 	*postings.Searcher
 	runBlocking func(func())
 	views       postings.Views
+	// isInterrupted is set once a read error has left the buffers in an unknown state.
+	isInterrupted bool
+}
+
+func (s *searcher) guardReads(views postings.Views, search func() error) error {
+	return replica.GuardReads(views.IterateViews, func() error {
+		s.isInterrupted = true
+		err := search()
+		s.isInterrupted = false
+		return err
+	})
 }
 
 // returnSearcher keeps buffers for the next search, unless an unusual search has made them large.
 func (l *layerSet) returnSearcher(buffers *searcher) {
-	if buffers.GetByteCount() <= maxIdleSearcherSize {
+	if !buffers.isInterrupted && buffers.GetByteCount() <= maxIdleSearcherSize {
 		l.searchers.Put(buffers)
 	}
 }
@@ -94,6 +105,11 @@ func (s *Search) FinishViews() (hasLists bool) {
 	s.loadEpoch.EndRead()
 	s.loadEpoch = nil
 	return s.isCovered
+}
+
+// GuardReads is replica.GuardReads for the views of the search. After a read error, only End may be called.
+func (s *Search) GuardReads(read func() error) error {
+	return s.searcher.guardReads(s.searcher.views, read)
 }
 
 // ListViews returns the views of the search, so that the caller can set their SelectedRows.

@@ -125,7 +125,7 @@ func (m *shardPostings) loadIndexFile(ctx context.Context, view *replica.View, s
 		}
 	}()
 	var verifier replica.RowVerifier
-	return files.VisitBlocks(ctx, segment, func(block *indexfile.Block) error {
+	addBlock := func(block *indexfile.Block) error {
 		writer, loadedCount := m.beginWrite(), 0
 		defer writer.endWrite()
 		defer func() { g.collection.metrics.loadedRows.Add(float64(loadedCount)) }()
@@ -152,6 +152,9 @@ func (m *shardPostings) loadIndexFile(ctx context.Context, view *replica.View, s
 			loadedCount++
 		}
 		return ctx.Err()
+	}
+	return files.VisitBlocks(ctx, segment, func(block *indexfile.Block) error {
+		return view.GuardRead(func() error { return addBlock(block) })
 	})
 }
 
@@ -159,20 +162,22 @@ func (m *shardPostings) loadIndexFile(ctx context.Context, view *replica.View, s
 func (m *shardPostings) encodeNextRows(ctx context.Context, view *replica.View, rows *backlog) error {
 	writer := m.beginWrite()
 	defer writer.endWrite()
-	var verifier replica.RowVerifier
-	rowCount := 0
-	for row := range view.IterateLiveRows(rows.start, rows.fileEnd) {
-		if rowCount == 0 {
-			row.PrefetchFollowingVectors(turnRowCount)
+	return view.GuardRead(func() error {
+		var verifier replica.RowVerifier
+		rowCount := 0
+		for row := range view.IterateLiveRows(rows.start, rows.fileEnd) {
+			if rowCount == 0 {
+				row.PrefetchFollowingVectors(turnRowCount)
+			}
+			if err := verifier.VerifyRow(row); err != nil {
+				return err
+			}
+			writer.encodeStoredRow(row)
+			if rows.start, rowCount = row.GetPosition(), rowCount+1; rowCount == turnRowCount {
+				return ctx.Err()
+			}
 		}
-		if err := verifier.VerifyRow(row); err != nil {
-			return err
-		}
-		writer.encodeStoredRow(row)
-		if rows.start, rowCount = row.GetPosition(), rowCount+1; rowCount == turnRowCount {
-			return ctx.Err()
-		}
-	}
-	rows.start = rows.fileEnd
-	return ctx.Err()
+		rows.start = rows.fileEnd
+		return ctx.Err()
+	})
 }

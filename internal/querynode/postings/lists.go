@@ -210,9 +210,14 @@ func (l *Lists) addEntry(slot Slot, row *Row, entry *ivf.ListEntry) {
 	target := l.getList(entry.List)
 	target.mutex.Lock()
 	defer target.mutex.Unlock()
+	// The row may be in a mapped file, so it is read before the list changes.
+	signatures := make([]uint64, 0, 16)
+	for _, key := range target.state.Load().signatureKeys {
+		signatures = append(signatures, key.Encode(row.Key, row.Attributes))
+	}
 	state, index := l.writeEntry(target.state.Load(), newReference(slot, row.Position), entry)
-	for column, key := range state.signatureKeys {
-		state.signatures[column][index] = key.Encode(row.Key, row.Attributes)
+	for column, signature := range signatures {
+		state.signatures[column][index] = signature
 	}
 	l.publishEntry(target, state, index)
 }

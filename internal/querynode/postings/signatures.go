@@ -184,7 +184,7 @@ func BuildSignatureTable(ctx context.Context, key attributeindex.SignatureKey, v
 		return nil
 	}
 	for table.applied < view.Applied() {
-		if workers.RunTurn(ctx, readRows) != nil {
+		if workers.RunTurn(ctx, func() error { return view.GuardRead(readRows) }) != nil {
 			return SignatureTable{}
 		}
 	}

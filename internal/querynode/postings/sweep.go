@@ -33,6 +33,15 @@ func (v *Views) SetView(slot Slot, shardIndex uint32, view *replica.View) {
 	(*v)[slot] = ShardView{View: view, ShardIndex: shardIndex, MaxPosition: view.Applied()}
 }
 
+// IterateViews is an iter.Seq of the views that are not nil.
+func (v Views) IterateViews(yield func(*replica.View) bool) {
+	for slot := range v {
+		if v[slot].View != nil && !yield(v[slot].View) {
+			return
+		}
+	}
+}
+
 // hasLiveRows reports whether the views have at least rowCount live rows.
 func (v Views) hasLiveRows(rowCount int64) bool {
 	for slot := 0; slot < len(v) && rowCount > 0; slot++ {
@@ -92,7 +101,16 @@ func (s *Sweep) RunStep(ctx context.Context, views Views, entryCount int, worker
 	l, firstList := s.lists, s.nextList
 	endList := l.FindStepEnd(firstList, entryCount)
 	err := l.rewriteLists(ctx, endList-firstList, workers, func(index int) []page {
-		return l.rewriteList(l.getList(uint32(firstList+index)), func(state *listState, rowCount int) []retainedRow { return s.findRetainedRows(state, rowCount, views) })
+		return l.rewriteList(l.getList(uint32(firstList+index)), func(state *listState, rowCount int) (retained []retainedRow) {
+			if replica.GuardReads(views.IterateViews, func() error {
+				retained = s.findRetainedRows(state, rowCount, views)
+				return nil
+			}) != nil {
+				// The entries of retired slots must still be removed, because the pass frees those slots.
+				return s.findRetainedRows(state, rowCount, nil)
+			}
+			return retained
+		})
 	})
 	if err != nil {
 		return false
@@ -204,8 +222,13 @@ func (r *listRewrite) copyRow(source *listState, row retainedRow) {
 	r.next, index = r.lists.writeEntry(r.next, r.lists.layout.getReference(source, row.index), r.entry)
 	for column, key := range r.next.signatureKeys {
 		signature := source.signatures[column][row.index]
-		if signature == unknownSignature && row.isResolved && r.verifier.VerifyFields(row.stored) == nil {
-			signature = key.Encode(row.stored.GetKey(), row.stored.GetAttributes())
+		if signature == unknownSignature && row.isResolved {
+			_ = row.stored.GetView().GuardRead(func() (err error) { // The error has been reported.
+				if err = r.verifier.VerifyFields(row.stored); err == nil {
+					signature = key.Encode(row.stored.GetKey(), row.stored.GetAttributes())
+				}
+				return err
+			})
 		}
 		r.next.signatures[column][index] = signature
 	}

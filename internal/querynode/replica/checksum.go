@@ -230,6 +230,8 @@ func (v *RowVerifier) verifyLowerBound(p *part, row int, position uint64, report
 func (l *layout) verifyCheckpointRows(reportCorruption func(error)) {
 	if len(l.chunks) > 0 {
 		p := &l.parts[len(l.parts)-len(l.chunks)]
-		new(RowVerifier).verifyLowerBound(p, p.startRow, p.firstPosition, reportCorruption)
+		_ = guardReplicaRead(reportCorruption, func() { // The report is the only handling.
+			new(RowVerifier).verifyLowerBound(p, p.startRow, p.firstPosition, reportCorruption)
+		})
 	}
 }

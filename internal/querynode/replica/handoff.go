@@ -83,7 +83,10 @@ func (r *Replica) pruneAndVerify(m manifest.Manifest, segments []*Segment) error
 	for _, s := range segments {
 		storedRowCount += s.description.RowCount
 	}
-	r.pruneDroppedPositions(r.layout.segments, segments)
+	if err := guardReplicaRead(r.config.ReportCorruption, func() { r.pruneDroppedPositions(r.layout.segments, segments) }); err != nil {
+		r.superseded = previous
+		return err
+	}
 	if visibleRowCount := storedRowCount - r.superseded.positionCount; visibleRowCount != r.index.keyCount {
 		r.superseded = previous
 		return fmt.Errorf("%w: version %d leaves %d visible rows, expected %d",

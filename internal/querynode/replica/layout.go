@@ -71,7 +71,7 @@ type layout struct {
 	firstPositions []uint64
 }
 
-func newLayout(m manifest.Manifest, segments []*Segment, chunks []*Chunk) *layout {
+func newLayout(m manifest.Manifest, segments []*Segment, chunks []*Chunk, reportCorruption func(error)) *layout {
 	l := &layout{manifest: m, segments: segments, chunks: chunks, parts: make([]part, 0, len(segments)+len(chunks))}
 	for _, s := range segments {
 		s.Retain()
@@ -80,7 +80,8 @@ func newLayout(m manifest.Manifest, segments []*Segment, chunks []*Chunk) *layou
 	for _, c := range chunks {
 		c.Retain()
 		firstPosition := max(c.firstPosition, m.Checkpoint+1)
-		startRow, _ := c.findRow(firstPosition)
+		var startRow int
+		_ = guardReplicaRead(reportCorruption, func() { startRow, _ = c.findRow(firstPosition) }) // The report is the only handling.
 		l.parts = append(l.parts, part{
 			firstPosition:  firstPosition,
 			startRow:       startRow,
@@ -146,10 +147,13 @@ type verifyingKeyStore struct {
 
 // hasKey verifies a row whose key differs. That is either a rare hash collision, or corruption that would hide the row
 // from a get and leave it live after an overwrite.
-func (s verifyingKeyStore) hasKey(position uint64, key []byte) bool {
-	if p, row, isStored := s.layout.locateRow(position); isStored && bytes.Equal(p.fields.GetKey(row), key) {
-		return true
-	}
-	_ = new(RowVerifier).verifyPosition(s.layout, position, s.reportCorruption) // The report is the only handling.
-	return false
+func (s verifyingKeyStore) hasKey(position uint64, key []byte) (isEqual bool) {
+	// For both errors, the report is the only handling.
+	_ = guardReplicaRead(s.reportCorruption, func() {
+		p, row, isStored := s.layout.locateRow(position)
+		if isEqual = isStored && bytes.Equal(p.fields.GetKey(row), key); !isEqual {
+			_ = new(RowVerifier).verifyPosition(s.layout, position, s.reportCorruption)
+		}
+	})
+	return isEqual
 }

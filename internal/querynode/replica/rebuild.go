@@ -19,9 +19,11 @@ func (r *Replica) Rebuild(m manifest.Manifest, segments []*Segment) {
 		panic(fmt.Sprintf("replica: rebuild at checkpoint %d, which is not past applied position %d", m.Checkpoint, r.applied))
 	}
 	previous := r.layout
-	r.layout = newLayout(m, slices.Clone(segments), nil)
-	r.unindexDroppedRows(previous)
-	r.pruneDroppedPositions(previous.segments, segments)
+	r.layout = newLayout(m, slices.Clone(segments), nil, r.config.ReportCorruption)
+	_ = guardReplicaRead(r.config.ReportCorruption, func() { // The report is the only handling.
+		r.unindexDroppedRows(previous)
+		r.pruneDroppedPositions(previous.segments, segments)
+	})
 	defer previous.Release()
 	r.activeChunk = nil
 	if r.index.keyCount == 0 {
@@ -38,20 +40,25 @@ func (r *Replica) Rebuild(m manifest.Manifest, segments []*Segment) {
 		if slices.Contains(previous.segments, s) {
 			continue
 		}
-		for index, batch := range s.batches {
-			// The segment may have been loaded, and its pages evicted, long before.
-			if err := s.verifyBatch(index); err != nil {
-				r.config.ReportCorruption(err)
-				continue
-			}
-			firstRow, _ := slices.BinarySearch(batch.Positions, r.applied+1)
-			for row := firstRow; row < batch.RowCount(); row++ {
-				r.indexRow(batch.GetKey(row), batch.Positions[row], batch.IsDeleted(row))
-			}
-		}
+		_ = guardReplicaRead(r.config.ReportCorruption, func() { r.indexSegment(s) }) // The report is the only handling.
 	}
 	r.applied = m.Checkpoint
 	r.index.shrink()
+}
+
+// indexSegment indexes the rows of s after the applied position.
+func (r *Replica) indexSegment(s *Segment) {
+	for index, batch := range s.batches {
+		// The segment may have been loaded, and its pages evicted, long before.
+		if err := s.verifyBatch(index); err != nil {
+			r.config.ReportCorruption(err)
+			continue
+		}
+		firstRow, _ := slices.BinarySearch(batch.Positions, r.applied+1)
+		for row := firstRow; row < batch.RowCount(); row++ {
+			r.indexRow(batch.GetKey(row), batch.Positions[row], batch.IsDeleted(row))
+		}
+	}
 }
 
 // unindexDroppedRows removes the live rows of previous whose position the current layout does not store.

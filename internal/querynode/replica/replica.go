@@ -61,7 +61,7 @@ func New(config Config) *Replica {
 		corruption.Store(&err)
 		reportCorruption(err)
 	}
-	return &Replica{config: config, layout: newLayout(manifest.Manifest{}, nil, nil), nextChunkSize: config.MinChunkSize, corruption: corruption}
+	return &Replica{config: config, layout: newLayout(manifest.Manifest{}, nil, nil, config.ReportCorruption), nextChunkSize: config.MinChunkSize, corruption: corruption}
 }
 
 // Close releases the replica's references. Acquired views stay valid.
@@ -137,7 +137,7 @@ func roundUpToPowerOfTwo(size int) int { return 1 << bits.Len(uint(size-1)) }
 
 func (r *Replica) replaceLayout(m manifest.Manifest, segments []*Segment, chunks []*Chunk) {
 	previous := r.layout
-	r.layout = newLayout(m, segments, chunks)
+	r.layout = newLayout(m, segments, chunks, r.config.ReportCorruption)
 	r.layout.verifyCheckpointRows(r.config.ReportCorruption)
 	previous.Release()
 }

@@ -18,6 +18,10 @@ func (v View) CanWriteSeal(entry manifest.Segment) bool {
 // those of the stored object if its flush node has the same encoder and feature version,
 // so the caller must verify them.
 func (v View) WriteSeal(output io.Writer, shardID shard.ID, entry manifest.Segment, version feature.Version) error {
+	return v.GuardRead(func() error { return v.encodeSeal(output, shardID, entry, version) })
+}
+
+func (v View) encodeSeal(output io.Writer, shardID shard.ID, entry manifest.Segment, version feature.Version) error {
 	writer := segment.NewWriter(output, segment.Header{Shard: shardID, Dimension: v.space.Dimension, VectorType: v.space.Type, Start: entry.Start, End: entry.End}, version)
 	for index, c := range v.layout.chunks {
 		lastPosition := entry.End

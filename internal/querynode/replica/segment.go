@@ -14,6 +14,7 @@ import (
 type Segment struct {
 	referenceCount
 	description manifest.Segment
+	data, codes []byte
 	// No batch is empty. Each batch with a vector has a part.
 	batches []*segment.Batch
 	parts   []part
@@ -51,7 +52,7 @@ func WriteSegmentCodes(output io.Writer, space vector.Space, file *segment.File)
 // NewSegment returns a segment over file, which the caller has verified against description, and the
 // output of WriteSegmentCodes. The caller holds the first reference, and the last Release calls freeData.
 func NewSegment(space vector.Space, description manifest.Segment, file *segment.File, codes []byte, freeData func()) *Segment {
-	s := &Segment{description: description}
+	s := &Segment{description: description, data: file.Data, codes: codes}
 	for index := range file.Batches {
 		batch := &file.Batches[index]
 		s.batches, s.batchChecksums = append(s.batches, batch), append(s.batchChecksums, batch.ChecksumRows(checksumTable, 0, batch.RowCount()))
