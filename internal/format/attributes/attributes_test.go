@@ -266,8 +266,10 @@ func TestNamedByteTypesAreNotStoredAsLists(t *testing.T) {
 	decoded, err := DecodeMap(encoded)
 	require.NoError(t, err)
 	require.Equal(t, map[string]any{"id": "0102", "address": "127.0.0.1", "raw": map[string]any{"n": int64(9007199254740993)}}, decoded)
-	_, err = EncodeMap(map[string]any{"raw": json.RawMessage("1 2")})
-	require.ErrorContains(t, err, "expected one JSON value")
+	for _, invalid := range []string{"1 2", "\"\xff\"", "{\"\xff\": 1}", `"\ud800"`, `{"a": 1, "a": 2}`} {
+		_, err = EncodeMap(map[string]any{"raw": json.RawMessage(invalid)})
+		require.ErrorContains(t, err, "expected one JSON value", "%q", invalid)
+	}
 }
 
 type pointerHexID [2]byte

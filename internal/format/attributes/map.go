@@ -10,6 +10,7 @@ import (
 	"strconv"
 	"time"
 
+	"github.com/go-json-experiment/json/jsontext"
 	"google.golang.org/protobuf/types/known/structpb"
 )
 
@@ -92,8 +93,9 @@ func convertRawMessage(message json.RawMessage, depth int) (node, error) {
 	var value any
 	decoder := json.NewDecoder(bytes.NewReader(message))
 	decoder.UseNumber()
-	if !json.Valid(message) || decoder.Decode(&value) != nil {
-		return node{}, fmt.Errorf("json.RawMessage is %.64q, expected one JSON value", message)
+	// Package json would replace invalid UTF-8 and unpaired surrogates, and drop a duplicate name.
+	if !jsontext.Value(message).IsValid() || decoder.Decode(&value) != nil {
+		return node{}, fmt.Errorf("json.RawMessage is %.64q, expected one JSON value with valid Unicode and unique names", message)
 	}
 	return convertGoValue(value, depth)
 }
