@@ -25,6 +25,8 @@ func (t *Table) CommitRenewal(header *record.WriteHeader, position uint64, condi
 		return
 	}
 	t.storeResult(header, position, now)
+	// A full table admits renewals, so they must not accumulate.
+	t.requests.freeSuperseded(header.Producer)
 	if index, found := t.skips.findPosition(position); condition != nil && !found {
 		entry := skipEntry{position: position, producer: header.Producer, rows: slices.Clone(condition.SkippedRows)}
 		t.skips.entries, t.skips.weight = slices.Insert(t.skips.entries, index, entry), t.skips.weight+entry.getWeight()

@@ -33,3 +33,29 @@ func TestRenewalRestoresAnEntryThatAReplicaHasExpired(t *testing.T) {
 		require.Equal(t, skipped, restored.GetSkippedRows(position, 2))
 	}
 }
+
+func TestRepeatedRenewalsDoNotGrowTheTable(t *testing.T) {
+	const idCount = 1000
+	var table Table
+	buildHeader := func(index uint64) *record.WriteHeader {
+		return &record.WriteHeader{Producer: record.ProducerID{byte(index), byte(index >> 8)}, PayloadHash: index}
+	}
+	for index := range uint64(idCount) {
+		table.Insert(buildHeader(index), index+1, 0)
+	}
+	for now := generationSpan; now < 2*limits.RetryWindow; now += generationSpan {
+		table.Expire(now)
+		for index := range uint64(idCount) {
+			outcome, position := table.Lookup(buildHeader(index))
+			require.Equal(t, Duplicate, outcome)
+			require.Equal(t, index+1, position)
+			table.CommitRenewal(buildHeader(index), position, nil, now)
+			require.LessOrEqual(t, table.Len(), idCount*8/7)
+		}
+		restored, err := Decode(table.Encode(idCount))
+		require.NoError(t, err)
+		require.Equal(t, idCount, restored.Len())
+	}
+	table.Expire(4 * limits.RetryWindow)
+	require.Zero(t, table.Len())
+}

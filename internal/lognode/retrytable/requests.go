@@ -3,6 +3,7 @@ package retrytable
 import (
 	"hash/maphash"
 	"math"
+	"math/bits"
 	"slices"
 	"time"
 
@@ -17,8 +18,10 @@ const (
 	// A slot holds an entry's index plus 1 in its low ordinalBits, and the top bits of the ID's hash above them.
 	ordinalBits = 24
 	ordinalMask = 1<<ordinalBits - 1
-	// removedPosition marks an entry that was rolled back.
+	// removedPosition marks an entry that was rolled back or superseded.
 	removedPosition = math.MaxUint64 - 1
+	// A generation is compacted once more than 1 in compactionDivisor of its entries is superseded.
+	compactionDivisor = 8
 )
 
 // idSeed keeps clients from choosing IDs that collide.
@@ -39,6 +42,8 @@ type generation struct {
 	entries []requestEntry
 	// slots is a linear-probing table that is at most 3/4 full. Its length is a power of two, and 0 is an empty slot.
 	slots []uint32
+	// supersededCount is the number of entries that a newer generation has replaced.
+	supersededCount int
 }
 
 type requestEntry struct {
@@ -65,8 +70,8 @@ func (g *generation) findSlot(id record.ProducerID, hash uint64) (*uint32, *requ
 	}
 }
 
-func (g *generation) growSlots() {
-	g.slots = make([]uint32, max(2*len(g.slots), 4))
+func (g *generation) buildSlots(slotCount int) {
+	g.slots = make([]uint32, max(slotCount, 4))
 	for index := range g.entries {
 		hash := hashID(g.entries[index].id)
 		slot, _ := g.findSlot(g.entries[index].id, hash)
@@ -94,7 +99,7 @@ func (t *requestTable) insert(id record.ProducerID, stored result, now time.Dura
 	}
 	newest, hash := &t.generations[len(t.generations)-1], hashID(id)
 	if 4*(len(newest.entries)+1) > 3*len(newest.slots) {
-		newest.growSlots()
+		newest.buildSlots(2 * len(newest.slots))
 	}
 	slot, entry := newest.findSlot(id, hash)
 	if entry != nil {
@@ -112,6 +117,26 @@ func (t *requestTable) remove(id record.ProducerID, appliedPosition uint64) {
 	for index := range t.generations {
 		if _, entry := t.generations[index].findSlot(id, hash); entry != nil && entry.position > appliedPosition {
 			entry.position = removedPosition
+		}
+	}
+}
+
+// freeSuperseded frees the entries of id in all generations but the newest, whose entry must be applied.
+func (t *requestTable) freeSuperseded(id record.ProducerID) {
+	hash := hashID(id)
+	for index := range len(t.generations) - 1 {
+		g := &t.generations[index]
+		_, entry := g.findSlot(id, hash)
+		if entry == nil || entry.position == removedPosition {
+			continue
+		}
+		entry.position = removedPosition
+		if g.supersededCount++; compactionDivisor*g.supersededCount > len(g.entries) {
+			// A new array releases the memory.
+			kept := append([]requestEntry(nil), slices.DeleteFunc(g.entries, func(e requestEntry) bool { return e.position == removedPosition })...)
+			t.entryCount -= len(g.entries) - len(kept)
+			g.entries, g.supersededCount = kept, 0
+			g.buildSlots(1 << bits.Len(uint(4*len(kept)/3)))
 		}
 	}
 }
