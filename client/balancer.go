@@ -236,11 +236,17 @@ func (b *balancer) cancelAttempts(ctx context.Context, e *endpoint, endpoints []
 	}
 }
 
-// detectSlowLink reports whether the gateway of the silent endpoint e serves on an idle connection, and records that.
+// detectSlowLink reports whether the gateway of the silent endpoint e serves on an idle connection. It records a slow link
+// unless e then answers too, as after a stall of all connections.
 func (b *balancer) detectSlowLink(ctx context.Context, e *endpoint) bool {
 	isServing, _ := e.checkHealth(ctx, e.idleConnection, b.probeTimeout)
 	if isServing {
-		b.slowLinkTime.Store(new(time.Now()))
+		// The monitors of the other gateways must see the record during the second probe.
+		observed := new(time.Now())
+		previous := b.slowLinkTime.Swap(observed)
+		if _, err := e.checkHealth(ctx, e.connection, b.probeTimeout); err == nil {
+			b.slowLinkTime.CompareAndSwap(observed, previous)
+		}
 	}
 	return isServing
 }

@@ -30,7 +30,6 @@ func (c *Client) runWithCollectionID(ctx context.Context, name string, options *
 			return writeFailure
 		}
 		c.collectionIDs.Delete(name)
-		c.producer.targets.Delete(collectionID)
 		if outcome.mayHaveWritten() {
 			return writeFailure
 		}

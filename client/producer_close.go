@@ -2,11 +2,14 @@ package client
 
 import (
 	"context"
+	"fmt"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
 
 	"golang.org/x/sync/errgroup"
+	"google.golang.org/grpc/codes"
 
 	"github.com/gunnarsen-visual/veclog/api/veclogv1"
 	"github.com/gunnarsen-visual/veclog/internal/base/parallel"
@@ -23,7 +26,8 @@ const (
 // fencedProducer numbers writes, and makes the log reject those that it has abandoned.
 type fencedProducer struct {
 	*producer.Producer
-	// targets maps the ID of each collection that the producer has written to its *producerTarget.
+	// targets maps the ID of each collection that the producer has written to its *producerTarget. NOT_FOUND removes none,
+	// because an alias can return to a collection in which an abandoned write can still commit.
 	targets sync.Map
 }
 
@@ -64,33 +68,55 @@ func (t *producerTarget) recordAttempt(header *veclogv1.Producer, ticket *veclog
 	}
 }
 
-// closeProducer makes one attempt per producer and collection and ignores failures, because the entries also expire.
-func (c *Client) closeProducer() {
+// closeProducer retries each close that must end an abandoned write, and returns the failure of one of those. It sends the
+// others once and ignores their failures, because the entries also expire.
+func (c *Client) closeProducer() error {
 	ctx, cancel := context.WithTimeout(context.Background(), producerCloseTimeout)
 	defer cancel()
-	var calls errgroup.Group
-	calls.SetLimit(producerCloseConcurrency)
 	held := c.ticket.Load()
 	hasTicket := held != nil && len(held.value) > 0
-	sendClose := func(request *veclogv1.CloseProducerRequest) {
-		calls.Go(func() error {
-			_, err := c.balancer.pickEndpoint("").stub.CloseProducer(ctx, request)
-			return err
-		})
-	}
+	var required, optional []*veclogv1.CloseProducerRequest
 	for stored := range c.filterDeletes.Range {
-		sendClose(stored.(*filterDelete).closeRequest)
+		required = append(required, stored.(*filterDelete).closeRequest)
 	}
 	for collectionID, stored := range c.producer.targets.Range {
 		target := stored.(*producerTarget)
-		sendClose(&veclogv1.CloseProducerRequest{
+		isIdle := !c.producer.HasPendingWrites()
+		highestAbandoned := target.highestAbandoned.Load()
+		request := &veclogv1.CloseProducerRequest{
 			Collection: target.name, ExpectedId: collectionID.(string), ProducerId: c.producer.ID[:],
-			HasNoAbandonedWrites: hasTicket && !c.producer.HasPendingWrites() && target.highestAbandoned.Load() == 0,
+			HasNoAbandonedWrites: hasTicket && isIdle && highestAbandoned == 0,
+		}
+		if isIdle && highestAbandoned <= target.highestFenced.Load() {
+			optional = append(optional, request)
+		} else {
+			required = append(required, request)
+		}
+	}
+	var calls errgroup.Group
+	calls.SetLimit(producerCloseConcurrency)
+	for index, request := range slices.Concat(required, optional) {
+		calls.Go(func() error {
+			isRequired := index < len(required)
+			failure := c.sendClose(ctx, request, !isRequired)
+			if failure == nil || !isRequired || failure.Code == codes.NotFound {
+				return nil
+			}
+			failure.Message = fmt.Sprintf("a write to %q with an unknown outcome can still commit: %s", request.Collection, failure.Message)
+			return failure
 		})
 	}
-	_ = calls.Wait()
+	err := calls.Wait()
 	c.producer.targets.Clear()
 	c.filterDeletes.Clear()
+	return err
+}
+
+func (c *Client) sendClose(ctx context.Context, request *veclogv1.CloseProducerRequest, retriesDisabled bool) *Error {
+	return c.runCall(ctx, call{retriesDisabled: retriesDisabled, send: func(ctx context.Context, stub veclogv1.VeclogClient) error {
+		_, err := stub.CloseProducer(ctx, request)
+		return err
+	}})
 }
 
 // filterDelete is one call of DeleteByFilter. It has its own producer: a long call would keep a shared one from
@@ -108,11 +134,7 @@ func (c *Client) closeAbandonedDeletes(ctx context.Context, name, collectionID s
 			continue
 		}
 		request := &veclogv1.CloseProducerRequest{Collection: name, ExpectedId: collectionID, ProducerId: earlier.closeRequest.ProducerId}
-		failure := c.runCall(ctx, call{retriesDisabled: options.retriesDisabled, send: func(ctx context.Context, stub veclogv1.VeclogClient) error {
-			_, err := stub.CloseProducer(ctx, request)
-			return err
-		}})
-		if failure != nil {
+		if failure := c.sendClose(ctx, request, options.retriesDisabled); failure != nil {
 			return failure
 		}
 		c.filterDeletes.Delete(earlier)

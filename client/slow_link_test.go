@@ -98,3 +98,22 @@ func TestCallLeavesEachDeadConnection(t *testing.T) {
 		})
 	}
 }
+
+func TestStallOfAllConnectionsIsNotTakenForASlowLink(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		listener := bufconn.Listen(1 << 20)
+		// The probes of the gateway and of its alternative time out, and the stall ends during that of the idle connection.
+		stallEnd := time.Now().Add(monitorInterval + DefaultProbeTimeout*11/4)
+		serveGateway(t, listener, func(context.Context, any) (any, error) { return &veclogv1.ListAliasesResponse{}, nil })
+		c := newTestClient(t, Config{Addresses: []string{"127.0.0.1:1", "127.0.0.1:2"}, dialOptions: []grpc.DialOption{
+			grpc.WithContextDialer(func(ctx context.Context, _ string) (net.Conn, error) {
+				time.Sleep(time.Until(stallEnd))
+				return listener.DialContext(ctx)
+			}),
+		}})
+		_, err := c.ListAliases(t.Context())
+		require.NoError(t, err)
+		time.Sleep(time.Second)
+		require.False(t, c.balancer.isLinkSlow())
+	})
+}

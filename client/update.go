@@ -52,7 +52,7 @@ func (c *Client) Update(ctx context.Context, collection string, rows []RowUpdate
 
 // DeleteByFilter deletes every row that matches the CEL expression throughout the call, and none that does not match
 // when it is deleted. Each attempt is a new evaluation, and none deletes a row after the call has succeeded.
-// Nor does an attempt of a failed call, once a later DeleteByFilter of the collection has succeeded, or Close has reached the log.
+// Nor does an attempt of a failed call, once a later DeleteByFilter of the collection has succeeded, or Close has returned nil.
 // Unless ctx has a deadline, the timeout is at least 60 s.
 func (c *Client) DeleteByFilter(ctx context.Context, collection, filter string, optionList ...WriteOption) (WriteResult, error) {
 	options := applyWriteOptions(optionList)

@@ -250,6 +250,28 @@ def test_unsent_rows_are_refused(is_listening: bool, was_connected: bool) -> Non
     assert (raised.value.refused_rows, raised.value.unknown_rows) == ([0, 1, 2], [])
 
 
+@pytest.mark.parametrize("arguments", [{"keys": KEYS}, {"filter": "true"}])
+def test_close_is_retried_after_a_write_with_an_unknown_outcome(
+    arguments: dict[str, Any], monkeypatch: pytest.MonkeyPatch
+) -> None:
+    monkeypatch.setattr("veclog._async_client._CLOSE_SECONDS", 30)
+    requests: list[bytes] = []
+
+    def handle_close(request: bytes, context: grpc.ServicerContext) -> bytes:
+        requests.append(request)
+        return set_failure(context, REPLY_LOST) if len(requests) == 1 else b""
+
+    with (
+        connect_to_gateway(
+            Delete=lambda _, context: set_failure(context, Failure(grpc.StatusCode.INTERNAL)),
+            CloseProducer=handle_close,
+        ) as client,
+        pytest.raises(veclog.VeclogError),
+    ):
+        client.delete("photos", **arguments)
+    assert len(requests) == 2
+
+
 def test_close_frees_the_producer_once_and_ignores_failure() -> None:
     requests: list[api.CloseProducerRequest] = []
     producer_ids: list[bytes] = []

@@ -9,10 +9,12 @@ import time
 from concurrent.futures import ThreadPoolExecutor
 
 import grpc
+import pytest
 from conftest import TIMEOUT_SECONDS
 from test_retries import KEYS, SUCCESS, run_gateway
 
 import veclog
+from veclog._scheduler import run_coroutine
 from veclog._transport import _Gateway
 
 
@@ -43,6 +45,26 @@ def test_call_whose_message_delays_the_probes_completes() -> None:
         attempt_peers.clear()
         assert client.delete("photos", KEYS)
         assert len(attempt_peers) == 1
+
+
+def test_stall_of_all_connections_is_not_taken_for_a_slow_link(monkeypatch: pytest.MonkeyPatch) -> None:
+    has_stall_ended = False
+
+    async def check_health(*_: object) -> bool:
+        return has_stall_ended
+
+    async def end_stall(*_: object) -> bool:
+        nonlocal has_stall_ended
+        has_stall_ended = True
+        return True
+
+    monkeypatch.setattr(_Gateway, "check_health", check_health)
+    monkeypatch.setattr(_Gateway, "is_serving_on_idle_channel", end_stall)
+    with run_gateway() as first, run_gateway() as second, veclog.Client([first, second]) as client:
+        transport = client._calls._transport
+        assert not run_coroutine(transport._should_fail_over(transport._gateways[0], math.inf))
+        assert has_stall_ended
+        assert transport._slow_link_end_time < time.monotonic()
 
 
 def test_ping_that_waits_behind_a_request_closes_no_connection() -> None:

@@ -96,7 +96,7 @@ class AsyncClient:
     async def close(self) -> None:
         """Free this client's entries in the cluster's retry tables, within 1 s, and close the connections."""
         await self._transport.close(
-            "CloseProducer", self._writer.build_close_requests(), min(self._timeout, _CLOSE_SECONDS)
+            "CloseProducer", *self._writer.build_close_requests(), min(self._timeout, _CLOSE_SECONDS)
         )
 
     async def create_collection(

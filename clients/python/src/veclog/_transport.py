@@ -1,5 +1,6 @@
 """Connections, failover between gateways, and the retry loop."""
 
+import contextlib
 import contextvars
 import ipaddress
 import itertools
@@ -56,6 +57,7 @@ _DEADLINE_GRACE_SECONDS = 0.5
 _MIN_MOVED_AGE_SECONDS, _MAX_MOVED_AGE_SECONDS = 0.25, 1.0
 # The client's own link counts as slow for this long after calls have delayed the probes of several gateways.
 _SLOW_LINK_SECONDS = 30
+_CLOSE_CONCURRENCY = 16
 
 # A private generator leaves the sequence of an application that seeds the global one unchanged.
 _jitter = random.SystemRandom()
@@ -171,18 +173,32 @@ class Transport:
         if os.getpid() != self._process_id:
             raise RuntimeError("a Client cannot be used after fork; create one in each process")
 
-    async def close(self, last_method: str, last_requests: Sequence[Message], timeout: float) -> None:
-        """Send each request once, ignoring failures, and close the connections. A forked child leaves them open."""
+    async def close(
+        self, last_method: str, required: Sequence[Message], optional: Sequence[Message], timeout: float
+    ) -> None:
+        """Send the last requests, ignoring failures, and close the connections. A forked child leaves them open.
+
+        The required requests are retried until the timeout, and the optional ones are sent once.
+        """
         if os.getpid() != self._process_id or self._is_closed:
             return
         self._is_closed, deadline = True, time.monotonic() + timeout
+        method = _METHOD_PREFIX + last_method
         calls = [
-            self._pick_gateway().start_call(
-                _METHOD_PREFIX + last_method, request.SerializeToString(), timeout, self._metadata
-            )
-            for request in last_requests
+            self._pick_gateway().start_call(method, request.SerializeToString(), timeout, self._metadata)
+            for request in optional
         ]
+
+        async def send_required(index: int) -> None:
+            encoded = required[index].SerializeToString()
+            with contextlib.suppress(VeclogError):
+                await self.run_with_retries(
+                    lambda: self._run_call(self._pick_gateway(), method, encoded, deadline, is_movable=False), deadline
+                )
+
         try:
+            if required:
+                await self.scheduler.run_concurrently(send_required, range(len(required)), _CLOSE_CONCURRENCY)
             for call in calls:
                 await self.scheduler.wait_for_future(call, deadline - time.monotonic())
         finally:
@@ -340,7 +356,11 @@ class Transport:
         if not may_stay and await self._is_any_serving(alternatives, deadline):
             return True
         if await gateway.is_serving_on_idle_channel(self.scheduler, deadline):
-            self._slow_link_end_time = time.monotonic() + _SLOW_LINK_SECONDS
+            # Other calls must see the record during the second probe, which succeeds after a stall of all connections.
+            previous_end_time, end_time = self._slow_link_end_time, time.monotonic() + _SLOW_LINK_SECONDS
+            self._slow_link_end_time = end_time
+            if await gateway.check_health(self.scheduler, deadline) and self._slow_link_end_time == end_time:
+                self._slow_link_end_time = previous_end_time
             return False
         return may_stay and await self._is_any_serving(alternatives, deadline)
 

@@ -11,6 +11,7 @@ import re
 import threading
 import time
 from collections.abc import Awaitable, Callable, Iterator, Sequence
+from typing import NamedTuple
 
 import numpy as np
 
@@ -111,6 +112,13 @@ class _WriteOutcome:
         return error
 
 
+class _CloseRequests(NamedTuple):
+    """A required close ends a write with an unknown outcome. An optional one only frees retry table entries."""
+
+    required: list[api.CloseProducerRequest]
+    optional: list[api.CloseProducerRequest]
+
+
 class _Producer:
     """Numbers requests so that the log can recognize a retry and reject a late attempt."""
 
@@ -166,18 +174,22 @@ class _Producer:
         with self._lock:
             self._highest_abandoned |= collections.Counter({request.expected_id: request.producer.sequence})
 
-    def build_close_requests(self, has_ticket: bool) -> list[api.CloseProducerRequest]:
+    def build_close_requests(self, has_ticket: bool) -> _CloseRequests:
+        requests = _CloseRequests([], [])
         with self._lock:
-            is_idle = has_ticket and not self._pending_sequences
-            return [
-                api.CloseProducerRequest(
-                    collection=name,
-                    producer_id=self.id,
-                    expected_id=collection_id,
-                    has_no_abandoned_writes=is_idle and not self._highest_abandoned[collection_id],
+            is_idle = not self._pending_sequences
+            for collection_id, name in self._written_names_by_id.copy().items():
+                highest_abandoned = self._highest_abandoned[collection_id]
+                is_fenced = is_idle and highest_abandoned <= self._highest_fenced[collection_id]
+                (requests.optional if is_fenced else requests.required).append(
+                    api.CloseProducerRequest(
+                        collection=name,
+                        producer_id=self.id,
+                        expected_id=collection_id,
+                        has_no_abandoned_writes=has_ticket and is_idle and not highest_abandoned,
+                    )
                 )
-                for collection_id, name in self._written_names_by_id.copy().items()
-            ]
+        return requests
 
 
 class Writer:
@@ -328,11 +340,13 @@ class Writer:
         self._session.add_position(collection, response.position)
         return WriteResult(response.position, deleted_count=response.deleted_count)
 
-    def build_close_requests(self) -> list[api.CloseProducerRequest]:
+    def build_close_requests(self) -> _CloseRequests:
         """Return the requests that free the producer's retry table entries, which otherwise expire after 5 minutes."""
         has_ticket = self._tickets.build_ticket() is not None
         deletes = self._running_deletes.copy() | self._abandoned_deletes.copy()
-        return [*deletes.values(), *self._producer.build_close_requests(has_ticket)]
+        requests = self._producer.build_close_requests(has_ticket)
+        requests.required.extend(deletes.values())
+        return requests
 
     def discard_collection_id(self, name: str) -> None:
         """Make the next write to the collection look up its ID."""
