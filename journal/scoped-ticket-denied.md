@@ -1,22 +1,27 @@
-# A key for only the alias is denied at a switch
+# A key for only the alias was denied at a switch
 
-**Found by** an independent test of aliases and write tickets (model-run). No release had tickets. **Open.**
+**Found by** an independent test of aliases and write tickets (model-run). No release had tickets.
 
-**Symptom.** A plain write with a ticket that is in flight at a switch gets `PERMISSION_DENIED` (403) without a new ticket, if its API key does not cover the former target: 12 of 3,197 calls in 72 switches, with no fault.
-The message names an `expected_id` that the caller did not send. In 3 of the 12, the error listed every row as refused, and the rows were in the former target at the end, presumably from a concurrent attempt.
-No call reached two targets. With the targets in the key's scope, none of 2,133 calls was denied.
+**Symptom.** A plain write with a ticket that was in flight at a switch got `PERMISSION_DENIED` (403) without a new ticket, if its API key did not cover the former target: 12 of 3,197 calls in 72 switches, with no fault.
+In 3 of the 12, the error listed every row as refused, and the rows were in the former target at the end, presumably from a concurrent attempt.
 
-**Cause.** The call's [claim](ticket-former-target.md) commits in the target, and the switch follows before its rows do. The claim binds every attempt to that collection, where `findRecordedOutcome` only lets the key repeat a committed write.
+**Cause.** The call's [claim](ticket-former-target.md) committed in the target, and the switch followed before its rows did. The attempt then resolved the alias again, and found that target outside its scope.
+A resend was bound to it by the claim, and `findRecordedOutcome` only lets the key repeat a committed write.
 
-**Options.** None was built; these are arguments from the code.
+**Fix.** An attempt whose ticket is current when it arrives keeps that target. For a resend, only the last option was built:
 
-| Option | Objection |
+| Option | Assessment |
 |---|---|
 | An accepted claim authorizes the write | The claim covers the call's ID, not its rows. A key could store claims before the switch, and then write any rows to the former target, or test conditions on its rows |
 | The denial carries a new ticket | An attempt that passed the scope check before the switch can still commit, so the call could reach both targets |
 | The claim also covers the payload | A key could still prepare writes and apply them after the switch, and a condition would read rows outside its scope |
-| Close the call in every log group of the former target, then issue a ticket if no row has committed | Looks safe, but is a new protocol step, and needs a rule for a partly committed call. There was no time to test it |
+| Close the call's own ID | The ID would be invalid there after a switch back, and a producer's other writes would end too |
+| **Fence the call in every log group, and issue a ticket if no shard has recorded it** | Its writes name a *parent* that is derived from the claim's identity, as those of a [delete by filter](abandoned-filter-delete.md) do. A plain write needed a new flag for that |
 
-**Workaround.** Add the alias's targets to the key's scope.
+A ticket needs the answer "not recorded" from every shard, and a call that is younger than the retry tables' 4 minutes. A partly committed call is still denied, since it could only be completed outside the key's scope or in a second target.
+Its row lists are now final. So is a resent delete by filter denied, which has no list of rows.
 
-**Test.** `TestWriteWithAKeyForOnlyTheAliasCompletesAcrossASwitch` is an expected failure. It also asserts that the claim authorizes no new row.
+**Cost.** Each write with an alias's ticket and no `expected_id` is 41 bytes larger for each shard, and makes the leader track that shard's keys. The resend takes a commit in every log group.
+If the response with the new ticket is lost and the alias is switched back, a further resend with the old ticket fails without one.
+
+**Tests.** `TestWriteWithAKeyForOnlyTheAliasCompletesAcrossASwitch` and `TestAttemptWithAKeyForOnlyTheAliasWritesItsRowsIfTheSwitchFollowsItsClaim`.

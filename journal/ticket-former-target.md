@@ -23,7 +23,7 @@ would make that ID invalid in its own collection after a quick rollback, and wou
 
 **Fix.** The ticket holds the revision of the alias's last switch. The first attempt of a call commits [one claim](../docs/formats/ticket.md) for that revision in the ticket's collection, which accepts or refuses all of its attempts.
 A first version skipped the claim once the alias had been deleted, which erases its former targets; an independent test (model-run) then saw writes reach both. Now an accepted call still completes there.
-The claim is still skipped if the caller's API key does not cover that collection, because a forged ticket could name any.
+The claim is still skipped if the caller's API key does not cover that collection, because a forged ticket could name any; a resend [then fails](resend-after-undrop.md).
 
 **Cost.** One more commit and retry entry for each plain write through an alias that has a ticket and no `expected_id`. While the former target's log is unavailable, a ticket from before the switch
 gets a retryable error instead of a new ticket. An API key for the alias can record that claim in a former target.

@@ -8,3 +8,4 @@
 | A dropped collection cannot be purged while its name is an alias | Reproduced, and intended: a purge of an alias could be meant for its target. `snapshot list` and `snapshot delete` under that name erased the drop |
 | A purge with `keep_live` erases the snapshots from before an undrop or a recovery | By reading: they belong to an earlier collection of the name, with another ID, and a purge must erase those |
 | Both clients ignore a request ID on a delete by filter | True, and promised: a repeat is a new evaluation. Sending the ID with their ticket would make a repeated takedown delete nothing. They fence the attempts of one call [as a producer](abandoned-filter-delete.md) |
+| The permits for costly conditions count wall time, so a gateway that lacks CPU also queues cheap updates | True by reading, and left. No result changes. Such an update waits only while half as many requests as cores hold a permit, and then for slices of 5 ms in order of arrival. CPU time would need a locked thread for every update |

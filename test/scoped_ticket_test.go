@@ -2,9 +2,11 @@ package test
 
 import (
 	"context"
+	"net/http"
 	"strings"
 	"testing"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/codes"
@@ -13,47 +15,163 @@ import (
 	"google.golang.org/grpc/status"
 
 	"github.com/gunnarsen-visual/veclog/api/veclogv1"
-	"github.com/gunnarsen-visual/veclog/internal/base/knownbug"
+	"github.com/gunnarsen-visual/veclog/client"
 	"github.com/gunnarsen-visual/veclog/test/harness"
 )
 
-func TestWriteWithAKeyForOnlyTheAliasCompletesAcrossASwitch(t *testing.T) {
-	t.Parallel()
-	c := startSecureCluster(t)
-	for _, name := range []string{"v1", "v2"} {
-		createSmallCollection(t, c.Client, name, 1)
-	}
+// aliasCaller has an API key for only the alias "live", whose first target is v1.
+type aliasCaller struct {
+	*secureCluster
+	t      *testing.T
+	stub   veclogv1.VeclogClient
+	apiKey string
+	// ticket and formerID are those of v1.
+	ticket   *veclogv1.WriteTicket
+	formerID string
+}
+
+func startAliasCaller(t *testing.T) *aliasCaller {
+	c := &aliasCaller{secureCluster: startSecureCluster(t), t: t}
+	former, err := c.Client.CreateCollection(harness.NewContext(t), client.Collection{Name: "v1", Dimension: 1, Metric: "l2", ShardCount: 4, LogGroupCount: 2})
+	require.NoError(t, err)
+	createSmallCollection(t, c.Client, "v2", 1)
 	setAlias(t, c.Client, "live", "v1")
-	apiKey, err := harness.RunCommand(t, "credentials", "--output-dir", string(c.bundle), "--add-key", "write", "--collections", "live")
+	c.apiKey, err = harness.RunCommand(t, "credentials", "--output-dir", string(c.bundle), "--add-key", "write", "--collections", "live")
 	require.NoError(t, err)
 	connection, err := grpc.NewClient(c.GetGRPCAddresses()[0], grpc.WithTransportCredentials(credentials.NewTLS(c.tlsConfig)))
 	require.NoError(t, err)
-	defer connection.Close()
-	stub := veclogv1.NewVeclogClient(connection)
-	newContext := func() context.Context {
-		return metadata.AppendToOutgoingContext(harness.NewContext(t), "authorization", "Bearer "+strings.TrimSpace(apiKey))
-	}
-	var issued *veclogv1.GetWriteTicketResponse
+	t.Cleanup(func() { connection.Close() })
+	c.stub, c.formerID = veclogv1.NewVeclogClient(connection), former.ID
 	harness.WaitUntil(t, "the gateway accepts the key", func() bool {
-		issued, err = stub.GetWriteTicket(newContext(), &veclogv1.GetWriteTicketRequest{Collection: "live"})
+		issued, err := c.stub.GetWriteTicket(c.newContext(), &veclogv1.GetWriteTicketRequest{Collection: "live"})
+		c.ticket = issued.GetWriteTicket()
 		return err == nil
 	})
+	return c
+}
 
-	// The first attempt commits its claim in v1, and ends before it writes a row. An invalid vector forces that without a race.
-	request := &veclogv1.InsertRequest{Collection: "live", Rows: []*veclogv1.Row{{Key: "a", Vector: []float32{1, 2}}}, RequestId: "a", WriteTicket: issued.WriteTicket}
-	harness.WaitUntil(t, "the attempt reaches the validation of its rows", func() bool {
-		_, err = stub.Insert(newContext(), request)
-		return status.Code(err) == codes.InvalidArgument
-	})
-	setAlias(t, c.Client, "live", "v2")
+func (c *aliasCaller) newContext() context.Context {
+	return metadata.AppendToOutgoingContext(harness.NewContext(c.t), "authorization", "Bearer "+strings.TrimSpace(c.apiKey))
+}
 
-	request.Rows[0].Vector = []float32{1}
-	harness.WaitUntil(t, "the resend has a final result", func() bool {
-		_, err = stub.Insert(newContext(), request)
+// retryCall returns the first result of send that is not retryable.
+func (c *aliasCaller) retryCall(send func(context.Context) error) (err error) {
+	harness.WaitUntil(c.t, "the call has a final result", func() bool {
+		err = send(c.newContext())
 		return status.Code(err) != codes.Unavailable && status.Code(err) != codes.ResourceExhausted
 	})
-	require.Empty(t, listStoredKeys(t, c.Cluster, "v1", "a"), "a claim must not authorize new rows outside the scope of the key")
-	knownbug.ExpectFailure(t, func(t require.TestingT) {
-		require.Equal(t, codes.FailedPrecondition, status.Code(err), "expected an error with a new write_ticket: %v", err)
+	return err
+}
+
+func (c *aliasCaller) insertRows(request *veclogv1.InsertRequest) error {
+	return c.retryCall(func(ctx context.Context) error {
+		_, err := c.stub.Insert(ctx, request)
+		return err
 	})
+}
+
+func (c *aliasCaller) buildInsert(keys ...string) *veclogv1.InsertRequest {
+	request := &veclogv1.InsertRequest{Collection: "live", WriteTicket: c.ticket}
+	for _, key := range keys {
+		request.Rows = append(request.Rows, &veclogv1.Row{Key: key, Vector: []float32{1}})
+	}
+	return request
+}
+
+func getNewTicket(err error) *veclogv1.WriteTicket {
+	return status.Convert(err).Details()[0].(*veclogv1.ErrorDetail).WriteTicket
+}
+
+func TestWriteWithAKeyForOnlyTheAliasCompletesAcrossASwitch(t *testing.T) {
+	t.Parallel()
+	c := startAliasCaller(t)
+	plain, conditional, numbered := c.buildInsert("a", "b", "c"), c.buildInsert("d", "e", "f"), c.buildInsert("g", "h", "i")
+	plain.RequestId, conditional.RequestId, conditional.Condition = "plain", "conditional", "true"
+	numbered.Producer = &veclogv1.Producer{Id: []byte("0123456789abcdef"), Sequence: 1}
+	requests, keys := []*veclogv1.InsertRequest{plain, conditional, numbered}, strings.Split("abcdefghi", "")
+	for _, request := range requests {
+		// The first attempt commits its claim in v1, and ends before it writes a row. An invalid vector forces that without a race.
+		request.Rows[0].Vector = []float32{1, 2}
+		require.Equal(t, codes.InvalidArgument, status.Code(c.insertRows(request)))
+		request.Rows[0].Vector = []float32{1}
+	}
+	// A producer can send the rows of one shard first, which equals a partly committed attempt.
+	committed, partial := c.buildInsert("committed"), c.buildInsert("partial")
+	committed.RequestId, partial.Producer = "committed", &veclogv1.Producer{Id: []byte("fedcba9876543210"), Sequence: 1}
+	require.NoError(t, c.insertRows(committed))
+	require.NoError(t, c.insertRows(partial))
+	partial.Rows = append(partial.Rows, plain.Rows...)
+	setAlias(t, c.Client, "live", "v2")
+
+	for _, request := range requests {
+		err := c.insertRows(request)
+		require.Equal(t, codes.FailedPrecondition, status.Code(err), "expected an error with a new write_ticket: %v", err)
+		request.WriteTicket = getNewTicket(err)
+		require.NoError(t, c.insertRows(request))
+	}
+	require.NoError(t, c.insertRows(committed))
+	err := c.insertRows(partial)
+	require.Error(t, err)
+	require.Nil(t, getNewTicket(err), "a call with a row in v1 must not move to v2")
+	require.Equal(t, keys, listStoredKeys(t, c.Cluster, "v2", append(keys, "committed")...))
+	require.Empty(t, listStoredKeys(t, c.Cluster, "v1", keys...), "a claim must not authorize new rows outside the scope of the key")
+
+	// After a switch back, an attempt with the first ticket passes the gateway like one that did so before the switch.
+	setAlias(t, c.Client, "live", "v1")
+	for _, request := range requests {
+		request.WriteTicket = c.ticket
+		require.Error(t, c.insertRows(request))
+	}
+	require.Empty(t, listStoredKeys(t, c.Cluster, "v1", keys...), "a call has reached both targets")
+}
+
+func TestProducerWithAKeyForOnlyTheAliasIsFencedInTheFormerTarget(t *testing.T) {
+	t.Parallel()
+	c := startAliasCaller(t)
+	buildInsert := func(producerID string, sequence uint64, keys ...string) *veclogv1.InsertRequest {
+		request := c.buildInsert(keys...)
+		request.ExpectedId, request.Producer = c.formerID, &veclogv1.Producer{Id: []byte(producerID), Sequence: sequence, LowestPendingSequence: sequence}
+		return request
+	}
+	const closedID, continuingID, unaliasedID = "0000000000000001", "0000000000000002", "0000000000000003"
+	// This equals a first attempt that ends between its rows and its fence.
+	later := buildInsert(continuingID, 2, "later")
+	later.Producer.HasNoAbandonedWrites = true
+	require.NoError(t, c.insertRows(later))
+	setAlias(t, c.Client, "live", "v2")
+
+	later.Producer.HasNoAbandonedWrites = false
+	require.NoError(t, c.insertRows(later))
+	require.NoError(t, c.retryCall(func(ctx context.Context) error {
+		_, err := c.stub.CloseProducer(ctx, &veclogv1.CloseProducerRequest{Collection: "live", ExpectedId: c.formerID, ProducerId: []byte(closedID)})
+		return err
+	}))
+	require.NoError(t, c.Client.DeleteAlias(harness.NewContext(t), "live"))
+	assert.NoError(t, c.Client.CloseProducer(harness.NewContext(t), "live", c.formerID, [16]byte([]byte(unaliasedID))))
+
+	setAlias(t, c.Client, "live", "v1")
+	for _, producerID := range []string{closedID, continuingID, unaliasedID} {
+		keys := []string{producerID + "a", producerID + "b", producerID + "c", producerID + "d"}
+		require.Error(t, c.insertRows(buildInsert(producerID, 1, keys...)), producerID)
+		require.Empty(t, listStoredKeys(t, c.Cluster, "v1", keys...))
+	}
+}
+
+func TestResendGetsNoTicketForTheSuccessorOfItsDroppedCollection(t *testing.T) {
+	t.Parallel()
+	cluster, address := startAliasCluster(t)
+	const insert = `"rows": [{"key": "a", "vector": [1]}], "request_id": "a"`
+	ticketField := fetchTicketField(t, address)
+	postInsertWithTicket(t, address, insert, ticketField)
+	setAlias(t, cluster.Client, "test", "v2")
+	require.NoError(t, cluster.Client.DropCollection(harness.NewContext(t), "v1"))
+	_, err := harness.RunCommand(t, "collection", "undrop", "v1", "--address", cluster.GetGRPCAddresses()[0])
+	require.NoError(t, err)
+
+	httpStatus, fields := postWrite(t, address, "insert", insert, strings.Replace(ticketField, `"retry_age_ms":0`, `"retry_age_ms":1`, 1))
+	require.Equal(t, http.StatusNotFound, httpStatus, fields)
+	require.Nil(t, fields["write_ticket"])
+	postInsertWithTicket(t, address, `"rows": [{"key": "new call", "vector": [1]}], "request_id": "b"`, ticketField)
+	require.Equal(t, []string{"a"}, listStoredKeys(t, cluster, "v1", "a", "new call"))
+	require.Equal(t, []string{"new call"}, listStoredKeys(t, cluster, "v2", "a", "new call"))
 }

@@ -3255,7 +3255,7 @@ type WriteTicket struct {
 	Value []byte `protobuf:"bytes,1,opt,name=value,proto3" json:"value,omitempty"`
 	// At most the milliseconds between the receipt of value and the sending of this attempt.
 	HeldMs uint32 `protobuf:"varint,2,opt,name=held_ms,json=heldMs,proto3" json:"held_ms,omitempty"`
-	// Milliseconds since the first attempt of this write. It may be 0 if all attempts have the same value and held_ms.
+	// Milliseconds since the first attempt of this write. It is 0 in that attempt, and at least 1 in a resend.
 	RetryAgeMs    uint32 `protobuf:"varint,3,opt,name=retry_age_ms,json=retryAgeMs,proto3" json:"retry_age_ms,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache

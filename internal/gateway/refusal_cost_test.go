@@ -153,6 +153,6 @@ func TestOverloadedGatewayRefusesAnHTTPInsertBeforeDecodingIt(t *testing.T) {
 
 		require.Equal(t, http.StatusTooManyRequests, gateway.postInsert([]byte(`{"rows": [{"key": "a", "vector": [1, 2]}]}`)))
 		httpStatus := gateway.postInsert([]byte(`{"rows": [{"key": "a", "vector": [1, 2]}, {"key": "b", "vector": [1, x]}]}`))
-		knownbug.ExpectFailure(t, func(t require.TestingT) { require.Equal(t, http.StatusTooManyRequests, httpStatus) })
+		require.Equal(t, http.StatusTooManyRequests, httpStatus)
 	})
 }

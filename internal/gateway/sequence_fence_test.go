@@ -2,9 +2,12 @@ package gateway
 
 import (
 	"context"
+	"slices"
 	"testing"
+	"testing/synctest"
 	"time"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
@@ -13,8 +16,10 @@ import (
 	"github.com/gunnarsen-visual/veclog/internal/base/knownbug"
 	"github.com/gunnarsen-visual/veclog/internal/cluster/logclient"
 	"github.com/gunnarsen-visual/veclog/internal/cluster/rpc/logpb"
+	"github.com/gunnarsen-visual/veclog/internal/cluster/rpc/metapb"
 	"github.com/gunnarsen-visual/veclog/internal/format/record"
 	"github.com/gunnarsen-visual/veclog/internal/gateway/apierror"
+	"github.com/gunnarsen-visual/veclog/internal/gateway/backend"
 )
 
 func TestWriteSucceedsOnlyOnceEveryLogGroupHasItsSequenceFence(t *testing.T) {
@@ -63,4 +68,52 @@ func TestUnavailableLogGroupDelaysFewWrites(t *testing.T) {
 	require.True(t, apierror.Convert(err).IsFenceMissing, "%v", err)
 	deadline, _ := ctx.Deadline()
 	require.Greater(t, time.Until(deadline), 100*time.Millisecond, "no time remains for a retry")
+}
+
+// stallingLog does not answer a fence of log group 0 until isAvailable is closed.
+type stallingLog struct {
+	backend.Log
+	isAvailable chan struct{}
+}
+
+func (l stallingLog) Append(ctx context.Context, schema *metapb.Collection, writes []logclient.Write) []logclient.AppendResult {
+	if len(writes) > 0 && writes[0].IsSequenceFence() {
+		select {
+		case <-l.isAvailable:
+			time.Sleep(time.Millisecond)
+		case <-ctx.Done():
+			return slices.Repeat([]logclient.AppendResult{{Err: &logclient.AppendError{Code: logpb.Code_CODE_NOT_LEADER}}}, len(writes))
+		}
+	}
+	return l.Log.Append(ctx, schema, writes)
+}
+
+func TestWriteWithoutATicketWaitsForTheFenceOfALogGroupThatIsBack(t *testing.T) {
+	for _, outageDuration := range []time.Duration{0, 30 * time.Second} {
+		synctest.Test(t, func(t *testing.T) {
+			cluster := newFakeCluster()
+			api, log := newTestService(cluster, defaultMaxInFlightBytes), stallingLog{cluster, make(chan struct{})}
+			api.Log = log
+			createTestCollection(t, api)
+			id, sequence := record.ProducerID{1}, uint64(1)
+			deleteKey := func() (duration time.Duration) {
+				sequence++
+				startTime := time.Now()
+				_, err := api.serveCall(t.Context(), "Delete", &veclogv1.DeleteRequest{
+					Collection: "items", Keys: []string{"a"}, Producer: &veclogv1.Producer{Id: id[:], Sequence: sequence, LowestPendingSequence: sequence},
+				})
+				require.NoError(t, err)
+				return time.Since(startTime)
+			}
+			require.Positive(t, deleteKey())
+			for endTime := time.Now().Add(outageDuration); time.Now().Before(endTime); time.Sleep(700 * time.Millisecond) {
+				require.Zero(t, deleteKey(), "a write has waited for the unavailable group again")
+			}
+			close(log.isAvailable)
+			time.Sleep(10 * time.Millisecond)
+			deleteKey()
+			assert.Contains(t, cluster.getHeaders(), record.NewSequenceFence(id, sequence))
+			time.Sleep(time.Minute)
+		})
+	}
 }

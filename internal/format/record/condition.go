@@ -13,6 +13,7 @@ const (
 	conditionHeaderSize = 17
 	reserveKeysFlag     = 1
 	parentFlag          = 2
+	unconditionalFlag   = 4
 	parentSize          = 24
 )
 
@@ -29,6 +30,8 @@ type Condition struct {
 	// Parent, if set, is the call of which the write is one step. The leader rejects the write if it would reject
 	// that sequence of that producer. It needs feature version 4, and is the only field that a sequence fence uses.
 	Parent *WriteID
+	// IsUnconditional marks a plain write, which uses only Parent. It needs feature version 4.
+	IsUnconditional bool
 }
 
 // WriteID identifies one call of a producer.
@@ -98,6 +101,9 @@ func appendCondition(buffer []byte, c *Condition) []byte {
 	if c.Parent != nil {
 		flags |= parentFlag
 	}
+	if c.IsUnconditional {
+		flags |= unconditionalFlag
+	}
 	buffer = append(append(buffer, flags), c.SkippedRows...)
 	for _, hash := range c.SkippedKeyHashes {
 		buffer = binary.LittleEndian.AppendUint64(buffer, hash)
@@ -121,11 +127,12 @@ func (r *Record) decodeConditions(offset int) error {
 		header, body := r.data[offset:], r.data[offset+conditionHeaderSize:]
 		setSize, hashCount, flags := int(binary.LittleEndian.Uint32(header[8:])), int(binary.LittleEndian.Uint32(header[12:])), header[16]
 		parentStart, hasParent := setSize+8*hashCount, flags&parentFlag != 0
-		if parentStart > len(body) || hasParent && parentStart+parentSize > len(body) || flags > reserveKeysFlag|parentFlag {
+		if parentStart > len(body) || hasParent && parentStart+parentSize > len(body) || flags > reserveKeysFlag|parentFlag|unconditionalFlag {
 			return fmt.Errorf("%w: the condition of write %d has flags %#x, and %d bitmap bytes and %d hashes in %d bytes",
 				ErrMalformed, index, flags, setSize, hashCount, len(body))
 		}
 		c := &Condition{ReadPosition: binary.LittleEndian.Uint64(header), ReserveKeys: flags&reserveKeysFlag != 0, SkippedRows: body[:setSize:setSize]}
+		c.IsUnconditional = flags&unconditionalFlag != 0
 		for hashIndex := range hashCount {
 			c.SkippedKeyHashes = append(c.SkippedKeyHashes, binary.LittleEndian.Uint64(body[setSize+8*hashIndex:]))
 		}

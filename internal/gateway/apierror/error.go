@@ -31,6 +31,8 @@ type Error struct {
 	HTTPStatus int
 	// RetryDelay applies to codes.ResourceExhausted only.
 	RetryDelay time.Duration
+	// IsUnrecorded means that every shard has rejected a write that its retry table does not hold. It is not sent.
+	IsUnrecorded bool
 	// The remaining fields describe a failed write. Position also describes the view in which a search did not find its key.
 	RefusedRows, UnknownRows []uint32
 	Position                 string

@@ -43,13 +43,22 @@ type Collection struct {
 	AllShards []uint32
 	// ServedPositions[s] is the highest applied position of shard s in any read of this gateway. It never decreases.
 	ServedPositions []atomic.Uint64
-	// FenceMissTimes[g] is nil unless log group g has missed its latest sequence fence.
-	FenceMissTimes []atomic.Pointer[time.Time]
+	// syncedPositions[s] is a position of shard s that was written before a call of SyncPastToken.
+	syncedPositions []atomic.Uint64
+	// FenceProbes is indexed by log group.
+	FenceProbes []FenceProbe
 	// RowEstimate and Routes belong to package fanout.
 	RowEstimate atomic.Int64
 	Routes      atomic.Value
 	InsertGate  admission.InsertGate
 	SearchGates [admission.SearchKindCount]admission.SearchGate
+}
+
+// FenceProbe is the state of the repeat of a sequence fence that a log group has not answered.
+type FenceProbe struct {
+	IsRunning atomic.Bool
+	// IsNeeded is set by each write that skips the group.
+	IsNeeded atomic.Bool
 }
 
 func NewCollection(schema *metapb.Collection) *Collection {
@@ -62,7 +71,8 @@ func NewCollection(schema *metapb.Collection) *Collection {
 		Space:           vector.Space{Dimension: int(schema.Dimension), Metric: vector.Metric(schema.Metric), Type: vectortype.Type(schema.VectorType)},
 		AllShards:       ListIndexes(int(schema.ShardCount)),
 		ServedPositions: make([]atomic.Uint64, schema.ShardCount),
-		FenceMissTimes:  make([]atomic.Pointer[time.Time], schema.LogGroupCount),
+		syncedPositions: make([]atomic.Uint64, schema.ShardCount),
+		FenceProbes:     make([]FenceProbe, schema.LogGroupCount),
 		InsertGate:      admission.InsertGate{CollectionName: schema.Name},
 	}
 }

@@ -1,6 +1,8 @@
 package decode
 
 import (
+	"bytes"
+
 	"google.golang.org/protobuf/encoding/protowire"
 
 	"github.com/gunnarsen-visual/veclog/api/veclogv1"
@@ -35,4 +37,33 @@ func PeekInsert(data []byte) (collection []byte, rowCount int) {
 		data = data[tagSize+payloadSize:]
 	}
 	return collection, rowCount
+}
+
+// CountJSONRows returns the number of objects in the "rows" of a JSON InsertRequest, without decoding or validating a value.
+// It returns 0 if it finds no such list, or the count exceeds its limit.
+func CountJSONRows(data []byte) (rowCount int) {
+	depth, isInRows := 0, false
+	for index := 0; index < len(data); index++ {
+		switch data[index] {
+		case '"':
+			if depth == 1 {
+				isInRows = bytes.HasPrefix(data[index:], []byte(`"rows"`))
+			}
+			for index++; index < len(data) && data[index] != '"'; index++ {
+				if data[index] == '\\' {
+					index++
+				}
+			}
+		case '{', '[':
+			if depth++; depth == 3 && isInRows {
+				rowCount++
+			}
+		case '}', ']':
+			depth--
+		}
+	}
+	if rowCount > limits.MaxRowCount {
+		return 0
+	}
+	return rowCount
 }

@@ -8,6 +8,7 @@ import (
 
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/health/grpc_health_v1"
 	"google.golang.org/grpc/status"
 
 	"github.com/gunnarsen-visual/veclog/api/veclogv1"
@@ -52,6 +53,9 @@ func (s *server) newUnaryHandler(method *service.Method) grpc.MethodHandler {
 
 // interceptStream is newUnaryHandler for the API's streaming calls.
 func (s *server) interceptStream(implementation any, stream grpc.ServerStream, call *grpc.StreamServerInfo, handler grpc.StreamHandler) error {
+	if call.FullMethod == grpc_health_v1.Health_Watch_FullMethodName {
+		return s.serveHealthWatch(implementation, stream, handler)
+	}
 	name, isAPICall := strings.CutPrefix(call.FullMethod, methodPrefix)
 	if !isAPICall {
 		return handler(implementation, stream)
@@ -64,6 +68,33 @@ func (s *server) interceptStream(implementation any, stream grpc.ServerStream, c
 	}
 	return handler(implementation, &apiStream{ServerStream: stream, ctx: ctx, server: s, method: method})
 }
+
+// serveHealthWatch ends the call at a shutdown, which would otherwise wait for its client.
+func (s *server) serveHealthWatch(implementation any, stream grpc.ServerStream, handler grpc.StreamHandler) error {
+	ctx, cancel := context.WithCancel(stream.Context())
+	defer cancel()
+	go func() {
+		select {
+		case <-s.draining:
+			cancel()
+		case <-ctx.Done():
+		}
+	}()
+	if err := handler(implementation, contextStream{stream, ctx}); ctx.Err() == nil || stream.Context().Err() != nil {
+		return err
+	}
+	// The handler may have ended before it sent this status. A failure means that the client has disconnected.
+	_ = stream.SendMsg(&grpc_health_v1.HealthCheckResponse{Status: grpc_health_v1.HealthCheckResponse_NOT_SERVING})
+	return status.Error(codes.Unavailable, "the gateway is shutting down")
+}
+
+// contextStream replaces the context of a stream.
+type contextStream struct {
+	grpc.ServerStream
+	ctx context.Context
+}
+
+func (s contextStream) Context() context.Context { return s.ctx }
 
 type apiStream struct {
 	grpc.ServerStream

@@ -53,7 +53,7 @@ func newCallRouter(api *service.Service, policy security.Policy) (http.Handler, 
 			if method == nil {
 				return nil, fmt.Errorf("operation %s of the OpenAPI file is not in the method table", operation.OperationID)
 			}
-			if err := router.HandlePath(strings.ToUpper(verb), pattern, (&callHandler{method, policy, router}).serveCall); err != nil {
+			if err := router.HandlePath(strings.ToUpper(verb), pattern, (&callHandler{api, method, policy, router}).serveCall); err != nil {
 				return nil, err
 			}
 		}
@@ -63,6 +63,7 @@ func newCallRouter(api *service.Service, policy security.Policy) (http.Handler, 
 
 // callHandler serves one route.
 type callHandler struct {
+	api    *service.Service
 	method *service.Method
 	policy security.Policy
 	router *runtime.ServeMux
@@ -108,6 +109,11 @@ func (h *callHandler) runMethod(ctx context.Context, httpRequest *http.Request, 
 		return nil, err
 	}
 	request := h.method.NewRequest()
+	if _, isInsert := request.(*decode.Insert); isInsert {
+		if err := h.api.CheckJSONInsert(ctx, pathParameters["collection"], body); err != nil {
+			return nil, h.method.RecordFailure(pathParameters["collection"], err)
+		}
+	}
 	if httpRequest.Method == http.MethodPost || httpRequest.Method == http.MethodPut {
 		if err := decode.UnmarshalJSON(body, request); err != nil {
 			return nil, apierror.NewInvalid("%v", err)

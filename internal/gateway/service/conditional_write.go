@@ -39,7 +39,7 @@ func (w *Writer) updateRows(ctx context.Context, request *decode.Update) (*veclo
 
 // writeConditionally serves a request that dependsOnStoredRows. It waits for query nodes and for other writes, so it
 // moves to its own memory class, where those waits cannot cause a refusal of plain writes.
-func (w *Writer) writeConditionally(ctx context.Context, target *backend.Collection, request WriteRequest) (*veclogv1.WriteResponse, error) {
+func (w *Writer) writeConditionally(ctx context.Context, target *backend.Collection, request WriteRequest, parent *record.WriteID) (*veclogv1.WriteResponse, error) {
 	// The request can alias a body that is far larger than its decoded form, which has no nulls.
 	heldBytes := max(admission.GetReservation(ctx).GetSize(), countHeldBytes(request, target))
 	admission.GetReservation(ctx).Release()
@@ -56,6 +56,7 @@ func (w *Writer) writeConditionally(ctx context.Context, target *backend.Collect
 	if err != nil {
 		return nil, err
 	}
+	parsed.Parent = parent
 	prepared := preparedWrite{target: target, calls: w.getCalls(request), hasExpectedID: request.GetExpectedId() != "", rows: parsed.Rows}
 	header, err := w.buildWriteHeader(&prepared, request)
 	if err != nil {

@@ -1,12 +1,14 @@
 package service
 
 import (
+	"context"
 	"time"
 
 	"github.com/gunnarsen-visual/veclog/api/veclogv1"
 	"github.com/gunnarsen-visual/veclog/internal/base/shard"
 	"github.com/gunnarsen-visual/veclog/internal/cluster/logclient"
 	"github.com/gunnarsen-visual/veclog/internal/cluster/rpc/logpb"
+	"github.com/gunnarsen-visual/veclog/internal/cluster/security"
 	"github.com/gunnarsen-visual/veclog/internal/gateway/admission"
 	"github.com/gunnarsen-visual/veclog/internal/gateway/apierror"
 	"github.com/gunnarsen-visual/veclog/internal/gateway/backend"
@@ -27,6 +29,20 @@ func (s *Service) UnmarshalRequest(data []byte, request decode.Request, now time
 	}
 	if err := decode.UnmarshalProtobuf(data, request); err != nil {
 		return apierror.NewInvalid("%v", err)
+	}
+	return nil
+}
+
+// CheckJSONInsert returns the refusal of an insert into name with the JSON text body if its gate would refuse it, which saves decoding it.
+func (s *Service) CheckJSONInsert(ctx context.Context, name string, body []byte) error {
+	target := s.Writer.Collections.FindCached(name)
+	if target == nil || !security.GetGrant(ctx).CoversName(name) {
+		return nil
+	}
+	if err := target.InsertGate.CheckOpen(time.Now()); err != nil {
+		if rowCount := decode.CountJSONRows(body); rowCount > 0 {
+			return apierror.RefuseAllRows(err, rowCount)
+		}
 	}
 	return nil
 }

@@ -2,12 +2,17 @@ package service
 
 import (
 	"context"
+	"math"
+
+	"google.golang.org/grpc/codes"
 
 	"github.com/gunnarsen-visual/veclog/api/veclogv1"
 	"github.com/gunnarsen-visual/veclog/internal/base/clock"
 	"github.com/gunnarsen-visual/veclog/internal/cluster/logclient"
+	"github.com/gunnarsen-visual/veclog/internal/cluster/security"
 	"github.com/gunnarsen-visual/veclog/internal/format/record"
 	"github.com/gunnarsen-visual/veclog/internal/gateway/apierror"
+	"github.com/gunnarsen-visual/veclog/internal/gateway/backend"
 )
 
 func (w *Writer) closeProducer(ctx context.Context, request *veclogv1.CloseProducerRequest) (*veclogv1.CloseProducerResponse, error) {
@@ -17,13 +22,16 @@ func (w *Writer) closeProducer(ctx context.Context, request *veclogv1.CloseProdu
 	if record.ProducerID(request.ProducerId) == record.AllProducers {
 		return nil, apierror.NewInvalid("producer_id: value %q is reserved", request.ProducerId)
 	}
-	target, err := w.Collections.ResolveWriteTarget(ctx, request.Collection, request.ExpectedId)
+	target, err := w.resolveCloseTarget(ctx, request)
 	if err != nil {
 		return nil, err
 	}
-	// The entries in a collection that the caller may no longer write to are left to expire.
 	if target.ScopeError != nil {
-		return &veclogv1.CloseProducerResponse{}, nil
+		// The alias can be switched back. Unlike a close, a sequence fence cannot replace the retry entry of another caller's request_id.
+		if !request.HasNoAbandonedWrites && w.hasWriteFences() {
+			err = w.commitSequenceFence(ctx, target, record.ProducerID(request.ProducerId), math.MaxUint64)
+		}
+		return &veclogv1.CloseProducerResponse{}, err
 	}
 	header := record.NewProducerClose(record.ProducerID(request.ProducerId))
 	if request.HasNoAbandonedWrites {
@@ -36,4 +44,18 @@ func (w *Writer) closeProducer(ctx context.Context, request *veclogv1.CloseProdu
 		}
 	}
 	return &veclogv1.CloseProducerResponse{}, nil
+}
+
+// resolveCloseTarget also finds a collection by its ID alone if that is in the caller's scope. The producer may have written to it
+// under another name, or through an alias that has been deleted and can be set again.
+func (w *Writer) resolveCloseTarget(ctx context.Context, request *veclogv1.CloseProducerRequest) (*backend.Collection, error) {
+	target, err := w.Collections.ResolveWriteTarget(ctx, request.Collection, request.ExpectedId)
+	if err == nil || apierror.Convert(err).Code != codes.NotFound {
+		return target, err
+	}
+	id, _ := backend.ParseExpectedID(request.ExpectedId) // ResolveWriteTarget has validated it.
+	if schema := w.findReachableCollection(ctx, request.Collection, id); schema != nil && security.GetGrant(ctx).CoversName(schema.Name) {
+		return w.Collections.GetState(schema), nil
+	}
+	return nil, err
 }

@@ -7,7 +7,10 @@ import (
 	"google.golang.org/grpc/codes"
 
 	"github.com/gunnarsen-visual/veclog/api/veclogv1"
+	"github.com/gunnarsen-visual/veclog/internal/base/clock"
+	"github.com/gunnarsen-visual/veclog/internal/base/limits"
 	"github.com/gunnarsen-visual/veclog/internal/cluster/security"
+	"github.com/gunnarsen-visual/veclog/internal/format/record"
 	"github.com/gunnarsen-visual/veclog/internal/gateway/apierror"
 	"github.com/gunnarsen-visual/veclog/internal/gateway/backend"
 	"github.com/gunnarsen-visual/veclog/internal/gateway/decode"
@@ -67,17 +70,31 @@ func CheckScope(ctx context.Context, request decode.Request) error {
 }
 
 // findRecordedOutcome serves a write to an earlier target of an alias that is outside the caller's scope. It writes nothing, but
-// succeeds if an earlier attempt has committed.
-func (w *Writer) findRecordedOutcome(ctx context.Context, target *backend.Collection, request WriteRequest) (*veclogv1.WriteResponse, error) {
+// succeeds if an earlier attempt has committed. With a parent, it first ends the other attempts, so that a call without a
+// committed row can move to the current target (journal/scoped-ticket-denied.md).
+func (w *Writer) findRecordedOutcome(ctx context.Context, target *backend.Collection, request WriteRequest, parent *record.WriteID) (*veclogv1.WriteResponse, error) {
 	deletion, _ := request.(*veclogv1.DeleteRequest)
 	if request.GetRequestId() == "" && request.GetProducer() == nil || deletion.GetFilter() != "" {
 		return nil, target.ScopeError
 	}
-	response, err := w.writeToTarget(ctx, target, request)
+	if parent != nil {
+		if err := w.commitSequenceFence(ctx, target, parent.Producer, parent.Sequence+1); err != nil {
+			return nil, apierror.RefuseAllRows(err, countWrittenRows(request))
+		}
+	}
+	response, err := w.writeToTarget(ctx, target, request, parent)
 	if err == nil {
 		return response, nil
 	}
 	failure := apierror.Convert(err)
+	// The retry tables may have forgotten the rows of an older call.
+	if parent != nil && failure.IsUnrecorded && getSentRetryAge(request)+w.getTransitTime(request, clock.Now()) < limits.MaxRetryAge {
+		current, err := w.resolveBinding(ctx, request.GetCollection())
+		if err != nil {
+			return nil, apierror.RefuseAllRows(err, countWrittenRows(request))
+		}
+		return nil, w.newSwitchError(request.GetCollection(), target.Schema.Id, current)
+	}
 	if failure.Code == codes.FailedPrecondition {
 		failure.Code, failure.Message = codes.PermissionDenied, target.ScopeError.Error()
 		if request.GetProducer() != nil {

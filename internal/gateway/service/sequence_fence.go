@@ -21,8 +21,8 @@ import (
 // sequenceFenceTimeout covers an election. It is short, because the rows of the write are durable meanwhile.
 const sequenceFenceTimeout = 2 * time.Second
 
-// fenceMissDuration is the time for which a missed fence counts. It covers the fence that tests the group again.
-const fenceMissDuration = 2 * sequenceFenceTimeout
+// fenceProbeTimeout is the time for which a probe outlasts the last write that has skipped its log group, at least.
+const fenceProbeTimeout = 2 * sequenceFenceTimeout
 
 // needsSequenceFence reports whether an abandoned write below the request's lowest pending sequence may be in transit.
 func (w *Writer) needsSequenceFence(request WriteRequest) bool {
@@ -40,13 +40,16 @@ func (w *Writer) fenceSequences(ctx context.Context, target *backend.Collection,
 	claims := logclient.BuildGroupClaims(target.Schema, header, clock.Now())
 	key := fmt.Sprintf("%x %x %x", target.Schema.Id, header.Producer, header.LowestPendingSequence)
 	if request.GetWriteTicket() == nil {
-		// It would not report a miss, so it does not wait for a group that has just missed a fence. One fence at a time tests that group.
+		// It would not report a miss, so it does not wait for a group that has left a probe unanswered.
 		available := slices.DeleteFunc(slices.Clone(claims), func(claim logclient.Write) bool {
-			missTime := target.FenceMissTimes[claim.Shard].Load()
-			return missTime != nil && time.Since(*missTime) < fenceMissDuration
+			probe := &target.FenceProbes[claim.Shard]
+			if !probe.IsRunning.Load() {
+				return false
+			}
+			probe.IsNeeded.Store(true)
+			return true
 		})
 		if len(available) < len(claims) {
-			w.startFence(fmt.Sprintf("%x", target.Schema.Id), target, claims)
 			key, claims = key+" partial", available
 		}
 	}
@@ -78,13 +81,49 @@ func (w *Writer) startFence(key string, target *backend.Collection, claims []log
 		ctx, cancel := context.WithTimeout(context.Background(), sequenceFenceTimeout)
 		defer cancel()
 		for index, result := range w.Log.Append(ctx, target.Schema, claims) {
-			var missTime *time.Time
-			// A group that has closed the producer, or is dropped, rejects every sequence.
-			if result.Err != nil && result.Err.Code != logpb.Code_CODE_PAYLOAD_MISMATCH && result.Err.Code != logpb.Code_CODE_DROPPED {
-				missTime, err = new(time.Now()), fmt.Errorf("log group %d: %w", claims[index].Shard, result.Err)
+			if claimErr := convertFenceResult(claims[index], result); claimErr != nil {
+				if err = claimErr; isUnanswered(result) && !target.FenceProbes[claims[index].Shard].IsRunning.Swap(true) {
+					go w.probeGroup(target, claims[index])
+				}
 			}
-			target.FenceMissTimes[claims[index].Shard].Store(missTime)
 		}
 		return nil, err
 	})
+}
+
+// probeGroup repeats an unanswered claim while writes skip its log group, so that they stop as soon as the group answers.
+func (w *Writer) probeGroup(target *backend.Collection, claim logclient.Write) {
+	probe := &target.FenceProbes[claim.Shard]
+	defer probe.IsRunning.Store(false)
+	for isNeeded := true; isNeeded; {
+		ctx, cancel := context.WithTimeout(context.Background(), fenceProbeTimeout)
+		claim.AgeTime = clock.Now()
+		result := w.Log.Append(ctx, target.Schema, []logclient.Write{claim})[0]
+		isNeeded = probe.IsNeeded.Swap(false) && isUnanswered(result) && ctx.Err() != nil
+		cancel()
+	}
+}
+
+func isUnanswered(result logclient.AppendResult) bool {
+	return result.Err != nil && convertLogCode(result.Err.Code) == codes.Unavailable
+}
+
+// commitSequenceFence returns nil once every log group rejects the sequences of producerID below lowestPending.
+func (w *Writer) commitSequenceFence(ctx context.Context, target *backend.Collection, producerID record.ProducerID, lowestPending uint64) error {
+	claims := logclient.BuildGroupClaims(target.Schema, record.NewSequenceFence(producerID, lowestPending), clock.Now())
+	for index, result := range w.Log.Append(ctx, target.Schema, claims) {
+		if err := convertFenceResult(claims[index], result); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// convertFenceResult returns nil if the log group of claim, a sequence fence, rejects its sequences.
+func convertFenceResult(claim logclient.Write, result logclient.AppendResult) error {
+	// A group that has closed the producer, or is dropped, rejects every sequence.
+	if result.Err == nil || result.Err.Code == logpb.Code_CODE_PAYLOAD_MISMATCH || result.Err.Code == logpb.Code_CODE_DROPPED {
+		return nil
+	}
+	return apierror.New(convertLogCode(result.Err.Code), "log group %d: %s", claim.Shard, result.Err.Message)
 }

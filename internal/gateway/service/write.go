@@ -18,6 +18,7 @@ import (
 	"github.com/gunnarsen-visual/veclog/internal/base/producer"
 	"github.com/gunnarsen-visual/veclog/internal/base/shard"
 	"github.com/gunnarsen-visual/veclog/internal/cluster/logclient"
+	"github.com/gunnarsen-visual/veclog/internal/cluster/rpc/logpb"
 	"github.com/gunnarsen-visual/veclog/internal/format/record"
 	"github.com/gunnarsen-visual/veclog/internal/format/token"
 	"github.com/gunnarsen-visual/veclog/internal/gateway/admission"
@@ -95,7 +96,7 @@ func (w *Writer) WriteRows(ctx context.Context, request WriteRequest) (*veclogv1
 }
 
 func (w *Writer) resolveAndWrite(ctx context.Context, request WriteRequest) (*veclogv1.WriteResponse, error) {
-	target, err := w.applyTicket(ctx, request)
+	target, parent, err := w.applyTicket(ctx, request)
 	if err != nil {
 		return nil, err
 	}
@@ -105,19 +106,23 @@ func (w *Writer) resolveAndWrite(ctx context.Context, request WriteRequest) (*ve
 	if err != nil {
 		return nil, apierror.RefuseAllRows(err, countWrittenRows(request))
 	}
+	var response *veclogv1.WriteResponse
 	if target.ScopeError != nil {
-		return w.findRecordedOutcome(ctx, target, request)
+		response, err = w.findRecordedOutcome(ctx, target, request, parent)
+	} else {
+		response, err = w.writeToTarget(ctx, target, request, parent)
+		err = w.replaceOutdatedTicket(request, err)
 	}
-	response, err := w.writeToTarget(ctx, target, request)
 	if err == nil && w.needsSequenceFence(request) {
 		return w.fenceSequences(ctx, target, request, response)
 	}
-	return response, w.replaceOutdatedTicket(request, err)
+	return response, err
 }
 
-func (w *Writer) writeToTarget(ctx context.Context, target *backend.Collection, request WriteRequest) (*veclogv1.WriteResponse, error) {
+// writeToTarget writes under parent, unless that is nil or request is a delete by filter.
+func (w *Writer) writeToTarget(ctx context.Context, target *backend.Collection, request WriteRequest, parent *record.WriteID) (*veclogv1.WriteResponse, error) {
 	if dependsOnStoredRows(request) {
-		return w.writeConditionally(ctx, target, request)
+		return w.writeConditionally(ctx, target, request, parent)
 	}
 	prepared, err := w.prepareWrite(target, request, admission.GetReservation(ctx), time.Now())
 	if err != nil {
@@ -127,6 +132,11 @@ func (w *Writer) writeToTarget(ctx context.Context, target *backend.Collection, 
 		if err := w.claimRequestID(ctx, &prepared, requestID); err != nil {
 			w.releaseWrite(&prepared, false)
 			return nil, apierror.RefuseAllRows(err, countWrittenRows(request))
+		}
+	}
+	if parent != nil {
+		for index := range prepared.writes {
+			prepared.writes[index].Condition = &record.Condition{Parent: parent, IsUnconditional: true}
 		}
 	}
 	return w.finishWrite(&prepared, w.Log.Append(ctx, target.Schema, prepared.writes))
@@ -282,6 +292,9 @@ func (w *Writer) finishWrite(prepared *preparedWrite, results []logclient.Append
 	}
 	failure := buildWriteError(target.Schema, prepared.rows, writes, results, prepared.hasExpectedID)
 	failure.Position = acknowledged.Encode()
+	failure.IsUnrecorded = !slices.ContainsFunc(results, func(result logclient.AppendResult) bool {
+		return result.Err == nil || result.Err.Code != logpb.Code_CODE_EXPIRED
+	})
 	return nil, failure
 }
 

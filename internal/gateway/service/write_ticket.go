@@ -13,6 +13,7 @@ import (
 	"github.com/gunnarsen-visual/veclog/internal/base/shard"
 	"github.com/gunnarsen-visual/veclog/internal/cluster/feature"
 	"github.com/gunnarsen-visual/veclog/internal/cluster/security"
+	"github.com/gunnarsen-visual/veclog/internal/format/record"
 	"github.com/gunnarsen-visual/veclog/internal/format/ticket"
 	"github.com/gunnarsen-visual/veclog/internal/gateway/apierror"
 	"github.com/gunnarsen-visual/veclog/internal/gateway/backend"
@@ -74,12 +75,13 @@ func getTicketBinding(request WriteRequest) (ticket.Ticket, error) {
 }
 
 // applyTicket makes the collection of a ticket the default expected_id. A ticket also serves new calls, so it selects
-// the former target of an alias only for a call that had an attempt accepted before the switch. It returns that target if
-// the caller's scope covers it, because an expected_id cannot select it once the alias has been deleted.
-func (w *Writer) applyTicket(ctx context.Context, request WriteRequest) (formerTarget *backend.Collection, _ error) {
+// the former target of an alias only for a call that had an attempt accepted before the switch. For an alias, it returns the parent
+// of the writes, and the target if the caller may write to it: because it was current when this attempt arrived, or is in the
+// caller's scope. A second resolution could follow a switch, or a deletion of the alias.
+func (w *Writer) applyTicket(ctx context.Context, request WriteRequest) (target *backend.Collection, parent *record.WriteID, _ error) {
 	sent, err := getTicketBinding(request)
 	if sent.CollectionID == 0 {
-		return nil, err
+		return nil, nil, err
 	}
 	name := request.GetCollection()
 	current, err := w.resolveBinding(ctx, name)
@@ -96,20 +98,32 @@ func (w *Writer) applyTicket(ctx context.Context, request WriteRequest) (formerT
 		isAccepted, err = w.claimAliasTarget(ctx, request, sent, isAccepted)
 	}
 	if err != nil {
-		return nil, w.replaceOutdatedTicket(request, apierror.RefuseAllRows(err, countWrittenRows(request)))
+		return nil, nil, w.replaceOutdatedTicket(request, apierror.RefuseAllRows(err, countWrittenRows(request)))
 	}
-	if !isAccepted {
-		failure := apierror.New(codes.FailedPrecondition, "write_ticket was issued for collection ID %s, and %q has since been switched or created again; its ID is now %s",
-			shard.FormatCollectionID(sent.CollectionID), name, shard.FormatCollectionID(current.CollectionID))
-		failure.WriteTicket = w.issueTicket(current)
-		return nil, failure
+	schema := w.findReachableCollection(ctx, name, sent.CollectionID)
+	if !isAccepted && schema == nil && getSentRetryAge(request) > 0 {
+		// An earlier attempt may have written there, and an undrop or a recovery can have returned those rows.
+		return nil, nil, apierror.NewCollectionIDNotFound(name, sent.CollectionID)
+	} else if !isAccepted {
+		return nil, nil, w.newSwitchError(name, sent.CollectionID, current)
 	}
 	message := request.ProtoReflect()
 	message.Set(message.Descriptor().Fields().ByName("expected_id"), protoreflect.ValueOfString(shard.FormatCollectionID(sent.CollectionID)))
-	if schema := w.Catalog.GetState().Collections[sent.CollectionID]; !isCurrent() && schema != nil && security.GetGrant(ctx).CoversName(schema.Name) {
-		return w.Collections.GetState(schema), nil
+	if sent.AliasRevision == 0 {
+		return nil, nil, nil
 	}
-	return nil, nil
+	if schema != nil && (isCurrent() || security.GetGrant(ctx).CoversName(schema.Name)) {
+		target = w.Collections.GetState(schema)
+	}
+	return target, w.getAliasCall(request, sent), nil
+}
+
+// newSwitchError returns the error that replaces a ticket for formerID with one for current.
+func (w *Writer) newSwitchError(name string, formerID uint64, current ticket.Ticket) error {
+	failure := apierror.New(codes.FailedPrecondition, "write_ticket was issued for collection ID %s, and %q has since been switched or created again; its ID is now %s",
+		shard.FormatCollectionID(formerID), name, shard.FormatCollectionID(current.CollectionID))
+	failure.WriteTicket = w.issueTicket(current)
+	return failure
 }
 
 // getTransitTime returns an upper bound of the time from the sending of request to now, or 0 without a ticket.

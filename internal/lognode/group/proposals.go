@@ -144,7 +144,7 @@ func (l *leader) assignPositions(s *shardLog, task *AppendTask, renewals *renewa
 		if l.answerRetry(s, &header, rowCount, condition, sender, decision, renewals) {
 			continue
 		}
-		if header.IsSequenceFence() {
+		if header.IsSequenceFence() || condition != nil && condition.IsUnconditional {
 			// Its condition holds only a parent, which answerRetry has checked.
 			condition = nil
 		}
@@ -199,9 +199,9 @@ func (l *leader) answerRetry(s *shardLog, header *record.WriteHeader, rowCount i
 		outcome, sender.position = s.retries.Lookup(header)
 	}
 	switch {
-	case outcome == retrytable.Absent && header.Sequence != 0:
+	case outcome == retrytable.Absent && (header.Sequence != 0 || condition.GetParent() != nil):
 		// A sequence fence below the recorded one is committed too. One of a closed producer is a Mismatch.
-		isFenced := !header.IsSequenceFence() && g.isWriteFenced(record.WriteID{Producer: header.Producer, Sequence: header.Sequence})
+		isFenced := header.Sequence != 0 && !header.IsSequenceFence() && g.isWriteFenced(record.WriteID{Producer: header.Producer, Sequence: header.Sequence})
 		if parent := condition.GetParent(); isFenced || parent != nil && g.isWriteFenced(*parent) {
 			outcome = retrytable.Expired
 		}
