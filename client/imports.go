@@ -10,23 +10,13 @@ import (
 	"github.com/gunnarsen-visual/veclog/api/veclogv1"
 )
 
-// maxMetaFailureCount attempts outlast an election of the meta nodes, and try a second gateway.
-const maxMetaFailureCount = 2
-
 // RecordImport is the call with which runs of `veclog import` find each other. Applications do not need it. The error is
-// errors.ErrUnsupported below feature version 4. The response is nil, without an error, if gateways reach no meta quorum.
+// errors.ErrUnsupported below feature version 4.
 func (c *Client) RecordImport(ctx context.Context, request *veclogv1.RecordImportRequest) (response *veclogv1.RecordImportResponse, _ error) {
-	metaFailureCount := 0
 	failure := c.runCall(ctx, call{
 		send: func(ctx context.Context, stub veclogv1.VeclogClient) (err error) {
 			response, err = stub.RecordImport(ctx, request)
 			return err
-		},
-		handleFailure: func(failure *Error) bool {
-			if strings.HasPrefix(failure.Message, veclogv1.ImportRecordsUnavailable) {
-				metaFailureCount++
-			}
-			return metaFailureCount == maxMetaFailureCount
 		},
 	})
 	switch {

@@ -10,8 +10,8 @@
 
 **Options not taken.** A permanent type in the catalog would outlive a failed import and an emptied collection. A claim before the first file is read would be wrong for pandas' types, which are in the files.
 
-**Limits.** Against a plain writer, below feature version 4 or without a meta quorum, only the check at the end remains.
+**Limits.** Against a plain writer, or below feature version 4, only the check at the end remains.
 
 **Tests.** `TestConcurrentFirstImportsStoreOnePartitionType` and `TestPartitionTypeOfARunningImportAppliesBeforeItsFirstRow`.
 
-**Cost.** One metadata write and one scan for each new column.
+**Cost.** One metadata write and one scan for each new column, which therefore needs a meta quorum.

@@ -11,10 +11,17 @@ A plain heartbeat would not do, because the fault that delays a batch also delay
 
 **Options not taken.** A producer ID derived from the inputs would close a running import of the same path, such as standard input on another machine. Closing every other import, which then resends under a new producer, would write rows twice without any fault.
 
-**Still open** while the meta nodes have no quorum. The first version then refused to start, which an independent test (model-run) reported against the promise that writes continue. Waiting until earlier batches expire would delay every import of an outage by 5 minutes.
-The import therefore continues with a notice, and so without the records of [partition types](import-concurrent-partition-types.md) too. Only records in the log would serve both promises.
+**Without a meta quorum** an import waits for its `--timeout`, and then fails before its first row. The first version did that too. An independent test (model-run) reported it against the promise that writes continue,
+so the second continued with a notice. That left this bug, and that of [partition types](import-concurrent-partition-types.md), in every outage. It also hid such an import from its successors after the outage. The second version is removed.
 
-**Tests.** `TestImportWithANewCacheFencesAnInterruptedImportWithoutMetaNodes` is expected to fail. `TestImportNeedsNoMetaNodes`, `TestOnlyAnImportThatAnswersKeepsItsProducer`, `TestImportWithANewCacheFencesAnInterruptedImport`, which also has a running import, and `TestLateRenewalOfAnImportRecordChangesNothing`.
+| Option | Assessment |
+|---|---|
+| Wait 5 minutes, until earlier batches have expired, and write without a record | Safe against earlier imports only: if this one is killed, no later one finds it |
+| One known producer ID for all imports without a record | Two of them reuse each other's sequences, and they still find no import with a record |
+| Records in the log | Would serve both promises, with new replicated state and a new RPC. Renewals would be refused in an overload, so that a running import is taken for a dead one. Not built |
+| **Require the record** | A delay instead of a wrong row. Nothing is sealed in such an outage, so an import would also use up the backlog that the other writes need |
 
-**Cost.** Two metadata writes per second for each import. An import of one row took 0.06 to 0.09 s, against 0.04 to 0.05 s with the command of d25c06e; 1.1 s beside a running import with another cache directory; and 10.2 s beside a paused one, which then failed. So does one whose only gateway is cut off from the meta nodes, because it cannot be told from a killed one.
+**Tests.** `TestImportWithANewCacheFencesAnInterruptedImportWithoutMetaNodes`, `TestRunningImportNeedsNoMetaNodes`, `TestOnlyAnImportThatAnswersKeepsItsProducer`, `TestImportWithANewCacheFencesAnInterruptedImport`, which also has a running import, and `TestLateRenewalOfAnImportRecordChangesNothing`.
+
+**Cost.** Unlike with d25c06e, no import starts without a meta quorum. Running imports and all other writes continue. Two metadata writes per second for each import. An import of one row took 0.06 to 0.09 s, against 0.04 to 0.05 s with the command of d25c06e; 1.1 s beside a running import with another cache directory; and 10.2 s beside a paused one, which then failed. So does one whose only gateway is cut off from the meta nodes, because it cannot be told from a killed one.
 Thirty that started together with separate cache directories took 1.7 to 1.8 s in four runs.

@@ -13,7 +13,6 @@ import (
 	"github.com/gunnarsen-visual/veclog/api/veclogv1"
 	"github.com/gunnarsen-visual/veclog/client"
 	"github.com/gunnarsen-visual/veclog/internal/admin/devcluster"
-	"github.com/gunnarsen-visual/veclog/internal/base/knownbug"
 	"github.com/gunnarsen-visual/veclog/test/harness"
 )
 
@@ -29,19 +28,31 @@ func TestImportWithANewCacheFencesAnInterruptedImport(t *testing.T) {
 
 func TestImportWithANewCacheFencesAnInterruptedImportWithoutMetaNodes(t *testing.T) {
 	t.Parallel()
-	rows := repeatImportBeforeLateBatch(t, true, true)
-	knownbug.ExpectFailure(t, func(t require.TestingT) { require.Equal(t, []client.Row{newerRow}, rows) })
+	require.Equal(t, []client.Row{newerRow}, repeatImportBeforeLateBatch(t, true, true))
 }
 
-func TestImportNeedsNoMetaNodes(t *testing.T) {
+func TestRunningImportNeedsNoMetaNodes(t *testing.T) {
 	t.Parallel()
 	cluster, directory := startSmallCluster(t), filepath.Join(t.TempDir(), "month=1")
 	createSmallCollection(t, cluster.Client, "photos", 1)
 	require.NoError(t, os.Mkdir(directory, 0o700))
-	require.NoError(t, os.WriteFile(filepath.Join(directory, "a.jsonl"), []byte(`{"key": "a", "vector": [1]}`), 0o600))
+	content := strings.Repeat(`{"key": "a", "vector": [1]}`+"\n", client.MaxRowCount) + `{"key": "a", "vector": [2]}`
+	require.NoError(t, os.WriteFile(filepath.Join(directory, "a.jsonl"), []byte(content), 0o600))
+	holder := startAttemptHolder(t, cluster)
+	holder.holdCount.Store(math.MaxInt64)
+	command := buildImportCommand(t, t.TempDir(), "photos", directory, holder.address)
+	require.NoError(t, command.Start())
+	holder.takeAttempt(t)
 	cluster.KillNodes("meta")
-	requireCommand(t, cluster, "import", "photos", directory)
-	require.Len(t, getRows(t, cluster.Client, "photos", "a"), 1)
+	holder.holdCount.Store(0)
+	require.NoError(t, command.Wait())
+	require.Equal(t, []float32{2}, getRows(t, cluster.Client, "photos", "a")[0].Vector)
+}
+
+func buildImportCommand(t *testing.T, cacheDirectory, collection, input, address string) *exec.Cmd {
+	command := exec.CommandContext(t.Context(), harness.GetBinary(t), "import", collection, input, "--address", address, "--timeout", harness.Timeout.String())
+	command.Env, command.Stderr = append(os.Environ(), "XDG_CACHE_HOME="+cacheDirectory, "HOME="+cacheDirectory), t.Output()
+	return command
 }
 
 func TestLateRenewalOfAnImportRecordChangesNothing(t *testing.T) {
@@ -70,11 +81,7 @@ func repeatImportBeforeLateBatch(t *testing.T, removesCache, killsMetaNodes bool
 	path := filepath.Join(directory, "rows.jsonl")
 	content := strings.Repeat(`{"key": "photo", "vector": [1]}`+"\n", client.MaxRowCount) + `{"key": "photo", "vector": [2]}`
 	require.NoError(t, os.WriteFile(path, []byte(content), 0o600))
-	buildCommand := func(address string) *exec.Cmd {
-		command := exec.CommandContext(t.Context(), harness.GetBinary(t), "import", collection.Name, path, "--address", address, "--timeout", harness.Timeout.String())
-		command.Env, command.Stderr = append(os.Environ(), "XDG_CACHE_HOME="+directory, "HOME="+directory), t.Output()
-		return command
-	}
+	buildCommand := func(address string) *exec.Cmd { return buildImportCommand(t, directory, collection.Name, path, address) }
 	startHeldImport := func() (*exec.Cmd, heldAttempt) {
 		holder.holdCount.Store(math.MaxInt64)
 		command := buildCommand(holder.address)
@@ -98,10 +105,13 @@ func repeatImportBeforeLateBatch(t *testing.T, removesCache, killsMetaNodes bool
 	interrupted, firstBatch := startHeldImport()
 	require.NoError(t, interrupted.Process.Kill())
 	require.Error(t, interrupted.Wait())
+	removeCache()
 	if killsMetaNodes {
 		cluster.KillNodes("meta")
+		_, err := cluster.RunCommand("import", collection.Name, path, "--timeout", "12s")
+		require.ErrorContains(t, err, "majority of meta nodes")
+		cluster.StartNodes("meta")
 	}
-	removeCache()
 	require.NoError(t, buildCommand(cluster.GetGRPCAddresses()[0]).Run())
 	releaseAttempt(t, firstBatch)
 	result, err := cluster.Client.Get(t.Context(), collection.Name, []string{"photo"}, client.WithStrongConsistency())

@@ -6,6 +6,3 @@ const Accept16BitVectorsKey = "veclog-accept-16-bit-vectors"
 
 // CallIDKey is the gRPC metadata key, and the HTTP header, whose value is a call_id from BeginCall.
 const CallIDKey = "veclog-call-id"
-
-// ImportRecordsUnavailable begins the message of a RecordImport call that has failed for lack of a meta quorum.
-const ImportRecordsUnavailable = "the records of imports are unavailable"

@@ -10,6 +10,8 @@ import (
 	"sync"
 	"time"
 
+	"google.golang.org/grpc/codes"
+
 	"github.com/gunnarsen-visual/veclog/api/veclogv1"
 	"github.com/gunnarsen-visual/veclog/client"
 	"github.com/gunnarsen-visual/veclog/internal/base/wait"
@@ -36,15 +38,12 @@ type importRecord struct {
 	attributeTypes map[string]string
 }
 
-// errNoMetaNodes ends no import, because writes continue without the meta nodes.
-var errNoMetaNodes = errors.New("the meta nodes are unavailable")
-
 // sendRequest completes the collection of request.
 func (r *importRecord) sendRequest(ctx context.Context, request *veclogv1.RecordImportRequest) (*veclogv1.RecordImportResponse, error) {
 	request.Collection, request.ExpectedId = r.collection.Name, r.collection.ID
 	response, err := r.target.RecordImport(ctx, request)
-	if response == nil && err == nil {
-		return nil, errNoMetaNodes
+	if failure, _ := errors.AsType[*client.Error](err); failure != nil && (failure.Retryable || failure.Code == codes.DeadlineExceeded) {
+		err = fmt.Errorf("%w; imports find each other through a majority of meta nodes, so repeat this one when a gateway of --address reaches them, or raise --timeout", err)
 	}
 	return response, err
 }
@@ -70,20 +69,16 @@ func (r *importRecord) renewRecord(ctx context.Context, addedTypes map[string]st
 
 func (r *importRecord) removeRecord(ctx context.Context, producerID [16]byte) error {
 	_, err := r.sendRequest(ctx, &veclogv1.RecordImportRequest{EndedProducerId: producerID[:]})
-	if errors.Is(err, errNoMetaNodes) {
-		return nil
-	}
 	return err
 }
 
 // startRecord does nothing if the cluster keeps no records. Otherwise it renews one until endRecord is called, and
 // returns the other imports. endRecord keeps the record of an import whose batches may still be in transit.
+// An import must not write without its record: it would find no interrupted import, and no later one would find it.
 func (i *importer) startRecord(ctx context.Context) (others []*veclogv1.ImportRecord, endRecord func(), err error) {
 	record := &importRecord{target: i.target, collection: i.collection, attributeTypes: map[string]string{}}
 	if others, err = record.renewRecord(ctx, nil, true); errors.Is(err, errors.ErrUnsupported) {
 		return nil, func() {}, nil
-	} else if errors.Is(err, errNoMetaNodes) {
-		i.reportMissingFence()
 	} else if err != nil {
 		return nil, nil, fmt.Errorf("record the import: %w", err)
 	}
@@ -108,11 +103,6 @@ func (i *importer) startRecord(ctx context.Context) (others []*veclogv1.ImportRe
 	}, nil
 }
 
-func (i *importer) reportMissingFence() {
-	i.options.ReportNotice("The meta nodes are unavailable, so this import stops no batch of an interrupted one with another cache directory. " +
-		"If there was one in the last 5 minutes, repeat this import after that time.")
-}
-
 // closeSilentProducers waits until each of others has ended, or has renewed its record with a revision that it cannot have
 // seen before this import began. It closes the producers of the rest. isRunning holds those that local files decide.
 func (i *importer) closeSilentProducers(ctx context.Context, others []*veclogv1.ImportRecord, isRunning map[[16]byte]bool) error {
@@ -135,10 +125,7 @@ func (i *importer) closeSilentProducers(ctx context.Context, others []*veclogv1.
 			return err
 		}
 		current, err := i.record.sendRequest(ctx, &veclogv1.RecordImportRequest{ListsRecords: true})
-		if errors.Is(err, errNoMetaNodes) {
-			i.reportMissingFence()
-			return nil
-		} else if err != nil {
+		if err != nil {
 			return err
 		}
 		earlierRevisions := undecidedRevisions

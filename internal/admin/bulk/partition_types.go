@@ -3,7 +3,6 @@ package bulk
 import (
 	"cmp"
 	"context"
-	"errors"
 	"fmt"
 	"slices"
 
@@ -50,7 +49,7 @@ func (i *importer) claimColumnTypes(ctx context.Context, row client.Row) error {
 		}
 		i.claimedTypes[column] = string(columnType)
 		others, err := i.record.renewRecord(ctx, i.claimedTypes, true)
-		if err != nil && !errors.Is(err, errNoMetaNodes) {
+		if err != nil {
 			return fmt.Errorf("record the type of partition column %.64q: %w", column, err)
 		}
 		if slices.ContainsFunc(others, func(other *veclogv1.ImportRecord) bool {

@@ -33,7 +33,7 @@ func validateImportRequest(request *veclogv1.RecordImportRequest) error {
 }
 
 func newImportRecordsError(cause error) error {
-	return apierror.New(codes.Unavailable, "%s: %v", veclogv1.ImportRecordsUnavailable, cause)
+	return apierror.New(codes.Unavailable, "the records of imports are unavailable: %v", cause)
 }
 
 func (a *administrator) recordImport(ctx context.Context, request *veclogv1.RecordImportRequest) (*veclogv1.RecordImportResponse, error) {
