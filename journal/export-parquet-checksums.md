@@ -9,7 +9,7 @@
 **Fix.** `pageChecksumWriter` buffers each row group of the library's output, inserts the CRC-32 into each page header, and adjusts the footer's offsets. Import already verified such checksums.
 A checksum of the whole file in the footer's metadata would be less code, but no other reader would check it.
 
-**Limits.** Parquet's checksums cover neither page headers nor the footer. Arrow files and uncompressed JSON Lines have none.
+**Limits.** Parquet's checksums cover neither page headers nor the footer. [Arrow files have their own](export-arrow-checksums.md), and uncompressed JSON Lines has none.
 
 **Tests.** `TestExportedParquetPagesHaveChecksums` and `test_pyarrow_verifies_the_checksums_of_an_export`.
 

@@ -8,9 +8,12 @@
 
 **Fix.** They apply to no export. Parquet and Arrow files of every release are recognized by their three required columns, and JSON Lines parts by their names beside `_SUCCESS`.
 
-**Still open** for a single JSON Lines file. It has the same bytes as `licence=editorial/shoot/rows.jsonl` of another writer, which must gain its column, so no rule of import can serve both.
-A marker in the file would be a further column for every other reader, and earlier exports lack it. Import names the column, and `--ignore-columns` skips it.
+A single JSON Lines file stayed open at first. It had the same bytes as `licence=editorial/shoot/rows.jsonl` of another writer, which must gain its column, and a marker seemed to need a further column.
+White space needs none: each exported line now begins with `{ "key":"`. Compact writers have no space there, and the others have one after the colon too. It is on every line so that it survives `split`, `grep` and `sort`.
 
-**Tests.** `TestExportedFileGainsNoPartitionColumn` and `TestExportBelowAPartitionKeepsItsAttributesInEveryStore`. `TestExportedJSONLinesFileGainsNoPartitionColumn` is expected to fail.
+**Limits.** A single JSON Lines file of an earlier release has no marker, and equals the output of any compact writer, so no rule can serve both. Taking all such files for exports would drop `licence` again, and undoing the outer partitions would do so for every format.
+A missing attribute makes filters omit rows, and nothing reports it. An added one is named before the first row, and `--ignore-columns` skips it. So that file gains the column, and the upgrade steps say so.
 
-**Cost.** Up to two small reads for each file below an outer partition, 32 files at a time.
+**Tests.** `TestExportedFileGainsNoPartitionColumn`, `TestExportedJSONLinesFileGainsNoPartitionColumn`, `TestJSONLinesPartOfAnEarlierReleaseGainsNoPartitionColumn` and `TestExportBelowAPartitionKeepsItsAttributesInEveryStore`.
+
+**Cost.** One byte for each exported line, whose text therefore differs from that of d25c06e. A few range reads for each file below an outer partition, 32 files at a time.

@@ -20,9 +20,9 @@ import (
 func TestExportRoundTripsThroughEveryFormat(t *testing.T) {
 	t.Parallel()
 	cluster, directory := harness.StartCluster(t, devcluster.Config{}), t.TempDir()
-	expected := []string{`{"key":"a\n<é>","vector":[-0,1e-30],"attributes":{"empty":[],"large":1e+18,"safe":false,"tags":["x",""],"title":"","zero":0}}`}
+	expected := []string{`{ "key":"a\n<é>","vector":[-0,1e-30],"attributes":{"empty":[],"large":1e+18,"safe":false,"tags":["x",""],"title":"","zero":0}}`}
 	for index := range 12_000 {
-		expected = append(expected, fmt.Sprintf(`{"key":"photo-%05d","vector":[%[1]d,0.1]}`, index))
+		expected = append(expected, fmt.Sprintf(`{ "key":"photo-%05d","vector":[%[1]d,0.1]}`, index))
 	}
 	path := filepath.Join(directory, "source.jsonl")
 	require.NoError(t, os.WriteFile(path, []byte(`{"key":"photo-11999","vector":[0,0],"replaced":true}`+"\n"+strings.Join(expected, "\n")), 0o600))

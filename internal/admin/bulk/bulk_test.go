@@ -184,7 +184,7 @@ func TestExportDiscardsRowsOfInterruptedView(t *testing.T) {
 	require.ErrorIs(t, err, client.ErrUnavailable)
 	content, err := os.ReadFile(path)
 	require.NoError(t, err)
-	require.Equal(t, "{\"key\":\"0\",\"vector\":[1]}\n{\"key\":\"1\",\"vector\":[3]}\n", string(content))
+	require.Equal(t, "{ \"key\":\"0\",\"vector\":[1]}\n{ \"key\":\"1\",\"vector\":[3]}\n", string(content))
 	entries, err := os.ReadDir(directory)
 	require.NoError(t, err)
 	require.Len(t, entries, 1)

@@ -7,6 +7,8 @@ import (
 	"io"
 	"os"
 	"runtime/debug"
+
+	"github.com/cespare/xxhash/v2"
 )
 
 // dataFile is one file of a dataset.
@@ -28,6 +30,19 @@ type inputFile struct {
 	*os.File
 	size        int64
 	compression *compression
+	// copyDigest covers the bytes that were written to a temporary copy. It is nil for any other file.
+	copyDigest *xxhash.Digest
+}
+
+func (f inputFile) verifyCopy(ctx context.Context) error {
+	if f.copyDigest == nil {
+		return nil
+	}
+	actual, err := f.computeChecksum(ctx)
+	if expected := f.copyDigest.Sum64(); err == nil && actual != expected {
+		return fmt.Errorf("the temporary copy in %q is corrupt: its checksum is %x, expected %x; repeat the import with --skip-rows 0", os.TempDir(), actual, expected)
+	}
+	return err
 }
 
 // openContent returns the decompressed bytes from the file's offset.
@@ -63,7 +78,7 @@ func (f dataFile) open(ctx context.Context) (source inputFile, err error) {
 		return inputFile{}, err
 	}
 	if file, isLocal := content.(*os.File); isLocal && (f.isSequential || !f.isPipe()) {
-		return inputFile{file, f.size, f.compression}, nil
+		return inputFile{File: file, size: f.size, compression: f.compression}, nil
 	}
 	defer content.Close()
 	source, err = copyToTemporaryFile(content)
@@ -87,7 +102,14 @@ func (f dataFile) visitContent(ctx context.Context, visit func(inputFile) error)
 	}
 	defer source.Close()
 	defer debug.SetPanicOnFault(debug.SetPanicOnFault(true))
-	return visit(source)
+	if err := source.verifyCopy(ctx); err != nil {
+		return err
+	}
+	if err := visit(source); err != nil {
+		return err
+	}
+	// The first verification may have read only the page cache.
+	return source.verifyCopy(ctx)
 }
 
 func (f dataFile) countFileRows(ctx context.Context, options ReadOptions) (rowCount int64, err error) {

@@ -1,6 +1,7 @@
 package rowfile
 
 import (
+	"bufio"
 	"bytes"
 	"context"
 	"fmt"
@@ -22,6 +23,8 @@ const (
 	// exportHeaderSize bytes hold the schema at the start of an exported Arrow file, which follows arrowMagicSize bytes.
 	exportHeaderSize = 1024
 	arrowMagicSize   = 8
+	// compressedBlockSize bytes hold the first block of a compressed file.
+	compressedBlockSize = 256 << 10
 )
 
 // exportPartNamePattern excludes the names that Spark, Hadoop and Beam give their parts.
@@ -110,20 +113,37 @@ func removeOuterPartitionsOfExports(ctx context.Context, files []dataFile) error
 	return inspections.Wait()
 }
 
-// isExport recognizes a table by its schema, and JSON Lines, which has none, only as a part of an export's directory.
+// isExport recognizes a table by its schema, and JSON Lines by exportLinePrefix. JSON Lines of a release without that prefix
+// is recognized only as a part of an export's directory.
 func (f dataFile) isExport(ctx context.Context) (bool, error) {
+	ranges := &rangeReader{ctx: ctx, file: f}
+	content := io.NewSectionReader(ranges, 0, f.size)
 	if !f.isSequential {
-		content := &rangeReader{ctx: ctx, file: f}
-		return f.hasExportSchema(io.NewSectionReader(content, 0, f.size)), content.err
+		return f.hasExportSchema(content), ranges.err
 	}
-	if !exportPartNamePattern.MatchString(path.Base(f.path)) {
-		return false, nil
+	if hasPrefix := f.hasExportLinePrefix(content); hasPrefix || ranges.err != nil || !exportPartNamePattern.MatchString(path.Base(f.path)) {
+		return hasPrefix, ranges.err
 	}
 	_, err := f.files.getEntry(ctx, path.Join(path.Dir(f.path), SuccessMarker))
 	if isAbsentOrDenied(err) {
 		return false, nil
 	}
 	return err == nil, err
+}
+
+// hasExportLinePrefix is false for a corrupt file, which fails when its rows are read.
+func (f dataFile) hasExportLinePrefix(content io.Reader) bool {
+	if f.compression != nil {
+		decompressed, err := f.compression.newReader(bufio.NewReaderSize(content, compressedBlockSize))
+		if err != nil {
+			return false
+		}
+		defer decompressed.Close()
+		content = decompressed
+	}
+	prefix := make([]byte, len(exportLinePrefix))
+	_, err := io.ReadFull(content, prefix)
+	return err == nil && string(prefix) == exportLinePrefix
 }
 
 // hasExportSchema is false for a corrupt file, which fails when its rows are read.

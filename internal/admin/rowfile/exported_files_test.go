@@ -8,7 +8,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/gunnarsen-visual/veclog/client"
-	"github.com/gunnarsen-visual/veclog/internal/base/knownbug"
 )
 
 // encodeExportedRow returns a file of one row without attributes, in the format that name selects.
@@ -40,8 +39,21 @@ func TestExportedFileGainsNoPartitionColumn(t *testing.T) {
 }
 
 func TestExportedJSONLinesFileGainsNoPartitionColumn(t *testing.T) {
-	row := readExportBelowPartition(t, "photos.jsonl")
-	knownbug.ExpectFailure(t, func(t require.TestingT) { require.Empty(t, row.Attributes) })
+	for _, name := range []string{"photos.jsonl", "photos.ndjson", "photos.jsonl.gz", "photos.jsonl.zst"} {
+		require.Empty(t, readExportBelowPartition(t, name).Attributes, name)
+	}
+	for _, content := range []string{`{"key":"a","vector":[1]}`, `{"key": "a", "vector": [1]}`, `{ "key": "a", "vector": [1] }`, `{ "key" : "a", "vector" : [1] }`} {
+		rows, err := readPath(filepath.Join(writeFiles(t, map[string]string{"q=1/out/a.jsonl": content}), "q=1/out"), ReadOptions{})
+		require.NoError(t, err)
+		require.Contains(t, rows[0].Attributes, "q", "the file of another writer: %s", content)
+	}
+}
+
+func TestJSONLinesPartOfAnEarlierReleaseGainsNoPartitionColumn(t *testing.T) {
+	directory := writeFiles(t, map[string]string{"q=1/out/part-00000.jsonl": `{"key":"a","vector":[1]}`, "q=1/out/" + SuccessMarker: ""})
+	rows, err := readPath(filepath.Join(directory, "q=1/out"), ReadOptions{})
+	require.NoError(t, err)
+	require.Empty(t, rows[0].Attributes)
 }
 
 func TestPartsCompressedAfterTheExportAreRead(t *testing.T) {

@@ -11,6 +11,8 @@ import (
 	"path/filepath"
 	"strings"
 
+	"github.com/cespare/xxhash/v2"
+
 	"github.com/gunnarsen-visual/veclog/internal/storage/disk"
 	"github.com/gunnarsen-visual/veclog/internal/storage/objectstore"
 )
@@ -192,10 +194,11 @@ func copyToTemporaryFile(content io.Reader) (inputFile, error) {
 	if err != nil {
 		return inputFile{}, err
 	}
-	size, err := io.Copy(io.NewOffsetWriter(file, 0), content)
+	digest := xxhash.New()
+	size, err := io.Copy(io.MultiWriter(io.NewOffsetWriter(file, 0), digest), content)
 	if err != nil {
 		file.Close()
 		return inputFile{}, fmt.Errorf("copy the input to %s: %w", os.TempDir(), err)
 	}
-	return inputFile{File: file, size: size}, nil
+	return inputFile{File: file, size: size, copyDigest: digest}, nil
 }

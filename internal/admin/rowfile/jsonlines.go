@@ -171,14 +171,20 @@ func (w jsonLinesWriter) WriteRows(rows []client.Row) error {
 	return err
 }
 
-func formatLines(output io.Writer, rows []client.Row) error {
+// exportLinePrefix begins each exported line. Its space, with none after the colon, tells an export from the files of other writers.
+const exportLinePrefix = `{ "key":"`
+
+func formatLines(output *bytes.Buffer, rows []client.Row) error {
 	encoder := json.NewEncoder(output)
 	encoder.SetEscapeHTML(false)
 	for _, row := range rows {
 		row.Attributes = formatAttributes(row.Attributes)
+		lineOffset := output.Len()
+		output.WriteByte(' ')
 		if err := encoder.Encode(row); err != nil {
 			return err
 		}
+		copy(output.Bytes()[lineOffset:], "{ ")
 	}
 	return nil
 }

@@ -28,6 +28,9 @@ func (t table) readRows(options ReadOptions, handleRow func(Row) error) error {
 	var row Row
 	for batchCount := 1; ; batchCount++ {
 		batch, err := t.readBatch()
+		if err == nil {
+			err = verifyBatchChecksum(batch)
+		}
 		if err == io.EOF { //nolint:errorlint // The library wraps io.EOF to report a truncated file.
 			return nil
 		} else if err != nil {

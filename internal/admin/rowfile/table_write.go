@@ -41,7 +41,7 @@ func newTableSchema(dimension int) *arrow.Schema {
 func newArrowWriter(output io.Writer, dimension int) (Writer, error) {
 	schema := newTableSchema(dimension)
 	writer, err := ipc.NewFileWriter(output, ipc.WithSchema(schema))
-	return &tableWriter{output: writer, builder: array.NewRecordBuilder(memory.DefaultAllocator, schema)}, err
+	return &tableWriter{output: batchChecksumWriter{writer}, builder: array.NewRecordBuilder(memory.DefaultAllocator, schema)}, err
 }
 
 // maxStatisticSize keeps the metadata of a column chunk, with up to four such values, below 4 KiB. The library encodes it into a buffer
