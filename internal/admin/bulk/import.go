@@ -27,6 +27,8 @@ const (
 	maxPendingBatchCount = 4
 	checkpointInterval   = time.Second
 	minRetryDelay        = 100 * time.Millisecond
+	// A batch that takes longer than slowBatchDuration would risk its timeout on a link that it shares with more.
+	slowBatchDuration = client.DefaultTimeout / (maxPendingBatchCount + 2)
 )
 
 var metricsByName = map[client.Metric]vector.Metric{client.L2: vector.L2, client.Cosine: vector.Cosine, client.Dot: vector.Dot}
@@ -73,9 +75,10 @@ type batch struct {
 	lastRow       rowfile.Row
 	// keyChecksum covers the keys of the file of lastRow, up to that row.
 	keyChecksum uint64
-	// done is closed after err is set.
-	done chan struct{}
-	err  error
+	// done is closed after err and duration are set.
+	done     chan struct{}
+	err      error
+	duration time.Duration
 }
 
 // importer keeps several batches in flight and completes them in file order.
@@ -113,7 +116,9 @@ type importer struct {
 	// filling is nil or has at least one row.
 	filling *batch
 	// No two pending batches share a key, so the last occurrence in the file wins.
-	pending         []*batch
+	pending []*batch
+	// extraWindowSize is the size beyond maxBatchSize that pending batches may have before the next one waits.
+	extraWindowSize int
 	readRowCount    int64
 	writtenRowCount int64
 	lastWritten     rowfile.Row
@@ -313,7 +318,7 @@ func (i *importer) sendBatch(ctx context.Context) {
 	i.filling = nil
 	// A batch fences an abandoned write in its shards only if no write with a lower sequence is pending.
 	for i.writeErr == nil && len(i.pending) > 0 &&
-		(len(i.pending) == maxPendingBatchCount || i.hasPendingKey(b.rows) || i.abandonedWriteCount.Load() > i.drainedWriteCount) {
+		(i.isWindowFull() || i.hasPendingKey(b.rows) || i.abandonedWriteCount.Load() > i.drainedWriteCount) {
 		i.completeOldestBatch()
 	}
 	if len(i.pending) == 0 {
@@ -329,10 +334,20 @@ func (i *importer) sendBatch(ctx context.Context) {
 		}
 		i.pending = append(i.pending, b)
 		go func() {
+			startTime := time.Now()
 			b.err = i.insertRows(ctx, b.rows)
+			b.duration = time.Since(startTime)
 			close(b.done)
 		}()
 	}
+}
+
+func (i *importer) isWindowFull() bool {
+	pendingSize := 0
+	for _, pending := range i.pending {
+		pendingSize += pending.size
+	}
+	return len(i.pending) == maxPendingBatchCount || pendingSize >= maxBatchSize+i.extraWindowSize
 }
 
 func (i *importer) hasPendingKey(rows []client.Row) bool {
@@ -352,6 +367,11 @@ func (i *importer) completeOldestBatch() {
 	if <-b.done; b.err != nil {
 		i.writeErr = fmt.Errorf("write %s to %s: %w", b.firstLocation, b.lastRow.Location, b.err)
 		return
+	}
+	if b.duration < slowBatchDuration {
+		i.extraWindowSize = min(i.extraWindowSize+b.size, (maxPendingBatchCount-1)*maxBatchSize)
+	} else {
+		i.extraWindowSize = 0
 	}
 	i.writtenRowCount, i.lastWritten = i.writtenRowCount+int64(len(b.rows)), b.lastRow
 	i.progress.FileStart, i.progress.RowCount, i.progress.KeyChecksum = b.lastRow.FileStart, i.skipRowCount+i.writtenRowCount, b.keyChecksum

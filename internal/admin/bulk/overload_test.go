@@ -2,7 +2,10 @@ package bulk
 
 import (
 	"context"
+	"fmt"
 	"net"
+	"strings"
+	"sync"
 	"sync/atomic"
 	"testing"
 	"testing/synctest"
@@ -100,6 +103,41 @@ func TestBatchAfterAnAbandonedWriteWaitsForPendingBatches(t *testing.T) {
 		require.Zero(t, earlyWriteCount)
 		require.Equal(t, 1, inserter.writeCount)
 	})
+}
+
+// countPendingBatches imports full batches over a link that they share, and returns the most that were in flight at once.
+func countPendingBatches(t *testing.T, batchDuration time.Duration) (maxPendingCount int64) {
+	const batchCount, batchRowCount = 8, 512
+	var pendingCount atomic.Int64
+	var mutex sync.Mutex
+	line := `{"key": %d, "vector": [1], "text": "` + strings.Repeat("x", maxBatchSize/batchRowCount) + "\"}\n"
+	var content strings.Builder
+	for index := range batchCount * batchRowCount {
+		fmt.Fprintf(&content, line, index)
+	}
+	_, err := importLines(t, content.String(), 0, func([]client.Row) *client.Error {
+		pendingCount.Add(1)
+		defer pendingCount.Add(-1)
+		// The clock advances only once the import has sent all that it will.
+		time.Sleep(time.Millisecond)
+		sharerCount := pendingCount.Load()
+		mutex.Lock()
+		maxPendingCount = max(maxPendingCount, sharerCount)
+		mutex.Unlock()
+		if duration := time.Duration(sharerCount) * batchDuration; duration < client.DefaultTimeout {
+			time.Sleep(duration)
+			return nil
+		}
+		time.Sleep(client.DefaultTimeout)
+		return &client.Error{Code: codes.DeadlineExceeded}
+	})
+	require.NoError(t, err)
+	return maxPendingCount
+}
+
+func TestImportSendsNoMoreThanItsLinkCarriesWithinTheTimeout(t *testing.T) {
+	require.EqualValues(t, 1, countPendingBatches(t, 8400*time.Millisecond), "at 4 Mbit/s")
+	require.EqualValues(t, maxPendingBatchCount, countPendingBatches(t, 34*time.Millisecond), "at 1 Gbit/s")
 }
 
 // refusingReader refuses every other read.
