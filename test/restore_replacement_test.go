@@ -10,6 +10,7 @@ import (
 	"path/filepath"
 	"sync/atomic"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
@@ -195,4 +196,60 @@ func TestAcceptedLossTakesALostSchemaFromTheEmptyTarget(t *testing.T) {
 	cluster.CreateCollection(client.Collection{Name: "other", Dimension: 2, ShardCount: 2})
 	_, err = runRestore(t, cluster, sourceURL, "--collection", "a", "--as", "other", "--accept-data-loss")
 	require.ErrorContains(t, err, "shard_count 2")
+}
+
+func TestReplacementKeepsTheSettingsThatItsSourceLacks(t *testing.T) {
+	t.Parallel()
+	cluster := startSmallCluster(t)
+	config, model := prepareEmptyTarget(t, cluster)
+	schedule := client.SnapshotSchedule{Interval: time.Hour, Retention: 2 * time.Hour}
+	require.NoError(t, cluster.Client.SetSnapshotSchedule(t.Context(), "target", schedule))
+	_, err := cluster.Client.CreateIndex(t.Context(), "target", client.IndexOptions{TargetRecall: 0.98})
+	require.NoError(t, err)
+
+	report, err := restore.Run(harness.NewContext(t), config)
+	require.NoError(t, err)
+	requireRows(t, cluster, "target", model)
+	index, err := cluster.Client.DescribeIndex(t.Context(), "target")
+	require.NoError(t, err)
+	require.InDelta(t, 0.98, index.TargetRecall, 0)
+	storedSchedule, err := cluster.Client.GetSnapshotSchedule(t.Context(), "target")
+	require.NoError(t, err)
+	require.Equal(t, schedule, storedSchedule)
+	require.Len(t, report.Warnings, 1)
+	require.Contains(t, report.Warnings[0], "seal_interval")
+}
+
+// Restarted flush nodes store both schemas at a revision after that of the last catalog.
+func TestRestorePrefersTheLiveCollectionToAnIncompleteDrop(t *testing.T) {
+	t.Parallel()
+	cluster := startSmallCluster(t)
+	_, catalog := cluster.OpenMetadata()
+	cluster.AddFaults("flush", faults.Rule{Point: objectstore.FaultPut, Action: faults.Fail, Subject: "schema.json"})
+	// A file in place of this directory keeps the drop incomplete.
+	storeDirectory := filepath.Join(cluster.DataDirectory, "objects")
+	require.NoError(t, os.WriteFile(filepath.Join(storeDirectory, "snapshots"), nil, 0o600))
+	dropped := createSmallCollection(t, cluster.Client, "photos", 2)
+	require.NoError(t, cluster.Client.DropCollection(t.Context(), "photos"))
+	createSmallCollection(t, cluster.Client, "photos", 2)
+	_, err := cluster.Client.Insert(t.Context(), "photos", []client.Row{lateRow})
+	require.NoError(t, err)
+	harness.WaitUntil(t, "the record of the drop has its last change", func() bool {
+		records := catalog.GetState().ListSnapshotsByName("photos")
+		return len(records) == 1 && records[0].ExpiryTimer != nil
+	})
+	cluster.KillNodes("flush")
+	cluster.StartNodes("flush")
+	requireCommand(t, cluster, "flush", "photos")
+	harness.WaitUntil(t, "the schema of the dropped collection is stored", func() bool {
+		_, err := os.Stat(filepath.Join(storeDirectory, "collections", dropped.ID, "schema.json"))
+		return err == nil
+	})
+	require.Len(t, catalog.GetState().SoftDeleted, 1)
+
+	cluster.KillNodes("flush")
+	require.NoError(t, os.Remove(filepath.Join(storeDirectory, "snapshots")))
+	sourceURL := copyStore(t, storeDirectory)
+	cluster.StartNodes("flush")
+	requireRestoredRows(t, cluster, sourceURL, "photos", map[string]client.Row{lateRow.Key: lateRow})
 }

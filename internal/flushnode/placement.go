@@ -78,7 +78,7 @@ func (n *flushNode) openCollection(ctx context.Context, schema *metapb.Collectio
 			return
 		}
 		err := n.retryOperation(ctx, string(writeSchemaKind), schema.Name, func(ctx context.Context) error {
-			err := bucket.WriteSchema(ctx, n.environment.Store, schema, state.Revision)
+			err := bucket.WriteSchema(ctx, n.environment.Store, schema, state.GetLastLiveRevision(schema.Id))
 			n.shardHealth.recordResult(time.Now(), shard.ID{Collection: schema.Id}, writeSchemaKind, err)
 			return err
 		})

@@ -95,6 +95,10 @@ func Run(ctx context.Context, config Config) (Report, error) {
 		if target.isComplete {
 			report.Warnings = append(report.Warnings, fmt.Sprintf("Collection %q was restored by an earlier run and is left unchanged.", result.Name))
 		}
+		if interval := time.Duration(target.source.settings.Schema.SealIntervalNs); !target.isComplete && target.existing.ID != "" && target.existing.SealInterval != interval {
+			report.Warnings = append(report.Warnings, fmt.Sprintf("Collection %q has the seal_interval %v of its source, and the empty one that it replaced had %v.",
+				result.Name, interval, target.existing.SealInterval))
+		}
 		if target.indexErr != nil {
 			report.Warnings = append(report.Warnings, fmt.Sprintf("Collection %q lacks index objects, which it rebuilds: %v", result.Name, target.indexErr))
 		}

@@ -29,6 +29,14 @@ func (s *CatalogState) ListCollectionSnapshots(isSelected func(*metapb.Collectio
 	return records
 }
 
+// GetLastLiveRevision returns the last known revision at which one of Collections was not dropped.
+func (s *CatalogState) GetLastLiveRevision(collectionID uint64) int64 {
+	if s.SoftDeleted[collectionID] {
+		return s.snapshotRevisions[collectionID] - 1
+	}
+	return s.Revision
+}
+
 // ListSnapshotsByName returns the snapshots of all collections that have had collectionName, oldest first.
 func (s *CatalogState) ListSnapshotsByName(collectionName string) []*metapb.CollectionSnapshot {
 	return s.ListCollectionSnapshots(func(record *metapb.CollectionSnapshot) bool { return record.GetSchema().Name == collectionName })

@@ -64,6 +64,14 @@ func newReplacedError(collectionID uint64) error {
 	return fmt.Errorf("%w: collection %s was dropped or replaced by another call", ErrConflict, shard.FormatCollectionID(collectionID))
 }
 
+// newUntrainedIndex returns the successor of the index of a replaced collection, whose objects it cannot use, or nil for nil.
+func newUntrainedIndex(replaced *metapb.Index) *metapb.Index {
+	if replaced == nil {
+		return nil
+	}
+	return &metapb.Index{Id: NewCollectionID(), TargetRecall: replaced.TargetRecall}
+}
+
 // ReplaceCollection drops replaced and gives its name and settings to collection, whose shards are committed. collection.Id
 // must come from NewCollectionID and is used once. The error is ErrConflict if replaced is already dropped, or if a later
 // FenceCollection has abandoned collection.
@@ -76,10 +84,7 @@ func (r SnapshotStore) ReplaceCollection(ctx context.Context, replaced, collecti
 			return newReplacedError(replaced.Id)
 		}
 		settings := next.readState.getSettings(replaced.Id)
-		if settings.Schema = collection; settings.Index != nil {
-			// The index objects belong to the replaced collection, so the new index trains again.
-			settings.Index = &metapb.Index{Id: NewCollectionID(), TargetRecall: settings.Index.TargetRecall}
-		}
+		settings.Schema, settings.Index = collection, newUntrainedIndex(settings.Index)
 		next.writes = buildDropOperations(replaced.Id)
 		next.deleteKey(formatCollectionKey(placementPrefix, replaced.Id))
 		next.putCollection(settings)

@@ -1,6 +1,7 @@
 package metastore
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -52,7 +53,7 @@ func (r SnapshotStore) RemoveReplacementFence(ctx context.Context, restoreID uin
 }
 
 // PublishReplacement is PublishRestore in place of a collection that was found empty under fence. It fails if that fence has
-// been removed since.
+// been removed since. The index and the schedule of that collection remain if settings has none.
 func (r SnapshotStore) PublishReplacement(ctx context.Context, settings *metapb.CollectionSettings, fence *metapb.ReplacementFence) error {
 	schema := settings.Schema
 	return r.commitChange(ctx, func(next *change) error {
@@ -65,9 +66,13 @@ func (r SnapshotStore) PublishReplacement(ctx context.Context, settings *metapb.
 		case !restore.Fence.EqualVT(fence) || next.readState.CollectionsByName[schema.Name].GetId() != fence.CollectionId || next.readState.Fenced[fence.CollectionId]:
 			return errors.New("the replaced collection or its fence has changed since it was found empty")
 		}
+		merged, replaced := settings.CloneVT(), next.readState.getSettings(fence.CollectionId)
+		if merged.Schedule = cmp.Or(merged.Schedule, replaced.Schedule); merged.Index == nil {
+			merged.Index = newUntrainedIndex(replaced.Index)
+		}
 		next.writes = buildDropOperations(fence.CollectionId)
 		next.deleteKey(formatCollectionKey(placementPrefix, fence.CollectionId))
-		next.putRestoredCollection(settings, restore)
+		next.putRestoredCollection(merged, restore)
 		return nil
 	})
 }
