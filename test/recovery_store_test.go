@@ -13,6 +13,7 @@ import (
 	"github.com/gunnarsen-visual/veclog/internal/admin/quorumrecovery"
 	"github.com/gunnarsen-visual/veclog/internal/cluster/feature"
 	"github.com/gunnarsen-visual/veclog/internal/cluster/rpc"
+	"github.com/gunnarsen-visual/veclog/internal/cluster/rpc/metapb"
 	"github.com/gunnarsen-visual/veclog/internal/storage/objectstore"
 	"github.com/gunnarsen-visual/veclog/test/harness"
 )
@@ -100,4 +101,26 @@ func TestRecoverDeletesNoCopyThatADropRetains(t *testing.T) {
 	require.NoError(t, recovery.DeleteCopy(t.Context(), recovery.Catalog.GetState().ListSnapshotsByName("test")[0].GetSchema().Id))
 	requireCommand(t, cluster, "collection", "undrop", "test")
 	requireRows(t, cluster, "test", model)
+}
+
+func TestRecoverFencesNothingBesideAGatewayWhoseDropIgnoresFences(t *testing.T) {
+	t.Parallel()
+	cluster := startSmallCluster(t)
+	holdEmptyClusterAtVersion(t, cluster, feature.Version2)
+	cluster.CreateCollection(client.Collection{Dimension: 2, ShardCount: 1})
+	store, err := objectstore.Open(cluster.GetObjectStoreURL(), nil)
+	require.NoError(t, err)
+	recovery := newRecoveryCluster(t, cluster, store)
+	recovery.Meta.RegisterNode(t.Context(), &metapb.Node{Name: "old-gateway", Role: metapb.RoleGateway, FeatureVersion: uint32(feature.Version2)})
+	harness.WaitUntil(t, "the old gateway and a flush node are registered", func() bool {
+		state := recovery.Catalog.GetState()
+		return state.LiveNodes["old-gateway"] && len(state.ListUsableFlushNodes()) > 0
+	})
+	plan, err := recovery.PlanRecovery(t.Context(), "test")
+	require.NoError(t, err)
+	_, err = recovery.Recover(t.Context(), plan)
+	require.ErrorContains(t, err, "old-gateway")
+	state, err := recovery.Catalog.Sync(t.Context())
+	require.NoError(t, err)
+	require.Empty(t, state.Fenced)
 }

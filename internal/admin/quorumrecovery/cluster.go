@@ -9,6 +9,7 @@ import (
 
 	"google.golang.org/grpc"
 
+	"github.com/gunnarsen-visual/veclog/internal/cluster/feature"
 	"github.com/gunnarsen-visual/veclog/internal/cluster/metastore"
 	"github.com/gunnarsen-visual/veclog/internal/cluster/rpc"
 	"github.com/gunnarsen-visual/veclog/internal/cluster/rpc/metapb"
@@ -65,10 +66,18 @@ func (c Cluster) checkBucket(ctx context.Context) error {
 	return err
 }
 
-// Recover is Execute under a new collection ID. It fences nothing unless a flush node can verify the copy.
+// Recover is Execute under a new collection ID. It fences nothing unless a flush node can verify the copy, and every gateway
+// refuses to drop a fenced collection.
 func (c Cluster) Recover(ctx context.Context, accepted *Plan) (*Plan, error) {
 	if len(c.listVerifyingNodes()) == 0 {
 		return nil, errNoVerifyingNode
+	}
+	state := c.Catalog.GetState()
+	for _, name := range state.ListNodesBelowFeatureVersion(feature.Version3) {
+		if state.Nodes[name].Role == metapb.RoleGateway {
+			return nil, fmt.Errorf("gateway %s has a feature version below %d, so it could drop the fenced collection with its unflushed rows; "+
+				"restart it with this release, or stop it and run `veclog drain %[1]s --stopped`", name, feature.Version3)
+		}
 	}
 	return Execute(ctx, c, accepted, metastore.NewCollectionID())
 }
