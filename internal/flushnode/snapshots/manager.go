@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"github.com/gunnarsen-visual/veclog/internal/base/wait"
+	"github.com/gunnarsen-visual/veclog/internal/cluster/feature"
 	"github.com/gunnarsen-visual/veclog/internal/cluster/metastore"
 	"github.com/gunnarsen-visual/veclog/internal/cluster/rpc/metapb"
 	"github.com/gunnarsen-visual/veclog/internal/storage/objectstore"
@@ -112,6 +113,11 @@ func (m *Manager) runTask(ctx context.Context, key taskKey, run task) {
 // Two nodes that disagree about that only repeat each other's work.
 func (m *Manager) planTasks(catalog *metastore.CatalogState, now time.Time) map[taskKey]task {
 	nodes := catalog.ListUsableFlushNodes()
+	// Nodes before feature version 4 count the draining ones, and might leave their tasks to them.
+	remaining := slices.DeleteFunc(slices.Clone(nodes), func(name string) bool { return catalog.Draining[name] })
+	if len(remaining) > 0 && catalog.FeatureVersion >= feature.Version4 {
+		nodes = remaining
+	}
 	rank := slices.Index(nodes, m.NodeName)
 	tasks := map[taskKey]task{}
 	for id, restore := range catalog.Restores {
