@@ -81,7 +81,9 @@ func repeatImportBeforeLateBatch(t *testing.T, removesCache, killsMetaNodes bool
 	path := filepath.Join(directory, "rows.jsonl")
 	content := strings.Repeat(`{"key": "photo", "vector": [1]}`+"\n", client.MaxRowCount) + `{"key": "photo", "vector": [2]}`
 	require.NoError(t, os.WriteFile(path, []byte(content), 0o600))
-	buildCommand := func(address string) *exec.Cmd { return buildImportCommand(t, directory, collection.Name, path, address) }
+	buildCommand := func(address string) *exec.Cmd {
+		return buildImportCommand(t, directory, collection.Name, path, address)
+	}
 	startHeldImport := func() (*exec.Cmd, heldAttempt) {
 		holder.holdCount.Store(math.MaxInt64)
 		command := buildCommand(holder.address)
