@@ -15,7 +15,6 @@ import (
 
 	"github.com/gunnarsen-visual/veclog/client"
 	"github.com/gunnarsen-visual/veclog/internal/admin/devcluster"
-	"github.com/gunnarsen-visual/veclog/internal/base/knownbug"
 	"github.com/gunnarsen-visual/veclog/internal/base/limits"
 	"github.com/gunnarsen-visual/veclog/internal/cluster/rpc"
 	"github.com/gunnarsen-visual/veclog/internal/cluster/rpc/querypb"
@@ -57,22 +56,28 @@ func TestReadsKeepAQueryNodeWithinItsMemoryLimit(t *testing.T) {
 	}
 	process, err := procfs.NewProc(node.PID)
 	require.NoError(t, err)
-	var processStatus procfs.ProcStatus
-	harness.WaitUntil(t, "the node returns every row", func() bool {
-		stream, err := connection.NewStream(harness.NewContext(t), &grpc.StreamDesc{}, querypb.Query_Get_FullMethodName)
+	readResponse := func(method string, request, response any) {
+		stream, err := connection.NewStream(harness.NewContext(t), &grpc.StreamDesc{}, method)
 		require.NoError(t, err)
 		require.NoError(t, stream.SendMsg(request))
 		_, err = stream.Header()
 		require.NoError(t, err)
-		processStatus, err = process.NewStatus()
+		processStatus, err := process.NewStatus()
 		require.NoError(t, err)
+		require.Less(t, processStatus.RssAnon, uint64(memoryLimit), "anonymous memory during %s", method)
+		require.NoError(t, stream.RecvMsg(response))
+	}
+	harness.WaitUntil(t, "the node returns every row", func() bool {
 		var response querypb.GetResponse
-		require.NoError(t, stream.RecvMsg(&response))
+		readResponse(querypb.Query_Get_FullMethodName, request, &response)
 		return len(response.Rows) == keyCount
 	})
-	knownbug.ExpectFailure(t, func(t require.TestingT) {
-		require.Less(t, processStatus.RssAnon, uint64(memoryLimit), "anonymous memory during one get")
+	harness.WaitUntil(t, "the node returns every hit", func() bool {
+		var response querypb.SearchResponse
+		readResponse(querypb.Query_Search_FullMethodName, &querypb.SearchRequest{Selection: request.Selection, Vector: vector, TopK: keyCount, IncludeVector: true}, &response)
+		return len(response.Hits) == keyCount
 	})
+	readResponse(querypb.Query_Scan_FullMethodName, &querypb.ScanRequest{Selection: request.Selection, Limit: keyCount, IncludeVector: true}, new(querypb.ScanResponse))
 }
 
 func TestQueryNodesThatACorruptSegmentMakesUnreadyServeOtherCollections(t *testing.T) {

@@ -81,6 +81,10 @@ func (b *memoryBudget) getSpillFileSize() int64 {
 	return min(b.spillThreshold/4/spillWriterCount, maxSpillFileSize)
 }
 
+// getMaxCopiedSize returns the most bytes of rows that one response copies to the heap. A larger one takes a quarter
+// of its class of responseLimit, so few hold views at once.
+func (b *memoryBudget) getMaxCopiedSize() int { return int(b.responseLimit / 8) }
+
 // getListLimit returns what the key indexes leave of their limit to the inverted lists.
 func (b *memoryBudget) getListLimit() int64 { return b.keyIndexLimit - b.keyIndexBytes.Load() }
 

@@ -1,6 +1,7 @@
 package querynode
 
 import (
+	"context"
 	"slices"
 
 	"google.golang.org/grpc"
@@ -8,6 +9,7 @@ import (
 	"google.golang.org/grpc/status"
 
 	"github.com/gunnarsen-visual/veclog/internal/cluster/rpc/querypb"
+	"github.com/gunnarsen-visual/veclog/internal/cluster/rpc/transfer"
 )
 
 // registerService makes each response count against the limit until it is sent.
@@ -16,10 +18,24 @@ func (n *queryNode) registerService(server *grpc.Server) {
 	description.Methods = slices.Clone(description.Methods)
 	for index, method := range description.Methods {
 		if method.MethodName == "Search" || method.MethodName == "Get" || method.MethodName == "Scan" {
-			description.Methods[index].Handler = n.responses.WrapHandler(method.Handler)
+			description.Methods[index].Handler = n.wrapRowHandler(method.Handler)
 		}
 	}
 	server.RegisterService(&description, n)
+}
+
+// wrapRowHandler gives each call of handler a deferredRows.
+func (n *queryNode) wrapRowHandler(handler grpc.MethodHandler) grpc.MethodHandler {
+	sendResponse := n.responses.WrapHandler(func(server any, ctx context.Context, receive func(any) error, interceptor grpc.UnaryServerInterceptor) (any, error) {
+		response, err := handler(server, ctx, receive, interceptor)
+		return getDeferredRows(ctx).completeResponse(response), err
+	})
+	return func(server any, ctx context.Context, receive func(any) error, interceptor grpc.UnaryServerInterceptor) (any, error) {
+		// sendResponse would leave a response of up to MaxQueuedSize to its caller, after the release of the views.
+		rows := &deferredRows{maxCopiedSize: max(n.memory.getMaxCopiedSize(), transfer.MaxQueuedSize), groups: map[any][]rowGroup{}}
+		defer rows.releaseViews()
+		return sendResponse(server, context.WithValue(ctx, deferredRowsKey{}, rows), receive, interceptor)
+	}
 }
 
 func (n *queryNode) refuseResponse() error {

@@ -80,7 +80,7 @@ func (n *queryNode) Scan(ctx context.Context, request *querypb.ScanRequest) (*qu
 	}
 	scan := rowScan{
 		node: n, schema: collection.schema, request: request, deadline: n.readClock() + maxScanDuration,
-		remainingRowCount: max(int(request.Limit), 1), remainingSize: min(getResponseLimit(request.Selection), limits.MaxMessageSize/2),
+		remainingRowCount: max(int(request.Limit), 1), remainingSize: min(getResponseLimit(request.Selection), limits.MaxMessageSize/2, n.memory.getMaxCopiedSize()),
 	}
 	if scan.filter, err = compileRowFilter(ctx, request.Filter); err != nil {
 		return nil, convertRequestError(ctx, fmt.Errorf("filter: %w", err))

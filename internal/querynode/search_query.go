@@ -66,7 +66,7 @@ func parseQuery(ctx context.Context, space vector.Space, request *querypb.Search
 	filter, err := compileRowFilter(ctx, request.Filter)
 	return searchQuery{
 		Query: vector.Query{Vector: rounded, TopK: int(request.TopK), MaxDistance: request.MaxDistance}, stageTopKs: stageTopKs,
-		filter: filter, grouping: parseGrouping(request), output: parseOutputOptions(request), targetRecall: request.TargetRecall,
+		filter: filter, grouping: parseGrouping(request), output: parseOutputOptions(ctx, request), targetRecall: request.TargetRecall,
 		isExact: request.Exact, isBackground: request.IsBackground, requiresLists: request.Selection.GetRequiresLists(),
 		sharedPlan: plan, returnsPlan: request.Selection.GetReturnsPlan(),
 	}, err

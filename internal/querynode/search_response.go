@@ -1,6 +1,7 @@
 package querynode
 
 import (
+	"context"
 	"unsafe"
 
 	"google.golang.org/grpc/codes"
@@ -22,10 +23,12 @@ type outputOptions struct {
 	attributeNames                  []string
 	omitsAttributes, includesVector bool
 	responseLimit                   int
+	// deferred may be nil.
+	deferred *deferredRows
 }
 
-func parseOutputOptions(request *querypb.SearchRequest) outputOptions {
-	return outputOptions{request.OutputAttributes, request.OmitAttributes, request.IncludeVector, getResponseLimit(request.Selection)}
+func parseOutputOptions(ctx context.Context, request *querypb.SearchRequest) outputOptions {
+	return outputOptions{request.OutputAttributes, request.OmitAttributes, request.IncludeVector, getResponseLimit(request.Selection), getDeferredRows(ctx)}
 }
 
 // fillHit makes message alias hit or *scratch, and returns the size of its variable fields.
@@ -50,8 +53,8 @@ func (q *searchQuery) fillHit(message *querypb.Hit, hit replica.Hit, scratch *[]
 	return len(hit.GetKey()) + len(message.Attributes) + len(message.Group) + len(message.Vector)
 }
 
-// buildResponse copies the content of the final hits, because the response outlives the views.
-func buildResponse(coverage *querypb.Coverage, hits []replica.Hit, query *searchQuery) (*querypb.SearchResponse, error) {
+// buildResponse copies or defers the content of the final hits, because the response outlives the views. stages is nil, or parallel to hits.
+func buildResponse(coverage *querypb.Coverage, hits []replica.Hit, stages []uint32, query *searchQuery) (*querypb.SearchResponse, error) {
 	var verifier replica.RowVerifier
 	err := verifier.VerifyHits(hits)
 	// The pages of a vector may have been evicted since its distance was computed.
@@ -68,6 +71,15 @@ func buildResponse(coverage *querypb.Coverage, hits []replica.Hit, query *search
 		if err := checkResponseSize(size, query.output.responseLimit); err != nil {
 			return nil, err
 		}
+		if query.output.deferred.shouldDefer(size) {
+			messages[index], scratch = querypb.Hit{Distance: hit.Distance}, nil
+		}
+		if stages != nil {
+			messages[index].Stages = stages[index]
+		}
+	}
+	if query.output.deferred.shouldDefer(size) {
+		return deferHits(coverage, hits, messages, query), nil
 	}
 	fields := make([]byte, 0, size)
 	copyField := func(field []byte) []byte {
@@ -82,4 +94,18 @@ func buildResponse(coverage *querypb.Coverage, hits []replica.Hit, query *search
 		response.Hits[index] = message
 	}
 	return response, nil
+}
+
+// deferHits returns a response whose hits are deferred rows. It takes their distances and stages from messages.
+func deferHits(coverage *querypb.Coverage, hits []replica.Hit, messages []querypb.Hit, query *searchQuery) *querypb.SearchResponse {
+	response, rows := &querypb.SearchResponse{Coverage: coverage}, make([]replica.StoredRow, len(hits))
+	for index, hit := range hits {
+		rows[index] = hit.StoredRow
+	}
+	query.output.deferred.addRows(response, rows, query.output.includesVector, func(index int, row replica.StoredRow) responsePart {
+		message := &querypb.Hit{Key: string(row.GetKey()), Stages: messages[index].Stages}
+		query.fillHit(message, replica.Hit{StoredRow: row, Distance: messages[index].Distance}, new([]byte))
+		return &querypb.SearchResponse{Hits: []*querypb.Hit{message}}
+	})
+	return response
 }

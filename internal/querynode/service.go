@@ -108,16 +108,14 @@ func (n *queryNode) Get(ctx context.Context, request *querypb.GetRequest) (*quer
 	responseSize, responseLimit := 0, getResponseLimit(request.Selection)
 	for _, served := range shards {
 		if view, positions, isReadable := served.acquireView(keysByShard[served.id.Index]); isReadable {
-			previousCount := len(response.Rows)
-			if view.GuardRead(func() error {
-				if areRowsIntact(view, positions, request.OmitVectors) {
-					responseSize += copyRows(response, view, positions, request.OmitVectors, responseLimit-responseSize)
+			_ = view.GuardRead(func() error { // After an error the response omits the shard.
+				rows, err := findIntactRows(&view, slices.DeleteFunc(positions, func(position uint64) bool { return position == 0 }), !request.OmitVectors)
+				if err == nil {
+					responseSize = addGetRows(getDeferredRows(ctx), response, rows, !request.OmitVectors, responseSize, responseLimit)
 					addCoverage(response.Coverage, served, view.Applied())
 				}
-				return nil
-			}) != nil {
-				response.Rows = response.Rows[:previousCount]
-			}
+				return err
+			})
 			view.Release()
 		}
 		if err := checkResponseSize(responseSize, responseLimit); err != nil {
@@ -127,25 +125,41 @@ func (n *queryNode) Get(ctx context.Context, request *querypb.GetRequest) (*quer
 	return response, nil
 }
 
-// areRowsIntact verifies the rows at the nonzero positions.
-func areRowsIntact(view replica.View, positions []uint64, omitVectors bool) bool {
+// findIntactRows returns the verified rows at positions, which must be live in view.
+func findIntactRows(view *replica.View, positions []uint64, includesVector bool) ([]replica.StoredRow, error) {
 	var verifier replica.RowVerifier
-	rows, err := verifier.AppendLiveRows(nil, &view, slices.DeleteFunc(slices.Clone(positions), func(position uint64) bool { return position == 0 }))
-	return err == nil && (omitVectors || !slices.ContainsFunc(rows, func(row replica.StoredRow) bool { return verifier.VerifyVector(row) != nil }))
+	rows, err := verifier.AppendLiveRows(nil, view, positions)
+	for index := 0; includesVector && err == nil && index < len(rows); index++ {
+		err = verifier.VerifyVector(rows[index])
+	}
+	return rows, err
 }
 
-// copyRows appends the rows at the nonzero positions and returns their size. It stops once that exceeds maxSize.
-func copyRows(response *querypb.GetResponse, view replica.View, positions []uint64, omitVectors bool, maxSize int) (size int) {
-	for _, position := range positions {
-		if position != 0 && size <= maxSize {
-			stored := view.GetRow(position)
-			row := &querypb.Row{Key: string(stored.Key), Attributes: bytes.Clone(stored.Attributes)}
-			if !omitVectors {
-				setRowVector(row, bytes.Clone(stored.Vector), view.GetVectorType())
-			}
-			response.Rows = append(response.Rows, row)
-			size += row.SizeVT()
+// addGetRows returns size plus that of rows, and adds them unless that exceeds maxSize. After a read error it has added none.
+func addGetRows(deferred *deferredRows, response *querypb.GetResponse, rows []replica.StoredRow, includesVector bool, size, maxSize int) int {
+	buildRow := func(stored replica.StoredRow, copyField func([]byte) []byte) *querypb.Row {
+		row := &querypb.Row{Key: string(stored.GetKey()), Attributes: copyField(stored.GetAttributes())}
+		if includesVector {
+			setRowVector(row, copyField(stored.GetStoredVector()), stored.GetVectorType())
 		}
+		return row
+	}
+	aliasField := func(field []byte) []byte { return field }
+	for _, row := range rows {
+		size += buildRow(row, aliasField).SizeVT()
+	}
+	switch {
+	case size > maxSize:
+	case deferred.shouldDefer(size):
+		deferred.addRows(response, rows, includesVector, func(_ int, row replica.StoredRow) responsePart {
+			return &querypb.GetResponse{Rows: []*querypb.Row{buildRow(row, aliasField)}}
+		})
+	default:
+		copied := response.Rows
+		for _, row := range rows {
+			copied = append(copied, buildRow(row, bytes.Clone))
+		}
+		response.Rows = copied
 	}
 	return size
 }

@@ -48,14 +48,15 @@ func (r *stageResults) addStage(added []replica.Hit) {
 
 // buildResponse takes the coverage of the views that the hits belong to.
 func (r *stageResults) buildResponse(coverage *querypb.Coverage, query *searchQuery, isApproximate bool) (*querypb.SearchResponse, error) {
-	response, err := buildResponse(coverage, r.hits, query)
+	var stages []uint32
+	if r.stageCount > 1 {
+		stages = r.stages
+	}
+	response, err := buildResponse(coverage, r.hits, stages, query)
 	if err != nil {
 		return nil, err
 	}
 	response.IsApproximate = isApproximate
-	for index := 0; r.stageCount > 1 && index < len(r.stages); index++ {
-		response.Hits[index].Stages = r.stages[index]
-	}
 	return response, nil
 }
 
@@ -88,7 +89,7 @@ func (r *stageResults) detachHits(views []*replica.View, coverage *querypb.Cover
 // still live, and each other stage gets a prefix of exactHits.
 func buildExactResponse(views []replica.View, coverage *querypb.Coverage, exactHits []replica.Hit, query *searchQuery) (*querypb.SearchResponse, error) {
 	if len(query.stageTopKs) <= 1 {
-		return buildResponse(coverage, exactHits, query)
+		return buildResponse(coverage, exactHits, nil, query)
 	}
 	results := stageResults{stageCount: query.finished.count}
 	for _, hit := range query.finished.hits {
