@@ -41,15 +41,26 @@ Goodput at 10x is 69 to 119% of the capacity, against a target of 70%. The refus
 The 16,000 callers offer 20 to 25 times the capacity, and receiving their bodies takes most of the cores. gRPC's smallest stream window of 64 KiB lets each
 body be sent before any answer. Only holding refusals back would slow those callers, and that was not built, because it is the opposite of a quick refusal.
 
-HTTP has no such limit. A connection there has one goroutine and one request at a time. An HTTP insert is also decoded before the insert gate refuses it.
+HTTP has no such limit. A connection there has one goroutine and one request at a time.
 
-## Tests of what remains open
+## HTTP inserts were decoded before their refusal
 
-Goodput depends on the machine, so two expected failures assert its causes. They run the real servers on in-memory connections and a simulated clock, which keeps the gate closed at any speed.
+A closed insert gate now refuses an HTTP insert first, as it does over gRPC. A scan of the brackets counts its rows for `refused_rows`. A malformed insert can therefore get 429 instead of 400.
+The test is `TestOverloadedGatewayRefusesAnHTTPInsertBeforeDecodingIt`. The gain was not measured.
 
-| Test | Expected | Actual |
-|---|---|---|
-| `TestCallerThatIgnoresTheRetryDelayCostsAGatewayFewBodies` | Within one retry delay, the gateway receives fewer than 20 bodies from one refused caller | All 200, over gRPC and HTTP |
-| `TestOverloadedGatewayRefusesAnHTTPInsertBeforeDecodingIt` | A malformed insert is refused, as over gRPC | 400, so it was decoded |
+## Callers that ignore the retry delay
 
-An HTTP refusal before decoding was not built. It would lose `refused_rows`, which only a parse can count, and the body would still be received.
+**Open.** Goodput depends on the machine, so the expected failure `TestCallerThatIgnoresTheRetryDelayCostsAGatewayFewBodies` asserts a cause, on in-memory connections and a simulated clock:
+within one retry delay, the gateway should receive fewer than 20 bodies from one refused caller. It receives all 200, over gRPC and HTTP.
+
+**A failed attempt.** The gateway remembered the hash of each refused insert. If the same body came again within its retry delay, the refusal waited for that delay, so well-behaved callers were unaffected. That passed the test.
+On a real cluster on four cores, gRPC callers resent each refused insert at once. Acknowledged requests/s in three alternating runs of 8 s, on a shared machine with a load average of 113 to 170:
+
+| Build | Capacity | 2,000 callers | 8,000 callers | Refusals/s with 8,000 |
+|---|---|---|---|---|
+| Without the delay | 1,456; 1,554; 1,548 | 538; 1,217; 1,284 | 440; 434; 618 | 40,600; 34,699; 38,549 |
+| With it | 1,186; 1,389; 1,413 | 1,293; 1,134; 870 | 814; 745; 338 | 33,670; 35,545; 22,117 |
+
+The difference is within the noise, so the change was discarded. Over 90% of the refusals came from the run queue limit, in the connection's reader, which has no body yet and cannot delay one call.
+Nor would a delay of 100 ms be enough: the 16,000 callers above obey the retry delay. Only delays of seconds for every refusal would slow them, which would turn quick refusals into timeouts for all others.
+A change that only passes the test is therefore no fix. HTTP callers were not measured.

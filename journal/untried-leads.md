@@ -15,7 +15,6 @@ Independent tests (model-run) and the authors of fixes noted these. Most come fr
 - `restart.sh` waits an hour for a drained pod. It has run only against a mock.
 - A lease that is corrupted in a running leader and copied by a learner is caught only by the hash comparison, within a minute.
 - A `--lost-meta-endpoints` that stays configured applies at every start.
-- While an alias switches back, a lagging gateway ignores the new target's token.
 - A meta node with fsyncs of 600 ms is unready, because it lags by over 1 s. Only `/readyz` says so, not the status. Idle CPU time with 2,048 shards is three times that of d25c06e (one run).
 - A hung meta disk counts as absent only after 15 s, so a peer that crashes meanwhile waits for it. Five meta nodes have not run.
 
@@ -45,15 +44,7 @@ Independent tests (model-run) and the authors of fixes noted these. Most come fr
 
 ## Writes and clients
 
-- A renewal adds an entry to a full retry table, so resending every `request_id` each minute could hold about six times the limit.
-- A short stall of all connections can make a client take its link as slow. A dead connection then delays calls by up to 15 s.
-- A former target of an alias that is dropped and undropped between two attempts of a plain write may not recognize the second.
-- The permits for costly conditions count wall time, so a gateway that lacks CPU also queues cheap updates.
-- `CloseProducer` with a key for only an alias does not fence its former target, so a held attempt may commit after a rollback.
-- An open health `Watch` seems to hold a gateway for its whole 11 s after SIGTERM. Seen once.
-- A `json.RawMessage` with invalid UTF-8 is stored with U+FFFD, without an error.
-- Go's `Close` tries one gateway once and returns nil, so it may not end the attempts of a failed `DeleteByFilter`.
-- A write without a ticket skips a log group's fence for 4 s after a miss, even if that group is back.
+- While an alias switches back, a lagging gateway can still ignore a [token without a new position](alias-switch-back-token.md), such as that of a read.
 
 ## Never tested
 
