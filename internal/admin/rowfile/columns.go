@@ -47,7 +47,7 @@ func (o ReadOptions) isVector(column string) bool {
 }
 
 func (o ReadOptions) isIgnored(column string) bool {
-	return slices.Contains(o.IgnoredColumns, column) || (o.readsOnlyKeys || strings.HasPrefix(column, unnamedIndexPrefix)) && !o.isKey(column)
+	return slices.Contains(o.IgnoredColumns, column) || (o.readsOnlyKeys || strings.HasPrefix(column, unnamedIndexPrefix) || column == unnamedDaskIndexColumn) && !o.isKey(column)
 }
 
 // checkColumns requires the vector among columns, and the key unless the file can be taken to have none.

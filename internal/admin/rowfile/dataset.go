@@ -18,7 +18,7 @@ import (
 type Dataset struct {
 	// Name is the input as the user knows it, or empty if there are several.
 	Name string
-	// MetadataFiles are the files among the inputs that hold no rows, and are skipped.
+	// MetadataFiles are the files and hidden directories among the inputs that are skipped.
 	MetadataFiles []string
 	files         []dataFile
 	keysFile      dataFile
@@ -68,6 +68,8 @@ func (d *Dataset) addInput(ctx context.Context, files fileSystem, inputPath stri
 	if err != nil {
 		return err
 	}
+	hiddenEntries := slices.DeleteFunc(slices.Clone(entries), func(entry fileEntry) bool { return !entry.isHidden })
+	entries = slices.DeleteFunc(entries, func(entry fileEntry) bool { return entry.isHidden })
 	if err := checkOutsideTables(ctx, files, directory, entries, d.checkedDirectories); err != nil {
 		return err
 	}
@@ -75,7 +77,10 @@ func (d *Dataset) addInput(ctx context.Context, files fileSystem, inputPath stri
 	if err != nil {
 		return err
 	}
-	for _, entry := range metadataFiles {
+	if err := rejectHiddenData(ctx, files, hiddenEntries, entries[0], d.options); err != nil {
+		return err
+	}
+	for _, entry := range slices.Concat(metadataFiles, hiddenEntries) {
 		d.MetadataFiles = append(d.MetadataFiles, files.formatPath(entry.path))
 	}
 	absolutePath, err := files.getAbsolutePath(inputPath)

@@ -10,6 +10,9 @@ import (
 	"strings"
 )
 
+// hiddenPrefix hides an entry from Spark and PyArrow, but also begins the names of some photos.
+const hiddenPrefix = "_"
+
 // listEntries returns the entries of a directory that can hold rows, in natural order.
 func listEntries(ctx context.Context, files fileSystem, directory string) ([]fileEntry, error) {
 	entries, err := files.listDirectory(ctx, directory)
@@ -29,7 +32,9 @@ func listEntries(ctx context.Context, files fileSystem, directory string) ([]fil
 			return nil, err
 		}
 		// Writers put markers, checksums and summaries in names such as _SUCCESS and .part-0.crc.
-		if !isDirectoryMarker(name) && !strings.HasPrefix(name, ".") && (!strings.HasPrefix(name, "_") || strings.Contains(name, "=")) {
+		_, typeErr := findFileType(name)
+		entry.isHidden = strings.HasPrefix(name, hiddenPrefix) && !strings.Contains(name, "=")
+		if !isDirectoryMarker(name) && !strings.HasPrefix(name, ".") && (!entry.isHidden || entry.isDirectory || typeErr == nil) {
 			visibleEntries = append(visibleEntries, entry)
 		}
 	}
@@ -38,7 +43,7 @@ func listEntries(ctx context.Context, files fileSystem, directory string) ([]fil
 }
 
 // findFiles returns the file at inputPath, or the files below that directory, or else those that it matches as a glob.
-// directory contains them all.
+// directory contains them all. found includes hidden files and directories, but not what those hold.
 func findFiles(ctx context.Context, files fileSystem, inputPath string) (found []fileEntry, directory string, err error) {
 	root, err := files.getEntry(ctx, inputPath)
 	var pattern []string
@@ -53,10 +58,12 @@ func findFiles(ctx context.Context, files fileSystem, inputPath string) (found [
 	if found, err = appendMatchingFiles(ctx, nil, files, root, [][]string{pattern}); err != nil {
 		return nil, "", err
 	}
-	switch {
-	case len(found) == 0 && pattern != nil:
+	switch isEmpty := !slices.ContainsFunc(found, func(entry fileEntry) bool { return !entry.isHidden }); {
+	case isEmpty && len(found) > 0:
+		return nil, "", fmt.Errorf("the input has only hidden entries, such as %q; select them with a pattern such as _*", files.formatPath(found[0].path))
+	case isEmpty && pattern != nil:
 		return nil, "", errors.New("the pattern matches no file")
-	case len(found) == 0:
+	case isEmpty:
 		return nil, "", fmt.Errorf("the directory has no data file, expected files with one of the extensions %s", listExtensions())
 	case root.isDirectory:
 		return found, root.path, nil
@@ -75,6 +82,9 @@ func appendMatchingFiles(ctx context.Context, found []fileEntry, files fileSyste
 		}
 		return found, nil
 	}
+	if entry.isHidden {
+		return append(found, entry), nil
+	}
 	children, err := listEntries(ctx, files, entry.path)
 	if err != nil {
 		return nil, err
@@ -83,6 +93,7 @@ func appendMatchingFiles(ctx context.Context, found []fileEntry, files fileSyste
 		var remainders [][]string
 		for _, pattern := range patterns {
 			remainders = appendRemainders(remainders, pattern, path.Base(child.path))
+			child.isHidden = child.isHidden && !selectsHiddenName(pattern, path.Base(child.path))
 		}
 		if len(remainders) > 0 {
 			if found, err = appendMatchingFiles(ctx, found, files, child, remainders); err != nil {
@@ -91,6 +102,12 @@ func appendMatchingFiles(ctx context.Context, found []fileEntry, files fileSyste
 		}
 	}
 	return found, nil
+}
+
+// selectsHiddenName reports whether the next element of pattern, after any **, has hiddenPrefix and matches name.
+func selectsHiddenName(pattern []string, name string) bool {
+	index := slices.IndexFunc(pattern, func(element string) bool { return element != "**" })
+	return index >= 0 && strings.HasPrefix(pattern[index], hiddenPrefix) && len(appendRemainders(nil, pattern[index:], name)) > 0
 }
 
 // classNegationReplacer translates a shell's [!a] for path.Match, and keeps escaped characters.

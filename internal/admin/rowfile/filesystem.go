@@ -39,6 +39,8 @@ type fileEntry struct {
 	size        int64
 	// version changes with the content. It is empty for a pipe, which can be read only once.
 	version string
+	// isHidden is set for an entry whose name has hiddenPrefix, unless its input selects such names.
+	isHidden bool
 	// err is set if the entry is listed but cannot be examined, as for a dangling link.
 	err error
 }

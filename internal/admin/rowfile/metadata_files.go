@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"fmt"
 	"io"
 	"path"
 	"regexp"
@@ -21,6 +22,9 @@ var metadataFilePattern = regexp.MustCompile(`(?i)\.(md|rst|txt|html|log|ya?ml|t
 // documentFilePattern matches the metadata files that may quote a row as an example.
 var documentFilePattern = regexp.MustCompile(`(?i)\.(md|rst|html)$|^readme`)
 
+// cacheFilePattern matches the results of map and filter that Hugging Face keeps beside a dataset and its dataset_info.json.
+var cacheFilePattern = regexp.MustCompile(`^cache-[0-9a-f]+(_\d+_of_\d+)?\.arrow$`)
+
 // separateMetadataFiles takes the files of one input. A metadata file has such a name and holds no row. If no other file would remain, there are none.
 func separateMetadataFiles(ctx context.Context, files fileSystem, entries []fileEntry, options ReadOptions) (dataFiles, metadataFiles []fileEntry, err error) {
 	hasMetadataName := func(entry fileEntry) bool {
@@ -36,6 +40,13 @@ func separateMetadataFiles(ctx context.Context, files fileSystem, entries []file
 		if !isData && err == nil && isInputJSON && isReadAsJSON(entry.path, options) && !documentFilePattern.MatchString(path.Base(entry.path)) {
 			isData, err = hasInvalidRows(ctx, files, entry, options)
 		}
+		if cacheFilePattern.MatchString(path.Base(entry.path)) {
+			if _, err = files.getEntry(ctx, path.Join(path.Dir(entry.path), "dataset_info.json")); isAbsentOrDenied(err) {
+				err = nil
+			} else {
+				isData = false
+			}
+		}
 		switch {
 		case err != nil:
 			return nil, nil, err
@@ -49,6 +60,25 @@ func separateMetadataFiles(ctx context.Context, files fileSystem, entries []file
 		return entries, nil, nil
 	}
 	return dataFiles, metadataFiles, nil
+}
+
+// rejectHiddenData fails for a hidden file that may be part of the same data as dataFile, or may have been hidden on purpose.
+func rejectHiddenData(ctx context.Context, files fileSystem, hiddenEntries []fileEntry, dataFile fileEntry, options ReadOptions) (err error) {
+	dataExtension, _ := splitExtensions(dataFile.path)
+	for _, entry := range hiddenEntries {
+		extension, compression := splitExtensions(entry.path)
+		isData := extension == dataExtension && entry.size > 0 && !entry.isDirectory
+		if isData && compression == nil && isReadAsJSON(entry.path, options) {
+			if isData, err = hasInvalidRows(ctx, files, entry, options); err != nil {
+				return err
+			}
+		}
+		if isData {
+			return fmt.Errorf("%q may hold rows, but its name hides it from other readers; select the files without an underscore with the pattern 'DIRECTORY/**/[!_]*%s*', "+
+				"and add 'DIRECTORY/**/_*%[2]s*' to import the others too", files.formatPath(entry.path), dataExtension)
+		}
+	}
+	return nil
 }
 
 func isReadAsJSON(name string, options ReadOptions) bool {
@@ -76,7 +106,7 @@ func startsWithRow(text io.Reader, options ReadOptions) (bool, error) {
 	return layout != jsonLayout{}, nil
 }
 
-// hasInvalidRows takes a file whose first JSON value has no vector. Where the JSON is invalid, it searches the text.
+// hasInvalidRows reports whether a file has any row, even after a first JSON value without a vector. Where the JSON is invalid, it searches the text.
 func hasInvalidRows(ctx context.Context, files fileSystem, entry fileEntry, options ReadOptions) (bool, error) {
 	isManifest := strings.Contains(strings.ToLower(path.Base(entry.path)), "manifest")
 	hasRows, err := inspectText(ctx, files, entry, options, func(text io.Reader, options ReadOptions) (bool, error) { return containsRow(text, options, isManifest) })

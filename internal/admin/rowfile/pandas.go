@@ -12,8 +12,9 @@ import (
 
 // pandas stores an unnamed index in columns with unnamedIndexPrefix.
 const (
-	unnamedIndexPrefix = "__index_level_"
-	unnamedIndexColumn = unnamedIndexPrefix + "0__"
+	unnamedIndexPrefix     = "__index_level_"
+	unnamedIndexColumn     = unnamedIndexPrefix + "0__"
+	unnamedDaskIndexColumn = "__null_dask_index__"
 )
 
 // pandasIndex describes the index of the DataFrame that a table was written from.
@@ -33,6 +34,8 @@ type pandasRange struct {
 type pandasMetadata struct {
 	IndexColumns []json.RawMessage `json:"index_columns"`
 	Columns      []pandasColumn
+	// fastparquet lists the removed columns separately.
+	PartitionColumns []pandasColumn `json:"partition_columns"`
 }
 
 type pandasColumn struct {
@@ -49,6 +52,15 @@ func parsePandasMetadata(metadata arrow.Metadata) (parsed pandasMetadata, err er
 		}
 	}
 	return parsed, nil
+}
+
+// restoreDurationType finds the durations that fastparquet stores as times of day.
+func (m pandasMetadata) restoreDurationType(field *arrow.Field) {
+	if timeOfDay, isTime := field.Type.(*arrow.Time64Type); isTime && slices.ContainsFunc(m.Columns, func(column pandasColumn) bool {
+		return fmt.Sprint(column.FieldName) == field.Name && pandasDurationPattern.MatchString(column.NumPyType)
+	}) {
+		field.Type = &arrow.DurationType{Unit: timeOfDay.Unit}
+	}
 }
 
 func (m pandasMetadata) parseIndex() (index pandasIndex, err error) {

@@ -2,11 +2,13 @@ package rowfile
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"encoding/binary"
 	"errors"
 	"fmt"
 	"io"
+	"slices"
 	"time"
 
 	"github.com/apache/arrow-go/v18/arrow"
@@ -115,6 +117,19 @@ func decodeFooter(encoded []byte) (footer parquetFooter, err error) {
 	if err := message.Read(context.Background(), newThriftProtocol(&thrift.TMemoryBuffer{Buffer: bytes.NewBuffer(encoded)})); err != nil {
 		return footer, err
 	}
+	// The library takes a nested list in the legacy two-level layout for a struct. A required group within it changes no level.
+	isList := func(index int) bool {
+		element := message.Schema[index]
+		return element.GetNumChildren() == 1 && hasValue(element.ConvertedType, schema.ConvertedTypes.List)
+	}
+	for index := len(message.Schema) - 1; index > 0; index-- {
+		if element := message.Schema[index]; isList(index-1) && isList(index) && hasValue(element.RepetitionType, parquet.Repetitions.Repeated) {
+			repeated := *element
+			repeated.Name, repeated.ConvertedType, repeated.LogicalType = "list", nil, nil
+			setValue(&element.RepetitionType, parquet.Repetitions.Required)
+			message.Schema = slices.Insert(message.Schema, index, &repeated)
+		}
+	}
 	footer.convertedTypesByLeaf = map[int]*convertedType{}
 	leafIndex := 0
 	for _, element := range message.Schema {
@@ -158,8 +173,13 @@ func (f parquetFooter) listColumns() (columns []tableColumn) {
 }
 
 // applyConvertedTypes changes the types that the library reads the leaf columns as.
-func (f parquetFooter) applyConvertedTypes(manifest *pqarrow.SchemaManifest) {
+func (f parquetFooter) applyConvertedTypes(manifest *pqarrow.SchemaManifest) error {
+	pandas, err := parsePandasMetadata(f.getSchemaMetadata())
+	if err := cmp.Or(err, f.restoreSparkIntervals(manifest)); err != nil {
+		return err
+	}
 	for index, column := range manifest.Fields {
+		pandas.restoreDurationType(column.Field)
 		if manifest.OriginSchema != nil {
 			restoreLeafTypes(column, manifest.OriginSchema.Field(index).Type)
 		}
@@ -172,10 +192,16 @@ func (f parquetFooter) applyConvertedTypes(manifest *pqarrow.SchemaManifest) {
 				return convertToSeconds(storage.(*array.Int64).Value(index), duration.Unit), nil
 			})
 		}
+		f.rejectJulianDates(leaf.Field)
 	}
 	for _, column := range manifest.Fields {
 		replaceFixedSizeLists(column)
 	}
+	return nil
+}
+
+func (f parquetFooter) getSchemaMetadata() arrow.Metadata {
+	return arrow.NewMetadata(f.KeyValueMetadata().Keys(), f.KeyValueMetadata().Values())
 }
 
 func restoreLeafTypes(field pqarrow.SchemaField, origin arrow.DataType) {

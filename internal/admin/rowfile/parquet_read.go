@@ -69,10 +69,8 @@ func readParquet(source inputFile, options ReadOptions, handleRow func(Row) erro
 		}
 		return batch, err
 	}
-	keyValues := footer.KeyValueMetadata()
-	schemaMetadata := arrow.NewMetadata(keyValues.Keys(), keyValues.Values())
 	return table{
-		schema: arrow.NewSchema(reader.Schema().Fields(), &schemaMetadata), readBatch: readBatch,
+		schema: arrow.NewSchema(reader.Schema().Fields(), new(footer.getSchemaMetadata())), readBatch: readBatch,
 		getProgress: func(_ int, rowCount int64) float64 { return float64(rowCount) / float64(footer.NumRows) },
 		countRows:   func() (int64, error) { return footer.NumRows, nil },
 	}.readRows(options, handleRow)
@@ -102,7 +100,9 @@ func openRecordReader(source inputFile, footer parquetFooter, leafIndexes []int,
 			return nil, err
 		}
 	}
-	footer.applyConvertedTypes(fileReader.Manifest)
+	if err := footer.applyConvertedTypes(fileReader.Manifest); err != nil {
+		return nil, err
+	}
 	reader, err := fileReader.GetRecordReader(context.Background(), leafIndexes, nil)
 	if err != nil {
 		return nil, fmt.Errorf("invalid Parquet file: %w", err)

@@ -1,0 +1,16 @@
+# Import ignored the types that Spark and fastparquet record, and read the files of other tools as data
+
+**Found by** an independent test of imports (model-run), with files of the real writers. All were in d25c06e too, and each import reported success.
+
+| Writer | Symptom | Cause | Fix | Test |
+|---|---|---|---|---|
+| Spark | An interval of 90 s became 90000000, and one of 3 months 3 | Only Spark's schema in the footer has the type | Seconds; months are refused | `TestSparkIntervalIsSeconds` |
+| Spark, legacy calendar | Dates before 1582-10-15 were shifted | They count Julian days, which only a key in the footer or Spark's version shows | Refused | `TestJulianDateOfSparkIsRefused` |
+| Spark, legacy lists | `[[1,2]]` became `[{"array":[1,2]}]` | arrow-go takes a repeated list group named `array` for a struct | The schema gets the three-level layout, with the same levels | `TestNestedListInTheLegacyLayoutIsAList` |
+| fastparquet | The text partition `zip=10115` became a number, and a duration a time of day | It has its own `partition_columns`, and stores durations as times | Both take their pandas types | `TestFastparquetColumnsHaveTheirPandasTypes` |
+| Dask | Every row gained `__null_dask_index__` | Only pandas' name for an unnamed index was known | Ignored | `TestUnnamedDaskIndexIsIgnored` |
+| Hugging Face | The results of an earlier `map` were imported too | They are `cache-*.arrow` files in the dataset's directory | Skipped beside `dataset_info.json`, with a notice | `TestHuggingFaceCacheFileIsSkipped` |
+
+**Limits.** The test of the legacy calendar writes Spark's footer keys itself. Timestamps before 1900 in that mode can also differ by a zone's local mean time, which import does not correct.
+
+**Cost.** Rows that were imported from such files must be imported again. A numeric categorical partition of fastparquet is now refused, as one of PyArrow is.
