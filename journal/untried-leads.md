@@ -18,21 +18,11 @@ Independent tests (model-run) and the authors of fixes noted these. Most come fr
 - A meta node with fsyncs of 600 ms is unready, because it lags by over 1 s. Only `/readyz` says so, not the status. Idle CPU time with 2,048 shards is three times that of d25c06e (one run).
 - A hung meta disk counts as absent only after 15 s, so a peer that crashes meanwhile waits for it. Five meta nodes have not run.
 
-## Backup, restore and recovery
-
-- A gateway of 0daf24f can drop a collection that a recovery has fenced.
-- Replacing an empty collection discards its index, schedule and `seal_interval` without a warning.
-- A restore from a store may prefer the `schema.json` of an unpublished restore, or of a drop that is not complete, to that of the live collection.
-- Hedged reads double the load on a slow store.
-- A drained flush node still gets restores, drops and schedules.
-
 ## Storage, import and export
 
 - A flush node with a hung disk is preferred to a healthy one that misses one log node, and a drain may wait for such a node.
-- An import on a link of 4 Mbit/s with a queue of 2 s timed out. Seen once, without a control.
 - The WAL skips an overdue erasure while it has no space for copies.
 - The checks of S3 responses have run only on mocks and SeaweedFS.
-- Arrow and JSON Lines exports, and import's temporary copy of an object, have no checksum.
 
 ## Searches and filters
 

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"encoding/json"
 	"fmt"
+	"maps"
 	"regexp"
 	"slices"
 	"strings"
@@ -61,7 +62,10 @@ func (o ReadOptions) checkColumns(columns, pandasIndexColumns []string) error {
 			return fmt.Errorf("no column %q among %.64q; select the key with --key-column", o.KeyColumn, shownColumns)
 		}
 		if o.KeyPrefix == "" && o.KeysFile == "" {
-			for _, column := range slices.Concat(pandasIndexColumns, columns) {
+			partitionColumns := slices.DeleteFunc(slices.Sorted(maps.Keys(o.partitionValues)), func(column string) bool {
+				return o.partitionValues[column].isOuter || o.isIgnored(column)
+			})
+			for _, column := range slices.Concat(pandasIndexColumns, columns, partitionColumns) {
 				if slices.Contains(pandasIndexColumns, column) || identifierPattern.MatchString(column) {
 					return fmt.Errorf("no column %q among %.64q; select the key with --key-column, such as --key-column %.64q, or use row indexes with --key-prefix or --key-column=",
 						KeyColumn, shownColumns, column)

@@ -130,3 +130,31 @@ func TestDataFileWithAnUnderscoreIsNotSkippedSilently(t *testing.T) {
 	require.Len(t, dataset.files, 1)
 	require.Len(t, dataset.MetadataFiles, 3)
 }
+
+func TestDefaultPandasIndexCanBeTheKey(t *testing.T) {
+	metadata := arrow.MetadataFrom(map[string]string{"pandas": `{"index_columns": [{"kind": "range", "name": null, "start": 0, "stop": 1, "step": 1}]}`})
+	schema := arrow.NewSchema([]arrow.Field{{Name: VectorColumn, Type: arrow.BinaryTypes.String}}, &metadata)
+	batch, _, err := array.RecordFromJSON(memory.DefaultAllocator, schema, strings.NewReader(`[{"vector": "[1]"}]`))
+	require.NoError(t, err)
+	for keyColumn, expectedKey := range map[string]string{unnamedIndexColumn: "0", "": ""} {
+		decoder, err := newRowDecoder(table{schema: schema, countRows: func() (int64, error) { return 1, nil }}, ReadOptions{KeyColumn: keyColumn})
+		require.NoError(t, err)
+		row, err := decoder.decodeRow(batch, 0, 0)
+		require.NoError(t, err)
+		require.Equal(t, expectedKey, row.Key)
+		require.Empty(t, row.Attributes)
+	}
+}
+
+func TestKeyLikePartitionStopsAnImportWithoutKeys(t *testing.T) {
+	directory := writeFiles(t, map[string]string{"photo_id=7/a.jsonl": `{"vector": [1]}`, "photo_id=7/output/a.jsonl": `{"vector": [1]}`})
+	path := filepath.Join(directory, "photo_id=7/a.jsonl")
+	_, err := readPath(path, ReadOptions{})
+	require.ErrorContains(t, err, `--key-column "photo_id"`)
+	for _, options := range []ReadOptions{{KeyColumn: "photo_id"}, {HasNoKeyColumn: true}, {KeyPrefix: "p"}, {IgnoredColumns: []string{"photo_id"}}} {
+		_, err := readPath(path, options)
+		require.NoError(t, err)
+	}
+	_, err = readPath(filepath.Join(directory, "photo_id=7/output"), ReadOptions{})
+	require.NoError(t, err, "an outer partition")
+}

@@ -74,8 +74,8 @@ func (m pandasMetadata) parseIndex() (index pandasIndex, err error) {
 		if json.Unmarshal(level, &bounds) != nil || bounds.Step == 0 {
 			return index, fmt.Errorf("invalid pandas metadata: index is %.128s, expected a column name or a range", level)
 		}
-		if bounds.Name != nil || bounds.Start != 0 || bounds.Step != 1 {
-			index.columns, index.valueRange = append(index.columns, bounds.getColumn()), &bounds
+		if index.valueRange = &bounds; bounds.Name != nil || bounds.Start != 0 || bounds.Step != 1 {
+			index.columns = append(index.columns, bounds.getColumn())
 		}
 	}
 	return index, nil
