@@ -7,7 +7,7 @@
 **Fix.** The wait has no timeout. It ends when too few voters are silent to have formed a quorum with this member, or when the others have a quorum without it.
 So that a dead peer does not block every restart, a member records a peer as absent after 1 s without contact, provided that the rest are a working quorum. The peer's first call clears that record durably, before it votes.
 
-Sync counters are announced every 200 ms, so they miss the loss of the last entries. A starting member therefore also compares the ends of the logs, and does not complete a quorum of members that are all behind another.
+Sync counters are announced every 200 ms, so they miss the loss of the last entries. A starting member therefore also compares the ends of the logs, and [elects only a member with the longest](meta-election-without-longest-log.md).
 
 | Rejected, on paper | Reason |
 |---|---|

@@ -32,7 +32,7 @@ const (
 	metaStartDuration = 9 * time.Second
 )
 
-// metaCluster is a cluster of which only the three meta nodes run.
+// metaCluster is a cluster of which only the meta nodes run.
 type metaCluster struct {
 	*harness.Cluster
 	t *testing.T
@@ -182,30 +182,36 @@ func TestMetaNodeWaitsForThePeerThatCanShowItsDiskToBeOld(t *testing.T) {
 // slowWitness is a meta node with the longest log that has recorded no later sync counter, and has not yet started etcd.
 type slowWitness struct {
 	metapb.UnimplementedMembershipServer
+	name string
 }
 
-func (slowWitness) GetMemberStatus(context.Context, *metapb.GetMemberStatusRequest) (*metapb.MemberStatus, error) {
-	return &metapb.MemberStatus{Name: "meta-1", Initialized: true, LastEntry: &metapb.RaftEntryID{Term: 1000, Index: 1000}}, nil
+func (w slowWitness) GetMemberStatus(context.Context, *metapb.GetMemberStatusRequest) (*metapb.MemberStatus, error) {
+	return &metapb.MemberStatus{Name: w.name, Initialized: true, LastEntry: &metapb.RaftEntryID{Term: 1000, Index: 1000}}, nil
 }
 
-func (slowWitness) ExchangeSyncCounter(context.Context, *metapb.SyncCounter) (*metapb.SyncCounter, error) {
-	return &metapb.SyncCounter{}, nil
+func (slowWitness) ExchangeSyncCounter(_ context.Context, counter *metapb.SyncCounter) (*metapb.SyncCounter, error) {
+	return counter, nil
+}
+
+func (c metaCluster) serveSlowWitness(name string) (stop func()) {
+	listener, err := net.Listen("tcp", c.SelectNodes(name)[0].EtcdClientAddress)
+	require.NoError(c.t, err)
+	server := grpc.NewServer()
+	metapb.RegisterMembershipServer(server, slowWitness{name: name})
+	go func() { _ = server.Serve(listener) }()
+	c.t.Cleanup(server.Stop)
+	return server.Stop
 }
 
 func TestMetaNodesElectNoLeaderWithoutTheLongestLog(t *testing.T) {
 	t.Parallel()
 	cluster := startMetaCluster(t, devcluster.Config{})
 	cluster.rollBackCommittedValue()
-	listener, err := net.Listen("tcp", cluster.SelectNodes("meta-1")[0].EtcdClientAddress)
-	require.NoError(t, err)
-	server := grpc.NewServer()
-	metapb.RegisterMembershipServer(server, slowWitness{})
-	go func() { _ = server.Serve(listener) }()
-	defer server.Stop()
+	stopWitness := cluster.serveSlowWitness("meta-1")
 
 	cluster.launchNodes("meta-0", "meta-2")
 	cluster.requireNoService("meta-0")
-	server.Stop()
+	stopWitness()
 	cluster.launchNodes("meta-1")
 	cluster.requireIntactValue("meta-0", "meta-1", "meta-2")
 }

@@ -4,6 +4,7 @@ import (
 	"reflect"
 
 	"go.etcd.io/etcd/server/v3/etcdserver"
+	"go.etcd.io/etcd/server/v3/etcdserver/api/membership"
 	"go.etcd.io/etcd/server/v3/etcdserver/api/rafthttp"
 )
 
@@ -25,9 +26,9 @@ func (m *Member) GetAcknowledgedIndexes() map[uint64]uint64 {
 // ExcludePeers drops the Raft messages to the members for which isExcluded holds, and sends those to all others.
 // A leader's snapshot resets that, so the call must be repeated. EtcdServer.CutPeer cannot do this: on a member that joined
 // in this process, a second call, or a stop without MendPeer, panics.
-func (m *Member) ExcludePeers(isExcluded func(memberID uint64) bool) {
+func (m *Member) ExcludePeers(isExcluded func(*membership.Member) bool) {
 	for _, member := range m.Server.Cluster().Members() {
-		if peer, exists := m.transport.Get(member.ID).(rafthttp.Pausable); exists && isExcluded(uint64(member.ID)) {
+		if peer, exists := m.transport.Get(member.ID).(rafthttp.Pausable); exists && isExcluded(member) {
 			peer.Pause()
 		} else if exists {
 			peer.Resume()

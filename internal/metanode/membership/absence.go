@@ -67,7 +67,7 @@ func (m *Member) recordAbsentPeers(ctx context.Context) error {
 				delete(state.ReturnedPeers, id)
 			}
 		}
-		m.GetEtcd().ExcludePeers(state.isExcluded)
+		m.excludePeers(m.GetEtcd(), *state)
 	})
 	return err
 }
@@ -76,7 +76,7 @@ func (m *Member) recordAbsentPeers(ctx context.Context) error {
 func (m *Member) maintainExclusions(ctx context.Context, etcd *etcdserver.Member) {
 	errorLog := rate.Sometimes{Interval: waitLogInterval}
 	for ctx.Err() == nil {
-		m.state.inspectState(func(state memberState) { etcd.ExcludePeers(state.isExcluded) })
+		m.state.inspectState(func(state memberState) { m.excludePeers(etcd, state) })
 		if err := m.readmitPeers(ctx); err != nil && ctx.Err() == nil {
 			errorLog.Do(func() {
 				m.config.Logger.Warn("a returned meta node stays excluded until the other one answers: start that, or, if it is lost, restart this node with --lost-meta-endpoints", "reason", err)
@@ -112,7 +112,7 @@ func (m *Member) readmitPeers(ctx context.Context) error {
 			if state.ReturnedPeers[id] == requiredCounter {
 				delete(state.ReturnedPeers, id)
 			}
-			etcd.ExcludePeers(state.isExcluded)
+			m.excludePeers(etcd, *state)
 		}); err != nil {
 			return err
 		}

@@ -63,6 +63,8 @@ type Member struct {
 	changeTimeout time.Duration
 	// quorumEndpoints are those of the last quorum that findQuorum has seen.
 	quorumEndpoints []string
+	// electionLimit is nil unless a start has found a longer log.
+	electionLimit atomic.Pointer[electionLimit]
 }
 
 // Start returns once this node is a caught-up, voting member of an etcd cluster that has a quorum.
@@ -142,6 +144,7 @@ func (m *Member) startVoter(ctx context.Context, inspect func(context.Context) (
 	if err != nil {
 		return err
 	}
+	m.electionLimit.Store(nil)
 	condition, reason := inspect(ctx)
 	learnerID, err := m.joinIfNeeded(ctx, condition, reason)
 	m.service.runsEtcd.Store(true)
@@ -153,6 +156,7 @@ func (m *Member) startVoter(ctx context.Context, inspect func(context.Context) (
 	if err != nil {
 		return err
 	}
+	m.state.inspectState(func(state memberState) { m.excludePeers(etcd, state) })
 	m.etcd.Store(etcd)
 	return m.runWhileEtcdRuns(ctx, m.completeStart)
 }
@@ -161,6 +165,7 @@ func (m *Member) startEtcd(ctx context.Context, condition diskCondition, learner
 	config := m.config.Etcd
 	switch {
 	case learnerID != 0:
+		m.electionLimit.Store(nil)
 		return m.startLearner(ctx, learnerID)
 	case condition == diskEmpty:
 		config.NewCluster = true
@@ -177,6 +182,7 @@ func (m *Member) completeStart(ctx context.Context) error {
 		message string
 		attempt func(context.Context) error
 	}{
+		{"waiting for a leader with the longest log", m.endElectionLimit},
 		// Until a new member has caught up, its own member list does not show that it is a learner.
 		{"waiting to catch up with an etcd quorum", m.checkCaughtUp},
 		{"waiting for etcd to publish this member", m.checkPublished},

@@ -24,7 +24,7 @@ const (
 	scrubInterval     = 5 * time.Second
 )
 
-// monitorVoter returns when ctx ends or the local data turns out to be corrupt.
+// monitorVoter returns when ctx ends or the local data turns out to be corrupt or old.
 func (m *Member) monitorVoter(ctx context.Context) error {
 	var background sync.WaitGroup
 	defer background.Wait()
@@ -35,6 +35,15 @@ func (m *Member) monitorVoter(ctx context.Context) error {
 	background.Go(func() {
 		for wait.Sleep(ctx, scrubInterval) == nil {
 			m.GetEtcd().ScrubDatabase()
+		}
+	})
+	outdatedDisk := make(chan error, 1)
+	background.Go(func() {
+		for wait.Sleep(ctx, time.Second) == nil {
+			if err := m.checkForLaterMembers(ctx, m.GetEtcd()); err != nil {
+				outdatedDisk <- err
+				return
+			}
 		}
 	})
 
@@ -56,6 +65,8 @@ func (m *Member) monitorVoter(ctx context.Context) error {
 			if err := m.compareHashes(ctx); errors.Is(err, errMustRejoin) {
 				return err
 			}
+		case err := <-outdatedDisk:
+			return err
 		case <-ctx.Done():
 			return ctx.Err()
 		}
@@ -110,6 +121,7 @@ func (m *Member) recordProgress() error {
 		state.PeerEndpoints, state.PeerIDs, state.UnfinishedStartCount = peerEndpoints, peerIDs, 0
 		maps.DeleteFunc(state.PeerCounters, func(id, _ uint64) bool { return server.IsIDRemoved(id) })
 		state.LearnerEndpoints, state.PeerURLs, state.Checksum = learnerEndpoints, peerURLs, checksum
+		state.ConfiguredEndpoints = m.config.Endpoints
 		if term, index := server.Term(), server.AppliedIndex(); term != state.Term || index != state.AppliedIndex {
 			state.Term, state.AppliedIndex = term, index
 			state.SyncCounter++

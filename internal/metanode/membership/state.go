@@ -39,6 +39,8 @@ type memberState struct {
 	UnfinishedStartCount int `json:"unfinished_start_count"`
 	// PeerEndpoints are the client addresses of the other members.
 	PeerEndpoints []string `json:"peer_endpoints"`
+	// ConfiguredEndpoints is Config.Endpoints. It is nil if an earlier release ran last.
+	ConfiguredEndpoints []string `json:"configured_endpoints"`
 	// PeerIDs holds the member ID at each of PeerEndpoints. It is nil if a release that records no AbsentPeers ran last.
 	PeerIDs map[string]uint64 `json:"peer_ids"`
 	// PeerURLs holds the peer URL of each member, including this one, by member ID.

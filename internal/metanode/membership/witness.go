@@ -6,9 +6,11 @@ import (
 	"fmt"
 	"slices"
 
+	"go.etcd.io/etcd/client/pkg/v3/types"
 	clientv3 "go.etcd.io/etcd/client/v3"
 
 	"github.com/gunnarsen-visual/veclog/internal/cluster/rpc/metapb"
+	"github.com/gunnarsen-visual/veclog/internal/metanode/etcdserver"
 )
 
 // A disk cannot show that it has lost entries. Only a witness can: another member of a quorum that committed them.
@@ -20,9 +22,13 @@ type peerReport struct {
 	announcedCounter uint64
 }
 
+func (r peerReport) followsLeader() bool {
+	return r.GetRunsEtcd() && r.LastEntry == nil
+}
+
 // waitForWitnesses returns the highest sync counter of this member that its peers have recorded. It waits until that
 // proves the disk old, until no committed entry can be lost by a vote with the log that ends at lastEntry, or until ctx ends.
-// It ignores the peers with removedIDs, which the state file lists until its first write after their removal.
+// It sets electionLimit. It ignores the peers with removedIDs, which the state file lists until its first write after their removal.
 // acknowledgedIndex is the last entry that a leader knows this member to have stored.
 func (m *Member) waitForWitnesses(ctx context.Context, lastEntry *metapb.RaftEntryID, removedIDs ...uint64) (announcedCounter, acknowledgedIndex uint64) {
 	_ = m.retryUntilSuccess(ctx, "waiting for the other meta nodes to confirm this disk", func(ctx context.Context) error {
@@ -44,12 +50,12 @@ func (m *Member) waitForWitnesses(ctx context.Context, lastEntry *metapb.RaftEnt
 				return endpoint == m.config.Etcd.ClientAddress || reports[endpoint].GetName() == m.config.Etcd.Name
 			})
 		}
-		err := cmp.Or(m.checkWitnessesAnswered(state, voterEndpoints, reports), m.checkElectionOrder(lastEntry, voterEndpoints, reports))
-		if err != nil {
+		err := cmp.Or(m.checkWitnessesAnswered(state, voterEndpoints, reports), checkLogsReported(voterEndpoints, reports))
+		if err == nil {
+			m.electionLimit.Store(computeElectionLimit(lastEntry, voterEndpoints, reports))
+		} else if _, quorumErr := m.findQuorum(ctx); quorumErr == nil {
 			// A quorum without this member has every committed entry.
-			if _, quorumErr := m.findQuorum(ctx); quorumErr == nil {
-				return nil
-			}
+			return nil
 		}
 		return err
 	})
@@ -89,7 +95,14 @@ func getQuorumSize(otherVoterEndpoints []string) int {
 
 // checkWitnessesAnswered fails if this member can have formed a quorum with peers that have not answered. A learner may have been promoted since.
 func (m *Member) checkWitnessesAnswered(state memberState, voterEndpoints []string, reports map[string]peerReport) error {
-	awaitedEndpoints := slices.DeleteFunc(slices.Concat(voterEndpoints, state.LearnerEndpoints), func(endpoint string) bool {
+	witnessEndpoints := slices.Concat(voterEndpoints, state.LearnerEndpoints)
+	// An only voter has no peer that would know of later members.
+	if len(voterEndpoints) == 0 && state.ConfiguredEndpoints != nil {
+		witnessEndpoints = append(witnessEndpoints, slices.DeleteFunc(slices.Clone(m.config.Endpoints), func(endpoint string) bool {
+			return endpoint == m.config.Etcd.ClientAddress || slices.Contains(state.ConfiguredEndpoints, endpoint)
+		})...)
+	}
+	awaitedEndpoints := slices.DeleteFunc(witnessEndpoints, func(endpoint string) bool {
 		_, hasAnswered := reports[endpoint]
 		return hasAnswered || state.isAbsent(endpoint) || slices.Contains(m.config.LostEndpoints, endpoint)
 	})
@@ -105,32 +118,27 @@ func (m *Member) checkWitnessesAnswered(state memberState, voterEndpoints []stri
 		awaitedEndpoints)
 }
 
-// checkElectionOrder fails if this member could complete a quorum of voters whose logs are all behind another voter's. One of them
-// may have lost entries that no sync counter covers yet. Such voters start in the order of their names, as long as they are a minority.
-func (m *Member) checkElectionOrder(lastEntry *metapb.RaftEntryID, voterEndpoints []string, reports map[string]peerReport) error {
-	latest := &metapb.MemberStatus{LastEntry: lastEntry}
+func checkLogsReported(voterEndpoints []string, reports map[string]peerReport) error {
 	for _, endpoint := range voterEndpoints {
-		report := reports[endpoint]
-		if report.GetRunsEtcd() && report.LastEntry == nil {
+		if report := reports[endpoint]; report.followsLeader() {
 			return fmt.Errorf("meta node %s follows a leader that has not confirmed a quorum", report.Name)
 		}
-		if isBehind(latest.LastEntry, report.GetLastEntry()) {
-			latest = report.MemberStatus
-		}
-	}
-	behindCount := 1
-	for _, endpoint := range voterEndpoints {
-		if report := reports[endpoint]; report.GetLastEntry() != nil && isBehind(report.LastEntry, latest.LastEntry) && (report.RunsEtcd || report.Name < m.config.Etcd.Name) {
-			behindCount++
-		}
-	}
-	if isBehind(lastEntry, latest.LastEntry) && behindCount >= getQuorumSize(voterEndpoints) {
-		return fmt.Errorf("meta node %s has the latest log, and must first form a quorum without this node", latest.Name)
 	}
 	return nil
 }
 
-// isBehind orders the last entries of two logs as a Raft election does.
-func isBehind(entry, other *metapb.RaftEntryID) bool {
-	return cmp.Or(cmp.Compare(entry.GetTerm(), other.GetTerm()), cmp.Compare(entry.GetIndex(), other.GetIndex())) < 0
+// checkForLaterMembers returns errMustRejoin if this member is its own quorum, and a member of the same cluster that it has never known has another.
+func (m *Member) checkForLaterMembers(ctx context.Context, etcd *etcdserver.Member) error {
+	if countVoters(etcd) > 1 {
+		return nil
+	}
+	lists, _ := callPeers(ctx, m.peers, m.config.Endpoints, readMemberList)
+	cluster := etcd.Server.Cluster()
+	for index, list := range lists {
+		id := types.ID(list.GetHeader().GetMemberId())
+		if list.GetHeader().GetClusterId() == uint64(cluster.ID()) && cluster.Member(id) == nil && !etcd.Server.IsIDRemoved(uint64(id)) && countVoters(etcd) == 1 {
+			return fmt.Errorf("%w: the disk is old, because the meta node at %s has a quorum as unknown member %s", errMustRejoin, m.config.Endpoints[index], id)
+		}
+	}
+	return nil
 }

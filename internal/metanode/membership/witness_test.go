@@ -4,7 +4,6 @@ import (
 	"fmt"
 	"log/slog"
 	"net"
-	"slices"
 	"testing"
 	"time"
 
@@ -37,27 +36,40 @@ func TestLatePeerReportsAnOldDiskBeforeTheStart(t *testing.T) {
 	}
 }
 
-func TestStartedVotersFormOnlyQuorumsWithTheLatestLog(t *testing.T) {
+func TestElectionLimitAdmitsExactlyTheLatestLogs(t *testing.T) {
 	rapid.Check(t, func(t *rapid.T) {
-		names := []string{"a", "b", "c", "d", "e"}[:rapid.IntRange(1, 5).Draw(t, "voter count")]
-		reports, latestRank := map[string]peerReport{}, uint64(0)
+		names := []string{"a", "b", "c", "d"}[:rapid.IntRange(0, 4).Draw(t, "peer count")]
+		buildEntry := func(rank uint64) *metapb.RaftEntryID { return &metapb.RaftEntryID{Term: rank / 2, Index: rank % 2} }
+		ownRank := rapid.Uint64Range(0, 3).Draw(t, "own log rank")
+		reports, latestRank, expectedNames := map[string]peerReport{}, ownRank, []string{}
 		for _, name := range names {
+			if rapid.Bool().Draw(t, "is silent") {
+				continue
+			}
 			rank := rapid.Uint64Range(0, 3).Draw(t, "log rank")
-			reports[name], latestRank = peerReport{MemberStatus: &metapb.MemberStatus{Name: name, LastEntry: &metapb.RaftEntryID{Term: rank / 2, Index: rank % 2}}}, max(latestRank, rank)
-		}
-		startedCount, behindCount := 0, 0
-		for _, name := range rapid.Permutation(names).Draw(t, "start order") {
-			var member Member
-			member.config.Etcd.Name = name
-			others, entry := slices.DeleteFunc(slices.Clone(names), func(other string) bool { return other == name }), reports[name].LastEntry
-			if member.checkElectionOrder(entry, others, reports) == nil {
-				reports[name].RunsEtcd = true
-				if startedCount++; 2*entry.Term+entry.Index < latestRank {
-					behindCount++
-				}
+			reports[name] = peerReport{MemberStatus: &metapb.MemberStatus{Name: name, LastEntry: buildEntry(rank)}}
+			if rank > latestRank {
+				latestRank, expectedNames = rank, nil
+			}
+			if rank == latestRank {
+				expectedNames = append(expectedNames, name)
 			}
 		}
-		require.Greater(t, 2*startedCount, len(names))
-		require.LessOrEqual(t, 2*behindCount, len(names))
+		limit := computeElectionLimit(buildEntry(ownRank), names, reports)
+		require.Equal(t, latestRank > ownRank, limit != nil)
+		if limit != nil {
+			require.Equal(t, expectedNames, limit.holderNames)
+		}
 	})
+}
+
+func TestElectionLimitFollowsLaterReports(t *testing.T) {
+	buildReport := func(name string, index uint64) peerReport {
+		return peerReport{MemberStatus: &metapb.MemberStatus{Name: name, LastEntry: &metapb.RaftEntryID{Index: index}}}
+	}
+	limit := computeElectionLimit(&metapb.RaftEntryID{Index: 1}, []string{"a", "b"}, map[string]peerReport{"a": buildReport("a", 2)})
+	require.Equal(t, []string{"a"}, limit.applyReports(map[string]peerReport{"b": buildReport("b", 1)}).holderNames)
+	require.Equal(t, []string{"a", "b"}, limit.applyReports(map[string]peerReport{"b": buildReport("b", 2)}).holderNames)
+	require.Equal(t, []string{"a"}, limit.applyReports(map[string]peerReport{"a": {MemberStatus: &metapb.MemberStatus{Name: "a", RunsEtcd: true}}}).holderNames)
+	require.Nil(t, limit.applyReports(map[string]peerReport{"a": {MemberStatus: &metapb.MemberStatus{Name: "a"}}}), "the only holder rejoins")
 }

@@ -1,0 +1,14 @@
+# A disk from when its meta node was the only voter split the metadata
+
+**Found by** an independent test of the core (model-run). A cluster grew from one meta node to three. The first returned with a volume snapshot from before that, and served old metadata alone. The other two formed a second quorum, and both sides stayed ready.
+
+**Cause.** A start awaits only the members that its own disk lists, and counters are compared only at the start.
+
+**Fix.** An only voter also awaits each of `--meta-endpoints` that it did not have when it last served. While it runs, it asks all of them each second for a quorum of its cluster under a member that it has never known. It then stops serving and rejoins.
+
+**Open.** If the flag is the same as at the time of the copy, the node serves until the others have a quorum, and changes that it accepts meanwhile are lost. If the flag lists none of them, it goes on.
+No rule at the start can tell this from an only voter beside endpoints that will never answer. That is the documented state after replacing a single meta node, which must list its predecessor to join, and a restart needs no operator.
+
+**Tests.** `TestMetaDiskOfAnOnlyVoterWaitsForTheLaterNodes` and the rejoin in `TestMetaDiskOfAnOnlyVoterThatListedTheLaterNodesIsNotUsed` failed before the fix. The latter expects the open case to fail. `TestOnlyMetaNodeRestartsBesideTheEndpointOfItsPredecessor` checks that the wait is narrow.
+
+**Cost.** An only voter that restarts with a new endpoint in its flag waits until that node has started.

@@ -1,0 +1,147 @@
+package test
+
+import (
+	"encoding/json"
+	"os"
+	"path/filepath"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+	clientv3 "go.etcd.io/etcd/client/v3"
+
+	"github.com/gunnarsen-visual/veclog/internal/admin/devcluster"
+	"github.com/gunnarsen-visual/veclog/internal/base/knownbug"
+	"github.com/gunnarsen-visual/veclog/test/harness"
+)
+
+// isServing waits for up to metaStartDuration.
+func (c metaCluster) isServing(name string) bool {
+	etcd := c.connectEtcd(name)
+	for deadline := time.Now().Add(metaStartDuration); time.Now().Before(deadline); time.Sleep(100 * time.Millisecond) {
+		if _, err := etcd.Get(newExpiringContext(c.t), probeKey); err == nil {
+			return true
+		}
+	}
+	return false
+}
+
+// The mocks confirm every disk and never vote, so any quorum would lack their log.
+func TestMetaNodeElectsNoLeaderWithAPeerThatWasSilentAtItsStart(t *testing.T) {
+	t.Parallel()
+	for name, nodeCount := range map[string]int{"absent of three": 3, "silent of five": 5} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			cluster := startMetaCluster(t, devcluster.Config{MetaNodeCount: nodeCount})
+			cluster.putIntactValue()
+			cluster.PauseNodes("meta-2")
+			stoppedNames := []string{"meta-0", "meta-1"}
+			if nodeCount == 3 {
+				cluster.waitForRecordedAbsence("meta-0", "meta-2")
+			} else {
+				stoppedNames = append(stoppedNames, "meta-4")
+			}
+			cluster.KillNodes(stoppedNames...)
+			var stopMocks []func()
+			for _, name := range stoppedNames[1:] {
+				stopMocks = append(stopMocks, cluster.serveSlowWitness(name))
+			}
+			cluster.launchNodes("meta-0")
+			harness.WaitUntil(t, "meta-0 runs etcd", func() bool {
+				_, err := cluster.connectEtcd("meta-0").MemberList(newExpiringContext(t), clientv3.WithSerializable())
+				return err == nil
+			})
+			cluster.ResumeNodes("meta-2")
+			cluster.requireNoService("meta-0")
+
+			for _, stop := range stopMocks {
+				stop()
+			}
+			cluster.launchNodes(stoppedNames[1:]...)
+			cluster.requireIntactValue("meta-0", "meta-1", "meta-2")
+		})
+	}
+}
+
+// rollBackToOnlyVoter stops three meta nodes, and gives meta-0 a disk from before the others joined and the value was written.
+func rollBackToOnlyVoter(t *testing.T, hadLaterEndpoints bool) metaCluster {
+	cluster := startMetaCluster(t, devcluster.Config{MetaNodeCount: 1})
+	directory, oldCopy := cluster.getEtcdDirectory("meta-0"), filepath.Join(cluster.DataDirectory, "old-copy")
+	cluster.KillNodes("meta-0")
+	require.NoError(t, os.CopyFS(oldCopy, os.DirFS(directory)))
+	cluster.StartNodes("meta-0")
+	for range 2 {
+		_, err := cluster.AddNode(harness.NewContext(t), "meta")
+		require.NoError(t, err)
+	}
+	cluster.putIntactValue()
+	cluster.requireIntactValue("meta-1", "meta-2")
+	harness.WaitUntil(t, "the new nodes have recorded two voters beside them", func() bool {
+		for _, name := range []string{"meta-1", "meta-2"} {
+			var peers, learners []string
+			state := cluster.readMemberState(name)
+			if json.Unmarshal(state["peer_endpoints"], &peers) != nil || json.Unmarshal(state["learner_endpoints"], &learners) != nil || len(peers) != 2 || len(learners) != 0 {
+				return false
+			}
+		}
+		return true
+	})
+	cluster.KillNodes("meta")
+	require.NoError(t, os.RemoveAll(directory))
+	require.NoError(t, os.Rename(oldCopy, directory))
+	if hadLaterEndpoints {
+		cluster.setMemberStateField("meta-0", "configured_endpoints", json.RawMessage(encodeJSON(t, cluster.GetMetaEndpoints())))
+	}
+	return cluster
+}
+
+func TestMetaDiskOfAnOnlyVoterWaitsForTheLaterNodes(t *testing.T) {
+	t.Parallel()
+	cluster := rollBackToOnlyVoter(t, false)
+	cluster.launchNodes("meta-0")
+	cluster.requireNoService("meta-0")
+	cluster.launchNodes("meta-1", "meta-2")
+	cluster.requireIntactValue("meta-1", "meta-2", "meta-0")
+}
+
+func TestMetaDiskOfAnOnlyVoterThatListedTheLaterNodesIsNotUsed(t *testing.T) {
+	t.Parallel()
+	cluster := rollBackToOnlyVoter(t, true)
+	cluster.launchNodes("meta-0")
+	keyCount := cluster.runOperation("meta-0", clientv3.OpGet(probeKey)).Get().Count
+	knownbug.ExpectFailure(t, func(t require.TestingT) { require.NotZero(t, keyCount, "meta-0 serves without a committed key") })
+
+	// Each start raises the term, so that meta-0 ignores the leader of the others.
+	for range 4 {
+		cluster.RestartNodes("meta-0")
+	}
+	cluster.launchNodes("meta-1", "meta-2")
+	harness.WaitUntil(t, "meta-0 has joined the others", func() bool {
+		return cluster.runOperation("meta-0", clientv3.OpGet(probeKey)).Get().Count == 1
+	})
+}
+
+func TestOnlyMetaNodeRestartsBesideTheEndpointOfItsPredecessor(t *testing.T) {
+	t.Parallel()
+	cluster := harness.StartCluster(t, devcluster.Config{MetaNodeCount: 1})
+	_, err := cluster.AddNode(harness.NewContext(t), "meta")
+	require.NoError(t, err)
+	_, err = cluster.RunCommand("drain", "meta-0")
+	require.NoError(t, err)
+	cluster.KillNodes("meta-0")
+	cluster.RestartNodes("meta-1")
+	metaCluster{cluster, t}.runOperation("meta-1", clientv3.OpPut(probeKey, intactValue))
+}
+
+func TestOneOfFiveMetaNodesRestartsBesideTwoLongDeadPeers(t *testing.T) {
+	t.Parallel()
+	cluster := startMetaCluster(t, devcluster.Config{MetaNodeCount: 5})
+	cluster.KillNodes("meta-3", "meta-4")
+	cluster.putIntactValue()
+	_, catalog := cluster.OpenMetadata()
+	harness.WaitUntil(t, "the dead nodes have no lease", func() bool { return len(catalog.GetState().LiveNodes) == 3 })
+	cluster.StopNodes("meta-0")
+	cluster.launchNodes("meta-0")
+	isServing := cluster.isServing("meta-0")
+	knownbug.ExpectFailure(t, func(t require.TestingT) { require.True(t, isServing, "three of five meta nodes run") })
+}
