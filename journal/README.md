@@ -363,10 +363,10 @@ Each entry gives the finder, the symptom, the cause, the fix and its cost. An **
 | [import-twice-interrupted](import-twice-interrupted.md) | A second interruption forgot unacknowledged rows | Fixed |
 | [import-drained-pipe](import-drained-pipe.md) | A checkpoint's check drained a pipe | Fixed |
 | [import-overload-after-disconnection](import-overload-after-disconnection.md) | Overload ended an import after a broken connection | Fixed |
-| [import-late-batch-new-cache](import-late-batch-new-cache.md) | Without a meta quorum, a batch of a killed import outlives a repetition with another cache directory | Open |
+| [import-late-batch-new-cache](import-late-batch-new-cache.md) | A batch of a killed import outlived a repetition with another cache directory | Fixed |
 | [import-partial-sample](import-partial-sample.md) | One stored sample key kept a stale checkpoint | Fixed |
 | [import-partition-above-success-marker](import-partition-above-success-marker.md) | A `_SUCCESS` marker hid an outer partition | Fixed |
-| [import-exported-file-gains-column](import-exported-file-gains-column.md) | An export to one JSON Lines file gains an outer partition column | Open |
+| [import-exported-file-gains-column](import-exported-file-gains-column.md) | An export to one file gained an outer partition column | Fixed |
 | [import-compressed-export-parts](import-compressed-export-parts.md) | Parts compressed or decompressed after an export were refused | Fixed |
 | [import-metadata-with-nested-vector](import-metadata-with-nested-vector.md) | A manifest with a nested `vector` stopped an import | Fixed |
 | [prefilter-evaluates-all-rows](prefilter-evaluates-all-rows.md) | A costly filter with thousands of matches timed out | Fixed |
@@ -400,7 +400,7 @@ Each entry gives the finder, the symptom, the cause, the fix and its cost. An **
 | [first-bucket-claim](first-bucket-claim.md) | Flush nodes raced to claim a new bucket | Fixed |
 | [key-index-overrun](key-index-overrun.md) | Deletes could not end a key index overrun | Fixed |
 | [codes-of-deleted-rows](codes-of-deleted-rows.md) | The codes of a few deleted rows stayed in a query node's memory | Fixed |
-| [mapped-read-error](mapped-read-error.md) | A read error in a mapped file ends a query node | Open |
+| [mapped-read-error](mapped-read-error.md) | A read error in a mapped file ended a query node | Fixed |
 | [purge-behind-corrupt-segment](purge-behind-corrupt-segment.md) | A corrupt segment stopped the purge of its shard | Fixed |
 | [retained-versions-status](retained-versions-status.md) | Status omitted versions that cannot be erased | Fixed |
 | [expiry-during-downtime](expiry-during-downtime.md) | Expiry does not count the downtime of all flush nodes, as documented | Current |
@@ -480,14 +480,36 @@ Each entry gives the finder, the symptom, the cause, the fix and its cost. An **
 | [index-used-after-drop](index-used-after-drop.md) | Searches used an index after its drop | Fixed |
 | [meta-panic-at-removal](meta-panic-at-removal.md) | A drained meta node panicked at its removal | Fixed |
 | [export-parquet-long-attributes](export-parquet-long-attributes.md) | An export to Parquet failed for attributes of 2 to 4 KiB | Fixed |
-| [query-read-memory](query-read-memory.md) | Reads take a small query node over its memory limit | Open |
+| [query-read-memory](query-read-memory.md) | Reads took a small query node over its memory limit | Fixed |
 | [recover-combined-quarantines](recover-combined-quarantines.md) | A recovery stopped at a hole that another WAL could fill | Fixed |
 | [recover-waiting-majority](recover-waiting-majority.md) | A recovery dropped a row that a waiting majority held | Fixed |
 | [log-drain-beside-fault](log-drain-beside-fault.md) | A drain waits beside a broken link or a hung disk | Open |
-| [scoped-ticket-denied](scoped-ticket-denied.md) | A key for only the alias is denied at a switch | Open |
+| [scoped-ticket-denied](scoped-ticket-denied.md) | A key for only the alias was denied at a switch | Fixed |
 | [log-readmission-metadata-timeout](log-readmission-metadata-timeout.md) | A returned log node stayed excluded until a metadata write timed out | Fixed |
 | [meta-corruption-test-race](meta-corruption-test-race.md) | A test of corrupt meta keys raced with commits | Fixed |
 | [wall-clock-skew-in-erasure](wall-clock-skew-in-erasure.md) | Wall clock skew delayed erasure without limit; it still shortens a new owner's grace period | Open |
 | [s3-version-without-id](s3-version-without-id.md) | A listed version without an ID deleted the current one | Fixed |
 | [s3-quota](s3-quota.md) | An exhausted S3 quota was not a full store | Fixed |
 | [flush-readiness-ignored-store](flush-readiness-ignored-store.md) | A flush node was ready without its store | Fixed |
+| [export-arrow-checksums](export-arrow-checksums.md) | Exported Arrow files and import's temporary copies had no checksum | Fixed |
+| [import-slow-link-window](import-slow-link-window.md) | An import timed out on a link of 4 Mbit/s | Fixed |
+| [restore-incomplete-drop](restore-incomplete-drop.md) | A restore from a store preferred a dropped collection to its successor | Fixed |
+| [restore-replaced-target-settings](restore-replaced-target-settings.md) | Replacing an empty collection discarded its index and schedule | Fixed |
+| [recover-old-gateway-drop](recover-old-gateway-drop.md) | A gateway of 0daf24f could drop a collection that a recovery had fenced | Fixed |
+| [drained-flush-node-tasks](drained-flush-node-tasks.md) | A drained flush node kept the drops, schedules and restores | Fixed |
+| [import-underscore-files](import-underscore-files.md) | Import omitted data files whose names start with an underscore | Fixed |
+| [import-writer-metadata](import-writer-metadata.md) | Import ignored the types that Spark and fastparquet record, and read the files of other tools as data | Fixed |
+| [meta-election-without-longest-log](meta-election-without-longest-log.md) | Meta nodes elected a leader without a committed entry | Fixed |
+| [meta-only-voter-copy](meta-only-voter-copy.md) | A disk of an only meta voter split the metadata | Open |
+| [meta-five-restart-waits](meta-five-restart-waits.md) | One of five meta nodes waits for two dead peers | Open |
+| [log-unavoidable-waits](log-unavoidable-waits.md) | Two intact log replicas wait where d25c06e served | Open |
+| [query-link-overload](query-link-overload.md) | Goodput falls in an overload of the query nodes' links | Open |
+| [former-target-fence](former-target-fence.md) | An abandoned write could commit after its alias was switched back | Fixed |
+| [client-close-single-attempt](client-close-single-attempt.md) | A client's close made one attempt | Fixed |
+| [fence-skipped-after-outage](fence-skipped-after-outage.md) | A write skipped the fence of a log group that was back | Fixed |
+| [resend-after-undrop](resend-after-undrop.md) | A resend was applied again after a drop and an undrop | Fixed |
+| [alias-switch-back-token](alias-switch-back-token.md) | A lagging gateway ignored a token from after a switch back | Fixed |
+| [renewals-grow-retry-table](renewals-grow-retry-table.md) | Renewals grew a full retry table | Fixed |
+| [raw-message-unicode](raw-message-unicode.md) | A json.RawMessage was changed without an error | Fixed |
+| [health-watch-shutdown](health-watch-shutdown.md) | A health watch delayed a gateway's shutdown | Fixed |
+| [stall-taken-for-slow-link](stall-taken-for-slow-link.md) | A short stall was taken for a slow link | Fixed |

@@ -31,6 +31,7 @@ Independent tests (model-run) and the authors of fixes noted these. Most come fr
 - A query node with old lists, and no memory for a retraining, may still block a drain without a report.
 - One indexed page of 54,415 changed beside single pauses of query nodes, before the fix of split mirror sets. Not traced.
 - Linux limits `veclog search --page-token` to about 12,000 hits, or 6,000 with groups. A group that is full in a token stays full after its rows are deleted.
+- Many concurrent gets of 400 KiB took a starved query node of 64 MiB [to 63 MiB](query-read-memory.md). The heap limit of Go is soft, so they might exceed it.
 
 ## Writes and clients
 
