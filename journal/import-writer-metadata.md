@@ -11,6 +11,12 @@
 | Dask | Every row gained `__null_dask_index__` | Only pandas' name for an unnamed index was known | Ignored | `TestUnnamedDaskIndexIsIgnored` |
 | Hugging Face | The results of an earlier `map` were imported too | They are `cache-*.arrow` files in the dataset's directory | Skipped beside `dataset_info.json`, with a notice | `TestHuggingFaceCacheFileIsSkipped` |
 
-**Limits.** The test of the legacy calendar writes Spark's footer keys itself. Timestamps before 1900 in that mode can also differ by a zone's local mean time, which import does not correct.
+The same test then found faults in the first fix:
+
+- It trusted Spark's metadata in a file that PyArrow had rewritten, and so took whole seconds for microseconds, which d25c06e had read correctly. An unchanged rewrite has the same footer, so such integers are now refused.
+- It skipped cache files within each input, and so not after a shell's pattern.
+- The legacy mode also shifts times before 1900 by a zone's local mean time. Those are refused unless the file records UTC.
+
+**Limits.** The test of the legacy calendar writes Spark's footer keys itself. A list of maps in the legacy layout is refused by the library.
 
 **Cost.** Rows that were imported from such files must be imported again. A numeric categorical partition of fastparquet is now refused, as one of PyArrow is.

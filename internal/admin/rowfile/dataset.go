@@ -54,6 +54,9 @@ func OpenDataset(ctx context.Context, inputs []string, options ReadOptions) (*Da
 			return nil, fmt.Errorf("%s: %w", files.formatPath(inputPath), err)
 		}
 	}
+	if err := d.skipCacheFiles(ctx); err != nil {
+		return nil, err
+	}
 	if err := verifyPartCopies(ctx, d.files); err != nil {
 		return nil, err
 	}

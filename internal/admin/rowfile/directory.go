@@ -32,9 +32,8 @@ func listEntries(ctx context.Context, files fileSystem, directory string) ([]fil
 			return nil, err
 		}
 		// Writers put markers, checksums and summaries in names such as _SUCCESS and .part-0.crc.
-		_, typeErr := findFileType(name)
 		entry.isHidden = strings.HasPrefix(name, hiddenPrefix) && !strings.Contains(name, "=")
-		if !isDirectoryMarker(name) && !strings.HasPrefix(name, ".") && (!entry.isHidden || entry.isDirectory || typeErr == nil) {
+		if !isDirectoryMarker(name) && !strings.HasPrefix(name, ".") && (!entry.isHidden || entry.isDirectory || path.Ext(name) != "") {
 			visibleEntries = append(visibleEntries, entry)
 		}
 	}

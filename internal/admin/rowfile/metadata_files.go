@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"io/fs"
 	"path"
 	"regexp"
 	"slices"
@@ -25,6 +26,30 @@ var documentFilePattern = regexp.MustCompile(`(?i)\.(md|rst|html)$|^readme`)
 // cacheFilePattern matches the results of map and filter that Hugging Face keeps beside a dataset and its dataset_info.json.
 var cacheFilePattern = regexp.MustCompile(`^cache-[0-9a-f]+(_\d+_of_\d+)?\.arrow$`)
 
+// skipCacheFiles covers all inputs, because a shell's pattern makes each file one. It skips none if no other file would remain.
+func (d *Dataset) skipCacheFiles(ctx context.Context) error {
+	var dataFiles []dataFile
+	var skippedPaths []string
+	for _, file := range d.files {
+		err := fs.ErrNotExist
+		if cacheFilePattern.MatchString(path.Base(file.path)) {
+			_, err = file.files.getEntry(ctx, path.Join(path.Dir(file.path), "dataset_info.json"))
+		}
+		switch {
+		case err == nil:
+			skippedPaths = append(skippedPaths, file.files.formatPath(file.path))
+		case isAbsentOrDenied(err):
+			dataFiles = append(dataFiles, file)
+		default:
+			return err
+		}
+	}
+	if len(dataFiles) > 0 {
+		d.files, d.MetadataFiles = dataFiles, append(skippedPaths, d.MetadataFiles...)
+	}
+	return nil
+}
+
 // separateMetadataFiles takes the files of one input. A metadata file has such a name and holds no row. If no other file would remain, there are none.
 func separateMetadataFiles(ctx context.Context, files fileSystem, entries []fileEntry, options ReadOptions) (dataFiles, metadataFiles []fileEntry, err error) {
 	hasMetadataName := func(entry fileEntry) bool {
@@ -39,13 +64,6 @@ func separateMetadataFiles(ctx context.Context, files fileSystem, entries []file
 		}
 		if !isData && err == nil && isInputJSON && isReadAsJSON(entry.path, options) && !documentFilePattern.MatchString(path.Base(entry.path)) {
 			isData, err = hasInvalidRows(ctx, files, entry, options)
-		}
-		if cacheFilePattern.MatchString(path.Base(entry.path)) {
-			if _, err = files.getEntry(ctx, path.Join(path.Dir(entry.path), "dataset_info.json")); isAbsentOrDenied(err) {
-				err = nil
-			} else {
-				isData = false
-			}
 		}
 		switch {
 		case err != nil:

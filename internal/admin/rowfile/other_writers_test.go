@@ -2,6 +2,7 @@ package rowfile
 
 import (
 	"bytes"
+	"cmp"
 	"encoding/json"
 	"os"
 	"path/filepath"
@@ -11,6 +12,7 @@ import (
 	"github.com/apache/arrow-go/v18/arrow"
 	"github.com/apache/arrow-go/v18/arrow/array"
 	"github.com/apache/arrow-go/v18/arrow/memory"
+	"github.com/apache/arrow-go/v18/parquet"
 	"github.com/apache/arrow-go/v18/parquet/pqarrow"
 	"github.com/stretchr/testify/require"
 )
@@ -26,6 +28,7 @@ func readWriterFile(t *testing.T, directory, name string) map[string]any {
 }
 
 // readAnnotatedValue reads a Parquet file with keyValues in its footer, whose column "value" holds the JSON text valueText.
+// The key "created_by" also replaces the name of Spark's writer.
 func readAnnotatedValue(t *testing.T, valueType arrow.DataType, valueText string, keyValues map[string]string) (any, error) {
 	schema := arrow.NewSchema([]arrow.Field{
 		{Name: KeyColumn, Type: arrow.BinaryTypes.String}, {Name: VectorColumn, Type: arrow.BinaryTypes.String}, {Name: "value", Type: valueType, Nullable: true},
@@ -33,7 +36,7 @@ func readAnnotatedValue(t *testing.T, valueType arrow.DataType, valueText string
 	batch, _, err := array.RecordFromJSON(memory.DefaultAllocator, schema, strings.NewReader(`[{"key": "a", "vector": "[1]", "value": `+valueText+`}]`))
 	require.NoError(t, err)
 	var file bytes.Buffer
-	writer, err := pqarrow.NewFileWriter(schema, &file, nil, pqarrow.DefaultWriterProps())
+	writer, err := pqarrow.NewFileWriter(schema, &file, parquet.NewWriterProperties(parquet.WithCreatedBy(cmp.Or(keyValues["created_by"], "parquet-mr version 1.17.0"))), pqarrow.DefaultWriterProps())
 	require.NoError(t, err)
 	require.NoError(t, writer.Write(batch))
 	require.NoError(t, writer.Close())
@@ -57,7 +60,11 @@ func TestSparkIntervalIsSeconds(t *testing.T) {
 
 	_, err = readAnnotatedValue(t, arrow.PrimitiveTypes.Int32, "3", describeValue(`"interval year to month"`))
 	require.ErrorContains(t, err, "3 months")
-	value, err = readAnnotatedValue(t, arrow.PrimitiveTypes.Float64, "1.5", describeValue(`"interval day"`))
+	rewritten := describeValue(`"interval day"`)
+	rewritten["created_by"] = "parquet-cpp-arrow version 22.0.0"
+	_, err = readAnnotatedValue(t, arrow.PrimitiveTypes.Int64, "90", rewritten)
+	require.ErrorContains(t, err, "unit is unknown")
+	value, err = readAnnotatedValue(t, arrow.PrimitiveTypes.Float64, "1.5", rewritten)
 	require.NoError(t, err)
 	require.Equal(t, 1.5, value, "another writer has converted the column and kept the metadata") //nolint:testifylint // The type matters too.
 }
@@ -66,7 +73,7 @@ func TestJulianDateOfSparkIsRefused(t *testing.T) {
 	for _, keyValues := range []map[string]string{{"org.apache.spark.version": "3.5.0", "org.apache.spark.legacyDateTime": ""}, {"org.apache.spark.version": "2.4.8"}} {
 		for valueType, texts := range map[arrow.DataType][2]string{
 			arrow.FixedWidthTypes.Date32:       {"1500-01-10", "1582-10-15"},
-			arrow.FixedWidthTypes.Timestamp_us: {"1500-01-10T00:00:00Z", "2024-03-01T10:00:00.000000000Z"},
+			arrow.FixedWidthTypes.Timestamp_us: {"1880-03-01T10:00:00Z", "2024-03-01T10:00:00.000000000Z"},
 		} {
 			_, err := readAnnotatedValue(t, valueType, `"`+texts[0]+`"`, keyValues)
 			require.ErrorContains(t, err, "Julian")
@@ -78,6 +85,9 @@ func TestJulianDateOfSparkIsRefused(t *testing.T) {
 	value, err := readAnnotatedValue(t, arrow.FixedWidthTypes.Date32, `"1500-01-10"`, map[string]string{"org.apache.spark.version": "3.5.0"})
 	require.NoError(t, err)
 	require.Equal(t, "1500-01-10", value)
+	_, err = readAnnotatedValue(t, arrow.FixedWidthTypes.Timestamp_us, `"1880-03-01T10:00:00Z"`,
+		map[string]string{"org.apache.spark.version": "3.5.0", "org.apache.spark.legacyDateTime": "", "org.apache.spark.timeZone": "UTC"})
+	require.NoError(t, err)
 }
 
 func TestNestedListInTheLegacyLayoutIsAList(t *testing.T) {
@@ -107,6 +117,9 @@ func TestHuggingFaceCacheFileIsSkipped(t *testing.T) {
 			require.NoError(t, err)
 			require.Len(t, rows, expectedCount, input)
 		}
+		dataset, err := OpenDataset(t.Context(), []string{filepath.Join(directory, cacheName), filepath.Join(directory, "data-00000-of-00001.arrow")}, ReadOptions{})
+		require.NoError(t, err)
+		require.Len(t, dataset.files, expectedCount, "a shell has expanded the pattern")
 	}
 }
 
@@ -124,6 +137,8 @@ func TestDataFileWithAnUnderscoreIsNotSkippedSilently(t *testing.T) {
 			require.Len(t, rows, 1, input)
 		}
 	}
+	_, err := readPath(writeFiles(t, map[string]string{"a.embedding": formatLine("a"), "_b.embedding": formatLine("b")}), ReadOptions{Format: "json"})
+	require.ErrorContains(t, err, "_b.embedding")
 	directory := writeFiles(t, map[string]string{"a.json": formatLine("a"), "_index.json": `{"count": 1}`, "_summary.parquet": "", "_old/a.json": formatLine("b")})
 	dataset, err := OpenDataset(t.Context(), []string{directory}, ReadOptions{})
 	require.NoError(t, err)

@@ -2,7 +2,6 @@ package rowfile
 
 import (
 	"bytes"
-	"cmp"
 	"context"
 	"encoding/binary"
 	"errors"
@@ -175,7 +174,7 @@ func (f parquetFooter) listColumns() (columns []tableColumn) {
 // applyConvertedTypes changes the types that the library reads the leaf columns as.
 func (f parquetFooter) applyConvertedTypes(manifest *pqarrow.SchemaManifest) error {
 	pandas, err := parsePandasMetadata(f.getSchemaMetadata())
-	if err := cmp.Or(err, f.restoreSparkIntervals(manifest)); err != nil {
+	if err != nil {
 		return err
 	}
 	for index, column := range manifest.Fields {
@@ -183,6 +182,9 @@ func (f parquetFooter) applyConvertedTypes(manifest *pqarrow.SchemaManifest) err
 		if manifest.OriginSchema != nil {
 			restoreLeafTypes(column, manifest.OriginSchema.Field(index).Type)
 		}
+	}
+	if err := f.restoreSparkIntervals(manifest); err != nil {
+		return err
 	}
 	for leafIndex, leaf := range manifest.ColIndexToField {
 		if converted, exists := f.convertedTypesByLeaf[leafIndex]; exists {

@@ -2,7 +2,9 @@ package rowfile
 
 import (
 	"encoding/json"
+	"errors"
 	"fmt"
+	"slices"
 	"strings"
 
 	"github.com/apache/arrow-go/v18/arrow"
@@ -18,10 +20,16 @@ const (
 	sparkVersionKey     = "org.apache.spark.version"
 	sparkLegacyDateKey  = "org.apache.spark.legacyDateTime"
 	sparkLegacyInt96Key = "org.apache.spark.legacyINT96"
+	sparkTimeZoneKey    = "org.apache.spark.timeZone"
 )
 
-// firstGregorianDate is the first that the Julian calendar of Spark's legacy mode does not shift.
-const firstGregorianDate = "1582-10-15"
+const sparkCreatorPrefix = "parquet-mr"
+
+// Spark's legacy mode shifts dates before firstGregorianDate, and outside UTC also times before firstStandardTimeDate.
+const (
+	firstGregorianDate    = "1582-10-15"
+	firstStandardTimeDate = "1900-01-01"
+)
 
 var sparkMonthsType = newConvertedType("months", arrow.PrimitiveTypes.Int32, func(storage arrow.Array, index int) (any, error) {
 	return convertInterval(storage.(*array.Int32).Value(index), 0, 0)
@@ -72,8 +80,8 @@ func listLeafFields(field pqarrow.SchemaField) (leaves []*arrow.Field) {
 	return leaves
 }
 
-// restoreSparkIntervals finds the intervals that Spark stores as plain microseconds or months. It skips a column that no longer
-// fits the metadata, which other writers keep.
+// restoreSparkIntervals finds the intervals that Spark stores as plain microseconds or months. Other writers keep that
+// metadata when they change a column, so their integers are refused.
 func (f parquetFooter) restoreSparkIntervals(manifest *pqarrow.SchemaManifest) error {
 	text := f.KeyValueMetadata().FindValue(sparkSchemaKey)
 	if text == nil || !strings.Contains(*text, `"interval `) {
@@ -92,6 +100,11 @@ func (f parquetFooter) restoreSparkIntervals(manifest *pqarrow.SchemaManifest) e
 		for index, leaf := range leaves {
 			switch {
 			case len(names) != len(leaves) || !strings.HasPrefix(names[index], "interval "):
+			case arrow.IsInteger(leaf.Type.ID()) && !strings.HasPrefix(f.GetCreatedBy(), sparkCreatorPrefix):
+				leaf.Type = newConvertedType("rewritten interval", leaf.Type, func(arrow.Array, int) (any, error) {
+					return nil, errors.New("it was a Spark interval before another tool rewrote the file, so its unit is unknown; " +
+						"cast it to a duration or to floating-point seconds, or skip it with --ignore-columns")
+				})
 			case leaf.Type.ID() == arrow.INT64:
 				leaf.Type = arrow.FixedWidthTypes.Duration_us
 			case leaf.Type.ID() == arrow.INT32:
@@ -130,10 +143,14 @@ func (f parquetFooter) rejectJulianDates(leaf *arrow.Field) {
 	if keyValues.FindValue(legacyKey) == nil && version >= firstGregorianVersion {
 		return
 	}
+	firstDate, zone := firstStandardTimeDate, keyValues.FindValue(sparkTimeZoneKey)
+	if leaf.Type.ID() == arrow.DATE32 || zone != nil && slices.Contains([]string{"UTC", "Etc/UTC"}, *zone) {
+		firstDate = firstGregorianDate
+	}
 	leaf.Type = newConvertedType("legacy time", original.StorageType(), func(storage arrow.Array, index int) (any, error) {
 		value, err := original.decode(storage, index)
-		if text, _ := value.(string); err == nil && text < firstGregorianDate {
-			return nil, fmt.Errorf("the time is before %s, and Spark has stored it in the Julian calendar; write the file with the rebase mode CORRECTED", firstGregorianDate)
+		if text, _ := value.(string); err == nil && text < firstDate {
+			return nil, fmt.Errorf("the time is before %s, and Spark has stored it in its hybrid Julian calendar; write the file with the rebase mode CORRECTED", firstDate)
 		}
 		return value, err
 	})
