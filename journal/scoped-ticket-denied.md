@@ -21,7 +21,11 @@ A resend was bound to it by the claim, and `findRecordedOutcome` only lets the k
 A ticket needs the answer "not recorded" from every shard, and a call that is younger than the retry tables' 4 minutes. A partly committed call is still denied, since it could only be completed outside the key's scope or in a second target.
 Its row lists are now final. So is a resent delete by filter denied, which has no list of rows.
 
+A first version gave the ticket only to the attempt that made the fence. With concurrent attempts and 150 switches, 6 of 13,996 calls then failed in another attempt, without a row or a ticket. Such an attempt now repeats the fence and the lookup.
+
+**Measured** on a real cluster with 12 callers and 300 switches, in one run. None of 10,499 calls with sequential attempts failed. Of 9,114 calls with two concurrent attempts, 4 failed, each partly committed because the fence
+ended its other attempt between two shards. No call reached both targets.
+
 **Cost.** Each write with an alias's ticket and no `expected_id` is 41 bytes larger for each shard, and makes the leader track that shard's keys. The resend takes a commit in every log group.
-If the response with the new ticket is lost and the alias is switched back, a further resend with the old ticket fails without one.
 
 **Tests.** `TestWriteWithAKeyForOnlyTheAliasCompletesAcrossASwitch` and `TestAttemptWithAKeyForOnlyTheAliasWritesItsRowsIfTheSwitchFollowsItsClaim`.

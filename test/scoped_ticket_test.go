@@ -120,7 +120,9 @@ func TestWriteWithAKeyForOnlyTheAliasCompletesAcrossASwitch(t *testing.T) {
 	setAlias(t, c.Client, "live", "v1")
 	for _, request := range requests {
 		request.WriteTicket = c.ticket
-		require.Error(t, c.insertRows(request))
+		err := c.insertRows(request)
+		require.Error(t, err)
+		require.NotNil(t, getNewTicket(err), "%v", err)
 	}
 	require.Empty(t, listStoredKeys(t, c.Cluster, "v1", keys...), "a call has reached both targets")
 }

@@ -11,6 +11,7 @@ import (
 	"github.com/gunnarsen-visual/veclog/internal/base/limits"
 	"github.com/gunnarsen-visual/veclog/internal/cluster/security"
 	"github.com/gunnarsen-visual/veclog/internal/format/record"
+	"github.com/gunnarsen-visual/veclog/internal/format/ticket"
 	"github.com/gunnarsen-visual/veclog/internal/gateway/apierror"
 	"github.com/gunnarsen-visual/veclog/internal/gateway/backend"
 	"github.com/gunnarsen-visual/veclog/internal/gateway/decode"
@@ -69,7 +70,7 @@ func CheckScope(ctx context.Context, request decode.Request) error {
 	return nil
 }
 
-// findRecordedOutcome serves a write to an earlier target of an alias that is outside the caller's scope. It writes nothing, but
+// findRecordedOutcome serves a write to an earlier target of an alias that is outside the caller's scope, or has fenced parent. It writes nothing, but
 // succeeds if an earlier attempt has committed. With a parent, it first ends the other attempts, so that a call without a
 // committed row can move to the current target (journal/scoped-ticket-denied.md).
 func (w *Writer) findRecordedOutcome(ctx context.Context, target *backend.Collection, request WriteRequest, parent *record.WriteID) (*veclogv1.WriteResponse, error) {
@@ -87,15 +88,14 @@ func (w *Writer) findRecordedOutcome(ctx context.Context, target *backend.Collec
 		return response, nil
 	}
 	failure := apierror.Convert(err)
-	// The retry tables may have forgotten the rows of an older call.
-	if parent != nil && failure.IsUnrecorded && getSentRetryAge(request)+w.getTransitTime(request, clock.Now()) < limits.MaxRetryAge {
+	if parent != nil && w.isUnrecordedCall(request, err) {
 		current, err := w.resolveBinding(ctx, request.GetCollection())
 		if err != nil {
 			return nil, apierror.RefuseAllRows(err, countWrittenRows(request))
 		}
 		return nil, w.newSwitchError(request.GetCollection(), target.Schema.Id, current)
 	}
-	if failure.Code == codes.FailedPrecondition {
+	if failure.Code == codes.FailedPrecondition && target.ScopeError != nil {
 		failure.Code, failure.Message = codes.PermissionDenied, target.ScopeError.Error()
 		if request.GetProducer() != nil {
 			// A client library then resolves the alias again, unless it has written a row.
@@ -103,4 +103,16 @@ func (w *Writer) findRecordedOutcome(ctx context.Context, target *backend.Collec
 		}
 	}
 	return nil, failure
+}
+
+// isUnrecordedCall reports whether err shows that no attempt of request has committed a row. The retry tables may have forgotten an old call.
+func (w *Writer) isUnrecordedCall(request WriteRequest, err error) bool {
+	return apierror.Convert(err).IsUnrecorded && getSentRetryAge(request)+w.getTransitTime(request, clock.Now()) < limits.MaxRetryAge
+}
+
+// hasSwitchedSinceTicket reports whether the alias of request is known to have changed since its ticket, which is valid, was issued.
+func (w *Writer) hasSwitchedSinceTicket(ctx context.Context, request WriteRequest) bool {
+	sent, _ := ticket.Decode(request.GetWriteTicket().Value)
+	state, err := w.Collections.SyncCatalog(ctx)
+	return err == nil && state.AliasRevisions[request.GetCollection()] != sent.AliasRevision
 }

@@ -111,7 +111,12 @@ func (w *Writer) resolveAndWrite(ctx context.Context, request WriteRequest) (*ve
 		response, err = w.findRecordedOutcome(ctx, target, request, parent)
 	} else {
 		response, err = w.writeToTarget(ctx, target, request, parent)
-		err = w.replaceOutdatedTicket(request, err)
+		if err != nil && parent != nil && w.isUnrecordedCall(request, err) && w.hasSwitchedSinceTicket(ctx, request) {
+			// Another attempt has fenced the call, and its new ticket may have been lost.
+			response, err = w.findRecordedOutcome(ctx, target, request, parent)
+		} else {
+			err = w.replaceOutdatedTicket(request, err)
+		}
 	}
 	if err == nil && w.needsSequenceFence(request) {
 		return w.fenceSequences(ctx, target, request, response)
