@@ -513,3 +513,4 @@ Each entry gives the finder, the symptom, the cause, the fix and its cost. An **
 | [raw-message-unicode](raw-message-unicode.md) | A json.RawMessage was changed without an error | Fixed |
 | [health-watch-shutdown](health-watch-shutdown.md) | A health watch delayed a gateway's shutdown | Fixed |
 | [stall-taken-for-slow-link](stall-taken-for-slow-link.md) | A short stall was taken for a slow link | Fixed |
+| [import-key-candidates](import-key-candidates.md) | Import overlooked a key-like partition, and refused pandas' default index as the key | Fixed |

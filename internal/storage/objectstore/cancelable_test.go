@@ -46,7 +46,10 @@ func (hungFileSystem) CreateTemporary(string) (temporaryFile, error) { return ni
 
 func TestUploadAndListingOnAHungMountEndWithTheirContext(t *testing.T) {
 	t.Parallel()
-	store := cancelableStore{newDirectoryStore(t.TempDir(), hungFileSystem{resumed: t.Context().Done()})}
+	directory := newDirectoryStore(t.TempDir(), hungFileSystem{resumed: t.Context().Done()})
+	// Only the listing of a writer removes abandoned files.
+	directory.isWriter.Store(true)
+	store := cancelableStore{directory}
 	for name, call := range map[string]func(context.Context) error{
 		"Create": func(ctx context.Context) error { return CreateFromBytes(ctx, store, "object", make([]byte, 1<<20)) },
 		"List":   func(ctx context.Context) error { _, err := store.List(ctx, ""); return err },
