@@ -17,10 +17,27 @@ The backoff only made each stay on a relay longer.
 
 **Test.** `TestReturnToTheDirectRouteRestartsNoLargeMessage`.
 
-## Open
+## gRPC's keepalive closed the connection
 
-Both tests are expected to fail. In both cases a ping cannot distinguish a slow connection from a dead one. That needs the socket's count of acknowledged bytes, which was not tried.
+**Symptom.** At 0.5 MB/s behind a queue of 8 MiB, a message of 8 MiB did not arrive in 60 s, nor one of 64 MiB in 18 minutes.
 
-- **gRPC's keepalive closes a connection** that receives nothing for 10 s, if its ping then waits 2 s in the send queue. At 0.5 MB/s behind a queue of 8 MiB, a message of 8 MiB did not arrive in 60 s, nor one of 64 MiB in 18 minutes.
-  With a keepalive interval of 1,000 s, the first took 25 s. A longer timeout would delay every failover, because gRPC also makes it the TCP user timeout. Test: `TestLargeMessageOutlastsTheKeepaliveInterval`.
-- **A second hung relay** within 10 s delays a write by 5.3 s, and the first by 1.8 s, because the backoff has raised the ping timeout. Test: `TestSecondHungRelayIsLeftAsFastAsTheFirst`.
+**Cause.** gRPC closes a connection that has received nothing for 10 s, if its ping then waits 2 s in the send queue. The timeout was that short only because gRPC also makes it the TCP user timeout, on which failovers depend.
+
+**Fix.** A client's keepalive timeout is 20 s, and its handshake restores the user timeout of 2 s. A broken link still ends a connection as before, because nothing acknowledges the ping's packet. The message now takes 24.5 s on the simulated clock.
+
+**Cost.** An idle connection to a paused node closes after 30 s instead of 12 s. The failure detectors do not wait for that. A send queue of over 20 s still restarts a message.
+The server's timeout is unchanged, because gRPC sets that socket option after its last hook, and a log client pings while it receives a large response.
+
+**Tests.** `TestLargeMessageOutlastsTheKeepaliveInterval` failed without the fix. `TestBothEndsOfANodeConnectionHaveTheUserTimeout` covers the socket option.
+
+## Open: a second hung relay
+
+A second hung relay within 10 s delays a write by 5.3 s, and the first by 1.8 s, because the backoff has raised the ping timeout. A ping cannot distinguish a hung relay from one behind a large message.
+
+| Option | Result |
+|---|---|
+| Raise the ping timeout only if the direct route answered | Tried. The second failover took 1.8 s, but 64 MiB no longer arrived in time at 12.5 or 2 MB/s (11 and 63 tunnels), nor in any case of the table above |
+| Raise it only if much data is unanswered | On paper. It would pass the test, which is idle, but under load writes also pile up before a hung relay |
+| The relay reports the bytes that its target has acknowledged | Would remove the backoff. Not built: it needs a new protocol and Linux's socket statistics on every relay, to shorten a delay that takes three faults within 10 s |
+
+`TestSecondHungRelayIsLeftAsFastAsTheFirst` is expected to fail.

@@ -200,13 +200,12 @@ func TestSecondHungRelayIsLeftAsFastAsTheFirst(t *testing.T) {
 	})
 }
 
-// gRPC closes a connection whose keepalive ping waits too long behind the message (journal/relay-restarts.md).
+// gRPC's keepalive ping waits behind the message.
 func TestLargeMessageOutlastsTheKeepaliveInterval(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		l := startSlowLink(t, 500_000, longQueueLength, false)
 		require.NoError(t, l.appendWithRetries(t, &logpb.AppendRequest{}, time.Second))
 		// The transfer takes 17 s.
-		err := l.appendWithRetries(t, &logpb.AppendRequest{Records: [][]byte{make([]byte, 8<<20)}}, time.Minute)
-		knownbug.ExpectFailure(t, func(t require.TestingT) { require.NoError(t, err) })
+		require.NoError(t, l.appendWithRetries(t, &logpb.AppendRequest{Records: [][]byte{make([]byte, 8<<20)}}, time.Minute))
 	})
 }

@@ -2,10 +2,13 @@
 package rpc
 
 import (
+	"context"
+	"net"
 	"time"
 
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/backoff"
+	"google.golang.org/grpc/credentials"
 	"google.golang.org/grpc/credentials/insecure"
 	"google.golang.org/grpc/experimental"
 	"google.golang.org/grpc/keepalive"
@@ -24,9 +27,28 @@ const (
 	connectionWindowSize = 32 << 20
 	socketBufferSize     = 256 << 10
 	keepaliveInterval    = 10 * time.Second
-	// gRPC also sets keepaliveTimeout as the TCP user timeout of a connection without TLS.
-	keepaliveTimeout = tcp.UserTimeout
+	// gRPC also sets a keepalive timeout as the TCP user timeout of a connection without TLS.
+	serverKeepaliveTimeout = tcp.UserTimeout
+	// A client's ping waits in the send queue behind a large request, during which the server sends nothing. A broken link
+	// still ends the connection after tcp.UserTimeout, so clientKeepaliveTimeout only applies to a peer that does not read.
+	clientKeepaliveTimeout = 20 * time.Second
 )
+
+// userTimeoutCredentials restores tcp.UserTimeout, which gRPC replaces just before the handshake.
+type userTimeoutCredentials struct {
+	credentials.TransportCredentials
+}
+
+func (c userTimeoutCredentials) ClientHandshake(ctx context.Context, authority string, connection net.Conn) (net.Conn, credentials.AuthInfo, error) {
+	if err := tcp.RestoreUserTimeout(connection); err != nil {
+		return nil, nil, err
+	}
+	return c.TransportCredentials.ClientHandshake(ctx, authority, connection)
+}
+
+func (c userTimeoutCredentials) Clone() credentials.TransportCredentials {
+	return userTimeoutCredentials{c.TransportCredentials.Clone()}
+}
 
 // ReconnectParameters make a connection notice a restarted peer within about 250 ms.
 var ReconnectParameters = grpc.ConnectParams{
@@ -44,7 +66,7 @@ func ServerOptions() []grpc.ServerOption {
 		grpc.StaticConnWindowSize(connectionWindowSize),
 		grpc.ReadBufferSize(socketBufferSize),
 		grpc.WriteBufferSize(socketBufferSize),
-		grpc.KeepaliveParams(keepalive.ServerParameters{Time: keepaliveInterval, Timeout: keepaliveTimeout}),
+		grpc.KeepaliveParams(keepalive.ServerParameters{Time: keepaliveInterval, Timeout: serverKeepaliveTimeout}),
 		grpc.KeepaliveEnforcementPolicy(keepalive.EnforcementPolicy{MinTime: keepaliveInterval / 2, PermitWithoutStream: true}),
 	}
 }
@@ -58,7 +80,7 @@ func WithMemoryLimit(memoryLimit int64) grpc.DialOption {
 // DialOptions returns the options of a connection to another node.
 func DialOptions() []grpc.DialOption {
 	return []grpc.DialOption{
-		grpc.WithTransportCredentials(insecure.NewCredentials()),
+		grpc.WithTransportCredentials(userTimeoutCredentials{insecure.NewCredentials()}),
 		grpc.WithNoProxy(),
 		experimental.WithBufferPool(codec.BufferPool),
 		grpc.WithDefaultCallOptions(grpc.ForceCodecV2(codec.Codec{}), grpc.MaxCallRecvMsgSize(MaxMessageSize)),
@@ -66,7 +88,7 @@ func DialOptions() []grpc.DialOption {
 		grpc.WithStaticConnWindowSize(connectionWindowSize),
 		grpc.WithReadBufferSize(socketBufferSize),
 		grpc.WithWriteBufferSize(socketBufferSize),
-		grpc.WithKeepaliveParams(keepalive.ClientParameters{Time: keepaliveInterval, Timeout: keepaliveTimeout, PermitWithoutStream: true}),
+		grpc.WithKeepaliveParams(keepalive.ClientParameters{Time: keepaliveInterval, Timeout: clientKeepaliveTimeout, PermitWithoutStream: true}),
 		grpc.WithConnectParams(ReconnectParameters),
 	}
 }

@@ -20,6 +20,19 @@ func Dial(ctx context.Context, address string) (net.Conn, error) {
 	return dialer.DialContext(ctx, "tcp", address)
 }
 
+// RestoreUserTimeout sets UserTimeout again. It ignores a connection that is not a bare TCP socket.
+func RestoreUserTimeout(connection net.Conn) error {
+	socket, isSocket := connection.(*net.TCPConn)
+	if !isSocket {
+		return nil
+	}
+	rawSocket, err := socket.SyscallConn()
+	if err != nil {
+		return err
+	}
+	return setUserTimeout("", "", rawSocket)
+}
+
 // Listen returns a listener whose connections inherit UserTimeout.
 func Listen(address string) (net.Listener, error) {
 	config := net.ListenConfig{Control: setUserTimeout}
