@@ -10,9 +10,11 @@ Each is a subtest of `TestKnownInstabilities`, which is expected to fail. It tri
 | Subtest | Symptom | Cause |
 |---|---|---|
 | `zone cut` | Six of 60 seeds still lag by over 150 ms 50 s after the cut; at first by at most 171 | [The returning followers still catch up](successor-precedence.md), over links that are nearly full |
-| `slow link with lost packets` | Seed 9 lagged by 1.3 s at the onset. After [a later fix](log-excluded-followers.md), only seed 101 of 170 misses the target, with 1.4 s | The node resigns only after 1.4 s, also without the two fixes of the pacer and the slowness rule. Not traced further |
+| `slow link with lost packets` | After [a fix of the election](log-resigned-leader-appends.md), one of 200 seeds misses the target, with 1.05 s | In that seed the node's latency stays 1 to 6 ms below the slowness threshold for 0.5 s, so it resigns 1 s after the onset |
 | `late node on full links` | Lags of up to 1.7 s | [Its peers have no capacity for its groups](log-control-loops.md#open-problems) |
 | `overload on slow query links` | Goodput of 83 to 89% in four seeds, against 90%, and lags of up to 4.6 s | [A shard that lags by 1 s leaves the proposal window](query-link-overload.md) |
+
+The `zone cut` and the `late node` lack link capacity, and the remaining slow link needs another threshold. No further tuning was tried, because [earlier variants](successor-precedence.md) only moved the misses to other seeds.
 
 ## Seen on clusters, and not reproduced
 

@@ -6,6 +6,8 @@ import (
 	"go.etcd.io/raft/v3"
 	"go.etcd.io/raft/v3/raftpb"
 	"go.etcd.io/raft/v3/tracker"
+
+	"github.com/gunnarsen-visual/veclog/internal/lognode/membership"
 )
 
 // Failures are detected per node (see Peer), so Raft's own timers are only a fallback. They advance on
@@ -145,6 +147,13 @@ func (e *election) admitPreVote(request *raftpb.Message) bool {
 		e.awaitElectionResult()
 		return true
 	}
+	// The appends that a resigned leader has queued end each of this replica's pre-votes, and its notice can be late. The request shows
+	// that another voter has no leader, so this replica ends the term itself.
+	if p := g.router.routes[status.Lead]; status.RaftState == raft.StateFollower && p != nil && p.isResigned() && g.host.acceptsLeadership() &&
+		request.GetTerm() > status.GetTerm() && e.isVoter(request.GetFrom()) && e.isVoter(g.replicaID) {
+		e.handleResignation(buildResignationNotice(status.Lead, g.replicaID, status.GetTerm()))
+		return false
+	}
 	// A leader with a hung disk commits nothing with one follower, and has no evidence of a better leader. The request shows
 	// that another voter reaches this replica, but not the leader.
 	if status.RaftState == raft.StateFollower && g.router.routes[status.Lead].hasRefusedLeadership(slowDiskDuration) && g.host.acceptsLeadership() {
@@ -165,4 +174,9 @@ func (e *election) admitPreVote(request *raftpb.Message) bool {
 	// The sender may have ignored this replica's pre-vote while it still followed the old leader.
 	e.campaign()
 	return false
+}
+
+func (e *election) isVoter(replicaID uint64) bool {
+	member := membership.FindMember(e.group.state.membership, replicaID)
+	return member != nil && !member.Learner
 }

@@ -133,22 +133,24 @@ func (l *leader) hasSuccessor(members []membership.Status) bool {
 	return 2*successorCount > voterCount && l.proposals.membershipIndex <= l.group.election.expectedMatch
 }
 
+// buildResignationNotice returns the message that ends the leadership of term.
+func buildResignationNotice(from, to, term uint64) *raftpb.Message {
+	return &raftpb.Message{Type: raftpb.MsgHeartbeatResp.Enum(), From: &from, To: &to, Term: new(term + 1), Context: resignationContext}
+}
+
 // resign ends the leadership of a serving leader.
 func (g *Group) resign() {
 	status := g.raft.BasicStatus()
 	if status.RaftState != raft.StateLeader {
 		return
 	}
-	buildNotice := func(from, to uint64) *raftpb.Message {
-		return &raftpb.Message{Type: raftpb.MsgHeartbeatResp.Enum(), From: &from, To: &to, Term: new(status.GetTerm() + 1), Context: resignationContext}
-	}
 	voters := g.servingTerm.Load().otherVoters
-	g.stepMessage(buildNotice(voters[0].replicaID, g.replicaID))
+	g.stepMessage(buildResignationNotice(voters[0].replicaID, g.replicaID, status.GetTerm()))
 	if g.processReady(); g.isClosed() {
 		return
 	}
 	for _, voter := range voters {
-		g.router.transmitMessage(buildNotice(g.replicaID, voter.replicaID))
+		g.router.transmitMessage(buildResignationNotice(g.replicaID, voter.replicaID, status.GetTerm()))
 	}
 	g.host.metrics.ResignedGroups.Inc()
 }

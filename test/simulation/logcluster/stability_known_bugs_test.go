@@ -22,7 +22,7 @@ func TestKnownInstabilities(t *testing.T) {
 		firstSeed uint64
 	}{
 		{getStabilityScenario("zone cut"), 8},
-		{getStabilityScenario("slow link with lost packets"), 101},
+		{getStabilityScenario("slow link with lost packets"), 6},
 		{StabilityScenario{"late node on full links", []int{3}, 0.8, false, buildFaultRun((*stabilityRun).delayNode, maxFaultLag, 0, slowDuration)}, 2},
 		{StabilityScenario{"overload on slow query links", []int{3}, 0.4, false, (*stabilityRun).runQueryLinkOverload}, 1},
 	} {

@@ -52,3 +52,10 @@ func TestOverloadEndsWithoutARelapse(t *testing.T) {
 	_, err := getStabilityScenario("twofold overload").Run(0.25, 3, nil)
 	require.NoError(t, err)
 }
+
+// In seed 101, one follower has lost the resigned leader, and the other still receives its appends (journal/log-resigned-leader-appends.md).
+func TestQueuedAppendsOfAResignedLeaderDelayNoElection(t *testing.T) {
+	t.Parallel()
+	_, err := getStabilityScenario("slow link with lost packets").Run(0.25, 101, nil)
+	require.NoError(t, err)
+}
