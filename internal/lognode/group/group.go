@@ -43,6 +43,8 @@ type Group struct {
 	servingTerm atomic.Pointer[servingTerm]
 	// requirement is nil unless the replica may lack entries that an earlier process acknowledged.
 	requirement atomic.Pointer[peerpb.ReplicaRequirement]
+	// ignoredSender has sent the last message that did not meet requirement.
+	ignoredSender atomic.Pointer[Peer]
 
 	raft        *raft.RawNode
 	role        raft.StateType

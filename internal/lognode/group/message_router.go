@@ -86,6 +86,7 @@ func (m *messageRouter) receiveMessage(sender *Peer, message *raftpb.Message) {
 	}
 	g.election.applyCommitHint(message)
 	if !g.meetsRequirement(message) {
+		g.ignoredSender.Store(sender)
 		return
 	}
 	switch message.GetType() {

@@ -56,8 +56,8 @@ func (w *Worker) startGroup(c *Collection, id shard.GroupID, storage *logstore.G
 	return w.openGroup(c, storage)
 }
 
-// openGroup starts the replica that storage holds, or registers its tombstone. otherNodes hold replicas that storage does not list.
-func (w *Worker) openGroup(c *Collection, storage *logstore.Group, otherNodes ...string) error {
+// openGroup starts the replica that storage holds, or registers its tombstone.
+func (w *Worker) openGroup(c *Collection, storage *logstore.Group) error {
 	g := &Group{host: w.host, worker: w, collection: c, id: storage.ID(), replicaID: storage.ReplicaID(), storage: storage}
 	g.state = stateMachine{host: w.host, worker: w, collection: c}
 	g.election.group, g.router.group = g, g
@@ -88,7 +88,7 @@ func (w *Worker) openGroup(c *Collection, storage *logstore.Group, otherNodes ..
 		return err
 	}
 	if w.host.unverifiedCollections[g.id.Collection] {
-		g.SetRequirement(&peerpb.ReplicaRequirement{AwaitedNodes: append(otherNodes, w.host.config.Name)})
+		g.SetRequirement(&peerpb.ReplicaRequirement{AwaitedNodes: []string{w.host.config.Name}})
 	}
 	if g.term.Load() > 1 {
 		// A restart must not begin maxTruncationDelay again. The index staggers the snapshots.
@@ -111,7 +111,7 @@ func (w *Worker) deliverMessage(received *ReceivedMessage) {
 	}
 	id, replicaID := received.groupID, received.message.GetTo()
 	if g := w.groups[id]; (g == nil || g.replicaID < replicaID) && w.mayJoin(received) {
-		if err := w.joinGroup(received.collection, id, replicaID, received.sender); err != nil {
+		if err := w.joinGroup(received.collection, id, replicaID); err != nil {
 			w.host.environment.Abort(fmt.Errorf("join group %s: %w", id, err))
 		}
 	}
@@ -132,7 +132,7 @@ func (w *Worker) mayJoin(received *ReceivedMessage) bool {
 
 // joinGroup creates an empty replica. It replaces an earlier replica of the group, which must have been
 // removed because a leader adds no second replica on a node.
-func (w *Worker) joinGroup(c *Collection, id shard.GroupID, replicaID uint64, leader *Peer) error {
+func (w *Worker) joinGroup(c *Collection, id shard.GroupID, replicaID uint64) error {
 	if earlier := w.groups[id]; earlier != nil {
 		earlier.close(logpb.Code_CODE_NOT_LEADER)
 	}
@@ -141,7 +141,7 @@ func (w *Worker) joinGroup(c *Collection, id shard.GroupID, replicaID uint64, le
 		return err
 	}
 	delete(w.tombstones, id)
-	return w.openGroup(c, storage, leader.name)
+	return w.openGroup(c, storage)
 }
 
 // ReplaceWithTombstone deletes a removed replica's log. The tombstone keeps the replica from being created again.

@@ -37,6 +37,15 @@ func (g *Group) SetRequirement(requirement *peerpb.ReplicaRequirement) {
 	g.requirement.Store(requirement)
 }
 
+// ListIgnoredSenders returns the node of the last message that did not meet the requirement, if any. That node holds a replica,
+// which an empty one cannot locate otherwise. It may be called from any goroutine.
+func (g *Group) ListIgnoredSenders() []string {
+	if sender := g.ignoredSender.Load(); sender != nil {
+		return []string{sender.name}
+	}
+	return nil
+}
+
 // admitsTerm reports whether the replica may follow, or confirm, a leader of term.
 func admitsTerm(requirement *peerpb.ReplicaRequirement, term uint64) bool {
 	return len(requirement.GetAwaitedNodes()) == 0 && term >= requirement.GetLogEnd().GetTerm()

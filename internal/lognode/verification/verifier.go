@@ -45,9 +45,7 @@ type Verifier struct {
 // evidence is what a replica has learned of its group since the node's start.
 type evidence struct {
 	retrySchedule
-	// initialNodes is this node and, for a replica that a leader's message has created, that leader.
-	initialNodes []string
-	reports      groupReports
+	reports groupReports
 	// logEnds holds the shortest log that each node's current replica has reported. Each report covers the earlier process's entries.
 	logEnds map[string]*peerpb.EntryID
 }
@@ -62,7 +60,7 @@ func (v *Verifier) RunStep() {
 			continue
 		}
 		if v.replicas[g] = previous[g]; previous[g] == nil {
-			v.replicas[g] = &evidence{initialNodes: g.GetRequirement().AwaitedNodes, reports: groupReports{}, logEnds: map[string]*peerpb.EntryID{}}
+			v.replicas[g] = &evidence{reports: groupReports{}, logEnds: map[string]*peerpb.EntryID{}}
 		}
 		if v.replicas[g].startAttempt(v.host.Now()) {
 			dueGroups = append(dueGroups, g)
@@ -110,9 +108,9 @@ func (v *Verifier) storeRevocations(responses map[Source]*peerpb.DescribeReplica
 	return nil
 }
 
-// listSourceNodes includes the placement, which locates the voters that have joined since the replica's last entry.
+// listSourceNodes includes the placement and the sender of an ignored message, which locate the voters that have joined since the replica's last entry.
 func (v *Verifier) listSourceNodes(g *group.Group) []string {
-	return slices.Concat(v.replicas[g].initialNodes, g.GetPlacement().Nodes, v.replicas[g].reports.listVoterNodes())
+	return slices.Concat([]string{v.host.GetName()}, g.ListIgnoredSenders(), g.GetPlacement().Nodes, v.replicas[g].reports.listVoterNodes())
 }
 
 // isExcluded reports whether this node or the peer had excluded the other from g when this node's previous process ended.
