@@ -11,3 +11,5 @@
 **Cost.** One more read of all manifests at each start of a log node.
 
 **Tests.** `TestRecoverRepairsALogThatEndsBeforeItsCheckpoint` and `TestRestartedLeaderKnowsTheCheckpointBeforeItsFirstWrite` failed without their fixes.
+
+**Not a bug.** A deposed leader that knows a later checkpoint predicts the same refusal. By reading, the status uses only the report of the leader that has confirmed the head in the same call, and `veclog recover` makes its own check.

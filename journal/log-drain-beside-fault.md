@@ -7,7 +7,11 @@
 **A hung disk.** The target cannot catch up, so the drained node keeps its vote. That is intended: removing it would leave two working copies. `TestDrainWaitsForTheHungDiskOfItsTarget` shows the wait, and its end with the fault.
 From the code, a move is redirected only away from a dead node, so the drain would also wait where a fifth node could take the replica. That has not been run.
 
-**A broken link.** Open. A leader adds only a node that it reaches, and keeps its leadership although another voter reaches all of them. The move ends once the link works, and the group keeps three voters meanwhile.
-A fix would transfer the leadership to that voter, and keep the preferred leader from taking it back until the move has ended. It was not attempted, because it changes leader election to remove a wait that loses nothing.
+**A broken link.** Fixed. A leader adds only a node that it reaches, and kept its leadership although another voter reached all of them. A repair stalled in the same way.
 
-**Test.** `TestDrainEndsBesideABrokenLinkBetweenLeaderAndTarget` is expected to fail. The move stalls in all of its 100 seeds.
+**Fix.** After 3 s the leader names the target in its probes, and each peer answers whether it reaches that node. The leader transfers the group to a voter that does. The same probes keep that voter from returning the group until the target votes.
+Transferring without the question was rejected on paper: beside a dead target, the leadership would rotate for as long as the move lasts.
+
+**Cost.** Two transfers for each such move. Afterwards the new replica lags until the link works, as any follower behind a broken link does. A leader of d25c06e still waits, and so does a move whose target only the drained node reaches.
+
+**Tests.** `TestDrainEndsBesideABrokenLinkBetweenLeaderAndTarget` stalled in all of its 100 seeds without the fix. `TestLogNodeIsDrainedBesideABrokenLink` runs on real processes, where the drain had not ended after 9 minutes. `TestDeadTargetCausesNoTransfer` guards the other case.

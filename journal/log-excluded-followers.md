@@ -14,3 +14,5 @@ Holding every response would put the leader's disk into every commit, so we did 
 **Failed attempts.** The first mark used Raft's `Vote` field, which the real transport drops, although the simulation passed. The first test passed without the fix, because it timed the acknowledgement instead of reading the head.
 
 **Cost** (not measured). With a broken link between followers, commits wait for the leader's disk. If faults beyond the fault model remove sealed entries from every replica, the shard refuses writes [until a recovery](log-behind-checkpoint.md).
+
+`TestFollowersBesideABrokenLinkCommitOnlyWithTheLeader` later confirmed the rule on real processes, and fails if the mark is removed.

@@ -14,6 +14,20 @@ Revoking before every write was rejected on paper, because a hung third voter wo
 
 **Limit.** Without meta nodes, a second failure still stops the group if it precedes the end of the revocation: about 0.1 s after the first answered probe, plus one sync on each node.
 In an independent test of this fix (model-run) on a loaded machine, a failure 0.3 s after the return still did so in 2 of 4 runs, and one after 0.5 to 3 s in none of 12.
-[That wait cannot be avoided](log-blocked-exclusion.md). By reading, a write of the sync counters can still delay a readmission by 3 s, if the meta nodes stop answering while the node is excluding a peer.
+[That wait cannot be avoided](log-unavoidable-waits.md).
 
 **Test.** `TestReadmissionDoesNotWaitForAMetadataTimeout` failed without the fix.
+
+## The write of the sync counters did the same
+
+**Found by** the author of that fix, by reading.
+
+**Wrong guess.** Pausing the meta nodes 0.3 s after the peer did not show it: six readmissions took 32 to 74 ms, because the probes of the meta nodes had failed by the time of the exclusion.
+
+**Symptom.** One of four log nodes was excluded, and the meta nodes were paused together with a second. When both log nodes returned, the readmission took 2.8 s in 12 of 12 attempts.
+
+**Cause.** The second exclusion begins with a write of the sync counters, which held the one goroutine that also readmits.
+
+**Fix.** That write is canceled when an excluded peer returns. A failed write only postpones the exclusion.
+
+**Test.** `TestReadmissionDoesNotWaitForAWriteOfSyncCounters` failed without the fix.

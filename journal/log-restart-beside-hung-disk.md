@@ -9,3 +9,17 @@
 **Fix.** Such a replica reports the end of its stored log, which covers all that it has acknowledged. We rejected failing the probes of a hung node: reads would then stop if all disks hang.
 
 **Test.** `TestNodeRestartsBesideAPeerWhoseDiskHangsBeforeASnapshot` failed without the fix. The tester's script then acknowledged 1,664 of 1,664 inserts.
+
+## A disk whose reads hang too
+
+**Found by** the author of that fix, by reading, and then reproduced with a file system that blocks reads.
+
+**Symptom.** A leader's disk hung while it read a follower's backlog. The other two elected a leader and served. When one of them crashed and restarted, no write succeeded for the 60 s of the test.
+
+**Cause.** Raft reads entries on the worker, which then gives no report. The node still answered probes, so nobody excluded it.
+
+**Fix.** A node answers no probe while one of its workers has missed 100 ticks (10 s). It counts ticks, so a pause of the process does not trigger it. Hung writes block no worker, so reads still continue if only those hang on all disks.
+
+**Cost.** The replicas on the node's other workers stop too. A peer that crashes within the 10 s, or the second after, waits until the hang ends, as after any two failures at once.
+
+**Test.** `TestNodeRestartsBesideAPeerWhoseReadsHang`.

@@ -2,14 +2,6 @@
 
 Independent tests (model-run) and the authors of fixes noted these. Most come from reading the code, so reproduce one before fixing it, and then remove its line.
 
-## The log
-
-- The write of a sync counter can still delay a readmission by 3 s, if the meta nodes stop while a peer is being excluded.
-- `predictRefusal` on a deposed leader that already knows a later checkpoint advises `veclog recover`.
-- The commit rule for followers that exclude each other has run in simulation and random faults, but no directed test on real nodes reaches it.
-- Repair targets are chosen without regard to free space. A full volume of an earlier release, or a large quarantine, needs space from outside.
-- A peer whose hung disk also blocks reads still answers probes. If its unapplied entries are not cached, it gives no report, and a restart beside it waits.
-
 ## Meta nodes and fences
 
 - `restart.sh` waits an hour for a drained pod. It has run only against a mock.

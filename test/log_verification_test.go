@@ -14,9 +14,12 @@ import (
 
 	"github.com/gunnarsen-visual/veclog/client"
 	"github.com/gunnarsen-visual/veclog/internal/admin/devcluster"
+	"github.com/gunnarsen-visual/veclog/internal/base/faults"
 	"github.com/gunnarsen-visual/veclog/internal/cluster/feature"
 	"github.com/gunnarsen-visual/veclog/internal/cluster/rpc"
 	"github.com/gunnarsen-visual/veclog/internal/cluster/rpc/peerpb"
+	"github.com/gunnarsen-visual/veclog/internal/lognode/verification"
+	"github.com/gunnarsen-visual/veclog/internal/lognode/wal"
 	"github.com/gunnarsen-visual/veclog/test/harness"
 )
 
@@ -276,6 +279,89 @@ func TestReadmissionDoesNotWaitForAMetadataTimeout(t *testing.T) {
 	cluster.KillNodes(nodes[1])
 	collection.InsertKeys(5, 20)
 	cluster.ResumeNodes("meta")
+	collection.VerifyHistory()
+}
+
+// The meta nodes stop just before another peer fails, so that peer's exclusion writes sync counters when both return.
+func TestReadmissionDoesNotWaitForAWriteOfSyncCounters(t *testing.T) {
+	// A node that waits needs about 3 s in every attempt. Further attempts only tolerate a stalled machine.
+	const maxReadmissionTime, maxAttemptCount = 2500 * time.Millisecond, 4
+	t.Parallel()
+	flags := map[string][]string{"log": {"--wal-file-size=4MiB"}}
+	cluster := harness.StartCluster(t, devcluster.Config{MetaNodeCount: 1, LogNodeCount: 4, ExtraFlags: flags})
+	collection := cluster.CreateCollection(client.Collection{Dimension: 8, ShardCount: 8, SealInterval: manualSealInterval})
+	collection.InsertKeys(0, 100)
+	countFailures := func(name string) float64 { return cluster.SumMetric(name, "veclog_log_peer_failures_total") }
+	for attempt := 1; ; attempt++ {
+		cluster.PauseNodes("log-0")
+		waitForExclusionCount(t, cluster, 1, "log-1", "log-2")
+		firstCount, secondCount := countFailures("log-1"), countFailures("log-2")
+		cluster.PauseNodes("meta", "log-3")
+		harness.WaitUntil(t, "both nodes detect the second failure", func() bool { return countFailures("log-1") > firstCount && countFailures("log-2") > secondCount })
+		// The write begins at the next step. An earlier return could only hide the bug.
+		time.Sleep(3 * verification.StepInterval)
+		startTime := time.Now()
+		cluster.ResumeNodes("log-0", "log-3")
+		waitForExclusionCount(t, cluster, 0, "log-1", "log-2")
+		duration := time.Since(startTime)
+		cluster.ResumeNodes("meta")
+		if duration < maxReadmissionTime {
+			break
+		}
+		require.Less(t, attempt, maxAttemptCount, "each readmission took at least %s", maxReadmissionTime)
+		collection.Flush()
+	}
+}
+
+// Followers that exclude each other do not wait for each other after a crash, so no commit may depend on only their copies.
+func TestFollowersBesideABrokenLinkCommitOnlyWithTheLeader(t *testing.T) {
+	cluster, collection, _ := startVerificationCluster(t)
+	_, catalog := cluster.OpenMetadata()
+	state, pool := catalog.GetState(), rpc.NewPool()
+	defer pool.Close()
+	getStoredPosition := func(name string) uint64 {
+		connection, err := pool.Get(rpc.Identity{ClusterID: state.ClusterID, NodeName: name}, state.Nodes[name].Address)
+		require.NoError(t, err)
+		request := &peerpb.DescribeReplicasRequest{CollectionId: state.CollectionsByName["test"].Id}
+		response, err := peerpb.NewPeerClient(connection).DescribeReplicas(harness.NewContext(t), request)
+		require.NoError(t, err)
+		return response.Replicas[0].LastPositions[0]
+	}
+	nodes := state.Placements[state.CollectionsByName["test"].Id].Groups[0].Nodes
+	cluster.PartitionNodes(nodes[1], nodes[2])
+	waitForExclusionCount(t, cluster, 1, nodes[1], nodes[2])
+	harness.WaitUntil(t, "the preferred node leads", func() bool { return collection.ListShards()[0].LogLeader == nodes[0] })
+	head := getStoredPosition(nodes[0])
+	cluster.AddFaults(nodes[0], faults.Rule{Point: wal.FaultPointWrite, Action: faults.Hang})
+	ctx, result := harness.NewContext(t), make(chan error, 1)
+	go func() {
+		_, err := cluster.Client.Insert(ctx, "test", []client.Row{{Key: "held-row", Vector: make([]float32, 8)}})
+		result <- err
+	}()
+	harness.WaitUntil(t, "a follower has stored the write", func() bool { return max(getStoredPosition(nodes[1]), getStoredPosition(nodes[2])) > head })
+	for range 10 {
+		require.LessOrEqual(t, collection.ListShards()[0].Head, head, "a write is committed on only the followers")
+	}
+	cluster.ClearFaults("log")
+	require.NoError(t, <-result)
+}
+
+// The preferred leader does not reach the only node that can take the drained node's replica.
+func TestLogNodeIsDrainedBesideABrokenLink(t *testing.T) {
+	t.Parallel()
+	flags := map[string][]string{"log": {"--wal-file-size=4MiB"}}
+	cluster := harness.StartCluster(t, devcluster.Config{MetaNodeCount: 1, LogNodeCount: 4, ExtraFlags: flags})
+	collection := cluster.CreateCollection(client.Collection{Dimension: 8, ShardCount: 1, SealInterval: manualSealInterval})
+	collection.InsertKeys(0, 10)
+	_, catalog := cluster.OpenMetadata()
+	state := catalog.GetState()
+	nodes := state.Placements[state.CollectionsByName["test"].Id].Groups[0].Nodes
+	target := slices.DeleteFunc([]string{"log-0", "log-1", "log-2", "log-3"}, func(name string) bool { return slices.Contains(nodes, name) })[0]
+	cluster.PartitionNodes(nodes[0], target)
+	output, err := cluster.RunCommand("drain", nodes[2])
+	require.NoError(t, err, output)
+	cluster.KillNodes(nodes[2])
+	collection.InsertKeys(5, 20)
 	collection.VerifyHistory()
 }
 

@@ -3,6 +3,7 @@ package lognode
 import (
 	"context"
 	"errors"
+	"slices"
 	"sync"
 	"time"
 
@@ -10,10 +11,12 @@ import (
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 
+	"github.com/gunnarsen-visual/veclog/internal/base/wait"
 	"github.com/gunnarsen-visual/veclog/internal/cluster/feature"
 	"github.com/gunnarsen-visual/veclog/internal/cluster/rpc/metapb"
 	"github.com/gunnarsen-visual/veclog/internal/cluster/rpc/peerpb"
 	"github.com/gunnarsen-visual/veclog/internal/lognode/diskcheck"
+	"github.com/gunnarsen-visual/veclog/internal/lognode/group"
 	"github.com/gunnarsen-visual/veclog/internal/lognode/verification"
 )
 
@@ -187,9 +190,17 @@ func (n *logNode) storeOwnRevocation(ctx context.Context, request *peerpb.Revoke
 	}
 }
 
+// PublishSyncCounters fails as soon as an excluded peer returns, because its readmission must not wait for a metadata timeout.
 func (o *verificationOperations) PublishSyncCounters(peerName string) error {
 	n := o.node
+	absentPeers := slices.DeleteFunc(slices.Clone(n.host.Peers.List()), func(p *group.Peer) bool { return !p.IsExcluded() || p.IsReachable() })
 	return o.writeMetadata(func(ctx context.Context) error {
+		ctx, cancel := context.WithCancel(ctx)
+		defer cancel()
+		go func() {
+			defer cancel()
+			_ = wait.PollUntil(ctx, verification.StepInterval, func() bool { return slices.ContainsFunc(absentPeers, (*group.Peer).IsReachable) })
+		}()
 		own, recorded := diskcheck.GetOwnCounter(n.store), n.syncCounters.Get(peerName)
 		return errors.Join(n.runtime.Meta.RaiseSyncCounter(ctx, n.name, own.StoreId, own.Value), n.runtime.Meta.RaiseSyncCounter(ctx, peerName, recorded.StoreId, recorded.Value))
 	})

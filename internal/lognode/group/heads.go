@@ -34,7 +34,7 @@ type TermQuery struct {
 
 // BuildProbe returns the probe that carries queries.
 func (p *Peer) BuildProbe(queries []*TermQuery) *peerpb.ProbeRequest {
-	request := &peerpb.ProbeRequest{Sender: p.host.config.Name, StoreId: p.host.disk.GetStoreId()}
+	request := &peerpb.ProbeRequest{Sender: p.host.config.Name, StoreId: p.host.disk.GetStoreId(), UnavailableTargets: p.host.Peers.listUnavailableTargets()}
 	for _, query := range queries {
 		request.CollectionIds = append(request.CollectionIds, query.collectionIDs...)
 		request.Groups = append(request.Groups, query.groups...)

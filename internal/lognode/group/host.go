@@ -23,6 +23,10 @@ import (
 	"github.com/gunnarsen-visual/veclog/internal/lognode/logstore"
 )
 
+// blockedWorkerTicks is the time without a round after which the node counts as failed. A blocked worker describes no replica, so
+// a restarted peer would wait for this node unless it is excluded.
+const blockedWorkerTicks = 100
+
 // Environment is all that a Host knows of time, scheduling and the network. Its methods may be called concurrently.
 type Environment interface {
 	// Now returns a monotonic time.
@@ -76,7 +80,8 @@ type Host struct {
 	// unverifiedCollections is set by RequireVerification.
 	unverifiedCollections map[uint64]bool
 
-	isStopping atomic.Bool
+	isStopping       atomic.Bool
+	hasBlockedWorker atomic.Bool
 	// slowDiskUntil is the uptime until which the disk counts as slow.
 	slowDiskUntil atomic.Int64
 	// syncLatency is the time.Duration that the last append took to become durable.
@@ -112,10 +117,16 @@ func (h *Host) Start(store *logstore.Store, disk *metapb.LogDisk, limits admissi
 func (h *Host) Tick() {
 	h.Usage.sampleStore(h.store)
 	h.detectSlowness()
+	hasBlockedWorker := false
 	for _, w := range h.Workers {
-		if !w.isTickDue.Swap(true) {
+		if w.missedTickCount++; !w.isTickDue.Swap(true) {
+			w.missedTickCount = 0
 			h.environment.QueueTask(w, requestRound)
 		}
+		hasBlockedWorker = hasBlockedWorker || w.missedTickCount >= blockedWorkerTicks
+	}
+	if !h.hasBlockedWorker.Swap(hasBlockedWorker) && hasBlockedWorker {
+		h.config.Logger.Warn("a worker is blocked, probably in a disk read; answering no probe until it continues", "duration", blockedWorkerTicks*TickInterval)
 	}
 	h.environment.StartRounds()
 }

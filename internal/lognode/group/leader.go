@@ -118,6 +118,7 @@ func (l *leader) tick() error {
 	if !membership.IsPlacementReached(members, g.GetPlacement().Nodes) {
 		g.activate()
 	}
+	l.detectBlockedMove(members)
 	if l.hasSuccessor(members) {
 		g.host.slowness.ReportSuccessor()
 		l.successorExpiry = g.worker.now.Add(leadership.SuccessorLifetime)

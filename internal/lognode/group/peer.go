@@ -14,7 +14,10 @@ import (
 	"github.com/gunnarsen-visual/veclog/internal/cluster/rpc/peerpb"
 )
 
-var errOneWayPartition = errors.New("the peer's probes of this node fail")
+var (
+	errOneWayPartition = errors.New("the peer's probes of this node fail")
+	errBlockedWorker   = fmt.Errorf("a worker of the node has been blocked for %s", blockedWorkerTicks*TickInterval)
+)
 
 // Link carries this node's traffic to one peer. Its methods must not block.
 type Link interface {
@@ -61,6 +64,10 @@ type Peer struct {
 	isStopping      atomic.Bool
 	catchUps        catchUpQueue
 	followerSamples followerSamples
+	// hasBlockedMove is set once a leader on this node has waited for the peer as a move's target, until the peer is available.
+	hasBlockedMove atomic.Bool
+	// unavailableTargets is from the peer's last probe of this node, and availableTargets from its last response.
+	unavailableTargets, availableTargets nodeNames
 }
 
 // PeerSet holds the peers that the node has communicated with. It is safe for concurrent use.
@@ -139,6 +146,7 @@ func (p *Peer) markAvailable() bool {
 		return false
 	}
 	p.recoveryCount.Add(1)
+	p.hasBlockedMove.Store(false)
 	return true
 }
 
@@ -184,6 +192,7 @@ func (p *Peer) HandleProbeResponse(response *peerpb.ProbeResponse) {
 	p.diskHeadroom.Store(response.DiskHeadroomBytes)
 	p.isStopping.Store(response.Stopping)
 	p.leaderLoad.Store(response.LeaderLoad)
+	p.availableTargets.setNames(response.AvailableTargets)
 	if response.AcceptsLeadership {
 		p.eligibleSince.CompareAndSwap(0, int64(p.host.GetUptime()))
 		p.ineligibleSince.Store(0)
@@ -221,12 +230,16 @@ func (p *Peer) markUnavailable(cause error) {
 // AnswerProbe involves neither the workers nor the disk, so load delays it little. Only the first response on a
 // stream needs to describe the disk.
 func (h *Host) AnswerProbe(request *peerpb.ProbeRequest, includesDisk bool) (*peerpb.ProbeResponse, error) {
+	if h.hasBlockedWorker.Load() {
+		return nil, errBlockedWorker
+	}
 	count := len(request.Groups)
 	if len(request.CollectionIds) != count || len(request.ReplicaIds) != count {
 		return nil, fmt.Errorf("probe has %d groups, %d collection_ids and %d replica_ids", count, len(request.CollectionIds), len(request.ReplicaIds))
 	}
 	sender := h.Peers.Get(request.Sender)
 	sender.probingStoreID.Store(request.StoreId)
+	sender.unavailableTargets.setNames(request.UnavailableTargets)
 	response := &peerpb.ProbeResponse{
 		Terms:             make([]uint64, count),
 		ReachesSender:     sender.reachable.Load() && !sender.isExcluded.Load(),
@@ -234,6 +247,7 @@ func (h *Host) AnswerProbe(request *peerpb.ProbeRequest, includesDisk bool) (*pe
 		AcceptsLeadership: h.acceptsLeadership(),
 		Stopping:          h.isStopping.Load(),
 		LeaderLoad:        h.describeLoad(sender),
+		AvailableTargets:  h.Peers.selectAvailableTargets(request.UnavailableTargets),
 	}
 	if includesDisk {
 		response.Disk = h.disk

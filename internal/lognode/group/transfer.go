@@ -39,6 +39,9 @@ type transferState struct {
 	slowDiskScore int
 	// previousCommit is the commit index at the previous tick.
 	previousCommit uint64
+	// blockedTicks counts the consecutive ticks at which one of moveTargets was unavailable. From blockedMoveTicks, blockingTargets lists those.
+	blockedTicks                 int
+	moveTargets, blockingTargets []string
 }
 
 func (l *leader) detectSlowDisk() {
@@ -71,6 +74,9 @@ func (l *leader) startTransfer(members []membership.Status) bool {
 		p := g.host.Peers.Get(node)
 		eligibleDuration := p.getEligibleDuration()
 		isReturnDelayed := p.leaderLoad.Load().GetDelaysReturn() || node == desiredNodes[0] && l.transfer.ageTicks < initialBackoffTicks
+		if !isIneligible && l.transfer.blockedTicks == 0 && l.missesMoveTarget(p) {
+			return 0
+		}
 		if (isIneligible && !g.host.isStopping.Load() && eligibleDuration < minSuccessorEligibleDuration) || (!mustLeave && isReturnDelayed) {
 			return 0
 		}
@@ -80,6 +86,9 @@ func (l *leader) startTransfer(members []membership.Status) bool {
 	if successor == raft.None && g.host.isStopping.Load() {
 		// An ineligible or departing leader is better than none.
 		successor = leadership.ChooseSuccessor(members, g.listRemainingVoters(), true, func(string) time.Duration { return leadership.MinEligibleDuration })
+	}
+	if successor == raft.None {
+		successor = l.chooseSuccessorForMove(members)
 	}
 	// A replica ignores the request to campaign until it has applied the last membership change.
 	if successor == raft.None || (l.proposals.membershipIndex > g.election.expectedMatch && !isIneligible) {

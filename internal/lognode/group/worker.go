@@ -26,6 +26,8 @@ type Worker struct {
 	host      *Host
 	index     int
 	isTickDue atomic.Bool
+	// missedTickCount counts the ticks since the last one that a round has run. Only Host.Tick uses it.
+	missedTickCount int
 
 	// The remaining fields belong to the caller of RunRound.
 	random *rand.Rand

@@ -4,17 +4,15 @@ package logcluster
 
 import (
 	"slices"
-	"sync/atomic"
 	"testing"
 	"time"
 
-	"github.com/stretchr/testify/require"
-
-	"github.com/gunnarsen-visual/veclog/internal/base/knownbug"
 	"github.com/gunnarsen-visual/veclog/internal/cluster/rpc/peerpb"
 	"github.com/gunnarsen-visual/veclog/internal/lognode/group"
 	"github.com/gunnarsen-visual/veclog/test/simulation/harness"
 )
+
+const electionsMetric = "veclog_log_elections_total"
 
 // hasVoter reports whether the machine has applied a membership of group 0 in which node votes.
 func (m *machine) hasVoter(node string) bool {
@@ -67,22 +65,30 @@ func TestDrainWaitsForTheHungDiskOfItsTarget(t *testing.T) {
 	})
 }
 
-// log-1 reaches every node, so it could complete the move as the leader (journal/log-drain-beside-fault.md).
 func TestDrainEndsBesideABrokenLinkBetweenLeaderAndTarget(t *testing.T) {
-	var stalledCount atomic.Int64
-	t.Cleanup(func() {
-		knownbug.ExpectFailure(t, func(t require.TestingT) { require.Zero(t, stalledCount.Load(), "seeds in which log-2 still votes") })
-	})
+	// With a hung disk, the target takes far longer to catch up than the group to return to its preferred leader.
+	for name, hangDuration := range map[string]time.Duration{"fast target": 0, "slow target": 20 * time.Second} {
+		t.Run(name, func(t *testing.T) {
+			runScript(t, 1, func(c *scriptedCluster) {
+				leader, follower := c.machines[0], c.machines[1]
+				target := c.startDrainOfLastVoter(func(target *machine) {
+					c.cutUntil[leader.endpoint][target.endpoint], target.node.wal.hangEndTime = time.Hour, c.Now+hangDuration
+				})
+				c.AdvanceClock(hangDuration + 10*time.Second)
+				harness.CheckCondition(follower.hasVoter(target.name) && !follower.hasVoter("log-2"), "log-2 still votes")
+				c.commitWrite(c.createWrite(0))
+				electionCount := c.readCounter(leader, electionsMetric, "") + c.readCounter(follower, electionsMetric, "")
+				harness.CheckCondition(c.drawLeader(0) == leader && electionCount == 3, "%v elections, expected the first, one transfer and one return", electionCount)
+			})
+		})
+	}
+}
+
+func TestDeadTargetCausesNoTransfer(t *testing.T) {
 	runScript(t, 1, func(c *scriptedCluster) {
-		leader, follower := c.machines[0], c.machines[1]
-		target := c.startDrainOfLastVoter(func(target *machine) { c.cutUntil[leader.endpoint][target.endpoint] = time.Hour })
-		c.AdvanceClock(40 * time.Second)
-		c.commitWrite(c.createWrite(0))
-		if follower.hasVoter("log-2") {
-			stalledCount.Add(1)
-		}
-		clear(c.cutUntil[:])
-		c.advanceUntil("the move is complete", func() bool { return follower.hasVoter(target.name) && !follower.hasVoter("log-2") })
+		c.startDrainOfLastVoter((*machine).crash)
+		c.AdvanceClock(15 * time.Second)
+		harness.CheckCondition(c.readCounter(c.machines[1], electionsMetric, "") == 0, "log-1 has led the group")
 	})
 }
 
@@ -140,5 +146,37 @@ func TestLeaderWithAnOutdatedPlacementUndoesNoMove(t *testing.T) {
 		c.advanceUntil("the outdated node leads", func() bool { return c.drawLeader(0) == outdated })
 		c.AdvanceClock(3 * time.Second)
 		harness.CheckCondition(outdated.hasVoter(target.name) && !outdated.hasVoter(drained.name), "the membership is %v", outdated.describeReplica(0).Membership)
+	})
+}
+
+// An empty replica knows no member, and no node of the placement can name one.
+func TestEmptyLearnersFindTheirLeaderAfterACrash(t *testing.T) {
+	runScript(t, 1, func(c *scriptedCluster) {
+		c.metadata.placement = c.metadata.placement.CloneVT()
+		nodes := []string{"log-3", "log-4", "log-5"}
+		for _, name := range nodes {
+			target := &machine{cluster: c.cluster, name: name, endpoint: c.addEndpoint(), volume: c.createVolume()}
+			c.machines = append(c.machines, target)
+			target.start()
+			// After a crash, a new replica takes no entry before its first verification.
+			target.restart(0)
+		}
+		c.AdvanceClock(time.Second)
+		c.metadata.placement.Groups[0].Nodes = nodes
+		c.publishCatalog()
+		targets := c.machines[3:]
+		c.advanceUntil("each target has crashed with an empty replica", func() bool {
+			for _, target := range targets {
+				if target.getGroup(0) != nil {
+					harness.CheckNoError(target.node.store.Sync())
+					target.crash()
+				}
+			}
+			return !slices.ContainsFunc(targets, func(target *machine) bool { return target.node != nil })
+		})
+		for _, target := range targets {
+			target.restart(0)
+		}
+		c.advanceUntil("the move is complete", func() bool { return c.checkPlacementReached(0) == nil })
 	})
 }

@@ -355,9 +355,11 @@ type ProbeRequest struct {
 	Groups        []uint32 `protobuf:"varint,3,rep,packed,name=groups,proto3" json:"groups,omitempty"`
 	ReplicaIds    []uint64 `protobuf:"varint,4,rep,packed,name=replica_ids,json=replicaIds,proto3" json:"replica_ids,omitempty"`
 	// The store ID of the sender's disk, or 0 from a node below feature version 4.
-	StoreId       uint64 `protobuf:"fixed64,5,opt,name=store_id,json=storeId,proto3" json:"store_id,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	StoreId uint64 `protobuf:"fixed64,5,opt,name=store_id,json=storeId,proto3" json:"store_id,omitempty"`
+	// The nodes that a leader on the sender could not add to its group, and that it has not reached since. Feature version 4.
+	UnavailableTargets []string `protobuf:"bytes,6,rep,name=unavailable_targets,json=unavailableTargets,proto3" json:"unavailable_targets,omitempty"`
+	unknownFields      protoimpl.UnknownFields
+	sizeCache          protoimpl.SizeCache
 }
 
 func (x *ProbeRequest) Reset() {
@@ -425,6 +427,13 @@ func (x *ProbeRequest) GetStoreId() uint64 {
 	return 0
 }
 
+func (x *ProbeRequest) GetUnavailableTargets() []string {
+	if x != nil {
+		return x.UnavailableTargets
+	}
+	return nil
+}
+
 type ProbeResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// One term per requested replica; 0 if the node does not hold the replica.
@@ -440,8 +449,10 @@ type ProbeResponse struct {
 	// The responder's free disk space less its reserve.
 	DiskHeadroomBytes int64       `protobuf:"zigzag64,10,opt,name=disk_headroom_bytes,json=diskHeadroomBytes,proto3" json:"disk_headroom_bytes,omitempty"`
 	LeaderLoad        *LeaderLoad `protobuf:"bytes,12,opt,name=leader_load,json=leaderLoad,proto3" json:"leader_load,omitempty"`
-	unknownFields     protoimpl.UnknownFields
-	sizeCache         protoimpl.SizeCache
+	// Those of the request's unavailable_targets that the responder reaches.
+	AvailableTargets []string `protobuf:"bytes,13,rep,name=available_targets,json=availableTargets,proto3" json:"available_targets,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *ProbeResponse) Reset() {
@@ -519,6 +530,13 @@ func (x *ProbeResponse) GetDiskHeadroomBytes() int64 {
 func (x *ProbeResponse) GetLeaderLoad() *LeaderLoad {
 	if x != nil {
 		return x.LeaderLoad
+	}
+	return nil
+}
+
+func (x *ProbeResponse) GetAvailableTargets() []string {
+	if x != nil {
+		return x.AvailableTargets
 	}
 	return nil
 }
@@ -1594,14 +1612,15 @@ const file_internal_cluster_rpc_peerpb_peer_proto_rawDesc = "" +
 	"\x05Entry\x12\x12\n" +
 	"\x04term\x18\x01 \x01(\x04R\x04term\x12\x14\n" +
 	"\x05index\x18\x02 \x01(\x04R\x05index\x12\x12\n" +
-	"\x04type\x18\x03 \x01(\x05R\x04type\"\xa1\x01\n" +
+	"\x04type\x18\x03 \x01(\x05R\x04type\"\xd2\x01\n" +
 	"\fProbeRequest\x12\x16\n" +
 	"\x06sender\x18\x01 \x01(\tR\x06sender\x12%\n" +
 	"\x0ecollection_ids\x18\x02 \x03(\x06R\rcollectionIds\x12\x16\n" +
 	"\x06groups\x18\x03 \x03(\rR\x06groups\x12\x1f\n" +
 	"\vreplica_ids\x18\x04 \x03(\x04R\n" +
 	"replicaIds\x12\x19\n" +
-	"\bstore_id\x18\x05 \x01(\x06R\astoreId\"\xae\x02\n" +
+	"\bstore_id\x18\x05 \x01(\x06R\astoreId\x12/\n" +
+	"\x13unavailable_targets\x18\x06 \x03(\tR\x12unavailableTargets\"\xdb\x02\n" +
 	"\rProbeResponse\x12\x14\n" +
 	"\x05terms\x18\x01 \x03(\x04R\x05terms\x12%\n" +
 	"\x0ereaches_sender\x18\x02 \x01(\bR\rreachesSender\x12-\n" +
@@ -1611,7 +1630,8 @@ const file_internal_cluster_rpc_peerpb_peer_proto_rawDesc = "" +
 	"\x13disk_headroom_bytes\x18\n" +
 	" \x01(\x12R\x11diskHeadroomBytes\x12;\n" +
 	"\vleader_load\x18\f \x01(\v2\x1a.veclog.logpeer.LeaderLoadR\n" +
-	"leaderLoad\"\xde\x02\n" +
+	"leaderLoad\x12+\n" +
+	"\x11available_targets\x18\r \x03(\tR\x10availableTargets\"\xde\x02\n" +
 	"\n" +
 	"LeaderLoad\x12$\n" +
 	"\x0emax_latency_ns\x18\x01 \x01(\x03R\fmaxLatencyNs\x12'\n" +

@@ -164,6 +164,11 @@ func (m *ProbeRequest) CloneVT() *ProbeRequest {
 		copy(tmpContainer, rhs)
 		r.ReplicaIds = tmpContainer
 	}
+	if rhs := m.UnavailableTargets; rhs != nil {
+		tmpContainer := make([]string, len(rhs))
+		copy(tmpContainer, rhs)
+		r.UnavailableTargets = tmpContainer
+	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -196,6 +201,11 @@ func (m *ProbeResponse) CloneVT() *ProbeResponse {
 		} else {
 			r.Disk = proto.Clone(rhs).(*metapb.LogDisk)
 		}
+	}
+	if rhs := m.AvailableTargets; rhs != nil {
+		tmpContainer := make([]string, len(rhs))
+		copy(tmpContainer, rhs)
+		r.AvailableTargets = tmpContainer
 	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
@@ -789,6 +799,15 @@ func (this *ProbeRequest) EqualVT(that *ProbeRequest) bool {
 	if this.StoreId != that.StoreId {
 		return false
 	}
+	if len(this.UnavailableTargets) != len(that.UnavailableTargets) {
+		return false
+	}
+	for i, vx := range this.UnavailableTargets {
+		vy := that.UnavailableTargets[i]
+		if vx != vy {
+			return false
+		}
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -835,6 +854,15 @@ func (this *ProbeResponse) EqualVT(that *ProbeResponse) bool {
 	}
 	if !this.LeaderLoad.EqualVT(that.LeaderLoad) {
 		return false
+	}
+	if len(this.AvailableTargets) != len(that.AvailableTargets) {
+		return false
+	}
+	for i, vx := range this.AvailableTargets {
+		vy := that.AvailableTargets[i]
+		if vx != vy {
+			return false
+		}
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
@@ -1660,6 +1688,15 @@ func (m *ProbeRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if len(m.UnavailableTargets) > 0 {
+		for iNdEx := len(m.UnavailableTargets) - 1; iNdEx >= 0; iNdEx-- {
+			i -= len(m.UnavailableTargets[iNdEx])
+			copy(dAtA[i:], m.UnavailableTargets[iNdEx])
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.UnavailableTargets[iNdEx])))
+			i--
+			dAtA[i] = 0x32
+		}
+	}
 	if m.StoreId != 0 {
 		i -= 8
 		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.StoreId))
@@ -1754,6 +1791,15 @@ func (m *ProbeResponse) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if len(m.AvailableTargets) > 0 {
+		for iNdEx := len(m.AvailableTargets) - 1; iNdEx >= 0; iNdEx-- {
+			i -= len(m.AvailableTargets[iNdEx])
+			copy(dAtA[i:], m.AvailableTargets[iNdEx])
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.AvailableTargets[iNdEx])))
+			i--
+			dAtA[i] = 0x6a
+		}
 	}
 	if m.LeaderLoad != nil {
 		size, err := m.LeaderLoad.MarshalToSizedBufferVT(dAtA[:i])
@@ -2974,6 +3020,12 @@ func (m *ProbeRequest) SizeVT() (n int) {
 	if m.StoreId != 0 {
 		n += 9
 	}
+	if len(m.UnavailableTargets) > 0 {
+		for _, s := range m.UnavailableTargets {
+			l = len(s)
+			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+		}
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -3016,6 +3068,12 @@ func (m *ProbeResponse) SizeVT() (n int) {
 	if m.LeaderLoad != nil {
 		l = m.LeaderLoad.SizeVT()
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if len(m.AvailableTargets) > 0 {
+		for _, s := range m.AvailableTargets {
+			l = len(s)
+			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+		}
 	}
 	n += len(m.unknownFields)
 	return n
@@ -4474,6 +4532,38 @@ func (m *ProbeRequest) UnmarshalVT(dAtA []byte) error {
 			}
 			m.StoreId = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
 			iNdEx += 8
+		case 6:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field UnavailableTargets", wireType)
+			}
+			var stringLen uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				stringLen |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			intStringLen := int(stringLen)
+			if intStringLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + intStringLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.UnavailableTargets = append(m.UnavailableTargets, string(dAtA[iNdEx:postIndex]))
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -4761,6 +4851,38 @@ func (m *ProbeResponse) UnmarshalVT(dAtA []byte) error {
 			if err := m.LeaderLoad.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
 				return err
 			}
+			iNdEx = postIndex
+		case 13:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field AvailableTargets", wireType)
+			}
+			var stringLen uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				stringLen |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			intStringLen := int(stringLen)
+			if intStringLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + intStringLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.AvailableTargets = append(m.AvailableTargets, string(dAtA[iNdEx:postIndex]))
 			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
@@ -8320,6 +8442,42 @@ func (m *ProbeRequest) UnmarshalVTUnsafe(dAtA []byte) error {
 			}
 			m.StoreId = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
 			iNdEx += 8
+		case 6:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field UnavailableTargets", wireType)
+			}
+			var stringLen uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				stringLen |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			intStringLen := int(stringLen)
+			if intStringLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + intStringLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			var stringValue string
+			if intStringLen > 0 {
+				stringValue = unsafe.String(&dAtA[iNdEx], intStringLen)
+			}
+			m.UnavailableTargets = append(m.UnavailableTargets, stringValue)
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -8607,6 +8765,42 @@ func (m *ProbeResponse) UnmarshalVTUnsafe(dAtA []byte) error {
 			if err := m.LeaderLoad.UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
 				return err
 			}
+			iNdEx = postIndex
+		case 13:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field AvailableTargets", wireType)
+			}
+			var stringLen uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				stringLen |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			intStringLen := int(stringLen)
+			if intStringLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + intStringLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			var stringValue string
+			if intStringLen > 0 {
+				stringValue = unsafe.String(&dAtA[iNdEx], intStringLen)
+			}
+			m.AvailableTargets = append(m.AvailableTargets, stringValue)
 			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
