@@ -41,7 +41,7 @@ The first index of a collection used a difficulty of 0 until it was calibrated. 
 The limit is 1% below 0.5. The last rule costs collections of near-duplicates 40% more lists for an unfiltered search, and others nothing, because their difficulty is negative.
 The set of 2 million rows on which 1.8% of the keywords were below 0.5 was not rebuilt.
 
-## Open: remote queries under L2 at 32 dimensions
+## Lists that are wider than those of the hits
 
 **Found by** an independent test of the rules above (model-run), on a real cluster with 2 query nodes: 160,000 rows in 120 clusters with deviations from 0.001 to 2, calibrated to a difficulty of -1.9.
 
@@ -54,15 +54,40 @@ The set of 2 million rows on which 1.8% of the keywords were below 0.5 was not r
 
 Another seed gave 0.895 for negated rows. Cosine reached at least 0.977, and 64 dimensions at least 0.949.
 
-**Cause, not confirmed.** The calibration on stored rows gives a negative difficulty, which also lowers the effort of remote queries unless their novelty is positive. Four sets of 90,011 rows in one process fit that guess:
+**A wrong guess** was the negative difficulty. A difficulty of 0.5 took negated rows only from 0.918 to 0.927 on one set. A sweep also found far worse cases, with 0.78 for queries of three times a center's norm, at 64 dimensions too.
 
-| Dimensions | Difficulty | Recall of 500 negated rows |
-|---|---|---|
-| 32 (the test's set) | -2.0 | 0.929 |
-| 32, other centers | -1.5 | 0.947 |
-| 24 | -1.3 | 0.931 |
-| 16 | 0.7 | 0.962 |
+**Cause.** Both stopping rules judge by the lists of the best matches, which for a remote query belong to a dense cluster.
 
-No fix was tried, because there was no time to measure its recall and cost. The next attempt should ignore a negative difficulty for a query whose last hit is remote.
+- The order of the lists ignores the radius under L2. A list of radius r at distance D has rows up to about 2zrD/√d nearer than D² + r², for z deviations in d dimensions. The median missed list of the worst queries lay 3.6 times as deep as the scan.
+- The error of an estimate is proportional to the radius. Rows that were scanned but not rescored came from lists with 5 to 9 times the radius of the rescored ones (medians).
 
-**Test.** `TestRecallHoldsForRemoteQueriesAt32Dimensions` is an expected failure.
+**Fix.** From feature version 4 on, each list is also judged by its own radius, as if its rows varied equally in all dimensions. That does nothing at many dimensions, or among lists of one size.
+
+| Rule | Added alone, negated rows / far queries, L2, 64 dimensions |
+|---|---|
+| None | 0.940 / 0.783 |
+| Scan a list of 1.5 times the hits' radius if a row at 3.5 deviations would be a hit | 0.968 / 0.938 |
+| Then rescore one of its errors beyond the last hit, if a row at 2.5 deviations would be | 0.992 / 0.976 |
+| Both grow with the target, and with the size of the lists | On a million rows, 0.955 / 0.932 without this. A like set had 0.984 / 0.969 with it |
+| Scan a list of half the hits' radius or more for a row at 3 deviations | Held-out queries of 128 dimensions under cosine, target 0.99: 0.983 before, 0.995 after |
+| Under `dot`, an unfiltered search gets half the effort of a remote one for its novelty | Target 0.99: 0.982 before, 0.994 after. The missed rows were outliers far beyond their list's radius |
+
+Scanning all lists from the hits' radius on with the first rule was rejected: on 3 million generated rows of 32 dimensions, a 10% filter took 460 lists instead of 196. Changing the order of the lists would be cheaper for remote queries, but changes every ordinary search. It was not tried.
+
+A sweep had 432 cells of 400 queries on 90,011 rows: 8 to 256 dimensions, three metrics, three seeds and six kinds of query. The constants were chosen on cells of the same sweep.
+
+| Target | Cells below it before | Lowest | After | Lowest |
+|---|---|---|---|---|
+| 0.95 | 60 | 0.779 | 0 | 0.952 |
+| 0.99 | 273 | 0.838 | 7 | 0.985 |
+
+On the finder's real cluster, with two seeds and far queries added, every kind now has at least 0.976. The lowest cell of a million rows on four nodes, in process, has 0.950.
+
+**Cost.** Without the last rule, held-out queries of the generator, with and without near-duplicates or a 10% filter, scan within 1% of the same lists at 64 and 768 dimensions. At 32 they scan up to 14% more, and at 16 up to 2.3 times as many.
+Among clusters of mixed density, remote queries scan up to about 3 times the lists. They rescore 2 to 3 times the rows at the median, and 20 times on a million rows, because they can rescore a whole dense cluster. Held-out queries there rescore up to 8 times the rows.
+Under `dot`, queries of a topic without an extension scanned 1,729 lists instead of 1,434. No real embeddings were measured, and no CPU time.
+
+**Tests.** `TestRecallHoldsForRemoteQueriesAt32Dimensions`, `TestRecallHoldsForRemoteQueriesAmongClustersOfMixedDensity`, `TestHighTargetHoldsForQueriesInsideSmallClusters`, `TestHighTargetHoldsUnderDotForRowsFarOutsideTheirLists`.
+
+**Open.** Five of the seven cells have a filter that excludes the query's own cluster, three of them under `dot`. Its distances have no origin, so the rule for such filters cannot tell that the hits are remote, and the radius rules
+leave 0.985 for a target of 0.99. `TestHighTargetHoldsUnderDotIfAFilterExcludesTheClusterOfTheQuery` is an expected failure.

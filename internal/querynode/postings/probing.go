@@ -86,11 +86,13 @@ func (p *prober) getDistanceRatio(distance float32) float64 {
 	return float64(distance) / float64(centroidDistance)
 }
 
-// getEffort is 0 for the default target and a known topic, and grows by 1 when the allowed misses fall e times. bound is
-// the distance of the last hit.
+// getTargetEffort is 0 for the default target, and grows by 1 when the allowed misses fall e times.
+func (q *Query) getTargetEffort() float64 { return math.Log(referenceMissRate / (1 - q.TargetRecall)) }
+
+// getEffort is getTargetEffort for a query of a known topic. bound is the distance of the last hit.
 func (p *prober) getEffort(bound float32, remoteWeight float64) float64 {
 	query, ratio := p.finder.query, p.getDistanceRatio(bound)
-	effort := math.Log(referenceMissRate/(1-query.TargetRecall)) + min(p.novelty, maxNoveltyEffort)
+	effort := query.getTargetEffort() + min(p.novelty, maxNoveltyEffort)
 	if query.Accept != nil {
 		// Hits far nearer than the query's centroid share its lists. If the filter excludes such rows of an unknown
 		// topic, the topic's other rows can be in any list.
@@ -101,7 +103,10 @@ func (p *prober) getEffort(bound float32, remoteWeight float64) float64 {
 	case query.OmitsRemoteEffort:
 	case query.Accept != nil:
 		effort += float64(remoteWeight * min(math.Log(max(ratio/excludedClusterRatio, 1)), 1))
-	case p.finder.refiner.scanner.lists.codebook.Space().Metric != vector.Dot:
+	case p.finder.refiner.scanner.lists.codebook.Space().Metric == vector.Dot:
+		// The hits of such a query are the rows of the greatest norm, which can lie far outside the radius of any list.
+		effort += float64(unfilteredRemoteShare * remoteWeight * p.novelty)
+	default:
 		// Among near-duplicates, which raise the difficulty, such a query loses most of its hits with one list.
 		risk := max(p.novelty, float64(remoteDifficultyShare*query.Calibration.Difficulty))
 		effort += float64(unfilteredRemoteShare * remoteWeight * computeRamp(ratio, remoteHitRatio, isolatedHitRatio) * risk)
@@ -145,7 +150,9 @@ func (p *prober) widenProbes(ctx context.Context, hitCount, neededCount int) err
 			effort := p.getEffort(bound, remoteProbeEffort)
 			requiredEvidence := probeEvidence + finder.query.Calibration.getDifficulty(scanner.probeCount, p.novelty > 0) + max(upperProbeSlope*effort, lowerProbeSlope*effort)
 			requiredEvidence -= float64(secondEntryEvidence * float64(scanner.lists.codebook.GetEntriesPerRow()-1))
-			growth = math.Exp((requiredEvidence - evidence) / evidenceSlope)
+			if growth = math.Exp((requiredEvidence - evidence) / evidenceSlope); growth <= 1 {
+				growth = float64(p.findPromisingRank(matches[:bestCount], bound)+1) / float64(scanner.probeCount)
+			}
 		}
 		if growth <= 1 {
 			matchCount, err := finder.countMatches(ctx, requiredCount)

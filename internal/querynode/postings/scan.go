@@ -70,7 +70,7 @@ type listScanner struct {
 	// identicalCodeRows holds the rows that have the entry of the query itself.
 	identicalCodeRows []reference
 
-	// ranks is indexed by list, and holds 1 more than the rank of each of rankedLists. It is nil without second entries.
+	// rankedLists is indexed by rank. ranks is indexed by list, and holds 1 more than the rank of each of rankedLists. It is nil without second entries.
 	ranks, rankedLists []uint32
 
 	pendingLists []uint32
@@ -95,8 +95,10 @@ func (s *listScanner) startQuery(query *Query) {
 
 func (s *listScanner) clearBlocks() {
 	s.probeCount, s.retentionLimit = 0, infinity
-	for _, list := range s.rankedLists {
-		s.ranks[list] = 0
+	if s.ranks != nil {
+		for _, list := range s.rankedLists {
+			s.ranks[list] = 0
+		}
 	}
 	s.rankedLists = s.rankedLists[:0]
 	s.scannedLists, s.blocks, s.estimates, s.identicalCodeRows = s.scannedLists[:0], s.blocks[:0], s.estimates[:0], s.identicalCodeRows[:0]
@@ -113,29 +115,22 @@ func (s *listScanner) shouldScanAllLists(probeCount int) bool {
 // so that the query's own list has rank 0.
 func (s *listScanner) scanLists(ctx context.Context, probeCount int, yieldCore func()) error {
 	s.pendingLists = s.pendingLists[:0]
-	var probes []ivf.Probe
 	if s.shouldScanAllLists(probeCount) {
 		s.addRemainingLists()
 	} else {
-		probes = s.query.GetProbes(probeCount)[s.probeCount:]
+		probes := s.query.GetProbes(probeCount)[s.probeCount:]
 		s.orderedProbeCount = s.probeCount + len(probes)
 		for _, probe := range probes {
 			s.pendingLists = append(s.pendingLists, probe.List)
 		}
 	}
 	if s.ranks != nil {
-		for _, list := range s.pendingLists {
-			s.rankedLists = append(s.rankedLists, list)
-			s.ranks[list] = uint32(len(s.rankedLists))
+		for index, list := range s.pendingLists {
+			s.ranks[list] = uint32(len(s.rankedLists) + index + 1)
 		}
 	}
-	firstRank, firstList := s.probeCount, len(s.scannedLists)
-	getProbe := func(rank uint32) ivf.Probe {
-		if probes == nil {
-			return s.query.GetProbe(s.pendingLists[int(rank)-firstRank])
-		}
-		return probes[int(rank)-firstRank]
-	}
+	s.rankedLists = append(s.rankedLists, s.pendingLists...)
+	firstList := len(s.scannedLists)
 	for group := range slices.Chunk(s.pendingLists, listGroupSize) {
 		if yieldCore(); ctx.Err() != nil {
 			return ctx.Err()
@@ -148,11 +143,19 @@ func (s *listScanner) scanLists(ctx context.Context, probeCount int, yieldCore f
 			}
 		}
 		s.probeCount += len(group)
-		s.estimateRuns(yieldCore, getProbe)
+		s.estimateRuns(yieldCore)
 		s.dropExcessBlocks()
 	}
 	s.newLists = s.scannedLists[firstList:]
 	return nil
+}
+
+// getProbe takes an index of rankedLists.
+func (s *listScanner) getProbe(rank int) ivf.Probe {
+	if rank < s.orderedProbeCount {
+		return s.query.GetProbes(s.orderedProbeCount)[rank]
+	}
+	return s.query.GetProbe(s.rankedLists[rank])
 }
 
 // addRemainingLists sets pendingLists to the lists that are not yet scanned.
@@ -273,7 +276,7 @@ func (s *listScanner) takeIdenticalCodeRows(run *ivf.Run, start scannedBlock) {
 	}
 }
 
-func (s *listScanner) estimateRuns(yieldCore func(), getProbe func(rank uint32) ivf.Probe) {
+func (s *listScanner) estimateRuns(yieldCore func()) {
 	starts := s.runStarts
 	for group := range slices.Chunk(s.runs, runGroupSize) {
 		yieldCore()
@@ -287,7 +290,7 @@ func (s *listScanner) estimateRuns(yieldCore func(), getProbe func(rank uint32) 
 			for runCount < len(group) && starts[runCount].rank == starts[0].rank {
 				runCount++
 			}
-			s.estimateListRuns(getProbe(starts[0].rank), group[:runCount], starts[:runCount])
+			s.estimateListRuns(s.getProbe(int(starts[0].rank)), group[:runCount], starts[:runCount])
 			group, starts = group[runCount:], starts[runCount:]
 		}
 	}

@@ -40,8 +40,8 @@ type Query struct {
 	// TargetRecall is below 1.
 	TargetRecall float64
 	Calibration  Calibration
-	// OmitsRemoteEffort is set while mirrors may have a release that lacks it, and in a calibration, where it would lower the
-	// difficulty for the queries that do not get it.
+	// OmitsRemoteEffort selects the stopping rules and plans of feature version 3. It is set while mirrors may have such a release,
+	// and in a calibration, where the later rules would lower the difficulty for the queries that they do not affect.
 	OmitsRemoteEffort bool
 	// HitShare is 0, or the share of the TopK hits that are expected to outlast a merge with the hits of other shards.
 	// TargetRecall applies to those.
@@ -241,10 +241,11 @@ func (s *Searcher) rescoreBestMatches(ctx context.Context, hitCount int) (isExha
 		}
 		standardError, meanBestIndex := computeStandardError(matches[:count]), s.computeMeanBestIndex(matches[:count], bestCount)
 		requiredEvidence := rescoringEvidence + float64(rescoringSlope*s.getEffort(bound, remoteRescoringEffort))
+		wideListLimit := s.computeWideListLimit(matches[:count], bound, standardError)
 		// The second term stays near log 2 while the codes cannot tell the matches apart, as among near-duplicates, whose
 		// common error says nothing about the next match.
 		isSufficient := func(prefixLength int) bool {
-			return (float64(matches[prefixLength].estimate)-float64(bound))/standardError+
+			return float64(matches[prefixLength].estimate) > wideListLimit && (float64(matches[prefixLength].estimate)-float64(bound))/standardError+
 				float64(orderWeight*math.Log(float64(prefixLength)/meanBestIndex)) > requiredEvidence
 		}
 		if err := ctx.Err(); err != nil || isSufficient(count) {
@@ -252,8 +253,10 @@ func (s *Searcher) rescoreBestMatches(ctx context.Context, hitCount int) (isExha
 				// Planned searches need no minimum: they neither measure the error nor count the matches.
 				count = minPlannedRescoringCount + sort.Search(count-minPlannedRescoringCount, func(offset int) bool { return isSufficient(minPlannedRescoringCount + offset) })
 			}
-			// The evidence excludes only rows from the next match on. Other shards can have needed rows in the gap before it.
-			s.maxNeededEstimate = max(matches[count-1].estimate, math.Nextafter32(matches[count].estimate, -infinity))
+			if s.maxNeededEstimate = matches[count-1].estimate; !query.OmitsRemoteEffort {
+				// The evidence excludes only rows from the next match on. Other shards can have needed rows in the gap before it.
+				s.maxNeededEstimate = max(s.maxNeededEstimate, math.Nextafter32(matches[count].estimate, -infinity))
+			}
 			return false, err
 		}
 	}

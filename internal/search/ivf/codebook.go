@@ -67,7 +67,8 @@ type Codebook struct {
 	// children has an element for the root and for each group.
 	children []childRange
 	// childBlocks holds an entry for each node but the root, with getRankTerm in place of the norm of a tail.
-	childBlocks [objectiveCount][]byte
+	childBlocks   [objectiveCount][]byte
+	maxListRadius float32
 }
 
 // ListCount returns the number of lists, which is at least 1.
@@ -140,6 +141,9 @@ func newCodebook(quantizer quantizer, nodes []node, offsets []int8, childCounts 
 	}
 	for parent := range c.children {
 		c.deriveChildren(uint32(parent))
+	}
+	for _, list := range nodes[len(c.children):] {
+		c.maxListRadius = max(c.maxListRadius, list.radius)
 	}
 	return c
 }

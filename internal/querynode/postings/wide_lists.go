@@ -1,0 +1,94 @@
+package postings
+
+import "math"
+
+// The stopping rules judge by the lists of the best matches, and the order of the lists nearly ignores their radii. A list with
+// a far larger radius can have nearer rows than many lists before it, and its estimates have larger errors. The rules in this
+// file therefore judge each such list by its own radius (journal/recall-mixed-density.md).
+const (
+	// A list is wide if its radius exceeds wideRadiusRatio times that of the lists of the best matches.
+	wideRadiusRatio = 1.5
+	// A wide list is scanned if a row at scanDeviationCount standard deviations from its centroid would be a hit. If one at
+	// rescoringDeviationCount would, rescoring goes rescoringErrorCount errors of its estimates beyond the last hit.
+	scanDeviationCount, rescoringDeviationCount = 3.5, 2.5
+	rescoringErrorCount                         = 1
+	// Those apply to the default target, and to up to referenceListCount lists. The rows of a list grow with the number of lists.
+	referenceListCount = 1500
+	// From similarRadiusRatio on, a list is scanned for a row at similarDeviationCount, such as the last lists of the query's own cluster.
+	similarRadiusRatio, similarDeviationCount = 0.5, 3
+)
+
+// scaleDeviationCount returns the point of a normal distribution whose tail is about exp(effort) times smaller than at deviationCount.
+func scaleDeviationCount(deviationCount, effort float64) float64 {
+	return math.Sqrt(max(float64(deviationCount*deviationCount)+float64(2*effort), 0))
+}
+
+// getWideListEffort adds the logarithm of the relative size of a list to that of the target.
+func (p *prober) getWideListEffort() float64 {
+	return p.finder.query.getTargetEffort() + math.Log(max(float64(p.finder.refiner.scanner.lists.codebook.ListCount())/referenceListCount, 1))
+}
+
+// computeMeanRadius returns the root mean square of the radii of the lists of matches.
+func (p *prober) computeMeanRadius(matches []match) float64 {
+	scanner, sum := &p.finder.refiner.scanner, 0.0
+	for index := range matches {
+		radius := scanner.query.GetRadius(scanner.rankedLists[matches[index].rank])
+		sum += float64(radius * radius)
+	}
+	return math.Sqrt(sum / float64(len(matches)))
+}
+
+// findPromisingRank returns the rank of an unscanned list that may have a row nearer than bound, or 0. matches are the best ones.
+func (p *prober) findPromisingRank(matches []match, bound float32) int {
+	if p.finder.query.OmitsRemoteEffort {
+		return 0
+	}
+	meanRadius := p.computeMeanRadius(matches)
+	if rank := p.findRankByRadius(similarRadiusRatio*meanRadius, scaleDeviationCount(similarDeviationCount, p.finder.query.getTargetEffort()), bound); rank > 0 {
+		return rank
+	}
+	return p.findRankByRadius(wideRadiusRatio*meanRadius, scaleDeviationCount(scanDeviationCount, p.getWideListEffort()), bound)
+}
+
+// findRankByRadius returns the rank of the first unscanned list with a radius above minRadius whose row at deviationCount is nearer than bound, or 0.
+func (p *prober) findRankByRadius(minRadius, deviationCount float64, bound float32) int {
+	scanner := &p.finder.refiner.scanner
+	query, maxRadius := scanner.query, scanner.query.GetMaxRadius()
+	for rank := scanner.probeCount; minRadius < maxRadius && rank < scanner.lists.codebook.ListCount(); rank++ {
+		if rank%listGroupSize == 0 {
+			p.finder.yieldCore()
+		}
+		probe := query.GetProbes(rank + 1)[rank]
+		key, radius := float64(query.GetOrderKey(probe)), query.GetRadius(probe.List)
+		if query.EstimateMinDistance(key, minRadius, maxRadius, deviationCount) >= float64(bound) {
+			break
+		}
+		if radius > minRadius && query.EstimateMinDistance(key, radius, radius, deviationCount) < float64(bound) {
+			return rank
+		}
+	}
+	return 0
+}
+
+// computeWideListLimit returns the estimate up to which a row of a scanned wide list may be nearer than bound, or negative
+// infinity. standardError is that of rescored, and is proportional to the radius.
+func (p *prober) computeWideListLimit(rescored []match, bound float32, standardError float64) float64 {
+	limit := math.Inf(-1)
+	if p.finder.query.OmitsRemoteEffort {
+		return limit
+	}
+	scanner, meanRadius := &p.finder.refiner.scanner, p.computeMeanRadius(rescored)
+	query, deviationCount := scanner.query, scaleDeviationCount(rescoringDeviationCount, p.getWideListEffort())
+	margin := scaleDeviationCount(rescoringErrorCount, p.finder.query.getTargetEffort()) * standardError / max(meanRadius, math.SmallestNonzeroFloat32)
+	for rank, list := range scanner.rankedLists {
+		radius := query.GetRadius(list)
+		if radius <= wideRadiusRatio*meanRadius {
+			continue
+		}
+		if key := float64(query.GetOrderKey(scanner.getProbe(rank))); query.EstimateMinDistance(key, radius, radius, deviationCount) < float64(bound) {
+			// The error of identical vectors is only rounding, so the mean distance of the list's rows caps the limit.
+			limit = max(limit, min(float64(bound)+float64(margin*radius), query.EstimateMinDistance(key, radius, radius, 0)))
+		}
+	}
+	return limit
+}
