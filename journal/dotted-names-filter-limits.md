@@ -7,9 +7,12 @@
 **Cause.** Binding wrote the whole expression twice for each dotted name, once for each stored form, and the limits applied to the result.
 
 **Fix.** From feature version 3 on, a path reads a top-level dotted name too, so the name is simply replaced by its path.
-Beside older query nodes, and for a dotted name inside an object, such as `attributes.a["b.c"]`, only the operands of the outermost `&&` or `||` from its first to its last use now double.
+From version 4 on, a dotted name inside an object, such as `attributes.a["b.c"]`, is replaced by one subscript that reads either stored form, `_declared_name("b.c")`. Its selector is the union of both columns.
+Beside older query nodes, and for a second dotted name in one path, only the operands of the outermost `&&` or `||` from its first to its last use double.
 
-**Tests.** `TestDottedNamesDoNotReduceTheLimits`, `TestNestedDottedNameDoesNotReduceTheLimits`.
+**Failed attempts.** Doubling each operand by itself was built and removed, because a chain of `==` then no longer counts as one test. A conditional in place of the name would need the interpreter, whose limits are lower.
+The mark of such a name is not UTF-8, so it has to be removed before cel-go's type checker.
 
-**Open.** Those operands still count twice: `TestNestedDottedNameDoesNotReduceTheLimitsOfItsOwnTest`. `attributes.a.b.c` has the full limits, and reads every row written from feature version 3 on.
-Doubling each operand by itself was built and removed, because a chain of `==` then no longer counts as one test. A conditional in place of the name would need the interpreter, whose limits are lower.
+**Cost.** Each use adds three tokens. A request can also call that function, which was an error before.
+
+**Tests.** `TestDottedNamesDoNotReduceTheLimits`, `TestNestedDottedNameDoesNotReduceTheLimits`, `TestNestedDottedNameDoesNotReduceTheLimitsOfItsOwnTest`. `TestDeclaredNameEqualsItsExpansion` compares both bindings on nine rows.

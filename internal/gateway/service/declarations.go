@@ -48,8 +48,9 @@ func bindFilter(ctx context.Context, cluster *backend.Cluster, expression *strin
 	if *expression == "" {
 		return nil
 	}
+	version := cluster.Catalog.GetState().FeatureVersion
 	compiled, err := filter.CompileContext(ctx, *expression, filter.Options{
-		Schema: schema, ExpandsDottedNames: cluster.Catalog.GetState().FeatureVersion < feature.Version3, RefusesExcess: true,
+		Schema: schema, ExpandsDottedNames: version < feature.Version3, ExpandsNestedDottedNames: version < feature.Version4, RefusesExcess: true,
 	})
 	if err != nil {
 		return convertCompilationError(ctx, "filter", err)

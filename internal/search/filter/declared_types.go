@@ -16,9 +16,9 @@ import (
 
 // binding is a result of bindDeclarations.
 type binding struct {
-	schema             *attributeschema.Schema
-	expandsDottedNames bool
-	filter             *Filter
+	schema    *attributeschema.Schema
+	expansion dottedNameExpansion
+	filter    *Filter
 }
 
 // bindDeclarations returns an error if f reads an attribute that c.Schema lacks, or uses one as another type. Otherwise it
@@ -44,7 +44,7 @@ func (c *compilation) bindDeclarations(ctx context.Context, f *Filter) (*Filter,
 	}
 	root := newStoredValue(attributeschema.Object, "")
 	root.isAttribute, root.declaresFields = true, true
-	checker := declarationChecker{schema: schema, edits: newTextEdits(parsed, c.ExpandsDottedNames)}
+	checker := declarationChecker{schema: schema, edits: newTextEdits(parsed, c.getExpansion())}
 	variables := scope{attributesVariable: root, newVariable: root, keyVariable: newStoredValue(attributeschema.String, keyVariable)}
 	if checker.requireType(checker.inferType(parsed.tree.Expr(), variables), "a boolean", attributeschema.Boolean); checker.err != nil {
 		return nil, checker.err
@@ -55,13 +55,13 @@ func (c *compilation) bindDeclarations(ctx context.Context, f *Filter) (*Filter,
 			return nil, err
 		}
 	}
-	f.latestBinding.Store(&binding{schema, c.ExpandsDottedNames, bound})
+	f.latestBinding.Store(&binding{schema, c.getExpansion(), bound})
 	return bound, nil
 }
 
 // findBound returns nil unless the latest binding of f had the options of c.
 func (c *compilation) findBound(f *Filter) *Filter {
-	if latest := f.latestBinding.Load(); latest != nil && latest.schema == c.Schema && latest.expandsDottedNames == c.ExpandsDottedNames {
+	if latest := f.latestBinding.Load(); latest != nil && latest.schema == c.Schema && latest.expansion == c.getExpansion() {
 		return latest.filter
 	}
 	return nil

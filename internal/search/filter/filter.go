@@ -60,6 +60,8 @@ type Options struct {
 	Schema *attributeschema.Schema
 	// ExpandsDottedNames is for query nodes below feature version 3, on which a path does not read a dotted name.
 	ExpandsDottedNames bool
+	// ExpandsNestedDottedNames is for those below feature version 4, which lack declaredNameFunction.
+	ExpandsNestedDottedNames bool
 	// RefusesExcess returns ErrOverloaded instead of waiting in a full queue.
 	RefusesExcess bool
 }
@@ -124,6 +126,9 @@ func (c *compilation) compileCached(ctx context.Context, expression string) (*Fi
 
 func (c *compilation) compileUncached(ctx context.Context, expression string) (*Filter, error) {
 	parsed, err := parseExpression(expression)
+	if err == nil && strings.Contains(expression, declaredNameFunction) {
+		err = markDeclaredNames(parsed.tree)
+	}
 	if err != nil {
 		return nil, err
 	}

@@ -200,21 +200,29 @@ func hasPath(value, path ref.Val) ref.Val {
 }
 
 // nestPath returns root, or the value of its longest dotted name that starts path, inside one object for each part of the name.
-func nestPath(root, path ref.Val) ref.Val {
-	object, isObject := root.(traits.Mapper)
-	var names []string
+func nestPath(root, path ref.Val) ref.Val { return nestNames(root, convertNames(path)) }
+
+func convertNames(path ref.Val) (names []string) {
 	for iterator := path.(traits.Lister).Iterator(); iterator.HasNext() == types.True; {
 		names = append(names, string(iterator.Next().(types.String)))
 	}
-	for ; isObject && len(names) > 1; names = names[:len(names)-1] {
+	return names
+}
+
+func nestNames(root ref.Val, names []string) ref.Val {
+	for object, isObject := root.(traits.Mapper); isObject && len(names) > 1; names = names[:len(names)-1] {
 		if value, exists := object.Find(types.String(strings.Join(names, "."))); exists {
-			for _, name := range slices.Backward(names) {
-				value = types.NewMap(types.DefaultTypeAdapter, map[string]ref.Val{name: value})
-			}
-			return value
+			return wrapInObjects(value, names)
 		}
 	}
 	return root
+}
+
+func wrapInObjects(value ref.Val, names []string) ref.Val {
+	for _, name := range slices.Backward(names) {
+		value = types.NewMap(types.DefaultTypeAdapter, map[string]ref.Val{name: value})
+	}
+	return value
 }
 
 // applyArithmetic returns a double if an operand is an exact integer. Including the remainders keeps the

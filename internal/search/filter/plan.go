@@ -93,16 +93,18 @@ func (p *planner) buildTestPlan(test valueTest, expected outcome) (result plan) 
 		if expected == outcomeFalse {
 			test.matches = test.domain.Xor(test.matches)
 		}
-		result.selector = attributeindex.SelectTerms(p.internColumnName(test.operand), test.matches)
+		result.selector = p.selectStoredForms(test.operand, func(columnName string) *attributeindex.Selector {
+			return attributeindex.SelectTerms(columnName, test.matches)
+		})
 	}
-	evaluate, path, ifAbsent := test.evaluate, test.operand.path, convertBool(test.isFalseIfAbsent && expected == outcomeFalse)
+	evaluate, path, ifAbsent := test.evaluate, newStoredPath(test.operand.path), convertBool(test.isFalseIfAbsent && expected == outcomeFalse)
 	if test.operand.isKey() {
 		p.readsKey = true
 		result.evaluate = func(key, _ []byte) outcome { return convertBool(evaluate(attributes.NewString(key)) == expected) }
 		return result
 	}
 	result.evaluate = func(_, encodedAttributes []byte) outcome {
-		if value, exists := attributes.Lookup(encodedAttributes, path...); exists {
+		if value, exists := path.lookupValue(encodedAttributes); exists {
 			return convertBool(evaluate(value) == expected)
 		}
 		return ifAbsent

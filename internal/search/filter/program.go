@@ -27,6 +27,10 @@ var getEnvironment = sync.OnceValues(func() (*cel.Env, error) {
 			cel.BinaryBinding(hasPath))),
 		cel.Function(nestPathFunction, cel.Overload(nestPathFunction, []*cel.Type{cel.DynType, cel.ListType(cel.StringType)}, cel.DynType,
 			cel.BinaryBinding(nestPath))),
+		cel.Function(nestDeclaredPathFunction, cel.Overload(nestDeclaredPathFunction, []*cel.Type{cel.DynType, cel.ListType(cel.StringType), cel.IntType}, cel.DynType,
+			cel.FunctionBinding(func(arguments ...ref.Val) ref.Val {
+				return nestDeclaredPath(arguments[0], convertNames(arguments[1]), int(arguments[2].(types.Int)))
+			}))),
 		cel.Function(chargeFunction, cel.Overload(chargeFunction, []*cel.Type{cel.BoolType, cel.UintType}, cel.BoolType,
 			cel.BinaryBinding(func(value, _ ref.Val) ref.Val { return value }))),
 		cel.Function(iterableFunction, cel.Overload(iterableFunction, []*cel.Type{cel.TypeParamType("T")}, cel.TypeParamType("T"),

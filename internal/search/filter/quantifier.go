@@ -55,8 +55,11 @@ func (p *planner) buildQuantifierPlan(q quantifier, expected outcome) plan {
 		return plan{}
 	}
 	p.testCount, p.memberTestCount = p.testCount+1, members.testCount
-	return plan{selector: selectByMembers(p.internColumnName(operand{path: path}), predicate, q.deciding, needsOneMember), evaluate: func(_, encodedAttributes []byte) outcome {
-		container, exists := attributes.Lookup(encodedAttributes, path...)
+	forms, selector := newStoredPath(path), p.selectStoredForms(operand{path: path}, func(columnName string) *attributeindex.Selector {
+		return selectByMembers(columnName, predicate, q.deciding, needsOneMember)
+	})
+	return plan{selector: selector, evaluate: func(_, encodedAttributes []byte) outcome {
+		container, exists := forms.lookupValue(encodedAttributes)
 		if !exists || !container.IsContainer() {
 			return outcomeFalse
 		}

@@ -11,7 +11,6 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
-	"github.com/gunnarsen-visual/veclog/internal/base/knownbug"
 	"github.com/gunnarsen-visual/veclog/internal/format/attributes"
 	"github.com/gunnarsen-visual/veclog/internal/format/attributeschema"
 )
@@ -125,8 +124,19 @@ func TestNestedDottedNameDoesNotReduceTheLimits(t *testing.T) {
 func TestNestedDottedNameDoesNotReduceTheLimitsOfItsOwnTest(t *testing.T) {
 	schema, err := attributeschema.New(map[string]string{"a.b.c": "integer"})
 	require.NoError(t, err)
-	compiled, err := Compile(`attributes.a["b.c"] in ` + formatIDList(40_000))
-	require.NoError(t, err)
-	_, err = compiled.BindDeclarations(schema)
-	knownbug.ExpectFailure(t, func(t require.TestingT) { require.NoError(t, err) })
+	for _, expression := range []string{
+		`attributes.a["b.c"] in ` + formatIDList(65_000),
+		strings.Repeat(`attributes.a["b.c"] > 0 && `, maxTestCount-1) + `attributes.a["b.c"] < 8`,
+	} {
+		compiled, err := Compile(expression)
+		require.NoError(t, err)
+		bound, err := compiled.BindDeclarations(schema)
+		require.NoError(t, err)
+		require.False(t, bound.NeedsInterpreter())
+		for _, object := range []map[string]any{{"b.c": 7}, {"b": map[string]any{"c": 7}}} {
+			isMatch, err := bound.Match(nil, encodeMap(t, map[string]any{"a": object}))
+			require.NoError(t, err)
+			require.True(t, isMatch)
+		}
+	}
 }

@@ -17,6 +17,8 @@ const (
 	hasPathFunction = "@has_path"
 	// nestPathFunction is nestPath.
 	nestPathFunction = "@nest_path"
+	// nestDeclaredPathFunction is nestDeclaredPath.
+	nestDeclaredPathFunction = "@nest_declared_path"
 	// chargeFunction returns its first argument, and costs its second.
 	chargeFunction = "@charge"
 	// iterableFunction is requireIterable.
@@ -41,6 +43,7 @@ func rewriteTree(tree *ast.AST) (constantSets map[int64]*constantSet, err error)
 	r := treeRewriter{ExprFactory: ast.NewExprFactory(), lastID: ast.MaxID(tree), constantSets: map[int64]*constantSet{}}
 	ast.PostOrderVisit(tree.Expr(), ast.NewExprVisitor(r.rewriteNode))
 	ast.PreOrderVisit(tree.Expr(), ast.NewExprVisitor(r.rewritePath))
+	ast.PostOrderVisit(tree.Expr(), ast.NewExprVisitor(r.unmarkDeclaredName))
 	return r.constantSets, r.err
 }
 
@@ -138,7 +141,19 @@ func (r *treeRewriter) rewritePath(expression ast.Expr) { r.wrapPathRoot(splitPa
 // wrapPathRoot makes a path into the attributes also find a dotted name, as attributes.Lookup does.
 func (r *treeRewriter) wrapPathRoot(root ast.Expr, path []string) {
 	if name := getVariableName(root); len(path) > 1 && (name == attributesVariable || name == newVariable) {
-		root.SetKindCase(r.NewCall(root.ID(), nestPathFunction, r.NewIdent(r.allocateID(), root.AsIdent()), r.buildNameList(path)))
+		function, arguments := nestPathFunction, []ast.Expr{r.NewIdent(r.allocateID(), root.AsIdent()), r.buildNameList(path)}
+		if index := findDeclaredName(path); index >= 0 {
+			function, arguments = nestDeclaredPathFunction, append(arguments, r.NewLiteral(r.allocateID(), types.Int(index)))
+		}
+		root.SetKindCase(r.NewCall(root.ID(), function, arguments...))
+	}
+}
+
+// unmarkDeclaredName must follow rewritePath. The type checker accepts only UTF-8.
+func (r *treeRewriter) unmarkDeclaredName(expression ast.Expr) {
+	text, _ := expression.AsLiteral().(types.String)
+	if name, isMarked := strings.CutPrefix(string(text), declaredNamePrefix); isMarked {
+		expression.SetKindCase(r.NewLiteral(expression.ID(), types.String(name)))
 	}
 }
 

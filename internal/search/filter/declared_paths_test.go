@@ -1,0 +1,69 @@
+package filter
+
+import (
+	"strings"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/gunnarsen-visual/veclog/internal/format/attributeschema"
+	"github.com/gunnarsen-visual/veclog/internal/search/attributeindex"
+)
+
+func TestDeclaredNameEqualsItsExpansion(t *testing.T) {
+	type object = map[string]any
+	schema, err := attributeschema.New(map[string]string{"a.b.n": "integer", "a.b.t": "timestamp", "a.b.tags": "list<string>", "a.b.c.d.e": "integer"})
+	require.NoError(t, err)
+	const time = "2027-02-01T01:00+01:00"
+	var rows encodedRows
+	for _, values := range []object{
+		{}, {"a": object{}}, {"a": object{"b": object{}}}, {"a": object{"b.n": 2}}, {"a.b.n": 1, "a.b": object{"t": time}},
+		{"a": object{"b.n": 1, "b.t": time, "b.tags": []string{"x"}, "b.c": object{"d": object{"e": 1}}}},
+		{"a": object{"b": object{"n": 1, "t": time, "tags": []string{"x", "y"}, "c": object{"d": object{"e": 1}}}}},
+		{"a": object{"b.n": 2, "b.tags": []string{"y"}, "b.c": object{}, "b": object{"n": 1, "tags": []string{"x"}, "c": object{"d": object{"e": 1}}}}},
+		{"a": object{"b.c": object{"d.e": 1}}},
+	} {
+		rows.keys, rows.attributes = append(rows.keys, nil), append(rows.attributes, encodeMap(t, values))
+	}
+	for _, test := range []string{
+		`attributes.a["b.n"] == 1`, `attributes.a["b.n"] == 1 || attributes.a["b.n"] == 3`, `attributes["a"]["b.n"] in [2, 3]`, `attributes.a["b.n"] > 1`,
+		`attributes.a["b.n"] != null`, `"b.n" in attributes.a`, `attributes.a["b.n"] + 1.0 == 2.0`, `new.a["b.n"] == attributes.a["b.n"]`,
+		`attributes.a["b.t"] == "2027-02-01"`, `attributes.a["b.t"].getHours() == 0`,
+		`"x" in attributes.a["b.tags"]`, `attributes.a["b.tags"].exists(tag, tag == "y")`, `attributes.a["b.tags"].all(tag, tag == "x")`, `size(attributes.a["b.tags"]) == 1`,
+		`attributes.a["b.c"].d.e == 1`, `has(attributes.a["b.c"].d)`, `attributes.a["b.c"]["d.e"] == 1`,
+	} {
+		// The last two forms run in the interpreter.
+		for _, expression := range []string{test, "!(" + test + ")", "[" + test + "][0]", "![" + test + "][0]"} {
+			// The expansion of `in` overlooks a top-level "a.b.n".
+			reference := strings.Replace(expression, `"b.n" in attributes.a`, `attributes.a["b.n"] != null`, 1)
+			expanded, err := CompileContext(t.Context(), reference, Options{DeclaresNew: true, Schema: schema, ExpandsNestedDottedNames: true})
+			require.NoError(t, err, expression)
+			require.NotContains(t, expanded.GetExpression(), declaredNameFunction)
+			bound, err := CompileContext(t.Context(), expression, Options{DeclaresNew: true, Schema: schema})
+			require.NoError(t, err, expression)
+			require.Contains(t, bound.GetExpression(), declaredNameFunction)
+			masks := []uint32{1<<len(rows.keys) - 1}
+			if selector := bound.GetSelector(); selector != nil {
+				attributeindex.New(len(rows.keys)).FilterMasks(attributeindex.NewCache(1<<20), selector, rows, len(rows.keys), 0, masks)
+			}
+			for index, row := range rows.attributes {
+				expected, err := expanded.MatchWrite(nil, row, row)
+				require.NoError(t, err)
+				actual, err := bound.MatchWrite(nil, row, row)
+				require.NoError(t, err)
+				require.Equal(t, expected, actual, "%s on row %d", bound.GetExpression(), index)
+				require.False(t, actual && masks[0]>>index&1 == 0, "the selector of %s excludes row %d", bound.GetExpression(), index)
+			}
+		}
+	}
+}
+
+func TestDeclaredNameIsInvalidOutsideAPath(t *testing.T) {
+	for _, expression := range []string{
+		`attributes[_declared_name("a.b")] == 1`, `_declared_name("a.b") == "a.b"`, `attributes.a[_declared_name(key)] == 1`,
+		`attributes.a[_declared_name("b.c")][_declared_name("d.e")] == 1`, `{"a": {}}.a[_declared_name("b.c")] == 1`,
+	} {
+		_, err := Compile(expression)
+		require.ErrorContains(t, err, declaredNameFunction, expression)
+	}
+}
