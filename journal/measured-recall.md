@@ -40,11 +40,20 @@ than the answer's last hit, and that count has no upper bound: one poor last hit
 hits are right. With `group_by`, whether a row is a neighbor depends on the other shards. This was decided on paper.
 
 The price is a slow figure for a very large collection. By extrapolation, not by measurement: a scan of 80 million rows of 64 dimensions takes a core
-about a second, so the default share gives 360 samples an hour at 2 billion rows. A search that exceeds 30 s is abandoned and counted as a failure.
+about a second, so the default share gives 360 samples an hour at 2 billion rows. A comparison that times out counts as a failure.
 Answers that were exact need no comparison and never fail, so at first they alone remained when comparisons timed out, and the figure read 1. They are now thinned by the share of failures.
 
-**Open.** A collection whose exact search takes one core over 30 s therefore reports no recall: `TestRecallIsReportedIfAnExactSearchTakesAMinute` is an expected failure. A longer timeout was not built.
-A tenth of a core would give six samples an hour at a minute each, and a scan that long keeps its views from being released.
+## Exact searches of over 30 s
+
+**Found by** a review of this design (model-run). One timeout of 30 s covered a whole comparison, so a collection whose exact search takes one core longer reported no recall.
+
+A longer timeout alone would keep the views of all shards for minutes. A comparison now reads one shard of each node, and then steps of about 5 s, and merges their hits. A step has 30 s, or 5 minutes for a single shard of each node.
+After a comparison that takes over half an hour of a gateway's budget, the wait is randomized, because gateways that started together would otherwise all lack a result for the same hours. That part has no test.
+
+**Cost.** A comparison takes at least two rounds of calls. At a minute each, a tenth of a core gives six samples an hour.
+
+**Tests.** `TestRecallComparisonReadsSlowShardsInSeparateCalls`, `TestRecallComparisonEndsIfASearchHangs`, `TestRecallIsReportedIfAnExactSearchTakesAMinute`. The last had swapped two arguments, and so had failed for another reason.
+No real collection of that size has run.
 
 ## Accuracy
 

@@ -68,3 +68,17 @@ func (r *Reader) getRoutes(target *backend.Collection) *routeTable {
 	}
 	return table
 }
+
+// ListShardRounds divides the shards of plan into rounds. An exact read of one round gives no node more than one shard, unless it retries.
+func (r *Reader) ListShardRounds(plan *Plan) (rounds [][]uint32) {
+	shardCounts := map[string]int{}
+	for shardIndex, replicas := range r.getRoutes(plan.Collection).replicas {
+		nodeName := cmp.Or(replicas...)
+		round := shardCounts[nodeName]
+		if shardCounts[nodeName]++; round == len(rounds) {
+			rounds = append(rounds, nil)
+		}
+		rounds[round] = append(rounds[round], uint32(shardIndex))
+	}
+	return rounds
+}

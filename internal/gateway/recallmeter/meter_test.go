@@ -1,6 +1,7 @@
 package recallmeter
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"maps"
@@ -15,7 +16,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/gunnarsen-visual/veclog/api/veclogv1"
-	"github.com/gunnarsen-visual/veclog/internal/base/knownbug"
 	"github.com/gunnarsen-visual/veclog/internal/cluster/feature"
 	"github.com/gunnarsen-visual/veclog/internal/cluster/metastore"
 	"github.com/gunnarsen-visual/veclog/internal/cluster/rpc/gatewaypb"
@@ -65,6 +65,7 @@ type fixture struct {
 	catalogState   atomic.Pointer[metastore.CatalogState]
 	registry       *prometheus.Registry
 	searchDuration time.Duration
+	searchError    error
 	searchCount    atomic.Int64
 }
 
@@ -94,7 +95,7 @@ func (f *fixture) FindHits(ctx context.Context, schema *metapb.Collection, query
 	case <-ctx.Done():
 	}
 	if query.Exact {
-		return buildAnswer(schema.Id, 1, 2), ctx.Err()
+		return buildAnswer(schema.Id, 1, 2), cmp.Or(ctx.Err(), f.searchError)
 	}
 	return buildAnswer(schema.Id, 1, 3), ctx.Err()
 }
@@ -228,7 +229,8 @@ func TestRecallIsBelowTargetOnlyBeyondSamplingError(t *testing.T) {
 
 func TestFailedComparisonsDoNotInflateRecall(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		f := startFixture(t, time.Hour)
+		f := startFixture(t, 30*time.Second)
+		f.searchError = context.DeadlineExceeded
 		recordBothAnswers := func() {
 			f.RecordSearch(1, &querypb.SearchRequest{}, Answer{IsExact: true})
 			synctest.Wait()
@@ -238,7 +240,7 @@ func TestFailedComparisonsDoNotInflateRecall(t *testing.T) {
 		}
 		recordBothAnswers()
 		require.Empty(t, f.describeIndex(1).RecallByKind)
-		f.searchDuration = time.Millisecond
+		f.searchDuration, f.searchError = time.Millisecond, nil
 		recordBothAnswers()
 		require.Equal(t, 0.75, f.describeIndex(1).MeasuredRecall)
 	})
@@ -250,10 +252,10 @@ func TestRecallIsReportedIfAnExactSearchTakesAMinute(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		f := startFixture(t, time.Minute)
 		for range 60 {
-			f.recordSearches(1, 100, &querypb.SearchRequest{}, 1, 3)
+			f.recordSearches(100, 1, &querypb.SearchRequest{}, 1, 3)
 			time.Sleep(time.Minute)
 		}
 		kindCount = len(f.describeIndex(1).RecallByKind)
 	})
-	knownbug.ExpectFailure(t, func(t require.TestingT) { require.Equal(t, 1, kindCount) })
+	require.Equal(t, 1, kindCount)
 }

@@ -27,7 +27,7 @@ type Answer struct {
 
 // Searcher reads a collection for the meter, outside any request.
 type Searcher interface {
-	// FindHits answers query, which has no selection.
+	// FindHits answers query, which has no selection. An exact search has its own timeouts, and its answer has no Position.
 	FindHits(ctx context.Context, schema *metapb.Collection, query *querypb.SearchRequest) (Answer, error)
 	// ReadRandomRows returns the vectors of up to rowCount rows by key.
 	ReadRandomRows(ctx context.Context, schema *metapb.Collection, rowCount int) (map[string][]float32, error)

@@ -2,6 +2,7 @@ package recallmeter
 
 import (
 	"context"
+	"math/rand/v2"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
@@ -14,8 +15,8 @@ import (
 const (
 	// maxBurstDuration is the search time that the meter can save up while it is idle.
 	maxBurstDuration = 5 * time.Second
-	// searchTimeout also limits for how long a search keeps the query nodes' views.
-	searchTimeout = 30 * time.Second
+	// storedRowsTimeout covers the reading of the stored rows, and their searches of the index.
+	storedRowsTimeout = 30 * time.Second
 	// cleanupInterval is how often an idle meter looks for dropped collections.
 	cleanupInterval = 10 * time.Second
 )
@@ -62,7 +63,12 @@ func (m *Meter) Run(ctx context.Context, searcher Searcher) {
 				exhaustedAt = earliest
 			}
 			m.runTask(ctx, searcher, t)
-			exhaustedAt = exhaustedAt.Add(time.Duration(float64(time.Since(start)) / share))
+			cost := time.Duration(float64(time.Since(start)) / share)
+			if cost > maxResultAge/2 {
+				// Gateways start together, so the results of all would otherwise expire together.
+				cost = cost/2 + rand.N(cost)
+			}
+			exhaustedAt = exhaustedAt.Add(cost)
 			if wait.Sleep(ctx, time.Until(exhaustedAt)) != nil {
 				return
 			}
@@ -124,8 +130,6 @@ func (m *Meter) updateMeasurement(current *measurement, update func()) {
 }
 
 func (m *Meter) runTask(ctx context.Context, searcher Searcher, t task) {
-	ctx, cancel := context.WithTimeout(ctx, searchTimeout)
-	defer cancel()
 	current, s := t.measurement, &t.measurement.strata[t.kind]
 	var next *sample
 	var needsStoredRows bool

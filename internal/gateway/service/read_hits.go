@@ -102,14 +102,21 @@ func (h *hitRead) mergeResponses(responses []nodeHits) fanout.SendFunc[nodeHits]
 func (r *reader) findBestHits(
 	ctx context.Context, plan *fanout.Plan, reservation *fanout.RowReservation, query *querypb.SearchRequest, depths []int, expectedWait time.Duration,
 ) (searchResult, error) {
-	hits := &hitRead{query: query, depths: depths, shardCount: len(plan.AllShards), firstFullStage: len(depths), firstFullPlannedStage: len(depths)}
+	return r.findBestHitsInShards(ctx, plan, plan.AllShards, reservation, query, depths, expectedWait)
+}
+
+// findBestHitsInShards takes ascending shards. Only an exact query may omit some.
+func (r *reader) findBestHitsInShards(
+	ctx context.Context, plan *fanout.Plan, shards []uint32, reservation *fanout.RowReservation, query *querypb.SearchRequest, depths []int, expectedWait time.Duration,
+) (searchResult, error) {
+	hits := &hitRead{query: query, depths: depths, shardCount: len(shards), firstFullStage: len(depths), firstFullPlannedStage: len(depths)}
 	hits.hasIndex = r.Catalog.GetState().Indexes[plan.Schema.Id] != nil
 	if query.GroupBy != "" {
 		// Other nodes can hold nearer rows of the groups of all of a node's hits.
 		hits.firstFullStage = 0
 	}
 	read := fanout.Query[nodeHits]{
-		Shards: plan.AllShards, Rows: reservation, Send: hits.sendCall, Refine: hits.mergeResponses, ExpectedWait: expectedWait, IsBackground: query.IsBackground,
+		Shards: shards, Rows: reservation, Send: hits.sendCall, Refine: hits.mergeResponses, ExpectedWait: expectedWait, IsBackground: query.IsBackground,
 	}
 	if read.UsesIndex = r.usesIndex(plan, query.Exact); read.UsesIndex {
 		read.QueryHash = xxhash.Sum64(vector.AsBytes(query.Vector))

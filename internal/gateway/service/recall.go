@@ -2,6 +2,8 @@ package service
 
 import (
 	"context"
+	"slices"
+	"time"
 
 	"github.com/gunnarsen-visual/veclog/internal/cluster/rpc/metapb"
 	"github.com/gunnarsen-visual/veclog/internal/cluster/rpc/querypb"
@@ -9,6 +11,13 @@ import (
 	"github.com/gunnarsen-visual/veclog/internal/gateway/encode"
 	"github.com/gunnarsen-visual/veclog/internal/gateway/fanout"
 	"github.com/gunnarsen-visual/veclog/internal/gateway/recallmeter"
+)
+
+const (
+	// An exact search reads the shards in steps of about recallStepDuration, because a query node keeps the views of all shards of a call.
+	recallStepDuration = 5 * time.Second
+	// A step has recallStepTimeout, or singleRoundTimeout if it reads only one shard of each node.
+	recallStepTimeout, singleRoundTimeout = 30 * time.Second, 5 * time.Minute
 )
 
 // recallSearcher implements recallmeter.Searcher. Its reads take no memory from those of requests.
@@ -22,8 +31,34 @@ func (r recallSearcher) newPlan(schema *metapb.Collection) *fanout.Plan {
 }
 
 func (r recallSearcher) FindHits(ctx context.Context, schema *metapb.Collection, query *querypb.SearchRequest) (recallmeter.Answer, error) {
+	if query.Exact {
+		return r.findExactHits(ctx, r.newPlan(schema), query)
+	}
 	best, err := r.findBestHits(ctx, r.newPlan(schema), nil, query, []int{int(query.TopK)}, 0)
 	return best.buildAnswer(int(query.TopK)), err
+}
+
+// findExactHits returns an answer without a position. The duration of each step sets the size of the next.
+func (r recallSearcher) findExactHits(ctx context.Context, plan *fanout.Plan, query *querypb.SearchRequest) (recallmeter.Answer, error) {
+	answer := recallmeter.Answer{HitLimit: int(query.TopK), IsExact: true}
+	for rounds, roundCount := r.ListShardRounds(plan), 1; len(rounds) > 0; {
+		timeout, shards := recallStepTimeout, slices.Concat(rounds[:roundCount]...)
+		if slices.Sort(shards); roundCount == 1 {
+			timeout = singleRoundTimeout
+		}
+		startTime := time.Now()
+		stepContext, cancel := context.WithTimeout(ctx, timeout)
+		best, err := r.findBestHitsInShards(stepContext, plan, shards, nil, query, []int{answer.HitLimit}, 0)
+		cancel()
+		if err != nil {
+			return recallmeter.Answer{}, err
+		}
+		answer.Hits, _ = mergeHits([]hitList{{hits: answer.Hits}, {hits: best.ranking}}, answer.HitLimit, int(query.GroupSize))
+		rounds = rounds[roundCount:]
+		roundDuration := max(time.Since(startTime)/time.Duration(roundCount), time.Microsecond)
+		roundCount = min(max(int(recallStepDuration/roundDuration), 1), len(rounds))
+	}
+	return answer, nil
 }
 
 // ReadRandomRows returns the first rows of a scan, whose order is that of a hash.
