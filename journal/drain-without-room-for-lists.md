@@ -11,4 +11,6 @@ remaining replica of a shard without a target, lacks the memory. The drain stays
 
 Completing the move after a timeout was rejected: it breaks the promise that a new replica builds its index before it replaces the old, and turns the searches into exact scans.
 
-**Tests.** `TestMirrorsEvictInTurn` drains the only node with lists. `TestMoveToANodeThatCannotBuildListsBlocksNothing` expected that completion as a known failure, and now checks the mark.
+**Tests.** `TestMirrorsEvictInTurn` drains the only node with lists. `TestMoveToANodeThatCannotBuildListsBlocksNothing` expected that completion as a known failure, and now checks the mark, that the source keeps every shard, and that the drain ends once the target can build its lists.
+
+A target that serves old lists and lacks the memory for a retraining blocks nothing, by the code: the coordinator accepts the lists of any codebook. If the new shards then exceed its limit, it evicts them, and is reported.

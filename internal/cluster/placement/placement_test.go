@@ -169,6 +169,7 @@ func TestMoveToANodeThatCannotBuildListsBlocksNothing(t *testing.T) {
 	m.runUntilStable()
 	m.addNode(Node{Zone: "0"})
 	const failed = "n003"
+	canBuildLists := false
 	// planMoves returns the number of moves by source and target, once no other move can complete.
 	planMoves := func() (counts map[[2]string]int) {
 		for range maxRoundCount {
@@ -176,7 +177,7 @@ func TestMoveToANodeThatCannotBuildListsBlocksNothing(t *testing.T) {
 			for index, shard := range m.Placements[1].Shards {
 				for _, name := range slices.Concat(shard.QueryNodes, shard.LoadingQueryNodes) {
 					replica, isLive := Replica{1, uint32(index), name}, m.getNode(name).Liveness == Live
-					m.ReadyShards[replica], m.ShardsWithLists[replica] = isLive, isLive && name != failed
+					m.ReadyShards[replica], m.ShardsWithLists[replica] = isLive, isLive && (name != failed || canBuildLists)
 				}
 				if move := shard.QueryMove; move != nil {
 					counts[[2]string{move.Source, move.Target}]++
@@ -212,11 +213,16 @@ func TestMoveToANodeThatCannotBuildListsBlocksNothing(t *testing.T) {
 	for _, shard := range m.Placements[1].Shards {
 		require.Equal(t, shard.QueryMove != nil, shard.QueryMove.GetHasFailedTarget(), "the drain call can tell that it is blocked")
 	}
+	require.Equal(t, 32, countShards("n001"), "no shard leaves its lists")
 
 	m.QueryNodes[2].Liveness = Dead
 	planMoves()
 	require.Zero(t, countShards("n002"), "a repair displaces the waiting moves")
 	require.Equal(t, 32, countShards("n001"))
+
+	m.QueryNodes[2].Liveness, m.FailedIndexes, canBuildLists = Live, nil, true
+	require.Empty(t, planMoves())
+	require.Zero(t, countShards("n001"), "the drain ends once its target can build the lists")
 }
 
 func TestNewLogGroupsAreNeverPlacedOnDrainingNodes(t *testing.T) {
