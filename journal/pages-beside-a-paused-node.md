@@ -13,8 +13,12 @@ without a write or a move. 48 more runs, 24 at a time, passed.
 Refusing partial responses from the start would need a timeout too, because mirrors can lag on different shards. That timeout would also pass while a shard is
 unavailable on every replica, so it starts only when the replicas together have covered the set.
 
-**Tests.** The test above now pauses each remaining mirror, and failed in both runs without the fix. `TestIndexSearchUsesNoResponseForAPartOfAMirrorSet` forces both causes.
-`TestIndexSearchCombinesMirrorsThatLagOnDifferentShards` required that split without a delay, and now bounds the delay.
+The second round also carries the positions of the first round's responses. A view that has applied one is as fresh as that response was, so a mirror that has all rows answers for the whole set, even if it cannot confirm its shards.
+Without that, such mirrors cost 1 s and then gave a split result. An older node ignores the positions.
 
-**Cost.** A search that met a lagging shard can run twice. While no replica has all shards of a set, it takes 1 s longer, or half its remaining timeout, and then uses the split.
+**Tests.** The test above now pauses each remaining mirror, and failed in both runs without the fix. `TestIndexSearchUsesNoResponseForAPartOfAMirrorSet` forces both causes.
+`TestIndexSearchCombinesMirrorsThatLagOnDifferentShards` again requires an answer without a delay. `TestIndexSearchCombinesMirrorsThatLackDifferentWrites` bounds the delay if no mirror has all rows.
+`TestStaleViewQualifiesOnlyWithTheFreshPosition` covers the query node. No test on real nodes makes two mirrors stale on different shards.
+
+**Cost.** A search that met a lagging shard can run twice. While no replica has all writes of a set, it takes 1 s longer, or half its remaining timeout, and then uses the split.
 Only a [page token](pages-across-index-changes.md) keeps such pages apart.

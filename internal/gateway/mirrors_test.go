@@ -11,6 +11,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/prometheus/client_golang/prometheus/testutil"
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 	"google.golang.org/protobuf/proto"
@@ -124,6 +125,16 @@ func TestIndexSearchCombinesMirrorsThatLagOnDifferentShards(t *testing.T) {
 	runHedgeTest(t, func(t *testing.T, fixture hedgeFixture) {
 		recorder := newSearchRecorder(fixture, func(context.Context, string) error { return nil })
 		fixture.faults.isStale = func(nodeName string, shardIndex uint32) bool { return nodeName == fmt.Sprint("query-", shardIndex) }
+		require.Zero(t, recorder.runSearches(1, false), "no attempt is delayed")
+		require.EqualValues(t, 200, testutil.ToFloat64(fixture.service.Metrics.ReadRedirects))
+	})
+}
+
+func TestIndexSearchCombinesMirrorsThatLackDifferentWrites(t *testing.T) {
+	runHedgeTest(t, func(t *testing.T, fixture hedgeFixture) {
+		recorder := newSearchRecorder(fixture, func(context.Context, string) error { return nil })
+		fixture.faults.isStale = func(nodeName string, shardIndex uint32) bool { return nodeName == fmt.Sprint("query-", shardIndex) }
+		fixture.faults.lacksFreshPositions = true
 		require.Less(t, recorder.runSearches(1, false), wholeSetTimeout+100*time.Millisecond)
 
 		ctx, cancel := context.WithTimeout(t.Context(), wholeSetTimeout/4)
@@ -137,7 +148,12 @@ func TestIndexSearchUsesNoResponseForAPartOfAMirrorSet(t *testing.T) {
 	for name, fault := range map[string]struct {
 		isStale  func(elapsed time.Duration, nodeName string, shardIndex uint32) bool
 		getDelay func(elapsed time.Duration, nodeName string) time.Duration
+		// hasAllWrites means that stale shards lack only the proof of their freshness.
+		hasAllWrites bool
 	}{
+		"mirrors cannot confirm different shards": {hasAllWrites: true, isStale: func(_ time.Duration, nodeName string, shardIndex uint32) bool {
+			return int(shardIndex%5) == int(nodeName[0]-'a')
+		}},
 		"one mirror lags on a shard": {isStale: func(_ time.Duration, nodeName string, shardIndex uint32) bool {
 			return nodeName == "a" && shardIndex < 3
 		}},
@@ -170,6 +186,7 @@ func TestIndexSearchUsesNoResponseForAPartOfAMirrorSet(t *testing.T) {
 							}
 							return nil
 						})
+						fixture.faults.lacksFreshPositions = !fault.hasAllWrites
 						fixture.faults.isStale = func(nodeName string, shardIndex uint32) bool {
 							return fault.isStale != nil && fault.isStale(time.Since(start), nodeName, shardIndex)
 						}

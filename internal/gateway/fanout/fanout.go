@@ -95,6 +95,8 @@ type fanOut[Response queryResponse] struct {
 	separatesPlannedSets bool
 	// wholeSetDeadline is zero until responses have split a mirror set. Until that time, each call covers all its shards or none.
 	wholeSetDeadline time.Time
+	// freshPositions is nil, or has the applied positions of those responses, indexed by shard. See querypb.Selection.
+	freshPositions []uint64
 }
 
 // ReadShards returns responses that together cover each of query.Shards exactly once, and their position token.
@@ -182,7 +184,7 @@ func (f *fanOut[Response]) isComplete(ctx context.Context) bool {
 		if deadline, hasDeadline := ctx.Deadline(); hasDeadline {
 			timeout = min(timeout, time.Until(deadline)/2)
 		}
-		f.wholeSetDeadline = time.Now().Add(timeout)
+		f.wholeSetDeadline, f.freshPositions = time.Now().Add(timeout), f.tracker.appliedPositions
 		f.restart()
 		return false
 	}
@@ -225,6 +227,9 @@ func (f *fanOut[Response]) startCalls(ctx context.Context, now time.Time) {
 			ReturnsPlan:          f.tracker.phase.planningSet != nil,
 			Plan:                 f.tracker.phase.plan,
 			ReservedResponseSize: f.query.Rows.getAllowedSize(),
+		}
+		if f.freshPositions != nil {
+			selection.FreshPositions = backend.SelectPositions(f.freshPositions, call.shards)
 		}
 		if f.query.countKeys != nil {
 			selection.ReservedResponseSize = f.query.Rows.getAllowedShare(f.query.countKeys(call.shards))

@@ -38,10 +38,13 @@ type Selection struct {
 	// If set, a node that lacks the collection's lists covers no shard of a search, instead of scanning its rows. An older node scans.
 	RequiresLists bool `protobuf:"varint,7,opt,name=requires_lists,json=requiresLists,proto3" json:"requires_lists,omitempty"`
 	// These apply to a search without group_by, and need feature version 3. A node ignores a plan of another codebook.
-	ReturnsPlan   bool        `protobuf:"varint,8,opt,name=returns_plan,json=returnsPlan,proto3" json:"returns_plan,omitempty"`
-	Plan          *SearchPlan `protobuf:"bytes,9,opt,name=plan,proto3" json:"plan,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	ReturnsPlan bool        `protobuf:"varint,8,opt,name=returns_plan,json=returnsPlan,proto3" json:"returns_plan,omitempty"`
+	Plan        *SearchPlan `protobuf:"bytes,9,opt,name=plan,proto3" json:"plan,omitempty"`
+	// Empty, or for each of shards the applied position of a view that has qualified for the same read. A view that has
+	// applied it qualifies too, however old its own proof of freshness is. An older node ignores it.
+	FreshPositions []uint64 `protobuf:"varint,10,rep,packed,name=fresh_positions,json=freshPositions,proto3" json:"fresh_positions,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *Selection) Reset() {
@@ -133,6 +136,13 @@ func (x *Selection) GetReturnsPlan() bool {
 func (x *Selection) GetPlan() *SearchPlan {
 	if x != nil {
 		return x.Plan
+	}
+	return nil
+}
+
+func (x *Selection) GetFreshPositions() []uint64 {
+	if x != nil {
+		return x.FreshPositions
 	}
 	return nil
 }
@@ -2125,7 +2135,7 @@ var File_internal_cluster_rpc_querypb_query_proto protoreflect.FileDescriptor
 
 const file_internal_cluster_rpc_querypb_query_proto_rawDesc = "" +
 	"\n" +
-	"(internal/cluster/rpc/querypb/query.proto\x12\fveclog.query\"\xe4\x02\n" +
+	"(internal/cluster/rpc/querypb/query.proto\x12\fveclog.query\"\x8d\x03\n" +
 	"\tSelection\x12#\n" +
 	"\rcollection_id\x18\x01 \x01(\x06R\fcollectionId\x12\x16\n" +
 	"\x06shards\x18\x02 \x03(\rR\x06shards\x12+\n" +
@@ -2135,7 +2145,9 @@ const file_internal_cluster_rpc_querypb_query_proto_rawDesc = "" +
 	"\ano_wait\x18\x06 \x01(\bR\x06noWait\x12%\n" +
 	"\x0erequires_lists\x18\a \x01(\bR\rrequiresLists\x12!\n" +
 	"\freturns_plan\x18\b \x01(\bR\vreturnsPlan\x12,\n" +
-	"\x04plan\x18\t \x01(\v2\x18.veclog.query.SearchPlanR\x04plan\"\xd1\x01\n" +
+	"\x04plan\x18\t \x01(\v2\x18.veclog.query.SearchPlanR\x04plan\x12'\n" +
+	"\x0ffresh_positions\x18\n" +
+	" \x03(\x04R\x0efreshPositions\"\xd1\x01\n" +
 	"\n" +
 	"SearchPlan\x12!\n" +
 	"\fcodebook_ids\x18\x01 \x03(\x06R\vcodebookIds\x12\x14\n" +
