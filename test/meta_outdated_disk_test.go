@@ -145,3 +145,20 @@ func TestOneOfFiveMetaNodesRestartsBesideTwoLongDeadPeers(t *testing.T) {
 	isServing := cluster.isServing("meta-0")
 	knownbug.ExpectFailure(t, func(t require.TestingT) { require.True(t, isServing, "three of five meta nodes run") })
 }
+
+func TestMetaDiskOfAnOnlyVoterDoesNotServeBesideAQuorumOfTheLaterNodes(t *testing.T) {
+	t.Parallel()
+	cluster := rollBackToOnlyVoter(t, false)
+	// The others forget the sync counter of a member ID that is replaced.
+	directory, oldCopy := cluster.getEtcdDirectory("meta-0"), filepath.Join(cluster.DataDirectory, "old-copy")
+	require.NoError(t, os.Rename(directory, oldCopy))
+	cluster.launchNodes("meta-0", "meta-1", "meta-2")
+	cluster.requireIntactValue("meta-0")
+	cluster.StopNodes("meta-0")
+	require.NoError(t, os.RemoveAll(directory))
+	require.NoError(t, os.Rename(oldCopy, directory))
+	cluster.requireIntactValue("meta-1", "meta-2")
+
+	cluster.launchNodes("meta-0")
+	cluster.requireIntactValue("meta-0")
+}

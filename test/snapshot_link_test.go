@@ -1,6 +1,7 @@
 package test
 
 import (
+	"context"
 	"math/rand/v2"
 	"slices"
 	"strings"
@@ -84,4 +85,19 @@ func TestStatusNamesAScheduleThatCreatesNoSnapshot(t *testing.T) {
 		status, err := cluster.Client.GetStatus(t.Context())
 		return err == nil && strings.Contains(strings.Join(status.Problems, "\n"), `the schedule of collection "test" creates no snapshot`)
 	})
+}
+
+func TestCanceledSnapshotLeavesNoRecordThatStopsErasure(t *testing.T) {
+	t.Parallel()
+	cluster := startSmallCluster(t)
+	cluster.CreateCollection(client.Collection{ShardCount: 1})
+	cluster.AddFaults("flush", faults.Rule{Point: objectstore.FaultPut, Subject: "snapshots/", Action: faults.Hang})
+	_, catalog := cluster.OpenMetadata()
+	ctx, cancel := context.WithCancel(t.Context())
+	defer cancel()
+	go func() { _, _ = cluster.Client.CreateSnapshot(ctx, "test", client.SnapshotOptions{}) }()
+	harness.WaitUntil(t, "the snapshot has begun", func() bool { return len(catalog.GetState().CollectionSnapshots) == 1 })
+	cancel()
+	// The record would expire after 2 minutes.
+	require.Eventually(t, func() bool { return len(catalog.GetState().CollectionSnapshots) == 0 }, time.Minute, 50*time.Millisecond)
 }

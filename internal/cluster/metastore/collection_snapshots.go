@@ -186,6 +186,16 @@ func (r SnapshotStore) CompleteSnapshot(ctx context.Context, completed *metapb.C
 	return err
 }
 
+// AbandonSnapshot deletes a record of BeginSnapshot unless it is complete.
+func (r SnapshotStore) AbandonSnapshot(ctx context.Context, snapshotID uint64) error {
+	return r.commitChange(ctx, func(next *change) error {
+		if record := next.readState.CollectionSnapshots[snapshotID]; record != nil && !record.IsComplete {
+			return r.removeSnapshot(ctx, next, record)
+		}
+		return nil
+	})
+}
+
 // DeleteSnapshot deletes a snapshot, if it exists. Flush nodes then delete the objects that only it needed.
 func (r SnapshotStore) DeleteSnapshot(ctx context.Context, snapshotID uint64) error {
 	_, err := r.commitCall(ctx, func(next *change) error {

@@ -1,6 +1,7 @@
 package snapshots
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"slices"
@@ -10,6 +11,9 @@ import (
 	"github.com/gunnarsen-visual/veclog/internal/cluster/rpc/metapb"
 	"github.com/gunnarsen-visual/veclog/internal/storage/bucket"
 )
+
+// abandonTimeout also delays a shutdown while the meta nodes are unavailable.
+const abandonTimeout = 2 * time.Second
 
 // createCurrentSnapshot seals the collection and then pins it for retention, of which zero means without end.
 func (m *Manager) createCurrentSnapshot(
@@ -29,9 +33,16 @@ func (m *Manager) createCurrentSnapshot(
 		if retention > 0 {
 			requested.ExpireUnixMs = time.Now().Add(retention).UnixMilli()
 		}
-		record, err = m.CreateSnapshot(ctx, schema.Id, requested)
+		attempted, err := m.CreateSnapshot(ctx, schema.Id, requested)
+		record = cmp.Or(attempted, record)
 		return err
 	})
+	if err != nil && record != nil {
+		// The incomplete record stops garbage collection. It expires if this fails too.
+		ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), abandonTimeout)
+		defer cancel()
+		_ = m.Metadata.AbandonSnapshot(ctx, record.Id)
+	}
 	return record, err
 }
 

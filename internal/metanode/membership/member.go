@@ -190,6 +190,7 @@ func (m *Member) completeStart(ctx context.Context) error {
 		{"waiting for a voter to confirm the copied database", m.checkLearnerHash},
 		{"waiting for promotion to a voting etcd member", m.promoteLearner},
 		{"waiting to apply the promotion", m.checkCaughtUp},
+		{"asking for members that this disk lacks", m.checkForLaterMembers},
 	} {
 		if err := m.retryUntilSuccess(ctx, step.message, step.attempt); err != nil {
 			return err

@@ -40,7 +40,7 @@ func (m *Member) monitorVoter(ctx context.Context) error {
 	outdatedDisk := make(chan error, 1)
 	background.Go(func() {
 		for wait.Sleep(ctx, time.Second) == nil {
-			if err := m.checkForLaterMembers(ctx, m.GetEtcd()); err != nil {
+			if err := m.checkForLaterMembers(ctx); err != nil {
 				outdatedDisk <- err
 				return
 			}

@@ -10,7 +10,6 @@ import (
 	clientv3 "go.etcd.io/etcd/client/v3"
 
 	"github.com/gunnarsen-visual/veclog/internal/cluster/rpc/metapb"
-	"github.com/gunnarsen-visual/veclog/internal/metanode/etcdserver"
 )
 
 // A disk cannot show that it has lost entries. Only a witness can: another member of a quorum that committed them.
@@ -128,7 +127,8 @@ func checkLogsReported(voterEndpoints []string, reports map[string]peerReport) e
 }
 
 // checkForLaterMembers returns errMustRejoin if this member is its own quorum, and a member of the same cluster that it has never known has another.
-func (m *Member) checkForLaterMembers(ctx context.Context, etcd *etcdserver.Member) error {
+func (m *Member) checkForLaterMembers(ctx context.Context) error {
+	etcd := m.GetEtcd()
 	if countVoters(etcd) > 1 {
 		return nil
 	}
