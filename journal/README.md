@@ -483,7 +483,7 @@ Each entry gives the finder, the symptom, the cause, the fix and its cost. An **
 | [query-read-memory](query-read-memory.md) | Reads took a small query node over its memory limit | Fixed |
 | [recover-combined-quarantines](recover-combined-quarantines.md) | A recovery stopped at a hole that another WAL could fill | Fixed |
 | [recover-waiting-majority](recover-waiting-majority.md) | A recovery dropped a row that a waiting majority held | Fixed |
-| [log-drain-beside-fault](log-drain-beside-fault.md) | A drain waits beside a broken link or a hung disk | Open |
+| [log-drain-beside-fault](log-drain-beside-fault.md) | A drain waited beside a broken link | Fixed |
 | [scoped-ticket-denied](scoped-ticket-denied.md) | A key for only the alias was denied at a switch | Fixed |
 | [log-readmission-metadata-timeout](log-readmission-metadata-timeout.md) | A returned log node stayed excluded until a metadata write timed out | Fixed |
 | [meta-corruption-test-race](meta-corruption-test-race.md) | A test of corrupt meta keys raced with commits | Fixed |
@@ -514,3 +514,6 @@ Each entry gives the finder, the symptom, the cause, the fix and its cost. An **
 | [health-watch-shutdown](health-watch-shutdown.md) | A health watch delayed a gateway's shutdown | Fixed |
 | [stall-taken-for-slow-link](stall-taken-for-slow-link.md) | A short stall was taken for a slow link | Fixed |
 | [import-key-candidates](import-key-candidates.md) | Import overlooked a key-like partition, and refused pandas' default index as the key | Fixed |
+| [snapshot-canceled-stops-erasure](snapshot-canceled-stops-erasure.md) | An interrupted snapshot delayed erasure by two minutes | Fixed |
+| [log-resigned-leader-appends](log-resigned-leader-appends.md) | A resigned leader's queued appends prevented the election | Fixed |
+| [log-empty-learner-after-crash](log-empty-learner-after-crash.md) | An empty learner never found its group after a crash | Fixed |
