@@ -22,3 +22,6 @@ Without that, such mirrors cost 1 s and then gave a split result. An older node 
 
 **Cost.** A search that met a lagging shard can run twice. While no replica has all writes of a set, it takes 1 s longer, or half its remaining timeout, and then uses the split.
 Only a [page token](pages-across-index-changes.md) keeps such pages apart.
+
+**A later run.** Before these fixes, one page of 54,415 had changed beside single pauses, and was not traced. After them, none of 12,668 changed on three query nodes beside 63 pauses and 6 kills. 1,188 of those pages had a `contains` filter that needs prefiltering.
+That run is too short to exclude the earlier rate.

@@ -16,15 +16,6 @@ Independent tests (model-run) and the authors of fixes noted these. Most come fr
 - The WAL skips an overdue erasure while it has no space for copies.
 - The checks of S3 responses have run only on mocks and SeaweedFS.
 
-## Searches and filters
-
-- After a restart, a topic with under 3% of the rows may get no extension.
-- Prefiltering has not run under faults.
-- A query node with old lists, and no memory for a retraining, may still block a drain without a report.
-- One indexed page of 54,415 changed beside single pauses of query nodes, before the fix of split mirror sets. Not traced.
-- Linux limits `veclog search --page-token` to about 12,000 hits, or 6,000 with groups. A group that is full in a token stays full after its rows are deleted.
-- Many concurrent gets of 400 KiB took a starved query node of 64 MiB [to 63 MiB](query-read-memory.md). The heap limit of Go is soft, so they might exceed it.
-
 ## Writes and clients
 
 - While an alias switches back, a lagging gateway can still ignore a [token without a new position](alias-switch-back-token.md), such as that of a read.

@@ -23,6 +23,8 @@ const (
 	driftSampleCount         = 256
 	// storedSampleCount applies to the first check of a shard's stored rows, whose sampling error no later check corrects.
 	storedSampleCount = 4096
+	// That check also samples suffixes of the rows, each storedSuffixRatio times shorter than the previous one.
+	storedSuffixRatio = 8
 	// A row is an outlier if its relative residual exceeds maxRelativeResidual, or if its list is larger than the mean
 	// of the base by one of the size ratios and listSizeSlack. That of an extension leaves time to replace it on idle cores.
 	maxRelativeResidual   = 1.3
@@ -86,6 +88,15 @@ func (w logWindow) countPositions() (count float64) {
 		count += float64(positions.end - positions.start)
 	}
 	return count
+}
+
+// shortenToSuffix keeps the last 1/storedSuffixRatio of each range.
+func (w logWindow) shortenToSuffix() logWindow {
+	suffix := logWindow{}
+	for s, positions := range w {
+		suffix[s] = positionRange{positions.end - (positions.end-positions.start)/storedSuffixRatio, positions.end}
+	}
+	return suffix
 }
 
 // findLaterRows returns the positions that have been applied after those of w.
@@ -199,7 +210,7 @@ func (d *driftDetector) checkRows(ctx context.Context, g *layerSet) (hasDrifted 
 		d.restoreExtendedWindow()
 	}
 	d.extensionIDs = g.extensionIDs
-	arrived, window, sampleCount := logWindow{}, logWindow{}, driftSampleCount
+	arrived, stored, window := logWindow{}, logWindow{}, logWindow{}
 	for _, s := range g.collection.listShards() {
 		previous, isKnown := d.window[s]
 		end := previous.end
@@ -209,16 +220,19 @@ func (d *driftDetector) checkRows(ctx context.Context, g *layerSet) (hasDrifted 
 		} else if !isKnown {
 			continue
 		}
-		if arrived[s], window[s] = (positionRange{previous.end, end}), (positionRange{previous.start, end}); isKnown {
-			d.arrivedCount += float64(end - previous.end)
+		if isKnown {
+			arrived[s], window[s] = positionRange{previous.end, end}, positionRange{previous.start, end}
 		} else {
-			sampleCount = storedSampleCount
+			stored[s] = positionRange{0, end}
 		}
 	}
+	d.arrivedCount += arrived.countPositions()
+	found, _ := g.findOutliers(ctx, arrived, driftSampleCount, parallel.Workers{}) // It fails only when ctx ends.
+	suffix, storedExcessCount := g.findDriftedSuffix(ctx, stored)
+	maps.Copy(window, suffix)
 	d.window = window
-	found, _ := g.findOutliers(ctx, arrived, sampleCount, parallel.Workers{}) // It fails only when ctx ends.
 	requiredCount := float64(int64(minExcessCount) << d.attemptCount)
-	if d.excessCount += found.excessCount; d.excessCount <= 0 {
+	if d.excessCount += found.excessCount + storedExcessCount; d.excessCount <= 0 {
 		d.clearWindow()
 		if d.usualCount += arrived.countPositions(); d.usualCount > requiredCount {
 			d.attemptCount = 0
@@ -228,6 +242,18 @@ func (d *driftDetector) checkRows(ctx context.Context, g *layerSet) (hasDrifted 
 		requiredCount = minUrgentExcessCount
 	}
 	return d.excessCount >= requiredCount
+}
+
+// findDriftedSuffix returns the newest rows of stored that have the greatest excess, as a check of each at its arrival would have.
+// Among all rows, the usual ones would outweigh a recent topic.
+func (g *layerSet) findDriftedSuffix(ctx context.Context, stored logWindow) (best logWindow, excessCount float64) {
+	for suffix := stored; best == nil || suffix.countPositions() >= minExcessCount; suffix = suffix.shortenToSuffix() {
+		found, _ := g.findOutliers(ctx, suffix, storedSampleCount, parallel.Workers{}) // It fails only when ctx ends.
+		if best == nil || found.excessCount > excessCount {
+			best, excessCount = suffix, found.excessCount
+		}
+	}
+	return best, excessCount
 }
 
 // recordPublication precedes the recordAttempt of an extension of g.

@@ -83,3 +83,17 @@ func TestFirstDriftCheckHasASmallSamplingError(t *testing.T) {
 	}
 	require.InEpsilon(t, slices.Max(excessCounts), slices.Min(excessCounts), 0.01)
 }
+
+func TestFirstDriftCheckFindsARecentTopicAmongManyUsualRows(t *testing.T) {
+	// The fixture's reads queue, so minUrgentExcessCount suffices. The topic has less than usualOutlierShare of all rows.
+	const usualCount, outlierCount = 100_000, 2500
+	f, insertUsualRows, insertOutliers := startDriftFixture(t)
+	insertUsualRows(usualCount)
+	require.False(t, (&driftDetector{}).checkRows(t.Context(), f.getLayers()))
+	insertOutliers(outlierCount)
+	insertUsualRows(1000)
+	detector := &driftDetector{}
+	require.True(t, detector.checkRows(t.Context(), f.getLayers()))
+	require.Greater(t, detector.window.countPositions(), float64(outlierCount+1000))
+	require.Less(t, detector.window.countPositions(), usualCount/2.0)
+}
