@@ -35,6 +35,11 @@ func (s *Store) ElectCoordinator(ctx context.Context, readState *CatalogState, n
 	return s.commitDecision(ctx, readState, conditions, clientv3.OpPut(coordinatorKey, nodeName))
 }
 
+// HandOverCoordinator makes successor the coordinator. It returns ErrConflict if the coordinator changed after readState.
+func (s *Store) HandOverCoordinator(ctx context.Context, readState *CatalogState, successor string) error {
+	return s.commitDecision(ctx, readState, nil, clientv3.OpPut(coordinatorKey, successor))
+}
+
 // PutPlacement stores a collection's placement. It returns ErrConflict if the collection was dropped,
 // or if its placement or the coordinator changed after readState.
 func (s *Store) PutPlacement(ctx context.Context, readState *CatalogState, collectionID uint64, placement *metapb.Placement) error {

@@ -60,11 +60,15 @@ func (r *Runtime) runReadinessChecks(ctx context.Context) error {
 // ReportUnreachableNodes adds to the observations which nodes of roles do not answer this node.
 func (r *Runtime) ReportUnreachableNodes(roles ...string) {
 	r.AddHealthReporter(func(ctx context.Context) *nodepb.NodeHealth {
-		names := r.listLiveNodes(roles...)
-		return &nodepb.NodeHealth{UnreachableNodes: SelectConcurrently(names, func(name string) bool {
-			connection, err := r.Connect(name)
-			return err != nil || !rpc.PingNode(ctx, connection)
-		})}
+		return &nodepb.NodeHealth{UnreachableNodes: r.ListUnreachableNodes(ctx, roles...)}
+	})
+}
+
+// ListUnreachableNodes returns the live nodes of roles that do not answer this node before ctx ends.
+func (r *Runtime) ListUnreachableNodes(ctx context.Context, roles ...string) []string {
+	return SelectConcurrently(r.listLiveNodes(roles...), func(name string) bool {
+		connection, err := r.Connect(name)
+		return err != nil || !rpc.PingNode(ctx, connection)
 	})
 }
 

@@ -62,6 +62,7 @@ func (c *coordinator) run(ctx context.Context) {
 	var drops sync.WaitGroup
 	drops.Go(func() { c.repeatStep(ctx, c.completeDrops) })
 	drops.Go(func() { c.repeatStep(ctx, c.deleteDrainedNodes) })
+	drops.Go(func() { c.watchLinks(ctx) })
 	c.repeatStep(ctx, c.reconcile)
 	drops.Wait()
 }

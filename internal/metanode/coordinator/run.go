@@ -70,6 +70,7 @@ func runCoordinator(ctx context.Context, runtime *node.Runtime, config Config, s
 	defer runtime.Meta.Close()
 	setCatalog(runtime.Catalog)
 	runtime.LogReplicaCount = config.Policy.LogReplicaCount
+	runtime.ReportUnreachableNodes(calledRoles...)
 	if err := runtime.Serve(); err != nil {
 		return err
 	}
