@@ -128,7 +128,7 @@ An entry is **current** if its decision still holds, **superseded** if a later o
 | [index-availability](index-availability.md) | Keeping lists available; mirrors that work in turn | Current |
 | [query-capacity](query-capacity.md) | Query shards follow measured capacity | Current |
 | [vectors-on-disk](vectors-on-disk.md) | Rescoring vectors that are not in memory | Current |
-| [measured-recall](measured-recall.md) | Measuring the recall of users' searches | Current |
+| [measured-recall](measured-recall.md) | Measuring the recall that users get, also if an exact search takes minutes | Fixed |
 
 ## Attributes and catalogue calls
 
@@ -413,7 +413,7 @@ Each entry gives the finder, the symptom, the cause, the fix and its cost. An **
 | [compilation-queue-sizes](compilation-queue-sizes.md) | Long interpreted filters delayed the compilation of short ones | Fixed |
 | [filter-cache-memory](filter-cache-memory.md) | Cached filters retained hundreds of times their size | Fixed |
 | [filter-white-space](filter-white-space.md) | White space made compilation quadratic | Fixed |
-| [dotted-names-filter-limits](dotted-names-filter-limits.md) | Dotted names halved a filter's limits; nested ones still do | Open |
+| [dotted-names-filter-limits](dotted-names-filter-limits.md) | Each dotted name halved the limits of a filter | Fixed |
 | [group-by-path-depth](group-by-path-depth.md) | A long `group_by` stopped other searches | Fixed |
 | [pending-flushes](pending-flushes.md) | Pending flush calls caused refusals of status | Fixed |
 | [single-request-memory](single-request-memory.md) | One request took many times its size | Fixed |
@@ -517,3 +517,4 @@ Each entry gives the finder, the symptom, the cause, the fix and its cost. An **
 | [snapshot-canceled-stops-erasure](snapshot-canceled-stops-erasure.md) | An interrupted snapshot delayed erasure by two minutes | Fixed |
 | [log-resigned-leader-appends](log-resigned-leader-appends.md) | A resigned leader's queued appends prevented the election | Fixed |
 | [log-empty-learner-after-crash](log-empty-learner-after-crash.md) | An empty learner never found its group after a crash | Fixed |
+| [coordinator-broken-links](coordinator-broken-links.md) | A coordinator without links to the log nodes kept its role | Fixed |
