@@ -8,7 +8,6 @@ Independent tests (model-run) and the authors of fixes noted these. Most come fr
 - A lease that is corrupted in a running leader and copied by a learner is caught only by the hash comparison, within a minute.
 - A `--lost-meta-endpoints` that stays configured applies at every start.
 - A meta node with fsyncs of 600 ms is unready, because it lags by over 1 s. Only `/readyz` says so, not the status. Idle CPU time with 2,048 shards is three times that of d25c06e (one run).
-- A hung meta disk counts as absent only after 15 s, so a peer that crashes meanwhile waits for it.
 
 ## Storage, import and export
 

@@ -47,12 +47,17 @@ type service struct {
 func (s *service) GetMemberStatus(_ context.Context, request *metapb.GetMemberStatusRequest) (*metapb.MemberStatus, error) {
 	phase := s.phase.Load()
 	response := &metapb.MemberStatus{Name: s.name, Initialized: phase != phaseEmpty, Voter: phase == phaseVoter, HasHungDisk: s.state.isHung()}
+	if !request.IncludesLastEntry || phase == phaseRejoining {
+		return response, nil
+	}
 	// A learner has not stored its member ID.
-	if !request.IncludesLastEntry || phase == phaseRejoining || s.state.getState().MemberID == 0 {
+	state, isHung := s.state.getDurableState()
+	if state.MemberID == 0 {
 		return response, nil
 	}
 	response.RunsEtcd = s.runsEtcd.Load()
-	if etcd := s.getEtcd(); etcd != nil && etcd.Server.Lead() != 0 {
+	// A member whose Raft loop is blocked in a write keeps its last leader.
+	if etcd := s.getEtcd(); etcd != nil && etcd.Server.Lead() != 0 && !isHung {
 		response.AcknowledgedIndexes = etcd.GetAcknowledgedIndexes()
 		return response, nil
 	}
@@ -78,7 +83,10 @@ func (s *service) CreateCluster(context.Context, *metapb.CreateClusterRequest) (
 
 func (s *service) ExchangeSyncCounter(ctx context.Context, counter *metapb.SyncCounter) (*metapb.SyncCounter, error) {
 	s.contacts.recordExchange(counter.MemberId, counter.Value)
-	state := s.state.getState()
+	state, isHung := s.state.getDurableState()
+	if isHung && counter.Value == 0 {
+		return &metapb.SyncCounter{MemberId: counter.MemberId, Value: state.PeerCounters[counter.MemberId]}, nil
+	}
 	// A node without a log may have no directory for a record, and will not vote beside an old copy of the caller's disk.
 	if !etcdserver.HasData(s.state.directory) {
 		return &metapb.SyncCounter{MemberId: counter.MemberId, Value: max(state.PeerCounters[counter.MemberId], counter.Value)}, nil

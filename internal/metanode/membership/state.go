@@ -85,12 +85,22 @@ type stateFile struct {
 	state memberState
 	// writeStartTime is nil unless a write is in progress.
 	writeStartTime atomic.Pointer[time.Time]
+	// replacedState is the state before the latest write.
+	replacedState atomic.Pointer[memberState]
 }
 
 // isHung does not wait for a write.
 func (f *stateFile) isHung() bool {
 	startTime := f.writeStartTime.Load()
 	return startTime != nil && time.Since(*startTime) > hungWriteDuration
+}
+
+// getDurableState is getState, but returns the last durable state without waiting for a hung write.
+func (f *stateFile) getDurableState() (state memberState, isHung bool) {
+	if f.isHung() {
+		return *f.replacedState.Load(), true
+	}
+	return f.getState(), false
 }
 
 // load reads the file. A missing or corrupt file gives the zero state, whose MemberID is 0.
@@ -147,6 +157,7 @@ func (f *stateFile) updateState(modify func(*memberState)) (memberState, error) 
 	if reflect.DeepEqual(next, f.state) {
 		return next, nil
 	}
+	f.replacedState.Store(new(f.state))
 	f.writeStartTime.Store(new(time.Now()))
 	defer f.writeStartTime.Store(nil)
 	if err := writeState(f.directory, next); err != nil {

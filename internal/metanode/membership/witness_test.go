@@ -4,6 +4,10 @@ import (
 	"fmt"
 	"log/slog"
 	"net"
+	"os"
+	"path/filepath"
+	"sync"
+	"syscall"
 	"testing"
 	"time"
 
@@ -12,6 +16,7 @@ import (
 	"pgregory.net/rapid"
 
 	"github.com/gunnarsen-visual/veclog/internal/cluster/rpc/metapb"
+	"github.com/gunnarsen-visual/veclog/internal/metanode/etcdserver"
 )
 
 func TestLatePeerReportsAnOldDiskBeforeTheStart(t *testing.T) {
@@ -72,4 +77,46 @@ func TestElectionLimitFollowsLaterReports(t *testing.T) {
 	require.Equal(t, []string{"a", "b"}, limit.applyReports(map[string]peerReport{"b": buildReport("b", 2)}).holderNames)
 	require.Equal(t, []string{"a"}, limit.applyReports(map[string]peerReport{"a": {MemberStatus: &metapb.MemberStatus{Name: "a", RunsEtcd: true}}}).holderNames)
 	require.Nil(t, limit.applyReports(map[string]peerReport{"a": {MemberStatus: &metapb.MemberStatus{Name: "a"}}}), "the only holder rejoins")
+}
+
+func TestPeerWithAHungDiskReportsToAStartingMember(t *testing.T) {
+	const address, starterID, recordedCounter = "127.0.0.1:0", 7, 5
+	file := &stateFile{directory: t.TempDir(), state: memberState{MemberID: 1, PeerCounters: map[uint64]uint64{starterID: recordedCounter}}}
+	// A member whose Raft loop is blocked in a write keeps its leader.
+	etcd, err := etcdserver.Start(etcdserver.Config{
+		Name: "meta", Directory: file.directory, NewCluster: true,
+		ClientListenAddress: address, ClientAddress: address, PeerListenAddress: address, PeerAddress: address,
+	})
+	require.NoError(t, err)
+	defer etcd.Close()
+	require.NoError(t, etcd.WaitUntilReady(t.Context()))
+	peer := &service{state: file, getEtcd: func() *etcdserver.Member { return etcd }}
+
+	// A write begins by opening the spare file, which blocks until this FIFO has a reader.
+	sparePath := filepath.Join(file.directory, stateFileName+".spare")
+	require.NoError(t, syscall.Mkfifo(sparePath, 0o600))
+	var calls sync.WaitGroup
+	calls.Go(func() { _, _ = file.updateState(func(state *memberState) { state.SyncCounter++ }) })
+	require.Eventually(t, func() bool { return file.writeStartTime.Load() != nil }, time.Minute, time.Millisecond)
+	file.writeStartTime.Store(new(time.Now().Add(-hungWriteDuration)))
+	defer func() {
+		reader, err := os.Open(sparePath)
+		require.NoError(t, err)
+		calls.Wait()
+		require.NoError(t, reader.Close())
+	}()
+
+	reports := make(chan peerReport, 1)
+	calls.Go(func() {
+		counter, _ := peer.ExchangeSyncCounter(t.Context(), &metapb.SyncCounter{MemberId: starterID})
+		status, _ := peer.GetMemberStatus(t.Context(), &metapb.GetMemberStatusRequest{IncludesLastEntry: true})
+		reports <- peerReport{status, counter.GetValue()}
+	})
+	select {
+	case report := <-reports:
+		require.EqualValues(t, recordedCounter, report.announcedCounter)
+		require.NotZero(t, report.GetLastEntry().GetIndex())
+	case <-time.After(30 * time.Second):
+		t.Error("the report waits for the hung write")
+	}
 }
