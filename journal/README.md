@@ -518,3 +518,5 @@ Each entry gives the finder, the symptom, the cause, the fix and its cost. An **
 | [log-resigned-leader-appends](log-resigned-leader-appends.md) | A resigned leader's queued appends prevented the election | Fixed |
 | [log-empty-learner-after-crash](log-empty-learner-after-crash.md) | An empty learner never found its group after a crash | Fixed |
 | [coordinator-broken-links](coordinator-broken-links.md) | A coordinator without links to the log nodes kept its role | Fixed |
+| [meta-restart-beside-hung-disk](meta-restart-beside-hung-disk.md) | A meta node that restarted beside a hung disk waited for it | Fixed |
+| [recent-topic-after-restart](recent-topic-after-restart.md) | A recent topic got no extension after a restart | Fixed |
