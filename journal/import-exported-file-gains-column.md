@@ -12,7 +12,7 @@ A single JSON Lines file stayed open at first. It had the same bytes as `licence
 White space needs none: each exported line now begins with `{ "key":"`. Compact writers have no space there, and the others have one after the colon too. It is on every line so that it survives `split`, `grep` and `sort`.
 
 **Limits.** A single JSON Lines file of an earlier release has no marker, and equals the output of any compact writer, so no rule can serve both. Taking all such files for exports would drop `licence` again, and undoing the outer partitions would do so for every format.
-A missing attribute makes filters omit rows, and nothing reports it. An added one is named before the first row, and `--ignore-columns` skips it. So that file gains the column, and the upgrade steps say so.
+A missing attribute makes filters omit rows, and nothing reports it. An added one is named before the first row, and `--ignore-columns` skips it. So that file gains the column: the bug stays open for it, and `TestJSONLinesFileOfAnEarlierReleaseGainsNoPartitionColumn` is expected to fail.
 
 **Tests.** `TestExportedFileGainsNoPartitionColumn`, `TestExportedJSONLinesFileGainsNoPartitionColumn`, `TestJSONLinesPartOfAnEarlierReleaseGainsNoPartitionColumn` and `TestExportBelowAPartitionKeepsItsAttributesInEveryStore`.
 

@@ -8,6 +8,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/gunnarsen-visual/veclog/client"
+	"github.com/gunnarsen-visual/veclog/internal/base/knownbug"
 )
 
 // encodeExportedRow returns a file of one row without attributes, in the format that name selects.
@@ -47,6 +48,15 @@ func TestExportedJSONLinesFileGainsNoPartitionColumn(t *testing.T) {
 		require.NoError(t, err)
 		require.Contains(t, rows[0].Attributes, "q", "the file of another writer: %s", content)
 	}
+}
+
+// The file has the bytes that d25c06e exports, which equal those of any compact writer.
+func TestJSONLinesFileOfAnEarlierReleaseGainsNoPartitionColumn(t *testing.T) {
+	const name = "date=2026-01-01/backup/photos.jsonl"
+	rows, err := readPath(filepath.Join(writeFiles(t, map[string]string{name: `{"key":"a","vector":[1]}` + "\n"}), name), ReadOptions{})
+	require.NoError(t, err)
+	require.Len(t, rows, 1)
+	knownbug.ExpectFailure(t, func(t require.TestingT) { require.Empty(t, rows[0].Attributes) })
 }
 
 func TestJSONLinesPartOfAnEarlierReleaseGainsNoPartitionColumn(t *testing.T) {
