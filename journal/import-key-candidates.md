@@ -8,6 +8,9 @@
 
 **Fix.** The search includes partitions, except outer ones such as `run_id=7/output/`, which may be unrelated. The default index is kept, and is ignored like any other unnamed one unless it is selected.
 
-**Tests.** `TestKeyLikePartitionStopsAnImportWithoutKeys` and `TestDefaultPandasIndexCanBeTheKey`.
+The first fix accepted the default index in every file. The same test then imported separately saved DataFrames, whose keys each started at 0: it reported 6 rows and stored 3, where d25c06e refused.
+Only the first file may now have it, which is enough for chunks that keep their index.
+
+**Tests.** `TestKeyLikePartitionStopsAnImportWithoutKeys`, `TestDefaultPandasIndexCanBeTheKey` and `TestDefaultPandasIndexOfALaterFileIsNoKey`.
 
 **Cost.** An import without keys from `user_id=7` now needs `--key-column=`, `--key-prefix` or `--keys-file`.

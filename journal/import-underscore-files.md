@@ -6,9 +6,12 @@
 
 **Cause.** Import skipped every such name, as Spark and PyArrow do, before it inspected or counted the files.
 
-**Fix.** Such a file with the extension of the data is refused, unless it is empty or JSON without a row. A pattern element that starts with `_` selects it. Skipped `_` directories appear in the notice of skipped files.
+**Fix.** Such a file with the extension of the data is refused, unless it has no row or no vector column. A pattern element that starts with `_` selects it. Skipped `_` directories appear in the notice of skipped files.
 Importing the file would be wrong for `_old.parquet`, which its owner has hidden in the documented way, and whose rows would replace newer ones.
 
-**Test.** `TestDataFileWithAnUnderscoreIsNotSkippedSilently`.
+The first fix took every non-empty Parquet or compressed file for data, and failed for any dangling `_` link. A comparison with d25c06e (model-run) showed that it refused `_schema.parquet`, `_stats.parquet`, `_manifest.json.gz`,
+`_schema.json` and `_latest.log`. Import now reads such a file, and refuses it only if it has a row or is unreadable.
+
+**Tests.** `TestDataFileWithAnUnderscoreIsNotSkippedSilently` and `TestHiddenFileWithoutARowIsSkipped`.
 
 **Cost.** An import of a directory with such a hidden file now needs a pattern.

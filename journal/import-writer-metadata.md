@@ -17,6 +17,13 @@ The same test then found faults in the first fix:
 - It skipped cache files within each input, and so not after a shell's pattern.
 - The legacy mode also shifts times before 1900 by a zone's local mean time. Those are refused unless the file records UTC.
 
+A comparison with d25c06e (model-run) found faults in the second:
+
+- It skipped a cache file that the user had named, if any other input existed. One is now skipped only if its own input has another Arrow file of that directory. If another input has that file, import cannot tell the user's choice
+  from a shell's pattern, and refuses (`TestSelectedCacheFileIsReadBesideOtherInputs`).
+- With `has_nulls=False`, fastparquet stores NaT as the smallest 64-bit integer, which became a duration of -9223372036854.775 s and, in d25c06e too, a time in 1677. That value is now absent (`TestNotATimeIsAbsent`).
+- It refused a `timestamp_ntz` before 1900, and such times in the zone `GMT`, which Spark does not shift.
+
 **Limits.** The test of the legacy calendar writes Spark's footer keys itself. A list of maps in the legacy layout is refused by the library.
 
 **Cost.** Rows that were imported from such files must be imported again. A numeric categorical partition of fastparquet is now refused, as one of PyArrow is.

@@ -3,6 +3,7 @@ package rowfile
 import (
 	"cmp"
 	"encoding/json"
+	"errors"
 	"fmt"
 	"maps"
 	"regexp"
@@ -32,9 +33,13 @@ type ReadOptions struct {
 
 	// readsOnlyKeys ignores every other column of a Parquet file, whose decoding is slow.
 	readsOnlyKeys bool
+	// isLaterFile is false for the first file of a dataset.
+	isLaterFile bool
 	// partitionValues holds the columns that the current file has in its path.
 	partitionValues map[string]partitionValue
 }
+
+var errNoVectorColumn = errors.New("select the vector with --vector-column")
 
 // identifierPattern matches the names of columns that may be meant as the key, such as Key, photo_id and photoId.
 var identifierPattern = regexp.MustCompile(`(?i:(^|[^a-z])(key|id|uuid|pk))\s*$|[a-z](Key|Id|ID)$`)
@@ -74,7 +79,7 @@ func (o ReadOptions) checkColumns(columns, pandasIndexColumns []string) error {
 		}
 	}
 	if !slices.ContainsFunc(columns, o.isVector) {
-		return fmt.Errorf("no column %q among %.64q; select the vector with --vector-column", cmp.Or(o.VectorColumn, VectorColumn), shownColumns)
+		return fmt.Errorf("no column %q among %.64q; %w", cmp.Or(o.VectorColumn, VectorColumn), shownColumns, errNoVectorColumn)
 	}
 	return nil
 }

@@ -54,9 +54,11 @@ func OpenDataset(ctx context.Context, inputs []string, options ReadOptions) (*Da
 			return nil, fmt.Errorf("%s: %w", files.formatPath(inputPath), err)
 		}
 	}
-	if err := d.skipCacheFiles(ctx); err != nil {
+	if err := rejectCacheFiles(ctx, d.files); err != nil {
 		return nil, err
 	}
+	slices.Sort(d.MetadataFiles)
+	d.MetadataFiles = slices.Compact(d.MetadataFiles)
 	if err := verifyPartCopies(ctx, d.files); err != nil {
 		return nil, err
 	}
@@ -80,7 +82,7 @@ func (d *Dataset) addInput(ctx context.Context, files fileSystem, inputPath stri
 	if err != nil {
 		return err
 	}
-	if err := rejectHiddenData(ctx, files, hiddenEntries, entries[0], d.options); err != nil {
+	if err := d.rejectHiddenData(ctx, files, hiddenEntries, entries[0].path, inputPath); err != nil {
 		return err
 	}
 	for _, entry := range slices.Concat(metadataFiles, hiddenEntries) {
@@ -99,6 +101,7 @@ func (d *Dataset) addInput(ctx context.Context, files fileSystem, inputPath stri
 		return strings.TrimPrefix(entry.path, strings.TrimSuffix(path.Clean(directory), "/")+"/")
 	}
 	firstExtension, _ := splitExtensions(entries[0].path)
+	var inputFiles []dataFile
 	for _, entry := range entries {
 		if extension, _ := splitExtensions(entry.path); extension != firstExtension {
 			return fmt.Errorf("the directory holds %q and %q, expected files with one extension", getRelativePath(entries[0]), getRelativePath(entry))
@@ -119,9 +122,11 @@ func (d *Dataset) addInput(ctx context.Context, files fileSystem, inputPath stri
 			}
 		}
 		file.inferredPartitionValues = maps.Clone(file.partitionValues)
-		d.files = append(d.files, file)
+		inputFiles = append(inputFiles, file)
 	}
-	return nil
+	inputFiles, cachePaths, err := separateCacheFiles(ctx, inputFiles)
+	d.files, d.MetadataFiles = append(d.files, inputFiles...), append(d.MetadataFiles, cachePaths...)
+	return err
 }
 
 // getTypeName returns the name whose extensions select the type of a file.
@@ -229,7 +234,9 @@ func (d *Dataset) ReadRows(ctx context.Context, start Position, validateRow RowV
 	var readers []*fileReader
 	for fileIndex := start.FileIndex; fileIndex < len(d.files); fileIndex++ {
 		for len(readers) < min(maxOpenFileCount, len(d.files)-fileIndex) {
-			readers = append(readers, startFileReader(ctx, d.files[fileIndex+len(readers)], d.options, validateRow))
+			nextIndex, options := fileIndex+len(readers), d.options
+			options.isLaterFile = nextIndex > 0
+			readers = append(readers, startFileReader(ctx, d.files[nextIndex], options, validateRow))
 		}
 		fileStart, fileSize := Position{fileIndex, assigner.rowCount, assigner.hasKeys}, float64(d.files[fileIndex].size)
 		if err := readers[0].forEachRow(ctx, func(row Row) error {

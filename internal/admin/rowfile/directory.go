@@ -77,6 +77,9 @@ func appendMatchingFiles(ctx context.Context, found []fileEntry, files fileSyste
 	if !entry.isDirectory {
 		// An entry that cannot be examined may be a directory with matching files.
 		if slices.ContainsFunc(patterns, func(pattern []string) bool { return len(pattern) == 0 }) || entry.err != nil && !errors.Is(entry.err, fs.ErrNotExist) {
+			if entry.isHidden {
+				return append(found, entry), nil
+			}
 			return append(found, entry), entry.err
 		}
 		return found, nil

@@ -26,28 +26,39 @@ var documentFilePattern = regexp.MustCompile(`(?i)\.(md|rst|html)$|^readme`)
 // cacheFilePattern matches the results of map and filter that Hugging Face keeps beside a dataset and its dataset_info.json.
 var cacheFilePattern = regexp.MustCompile(`^cache-[0-9a-f]+(_\d+_of_\d+)?\.arrow$`)
 
-// skipCacheFiles covers all inputs, because a shell's pattern makes each file one. It skips none if no other file would remain.
-func (d *Dataset) skipCacheFiles(ctx context.Context) error {
-	var dataFiles []dataFile
-	var skippedPaths []string
-	for _, file := range d.files {
+// separateCacheFiles finds the cache files whose dataset is among files too, as another Arrow file of the same directory.
+func separateCacheFiles(ctx context.Context, files []dataFile) (dataFiles []dataFile, cachePaths []string, _ error) {
+	getDirectory := func(file dataFile) string { return file.files.formatPath(path.Dir(file.path)) }
+	datasetDirectories := map[string]bool{}
+	for _, file := range files {
+		if path.Ext(file.path) == ".arrow" && !cacheFilePattern.MatchString(path.Base(file.path)) {
+			datasetDirectories[getDirectory(file)] = true
+		}
+	}
+	for _, file := range files {
 		err := fs.ErrNotExist
-		if cacheFilePattern.MatchString(path.Base(file.path)) {
+		if cacheFilePattern.MatchString(path.Base(file.path)) && datasetDirectories[getDirectory(file)] {
 			_, err = file.files.getEntry(ctx, path.Join(path.Dir(file.path), "dataset_info.json"))
 		}
 		switch {
 		case err == nil:
-			skippedPaths = append(skippedPaths, file.files.formatPath(file.path))
+			cachePaths = append(cachePaths, file.files.formatPath(file.path))
 		case isAbsentOrDenied(err):
 			dataFiles = append(dataFiles, file)
 		default:
-			return err
+			return nil, nil, err
 		}
 	}
-	if len(dataFiles) > 0 {
-		d.files, d.MetadataFiles = dataFiles, append(skippedPaths, d.MetadataFiles...)
+	return dataFiles, cachePaths, nil
+}
+
+// rejectCacheFiles fails for a cache file in another input than its dataset, which either the user or a shell's pattern has named.
+func rejectCacheFiles(ctx context.Context, files []dataFile) error {
+	_, cachePaths, err := separateCacheFiles(ctx, files)
+	if len(cachePaths) > 0 {
+		return fmt.Errorf("%q is a Hugging Face cache file of a dataset among the other inputs; pass the directory or a quoted pattern to skip it, or import it separately", cachePaths[0])
 	}
-	return nil
+	return err
 }
 
 // separateMetadataFiles takes the files of one input. A metadata file has such a name and holds no row. If no other file would remain, there are none.
@@ -58,12 +69,13 @@ func separateMetadataFiles(ctx context.Context, files fileSystem, entries []file
 	isInputJSON := slices.ContainsFunc(entries, func(entry fileEntry) bool { return !hasMetadataName(entry) && isReadAsJSON(entry.path, options) }) ||
 		!slices.ContainsFunc(entries, func(entry fileEntry) bool { return !hasMetadataName(entry) })
 	for _, entry := range entries {
-		isData := !hasMetadataName(entry)
+		file, isData := dataFile{fileEntry: entry, files: files}, !hasMetadataName(entry)
 		if !isData {
-			isData, err = inspectText(ctx, files, entry, options, startsWithRow)
+			isData, err = inspectText(ctx, file, options, startsWithRow)
 		}
 		if !isData && err == nil && isInputJSON && isReadAsJSON(entry.path, options) && !documentFilePattern.MatchString(path.Base(entry.path)) {
-			isData, err = hasInvalidRows(ctx, files, entry, options)
+			// The keys of a manifest name files.
+			isData, err = hasInvalidRows(ctx, file, options, strings.Contains(strings.ToLower(path.Base(entry.path)), "manifest"))
 		}
 		switch {
 		case err != nil:
@@ -80,23 +92,38 @@ func separateMetadataFiles(ctx context.Context, files fileSystem, entries []file
 	return dataFiles, metadataFiles, nil
 }
 
-// rejectHiddenData fails for a hidden file that may be part of the same data as dataFile, or may have been hidden on purpose.
-func rejectHiddenData(ctx context.Context, files fileSystem, hiddenEntries []fileEntry, dataFile fileEntry, options ReadOptions) (err error) {
-	dataExtension, _ := splitExtensions(dataFile.path)
+// rejectHiddenData fails for a hidden file that may be part of the same data as dataPath, or may have been hidden on purpose.
+func (d *Dataset) rejectHiddenData(ctx context.Context, files fileSystem, hiddenEntries []fileEntry, dataPath, inputPath string) error {
+	dataExtension, _ := splitExtensions(dataPath)
 	for _, entry := range hiddenEntries {
-		extension, compression := splitExtensions(entry.path)
-		isData := extension == dataExtension && entry.size > 0 && !entry.isDirectory
-		if isData && compression == nil && isReadAsJSON(entry.path, options) {
-			if isData, err = hasInvalidRows(ctx, files, entry, options); err != nil {
-				return err
-			}
+		if extension, _ := splitExtensions(entry.path); extension != dataExtension || entry.size == 0 || entry.isDirectory {
+			continue
 		}
-		if isData {
+		file := newDataFile(ctx, files, entry)
+		var err error
+		if file.fileType, err = findFileType(d.getTypeName(entry.path, inputPath)); err != nil || mayHoldRows(ctx, file, d.options) {
 			return fmt.Errorf("%q may hold rows, but its name hides it from other readers; select the files without an underscore with the pattern 'DIRECTORY/**/[!_]*%s*', "+
 				"and add 'DIRECTORY/**/_*%[2]s*' to import the others too", files.formatPath(entry.path), dataExtension)
 		}
 	}
 	return nil
+}
+
+var errRowFound = errors.New("the file has a row")
+
+// mayHoldRows is also true for a file that cannot be read.
+func mayHoldRows(ctx context.Context, file dataFile, options ReadOptions) bool {
+	if !file.isSequential {
+		options.HasNoKeyColumn = true
+		err := file.readFileRows(ctx, options, func(Row) error { return errRowFound })
+		return err != nil && !errors.Is(err, errNoVectorColumn)
+	}
+	hasRows, err := hasInvalidRows(ctx, file, options, true)
+	if hasRows && options.VectorBytes == "" && metadataFilePattern.MatchString(path.Base(file.path)) {
+		// A schema gives the vector column a text that is no vector.
+		hasRows, err = inspectText(ctx, file, options, containsVector)
+	}
+	return hasRows || err != nil
 }
 
 func isReadAsJSON(name string, options ReadOptions) bool {
@@ -107,12 +134,18 @@ func isReadAsJSON(name string, options ReadOptions) bool {
 	return formatsByExtension[extension].isSequential
 }
 
-func inspectText(ctx context.Context, files fileSystem, entry fileEntry, options ReadOptions, inspect func(io.Reader, ReadOptions) (bool, error)) (bool, error) {
-	content, err := files.openFile(ctx, entry.path)
+func inspectText(ctx context.Context, file dataFile, options ReadOptions, inspect func(io.Reader, ReadOptions) (bool, error)) (bool, error) {
+	content, err := file.files.openFile(ctx, file.path)
 	if err != nil {
 		return false, err
 	}
 	defer content.Close()
+	if file.compression != nil {
+		if content, err = file.compression.newReader(content); err != nil {
+			return false, err
+		}
+		defer content.Close()
+	}
 	return inspect(decodeText(content), options)
 }
 
@@ -125,18 +158,19 @@ func startsWithRow(text io.Reader, options ReadOptions) (bool, error) {
 }
 
 // hasInvalidRows reports whether a file has any row, even after a first JSON value without a vector. Where the JSON is invalid, it searches the text.
-func hasInvalidRows(ctx context.Context, files fileSystem, entry fileEntry, options ReadOptions) (bool, error) {
-	isManifest := strings.Contains(strings.ToLower(path.Base(entry.path)), "manifest")
-	hasRows, err := inspectText(ctx, files, entry, options, func(text io.Reader, options ReadOptions) (bool, error) { return containsRow(text, options, isManifest) })
+func hasInvalidRows(ctx context.Context, file dataFile, options ReadOptions, requiresVector bool) (bool, error) {
+	hasRows, err := inspectText(ctx, file, options, func(text io.Reader, options ReadOptions) (bool, error) {
+		return containsRow(text, options, requiresVector)
+	})
 	if err != nil && !isReadError(err) {
-		return inspectText(ctx, files, entry, options, containsVector)
+		return inspectText(ctx, file, options, containsVector)
 	}
 	return hasRows, err
 }
 
-// containsRow reports whether an outermost object, or an element of a list, has a vector. Except in a manifest, whose keys
-// name files, an outermost object or an element of an outermost list also counts if it has a key and nothing else.
-func containsRow(text io.Reader, options ReadOptions, isManifest bool) (bool, error) {
+// containsRow reports whether an outermost object, or an element of a list, has a vector. Unless requiresVector is set,
+// an outermost object or an element of an outermost list also counts if it has a key and nothing else.
+func containsRow(text io.Reader, options ReadOptions, requiresVector bool) (bool, error) {
 	decoder := newDocumentDecoder(text)
 	for isAfterKey := false; ; {
 		token, err := decoder.ReadToken()
@@ -151,7 +185,7 @@ func containsRow(text io.Reader, options ReadOptions, isManifest bool) (bool, er
 		isOnlyMember := isAfterKey && tokenCount == 2
 		isAfterKey = kind == '{' && tokenCount == 1 && (depth == 1 || depth == 2 && outerKind == '[') && options.isKey(token.String())
 		hasVectorName := getTokenLayout(decoder, token, options) != jsonLayout{}
-		if next := decoder.PeekKind(); hasVectorName && (next == '[' || next == '"') || isOnlyMember && next == '}' && !isManifest {
+		if next := decoder.PeekKind(); hasVectorName && (next == '[' || next == '"') || isOnlyMember && next == '}' && !requiresVector {
 			return true, nil
 		}
 	}

@@ -3,7 +3,10 @@ package rowfile
 import (
 	"bytes"
 	"cmp"
+	"compress/gzip"
 	"encoding/json"
+	"errors"
+	"fmt"
 	"os"
 	"path/filepath"
 	"strings"
@@ -85,9 +88,17 @@ func TestJulianDateOfSparkIsRefused(t *testing.T) {
 	value, err := readAnnotatedValue(t, arrow.FixedWidthTypes.Date32, `"1500-01-10"`, map[string]string{"org.apache.spark.version": "3.5.0"})
 	require.NoError(t, err)
 	require.Equal(t, "1500-01-10", value)
-	_, err = readAnnotatedValue(t, arrow.FixedWidthTypes.Timestamp_us, `"1880-03-01T10:00:00Z"`,
-		map[string]string{"org.apache.spark.version": "3.5.0", "org.apache.spark.legacyDateTime": "", "org.apache.spark.timeZone": "UTC"})
-	require.NoError(t, err)
+	const microsecondsOf1880 = "-2834920800000000"
+	for zone, valueType := range map[string]arrow.DataType{
+		"UTC": arrow.FixedWidthTypes.Timestamp_us, "GMT": arrow.FixedWidthTypes.Timestamp_us, "Europe/Berlin": &arrow.TimestampType{Unit: arrow.Microsecond},
+	} {
+		_, err = readAnnotatedValue(t, valueType, microsecondsOf1880,
+			map[string]string{"org.apache.spark.version": "3.5.0", "org.apache.spark.legacyDateTime": "", "org.apache.spark.timeZone": zone})
+		require.NoError(t, err, zone)
+	}
+	_, err = readAnnotatedValue(t, &arrow.TimestampType{Unit: arrow.Microsecond}, microsecondsOf1880,
+		map[string]string{"org.apache.spark.version": "3.5.0", "org.apache.spark.legacyDateTime": "", "created_by": "parquet-cpp-arrow version 22.0.0"})
+	require.ErrorContains(t, err, "Julian", "PyArrow rewrites INT96 without a zone")
 }
 
 func TestNestedListInTheLegacyLayoutIsAList(t *testing.T) {
@@ -118,9 +129,84 @@ func TestHuggingFaceCacheFileIsSkipped(t *testing.T) {
 			require.Len(t, rows, expectedCount, input)
 		}
 		dataset, err := OpenDataset(t.Context(), []string{filepath.Join(directory, cacheName), filepath.Join(directory, "data-00000-of-00001.arrow")}, ReadOptions{})
-		require.NoError(t, err)
-		require.Len(t, dataset.files, expectedCount, "a shell has expanded the pattern")
+		if expectedCount == 1 {
+			require.ErrorContains(t, err, cacheName, "the user or a shell's pattern has named it")
+		} else {
+			require.NoError(t, err)
+			require.Len(t, dataset.files, 2)
+		}
 	}
+}
+
+func TestSelectedCacheFileIsReadBesideOtherInputs(t *testing.T) {
+	content := encodeExportedRow(t, ".arrow")
+	directory := writeFiles(t, map[string]string{
+		"ds/cache-ab12.arrow": content, "ds/data.arrow": content, "ds/dataset_info.json": "{}", "ds/extra.jsonl": formatLine("b"), "extra.arrow": content,
+	})
+	for _, cacheInput := range []string{"/ds/cache-ab12.arrow", "/ds/cache-*.arrow"} {
+		for _, otherInput := range []string{"/ds/extra.jsonl", "/extra.arrow"} {
+			dataset, err := OpenDataset(t.Context(), []string{directory + cacheInput, directory + otherInput}, ReadOptions{})
+			require.NoError(t, err)
+			require.Len(t, dataset.files, 2)
+		}
+	}
+}
+
+func TestNotATimeIsAbsent(t *testing.T) {
+	pandas := map[string]string{"pandas": `{"columns": [{"field_name": "value", "numpy_type": "timedelta64[ns]"}]}`}
+	for _, valueType := range []arrow.DataType{arrow.FixedWidthTypes.Time64us, arrow.FixedWidthTypes.Timestamp_ns, arrow.FixedWidthTypes.Timestamp_us} {
+		value, err := readAnnotatedValue(t, valueType, "-9223372036854775808", pandas)
+		require.NoError(t, err, valueType)
+		require.Nil(t, value, valueType)
+	}
+}
+
+// encodeTable returns a Parquet file whose only column has the given texts.
+func encodeTable(t *testing.T, column string, metadata map[string]string, texts ...string) string {
+	builder := array.NewStringBuilder(memory.DefaultAllocator)
+	builder.AppendValues(texts, nil)
+	schema := arrow.NewSchema([]arrow.Field{{Name: column, Type: arrow.BinaryTypes.String}}, new(arrow.MetadataFrom(metadata)))
+	var file strings.Builder
+	writer, err := pqarrow.NewFileWriter(schema, &file, nil, pqarrow.DefaultWriterProps())
+	require.NoError(t, err)
+	require.NoError(t, writer.Write(array.NewRecordBatch(schema, []arrow.Array{builder.NewArray()}, int64(len(texts)))))
+	require.NoError(t, writer.Close())
+	return file.String()
+}
+
+func TestHiddenFileWithoutARowIsSkipped(t *testing.T) {
+	var manifest strings.Builder
+	compressor := gzip.NewWriter(&manifest)
+	_, err := compressor.Write([]byte(`{"files": ["a.jsonl.gz"]}`))
+	require.NoError(t, errors.Join(err, compressor.Close()))
+	for name, content := range map[string]string{
+		"_schema.parquet": encodeTable(t, VectorColumn, nil), "_stats.parquet": encodeTable(t, "file_id", nil, "a"),
+		"_manifest.jsonl.gz": manifest.String(), "_schema.json": `{"key": "string", "vector": "float32[1]"}`, "_files.json": `[{"key": "a.json"}]`,
+	} {
+		t.Run(name, func(t *testing.T) {
+			extension := name[strings.Index(name, "."):]
+			directory := writeFiles(t, map[string]string{"a" + extension: "not read", name: content})
+			require.NoError(t, os.Symlink("absent", filepath.Join(directory, "_latest.log")))
+			dataset, err := OpenDataset(t.Context(), []string{directory, directory}, ReadOptions{})
+			require.NoError(t, err)
+			require.ElementsMatch(t, []string{filepath.Join(directory, name), filepath.Join(directory, "_latest.log")}, dataset.MetadataFiles)
+		})
+	}
+}
+
+func TestDefaultPandasIndexOfALaterFileIsNoKey(t *testing.T) {
+	encodeChunk := func(start int) string {
+		return encodeTable(t, VectorColumn, map[string]string{"pandas": fmt.Sprintf(`{"index_columns": [{"kind": "range", "start": %d, "stop": %d, "step": 1}]}`, start, start+1)}, "[1]")
+	}
+	options := ReadOptions{KeyColumn: unnamedIndexColumn}
+	rows, err := readPath(writeFiles(t, map[string]string{"0.parquet": encodeChunk(0), "1.parquet": encodeChunk(1)}), options)
+	require.NoError(t, err)
+	require.Equal(t, []string{"0", "1"}, []string{rows[0].Key, rows[1].Key})
+	directory := writeFiles(t, map[string]string{"0.parquet": encodeChunk(0), "1.parquet": encodeChunk(0)})
+	_, err = readPath(directory, options)
+	require.ErrorContains(t, err, "1.parquet: the file has pandas' default index")
+	_, err = readPath(directory, ReadOptions{})
+	require.NoError(t, err)
 }
 
 func TestDataFileWithAnUnderscoreIsNotSkippedSilently(t *testing.T) {
@@ -138,6 +224,9 @@ func TestDataFileWithAnUnderscoreIsNotSkippedSilently(t *testing.T) {
 		}
 	}
 	_, err := readPath(writeFiles(t, map[string]string{"a.embedding": formatLine("a"), "_b.embedding": formatLine("b")}), ReadOptions{Format: "json"})
+	require.ErrorContains(t, err, "_b.embedding")
+	content := encodeExportedRow(t, ".jsonl.gz")
+	_, err = readPath(writeFiles(t, map[string]string{"a.embedding": content, "_b.embedding": content}), ReadOptions{Format: "jsonl.gz"})
 	require.ErrorContains(t, err, "_b.embedding")
 	directory := writeFiles(t, map[string]string{"a.json": formatLine("a"), "_index.json": `{"count": 1}`, "_summary.parquet": "", "_old/a.json": formatLine("b")})
 	dataset, err := OpenDataset(t.Context(), []string{directory}, ReadOptions{})

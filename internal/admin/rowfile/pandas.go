@@ -74,12 +74,14 @@ func (m pandasMetadata) parseIndex() (index pandasIndex, err error) {
 		if json.Unmarshal(level, &bounds) != nil || bounds.Step == 0 {
 			return index, fmt.Errorf("invalid pandas metadata: index is %.128s, expected a column name or a range", level)
 		}
-		if index.valueRange = &bounds; bounds.Name != nil || bounds.Start != 0 || bounds.Step != 1 {
+		if index.valueRange = &bounds; !bounds.isDefault() {
 			index.columns = append(index.columns, bounds.getColumn())
 		}
 	}
 	return index, nil
 }
+
+func (r pandasRange) isDefault() bool { return r.Name == nil && r.Start == 0 && r.Step == 1 }
 
 func (r pandasRange) getColumn() string {
 	if r.Name == nil {

@@ -191,10 +191,10 @@ func (f parquetFooter) applyConvertedTypes(manifest *pqarrow.SchemaManifest) err
 			leaf.Field.Type = converted
 		} else if duration, isDuration := leaf.Field.Type.(*arrow.DurationType); isDuration {
 			leaf.Field.Type = newConvertedType("duration", arrow.PrimitiveTypes.Int64, func(storage arrow.Array, index int) (any, error) {
-				return convertToSeconds(storage.(*array.Int64).Value(index), duration.Unit), nil
+				return convertDuration(storage.(*array.Int64).Value(index), duration.Unit), nil
 			})
 		}
-		f.rejectJulianDates(leaf.Field)
+		f.rejectJulianDates(leaf.Field, f.Schema.Column(leafIndex).LogicalType())
 	}
 	for _, column := range manifest.Fields {
 		replaceFixedSizeLists(column)

@@ -10,8 +10,7 @@ import (
 	"github.com/apache/arrow-go/v18/arrow"
 	"github.com/apache/arrow-go/v18/arrow/array"
 	"github.com/apache/arrow-go/v18/parquet/pqarrow"
-
-	"github.com/gunnarsen-visual/veclog/internal/format/attributes"
+	"github.com/apache/arrow-go/v18/parquet/schema"
 )
 
 // Spark records in these keys of a Parquet footer what the schema does not show.
@@ -116,7 +115,11 @@ func (f parquetFooter) restoreSparkIntervals(manifest *pqarrow.SchemaManifest) e
 }
 
 // rejectJulianDates makes the decoding of leaf fail for a date that Spark has counted in the Julian calendar.
-func (f parquetFooter) rejectJulianDates(leaf *arrow.Field) {
+func (f parquetFooter) rejectJulianDates(leaf *arrow.Field, logicalType schema.LogicalType) {
+	// Spark shifts no timestamp_ntz, but other writers give that type to its INT96 too.
+	if timestamp, isTimestamp := logicalType.(schema.TimestampLogicalType); isTimestamp && !timestamp.IsAdjustedToUTC() && strings.HasPrefix(f.GetCreatedBy(), sparkCreatorPrefix) {
+		return
+	}
 	keyValues := f.KeyValueMetadata()
 	// Early releases of Spark record no version. Its legacy mode was the only one before 3.0, and for INT96 before 3.1.
 	version, legacyKey, firstGregorianVersion := "", sparkLegacyDateKey, "3.0"
@@ -129,7 +132,7 @@ func (f parquetFooter) rejectJulianDates(leaf *arrow.Field) {
 	switch timestamp, isTimestamp := leaf.Type.(*arrow.TimestampType); {
 	case isTimestamp:
 		original = newConvertedType("timestamp", arrow.PrimitiveTypes.Int64, func(storage arrow.Array, index int) (any, error) {
-			return attributes.FormatTime(arrow.Timestamp(storage.(*array.Int64).Value(index)).ToTime(timestamp.Unit))
+			return formatTimestamp(storage.(*array.Int64).Value(index), timestamp.Unit)
 		})
 	case leaf.Type.ID() == arrow.DATE32:
 		original = newConvertedType("date", arrow.PrimitiveTypes.Int32, func(storage arrow.Array, index int) (any, error) {
@@ -144,12 +147,12 @@ func (f parquetFooter) rejectJulianDates(leaf *arrow.Field) {
 		return
 	}
 	firstDate, zone := firstStandardTimeDate, keyValues.FindValue(sparkTimeZoneKey)
-	if leaf.Type.ID() == arrow.DATE32 || zone != nil && slices.Contains([]string{"UTC", "Etc/UTC"}, *zone) {
+	if leaf.Type.ID() == arrow.DATE32 || zone != nil && slices.Contains([]string{"UTC", "Etc/UTC", "GMT", "Etc/GMT", "Z", "+00:00"}, *zone) {
 		firstDate = firstGregorianDate
 	}
 	leaf.Type = newConvertedType("legacy time", original.StorageType(), func(storage arrow.Array, index int) (any, error) {
 		value, err := original.decode(storage, index)
-		if text, _ := value.(string); err == nil && text < firstDate {
+		if text, isPresent := value.(string); err == nil && isPresent && text < firstDate {
 			return nil, fmt.Errorf("the time is before %s, and Spark has stored it in its hybrid Julian calendar; write the file with the rebase mode CORRECTED", firstDate)
 		}
 		return value, err

@@ -93,6 +93,9 @@ func newRowDecoder(t table, options ReadOptions) (rowDecoder, error) {
 		if err != nil {
 			return d, err
 		}
+		if options.isLaterFile && bounds.isDefault() && rowCount > 0 {
+			return d, fmt.Errorf("the file has pandas' default index, which starts at 0 again in each file; omit --key-column %s to number the rows of all files", unnamedIndexColumn)
+		}
 		if err := bounds.checkRowCount(rowCount); err != nil {
 			return d, err
 		}

@@ -2,6 +2,7 @@ package rowfile
 
 import (
 	"fmt"
+	"math"
 	"time"
 
 	"github.com/apache/arrow-go/v18/arrow"
@@ -12,12 +13,15 @@ import (
 
 const secondsPerDay = 24 * 60 * 60
 
+// notATime is NumPy's missing timestamp or duration, which fastparquet stores as a value in a column without nulls.
+const notATime = math.MinInt64
+
 // decodeTime returns a timestamp, date or time of day as text, and a duration as seconds. A timestamp counts from the epoch in UTC
 // whatever its zone, so no zone file is needed.
 func decodeTime(column arrow.Array, index int) (any, error) {
 	switch typed := column.(type) {
 	case *array.Timestamp:
-		return attributes.FormatTime(typed.Value(index).ToTime(typed.DataType().(*arrow.TimestampType).Unit))
+		return formatTimestamp(int64(typed.Value(index)), typed.DataType().(*arrow.TimestampType).Unit)
 	case *array.Date32:
 		return formatDate(time.Unix(int64(typed.Value(index))*secondsPerDay, 0))
 	case *array.Date64:
@@ -27,7 +31,7 @@ func decodeTime(column arrow.Array, index int) (any, error) {
 	case *array.Time64:
 		return formatTimeOfDay(int64(typed.Value(index)), typed.DataType().(*arrow.Time64Type).Unit, typed.ValueStr(index))
 	case *array.Duration:
-		return convertToSeconds(int64(typed.Value(index)), typed.DataType().(*arrow.DurationType).Unit), nil
+		return convertDuration(int64(typed.Value(index)), typed.DataType().(*arrow.DurationType).Unit), nil
 	case *array.DayTimeInterval:
 		interval := typed.Value(index)
 		return convertInterval(0, interval.Days, time.Duration(interval.Milliseconds)*time.Millisecond)
@@ -35,6 +39,20 @@ func decodeTime(column arrow.Array, index int) (any, error) {
 		interval := column.(*array.MonthDayNanoInterval).Value(index)
 		return convertInterval(interval.Months, interval.Days, time.Duration(interval.Nanoseconds))
 	}
+}
+
+func formatTimestamp(count int64, unit arrow.TimeUnit) (any, error) {
+	if count == notATime {
+		return nil, nil
+	}
+	return attributes.FormatTime(arrow.Timestamp(count).ToTime(unit))
+}
+
+func convertDuration(count int64, unit arrow.TimeUnit) any {
+	if count == notATime {
+		return nil
+	}
+	return convertToSeconds(count, unit)
 }
 
 func formatDate(midnight time.Time) (any, error) {
