@@ -116,6 +116,30 @@ func TestBackupCopiesTheDropOfAListedCollection(t *testing.T) {
 	requireCommand(t, cluster, "collection", "undrop", "a")
 }
 
+func TestBackupCopiesTheDropOfACollectionWhoseSnapshotHasExpired(t *testing.T) {
+	t.Parallel()
+	cluster, targetURL := startSmallCluster(t), "file://"+t.TempDir()
+	model := createFlushedCollections(t, cluster, "a", "z")["z"]
+	require.NoError(t, runBackupWithEvent(t.Context(), t, cluster, targetURL, sync.OnceFunc(func() {
+		snapshots, err := cluster.Client.ListSnapshots(t.Context(), "z")
+		require.NoError(t, err)
+		require.Len(t, snapshots, 1)
+		sendRandomWrites(t, cluster, "z", rand.New(rand.NewPCG(3, 3)), model)
+		require.NoError(t, cluster.Client.DropCollection(t.Context(), "z"))
+		// The snapshot of a dropped collection cannot be renewed, so its expiry deletes it in the same way.
+		require.NoError(t, cluster.Client.DeleteSnapshot(t.Context(), "z", snapshots[0].Name))
+	})))
+	requireRestoredRows(t, cluster, targetURL, "z", model)
+	requireCommand(t, cluster, "collection", "undrop", "z")
+}
+
+func TestDropStatesThatUndropNeedsTheLog(t *testing.T) {
+	t.Parallel()
+	cluster := startSmallCluster(t)
+	createFlushedCollections(t, cluster, "a")
+	require.Contains(t, requireCommand(t, cluster, "collection", "drop", "a"), "brings it back, provided that its log has a quorum")
+}
+
 // readCountingStore counts the calls of GetSize for each key, of which each verification of a segment makes at least one.
 type readCountingStore struct {
 	objectstore.Store

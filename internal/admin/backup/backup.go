@@ -109,14 +109,24 @@ func runPass(ctx context.Context, config Config, history *passHistory) (Report, 
 		copies, copyContext := errgroup.WithContext(ctx)
 		copies.SetLimit(config.Concurrency)
 		for _, index := range indexes {
-			copier := &copiers[index]
-			copier.Config, copier.history, copier.shardPermits = config, history, shardPermits
-			copier.sourceKey, copier.key = snapshots.sourceKeys[index], snapshots.keys[index]
-			copies.Go(func() error {
+			copyCollection := func() error {
+				copier := &copiers[index]
+				*copier = collectionCopier{Config: config, history: history, shardPermits: shardPermits, sourceKey: snapshots.sourceKeys[index], key: snapshots.keys[index]}
 				if err := copier.copySnapshot(copyContext, gatewaystore.Store{Transfer: config.Source.GetObjectTransfer(), SnapshotID: copier.key.ID}); err != nil {
 					return wrapCollectionError(copyContext, config.Source, listed.collections[index], err)
 				}
-				copier.isComplete = true
+				return nil
+			}
+			copies.Go(func() error {
+				err := copyCollection()
+				// The snapshot of a dropped collection cannot be renewed, so it expires during a long backup.
+				if errors.Is(err, errCatalogChanged) && snapshots.selectDrop(copyContext, index) == nil {
+					err = copyCollection()
+				}
+				if err != nil {
+					return err
+				}
+				copiers[index].isComplete = true
 				snapshots.deleteSnapshot(context.WithoutCancel(ctx), index)
 				return nil
 			})
