@@ -26,7 +26,7 @@ A is paused or partitioned, C stops, and B's disk is copied. A resumes without a
 Those two disks equal the ones of a full restart beside a long-dead peer, which must need no operator. So no rule at the start can help, and A and B must not commit.
 
 **Fix.** B sends no Raft message to a peer that it has recorded as absent. When A returns, B drops the record and readmits A once C has stored a later sync counter of B, by which C recognizes every copy with the record.
-A starting A waits for that within its first call, so C may stop as soon as A is ready. Among more than three voters, B and A could commit through a third one, so those record no absences.
+A starting A waits for that within its first call, so C may stop as soon as A is ready. [Larger groups](meta-five-restart-waits.md) need fewer than all voters for that.
 
 | Option | Result |
 |---|---|
@@ -44,4 +44,3 @@ A starting A waits for that within its first call, so C may stop as soon as A is
 
 **Cost.** If A was paused or partitioned for over 1 s, and C fails before or within about 0.5 s after A's return, A and B have no quorum until C answers or `--lost-meta-endpoints` names it. A restarted A already waited in the same way. A node that crashes just after a peer's disk began to hang waits [until that has lasted 15 s](meta-restart-beside-hung-disk.md).
 `--lost-meta-endpoints` applies to every start that has it, also for a later node at that endpoint, so the runbook says to remove it. With fsyncs of 300 ms on all three nodes, 19 serial flush calls finished in 30 s, against 23 with d25c06e (one run). At 600 ms both lose leases in some runs.
-Of five meta nodes, a third that restarts beside two dead ones waits for one of them.

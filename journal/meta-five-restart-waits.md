@@ -1,9 +1,11 @@
-# One of five meta nodes waits for two dead peers
+# One of five meta nodes waited for two dead peers
 
 **Found by** an independent test of the core (model-run). Two of five meta nodes were dead, and a third restarted. No flush succeeded until `--lost-meta-endpoints` named one of the two. d25c06e started after 6 s, [without knowing](meta-disk-rollback.md) whether its disk was old.
 
-**Cause.** Only groups of up to three voters record absences. The restarted node may have committed changes with the two silent ones.
+**Cause.** Only groups of up to three voters recorded absences. We had assumed that an exclusion is useless in a larger one, where an absent peer can complete a quorum through a third voter.
 
-**Not fixed, and not attempted.** Five voters could record absences too, if a start then awaited every other peer. Readmission would need a new rule, because today's awaits all other voters, including a second dead one. Draining a dead node avoids the wait.
+**Fix.** That third voter is then the leader, and has the entry. So every group records absences, and a start beside too many silent peers awaits all that are not absent. A returned peer is readmitted once too few voters lack the later counter to be all that an old copy awaits.
 
-**Test.** `TestOneOfFiveMetaNodesRestartsBesideTwoLongDeadPeers` is expected to fail.
+**Tests.** `TestOneOfFiveMetaNodesRestartsBesideTwoLongDeadPeers` failed before the fix. `TestOneOfFiveMetaNodesAwaitsEveryPeerThatIsNotAbsent` checks the remaining wait.
+
+**Cost.** Five voters now have the window of three: if two fail within about 0.5 s after another returns from an absence, the quorum waits for one of them.

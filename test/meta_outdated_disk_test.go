@@ -1,11 +1,11 @@
 package test
 
 import (
+	"bytes"
 	"encoding/json"
 	"os"
 	"path/filepath"
 	"testing"
-	"time"
 
 	"github.com/stretchr/testify/require"
 	clientv3 "go.etcd.io/etcd/client/v3"
@@ -14,17 +14,6 @@ import (
 	"github.com/gunnarsen-visual/veclog/internal/base/knownbug"
 	"github.com/gunnarsen-visual/veclog/test/harness"
 )
-
-// isServing waits for up to metaStartDuration.
-func (c metaCluster) isServing(name string) bool {
-	etcd := c.connectEtcd(name)
-	for deadline := time.Now().Add(metaStartDuration); time.Now().Before(deadline); time.Sleep(100 * time.Millisecond) {
-		if _, err := etcd.Get(newExpiringContext(c.t), probeKey); err == nil {
-			return true
-		}
-	}
-	return false
-}
 
 // The mocks confirm every disk and never vote, so any quorum would lack their log.
 func TestMetaNodeElectsNoLeaderWithAPeerThatWasSilentAtItsStart(t *testing.T) {
@@ -133,19 +122,6 @@ func TestOnlyMetaNodeRestartsBesideTheEndpointOfItsPredecessor(t *testing.T) {
 	metaCluster{cluster, t}.runOperation("meta-1", clientv3.OpPut(probeKey, intactValue))
 }
 
-func TestOneOfFiveMetaNodesRestartsBesideTwoLongDeadPeers(t *testing.T) {
-	t.Parallel()
-	cluster := startMetaCluster(t, devcluster.Config{MetaNodeCount: 5})
-	cluster.KillNodes("meta-3", "meta-4")
-	cluster.putIntactValue()
-	_, catalog := cluster.OpenMetadata()
-	harness.WaitUntil(t, "the dead nodes have no lease", func() bool { return len(catalog.GetState().LiveNodes) == 3 })
-	cluster.StopNodes("meta-0")
-	cluster.launchNodes("meta-0")
-	isServing := cluster.isServing("meta-0")
-	knownbug.ExpectFailure(t, func(t require.TestingT) { require.True(t, isServing, "three of five meta nodes run") })
-}
-
 func TestMetaDiskOfAnOnlyVoterDoesNotServeBesideAQuorumOfTheLaterNodes(t *testing.T) {
 	t.Parallel()
 	cluster := rollBackToOnlyVoter(t, false)
@@ -160,5 +136,42 @@ func TestMetaDiskOfAnOnlyVoterDoesNotServeBesideAQuorumOfTheLaterNodes(t *testin
 	cluster.requireIntactValue("meta-1", "meta-2")
 
 	cluster.launchNodes("meta-0")
+	cluster.requireIntactValue("meta-0")
+}
+
+func startFiveMetaNodesWithTwoAbsent(t *testing.T) metaCluster {
+	cluster := startMetaCluster(t, devcluster.Config{MetaNodeCount: 5})
+	cluster.PauseNodes("meta-3", "meta-4")
+	for _, name := range []string{"meta-0", "meta-1", "meta-2"} {
+		cluster.waitForRecordedAbsence(name, "meta-3")
+		cluster.waitForRecordedAbsence(name, "meta-4")
+	}
+	return cluster
+}
+
+func TestOneOfFiveMetaNodesRestartsBesideTwoLongDeadPeers(t *testing.T) {
+	t.Parallel()
+	cluster := startFiveMetaNodesWithTwoAbsent(t)
+	cluster.KillNodes("meta-3", "meta-4")
+	cluster.putIntactValue()
+	cluster.RestartNodes("meta-0")
+	cluster.requireIntactValue("meta-0")
+	// One returns while the other stays dead.
+	cluster.StartNodes("meta-3")
+	cluster.requireIntactValue("meta-3")
+}
+
+func TestOneOfFiveMetaNodesAwaitsEveryPeerThatIsNotAbsent(t *testing.T) {
+	t.Parallel()
+	cluster := startFiveMetaNodesWithTwoAbsent(t)
+	cluster.putIntactValue()
+	cluster.KillNodes("meta-0", "meta-1")
+	cluster.launchNodes("meta-0")
+	harness.WaitUntil(t, "meta-0 awaits meta-1", func() bool {
+		output, err := os.ReadFile(cluster.SelectNodes("meta-0")[0].LogFile)
+		require.NoError(t, err)
+		return bytes.Contains(output, []byte("["+cluster.SelectNodes("meta-1")[0].EtcdClientAddress+"] may hold the only copy"))
+	})
+	cluster.launchNodes("meta-1")
 	cluster.requireIntactValue("meta-0")
 }

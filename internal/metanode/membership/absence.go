@@ -17,10 +17,7 @@ import (
 )
 
 // A start does not wait for an absent peer, and that record is on the disk that may be an old copy. So a member commits nothing
-// with an absent peer alone: it excludes the peer from Raft until the third voter can show every copy with the record to be old.
-
-// maxAbsenceVoterCount is the most voters among which an exclusion keeps two of them from forming a quorum with a third.
-const maxAbsenceVoterCount = 3
+// that only absent peers know of: it excludes such a peer from Raft until other voters can show every copy with the record to be old.
 
 func countVoters(etcd *etcdserver.Member) int {
 	return len(slices.DeleteFunc(etcd.Server.Cluster().Members(), func(member *membership.Member) bool { return member.IsLearner }))
@@ -29,9 +26,6 @@ func countVoters(etcd *etcdserver.Member) int {
 // listSilentPeers returns the endpoints, by member ID, of the other members that are silent, or that are in absentPeers and have not answered since.
 func (m *Member) listSilentPeers(absentPeers map[uint64]string) map[uint64]string {
 	server, endpoints := m.GetEtcd().Server, map[uint64]string{}
-	if countVoters(m.GetEtcd()) > maxAbsenceVoterCount {
-		return endpoints
-	}
 	for _, member := range server.Cluster().Members() {
 		endpoint, contact := metastore.GetMemberEndpoint(member.ClientURLs), m.service.contacts.getContact(uint64(member.ID))
 		if endpoint != "" && (contact.isSilent() || absentPeers[uint64(member.ID)] != "" && !contact.hasAnswered) {
@@ -86,7 +80,7 @@ func (m *Member) maintainExclusions(ctx context.Context, etcd *etcdserver.Member
 	}
 }
 
-// readmitPeers ends the exclusion of each of memberState.ReturnedPeers for which all other voters store the required sync counter.
+// readmitPeers ends the exclusion of each of memberState.ReturnedPeers for which enough other voters store the required sync counter.
 func (m *Member) readmitPeers(ctx context.Context) error {
 	// Before etcd starts, a higher counter could hide that the disk is old.
 	etcd := m.GetEtcd()
@@ -104,8 +98,15 @@ func (m *Member) readmitPeers(ctx context.Context) error {
 	for id, requiredCounter := range announced.ReturnedPeers {
 		endpoints := m.listWitnessEndpoints(etcd, announced, id)
 		answers, _ := m.peers.exchangeCounter(ctx, endpoints, &metapb.SyncCounter{MemberId: announced.MemberID, Value: announced.SyncCounter})
-		if index := slices.IndexFunc(answers, func(stored *metapb.SyncCounter) bool { return stored.GetValue() < requiredCounter }); index >= 0 {
-			err = fmt.Errorf("the meta node at %s has not stored sync counter %d", endpoints[index], requiredCounter)
+		var missingEndpoints []string
+		for index, stored := range answers {
+			if stored.GetValue() < requiredCounter {
+				missingEndpoints = append(missingEndpoints, endpoints[index])
+			}
+		}
+		// A copy with the record awaits all the peers with which it had a quorum, so one of those suffices.
+		if quorumPeerCount := max(1, countVoters(etcd)/2); len(missingEndpoints) >= quorumPeerCount {
+			err = fmt.Errorf("the meta nodes at %v have not stored sync counter %d", missingEndpoints, requiredCounter)
 			continue
 		}
 		if _, err := m.state.updateState(func(state *memberState) {
@@ -122,7 +123,7 @@ func (m *Member) readmitPeers(ctx context.Context) error {
 
 // listWitnessEndpoints returns the voters beside which an old copy of this disk could start without the member returnedID.
 func (m *Member) listWitnessEndpoints(etcd *etcdserver.Member, state memberState, returnedID uint64) (endpoints []string) {
-	if countVoters(etcd) > maxAbsenceVoterCount || etcd.Server.IsIDRemoved(returnedID) {
+	if etcd.Server.IsIDRemoved(returnedID) {
 		return nil
 	}
 	returned := etcd.Server.Cluster().Member(types.ID(returnedID))

@@ -101,11 +101,13 @@ func (m *Member) checkWitnessesAnswered(state memberState, voterEndpoints []stri
 			return endpoint == m.config.Etcd.ClientAddress || slices.Contains(state.ConfiguredEndpoints, endpoint)
 		})...)
 	}
-	awaitedEndpoints := slices.DeleteFunc(witnessEndpoints, func(endpoint string) bool {
+	silentEndpoints := slices.DeleteFunc(witnessEndpoints, func(endpoint string) bool {
 		_, hasAnswered := reports[endpoint]
-		return hasAnswered || state.isAbsent(endpoint) || slices.Contains(m.config.LostEndpoints, endpoint)
+		return hasAnswered || slices.Contains(m.config.LostEndpoints, endpoint)
 	})
-	if len(awaitedEndpoints) == 0 || len(awaitedEndpoints)+1 < getQuorumSize(voterEndpoints) {
+	// An absent peer can have completed a quorum, but only under a leader that is not absent.
+	awaitedEndpoints := slices.DeleteFunc(slices.Clone(silentEndpoints), state.isAbsent)
+	if len(awaitedEndpoints) == 0 || len(silentEndpoints)+1 < getQuorumSize(voterEndpoints) {
 		return nil
 	}
 	// Earlier releases recorded no absences. At the upgrade, voters that have served since their own start confirm the disk instead.
