@@ -366,7 +366,7 @@ Each entry gives the finder, the symptom, the cause, the fix and its cost. An **
 | [import-late-batch-new-cache](import-late-batch-new-cache.md) | A batch of a killed import outlived a repetition with another cache directory | Fixed |
 | [import-partial-sample](import-partial-sample.md) | One stored sample key kept a stale checkpoint | Fixed |
 | [import-partition-above-success-marker](import-partition-above-success-marker.md) | A `_SUCCESS` marker hid an outer partition | Fixed |
-| [import-exported-file-gains-column](import-exported-file-gains-column.md) | An export to one file gained an outer partition column | Fixed |
+| [import-exported-file-gains-column](import-exported-file-gains-column.md) | An export to one file gained an outer partition column; an earlier release's JSON Lines file still does | Open |
 | [import-compressed-export-parts](import-compressed-export-parts.md) | Parts compressed or decompressed after an export were refused | Fixed |
 | [import-metadata-with-nested-vector](import-metadata-with-nested-vector.md) | A manifest with a nested `vector` stopped an import | Fixed |
 | [prefilter-evaluates-all-rows](prefilter-evaluates-all-rows.md) | A costly filter with thousands of matches timed out | Fixed |
@@ -501,7 +501,7 @@ Each entry gives the finder, the symptom, the cause, the fix and its cost. An **
 | [import-writer-metadata](import-writer-metadata.md) | Import ignored the types that Spark and fastparquet record, and read the files of other tools as data | Fixed |
 | [meta-election-without-longest-log](meta-election-without-longest-log.md) | Meta nodes elected a leader without a committed entry | Fixed |
 | [meta-only-voter-copy](meta-only-voter-copy.md) | A disk of an only meta voter split the metadata | Open |
-| [meta-five-restart-waits](meta-five-restart-waits.md) | One of five meta nodes waits for two dead peers | Open |
+| [meta-five-restart-waits](meta-five-restart-waits.md) | One of five meta nodes waited for two dead peers | Fixed |
 | [log-unavoidable-waits](log-unavoidable-waits.md) | Two intact log replicas wait where d25c06e served | Open |
 | [query-link-overload](query-link-overload.md) | Goodput falls in an overload of the query nodes' links | Open |
 | [former-target-fence](former-target-fence.md) | An abandoned write could commit after its alias was switched back | Fixed |
@@ -520,3 +520,5 @@ Each entry gives the finder, the symptom, the cause, the fix and its cost. An **
 | [coordinator-broken-links](coordinator-broken-links.md) | A coordinator without links to the log nodes kept its role | Fixed |
 | [meta-restart-beside-hung-disk](meta-restart-beside-hung-disk.md) | A meta node that restarted beside a hung disk waited for it | Fixed |
 | [recent-topic-after-restart](recent-topic-after-restart.md) | A recent topic got no extension after a restart | Fixed |
+| [backup-drop-outlives-snapshot](backup-drop-outlives-snapshot.md) | A long backup omitted a collection that was dropped during the copy | Fixed |
+| [drop-message-without-quorum](drop-message-without-quorum.md) | A drop without a log quorum promised an undrop | Fixed |
