@@ -35,14 +35,16 @@ func connectInMemory(t *testing.T, handle requestHandler, handleClose func(*vecl
 func TestCloseRetriesOnlyForAWriteWithAnUnknownOutcome(t *testing.T) {
 	unavailable := status.Error(codes.Unavailable, "injected")
 	for name, test := range map[string]struct {
-		filter                string
-		writeErr, expectedErr error
-		outageDuration        time.Duration
-		isRetried             bool
+		filter                          string
+		writeErr, closeErr, expectedErr error
+		outageDuration                  time.Duration
+		isRetried                       bool
 	}{
 		"successful write": {outageDuration: time.Hour},
 		"delete by key":    {writeErr: unavailable, outageDuration: 100 * time.Millisecond, isRetried: true},
 		"delete by filter": {filter: "true", writeErr: unavailable, outageDuration: 100 * time.Millisecond, isRetried: true},
+		"denied close":     {writeErr: unavailable, closeErr: status.Error(codes.PermissionDenied, "injected"), expectedErr: ErrAccessDenied},
+		"dropped target":   {writeErr: unavailable, closeErr: status.Error(codes.NotFound, "injected")},
 		"lasting outage":   {writeErr: unavailable, outageDuration: time.Hour, isRetried: true, expectedErr: ErrUnavailable},
 	} {
 		t.Run(name, func(t *testing.T) {
@@ -53,7 +55,7 @@ func TestCloseRetriesOnlyForAWriteWithAnUnknownOutcome(t *testing.T) {
 						if closeCount++; time.Since(startTime) < test.outageDuration {
 							return unavailable
 						}
-						return nil
+						return test.closeErr
 					})
 				var err error
 				if test.filter == "" {

@@ -1,17 +1,31 @@
 # A lagging gateway ignored a token from after a switch back
 
-**Found by** reading the code (model-run), and then reproduced by its test.
+**Found by** reading the code (model-run), and then reproduced by its test. An independent test (model-run) showed that the first fix was incomplete.
 
 **Symptom.** While an alias was being switched back to a former target, a write went there through one gateway. A read with its token, through a gateway that had not yet seen the switch, read the other collection and lacked the row.
 
 **Cause.** A token of an unknown collection makes a gateway read the catalog. One of a former target was ignored.
 
-**Options.** Reading the catalog for every such token was rejected: a client's session keeps them, so each of its reads after a switch would have waited for the meta nodes.
+**Failed attempt.** Without the meta nodes, the first fix asked two log nodes, as for the alias lease. Their answer proves only that `SetAlias` has not returned, and a gateway uses a switch as soon as it sees it.
+With the links from the meta nodes to one gateway and all log nodes 400 ms late, 8 of 8 reads lacked the row.
 
-**Fix.** A gateway remembers the positions of each former target that were written before one of its catalog reads, and reads the catalog only for a higher one. If the meta nodes do not answer in 100 ms, it asks the log nodes, as for its alias lease. If those know of a later change, or too few answer, the read fails retryably.
+**Fix.** A gateway remembers the positions of each former target that were written before one of its catalog reads, and reads the catalog only for a higher one. If the meta nodes do not answer in 100 ms, it asks two log nodes and every gateway
+that has not stopped. If one knows of a later change or does not answer, and the meta nodes stay silent for another 500 ms, the read fails retryably. In the case above, 4 of 4 reads now do.
 
-A token without a new position, such as that of a read, can still be ignored until `SetAlias` returns. So can any token if both the gateway and the log nodes lack the meta nodes, and `SetAlias` then fails.
+**Cost.** One catalog read for a token of a former target with new positions, or 100 ms without meta nodes. Such a read fails while both the meta nodes and a gateway are unreachable.
 
-**Cost.** One catalog read for a token of a former target with new positions, or 100 ms without meta nodes.
+**Open.** Until `SetAlias` succeeds, a lagging gateway still reads the other target, as it does for a read without a token, in two cases:
 
-**Test.** `TestLaggingGatewayHonorsATokenFromAfterASwitchBack`.
+- The token has no new position, like that of a read.
+- The token comes from a gateway that started after the lagging one lost the meta nodes, and neither the gateways nor the two log nodes that it asks have seen the switch.
+
+Two designs would close both. They were assessed, and neither was built:
+
+| Option | Cost |
+|---|---|
+| Read the catalog for every token of a former target, and fail without it | The sessions of all released clients keep those tokens. After one switch, each of their reads through the alias would wait for the meta nodes, and fail for the whole of an outage |
+| A gateway uses a switch only once all gateways have it, or all alias leases have expired | While a gateway is down, each switch, and each start of a gateway, would stop all calls through the alias there for over 2 s, and for as long as two log nodes are down too. A record in the catalog that a switch is complete would spare the starts |
+
+A token cannot carry the alias's revision, because released clients decode and merge tokens.
+
+**Tests.** `TestLaggingGatewayHonorsATokenFromAfterASwitchBack` and `TestTokenOfAFormerTargetIsIgnoredWithoutMetaNodesOnlyIfNoGatewayHasSwitchedBack`. `TestLaggingGatewayHonorsEveryTokenDuringASwitchBack` is expected to fail.

@@ -8,6 +8,13 @@
 
 **Fix.** Both clients retry, within the same second, each close that has an unfenced or running write to end. Go returns an error if one fails. Python still raises none: at the end of a `with` block, it would replace the write's own error, which lists the rows.
 
+An independent test (model-run) then found two cases in which `Close` returned nil and the write committed afterwards:
+
+| Case | Cause | Outcome |
+|---|---|---|
+| A key for only an alias that was deleted before the close, and set again after it | The gateway answered `NOT_FOUND`, which the client takes for a dropped collection | The gateway answers `PERMISSION_DENIED` while that collection exists, and `Close` returns it. Fencing by the ID alone was rejected: any key could then block a `request_id` in a collection outside its scope. The key learns whether a random 64-bit ID that it already knows still exists |
+| A write with a `request_id` | The documentation said "every write" | No change of behavior: any process may resend that write, so no client may end it, and none can know whether another has completed it. The documentation now names the exception |
+
 **Cost.** After such a write, the close of a client whose gateways are all down takes its whole second.
 
-**Tests.** `TestCloseRetriesOnlyForAWriteWithAnUnknownOutcome` and `test_close_is_retried_after_a_write_with_an_unknown_outcome`.
+**Tests.** `TestCloseRetriesOnlyForAWriteWithAnUnknownOutcome`, `TestCloseReportsAWriteThatItCannotEndAfterADeletionOfTheAlias` and `test_close_is_retried_after_a_write_with_an_unknown_outcome`.

@@ -8,7 +8,7 @@
 
 **Options.** Copying the retry tables into the new collection needs them in object storage, and would not cover a recovery from lost log disks. Refusing every such ticket for good would fail the new calls that share it.
 
-**Fix.** Callers set `retry_age_ms` in every resend. If the ticket's collection is dropped, or beyond the key's scope after a deletion of the alias, a resend gets `NOT_**Found by** reading the code (model-run), and then reproduced by its test.` and no ticket, as the clients' resends do through `expected_id`. A first attempt still gets a new ticket.
+**Fix.** Callers set `retry_age_ms` in every resend. If the ticket's collection is dropped, or beyond the key's scope after a deletion of the alias, a resend gets `NOT_FOUND` and no ticket, as the clients' resends do through `expected_id`. A first attempt still gets a new ticket.
 
 **Cost.** A resend whose earlier attempts were all refused fails too, and its caller must fetch a ticket. A resend without `retry_age_ms` equals a new call, and is served as one.
 

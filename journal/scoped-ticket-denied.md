@@ -23,9 +23,16 @@ Its row lists are now final. So is a resent delete by filter denied, which has n
 
 A first version gave the ticket only to the attempt that made the fence. With concurrent attempts and 150 switches, 6 of 13,996 calls then failed in another attempt, without a row or a ticket. Such an attempt now repeats the fence and the lookup.
 
+A second independent test (model-run) still got a final error without a row or a ticket, in two ways:
+
+| Trigger | Cause | Fix |
+|---|---|---|
+| One log node's link is late, and the timeout ends during the lookup | One shard's rejection took precedence over another's missing answer | For such a call, a retryable failure of any shard takes precedence |
+| A switch back, and no quorum of meta nodes | A failed catalog read counted as "no switch" | The cached catalog is checked first, and a failed read is retryable |
+
 **Measured** on a real cluster with 12 callers and 300 switches, in one run. None of 10,499 calls with sequential attempts failed. Of 9,114 calls with two concurrent attempts, 4 failed, each partly committed because the fence
 ended its other attempt between two shards. No call reached both targets.
 
 **Cost.** Each write with an alias's ticket and no `expected_id` is 41 bytes larger for each shard, and makes the leader track that shard's keys. The resend takes a commit in every log group.
 
-**Tests.** `TestWriteWithAKeyForOnlyTheAliasCompletesAcrossASwitch` and `TestAttemptWithAKeyForOnlyTheAliasWritesItsRowsIfTheSwitchFollowsItsClaim`.
+**Tests.** `TestWriteWithAKeyForOnlyTheAliasCompletesAcrossASwitch`, `TestResendOfAFencedCallGetsATicketOrARetryableError` and `TestAttemptWithAKeyForOnlyTheAliasWritesItsRowsIfTheSwitchFollowsItsClaim`.

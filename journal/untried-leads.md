@@ -23,10 +23,6 @@ Independent tests (model-run) and the authors of fixes noted these. Most come fr
 - fastparquet writes `timedelta64[s]` unscaled, so 30 s imports as 3e-05, and with `has_nulls="infer"` an invalid footer. Other readers misread those files too.
 - The checks of S3 responses have run only on mocks and SeaweedFS.
 
-## Writes and clients
-
-- While an alias switches back, a lagging gateway can still ignore a [token without a new position](alias-switch-back-token.md), such as that of a read.
-
 ## Never tested
 
 Torn sectors; power loss on S3; memory limits of a cgroup; steps of the wall clock on real nodes; an upgrade with TLS; Amazon S3 and its policies.

@@ -177,3 +177,21 @@ func TestResendGetsNoTicketForTheSuccessorOfItsDroppedCollection(t *testing.T) {
 	require.Equal(t, []string{"a"}, listStoredKeys(t, cluster, "v1", "a", "new call"))
 	require.Equal(t, []string{"new call"}, listStoredKeys(t, cluster, "v2", "a", "new call"))
 }
+
+func TestCloseReportsAWriteThatItCannotEndAfterADeletionOfTheAlias(t *testing.T) {
+	t.Parallel()
+	c := startAliasCaller(t)
+	closeProducer := func() codes.Code {
+		return status.Code(c.retryCall(func(ctx context.Context) error {
+			_, err := c.stub.CloseProducer(ctx, &veclogv1.CloseProducerRequest{Collection: "live", ExpectedId: c.formerID, ProducerId: []byte("0123456789abcdef")})
+			return err
+		}))
+	}
+	require.NoError(t, c.Client.DeleteAlias(harness.NewContext(t), "live"))
+	// The clients take NOT_FOUND as proof that no attempt can commit, but the alias can return to v1.
+	require.Equal(t, codes.PermissionDenied, closeProducer())
+	setAlias(t, c.Client, "live", "v2")
+	require.Equal(t, codes.PermissionDenied, closeProducer())
+	require.NoError(t, c.Client.DropCollection(harness.NewContext(t), "v1"))
+	require.Equal(t, codes.NotFound, closeProducer())
+}

@@ -25,7 +25,7 @@ import (
 const (
 	aliasLeaseDuration   = 2 * time.Second
 	aliasRenewalInterval = aliasLeaseDuration / 4
-	// tokenSyncTimeout is the time after which SyncPastToken asks the log nodes instead of the meta nodes.
+	// tokenSyncTimeout is the time after which SyncPastToken asks the gateways and log nodes instead of the meta nodes.
 	tokenSyncTimeout = 100 * time.Millisecond
 )
 
@@ -53,7 +53,7 @@ func (c *CollectionCache) hasAliasLease() bool {
 // RenewAliasLease renews the lease while the catalog has aliases, until ctx ends.
 func (c *CollectionCache) RenewAliasLease(ctx context.Context) {
 	for {
-		if start := time.Now(); len(c.catalog.GetState().Aliases) > 0 && c.confirmAliases(ctx) {
+		if start := time.Now(); len(c.catalog.GetState().Aliases) > 0 && (c.confirmWithLogNodes(ctx) || c.confirmWithMetaNodes(ctx)) {
 			c.aliasLeaseStart.Store(&start)
 		}
 		if wait.Sleep(ctx, aliasRenewalInterval) != nil {
@@ -62,14 +62,28 @@ func (c *CollectionCache) RenewAliasLease(ctx context.Context) {
 	}
 }
 
-func (c *CollectionCache) confirmAliases(ctx context.Context) bool {
-	isCurrent := func(revision int64, err error) bool { return err == nil && revision <= c.catalog.GetState().Revision }
+// isRevisionCached reports whether the result of readAliasesRevision shows no change that the cached catalog lacks.
+func (c *CollectionCache) isRevisionCached(revision int64, err error) bool {
+	return err == nil && revision <= c.catalog.GetState().Revision
+}
+
+// confirmWithLogNodes reports that no change of an alias that the cached catalog lacks is complete.
+func (c *CollectionCache) confirmWithLogNodes(ctx context.Context) bool {
 	// The coordinator deletes the record of a drained node without a lease once every gateway has seen that state. A change then no longer asks it.
 	state := c.catalog.GetState()
 	grantors := slices.DeleteFunc(state.ListNodeNames(metapb.RoleLog), func(name string) bool { return state.Draining[name] && !state.LiveNodes[name] })
-	if c.pollLogNodes(ctx, grantors, isCurrent, func(accepted map[string]bool) bool { return len(accepted) >= metastore.AliasGrantorCount }) {
-		return true
-	}
+	return c.pollNodes(ctx, grantors, c.isRevisionCached, func(accepted map[string]bool) bool { return len(accepted) >= metastore.AliasGrantorCount })
+}
+
+// confirmWithGateways reports that no gateway in the cached catalog has used a later change of an alias. A gateway
+// uses a change as soon as it sees it, which can be before any log node does.
+func (c *CollectionCache) confirmWithGateways(ctx context.Context) bool {
+	state := c.catalog.GetState()
+	gateways := slices.DeleteFunc(state.ListNodeNames(metapb.RoleGateway), func(name string) bool { return state.Nodes[name].HasStopped })
+	return c.pollNodes(ctx, gateways, c.isRevisionCached, func(accepted map[string]bool) bool { return len(accepted) == len(gateways) })
+}
+
+func (c *CollectionCache) confirmWithMetaNodes(ctx context.Context) bool {
 	ctx, cancel := context.WithTimeout(ctx, aliasRenewalInterval)
 	defer cancel()
 	_, err := c.catalog.Sync(ctx)
@@ -95,7 +109,7 @@ func (c *CollectionCache) SyncPastToken(ctx context.Context, position token.Toke
 	ctx = context.WithoutCancel(ctx)
 	syncCtx, cancel := context.WithTimeout(ctx, tokenSyncTimeout)
 	defer cancel()
-	if _, err := c.catalog.Sync(syncCtx); err != nil && !c.confirmAliases(ctx) {
+	if _, err := c.catalog.Sync(syncCtx); err != nil && (!c.confirmWithLogNodes(ctx) || !c.confirmWithGateways(ctx)) && !c.confirmWithMetaNodes(ctx) {
 		return apierror.New(codes.Unavailable, "an alias may have been switched back to the collection of a position token, and the meta nodes are unavailable: %v", err)
 	}
 	for _, entry := range position.Entries {
@@ -114,7 +128,7 @@ func (c *CollectionCache) WaitForAliasLeases(ctx context.Context, aliasesRevisio
 	}
 	for {
 		state := c.catalog.GetState()
-		if c.pollLogNodes(ctx, state.ListNodeNames(metapb.RoleLog), deniesLease, func(accepted map[string]bool) bool { return !state.CanGrantAliasLease(accepted) }) {
+		if c.pollNodes(ctx, state.ListNodeNames(metapb.RoleLog), deniesLease, func(accepted map[string]bool) bool { return !state.CanGrantAliasLease(accepted) }) {
 			return wait.Sleep(ctx, aliasLeaseDuration)
 		}
 		if err := wait.Sleep(ctx, aliasRenewalInterval); err != nil {
@@ -123,8 +137,8 @@ func (c *CollectionCache) WaitForAliasLeases(ctx context.Context, aliasesRevisio
 	}
 }
 
-// pollLogNodes reports whether the nodes whose answers satisfy isAccepted satisfy isEnough. It returns as soon as that is decided.
-func (c *CollectionCache) pollLogNodes(ctx context.Context, names []string, isAccepted func(revision int64, err error) bool, isEnough func(accepted map[string]bool) bool) bool {
+// pollNodes reports whether the nodes whose answers satisfy isAccepted satisfy isEnough. It returns as soon as that is decided.
+func (c *CollectionCache) pollNodes(ctx context.Context, names []string, isAccepted func(revision int64, err error) bool, isEnough func(accepted map[string]bool) bool) bool {
 	ctx, cancel := context.WithTimeout(ctx, aliasLeaseDuration/2)
 	defer cancel()
 	type answer struct {

@@ -30,8 +30,9 @@ func getAliasCallIdentity(request WriteRequest, sent ticket.Ticket) string {
 }
 
 // getAliasCall returns the parent of the writes of a call that claimAliasTarget has accepted, or nil if nothing identifies its attempts.
+// It also returns nil for a delete by filter, which has its own parent.
 func (w *Writer) getAliasCall(request WriteRequest, sent ticket.Ticket) *record.WriteID {
-	if request.GetRequestId() == "" && request.GetProducer() == nil || !w.hasWriteFences() {
+	if !hasRecordedOutcome(request) || !w.hasWriteFences() {
 		return nil
 	}
 	return &record.WriteID{Producer: hashRequestID(getAliasCallIdentity(request, sent) + " parent"), Sequence: aliasCallSequence}

@@ -57,7 +57,7 @@ func (w *Writer) writeConditionally(ctx context.Context, target *backend.Collect
 		return nil, err
 	}
 	parsed.Parent = parent
-	prepared := preparedWrite{target: target, calls: w.getCalls(request), hasExpectedID: request.GetExpectedId() != "", rows: parsed.Rows}
+	prepared := preparedWrite{target: target, calls: w.getCalls(request), hasExpectedID: request.GetExpectedId() != "", hasParent: parent != nil, rows: parsed.Rows}
 	header, err := w.buildWriteHeader(&prepared, request)
 	if err != nil {
 		return nil, err

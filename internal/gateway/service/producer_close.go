@@ -47,15 +47,22 @@ func (w *Writer) closeProducer(ctx context.Context, request *veclogv1.CloseProdu
 }
 
 // resolveCloseTarget also finds a collection by its ID alone if that is in the caller's scope. The producer may have written to it
-// under another name, or through an alias that has been deleted and can be set again.
+// under another name, or through an alias that has been deleted and can be set again. It returns NOT_FOUND only if no attempt can
+// commit there any more, which the clients rely on.
 func (w *Writer) resolveCloseTarget(ctx context.Context, request *veclogv1.CloseProducerRequest) (*backend.Collection, error) {
 	target, err := w.Collections.ResolveWriteTarget(ctx, request.Collection, request.ExpectedId)
 	if err == nil || apierror.Convert(err).Code != codes.NotFound {
 		return target, err
 	}
 	id, _ := backend.ParseExpectedID(request.ExpectedId) // ResolveWriteTarget has validated it.
-	if schema := w.findReachableCollection(ctx, request.Collection, id); schema != nil && security.GetGrant(ctx).CoversName(schema.Name) {
-		return w.Collections.GetState(schema), nil
+	state, grant := w.Catalog.GetState(), security.GetGrant(ctx)
+	schema := state.Collections[id]
+	if schema == nil || state.IsDropped(id) {
+		return nil, err
 	}
-	return nil, err
+	if !grant.CoversName(schema.Name) {
+		return nil, apierror.New(codes.PermissionDenied, "API key %s is limited to %q, and %q does not select expected_id %s; repeat the call once it does, or with a key for that collection",
+			grant.KeyID, grant.Collections, request.Collection, request.ExpectedId)
+	}
+	return w.Collections.GetState(schema), nil
 }

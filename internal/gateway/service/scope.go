@@ -70,14 +70,16 @@ func CheckScope(ctx context.Context, request decode.Request) error {
 	return nil
 }
 
+// hasRecordedOutcome reports whether the retry tables identify the attempts of request and hold the outcome of its rows.
+func hasRecordedOutcome(request WriteRequest) bool {
+	deletion, _ := request.(*veclogv1.DeleteRequest)
+	return (request.GetRequestId() != "" || request.GetProducer() != nil) && deletion.GetFilter() == ""
+}
+
 // findRecordedOutcome serves a write to an earlier target of an alias that is outside the caller's scope, or has fenced parent. It writes nothing, but
 // succeeds if an earlier attempt has committed. With a parent, it first ends the other attempts, so that a call without a
 // committed row can move to the current target (journal/scoped-ticket-denied.md).
 func (w *Writer) findRecordedOutcome(ctx context.Context, target *backend.Collection, request WriteRequest, parent *record.WriteID) (*veclogv1.WriteResponse, error) {
-	deletion, _ := request.(*veclogv1.DeleteRequest)
-	if request.GetRequestId() == "" && request.GetProducer() == nil || deletion.GetFilter() != "" {
-		return nil, target.ScopeError
-	}
 	if parent != nil {
 		if err := w.commitSequenceFence(ctx, target, parent.Producer, parent.Sequence+1); err != nil {
 			return nil, apierror.RefuseAllRows(err, countWrittenRows(request))
@@ -110,9 +112,12 @@ func (w *Writer) isUnrecordedCall(request WriteRequest, err error) bool {
 	return apierror.Convert(err).IsUnrecorded && getSentRetryAge(request)+w.getTransitTime(request, clock.Now()) < limits.MaxRetryAge
 }
 
-// hasSwitchedSinceTicket reports whether the alias of request is known to have changed since its ticket, which is valid, was issued.
-func (w *Writer) hasSwitchedSinceTicket(ctx context.Context, request WriteRequest) bool {
+// hasSwitchedSinceTicket reports whether the alias of request has changed since its ticket, which is valid, was issued.
+func (w *Writer) hasSwitchedSinceTicket(ctx context.Context, request WriteRequest) (bool, error) {
 	sent, _ := ticket.Decode(request.GetWriteTicket().Value)
+	if w.Catalog.GetState().AliasRevisions[request.GetCollection()] > sent.AliasRevision {
+		return true, nil
+	}
 	state, err := w.Collections.SyncCatalog(ctx)
-	return err == nil && state.AliasRevisions[request.GetCollection()] != sent.AliasRevision
+	return err == nil && state.AliasRevisions[request.GetCollection()] != sent.AliasRevision, err
 }

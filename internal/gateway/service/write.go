@@ -65,6 +65,8 @@ type preparedWrite struct {
 	calls  *callstats.Method
 	// hasExpectedID means that a retry cannot reach a successor of target.
 	hasExpectedID bool
+	// hasParent means that an attempt after a switch of the alias can fence the writes.
+	hasParent bool
 	// ticket is zero for a delete.
 	ticket admission.Ticket
 	// ownSequence is the sequence of the gateway's producer, or 0 if the request has its own ID.
@@ -108,10 +110,20 @@ func (w *Writer) resolveAndWrite(ctx context.Context, request WriteRequest) (*ve
 	}
 	var response *veclogv1.WriteResponse
 	if target.ScopeError != nil {
+		if !hasRecordedOutcome(request) {
+			return nil, target.ScopeError
+		}
 		response, err = w.findRecordedOutcome(ctx, target, request, parent)
 	} else {
 		response, err = w.writeToTarget(ctx, target, request, parent)
-		if err != nil && parent != nil && w.isUnrecordedCall(request, err) && w.hasSwitchedSinceTicket(ctx, request) {
+		var hasSwitched bool
+		if err != nil && parent != nil && w.isUnrecordedCall(request, err) {
+			var syncErr error
+			if hasSwitched, syncErr = w.hasSwitchedSinceTicket(ctx, request); syncErr != nil {
+				return nil, apierror.RefuseAllRows(syncErr, countWrittenRows(request))
+			}
+		}
+		if hasSwitched {
 			// Another attempt has fenced the call, and its new ticket may have been lost.
 			response, err = w.findRecordedOutcome(ctx, target, request, parent)
 		} else {
@@ -124,7 +136,7 @@ func (w *Writer) resolveAndWrite(ctx context.Context, request WriteRequest) (*ve
 	return response, err
 }
 
-// writeToTarget writes under parent, unless that is nil or request is a delete by filter.
+// writeToTarget writes under parent, unless that is nil.
 func (w *Writer) writeToTarget(ctx context.Context, target *backend.Collection, request WriteRequest, parent *record.WriteID) (*veclogv1.WriteResponse, error) {
 	if dependsOnStoredRows(request) {
 		return w.writeConditionally(ctx, target, request, parent)
@@ -139,7 +151,7 @@ func (w *Writer) writeToTarget(ctx context.Context, target *backend.Collection, 
 			return nil, apierror.RefuseAllRows(err, countWrittenRows(request))
 		}
 	}
-	if parent != nil {
+	if prepared.hasParent = parent != nil; prepared.hasParent {
 		for index := range prepared.writes {
 			prepared.writes[index].Condition = &record.Condition{Parent: parent, IsUnconditional: true}
 		}
@@ -295,7 +307,7 @@ func (w *Writer) finishWrite(prepared *preparedWrite, results []logclient.Append
 	if succeeded {
 		return encode.NewWriteResponse(acknowledged), nil
 	}
-	failure := buildWriteError(target.Schema, prepared.rows, writes, results, prepared.hasExpectedID)
+	failure := buildWriteError(prepared, results)
 	failure.Position = acknowledged.Encode()
 	failure.IsUnrecorded = !slices.ContainsFunc(results, func(result logclient.AppendResult) bool {
 		return result.Err == nil || result.Err.Code != logpb.Code_CODE_EXPIRED

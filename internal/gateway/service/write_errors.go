@@ -11,8 +11,6 @@ import (
 	"github.com/gunnarsen-visual/veclog/internal/base/shard"
 	"github.com/gunnarsen-visual/veclog/internal/cluster/logclient"
 	"github.com/gunnarsen-visual/veclog/internal/cluster/rpc/logpb"
-	"github.com/gunnarsen-visual/veclog/internal/cluster/rpc/metapb"
-	"github.com/gunnarsen-visual/veclog/internal/format/record"
 	"github.com/gunnarsen-visual/veclog/internal/gateway/apierror"
 	"github.com/gunnarsen-visual/veclog/internal/gateway/backend"
 	"github.com/gunnarsen-visual/veclog/internal/gateway/decode"
@@ -20,6 +18,10 @@ import (
 
 // writeCodePrecedence decides the code of a request whose shards failed differently: the earliest one wins.
 var writeCodePrecedence = []codes.Code{codes.NotFound, codes.FailedPrecondition, codes.ResourceExhausted, codes.Unavailable}
+
+// aliasCodePrecedence replaces writeCodePrecedence for a call that a switch of an alias can move to another target. Only the
+// answers of all shards show whether it has a committed row, so a rejection is not final before those.
+var aliasCodePrecedence = []codes.Code{codes.NotFound, codes.ResourceExhausted, codes.Unavailable, codes.FailedPrecondition}
 
 func convertLogCode(code logpb.Code) codes.Code {
 	switch code {
@@ -45,24 +47,28 @@ func (w *Writer) checkNotFenced(target *backend.Collection, isTargetFinal bool) 
 	return err
 }
 
-// buildWriteError describes a request of which at least one write failed. results[i] belongs to writes[i].
-func buildWriteError(schema *metapb.Collection, rows []record.Row, writes []logclient.Write, results []logclient.AppendResult, isDropped bool) *apierror.Error {
+// buildWriteError describes a request of which at least one write failed. results[i] belongs to prepared.writes[i].
+func buildWriteError(prepared *preparedWrite, results []logclient.AppendResult) *apierror.Error {
+	schema, rows, writes, precedence := prepared.target.Schema, prepared.rows, prepared.writes, writeCodePrecedence
+	if prepared.hasParent || prepared.target.ScopeError != nil {
+		precedence = aliasCodePrecedence
+	}
 	failures := map[uint32]*logclient.AppendError{}
 	var reportedShard uint32
 	var retryDelay time.Duration
-	bestRank := len(writeCodePrecedence)
+	bestRank := len(precedence)
 	for index, result := range results {
 		if result.Err == nil {
 			continue
 		}
 		failures[writes[index].Shard] = result.Err
 		retryDelay = max(retryDelay, result.Err.RetryDelay)
-		if rank := slices.Index(writeCodePrecedence, convertLogCode(result.Err.Code)); rank < bestRank {
+		if rank := slices.Index(precedence, convertLogCode(result.Err.Code)); rank < bestRank {
 			bestRank, reportedShard = rank, writes[index].Shard
 		}
 	}
-	code, cause := writeCodePrecedence[bestRank], fmt.Sprintf("shard %d: %s", reportedShard, failures[reportedShard].Message)
-	if code == codes.NotFound && isDropped {
+	code, cause := precedence[bestRank], fmt.Sprintf("shard %d: %s", reportedShard, failures[reportedShard].Message)
+	if code == codes.NotFound && prepared.hasExpectedID {
 		cause = apierror.NewCollectionIDNotFound(schema.Name, schema.Id).Error()
 	} else if code == codes.NotFound {
 		// A retry resolves the name again.
