@@ -83,6 +83,8 @@ func (c *declarationChecker) inferOperationType(function string, arguments []typ
 	case function == operators.Index && first.kind == types.ListKind:
 		c.requireType(last, "an index of a list", attributeschema.Number, attributeschema.Integer)
 		return first.getMember()
+	case function == operators.Index && first.anyField != nil:
+		return *first.anyField
 	case function == operators.Index:
 		if c.requireContainer(first); first.isStored && first.kind == types.MapKind {
 			c.requireComparable(first.getMember(), last)

@@ -105,10 +105,11 @@ func (c *declarationChecker) inferType(expression ast.Expr, variables scope) (va
 	case ast.ListKind:
 		value = newComputedList(c.inferTypes(expression.AsList().Elements(), variables)...)
 	case ast.MapKind:
+		var keys, values []ast.Expr
 		for _, entry := range expression.AsMap().Entries() {
-			c.inferType(entry.AsMapEntry().Value(), variables)
+			keys, values = append(keys, entry.AsMapEntry().Key()), append(values, entry.AsMapEntry().Value())
 		}
-		value = newComputedValue(types.MapKind)
+		value = newComputedMap(keys, c.inferTypes(values, variables))
 	}
 	value.source, value.container = expression, nil
 	return value
@@ -123,6 +124,9 @@ func (c *declarationChecker) inferTypes(expressions []ast.Expr, variables scope)
 }
 
 func (c *declarationChecker) selectField(object typedValue, name string) typedValue {
+	if field, exists := object.fields[name]; exists {
+		return field
+	}
 	if c.requireType(object, "an object", attributeschema.Object); !object.isAttribute {
 		return typedValue{isUnresolved: object.isUnresolved}
 	}

@@ -150,6 +150,48 @@ func TestDeclaredTimestampIsAnInstant(t *testing.T) {
 	}
 }
 
+func TestDeclaredTimestampInAMapLiteralIsAnInstant(t *testing.T) {
+	schema, err := attributeschema.New(map[string]string{"a.t": "timestamp", "t": "timestamp", "dates": "list<timestamp>", "text": "string"})
+	require.NoError(t, err)
+	row, err := attributes.EncodeMap(map[string]any{
+		"t": "2027-02-01T01:00:00+01:00", "a": map[string]any{"t": "20270201"}, "dates": []string{"2027-02-01T00:00Z"}, "text": "20270201",
+	})
+	require.NoError(t, err)
+	bindExpression := func(expression string) (*Filter, error) {
+		compiled, err := Compile(expression)
+		require.NoError(t, err, expression)
+		return compiled.BindDeclarations(schema)
+	}
+	for _, expression := range []string{
+		`{"k": attributes.t}["k"] == "2027-02-01"`,
+		`{"k": attributes.t}.k in ["2020-01-01", "2027-02-01"]`,
+		`{"k": attributes.t}.k == attributes.a.t`,
+		`{"k": attributes.t} == {"k": attributes.a.t} && {"k": "2027-02-01"} == {"k": attributes.t}`,
+		`{"20270201": attributes.t, "other": attributes.a.t}[attributes.text] == "2027-02-01"`,
+		`{1: attributes.t}[1] == "2027-02-01"`,
+		`{"k": {"l": attributes.t}}.k.l == "2027-02-01"`,
+		`{"k": attributes.dates}.k[0] == "2027-02-01"`,
+		`{"k": attributes.a}.k.t == "2027-02-01"`,
+		`[{"k": attributes.t}].exists(m, m.k == "2027-02-01" && m.k.startsWith("2027-02-01T01") && has(m.k) && !has(m.other))`,
+		`{"k": attributes.t, "text": attributes.text}.text != "2027-02-01"`,
+		`timestamp({"k": attributes.t}.k).getMonth() == 1`,
+	} {
+		bound, err := bindExpression(expression)
+		require.NoError(t, err, expression)
+		isMatch, err := bound.Match(nil, row)
+		require.NoError(t, err)
+		require.True(t, isMatch, bound.GetExpression())
+	}
+	for _, expression := range []string{
+		`{"k": attributes.t}.k.getMonth() == 1`,
+		`{"k": attributes.t}.k == {"k": attributes.a.t}.k`,
+		`[{"k": attributes.t}, {"k": attributes.a.t}].exists(m, m.k == "2027-02-01")`,
+	} {
+		_, err := bindExpression(expression)
+		require.ErrorContains(t, err, "inside timestamp()", expression)
+	}
+}
+
 func TestDottedNameFindsBothStoredForms(t *testing.T) {
 	checkBothStoredForms(t, false)
 	checkBothStoredForms(t, true)

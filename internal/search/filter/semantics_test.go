@@ -182,6 +182,8 @@ func TestValueSemantics(t *testing.T) {
 		`attributes.day < attributes.zoneless`:                                                outcomeTrue,
 		`attributes.forever > timestamp("9999-12-31")`:                                        outcomeTrue,
 		`attributes.note > "2024-03-01"`:                                                      outcomeTrue,
+		`timestamp(attributes.forever) - timestamp("2024-03-01") > duration("24h")`:           outcomeError,
+		`attributes.forever > timestamp("2024-03-01") + duration("24h")`:                      outcomeTrue,
 		`attributes.note > timestamp("2024-03-01")`:                                           outcomeError,
 		`attributes.note == timestamp("2024-03-01")`:                                          outcomeFalse,
 		`attributes.safe == 9007199254740993`:                                                 outcomeFalse,

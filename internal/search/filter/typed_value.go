@@ -3,6 +3,7 @@ package filter
 import (
 	"cmp"
 	"fmt"
+	"slices"
 
 	"cel.dev/cel-go/common/ast"
 	"cel.dev/cel-go/common/types"
@@ -24,6 +25,9 @@ type typedValue struct {
 	literal ast.Expr
 	// element is set for a computed list that can have elements.
 	element *typedValue
+	// fields and anyField are set for a map literal that holds a declared timestamp. anyField can be any of its values.
+	fields   map[string]typedValue
+	anyField *typedValue
 	// source is the subexpression. It is nil for a member of a container.
 	source ast.Expr
 	// container is the subexpression of the stored list, for an element that has no source.
@@ -74,6 +78,27 @@ func newComputedList(elements ...typedValue) typedValue {
 	}
 	return list
 }
+
+// newComputedMap returns the map literal that has values under keys.
+func newComputedMap(keys []ast.Expr, values []typedValue) typedValue {
+	object := newComputedValue(types.MapKind)
+	if slices.ContainsFunc(values, typedValue.mayHoldTimeText) {
+		object.fields, object.anyField = map[string]typedValue{}, newComputedList(values...).element
+		for index, value := range values {
+			if value.source = nil; isStringLiteral(keys[index]) {
+				object.fields[getConstant(keys[index]).text] = value
+			}
+		}
+	}
+	return object
+}
+
+// mayHoldTimeText reports whether v or a value inside it can be a declared timestamp.
+func (v typedValue) mayHoldTimeText() bool {
+	return v.isTimeText() || v.isUnresolved || v.hasTypedFields() || v.kind == types.ListKind && v.getMember().mayHoldTimeText()
+}
+
+func (v typedValue) hasTypedFields() bool { return v.declaresFields || v.fields != nil }
 
 func (v typedValue) String() string {
 	switch {
@@ -138,7 +163,7 @@ func joinValues(left, right typedValue) typedValue {
 		return left
 	}
 	joined := joinTypes(left, right)
-	joined.isUnresolved = !joined.isAttribute && (left.isUnresolved || right.isUnresolved || left.declaresFields || right.declaresFields)
+	joined.isUnresolved = !joined.isAttribute && (left.isUnresolved || right.isUnresolved || left.hasTypedFields() || right.hasTypedFields())
 	joined.mayBeOtherText = !left.isAlwaysTime() || !right.isAlwaysTime()
 	return joined
 }
