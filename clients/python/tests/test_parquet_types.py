@@ -1,7 +1,10 @@
 """Parquet encodings, nested types and checksums, as PyArrow writes and verifies them."""
 
 import base64
-from datetime import timedelta
+import re
+import subprocess
+import sys
+from datetime import datetime, timedelta
 from decimal import Decimal
 from pathlib import Path
 
@@ -23,6 +26,28 @@ def test_unsupported_encoding_error_has_a_conversion_command(cluster: Cluster, c
     assert "pq.write_table(pq.read_table('OLD.parquet'), 'NEW.parquet')" in message
     pq.write_table(pq.read_table(path), path)
     assert cluster.run_command("import", collection, path).returncode == 0
+
+
+def test_conversion_command_preserves_a_remote_int96_time(
+    cluster: Cluster, client: veclog.Client, collection: str, tmp_path: Path
+) -> None:
+    columns = {"key": ["a"], "vector": [[1.0, 2.0]], "price": [Decimal("9.99")], "expiry": [datetime(9999, 12, 31)]}
+    pq.write_table(
+        pa.table(columns),
+        tmp_path / "OLD.parquet",
+        use_dictionary=False,
+        column_encoding={"price": "DELTA_BYTE_ARRAY"},
+        use_deprecated_int96_timestamps=True,
+    )
+    command = re.search(
+        r'python -c "(.*?)"', cluster.run_command("import", collection, tmp_path / "OLD.parquet").stderr
+    )
+    assert command
+    subprocess.run([sys.executable, "-c", command[1]], cwd=tmp_path, check=True)
+    assert cluster.run_command("import", collection, tmp_path / "NEW.parquet").returncode == 0
+    assert (
+        client.get(collection, ["a"], consistency="strong").attributes[0]["expiry"] == "9999-12-31T00:00:00.000000000Z"
+    )
 
 
 @pytest.mark.parametrize(

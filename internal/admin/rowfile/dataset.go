@@ -85,6 +85,9 @@ func (d *Dataset) addInput(ctx context.Context, files fileSystem, inputPath stri
 	if err := d.rejectHiddenData(ctx, files, hiddenEntries, entries[0].path, inputPath); err != nil {
 		return err
 	}
+	if err := rejectUncommittedFiles(ctx, files, hiddenEntries, entries); err != nil {
+		return err
+	}
 	for _, entry := range slices.Concat(metadataFiles, hiddenEntries) {
 		d.MetadataFiles = append(d.MetadataFiles, files.formatPath(entry.path))
 	}

@@ -262,3 +262,39 @@ func TestKeyLikePartitionStopsAnImportWithoutKeys(t *testing.T) {
 	_, err = readPath(filepath.Join(directory, "photo_id=7/output"), ReadOptions{})
 	require.NoError(t, err, "an outer partition")
 }
+
+func TestTimeOfDayHasTheSameTextInEveryUnit(t *testing.T) {
+	types := arrow.FixedWidthTypes
+	for _, valueType := range []arrow.DataType{types.Time32s, types.Time32ms, types.Time64us, types.Time64ns} {
+		value, err := readAnnotatedValue(t, valueType, `"10:00:01"`, nil)
+		require.NoError(t, err)
+		require.Equal(t, "10:00:01.000000", value, "type %v", valueType)
+	}
+	value, err := readAnnotatedValue(t, types.Time64ns, `"23:59:59.999999990"`, nil)
+	require.NoError(t, err)
+	require.Equal(t, "23:59:59.999999990", value)
+}
+
+func TestUncommittedFileOfASparkStreamIsRefused(t *testing.T) {
+	const row = `{"key": "a", "vector": [1]}`
+	files := map[string]string{
+		"batch/part-0-a.json": row, "stream/day=1/part-0-b.json": row, "stream/day=2/part-0-c.json": row,
+		"stream/_spark_metadata/9.compact": "v1\n" + `{"path":"s3a://moved/day=1/part-0-b.json","action":"add"}`,
+		"stream/_spark_metadata/10":        "v1\n" + `{"path":"s3a://moved/day=2/part-0-c.json","action":"add"}`,
+		"stream/_spark_metadata/11":        "v1",
+		"stream/_spark_metadata/.12.tmp":   "v1\n" + `{"path":"s3a://moved/day=2/part-0-d.json","action":"add"}`,
+	}
+	rows, err := readPath(writeFiles(t, files), ReadOptions{})
+	require.NoError(t, err)
+	require.Len(t, rows, 3)
+
+	files["stream/day=2/part-0-d.json"] = row
+	directory := writeFiles(t, files)
+	for _, input := range []string{directory, filepath.Join(directory, "stream"), filepath.Join(directory, "**/*.json")} {
+		_, err = readPath(input, ReadOptions{})
+		require.ErrorContains(t, err, "part-0-d.json", input)
+	}
+	rows, err = readPath(filepath.Join(directory, "stream/day=2/part-0-d.json"), ReadOptions{})
+	require.NoError(t, err)
+	require.Len(t, rows, 1)
+}

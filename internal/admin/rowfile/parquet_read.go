@@ -15,7 +15,6 @@ import (
 	"github.com/apache/arrow-go/v18/parquet"
 	"github.com/apache/arrow-go/v18/parquet/compress"
 	"github.com/apache/arrow-go/v18/parquet/file"
-	"github.com/apache/arrow-go/v18/parquet/metadata"
 	"github.com/apache/arrow-go/v18/parquet/pqarrow"
 )
 
@@ -24,8 +23,8 @@ const (
 	// maxParquetPageSize bounds the memory for one column. DuckDB ends a page only after 100 MiB, above the library's default limit.
 	maxParquetPageSize = 512 << 20
 	// Only PyArrow reads Hadoop's LZ4, and only DuckDB reads its own overflowing 32-bit deltas.
-	pyArrowRewriteCommand = `python -c "import pyarrow.parquet as pq; pq.write_table(pq.read_table('OLD.parquet'), 'NEW.parquet')"`
-	duckDBRewriteCommand  = `duckdb -c "COPY (FROM 'OLD.parquet') TO 'NEW.parquet'"`
+	pyArrowRewriteFormat = `python -c "import pyarrow.parquet as pq; pq.write_table(pq.read_table('OLD.parquet'%s), 'NEW.parquet')"`
+	duckDBRewriteCommand = `duckdb -c "COPY (FROM 'OLD.parquet') TO 'NEW.parquet'"`
 )
 
 func countParquetRows(source inputFile, _ ReadOptions) (int64, error) {
@@ -47,7 +46,7 @@ func readParquet(source inputFile, options ReadOptions, handleRow func(Row) erro
 			leafIndexes = append(leafIndexes, index)
 		}
 	}
-	encodings, err := verifyColumnChunks(source, footer.FileMetaData, leafIndexes)
+	encodings, err := verifyColumnChunks(source, footer, leafIndexes)
 	if err != nil {
 		return err
 	}
@@ -128,7 +127,7 @@ func verifyExportColumns(footer parquetFooter) error {
 }
 
 // verifyColumnChunks checks the compression and the checksums of the given columns, and returns their encodings.
-func verifyColumnChunks(source inputFile, footer *metadata.FileMetaData, leafIndexes []int) ([]string, error) {
+func verifyColumnChunks(source inputFile, footer parquetFooter, leafIndexes []int) ([]string, error) {
 	encodings, verifier := map[string]bool{}, newChecksumVerifier(source)
 	for groupIndex := range footer.NumRowGroups() {
 		for _, leafIndex := range leafIndexes {
@@ -138,13 +137,13 @@ func verifyColumnChunks(source inputFile, footer *metadata.FileMetaData, leafInd
 			}
 			column := footer.Schema.ColumnRoot(leafIndex).Name()
 			if _, err := compress.GetCodec(chunk.Compression()); err != nil {
-				return nil, fmt.Errorf("column %.64q has the unsupported compression %s; rewrite it with %s", column, chunk.Compression(), pyArrowRewriteCommand)
+				return nil, fmt.Errorf("column %.64q has the unsupported compression %s; rewrite it with %s", column, chunk.Compression(), footer.formatPyArrowRewrite())
 			}
 			if chunk.Type() == parquet.Types.FixedLenByteArray && slices.Contains(chunk.Encodings(), parquet.Encodings.DeltaByteArray) {
-				return nil, fmt.Errorf("column %.64q has the unsupported encoding %s for fixed-length values; rewrite it with %s", column, parquet.Encodings.DeltaByteArray, pyArrowRewriteCommand)
+				return nil, fmt.Errorf("column %.64q has the unsupported encoding %s for fixed-length values; rewrite it with %s", column, parquet.Encodings.DeltaByteArray, footer.formatPyArrowRewrite())
 			}
 			if err := verifier.verifyChunk(chunk); errors.Is(err, errPageTooLarge) {
-				return nil, fmt.Errorf("column %.64q: %w; rewrite the file with %s", column, err, pyArrowRewriteCommand)
+				return nil, fmt.Errorf("column %.64q: %w; rewrite the file with %s", column, err, footer.formatPyArrowRewrite())
 			} else if err != nil {
 				return nil, fmt.Errorf("the file is corrupt: column %.64q of row group %d: %w", column, groupIndex, err)
 			}
@@ -154,4 +153,13 @@ func verifyColumnChunks(source inputFile, footer *metadata.FileMetaData, leafInd
 		}
 	}
 	return slices.Sorted(maps.Keys(encodings)), nil
+}
+
+// formatPyArrowRewrite avoids PyArrow's default unit for INT96, nanoseconds, in which a remote time wraps around without an error.
+func (f parquetFooter) formatPyArrowRewrite() string {
+	if !slices.Contains(slices.Collect(maps.Values(f.convertedTypesByLeaf)), int96Type) {
+		return fmt.Sprintf(pyArrowRewriteFormat, "")
+	}
+	return fmt.Sprintf(pyArrowRewriteFormat, ", coerce_int96_timestamp_unit='us'") +
+		", which truncates INT96 times to microseconds; 'ns' is correct only for the years 1678 to 2261"
 }

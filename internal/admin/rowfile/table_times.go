@@ -3,6 +3,7 @@ package rowfile
 import (
 	"fmt"
 	"math"
+	"strings"
 	"time"
 
 	"github.com/apache/arrow-go/v18/arrow"
@@ -27,9 +28,9 @@ func decodeTime(column arrow.Array, index int) (any, error) {
 	case *array.Date64:
 		return formatDate(time.UnixMilli(int64(typed.Value(index))))
 	case *array.Time32:
-		return formatTimeOfDay(int64(typed.Value(index)), typed.DataType().(*arrow.Time32Type).Unit, typed.ValueStr(index))
+		return formatTimeOfDay(int64(typed.Value(index)), typed.DataType().(*arrow.Time32Type).Unit)
 	case *array.Time64:
-		return formatTimeOfDay(int64(typed.Value(index)), typed.DataType().(*arrow.Time64Type).Unit, typed.ValueStr(index))
+		return formatTimeOfDay(int64(typed.Value(index)), typed.DataType().(*arrow.Time64Type).Unit)
 	case *array.Duration:
 		return convertDuration(int64(typed.Value(index)), typed.DataType().(*arrow.DurationType).Unit), nil
 	case *array.DayTimeInterval:
@@ -63,12 +64,13 @@ func formatDate(midnight time.Time) (any, error) {
 	return text[:len(time.DateOnly)], nil
 }
 
-// formatTimeOfDay returns text unless it has wrapped around. fastparquet writes a duration as a time of day.
-func formatTimeOfDay(count int64, unit arrow.TimeUnit, text string) (any, error) {
+// formatTimeOfDay returns six digits in every unit, as the Python client does, or nine if those would lose any.
+// It fails for a time that would wrap around, because fastparquet writes a duration as a time of day.
+func formatTimeOfDay(count int64, unit arrow.TimeUnit) (any, error) {
 	if seconds := convertToSeconds(count, unit); seconds < 0 || seconds >= secondsPerDay {
 		return nil, fmt.Errorf("the time of day is %g s, expected less than 24 hours; convert the column, or skip it with --ignore-columns", seconds)
 	}
-	return text, nil
+	return strings.TrimSuffix(arrow.Timestamp(count).ToTime(unit).Format("15:04:05.000000000"), "000"), nil
 }
 
 // convertToSeconds divides once, so that 1,100 ms is the double nearest to 1.1.

@@ -285,3 +285,16 @@ func TestByteTypeWithAPointerReceiverIsTextAndANilOneIsAbsent(t *testing.T) {
 	require.NoError(t, err)
 	require.Equal(t, map[string]any{"pointer": "0102", "value": "0304", "list": []string{"0506"}}, decoded)
 }
+
+func TestDurationIsTheDoubleNearestToItsSeconds(t *testing.T) {
+	for duration, seconds := range map[time.Duration]float64{
+		1118 * time.Millisecond: 1.118, -1118 * time.Millisecond: -1.118, time.Nanosecond: 1e-9,
+		9_000_000_001*time.Second + 118*time.Millisecond: 9_000_000_001.118,
+	} {
+		actual, err := EncodeMap(map[string]any{"length": duration})
+		require.NoError(t, err)
+		expected, err := EncodeMap(map[string]any{"length": seconds})
+		require.NoError(t, err)
+		require.Equal(t, expected, actual, "duration %v", duration)
+	}
+}

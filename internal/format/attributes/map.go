@@ -6,6 +6,7 @@ import (
 	"encoding/base64"
 	"encoding/json"
 	"fmt"
+	"math/big"
 	"reflect"
 	"strconv"
 	"time"
@@ -78,7 +79,9 @@ func convertGoValue(value any, depth int) (node, error) {
 		text, err := FormatTime(typed)
 		return node{value: structpb.NewStringValue(text)}, err
 	case time.Duration:
-		return node{value: structpb.NewNumberValue(typed.Seconds())}, nil
+		// Seconds rounds twice, so that 1,118 ms would not equal 1.118.
+		seconds, _ := big.NewRat(int64(typed), int64(time.Second)).Float64()
+		return node{value: structpb.NewNumberValue(seconds)}, nil
 	case []byte:
 		return node{value: structpb.NewStringValue(base64.StdEncoding.EncodeToString(typed))}, nil
 	default:
