@@ -21,7 +21,7 @@ so the second continued with a notice. That left this bug, and that of [partitio
 | Records in the log | Would serve both promises, with new replicated state and a new RPC. Renewals would be refused in an overload, so that a running import is taken for a dead one. Not built |
 | **Require the record** | A delay instead of a wrong row. Nothing is sealed in such an outage, so an import would also use up the backlog that the other writes need |
 
-**Tests.** `TestImportWithANewCacheFencesAnInterruptedImportWithoutMetaNodes`, `TestRunningImportNeedsNoMetaNodes`, `TestOnlyAnImportThatAnswersKeepsItsProducer`, `TestImportWithANewCacheFencesAnInterruptedImport`, which also has a running import, and `TestLateRenewalOfAnImportRecordChangesNothing`.
+**Tests.** `TestStartingImportNeedsNoMetaNodes` asserts that writes continue without a meta quorum, and is expected to fail. `TestImportWithANewCacheFencesAnInterruptedImportWithoutMetaNodes`, in which the refused import writes nothing, `TestRunningImportNeedsNoMetaNodes`, `TestOnlyAnImportThatAnswersKeepsItsProducer`, `TestImportWithANewCacheFencesAnInterruptedImport`, which also has a running import, and `TestLateRenewalOfAnImportRecordChangesNothing`.
 
 **Cost.** Unlike with d25c06e, no import starts without a meta quorum. Running imports and all other writes continue. Two metadata writes per second for each import. An import of one row took 0.06 to 0.09 s, against 0.04 to 0.05 s with the command of d25c06e; 1.1 s beside a running import with another cache directory; and 10.2 s beside a paused one, which then failed. So does one whose only gateway is cut off from the meta nodes, because it cannot be told from a killed one.
 Thirty that started together with separate cache directories took 1.7 to 1.8 s in four runs.

@@ -13,8 +13,12 @@ import (
 	"github.com/gunnarsen-visual/veclog/api/veclogv1"
 	"github.com/gunnarsen-visual/veclog/client"
 	"github.com/gunnarsen-visual/veclog/internal/admin/devcluster"
+	"github.com/gunnarsen-visual/veclog/internal/base/knownbug"
 	"github.com/gunnarsen-visual/veclog/test/harness"
 )
+
+// outageImportTimeout exceeds the time for which a gateway waits for the meta nodes before it answers from its catalog.
+const outageImportTimeout = "12s"
 
 func TestImportFencesInterruptedImportsButNotRunningOnes(t *testing.T) {
 	t.Parallel()
@@ -29,6 +33,21 @@ func TestImportWithANewCacheFencesAnInterruptedImport(t *testing.T) {
 func TestImportWithANewCacheFencesAnInterruptedImportWithoutMetaNodes(t *testing.T) {
 	t.Parallel()
 	require.Equal(t, []client.Row{newerRow}, repeatImportBeforeLateBatch(t, true, true))
+}
+
+func TestStartingImportNeedsNoMetaNodes(t *testing.T) {
+	t.Parallel()
+	cluster, path := startSmallCluster(t), filepath.Join(t.TempDir(), "rows.jsonl")
+	createSmallCollection(t, cluster.Client, "photos", 1)
+	require.NoError(t, os.WriteFile(path, []byte(`{"key": "a", "vector": [1]}`), 0o600))
+	cluster.KillNodes("meta")
+	require.Empty(t, getRows(t, cluster.Client, "photos", "a"))
+	_, err := cluster.RunCommand("import", "photos", path, "--timeout", outageImportTimeout)
+	rows := getRows(t, cluster.Client, "photos", "a")
+	knownbug.ExpectFailure(t, func(t require.TestingT) {
+		require.NoError(t, err)
+		require.Len(t, rows, 1)
+	})
 }
 
 func TestRunningImportNeedsNoMetaNodes(t *testing.T) {
@@ -109,10 +128,16 @@ func repeatImportBeforeLateBatch(t *testing.T, removesCache, killsMetaNodes bool
 	require.Error(t, interrupted.Wait())
 	removeCache()
 	if killsMetaNodes {
+		// Otherwise the row of the earlier imports would hide a write of the refused one.
+		_, err := cluster.Client.Delete(t.Context(), collection.Name, []string{"photo"})
+		require.NoError(t, err)
 		cluster.KillNodes("meta")
-		_, err := cluster.RunCommand("import", collection.Name, path, "--timeout", "12s")
+		_, err = cluster.RunCommand("import", collection.Name, path, "--timeout", outageImportTimeout)
 		require.ErrorContains(t, err, "majority of meta nodes")
 		cluster.StartNodes("meta")
+		result, err := cluster.Client.Get(t.Context(), collection.Name, []string{"photo"}, client.WithStrongConsistency())
+		require.NoError(t, err)
+		require.Empty(t, result.Rows)
 	}
 	require.NoError(t, buildCommand(cluster.GetGRPCAddresses()[0]).Run())
 	releaseAttempt(t, firstBatch)
