@@ -8,6 +8,12 @@ Independent tests (model-run) and the authors of fixes noted these. Most come fr
 - A lease that is corrupted in a running leader and copied by a learner is caught only by the hash comparison, within a minute.
 - A `--lost-meta-endpoints` that stays configured applies at every start.
 - A meta node with fsyncs of 600 ms is unready, because it lags by over 1 s. Only `/readyz` says so, not the status. Idle CPU time with 2,048 shards is three times that of d25c06e (one run).
+- The [election limit](meta-election-without-longest-log.md) starts milliseconds after etcd, so an earlier vote could make a lagging member the holder. 1,600 starts missed that window; a slow disk may widen it.
+- If the only holder of the longest log among five meta nodes dies after its report, the other four wait for it. So may the peers of a drained holder that is stopped after one report.
+- A former only voter that lists only itself could detect its old disk by `ExchangeSyncCounter` calls from unknown members.
+- An only voter would wait for itself if `--meta-endpoints` gains a load balancer that routes only to ready nodes.
+- Two killed starts make a meta node discard an intact disk. If it then dies as a learner, one real disk loss may end the quorum permanently.
+- The coordinator's [handover](coordinator-broken-links.md) has run for broken links to log nodes, but not to query nodes.
 
 ## Operator's tools
 
@@ -15,6 +21,8 @@ Independent tests (model-run) and the authors of fixes noted these. Most come fr
 - With diverged metadata, the runbook says to export each collection, but `collection list` fails after 30 s. Exports by name were complete.
 - `snapshot list` without a name is denied to a scoped admin key, with `this call names ""`.
 - `recover` does not find a collection that was dropped [without a log quorum](drop-message-without-quorum.md), although a surviving log holds its unflushed rows.
+- When `recover` refuses to run beside a gateway of 0daf24f, it says that the collection stays unavailable, although it has fenced nothing.
+- Once, a log node was unready for 90 s after an upgrade and a kill or pause. Its log is lost, a port conflict is possible, and three reruns passed.
 
 ## Storage, import and export
 
@@ -22,6 +30,14 @@ Independent tests (model-run) and the authors of fixes noted these. Most come fr
 - The WAL skips an overdue erasure while it has no space for copies.
 - fastparquet writes `timedelta64[s]` unscaled, so 30 s imports as 3e-05, and with `has_nulls="infer"` an invalid footer. Other readers misread those files too.
 - The checks of S3 responses have run only on mocks and SeaweedFS.
+- A first start on a bucket whose quota is exhausted passes without verifying `If-None-Match`.
+- An owner whose wall clock is behind commits that time, which shortens its successor's grace period.
+- A Polars `Int128` column makes a Parquet or Arrow file unreadable, and the error has no conversion command.
+- A list of maps in Spark's legacy layout was refused even with `--ignore-columns`.
+
+## Reads
+
+- With `page_token` and `group_by`, a returned row that moves to another group and leaves the hits may keep its former group full.
 
 ## Never tested
 
@@ -29,3 +45,15 @@ Torn sectors; power loss on S3; memory limits of a cgroup; steps of the wall clo
 
 The last test of the operator's tools did not cover: power loss during an upgrade, restore or recovery; a full disk or backup target; `recover` from quarantined WALs; `restore --accept-data-loss`;
 the real delays of WAL erasure and of the expiry of drops; the timing of erasure on a versioned bucket; a live store copied by another tool; systemd; collections above 25 MB.
+
+The last tests of the other parts did not cover:
+
+| Part | Cases |
+|---|---|
+| Cluster under faults | Indexed searches; S3; TLS and API keys; 256 shards; `--log-replicas` other than 3; duplicate node names; a restore from the bucket alone; most overload limits |
+| Clients | Raw gRPC and `WriteStream`; link and disk faults, overload and mixed releases; TLS in the Go library; the probe for stalls and slow links; `json.RawMessage`; Python's `close` after a deletion of the alias |
+| Resends | A full retry table; ages near 4 and 5 minutes; a resend after `recover` or undrop; a log group that is lost for long; the Go client during switches of an alias |
+| Reads | Deferred responses over TLS or beside gateways of d25c06e; read errors with `--map-local-objects`, on a failing device, or during an export or an extension of the index |
+| Storage | A listing without version IDs; a restore from a store with an incomplete drop; a drained flush node below feature version 4 |
+| Import | A corrupt Arrow batch, or temporary copy of an export; an only gateway that is fully cut off from the meta nodes; files of Spark 2 |
+| Fixes that were at most read | Fresh positions of a mirror set; the drift check of recent rows; recall samples in steps of shards; keepalive pings behind a large request; nested dotted names against the filter limits |
