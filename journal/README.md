@@ -363,7 +363,7 @@ Each entry gives the finder, the symptom, the cause, the fix and its cost. An **
 | [import-twice-interrupted](import-twice-interrupted.md) | A second interruption forgot unacknowledged rows | Fixed |
 | [import-drained-pipe](import-drained-pipe.md) | A checkpoint's check drained a pipe | Fixed |
 | [import-overload-after-disconnection](import-overload-after-disconnection.md) | Overload ended an import after a broken connection | Fixed |
-| [import-late-batch-new-cache](import-late-batch-new-cache.md) | A batch of a killed import outlived a repetition with another cache directory | Fixed |
+| [import-late-batch-new-cache](import-late-batch-new-cache.md) | A killed import's late batch reverted rows; since the fix, no import starts without a meta quorum | Open |
 | [import-partial-sample](import-partial-sample.md) | One stored sample key kept a stale checkpoint | Fixed |
 | [import-partition-above-success-marker](import-partition-above-success-marker.md) | A `_SUCCESS` marker hid an outer partition | Fixed |
 | [import-exported-file-gains-column](import-exported-file-gains-column.md) | An export to one file gained an outer partition column; an earlier release's JSON Lines file still does | Open |
@@ -508,7 +508,7 @@ Each entry gives the finder, the symptom, the cause, the fix and its cost. An **
 | [client-close-single-attempt](client-close-single-attempt.md) | A client's close made one attempt | Fixed |
 | [fence-skipped-after-outage](fence-skipped-after-outage.md) | A write skipped the fence of a log group that was back | Fixed |
 | [resend-after-undrop](resend-after-undrop.md) | A resend was applied again after a drop and an undrop | Fixed |
-| [alias-switch-back-token](alias-switch-back-token.md) | A lagging gateway ignored a token from after a switch back | Fixed |
+| [alias-switch-back-token](alias-switch-back-token.md) | A lagging gateway ignored a token from after a switch back | Open |
 | [renewals-grow-retry-table](renewals-grow-retry-table.md) | Renewals grew a full retry table | Fixed |
 | [raw-message-unicode](raw-message-unicode.md) | A json.RawMessage was changed without an error | Fixed |
 | [health-watch-shutdown](health-watch-shutdown.md) | A health watch delayed a gateway's shutdown | Fixed |
@@ -522,3 +522,7 @@ Each entry gives the finder, the symptom, the cause, the fix and its cost. An **
 | [recent-topic-after-restart](recent-topic-after-restart.md) | A recent topic got no extension after a restart | Fixed |
 | [backup-drop-outlives-snapshot](backup-drop-outlives-snapshot.md) | A long backup omitted a collection that was dropped during the copy | Fixed |
 | [drop-message-without-quorum](drop-message-without-quorum.md) | A drop without a log quorum promised an undrop | Fixed |
+| [filter-timestamp-in-map-literal](filter-timestamp-in-map-literal.md) | A declared timestamp in a map literal was compared as text | Fixed |
+| [time-value-forms](time-value-forms.md) | Equal times of day and durations were stored as different values | Fixed |
+| [import-int96-rewrite](import-int96-rewrite.md) | The conversion command of import changed remote INT96 times | Fixed |
+| [import-spark-stream](import-spark-stream.md) | Import read the uncommitted files of a Spark stream | Fixed |
