@@ -10,6 +10,7 @@
 
 The first fix accepted the default index in every file. The same test then imported separately saved DataFrames, whose keys each started at 0: it reported 6 rows and stored 3, where d25c06e refused.
 Only the first file may now have it, which is enough for chunks that keep their index.
+Dask stores its index as a column, so keys that repeat after `reset_index(drop=True)` replace each other, as in any other key column. The documentation implied a check there, and was corrected.
 
 **Tests.** `TestKeyLikePartitionStopsAnImportWithoutKeys`, `TestDefaultPandasIndexCanBeTheKey` and `TestDefaultPandasIndexOfALaterFileIsNoKey`.
 

@@ -24,6 +24,9 @@ A comparison with d25c06e (model-run) found faults in the second:
 - With `has_nulls=False`, fastparquet stores NaT as the smallest 64-bit integer, which became a duration of -9223372036854.775 s and, in d25c06e too, a time in 1677. That value is now absent (`TestNotATimeIsAbsent`).
 - It refused a `timestamp_ntz` before 1900, and such times in the zone `GMT`, which Spark does not shift.
 
+The next comparison found two remaining cases of NaT. INT96 has its own decoder, which still returned the time in 1677 (`TestNotATimeInInt96IsAbsent`).
+An absent map key became the name `<nil>`, and is now refused, because omitting it would lose its value (`TestAbsentMapKeyIsRefused`).
+
 **Limits.** The test of the legacy calendar writes Spark's footer keys itself. A list of maps in the legacy layout is refused by the library.
 
 **Cost.** Rows that were imported from such files must be imported again. A numeric categorical partition of fastparquet is now refused, as one of PyArrow is.

@@ -96,7 +96,9 @@ func separateMetadataFiles(ctx context.Context, files fileSystem, entries []file
 func (d *Dataset) rejectHiddenData(ctx context.Context, files fileSystem, hiddenEntries []fileEntry, dataPath, inputPath string) error {
 	dataExtension, _ := splitExtensions(dataPath)
 	for _, entry := range hiddenEntries {
-		if extension, _ := splitExtensions(entry.path); extension != dataExtension || entry.size == 0 || entry.isDirectory {
+		// An entry with an error, such as a dangling link, has the size 0 whatever it holds.
+		isEmpty := entry.size == 0 && (entry.err == nil || hasUncompressedMetadataName(entry.path))
+		if extension, _ := splitExtensions(entry.path); extension != dataExtension || isEmpty || entry.isDirectory {
 			continue
 		}
 		file := newDataFile(ctx, files, entry)
@@ -109,6 +111,11 @@ func (d *Dataset) rejectHiddenData(ctx context.Context, files fileSystem, hidden
 	return nil
 }
 
+// hasUncompressedMetadataName reports whether the name in filePath, without the extension of a compression, matches metadataFilePattern.
+func hasUncompressedMetadataName(filePath string) bool {
+	return metadataFilePattern.MatchString(trimCompression(path.Base(filePath)))
+}
+
 var errRowFound = errors.New("the file has a row")
 
 // mayHoldRows is also true for a file that cannot be read.
@@ -119,7 +126,7 @@ func mayHoldRows(ctx context.Context, file dataFile, options ReadOptions) bool {
 		return err != nil && !errors.Is(err, errNoVectorColumn)
 	}
 	hasRows, err := hasInvalidRows(ctx, file, options, true)
-	if hasRows && options.VectorBytes == "" && metadataFilePattern.MatchString(path.Base(file.path)) {
+	if hasRows && options.VectorBytes == "" && hasUncompressedMetadataName(file.path) {
 		// A schema gives the vector column a text that is no vector.
 		hasRows, err = inspectText(ctx, file, options, containsVector)
 	}

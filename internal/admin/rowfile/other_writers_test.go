@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"cmp"
 	"compress/gzip"
+	"encoding/binary"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -161,6 +162,23 @@ func TestNotATimeIsAbsent(t *testing.T) {
 	}
 }
 
+func TestNotATimeInInt96IsAbsent(t *testing.T) {
+	// fastparquet stores NaT as the Julian day and the nanosecond of the smallest 64-bit count.
+	const julianDay, notATimeOfDay = 2333836, 763145224192
+	for timeOfDay, expected := range map[uint64]any{notATimeOfDay: nil, notATimeOfDay + 1: "1677-09-21T00:12:43.145224193Z"} {
+		builder := array.NewFixedSizeBinaryBuilder(memory.DefaultAllocator, int96Type.StorageType().(*arrow.FixedSizeBinaryType))
+		builder.Append(binary.LittleEndian.AppendUint32(binary.LittleEndian.AppendUint64(nil, timeOfDay), julianDay))
+		value, err := int96Type.decode(builder.NewArray(), 0)
+		require.NoError(t, err)
+		require.Equal(t, expected, value)
+	}
+}
+
+func TestAbsentMapKeyIsRefused(t *testing.T) {
+	_, err := readAnnotatedValue(t, arrow.MapOf(arrow.FixedWidthTypes.Timestamp_ns, arrow.PrimitiveTypes.Int64), `[{"key": -9223372036854775808, "value": 1}]`, nil)
+	require.ErrorContains(t, err, "a map key is null, NaN or NaT")
+}
+
 // encodeTable returns a Parquet file whose only column has the given texts.
 func encodeTable(t *testing.T, column string, metadata map[string]string, texts ...string) string {
 	builder := array.NewStringBuilder(memory.DefaultAllocator)
@@ -175,13 +193,18 @@ func encodeTable(t *testing.T, column string, metadata map[string]string, texts 
 }
 
 func TestHiddenFileWithoutARowIsSkipped(t *testing.T) {
-	var manifest strings.Builder
-	compressor := gzip.NewWriter(&manifest)
-	_, err := compressor.Write([]byte(`{"files": ["a.jsonl.gz"]}`))
-	require.NoError(t, errors.Join(err, compressor.Close()))
+	compressText := func(text string) string {
+		var compressed strings.Builder
+		compressor := gzip.NewWriter(&compressed)
+		_, err := compressor.Write([]byte(text))
+		require.NoError(t, errors.Join(err, compressor.Close()))
+		return compressed.String()
+	}
+	const schemaText = `{"key": "string", "vector": "float32[1]"}`
 	for name, content := range map[string]string{
 		"_schema.parquet": encodeTable(t, VectorColumn, nil), "_stats.parquet": encodeTable(t, "file_id", nil, "a"),
-		"_manifest.jsonl.gz": manifest.String(), "_schema.json": `{"key": "string", "vector": "float32[1]"}`, "_files.json": `[{"key": "a.json"}]`,
+		"_manifest.jsonl.gz": compressText(`{"files": ["a.jsonl.gz"]}`), "_files.json": `[{"key": "a.json"}]`,
+		"_schema.json": schemaText, "_schema.json.gz": compressText(schemaText),
 	} {
 		t.Run(name, func(t *testing.T) {
 			extension := name[strings.Index(name, "."):]
@@ -192,6 +215,19 @@ func TestHiddenFileWithoutARowIsSkipped(t *testing.T) {
 			require.ElementsMatch(t, []string{filepath.Join(directory, name), filepath.Join(directory, "_latest.log")}, dataset.MetadataFiles)
 		})
 	}
+}
+
+func TestDanglingLinkWithAnUnderscoreIsRefusedUnlessItNamesMetadata(t *testing.T) {
+	for _, extension := range []string{".json", ".json.gz", ".parquet"} {
+		directory := writeFiles(t, map[string]string{"a" + extension: "not read"})
+		require.NoError(t, os.Symlink("absent", filepath.Join(directory, "_DSC0002"+extension)))
+		_, err := OpenDataset(t.Context(), []string{directory}, ReadOptions{})
+		require.ErrorContains(t, err, "_DSC0002"+extension)
+	}
+	directory := writeFiles(t, map[string]string{"a.json": formatLine("a")})
+	require.NoError(t, os.Symlink("absent", filepath.Join(directory, "_schema.json")))
+	_, err := readPath(directory, ReadOptions{})
+	require.NoError(t, err)
 }
 
 func TestDefaultPandasIndexOfALaterFileIsNoKey(t *testing.T) {

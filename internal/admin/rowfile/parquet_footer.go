@@ -52,7 +52,11 @@ var (
 		// PyArrow writes a negative time of day before 1970, which ToTime would take as unsigned.
 		timeOfDay := time.Duration(binary.LittleEndian.Uint64(value[:]))
 		value.SetNanoSeconds(0)
-		return attributes.FormatTime(value.ToTime().Add(timeOfDay))
+		instant := value.ToTime().Add(timeOfDay)
+		if instant.Equal(time.Unix(0, notATime)) {
+			return nil, nil
+		}
+		return attributes.FormatTime(instant)
 	})
 	intervalType = newConvertedType("INTERVAL", &arrow.FixedSizeBinaryType{ByteWidth: 12}, func(storage arrow.Array, index int) (any, error) {
 		var interval struct {

@@ -179,6 +179,9 @@ func decodeMap(column *array.Map, index int) (map[string]any, error) {
 	}
 	members := make(map[string]any, len(names))
 	for offset, name := range names {
+		if name == nil && values[offset] != nil {
+			return nil, errors.New("a map key is null, NaN or NaT, so its value has no name; convert the column, or skip it with --ignore-columns")
+		}
 		if members[fmt.Sprint(name)] = values[offset]; len(members) <= offset {
 			return nil, fmt.Errorf("map key %s occurs twice", formatValue(name))
 		}
