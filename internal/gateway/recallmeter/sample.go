@@ -88,7 +88,8 @@ func (s *sample) computeRecall(neighbors []*querypb.Hit, shardCount uint32) (rec
 		return 0, false, err
 	}
 	appliedPositions := make([]uint64, shardCount)
-	for _, entry := range position.Entries {
+	entries, _ := position.CutAliasRevision(shardCount)
+	for _, entry := range entries {
 		appliedPositions[entry.Shard] = entry.Position
 	}
 	unmatchedHits := make(map[uint64]float32, len(s.hits))

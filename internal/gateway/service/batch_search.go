@@ -127,9 +127,10 @@ func mergePositions(plan *fanout.Plan, tokens []string) (string, error) {
 		if err != nil {
 			return "", err
 		}
-		for _, entry := range decoded.Entries {
+		entries, _ := decoded.CutAliasRevision(plan.Schema.ShardCount)
+		for _, entry := range entries {
 			positions[entry.Shard] = max(positions[entry.Shard], entry.Position)
 		}
 	}
-	return token.FromPositions(plan.Schema.Id, positions).Encode(), nil
+	return plan.EncodeToken(token.FromPositions(plan.Schema.Id, positions)), nil
 }
