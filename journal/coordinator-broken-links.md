@@ -6,6 +6,7 @@
 
 **Fix.** Meta nodes report the log and query nodes that do not answer them, so the status names those links. From feature version 4, a coordinator that misses more nodes than a working peer in three consecutive checks hands the role to it.
 A plain resignation was rejected on paper: beside a node that no meta node reaches, the role would rotate, and each new coordinator restarts the delay before a repair.
+Our first version counted such a link as a fault of the meta node, and an independent test (model-run) saw "the metadata continues on 0 of 3 meta nodes" while all worked. It is now a problem of its own.
 
 **Test.** `TestCollectionIsCreatedWhileTheCoordinatorReachesNoLogQuorum` failed before the fix.
 

@@ -6,6 +6,6 @@
 
 **Fix.** That third voter is then the leader, and has the entry. So every group records absences, and a start beside too many silent peers awaits all that are not absent. A returned peer is readmitted once too few voters lack the later counter to be all that an old copy awaits.
 
-**Tests.** `TestOneOfFiveMetaNodesRestartsBesideTwoLongDeadPeers` failed before the fix. `TestOneOfFiveMetaNodesAwaitsEveryPeerThatIsNotAbsent` checks the remaining wait.
+**Tests.** `TestOneOfFiveMetaNodesRestartsBesideTwoLongDeadPeers` failed before the fix. `TestOneOfFiveMetaNodesAwaitsEveryPeerThatIsNotAbsent` checks the remaining wait, and `TestOneOfFiveMetaNodesIsReadmittedOnlyWithTwoWitnesses` fails if one witness suffices.
 
-**Cost.** Five voters now have the window of three: if two fail within about 0.5 s after another returns from an absence, the quorum waits for one of them.
+**Cost.** Five voters now have the window of three: if one is absent and two others fail before or within about 0.5 s after its return, the quorum waits for one of those two. d25c06e served.

@@ -2,16 +2,19 @@ package test
 
 import (
 	"bytes"
+	"context"
 	"encoding/json"
 	"os"
 	"path/filepath"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 	clientv3 "go.etcd.io/etcd/client/v3"
 
 	"github.com/gunnarsen-visual/veclog/internal/admin/devcluster"
 	"github.com/gunnarsen-visual/veclog/internal/base/knownbug"
+	"github.com/gunnarsen-visual/veclog/internal/base/wait"
 	"github.com/gunnarsen-visual/veclog/test/harness"
 )
 
@@ -174,4 +177,33 @@ func TestOneOfFiveMetaNodesAwaitsEveryPeerThatIsNotAbsent(t *testing.T) {
 	})
 	cluster.launchNodes("meta-1")
 	cluster.requireIntactValue("meta-0")
+}
+
+func TestReturnedMetaNodeCompletesAQuorumBesideALaterFailure(t *testing.T) {
+	t.Parallel()
+	cluster := startClusterWithAnAbsentPeer(t, devcluster.Config{})
+	cluster.KillNodes("meta-2")
+	cluster.ResumeNodes("meta-1")
+	ctx, cancel := context.WithTimeout(t.Context(), metaStartDuration)
+	defer cancel()
+	etcd := cluster.connectEtcd("meta-0")
+	err := wait.PollUntil(ctx, 100*time.Millisecond, func() bool {
+		_, err := etcd.Put(clientv3.WithRequireLeader(ctx), probeKey, intactValue)
+		return err == nil
+	})
+	knownbug.ExpectFailure(t, func(t require.TestingT) { require.NoError(t, err, "two of three meta nodes run") })
+	cluster.launchNodes("meta-2")
+	cluster.putIntactValue()
+}
+
+// One witness is too few, because an old copy of a disk can record that one as absent too.
+func TestOneOfFiveMetaNodesIsReadmittedOnlyWithTwoWitnesses(t *testing.T) {
+	t.Parallel()
+	cluster := startClusterWithAnAbsentPeer(t, devcluster.Config{MetaNodeCount: 5})
+	cluster.KillNodes("meta-3", "meta-4")
+	cluster.ResumeNodes("meta-1")
+	cluster.requireNoService("meta-0")
+	cluster.launchNodes("meta-3")
+	cluster.putIntactValue()
+	cluster.requireIntactValue("meta-1")
 }

@@ -124,6 +124,7 @@ func Diagnose(observations Observations) (problems []Problem, verdicts map[strin
 	}
 	d.findUnreadyNodes()
 	d.addRequestImpacts()
+	d.addCoordinationImpacts()
 	d.addErasureImpacts()
 	d.addFenceImpacts()
 

@@ -154,6 +154,9 @@ func TestSingleProblems(t *testing.T) {
 		{"links of one node", "^node log-1 has no working link with flush-1, query-0", Warning, func(c *testCluster) {
 			c.getNode("query-0").Report.UnreachableNodes, c.getNode("flush-1").Report.UnreachableNodes = []string{"log-1"}, []string{"log-1"}
 		}},
+		{"link of a meta node", "^node meta-0 has no working link with query-0. Consequence: it cannot coordinate their shards[^;]*$", Warning, func(c *testCluster) {
+			c.getNode("meta-0").Report.UnreachableNodes = []string{"query-0"}
+		}},
 		{"isolated gateway", "^node gateway-0 reaches no other node", Critical, func(c *testCluster) {
 			c.stopNodes("flush-0", "flush-1", "gateway-1", "log-0", "log-1", "log-2", "meta-0", "meta-1", "meta-2", "query-0", "query-1")
 		}},

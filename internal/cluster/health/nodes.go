@@ -99,7 +99,7 @@ func (d *diagnosis) findLinkFaults() {
 	peers := map[string][]string{}
 	for _, node := range d.Nodes {
 		for _, peer := range node.Report.GetUnreachableNodes() {
-			if d.findNode(peer).Name != "" && !slices.Contains(peers[peer], node.Name) {
+			if node.Role != metapb.RoleMeta && d.findNode(peer).Name != "" && !slices.Contains(peers[peer], node.Name) {
 				peers[node.Name], peers[peer] = append(peers[node.Name], peer), append(peers[peer], node.Name)
 			}
 		}
@@ -118,6 +118,18 @@ func (d *diagnosis) findLinkFaults() {
 		}
 		d.addFault(chosen, "has no working link with "+strings.Join(chosenPeers, ", "), chosenPeers...).
 			addImpact(impact{description: "their traffic takes another route or waits"})
+	}
+}
+
+// addCoordinationImpacts reports the broken links of meta nodes. They are no fault of a node, because both ends keep serving.
+func (d *diagnosis) addCoordinationImpacts() {
+	for _, node := range d.Nodes {
+		peers := slices.DeleteFunc(slices.Clone(node.Report.GetUnreachableNodes()), func(peer string) bool { return d.faults[peer] != nil || d.findNode(peer).Name == "" })
+		if node.Role == metapb.RoleMeta && d.faults[node.Name] == nil && len(peers) > 0 {
+			cause := "node " + node.Name + " has no working link with " + strings.Join(peers, ", ")
+			addImpact(d.explainBy(nil, cause, append([]string{node.Name}, peers...)...),
+				impact{description: "it cannot coordinate their shards, which needs a meta node that reaches them"})
+		}
 	}
 }
 

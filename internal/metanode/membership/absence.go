@@ -73,7 +73,7 @@ func (m *Member) maintainExclusions(ctx context.Context, etcd *etcdserver.Member
 		m.state.inspectState(func(state memberState) { m.excludePeers(etcd, state) })
 		if err := m.readmitPeers(ctx); err != nil && ctx.Err() == nil {
 			errorLog.Do(func() {
-				m.config.Logger.Warn("a returned meta node stays excluded until the other one answers: start that, or, if it is lost, restart this node with --lost-meta-endpoints", "reason", err)
+				m.config.Logger.Warn("a returned meta node stays excluded until the others answer: start them, or, if they are lost, restart this node with --lost-meta-endpoints", "reason", err)
 			})
 		}
 		_ = wait.Sleep(ctx, pollInterval)
