@@ -526,3 +526,4 @@ Each entry gives the finder, the symptom, the cause, the fix and its cost. An **
 | [time-value-forms](time-value-forms.md) | Equal times of day and durations were stored as different values | Fixed |
 | [import-int96-rewrite](import-int96-rewrite.md) | The conversion command of import changed remote INT96 times | Fixed |
 | [import-spark-stream](import-spark-stream.md) | Import read the uncommitted files of a Spark stream | Fixed |
+| [meta-join-beside-stale-member](meta-join-beside-stale-member.md) | A meta node cannot join beside a member that applies nothing | Open |
