@@ -17,6 +17,7 @@ import (
 	"github.com/gunnarsen-visual/veclog/internal/base/faults"
 	"github.com/gunnarsen-visual/veclog/internal/cluster/feature"
 	"github.com/gunnarsen-visual/veclog/internal/cluster/rpc"
+	"github.com/gunnarsen-visual/veclog/internal/cluster/rpc/metapb"
 	"github.com/gunnarsen-visual/veclog/internal/cluster/rpc/peerpb"
 	"github.com/gunnarsen-visual/veclog/internal/lognode/verification"
 	"github.com/gunnarsen-visual/veclog/internal/lognode/wal"
@@ -137,16 +138,29 @@ func waitForExclusionCount(t *testing.T, cluster *harness.Cluster, expectedCount
 	}
 }
 
+// waitForRecordedExclusion returns once the metadata holds the exclusion of peerName by each of nodes, and that covers the
+// collection "test". A record lists the peer as soon as it covers any group.
+func waitForRecordedExclusion(t *testing.T, cluster *harness.Cluster, peerName string, nodes ...string) {
+	t.Helper()
+	meta, catalog := cluster.OpenMetadata()
+	collectionID := catalog.GetState().CollectionsByName["test"].Id
+	isUncovered := func(group *metapb.LogExclusions_UncoveredGroup) bool {
+		return group.ExcludedNode == peerName && group.CollectionId == collectionID
+	}
+	harness.WaitUntil(t, "the metadata holds the exclusions of "+peerName, func() bool {
+		records, _, err := meta.RecordLogStart(harness.NewContext(t))
+		require.NoError(t, err)
+		return !slices.ContainsFunc(nodes, func(name string) bool {
+			return !slices.Contains(records[name].GetExcludedNodes(), peerName) || slices.ContainsFunc(records[name].UncoveredGroups, isUncovered)
+		})
+	})
+}
+
 func TestLogNodesRestartBesideAFailedPeer(t *testing.T) {
 	cluster, collection, nodes := startVerificationCluster(t)
 	cluster.KillNodes(nodes[0])
 	collection.InsertKeys(10, 20)
-	meta, _ := cluster.OpenMetadata()
-	harness.WaitUntil(t, "the metadata holds both exclusions", func() bool {
-		records, _, err := meta.RecordLogStart(harness.NewContext(t))
-		require.NoError(t, err)
-		return len(records[nodes[1]].GetExcludedNodes()) == 1 && len(records[nodes[2]].GetExcludedNodes()) == 1
-	})
+	waitForRecordedExclusion(t, cluster, nodes[0], nodes[1], nodes[2])
 	for range 2 {
 		cluster.KillNodes(nodes[1], nodes[2])
 		cluster.StartNodes(nodes[1], nodes[2])
@@ -395,16 +409,12 @@ func TestGroupWithoutQuorumBlocksNoRestartOfAnotherGroup(t *testing.T) {
 	collection := cluster.CreateCollection(client.Collection{Dimension: 8, ShardCount: 1, SealInterval: manualSealInterval})
 	collection.InsertKeys(0, 10)
 	cluster.CreateCollection(client.Collection{Name: "other", Dimension: 8, ShardCount: 8, SealInterval: manualSealInterval}).InsertKeys(0, 100)
-	meta, catalog := cluster.OpenMetadata()
+	_, catalog := cluster.OpenMetadata()
 	state := catalog.GetState()
 	nodes := state.Placements[state.CollectionsByName["test"].Id].Groups[0].Nodes
 	cluster.KillNodes(slices.DeleteFunc([]string{"log-0", "log-1", "log-2", "log-3"}, func(name string) bool { return slices.Contains(nodes[:2], name) })...)
 	collection.InsertKeys(10, 20)
-	harness.WaitUntil(t, "the metadata holds the exclusion", func() bool {
-		records, _, err := meta.RecordLogStart(harness.NewContext(t))
-		require.NoError(t, err)
-		return slices.Contains(records[nodes[0]].GetExcludedNodes(), nodes[2])
-	})
+	waitForRecordedExclusion(t, cluster, nodes[2], nodes[0])
 	cluster.KillNodes(nodes[0])
 	cluster.StartNodes(nodes[0])
 	collection.InsertKeys(15, 30)
