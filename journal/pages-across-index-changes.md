@@ -51,9 +51,9 @@ The docs had since widened that list to a "state of the index". They have the ea
 | A new calibration, codebook or extension | Excepted | No fix is possible, by the same argument, unless the index never changes |
 | An extension settles, or a node restarts meanwhile | Yes, if the adoption counts as the change of the codebook | Failed attempt, below |
 | Mirrors of d25c06e and of this release | Yes | Fixed for ordinary searches, below |
-| The upgrade to feature version 4 completes | Yes | No fix is possible: the [recall fixes](recall-mixed-density.md) change which neighbors a search misses, and must start at some moment |
+| The upgrade to feature version 4 completes | Yes | No fix is possible: the [recall fixes](recall-mixed-density.md) change which neighbors a search misses, and must start at some moment. An earlier page has no token. `TestPagesRepeatNoHitAcrossTheCompletionOfAnUpgrade` is an expected failure |
 | Mirrors cannot confirm the freshness of different shards | Yes | [Fixed](pages-beside-a-paused-node.md) |
-| Mirrors lack writes of different shards for over 1 s | Yes, if those writes preceded the first page | No node has the rows that the stopping rules must see together. Failing would break the promise that one replica of each shard suffices, and a result that is independent of the division is the failed attempt above |
+| Mirrors lack writes of different shards for over 1 s | Yes, if those writes preceded the first page | No node has the rows that the stopping rules must see together. Failing would break the promise that one replica of each shard suffices, and a result that is independent of the division is the failed attempt above. `TestPagesRepeatNoHitWhileEveryMirrorLacksAWrite` is an expected failure, with fake query nodes |
 
 **Settling.** The attempt was to add every moved row to the extension before that serves. In the model of `TestSettlingOfAnExtensionChangesNoResult`, 88 of 300 results differ from the settled ones at the adoption, and 40 still do after
 that step, because the rows' earlier entries remain. None differs once those are removed, but the previous codebook needs them while it serves. So only a copy of the lists gives equal results. That was the [first design](index-extensions.md#extending-in-place): it took 103 s

@@ -26,7 +26,7 @@ Cells have the recall and the lists of 300 queries, on 90,011 rows of 64 dimensi
 
 ## Keywords, and the time before a calibration
 
-The first index of a collection used a difficulty of 0 until it was calibrated. It now uses the highest, 2: `TestSearchesAssumeTheHardestDataUntilTheFirstCalibration`.
+The first index of a collection used a difficulty of 0 until it was calibrated. It now uses 2, which was then the highest: `TestSearchesAssumeTheHardestDataUntilTheFirstCalibration`.
 
 850,000 rows were derived from the embeddings (all-MiniLM-L6-v2) of 50,000 Debian package descriptions, and searched as three sets with a plan. Cells have the recall of 2,000 queries, the share below 0.5, and the lists.
 
@@ -61,7 +61,7 @@ Another seed gave 0.895 for negated rows. Cosine reached at least 0.977, and 64 
 - The order of the lists ignores the radius under L2. A list of radius r at distance D has rows up to about 2zrD/√d nearer than D² + r², for z deviations in d dimensions. The median missed list of the worst queries lay 3.6 times as deep as the scan.
 - The error of an estimate is proportional to the radius. Rows that were scanned but not rescored came from lists with 5 to 9 times the radius of the rescored ones (medians).
 
-**Fix.** From feature version 4 on, each list is also judged by its own radius, as if its rows varied equally in all dimensions. That does nothing at many dimensions, or among lists of one size.
+**Fix.** From feature version 4 on, each list is also judged by its own radius, as if its rows varied equally in all dimensions. That does nothing among lists of one size, and less at many dimensions.
 
 | Rule | Added alone, negated rows / far queries, L2, 64 dimensions |
 |---|---|
@@ -85,7 +85,19 @@ On the finder's real cluster, with two seeds and far queries added, every kind n
 
 **Cost.** Without the last rule, held-out queries of the generator, with and without near-duplicates or a 10% filter, scan within 1% of the same lists at 64 and 768 dimensions. At 32 they scan up to 14% more, and at 16 up to 2.3 times as many.
 Among clusters of mixed density, remote queries scan up to about 3 times the lists. They rescore 2 to 3 times the rows at the median, and 20 times on a million rows, because they can rescore a whole dense cluster. Held-out queries there rescore up to 8 times the rows.
-Under `dot`, queries of a topic without an extension scanned 1,729 lists instead of 1,434. No real embeddings were measured, and no CPU time.
+Under `dot`, queries of a topic without an extension scanned 1,729 lists instead of 1,434. No real embeddings were measured.
+
+An independent test (model-run) measured the query nodes' CPU time on 200,000 rows and 2 nodes, with 120 held-out queries and one run for each seed. The dense rows are near-duplicates at the mean of all rows.
+
+| Data | CPU ms a search, with the rules / d25c06e | Recall | Searches that became exact |
+|---|---|---|---|
+| 20% dense, L2, 64 dimensions, two seeds | 25.0 / 1.95 and 22.7 / 2.07 | 0.963 / 0.888 and 0.966 / 0.912 | 46 and 43 / 0; 79 at a target of 0.99 |
+| 10% dense, cosine, 256 dimensions | 9.8 / 1.5 | 0.972 / 0.883 | 0 |
+| 3% dense, L2 | 3.6 / 1.0 | 0.958 / 0.900 | 0 |
+| No dense rows | 1.5 / 1.35 | 0.962 / 0.961 | 0 |
+
+An exact search took 17-21 ms, so **an indexed search can cost more**: rescoring reaches the wide lists' rows only through the whole dense cluster, exceeds its limit on candidates, and an exact scan follows.
+Eleven other data sets took 0.9-1.3 times the CPU time without a filter, and up to 1.9 times with a filter on topics. A [later fix](recall-outliers-and-dense-cluster.md) replaced the 2.5 deviations by 3.5, which adds to this cost.
 
 **Tests.** `TestRecallHoldsForRemoteQueriesAt32Dimensions`, `TestRecallHoldsForRemoteQueriesAmongClustersOfMixedDensity`, `TestHighTargetHoldsForQueriesInsideSmallClusters`, `TestHighTargetHoldsUnderDotForRowsFarOutsideTheirLists`.
 

@@ -38,6 +38,10 @@ Independent tests (model-run) and the authors of fixes noted these. Most come fr
 ## Reads
 
 - With `page_token` and `group_by`, a returned row that moves to another group and leaves the hits may keep its former group full.
+- In one of four rolling restarts of every node, with three query nodes, 32 of 483 reads of pages by `offset` alone differed from the earlier answer, from the last gateway's restart on. The rows were equal, and no calibration or extension was logged.
+  The placement was not recorded, so a move of shards is possible.
+- In two upgrades from d25c06e, 13 and 9 such pages changed while query nodes were being replaced. In each, 8 also changed while all query nodes were old, so the cause is unknown.
+- No metric shows whether a search has used `fresh_positions`, so a test on real nodes cannot tell.
 
 ## Never tested
 
@@ -54,6 +58,8 @@ The last tests of the other parts did not cover:
 | Clients | Raw gRPC and `WriteStream`; link and disk faults, overload and mixed releases; TLS in the Go library; the probe for stalls and slow links; `json.RawMessage`; Python's `close` after a deletion of the alias |
 | Resends | A full retry table; ages near 4 and 5 minutes; a resend after `recover` or undrop; a log group that is lost for long; the Go client during switches of an alias |
 | Reads | Deferred responses over TLS or beside gateways of d25c06e; read errors with `--map-local-objects`, on a failing device, or during an export or an extension of the index |
+| Index | Recall on over 6 query nodes, of millions of rows, or of real unnormalized embeddings under `dot`; a recall comparison of over 30 s; a restart before a topic's extension |
+| Filters | Rows that 0daf24f stored under a nested dotted name; conditions on such names |
 | Storage | A listing without version IDs; a restore from a store with an incomplete drop; a drained flush node below feature version 4 |
 | Import | A corrupt Arrow batch, or temporary copy of an export; an only gateway that is fully cut off from the meta nodes; files of Spark 2 |
 | Fixes that were at most read | Fresh positions of a mirror set; the drift check of recent rows; recall samples in steps of shards; keepalive pings behind a large request; nested dotted names against the filter limits |

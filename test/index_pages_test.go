@@ -12,6 +12,7 @@ import (
 	"github.com/gunnarsen-visual/veclog/client"
 	"github.com/gunnarsen-visual/veclog/internal/base/knownbug"
 	"github.com/gunnarsen-visual/veclog/internal/bench/synthetic"
+	"github.com/gunnarsen-visual/veclog/internal/cluster/feature"
 	"github.com/gunnarsen-visual/veclog/internal/cluster/rpc/metapb"
 	"github.com/gunnarsen-visual/veclog/test/harness"
 )
@@ -208,6 +209,32 @@ func TestPagesRepeatNoHitAcrossACalibration(t *testing.T) {
 			return !reflect.DeepEqual(before, c.readPages(client.Query{TargetRecall: 0.5}, 30, 1))
 		})
 	})
+}
+
+// Below feature version 4, a response has no page token.
+func TestPagesRepeatNoHitAcrossTheCompletionOfAnUpgrade(t *testing.T) {
+	c := startSyntheticCollection(t, buildIndexConfig(1), client.Collection{})
+	holdEmptyClusterAtVersion(t, c.cluster, feature.Version3)
+	// The stopping rules of the two versions differ most among clusters of mixed density.
+	c.writeRows(0, trainingRowCount, func(output []float32, index uint64) {
+		const clusterCount = 10
+		c.generator.FillRow(output, index%clusterCount)
+		for component, noise := range buildVector(c.generator.FillRow, clusterCount+index) {
+			output[component] += []float32{0.01, 1}[index%2] * noise
+		}
+	})
+	c.waitForNewCodebook(nil)
+	readPages := func() [][]resultPage { return c.readPages(client.Query{TargetRecall: 0.5}, 300, 2) }
+	before := readPages()
+	requireNoRepeatedHit(t, before)
+	c.metadata.RegisterNode(t.Context(), &metapb.Node{Name: "old", FeatureVersion: uint32(feature.Version4)})
+	harness.WaitUntil(t, "searches use the stopping rules of feature version 4", func() bool { return !reflect.DeepEqual(before, readPages()) })
+	after := readPages()
+	requireNoRepeatedHit(t, after)
+	for queryIndex := range after {
+		after[queryIndex][0] = before[queryIndex][0]
+	}
+	knownbug.ExpectFailure(t, func(t require.TestingT) { requireNoRepeatedHit(t, after) })
 }
 
 // The near-duplicates of one shard stay below the limit on candidates. Those of two shards in one call exceed it.

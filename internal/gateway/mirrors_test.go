@@ -17,6 +17,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/gunnarsen-visual/veclog/api/veclogv1"
+	"github.com/gunnarsen-visual/veclog/internal/base/knownbug"
 	"github.com/gunnarsen-visual/veclog/internal/base/wait"
 	"github.com/gunnarsen-visual/veclog/internal/cluster/metastore"
 	"github.com/gunnarsen-visual/veclog/internal/cluster/rpc/metapb"
@@ -140,6 +141,34 @@ func TestIndexSearchCombinesMirrorsThatLackDifferentWrites(t *testing.T) {
 		ctx, cancel := context.WithTimeout(t.Context(), wholeSetTimeout/4)
 		defer cancel()
 		require.NoError(t, sendSearch(ctx, fixture.service, 0), "the wait for a whole set leaves time for the search")
+	})
+}
+
+func TestPagesRepeatNoHitWhileEveryMirrorLacksAWrite(t *testing.T) {
+	runHedgeTest(t, func(t *testing.T, fixture hedgeFixture) {
+		startIndexedCluster(fixture, "ab", func(_ context.Context, _ string, request *querypb.SearchRequest, response *querypb.SearchResponse) error {
+			// Shard 0 has both rows. The stopping rules miss the nearer one only if they see all shards together.
+			if shards := response.Coverage.Shards; slices.Contains(shards, 0) {
+				response.IsApproximate = true
+				if len(shards) < testShardCount {
+					response.Hits = []*querypb.Hit{{Key: "near", Distance: 1, Stages: 0b11}, {Key: "far", Distance: 2, Stages: 0b10}}[:request.TopK]
+				} else {
+					response.Hits = []*querypb.Hit{{Key: "far", Distance: 2, Stages: 0b11}}
+				}
+			}
+			return nil
+		})
+		readPage := func(offset uint32) []*veclogv1.Hit {
+			return fixture.searchRows(&veclogv1.SearchRequest{Collection: "items", Vector: []float32{0, 0}, TopK: proto.Uint32(1), Offset: offset}).Hits
+		}
+		firstPage := readPage(0)
+		require.Len(t, firstPage, 1)
+		require.Empty(t, readPage(1))
+		fixture.faults.isStale = func(nodeName string, shardIndex uint32) bool { return shardIndex == uint32(nodeName[0]-'a') }
+		fixture.faults.lacksFreshPositions = true
+		secondPage := readPage(1)
+		require.Len(t, secondPage, 1)
+		knownbug.ExpectFailure(t, func(t require.TestingT) { require.NotEqual(t, firstPage[0].Key, secondPage[0].Key) })
 	})
 }
 

@@ -4,6 +4,7 @@ import (
 	"context"
 	"iter"
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/gunnarsen-visual/veclog/internal/base/shard"
@@ -89,9 +90,11 @@ func (n *queryNode) buildAssignment(ctx context.Context, state *metastore.Catalo
 	next := assignment{}
 	for collectionID, schema := range state.Collections {
 		if collection := n.assignShards(ctx, schema, state, now); len(collection.shardIndexes) > 0 {
-			collection.index.SetMetadata(state.Indexes[collectionID], liveindex.Role{
-				IsLeader: n.isIndexLeader(state, collectionID), LiveMirrors: n.listLiveMirrors(state, collection),
-			})
+			role := liveindex.Role{IsLeader: n.isIndexLeader(state, collectionID), LiveMirrors: n.listLiveMirrors(state, collection)}
+			if role.IsLeader {
+				role.CalibratedShards = findLargestMirrorSet(state.Placements[collectionID].GetShards(), n.name)
+			}
+			collection.index.SetMetadata(state.Indexes[collectionID], role)
 			next[collectionID] = collection
 		}
 	}
@@ -103,6 +106,20 @@ func (n *queryNode) isIndexLeader(state *metastore.CatalogState, collectionID ui
 	replicas := state.Placements[collectionID].GetShards()[0].QueryNodes
 	index := slices.IndexFunc(replicas, func(name string) bool { return state.LiveNodes[name] || name == n.name })
 	return index >= 0 && replicas[index] == n.name
+}
+
+// findLargestMirrorSet returns the indexes of the most shards that have the same replicas, among those that nodeName serves.
+func findLargestMirrorSet(placements []*metapb.ShardPlacement, nodeName string) (largest []uint32) {
+	shardsByReplicas := map[string][]uint32{}
+	for index, placement := range placements {
+		if slices.Contains(placement.QueryNodes, nodeName) {
+			key := strings.Join(slices.Sorted(slices.Values(placement.QueryNodes)), "\x00")
+			if shardsByReplicas[key] = append(shardsByReplicas[key], uint32(index)); len(shardsByReplicas[key]) > len(largest) {
+				largest = shardsByReplicas[key]
+			}
+		}
+	}
+	return largest
 }
 
 func (n *queryNode) listLiveMirrors(state *metastore.CatalogState, collection *assignedCollection) (names []string) {

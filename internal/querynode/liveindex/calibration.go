@@ -53,11 +53,12 @@ func (c *Collection) awaitsCalibration(metadata *metapb.Index) bool {
 func (g *codebookLists) maintainCalibration() {
 	c, recalibrationTime := g.collection, time.Now().Add(minRecalibrationDelay)
 	for wait.Sleep(g.ctx, calibrationCheckInterval) == nil {
-		metadata, startTime := c.metadata.Load(), time.Now()
-		if !c.role.Load().IsLeader || c.serving.Load() != g || metadata.GetCodebook().GetId() != g.id || !c.usesCalibration(metadata) {
+		metadata, role, startTime := c.metadata.Load(), c.role.Load(), time.Now()
+		if !role.IsLeader || c.serving.Load() != g || metadata.GetCodebook().GetId() != g.id || !c.usesCalibration(metadata) {
 			continue
 		}
-		isFirst, shards := c.awaitsCalibration(metadata), c.listShards()
+		isFirst := c.awaitsCalibration(metadata)
+		shards := slices.DeleteFunc(c.listShards(), func(s *Shard) bool { return !slices.Contains(role.CalibratedShards, s.id.Index) })
 		// Searches of only a few shards scan all lists, and so look easy.
 		if !isFirst && startTime.Before(recalibrationTime) || 2*len(g.listMissingShards(shards)) >= len(shards) {
 			continue
@@ -66,7 +67,7 @@ func (g *codebookLists) maintainCalibration() {
 		if !isFirst && math.Abs(float64(position)-float64(metadata.Calibration.FirstShardPosition)) <= recalibrationWriteShare*float64(rowCount) {
 			continue
 		}
-		if err := g.calibrateIndex(position, isFirst); err != nil && g.ctx.Err() == nil {
+		if err := g.calibrateIndex(role.CalibratedShards, position, isFirst); err != nil && g.ctx.Err() == nil {
 			c.logger.Warn("cannot calibrate the index", "error", err)
 		}
 		duration := time.Since(startTime)
@@ -87,12 +88,12 @@ func (g *codebookLists) getFirstShardSize() (position uint64, liveRowCount int64
 }
 
 // calibrateIndex takes one core beyond the idle ones for the first calibration of a codebook.
-func (g *codebookLists) calibrateIndex(firstShardPosition uint64, isFirst bool) error {
+func (g *codebookLists) calibrateIndex(shardIndexes []uint32, firstShardPosition uint64, isFirst bool) error {
 	c, startTime, workers := g.collection, time.Now(), g.collection.getBuildWorkers(nil)
 	if workers.Count = 1; isFirst {
 		workers = c.getBuildWorkers(c.extensionSlot)
 	}
-	measured, err := g.measureCalibration(g.ctx, workers)
+	measured, err := g.measureCalibration(g.ctx, shardIndexes, workers)
 	if err != nil {
 		return err
 	}
@@ -107,23 +108,33 @@ func (g *codebookLists) calibrateIndex(firstShardPosition uint64, isFirst bool) 
 	})
 }
 
-func (g *codebookLists) measureCalibration(ctx context.Context, workers parallel.Workers) (postings.Calibration, error) {
+func (g *codebookLists) measureCalibration(ctx context.Context, shardIndexes []uint32, workers parallel.Workers) (postings.Calibration, error) {
 	c := g.collection
 	var rows [][]float32
 	err := g.getLayers().sampleLists(0, postings.CalibrationQueryCount).visitRows(ctx, parallel.Workers{}, func() func(*Shard, replica.StoredRow) {
-		return func(_ *Shard, row replica.StoredRow) { rows = append(rows, slices.Clone(row.GetVector())) }
+		return func(s *Shard, row replica.StoredRow) {
+			// The calibrator takes the first hit of a row to be that row.
+			if slices.Contains(shardIndexes, s.id.Index) {
+				rows = append(rows, slices.Clone(row.GetVector()))
+			}
+		}
 	})
 	if err != nil || len(rows) == 0 {
 		return postings.Calibration{}, err
 	}
 	rand.Shuffle(len(rows), func(left, right int) { rows[left], rows[right] = rows[right], rows[left] })
-	calibrator := postings.NewCalibrator(c.space, rows, min(1, float64(len(c.listShards()))/float64(c.schema.ShardCount)))
+	calibrator := postings.NewCalibrator(c.space, rows, float64(len(shardIndexes))/float64(c.schema.ShardCount))
 	err = workers.RunBatches(ctx, postings.CalibrationQueryCount, calibrationTurnQueryCount, func(start, end int) error {
 		// The lists are closed only after their tasks have ended.
 		searchEpoch := g.getLists().BeginSearch()
 		defer searchEpoch.EndRead()
 		layers, views := g.getLayers(), g.acquireViews()
 		defer views.release()
+		for slot, shardView := range views.slots {
+			if !slices.Contains(shardIndexes, shardView.ShardIndex) {
+				views.slots[slot] = postings.ShardView{}
+			}
+		}
 		buffers := layers.searchers.Get()
 		defer layers.returnSearcher(buffers)
 		buffers.runBlocking = func(read func()) { read() }

@@ -18,9 +18,11 @@ const (
 	CalibrationQueryCount = 2048
 	// A query is searched at each multiple of difficultyStep from minDifficulty on. Its result at referenceMargin above the difficulty so far
 	// stands for the exact one.
-	minDifficulty, maxDifficulty, difficultyStep = -2.0, 2.0, 0.5
+	minDifficulty, maxDifficulty, difficultyStep = -2.0, 6.0, 0.5
 	referenceMargin                              = 2.5
 	difficultyLevelCount                         = int((maxDifficulty-minDifficulty)/difficultyStep) + 1
+	// uncalibratedDifficulty suffices for held-out queries of the measured embeddings (journal/index-calibration.md).
+	uncalibratedDifficulty = 2
 	// Each kind of query may miss maxMissRate of its neighbors. The rest of referenceMissRate is for rescoring, filters and sampling errors.
 	maxMissRate = 0.025
 	// A query that misses a row with minDuplicateCount near-duplicates loses most of its hits, so it may miss only maxDuplicateMissRate of
@@ -49,8 +51,8 @@ type Calibration struct {
 	UsualProbeCount int
 }
 
-// GetHardestCalibration returns a calibration that needs at least the evidence of any measured one.
-func GetHardestCalibration() Calibration { return Calibration{Difficulty: maxDifficulty} }
+// GetHardestCalibration returns the calibration of an index that has not been measured yet.
+func GetHardestCalibration() Calibration { return Calibration{Difficulty: uncalibratedDifficulty} }
 
 // getDifficulty is higher for a search that needs far more lists than the measured ones, such as one whose filter excludes the nearest
 // lists. A query of a new topic has its own extra effort, so it only loses a negative difficulty.
@@ -124,7 +126,7 @@ func (c *Calibrator) MeasureQuery(ctx context.Context, searcher *Searcher, views
 	} else {
 		query.Calibration.UsualProbeCount = c.GetCalibration().UsualProbeCount
 	}
-	if err == nil {
+	if query.HitShare = c.rowShare; err == nil {
 		err = c.measureMisses(ctx, searcher, views, query, statistics)
 	}
 	if errors.Is(err, ErrTooManyCandidates) || errors.Is(err, ErrTooManyRejections) {
@@ -182,8 +184,10 @@ func (c *Calibrator) measureMisses(ctx context.Context, searcher *Searcher, view
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	statistics.queryCount++
+	// Only these hits outlast a merge with those of the other shards. The later ones can be far easier to find.
+	mergedCount := max(int(float64(query.TopK)*c.rowShare), 1)
 	for level, shallow := range results[:min(len(results), difficultyLevelCount)] {
-		statistics.missRateSums[level] += float64(countMisses(shallow.Hits, result.Hits)) / float64(query.TopK)
+		statistics.missRateSums[level] += float64(countMisses(shallow.Hits[:mergedCount], result.Hits[:mergedCount])) / float64(mergedCount)
 		if statistics == &c.heldOut {
 			c.probeCounts[level] = append(c.probeCounts[level], shallow.ProbeCount)
 		}

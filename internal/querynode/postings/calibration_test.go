@@ -12,14 +12,21 @@ import (
 )
 
 func (c *corpus) measureCalibration(t *testing.T, queryCount int) postings.Calibration {
+	return c.measureNodeCalibration(t, queryCount, 1)
+}
+
+// measureNodeCalibration measures on the shards and rows of the first of nodeCount nodes.
+func (c *corpus) measureNodeCalibration(t *testing.T, queryCount, nodeCount int) postings.Calibration {
 	rows := make([][]float32, queryCount/2)
 	for index := range rows {
 		rows[index] = make([]float32, c.space.Dimension)
-		c.set.FillRow(rows[index], uint64(index*int(c.lists.GetRowCount())/len(rows)))
+		rowIndex := index * int(c.lists.GetRowCount()) / len(rows)
+		c.set.FillRow(rows[index], uint64(rowIndex-rowIndex%len(c.slots)%nodeCount))
 	}
-	calibrator := postings.NewCalibrator(c.space, rows, 1)
+	calibrator := postings.NewCalibrator(c.space, rows, 1/float64(nodeCount))
+	slots := c.selectNodeSlots(0, nodeCount)
 	for index := range queryCount {
-		require.NoError(t, calibrator.MeasureQuery(t.Context(), c.searcher, c.slots, index))
+		require.NoError(t, calibrator.MeasureQuery(t.Context(), c.searcher, slots, index))
 	}
 	t.Logf("%+v", calibrator.GetCalibration())
 	return calibrator.GetCalibration()

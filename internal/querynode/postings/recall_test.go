@@ -74,15 +74,19 @@ func cloneRoute(route ivf.Route) ivf.Route {
 	return ivf.Route{Probes: slices.Clone(route.Probes), OwnEntry: slices.Clone(route.OwnEntry)}
 }
 
+func (c *corpus) selectNodeSlots(node, nodeCount int) postings.Views {
+	slots := make(postings.Views, len(c.slots))
+	for slot := node; slot < len(slots); slot += nodeCount {
+		slots[slot] = c.slots[slot]
+	}
+	return slots
+}
+
 // searchNodes merges the hits of nodeCount searches, each of its share of the shards. The first plans the others.
 func (c *corpus) searchNodes(t *testing.T, query postings.Query, nodeCount int, totals *searchTotals) (hits []replica.Hit) {
 	query.HitShare = cmp.Or(query.HitShare, 1/float64(nodeCount))
 	for node := range nodeCount {
-		slots := make(postings.Views, len(c.slots))
-		for slot := node; slot < len(slots); slot += nodeCount {
-			slots[slot] = c.slots[slot]
-		}
-		result, err := c.searcher.Search(t.Context(), slots, &query)
+		result, err := c.searcher.Search(t.Context(), c.selectNodeSlots(node, nodeCount), &query)
 		require.NoError(t, err)
 		if hits = append(hits, result.Hits...); node == 0 {
 			query.Extent, query.Route = new(c.searcher.GetExtent()), cloneRoute(c.searcher.GetRoute(40))

@@ -8,10 +8,10 @@ import "math"
 const (
 	// A list is wide if its radius exceeds wideRadiusRatio times that of the lists of the best matches.
 	wideRadiusRatio = 1.5
-	// A wide list is scanned if a row at scanDeviationCount standard deviations from its centroid would be a hit. If one at
-	// rescoringDeviationCount would, rescoring goes rescoringErrorCount errors of its estimates beyond the last hit.
-	scanDeviationCount, rescoringDeviationCount = 3.5, 2.5
-	rescoringErrorCount                         = 1
+	// A wide list is scanned if a row at scanDeviationCount standard deviations from its centroid would be a hit.
+	// Rescoring then goes rescoringErrorCount errors of its estimates beyond the last hit.
+	scanDeviationCount  = 3.5
+	rescoringErrorCount = 1
 	// Those apply to the default target, and to up to referenceListCount lists. The rows of a list grow with the number of lists.
 	referenceListCount = 1500
 	// From similarRadiusRatio on, a list is scanned for a row at similarDeviationCount, such as the last lists of the query's own cluster.
@@ -78,7 +78,7 @@ func (p *prober) computeWideListLimit(rescored []match, bound float32, standardE
 		return limit
 	}
 	scanner, meanRadius := &p.finder.refiner.scanner, p.computeMeanRadius(rescored)
-	query, deviationCount := scanner.query, scaleDeviationCount(rescoringDeviationCount, p.getWideListEffort())
+	query, deviationCount := scanner.query, scaleDeviationCount(scanDeviationCount, p.getWideListEffort())
 	margin := scaleDeviationCount(rescoringErrorCount, p.finder.query.getTargetEffort()) * standardError / max(meanRadius, math.SmallestNonzeroFloat32)
 	for rank, list := range scanner.rankedLists {
 		radius := query.GetRadius(list)
