@@ -51,3 +51,5 @@ In each, only one disk at a time loses writes, so all are within the fault model
 
 **Tests.** `TestRevocationReachesAReplacedDiskThroughTheLeader`, `TestRevocationReachesAVoterThatOnlyThePeerKnows`, `TestRestartRestoresALostRevocation` and, on real processes,
 `TestRevocationHoldsOnAReplacedDiskAndAnOlderCopy` each failed without its part of the fix. The last one acknowledged a write in 3 of 3 runs without the holder of the previous one.
+
+That fix caused two waits: [beside a slow disk](log-revocation-on-slow-disk.md) and [for a drained node](log-readmission-after-drain.md).

@@ -15,6 +15,15 @@ Independent tests (model-run) and the authors of fixes noted these. Most come fr
 - Two killed starts make a meta node discard an intact disk. If it then dies as a learner, one real disk loss may end the quorum permanently.
 - The coordinator's [handover](coordinator-broken-links.md) has run for broken links to log nodes, but not to query nodes.
 
+## The log
+
+- With one log node dead and one whose syncs take 2.2 s, a group that lost its leader served nothing for 30 to 45 s (also d25c06e), and twice for 2 minutes.
+- With all three log disks frozen, followed by a create and a purge, strong reads once stopped for the whole 25 s. Two other freezes kept them.
+- A leader whose disk reads hang delays writes by 5 to 9 s (d25c06e: 8 to 9 s).
+- While one log node had no link to any meta node, the status once blamed a flush node for not sealing.
+- The simulation sends all revocations with each batch, so it does not cover the sender's change count for each stream.
+- No independent test has run a resignation or a large message on a slow link, an empty learner after a crash, or a full retry table since their fixes.
+
 ## Operator's tools
 
 - After two log disks were emptied, the status named only one of the two nodes as not ready (two runs).
@@ -22,7 +31,7 @@ Independent tests (model-run) and the authors of fixes noted these. Most come fr
 - `snapshot list` without a name is denied to a scoped admin key, with `this call names ""`.
 - `recover` does not find a collection that was dropped [without a log quorum](drop-message-without-quorum.md), although a surviving log holds its unflushed rows.
 - When `recover` refuses to run beside a gateway of 0daf24f, it says that the collection stays unavailable, although it has fenced nothing.
-- Once, a log node was unready for 90 s after an upgrade and a kill or pause. Its log is lost, a port conflict is possible, and three reruns passed.
+- Once, a log node was unready for 90 s after an upgrade and a kill or pause. Its log is lost, a port conflict is possible, and neither three reruns nor 7 upgrades with 255 kills and pauses repeated it.
 
 ## Storage, import and export
 

@@ -7,6 +7,7 @@ import (
 	"path/filepath"
 	"slices"
 	"strings"
+	"sync"
 	"testing"
 	"time"
 
@@ -15,6 +16,7 @@ import (
 	"github.com/gunnarsen-visual/veclog/client"
 	"github.com/gunnarsen-visual/veclog/internal/admin/devcluster"
 	"github.com/gunnarsen-visual/veclog/internal/base/faults"
+	"github.com/gunnarsen-visual/veclog/internal/base/wait"
 	"github.com/gunnarsen-visual/veclog/internal/cluster/feature"
 	"github.com/gunnarsen-visual/veclog/internal/cluster/rpc"
 	"github.com/gunnarsen-visual/veclog/internal/cluster/rpc/metapb"
@@ -419,4 +421,64 @@ func TestGroupWithoutQuorumBlocksNoRestartOfAnotherGroup(t *testing.T) {
 	cluster.StartNodes(nodes[0])
 	collection.InsertKeys(15, 30)
 	collection.VerifyHistory()
+}
+
+// slowSyncRule makes each sync outlast the 2 s timeout of a call that stores a revocation.
+var slowSyncRule = faults.Rule{Point: wal.FaultPointSync, Action: faults.Delay, Delay: 2200 * time.Millisecond}
+
+// startPeriodicWrites keeps a slow disk busy, because a sync of an idle WAL returns at once. The writes may fail.
+func startPeriodicWrites(t *testing.T, cluster *harness.Cluster) (stopWrites func()) {
+	ctx, cancel := context.WithCancel(t.Context())
+	var writes sync.WaitGroup
+	writes.Go(func() {
+		for wait.Sleep(ctx, 200*time.Millisecond) == nil {
+			writes.Go(func() {
+				_, _ = cluster.Client.Insert(ctx, "test", []client.Row{{Key: "periodic-row", Vector: make([]float32, 8)}})
+			})
+		}
+	})
+	return func() {
+		cancel()
+		writes.Wait()
+	}
+}
+
+// The slow node revokes its own exclusion, and stores the revocation of the other voter's.
+func TestExcludedLogNodeReturnsBesideASlowDiskWithoutMetaNodes(t *testing.T) {
+	cluster, _, nodes := startVerificationCluster(t)
+	cluster.PauseNodes(nodes[2])
+	waitForRecordedExclusion(t, cluster, nodes[2], nodes[0], nodes[1])
+	cluster.KillNodes("meta")
+	cluster.AddFaults(nodes[1], slowSyncRule)
+	defer startPeriodicWrites(t, cluster)()
+	cluster.ResumeNodes(nodes[2])
+	waitForExclusionCount(t, cluster, 0, nodes[0], nodes[1])
+}
+
+func TestLogNodeWithASlowDiskIsVerifiedAfterARevocation(t *testing.T) {
+	cluster, _, nodes := startVerificationCluster(t)
+	_, catalog := cluster.OpenMetadata()
+	state, pool := catalog.GetState(), rpc.NewPool()
+	defer pool.Close()
+	cluster.PauseNodes(nodes[2])
+	waitForRecordedExclusion(t, cluster, nodes[2], nodes[0], nodes[1])
+	cluster.PauseNodes("meta")
+	cluster.ResumeNodes(nodes[2])
+	waitForExclusionCount(t, cluster, 0, nodes[0], nodes[1])
+
+	// The node waits for the meta nodes, so the rule precedes its verification.
+	cluster.KillNodes(nodes[1])
+	require.NoError(t, cluster.LaunchNode(nodes[1]))
+	harness.WaitUntil(t, "the restarted node has the fault rule", func() bool {
+		return faults.SetRules(harness.NewContext(t), cluster.SelectNodes(nodes[1])[0].AdminAddress, slowSyncRule) == nil
+	})
+	defer startPeriodicWrites(t, cluster)()
+	cluster.ResumeNodes("meta")
+	connection, err := pool.Get(rpc.Identity{ClusterID: state.ClusterID, NodeName: nodes[1]}, state.Nodes[nodes[1]].Address)
+	require.NoError(t, err)
+	harness.WaitUntil(t, "the replica is verified", func() bool {
+		request := &peerpb.DescribeReplicasRequest{CollectionId: state.CollectionsByName["test"].Id}
+		response, err := peerpb.NewPeerClient(connection).DescribeReplicas(harness.NewContext(t), request)
+		return err == nil && len(response.RevokedExclusions) > 0 && len(response.Replicas) == 1 && response.Replicas[0].Requirement == nil
+	})
 }

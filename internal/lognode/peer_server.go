@@ -66,7 +66,20 @@ func (s *peerServer) StoreExclusion(ctx context.Context, request *peerpb.StoreEx
 
 // RevokeExclusions implements peerpb.PeerServer.
 func (s *peerServer) RevokeExclusions(ctx context.Context, request *peerpb.RevokeExclusionsRequest) (*peerpb.RevokeExclusionsResponse, error) {
-	return &peerpb.RevokeExclusionsResponse{}, s.node.updateNodeState(ctx, func() { s.node.syncCounters.RevokeExclusions(request.Key, request.Version) })
+	return &peerpb.RevokeExclusionsResponse{}, s.node.storeRevocation(ctx, request)
+}
+
+// storeRevocation does not sync a durable revocation again, so a retry succeeds even if each sync outlasts the caller's timeout.
+func (n *logNode) storeRevocation(ctx context.Context, request *peerpb.RevokeExclusionsRequest) error {
+	// Before the start, the disk check can still reject the store that was loaded.
+	if err := n.waitUntilStarted(ctx); err != nil || n.syncCounters.IsRevocationDurable(request.Key, request.Version) {
+		return err
+	}
+	if err := n.updateNodeState(ctx, func() { n.syncCounters.RevokeExclusions(request.Key, request.Version) }); err != nil {
+		return err
+	}
+	n.syncCounters.MarkRevocationDurable(request.Key, request.Version)
+	return nil
 }
 
 // updateNodeState returns once the changes that update makes to n.syncCounters are durable.

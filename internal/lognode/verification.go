@@ -179,9 +179,7 @@ func (o *verificationOperations) RevokeExclusions(nodeName string, request *peer
 // storeOwnRevocation returns at the end of ctx even if the disk hangs.
 func (n *logNode) storeOwnRevocation(ctx context.Context, request *peerpb.RevokeExclusionsRequest) error {
 	result := make(chan error, 1)
-	go func() {
-		result <- n.updateNodeState(ctx, func() { n.syncCounters.RevokeExclusions(request.Key, request.Version) })
-	}()
+	go func() { result <- n.storeRevocation(ctx, request) }()
 	select {
 	case err := <-result:
 		return err

@@ -25,6 +25,8 @@ type Counters struct {
 	store  *logstore.Store
 	// revocationChangeCount counts the changes of stored.RevokedExclusions, including Load.
 	revocationChangeCount uint64
+	// durableRevocations holds, for each key of stored.RevokedExclusions, the highest version that is known to be on the disk.
+	durableRevocations map[string]uint64
 }
 
 // Load reads the metadata of a store, and verifies that the store belongs to nodeName.
@@ -43,7 +45,7 @@ func (s *Counters) Load(data []byte, nodeName string) error {
 	}
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	s.stored = stored
+	s.stored, s.durableRevocations = stored, maps.Clone(stored.RevokedExclusions)
 	s.revocationChangeCount++
 	return nil
 }
@@ -144,6 +146,20 @@ func (s *Counters) RevokeExclusions(key string, version uint64) {
 		s.revocationChangeCount++
 		s.saveLocked()
 	}
+}
+
+// MarkRevocationDurable must follow RevokeExclusions with the same arguments, and a sync of the store.
+func (s *Counters) MarkRevocationDurable(key string, version uint64) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	s.durableRevocations[strings.Clone(key)] = max(s.durableRevocations[key], version)
+}
+
+// IsRevocationDurable reports whether Load or MarkRevocationDurable has seen at least version for key.
+func (s *Counters) IsRevocationDurable(key string, version uint64) bool {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	return s.durableRevocations[key] >= version
 }
 
 // RecordRevocations notes the revocations that accompanied a peer's messages. They become durable with the first write that

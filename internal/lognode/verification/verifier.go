@@ -146,6 +146,12 @@ func (e *evidence) addReports(reports groupReports) {
 // deriveRequirement returns nil once the replica on nodeName has every entry that its acknowledgement may have committed.
 func (e *evidence) deriveRequirement(nodeName string, isExcluded func(peerName string) bool) *peerpb.ReplicaRequirement {
 	memberships, requirement := e.reports.listMemberships(), &peerpb.ReplicaRequirement{}
+	// A node without its replica may have been removed before a revocation, so its report does not confirm an exclusion.
+	if !slices.ContainsFunc(listVoters(memberships...), func(voter *peerpb.Member) bool {
+		return voter.Node != nodeName && e.reports[voter.Node].GetReplicaId() == voter.ReplicaId
+	}) {
+		isExcluded = func(string) bool { return false }
+	}
 	for _, membership := range memberships {
 		for _, voters := range membership.ListVoterSets() {
 			requirement.AwaitedNodes = append(requirement.AwaitedNodes, e.listAwaitedNodes(voters, nodeName, isExcluded)...)

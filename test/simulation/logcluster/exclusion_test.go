@@ -184,6 +184,61 @@ func TestRevocationReachesAVoterThatOnlyThePeerKnows(t *testing.T) {
 	})
 }
 
+// returnAfterADrain excludes a follower, which misses the drain of the third voter. It returns once the drained node and the
+// meta nodes have stopped. frameCount describes its volume before the return.
+func (c *scriptedCluster) returnAfterADrain() (target *machine, frameCount int) {
+	leader, returned, drained := c.machines[0], c.machines[1], c.machines[2]
+	c.commitWrite(c.createWrite(0))
+	for _, m := range []*machine{leader, drained} {
+		c.cutUntil[m.endpoint][returned.endpoint] = time.Hour
+	}
+	c.advanceUntil("the follower is excluded", func() bool { return slices.Contains(leader.exclusions.ExcludedNodes, returned.name) })
+	target = c.startDrainOfLastVoter(func(target *machine) { c.cutUntil[target.endpoint][returned.endpoint] = time.Hour })
+	c.advanceUntil("the move is complete", func() bool { return target.hasVoter(target.name) && !target.hasVoter(drained.name) })
+	c.AdvanceClock(time.Second)
+	harness.CheckCondition(returned.hasVoter(drained.name), "%s has learned of the drain", returned.name)
+	drained.crash()
+	c.AdvanceClock(time.Second)
+	for _, m := range c.machines {
+		m.metadataCutUntil = time.Hour
+	}
+	frameCount = len(returned.volume.frameEnds)
+	clear(c.cutUntil[:])
+	c.advanceUntil("the follower is readmitted", func() bool {
+		return leader.node.host.Peers.Get(returned.name).IsAvailable() && returned.node.host.Peers.Get(leader.name).IsAvailable() && returned.hasVoter(target.name)
+	})
+	return target, frameCount
+}
+
+func TestReadmissionDoesNotWaitForADrainedNode(t *testing.T) {
+	runScript(t, 1, func(c *scriptedCluster) {
+		target, _ := c.returnAfterADrain()
+		c.AdvanceClock(time.Second)
+		target.crash()
+		c.commitWrite(c.createWrite(0))
+	})
+}
+
+// The drained node returns without its replica and the revocation. At first, only it answers a node whose older copy precedes the drain.
+func TestDrainedNodeConfirmsNoExclusion(t *testing.T) {
+	runScript(t, 1, func(c *scriptedCluster) {
+		leader, returned, drained := c.machines[0], c.machines[1], c.machines[2]
+		target, frameCount := c.returnAfterADrain()
+		c.AdvanceClock(time.Second)
+		c.cutUntil[leader.endpoint][target.endpoint] = time.Hour
+		c.commitWrite(c.createWrite(0))
+		leader.crash()
+		returned.crash()
+		returned.rollBackVolume(len(returned.volume.frameEnds) - frameCount)
+		c.cutUntil[returned.endpoint][target.endpoint] = c.Now + 5*time.Second
+		returned.metadataCutUntil, drained.metadataCutUntil, drained.volume = 0, 0, c.createVolume()
+		drained.start()
+		returned.restart(time.Second)
+		c.AdvanceClock(15 * time.Second)
+		harness.CheckCondition(c.drawLeader(0) == nil, "the group has a leader without %s", leader.name)
+	})
+}
+
 // The third voter loses the revocation, and afterwards receives only reports. Its disk no longer counts as lost when the next one fails.
 func TestRestartRestoresALostRevocation(t *testing.T) {
 	runScript(t, 1, func(c *scriptedCluster) {
