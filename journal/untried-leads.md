@@ -17,7 +17,6 @@ Independent tests (model-run) and the authors of fixes noted these. Most come fr
 
 ## The log
 
-- With one log node dead and one whose syncs take 2.2 s, a group that lost its leader served nothing for 30 to 45 s (also d25c06e), and twice for 2 minutes.
 - With all three log disks frozen, followed by a create and a purge, strong reads once stopped for the whole 25 s. Two other freezes kept them.
 - A leader whose disk reads hang delays writes by 5 to 9 s (d25c06e: 8 to 9 s).
 - While one log node had no link to any meta node, the status once blamed a flush node for not sealing.

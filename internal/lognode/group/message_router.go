@@ -3,6 +3,7 @@ package group
 import (
 	"cmp"
 	"fmt"
+	"math"
 	"slices"
 	"time"
 
@@ -111,7 +112,11 @@ func (m *messageRouter) receiveMessage(sender *Peer, message *raftpb.Message) {
 			return
 		}
 		// Raft would repeat an append on every heartbeat for as long as the follower's disk stalls, or its response is held.
-		if message.GetReject() && m.isProbing(message.GetFrom()) || m.findCatchUp(message.GetFrom()).holdsResponses() {
+		if message.GetReject() && m.isProbing(message.GetFrom()) {
+			m.markFollowerActive(message)
+			return
+		}
+		if m.findCatchUp(message.GetFrom()).holdsResponses() {
 			return
 		}
 	case raftpb.MsgPreVote:
@@ -135,6 +140,14 @@ func (m *messageRouter) receiveMessage(sender *Peer, message *raftpb.Message) {
 		}
 	}
 	g.stepMessage(message)
+}
+
+// markFollowerActive counts a withheld heartbeat response of a probed follower for CheckQuorum, which would otherwise depose
+// each new leader that needs a slow disk. That is Raft's only reaction to the rejection of an index that it has not probed.
+func (m *messageRouter) markFollowerActive(response *raftpb.Message) {
+	m.group.stepMessage(&raftpb.Message{
+		Type: raftpb.MsgAppResp.Enum(), From: response.From, To: response.To, Term: response.Term, Reject: new(true), Index: new(uint64(math.MaxUint64)),
+	})
 }
 
 // precedesSnapshot reports whether an append response acknowledges only entries that the leader has truncated, while

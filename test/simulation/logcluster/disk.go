@@ -100,7 +100,8 @@ type simulatedWAL struct {
 	// spareBuffer is the payload of the last completed batch.
 	spareBuffer []byte
 	// No write that begins before hangEndTime ends before it.
-	hangEndTime time.Duration
+	hangEndTime     time.Duration
+	minSyncDuration time.Duration
 }
 
 func (w *simulatedWAL) replay(apply wal.ApplyFunc) (logstore.Log, error) {
@@ -133,7 +134,7 @@ func (w *simulatedWAL) startSync() {
 		if duration = p.DrawDuration(p.parameters.maxSyncDuration); p.DrawFault(p.parameters.slowSyncRate) {
 			duration = p.DrawDuration(maxFaultDuration)
 		}
-		duration = max(duration, w.hangEndTime-p.Now)
+		duration = max(duration, w.hangEndTime-p.Now, w.minSyncDuration)
 	}
 	started := w.syncing
 	p.scheduleHandler(duration, func() {

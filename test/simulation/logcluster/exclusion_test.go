@@ -458,3 +458,13 @@ func TestNodeRestartsBesideAPeerWhoseDiskHangsBeforeASnapshot(t *testing.T) {
 		c.commitWrite(c.createWrite(0))
 	})
 }
+
+// Each sync of the only follower outlasts the new leader's check of its quorum.
+func TestNewLeaderKeepsAFollowerWithASlowDisk(t *testing.T) {
+	runScript(t, 1, func(c *scriptedCluster) {
+		c.commitWrite(c.createWrite(0))
+		c.machines[1].node.wal.minSyncDuration = 2200 * time.Millisecond
+		c.machines[0].crash()
+		harness.CheckCondition(c.tryWrite(30*time.Second), "two replicas commit nothing, because one has a slow disk")
+	})
+}
