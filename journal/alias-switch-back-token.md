@@ -9,31 +9,24 @@
 **Failed attempt.** Without the meta nodes, the first fix asked two log nodes, as for the alias lease. Their answer proves only that `SetAlias` has not returned, and a gateway uses a switch as soon as it sees it.
 With the links from the meta nodes to one gateway and all log nodes 400 ms late, 8 of 8 reads lacked the row.
 
-**Fix for new positions.** A gateway remembers the positions of each former target that were written before one of its catalog reads, and reads the catalog only for a higher one. If the meta nodes do not answer in 100 ms, it asks two log nodes and every gateway
+**Fix.** A gateway remembers the positions of each former target that were written before one of its catalog reads, and reads the catalog only for a higher one. If the meta nodes do not answer in 100 ms, it asks two log nodes and every gateway
 that has not stopped. If one knows of a later change or does not answer, and the meta nodes stay silent for another 500 ms, the read fails retryably. In the case above, 4 of 4 reads now do.
 
 **Cost.** One catalog read for a token of a former target with new positions, or 100 ms without meta nodes. Such a read fails while both the meta nodes and a gateway are unreachable.
 
-**Fix for other tokens.** That left two cases: a token without a new position, like that of a read, and one from a gateway that started after the lagging one lost the meta nodes.
-In the first, the token was the same before and after the switch, so no check of it could be both right and available. A token now [names the switch](../docs/formats/token.md) that its gateway has used.
-A gateway whose catalog is older reads the catalog, or fails retryably.
+**Open.** Until `SetAlias` succeeds, a lagging gateway still reads the other target, as it does for a read without a token, in two cases:
 
-| Option | Outcome |
+- The token has no new position, like that of a read.
+- The token comes from a gateway that started after the lagging one lost the meta nodes, and neither the gateways nor the two log nodes that it asks have seen the switch.
+
+Two designs would close both. They were assessed, and neither was built:
+
+| Option | Cost |
 |---|---|
-| Read the catalog for every token of a former target, and fail without it | Not built. The sessions of all released clients keep those tokens, so after one switch each of their reads through the alias would fail for a whole outage of the meta nodes |
-| A gateway uses a switch only once all gateways have it, or all alias leases have expired | Not built. While a gateway is down, each switch would stop all calls through the alias for over 2 s, and for as long as two log nodes are down too |
-| The token carries the alias's revision | Built. It was first dismissed, wrongly, because released clients decode and merge tokens. They keep the maximum of each shard and do not check the shard count, so an entry after the last shard passes through them |
+| Read the catalog for every token of a former target, and fail without it | The sessions of all released clients keep those tokens. After one switch, each of their reads through the alias would wait for the meta nodes, and fail for the whole of an outage |
+| A gateway uses a switch only once all gateways have it, or all alias leases have expired | While a gateway is down, each switch, and each start of a gateway, would stop all calls through the alias there for over 2 s, and for as long as two log nodes are down too. A record in the catalog that a switch is complete would spare the starts |
 
-**Measured.** On a real cluster whose second gateway and log nodes were cut off from the meta nodes, a count with a read's token succeeded there without the entry. With it, the count fails retryably, and a token from before the switch is still served.
-The Python client of d25c06e decodes such a token and encodes it unchanged.
+**Second failed attempt.** Tokens carried the revision of the switch in an entry after the last shard, which released clients merge like a position. That closed both cases for successful calls through the alias.
+But the audit, which decodes tokens by their documented format, rejected every such token, and an independent test (model-run) saw a Go write list a shard that does not exist. That is worse than the bug, so we undid it.
 
-**Cost of the entry.** It needs feature version 4. For 256 shards, a token grows from 390 to 402 characters, and building it takes 11 to 14 µs instead of 5 to 7 µs (three runs each, on a loaded machine). It adds no call unless the gateway lags.
-If the meta nodes restart from lower revisions, a former target's older token costs a catalog read each time.
-
-**Open.** Tokens without the entry have only the check of new positions, and so keep both cases until `SetAlias` succeeds:
-
-- The token in the error of a partly failed insert, update or delete by key. When failed attempts together complete a write, the released Go client builds `ShardPositions` from those tokens, and would list a shard that does not exist.
-- Any token of a collection with 4,096 shards, because the released Go client rejects a higher index, and any token before feature version 4.
-
-**Tests.** `TestLaggingGatewayHonorsATokenFromAfterASwitchBack`, `TestTokenOfAFormerTargetIsIgnoredWithoutMetaNodesOnlyIfNoGatewayHasSwitchedBack`, `TestLaggingGatewayHonorsTheTokenOfEachSuccessfulCallDuringASwitchBack`,
-`TestPartitionedGatewayHonorsTheTokenOfAReadDuringASwitchBack` and `TestEachCallThroughAnAliasReturnsItsRevision`. `TestLaggingGatewayHonorsTheTokenOfAPartlyFailedWriteDuringASwitchBack` is expected to fail.
+**Tests.** `TestLaggingGatewayHonorsATokenFromAfterASwitchBack` and `TestTokenOfAFormerTargetIsIgnoredWithoutMetaNodesOnlyIfNoGatewayHasSwitchedBack`. `TestLaggingGatewayHonorsEveryTokenDuringASwitchBack` is expected to fail.

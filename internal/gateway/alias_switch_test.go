@@ -8,19 +8,15 @@ import (
 
 	"github.com/stretchr/testify/require"
 	"google.golang.org/grpc/codes"
-	"google.golang.org/protobuf/proto"
 
 	"github.com/gunnarsen-visual/veclog/api/veclogv1"
 	"github.com/gunnarsen-visual/veclog/internal/base/knownbug"
-	"github.com/gunnarsen-visual/veclog/internal/base/shard"
-	"github.com/gunnarsen-visual/veclog/internal/cluster/feature"
 	"github.com/gunnarsen-visual/veclog/internal/cluster/logclient"
 	"github.com/gunnarsen-visual/veclog/internal/cluster/metastore"
 	"github.com/gunnarsen-visual/veclog/internal/cluster/rpc/logpb"
 	"github.com/gunnarsen-visual/veclog/internal/cluster/rpc/metapb"
 	"github.com/gunnarsen-visual/veclog/internal/cluster/security"
 	"github.com/gunnarsen-visual/veclog/internal/format/record"
-	"github.com/gunnarsen-visual/veclog/internal/format/token"
 	"github.com/gunnarsen-visual/veclog/internal/gateway/apierror"
 	"github.com/gunnarsen-visual/veclog/internal/gateway/backend"
 )
@@ -31,8 +27,8 @@ func (c *fakeCluster) switchAlias(collectionName string) {
 	defer c.mutex.Unlock()
 	c.updateCatalog(func(next *metastore.CatalogState) {
 		next.Aliases = map[string]*metapb.Alias{"live": {Collection: collectionName, TargetIds: []uint64{1, 2}}}
+		next.AliasRevisions = map[string]int64{"live": next.AliasRevisions["live"] + 1}
 		next.Revision++
-		next.AliasRevisions = map[string]int64{"live": next.Revision}
 	})
 }
 
@@ -180,107 +176,31 @@ func TestTokenOfAFormerTargetIsIgnoredWithoutMetaNodesOnlyIfNoGatewayHasSwitched
 	}
 }
 
-// latestCatalog is the catalog of a gateway that sees each change at once.
-type latestCatalog struct{ *fakeCluster }
-
-func (c latestCatalog) GetState() *metastore.CatalogState {
-	c.mutex.Lock()
-	defer c.mutex.Unlock()
-	return c.latest
-}
-
-func (c latestCatalog) Sync(context.Context) (*metastore.CatalogState, error) {
-	return c.GetState(), nil
-}
-
-// switchBack makes "items" the target, and returns another gateway, which has seen that.
-func (g laggingGateway) switchBack() *testService {
-	g.switchAlias("items")
-	api := newTestService(g.fakeCluster, defaultMaxInFlightBytes)
-	api.Catalog = latestCatalog{g.fakeCluster}
-	api.Collections = backend.NewCollectionCache(api.Catalog, nil)
-	return api
-}
-
-// getPosition returns the token of a successful call.
-func getPosition(t *testing.T, api *testService, method string, request proto.Message) string {
-	response, err := api.serveCall(t.Context(), method, request)
-	require.NoError(t, err)
-	return response.(interface{ GetPosition() string }).GetPosition()
-}
-
-func buildAliasInsertRequest(rowCount int, expectedID string) *veclogv1.InsertRequest {
-	request := buildInsertRequest(rowCount)
-	request.Collection, request.ExpectedId = "live", expectedID
-	return request
-}
-
-func TestLaggingGatewayHonorsTheTokenOfEachSuccessfulCallDuringASwitchBack(t *testing.T) {
-	for name, test := range map[string]struct {
-		method  string
-		request proto.Message
-	}{
-		"read":                   {"Count", &veclogv1.CountRequest{Collection: "live"}},
-		"write":                  {"Insert", buildAliasInsertRequest(1, "")},
-		"write with expected_id": {"Insert", buildAliasInsertRequest(1, shard.FormatCollectionID(1))},
+func TestLaggingGatewayHonorsEveryTokenDuringASwitchBack(t *testing.T) {
+	for name, switchBack := range map[string]func(g laggingGateway) (position string){
+		"token of a read": func(g laggingGateway) string {
+			position := g.insertRow()
+			_, err := g.countRows(position)
+			require.NoError(g.t, err)
+			// A read through the alias on the other gateway now sees the row, and returns the same token.
+			g.switchAlias("items")
+			return position
+		},
+		"write through a new gateway": func(g laggingGateway) string {
+			delete(g.cached.Nodes, "gateway-1")
+			g.setFaults(fakeFaults{metaError: errors.New("injected")})
+			g.switchAlias("items")
+			return g.insertRow()
+		},
 	} {
 		t.Run(name, func(t *testing.T) {
 			synctest.Test(t, func(t *testing.T) {
 				g := startLaggingGateway(t, nil)
-				_, err := g.countRows(g.insertRow())
-				require.NoError(t, err)
-				// The other gateway starts after this one has lost the meta nodes.
-				delete(g.cached.Nodes, "gateway-1")
-				g.setFaults(fakeFaults{metaError: errors.New("injected")})
-				position := getPosition(t, g.switchBack(), test.method, test.request)
-				_, err = g.countRows(position)
-				require.Error(t, err)
-				require.True(t, apierror.Convert(err).IsRetryable())
-
-				g.setFaults(fakeFaults{})
-				rowCount, err := g.countRows(position)
-				require.NoError(t, err)
-				require.NotZero(t, rowCount)
-
-				// After the next switch, a session keeps the token, and must not depend on the meta nodes.
-				g.switchAlias("other")
-				_, err = g.Sync(t.Context())
-				require.NoError(t, err)
-				g.setFaults(fakeFaults{metaError: errors.New("injected")})
-				rowCount, err = g.countRows(position)
-				require.NoError(t, err)
-				require.Zero(t, rowCount)
+				rowCount, err := g.countRows(switchBack(g))
+				knownbug.ExpectFailure(t, func(t require.TestingT) { require.True(t, err != nil || rowCount == 1, "the read lacks the row") })
 			})
 		})
 	}
-}
-
-func TestTokenHasAnAliasRevisionOnlyIfEveryGatewayAcceptsIt(t *testing.T) {
-	for version, expectedEntryCount := range map[feature.Version]int{feature.Version3: 1, feature.Version4: 2} {
-		cluster, api := startAliasService(t, "items")
-		cluster.latest.FeatureVersion = version
-		response, err := api.serveCall(t.Context(), "Insert", buildAliasInsertRequest(1, ""))
-		require.NoError(t, err)
-		require.Len(t, response.(*veclogv1.WriteResponse).ShardPositions, 1)
-		decoded, err := token.Decode(response.(*veclogv1.WriteResponse).Position)
-		require.NoError(t, err)
-		require.Len(t, decoded.Entries, expectedEntryCount)
-	}
-}
-
-func TestLaggingGatewayHonorsTheTokenOfAPartlyFailedWriteDuringASwitchBack(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		g := startLaggingGateway(t, nil)
-		// The other gateway starts after this one has lost the meta nodes.
-		delete(g.cached.Nodes, "gateway-1")
-		g.setFaults(fakeFaults{metaError: errors.New("injected"), appendErrors: map[uint32]*logclient.AppendError{0: {Code: logpb.Code_CODE_UNKNOWN_OUTCOME, MayCommit: true}}})
-		_, err := g.switchBack().serveCall(t.Context(), "Insert", buildAliasInsertRequest(32, ""))
-		require.Error(t, err)
-		position := apierror.Convert(err).Position
-		require.NotEmpty(t, position)
-		rowCount, err := g.countRows(position)
-		knownbug.ExpectFailure(t, func(t require.TestingT) { require.True(t, err != nil || rowCount > 0, "the read lacks the rows") })
-	})
 }
 
 // fencedLog answers like the log of a call that an earlier attempt has accepted, and that is now fenced.

@@ -17,9 +17,6 @@ const (
 	headerSize    = 9
 	checksumSize  = 4
 
-	// aliasRevisionOffset exceeds every log position.
-	aliasRevisionOffset = 1 << 62
-
 	// maxTextLength exceeds the length of the longest valid token.
 	maxTextLength = 16 * limits.MaxShardCount
 )
@@ -54,20 +51,6 @@ func FromPositions(collectionID uint64, positions []uint64) Token {
 		}
 	}
 	return Token{collectionID, entries}
-}
-
-// NewAliasRevisionEntry returns the entry that follows the last of shardCount shards and holds the catalog revision of an
-// alias's switch. Clients merge it like a position.
-func NewAliasRevisionEntry(shardCount uint32, revision uint64) Entry {
-	return Entry{shardCount, aliasRevisionOffset + revision}
-}
-
-// CutAliasRevision returns the entries of t without that of NewAliasRevisionEntry, and its revision or 0.
-func (t Token) CutAliasRevision(shardCount uint32) (entries []Entry, revision uint64) {
-	if last := len(t.Entries) - 1; last >= 0 && t.Entries[last].Shard == shardCount && t.Entries[last].Position > aliasRevisionOffset {
-		return t.Entries[:last], t.Entries[last].Position - aliasRevisionOffset
-	}
-	return t.Entries, 0
 }
 
 // Merge returns a token with each shard's higher position. It fails if the collections differ.

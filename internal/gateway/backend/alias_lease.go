@@ -90,18 +90,13 @@ func (c *CollectionCache) confirmWithMetaNodes(ctx context.Context) bool {
 	return err == nil
 }
 
-// SyncPastToken brings the catalog up to every switch of an alias that position names, or that preceded its writes. Without that, a token of a
-// former target could be from after a switch back to it. Sessions keep such tokens, so only a new revision or new positions cost a call
+// SyncPastToken brings the catalog up to every switch of an alias that preceded the writes of position. Without that, a token of a
+// former target could be from after a switch back to it. Sessions keep such tokens, so only new positions cost a call
 // (journal/alias-switch-back-token.md).
 func (c *CollectionCache) SyncPastToken(ctx context.Context, position token.Token) error {
-	state := c.catalog.GetState()
-	schema := state.Collections[position.CollectionID]
+	schema := c.catalog.GetState().Collections[position.CollectionID]
 	if schema == nil {
 		return nil
-	}
-	if _, revision := position.CutAliasRevision(schema.ShardCount); revision > uint64(state.Revision) {
-		_, err := c.SyncCatalog(ctx)
-		return err
 	}
 	synced := c.GetState(schema).syncedPositions
 	isNew := func(entry token.Entry) bool {

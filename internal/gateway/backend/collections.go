@@ -15,7 +15,6 @@ import (
 	"github.com/gunnarsen-visual/veclog/api/veclogv1"
 	"github.com/gunnarsen-visual/veclog/internal/base/parallel"
 	"github.com/gunnarsen-visual/veclog/internal/base/shard"
-	"github.com/gunnarsen-visual/veclog/internal/cluster/feature"
 	"github.com/gunnarsen-visual/veclog/internal/cluster/metastore"
 	"github.com/gunnarsen-visual/veclog/internal/cluster/rpc/metapb"
 	"github.com/gunnarsen-visual/veclog/internal/format/attributeschema"
@@ -46,8 +45,6 @@ type Collection struct {
 	ServedPositions []atomic.Uint64
 	// syncedPositions[s] is a position of shard s that was written before a call of SyncPastToken.
 	syncedPositions []atomic.Uint64
-	// aliasRevision is the highest catalog revision of a switch by which this gateway has resolved an alias to the collection.
-	aliasRevision atomic.Uint64
 	// FenceProbes is indexed by log group.
 	FenceProbes []FenceProbe
 	// RowEstimate and Routes belong to package fanout.
@@ -113,20 +110,10 @@ func (c *CollectionCache) FindCached(name string) *Collection {
 		return nil
 	}
 	// This state is at least as recent as the one that the check has passed.
-	state := c.catalog.GetState()
-	if schema := state.ResolveName(name); schema != nil {
-		return c.getResolvedState(state, name, schema)
+	if schema := c.catalog.GetState().ResolveName(name); schema != nil {
+		return c.GetState(schema)
 	}
 	return nil
-}
-
-// getResolvedState is GetState for the schema that name has selected in state. It records an alias's revision for EncodeToken.
-func (c *CollectionCache) getResolvedState(state *metastore.CatalogState, name string, schema *metapb.Collection) *Collection {
-	target := c.GetState(schema)
-	if state.FeatureVersion >= feature.Version4 && name != schema.Name && state.Aliases[name].GetCollection() == schema.Name {
-		parallel.StoreMaximum(&target.aliasRevision, uint64(state.AliasRevisions[name]))
-	}
-	return target
 }
 
 // ResolveName returns the collection that has name, or NOT_FOUND.
@@ -146,7 +133,7 @@ func (c *CollectionCache) ResolveName(ctx context.Context, name string) (*Collec
 		return nil, err
 	}
 	if schema := state.ResolveName(name); schema != nil {
-		return c.getResolvedState(state, name, schema), nil
+		return c.GetState(schema), nil
 	}
 	return nil, apierror.NewCollectionNotFound(name)
 }
@@ -178,7 +165,7 @@ func (c *CollectionCache) findExpectedID(ctx context.Context, name, expectedID s
 		}
 	}
 	if schema := findSchema(state); schema != nil {
-		return c.getResolvedState(state, name, schema), nil
+		return c.GetState(schema), nil
 	}
 	return nil, apierror.NewCollectionIDNotFound(name, id)
 }

@@ -33,8 +33,7 @@ func TestEncodersAgreeWithTheStandardOnes(t *testing.T) {
 		require.JSONEq(t, string(regexp.MustCompile(`, *"(exact_integers|b?float16_vector)": *(null|"")`).ReplaceAll(expected, nil)), actual)
 	}
 	rapid.Check(t, func(t *rapid.T) {
-		acknowledged := token.FromPositions(1, rapid.SliceOf(rapid.Uint64()).Draw(t, "positions"))
-		written := NewWriteResponse(acknowledged, acknowledged.Encode())
+		written := NewWriteResponse(token.FromPositions(1, rapid.SliceOf(rapid.Uint64()).Draw(t, "positions")))
 		requireJSONOf(t, written, string(encodeWriteResponse(written)))
 
 		fetched, found := &veclogv1.GetResponse{Position: written.Position}, &veclogv1.SearchResponse{Exact: rapid.Bool().Draw(t, "exact")}

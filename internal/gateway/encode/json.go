@@ -144,13 +144,13 @@ func appendSeparator(data []byte, elementIndex int) []byte {
 	return append(data, ',')
 }
 
-// NewWriteResponse returns the response to a write of which every shard is acknowledged. position is the text of its token.
-func NewWriteResponse(acknowledged token.Token, position string) *veclogv1.WriteResponse {
+// NewWriteResponse returns the response to a write of which every shard is acknowledged.
+func NewWriteResponse(acknowledged token.Token) *veclogv1.WriteResponse {
 	storage := make([]veclogv1.ShardPosition, len(acknowledged.Entries))
 	shardPositions := make([]*veclogv1.ShardPosition, len(storage))
 	for index, entry := range acknowledged.Entries {
 		storage[index].Shard, storage[index].Position = entry.Shard, entry.Position
 		shardPositions[index] = &storage[index]
 	}
-	return &veclogv1.WriteResponse{Position: position, ShardPositions: shardPositions}
+	return &veclogv1.WriteResponse{Position: acknowledged.Encode(), ShardPositions: shardPositions}
 }

@@ -117,7 +117,7 @@ func ReadShards[Response queryResponse](ctx context.Context, reader *Reader, pla
 	for _, shardIndex := range query.Shards {
 		plan.AdvanceServedPosition(shardIndex, read.tracker.appliedPositions[shardIndex])
 	}
-	return read.responses, plan.EncodeToken(token.FromPositions(plan.Schema.Id, read.tracker.appliedPositions)), nil
+	return read.responses, token.FromPositions(plan.Schema.Id, read.tracker.appliedPositions).Encode(), nil
 }
 
 // run is the only retry loop of a read.

@@ -105,8 +105,7 @@ func (r *Reader) PlanRead(ctx context.Context, request Request) (*Plan, error) {
 			return nil, apierror.NewInvalid("positions[%d]: token %.64q belongs to another collection: its ID is %s, and the ID of %q is %s",
 				index, text, shard.FormatCollectionID(decoded.CollectionID), schema.Name, shard.FormatCollectionID(schema.Id))
 		}
-		entries, _ := decoded.CutAliasRevision(schema.ShardCount)
-		for _, entry := range entries {
+		for _, entry := range decoded.Entries {
 			if entry.Shard >= schema.ShardCount {
 				return nil, apierror.NewInvalid("positions[%d]: token names shard %d, expected a shard below %d", index, entry.Shard, schema.ShardCount)
 			}

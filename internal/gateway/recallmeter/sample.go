@@ -88,8 +88,7 @@ func (s *sample) computeRecall(neighbors []*querypb.Hit, shardCount uint32) (rec
 		return 0, false, err
 	}
 	appliedPositions := make([]uint64, shardCount)
-	entries, _ := position.CutAliasRevision(shardCount)
-	for _, entry := range entries {
+	for _, entry := range position.Entries {
 		appliedPositions[entry.Shard] = entry.Position
 	}
 	unmatchedHits := make(map[uint64]float32, len(s.hits))

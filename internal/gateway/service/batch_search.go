@@ -127,10 +127,9 @@ func mergePositions(plan *fanout.Plan, tokens []string) (string, error) {
 		if err != nil {
 			return "", err
 		}
-		entries, _ := decoded.CutAliasRevision(plan.Schema.ShardCount)
-		for _, entry := range entries {
+		for _, entry := range decoded.Entries {
 			positions[entry.Shard] = max(positions[entry.Shard], entry.Position)
 		}
 	}
-	return plan.EncodeToken(token.FromPositions(plan.Schema.Id, positions)), nil
+	return token.FromPositions(plan.Schema.Id, positions).Encode(), nil
 }

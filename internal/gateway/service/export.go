@@ -67,7 +67,7 @@ func (e ExportSource) ForwardRows(ctx context.Context, send func(*encode.Rows) e
 	}
 	entry := token.Entry{Shard: e.selection.Shards[0], Position: first.AppliedPosition}
 	e.plan.AdvanceServedPosition(entry.Shard, entry.Position)
-	envelope := &veclogv1.ExportShardResponse{Position: e.plan.EncodeToken(token.Token{CollectionID: e.plan.Schema.Id, Entries: []token.Entry{entry}})}
+	envelope := &veclogv1.ExportShardResponse{Position: token.Token{CollectionID: e.plan.Schema.Id, Entries: []token.Entry{entry}}.Encode()}
 	// The first message has the position and no rows.
 	for message := first; ; envelope.Position = "" {
 		response, err := encode.NewRows(envelope, "rows", encode.ConvertRows(ctx, message.Rows, e.plan.Space.Type))

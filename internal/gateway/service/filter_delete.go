@@ -87,8 +87,8 @@ func (w *Writer) deleteMatches(ctx context.Context, target *backend.Collection, 
 	if err != nil {
 		return nil, d.describeFailure(err, position)
 	}
-	response := &veclogv1.WriteResponse{Position: target.EncodeToken(position), DeletedCount: d.deletedCount}
-	for _, entry := range encode.NewWriteResponse(position, "").ShardPositions {
+	response := &veclogv1.WriteResponse{Position: position.Encode(), DeletedCount: d.deletedCount}
+	for _, entry := range encode.NewWriteResponse(position).ShardPositions {
 		if d.isWritten[entry.Shard] {
 			response.ShardPositions = append(response.ShardPositions, entry)
 		}
@@ -115,7 +115,7 @@ func (d *filterDelete) deleteAll(ctx context.Context) error {
 func (d *filterDelete) describeFailure(err error, position token.Token) error {
 	cause := apierror.Convert(err)
 	failure := apierror.New(cause.Code, "%s (the call has deleted at least %d rows)", cause.Message, d.deletedCount)
-	if failure.Position, failure.RetryDelay = d.target.EncodeToken(position), cause.RetryDelay; d.mayHaveDeleted.Load() {
+	if failure.Position, failure.RetryDelay = position.Encode(), cause.RetryDelay; d.mayHaveDeleted.Load() {
 		failure.Code = producer.GetPartialWriteCode(failure.Code)
 	}
 	return failure

@@ -57,7 +57,7 @@ func (f *flusher) flushCollection(ctx context.Context, request *veclogv1.FlushRe
 	if err != nil {
 		return nil, err
 	}
-	return &veclogv1.FlushResponse{Position: target.EncodeToken(token.FromPositions(target.Schema.Id, heads))}, nil
+	return &veclogv1.FlushResponse{Position: token.FromPositions(target.Schema.Id, heads).Encode()}, nil
 }
 
 // retryStep repeats step, with the timeouts of policy, until it succeeds, target is dropped or ctx ends.

@@ -114,7 +114,7 @@ func (r *reader) scanRows(ctx context.Context, request *veclogv1.ScanRequest) (*
 	if err != nil {
 		return nil, err
 	}
-	response := &veclogv1.ScanResponse{Position: plan.EncodeToken(page.Position)}
+	response := &veclogv1.ScanResponse{Position: page.Position.Encode()}
 	if cursor.next = page.Next; page.Next.Shard < scan.EndShard {
 		response.NextCursor = cursor.encode()
 	}

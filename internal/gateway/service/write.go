@@ -305,10 +305,9 @@ func (w *Writer) finishWrite(prepared *preparedWrite, results []logclient.Append
 	}
 	w.releaseWrite(prepared, succeeded)
 	if succeeded {
-		return encode.NewWriteResponse(acknowledged, target.EncodeToken(acknowledged)), nil
+		return encode.NewWriteResponse(acknowledged), nil
 	}
 	failure := buildWriteError(prepared, results)
-	// This has no alias revision, which the Go client would report in WriteResult.ShardPositions.
 	failure.Position = acknowledged.Encode()
 	failure.IsUnrecorded = !slices.ContainsFunc(results, func(result logclient.AppendResult) bool {
 		return result.Err == nil || result.Err.Code != logpb.Code_CODE_EXPIRED
