@@ -527,3 +527,8 @@ Each entry gives the finder, the symptom, the cause, the fix and its cost. An **
 | [import-int96-rewrite](import-int96-rewrite.md) | The conversion command of import changed remote INT96 times | Fixed |
 | [import-spark-stream](import-spark-stream.md) | Import read the uncommitted files of a Spark stream | Fixed |
 | [meta-join-beside-stale-member](meta-join-beside-stale-member.md) | A meta node cannot join beside a member that applies nothing | Open |
+| [log-test-partial-exclusion](log-test-partial-exclusion.md) | A test killed a log node before its exclusion covered the group | Fixed |
+| [log-revocation-on-slow-disk](log-revocation-on-slow-disk.md) | A slow disk never confirmed a revocation | Fixed |
+| [log-readmission-after-drain](log-readmission-after-drain.md) | A readmission waited for a drained node | Fixed |
+| [log-election-beside-slow-disk](log-election-beside-slow-disk.md) | A group that needed a slow disk deposed each new leader | Fixed |
+| [recall-outliers-and-dense-cluster](recall-outliers-and-dense-cluster.md) | Recall beside a dense cluster, and of a few long rows under `dot` | Open |
