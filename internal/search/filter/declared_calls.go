@@ -38,7 +38,11 @@ func (c *declarationChecker) inferCallType(call ast.CallExpr, variables scope) t
 	if function == operators.In && expressions[1].Kind() == ast.ListKind {
 		left := c.inferType(expressions[0], variables)
 		for _, element := range expressions[1].AsList().Elements() {
-			c.requireEquatable(left, c.inferType(element, variables))
+			if containsMapLiteral(element) && left.kind != types.NullTypeKind {
+				c.checkEquality(left, element, variables)
+			} else {
+				c.requireEquatable(left, c.inferType(element, variables))
+			}
 		}
 		return newComputedValue(types.BoolKind)
 	}
@@ -129,10 +133,29 @@ func (c *declarationChecker) resolveOverload(function string, arguments []typedV
 			return c.reportMissingOverload(function, arguments)
 		}
 	}
-	if result, exists := findResultType(function, arguments, types.StringKind); exists {
-		return result
+	result, exists := findResultType(function, arguments, types.StringKind)
+	if !exists {
+		return c.reportMissingOverload(function, arguments)
 	}
-	return c.reportMissingOverload(function, arguments)
+	for index, argument := range arguments {
+		if argument.isUnresolved && argument.kind == types.UnspecifiedKind && requiresInstant(function, arguments, index) {
+			c.reportTimeAsText(argument)
+		}
+	}
+	return result
+}
+
+// requiresInstant reports whether function accepts a timestamp as arguments[index], but no kind of stored value.
+func requiresInstant(function string, arguments []typedValue, index int) bool {
+	arguments = slices.Clone(arguments)
+	acceptsKind := func(kind types.Kind) bool {
+		arguments[index] = typedValue{kind: kind}
+		_, exists := findResultType(function, arguments, types.StringKind)
+		return exists
+	}
+	// A stored integer above 2^53 is an int or a uint.
+	otherKinds := []types.Kind{types.StringKind, types.DoubleKind, types.IntKind, types.UintKind, types.BoolKind, types.ListKind, types.MapKind}
+	return acceptsKind(types.TimestampKind) && !slices.ContainsFunc(otherKinds, acceptsKind)
 }
 
 // findResultType takes each declared timestamp to have timeKind.
@@ -169,6 +192,11 @@ func isLiteralContainer(expression ast.Expr) bool {
 	return expression.Kind() == ast.ListKind || expression.Kind() == ast.MapKind
 }
 
+// containsMapLiteral reports whether expression is a map literal, or a list literal with one at any depth.
+func containsMapLiteral(expression ast.Expr) bool {
+	return expression.Kind() == ast.MapKind || expression.Kind() == ast.ListKind && slices.ContainsFunc(expression.AsList().Elements(), containsMapLiteral)
+}
+
 // checkEquality compares left with each member of right if that is a list or map literal.
 func (c *declarationChecker) checkEquality(left typedValue, right ast.Expr, variables scope) {
 	switch right.Kind() {
@@ -183,7 +211,11 @@ func (c *declarationChecker) checkEquality(left typedValue, right ast.Expr, vari
 	case ast.MapKind:
 		c.requireType(left, "an object", attributeschema.Object)
 		for _, entry := range right.AsMap().Entries() {
-			c.checkEquality(c.selectField(left, getConstant(entry.AsMapEntry().Key()).text), entry.AsMapEntry().Value(), variables)
+			if key := entry.AsMapEntry().Key(); left.anyField != nil && !isStringLiteral(key) {
+				c.checkEquality(typedValue{isUnresolved: left.anyField.mayHoldTimeText()}, entry.AsMapEntry().Value(), variables)
+			} else {
+				c.checkEquality(c.selectField(left, getConstant(key).text), entry.AsMapEntry().Value(), variables)
+			}
 		}
 	default:
 		c.requireEquatable(left, c.inferType(right, variables))

@@ -7,6 +7,7 @@ import (
 	"github.com/stretchr/testify/require"
 	"pgregory.net/rapid"
 
+	"github.com/gunnarsen-visual/veclog/internal/base/knownbug"
 	"github.com/gunnarsen-visual/veclog/internal/format/attributes"
 	"github.com/gunnarsen-visual/veclog/internal/format/attributeschema"
 )
@@ -175,6 +176,15 @@ func TestDeclaredTimestampInAMapLiteralIsAnInstant(t *testing.T) {
 		`[{"k": attributes.t}].exists(m, m.k == "2027-02-01" && m.k.startsWith("2027-02-01T01") && has(m.k) && !has(m.other))`,
 		`{"k": attributes.t, "text": attributes.text}.text != "2027-02-01"`,
 		`timestamp({"k": attributes.t}.k).getMonth() == 1`,
+		`attributes.a in [{"t": "2020-01-01"}, {"t": "2027-02-01"}] && !(attributes.a in [{"t": "2027-02-02"}])`,
+		`{"k": attributes.t} in [{"k": "2027-02-01"}]`,
+		`{"k": "2027-02-01"} in [{"k": attributes.t}]`,
+		`[attributes.a] in [[{"t": "2027-02-01"}]]`,
+		`{1: attributes.t} == {1: "2027-02-01"}`,
+		`[attributes.t, 1][0] == timestamp("2027-02-01") && [attributes.t, 1][0] == attributes.a.t`,
+		`[attributes.t, 1.0][1] + 1.0 == 2.0 && [attributes.t, 1][0].startsWith("2027") && size([attributes.t, 1][0]) == 25`,
+		`[attributes.text, 1][0] != "2027-02-01" && {"k": attributes.text} != {"k": "2027-02-01"}`,
+		`!({"k": attributes.text} in [{"k": "2027-02-01"}]) && !(dyn(null) in [{"k": 1}])`,
 	} {
 		bound, err := bindExpression(expression)
 		require.NoError(t, err, expression)
@@ -186,9 +196,36 @@ func TestDeclaredTimestampInAMapLiteralIsAnInstant(t *testing.T) {
 		`{"k": attributes.t}.k.getMonth() == 1`,
 		`{"k": attributes.t}.k == {"k": attributes.a.t}.k`,
 		`[{"k": attributes.t}, {"k": attributes.a.t}].exists(m, m.k == "2027-02-01")`,
+		`{1: attributes.t, 2: 5}[1] == "2027-02-01"`,
+		`{1: attributes.t} in [{1: "2027-02-01"}]`,
+		`[attributes.t, 1][0] == "2027-02-01"`,
+		`[1, attributes.dates][1][0] == "2027-02-01"`,
+		`{"k": [attributes.t, 1][0]} == {"k": "2027-02-01"}`,
+		`(attributes.text != "" ? {"k": attributes.t} : {}).k.getDate() == 1`,
+		`attributes[attributes.text] - duration("1h") < timestamp("2027-02-01")`,
 	} {
 		_, err := bindExpression(expression)
 		require.ErrorContains(t, err, "inside timestamp()", expression)
+	}
+}
+
+func TestDeclaredTimestampsInObjectsAndComputedNamesAreEqualAsInstants(t *testing.T) {
+	schema, err := attributeschema.New(map[string]string{"a.t": "timestamp", "b.t": "timestamp", "name": "string"})
+	require.NoError(t, err)
+	row, err := attributes.EncodeMap(map[string]any{"a": map[string]any{"t": "20270201"}, "b": map[string]any{"t": "2027-02-01"}, "name": "t"})
+	require.NoError(t, err)
+	for _, expression := range []string{
+		`attributes.a == attributes.b`,
+		`[{"t": "2027-02-01"}].exists(m, m == attributes.a)`,
+		`attributes.a[attributes.name] == attributes.b[attributes.name]`,
+	} {
+		compiled, err := Compile(expression)
+		require.NoError(t, err)
+		bound, err := compiled.BindDeclarations(schema)
+		require.NoError(t, err)
+		isMatch, err := bound.Match(nil, row)
+		require.NoError(t, err)
+		knownbug.ExpectFailure(t, func(t require.TestingT) { require.True(t, isMatch, expression) })
 	}
 }
 

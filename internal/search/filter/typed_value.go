@@ -26,6 +26,7 @@ type typedValue struct {
 	// element is set for a computed list that can have elements.
 	element *typedValue
 	// fields and anyField are set for a map literal that holds a declared timestamp. anyField can be any of its values.
+	// Of any other map literal, fields has only the values that hold a time literal.
 	fields   map[string]typedValue
 	anyField *typedValue
 	// source is the subexpression. It is nil for a member of a container.
@@ -83,14 +84,22 @@ func newComputedList(elements ...typedValue) typedValue {
 func newComputedMap(keys []ast.Expr, values []typedValue) typedValue {
 	object := newComputedValue(types.MapKind)
 	if slices.ContainsFunc(values, typedValue.mayHoldTimeText) {
-		object.fields, object.anyField = map[string]typedValue{}, newComputedList(values...).element
-		for index, value := range values {
-			if value.source = nil; isStringLiteral(keys[index]) {
-				object.fields[getConstant(keys[index]).text] = value
+		object.anyField = newComputedList(values...).element
+	}
+	for index, value := range values {
+		if value.source = nil; isStringLiteral(keys[index]) && (object.anyField != nil || value.holdsTimeLiteral()) {
+			if object.fields == nil {
+				object.fields = map[string]typedValue{}
 			}
+			object.fields[getConstant(keys[index]).text] = value
 		}
 	}
 	return object
+}
+
+// holdsTimeLiteral takes a value that holds no declared timestamp.
+func (v typedValue) holdsTimeLiteral() bool {
+	return v.isTimeLiteral() || v.fields != nil || v.element != nil && v.element.holdsTimeLiteral()
 }
 
 // mayHoldTimeText reports whether v or a value inside it can be a declared timestamp.
@@ -98,7 +107,7 @@ func (v typedValue) mayHoldTimeText() bool {
 	return v.isTimeText() || v.isUnresolved || v.hasTypedFields() || v.kind == types.ListKind && v.getMember().mayHoldTimeText()
 }
 
-func (v typedValue) hasTypedFields() bool { return v.declaresFields || v.fields != nil }
+func (v typedValue) hasTypedFields() bool { return v.declaresFields || v.anyField != nil }
 
 func (v typedValue) String() string {
 	switch {
@@ -163,7 +172,8 @@ func joinValues(left, right typedValue) typedValue {
 		return left
 	}
 	joined := joinTypes(left, right)
-	joined.isUnresolved = !joined.isAttribute && (left.isUnresolved || right.isUnresolved || left.hasTypedFields() || right.hasTypedFields())
+	joined.isUnresolved = !joined.isAttribute && (left.isUnresolved || right.isUnresolved || left.hasTypedFields() || right.hasTypedFields()) ||
+		joined.valueType == attributeschema.Any && (left.mayHoldTimeText() || right.mayHoldTimeText())
 	joined.mayBeOtherText = !left.isAlwaysTime() || !right.isAlwaysTime()
 	return joined
 }
