@@ -13,6 +13,9 @@ Independent tests (model-run) and the authors of fixes noted these. Most come fr
 - A former only voter that lists only itself could detect its old disk by `ExchangeSyncCounter` calls from unknown members.
 - An only voter would wait for itself if `--meta-endpoints` gains a load balancer that routes only to ready nodes.
 - Two killed starts make a meta node discard an intact disk. If it then dies as a learner, one real disk loss may end the quorum permanently.
+- In one run, five meta voters that were killed within a second of their upgrade, beside two dead ones, waited for those two.
+- A meta peer that returns beside one dead and one very slow voter of five may stay excluded.
+- A meta node whose fsync hangs while its writes succeed can report the longest log.
 - The coordinator's [handover](coordinator-broken-links.md) has run for broken links to log nodes, but not to query nodes.
 
 ## The log
@@ -42,6 +45,9 @@ Independent tests (model-run) and the authors of fixes noted these. Most come fr
 - An owner whose wall clock is behind commits that time, which shortens its successor's grace period.
 - A Polars `Int128` column makes a Parquet or Arrow file unreadable, and the error has no conversion command.
 - A list of maps in Spark's legacy layout was refused even with `--ignore-columns`.
+- A Spark stream with `retention` drops old files from its log, so import would refuse them. It refused a directory with a synthetic log of that form.
+- The pattern `day=*` inside a Spark stream's directory imports uncommitted files, as a single partition does by the documentation.
+- A dangling `_metadata.parquet` link is refused, although a dangling `_metadata.json` is skipped.
 
 ## Reads
 
@@ -49,6 +55,7 @@ Independent tests (model-run) and the authors of fixes noted these. Most come fr
 - In one of four rolling restarts of every node, with three query nodes, 32 of 483 reads of pages by `offset` alone differed from the earlier answer, from the last gateway's restart on. The rows were equal, and no calibration or extension was logged.
   The placement was not recorded, so a move of shards is possible.
 - In two upgrades from d25c06e, 13 and 9 such pages changed while query nodes were being replaced. In each, 8 also changed while all query nodes were old, so the cause is unknown.
+- A session that has seen more than four targets of an alias [evicts](session-eviction.md) its oldest entry, even if the alias has been switched back to it. A late response could evict the token of the current target.
 - No metric shows whether a search has used `fresh_positions`, so a test on real nodes cannot tell.
 
 ## Never tested
@@ -63,11 +70,11 @@ The last tests of the other parts did not cover:
 | Part | Cases |
 |---|---|
 | Cluster under faults | Indexed searches; S3; TLS and API keys; 256 shards; `--log-replicas` other than 3; duplicate node names; a restore from the bucket alone; most overload limits |
-| Clients | Raw gRPC and `WriteStream`; link and disk faults, overload and mixed releases; TLS in the Go library; the probe for stalls and slow links; `json.RawMessage`; Python's `close` after a deletion of the alias |
+| Clients | Raw gRPC and `WriteStream`; link and disk faults, overload and mixed releases; TLS in the Go library; the probe for stalls and slow links; `json.RawMessage`; Python's `close` after a deletion of the alias; `Close` with a scoped key after more than 64 switches of an alias; the Go client of d25c06e during a rolling upgrade |
 | Resends | A full retry table; ages near 4 and 5 minutes; a resend after `recover` or undrop; a log group that is lost for long; the Go client during switches of an alias |
 | Reads | Deferred responses over TLS or beside gateways of d25c06e; read errors with `--map-local-objects`, on a failing device, or during an export or an extension of the index |
 | Index | Recall on over 6 query nodes, of millions of rows, or of real unnormalized embeddings under `dot`; a recall comparison of over 30 s; a restart before a topic's extension |
 | Filters | Rows that 0daf24f stored under a nested dotted name; conditions on such names |
 | Storage | A listing without version IDs; a restore from a store with an incomplete drop; a drained flush node below feature version 4 |
-| Import | A corrupt Arrow batch, or temporary copy of an export; an only gateway that is fully cut off from the meta nodes; files of Spark 2 |
-| Fixes that were at most read | Fresh positions of a mirror set; the drift check of recent rows; recall samples in steps of shards; keepalive pings behind a large request; nested dotted names against the filter limits |
+| Import | A corrupt Arrow batch, or temporary copy of an export; an only gateway that is fully cut off from the meta nodes; files of Spark 2; the check of a Spark stream's log on S3, or with real Spark |
+| Fixes that were at most read | Fresh positions of a mirror set; the drift check of recent rows; recall samples in steps of shards; keepalive pings behind a large request; nested dotted names against the filter limits; the printed command that rewrites INT96 columns; the rounding of Go durations |
