@@ -3,6 +3,7 @@ package harness
 import (
 	"cmp"
 	"context"
+	"fmt"
 	"log/slog"
 	"os"
 	"runtime"
@@ -151,10 +152,21 @@ func (c *Cluster) StopNodes(targets ...string) {
 	c.applyToRunningNodes(targets, c.StopNode)
 }
 
-// PauseNodes sends SIGSTOP.
+// PauseNodes sends SIGSTOP and, on Linux, waits until the targets have stopped. Until the thread that receives
+// the signal is scheduled, the other threads of a node still serve requests.
 func (c *Cluster) PauseNodes(targets ...string) {
 	c.t.Helper()
 	c.applyToRunningNodes(targets, c.PauseNode)
+	if runtime.GOOS != "linux" {
+		return
+	}
+	for _, node := range c.selectRunningNodes(targets...) {
+		waittest.WaitUntil(c.t, Timeout, time.Millisecond, node.Name+" has stopped", func() bool {
+			status, err := os.ReadFile(fmt.Sprintf("/proc/%d/status", node.PID))
+			require.NoError(c.t, err)
+			return strings.Contains(string(status), "\nState:\tT")
+		})
+	}
 }
 
 // ResumeNodes sends SIGCONT.
