@@ -13,6 +13,8 @@ With the links from the meta nodes to one gateway and all log nodes 400 ms late,
 that has not stopped. If one knows of a later change or does not answer, and the meta nodes stay silent for another 500 ms, the read fails retryably. In the case above, 4 of 4 reads now do.
 
 **Cost.** One catalog read for a token of a former target with new positions, or 100 ms without meta nodes. Such a read fails while both the meta nodes and a gateway are unreachable.
+That is an open regression, because reads are promised to need only a log quorum and a query replica. An independent test (model-run) wrote to both targets by name and read through the alias, with two of three meta nodes and another gateway killed:
+12 of 12 counts timed out, where d25c06e served 6 of 6. No fix was tried.
 
 **Open.** Until `SetAlias` succeeds, a lagging gateway still reads the other target, as it does for a read without a token, in two cases:
 
@@ -29,4 +31,4 @@ Two designs would close both. They were assessed, and neither was built:
 **Second failed attempt.** Tokens carried the revision of the switch in an entry after the last shard, which released clients merge like a position. That closed both cases for successful calls through the alias.
 But the audit, which decodes tokens by their documented format, rejected every such token, and an independent test (model-run) saw a Go write list a shard that does not exist. That is worse than the bug, so we undid it.
 
-**Tests.** `TestLaggingGatewayHonorsATokenFromAfterASwitchBack` and `TestTokenOfAFormerTargetIsIgnoredWithoutMetaNodesOnlyIfNoGatewayHasSwitchedBack`. `TestLaggingGatewayHonorsEveryTokenDuringASwitchBack` is expected to fail.
+**Tests.** `TestLaggingGatewayHonorsATokenFromAfterASwitchBack` and `TestTokenOfAFormerTargetIsIgnoredWithoutMetaNodesOnlyIfNoGatewayHasSwitchedBack`. `TestLaggingGatewayHonorsEveryTokenDuringASwitchBack` and `TestReadWithATokenOfAFormerTargetNeedsNeitherMetaNodesNorOtherGateways` are expected to fail.
