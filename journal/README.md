@@ -522,7 +522,7 @@ Each entry gives the finder, the symptom, the cause, the fix and its cost. An **
 | [recent-topic-after-restart](recent-topic-after-restart.md) | A recent topic got no extension after a restart | Fixed |
 | [backup-drop-outlives-snapshot](backup-drop-outlives-snapshot.md) | A long backup omitted a collection that was dropped during the copy | Fixed |
 | [drop-message-without-quorum](drop-message-without-quorum.md) | A drop without a log quorum promised an undrop | Fixed |
-| [filter-timestamp-in-map-literal](filter-timestamp-in-map-literal.md) | A declared timestamp in a map literal was compared as text | Fixed |
+| [filter-timestamp-in-map-literal](filter-timestamp-in-map-literal.md) | A declared timestamp in a literal was compared as text; in whole objects it still is | Open |
 | [time-value-forms](time-value-forms.md) | Equal times of day and durations were stored as different values | Fixed |
 | [import-int96-rewrite](import-int96-rewrite.md) | The conversion command of import changed remote INT96 times | Fixed |
 | [import-spark-stream](import-spark-stream.md) | Import read the uncommitted files of a Spark stream | Fixed |
@@ -532,3 +532,5 @@ Each entry gives the finder, the symptom, the cause, the fix and its cost. An **
 | [log-readmission-after-drain](log-readmission-after-drain.md) | A readmission waited for a drained node | Fixed |
 | [log-election-beside-slow-disk](log-election-beside-slow-disk.md) | A group that needed a slow disk deposed each new leader | Fixed |
 | [recall-outliers-and-dense-cluster](recall-outliers-and-dense-cluster.md) | Recall beside a dense cluster, and of a few long rows under `dot` | Open |
+| [test-pause-before-stop](test-pause-before-stop.md) | A test sent a write to a gateway that had not yet stopped | Fixed |
+| [test-alias-retry-age](test-alias-retry-age.md) | A test expected a retry age of zero | Fixed |
