@@ -103,7 +103,7 @@ func TestMetaDiskOfAnOnlyVoterThatListedTheLaterNodesIsNotUsed(t *testing.T) {
 	keyCount := cluster.runOperation("meta-0", clientv3.OpGet(probeKey)).Get().Count
 	knownbug.ExpectFailure(t, func(t require.TestingT) { require.NotZero(t, keyCount, "meta-0 serves without a committed key") })
 
-	// Each start raises the term, so that meta-0 ignores the leader of the others.
+	// Each start raises the term, so that meta-0 would not simply follow the leader of the others.
 	for range 4 {
 		cluster.RestartNodes("meta-0")
 	}

@@ -61,7 +61,7 @@ func (m *Member) endElectionLimit(ctx context.Context) error {
 		return nil
 	}
 	if _, err := m.findQuorum(ctx); err != nil {
-		m.electionLimit.Store(limit.applyReports(m.collectReports(ctx, m.state.getState().MemberID)))
+		m.electionLimit.Store(limit.applyReports(m.collectReports(ctx, m.state.getState())))
 		return fmt.Errorf("the meta nodes %v may hold the only copy of committed changes: start them, or, if they are lost, restart this node with --lost-meta-endpoints: %w",
 			limit.holderNames, err)
 	}

@@ -145,6 +145,7 @@ func (m *Member) startVoter(ctx context.Context, inspect func(context.Context) (
 		return err
 	}
 	m.electionLimit.Store(nil)
+	m.service.laterMemberID.Store(0)
 	condition, reason := inspect(ctx)
 	learnerID, err := m.joinIfNeeded(ctx, condition, reason)
 	m.service.runsEtcd.Store(true)

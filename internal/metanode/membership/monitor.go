@@ -51,6 +51,9 @@ func (m *Member) monitorVoter(ctx context.Context) error {
 	for {
 		select {
 		case <-announcements:
+			if id := m.service.laterMemberID.Swap(0); id != 0 {
+				return fmt.Errorf("%w: the disk is old, because it lacks member %x", errMustRejoin, id)
+			}
 			if err := m.verifyDatabase(ctx); err != nil {
 				return err
 			}

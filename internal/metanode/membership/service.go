@@ -37,6 +37,8 @@ type service struct {
 	runsEtcd     atomic.Bool
 	readmitPeers func(context.Context) error
 	contacts     contactTable
+	// laterMemberID is a starting member that has shown the disk of this only voter to be old, or zero.
+	laterMemberID atomic.Uint64
 
 	// lastEntryRead lets a caller that timed out get the result of a slow read at its next attempt.
 	lastEntryRead rate.Sometimes
@@ -82,6 +84,13 @@ func (s *service) CreateCluster(context.Context, *metapb.CreateClusterRequest) (
 }
 
 func (s *service) ExchangeSyncCounter(ctx context.Context, counter *metapb.SyncCounter) (*metapb.SyncCounter, error) {
+	// The caller waits until this member has stopped, because its forked log can crash the caller's leader.
+	if counter.EtcdClusterId != 0 && s.phase.Load() == phaseVoter {
+		if etcd := s.getEtcd(); etcd != nil && isLaterMember(etcd, counter.EtcdClusterId, counter.MemberId) {
+			s.laterMemberID.Store(counter.MemberId)
+			return nil, status.Errorf(codes.Unavailable, "meta node %s is stopping, because its disk is older than member %x", s.name, counter.MemberId)
+		}
+	}
 	s.contacts.recordExchange(counter.MemberId, counter.Value)
 	state, isHung := s.state.getDurableState()
 	if isHung && counter.Value == 0 {

@@ -10,6 +10,7 @@ import (
 	clientv3 "go.etcd.io/etcd/client/v3"
 
 	"github.com/gunnarsen-visual/veclog/internal/cluster/rpc/metapb"
+	"github.com/gunnarsen-visual/veclog/internal/metanode/etcdserver"
 )
 
 // A disk cannot show that it has lost entries. Only a witness can: another member of a quorum that committed them.
@@ -35,7 +36,7 @@ func (m *Member) waitForWitnesses(ctx context.Context, lastEntry *metapb.RaftEnt
 		isRemoved := func(endpoint string) bool { return slices.Contains(removedIDs, state.PeerIDs[endpoint]) }
 		state.PeerEndpoints = slices.DeleteFunc(slices.Clone(state.PeerEndpoints), isRemoved)
 		state.LearnerEndpoints = slices.DeleteFunc(slices.Clone(state.LearnerEndpoints), isRemoved)
-		reports := m.collectReports(ctx, state.MemberID)
+		reports := m.collectReports(ctx, state)
 		for _, report := range reports {
 			announcedCounter = max(announcedCounter, report.announcedCounter)
 			acknowledgedIndex = max(acknowledgedIndex, report.GetAcknowledgedIndexes()[state.MemberID])
@@ -62,11 +63,11 @@ func (m *Member) waitForWitnesses(ctx context.Context, lastEntry *metapb.RaftEnt
 }
 
 // collectReports returns the answers of the other meta nodes by endpoint.
-func (m *Member) collectReports(ctx context.Context, memberID uint64) map[string]peerReport {
+func (m *Member) collectReports(ctx context.Context, state memberState) map[string]peerReport {
 	endpoints := slices.DeleteFunc(m.listEndpoints(), func(endpoint string) bool { return endpoint == m.config.Etcd.ClientAddress })
 	results, _ := callPeers(ctx, m.peers, endpoints, func(ctx context.Context, client *clientv3.Client) (*peerReport, error) {
 		peer := metapb.NewMembershipClient(client.ActiveConnection())
-		counter, err := peer.ExchangeSyncCounter(ctx, &metapb.SyncCounter{MemberId: memberID})
+		counter, err := peer.ExchangeSyncCounter(ctx, &metapb.SyncCounter{MemberId: state.MemberID, EtcdClusterId: state.EtcdClusterID})
 		if isLearnerRefusal(err) {
 			return &peerReport{}, nil
 		} else if err != nil {
@@ -135,12 +136,16 @@ func (m *Member) checkForLaterMembers(ctx context.Context) error {
 		return nil
 	}
 	lists, _ := callPeers(ctx, m.peers, m.config.Endpoints, readMemberList)
-	cluster := etcd.Server.Cluster()
 	for index, list := range lists {
-		id := types.ID(list.GetHeader().GetMemberId())
-		if list.GetHeader().GetClusterId() == uint64(cluster.ID()) && cluster.Member(id) == nil && !etcd.Server.IsIDRemoved(uint64(id)) && countVoters(etcd) == 1 {
-			return fmt.Errorf("%w: the disk is old, because the meta node at %s has a quorum as unknown member %s", errMustRejoin, m.config.Endpoints[index], id)
+		if id := list.GetHeader().GetMemberId(); isLaterMember(etcd, list.GetHeader().GetClusterId(), id) {
+			return fmt.Errorf("%w: the disk is old, because the meta node at %s has a quorum as unknown member %x", errMustRejoin, m.config.Endpoints[index], id)
 		}
 	}
 	return nil
+}
+
+// isLaterMember reports whether etcd is an only voter, which has applied every addition, and has never known memberID of its cluster.
+func isLaterMember(etcd *etcdserver.Member, clusterID, memberID uint64) bool {
+	cluster := etcd.Server.Cluster()
+	return clusterID == uint64(cluster.ID()) && cluster.Member(types.ID(memberID)) == nil && !etcd.Server.IsIDRemoved(memberID) && countVoters(etcd) == 1
 }

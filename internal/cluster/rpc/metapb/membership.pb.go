@@ -292,7 +292,9 @@ type SyncCounter struct {
 	state    protoimpl.MessageState `protogen:"open.v1"`
 	MemberId uint64                 `protobuf:"fixed64,1,opt,name=member_id,json=memberId,proto3" json:"member_id,omitempty"`
 	// Zero in a request only reads.
-	Value         uint64 `protobuf:"varint,2,opt,name=value,proto3" json:"value,omitempty"`
+	Value uint64 `protobuf:"varint,2,opt,name=value,proto3" json:"value,omitempty"`
+	// Set in the request of a starting member.
+	EtcdClusterId uint64 `protobuf:"fixed64,3,opt,name=etcd_cluster_id,json=etcdClusterId,proto3" json:"etcd_cluster_id,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -341,6 +343,13 @@ func (x *SyncCounter) GetValue() uint64 {
 	return 0
 }
 
+func (x *SyncCounter) GetEtcdClusterId() uint64 {
+	if x != nil {
+		return x.EtcdClusterId
+	}
+	return 0
+}
+
 var File_internal_cluster_rpc_metapb_membership_proto protoreflect.FileDescriptor
 
 const file_internal_cluster_rpc_metapb_membership_proto_rawDesc = "" +
@@ -364,10 +373,11 @@ const file_internal_cluster_rpc_metapb_membership_proto_rawDesc = "" +
 	"\x04term\x18\x01 \x01(\x04R\x04term\x12\x14\n" +
 	"\x05index\x18\x02 \x01(\x04R\x05index\"\x16\n" +
 	"\x14CreateClusterRequest\"\x17\n" +
-	"\x15CreateClusterResponse\"@\n" +
+	"\x15CreateClusterResponse\"h\n" +
 	"\vSyncCounter\x12\x1b\n" +
 	"\tmember_id\x18\x01 \x01(\x06R\bmemberId\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\x04R\x05value2\x82\x02\n" +
+	"\x05value\x18\x02 \x01(\x04R\x05value\x12&\n" +
+	"\x0fetcd_cluster_id\x18\x03 \x01(\x06R\retcdClusterId2\x82\x02\n" +
 	"\n" +
 	"Membership\x12Q\n" +
 	"\x0fGetMemberStatus\x12#.veclog.meta.GetMemberStatusRequest\x1a\x19.veclog.meta.MemberStatus\x12V\n" +

@@ -124,6 +124,7 @@ func (m *SyncCounter) CloneVT() *SyncCounter {
 	r := new(SyncCounter)
 	r.MemberId = m.MemberId
 	r.Value = m.Value
+	r.EtcdClusterId = m.EtcdClusterId
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -264,6 +265,9 @@ func (this *SyncCounter) EqualVT(that *SyncCounter) bool {
 		return false
 	}
 	if this.Value != that.Value {
+		return false
+	}
+	if this.EtcdClusterId != that.EtcdClusterId {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -564,6 +568,12 @@ func (m *SyncCounter) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.EtcdClusterId != 0 {
+		i -= 8
+		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.EtcdClusterId))
+		i--
+		dAtA[i] = 0x19
+	}
 	if m.Value != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Value))
 		i--
@@ -676,6 +686,9 @@ func (m *SyncCounter) SizeVT() (n int) {
 	}
 	if m.Value != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.Value))
+	}
+	if m.EtcdClusterId != 0 {
+		n += 9
 	}
 	n += len(m.unknownFields)
 	return n
@@ -1290,6 +1303,16 @@ func (m *SyncCounter) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 3:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field EtcdClusterId", wireType)
+			}
+			m.EtcdClusterId = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.EtcdClusterId = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -1925,6 +1948,16 @@ func (m *SyncCounter) UnmarshalVTUnsafe(dAtA []byte) error {
 					break
 				}
 			}
+		case 3:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field EtcdClusterId", wireType)
+			}
+			m.EtcdClusterId = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.EtcdClusterId = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
