@@ -70,3 +70,24 @@ Outliers also miss a target of 0.99 on one set, because an estimate's error grow
 | Rescore for every wide list, whatever its distance | Outliers at 0.99: 0.990 on one set and 0.985 on eight. Dense on eight: 0.942. Among clusters of mixed density, up to 2.2 times the rescored rows |
 
 Not tried: a calibration over all sets, through a gateway, and a bound for each row's own error. The latter would also skip the dense cluster, but needs another kind of plan.
+
+## Open: the calibration is not repeated after a scale-out or an upgrade
+
+**Found by** an independent test of this fix (model-run), on real clusters with the outliers, 24 shards and no further writes. Cells have the recall for a target of 0.95, with one value for each seed and standard errors up to 0.006.
+
+| Change | Before | 70 s after | After dropping and creating the index |
+|---|---|---|---|
+| From 2 to 6 query nodes | 0.970, 0.971, 0.957 | **0.919, 0.920, 0.895** | 0.951, 0.962, 0.964 |
+| Upgrade from d25c06e, on 6 query nodes | 0.895 | **0.899** | 0.963 |
+| The same upgrade, with dense rows instead | 0.893 | **0.946** | 0.976 |
+
+One scale-out with 5% dense rows stayed above the target, at 0.965. d25c06e reaches about 0.89 on 6 nodes, so the fix is incomplete, but no regression.
+
+**Cause.** The difficulty depends on the mirror set's share of the shards, which `metapb.Calibration` does not record. `maintainCalibration` repeats only for a new codebook, or once an eighth of the rows is written.
+
+**No fix was attempted,** for lack of time to test one. Sketch: store the calibrated shard count. From feature version 4 on, repeat the calibration if that count is absent, or differs from `len(role.CalibratedShards)` by a sizeable ratio.
+A calibration during a move of shards sees only fragments of sets, so it must be repeated afterwards. The ratio and `minRecalibrationDelay` must keep a node's restart from causing calibrations, because pages can overlap across each.
+
+**Workaround.** Drop and create the index once the shards have moved or the upgrade is complete. Searches are exact, and so slower, until it is built.
+
+**Test.** `TestCalibrationIsRepeatedAfterAScaleOutOrAnUpgrade` is an expected failure. It checks whether the leader calibrates, in simulated time, and measures no recall.
