@@ -1,17 +1,18 @@
-# A readmission waited for a drained node
+# A readmission waits for a drained node
 
-**Found by** an independent test of the log's fixes (model-run). It was a regression of [the wider distribution of revocations](log-revocation-on-replaced-disk.md), and was never released.
+**Found by** an independent test of the log's fixes (model-run). It is open, and a cost of [the wider distribution of revocations](log-revocation-on-replaced-disk.md). d25c06e does not wait.
 
-**Symptom.** An excluded log node missed the drain of another, which was then stopped. The excluded node returned while the meta nodes were down, and was not readmitted. After one more failure, its shards refused writes and strong reads.
+**Symptom.** An excluded log node misses the drain of another, which is then stopped. The excluded node returns while the meta nodes are down, and is not readmitted. After one more failure, its shards refuse writes and strong reads until the meta nodes are back.
 
-**Cause.** A revocation needed the confirmation of every voter that either of the two nodes knew, also from an outdated membership.
+**Cause.** A revocation needs the confirmation of every voter that either of the two nodes knows, also from an outdated membership.
 
-**Fix.** It needs only the voters of the later membership.
+**Failed attempts.** Each asked only the voters of the later membership.
 
-**Failed attempt.** That change alone could lose a write, as a script of the log simulation showed. The returned node restarts from a copy that precedes the revocation, and so again takes the drained node for a voter.
-That node returns without its replica and without the revocation. Its answer ended the verification, and the group elected a leader without the only holder of a write.
-A restarted node therefore relies on an exclusion only once another voter reports the replica that the membership names. A drained node that still has its replica also has its successor's promotion, so the successor is asked too.
+1. That change alone could lose a write, as a script of the log simulation showed. The returned node restarts from a copy that precedes the revocation, and so again takes the drained node for a voter.
+   That node returns without its replica and without the revocation. Its answer ended the verification, and the group elected a leader without the only holder of a write.
+2. A restarted node then relied on an exclusion only once another voter reported its replica. We argued that a drained node with its replica names its successor, which is asked too.
+   The successor can be drained as well, and [a write was lost](log-two-drains-lost-write.md) on real processes. The change to the revocation was undone.
 
-**Cost.** None that we know of: without such a voter, the two nodes that answer have no quorum anyway.
+With that entry's stricter verification, the change passes all our scripts. It stays undone, because two such arguments were wrong and we have no proof for a third: a removed voter's report does not show that its membership is outdated.
 
-**Tests.** `TestReadmissionDoesNotWaitForADrainedNode` failed without the first change, and `TestDrainedNodeConfirmsNoExclusion` without the second.
+**Test.** `TestReadmissionDoesNotWaitForADrainedNode` is expected to fail, and does in all 100 seeds.

@@ -330,12 +330,12 @@ func (e *Excluder) listSharingNodes(peerName string) (nodes []string, isComplete
 	name := e.host.GetName()
 	for g, reports := range e.describeGroups(func(*group.Group) bool { return true }, name, peerName) {
 		isComplete = isComplete && len(reports) == 2
-		// Either node can have missed moves since the exclusion, and a removed voter may have stopped.
-		voterLists := [][]string{reports.listVoterNodes()}
-		if len(groupReports{name: reports[name]}.listVoterNodes()) == 0 {
-			voterLists = append(voterLists, g.GetPlacement().Nodes)
+		voters := groupReports{name: reports[name]}.listVoterNodes()
+		if len(voters) == 0 {
+			voters = g.GetPlacement().Nodes
 		}
-		for _, voters := range voterLists {
+		// This node has missed the moves that the peer has led since the exclusion.
+		for _, voters := range [][]string{voters, groupReports{peerName: reports[peerName]}.listVoterNodes()} {
 			if slices.Contains(voters, peerName) {
 				nodes = append(nodes, voters...)
 			}

@@ -146,10 +146,7 @@ func (e *evidence) addReports(reports groupReports) {
 // deriveRequirement returns nil once the replica on nodeName has every entry that its acknowledgement may have committed.
 func (e *evidence) deriveRequirement(nodeName string, isExcluded func(peerName string) bool) *peerpb.ReplicaRequirement {
 	memberships, requirement := e.reports.listMemberships(), &peerpb.ReplicaRequirement{}
-	// A node without its replica may have been removed before a revocation, so its report does not confirm an exclusion.
-	if !slices.ContainsFunc(listVoters(memberships...), func(voter *peerpb.Member) bool {
-		return voter.Node != nodeName && e.reports[voter.Node].GetReplicaId() == voter.ReplicaId
-	}) {
+	if !e.canConfirmExclusions(nodeName, memberships) {
 		isExcluded = func(string) bool { return false }
 	}
 	for _, membership := range memberships {
@@ -171,6 +168,20 @@ func (e *evidence) deriveRequirement(nodeName string, isExcluded func(peerName s
 		return nil
 	}
 	return requirement
+}
+
+// canConfirmExclusions reports whether another voter has answered, and each that has holds the replica that memberships name.
+// A voter without its replica may have been removed, and then hides the successor that stores a revocation.
+func (e *evidence) canConfirmExclusions(nodeName string, memberships []*peerpb.Membership) (hasReport bool) {
+	for _, voter := range listVoters(memberships...) {
+		if report, hasReported := e.reports[voter.Node]; hasReported && voter.Node != nodeName {
+			if report.GetReplicaId() != voter.ReplicaId {
+				return false
+			}
+			hasReport = true
+		}
+	}
+	return hasReport
 }
 
 // listAwaitedNodes returns the voters without a report, if they may have formed a majority by themselves or with nodeName.

@@ -184,56 +184,128 @@ func TestRevocationReachesAVoterThatOnlyThePeerKnows(t *testing.T) {
 	})
 }
 
-// returnAfterADrain excludes a follower, which misses the drain of the third voter. It returns once the drained node and the
-// meta nodes have stopped. frameCount describes its volume before the return.
-func (c *scriptedCluster) returnAfterADrain() (target *machine, frameCount int) {
-	leader, returned, drained := c.machines[0], c.machines[1], c.machines[2]
+// drainWithoutFollower excludes the second machine, which misses drainCount moves of the third voter. The drained machines stop,
+// and then the meta nodes. It returns the last move's target, and leaves the follower's links broken.
+func (c *scriptedCluster) drainWithoutFollower(drainCount int) (target *machine) {
+	leader, follower, target := c.machines[0], c.machines[1], c.machines[2]
 	c.commitWrite(c.createWrite(0))
-	for _, m := range []*machine{leader, drained} {
-		c.cutUntil[m.endpoint][returned.endpoint] = time.Hour
+	for _, m := range []*machine{leader, target} {
+		c.cutUntil[m.endpoint][follower.endpoint] = time.Hour
 	}
-	c.advanceUntil("the follower is excluded", func() bool { return slices.Contains(leader.exclusions.ExcludedNodes, returned.name) })
-	target = c.startDrainOfLastVoter(func(target *machine) { c.cutUntil[target.endpoint][returned.endpoint] = time.Hour })
-	c.advanceUntil("the move is complete", func() bool { return target.hasVoter(target.name) && !target.hasVoter(drained.name) })
-	c.AdvanceClock(time.Second)
-	harness.CheckCondition(returned.hasVoter(drained.name), "%s has learned of the drain", returned.name)
-	drained.crash()
-	c.AdvanceClock(time.Second)
+	c.advanceUntil("the follower is excluded", func() bool { return slices.Contains(leader.exclusions.ExcludedNodes, follower.name) })
+	for range drainCount {
+		drained := target
+		target = c.startDrainOfLastVoter(func(target *machine) { c.cutUntil[target.endpoint][follower.endpoint] = time.Hour })
+		c.advanceUntil("the move is complete", func() bool { return target.hasVoter(target.name) && !target.hasVoter(drained.name) })
+		c.AdvanceClock(time.Second)
+		drained.crash()
+		c.AdvanceClock(time.Second)
+	}
+	harness.CheckCondition(follower.hasVoter(c.machines[2].name), "%s has learned of the drain", follower.name)
 	for _, m := range c.machines {
 		m.metadataCutUntil = time.Hour
 	}
-	frameCount = len(returned.volume.frameEnds)
-	clear(c.cutUntil[:])
-	c.advanceUntil("the follower is readmitted", func() bool {
-		return leader.node.host.Peers.Get(returned.name).IsAvailable() && returned.node.host.Peers.Get(leader.name).IsAvailable() && returned.hasVoter(target.name)
-	})
-	return target, frameCount
+	return target
 }
 
+// An attempted fix let a write be lost (journal/log-readmission-after-drain.md).
 func TestReadmissionDoesNotWaitForADrainedNode(t *testing.T) {
-	runScript(t, 1, func(c *scriptedCluster) {
-		target, _ := c.returnAfterADrain()
-		c.AdvanceClock(time.Second)
+	runScriptWithKnownStall(t, func(c *scriptedCluster) {
+		target := c.drainWithoutFollower(1)
+		clear(c.cutUntil[:])
+		c.AdvanceClock(5 * time.Second)
 		target.crash()
-		c.commitWrite(c.createWrite(0))
 	})
 }
 
-// The drained node returns without its replica and the revocation. At first, only it answers a node whose older copy precedes the drain.
+// checkRestartBesideDrainedNodes tries a write on the first two machines, and restarts the second from its first frameCount frames.
+// At first, only the drained nodes answer it: the last one from an empty disk, and an earlier one with its removed replica.
+func (c *scriptedCluster) checkRestartBesideDrainedNodes(target *machine, frameCount int) {
+	leader, returned, drainedMachines := c.machines[0], c.machines[1], c.machines[2:len(c.machines)-1]
+	target.node.pause(7 * time.Second)
+	isAcknowledged := c.tryWrite(time.Second)
+	leader.crash()
+	returned.crash()
+	returned.rollBackVolume(len(returned.volume.frameEnds) - frameCount)
+	clear(c.cutUntil[:])
+	drainedMachines[len(drainedMachines)-1].volume = c.createVolume()
+	for _, m := range drainedMachines {
+		m.metadataCutUntil = 0
+		m.start()
+	}
+	returned.metadataCutUntil, target.metadataCutUntil = 0, 0
+	returned.restart(time.Second)
+	if !isAcknowledged {
+		return
+	}
+	c.AdvanceClock(4 * time.Second)
+	if returned.node != nil && returned.getGroup(0) != nil {
+		harness.CheckCondition(len(returned.getGroup(0).GetRequirement().GetAwaitedNodes()) > 0, "%s may vote without %s, the only holder of a write", returned.name, leader.name)
+	}
+	// Even a brief leader appends an entry of a higher term, which replaces the write.
+	for deadline := c.Now + 10*time.Second; c.Now < deadline; c.AdvanceClock(10 * time.Millisecond) {
+		harness.CheckCondition(c.drawLeader(0) == nil, "the group has a leader without %s, the only holder of a write", leader.name)
+	}
+}
+
+// The leader has no meta nodes when the follower returns. The follower then restarts from a copy that precedes the drains' entries.
+func TestReturnAfterMissedDrainsLosesNoWrite(t *testing.T) {
+	for name, drainCount := range map[string]int{"one drain": 1, "two drains": 2} {
+		t.Run(name+", return through the leader", func(t *testing.T) {
+			runScript(t, 1, func(c *scriptedCluster) {
+				leader, returned, target := c.machines[0], c.machines[1], c.drainWithoutFollower(drainCount)
+				frameCount := len(returned.volume.frameEnds)
+				c.cutUntil[leader.endpoint][returned.endpoint] = 0
+				c.AdvanceClock(3 * time.Second)
+				c.checkRestartBesideDrainedNodes(target, frameCount)
+			})
+		})
+		// The follower learns of the drains before the revocation, which therefore reaches no drained node.
+		t.Run(name+", return through the target", func(t *testing.T) {
+			runScript(t, 1, func(c *scriptedCluster) {
+				leader, returned, target := c.machines[0], c.machines[1], c.drainWithoutFollower(drainCount)
+				returned.metadataCutUntil, target.metadataCutUntil = 0, 0
+				c.cutUntil[target.endpoint][returned.endpoint], c.cutUntil[leader.endpoint][target.endpoint] = 0, time.Hour
+				c.advanceUntil("the follower admits the target", func() bool { return returned.node.host.Peers.Get(target.name).IsAvailable() })
+				frameCount := len(returned.volume.frameEnds)
+				returned.metadataCutUntil = time.Hour
+				c.advanceUntil("the follower learns of the drains", func() bool { return returned.hasVoter(target.name) })
+				clear(c.cutUntil[:])
+				c.AdvanceClock(3 * time.Second)
+				c.advanceUntil("the leader admits the follower", func() bool {
+					return c.drawLeader(0) == leader && leader.node.host.Peers.Get(returned.name).IsAvailable()
+				})
+				c.AdvanceClock(time.Second)
+				c.checkRestartBesideDrainedNodes(target, frameCount)
+			})
+		})
+	}
+}
+
+// The drain follows the revocation, and the drained node returns from an empty disk. At first, only it answers a node whose
+// older copy precedes both.
 func TestDrainedNodeConfirmsNoExclusion(t *testing.T) {
 	runScript(t, 1, func(c *scriptedCluster) {
-		leader, returned, drained := c.machines[0], c.machines[1], c.machines[2]
-		target, frameCount := c.returnAfterADrain()
+		leader, revoking, drained := c.machines[0], c.machines[1], c.machines[2]
+		c.excludeWitness(revoking, leader)
+		frameCount := len(revoking.volume.frameEnds)
+		c.advanceUntil("the excluded node leads again", func() bool {
+			return c.drawLeader(0) == leader && revoking.node.host.Peers.Get(leader.name).IsAvailable()
+		})
+		leader.metadataCutUntil = 0
+		target := c.startDrainOfLastVoter(func(target *machine) { c.cutUntil[revoking.endpoint][target.endpoint] = time.Hour })
+		c.advanceUntil("the move is complete", func() bool { return target.hasVoter(target.name) && !target.hasVoter(drained.name) })
 		c.AdvanceClock(time.Second)
+		drained.crash()
 		c.cutUntil[leader.endpoint][target.endpoint] = time.Hour
 		c.commitWrite(c.createWrite(0))
 		leader.crash()
-		returned.crash()
-		returned.rollBackVolume(len(returned.volume.frameEnds) - frameCount)
-		c.cutUntil[returned.endpoint][target.endpoint] = c.Now + 5*time.Second
-		returned.metadataCutUntil, drained.metadataCutUntil, drained.volume = 0, 0, c.createVolume()
+		revoking.crash()
+		revoking.rollBackVolume(len(revoking.volume.frameEnds) - frameCount)
+		c.cutUntil[revoking.endpoint][target.endpoint] = c.Now + 5*time.Second
+		revoking.metadataCutUntil, drained.volume = 0, c.createVolume()
 		drained.start()
-		returned.restart(time.Second)
+		revoking.restart(time.Second)
 		c.AdvanceClock(15 * time.Second)
 		harness.CheckCondition(c.drawLeader(0) == nil, "the group has a leader without %s", leader.name)
 	})

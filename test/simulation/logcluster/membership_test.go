@@ -3,6 +3,7 @@
 package logcluster
 
 import (
+	"fmt"
 	"slices"
 	"testing"
 	"time"
@@ -42,7 +43,7 @@ func TestGroupSurvivesTheFailureOfARepairsTargetAtItsPromotion(t *testing.T) {
 
 // startDrainOfLastVoter moves the replica of log-2 to a fourth machine, after injectFault has run for that.
 func (c *scriptedCluster) startDrainOfLastVoter(injectFault func(target *machine)) (target *machine) {
-	target = &machine{cluster: c.cluster, name: "log-3", endpoint: c.addEndpoint(), volume: c.createVolume()}
+	target = &machine{cluster: c.cluster, name: fmt.Sprint("log-", len(c.machines)), endpoint: c.addEndpoint(), volume: c.createVolume()}
 	c.machines = append(c.machines, target)
 	target.start()
 	c.AdvanceClock(time.Second)
