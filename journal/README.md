@@ -529,8 +529,9 @@ Each entry gives the finder, the symptom, the cause, the fix and its cost. An **
 | [meta-join-beside-stale-member](meta-join-beside-stale-member.md) | A meta node cannot join beside a member that applies nothing | Open |
 | [log-test-partial-exclusion](log-test-partial-exclusion.md) | A test killed a log node before its exclusion covered the group | Fixed |
 | [log-revocation-on-slow-disk](log-revocation-on-slow-disk.md) | A slow disk never confirmed a revocation | Fixed |
-| [log-readmission-after-drain](log-readmission-after-drain.md) | A readmission waited for a drained node | Fixed |
+| [log-readmission-after-drain](log-readmission-after-drain.md) | A readmission waits for a drained node | Open |
 | [log-election-beside-slow-disk](log-election-beside-slow-disk.md) | A group that needed a slow disk deposed each new leader | Fixed |
 | [recall-outliers-and-dense-cluster](recall-outliers-and-dense-cluster.md) | Recall beside a dense cluster, and of a few long rows under `dot` | Open |
 | [test-pause-before-stop](test-pause-before-stop.md) | A test sent a write to a gateway that had not yet stopped | Fixed |
 | [test-alias-retry-age](test-alias-retry-age.md) | A test expected a retry age of zero | Fixed |
+| [log-two-drains-lost-write](log-two-drains-lost-write.md) | After two drains, a drained node confirmed a revoked exclusion | Fixed |
