@@ -207,3 +207,20 @@ func TestOneOfFiveMetaNodesIsReadmittedOnlyWithTwoWitnesses(t *testing.T) {
 	cluster.putIntactValue()
 	cluster.requireIntactValue("meta-1")
 }
+
+func TestMetaDiskOfAnOnlyVoterStaysUnusedAfterARestart(t *testing.T) {
+	t.Parallel()
+	cluster := rollBackToOnlyVoter(t, true)
+	cluster.StartNodes("meta-0")
+	cluster.launchNodes("meta-1")
+	harness.WaitUntil(t, "meta-0 has found its disk to be old", func() bool {
+		output, err := os.ReadFile(cluster.SelectNodes("meta-0")[0].LogFile)
+		require.NoError(t, err)
+		return bytes.Contains(output, []byte("it lacks member"))
+	})
+	cluster.KillNodes("meta-0", "meta-1")
+	cluster.launchNodes("meta-0")
+	cluster.requireNoService("meta-0")
+	cluster.launchNodes("meta-1", "meta-2")
+	cluster.requireIntactValue("meta-0")
+}

@@ -42,6 +42,9 @@ func (m *Member) inspectDisk(ctx context.Context) (condition diskCondition, reas
 		}
 		return diskEmpty, errors.New("the data directory is empty")
 	}
+	if state.LaterMemberID != 0 {
+		return diskUnusable, newLaterMemberError(state.LaterMemberID)
+	}
 	lastEntry, err := etcdserver.VerifyData(directory, state.Checksum)
 	if err != nil {
 		return diskUnusable, err
@@ -74,4 +77,8 @@ func (m *Member) inspectDisk(ctx context.Context) (condition diskCondition, reas
 		return diskSuspect, fmt.Errorf("%d starts in a row did not finish", state.UnfinishedStartCount)
 	}
 	return diskIntact, nil
+}
+
+func newLaterMemberError(memberID uint64) error {
+	return fmt.Errorf("the disk is old, because it lacks member %x", memberID)
 }

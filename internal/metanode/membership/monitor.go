@@ -52,7 +52,8 @@ func (m *Member) monitorVoter(ctx context.Context) error {
 		select {
 		case <-announcements:
 			if id := m.service.laterMemberID.Swap(0); id != 0 {
-				return fmt.Errorf("%w: the disk is old, because it lacks member %x", errMustRejoin, id)
+				_, err := m.state.updateState(func(state *memberState) { state.LaterMemberID = id })
+				return errors.Join(fmt.Errorf("%w: %w", errMustRejoin, newLaterMemberError(id)), err)
 			}
 			if err := m.verifyDatabase(ctx); err != nil {
 				return err

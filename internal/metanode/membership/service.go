@@ -88,7 +88,7 @@ func (s *service) ExchangeSyncCounter(ctx context.Context, counter *metapb.SyncC
 	if counter.EtcdClusterId != 0 && s.phase.Load() == phaseVoter {
 		if etcd := s.getEtcd(); etcd != nil && isLaterMember(etcd, counter.EtcdClusterId, counter.MemberId) {
 			s.laterMemberID.Store(counter.MemberId)
-			return nil, status.Errorf(codes.Unavailable, "meta node %s is stopping, because its disk is older than member %x", s.name, counter.MemberId)
+			return nil, status.Errorf(codes.Aborted, "meta node %s is stopping, because its disk is older than member %x", s.name, counter.MemberId)
 		}
 	}
 	s.contacts.recordExchange(counter.MemberId, counter.Value)

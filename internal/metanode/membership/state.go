@@ -53,6 +53,8 @@ type memberState struct {
 	AbsentPeers map[uint64]string `json:"absent_peers"`
 	// ReturnedPeers holds, by member ID, the peers whose absence has ended, and the SyncCounter that the other voters must store before their readmission.
 	ReturnedPeers map[uint64]uint64 `json:"returned_peers"`
+	// LaterMemberID is a member that has shown this disk to be old, or zero.
+	LaterMemberID uint64 `json:"later_member_id,omitempty"`
 	// Checksum describes the database, whose values have no checksums of their own.
 	Checksum etcdserver.Checksum `json:"checksum"`
 }

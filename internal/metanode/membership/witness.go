@@ -8,6 +8,8 @@ import (
 
 	"go.etcd.io/etcd/client/pkg/v3/types"
 	clientv3 "go.etcd.io/etcd/client/v3"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
 
 	"github.com/gunnarsen-visual/veclog/internal/cluster/rpc/metapb"
 	"github.com/gunnarsen-visual/veclog/internal/metanode/etcdserver"
@@ -20,6 +22,8 @@ type peerReport struct {
 	*metapb.MemberStatus
 	// announcedCounter is the highest sync counter that the peer has received from that member.
 	announcedCounter uint64
+	// isStopping marks an outdated only voter, whose quorum confirms nothing.
+	isStopping bool
 }
 
 func (r peerReport) followsLeader() bool {
@@ -37,7 +41,10 @@ func (m *Member) waitForWitnesses(ctx context.Context, lastEntry *metapb.RaftEnt
 		state.PeerEndpoints = slices.DeleteFunc(slices.Clone(state.PeerEndpoints), isRemoved)
 		state.LearnerEndpoints = slices.DeleteFunc(slices.Clone(state.LearnerEndpoints), isRemoved)
 		reports := m.collectReports(ctx, state)
-		for _, report := range reports {
+		for endpoint, report := range reports {
+			if report.isStopping {
+				return fmt.Errorf("the meta node at %s still runs with an old disk", endpoint)
+			}
 			announcedCounter = max(announcedCounter, report.announcedCounter)
 			acknowledgedIndex = max(acknowledgedIndex, report.GetAcknowledgedIndexes()[state.MemberID])
 		}
@@ -70,14 +77,16 @@ func (m *Member) collectReports(ctx context.Context, state memberState) map[stri
 		counter, err := peer.ExchangeSyncCounter(ctx, &metapb.SyncCounter{MemberId: state.MemberID, EtcdClusterId: state.EtcdClusterID})
 		if isLearnerRefusal(err) {
 			return &peerReport{}, nil
+		} else if status.Code(err) == codes.Aborted {
+			return &peerReport{isStopping: true}, nil
 		} else if err != nil {
 			return nil, err
 		}
-		status, err := peer.GetMemberStatus(ctx, &metapb.GetMemberStatusRequest{IncludesLastEntry: true})
+		memberStatus, err := peer.GetMemberStatus(ctx, &metapb.GetMemberStatusRequest{IncludesLastEntry: true})
 		if err != nil {
 			return nil, err
 		}
-		return &peerReport{status, counter.Value}, nil
+		return &peerReport{MemberStatus: memberStatus, announcedCounter: counter.Value}, nil
 	})
 	reports := map[string]peerReport{}
 	for index, report := range results {

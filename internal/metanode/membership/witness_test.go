@@ -1,6 +1,7 @@
 package membership
 
 import (
+	"context"
 	"fmt"
 	"log/slog"
 	"net"
@@ -12,7 +13,10 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
+	"go.etcd.io/etcd/api/v3/etcdserverpb"
 	"google.golang.org/grpc"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
 	"pgregory.net/rapid"
 
 	"github.com/gunnarsen-visual/veclog/internal/cluster/rpc/metapb"
@@ -110,7 +114,7 @@ func TestPeerWithAHungDiskReportsToAStartingMember(t *testing.T) {
 	calls.Go(func() {
 		counter, _ := peer.ExchangeSyncCounter(t.Context(), &metapb.SyncCounter{MemberId: starterID})
 		status, _ := peer.GetMemberStatus(t.Context(), &metapb.GetMemberStatusRequest{IncludesLastEntry: true})
-		reports <- peerReport{status, counter.GetValue()}
+		reports <- peerReport{MemberStatus: status, announcedCounter: counter.GetValue()}
 	})
 	select {
 	case report := <-reports:
@@ -119,4 +123,37 @@ func TestPeerWithAHungDiskReportsToAStartingMember(t *testing.T) {
 	case <-time.After(30 * time.Second):
 		t.Error("the report waits for the hung write")
 	}
+}
+
+// stoppingPeer has a quorum of its own.
+type stoppingPeer struct {
+	metapb.UnimplementedMembershipServer
+	etcdserverpb.UnimplementedClusterServer
+}
+
+func (stoppingPeer) ExchangeSyncCounter(context.Context, *metapb.SyncCounter) (*metapb.SyncCounter, error) {
+	return nil, status.Error(codes.Aborted, "stopping")
+}
+
+func (stoppingPeer) MemberList(context.Context, *etcdserverpb.MemberListRequest) (*etcdserverpb.MemberListResponse, error) {
+	return &etcdserverpb.MemberListResponse{Header: &etcdserverpb.ResponseHeader{}}, nil
+}
+
+func TestStartWaitsUntilAnOutdatedOnlyVoterHasStopped(t *testing.T) {
+	listener, err := net.Listen("tcp", "127.0.0.1:0")
+	require.NoError(t, err)
+	server := grpc.NewServer()
+	metapb.RegisterMembershipServer(server, stoppingPeer{})
+	etcdserverpb.RegisterClusterServer(server, stoppingPeer{})
+	go func() { _ = server.Serve(listener) }()
+	defer server.Stop()
+	member := &Member{
+		config: Config{Logger: slog.New(slog.DiscardHandler)}, peers: newPeerPool(nil),
+		state: &stateFile{state: memberState{MemberID: 1, PeerEndpoints: []string{listener.Addr().String()}}},
+	}
+	defer member.peers.close()
+	ctx, cancel := context.WithTimeout(t.Context(), time.Second)
+	defer cancel()
+	member.waitForWitnesses(ctx, &metapb.RaftEntryID{})
+	require.Error(t, ctx.Err(), "the start did not wait")
 }
