@@ -1,6 +1,7 @@
 # Suspects that nobody has reproduced
 
 Independent tests (model-run) and the authors of fixes noted these. Most come from reading the code, so reproduce one before fixing it, and then remove its line.
+- `StoreExclusion` syncs at each retry, with a timeout of 2 s, so a slow witness may never confirm. Beside one dead node and one with syncs of 2.2 s, writes paused for up to 28 s.
 
 ## Meta nodes and fences
 
@@ -57,6 +58,7 @@ Independent tests (model-run) and the authors of fixes noted these. Most come fr
 - In two upgrades from d25c06e, 13 and 9 such pages changed while query nodes were being replaced. In each, 8 also changed while all query nodes were old, so the cause is unknown.
 - A session that has seen more than four targets of an alias [evicts](session-eviction.md) its oldest entry, even if the alias has been switched back to it. A late response could evict the token of the current target.
 - No metric shows whether a search has used `fresh_positions`, so a test on real nodes cannot tell.
+- A Python write that spanned a restart of every node failed once with the error for a sequence that is too old, which does not name the lost ticket.
 
 ## Never tested
 

@@ -51,7 +51,8 @@ func (m *Member) joinIfNeeded(ctx context.Context, condition diskCondition, reas
 			return 0, nil
 		}
 	case diskUnusable:
-		if endpoints := m.listEndpoints(); len(endpoints) == 1 && endpoints[0] == m.config.Etcd.ClientAddress {
+		// Later members need this node's answer to start, even if it knows none of their endpoints.
+		if endpoints := m.listEndpoints(); len(endpoints) == 1 && endpoints[0] == m.config.Etcd.ClientAddress && m.state.getState().LaterMemberID == 0 {
 			return 0, fmt.Errorf("no other meta node can replace this node's data: %s", reason.Error())
 		}
 	case diskEmpty:

@@ -157,3 +157,16 @@ func TestStartWaitsUntilAnOutdatedOnlyVoterHasStopped(t *testing.T) {
 	member.waitForWitnesses(ctx, &metapb.RaftEntryID{})
 	require.Error(t, ctx.Err(), "the start did not wait")
 }
+
+func TestOutdatedOnlyVoterRemainsAWitnessWithoutOtherEndpoints(t *testing.T) {
+	const address = "127.0.0.1:0"
+	member := &Member{
+		config: Config{Logger: slog.New(slog.DiscardHandler), Endpoints: []string{address}, Etcd: etcdserver.Config{ClientAddress: address}},
+		peers:  newPeerPool(nil), service: &service{}, state: &stateFile{state: memberState{LaterMemberID: 2}},
+	}
+	defer member.peers.close()
+	ctx, cancel := context.WithTimeout(t.Context(), 200*time.Millisecond)
+	defer cancel()
+	_, err := member.joinIfNeeded(ctx, diskUnusable, newLaterMemberError(2))
+	require.Error(t, ctx.Err(), "the node exits with %v", err)
+}
