@@ -535,3 +535,4 @@ Each entry gives the finder, the symptom, the cause, the fix and its cost. An **
 | [test-pause-before-stop](test-pause-before-stop.md) | A test sent a write to a gateway that had not yet stopped | Fixed |
 | [test-alias-retry-age](test-alias-retry-age.md) | A test expected a retry age of zero | Fixed |
 | [log-two-drains-lost-write](log-two-drains-lost-write.md) | After two drains, a drained node confirmed a revoked exclusion | Fixed |
+| [hung-listing-test-map-order](hung-listing-test-map-order.md) | A test of a hung listing depended on map order | Fixed |

@@ -1,7 +1,6 @@
 # Suspects that nobody has reproduced
 
 Independent tests (model-run) and the authors of fixes noted these. Most come from reading the code, so reproduce one before fixing it, and then remove its line.
-- `StoreExclusion` syncs at each retry, with a timeout of 2 s, so a slow witness may never confirm. Beside one dead node and one with syncs of 2.2 s, writes paused for up to 28 s.
 
 ## Meta nodes and fences
 
@@ -18,6 +17,7 @@ Independent tests (model-run) and the authors of fixes noted these. Most come fr
 - A meta peer that returns beside one dead and one very slow voter of five may stay excluded.
 - A meta node whose fsync hangs while its writes succeed can report the longest log.
 - The coordinator's [handover](coordinator-broken-links.md) has run for broken links to log nodes, but not to query nodes.
+- An only voter does not store its verdict if a quorum, not a starting member, shows its disk to be old. Nodes that saw its revisions may resume with its catalog once the real revision passes those.
 
 ## The log
 
@@ -26,6 +26,7 @@ Independent tests (model-run) and the authors of fixes noted these. Most come fr
 - While one log node had no link to any meta node, the status once blamed a flush node for not sealing.
 - The simulation sends all revocations with each batch, so it does not cover the sender's change count for each stream.
 - No independent test has run a resignation or a large message on a slow link, an empty learner after a crash, or a full retry table since their fixes.
+- `StoreExclusion` syncs at each retry, with a timeout of 2 s, so a slow witness may never confirm. Beside one dead node and one with syncs of 2.2 s, writes paused for up to 28 s.
 
 ## Operator's tools
 
@@ -59,6 +60,7 @@ Independent tests (model-run) and the authors of fixes noted these. Most come fr
 - A session that has seen more than four targets of an alias [evicts](session-eviction.md) its oldest entry, even if the alias has been switched back to it. A late response could evict the token of the current target.
 - No metric shows whether a search has used `fresh_positions`, so a test on real nodes cannot tell.
 - A Python write that spanned a restart of every node failed once with the error for a sequence that is too old, which does not name the lost ticket.
+- Before the first calibration, searches assume a difficulty of 2, and long rows under `dot` need up to 4.7. Calibration near the limit of 6 has not been timed on millions of rows, and no test asserts the recall of its shard filters.
 
 ## Never tested
 
