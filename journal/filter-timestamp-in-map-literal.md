@@ -17,9 +17,6 @@ A second test, of the first fix, found that 152 of 2,280 generated filters still
 **Cost.** Where neither operand can be converted, as in `{"a": attributes.t}.a.getMonth()`, which matched no row, the filter is invalid and asks for `timestamp()`, as with a list.
 That includes a mixed choice whose timestamp is never chosen, such as `[attributes.t, duration("1h")][1].getHours()`. A map literal after `in` must have declared names and types, as after `==`.
 
-**Open.** Equality of two objects of which neither is written as a literal at the operator, or of two computed names, still compares text: `attributes.a == attributes.b`.
-No operand there is known to be a time, so no conversion applies. A fix must expand the comparison by field, or give the evaluator the schema; neither was tried.
-Refusing these forms would also break those that are right, because their times have one format.
-`TestDeclaredTimestampsInObjectsAndComputedNamesAreEqualAsInstants` is the expected failure.
+Equality of two objects or of two computed names needed [another fix](filter-timestamp-in-objects.md).
 
 **No bug.** The first test saw a difference of times above 292 years match nothing. CEL's language definition makes that overflow an error, and an error does not match. The reference now says so.

@@ -117,6 +117,28 @@ func TestDeclaredTimestampsAndDottedNames(t *testing.T) {
 	requireMatches("true", "b")
 }
 
+func TestObjectsWithDeclaredTimestampsAreEqualAsInstants(t *testing.T) {
+	t.Parallel()
+	cluster := harness.StartCluster(t, devcluster.Config{LogNodeCount: 1})
+	api := newHTTPAPI(t, cluster)
+	api.post("", `{"name": "photos", "dimension": 1, "metric": "l2", "shard_count": 2, "attribute_types": {"a.t": "timestamp", "b.t": "timestamp"}}`, http.StatusOK)
+	api.post("/photos/insert", `{"rows": [{"key": "equal", "vector": [0], "attributes": {"a": {"t": "20270201"}, "b": {"t": "2027-02-01"}}},
+		{"key": "different", "vector": [1], "attributes": {"a": {"t": "20270201"}, "b": {"t": "2027-02-02"}}}]}`, http.StatusOK)
+	requireOnlyMatch := func(filter, expectedKey string) {
+		t.Helper()
+		page, err := cluster.Client.Scan(t.Context(), "photos", client.ScanQuery{Filter: filter}, client.WithStrongConsistency())
+		require.NoError(t, err)
+		require.Len(t, page.Rows, 1, filter)
+		require.Equal(t, expectedKey, page.Rows[0].Key, filter)
+	}
+	requireOnlyMatch(`attributes.a == attributes.b`, "equal")
+	updated := api.post("/photos/update", `{"rows": [{"key": "equal", "set": {"a.t": "2027-032"}}, {"key": "different", "set": {"a.t": "2027-034"}}],
+		"condition": "new.a == attributes.a"}`, http.StatusOK)
+	require.JSONEq(t, `["different"]`, encodeJSON(t, updated.fields["skipped_keys"]))
+	api.post("/photos/delete", `{"filter": "attributes.a.exists(name, attributes.a[name] != attributes.b[name])"}`, http.StatusOK)
+	requireOnlyMatch("true", "equal")
+}
+
 func TestCheckerDetectsIgnoredDeclarations(t *testing.T) {
 	t.Parallel()
 	cluster := harness.StartCluster(t, devcluster.Config{LogNodeCount: 1})

@@ -121,6 +121,17 @@ func (s *Schema) DeclaresFields(path string) bool {
 	return path == "" || s.declarations[path].fieldPrefix != ""
 }
 
+// ListTimestampPaths returns the dotted paths of the timestamps and the lists of timestamps, in order.
+func (s *Schema) ListTimestampPaths() (paths []string) {
+	for path, found := range s.declarations {
+		if element, _ := found.declaredType.GetElement(); found.declaredType == Timestamp || element == Timestamp {
+			paths = append(paths, path)
+		}
+	}
+	slices.Sort(paths)
+	return paths
+}
+
 func (s *Schema) describeUndeclared(name string) error {
 	// The bound keeps the time of an error independent of the request.
 	compared := strings.ToLower(name[:min(len(name), maxNameSize)])

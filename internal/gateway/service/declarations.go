@@ -50,7 +50,8 @@ func bindFilter(ctx context.Context, cluster *backend.Cluster, expression *strin
 	}
 	version := cluster.Catalog.GetState().FeatureVersion
 	compiled, err := filter.CompileContext(ctx, *expression, filter.Options{
-		Schema: schema, ExpandsDottedNames: version < feature.Version3, ExpandsNestedDottedNames: version < feature.Version4, RefusesExcess: true,
+		Schema: schema, ExpandsDottedNames: version < feature.Version3, ExpandsNestedDottedNames: version < feature.Version4,
+		OmitsTimestampPaths: version < feature.Version4, RefusesExcess: true,
 	})
 	if err != nil {
 		return convertCompilationError(ctx, "filter", err)

@@ -48,6 +48,8 @@ func newConstant(value ref.Val) constant {
 		return constant{kind: kindBool, boolean: bool(typed)}
 	case types.Timestamp:
 		return constant{kind: kindTimestamp, instant: typed.UTC(), isTime: true}
+	case declaredTimestamp:
+		return newConstant(typed.Timestamp)
 	default:
 		return constant{}
 	}

@@ -56,7 +56,7 @@ func (e costEstimator) CallCost(function, _ string, arguments []ref.Val, _ ref.V
 	switch function {
 	case chargeFunction:
 		cost = uint64(arguments[1].(types.Uint))
-	case eraseTypeFunction:
+	case eraseTypeFunction, storedTextFunction:
 		cost = 0
 	case operators.Add:
 		if list, isList := arguments[0].(traits.Lister); isList {

@@ -269,6 +269,8 @@ func (c *declarationChecker) requireEquatable(left, right typedValue) {
 		c.equateInstants(left, right)
 	case left.isUnresolved && right.isTimeLiteral() || right.isUnresolved && left.isTimeLiteral():
 		c.reportError("an attribute whose declared type depends on the row is compared with a time, expected it inside timestamp() or string()")
+	case left.isOpaque() && right.mayEqualTime() || right.isOpaque() && left.mayEqualTime():
+		c.needsTimestampPaths = true
 	}
 }
 

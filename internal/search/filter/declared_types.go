@@ -16,13 +16,15 @@ import (
 
 // binding is a result of bindDeclarations.
 type binding struct {
-	schema    *attributeschema.Schema
-	expansion dottedNameExpansion
-	filter    *Filter
+	schema              *attributeschema.Schema
+	expansion           dottedNameExpansion
+	omitsTimestampPaths bool
+	filter              *Filter
 }
 
 // bindDeclarations returns an error if f reads an attribute that c.Schema lacks, or uses one as another type. Otherwise it
-// returns the filter with timestamp() wherever a declared timestamp would be read as text, so evaluating that needs no schema.
+// returns the filter with timestamp() wherever a declared timestamp would be read as text, and inside declaredTimestampsFunction
+// if that is not enough, so evaluating the result needs no schema.
 // cel-go's checker cannot do this: it would reject comparisons of integers with doubles and of text with timestamps.
 func (c *compilation) bindDeclarations(ctx context.Context, f *Filter) (*Filter, error) {
 	schema := c.Schema
@@ -49,19 +51,28 @@ func (c *compilation) bindDeclarations(ctx context.Context, f *Filter) (*Filter,
 	if checker.requireType(checker.inferType(parsed.tree.Expr(), variables), "a boolean", attributeschema.Boolean); checker.err != nil {
 		return nil, checker.err
 	}
-	bound := f
+	bound, expression := f, f.expression
 	if edits := &checker.edits; len(edits.timeRanges)+len(edits.dottedNames)+len(edits.paths) > 0 {
-		if bound, err = c.compileCached(ctx, edits.buildExpression()); err != nil {
+		expression = edits.buildExpression()
+	}
+	if checker.needsTimestampPaths && f.NeedsInterpreter() && !c.OmitsTimestampPaths {
+		if paths := schema.ListTimestampPaths(); len(paths) > 0 {
+			expression = addTimestampPaths(expression, paths)
+		}
+	}
+	if expression != f.expression {
+		if bound, err = c.compileCached(ctx, expression); err != nil {
 			return nil, err
 		}
 	}
-	f.latestBinding.Store(&binding{schema, c.getExpansion(), bound})
+	f.latestBinding.Store(&binding{schema, c.getExpansion(), c.OmitsTimestampPaths, bound})
 	return bound, nil
 }
 
 // findBound returns nil unless the latest binding of f had the options of c.
 func (c *compilation) findBound(f *Filter) *Filter {
-	if latest := f.latestBinding.Load(); latest != nil && latest.schema == c.Schema && latest.expansion == c.getExpansion() {
+	if latest := f.latestBinding.Load(); latest != nil && latest.schema == c.Schema && latest.expansion == c.getExpansion() &&
+		latest.omitsTimestampPaths == c.OmitsTimestampPaths {
 		return latest.filter
 	}
 	return nil
@@ -74,7 +85,9 @@ type scope map[string]typedValue
 type declarationChecker struct {
 	schema *attributeschema.Schema
 	edits  textEdits
-	err    error
+	// needsTimestampPaths is set if only evaluation can tell whether an equality compares a declared timestamp.
+	needsTimestampPaths bool
+	err                 error
 }
 
 func (c *declarationChecker) reportError(format string, arguments ...any) {

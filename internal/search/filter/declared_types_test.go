@@ -7,7 +7,6 @@ import (
 	"github.com/stretchr/testify/require"
 	"pgregory.net/rapid"
 
-	"github.com/gunnarsen-visual/veclog/internal/base/knownbug"
 	"github.com/gunnarsen-visual/veclog/internal/format/attributes"
 	"github.com/gunnarsen-visual/veclog/internal/format/attributeschema"
 )
@@ -206,26 +205,6 @@ func TestDeclaredTimestampInAMapLiteralIsAnInstant(t *testing.T) {
 	} {
 		_, err := bindExpression(expression)
 		require.ErrorContains(t, err, "inside timestamp()", expression)
-	}
-}
-
-func TestDeclaredTimestampsInObjectsAndComputedNamesAreEqualAsInstants(t *testing.T) {
-	schema, err := attributeschema.New(map[string]string{"a.t": "timestamp", "b.t": "timestamp", "name": "string"})
-	require.NoError(t, err)
-	row, err := attributes.EncodeMap(map[string]any{"a": map[string]any{"t": "20270201"}, "b": map[string]any{"t": "2027-02-01"}, "name": "t"})
-	require.NoError(t, err)
-	for _, expression := range []string{
-		`attributes.a == attributes.b`,
-		`[{"t": "2027-02-01"}].exists(m, m == attributes.a)`,
-		`attributes.a[attributes.name] == attributes.b[attributes.name]`,
-	} {
-		compiled, err := Compile(expression)
-		require.NoError(t, err)
-		bound, err := compiled.BindDeclarations(schema)
-		require.NoError(t, err)
-		isMatch, err := bound.Match(nil, row)
-		require.NoError(t, err)
-		knownbug.ExpectFailure(t, func(t require.TestingT) { require.True(t, isMatch, expression) })
 	}
 }
 

@@ -62,6 +62,8 @@ type Options struct {
 	ExpandsDottedNames bool
 	// ExpandsNestedDottedNames is for those below feature version 4, which lack declaredNameFunction.
 	ExpandsNestedDottedNames bool
+	// OmitsTimestampPaths is for those below feature version 4, which lack declaredTimestampsFunction.
+	OmitsTimestampPaths bool
 	// RefusesExcess returns ErrOverloaded instead of waiting in a full queue.
 	RefusesExcess bool
 }
@@ -132,6 +134,7 @@ func (c *compilation) compileUncached(ctx context.Context, expression string) (*
 	if err != nil {
 		return nil, err
 	}
+	timestamps := extractTimestampPaths(parsed.tree)
 	p := planner{columnNames: map[string]string{}}
 	compiled := &Filter{expression: expression, declaresNew: c.DeclaresNew, plan: p.buildPlan(parsed.tree.Expr(), outcomeTrue)}
 	if p.testCount > maxTestCount {
@@ -148,7 +151,7 @@ func (c *compilation) compileUncached(ctx context.Context, expression string) (*
 		if cached, exists := c.findCached(expression); exists {
 			return cached, nil
 		}
-		if compiled.program, err = compileProgram(parsed, c.DeclaresNew); err != nil {
+		if compiled.program, err = compileProgram(parsed, c.DeclaresNew, timestamps); err != nil {
 			return nil, err
 		}
 		compiled.readsKey = compiled.program.readsKey

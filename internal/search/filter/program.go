@@ -37,6 +37,8 @@ var getEnvironment = sync.OnceValues(func() (*cel.Env, error) {
 			cel.UnaryBinding(requireIterable))),
 		cel.Function(eraseTypeFunction, cel.Overload(eraseTypeFunction, []*cel.Type{cel.DynType}, cel.DynType,
 			cel.UnaryBinding(func(value ref.Val) ref.Val { return value }))),
+		cel.Function(storedTextFunction, cel.Overload(storedTextFunction, []*cel.Type{cel.TypeParamType("T")}, cel.TypeParamType("T"),
+			cel.UnaryBinding(getStoredText))),
 		cel.CrossTypeNumericComparisons(true),
 		cel.ASTValidators(cel.ValidateDurationLiterals()),
 	)
@@ -56,10 +58,12 @@ type program struct {
 	readsKey    bool
 	readsNew    bool
 	declaresNew bool
+	// timestamps is nil unless the expression was inside declaredTimestampsFunction.
+	timestamps timestampPaths
 }
 
 // compileProgram modifies parsed.
-func compileProgram(parsed parsedExpression, declaresNew bool) (*program, error) {
+func compileProgram(parsed parsedExpression, declaresNew bool, timestamps timestampPaths) (*program, error) {
 	constantSets, err := rewriteTree(parsed.tree)
 	if err != nil {
 		return nil, err
@@ -78,6 +82,9 @@ func compileProgram(parsed parsedExpression, declaresNew bool) (*program, error)
 	if err != nil {
 		return nil, err
 	}
+	if timestamps != nil {
+		restoreStoredTexts(parsed.tree)
+	}
 	eraseTypes(parsed.tree, isMapSubscript)
 	checked, err := checkTypes(environment, parsed)
 	if err == nil && concatenatesDynamicList(checked.NativeRep()) {
@@ -92,7 +99,9 @@ func compileProgram(parsed parsedExpression, declaresNew bool) (*program, error)
 			"write 2.0 for 2, or convert with int(attributes.name)")
 	}
 	replacer := operatorReplacer{checked: checked.NativeRep(), constantSets: constantSets, patterns: patterns}
-	compiled := &program{declaresNew: declaresNew, readsKey: readsVariable(parsed.tree, keyVariable), readsNew: readsVariable(parsed.tree, newVariable)}
+	compiled := &program{
+		declaresNew: declaresNew, timestamps: timestamps, readsKey: readsVariable(parsed.tree, keyVariable), readsNew: readsVariable(parsed.tree, newVariable),
+	}
 	compiled.interpreter, err = environment.Program(checked, append(buildLimitOptions(patterns), cel.CustomDecoratorV2(replacer.replaceOperator))...)
 	return compiled, err
 }
@@ -188,9 +197,9 @@ func requireIterable(value ref.Val) ref.Val {
 }
 
 func (p *program) evaluate(key, encodedAttributes, newAttributes []byte) (bool, error) {
-	variables := map[string]any{keyVariable: types.String(key), attributesVariable: convertToCEL(attributes.GetRoot(encodedAttributes))}
+	variables := map[string]any{keyVariable: types.String(key), attributesVariable: p.timestamps.convertObject(attributes.GetRoot(encodedAttributes), "")}
 	if p.declaresNew {
-		variables[newVariable] = convertToCEL(attributes.GetRoot(newAttributes))
+		variables[newVariable] = p.timestamps.convertObject(attributes.GetRoot(newAttributes), "")
 	}
 	result, _, err := p.interpreter.Eval(variables)
 	if cancellation, isOverLimit := errors.AsType[interpreter.EvalCancelledError](err); isOverLimit {

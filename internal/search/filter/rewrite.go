@@ -25,6 +25,8 @@ const (
 	iterableFunction = "@iterable"
 	// eraseTypeFunction is dyn() without a cost.
 	eraseTypeFunction = "@erase_type"
+	// storedTextFunction is getStoredText, without a cost.
+	storedTextFunction = "@stored_text"
 )
 
 // maxFreeLiteralCount is the number of literals that the cost of a loop iteration already covers.

@@ -107,6 +107,19 @@ func (v typedValue) mayHoldTimeText() bool {
 	return v.isTimeText() || v.isUnresolved || v.hasTypedFields() || v.kind == types.ListKind && v.getMember().mayHoldTimeText()
 }
 
+// isOpaque reports whether the type of v does not tell where it has a declared timestamp.
+func (v typedValue) isOpaque() bool {
+	return v.valueType == attributeschema.Any || v.valueType.IsContainer()
+}
+
+// mayEqualTime reports whether v or a value inside it can be the text of a time.
+func (v typedValue) mayEqualTime() bool {
+	if v.source != nil && isStringLiteral(v.source) {
+		return v.isTimeLiteral()
+	}
+	return v.isOpaque() || v.getComparisonClass() == attributeschema.String && v.kind != types.TimestampKind
+}
+
 func (v typedValue) hasTypedFields() bool { return v.declaresFields || v.anyField != nil }
 
 func (v typedValue) String() string {
