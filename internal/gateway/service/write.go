@@ -115,6 +115,7 @@ func (w *Writer) resolveAndWrite(ctx context.Context, request WriteRequest) (*ve
 		}
 		response, err = w.findRecordedOutcome(ctx, target, request, parent)
 	} else {
+		transitTime := w.getTransitTime(request, clock.Now())
 		response, err = w.writeToTarget(ctx, target, request, parent)
 		var hasSwitched bool
 		if err != nil && parent != nil && w.isUnrecordedCall(request, err) {
@@ -127,7 +128,7 @@ func (w *Writer) resolveAndWrite(ctx context.Context, request WriteRequest) (*ve
 			// Another attempt has fenced the call, and its new ticket may have been lost.
 			response, err = w.findRecordedOutcome(ctx, target, request, parent)
 		} else {
-			err = w.replaceOutdatedTicket(request, err)
+			err = w.replaceOutdatedTicket(request, transitTime, err)
 		}
 	}
 	if err == nil && w.needsSequenceFence(request) {
@@ -171,6 +172,7 @@ func (w *Writer) StartWrite(request WriteRequest, reservation *admission.Reserva
 	if target == nil || !target.MatchesID(request.GetExpectedId()) || request.GetRequestId() != "" || dependsOnStoredRows(request) {
 		return nil, ErrMustBlock
 	}
+	transitTime := w.getTransitTime(request, clock.Now())
 	prepared, err := w.prepareWrite(target, request, reservation, now)
 	if err != nil {
 		if request.GetExpectedId() == "" && apierror.Convert(err).Code == codes.InvalidArgument {
@@ -182,7 +184,7 @@ func (w *Writer) StartWrite(request WriteRequest, reservation *admission.Reserva
 	startAppend := func(onDone func(*veclogv1.WriteResponse, error)) (abort func(cause error)) {
 		return w.Log.StartAppend(target.Schema, prepared.writes, func(results []logclient.AppendResult) {
 			response, err := w.finishWrite(&prepared, results)
-			onDone(response, w.replaceOutdatedTicket(request, err))
+			onDone(response, w.replaceOutdatedTicket(request, transitTime, err))
 		})
 	}
 	if !w.needsSequenceFence(request) {

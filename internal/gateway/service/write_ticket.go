@@ -83,7 +83,7 @@ func (w *Writer) applyTicket(ctx context.Context, request WriteRequest) (target 
 	if sent.CollectionID == 0 {
 		return nil, nil, err
 	}
-	name := request.GetCollection()
+	name, transitTime := request.GetCollection(), w.getTransitTime(request, clock.Now())
 	current, err := w.resolveBinding(ctx, name)
 	isCurrent := func() bool {
 		return current.CollectionID == sent.CollectionID && current.AliasRevision == sent.AliasRevision
@@ -98,7 +98,7 @@ func (w *Writer) applyTicket(ctx context.Context, request WriteRequest) (target 
 		isAccepted, err = w.claimAliasTarget(ctx, request, sent, isAccepted)
 	}
 	if err != nil {
-		return nil, nil, w.replaceOutdatedTicket(request, apierror.RefuseAllRows(err, countWrittenRows(request)))
+		return nil, nil, w.replaceOutdatedTicket(request, transitTime, apierror.RefuseAllRows(err, countWrittenRows(request)))
 	}
 	schema := w.findReachableCollection(ctx, name, sent.CollectionID)
 	if !isAccepted && schema == nil && getSentRetryAge(request) > 0 {
@@ -152,12 +152,14 @@ func encodeRetryAge(age time.Duration) uint32 {
 }
 
 // replaceOutdatedTicket adds a new ticket to err, which may be nil, if only its ticket has made request too old.
-func (w *Writer) replaceOutdatedTicket(request WriteRequest, err error) error {
+// transitTime is from before the attempt, during which this gateway may have first sampled a clock of the ticket.
+func (w *Writer) replaceOutdatedTicket(request WriteRequest, transitTime time.Duration, err error) error {
 	if err == nil || request.GetWriteTicket() == nil {
 		return err
 	}
 	failure, retryAge := apierror.Convert(err), getSentRetryAge(request)
-	if failure.Code == codes.FailedPrecondition && retryAge < limits.MaxRetryAge && retryAge+w.getTransitTime(request, clock.Now()) >= limits.MaxRetryAge {
+	transitTime = max(transitTime, w.getTransitTime(request, clock.Now()))
+	if failure.Code == codes.FailedPrecondition && retryAge < limits.MaxRetryAge && retryAge+transitTime >= limits.MaxRetryAge {
 		outdated, _ := ticket.Decode(request.GetWriteTicket().Value)
 		failure.WriteTicket = w.issueTicket(outdated)
 		failure.Message = "write_ticket has expired, or the nodes that dated it have restarted: " + failure.Message
