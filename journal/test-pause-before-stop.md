@@ -10,6 +10,7 @@ The gateway thus served the delete before its pause, within the retry window. Af
 **Reproduction.** Before the pause, put only the gateway's main thread in the idle scheduling class (`chrt -i`), on one core with a busy loop. 3 of 4 runs failed as in CI, and in exactly those the process was still runnable after the test's writes.
 
 **Fix.** `PauseNodes` waits until `/proc` shows each target as stopped. Without Linux it does not wait. The test is unchanged.
+The audit, the Python test of a paused gateway and `tools/network-faults` had the same mistake, without a known failure, and now wait too.
 
 **Cost.** None.
 

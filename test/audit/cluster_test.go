@@ -123,7 +123,7 @@ func waitUntil(description string, condition func() bool) error {
 	return nil
 }
 
-// sendSignal fails if the node has exited by itself.
+// sendSignal fails if the node has exited by itself. It waits until a SIGSTOP has taken effect.
 func (n *devNode) sendSignal(signal syscall.Signal) error {
 	if n.process == nil {
 		return fmt.Errorf("node %s is stopped", n.Name)
@@ -131,7 +131,15 @@ func (n *devNode) sendSignal(signal syscall.Signal) error {
 	if err := n.process.Signal(signal); err != nil {
 		return fmt.Errorf("send signal %d to node %s: %w", signal, n.Name, err)
 	}
-	return nil
+	if signal != syscall.SIGSTOP {
+		return nil
+	}
+	var readErr error
+	waitErr := waitUntil(n.Name+" has stopped", func() (hasStopped bool) {
+		hasStopped, readErr = harness.HasProcessStopped(n.process.Pid)
+		return hasStopped || readErr != nil
+	})
+	return errors.Join(waitErr, readErr)
 }
 
 func (n *devNode) stopProcess(signal syscall.Signal) error {

@@ -152,21 +152,27 @@ func (c *Cluster) StopNodes(targets ...string) {
 	c.applyToRunningNodes(targets, c.StopNode)
 }
 
-// PauseNodes sends SIGSTOP and, on Linux, waits until the targets have stopped. Until the thread that receives
-// the signal is scheduled, the other threads of a node still serve requests.
+// PauseNodes sends SIGSTOP and waits until HasProcessStopped.
 func (c *Cluster) PauseNodes(targets ...string) {
 	c.t.Helper()
 	c.applyToRunningNodes(targets, c.PauseNode)
-	if runtime.GOOS != "linux" {
-		return
-	}
 	for _, node := range c.selectRunningNodes(targets...) {
 		waittest.WaitUntil(c.t, Timeout, time.Millisecond, node.Name+" has stopped", func() bool {
-			status, err := os.ReadFile(fmt.Sprintf("/proc/%d/status", node.PID))
+			hasStopped, err := HasProcessStopped(node.PID)
 			require.NoError(c.t, err)
-			return strings.Contains(string(status), "\nState:\tT")
+			return hasStopped
 		})
 	}
+}
+
+// HasProcessStopped reports whether a SIGSTOP has taken effect. Until the thread that receives the signal is scheduled,
+// the other threads of a node still serve requests. Without Linux, it always returns true.
+func HasProcessStopped(processID int) (bool, error) {
+	if runtime.GOOS != "linux" {
+		return true, nil
+	}
+	status, err := os.ReadFile(fmt.Sprintf("/proc/%d/status", processID))
+	return strings.Contains(string(status), "\nState:\tT"), err
 }
 
 // ResumeNodes sends SIGCONT.

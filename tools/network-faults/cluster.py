@@ -74,6 +74,9 @@ def pause_nodes(nodes: Iterable[Node], duration_s: float) -> None:
     process_ids = [node.process_id for node in nodes]
     for process_id in process_ids:
         os.kill(process_id, signal.SIGSTOP)
+    # Each node is a child. Its other threads run until the one that receives the signal is scheduled.
+    for process_id in process_ids:
+        os.waitid(os.P_PID, process_id, os.WSTOPPED | os.WEXITED | os.WNOWAIT)
     time.sleep(duration_s)
     for process_id in process_ids:
         os.kill(process_id, signal.SIGCONT)

@@ -145,10 +145,19 @@ def test_request_id_deduplicates_across_calls(client: veclog.Client, collection:
     assert client.count(collection).row_count == 0
 
 
+def wait_until_stopped(process_id: int) -> None:
+    """On Linux, wait for a SIGSTOP. The other threads of a process run until the one that receives it is scheduled."""
+    deadline = time.monotonic() + TIMEOUT_SECONDS
+    while sys.platform == "linux" and "\nState:\tT" not in Path(f"/proc/{process_id}/status").read_text():
+        assert time.monotonic() < deadline, f"process {process_id} did not stop"
+        time.sleep(0.001)
+
+
 def test_calls_leave_paused_gateway(cluster: Cluster, client: veclog.Client, collection: str) -> None:
     for process_id in cluster.gateway_process_ids:
         os.kill(process_id, signal.SIGSTOP)
         try:
+            wait_until_stopped(process_id)
             for version in range(4):
                 client.insert(collection, ["a"], [[process_id, version]])
         finally:
