@@ -77,8 +77,8 @@ func runRead[Request proto.Message, Response interface{ GetPosition() string }](
 			return err
 		}})
 		if failure == nil {
-			c.session.addPosition(collection, response.GetPosition())
-			if options.sessionDisabled || !c.session.hasUnsentPositions(collection, collectionIDs) {
+			answered := c.session.addPosition(collection, response.GetPosition())
+			if options.sessionDisabled || !c.session.hasUnsentPositions(answered, collectionIDs) {
 				return response, nil
 			}
 			if stream, isStream := any(response).(*exportStream); isStream {
@@ -87,8 +87,8 @@ func runRead[Request proto.Message, Response interface{ GetPosition() string }](
 			continue
 		}
 		if failure.Position != "" {
-			c.session.addPosition(collection, failure.Position)
-			if !options.sessionDisabled && c.session.hasUnsentPositions(collection, collectionIDs) {
+			answered := c.session.addPosition(collection, failure.Position)
+			if !options.sessionDisabled && c.session.hasUnsentPositions(answered, collectionIDs) {
 				continue
 			}
 		}

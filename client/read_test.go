@@ -2,6 +2,7 @@ package client
 
 import (
 	"context"
+	"slices"
 	"sync/atomic"
 	"testing"
 	"testing/synctest"
@@ -96,8 +97,7 @@ func TestSessionKeepsWritesToTheFormerTargetOfAnAlias(t *testing.T) {
 	var s session
 	s.addPosition("alias", encodeToken(1, 7))
 	s.removeCollection("alias", shard.FormatCollectionID(1))
-	s.addPosition("photos", encodeToken(1, 3))
-	require.True(t, s.hasUnsentPositions("photos", nil))
+	require.True(t, s.hasUnsentPositions(s.addPosition("photos", encodeToken(1, 3)), nil))
 	_, positions := s.getPositions("photos")
 	require.Equal(t, []string{encodeToken(1, 7)}, positions)
 }
@@ -108,8 +108,7 @@ func TestSessionKeepsRecentPositionsOfEveryFormerTarget(t *testing.T) {
 		for id := uint64(1); id <= 3*maxIDsPerName; id++ {
 			s.addPosition("alias", encodeToken(id, 2))
 		}
-		s.addPosition("first", encodeToken(1, 1))
-		require.True(t, s.hasUnsentPositions("first", nil))
+		require.True(t, s.hasUnsentPositions(s.addPosition("first", encodeToken(1, 1)), nil))
 		_, positions := s.getPositions("first")
 		require.Equal(t, []string{encodeToken(1, 2)}, positions)
 
@@ -117,6 +116,43 @@ func TestSessionKeepsRecentPositionsOfEveryFormerTarget(t *testing.T) {
 		s.addPosition("alias", encodeToken(100, 2))
 		require.Len(t, s.positionsByName[detachedName], 1)
 	})
+}
+
+func TestReadThroughAnAliasSendsTheEvictedTokenOfItsCurrentTarget(t *testing.T) {
+	write := encodeToken(1, 7)
+	c := connectToFakeGateway(t, func(_ context.Context, request any) (any, error) {
+		switch request := request.(type) {
+		case *veclogv1.DeleteRequest:
+			return &veclogv1.WriteResponse{Position: request.Keys[0]}, nil
+		case *veclogv1.CountRequest:
+			if slices.Contains(request.Positions, write) {
+				return &veclogv1.CountResponse{Position: write}, nil
+			}
+			return &veclogv1.CountResponse{RowCount: 1, Position: encodeToken(1, 6)}, nil
+		default:
+			return &veclogv1.Collection{Id: shard.FormatCollectionID(1)}, nil
+		}
+	})
+	// Late responses of the former targets follow the write to the current one.
+	for id := uint64(1); id <= 2*maxIDsPerName; id++ {
+		_, err := c.Delete(t.Context(), "alias", []string{encodeToken(id, 7)})
+		require.NoError(t, err)
+	}
+	_, positions := c.session.getPositions("alias")
+	require.NotContains(t, positions, write)
+	count, err := c.Count(t.Context(), "alias")
+	require.NoError(t, err)
+	require.Zero(t, count.RowCount, "the read lacks the client's delete")
+}
+
+func TestReadIsRepeatedIfItsCollectionIsEvictedDuringItsResponse(t *testing.T) {
+	var s session
+	s.addPosition("photos", encodeToken(1, 7))
+	answered := s.addPosition("alias", encodeToken(1, 3))
+	for id := uint64(2); id < 2+maxIDsPerName; id++ {
+		s.addPosition("alias", encodeToken(id, 1))
+	}
+	require.True(t, s.hasUnsentPositions(answered, nil))
 }
 
 func TestEmptyPositionIsIgnored(t *testing.T) {

@@ -46,14 +46,17 @@ type collectionPositions struct {
 	isChanged atomic.Bool
 }
 
-// addPosition merges a token from a response. It ignores an empty one.
-func (s *session) addPosition(name, position string) {
+// addPosition merges a token from a response, and returns its collection. It ignores an empty one, and returns nil.
+func (s *session) addPosition(name, position string) *collectionPositions {
 	if position == "" {
-		return
+		return nil
 	}
 	decoded, err := token.Decode(position)
-	if err != nil || s.advanceKnownShards(name, decoded) {
-		return
+	if err != nil {
+		return nil
+	}
+	if collection := s.advanceKnownShards(name, decoded); collection != nil {
+		return collection
 	}
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
@@ -61,15 +64,19 @@ func (s *session) addPosition(name, position string) {
 	for !collection.advancePositions(decoded.Entries) {
 		collection.positions = append(collection.positions, atomic.Uint64{})
 	}
+	return collection
 }
 
-// advanceKnownShards returns false, without a change, unless the session has every shard of position.
-func (s *session) advanceKnownShards(name string, position token.Token) bool {
+// advanceKnownShards returns nil, without a change, unless the session has every shard of position.
+func (s *session) advanceKnownShards(name string, position token.Token) *collectionPositions {
 	s.mutex.RLock()
 	defer s.mutex.RUnlock()
-	return slices.ContainsFunc(s.positionsByName[name], func(collection *collectionPositions) bool {
-		return collection.id == position.CollectionID && collection.advancePositions(position.Entries)
-	})
+	for _, collection := range s.positionsByName[name] {
+		if collection.id == position.CollectionID && collection.advancePositions(position.Entries) {
+			return collection
+		}
+	}
+	return nil
 }
 
 // advancePositions returns false, without a change, if positions is too short for the ascending entries.
@@ -131,14 +138,12 @@ func (s *session) getPositions(name string) (collectionIDs, positions []string) 
 	return collectionIDs, positions
 }
 
-// hasUnsentPositions reports whether a read through name that sent the tokens of sentIDs has lacked positions that
-// the session holds under another name. That shows only once its response has revealed the target of an alias.
-func (s *session) hasUnsentPositions(name string, sentIDs []string) bool {
+// hasUnsentPositions reports whether a read that sent the tokens of sentIDs has lacked positions that the session holds
+// under another name. That shows only once its response has revealed the target of an alias, which is collection or nil.
+func (s *session) hasUnsentPositions(collection *collectionPositions, sentIDs []string) bool {
 	s.mutex.RLock()
 	defer s.mutex.RUnlock()
-	return slices.ContainsFunc(s.positionsByName[name], func(collection *collectionPositions) bool {
-		return collection.hasSeveralNames && !slices.Contains(sentIDs, collection.formattedID)
-	})
+	return collection != nil && collection.hasSeveralNames && !slices.Contains(sentIDs, collection.formattedID)
 }
 
 func (s *session) removeCollection(name, collectionID string) {

@@ -8,4 +8,11 @@
 
 **Fix.** Both clients keep a removed collection's positions for a minute. After one second, every read includes those writes anyway. That costs one token for each collection that left a name in that minute.
 
-**Tests.** `TestSessionKeepsRecentPositionsOfEveryFormerTarget`, and its namesake in `test_session.py`.
+**Eviction of the current target.** A reading of the code (model-run) suspected that late responses could evict the token of the alias's current target. They can, but no write is missed:
+the response of the next read reveals that target, and the read is repeated with the kept token.
+
+One interleaving did miss it, in a unit test of each client's session and never on a cluster. A read merged its response, and then asked whether any collection of the name had unsent positions.
+An eviction between those two steps hid the answering collection. The check now takes that collection itself.
+
+**Tests.** `TestSessionKeepsRecentPositionsOfEveryFormerTarget`, `TestReadThroughAnAliasSendsTheEvictedTokenOfItsCurrentTarget`, which passes without the second fix, and
+`TestReadIsRepeatedIfItsCollectionIsEvictedDuringItsResponse`. Python has the same three.

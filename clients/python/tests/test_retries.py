@@ -314,6 +314,24 @@ def test_read_through_alias_sends_the_positions_of_its_target() -> None:
     assert sent_positions == [[], [POSITION], [POSITION]]
 
 
+def test_read_through_alias_sends_the_evicted_token_of_its_current_target() -> None:
+    # Late responses of the former targets follow the write to the current one.
+    write_positions = (encode_token(Token(collection_id, {0: 7})) for collection_id in itertools.count(1))
+    has_write_by_attempt: list[bool] = []
+
+    def handle_count(request: bytes, _: grpc.ServicerContext) -> bytes:
+        has_write_by_attempt.append(POSITION in api.CountRequest.FromString(request).positions)
+        return api.CountResponse(position=encode_token(Token(1, {0: 3}))).SerializeToString()
+
+    with connect_to_gateway(
+        Delete=lambda *_: api.WriteResponse(position=next(write_positions)).SerializeToString(), Count=handle_count
+    ) as client:
+        for _ in range(8):
+            client.delete("alias", KEYS)
+        client.count("alias")
+    assert has_write_by_attempt == [False, True]
+
+
 def test_session_keeps_writes_to_the_former_target_of_an_alias() -> None:
     ids_by_name = {"alias": 1, "photos": 1}
 

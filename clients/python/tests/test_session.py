@@ -37,8 +37,16 @@ def test_session_keeps_recent_positions_of_every_former_target() -> None:
     for collection_id in range(1, 13):
         session.add_position("alias", encode_token(Token(collection_id, {0: 2})))
     session.add_position("first", encode_token(Token(1, {0: 1})))
-    assert session.has_unsent_positions("first", set())
+    assert session.has_unsent_positions("first", 1, set())
     assert session.get_positions("first") == {1: encode_token(Token(1, {0: 2}))}
+
+
+def test_read_is_repeated_if_its_collection_is_evicted_during_its_response() -> None:
+    session = Session()
+    session.add_position("photos", encode_token(Token(1, {0: 7})))
+    for collection_id in range(1, 6):
+        session.add_position("alias", encode_token(Token(collection_id, {0: 3})))
+    assert session.has_unsent_positions("alias", 1, set())
 
 
 def test_former_target_is_read_without_meta_nodes(tmp_path: Path) -> None:

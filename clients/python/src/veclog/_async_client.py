@@ -605,10 +605,10 @@ class AsyncClient:
                     raise
                 self._session.remove_collections(name, dropped_ids)
             except NotFoundError as error:
-                self._session.add_position(name, error.position)
-                if not error.position or not self._session.has_unsent_positions(name, session_positions.keys()):
+                answered_id = self._session.add_position(name, error.position)
+                if not self._session.has_unsent_positions(name, answered_id, session_positions.keys()):
                     raise
             else:
-                self._session.add_position(name, response.position)
-                if not self._session.has_unsent_positions(name, session_positions.keys()):
+                answered_id = self._session.add_position(name, response.position)
+                if not self._session.has_unsent_positions(name, answered_id, session_positions.keys()):
                     return response

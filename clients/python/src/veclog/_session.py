@@ -26,13 +26,14 @@ class Session:
         self._tokens_by_name: dict[str, dict[int, Token]] = {}
         self._detach_times: dict[int, float] = {}
 
-    def add_position(self, name: str, position: str) -> None:
-        """Merge the token of a response, unless it is empty."""
+    def add_position(self, name: str, position: str) -> int | None:
+        """Merge the token of a response and return its collection ID, unless it is empty."""
         if not position:
-            return
+            return None
         token = decode_token(position)
         with self._lock:
             self._add_token(name, token)
+        return token.collection_id
 
     def _add_token(self, name: str, token: Token) -> None:
         tokens = self._tokens_by_name.setdefault(name, {})
@@ -55,15 +56,14 @@ class Session:
         with self._lock:
             return {token.collection_id: encode_token(token) for token in self._tokens_by_name.get(name, {}).values()}
 
-    def has_unsent_positions(self, name: str, sent_ids: Set[int]) -> bool:
+    def has_unsent_positions(self, name: str, collection_id: int | None, sent_ids: Set[int]) -> bool:
         """Return whether a read through name that sent the tokens of sent_ids lacked one held under another name.
 
-        That shows only once its response has revealed the target of an alias.
+        That shows only once its response has revealed the target of an alias, which is collection_id.
         """
         with self._lock:
-            return any(
-                sum(collection_id in tokens for tokens in self._tokens_by_name.values()) > 1
-                for collection_id in self._tokens_by_name.get(name, {}).keys() - sent_ids
+            return collection_id not in sent_ids and any(
+                collection_id in tokens for other_name, tokens in self._tokens_by_name.items() if other_name != name
             )
 
     def remove_collections(self, name: str, collection_ids: set[int]) -> None:
