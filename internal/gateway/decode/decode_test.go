@@ -108,6 +108,35 @@ func TestWireErrors(t *testing.T) {
 	}
 }
 
+// encodeOverlappingEntries returns a Struct in which the value of each entry exceeds the entry, and spans all later ones.
+// The generated decoder reads those once for each subset of the earlier entries.
+func encodeOverlappingEntries(entryCount int) (data []byte) {
+	for range entryCount {
+		fields := encodeField(2, encodeField(5, data))
+		data = append(encodeField(1, fields[:len(fields)-len(data)]), data...)
+	}
+	return data
+}
+
+func TestMalformedMapsAreRejected(t *testing.T) {
+	key, varintValue := encodeField(1, []byte("a")), []byte{2 << 3, 0}
+	encodeEntry := func(fields ...[]byte) []byte { return encodeField(1, slices.Concat(fields...)) }
+	for name, object := range map[string][]byte{
+		"overlapping entries":      encodeOverlappingEntries(10),
+		"in a list in an object":   encodeEntry(key, encodeField(2, encodeField(6, encodeField(1, encodeField(5, encodeOverlappingEntries(10)))))),
+		"value with wire type 0":   encodeEntry(key, varintValue),
+		"two values":               encodeEntry(key, encodeField(2, nil), encodeField(2, nil)),
+		"unknown field of a Value": encodeEntry(key, encodeField(2, encodeField(7, nil))),
+	} {
+		t.Run(name, func(t *testing.T) {
+			data := encodeField(2, encodeField(3, object))
+			require.ErrorContains(t, UnmarshalProtobuf(data, new(Insert)), "rows[0].attributes: ")
+		})
+	}
+	data := encodeField(13, slices.Concat(key, varintValue))
+	require.ErrorContains(t, UnmarshalProtobuf(data, new(veclogv1.CreateCollectionRequest)), "attribute_types: malformed protobuf")
+}
+
 // FuzzJSON checks that whatever the decoder accepts, protojson reads identically.
 func FuzzJSON(f *testing.F) {
 	f.Add(`{"key":"a","vector":[1, -2.5e-3,0.12345678901234567],"attributes":{"a":["x"],"b":1,"c":true}}`)

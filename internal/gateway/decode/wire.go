@@ -43,18 +43,12 @@ func checkMessage(data []byte, descriptor protoreflect.MessageDescriptor, counte
 	fields := descriptor.Fields()
 	elementCounts := append(make([]int, 0, 16), make([]int, fields.Len())...)
 	for len(data) > 0 {
-		number, wireType, fieldSize := protowire.ConsumeField(data)
-		if fieldSize < 0 {
-			return fmt.Errorf("malformed protobuf: %w", protowire.ParseError(fieldSize))
-		}
-		field := fields.ByNumber(number)
-		if field == nil {
-			return fmt.Errorf("unknown field number %d in %s", number, descriptor.Name())
+		field, payload, fieldSize, err := consumeField(data, descriptor)
+		if err != nil {
+			return err
 		}
 		index := field.Index()
-		if wireType == protowire.BytesType {
-			_, _, tagSize := protowire.ConsumeTag(data)
-			payload, _ := protowire.ConsumeBytes(data[tagSize:])
+		if payload != nil {
 			if err := checkPayload(payload, field, counter); err != nil {
 				if field.IsList() && field.Message() != nil {
 					err = prependPath(err, "[%d]", elementCounts[index])
@@ -89,12 +83,58 @@ func checkPayload(payload []byte, field protoreflect.FieldDescriptor, counter *s
 			return newElementCountError(len(payload)/4, limits.MaxDimension)
 		}
 	case protoreflect.MessageKind:
-		if field.Message().FullName() != structName {
-			return checkMessage(payload, field.Message(), counter)
-		}
-		if len(payload) > maxStructWireSize {
+		isStruct := field.Message().FullName() == structName
+		if isStruct && len(payload) > maxStructWireSize {
 			return fmt.Errorf("%d bytes: %w", len(payload), attributes.ErrTooLarge)
 		}
+		if isStruct || field.IsMap() {
+			return checkFraming(payload, field.Message())
+		}
+		return checkMessage(payload, field.Message(), counter)
 	}
 	return nil
+}
+
+// checkFraming checks a Struct or a map entry, and the messages in it. The generated decoder checks neither the wire types nor
+// the bounds of an entry's fields, so overlapping entries would take exponential time. It also replaces a repeated value,
+// which protobuf merges.
+func checkFraming(data []byte, descriptor protoreflect.MessageDescriptor) error {
+	isMapEntry := descriptor.IsMapEntry()
+	// hasField is indexed by the field of a map entry.
+	var hasField [2]bool
+	for len(data) > 0 {
+		field, payload, fieldSize, err := consumeField(data, descriptor)
+		if err != nil {
+			return err
+		}
+		if isMapEntry {
+			if payload == nil || hasField[field.Index()] {
+				return fmt.Errorf("malformed protobuf: the %s of a map entry is repeated or not length-delimited", field.Name())
+			}
+			hasField[field.Index()] = true
+		}
+		if len(payload) > 0 && field.Message() != nil {
+			if err := checkFraming(payload, field.Message()); err != nil {
+				return err
+			}
+		}
+		data = data[fieldSize:]
+	}
+	return nil
+}
+
+// consumeField parses the first field of data. payload is nil unless that is length-delimited.
+func consumeField(data []byte, descriptor protoreflect.MessageDescriptor) (field protoreflect.FieldDescriptor, payload []byte, fieldSize int, err error) {
+	number, wireType, fieldSize := protowire.ConsumeField(data)
+	if fieldSize < 0 {
+		return nil, nil, 0, fmt.Errorf("malformed protobuf: %w", protowire.ParseError(fieldSize))
+	}
+	if field = descriptor.Fields().ByNumber(number); field == nil {
+		return nil, nil, 0, fmt.Errorf("unknown field number %d in %s", number, descriptor.Name())
+	}
+	if wireType == protowire.BytesType {
+		_, _, tagSize := protowire.ConsumeTag(data)
+		payload, _ = protowire.ConsumeBytes(data[tagSize:])
+	}
+	return field, payload, fieldSize, nil
 }
