@@ -1,13 +1,16 @@
-# A drop without a log quorum promised an undrop
+# A drop without a log quorum could be neither undone nor recovered
 
 **Found by** an independent test of the operator's tools (model-run).
 
-**Symptom.** After two log disks were lost, `collection drop` printed that undrop brings the collection back. Undrop then waited at "0 of 6 shards", and `recover` did not find the collection.
+**Symptom.** After two log disks were lost, `collection drop` printed that undrop brings the collection back. Undrop then waited at "0 of 6 shards", and `recover` did not find the collection, although a surviving log held its unflushed rows.
 
-**Cause.** The message depended only on the drop's record. Undrop also needs the last rows to be sealed, which happens after the drop returns and needs the log's quorum.
+**Cause.** Undrop needs the last rows to be sealed, which happens after the drop returns and needs the log's quorum. `recover` took only live collections.
 
-**Fix.** The message states that condition, and the manual says to run `recover` before the drop. The command does not test the quorum, which can be lost after it returns.
+**Fix.** The message states that condition. `recover NAME --as NEW` takes the name's last unsealed drop, and publishes the copy as a live collection in the transaction that ends the drop.
+The name is a flag because it has often been used again, and so that a repeated `recover NAME` never brings a drop back by itself.
 
-**Test.** `TestDropStatesThatUndropNeedsTheLog`.
+**Options not taken.** Refusing the drop would not help, because the quorum can be lost after it returns. Publishing the copy as a new drop would change which drop is the last, and need checkpoint records for a collection that no catalog in the bucket lists.
 
-**Limits.** `recover` still takes only live collections. After such a drop, `restore --from` returns the flushed rows.
+**Tests.** `TestRecoverKeepsTheRowsOfACollectionThatWasDroppedWithoutALogQuorum`, `TestReplacementOfADroppedCollectionEndsItsDrop`, `TestDropStatesThatUndropNeedsTheLog`.
+
+**Cost.** Every flush node must have this release or be drained, because an earlier one completes the drop as soon as it is fenced. An undrop that is waiting for the same drop fails once the recovery has ended it.

@@ -2,16 +2,22 @@ package test
 
 import (
 	"context"
+	"fmt"
 	"io"
 	"path/filepath"
+	"slices"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
+	clientv3 "go.etcd.io/etcd/client/v3"
 
 	"github.com/gunnarsen-visual/veclog/client"
 	"github.com/gunnarsen-visual/veclog/internal/admin/devcluster"
 	"github.com/gunnarsen-visual/veclog/internal/admin/quorumrecovery"
+	"github.com/gunnarsen-visual/veclog/internal/base/shard"
 	"github.com/gunnarsen-visual/veclog/internal/cluster/feature"
+	"github.com/gunnarsen-visual/veclog/internal/cluster/metastore"
 	"github.com/gunnarsen-visual/veclog/internal/cluster/rpc"
 	"github.com/gunnarsen-visual/veclog/internal/cluster/rpc/metapb"
 	"github.com/gunnarsen-visual/veclog/internal/storage/objectstore"
@@ -101,6 +107,112 @@ func TestRecoverDeletesNoCopyThatADropRetains(t *testing.T) {
 	require.NoError(t, recovery.DeleteCopy(t.Context(), recovery.Catalog.GetState().ListSnapshotsByName("test")[0].GetSchema().Id))
 	requireCommand(t, cluster, "collection", "undrop", "test")
 	requireRows(t, cluster, "test", model)
+}
+
+// startClusterWithoutLogQuorum returns a cluster in which only log-0 holds the newest rows of the model.
+func startClusterWithoutLogQuorum(t *testing.T) (*harness.Cluster, versionModel) {
+	cluster, model := harness.StartCluster(t, devcluster.Config{MetaNodeCount: 1}), versionModel{}
+	collection := cluster.CreateCollection(client.Collection{Dimension: 2, ShardCount: 1, SealInterval: manualSealInterval})
+	model.insertRange(t, cluster.Client, 0, 100, 1)
+	collection.Flush()
+	cluster.KillNodes("log-1")
+	model.insertRange(t, cluster.Client, 50, 150, 2)
+	cluster.KillNodes("log-2")
+	cluster.DeleteNodeData("log-1", "log-2")
+	require.NoError(t, cluster.LaunchNode("log-1"))
+	require.NoError(t, cluster.LaunchNode("log-2"))
+	return cluster, model
+}
+
+func TestRecoverKeepsTheRowsOfAFencedCollectionThatAnOldGatewayDrops(t *testing.T) {
+	t.Parallel()
+	cluster, model := startClusterWithoutLogQuorum(t)
+	metadata, catalog := cluster.OpenMetadata()
+	schema := catalog.GetState().CollectionsByName["test"]
+	require.NoError(t, metadata.FenceCollection(t.Context(), schema, metastore.NewCollectionID()))
+
+	// This record is the drop of release 0daf24f, which does not check the fence.
+	now, formattedID := time.Now(), shard.FormatCollectionID(schema.Id)
+	record, err := (&metapb.CollectionSnapshot{
+		Id: schema.Id, Name: "drop-" + formattedID, Kind: metapb.SnapshotKind_SNAPSHOT_KIND_DROP, Settings: &metapb.CollectionSettings{Schema: schema},
+		CreateUnixMs: now.UnixMilli(), ExpireUnixMs: now.Add(time.Hour).UnixMilli(),
+	}).MarshalVT()
+	require.NoError(t, err)
+	etcd, err := clientv3.New(clientv3.Config{Endpoints: cluster.GetMetaEndpoints()})
+	require.NoError(t, err)
+	defer etcd.Close()
+	failureCount := cluster.SumMetric("flush", "veclog_flush_failures_total")
+	_, err = etcd.Put(t.Context(), "/veclog/catalog/snapshots/test/"+formattedID, string(record))
+	require.NoError(t, err)
+	harness.WaitUntil(t, "an attempt to complete the drop ends", func() bool {
+		return catalog.GetState().Dropped[schema.Id] || cluster.SumMetric("flush", "veclog_flush_failures_total") > failureCount
+	})
+
+	_, err = runRecover(t, cluster, "--accept-data-loss", "--as", "test")
+	require.NoError(t, err)
+	model.requireContents(t, cluster.NewClient(client.Config{}))
+}
+
+func TestRecoverKeepsTheRowsOfACollectionThatWasDroppedWithoutALogQuorum(t *testing.T) {
+	t.Parallel()
+	cluster, model := startClusterWithoutLogQuorum(t)
+	_, err := runRecover(t, cluster, "--accept-data-loss", "--as", "other")
+	require.ErrorContains(t, err, "no drop with unsealed rows")
+	requireCommand(t, cluster, "collection", "drop", "test")
+	_, err = runRecover(t, cluster, "--accept-data-loss")
+	require.ErrorContains(t, err, "pass --as test")
+	_, err = runRecover(t, cluster, "--accept-data-loss", "--as", "a/b")
+	require.ErrorContains(t, err, "expected a match")
+
+	successor := cluster.CreateCollection(client.Collection{Dimension: 2, ShardCount: 1})
+	successor.InsertKeys(0, 10)
+	_, err = runRecover(t, cluster, "--accept-data-loss", "--as", "test")
+	require.ErrorContains(t, err, "choose another name")
+	output, err := runRecover(t, cluster, "--as", "recovered")
+	require.ErrorContains(t, err, "nothing was changed")
+	require.Contains(t, output, "1 of 1 shards lost their quorum")
+	_, err = runRecover(t, cluster, "--accept-data-loss", "--as", "recovered")
+	require.NoError(t, err)
+
+	expected := map[string]client.Row{}
+	for key, version := range model {
+		expected[key] = client.Row{Key: key, Vector: []float32{version, 0}}
+	}
+	requireRows(t, cluster, "recovered", expected)
+	successor.VerifyHistory()
+	snapshots, err := cluster.Client.ListSnapshots(t.Context(), "test")
+	require.NoError(t, err)
+	require.Empty(t, snapshots)
+}
+
+func TestRecoverFencesNothingBesideAFlushNodeThatCompletesTheDropOfAFencedCollection(t *testing.T) {
+	t.Parallel()
+	for _, version := range []feature.Version{feature.Version2, feature.Version3} {
+		t.Run(fmt.Sprint("version", version), func(t *testing.T) {
+			t.Parallel()
+			cluster := startSmallCluster(t)
+			holdEmptyClusterAtVersion(t, cluster, version)
+			cluster.CreateCollection(client.Collection{Dimension: 2, ShardCount: 1})
+			metadata, catalog := cluster.OpenMetadata()
+			metadata.RegisterNode(t.Context(), &metapb.Node{Name: "old-flush", Role: metapb.RoleFlush, FeatureVersion: uint32(feature.Version3)})
+			cluster.KillNodes("log")
+			harness.WaitUntil(t, "an old and a new flush node are usable", func() bool {
+				state := catalog.GetState()
+				return state.LiveNodes["old-flush"] && !state.LiveNodes["log-0"] && slices.Contains(state.ListUsableFlushNodes(), "flush-0")
+			})
+			flags := []string{"--accept-data-loss"}
+			if version == feature.Version3 {
+				requireCommand(t, cluster, "collection", "drop", "test")
+				flags = append(flags, "--as", "test")
+			}
+			_, err := runRecover(t, cluster, flags...)
+			require.ErrorContains(t, err, "old-flush")
+			require.NotContains(t, err.Error(), "stays unavailable")
+			state, err := catalog.Sync(t.Context())
+			require.NoError(t, err)
+			require.Empty(t, state.Fenced)
+		})
+	}
 }
 
 func TestRecoverFencesNothingBesideAGatewayWhoseDropIgnoresFences(t *testing.T) {

@@ -55,7 +55,7 @@ func describeRetention(ctx context.Context, c *client.Client, name string) (sent
 	snapshots, _ := c.ListSnapshots(ctx, name)
 	for _, snapshot := range snapshots {
 		if snapshot.Kind == "drop" {
-			sentence = fmt.Sprintf(" Until %s, `veclog collection undrop %s` brings it back, provided that its log has a quorum to seal the last rows.", snapshot.ExpireTime.Format(time.RFC3339), name)
+			sentence = fmt.Sprintf(" Until %s, `veclog collection undrop %s` brings it back, provided that its log has a quorum to seal the last rows; otherwise run `veclog recover %[2]s --as %[2]s`.", snapshot.ExpireTime.Format(time.RFC3339), name)
 		}
 	}
 	return sentence

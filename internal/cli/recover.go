@@ -17,12 +17,14 @@ import (
 	"github.com/gunnarsen-visual/veclog/internal/cluster/feature"
 	"github.com/gunnarsen-visual/veclog/internal/cluster/metastore"
 	"github.com/gunnarsen-visual/veclog/internal/cluster/rpc"
+	"github.com/gunnarsen-visual/veclog/internal/gateway/backend"
 	"github.com/gunnarsen-visual/veclog/internal/storage/objectstore"
 )
 
 type recoverOptions struct {
 	meta           metastore.Config
 	objectStoreURL string
+	undropName     string
 	acceptDataLoss bool
 }
 
@@ -35,12 +37,16 @@ func newRecoverCommand() *cobra.Command {
 			"Without --accept-data-loss it only reports what may be lost. Restart every log node that still has its disk first.",
 		Args: cobra.ExactArgs(1),
 		RunE: func(command *cobra.Command, arguments []string) error {
+			if command.Flags().Changed("as") && !backend.CollectionNamePattern.MatchString(options.undropName) {
+				return fmt.Errorf("--as is %q, expected a match of %s", options.undropName, backend.CollectionNamePattern)
+			}
 			return options.run(command.Context(), command.OutOrStdout(), arguments[0])
 		},
 	}
 	flags := command.Flags()
 	flags.StringSliceVar(&options.meta.Endpoints, "meta-endpoints", nil, "client addresses of the meta nodes (required)")
 	flags.StringVar(&options.objectStoreURL, "object-store", "", "URL of the cluster's object store (required)")
+	flags.StringVar(&options.undropName, "as", "", "recover the last unsealed drop of COLLECTION instead, and give it this `name`")
 	flags.BoolVar(&options.acceptDataLoss, "accept-data-loss", false, "replace the collection, giving up the writes that only absent replicas hold")
 	bindNodeCredentials(command, &options.meta)
 	cobra.CheckErr(command.MarkFlagRequired("meta-endpoints"))
@@ -64,7 +70,12 @@ func (o *recoverOptions) run(ctx context.Context, output io.Writer, name string)
 	if cluster.Catalog.GetState().FeatureVersion < feature.Version2 {
 		return metastore.ErrVersion1Cluster
 	}
-	plan, err := cluster.PlanRecovery(ctx, name)
+	var plan *quorumrecovery.Plan
+	if o.undropName != "" {
+		plan, err = cluster.PlanDropRecovery(ctx, name, o.undropName)
+	} else {
+		plan, err = cluster.PlanRecovery(ctx, name)
+	}
 	switch {
 	case err != nil:
 		return err
@@ -75,9 +86,9 @@ func (o *recoverOptions) run(ctx context.Context, output io.Writer, name string)
 		return errors.Join(printRecoveryPlan(output, plan), errors.New("nothing was changed; pass --accept-data-loss to recover"))
 	}
 	if plan, err = cluster.Recover(ctx, plan); err != nil {
-		return fmt.Errorf("%w; the collection stays unavailable until this command is run again", err)
+		return err
 	}
-	fmt.Fprintf(output, "Recovered collection %q with the new ID %s. Earlier position tokens are invalid.\n", name, shard.FormatCollectionID(plan.Collection.Id))
+	fmt.Fprintf(output, "Recovered collection %q with the new ID %s. Earlier position tokens are invalid.\n", plan.Collection.Name, shard.FormatCollectionID(plan.Collection.Id))
 	return printRecoveryPlan(output, plan)
 }
 

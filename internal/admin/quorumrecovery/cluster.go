@@ -40,9 +40,46 @@ func (c Cluster) PlanRecovery(ctx context.Context, name string) (*Plan, error) {
 		return nil, err
 	}
 	collection := state.CollectionsByName[name]
-	if collection == nil {
-		return nil, fmt.Errorf("collection %q: %w", name, metastore.ErrNotFound)
+	switch {
+	case collection != nil:
+		return c.planCollection(ctx, state, collection)
+	case findUnsealedDrop(state, name) != nil:
+		return nil, fmt.Errorf("collection %q was dropped before its last rows were sealed; pass --as %[1]s, or another name, to recover it", name)
 	}
+	return nil, fmt.Errorf("collection %q: %w", name, metastore.ErrNotFound)
+}
+
+// PlanDropRecovery is PlanRecovery for the last drop of name whose rows are not all sealed. The replacement is live, under undropName.
+func (c Cluster) PlanDropRecovery(ctx context.Context, name, undropName string) (*Plan, error) {
+	state, err := c.Catalog.Sync(ctx)
+	if err != nil {
+		return nil, err
+	}
+	collection := findUnsealedDrop(state, name)
+	if collection == nil {
+		return nil, fmt.Errorf("collection %q has no drop with unsealed rows; omit --as for a live collection, and use `veclog collection undrop` for a sealed drop", name)
+	}
+	if err := state.CheckNameIsFree(undropName); err != nil {
+		return nil, err
+	}
+	plan, err := c.planCollection(ctx, state, collection)
+	if err != nil {
+		return nil, err
+	}
+	plan.UndropName = undropName
+	return plan, nil
+}
+
+func findUnsealedDrop(state *metastore.CatalogState, name string) (collection *metapb.Collection) {
+	for _, record := range state.ListSnapshotsByName(name) {
+		if record.SoftDeletesCollection() {
+			collection = record.GetSchema()
+		}
+	}
+	return collection
+}
+
+func (c Cluster) planCollection(ctx context.Context, state *metastore.CatalogState, collection *metapb.Collection) (*Plan, error) {
 	if err := c.checkBucket(ctx); err != nil {
 		return nil, err
 	}
@@ -66,8 +103,8 @@ func (c Cluster) checkBucket(ctx context.Context) error {
 	return err
 }
 
-// Recover is Execute under a new collection ID. It fences nothing unless a flush node can verify the copy, and every gateway
-// refuses to drop a fenced collection.
+// Recover is Execute under a new collection ID. It fences nothing unless a flush node can verify the copy, and no registered
+// node would delete the unflushed rows of a fenced collection.
 func (c Cluster) Recover(ctx context.Context, accepted *Plan) (*Plan, error) {
 	if len(c.listVerifyingNodes()) == 0 {
 		return nil, errNoVerifyingNode
@@ -79,7 +116,19 @@ func (c Cluster) Recover(ctx context.Context, accepted *Plan) (*Plan, error) {
 				"restart it with this release, or stop it and run `veclog drain %[1]s --stopped`", name, feature.Version3)
 		}
 	}
-	return Execute(ctx, c, accepted, metastore.NewCollectionID())
+	// Below feature version 3, a gateway can still be rolled back to a release that drops a fenced collection.
+	canBeDropped := accepted.UndropName != "" || state.FeatureVersion < feature.Version3
+	for _, name := range state.ListNodesBelowFeatureVersion(feature.Version4) {
+		if canBeDropped && state.Nodes[name].Role == metapb.RoleFlush {
+			return nil, fmt.Errorf("flush node %s has a feature version below %d, so it would complete a drop of the fenced collection without its unflushed rows; "+
+				"restart it with this release, or stop it and run `veclog drain %[1]s`", name, feature.Version4)
+		}
+	}
+	plan, err := Execute(ctx, c, accepted, metastore.NewCollectionID())
+	if err != nil {
+		return nil, fmt.Errorf("%w; the collection stays unavailable until this command is run again", err)
+	}
+	return plan, nil
 }
 
 // DescribeNodes implements Operations.
@@ -110,13 +159,18 @@ func (c Cluster) ListManifests(ctx context.Context, collectionID uint64) (map[ui
 }
 
 // PublishCopy implements Operations.
-func (c Cluster) PublishCopy(ctx context.Context, source, replacement *metapb.Collection, manifests map[uint32]manifest.Manifest) error {
-	err := c.commitShards(ctx, source.Id, replacement, manifests)
+func (c Cluster) PublishCopy(ctx context.Context, accepted *Plan, replacement *metapb.Collection, manifests map[uint32]manifest.Manifest) error {
+	store := metastore.SnapshotStore{Catalog: c.Catalog}
+	replaceCollection := store.ReplaceCollection
+	if accepted.UndropName != "" {
+		replaceCollection = store.ReplaceDroppedCollection
+	}
+	err := c.commitShards(ctx, accepted.Collection.Id, replacement, manifests)
 	if err == nil {
 		err = c.verifyCopy(ctx, replacement.Id)
 	}
 	if err == nil {
-		err = metastore.SnapshotStore{Catalog: c.Catalog}.ReplaceCollection(ctx, source, replacement)
+		err = replaceCollection(ctx, accepted.Collection, replacement)
 		if !errors.Is(err, metastore.ErrConflict) {
 			return err
 		}

@@ -124,7 +124,14 @@ func (c Cluster) commitShards(ctx context.Context, sourceID uint64, replacement 
 			return err
 		}
 	}
-	return shardcopy.CompleteSchema(ctx, c.Objects, replacement, manifests, c.Catalog.GetState().Revision)
+	// In the bucket, the schema would hide an older collection that has taken the name during the copy.
+	state := c.Catalog.GetState()
+	if state.CollectionsByName[replacement.Name].GetId() != sourceID {
+		if err := state.CheckNameIsFree(replacement.Name); err != nil {
+			return err
+		}
+	}
+	return shardcopy.CompleteSchema(ctx, c.Objects, replacement, manifests, state.Revision)
 }
 
 // DeleteCopy implements Operations.

@@ -13,7 +13,13 @@ import (
 // FenceWrites implements Operations. A gateway without a lease may still reach the absent log nodes, so it must confirm
 // the freeze too, unless it is drained and known to have stopped.
 func (c Cluster) FenceWrites(ctx context.Context, accepted *Plan, replacementID uint64) error {
-	if err := c.Meta.FenceCollection(ctx, accepted.Collection, replacementID); err != nil {
+	var err error
+	if accepted.UndropName != "" {
+		err = c.Meta.FenceDroppedCollection(ctx, accepted.Collection.Id, replacementID)
+	} else {
+		err = c.Meta.FenceCollection(ctx, accepted.Collection, replacementID)
+	}
+	if err != nil {
 		return err
 	}
 	state, err := c.Catalog.Sync(ctx)

@@ -4,6 +4,7 @@
 package quorumrecovery
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -28,8 +29,8 @@ type Operations interface {
 	FenceWrites(ctx context.Context, accepted *Plan, replacementID uint64) error
 	// CopyShards writes the data that plan keeps under the collection ID targetID, and returns its manifests.
 	CopyShards(ctx context.Context, plan *Plan, targetID uint64) (map[uint32]manifest.Manifest, error)
-	// PublishCopy gives the name of source to replacement. If that has definitely failed, it deletes the copy.
-	PublishCopy(ctx context.Context, source, replacement *metapb.Collection, manifests map[uint32]manifest.Manifest) error
+	// PublishCopy replaces the plan's collection with replacement. If that has definitely failed, it deletes the copy.
+	PublishCopy(ctx context.Context, accepted *Plan, replacement *metapb.Collection, manifests map[uint32]manifest.Manifest) error
 	// DeleteCopy runs even if ctx has ended.
 	DeleteCopy(ctx context.Context, collectionID uint64) error
 }
@@ -43,6 +44,8 @@ type NodeReport struct {
 // Plan is the state of a collection's logs, and what a recovery would keep.
 type Plan struct {
 	Collection *metapb.Collection
+	// UndropName is the name of the replacement of a dropped collection. It is empty for a live one, which keeps its name.
+	UndropName string
 	// PresentNodes and AbsentNodes partition the registered log nodes by whether they answered.
 	PresentNodes []string
 	AbsentNodes  []AbsentNode
@@ -159,7 +162,7 @@ func listQuarantinedReplicas(ctx context.Context, operations Operations, plan *P
 func Execute(ctx context.Context, operations Operations, accepted *Plan, replacementID uint64) (*Plan, error) {
 	source := accepted.Collection
 	replacement := source.CloneVT()
-	replacement.Id = replacementID
+	replacement.Id, replacement.Name = replacementID, cmp.Or(accepted.UndropName, source.Name)
 	if err := operations.FenceWrites(ctx, accepted, replacement.Id); err != nil {
 		return nil, err
 	}
@@ -177,7 +180,7 @@ func Execute(ctx context.Context, operations Operations, accepted *Plan, replace
 	if err != nil {
 		return nil, errors.Join(err, operations.DeleteCopy(ctx, replacement.Id))
 	}
-	if err := operations.PublishCopy(ctx, source, replacement, manifests); err != nil {
+	if err := operations.PublishCopy(ctx, accepted, replacement, manifests); err != nil {
 		return nil, err
 	}
 	plan.Collection, plan.AbsentNodes = replacement, accepted.AbsentNodes

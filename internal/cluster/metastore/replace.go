@@ -19,14 +19,22 @@ func NewCollectionID() uint64 { return 1 + rand.Uint64N(math.MaxUint64) }
 // FenceCollection adds a collection to CatalogState.Fenced until it is dropped or replaced, and records the ID under
 // which it is being copied. It returns ErrConflict if the collection is already dropped.
 func (s *Store) FenceCollection(ctx context.Context, collection *metapb.Collection, replacementID uint64) error {
-	collectionID := collection.Id
+	return s.commitRecoveryFence(ctx, collection.Id, replacementID, requireNotSoftDeleted(collection))
+}
+
+// FenceDroppedCollection is FenceCollection for a collection in CatalogState.SoftDeleted.
+func (s *Store) FenceDroppedCollection(ctx context.Context, collectionID, replacementID uint64) error {
+	return s.commitRecoveryFence(ctx, collectionID, replacementID)
+}
+
+func (s *Store) commitRecoveryFence(ctx context.Context, collectionID, replacementID uint64, conditions ...clientv3.Cmp) error {
 	key, value := formatCollectionKey(recoveryFencePrefix, collectionID), shard.FormatCollectionID(replacementID)
 	abandonment, revision, err := s.buildAbandonment(ctx, collectionID)
 	if err != nil {
 		return err
 	}
 	response, err := s.etcd.commitTransaction(ctx, transaction{
-		conditions: []clientv3.Cmp{requireNoWriteAfter(key, revision), requireNotDropped(collectionID), requireNotSoftDeleted(collection)},
+		conditions: append(conditions, requireNoWriteAfter(key, revision), requireNotDropped(collectionID)),
 		onSuccess:  append(abandonment, clientv3.OpPut(key, value)),
 		onFailure:  []clientv3.Op{clientv3.OpGet(key)},
 	})
@@ -83,11 +91,39 @@ func (r SnapshotStore) ReplaceCollection(ctx context.Context, replaced, collecti
 		case state.CollectionsByName[replaced.Name].GetId() != replaced.Id || state.Dropped[collection.Id]:
 			return newReplacedError(replaced.Id)
 		}
-		settings := next.readState.getSettings(replaced.Id)
-		settings.Schema, settings.Index = collection, newUntrainedIndex(settings.Index)
-		next.writes = buildDropOperations(replaced.Id)
-		next.deleteKey(formatCollectionKey(placementPrefix, replaced.Id))
-		next.putCollection(settings)
+		next.putReplacement(replaced.Id, collection)
 		return nil
 	})
+}
+
+// ReplaceDroppedCollection is ReplaceCollection for a collection in CatalogState.SoftDeleted, and ends its drop as an undrop does.
+// collection may have another name. The error is also ErrConflict if that name is taken.
+func (r SnapshotStore) ReplaceDroppedCollection(ctx context.Context, replaced, collection *metapb.Collection) error {
+	return r.commitChange(ctx, func(next *change) error {
+		state := next.readState
+		switch holderID := state.nameHolders[collection.Name]; {
+		case state.Collections[collection.Id] != nil:
+			return nil
+		case !state.SoftDeleted[replaced.Id] || state.Dropped[collection.Id]:
+			return newReplacedError(replaced.Id)
+		case state.CheckNameIsFree(collection.Name) != nil:
+			return state.CheckNameIsFree(collection.Name)
+		case holderID != 0 && holderID != replaced.Id:
+			return fmt.Errorf("%w: name %q is reserved for another dropped collection; choose another name", ErrConflict, collection.Name)
+		}
+		next.putReplacement(replaced.Id, collection)
+		next.deleteKey(formatSnapshotKey(replaced.Name, replaced.Id))
+		if collection.Name != replaced.Name && state.nameHolders[replaced.Name] == replaced.Id {
+			next.deleteKey(collectionPrefix + replaced.Name)
+		}
+		return nil
+	})
+}
+
+func (c *change) putReplacement(replacedID uint64, collection *metapb.Collection) {
+	settings := c.readState.getSettings(replacedID)
+	settings.Schema, settings.Index = collection, newUntrainedIndex(settings.Index)
+	c.writes = buildDropOperations(replacedID)
+	c.deleteKey(formatCollectionKey(placementPrefix, replacedID))
+	c.putCollection(settings)
 }

@@ -44,3 +44,37 @@ func TestRepeatedReplacementSucceedsAfterItsNameIsReleased(t *testing.T) {
 	require.NoError(t, store.ReplaceCollection(ctx, corrupted, replacement))
 	require.Empty(t, store.GetState().CollectionsByName)
 }
+
+func TestReplacementOfADroppedCollectionEndsItsDrop(t *testing.T) {
+	t.Parallel()
+	server := metatest.Start(t)
+	ctx, store := t.Context(), metastore.SnapshotStore{Catalog: server.Catalog}
+	createCollection(t, server, "live")
+	_, err := store.SoftDeleteCollection(ctx, metastore.DropRequest{Name: createCollection(t, server, "reserved").Name}, time.Hour)
+	require.NoError(t, err)
+	for _, name := range []string{"photos", "renamed"} {
+		dropped := createCollection(t, server, "photos")
+		replacement := dropped.CloneVT()
+		replacement.Id = metastore.NewCollectionID()
+		require.ErrorIs(t, store.ReplaceDroppedCollection(ctx, dropped, replacement), metastore.ErrConflict)
+		// The drop still holds its name.
+		_, err := store.SoftDeleteCollection(ctx, metastore.DropRequest{Name: dropped.Name}, time.Hour)
+		require.NoError(t, err)
+		require.NoError(t, server.Store.FenceDroppedCollection(ctx, dropped.Id, replacement.Id))
+		for _, replacement.Name = range []string{"live", "reserved"} {
+			require.ErrorIs(t, store.ReplaceDroppedCollection(ctx, dropped, replacement), metastore.ErrConflict)
+		}
+
+		replacement.Name = name
+		for range 2 {
+			require.NoError(t, store.ReplaceDroppedCollection(ctx, dropped, replacement))
+		}
+		state := store.GetState()
+		require.Equal(t, replacement.Id, state.CollectionsByName[name].GetId())
+		require.True(t, state.Dropped[dropped.Id])
+		require.Empty(t, state.ListSnapshotsByID(dropped.Id))
+		require.Empty(t, state.PendingDrops)
+		require.Empty(t, state.Fenced)
+		softDeleteCollection(t, store, name)
+	}
+}

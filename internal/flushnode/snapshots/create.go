@@ -81,14 +81,15 @@ func (m *Manager) createScheduledSnapshot(ctx context.Context, schema *metapb.Co
 func (m *Manager) retainDropped(ctx context.Context, record *metapb.CollectionSnapshot) error {
 	schema := record.GetSchema()
 	return m.retryOperation(ctx, "retain_dropped", schema.Name, func(ctx context.Context) error {
-		// An older gateway can soft-delete a fenced collection, whose logs accept no write and serve no read.
-		if !m.Metadata.GetState().Fenced[schema.Id] {
-			if err := m.FenceWrites(ctx, schema); err != nil {
-				return err
-			}
-			if err := m.SealCollection(ctx, schema); err != nil {
-				return err
-			}
+		// The logs of a fenced collection serve no read, and the tombstone would delete their unflushed rows.
+		if m.Metadata.GetState().Fenced[schema.Id] {
+			return fmt.Errorf("the dropped collection %q is fenced; complete `veclog recover %[1]s --as NAME`, or delete its snapshot %q", schema.Name, record.Name)
+		}
+		if err := m.FenceWrites(ctx, schema); err != nil {
+			return err
+		}
+		if err := m.SealCollection(ctx, schema); err != nil {
+			return err
 		}
 		return m.CompleteSnapshot(ctx, record.CloneVT())
 	})

@@ -174,7 +174,7 @@ func (s *shardModel) findLostWrite(checkpoint uint64, writeIDs []int) error {
 	return nil
 }
 
-func (o *operator) PublishCopy(context.Context, *metapb.Collection, *metapb.Collection, map[uint32]manifest.Manifest) error {
+func (o *operator) PublishCopy(context.Context, *quorumrecovery.Plan, *metapb.Collection, map[uint32]manifest.Manifest) error {
 	harness.CheckNoError(o.loss)
 	o.RecordBranch(branchRecovery)
 	o.hasReplaced = true
