@@ -32,6 +32,13 @@ func shouldCopyForward(usage Usage, oldestLiveBytes int64) bool {
 	return olderBytes > usage.LiveBytes*3
 }
 
+// shouldCopyOverdueFile waits until the active file is not overdue too, so that no record is copied twice. A full disk
+// has space for such a file only after the release of oldestFile.
+func shouldCopyOverdueFile(usage Usage, oldestFile, overdueEnd uint32, oldestLiveBytes int64) bool {
+	return oldestFile < min(overdueEnd, usage.ActiveFile) && (overdueEnd <= usage.ActiveFile || usage.FreeBytes < usage.FileSize) &&
+		hasSpaceForCopies(usage, oldestLiveBytes)
+}
+
 // hasSpaceForCopies reports whether copies of liveBytes leave as much space again, for the appends and the release that follow.
 func hasSpaceForCopies(usage Usage, liveBytes int64) bool {
 	return 2*liveBytes <= usage.SpareBytes+usage.ActiveFreeBytes
@@ -76,7 +83,7 @@ func (s *Store) reclaimSpace(overdueEnd uint32) error {
 		switch {
 		case oldestFile > usage.FirstFile:
 			err = s.log.ReleaseFiles(oldestFile)
-		case shouldCopyForward(usage, oldestLiveBytes) || oldestFile < overdueEnd && overdueEnd <= usage.ActiveFile && hasSpaceForCopies(usage, oldestLiveBytes):
+		case shouldCopyForward(usage, oldestLiveBytes) || shouldCopyOverdueFile(usage, oldestFile, overdueEnd, oldestLiveBytes):
 			err = s.copyFileForward(oldestFile)
 		default:
 			return nil

@@ -11,6 +11,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/gunnarsen-visual/veclog/internal/base/knownbug"
 	"github.com/gunnarsen-visual/veclog/internal/lognode/wal/crashfs"
 )
 
@@ -98,5 +99,43 @@ func TestEntryThatIsTruncatedSoonAfterALateStartIsErased(t *testing.T) {
 		require.False(t, isTextOnDisk(t, fileSystem, "erased second"))
 		require.True(t, isTextOnDisk(t, fileSystem, "retained"))
 		require.EqualValues(t, 1, erasureCount.Load())
+	})
+}
+
+// fillDisk returns a group with a truncated entry and liveEntryCount entries of one block each, on a disk without free space.
+func fillDisk(t *testing.T, liveEntryCount uint64) (*crashfs.FileSystem, *Group) {
+	fileSystem := crashfs.New()
+	store := openStore(t, Config{FileSystem: fileSystem})
+	group := createGroup(t, store, 0)
+	appendAndWait(t, group, newEntry(1, 1, "erased"))
+	require.NoError(t, group.Truncate(1, nil, nil))
+	synctest.Wait()
+	fileSystem.SetCapacity(store.GetUsage().DiskBytes + testFileSize/2)
+	for index := range liveEntryCount {
+		appendAndWait(t, group, newEntry(index+2, 1, strings.Repeat("retained", 490)))
+	}
+	return fileSystem, group
+}
+
+func TestTruncatedEntryLeavesAFullDiskThroughTheSpareFiles(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		fileSystem, _ := fillDisk(t, 1)
+		time.Sleep(2 * retirementInterval)
+		require.False(t, isTextOnDisk(t, fileSystem, "erased"))
+		require.True(t, isTextOnDisk(t, fileSystem, "retained"))
+	})
+}
+
+func TestTruncatedEntryLeavesADiskThatIsFullOfUnsealedEntries(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const liveEntryCount = 6
+		fileSystem, group := fillDisk(t, liveEntryCount)
+		time.Sleep(2 * retirementInterval)
+		isOnDisk := isTextOnDisk(t, fileSystem, "erased")
+		knownbug.ExpectFailure(t, func(t require.TestingT) { require.False(t, isOnDisk) })
+
+		require.NoError(t, group.Truncate(liveEntryCount, nil, nil))
+		time.Sleep(time.Minute)
+		require.False(t, isTextOnDisk(t, fileSystem, "erased"), "the overdue erasure follows the seal")
 	})
 }

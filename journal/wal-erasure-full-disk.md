@@ -1,0 +1,21 @@
+# Deleted rows stayed in the WAL of a full disk
+
+**Found by** a model-run review of the code, and reproduced with the log store on a simulated disk and clock.
+
+**Symptom.** On an idle disk with less than one WAL file of free space, a truncated entry was still stored after 12 hours, although two spare files were empty.
+
+**Cause.** The live records of an overdue file were copied only once the active file was not overdue too. That takes new files, for which only the release of the overdue file could make space.
+
+**Fix.** Without space for a new file, the records are copied into the files that exist. Each release then makes space for the next file.
+
+**Cost.** On such a disk, a live record can be copied more than once for one erasure.
+
+**Still open.** If unsealed rows have used the spare files too, the oldest file's live records have no place to go, and the erasure waits until they are sealed or the disk has space. It then follows within a minute.
+The status reports the stalled sealing and refused inserts, and `VeclogLogDiskLow` fires, but neither names the erasure.
+
+| Option | Assessment |
+|---|---|
+| Overwrite the truncated entries in place | A frame has one checksum, and can also hold live entries. A torn overwrite would corrupt acknowledged writes |
+| Copy into the last free blocks | The release needs a frame too. With one block left in the last file, the test's log failed after the next truncation with "no space left on device" |
+
+**Tests.** `TestTruncatedEntryLeavesAFullDiskThroughTheSpareFiles` failed before the fix. `TestTruncatedEntryLeavesADiskThatIsFullOfUnsealedEntries` is expected to fail, and asserts the erasure after the seal.
