@@ -51,7 +51,12 @@ func ProbeRead(ctx context.Context, store objectstore.Store) error {
 // Both directions matter: a flush node that wrote to a second bucket would commit segments that no
 // other node can read, and the log would then discard their rows.
 func Claim(ctx context.Context, store objectstore.Store, clusterID string, version feature.Version, registry Registry) error {
-	identity, err := readOrCreateIdentity(ctx, store, clusterID, version, registry)
+	// The identity is written before the registration and the collections, so it is read after them.
+	registeredID, err := registry.GetBucketID(ctx)
+	if err != nil {
+		return err
+	}
+	identity, err := readOrCreateIdentity(ctx, store, clusterID, version, registeredID)
 	if err != nil {
 		return err
 	}
@@ -59,10 +64,11 @@ func Claim(ctx context.Context, store objectstore.Store, clusterID string, versi
 		return fmt.Errorf("%w: it belongs to cluster %s, and this is cluster %s; use an empty object store, and `veclog restore` to load this one",
 			ErrUnusable, identity.ClusterID, clusterID)
 	}
-	if err := verifyConditionalCreate(ctx, store); err != nil {
+	// Only a running flush node can free a full store. A registered one has passed this check.
+	if err := verifyConditionalCreate(ctx, store); err != nil && (registeredID == "" || !objectstore.IsFull(err)) {
 		return err
 	}
-	registeredID, err := registry.RegisterBucketID(ctx, identity.BucketID)
+	registeredID, err = registry.RegisterBucketID(ctx, identity.BucketID)
 	if err == nil && registeredID != identity.BucketID {
 		err = fmt.Errorf("%w: it has bucket ID %s, but the cluster uses %s; all nodes must share one object store",
 			ErrUnusable, identity.BucketID, registeredID)
@@ -70,12 +76,7 @@ func Claim(ctx context.Context, store objectstore.Store, clusterID string, versi
 	return err
 }
 
-func readOrCreateIdentity(ctx context.Context, store objectstore.Store, clusterID string, version feature.Version, registry Registry) (Identity, error) {
-	// The identity is written before the registration and the collections, so it is read after them.
-	registeredID, err := registry.GetBucketID(ctx)
-	if err != nil {
-		return Identity{}, err
-	}
+func readOrCreateIdentity(ctx context.Context, store objectstore.Store, clusterID string, version feature.Version, registeredID string) (Identity, error) {
 	collections, err := store.List(ctx, manifest.CollectionsPrefix)
 	if err != nil {
 		return Identity{}, err
@@ -144,8 +145,7 @@ func MarkRecordsRequired(ctx context.Context, store objectstore.Store) error {
 // verifyConditionalCreate refuses a server that ignores If-None-Match, as older S3 implementations do.
 func verifyConditionalCreate(ctx context.Context, store objectstore.Store) error {
 	for range 2 {
-		// Only a running flush node can free a full store, which an earlier start has verified.
-		if err := createProbe(ctx, store); errors.Is(err, objectstore.ErrExists) || objectstore.IsFull(err) {
+		if err := createProbe(ctx, store); errors.Is(err, objectstore.ErrExists) {
 			return nil
 		} else if err != nil {
 			return err

@@ -97,3 +97,16 @@ func TestClaimIsConfirmedOnAFullStore(t *testing.T) {
 	injector.SetRules(faults.Rule{Point: objectstore.FaultPut, Action: faults.NoSpace})
 	require.NoError(t, Claim(t.Context(), store, "cluster", feature.Latest, registry))
 }
+
+func TestFirstClaimOfAFullStoreWaitsForTheProbe(t *testing.T) {
+	injector, registry := new(faults.Injector), new(memoryRegistry)
+	store, err := objectstore.Open("file://"+t.TempDir(), injector)
+	require.NoError(t, err)
+	injector.SetRules(faults.Rule{Point: objectstore.FaultPut, Subject: probeKey, Action: faults.NoSpace})
+	err = Claim(t.Context(), overwritingStore{store}, "cluster", feature.Latest, registry)
+	require.True(t, objectstore.IsFull(err), "%v", err)
+	require.NotErrorIs(t, err, ErrUnusable)
+	require.Empty(t, registry.bucketID)
+	injector.SetRules()
+	requireRefusal(t, Claim(t.Context(), overwritingStore{store}, "cluster", feature.Latest, registry), "despite If-None-Match")
+}
