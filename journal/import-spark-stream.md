@@ -5,12 +5,13 @@ Import read both files, and stored the killed attempt's value, whose random file
 
 **Cause.** A stream has no `_temporary`. It writes in place, and lists committed files in `_spark_metadata`, which import only named as skipped.
 
-**Fix.** Import refuses files that are absent from a log that it finds while it lists its input.
+**Fix.** Import refuses files that are absent from a log that it finds while it lists its input, or above the partition directory that it lists.
+The first version missed the log unless the input selected that too, so `day=*` and a single partition still imported uncommitted files.
 
 **Options not taken.** Refusing every stream would stop correct imports. Skipping unlisted files would omit those that another job has added or compacted.
 
-**Test.** `TestUncommittedFileOfASparkStreamIsRefused` failed before the fix.
+**Tests.** `TestUncommittedFileOfASparkStreamIsRefused` and `TestPatternOrPartitionOfASparkStreamSelectsNoUncommittedFile` failed before their fixes.
 
-**Cost and limits.** One read of each log file. A running stream is refused during a batch. A single file, a partition or `*.parquet` is read without the log, as in Spark, and so is a directory whose log may not be read.
+**Cost and limits.** One read of each log file, and one lookup for each partition level above an input. A running stream is refused during a batch. Files that are passed by name are read without the log, as in Spark, and so is a directory whose log may not be read.
 
 **No bug.** The same test saw fastparquet's unnamed index become the attribute `index`. That file equals, byte for byte, one whose index has that name, and fastparquet reads it as such.

@@ -25,6 +25,8 @@ type Dataset struct {
 	options       ReadOptions
 	// checkedDirectories belong to no table or incomplete job.
 	checkedDirectories map[string]bool
+	// committedNamesByLog is nil for the log of a Spark stream that is absent or may not be read.
+	committedNamesByLog map[string]map[string]bool
 	// id identifies the inputs and the key prefix, whatever their content.
 	id [sha256.Size]byte
 	// fingerprints[i] identifies the content of the first i files. GetFingerprint extends it.
@@ -42,6 +44,7 @@ type Position struct {
 // OpenDataset lists the files of inputs. Each is a file, a directory or a glob, local or below an s3:// URL, or StandardInput.
 func OpenDataset(ctx context.Context, inputs []string, options ReadOptions) (*Dataset, error) {
 	d := &Dataset{options: options, checkedDirectories: map[string]bool{}, id: extendHash([sha256.Size]byte{}, options.KeyPrefix)}
+	d.committedNamesByLog = map[string]map[string]bool{}
 	for _, input := range inputs {
 		files, inputPath, err := openFileSystem(input)
 		if err != nil {
@@ -54,6 +57,7 @@ func OpenDataset(ctx context.Context, inputs []string, options ReadOptions) (*Da
 			return nil, fmt.Errorf("%s: %w", files.formatPath(inputPath), err)
 		}
 	}
+	d.committedNamesByLog = nil
 	if err := rejectCacheFiles(ctx, d.files); err != nil {
 		return nil, err
 	}
@@ -85,8 +89,10 @@ func (d *Dataset) addInput(ctx context.Context, files fileSystem, inputPath stri
 	if err := d.rejectHiddenData(ctx, files, hiddenEntries, entries[0].path, inputPath); err != nil {
 		return err
 	}
-	if err := rejectUncommittedFiles(ctx, files, hiddenEntries, entries); err != nil {
-		return err
+	if entries[0].path != inputPath {
+		if err := d.rejectUncommittedFiles(ctx, files, directory, hiddenEntries, entries); err != nil {
+			return err
+		}
 	}
 	for _, entry := range slices.Concat(metadataFiles, hiddenEntries) {
 		d.MetadataFiles = append(d.MetadataFiles, files.formatPath(entry.path))

@@ -58,7 +58,7 @@ func findFiles(ctx context.Context, files fileSystem, inputPath string) (found [
 		return nil, "", err
 	}
 	switch isEmpty := !slices.ContainsFunc(found, func(entry fileEntry) bool { return !entry.isHidden }); {
-	case isEmpty && len(found) > 0:
+	case isEmpty && len(found) > 0 && (pattern == nil || !isSparkStreamLog(found[0])):
 		return nil, "", fmt.Errorf("the input has only hidden entries, such as %q; select them with a pattern such as _*", files.formatPath(found[0].path))
 	case isEmpty && pattern != nil:
 		return nil, "", errors.New("the pattern matches no file")
@@ -97,7 +97,8 @@ func appendMatchingFiles(ctx context.Context, found []fileEntry, files fileSyste
 			remainders = appendRemainders(remainders, pattern, path.Base(child.path))
 			child.isHidden = child.isHidden && !selectsHiddenName(pattern, path.Base(child.path))
 		}
-		if len(remainders) > 0 {
+		// The log of a stream applies to whatever a pattern selects beside it.
+		if len(remainders) > 0 || child.isHidden && isSparkStreamLog(child) {
 			if found, err = appendMatchingFiles(ctx, found, files, child, remainders); err != nil {
 				return nil, err
 			}

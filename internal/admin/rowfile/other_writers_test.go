@@ -334,3 +334,26 @@ func TestUncommittedFileOfASparkStreamIsRefused(t *testing.T) {
 	require.NoError(t, err)
 	require.Len(t, rows, 1)
 }
+
+func TestPatternOrPartitionOfASparkStreamSelectsNoUncommittedFile(t *testing.T) {
+	directory := writeFiles(t, map[string]string{
+		"stream/day=1/hour=1/part-0-a.json": formatLine("a"), "stream/day=2/hour=1/part-0-b.json": formatLine("b"),
+		"stream/_spark_metadata/0": "v1\n" + `{"path":"s3a://moved/day=1/hour=1/part-0-a.json","action":"add"}`,
+	})
+	for _, input := range []string{"stream/day=*", "stream/*/*/*.json", "*/day=*", "stream/day=2", "stream/day=2/hour=1", "stream/day=2/hour=1/*.json"} {
+		_, err := readPath(filepath.Join(directory, input), ReadOptions{})
+		require.ErrorContains(t, err, "part-0-b.json", input)
+	}
+	for _, input := range []string{"stream/day=[1]", "*/day=1", "stream/day=1", "stream/day=2/hour=1/part-0-b.json"} {
+		rows, err := readPath(filepath.Join(directory, input), ReadOptions{})
+		require.NoError(t, err, input)
+		require.Len(t, rows, 1, input)
+	}
+	_, err := readPath(filepath.Join(directory, "stream/month=*"), ReadOptions{})
+	require.ErrorContains(t, err, "matches no file")
+
+	// A shell expands day=* to these inputs.
+	t.Chdir(filepath.Join(directory, "stream"))
+	_, err = OpenDataset(t.Context(), []string{"day=1", "day=2"}, ReadOptions{})
+	require.ErrorContains(t, err, "part-0-b.json")
+}

@@ -19,30 +19,57 @@ const maxReportedFileCount = 10
 
 var sparkBatchPattern = regexp.MustCompile(`^\d+(\.compact)?$`)
 
-// rejectUncommittedFiles fails if one of entries is in the output of a Spark stream whose log is among hiddenEntries, but is not
-// in that log. A killed driver leaves such files, which Spark does not read.
-func rejectUncommittedFiles(ctx context.Context, files fileSystem, hiddenEntries, entries []fileEntry) error {
+func isSparkStreamLog(entry fileEntry) bool {
+	return entry.isDirectory && path.Base(entry.path) == sparkStreamLog
+}
+
+// rejectUncommittedFiles fails if one of entries is in the output of a Spark stream, but not in its log. A killed driver leaves
+// such files, which Spark does not read. The log is among hiddenEntries, or above the partition directory that holds entries.
+func (d *Dataset) rejectUncommittedFiles(ctx context.Context, files fileSystem, directory string, hiddenEntries, entries []fileEntry) error {
 	for _, log := range hiddenEntries {
-		if !log.isDirectory || path.Base(log.path) != sparkStreamLog {
+		if !isSparkStreamLog(log) {
 			continue
 		}
-		isCommitted, err := readCommittedNames(ctx, files, log.path)
-		if errors.Is(err, fs.ErrPermission) {
-			continue
-		} else if err != nil {
+		if err := d.checkStreamLog(ctx, files, log.path, strings.TrimSuffix(log.path, sparkStreamLog), entries); err != nil {
 			return err
 		}
-		var uncommitted []string
-		for _, entry := range entries {
-			if relativePath, isInOutput := strings.CutPrefix(entry.path, strings.TrimSuffix(log.path, sparkStreamLog)); isInOutput && !isCommitted[path.Base(entry.path)] {
-				uncommitted = append(uncommitted, relativePath)
-			}
+	}
+	directory, err := files.getAbsolutePath(directory)
+	for err == nil && getPartitionColumn(path.Base(directory)) != "" {
+		directory = path.Dir(directory)
+		err = d.checkStreamLog(ctx, files, path.Join(directory, sparkStreamLog), "", entries)
+	}
+	return err
+}
+
+// checkStreamLog checks the entries whose paths have outputPrefix. logDirectory need not exist or be readable.
+func (d *Dataset) checkStreamLog(ctx context.Context, files fileSystem, logDirectory, outputPrefix string, entries []fileEntry) error {
+	isCommitted, isCached := d.committedNamesByLog[files.formatPath(logDirectory)]
+	if !isCached {
+		_, err := files.getEntry(ctx, logDirectory)
+		if err == nil {
+			isCommitted, err = readCommittedNames(ctx, files, logDirectory)
+		} else if isAbsentOrDenied(err) {
+			err = nil
 		}
-		if len(uncommitted) > 0 {
-			return fmt.Errorf("%q does not list %d of the stream's files, such as %q, so their batch may be unfinished or aborted; "+
-				"stop the stream and move them out of its directory, or pass the expected files by name",
-				files.formatPath(log.path), len(uncommitted), uncommitted[:min(len(uncommitted), maxReportedFileCount)])
+		if err != nil && !errors.Is(err, fs.ErrPermission) {
+			return err
 		}
+		d.committedNamesByLog[files.formatPath(logDirectory)] = isCommitted
+	}
+	if isCommitted == nil {
+		return nil
+	}
+	var uncommitted []string
+	for _, entry := range entries {
+		if relativePath, isInOutput := strings.CutPrefix(entry.path, outputPrefix); isInOutput && !isCommitted[path.Base(entry.path)] {
+			uncommitted = append(uncommitted, relativePath)
+		}
+	}
+	if len(uncommitted) > 0 {
+		return fmt.Errorf("%q does not list %d of the stream's files, such as %q, so their batch may be unfinished or aborted; "+
+			"stop the stream and move them out of its directory, or pass the expected files by name",
+			files.formatPath(logDirectory), len(uncommitted), uncommitted[:min(len(uncommitted), maxReportedFileCount)])
 	}
 	return nil
 }
