@@ -31,25 +31,17 @@ Independent tests (model-run) and the authors of fixes noted these. Most come fr
 ## Operator's tools
 
 - After two log disks were emptied, the status named only one of the two nodes as not ready (two runs).
-- With diverged metadata, the runbook says to export each collection, but `collection list` fails after 30 s. Exports by name were complete.
-- `snapshot list` without a name is denied to a scoped admin key, with `this call names ""`.
-- `recover` does not find a collection that was dropped [without a log quorum](drop-message-without-quorum.md), although a surviving log holds its unflushed rows.
-- When `recover` refuses to run beside a gateway of 0daf24f, it says that the collection stays unavailable, although it has fenced nothing.
 - Once, a log node was unready for 90 s after an upgrade and a kill or pause. Its log is lost, a port conflict is possible, and neither three reruns nor 7 upgrades with 255 kills and pauses repeated it.
 
 ## Storage, import and export
 
 - A flush node with a hung disk is preferred to a healthy one that misses one log node, and a drain may wait for such a node.
-- The WAL skips an overdue erasure while it has no space for copies.
 - fastparquet writes `timedelta64[s]` unscaled, so 30 s imports as 3e-05, and with `has_nulls="infer"` an invalid footer. Other readers misread those files too.
 - The checks of S3 responses have run only on mocks and SeaweedFS.
-- A first start on a bucket whose quota is exhausted passes without verifying `If-None-Match`.
 - An owner whose wall clock is behind commits that time, which shortens its successor's grace period.
 - A Polars `Int128` column makes a Parquet or Arrow file unreadable, and the error has no conversion command.
 - A list of maps in Spark's legacy layout was refused even with `--ignore-columns`.
 - A Spark stream with `retention` drops old files from its log, so import would refuse them. It refused a directory with a synthetic log of that form.
-- The pattern `day=*` inside a Spark stream's directory imports uncommitted files, as a single partition does by the documentation.
-- A dangling `_metadata.parquet` link is refused, although a dangling `_metadata.json` is skipped.
 
 ## Reads
 

@@ -222,6 +222,10 @@ func TestNodesIgnoreMetaNodesThatWereBootstrappedAgain(t *testing.T) {
 	for _, node := range cluster.SelectNodes("log", "query", "flush", "gateway") {
 		harness.WaitUntil(t, node.Name+" raises the alarm", func() bool { return cluster.SumMetric(node.Name, "veclog_metadata_foreign_cluster") == 1 })
 	}
+	// The runbook takes the names of the collections to export from the status.
+	status, err := cluster.Client.GetStatus(harness.NewContext(t))
+	require.NoError(t, err)
+	require.Len(t, status.Collections, 1)
 	cluster.load.WaitForProgress()
 	cluster.load.StopAndVerify()
 }

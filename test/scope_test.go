@@ -12,6 +12,21 @@ import (
 	"github.com/gunnarsen-visual/veclog/test/harness"
 )
 
+func TestScopedKeyListsSnapshotsOnlyByName(t *testing.T) {
+	t.Parallel()
+	c := startSecureCluster(t)
+	key, err := harness.RunCommand(t, "credentials", "--output-dir", string(c.bundle), "--add-key", "admin", "--collections", "photos")
+	require.NoError(t, err)
+	ctx, scoped := harness.NewContext(t), c.NewClient(client.Config{TLS: c.tlsConfig, APIKey: strings.TrimSpace(key)})
+	createSmallCollection(t, c.Client, "photos", 1)
+	harness.WaitUntil(t, "the gateway accepts the key", func() bool {
+		_, err := scoped.ListSnapshots(ctx, "photos")
+		return err == nil
+	})
+	_, err = scoped.ListSnapshots(ctx, "")
+	require.ErrorContains(t, err, "this call concerns the whole cluster")
+}
+
 // Only query nodes hold the stored rows, so an answer without them cannot depend on a row.
 func TestWriteOutsideTheKeyScopeReadsNoStoredRow(t *testing.T) {
 	t.Parallel()

@@ -26,6 +26,8 @@ func listAccessedNames(request decode.Request) (names []string, isScoped bool) {
 		return nil, true
 	case *veclogv1.BeginCallRequest:
 		return nil, true
+	case *veclogv1.ListSnapshotsRequest:
+		return []string{request.Collection}, request.Collection != ""
 	case *veclogv1.CreateCollectionRequest:
 		return []string{request.Name}, true
 	case *veclogv1.DescribeCollectionRequest:
