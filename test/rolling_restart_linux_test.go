@@ -65,6 +65,8 @@ func (c *podCluster) writeHostsFiles() {
 		_, err = file.Write(hosts)
 		require.NoError(c.t, err)
 		require.NoError(c.t, file.Close())
+		// A write changes the modification time before the data, and Go caches the file until that time changes.
+		require.NoError(c.t, os.Chtimes(file.Name(), time.Time{}, time.Now()))
 	}
 }
 
@@ -204,8 +206,13 @@ func TestRollingRestartBehindStaleNamesFailsNoRequest(t *testing.T) {
 			stop()
 			require.NoError(t, requests.Wait())
 			t.Logf("the longest insert and search took %s", maxDuration)
+			var lastResult any
+			defer func() { t.Logf("the last problems or error of the status: %v", lastResult) }()
 			harness.WaitUntil(t, "the cluster is healthy", func() bool {
 				status, err := api.GetStatus(t.Context())
+				if lastResult = err; err == nil {
+					lastResult = status.Problems
+				}
 				return err == nil && len(status.Problems) == 0
 			})
 		})

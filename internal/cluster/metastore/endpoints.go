@@ -33,14 +33,12 @@ const (
 type endpointSelector struct {
 	logger      *slog.Logger
 	dialOptions []grpc.DialOption
-	// clients has one client per endpoint, and belongs to monitorHealth. The first configuredCount come
+	// clients has one client per endpoint, and only monitorHealth replaces it. The first configuredCount come
 	// from Config, the others from etcd's member list.
-	clients         []*clientv3.Client
+	clients         atomic.Pointer[[]*clientv3.Client]
 	configuredCount int
-	// knownEndpoints are those of clients.
-	knownEndpoints atomic.Pointer[[]string]
-	selected       atomic.Pointer[selection]
-	quorum         probe.State
+	selected        atomic.Pointer[selection]
+	quorum          probe.State
 	// membersMayDiffer is set on each catalog change, which the registration of a new meta node is.
 	membersMayDiffer atomic.Bool
 	// probeTimer expires when the next probe is due.
@@ -82,21 +80,22 @@ func newEndpointSelector(config Config) (*endpointSelector, error) {
 	}
 	selector := &endpointSelector{logger: config.Logger, dialOptions: config.DialOptions, configuredCount: len(config.Endpoints), probeTimer: time.NewTimer(0)}
 	selector.quorum.RecordResult(false)
+	var clients []*clientv3.Client
+	selector.clients.Store(&clients)
 	for _, endpoint := range config.Endpoints {
 		client, err := NewEtcdClient(endpoint, config.DialOptions)
 		if err != nil {
 			selector.close()
 			return nil, err
 		}
-		selector.clients = append(selector.clients, client)
+		clients = append(clients, client)
 	}
-	selector.knownEndpoints.Store(&config.Endpoints)
-	selector.selected.Store(newSelection(selector.clients[rand.IntN(len(selector.clients))]))
+	selector.selected.Store(newSelection(clients[rand.IntN(len(clients))]))
 	return selector, nil
 }
 
 func (e *endpointSelector) close() {
-	for _, client := range e.clients {
+	for _, client := range *e.clients.Load() {
 		client.Close()
 	}
 }
@@ -171,7 +170,7 @@ func (e *endpointSelector) discoverEndpoints(ctx context.Context, selected *clie
 		}
 	}
 	var kept []*clientv3.Client
-	for index, client := range e.clients {
+	for index, client := range *e.clients.Load() {
 		if endpoint := client.Endpoints()[0]; index < e.configuredCount || client == selected || unknownEndpoints[endpoint] {
 			kept = append(kept, client)
 			delete(unknownEndpoints, endpoint)
@@ -184,12 +183,14 @@ func (e *endpointSelector) discoverEndpoints(ctx context.Context, selected *clie
 			kept = append(kept, client)
 		}
 	}
-	var endpoints []string
-	for _, client := range kept {
+	e.clients.Store(&kept)
+}
+
+func (e *endpointSelector) listEndpoints() (endpoints []string) {
+	for _, client := range *e.clients.Load() {
 		endpoints = append(endpoints, client.Endpoints()[0])
 	}
-	e.clients = kept
-	e.knownEndpoints.Store(&endpoints)
+	return endpoints
 }
 
 // GetMemberEndpoint returns the host:port in an etcd member's client URLs, or "" if it has published none.
@@ -210,7 +211,7 @@ func (e *endpointSelector) findHealthyClient(ctx context.Context, preferred *cli
 	defer startHedge()
 	// This runs before the deferred startHedge, so that no waiting probe is sent after the return.
 	defer cancel()
-	return probe.FindFirst(ctx, probeTimeout, e.clients, func(ctx context.Context, client *clientv3.Client) bool {
+	return probe.FindFirst(ctx, probeTimeout, *e.clients.Load(), func(ctx context.Context, client *clientv3.Client) bool {
 		if client != preferred {
 			<-hedge.Done()
 		}

@@ -42,7 +42,7 @@ func (r *Registration) WaitUntilStored(ctx context.Context) error {
 
 func (r *Registration) buildRecord() *metapb.Node {
 	record := r.record.Load().CloneVT()
-	record.MetaEndpoints = *r.etcd.endpoints.knownEndpoints.Load()
+	record.MetaEndpoints = r.etcd.endpoints.listEndpoints()
 	return record
 }
 
@@ -179,20 +179,40 @@ func (r *Registration) checkLivenessKey(ctx context.Context, nodeName string) er
 	return nil
 }
 
-// revokeLease makes one attempt: a lease that is not revoked expires.
+// revokeLease makes one attempt: a lease that is not revoked expires. With hasStopped, it first records the node's exit.
 func (r *Registration) revokeLease(lease clientv3.LeaseID, hasStopped bool) {
-	ctx, cancel := context.WithTimeout(context.Background(), leaseRevokeTimeout)
-	defer cancel()
-	ctx, client, release := r.etcd.endpoints.acquireClient(ctx)
-	defer release()
+	client := r.etcd.endpoints.selected.Load().client
 	if hasStopped {
-		if err := r.recordStop(ctx, client, lease); err != nil {
-			r.etcd.logger.Debug("could not record the node's exit", "error", err)
+		if client = r.recordStopOnAnyEndpoint(client, lease); client == nil {
+			return
 		}
 	}
-	if _, err := client.Revoke(ctx, lease); err != nil {
+	ctx, cancel := context.WithTimeout(context.Background(), leaseRevokeTimeout)
+	defer cancel()
+	if _, err := client.Revoke(clientv3.WithRequireLeader(ctx), lease); err != nil {
 		r.etcd.logger.Debug("could not revoke the liveness lease", "error", err)
 	}
+}
+
+// recordStopOnAnyEndpoint returns the client that answered, or nil. It cannot wait for monitorHealth to replace
+// selected, because Store.Close ends that.
+func (r *Registration) recordStopOnAnyEndpoint(selected *clientv3.Client, lease clientv3.LeaseID) (answered *clientv3.Client) {
+	timeout := leaseRevokeTimeout
+	if r.record.Load().Role == metapb.RoleGateway {
+		// Only an operator can declare a gateway stopped later, so this outlasts an election.
+		timeout = LeaseTTL
+	}
+	ctx, cancel := context.WithTimeout(context.Background(), timeout)
+	defer cancel()
+	if err := wait.PollUntil(ctx, retryDelay, func() bool {
+		answered = r.etcd.endpoints.findHealthyClient(ctx, selected, func(ctx context.Context, client *clientv3.Client) error {
+			return r.recordStop(clientv3.WithRequireLeader(ctx), client, lease)
+		})
+		return answered != nil
+	}); err != nil {
+		r.etcd.logger.Debug("could not record the node's exit", "error", err)
+	}
+	return answered
 }
 
 // recordStop changes the record of this process, and not that of another one with the same name.

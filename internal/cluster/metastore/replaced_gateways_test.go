@@ -1,11 +1,18 @@
 package metastore_test
 
 import (
+	"context"
+	"slices"
 	"strings"
+	"sync/atomic"
 	"testing"
 
 	"github.com/stretchr/testify/require"
+	"go.etcd.io/etcd/api/v3/etcdserverpb"
+	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
+	"google.golang.org/grpc"
 
+	"github.com/gunnarsen-visual/veclog/internal/cluster/metastore"
 	"github.com/gunnarsen-visual/veclog/internal/cluster/metastore/metatest"
 	"github.com/gunnarsen-visual/veclog/internal/cluster/rpc/metapb"
 )
@@ -58,5 +65,45 @@ func TestRegistrationKeepsACopiedOrEarlierLogNode(t *testing.T) {
 		require.Len(t, state.ListNodeNames(metapb.RoleLog), 6)
 		require.True(t, state.CanGrantAliasLease(map[string]bool{"log-0": true, "log-1": true}), "log-2 and a predecessor may still grant leases")
 		require.False(t, state.CanGrantAliasLease(map[string]bool{"log-0": true, "log-1": true, "log-2": true}))
+	}
+}
+
+func TestGatewayRecordsItsExitAfterAFailureOfTheSelectedEndpoint(t *testing.T) {
+	t.Parallel()
+	for name, isHung := range map[string]bool{"hung endpoint": true, "election": false} {
+		t.Run(name, func(t *testing.T) {
+			server := metatest.Start(t)
+			var isStopping atomic.Bool
+			var failed atomic.Pointer[grpc.ClientConn]
+			var callCount atomic.Int64
+			injectFault := func(ctx context.Context, method string, request, reply any, connection *grpc.ClientConn, invoke grpc.UnaryInvoker, options ...grpc.CallOption) error {
+				// A probe has no condition on a liveness key, so only the exit selects the endpoint that fails.
+				if txn, ok := request.(*etcdserverpb.TxnRequest); ok && isStopping.Load() && strings.Contains(txn.String(), "gateway-0") && len(txn.Compare) > 0 {
+					failed.CompareAndSwap(nil, connection)
+					if isHung && failed.Load() == connection {
+						<-ctx.Done()
+						return ctx.Err()
+					}
+					if !isHung && callCount.Add(1) <= 4 {
+						return rpctypes.ErrGRPCNoLeader
+					}
+				}
+				return invoke(ctx, method, request, reply, connection, options...)
+			}
+			store, err := metastore.Open(t.Context(), metastore.Config{
+				Endpoints: slices.Repeat(server.Endpoints, 2), DialOptions: []grpc.DialOption{grpc.WithChainUnaryInterceptor(injectFault)},
+			})
+			require.NoError(t, err)
+			defer store.Close()
+			_, err = store.OpenCatalog(t.Context())
+			require.NoError(t, err)
+			registration := store.RegisterNode(t.Context(), &metapb.Node{Name: "gateway-0", Role: metapb.RoleGateway})
+			require.NoError(t, registration.WaitUntilStored(t.Context()))
+
+			isStopping.Store(true)
+			store.Close()
+			require.NotNil(t, failed.Load())
+			require.True(t, syncCatalog(t, server).Nodes["gateway-0"].HasStopped)
+		})
 	}
 }
