@@ -15,6 +15,7 @@ import (
 	"github.com/gunnarsen-visual/veclog/internal/admin/devcluster"
 	"github.com/gunnarsen-visual/veclog/internal/base/knownbug"
 	"github.com/gunnarsen-visual/veclog/internal/base/wait"
+	"github.com/gunnarsen-visual/veclog/internal/cluster/metastore"
 	"github.com/gunnarsen-visual/veclog/test/harness"
 )
 
@@ -125,9 +126,8 @@ func TestOnlyMetaNodeRestartsBesideTheEndpointOfItsPredecessor(t *testing.T) {
 	metaCluster{cluster, t}.runOperation("meta-1", clientv3.OpPut(probeKey, intactValue))
 }
 
-func TestMetaDiskOfAnOnlyVoterDoesNotServeBesideAQuorumOfTheLaterNodes(t *testing.T) {
-	t.Parallel()
-	cluster := rollBackToOnlyVoter(t, false)
+func rollBackBesideAQuorum(t *testing.T, hadLaterEndpoints bool) metaCluster {
+	cluster := rollBackToOnlyVoter(t, hadLaterEndpoints)
 	// The others forget the sync counter of a member ID that is replaced.
 	directory, oldCopy := cluster.getEtcdDirectory("meta-0"), filepath.Join(cluster.DataDirectory, "old-copy")
 	require.NoError(t, os.Rename(directory, oldCopy))
@@ -137,7 +137,12 @@ func TestMetaDiskOfAnOnlyVoterDoesNotServeBesideAQuorumOfTheLaterNodes(t *testin
 	require.NoError(t, os.RemoveAll(directory))
 	require.NoError(t, os.Rename(oldCopy, directory))
 	cluster.requireIntactValue("meta-1", "meta-2")
+	return cluster
+}
 
+func TestMetaDiskOfAnOnlyVoterDoesNotServeBesideAQuorumOfTheLaterNodes(t *testing.T) {
+	t.Parallel()
+	cluster := rollBackBesideAQuorum(t, false)
 	cluster.launchNodes("meta-0")
 	cluster.requireIntactValue("meta-0")
 }
@@ -223,4 +228,20 @@ func TestMetaDiskOfAnOnlyVoterStaysUnusedAfterARestart(t *testing.T) {
 	cluster.requireNoService("meta-0")
 	cluster.launchNodes("meta-1", "meta-2")
 	cluster.requireIntactValue("meta-0")
+}
+
+func TestMetaDiskOfAnOnlyVoterStaysUnusedAfterAQuorumHasShownItToBeOld(t *testing.T) {
+	t.Parallel()
+	cluster := rollBackBesideAQuorum(t, true)
+	// The drain keeps meta-0 from rejoining, which would replace its disk.
+	cluster.runOperation("meta-1", clientv3.OpPut(metastore.FormatDrainKey("meta-0"), ""))
+	cluster.launchNodes("meta-0")
+	harness.WaitUntil(t, "meta-0 has found its disk to be old", func() bool {
+		output, err := os.ReadFile(cluster.SelectNodes("meta-0")[0].LogFile)
+		require.NoError(t, err)
+		return bytes.Contains(output, []byte("has a quorum as unknown member"))
+	})
+	cluster.KillNodes("meta")
+	cluster.launchNodes("meta-0")
+	cluster.requireNoService("meta-0")
 }

@@ -52,8 +52,7 @@ func (m *Member) monitorVoter(ctx context.Context) error {
 		select {
 		case <-announcements:
 			if id := m.service.laterMemberID.Swap(0); id != 0 {
-				_, err := m.state.updateState(func(state *memberState) { state.LaterMemberID = id })
-				return errors.Join(fmt.Errorf("%w: %w", errMustRejoin, newLaterMemberError(id)), err)
+				return m.recordLaterMember(id)
 			}
 			if err := m.verifyDatabase(ctx); err != nil {
 				return err

@@ -3,6 +3,7 @@ package membership
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"slices"
 
@@ -147,10 +148,16 @@ func (m *Member) checkForLaterMembers(ctx context.Context) error {
 	lists, _ := callPeers(ctx, m.peers, m.config.Endpoints, readMemberList)
 	for index, list := range lists {
 		if id := list.GetHeader().GetMemberId(); isLaterMember(etcd, list.GetHeader().GetClusterId(), id) {
-			return fmt.Errorf("%w: the disk is old, because the meta node at %s has a quorum as unknown member %x", errMustRejoin, m.config.Endpoints[index], id)
+			return fmt.Errorf("%w: the meta node at %s has a quorum as unknown member %x", m.recordLaterMember(id), m.config.Endpoints[index], id)
 		}
 	}
 	return nil
+}
+
+// recordLaterMember marks the disk as old, also for later starts, and returns errMustRejoin.
+func (m *Member) recordLaterMember(memberID uint64) error {
+	_, err := m.state.updateState(func(state *memberState) { state.LaterMemberID = memberID })
+	return errors.Join(fmt.Errorf("%w: %w", errMustRejoin, newLaterMemberError(memberID)), err)
 }
 
 // isLaterMember reports whether etcd is an only voter, which has applied every addition, and has never known memberID of its cluster.
