@@ -14,7 +14,7 @@ Now a write with a ticket fails in that case, with `is_fence_missing` and the po
 
 **No write can both succeed without a group and fence it.** Partition that group, with a gateway and the abandoned attempt, from the client. The group cannot tell this from a run in which the attempt is current and must commit.
 So either the later write waits for the group, or the attempt can commit. The error leaves that choice to the caller. A caller without a ticket, such as a client of the previous release, cannot read it:
-each of its writes would fail while any group of the collection lacks its quorum. Those writes therefore still succeed. Only rows that were reported as unknown can commit afterwards.
+each of its writes would fail while any group of the collection lacks its quorum, although a write is promised to need only its own shards. No fix can keep both promises. Those writes therefore still succeed. Only rows that were reported as unknown can commit afterwards.
 
 An independent test (model-run) found two delays beside an unavailable group. Every write without a ticket waited for it; now those skip a group that has missed a fence, [until it answers](fence-skipped-after-outage.md).
 And the wait used up a short timeout, so a client could not fetch the skipped keys of an update; it now takes at most half of the remaining time.
