@@ -18,4 +18,5 @@
 **Still open.** A new owner whose clock is ahead of its predecessor's shortens the grace period of the inherited garbage by the difference. A query node that is loading
 such a segment takes the newer manifest, and backups read snapshots. Without a common clock, the new owner cannot tell skew from time without an owner.
 Waiting a whole grace period on its own clock would let frequent changes of owner [stop erasure](erasure-of-replaced-rows.md#changes-of-owner), so the deadline has priority.
+An owner whose clock is behind has the same effect on its successor. The [expiry clock](expiry-during-downtime.md) is common to all nodes, but its resolution after a restart equals the default grace period, and manifests would need a new format; that was not tried.
 `TestNewOwnerWhoseWallClockIsAheadKeepsTheGracePeriod` is expected to fail.

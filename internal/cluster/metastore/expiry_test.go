@@ -7,6 +7,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/gunnarsen-visual/veclog/internal/base/knownbug"
 	"github.com/gunnarsen-visual/veclog/internal/cluster/metastore"
 	"github.com/gunnarsen-visual/veclog/internal/cluster/metastore/metatest"
 	"github.com/gunnarsen-visual/veclog/internal/cluster/rpc/metapb"
@@ -24,5 +25,19 @@ func TestSnapshotsWithLargeSchemasExpire(t *testing.T) {
 		beginSnapshot(t, snapshotStore, created.Id, fmt.Sprint(index))
 	}
 	expireAfter(t, snapshotStore, time.Hour)
+	require.Empty(t, snapshotStore.GetState().CollectionSnapshots)
+}
+
+func TestExpiryCountsTheRunningTimeBeforeEachRestartOfAllFlushNodes(t *testing.T) {
+	t.Parallel()
+	server := metatest.Start(t)
+	snapshotStore := metastore.SnapshotStore{Catalog: server.Catalog}
+	beginSnapshot(t, snapshotStore, createCollection(t, server, "photos").Id, "a")
+	// The record expires after 2 minutes. Each iteration is one process.
+	for range 4 {
+		expireAfter(t, snapshotStore, 45*time.Second)
+	}
+	knownbug.ExpectFailure(t, func(t require.TestingT) { require.Empty(t, snapshotStore.GetState().CollectionSnapshots) })
+	expireAfter(t, snapshotStore, 3*time.Minute)
 	require.Empty(t, snapshotStore.GetState().CollectionSnapshots)
 }
