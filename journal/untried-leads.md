@@ -30,7 +30,6 @@ Independent tests (model-run) and the authors of fixes noted these. Most come fr
 
 ## Operator's tools
 
-- After two log disks were emptied, the status named only one of the two nodes as not ready (two runs).
 - Once, a log node was unready for 90 s after an upgrade and a kill or pause. Its log is lost, a port conflict is possible, and neither three reruns nor 7 upgrades with 255 kills and pauses repeated it.
 
 ## Storage, import and export
@@ -38,7 +37,6 @@ Independent tests (model-run) and the authors of fixes noted these. Most come fr
 - A flush node with a hung disk is preferred to a healthy one that misses one log node, and a drain may wait for such a node.
 - fastparquet writes `timedelta64[s]` unscaled, so 30 s imports as 3e-05, and with `has_nulls="infer"` an invalid footer. Other readers misread those files too.
 - The checks of S3 responses have run only on mocks and SeaweedFS.
-- An owner whose wall clock is behind commits that time, which shortens its successor's grace period.
 - A Polars `Int128` column makes a Parquet or Arrow file unreadable, and the error has no conversion command.
 - A list of maps in Spark's legacy layout was refused even with `--ignore-columns`.
 - A Spark stream with `retention` drops old files from its log, so import would refuse them. It refused a directory with a synthetic log of that form.

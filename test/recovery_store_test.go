@@ -6,6 +6,7 @@ import (
 	"io"
 	"path/filepath"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -17,6 +18,7 @@ import (
 	"github.com/gunnarsen-visual/veclog/internal/admin/quorumrecovery"
 	"github.com/gunnarsen-visual/veclog/internal/base/shard"
 	"github.com/gunnarsen-visual/veclog/internal/cluster/feature"
+	"github.com/gunnarsen-visual/veclog/internal/cluster/health"
 	"github.com/gunnarsen-visual/veclog/internal/cluster/metastore"
 	"github.com/gunnarsen-visual/veclog/internal/cluster/rpc"
 	"github.com/gunnarsen-visual/veclog/internal/cluster/rpc/metapb"
@@ -135,7 +137,7 @@ func TestRecoverKeepsTheRowsOfAFencedCollectionThatAnOldGatewayDrops(t *testing.
 	now, formattedID := time.Now(), shard.FormatCollectionID(schema.Id)
 	record, err := (&metapb.CollectionSnapshot{
 		Id: schema.Id, Name: "drop-" + formattedID, Kind: metapb.SnapshotKind_SNAPSHOT_KIND_DROP, Settings: &metapb.CollectionSettings{Schema: schema},
-		CreateUnixMs: now.UnixMilli(), ExpireUnixMs: now.Add(time.Hour).UnixMilli(),
+		CreateUnixMs: now.Add(-2 * health.MaxDropSealDuration).UnixMilli(), ExpireUnixMs: now.Add(time.Hour).UnixMilli(),
 	}).MarshalVT()
 	require.NoError(t, err)
 	etcd, err := clientv3.New(clientv3.Config{Endpoints: cluster.GetMetaEndpoints()})
@@ -146,6 +148,10 @@ func TestRecoverKeepsTheRowsOfAFencedCollectionThatAnOldGatewayDrops(t *testing.
 	require.NoError(t, err)
 	harness.WaitUntil(t, "an attempt to complete the drop ends", func() bool {
 		return catalog.GetState().Dropped[schema.Id] || cluster.SumMetric("flush", "veclog_flush_failures_total") > failureCount
+	})
+	harness.WaitUntil(t, "the status names the drop", func() bool {
+		output, _ := cluster.RunCommand("status")
+		return strings.Contains(output, "veclog snapshot delete test drop-"+formattedID)
 	})
 
 	_, err = runRecover(t, cluster, "--accept-data-loss", "--as", "test")

@@ -9,6 +9,7 @@ import (
 	"cmp"
 	"slices"
 	"strings"
+	"time"
 
 	"github.com/gunnarsen-visual/veclog/api/veclogv1"
 	"github.com/gunnarsen-visual/veclog/internal/cluster/rpc/nodepb"
@@ -27,7 +28,15 @@ type Observations struct {
 	UnstoppedGateways []string
 	// AreAliasSwitchesBlocked means that enough log nodes lack a lease to let those gateways resolve aliases.
 	AreAliasSwitchesBlocked bool
+	// StalledDrops are the drops whose last rows are not sealed after MaxDropSealDuration.
+	StalledDrops []Drop
 }
+
+// MaxDropSealDuration exceeds the time in which a drop normally ends its logs, even across a failover.
+const MaxDropSealDuration = 30 * time.Second
+
+// Drop identifies a dropped collection by the name of its snapshot.
+type Drop struct{ Collection, Snapshot string }
 
 // Node holds the observations of one registered node.
 type Node struct {
@@ -127,6 +136,7 @@ func Diagnose(observations Observations) (problems []Problem, verdicts map[strin
 	d.addCoordinationImpacts()
 	d.addErasureImpacts()
 	d.addFenceImpacts()
+	d.addDropImpacts()
 
 	for _, f := range d.findings {
 		problems = append(problems, f.buildProblem())

@@ -238,3 +238,16 @@ func TestStartingShardsFailOnlyIfTheirNodesHaveFailed(t *testing.T) {
 		require.Equal(t, test.expected, verdicts["a"][0].Severity, name)
 	}
 }
+
+func TestEachUnreadyNodeOfARoleIsAProblem(t *testing.T) {
+	c := newTestCluster()
+	names := c.listNames(metapb.RoleLog)[:2]
+	for _, name := range names {
+		c.getNode(name).Report.IsUnready = true
+	}
+	problems, _ := Diagnose(c.Observations)
+	require.Len(t, problems, len(names))
+	for index, name := range names {
+		require.Contains(t, problems[index].Cause, name+" is not ready")
+	}
+}

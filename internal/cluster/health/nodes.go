@@ -135,11 +135,13 @@ func (d *diagnosis) addCoordinationImpacts() {
 
 // findUnreadyNodes runs after the shards are diagnosed, because a node may also wait for a quorum that is lost through other faults.
 func (d *diagnosis) findUnreadyNodes() {
-	for _, node := range d.Nodes {
-		if node.Report.GetIsUnready() && len(d.listFaults(d.listNodeNames(node.Role)...)) == 0 && d.MetadataError == "" {
-			d.addFault(node.Name, "is not ready: it is starting, catching up or stopping").
-				addImpact(impact{description: "do not stop another " + node.Role + " node"})
-		}
+	// All are selected first, because the fault of one would explain the others of its role.
+	unreadyNodes := slices.DeleteFunc(slices.Clone(d.Nodes), func(node Node) bool {
+		return !node.Report.GetIsUnready() || len(d.listFaults(d.listNodeNames(node.Role)...)) > 0 || d.MetadataError != ""
+	})
+	for _, node := range unreadyNodes {
+		d.addFault(node.Name, "is not ready: it is starting, catching up or stopping").
+			addImpact(impact{description: "do not stop another " + node.Role + " node"})
 	}
 }
 
@@ -187,6 +189,15 @@ func (d *diagnosis) addErasureImpacts() {
 				description: "deleted rows stay in the bucket if it is versioned; erasure needs s3:GetBucketVersioning, s3:ListBucketVersions, s3:DeleteObjectVersion and no Object Lock",
 			})
 		}
+	}
+}
+
+// addDropImpacts reports the log groups that belong to no live collection.
+func (d *diagnosis) addDropImpacts() {
+	for _, drop := range d.StalledDrops {
+		cause := fmt.Sprintf("the dropped collection %s has unsealed rows; if its log has lost its quorum, keep them with `veclog recover %[1]s --as NAME`, "+
+			"or erase the drop with `veclog snapshot delete %[1]s %s`", drop.Collection, drop.Snapshot)
+		addImpact(d.explainBy(nil, cause), impact{description: "an undrop waits, and without that quorum its log nodes are not ready and their drains wait"})
 	}
 }
 

@@ -70,6 +70,12 @@ func (i *Inspector) GetStatus(ctx context.Context, request *veclogv1.GetStatusRe
 		}
 		observations.Collections = append(observations.Collections, observed)
 	}
+	for id := range state.SoftDeleted {
+		// Another gateway's wall clock may have set the time, which only shifts the warning.
+		if record := state.CollectionSnapshots[id]; time.Since(time.UnixMilli(record.CreateUnixMs)).Abs() > health.MaxDropSealDuration {
+			observations.StalledDrops = append(observations.StalledDrops, health.Drop{Collection: record.GetSchema().Name, Snapshot: record.Name})
+		}
+	}
 	problems, verdicts := health.Diagnose(observations)
 	for _, observed := range observations.Collections {
 		schema := state.CollectionsByName[observed.Name]
