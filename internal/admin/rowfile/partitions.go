@@ -5,6 +5,7 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
+	"io"
 	"io/fs"
 	"maps"
 	"math/big"
@@ -20,6 +21,11 @@ import (
 
 // nullPartitionValue is how Hive, Spark and PyArrow write null in a directory name.
 const nullPartitionValue = "__HIVE_DEFAULT_PARTITION__"
+
+// duckDBNullValue is how the writers that earlierDuckDBPattern matches write null. For all others it is text.
+const duckDBNullValue = "NULL"
+
+var earlierDuckDBPattern = regexp.MustCompile(`^DuckDB version v1\.[0-4]\.`)
 
 // partitionNumberPattern matches numbers as Spark and PyArrow write them. It excludes 007, 1.10 and the hexadecimal 1e5.
 var partitionNumberPattern = regexp.MustCompile(`^-?(0|[1-9]\d*)(\.(0|\d*[1-9])(E-?\d{1,3})?)?(e[-+]\d{1,3})?$`)
@@ -112,9 +118,9 @@ func unescapePartitionText(text string) string {
 	return text
 }
 
-// readValues returns the value of each partition column of the file at filePath.
-func (r partitionReader) readValues(ctx context.Context, filePath string) (map[string]partitionValue, error) {
-	directory, err := r.files.getAbsolutePath(path.Dir(filePath))
+// readValues returns the value of each partition column of file.
+func (r partitionReader) readValues(ctx context.Context, file dataFile) (map[string]partitionValue, error) {
+	directory, err := r.files.getAbsolutePath(path.Dir(file.path))
 	if err != nil {
 		return nil, err
 	}
@@ -134,7 +140,9 @@ func (r partitionReader) readValues(ctx context.Context, filePath string) (map[s
 				if err != nil {
 					return nil, err
 				}
-				r.converters[level] = inferConverter(name, append(names, directoryName))
+				if r.converters[level], err = buildConverter(ctx, file, name, append(names, directoryName)); err != nil {
+					return nil, err
+				}
 			}
 			value := r.converters[level](text)
 			value.isOuter = isOuter
@@ -183,6 +191,42 @@ func (r partitionReader) listLevelNames(ctx context.Context, directory string, p
 		}
 	}
 	return names, nil
+}
+
+// buildConverter is inferConverter for the writer of file, which is the first file of the level.
+func buildConverter(ctx context.Context, file dataFile, column string, directoryNames []string) (func(string) partitionValue, error) {
+	otherNames := slices.DeleteFunc(slices.Clone(directoryNames), func(directoryName string) bool {
+		name, text, _ := parsePartition(directoryName)
+		return name == column && text == duckDBNullValue
+	})
+	if len(otherNames) == len(directoryNames) {
+		return inferConverter(column, directoryNames), nil
+	}
+	if createdBy, err := file.readParquetWriter(ctx); err != nil || !earlierDuckDBPattern.MatchString(createdBy) {
+		return inferConverter(column, directoryNames), err
+	}
+	convert := inferConverter(column, otherNames)
+	return func(text string) partitionValue {
+		if text == duckDBNullValue {
+			return partitionValue{}
+		}
+		return convert(text)
+	}, nil
+}
+
+// readParquetWriter returns the footer's created_by. It is "" for another format, and for a corrupt file, which fails when its rows are read.
+func (f dataFile) readParquetWriter(ctx context.Context) (string, error) {
+	if f.extension != parquetExtension || f.isPipe() {
+		return "", nil
+	}
+	defer func() { _ = recover() }()
+	ranges := &rangeReader{ctx: ctx, file: f}
+	if encoded, err := readEncodedFooter(io.NewSectionReader(ranges, 0, f.size)); err == nil {
+		if footer, err := decodeFooter(encoded); err == nil {
+			return footer.GetCreatedBy(), nil
+		}
+	}
+	return "", ranges.err
 }
 
 // inferConverter takes the type from all directories of the level, so that a file has the same values alone as in its dataset.

@@ -3,8 +3,14 @@ package rowfile
 import (
 	"encoding/json"
 	"path/filepath"
+	"strings"
 	"testing"
 
+	"github.com/apache/arrow-go/v18/arrow"
+	"github.com/apache/arrow-go/v18/arrow/array"
+	"github.com/apache/arrow-go/v18/arrow/memory"
+	"github.com/apache/arrow-go/v18/parquet"
+	"github.com/apache/arrow-go/v18/parquet/pqarrow"
 	"github.com/stretchr/testify/require"
 
 	"github.com/gunnarsen-visual/veclog/internal/format/attributeschema"
@@ -52,6 +58,42 @@ func TestNaNPartitionIsAbsentAmongNumbers(t *testing.T) {
 		values, err := readPartitionValues(t, writeFiles(t, contents), test.storedType)
 		require.NoError(t, err)
 		require.Equal(t, test.expected, values)
+	}
+}
+
+func encodeRowOfWriter(t *testing.T, createdBy string) string {
+	builder := array.NewStringBuilder(memory.DefaultAllocator)
+	builder.Append("[1]")
+	schema := arrow.NewSchema([]arrow.Field{{Name: VectorColumn, Type: arrow.BinaryTypes.String}}, nil)
+	var file strings.Builder
+	writer, err := pqarrow.NewFileWriter(schema, &file, parquet.NewWriterProperties(parquet.WithCreatedBy(createdBy)), pqarrow.DefaultWriterProps())
+	require.NoError(t, err)
+	require.NoError(t, writer.Write(array.NewRecordBatch(schema, []arrow.Array{builder.NewArray()}, 1)))
+	require.NoError(t, writer.Close())
+	return file.String()
+}
+
+func TestNullPartitionOfAnEarlierDuckDBIsAbsent(t *testing.T) {
+	const earlierDuckDB = "DuckDB version v1.4.1 (build b390a7c376)"
+	for _, test := range []struct {
+		createdBy, text string
+		storedType      attributeschema.Type
+		expected        []any
+	}{
+		{earlierDuckDB, "2023", attributeschema.Any, []any{json.Number("2023"), nil}},
+		{earlierDuckDB, "2023", attributeschema.Integer, []any{json.Number("2023"), nil}},
+		{earlierDuckDB, "FALSE", attributeschema.Any, []any{false, nil}},
+		{earlierDuckDB, "A", attributeschema.Any, []any{"A", nil}},
+		{"DuckDB version v1.5.6 (build 0)", "2023", attributeschema.Any, []any{"2023", "NULL"}},
+		{"parquet-cpp-arrow version 21.0.0", "A", attributeschema.Any, []any{"A", "NULL"}},
+	} {
+		content := encodeRowOfWriter(t, test.createdBy)
+		directory := writeFiles(t, map[string]string{"p=" + test.text + "/a.parquet": content, "p=NULL/a.parquet": content})
+		for input, expected := range map[string][]any{"": test.expected, "p=" + test.text: test.expected[:1], "p=NULL/a.parquet": test.expected[1:]} {
+			values, err := readPartitionValues(t, filepath.Join(directory, input), test.storedType)
+			require.NoError(t, err)
+			require.Equal(t, expected, values, "%+v, input %q", test, input)
+		}
 	}
 }
 
