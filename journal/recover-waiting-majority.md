@@ -1,13 +1,19 @@
-# A recovery dropped a row that a waiting majority held
+# A recovery dropped rows that a waiting majority held
 
-**Found by** the log simulation, at one of about 50,000 schedules, after an unrelated change had shifted them.
+**Found by** the log simulation, at one of about 50,000 schedules, and again by an independent test of the operator's tools (model-run).
 
-**Symptom.** One voter had quarantined its disk. The other two had crashed, and still awaited its report. All three answered `veclog recover --accept-data-loss`,
-which kept only the flushed rows, although an intact replica held one more acknowledged row.
+**Symptom.** All log nodes crashed during overlapping writes. One never returned, and the other two, with intact disks, awaited its report. `veclog recover --accept-data-loss`
+kept only the flushed rows, and lost 120 of 360 acknowledged ones that both disks held. d25c06e served with those two nodes, and lost none.
 
-**Cause.** Waiting replicas count as no quorum. Without a quorum, the plan ignores a log whose applied position is before the checkpoint, because a later leader may have replaced its entries. A restarted replica's applied position is often that old.
+**Cause.** Waiting replicas count as no quorum. Without a quorum, the plan ignores a log whose applied position is before the checkpoint, because a later leader may have replaced its entries.
+A restarted replica's applied position is often that old, because the WAL stores the commit index only with the next entry.
 
-**Fix.** That log is kept if the nodes of all voters have answered and a majority has its replicas, because the group would elect it once the reports arrive.
-Counting the replicas as a quorum was rejected on paper: the plan would then skip the quarantined WALs.
+**First fix.** The log was kept only if the nodes of all voters had answered, as in the simulated schedule. That missed the case for which the manual recommends the command, and its test asserted the loss.
 
-**Tests.** `TestWaitingMajorityKeepsItsUnappliedRowsIfNoVoterIsAbsent`. The schedule failed without the fix and passes with it. The case has not run on real processes.
+**Fix.** The best log of a majority of the voters' replicas is kept, whether or not the others answer: Raft would elect it. So is a quarantined log of a later term beside such a majority, which takes its place.
+Counting the replicas as a quorum was rejected on paper: the plan would then skip the quarantined WALs, and not report the positions.
+
+**Cost and limits.** If one of the majority has also lost writes, the kept positions after `COMMITTED` can hold unacknowledged writes, as the plan says. A lone survivor whose applied position is before the checkpoint still
+gives only the flushed rows. That takes two lost disks, and manifests record no term that could show whether its entries continue the checkpoint.
+
+**Tests.** `TestWaitingMajorityKeepsItsUnappliedRows` and `TestQuarantineOfALaterTermBesideAWaitingMajorityKeepsItsUnappliedRows` failed before the fix.

@@ -82,7 +82,7 @@ func (p *Plan) updateShards(checkpoints []uint64) {
 // UpdateShard plans one shard for its current checkpoint. Calls for different shards may be concurrent.
 func (p *Plan) UpdateShard(index uint32, checkpoint uint64) ShardPlan {
 	group, slot := shard.GetLogGroup(index, p.Collection.LogGroupCount), int(index/p.Collection.LogGroupCount)
-	plan := planShard(p.survivors[group], p.PresentNodes, slot, checkpoint)
+	plan := planShard(p.survivors[group], slot, checkpoint)
 	if plan.HasQuorum = plan.HasQuorum && !p.outdatedGroups[group]; !plan.HasQuorum {
 		plan.extendFromQuarantines(p.survivors[group], p.quarantined[group], slot)
 		for _, next := range p.continuations {
@@ -112,7 +112,7 @@ func (p *ShardPlan) extendFromQuarantines(survivors, quarantined []replica, slot
 	}
 	for _, candidate := range quarantined {
 		position := candidate.AppliedPositions[slot]
-		if position >= p.Checkpoint && candidate.LastTerm == slices.MaxFunc(slices.Concat(survivors, quarantined), compareLogs).LastTerm {
+		if (position >= p.Checkpoint || hasVoterMajority(survivors)) && candidate.LastTerm == slices.MaxFunc(slices.Concat(survivors, quarantined), compareLogs).LastTerm {
 			position = candidate.LastPositions[slot]
 		}
 		if position > p.LastPosition {
@@ -141,42 +141,45 @@ func compareLogs(a, b replica) int {
 }
 
 // planShard takes the log that would win a Raft election among the survivors. slot is the shard's rank in its group.
-func planShard(survivors []replica, presentNodes []string, slot int, checkpoint uint64) ShardPlan {
+func planShard(survivors []replica, slot int, checkpoint uint64) ShardPlan {
 	plan := ShardPlan{Checkpoint: checkpoint, LastPosition: checkpoint}
 	if len(survivors) == 0 {
 		return plan
 	}
 	best := slices.MaxFunc(survivors, compareLogs)
 	plan.HasQuorum = true
-	canElectBest := true
 	for _, membership := range append([]*peerpb.Membership{best.Membership}, best.UnappliedMemberships...) {
 		for _, voters := range membership.ListVoterSets() {
 			plan.HasQuorum = plan.HasQuorum && isMajority(survivors, best, voters)
-			canElectBest = canElectBest && isMajorityOfPresentVoters(survivors, presentNodes, voters)
 		}
 	}
 	// A minority's unapplied entries may have been replaced by a later leader. They then do not continue a
 	// checkpoint that is past the applied position, and could put an old write after a newer one.
-	continuesCheckpoint := plan.HasQuorum || canElectBest || best.AppliedPositions[slot] >= checkpoint
+	continuesCheckpoint := hasVoterMajority(survivors) || best.AppliedPositions[slot] >= checkpoint
 	if continuesCheckpoint && best.LastPositions[slot] > checkpoint {
 		plan.LastPosition, plan.SourceNode = best.LastPositions[slot], best.node
 	}
 	return plan
 }
 
-// isMajorityOfPresentVoters reports whether the nodes of all voters have answered, and most of them with their replica. Those replicas
-// may still await each other's reports, but no absent node holds a later log.
-func isMajorityOfPresentVoters(survivors []replica, presentNodes []string, voters []*peerpb.Member) bool {
-	survivorCount := 0
-	for _, member := range voters {
-		if !slices.Contains(presentNodes, member.Node) {
-			return false
-		}
-		if slices.ContainsFunc(survivors, func(r replica) bool { return r.ReplicaId == member.ReplicaId }) {
-			survivorCount++
+// hasVoterMajority reports whether most voters survive with their replicas, even if those await an absent voter's report. Unless
+// one of their disks has lost writes, their best log has every committed entry, and so has any log of a later term.
+func hasVoterMajority(survivors []replica) bool {
+	if len(survivors) == 0 {
+		return false
+	}
+	best := slices.MaxFunc(survivors, compareLogs)
+	for _, membership := range append([]*peerpb.Membership{best.Membership}, best.UnappliedMemberships...) {
+		for _, voters := range membership.ListVoterSets() {
+			survivingVoters := slices.DeleteFunc(slices.Clone(voters), func(member *peerpb.Member) bool {
+				return !slices.ContainsFunc(survivors, func(r replica) bool { return r.ReplicaId == member.ReplicaId })
+			})
+			if len(survivingVoters) <= len(voters)/2 {
+				return false
+			}
 		}
 	}
-	return survivorCount > len(voters)/2
+	return true
 }
 
 // isMajority does not count a survivor that may have lost entries which best lacks, and an absent voter holds.

@@ -45,19 +45,35 @@ func TestPlanShard(t *testing.T) {
 		},
 	} {
 		test.expected.Checkpoint = checkpoint
-		require.Equal(t, test.expected, planShard(test.survivors, nil, 0, checkpoint), name)
+		require.Equal(t, test.expected, planShard(test.survivors, 0, checkpoint), name)
 	}
 }
 
-func TestWaitingMajorityKeepsItsUnappliedRowsIfNoVoterIsAbsent(t *testing.T) {
-	survivors := []replica{buildReplica(1, 3, 14, 21), buildReplica(2, 2, 11, 11)}
+// planAfterRestart plans a shard with the checkpoint 20, whose survivors await the absent log-3.
+func planAfterRestart(survivors, quarantined []replica) ShardPlan {
 	for _, survivor := range survivors {
 		survivor.Requirement = &peerpb.ReplicaRequirement{AwaitedNodes: []string{"log-3"}}
 	}
-	nodes, flushedOnly := []string{"log-1", "log-2", "log-3"}, ShardPlan{Checkpoint: 20, LastPosition: 20}
-	require.Equal(t, ShardPlan{Checkpoint: 20, LastPosition: 21, SourceNode: "log-1"}, planShard(survivors, nodes, 0, 20))
-	require.Equal(t, flushedOnly, planShard(survivors, nodes[:2], 0, 20), "log-3 is absent")
-	require.Equal(t, flushedOnly, planShard(survivors[:1], nodes, 0, 20), "the survivor is a minority")
+	plan := &Plan{
+		Collection: &metapb.Collection{LogGroupCount: 1}, Shards: make([]ShardPlan, 1), PresentNodes: []string{"log-1", "log-2"},
+		survivors: map[uint32][]replica{0: survivors}, quarantined: map[uint32][]replica{0: quarantined},
+	}
+	return plan.UpdateShard(0, 20)
+}
+
+func TestWaitingMajorityKeepsItsUnappliedRows(t *testing.T) {
+	first, second, nonMember := buildReplica(1, 3, 14, 21), buildReplica(2, 2, 11, 11), buildReplica(9, 2, 11, 11)
+	require.Equal(t, ShardPlan{Checkpoint: 20, CommittedPosition: 20, LastPosition: 21, SourceNode: "log-1"}, planAfterRestart([]replica{first, second}, nil))
+	flushedOnly := ShardPlan{Checkpoint: 20, CommittedPosition: 20, LastPosition: 20}
+	require.Equal(t, flushedOnly, planAfterRestart([]replica{first}, nil), "the survivor is a minority")
+	require.Equal(t, flushedOnly, planAfterRestart([]replica{first, nonMember}, nil), "the voters are a minority")
+}
+
+func TestQuarantineOfALaterTermBesideAWaitingMajorityKeepsItsUnappliedRows(t *testing.T) {
+	quarantined := buildReplica(3, 4, 14, 22)
+	quarantined.Quarantine = "q"
+	require.Equal(t, ShardPlan{Checkpoint: 20, CommittedPosition: 20, LastPosition: 22, SourceNode: "log-3", SourceQuarantine: "q"},
+		planAfterRestart([]replica{buildReplica(1, 3, 14, 21), buildReplica(2, 2, 11, 11)}, []replica{quarantined}))
 }
 
 func TestContinuationFollowsOnlyCommittedPositions(t *testing.T) {
