@@ -31,7 +31,7 @@ On smooth data the difficulty hardly depends on the filter, `top_k` or the node'
 | **The leading query node searches its own lists, and stores the result in the index's metadata** | All mirrors agree, and no file format changes |
 
 A calibration of 2,048 queries takes 1-2 core-s on 200,000 rows, 9 on the 10 million, and 30 on the shoots. A new codebook keeps its predecessor's until it has its own, and `ready` waits for that.
-The first index of a collection uses a [difficulty of 2](recall-mixed-density.md#keywords-and-the-time-before-a-calibration) for those seconds.
+The first index of a collection uses the [highest difficulty](recall-before-calibration.md) for those seconds.
 
 ## Queries
 

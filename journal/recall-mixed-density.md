@@ -26,7 +26,7 @@ Cells have the recall and the lists of 300 queries, on 90,011 rows of 64 dimensi
 
 ## Keywords, and the time before a calibration
 
-The first index of a collection used a difficulty of 0 until it was calibrated. It now uses 2, which was then the highest: `TestSearchesAssumeTheHardestDataUntilTheFirstCalibration`.
+The first index of a collection used a difficulty of 0 until it was calibrated. This fix made it 2, which was then the highest, and a [later one](recall-before-calibration.md) 6.
 
 850,000 rows were derived from the embeddings (all-MiniLM-L6-v2) of 50,000 Debian package descriptions, and searched as three sets with a plan. Cells have the recall of 2,000 queries, the share below 0.5, and the lists.
 
@@ -101,5 +101,23 @@ Eleven other data sets took 0.9-1.3 times the CPU time without a filter, and up 
 
 **Tests.** `TestRecallHoldsForRemoteQueriesAt32Dimensions`, `TestRecallHoldsForRemoteQueriesAmongClustersOfMixedDensity`, `TestHighTargetHoldsForQueriesInsideSmallClusters`, `TestHighTargetHoldsUnderDotForRowsFarOutsideTheirLists`.
 
-**Open.** Five of the seven cells have a filter that excludes the query's own cluster, three of them under `dot`. Its distances have no origin, so the rule for such filters cannot tell that the hits are remote, and the radius rules
-leave 0.985 for a target of 0.99. `TestHighTargetHoldsUnderDotIfAFilterExcludesTheClusterOfTheQuery` is an expected failure.
+## High targets under dot
+
+The seven cells that remained had 0.985 or more for a target of 0.99. A new sweep had 144 cells of 600 queries at that target: three metrics, 16 to 128 dimensions, three seeds and four kinds of query.
+Five missed it, with 0.984-0.988, all under `dot` at 64 dimensions: two with a filter that excludes the query's cluster, and three with queries of three times the norm.
+
+**Cause.** Distances under `dot` have no origin, so the rules cannot tell that the hits are remote. The calibration covers that at the default target, but the misses then fall more slowly with the effort than the rules assume.
+
+| Attempt | Result |
+|---|---|
+| A constant effort for every filtered search under `dot` | The filtered cells pass, but the default target scans 45% more lists |
+| More effort above the default target, for every metric | All cells pass, but L2 and cosine did not need it |
+| That only under `dot`, with one weight for lists and rescoring | The [outliers](recall-outliers-and-dense-cluster.md) need a weight of 2, and so three times the lists |
+| **Weights of 0.75 for the lists and 3 for rescoring** | All 48 cells under `dot` have 0.993 or more. The weights were chosen on twelve of them |
+
+It applies from feature version 4 on.
+
+**Cost.** Under `dot`, generated rows take 1.5 times the lists and about 3.5 times the rescored rows at a target of 0.99, and about 2.5 and 13 times at 0.999.
+Other metrics and the default target are unchanged, except that later rounds of a grouped search use a higher target.
+
+**Test.** `TestHighTargetHoldsUnderDotIfAFilterExcludesTheClusterOfTheQuery`.

@@ -57,6 +57,6 @@ func TestSearchesAssumeTheHardestDataUntilTheFirstCalibration(t *testing.T) {
 		search.FinishViews()
 		return search.completeQuery(postings.Query{}).Calibration.Difficulty
 	}
-	require.Equal(t, 2.0, getDifficulty(nil))
+	require.Equal(t, 6.0, getDifficulty(nil))
 	require.Equal(t, -1.0, getDifficulty(&metapb.Calibration{CodebookId: 1, Difficulty: -1}))
 }

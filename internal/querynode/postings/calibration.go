@@ -17,12 +17,10 @@ const (
 	// CalibrationQueryCount queries make a calibration.
 	CalibrationQueryCount = 2048
 	// A query is searched at each multiple of difficultyStep from minDifficulty on. Its result at referenceMargin above the difficulty so far
-	// stands for the exact one.
+	// stands for the exact one. The margin is large because on some data the misses fall only slowly.
 	minDifficulty, maxDifficulty, difficultyStep = -2.0, 6.0, 0.5
-	referenceMargin                              = 2.5
+	referenceMargin                              = 5.0
 	difficultyLevelCount                         = int((maxDifficulty-minDifficulty)/difficultyStep) + 1
-	// uncalibratedDifficulty suffices for held-out queries of the measured embeddings (journal/index-calibration.md).
-	uncalibratedDifficulty = 2
 	// Each kind of query may miss maxMissRate of its neighbors. The rest of referenceMissRate is for rescoring, filters and sampling errors.
 	maxMissRate = 0.025
 	// A query that misses a row with minDuplicateCount near-duplicates loses most of its hits, so it may miss only maxDuplicateMissRate of
@@ -52,7 +50,7 @@ type Calibration struct {
 }
 
 // GetHardestCalibration returns the calibration of an index that has not been measured yet.
-func GetHardestCalibration() Calibration { return Calibration{Difficulty: uncalibratedDifficulty} }
+func GetHardestCalibration() Calibration { return Calibration{Difficulty: maxDifficulty} }
 
 // getDifficulty is higher for a search that needs far more lists than the measured ones, such as one whose filter excludes the nearest
 // lists. A query of a new topic has its own extra effort, so it only loses a negative difficulty.
@@ -185,9 +183,11 @@ func (c *Calibrator) measureMisses(ctx context.Context, searcher *Searcher, view
 	defer c.mutex.Unlock()
 	statistics.queryCount++
 	// Only these hits outlast a merge with those of the other shards. The later ones can be far easier to find.
-	mergedCount := max(int(float64(query.TopK)*c.rowShare), 1)
+	meanMergedCount := float64(query.TopK) * c.rowShare
+	mergedCount := max(int(meanMergedCount), 1)
 	for level, shallow := range results[:min(len(results), difficultyLevelCount)] {
-		statistics.missRateSums[level] += float64(countMisses(shallow.Hits[:mergedCount], result.Hits[:mergedCount])) / float64(mergedCount)
+		// If only some first hits outlast the merge, all misses may be among those.
+		statistics.missRateSums[level] += float64(countMisses(shallow.Hits[:mergedCount], result.Hits[:mergedCount])) / min(float64(mergedCount), meanMergedCount)
 		if statistics == &c.heldOut {
 			c.probeCounts[level] = append(c.probeCounts[level], shallow.ProbeCount)
 		}

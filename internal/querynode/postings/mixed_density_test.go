@@ -8,7 +8,6 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
-	"github.com/gunnarsen-visual/veclog/internal/base/knownbug"
 	"github.com/gunnarsen-visual/veclog/internal/bench/synthetic"
 	"github.com/gunnarsen-visual/veclog/internal/querynode/postings"
 	"github.com/gunnarsen-visual/veclog/internal/search/vector"
@@ -125,7 +124,7 @@ func TestHighTargetHoldsUnderDotIfAFilterExcludesTheClusterOfTheQuery(t *testing
 		c.runSearch(t, w, target, &totals)
 	}
 	t.Logf("recall %.4f", totals.getRecall())
-	knownbug.ExpectFailure(t, func(t require.TestingT) { require.GreaterOrEqual(t, totals.getRecall(), target) })
+	require.GreaterOrEqual(t, totals.getRecall(), target)
 }
 
 // Like keywords among texts, these queries are far from every row. One that misses a group of near-duplicates loses most of its hits.

@@ -53,6 +53,7 @@ func TestRecallHoldsBesideADenseClusterAtTheMean(t *testing.T) {
 	for _, nodeCount := range []int{1, 3} {
 		require.GreaterOrEqual(t, c.measureMergedRecall(t, w, defaultTarget, nodeCount, postings.CalibrationQueryCount/4), defaultTarget, "%d nodes", nodeCount)
 	}
+	require.GreaterOrEqual(t, c.measureMergedRecall(t, w, defaultTarget, 8, postings.CalibrationQueryCount), defaultTarget)
 	recall := c.measureMergedRecall(t, w, 0.99, 16, postings.CalibrationQueryCount/8)
 	knownbug.ExpectFailure(t, func(t require.TestingT) { require.GreaterOrEqual(t, recall, 0.99) })
 }
@@ -66,7 +67,10 @@ func TestRecallHoldsUnderDotIfAFewRowsHaveFourTimesTheNorm(t *testing.T) {
 		}
 	})
 	w := c.newWorkload(t, 300, 10, "")
+	w.setCalibration(postings.GetHardestCalibration())
+	c.requireRecall(t, w, defaultTarget, 3, "before the first calibration")
 	require.GreaterOrEqual(t, c.measureMergedRecall(t, w, defaultTarget, 3, postings.CalibrationQueryCount), defaultTarget)
-	recall := c.measureMergedRecall(t, w, 0.99, 16, postings.CalibrationQueryCount/8)
-	knownbug.ExpectFailure(t, func(t require.TestingT) { require.GreaterOrEqual(t, recall, 0.99) })
+	for _, target := range []float64{defaultTarget, 0.99} {
+		require.GreaterOrEqual(t, c.measureMergedRecall(t, w, target, 16, postings.CalibrationQueryCount/2), target)
+	}
 }

@@ -54,6 +54,8 @@ const (
 	unfilteredRemoteShare, isolatedHitRatio, excludedClusterRatio = 0.5, 0.95, 4
 	// For an unfiltered search, remoteDifficultyShare of the difficulty replaces a lower novelty.
 	remoteDifficultyShare = 0.5
+	// These weigh prober.getDotEffort (journal/recall-mixed-density.md).
+	dotProbeWeight, dotRescoringWeight = 0.75, 3
 	// referenceMissRate is that of the target recall whose effort is 0.
 	referenceMissRate = 0.05
 )
@@ -114,6 +116,15 @@ func (p *prober) getEffort(bound float32, remoteWeight float64) float64 {
 	return effort
 }
 
+// getDotEffort is the effort of a target above the default under Dot, and otherwise 0. The last misses are then rows of a great norm,
+// which their lists and estimates predict badly, so they need more effort than the first.
+func (p *prober) getDotEffort() float64 {
+	if p.finder.query.OmitsRemoteEffort || p.finder.refiner.scanner.lists.codebook.Space().Metric != vector.Dot {
+		return 0
+	}
+	return max(p.finder.query.getTargetEffort(), 0)
+}
+
 // computeRamp rises from 0 to 1 while value goes from start to end.
 func computeRamp(value, start, end float64) float64 { return min(max((value-start)/(end-start), 0), 1) }
 
@@ -147,7 +158,7 @@ func (p *prober) widenProbes(ctx context.Context, hitCount, neededCount int) err
 			bound := matches[neededCount-1].estimate
 			evidence := p.computeDistanceEvidence(samples, matches, neededCount) + p.computeRankEvidence(samples, matches[:bestCount], neededCount) +
 				p.computeNearnessEvidence(bound) - computeDispersionPenalty(matches, bestCount)
-			effort := p.getEffort(bound, remoteProbeEffort)
+			effort := p.getEffort(bound, remoteProbeEffort) + float64(dotProbeWeight*p.getDotEffort())
 			requiredEvidence := probeEvidence + finder.query.Calibration.getDifficulty(scanner.probeCount, p.novelty > 0) + max(upperProbeSlope*effort, lowerProbeSlope*effort)
 			requiredEvidence -= float64(secondEntryEvidence * float64(scanner.lists.codebook.GetEntriesPerRow()-1))
 			if growth = math.Exp((requiredEvidence - evidence) / evidenceSlope); growth <= 1 {

@@ -240,7 +240,7 @@ func (s *Searcher) rescoreBestMatches(ctx context.Context, hitCount int) (isExha
 			bound = *query.MaxDistance
 		}
 		standardError, meanBestIndex := computeStandardError(matches[:count]), s.computeMeanBestIndex(matches[:count], bestCount)
-		requiredEvidence := rescoringEvidence + float64(rescoringSlope*s.getEffort(bound, remoteRescoringEffort))
+		requiredEvidence := rescoringEvidence + float64(rescoringSlope*s.getEffort(bound, remoteRescoringEffort)) + float64(dotRescoringWeight*s.getDotEffort())
 		wideListLimit := s.computeWideListLimit(matches[:count], bound, standardError)
 		// The second term stays near log 2 while the codes cannot tell the matches apart, as among near-duplicates, whose
 		// common error says nothing about the next match.
