@@ -19,6 +19,7 @@ The first three tests assert this on real nodes, and `TestPagesWithATokenRepeatA
 
 An independent test (model-run) found that a returned row which then changed its group displaced two hits, so the page was short and looked like the last.
 A returned row now counts for its present group: `TestPageIsFullAfterReturnedRowsChangeTheirGroups`.
+One that has left the hits still counts for the group in which the caller saw it, as documented, and the page stays full: `TestReturnedRowThatLeavesTheHitsCountsForItsFormerGroup`.
 
 **Cost.** A response grows by 14 characters and 11 for each hit so far, or 22 with groups, and the gateway computes a SHA-256 for each. Not timed. A later page needs one stage instead of several.
 

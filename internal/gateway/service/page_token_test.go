@@ -89,3 +89,13 @@ func TestPageIsFullAfterReturnedRowsChangeTheirGroups(t *testing.T) {
 		}
 	})
 }
+
+func TestReturnedRowThatLeavesTheHitsCountsForItsFormerGroup(t *testing.T) {
+	newHit := func(key string, distance float32) *querypb.Hit {
+		return &querypb.Hit{Key: key, Distance: distance, Group: []byte(key[:1])}
+	}
+	token := pageToken{}.appendHits([]*querypb.Hit{newHit("a1", 1), newHit("b1", 3)}, 2)
+	remaining := []*querypb.Hit{newHit("a2", 2), newHit("b1", 3), newHit("c1", 4), newHit("d1", 5), newHit("e1", 6)}
+	ranking, _ := mergeHits([]hitList{{hits: remaining}}, 4, 1)
+	require.Equal(t, remaining[2:4], token.selectUnreturnedHits(ranking, 2, 1))
+}
