@@ -18,7 +18,7 @@
 ## Fix
 
 The calibration searches one mirror set as a plan does, counts the misses among that set's share of the top 10, and goes up to a difficulty of 6. Both rules for wide lists use 3.5 deviations.
-An existing index keeps its calibration until an eighth of its rows is written, or it is trained again.
+An existing index is [calibrated again](calibration-after-scale-out.md) after the upgrade.
 
 Cells have the recall at targets of 0.95 and 0.99 on real clusters, with 600 queries and standard errors up to 0.007. The sets marked *new* were generated after the fixes for causes 1, 2 and 4 had been chosen.
 
@@ -53,41 +53,52 @@ Query nodes' CPU time for an unfiltered search, on a loaded machine, in one run 
 The outliers on three sets scan about 1,700 of 2,400 lists instead of 1,000. The generator scans 7% more lists on three sets and 12% more on eight.
 The [first calibration](index-calibration.md#queries) also judged a set's share, rounded up, and raised the cost of 360 million rows on nine sets by 27%. Neither that scale nor real embeddings were measured again.
 
-## Open
+## More sets, and a target of 0.99
 
-| In process, 300 queries | 8 sets | 16 sets |
+An independent test (model-run) then found 0.94-0.96 for 0.95 and 0.97-0.98 for 0.99 with the outliers on 5 to 10 nodes. In process, 8 and 16 sets missed both targets on both kinds of rows.
+A sweep of fixed difficulties separated the misses that the calibration could have prevented from the others.
+
+| Cause | Fix | Alone, in process with 400-600 queries |
 |---|---|---|
-| 5% dense | 0.939, 0.977 | 0.921, 0.964 |
-| Outliers | 0.945, 0.982 | 0.934, 0.977 |
+| The calibration took a search at 2.5 above the difficulty for the exact one. Beside a dense cluster, that search still has about half of the misses | A margin of 5 | Dense on 8 sets: 0.923 to 0.954. Outliers on 16: 0.937 to 0.946 |
+| With over 10 sets, it divided the misses of a set's first hit by 1, although fewer hits outlast the merge | It divides by their mean number | On 16 sets, after the above: outliers 0.963, dense 0.909 to 0.933 |
+| An estimate's error grows with its row's norm, so the outliers stayed at 0.984-0.989 for 0.99 even at a difficulty of 6 | [More effort for high targets under `dot`](recall-mixed-density.md#high-targets-under-dot) | 0.977-0.984 to 0.992-0.994 on 8 and 16 sets |
+| On five nodes, the leader could calibrate on the largest set | [At most the mean size](calibration-after-scale-out.md) | Not measured alone |
 
-Eight sets had 0.906 and 0.966 on the dense rows before. A likely cause, not confirmed: with so many sets, even a set's first hit is often outside the merged top 10, so the calibration again measures an easier search.
-Outliers also miss a target of 0.99 on one set, because an estimate's error grows with its row's distance from the centroid, and the rules know only the list's radius. The first two tests end with expected failures.
+Real clusters, with 600 queries and standard errors up to 0.004. A cell has the ranges over two seeds, at targets of 0.95 and 0.99.
+
+| Query nodes | Outliers before | After | Dense before | After |
+|---|---|---|---|---|
+| 2 | 0.945-0.963, 0.976-0.982 | 0.953-0.963, 0.989-0.993 | 0.962-0.970, 0.994 | 0.969-0.970, 0.994-0.995 |
+| 5 | 0.948, 0.974-0.976 | 0.956-0.963, 0.991-0.993 | 0.965-0.972, 0.988-0.993 | 0.979-0.985, 0.995-0.996 |
+| 10 | 0.948-0.949, 0.974 | 0.961-0.964, 0.992-0.993 | 0.956-0.965, 0.985-0.987 | 0.973-0.978, 0.990-0.993 |
+| 16 | 0.956-0.961, 0.977-0.980 | 0.957-0.964, 0.990-0.993 | 0.927-0.943, 0.972-0.983 | 0.963-0.972, **0.984**-0.992 |
+| 32 | 0.957-0.963, 0.980-0.982 | 0.966-0.967, 0.990-0.993 | 0.929-0.938, 0.971-0.975 | 0.960-0.973, **0.983-0.987** |
+
+The 0.989 is within one standard error of its target, so the outliers meet 0.99 with no reserve. Four new sets of 48 to 128 dimensions on 6 nodes had at least 0.971 and 0.994.
+
+**Cost.** The calibration took 1.0 to 1.55 times as long in the runs on up to 16 nodes, and about a second on 2 million easy rows, as before. Generated rows scan 3-4% more lists on up to 8 sets, and 27% more on 16.
+Dense rows on 8 sets scan 1.8 times as many. The near-duplicates of the unit tests keep their difficulty. Real embeddings were not measured.
+
+## Open: a dense cluster on 8 or more sets
+
+In process, with 5% dense rows and 400 queries:
+
+| Difficulty | 8 sets | 16 sets |
+|---|---|---|
+| Calibrated | 0.954, **0.984** | **0.933, 0.975** |
+| 6, the highest | 0.971, 0.991 | **0.945, 0.978** |
+
+So on 16 sets no calibration can reach either target, not even one over all sets. On 8, the highest difficulty barely reaches 0.99, and triples the lists of the default target.
+The remaining misses probably arise because a small planning set often holds none of the neighbors outside the dense cluster, and so cannot tell the other sets how far to rescore.
+`TestRecallHoldsBesideADenseClusterAtTheMean` ends with an expected failure.
 
 | Failed attempt | Result |
 |---|---|
 | The planning set completes its own top 10 | Outliers on three sets: 0.922 instead of 0.912 |
 | Rescore two errors of a wide list instead of one | Dense: at most 0.001 more |
-| Rescore for every wide list, whatever its distance | Outliers at 0.99: 0.990 on one set and 0.985 on eight. Dense on eight: 0.942. Among clusters of mixed density, up to 2.2 times the rescored rows |
+| Rescore for every wide list, whatever its distance | Dense on eight: 0.942 instead of 0.939. Among clusters of mixed density, up to 2.2 times the rescored rows |
+| The two changes of the calibration above | They leave the first row of this section's table |
+| The effort for high targets under `dot`, for every metric | Dense at 0.99: 0.989 instead of 0.984 on eight sets, and 0.968 instead of 0.963 on 16 |
 
-Not tried: a calibration over all sets, through a gateway, and a bound for each row's own error. The latter would also skip the dense cluster, but needs another kind of plan.
-
-## Open: the calibration is not repeated after a scale-out or an upgrade
-
-**Found by** an independent test of this fix (model-run), on real clusters with the outliers, 24 shards and no further writes. Cells have the recall for a target of 0.95, with one value for each seed and standard errors up to 0.006.
-
-| Change | Before | 70 s after | After dropping and creating the index |
-|---|---|---|---|
-| From 2 to 6 query nodes | 0.970, 0.971, 0.957 | **0.919, 0.920, 0.895** | 0.951, 0.962, 0.964 |
-| Upgrade from d25c06e, on 6 query nodes | 0.895 | **0.899** | 0.963 |
-| The same upgrade, with dense rows instead | 0.893 | **0.946** | 0.976 |
-
-One scale-out with 5% dense rows stayed above the target, at 0.965. d25c06e reaches about 0.89 on 6 nodes, so the fix is incomplete, but no regression.
-
-**Cause.** The difficulty depends on the mirror set's share of the shards, which `metapb.Calibration` does not record. `maintainCalibration` repeats only for a new codebook, or once an eighth of the rows is written.
-
-**No fix was attempted,** for lack of time to test one. Sketch: store the calibrated shard count. From feature version 4 on, repeat the calibration if that count is absent, or differs from `len(role.CalibratedShards)` by a sizeable ratio.
-A calibration during a move of shards sees only fragments of sets, so it must be repeated afterwards. The ratio and `minRecalibrationDelay` must keep a node's restart from causing calibrations, because pages can overlap across each.
-
-**Workaround.** Drop and create the index once the shards have moved or the upgrade is complete. Searches are exact, and so slower, until it is built.
-
-**Test.** `TestCalibrationIsRepeatedAfterAScaleOutOrAnUpgrade` is an expected failure. It checks whether the leader calibrates, in simulated time, and measures no recall.
+Not tried: a bound for each row's own error. It would also skip the dense cluster, but needs another kind of plan.

@@ -43,12 +43,11 @@ Independent tests (model-run) and the authors of fixes noted these. Most come fr
 
 ## Reads
 
-- With `page_token` and `group_by`, a returned row that moves to another group and leaves the hits may keep its former group full.
 - In one of four rolling restarts of every node, with three query nodes, 32 of 483 reads of pages by `offset` alone differed from the earlier answer, from the last gateway's restart on. The rows were equal, and no calibration or extension was logged.
   The placement was not recorded, so a move of shards is possible.
 - In two upgrades from d25c06e, 13 and 9 such pages changed while query nodes were being replaced. In each, 8 also changed while all query nodes were old, so the cause is unknown.
 - No metric shows whether a search has used `fresh_positions`, so a test on real nodes cannot tell.
-- Before the first calibration, searches assume a difficulty of 2, and long rows under `dot` need up to 4.7. Calibration near the limit of 6 has not been timed on millions of rows, and no test asserts the recall of its shard filters.
+- Calibration near the limit of 6 has not been timed on millions of rows, and no test asserts the recall of its shard filters.
 
 ## Never tested
 
@@ -65,7 +64,7 @@ The last tests of the other parts did not cover:
 | Clients | Raw gRPC and `WriteStream`; link and disk faults, overload and mixed releases; TLS in the Go library; the probe for stalls and slow links; `json.RawMessage`; Python's `close` after a deletion of the alias; `Close` with a scoped key after more than 64 switches of an alias; the Go client of d25c06e during a rolling upgrade |
 | Resends | A full retry table; ages near 4 and 5 minutes; a resend after `recover` or undrop; a log group that is lost for long; the Go client during switches of an alias |
 | Reads | Deferred responses over TLS or beside gateways of d25c06e; read errors with `--map-local-objects`, on a failing device, or during an export or an extension of the index |
-| Index | Recall on over 6 query nodes, of millions of rows, or of real unnormalized embeddings under `dot`; a recall comparison of over 30 s; a restart before a topic's extension |
+| Index | Recall on over 32 query nodes, of millions of rows, or of real unnormalized embeddings under `dot`; a recall comparison of over 30 s; a restart before a topic's extension |
 | Filters | Rows that 0daf24f stored under a nested dotted name; conditions on such names |
 | Storage | A listing without version IDs; a restore from a store with an incomplete drop; a drained flush node below feature version 4 |
 | Import | A corrupt Arrow batch, or temporary copy of an export; an only gateway that is fully cut off from the meta nodes; files of Spark 2; the check of a Spark stream's log on S3, or with real Spark |

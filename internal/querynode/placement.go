@@ -92,7 +92,7 @@ func (n *queryNode) buildAssignment(ctx context.Context, state *metastore.Catalo
 		if collection := n.assignShards(ctx, schema, state, now); len(collection.shardIndexes) > 0 {
 			role := liveindex.Role{IsLeader: n.isIndexLeader(state, collectionID), LiveMirrors: n.listLiveMirrors(state, collection)}
 			if role.IsLeader {
-				role.CalibratedShards = findLargestMirrorSet(state.Placements[collectionID].GetShards(), n.name)
+				role.CalibratedShards, role.MirrorSetCount = selectCalibratedShards(state.Placements[collectionID].GetShards(), n.name)
 			}
 			collection.index.SetMetadata(state.Indexes[collectionID], role)
 			next[collectionID] = collection
@@ -108,18 +108,21 @@ func (n *queryNode) isIndexLeader(state *metastore.CatalogState, collectionID ui
 	return index >= 0 && replicas[index] == n.name
 }
 
-// findLargestMirrorSet returns the indexes of the most shards that have the same replicas, among those that nodeName serves.
-func findLargestMirrorSet(placements []*metapb.ShardPlacement, nodeName string) (largest []uint32) {
+// selectCalibratedShards returns the indexes of the most shards that have the same replicas, among those that nodeName serves. Smaller sets
+// need a higher difficulty, so it returns no more than the mean size of a set. mirrorSetCount is 0 while shards move, which fragments the sets.
+func selectCalibratedShards(placements []*metapb.ShardPlacement, nodeName string) (shardIndexes []uint32, mirrorSetCount uint32) {
 	shardsByReplicas := map[string][]uint32{}
 	for index, placement := range placements {
-		if slices.Contains(placement.QueryNodes, nodeName) {
-			key := strings.Join(slices.Sorted(slices.Values(placement.QueryNodes)), "\x00")
-			if shardsByReplicas[key] = append(shardsByReplicas[key], uint32(index)); len(shardsByReplicas[key]) > len(largest) {
-				largest = shardsByReplicas[key]
-			}
+		key := strings.Join(slices.Sorted(slices.Values(placement.QueryNodes)), "\x00")
+		shardsByReplicas[key] = append(shardsByReplicas[key], uint32(index))
+		if slices.Contains(placement.QueryNodes, nodeName) && len(shardsByReplicas[key]) > len(shardIndexes) {
+			shardIndexes = shardsByReplicas[key]
 		}
 	}
-	return largest
+	if slices.ContainsFunc(placements, func(placement *metapb.ShardPlacement) bool { return placement.QueryMove != nil }) {
+		return shardIndexes, 0
+	}
+	return shardIndexes[:min(len(shardIndexes), len(placements)/len(shardsByReplicas))], uint32(len(shardsByReplicas))
 }
 
 func (n *queryNode) listLiveMirrors(state *metastore.CatalogState, collection *assignedCollection) (names []string) {

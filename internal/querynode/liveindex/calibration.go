@@ -1,6 +1,7 @@
 package liveindex
 
 import (
+	"cmp"
 	"context"
 	"math"
 	"math/rand/v2"
@@ -24,6 +25,9 @@ const (
 	recalibrationWriteShare = 0.125
 	minRecalibrationDelay   = time.Minute
 	recalibrationDelayRatio = 30
+	// It is also repeated once the number of mirror sets has left the measured range by recalibrationSetCountRatio, and then stayed
+	// constant for minRecalibrationDelay. That extends the range, so a placement that alternates repeats it only once.
+	recalibrationSetCountRatio = 1.25
 	// A repeated calibration takes effect only if its difficulty differs by minDifficultyChange, because pages can overlap across a change.
 	minDifficultyChange = 0.25
 	// calibrationTurnQueryCount queries share one set of views.
@@ -49,11 +53,29 @@ func (c *Collection) awaitsCalibration(metadata *metapb.Index) bool {
 	return c.usesCalibration(metadata) && metadata.Calibration.GetCodebookId() != metadata.Codebook.Id
 }
 
+// calibrationCause is the reason for a calibration.
+type calibrationCause string
+
+const (
+	causeNewCodebook calibrationCause = "new codebook"
+	causeWrites      calibrationCause = "writes"
+	causeMirrorSets  calibrationCause = "mirror sets"
+)
+
 // maintainCalibration calibrates the index while the node is the leader and g serves its current codebook.
 func (g *codebookLists) maintainCalibration() {
 	c, recalibrationTime := g.collection, time.Now().Add(minRecalibrationDelay)
+	var previousSetCount uint32
+	var setCountChangeTime time.Time
 	for wait.Sleep(g.ctx, calibrationCheckInterval) == nil {
 		metadata, role, startTime := c.metadata.Load(), c.role.Load(), time.Now()
+		setCount := role.MirrorSetCount
+		if c.GetFeatureVersion() < feature.Version4 {
+			setCount = 0
+		}
+		if setCount != previousSetCount {
+			previousSetCount, setCountChangeTime = setCount, startTime
+		}
 		if !role.IsLeader || c.serving.Load() != g || metadata.GetCodebook().GetId() != g.id || !c.usesCalibration(metadata) {
 			continue
 		}
@@ -64,10 +86,21 @@ func (g *codebookLists) maintainCalibration() {
 			continue
 		}
 		position, rowCount := g.getFirstShardSize()
-		if !isFirst && math.Abs(float64(position)-float64(metadata.Calibration.FirstShardPosition)) <= recalibrationWriteShare*float64(rowCount) {
+		conditions := &metapb.Calibration{CodebookId: g.id, FirstShardPosition: position, MinMirrorSetCount: setCount, MaxMirrorSetCount: setCount}
+		var cause calibrationCause
+		switch previous := metadata.Calibration; {
+		case isFirst:
+			cause = causeNewCodebook
+		case math.Abs(float64(position)-float64(previous.FirstShardPosition)) > recalibrationWriteShare*float64(rowCount):
+			cause = causeWrites
+		case setCount > 0 && !coversMirrorSetCount(previous, setCount) && startTime.Sub(setCountChangeTime) >= minRecalibrationDelay:
+			cause = causeMirrorSets
+			conditions.MinMirrorSetCount = min(setCount, cmp.Or(previous.MinMirrorSetCount, setCount))
+			conditions.MaxMirrorSetCount = max(setCount, previous.MaxMirrorSetCount)
+		default:
 			continue
 		}
-		if err := g.calibrateIndex(role.CalibratedShards, position, isFirst); err != nil && g.ctx.Err() == nil {
+		if err := g.calibrateIndex(role.CalibratedShards, conditions, cause); err != nil && g.ctx.Err() == nil {
 			c.logger.Warn("cannot calibrate the index", "error", err)
 		}
 		duration := time.Since(startTime)
@@ -75,6 +108,11 @@ func (g *codebookLists) maintainCalibration() {
 		// The result takes a moment to reach c.metadata.
 		_ = wait.Sleep(g.ctx, metadataTimeout+duration)
 	}
+}
+
+func coversMirrorSetCount(calibration *metapb.Calibration, setCount uint32) bool {
+	return recalibrationSetCountRatio*float64(setCount) > float64(calibration.MinMirrorSetCount) &&
+		float64(setCount) < recalibrationSetCountRatio*float64(calibration.MaxMirrorSetCount)
 }
 
 // getFirstShardSize describes shard 0, which every leader has, and which is a sample of the collection.
@@ -87,25 +125,32 @@ func (g *codebookLists) getFirstShardSize() (position uint64, liveRowCount int64
 	return 0, 0
 }
 
-// calibrateIndex takes one core beyond the idle ones for the first calibration of a codebook.
-func (g *codebookLists) calibrateIndex(shardIndexes []uint32, firstShardPosition uint64, isFirst bool) error {
+// calibrateIndex stores conditions with the measured values. It takes one core beyond the idle ones for the first calibration of a codebook.
+func (g *codebookLists) calibrateIndex(shardIndexes []uint32, conditions *metapb.Calibration, cause calibrationCause) error {
 	c, startTime, workers := g.collection, time.Now(), g.collection.getBuildWorkers(nil)
-	if workers.Count = 1; isFirst {
+	if workers.Count = 1; cause == causeNewCodebook {
 		workers = c.getBuildWorkers(c.extensionSlot)
 	}
 	measured, err := g.measureCalibration(g.ctx, shardIndexes, workers)
 	if err != nil {
 		return err
 	}
-	c.logger.Info("calibrated the index", "difficulty", measured.Difficulty, "usual_probe_count", measured.UsualProbeCount, "duration", time.Since(startTime))
+	c.logger.Info("calibrated the index", "difficulty", measured.Difficulty, "usual_probe_count", measured.UsualProbeCount, "duration", time.Since(startTime), "cause", cause)
 	return c.updateMetadata(g.ctx, g.id, func(index *metapb.Index) bool {
-		next := measured
-		if previous := c.getCalibration(index); !isFirst && math.Abs(next.Difficulty-previous.Difficulty) < minDifficultyChange {
-			next = previous
-		}
-		index.Calibration = &metapb.Calibration{CodebookId: g.id, FirstShardPosition: firstShardPosition, Difficulty: next.Difficulty, UsualProbeCount: uint32(next.UsualProbeCount)}
+		next := selectCalibration(c.getCalibration(index), measured, cause)
+		index.Calibration = conditions.CloneVT()
+		index.Calibration.Difficulty, index.Calibration.UsualProbeCount = next.Difficulty, uint32(next.UsualProbeCount)
 		return true
 	})
+}
+
+// selectCalibration returns previous or measured. Other mirror sets never lower the difficulty, because the former placement can return.
+func selectCalibration(previous, measured postings.Calibration, cause calibrationCause) postings.Calibration {
+	change := measured.Difficulty - previous.Difficulty
+	if cause == causeNewCodebook || change >= minDifficultyChange || cause == causeWrites && change <= -minDifficultyChange {
+		return measured
+	}
+	return previous
 }
 
 func (g *codebookLists) measureCalibration(ctx context.Context, shardIndexes []uint32, workers parallel.Workers) (postings.Calibration, error) {

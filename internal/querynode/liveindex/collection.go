@@ -50,8 +50,10 @@ type Role struct {
 	IsLeader bool
 	// LiveMirrors are the other live nodes that serve one of the node's shards.
 	LiveMirrors []string
-	// CalibratedShards has the shard indexes of one mirror set of the leader, because the stopping rules of a search see only one.
+	// CalibratedShards has shard indexes of one mirror set of the leader, because the stopping rules of a search see only one.
 	CalibratedShards []uint32
+	// MirrorSetCount is that of the whole collection. It is 0 on other nodes than the leader, and while shards move.
+	MirrorSetCount uint32
 }
 
 // Collection is the index of one collection on one node. It has lists for at most two base codebooks: the one that

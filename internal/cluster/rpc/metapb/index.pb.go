@@ -174,8 +174,11 @@ type Calibration struct {
 	FirstShardPosition uint64  `protobuf:"varint,2,opt,name=first_shard_position,json=firstShardPosition,proto3" json:"first_shard_position,omitempty"`
 	Difficulty         float64 `protobuf:"fixed64,3,opt,name=difficulty,proto3" json:"difficulty,omitempty"`
 	UsualProbeCount    uint32  `protobuf:"varint,4,opt,name=usual_probe_count,json=usualProbeCount,proto3" json:"usual_probe_count,omitempty"`
-	unknownFields      protoimpl.UnknownFields
-	sizeCache          protoimpl.SizeCache
+	// The range of the numbers of mirror sets on which these rows were measured. Zero if shards were moving, or before feature version 4.
+	MinMirrorSetCount uint32 `protobuf:"varint,5,opt,name=min_mirror_set_count,json=minMirrorSetCount,proto3" json:"min_mirror_set_count,omitempty"`
+	MaxMirrorSetCount uint32 `protobuf:"varint,6,opt,name=max_mirror_set_count,json=maxMirrorSetCount,proto3" json:"max_mirror_set_count,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
 }
 
 func (x *Calibration) Reset() {
@@ -232,6 +235,20 @@ func (x *Calibration) GetDifficulty() float64 {
 func (x *Calibration) GetUsualProbeCount() uint32 {
 	if x != nil {
 		return x.UsualProbeCount
+	}
+	return 0
+}
+
+func (x *Calibration) GetMinMirrorSetCount() uint32 {
+	if x != nil {
+		return x.MinMirrorSetCount
+	}
+	return 0
+}
+
+func (x *Calibration) GetMaxMirrorSetCount() uint32 {
+	if x != nil {
+		return x.MaxMirrorSetCount
 	}
 	return 0
 }
@@ -478,7 +495,7 @@ const file_internal_cluster_rpc_metapb_index_proto_rawDesc = "" +
 	"\x18maintenance_lock_holders\x18\x15 \x03(\tR\x16maintenanceLockHolders\x122\n" +
 	"\x15eviction_lock_holders\x18\x16 \x03(\tR\x13evictionLockHolders\x12:\n" +
 	"\vcalibration\x18\x19 \x01(\v2\x18.veclog.meta.CalibrationR\vcalibration\x12$\n" +
-	"\x0epurge_delay_ns\x18\x1a \x01(\x03R\fpurgeDelayNsJ\x04\b\a\x10\b\"\xac\x01\n" +
+	"\x0epurge_delay_ns\x18\x1a \x01(\x03R\fpurgeDelayNsJ\x04\b\a\x10\b\"\x8e\x02\n" +
 	"\vCalibration\x12\x1f\n" +
 	"\vcodebook_id\x18\x01 \x01(\x06R\n" +
 	"codebookId\x120\n" +
@@ -486,7 +503,9 @@ const file_internal_cluster_rpc_metapb_index_proto_rawDesc = "" +
 	"\n" +
 	"difficulty\x18\x03 \x01(\x01R\n" +
 	"difficulty\x12*\n" +
-	"\x11usual_probe_count\x18\x04 \x01(\rR\x0fusualProbeCount\"K\n" +
+	"\x11usual_probe_count\x18\x04 \x01(\rR\x0fusualProbeCount\x12/\n" +
+	"\x14min_mirror_set_count\x18\x05 \x01(\rR\x11minMirrorSetCount\x12/\n" +
+	"\x14max_mirror_set_count\x18\x06 \x01(\rR\x11maxMirrorSetCount\"K\n" +
 	"\fSignatureKey\x12\x1f\n" +
 	"\vcolumn_name\x18\x01 \x01(\fR\n" +
 	"columnName\x12\x1a\n" +

@@ -79,6 +79,8 @@ func (m *Calibration) CloneVT() *Calibration {
 	r.FirstShardPosition = m.FirstShardPosition
 	r.Difficulty = m.Difficulty
 	r.UsualProbeCount = m.UsualProbeCount
+	r.MinMirrorSetCount = m.MinMirrorSetCount
+	r.MaxMirrorSetCount = m.MaxMirrorSetCount
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -263,6 +265,12 @@ func (this *Calibration) EqualVT(that *Calibration) bool {
 		return false
 	}
 	if this.UsualProbeCount != that.UsualProbeCount {
+		return false
+	}
+	if this.MinMirrorSetCount != that.MinMirrorSetCount {
+		return false
+	}
+	if this.MaxMirrorSetCount != that.MaxMirrorSetCount {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -539,6 +547,16 @@ func (m *Calibration) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.MaxMirrorSetCount != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.MaxMirrorSetCount))
+		i--
+		dAtA[i] = 0x30
+	}
+	if m.MinMirrorSetCount != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.MinMirrorSetCount))
+		i--
+		dAtA[i] = 0x28
 	}
 	if m.UsualProbeCount != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.UsualProbeCount))
@@ -825,6 +843,12 @@ func (m *Calibration) SizeVT() (n int) {
 	}
 	if m.UsualProbeCount != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.UsualProbeCount))
+	}
+	if m.MinMirrorSetCount != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.MinMirrorSetCount))
+	}
+	if m.MaxMirrorSetCount != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.MaxMirrorSetCount))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -1363,6 +1387,44 @@ func (m *Calibration) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.UsualProbeCount |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 5:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field MinMirrorSetCount", wireType)
+			}
+			m.MinMirrorSetCount = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.MinMirrorSetCount |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 6:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field MaxMirrorSetCount", wireType)
+			}
+			m.MaxMirrorSetCount = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.MaxMirrorSetCount |= uint32(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -2262,6 +2324,44 @@ func (m *Calibration) UnmarshalVTUnsafe(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.UsualProbeCount |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 5:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field MinMirrorSetCount", wireType)
+			}
+			m.MinMirrorSetCount = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.MinMirrorSetCount |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 6:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field MaxMirrorSetCount", wireType)
+			}
+			m.MaxMirrorSetCount = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.MaxMirrorSetCount |= uint32(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
