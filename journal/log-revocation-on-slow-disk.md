@@ -15,3 +15,9 @@ Removing only the verifier's timeout was rejected, because it would have left th
 **Cost.** None. A restart no longer syncs the revocations that its disk has.
 
 **Tests.** `TestLogNodeWithASlowDiskIsVerifiedAfterARevocation` and `TestExcludedLogNodeReturnsBesideASlowDiskWithoutMetaNodes` failed without the fix.
+
+## The same for a stored exclusion
+
+A later test (model-run) read the same mistake in `StoreExclusion`. The witness did store the exclusion, and only the retries depend on its confirmation, so nothing was at risk.
+With the meta nodes down and one log node paused, an idle witness with syncs of 2.2 s synced without end: 9 times in 20 s, and not once after the same fix (one run each). The readmission took 5.7 and 5.0 s.
+`TestRetryOfAStoredExclusionNeedsNoSync` failed without it.

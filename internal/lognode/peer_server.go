@@ -11,6 +11,7 @@ import (
 
 	"github.com/gunnarsen-visual/veclog/internal/base/wait"
 	"github.com/gunnarsen-visual/veclog/internal/cluster/rpc/peerpb"
+	"github.com/gunnarsen-visual/veclog/internal/lognode/diskcheck"
 	"github.com/gunnarsen-visual/veclog/internal/lognode/group"
 	"github.com/gunnarsen-visual/veclog/internal/lognode/peer"
 )
@@ -61,7 +62,9 @@ func (s *peerServer) GetSyncCounter(_ context.Context, request *peerpb.GetSyncCo
 // StoreExclusion implements peerpb.PeerServer.
 func (s *peerServer) StoreExclusion(ctx context.Context, request *peerpb.StoreExclusionRequest) (*peerpb.StoreExclusionResponse, error) {
 	request.Key, request.Sender = strings.Clone(request.Key), strings.Clone(request.Sender)
-	return &peerpb.StoreExclusionResponse{}, s.node.updateNodeState(ctx, func() { s.node.syncCounters.StoreExclusion(request) })
+	counters := &s.node.syncCounters
+	err := s.node.storeVersion(ctx, &counters.DurableExclusions, request.Key, request.Version, func() { counters.StoreExclusion(request) })
+	return &peerpb.StoreExclusionResponse{}, err
 }
 
 // RevokeExclusions implements peerpb.PeerServer.
@@ -69,22 +72,16 @@ func (s *peerServer) RevokeExclusions(ctx context.Context, request *peerpb.Revok
 	return &peerpb.RevokeExclusionsResponse{}, s.node.storeRevocation(ctx, request)
 }
 
-// storeRevocation does not sync a durable revocation again, so a retry succeeds even if each sync outlasts the caller's timeout.
 func (n *logNode) storeRevocation(ctx context.Context, request *peerpb.RevokeExclusionsRequest) error {
-	// Before the start, the disk check can still reject the store that was loaded.
-	if err := n.waitUntilStarted(ctx); err != nil || n.syncCounters.IsRevocationDurable(request.Key, request.Version) {
-		return err
-	}
-	if err := n.updateNodeState(ctx, func() { n.syncCounters.RevokeExclusions(request.Key, request.Version) }); err != nil {
-		return err
-	}
-	n.syncCounters.MarkRevocationDurable(request.Key, request.Version)
-	return nil
+	counters := &n.syncCounters
+	return n.storeVersion(ctx, &counters.DurableRevocations, request.Key, request.Version, func() { counters.RevokeExclusions(request.Key, request.Version) })
 }
 
-// updateNodeState returns once the changes that update makes to n.syncCounters are durable.
-func (n *logNode) updateNodeState(ctx context.Context, update func()) error {
-	if err := n.waitUntilStarted(ctx); err != nil {
+// storeVersion returns once version, which update adds to n.syncCounters, is durable. It does not sync a durable version again,
+// so a retry succeeds even if each sync outlasts the caller's timeout.
+func (n *logNode) storeVersion(ctx context.Context, durable *diskcheck.DurableVersions, key string, version uint64, update func()) error {
+	// Before the start, the disk check can still reject the store that was loaded.
+	if err := n.waitUntilStarted(ctx); err != nil || durable.HasVersion(key, version) {
 		return err
 	}
 	// Each retry would otherwise leave a goroutine behind for as long as the disk hangs.
@@ -92,7 +89,11 @@ func (n *logNode) updateNodeState(ctx context.Context, update func()) error {
 		return status.Errorf(codes.Unavailable, "a disk write has taken %s", duration)
 	}
 	update()
-	return n.store.Sync()
+	if err := n.store.Sync(); err != nil {
+		return err
+	}
+	durable.AddVersion(key, version)
+	return nil
 }
 
 // DescribeReplicas implements peerpb.PeerServer.

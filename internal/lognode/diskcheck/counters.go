@@ -18,6 +18,8 @@ const nodeStateFormatVersion = 1
 type Counters struct {
 	// StoresStarts must be false while release 0daf24f can open the WAL: it would keep a start, and send counters without its check.
 	StoresStarts bool
+	// DurableExclusions follows StoreExclusion, and DurableRevocations follows RevokeExclusions.
+	DurableExclusions, DurableRevocations DurableVersions
 
 	mutex sync.Mutex
 	// The values in the maps of stored are immutable.
@@ -25,8 +27,32 @@ type Counters struct {
 	store  *logstore.Store
 	// revocationChangeCount counts the changes of stored.RevokedExclusions, including Load.
 	revocationChangeCount uint64
-	// durableRevocations holds, for each key of stored.RevokedExclusions, the highest version that is known to be on the disk.
-	durableRevocations map[string]uint64
+}
+
+// DurableVersions holds, for each key, the highest version that is known to be on the disk. It is safe for concurrent use.
+type DurableVersions struct {
+	mutex    sync.Mutex
+	versions map[string]uint64
+}
+
+func (d *DurableVersions) loadVersions(versions map[string]uint64) {
+	d.mutex.Lock()
+	defer d.mutex.Unlock()
+	d.versions = maps.Clone(versions)
+}
+
+// AddVersion must follow a sync of the store that includes version.
+func (d *DurableVersions) AddVersion(key string, version uint64) {
+	d.mutex.Lock()
+	defer d.mutex.Unlock()
+	d.versions[strings.Clone(key)] = max(d.versions[key], version)
+}
+
+// HasVersion reports whether Counters.Load or AddVersion has seen at least version for key.
+func (d *DurableVersions) HasVersion(key string, version uint64) bool {
+	d.mutex.Lock()
+	defer d.mutex.Unlock()
+	return d.versions[key] >= version
 }
 
 // Load reads the metadata of a store, and verifies that the store belongs to nodeName.
@@ -45,7 +71,9 @@ func (s *Counters) Load(data []byte, nodeName string) error {
 	}
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	s.stored, s.durableRevocations = stored, maps.Clone(stored.RevokedExclusions)
+	s.stored = stored
+	s.DurableExclusions.loadVersions(stored.StoredExclusions)
+	s.DurableRevocations.loadVersions(stored.RevokedExclusions)
 	s.revocationChangeCount++
 	return nil
 }
@@ -146,20 +174,6 @@ func (s *Counters) RevokeExclusions(key string, version uint64) {
 		s.revocationChangeCount++
 		s.saveLocked()
 	}
-}
-
-// MarkRevocationDurable must follow RevokeExclusions with the same arguments, and a sync of the store.
-func (s *Counters) MarkRevocationDurable(key string, version uint64) {
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
-	s.durableRevocations[strings.Clone(key)] = max(s.durableRevocations[key], version)
-}
-
-// IsRevocationDurable reports whether Load or MarkRevocationDurable has seen at least version for key.
-func (s *Counters) IsRevocationDurable(key string, version uint64) bool {
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
-	return s.durableRevocations[key] >= version
 }
 
 // RecordRevocations notes the revocations that accompanied a peer's messages. They become durable with the first write that

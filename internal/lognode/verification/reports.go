@@ -26,7 +26,7 @@ type Operations interface {
 	PublishSyncCounters(peerName string) error
 	// PutExclusions replaces this node's exclusions in the metadata. After an error, it may still take effect.
 	PutExclusions(exclusions *metapb.LogExclusions) error
-	// StoreExclusion returns once the peer has stored version under key, together with this node's current sync counter.
+	// StoreExclusion returns once the peer has stored version under key, together with this node's sync counter as of the first such call or later.
 	StoreExclusion(peerName, key string, version uint64) error
 	// RevokeExclusions returns once the node, which may be this one, has stored request.
 	RevokeExclusions(nodeName string, request *peerpb.RevokeExclusionsRequest) error
