@@ -4,9 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"maps"
 	"path/filepath"
-	"slices"
 	"time"
 
 	"github.com/gunnarsen-visual/veclog/internal/lognode/diskcheck"
@@ -26,12 +24,18 @@ func (n *logNode) openVerifiedStore(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	// The registration can itself cause a placement, which no earlier disk has seen.
-	check := &diskcheck.Check{PlacedIDs: slices.Sorted(maps.Keys(n.runtime.Catalog.GetState().Placements))}
+	if err := n.waitWhileSuccessorRuns(ctx); err != nil {
+		return err
+	}
 	if err := n.discardOutdatedCleanStop(ctx); err != nil {
 		return err
 	}
 	if err := n.runtime.ServeUnready(); err != nil {
+		return err
+	}
+	// The registration can itself cause a placement, which no earlier disk has seen.
+	check := &diskcheck.Check{}
+	if check.PlacedIDs, err = n.runtime.Registration.ListEarlierPlacements(ctx); err != nil {
 		return err
 	}
 	if check.Registered, check.SyncCounter, err = n.runtime.Meta.GetLogDisk(ctx, n.name); err == nil {

@@ -11,6 +11,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/gunnarsen-visual/veclog/internal/cluster/feature"
+	"github.com/gunnarsen-visual/veclog/internal/cluster/metastore"
 	"github.com/gunnarsen-visual/veclog/internal/cluster/rpc/metapb"
 	"github.com/gunnarsen-visual/veclog/internal/cluster/rpc/peerpb"
 	"github.com/gunnarsen-visual/veclog/internal/lognode/diskcheck"
@@ -22,6 +23,22 @@ const (
 	lateWitnessTimeout  = 2 * time.Second
 	invalidationTimeout = 5 * time.Second
 )
+
+// waitWhileSuccessorRuns keeps a process that its supervisor restarts after metastore.ErrReplaced from replacing its successor in turn.
+// An empty disk takes the name at once.
+func (n *logNode) waitWhileSuccessorRuns(ctx context.Context) error {
+	identity, state := n.store.GetIdentity(), n.runtime.Catalog.GetState()
+	if identity.ClusterID == "" || !state.LiveNodes[n.name] {
+		return nil
+	}
+	registered, _, err := n.runtime.Meta.GetLogDisk(ctx, n.name)
+	if err != nil || registered == nil || registered.StoreId == identity.StoreID {
+		return err
+	}
+	n.logger.Warn("another process runs under this name with a later disk; waiting until it stops", "address", state.Nodes[n.name].GetAddress())
+	_, err = n.runtime.Catalog.WaitUntil(ctx, func(state *metastore.CatalogState) bool { return !state.LiveNodes[n.name] })
+	return err
+}
 
 // checkDisk returns diskcheck.ErrOldDisk if the meta nodes or a peer know of a later state of this node's disk.
 func (n *logNode) checkDisk(ctx context.Context, check *diskcheck.Check) error {
@@ -104,7 +121,7 @@ func (n *logNode) registerDisk(ctx context.Context, check *diskcheck.Check) erro
 		} else if check.Registered != nil {
 			n.logger.Warn("the disk is empty; this node rebuilds its replicas from its peers")
 		}
-		if err := n.runtime.Meta.RegisterLogDisk(ctx, n.name, check.Registered, n.disk, n.store.GetIdentity().SyncCounter); err != nil {
+		if err := n.runtime.Meta.RegisterLogDisk(ctx, n.runtime.Registration, check.Registered, n.disk, n.store.GetIdentity().SyncCounter); err != nil {
 			return err
 		}
 	}

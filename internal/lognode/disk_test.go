@@ -12,6 +12,7 @@ import (
 	"github.com/gunnarsen-visual/veclog/internal/base/faults"
 	"github.com/gunnarsen-visual/veclog/internal/base/shard"
 	"github.com/gunnarsen-visual/veclog/internal/cluster/logclient"
+	"github.com/gunnarsen-visual/veclog/internal/cluster/metastore"
 	"github.com/gunnarsen-visual/veclog/internal/lognode/logstore"
 )
 
@@ -56,7 +57,11 @@ func startOldDiskWithoutWitnesses(t *testing.T) (*testCluster, *testNode) {
 	collection := c.createCollection(1, 1)
 	c.readHeads(collection)
 	n := c.nodes[2]
-	c.rollBackDisk(n, func() { c.appendWrite(collection, newWrite(0, "a")) })
+	var registration *metastore.Registration
+	c.rollBackDisk(n, func() {
+		registration = n.runtime.Registration
+		c.appendWrite(collection, newWrite(0, "a"))
+	})
 	// A recorded counter becomes durable with the peer's next write.
 	c.appendWrite(collection, newWrite(0, "b"))
 	c.killNode(c.nodes[0])
@@ -64,7 +69,7 @@ func startOldDiskWithoutWitnesses(t *testing.T) (*testCluster, *testNode) {
 	// The peers can publish the counter while they stop.
 	disk, _, err := c.meta.Store.GetLogDisk(t.Context(), n.name)
 	require.NoError(t, err)
-	require.NoError(t, c.meta.Store.RegisterLogDisk(t.Context(), n.name, disk, disk, 0))
+	require.NoError(t, c.meta.Store.RegisterLogDisk(t.Context(), registration, disk, disk, 0))
 	c.startNode(n)
 	require.EqualValues(t, 1, c.waitForDiskGeneration(n))
 	return c, n

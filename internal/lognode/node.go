@@ -53,7 +53,7 @@ type logNode struct {
 	quarantines      quarantineCache
 }
 
-// Run serves the log role until ctx ends or the disk fails.
+// Run serves the log role until ctx ends, the disk fails, or another process takes the node's name.
 func Run(ctx context.Context, runtime *node.Runtime, config Config) error {
 	if err := config.resolve(runtime.MemoryLimit); err != nil {
 		return err
@@ -114,7 +114,9 @@ func (n *logNode) serve(ctx context.Context) error {
 	n.host.Start(n.store, n.disk, limits, group.NewMetrics(n.runtime.Metrics))
 	registerGauges(n)
 	state := n.runtime.Catalog.GetState()
-	n.applyCatalog(state)
+	if n.applyCatalog(state); n.ctx.Err() != nil {
+		return context.Cause(n.ctx)
+	}
 	close(n.started)
 	n.registerHealthChecks()
 
@@ -178,7 +180,12 @@ func (n *logNode) applyArchivedTombstones(state *metastore.CatalogState) {
 	}
 }
 
+// applyCatalog stops the node instead if another process has taken its name.
 func (n *logNode) applyCatalog(state *metastore.CatalogState) {
+	if err := n.runtime.Registration.CheckLogNodeName(state); err != nil {
+		n.abort(err)
+		return
+	}
 	if state.FeatureVersion >= feature.Version4 {
 		n.store.EnableGroupIDRecords()
 	}

@@ -43,27 +43,39 @@ func (s *Store) GetLogDisk(ctx context.Context, nodeName string) (disk *metapb.L
 	return disk, syncCounter, disk.UnmarshalVT(getFirstValue(response))
 }
 
-// RegisterLogDisk replaces previous, which is nil for a node's first disk, with disk.
-func (s *Store) RegisterLogDisk(ctx context.Context, nodeName string, previous, disk *metapb.LogDisk, syncCounter uint64) error {
+// RegisterLogDisk replaces previous, which is nil for a node's first disk, with disk. It returns ErrReplaced if owner has lost its name.
+func (s *Store) RegisterLogDisk(ctx context.Context, owner *Registration, previous, disk *metapb.LogDisk, syncCounter uint64) error {
 	value, err := disk.MarshalVT()
 	if err != nil {
 		return err
 	}
+	previousValue, err := previous.MarshalVT()
+	if err != nil {
+		return err
+	}
+	nodeName := owner.record.Load().Name
 	key := logDiskPrefix + nodeName
 	txn := buildPutIfAbsent(key, value)
 	txn.onSuccess = append(txn.onSuccess, clientv3.OpPut(syncCounterPrefix+nodeName, fmt.Sprintf(syncCounterFormat, disk.StoreId, syncCounter)))
+	diskCondition := requireAbsent(key)
 	if previous != nil {
-		previousValue, err := previous.MarshalVT()
+		diskCondition = clientv3.Compare(clientv3.Value(key), "=", string(previousValue))
+	}
+	// The owner's own updates of its record also fail nameCondition.
+	for {
+		nameCondition, err := s.etcd.requireLogNodeName(ctx, owner)
 		if err != nil {
 			return err
 		}
-		txn.conditions = []clientv3.Cmp{clientv3.Compare(clientv3.Value(key), "=", string(previousValue))}
+		txn.conditions = []clientv3.Cmp{diskCondition, nameCondition}
+		response, err := s.etcd.commitTransaction(ctx, txn)
+		if err != nil || response.Succeeded || string(getFirstValue(response)) == string(value) {
+			return err
+		}
+		if string(getFirstValue(response)) != string(previousValue) {
+			return fmt.Errorf("%w: another process registered a disk for log node %q", ErrConflict, nodeName)
+		}
 	}
-	response, err := s.etcd.commitTransaction(ctx, txn)
-	if err == nil && !response.Succeeded && string(getFirstValue(response)) != string(value) {
-		return fmt.Errorf("%w: another process registered a disk for log node %q", ErrConflict, nodeName)
-	}
-	return err
 }
 
 // RaiseSyncCounter records syncCounter if storeID is the node's registered disk and the stored counter is lower.

@@ -31,13 +31,13 @@ const (
 type Registration struct {
 	etcd   *etcdConnection
 	record atomic.Pointer[metapb.Node]
-	// isStored is set by the first write of the record.
-	isStored atomic.Bool
+	// firstRevision is that of the first write of the record, or 0.
+	firstRevision atomic.Int64
 }
 
 // WaitUntilStored returns once the catalog has the node's record.
 func (r *Registration) WaitUntilStored(ctx context.Context) error {
-	return wait.PollUntil(ctx, retryDelay/10, r.isStored.Load)
+	return wait.PollUntil(ctx, retryDelay/10, func() bool { return r.firstRevision.Load() != 0 })
 }
 
 func (r *Registration) buildRecord() *metapb.Node {
@@ -73,7 +73,7 @@ func (r *Registration) updateRecord(update func(*metapb.Node)) {
 
 // RegisterNode returns at once. In the background it stores the node's record and keeps the node in
 // CatalogState.LiveNodes, with a new lease whenever one expires, until ctx ends or the Store is closed.
-// Either declares that the node serves no more requests.
+// Either declares that the node serves no more requests. A log node does not take its name back from a later process.
 func (s *Store) RegisterNode(ctx context.Context, node *metapb.Node) *Registration {
 	registration := &Registration{etcd: &s.etcd}
 	registration.record.Store(node)
@@ -135,6 +135,13 @@ func (r *Registration) putNode(ctx context.Context, node *metapb.Node, lease cli
 	if err != nil {
 		return err
 	}
+	if node.Role == metapb.RoleLog {
+		condition, err := r.etcd.requireLogNodeName(ctx, r)
+		if err != nil {
+			return err
+		}
+		takeover.conditions = append(takeover.conditions, condition)
+	}
 	// The coordinator can raise the version between a node's OpenCatalog and its first registration.
 	response, err := r.etcd.commitTransaction(ctx, transaction{
 		conditions: append(takeover.conditions, requireCluster(seen.clusterID, feature.Latest+1)...),
@@ -150,7 +157,7 @@ func (r *Registration) putNode(ctx context.Context, node *metapb.Node, lease cli
 		return fmt.Errorf("the cluster has a feature version above %d, the highest that this build supports, or the record changed meanwhile", feature.Latest)
 	}
 	if err == nil {
-		r.isStored.Store(true)
+		r.firstRevision.CompareAndSwap(0, response.Header.Revision)
 	}
 	return err
 }

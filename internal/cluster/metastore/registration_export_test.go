@@ -17,5 +17,12 @@ func (s *Store) HoldNodeLease(ctx context.Context, node *metapb.Node) error {
 
 // RegisterNodeWithoutLease keeps a node live however late a renewal would be.
 func (s *Store) RegisterNodeWithoutLease(ctx context.Context, node *metapb.Node) error {
-	return (&Registration{etcd: &s.etcd}).putNode(ctx, node, clientv3.NoLease)
+	registration := &Registration{etcd: &s.etcd}
+	registration.record.Store(node)
+	return registration.putNode(ctx, node, clientv3.NoLease)
+}
+
+// RepeatRegistration writes the record again, as after the loss of a lease.
+func (r *Registration) RepeatRegistration(ctx context.Context) error {
+	return r.putNode(ctx, r.buildRecord(), clientv3.NoLease)
 }

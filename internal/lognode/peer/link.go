@@ -10,6 +10,7 @@ import (
 	"google.golang.org/grpc"
 
 	"github.com/gunnarsen-visual/veclog/internal/base/wait"
+	"github.com/gunnarsen-visual/veclog/internal/cluster/metastore"
 	"github.com/gunnarsen-visual/veclog/internal/cluster/node"
 	"github.com/gunnarsen-visual/veclog/internal/cluster/rpc/peerpb"
 	"github.com/gunnarsen-visual/veclog/internal/lognode/diskcheck"
@@ -110,5 +111,13 @@ func (l *Link) runStream(dial dialFunc, address string, run func(context.Context
 	defer func() { go connection.Close() }()
 	ctx, cancel := context.WithCancel(l.ctx)
 	defer cancel()
+	go func() {
+		// A process that was replaced under its name still answers until it learns of that.
+		_, _ = l.config.Runtime.Catalog.WaitUntil(ctx, func(state *metastore.CatalogState) bool {
+			registration := state.Nodes[l.peer.GetName()]
+			return registration != nil && registration.Address != address
+		})
+		cancel()
+	}()
 	return run(ctx, peerpb.NewPeerClient(connection))
 }

@@ -1,0 +1,87 @@
+package lognode
+
+import (
+	"context"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/gunnarsen-visual/veclog/internal/base/faults"
+	"github.com/gunnarsen-visual/veclog/internal/cluster/metastore"
+)
+
+// startSuccessor starts a process with the name of replaced and an empty disk.
+func (c *testCluster) startSuccessor(replaced *testNode) *testNode {
+	successor := &testNode{name: replaced.name, directory: c.t.TempDir()}
+	c.t.Cleanup(func() { c.killNode(successor) })
+	c.startNode(successor)
+	return successor
+}
+
+// requireReplacedExit waits until Run has returned metastore.ErrReplaced, and closes the node's runtime.
+func (c *testCluster) requireReplacedExit(n *testNode) {
+	c.waitUntil("the replaced process exits", func() bool { return len(n.result) > 0 })
+	err := <-n.result
+	n.cancel()
+	n.runtime.Close()
+	n.runtime = nil
+	require.ErrorIs(c.t, err, metastore.ErrReplaced)
+}
+
+// Both processes would otherwise create the same initial voter, and one would vote without the other's entries.
+func TestReplacedProcessCreatesNoReplicaAndExits(t *testing.T) {
+	c := startTestCluster(t, 3, nil)
+	replaced := c.nodes[1]
+	replaced.runtime.Faults.SetRules(faults.Rule{Point: faults.NetworkSend, Action: faults.Fail}, faults.Rule{Point: faults.NetworkReceive, Action: faults.Fail})
+	c.waitUntil("the lease expires", func() bool { return !c.meta.Catalog.GetState().LiveNodes[replaced.name] })
+	successor := c.startSuccessor(replaced)
+	collection := c.createCollection(3, 3)
+	c.appendWrite(collection, newWrite(1, "first"))
+	c.waitUntilReady(successor)
+
+	replaced.runtime.Faults.SetRules()
+	c.waitUntil("the replaced process exits", func() bool { return len(replaced.result) > 0 || c.getMetric(replaced, "veclog_log_replicas") > 0 })
+	require.Zero(t, c.getMetric(replaced, "veclog_log_replicas"))
+	c.requireReplacedExit(replaced)
+	state, err := c.meta.Catalog.Sync(c.newContext())
+	require.NoError(t, err)
+	require.Equal(t, successor.runtime.AdminAddress, state.Nodes[replaced.name].AdminAddress)
+	require.EqualValues(t, 2, c.appendWrite(collection, newWrite(1, "second")))
+}
+
+func TestRestartOfAReplacedProcessWaitsWhileItsSuccessorRuns(t *testing.T) {
+	c := startTestCluster(t, 1, nil)
+	replaced := c.nodes[0]
+	successor := c.startSuccessor(replaced)
+	c.requireReplacedExit(replaced)
+	c.waitUntilReady(successor)
+
+	runtime := c.openRuntime(replaced.name, "log", replaced.directory)
+	ctx, cancel := context.WithTimeout(t.Context(), time.Second)
+	defer cancel()
+	err := Run(ctx, runtime, c.config)
+	runtime.Close()
+	require.Error(t, err)
+	require.Nil(t, runtime.Registration, "the restarted process has taken the name")
+
+	c.stopNode(successor)
+	c.startNode(replaced)
+	require.EqualValues(t, 1, c.waitForDiskGeneration(replaced))
+}
+
+// The replaced process leads a group and still answers its peers, but never learns of its successor.
+func TestPeersLeaveAReplacedProcessThatLacksOnlyTheMetaNodes(t *testing.T) {
+	c := startTestCluster(t, 3, nil)
+	collection, replaced := c.createCollection(1, 1), c.nodes[0]
+	c.appendWrite(collection, newWrite(0, "first"))
+	c.waitUntil("the preferred node leads", func() bool { return c.findLeader(collection, 0) == replaced })
+	replaced.runtime.Faults.SetRules(faults.Rule{Point: "network.", Subject: c.meta.Endpoints[0], Action: faults.Fail})
+	c.waitUntil("the lease expires", func() bool { return !c.meta.Catalog.GetState().LiveNodes[replaced.name] })
+	successor := c.startSuccessor(replaced)
+	c.waitUntil("the successor has a replica", func() bool { return c.getMetric(successor, "veclog_log_replicas") == 1 })
+	c.waitUntilReady(successor)
+	require.EqualValues(t, 2, c.appendWrite(collection, newWrite(0, "second")))
+	replaced.runtime.Faults.SetRules()
+	c.requireReplacedExit(replaced)
+}

@@ -1,0 +1,28 @@
+# A replaced log node took its name back
+
+**Found by** an independent test of the core (model-run), on real processes. d25c06e has both effects.
+
+**Symptom.** A paused or cut-off log node was replaced by a process with its name and an empty disk, and later continued. The shards that the successor led then refused writes for as long as both ran.
+With a collection that was created meanwhile, and one further failure, a position was acknowledged twice and rows were lost.
+
+**Cause.** Only a start compared the disk with the registered one. The old process registered again after its lost lease, so all responses went to it.
+It also created the initial voters of later collections, under the same replica IDs as its successor, and voted without the successor's entries.
+
+**Fix.** The first write of a log node's record gives the name to its process. No quorum rule changes.
+
+| Part | Why |
+|---|---|
+| A process exits instead of applying a catalog that has a later one's record, and does not write its own over that | Every placement after that record is in such a catalog, so the process creates no voter that its successor creates |
+| A new disk omits the initial voters of all placements before the revision of its record | Its earlier list came from a local catalog, and missed the placements between that and the record |
+| Registering a disk requires the name | Of two starting processes, the one that exits could otherwise replace the other's disk |
+| A start on a replaced disk waits while another process holds the name's lease | Supervisors would otherwise restart the two in turn, and each would discard the other's replicas |
+| Peers end their streams when a node's address changes | We found this while testing the rest: a replaced process that lacked only the meta nodes kept its groups, which no gateway could reach |
+
+**Rejected.** Comparing the registered disk before each new collection would make a create depend on another read of the metadata, and miss a copy of the disk.
+
+**Cost.** A process that is started under a running log node's name by mistake now ends that node. A restart with the volume that a killed process lacked waits up to 3 s for its lease.
+
+**Limits.** A process of d25c06e still takes the name back, and its successor then exits. An old process does not exit if its successor was drained and removed before it returned.
+
+**Tests.** `TestReplacedProcessCreatesNoReplicaAndExits`, `TestRestartOfAReplacedProcessWaitsWhileItsSuccessorRuns` and `TestPeersLeaveAReplacedProcessThatLacksOnlyTheMetaNodes` each failed without their part.
+`TestLaterLogProcessKeepsTheName` and `TestEarlierPlacementsEndAtTheFirstRegistration` cover the metadata. The finder's five scenarios pass.
