@@ -9,6 +9,9 @@ Raft therefore took that follower for inactive, and CheckQuorum deposed the lead
 
 **Fix.** The leader passes Raft an outdated rejection instead, which only marks the follower as active. Reads do not rely on CheckQuorum.
 
-**Cost.** A new leader whose only follower has a hung disk stays leader, as an established one already did. With syncs of 2.2 s, the first write after the leader's kill still took 18 s (two runs).
+**Cost.** A new leader whose only follower has a hung disk stays leader, as an established one already did. With syncs of 2.2 s, the first write after the leader's kill still took 18 s (two runs), and 28 s with three groups (four runs).
+
+A trace of those 28 s shows only waits for the slow disk, where each answer takes up to two syncs: 5.8 s for the pre-vote, 4.4 s for a split vote, 4.4 s for a vote that came after the candidate's timeout, and 13.2 s for another pre-vote, the vote, the leader's first entry and the write.
+We had suspected the retries of `StoreExclusion`, which does not run while the meta nodes answer. Letting the candidate's timeout grow four times as fast gave 26 and 28 s, and was discarded.
 
 **Test.** `TestNewLeaderKeepsAFollowerWithASlowDisk` failed without the fix.

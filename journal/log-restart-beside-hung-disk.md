@@ -23,3 +23,5 @@
 **Cost.** The replicas on the node's other workers stop too. A peer that crashes within the 10 s, or the second after, waits until the hang ends, as after any two failures at once.
 
 **Test.** `TestNodeRestartsBesideAPeerWhoseReadsHang`.
+
+Writes pause for 5 to 9 s when a leader's reads hang, and for 8 to 9 s on d25c06e. By the code, that is Raft's own election timeout of 5 to 10 s, because the node still answers probes. A shorter limit on a blocked worker would depose leaders whose reads are merely slow; we tried none.

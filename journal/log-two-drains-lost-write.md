@@ -18,3 +18,15 @@ A restarted node therefore also relies on no exclusion while a voter of a listed
 
 **Tests.** `TestReturnAfterMissedDrainsLosesNoWrite` failed in both cases with two drains without the fix, and in one with only the attempt undone.
 `TestDrainedNodeConfirmsNoExclusion` now drains after the revocation, and still fails if the verification accepts every report.
+
+**Review of the edited tests** (model-run, not by their author). They are as strict as before. The history that `TestDrainedNodeConfirmsNoExclusion` lost is the case `one drain, return through the leader`.
+
+| Revocation | Verification | Failing cases of the four | `TestDrainedNodeConfirmsNoExclusion` |
+|---|---|---|---|
+| Current | Current | None | Passes |
+| The undone attempt | Before this fix | Both with two drains | Passes |
+| Current | Before this fix | Two drains, through the target | Passes |
+| Current | Accepts every report | Both through the target | Fails |
+| The undone attempt | Accepts every report | All | Fails |
+
+A throwaway script drew one to four missed drains, each drained node as absent, empty or intact, and the age of the returned node's copy. All 2,400 runs passed; before this fix it failed for two, three and four drains.

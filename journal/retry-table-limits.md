@@ -50,3 +50,15 @@ had no refusal; the IDs doubled the median acknowledgement (22 against 11 ms), a
 
 The same command at 974eb35, on 10 vCPUs beside other benchmarks, one run: 39,999 rows/s for 10 minutes, with nothing refused or failed. The acknowledgement p99
 was 72 ms and the maximum 1.2 s, against a p99 of 10-13 ms in short runs of `peak` without request IDs. I did not profile that; snapshots of the tables are the suspect.
+
+## One group with a full table
+
+`bench peak --request-ids --rows-per-s 3333 --shard-count 21 --log-group-count 1` gives one group its share of that load. It ran once for 14 minutes, beside the same run without IDs, at a load average of 70 to 240.
+The table held 1.1 to 1.3 million entries, or about 38 MB.
+
+| | Acknowledgement p99 | Maximum | Findable maximum | Refused |
+|---|---|---|---|---|
+| With IDs | 90 ms | 389 ms | 407 ms | 0 |
+| Without | 47 ms | 168 ms | 166 ms | 0 |
+
+The leader's three snapshots of the full table fell in the seconds with writes of 304, 389 and 122 ms, so they do stall the group. No write took 1 s.
