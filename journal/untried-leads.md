@@ -21,12 +21,7 @@ Independent tests (model-run) and the authors of fixes noted these. Most come fr
 
 ## The log
 
-- With all three log disks frozen, followed by a create and a purge, strong reads once stopped for the whole 25 s. Two other freezes kept them.
-- A leader whose disk reads hang delays writes by 5 to 9 s (d25c06e: 8 to 9 s).
-- While one log node had no link to any meta node, the status once blamed a flush node for not sealing.
-- The simulation sends all revocations with each batch, so it does not cover the sender's change count for each stream.
 - No independent test has run a resignation or a large message on a slow link, an empty learner after a crash, or a full retry table since their fixes.
-- `StoreExclusion` syncs at each retry, with a timeout of 2 s, so a slow witness may never confirm. Beside one dead node and one with syncs of 2.2 s, writes paused for up to 28 s.
 
 ## Operator's tools
 

@@ -124,6 +124,10 @@ func TestSingleProblems(t *testing.T) {
 		{"stale replica", "^node query-0 has query replicas.*1 of 2 replicas", Warning,
 			func(c *testCluster) { c.Collections[0].Shards[1].FreshQueryNodes = []string{"query-1"} }},
 		{"overdue checkpoint", "^node flush-0 does not seal", Critical, func(c *testCluster) { c.Collections[0].Shards[0].IsCheckpointOverdue = true }},
+		{"leader that learns of no seal", "^node log-0 reaches no quorum of meta nodes.*4 shards of 2 collections, their log leader learns of no seal", Critical, func(c *testCluster) {
+			c.getNode("log-0").Report.IsMetadataUnreachable = true
+			c.updateShards(func(shard *Shard) { shard.IsCheckpointOverdue = true })
+		}},
 		{"failover of a flush node", "^node flush-1 does not answer.*4 shards of 2 collections, sealing is late", Warning, func(c *testCluster) {
 			c.stopNodes("flush-1")
 			c.updateShards(func(shard *Shard) { shard.IsCheckpointOverdue, shard.IsFlushNodeNew = true, true })

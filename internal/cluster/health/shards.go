@@ -147,6 +147,12 @@ func (d *diagnosis) addSealingImpacts(collectionName string, shard Shard, logCau
 	if causes == nil {
 		causes = slices.Concat(d.metadataCauses, logCauses)
 	}
+	// The leader reports the checkpoint, which it reads from the meta nodes.
+	if len(causes) == 0 && shard.FlushNode != "" && d.findNode(shard.LogLeader).Report.GetIsMetadataUnreachable() {
+		causes = d.listFaults(shard.LogLeader)
+		d.addShardImpact(causes, impact{severity: Critical, description: "their log leader learns of no seal, so inserts are refused once its backlog is full"}, collectionName)
+		return causes
+	}
 	if len(causes) == 0 && shard.IsFlushNodeNew {
 		causes = d.explainBy(d.listFaults(d.listNodeNames(metapb.RoleFlush)...), "shards have a new or restarted flush node")
 		d.addShardImpact(causes, impact{description: "sealing is late, and their new flush node is catching up"}, collectionName)
