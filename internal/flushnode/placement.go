@@ -122,9 +122,11 @@ func (n *flushNode) reconcileWorkers(ctx context.Context, state *metastore.Catal
 	n.budget.setShardCount(len(n.workers))
 }
 
+// isAssigned is false while another process is registered under this node's name. The two would fence each other without end.
 func (n *flushNode) isAssigned(state *metastore.CatalogState, id shard.ID) bool {
 	shards := state.Placements[id.Collection].GetShards()
-	return int(id.Index) < len(shards) && shards[id.Index].FlushNode == n.runtime.Name
+	return int(id.Index) < len(shards) && shards[id.Index].FlushNode == n.runtime.Name &&
+		state.Nodes[n.runtime.Name].GetAddress() == n.runtime.AdvertiseAddress
 }
 
 func (n *flushNode) findWorker(id shard.ID) *shardWorker {
