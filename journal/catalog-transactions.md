@@ -25,7 +25,7 @@ collections. A default snapshot name differs in each attempt, so the record says
 | A timer in a flush node's memory | Daily restarts would keep a drop for ever |
 | **A stored clock that nodes advance by monotonic time** | Chosen. It needs no second node, and no number of wrong wall clocks matters |
 
-The cost is one more write for each expiring record, and one a minute while any exists. The clock stops while no flush node runs, and a restart of
+The cost is one more write for each expiring record, and one a minute while any exists, or more soon after a start. The clock stops while no flush node runs, and a restart of
 all of them loses up to a minute, so erasure can be late by that much. Records of the previous release start their whole retention again.
 
 Our first version recognized its own write of the clock by the value, and could store an unchanged value. The model test failed 2 of its first 4

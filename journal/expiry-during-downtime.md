@@ -11,7 +11,9 @@ because the schedule can create none meanwhile. Nothing was erased sooner either
 
 **The downtime is no bug.** The manual has always promised that a retention counts only the time for which a flush node runs. The expected-failure test asserted the opposite.
 
-**Still open.** The running time since the clock's last write is lost when all flush nodes restart, so the clock stands still if they all restart more often than once a minute.
-A killed process leaves no record of that time. A shorter interval would only move the limit, and each write changes the catalog, which every node watches. Counting the whole interval at each start would expire snapshots early in a crash loop, which is a loss.
+**Frequent restarts stopped the clock.** The running time since its last write is lost when all flush nodes restart, so nothing expired if they all restarted more often than once a minute.
+The interval between writes is now half the writer's uptime, between 5 s and a minute. That costs about four more writes of the catalog after a start.
 
-**Tests.** `TestRetentionDoesNotCountTheDowntimeOfAllFlushNodes`. `TestExpiryCountsTheRunningTimeBeforeEachRestartOfAllFlushNodes` is expected to fail.
+**Limits.** Each such restart still loses up to that interval, as the manual says. A killed process leaves no record of that time, and counting the whole interval at each start would expire snapshots early in a crash loop.
+
+**Tests.** `TestRetentionDoesNotCountTheDowntimeOfAllFlushNodes`. `TestFrequentRestartsOfAllFlushNodesDoNotStopExpiry` failed before the change.

@@ -13,8 +13,12 @@ import (
 	"github.com/gunnarsen-visual/veclog/internal/cluster/rpc/metapb"
 )
 
-// expiryClockWriteInterval bounds the time that a restart of all flush nodes adds to a retention.
-const expiryClockWriteInterval = time.Minute
+// The interval between writes of the expiry clock bounds the time that a restart of all flush nodes adds to a retention.
+// It is half the writer's uptime within these limits, so that frequent restarts do not stop the clock.
+const (
+	minExpiryClockWriteInterval = 5 * time.Second
+	maxExpiryClockWriteInterval = time.Minute
+)
 
 // Expirer deletes expired snapshots and restores, and is safe for concurrent use. It reads no wall clock: the cluster's expiry
 // clock is a stored duration, to which a node adds only the monotonic time since it saw the stored value. That clock can be
@@ -28,7 +32,7 @@ type Expirer struct {
 	stored clockReading
 }
 
-// clockReading is a value that the expiry clock had reached at monotonicTime.
+// clockReading is a value that the expiry clock had reached at monotonicTime, which counts from the creation of the Expirer.
 type clockReading struct{ value, monotonicTime time.Duration }
 
 // NewExpirer performs no I/O.
@@ -56,7 +60,7 @@ func (e *Expirer) readClock(catalog *CatalogState) clockReading {
 // HasWork reports whether DeleteExpired would change catalog. Every flush node must call it with each catalog, so that
 // it can continue the clock of another.
 func (e *Expirer) HasWork(catalog *CatalogState) bool {
-	work := catalog.planExpiry(e.readClock(catalog).value)
+	work := catalog.planExpiry(e.readClock(catalog))
 	return work.expiredRestore != nil || len(work.expiredSnapshots) > 0 || work.needsClockWrite
 }
 
@@ -68,7 +72,7 @@ func (e *Expirer) DeleteExpired(ctx context.Context) error {
 		if err := e.snapshotStore.commitChange(ctx, func(next *change) error {
 			reading = e.readClock(next.readState)
 			reading.value = max(reading.value, next.readState.expiryClock+1)
-			work = next.readState.planExpiry(reading.value)
+			work = next.readState.planExpiry(reading)
 			return e.addWork(ctx, next, work, reading.value)
 		}); err != nil {
 			return err
@@ -135,7 +139,8 @@ type expiryWork struct {
 }
 
 // planExpiry skips a snapshot that is being restored, and includes a restore whose snapshot was deleted.
-func (s *CatalogState) planExpiry(now time.Duration) (work expiryWork) {
+func (s *CatalogState) planExpiry(reading clockReading) (work expiryWork) {
+	now, writeInterval := reading.value, min(max(reading.monotonicTime/2, minExpiryClockWriteInterval), maxExpiryClockWriteInterval)
 	var restoredSnapshotIDs []uint64
 	for _, restore := range s.Restores {
 		switch timer := restore.ExpiryTimer; {
@@ -162,6 +167,6 @@ func (s *CatalogState) planExpiry(now time.Duration) (work expiryWork) {
 		}
 		hasTimer = true
 	}
-	work.needsClockWrite = len(work.untimedSnapshots)+len(work.untimedRestores) > 0 || hasTimer && now-s.expiryClock >= expiryClockWriteInterval
+	work.needsClockWrite = len(work.untimedSnapshots)+len(work.untimedRestores) > 0 || hasTimer && now-s.expiryClock >= writeInterval
 	return work
 }

@@ -7,7 +7,6 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/gunnarsen-visual/veclog/internal/base/knownbug"
 	"github.com/gunnarsen-visual/veclog/internal/cluster/metastore"
 	"github.com/gunnarsen-visual/veclog/internal/cluster/metastore/metatest"
 	"github.com/gunnarsen-visual/veclog/internal/cluster/rpc/metapb"
@@ -28,16 +27,16 @@ func TestSnapshotsWithLargeSchemasExpire(t *testing.T) {
 	require.Empty(t, snapshotStore.GetState().CollectionSnapshots)
 }
 
-func TestExpiryCountsTheRunningTimeBeforeEachRestartOfAllFlushNodes(t *testing.T) {
+func TestFrequentRestartsOfAllFlushNodesDoNotStopExpiry(t *testing.T) {
 	t.Parallel()
 	server := metatest.Start(t)
 	snapshotStore := metastore.SnapshotStore{Catalog: server.Catalog}
 	beginSnapshot(t, snapshotStore, createCollection(t, server, "photos").Id, "a")
 	// The record expires after 2 minutes. Each iteration is one process.
-	for range 4 {
-		expireAfter(t, snapshotStore, 45*time.Second)
+	for range 11 {
+		expireAfter(t, snapshotStore, 10*time.Second)
 	}
-	knownbug.ExpectFailure(t, func(t require.TestingT) { require.Empty(t, snapshotStore.GetState().CollectionSnapshots) })
-	expireAfter(t, snapshotStore, 3*time.Minute)
+	require.Len(t, snapshotStore.GetState().CollectionSnapshots, 1)
+	expireAfter(t, snapshotStore, 11*time.Second)
 	require.Empty(t, snapshotStore.GetState().CollectionSnapshots)
 }
