@@ -6,10 +6,12 @@
 
 **Cause.** Import knew only `__HIVE_DEFAULT_PARTITION__`, which DuckDB 1.5.6 and 2.0.1 write too.
 
-**Fix.** If a level has a `NULL` directory, import reads the writer from the Parquet footer of the level's first selected file. For DuckDB 1.0 to 1.4, that value is null and does not affect the column's type.
+**Fix.** If a level has a `NULL` directory, import reads the writer from the Parquet footer of the first file below it. For DuckDB 1.0 to 1.4, that value is null and does not affect the column's type.
+
+**First version.** It read the level's first selected file, and so missed the null once DuckDB 1.5 had added an earlier partition.
 
 **Option not taken.** Treating `NULL` like [`nan`](import-nan-partition.md) would leave it in text columns, and remove it from other writers' columns, in which it is text.
 
-**Test.** `TestNullPartitionOfAnEarlierDuckDBIsAbsent` failed before the fix.
+**Tests.** `TestNullPartitionOfAnEarlierDuckDBIsAbsent` and `TestWriterBelowANullPartitionDecidesItsValue` failed before their fixes.
 
-**Cost and limits.** One more read of a footer for each such level. DuckDB 1.4.1 writes the text `NULL` to the same directory, and reads it as null too. If several writers share a level, its first selected file decides for all.
+**Cost and limits.** One more read of a footer for each such level. DuckDB 1.4.1 writes the text `NULL` to the same directory, and reads it as null too. If writers of both kinds have files below `NULL` at one level, the first file decides for all.

@@ -126,7 +126,7 @@ func (d *Dataset) addInput(ctx context.Context, files fileSystem, inputPath stri
 		}
 		// No tool partitions a matrix by column values.
 		if file.extension != numPyExtension {
-			if file.partitionValues, err = partitions.readValues(ctx, file); err != nil {
+			if file.partitionValues, err = partitions.readValues(ctx, entry.path); err != nil {
 				return err
 			}
 		}

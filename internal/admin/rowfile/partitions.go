@@ -118,9 +118,9 @@ func unescapePartitionText(text string) string {
 	return text
 }
 
-// readValues returns the value of each partition column of file.
-func (r partitionReader) readValues(ctx context.Context, file dataFile) (map[string]partitionValue, error) {
-	directory, err := r.files.getAbsolutePath(path.Dir(file.path))
+// readValues returns the value of each partition column of the file at filePath.
+func (r partitionReader) readValues(ctx context.Context, filePath string) (map[string]partitionValue, error) {
+	directory, err := r.files.getAbsolutePath(path.Dir(filePath))
 	if err != nil {
 		return nil, err
 	}
@@ -136,11 +136,11 @@ func (r partitionReader) readValues(ctx context.Context, file dataFile) (map[str
 		} else if isPartition {
 			level := partitionLevel{fmt.Sprintf("%q", parentColumns), name}
 			if r.converters[level] == nil {
-				names, err := r.listLevelNames(ctx, r.root, parentColumns)
+				paths, err := r.listLevelPaths(ctx, r.root, parentColumns)
 				if err != nil {
 					return nil, err
 				}
-				if r.converters[level], err = buildConverter(ctx, file, name, append(names, directoryName)); err != nil {
+				if r.converters[level], err = r.buildConverter(ctx, name, append(paths, ancestor)); err != nil {
 					return nil, err
 				}
 			}
@@ -172,8 +172,8 @@ func isPartitionNaN(text string) bool {
 	return strings.EqualFold(strings.TrimPrefix(text, "-"), nanText)
 }
 
-// listLevelNames returns the names that are one directory for each of parentColumns below directory.
-func (r partitionReader) listLevelNames(ctx context.Context, directory string, parentColumns []string) (names []string, err error) {
+// listLevelPaths returns the paths that are one directory for each of parentColumns below directory.
+func (r partitionReader) listLevelPaths(ctx context.Context, directory string, parentColumns []string) (paths []string, err error) {
 	entries, err := r.files.listDirectory(ctx, directory)
 	// A directory beside the imported one need not be readable.
 	if err != nil && !errors.Is(err, fs.ErrPermission) {
@@ -181,28 +181,37 @@ func (r partitionReader) listLevelNames(ctx context.Context, directory string, p
 	}
 	for _, entry := range entries {
 		if len(parentColumns) == 0 && !isDirectoryMarker(entry.path) {
-			names = append(names, path.Base(entry.path))
+			paths = append(paths, entry.path)
 		} else if len(parentColumns) > 0 && entry.isDirectory && getPartitionColumn(path.Base(entry.path)) == parentColumns[0] {
-			nestedNames, err := r.listLevelNames(ctx, entry.path, parentColumns[1:])
+			nestedPaths, err := r.listLevelPaths(ctx, entry.path, parentColumns[1:])
 			if err != nil {
 				return nil, err
 			}
-			names = append(names, nestedNames...)
+			paths = append(paths, nestedPaths...)
 		}
 	}
-	return names, nil
+	return paths, nil
 }
 
-// buildConverter is inferConverter for the writer of file, which is the first file of the level.
-func buildConverter(ctx context.Context, file dataFile, column string, directoryNames []string) (func(string) partitionValue, error) {
-	otherNames := slices.DeleteFunc(slices.Clone(directoryNames), func(directoryName string) bool {
-		name, text, _ := parsePartition(directoryName)
-		return name == column && text == duckDBNullValue
-	})
-	if len(otherNames) == len(directoryNames) {
+// buildConverter is inferConverter for the paths of a level. The first Parquet file below a duckDBNullValue shows whether that is null.
+func (r partitionReader) buildConverter(ctx context.Context, column string, paths []string) (func(string) partitionValue, error) {
+	var directoryNames, otherNames []string
+	var nullFile *dataFile
+	for _, directory := range paths {
+		directoryNames = append(directoryNames, path.Base(directory))
+		if name, text, _ := parsePartition(path.Base(directory)); name != column || text != duckDBNullValue {
+			otherNames = append(otherNames, path.Base(directory))
+		} else if nullFile == nil {
+			var err error
+			if nullFile, err = r.findFirstParquetFile(ctx, directory); err != nil {
+				return nil, err
+			}
+		}
+	}
+	if nullFile == nil {
 		return inferConverter(column, directoryNames), nil
 	}
-	if createdBy, err := file.readParquetWriter(ctx); err != nil || !earlierDuckDBPattern.MatchString(createdBy) {
+	if createdBy, err := nullFile.readParquetWriter(ctx); err != nil || !earlierDuckDBPattern.MatchString(createdBy) {
 		return inferConverter(column, directoryNames), err
 	}
 	convert := inferConverter(column, otherNames)
@@ -214,17 +223,36 @@ func buildConverter(ctx context.Context, file dataFile, column string, directory
 	}, nil
 }
 
-// readParquetWriter returns the footer's created_by. It is "" for another format, and for a corrupt file, which fails when its rows are read.
-func (f dataFile) readParquetWriter(ctx context.Context) (string, error) {
-	if f.extension != parquetExtension || f.isPipe() {
-		return "", nil
+// findFirstParquetFile returns nil if directory and its partition directories have none that is visible.
+func (r partitionReader) findFirstParquetFile(ctx context.Context, directory string) (*dataFile, error) {
+	entries, err := r.files.listDirectory(ctx, directory)
+	if err != nil && !isAbsentOrDenied(err) {
+		return nil, err
 	}
+	for _, entry := range entries {
+		switch name := path.Base(entry.path); {
+		case entry.isDirectory && getPartitionColumn(name) != "":
+			if file, err := r.findFirstParquetFile(ctx, entry.path); file != nil || err != nil {
+				return file, err
+			}
+		case entry.size > 0 && !entry.isDirectory && path.Ext(name) == parquetExtension && !strings.HasPrefix(name, ".") && !strings.HasPrefix(name, hiddenPrefix):
+			return &dataFile{fileEntry: entry, files: r.files}, nil
+		}
+	}
+	return nil, nil
+}
+
+// readParquetWriter returns the footer's created_by. It is "" for a file that is corrupt or may not be read, which fails if it is imported.
+func (f dataFile) readParquetWriter(ctx context.Context) (string, error) {
 	defer func() { _ = recover() }()
 	ranges := &rangeReader{ctx: ctx, file: f}
 	if encoded, err := readEncodedFooter(io.NewSectionReader(ranges, 0, f.size)); err == nil {
 		if footer, err := decodeFooter(encoded); err == nil {
 			return footer.GetCreatedBy(), nil
 		}
+	}
+	if isAbsentOrDenied(ranges.err) {
+		return "", nil
 	}
 	return "", ranges.err
 }

@@ -97,6 +97,23 @@ func TestNullPartitionOfAnEarlierDuckDBIsAbsent(t *testing.T) {
 	}
 }
 
+func TestWriterBelowANullPartitionDecidesItsValue(t *testing.T) {
+	earlier, later := encodeRowOfWriter(t, "DuckDB version v1.4.1"), encodeRowOfWriter(t, "DuckDB version v1.5.6")
+	for _, test := range []struct {
+		numberFile, nullFile string
+		expected             []any
+	}{{later, earlier, []any{json.Number("1"), nil}}, {earlier, later, []any{"1", "NULL"}}} {
+		directory := writeFiles(t, map[string]string{
+			"p=1/q=a/a.parquet": test.numberFile, "p=NULL/q=a/.a.parquet": "", "p=NULL/q=a/_SUCCESS": "", "p=NULL/q=a/a.parquet": test.nullFile,
+		})
+		for input, expected := range map[string][]any{"": test.expected, "p=1": test.expected[:1], "p=NULL": test.expected[1:]} {
+			values, err := readPartitionValues(t, filepath.Join(directory, input), attributeschema.Any)
+			require.NoError(t, err)
+			require.Equal(t, expected, values, input)
+		}
+	}
+}
+
 func TestNullColumnTakesPrecedenceOverAPartition(t *testing.T) {
 	directory := writeFiles(t, map[string]string{"p=x/a.jsonl": `{"key": "a", "vector": [1], "p": null}` + "\n" + formatLine("b")})
 	values, err := readPartitionValues(t, directory, attributeschema.Any)
