@@ -17,7 +17,8 @@ Independent tests (model-run) and the authors of fixes noted these. Most come fr
 - A meta peer that returns beside one dead and one very slow voter of five may stay excluded.
 - A meta node whose fsync hangs while its writes succeed can report the longest log.
 - The coordinator's [handover](coordinator-broken-links.md) has run for broken links to log nodes, but not to query nodes.
-- An only voter does not store its verdict if a quorum, not a starting member, shows its disk to be old. Nodes that saw its revisions may resume with its catalog once the real revision passes those.
+- Nodes that saw the revisions of an only voter's old disk may resume with its catalog once the real revision passes those. Its stop has not run with TLS.
+- A gateway that gets SIGTERM just after its lease has expired, as after a pause, does not record its exit.
 
 ## The log
 
