@@ -56,6 +56,9 @@ The docs had since widened that list to a "state of the index". They have the ea
 | Mirrors cannot confirm the freshness of different shards | Yes | [Fixed](pages-beside-a-paused-node.md) |
 | Mirrors lack writes of different shards for over 1 s | Yes, if those writes preceded the first page | No node has the rows that the stopping rules must see together. Failing would break the promise that one replica of each shard suffices, and a result that is independent of the division is the failed attempt above. `TestPagesRepeatNoHitWhileEveryMirrorLacksAWrite` is an expected failure, with fake query nodes |
 
+**Restarts.** An independent test (model-run) saw such pages change after one of four rolling restarts on three query nodes. In nine repetitions that recorded the placement, pages changed in the three in which a shard
+had moved, over half a minute after the last query node's restart, and in no other.
+
 **Settling.** The attempt was to add every moved row to the extension before that serves. In the model of `TestSettlingOfAnExtensionChangesNoResult`, 88 of 300 results differ from the settled ones at the adoption, and 40 still do after
 that step, because the rows' earlier entries remain. None differs once those are removed, but the previous codebook needs them while it serves. So only a copy of the lists gives equal results. That was the [first design](index-extensions.md#extending-in-place): it took 103 s
 at 360 million rows, where an extension is promised within seconds.

@@ -39,8 +39,6 @@ Independent tests (model-run) and the authors of fixes noted these. Most come fr
 
 ## Reads
 
-- In one of four rolling restarts of every node, with three query nodes, 32 of 483 reads of pages by `offset` alone differed from the earlier answer, from the last gateway's restart on. The rows were equal, and no calibration or extension was logged.
-  The placement was not recorded, so a move of shards is possible.
 - In two upgrades from d25c06e, 13 and 9 such pages changed while query nodes were being replaced. In each, 8 also changed while all query nodes were old, so the cause is unknown.
 - No metric shows whether a search has used `fresh_positions`, so a test on real nodes cannot tell.
 - Calibration near the limit of 6 has not been timed on millions of rows, and no test asserts the recall of its shard filters.
