@@ -1,48 +1,45 @@
 # A lagging gateway ignored a token from after a switch back
 
-**Found by** reading the code (model-run), and then reproduced by its test. An independent test (model-run) showed that the first fix was incomplete.
+**Found by** reading the code (model-run), and then reproduced by its test. Independent tests (model-run) showed that the first fixes were incomplete.
 
-**Symptom.** While an alias was being switched back to a former target, a write went there through one gateway. A read with its token, through a gateway that had not yet seen the switch, read the other collection and lacked the row.
+**Symptom.** While an alias was being switched back to a former target, a write or read went there through one gateway. A read with its token, through a gateway that had not yet seen the switch, read the other collection and lacked the row.
 
-**Cause.** A token of an unknown collection makes a gateway read the catalog. One of a former target was ignored.
+**Cause.** A gateway used a switch as soon as it saw it, while others still held a [lease](catalog-transactions.md#completing-an-alias-switch) for the other target.
+A token of an unknown collection makes a gateway read the catalog, but one of a former target must be ignored: the sessions of all released clients keep those.
 
-**Failed attempt.** Without the meta nodes, the first fix asked two log nodes, as for the alias lease. Their answer proves only that `SetAlias` has not returned, and a gateway uses a switch as soon as it sees it.
-With the links from the meta nodes to one gateway and all log nodes 400 ms late, 8 of 8 reads lacked the row.
+## Failed attempts
 
-**Fix.** A gateway remembers the positions of each former target that were written before one of its catalog reads, and reads the catalog only for a higher one. If the meta nodes do not answer in 100 ms, it asks two log nodes and every gateway
-that has not stopped. If one knows of a later change or does not answer, and the meta nodes stay silent for another 500 ms, the read fails retryably. In the case above, 4 of 4 reads now do.
-
-**Cost.** One catalog read for a token of a former target with new positions, or 100 ms without meta nodes. Such a read fails while both the meta nodes and a gateway are unreachable.
-That is an open regression, because reads are promised to need only a log quorum and a query replica. An independent test (model-run) wrote to both targets by name and read through the alias, with two of three meta nodes and another gateway killed:
-12 of 12 counts timed out, where d25c06e served 6 of 6.
-
-**Open.** Until `SetAlias` succeeds, a lagging gateway still reads the other target, as it does for a read without a token, in two cases:
-
-- The token has no new position, like that of a read.
-- The token comes from a gateway that started after the lagging one lost the meta nodes, and neither the gateways nor the two log nodes that it asks have seen the switch.
-
-Two designs would close both. They were assessed, and neither was built:
-
-| Option | Cost |
+| Attempt | Result |
 |---|---|
-| Read the catalog for every token of a former target, and fail without it | The sessions of all released clients keep those tokens. After one switch, each of their reads through the alias would wait for the meta nodes, and fail for the whole of an outage |
-| A gateway uses a switch only once all gateways have it, or all alias leases have expired | While a gateway is down, each switch, and each start of a gateway, would stop all calls through the alias there for over 2 s, and for as long as two log nodes are down too. A record in the catalog that a switch is complete would spare the starts |
+| Read the catalog for new positions of a former target; without the meta nodes, ask two log nodes | Their answer proves only that `SetAlias` has not returned. With the links from the meta nodes to one gateway and all log nodes 400 ms late, 8 of 8 reads lacked the row |
+| Also ask every gateway | It missed the token of a read, and that of a gateway that had started later. With the meta quorum and one gateway down, a client that wrote to both targets could not read through the alias: 12 of 12 counts timed out, where d25c06e served 6 of 6 |
+| Tokens carry the revision of the switch, in an entry after the last shard | The audit, which decodes tokens by their documented format, rejected every such token, and a Go write listed a shard that does not exist |
+| A gateway uses a change only once all log nodes but one, or all gateways, have it | It served the client of both targets in 3 of 3 runs. But a gateway that has just started cannot know that an old change once met that condition: beside two dead log nodes of five and a dead gateway, it resolved no alias in 3 of 3 runs, although the meta node was up |
 
-**Second failed attempt.** Tokens carried the revision of the switch in an entry after the last shard, which released clients merge like a position. That closed both cases for successful calls through the alias.
-But the audit, which decodes tokens by their documented format, rejected every such token, and an independent test (model-run) saw a Go write list a shard that does not exist. That is worse than the bug, so we undid it.
+Reading the catalog for every token of a former target was not built. After one switch, each read of a released client would depend on the meta nodes.
 
-**Failed attempt for the regression.** The lagging gateway cannot tell a dead gateway from one that uses a switch beyond a partition, so it cannot just ignore one that does not answer.
-We therefore made every gateway use a change of an alias only once all log nodes but one, or all gateways, have it. The answers of two log nodes then suffice, and no gateway is asked.
-But a gateway that has just started cannot know that an old change once met that condition. Three runs of each case on real nodes, with a timeout of 20 s:
+## Fix
 
-| Count through the alias | Without the change | With it |
+From feature version 4, a switch or deletion takes two transactions. The first announces it, and a gateway that has the announcement reads the catalog in each call through that alias.
+The second changes the alias, once every gateway has the announcement or has lost its lease, and only if that same announcement still exists. No gateway can then use the former target after another has used the new one,
+so tokens need no check, and the polling of gateways is removed. Any gateway withdraws an announcement after 10 to 20 s, in case its caller has ended. Until an upgrade completes, a switch behaves as in d25c06e.
+
+## Cost
+
+One more metadata commit, and a second call to each gateway. A switch that cannot complete now takes effect nowhere; before, it failed but took effect on the reachable gateways.
+
+**Open.** If the meta quorum is lost between the two transactions, calls through that alias fail retryably until it is back. Release d25c06e served them. A gateway with the announcement cannot tell whether another one,
+beyond a partition, has seen the second transaction, so either target could be the wrong answer. Four switches of each kind on a shared machine:
+
+| Other gateway | `SetAlias` | Time between the transactions |
 |---|---|---|
-| Meta node and the other gateway killed; new positions of a former target | Failed | Served |
-| Two of five log nodes and the other gateway killed; this gateway restarted; meta node up | Served | Failed |
+| Healthy | 126-142 ms | 12-25 ms |
+| Killed | 2.1 s | 2.0 s |
+| Paused | 2.6 s; 5.1 s while it still has its liveness lease | 2.5 s; 5.0 s |
 
-The second row affects every call through every alias, even one that was never switched, and breaks the promise that the meta nodes suffice to resolve it. That is worse than the bug, so the change was not kept.
+That time also lasts while a blocked switch is repeated, and until the withdrawal after a failed one.
 
-**Left to try.** A switch in two catalog transactions should close the regression and both open cases. The first announces it. The second changes the target, once all gateways have the announcement or their leases have expired.
-A gateway that knows of an announcement reads the catalog for each call. That needs a new catalog record, a way to withdraw the announcement of a caller that has failed, and a fallback for gateways of earlier releases. It was not built.
+## Tests
 
-**Tests.** `TestLaggingGatewayHonorsATokenFromAfterASwitchBack` and `TestTokenOfAFormerTargetIsIgnoredWithoutMetaNodesOnlyIfNoGatewayHasSwitchedBack`. `TestLaggingGatewayHonorsEveryTokenDuringASwitchBack` and `TestReadWithATokenOfAFormerTargetNeedsNeitherMetaNodesNorOtherGateways` are expected to fail.
+`TestLaggingGatewayHonorsEveryTokenDuringASwitchBack` and `TestReadWithATokenOfAFormerTargetNeedsNeitherMetaNodesNorOtherGateways` run on real nodes, and failed before the fix. They replace four tests whose fake catalog switched in one step.
+Also `TestAliasChangesOnlyUnderAnAnnouncementThatItsCallHasPublished` and `TestAnnouncementOfAKilledGatewayIsWithdrawn`. `TestAliasResolvesIfTheMetaQuorumIsLostDuringItsSwitch` is expected to fail.

@@ -53,17 +53,17 @@ func (s *CatalogState) checkNotAliasTarget(name string) error {
 
 // SetAlias creates or switches an alias, and returns its target's name and ID. It returns ErrNotFound if no collection has collectionName, and ErrConflict if one
 // has aliasName, or if the cluster can have no further alias. It waits until no dropped collection holds aliasName.
-func (c *Catalog) SetAlias(ctx context.Context, aliasName, collectionName string) (target *metapb.Collection, _ error) {
-	return c.putAlias(ctx, aliasName, collectionName, true)
+func (c *Catalog) SetAlias(ctx context.Context, aliasName, collectionName string, publish PublishAliases) (target *metapb.Collection, _ error) {
+	return c.putAlias(ctx, aliasName, collectionName, publish, true)
 }
 
 // CreateAlias is SetAlias, but returns ErrConflict if the alias names another collection.
-func (c *Catalog) CreateAlias(ctx context.Context, aliasName, collectionName string) (target *metapb.Collection, _ error) {
-	return c.putAlias(ctx, aliasName, collectionName, false)
+func (c *Catalog) CreateAlias(ctx context.Context, aliasName, collectionName string, publish PublishAliases) (target *metapb.Collection, _ error) {
+	return c.putAlias(ctx, aliasName, collectionName, publish, false)
 }
 
-func (c *Catalog) putAlias(ctx context.Context, aliasName, collectionName string, allowsSwitch bool) (target *metapb.Collection, _ error) {
-	targetID, err := c.commitCall(ctx, func(next *change) error {
+func (c *Catalog) putAlias(ctx context.Context, aliasName, collectionName string, publish PublishAliases, allowsSwitch bool) (target *metapb.Collection, _ error) {
+	targetID, err := c.commitAliasChange(ctx, aliasName, publish, func(next *change) error {
 		previous, target := next.readState.Aliases[aliasName], next.readState.CollectionsByName[collectionName]
 		switch next.resultID = target.GetId(); {
 		case next.readState.CollectionsByName[aliasName] != nil:
@@ -93,8 +93,8 @@ func (c *Catalog) putAlias(ctx context.Context, aliasName, collectionName string
 }
 
 // DeleteAlias deletes an alias, if it exists.
-func (c *Catalog) DeleteAlias(ctx context.Context, name string) error {
-	_, err := c.commitCall(ctx, func(next *change) error {
+func (c *Catalog) DeleteAlias(ctx context.Context, name string, publish PublishAliases) error {
+	_, err := c.commitAliasChange(ctx, name, publish, func(next *change) error {
 		if next.readState.Aliases[name] != nil {
 			next.writes = append(next.writes, clientv3.OpDelete(aliasPrefix+name), clientv3.OpPut(aliasDeletionKey, ""))
 		}

@@ -58,7 +58,7 @@ func TestCallTakesEffectAtMostOnce(t *testing.T) {
 		return metastore.Call{ID: id}
 	}
 	setAlias := func(call metastore.Call) error {
-		_, err := catalog.SetAlias(metastore.AttachCall(ctx, call), "live", "photos")
+		_, err := catalog.SetAlias(metastore.AttachCall(ctx, call), "live", "photos", skipPublication)
 		return err
 	}
 	refused, applied := beginCall(), beginCall()
@@ -71,7 +71,7 @@ func TestCallTakesEffectAtMostOnce(t *testing.T) {
 	require.NoError(t, err)
 	require.NoError(t, setAlias(applied))
 	require.Contains(t, catalog.GetState().Aliases, "live")
-	require.NoError(t, catalog.DeleteAlias(ctx, "live"))
+	require.NoError(t, catalog.DeleteAlias(ctx, "live", skipPublication))
 	require.NoError(t, setAlias(applied))
 	for _, call := range []metastore.Call{refused, {ID: applied.ID, RequestHash: 1}, {ID: applied.ID + "A"}, {ID: "unknown"}} {
 		require.ErrorIs(t, setAlias(call), metastore.ErrCallEnded)
@@ -91,10 +91,13 @@ func TestAliasWaitsForTheNameOfADroppedCollection(t *testing.T) {
 	require.NoError(t, err)
 	expiring, cancel := context.WithTimeout(ctx, time.Second)
 	defer cancel()
-	_, err = catalog.SetAlias(expiring, "photos", "photos-v2")
+	_, err = catalog.SetAlias(expiring, "photos", "photos-v2", skipPublication)
 	require.ErrorIs(t, err, context.DeadlineExceeded)
 
 	require.NoError(t, metastore.SnapshotStore{Catalog: catalog}.ReleaseName(ctx, dropped))
-	_, err = catalog.SetAlias(ctx, "photos", "photos-v2")
+	_, err = catalog.SetAlias(ctx, "photos", "photos-v2", skipPublication)
 	require.NoError(t, err)
 }
+
+// skipPublication is the metastore.PublishAliases of a cluster without gateways.
+func skipPublication(context.Context) error { return nil }

@@ -33,7 +33,9 @@ type CatalogState struct {
 	Aliases map[string]*metapb.Alias
 	// AliasRevisions holds the revision of the last change of each of Aliases.
 	AliasRevisions map[string]int64
-	// AliasesRevision is the revision of the last change of Aliases. It misses a deletion by a gateway of feature version 2.
+	// AliasAnnouncements holds the revision that announced a change, for each alias that a gateway must not resolve from its cache.
+	AliasAnnouncements map[string]int64
+	// AliasesRevision is the revision of the last change of Aliases, or announcement of one. It misses a deletion by a gateway of feature version 2.
 	AliasesRevision int64
 	// CollectionsRevision is the revision of the last creation or drop. States that agree on it have the same collections.
 	CollectionsRevision int64
@@ -119,6 +121,7 @@ func buildState(entries map[string]catalogEntry, revision int64) *CatalogState {
 		DiscoveryTimes:      map[uint64]time.Time{},
 		Aliases:             map[string]*metapb.Alias{},
 		AliasRevisions:      map[string]int64{},
+		AliasAnnouncements:  map[string]int64{},
 		Placements:          map[uint64]*metapb.Placement{},
 		PlacementRevisions:  map[uint64]int64{},
 		Indexes:             map[uint64]*metapb.Index{},
@@ -185,6 +188,8 @@ func decodeCatalogEntry(key string, value []byte, createRevision, revision int64
 		return func(s *CatalogState) {
 			s.Aliases[name], s.AliasRevisions[name], s.AliasesRevision = alias, revision, max(s.AliasesRevision, revision)
 		}, alias.UnmarshalVT(value)
+	case aliasAnnouncementPrefix:
+		return func(s *CatalogState) { s.AliasAnnouncements[name] = revision }, nil
 	case aliasDeletionKey:
 		return func(s *CatalogState) { s.AliasesRevision = max(s.AliasesRevision, revision) }, nil
 	case placementPrefix:

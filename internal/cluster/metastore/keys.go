@@ -26,7 +26,9 @@ const (
 	schedulePrefix      = catalogPrefix + "schedules/"
 	restorePrefix       = catalogPrefix + "restoring/"
 	expiryClockKey      = catalogPrefix + "expiry-clock"
-	// aliasDeletionKey records the revision of the last deletion of an alias, or of EndAliasLeases.
+	// aliasAnnouncementPrefix holds the names of the aliases that are about to be switched or deleted.
+	aliasAnnouncementPrefix = catalogPrefix + "alias-announcements/"
+	// aliasDeletionKey records the revision of the last deletion of an alias, of the last announcement, or of EndAliasLeases.
 	aliasDeletionKey = catalogPrefix + "alias-deletion"
 	// recoveryKey is written with every change, because etcd cannot compare with a deletion.
 	recoveryKey = catalogPrefix + "recovery"

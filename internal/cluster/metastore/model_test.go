@@ -206,11 +206,13 @@ func (n *modelNode) sendRandomCall() {
 		run("purge", func(ctx context.Context, _ *modelCall) error { return n.snapshotStore.PurgeCollection(ctx, drop) })
 	case choice < 39:
 		run("set alias", func(ctx context.Context, _ *modelCall) error {
-			_, err := n.snapshotStore.SetAlias(ctx, name, otherName)
+			_, err := n.snapshotStore.SetAlias(ctx, name, otherName, skipPublication)
 			return err
 		})
 	case choice < 51:
-		run("delete alias", func(ctx context.Context, _ *modelCall) error { return n.snapshotStore.DeleteAlias(ctx, name) })
+		run("delete alias", func(ctx context.Context, _ *modelCall) error {
+			return n.snapshotStore.DeleteAlias(ctx, name, skipPublication)
+		})
 	case choice < 64:
 		live := n.snapshotStore.GetState().CollectionsByName[name]
 		run("snapshot", func(ctx context.Context, call *modelCall) error {

@@ -1,6 +1,7 @@
 package completeness
 
 import (
+	"context"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -19,8 +20,9 @@ func TestLaggingNodeCannotStoreARevertedAliasChange(t *testing.T) {
 		_, err := catalog.CreateCollection(ctx, &metapb.Collection{Name: name, ShardCount: 1}, nil)
 		require.NoError(t, err)
 	}
+	skipPublication := func(context.Context) error { return nil }
 	setAlias := func(alias, collection string) *metastore.CatalogState {
-		_, err := catalog.SetAlias(ctx, alias, collection)
+		_, err := catalog.SetAlias(ctx, alias, collection, skipPublication)
 		require.NoError(t, err)
 		return catalog.GetState()
 	}
@@ -39,7 +41,7 @@ func TestLaggingNodeCannotStoreARevertedAliasChange(t *testing.T) {
 	requireCurrentAliases(switched)
 
 	added := setAlias("temporary", "second")
-	require.NoError(t, catalog.DeleteAlias(ctx, "temporary"))
+	require.NoError(t, catalog.DeleteAlias(ctx, "temporary", skipPublication))
 	requireCurrentAliases(added)
 }
 

@@ -9,13 +9,10 @@ import (
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 
-	"github.com/gunnarsen-visual/veclog/internal/base/parallel"
 	"github.com/gunnarsen-visual/veclog/internal/base/wait"
 	"github.com/gunnarsen-visual/veclog/internal/cluster/metastore"
 	"github.com/gunnarsen-visual/veclog/internal/cluster/rpc/metapb"
 	"github.com/gunnarsen-visual/veclog/internal/cluster/rpc/nodepb"
-	"github.com/gunnarsen-visual/veclog/internal/format/token"
-	"github.com/gunnarsen-visual/veclog/internal/gateway/apierror"
 )
 
 // A gateway resolves an alias from its cached catalog only under a lease: when that began, the meta nodes or metastore.AliasGrantorCount log nodes
@@ -25,8 +22,6 @@ import (
 const (
 	aliasLeaseDuration   = 2 * time.Second
 	aliasRenewalInterval = aliasLeaseDuration / 4
-	// tokenSyncTimeout is the time after which SyncPastToken asks the gateways and log nodes instead of the meta nodes.
-	tokenSyncTimeout = 100 * time.Millisecond
 )
 
 // ReadAliasesRevision returns the metastore.CatalogState.AliasesRevision of a node.
@@ -75,49 +70,11 @@ func (c *CollectionCache) confirmWithLogNodes(ctx context.Context) bool {
 	return c.pollNodes(ctx, grantors, c.isRevisionCached, func(accepted map[string]bool) bool { return len(accepted) >= metastore.AliasGrantorCount })
 }
 
-// confirmWithGateways reports that no gateway in the cached catalog has used a later change of an alias. A gateway
-// uses a change as soon as it sees it, which can be before any log node does.
-func (c *CollectionCache) confirmWithGateways(ctx context.Context) bool {
-	state := c.catalog.GetState()
-	gateways := slices.DeleteFunc(state.ListNodeNames(metapb.RoleGateway), func(name string) bool { return state.Nodes[name].HasStopped })
-	return c.pollNodes(ctx, gateways, c.isRevisionCached, func(accepted map[string]bool) bool { return len(accepted) == len(gateways) })
-}
-
 func (c *CollectionCache) confirmWithMetaNodes(ctx context.Context) bool {
 	ctx, cancel := context.WithTimeout(ctx, aliasRenewalInterval)
 	defer cancel()
 	_, err := c.catalog.Sync(ctx)
 	return err == nil
-}
-
-// SyncPastToken brings the catalog up to every switch of an alias that preceded the writes of position. Without that, a token of a
-// former target could be from after a switch back to it. Sessions keep such tokens, so only new positions cost a call
-// (journal/alias-switch-back-token.md).
-func (c *CollectionCache) SyncPastToken(ctx context.Context, position token.Token) error {
-	schema := c.catalog.GetState().Collections[position.CollectionID]
-	if schema == nil {
-		return nil
-	}
-	synced := c.GetState(schema).syncedPositions
-	isNew := func(entry token.Entry) bool {
-		return entry.Shard < schema.ShardCount && entry.Position > synced[entry.Shard].Load()
-	}
-	if !slices.ContainsFunc(position.Entries, isNew) {
-		return nil
-	}
-	// The result also serves the retry of a read with a shorter timeout.
-	ctx = context.WithoutCancel(ctx)
-	syncCtx, cancel := context.WithTimeout(ctx, tokenSyncTimeout)
-	defer cancel()
-	if _, err := c.catalog.Sync(syncCtx); err != nil && (!c.confirmWithLogNodes(ctx) || !c.confirmWithGateways(ctx)) && !c.confirmWithMetaNodes(ctx) {
-		return apierror.New(codes.Unavailable, "an alias may have been switched back to the collection of a position token, and the meta nodes are unavailable: %v", err)
-	}
-	for _, entry := range position.Entries {
-		if isNew(entry) {
-			parallel.StoreMaximum(&synced[entry.Shard], entry.Position)
-		}
-	}
-	return nil
 }
 
 // WaitForAliasLeases returns once no gateway can resolve an alias from a catalog that lacks the change at aliasesRevision.

@@ -27,9 +27,9 @@ type Catalog interface {
 	DeclareNodeStopped(ctx context.Context, name string) error
 	CreateIndex(ctx context.Context, collectionID uint64, targetRecall float64) error
 	DropIndex(ctx context.Context, collectionID uint64) error
-	SetAlias(ctx context.Context, aliasName, collectionName string) (target *metapb.Collection, err error)
-	CreateAlias(ctx context.Context, aliasName, collectionName string) (target *metapb.Collection, err error)
-	DeleteAlias(ctx context.Context, name string) error
+	SetAlias(ctx context.Context, aliasName, collectionName string, publish metastore.PublishAliases) (target *metapb.Collection, err error)
+	CreateAlias(ctx context.Context, aliasName, collectionName string, publish metastore.PublishAliases) (target *metapb.Collection, err error)
+	DeleteAlias(ctx context.Context, name string, publish metastore.PublishAliases) error
 }
 
 // Store is the metadata on the meta nodes.

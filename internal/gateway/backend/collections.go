@@ -43,8 +43,6 @@ type Collection struct {
 	AllShards []uint32
 	// ServedPositions[s] is the highest applied position of shard s in any read of this gateway. It never decreases.
 	ServedPositions []atomic.Uint64
-	// syncedPositions[s] is a position of shard s that was written before a call of SyncPastToken.
-	syncedPositions []atomic.Uint64
 	// FenceProbes is indexed by log group.
 	FenceProbes []FenceProbe
 	// RowEstimate and Routes belong to package fanout.
@@ -71,7 +69,6 @@ func NewCollection(schema *metapb.Collection) *Collection {
 		Space:           vector.Space{Dimension: int(schema.Dimension), Metric: vector.Metric(schema.Metric), Type: vectortype.Type(schema.VectorType)},
 		AllShards:       ListIndexes(int(schema.ShardCount)),
 		ServedPositions: make([]atomic.Uint64, schema.ShardCount),
-		syncedPositions: make([]atomic.Uint64, schema.ShardCount),
 		FenceProbes:     make([]FenceProbe, schema.LogGroupCount),
 		InsertGate:      admission.InsertGate{CollectionName: schema.Name},
 	}
@@ -110,7 +107,8 @@ func (c *CollectionCache) FindCached(name string) *Collection {
 		return nil
 	}
 	// This state is at least as recent as the one that the check has passed.
-	if schema := c.catalog.GetState().ResolveName(name); schema != nil {
+	state := c.catalog.GetState()
+	if schema := state.ResolveName(name); schema != nil && state.AliasAnnouncements[name] == 0 {
 		return c.GetState(schema)
 	}
 	return nil

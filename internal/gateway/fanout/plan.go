@@ -88,11 +88,6 @@ func (r *Reader) PlanRead(ctx context.Context, request Request) (*Plan, error) {
 			return nil, apierror.NewInvalid("positions[%d]: value %.64q: %v", index, text, err)
 		}
 		if decoded.CollectionID != schema.Id {
-			if expectedID == "" && r.Catalog.GetState().IsAliasTarget(name, decoded.CollectionID) {
-				if err := r.Collections.SyncPastToken(ctx, decoded); err != nil {
-					return nil, err
-				}
-			}
 			state, err := r.GetCatalogStateForID(ctx, name, decoded.CollectionID)
 			if err != nil {
 				return nil, err

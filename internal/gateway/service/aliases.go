@@ -15,6 +15,7 @@ import (
 	"github.com/gunnarsen-visual/veclog/internal/base/wait"
 	"github.com/gunnarsen-visual/veclog/internal/cluster/feature"
 	"github.com/gunnarsen-visual/veclog/internal/cluster/metastore"
+	"github.com/gunnarsen-visual/veclog/internal/cluster/rpc/metapb"
 	"github.com/gunnarsen-visual/veclog/internal/cluster/security"
 	"github.com/gunnarsen-visual/veclog/internal/gateway/apierror"
 	"github.com/gunnarsen-visual/veclog/internal/gateway/backend"
@@ -41,7 +42,8 @@ func (a *administrator) setAlias(ctx context.Context, request *veclogv1.SetAlias
 	if request.IfAbsent {
 		putAlias = a.Catalog.CreateAlias
 	}
-	target, err := putAlias(ctx, request.Alias, request.Collection)
+	publisher := aliasPublisher{administrator: a}
+	target, err := putAlias(ctx, request.Alias, request.Collection, publisher.publishAliases)
 	switch {
 	case errors.Is(err, metastore.ErrNotFound):
 		return nil, apierror.NewCollectionNotFound(request.Collection)
@@ -50,26 +52,34 @@ func (a *administrator) setAlias(ctx context.Context, request *veclogv1.SetAlias
 	case err != nil:
 		return nil, fmt.Errorf("set alias %q: %w", request.Alias, err)
 	}
-	return &veclogv1.Alias{Alias: request.Alias, Collection: target.Name, CollectionId: shard.FormatCollectionID(target.Id)}, a.publishAliases(ctx)
+	return &veclogv1.Alias{Alias: request.Alias, Collection: target.Name, CollectionId: shard.FormatCollectionID(target.Id)}, publisher.completeChange(ctx)
 }
 
 func (a *administrator) deleteAlias(ctx context.Context, request *veclogv1.DeleteAliasRequest) (*veclogv1.DeleteAliasResponse, error) {
 	if _, err := a.Collections.SyncCatalog(ctx); err != nil {
 		return nil, err
 	}
-	if err := a.Catalog.DeleteAlias(ctx, request.Alias); err != nil {
+	publisher := aliasPublisher{administrator: a}
+	if err := a.Catalog.DeleteAlias(ctx, request.Alias, publisher.publishAliases); err != nil {
 		return nil, fmt.Errorf("delete alias %.80q: %w", request.Alias, err)
 	}
-	return &veclogv1.DeleteAliasResponse{}, a.publishAliases(ctx)
+	return &veclogv1.DeleteAliasResponse{}, publisher.completeChange(ctx)
 }
 
-// publishAliases returns once no gateway, and no client of one, starts a call with an earlier target.
-func (a *administrator) publishAliases(ctx context.Context) error {
-	state, err := a.Collections.SyncCatalog(ctx)
+// aliasPublisher serves one call that changes an alias.
+type aliasPublisher struct {
+	*administrator
+	// confirmedGateways is nil before the first success of publishAliases.
+	confirmedGateways map[string]*metapb.Node
+}
+
+// publishAliases implements metastore.PublishAliases.
+func (p *aliasPublisher) publishAliases(ctx context.Context) error {
+	state, err := p.Collections.SyncCatalog(ctx)
 	if err != nil {
 		return err
 	}
-	unsyncedGateways := a.listUnsyncedGateways(ctx, state)
+	unsyncedGateways, confirmedGateways := p.listUnsyncedGateways(ctx, state), maps.Clone(state.Nodes)
 	for _, gateway := range unsyncedGateways {
 		if metastore.GetSupportedFeatureVersion(gateway) < feature.Version3 && !gateway.HasStopped {
 			return apierror.New(codes.Unavailable, "the alias is stored, but gateway %s is unreachable and its release holds no alias lease; "+
@@ -77,9 +87,22 @@ func (a *administrator) publishAliases(ctx context.Context) error {
 		}
 	}
 	if len(unsyncedGateways) > 0 {
-		if err := a.Collections.WaitForAliasLeases(ctx, state.AliasesRevision); err != nil {
-			return fmt.Errorf("the alias is stored, but an unreachable gateway may still use its earlier target: %w", err)
+		if err := p.Collections.WaitForAliasLeases(ctx, state.AliasesRevision); err != nil {
+			return fmt.Errorf("an unreachable gateway may still use the earlier target of the alias: %w", err)
 		}
+	}
+	maps.DeleteFunc(confirmedGateways, func(_ string, node *metapb.Node) bool { return slices.Contains(unsyncedGateways, node) })
+	p.confirmedGateways = confirmedGateways
+	return nil
+}
+
+// completeChange returns once no gateway, and no client of one, starts a call with an earlier target.
+func (p *aliasPublisher) completeChange(ctx context.Context) error {
+	if p.confirmedGateways != nil {
+		// The change was announced. A gateway that misses it only keeps asking the meta nodes.
+		p.listUnsyncedGateways(ctx, &metastore.CatalogState{Nodes: p.confirmedGateways, LiveNodes: p.Catalog.GetState().LiveNodes})
+	} else if err := p.publishAliases(ctx); err != nil {
+		return err
 	}
 	return wait.Sleep(ctx, limits.AliasCacheDuration)
 }

@@ -1,0 +1,75 @@
+package metastore
+
+import (
+	"context"
+	"time"
+
+	clientv3 "go.etcd.io/etcd/client/v3"
+
+	"github.com/gunnarsen-visual/veclog/internal/base/wait"
+	"github.com/gunnarsen-visual/veclog/internal/cluster/feature"
+)
+
+// From feature version 4, a switch or deletion of an alias takes two transactions. The first announces it, and a gateway whose
+// catalog has the announcement asks the meta nodes in each call. The second makes the change, once no gateway can resolve the
+// alias from a catalog without the announcement. So no call uses the former target after another has used the new one
+// (journal/alias-switch-back-token.md).
+
+// AliasAnnouncementTimeout exceeds the time in which a PublishAliases gives up on a gateway and waits for its lease.
+const AliasAnnouncementTimeout = 10 * time.Second
+
+// PublishAliases returns once no gateway can resolve an alias from a catalog that lacks a committed change or announcement.
+type PublishAliases func(ctx context.Context) error
+
+// commitAliasChange is commitCall for a decision that writes only the alias with name.
+func (c *Catalog) commitAliasChange(ctx context.Context, name string, publish PublishAliases, decide func(*change) error) (resultID uint64, err error) {
+	for publishedRevision := int64(-1); ; {
+		needsPublication := false
+		resultID, err = c.commitCall(ctx, func(next *change) error {
+			state := next.readState
+			needsPublication = false
+			if err := decide(next); err != nil || len(next.writes) == 0 || state.Aliases[name] == nil || state.FeatureVersion < feature.Version4 {
+				return err
+			}
+			revision, isAnnounced := state.AliasAnnouncements[name]
+			if revision == publishedRevision {
+				next.deleteKey(aliasAnnouncementPrefix + name)
+				return nil
+			}
+			needsPublication, next.isPartial, next.writes = true, true, nil
+			if !isAnnounced {
+				next.writes = []clientv3.Op{clientv3.OpPut(aliasAnnouncementPrefix+name, ""), clientv3.OpPut(aliasDeletionKey, "")}
+			}
+			return nil
+		})
+		if err != nil || !needsPublication {
+			return resultID, err
+		}
+		if revision, isAnnounced := c.GetState().AliasAnnouncements[name]; isAnnounced {
+			if err := publish(ctx); err != nil {
+				return 0, err
+			}
+			publishedRevision = revision
+		}
+	}
+}
+
+// WithdrawAliasAnnouncements deletes each announcement that outlasts AliasAnnouncementTimeout, until ctx ends. A call that is
+// still running announces its change again.
+func (c *Catalog) WithdrawAliasAnnouncements(ctx context.Context) {
+	for {
+		seen, err := c.WaitUntil(ctx, func(state *CatalogState) bool { return len(state.AliasAnnouncements) > 0 })
+		if err != nil || wait.Sleep(ctx, AliasAnnouncementTimeout) != nil {
+			return
+		}
+		// The next iteration repeats a failed withdrawal.
+		_ = c.commitChange(ctx, func(next *change) error {
+			for name, revision := range next.readState.AliasAnnouncements {
+				if revision == seen.AliasAnnouncements[name] && len(next.writes) < maxBatchSize {
+					next.deleteKey(aliasAnnouncementPrefix + name)
+				}
+			}
+			return nil
+		})
+	}
+}

@@ -1,0 +1,60 @@
+package metastore_test
+
+import (
+	"context"
+	"errors"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/gunnarsen-visual/veclog/internal/cluster/metastore"
+	"github.com/gunnarsen-visual/veclog/internal/cluster/metastore/metatest"
+	"github.com/gunnarsen-visual/veclog/internal/cluster/rpc/metapb"
+)
+
+func TestAliasChangesOnlyUnderAnAnnouncementThatItsCallHasPublished(t *testing.T) {
+	t.Parallel()
+	ctx, catalog := t.Context(), metatest.Start(t).Catalog
+	for _, name := range []string{"v1", "v2", "v3"} {
+		_, err := catalog.CreateCollection(ctx, &metapb.Collection{Name: name, ShardCount: 1}, nil)
+		require.NoError(t, err)
+	}
+	errUnreachable := errors.New("injected")
+	failPublication := func(context.Context) error { return errUnreachable }
+	// Neither a creation nor a repeat needs an announcement.
+	for range 2 {
+		_, err := catalog.SetAlias(ctx, "live", "v1", failPublication)
+		require.NoError(t, err)
+	}
+	ticketRevision := catalog.GetState().AliasRevisions["live"]
+	id, err := catalog.BeginCall(ctx)
+	require.NoError(t, err)
+	callCtx := metastore.AttachCall(ctx, metastore.Call{ID: id})
+	_, err = catalog.SetAlias(callCtx, "live", "v2", failPublication)
+	require.ErrorIs(t, err, errUnreachable)
+	require.ErrorIs(t, catalog.DeleteAlias(ctx, "live", failPublication), errUnreachable)
+	state := catalog.GetState()
+	require.Equal(t, ticketRevision, state.AliasRevisions["live"])
+	require.Equal(t, map[string]int64{"live": state.AliasesRevision}, state.AliasAnnouncements)
+
+	// Another call uses up the announcement during the retry, which must then publish a new one.
+	var publishedTargets []string
+	_, err = catalog.SetAlias(callCtx, "live", "v2", func(context.Context) (err error) {
+		require.Contains(t, catalog.GetState().AliasAnnouncements, "live")
+		if publishedTargets = append(publishedTargets, catalog.GetState().Aliases["live"].Collection); len(publishedTargets) == 1 {
+			_, err = catalog.SetAlias(ctx, "live", "v3", skipPublication)
+		}
+		return err
+	})
+	require.NoError(t, err)
+	require.Equal(t, []string{"v1", "v3"}, publishedTargets)
+	require.Equal(t, "v2", catalog.GetState().Aliases["live"].Collection)
+
+	// A late attempt of that call announces nothing.
+	_, err = catalog.SetAlias(ctx, "live", "v1", skipPublication)
+	require.NoError(t, err)
+	_, err = catalog.SetAlias(callCtx, "live", "v2", failPublication)
+	require.NoError(t, err)
+	require.Equal(t, "v1", catalog.GetState().Aliases["live"].Collection)
+	require.Empty(t, catalog.GetState().AliasAnnouncements)
+}
