@@ -16,7 +16,7 @@ A faster readmission shortens the window, but C can always fail before it.
 
 **Failed attempt.** We readmitted the peer once both nodes had stored the revocation. The group then served, and `TestReturnWithoutAWitnessLosesNoWrite` failed at its first seed: position 1 was assigned twice.
 
-**Test.** `TestReturnedNodeCompletesAQuorumWithoutMetaNodes` is expected to fail, and does in all 100 seeds.
+**Test.** `TestReturnedNodeCompletesAQuorumWithoutMetaNodes` is expected to fail, and does in all 100 seeds. The script of `TestRestartRestoresALostRevocation` reached this wait in 1 of 1,000 further seeds, by crashing C just before the readmission.
 
 ## A log node is upgraded beside a dead one
 

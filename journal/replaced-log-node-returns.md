@@ -18,11 +18,14 @@ It also created the initial voters of later collections, under the same replica 
 | A start on a replaced disk waits while another process holds the name's lease | Supervisors would otherwise restart the two in turn, and each would discard the other's replicas |
 | Peers end their streams when a node's address changes | We found this while testing the rest: a replaced process that lacked only the meta nodes kept its groups, which no gateway could reach |
 
+**Failed attempt.** The first fix compared only the record, and we took a missing one for harmless. The same test then lost rows again: a drain had deleted the successor's record while the old process was cut off.
+Each start now also writes `log-processes/NAME`, which outlives a drain. A process checks that key before it registers again, and before it applies a catalog without its record.
+
 **Rejected.** Comparing the registered disk before each new collection would make a create depend on another read of the metadata, and miss a copy of the disk.
 
 **Cost.** A process that is started under a running log node's name by mistake now ends that node. A restart with the volume that a killed process lacked waits up to 3 s for its lease.
 
-**Limits.** A process of d25c06e still takes the name back, and its successor then exits. An old process does not exit if its successor was drained and removed before it returned.
+**Limits.** A process of d25c06e still takes the name back, and its successor then exits.
 
 **Tests.** `TestReplacedProcessCreatesNoReplicaAndExits`, `TestRestartOfAReplacedProcessWaitsWhileItsSuccessorRuns` and `TestPeersLeaveAReplacedProcessThatLacksOnlyTheMetaNodes` each failed without their part.
-`TestLaterLogProcessKeepsTheName` and `TestEarlierPlacementsEndAtTheFirstRegistration` cover the metadata. The finder's five scenarios pass.
+`TestLaterLogProcessKeepsTheName` and `TestEarlierPlacementsEndAtTheFirstRegistration` cover the metadata, `TestDeletedRecordHidesNoSuccessor` and `TestProcessExitsAfterASuccessorWithAnEqualRecord` the second fix. The finder's scripts pass.

@@ -114,7 +114,7 @@ func (n *logNode) serve(ctx context.Context) error {
 	n.host.Start(n.store, n.disk, limits, group.NewMetrics(n.runtime.Metrics))
 	registerGauges(n)
 	state := n.runtime.Catalog.GetState()
-	if n.applyCatalog(state); n.ctx.Err() != nil {
+	if n.applyCatalog(ctx, state); n.ctx.Err() != nil {
 		return context.Cause(n.ctx)
 	}
 	close(n.started)
@@ -141,6 +141,8 @@ func (n *logNode) serve(ctx context.Context) error {
 		return nil
 	case <-n.store.Failed():
 		return n.store.Err()
+	case err := <-n.runtime.Registration.Replaced():
+		return err
 	case <-n.ctx.Done():
 		return context.Cause(n.ctx)
 	}
@@ -156,7 +158,7 @@ func (n *logNode) followCatalog(state *metastore.CatalogState) {
 			return
 		}
 		state = n.runtime.Catalog.GetState()
-		n.applyCatalog(state)
+		n.applyCatalog(n.ctx, state)
 	}
 }
 
@@ -176,13 +178,13 @@ func (n *logNode) applyArchivedTombstones(state *metastore.CatalogState) {
 	if err != nil && ctx.Err() == nil {
 		n.logger.Warn("could not read the archived tombstones", "error", err)
 	} else if extended != state {
-		n.applyCatalog(extended)
+		n.applyCatalog(n.ctx, extended)
 	}
 }
 
 // applyCatalog stops the node instead if another process has taken its name.
-func (n *logNode) applyCatalog(state *metastore.CatalogState) {
-	if err := n.runtime.Registration.CheckLogNodeName(state); err != nil {
+func (n *logNode) applyCatalog(ctx context.Context, state *metastore.CatalogState) {
+	if err := n.runtime.Registration.CheckLogNodeName(ctx, state); err != nil {
 		n.abort(err)
 		return
 	}

@@ -85,3 +85,14 @@ func TestPeersLeaveAReplacedProcessThatLacksOnlyTheMetaNodes(t *testing.T) {
 	replaced.runtime.Faults.SetRules()
 	c.requireReplacedExit(replaced)
 }
+
+// A pod that replaces another has its address, and can have its directory.
+func TestProcessExitsAfterASuccessorWithAnEqualRecord(t *testing.T) {
+	c := startTestCluster(t, 1, nil)
+	replaced := c.nodes[0]
+	ctx, stopSuccessor := context.WithCancel(t.Context())
+	defer stopSuccessor()
+	require.NoError(t, c.meta.Store.RegisterNode(ctx, c.meta.Catalog.GetState().Nodes[replaced.name].CloneVT()).WaitUntilStored(c.newContext()))
+	stopSuccessor()
+	c.requireReplacedExit(replaced)
+}

@@ -61,13 +61,13 @@ func (s *Store) RegisterLogDisk(ctx context.Context, owner *Registration, previo
 	if previous != nil {
 		diskCondition = clientv3.Compare(clientv3.Value(key), "=", string(previousValue))
 	}
-	// The owner's own updates of its record also fail nameCondition.
+	// The owner's own updates of its record also fail nameConditions.
 	for {
-		nameCondition, err := s.etcd.requireLogNodeName(ctx, owner)
+		nameConditions, err := s.etcd.requireLogNodeName(ctx, owner)
 		if err != nil {
 			return err
 		}
-		txn.conditions = []clientv3.Cmp{diskCondition, nameCondition}
+		txn.conditions = append(nameConditions, diskCondition)
 		response, err := s.etcd.commitTransaction(ctx, txn)
 		if err != nil || response.Succeeded || string(getFirstValue(response)) == string(value) {
 			return err

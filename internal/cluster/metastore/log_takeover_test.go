@@ -24,23 +24,45 @@ func TestLaterLogProcessKeepsTheName(t *testing.T) {
 			require.NoError(t, earlier.WaitUntilStored(t.Context()))
 			require.NoError(t, earlier.RepeatRegistration(t.Context()))
 			ownState := syncCatalog(t, server)
-			require.NoError(t, earlier.CheckLogNodeName(ownState))
+			require.NoError(t, earlier.CheckLogNodeName(t.Context(), ownState))
 
 			successor.Name, successor.Role = "log-0", metapb.RoleLog
 			later := store.RegisterNode(t.Context(), successor)
 			require.NoError(t, later.WaitUntilStored(t.Context()))
 			disk := &metapb.LogDisk{StoreId: 1, Generation: 1}
 			require.ErrorIs(t, earlier.RepeatRegistration(t.Context()), metastore.ErrReplaced)
-			require.ErrorIs(t, earlier.CheckLogNodeName(syncCatalog(t, server)), metastore.ErrReplaced)
+			require.ErrorIs(t, earlier.CheckLogNodeName(t.Context(), syncCatalog(t, server)), metastore.ErrReplaced)
 			require.ErrorIs(t, store.RegisterLogDisk(t.Context(), earlier, nil, disk, 0), metastore.ErrReplaced)
 
 			for _, state := range []*metastore.CatalogState{earlierState, ownState, syncCatalog(t, server)} {
-				require.NoError(t, later.CheckLogNodeName(state))
+				require.NoError(t, later.CheckLogNodeName(t.Context(), state))
 			}
 			require.NoError(t, store.RegisterLogDisk(t.Context(), later, nil, disk, 0))
 			require.ErrorIs(t, store.RegisterLogDisk(t.Context(), later, nil, &metapb.LogDisk{StoreId: 2}, 0), metastore.ErrConflict)
 		})
 	}
+}
+
+// A process that was cut off lists the catalog again, and so never sees the record of a successor that was drained meanwhile.
+func TestDeletedRecordHidesNoSuccessor(t *testing.T) {
+	t.Parallel()
+	server := metatest.Start(t)
+	registerNode := func(directoryID string) *metastore.Registration {
+		registration, err := server.Store.CreateRegistration(t.Context(), &metapb.Node{Name: "log-0", Role: metapb.RoleLog, DirectoryId: directoryID})
+		require.NoError(t, err)
+		return registration
+	}
+	deleteRecord := func() *metastore.CatalogState {
+		require.NoError(t, server.Store.DeleteNodeKeys(t.Context(), "log-0"))
+		return syncCatalog(t, server)
+	}
+	earlier := registerNode("a")
+	require.NoError(t, earlier.CheckLogNodeName(t.Context(), deleteRecord()), "a drained node without a successor continues")
+	require.NoError(t, earlier.RepeatRegistration(t.Context()))
+
+	registerNode("b")
+	require.ErrorIs(t, earlier.CheckLogNodeName(t.Context(), deleteRecord()), metastore.ErrReplaced)
+	require.ErrorIs(t, earlier.RepeatRegistration(t.Context()), metastore.ErrReplaced)
 }
 
 func TestEarlierPlacementsEndAtTheFirstRegistration(t *testing.T) {

@@ -33,6 +33,7 @@ type Registration struct {
 	record atomic.Pointer[metapb.Node]
 	// firstRevision is that of the first write of the record, or 0.
 	firstRevision atomic.Int64
+	replaced      chan error
 }
 
 // WaitUntilStored returns once the catalog has the node's record.
@@ -75,13 +76,17 @@ func (r *Registration) updateRecord(update func(*metapb.Node)) {
 // CatalogState.LiveNodes, with a new lease whenever one expires, until ctx ends or the Store is closed.
 // Either declares that the node serves no more requests. A log node does not take its name back from a later process.
 func (s *Store) RegisterNode(ctx context.Context, node *metapb.Node) *Registration {
-	registration := &Registration{etcd: &s.etcd}
+	registration := &Registration{etcd: &s.etcd, replaced: make(chan error, 1)}
 	registration.record.Store(node)
 	s.etcd.background.Go(func() {
 		ctx, cancel := wait.JoinContexts(ctx, s.etcd.lifetime)
 		defer cancel()
 		for {
 			err := registration.holdLease(ctx)
+			if errors.Is(err, ErrReplaced) {
+				registration.replaced <- err
+				return
+			}
 			if wait.Sleep(ctx, retryDelay) != nil {
 				return
 			}
@@ -136,11 +141,14 @@ func (r *Registration) putNode(ctx context.Context, node *metapb.Node, lease cli
 		return err
 	}
 	if node.Role == metapb.RoleLog {
-		condition, err := r.etcd.requireLogNodeName(ctx, r)
+		conditions, err := r.etcd.requireLogNodeName(ctx, r)
 		if err != nil {
 			return err
 		}
-		takeover.conditions = append(takeover.conditions, condition)
+		takeover.conditions = append(takeover.conditions, conditions...)
+		if r.firstRevision.Load() == 0 {
+			takeover.writes = append(takeover.writes, clientv3.OpPut(logProcessPrefix+node.Name, ""))
+		}
 	}
 	// The coordinator can raise the version between a node's OpenCatalog and its first registration.
 	response, err := r.etcd.commitTransaction(ctx, transaction{
