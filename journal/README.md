@@ -258,7 +258,7 @@ Each entry gives the finder, the symptom, the cause, the fix and its cost. An **
 | [replaced-nodes-block-aliases](replaced-nodes-block-aliases.md) | Records of replaced nodes blocked alias switches | Fixed |
 | [write-tickets](write-tickets.md) | An attempt that outlived the retry table was applied again | Fixed |
 | [late-filter-delete](late-filter-delete.md) | A late attempt of a delete by filter removed newer rows | Fixed |
-| [abandoned-write-fence](abandoned-write-fence.md) | A close or a lowest pending sequence did not reach every shard | Fixed |
+| [abandoned-write-fence](abandoned-write-fence.md) | A close or a lowest pending sequence did not reach every shard; a write without a ticket does not wait for an unavailable group | Open |
 | [late-write-successor](late-write-successor.md) | A late write without a ticket or ID reaches the successor of a dropped collection | Open |
 | [import-producer-fence](import-producer-fence.md) | A batch of a killed import replaced the rows of its successor | Fixed |
 | [filter-delete-outcome](filter-delete-outcome.md) | A failed delete by filter denied its deletes | Fixed |
@@ -382,7 +382,7 @@ Each entry gives the finder, the symptom, the cause, the fix and its cost. An **
 | [search-by-key-versions](search-by-key-versions.md) | A search by key mixed two versions of its row | Fixed |
 | [relocation-limits](relocation-limits.md) | The wait and the memory of a relocation | Fixed |
 | [pages-across-index-changes](pages-across-index-changes.md) | Pages across a change of the index or the placement; open for `offset` without a token | Fixed |
-| [recall-mixed-density](recall-mixed-density.md) | Recall of remote queries, and before the first calibration | Open |
+| [recall-mixed-density](recall-mixed-density.md) | Recall of remote queries, and before the first calibration | Fixed |
 | [query-readiness](query-readiness.md) | A query node was ready without its shards | Fixed |
 | [hung-store-mount](hung-store-mount.md) | A hung mount of the store blocked flush and query nodes | Fixed |
 | [hung-key-disk](hung-key-disk.md) | A flush node's hung data directory stopped its seals | Fixed |
@@ -403,7 +403,7 @@ Each entry gives the finder, the symptom, the cause, the fix and its cost. An **
 | [mapped-read-error](mapped-read-error.md) | A read error in a mapped file ended a query node | Fixed |
 | [purge-behind-corrupt-segment](purge-behind-corrupt-segment.md) | A corrupt segment stopped the purge of its shard | Fixed |
 | [retained-versions-status](retained-versions-status.md) | Status omitted versions that cannot be erased | Fixed |
-| [expiry-during-downtime](expiry-during-downtime.md) | Expiry does not count the downtime of all flush nodes, as documented | Current |
+| [expiry-during-downtime](expiry-during-downtime.md) | Frequent restarts of all flush nodes stopped expiry; their downtime does not count, as documented | Fixed |
 | [declared-timestamp-operand-order](declared-timestamp-operand-order.md) | Equality with a declared timestamp depended on operand order | Fixed |
 | [filter-silent-mismatches](filter-silent-mismatches.md) | Five filter forms matched the wrong rows | Fixed |
 | [condition-outcomes](condition-outcomes.md) | Costly conditions skipped rows; skipped rows failed updates | Fixed |
@@ -482,7 +482,7 @@ Each entry gives the finder, the symptom, the cause, the fix and its cost. An **
 | [export-parquet-long-attributes](export-parquet-long-attributes.md) | An export to Parquet failed for attributes of 2 to 4 KiB | Fixed |
 | [query-read-memory](query-read-memory.md) | Reads took a small query node over its memory limit | Fixed |
 | [recover-combined-quarantines](recover-combined-quarantines.md) | A recovery stopped at a hole that another WAL could fill | Fixed |
-| [recover-waiting-majority](recover-waiting-majority.md) | A recovery dropped a row that a waiting majority held | Fixed |
+| [recover-waiting-majority](recover-waiting-majority.md) | A recovery dropped rows that a waiting majority held | Fixed |
 | [log-drain-beside-fault](log-drain-beside-fault.md) | A drain waited beside a broken link | Fixed |
 | [scoped-ticket-denied](scoped-ticket-denied.md) | A key for only the alias was denied at a switch | Fixed |
 | [log-readmission-metadata-timeout](log-readmission-metadata-timeout.md) | A returned log node stayed excluded until a metadata write timed out | Fixed |
@@ -508,7 +508,7 @@ Each entry gives the finder, the symptom, the cause, the fix and its cost. An **
 | [client-close-single-attempt](client-close-single-attempt.md) | A client's close made one attempt | Fixed |
 | [fence-skipped-after-outage](fence-skipped-after-outage.md) | A write skipped the fence of a log group that was back | Fixed |
 | [resend-after-undrop](resend-after-undrop.md) | A resend was applied again after a drop and an undrop | Fixed |
-| [alias-switch-back-token](alias-switch-back-token.md) | A lagging gateway ignored a token from after a switch back | Open |
+| [alias-switch-back-token](alias-switch-back-token.md) | A lagging gateway ignored a token from after a switch back; the fix needs the meta quorum during a switch | Open |
 | [renewals-grow-retry-table](renewals-grow-retry-table.md) | Renewals grew a full retry table | Fixed |
 | [raw-message-unicode](raw-message-unicode.md) | A json.RawMessage was changed without an error | Fixed |
 | [health-watch-shutdown](health-watch-shutdown.md) | A health watch delayed a gateway's shutdown | Fixed |
@@ -521,8 +521,8 @@ Each entry gives the finder, the symptom, the cause, the fix and its cost. An **
 | [meta-restart-beside-hung-disk](meta-restart-beside-hung-disk.md) | A meta node that restarted beside a hung disk waited for it | Fixed |
 | [recent-topic-after-restart](recent-topic-after-restart.md) | A recent topic got no extension after a restart | Fixed |
 | [backup-drop-outlives-snapshot](backup-drop-outlives-snapshot.md) | A long backup omitted a collection that was dropped during the copy | Fixed |
-| [drop-message-without-quorum](drop-message-without-quorum.md) | A drop without a log quorum promised an undrop | Fixed |
-| [filter-timestamp-in-map-literal](filter-timestamp-in-map-literal.md) | A declared timestamp in a literal was compared as text; in whole objects it still is | Open |
+| [drop-message-without-quorum](drop-message-without-quorum.md) | A drop without a log quorum could be neither undone nor recovered | Fixed |
+| [filter-timestamp-in-map-literal](filter-timestamp-in-map-literal.md) | A declared timestamp in a literal was compared as text | Fixed |
 | [time-value-forms](time-value-forms.md) | Equal times of day and durations were stored as different values | Fixed |
 | [import-int96-rewrite](import-int96-rewrite.md) | The conversion command of import changed remote INT96 times | Fixed |
 | [import-spark-stream](import-spark-stream.md) | Import read the uncommitted files of a Spark stream | Fixed |
@@ -531,8 +531,23 @@ Each entry gives the finder, the symptom, the cause, the fix and its cost. An **
 | [log-revocation-on-slow-disk](log-revocation-on-slow-disk.md) | A slow disk never confirmed a revocation | Fixed |
 | [log-readmission-after-drain](log-readmission-after-drain.md) | A readmission waits for a drained node | Open |
 | [log-election-beside-slow-disk](log-election-beside-slow-disk.md) | A group that needed a slow disk deposed each new leader | Fixed |
-| [recall-outliers-and-dense-cluster](recall-outliers-and-dense-cluster.md) | Recall beside a dense cluster, and of a few long rows under `dot` | Open |
+| [recall-outliers-and-dense-cluster](recall-outliers-and-dense-cluster.md) | Recall beside a dense cluster, and of a few long rows under `dot`; open for a dense cluster on 8 or more mirror sets | Open |
 | [test-pause-before-stop](test-pause-before-stop.md) | A test sent a write to a gateway that had not yet stopped | Fixed |
 | [test-alias-retry-age](test-alias-retry-age.md) | A test expected a retry age of zero | Fixed |
 | [log-two-drains-lost-write](log-two-drains-lost-write.md) | After two drains, a drained node confirmed a revoked exclusion | Fixed |
 | [hung-listing-test-map-order](hung-listing-test-map-order.md) | A test of a hung listing depended on map order | Fixed |
+| [wal-erasure-full-disk](wal-erasure-full-disk.md) | Deleted rows stayed in the WAL of a full disk; they still do while unsealed rows fill it | Open |
+| [first-claim-of-full-store](first-claim-of-full-store.md) | A first start on a full store skipped the check of `If-None-Match` | Fixed |
+| [operator-messages](operator-messages.md) | Four reports about the operator's commands | Fixed |
+| [import-duckdb-null-partition](import-duckdb-null-partition.md) | DuckDB's null partition turned its column into text | Fixed |
+| [replaced-flush-node-returns](replaced-flush-node-returns.md) | Two flush processes with one name fenced each other | Fixed |
+| [gateway-exit-not-recorded](gateway-exit-not-recorded.md) | A gateway's clean exit was not recorded just after a meta node's failure | Fixed |
+| [meta-two-voters](meta-two-voters.md) | One lost disk ends the quorum of two meta nodes | Open |
+| [overlapping-map-entries](overlapping-map-entries.md) | A small malformed insert took exponential time | Fixed |
+| [replaced-log-node-returns](replaced-log-node-returns.md) | A replaced log node took its name back | Fixed |
+| [log-all-disks-hang](log-all-disks-hang.md) | Strong reads stop if all log disks hang, one after another; no bug | Current |
+| [status-leader-without-metadata](status-leader-without-metadata.md) | The status blamed a flush node for a log leader's broken links | Fixed |
+| [calibration-after-scale-out](calibration-after-scale-out.md) | The calibration was not repeated after a scale-out or an upgrade | Fixed |
+| [recall-before-calibration](recall-before-calibration.md) | Recall of long rows before the first calibration | Fixed |
+| [filter-timestamp-in-objects](filter-timestamp-in-objects.md) | Equality of objects or computed names compared declared timestamps as text | Fixed |
+| [ticket-clock-sampled-late](ticket-clock-sampled-late.md) | A write was rejected as too old, without a new ticket | Fixed |
