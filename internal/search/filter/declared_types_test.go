@@ -60,6 +60,7 @@ func TestDeclarationsAreChecked(t *testing.T) {
 		`attributes.camera == {"make": 1}`:                                    `attribute "camera.make" has type string`,
 		`attributes["camera.make"] == 1`:                                      `attribute "camera.make" has type string`,
 		`"camera.maker" in attributes`:                                        `the nearest declared name is "camera.make"`,
+		`attributes[("camera.make")] == "a"`:                                  `write attributes.camera.make`,
 		`"camera.make" in (attributes)`:                                       `write attributes.camera.make`,
 		`size(attributes.tags) == attributes.licence`:                         `a computed value has type number`,
 		`attributes.taken > duration("1h")`:                                   `has type duration`,

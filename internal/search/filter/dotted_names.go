@@ -64,6 +64,10 @@ func (t *textEdits) addDottedName(object, name ast.Expr, parts []string, isPrese
 	if usesFunction {
 		subscripts = "[" + declaredNameFunction + "(" + strconv.Quote(strings.Join(parts, ".")) + ")]"
 	}
+	// Several subscripts cannot replace a name inside parentheses.
+	if following := extent; !usesFunction && t.skipToken(&following, ")") {
+		return false
+	}
 	nestedForm := subscripts[1 : len(subscripts)-1]
 	if isPresenceTest {
 		objectExtent, hasObject := t.findExtent(object)
