@@ -13,7 +13,8 @@ import (
 type Row struct {
 	Key    string    `json:"key"`
 	Vector []float32 `json:"vector"`
-	// Attributes holds strings, numbers, booleans, time.Time, slices and maps with string keys; nil means absent.
+	// Attributes holds strings, numbers, booleans, time.Time, slices and maps with string keys.
+	// An untyped nil or a nil pointer means absent, but a nil slice or map is an empty one.
 	// Reads return string, bool, float64, []string, []any for any other list, and map[string]any. An integer
 	// beyond 2^53 is read as int64, or as uint64 from 2^63 on, and a time as ISO 8601 text.
 	Attributes map[string]any `json:"attributes,omitempty"`

@@ -19,7 +19,8 @@ const minFilterDeleteTimeout = time.Minute
 // RowUpdate changes attributes of one row. A name such as "camera.make" leads into a nested object.
 type RowUpdate struct {
 	Key string
-	// Set holds the attributes to add or replace, with the types of Row.Attributes. A nil value removes one.
+	// Set holds the attributes to add or replace, with the types of Row.Attributes. An untyped nil or a nil pointer
+	// removes one; a nil slice or map stores an empty one.
 	Set map[string]any
 	// Remove holds the names of the attributes to remove.
 	Remove []string

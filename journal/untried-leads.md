@@ -36,6 +36,8 @@ Independent tests (model-run) and the authors of fixes noted these. Most come fr
 - A Polars `Int128` column makes a Parquet or Arrow file unreadable, and the error has no conversion command.
 - A list of maps in Spark's legacy layout was refused even with `--ignore-columns`.
 - A Spark stream with `retention` drops old files from its log, so import would refuse them. It refused a directory with a synthetic log of that form.
+- DuckDB 1.1.3 and 1.2.2 write an `ARRAY` column as a repeated group. Import refuses it as the vector, without a conversion command, and stores such an attribute as `[{"element": 4000}]`, as PyArrow reads it. Files of 1.3.2 are right.
+- A timestamp partition is stored as its directory's text. Without a declaration, that of pandas differs as text from the same column inside a file. Spark writes it in its session's zone, and filters read it as UTC.
 
 ## Reads
 
@@ -54,12 +56,12 @@ The last tests of the other parts did not cover:
 
 | Part | Cases |
 |---|---|
-| Cluster under faults | Indexed searches; S3; TLS and API keys; 256 shards; `--log-replicas` other than 3; duplicate node names; a restore from the bucket alone; most overload limits |
-| Clients | Raw gRPC and `WriteStream`; link and disk faults, overload and mixed releases; TLS in the Go library; the probe for stalls and slow links; `json.RawMessage`; Python's `close` after a deletion of the alias; `Close` with a scoped key after more than 64 switches of an alias; the Go client of d25c06e during a rolling upgrade |
+| Cluster under faults | TLS and API keys; `--log-replicas` of 1 or 2; mixed releases; a power loss of single nodes; recall; erasure; overload |
+| Clients | Raw gRPC and `WriteStream`; link and disk faults, overload and mixed releases; TLS in the Go library; the probe for stalls and slow links; `json.RawMessage`; Python's `close` after a deletion of the alias; `Close` with a scoped key after more than 64 switches of an alias; the Go client of d25c06e during a rolling upgrade; both clients of d25c06e during alias switches; `AsyncClient`, and Python calls of several requests, under faults |
 | Resends | A full retry table; ages near 4 and 5 minutes; a resend after `recover` or undrop; a log group that is lost for long; the Go client during switches of an alias |
 | Reads | Deferred responses over TLS or beside gateways of d25c06e; read errors with `--map-local-objects`, on a failing device, or during an export or an extension of the index |
 | Index | Recall on over 32 query nodes, of millions of rows, or of real unnormalized embeddings under `dot`; a recall comparison of over 30 s; a restart before a topic's extension |
 | Filters | Rows that 0daf24f stored under a nested dotted name; conditions on such names |
 | Storage | A listing without version IDs; a restore from a store with an incomplete drop; a drained flush node below feature version 4 |
-| Import | A corrupt Arrow batch, or temporary copy of an export; an only gateway that is fully cut off from the meta nodes; files of Spark 2; the check of a Spark stream's log on S3, or with real Spark |
+| Import | An import without meta nodes; a corrupt Arrow batch, or temporary copy of an export; an only gateway that is fully cut off from the meta nodes; files of Spark 2; the check of a Spark stream's log on S3, or with real Spark |
 | Fixes that were at most read | Fresh positions of a mirror set; the drift check of recent rows; recall samples in steps of shards; keepalive pings behind a large request; nested dotted names against the filter limits; the printed command that rewrites INT96 columns; the rounding of Go durations |
