@@ -21,8 +21,9 @@ Reading the catalog for every token of a former target was not built. After one 
 ## Fix
 
 From feature version 4, a switch or deletion takes two transactions. The first announces it, and a gateway that has the announcement reads the catalog in each call through that alias.
-The second changes the alias, once every gateway has the announcement or has lost its lease, and only if that same announcement still exists. No gateway can then use the former target after another has used the new one,
+The second changes the alias, once every gateway has the announcement or has lost its lease, and only if that same announcement still exists. No gateway can then resolve the alias to the former target after another has used the new one,
 so tokens need no check, and the polling of gateways is removed. Any gateway withdraws an announcement after 10 to 20 s, in case its caller has ended. Until an upgrade completes, a switch behaves as in d25c06e.
+As before, a client's write can select the former target by its `expected_id` for 100 ms, until `SetAlias` returns. An independent test (model-run) showed that our first description had denied that.
 
 ## Cost
 

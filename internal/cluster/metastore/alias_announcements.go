@@ -12,7 +12,7 @@ import (
 
 // From feature version 4, a switch or deletion of an alias takes two transactions. The first announces it, and a gateway whose
 // catalog has the announcement asks the meta nodes in each call. The second makes the change, once no gateway can resolve the
-// alias from a catalog without the announcement. So no call uses the former target after another has used the new one
+// alias from a catalog without the announcement. So no gateway resolves it to the former target after one has used the new one
 // (journal/alias-switch-back-token.md).
 
 // AliasAnnouncementTimeout exceeds the time in which a PublishAliases gives up on a gateway and waits for its lease.
@@ -28,10 +28,14 @@ func (c *Catalog) commitAliasChange(ctx context.Context, name string, publish Pu
 		resultID, err = c.commitCall(ctx, func(next *change) error {
 			state := next.readState
 			needsPublication = false
-			if err := decide(next); err != nil || len(next.writes) == 0 || state.Aliases[name] == nil || state.FeatureVersion < feature.Version4 {
+			if err := decide(next); err != nil || state.Aliases[name] == nil || state.FeatureVersion < feature.Version4 {
 				return err
 			}
 			revision, isAnnounced := state.AliasAnnouncements[name]
+			// Beside a pending switch, a call for the current target must also decide after its wait, or it would report a replaced target.
+			if len(next.writes) == 0 && !isAnnounced {
+				return nil
+			}
 			if revision == publishedRevision {
 				next.deleteKey(aliasAnnouncementPrefix + name)
 				return nil

@@ -58,3 +58,29 @@ func TestAliasChangesOnlyUnderAnAnnouncementThatItsCallHasPublished(t *testing.T
 	require.Equal(t, "v1", catalog.GetState().Aliases["live"].Collection)
 	require.Empty(t, catalog.GetState().AliasAnnouncements)
 }
+
+func TestRollbackDuringAPendingSwitchIsDecidedAfterIt(t *testing.T) {
+	t.Parallel()
+	ctx, catalog := t.Context(), metatest.Start(t).Catalog
+	for _, name := range []string{"v1", "v2"} {
+		_, err := catalog.CreateCollection(ctx, &metapb.Collection{Name: name, ShardCount: 1}, nil)
+		require.NoError(t, err)
+	}
+	_, err := catalog.SetAlias(ctx, "live", "v1", skipPublication)
+	require.NoError(t, err)
+	for _, doesSwitchCommit := range []bool{true, false} {
+		_, err = catalog.SetAlias(ctx, "live", "v2", func(context.Context) error { return errors.New("injected") })
+		require.Error(t, err)
+		publicationCount := 0
+		_, err = catalog.SetAlias(ctx, "live", "v1", func(context.Context) (err error) {
+			if publicationCount++; publicationCount == 1 && doesSwitchCommit {
+				_, err = catalog.SetAlias(ctx, "live", "v2", skipPublication)
+			}
+			return err
+		})
+		require.NoError(t, err)
+		require.Positive(t, publicationCount, "the rollback was decided before its wait")
+		require.Equal(t, "v1", catalog.GetState().Aliases["live"].Collection)
+		require.Empty(t, catalog.GetState().AliasAnnouncements)
+	}
+}
