@@ -39,6 +39,9 @@ type ShardPlan struct {
 	SourceNode string
 	// SourceQuarantine names the quarantined WAL of SourceNode that holds them, or is empty for its running replica.
 	SourceQuarantine string
+	// UnverifiedRowCount positions through Checkpoint are not known to be committed in the first source. Without a quorum, the copy
+	// compares them with the flushed rows, and keeps only those if they differ.
+	UnverifiedRowCount uint64
 }
 
 // LogSource is a log that holds a shard's positions after those of the preceding source, through LastPosition.
@@ -106,7 +109,7 @@ func (p *ShardPlan) extendFromQuarantines(survivors, quarantined []replica, slot
 		// A log that reaches a record of a later term has every committed record of best.
 		if slices.ContainsFunc(quarantined, func(candidate replica) bool { return candidate.getLastPositionTerm(slot) > best.LastTerm }) {
 			if p.LastPosition = p.CommittedPosition; p.LastPosition == p.Checkpoint {
-				p.SourceNode = ""
+				p.SourceNode, p.UnverifiedRowCount = "", 0
 			}
 		}
 	}
@@ -118,6 +121,7 @@ func (p *ShardPlan) extendFromQuarantines(survivors, quarantined []replica, slot
 		if position > p.LastPosition {
 			p.LastPosition, p.SourceNode, p.SourceQuarantine = position, candidate.node, candidate.Quarantine
 			p.CommittedPosition = max(p.Checkpoint, candidate.AppliedPositions[slot])
+			p.UnverifiedRowCount = p.CommittedPosition - candidate.AppliedPositions[slot]
 		}
 	}
 }
@@ -125,7 +129,7 @@ func (p *ShardPlan) extendFromQuarantines(survivors, quarantined []replica, slot
 // appendSource continues the committed positions with a quarantined log that reaches further. Only committed records are the same in all logs.
 func (p *ShardPlan) appendSource(survivors, quarantined []replica, slot int) {
 	next := ShardPlan{Checkpoint: p.CommittedPosition, LastPosition: p.LastPosition}
-	if next.extendFromQuarantines(survivors, quarantined, slot); next.SourceNode == "" {
+	if next.extendFromQuarantines(survivors, quarantined, slot); next.SourceNode == "" || next.UnverifiedRowCount > 0 && p.CommittedPosition > p.Checkpoint {
 		return
 	}
 	next.Checkpoint, next.EarlierSources = p.Checkpoint, p.EarlierSources
@@ -158,6 +162,7 @@ func planShard(survivors []replica, slot int, checkpoint uint64) ShardPlan {
 	continuesCheckpoint := hasVoterMajority(survivors) || best.AppliedPositions[slot] >= checkpoint
 	if continuesCheckpoint && best.LastPositions[slot] > checkpoint {
 		plan.LastPosition, plan.SourceNode = best.LastPositions[slot], best.node
+		plan.UnverifiedRowCount = checkpoint - min(checkpoint, best.AppliedPositions[slot])
 	}
 	return plan
 }

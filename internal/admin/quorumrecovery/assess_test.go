@@ -41,7 +41,7 @@ func TestPlanShard(t *testing.T) {
 		"non-member is no voter":         {[]replica{buildReplica(1, 2, 12, 15), buildReplica(9, 2, 11, 11)}, ShardPlan{LastPosition: 15, SourceNode: "log-1"}},
 		"unapplied membership counts":    {[]replica{growing, buildReplica(2, 2, 11, 11)}, ShardPlan{LastPosition: 15, SourceNode: "log-1"}},
 		"later term beats longer log": {
-			[]replica{buildReplica(1, 2, 9, 20), buildReplica(2, 3, 9, 14)}, ShardPlan{HasQuorum: true, LastPosition: 14, SourceNode: "log-2"},
+			[]replica{buildReplica(1, 2, 9, 20), buildReplica(2, 3, 9, 14)}, ShardPlan{HasQuorum: true, LastPosition: 14, SourceNode: "log-2", UnverifiedRowCount: 1},
 		},
 	} {
 		test.expected.Checkpoint = checkpoint
@@ -63,7 +63,7 @@ func planAfterRestart(survivors, quarantined []replica) ShardPlan {
 
 func TestWaitingMajorityKeepsItsUnappliedRows(t *testing.T) {
 	first, second, nonMember := buildReplica(1, 3, 14, 21), buildReplica(2, 2, 11, 11), buildReplica(9, 2, 11, 11)
-	require.Equal(t, ShardPlan{Checkpoint: 20, CommittedPosition: 20, LastPosition: 21, SourceNode: "log-1"}, planAfterRestart([]replica{first, second}, nil))
+	require.Equal(t, ShardPlan{Checkpoint: 20, CommittedPosition: 20, LastPosition: 21, SourceNode: "log-1", UnverifiedRowCount: 6}, planAfterRestart([]replica{first, second}, nil))
 	flushedOnly := ShardPlan{Checkpoint: 20, CommittedPosition: 20, LastPosition: 20}
 	require.Equal(t, flushedOnly, planAfterRestart([]replica{first}, nil), "the survivor is a minority")
 	require.Equal(t, flushedOnly, planAfterRestart([]replica{first, nonMember}, nil), "the voters are a minority")
@@ -72,7 +72,7 @@ func TestWaitingMajorityKeepsItsUnappliedRows(t *testing.T) {
 func TestQuarantineOfALaterTermBesideAWaitingMajorityKeepsItsUnappliedRows(t *testing.T) {
 	quarantined := buildReplica(3, 4, 14, 22)
 	quarantined.Quarantine = "q"
-	require.Equal(t, ShardPlan{Checkpoint: 20, CommittedPosition: 20, LastPosition: 22, SourceNode: "log-3", SourceQuarantine: "q"},
+	require.Equal(t, ShardPlan{Checkpoint: 20, CommittedPosition: 20, LastPosition: 22, SourceNode: "log-3", SourceQuarantine: "q", UnverifiedRowCount: 6},
 		planAfterRestart([]replica{buildReplica(1, 3, 14, 21), buildReplica(2, 2, 11, 11)}, []replica{quarantined}))
 }
 

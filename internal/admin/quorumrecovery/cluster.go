@@ -57,7 +57,7 @@ func (c Cluster) PlanDropRecovery(ctx context.Context, name, undropName string) 
 	}
 	collection := findUnsealedDrop(state, name)
 	if collection == nil {
-		return nil, fmt.Errorf("collection %q has no drop with unsealed rows; omit --as for a live collection, and use `veclog collection undrop` for a sealed drop", name)
+		return nil, fmt.Errorf("collection %q has no drop with unsealed rows, as after a completed recovery; omit --as for a live collection, and use `veclog collection undrop` for a sealed drop", name)
 	}
 	if err := state.CheckNameIsFree(undropName); err != nil {
 		return nil, err
@@ -125,10 +125,10 @@ func (c Cluster) Recover(ctx context.Context, accepted *Plan) (*Plan, error) {
 		}
 	}
 	plan, err := Execute(ctx, c, accepted, metastore.NewCollectionID())
-	if err != nil {
+	if err != nil && !c.Catalog.GetState().Dropped[accepted.Collection.Id] {
 		return nil, fmt.Errorf("%w; the collection stays unavailable until this command is run again", err)
 	}
-	return plan, nil
+	return plan, err
 }
 
 // DescribeNodes implements Operations.

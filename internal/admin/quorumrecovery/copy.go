@@ -3,10 +3,12 @@ package quorumrecovery
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"sync"
 	"time"
 
+	"github.com/cespare/xxhash/v2"
 	"golang.org/x/sync/errgroup"
 
 	"github.com/gunnarsen-visual/veclog/internal/base/shard"
@@ -58,10 +60,18 @@ func (c Cluster) copyShard(ctx context.Context, plan *Plan, index uint32, target
 	if err != nil || shardPlan.SourceNode == "" {
 		return copied, err
 	}
+	if !shardPlan.HasQuorum && shardPlan.UnverifiedRowCount > 0 {
+		if err := c.verifyLog(ctx, source.ID, shardPlan, target, copied.Segments); errors.Is(err, errDivergedLog) {
+			plan.Shards[index] = ShardPlan{Index: index, Checkpoint: copied.Checkpoint, LastPosition: copied.Checkpoint, CommittedPosition: copied.Checkpoint}
+			return copied, nil
+		} else if err != nil {
+			return manifest.Manifest{}, err
+		}
+	}
 	seal, err := target.CreateSegment(ctx, manifest.SegmentID{Start: shardPlan.Checkpoint, End: shardPlan.LastPosition}, func(writer *segment.Writer) error {
 		afterPosition := shardPlan.Checkpoint
 		for _, logSource := range shardPlan.ListSources() {
-			if err := c.copyLog(ctx, source.ID, logSource, afterPosition, writer); err != nil {
+			if err := c.visitLog(ctx, source.ID, logSource, afterPosition, writer.Append); err != nil {
 				return err
 			}
 			afterPosition = logSource.LastPosition
@@ -78,8 +88,52 @@ func (c Cluster) copyShard(ctx context.Context, plan *Plan, index uint32, target
 	return first, nil
 }
 
-// copyLog appends the shard's rows in (afterPosition, source.LastPosition] to writer.
-func (c Cluster) copyLog(ctx context.Context, id shard.ID, source LogSource, afterPosition uint64, writer *segment.Writer) error {
+var errDivergedLog = errors.New("the log differs from the flushed rows")
+
+// verifyLog returns errDivergedLog if the unverified rows of plan are not those of segments. They then come from a deposed leader,
+// whose later rows could revert flushed ones. A row that compaction has dropped is not compared.
+func (c Cluster) verifyLog(ctx context.Context, id shard.ID, plan ShardPlan, objects bucket.Shard, segments []manifest.Segment) error {
+	source, afterPosition := plan.ListSources()[0], plan.Checkpoint-plan.UnverifiedRowCount
+	source.LastPosition = plan.Checkpoint
+	var hashes []uint64
+	if err := c.visitLog(ctx, id, source, afterPosition, func(position uint64, row record.Row) error {
+		// A checkpoint is at the end of a record.
+		if position > plan.Checkpoint {
+			return errDivergedLog
+		}
+		hashes = append(hashes, hashRow(row))
+		return nil
+	}); err != nil {
+		return err
+	}
+	for _, entry := range segments {
+		if entry.End <= afterPosition {
+			continue
+		}
+		reader, err := objects.OpenSegment(ctx, entry)
+		if err != nil {
+			return err
+		}
+		if err := reader.VisitBatches(func(batch *segment.Batch) error {
+			for row, position := range batch.Positions {
+				if position > afterPosition && hashRow(batch.GetRow(row)) != hashes[position-afterPosition-1] {
+					return errDivergedLog
+				}
+			}
+			return nil
+		}); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func hashRow(row record.Row) uint64 {
+	return xxhash.Sum64(fmt.Appendf(nil, "%t %d %d %s%s%s", row.Deleted, len(row.Key), len(row.Attributes), row.Key, row.Attributes, row.Vector))
+}
+
+// visitLog visits the shard's rows after afterPosition, through the record that holds source.LastPosition.
+func (c Cluster) visitLog(ctx context.Context, id shard.ID, source LogSource, afterPosition uint64, visit func(position uint64, row record.Row) error) error {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	client, err := c.connectLogNode(source.Node)
@@ -105,7 +159,7 @@ func (c Cluster) copyLog(ctx context.Context, id shard.ID, source LogSource, aft
 			return err
 		}
 		for _, row := range decoded.Rows() {
-			if err := writer.Append(position, row); err != nil {
+			if err := visit(position, row); err != nil {
 				return err
 			}
 			position++
