@@ -8,9 +8,12 @@
 
 **Fix.** Without space for a new file, the records are copied into the files that exist. Each release then makes space for the next file.
 
+The first version copied into the last spare file too. In an independent test (model-run) on a full tmpfs, another process took the released space, and 2 of 28 idle nodes exited.
+The early copy now leaves a spare file, and 8 runs of that test then had no exit. Zeroing and recycling the released file would keep its space, and was not tried.
+
 **Cost.** On such a disk, a live record can be copied more than once for one erasure.
 
-**Still open.** If unsealed rows have used the spare files too, the oldest file's live records have no place to go, and the erasure waits until they are sealed or the disk has space. It then follows within a minute.
+**Still open.** If unsealed rows have used the spare files too, or fill half of the oldest file, its live records have no safe place to go, and the erasure waits until they are sealed or the disk has space. It then follows within a minute.
 The status reports the stalled sealing and refused inserts, and `VeclogLogDiskLow` fires, but neither names the erasure.
 
 | Option | Assessment |
@@ -18,4 +21,4 @@ The status reports the stalled sealing and refused inserts, and `VeclogLogDiskLo
 | Overwrite the truncated entries in place | A frame has one checksum, and can also hold live entries. A torn overwrite would corrupt acknowledged writes |
 | Copy into the last free blocks | The release needs a frame too. With one block left in the last file, the test's log failed after the next truncation with "no space left on device" |
 
-**Tests.** `TestTruncatedEntryLeavesAFullDiskThroughTheSpareFiles` failed before the fix. `TestTruncatedEntryLeavesADiskThatIsFullOfUnsealedEntries` is expected to fail, and asserts the erasure after the seal.
+**Tests.** `TestTruncatedEntryLeavesAFullDiskThroughTheSpareFiles` failed before the fix, and `TestErasureOnAFullDiskKeepsASpareFile` with its first version. `TestTruncatedEntryLeavesADiskThatIsFullOfUnsealedEntries` is expected to fail, and asserts the erasure after the seal.

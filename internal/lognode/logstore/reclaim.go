@@ -33,10 +33,13 @@ func shouldCopyForward(usage Usage, oldestLiveBytes int64) bool {
 }
 
 // shouldCopyOverdueFile waits until the active file is not overdue too, so that no record is copied twice. A full disk
-// has space for such a file only after the release of oldestFile.
+// has space for such a file only after the release of oldestFile. That earlier copy leaves a spare file, because
+// another process may take the released space.
 func shouldCopyOverdueFile(usage Usage, oldestFile, overdueEnd uint32, oldestLiveBytes int64) bool {
-	return oldestFile < min(overdueEnd, usage.ActiveFile) && (overdueEnd <= usage.ActiveFile || usage.FreeBytes < usage.FileSize) &&
-		hasSpaceForCopies(usage, oldestLiveBytes)
+	if overdueEnd <= usage.ActiveFile {
+		return oldestFile < overdueEnd && hasSpaceForCopies(usage, oldestLiveBytes)
+	}
+	return oldestFile < usage.ActiveFile && usage.FreeBytes < usage.FileSize && hasSpaceForCopies(usage, oldestLiveBytes+usage.FileSize/2)
 }
 
 // hasSpaceForCopies reports whether copies of liveBytes leave as much space again, for the appends and the release that follow.

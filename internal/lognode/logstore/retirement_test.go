@@ -12,6 +12,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/gunnarsen-visual/veclog/internal/base/knownbug"
+	"github.com/gunnarsen-visual/veclog/internal/lognode/wal"
 	"github.com/gunnarsen-visual/veclog/internal/lognode/wal/crashfs"
 )
 
@@ -138,4 +139,11 @@ func TestTruncatedEntryLeavesADiskThatIsFullOfUnsealedEntries(t *testing.T) {
 		time.Sleep(time.Minute)
 		require.False(t, isTextOnDisk(t, fileSystem, "erased"), "the overdue erasure follows the seal")
 	})
+}
+
+// Another process may take the space of a released file, which the WAL then cannot replace.
+func TestErasureOnAFullDiskKeepsASpareFile(t *testing.T) {
+	usage := Usage{Usage: wal.Usage{FileSize: 100, SpareBytes: 100, ActiveFreeBytes: 90, ActiveFile: 1}}
+	require.True(t, shouldCopyOverdueFile(usage, 0, 4, 45))
+	require.False(t, shouldCopyOverdueFile(usage, 0, 4, 46))
 }
