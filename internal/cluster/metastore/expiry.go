@@ -138,7 +138,7 @@ type expiryWork struct {
 	needsClockWrite                    bool
 }
 
-// planExpiry skips a snapshot that is being restored, and includes a restore whose snapshot was deleted.
+// planExpiry skips a snapshot that is being restored and a drop that is being recovered, and includes a restore whose snapshot was deleted.
 func (s *CatalogState) planExpiry(reading clockReading) (work expiryWork) {
 	now, writeInterval := reading.value, min(max(reading.monotonicTime/2, minExpiryClockWriteInterval), maxExpiryClockWriteInterval)
 	var restoredSnapshotIDs []uint64
@@ -162,7 +162,7 @@ func (s *CatalogState) planExpiry(reading clockReading) (work expiryWork) {
 			continue
 		case timer == nil || timer.ExpireUnixMs != record.ExpireUnixMs:
 			work.untimedSnapshots = append(work.untimedSnapshots, record)
-		case timer.DeadlineNs <= int64(now) && !slices.Contains(restoredSnapshotIDs, record.Id):
+		case timer.DeadlineNs <= int64(now) && !slices.Contains(restoredSnapshotIDs, record.Id) && !s.Fenced[record.Id]:
 			work.expiredSnapshots = append(work.expiredSnapshots, record)
 		}
 		hasTimer = true

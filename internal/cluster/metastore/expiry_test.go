@@ -7,6 +7,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/gunnarsen-visual/veclog/internal/base/knownbug"
 	"github.com/gunnarsen-visual/veclog/internal/cluster/metastore"
 	"github.com/gunnarsen-visual/veclog/internal/cluster/metastore/metatest"
 	"github.com/gunnarsen-visual/veclog/internal/cluster/rpc/metapb"
@@ -39,4 +40,36 @@ func TestFrequentRestartsOfAllFlushNodesDoNotStopExpiry(t *testing.T) {
 	require.Len(t, snapshotStore.GetState().CollectionSnapshots, 1)
 	expireAfter(t, snapshotStore, 11*time.Second)
 	require.Empty(t, snapshotStore.GetState().CollectionSnapshots)
+}
+
+func TestDropDoesNotExpireDuringItsRecovery(t *testing.T) {
+	t.Parallel()
+	server := metatest.Start(t)
+	snapshotStore, id := metastore.SnapshotStore{Catalog: server.Catalog}, createCollection(t, server, "photos").Id
+	softDeleteCollection(t, snapshotStore, "photos")
+	softDeleteCollection(t, snapshotStore, createCollection(t, server, "other").Name)
+	require.NoError(t, server.Store.FenceDroppedCollection(t.Context(), id, metastore.NewCollectionID()))
+	expireAfter(t, snapshotStore, 2*time.Hour)
+	require.Equal(t, map[uint64]bool{id: true}, snapshotStore.GetState().SoftDeleted)
+}
+
+// Only the first flush node writes the expiry clock, and the others adopt its value.
+func TestRestartOfTheFirstFlushNodeDelaysNoExpiryWhileAnotherRuns(t *testing.T) {
+	t.Parallel()
+	server := metatest.Start(t)
+	snapshotStore := metastore.SnapshotStore{Catalog: server.Catalog}
+	beginSnapshot(t, snapshotStore, createCollection(t, server, "photos").Id, "a")
+	now := time.Hour
+	first := metastore.NewExpirerWithClock(snapshotStore, func() time.Duration { return now })
+	second := metastore.NewExpirerWithClock(snapshotStore, func() time.Duration { return now })
+	const restartTime = time.Hour + 50*time.Second
+	// The record expires after 2 minutes.
+	for ; now <= time.Hour+150*time.Second; now += 10 * time.Second {
+		if now == restartTime {
+			first = metastore.NewExpirerWithClock(snapshotStore, func() time.Duration { return now - restartTime })
+		}
+		require.NoError(t, first.DeleteExpired(t.Context()))
+		second.HasWork(snapshotStore.GetState())
+	}
+	knownbug.ExpectFailure(t, func(t require.TestingT) { require.Empty(t, snapshotStore.GetState().CollectionSnapshots) })
 }
