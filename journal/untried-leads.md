@@ -26,10 +26,18 @@ Independent tests (model-run) and the authors of fixes noted these. Most come fr
 
 ## Operator's tools
 
+- `recover` needs a majority of the applied membership to keep unapplied rows. A restart may put that membership before a completed move; 69 rounds with drains did not show a loss.
+- A waiting undrop that `recover --as` ends says that it has expired, or was replaced or purged.
+- A drained meta node that starts with d25c06e after the feature version has risen was still running after 8 s, unlike the other roles.
+- While one flush node retried the first claim of a full store, the other logged that the meta nodes did not answer.
+- During cycles of create, drop and undrop on a loaded machine, the status listed loading query replicas in 22 of 328 samples.
 - Once, a log node was unready for 90 s after an upgrade and a kill or pause. Its log is lost, a port conflict is possible, and neither three reruns nor 7 upgrades with 255 kills and pauses repeated it.
 
 ## Storage, import and export
 
+- A follower on a full disk of three 1 MiB WAL files stopped following for good under 200 writes/s with a `request_id` (3 of 3 runs; not at 20 writes/s). Its retry tables may exceed the space for copies. Files of 64 MiB have not run.
+- An undrop that a full store stalled for 25 s was no problem in the status, and its partial copy keeps the store full until the name is dropped.
+- A symbolic link to a partition of a Spark stream imports its uncommitted files. An empty `year=NULL` directory turns DuckDB's other years into text.
 - A flush node with a hung disk is preferred to a healthy one that misses one log node, and a drain may wait for such a node.
 - fastparquet writes `timedelta64[s]` unscaled, so 30 s imports as 3e-05, and with `has_nulls="infer"` an invalid footer. Other readers misread those files too.
 - The checks of S3 responses have run only on mocks and SeaweedFS.
@@ -49,8 +57,8 @@ Independent tests (model-run) and the authors of fixes noted these. Most come fr
 
 Torn sectors; power loss on S3; memory limits of a cgroup; steps of the wall clock on real nodes; an upgrade with TLS; Amazon S3 and its policies.
 
-The last test of the operator's tools did not cover: power loss during an upgrade, restore or recovery; a full disk or backup target; `recover` from quarantined WALs; `restore --accept-data-loss`;
-the real delays of WAL erasure and of the expiry of drops; the timing of erasure on a versioned bucket; a live store copied by another tool; systemd; collections above 25 MB.
+The last test of the operator's tools did not cover: the real delays of WAL erasure, of the deletion of quarantines and of the expiry of restores; the hourly sweep of a versioned bucket; the exact rows of `restore --accept-data-loss`;
+`recover --as` with TLS, S3 or an index; a stale quarantined log beside a majority; partitions during a procedure; scoped keys; `--lost-meta-endpoints`; systemd and Kubernetes; collections above 700 MB.
 
 The last tests of the other parts did not cover:
 

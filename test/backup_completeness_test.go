@@ -133,6 +133,22 @@ func TestBackupCopiesTheDropOfACollectionWhoseSnapshotHasExpired(t *testing.T) {
 	requireCommand(t, cluster, "collection", "undrop", "z")
 }
 
+func TestDropStatesThatItHasCanceledAnUndrop(t *testing.T) {
+	t.Parallel()
+	cluster := startSmallCluster(t)
+	createFlushedCollections(t, cluster, "a")
+	cluster.KillNodes("flush")
+	requireCommand(t, cluster, "collection", "drop", "a")
+	_, catalog := cluster.OpenMetadata()
+	ctx, cancel := context.WithCancel(t.Context())
+	var undrop sync.WaitGroup
+	undrop.Go(func() { _, _ = cluster.Client.UndropCollection(ctx, "a", "", client.RestoreOptions{}) })
+	harness.WaitUntil(t, "the undrop has begun", func() bool { return len(catalog.GetState().Restores) > 0 })
+	cancel()
+	undrop.Wait()
+	require.Contains(t, requireCommand(t, cluster, "collection", "drop", "a"), "Canceled the restore of collection a")
+}
+
 func TestDropStatesThatUndropNeedsTheLog(t *testing.T) {
 	t.Parallel()
 	cluster := startSmallCluster(t)

@@ -3,6 +3,7 @@ package cli
 import (
 	"bufio"
 	"context"
+	"errors"
 	"fmt"
 	"io"
 	"os"
@@ -41,7 +42,13 @@ func newDropCollectionCommand() *cobra.Command {
 		case *expectedID != "":
 			err = c.DropCollectionWithID(ctx, name, *expectedID)
 		default:
-			err = c.DropCollection(ctx, name)
+			_, describeErr := c.DescribeCollection(ctx, name)
+			if describeErr != nil && !errors.Is(describeErr, client.ErrNotFound) {
+				return describeErr
+			}
+			if err = c.DropCollection(ctx, name); err == nil && describeErr != nil {
+				return output.printMessage(struct{}{}, "Canceled the restore of collection %s.%s", name, describeRetention(ctx, c, name))
+			}
 		}
 		if err != nil {
 			return err
