@@ -17,6 +17,7 @@ It also created the initial voters of later collections, under the same replica 
 | Registering a disk requires the name | Of two starting processes, the one that exits could otherwise replace the other's disk |
 | A start on a replaced disk waits while another process holds the name's lease | Supervisors would otherwise restart the two in turn, and each would discard the other's replicas |
 | Peers end their streams when a node's address changes | We found this while testing the rest: a replaced process that lacked only the meta nodes kept its groups, which no gateway could reach |
+| A probe names its sender's address, and its disk counts only if that is the registered one | Such a process kept probing, and the leader then took the successor's disk for unknown. That failed our new test in 4 of 6 series of up to 12 runs |
 
 **Failed attempt.** The first fix compared only the record, and we took a missing one for harmless. The same test then lost rows again: a drain had deleted the successor's record while the old process was cut off.
 Each start now also writes `log-processes/NAME`, which outlives a drain. A process checks that key before it registers again, and before it applies a catalog without its record.

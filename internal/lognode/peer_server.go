@@ -45,6 +45,10 @@ func (s *peerServer) Probe(call peerpb.Peer_ProbeServer) error {
 	}
 	isFirst := true
 	return serveStream(s.node, call.Recv, func(request *peerpb.ProbeRequest) error {
+		// The disk of a replaced process would contradict its successor's, which then receives no replica.
+		if address := request.SenderAddress; address != "" && address != s.node.runtime.Catalog.GetState().Nodes[request.Sender].GetAddress() {
+			request.StoreId = 0
+		}
 		response, err := s.node.host.AnswerProbe(request, isFirst)
 		if err != nil {
 			return err

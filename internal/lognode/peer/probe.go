@@ -88,7 +88,9 @@ func (s *probeStream) sendRequests(ctx context.Context) error {
 			group.CompleteQueries(queries, nil)
 			return ctx.Err()
 		}
-		if err := s.call.Send(s.link.peer.BuildProbe(queries)); err != nil {
+		request := s.link.peer.BuildProbe(queries)
+		request.SenderAddress = s.link.config.Runtime.AdvertiseAddress
+		if err := s.call.Send(request); err != nil {
 			return err
 		}
 	}

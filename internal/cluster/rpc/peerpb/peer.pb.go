@@ -358,8 +358,10 @@ type ProbeRequest struct {
 	StoreId uint64 `protobuf:"fixed64,5,opt,name=store_id,json=storeId,proto3" json:"store_id,omitempty"`
 	// The nodes that a leader on the sender could not add to its group, and that it has not reached since. Feature version 4.
 	UnavailableTargets []string `protobuf:"bytes,6,rep,name=unavailable_targets,json=unavailableTargets,proto3" json:"unavailable_targets,omitempty"`
-	unknownFields      protoimpl.UnknownFields
-	sizeCache          protoimpl.SizeCache
+	// The address in the sender's own record. An earlier release leaves it empty, and ignores it.
+	SenderAddress string `protobuf:"bytes,7,opt,name=sender_address,json=senderAddress,proto3" json:"sender_address,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *ProbeRequest) Reset() {
@@ -432,6 +434,13 @@ func (x *ProbeRequest) GetUnavailableTargets() []string {
 		return x.UnavailableTargets
 	}
 	return nil
+}
+
+func (x *ProbeRequest) GetSenderAddress() string {
+	if x != nil {
+		return x.SenderAddress
+	}
+	return ""
 }
 
 type ProbeResponse struct {
@@ -1612,7 +1621,7 @@ const file_internal_cluster_rpc_peerpb_peer_proto_rawDesc = "" +
 	"\x05Entry\x12\x12\n" +
 	"\x04term\x18\x01 \x01(\x04R\x04term\x12\x14\n" +
 	"\x05index\x18\x02 \x01(\x04R\x05index\x12\x12\n" +
-	"\x04type\x18\x03 \x01(\x05R\x04type\"\xd2\x01\n" +
+	"\x04type\x18\x03 \x01(\x05R\x04type\"\xf9\x01\n" +
 	"\fProbeRequest\x12\x16\n" +
 	"\x06sender\x18\x01 \x01(\tR\x06sender\x12%\n" +
 	"\x0ecollection_ids\x18\x02 \x03(\x06R\rcollectionIds\x12\x16\n" +
@@ -1620,7 +1629,8 @@ const file_internal_cluster_rpc_peerpb_peer_proto_rawDesc = "" +
 	"\vreplica_ids\x18\x04 \x03(\x04R\n" +
 	"replicaIds\x12\x19\n" +
 	"\bstore_id\x18\x05 \x01(\x06R\astoreId\x12/\n" +
-	"\x13unavailable_targets\x18\x06 \x03(\tR\x12unavailableTargets\"\xdb\x02\n" +
+	"\x13unavailable_targets\x18\x06 \x03(\tR\x12unavailableTargets\x12%\n" +
+	"\x0esender_address\x18\a \x01(\tR\rsenderAddress\"\xdb\x02\n" +
 	"\rProbeResponse\x12\x14\n" +
 	"\x05terms\x18\x01 \x03(\x04R\x05terms\x12%\n" +
 	"\x0ereaches_sender\x18\x02 \x01(\bR\rreachesSender\x12-\n" +
