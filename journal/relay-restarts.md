@@ -25,7 +25,8 @@ The backoff only made each stay on a relay longer.
 
 **Fix.** A client's keepalive timeout is 20 s, and its handshake restores the user timeout of 2 s. A broken link still ends a connection as before, because nothing acknowledges the ping's packet. The message now takes 24.5 s on the simulated clock.
 
-**Cost.** An idle connection to a paused node closes after 30 s instead of 12 s. The failure detectors do not wait for that. A send queue of over 20 s still restarts a message.
+**Cost.** An idle connection to a paused node closes after 30 s instead of 12 s. The failure detectors do not wait for that. A send queue of over 20 s still restarts a message, and `TestLargeMessageOutlastsASendQueueOfThirtySeconds` is expected to fail.
+That takes a link below 0.4 MB/s behind 8 MiB. We tried no fix: a longer timeout only moves the limit, and keeps connections to paused nodes longer.
 The server's timeout is unchanged, because gRPC sets that socket option after its last hook, and a log client pings while it receives a large response.
 
 **Tests.** `TestLargeMessageOutlastsTheKeepaliveInterval` failed without the fix. `TestBothEndsOfANodeConnectionHaveTheUserTimeout` covers the socket option.

@@ -209,3 +209,14 @@ func TestLargeMessageOutlastsTheKeepaliveInterval(t *testing.T) {
 		require.NoError(t, l.appendWithRetries(t, &logpb.AppendRequest{Records: [][]byte{make([]byte, 8<<20)}}, time.Minute))
 	})
 }
+
+// A keepalive ping that waits over 20 s in the send queue closes the connection (journal/relay-restarts.md).
+func TestLargeMessageOutlastsASendQueueOfThirtySeconds(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		l := startSlowLink(t, 250_000, longQueueLength, false)
+		require.NoError(t, l.appendWithRetries(t, &logpb.AppendRequest{}, time.Second))
+		// The transfer takes 42 s.
+		err := l.appendWithRetries(t, &logpb.AppendRequest{Records: [][]byte{make([]byte, 10<<20)}}, time.Minute)
+		knownbug.ExpectFailure(t, func(t require.TestingT) { require.NoError(t, err) })
+	})
+}
