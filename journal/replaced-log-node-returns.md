@@ -15,6 +15,7 @@ It also created the initial voters of later collections, under the same replica 
 | A process exits instead of applying a catalog that has a later one's record, and does not write its own over that | Every placement after that record is in such a catalog, so the process creates no voter that its successor creates |
 | A new disk omits the initial voters of all placements before the revision of its record | Its earlier list came from a local catalog, and missed the placements between that and the record |
 | Registering a disk requires the name | Of two starting processes, the one that exits could otherwise replace the other's disk |
+| A start confirms the name before it stores its exclusions | A further independent test (model-run) replaced a process during its disk check. Its higher version then failed every such write of its successor, so a later restart waited for a dead node |
 | A start on a replaced disk waits while another process holds the name's lease | Supervisors would otherwise restart the two in turn, and each would discard the other's replicas |
 | Peers end their streams when a node's address changes | We found this while testing the rest: a replaced process that lacked only the meta nodes kept its groups, which no gateway could reach |
 | A probe names its sender's address, and its disk counts only if that is the registered one | Such a process kept probing, and the leader then took the successor's disk for unknown. That failed our new test in 4 of 6 series of up to 12 runs |
@@ -28,5 +29,5 @@ Each start now also writes `log-processes/NAME`, which outlives a drain. A proce
 
 **Limits.** A process of d25c06e still takes the name back, and its successor then exits.
 
-**Tests.** `TestReplacedProcessCreatesNoReplicaAndExits`, `TestRestartOfAReplacedProcessWaitsWhileItsSuccessorRuns` and `TestPeersLeaveAReplacedProcessThatLacksOnlyTheMetaNodes` each failed without their part.
+**Tests.** `TestReplacedProcessCreatesNoReplicaAndExits`, `TestRestartOfAReplacedProcessWaitsWhileItsSuccessorRuns`, `TestProcessThatIsReplacedDuringItsStartStoresNoExclusions` and `TestPeersLeaveAReplacedProcessThatLacksOnlyTheMetaNodes` each failed without their part.
 `TestLaterLogProcessKeepsTheName` and `TestEarlierPlacementsEndAtTheFirstRegistration` cover the metadata, `TestDeletedRecordHidesNoSuccessor` and `TestProcessExitsAfterASuccessorWithAnEqualRecord` the second fix. The finder's scripts pass.

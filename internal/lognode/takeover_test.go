@@ -96,3 +96,23 @@ func TestProcessExitsAfterASuccessorWithAnEqualRecord(t *testing.T) {
 	stopSuccessor()
 	c.requireReplacedExit(replaced)
 }
+
+// The disk check waits for the stopped peer. A higher version of the exclusions would fail each write of the successor's.
+func TestProcessThatIsReplacedDuringItsStartStoresNoExclusions(t *testing.T) {
+	c := startTestCluster(t, 2, func(config *Config) { config.PeerGracePeriod = testTimeout })
+	replaced, peer := c.nodes[0], c.nodes[1]
+	c.stopNode(replaced)
+	c.stopNode(peer)
+	c.startNode(replaced)
+	successor := c.startSuccessor(replaced)
+	c.waitUntilReady(successor)
+	readVersion := func() uint64 {
+		records, _, err := c.meta.Store.RecordLogStart(c.newContext())
+		require.NoError(t, err)
+		return records[replaced.name].Version
+	}
+	expectedVersion := readVersion()
+	c.startNode(peer)
+	c.requireReplacedExit(replaced)
+	require.Equal(t, expectedVersion, readVersion())
+}

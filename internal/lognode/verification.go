@@ -39,6 +39,10 @@ func (n *logNode) prepareVerification(ctx context.Context, check *diskcheck.Chec
 	if err != nil {
 		return err
 	}
+	// Every successor then has higher versions.
+	if err := n.runtime.Registration.ConfirmLogNodeName(ctx); err != nil {
+		return err
+	}
 	isAbsent := func(name string) bool { return n.syncCounters.GetUnconfirmedStart(name) != nil }
 	start := verification.Start{Check: check, Counter: startCounter, Exclusions: exclusions, FirstVersion: firstVersion, IsAbsent: isAbsent}
 	n.verifier, n.excluder = verification.Prepare(n.host, &verificationOperations{node: n}, start)

@@ -39,6 +39,11 @@ func (r *Registration) CheckLogNodeName(ctx context.Context, state *CatalogState
 	if stored := state.Nodes[r.record.Load().Name]; stored != nil {
 		return r.compareRecord(stored, state.Revision)
 	}
+	return r.ConfirmLogNodeName(ctx)
+}
+
+// ConfirmLogNodeName returns ErrReplaced if a successor has registered before the call.
+func (r *Registration) ConfirmLogNodeName(ctx context.Context) error {
 	_, err := r.etcd.requireLogNodeName(ctx, r)
 	return err
 }
