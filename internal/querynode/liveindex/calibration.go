@@ -38,7 +38,8 @@ const (
 func (c *Collection) getCalibration(metadata *metapb.Index) postings.Calibration {
 	if !c.usesCalibration(metadata) {
 		return postings.Calibration{}
-	} else if metadata.Calibration == nil {
+	} else if metadata.Calibration == nil && metadata.Id != c.uncalibratedIndexID.Load() {
+		// This costs far more than searches without a calibration, so it replaces only exact ones.
 		return postings.GetHardestCalibration()
 	}
 	stored := metadata.GetCalibration()
@@ -76,7 +77,12 @@ func (g *codebookLists) maintainCalibration() {
 		if setCount != previousSetCount {
 			previousSetCount, setCountChangeTime = setCount, startTime
 		}
-		if !role.IsLeader || c.serving.Load() != g || metadata.GetCodebook().GetId() != g.id || !c.usesCalibration(metadata) {
+		if c.serving.Load() != g || metadata.GetCodebook().GetId() != g.id {
+			continue
+		} else if !c.usesCalibration(metadata) {
+			c.uncalibratedIndexID.Store(metadata.GetId())
+			continue
+		} else if !role.IsLeader {
 			continue
 		}
 		isFirst := c.awaitsCalibration(metadata)

@@ -74,6 +74,8 @@ type Collection struct {
 	started chan struct{}
 	// serving is nil while searches are exact.
 	serving atomic.Pointer[codebookLists]
+	// uncalibratedIndexID is 0, or the index whose lists have served while it did not use a calibration.
+	uncalibratedIndexID atomic.Uint64
 	// problem is nil, or why the node has no lists for the current codebook.
 	problem    atomic.Pointer[error]
 	signatures signatureSet
