@@ -88,6 +88,26 @@ func TestReadWithATokenOfAFormerTargetNeedsNeitherMetaNodesNorOtherGateways(t *t
 	require.Len(t, result.Rows, 1)
 }
 
+func TestGatewayWithOnlyTheAnnouncementDoesNotServeTheFormerTarget(t *testing.T) {
+	t.Parallel()
+	c, _, api := startSwitchedCluster(t)
+	_, catalog := c.OpenMetadata()
+	// The log nodes never learn of the switch, so they keep renewing the gateway's lease.
+	for _, node := range []string{"log-0", "log-1", "log-2"} {
+		c.PartitionNodes(node, "meta")
+	}
+	_, err := catalog.SetAlias(harness.NewContext(t), "live", "v1", func(ctx context.Context) error {
+		_, err := api.ListAliases(ctx)
+		c.PartitionNodes("gateway-1", "meta")
+		return err
+	})
+	require.NoError(t, err)
+	require.Len(t, getRows(t, api, "v1", "v1"), 1)
+	_, err = api.Get(harness.NewContext(t), "live", []string{"v1", "v2"}, client.WithoutRetries())
+	requireRetryable(t, err)
+	require.ErrorContains(t, err, "the meta nodes are unavailable")
+}
+
 func TestAnnouncementOfAKilledGatewayIsWithdrawn(t *testing.T) {
 	t.Parallel()
 	c, caller, api := startSwitchedCluster(t)

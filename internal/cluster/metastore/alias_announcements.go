@@ -2,6 +2,7 @@ package metastore
 
 import (
 	"context"
+	"errors"
 	"time"
 
 	clientv3 "go.etcd.io/etcd/client/v3"
@@ -18,6 +19,9 @@ import (
 // AliasAnnouncementTimeout exceeds the time in which a PublishAliases gives up on a gateway and waits for its lease.
 const AliasAnnouncementTimeout = 10 * time.Second
 
+// ErrAnnouncementEnded means that a call without an ID has not changed its alias, and can be repeated.
+var ErrAnnouncementEnded = errors.New("another call has changed the alias meanwhile, or the announcement of this change has expired; repeat the call")
+
 // PublishAliases returns once no gateway can resolve an alias from a catalog that lacks a committed change or announcement.
 type PublishAliases func(ctx context.Context) error
 
@@ -28,10 +32,17 @@ func (c *Catalog) commitAliasChange(ctx context.Context, name string, publish Pu
 		resultID, err = c.commitCall(ctx, func(next *change) error {
 			state := next.readState
 			needsPublication = false
-			if err := decide(next); err != nil || state.Aliases[name] == nil || state.FeatureVersion < feature.Version4 {
+			if err := decide(next); err != nil {
 				return err
 			}
 			revision, isAnnounced := state.AliasAnnouncements[name]
+			if publishedRevision > 0 && revision != publishedRevision && len(next.writes) > 0 && GetCall(ctx).ID == "" {
+				// Without an ID, this may be an abandoned attempt, and the other change a later call of its caller.
+				return ErrAnnouncementEnded
+			}
+			if state.Aliases[name] == nil || state.FeatureVersion < feature.Version4 {
+				return nil
+			}
 			// Beside a pending switch, a call for the current target must also decide after its wait, or it would report a replaced target.
 			if len(next.writes) == 0 && !isAnnounced {
 				return nil
@@ -59,7 +70,7 @@ func (c *Catalog) commitAliasChange(ctx context.Context, name string, publish Pu
 }
 
 // WithdrawAliasAnnouncements deletes each announcement that outlasts AliasAnnouncementTimeout, until ctx ends. A call that is
-// still running announces its change again.
+// still running announces its change again, or fails if it has no ID.
 func (c *Catalog) WithdrawAliasAnnouncements(ctx context.Context) {
 	for {
 		seen, err := c.WaitUntil(ctx, func(state *CatalogState) bool { return len(state.AliasAnnouncements) > 0 })

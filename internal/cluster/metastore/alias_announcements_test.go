@@ -71,8 +71,10 @@ func TestRollbackDuringAPendingSwitchIsDecidedAfterIt(t *testing.T) {
 	for _, doesSwitchCommit := range []bool{true, false} {
 		_, err = catalog.SetAlias(ctx, "live", "v2", func(context.Context) error { return errors.New("injected") })
 		require.Error(t, err)
+		id, err := catalog.BeginCall(ctx)
+		require.NoError(t, err)
 		publicationCount := 0
-		_, err = catalog.SetAlias(ctx, "live", "v1", func(context.Context) (err error) {
+		_, err = catalog.SetAlias(metastore.AttachCall(ctx, metastore.Call{ID: id}), "live", "v1", func(context.Context) (err error) {
 			if publicationCount++; publicationCount == 1 && doesSwitchCommit {
 				_, err = catalog.SetAlias(ctx, "live", "v2", skipPublication)
 			}
@@ -81,6 +83,38 @@ func TestRollbackDuringAPendingSwitchIsDecidedAfterIt(t *testing.T) {
 		require.NoError(t, err)
 		require.Positive(t, publicationCount, "the rollback was decided before its wait")
 		require.Equal(t, "v1", catalog.GetState().Aliases["live"].Collection)
+		require.Empty(t, catalog.GetState().AliasAnnouncements)
+	}
+}
+
+func TestAttemptWithoutACallIDUndoesNoLaterChangeOfItsAlias(t *testing.T) {
+	t.Parallel()
+	ctx, catalog := t.Context(), metatest.Start(t).Catalog
+	for _, name := range []string{"v1", "v2"} {
+		_, err := catalog.CreateCollection(ctx, &metapb.Collection{Name: name, ShardCount: 1}, nil)
+		require.NoError(t, err)
+	}
+	setAlias := func(target string) error {
+		_, err := catalog.SetAlias(ctx, "live", target, skipPublication)
+		return err
+	}
+	for expectedTarget, changeAlias := range map[string]func() error{
+		"v1": func() error { return setAlias("v1") },
+		"v2": func() error { return nil },
+		"":   func() error { return catalog.DeleteAlias(ctx, "live", skipPublication) },
+	} {
+		require.NoError(t, setAlias("v1"))
+		// While the first attempt waits, its caller repeats it on another gateway, and then makes another call.
+		hasWaited := false
+		_, err := catalog.SetAlias(ctx, "live", "v2", func(context.Context) error {
+			if hasWaited {
+				return nil
+			}
+			hasWaited = true
+			return errors.Join(setAlias("v2"), changeAlias())
+		})
+		require.Equal(t, expectedTarget, catalog.GetState().Aliases["live"].GetCollection())
+		require.Equal(t, expectedTarget == "v2", err == nil, err)
 		require.Empty(t, catalog.GetState().AliasAnnouncements)
 	}
 }

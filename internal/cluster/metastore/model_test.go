@@ -206,12 +206,19 @@ func (n *modelNode) sendRandomCall() {
 		run("purge", func(ctx context.Context, _ *modelCall) error { return n.snapshotStore.PurgeCollection(ctx, drop) })
 	case choice < 39:
 		run("set alias", func(ctx context.Context, _ *modelCall) error {
-			_, err := n.snapshotStore.SetAlias(ctx, name, otherName, skipPublication)
-			return err
+			for {
+				if _, err := n.snapshotStore.SetAlias(ctx, name, otherName, skipPublication); !errors.Is(err, metastore.ErrAnnouncementEnded) {
+					return err
+				}
+			}
 		})
 	case choice < 51:
 		run("delete alias", func(ctx context.Context, _ *modelCall) error {
-			return n.snapshotStore.DeleteAlias(ctx, name, skipPublication)
+			for {
+				if err := n.snapshotStore.DeleteAlias(ctx, name, skipPublication); !errors.Is(err, metastore.ErrAnnouncementEnded) {
+					return err
+				}
+			}
 		})
 	case choice < 64:
 		live := n.snapshotStore.GetState().CollectionsByName[name]
