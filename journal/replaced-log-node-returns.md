@@ -16,18 +16,21 @@ It also created the initial voters of later collections, under the same replica 
 | A new disk omits the initial voters of all placements before the revision of its record | Its earlier list came from a local catalog, and missed the placements between that and the record |
 | Registering a disk requires the name | Of two starting processes, the one that exits could otherwise replace the other's disk |
 | A start confirms the name before it stores its exclusions | A further independent test (model-run) replaced a process during its disk check. Its higher version then failed every such write of its successor, so a later restart waited for a dead node |
-| A start on a replaced disk waits while another process holds the name's lease | Supervisors would otherwise restart the two in turn, and each would discard the other's replicas |
+| A start on a replaced disk waits while another process holds the name's lease, and stays idle for good once that has answered | Supervisors would otherwise restart the two in turn, and each would discard the other's replicas |
 | Peers end their streams when a node's address changes | We found this while testing the rest: a replaced process that lacked only the meta nodes kept its groups, which no gateway could reach |
 | A probe names its sender's address, and its disk counts only if that is the registered one | Such a process kept probing, and the leader then took the successor's disk for unknown. That failed our new test in 4 of 6 series of up to 12 runs |
 
 **Failed attempt.** The first fix compared only the record, and we took a missing one for harmless. The same test then lost rows again: a drain had deleted the successor's record while the old process was cut off.
 Each start now also writes `log-processes/NAME`, which outlives a drain. A process checks that key before it registers again, and before it applies a catalog without its record.
 
+The wait at first ended with the successor's lease. The further test left two such processes waiting, and restarted all log nodes: both took their names, and two current disks were quarantined, which needed `veclog recover`.
+We use the successor's answer, not the age of its lease, because an outage of the meta nodes prolongs a dead process's lease.
+
 **Rejected.** Comparing the registered disk before each new collection would make a create depend on another read of the metadata, and miss a copy of the disk.
 
 **Cost.** A process that is started under a running log node's name by mistake now ends that node. A restart with the volume that a killed process lacked waits up to 3 s for its lease.
 
-**Limits.** A process of d25c06e still takes the name back, and its successor then exits.
+**Limits.** The status does not list an idle process. One that starts while its successor is down or unreachable still replaces it, as on d25c06e. A process of d25c06e still takes the name back, and its successor then exits.
 
-**Tests.** `TestReplacedProcessCreatesNoReplicaAndExits`, `TestRestartOfAReplacedProcessWaitsWhileItsSuccessorRuns`, `TestProcessThatIsReplacedDuringItsStartStoresNoExclusions` and `TestPeersLeaveAReplacedProcessThatLacksOnlyTheMetaNodes` each failed without their part.
+**Tests.** `TestReplacedProcessCreatesNoReplicaAndExits`, `TestRestartOfAReplacedProcessStaysIdleAfterItsSuccessorHasAnswered`, `TestProcessThatIsReplacedDuringItsStartStoresNoExclusions` and `TestPeersLeaveAReplacedProcessThatLacksOnlyTheMetaNodes` each failed without their part.
 `TestLaterLogProcessKeepsTheName` and `TestEarlierPlacementsEndAtTheFirstRegistration` cover the metadata, `TestDeletedRecordHidesNoSuccessor` and `TestProcessExitsAfterASuccessorWithAnEqualRecord` the second fix. The finder's scripts pass.

@@ -22,7 +22,6 @@ Independent tests (model-run) and the authors of fixes noted these. Most come fr
 
 ## The log
 
-- A [replaced log node](replaced-log-node-returns.md) that is restarted waits for its successor's lease, and replaces that disk at its next restart or pause of 3 s. Two such processes could replace two disks at once.
 - A paused log node whose successor has its DNS name and a copy of its directory exits only at its next registration, and may apply a catalog before.
 - A node of another role that starts under a log node's name overwrites its record, which ends the log node.
 - No independent test has run a resignation or a large message on a slow link, an empty learner after a crash, or a full retry table since their fixes.

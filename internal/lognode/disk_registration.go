@@ -10,8 +10,8 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"github.com/gunnarsen-visual/veclog/internal/base/wait"
 	"github.com/gunnarsen-visual/veclog/internal/cluster/feature"
-	"github.com/gunnarsen-visual/veclog/internal/cluster/metastore"
 	"github.com/gunnarsen-visual/veclog/internal/cluster/rpc/metapb"
 	"github.com/gunnarsen-visual/veclog/internal/cluster/rpc/peerpb"
 	"github.com/gunnarsen-visual/veclog/internal/lognode/diskcheck"
@@ -25,7 +25,7 @@ const (
 )
 
 // waitWhileSuccessorRuns keeps a process that its supervisor restarts after metastore.ErrReplaced from replacing its successor in turn.
-// An empty disk takes the name at once.
+// Once that has answered, it returns only at the end of ctx. An empty disk takes the name at once.
 func (n *logNode) waitWhileSuccessorRuns(ctx context.Context) error {
 	identity, state := n.store.GetIdentity(), n.runtime.Catalog.GetState()
 	if identity.ClusterID == "" || !state.LiveNodes[n.name] {
@@ -35,9 +35,30 @@ func (n *logNode) waitWhileSuccessorRuns(ctx context.Context) error {
 	if err != nil || registered == nil || registered.StoreId == identity.StoreID {
 		return err
 	}
-	n.logger.Warn("another process runs under this name with a later disk; waiting until it stops", "address", state.Nodes[n.name].GetAddress())
-	_, err = n.runtime.Catalog.WaitUntil(ctx, func(state *metastore.CatalogState) bool { return !state.LiveNodes[n.name] })
-	return err
+	n.logger.Warn("a process with a later disk holds this name's lease; waiting until it answers or the lease ends", "address", state.Nodes[n.name].GetAddress())
+	hasAnswered := false
+	err = wait.PollUntil(ctx, peer.ReconnectDelay, func() bool {
+		hasAnswered = n.isSuccessorAnswering(ctx)
+		return hasAnswered || !n.runtime.Catalog.GetState().LiveNodes[n.name]
+	})
+	if err != nil || !hasAnswered {
+		return err
+	}
+	// The successor's next restart must not give the name to this disk, and an exit would only cause another start.
+	n.logger.Error("this node was replaced and stays idle; stop it permanently, or stop its successor and then restart it")
+	<-ctx.Done()
+	return ctx.Err()
+}
+
+// isSuccessorAnswering must precede this process's registration.
+func (n *logNode) isSuccessorAnswering(ctx context.Context) bool {
+	ctx, cancel := context.WithTimeout(ctx, peerCallTimeout)
+	defer cancel()
+	client, err := n.connectPeer(n.name)
+	if err == nil {
+		_, err = client.GetSyncCounter(ctx, &peerpb.GetSyncCounterRequest{Node: n.name})
+	}
+	return err == nil
 }
 
 // checkDisk returns diskcheck.ErrOldDisk if the meta nodes or a peer know of a later state of this node's disk.

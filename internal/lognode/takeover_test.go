@@ -2,8 +2,10 @@ package lognode
 
 import (
 	"context"
+	"log/slog"
+	"strings"
+	"sync/atomic"
 	"testing"
-	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -50,24 +52,54 @@ func TestReplacedProcessCreatesNoReplicaAndExits(t *testing.T) {
 	require.EqualValues(t, 2, c.appendWrite(collection, newWrite(1, "second")))
 }
 
-func TestRestartOfAReplacedProcessWaitsWhileItsSuccessorRuns(t *testing.T) {
+// messageWatcher sets hasMessage once a log line contains message.
+type messageWatcher struct {
+	message    string
+	hasMessage atomic.Bool
+}
+
+func (w *messageWatcher) Write(line []byte) (int, error) {
+	if strings.Contains(string(line), w.message) {
+		w.hasMessage.Store(true)
+	}
+	return len(line), nil
+}
+
+func TestRestartOfAReplacedProcessStaysIdleAfterItsSuccessorHasAnswered(t *testing.T) {
 	c := startTestCluster(t, 1, nil)
 	replaced := c.nodes[0]
 	successor := c.startSuccessor(replaced)
 	c.requireReplacedExit(replaced)
 	c.waitUntilReady(successor)
 
-	runtime := c.openRuntime(replaced.name, "log", replaced.directory)
-	ctx, cancel := context.WithTimeout(t.Context(), time.Second)
-	defer cancel()
-	err := Run(ctx, runtime, c.config)
-	runtime.Close()
-	require.Error(t, err)
+	runtime, watcher := c.openRuntime(replaced.name, "log", replaced.directory), &messageWatcher{message: "stays idle"}
+	runtime.Logger = slog.New(slog.NewTextHandler(watcher, nil))
+	ctx, cancel := context.WithCancel(t.Context())
+	replaced.runtime, replaced.cancel = runtime, cancel
+	go func() { replaced.result <- Run(ctx, runtime, c.config) }()
+	c.waitUntil("the successor has answered", watcher.hasMessage.Load)
+	c.stopNode(successor)
+	c.waitUntil("the successor's lease ends", func() bool { return !runtime.Catalog.GetState().LiveNodes[replaced.name] })
+	c.stopNode(replaced)
 	require.Nil(t, runtime.Registration, "the restarted process has taken the name")
 
-	c.stopNode(successor)
 	c.startNode(replaced)
 	require.EqualValues(t, 1, c.waitForDiskGeneration(replaced))
+}
+
+// The killed process had lacked its volume.
+func TestReplacedDiskReturnsOnceTheLeaseOfADeadSuccessorEnds(t *testing.T) {
+	c := startTestCluster(t, 1, nil)
+	replaced := c.nodes[0]
+	successor := c.startSuccessor(replaced)
+	c.requireReplacedExit(replaced)
+	c.waitUntilReady(successor)
+	successor.runtime.Server.Stop()
+	successor.runtime.Faults.SetRules(faults.Rule{Point: "network.", Action: faults.Fail})
+	c.startNode(replaced)
+	require.EqualValues(t, 1, c.waitForDiskGeneration(replaced))
+	successor.runtime.Faults.SetRules()
+	c.requireReplacedExit(successor)
 }
 
 // The replaced process leads a group and still answers its peers, but never learns of its successor.
