@@ -34,7 +34,15 @@ Real clusters with 160,000 rows, 24 shards and 600 queries; standard errors are 
 Each run then killed every query node in turn for 4 s. No calibration followed, and none of 200 results changed.
 A node that stayed dead for 100 s caused one calibration, of the regrouped shards. Its return, and the same outage of another node, caused none.
 
-**Cost.** Recall can stay low for the minute, or for 30 times the duration of a calibration just before. A move that never ends prevents the repetition. Pages by `offset` alone can change once more after the moves.
+**Cost.** Pages by `offset` alone can change once more after the moves.
 A difficulty that was raised for a smaller set stays until the next codebook or an eighth of the rows is written.
 
 **Tests.** `TestCalibrationIsRepeatedAfterAScaleOutOrAnUpgrade`, `TestOnlyOtherRowsOrListsLowerTheDifficulty`, `TestLeaderCalibratesOnItsLargestMirrorSet`.
+
+## Open: the time until the calibration
+
+An independent test of the fix (model-run) measured 0.89-0.93 with the outliers for the 70 to 130 s between a scale-out and its calibration, which under saturation came after 180 s or more.
+By reading, a calibration just before delays it by 30 times its own duration, up to 15 minutes under load, and a move that never ends prevents it. The first test ends with an expected failure.
+
+A placement cannot be measured before it exists, so searches would have to assume the highest difficulty meanwhile. That [refused most searches](recall-before-calibration.md#a-regression-in-upgrades-from-0daf24f) of a serving index,
+and here it would follow every replacement of a node. A shorter delay would only narrow the window, and calibrate at slow restarts. Exempting this calibration from the factor of 30 would narrow it too, and was not tried.

@@ -10,6 +10,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/gunnarsen-visual/veclog/internal/base/knownbug"
 	"github.com/gunnarsen-visual/veclog/internal/cluster/feature"
 	"github.com/gunnarsen-visual/veclog/internal/cluster/rpc/metapb"
 	"github.com/gunnarsen-visual/veclog/internal/querynode/postings"
@@ -78,6 +79,11 @@ func TestCalibrationIsRepeatedAfterAScaleOutOrAnUpgrade(t *testing.T) {
 		f.overwriteRows(generator.FillRow)
 		require.Equal(t, 1, countCalibrations(newLeaderRole(0), longDuration), "writes while shards move")
 		require.Equal(t, 1, countCalibrations(newLeaderRole(1), longDuration), "after a calibration of moving shards")
+
+		countCalibrations(newLeaderRole(3), shortDuration)
+		knownbug.ExpectFailure(t, func(t require.TestingT) {
+			require.True(t, coversMirrorSetCount(c.metadata.Load().Calibration, 3), "searches use the calibration of 1 mirror set after a scale-out to 3")
+		})
 	})
 }
 
