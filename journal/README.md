@@ -403,7 +403,7 @@ Each entry gives the finder, the symptom, the cause, the fix and its cost. An **
 | [mapped-read-error](mapped-read-error.md) | A read error in a mapped file ended a query node | Fixed |
 | [purge-behind-corrupt-segment](purge-behind-corrupt-segment.md) | A corrupt segment stopped the purge of its shard | Fixed |
 | [retained-versions-status](retained-versions-status.md) | Status omitted versions that cannot be erased | Fixed |
-| [expiry-during-downtime](expiry-during-downtime.md) | Frequent restarts of all flush nodes stopped expiry; their downtime does not count, as documented | Fixed |
+| [expiry-during-downtime](expiry-during-downtime.md) | Frequent restarts of flush nodes stopped expiry; a restart of the first still delays it | Open |
 | [declared-timestamp-operand-order](declared-timestamp-operand-order.md) | Equality with a declared timestamp depended on operand order | Fixed |
 | [filter-silent-mismatches](filter-silent-mismatches.md) | Five filter forms matched the wrong rows | Fixed |
 | [condition-outcomes](condition-outcomes.md) | Costly conditions skipped rows; skipped rows failed updates | Fixed |
@@ -538,7 +538,7 @@ Each entry gives the finder, the symptom, the cause, the fix and its cost. An **
 | [hung-listing-test-map-order](hung-listing-test-map-order.md) | A test of a hung listing depended on map order | Fixed |
 | [wal-erasure-full-disk](wal-erasure-full-disk.md) | Deleted rows stayed in the WAL of a full disk; they still do while unsealed rows fill it | Open |
 | [first-claim-of-full-store](first-claim-of-full-store.md) | A first start on a full store skipped the check of `If-None-Match` | Fixed |
-| [operator-messages](operator-messages.md) | Four reports about the operator's commands | Fixed |
+| [operator-messages](operator-messages.md) | Small reports about the operator's commands | Fixed |
 | [import-duckdb-null-partition](import-duckdb-null-partition.md) | DuckDB's null partition turned its column into text | Fixed |
 | [replaced-flush-node-returns](replaced-flush-node-returns.md) | Two flush processes with one name fenced each other | Fixed |
 | [gateway-exit-not-recorded](gateway-exit-not-recorded.md) | A gateway's clean exit was not recorded just after a meta node's failure | Fixed |
@@ -547,7 +547,11 @@ Each entry gives the finder, the symptom, the cause, the fix and its cost. An **
 | [replaced-log-node-returns](replaced-log-node-returns.md) | A replaced log node took its name back | Fixed |
 | [log-all-disks-hang](log-all-disks-hang.md) | Strong reads stop if all log disks hang, one after another; no bug | Current |
 | [status-leader-without-metadata](status-leader-without-metadata.md) | The status blamed a flush node for a log leader's broken links | Fixed |
-| [calibration-after-scale-out](calibration-after-scale-out.md) | The calibration was not repeated after a scale-out or an upgrade | Fixed |
+| [calibration-after-scale-out](calibration-after-scale-out.md) | The calibration was not repeated after a scale-out or an upgrade; open for the minutes until it is | Open |
 | [recall-before-calibration](recall-before-calibration.md) | Recall of long rows before the first calibration | Fixed |
 | [filter-timestamp-in-objects](filter-timestamp-in-objects.md) | Equality of objects or computed names compared declared timestamps as text | Fixed |
 | [ticket-clock-sampled-late](ticket-clock-sampled-late.md) | A write was rejected as too old, without a new ticket | Fixed |
+| [filter-parenthesized-dotted-name](filter-parenthesized-dotted-name.md) | A dotted name in parentheses gave a syntax error about another text | Fixed |
+| [shared-client-late-rows](shared-client-late-rows.md) | An unknown row replaced a later write of a shared client; no stale read | Fixed |
+| [alias-rollback-during-switch](alias-rollback-during-switch.md) | A rollback during a pending alias switch succeeded without an effect | Fixed |
+| [alias-late-attempt-announces-again](alias-late-attempt-announces-again.md) | An abandoned alias switch without a call ID undid a later rollback | Fixed |
