@@ -22,6 +22,11 @@ Independent tests (model-run) and the authors of fixes noted these. Most come fr
 
 ## The log
 
+- If a log node's successor runs on a copy of its volume, the restarted predecessor has the registered store ID. It took the name and quarantined its disk, and the healthy successor stayed idle (one run).
+- After a kill and a change of address, the disk check takes the node's own record `NAME~ID` for a peer, and waits `--peer-grace-period` (one run). By the code, nothing removes the unconfirmed start that it stores for that name.
+- A replaced log process that lacks the meta nodes can overwrite its peers' record of its successor's sync counter.
+- A witness on a reinstated old disk reports a store ID from before a replacement, which `CompareWitness` takes for a later one. That quarantined a current disk once.
+- A displaced flush process still trains indexes and runs snapshot tasks, which go by name.
 - A paused log node whose successor has its DNS name and a copy of its directory exits only at its next registration, and may apply a catalog before.
 - A node of another role that starts under a log node's name overwrites its record, which ends the log node.
 - No independent test has run a resignation or a large message on a slow link, an empty learner after a crash, or a full retry table since their fixes.

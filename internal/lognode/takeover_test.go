@@ -6,10 +6,13 @@ import (
 	"strings"
 	"sync/atomic"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
 	"github.com/gunnarsen-visual/veclog/internal/base/faults"
+	"github.com/gunnarsen-visual/veclog/internal/base/knownbug"
+	"github.com/gunnarsen-visual/veclog/internal/base/wait"
 	"github.com/gunnarsen-visual/veclog/internal/cluster/metastore"
 )
 
@@ -147,4 +150,30 @@ func TestProcessThatIsReplacedDuringItsStartStoresNoExclusions(t *testing.T) {
 	c.startNode(peer)
 	c.requireReplacedExit(replaced)
 	require.Equal(t, expectedVersion, readVersion())
+}
+
+// A peer resolves a DNS name only when it connects, so it must end its streams to reach a successor under that name.
+func TestPeerReconnectsForASuccessorAtTheSameAddress(t *testing.T) {
+	// No probe timeout may end the streams instead.
+	c := startTestCluster(t, 3, func(config *Config) { config.FailureTimeout = testTimeout })
+	replaced, peer := c.nodes[0], c.nodes[1]
+	c.appendWrite(c.createCollection(1, 1), newWrite(0, "first"))
+	replaced.runtime.Faults.SetRules(faults.Rule{Point: "network.", Subject: c.meta.Endpoints[0], Action: faults.Fail})
+	c.waitUntil("the lease expires", func() bool { return !c.meta.Catalog.GetState().LiveNodes[replaced.name] })
+	failureCount := c.getMetric(peer, "veclog_log_peer_failures_total")
+	successor := c.meta.Catalog.GetState().Nodes[replaced.name].CloneVT()
+	successor.DirectoryId = "successor"
+	c.meta.Store.RegisterNode(t.Context(), successor)
+	c.waitUntil("the peer knows the successor", func() bool {
+		return peer.runtime.Catalog.GetState().Nodes[replaced.name].DirectoryId == successor.DirectoryId
+	})
+
+	ctx, cancel := context.WithTimeout(t.Context(), time.Second)
+	defer cancel()
+	err := wait.PollUntil(ctx, 10*time.Millisecond, func() bool { return c.getMetric(peer, "veclog_log_peer_failures_total") > failureCount })
+	replaced.runtime.Faults.SetRules()
+	c.requireReplacedExit(replaced)
+	knownbug.ExpectFailure(t, func(t require.TestingT) {
+		require.NoError(t, err, "the peer keeps its streams to the replaced process")
+	})
 }
