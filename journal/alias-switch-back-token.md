@@ -28,6 +28,7 @@ As before, a client's write can select the former target by its `expected_id` fo
 ## Cost
 
 One more metadata commit, and a second call to each gateway. A switch that cannot complete now takes effect nowhere; before, it failed but took effect on the reachable gateways.
+In one run each of an independent test (model-run), a meta node that was paused during a switch stalled calls through the alias for 1.4 s (d25c06e: 0.06 s), and beside a dead gateway, 16 concurrent switches of one alias took 2 s each in turn, so that one timed out.
 
 **Open.** If the meta quorum is lost between the two transactions, calls through that alias fail retryably until it is back. Release d25c06e served them. A gateway with the announcement cannot tell whether another one,
 beyond a partition, has seen the second transaction, so either target could be the wrong answer. Four switches of each kind on a shared machine:

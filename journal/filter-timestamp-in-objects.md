@@ -23,7 +23,8 @@ Query nodes know that function from feature version 4, so filters keep the old a
 so conditions need no gate and no replay changes. No stored format changes.
 
 **Cost.** An affected filter takes 4.4-4.8 µs instead of 3.3-4.0 µs on a row with two timestamps (three alternating runs on a shared machine), and one of about 1,500 interpreted tests compiles in 1.4-1.5 times the time.
-The paths count against the limit of 2 MiB. A request to a collection without declarations can also call that function, which was an error before.
+The paths count against the limit of 2 MiB, and the call takes one level of the parser's depth: an independent test (model-run) found that such a filter with 250 nested parentheses, or a sum of 244 terms, is now invalid.
+A scan that spans the end of an upgrade compares text on its earlier pages. A request to a collection without declarations can also call that function, which was an error before.
 
 **Tests.** `TestDeclaredTimestampsInObjectsAndComputedNamesAreEqualAsInstants` and, on a cluster, `TestObjectsWithDeclaredTimestampsAreEqualAsInstants`.
 `TestEqualityIsIndependentOfTheFormatsOfDeclaredTimestamps` generates equalities through lists, maps, choices and loops, and `TestTimestampPathsChangeNoResultIfTimesHaveOneFormat` checks the other functions. Both passed 40,000 cases.

@@ -19,6 +19,9 @@ Independent tests (model-run) and the authors of fixes noted these. Most come fr
 - The coordinator's [handover](coordinator-broken-links.md) has run for broken links to log nodes, but not to query nodes.
 - Nodes that saw the revisions of an only voter's old disk may resume with its catalog once the real revision passes those. Its stop has not run with TLS.
 - A gateway that gets SIGTERM just after its lease has expired, as after a pause, does not record its exit.
+- A gateway's exit beside a paused or killed meta node took up to 2.3 s of its 3 s limit, which a split election could exceed.
+- If slow meta nodes make the publication of an [alias switch](alias-switch-back-token.md) outlast its announcement's 10 s, the switch may never commit.
+- A gateway withdraws 64 abandoned announcements every 10 s, so more than that could last over 20 s.
 
 ## The log
 
@@ -59,6 +62,13 @@ Independent tests (model-run) and the authors of fixes noted these. Most come fr
 - In two upgrades from d25c06e, 13 and 9 such pages changed while query nodes were being replaced. In each, 8 also changed while all query nodes were old, so the cause is unknown.
 - No metric shows whether a search has used `fresh_positions`, so a test on real nodes cannot tell.
 - Calibration near the limit of 6 has not been timed on millions of rows, and no test asserts the recall of its shard filters.
+- Under saturation, the calibration after a scale-out took 180 s or more instead of 73 s (two runs), and recall rose without it. A later move of a shard may have restarted its delay.
+- A calibration took 11-31 s under load, and the next one waits 30 times as long, so a second scale-out could wait 15 minutes.
+- A query node that starts between the end of an upgrade and the calibration uses the highest difficulty. A kill in that window has not run.
+
+## Requests
+
+- 3 of 1,445 mutated inserts that a gateway accepted are invalid for Python's protobuf library, possibly for invalid UTF-8 in a name that is not stored.
 
 ## Never tested
 
@@ -72,11 +82,12 @@ The last tests of the other parts did not cover:
 | Part | Cases |
 |---|---|
 | Cluster under faults | TLS and API keys; `--log-replicas` of 1 or 2; mixed releases; a power loss of single nodes; recall; erasure; overload |
-| Clients | Raw gRPC and `WriteStream`; link and disk faults, overload and mixed releases; TLS in the Go library; the probe for stalls and slow links; `json.RawMessage`; Python's `close` after a deletion of the alias; `Close` with a scoped key after more than 64 switches of an alias; the Go client of d25c06e during a rolling upgrade; both clients of d25c06e during alias switches; `AsyncClient`, and Python calls of several requests, under faults |
+| Clients | Raw gRPC and `WriteStream`, and malformed bodies of that and of `BeginRestore`; link and disk faults, overload and mixed releases; TLS in the Go library; the probe for stalls and slow links; `json.RawMessage`; Python's `close` after a deletion of the alias; `Close` with a scoped key after more than 64 switches of an alias; the Go client of d25c06e during a rolling upgrade; both clients of d25c06e during alias switches; `AsyncClient`, and Python calls of several requests, under faults |
 | Resends | A full retry table; ages near 4 and 5 minutes; a resend after `recover` or undrop; a log group that is lost for long; the Go client during switches of an alias |
 | Reads | Deferred responses over TLS or beside gateways of d25c06e; read errors with `--map-local-objects`, on a failing device, or during an export or an extension of the index |
-| Index | Recall on over 32 query nodes, of millions of rows, or of real unnormalized embeddings under `dot`; a recall comparison of over 30 s; a restart before a topic's extension |
-| Filters | Rows that 0daf24f stored under a nested dotted name; conditions on such names |
+| Index | Recall on over 32 query nodes, of millions of rows, or of real unnormalized embeddings under `dot`; a recall comparison of over 30 s; a restart before a topic's extension; a repeated calibration beside writes or other collections |
+| Aliases | During a pending switch: a new gateway, `recover`, a restore into an empty target, five log nodes |
+| Filters | Hundreds of declared timestamps; rows that 0daf24f stored under a nested dotted name; conditions on such names |
 | Storage | A listing without version IDs; a restore from a store with an incomplete drop; a drained flush node below feature version 4 |
 | Import | An import without meta nodes; a corrupt Arrow batch, or temporary copy of an export; an only gateway that is fully cut off from the meta nodes; files of Spark 2; the check of a Spark stream's log on S3, or with real Spark |
 | Fixes that were at most read | Fresh positions of a mirror set; the drift check of recent rows; recall samples in steps of shards; keepalive pings behind a large request; nested dotted names against the filter limits; the printed command that rewrites INT96 columns; the rounding of Go durations |
