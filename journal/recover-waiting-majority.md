@@ -15,9 +15,10 @@ Counting the replicas as a quorum was rejected on paper: the plan would then ski
 
 **That fix trusted an old disk.** Another independent test (model-run) lost one disk and returned a second as an undetected old copy, which formed a majority with a deposed leader. That leader's tail reverted ten flushed keys,
 or made every recovery fail if one of its records spanned the checkpoint. The copy now compares the log's rows between its applied position and the checkpoint with the segments, and keeps only the flushed rows if one differs or a record spans the checkpoint.
+A third test (model-run) found that this undid a flushed delete once compaction had dropped its tombstones, because nothing was left to compare. The last write of each key in those positions must now be in a segment, unless it is a delete.
 
-**Cost and limits.** One more read of the segments that hold those positions. Rows that compaction has dropped cannot be compared, and the report without `--accept-data-loss` compares nothing, because only a frozen log can be read.
+**Cost and limits.** One more read of the segments that hold those positions. A deposed leader passes if it differs only in deletes and superseded rows, at positions that compaction has dropped, and the report without `--accept-data-loss` compares nothing, because only a frozen log can be read.
 If one of the majority has lost writes, the kept positions after `COMMITTED` can hold unacknowledged writes, as the plan says. A lone survivor whose applied position is before the checkpoint still
 gives only the flushed rows. That takes two lost disks, and manifests record no term, so only that incomplete comparison would show whether its entries continue the checkpoint.
 
-**Tests.** `TestWaitingMajorityKeepsItsUnappliedRows` and `TestQuarantineOfALaterTermBesideAWaitingMajorityKeepsItsUnappliedRows` failed before the fix, and `TestUnappliedLogIsKeptOnlyIfItHoldsTheFlushedRows` before the comparison.
+**Tests.** `TestWaitingMajorityKeepsItsUnappliedRows` and `TestQuarantineOfALaterTermBesideAWaitingMajorityKeepsItsUnappliedRows` failed before the fix, and `TestUnappliedLogIsKeptOnlyIfItHoldsTheFlushedRows` before the comparison. `TestUnappliedLogIsKeptOnlyIfItSupersedesTheCompactedRows` covers dropped rows.

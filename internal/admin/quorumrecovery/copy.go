@@ -91,17 +91,24 @@ func (c Cluster) copyShard(ctx context.Context, plan *Plan, index uint32, target
 var errDivergedLog = errors.New("the log differs from the flushed rows")
 
 // verifyLog returns errDivergedLog if the unverified rows of plan are not those of segments. They then come from a deposed leader,
-// whose later rows could revert flushed ones. A row that compaction has dropped is not compared.
+// whose later rows could revert flushed ones. Compaction may have dropped only deletes, and rows that a later one through the checkpoint supersedes.
 func (c Cluster) verifyLog(ctx context.Context, id shard.ID, plan ShardPlan, objects bucket.Shard, segments []manifest.Segment) error {
 	source, afterPosition := plan.ListSources()[0], plan.Checkpoint-plan.UnverifiedRowCount
 	source.LastPosition = plan.Checkpoint
 	var hashes []uint64
+	// requiredPositions holds the last write of each key hash, if that is an insert.
+	requiredPositions := map[uint64]uint64{}
 	if err := c.visitLog(ctx, id, source, afterPosition, func(position uint64, row record.Row) error {
 		// A checkpoint is at the end of a record.
 		if position > plan.Checkpoint {
 			return errDivergedLog
 		}
 		hashes = append(hashes, hashRow(row))
+		if keyHash := xxhash.Sum64(row.Key); row.Deleted {
+			delete(requiredPositions, keyHash)
+		} else {
+			requiredPositions[keyHash] = position
+		}
 		return nil
 	}); err != nil {
 		return err
@@ -119,11 +126,17 @@ func (c Cluster) verifyLog(ctx context.Context, id shard.ID, plan ShardPlan, obj
 				if position > afterPosition && hashRow(batch.GetRow(row)) != hashes[position-afterPosition-1] {
 					return errDivergedLog
 				}
+				if keyHash := xxhash.Sum64(batch.GetKey(row)); requiredPositions[keyHash] == position {
+					delete(requiredPositions, keyHash)
+				}
 			}
 			return nil
 		}); err != nil {
 			return err
 		}
+	}
+	if len(requiredPositions) > 0 {
+		return errDivergedLog
 	}
 	return nil
 }

@@ -57,6 +57,33 @@ func startFrozenLog(t *testing.T, records [][]record.Row) Cluster {
 	return cluster
 }
 
+// requireCopiedPosition copies a log of 4 positions, of which 1 is applied. Of the 3 flushedRows, compaction has dropped those without a key.
+func requireCopiedPosition(t *testing.T, records [][]record.Row, flushedRows []record.Row, expectedPosition uint64) {
+	ctx, cluster := t.Context(), startFrozenLog(t, records)
+	schema, err := cluster.Catalog.CreateCollection(ctx, &metapb.Collection{Name: "photos", Dimension: 1, ShardCount: 1}, nil)
+	require.NoError(t, err)
+	entry, err := bucket.NewShard(cluster.Objects, schema, 0).CreateSegment(ctx, manifest.SegmentID{End: 3, Epoch: 1, Sequence: 1}, func(writer *segment.Writer) error {
+		for index, row := range flushedRows {
+			if row.Key != nil {
+				require.NoError(t, writer.Append(uint64(index+1), row))
+			}
+		}
+		return nil
+	})
+	require.NoError(t, err)
+	current, err := cluster.Meta.FenceShard(ctx, shard.ID{Collection: schema.Id}, "flush-0")
+	require.NoError(t, err)
+	require.NoError(t, cluster.Meta.CommitManifest(ctx, shard.ID{Collection: schema.Id}, current.AppendSeal(entry)))
+
+	survivors := []replica{buildReplica(1, 2, 1, 4), buildReplica(2, 2, 1, 1)}
+	survivors[0].Requirement = &peerpb.ReplicaRequirement{AwaitedNodes: []string{"log-3"}}
+	plan := &Plan{Collection: schema, Shards: make([]ShardPlan, 1), survivors: map[uint32][]replica{0: survivors}}
+	manifests, err := cluster.CopyShards(ctx, plan, 1)
+	require.NoError(t, err)
+	require.Equal(t, expectedPosition, manifests[0].Checkpoint)
+	require.Equal(t, expectedPosition, plan.Shards[0].LastPosition)
+}
+
 func TestUnappliedLogIsKeptOnlyIfItHoldsTheFlushedRows(t *testing.T) {
 	t.Parallel()
 	newRow := func(key, attributes, vector string) record.Row {
@@ -75,27 +102,17 @@ func TestUnappliedLogIsKeptOnlyIfItHoldsTheFlushedRows(t *testing.T) {
 		"a record across the checkpoint 3": {[][]record.Row{{a}, {b, c, a}}, 3},
 	} {
 		t.Run(name, func(t *testing.T) {
-			ctx, cluster := t.Context(), startFrozenLog(t, test.records)
-			schema, err := cluster.Catalog.CreateCollection(ctx, &metapb.Collection{Name: "photos", Dimension: 1, ShardCount: 1}, nil)
-			require.NoError(t, err)
-			seal, err := bucket.NewShard(cluster.Objects, schema, 0).CreateSegment(ctx, manifest.SegmentID{End: 3}, func(writer *segment.Writer) error {
-				for index, row := range []record.Row{a, b, c} {
-					require.NoError(t, writer.Append(uint64(index+1), row))
-				}
-				return nil
-			})
-			require.NoError(t, err)
-			current, err := cluster.Meta.FenceShard(ctx, shard.ID{Collection: schema.Id}, "flush-0")
-			require.NoError(t, err)
-			require.NoError(t, cluster.Meta.CommitManifest(ctx, shard.ID{Collection: schema.Id}, current.AppendSeal(seal)))
-
-			survivors := []replica{buildReplica(1, 2, 1, 4), buildReplica(2, 2, 1, 1)}
-			survivors[0].Requirement = &peerpb.ReplicaRequirement{AwaitedNodes: []string{"log-3"}}
-			plan := &Plan{Collection: schema, Shards: make([]ShardPlan, 1), survivors: map[uint32][]replica{0: survivors}}
-			manifests, err := cluster.CopyShards(ctx, plan, 1)
-			require.NoError(t, err)
-			require.Equal(t, test.expectedPosition, manifests[0].Checkpoint)
-			require.Equal(t, test.expectedPosition, plan.Shards[0].LastPosition)
+			requireCopiedPosition(t, test.records, []record.Row{a, b, c}, test.expectedPosition)
 		})
 	}
+}
+
+func TestUnappliedLogIsKeptOnlyIfItSupersedesTheCompactedRows(t *testing.T) {
+	t.Parallel()
+	newInsert := func(key string) record.Row { return record.Row{Key: []byte(key), Vector: []byte("1111")} }
+	a, b, c, deletion := newInsert("a"), newInsert("b"), newInsert("c"), record.Row{Key: []byte("b"), Deleted: true}
+	requireCopiedPosition(t, [][]record.Row{{a}, {b, b}, {c}}, []record.Row{a, {}, b}, 4)
+	requireCopiedPosition(t, [][]record.Row{{a}, {b, deletion}, {c}}, []record.Row{a, {}, {}}, 4)
+	requireCopiedPosition(t, [][]record.Row{{a}, {deletion, b}, {c}}, []record.Row{a, {}, {}}, 3)
+	requireCopiedPosition(t, [][]record.Row{{a}, {b, c}, {b}}, []record.Row{a, {}, c}, 3)
 }
