@@ -544,7 +544,7 @@ Each entry gives the finder, the symptom, the cause, the fix and its cost. An **
 | [gateway-exit-not-recorded](gateway-exit-not-recorded.md) | A gateway's clean exit was not recorded just after a meta node's failure | Fixed |
 | [meta-two-voters](meta-two-voters.md) | One lost disk ends the quorum of two meta nodes | Open |
 | [overlapping-map-entries](overlapping-map-entries.md) | A small malformed insert took exponential time | Fixed |
-| [replaced-log-node-returns](replaced-log-node-returns.md) | A replaced log node took its name back | Fixed |
+| [replaced-log-node-returns](replaced-log-node-returns.md) | A replaced log node took its name back; one delay remains | Open |
 | [log-all-disks-hang](log-all-disks-hang.md) | Strong reads stop if all log disks hang, one after another; no bug | Current |
 | [status-leader-without-metadata](status-leader-without-metadata.md) | The status blamed a flush node for a log leader's broken links | Fixed |
 | [calibration-after-scale-out](calibration-after-scale-out.md) | The calibration was not repeated after a scale-out or an upgrade; open for the minutes until it is | Open |
