@@ -8,7 +8,7 @@
 
 **Fix.** If a level has a `NULL` directory, import reads the writer from the Parquet footer of the first file below it. For DuckDB 1.0 to 1.4, that value is null and does not affect the column's type.
 
-**First version.** It read the level's first selected file, and so missed the null once DuckDB 1.5 had added an earlier partition.
+**First version.** It read the level's first selected file, and so missed the null once DuckDB 1.5 had added an earlier partition. The second read only files named `*.parquet` (`TestNullPartitionOfAnEarlierDuckDBIsAbsentWithAnyExtension`).
 
 **Option not taken.** Treating `NULL` like [`nan`](import-nan-partition.md) would leave it in text columns, and remove it from other writers' columns, in which it is text.
 

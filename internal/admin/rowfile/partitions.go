@@ -193,7 +193,7 @@ func (r partitionReader) listLevelPaths(ctx context.Context, directory string, p
 	return paths, nil
 }
 
-// buildConverter is inferConverter for the paths of a level. The first Parquet file below a duckDBNullValue shows whether that is null.
+// buildConverter is inferConverter for the paths of a level. The first data file below a duckDBNullValue shows whether that is null.
 func (r partitionReader) buildConverter(ctx context.Context, column string, paths []string) (func(string) partitionValue, error) {
 	var directoryNames, otherNames []string
 	var nullFile *dataFile
@@ -203,7 +203,7 @@ func (r partitionReader) buildConverter(ctx context.Context, column string, path
 			otherNames = append(otherNames, path.Base(directory))
 		} else if nullFile == nil {
 			var err error
-			if nullFile, err = r.findFirstParquetFile(ctx, directory); err != nil {
+			if nullFile, err = r.findFirstDataFile(ctx, directory); err != nil {
 				return nil, err
 			}
 		}
@@ -223,8 +223,8 @@ func (r partitionReader) buildConverter(ctx context.Context, column string, path
 	}, nil
 }
 
-// findFirstParquetFile returns nil if directory and its partition directories have none that is visible.
-func (r partitionReader) findFirstParquetFile(ctx context.Context, directory string) (*dataFile, error) {
+// findFirstDataFile returns nil if directory and its partition directories have none that is visible.
+func (r partitionReader) findFirstDataFile(ctx context.Context, directory string) (*dataFile, error) {
 	entries, err := r.files.listDirectory(ctx, directory)
 	if err != nil && !isAbsentOrDenied(err) {
 		return nil, err
@@ -232,17 +232,17 @@ func (r partitionReader) findFirstParquetFile(ctx context.Context, directory str
 	for _, entry := range entries {
 		switch name := path.Base(entry.path); {
 		case entry.isDirectory && getPartitionColumn(name) != "":
-			if file, err := r.findFirstParquetFile(ctx, entry.path); file != nil || err != nil {
+			if file, err := r.findFirstDataFile(ctx, entry.path); file != nil || err != nil {
 				return file, err
 			}
-		case entry.size > 0 && !entry.isDirectory && path.Ext(name) == parquetExtension && !strings.HasPrefix(name, ".") && !strings.HasPrefix(name, hiddenPrefix):
+		case entry.size > 0 && !entry.isDirectory && !metadataFilePattern.MatchString(name) && !strings.HasPrefix(name, ".") && !strings.HasPrefix(name, hiddenPrefix):
 			return &dataFile{fileEntry: entry, files: r.files}, nil
 		}
 	}
 	return nil, nil
 }
 
-// readParquetWriter returns the footer's created_by. It is "" for a file that is corrupt or may not be read, which fails if it is imported.
+// readParquetWriter returns the footer's created_by. It is "" for another format, and for a file that is corrupt or may not be read.
 func (f dataFile) readParquetWriter(ctx context.Context) (string, error) {
 	defer func() { _ = recover() }()
 	ranges := &rangeReader{ctx: ctx, file: f}

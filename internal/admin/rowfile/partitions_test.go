@@ -114,6 +114,16 @@ func TestWriterBelowANullPartitionDecidesItsValue(t *testing.T) {
 	}
 }
 
+func TestNullPartitionOfAnEarlierDuckDBIsAbsentWithAnyExtension(t *testing.T) {
+	content := encodeRowOfWriter(t, "DuckDB version v1.4.1")
+	for _, name := range []string{"a", "a.PARQUET", "a.pq"} {
+		rows, err := readPath(writeFiles(t, map[string]string{"p=1/" + name: content, "p=NULL/README.md": "text", "p=NULL/" + name: content}), ReadOptions{Format: "parquet"})
+		require.NoError(t, err)
+		require.Equal(t, map[string]any{"p": json.Number("1")}, rows[0].Attributes, name)
+		require.Empty(t, rows[1].Attributes, name)
+	}
+}
+
 func TestNullColumnTakesPrecedenceOverAPartition(t *testing.T) {
 	directory := writeFiles(t, map[string]string{"p=x/a.jsonl": `{"key": "a", "vector": [1], "p": null}` + "\n" + formatLine("b")})
 	values, err := readPartitionValues(t, directory, attributeschema.Any)
