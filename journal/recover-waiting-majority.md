@@ -22,3 +22,4 @@ If one of the majority has lost writes, the kept positions after `COMMITTED` can
 gives only the flushed rows. That takes two lost disks, and manifests record no term, so only that incomplete comparison would show whether its entries continue the checkpoint.
 
 **Tests.** `TestWaitingMajorityKeepsItsUnappliedRows` and `TestQuarantineOfALaterTermBesideAWaitingMajorityKeepsItsUnappliedRows` failed before the fix, and `TestUnappliedLogIsKeptOnlyIfItHoldsTheFlushedRows` before the comparison. `TestUnappliedLogIsKeptOnlyIfItSupersedesTheCompactedRows` covers dropped rows.
+`TestDeposedLeaderUndoesNoCompactedDelete` is expected to fail, and real nodes showed that case in 2 of 2 runs. Its segments equal those of a valid log, so refusing it would lose acknowledged rows with only one disk lost.

@@ -8,6 +8,7 @@ import (
 	"github.com/stretchr/testify/require"
 	"google.golang.org/grpc"
 
+	"github.com/gunnarsen-visual/veclog/internal/base/knownbug"
 	"github.com/gunnarsen-visual/veclog/internal/base/shard"
 	"github.com/gunnarsen-visual/veclog/internal/base/wait/waittest"
 	"github.com/gunnarsen-visual/veclog/internal/cluster/metastore/metatest"
@@ -57,8 +58,8 @@ func startFrozenLog(t *testing.T, records [][]record.Row) Cluster {
 	return cluster
 }
 
-// requireCopiedPosition copies a log of 4 positions, of which 1 is applied. Of the 3 flushedRows, compaction has dropped those without a key.
-func requireCopiedPosition(t *testing.T, records [][]record.Row, flushedRows []record.Row, expectedPosition uint64) {
+// copyUnappliedLog returns the last position of the copy of a log of 4 positions, of which 1 is applied. Of the 3 flushedRows, compaction has dropped those without a key.
+func copyUnappliedLog(t *testing.T, records [][]record.Row, flushedRows []record.Row) uint64 {
 	ctx, cluster := t.Context(), startFrozenLog(t, records)
 	schema, err := cluster.Catalog.CreateCollection(ctx, &metapb.Collection{Name: "photos", Dimension: 1, ShardCount: 1}, nil)
 	require.NoError(t, err)
@@ -80,8 +81,13 @@ func requireCopiedPosition(t *testing.T, records [][]record.Row, flushedRows []r
 	plan := &Plan{Collection: schema, Shards: make([]ShardPlan, 1), survivors: map[uint32][]replica{0: survivors}}
 	manifests, err := cluster.CopyShards(ctx, plan, 1)
 	require.NoError(t, err)
-	require.Equal(t, expectedPosition, manifests[0].Checkpoint)
-	require.Equal(t, expectedPosition, plan.Shards[0].LastPosition)
+	require.Equal(t, manifests[0].Checkpoint, plan.Shards[0].LastPosition)
+	return manifests[0].Checkpoint
+}
+
+func requireCopiedPosition(t *testing.T, records [][]record.Row, flushedRows []record.Row, expectedPosition uint64) {
+	t.Helper()
+	require.Equal(t, expectedPosition, copyUnappliedLog(t, records, flushedRows))
 }
 
 func TestUnappliedLogIsKeptOnlyIfItHoldsTheFlushedRows(t *testing.T) {
@@ -115,4 +121,12 @@ func TestUnappliedLogIsKeptOnlyIfItSupersedesTheCompactedRows(t *testing.T) {
 	requireCopiedPosition(t, [][]record.Row{{a}, {b, deletion}, {c}}, []record.Row{a, {}, {}}, 4)
 	requireCopiedPosition(t, [][]record.Row{{a}, {deletion, b}, {c}}, []record.Row{a, {}, {}}, 3)
 	requireCopiedPosition(t, [][]record.Row{{a}, {b, c}, {b}}, []record.Row{a, {}, c}, 3)
+}
+
+// The committed positions 2 and 3 deleted b and c. The log of a deposed leader deletes other keys there, and then inserts b.
+func TestDeposedLeaderUndoesNoCompactedDelete(t *testing.T) {
+	t.Parallel()
+	a, b := record.Row{Key: []byte("a"), Vector: []byte("1111")}, record.Row{Key: []byte("b"), Vector: []byte("1111")}
+	position := copyUnappliedLog(t, [][]record.Row{{a}, {{Key: []byte("x"), Deleted: true}, {Key: []byte("y"), Deleted: true}}, {b}}, []record.Row{a, {}, {}})
+	knownbug.ExpectFailure(t, func(t require.TestingT) { require.EqualValues(t, 3, position) })
 }
