@@ -177,3 +177,26 @@ func TestPeerReconnectsForASuccessorAtTheSameAddress(t *testing.T) {
 		require.NoError(t, err, "the peer keeps its streams to the replaced process")
 	})
 }
+
+// An outage of the meta nodes ends the lease of a successor that still answers.
+func TestRestartOfAReplacedProcessStaysIdleBesideASuccessorWithoutALease(t *testing.T) {
+	c := startTestCluster(t, 1, nil)
+	replaced := c.nodes[0]
+	successor := c.startSuccessor(replaced)
+	c.requireReplacedExit(replaced)
+	c.waitUntilReady(successor)
+	successor.runtime.Faults.SetRules(faults.Rule{Point: "network.", Action: faults.Fail})
+	c.waitUntil("the lease expires", func() bool { return !c.meta.Catalog.GetState().LiveNodes[replaced.name] })
+
+	runtime, watcher := c.openRuntime(replaced.name, "log", replaced.directory), &messageWatcher{message: "stays idle"}
+	runtime.Logger = slog.New(slog.NewTextHandler(watcher, nil))
+	ctx, cancel := context.WithCancel(t.Context())
+	replaced.runtime, replaced.cancel = runtime, cancel
+	go func() { replaced.result <- Run(ctx, runtime, c.config) }()
+	c.waitUntil("the process is idle or ready", func() bool { return watcher.hasMessage.Load() || c.isReady(replaced) })
+	isIdle := watcher.hasMessage.Load()
+	if successor.runtime.Faults.SetRules(); !isIdle {
+		c.requireReplacedExit(successor)
+	}
+	knownbug.ExpectFailure(t, func(t require.TestingT) { require.True(t, isIdle, "the restarted process has taken the name") })
+}
