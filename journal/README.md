@@ -482,7 +482,7 @@ Each entry gives the finder, the symptom, the cause, the fix and its cost. An **
 | [export-parquet-long-attributes](export-parquet-long-attributes.md) | An export to Parquet failed for attributes of 2 to 4 KiB | Fixed |
 | [query-read-memory](query-read-memory.md) | Reads took a small query node over its memory limit | Fixed |
 | [recover-combined-quarantines](recover-combined-quarantines.md) | A recovery stopped at a hole that another WAL could fill | Fixed |
-| [recover-waiting-majority](recover-waiting-majority.md) | A recovery dropped rows that a waiting majority held | Fixed |
+| [recover-waiting-majority](recover-waiting-majority.md) | A recovery dropped rows that a waiting majority held; with two lost disks it can undo a compacted delete | Open |
 | [log-drain-beside-fault](log-drain-beside-fault.md) | A drain waited beside a broken link | Fixed |
 | [scoped-ticket-denied](scoped-ticket-denied.md) | A key for only the alias was denied at a switch | Fixed |
 | [log-readmission-metadata-timeout](log-readmission-metadata-timeout.md) | A returned log node stayed excluded until a metadata write timed out | Fixed |

@@ -41,10 +41,10 @@ The further test gave both processes one DNS name, and cut the earlier one off f
 It ends when the earlier process stops or reaches the meta nodes. Streams and probes compare only addresses; they would have to compare directory IDs too. We had no time to build and test that.
 `TestPeerReconnectsForASuccessorAtTheSameAddress` asserts the first half, and is expected to fail.
 
-## Open: a restart during an outage of the meta nodes
+## A restart during an outage of the meta nodes
 
 A third independent test (model-run) started the replaced node while the meta nodes were paused or cut off for 6 s. That ended the successor's lease, so the old process did not ask it, and took the name (8 of 9 runs). No row was lost.
 With two replaced nodes, both successors lost their names in 1 of 5 runs, and the shards refused calls until the old processes were stopped. d25c06e takes the name at every such start.
-Asking the successor whatever its lease passes `TestRestartOfAReplacedProcessStaysIdleBesideASuccessorWithoutALease`, which is expected to fail. No time was left for an independent test of that change, so it is not included.
+A start now asks the successor whatever its lease, for one more metadata read. `TestRestartOfAReplacedProcessStaysIdleBesideASuccessorWithoutALease` failed before.
 
 That test also found a cost of staying idle. If the later process was the mistake, or had only lacked its volume and still ran, the node with the right disk stays idle after that one stops, until an operator restarts it. d25c06e resumed. Writes continue on two replicas.

@@ -28,14 +28,14 @@ const (
 // Once that has answered, it returns only at the end of ctx. An empty disk takes the name at once.
 func (n *logNode) waitWhileSuccessorRuns(ctx context.Context) error {
 	identity, state := n.store.GetIdentity(), n.runtime.Catalog.GetState()
-	if identity.ClusterID == "" || !state.LiveNodes[n.name] {
+	if identity.ClusterID == "" {
 		return nil
 	}
 	registered, _, err := n.runtime.Meta.GetLogDisk(ctx, n.name)
 	if err != nil || registered == nil || registered.StoreId == identity.StoreID {
 		return err
 	}
-	n.logger.Warn("a process with a later disk holds this name's lease; waiting until it answers or the lease ends", "address", state.Nodes[n.name].GetAddress())
+	n.logger.Warn("a later disk is registered under this name; waiting until its process answers or has no lease", "address", state.Nodes[n.name].GetAddress())
 	hasAnswered := false
 	err = wait.PollUntil(ctx, peer.ReconnectDelay, func() bool {
 		hasAnswered = n.isSuccessorAnswering(ctx)

@@ -198,5 +198,5 @@ func TestRestartOfAReplacedProcessStaysIdleBesideASuccessorWithoutALease(t *test
 	if successor.runtime.Faults.SetRules(); !isIdle {
 		c.requireReplacedExit(successor)
 	}
-	knownbug.ExpectFailure(t, func(t require.TestingT) { require.True(t, isIdle, "the restarted process has taken the name") })
+	require.True(t, isIdle, "the restarted process has taken the name")
 }
