@@ -48,3 +48,4 @@ With two replaced nodes, both successors lost their names in 1 of 5 runs, and th
 A start now asks the successor whatever its lease, for one more metadata read. `TestRestartOfAReplacedProcessStaysIdleBesideASuccessorWithoutALease` failed before.
 
 That test also found a cost of staying idle. If the later process was the mistake, or had only lacked its volume and still ran, the node with the right disk stays idle after that one stops, until an operator restarts it. d25c06e resumed. Writes continue on two replicas.
+`TestIdleProcessResumesAfterAMistakenSuccessorHasStopped` is expected to fail. Resuming at the end of the lease is the failed attempt above; a fix must distinguish a mistaken successor from one that restarts, and we tried none.

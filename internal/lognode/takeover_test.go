@@ -200,3 +200,25 @@ func TestRestartOfAReplacedProcessStaysIdleBesideASuccessorWithoutALease(t *test
 	}
 	require.True(t, isIdle, "the restarted process has taken the name")
 }
+
+// Only the idle process has the collection's replica, and its successor was started by mistake.
+func TestIdleProcessResumesAfterAMistakenSuccessorHasStopped(t *testing.T) {
+	c := startTestCluster(t, 1, nil)
+	replaced := c.nodes[0]
+	c.appendWrite(c.createCollection(1, 1), newWrite(0, "first"))
+	successor := c.startSuccessor(replaced)
+	c.requireReplacedExit(replaced)
+	c.waitForDiskGeneration(successor)
+
+	runtime, watcher := c.openRuntime(replaced.name, "log", replaced.directory), &messageWatcher{message: "stays idle"}
+	runtime.Logger = slog.New(slog.NewTextHandler(watcher, nil))
+	ctx, cancel := context.WithCancel(t.Context())
+	replaced.runtime, replaced.cancel = runtime, cancel
+	go func() { replaced.result <- Run(ctx, runtime, c.config) }()
+	c.waitUntil("the successor has answered", watcher.hasMessage.Load)
+	c.stopNode(successor)
+	readyContext, cancelReady := context.WithTimeout(t.Context(), 2*time.Second)
+	defer cancelReady()
+	err := wait.PollUntil(readyContext, 10*time.Millisecond, func() bool { return c.isReady(replaced) })
+	knownbug.ExpectFailure(t, func(t require.TestingT) { require.NoError(t, err, "the process with the only replica stays idle") })
+}
