@@ -193,26 +193,23 @@ func (r partitionReader) listLevelPaths(ctx context.Context, directory string, p
 	return paths, nil
 }
 
-// buildConverter is inferConverter for the paths of a level. The first data file below a duckDBNullValue shows whether that is null.
+// buildConverter is inferConverter for the paths of a level. The first Parquet file below a duckDBNullValue shows whether that is null.
 func (r partitionReader) buildConverter(ctx context.Context, column string, paths []string) (func(string) partitionValue, error) {
 	var directoryNames, otherNames []string
-	var nullFile *dataFile
+	var createdBy string
 	for _, directory := range paths {
 		directoryNames = append(directoryNames, path.Base(directory))
 		if name, text, _ := parsePartition(path.Base(directory)); name != column || text != duckDBNullValue {
 			otherNames = append(otherNames, path.Base(directory))
-		} else if nullFile == nil {
+		} else if createdBy == "" {
 			var err error
-			if nullFile, err = r.findFirstDataFile(ctx, directory); err != nil {
+			if createdBy, err = r.findParquetWriter(ctx, directory); err != nil {
 				return nil, err
 			}
 		}
 	}
-	if nullFile == nil {
+	if !earlierDuckDBPattern.MatchString(createdBy) {
 		return inferConverter(column, directoryNames), nil
-	}
-	if createdBy, err := nullFile.readParquetWriter(ctx); err != nil || !earlierDuckDBPattern.MatchString(createdBy) {
-		return inferConverter(column, directoryNames), err
 	}
 	convert := inferConverter(column, otherNames)
 	return func(text string) partitionValue {
@@ -223,23 +220,25 @@ func (r partitionReader) buildConverter(ctx context.Context, column string, path
 	}, nil
 }
 
-// findFirstDataFile returns nil if directory and its partition directories have none that is visible.
-func (r partitionReader) findFirstDataFile(ctx context.Context, directory string) (*dataFile, error) {
+// findParquetWriter returns the first writer that a visible file in directory or its partition directories names, or "".
+func (r partitionReader) findParquetWriter(ctx context.Context, directory string) (createdBy string, _ error) {
 	entries, err := r.files.listDirectory(ctx, directory)
 	if err != nil && !isAbsentOrDenied(err) {
-		return nil, err
+		return "", err
 	}
 	for _, entry := range entries {
+		var err error
 		switch name := path.Base(entry.path); {
 		case entry.isDirectory && getPartitionColumn(name) != "":
-			if file, err := r.findFirstDataFile(ctx, entry.path); file != nil || err != nil {
-				return file, err
-			}
-		case entry.size > 0 && !entry.isDirectory && !metadataFilePattern.MatchString(name) && !strings.HasPrefix(name, ".") && !strings.HasPrefix(name, hiddenPrefix):
-			return &dataFile{fileEntry: entry, files: r.files}, nil
+			createdBy, err = r.findParquetWriter(ctx, entry.path)
+		case entry.size > 0 && !entry.isDirectory && !strings.HasPrefix(name, ".") && !strings.HasPrefix(name, hiddenPrefix):
+			createdBy, err = dataFile{fileEntry: entry, files: r.files}.readParquetWriter(ctx)
+		}
+		if createdBy != "" || err != nil {
+			return createdBy, err
 		}
 	}
-	return nil, nil
+	return "", nil
 }
 
 // readParquetWriter returns the footer's created_by. It is "" for another format, and for a file that is corrupt or may not be read.

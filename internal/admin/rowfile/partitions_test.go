@@ -164,3 +164,11 @@ func TestPartitionAboveTheSuccessMarkerOfAJobApplies(t *testing.T) {
 	require.NoError(t, err)
 	require.Equal(t, []any{json.Number("1")}, values)
 }
+
+func TestFileOfAnotherFormatDoesNotHideANullPartition(t *testing.T) {
+	content := encodeRowOfWriter(t, "DuckDB version v1.4.1")
+	directory := writeFiles(t, map[string]string{"p=1/b.parquet": content, "p=NULL/a.csv": "id,text\n1,a comment\n", "p=NULL/b.parquet": content})
+	values, err := readPartitionValues(t, filepath.Join(directory, "*", "*.parquet"), attributeschema.Any)
+	require.NoError(t, err)
+	require.Equal(t, []any{json.Number("1"), nil}, values)
+}
