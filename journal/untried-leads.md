@@ -32,12 +32,15 @@ Independent tests (model-run) and the authors of fixes noted these. Most come fr
 - A displaced flush process still trains indexes and runs snapshot tasks, which go by name.
 - A paused log node whose successor has its DNS name and a copy of its directory exits only at its next registration, and may apply a catalog before.
 - A node of another role that starts under a log node's name overwrites its record, which ends the log node.
+- A replaced log process is idle only in memory. After a restart of all machines it competes with its successor again, and with two such processes two current disks may be quarantined. It also keeps its WAL, and so deleted rows.
+- A successor that stops slowly still answers, so a start with the volume at another address in that time may stay idle.
 - No independent test has run a resignation or a large message on a slow link, an empty learner after a crash, or a full retry table since their fixes.
 
 ## Operator's tools
 
 - `recover` needs a majority of the applied membership to keep unapplied rows. A restart may put that membership before a completed move; 69 rounds with drains did not show a loss.
-- A waiting undrop that `recover --as` ends says that it has expired, or was replaced or purged.
+- A mismatch in one shard proves that its group's log has diverged, but `recover` keeps that log's tail in the group's other shards.
+- A waiting undrop that `recover --as` ends, or a restore that a drop cancels, says that it has expired, or was replaced or purged.
 - A drained meta node that starts with d25c06e after the feature version has risen was still running after 8 s, unlike the other roles.
 - While one flush node retried the first claim of a full store, the other logged that the meta nodes did not answer.
 - During cycles of create, drop and undrop on a loaded machine, the status listed loading query replicas in 22 of 328 samples.
@@ -46,6 +49,7 @@ Independent tests (model-run) and the authors of fixes noted these. Most come fr
 ## Storage, import and export
 
 - A follower on a full disk of three 1 MiB WAL files stopped following for good under 200 writes/s with a `request_id` (3 of 3 runs; not at 20 writes/s). Its retry tables may exceed the space for copies. Files of 64 MiB have not run.
+- On a full volume with 1 MiB WAL files, beside a process that took all freed space, deletes were refused after an erasure in 2 of 3 runs. d25c06e exited there.
 - An undrop that a full store stalled for 25 s was no problem in the status, and its partial copy keeps the store full until the name is dropped.
 - A symbolic link to a partition of a Spark stream imports its uncommitted files. An empty `year=NULL` directory turns DuckDB's other years into text.
 - A flush node with a hung disk is preferred to a healthy one that misses one log node, and a drain may wait for such a node.
@@ -59,6 +63,8 @@ Independent tests (model-run) and the authors of fixes noted these. Most come fr
 
 ## Reads
 
+- With a comment inside the parentheses around a dotted name, the syntax error still quotes the rewritten filter.
+- A query node whose lists first serve after an upgrade from 0daf24f has completed assumes the highest difficulty. Upgrades of up to 2 million rows refused no search.
 - In two upgrades from d25c06e, 13 and 9 such pages changed while query nodes were being replaced. In each, 8 also changed while all query nodes were old, so the cause is unknown.
 - No metric shows whether a search has used `fresh_positions`, so a test on real nodes cannot tell.
 - Calibration near the limit of 6 has not been timed on millions of rows, and no test asserts the recall of its shard filters.
