@@ -48,7 +48,6 @@ Independent tests (model-run) and the authors of fixes noted these. Most come fr
 
 ## Storage, import and export
 
-- A follower on a full disk of three 1 MiB WAL files stopped following for good under 200 writes/s with a `request_id` (3 of 3 runs; not at 20 writes/s). Its retry tables may exceed the space for copies. Files of 64 MiB have not run.
 - On a full volume with 1 MiB WAL files, beside a process that took all freed space, deletes were refused after an erasure in 2 of 3 runs. d25c06e exited there.
 - An undrop that a full store stalled for 25 s was no problem in the status, and its partial copy keeps the store full until the name is dropped.
 - A symbolic link to a partition of a Spark stream imports its uncommitted files. An empty `year=NULL` directory turns DuckDB's other years into text.
