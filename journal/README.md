@@ -555,3 +555,4 @@ Each entry gives the finder, the symptom, the cause, the fix and its cost. An **
 | [shared-client-late-rows](shared-client-late-rows.md) | An unknown row replaced a later write of a shared client; no stale read | Fixed |
 | [alias-rollback-during-switch](alias-rollback-during-switch.md) | A rollback during a pending alias switch succeeded without an effect | Fixed |
 | [alias-late-attempt-announces-again](alias-late-attempt-announces-again.md) | An abandoned alias switch without a call ID undid a later rollback | Fixed |
+| [log-large-snapshot-on-full-disk](log-large-snapshot-on-full-disk.md) | A large snapshot stops a follower on a full disk | Open |

@@ -53,6 +53,7 @@ Independent tests (model-run) and the authors of fixes noted these. Most come fr
 - A symbolic link to a partition of a Spark stream imports its uncommitted files. An empty `year=NULL` directory turns DuckDB's other years into text.
 - A flush node with a hung disk is preferred to a healthy one that misses one log node, and a drain may wait for such a node.
 - fastparquet writes `timedelta64[s]` unscaled, so 30 s imports as 3e-05, and with `has_nulls="infer"` an invalid footer. Other readers misread those files too.
+- An unselected S3 object below `year=NULL` that ends with a Parquet footer of length 0 failed an import with "Invalid range" (one run).
 - The checks of S3 responses have run only on mocks and SeaweedFS.
 - A Polars `Int128` column makes a Parquet or Arrow file unreadable, and the error has no conversion command.
 - A list of maps in Spark's legacy layout was refused even with `--ignore-columns`.
