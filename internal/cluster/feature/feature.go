@@ -16,6 +16,8 @@ const (
 	Version3 Version = 3
 	// Version4 adds the formats and messages that docs/formats/ and the internal protocols mark with "feature version 4".
 	Version4 Version = 4
+	// Version5 adds the formats and messages that docs/formats/ and the internal protocols mark with "feature version 5".
+	Version5 Version = 5
 	// Latest is the highest version that this build supports, and the version of a new cluster.
-	Latest = Version4
+	Latest = Version5
 )
