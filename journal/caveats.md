@@ -42,7 +42,7 @@ a second order would need a second key index. A restore changes the ID, which en
 
 **A backup rereads its target.** That is how it finds a corrupt object. Skipping it would turn a cost into a silent loss.
 
-**Pages by `offset` alone** cannot survive every change of the index. [A token with the keys already shown](pages-across-index-changes.md) does.
+**Pages by `offset` alone** cannot survive every change of the index. [A token with the keys already shown](bugs/pages-across-index-changes.md) does.
 
 ## The third reading
 

@@ -31,7 +31,7 @@ On smooth data the difficulty hardly depends on the filter, `top_k` or the node'
 | **The leading query node searches its own lists, and stores the result in the index's metadata** | All mirrors agree, and no file format changes |
 
 A calibration of 2,048 queries takes 1-2 core-s on 200,000 rows, 9 on the 10 million, and 30 on the shoots. A new codebook keeps its predecessor's until it has its own, and `ready` waits for that.
-The first index of a collection uses the [highest difficulty](recall-before-calibration.md) for those seconds.
+The first index of a collection uses the [highest difficulty](bugs/recall-before-calibration.md) for those seconds.
 
 ## Queries
 
@@ -54,7 +54,7 @@ The harder of the two chosen kinds decides. With 3% for the mixes, keyword queri
 | **The same, extrapolated from 2.5%** | 1.5-2.0 in five runs, and 1.2-1.4 on the derived rows |
 
 **A mistake:** the first version judged only the hits that the node's share needs. A ninth's second hit is often outside the merged top 10, and is missed more often. That raised the cost of 360 million rows by 27%.
-Judging a search for the node's own top 10 took the topic from 0.25 to -0.2. That [missed the target](recall-outliers-and-dense-cluster.md) on other data, so the share is judged again, now rounded down.
+Judging a search for the node's own top 10 took the topic from 0.25 to -0.2. That [missed the target](bugs/recall-outliers-and-dense-cluster.md) on other data, so the share is judged again, now rounded down.
 
 ## Searches unlike the measured ones
 

@@ -99,7 +99,7 @@ With the proposal window, at a tenth of the production load on three cores of a 
 ## Open problems
 
 - **`TestStability` [fails six of 340 runs](pause-recovery.md#result)** over seeds 1 to 20. CI runs only seed 1.
-  [stability-open-cases.md](stability-open-cases.md) has the later state.
+  [stability-open-cases.md](bugs/stability-open-cases.md) has the later state.
 - **A late node at 80% of the links** lags by 1.2 to 2.1 s: its peers have no capacity for its groups, and the window limits a round trip of over 150 ms.
 - **A returning zone's query nodes compete with its followers.** They skip to each new checkpoint, are then live, and read from the leaders. With 3 s seals, three local zone cuts refused 1,100 to 10,000
   rows and took over 1 s; with the default 10 s, none of three refused any. Their subscriptions could wait for the zone's follower, at the cost of search capacity.

@@ -36,4 +36,4 @@ once, such as a full shared disk, would make all of them discard their copies.
 Limit: if every peer with a newer counter stays down for the 5 s grace period, an old disk is used. Waiting for all
 peers would make one dead meta node block the restart of another. Running nodes then detect the revision regression.
 
-Both limits were later shown to lose data: see [old disks](meta-disk-rollback.md) and [corrupt databases](meta-corrupt-database.md).
+Both limits were later shown to lose data: see [old disks](bugs/meta-disk-rollback.md) and [corrupt databases](bugs/meta-corrupt-database.md).

@@ -28,7 +28,7 @@ inherits its lock.
 | The same in a thread, for 1 s | Open parent: 3 clean errors and 37 crashes at exit. Just closed: 21 / 0 / 19; the thread seems to block with the GIL |
 | Never touch gRPC unless the child has more than one thread and no call was in progress; delay a fork until 0.5 s after the last close | Chosen. Open parent: 0 / 40 / 0 on conda-forge, 40 / 0 / 0 on PyPI. Just closed or collected: 80 / 0 / 0 on each |
 
-That delay was a guess, and is now [a wait for gRPC's threads](fork-after-close.md). Separately, every wait now ends 0.5 s after its deadline even if
+That delay was a guess, and is now [a wait for gRPC's threads](bugs/fork-after-close.md). Separately, every wait now ends 0.5 s after its deadline even if
 gRPC never completes the call.
 
 ## Rows that were never sent

@@ -54,7 +54,7 @@ The split by hash did not hold once a member was impaired. [A plan](search-plan.
 
 ## What can still change a page by `offset` alone
 
-[A page token](pages-across-index-changes.md) now covers these.
+[A page token](bugs/pages-across-index-changes.md) now covers these.
 
 - **A move of shards.** The stopping rules see one mirror set, so other sets give another plan. Only a single shard is always on one node, and a 256th of the rows is too poor a sample to plan with.
 - **The settling of an extension.** It serves before the older rows have moved, and each mirror moves them at its own pace. That is a part of the change of the codebook, but lasts beyond its publication.

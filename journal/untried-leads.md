@@ -8,7 +8,7 @@ Independent tests (model-run) and the authors of fixes noted these. Most come fr
 - A lease that is corrupted in a running leader and copied by a learner is caught only by the hash comparison, within a minute.
 - A `--lost-meta-endpoints` that stays configured applies at every start.
 - A meta node with fsyncs of 600 ms is unready, because it lags by over 1 s. Only `/readyz` says so, not the status. Idle CPU time with 2,048 shards is three times that of d25c06e (one run).
-- The [election limit](meta-election-without-longest-log.md) starts milliseconds after etcd, so an earlier vote could make a lagging member the holder. 1,600 starts missed that window; a slow disk may widen it.
+- The [election limit](bugs/meta-election-without-longest-log.md) starts milliseconds after etcd, so an earlier vote could make a lagging member the holder. 1,600 starts missed that window; a slow disk may widen it.
 - If the only holder of the longest log among five meta nodes dies after its report, the other four wait for it. So may the peers of a drained holder that is stopped after one report.
 - A former only voter that lists only itself could detect its old disk by `ExchangeSyncCounter` calls from unknown members.
 - An only voter would wait for itself if `--meta-endpoints` gains a load balancer that routes only to ready nodes.
@@ -16,11 +16,11 @@ Independent tests (model-run) and the authors of fixes noted these. Most come fr
 - In one run, five meta voters that were killed within a second of their upgrade, beside two dead ones, waited for those two.
 - A meta peer that returns beside one dead and one very slow voter of five may stay excluded.
 - A meta node whose fsync hangs while its writes succeed can report the longest log.
-- The coordinator's [handover](coordinator-broken-links.md) has run for broken links to log nodes, but not to query nodes.
+- The coordinator's [handover](bugs/coordinator-broken-links.md) has run for broken links to log nodes, but not to query nodes.
 - Nodes that saw the revisions of an only voter's old disk may resume with its catalog once the real revision passes those. Its stop has not run with TLS.
 - A gateway that gets SIGTERM just after its lease has expired, as after a pause, does not record its exit.
 - A gateway's exit beside a paused or killed meta node took up to 2.3 s of its 3 s limit, which a split election could exceed.
-- If slow meta nodes make the publication of an [alias switch](alias-switch-back-token.md) outlast its announcement's 10 s, the switch may never commit.
+- If slow meta nodes make the publication of an [alias switch](bugs/alias-switch-back-token.md) outlast its announcement's 10 s, the switch may never commit.
 - A gateway withdraws 64 abandoned announcements every 10 s, so more than that could last over 20 s.
 
 ## The log

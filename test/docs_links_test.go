@@ -48,7 +48,7 @@ func listMarkdownFiles(t *testing.T, directoryGlobs ...string) (paths []string) 
 
 func TestMarkdownLinksResolve(t *testing.T) {
 	t.Parallel()
-	for _, path := range listMarkdownFiles(t, ".", "docs", "docs/formats", "journal", "test", "tools/*", "clients/*") {
+	for _, path := range listMarkdownFiles(t, ".", "docs", "docs/formats", "journal", "journal/bugs", "test", "tools/*", "clients/*") {
 		for _, link := range findInMarkdown(t, path, relativeLinkPattern) {
 			relativePath, anchor, hasAnchor := strings.Cut(link, "#")
 			targetPath := path
@@ -66,10 +66,12 @@ func TestMarkdownLinksResolve(t *testing.T) {
 func TestJournalIndexListsEachEntryWithAStatus(t *testing.T) {
 	t.Parallel()
 	rowPattern := regexp.MustCompile(`(?m)^\| \[[\w-]+\]\(([\w-]+\.md)\) \| .+ \| (?:Current|Rejected|Fixed|Open|Superseded by \[)`)
-	listedNames := append(findInMarkdown(t, "../journal/README.md", rowPattern), "README.md")
-	var fileNames []string
-	for _, path := range listMarkdownFiles(t, "journal") {
-		fileNames = append(fileNames, filepath.Base(path))
+	for _, directory := range []string{"journal", "journal/bugs"} {
+		listedNames := append(findInMarkdown(t, filepath.Join("..", directory, "README.md"), rowPattern), "README.md")
+		var fileNames []string
+		for _, path := range listMarkdownFiles(t, directory) {
+			fileNames = append(fileNames, filepath.Base(path))
+		}
+		require.ElementsMatch(t, fileNames, listedNames, "%s/README.md needs exactly one row for each entry", directory)
 	}
-	require.ElementsMatch(t, fileNames, listedNames, "journal/README.md needs exactly one row for each entry")
 }

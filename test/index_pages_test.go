@@ -169,7 +169,7 @@ func checkPagesAcrossChange(t *testing.T, queryNodeCount int, change func(*synth
 		}
 	}
 
-	// Without a token, the request for the second page does not tell which first page its caller has (journal/pages-across-index-changes.md).
+	// Without a token, the request for the second page does not tell which first page its caller has (journal/bugs/pages-across-index-changes.md).
 	after := c.readPages(client.Query{TargetRecall: 0.5}, queryCount, 2)
 	for queryIndex := range after {
 		after[queryIndex][0] = before[queryIndex][0]

@@ -13,7 +13,7 @@ import (
 )
 
 // deferredRows holds the rows that one call encodes from their views while it sends them. A lone response may exceed
-// the node's memory, so it cannot be copied (journal/query-read-memory.md).
+// the node's memory, so it cannot be copied (journal/bugs/query-read-memory.md).
 type deferredRows struct {
 	maxCopiedSize int
 

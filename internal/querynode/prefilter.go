@@ -12,7 +12,7 @@ import (
 )
 
 // prefilter sets the SelectedRows of the views of a prefiltered search. That changes its work, and never its
-// result (journal/selective-filter-timeout.md).
+// result (journal/bugs/selective-filter-timeout.md).
 type prefilter struct {
 	node  *queryNode
 	class scheduler.Class

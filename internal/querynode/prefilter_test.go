@@ -57,7 +57,7 @@ func TestPrefilterSelectsTheMatchesOutsideFullGroups(t *testing.T) {
 	require.ErrorIs(t, rows.selectRows(canceled), context.Canceled)
 }
 
-// The evaluations of a costly filter on all rows can exceed the deadline (journal/prefilter-evaluates-all-rows.md).
+// The evaluations of a costly filter on all rows can exceed the deadline (journal/bugs/prefilter-evaluates-all-rows.md).
 func TestPrefilterDoesNotEvaluateMostRowsOfAFilterWithManyMatches(t *testing.T) {
 	const rowCount = 300
 	f := newFixture(t).startNode()

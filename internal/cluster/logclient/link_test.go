@@ -184,7 +184,7 @@ func TestReturnToTheDirectRouteRestartsNoLargeMessage(t *testing.T) {
 	}
 }
 
-// A link cannot distinguish a hung relay from one whose ping waits behind a large message (journal/relay-restarts.md).
+// A link cannot distinguish a hung relay from one whose ping waits behind a large message (journal/bugs/relay-restarts.md).
 func TestSecondHungRelayIsLeftAsFastAsTheFirst(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		const maxFailoverTime = 2 * time.Second
@@ -210,7 +210,7 @@ func TestLargeMessageOutlastsTheKeepaliveInterval(t *testing.T) {
 	})
 }
 
-// A keepalive ping that waits over 20 s in the send queue closes the connection (journal/relay-restarts.md).
+// A keepalive ping that waits over 20 s in the send queue closes the connection (journal/bugs/relay-restarts.md).
 func TestLargeMessageOutlastsASendQueueOfThirtySeconds(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		l := startSlowLink(t, 250_000, longQueueLength, false)

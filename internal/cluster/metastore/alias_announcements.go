@@ -14,7 +14,7 @@ import (
 // From feature version 4, a switch or deletion of an alias takes two transactions. The first announces it, and a gateway whose
 // catalog has the announcement asks the meta nodes in each call. The second makes the change, once no gateway can resolve the
 // alias from a catalog without the announcement. So no gateway resolves it to the former target after one has used the new one
-// (journal/alias-switch-back-token.md).
+// (journal/bugs/alias-switch-back-token.md).
 
 // AliasAnnouncementTimeout exceeds the time in which a PublishAliases gives up on a gateway and waits for its lease.
 const AliasAnnouncementTimeout = 10 * time.Second

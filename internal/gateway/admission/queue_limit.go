@@ -16,7 +16,7 @@ const (
 	baseLatencyFactor  = 4
 	// An overload ends after overloadHoldTime without a refusal. Clients with a window cause one only every second or two.
 	overloadHoldTime = 3 * time.Second
-	// During an outage, a short queue is admitted in each outageTrialInterval (journal/refusals-after-outage.md).
+	// During an outage, a short queue is admitted in each outageTrialInterval (journal/bugs/refusals-after-outage.md).
 	outageTrialInterval = 300 * time.Millisecond
 	// Completions are summed for at least measurementWindow, and until they are 1/windowSizeDivisor of the bytes that were in flight.
 	// A few small inserts that avoid the slowest shard therefore do not hide the large ones that wait for it.

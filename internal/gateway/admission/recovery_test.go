@@ -74,7 +74,7 @@ func TestFrequentBurstsDoNotProlongAnOverload(t *testing.T) {
 	assert.Zero(t, countLastingRefusals(t, newSearchBurstLoad(), serviceTime), "searches")
 }
 
-// The admitted part of each burst keeps the queue long for over half of the time (journal/bursts-prolong-overload.md).
+// The admitted part of each burst keeps the queue long for over half of the time (journal/bugs/bursts-prolong-overload.md).
 func TestBurstsNearTheCapacityDoNotProlongAnOverload(t *testing.T) {
 	refusedCount := countLastingRefusals(t, newInsertBurstLoad(3), burstInterval*8/10)
 	require.Zero(t, refusedCount)
@@ -91,7 +91,7 @@ func TestFirstSuccessesAfterAnOutageEndTheRefusals(t *testing.T) {
 	}
 }
 
-// The limit does not know an insert's shards, so those for the unavailable one use up some of its trials (journal/refusals-after-outage.md).
+// The limit does not know an insert's shards, so those for the unavailable one use up some of its trials (journal/bugs/refusals-after-outage.md).
 func TestAvailableShardsAreServedWithinASecondAfterAnOutage(t *testing.T) {
 	const blockedShare = 0.5
 	for outage := 30 * time.Second; outage < 32*time.Second; outage += 100 * time.Millisecond {
@@ -102,7 +102,7 @@ func TestAvailableShardsAreServedWithinASecondAfterAnOutage(t *testing.T) {
 	}
 }
 
-// The limit admits everything until it has measured the capacity (journal/surge-onset.md).
+// The limit admits everything until it has measured the capacity (journal/bugs/surge-onset.md).
 func TestTenfoldSurgeQueuesForLessThanASecond(t *testing.T) {
 	result := newSimulation().runPhase(phase{5 * time.Second, 5 * time.Millisecond, 10 * capacity, capacity})
 	require.Positive(t, result.refusedCount)

@@ -6,7 +6,7 @@ import (
 )
 
 // A request computes without a permit for maxUnqueuedTime, and then in slices of sliceDuration, each with one of the Executor's
-// permits. Costly conditions therefore leave cores to other calls, and a cheap one never waits (journal/costly-conditions.md).
+// permits. Costly conditions therefore leave cores to other calls, and a cheap one never waits (journal/bugs/costly-conditions.md).
 const maxUnqueuedTime, sliceDuration = 10 * time.Millisecond, 5 * time.Millisecond
 
 // timeSlice belongs to one goroutine of an execution.

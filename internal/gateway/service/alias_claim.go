@@ -51,7 +51,7 @@ func (w *Writer) findReachableCollection(ctx context.Context, name string, id ui
 
 // claimAliasTarget reports whether the call of request writes to the target that sent, a ticket for an alias, names. The first
 // attempt to commit a claim in that collection decides for all: it accepts the call if the ticket isCurrent. A call that is
-// refused, and then resent to another target, can therefore never write here (journal/ticket-former-target.md).
+// refused, and then resent to another target, can therefore never write here (journal/bugs/ticket-former-target.md).
 func (w *Writer) claimAliasTarget(ctx context.Context, request WriteRequest, sent ticket.Ticket, isCurrent bool) (isAccepted bool, _ error) {
 	requestID, producer := request.GetRequestId(), request.GetProducer()
 	if err := validateWriteID(requestID, producer); err != nil || requestID == "" && producer == nil {

@@ -24,7 +24,7 @@ import (
 
 // All attempts of one delete by filter write as one producer. The first to finish closes it in every log group before it
 // reports success, so the log rejects the batches of the others. A close expires, so an attempt also holds a lease: its
-// batches are as old as its last proof that no group had the close (journal/late-filter-delete.md).
+// batches are as old as its last proof that no group had the close (journal/bugs/late-filter-delete.md).
 // The batches and the lease name the caller's producer as their parent, so that its close or its sequence fence ends the call too.
 
 const (

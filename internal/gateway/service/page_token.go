@@ -22,7 +22,7 @@ const (
 )
 
 // pageToken names the hits of the earlier pages of a search. A page that omits them needs no agreement with the searches
-// that found them (journal/pages-across-index-changes.md).
+// that found them (journal/bugs/pages-across-index-changes.md).
 type pageToken struct {
 	// nextOffset is the offset + top_k of the latest page.
 	nextOffset int

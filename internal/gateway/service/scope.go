@@ -80,7 +80,7 @@ func hasRecordedOutcome(request WriteRequest) bool {
 
 // findRecordedOutcome serves a write to an earlier target of an alias that is outside the caller's scope, or has fenced parent. It writes nothing, but
 // succeeds if an earlier attempt has committed. With a parent, it first ends the other attempts, so that a call without a
-// committed row can move to the current target (journal/scoped-ticket-denied.md).
+// committed row can move to the current target (journal/bugs/scoped-ticket-denied.md).
 func (w *Writer) findRecordedOutcome(ctx context.Context, target *backend.Collection, request WriteRequest, parent *record.WriteID) (*veclogv1.WriteResponse, error) {
 	if parent != nil {
 		if err := w.commitSequenceFence(ctx, target, parent.Producer, parent.Sequence+1); err != nil {

@@ -34,7 +34,7 @@ func (w *Writer) needsSequenceFence(request WriteRequest) bool {
 // and then returns response. Concurrent requests with the same sequence share the claims.
 //
 // A request without a ticket succeeds even if a group is unavailable: its caller could not tell that error from a failed
-// write, and so could write to no shard (journal/abandoned-write-fence.md).
+// write, and so could write to no shard (journal/bugs/abandoned-write-fence.md).
 func (w *Writer) fenceSequences(ctx context.Context, target *backend.Collection, request WriteRequest, response *veclogv1.WriteResponse) (*veclogv1.WriteResponse, error) {
 	header := record.NewSequenceFence(record.ProducerID(request.GetProducer().Id), request.GetProducer().LowestPendingSequence)
 	claims := logclient.BuildGroupClaims(target.Schema, header, clock.Now())

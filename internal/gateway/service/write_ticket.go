@@ -20,7 +20,7 @@ import (
 )
 
 // The log forgets a write after limits.RetryWindow, and so must know the true age of each attempt. A ticket supplies the
-// part that no sender can measure: the time until a gateway reads the attempt (journal/write-tickets.md).
+// part that no sender can measure: the time until a gateway reads the attempt (journal/bugs/write-tickets.md).
 
 func (w *Writer) hasWriteFences() bool {
 	return w.Catalog.GetState().FeatureVersion >= feature.Version4

@@ -39,7 +39,7 @@ func followOnFullDisk(t *testing.T, snapshotPercent int) error {
 	return nil
 }
 
-// A snapshot holds a group's retry tables (journal/log-large-snapshot-on-full-disk.md).
+// A snapshot holds a group's retry tables (journal/bugs/log-large-snapshot-on-full-disk.md).
 func TestFollowerOnAFullDiskContinuesAfterALargeSnapshot(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) { require.NoError(t, followOnFullDisk(t, 30)) })
 	for _, snapshotPercent := range []int{95, 105} {

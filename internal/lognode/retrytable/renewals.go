@@ -8,7 +8,7 @@ import (
 )
 
 // A resend of a request ID is a new call, whose attempts count their age from its own start. The entry that answers it
-// must therefore last for another retry window (journal/late-attempt-of-resend.md).
+// must therefore last for another retry window (journal/bugs/late-attempt-of-resend.md).
 
 // BuildRenewal returns the renewal of a Duplicate without a sequence, given the position that a lookup returned for it.
 // It holds the whole entry, because the entry can expire earlier on another replica.

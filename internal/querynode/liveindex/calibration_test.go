@@ -16,7 +16,7 @@ import (
 	"github.com/gunnarsen-visual/veclog/internal/querynode/postings"
 )
 
-// The difficulty depends on the mirror set's share of the shards. See journal/recall-outliers-and-dense-cluster.md.
+// The difficulty depends on the mirror set's share of the shards. See journal/bugs/recall-outliers-and-dense-cluster.md.
 func TestCalibrationIsRepeatedAfterAScaleOutOrAnUpgrade(t *testing.T) {
 	generator, base := trainBase(t)
 	// Timers that expire on several processors at once can crash the race detector (go.dev/issue/78156).

@@ -25,7 +25,7 @@ const (
 	MethodTrial
 	MethodLists
 	// MethodPrefilteredLists follows postings.ErrTooManyRejections. An exact scan would rank the hits differently from
-	// a mirror that has other signature columns (journal/pages-signature-columns.md).
+	// a mirror that has other signature columns (journal/bugs/pages-signature-columns.md).
 	MethodPrefilteredLists
 )
 

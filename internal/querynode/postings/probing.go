@@ -50,11 +50,11 @@ const (
 	nearHitRatio, remoteHitRatio             = 0.35, 0.75
 	maxRelativeResidual                      = 16
 	// An unfiltered search adds unfilteredRemoteShare of that while the ratio goes on to isolatedHitRatio. A filtered one adds those
-	// weights once more while it goes from excludedClusterRatio to e times that (journal/recall-mixed-density.md).
+	// weights once more while it goes from excludedClusterRatio to e times that (journal/bugs/recall-mixed-density.md).
 	unfilteredRemoteShare, isolatedHitRatio, excludedClusterRatio = 0.5, 0.95, 4
 	// For an unfiltered search, remoteDifficultyShare of the difficulty replaces a lower novelty.
 	remoteDifficultyShare = 0.5
-	// These weigh prober.getDotEffort (journal/recall-mixed-density.md).
+	// These weigh prober.getDotEffort (journal/bugs/recall-mixed-density.md).
 	dotProbeWeight, dotRescoringWeight = 0.75, 3
 	// referenceMissRate is that of the target recall whose effort is 0.
 	referenceMissRate = 0.05

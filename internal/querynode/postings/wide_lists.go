@@ -4,7 +4,7 @@ import "math"
 
 // The stopping rules judge by the lists of the best matches, and the order of the lists nearly ignores their radii. A list with
 // a far larger radius can have nearer rows than many lists before it, and its estimates have larger errors. The rules in this
-// file therefore judge each such list by its own radius (journal/recall-mixed-density.md).
+// file therefore judge each such list by its own radius (journal/bugs/recall-mixed-density.md).
 const (
 	// A list is wide if its radius exceeds wideRadiusRatio times that of the lists of the best matches.
 	wideRadiusRatio = 1.5

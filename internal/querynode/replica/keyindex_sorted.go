@@ -10,7 +10,7 @@ import (
 const sortedBlockSize = 256
 
 // sortedEntries replaces the table of a partition whose hashes are clustered, as are those of keys that a writer has
-// selected from a scan (journal/keys-chosen-from-scan-order.md).
+// selected from a scan (journal/bugs/keys-chosen-from-scan-order.md).
 type sortedEntries struct {
 	// blocks are nonempty, and together ascend by hash.
 	blocks [][]indexEntry

@@ -9,7 +9,7 @@ import (
 )
 
 // Any access to the rows of a view can meet a page that the disk cannot read, and so must be inside a guard. That reports
-// the read error like a checksum mismatch. journal/mapped-read-error.md lists the readers.
+// the read error like a checksum mismatch. journal/bugs/mapped-read-error.md lists the readers.
 
 var errUnreadablePage = fmt.Errorf("%w: a page is unreadable", ErrCorrupt)
 

@@ -208,7 +208,7 @@ func (c *scriptedCluster) drainWithoutFollower(drainCount int) (target *machine)
 	return target
 }
 
-// An attempted fix let a write be lost (journal/log-readmission-after-drain.md).
+// An attempted fix let a write be lost (journal/bugs/log-readmission-after-drain.md).
 func TestReadmissionDoesNotWaitForADrainedNode(t *testing.T) {
 	runScriptWithKnownStall(t, func(c *scriptedCluster) {
 		target := c.drainWithoutFollower(1)
@@ -378,7 +378,7 @@ func runScriptWithKnownStall(t *testing.T, script func(*scriptedCluster)) {
 	})
 }
 
-// Service here would fail the next test (journal/log-unavoidable-waits.md).
+// Service here would fail the next test (journal/bugs/log-unavoidable-waits.md).
 func TestReturnedNodeCompletesAQuorumWithoutMetaNodes(t *testing.T) {
 	runScriptWithKnownStall(t, func(c *scriptedCluster) { c.returnBesideAFailedWitness() })
 }

@@ -14,7 +14,7 @@ import (
 )
 
 // TestKnownInstabilities expects each scenario to miss a target in one of 20 seeds. Any change of the log shifts
-// the seeds that do, so the search begins at the last known one (journal/stability-open-cases.md).
+// the seeds that do, so the search begins at the last known one (journal/bugs/stability-open-cases.md).
 func TestKnownInstabilities(t *testing.T) {
 	const scale, seedCount = 0.25, 20
 	previous := debug.SetGCPercent(400)

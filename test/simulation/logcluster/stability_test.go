@@ -46,14 +46,14 @@ func getStabilityScenario(name string) StabilityScenario {
 	return StabilityScenarios[slices.IndexFunc(StabilityScenarios, func(s StabilityScenario) bool { return s.Name == name })]
 }
 
-// In seed 3, the fullest node's latency rises first (journal/resignation-at-overload-start.md).
+// In seed 3, the fullest node's latency rises first (journal/bugs/resignation-at-overload-start.md).
 func TestOverloadEndsWithoutARelapse(t *testing.T) {
 	t.Parallel()
 	_, err := getStabilityScenario("twofold overload").Run(0.25, 3, nil)
 	require.NoError(t, err)
 }
 
-// In seed 101, one follower has lost the resigned leader, and the other still receives its appends (journal/log-resigned-leader-appends.md).
+// In seed 101, one follower has lost the resigned leader, and the other still receives its appends (journal/bugs/log-resigned-leader-appends.md).
 func TestQueuedAppendsOfAResignedLeaderDelayNoElection(t *testing.T) {
 	t.Parallel()
 	_, err := getStabilityScenario("slow link with lost packets").Run(0.25, 101, nil)

@@ -1,19 +1,0 @@
-# The start of a surge is not limited
-
-**Found by** [our own overload runs](queue-delay-limit.md#real-logs-complete-in-bursts). **Open.**
-
-**Symptom.** In the gateway's simulation, a sudden load of 3, 10 and 20 times the capacity makes accepted inserts wait up to 0.6, 1.4 and 3.2 s.
-
-**Cause.** The queue limit needs two windows of 50 ms with queueing to measure the capacity, and admits everything until then.
-
-**Why it is open.** A limit that applies before the capacity is known would refuse bursts that the cluster can carry. Inserts would have to wait in a window at the gateway, which is a further control loop.
-
-**Failed attempts.** Both made the test pass, but refused bursts that the log could carry. The table counts the runs with a refusal among 500 random bursts of 40 to 200 ms at three times the capacity, each after a stall of up to 150 ms.
-
-| Variant | Runs with refusals |
-|---|---|
-| Unchanged | 17 |
-| The first window with queueing sets the limit | 129 |
-| Windows of 25 ms | 92 |
-
-**Test.** `TestTenfoldSurgeQueuesForLessThanASecond` is expected to fail.
