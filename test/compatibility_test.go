@@ -105,6 +105,32 @@ func TestStoredDataDirectoriesOpen(t *testing.T) {
 	}
 }
 
+// The upgrade of a stopped cluster waits for every registered node, so an empty directory must be able to replace a lost one.
+func TestStoppedClusterIsUpgradedAfterTheLossOfANodeOfEachRole(t *testing.T) {
+	t.Parallel()
+	for _, name := range []string{"format-1", "format-2", "format-3"} {
+		t.Run(name, func(t *testing.T) {
+			archive, err := os.ReadFile("testdata/data-directories/" + name + ".tar.zst")
+			require.NoError(t, err)
+			directory := harness.ExtractArchive(t, archive)
+			for _, lostNode := range []string{"meta-1", "log-1", "query-0", "flush-0", "gateway-0"} {
+				require.DirExists(t, filepath.Join(directory, lostNode))
+				require.NoError(t, os.RemoveAll(filepath.Join(directory, lostNode)))
+			}
+			cluster := harness.StartCluster(t, devcluster.Config{DataDirectory: directory})
+			requireArchivedRows(t, cluster.Client, buildArchivedModel())
+		})
+	}
+}
+
+func buildArchivedModel() map[string]client.Row {
+	model := map[string]client.Row{}
+	for writeIndex := range archivedWrites {
+		applyArchivedWrite(model, writeIndex)
+	}
+	return model
+}
+
 func verifyArchive(t *testing.T, archive []byte) *harness.Cluster {
 	// A flush node seals overdue rows as soon as it starts, so a second copy shows which rows the archive had sealed.
 	archivedStore := filepath.Join(harness.ExtractArchive(t, archive), "objects")
@@ -114,10 +140,7 @@ func verifyArchive(t *testing.T, archive []byte) *harness.Cluster {
 	collectionID := schema.ID
 	schema.ID = ""
 	require.Equal(t, archivedSchema, schema)
-	model := map[string]client.Row{}
-	for writeIndex := range archivedWrites {
-		applyArchivedWrite(model, writeIndex)
-	}
+	model := buildArchivedModel()
 	requireArchivedRows(t, cluster.Client, model)
 	shards, err := cluster.Client.ListShards(t.Context(), schema.Name)
 	require.NoError(t, err)

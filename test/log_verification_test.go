@@ -185,33 +185,10 @@ func TestTwoLogNodesServeAfterACleanStopOfAll(t *testing.T) {
 }
 
 func TestLogNodeRestartsBesideAFailedPeerDuringAnUpgrade(t *testing.T) {
-	cluster, collection, nodes := startVerificationClusterAtVersion(t, feature.Version3)
+	cluster, collection, nodes := startVerificationClusterAtVersion(t, feature.Minimum)
 	cluster.KillNodes(nodes[0])
 	cluster.StopNodes(nodes[1])
 	cluster.StartNodes(nodes[1])
-	collection.InsertKeys(5, 20)
-	collection.VerifyHistory()
-}
-
-func TestCleanStopBeforeARollbackEndsNoWait(t *testing.T) {
-	cluster, collection, nodes := startVerificationClusterAtVersion(t, feature.Version3)
-	meta, catalog := cluster.OpenMetadata()
-	cluster.KillNodes(nodes[0])
-	cluster.StopNodes(nodes[1])
-	// This is all that a process of the earlier release leaves in the metadata.
-	registration := catalog.GetState().Nodes[nodes[1]].CloneVT()
-	registration.FeatureVersion = uint32(feature.Version3)
-	ctx, cancel := context.WithCancel(t.Context())
-	meta.RegisterNode(ctx, registration)
-	harness.WaitUntil(t, "the earlier release is registered", func() bool {
-		return catalog.GetState().Nodes[nodes[1]].FeatureVersion == registration.FeatureVersion
-	})
-	cancel()
-	cluster.StartNodes(nodes[1])
-	waitForProblems(t, cluster, "^critical "+nodes[0]+": .*a restarted log node waits for "+nodes[0], "node old does not answer")
-
-	cluster.DeleteNodeData(nodes[0])
-	cluster.StartNodes(nodes[0])
 	collection.InsertKeys(5, 20)
 	collection.VerifyHistory()
 }

@@ -2,10 +2,8 @@ package test
 
 import (
 	"context"
-	"fmt"
 	"io"
 	"path/filepath"
-	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -73,7 +71,7 @@ func TestRecoverPublishesNoCopyOutsideTheClusterStore(t *testing.T) {
 func TestRecoverWithoutFlushNodesRefusesACopyOfTheStore(t *testing.T) {
 	t.Parallel()
 	cluster := harness.StartCluster(t, devcluster.Config{MetaNodeCount: 1})
-	holdEmptyClusterAtVersion(t, cluster, feature.Version3)
+	holdEmptyClusterAtVersion(t, cluster, feature.Minimum)
 	cluster.CreateCollection(client.Collection{Dimension: 2, ShardCount: 1, SealInterval: manualSealInterval})
 	versionModel{}.insertRange(t, cluster.Client, 0, 100, 1)
 	requireCommand(t, cluster, "flush", "test")
@@ -91,7 +89,7 @@ func TestRecoverWithoutFlushNodesRefusesACopyOfTheStore(t *testing.T) {
 	// A flush node starts without a log quorum, and verifies the copy before the cluster has its feature version.
 	require.NoError(t, cluster.LaunchNode("flush-0"))
 	harness.WaitUntil(t, "flush-0 is usable", func() bool { return len(catalog.GetState().ListUsableFlushNodes()) == 1 })
-	require.Equal(t, feature.Version3, catalog.GetState().FeatureVersion)
+	require.Equal(t, feature.Minimum, catalog.GetState().FeatureVersion)
 	_, err = runRecover(t, cluster, "--accept-data-loss", "--object-store", copyURL)
 	require.ErrorContains(t, err, "did not find the copy")
 	_, err = runRecover(t, cluster, "--accept-data-loss")
@@ -189,56 +187,4 @@ func TestRecoverKeepsTheRowsOfACollectionThatWasDroppedWithoutALogQuorum(t *test
 	snapshots, err := cluster.Client.ListSnapshots(t.Context(), "test")
 	require.NoError(t, err)
 	require.Empty(t, snapshots)
-}
-
-func TestRecoverFencesNothingBesideAFlushNodeThatCompletesTheDropOfAFencedCollection(t *testing.T) {
-	t.Parallel()
-	for _, version := range []feature.Version{feature.Version2, feature.Version3} {
-		t.Run(fmt.Sprint("version", version), func(t *testing.T) {
-			t.Parallel()
-			cluster := startSmallCluster(t)
-			holdEmptyClusterAtVersion(t, cluster, version)
-			cluster.CreateCollection(client.Collection{Dimension: 2, ShardCount: 1})
-			metadata, catalog := cluster.OpenMetadata()
-			metadata.RegisterNode(t.Context(), &metapb.Node{Name: "old-flush", Role: metapb.RoleFlush, FeatureVersion: uint32(feature.Version3)})
-			cluster.KillNodes("log")
-			harness.WaitUntil(t, "an old and a new flush node are usable", func() bool {
-				state := catalog.GetState()
-				return state.LiveNodes["old-flush"] && !state.LiveNodes["log-0"] && slices.Contains(state.ListUsableFlushNodes(), "flush-0")
-			})
-			flags := []string{"--accept-data-loss"}
-			if version == feature.Version3 {
-				requireCommand(t, cluster, "collection", "drop", "test")
-				flags = append(flags, "--as", "test")
-			}
-			_, err := runRecover(t, cluster, flags...)
-			require.ErrorContains(t, err, "old-flush")
-			require.NotContains(t, err.Error(), "stays unavailable")
-			state, err := catalog.Sync(t.Context())
-			require.NoError(t, err)
-			require.Empty(t, state.Fenced)
-		})
-	}
-}
-
-func TestRecoverFencesNothingBesideAGatewayWhoseDropIgnoresFences(t *testing.T) {
-	t.Parallel()
-	cluster := startSmallCluster(t)
-	holdEmptyClusterAtVersion(t, cluster, feature.Version2)
-	cluster.CreateCollection(client.Collection{Dimension: 2, ShardCount: 1})
-	store, err := objectstore.Open(cluster.GetObjectStoreURL(), nil)
-	require.NoError(t, err)
-	recovery := newRecoveryCluster(t, cluster, store)
-	recovery.Meta.RegisterNode(t.Context(), &metapb.Node{Name: "old-gateway", Role: metapb.RoleGateway, FeatureVersion: uint32(feature.Version2)})
-	harness.WaitUntil(t, "the old gateway and a flush node are registered", func() bool {
-		state := recovery.Catalog.GetState()
-		return state.LiveNodes["old-gateway"] && len(state.ListUsableFlushNodes()) > 0
-	})
-	plan, err := recovery.PlanRecovery(t.Context(), "test")
-	require.NoError(t, err)
-	_, err = recovery.Recover(t.Context(), plan)
-	require.ErrorContains(t, err, "old-gateway")
-	state, err := recovery.Catalog.Sync(t.Context())
-	require.NoError(t, err)
-	require.Empty(t, state.Fenced)
 }

@@ -67,8 +67,8 @@ func (o *recoverOptions) run(ctx context.Context, output io.Writer, name string)
 	if cluster.Catalog, err = cluster.Meta.OpenCatalog(ctx); err != nil {
 		return err
 	}
-	if cluster.Catalog.GetState().FeatureVersion < feature.Version2 {
-		return metastore.ErrVersion1Cluster
+	if cluster.Catalog.GetState().FeatureVersion < feature.Minimum {
+		return metastore.ErrOutdatedCluster
 	}
 	var plan *quorumrecovery.Plan
 	if o.undropName != "" {

@@ -8,7 +8,7 @@ package feature
 type Version uint32
 
 const (
-	// Version1 is the first release, whose nodes announce no version. This build reads its data, but serves only from Version2 on.
+	// Version1 is the first release, whose nodes announce no version.
 	Version1 Version = 1
 	// Version2 adds the formats that docs/formats/ marks with "feature version 2".
 	Version2 Version = 2
@@ -18,6 +18,9 @@ const (
 	Version4 Version = 4
 	// Version5 adds the formats and messages that docs/formats/ and the internal protocols mark with "feature version 5".
 	Version5 Version = 5
+	// Minimum is the lowest version at which this build serves. It reads the data of all earlier versions, and raises a stopped
+	// cluster to Minimum before any node serves.
+	Minimum = Version4
 	// Latest is the highest version that this build supports, and the version of a new cluster.
 	Latest = Version5
 )

@@ -54,34 +54,52 @@ func (s *Store) RaiseFeatureVersion(ctx context.Context, readState *CatalogState
 		return nil
 	}
 	conditions := []clientv3.Cmp{requireNoWriteAfter(clusterKey, readState.Revision), requireNoWriteAfter(nodePrefix, readState.Revision).WithPrefix()}
-	return s.commitDecision(ctx, readState, conditions, clientv3.OpPut(clusterKey, encodeCluster(readState.ClusterID, version)))
+	writes := []clientv3.Op{clientv3.OpPut(clusterKey, encodeCluster(readState.ClusterID, version))}
+	if readState.FeatureVersion < feature.Version4 {
+		// Below version 4 these records hold only clean stops, which a rollback can have outdated:
+		//
+		//  1. A log node of release 362a797c stops cleanly and records that.
+		//  2. It is rolled back to d25c06e, which leaves the record unchanged, and acknowledges writes.
+		//  3. It crashes and loses the last frame of its WAL.
+		//  4. This build would trust the record, and vote without comparing its logs with those of its peers.
+		writes = append(writes, clientv3.OpDelete(logExclusionsPrefix, clientv3.WithPrefix()))
+	}
+	return s.commitDecision(ctx, readState, conditions, writes...)
 }
 
-// ErrVersion1Cluster means that the cluster has feature version 1, at which this build cannot serve.
-var ErrVersion1Cluster = errors.New("the cluster has feature version 1; upgrade all its nodes to release 0daf24f first, or stop them all before starting this build")
+// ErrOutdatedCluster means that the cluster's feature version is below feature.Minimum.
+var ErrOutdatedCluster = fmt.Errorf("this build requires feature version %d or higher: stop every node of the cluster and start them all with this build, "+
+	"or complete a rolling upgrade to release 362a797c first", feature.Minimum)
 
 // staleLeaseTimeout exceeds the time for which a restarted etcd keeps the leases of stopped nodes.
 const staleLeaseTimeout = 3 * LeaseTTL
 
-// UpgradeFromVersion1 returns once the cluster has feature version 2 or higher. A node calls it before it opens its data or takes
-// a lease. At version 1, each node marks its record as upgraded, and the version rises when all records are marked.
-// If a node of an earlier release keeps its lease, the call writes nothing and returns ErrVersion1Cluster.
-func (c *Catalog) UpgradeFromVersion1(ctx context.Context, nodeName string) error {
+// UpgradeStoppedCluster returns once the cluster has feature.Minimum or a higher version. A node calls it before it opens its data or
+// takes a lease, so no role runs at a lower version.
+//
+// The absence of leases does not prove that a cluster has stopped, because a node serves without one while it cannot reach the meta nodes.
+// Each node therefore marks its own record as upgraded, and the version rises when all records are marked. A node with an empty
+// directory marks the record of the lost node whose name it has.
+//
+// If a node of an earlier release keeps its lease, the call writes nothing and returns ErrOutdatedCluster.
+func (c *Catalog) UpgradeStoppedCluster(ctx context.Context, nodeName string) error {
 	startTime, waitLog := time.Now(), rate.Sometimes{Interval: staleLeaseTimeout}
-	for state := c.GetState(); state.FeatureVersion < feature.Version2; state = c.GetState() {
+	for state := c.GetState(); state.FeatureVersion < feature.Minimum; state = c.GetState() {
 		var err error
-		switch pending := state.ListNodesBelowFeatureVersion(feature.Version2); {
+		switch pending := state.ListNodesBelowFeatureVersion(feature.Minimum); {
 		case len(state.LiveNodes) > 0:
 			if time.Since(startTime) > staleLeaseTimeout {
-				return fmt.Errorf("%w; running nodes: %s", ErrVersion1Cluster, strings.Join(slices.Sorted(maps.Keys(state.LiveNodes)), ", "))
+				return fmt.Errorf("the cluster has feature version %d, but %w; running nodes: %s",
+					state.FeatureVersion, ErrOutdatedCluster, strings.Join(slices.Sorted(maps.Keys(state.LiveNodes)), ", "))
 			}
 		case slices.Contains(pending, nodeName):
 			err = c.store.markNodeUpgraded(ctx, state, nodeName)
 		case len(pending) == 0:
-			err = c.store.RaiseFeatureVersion(ctx, state, feature.Version2)
+			err = c.store.RaiseFeatureVersion(ctx, state, feature.Minimum)
 		default:
 			waitLog.Do(func() {
-				c.store.etcd.logger.Warn("waiting for all nodes of a cluster of feature version 1 to start; if one is lost, drain it with release 0daf24f", "nodes", pending)
+				c.store.etcd.logger.Warn("the upgrade waits until these nodes have started with this build; if one is lost, start a node with its name and an empty directory",
+					"nodes", pending, "feature_version", state.FeatureVersion)
 			})
 		}
 		if err != nil && !errors.Is(err, ErrConflict) {

@@ -36,55 +36,93 @@ func readFeatureVersion(t *testing.T, server *metatest.Server) feature.Version {
 
 func TestFeatureVersionRisesOnlyWhenEveryRegisteredNodeSupportsIt(t *testing.T) {
 	t.Parallel()
-	ctx, server := t.Context(), metatest.StartAtFeatureVersion(t, feature.Version2)
-	beforeOldNode := registerStoppedNode(t, server, "log-0", feature.Version3)
-	withOldNode := registerStoppedNode(t, server, "log-1", feature.Version2)
-	require.ErrorIs(t, server.Store.RaiseFeatureVersion(ctx, beforeOldNode, feature.Version3), metastore.ErrConflict)
-	require.NoError(t, server.Store.RaiseFeatureVersion(ctx, withOldNode, feature.Version3))
-	require.Equal(t, feature.Version2, readFeatureVersion(t, server))
+	ctx, server := t.Context(), metatest.StartAtFeatureVersion(t, feature.Minimum)
+	beforeOldNode := registerStoppedNode(t, server, "log-0", feature.Latest)
+	withOldNode := registerStoppedNode(t, server, "log-1", feature.Minimum)
+	require.ErrorIs(t, server.Store.RaiseFeatureVersion(ctx, beforeOldNode, feature.Latest), metastore.ErrConflict)
+	require.NoError(t, server.Store.RaiseFeatureVersion(ctx, withOldNode, feature.Latest))
+	require.Equal(t, feature.Minimum, readFeatureVersion(t, server))
 
-	upgraded := registerStoppedNode(t, server, "log-1", feature.Version3)
-	require.NoError(t, server.Store.RaiseFeatureVersion(ctx, upgraded, feature.Version3))
+	upgraded := registerStoppedNode(t, server, "log-1", feature.Latest)
+	require.NoError(t, server.Store.RaiseFeatureVersion(ctx, upgraded, feature.Latest))
 	raised, err := server.Catalog.Sync(ctx)
 	require.NoError(t, err)
 	require.Equal(t, upgraded.ClusterID, raised.ClusterID)
 	require.False(t, server.Store.GetHealth().ForeignCluster)
 
-	require.NoError(t, server.Store.RaiseFeatureVersion(ctx, raised, feature.Version2))
-	_, err = server.Store.InitializeCluster(ctx, feature.Version2)
+	require.NoError(t, server.Store.RaiseFeatureVersion(ctx, raised, feature.Minimum))
+	_, err = server.Store.InitializeCluster(ctx, feature.Minimum)
 	require.NoError(t, err)
-	require.Equal(t, feature.Version3, readFeatureVersion(t, server))
+	require.Equal(t, feature.Latest, readFeatureVersion(t, server))
 }
 
-func TestStoppedVersion1ClusterIsUpgradedOnceEveryNodeHasStarted(t *testing.T) {
+func runForOutdatedVersions(t *testing.T, test func(*testing.T, *metatest.Server, feature.Version)) {
 	t.Parallel()
-	ctx, server := t.Context(), metatest.StartAtFeatureVersion(t, feature.Version1)
-	registerStoppedNode(t, server, "log-0", 0)
-	registerStoppedNode(t, server, "log-1", 0)
-	result := make(chan error, 1)
-	go func() { result <- server.Catalog.UpgradeFromVersion1(ctx, "log-0") }()
-	waitForCatalog(t, server.Catalog, func(state *metastore.CatalogState) bool { return state.Nodes["log-0"].FeatureVersion != 0 })
-	shortContext, cancel := context.WithTimeout(ctx, time.Second)
-	defer cancel()
-	require.ErrorIs(t, server.Catalog.UpgradeFromVersion1(shortContext, "new"), context.DeadlineExceeded)
-	require.Equal(t, feature.Version1, readFeatureVersion(t, server))
-	require.Empty(t, result)
-
-	require.NoError(t, server.Catalog.UpgradeFromVersion1(ctx, "log-1"))
-	require.NoError(t, <-result)
-	require.Equal(t, feature.Version2, readFeatureVersion(t, server))
+	for version := feature.Version1; version < feature.Minimum; version++ {
+		t.Run(fmt.Sprint("version", version), func(t *testing.T) {
+			t.Parallel()
+			test(t, metatest.StartAtFeatureVersion(t, version), version)
+		})
+	}
 }
 
-func TestRunningVersion1ClusterIsRefusedWithoutAWrite(t *testing.T) {
+func TestStoppedClusterIsUpgradedOnceEveryNodeHasStarted(t *testing.T) {
+	runForOutdatedVersions(t, func(t *testing.T, server *metatest.Server, version feature.Version) {
+		ctx := t.Context()
+		registerStoppedNode(t, server, "log-0", version)
+		registerStoppedNode(t, server, "log-1", version)
+		result := make(chan error, 1)
+		go func() { result <- server.Catalog.UpgradeStoppedCluster(ctx, "log-0") }()
+		waitForCatalog(t, server.Catalog, func(state *metastore.CatalogState) bool {
+			return state.Nodes["log-0"].FeatureVersion != uint32(version)
+		})
+		shortContext, cancel := context.WithTimeout(ctx, time.Second)
+		defer cancel()
+		require.ErrorIs(t, server.Catalog.UpgradeStoppedCluster(shortContext, "new"), context.DeadlineExceeded)
+		require.Equal(t, version, readFeatureVersion(t, server))
+		require.Empty(t, result)
+
+		require.NoError(t, server.Catalog.UpgradeStoppedCluster(ctx, "log-1"))
+		require.NoError(t, <-result)
+		require.Equal(t, feature.Minimum, readFeatureVersion(t, server))
+	})
+}
+
+func TestRunningOutdatedClusterIsRefusedWithoutAWrite(t *testing.T) {
+	runForOutdatedVersions(t, func(t *testing.T, server *metatest.Server, version feature.Version) {
+		registerStoppedNode(t, server, "log-0", version)
+		require.NoError(t, server.Store.RegisterNodeWithoutLease(t.Context(), &metapb.Node{Name: "log-1", FeatureVersion: uint32(version)}))
+		before := waitForCatalog(t, server.Catalog, func(state *metastore.CatalogState) bool { return state.LiveNodes["log-1"] })
+		err := server.Catalog.UpgradeStoppedCluster(t.Context(), "log-0")
+		require.ErrorIs(t, err, metastore.ErrOutdatedCluster)
+		require.ErrorContains(t, err, "running nodes: log-1")
+		require.Equal(t, before.Revision, syncCatalog(t, server).Revision)
+	})
+}
+
+func TestOnlyTheUpgradeOfAStoppedClusterDiscardsCleanStops(t *testing.T) {
 	t.Parallel()
-	ctx, server := t.Context(), metatest.StartAtFeatureVersion(t, feature.Version1)
-	registerStoppedNode(t, server, "log-0", 0)
-	require.NoError(t, server.Store.RegisterNodeWithoutLease(ctx, &metapb.Node{Name: "log-1"}))
-	before := waitForCatalog(t, server.Catalog, func(state *metastore.CatalogState) bool { return state.LiveNodes["log-1"] })
-	err := server.Catalog.UpgradeFromVersion1(ctx, "log-0")
-	require.ErrorIs(t, err, metastore.ErrVersion1Cluster)
-	require.ErrorContains(t, err, "running nodes: log-1")
-	require.Equal(t, before.Revision, syncCatalog(t, server).Revision)
+	ctx, server := t.Context(), metatest.StartAtFeatureVersion(t, feature.Version3)
+	recordCleanStop := func() {
+		_, version, err := server.Store.RecordLogStart(ctx)
+		require.NoError(t, err)
+		require.NoError(t, server.Store.PutLogExclusions(ctx, "log-0", &metapb.LogExclusions{Version: version, StoppedSyncCounter: 7}))
+	}
+	readStoppedCounter := func() uint64 {
+		records, _, err := server.Store.RecordLogStart(ctx)
+		require.NoError(t, err)
+		return records["log-0"].GetStoppedSyncCounter()
+	}
+	recordCleanStop()
+	// This record is all that the rollback to release d25c06e leaves in the metadata.
+	registerStoppedNode(t, server, "log-0", feature.Version3)
+	require.NoError(t, server.Catalog.UpgradeStoppedCluster(ctx, "log-0"))
+	require.Zero(t, readStoppedCounter())
+
+	recordCleanStop()
+	require.NoError(t, server.Store.RaiseFeatureVersion(ctx, syncCatalog(t, server), feature.Latest))
+	require.Equal(t, feature.Latest, readFeatureVersion(t, server))
+	require.EqualValues(t, 7, readStoppedCounter())
 }
 
 func TestBuildBelowTheFeatureVersionCannotStartOrRegister(t *testing.T) {

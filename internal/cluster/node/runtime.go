@@ -172,7 +172,7 @@ func (r *Runtime) ConnectMeta(ctx context.Context) error {
 	if r.Catalog, err = store.OpenCatalog(ctx); err != nil {
 		return err
 	}
-	return r.Catalog.UpgradeFromVersion1(ctx, r.Name)
+	return r.Catalog.UpgradeStoppedCluster(ctx, r.Name)
 }
 
 // Serve starts Server in the background, registers the node and reports it ready.
