@@ -159,6 +159,7 @@ Entries about single bugs have [their own index](bugs/README.md).
 | [metadata-client](metadata-client.md) | Failover and fencing in the etcd client | Current |
 | [feature-version](feature-version.md) | One feature version for rolling upgrades | Current |
 | [feature-version-1-removal](feature-version-1-removal.md) | Dropping version 1, and other deletions considered | Current |
+| [feature-version-4-minimum](feature-version-4-minimum.md) | Dropping versions 2 and 3, and the upgrade of a stopped cluster | Current |
 | [security](security.md) | TLS and API keys | Current |
 | [address-and-authority-changes](address-and-authority-changes.md) | New addresses and certificate authorities | Current |
 | [health](health.md) | Deriving problems from what users get | Current |

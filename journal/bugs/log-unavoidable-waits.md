@@ -20,6 +20,8 @@ A faster readmission shortens the window, but C can always fail before it.
 
 ## A log node is upgraded beside a dead one
 
+Superseded: [no node serves below feature version 4](../feature-version-4-minimum.md), and 362a797c records clean stops and exclusions.
+
 **Symptom.** B is dead, and A is stopped and started with this release. A and C commit nothing until B starts, with or without its disk, or A goes back to d25c06e.
 
 **Why.** d25c06e records neither a clean stop nor an exclusion. A's start therefore equals one in which A and B had acknowledged a write without C, B had failed, and A had lost its last frame.

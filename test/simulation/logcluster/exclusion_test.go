@@ -338,7 +338,7 @@ func TestRestartRestoresALostRevocation(t *testing.T) {
 
 func TestGroupWaitsForAnAbsentWitnessDuringAnUpgrade(t *testing.T) {
 	runScript(t, 1, func(c *scriptedCluster) {
-		c.metadata.catalogState.FeatureVersion = feature.Version3
+		c.metadata.catalogState.FeatureVersion = feature.Minimum
 		c.checkWaitForWitness(c.machines[0], c.machines[1], c.machines[2], 1)
 	})
 }
@@ -396,20 +396,6 @@ func TestReturnWithoutAWitnessLosesNoWrite(t *testing.T) {
 		excluding.start()
 		third.start()
 		c.commitWrite(c.createWrite(0))
-	})
-}
-
-// An earlier release records no clean stop, so this start equals that of TestGroupWaitsForAnAbsentWitnessDuringAnUpgrade.
-func TestUpgradedNodeCompletesAQuorumBesideADeadOne(t *testing.T) {
-	runScriptWithKnownStall(t, func(c *scriptedCluster) {
-		// Below feature version 4, no node records an exclusion.
-		for _, m := range c.machines {
-			m.metadataCutUntil = time.Hour
-		}
-		c.machines[2].crash()
-		c.commitWrite(c.createWrite(0))
-		c.AdvanceClock(time.Second)
-		c.machines[1].restart(0)
 	})
 }
 

@@ -1,0 +1,37 @@
+# Serving only from feature version 4
+
+This supersedes the upgrade step of [feature-version-1-removal.md](feature-version-1-removal.md).
+
+## Problem
+
+62 lines in 41 files chose a behavior by feature versions 1 to 3, so that nodes of 0daf24f and d25c06e could run beside this build.
+Every change to fencing, paging or the log's restart had to keep those branches right, and one known issue existed only below version 4.
+The data directories of all four releases must still open.
+
+## Options
+
+| For a node that finds a version below 4 | Result |
+|---|---|
+| Keep the branches | Rolling upgrades from every release since 0daf24f, and three behaviors of most protocols |
+| Raise the version once no node has a lease | A node without a lease may still be serving, and would ignore exclusions and fences |
+| **Exit if a lease persists. Otherwise mark the node's own record, and raise the version when all records are marked** | Chosen. It is the step that version 1 already had |
+
+| For a lost node, whose record is never marked | Result |
+|---|---|
+| Drain it with the earlier release, as version 1 required | It needs the old binary and a second full restart |
+| A flag or command that lists the lost nodes | Not built. A lost log node would still block its groups, because its peers recorded no clean stop and wait for its report |
+| **Start a node with its name and an empty directory** | Chosen. It needs no code, and it also ends the wait of the log groups. `TestStoppedClusterIsUpgradedAfterTheLossOfANodeOfEachRole` does that with the data of three releases |
+
+## What the skipped versions established
+
+| State | For a cluster that jumps to version 4 |
+|---|---|
+| Clean stops | **This needed a change.** A log node discarded its clean stop if its record showed a rollback to d25c06e. The mark overwrites that evidence, so the transaction that raises the version now deletes all clean stops |
+| Exclusions | There are none below version 4, so every log node compares its logs with all its peers |
+| Stored starts, group ID records | They were withheld only while an earlier release could open the WAL. The version now rises before a node opens it |
+| Gateway records | The mark does not set `has_stopped`. A gateway that starts at a new address therefore leaves `NAME~ID`, which is fenced until `veclog drain --stopped`, as after 362a797c's upgrade of a stopped cluster |
+| The bucket's marker, catalog, aliases and checkpoint records | A flush node writes those that are missing after each start, whatever the previous version was |
+
+## Cost
+
+Users lose rolling upgrades from d25c06e and 0daf24f directly to this build. They can stop the cluster, or go through 362a797c.
