@@ -3,28 +3,22 @@ package etcdserver
 
 import (
 	"context"
-	"crypto/rand"
 	"errors"
 	"fmt"
 	"io"
-	"net/url"
 	"path"
 	"slices"
-	"strings"
 	"sync"
 	"sync/atomic"
 	"time"
 
 	"go.etcd.io/etcd/api/v3/etcdserverpb"
-	"go.etcd.io/etcd/server/v3/embed"
 	"go.etcd.io/etcd/server/v3/etcdserver"
 	"go.etcd.io/etcd/server/v3/etcdserver/api/membership"
 	"go.etcd.io/etcd/server/v3/etcdserver/api/rafthttp"
 	"go.etcd.io/etcd/server/v3/etcdserver/api/v3rpc"
 	"go.etcd.io/etcd/server/v3/storage/backend"
 	"go.etcd.io/raft/v3"
-	"go.uber.org/zap"
-	"go.uber.org/zap/zapcore"
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/keepalive"
@@ -37,17 +31,13 @@ import (
 // DirectoryName is the name of Config.Directory within a meta node's data directory.
 const DirectoryName = "etcd"
 
-const (
-	// Watchers relist after a compaction, so history only has to cover their normal delay.
-	historyRetention = "1m"
-	backendQuota     = 8 << 30
+const transferTimeout = 300 * time.Millisecond
 
-	heartbeatIntervalMs = 100
-	electionTimeoutMs   = 1000
-	transferTimeout     = 300 * time.Millisecond
+var (
+	// ErrOpenFailed is wrapped by the error of a Start in which etcd has refused its directory or its initial members.
+	ErrOpenFailed = errors.New("start etcd")
+	errStopped    = errors.New("the etcd member has stopped")
 )
-
-var errStopped = errors.New("the etcd member has stopped")
 
 // Config describes a member. Addresses are host:port.
 type Config struct {
@@ -62,6 +52,8 @@ type Config struct {
 	OtherMembers map[string]string
 	// RegisterServices, if set, adds gRPC services to the client listener.
 	RegisterServices func(*grpc.Server)
+	// BeforeRaftStart, if set, is called before the member can send a Raft message. It may call only ExcludePeers.
+	BeforeRaftStart func(*Member)
 	// BeforeRevocation, if set, is called when a client asks to revoke a lease.
 	BeforeRevocation func(ctx context.Context, lease int64)
 	// LogOutput, if set, receives etcd's warnings and errors.
@@ -79,10 +71,10 @@ type Member struct {
 	// etcd reads them once, and has no hook for the TLS settings of its peer connections.
 	AuthoritiesChanged <-chan struct{}
 
-	etcd         *embed.Etcd
-	raftNode     raft.Node
-	transport    *rafthttp.Transport
-	clientServer *grpc.Server
+	stopPeerServer func()
+	raftNode       raft.Node
+	transport      *rafthttp.Transport
+	clientServer   *grpc.Server
 	// confirmedDatabase opens the key-value, watch and lease services.
 	confirmedDatabase atomic.Pointer[backend.Backend]
 	corruption        atomic.Pointer[error]
@@ -94,29 +86,41 @@ type Member struct {
 }
 
 // Start starts a member without waiting for a quorum. It refuses reads and writes until ConfirmDatabase.
-//
-// The client listener is ours, not embed's, which answers nothing until there is a quorum and waits
-// seconds for open watches at shutdown.
 func Start(config Config) (*Member, error) {
+	authoritiesChanged := config.Security.WatchAuthorities()
+	serverConfig, err := config.buildServerConfig()
+	if err != nil {
+		return nil, err
+	}
 	listener, err := config.Security.ListenInternal(config.ClientListenAddress)
 	if err != nil {
 		return nil, fmt.Errorf("etcd client address: %w", err)
 	}
-	authoritiesChanged := config.Security.WatchAuthorities()
-	etcd, err := embed.StartEtcd(config.buildEmbedConfig())
+	peerListener, err := config.listenForPeers(serverConfig.PeerTLSInfo)
 	if err != nil {
 		listener.Close()
-		return nil, fmt.Errorf("start etcd in %s: %w", config.Directory, err)
+		return nil, fmt.Errorf("etcd peer address: %w", err)
 	}
-	if err := config.checkStoredScheme(etcd.Server); err != nil {
+	server, err := etcdserver.NewServer(serverConfig)
+	if err != nil {
 		listener.Close()
-		etcd.Server.HardStop()
-		etcd.Close()
+		peerListener.Close()
+		return nil, fmt.Errorf("%w in %s: %w", ErrOpenFailed, config.Directory, err)
+	}
+	member := &Member{Server: server, ClientAddress: listener.Addr().String(), AuthoritiesChanged: authoritiesChanged}
+	member.raftNode, member.transport = getRaftField[raft.Node](server, "Node"), getRaftField[rafthttp.Transporter](server, "transport").(*rafthttp.Transport)
+	if config.BeforeRaftStart != nil {
+		config.BeforeRaftStart(member)
+	}
+	server.Start()
+	if err := config.checkStoredScheme(server); err != nil {
+		listener.Close()
+		peerListener.Close()
+		server.HardStop()
 		return nil, err
 	}
-	member := &Member{Server: etcd.Server, ClientAddress: listener.Addr().String(), AuthoritiesChanged: authoritiesChanged, etcd: etcd}
-	member.raftNode, member.transport = getRaftField[raft.Node](etcd.Server, "Node"), getRaftField[rafthttp.Transporter](etcd.Server, "transport").(*rafthttp.Transport)
-	member.clientServer = v3rpc.Server(etcd.Server, nil, member.protectOnlyVoter,
+	member.stopPeerServer = servePeers(peerListener, server)
+	member.clientServer = v3rpc.Server(server, nil, member.protectOnlyVoter,
 		append(slices.Concat(config.GetServerOptions(), getRemovalOptions()), grpc.InTapHandle(member.admitCall),
 			grpc.ChainUnaryInterceptor(member.verifyResponse, config.reportRevocation), grpc.ChainStreamInterceptor(member.verifyStream))...)
 	if config.RegisterServices != nil {
@@ -180,7 +184,7 @@ func (m *Member) Close() {
 	}
 	m.clientServer.Stop()
 	m.Server.HardStop()
-	m.etcd.Close()
+	m.stopPeerServer()
 }
 
 // GetServerOptions returns the options of any gRPC server on the client address.
@@ -203,61 +207,4 @@ func (m *Member) WaitUntilReady(ctx context.Context) error {
 	case <-ctx.Done():
 		return ctx.Err()
 	}
-}
-
-// GetPeerURL returns the URL by which other members know this one.
-func (c Config) GetPeerURL() string {
-	return c.buildURLs(c.PeerAddress)[0].String()
-}
-
-func (c Config) buildURLs(address string) []url.URL {
-	if c.Security.IsEnabled() {
-		return []url.URL{{Scheme: "https", Host: address}}
-	}
-	return []url.URL{{Scheme: "http", Host: address}}
-}
-
-func (c Config) buildEmbedConfig() *embed.Config {
-	config := embed.NewConfig()
-	config.Name = c.Name
-	config.Dir = c.Directory
-	config.ListenClientUrls = nil
-	config.AdvertiseClientUrls = c.buildURLs(c.ClientAddress)
-	config.ListenPeerUrls = c.buildURLs(c.PeerListenAddress)
-	config.AdvertisePeerUrls = c.buildURLs(c.PeerAddress)
-	c.configurePeerTLS(config)
-
-	members := []string{c.Name + "=" + c.GetPeerURL()}
-	for name, peerURL := range c.OtherMembers {
-		members = append(members, name+"="+peerURL)
-	}
-	config.InitialCluster = strings.Join(members, ",")
-	config.ClusterState = embed.ClusterStateFlagExisting
-	if c.NewCluster {
-		config.ClusterState = embed.ClusterStateFlagNew
-		config.InitialClusterToken = rand.Text()
-	}
-
-	config.TickMs = heartbeatIntervalMs
-	config.ElectionMs = electionTimeoutMs
-	config.AutoCompactionMode = embed.CompactorModePeriodic
-	config.AutoCompactionRetention = historyRetention
-	config.QuotaBackendBytes = backendQuota
-	// The strict check refuses every change for 5 s after a member connects. Members join as learners,
-	// which cannot cost the quorum that the check protects.
-	config.StrictReconfigCheck = false
-	config.MaxLearners = 8
-	config.EnableGRPCGateway = false
-	config.ServiceRegister = c.RegisterServices
-	config.ZapLoggerBuilder = embed.NewZapLoggerBuilder(newLogger(c.LogOutput))
-	return config
-}
-
-func newLogger(output io.Writer) *zap.Logger {
-	if output == nil {
-		return zap.NewNop()
-	}
-	encoder := zapcore.NewConsoleEncoder(zap.NewDevelopmentEncoderConfig())
-	core := zapcore.NewCore(encoder, zapcore.Lock(zapcore.AddSync(output)), zap.WarnLevel)
-	return zap.New(zapcore.NewSamplerWithOptions(core, 10*time.Second, 3, 0)).Named("etcd")
 }

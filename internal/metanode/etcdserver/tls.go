@@ -1,29 +1,35 @@
 package etcdserver
 
 import (
+	"crypto/tls"
+	"errors"
 	"fmt"
+	"io"
 	"strings"
 
-	"go.etcd.io/etcd/client/pkg/v3/tlsutil"
 	"go.etcd.io/etcd/client/pkg/v3/transport"
-	"go.etcd.io/etcd/server/v3/embed"
 	"go.etcd.io/etcd/server/v3/etcdserver"
+	"go.uber.org/zap"
 
 	"github.com/gunnarsen-visual/veclog/internal/cluster/security"
 )
 
-// configurePeerTLS makes etcd's replication verify node certificates as security.Policy.ListenInternal does.
-func (c Config) configurePeerTLS(config *embed.Config) {
+// buildPeerTLSInfo makes etcd's replication verify node certificates as security.Policy.ListenInternal does.
+func (c Config) buildPeerTLSInfo(logger *zap.Logger) transport.TLSInfo {
 	if !c.Security.IsEnabled() {
-		return
+		return transport.TLSInfo{}
 	}
 	authorityPath, nodePath := c.Security.GetNodeFiles()
-	config.TlsMinVersion = string(tlsutil.TLSVersion13)
-	config.PeerTLSInfo = transport.TLSInfo{
-		CertFile: nodePath, KeyFile: nodePath, TrustedCAFile: authorityPath, ClientCertAuth: true,
+	return transport.TLSInfo{
+		CertFile: nodePath, KeyFile: nodePath, TrustedCAFile: authorityPath, ClientCertAuth: true, MinVersion: tls.VersionTLS13,
 		ServerName: security.NodeName, AllowedHostnames: []string{security.NodeName},
 		// This skips only the comparison with the peer's IP address; the chain and NodeName are still verified.
 		SkipClientSANVerify: true,
+		HandshakeFailure: func(connection *tls.Conn, err error) {
+			if !errors.Is(err, io.EOF) {
+				logger.Warn("rejected a connection on the peer address", zap.Stringer("remote_address", connection.RemoteAddr()), zap.Error(err))
+			}
+		},
 	}
 }
 

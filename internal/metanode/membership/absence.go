@@ -66,11 +66,16 @@ func (m *Member) recordAbsentPeers(ctx context.Context) error {
 	return err
 }
 
+// applyExclusions waits for a write of the state that is in progress.
+func (m *Member) applyExclusions(etcd *etcdserver.Member) {
+	m.state.inspectState(func(state memberState) { m.excludePeers(etcd, state) })
+}
+
 // maintainExclusions keeps the transport of etcd in line with the state, and readmits the peers that have returned, until ctx ends.
 func (m *Member) maintainExclusions(ctx context.Context, etcd *etcdserver.Member) {
 	errorLog := rate.Sometimes{Interval: waitLogInterval}
 	for ctx.Err() == nil {
-		m.state.inspectState(func(state memberState) { m.excludePeers(etcd, state) })
+		m.applyExclusions(etcd)
 		if err := m.readmitPeers(ctx); err != nil && ctx.Err() == nil {
 			errorLog.Do(func() {
 				m.config.Logger.Warn("a returned meta node stays excluded until the others answer: start them, or, if they are lost, restart this node with --lost-meta-endpoints", "reason", err)

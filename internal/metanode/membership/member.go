@@ -77,6 +77,7 @@ func Start(ctx context.Context, config Config) (*Member, error) {
 	m.waitLog.Interval, m.service.lastEntryRead.Interval, m.service.getEtcd = waitLogInterval, lastEntryCacheDuration, m.GetEtcd
 	m.service.readmitPeers = m.readmitPeers
 	m.config.Etcd.RegisterServices = func(server *grpc.Server) { metapb.RegisterMembershipServer(server, m.service) }
+	m.config.Etcd.BeforeRaftStart = m.applyExclusions
 	err := state.load()
 	if err == nil {
 		err = m.rejoinAfterFault(ctx, m.startVoter(ctx, m.inspectDisk))
@@ -157,7 +158,6 @@ func (m *Member) startVoter(ctx context.Context, inspect func(context.Context) (
 	if err != nil {
 		return err
 	}
-	m.state.inspectState(func(state memberState) { m.excludePeers(etcd, state) })
 	m.etcd.Store(etcd)
 	return m.runWhileEtcdRuns(ctx, m.completeStart)
 }
