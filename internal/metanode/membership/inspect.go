@@ -12,12 +12,8 @@ import (
 	"github.com/gunnarsen-visual/veclog/internal/metanode/etcdserver"
 )
 
-const (
-	// absentPeerGracePeriod is how long a starting node waits for a quorum that can replace suspect data.
-	absentPeerGracePeriod = 5 * time.Second
-	// maxUnfinishedStartCount ends a crash loop on corruption that VerifyData does not find.
-	maxUnfinishedStartCount = 2
-)
+// absentPeerGracePeriod is how long a starting node waits for a quorum that can replace suspect data.
+const absentPeerGracePeriod = 5 * time.Second
 
 // diskCondition decides how a node starts.
 type diskCondition int
@@ -73,8 +69,8 @@ func (m *Member) inspectDisk(ctx context.Context) (condition diskCondition, reas
 	if err := etcdserver.CheckMembersAndLeases(directory, peerURLs); err != nil {
 		return diskSuspect, err
 	}
-	if state.UnfinishedStartCount >= maxUnfinishedStartCount {
-		return diskSuspect, fmt.Errorf("%d starts in a row did not finish", state.UnfinishedStartCount)
+	if state.CrashedStartCount >= maxCrashedStartCount {
+		return diskSuspect, fmt.Errorf("etcd has crashed in %d starts in a row", state.CrashedStartCount)
 	}
 	return diskIntact, nil
 }

@@ -80,6 +80,9 @@ func Start(ctx context.Context, config Config) (*Member, error) {
 	m.config.Etcd.BeforeRaftStart = m.applyExclusions
 	err := state.load()
 	if err == nil {
+		err = state.consumeCrashReport()
+	}
+	if err == nil {
 		err = m.rejoinAfterFault(ctx, m.startVoter(ctx, m.inspectDisk))
 	}
 	if err != nil {
@@ -154,6 +157,9 @@ func (m *Member) startVoter(ctx context.Context, inspect func(context.Context) (
 	if err = cmp.Or(err, ctx.Err()); err != nil {
 		return err
 	}
+	if learnerID == 0 && condition != diskEmpty {
+		defer captureCrashReport(m.state.directory)()
+	}
 	etcd, err := m.startEtcd(ctx, condition, learnerID)
 	if err != nil {
 		return err
@@ -170,12 +176,13 @@ func (m *Member) startEtcd(ctx context.Context, condition diskCondition, learner
 		return m.startLearner(ctx, learnerID)
 	case condition == diskEmpty:
 		config.NewCluster = true
-	default:
-		if _, err := m.state.updateState(func(state *memberState) { state.UnfinishedStartCount++ }); err != nil {
-			return nil, err
-		}
+		return etcdserver.Start(config)
 	}
-	return etcdserver.Start(config)
+	etcd, err := etcdserver.Start(config)
+	if errors.Is(err, etcdserver.ErrOpenFailed) {
+		err = errors.Join(err, m.state.countCrashedStart())
+	}
+	return etcd, err
 }
 
 func (m *Member) completeStart(ctx context.Context) error {

@@ -121,7 +121,7 @@ func (m *Member) recordProgress() error {
 	}
 	_, err := m.state.updateState(func(state *memberState) {
 		state.EtcdClusterID, state.MemberID = uint64(server.Cluster().ID()), uint64(server.MemberID())
-		state.PeerEndpoints, state.PeerIDs, state.UnfinishedStartCount = peerEndpoints, peerIDs, 0
+		state.PeerEndpoints, state.PeerIDs, state.CrashedStartCount = peerEndpoints, peerIDs, 0
 		maps.DeleteFunc(state.PeerCounters, func(id, _ uint64) bool { return server.IsIDRemoved(id) })
 		state.LearnerEndpoints, state.PeerURLs, state.Checksum = learnerEndpoints, peerURLs, checksum
 		state.ConfiguredEndpoints = m.config.Endpoints

@@ -35,8 +35,8 @@ type memberState struct {
 	SyncCounter  uint64 `json:"sync_counter"`
 	Term         uint64 `json:"term"`
 	AppliedIndex uint64 `json:"applied_index"`
-	// UnfinishedStartCount counts the starts since the member last served.
-	UnfinishedStartCount int `json:"unfinished_start_count"`
+	// CrashedStartCount counts the starts since the member last served in which etcd panicked or refused its data.
+	CrashedStartCount int `json:"crashed_start_count"`
 	// PeerEndpoints are the client addresses of the other members.
 	PeerEndpoints []string `json:"peer_endpoints"`
 	// ConfiguredEndpoints is Config.Endpoints. It is nil if an earlier release ran last.
