@@ -23,10 +23,11 @@ type Query struct {
 	Exact bool
 	// TargetRecall, above 0 and at most 1, replaces the index's for this search. Zero selects the index's.
 	TargetRecall float64
-	// Offset is the number of hits to skip. Offset + TopK is at most 16,384.
+	// Offset is the number of hits to skip. Offset + TopK is at most 16,384. On a collection with an index, it needs PageToken or Exact.
 	Offset int
 	// PageToken is the NextPageToken of the previous page, which must have ended at Offset. The skipped hits are then exactly
-	// those that the earlier pages returned, even if the rows, the index or the placement have changed since.
+	// those that the earlier pages returned, even if the rows or the index have changed since. The collection, Vector, Key, Filter,
+	// MaxDistance, GroupBy and GroupSize must be those of that page.
 	PageToken string
 	// GroupBy is an attribute, such as "shoot" or "camera.make". Of the rows with one value, only the nearest GroupSize
 	// are hits; zero selects 1. A row without a string, number or boolean there belongs to no group, and is not limited.

@@ -10,9 +10,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/gunnarsen-visual/veclog/client"
-	"github.com/gunnarsen-visual/veclog/internal/base/knownbug"
-	"github.com/gunnarsen-visual/veclog/internal/bench/synthetic"
-	"github.com/gunnarsen-visual/veclog/internal/cluster/feature"
 	"github.com/gunnarsen-visual/veclog/internal/cluster/rpc/metapb"
 	"github.com/gunnarsen-visual/veclog/test/harness"
 )
@@ -28,9 +25,10 @@ func (c *syntheticCollection) readPages(query client.Query, queryCount, pageCoun
 	c.t.Helper()
 	for queryIndex := range uint64(queryCount) {
 		pages := make([]resultPage, pageCount)
+		query.Vector, query.TopK, query.Offset, query.PageToken = buildVector(c.generator.FillQuery, queryIndex), 20, 0, ""
 		for pageIndex := range pages {
-			query.Vector, query.TopK, query.Offset = buildVector(c.generator.FillQuery, queryIndex), 20, 20*pageIndex
 			result := c.runSearch(query)
+			query.Offset, query.PageToken = query.Offset+query.TopK, result.NextPageToken
 			pages[pageIndex].isExact = result.Exact
 			for _, hit := range result.Hits {
 				pages[pageIndex].keys = append(pages[pageIndex].keys, hit.Key)
@@ -41,61 +39,52 @@ func (c *syntheticCollection) readPages(query client.Query, queryCount, pageCoun
 	return pagesByQuery
 }
 
-func requireNoRepeatedHit(t require.TestingT, pagesByQuery [][]resultPage) {
-	for queryIndex, pages := range pagesByQuery {
-		isReturned := map[string]bool{}
-		for pageIndex, page := range pages {
-			for _, key := range page.keys {
-				require.False(t, isReturned[key], "page %d of query %d repeats key %s", pageIndex, queryIndex, key)
-				isReturned[key] = true
-			}
-		}
-	}
+func TestOffsetNeedsATokenOrExactOnceACollectionHasAnIndex(t *testing.T) {
+	c := startSyntheticCollection(t, buildIndexConfig(1), client.Collection{})
+	c.writeRows(0, 100, c.generator.FillRow)
+	api, query := c.cluster.Client, client.Query{Key: "7", TopK: 5}
+	expected := c.searchExactly(client.Query{Key: "7", TopK: 15})
+
+	// The index is not trained yet, but may be before the next page.
+	query.Offset = 5
+	_, err := api.Search(t.Context(), c.Name, query)
+	require.ErrorIs(t, err, client.ErrInvalidArgument)
+	require.ErrorContains(t, err, "send the next_page_token of the previous page as page_token, or set exact")
+	_, err = api.BatchSearch(t.Context(), c.Name, []client.Query{{Key: "7"}, query})
+	require.ErrorContains(t, err, "searches[1]: offset: value is 5")
+
+	query.Exact = true
+	secondPage := c.runSearch(query)
+	require.Equal(t, expected[5:10], secondPage.Hits)
+	query.Exact, query.Offset, query.PageToken = false, 10, secondPage.NextPageToken
+	require.Equal(t, expected[10:], c.runSearch(query).Hits)
+
+	query.Key = "8"
+	_, err = api.Search(t.Context(), c.Name, query)
+	require.ErrorContains(t, err, "page_token: the token belongs to another query")
+	_, err = api.CreateCollection(t.Context(), client.Collection{Name: "other", Dimension: indexDimension, Metric: client.L2, ShardCount: 1})
+	require.NoError(t, err)
+	query.Key = "7"
+	_, err = api.Search(t.Context(), "other", query)
+	require.ErrorContains(t, err, "page_token: the token belongs to the collection with ID")
+
+	require.NoError(t, api.DropIndex(t.Context(), c.Name))
+	require.Equal(t, expected[5:10], c.runSearch(client.Query{Key: "7", TopK: 5, Offset: 5}).Hits)
 }
 
-// startGroupOfThree returns a collection with one shard for each pair of three query nodes.
-func startGroupOfThree(t *testing.T, trainedRowCount int) *syntheticCollection {
-	config := buildIndexConfig(3, fmt.Sprint("--index-training-rows=", trainedRowCount))
-	return &syntheticCollection{startIndexDriver(t, config, client.Collection{Dimension: indexDimension, ShardCount: 3}), synthetic.New(1, indexDimension)}
-}
-
-// A filter that has no signatures stands for a mirror that lacks their column. It rejects over 32,768 rows of each shard.
-func TestPagesOfASelectiveFilterAreTheSameWithoutSignatures(t *testing.T) {
-	c := startGroupOfThree(t, 75_000)
-	c.writeRows(0, 85_000, c.generator.FillRow)
-	c.waitForNewCodebook(nil)
-	c.writeRows(85_000, 135_000, c.generator.FillRow)
-	// Without meta nodes, no shard moves.
-	c.cluster.PauseNodes("meta")
-	for _, groupLimit := range []int{1, 4} {
-		expected := c.readPages(client.Query{Filter: fmt.Sprint("attributes.group < ", groupLimit), TargetRecall: 0.5}, 4, 5)
-		actual := c.readPages(client.Query{Filter: fmt.Sprint("int(attributes.group) % 1000 < ", groupLimit), TargetRecall: 0.5}, 4, 5)
-		requireNoRepeatedHit(t, actual)
-		require.Equal(t, expected, actual)
-	}
-	require.Positive(t, c.sumListMetric("prefiltered_searches_total"))
-
-	// A search that scans all lists must not read their rows one by one, on one core.
-	rejectedCount := c.sumListMetric("rejected_rows_total")
-	require.Equal(t, 1.0, c.compareWithExact(client.Query{TopK: 20, Filter: `key.endsWith("0007")`}, 1, c.generator.FillQuery))
-	require.Less(t, c.sumListMetric("rejected_rows_total")-rejectedCount, 135_000/10.0)
-}
-
-func TestGroupedPagesAreTheSameWithoutSignatures(t *testing.T) {
-	const rowCount = 20_000
+// These filters have no signatures, and reject over 32,768 rows of the lists.
+func TestSelectiveFilterWithoutSignaturesBecomesAnExactScan(t *testing.T) {
+	const rowCount = 50_000
 	c := startSyntheticCollection(t, buildIndexConfig(1, fmt.Sprint("--index-training-rows=", rowCount)), client.Collection{})
-	// The rows of a group are near each other, so a search needs several rounds.
-	c.writeRows(0, rowCount, func(output []float32, index uint64) {
-		c.generator.FillRow(output, index%groupCount)
-		for component, noise := range buildVector(c.generator.FillRow, groupCount+index) {
-			output[component] += 0.3 * noise
-		}
-	})
+	c.writeRows(0, rowCount, c.generator.FillRow)
 	c.waitForNewCodebook(nil)
-	c.cluster.PauseNodes("meta")
-	require.Equal(t,
-		c.readPages(client.Query{GroupBy: "group", Filter: "attributes.group < 200", TargetRecall: 0.5}, 60, 2),
-		c.readPages(client.Query{GroupBy: "group", Filter: "int(attributes.group) % 1000 < 200", TargetRecall: 0.5}, 60, 2))
+	for _, query := range []client.Query{{Filter: "int(attributes.group) % 1000 < 1"}, {Filter: `key.endsWith("007")`, GroupBy: "group", GroupSize: 30}} {
+		previousCount := c.sumListMetric("exact_fallbacks_total")
+		pages := c.readPages(query, 4, 3)
+		require.Greater(t, c.sumListMetric("exact_fallbacks_total"), previousCount)
+		query.Exact = true
+		require.Equal(t, c.readPages(query, 4, 3), pages)
+	}
 }
 
 func TestUnfilteredSearchOfFewRowsIsExact(t *testing.T) {
@@ -115,9 +104,9 @@ func TestUnfilteredSearchOfFewRowsIsExact(t *testing.T) {
 	require.Positive(t, c.sumListMetric("searches_total"))
 }
 
-func TestPagesOfIdenticalVectorsAreTheSameWhicheverNodesAnswer(t *testing.T) {
+func TestPagesOfIdenticalVectorsRepeatNoHitWhicheverNodesAnswer(t *testing.T) {
 	const distinctRowCount, rowCount = 5000, 7400
-	c := startGroupOfThree(t, trainingRowCount)
+	c := startSyntheticCollection(t, buildIndexConfig(3), client.Collection{ShardCount: 3})
 	c.writeRows(0, distinctRowCount, c.generator.FillRow)
 	c.waitForNewCodebook(nil)
 	// Two shards together have over 1,024 copies. They are written in the reverse order of their keys.
@@ -128,11 +117,16 @@ func TestPagesOfIdenticalVectorsAreTheSameWhicheverNodesAnswer(t *testing.T) {
 		})
 	}
 	c.cluster.PauseNodes("meta")
-	expected := c.readPages(client.Query{}, 1, 3)
+	query, isReturned := client.Query{Vector: buildVector(c.generator.FillQuery, 0), TopK: 20}, map[string]bool{}
 	for _, node := range c.cluster.SelectNodes("query") {
 		c.cluster.PauseNodes(node.Name)
-		require.Equal(t, expected, c.readPages(client.Query{}, 1, 3), "without %s", node.Name)
+		page := c.runSearch(query)
 		c.cluster.ResumeNodes(node.Name)
+		for _, hit := range page.Hits {
+			isReturned[hit.Key] = true
+		}
+		query.Offset, query.PageToken = query.Offset+query.TopK, page.NextPageToken
+		require.Len(t, isReturned, query.Offset, "without %s", node.Name)
 	}
 }
 
@@ -142,8 +136,6 @@ func checkPagesAcrossChange(t *testing.T, queryNodeCount int, change func(*synth
 	c.writeRows(0, trainingRowCount+1000, c.generator.FillRow)
 	c.waitForNewCodebook(nil)
 	const queryCount, topK = 150, 20
-	before := c.readPages(client.Query{TargetRecall: 0.5}, queryCount, 2)
-	requireNoRepeatedHit(t, before)
 	queries, firstPages := make([]client.Query, queryCount), make([]client.SearchResult, queryCount)
 	for index := range queries {
 		if queries[index] = (client.Query{Vector: buildVector(c.generator.FillQuery, uint64(index)), TopK: topK, TargetRecall: 0.5}); index%3 == 2 {
@@ -168,13 +160,6 @@ func checkPagesAcrossChange(t *testing.T, queryNodeCount int, change func(*synth
 			}
 		}
 	}
-
-	// Without a token, the request for the second page does not tell which first page its caller has (journal/bugs/pages-across-index-changes.md).
-	after := c.readPages(client.Query{TargetRecall: 0.5}, queryCount, 2)
-	for queryIndex := range after {
-		after[queryIndex][0] = before[queryIndex][0]
-	}
-	knownbug.ExpectFailure(t, func(t require.TestingT) { requireNoRepeatedHit(t, after) })
 }
 
 func TestPagesRepeatNoHitAcrossAMoveOfShards(t *testing.T) {
@@ -209,53 +194,4 @@ func TestPagesRepeatNoHitAcrossACalibration(t *testing.T) {
 			return !reflect.DeepEqual(before, c.readPages(client.Query{TargetRecall: 0.5}, 30, 1))
 		})
 	})
-}
-
-// Below feature version 4, a response has no page token.
-func TestPagesRepeatNoHitAcrossTheCompletionOfAnUpgrade(t *testing.T) {
-	c := startSyntheticCollection(t, buildIndexConfig(1), client.Collection{})
-	holdEmptyClusterAtVersion(t, c.cluster, feature.Version3)
-	// The stopping rules of the two versions differ most among clusters of mixed density.
-	c.writeRows(0, trainingRowCount, func(output []float32, index uint64) {
-		const clusterCount = 10
-		c.generator.FillRow(output, index%clusterCount)
-		for component, noise := range buildVector(c.generator.FillRow, clusterCount+index) {
-			output[component] += []float32{0.01, 1}[index%2] * noise
-		}
-	})
-	c.waitForNewCodebook(nil)
-	readPages := func() [][]resultPage { return c.readPages(client.Query{TargetRecall: 0.5}, 300, 2) }
-	before := readPages()
-	requireNoRepeatedHit(t, before)
-	c.metadata.RegisterNode(t.Context(), &metapb.Node{Name: "old", FeatureVersion: uint32(feature.Version4)})
-	harness.WaitUntil(t, "searches use the stopping rules of feature version 4", func() bool { return !reflect.DeepEqual(before, readPages()) })
-	after := readPages()
-	requireNoRepeatedHit(t, after)
-	for queryIndex := range after {
-		after[queryIndex][0] = before[queryIndex][0]
-	}
-	knownbug.ExpectFailure(t, func(t require.TestingT) { requireNoRepeatedHit(t, after) })
-}
-
-// The near-duplicates of one shard stay below the limit on candidates. Those of two shards in one call exceed it.
-func TestNoSetBecomesExactBecauseItSharesACall(t *testing.T) {
-	const distinctRowCount, rowCount = 5000, 80_000
-	c := startGroupOfThree(t, trainingRowCount)
-	c.writeRows(0, distinctRowCount, c.generator.FillRow)
-	c.waitForNewCodebook(nil)
-	c.cluster.PauseNodes("flush", "meta")
-	c.writeRows(distinctRowCount, rowCount, func(output []float32, index uint64) {
-		c.generator.FillQuery(output, 0)
-		output[0] += 0.05
-		for component, noise := range buildVector(c.generator.FillRow, index) {
-			output[component] += 0.0001 * noise
-		}
-	})
-	for _, node := range c.cluster.SelectNodes("query") {
-		previousCount := c.sumListMetric("searches_total")
-		c.cluster.PauseNodes(node.Name)
-		c.readPages(client.Query{TargetRecall: 0.5}, 1, 1)
-		c.cluster.ResumeNodes(node.Name)
-		require.GreaterOrEqual(t, c.sumListMetric("searches_total")-previousCount, 3.0, "without %s, the lists have not answered each set", node.Name)
-	}
 }

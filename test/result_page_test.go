@@ -88,19 +88,25 @@ func TestResultPages(t *testing.T) {
 
 	for index, query := range queries {
 		require.Equal(t, pages[index], c.searchExactly(query), "%+v", query)
+		if query.Offset > 0 {
+			query.TopK, query.Offset = query.Offset, 0
+			queries[index].PageToken = c.runSearch(query).NextPageToken
+		}
 	}
 	results, err := c.cluster.Client.BatchSearch(t.Context(), c.Name, queries, client.WithStrongConsistency())
 	require.NoError(t, err)
 	approximateCount := 0
 	for index, result := range results {
 		query := queries[index]
-		if query.Offset = 0; result.Exact {
+		if query.Offset = 0; result.Exact && query.PageToken == "" {
 			require.Equal(t, pages[index], result.Hits, "%+v", query)
 		} else {
 			require.Equal(t, selectPage(result.Hits, query), result.Hits, "%+v", query)
+		}
+		if !result.Exact {
 			approximateCount++
 		}
-		if queries[index].Exact = true; queries[index].Offset == 0 && query.Filter == "" {
+		if queries[index].Exact, queries[index].PageToken = true, ""; queries[index].Offset == 0 && query.Filter == "" {
 			require.Equal(t, query.Key, result.Hits[0].Key)
 		}
 	}

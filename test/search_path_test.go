@@ -30,11 +30,11 @@ func TestPagesRepeatNoHitOnAnyMirror(t *testing.T) {
 			query.Vector, query.TopK = buildVector(c.generator.FillQuery, index), topK
 			var hits []client.Hit
 			for query.Offset = 0; query.Offset < pageCount*topK; query.Offset += topK {
-				page := c.runSearch(query).Hits
-				require.Len(t, page, topK)
-				hits = append(hits, page...)
+				page := c.runSearch(query)
+				require.Len(t, page.Hits, topK)
+				hits, query.PageToken = append(hits, page.Hits...), page.NextPageToken
 			}
-			query.Offset, query.TopK = 0, len(hits)
+			query.Offset, query.PageToken, query.TopK = 0, "", len(hits)
 			require.Equal(t, hits, selectPage(hits, query), "a group exceeds its size")
 			distinctKeys, expected := map[string]bool{}, c.searchExactly(query)
 			for _, hit := range hits {
@@ -51,44 +51,28 @@ func TestPagesRepeatNoHitOnAnyMirror(t *testing.T) {
 	}
 }
 
-func TestPagesAreTheSameWhileANodeOfAGroupOfThreeIsPaused(t *testing.T) {
-	c := startSyntheticCollection(t, buildIndexConfig(3), client.Collection{})
-	c.writeRows(0, trainingRowCount+1000, c.generator.FillRow)
-	c.waitForNewCodebook(nil)
-	const queryCount = 40
-	readPages := func() (pages [][]client.Hit) {
-		for _, query := range []client.Query{{}, {Offset: 20}, {Filter: "attributes.group < 300"}, {GroupBy: "group", Offset: 10}} {
-			for index := range uint64(queryCount) {
-				// A low target makes results depend most on where the searches stop.
-				query.Vector, query.TargetRecall = buildVector(c.generator.FillQuery, index), 0.5
-				pages = append(pages, c.runSearch(query).Hits)
-			}
-		}
-		return pages
-	}
-	// Without meta nodes, no shard moves.
-	c.cluster.PauseNodes("meta")
-	expected := readPages()
-	c.cluster.PauseNodes("query-1")
-	require.Equal(t, expected, readPages())
+func TestPagesRepeatNoHitWhileNodesOfAGroupOfThreeArePaused(t *testing.T) {
+	checkPagesAcrossChange(t, 3, func(c *syntheticCollection) {
+		// Without meta nodes, no shard moves.
+		c.cluster.PauseNodes("meta", "query-1")
 
-	// Searches that start while the gateway suspects both nodes of a set must still read that set in one call.
-	for _, mirror := range []string{"query-0", "query-2"} {
-		c.cluster.PauseNodes(mirror)
-		var searches sync.WaitGroup
-		actual := make([][]client.Hit, queryCount)
-		for index := range actual {
-			searches.Go(func() {
-				result, err := c.cluster.Client.Search(t.Context(), c.Name, client.Query{Vector: buildVector(c.generator.FillQuery, uint64(index)), TargetRecall: 0.5})
-				assert.NoError(t, err)
-				actual[index] = result.Hits
-			})
-			time.Sleep(10 * time.Millisecond)
+		// These searches start while the gateway suspects both nodes of a mirror set.
+		for _, mirror := range []string{"query-0", "query-2"} {
+			c.cluster.PauseNodes(mirror)
+			var searches sync.WaitGroup
+			for index := range uint64(40) {
+				searches.Go(func() {
+					result, err := c.cluster.Client.Search(t.Context(), c.Name, client.Query{Vector: buildVector(c.generator.FillRow, index), TargetRecall: 0.5})
+					if assert.NoError(t, err) && assert.Len(t, result.Hits, 10) {
+						assert.Equal(t, strconv.FormatUint(index, 10), result.Hits[0].Key)
+					}
+				})
+				time.Sleep(10 * time.Millisecond)
+			}
+			c.cluster.ResumeNodes(mirror)
+			searches.Wait()
 		}
-		c.cluster.ResumeNodes(mirror)
-		searches.Wait()
-		require.Equal(t, expected[:queryCount], actual, "after a pause of %s", mirror)
-	}
+	})
 }
 
 func TestCostlySearchesStopNoOthers(t *testing.T) {

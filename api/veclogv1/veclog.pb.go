@@ -4223,10 +4223,10 @@ type SearchRequest struct {
 	Exact bool `protobuf:"varint,9,opt,name=exact,proto3" json:"exact,omitempty"`
 	// Above 0 and at most 1; default: the index's. It has no effect on an exact search.
 	TargetRecall *float64 `protobuf:"fixed64,10,opt,name=target_recall,json=targetRecall,proto3,oneof" json:"target_recall,omitempty"`
-	// Skips this many hits. offset + top_k is at most 16,384.
+	// Skips this many hits. offset + top_k is at most 16,384. On a collection with an index, it needs page_token or exact.
 	Offset uint32 `protobuf:"varint,11,opt,name=offset,proto3" json:"offset,omitempty"`
 	// The next_page_token of the previous page, which must have ended at offset. The skipped hits are then exactly those that
-	// the earlier pages returned. Without it, they are found again, and can differ after a change of the rows, the index or the placement.
+	// the earlier pages returned. The collection, vector, key, filter, max_distance, group_by and group_size must be those of that page.
 	PageToken string `protobuf:"bytes,18,opt,name=page_token,json=pageToken,proto3" json:"page_token,omitempty"`
 	// An attribute, such as "shoot" or "camera.make". Of the rows with one value, only the nearest group_size are hits.
 	// A row without a string, number or boolean there belongs to no group, and is not limited.
@@ -4503,7 +4503,7 @@ type SearchResponse struct {
 	Position string `protobuf:"bytes,2,opt,name=position,proto3" json:"position,omitempty"`
 	// False if the index was used, so that hits may omit a neighbor.
 	Exact bool `protobuf:"varint,3,opt,name=exact,proto3" json:"exact,omitempty"`
-	// The page_token for the next page. It is empty below feature version 4, and does not tell whether more hits exist.
+	// The page_token for the next page. It does not tell whether more hits exist.
 	NextPageToken string `protobuf:"bytes,4,opt,name=next_page_token,json=nextPageToken,proto3" json:"next_page_token,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -4706,7 +4706,7 @@ type GetRequest struct {
 	Keys        []string               `protobuf:"bytes,2,rep,name=keys,proto3" json:"keys,omitempty"`
 	Positions   []string               `protobuf:"bytes,3,rep,name=positions,proto3" json:"positions,omitempty"`
 	Consistency string                 `protobuf:"bytes,4,opt,name=consistency,proto3" json:"consistency,omitempty"`
-	// Returns the rows without their vectors. Gateways before feature version 4 refuse it.
+	// Returns the rows without their vectors.
 	OmitVectors bool `protobuf:"varint,5,opt,name=omit_vectors,json=omitVectors,proto3" json:"omit_vectors,omitempty"`
 	// If set, the call fails with NOT_FOUND unless the collection, or a target of the alias, has this ID.
 	ExpectedId    string `protobuf:"bytes,15,opt,name=expected_id,json=expectedId,proto3" json:"expected_id,omitempty"`

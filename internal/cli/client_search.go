@@ -30,7 +30,7 @@ func newSearchCommand() *cobra.Command {
 	maxDistance := flags.Float32("max-distance", 0, "inclusive upper bound on the distance of a hit (default: none)")
 	flags.BoolVar(&query.Exact, "exact", false, "bypass the collection's index")
 	flags.Var((*recallFlag)(&query.TargetRecall), "target-recall", "target recall of this search, above 0 and at most 1 (default: the index's)")
-	flags.IntVar(&query.Offset, "offset", 0, "number of hits to skip")
+	flags.IntVar(&query.Offset, "offset", 0, "number of hits to skip; on a collection with an index, it needs --page-token or --exact")
 	flags.StringVar(&query.PageToken, "page-token", "", "with --offset, skip exactly the hits of the earlier pages: the next_page_token in the previous page's JSON")
 	flags.StringVar(&query.GroupBy, "group-by", "", "return only the nearest rows of each value of this `attribute`")
 	flags.IntVar(&query.GroupSize, "group-size", 0, "maximum number of hits of each group (default 1)")

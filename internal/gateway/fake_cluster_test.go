@@ -80,8 +80,6 @@ type fakeFaults struct {
 	// interceptCall runs before every call to a node, which fails if it returns an error.
 	interceptCall func(ctx context.Context, nodeName string, request any) error
 	isStale       func(nodeName string, shardIndex uint32) bool
-	// lacksFreshPositions means that a stale shard lacks writes, and not only their confirmation.
-	lacksFreshPositions bool
 	// finishSearch runs after every search of a query node, and may change its response.
 	finishSearch func(ctx context.Context, nodeName string, request *querypb.SearchRequest, response *querypb.SearchResponse) error
 }
@@ -234,8 +232,7 @@ func (c *fakeCluster) readSelection(nodeName string, selection *querypb.Selectio
 	coverage, rows := &querypb.Coverage{}, map[string]record.Row{}
 	for index, shardIndex := range selection.Shards {
 		log := c.logs[shard.ID{Collection: selection.CollectionId, Index: shardIndex}]
-		hasFreshPosition := !c.faults.lacksFreshPositions && len(selection.FreshPositions) > 0 && uint64(len(log)) == selection.FreshPositions[index]
-		if uint64(len(log)) < selection.MinimumPositions[index] || !hasFreshPosition && c.faults.isStale != nil && c.faults.isStale(nodeName, shardIndex) {
+		if uint64(len(log)) < selection.MinimumPositions[index] || c.faults.isStale != nil && c.faults.isStale(nodeName, shardIndex) {
 			continue
 		}
 		coverage.Shards, coverage.AppliedPositions = append(coverage.Shards, shardIndex), append(coverage.AppliedPositions, uint64(len(log)))

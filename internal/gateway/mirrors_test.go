@@ -5,7 +5,6 @@ import (
 	"errors"
 	"fmt"
 	"slices"
-	"strings"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -17,15 +16,12 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/gunnarsen-visual/veclog/api/veclogv1"
-	"github.com/gunnarsen-visual/veclog/internal/base/knownbug"
 	"github.com/gunnarsen-visual/veclog/internal/base/wait"
 	"github.com/gunnarsen-visual/veclog/internal/cluster/metastore"
 	"github.com/gunnarsen-visual/veclog/internal/cluster/rpc/metapb"
 	"github.com/gunnarsen-visual/veclog/internal/cluster/rpc/querypb"
+	"github.com/gunnarsen-visual/veclog/internal/gateway/backend"
 )
-
-// wholeSetTimeout is that of package fanout.
-const wholeSetTimeout = time.Second
 
 // searchRecorder counts the search calls of a collection with a codebook, by node.
 type searchRecorder struct {
@@ -131,19 +127,6 @@ func TestIndexSearchCombinesMirrorsThatLagOnDifferentShards(t *testing.T) {
 	})
 }
 
-func TestIndexSearchCombinesMirrorsThatLackDifferentWrites(t *testing.T) {
-	runHedgeTest(t, func(t *testing.T, fixture hedgeFixture) {
-		recorder := newSearchRecorder(fixture, func(context.Context, string) error { return nil })
-		fixture.faults.isStale = func(nodeName string, shardIndex uint32) bool { return nodeName == fmt.Sprint("query-", shardIndex) }
-		fixture.faults.lacksFreshPositions = true
-		require.Less(t, recorder.runSearches(1, false), wholeSetTimeout+100*time.Millisecond)
-
-		ctx, cancel := context.WithTimeout(t.Context(), wholeSetTimeout/4)
-		defer cancel()
-		require.NoError(t, sendSearch(ctx, fixture.service, 0), "the wait for a whole set leaves time for the search")
-	})
-}
-
 func TestPagesRepeatNoHitWhileEveryMirrorLacksAWrite(t *testing.T) {
 	runHedgeTest(t, func(t *testing.T, fixture hedgeFixture) {
 		startIndexedCluster(fixture, "ab", func(_ context.Context, _ string, request *querypb.SearchRequest, response *querypb.SearchResponse) error {
@@ -151,36 +134,30 @@ func TestPagesRepeatNoHitWhileEveryMirrorLacksAWrite(t *testing.T) {
 			if shards := response.Coverage.Shards; slices.Contains(shards, 0) {
 				response.IsApproximate = true
 				if len(shards) < testShardCount {
-					response.Hits = []*querypb.Hit{{Key: "near", Distance: 1, Stages: 0b11}, {Key: "far", Distance: 2, Stages: 0b10}}[:request.TopK]
+					response.Hits = []*querypb.Hit{{Key: "near", Distance: 1}, {Key: "far", Distance: 2}}[:request.TopK]
 				} else {
-					response.Hits = []*querypb.Hit{{Key: "far", Distance: 2, Stages: 0b11}}
+					response.Hits = []*querypb.Hit{{Key: "far", Distance: 2}}
 				}
 			}
 			return nil
 		})
-		readPage := func(offset uint32) []*veclogv1.Hit {
-			return fixture.searchRows(&veclogv1.SearchRequest{Collection: "items", Vector: []float32{0, 0}, TopK: proto.Uint32(1), Offset: offset}).Hits
-		}
-		firstPage := readPage(0)
-		require.Len(t, firstPage, 1)
-		require.Empty(t, readPage(1))
+		request := &veclogv1.SearchRequest{Collection: "items", Vector: []float32{0, 0}, TopK: proto.Uint32(1)}
+		firstPage := fixture.searchRows(request)
+		require.Equal(t, "far", firstPage.Hits[0].Key)
 		fixture.faults.isStale = func(nodeName string, shardIndex uint32) bool { return shardIndex == uint32(nodeName[0]-'a') }
-		fixture.faults.lacksFreshPositions = true
-		secondPage := readPage(1)
+		request.Offset, request.PageToken = 1, firstPage.NextPageToken
+		secondPage := fixture.searchRows(request).Hits
 		require.Len(t, secondPage, 1)
-		knownbug.ExpectFailure(t, func(t require.TestingT) { require.NotEqual(t, firstPage[0].Key, secondPage[0].Key) })
+		require.Equal(t, "near", secondPage[0].Key)
 	})
 }
 
-// The result of a call depends on all its shards, so pages agree only if each mirror set is in one call.
-func TestIndexSearchUsesNoResponseForAPartOfAMirrorSet(t *testing.T) {
+func TestIndexSearchReadsEachShardOnceWhileMirrorsLag(t *testing.T) {
 	for name, fault := range map[string]struct {
 		isStale  func(elapsed time.Duration, nodeName string, shardIndex uint32) bool
 		getDelay func(elapsed time.Duration, nodeName string) time.Duration
-		// hasAllWrites means that stale shards lack only the proof of their freshness.
-		hasAllWrites bool
 	}{
-		"mirrors cannot confirm different shards": {hasAllWrites: true, isStale: func(_ time.Duration, nodeName string, shardIndex uint32) bool {
+		"mirrors cannot confirm different shards": {isStale: func(_ time.Duration, nodeName string, shardIndex uint32) bool {
 			return int(shardIndex%5) == int(nodeName[0]-'a')
 		}},
 		"one mirror lags on a shard": {isStale: func(_ time.Duration, nodeName string, shardIndex uint32) bool {
@@ -190,32 +167,26 @@ func TestIndexSearchUsesNoResponseForAPartOfAMirrorSet(t *testing.T) {
 			return elapsed < 3*time.Second && shardIndex < 3
 		}},
 		"mirrors lag on different shards": {isStale: func(elapsed time.Duration, nodeName string, shardIndex uint32) bool {
-			return elapsed < wholeSetTimeout/2 && int(shardIndex%5) == int(nodeName[0]-'a')
+			return elapsed < 500*time.Millisecond && int(shardIndex%5) == int(nodeName[0]-'a')
 		}},
 		"both mirrors are unresponsive": {getDelay: func(elapsed time.Duration, nodeName string) time.Duration {
 			return max(0, map[string]time.Duration{"a": time.Hour, "b": 700 * time.Millisecond, "c": 700 * time.Millisecond}[nodeName]-elapsed)
 		}},
 	} {
-		for _, placement := range []string{"ab", "ab bc ca", "abc"} {
+		for _, placement := range []string{"ab", "ab bc ca", "abc", "ab cd ef"} {
 			for _, groupBy := range []string{"", "shoot"} {
 				t.Run(fmt.Sprint(name, "/", placement, "/", groupBy), func(t *testing.T) {
 					runHedgeTest(t, func(t *testing.T, fixture hedgeFixture) {
-						setCount, start := len(strings.Fields(placement)), time.Now()
+						start := time.Now()
 						startIndexedCluster(fixture, placement, func(_ context.Context, _ string, request *querypb.SearchRequest, response *querypb.SearchResponse) error {
 							if request.Selection.ReturnsPlan {
 								response.Coverage.Plan = &querypb.SearchPlan{}
 							}
-							// The hit of a response with a part of a set has the key "partial".
 							for _, shardIndex := range response.Coverage.Shards {
-								for other := shardIndex % uint32(setCount); other < testShardCount; other += uint32(setCount) {
-									if !slices.Contains(response.Coverage.Shards, other) {
-										response.Hits = []*querypb.Hit{{Key: "partial"}}
-									}
-								}
+								response.Hits = append(response.Hits, &querypb.Hit{Key: fmt.Sprint(shardIndex), Distance: float32(shardIndex)})
 							}
 							return nil
 						})
-						fixture.faults.lacksFreshPositions = !fault.hasAllWrites
 						fixture.faults.isStale = func(nodeName string, shardIndex uint32) bool {
 							return fault.isStale != nil && fault.isStale(time.Since(start), nodeName, shardIndex)
 						}
@@ -228,11 +199,15 @@ func TestIndexSearchUsesNoResponseForAPartOfAMirrorSet(t *testing.T) {
 						var searches sync.WaitGroup
 						for index := range 40 {
 							searches.Go(func() {
-								request := &veclogv1.SearchRequest{Collection: "items", Vector: []float32{float32(index), 0}, GroupBy: groupBy}
+								request := &veclogv1.SearchRequest{Collection: "items", Vector: []float32{float32(index), 0}, GroupBy: groupBy, TopK: proto.Uint32(100 * testShardCount)}
 								if index%2 == 1 {
 									request.Consistency = "strong"
 								}
-								assert.Empty(t, fixture.searchRows(request).Hits)
+								var shards []uint32
+								for _, hit := range fixture.searchRows(request).Hits {
+									shards = append(shards, uint32(hit.Distance))
+								}
+								assert.Equal(t, backend.ListIndexes(testShardCount), shards)
 							})
 							time.Sleep(10 * time.Millisecond)
 						}

@@ -45,55 +45,60 @@ func sendSearch(ctx context.Context, api *testService, component float32) error 
 	return err
 }
 
-func TestStoppingRulesSeeTheSameShardsWhicheverMirrorsAnswer(t *testing.T) {
-	for groupBy, expectedSelectionCount := range map[string]int{"": 1, "shoot": 4} {
+func TestOnlyASearchOfThreeOrMoreCallsFollowsAPlan(t *testing.T) {
+	for placement, expected := range map[string][]string{
+		"ab": {"independent"}, "ab cd": {"independent", "independent"}, "ab bc ca": {"independent", "independent"},
+		"a b c": {"planning", "planned", "planned"}, "ab cd ef": {"planning", "planned", "planned"},
+	} {
+		runHedgeTest(t, func(t *testing.T, fixture hedgeFixture) {
+			calls := make(chan string, testShardCount)
+			startIndexedCluster(fixture, placement, func(_ context.Context, _ string, request *querypb.SearchRequest, response *querypb.SearchResponse) error {
+				switch {
+				case request.Selection.ReturnsPlan:
+					response.Coverage.Plan = &querypb.SearchPlan{}
+					calls <- "planning"
+				case request.Selection.Plan != nil:
+					calls <- "planned"
+				default:
+					calls <- "independent"
+				}
+				return nil
+			})
+			require.NoError(t, sendSearch(t.Context(), fixture.service, 0))
+			require.Len(t, calls, len(expected), placement)
+			for _, kind := range expected {
+				require.Equal(t, kind, <-calls, placement)
+			}
+		})
+	}
+}
+
+func TestMembersOfAGroupOfThreeShareTheSearches(t *testing.T) {
+	for _, groupBy := range []string{"", "shoot"} {
 		runHedgeTest(t, func(t *testing.T, fixture hedgeFixture) {
 			var mutex sync.Mutex
-			var slowNode string
-			selections, callCounts := map[float32]map[string]bool{}, map[string]int{}
+			callCounts := map[string]int{}
 			startIndexedCluster(fixture, "ab bc ca de", func(ctx context.Context, nodeName string, request *querypb.SearchRequest, response *querypb.SearchResponse) error {
-				mutex.Lock()
-				if selections[request.Vector[0]] == nil {
-					selections[request.Vector[0]] = map[string]bool{}
-				}
-				if request.Selection.Plan == nil {
-					selections[request.Vector[0]][fmt.Sprint(request.Selection.Shards)] = true
-				}
 				if request.Selection.ReturnsPlan {
 					response.Coverage.Plan = &querypb.SearchPlan{}
 				}
-				delay := time.Millisecond + rand.N(3*time.Millisecond)
-				if callCounts[nodeName]++; nodeName == slowNode {
-					delay = time.Second
-				}
-				mutex.Unlock()
-				return wait.Sleep(ctx, delay)
-			})
-			for _, nodeName := range []string{"", "a"} {
 				mutex.Lock()
-				slowNode = nodeName
+				callCounts[nodeName]++
 				mutex.Unlock()
-				var clients sync.WaitGroup
-				for _, api := range []*testService{fixture.service, fixture.service, newTestService(fixture.fakeCluster, defaultMaxInFlightBytes)} {
-					clients.Go(func() {
-						for index := range 500 {
-							_, err := api.serveCall(t.Context(), "Search", &veclogv1.SearchRequest{Collection: "items", Vector: []float32{float32(index % 100), 0}, GroupBy: groupBy})
-							require.NoError(t, err)
-						}
-					})
-				}
-				clients.Wait()
-				if nodeName == "" {
-					for _, member := range []string{"a", "b", "c"} {
-						require.InEpsilon(t, callCounts["a"]+callCounts["b"]+callCounts["c"], 3*callCounts[member], 0.25, "the healthy nodes share the calls: %v", callCounts)
+				return wait.Sleep(ctx, time.Millisecond+rand.N(3*time.Millisecond))
+			})
+			var clients sync.WaitGroup
+			for _, api := range []*testService{fixture.service, fixture.service, newTestService(fixture.fakeCluster, defaultMaxInFlightBytes)} {
+				clients.Go(func() {
+					for index := range 500 {
+						_, err := api.serveCall(t.Context(), "Search", &veclogv1.SearchRequest{Collection: "items", Vector: []float32{float32(index % 100), 0}, GroupBy: groupBy})
+						require.NoError(t, err)
 					}
-				}
+				})
 			}
-			for _, distinct := range selections {
-				require.Len(t, distinct, expectedSelectionCount)
-			}
-			for _, nodeName := range []string{"a", "b", "c"} {
-				require.Greater(t, callCounts[nodeName], 300, nodeName)
+			clients.Wait()
+			for _, member := range []string{"a", "b", "c"} {
+				require.InEpsilon(t, callCounts["a"]+callCounts["b"]+callCounts["c"], 3*callCounts[member], 0.25, "calls: %v", callCounts)
 			}
 		})
 	}
@@ -108,10 +113,8 @@ var mirrorDelays = map[string]func(elapsed time.Duration) time.Duration{
 
 func TestLateOrStutteringMirrorDelaysFewSearches(t *testing.T) {
 	for name, getDelay := range mirrorDelays {
-		// A group of three makes two calls in sequence.
-		for placement, healthyLatency := range map[string]time.Duration{
-			"ab": 10 * time.Millisecond, "ab cd": 10 * time.Millisecond, "ab bc ca": 20 * time.Millisecond, "bc ca ab": 20 * time.Millisecond,
-		} {
+		const healthyLatency = 10 * time.Millisecond
+		for _, placement := range []string{"ab", "ab cd", "ab bc ca", "bc ca ab"} {
 			t.Run(name+"/"+placement, func(t *testing.T) {
 				t.Parallel()
 				runHedgeTest(t, func(t *testing.T, fixture hedgeFixture) {

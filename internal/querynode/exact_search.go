@@ -146,7 +146,7 @@ func (n *queryNode) scanViews(
 		if filterErr := queries[index].filter.getError(); filterErr != nil {
 			results[index].err = status.Error(codes.InvalidArgument, filterErr.Error())
 		} else {
-			results[index].response, results[index].err = buildExactResponse(input.views, coverage, input.sources.LocateHits(hits[index]), &queries[index])
+			results[index].response, results[index].err = buildResponse(coverage, input.sources.LocateHits(hits[index]), &queries[index])
 		}
 		if response := results[index].response; response != nil {
 			response.IsQueryVectorOutdated = queries[index].row.isOutdated(coverage, func(viewIndex int) *replica.View { return &input.views[viewIndex] })

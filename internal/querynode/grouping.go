@@ -1,6 +1,8 @@
 package querynode
 
 import (
+	"bytes"
+	"cmp"
 	"context"
 	"maps"
 	"slices"
@@ -143,6 +145,13 @@ func (c *groupCollector[Hit]) addRound(candidates []Hit, getAttributes func(Hit)
 	return nil, false
 }
 
+func compareHits(left, right replica.Hit) int {
+	if left.Distance != right.Distance {
+		return cmp.Compare(left.Distance, right.Distance)
+	}
+	return bytes.Compare(left.GetKey(), right.GetKey())
+}
+
 // groupRounds is the rounds of one grouped search of the lists.
 type groupRounds struct {
 	*groupCollector[replica.Hit]
@@ -150,7 +159,7 @@ type groupRounds struct {
 	// filterSelector belongs to query.Accept.
 	query          postings.Query
 	filterSelector *attributeindex.Selector
-	// round is that of the latest call of search, or zero. exclusionCount rounds have preceded it.
+	// round is that of the latest call of search. exclusionCount rounds have preceded it.
 	round          postings.Query
 	exclusionCount int
 	isApproximate  bool
@@ -158,14 +167,11 @@ type groupRounds struct {
 	hitsPerCost float64
 }
 
-// findHits is liveindex.Search.FindHits. A further call, with a greater topK, continues the last round.
-func (r *groupRounds) findHits(ctx context.Context, topK int) (_ postings.Result, isAnswered bool, _ error) {
-	findHits := r.search.DeepenHits
-	if r.topK = topK; r.round.Vector == nil {
-		findHits, r.round = r.search.FindHits, r.query
-	}
-	for {
-		r.round.TopK = min(max(r.round.TopK, initialFetchFactor*topK), maxFetchCount)
+// findHits is liveindex.Search.FindHits.
+func (r *groupRounds) findHits(ctx context.Context) (_ postings.Result, isAnswered bool, _ error) {
+	findHits := r.search.FindHits
+	for r.round = r.query; ; {
+		r.round.TopK = min(max(r.round.TopK, initialFetchFactor*r.topK), maxFetchCount)
 		r.fetchCount = r.round.TopK
 		result, isAnswered, err := findHits(ctx, r.round)
 		if isAnswered {
@@ -198,7 +204,7 @@ func (r *groupRounds) shouldDeepenRound(result postings.Result) bool {
 	if len(hits) >= r.topK || len(result.Hits) < r.round.TopK || r.round.TopK == maxFetchCount {
 		return false
 	}
-	scanCost, rescoringCost := roundCost+r.search.EstimateScannedRowCount(result.ProbeCount), rescoredRowCost*result.RescoredRowCount
+	scanCost, rescoringCost := roundCost+result.ScannedRowCount, rescoredRowCost*result.RescoredRowCount
 	previousHitsPerCost := r.hitsPerCost
 	r.hitsPerCost = float64(len(hits)-len(r.finalHits)) / float64(scanCost+rescoringCost)
 	return rescoringCost < scanCost || r.hitsPerCost > previousHitsPerCost

@@ -101,7 +101,7 @@ func TestResponseWithDeferredRowsEqualsACopiedOne(t *testing.T) {
 	require.True(t, expectedRows.EqualVT(actualRows))
 
 	for _, search := range []*querypb.SearchRequest{
-		{}, {EarlierTopKs: []uint32{10, 600}, IsBackground: true}, {GroupBy: "group", GroupSize: 3, OutputAttributes: []string{"index"}},
+		{}, {IsBackground: true}, {GroupBy: "group", GroupSize: 3, OutputAttributes: []string{"index"}},
 	} {
 		search.Selection, search.Vector, search.TopK, search.IncludeVector = selection, makeVector(0), 700, true
 		expected, err := f.node.Search(t.Context(), search)

@@ -2,8 +2,8 @@ package querynode
 
 import (
 	"context"
+	"errors"
 	"fmt"
-	"slices"
 	"time"
 
 	"github.com/gunnarsen-visual/veclog/internal/base/limits"
@@ -14,14 +14,9 @@ import (
 	"github.com/gunnarsen-visual/veclog/internal/search/vector"
 )
 
-// maxStageCount is the width of querypb.Hit.Stages.
-const maxStageCount = 32
-
 // searchQuery is a validated search.
 type searchQuery struct {
 	vector.Query
-	// stageTopKs ascend, and end with TopK.
-	stageTopKs []int
 	// filter is nil if every row matches.
 	filter *rowFilter
 	// grouping is nil without group_by.
@@ -39,8 +34,6 @@ type searchQuery struct {
 	deadline time.Time
 	// method is that of the current attempt.
 	method liveindex.Method
-	// finished comes from the previous attempt.
-	finished finishedStages
 }
 
 func parseQuery(ctx context.Context, space vector.Space, request *querypb.SearchRequest) (searchQuery, error) {
@@ -51,21 +44,18 @@ func parseQuery(ctx context.Context, space vector.Space, request *querypb.Search
 	if request.TopK < 1 || request.TopK > limits.MaxTopK {
 		return searchQuery{}, fmt.Errorf("top_k is %d, expected 1 to %d", request.TopK, limits.MaxTopK)
 	}
-	stageTopKs := make([]int, 0, len(request.EarlierTopKs)+1)
-	for _, topK := range request.EarlierTopKs {
-		stageTopKs = append(stageTopKs, int(topK))
-	}
-	if stageTopKs = append(stageTopKs, int(request.TopK)); len(stageTopKs) > maxStageCount || stageTopKs[0] < 1 || !slices.IsSorted(stageTopKs) {
-		return searchQuery{}, fmt.Errorf("earlier_top_ks is %v, expected under %d ascending values from 1 to top_k", request.EarlierTopKs, maxStageCount)
+	// A gateway of feature version 4 would drop every hit of an answer that ignored the field.
+	if len(request.EarlierTopKs) > 0 {
+		return searchQuery{}, errors.New("offset: the collection has an index, so send the next_page_token of the previous page as page_token, or set exact")
 	}
 	plan := request.Selection.GetPlan()
-	if plan != nil && (len(plan.ProbeCounts) != len(stageTopKs) || len(plan.MaxEstimates) != len(stageTopKs) || len(plan.ListDistances) != len(plan.Lists)) {
-		return searchQuery{}, fmt.Errorf("plan has %d probe_counts, %d max_estimates and %d list_distances, expected %d stages and %d lists",
-			len(plan.ProbeCounts), len(plan.MaxEstimates), len(plan.ListDistances), len(stageTopKs), len(plan.Lists))
+	if plan != nil && (len(plan.ProbeCounts) != 1 || len(plan.MaxEstimates) != 1 || len(plan.ListDistances) != len(plan.Lists)) {
+		return searchQuery{}, fmt.Errorf("plan has %d probe_counts, %d max_estimates and %d list_distances, expected 1, 1 and %d",
+			len(plan.ProbeCounts), len(plan.MaxEstimates), len(plan.ListDistances), len(plan.Lists))
 	}
 	filter, err := compileRowFilter(ctx, request.Filter)
 	return searchQuery{
-		Query: vector.Query{Vector: rounded, TopK: int(request.TopK), MaxDistance: request.MaxDistance}, stageTopKs: stageTopKs,
+		Query:  vector.Query{Vector: rounded, TopK: int(request.TopK), MaxDistance: request.MaxDistance},
 		filter: filter, grouping: parseGrouping(request), output: parseOutputOptions(ctx, request), targetRecall: request.TargetRecall,
 		isExact: request.Exact, isBackground: request.IsBackground, requiresLists: request.Selection.GetRequiresLists(),
 		sharedPlan: plan, returnsPlan: request.Selection.GetReturnsPlan(),

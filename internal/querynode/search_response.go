@@ -53,8 +53,8 @@ func (q *searchQuery) fillHit(message *querypb.Hit, hit replica.Hit, scratch *[]
 	return len(hit.GetKey()) + len(message.Attributes) + len(message.Group) + len(message.Vector)
 }
 
-// buildResponse copies or defers the content of the final hits, because the response outlives the views. stages is nil, or parallel to hits.
-func buildResponse(coverage *querypb.Coverage, hits []replica.Hit, stages []uint32, query *searchQuery) (*querypb.SearchResponse, error) {
+// buildResponse copies or defers the content of the final hits, because the response outlives the views.
+func buildResponse(coverage *querypb.Coverage, hits []replica.Hit, query *searchQuery) (*querypb.SearchResponse, error) {
 	var verifier replica.RowVerifier
 	err := verifier.VerifyHits(hits)
 	// The pages of a vector may have been evicted since its distance was computed.
@@ -73,9 +73,6 @@ func buildResponse(coverage *querypb.Coverage, hits []replica.Hit, stages []uint
 		}
 		if query.output.deferred.shouldDefer(size) {
 			messages[index], scratch = querypb.Hit{Distance: hit.Distance}, nil
-		}
-		if stages != nil {
-			messages[index].Stages = stages[index]
 		}
 	}
 	if query.output.deferred.shouldDefer(size) {
@@ -96,14 +93,14 @@ func buildResponse(coverage *querypb.Coverage, hits []replica.Hit, stages []uint
 	return response, nil
 }
 
-// deferHits returns a response whose hits are deferred rows. It takes their distances and stages from messages.
+// deferHits returns a response whose hits are deferred rows. It takes their distances from messages.
 func deferHits(coverage *querypb.Coverage, hits []replica.Hit, messages []querypb.Hit, query *searchQuery) *querypb.SearchResponse {
 	response, rows := &querypb.SearchResponse{Coverage: coverage}, make([]replica.StoredRow, len(hits))
 	for index, hit := range hits {
 		rows[index] = hit.StoredRow
 	}
 	query.output.deferred.addRows(response, rows, query.output.includesVector, func(index int, row replica.StoredRow) responsePart {
-		message := &querypb.Hit{Key: string(row.GetKey()), Stages: messages[index].Stages}
+		message := &querypb.Hit{Key: string(row.GetKey())}
 		query.fillHit(message, replica.Hit{StoredRow: row, Distance: messages[index].Distance}, new([]byte))
 		return &querypb.SearchResponse{Hits: []*querypb.Hit{message}}
 	})

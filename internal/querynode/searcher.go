@@ -24,13 +24,12 @@ func (n *queryNode) runSearch(ctx context.Context, index *liveindex.Collection, 
 	if !query.isExact {
 		plan = index.PlanSearch(ctx, query.buildSignatureRequest())
 	}
-	dependsOnShards := false
 	for plan.Method.UsesLists() {
 		query.method = plan.Method
 		var attempt listAttempt
 		job := n.cores.StartJob(ctx, query.getClass(shards))
 		waitErr := job.Run(func(core *scheduler.Core) {
-			attempt = listAttempt{ctx: ctx, index: index, shards: shards, query: &query, plan: plan, node: n}
+			attempt = listAttempt{ctx: ctx, index: index, shards: shards, query: &query, plan: plan}
 			attempt.run(core)
 		})
 		waitTime := job.Finish()
@@ -46,24 +45,17 @@ func (n *queryNode) runSearch(ctx context.Context, index *liveindex.Collection, 
 			return nil, attempt.err
 		case attempt.response != nil:
 			attempt.response.QueueWaitNs, attempt.response.Coverage.LagMs = uint64(waitTime), n.lagMs.Load()
-			attempt.response.OmitsDuplicates = attempt.omitsDuplicates
 			return attempt.response, nil
 		case attempt.lacksLists:
 			plan = index.PlanWithoutLists()
-		case attempt.needsPrefiltering:
-			plan = index.PlanPrefiltering()
 		default:
-			plan, dependsOnShards = index.PlanFallback(ctx, plan), attempt.omitsDuplicates
+			plan = index.PlanFallback(ctx, plan)
 		}
 	}
 	if query.method = plan.Method; query.requiresLists && plan.Method.LacksLists() {
 		return newResponseWithoutLists(), nil
 	}
-	response, err := n.searches.Search(ctx, shards, query)
-	if err == nil {
-		response.OmitsDuplicates = dependsOnShards
-	}
-	return response, err
+	return n.searches.Search(ctx, shards, query)
 }
 
 // listAttempt is one attempt to answer a search from the lists.
@@ -73,15 +65,13 @@ type listAttempt struct {
 	shards []*servedShard
 	query  *searchQuery
 	plan   liveindex.Plan
-	node   *queryNode
 
 	// An attempt that has neither a response nor an error needs another plan.
-	response                      *querypb.SearchResponse
-	err                           error
-	lacksLists, needsPrefiltering bool
+	response   *querypb.SearchResponse
+	err        error
+	lacksLists bool
 	// isOutdated means that the attempt was canceled, because the codebook has been extended meanwhile.
-	isOutdated      bool
-	omitsDuplicates bool
+	isOutdated bool
 }
 
 func (a *listAttempt) run(core *scheduler.Core) {
@@ -120,82 +110,42 @@ func (a *listAttempt) run(core *scheduler.Core) {
 }
 
 func (a *listAttempt) searchViews(ctx context.Context, search *liveindex.Search, core *scheduler.Core, read *viewRead, coverage *querypb.Coverage) {
-	if a.query.returnsPlan {
-		coverage.Plan = &querypb.SearchPlan{}
-	}
-	var results stageResults
-	isExact, isAnswered, err := a.searchStages(ctx, search, core, &results, coverage.Plan)
+	result, isAnswered, err := a.findHits(ctx, search, core)
 	switch filterErr := a.query.filter.getError(); {
 	case filterErr != nil:
 		a.err = status.Error(codes.InvalidArgument, filterErr.Error())
 	case err != nil:
 		a.err = status.Error(codes.Unavailable, err.Error())
-	case !isAnswered:
-		a.query.finished, a.needsPrefiltering = results.detachHits(read.views, coverage), search.NeedsPrefiltering()
-		if coverage.Plan != nil && results.stageCount > 0 {
-			liveindex.ExportExactStages(coverage.Plan, len(a.query.stageTopKs))
-			a.query.finished.plan = coverage.Plan
+	case isAnswered:
+		if a.query.returnsPlan {
+			coverage.Plan = search.ExportPlan()
 		}
-	default:
 		if a.err = checkCorruption(read.views); a.err == nil {
-			a.response, a.err = results.buildResponse(coverage, a.query, !isExact)
+			a.response, a.err = buildResponse(coverage, result.Hits, a.query)
 		}
 		if a.err == nil {
+			a.response.IsApproximate = !result.IsExact
 			a.response.IsQueryVectorOutdated = a.query.row.isOutdated(coverage, func(index int) *replica.View { return read.views[index] })
 		}
 	}
 }
 
-// searchStages adds the stages that the lists answer to results, and to exported unless that is nil.
-func (a *listAttempt) searchStages(
-	ctx context.Context, search *liveindex.Search, core *scheduler.Core, results *stageResults, exported *querypb.SearchPlan,
-) (isExact, isAnswered bool, err error) {
-	query := postings.Query{Vector: a.query.Vector, MaxDistance: a.query.MaxDistance, Yield: core.Yield}
+func (a *listAttempt) findHits(ctx context.Context, search *liveindex.Search, core *scheduler.Core) (_ postings.Result, isAnswered bool, _ error) {
+	query := postings.Query{Vector: a.query.Vector, TopK: a.query.TopK, MaxDistance: a.query.MaxDistance, Yield: core.Yield}
 	if a.query.filter != nil {
 		a.query.filter.attachToListQuery(ctx, &query)
 	}
-	var collector *groupCollector[replica.Hit]
 	if a.query.grouping != nil {
-		collector = newGroupCollector[replica.Hit](a.query.grouping, a.query.stageTopKs[0])
+		collector := newGroupCollector[replica.Hit](a.query.grouping, query.TopK)
+		rounds := groupRounds{groupCollector: collector, search: search, query: query, filterSelector: a.query.filter.getSelector()}
+		return rounds.findHits(ctx)
 	}
-	if a.plan.Method == liveindex.MethodPrefilteredLists {
-		rows := prefilter{node: a.node, class: a.query.getClass(a.shards), views: search.ListViews(), filter: a.query.filter, groups: collector}
-		if err := rows.attachToListQuery(ctx, core, &query); err != nil {
-			return false, false, err
-		}
+	// Every row within max_distance may outlast the merge.
+	if query.MaxDistance == nil {
+		query.HitShare = search.GetHitShare(query.TopK)
 	}
-	var rounds *groupRounds
-	if collector != nil {
-		rounds = &groupRounds{groupCollector: collector, search: search, query: query, filterSelector: a.query.filter.getSelector()}
-	}
-	isExact = true
-	findHits := search.FindHits
-	for stage, topK := range a.query.stageTopKs {
-		query.TopK = topK
-		// Every row within max_distance may outlast the merge.
-		if query.MaxDistance == nil {
-			query.HitShare = search.GetHitShare(query.TopK)
-		}
-		var result postings.Result
-		if rounds != nil {
-			result, isAnswered, err = rounds.findHits(ctx, query.TopK)
-		} else if isExactScan := search.ImportStage(a.query.sharedPlan, stage, &query); isExactScan {
-			isAnswered = false
-		} else {
-			result, isAnswered, err = findHits(ctx, query)
-			findHits = search.DeepenHits
-			// A call with other shards has another limit on its candidates, and other rows that count against it.
-			a.omitsDuplicates = a.omitsDuplicates || !isAnswered || result.RescoredRowCount > liveindex.MinCandidateCount
-		}
-		if !isAnswered {
-			return false, false, err
-		}
-		isExact, a.omitsDuplicates = isExact && result.IsExact, a.omitsDuplicates || result.OmitsDuplicates
-		if results.addStage(result.Hits); exported != nil {
-			search.ExportStage(exported)
-		}
-	}
-	return isExact, true, nil
+	search.ImportPlan(a.query.sharedPlan, &query)
+	return search.FindHits(ctx, query)
 }
 
 // viewRead keeps the views of a search valid. A read epoch is cheaper than references, but delays the release of every

@@ -22,11 +22,6 @@ func (n *queryNode) selectShards(ctx context.Context, selection *querypb.Selecti
 		return nil, nil, status.Errorf(codes.InvalidArgument, "selection has %d minimum_positions, expected one for each of %d shards",
 			len(minimumPositions), len(shardIndexes))
 	}
-	freshPositions := selection.GetFreshPositions()
-	if len(freshPositions) != 0 && len(freshPositions) != len(shardIndexes) {
-		return nil, nil, status.Errorf(codes.InvalidArgument, "selection has %d fresh_positions, expected none or one for each of %d shards",
-			len(freshPositions), len(shardIndexes))
-	}
 	collection = n.getAssignment()[selection.GetCollectionId()]
 	if collection == nil {
 		return nil, nil, nil
@@ -40,9 +35,6 @@ func (n *queryNode) selectShards(ctx context.Context, selection *querypb.Selecti
 		loader := collection.getLoader(shardIndex)
 		required := requirement{position: minimumPositions[index], freshTime: freshTime}
 		isReady := loader != nil && loader.shard.meetsRequirement(required)
-		if !isReady && loader != nil && len(freshPositions) > 0 {
-			isReady = loader.shard.isReadable() && loader.shard.applied.Load() >= max(freshPositions[index], required.position)
-		}
 		if !isReady && selection.NoWait {
 			return collection, nil, nil
 		}

@@ -84,6 +84,9 @@ func (h *scriptedHistory) addSearches(rows []Row) {
 	}
 	slices.SortFunc(hits, compareHits)
 	h.addCall("offset", search, 8, Response{Rows: slices.Clone(hits[1:3])})
+	nextPage := search
+	nextPage.PageToken, nextPage.EarlierKeys = "token", []string{hits[1].Key}
+	h.addCall("page token", nextPage, 8, Response{Rows: []Row{hits[0], hits[2]}})
 	search.TopK, search.Offset, search.GroupBy, search.GroupSize = 4, 0, labelA, 2
 	h.addCall("groups", search, 8, Response{Rows: hits})
 }
@@ -116,6 +119,11 @@ var catalogueCorruptions = []struct {
 	{"replaced row in a page", "last page", RuleContent, func(e *Event, keys []string) { e.Response.Rows[0] = buildRow(keys[2], Attributes{Version: 1}) }},
 	{"stale page", "last page", RuleStaleness, func(e *Event, _ []string) { e.Response.Token = encodeToken(7) }},
 	{"ignored offset", "offset", RulePage, func(e *Event, _ []string) { e.Request.Offset = 2 }},
+	{"approximate page by offset alone", "offset", RulePage, func(e *Event, _ []string) { e.Response.IsApproximate = true }},
+	{"hit on two pages", "page token", RulePage, func(e *Event, _ []string) {
+		e.Request.EarlierKeys = append(e.Request.EarlierKeys, e.Response.Rows[0].Key)
+	}},
+	{"hit on no page", "page token", RuleContent, func(e *Event, _ []string) { e.Request.EarlierKeys = nil }},
 	{"group above its size", "groups", RulePage, func(e *Event, _ []string) { e.Request.GroupSize = 1 }},
 	{"hit missing from the groups", "groups", RulePage, func(e *Event, _ []string) { e.Response.Rows = e.Response.Rows[1:] }},
 	{"takedown that deletes nothing", "takedown", RuleFilterDelete, func(e *Event, _ []string) { e.Response = Response{Token: encodeToken(8)} }},

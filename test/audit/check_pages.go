@@ -2,6 +2,8 @@ package audit
 
 import "slices"
 
+func (r *Request) isPagedByOffsetAlone() bool { return r.Offset > 0 && r.PageToken == "" }
+
 // selectPage applies group_by, offset and top_k to hits in ascending order.
 func selectPage(search *Request, hits []Row) []Row {
 	hits = limitGroups(search, hits)
@@ -24,12 +26,18 @@ func limitGroups(search *Request, hits []Row) (kept []Row) {
 	return kept
 }
 
-// checkPage takes a search with an offset or groups whose hits are valid. It compares them with the whole ranking, unless
-// that depends on a key whose state is uncertain.
+// checkPage takes a search with an offset alone or with groups, whose hits are valid. It compares them with the whole ranking,
+// unless that depends on a key whose state is uncertain, or on the groups that earlier pages have filled.
 func (c *checker) checkPage(read *call) {
 	search, hits := &read.Request, read.Response.Rows
 	if len(limitGroups(search, hits)) < len(hits) {
 		c.report(RulePage, read, "more than %d hits have the same attribute %s", search.GroupSize, search.GroupBy)
+	}
+	if read.Response.IsApproximate && search.isPagedByOffsetAlone() {
+		c.report(RulePage, read, "the answer to offset %d without a page token is approximate", search.Offset)
+	}
+	if read.Response.IsApproximate || search.PageToken != "" {
+		return
 	}
 	var ranking []Row
 	for key := range c.log.transitions {
@@ -43,12 +51,7 @@ func (c *checker) checkPage(read *call) {
 			}
 		}
 	}
-	expected := selectPage(search, slices.SortedFunc(slices.Values(ranking), compareHits))
-	if !read.Response.IsApproximate {
-		if !slices.Equal(hits, expected) {
-			c.report(RulePage, read, "the hits are %+v, expected %+v", hits, expected)
-		}
-	} else if search.GroupBy == "" && search.MaxDistance == nil && len(hits) < len(expected) {
-		c.report(RulePage, read, "there are %d hits after offset %d, expected %d", len(hits), search.Offset, len(expected))
+	if expected := selectPage(search, slices.SortedFunc(slices.Values(ranking), compareHits)); !slices.Equal(hits, expected) {
+		c.report(RulePage, read, "the hits are %+v, expected %+v", hits, expected)
 	}
 }

@@ -114,7 +114,14 @@ func (c *checker) checkSearch(read *call) {
 	if read.Response.IsApproximate && (search.IsExact || c.firstIndexCreation == nil || c.firstIndexCreation.Start > read.End) {
 		c.report(RuleExact, read, "the answer is approximate, but the search is exact or the collection has no index")
 	}
-	if search.Offset > 0 || search.GroupBy != "" {
+	// A page with a token is an ordinary search of the rows that no earlier page has returned.
+	for _, key := range search.EarlierKeys {
+		if returnedKeys[key] {
+			c.report(RulePage, read, "key %q was a hit of an earlier page", key)
+		}
+		returnedKeys[key] = true
+	}
+	if search.isPagedByOffsetAlone() || search.GroupBy != "" {
 		c.checkPage(read)
 		return
 	}

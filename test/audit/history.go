@@ -81,6 +81,9 @@ type Request struct {
 	GroupBy     string    `json:"group_by,omitempty"`
 	GroupSize   int       `json:"group_size,omitempty"`
 	Searches    []Request `json:"-"` // of a BatchSearch
+	// PageToken continues a search whose earlier pages have returned EarlierKeys.
+	PageToken   string   `json:"page_token,omitempty"`
+	EarlierKeys []string `json:"earlier_keys,omitempty"`
 	// The fields of a scan. ScanID is the same for all of its pages.
 	ScanID int    `json:"scan_id,omitempty"`
 	Limit  int    `json:"limit,omitempty"`
@@ -122,6 +125,7 @@ type Response struct {
 	RowCount      int        `json:"row_count,omitempty"` // or deleted_count
 	SkippedKeys   []string   `json:"skipped_keys,omitempty"`
 	NextCursor    string     `json:"next_cursor,omitempty"`
+	NextPageToken string     `json:"-"`
 	Results       []Response `json:"-"`                       // of a BatchSearch
 	CollectionID  string     `json:"collection_id,omitempty"` // of ResolveAlias
 	Checkpoints   []uint64   `json:"checkpoints,omitempty"`

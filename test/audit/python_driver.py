@@ -23,7 +23,12 @@ def call_method(client, collection, operation, body):
         return describe_write(client.delete(collection, **body))
     result = getattr(client, operation)(collection, **body)
     if operation == "search":
-        return {"position": result.position, "exact": result.exact, "hits": [hit._asdict() for hit in result]}
+        return {
+            "position": result.position,
+            "exact": result.exact,
+            "hits": [hit._asdict() for hit in result],
+            "next_page_token": result.next_page_token,
+        }
     if operation in ("get", "scan"):
         rows = zip(result.keys, result.vectors.tolist(), result.attributes)
         return {

@@ -106,12 +106,12 @@ func (t *goTransport) writeRows(ctx context.Context, request *Request) (client.W
 func buildQuery(search *Request) client.Query {
 	return client.Query{
 		Vector: search.Vector, TopK: search.TopK, Filter: search.Filter.formatExpression(), MaxDistance: search.MaxDistance, Exact: search.IsExact,
-		Offset: search.Offset, GroupBy: search.GroupBy, GroupSize: search.GroupSize,
+		Offset: search.Offset, PageToken: search.PageToken, GroupBy: search.GroupBy, GroupSize: search.GroupSize,
 	}
 }
 
 func convertSearchResult(result client.SearchResult) Response {
-	response := Response{Token: result.Position, IsApproximate: !result.Exact}
+	response := Response{Token: result.Position, IsApproximate: !result.Exact, NextPageToken: result.NextPageToken}
 	for _, hit := range result.Hits {
 		response.Rows = append(response.Rows, Row{Key: hit.Key, Attributes: parseAttributes(hit.Attributes), Distance: hit.Distance})
 	}

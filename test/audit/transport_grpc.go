@@ -134,7 +134,7 @@ func (t *grpcTransport) writeRows(ctx context.Context, collection string, reques
 func buildSearchMessage(search *Request) *veclogv1.SearchRequest {
 	message := &veclogv1.SearchRequest{
 		Vector: search.Vector, TopK: new(uint32(search.TopK)), Filter: search.Filter.formatExpression(), MaxDistance: search.MaxDistance,
-		Exact: search.IsExact, Offset: uint32(search.Offset), GroupBy: search.GroupBy,
+		Exact: search.IsExact, Offset: uint32(search.Offset), PageToken: search.PageToken, GroupBy: search.GroupBy,
 	}
 	if search.GroupBy != "" {
 		message.GroupSize = new(uint32(search.GroupSize))
@@ -143,7 +143,7 @@ func buildSearchMessage(search *Request) *veclogv1.SearchRequest {
 }
 
 func convertSearchResponse(result *veclogv1.SearchResponse) Response {
-	response := Response{Token: result.GetPosition(), IsApproximate: !result.GetExact()}
+	response := Response{Token: result.GetPosition(), IsApproximate: !result.GetExact(), NextPageToken: result.GetNextPageToken()}
 	for _, hit := range result.GetHits() {
 		response.Rows = append(response.Rows, Row{Key: hit.Key, Attributes: parseAttributes(hit.Attributes.AsMap()), Distance: hit.Distance})
 	}

@@ -59,6 +59,9 @@ func buildOperationFields(request *Request) map[string]any {
 		if request.IsExact || request.Offset != 0 {
 			body["exact"], body["offset"] = request.IsExact, request.Offset
 		}
+		if request.PageToken != "" {
+			body["page_token"] = request.PageToken
+		}
 		if request.GroupBy != "" {
 			body["group_by"], body["group_size"] = request.GroupBy, request.GroupSize
 		}
@@ -128,22 +131,23 @@ func (t *httpTransport) sendRequest(ctx context.Context, request *Request) Respo
 func parseJSONResponse(body []byte) Response {
 	var result struct {
 		*Failure
-		Position     string            `json:"position"`
-		Hits         []jsonRow         `json:"hits"`
-		Rows         []jsonRow         `json:"rows"`
-		IsExact      *bool             `json:"exact"`
-		RowCount     int               `json:"row_count,string"`
-		DeletedCount int               `json:"deleted_count,string"`
-		SkippedKeys  []string          `json:"skipped_keys"`
-		NextCursor   string            `json:"next_cursor"`
-		Results      []json.RawMessage `json:"results"`
+		Position      string            `json:"position"`
+		Hits          []jsonRow         `json:"hits"`
+		Rows          []jsonRow         `json:"rows"`
+		IsExact       *bool             `json:"exact"`
+		RowCount      int               `json:"row_count,string"`
+		DeletedCount  int               `json:"deleted_count,string"`
+		SkippedKeys   []string          `json:"skipped_keys"`
+		NextCursor    string            `json:"next_cursor"`
+		NextPageToken string            `json:"next_page_token"`
+		Results       []json.RawMessage `json:"results"`
 	}
 	if err := json.Unmarshal(body, &result); err != nil {
 		return newProtocolFailure("response %q: %v", body, err)
 	}
 	response := Response{
 		Token: result.Position, RowCount: result.RowCount + result.DeletedCount, SkippedKeys: result.SkippedKeys, NextCursor: result.NextCursor,
-		Failure: result.Failure, IsApproximate: result.IsExact != nil && !*result.IsExact,
+		Failure: result.Failure, IsApproximate: result.IsExact != nil && !*result.IsExact, NextPageToken: result.NextPageToken,
 	}
 	for _, search := range result.Results {
 		response.Results = append(response.Results, parseJSONResponse(search))

@@ -66,6 +66,8 @@ func (w *worker) sendCalls(ctx context.Context) {
 			w.sendWrite(request)
 		case request.Operation == Scan:
 			w.sendScan(ctx, request)
+		case request.Operation == Search:
+			w.sendSearchPages(request)
 		default:
 			w.sendRequest(request)
 		}
@@ -77,6 +79,21 @@ func (w *worker) sendCalls(ctx context.Context) {
 		}
 	}
 	w.resendWrites()
+}
+
+// sendSearchPages sends request, and sometimes the pages that follow it. A raw worker may send each to another gateway.
+func (w *worker) sendSearchPages(request Request) {
+	for {
+		response := w.sendRequest(request)
+		// The hits that an offset alone has skipped are unknown.
+		if response.NextPageToken == "" || request.isPagedByOffsetAlone() || len(response.Rows) < request.TopK || !w.drawChance(30) {
+			return
+		}
+		request.Offset, request.PageToken, request.EarlierKeys = request.Offset+request.TopK, response.NextPageToken, slices.Clip(request.EarlierKeys)
+		for _, hit := range response.Rows {
+			request.EarlierKeys = append(request.EarlierKeys, hit.Key)
+		}
+	}
 }
 
 // sendWrite abandons most refused writes, so that the checker can see whether they were written anyway.

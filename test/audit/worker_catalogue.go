@@ -71,6 +71,7 @@ func (w *worker) setCatalogueFields(request *Request) {
 		}
 		if w.drawChance(25) {
 			request.Offset = w.random.IntN(40)
+			request.IsExact = request.IsExact || w.recorder.config.HasIndex
 		}
 		if w.drawChance(25) {
 			request.GroupBy, request.GroupSize = w.drawName(), 1+w.random.IntN(2)

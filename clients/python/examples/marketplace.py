@@ -63,10 +63,10 @@ def show_result_pages(client: veclog.Client, collection: str) -> None:
     client.insert(collection, keys, embeddings, [{"shoot": index // 50} for index in range(len(keys))])
 
     print("The nearest photos:", client.search(collection, query, top_k=3).keys)
+    page_token = None
     for page_index in range(2):
-        page = client.search(
-            collection, query, top_k=2, offset=2 * page_index, group_by="shoot", output_attributes=["shoot"]
-        )
+        page = client.search(collection, query, top_k=2, group_by="shoot", offset=2 * page_index, page_token=page_token)
+        page_token = page.next_page_token
         print(f"Page {page_index + 1}, with one photo of each shoot:", page.keys)
     related = client.batch_search(collection, [{"key": key} for key in page.keys], top_k=2, group_by="shoot")
     print("Related photos for each hit, in one call:", [result.keys[1] for result in related])

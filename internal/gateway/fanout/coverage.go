@@ -20,7 +20,7 @@ const (
 type replicaCall struct {
 	// nodeName is empty for shards that have no replica.
 	nodeName string
-	// firstSet is that of the first shard, and of all if the phase separates the sets.
+	// firstSet is that of the first shard.
 	firstSet *mirrorSet
 	// shards ascend.
 	shards    []uint32
@@ -31,7 +31,7 @@ type replicaCall struct {
 	isHedge bool
 	// isOverdue is true once the read no longer relies on this call. Its response may still be used.
 	isOverdue bool
-	// noWait is described in querypb.Selection. Such a call counts as an attempt only with requiresWholeSets.
+	// noWait is described in querypb.Selection. Such a call does not count as an attempt.
 	noWait bool
 	// requiresLists is true if another replica of one of the shards may have the lists of the index.
 	requiresLists bool
@@ -69,8 +69,6 @@ type coverageTracker struct {
 	longestCallNodeName string
 	// noWait applies to the calls of the next planCalls only.
 	noWait bool
-	// requiresWholeSets gives every call noWait. hasSplitSet is set once a used response of the lists has omitted a shard of its call.
-	requiresWholeSets, hasSplitSet bool
 	// needsLists is true for a search of the index. failedNodes have not answered it, for another reason than load, and
 	// nodesWithoutLists are those of them that lack the lists.
 	needsLists                     bool
@@ -145,11 +143,9 @@ func (t *coverageTracker) planCalls(routes *routeTable, suspects []string, now t
 			continue
 		}
 		if call == nil || call.nodeName != nodeName {
-			callIndex := slices.IndexFunc(calls, func(call *replicaCall) bool {
-				return call.nodeName == nodeName && (!t.phase.separatesSets || call.firstSet == set)
-			})
+			callIndex := slices.IndexFunc(calls, func(call *replicaCall) bool { return call.nodeName == nodeName })
 			if callIndex < 0 {
-				added := &replicaCall{nodeName: nodeName, firstSet: set, shards: make([]uint32, 0, min(len(set.shards), len(shards))), startTime: now, noWait: t.noWait || t.requiresWholeSets}
+				added := &replicaCall{nodeName: nodeName, firstSet: set, shards: make([]uint32, 0, min(len(set.shards), len(shards))), startTime: now, noWait: t.noWait}
 				callIndex, calls = len(calls), append(calls, added)
 			}
 			call, latestCalls[set.index] = calls[callIndex], calls[callIndex]
@@ -276,7 +272,6 @@ func (t *coverageTracker) acceptCoverage(call *replicaCall, coverage *querypb.Co
 		t.appliedPositions[shardIndex] = positions[index]
 	}
 	t.uncoveredCount -= len(shards)
-	t.hasSplitSet = t.hasSplitSet || t.needsLists && len(shards) < len(call.shards) && !coverage.LacksLists
 	if duration := now.Sub(call.startTime); duration > t.longestCallDuration {
 		t.longestCallDuration, t.longestCallNodeName = duration, call.nodeName
 	}

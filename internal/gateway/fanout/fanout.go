@@ -32,9 +32,6 @@ const (
 	hedgeCheckInterval    = 20 * time.Millisecond
 	hedgeCheckDivisor     = 8
 	maxHedgeCheckInterval = 100 * time.Millisecond
-	// wholeSetTimeout is how long a search of the index waits for one replica with all shards of a mirror set, once the
-	// replicas together have them.
-	wholeSetTimeout = time.Second
 )
 
 var (
@@ -59,12 +56,12 @@ type Query[Response queryResponse] struct {
 	// countKeys is nil unless the read is a get.
 	countKeys func(shards []uint32) int
 	Send      SendFunc[Response]
-	// UsesIndex is true for a search that query nodes are expected to answer from their inverted lists. Its QueryHash
-	// is the same for all its pages.
+	// UsesIndex is true for a search that query nodes are expected to answer from their inverted lists.
 	UsesIndex bool
-	QueryHash uint64
-	// AcceptsPlan is true if that search can follow a querypb.SearchPlan. Shards must then have all shards.
+	// AcceptsPlan is true if that search can follow a querypb.SearchPlan. Shards must then have all shards. QueryHash
+	// chooses the shards that make the plan.
 	AcceptsPlan bool
+	QueryHash   uint64
 	// ExpectedWait is how long each call is expected to queue. A hedge would queue as long, so none starts before twice that.
 	ExpectedWait time.Duration
 	// IsBackground means that slow calls are expected. Only those to an unresponsive node are hedged.
@@ -91,12 +88,6 @@ type fanOut[Response queryResponse] struct {
 	tokenErrors chan error
 	responses   []Response
 	lastFailure error
-	// separatesPlannedSets is set once a planned call of several sets has omitted duplicates, which calls of other sets would not.
-	separatesPlannedSets bool
-	// wholeSetDeadline is zero until responses have split a mirror set. Until that time, each call covers all its shards or none.
-	wholeSetDeadline time.Time
-	// freshPositions is nil, or has the applied positions of those responses, indexed by shard. See querypb.Selection.
-	freshPositions []uint64
 }
 
 // ReadShards returns responses that together cover each of query.Shards exactly once, and their position token.
@@ -155,8 +146,8 @@ func (f *fanOut[Response]) run(ctx context.Context) error {
 }
 
 func (f *fanOut[Response]) startFirstPhase() {
-	if f.query.UsesIndex {
-		f.tracker.phase = getFirstPhase(f.reader.getRoutes(f.plan.Collection), f.query.AcceptsPlan, f.query.QueryHash)
+	if f.query.AcceptsPlan {
+		f.tracker.phase = getFirstPhase(f.reader.getRoutes(f.plan.Collection), f.query.QueryHash)
 	}
 	f.preferMirrors()
 }
@@ -166,26 +157,16 @@ func (f *fanOut[Response]) preferMirrors() {
 	f.tracker.lateNodes = f.reader.listLateNodes(routes.mirrorSets, f.query.UsesIndex, now)
 	if f.query.UsesIndex {
 		avoided := append(f.reader.health.listSuspects(now), f.tracker.lateNodes...)
-		f.tracker.preferMirrors(routes, chooseMirrors(routes.mirrorSets, f.tracker.isNeeded, !f.tracker.phase.separatesSets, avoided, &f.reader.loads, now))
+		f.tracker.preferMirrors(routes, chooseMirrors(routes.mirrorSets, f.tracker.isNeeded, avoided, &f.reader.loads, now))
 		f.tracker.needsLists = true
 		// A node that lacks a served position is behind its mirror, which can answer at once unless searches queue. Otherwise it waits.
 		f.tracker.noWait = f.query.ExpectedWait < noWaitThreshold && f.plan.requiresOnlyServedPositions()
 	}
 }
 
-// isComplete reports whether the read has its responses. It restarts a read whose responses split a mirror set, or
-// are rejected by query.Refine.
+// isComplete reports whether the read has its responses. It restarts a read whose responses query.Refine rejects.
 func (f *fanOut[Response]) isComplete(ctx context.Context) bool {
 	if f.tracker.uncoveredCount > 0 {
-		return false
-	}
-	if f.tracker.hasSplitSet && f.wholeSetDeadline.IsZero() {
-		timeout := wholeSetTimeout
-		if deadline, hasDeadline := ctx.Deadline(); hasDeadline {
-			timeout = min(timeout, time.Until(deadline)/2)
-		}
-		f.wholeSetDeadline, f.freshPositions = time.Now().Add(timeout), f.tracker.appliedPositions
-		f.restart()
 		return false
 	}
 	if f.query.Refine != nil {
@@ -208,7 +189,6 @@ func (f *fanOut[Response]) restart() {
 }
 
 func (f *fanOut[Response]) startCalls(ctx context.Context, now time.Time) {
-	f.tracker.requiresWholeSets = now.Before(f.wholeSetDeadline)
 	for _, call := range f.tracker.planCalls(f.reader.getRoutes(f.plan.Collection), f.reader.health.listSuspects(now), now) {
 		if call.isHedge {
 			f.reader.Metrics.Hedges.Inc()
@@ -227,9 +207,6 @@ func (f *fanOut[Response]) startCalls(ctx context.Context, now time.Time) {
 			ReturnsPlan:          f.tracker.phase.planningSet != nil,
 			Plan:                 f.tracker.phase.plan,
 			ReservedResponseSize: f.query.Rows.getAllowedSize(),
-		}
-		if f.freshPositions != nil {
-			selection.FreshPositions = backend.SelectPositions(f.freshPositions, call.shards)
 		}
 		if f.query.countKeys != nil {
 			selection.ReservedResponseSize = f.query.Rows.getAllowedShare(f.query.countKeys(call.shards))
@@ -332,11 +309,6 @@ func getQueueWait(response queryResponse) time.Duration {
 	return 0
 }
 
-func omitsDuplicates(response queryResponse) bool {
-	search, isSearch := response.(interface{ GetOmitsDuplicates() bool })
-	return isSearch && search.GetOmitsDuplicates()
-}
-
 // getReferenceDuration returns how long a healthy node takes for call. That is the longest earlier call of the search, which has
 // the same cost. If there is none, or the same node has answered it, it is the latency of the node's mirrors.
 func (f *fanOut[Response]) getReferenceDuration(call *replicaCall) (reference time.Duration) {
@@ -380,12 +352,8 @@ func (f *fanOut[Response]) acceptResponse(call *replicaCall, response Response) 
 		other.cancel()
 	}
 	if f.tracker.phase.planningSet != nil {
-		f.tracker.phase = getSecondPhase(f.reader.getRoutes(f.plan.Collection), response.GetCoverage().Plan)
-		f.tracker.phase.separatesSets = f.tracker.phase.separatesSets || f.separatesPlannedSets
+		f.tracker.phase = searchPhase{plan: response.GetCoverage().Plan}
 		f.preferMirrors()
-	} else if f.tracker.phase.plan != nil && !f.tracker.phase.separatesSets && omitsDuplicates(response) && len(call.shards) > len(call.firstSet.shards) {
-		f.separatesPlannedSets = true
-		f.restart()
 	}
 	return nil
 }

@@ -9,7 +9,7 @@ import (
 	"github.com/gunnarsen-visual/veclog/internal/cluster/rpc/querypb"
 )
 
-// GetRows reads the rows that exist among keys, from the shards of those keys only. omitVectors needs feature version 2.
+// GetRows reads the rows that exist among keys, from the shards of those keys only.
 func (r *Reader) GetRows(ctx context.Context, plan *Plan, reservation *RowReservation, keys []string, omitVectors bool) (_ []*querypb.GetResponse, position string, err error) {
 	keysByShard := map[uint32][]string{}
 	for _, key := range slices.Compact(slices.Sorted(slices.Values(keys))) {

@@ -58,9 +58,9 @@ func buildMirrorSets(replicas [][]string, isLocal func(nodeName string) bool) (s
 
 // chooseMirrors returns one node of each of sets that isNeeded, or nil for a set without nodes.
 //
-// A node's inverted lists span all its shards, so a call costs it the same however few of them it selects. If
-// combinesSets, a chosen node therefore answers all its remaining sets.
-func chooseMirrors(sets []*mirrorSet, isNeeded func(*mirrorSet) bool, combinesSets bool, avoided []string, loads *nodeLoads, now time.Time) []*mirrorNode {
+// A node's inverted lists span all its shards, so a call costs it the same however few of them it selects.
+// A chosen node therefore answers all its remaining sets.
+func chooseMirrors(sets []*mirrorSet, isNeeded func(*mirrorSet) bool, avoided []string, loads *nodeLoads, now time.Time) []*mirrorNode {
 	chosen := make([]*mirrorNode, len(sets))
 	isRemaining := func(setIndex int) bool { return chosen[setIndex] == nil && isNeeded(sets[setIndex]) }
 	for setIndex, set := range sets {
@@ -71,7 +71,7 @@ func chooseMirrors(sets []*mirrorSet, isNeeded func(*mirrorSet) bool, combinesSe
 		for _, node := range set.nodes {
 			selectedShardCount := 0
 			for _, otherIndex := range node.setIndexes {
-				if otherIndex == setIndex || combinesSets && isRemaining(otherIndex) {
+				if isRemaining(otherIndex) {
 					selectedShardCount += len(sets[otherIndex].shards)
 				}
 			}
@@ -90,7 +90,7 @@ func chooseMirrors(sets []*mirrorSet, isNeeded func(*mirrorSet) bool, combinesSe
 		}
 		chosen[setIndex] = best
 		for _, otherIndex := range best.setIndexes {
-			if combinesSets && isRemaining(otherIndex) && !math.IsInf(bestCost, 1) {
+			if isRemaining(otherIndex) && !math.IsInf(bestCost, 1) {
 				chosen[otherIndex] = best
 			}
 		}

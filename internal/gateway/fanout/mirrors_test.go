@@ -35,7 +35,7 @@ func TestChooseMirrorsScansFewShards(t *testing.T) {
 		}
 		for range 100 {
 			nodes := map[*mirrorNode]bool{}
-			for _, node := range chooseMirrors(buildMirrorSets(replicas, isNeverLocal), isAlwaysNeeded, true, nil, &nodeLoads{}, time.Time{}) {
+			for _, node := range chooseMirrors(buildMirrorSets(replicas, isNeverLocal), isAlwaysNeeded, nil, &nodeLoads{}, time.Time{}) {
 				nodes[node] = true
 			}
 			scannedShardCount := 0
@@ -53,7 +53,7 @@ func TestChosenMirrorHoldsShardAndIsNotSuspected(t *testing.T) {
 		replicas, suspects := rapid.SliceOfN(nodeNames, 1, 20).Draw(t, "replicas"), nodeNames.Draw(t, "suspects")
 		sets := buildMirrorSets(replicas, isNeverLocal)
 		var shards []uint32
-		for setIndex, node := range chooseMirrors(sets, isAlwaysNeeded, rapid.Bool().Draw(t, "combinesSets"), suspects, &nodeLoads{}, time.Time{}) {
+		for setIndex, node := range chooseMirrors(sets, isAlwaysNeeded, suspects, &nodeLoads{}, time.Time{}) {
 			for _, shardIndex := range sets[setIndex].shards {
 				shards = append(shards, shardIndex)
 				require.Equal(t, len(replicas[shardIndex]) == 0, node == nil)
@@ -74,7 +74,7 @@ func TestLocalMirrorIsChosenUntilItIsBusier(t *testing.T) {
 	for callCount, expected := range map[int32]string{0: "b", 4: "a"} {
 		loads.getLoad("b").callCount.Store(callCount)
 		for range 100 {
-			require.Equal(t, expected, chooseMirrors(sets, isAlwaysNeeded, true, nil, loads, time.Time{})[0].name)
+			require.Equal(t, expected, chooseMirrors(sets, isAlwaysNeeded, nil, loads, time.Time{})[0].name)
 		}
 	}
 }

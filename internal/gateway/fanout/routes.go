@@ -19,8 +19,8 @@ type routeTable struct {
 	mirrorSets []*mirrorSet
 	// setsByShard is indexed by shard.
 	setsByShard []*mirrorSet
-	// hasSharedNodes is true if a node belongs to several sets, as in a group of three, and the nodes are no fewer than the sets.
-	hasSharedNodes bool
+	// searchCallCount is the number of calls in which a search of the index reads all sets.
+	searchCallCount int
 }
 
 // buildRouteTable prefers, for each shard in turn, the replica that is preferred for the fewest shards so far.
@@ -39,16 +39,12 @@ func buildRouteTable(placement *metapb.Placement, shardCount uint32, isLocal fun
 	}
 	table.mirrorSets = buildMirrorSets(table.replicas, isLocal)
 	table.setsByShard = make([]*mirrorSet, shardCount)
-	nodes := map[*mirrorNode]bool{}
 	for _, set := range table.mirrorSets {
 		for _, shardIndex := range set.shards {
 			table.setsByShard[shardIndex] = set
 		}
-		for _, node := range set.nodes {
-			nodes[node], table.hasSharedNodes = true, table.hasSharedNodes || len(node.setIndexes) > 1
-		}
 	}
-	table.hasSharedNodes = table.hasSharedNodes && len(table.mirrorSets) <= len(nodes)
+	table.searchCallCount = countSearchCalls(table.mirrorSets)
 	return table
 }
 

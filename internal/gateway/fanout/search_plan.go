@@ -6,33 +6,43 @@ import (
 	"github.com/gunnarsen-visual/veclog/internal/cluster/rpc/querypb"
 )
 
-// minPlannedSetCount sets save more CPU time by a plan than its round trip is worth (journal/search-plan.md).
-const minPlannedSetCount = 3
+// minPlannedCallCount calls save more CPU time by a plan than its round trip is worth (journal/search-plan.md).
+const minPlannedCallCount = 3
 
-// searchPhase decides which shards of an indexed search may share a call. The pages of a query must agree whichever
-// mirrors answer, but the stopping rules of a node depend on all the shards of its call. They therefore see one mirror set
-// at a time: either each set in a call of its own, or only the first, whose plan the others follow. For the same
-// reason, no set is split among calls, unless no replica has had all its shards for wholeSetTimeout.
+// searchPhase divides an indexed search of many nodes into two rounds, which saves CPU time. Keys are hashed, so each mirror
+// set is a random sample of the rows. One set therefore orders the lists and decides where to stop, and the others follow
+// its plan.
 //
-// The zero value allows any calls.
+// The zero value reads all shards at once, and each node decides for itself.
 type searchPhase struct {
-	// planningSet, if not nil, is the only set to read. Its response has the plan.
-	planningSet   *mirrorSet
-	plan          *querypb.SearchPlan
-	separatesSets bool
+	// planningSet, if not nil, is the only set to read. Its response has the plan, unless an exact scan has answered.
+	planningSet *mirrorSet
+	plan        *querypb.SearchPlan
 }
 
-func getFirstPhase(routes *routeTable, acceptsPlan bool, queryHash uint64) searchPhase {
-	sets := routes.mirrorSets
-	if !acceptsPlan || len(sets) < minPlannedSetCount && !routes.hasSharedNodes {
-		return searchPhase{separatesSets: routes.hasSharedNodes}
+// getFirstPhase chooses the planning set by queryHash, which spreads the load and keeps a repeated search from varying needlessly.
+func getFirstPhase(routes *routeTable, queryHash uint64) searchPhase {
+	if routes.searchCallCount < minPlannedCallCount {
+		return searchPhase{}
 	}
 	// A small set is a poor sample of the collection.
+	sets := routes.mirrorSets
 	largeSetCount := sort.Search(len(sets), func(index int) bool { return 2*len(sets[index].shards) < len(sets[0].shards) })
 	return searchPhase{planningSet: sets[queryHash%uint64(largeSetCount)]}
 }
 
-// getSecondPhase takes a nil plan if an exact scan or an older node has answered the first.
-func getSecondPhase(routes *routeTable, plan *querypb.SearchPlan) searchPhase {
-	return searchPhase{plan: plan, separatesSets: plan == nil && routes.hasSharedNodes}
+// countSearchCalls returns the number of calls that read sets, if each goes to the first node of an unread set and reads all
+// sets of that node. A pair needs one call, and a group of three needs two.
+func countSearchCalls(sets []*mirrorSet) (callCount int) {
+	isRead := make([]bool, len(sets))
+	for setIndex, set := range sets {
+		if isRead[setIndex] || len(set.nodes) == 0 {
+			continue
+		}
+		callCount++
+		for _, readIndex := range set.nodes[0].setIndexes {
+			isRead[readIndex] = true
+		}
+	}
+	return callCount
 }

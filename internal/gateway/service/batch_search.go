@@ -24,7 +24,7 @@ const maxBatchConcurrency = 64
 
 // searchBatch runs all searches with one plan, so none can reach another collection, even if an alias is switched.
 func (r *reader) searchBatch(ctx context.Context, request *veclogv1.BatchSearchRequest) (*encode.Batch, error) {
-	plan, err := r.planBatch(ctx, request)
+	plan, searches, err := r.planBatch(ctx, request)
 	if err != nil {
 		return nil, err
 	}
@@ -40,8 +40,8 @@ func (r *reader) searchBatch(ctx context.Context, request *veclogv1.BatchSearchR
 	for range concurrency {
 		workers.Go(func() (err error) {
 			for index := int(startedCount.Add(1)) - 1; index < len(results); index = int(startedCount.Add(1)) - 1 {
-				search := request.Searches[index]
-				gate := getSearchGate(plan, search, admission.SearchIsInBatch)
+				search := searches[index]
+				gate := getSearchGate(plan, search.SearchRequest, admission.SearchIsInBatch)
 				if results[index], positions[index], err = r.runSearch(reservations[index].Attach(workerContext), plan, search, gate); err != nil {
 					return prependSearchIndex(index, err)
 				}
@@ -60,31 +60,33 @@ func (r *reader) searchBatch(ctx context.Context, request *veclogv1.BatchSearchR
 }
 
 // planBatch admits and validates every search before any runs.
-func (r *reader) planBatch(ctx context.Context, request *veclogv1.BatchSearchRequest) (*fanout.Plan, error) {
+func (r *reader) planBatch(ctx context.Context, request *veclogv1.BatchSearchRequest) (*fanout.Plan, []validSearch, error) {
 	if len(request.Searches) == 0 {
-		return nil, apierror.NewInvalid("searches: list is empty, expected 1 to %d searches", limits.MaxBatchSearchCount)
+		return nil, nil, apierror.NewInvalid("searches: list is empty, expected 1 to %d searches", limits.MaxBatchSearchCount)
 	}
 	if err := mergeRequirements(request); err != nil {
-		return nil, err
+		return nil, nil, err
 	}
 	plan, err := r.PlanRead(ctx, request)
 	if err != nil {
-		return nil, err
+		return nil, nil, err
 	}
-	hitCount := 0
+	hitCount, searches := 0, make([]validSearch, len(request.Searches))
 	for index, search := range request.Searches {
 		if err := checkSearchGate(ctx, getSearchGate(plan, search, admission.SearchIsInBatch)); err != nil {
-			return nil, err
+			return nil, nil, err
 		}
-		if err := cmp.Or(validateSearchTarget(plan, request, search), r.validateSearch(ctx, plan, search)); err != nil {
-			return nil, prependSearchIndex(index, err)
+		searches[index], err = r.validateSearch(ctx, plan, search)
+		if err := cmp.Or(validateSearchTarget(plan, request, search), err); err != nil {
+			return nil, nil, prependSearchIndex(index, err)
 		}
 		hitCount += countReadHits(search)
 	}
 	if hitCount > limits.MaxBatchHitCount {
-		return nil, apierror.NewInvalid("searches: offset and top_k add up to %d, expected at most %d", hitCount, limits.MaxBatchHitCount)
+		return nil, nil, apierror.NewInvalid("searches: offset and top_k add up to %d, expected at most %d", hitCount, limits.MaxBatchHitCount)
 	}
-	return r.ResolveHeads(ctx, plan)
+	plan, err = r.ResolveHeads(ctx, plan)
+	return plan, searches, err
 }
 
 // mergeRequirements adds the positions and consistency of each search to those of the batch.

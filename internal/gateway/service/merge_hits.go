@@ -2,10 +2,8 @@ package service
 
 import (
 	"cmp"
-	"slices"
 	"strings"
 
-	"github.com/gunnarsen-visual/veclog/internal/base/limits"
 	"github.com/gunnarsen-visual/veclog/internal/cluster/rpc/querypb"
 )
 
@@ -72,48 +70,4 @@ func mergeHits(lists []hitList, topK, groupSize int) (hits []*querypb.Hit, isCom
 		}
 	}
 	return hits, true
-}
-
-// listStageDepths returns the top_k of each stage that the page at offset needs. They are 1, 2, 3, 5, 8, ... pages, so
-// the work of all stages is a small multiple of that of the last.
-func listStageDepths(offset, topK int) []int {
-	depths := []int{topK}
-	for pageCount := 1; depths[len(depths)-1] < offset+topK; {
-		pageCount += (pageCount + 1) / 2
-		depths = append(depths, min(pageCount*topK, limits.MaxTopK))
-	}
-	return depths
-}
-
-// mergeStages returns the ranking of which every page is a slice, or the first stage that mergeHits cannot complete.
-//
-// Stage i fills the ranks from depths[i-1] to depths[i] with its best hits that have no rank yet. It thus repeats no
-// hit, and takes those that earlier stages missed. A rank that its stage cannot fill is nil. journal/result-pages.md
-// has the alternatives.
-func mergeStages(responses []nodeHits, depths []int, groupSize int) (ranking []*querypb.Hit, incompleteStage int, isComplete bool) {
-	lists := make([]hitList, len(responses))
-	isRanked, groups := map[*querypb.Hit]bool{}, newGroupCounts(groupSize)
-	for stage, depth := range depths {
-		for index, response := range responses {
-			lists[index] = response.selectStage(stage)
-		}
-		hits, isComplete := mergeHits(lists, depth, groupSize)
-		if !isComplete || len(depths) == 1 {
-			return hits, stage, isComplete
-		}
-		for _, hit := range hits {
-			if len(ranking) < depth && !isRanked[hit] && groups.admitHit(hit) {
-				ranking, isRanked[hit] = append(ranking, hit), true
-			}
-		}
-		ranking = append(ranking, make([]*querypb.Hit, depth-len(ranking))...)
-	}
-	return ranking, 0, true
-}
-
-// selectPage returns the ordered hits with ranks from offset to offset+topK.
-func selectPage(ranking []*querypb.Hit, offset, topK int) []*querypb.Hit {
-	page := slices.DeleteFunc(ranking[min(offset, len(ranking)):min(offset+topK, len(ranking))], func(hit *querypb.Hit) bool { return hit == nil })
-	slices.SortFunc(page, compareHits)
-	return page
 }

@@ -1,29 +1,45 @@
 package service
 
 import (
+	"cmp"
 	"crypto/sha256"
 	"encoding/base64"
 	"encoding/binary"
 	"hash/crc32"
+	"math"
 	"slices"
+
+	"github.com/cespare/xxhash/v2"
 
 	"github.com/gunnarsen-visual/veclog/api/veclogv1"
 	"github.com/gunnarsen-visual/veclog/internal/base/limits"
+	"github.com/gunnarsen-visual/veclog/internal/base/shard"
+	"github.com/gunnarsen-visual/veclog/internal/cluster/feature"
 	"github.com/gunnarsen-visual/veclog/internal/cluster/rpc/querypb"
 	"github.com/gunnarsen-visual/veclog/internal/gateway/apierror"
+	"github.com/gunnarsen-visual/veclog/internal/search/vector"
 )
 
 // docs/formats/page-token.md specifies the layout.
 const (
-	pageTokenVersion    = 1
-	pageTokenHeaderSize = 6
-	pageHashSize        = 8
-	maxPageTokenSize    = pageTokenHeaderSize + 2*pageHashSize*limits.MaxTopK + crc32.Size
+	// A token of unboundPageTokenVersion lacks the binding: the collection ID and the query hash.
+	unboundPageTokenVersion, pageTokenVersion = 1, 2
+	pageTokenHeaderSize, pageTokenBindingSize = 6, 16
+	pageHashSize                              = 8
+	maxPageTokenSize                          = pageTokenHeaderSize + pageTokenBindingSize + 2*pageHashSize*limits.MaxTopK + crc32.Size
 )
 
-// pageToken names the hits of the earlier pages of a search. A page that omits them needs no agreement with the searches
-// that found them (journal/bugs/pages-across-index-changes.md).
+// pageToken names the hits of the earlier pages of a search, so that the next page can omit exactly those.
+//
+// Invariant: no hit is on two pages, whichever neighbors the search for each page misses. An offset cannot ensure
+// that with an index (journal/page-token.md). With pages of two hits, and rows a, b, c and d in ascending order:
+//
+//  1. The search for page 1 misses row a, and returns b and c.
+//  2. The search for page 2 reads more lists, or runs on another mirror, and finds all four rows.
+//  3. Skipping two hits would return c again, and never a. Skipping the hits of the token returns a and d.
 type pageToken struct {
+	// collectionID and queryHash identify the search that the token may continue.
+	collectionID, queryHash uint64
 	// nextOffset is the offset + top_k of the latest page.
 	nextOffset int
 	hits       []hitHashes
@@ -45,40 +61,84 @@ func computeHitHashes(hit *querypb.Hit) hitHashes {
 	return hitHashes{computePageHash([]byte(hit.Key)), computePageHash(hit.Group)}
 }
 
-// decodePageToken returns the zero value for a request without a page_token.
-func decodePageToken(request *veclogv1.SearchRequest) (pageToken, error) {
-	text, offset := request.PageToken, int(request.Offset)
-	if text == "" {
-		return pageToken{}, nil
+// computeQueryHash covers the fields of request that define the ranking. The others may change between pages.
+func computeQueryHash(request *veclogv1.SearchRequest) uint64 {
+	maxDistance := float32(math.Inf(1))
+	if request.MaxDistance != nil {
+		maxDistance = *request.MaxDistance
 	}
-	data, err := base64.RawURLEncoding.DecodeString(text[:min(len(text), base64.RawURLEncoding.EncodedLen(maxPageTokenSize)+1)])
-	size := len(data) - crc32.Size
-	if err != nil || size < pageTokenHeaderSize || data[0] != pageTokenVersion || data[1] < 1 || data[1] > 2 ||
-		(size-pageTokenHeaderSize)%(int(data[1])*pageHashSize) != 0 || binary.LittleEndian.Uint32(data[size:]) != crc32.ChecksumIEEE(data[:size]) {
-		return pageToken{}, apierror.NewInvalid("page_token: value is %.64q, expected the next_page_token of the previous page", text)
+	data := make([]byte, 0, 5*8)
+	for _, fieldHash := range [...]uint64{
+		xxhash.Sum64(vector.AsBytes(request.Vector)), xxhash.Sum64String(request.Key), xxhash.Sum64String(request.Filter), xxhash.Sum64String(request.GroupBy),
+		uint64(cmp.Or(request.GetGroupSize(), 1))<<32 | uint64(math.Float32bits(maxDistance)),
+	} {
+		data = binary.LittleEndian.AppendUint64(data, fieldHash)
 	}
-	token := pageToken{nextOffset: int(binary.LittleEndian.Uint32(data[2:]))}
-	for entry := range slices.Chunk(data[pageTokenHeaderSize:size], int(data[1])*pageHashSize) {
-		hit := hitHashes{key: binary.LittleEndian.Uint64(entry)}
-		if len(entry) > pageHashSize {
-			hit.group = binary.LittleEndian.Uint64(entry[pageHashSize:])
-		}
-		token.hits = append(token.hits, hit)
+	return xxhash.Sum64(data)
+}
+
+// decodePageToken returns the earlier pages of request, which searches the collection with collectionID. There are none without a page_token.
+func decodePageToken(collectionID uint64, request *veclogv1.SearchRequest) (pageToken, error) {
+	expected := pageToken{collectionID: collectionID, queryHash: computeQueryHash(request)}
+	if request.PageToken == "" {
+		return expected, nil
 	}
+	token, offset := expected, int(request.Offset)
+	switch isValid := token.parse(request.PageToken); {
+	case !isValid:
+		return pageToken{}, apierror.NewInvalid("page_token: value is %.64q, expected the next_page_token of the previous page", request.PageToken)
+	case token.collectionID != expected.collectionID:
+		return pageToken{}, apierror.NewInvalid("page_token: the token belongs to the collection with ID %s, and this search reads ID %s; start again from the first page",
+			shard.FormatCollectionID(token.collectionID), shard.FormatCollectionID(collectionID))
+	case token.queryHash != expected.queryHash:
+		return pageToken{}, apierror.NewInvalid("page_token: the token belongs to another query; send the vector or key, filter, max_distance, group_by and group_size " +
+			"of its page unchanged, or start again from the first page")
 	// After a short page, a caller may count either its hits or its top_k.
-	if offset < len(token.hits) || offset > token.nextOffset {
+	case offset < len(token.hits) || offset > token.nextOffset:
 		return pageToken{}, apierror.NewInvalid("offset: value is %d, expected %d, where the page of page_token ended", offset, token.nextOffset)
 	}
 	return token, nil
 }
 
-func (t pageToken) encode() string {
+// parse sets the fields of t that text has. A token of unboundPageTokenVersion leaves collectionID and queryHash unchanged.
+func (t *pageToken) parse(text string) (isValid bool) {
+	data, err := base64.RawURLEncoding.DecodeString(text[:min(len(text), base64.RawURLEncoding.EncodedLen(maxPageTokenSize)+1)])
+	size := len(data) - crc32.Size
+	if err != nil || size < pageTokenHeaderSize || binary.LittleEndian.Uint32(data[size:]) != crc32.ChecksumIEEE(data[:size]) {
+		return false
+	}
+	version, hashCount, entries := data[0], int(data[1]), data[pageTokenHeaderSize:size]
+	if version == pageTokenVersion && len(entries) >= pageTokenBindingSize {
+		t.collectionID, t.queryHash, entries = binary.LittleEndian.Uint64(entries), binary.LittleEndian.Uint64(entries[8:]), entries[pageTokenBindingSize:]
+	} else if version != unboundPageTokenVersion {
+		return false
+	}
+	if hashCount < 1 || hashCount > 2 || len(entries)%(hashCount*pageHashSize) != 0 {
+		return false
+	}
+	t.nextOffset = int(binary.LittleEndian.Uint32(data[2:]))
+	for entry := range slices.Chunk(entries, hashCount*pageHashSize) {
+		hit := hitHashes{key: binary.LittleEndian.Uint64(entry)}
+		if hashCount == 2 {
+			hit.group = binary.LittleEndian.Uint64(entry[pageHashSize:])
+		}
+		t.hits = append(t.hits, hit)
+	}
+	return true
+}
+
+// encode returns a token that every gateway of a cluster with featureVersion accepts.
+func (t pageToken) encode(featureVersion feature.Version) string {
 	hashCount := 1
 	if slices.ContainsFunc(t.hits, func(hit hitHashes) bool { return hit.group != 0 }) {
 		hashCount = 2
 	}
-	data := append(make([]byte, 0, pageTokenHeaderSize+hashCount*pageHashSize*len(t.hits)+crc32.Size), pageTokenVersion, byte(hashCount))
-	data = binary.LittleEndian.AppendUint32(data, uint32(t.nextOffset))
+	data := make([]byte, 0, pageTokenHeaderSize+pageTokenBindingSize+hashCount*pageHashSize*len(t.hits)+crc32.Size)
+	data = binary.LittleEndian.AppendUint32(append(data, unboundPageTokenVersion, byte(hashCount)), uint32(t.nextOffset))
+	if featureVersion >= feature.Version5 {
+		data[0] = pageTokenVersion
+		data = binary.LittleEndian.AppendUint64(binary.LittleEndian.AppendUint64(data, t.collectionID), t.queryHash)
+	}
 	for _, hit := range t.hits {
 		if data = binary.LittleEndian.AppendUint64(data, hit.key); hashCount == 2 {
 			data = binary.LittleEndian.AppendUint64(data, hit.group)
@@ -113,13 +173,11 @@ func (t pageToken) selectUnreturnedHits(hits []*querypb.Hit, topK, groupSize int
 	return page
 }
 
-// appendHits returns the token of a page that ends at nextOffset. It ignores nil hits.
+// appendHits returns the token of a page that ends at nextOffset.
 func (t pageToken) appendHits(hits []*querypb.Hit, nextOffset int) pageToken {
-	next := pageToken{nextOffset, slices.Grow(t.hits, len(hits))}
+	t.nextOffset, t.hits = nextOffset, slices.Grow(t.hits, len(hits))
 	for _, hit := range hits {
-		if hit != nil {
-			next.hits = append(next.hits, computeHitHashes(hit))
-		}
+		t.hits = append(t.hits, computeHitHashes(hit))
 	}
-	return next
+	return t
 }

@@ -11,8 +11,11 @@ import (
 
 	"github.com/gunnarsen-visual/veclog/api/veclogv1"
 	"github.com/gunnarsen-visual/veclog/internal/base/limits"
+	"github.com/gunnarsen-visual/veclog/internal/cluster/feature"
 	"github.com/gunnarsen-visual/veclog/internal/cluster/rpc/querypb"
 )
+
+const testCollectionID = 7
 
 // Each search misses other rows, as after any change of the index, its lists or the placement.
 func TestPagesWithATokenRepeatAndSkipNoHitWhicheverRowsASearchMisses(t *testing.T) {
@@ -36,33 +39,79 @@ func TestPagesWithATokenRepeatAndSkipNoHitWhicheverRowsASearchMisses(t *testing.
 					expected = append(expected, hit)
 				}
 			}
-			token, err := decodePageToken(request)
+			token, err := decodePageToken(testCollectionID, request)
 			require.NoError(t, err)
 			page := token.selectUnreturnedHits(ranking, topK, groupSize)
 			require.Equal(t, expected, page)
-			returned, request.PageToken = append(returned, page...), token.appendHits(page, int(request.Offset)+topK).encode()
+			returned, request.PageToken = append(returned, page...), token.appendHits(page, int(request.Offset)+topK).encode(feature.Latest)
 			request.Offset = rapid.SampledFrom([]uint32{request.Offset + uint32(topK), uint32(len(returned))}).Draw(t, "offset")
 		}
 	})
 }
 
 func TestInvalidPageTokenIsRefused(t *testing.T) {
-	longest := pageToken{limits.MaxTopK, slices.Repeat([]hitHashes{{1, 2}}, limits.MaxTopK)}.encode()
-	_, err := decodePageToken(&veclogv1.SearchRequest{PageToken: longest, Offset: limits.MaxTopK})
+	first, err := decodePageToken(testCollectionID, &veclogv1.SearchRequest{})
+	require.NoError(t, err)
+	longest := first.appendHits(slices.Repeat([]*querypb.Hit{{Key: "a", Group: []byte{1}}}, limits.MaxTopK), limits.MaxTopK).encode(feature.Latest)
+	_, err = decodePageToken(testCollectionID, &veclogv1.SearchRequest{PageToken: longest, Offset: limits.MaxTopK})
 	require.NoError(t, err)
 
-	valid := pageToken{}.appendHits([]*querypb.Hit{{Key: "a"}, nil, {Key: "b"}}, 3).encode()
+	valid := first.appendHits([]*querypb.Hit{{Key: "a"}, {Key: "b"}}, 3).encode(feature.Latest)
 	for _, text := range []string{"!", valid[1:], valid + "AAAA", longest + "AAAA", strings.ToLower(valid), scanCursor{next: &querypb.ScanCursor{}}.encode()} {
-		_, err := decodePageToken(&veclogv1.SearchRequest{PageToken: text, Offset: 3})
+		_, err := decodePageToken(testCollectionID, &veclogv1.SearchRequest{PageToken: text, Offset: 3})
 		require.ErrorContains(t, err, "page_token: value is")
 	}
 	for length := 1; length < len(valid); length++ {
-		_, err := decodePageToken(&veclogv1.SearchRequest{PageToken: valid[:length], Offset: 3})
+		_, err := decodePageToken(testCollectionID, &veclogv1.SearchRequest{PageToken: valid[:length], Offset: 3})
 		require.ErrorContains(t, err, "page_token: value is")
 	}
 	for _, offset := range []uint32{0, 1, 4} {
-		_, err := decodePageToken(&veclogv1.SearchRequest{PageToken: valid, Offset: offset})
+		_, err := decodePageToken(testCollectionID, &veclogv1.SearchRequest{PageToken: valid, Offset: offset})
 		require.ErrorContains(t, err, "expected 3, where the page of page_token ended")
+	}
+}
+
+func TestPageTokenContinuesOnlyItsOwnSearch(t *testing.T) {
+	first := &veclogv1.SearchRequest{Vector: []float32{1, 2}, Filter: "key > 'a'", GroupBy: "shoot"}
+	token, err := decodePageToken(testCollectionID, first)
+	require.NoError(t, err)
+	decodeNextPage := func(collectionID uint64, change func(*veclogv1.SearchRequest)) error {
+		next := first.CloneVT()
+		next.Offset, next.PageToken = 1, token.appendHits([]*querypb.Hit{{Key: "b"}}, 1).encode(feature.Latest)
+		change(next)
+		_, err := decodePageToken(collectionID, next)
+		return err
+	}
+	require.NoError(t, decodeNextPage(testCollectionID, func(next *veclogv1.SearchRequest) {
+		next.TopK, next.Exact, next.TargetRecall, next.GroupSize = new(uint32(50)), true, new(0.99), new(uint32(1))
+		next.IncludeVector, next.OutputAttributes, next.Consistency = true, []string{"title"}, "strong"
+	}))
+	require.ErrorContains(t, decodeNextPage(testCollectionID+1, func(*veclogv1.SearchRequest) {}), "belongs to the collection with ID")
+	for name, change := range map[string]func(*veclogv1.SearchRequest){
+		"vector":       func(next *veclogv1.SearchRequest) { next.Vector[1]++ },
+		"key":          func(next *veclogv1.SearchRequest) { next.Key = "a" },
+		"filter":       func(next *veclogv1.SearchRequest) { next.Filter = "" },
+		"max_distance": func(next *veclogv1.SearchRequest) { next.MaxDistance = new(float32(0)) },
+		"group_by":     func(next *veclogv1.SearchRequest) { next.GroupBy = "camera" },
+		"group_size":   func(next *veclogv1.SearchRequest) { next.GroupSize = new(uint32(2)) },
+	} {
+		require.ErrorContains(t, decodeNextPage(testCollectionID, change), "belongs to another query", name)
+	}
+}
+
+// Release 362a797c has issued formatVersion1 for a page with the keys "a" and "b".
+func TestPageTokensOfBothFormatsAreStable(t *testing.T) {
+	const formatVersion1, formatVersion2 = "AQECAAAAypeBEsobvco-I-gWADlZSlUPLPs", "AgECAAAABwAAAAAAAAAt3Exf_sA2RcqXgRLKG73KPiPoFgA5WUqPZnsp"
+	request := &veclogv1.SearchRequest{Vector: []float32{1, 2}}
+	expected, err := decodePageToken(testCollectionID, request)
+	require.NoError(t, err)
+	expected = expected.appendHits([]*querypb.Hit{{Key: "a"}, {Key: "b"}}, 2)
+	for version, text := range map[feature.Version]string{feature.Version4: formatVersion1, feature.Version5: formatVersion2} {
+		require.Equal(t, text, expected.encode(version))
+		request.Offset, request.PageToken = 2, text
+		actual, err := decodePageToken(testCollectionID, request)
+		require.NoError(t, err)
+		require.Equal(t, expected, actual)
 	}
 }
 

@@ -34,7 +34,7 @@ func (r recallSearcher) FindHits(ctx context.Context, schema *metapb.Collection,
 	if query.Exact {
 		return r.findExactHits(ctx, r.newPlan(schema), query)
 	}
-	best, err := r.findBestHits(ctx, r.newPlan(schema), nil, query, []int{int(query.TopK)}, 0)
+	best, err := r.findBestHits(ctx, r.newPlan(schema), nil, query, int(query.TopK), 0)
 	return best.buildAnswer(int(query.TopK)), err
 }
 
@@ -48,12 +48,12 @@ func (r recallSearcher) findExactHits(ctx context.Context, plan *fanout.Plan, qu
 		}
 		startTime := time.Now()
 		stepContext, cancel := context.WithTimeout(ctx, timeout)
-		best, err := r.findBestHitsInShards(stepContext, plan, shards, nil, query, []int{answer.HitLimit}, 0)
+		best, err := r.findBestHitsInShards(stepContext, plan, shards, nil, query, answer.HitLimit, 0)
 		cancel()
 		if err != nil {
 			return recallmeter.Answer{}, err
 		}
-		answer.Hits, _ = mergeHits([]hitList{{hits: answer.Hits}, {hits: best.ranking}}, answer.HitLimit, int(query.GroupSize))
+		answer.Hits, _ = mergeHits([]hitList{{hits: answer.Hits}, {hits: best.hits}}, answer.HitLimit, int(query.GroupSize))
 		rounds = rounds[roundCount:]
 		roundDuration := max(time.Since(startTime)/time.Duration(roundCount), time.Microsecond)
 		roundCount = min(max(int(recallStepDuration/roundDuration), 1), len(rounds))
@@ -82,5 +82,5 @@ func (r recallSearcher) ReadRandomRows(ctx context.Context, schema *metapb.Colle
 }
 
 func (s searchResult) buildAnswer(hitLimit int) recallmeter.Answer {
-	return recallmeter.Answer{Hits: s.ranking[:min(hitLimit, len(s.ranking))], HitLimit: hitLimit, Position: s.position, IsExact: !s.isApproximate}
+	return recallmeter.Answer{Hits: s.hits, HitLimit: hitLimit, Position: s.position, IsExact: !s.isApproximate}
 }

@@ -15,7 +15,6 @@ import (
 	"github.com/gunnarsen-visual/veclog/api/veclogv1"
 	"github.com/gunnarsen-visual/veclog/internal/base/limits"
 	"github.com/gunnarsen-visual/veclog/internal/base/shard"
-	"github.com/gunnarsen-visual/veclog/internal/cluster/feature"
 	"github.com/gunnarsen-visual/veclog/internal/cluster/rpc/querypb"
 	"github.com/gunnarsen-visual/veclog/internal/format/attributes"
 	"github.com/gunnarsen-visual/veclog/internal/format/attributeschema"
@@ -29,6 +28,13 @@ const defaultTopK = 10
 
 var errQueryVectorOutdated = errors.New("the row of a search by key has changed since its vector was read")
 
+// validSearch is a request that has passed validateSearch. Its filter is the one that query nodes evaluate.
+type validSearch struct {
+	*veclogv1.SearchRequest
+	// earlierPages has no hits without a page_token.
+	earlierPages pageToken
+}
+
 func (r *reader) searchRows(ctx context.Context, request *veclogv1.SearchRequest) (*encode.Rows, error) {
 	plan, err := r.PlanRead(ctx, request)
 	if err != nil {
@@ -37,10 +43,11 @@ func (r *reader) searchRows(ctx context.Context, request *veclogv1.SearchRequest
 	if err := checkSearchGate(ctx, getSearchGate(plan, request, 0)); err != nil {
 		return nil, err
 	}
-	if err := r.validateSearch(ctx, plan, request); err != nil {
+	search, err := r.validateSearch(ctx, plan, request)
+	if err != nil {
 		return nil, err
 	}
-	response, _, err := r.runSearch(ctx, plan, request, getSearchGate(plan, request, 0))
+	response, _, err := r.runSearch(ctx, plan, search, getSearchGate(plan, request, 0))
 	return response, err
 }
 
@@ -69,8 +76,8 @@ func checkSearchGate(ctx context.Context, gate *admission.SearchGate) error {
 	return gate.CheckOpen(time.Now(), deadline)
 }
 
-// runSearch answers a request that has passed validateSearch and checkSearchGate.
-func (r *reader) runSearch(ctx context.Context, plan *fanout.Plan, request *veclogv1.SearchRequest, gate *admission.SearchGate) (_ *encode.Rows, position string, err error) {
+// runSearch answers a request that has passed checkSearchGate.
+func (r *reader) runSearch(ctx context.Context, plan *fanout.Plan, request validSearch, gate *admission.SearchGate) (_ *encode.Rows, position string, err error) {
 	for {
 		// Each attempt fails with another error once ctx has ended.
 		if response, position, err := r.attemptSearch(ctx, plan, request, gate); !errors.Is(err, errQueryVectorOutdated) {
@@ -79,30 +86,23 @@ func (r *reader) runSearch(ctx context.Context, plan *fanout.Plan, request *vecl
 	}
 }
 
-func (r *reader) attemptSearch(ctx context.Context, plan *fanout.Plan, request *veclogv1.SearchRequest, gate *admission.SearchGate) (_ *encode.Rows, position string, err error) {
-	queryVector, err := r.resolveQueryVector(ctx, plan, request)
+func (r *reader) attemptSearch(ctx context.Context, plan *fanout.Plan, request validSearch, gate *admission.SearchGate) (_ *encode.Rows, position string, err error) {
+	queryVector, err := r.resolveQueryVector(ctx, plan, request.SearchRequest)
 	if err != nil {
 		return nil, "", err
 	}
 	offset, topK, vectorSize := int(request.Offset), int(cmp.Or(request.GetTopK(), defaultTopK)), 0
-	earlierPages, err := decodePageToken(request)
-	if err != nil {
-		return nil, "", err
-	}
-	depths, featureVersion := []int{offset + topK}, r.Catalog.GetState().FeatureVersion
-	if offset > 0 && request.PageToken == "" && r.usesIndex(plan, request.Exact) && featureVersion >= feature.Version3 {
-		depths = listStageDepths(offset, topK)
-	}
 	if request.IncludeVector {
 		vectorSize = plan.Space.GetVectorSize()
 	}
-	reservation, err := fanout.ReserveRows(ctx, plan, request, depths[len(depths)-1], vectorSize)
+	reservation, err := fanout.ReserveRows(ctx, plan, request.SearchRequest, offset+topK, vectorSize)
 	if err != nil {
 		return nil, "", err
 	}
 	query := &querypb.SearchRequest{
 		Vector: queryVector, Key: request.Key, Filter: request.Filter, MaxDistance: request.MaxDistance,
-		Exact: request.Exact, TargetRecall: request.GetTargetRecall(),
+		// An index may have been created since the validation of a page by offset alone.
+		Exact: request.Exact || isPagedByOffsetAlone(request.SearchRequest), TargetRecall: request.GetTargetRecall(),
 		IncludeVector: request.IncludeVector, OutputAttributes: request.OutputAttributes, OmitAttributes: request.OmitAttributes,
 	}
 	slices.Sort(query.OutputAttributes)
@@ -110,7 +110,7 @@ func (r *reader) attemptSearch(ctx context.Context, plan *fanout.Plan, request *
 		query.GroupBy, query.GroupSize = request.GroupBy, cmp.Or(request.GetGroupSize(), 1)
 	}
 	ticket := gate.StartSearch(time.Now())
-	best, err := r.findBestHits(ctx, plan, reservation, query, depths, ticket.ExpectedWait)
+	best, err := r.findBestHits(ctx, plan, reservation, query, offset+topK, ticket.ExpectedWait)
 	if err != nil {
 		gate.FinishSearch(time.Now(), ticket, nil)
 		return nil, "", err
@@ -119,25 +119,33 @@ func (r *reader) attemptSearch(ctx context.Context, plan *fanout.Plan, request *
 	if best.isQueryVectorOutdated {
 		return nil, "", errQueryVectorOutdated
 	}
-	if r.usesIndex(plan, request.Exact) {
+	if r.usesIndex(plan, query.Exact) {
 		r.RecallMeter.RecordSearch(plan.Schema.Id, query, best.buildAnswer(offset+topK))
 	}
+	earlierPages := request.earlierPages
 	var page []*querypb.Hit
 	if request.PageToken == "" {
-		earlierPages, page = earlierPages.appendHits(best.ranking[:min(offset, len(best.ranking))], offset), selectPage(best.ranking, offset, topK)
+		skippedCount := min(offset, len(best.hits))
+		earlierPages, page = earlierPages.appendHits(best.hits[:skippedCount], offset), best.hits[skippedCount:]
 	} else {
-		page = earlierPages.selectUnreturnedHits(best.ranking, topK, int(query.GroupSize))
+		page = earlierPages.selectUnreturnedHits(best.hits, topK, int(query.GroupSize))
 	}
-	envelope := &veclogv1.SearchResponse{Position: best.position, Exact: !best.isApproximate}
-	// An older gateway would refuse the token.
-	if featureVersion >= feature.Version4 {
-		envelope.NextPageToken = earlierPages.appendHits(page, offset+topK).encode()
+	envelope := &veclogv1.SearchResponse{
+		Position: best.position, Exact: !best.isApproximate, NextPageToken: earlierPages.appendHits(page, offset+topK).encode(r.Catalog.GetState().FeatureVersion),
 	}
 	response, err := reservation.HoldRows(encode.NewRows(envelope, "hits", encode.ConvertHits(ctx, page, plan.Space.Type)))
 	return response, best.position, err
 }
 
-func (r *reader) validateSearch(ctx context.Context, plan *fanout.Plan, request *veclogv1.SearchRequest) error {
+func (r *reader) validateSearch(ctx context.Context, plan *fanout.Plan, request *veclogv1.SearchRequest) (validSearch, error) {
+	// The token names the filter as the caller wrote it, so this precedes bindFilter.
+	earlierPages, tokenErr := decodePageToken(plan.Schema.Id, request)
+	return validSearch{request, earlierPages}, cmp.Or(
+		validateHitRange(request), validateQueryVector(plan, request), bindFilter(ctx, r.Cluster, &request.Filter, plan.Attributes), validateTargetRecall(request.TargetRecall),
+		validateGrouping(request, plan.Attributes), validateOutputAttributes(request, plan.Attributes), tokenErr, r.validateOffset(plan, request))
+}
+
+func validateHitRange(request *veclogv1.SearchRequest) error {
 	maxDistance := float64(request.GetMaxDistance())
 	switch {
 	case request.TopK != nil && (*request.TopK < 1 || *request.TopK > limits.MaxTopK):
@@ -147,9 +155,20 @@ func (r *reader) validateSearch(ctx context.Context, plan *fanout.Plan, request 
 	case math.IsNaN(maxDistance) || math.IsInf(maxDistance, 0):
 		return apierror.NewInvalid("max_distance: value is %v, expected a finite number", maxDistance)
 	}
-	_, tokenErr := decodePageToken(request)
-	return cmp.Or(tokenErr, validateQueryVector(plan, request), bindFilter(ctx, r.Cluster, &request.Filter, plan.Attributes), validateTargetRecall(request.TargetRecall),
-		validateGrouping(request, plan.Attributes), validateOutputAttributes(request, plan.Attributes))
+	return nil
+}
+
+func isPagedByOffsetAlone(request *veclogv1.SearchRequest) bool {
+	return request.Offset > 0 && request.PageToken == ""
+}
+
+// validateOffset refuses a request that does not determine which hits to skip. See pageToken.
+func (r *reader) validateOffset(plan *fanout.Plan, request *veclogv1.SearchRequest) error {
+	if isPagedByOffsetAlone(request) && !request.Exact && r.hasIndex(plan) {
+		return apierror.NewInvalid("offset: value is %d, and collection %q has an index, so send the next_page_token of the previous page as page_token, or set exact",
+			request.Offset, plan.Schema.Name)
+	}
+	return nil
 }
 
 func validateQueryVector(plan *fanout.Plan, request *veclogv1.SearchRequest) error {

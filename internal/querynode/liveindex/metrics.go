@@ -9,7 +9,7 @@ import (
 const metricPrefix = "veclog_query_list_"
 
 type metrics struct {
-	prefilteredSearches, rejectedRows prometheus.Counter
+	rejectedRows                      prometheus.Counter
 	readaheadRows                     prometheus.Counter
 	searches, exactFallbacks          prometheus.Counter
 	probes, scannedRows, rescoredRows prometheus.Counter
@@ -46,7 +46,5 @@ func newMetrics(n *Node) *metrics {
 		sweeps:         newCounter("sweeps_total", "Passes that removed dead entries."),
 		extensions:     newCounter("extensions_total", "Extensions of a codebook that this node has trained."),
 		evictions:      newCounter("evictions_total", "Times that the lists of a codebook were discarded for lack of memory."),
-
-		prefilteredSearches: newCounter("prefiltered_searches_total", "Searches that were repeated with their filter applied to every row of the scanned lists."),
 	}
 }

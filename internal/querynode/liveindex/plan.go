@@ -24,9 +24,6 @@ const (
 	// rows, because selective filters would starve the build of the columns (journal/index-filters.md).
 	MethodTrial
 	MethodLists
-	// MethodPrefilteredLists follows postings.ErrTooManyRejections. An exact scan would rank the hits differently from
-	// a mirror that has other signature columns (journal/bugs/pages-signature-columns.md).
-	MethodPrefilteredLists
 )
 
 // UsesLists reports whether the method is a search of the lists.
@@ -90,12 +87,6 @@ func (c *Collection) PlanFallback(ctx context.Context, previous Plan) Plan {
 	}
 	c.metrics.exactFallbacks.Inc()
 	return Plan{Method: MethodScan}
-}
-
-// PlanPrefiltering returns the plan that follows an attempt for which Search.NeedsPrefiltering is true.
-func (c *Collection) PlanPrefiltering() Plan {
-	c.metrics.prefilteredSearches.Inc()
-	return Plan{Method: MethodPrefilteredLists}
 }
 
 func (p Plan) waitForSignatures(ctx context.Context, slots chan<- struct{}) (hasSlot bool) {

@@ -16,8 +16,8 @@ import (
 const (
 	// Reading a scattered row costs about as much as scanning candidateCostRatio rows exactly.
 	candidateCostRatio = 50
-	// The limit on candidates is at least MinCandidateCount, plus candidatesPerHit for each hit.
-	MinCandidateCount = 32768
+	// The limit on candidates is at least minCandidateCount, plus candidatesPerHit for each hit.
+	minCandidateCount = 32768
 	candidatesPerHit  = 16
 	// maxIdleSearcherSize suffices for a search that scans about a million rows.
 	maxIdleSearcherSize = 6 << 20
@@ -31,15 +31,14 @@ type Search struct {
 	// searchEpoch is that of the lists, and nil after End.
 	searchEpoch *epoch.Epoch
 	// loadEpoch is that of codebookLists.viewLoaders, and nil after FinishViews.
-	loadEpoch            *epoch.Epoch
-	searcher             *searcher
-	targetRecall         float64
-	calibration          postings.Calibration
-	shardCount           int
-	liveRowCount         int64
-	isCovered            bool
-	method               Method
-	hasTooManyRejections bool
+	loadEpoch    *epoch.Epoch
+	searcher     *searcher
+	targetRecall float64
+	calibration  postings.Calibration
+	shardCount   int
+	liveRowCount int64
+	isCovered    bool
+	method       Method
 	// counted is the latest result, whose work the metrics include.
 	counted postings.Result
 }
@@ -112,25 +111,6 @@ func (s *Search) GuardReads(read func() error) error {
 	return s.searcher.guardReads(s.searcher.views, read)
 }
 
-// ListViews returns the views of the search, so that the caller can set their SelectedRows.
-func (s *Search) ListViews() (views []*postings.ShardView) {
-	for slot, shardView := range s.searcher.views {
-		if shardView.View != nil {
-			views = append(views, &s.searcher.views[slot])
-		}
-	}
-	return views
-}
-
-// NeedsPrefiltering reports whether the latest result is absent because the filter rejects too many rows that no column excludes.
-func (s *Search) NeedsPrefiltering() bool { return s.hasTooManyRejections && s.method == MethodLists }
-
-// EstimateScannedRowCount returns the mean number of the views' entries in probeCount lists. Unlike the actual number, it is equal on all mirrors.
-func (s *Search) EstimateScannedRowCount(probeCount int) int {
-	codebook := s.layers.codebook
-	return int(s.liveRowCount) * codebook.GetEntriesPerRow() * probeCount / codebook.ListCount()
-}
-
 // IsOutdated reports whether the extensions have changed since BeginSearch.
 func (s *Search) IsOutdated() bool { return s.layers != s.layers.getLayers() }
 
@@ -163,23 +143,23 @@ func (s *Search) FindHits(ctx context.Context, query postings.Query) (_ postings
 	return result, isAnswered, err
 }
 
-// DeepenHits is FindHits for a query that differs from the previous one only in TopK, HitShare and Extent. It repeats none of its work.
+// DeepenHits is FindHits for a query that differs from the previous one only in TopK and HitShare. It repeats none of its work.
 func (s *Search) DeepenHits(ctx context.Context, query postings.Query) (_ postings.Result, isAnswered bool, _ error) {
 	s.layers.lists.AssertSearching(s.searchEpoch)
 	return s.recordResult(s.searcher.Deepen(ctx, s.completeQuery(query)))
 }
 
 func (s *Search) completeQuery(query postings.Query) *postings.Query {
-	query.TargetRecall, query.Calibration, query.MaxCandidateCount = s.targetRecall, s.calibration, MinCandidateCount+candidatesPerHit*query.TopK
+	query.TargetRecall, query.Calibration, query.MaxCandidateCount = s.targetRecall, s.calibration, minCandidateCount+candidatesPerHit*query.TopK
 	query.OmitsRemoteEffort = s.layers.collection.GetFeatureVersion() < feature.Version4
-	if query.IsPrefiltered = s.method == MethodPrefilteredLists; s.method != MethodTrial {
+	if s.method != MethodTrial {
 		query.MaxCandidateCount = max(query.MaxCandidateCount, int(s.liveRowCount/candidateCostRatio))
 	}
 	return &query
 }
 
 func (s *Search) recordResult(result postings.Result, err error) (_ postings.Result, isAnswered bool, _ error) {
-	if s.hasTooManyRejections = errors.Is(err, postings.ErrTooManyRejections); s.hasTooManyRejections || errors.Is(err, postings.ErrTooManyCandidates) {
+	if errors.Is(err, postings.ErrTooManyCandidates) {
 		return result, false, nil
 	} else if err != nil {
 		return result, false, err

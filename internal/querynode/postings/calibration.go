@@ -127,7 +127,7 @@ func (c *Calibrator) MeasureQuery(ctx context.Context, searcher *Searcher, views
 	if query.HitShare = c.rowShare; err == nil {
 		err = c.measureMisses(ctx, searcher, views, query, statistics)
 	}
-	if errors.Is(err, ErrTooManyCandidates) || errors.Is(err, ErrTooManyRejections) {
+	if errors.Is(err, ErrTooManyCandidates) {
 		return nil
 	}
 	return err

@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"context"
 	"errors"
-	"math/bits"
 	"slices"
 	"sort"
 
@@ -12,21 +11,12 @@ import (
 	"github.com/gunnarsen-visual/veclog/internal/search/ivf"
 )
 
-var (
-	// ErrTooManyCandidates means that a search must rescore over Query.MaxCandidateCount rows, because their codes do not tell
-	// them apart. Like a result, that depends only on the live rows.
-	ErrTooManyCandidates = errors.New("the search of the index has too many candidates")
-	// ErrTooManyRejections means that the filter has rejected over Query.MaxCandidateCount rows. That depends on the signature columns
-	// and on dead entries, so it must not change the result: the caller repeats the search with Query.IsPrefiltered.
-	ErrTooManyRejections = errors.New("the filter rejects too many candidates of the index")
-)
+// ErrTooManyCandidates means that a search must read over Query.MaxCandidateCount rows, because their codes do not tell
+// them apart or the filter rejects them. An exact scan is then cheaper.
+var ErrTooManyCandidates = errors.New("the search of the index has too many candidates")
 
-const (
-	// filterGroupSize is the number of rows whose attributes are loaded together.
-	filterGroupSize = 32
-	// A call of Query.SelectScannedRows covers at least 1/maxSelectionDivisor of the lists, and selectionGrowth times as many as the previous one.
-	maxSelectionDivisor, selectionGrowth = 32, 1.5
-)
+// filterGroupSize is the number of rows whose attributes are loaded together.
+const filterGroupSize = 32
 
 // match is a live row that passes the filter.
 type match struct {
@@ -39,7 +29,7 @@ type match struct {
 }
 
 // matchFinder lists the matches of the scanned lists in the order of their estimates. What it returns depends only
-// on the live rows: dead entries, the order of entries, missing signatures and prefiltering change only the work.
+// on the live rows: dead entries, the order of entries and missing signatures change only the work.
 type matchFinder struct {
 	refiner refiner
 	views   Views
@@ -49,9 +39,6 @@ type matchFinder struct {
 	completeThrough float32
 	newMatches      []match
 	rejectedCount   int
-	hasSelectedRows bool
-	// selectedProbeCount lists have been passed to Query.SelectScannedRows.
-	selectedProbeCount int
 	// hasHiddenDuplicates is set once a list has had duplicateLimit matches with equal entries.
 	duplicateLimit      int
 	hasHiddenDuplicates bool
@@ -65,11 +52,8 @@ type matchFinder struct {
 
 func (f *matchFinder) startQuery(views Views, query *Query) {
 	f.refiner.startQuery(query)
-	f.refiner.scanner.views, f.refiner.scanner.prefilterRows = views, nil
-	if query.IsPrefiltered && query.Accept != nil {
-		f.refiner.scanner.prefilterRows = f.selectMatches
-	}
-	f.views, f.query, f.rejectedCount, f.hasSelectedRows, f.selectedProbeCount, f.verifier = views, query, 0, false, 0, replica.RowVerifier{}
+	f.refiner.scanner.views = views
+	f.views, f.query, f.rejectedCount, f.verifier = views, query, 0, replica.RowVerifier{}
 	if f.settledLayerCount = int(f.refiner.scanner.lists.settledLayerCount.Load()); f.settledLayerCount > 0 {
 		f.resolvedRows = map[reference]bool{}
 	}
@@ -92,9 +76,6 @@ func (f *matchFinder) yieldCore() {
 
 func (f *matchFinder) scanLists(ctx context.Context, probeCount int) error {
 	scanner := &f.refiner.scanner
-	if err := f.selectScannedRows(probeCount); err != nil {
-		return err
-	}
 	if err := scanner.scanLists(ctx, probeCount, f.yieldCore); err != nil {
 		return err
 	}
@@ -107,37 +88,6 @@ func (f *matchFinder) scanLists(ctx context.Context, probeCount int) error {
 		}
 	}
 	return ctx.Err()
-}
-
-// selectScannedRows passes at least probeCount lists to Query.SelectScannedRows. Each call reads all stored positions, so
-// it takes a share of the lists that allows only a few calls.
-func (f *matchFinder) selectScannedRows(probeCount int) error {
-	scanner := &f.refiner.scanner
-	listCount := scanner.lists.codebook.ListCount()
-	if scanner.shouldScanAllLists(probeCount) || probeCount > listCount {
-		probeCount = listCount
-	}
-	if f.query.SelectScannedRows == nil || probeCount <= f.selectedProbeCount {
-		return nil
-	} else if probeCount == listCount {
-		for _, view := range f.views {
-			view.ScannedRows.AddAllPositions()
-		}
-		f.selectedProbeCount = listCount
-		return f.query.SelectScannedRows()
-	}
-	probes := scanner.query.GetProbes(max(probeCount, int(selectionGrowth*float64(f.selectedProbeCount)), listCount/maxSelectionDivisor))
-	for _, probe := range probes[f.selectedProbeCount:] {
-		f.yieldCore()
-		state := scanner.lists.getList(probe.List).state.Load()
-		for index := range int(state.rowCount.Load()) {
-			if row := scanner.lists.layout.getReference(state, index); f.views.includes(row) {
-				f.views[row.getSlot()].ScannedRows.AddPosition(row.getPosition())
-			}
-		}
-	}
-	f.selectedProbeCount = len(probes)
-	return f.query.SelectScannedRows()
 }
 
 // findMatches returns the count matches with the lowest estimates, or all if the scanned lists have fewer.
@@ -285,38 +235,9 @@ func (f *matchFinder) appendMatches(ctx context.Context, output, rows []match) (
 			output = append(output, row)
 		} else if err := f.verifier.VerifyFields(row.row); err != nil {
 			return output, err
-		} else if f.rejectedCount++; f.rejectedCount > f.query.MaxCandidateCount && !f.query.IsPrefiltered {
-			return output, ErrTooManyRejections
+		} else if f.rejectedCount++; f.rejectedCount > f.query.MaxCandidateCount {
+			return output, ErrTooManyCandidates
 		}
 	}
 	return output, ctx.Err()
-}
-
-// selectMatches is a listScanner.prefilterRows that keeps only the matches.
-func (f *matchFinder) selectMatches(ctx context.Context, p page, rows uint64) (matchingRows uint64, err error) {
-	if f.query.SelectRows != nil && !f.hasSelectedRows && f.rejectedCount > f.query.MaxCandidateCount {
-		f.hasSelectedRows = true
-		if err := f.query.SelectRows(); err != nil {
-			return 0, err
-		}
-	}
-	getReference := func(rows uint64) reference {
-		return *f.refiner.scanner.lists.layout.getRecord(p, bits.TrailingZeros64(rows)).reference
-	}
-	candidates := make([]match, 0, pageRowCount)
-	for remaining := rows; remaining != 0; remaining &= remaining - 1 {
-		if row := getReference(remaining); f.views.includes(row) && f.views[row.getSlot()].SelectedRows.MayContain(row.getPosition()) {
-			candidates = append(candidates, match{refinedRow: refinedRow{reference: row}})
-		}
-	}
-	if len(candidates) == 0 {
-		return 0, nil
-	}
-	matches, err := f.appendMatches(ctx, candidates[:0], candidates)
-	for remaining := rows; len(matches) > 0; remaining &= remaining - 1 {
-		if getReference(remaining) == matches[0].reference {
-			matchingRows, matches = matchingRows|remaining&-remaining, matches[1:]
-		}
-	}
-	return matchingRows, err
 }

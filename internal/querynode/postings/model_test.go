@@ -224,8 +224,6 @@ func copyHits(hits []replica.Hit) (copied []keyedHit) {
 }
 
 func (m *model) searchLists(lists *postings.Lists, slots postings.Views, query postings.Query) (hits []keyedHit, isExact bool) {
-	// No search of rebuilt lists is prefiltered, so the comparison covers that.
-	query.IsPrefiltered = lists == m.lists && math.Float32bits(query.Vector[2])%3 == 0
 	// Half of the searches reach their TopK in a second stage.
 	searcher, first := lists.NewSearcher(m.space.ComputeDistances), query
 	if lists == m.lists {

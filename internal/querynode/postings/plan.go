@@ -13,8 +13,8 @@ const plannedBatchSize = 512
 
 // Extent is the work that a search needed: to scan ProbeCount lists, and rescore their matches with an estimate of at most MaxEstimate.
 //
-// A search of other shards can take it in place of the stopping rules. Whether that search rescores a row then depends on
-// no other row, so its result is the same however its shards are divided among searches (journal/search-plan.md).
+// A search of other shards can take it in place of the stopping rules, which saves it the ordering and
+// the sampling of the lists (journal/search-plan.md).
 type Extent struct {
 	ProbeCount  int
 	MaxEstimate float32

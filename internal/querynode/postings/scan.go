@@ -51,8 +51,6 @@ type listScanner struct {
 	lists *Lists
 	query *ivf.Query
 	views Views
-	// prefilterRows is nil, or clears bits of rows, which has one for each row of p that filter allows.
-	prefilterRows func(ctx context.Context, p page, rows uint64) (uint64, error)
 	// filter is nil if it would exclude nothing.
 	filter                      *attributeindex.SignatureFilter
 	probeCount, scannedRowCount int
@@ -89,7 +87,7 @@ func (s *listScanner) startQuery(query *Query) {
 	s.clearBlocks()
 	s.filter, s.scannedRowCount, s.minRetentionLimit, s.blockCountLimit = query.Signatures, 0, infinity, s.maxBlockCount
 	if query.Extent != nil {
-		s.retentionLimit = max(query.Extent.MaxEstimate, query.FinalMaxEstimate)
+		s.retentionLimit = query.Extent.MaxEstimate
 	}
 }
 
@@ -138,9 +136,7 @@ func (s *listScanner) scanLists(ctx context.Context, probeCount int, yieldCore f
 		s.loadLists(group)
 		s.runs, s.runStarts = s.runs[:0], s.runStarts[:0]
 		for index := range group {
-			if err := s.addRuns(ctx, &s.loadedLists[index], uint32(s.probeCount+index), s.query.GetLayer(group[index])); err != nil {
-				return err
-			}
+			s.addRuns(&s.loadedLists[index], uint32(s.probeCount+index), s.query.GetLayer(group[index]))
 		}
 		s.probeCount += len(group)
 		s.estimateRuns(yieldCore)
@@ -227,13 +223,8 @@ func (s *listScanner) computeMasks(loaded *loadedList) []uint64 {
 }
 
 // addRuns appends the blocks of a list in which a row may match.
-func (s *listScanner) addRuns(ctx context.Context, loaded *loadedList, rank uint32, layer uint8) (err error) {
+func (s *listScanner) addRuns(loaded *loadedList, rank uint32, layer uint8) {
 	for pageIndex, rows := range s.computeMasks(loaded) {
-		if s.prefilterRows != nil && rows != 0 {
-			if rows, err = s.prefilterRows(ctx, loaded.pages[pageIndex], rows); err != nil {
-				return err
-			}
-		}
 		for rows != 0 {
 			firstBlock, blockCount := bits.TrailingZeros64(rows)/ivf.BlockRowCount, 1
 			start := scannedBlock{loaded.pages[pageIndex], rank, uint8(firstBlock * ivf.BlockRowCount), layer}
@@ -246,7 +237,6 @@ func (s *listScanner) addRuns(ctx context.Context, loaded *loadedList, rank uint
 			s.runs, s.runStarts = append(s.runs, run), append(s.runStarts, start)
 		}
 	}
-	return nil
 }
 
 // getReference takes the index of an estimate.

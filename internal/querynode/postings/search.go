@@ -49,20 +49,10 @@ type Query struct {
 	// Extent, if not nil, replaces TargetRecall, Calibration and HitShare. Route may then be that of the same search.
 	Extent *Extent
 	Route  ivf.Route
-	// FinalMaxEstimate is the greatest Extent.MaxEstimate to which Deepen can continue without scanning again, if it exceeds this one.
-	FinalMaxEstimate float32
 	// Accept is nil, or the filter. Signatures is nil, or excludes only rows that Accept rejects.
 	Accept     func(replica.StoredRow) bool
 	Signatures *attributeindex.SignatureFilter
-	// IsPrefiltered applies Accept to every row of the scanned lists, so that rejected rows take no memory. It changes no result.
-	IsPrefiltered bool
-	// SelectRows is nil, or removes the rows that Accept rejects from ShardView.SelectedRows. A prefiltered search calls it
-	// once, when it has rejected over MaxCandidateCount rows itself.
-	SelectRows func() error
-	// SelectScannedRows is nil, or is SelectRows for only the ShardView.ScannedRows, which the caller allocates. A prefiltered
-	// search adds the rows of further lists to those and calls it, before it scans these lists.
-	SelectScannedRows func() error
-	// MaxCandidateCount bounds the memory: the rescored rows and, unless IsPrefiltered, the rejected ones.
+	// MaxCandidateCount bounds the memory: the rescored rows and the rejected ones.
 	MaxCandidateCount int
 	// Yield is nil, or is called between steps of the search. It may wait while other searches run.
 	Yield func()
@@ -81,9 +71,7 @@ type Result struct {
 	// Hits ascend by distance, then by key.
 	Hits []replica.Hit
 	// IsExact means that every live row that passes the filter was rescored.
-	IsExact bool
-	// OmitsDuplicates means that only some of many identical vectors were considered. Which ones depends on all the views.
-	OmitsDuplicates                                                bool
+	IsExact                                                        bool
 	ProbeCount, ScannedRowCount, RefinedRowCount, RescoredRowCount int
 	// RejectedRowCount counts the calls of Query.Accept that returned false.
 	RejectedRowCount int
@@ -96,8 +84,6 @@ type DistanceFunc func(query []float32, vectors [][]byte, distances []float32)
 type Searcher struct {
 	prober
 	computeDistances DistanceFunc
-	// isPlanned means that the search began with an Extent, and so has sampled no lists.
-	isPlanned bool
 	// hits holds the rescored rows. It is sorted and cut to TopK after each step.
 	hits             []replica.Hit
 	rescoredRowCount int
@@ -134,7 +120,7 @@ func getCapacitySize[T any](values []T) int { return cap(values) * int(unsafe.Si
 func (s *Searcher) Search(ctx context.Context, views Views, query *Query) (Result, error) {
 	s.Reset()
 	startQuery := s.startQuery
-	if s.isPlanned = query.Extent != nil; s.isPlanned {
+	if query.Extent != nil {
 		startQuery = s.startPlannedQuery
 	}
 	if err := startQuery(ctx, views, query); err != nil {
@@ -147,7 +133,7 @@ func (s *Searcher) Search(ctx context.Context, views Views, query *Query) (Resul
 	return s.Deepen(ctx, query)
 }
 
-// Deepen continues the previous search, which must have succeeded. query differs from that search's only in TopK, HitShare, Extent,
+// Deepen continues the previous search, which must have succeeded and had no Extent. query differs from that search's only in TopK, HitShare,
 // Calibration and MaxCandidateCount. The counts of the result include the earlier work, unless that is too shallow to be continued.
 func (s *Searcher) Deepen(ctx context.Context, query *Query) (Result, error) {
 	result, err := s.continueSearch(ctx, query)
@@ -160,9 +146,6 @@ func (s *Searcher) Deepen(ctx context.Context, query *Query) (Result, error) {
 
 func (s *Searcher) continueSearch(ctx context.Context, query *Query) (Result, error) {
 	finder, scanner := &s.finder, &s.finder.refiner.scanner
-	if s.isPlanned && query.Extent == nil {
-		return s.Search(ctx, finder.views, query)
-	}
 	if limit := scanner.lists.getDuplicateLimit(query.TopK); limit > finder.duplicateLimit {
 		if finder.hasHiddenDuplicates {
 			return s.Search(ctx, finder.views, query)
@@ -202,7 +185,7 @@ func (s *Searcher) continueSearch(ctx context.Context, query *Query) (Result, er
 func (s *Searcher) buildResult(isExhausted bool) Result {
 	finder, scanner := &s.finder, &s.finder.refiner.scanner
 	isExact := isExhausted && scanner.hasScannedAllLists() && !finder.hasHiddenDuplicates
-	return Result{s.hits, isExact, finder.hasHiddenDuplicates, scanner.probeCount, scanner.scannedRowCount, len(finder.refiner.rows), s.rescoredRowCount, finder.rejectedCount}
+	return Result{s.hits, isExact, scanner.probeCount, scanner.scannedRowCount, len(finder.refiner.rows), s.rescoredRowCount, finder.rejectedCount}
 }
 
 // Reset drops the references to the memory of the previous search.

@@ -16,10 +16,6 @@ type ShardView struct {
 	ShardIndex uint32
 	// MaxPosition hides later rows from a search. It is at most the view's applied position.
 	MaxPosition uint64
-	// SelectedRows is nil, or omits only rows that the filter of a prefiltered search rejects.
-	SelectedRows PositionSet
-	// ScannedRows is described at Query.SelectScannedRows.
-	ScannedRows PositionSet
 }
 
 // Views is indexed by slot. It may be shorter than the number of slots.

@@ -24,9 +24,11 @@ class SearchOptions(TypedDict, total=False):
         max_distance: An inclusive bound on the distance of a hit.
         exact: Bypass the collection's index.
         target_recall: Override that of the index.
-        offset: Skip this many hits. offset + top_k is at most 16,384.
+        offset: Skip this many hits. offset + top_k is at most 16,384. On a collection with an index, it needs
+            page_token or exact.
         page_token: The next_page_token of the previous page, which must have ended at offset. The skipped hits are then
-            exactly those that the earlier pages returned, even if the rows, the index or the placement have changed.
+            exactly those that the earlier pages returned, even if the rows or the index have changed. The collection,
+            vector, key, filter, max_distance, group_by and group_size must be those of that page.
         group_by: An attribute, such as "shoot" or "camera.make". Of the rows with one value, only the nearest
             group_size are hits. A row without a string, number or boolean there is not limited.
         group_size: Default 1.

@@ -10,7 +10,7 @@ import (
 	"github.com/gunnarsen-visual/veclog/internal/bench/checker"
 )
 
-// checkPages runs one batch of searches with random result options over the worker's own keys.
+// checkPages runs one batch of searches with random result options over the worker's own keys, and then a batch of their next pages.
 func (w *catalogueWorker) checkPages(ctx context.Context, random *rand.Rand) error {
 	pages, queries := make([]checker.PageQuery, 1+random.IntN(8)), []client.Query(nil)
 	for index := range pages {
@@ -27,6 +27,14 @@ func (w *catalogueWorker) checkPages(ctx context.Context, random *rand.Rand) err
 		}
 		pages[index], queries = page, append(queries, query)
 	}
+	if err := w.checkPageBatch(ctx, pages, queries); err != nil {
+		return err
+	}
+	return w.checkPageBatch(ctx, pages, queries)
+}
+
+// checkPageBatch checks the results of queries against pages, and advances both to the next page.
+func (w *catalogueWorker) checkPageBatch(ctx context.Context, pages []checker.PageQuery, queries []client.Query) error {
 	results, err := repeatUntilDefinite(ctx, func(ctx context.Context) ([]client.SearchResult, error) {
 		return w.client.BatchSearch(ctx, w.collection, queries)
 	})
@@ -41,6 +49,8 @@ func (w *catalogueWorker) checkPages(ctx context.Context, random *rand.Rand) err
 			hits = append(hits, checker.PageHit(hit))
 		}
 		w.model.CheckPage(pages[index], hits)
+		pages[index].Offset += pages[index].TopK
+		queries[index].Offset, queries[index].PageToken = pages[index].Offset, result.NextPageToken
 	}
 	return nil
 }

@@ -35,16 +35,13 @@ type Selection struct {
 	ReservedResponseSize uint32 `protobuf:"varint,5,opt,name=reserved_response_size,json=reservedResponseSize,proto3" json:"reserved_response_size,omitempty"`
 	// If set, the node does not wait: it covers either all of shards or none, because a mirror can answer instead.
 	NoWait bool `protobuf:"varint,6,opt,name=no_wait,json=noWait,proto3" json:"no_wait,omitempty"`
-	// If set, a node that lacks the collection's lists covers no shard of a search, instead of scanning its rows. An older node scans.
+	// If set, a node that lacks the collection's lists covers no shard of a search, instead of scanning its rows.
 	RequiresLists bool `protobuf:"varint,7,opt,name=requires_lists,json=requiresLists,proto3" json:"requires_lists,omitempty"`
-	// These apply to a search without group_by, and need feature version 3. A node ignores a plan of another codebook.
-	ReturnsPlan bool        `protobuf:"varint,8,opt,name=returns_plan,json=returnsPlan,proto3" json:"returns_plan,omitempty"`
-	Plan        *SearchPlan `protobuf:"bytes,9,opt,name=plan,proto3" json:"plan,omitempty"`
-	// Empty, or for each of shards the applied position of a view that has qualified for the same read. A view that has
-	// applied it qualifies too, however old its own proof of freshness is. An older node ignores it.
-	FreshPositions []uint64 `protobuf:"varint,10,rep,packed,name=fresh_positions,json=freshPositions,proto3" json:"fresh_positions,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// These apply to a search without group_by. A node ignores a plan of another codebook.
+	ReturnsPlan   bool        `protobuf:"varint,8,opt,name=returns_plan,json=returnsPlan,proto3" json:"returns_plan,omitempty"`
+	Plan          *SearchPlan `protobuf:"bytes,9,opt,name=plan,proto3" json:"plan,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Selection) Reset() {
@@ -140,13 +137,6 @@ func (x *Selection) GetPlan() *SearchPlan {
 	return nil
 }
 
-func (x *Selection) GetFreshPositions() []uint64 {
-	if x != nil {
-		return x.FreshPositions
-	}
-	return nil
-}
-
 // SearchPlan is the extent at which a search of some shards has stopped. Keys are hashed, so it suits the other shards too.
 type SearchPlan struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -155,7 +145,7 @@ type SearchPlan struct {
 	// A prefix of the order of the lists. list_distances[i] is the distance from the query to the centroid of lists[i].
 	Lists         []uint32  `protobuf:"fixed32,2,rep,packed,name=lists,proto3" json:"lists,omitempty"`
 	ListDistances []float32 `protobuf:"fixed32,3,rep,packed,name=list_distances,json=listDistances,proto3" json:"list_distances,omitempty"`
-	// Stage i scans probe_counts[i] lists, and rescores their rows with an estimate of at most max_estimates[i].
+	// Each has one element. A search scans probe_counts[0] lists, and rescores their rows with an estimate of at most max_estimates[0].
 	ProbeCounts  []uint32  `protobuf:"varint,4,rep,packed,name=probe_counts,json=probeCounts,proto3" json:"probe_counts,omitempty"`
 	MaxEstimates []float32 `protobuf:"fixed32,5,rep,packed,name=max_estimates,json=maxEstimates,proto3" json:"max_estimates,omitempty"`
 	// The entry that the query would have in lists[0]. It is empty if lists is.
@@ -246,7 +236,7 @@ type Coverage struct {
 	OmissionCause string `protobuf:"bytes,3,opt,name=omission_cause,json=omissionCause,proto3" json:"omission_cause,omitempty"`
 	// The search asked for the index, and the node has no complete lists.
 	LacksLists bool `protobuf:"varint,4,opt,name=lacks_lists,json=lacksLists,proto3" json:"lacks_lists,omitempty"`
-	// How much staler than usual most of the node's shards are. An older node reports none.
+	// How much staler than usual most of the node's shards are.
 	LagMs uint32 `protobuf:"varint,5,opt,name=lag_ms,json=lagMs,proto3" json:"lag_ms,omitempty"`
 	// With returns_plan, if the lists answered the search.
 	Plan          *SearchPlan `protobuf:"bytes,6,opt,name=plan,proto3" json:"plan,omitempty"`
@@ -337,19 +327,18 @@ type SearchRequest struct {
 	Exact bool `protobuf:"varint,6,opt,name=exact,proto3" json:"exact,omitempty"`
 	// Zero selects the index's target recall.
 	TargetRecall float64 `protobuf:"fixed64,7,opt,name=target_recall,json=targetRecall,proto3" json:"target_recall,omitempty"`
-	// The remaining fields need feature version 2, because an older node would ignore them. See veclog.v1.SearchRequest.
+	// Fields 8 to 12 are those of veclog.v1.SearchRequest.
 	GroupBy       string `protobuf:"bytes,8,opt,name=group_by,json=groupBy,proto3" json:"group_by,omitempty"`
 	GroupSize     uint32 `protobuf:"varint,9,opt,name=group_size,json=groupSize,proto3" json:"group_size,omitempty"`
 	IncludeVector bool   `protobuf:"varint,10,opt,name=include_vector,json=includeVector,proto3" json:"include_vector,omitempty"`
 	// Ascending.
 	OutputAttributes []string `protobuf:"bytes,11,rep,name=output_attributes,json=outputAttributes,proto3" json:"output_attributes,omitempty"`
 	OmitAttributes   bool     `protobuf:"varint,12,opt,name=omit_attributes,json=omitAttributes,proto3" json:"omit_attributes,omitempty"`
-	// The stages that precede that for top_k, in ascending order. The result of a stage does not depend on later ones, and
-	// that of the first is the result of an ordinary search. It needs feature version 3.
+	// A node refuses a request with this field. A gateway of feature version 4 sets it for an indexed search by offset alone.
 	EarlierTopKs []uint32 `protobuf:"varint,13,rep,packed,name=earlier_top_ks,json=earlierTopKs,proto3" json:"earlier_top_ks,omitempty"`
-	// The search takes one core, and little time from other searches. It needs feature version 3.
+	// The search takes one core, and little time from other searches.
 	IsBackground bool `protobuf:"varint,20,opt,name=is_background,json=isBackground,proto3" json:"is_background,omitempty"`
-	// Of a search by key: the key from whose row vector was read. A node before feature version 4 ignores it.
+	// Of a search by key: the key from whose row vector was read.
 	Key           string `protobuf:"bytes,21,opt,name=key,proto3" json:"key,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -499,8 +488,6 @@ type Hit struct {
 	Vector []byte `protobuf:"bytes,4,opt,name=vector,proto3" json:"vector,omitempty"`
 	// With group_by: the attributeindex.Term of the row's value, or empty if the row belongs to no group.
 	Group []byte `protobuf:"bytes,5,opt,name=group,proto3" json:"group,omitempty"`
-	// With earlier_top_ks: bit i is set if the result of stage i has this hit.
-	Stages uint32 `protobuf:"varint,6,opt,name=stages,proto3" json:"stages,omitempty"`
 	// With is_background: the row's position in its shard.
 	Position      uint64 `protobuf:"varint,7,opt,name=position,proto3" json:"position,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -572,13 +559,6 @@ func (x *Hit) GetGroup() []byte {
 	return nil
 }
 
-func (x *Hit) GetStages() uint32 {
-	if x != nil {
-		return x.Stages
-	}
-	return 0
-}
-
 func (x *Hit) GetPosition() uint64 {
 	if x != nil {
 		return x.Position
@@ -589,20 +569,16 @@ func (x *Hit) GetPosition() uint64 {
 type SearchResponse struct {
 	state    protoimpl.MessageState `protogen:"open.v1"`
 	Coverage *Coverage              `protobuf:"bytes,1,opt,name=coverage,proto3" json:"coverage,omitempty"`
-	// The top_k of the covered shards together, ordered by distance, then by key. With earlier_top_ks, the hits of all stages.
+	// The top_k of the covered shards together, ordered by distance, then by key.
 	Hits []*Hit `protobuf:"bytes,2,rep,name=hits,proto3" json:"hits,omitempty"`
 	// The index was used, so hits may omit a neighbor.
 	IsApproximate bool `protobuf:"varint,3,opt,name=is_approximate,json=isApproximate,proto3" json:"is_approximate,omitempty"`
 	// How long the search waited for other searches.
 	QueueWaitNs uint64 `protobuf:"varint,4,opt,name=queue_wait_ns,json=queueWaitNs,proto3" json:"queue_wait_ns,omitempty"`
-	// The remaining fields are set from feature version 4 on.
 	// The searched view of the shard of the request's key lacks that row, or has it with another vector.
 	IsQueryVectorOutdated bool `protobuf:"varint,5,opt,name=is_query_vector_outdated,json=isQueryVectorOutdated,proto3" json:"is_query_vector_outdated,omitempty"`
-	// The search has considered only some of many identical vectors, or has had so many candidates that it may have become an exact scan.
-	// Its hits then depend on which shards share the call.
-	OmitsDuplicates bool `protobuf:"varint,6,opt,name=omits_duplicates,json=omitsDuplicates,proto3" json:"omits_duplicates,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	unknownFields         protoimpl.UnknownFields
+	sizeCache             protoimpl.SizeCache
 }
 
 func (x *SearchResponse) Reset() {
@@ -666,13 +642,6 @@ func (x *SearchResponse) GetQueueWaitNs() uint64 {
 func (x *SearchResponse) GetIsQueryVectorOutdated() bool {
 	if x != nil {
 		return x.IsQueryVectorOutdated
-	}
-	return false
-}
-
-func (x *SearchResponse) GetOmitsDuplicates() bool {
-	if x != nil {
-		return x.OmitsDuplicates
 	}
 	return false
 }
@@ -1346,10 +1315,9 @@ func (x *ScanResponse) GetPages() []*ShardPage {
 }
 
 type CountRequest struct {
-	state     protoimpl.MessageState `protogen:"open.v1"`
-	Selection *Selection             `protobuf:"bytes,1,opt,name=selection,proto3" json:"selection,omitempty"`
-	// It needs feature version 2, because an older node would ignore it.
-	Filter        string `protobuf:"bytes,2,opt,name=filter,proto3" json:"filter,omitempty"`
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Selection     *Selection             `protobuf:"bytes,1,opt,name=selection,proto3" json:"selection,omitempty"`
+	Filter        string                 `protobuf:"bytes,2,opt,name=filter,proto3" json:"filter,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2135,7 +2103,7 @@ var File_internal_cluster_rpc_querypb_query_proto protoreflect.FileDescriptor
 
 const file_internal_cluster_rpc_querypb_query_proto_rawDesc = "" +
 	"\n" +
-	"(internal/cluster/rpc/querypb/query.proto\x12\fveclog.query\"\x8d\x03\n" +
+	"(internal/cluster/rpc/querypb/query.proto\x12\fveclog.query\"\xea\x02\n" +
 	"\tSelection\x12#\n" +
 	"\rcollection_id\x18\x01 \x01(\x06R\fcollectionId\x12\x16\n" +
 	"\x06shards\x18\x02 \x03(\rR\x06shards\x12+\n" +
@@ -2145,9 +2113,8 @@ const file_internal_cluster_rpc_querypb_query_proto_rawDesc = "" +
 	"\ano_wait\x18\x06 \x01(\bR\x06noWait\x12%\n" +
 	"\x0erequires_lists\x18\a \x01(\bR\rrequiresLists\x12!\n" +
 	"\freturns_plan\x18\b \x01(\bR\vreturnsPlan\x12,\n" +
-	"\x04plan\x18\t \x01(\v2\x18.veclog.query.SearchPlanR\x04plan\x12'\n" +
-	"\x0ffresh_positions\x18\n" +
-	" \x03(\x04R\x0efreshPositions\"\xd1\x01\n" +
+	"\x04plan\x18\t \x01(\v2\x18.veclog.query.SearchPlanR\x04planJ\x04\b\n" +
+	"\x10\v\"\xd1\x01\n" +
 	"\n" +
 	"SearchPlan\x12!\n" +
 	"\fcodebook_ids\x18\x01 \x03(\x06R\vcodebookIds\x12\x14\n" +
@@ -2182,7 +2149,7 @@ const file_internal_cluster_rpc_querypb_query_proto_rawDesc = "" +
 	"\x0eearlier_top_ks\x18\r \x03(\rR\fearlierTopKs\x12#\n" +
 	"\ris_background\x18\x14 \x01(\bR\fisBackground\x12\x10\n" +
 	"\x03key\x18\x15 \x01(\tR\x03keyB\x0f\n" +
-	"\r_max_distance\"\xb5\x01\n" +
+	"\r_max_distance\"\xa3\x01\n" +
 	"\x03Hit\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x1a\n" +
 	"\bdistance\x18\x02 \x01(\x02R\bdistance\x12\x1e\n" +
@@ -2190,16 +2157,14 @@ const file_internal_cluster_rpc_querypb_query_proto_rawDesc = "" +
 	"attributes\x18\x03 \x01(\fR\n" +
 	"attributes\x12\x16\n" +
 	"\x06vector\x18\x04 \x01(\fR\x06vector\x12\x14\n" +
-	"\x05group\x18\x05 \x01(\fR\x05group\x12\x16\n" +
-	"\x06stages\x18\x06 \x01(\rR\x06stages\x12\x1a\n" +
-	"\bposition\x18\a \x01(\x04R\bposition\"\x9a\x02\n" +
+	"\x05group\x18\x05 \x01(\fR\x05group\x12\x1a\n" +
+	"\bposition\x18\a \x01(\x04R\bpositionJ\x04\b\x06\x10\a\"\xf5\x01\n" +
 	"\x0eSearchResponse\x122\n" +
 	"\bcoverage\x18\x01 \x01(\v2\x16.veclog.query.CoverageR\bcoverage\x12%\n" +
 	"\x04hits\x18\x02 \x03(\v2\x11.veclog.query.HitR\x04hits\x12%\n" +
 	"\x0eis_approximate\x18\x03 \x01(\bR\risApproximate\x12\"\n" +
 	"\rqueue_wait_ns\x18\x04 \x01(\x04R\vqueueWaitNs\x127\n" +
-	"\x18is_query_vector_outdated\x18\x05 \x01(\bR\x15isQueryVectorOutdated\x12)\n" +
-	"\x10omits_duplicates\x18\x06 \x01(\bR\x0fomitsDuplicates\"r\n" +
+	"\x18is_query_vector_outdated\x18\x05 \x01(\bR\x15isQueryVectorOutdatedJ\x04\b\x06\x10\a\"r\n" +
 	"\n" +
 	"SearchCall\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x125\n" +

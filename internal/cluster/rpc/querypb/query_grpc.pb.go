@@ -41,7 +41,7 @@ type QueryClient interface {
 	StreamSearches(ctx context.Context, opts ...grpc.CallOption) (grpc.BidiStreamingClient[SearchCalls, SearchResults], error)
 	Get(ctx context.Context, in *GetRequest, opts ...grpc.CallOption) (*GetResponse, error)
 	Count(ctx context.Context, in *CountRequest, opts ...grpc.CallOption) (*CountResponse, error)
-	// Returns the next rows of the selected shards in the order of ScanCursor. It needs feature version 2.
+	// Returns the next rows of the selected shards in the order of ScanCursor.
 	Scan(ctx context.Context, in *ScanRequest, opts ...grpc.CallOption) (*ScanResponse, error)
 	// Streams the live rows of the one selected shard, or fails with UNAVAILABLE if no view qualifies.
 	ExportShard(ctx context.Context, in *ExportShardRequest, opts ...grpc.CallOption) (grpc.ServerStreamingClient[ExportShardResponse], error)
@@ -49,7 +49,7 @@ type QueryClient interface {
 	GetStatus(ctx context.Context, in *GetStatusRequest, opts ...grpc.CallOption) (*GetStatusResponse, error)
 	// Reports which copy holds a key, without waiting for freshness.
 	LocateKey(ctx context.Context, in *LocateKeyRequest, opts ...grpc.CallOption) (*LocateKeyResponse, error)
-	// The coordinator changes no weight while a node lacks this call, as those before feature version 3 do.
+	// Reports the use of cores and memory, by which the coordinator weights the node.
 	GetLoad(ctx context.Context, in *GetLoadRequest, opts ...grpc.CallOption) (*GetLoadResponse, error)
 }
 
@@ -174,7 +174,7 @@ type QueryServer interface {
 	StreamSearches(grpc.BidiStreamingServer[SearchCalls, SearchResults]) error
 	Get(context.Context, *GetRequest) (*GetResponse, error)
 	Count(context.Context, *CountRequest) (*CountResponse, error)
-	// Returns the next rows of the selected shards in the order of ScanCursor. It needs feature version 2.
+	// Returns the next rows of the selected shards in the order of ScanCursor.
 	Scan(context.Context, *ScanRequest) (*ScanResponse, error)
 	// Streams the live rows of the one selected shard, or fails with UNAVAILABLE if no view qualifies.
 	ExportShard(*ExportShardRequest, grpc.ServerStreamingServer[ExportShardResponse]) error
@@ -182,7 +182,7 @@ type QueryServer interface {
 	GetStatus(context.Context, *GetStatusRequest) (*GetStatusResponse, error)
 	// Reports which copy holds a key, without waiting for freshness.
 	LocateKey(context.Context, *LocateKeyRequest) (*LocateKeyResponse, error)
-	// The coordinator changes no weight while a node lacks this call, as those before feature version 3 do.
+	// Reports the use of cores and memory, by which the coordinator weights the node.
 	GetLoad(context.Context, *GetLoadRequest) (*GetLoadResponse, error)
 	mustEmbedUnimplementedQueryServer()
 }

@@ -56,8 +56,7 @@ func (c streamingConnection) Invoke(ctx context.Context, method string, request,
 	}
 	result, target := call.Result, response.(*querypb.SearchResponse)
 	target.Coverage, target.Hits, target.IsApproximate = result.Response.GetCoverage(), result.Response.GetHits(), result.Response.GetIsApproximate()
-	target.QueueWaitNs = result.Response.GetQueueWaitNs()
-	target.IsQueryVectorOutdated, target.OmitsDuplicates = result.Response.GetIsQueryVectorOutdated(), result.Response.GetOmitsDuplicates()
+	target.QueueWaitNs, target.IsQueryVectorOutdated = result.Response.GetQueueWaitNs(), result.Response.GetIsQueryVectorOutdated()
 	return status.Error(codes.Code(result.Code), string(result.Message))
 }
 

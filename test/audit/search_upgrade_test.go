@@ -1,0 +1,73 @@
+package audit
+
+import (
+	"errors"
+	"syscall"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/gunnarsen-visual/veclog/client"
+	"github.com/gunnarsen-visual/veclog/internal/bench/synthetic"
+	"github.com/gunnarsen-visual/veclog/internal/cluster/feature"
+	"github.com/gunnarsen-visual/veclog/test/harness"
+)
+
+// Three query nodes without mirrors all answer each search, and follow each other's plans.
+func TestSearchesDuringARollingUpgrade(t *testing.T) {
+	if !harness.IsLongRun() {
+		t.Skip("requires -long")
+	}
+	t.Setenv("VECLOG_INDEX_TRAINING_ROWS", "20000")
+	t.Setenv("VECLOG_QUERY_REPLICAS", "1")
+	cluster := startClusterOfBinary(t, harness.BuildRelease(t, "362a797c"), "--query-nodes", "3", "--gateways", "2")
+	var gateways []*client.Client
+	for _, address := range cluster.getGatewayFlags("--grpc-address") {
+		api, err := client.New(client.Config{Addresses: []string{address}, Timeout: recoveryTimeout})
+		require.NoError(t, err)
+		defer api.Close()
+		gateways = append(gateways, api)
+	}
+	require.Len(t, gateways, 2)
+	generator := synthetic.New(1, indexedDimension)
+	createIndexedCollection(t, gateways[0], generator)
+
+	// Each page comes from the other gateway, and each stage continues the pages of the previous one.
+	query, returnedKeys := client.Query{Vector: buildSyntheticVector(generator.FillQuery, 0), TopK: 10, TargetRecall: 0.5}, map[string]bool{}
+	readPages := func(stage string) {
+		for _, api := range []*client.Client{gateways[0], gateways[1], gateways[0]} {
+			page, err := api.Search(t.Context(), indexedName, query)
+			require.NoError(t, err, stage)
+			for _, hit := range page.Hits {
+				returnedKeys[hit.Key] = true
+			}
+			query.Offset, query.PageToken = query.Offset+query.TopK, page.NextPageToken
+			require.Len(t, returnedKeys, query.Offset, stage)
+		}
+	}
+	requireIndexedResults(t, gateways[0], generator, "before the upgrade")
+	readPages("before the upgrade")
+	for _, role := range []string{"query", "gateway", "meta", "log", "flush"} {
+		for _, node := range cluster.getNodes(role) {
+			node.Command[0] = harness.GetBinary(t)
+			require.NoError(t, errors.Join(node.stopProcess(syscall.SIGTERM), node.startProcess(), node.waitUntilReady()))
+			for _, api := range gateways {
+				requireIndexedResults(t, api, generator, node.Name)
+				_, err := api.Search(t.Context(), indexedName, client.Query{Vector: query.Vector, Offset: 10})
+				require.ErrorIs(t, err, client.ErrInvalidArgument, node.Name)
+				require.ErrorContains(t, err, "send the next_page_token of the previous page as page_token, or set exact", node.Name)
+			}
+			readPages(node.Name)
+		}
+	}
+	for _, api := range gateways {
+		harness.WaitUntil(t, "the feature version is 5", func() bool {
+			status, err := api.GetStatus(t.Context())
+			return err == nil && feature.Version(status.GetFeatureVersion()) >= feature.Version5
+		})
+	}
+	readPages("after the upgrade")
+	query.Vector[0]++
+	_, err := gateways[1].Search(t.Context(), indexedName, query)
+	require.ErrorContains(t, err, "the token belongs to another query")
+}
