@@ -5,23 +5,25 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/gunnarsen-visual/veclog/internal/cluster/logclient"
+	"github.com/gunnarsen-visual/veclog/internal/cluster/rpc/logpb"
 	"github.com/gunnarsen-visual/veclog/internal/cluster/rpc/metapb"
 )
 
-func (c *testCluster) isConfirmed(versions logclient.HeadVersions) bool {
-	return c.client.ConfirmHeads(c.newContext(), []logclient.HeadVersions{versions})[0]
+// isConfirmed counts an error as no confirmation.
+func (c *testCluster) isConfirmed(nodeName string, version *logpb.HeadVersion) bool {
+	isConfirmed, err := c.client.ConfirmHeads(c.newContext(), nodeName, []*logpb.HeadVersion{version})
+	return err == nil && isConfirmed[0]
 }
 
-// readConfirmedVersions returns versions of shard 0 that have been confirmed once.
-func (c *testCluster) readConfirmedVersions(collection *metapb.Collection) (versions logclient.HeadVersions) {
+// readConfirmedVersion returns the leader of shard 0, and a version that it has confirmed once.
+func (c *testCluster) readConfirmedVersion(collection *metapb.Collection) (leader *testNode, version *logpb.HeadVersion) {
 	c.waitUntil("unchanged heads are confirmed", func() bool {
-		versions = logclient.HeadVersions{}
-		request := logclient.HeadsRequest{Shards: []uint32{0}, Versions: versions, OnHead: func(uint32, uint64) {}}
-		require.NoError(c.t, c.client.ReadHeads(c.newContext(), collection, request))
-		return c.isConfirmed(versions)
+		leader, version = c.findLeader(collection, 0), &logpb.HeadVersion{CollectionId: collection.Id, Groups: []uint32{0}}
+		request := &logpb.ReadHeadsRequest{CollectionId: collection.Id, Shards: []uint32{0}}
+		err := c.client.ReadNodeHeads(c.newContext(), leader.name, request, func(response *logpb.ReadHeadsResponse) { version.Version = response.Version })
+		return err == nil && c.isConfirmed(leader.name, version)
 	})
-	return versions
+	return leader, version
 }
 
 func TestAcknowledgedWriteOutdatesOnlyItsCollectionsVersion(t *testing.T) {
@@ -29,26 +31,24 @@ func TestAcknowledgedWriteOutdatesOnlyItsCollectionsVersion(t *testing.T) {
 	c := startTestCluster(t, 1, nil)
 	written, idle := c.createCollection(1, 1), c.createCollection(1, 1)
 	for range 50 {
-		versions := []logclient.HeadVersions{c.readConfirmedVersions(written), c.readConfirmedVersions(idle)}
+		leader, writtenVersion := c.readConfirmedVersion(written)
+		_, idleVersion := c.readConfirmedVersion(idle)
 		c.appendWrite(written, newWrite(0, "a"))
-		require.Equal(t, []bool{false, true}, c.client.ConfirmHeads(c.newContext(), versions))
+		isConfirmed, err := c.client.ConfirmHeads(c.newContext(), leader.name, []*logpb.HeadVersion{writtenVersion, idleVersion})
+		require.NoError(t, err)
+		require.Equal(t, []bool{false, true}, isConfirmed)
 	}
 }
 
 func TestIsolatedOrRestartedLeaderConfirmsNoHeads(t *testing.T) {
 	c := startTestCluster(t, 3, nil)
 	collection := c.createCollection(1, 1)
-	versions := c.readConfirmedVersions(collection)
-	for _, n := range c.nodes {
-		if versions[n.name] == nil {
-			continue
-		}
-		c.isolateNode(n)
-		require.False(t, c.isConfirmed(versions), "the leader cannot know that it still leads")
-		c.killNode(n)
-		c.appendWrite(collection, newWrite(0, "a"))
-		c.startNode(n)
-		c.waitUntil("the preferred leader returns", func() bool { return c.findLeader(collection, 0) == c.nodes[0] })
-		require.False(t, c.isConfirmed(versions))
-	}
+	leader, version := c.readConfirmedVersion(collection)
+	c.isolateNode(leader)
+	require.False(t, c.isConfirmed(leader.name, version), "the leader cannot know that it still leads")
+	c.killNode(leader)
+	c.appendWrite(collection, newWrite(0, "a"))
+	c.startNode(leader)
+	c.waitUntil("the preferred leader returns", func() bool { return c.findLeader(collection, 0) == c.nodes[0] })
+	require.False(t, c.isConfirmed(leader.name, version))
 }

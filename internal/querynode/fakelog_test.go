@@ -2,8 +2,10 @@ package querynode
 
 import (
 	"context"
+	"slices"
 	"sync"
 
+	"github.com/gunnarsen-visual/veclog/internal/base/shard"
 	"github.com/gunnarsen-visual/veclog/internal/cluster/logclient"
 	"github.com/gunnarsen-visual/veclog/internal/cluster/rpc/logpb"
 	"github.com/gunnarsen-visual/veclog/internal/cluster/rpc/metapb"
@@ -64,40 +66,46 @@ func (s *fakeSubscription) Close() {
 	s.log.updateShard(s.shardIndex, func(shardLog *fakeShardLog) { shardLog.subscription = nil })
 }
 
-func (l *fakeLog) ReadHeads(_ context.Context, _ *metapb.Collection, request logclient.HeadsRequest) (err error) {
-	request.Versions[fakeLogNodeName] = &logpb.HeadVersion{Version: l.getHeadVersion()}
+// The log has one node, and one group for each shard.
+func (*fakeLog) GetLeadership(shard.GroupID) logclient.Leadership {
+	return logclient.Leadership{NodeName: "log-0", Term: 1}
+}
+
+func (*fakeLog) GetLeadershipVersion() (uint64, <-chan struct{}) { return 1, nil }
+
+func (l *fakeLog) ReadNodeHeads(_ context.Context, _ string, request *logpb.ReadHeadsRequest, onResponse func(*logpb.ReadHeadsResponse)) error {
+	response := &logpb.ReadHeadsResponse{Version: l.getHeadVersion()}
 	for _, shardIndex := range request.Shards {
 		l.updateShard(shardIndex, func(s *fakeShardLog) {
 			if s.isLeaderAbsent {
-				err = context.DeadlineExceeded
+				response.FailedShards = append(response.FailedShards, shardIndex)
 				return
 			}
-			_, s.isReportedServing = request.GetApplied(shardIndex)
-			request.OnHead(shardIndex, s.Head())
+			s.isReportedServing = slices.Contains(request.ServingShards, shardIndex)
+			response.Shards, response.Heads = append(response.Shards, shardIndex), append(response.Heads, s.Head())
 		})
 	}
-	return err
+	onResponse(response)
+	return nil
 }
 
-const fakeLogNodeName = "log-0"
-
-// getHeadVersion returns 0 while a leader is absent.
 func (l *fakeLog) getHeadVersion() uint64 {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
 	version := uint64(1)
 	for index := range l.shards {
-		if l.shards[index].isLeaderAbsent {
-			return 0
-		}
 		version += l.shards[index].Head()
 	}
 	return version
 }
 
-func (l *fakeLog) ConfirmHeads(_ context.Context, versions []logclient.HeadVersions) (isConfirmed []bool) {
+func (l *fakeLog) ConfirmHeads(_ context.Context, _ string, versions []*logpb.HeadVersion) (isConfirmed []bool, err error) {
+	currentVersion := l.getHeadVersion()
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
 	for _, known := range versions {
-		isConfirmed = append(isConfirmed, known[fakeLogNodeName].Version == l.getHeadVersion())
+		lacksLeader := slices.ContainsFunc(known.Groups, func(group uint32) bool { return l.shards[group].isLeaderAbsent })
+		isConfirmed = append(isConfirmed, known.Version == currentVersion && !lacksLeader)
 	}
-	return isConfirmed
+	return isConfirmed, nil
 }

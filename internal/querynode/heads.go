@@ -3,102 +3,83 @@ package querynode
 import (
 	"context"
 	"maps"
-	"slices"
-	"sync"
 	"time"
 
-	"github.com/gunnarsen-visual/veclog/internal/base/wait"
-	"github.com/gunnarsen-visual/veclog/internal/cluster/logclient"
+	"github.com/gunnarsen-visual/veclog/internal/querynode/headpoll"
+	"github.com/gunnarsen-visual/veclog/internal/querynode/replica"
 )
 
-const (
-	headPollInterval = 100 * time.Millisecond
-	// Rounds overlap, so that a shard without a leader delays no other. The timeout bounds their number.
-	headRoundTimeout = 2 * time.Second
-	// maxStaleness leaves 100 ms of the one-second freshness promise for clock rate error.
-	maxStaleness = 900 * time.Millisecond
-)
+// maxStaleness leaves 100 ms of the one-second freshness promise for clock rate error.
+const maxStaleness = 900 * time.Millisecond
 
 // readClock returns the time since the node started. It includes suspensions, which must expire a freshness proof.
 func (n *queryNode) readClock() time.Duration { return n.uptime.Read() }
 
-// pollHeads renews the freshness proof of every shard until ctx ends.
-func (n *queryNode) pollHeads(ctx context.Context) {
-	var rounds sync.WaitGroup
-	defer rounds.Wait()
-	trackers := map[uint64]*idleTracker{}
-	for pollCount := 0; ctx.Err() == nil; pollCount++ {
-		assigned, now := n.getAssignment(), n.readClock()
-		maps.DeleteFunc(trackers, func(id uint64, tracker *idleTracker) bool { return !tracker.followCollection(assigned[id]) })
-		var proofs []*idleProof
-		var lag time.Duration
-		for id, collection := range assigned {
-			if trackers[id] == nil {
-				trackers[id] = &idleTracker{collection: collection}
-			}
-			tracker, refusal := trackers[id], n.memory.getInsertRefusal(n.name, id)
-			proof := tracker.getProof()
-			if proof != nil {
-				tracker.idleTime = now
-			} else {
-				lag = max(lag, now-headPollInterval-max(collection.getMedianFreshTime(now), tracker.idleTime))
-			}
-			if proof == nil || proof.getTime() < now-maxIdleProofAge || refusal != "" {
-				rounds.Go(func() { n.readHeads(ctx, collection, tracker, refusal) })
-			}
-			if proof != nil && pollCount%pollsPerConfirmation == 0 {
-				proofs = append(proofs, proof)
-			}
-		}
-		n.lagMs.Store(uint32(lag.Milliseconds()))
-		if len(proofs) > 0 {
-			rounds.Go(func() { n.renewIdleProofs(ctx, proofs) })
-		}
-		wait.Sleep(ctx, headPollInterval)
-	}
-}
-
-// getMedianFreshTime returns now if no shard serves. The median ignores a slow log node, which delays the node's mirrors too.
-func (c *assignedCollection) getMedianFreshTime(now time.Duration) time.Duration {
-	freshTimes := make([]time.Duration, 0, len(c.shardIndexes))
-	for _, shardIndex := range c.shardIndexes {
-		if served := c.loaders[shardIndex].shard; c.isServing[shardIndex] && served.isReadable() {
-			freshTimes = append(freshTimes, served.getFreshTime())
-		}
-	}
-	if len(freshTimes) == 0 {
-		return now
-	}
-	slices.Sort(freshTimes)
-	return freshTimes[len(freshTimes)/2]
-}
-
-func (n *queryNode) readHeads(ctx context.Context, collection *assignedCollection, tracker *idleTracker, insertRefusal string) {
-	ctx, cancel := context.WithTimeout(ctx, headRoundTimeout)
-	defer cancel()
-	versions, isApplied := logclient.HeadVersions{}, true
-	// The clock is read before the request is sent: each head covers every write acknowledged by then.
-	requestTime := n.readClock()
-	err := n.log.ReadHeads(ctx, collection.schema, logclient.HeadsRequest{
-		Shards: collection.shardIndexes, InsertRefusal: insertRefusal, Versions: versions,
-		GetApplied: func(shardIndex uint32) (uint64, bool) {
-			served := collection.loaders[shardIndex].shard
-			return served.applied.Load(), collection.isServing[shardIndex] && served.isReadable()
-		},
-		OnHead: func(shardIndex uint32, head uint64) {
-			served := collection.loaders[shardIndex].shard
-			served.observeHead(head, requestTime)
-			isApplied = isApplied && served.applied.Load() >= head
-		},
-	})
-	if err != nil {
-		n.metrics.incompleteHeadRounds.Inc()
-	} else if isApplied {
-		tracker.recordAppliedRound(collection, versions, requestTime)
-	}
-}
-
 // isFresh reports whether the shard can answer a read that arrives now and carries no position.
 func (n *queryNode) isFresh(served *servedShard) bool {
 	return served.getFreshTime() >= n.readClock()-maxStaleness
+}
+
+// getFreshTime returns a time before which every acknowledged write is applied, or replica.NeverFresh.
+func (s *servedShard) getFreshTime() time.Duration {
+	freshTime := time.Duration(s.freshTime.Load())
+	if proof := s.idleProof.Load(); proof != nil && freshTime != replica.NeverFresh {
+		return max(freshTime, proof.GetTime())
+	}
+	return freshTime
+}
+
+// pollHeads renews the freshness proof of every shard until ctx ends.
+func (n *queryNode) pollHeads(ctx context.Context) {
+	var previous *assignment
+	var collections map[uint64]*headpoll.Collection
+	headpoll.Run(ctx, headpoll.Config{
+		Log: n.log, ReadClock: n.readClock, MaxStaleness: maxStaleness,
+		ListCollections: func() map[uint64]*headpoll.Collection {
+			if current := n.assignment.Load(); current != previous {
+				collections, previous = buildPolledCollections(*current, collections), current
+			}
+			return collections
+		},
+		GetInsertRefusal:     func(collectionID uint64) string { return n.memory.getInsertRefusal(n.name, collectionID) },
+		ReportLag:            func(lag time.Duration) { n.lagMs.Store(uint32(lag.Milliseconds())) },
+		ReportIncompleteRead: n.metrics.incompleteHeadRounds.Inc,
+	})
+}
+
+// buildPolledCollections reuses the unchanged elements of previous, so that their shards stay idle.
+func buildPolledCollections(assigned assignment, previous map[uint64]*headpoll.Collection) map[uint64]*headpoll.Collection {
+	collections := make(map[uint64]*headpoll.Collection, len(assigned))
+	for id, collection := range assigned {
+		shards := make(map[uint32]headpoll.Shard, len(collection.shardIndexes))
+		for _, shardIndex := range collection.shardIndexes {
+			shards[shardIndex] = polledShard{collection.loaders[shardIndex].shard, collection.isServing[shardIndex]}
+		}
+		if collections[id] = previous[id]; previous[id] == nil || !maps.Equal(previous[id].Shards, shards) {
+			collections[id] = &headpoll.Collection{LogGroupCount: collection.schema.LogGroupCount, Shards: shards}
+		}
+	}
+	return collections
+}
+
+// polledShard implements headpoll.Shard.
+type polledShard struct {
+	served    *servedShard
+	isServing bool
+}
+
+func (s polledShard) GetProgress() headpoll.Progress {
+	return headpoll.Progress{Applied: s.served.applied.Load(), FreshTime: s.served.getFreshTime(), IsServing: s.isServing && s.served.isReadable()}
+}
+
+func (s polledShard) ObserveHead(head uint64, requestTime time.Duration) {
+	s.served.observeHead(head, requestTime)
+}
+
+func (s polledShard) SetIdleProof(proof *headpoll.IdleProof) { s.served.idleProof.Store(proof) }
+
+func (s polledShard) WakeReaders() {
+	s.served.mutex.Lock()
+	defer s.served.mutex.Unlock()
+	s.served.wakeWaitersLocked()
 }

@@ -7,6 +7,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/gunnarsen-visual/veclog/internal/cluster/rpc/querypb"
+	"github.com/gunnarsen-visual/veclog/internal/querynode/headpoll"
 )
 
 func TestSuspensionExpiresFreshness(t *testing.T) {
@@ -23,7 +24,7 @@ func TestSuspensionExpiresFreshness(t *testing.T) {
 func (f *fixture) waitUntilIdle() {
 	served := f.node.getAssignment()[f.schema.Id].loaders[0].shard
 	f.waitUntil("only the idle proof is fresh", func() bool {
-		return f.node.isFresh(served) && served.getFreshTime()-time.Duration(served.freshTime.Load()) > 3*headPollInterval
+		return f.node.isFresh(served) && served.getFreshTime()-time.Duration(served.freshTime.Load()) > 3*headpoll.ReadInterval
 	})
 }
 

@@ -25,7 +25,7 @@ func newMetrics(factory promauto.Factory) *metrics {
 		rebuilds:             newCounter("rebuilds_total", "Shards built from a manifest instead of from the log."),
 		loadFailures:         newCounter("load_failures_total", "Failed attempts to load or install a manifest."),
 		refusedReads:         newCounter("refused_reads_total", "Reads refused because of a limit."),
-		incompleteHeadRounds: newCounter("incomplete_head_rounds_total", "Head polls that timed out before every shard was answered."),
+		incompleteHeadRounds: newCounter("incomplete_head_rounds_total", "Calls for heads that a log node did not answer for every shard."),
 		spillWrittenBytes:    newCounter("spill_written_bytes_total", "Bytes of growing chunks written to disk."),
 		reencodedSeals:       newCounter("reencoded_seals_total", "Seals rebuilt from growing rows instead of being downloaded."),
 		spillFailures:        newCounter("spill_failures_total", "Failed attempts to write growing chunks to disk."),

@@ -29,6 +29,7 @@ import (
 	"github.com/gunnarsen-visual/veclog/internal/format/manifest"
 	"github.com/gunnarsen-visual/veclog/internal/format/vectortype"
 	"github.com/gunnarsen-visual/veclog/internal/querynode/diskcache"
+	"github.com/gunnarsen-visual/veclog/internal/querynode/headpoll"
 	"github.com/gunnarsen-visual/veclog/internal/querynode/liveindex"
 	"github.com/gunnarsen-visual/veclog/internal/querynode/replica"
 	"github.com/gunnarsen-visual/veclog/internal/querynode/scheduler"
@@ -92,8 +93,7 @@ type metadataStore interface {
 // logReader is the part of logclient.Client that a query node uses.
 type logReader interface {
 	Subscribe(schema *metapb.Collection, shardIndex uint32, afterPosition uint64, consumer logclient.Consumer) logSubscription
-	ReadHeads(context.Context, *metapb.Collection, logclient.HeadsRequest) error
-	ConfirmHeads(context.Context, []logclient.HeadVersions) (isConfirmed []bool)
+	headpoll.Log
 }
 
 type logSubscription interface {

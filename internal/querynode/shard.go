@@ -10,6 +10,7 @@ import (
 	"github.com/gunnarsen-visual/veclog/internal/base/shard"
 	"github.com/gunnarsen-visual/veclog/internal/format/record"
 	"github.com/gunnarsen-visual/veclog/internal/querynode/epoch"
+	"github.com/gunnarsen-visual/veclog/internal/querynode/headpoll"
 	"github.com/gunnarsen-visual/veclog/internal/querynode/liveindex"
 	"github.com/gunnarsen-visual/veclog/internal/querynode/replica"
 	"github.com/gunnarsen-visual/veclog/internal/search/vector"
@@ -34,7 +35,7 @@ type servedShard struct {
 	// freshTime is replica.NeverFresh while the shard provides no views.
 	freshTime atomic.Int64
 	// idleProof, if not nil, extends freshTime.
-	idleProof atomic.Pointer[idleProof]
+	idleProof atomic.Pointer[headpoll.IdleProof]
 	// isCorrupt is set from a report of corruption until the replica is discarded.
 	isCorrupt atomic.Bool
 	// loadError is nil unless the latest load or handoff failed.
@@ -121,7 +122,13 @@ func (s *servedShard) publishProgressLocked() {
 	if freshTimeChanged {
 		s.freshTime.Store(int64(freshTime))
 	}
-	if s.progressed != nil && (freshTimeChanged || s.applied.Load() >= s.wakePosition) {
+	if freshTimeChanged || s.applied.Load() >= s.wakePosition {
+		s.wakeWaitersLocked()
+	}
+}
+
+func (s *servedShard) wakeWaitersLocked() {
+	if s.progressed != nil {
 		close(s.progressed)
 		s.progressed = nil
 	}

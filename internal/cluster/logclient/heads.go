@@ -7,21 +7,17 @@ import (
 	"slices"
 	"time"
 
+	"google.golang.org/grpc"
+
 	"github.com/gunnarsen-visual/veclog/internal/cluster/rpc/logpb"
 	"github.com/gunnarsen-visual/veclog/internal/cluster/rpc/metapb"
 )
 
-// HeadsRequest selects shards for ReadHeads. Its functions run on the caller's goroutine.
+// HeadsRequest selects shards for ReadHeads. OnHead runs on the caller's goroutine.
 type HeadsRequest struct {
 	Shards []uint32
-	// GetApplied, if not nil, reports a query replica's progress to the leader's admission control.
-	GetApplied func(shard uint32) (position uint64, serving bool)
 	// OnHead is called once per shard, as soon as its head is known.
 	OnHead func(shard uint32, head uint64)
-	// InsertRefusal, if not empty, makes the leaders refuse the collection's inserts with this message.
-	InsertRefusal string
-	// Versions, if not nil, receives what ConfirmHeads needs.
-	Versions HeadVersions
 }
 
 // headsReply is a response of one log node.
@@ -45,7 +41,7 @@ func (c *Client) ReadHeads(ctx context.Context, collection *metapb.Collection, r
 	defer ticker.Stop()
 	askLeaders := func() <-chan struct{} {
 		changed := c.leaders.getChanged()
-		for p, peerRequest := range c.assignHeadRequests(collection, request, unanswered) {
+		for p, peerRequest := range c.assignHeadRequests(collection, unanswered) {
 			go p.readHeads(ctx, peerRequest, replies)
 		}
 		return changed
@@ -53,7 +49,7 @@ func (c *Client) ReadHeads(ctx context.Context, collection *metapb.Collection, r
 	for changed := askLeaders(); len(unanswered) > 0; {
 		select {
 		case reply := <-replies:
-			applyHeadsReply(collection, reply, request, unanswered)
+			applyHeadsReply(reply, request, unanswered)
 		case <-changed:
 			changed = askLeaders()
 		case <-ticker.C:
@@ -70,7 +66,7 @@ func (c *Client) ReadHeads(ctx context.Context, collection *metapb.Collection, r
 }
 
 // assignHeadRequests builds requests for the unanswered shards whose current leader is not being asked.
-func (c *Client) assignHeadRequests(collection *metapb.Collection, request HeadsRequest, unanswered map[uint32]*peer) map[*peer]*logpb.ReadHeadsRequest {
+func (c *Client) assignHeadRequests(collection *metapb.Collection, unanswered map[uint32]*peer) map[*peer]*logpb.ReadHeadsRequest {
 	peerRequests := map[*peer]*logpb.ReadHeadsRequest{}
 	for shard, asked := range unanswered {
 		target := c.leaders.getPeer(getGroupID(collection, shard))
@@ -80,25 +76,15 @@ func (c *Client) assignHeadRequests(collection *metapb.Collection, request Heads
 		unanswered[shard] = target
 		peerRequest := peerRequests[target]
 		if peerRequest == nil {
-			peerRequest = &logpb.ReadHeadsRequest{CollectionId: collection.Id, InsertRefusal: request.InsertRefusal}
+			peerRequest = &logpb.ReadHeadsRequest{CollectionId: collection.Id}
 			peerRequests[target] = peerRequest
 		}
 		peerRequest.Shards = append(peerRequest.Shards, shard)
-		if request.GetApplied == nil {
-			continue
-		}
-		if position, serving := request.GetApplied(shard); serving {
-			peerRequest.ServingShards = append(peerRequest.ServingShards, shard)
-			peerRequest.AppliedPositions = append(peerRequest.AppliedPositions, position)
-		}
 	}
 	return peerRequests
 }
 
-func applyHeadsReply(collection *metapb.Collection, reply headsReply, request HeadsRequest, unanswered map[uint32]*peer) {
-	if request.Versions != nil && len(reply.Shards) > 0 {
-		request.Versions.addReply(collection, reply)
-	}
+func applyHeadsReply(reply headsReply, request HeadsRequest, unanswered map[uint32]*peer) {
 	for index, shard := range reply.Shards {
 		if _, ok := unanswered[shard]; ok {
 			delete(unanswered, shard)
@@ -120,13 +106,13 @@ func (p *peer) readHeads(ctx context.Context, request *logpb.ReadHeadsRequest, r
 		case <-ctx.Done():
 		}
 	}
-	if err := p.streamHeads(ctx, request, forward); err != nil {
+	if err := streamHeads(ctx, p.link, request, forward); err != nil {
 		forward(&logpb.ReadHeadsResponse{FailedShards: request.Shards})
 	}
 }
 
-func (p *peer) streamHeads(ctx context.Context, request *logpb.ReadHeadsRequest, forward func(*logpb.ReadHeadsResponse)) error {
-	stream, err := logpb.NewLogClient(p.link).ReadHeads(ctx, request)
+func streamHeads(ctx context.Context, connection grpc.ClientConnInterface, request *logpb.ReadHeadsRequest, forward func(*logpb.ReadHeadsResponse)) error {
+	stream, err := logpb.NewLogClient(connection).ReadHeads(ctx, request)
 	if err != nil {
 		return err
 	}
@@ -139,4 +125,39 @@ func (p *peer) streamHeads(ctx context.Context, request *logpb.ReadHeadsRequest,
 		forward(response)
 	}
 	return nil
+}
+
+// ReadNodeHeads makes one attempt to read heads from the log node nodeName. It calls onResponse for each response.
+// ctx must end after the call.
+func (c *Client) ReadNodeHeads(ctx context.Context, nodeName string, request *logpb.ReadHeadsRequest, onResponse func(*logpb.ReadHeadsResponse)) error {
+	connection, err := c.GetConnection(nodeName)
+	if err != nil {
+		return err
+	}
+	return streamHeads(ctx, connection, request, onResponse)
+}
+
+// ConfirmHeads reports for each element of versions whether the heads that the log node nodeName returned under that version
+// cover every write acknowledged before the call. It makes one attempt. ctx must end after the call.
+func (c *Client) ConfirmHeads(ctx context.Context, nodeName string, versions []*logpb.HeadVersion) (isConfirmed []bool, err error) {
+	connection, err := c.GetConnection(nodeName)
+	if err != nil {
+		return nil, err
+	}
+	// The unary call is made as a stream, because a link detects a broken route only by its streams.
+	stream, err := connection.NewStream(ctx, &grpc.StreamDesc{}, logpb.Log_ConfirmHeads_FullMethodName)
+	if err != nil {
+		return nil, err
+	}
+	if err := stream.SendMsg(&logpb.ConfirmHeadsRequest{Versions: versions}); err != nil {
+		return nil, err
+	}
+	var response logpb.ConfirmHeadsResponse
+	if err := stream.RecvMsg(&response); err != nil {
+		return nil, err
+	}
+	if len(response.IsConfirmed) != len(versions) {
+		return nil, fmt.Errorf("log node %s answered for %d versions, expected %d", nodeName, len(response.IsConfirmed), len(versions))
+	}
+	return response.IsConfirmed, nil
 }

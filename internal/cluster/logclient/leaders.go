@@ -99,8 +99,25 @@ func (p *peer) watchLeaders(ctx context.Context, log logpb.LogClient) error {
 
 // GetLeader returns the name of the last announced leader of a shard, or "" if there is none.
 func (c *Client) GetLeader(collection *metapb.Collection, shardIndex uint32) string {
-	if p := c.leaders.getPeer(getGroupID(collection, shardIndex)); p != nil {
-		return p.name
+	return c.GetLeadership(getGroupID(collection, shardIndex)).NodeName
+}
+
+// Leadership identifies one leader's term in a group. The zero value means that no leader is known.
+type Leadership struct {
+	NodeName string
+	Term     uint64
+}
+
+// GetLeadership returns the last announced leadership of group.
+func (c *Client) GetLeadership(group shard.GroupID) Leadership {
+	if current := c.leaders.getLeader(group); current.peer != nil {
+		return Leadership{current.peer.name, current.term}
 	}
-	return ""
+	return Leadership{}
+}
+
+// GetLeadershipVersion returns a number that increases with every change of a leadership, and a channel that the next announcement closes.
+func (c *Client) GetLeadershipVersion() (version uint64, announced <-chan struct{}) {
+	announced = c.leaders.getChanged()
+	return c.leaders.getVersion(), announced
 }
