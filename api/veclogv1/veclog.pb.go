@@ -1673,7 +1673,10 @@ type DrainNodeRequest struct {
 	Cancel bool `protobuf:"varint,2,opt,name=cancel,proto3" json:"cancel,omitempty"`
 	// Also declares that the node's process has ended. A node that was killed cannot say so itself, and may otherwise be
 	// serving in a partition. It excludes cancel, and is refused while the node holds a lease.
-	HasStopped    bool `protobuf:"varint,10,opt,name=has_stopped,json=hasStopped,proto3" json:"has_stopped,omitempty"`
+	HasStopped bool `protobuf:"varint,10,opt,name=has_stopped,json=hasStopped,proto3" json:"has_stopped,omitempty"`
+	// A second meta node that is drained in the same step. No drain may leave two meta voters, so this is how three
+	// become one. It excludes cancel and has_stopped.
+	OtherNode     string `protobuf:"bytes,11,opt,name=other_node,json=otherNode,proto3" json:"other_node,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1727,6 +1730,13 @@ func (x *DrainNodeRequest) GetHasStopped() bool {
 		return x.HasStopped
 	}
 	return false
+}
+
+func (x *DrainNodeRequest) GetOtherNode() string {
+	if x != nil {
+		return x.OtherNode
+	}
+	return ""
 }
 
 type DrainNodeResponse struct {
@@ -7292,13 +7302,15 @@ const file_api_veclogv1_veclog_proto_rawDesc = "" +
 	"\x14RecordImportResponse\x12\x1a\n" +
 	"\brevision\x18\x01 \x01(\x03R\brevision\x12\x1b\n" +
 	"\tis_stored\x18\x02 \x01(\bR\bisStored\x121\n" +
-	"\arecords\x18\x03 \x03(\v2\x17.veclog.v1.ImportRecordR\arecords\"_\n" +
+	"\arecords\x18\x03 \x03(\v2\x17.veclog.v1.ImportRecordR\arecords\"~\n" +
 	"\x10DrainNodeRequest\x12\x12\n" +
 	"\x04node\x18\x01 \x01(\tR\x04node\x12\x16\n" +
 	"\x06cancel\x18\x02 \x01(\bR\x06cancel\x12\x1f\n" +
 	"\vhas_stopped\x18\n" +
 	" \x01(\bR\n" +
-	"hasStopped\"<\n" +
+	"hasStopped\x12\x1d\n" +
+	"\n" +
+	"other_node\x18\v \x01(\tR\totherNode\"<\n" +
 	"\x11DrainNodeResponse\x12'\n" +
 	"\x0fremaining_count\x18\x01 \x01(\rR\x0eremainingCount\"\xa7\x03\n" +
 	"\n" +

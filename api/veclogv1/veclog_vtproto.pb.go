@@ -620,6 +620,7 @@ func (m *DrainNodeRequest) CloneVT() *DrainNodeRequest {
 	r.Node = m.Node
 	r.Cancel = m.Cancel
 	r.HasStopped = m.HasStopped
+	r.OtherNode = m.OtherNode
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -3244,6 +3245,9 @@ func (this *DrainNodeRequest) EqualVT(that *DrainNodeRequest) bool {
 		return false
 	}
 	if this.HasStopped != that.HasStopped {
+		return false
+	}
+	if this.OtherNode != that.OtherNode {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -7470,6 +7474,13 @@ func (m *DrainNodeRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if len(m.OtherNode) > 0 {
+		i -= len(m.OtherNode)
+		copy(dAtA[i:], m.OtherNode)
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.OtherNode)))
+		i--
+		dAtA[i] = 0x5a
 	}
 	if m.HasStopped {
 		i--
@@ -13005,6 +13016,10 @@ func (m *DrainNodeRequest) SizeVT() (n int) {
 	}
 	if m.HasStopped {
 		n += 2
+	}
+	l = len(m.OtherNode)
+	if l > 0 {
+		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -18698,6 +18713,38 @@ func (m *DrainNodeRequest) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.HasStopped = bool(v != 0)
+		case 11:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field OtherNode", wireType)
+			}
+			var stringLen uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				stringLen |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			intStringLen := int(stringLen)
+			if intStringLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + intStringLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.OtherNode = string(dAtA[iNdEx:postIndex])
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -35622,6 +35669,42 @@ func (m *DrainNodeRequest) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.HasStopped = bool(v != 0)
+		case 11:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field OtherNode", wireType)
+			}
+			var stringLen uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				stringLen |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			intStringLen := int(stringLen)
+			if intStringLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + intStringLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			var stringValue string
+			if intStringLen > 0 {
+				stringValue = unsafe.String(&dAtA[iNdEx], intStringLen)
+			}
+			m.OtherNode = stringValue
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

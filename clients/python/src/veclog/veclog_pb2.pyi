@@ -272,14 +272,16 @@ class RecordImportResponse(_message.Message):
     def __init__(self, revision: _Optional[int] = ..., is_stored: bool = ..., records: _Optional[_Iterable[_Union[ImportRecord, _Mapping]]] = ...) -> None: ...
 
 class DrainNodeRequest(_message.Message):
-    __slots__ = ("node", "cancel", "has_stopped")
+    __slots__ = ("node", "cancel", "has_stopped", "other_node")
     NODE_FIELD_NUMBER: _ClassVar[int]
     CANCEL_FIELD_NUMBER: _ClassVar[int]
     HAS_STOPPED_FIELD_NUMBER: _ClassVar[int]
+    OTHER_NODE_FIELD_NUMBER: _ClassVar[int]
     node: str
     cancel: bool
     has_stopped: bool
-    def __init__(self, node: _Optional[str] = ..., cancel: bool = ..., has_stopped: bool = ...) -> None: ...
+    other_node: str
+    def __init__(self, node: _Optional[str] = ..., cancel: bool = ..., has_stopped: bool = ..., other_node: _Optional[str] = ...) -> None: ...
 
 class DrainNodeResponse(_message.Message):
     __slots__ = ("remaining_count",)

@@ -80,9 +80,15 @@ type MemberStatus struct {
 	// From the leader, with includes_last_entry: the last index that each member has acknowledged, by member ID. Feature version 4.
 	AcknowledgedIndexes map[uint64]uint64 `protobuf:"bytes,6,rep,name=acknowledged_indexes,json=acknowledgedIndexes,proto3" json:"acknowledged_indexes,omitempty" protobuf_key:"fixed64,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`
 	// One write of the node's state file has lasted far longer than on a slow disk. Feature version 4.
-	HasHungDisk   bool `protobuf:"varint,7,opt,name=has_hung_disk,json=hasHungDisk,proto3" json:"has_hung_disk,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	HasHungDisk bool `protobuf:"varint,7,opt,name=has_hung_disk,json=hasHungDisk,proto3" json:"has_hung_disk,omitempty"`
+	// The latest lineage that the node knows. Feature version 5, like the next two.
+	Lineage *Lineage `protobuf:"bytes,8,opt,name=lineage,proto3" json:"lineage,omitempty"`
+	// The node's member ID in that lineage, or zero.
+	MemberId uint64 `protobuf:"fixed64,9,opt,name=member_id,json=memberId,proto3" json:"member_id,omitempty"`
+	// The node's --meta-endpoints.
+	ConfiguredEndpoints []string `protobuf:"bytes,10,rep,name=configured_endpoints,json=configuredEndpoints,proto3" json:"configured_endpoints,omitempty"`
+	unknownFields       protoimpl.UnknownFields
+	sizeCache           protoimpl.SizeCache
 }
 
 func (x *MemberStatus) Reset() {
@@ -164,6 +170,89 @@ func (x *MemberStatus) GetHasHungDisk() bool {
 	return false
 }
 
+func (x *MemberStatus) GetLineage() *Lineage {
+	if x != nil {
+		return x.Lineage
+	}
+	return nil
+}
+
+func (x *MemberStatus) GetMemberId() uint64 {
+	if x != nil {
+		return x.MemberId
+	}
+	return 0
+}
+
+func (x *MemberStatus) GetConfiguredEndpoints() []string {
+	if x != nil {
+		return x.ConfiguredEndpoints
+	}
+	return nil
+}
+
+// Lineage identifies one etcd cluster among those that have held the metadata of a veclog cluster.
+type Lineage struct {
+	state     protoimpl.MessageState `protogen:"open.v1"`
+	ClusterId string                 `protobuf:"bytes,1,opt,name=cluster_id,json=clusterId,proto3" json:"cluster_id,omitempty"`
+	// The revision that created the cluster's key. Each recovery of the metadata raises it.
+	Generation    int64  `protobuf:"varint,2,opt,name=generation,proto3" json:"generation,omitempty"`
+	EtcdClusterId uint64 `protobuf:"fixed64,3,opt,name=etcd_cluster_id,json=etcdClusterId,proto3" json:"etcd_cluster_id,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Lineage) Reset() {
+	*x = Lineage{}
+	mi := &file_internal_cluster_rpc_metapb_membership_proto_msgTypes[2]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Lineage) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Lineage) ProtoMessage() {}
+
+func (x *Lineage) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_cluster_rpc_metapb_membership_proto_msgTypes[2]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Lineage.ProtoReflect.Descriptor instead.
+func (*Lineage) Descriptor() ([]byte, []int) {
+	return file_internal_cluster_rpc_metapb_membership_proto_rawDescGZIP(), []int{2}
+}
+
+func (x *Lineage) GetClusterId() string {
+	if x != nil {
+		return x.ClusterId
+	}
+	return ""
+}
+
+func (x *Lineage) GetGeneration() int64 {
+	if x != nil {
+		return x.Generation
+	}
+	return 0
+}
+
+func (x *Lineage) GetEtcdClusterId() uint64 {
+	if x != nil {
+		return x.EtcdClusterId
+	}
+	return 0
+}
+
 type RaftEntryID struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Term          uint64                 `protobuf:"varint,1,opt,name=term,proto3" json:"term,omitempty"`
@@ -174,7 +263,7 @@ type RaftEntryID struct {
 
 func (x *RaftEntryID) Reset() {
 	*x = RaftEntryID{}
-	mi := &file_internal_cluster_rpc_metapb_membership_proto_msgTypes[2]
+	mi := &file_internal_cluster_rpc_metapb_membership_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -186,7 +275,7 @@ func (x *RaftEntryID) String() string {
 func (*RaftEntryID) ProtoMessage() {}
 
 func (x *RaftEntryID) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_rpc_metapb_membership_proto_msgTypes[2]
+	mi := &file_internal_cluster_rpc_metapb_membership_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -199,7 +288,7 @@ func (x *RaftEntryID) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RaftEntryID.ProtoReflect.Descriptor instead.
 func (*RaftEntryID) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_rpc_metapb_membership_proto_rawDescGZIP(), []int{2}
+	return file_internal_cluster_rpc_metapb_membership_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *RaftEntryID) GetTerm() uint64 {
@@ -224,7 +313,7 @@ type CreateClusterRequest struct {
 
 func (x *CreateClusterRequest) Reset() {
 	*x = CreateClusterRequest{}
-	mi := &file_internal_cluster_rpc_metapb_membership_proto_msgTypes[3]
+	mi := &file_internal_cluster_rpc_metapb_membership_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -236,7 +325,7 @@ func (x *CreateClusterRequest) String() string {
 func (*CreateClusterRequest) ProtoMessage() {}
 
 func (x *CreateClusterRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_rpc_metapb_membership_proto_msgTypes[3]
+	mi := &file_internal_cluster_rpc_metapb_membership_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -249,7 +338,7 @@ func (x *CreateClusterRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CreateClusterRequest.ProtoReflect.Descriptor instead.
 func (*CreateClusterRequest) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_rpc_metapb_membership_proto_rawDescGZIP(), []int{3}
+	return file_internal_cluster_rpc_metapb_membership_proto_rawDescGZIP(), []int{4}
 }
 
 type CreateClusterResponse struct {
@@ -260,7 +349,7 @@ type CreateClusterResponse struct {
 
 func (x *CreateClusterResponse) Reset() {
 	*x = CreateClusterResponse{}
-	mi := &file_internal_cluster_rpc_metapb_membership_proto_msgTypes[4]
+	mi := &file_internal_cluster_rpc_metapb_membership_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -272,7 +361,7 @@ func (x *CreateClusterResponse) String() string {
 func (*CreateClusterResponse) ProtoMessage() {}
 
 func (x *CreateClusterResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_rpc_metapb_membership_proto_msgTypes[4]
+	mi := &file_internal_cluster_rpc_metapb_membership_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -285,7 +374,7 @@ func (x *CreateClusterResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CreateClusterResponse.ProtoReflect.Descriptor instead.
 func (*CreateClusterResponse) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_rpc_metapb_membership_proto_rawDescGZIP(), []int{4}
+	return file_internal_cluster_rpc_metapb_membership_proto_rawDescGZIP(), []int{5}
 }
 
 type SyncCounter struct {
@@ -301,7 +390,7 @@ type SyncCounter struct {
 
 func (x *SyncCounter) Reset() {
 	*x = SyncCounter{}
-	mi := &file_internal_cluster_rpc_metapb_membership_proto_msgTypes[5]
+	mi := &file_internal_cluster_rpc_metapb_membership_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -313,7 +402,7 @@ func (x *SyncCounter) String() string {
 func (*SyncCounter) ProtoMessage() {}
 
 func (x *SyncCounter) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_rpc_metapb_membership_proto_msgTypes[5]
+	mi := &file_internal_cluster_rpc_metapb_membership_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -326,7 +415,7 @@ func (x *SyncCounter) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SyncCounter.ProtoReflect.Descriptor instead.
 func (*SyncCounter) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_rpc_metapb_membership_proto_rawDescGZIP(), []int{5}
+	return file_internal_cluster_rpc_metapb_membership_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *SyncCounter) GetMemberId() uint64 {
@@ -350,13 +439,630 @@ func (x *SyncCounter) GetEtcdClusterId() uint64 {
 	return 0
 }
 
+// MetadataCopy holds the etcd keys without a lease: all of them if it is from a meta disk, and the catalog and the
+// records of the log disks if it is from a log node.
+type MetadataCopy struct {
+	state     protoimpl.MessageState `protogen:"open.v1"`
+	ClusterId string                 `protobuf:"bytes,1,opt,name=cluster_id,json=clusterId,proto3" json:"cluster_id,omitempty"`
+	// The catalog is exact as of this revision.
+	Revision int64 `protobuf:"varint,2,opt,name=revision,proto3" json:"revision,omitempty"`
+	// In a log node's copy, the revision as of which the records of the log disks are exact.
+	LogDisksRevision int64            `protobuf:"varint,3,opt,name=log_disks_revision,json=logDisksRevision,proto3" json:"log_disks_revision,omitempty"`
+	Entries          []*MetadataEntry `protobuf:"bytes,4,rep,name=entries,proto3" json:"entries,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
+}
+
+func (x *MetadataCopy) Reset() {
+	*x = MetadataCopy{}
+	mi := &file_internal_cluster_rpc_metapb_membership_proto_msgTypes[7]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *MetadataCopy) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*MetadataCopy) ProtoMessage() {}
+
+func (x *MetadataCopy) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_cluster_rpc_metapb_membership_proto_msgTypes[7]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use MetadataCopy.ProtoReflect.Descriptor instead.
+func (*MetadataCopy) Descriptor() ([]byte, []int) {
+	return file_internal_cluster_rpc_metapb_membership_proto_rawDescGZIP(), []int{7}
+}
+
+func (x *MetadataCopy) GetClusterId() string {
+	if x != nil {
+		return x.ClusterId
+	}
+	return ""
+}
+
+func (x *MetadataCopy) GetRevision() int64 {
+	if x != nil {
+		return x.Revision
+	}
+	return 0
+}
+
+func (x *MetadataCopy) GetLogDisksRevision() int64 {
+	if x != nil {
+		return x.LogDisksRevision
+	}
+	return 0
+}
+
+func (x *MetadataCopy) GetEntries() []*MetadataEntry {
+	if x != nil {
+		return x.Entries
+	}
+	return nil
+}
+
+// MetadataEntry has the fields of an etcd key-value pair.
+type MetadataEntry struct {
+	state          protoimpl.MessageState `protogen:"open.v1"`
+	Key            string                 `protobuf:"bytes,1,opt,name=key,proto3" json:"key,omitempty"`
+	Value          []byte                 `protobuf:"bytes,2,opt,name=value,proto3" json:"value,omitempty"`
+	CreateRevision int64                  `protobuf:"varint,3,opt,name=create_revision,json=createRevision,proto3" json:"create_revision,omitempty"`
+	ModRevision    int64                  `protobuf:"varint,4,opt,name=mod_revision,json=modRevision,proto3" json:"mod_revision,omitempty"`
+	Version        int64                  `protobuf:"varint,5,opt,name=version,proto3" json:"version,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
+}
+
+func (x *MetadataEntry) Reset() {
+	*x = MetadataEntry{}
+	mi := &file_internal_cluster_rpc_metapb_membership_proto_msgTypes[8]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *MetadataEntry) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*MetadataEntry) ProtoMessage() {}
+
+func (x *MetadataEntry) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_cluster_rpc_metapb_membership_proto_msgTypes[8]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use MetadataEntry.ProtoReflect.Descriptor instead.
+func (*MetadataEntry) Descriptor() ([]byte, []int) {
+	return file_internal_cluster_rpc_metapb_membership_proto_rawDescGZIP(), []int{8}
+}
+
+func (x *MetadataEntry) GetKey() string {
+	if x != nil {
+		return x.Key
+	}
+	return ""
+}
+
+func (x *MetadataEntry) GetValue() []byte {
+	if x != nil {
+		return x.Value
+	}
+	return nil
+}
+
+func (x *MetadataEntry) GetCreateRevision() int64 {
+	if x != nil {
+		return x.CreateRevision
+	}
+	return 0
+}
+
+func (x *MetadataEntry) GetModRevision() int64 {
+	if x != nil {
+		return x.ModRevision
+	}
+	return 0
+}
+
+func (x *MetadataEntry) GetVersion() int64 {
+	if x != nil {
+		return x.Version
+	}
+	return 0
+}
+
+type MetadataOffer struct {
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	LogNode string                 `protobuf:"bytes,1,opt,name=log_node,json=logNode,proto3" json:"log_node,omitempty"`
+	// It has entries only after a response with needs_entries.
+	Copy          *MetadataCopy `protobuf:"bytes,2,opt,name=copy,proto3" json:"copy,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *MetadataOffer) Reset() {
+	*x = MetadataOffer{}
+	mi := &file_internal_cluster_rpc_metapb_membership_proto_msgTypes[9]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *MetadataOffer) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*MetadataOffer) ProtoMessage() {}
+
+func (x *MetadataOffer) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_cluster_rpc_metapb_membership_proto_msgTypes[9]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use MetadataOffer.ProtoReflect.Descriptor instead.
+func (*MetadataOffer) Descriptor() ([]byte, []int) {
+	return file_internal_cluster_rpc_metapb_membership_proto_rawDescGZIP(), []int{9}
+}
+
+func (x *MetadataOffer) GetLogNode() string {
+	if x != nil {
+		return x.LogNode
+	}
+	return ""
+}
+
+func (x *MetadataOffer) GetCopy() *MetadataCopy {
+	if x != nil {
+		return x.Copy
+	}
+	return nil
+}
+
+type OfferMetadataCopyResponse struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	NeedsEntries  bool                   `protobuf:"varint,1,opt,name=needs_entries,json=needsEntries,proto3" json:"needs_entries,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *OfferMetadataCopyResponse) Reset() {
+	*x = OfferMetadataCopyResponse{}
+	mi := &file_internal_cluster_rpc_metapb_membership_proto_msgTypes[10]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *OfferMetadataCopyResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*OfferMetadataCopyResponse) ProtoMessage() {}
+
+func (x *OfferMetadataCopyResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_cluster_rpc_metapb_membership_proto_msgTypes[10]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use OfferMetadataCopyResponse.ProtoReflect.Descriptor instead.
+func (*OfferMetadataCopyResponse) Descriptor() ([]byte, []int) {
+	return file_internal_cluster_rpc_metapb_membership_proto_rawDescGZIP(), []int{10}
+}
+
+func (x *OfferMetadataCopyResponse) GetNeedsEntries() bool {
+	if x != nil {
+		return x.NeedsEntries
+	}
+	return false
+}
+
+type DescribeMetadataRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *DescribeMetadataRequest) Reset() {
+	*x = DescribeMetadataRequest{}
+	mi := &file_internal_cluster_rpc_metapb_membership_proto_msgTypes[11]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *DescribeMetadataRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*DescribeMetadataRequest) ProtoMessage() {}
+
+func (x *DescribeMetadataRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_cluster_rpc_metapb_membership_proto_msgTypes[11]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use DescribeMetadataRequest.ProtoReflect.Descriptor instead.
+func (*DescribeMetadataRequest) Descriptor() ([]byte, []int) {
+	return file_internal_cluster_rpc_metapb_membership_proto_rawDescGZIP(), []int{11}
+}
+
+type MetadataDescription struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Name  string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
+	// Absent if the disk is empty or corrupt.
+	Stored *MetadataCopy `protobuf:"bytes,2,opt,name=stored,proto3" json:"stored,omitempty"`
+	// The members according to stored.
+	Members []*MetaMember `protobuf:"bytes,3,rep,name=members,proto3" json:"members,omitempty"`
+	// The node is a voter among members, and has not found its disk to be unusable.
+	CanVote bool `protobuf:"varint,4,opt,name=can_vote,json=canVote,proto3" json:"can_vote,omitempty"`
+	// The current offers, without entries.
+	Offers []*MetadataOffer `protobuf:"bytes,5,rep,name=offers,proto3" json:"offers,omitempty"`
+	// The latest offered copy of each cluster.
+	OfferedCopies []*MetadataCopy `protobuf:"bytes,6,rep,name=offered_copies,json=offeredCopies,proto3" json:"offered_copies,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *MetadataDescription) Reset() {
+	*x = MetadataDescription{}
+	mi := &file_internal_cluster_rpc_metapb_membership_proto_msgTypes[12]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *MetadataDescription) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*MetadataDescription) ProtoMessage() {}
+
+func (x *MetadataDescription) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_cluster_rpc_metapb_membership_proto_msgTypes[12]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use MetadataDescription.ProtoReflect.Descriptor instead.
+func (*MetadataDescription) Descriptor() ([]byte, []int) {
+	return file_internal_cluster_rpc_metapb_membership_proto_rawDescGZIP(), []int{12}
+}
+
+func (x *MetadataDescription) GetName() string {
+	if x != nil {
+		return x.Name
+	}
+	return ""
+}
+
+func (x *MetadataDescription) GetStored() *MetadataCopy {
+	if x != nil {
+		return x.Stored
+	}
+	return nil
+}
+
+func (x *MetadataDescription) GetMembers() []*MetaMember {
+	if x != nil {
+		return x.Members
+	}
+	return nil
+}
+
+func (x *MetadataDescription) GetCanVote() bool {
+	if x != nil {
+		return x.CanVote
+	}
+	return false
+}
+
+func (x *MetadataDescription) GetOffers() []*MetadataOffer {
+	if x != nil {
+		return x.Offers
+	}
+	return nil
+}
+
+func (x *MetadataDescription) GetOfferedCopies() []*MetadataCopy {
+	if x != nil {
+		return x.OfferedCopies
+	}
+	return nil
+}
+
+type MetaMember struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Id            uint64                 `protobuf:"fixed64,1,opt,name=id,proto3" json:"id,omitempty"`
+	Name          string                 `protobuf:"bytes,2,opt,name=name,proto3" json:"name,omitempty"`
+	Endpoint      string                 `protobuf:"bytes,3,opt,name=endpoint,proto3" json:"endpoint,omitempty"`
+	IsLearner     bool                   `protobuf:"varint,4,opt,name=is_learner,json=isLearner,proto3" json:"is_learner,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *MetaMember) Reset() {
+	*x = MetaMember{}
+	mi := &file_internal_cluster_rpc_metapb_membership_proto_msgTypes[13]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *MetaMember) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*MetaMember) ProtoMessage() {}
+
+func (x *MetaMember) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_cluster_rpc_metapb_membership_proto_msgTypes[13]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use MetaMember.ProtoReflect.Descriptor instead.
+func (*MetaMember) Descriptor() ([]byte, []int) {
+	return file_internal_cluster_rpc_metapb_membership_proto_rawDescGZIP(), []int{13}
+}
+
+func (x *MetaMember) GetId() uint64 {
+	if x != nil {
+		return x.Id
+	}
+	return 0
+}
+
+func (x *MetaMember) GetName() string {
+	if x != nil {
+		return x.Name
+	}
+	return ""
+}
+
+func (x *MetaMember) GetEndpoint() string {
+	if x != nil {
+		return x.Endpoint
+	}
+	return ""
+}
+
+func (x *MetaMember) GetIsLearner() bool {
+	if x != nil {
+		return x.IsLearner
+	}
+	return false
+}
+
+type DeclareLostRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Endpoints     []string               `protobuf:"bytes,1,rep,name=endpoints,proto3" json:"endpoints,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *DeclareLostRequest) Reset() {
+	*x = DeclareLostRequest{}
+	mi := &file_internal_cluster_rpc_metapb_membership_proto_msgTypes[14]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *DeclareLostRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*DeclareLostRequest) ProtoMessage() {}
+
+func (x *DeclareLostRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_cluster_rpc_metapb_membership_proto_msgTypes[14]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use DeclareLostRequest.ProtoReflect.Descriptor instead.
+func (*DeclareLostRequest) Descriptor() ([]byte, []int) {
+	return file_internal_cluster_rpc_metapb_membership_proto_rawDescGZIP(), []int{14}
+}
+
+func (x *DeclareLostRequest) GetEndpoints() []string {
+	if x != nil {
+		return x.Endpoints
+	}
+	return nil
+}
+
+type DeclareLostResponse struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *DeclareLostResponse) Reset() {
+	*x = DeclareLostResponse{}
+	mi := &file_internal_cluster_rpc_metapb_membership_proto_msgTypes[15]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *DeclareLostResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*DeclareLostResponse) ProtoMessage() {}
+
+func (x *DeclareLostResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_cluster_rpc_metapb_membership_proto_msgTypes[15]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use DeclareLostResponse.ProtoReflect.Descriptor instead.
+func (*DeclareLostResponse) Descriptor() ([]byte, []int) {
+	return file_internal_cluster_rpc_metapb_membership_proto_rawDescGZIP(), []int{15}
+}
+
+type InstallMetadataRequest struct {
+	state     protoimpl.MessageState `protogen:"open.v1"`
+	ClusterId string                 `protobuf:"bytes,1,opt,name=cluster_id,json=clusterId,proto3" json:"cluster_id,omitempty"`
+	// The entries get consecutive revisions from this one, which becomes the generation.
+	FirstRevision int64 `protobuf:"varint,2,opt,name=first_revision,json=firstRevision,proto3" json:"first_revision,omitempty"`
+	// The first one is the cluster's key.
+	Entries       []*MetadataEntry `protobuf:"bytes,3,rep,name=entries,proto3" json:"entries,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *InstallMetadataRequest) Reset() {
+	*x = InstallMetadataRequest{}
+	mi := &file_internal_cluster_rpc_metapb_membership_proto_msgTypes[16]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *InstallMetadataRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*InstallMetadataRequest) ProtoMessage() {}
+
+func (x *InstallMetadataRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_cluster_rpc_metapb_membership_proto_msgTypes[16]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use InstallMetadataRequest.ProtoReflect.Descriptor instead.
+func (*InstallMetadataRequest) Descriptor() ([]byte, []int) {
+	return file_internal_cluster_rpc_metapb_membership_proto_rawDescGZIP(), []int{16}
+}
+
+func (x *InstallMetadataRequest) GetClusterId() string {
+	if x != nil {
+		return x.ClusterId
+	}
+	return ""
+}
+
+func (x *InstallMetadataRequest) GetFirstRevision() int64 {
+	if x != nil {
+		return x.FirstRevision
+	}
+	return 0
+}
+
+func (x *InstallMetadataRequest) GetEntries() []*MetadataEntry {
+	if x != nil {
+		return x.Entries
+	}
+	return nil
+}
+
+type InstallMetadataResponse struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *InstallMetadataResponse) Reset() {
+	*x = InstallMetadataResponse{}
+	mi := &file_internal_cluster_rpc_metapb_membership_proto_msgTypes[17]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *InstallMetadataResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*InstallMetadataResponse) ProtoMessage() {}
+
+func (x *InstallMetadataResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_cluster_rpc_metapb_membership_proto_msgTypes[17]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use InstallMetadataResponse.ProtoReflect.Descriptor instead.
+func (*InstallMetadataResponse) Descriptor() ([]byte, []int) {
+	return file_internal_cluster_rpc_metapb_membership_proto_rawDescGZIP(), []int{17}
+}
+
 var File_internal_cluster_rpc_metapb_membership_proto protoreflect.FileDescriptor
 
 const file_internal_cluster_rpc_metapb_membership_proto_rawDesc = "" +
 	"\n" +
 	",internal/cluster/rpc/metapb/membership.proto\x12\vveclog.meta\"H\n" +
 	"\x16GetMemberStatusRequest\x12.\n" +
-	"\x13includes_last_entry\x18\x01 \x01(\bR\x11includesLastEntry\"\x83\x03\n" +
+	"\x13includes_last_entry\x18\x01 \x01(\bR\x11includesLastEntry\"\x83\x04\n" +
 	"\fMemberStatus\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12 \n" +
 	"\vinitialized\x18\x02 \x01(\bR\vinitialized\x12\x14\n" +
@@ -365,10 +1071,21 @@ const file_internal_cluster_rpc_metapb_membership_proto_rawDesc = "" +
 	"last_entry\x18\x04 \x01(\v2\x18.veclog.meta.RaftEntryIDR\tlastEntry\x12\x1b\n" +
 	"\truns_etcd\x18\x05 \x01(\bR\brunsEtcd\x12e\n" +
 	"\x14acknowledged_indexes\x18\x06 \x03(\v22.veclog.meta.MemberStatus.AcknowledgedIndexesEntryR\x13acknowledgedIndexes\x12\"\n" +
-	"\rhas_hung_disk\x18\a \x01(\bR\vhasHungDisk\x1aF\n" +
+	"\rhas_hung_disk\x18\a \x01(\bR\vhasHungDisk\x12.\n" +
+	"\alineage\x18\b \x01(\v2\x14.veclog.meta.LineageR\alineage\x12\x1b\n" +
+	"\tmember_id\x18\t \x01(\x06R\bmemberId\x121\n" +
+	"\x14configured_endpoints\x18\n" +
+	" \x03(\tR\x13configuredEndpoints\x1aF\n" +
 	"\x18AcknowledgedIndexesEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\x06R\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01\"7\n" +
+	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01\"p\n" +
+	"\aLineage\x12\x1d\n" +
+	"\n" +
+	"cluster_id\x18\x01 \x01(\tR\tclusterId\x12\x1e\n" +
+	"\n" +
+	"generation\x18\x02 \x01(\x03R\n" +
+	"generation\x12&\n" +
+	"\x0fetcd_cluster_id\x18\x03 \x01(\x06R\retcdClusterId\"7\n" +
 	"\vRaftEntryID\x12\x12\n" +
 	"\x04term\x18\x01 \x01(\x04R\x04term\x12\x14\n" +
 	"\x05index\x18\x02 \x01(\x04R\x05index\"\x16\n" +
@@ -377,12 +1094,57 @@ const file_internal_cluster_rpc_metapb_membership_proto_rawDesc = "" +
 	"\vSyncCounter\x12\x1b\n" +
 	"\tmember_id\x18\x01 \x01(\x06R\bmemberId\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\x04R\x05value\x12&\n" +
-	"\x0fetcd_cluster_id\x18\x03 \x01(\x06R\retcdClusterId2\x82\x02\n" +
+	"\x0fetcd_cluster_id\x18\x03 \x01(\x06R\retcdClusterId\"\xad\x01\n" +
+	"\fMetadataCopy\x12\x1d\n" +
+	"\n" +
+	"cluster_id\x18\x01 \x01(\tR\tclusterId\x12\x1a\n" +
+	"\brevision\x18\x02 \x01(\x03R\brevision\x12,\n" +
+	"\x12log_disks_revision\x18\x03 \x01(\x03R\x10logDisksRevision\x124\n" +
+	"\aentries\x18\x04 \x03(\v2\x1a.veclog.meta.MetadataEntryR\aentries\"\x9d\x01\n" +
+	"\rMetadataEntry\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
+	"\x05value\x18\x02 \x01(\fR\x05value\x12'\n" +
+	"\x0fcreate_revision\x18\x03 \x01(\x03R\x0ecreateRevision\x12!\n" +
+	"\fmod_revision\x18\x04 \x01(\x03R\vmodRevision\x12\x18\n" +
+	"\aversion\x18\x05 \x01(\x03R\aversion\"Y\n" +
+	"\rMetadataOffer\x12\x19\n" +
+	"\blog_node\x18\x01 \x01(\tR\alogNode\x12-\n" +
+	"\x04copy\x18\x02 \x01(\v2\x19.veclog.meta.MetadataCopyR\x04copy\"@\n" +
+	"\x19OfferMetadataCopyResponse\x12#\n" +
+	"\rneeds_entries\x18\x01 \x01(\bR\fneedsEntries\"\x19\n" +
+	"\x17DescribeMetadataRequest\"\xa0\x02\n" +
+	"\x13MetadataDescription\x12\x12\n" +
+	"\x04name\x18\x01 \x01(\tR\x04name\x121\n" +
+	"\x06stored\x18\x02 \x01(\v2\x19.veclog.meta.MetadataCopyR\x06stored\x121\n" +
+	"\amembers\x18\x03 \x03(\v2\x17.veclog.meta.MetaMemberR\amembers\x12\x19\n" +
+	"\bcan_vote\x18\x04 \x01(\bR\acanVote\x122\n" +
+	"\x06offers\x18\x05 \x03(\v2\x1a.veclog.meta.MetadataOfferR\x06offers\x12@\n" +
+	"\x0eoffered_copies\x18\x06 \x03(\v2\x19.veclog.meta.MetadataCopyR\rofferedCopies\"k\n" +
+	"\n" +
+	"MetaMember\x12\x0e\n" +
+	"\x02id\x18\x01 \x01(\x06R\x02id\x12\x12\n" +
+	"\x04name\x18\x02 \x01(\tR\x04name\x12\x1a\n" +
+	"\bendpoint\x18\x03 \x01(\tR\bendpoint\x12\x1d\n" +
+	"\n" +
+	"is_learner\x18\x04 \x01(\bR\tisLearner\"2\n" +
+	"\x12DeclareLostRequest\x12\x1c\n" +
+	"\tendpoints\x18\x01 \x03(\tR\tendpoints\"\x15\n" +
+	"\x13DeclareLostResponse\"\x94\x01\n" +
+	"\x16InstallMetadataRequest\x12\x1d\n" +
+	"\n" +
+	"cluster_id\x18\x01 \x01(\tR\tclusterId\x12%\n" +
+	"\x0efirst_revision\x18\x02 \x01(\x03R\rfirstRevision\x124\n" +
+	"\aentries\x18\x03 \x03(\v2\x1a.veclog.meta.MetadataEntryR\aentries\"\x19\n" +
+	"\x17InstallMetadataResponse2\xe7\x04\n" +
 	"\n" +
 	"Membership\x12Q\n" +
 	"\x0fGetMemberStatus\x12#.veclog.meta.GetMemberStatusRequest\x1a\x19.veclog.meta.MemberStatus\x12V\n" +
 	"\rCreateCluster\x12!.veclog.meta.CreateClusterRequest\x1a\".veclog.meta.CreateClusterResponse\x12I\n" +
-	"\x13ExchangeSyncCounter\x12\x18.veclog.meta.SyncCounter\x1a\x18.veclog.meta.SyncCounterB@Z>github.com/gunnarsen-visual/veclog/internal/cluster/rpc/metapbb\x06proto3"
+	"\x13ExchangeSyncCounter\x12\x18.veclog.meta.SyncCounter\x1a\x18.veclog.meta.SyncCounter\x12W\n" +
+	"\x11OfferMetadataCopy\x12\x1a.veclog.meta.MetadataOffer\x1a&.veclog.meta.OfferMetadataCopyResponse\x12Z\n" +
+	"\x10DescribeMetadata\x12$.veclog.meta.DescribeMetadataRequest\x1a .veclog.meta.MetadataDescription\x12P\n" +
+	"\vDeclareLost\x12\x1f.veclog.meta.DeclareLostRequest\x1a .veclog.meta.DeclareLostResponse\x12\\\n" +
+	"\x0fInstallMetadata\x12#.veclog.meta.InstallMetadataRequest\x1a$.veclog.meta.InstallMetadataResponseB@Z>github.com/gunnarsen-visual/veclog/internal/cluster/rpc/metapbb\x06proto3"
 
 var (
 	file_internal_cluster_rpc_metapb_membership_proto_rawDescOnce sync.Once
@@ -396,30 +1158,58 @@ func file_internal_cluster_rpc_metapb_membership_proto_rawDescGZIP() []byte {
 	return file_internal_cluster_rpc_metapb_membership_proto_rawDescData
 }
 
-var file_internal_cluster_rpc_metapb_membership_proto_msgTypes = make([]protoimpl.MessageInfo, 7)
+var file_internal_cluster_rpc_metapb_membership_proto_msgTypes = make([]protoimpl.MessageInfo, 19)
 var file_internal_cluster_rpc_metapb_membership_proto_goTypes = []any{
-	(*GetMemberStatusRequest)(nil), // 0: veclog.meta.GetMemberStatusRequest
-	(*MemberStatus)(nil),           // 1: veclog.meta.MemberStatus
-	(*RaftEntryID)(nil),            // 2: veclog.meta.RaftEntryID
-	(*CreateClusterRequest)(nil),   // 3: veclog.meta.CreateClusterRequest
-	(*CreateClusterResponse)(nil),  // 4: veclog.meta.CreateClusterResponse
-	(*SyncCounter)(nil),            // 5: veclog.meta.SyncCounter
-	nil,                            // 6: veclog.meta.MemberStatus.AcknowledgedIndexesEntry
+	(*GetMemberStatusRequest)(nil),    // 0: veclog.meta.GetMemberStatusRequest
+	(*MemberStatus)(nil),              // 1: veclog.meta.MemberStatus
+	(*Lineage)(nil),                   // 2: veclog.meta.Lineage
+	(*RaftEntryID)(nil),               // 3: veclog.meta.RaftEntryID
+	(*CreateClusterRequest)(nil),      // 4: veclog.meta.CreateClusterRequest
+	(*CreateClusterResponse)(nil),     // 5: veclog.meta.CreateClusterResponse
+	(*SyncCounter)(nil),               // 6: veclog.meta.SyncCounter
+	(*MetadataCopy)(nil),              // 7: veclog.meta.MetadataCopy
+	(*MetadataEntry)(nil),             // 8: veclog.meta.MetadataEntry
+	(*MetadataOffer)(nil),             // 9: veclog.meta.MetadataOffer
+	(*OfferMetadataCopyResponse)(nil), // 10: veclog.meta.OfferMetadataCopyResponse
+	(*DescribeMetadataRequest)(nil),   // 11: veclog.meta.DescribeMetadataRequest
+	(*MetadataDescription)(nil),       // 12: veclog.meta.MetadataDescription
+	(*MetaMember)(nil),                // 13: veclog.meta.MetaMember
+	(*DeclareLostRequest)(nil),        // 14: veclog.meta.DeclareLostRequest
+	(*DeclareLostResponse)(nil),       // 15: veclog.meta.DeclareLostResponse
+	(*InstallMetadataRequest)(nil),    // 16: veclog.meta.InstallMetadataRequest
+	(*InstallMetadataResponse)(nil),   // 17: veclog.meta.InstallMetadataResponse
+	nil,                               // 18: veclog.meta.MemberStatus.AcknowledgedIndexesEntry
 }
 var file_internal_cluster_rpc_metapb_membership_proto_depIdxs = []int32{
-	2, // 0: veclog.meta.MemberStatus.last_entry:type_name -> veclog.meta.RaftEntryID
-	6, // 1: veclog.meta.MemberStatus.acknowledged_indexes:type_name -> veclog.meta.MemberStatus.AcknowledgedIndexesEntry
-	0, // 2: veclog.meta.Membership.GetMemberStatus:input_type -> veclog.meta.GetMemberStatusRequest
-	3, // 3: veclog.meta.Membership.CreateCluster:input_type -> veclog.meta.CreateClusterRequest
-	5, // 4: veclog.meta.Membership.ExchangeSyncCounter:input_type -> veclog.meta.SyncCounter
-	1, // 5: veclog.meta.Membership.GetMemberStatus:output_type -> veclog.meta.MemberStatus
-	4, // 6: veclog.meta.Membership.CreateCluster:output_type -> veclog.meta.CreateClusterResponse
-	5, // 7: veclog.meta.Membership.ExchangeSyncCounter:output_type -> veclog.meta.SyncCounter
-	5, // [5:8] is the sub-list for method output_type
-	2, // [2:5] is the sub-list for method input_type
-	2, // [2:2] is the sub-list for extension type_name
-	2, // [2:2] is the sub-list for extension extendee
-	0, // [0:2] is the sub-list for field type_name
+	3,  // 0: veclog.meta.MemberStatus.last_entry:type_name -> veclog.meta.RaftEntryID
+	18, // 1: veclog.meta.MemberStatus.acknowledged_indexes:type_name -> veclog.meta.MemberStatus.AcknowledgedIndexesEntry
+	2,  // 2: veclog.meta.MemberStatus.lineage:type_name -> veclog.meta.Lineage
+	8,  // 3: veclog.meta.MetadataCopy.entries:type_name -> veclog.meta.MetadataEntry
+	7,  // 4: veclog.meta.MetadataOffer.copy:type_name -> veclog.meta.MetadataCopy
+	7,  // 5: veclog.meta.MetadataDescription.stored:type_name -> veclog.meta.MetadataCopy
+	13, // 6: veclog.meta.MetadataDescription.members:type_name -> veclog.meta.MetaMember
+	9,  // 7: veclog.meta.MetadataDescription.offers:type_name -> veclog.meta.MetadataOffer
+	7,  // 8: veclog.meta.MetadataDescription.offered_copies:type_name -> veclog.meta.MetadataCopy
+	8,  // 9: veclog.meta.InstallMetadataRequest.entries:type_name -> veclog.meta.MetadataEntry
+	0,  // 10: veclog.meta.Membership.GetMemberStatus:input_type -> veclog.meta.GetMemberStatusRequest
+	4,  // 11: veclog.meta.Membership.CreateCluster:input_type -> veclog.meta.CreateClusterRequest
+	6,  // 12: veclog.meta.Membership.ExchangeSyncCounter:input_type -> veclog.meta.SyncCounter
+	9,  // 13: veclog.meta.Membership.OfferMetadataCopy:input_type -> veclog.meta.MetadataOffer
+	11, // 14: veclog.meta.Membership.DescribeMetadata:input_type -> veclog.meta.DescribeMetadataRequest
+	14, // 15: veclog.meta.Membership.DeclareLost:input_type -> veclog.meta.DeclareLostRequest
+	16, // 16: veclog.meta.Membership.InstallMetadata:input_type -> veclog.meta.InstallMetadataRequest
+	1,  // 17: veclog.meta.Membership.GetMemberStatus:output_type -> veclog.meta.MemberStatus
+	5,  // 18: veclog.meta.Membership.CreateCluster:output_type -> veclog.meta.CreateClusterResponse
+	6,  // 19: veclog.meta.Membership.ExchangeSyncCounter:output_type -> veclog.meta.SyncCounter
+	10, // 20: veclog.meta.Membership.OfferMetadataCopy:output_type -> veclog.meta.OfferMetadataCopyResponse
+	12, // 21: veclog.meta.Membership.DescribeMetadata:output_type -> veclog.meta.MetadataDescription
+	15, // 22: veclog.meta.Membership.DeclareLost:output_type -> veclog.meta.DeclareLostResponse
+	17, // 23: veclog.meta.Membership.InstallMetadata:output_type -> veclog.meta.InstallMetadataResponse
+	17, // [17:24] is the sub-list for method output_type
+	10, // [10:17] is the sub-list for method input_type
+	10, // [10:10] is the sub-list for extension type_name
+	10, // [10:10] is the sub-list for extension extendee
+	0,  // [0:10] is the sub-list for field type_name
 }
 
 func init() { file_internal_cluster_rpc_metapb_membership_proto_init() }
@@ -433,7 +1223,7 @@ func file_internal_cluster_rpc_metapb_membership_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_cluster_rpc_metapb_membership_proto_rawDesc), len(file_internal_cluster_rpc_metapb_membership_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   7,
+			NumMessages:   19,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

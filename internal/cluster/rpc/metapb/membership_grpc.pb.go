@@ -22,6 +22,10 @@ const (
 	Membership_GetMemberStatus_FullMethodName     = "/veclog.meta.Membership/GetMemberStatus"
 	Membership_CreateCluster_FullMethodName       = "/veclog.meta.Membership/CreateCluster"
 	Membership_ExchangeSyncCounter_FullMethodName = "/veclog.meta.Membership/ExchangeSyncCounter"
+	Membership_OfferMetadataCopy_FullMethodName   = "/veclog.meta.Membership/OfferMetadataCopy"
+	Membership_DescribeMetadata_FullMethodName    = "/veclog.meta.Membership/DescribeMetadata"
+	Membership_DeclareLost_FullMethodName         = "/veclog.meta.Membership/DeclareLost"
+	Membership_InstallMetadata_FullMethodName     = "/veclog.meta.Membership/InstallMetadata"
 )
 
 // MembershipClient is the client API for Membership service.
@@ -35,6 +39,14 @@ type MembershipClient interface {
 	CreateCluster(ctx context.Context, in *CreateClusterRequest, opts ...grpc.CallOption) (*CreateClusterResponse, error)
 	// Durably records a member's sync counter and returns the highest one recorded for that member.
 	ExchangeSyncCounter(ctx context.Context, in *SyncCounter, opts ...grpc.CallOption) (*SyncCounter, error)
+	// A log node calls it every second while it reaches no meta quorum. The meta node keeps the offer in memory.
+	OfferMetadataCopy(ctx context.Context, in *MetadataOffer, opts ...grpc.CallOption) (*OfferMetadataCopyResponse, error)
+	// Returns what the node's disk holds, and what log nodes offer. It needs no quorum.
+	DescribeMetadata(ctx context.Context, in *DescribeMetadataRequest, opts ...grpc.CallOption) (*MetadataDescription, error)
+	// Ends the node's waits for the given meta nodes. It lasts a few seconds, so the caller repeats it until there is a quorum.
+	DeclareLost(ctx context.Context, in *DeclareLostRequest, opts ...grpc.CallOption) (*DeclareLostResponse, error)
+	// Restarts the node as the only member of a new etcd cluster with the given entries. A node with a quorum refuses it.
+	InstallMetadata(ctx context.Context, in *InstallMetadataRequest, opts ...grpc.CallOption) (*InstallMetadataResponse, error)
 }
 
 type membershipClient struct {
@@ -75,6 +87,46 @@ func (c *membershipClient) ExchangeSyncCounter(ctx context.Context, in *SyncCoun
 	return out, nil
 }
 
+func (c *membershipClient) OfferMetadataCopy(ctx context.Context, in *MetadataOffer, opts ...grpc.CallOption) (*OfferMetadataCopyResponse, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(OfferMetadataCopyResponse)
+	err := c.cc.Invoke(ctx, Membership_OfferMetadataCopy_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
+func (c *membershipClient) DescribeMetadata(ctx context.Context, in *DescribeMetadataRequest, opts ...grpc.CallOption) (*MetadataDescription, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(MetadataDescription)
+	err := c.cc.Invoke(ctx, Membership_DescribeMetadata_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
+func (c *membershipClient) DeclareLost(ctx context.Context, in *DeclareLostRequest, opts ...grpc.CallOption) (*DeclareLostResponse, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(DeclareLostResponse)
+	err := c.cc.Invoke(ctx, Membership_DeclareLost_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
+func (c *membershipClient) InstallMetadata(ctx context.Context, in *InstallMetadataRequest, opts ...grpc.CallOption) (*InstallMetadataResponse, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(InstallMetadataResponse)
+	err := c.cc.Invoke(ctx, Membership_InstallMetadata_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
 // MembershipServer is the server API for Membership service.
 // All implementations must embed UnimplementedMembershipServer
 // for forward compatibility.
@@ -86,6 +138,14 @@ type MembershipServer interface {
 	CreateCluster(context.Context, *CreateClusterRequest) (*CreateClusterResponse, error)
 	// Durably records a member's sync counter and returns the highest one recorded for that member.
 	ExchangeSyncCounter(context.Context, *SyncCounter) (*SyncCounter, error)
+	// A log node calls it every second while it reaches no meta quorum. The meta node keeps the offer in memory.
+	OfferMetadataCopy(context.Context, *MetadataOffer) (*OfferMetadataCopyResponse, error)
+	// Returns what the node's disk holds, and what log nodes offer. It needs no quorum.
+	DescribeMetadata(context.Context, *DescribeMetadataRequest) (*MetadataDescription, error)
+	// Ends the node's waits for the given meta nodes. It lasts a few seconds, so the caller repeats it until there is a quorum.
+	DeclareLost(context.Context, *DeclareLostRequest) (*DeclareLostResponse, error)
+	// Restarts the node as the only member of a new etcd cluster with the given entries. A node with a quorum refuses it.
+	InstallMetadata(context.Context, *InstallMetadataRequest) (*InstallMetadataResponse, error)
 	mustEmbedUnimplementedMembershipServer()
 }
 
@@ -104,6 +164,18 @@ func (UnimplementedMembershipServer) CreateCluster(context.Context, *CreateClust
 }
 func (UnimplementedMembershipServer) ExchangeSyncCounter(context.Context, *SyncCounter) (*SyncCounter, error) {
 	return nil, status.Error(codes.Unimplemented, "method ExchangeSyncCounter not implemented")
+}
+func (UnimplementedMembershipServer) OfferMetadataCopy(context.Context, *MetadataOffer) (*OfferMetadataCopyResponse, error) {
+	return nil, status.Error(codes.Unimplemented, "method OfferMetadataCopy not implemented")
+}
+func (UnimplementedMembershipServer) DescribeMetadata(context.Context, *DescribeMetadataRequest) (*MetadataDescription, error) {
+	return nil, status.Error(codes.Unimplemented, "method DescribeMetadata not implemented")
+}
+func (UnimplementedMembershipServer) DeclareLost(context.Context, *DeclareLostRequest) (*DeclareLostResponse, error) {
+	return nil, status.Error(codes.Unimplemented, "method DeclareLost not implemented")
+}
+func (UnimplementedMembershipServer) InstallMetadata(context.Context, *InstallMetadataRequest) (*InstallMetadataResponse, error) {
+	return nil, status.Error(codes.Unimplemented, "method InstallMetadata not implemented")
 }
 func (UnimplementedMembershipServer) mustEmbedUnimplementedMembershipServer() {}
 func (UnimplementedMembershipServer) testEmbeddedByValue()                    {}
@@ -180,6 +252,78 @@ func _Membership_ExchangeSyncCounter_Handler(srv interface{}, ctx context.Contex
 	return interceptor(ctx, in, info, handler)
 }
 
+func _Membership_OfferMetadataCopy_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(MetadataOffer)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(MembershipServer).OfferMetadataCopy(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Membership_OfferMetadataCopy_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(MembershipServer).OfferMetadataCopy(ctx, req.(*MetadataOffer))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
+func _Membership_DescribeMetadata_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(DescribeMetadataRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(MembershipServer).DescribeMetadata(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Membership_DescribeMetadata_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(MembershipServer).DescribeMetadata(ctx, req.(*DescribeMetadataRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
+func _Membership_DeclareLost_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(DeclareLostRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(MembershipServer).DeclareLost(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Membership_DeclareLost_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(MembershipServer).DeclareLost(ctx, req.(*DeclareLostRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
+func _Membership_InstallMetadata_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(InstallMetadataRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(MembershipServer).InstallMetadata(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Membership_InstallMetadata_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(MembershipServer).InstallMetadata(ctx, req.(*InstallMetadataRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
 // Membership_ServiceDesc is the grpc.ServiceDesc for Membership service.
 // It's only intended for direct use with grpc.RegisterService,
 // and not to be introspected or modified (even as a copy)
@@ -198,6 +342,22 @@ var Membership_ServiceDesc = grpc.ServiceDesc{
 		{
 			MethodName: "ExchangeSyncCounter",
 			Handler:    _Membership_ExchangeSyncCounter_Handler,
+		},
+		{
+			MethodName: "OfferMetadataCopy",
+			Handler:    _Membership_OfferMetadataCopy_Handler,
+		},
+		{
+			MethodName: "DescribeMetadata",
+			Handler:    _Membership_DescribeMetadata_Handler,
+		},
+		{
+			MethodName: "DeclareLost",
+			Handler:    _Membership_DeclareLost_Handler,
+		},
+		{
+			MethodName: "InstallMetadata",
+			Handler:    _Membership_InstallMetadata_Handler,
 		},
 	},
 	Streams:  []grpc.StreamDesc{},

@@ -130,6 +130,7 @@ func (m *NodeHealth) CloneVT() *NodeHealth {
 	r.ObjectStore = m.ObjectStore.CloneVT()
 	r.VersionErasureError = m.VersionErasureError
 	r.HasLostFailingShards = m.HasLostFailingShards
+	r.EtcdVoterCount = m.EtcdVoterCount
 	if rhs := m.UnreachableNodes; rhs != nil {
 		tmpContainer := make([]string, len(rhs))
 		copy(tmpContainer, rhs)
@@ -160,6 +161,11 @@ func (m *NodeHealth) CloneVT() *NodeHealth {
 		tmpContainer := make([]string, len(rhs))
 		copy(tmpContainer, rhs)
 		r.AwaitedLogNodes = tmpContainer
+	}
+	if rhs := m.SilentMetaEndpoints; rhs != nil {
+		tmpContainer := make([]string, len(rhs))
+		copy(tmpContainer, rhs)
+		r.SilentMetaEndpoints = tmpContainer
 	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
@@ -514,6 +520,18 @@ func (this *NodeHealth) EqualVT(that *NodeHealth) bool {
 	}
 	if this.HasLostFailingShards != that.HasLostFailingShards {
 		return false
+	}
+	if this.EtcdVoterCount != that.EtcdVoterCount {
+		return false
+	}
+	if len(this.SilentMetaEndpoints) != len(that.SilentMetaEndpoints) {
+		return false
+	}
+	for i, vx := range this.SilentMetaEndpoints {
+		vy := that.SilentMetaEndpoints[i]
+		if vx != vy {
+			return false
+		}
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
@@ -933,6 +951,24 @@ func (m *NodeHealth) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if len(m.SilentMetaEndpoints) > 0 {
+		for iNdEx := len(m.SilentMetaEndpoints) - 1; iNdEx >= 0; iNdEx-- {
+			i -= len(m.SilentMetaEndpoints[iNdEx])
+			copy(dAtA[i:], m.SilentMetaEndpoints[iNdEx])
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.SilentMetaEndpoints[iNdEx])))
+			i--
+			dAtA[i] = 0x2
+			i--
+			dAtA[i] = 0xca
+		}
+	}
+	if m.EtcdVoterCount != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.EtcdVoterCount))
+		i--
+		dAtA[i] = 0x2
+		i--
+		dAtA[i] = 0xc0
 	}
 	if m.HasLostFailingShards {
 		i--
@@ -1560,6 +1596,15 @@ func (m *NodeHealth) SizeVT() (n int) {
 	}
 	if m.HasLostFailingShards {
 		n += 3
+	}
+	if m.EtcdVoterCount != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.EtcdVoterCount))
+	}
+	if len(m.SilentMetaEndpoints) > 0 {
+		for _, s := range m.SilentMetaEndpoints {
+			l = len(s)
+			n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+		}
 	}
 	n += len(m.unknownFields)
 	return n
@@ -2457,6 +2502,57 @@ func (m *NodeHealth) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.HasLostFailingShards = bool(v != 0)
+		case 40:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field EtcdVoterCount", wireType)
+			}
+			m.EtcdVoterCount = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.EtcdVoterCount |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 41:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field SilentMetaEndpoints", wireType)
+			}
+			var stringLen uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				stringLen |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			intStringLen := int(stringLen)
+			if intStringLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + intStringLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.SilentMetaEndpoints = append(m.SilentMetaEndpoints, string(dAtA[iNdEx:postIndex]))
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -4039,6 +4135,61 @@ func (m *NodeHealth) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.HasLostFailingShards = bool(v != 0)
+		case 40:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field EtcdVoterCount", wireType)
+			}
+			m.EtcdVoterCount = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.EtcdVoterCount |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 41:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field SilentMetaEndpoints", wireType)
+			}
+			var stringLen uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				stringLen |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			intStringLen := int(stringLen)
+			if intStringLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + intStringLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			var stringValue string
+			if intStringLen > 0 {
+				stringValue = unsafe.String(&dAtA[iNdEx], intStringLen)
+			}
+			m.SilentMetaEndpoints = append(m.SilentMetaEndpoints, stringValue)
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
