@@ -8,31 +8,33 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/gunnarsen-visual/veclog/client"
-	"github.com/gunnarsen-visual/veclog/internal/admin/bulk"
 )
 
-func TestResumedImportContinuesAtADeletedKey(t *testing.T) {
+func TestRepeatedImportKeepsATakedownUntilItIsAskedToRewrite(t *testing.T) {
 	t.Parallel()
 	cluster, directory := startSmallCluster(t), t.TempDir()
-	collection := cluster.CreateCollection(client.Collection{Dimension: 1, ShardCount: 2, VectorType: client.Float16})
-	described, err := cluster.Client.DescribeCollection(t.Context(), collection.Name)
-	require.NoError(t, err)
+	createSmallCollection(t, cluster.Client, "photos", 1)
 	path := filepath.Join(directory, "rows.jsonl")
-	content := `{"key": "a", "vector": [1]}` + "\n" + `{"key": "b", "vector": [2]}` + "\n" + `{"key": "c", "vector": [3]}` + "\ninvalid"
-	require.NoError(t, os.WriteFile(path, []byte(content), 0o600))
-	runImport := func() int64 {
-		options := bulk.ImportOptions{CheckpointDirectory: directory, ReportNotice: func(string) {}, ReportProgress: func(bulk.Progress) {}, ReportRetry: func(error) {}}
-		rowCount, err := bulk.Import(t.Context(), cluster.NewClient(client.Config{}), described, []string{path}, options)
-		require.ErrorContains(t, err, "line 4")
-		return rowCount
+	runImport := func(lastLine string, flags ...string) (string, error) {
+		require.NoError(t, os.WriteFile(path, []byte(`{"key": "a", "vector": [1]}`+"\n"+lastLine), 0o600))
+		command := buildImportCommand(t, directory, "photos", path, cluster.GetGRPCAddresses()[0])
+		command.Args = append(append(command.Args, "--json"), flags...)
+		output, err := command.Output()
+		return string(output), err
 	}
-	require.EqualValues(t, 3, runImport())
-	require.Zero(t, runImport())
-	_, err = cluster.Client.Delete(t.Context(), collection.Name, []string{"b"})
+	_, err := runImport("invalid")
+	require.Error(t, err)
+	_, err = cluster.Client.Delete(t.Context(), "photos", []string{"a"})
 	require.NoError(t, err)
-	require.EqualValues(t, 2, runImport())
-	stored, err := cluster.Client.GetWithoutVectors(t.Context(), collection.Name, []string{"b"}, client.WithStrongConsistency())
+
+	const correctedLine = `{"key": "b", "vector": [2]}`
+	output, err := runImport(correctedLine)
 	require.NoError(t, err)
-	require.Len(t, stored.Rows, 1)
-	require.Empty(t, stored.Rows[0].Vector)
+	require.JSONEq(t, `{"row_count": 1, "skipped_row_count": 1}`, output)
+	require.Equal(t, []client.Row{{Key: "b", Vector: []float32{2}}}, getRows(t, cluster.Client, "photos", "a", "b"))
+
+	output, err = runImport(correctedLine, "--skip-rows", "0")
+	require.NoError(t, err)
+	require.JSONEq(t, `{"row_count": 2}`, output)
+	require.Len(t, getRows(t, cluster.Client, "photos", "a", "b"), 2)
 }

@@ -106,6 +106,7 @@ func repeatImportBeforeLateBatch(t *testing.T, removesCache, killsMetaNodes bool
 	startHeldImport := func() (*exec.Cmd, heldAttempt) {
 		holder.holdCount.Store(math.MaxInt64)
 		command := buildCommand(holder.address)
+		command.Args = append(command.Args, "--skip-rows", "0")
 		require.NoError(t, command.Start())
 		return command, holder.takeAttempt(t)
 	}
@@ -143,7 +144,5 @@ func repeatImportBeforeLateBatch(t *testing.T, removesCache, killsMetaNodes bool
 	releaseAttempt(t, firstBatch)
 	result, err := cluster.Client.Get(t.Context(), collection.Name, []string{"photo"}, client.WithStrongConsistency())
 	require.NoError(t, err)
-	remaining, err := os.ReadDir(filepath.Join(directory, "veclog", "imports"))
-	require.Empty(t, remaining, "%v", err)
 	return result.Rows
 }

@@ -7,6 +7,7 @@ import (
 	"math"
 	"os"
 	"path/filepath"
+	"slices"
 	"time"
 
 	"github.com/dustin/go-humanize"
@@ -27,7 +28,8 @@ func newImportCommand() *cobra.Command {
 		Long: "Insert the rows of .jsonl (also .gz or .zst), .parquet, .arrow or .npy files into an existing collection.\n" +
 			"An input is a file, a directory or a glob, local or below an s3:// URL, or - for standard input.\n\n" +
 			"Every column other than the key and the vector becomes an attribute. If a key repeats, its last row wins.\n" +
-			"The import stops at the first invalid row, after writing every row before it. Repeating the command continues there.",
+			"The import stops at the first invalid row, after writing every row before it.\n" +
+			"A repeated import skips the rows that an earlier import of the same input wrote, so later deletes and updates stay in effect.",
 		Example: "  veclog import photos photos.parquet --key-column id --vector-column embedding\n  veclog import photos embeddings.npy --keys-file keys.txt\n  veclog import photos 's3://backfill/2026/**/*.parquet'",
 	}
 	var options bulk.ImportOptions
@@ -40,15 +42,16 @@ func newImportCommand() *cobra.Command {
 	flags.StringVar(&options.KeyPrefix, "key-prefix", "", "`text` that precedes every key")
 	flags.BoolVar(&options.ReplacesRows, "replace", false, "let a file without keys replace the stored rows whose keys equal its row indexes")
 	flags.StringVar(&options.Format, "format", "", "`extension` that replaces that of every input, such as parquet or jsonl.gz (default for standard input: jsonl)")
-	skipRowCount := flags.Int64("skip-rows", 0, "number of rows to skip at the start of the input (default: those that an interrupted import of it wrote)")
+	skipRowCount := flags.Int64("skip-rows", 0, "skip this `number` of rows at the start of the input and write all others; 0 writes every row again (default: skip the rows that earlier imports of the input wrote)")
+	flags.StringVar(&options.UnacknowledgedRows, "unacknowledged-rows", "", "`action` for rows that an interrupted import may have written, and that differ from the stored rows: skip or write (default: stop and name them)")
 	return bindClientAction(command, func(ctx context.Context, c *client.Client, output *printer, arguments []string) error {
 		if *skipRowCount < 0 {
 			return fmt.Errorf("--skip-rows is %d, expected at least 0", *skipRowCount)
 		} else if flags.Changed("skip-rows") {
 			options.SkipRowCount = skipRowCount
 		}
-		if cacheDirectory, err := os.UserCacheDir(); err == nil {
-			options.CheckpointDirectory = filepath.Join(cacheDirectory, "veclog", "imports")
+		if !slices.Contains([]string{"", bulk.SkipUnacknowledgedRows, bulk.WriteUnacknowledgedRows}, options.UnacknowledgedRows) {
+			return fmt.Errorf("--unacknowledged-rows is %q, expected skip or write", options.UnacknowledgedRows)
 		}
 		collection, err := describeTransferTarget(ctx, c, arguments[0])
 		if err != nil {
@@ -57,8 +60,13 @@ func newImportCommand() *cobra.Command {
 		options.HasNoKeyColumn = options.KeyColumn == "" && flags.Changed("key-column")
 		display := newProgressDisplay()
 		options.ReportProgress, options.ReportRetry, options.ReportNotice = display.showProgress, display.showRetry, display.showNotice
-		rowCount, err := bulk.Import(ctx, c, collection, arguments[1:], options)
-		return display.showResult(output, "Imported", rowCount, err)
+		if cacheDirectory, err := os.UserCacheDir(); err == nil {
+			options.CheckpointDirectory = filepath.Join(cacheDirectory, "veclog", "imports")
+		} else {
+			display.showNotice(fmt.Sprintf("A repeat of this import will write every row again, because it cannot keep a checkpoint: %v", err))
+		}
+		result, err := bulk.Import(ctx, c, collection, arguments[1:], options)
+		return display.showResult(output, "Imported", result.WrittenRowCount, result.SkippedRowCount, err)
 	})
 }
 
@@ -99,7 +107,7 @@ func newExportCommand() *cobra.Command {
 		display := newProgressDisplay()
 		options.MaxPartSize, options.ReportProgress, options.ReportRetry = int64(min(partSize, math.MaxInt64)), display.showProgress, display.showRetry
 		rowCount, err := bulk.Export(ctx, c, collection, arguments[1], options)
-		return display.showResult(output, "Exported", rowCount, err)
+		return display.showResult(output, "Exported", rowCount, 0, err)
 	})
 }
 
@@ -146,12 +154,16 @@ func (d *progressDisplay) showNotice(text string) {
 	fmt.Fprintln(os.Stderr, text)
 }
 
-func (d *progressDisplay) showResult(output *printer, action string, rowCount int64, err error) error {
+func (d *progressDisplay) showResult(output *printer, action string, rowCount, skippedRowCount int64, err error) error {
 	d.clearBar()
 	if err != nil {
 		return err
 	}
-	return output.printMessage(map[string]int64{"row_count": rowCount}, "%s %s %s in %.1f s (%s).",
+	counts := map[string]int64{"row_count": rowCount}
+	if skippedRowCount > 0 {
+		counts["skipped_row_count"] = skippedRowCount
+	}
+	return output.printMessage(counts, "%s %s %s in %.1f s (%s).",
 		action, humanize.Comma(rowCount), english.PluralWord(int(rowCount), "row", ""), time.Since(d.startTime).Seconds(), d.formatRate(rowCount))
 }
 

@@ -74,7 +74,8 @@ func RunCommand(t *testing.T, arguments ...string) (string, error) {
 	t.Helper()
 	var errorOutput bytes.Buffer
 	command := exec.CommandContext(t.Context(), GetBinary(t), arguments...)
-	command.Stderr = &errorOutput
+	// An import keeps its checkpoint in the cache directory.
+	command.Env, command.Stderr = append(os.Environ(), "XDG_CACHE_HOME="+t.TempDir()), &errorOutput
 	output, err := command.Output()
 	require.Empty(t, findCrashReport(errorOutput.Bytes()))
 	if err != nil {

@@ -28,7 +28,8 @@ class Cluster:
 
     def run_command(self, *arguments: str | Path) -> subprocess.CompletedProcess[str]:
         command: list[str | Path] = [BINARY, *arguments, "--address", ",".join(self.addresses)]
-        return subprocess.run(command, capture_output=True, text=True, timeout=TIMEOUT_SECONDS)
+        environment = {**os.environ, "XDG_CACHE_HOME": str(self.directory / "command-cache")}
+        return subprocess.run(command, capture_output=True, env=environment, text=True, timeout=TIMEOUT_SECONDS)
 
 
 @contextlib.contextmanager

@@ -222,8 +222,8 @@ def test_second_numpy_file_does_not_replace_the_first(
     for flags in [(), ("--key-prefix=",)]:
         assert "--key-prefix" in cluster.run_command("import", collection, second, *flags).stderr
     assert client.get(collection, ["0"], consistency="strong").vectors.tolist() == [[1, 2]]
-    for path, flag, expected in [(second, "--replace", [[3, 4]]), (first, "--replace", [[1, 2]])]:
-        assert cluster.run_command("import", collection, path, flag).returncode == 0
+    for path, flags, expected in [(second, [], [[3, 4]]), (first, [], [[3, 4]]), (first, ["--skip-rows=0"], [[1, 2]])]:
+        assert cluster.run_command("import", collection, path, "--replace", *flags).returncode == 0
         assert client.get(collection, ["0"], consistency="strong").vectors.tolist() == expected
 
 

@@ -2,7 +2,6 @@ package bulk
 
 import (
 	"context"
-	"errors"
 	"fmt"
 	"os"
 	"path/filepath"
@@ -22,13 +21,13 @@ import (
 
 var testCollection = client.Collection{Name: "photos", Dimension: 1, Metric: client.L2, ShardCount: 2}
 
-// unrecordedTarget is a cluster that keeps no records of imports.
+// unrecordedTarget is a cluster without other imports.
 type unrecordedTarget struct{ ImportTarget }
 
 func (unrecordedTarget) GetProducerID() (id [16]byte) { return id }
 
 func (unrecordedTarget) RecordImport(context.Context, *veclogv1.RecordImportRequest) (*veclogv1.RecordImportResponse, error) {
-	return nil, errors.ErrUnsupported
+	return &veclogv1.RecordImportResponse{IsStored: true}, nil
 }
 
 // fakeInserter stores the first component of each row that intercept does not list in an error.
@@ -56,21 +55,8 @@ func (f *fakeInserter) Insert(_ context.Context, _ string, rows []client.Row, _ 
 	return client.WriteResult{}, nil
 }
 
-// Count reports a row, because tests give each import a new fakeInserter for the same collection.
 func (*fakeInserter) Count(context.Context, string, ...client.ReadOption) (client.CountResult, error) {
-	return client.CountResult{RowCount: 1}, nil
-}
-
-// Get reports every key as stored, for the same reason.
-func (*fakeInserter) Get(_ context.Context, _ string, keys []string, _ ...client.ReadOption) (result client.GetResult, _ error) {
-	for _, key := range keys {
-		result.Rows = append(result.Rows, client.Row{Key: key})
-	}
-	return result, nil
-}
-
-func (f *fakeInserter) GetWithoutVectors(ctx context.Context, collection string, keys []string, _ ...client.ReadOption) (client.GetResult, error) {
-	return f.Get(ctx, collection, keys)
+	return client.CountResult{}, nil
 }
 
 func (*fakeInserter) Scan(context.Context, string, client.ScanQuery, ...client.ReadOption) (client.ScanResult, error) {
@@ -114,7 +100,7 @@ func TestInvalidRowStopsImportAfterEarlierRows(t *testing.T) {
 	content := formatLines(15_000, 15_000) + "\n" + `{"key": "invalid", "vector": [1, 2]}` + "\n" + `{"key": "later", "vector": [1]}`
 	inserter, err := importLines(t, content, 0, acceptAllRows)
 	require.ErrorContains(t, err, "line 15002: vector:")
-	require.ErrorContains(t, err, "Rows written: 15000, through line 15000. Import the file again, or continue with --skip-rows 15000.")
+	require.ErrorContains(t, err, "Rows written: 15000, through line 15000. To continue, repeat the command with --skip-rows 15000.")
 	require.Len(t, inserter.components, 15_000)
 
 	inserter, err = importLines(t, content, 15_001, acceptAllRows)

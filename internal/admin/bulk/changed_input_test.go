@@ -30,20 +30,20 @@ func TestResumptionDetectsChangedContent(t *testing.T) {
 		content  string
 		expected map[string]float32
 	}{
-		"0.jsonl":  {`{"vector": [7]}`, map[string]float32{"a": 7, "b": 2}},
-		"1.jsonl":  {`{"vector": [7]}` + "\ninvalid", map[string]float32{"b": 7}},
-		"keys.txt": {"x\ny\nz\n", map[string]float32{"x": 1, "y": 2}},
+		"0.jsonl":  {`{"vector": [7]}`, map[string]float32{"a": 7}},
+		"1.jsonl":  {`{"vector": [7]}`, map[string]float32{"b": 7}},
+		"keys.txt": {"x\ny\n", map[string]float32{"x": 1, "y": 2}},
 	} {
 		directory, options := t.TempDir(), ImportOptions{CheckpointDirectory: t.TempDir()}
 		options.KeysFile = filepath.Join(directory, "keys.txt")
-		writeFile(t, options.KeysFile, "a\nb\nc\n")
+		writeFile(t, options.KeysFile, "a\nb\n")
 		writeFile(t, directory+"/0.jsonl", `{"vector": [1]}`)
-		writeFile(t, directory+"/1.jsonl", `{"vector": [2]}`+"\ninvalid")
+		writeFile(t, directory+"/1.jsonl", `{"vector": [2]}`)
 		_, err := importInputs(t, options, directory)
-		require.ErrorContains(t, err, "Rows written: 2")
+		require.NoError(t, err)
 		rewriteFile(t, filepath.Join(directory, name), test.content)
 		inserter, err := importInputs(t, options, directory)
-		require.ErrorContains(t, err, "1.jsonl: line 2")
+		require.NoError(t, err)
 		require.Equal(t, test.expected, inserter.components, name)
 	}
 }

@@ -1,115 +1,159 @@
 package bulk
 
 import (
-	"context"
+	"bufio"
+	"cmp"
+	"encoding/binary"
 	"encoding/json"
+	"errors"
 	"io"
+	"io/fs"
+	"math/rand/v2"
 	"os"
 	"path/filepath"
+	"slices"
 
 	"github.com/cespare/xxhash/v2"
-	"github.com/google/renameio/v2"
-
-	"github.com/gunnarsen-visual/veclog/internal/admin/rowfile"
 )
 
-const checkpointVersion = 1
+// checkpointEntrySize is the size of a key hash and a row checksum in checkpointRecord.Rows.
+const checkpointEntrySize = 16
 
-// checkpoint states that the first RowCount rows of a dataset are written. docs/formats/import-checkpoint.md describes it.
-type checkpoint struct {
-	Version   int              `json:"version"`
-	FileStart rowfile.Position `json:"file_start"`
-	RowCount  int64            `json:"row_count"`
-	// EarlierFingerprint covers the files before FileStart. Fingerprint also covers the file at it.
-	EarlierFingerprint string `json:"earlier_fingerprint"`
-	Fingerprint        string `json:"fingerprint"`
-	// KeyChecksum covers the keys of the written rows of the file at FileStart.
-	KeyChecksum uint64 `json:"key_checksum,string"`
-	// SentFileCount is zero unless unacknowledged rows with keys of their own may be written. They are from the files
-	// before that index, which SentFingerprint covers.
-	SentFileCount   int    `json:"sent_file_count"`
-	SentFingerprint string `json:"sent_fingerprint"`
+// checkpoint is an append-only file of the batches that imports of the same inputs have sent to one collection.
+// docs/formats/import-checkpoint.md describes it. A nil checkpoint stores nothing.
+type checkpoint struct{ file *os.File }
+
+// checkpointRecord is one line of a checkpoint. With Rows it precedes the batch's insert, and without them it follows
+// the acknowledgement.
+type checkpointRecord struct {
+	BatchID uint64 `json:"batch_id,string"`
+	Rows    []byte `json:"rows,omitempty"`
 }
 
-// checkpointFile lets an import continue after an interruption. With an empty path it stores nothing.
-type checkpointFile struct {
-	path    string
-	dataset *rowfile.Dataset
+// sentRow is the last row that a checkpoint has for a key.
+type sentRow struct {
+	keyHash, checksum uint64
+	// batchIndex counts the batches in the order of their records.
+	batchIndex     uint32
+	isAcknowledged bool
+	// Resumption sets isInInput and skipRowCount. The key's rows among the first skipRowCount of the input are not written.
+	isInInput    bool
+	skipRowCount int64
 }
 
-func newCheckpointFile(directory, collectionID string, dataset *rowfile.Dataset) checkpointFile {
-	if directory == "" {
-		return checkpointFile{}
+// sentRows is sorted by keyHash.
+type sentRows []sentRow
+
+func (rows sentRows) findRow(key string) *sentRow {
+	index, isFound := slices.BinarySearchFunc(rows, xxhash.Sum64String(key), func(row sentRow, keyHash uint64) int { return cmp.Compare(row.keyHash, keyHash) })
+	if !isFound {
+		return nil
 	}
-	return checkpointFile{filepath.Join(directory, collectionID+"-"+dataset.GetID()+".json"), dataset}
+	return &rows[index]
 }
 
-// load returns the file at which to continue, and the number of the dataset's rows that need no write. Rows of a
-// changed file, and of all later ones, are written again. So is everything if the checkpoint is unreadable, or if the
-// file's former content may have replaced rows of earlier files that its new content does not.
-func (f checkpointFile) load(ctx context.Context) checkpoint {
-	var stored checkpoint
-	content, err := os.ReadFile(f.path)
-	if err != nil || json.Unmarshal(content, &stored) != nil || stored.Version != checkpointVersion {
-		return checkpoint{}
+// openCheckpoint opens the checkpoint of the first of inputIDs that has one, or else creates one. It links the file to
+// the names of the other inputs, so that a shell's pattern finds it after files have been added or removed.
+func openCheckpoint(directory, collectionID string, inputIDs []string, startsEmpty bool) (*checkpoint, error) {
+	if err := os.MkdirAll(directory, 0o700); err != nil {
+		return nil, err
 	}
-	isUnchanged := func(fileCount int, fingerprint string) bool {
-		return fingerprint != "" && fingerprint == f.dataset.GetFingerprint(fileCount)
-	}
-	switch {
-	// The written rows are read again, and ReadRows also opens later files, which would drain a pipe.
-	case f.dataset.HasPipe() || !isUnchanged(stored.SentFileCount, stored.SentFingerprint):
-		return checkpoint{}
-	case isUnchanged(stored.FileStart.FileIndex+1, stored.Fingerprint):
-	case isUnchanged(stored.FileStart.FileIndex, stored.EarlierFingerprint) && (!stored.FileStart.HasKeys || f.hasSameKeys(ctx, stored)):
-		stored.RowCount = stored.FileStart.RowCount
-	default:
-		return checkpoint{}
-	}
-	return stored
-}
-
-// hasSameKeys reports whether the file at stored.FileStart still begins with the keys that were written from it.
-func (f checkpointFile) hasSameKeys(ctx context.Context, stored checkpoint) bool {
-	var keyChecksum uint64
-	rowCount := stored.FileStart.RowCount
-	_ = f.dataset.ReadRows(ctx, stored.FileStart, nil, func(row rowfile.Row) error {
-		if rowCount, keyChecksum = rowCount+1, extendKeyChecksum(keyChecksum, row.Key); rowCount >= stored.RowCount {
-			return io.EOF
+	var paths []string
+	for _, inputID := range inputIDs {
+		path := filepath.Join(directory, collectionID+"-"+inputID+".jsonl")
+		if paths = append(paths, path); startsEmpty {
+			if err := os.Remove(path); err != nil && !errors.Is(err, fs.ErrNotExist) {
+				return nil, err
+			}
 		}
-		return nil
-	})
-	return rowCount == stored.RowCount && keyChecksum == stored.KeyChecksum
-}
-
-func extendKeyChecksum(checksum uint64, key string) uint64 {
-	digest := xxhash.NewWithSeed(checksum)
-	_, _ = digest.WriteString(key) // Never fails.
-	return digest.Sum64()
-}
-
-// save completes the version and the fingerprints of state.
-func (f checkpointFile) save(state checkpoint) error {
-	if f.path == "" || f.dataset.GetFingerprint(1) == "" {
-		return nil
 	}
-	state.Version, state.SentFingerprint = checkpointVersion, f.dataset.GetFingerprint(state.SentFileCount)
-	state.EarlierFingerprint, state.Fingerprint = f.dataset.GetFingerprint(state.FileStart.FileIndex), f.dataset.GetFingerprint(state.FileStart.FileIndex+1)
-	content, err := json.Marshal(state)
+	path := paths[max(0, slices.IndexFunc(paths, func(path string) bool {
+		_, err := os.Stat(path)
+		return err == nil
+	}))]
+	file, err := os.OpenFile(path, os.O_RDWR|os.O_APPEND|os.O_CREATE, 0o600)
 	if err != nil {
-		return err
+		return nil, err
 	}
-	if err := os.MkdirAll(filepath.Dir(f.path), 0o700); err != nil {
-		return err
+	for _, otherPath := range paths {
+		// The name may exist, or the file system may lack hard links. A repeat with the same inputs needs none.
+		_ = os.Link(path, otherPath)
 	}
-	return renameio.WriteFile(f.path, content, 0o600)
+	return &checkpoint{file}, nil
 }
 
-// remove fails only if a checkpoint remains, which would make the next import skip rows.
-func (f checkpointFile) remove() error {
-	err := os.Remove(f.path)
-	if _, statErr := os.Stat(f.path); statErr != nil {
-		return nil
+func (c *checkpoint) close() {
+	if c != nil {
+		_ = c.file.Close() // A lost acknowledgement only costs the next import a lookup.
+	}
+}
+
+// readSentRows ignores invalid lines, which an interrupted append leaves.
+func (c *checkpoint) readSentRows() (sentRows, error) {
+	if c == nil {
+		return nil, nil
+	}
+	info, err := c.file.Stat()
+	if err != nil {
+		return nil, err
+	}
+	rows := make(sentRows, 0, info.Size()*3/4/checkpointEntrySize)
+	pendingRows := map[uint64]sentRows{}
+	lines := bufio.NewScanner(io.NewSectionReader(c.file, 0, info.Size()))
+	lines.Buffer(nil, int(info.Size())+1)
+	for batchIndex := uint32(0); lines.Scan(); batchIndex++ {
+		var record checkpointRecord
+		if json.Unmarshal(lines.Bytes(), &record) != nil || len(record.Rows)%checkpointEntrySize != 0 {
+			continue
+		}
+		if len(record.Rows) == 0 {
+			for index := range pendingRows[record.BatchID] {
+				pendingRows[record.BatchID][index].isAcknowledged = true
+			}
+			delete(pendingRows, record.BatchID)
+			continue
+		}
+		// rows has room for every entry of the file, so pendingRows keeps sharing its array.
+		startIndex := len(rows)
+		for entry := range slices.Chunk(record.Rows, checkpointEntrySize) {
+			rows = append(rows, sentRow{keyHash: binary.LittleEndian.Uint64(entry), checksum: binary.LittleEndian.Uint64(entry[8:]), batchIndex: batchIndex})
+		}
+		pendingRows[record.BatchID] = rows[startIndex:]
+	}
+	slices.SortFunc(rows, func(a, b sentRow) int {
+		return cmp.Or(cmp.Compare(a.keyHash, b.keyHash), cmp.Compare(b.batchIndex, a.batchIndex))
+	})
+	return slices.CompactFunc(rows, func(a, b sentRow) bool { return a.keyHash == b.keyHash }), lines.Err()
+}
+
+// recordBatch durably records the rows of checksumsByKey as sent, calls write, and records a success as their
+// acknowledgement. Concurrent calls must not share a key.
+func (c *checkpoint) recordBatch(checksumsByKey map[string]uint64, write func() error) error {
+	if c == nil {
+		return write()
+	}
+	record := checkpointRecord{BatchID: rand.Uint64()}
+	for key, checksum := range checksumsByKey {
+		record.Rows = binary.LittleEndian.AppendUint64(record.Rows, xxhash.Sum64String(key))
+		record.Rows = binary.LittleEndian.AppendUint64(record.Rows, checksum)
+	}
+	if err := c.appendRecord(record); err != nil {
+		return err
+	}
+	if err := c.file.Sync(); err != nil {
+		return err
+	}
+	if err := write(); err != nil {
+		return err
+	}
+	return c.appendRecord(checkpointRecord{BatchID: record.BatchID})
+}
+
+// appendRecord starts with the line end, which separates the record from a truncated one.
+func (c *checkpoint) appendRecord(record checkpointRecord) error {
+	line, err := json.Marshal(record)
+	if err == nil {
+		_, err = c.file.Write(append([]byte("\n"), line...))
 	}
 	return err
 }

@@ -4,8 +4,8 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"maps"
 	"os"
+	"path/filepath"
 	"strings"
 	"testing"
 
@@ -13,179 +13,267 @@ import (
 	"google.golang.org/grpc/codes"
 
 	"github.com/gunnarsen-visual/veclog/client"
-	"github.com/gunnarsen-visual/veclog/internal/admin/rowfile"
+	"github.com/gunnarsen-visual/veclog/internal/base/shard"
 )
 
-func TestResumptionRewritesRowsThatAreNoLongerStored(t *testing.T) {
-	for name, test := range map[string]struct {
-		secondFile       string
-		changeCollection func(inserter *fakeInserter, runImport func(ignoredColumns ...string) error)
-		// The repeated import writes 1 row if it continues, and 2 if it starts again.
-		expectedWriteCount int
-	}{
-		"corrected row":      {secondFile: formatLine("b", 7) + "invalid", expectedWriteCount: 1},
-		"replaced file":      {secondFile: formatLine("a", 7) + "invalid", expectedWriteCount: 2},
-		"emptied collection": {formatLine("b", 7) + "invalid", func(inserter *fakeInserter, _ func(...string) error) { clear(inserter.components) }, 2},
-		"refilled collection": {formatLine("b", 7) + "invalid", func(inserter *fakeInserter, _ func(...string) error) {
-			inserter.components = map[string]float32{"b": 9}
-		}, 2},
-		"other options": {formatLine("b", 7) + `{"key": "b", "vector": [7], "attributes": 1}`, func(_ *fakeInserter, runImport func(...string) error) {
-			require.NoError(t, runImport("attributes"))
-		}, 2},
-	} {
-		t.Run(name, func(t *testing.T) {
-			inserter, directory, runImport := prepareResumableImport(t)
-			writeFile(t, directory+"/0.jsonl", formatLine("a", 1))
-			writeFile(t, directory+"/1.jsonl", test.secondFile)
-			require.ErrorContains(t, runImport(), "Rows written: 2")
-			if test.changeCollection != nil {
-				test.changeCollection(inserter, runImport)
-			}
-			writeFile(t, directory+"/1.jsonl", formatLine("b", 2))
-			inserter.writeCount = 0
-			require.NoError(t, runImport())
-			require.Equal(t, map[string]float32{"a": 1, "b": 2}, inserter.components)
-			require.Equal(t, test.expectedWriteCount, inserter.writeCount)
-		})
-	}
+// repeatedImport imports one directory into one collection several times.
+type repeatedImport struct {
+	*fakeInserter
+	t          *testing.T
+	directory  string
+	collection client.Collection
+	options    ImportOptions
+	// notices and result are those of the last import.
+	notices string
+	result  ImportResult
 }
 
-func TestResumptionUndoesUnacknowledgedRowsOfAReplacedFile(t *testing.T) {
-	inserter, directory, runImport := prepareResumableImport(t)
-	writeFile(t, directory+"/0.jsonl", formatLines(client.MaxRowCount, client.MaxRowCount))
-	writeFile(t, directory+"/1.jsonl", formatLine("1", 7))
-	// The second batch is stored, but not acknowledged.
-	inserter.intercept = func(rows []client.Row) *client.Error {
-		if len(rows) == 1 {
-			return &client.Error{Code: codes.Unavailable}
-		}
-		return nil
-	}
-	require.ErrorContains(t, runImport(), "Later rows may have been written too")
-	writeFile(t, directory+"/1.jsonl", formatLine("b", 2))
-	inserter.intercept = acceptAllRows
-	require.NoError(t, runImport())
-	require.EqualValues(t, 1, inserter.components["1"])
+func newRepeatedImport(t *testing.T) *repeatedImport {
+	r := &repeatedImport{fakeInserter: &fakeInserter{intercept: acceptAllRows, components: map[string]float32{}}, t: t, directory: t.TempDir(), collection: testCollection}
+	r.options = ImportOptions{CheckpointDirectory: t.TempDir(), ReportNotice: func(text string) { r.notices += text + "\n" }, ReportProgress: func(Progress) {}}
+	return r
 }
 
-func prepareResumableImport(t *testing.T) (inserter *fakeInserter, directory string, runImport func(ignoredColumns ...string) error) {
-	inserter, directory = &fakeInserter{intercept: acceptAllRows, components: map[string]float32{}}, t.TempDir()
-	options := ImportOptions{CheckpointDirectory: t.TempDir(), ReportNotice: func(string) {}, ReportProgress: func(Progress) {}}
-	return inserter, directory, func(ignoredColumns ...string) error {
-		options.IgnoredColumns = ignoredColumns
-		_, err := Import(t.Context(), countingInserter{inserter}, testCollection, []string{directory}, options)
-		return err
-	}
+func (r *repeatedImport) Count(context.Context, string, ...client.ReadOption) (client.CountResult, error) {
+	return client.CountResult{RowCount: uint64(len(r.components))}, nil
 }
 
-type countingInserter struct{ *fakeInserter }
-
-func (c countingInserter) Count(context.Context, string, ...client.ReadOption) (client.CountResult, error) {
-	return client.CountResult{RowCount: uint64(len(c.components))}, nil
-}
-
-func (c countingInserter) GetWithoutVectors(_ context.Context, _ string, keys []string, _ ...client.ReadOption) (result client.GetResult, _ error) {
+func (r *repeatedImport) Get(_ context.Context, _ string, keys []string, _ ...client.ReadOption) (result client.GetResult, _ error) {
 	for _, key := range keys {
-		if _, exists := c.components[key]; exists {
-			result.Rows = append(result.Rows, client.Row{Key: key})
+		if component, exists := r.components[key]; exists {
+			result.Rows = append(result.Rows, client.Row{Key: key, Vector: []float32{component}})
 		}
 	}
 	return result, nil
 }
 
-func TestResumptionRemembersTheFilesThatItsPredecessorSent(t *testing.T) {
-	inserter, directory := &fakeInserter{components: map[string]float32{}}, t.TempDir()
-	options := ImportOptions{CheckpointDirectory: t.TempDir(), ReportProgress: func(Progress) {}}
-	runImport := func(ctx context.Context) error {
-		_, err := Import(ctx, countingInserter{inserter}, testCollection, []string{directory}, options)
-		return err
-	}
-	writeFile(t, directory+"/0.jsonl", strings.Repeat(formatLine("a", 1), client.MaxRowCount))
-	writeFile(t, directory+"/1.jsonl", strings.Repeat(formatLine("b", 1), client.MaxRowCount))
-	writeFile(t, directory+"/2.jsonl", formatLine("a", 7))
-	// All batches are stored, but only the first is acknowledged.
-	lastBatchSent := make(chan struct{})
-	inserter.intercept = func(rows []client.Row) *client.Error {
-		if len(rows) == 1 {
-			close(lastBatchSent)
-		} else if rows[0].Key == "b" {
-			<-lastBatchSent
-			return &client.Error{Code: codes.Unavailable}
-		}
-		return nil
-	}
-	require.ErrorContains(t, runImport(t.Context()), "Later rows may have been written too")
+func (r *repeatedImport) writePart(index int, lines ...string) string {
+	path := fmt.Sprintf("%s/%d.jsonl", r.directory, index)
+	writeFile(r.t, path, strings.Join(lines, ""))
+	return path
+}
 
-	// The last file is replaced after the second import has loaded the checkpoint, so that import ends before it.
-	inserter.intercept, options.ReportNotice = acceptAllRows, func(string) { writeFile(t, directory+"/2.jsonl", formatLine("c", 11)) }
-	require.ErrorContains(t, runImport(t.Context()), "changed during the import")
-	options.ReportNotice = func(string) {}
-	require.NoError(t, runImport(t.Context()))
-	require.Equal(t, map[string]float32{"a": 1, "b": 1, "c": 11}, inserter.components)
+// runImport imports the directory if inputs is empty.
+func (r *repeatedImport) runImport(inputs ...string) (err error) {
+	if len(inputs) == 0 {
+		inputs = []string{r.directory}
+	}
+	r.notices, r.writeCount = "", 0
+	r.result, err = Import(r.t.Context(), r, r.collection, inputs, r.options)
+	return err
+}
+
+// importWithoutAcknowledgement runs an import whose only batch fails, and commits except for the rows at lostIndexes.
+func (r *repeatedImport) importWithoutAcknowledgement(lostIndexes ...int) {
+	r.intercept = func([]client.Row) *client.Error {
+		return &client.Error{Code: codes.Unavailable, UnknownRows: lostIndexes}
+	}
+	require.ErrorContains(r.t, r.runImport(), "Later rows may have been written too")
+	r.intercept = acceptAllRows
+}
+
+func TestRepeatedImportKeepsLaterDeletesAndUpdates(t *testing.T) {
+	a, b, c := formatLine("a", 1), formatLine("b", 2), formatLine("c", 3)
+	for name, test := range map[string]struct{ firstParts, secondParts []string }{
+		"corrected later file":   {[]string{a + b, "invalid"}, []string{a + b, c}},
+		"corrected line":         {[]string{a + b + "invalid"}, []string{a + b + c}},
+		"added file":             {[]string{a + b}, []string{a + b, c}},
+		"inserted and reordered": {[]string{a + b}, []string{c + b, a}},
+		"changed row":            {[]string{a + formatLine("c", 7) + b}, []string{a + c + b}},
+		"changed attribute":      {[]string{a + b + `{"key": "c", "vector": [3], "year": 1}`}, []string{a + b + `{"key": "c", "vector": [3], "year": 2}`}},
+		"repeated key":           {[]string{formatLine("a", 7) + b, a}, []string{formatLine("a", 7) + b, a + c}},
+		"changed replaced row":   {[]string{formatLine("a", 7) + b, a}, []string{formatLine("a", 8) + b, a + c}},
+		"removed last row":       {[]string{a + b + c, formatLine("c", 7)}, []string{a + b + c, ""}},
+	} {
+		t.Run(name, func(t *testing.T) {
+			r := newRepeatedImport(t)
+			for index, content := range test.firstParts {
+				r.writePart(index, content)
+			}
+			require.Equal(t, strings.HasPrefix(name, "corrected"), r.runImport() != nil)
+			delete(r.components, "a")
+			r.components["b"] = 9
+			for index, content := range test.secondParts {
+				r.writePart(index, content)
+			}
+			for _, expectedWriteCount := range []int{1, 0} {
+				require.NoError(t, r.runImport())
+				require.Equal(t, map[string]float32{"b": 9, "c": 3}, r.components)
+				require.Equal(t, expectedWriteCount, r.writeCount)
+				inputRowCount := strings.Count(strings.Join(test.secondParts, ""), "key")
+				require.Contains(t, r.notices, fmt.Sprintf("Rows skipped: %d, ", inputRowCount-expectedWriteCount))
+				require.Contains(t, r.notices, "pass --skip-rows 0")
+			}
+		})
+	}
+}
+
+func TestRowsAreWrittenAgainOnRequestOrToAnotherCollection(t *testing.T) {
+	r := newRepeatedImport(t)
+	r.writePart(0, formatLine("a", 1))
+	require.NoError(t, r.runImport())
+	r.collection.ID = "recreated"
+	require.NoError(t, r.runImport())
+	require.Equal(t, ImportResult{WrittenRowCount: 1}, r.result)
+	r.options.SkipRowCount = new(int64)
+	require.NoError(t, r.runImport())
+	require.Equal(t, ImportResult{WrittenRowCount: 1}, r.result)
+}
+
+func TestInterruptedRewriteContinuesAsARewrite(t *testing.T) {
+	r := newRepeatedImport(t)
+	r.writePart(0, formatLine("a", 1), formatLine("b", 2))
+	require.NoError(t, r.runImport())
+	clear(r.components)
+	r.writePart(0, formatLine("a", 1), "invalid")
+	r.options.SkipRowCount = new(int64)
+	require.ErrorContains(t, r.runImport(), "repeat the command without --skip-rows")
+	r.writePart(0, formatLine("a", 1), formatLine("b", 2))
+	r.options.SkipRowCount = nil
+	require.NoError(t, r.runImport())
+	require.Equal(t, ImportResult{WrittenRowCount: 1, SkippedRowCount: 1}, r.result)
+	require.Equal(t, map[string]float32{"a": 1, "b": 2}, r.components)
+}
+
+func TestCheckpointFollowsTheFilesOfAShellPattern(t *testing.T) {
+	r := newRepeatedImport(t)
+	a, b, c := r.writePart(0, formatLine("a", 1)), r.writePart(1, formatLine("b", 1)), r.writePart(2, formatLine("c", 1))
+	require.NoError(t, r.runImport(b, c))
+	require.NoError(t, r.runImport(a, c))
+	require.Equal(t, ImportResult{WrittenRowCount: 1, SkippedRowCount: 1}, r.result)
+	require.NoError(t, r.runImport(a, b))
+	require.Equal(t, ImportResult{SkippedRowCount: 2}, r.result)
+}
+
+func TestRepeatedImportWithoutKeysAcceptsItsUpdatedRows(t *testing.T) {
+	r := newRepeatedImport(t)
+	r.writePart(0, `{"vector": [1]} `+"\n", "invalid")
+	require.ErrorContains(t, r.runImport(), "Rows written: 1")
+	r.components["0"], r.components["1"] = 9, 2
+	r.writePart(0, `{"vector": [1]}`+"\n", `{"vector": [2]}`+"\n", `{"vector": [3]}`)
+	require.NoError(t, r.runImport())
+	require.Equal(t, map[string]float32{"0": 9, "1": 2, "2": 3}, r.components)
+}
+
+func TestBatchAcknowledgedAfterAFailedOneIsNotWrittenAgain(t *testing.T) {
+	r := newRepeatedImport(t)
+	r.writePart(0, formatLines(client.MaxRowCount, client.MaxRowCount), formatLine("last", 1))
+	r.intercept = func(rows []client.Row) *client.Error {
+		if len(rows) == 1 {
+			return nil
+		}
+		return &client.Error{Code: codes.Unavailable}
+	}
+	require.ErrorContains(t, r.runImport(), "Rows written: 0")
+	require.Contains(t, r.components, "last")
+	clear(r.components)
+	r.intercept = acceptAllRows
+	require.NoError(t, r.runImport())
+	require.Len(t, r.components, client.MaxRowCount)
+	require.NotContains(t, r.components, "last")
+}
+
+func TestUnacknowledgedRowsAreWrittenOnlyToShardsThatLackThem(t *testing.T) {
+	const rowCount = 20
+	r := newRepeatedImport(t)
+	r.writePart(0, formatLines(rowCount, rowCount))
+	var lostIndexes []int
+	for index := range rowCount {
+		if shard.RouteKey(fmt.Sprint(index), uint32(r.collection.ShardCount)) == 0 {
+			lostIndexes = append(lostIndexes, index)
+		}
+	}
+	r.importWithoutAcknowledgement(lostIndexes...)
+	require.NoError(t, r.runImport())
+	require.Len(t, r.components, rowCount)
+	require.Equal(t, len(lostIndexes), r.writeCount)
+	require.Contains(t, r.notices, fmt.Sprintf("Rows sent again: %d,", len(lostIndexes)))
+
+	// The rows that the lookup found now count as acknowledged.
+	clear(r.components)
+	require.NoError(t, r.runImport())
+	require.Empty(t, r.components)
+}
+
+func TestPartlyStoredUnacknowledgedBatchNeedsADecision(t *testing.T) {
+	for action, expected := range map[string]map[string]float32{
+		SkipUnacknowledgedRows:  {"b": 9, "c": 3},
+		WriteUnacknowledgedRows: {"a": 1, "b": 2, "c": 3},
+	} {
+		r := newRepeatedImport(t)
+		r.collection.ShardCount = 1
+		r.writePart(0, formatLine("a", 1), formatLine("b", 2), formatLine("c", 3))
+		r.importWithoutAcknowledgement()
+		r.components = map[string]float32{"b": 9, "c": 3}
+		require.ErrorContains(t, r.runImport(), `except for 2 rows, such as ["a" "b"]`)
+		require.Zero(t, r.writeCount)
+		for _, r.options.UnacknowledgedRows = range []string{action, ""} {
+			require.NoError(t, r.runImport())
+			require.Equal(t, expected, r.components)
+		}
+	}
+}
+
+func TestResumptionUndoesUnacknowledgedRowsOfAReplacedFile(t *testing.T) {
+	r := newRepeatedImport(t)
+	r.writePart(0, formatLine("a", 1))
+	require.NoError(t, r.runImport())
+	r.writePart(1, formatLine("a", 7))
+	r.importWithoutAcknowledgement()
+
+	// A second interruption must not discard the unacknowledged row.
+	r.writePart(1, "invalid")
+	require.ErrorContains(t, r.runImport(), "invalid JSON")
+	r.writePart(1, formatLine("b", 2))
+	require.NoError(t, r.runImport())
+	require.Equal(t, map[string]float32{"a": 1, "b": 2}, r.components)
+}
+
+func TestUnreadableFileDoesNotRestoreAnEarlierRowOfItsKeys(t *testing.T) {
+	r := newRepeatedImport(t)
+	r.writePart(0, formatLine("a", 1))
+	r.writePart(1, formatLine("a", 2))
+	require.NoError(t, r.runImport())
+	clear(r.components)
+	r.writePart(1, "invalid")
+	require.ErrorContains(t, r.runImport(), "invalid JSON")
+	require.Empty(t, r.components)
+}
+
+func TestCheckpointContinuesAfterATruncatedRecord(t *testing.T) {
+	r := newRepeatedImport(t)
+	r.writePart(0, formatLine("a", 1))
+	require.NoError(t, r.runImport())
+	paths, err := filepath.Glob(r.options.CheckpointDirectory + "/*")
+	require.NoError(t, err)
+	content, err := os.ReadFile(paths[0])
+	require.NoError(t, err)
+	writeFile(t, paths[0], string(content)+string(content[:40]))
+	r.writePart(1, formatLine("b", 2))
+	require.NoError(t, r.runImport())
+	clear(r.components)
+	require.NoError(t, r.runImport())
+	require.Equal(t, ImportResult{SkippedRowCount: 2}, r.result)
+}
+
+func TestImportReportsThatItCannotKeepACheckpoint(t *testing.T) {
+	r := newRepeatedImport(t)
+	r.options.CheckpointDirectory = r.writePart(0, formatLine("a", 1)) + "/imports"
+	require.NoError(t, r.runImport())
+	require.Equal(t, 1, r.writeCount)
+	require.Contains(t, r.notices, "will write every row again")
 }
 
 func TestResumptionDoesNotDrainAPipe(t *testing.T) {
-	directory, options := t.TempDir(), ImportOptions{CheckpointDirectory: t.TempDir()}
-	path, pipePath := directory+"/0.jsonl", directory+"/pipe.jsonl"
-	writeFile(t, path, formatLines(client.MaxRowCount, 1)+"invalid")
-	require.NoError(t, os.Symlink(os.DevNull, pipePath))
-	dataset, err := rowfile.OpenDataset(t.Context(), []string{path, pipePath}, options.ReadOptions)
-	require.NoError(t, err)
-	interrupted := checkpoint{FileStart: rowfile.Position{HasKeys: true}, RowCount: client.MaxRowCount}
-	require.NoError(t, newCheckpointFile(options.CheckpointDirectory, testCollection.ID, dataset).save(interrupted))
-
-	writeFile(t, path, formatLines(client.MaxRowCount, 1))
+	r := newRepeatedImport(t)
+	path := r.writePart(0, formatLine("a", 1))
+	require.NoError(t, r.runImport(path))
 	reader, writer, err := os.Pipe()
 	require.NoError(t, err)
 	defer reader.Close()
 	_, err = writer.WriteString(formatLine("piped", 1))
-	require.NoError(t, errors.Join(err, writer.Close(), os.Remove(pipePath), os.Symlink(fmt.Sprint("/dev/fd/", reader.Fd()), pipePath)))
-	inserter, err := importInputs(t, options, path, pipePath)
-	require.NoError(t, err)
-	require.Contains(t, inserter.components, "piped")
-}
-
-func TestResumptionRewritesRowsIfOnlyOneSampleKeyIsStored(t *testing.T) {
-	inserter, directory, runImport := prepareResumableImport(t)
-	writeFile(t, directory+"/0.jsonl", formatLines(1000, 1000))
-	writeFile(t, directory+"/1.jsonl", formatLine("b", 7)+"invalid")
-	require.ErrorContains(t, runImport(), "Rows written: 1001")
-	inserter.components = map[string]float32{"0": 0}
-	writeFile(t, directory+"/1.jsonl", formatLine("b", 2))
-	require.NoError(t, runImport())
-	require.Len(t, inserter.components, 1001)
-}
-
-func TestResumptionContinuesAtTheFirstDeletedKey(t *testing.T) {
-	const keyCount, deletedIndex = 6_000, 5_000
-	inserter, directory, runImport := prepareResumableImport(t)
-	writeFile(t, directory+"/0.jsonl", formatLines(2*keyCount, keyCount))
-	writeFile(t, directory+"/1.jsonl", formatLine("b", 7)+"invalid")
-	require.ErrorContains(t, runImport(), "Rows written: 12001")
-	expected := maps.Clone(inserter.components)
-	delete(inserter.components, fmt.Sprint(deletedIndex))
-	writeFile(t, directory+"/1.jsonl", formatLine("b", 7))
-	inserter.writeCount = 0
-	require.NoError(t, runImport())
-	require.Equal(t, expected, inserter.components)
-	require.Equal(t, 2*keyCount+1-deletedIndex, inserter.writeCount)
-}
-
-func TestInterruptedRepetitionReplacesTheEarlierCheckpoint(t *testing.T) {
-	for _, skipRowCount := range []int64{0, 1} {
-		inserter, path := &fakeInserter{intercept: acceptAllRows, components: map[string]float32{}}, t.TempDir()+"/rows.jsonl"
-		options := ImportOptions{CheckpointDirectory: t.TempDir(), ReportNotice: func(string) {}, ReportProgress: func(Progress) {}}
-		requireError := func(expectedText string) {
-			_, err := Import(t.Context(), countingInserter{inserter}, testCollection, []string{path}, options)
-			require.ErrorContains(t, err, expectedText)
-		}
-		writeFile(t, path, formatLines(2*client.MaxRowCount, 1)+"invalid")
-		requireError("Rows written: 20000")
-		// The first batch is stored, but not acknowledged.
-		options.SkipRowCount, inserter.intercept = &skipRowCount, func([]client.Row) *client.Error { return &client.Error{Code: codes.Unavailable} }
-		requireError("Rows written: 0")
-		options.SkipRowCount, inserter.intercept = nil, acceptAllRows
-		requireError("invalid JSON")
-		require.EqualValues(t, 2*client.MaxRowCount-1, inserter.components["0"])
-	}
+	pipePath := r.directory + "/pipe.jsonl"
+	require.NoError(t, errors.Join(err, writer.Close(), os.Symlink(fmt.Sprint("/dev/fd/", reader.Fd()), pipePath)))
+	require.NoError(t, r.runImport(path, pipePath))
+	require.Contains(t, r.components, "piped")
 }

@@ -172,19 +172,18 @@ func TestInterruptedImportContinues(t *testing.T) {
 	checkImport(options, true, map[string]float32{"0": 10, "1": 11, "2": 12})
 	checkImport(options, true, map[string]float32{})
 
-	// The corrected file is written whole, and the row indexes continue.
+	// The changed rows wait until the input is valid, because its unreadable part may replace them.
 	writePart(1, `{"vector": [22]}`, `{"vector": [23]}`)
-	checkImport(options, true, map[string]float32{"2": 22, "3": 23})
+	checkImport(options, true, map[string]float32{})
 	restart, prefixed := options, options
 	restart.SkipRowCount, prefixed.KeyPrefix = new(int64), "p"
 	checkImport(restart, true, map[string]float32{"0": 10, "1": 11, "2": 22, "3": 23})
 	checkImport(prefixed, true, map[string]float32{"p0": 10, "p1": 11, "p2": 22, "p3": 23})
 
 	writePart(0, `{"vector": [300]}`)
-	checkImport(options, true, map[string]float32{"0": 300, "1": 22, "2": 23})
 	writePart(2, `{"vector": [44]}`)
-	checkImport(options, false, map[string]float32{"3": 44})
 	checkImport(options, false, map[string]float32{"0": 300, "1": 22, "2": 23, "3": 44})
+	checkImport(options, false, map[string]float32{})
 }
 
 func TestContinuedImportTakesLaterKeysOfKeysFile(t *testing.T) {
@@ -198,7 +197,7 @@ func TestContinuedImportTakesLaterKeysOfKeysFile(t *testing.T) {
 	writeFile(t, directory+"/1.jsonl", `{"vector": [2]}`+"\n"+`{"vector": [3]}`)
 	inserter, err := importInputs(t, options, directory)
 	require.NoError(t, err)
-	require.Equal(t, map[string]float32{"b": 2, "c": 3}, inserter.components)
+	require.Equal(t, map[string]float32{"c": 3}, inserter.components)
 }
 
 func TestCorruptCompressedFileWritesNoRow(t *testing.T) {

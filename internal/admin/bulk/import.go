@@ -9,11 +9,13 @@ import (
 	"sync/atomic"
 	"time"
 
-	"golang.org/x/time/rate"
+	"github.com/cespare/xxhash/v2"
 	"google.golang.org/grpc/codes"
 
+	"github.com/gunnarsen-visual/veclog/api/veclogv1"
 	"github.com/gunnarsen-visual/veclog/client"
 	"github.com/gunnarsen-visual/veclog/internal/admin/rowfile"
+	"github.com/gunnarsen-visual/veclog/internal/base/cast"
 	"github.com/gunnarsen-visual/veclog/internal/base/shard"
 	"github.com/gunnarsen-visual/veclog/internal/base/wait"
 	"github.com/gunnarsen-visual/veclog/internal/format/attributes"
@@ -25,7 +27,6 @@ import (
 const (
 	maxBatchSize         = 4 << 20
 	maxPendingBatchCount = 4
-	checkpointInterval   = time.Second
 	minRetryDelay        = 100 * time.Millisecond
 	// A batch that takes longer than slowBatchDuration would risk its timeout on a link that it shares with more.
 	slowBatchDuration = client.DefaultTimeout / (maxPendingBatchCount + 2)
@@ -42,10 +43,11 @@ type Progress struct {
 
 // ImportTarget is implemented by *client.Client.
 type ImportTarget interface {
-	producerCloser
+	GetProducerID() [16]byte
+	CloseProducer(ctx context.Context, collection, collectionID string, producerID [16]byte) error
+	RecordImport(ctx context.Context, request *veclogv1.RecordImportRequest) (*veclogv1.RecordImportResponse, error)
 	Count(ctx context.Context, collection string, options ...client.ReadOption) (client.CountResult, error)
 	Get(ctx context.Context, collection string, keys []string, options ...client.ReadOption) (client.GetResult, error)
-	GetWithoutVectors(ctx context.Context, collection string, keys []string, options ...client.ReadOption) (client.GetResult, error)
 	Scan(ctx context.Context, collection string, query client.ScanQuery, options ...client.ReadOption) (client.ScanResult, error)
 	Insert(ctx context.Context, collection string, rows []client.Row, options ...client.WriteOption) (client.WriteResult, error)
 }
@@ -53,9 +55,13 @@ type ImportTarget interface {
 // ImportOptions configures Import. All callbacks are required.
 type ImportOptions struct {
 	rowfile.ReadOptions
-	// SkipRowCount rows at the start are not written. If it is nil, an interrupted import of the same inputs continues.
+	// SkipRowCount rows at the start are not written, and all others are. If it is nil, the rows that earlier imports of
+	// the same inputs have written are skipped.
 	SkipRowCount *int64
-	// CheckpointDirectory holds the progress of unfinished imports. If it is empty, none is kept.
+	// UnacknowledgedRows is SkipUnacknowledgedRows, WriteUnacknowledgedRows or empty. It decides the rows that an
+	// interrupted import may or may not have written. If it is empty, Import fails when it finds one.
+	UnacknowledgedRows string
+	// CheckpointDirectory holds the record of written rows. If it is empty, none is kept.
 	CheckpointDirectory string
 	// ReplacesRows lets a file without keys replace the stored rows whose keys equal its row indexes.
 	ReplacesRows bool
@@ -66,15 +72,21 @@ type ImportOptions struct {
 	ReportRetry func(error)
 }
 
+// ImportResult counts the rows of an import.
+type ImportResult struct {
+	WrittenRowCount int64
+	// SkippedRowCount rows were not written because an earlier import had written them.
+	SkippedRowCount int64
+}
+
 // batch is the rows of one insert.
 type batch struct {
-	rows          []client.Row
-	keys          map[string]bool
-	size          int
-	firstLocation rowfile.Location
-	lastRow       rowfile.Row
-	// keyChecksum covers the keys of the file of lastRow, up to that row.
-	keyChecksum uint64
+	rows []client.Row
+	// checksumsByKey has the checksum of each key's last row.
+	checksumsByKey map[string]uint64
+	size           int
+	firstLocation  rowfile.Location
+	lastRow        rowfile.Row
 	// done is closed after err and duration are set.
 	done     chan struct{}
 	err      error
@@ -89,29 +101,21 @@ type importer struct {
 	collection client.Collection
 	space      vector.Space
 	options    ImportOptions
-	// Reading begins at start, and writing after skipRowCount rows of the dataset.
-	start             rowfile.Position
-	skipRowCount      int64
-	checkpoint        checkpointFile
-	checkpointSaves   rate.Sometimes
-	savesNoCheckpoint bool
-	hasSentBatch      bool
-	// progress is the content of the next checkpoint.
-	progress checkpoint
-	// inheritedSentFileCount is the SentFileCount of the interrupted import that this one continues.
-	inheritedSentFileCount int
-	// keyChecksum covers the keys that have been read from the current file.
-	keyChecksum uint64
+	// Writing begins after skipRowCount rows of the dataset.
+	skipRowCount int64
+	checkpoint   *checkpoint
+	resumption   resumption
+	hasSentBatch bool
 	// inferredColumns are the partition columns that had no declared or stored type.
 	inferredColumns []string
 	// claimedTypes holds the type that this import gives each of them, from its first row with the column.
 	claimedTypes map[string]string
-	// record is nil if the cluster keeps none.
-	record *importRecord
+	record       *importRecord
 	// hasUnfencedWrites is set if the import has ended while a batch may still be in transit.
 	hasUnfencedWrites bool
 	// keyChecker is set before the first batch, if the import must replace no row.
-	keyChecker *indexKeyChecker
+	keyChecker   *indexKeyChecker
+	hasIndexKeys bool
 
 	// filling is nil or has at least one row.
 	filling *batch
@@ -120,7 +124,7 @@ type importer struct {
 	// extraWindowSize is the size beyond maxBatchSize that pending batches may have before the next one waits.
 	extraWindowSize int
 	readRowCount    int64
-	writtenRowCount int64
+	result          ImportResult
 	lastWritten     rowfile.Row
 	// writeErr is the error of the first batch that failed. No batch is sent after it.
 	writeErr error
@@ -130,21 +134,21 @@ type importer struct {
 	drainedWriteCount   int64
 }
 
-// Import inserts the rows of inputs, which rowfile.OpenDataset describes, and returns their number. It stops at the first
-// invalid row, after writing every row before it. An error states which rows were written. It closes the producer of
-// target if it has resent rows with an unknown outcome.
-func Import(ctx context.Context, target ImportTarget, collection client.Collection, inputs []string, options ImportOptions) (rowCount int64, err error) {
+// Import inserts the rows of inputs, which rowfile.OpenDataset describes, except those that an earlier import has written.
+// It stops at the first invalid row, after writing every row before it. An error states which rows were written.
+// It closes the producer of target if it has resent rows with an unknown outcome.
+func Import(ctx context.Context, target ImportTarget, collection client.Collection, inputs []string, options ImportOptions) (ImportResult, error) {
 	vectorType, err := vectortype.Parse(string(collection.VectorType))
 	if err != nil {
-		return 0, fmt.Errorf("vector type of collection %q: %w", collection.Name, err)
+		return ImportResult{}, fmt.Errorf("vector type of collection %q: %w", collection.Name, err)
 	}
 	schema, err := attributeschema.New(collection.AttributeTypes)
 	if err != nil {
-		return 0, fmt.Errorf("attribute types of collection %q: %w", collection.Name, err)
+		return ImportResult{}, fmt.Errorf("attribute types of collection %q: %w", collection.Name, err)
 	}
 	dataset, err := rowfile.OpenDataset(ctx, inputs, options.ReadOptions)
 	if err != nil {
-		return 0, err
+		return ImportResult{}, err
 	}
 	if names := dataset.MetadataFiles; len(names) > 0 {
 		options.ReportNotice(fmt.Sprintf("Metadata files skipped: %d, such as %q.", len(names), names[:min(len(names), 5)]))
@@ -153,39 +157,40 @@ func Import(ctx context.Context, target ImportTarget, collection client.Collecti
 		target: retryingTarget{target, options.ReportRetry}, dataset: dataset, collection: collection, options: options, schema: schema,
 		claimedTypes: map[string]string{},
 		space:        vector.Space{Dimension: collection.Dimension, Metric: metricsByName[collection.Metric], Type: vectorType},
-		checkpoint:   newCheckpointFile(options.CheckpointDirectory, collection.ID, dataset),
 	}
 	if columns := dataset.SelectOuterPartitions(i.isAllowedColumn); len(columns) > 0 {
 		options.ReportNotice(fmt.Sprintf("Directories above the input add the columns %q. To skip them, pass --ignore-columns.", columns))
 	}
 	if err := dataset.BindPartitionTypes(func(column string) (attributeschema.Type, error) { return i.findColumnType(ctx, column) }); err != nil {
-		return 0, err
+		return ImportResult{}, err
 	}
-	i.checkpointSaves.Interval = checkpointInterval
 	if options.SkipRowCount != nil {
-		// A checkpoint would claim that the skipped rows are written.
-		i.skipRowCount, i.savesNoCheckpoint = *options.SkipRowCount, *options.SkipRowCount > 0
-	} else if err := i.loadCheckpoint(ctx); err != nil {
-		return 0, err
+		i.skipRowCount = *options.SkipRowCount
 	}
-	i.progress.FileStart, i.progress.RowCount, i.progress.SentFileCount = i.start, i.skipRowCount, i.inheritedSentFileCount
-	i.readRowCount = i.start.RowCount
-	if err = i.runFenced(ctx, i.writeAllRows); err == nil {
-		return i.writtenRowCount, errors.Join(i.checkpoint.remove(), i.checkInferredColumns(ctx))
+	err = i.runFenced(ctx, i.writeAllRows)
+	if i.result.SkippedRowCount > 0 {
+		options.ReportNotice(fmt.Sprintf("Rows skipped: %d, which an earlier import of this input wrote. Any later delete or update of them stays in effect. "+
+			"To write every row again, pass --skip-rows 0.", i.result.SkippedRowCount))
 	}
-	if i.writtenRowCount > 0 {
-		i.saveCheckpoint()
+	if err == nil {
+		return i.result, i.checkInferredColumns(ctx)
 	}
 	if dataset.Name != "" {
 		err = fmt.Errorf("%s: %w", dataset.Name, err)
 	}
-	return i.writtenRowCount, err
+	return i.result, err
 }
 
 func (i *importer) writeAllRows(parentCtx context.Context) error {
 	ctx, cancel := context.WithCancel(parentCtx)
 	defer cancel()
-	readErr := i.dataset.ReadRows(ctx, i.start, i.validateRow, func(row rowfile.Row) error { return i.addRow(ctx, row) })
+	defer func() { i.checkpoint.close() }()
+	if err := i.startCheckpoint(ctx); err != nil {
+		return err
+	}
+	start := i.resumption.start
+	i.readRowCount, i.result.SkippedRowCount = start.RowCount, start.RowCount
+	readErr := i.dataset.ReadRows(ctx, start, i.validateRow, func(row rowfile.Row) error { return i.addRow(ctx, row) })
 	if i.filling != nil {
 		i.sendBatch(ctx)
 	}
@@ -195,12 +200,6 @@ func (i *importer) writeAllRows(parentCtx context.Context) error {
 	cancel()
 	for _, abandoned := range i.pending {
 		<-abandoned.done
-	}
-	if i.writeErr == nil {
-		i.progress.SentFileCount = 0
-		if i.progress.FileStart.FileIndex < i.inheritedSentFileCount {
-			i.progress.SentFileCount = i.inheritedSentFileCount
-		}
 	}
 	i.hasUnfencedWrites = i.writeErr != nil && i.hasSentBatch || i.abandonedWriteCount.Load() > 0
 	switch {
@@ -219,53 +218,49 @@ func (i *importer) writeAllRows(parentCtx context.Context) error {
 	return nil
 }
 
-// saveCheckpoint continues without checkpoints after a failure, because they only save time.
-func (i *importer) saveCheckpoint() {
-	if i.savesNoCheckpoint {
-		return
-	}
-	if err := i.checkpoint.save(i.progress); err != nil {
-		i.savesNoCheckpoint = true
-		i.options.ReportNotice(fmt.Sprintf("After an interruption this import will start again, because its checkpoint cannot be saved: %v", err))
-	}
-}
-
-// replaceCheckpoint precedes the first batch, which can revert keys to rows from before the end of an earlier checkpoint.
-func (i *importer) replaceCheckpoint() error {
-	if i.saveCheckpoint(); i.savesNoCheckpoint {
-		return i.checkpoint.remove()
-	}
-	return nil
-}
-
 func (i *importer) describeWrittenRows() string {
-	if i.writtenRowCount == 0 {
+	if i.result.WrittenRowCount == 0 {
 		return "Rows written: 0."
 	}
-	return fmt.Sprintf("Rows written: %d, through %s.", i.writtenRowCount, i.lastWritten.Location)
+	return fmt.Sprintf("Rows written: %d, through %s.", i.result.WrittenRowCount, i.lastWritten.Location)
 }
 
 func (i *importer) describeResumption() string {
-	if i.writtenRowCount == 0 {
+	switch {
+	case i.result.WrittenRowCount == 0:
 		return ""
+	case i.checkpoint == nil || i.skipRowCount > 0:
+		return fmt.Sprintf(" To continue, repeat the command with --skip-rows %d.", i.skipRowCount+i.result.WrittenRowCount)
+	case i.options.SkipRowCount != nil:
+		return " To continue, repeat the command without --skip-rows."
+	default:
+		return " To continue, repeat the command."
 	}
-	return fmt.Sprintf(" Import the file again, or continue with --skip-rows %d.", i.skipRowCount+i.writtenRowCount)
+}
+
+// isSkipped reports whether the input's row at rowIndex needs no write.
+func (i *importer) isSkipped(key string, rowIndex int64) bool {
+	return rowIndex < i.skipRowCount || i.resumption.isWritten(key, rowIndex)
 }
 
 func (i *importer) addRow(ctx context.Context, row rowfile.Row) error {
-	if i.readRowCount == row.FileStart.RowCount {
-		i.keyChecksum = 0
-	}
-	i.keyChecksum = extendKeyChecksum(i.keyChecksum, row.Key)
-	if i.readRowCount++; i.readRowCount <= i.skipRowCount {
-		i.progress.KeyChecksum = i.keyChecksum
+	rowIndex := i.readRowCount
+	if i.readRowCount++; rowIndex < i.skipRowCount {
 		return ctx.Err()
 	}
-	if row.HasIndexKey && i.readRowCount == i.skipRowCount+1 {
+	if row.ValidationErr == nil && i.resumption.isWritten(row.Key, rowIndex) {
+		i.result.SkippedRowCount++
+		return ctx.Err()
+	}
+	if err := i.resumption.checkCompared(row.Key, rowIndex); err != nil {
+		return err
+	}
+	if row.HasIndexKey && !i.hasIndexKeys {
+		i.hasIndexKeys = true
 		if !i.options.ReplacesRows {
 			i.keyChecker = &indexKeyChecker{
 				target: i.target, collection: i.collection, schema: i.schema, vectorType: i.space.Type,
-				dataset: i.dataset, keyPrefix: i.options.KeyPrefix, skipRowCount: i.skipRowCount, start: i.start,
+				dataset: i.dataset, keyPrefix: i.options.KeyPrefix, isSkipped: i.isSkipped, start: row.FileStart,
 			}
 			if err := i.keyChecker.checkKeys(ctx); err != nil {
 				return err
@@ -283,11 +278,10 @@ func (i *importer) addRow(ctx context.Context, row rowfile.Row) error {
 		return fmt.Errorf("%s: %w", row.Location, err)
 	}
 	if i.filling == nil {
-		i.filling = &batch{keys: map[string]bool{}, firstLocation: row.Location, done: make(chan struct{})}
+		i.filling = &batch{checksumsByKey: map[string]uint64{}, firstLocation: row.Location, done: make(chan struct{})}
 	}
 	b := i.filling
-	b.keyChecksum = i.keyChecksum
-	b.rows, b.keys[row.Key], b.size, b.lastRow = append(b.rows, row.Row), true, b.size+len(row.Key)+row.Size, row
+	b.rows, b.checksumsByKey[row.Key], b.size, b.lastRow = append(b.rows, row.Row), row.Checksum, b.size+len(row.Key)+row.Size, row
 	if b.size >= maxBatchSize || len(b.rows) == client.MaxRowCount {
 		i.sendBatch(ctx)
 	}
@@ -296,21 +290,23 @@ func (i *importer) addRow(ctx context.Context, row rowfile.Row) error {
 
 // validateRow applies the gateway's checks. The gateway would refuse the row's whole batch, after later
 // batches have been sent.
-func (i *importer) validateRow(row client.Row) (size int, err error) {
+func (i *importer) validateRow(row client.Row) (size int, checksum uint64, err error) {
 	if err := i.space.Validate(row.Vector); err != nil {
 		if size := len(row.Vector); (size == 2*i.space.Dimension || size == 4*i.space.Dimension) && rowfile.AreBytes(row.Vector) {
 			err = fmt.Errorf("%w; %s", err, rowfile.VectorBytesHint)
 		}
-		return 0, fmt.Errorf("vector: %w", err)
+		return 0, 0, fmt.Errorf("vector: %w", err)
 	}
 	encoded, err := attributes.EncodeMap(row.Attributes)
 	if err == nil {
 		_, err = i.schema.BindRow(encoded)
 	}
 	if err != nil {
-		return 0, fmt.Errorf("%w; --ignore-columns skips a column", err)
+		return 0, 0, fmt.Errorf("%w; --ignore-columns skips a column", err)
 	}
-	return 4*len(row.Vector) + len(encoded), nil
+	digest := xxhash.NewWithSeed(xxhash.Sum64(encoded))
+	_, _ = digest.Write(cast.Slice[byte](row.Vector)) // Never fails.
+	return 4*len(row.Vector) + len(encoded), digest.Sum64(), nil
 }
 
 func (i *importer) sendBatch(ctx context.Context) {
@@ -324,18 +320,11 @@ func (i *importer) sendBatch(ctx context.Context) {
 	if len(i.pending) == 0 {
 		i.drainedWriteCount = i.abandonedWriteCount.Load()
 	}
-	if i.writeErr == nil && !i.hasSentBatch {
-		i.hasSentBatch, i.writeErr = true, i.replaceCheckpoint()
-	}
 	if i.writeErr == nil {
-		if fileCount := b.lastRow.FileStart.FileIndex + 1; b.lastRow.FileStart.HasKeys && fileCount > i.progress.SentFileCount {
-			i.progress.SentFileCount = fileCount
-			i.saveCheckpoint()
-		}
-		i.pending = append(i.pending, b)
+		i.hasSentBatch, i.pending = true, append(i.pending, b)
 		go func() {
 			startTime := time.Now()
-			b.err = i.insertRows(ctx, b.rows)
+			b.err = i.checkpoint.recordBatch(b.checksumsByKey, func() error { return i.insertRows(ctx, b.rows) })
 			b.duration = time.Since(startTime)
 			close(b.done)
 		}()
@@ -353,7 +342,7 @@ func (i *importer) isWindowFull() bool {
 func (i *importer) hasPendingKey(rows []client.Row) bool {
 	for _, pending := range i.pending {
 		for _, row := range rows {
-			if pending.keys[row.Key] {
+			if _, isPending := pending.checksumsByKey[row.Key]; isPending {
 				return true
 			}
 		}
@@ -373,10 +362,8 @@ func (i *importer) completeOldestBatch() {
 	} else {
 		i.extraWindowSize = 0
 	}
-	i.writtenRowCount, i.lastWritten = i.writtenRowCount+int64(len(b.rows)), b.lastRow
-	i.progress.FileStart, i.progress.RowCount, i.progress.KeyChecksum = b.lastRow.FileStart, i.skipRowCount+i.writtenRowCount, b.keyChecksum
-	i.checkpointSaves.Do(i.saveCheckpoint)
-	i.options.ReportProgress(Progress{i.writtenRowCount, b.lastRow.Progress})
+	i.result.WrittenRowCount, i.lastWritten = i.result.WrittenRowCount+int64(len(b.rows)), b.lastRow
+	i.options.ReportProgress(Progress{i.result.WrittenRowCount, b.lastRow.Progress})
 }
 
 // insertRows continues through an overload of any length by resending refused rows as a new write. It resends rows with

@@ -26,9 +26,9 @@ func BenchmarkImport(b *testing.B) {
 	collection, totalRowCount := client.Collection{Dimension: dimension, Metric: client.Cosine}, int64(0)
 	options := ImportOptions{ReplacesRows: true, ReportProgress: func(Progress) {}, ReportNotice: func(string) {}}
 	for b.Loop() {
-		rowCount, err := Import(b.Context(), nullTarget{}, collection, []string{os.Getenv("VECLOG_TEST_IMPORT_INPUT")}, options)
+		result, err := Import(b.Context(), nullTarget{}, collection, []string{os.Getenv("VECLOG_TEST_IMPORT_INPUT")}, options)
 		require.NoError(b, err)
-		totalRowCount += rowCount
+		totalRowCount += result.WrittenRowCount
 	}
 	b.ReportMetric(float64(totalRowCount)/b.Elapsed().Seconds(), "rows/s")
 }

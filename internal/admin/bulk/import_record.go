@@ -25,8 +25,14 @@ const (
 	recordRemovalTimeout = 3 * time.Second
 )
 
-// importRecord is an import's record in the cluster, by which imports on any machine find each other.
-// docs/formats/import-checkpoint.md describes the protocol.
+// importRecord is an import's record in the cluster, by which imports on any machine find each other. Without it:
+//
+//  1. An import sends a batch with an early row of key k, which a network fault delays. The import is killed.
+//  2. The repeated import writes the last row of k, and succeeds.
+//  3. The delayed batch commits, and k has its early row again.
+//
+// Invariant: before an import writes, each earlier import has ended, has proved that it still runs, or has a closed
+// producer, whose batches cannot commit. docs/formats/import-checkpoint.md describes the protocol.
 type importRecord struct {
 	target     ImportTarget
 	collection client.Collection
@@ -72,14 +78,33 @@ func (r *importRecord) removeRecord(ctx context.Context, producerID [16]byte) er
 	return err
 }
 
-// startRecord does nothing if the cluster keeps no records. Otherwise it renews one until endRecord is called, and
-// returns the other imports. endRecord keeps the record of an import whose batches may still be in transit.
+// runFenced calls write once no batch of an interrupted import into the collection can commit any more.
+func (i *importer) runFenced(ctx context.Context, write func(context.Context) error) error {
+	others, endRecord, err := i.startRecord(ctx)
+	if err != nil {
+		return err
+	}
+	defer endRecord()
+	if err := i.closeUnresponsiveProducers(ctx, others); err != nil {
+		return fmt.Errorf("stop the batches of an interrupted import: %w", err)
+	}
+	err = write(ctx)
+	if failure, _ := errors.AsType[*client.Error](err); failure != nil && failure.Code == codes.FailedPrecondition {
+		err = fmt.Errorf("%w\nAn import that starts stops any other that is paused, or cannot reach the meta nodes through its gateways, for %v.", err, missedRenewalLimit*recordInterval) //nolint:staticcheck // The error is a paragraph.
+	}
+	return err
+}
+
+func (i *importer) closeProducer(ctx context.Context, producerID [16]byte) error {
+	return i.target.CloseProducer(ctx, i.collection.Name, i.collection.ID, producerID)
+}
+
+// startRecord renews the import's record until endRecord is called, and returns the records of the other imports.
+// endRecord keeps the record of an import whose batches may still be in transit.
 // An import must not write without its record: it would find no interrupted import, and no later one would find it.
 func (i *importer) startRecord(ctx context.Context) (others []*veclogv1.ImportRecord, endRecord func(), err error) {
 	record := &importRecord{target: i.target, collection: i.collection, attributeTypes: map[string]string{}}
-	if others, err = record.renewRecord(ctx, nil, true); errors.Is(err, errors.ErrUnsupported) {
-		return nil, func() {}, nil
-	} else if err != nil {
+	if others, err = record.renewRecord(ctx, nil, true); err != nil {
 		return nil, nil, fmt.Errorf("record the import: %w", err)
 	}
 	i.record, record.firstRevision = record, record.seenRevision
@@ -103,19 +128,12 @@ func (i *importer) startRecord(ctx context.Context) (others []*veclogv1.ImportRe
 	}, nil
 }
 
-// closeSilentProducers waits until each of others has ended, or has renewed its record with a revision that it cannot have
-// seen before this import began. It closes the producers of the rest. isRunning holds those that local files decide.
-func (i *importer) closeSilentProducers(ctx context.Context, others []*veclogv1.ImportRecord, isRunning map[[16]byte]bool) error {
+// closeUnresponsiveProducers waits until each of others has ended, or has renewed its record with a revision that it cannot have
+// seen before this import began. It closes the producers of the rest.
+func (i *importer) closeUnresponsiveProducers(ctx context.Context, others []*veclogv1.ImportRecord) error {
 	undecidedRevisions := map[[16]byte]int64{}
 	for _, other := range others {
-		producerID := [16]byte(other.ProducerId)
-		if runs, isLocal := isRunning[producerID]; !isLocal {
-			undecidedRevisions[producerID] = other.SeenRevision
-		} else if !runs {
-			if err := i.record.removeRecord(ctx, producerID); err != nil {
-				return err
-			}
-		}
+		undecidedRevisions[[16]byte(other.ProducerId)] = other.SeenRevision
 	}
 	for missedCount := 0; len(undecidedRevisions) > 0 && missedCount < missedRenewalLimit; missedCount++ {
 		if missedCount == missedRenewalLimit/4 {

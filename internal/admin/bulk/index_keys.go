@@ -29,9 +29,9 @@ type indexKeyChecker struct {
 	vectorType vectortype.Type
 	dataset    *rowfile.Dataset
 	keyPrefix  string
-	// The first skipRowCount rows are not checked. start is at or before the next one.
-	skipRowCount int64
-	start        rowfile.Position
+	// The rows before start, and those that isSkipped selects, are not checked.
+	isSkipped func(key string, rowIndex int64) bool
+	start     rowfile.Position
 	// position makes lookups see every write that was acknowledged before the check.
 	position string
 }
@@ -65,10 +65,15 @@ func (c indexKeyChecker) hasStoredKey(ctx context.Context, rowCount int64) (bool
 	lookups, ctx := errgroup.WithContext(ctx)
 	lookups.SetLimit(maxPendingBatchCount)
 	var isFound atomic.Bool
-	for rowIndex := c.skipRowCount; rowIndex < rowCount && !isFound.Load() && ctx.Err() == nil; {
+	for rowIndex := c.start.RowCount; rowIndex < rowCount && !isFound.Load() && ctx.Err() == nil; {
 		var keys []string
 		for ; rowIndex < rowCount && len(keys) < getLookupRowCount(c.collection); rowIndex++ {
-			keys = append(keys, rowfile.FormatIndexKey(c.keyPrefix, rowIndex))
+			if key := rowfile.FormatIndexKey(c.keyPrefix, rowIndex); !c.isSkipped(key, rowIndex) {
+				keys = append(keys, key)
+			}
+		}
+		if len(keys) == 0 {
+			break
 		}
 		lookups.Go(func() error {
 			stored, err := c.target.Get(ctx, c.collection.Name, keys, client.WithPositions(c.position), client.WithExpectedID(c.collection.ID))
@@ -96,7 +101,7 @@ func (c indexKeyChecker) compareRows(ctx context.Context) error {
 		if len(rowsByKey) == getLookupRowCount(c.collection) {
 			startLookup()
 		}
-		if readRowCount++; readRowCount > c.skipRowCount {
+		if readRowCount++; !c.isSkipped(row.Key, readRowCount-1) {
 			rowsByKey[row.Key] = row.Row
 		}
 		return ctx.Err()

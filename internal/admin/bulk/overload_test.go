@@ -50,6 +50,10 @@ func (g *overloadedGateway) Insert(ctx context.Context, request *veclogv1.Insert
 	return nil, refusal.Err()
 }
 
+func (*overloadedGateway) RecordImport(context.Context, *veclogv1.RecordImportRequest) (*veclogv1.RecordImportResponse, error) {
+	return &veclogv1.RecordImportResponse{IsStored: true}, nil
+}
+
 func (g *overloadedGateway) CloseProducer(context.Context, *veclogv1.CloseProducerRequest) (*veclogv1.CloseProducerResponse, error) {
 	g.isProducerClosed.Store(true)
 	return &veclogv1.CloseProducerResponse{}, nil
@@ -80,9 +84,9 @@ func requireImportDuringOverload(t *testing.T, losesResponse bool, timeout time.
 	path, collection := t.TempDir()+"/rows.jsonl", testCollection
 	collection.ID = "0000000000000001"
 	writeFile(t, path, formatLine("a", 1))
-	rowCount, err := Import(t.Context(), target, collection, []string{path}, ImportOptions{ReportProgress: func(Progress) {}, ReportRetry: func(error) {}})
+	result, err := Import(t.Context(), target, collection, []string{path}, ImportOptions{ReportProgress: func(Progress) {}, ReportRetry: func(error) {}})
 	require.NoError(t, err)
-	require.EqualValues(t, 1, rowCount)
+	require.EqualValues(t, 1, result.WrittenRowCount)
 	require.EqualValues(t, refusedWriteCount+1, gateway.writeCount.Load())
 	require.Equal(t, losesResponse, gateway.isProducerClosed.Load())
 }

@@ -44,7 +44,7 @@ func (i *importer) findColumnType(ctx context.Context, column string) (attribute
 func (i *importer) claimColumnTypes(ctx context.Context, row client.Row) error {
 	for _, column := range i.inferredColumns {
 		columnType := rowfile.GetScalarType(row.Attributes[column])
-		if i.record == nil || i.claimedTypes[column] != "" || columnType == attributeschema.Any {
+		if i.claimedTypes[column] != "" || columnType == attributeschema.Any {
 			continue
 		}
 		i.claimedTypes[column] = string(columnType)

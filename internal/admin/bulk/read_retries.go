@@ -36,14 +36,6 @@ func (t retryingTarget) Get(ctx context.Context, collection string, keys []strin
 	return result, err
 }
 
-func (t retryingTarget) GetWithoutVectors(ctx context.Context, collection string, keys []string, options ...client.ReadOption) (result client.GetResult, err error) {
-	err = t.retryDuringOverload(ctx, func(ctx context.Context) (err error) {
-		result, err = t.ImportTarget.GetWithoutVectors(ctx, collection, keys, options...)
-		return err
-	})
-	return result, err
-}
-
 func (t retryingTarget) Scan(ctx context.Context, collection string, query client.ScanQuery, options ...client.ReadOption) (result client.ScanResult, err error) {
 	err = t.retryDuringOverload(ctx, func(ctx context.Context) (err error) {
 		result, err = t.ImportTarget.Scan(ctx, collection, query, options...)

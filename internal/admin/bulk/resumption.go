@@ -4,103 +4,150 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"io/fs"
+	"maps"
 	"slices"
-	"sync"
-
-	"golang.org/x/sync/errgroup"
+	"syscall"
 
 	"github.com/gunnarsen-visual/veclog/client"
 	"github.com/gunnarsen-visual/veclog/internal/admin/rowfile"
+	"github.com/gunnarsen-visual/veclog/internal/base/shard"
 )
 
-var errLookupComplete = errors.New("the lookup needs no further row")
+// Resumption decides which rows a repeated import skips. Without it, a repeat undoes other writers' changes:
+//
+//  1. An import writes the row of key k, and stops at a later invalid row.
+//  2. A takedown deletes k.
+//  3. The invalid row is corrected, and the repeated import writes k again.
+//
+// Invariant: if the input still has the last row that the checkpoint records as written for a key, neither that row nor
+// an earlier one of the key is written. Rows are compared by checksum, so it holds in whichever way the files have changed.
+// The comparison reads the whole input first, because a key's last written row can follow other rows of that key.
 
-// inputRow is a row's key and position in the dataset.
-type inputRow struct {
-	key       string
-	index     int64
-	fileStart rowfile.Position
+// The values of ImportOptions.UnacknowledgedRows.
+const (
+	SkipUnacknowledgedRows  = "skip"
+	WriteUnacknowledgedRows = "write"
+)
+
+// resumption is the result of comparing the input with the checkpoint.
+type resumption struct {
+	sentRows sentRows
+	// start is the file of the first row that may need a write.
+	start rowfile.Position
+	// readErr has ended the comparison after comparedRowCount rows.
+	readErr          error
+	comparedRowCount int64
 }
 
-// loadCheckpoint skips the rows of an interrupted import, up to the first whose key has been deleted since.
-func (i *importer) loadCheckpoint(ctx context.Context) error {
-	saved := i.checkpoint.load(ctx)
-	if saved.RowCount == 0 {
+// isWritten reports whether an earlier import has written the input's row at rowIndex, or a later row of its key.
+func (r resumption) isWritten(key string, rowIndex int64) bool {
+	sent := r.sentRows.findRow(key)
+	return sent != nil && rowIndex < sent.skipRowCount
+}
+
+// checkCompared fails if an earlier import may have written a row of key that the comparison could not read.
+func (r resumption) checkCompared(key string, rowIndex int64) error {
+	if r.readErr == nil {
 		return nil
 	}
-	i.options.ReportNotice(fmt.Sprintf("Looking up the %d rows of an interrupted import.", saved.RowCount))
-	missing, err := i.findFirstMissingRow(ctx, saved.RowCount)
-	if err != nil {
-		return fmt.Errorf("look up the rows of an interrupted import: %w; to continue without that check, pass --skip-rows %d", err, saved.RowCount)
-	}
-	i.start, i.skipRowCount, i.inheritedSentFileCount = saved.FileStart, saved.RowCount, saved.SentFileCount
-	if missing != nil {
-		i.start, i.skipRowCount = missing.fileStart, missing.index
-		i.options.ReportNotice(fmt.Sprintf("The key %.64q is no longer stored, so its row and all later ones are written again.", missing.key))
-		if saved.FileStart.HasKeys {
-			// Those later rows may have replaced rows that are skipped.
-			i.inheritedSentFileCount = max(saved.SentFileCount, saved.FileStart.FileIndex+1)
-		}
-	}
-	if i.skipRowCount > 0 {
-		i.options.ReportNotice(fmt.Sprintf("Continuing an interrupted import after its first %d rows. To start again, pass --skip-rows 0.", i.skipRowCount))
+	if sent := r.sentRows.findRow(key); rowIndex >= r.comparedRowCount || sent != nil && !sent.isInInput {
+		return r.readErr
 	}
 	return nil
 }
 
-// findFirstMissingRow returns nil if the keys of the dataset's first rowCount rows are all stored.
-func (i *importer) findFirstMissingRow(ctx context.Context, rowCount int64) (first *inputRow, _ error) {
-	lookups, ctx := errgroup.WithContext(ctx)
-	lookups.SetLimit(maxPendingBatchCount)
-	var mutex sync.Mutex
-	var batch []inputRow
-	var readRowCount int64
-	readErr := i.dataset.ReadKeys(ctx, func(row rowfile.Row) error {
-		batch = append(batch, inputRow{row.Key, readRowCount, row.FileStart})
-		if readRowCount++; readRowCount < rowCount && len(batch) < getLookupRowCount(i.collection) {
-			return nil
+// startCheckpoint must follow the fence of interrupted imports, after which their batches can no longer commit.
+func (i *importer) startCheckpoint(ctx context.Context) (err error) {
+	if i.options.CheckpointDirectory == "" || i.dataset.HasPipe() {
+		return nil
+	}
+	skipsRows := i.options.SkipRowCount != nil
+	i.checkpoint, err = openCheckpoint(i.options.CheckpointDirectory, i.collection.ID, i.dataset.InputIDs, skipsRows && i.skipRowCount == 0)
+	if errors.Is(err, fs.ErrPermission) || errors.Is(err, syscall.EROFS) || errors.Is(err, syscall.ENOTDIR) {
+		i.options.ReportNotice(fmt.Sprintf("A repeat of this import will write every row again, because it cannot keep a checkpoint: %v", err))
+		return nil
+	}
+	if err == nil && !skipsRows {
+		i.resumption.sentRows, err = i.checkpoint.readSentRows()
+	}
+	if err != nil {
+		return fmt.Errorf("open the checkpoint: %w", err)
+	}
+	if len(i.resumption.sentRows) == 0 {
+		return nil
+	}
+	i.options.ReportNotice(fmt.Sprintf("Comparing the input with the %d rows that earlier imports of it have sent.", len(i.resumption.sentRows)))
+	return i.resolveUnacknowledgedRows(ctx, i.resumption.compareInput(ctx, i.dataset, i.validateRow))
+}
+
+// compareInput marks the input's rows that were sent before, and returns those without an acknowledgement by key.
+func (r *resumption) compareInput(ctx context.Context, dataset *rowfile.Dataset, validateRow rowfile.RowValidator) map[string]rowfile.Row {
+	unacknowledgedRows := map[string]rowfile.Row{}
+	areAllWritten := true
+	r.readErr = dataset.ReadRows(ctx, rowfile.Position{}, validateRow, func(row rowfile.Row) error {
+		if r.comparedRowCount++; areAllWritten {
+			r.start = row.FileStart
 		}
-		rows := batch
-		batch = nil
-		lookups.Go(func() error {
-			missing, err := i.findMissingRow(ctx, rows)
-			mutex.Lock()
-			defer mutex.Unlock()
-			if missing != nil && (first == nil || missing.index < first.index) {
-				first = missing
+		sent := r.sentRows.findRow(row.Key)
+		isSent := sent != nil && row.ValidationErr == nil && sent.checksum == row.Checksum
+		if areAllWritten = areAllWritten && isSent && sent.isAcknowledged; isSent {
+			if sent.isInInput, sent.skipRowCount = true, r.comparedRowCount; !sent.isAcknowledged {
+				unacknowledgedRows[row.Key] = row
 			}
-			return err
-		})
-		mutex.Lock()
-		defer mutex.Unlock()
-		if first != nil || readRowCount == rowCount {
-			return errLookupComplete
 		}
 		return nil
 	})
-	switch err := lookups.Wait(); {
-	case err != nil || errors.Is(readErr, errLookupComplete):
-		return first, err
-	case readErr != nil:
-		return nil, readErr
-	default:
-		return nil, fmt.Errorf("the input has only %d rows", readRowCount)
-	}
+	return unacknowledgedRows
 }
 
-// findMissingRow returns the first of rows whose key is not stored, or nil.
-func (i *importer) findMissingRow(ctx context.Context, rows []inputRow) (*inputRow, error) {
-	keys := make([]string, len(rows))
-	for index, row := range rows {
-		keys[index] = row.key
+// resolveUnacknowledgedRows finds out which of rowsByKey have committed. The rows of one batch and shard commit together,
+// so they have if all are stored as sent, and are written now if none is. If only some are, then either the others were
+// changed after the commit, or the equal ones are older than a batch that never committed. Only the user knows which.
+func (i *importer) resolveUnacknowledgedRows(ctx context.Context, rowsByKey map[string]rowfile.Row) error {
+	type commitUnit struct{ batchIndex, shardIndex uint32 }
+	getCommitUnit := func(key string) commitUnit {
+		return commitUnit{i.resumption.sentRows.findRow(key).batchIndex, shard.RouteKey(key, uint32(i.collection.ShardCount))}
 	}
-	stored, err := i.target.GetWithoutVectors(ctx, i.collection.Name, keys, client.WithStrongConsistency(), client.WithExpectedID(i.collection.ID))
-	isStored := make(map[string]bool, len(stored.Rows))
-	for _, row := range stored.Rows {
-		isStored[row.Key] = true
+	keys := slices.Sorted(maps.Keys(rowsByKey))
+	writtenChecksums, hasEqualRow := map[string]uint64{}, map[commitUnit]bool{}
+	for chunk := range slices.Chunk(keys, getLookupRowCount(i.collection)) {
+		stored, err := i.target.Get(ctx, i.collection.Name, chunk, client.WithStrongConsistency(), client.WithExpectedID(i.collection.ID))
+		if err != nil {
+			return fmt.Errorf("look up the unacknowledged rows of an interrupted import: %w", err)
+		}
+		for _, row := range stored.Rows {
+			if sent := rowsByKey[row.Key]; areRowsEqual(row, sent.Row, i.schema, i.space.Type) {
+				writtenChecksums[row.Key], hasEqualRow[getCommitUnit(row.Key)] = sent.Checksum, true
+			}
+		}
 	}
-	if index := slices.IndexFunc(keys, func(key string) bool { return !isStored[key] }); index >= 0 && err == nil {
-		return &rows[index], nil
+	var ambiguousKeys []string
+	for _, key := range keys {
+		if _, isWritten := writtenChecksums[key]; isWritten {
+			continue
+		}
+		isAmbiguous := hasEqualRow[getCommitUnit(key)]
+		if isAmbiguous {
+			ambiguousKeys = append(ambiguousKeys, key)
+		}
+		if isAmbiguous && i.options.UnacknowledgedRows == SkipUnacknowledgedRows {
+			writtenChecksums[key] = rowsByKey[key].Checksum
+		} else {
+			// The row itself is written, but none of its key's earlier rows.
+			i.resumption.sentRows.findRow(key).skipRowCount--
+		}
 	}
-	return nil, err
+	if len(ambiguousKeys) > 0 && i.options.UnacknowledgedRows == "" {
+		return fmt.Errorf("an interrupted import got no acknowledgement for a batch that is stored except for %d rows, such as %.64q; "+
+			"if those were deleted or updated since, pass --unacknowledged-rows %s to leave them so, and otherwise pass --unacknowledged-rows %s",
+			len(ambiguousKeys), ambiguousKeys[:min(len(ambiguousKeys), 5)], SkipUnacknowledgedRows, WriteUnacknowledgedRows)
+	}
+	if resentCount := len(keys) - len(writtenChecksums); resentCount > 0 {
+		i.options.ReportNotice(fmt.Sprintf("Rows sent again: %d, for which an interrupted import got no acknowledgement, and which are not stored as it sent them.", resentCount))
+	}
+	if len(writtenChecksums) == 0 {
+		return nil
+	}
+	return i.checkpoint.recordBatch(writtenChecksums, func() error { return nil })
 }

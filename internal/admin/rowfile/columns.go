@@ -31,8 +31,6 @@ type ReadOptions struct {
 	// Format is an extension without its first dot, which replaces that of every file.
 	Format string
 
-	// readsOnlyKeys ignores every other column of a Parquet file, whose decoding is slow.
-	readsOnlyKeys bool
 	// isLaterFile is false for the first file of a dataset.
 	isLaterFile bool
 	// partitionValues holds the columns that the current file has in its path.
@@ -53,14 +51,11 @@ func (o ReadOptions) isVector(column string) bool {
 }
 
 func (o ReadOptions) isIgnored(column string) bool {
-	return slices.Contains(o.IgnoredColumns, column) || (o.readsOnlyKeys || strings.HasPrefix(column, unnamedIndexPrefix) || column == unnamedDaskIndexColumn) && !o.isKey(column)
+	return slices.Contains(o.IgnoredColumns, column) || (strings.HasPrefix(column, unnamedIndexPrefix) || column == unnamedDaskIndexColumn) && !o.isKey(column)
 }
 
 // checkColumns requires the vector among columns, and the key unless the file can be taken to have none.
 func (o ReadOptions) checkColumns(columns, pandasIndexColumns []string) error {
-	if o.readsOnlyKeys {
-		return nil
-	}
 	shownColumns := columns[:min(len(columns), 20)]
 	if _, isPartition := o.partitionValues[cmp.Or(o.KeyColumn, KeyColumn)]; !isPartition && !o.HasNoKeyColumn && !slices.ContainsFunc(columns, o.isKey) {
 		if o.KeyColumn != "" {

@@ -19,8 +19,6 @@ type dataFile struct {
 	// name identifies the file in messages. It is empty if the file is the only input.
 	name            string
 	partitionValues map[string]partitionValue
-	// inferredPartitionValues precede BindPartitionTypes, whose result changes once an import has stored a row.
-	inferredPartitionValues map[string]partitionValue
 	// getChecksum hashes the content at its first call. It is nil for a pipe, and for an object, whose version is its ETag.
 	getChecksum func() (uint64, error)
 }
@@ -40,7 +38,7 @@ func (f inputFile) verifyCopy(ctx context.Context) error {
 	}
 	actual, err := f.computeChecksum(ctx)
 	if expected := f.copyDigest.Sum64(); err == nil && actual != expected {
-		return fmt.Errorf("the temporary copy in %q is corrupt: its checksum is %x, expected %x; repeat the import with --skip-rows 0", os.TempDir(), actual, expected)
+		return fmt.Errorf("the temporary copy in %q is corrupt: its checksum is %x, expected %x; repeat the import", os.TempDir(), actual, expected)
 	}
 	return err
 }
@@ -124,7 +122,7 @@ func (f dataFile) countFileRows(ctx context.Context, options ReadOptions) (rowCo
 }
 
 func (f dataFile) readFileRows(ctx context.Context, options ReadOptions, handleRow func(Row) error) error {
-	options.partitionValues, options.readsOnlyKeys = f.partitionValues, options.readsOnlyKeys && f.extension == parquetExtension
+	options.partitionValues = f.partitionValues
 	return f.visitUnchangedContent(ctx, func(source inputFile) error {
 		if f.compression != nil && !f.isPipe() {
 			if err := source.verifyCompressedContent(); err != nil {
@@ -132,7 +130,7 @@ func (f dataFile) readFileRows(ctx context.Context, options ReadOptions, handleR
 			}
 		}
 		return f.readRows(source, options, func(row Row) (err error) {
-			if options.VectorBytes != "" && !options.readsOnlyKeys {
+			if options.VectorBytes != "" {
 				if row.Vector, err = decodeVectorBytes(row.Vector, options.VectorBytes); err != nil {
 					return fmt.Errorf("%s: %w", row.Location, err)
 				}

@@ -36,5 +36,5 @@ func TestCorruptTemporaryCopyIsReported(t *testing.T) {
 	require.ErrorContains(t, file.visitContent(t.Context(), func(source inputFile) error {
 		_, err := source.WriteAt([]byte(formatLine("b")), 0)
 		return err
-	}), "--skip-rows 0")
+	}), "repeat the import")
 }

@@ -5,7 +5,6 @@ import (
 	"context"
 	"crypto/sha256"
 	"fmt"
-	"maps"
 	"path"
 	"slices"
 	"strings"
@@ -20,30 +19,28 @@ type Dataset struct {
 	Name string
 	// MetadataFiles are the files and hidden directories among the inputs that are skipped.
 	MetadataFiles []string
-	files         []dataFile
-	keysFile      dataFile
-	options       ReadOptions
+	// InputIDs identify the absolute path of each input and the key prefix, whatever the content and the other options.
+	InputIDs []string
+	files    []dataFile
+	keysFile dataFile
+	options  ReadOptions
 	// checkedDirectories belong to no table or incomplete job.
 	checkedDirectories map[string]bool
 	// committedNamesByLog is nil for the log of a Spark stream that is absent or may not be read.
 	committedNamesByLog map[string]map[string]bool
-	// id identifies the inputs and the key prefix, whatever their content.
-	id [sha256.Size]byte
-	// fingerprints[i] identifies the content of the first i files. GetFingerprint extends it.
-	fingerprints [][sha256.Size]byte
 }
 
 // Position is the start of a file in a Dataset. Its zero value is the start of the first.
 type Position struct {
-	FileIndex int `json:"file_index"`
+	FileIndex int
 	// RowCount rows precede the file. HasKeys reports whether they had keys of their own.
-	RowCount int64 `json:"row_count"`
-	HasKeys  bool  `json:"has_keys"`
+	RowCount int64
+	HasKeys  bool
 }
 
 // OpenDataset lists the files of inputs. Each is a file, a directory or a glob, local or below an s3:// URL, or StandardInput.
 func OpenDataset(ctx context.Context, inputs []string, options ReadOptions) (*Dataset, error) {
-	d := &Dataset{options: options, checkedDirectories: map[string]bool{}, id: extendHash([sha256.Size]byte{}, options.KeyPrefix)}
+	d := &Dataset{options: options, checkedDirectories: map[string]bool{}}
 	d.committedNamesByLog = map[string]map[string]bool{}
 	for _, input := range inputs {
 		files, inputPath, err := openFileSystem(input)
@@ -69,7 +66,7 @@ func OpenDataset(ctx context.Context, inputs []string, options ReadOptions) (*Da
 	if err := removeOuterPartitionsOfExports(ctx, d.files); err != nil {
 		return nil, err
 	}
-	return d, d.computeFingerprints(ctx)
+	return d, d.findKeysFile(ctx)
 }
 
 func (d *Dataset) addInput(ctx context.Context, files fileSystem, inputPath string) error {
@@ -101,7 +98,8 @@ func (d *Dataset) addInput(ctx context.Context, files fileSystem, inputPath stri
 	if err != nil {
 		return err
 	}
-	d.id = extendHash(d.id, files.formatPath(absolutePath))
+	inputHash := sha256.Sum256(fmt.Appendf(nil, "%q %q", files.formatPath(absolutePath), d.options.KeyPrefix))
+	d.InputIDs = append(d.InputIDs, fmt.Sprintf("%x", inputHash[:16]))
 	partitions, err := newPartitionReader(files, directory, d.options)
 	if err != nil {
 		return err
@@ -130,7 +128,6 @@ func (d *Dataset) addInput(ctx context.Context, files fileSystem, inputPath stri
 				return err
 			}
 		}
-		file.inferredPartitionValues = maps.Clone(file.partitionValues)
 		inputFiles = append(inputFiles, file)
 	}
 	inputFiles, cachePaths, err := separateCacheFiles(ctx, inputFiles)
@@ -153,51 +150,20 @@ func (d *Dataset) getTypeName(filePath, inputPath string) string {
 	}
 }
 
-// computeFingerprints computes the first one, which covers the options and the keys file.
-func (d *Dataset) computeFingerprints(ctx context.Context) error {
-	if d.options.KeysFile != "" {
-		entry, err := localFileSystem{}.getEntry(ctx, d.options.KeysFile)
-		if err != nil {
-			return err
-		}
-		if d.keysFile = newDataFile(ctx, localFileSystem{}, entry); d.keysFile.isPipe() {
-			return fmt.Errorf("--keys-file %s is read twice, so it must be a regular file", d.options.KeysFile)
-		}
+func (d *Dataset) findKeysFile(ctx context.Context) error {
+	if d.options.KeysFile == "" {
+		return nil
 	}
-	fingerprint, err := d.keysFile.extendFingerprint(extendHash(d.id, d.options))
-	d.fingerprints = append(d.fingerprints, fingerprint)
+	entry, err := localFileSystem{}.getEntry(ctx, d.options.KeysFile)
+	if err != nil {
+		return err
+	}
+	if d.keysFile = newDataFile(ctx, localFileSystem{}, entry); d.keysFile.isPipe() {
+		return fmt.Errorf("--keys-file %s is read twice, so it must be a regular file", d.options.KeysFile)
+	}
+	// The checksum precedes the first key, so that ReadRows detects any later change.
+	_, err = d.keysFile.getChecksum()
 	return err
-}
-
-func (f dataFile) extendFingerprint(fingerprint [sha256.Size]byte) (_ [sha256.Size]byte, err error) {
-	var checksum uint64
-	if f.getChecksum != nil {
-		checksum, err = f.getChecksum()
-	}
-	return extendHash(fingerprint, []any{f.fileEntry, checksum, f.inferredPartitionValues}), err
-}
-
-func extendHash(hash [sha256.Size]byte, value any) [sha256.Size]byte {
-	return sha256.Sum256(fmt.Appendf(hash[:], "%#v", value))
-}
-
-// GetID returns the same text for the same inputs and key prefix, whatever their content and the other options.
-func (d *Dataset) GetID() string { return fmt.Sprintf("%x", d.id[:16]) }
-
-// GetFingerprint returns a text that changes with the first fileCount files, or "" if they are fewer or include a pipe or
-// an unreadable file. It reads the local ones that ReadRows has not reached. Calls must not overlap.
-func (d *Dataset) GetFingerprint(fileCount int) string {
-	if fileCount < 0 || fileCount > len(d.files) {
-		return ""
-	}
-	for index := len(d.fingerprints) - 1; index < fileCount; index++ {
-		fingerprint, err := d.files[index].extendFingerprint(d.fingerprints[index])
-		if err != nil || d.files[index].isPipe() {
-			return ""
-		}
-		d.fingerprints = append(d.fingerprints, fingerprint)
-	}
-	return fmt.Sprintf("%x", d.fingerprints[fileCount])
 }
 
 // HasPipe reports whether an input can be read only once.
@@ -265,13 +231,6 @@ func (d *Dataset) ReadRows(ctx context.Context, start Position, validateRow RowV
 		}
 	}
 	return nil
-}
-
-// ReadKeys is ReadRows from the first file, for valid rows of which handleRow needs neither the vector nor the attributes.
-func (d *Dataset) ReadKeys(ctx context.Context, handleRow func(Row) error) error {
-	keys := *d
-	keys.options.readsOnlyKeys = true
-	return keys.ReadRows(ctx, Position{}, nil, handleRow)
 }
 
 func sumFileSizes(files []dataFile) (size float64) {

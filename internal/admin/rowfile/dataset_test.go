@@ -298,23 +298,6 @@ func TestMetadataWithANestedVectorIsSkipped(t *testing.T) {
 	}
 }
 
-func TestKeysAloneEqualThoseOfTheRows(t *testing.T) {
-	content := encodeExportedRow(t, ".parquet")
-	directory := writeFiles(t, map[string]string{"p=x/a.parquet": content, "p=y/b.parquet": content})
-	for _, options := range []ReadOptions{{}, {KeyPrefix: "p"}, {HasNoKeyColumn: true}, {KeyColumn: "p"}} {
-		expected, err := readPath(directory, options)
-		require.NoError(t, err)
-		dataset, err := OpenDataset(t.Context(), []string{directory}, options)
-		require.NoError(t, err)
-		var keys []string
-		require.NoError(t, dataset.ReadKeys(t.Context(), func(row Row) error {
-			keys = append(keys, row.Key)
-			return nil
-		}))
-		require.Equal(t, []string{expected[0].Key, expected[1].Key}, keys)
-	}
-}
-
 func TestParentOfASymbolicLinkIsThatOfItsTarget(t *testing.T) {
 	directory := writeFiles(t, map[string]string{
 		"volume/work/.empty": "", "volume/daily/day=1/a.jsonl": formatLine("a"), "daily/day=2/a.jsonl": formatLine("other"),

@@ -60,13 +60,13 @@ func (f dataFile) openUnchanged(ctx context.Context) (inputFile, error) {
 	return source, nil
 }
 
-// visitUnchangedContent is visitContent, but then fails if the content differs from that of the file's fingerprint.
+// visitUnchangedContent is visitContent, but then fails if the content differs from that of the file's first read.
 func (f dataFile) visitUnchangedContent(ctx context.Context, visit func(inputFile) error) error {
 	if f.getChecksum == nil {
 		return f.visitContent(ctx, visit)
 	}
 	return f.visitContent(ctx, func(source inputFile) error {
-		// The checksum precedes the first row, so that no checkpoint describes newer content than was read.
+		// The checksum precedes the first row, so that it reveals a change during any read of the file.
 		if _, err := f.getChecksum(); err != nil {
 			return err
 		}

@@ -32,7 +32,7 @@ func startValidation(rows []Row, validateRow RowValidator) *rowChunk {
 	if validateRow != nil {
 		chunk.validation.Go(func() {
 			for index := range rows {
-				rows[index].Size, rows[index].ValidationErr = validateRow(rows[index].Row)
+				rows[index].Size, rows[index].Checksum, rows[index].ValidationErr = validateRow(rows[index].Row)
 			}
 		})
 	}

@@ -24,13 +24,14 @@ type Row struct {
 	Progress float64
 	// FileStart is where the row's file starts in the dataset.
 	FileStart Position
-	// Size and ValidationErr are the results of the RowValidator, if there is one.
+	// Size, Checksum and ValidationErr are the results of the RowValidator, if there is one.
 	Size          int
+	Checksum      uint64
 	ValidationErr error
 }
 
-// RowValidator returns the encoded size of a row, whose key is not final yet. It is called concurrently.
-type RowValidator func(client.Row) (size int, err error)
+// RowValidator returns the encoded size and a checksum of a row, whose key is not final yet. It is called concurrently.
+type RowValidator func(client.Row) (size int, checksum uint64, err error)
 
 // Location is a line number, which starts at 1, or a row index, which starts at 0.
 type Location struct {
