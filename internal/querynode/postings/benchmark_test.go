@@ -48,7 +48,7 @@ func newCorpus(t testing.TB, set vectorSet, space vector.Space, trainedRowCount,
 	return newCorpusWithEntries(t, set, space, trainedRowCount, rowCount, *hasSecondEntries)
 }
 
-func newCorpusWithEntries(t testing.TB, set vectorSet, space vector.Space, trainedRowCount, rowCount int, hasSecondEntries bool) *corpus {
+func trainCodebook(t testing.TB, set vectorSet, space vector.Space, trainedRowCount int) *ivf.Codebook {
 	listCount, values := ivf.ChooseListCount(int64(trainedRowCount)), make([]float32, space.Dimension)
 	trainer := ivf.NewTrainer(space, listCount, 1)
 	for index := range ivf.ChooseSampleCount(int64(trainedRowCount), listCount) {
@@ -57,9 +57,18 @@ func newCorpusWithEntries(t testing.TB, set vectorSet, space vector.Space, train
 	}
 	codebook, err := trainer.Train(t.Context(), runtime.GOMAXPROCS(0))
 	require.NoError(t, err)
+	return codebook
+}
+
+func newCorpusWithEntries(t testing.TB, set vectorSet, space vector.Space, trainedRowCount, rowCount int, hasSecondEntries bool) *corpus {
+	codebook := trainCodebook(t, set, space, trainedRowCount)
 	if hasSecondEntries {
 		codebook = codebook.WithSecondEntries()
 	}
+	return newCorpusWithCodebook(t, set, space, codebook, rowCount)
+}
+
+func newCorpusWithCodebook(t testing.TB, set vectorSet, space vector.Space, codebook *ivf.Codebook, rowCount int) *corpus {
 	var keys []attributeindex.SignatureKey
 	keys = append(keys, compileFilter(t, "attributes.random < 0.5 && attributes.component < 0.5 && attributes.topic < 1").GetSelector().NewSignatureFilter().Keys()...)
 	const shardCount = 16

@@ -1,6 +1,7 @@
 package postings
 
 import (
+	"bytes"
 	"cmp"
 	"context"
 	"math"
@@ -20,8 +21,8 @@ const (
 	duplicateBucketBits = 12
 )
 
-// getDuplicateLimit returns how many matches of one list with the same first estimate a search considers. An estimate
-// includes a float32 factor of its row, so such rows are identical up to rounding, and any of them serve as hits.
+// getDuplicateLimit returns how many matches of one list with the same first estimate a search considers. Such rows are
+// usually identical, and then any of them serve as hits.
 func (l *Lists) getDuplicateLimit(topK int) int {
 	limit := max(minDuplicateLimit, l.codebook.ListCount()/listsPerDuplicate, 2*topK)
 	if l.settledLayerCount.Load() > 0 {
@@ -42,6 +43,8 @@ type duplicate struct {
 type duplicateGroup struct {
 	rows     []duplicate
 	maxOrder uint64
+	// hasDistinctVectors is set if the rows differ by less than the codebook resolves. None of them is hidden then.
+	hasDistinctVectors bool
 }
 
 // hideDuplicates removes the estimates of the rows beyond duplicateLimit from the list in the blocks [start, end),
@@ -74,6 +77,9 @@ func (f *matchFinder) hideDuplicates(ctx context.Context, start, end int) error 
 				groups[estimate] = group
 			}
 		}
+		if group.hasDistinctVectors {
+			continue
+		}
 		row := scanner.getReference(offset + index)
 		if !f.views.includes(row) || f.getOrder(row) > group.maxOrder {
 			estimates[index] = noEstimate
@@ -84,13 +90,19 @@ func (f *matchFinder) hideDuplicates(ctx context.Context, start, end int) error 
 		}
 	}
 	for _, group := range groups {
-		if len(group.rows) >= f.duplicateLimit {
+		if len(group.rows) >= f.duplicateLimit && !group.hasDistinctVectors {
 			if err := f.truncateGroup(ctx, group); err != nil {
 				return err
 			}
 		}
 	}
 	return nil
+}
+
+// getVector takes a row that is live.
+func (f *matchFinder) getVector(row duplicate) []byte {
+	stored, _ := f.views.findLiveRow(f.refiner.scanner.getReference(row.index))
+	return stored.GetStoredVector()
 }
 
 // truncateGroup keeps the first duplicateLimit matches of group, and removes the estimates of its other rows.
@@ -107,10 +119,11 @@ func (f *matchFinder) truncateGroup(ctx context.Context, group *duplicateGroup) 
 			}
 			isKept, row.isChecked = len(matches) > 0, true
 		}
-		if isKept {
-			kept = append(kept, row)
-		} else {
+		if !isKept {
 			scanner.estimates[row.index] = noEstimate
+		} else if kept = append(kept, row); len(kept) == f.duplicateLimit && !bytes.Equal(f.getVector(kept[0]), f.getVector(row)) {
+			group.hasDistinctVectors = true
+			return nil
 		}
 	}
 	if group.rows = kept; len(kept) == f.duplicateLimit {

@@ -225,11 +225,15 @@ func (s *Searcher) rescoreBestMatches(ctx context.Context, hitCount int) (isExha
 		standardError, meanBestIndex := computeStandardError(matches[:count]), s.computeMeanBestIndex(matches[:count], bestCount)
 		requiredEvidence := rescoringEvidence + float64(rescoringSlope*s.getEffort(bound, remoteRescoringEffort)) + float64(dotRescoringWeight*s.getDotEffort())
 		wideListLimit := s.computeWideListLimit(matches[:count], bound, standardError)
+		// Rows that the codebook cannot tell apart share their errors. The rescored ones can then have a small error, and the best can come
+		// early, although all estimates are noise. So neither term counts for more errors than the exact distances have spanned beyond bound.
+		maxTerm := (float64(findMaxDistance(matches[:count])) - float64(bound)) / max(standardError, s.predictError(matches[:count]))
 		// The second term stays near log 2 while the codes cannot tell the matches apart, as among near-duplicates, whose
 		// common error says nothing about the next match.
 		isSufficient := func(prefixLength int) bool {
-			return float64(matches[prefixLength].estimate) > wideListLimit && (float64(matches[prefixLength].estimate)-float64(bound))/standardError+
-				float64(orderWeight*math.Log(float64(prefixLength)/meanBestIndex)) > requiredEvidence
+			nextEstimate := float64(matches[prefixLength].estimate)
+			distanceTerm, orderTerm := (nextEstimate-float64(bound))/standardError, float64(orderWeight*math.Log(float64(prefixLength)/meanBestIndex))
+			return nextEstimate > wideListLimit && min(distanceTerm, maxTerm)+min(orderTerm, maxTerm) > requiredEvidence
 		}
 		if err := ctx.Err(); err != nil || isSufficient(count) {
 			if count == firstCount {
@@ -243,6 +247,20 @@ func (s *Searcher) rescoreBestMatches(ctx context.Context, hitCount int) (isExha
 			return false, err
 		}
 	}
+}
+
+func findMaxDistance(rescored []match) float32 {
+	maxDistance := -infinity
+	for index := range rescored {
+		maxDistance = max(maxDistance, rescored[index].distance)
+	}
+	return maxDistance
+}
+
+// predictError returns the standard error that the estimates of matches would have if their rows were independent.
+func (s *Searcher) predictError(matches []match) float64 {
+	scanner := &s.finder.refiner.scanner
+	return scanner.query.PredictError(scanner.getProbe(0), s.computeMeanRadius(matches))
 }
 
 func computeStandardError(rescored []match) float64 {

@@ -19,7 +19,7 @@ const (
 )
 
 // codeErrors holds, by bit count, the mean squared error of an estimated dot product of two unit vectors, times their length.
-var codeErrors = [...]float64{1: 0.571, 2: 0.135}
+var codeErrors = [...]float64{1: 0.571, 2: 0.135, 4: 0.0117}
 
 // splitDot is a dot product, as that of the heads and that of the tails.
 type splitDot struct{ head, tail float64 }
