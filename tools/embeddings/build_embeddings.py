@@ -1,11 +1,11 @@
-"""Builds a set of real 768-dimensional embeddings and its held-out queries for `veclog bench --vectors`."""
+"""Builds a set of real embeddings and its queries for `veclog bench --vectors`."""
 
 import argparse
 import functools
 import multiprocessing
 import os
 import random
-from collections.abc import Callable, Sequence
+from collections.abc import Callable, Iterator, Sequence
 from concurrent.futures import ProcessPoolExecutor
 from dataclasses import dataclass
 from pathlib import Path
@@ -22,6 +22,10 @@ Vectors = NDArray[np.float32]
 
 IMAGE_MODEL = "google/vit-base-patch16-224"
 TEXT_MODEL = "sentence-transformers/all-mpnet-base-v2"
+CLIP_MODEL = "laion/CLIP-ViT-B-32-laion2B-s34B-b79K"
+TEXT_QUERY_COUNT = 2000
+# Without native instructions, bfloat16 is several times slower than float32.
+COMPUTE_TYPE = torch.bfloat16 if torch.cpu._is_avx512_bf16_supported() else torch.float32
 
 
 @functools.cache
@@ -29,19 +33,39 @@ def load_model(name: str) -> Any:
     torch.set_num_threads(1)
     transformers.logging.set_verbosity_error()
     transformers.logging.disable_progress_bar()
-    return transformers.AutoModel.from_pretrained(name, add_pooling_layer=False).to(torch.bfloat16).eval()
+    options = {} if name == CLIP_MODEL else {"add_pooling_layer": False}
+    return transformers.AutoModel.from_pretrained(name, **options).to(COMPUTE_TYPE).eval()
+
+
+def iterate_pixel_batches(images: Sequence[Path | debian_inputs.Pixels], batch_size: int) -> Iterator[Any]:
+    """Yields tensors of batch_size images, with values from 0 to 1 and the channel as the last axis."""
+    for start in range(0, len(images), batch_size):
+        pixels = np.stack([debian_inputs.decode_image(image) for image in images[start : start + batch_size]])
+        yield torch.from_numpy(pixels) / 255
 
 
 def embed_images(images: Sequence[Path | debian_inputs.Pixels]) -> Vectors:
     """Returns the last hidden state of each image's class token."""
-    batch_size = 5
     batches = []
-    for start in range(0, len(images), batch_size):
-        pixels = np.stack([debian_inputs.decode_image(image) for image in images[start : start + batch_size]])
-        pixel_values = torch.from_numpy(pixels).permute(0, 3, 1, 2) / 127.5 - 1
-        states = load_model(IMAGE_MODEL)(pixel_values=pixel_values.bfloat16()).last_hidden_state
-        batches.append(states[:, 0].float().numpy())
+    for pixels in iterate_pixel_batches(images, batch_size=5):
+        pixel_values = (2 * pixels - 1).permute(0, 3, 1, 2).to(COMPUTE_TYPE)
+        batches.append(load_model(IMAGE_MODEL)(pixel_values=pixel_values).last_hidden_state[:, 0].float().numpy())
     return np.concatenate(batches)
+
+
+def embed_clip_images(images: Sequence[Path | debian_inputs.Pixels]) -> Vectors:
+    mean = torch.tensor(transformers.image_utils.OPENAI_CLIP_MEAN)
+    deviation = torch.tensor(transformers.image_utils.OPENAI_CLIP_STD)
+    batches = []
+    for pixels in iterate_pixel_batches(images, batch_size=25):
+        pixel_values = ((pixels - mean) / deviation).permute(0, 3, 1, 2).to(COMPUTE_TYPE)
+        batches.append(load_model(CLIP_MODEL).get_image_features(pixel_values).pooler_output.float().numpy())
+    return np.concatenate(batches)
+
+
+def embed_clip_texts(texts: Sequence[str]) -> Vectors:
+    tokens = transformers.AutoTokenizer.from_pretrained(CLIP_MODEL)(list(texts), padding=True, return_tensors="pt")
+    return np.asarray(load_model(CLIP_MODEL).get_text_features(**tokens).pooler_output.float(), np.float32)
 
 
 def embed_sentences(sentences: Sequence[str]) -> Vectors:
@@ -66,11 +90,33 @@ class EmbeddingSet:
     default_row_count: int
     query_count: int
     chunk_size: int
+    # These give the short text queries, whose distribution differs from that of the rows.
+    load_text_queries: Callable[[Path], list[str]] | None = None
+    embed_text_queries: Callable[[Sequence[str]], Vectors] = embed_sentences
 
 
 EMBEDDING_SETS = {
     "images": EmbeddingSet(debian_inputs.load_images, embed_images, 51_000, query_count=2000, chunk_size=250),
-    "text": EmbeddingSet(debian_inputs.load_sentences, embed_sentences, 505_000, query_count=10_000, chunk_size=2500),
+    "text": EmbeddingSet(
+        debian_inputs.load_sentences,
+        embed_sentences,
+        505_000,
+        query_count=10_000,
+        chunk_size=2500,
+        load_text_queries=debian_inputs.load_keyword_queries,
+    ),
+    "clip": EmbeddingSet(
+        functools.partial(
+            debian_inputs.load_images,
+            png_packages=debian_inputs.PICTURE_PACKAGES + debian_inputs.ICON_AND_GAME_PACKAGES,
+        ),
+        embed_clip_images,
+        120_000,
+        query_count=2000,
+        chunk_size=250,
+        load_text_queries=debian_inputs.load_image_queries,
+        embed_text_queries=embed_clip_texts,
+    ),
 }
 
 
@@ -80,11 +126,11 @@ def save_atomically(path: Path, vectors: Vectors) -> None:
     temporary_path.replace(path)
 
 
-def build_chunk(embedding_set: EmbeddingSet, inputs: Sequence[Any], path: Path) -> Path:
+def build_chunk(embed_inputs: Callable[[Sequence[Any]], Vectors], inputs: Sequence[Any], path: Path) -> Path:
     """Saves the unit-length embeddings of inputs at path, unless an earlier run did."""
     if not path.exists():
         with torch.inference_mode():
-            vectors = embedding_set.embed_inputs(inputs)
+            vectors = embed_inputs(inputs)
         save_atomically(path, vectors / np.linalg.norm(vectors, axis=1, keepdims=True))
     return path
 
@@ -97,13 +143,19 @@ def build_set(name: str, row_count: int, output_directory: Path, process_count: 
         raise SystemExit(f"--rows is {row_count}, expected 1 to {len(inputs) - query_count}")
     random.Random(1).shuffle(inputs)
 
+    if embedding_set.load_text_queries:
+        texts = embedding_set.load_text_queries(output_directory / "packages")
+        texts = random.Random(1).sample(texts, min(len(texts), TEXT_QUERY_COUNT))
+        (output_directory / f"{name}-text-queries.txt").write_text("".join(f"{text}\n" for text in texts))
+        build_chunk(embedding_set.embed_text_queries, texts, output_directory / f"{name}-text-queries.npy")
+
     chunks_directory = output_directory / f"{name}-chunks"
     chunks_directory.mkdir(exist_ok=True)
     starts = range(0, query_count + row_count, chunk_size)
     chunks = []
     with ProcessPoolExecutor(process_count, multiprocessing.get_context("spawn")) as executor:
         for path in executor.map(
-            functools.partial(build_chunk, embedding_set),
+            functools.partial(build_chunk, embedding_set.embed_inputs),
             [inputs[start : start + chunk_size] for start in starts],
             [chunks_directory / f"{start}.npy" for start in starts],
         ):
@@ -122,7 +174,7 @@ def build_set(name: str, row_count: int, output_directory: Path, process_count: 
 def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("name", choices=EMBEDDING_SETS)
-    parser.add_argument("--rows", type=int, help="inputs to embed besides the queries (default: 51,000 or 505,000)")
+    parser.add_argument("--rows", type=int, help="inputs to embed besides the queries (default: see README.md)")
     parser.add_argument("--output-directory", type=Path, default=Path(".cache/embeddings"))
     parser.add_argument("--processes", type=int, default=os.cpu_count(), help="single-threaded worker processes")
     arguments = parser.parse_args()

@@ -1,11 +1,13 @@
-"""Distinct images and sentences from Debian packages. README.md credits the packages."""
+"""Distinct images, sentences and short text queries from Debian packages. README.md credits the packages."""
 
 import gzip
 import hashlib
+import itertools
+import random
 import re
 import subprocess
 import tempfile
-from collections.abc import Iterator
+from collections.abc import Iterator, Sequence
 from pathlib import Path
 
 import numpy as np
@@ -18,7 +20,14 @@ IMAGE_SIZE = 224
 MAX_PIXEL_COUNT = 20_000_000
 MIN_WORD_COUNT, MAX_WORD_COUNT = 4, 24
 
-PNG_PACKAGES = ("openclipart-png", "tuxpaint-stamps-default")
+PICTURE_PACKAGES = ("openclipart-png", "tuxpaint-stamps-default")
+ICON_AND_GAME_PACKAGES = (
+    "faenza-icon-theme",
+    "moka-icon-theme",
+    "obsidian-icon-theme",
+    "oxygen-icon-theme",
+    "wesnoth-1.16-data",
+)
 TEXT_FILE_PATTERNS = {
     "dict-foldoc": "*.dict.dz",
     "dict-gcide": "*.dict.dz",
@@ -28,6 +37,10 @@ TEXT_FILE_PATTERNS = {
     "perl-doc": "*.pod",
     "python3.11-doc": "*.rst.txt",
 }
+# The classes of Fashion-MNIST, and words that a buyer adds to them.
+GARMENTS = ("t-shirt", "trousers", "pullover", "dress", "coat", "sandals", "shirt", "sneakers", "bag", "ankle boots")
+GARMENT_STYLES = ("black", "white", "gray", "striped", "patterned", "plain", "casual", "elegant", "sporty", "vintage")
+GARMENT_TEMPLATES = ("{} {}", "{} {} for women", "{} {} product photo")
 
 _SENTENCE_BOUNDARY = re.compile(r'\n\s*\n|(?<=[.?!;])\s+|\d+: |["\[\]]')
 _PROSE = re.compile(r"[A-Za-z][A-Za-z0-9 ,'()-]*[.?!]?")
@@ -66,7 +79,7 @@ def load_sentences(packages_directory: Path) -> list[str]:
     return list(sentences.values())
 
 
-def load_images(packages_directory: Path) -> list[Path | Pixels]:
+def load_images(packages_directory: Path, png_packages: Sequence[str] = PICTURE_PACKAGES) -> list[Path | Pixels]:
     """Returns distinct images, each as the path of a PNG file or as grayscale pixels."""
     header_size, side_length = 16, 28
     images: dict[bytes, Path | Pixels] = {}
@@ -74,12 +87,38 @@ def load_images(packages_directory: Path) -> list[Path | Pixels]:
         pixels = np.frombuffer(gzip.decompress(path.read_bytes()), np.uint8, offset=header_size)
         images.update((image.tobytes(), image) for image in pixels.reshape(-1, side_length, side_length))
     Image.MAX_IMAGE_PIXELS = None  # Opening reads only the header, and larger images are skipped below.
-    for package in PNG_PACKAGES:
+    for package in png_packages:
         for path in list_package_files(packages_directory, package, "*.png"):
             with Image.open(path) as image:
                 if image.width * image.height <= MAX_PIXEL_COUNT:
                     images.setdefault(hashlib.sha256(path.read_bytes()).digest(), path)
     return list(images.values())
+
+
+def load_keyword_queries(packages_directory: Path) -> list[str]:
+    """Returns distinct queries, each of one to three long words of a random sentence."""
+    generator = random.Random(1)
+    queries = set()
+    for sentence in generator.sample(load_sentences(packages_directory), 10_000):
+        if words := re.findall(r"[a-z]{5,}", sentence.lower()):
+            queries.add(" ".join(generator.sample(words, min(len(words), generator.randint(1, 3)))))
+    return sorted(queries)
+
+
+def load_image_queries(packages_directory: Path) -> list[str]:
+    """Returns distinct queries for garments, and for the subjects that the pictures' file names give."""
+    queries = {
+        template.format(style, garment)
+        for template, style, garment in itertools.product(GARMENT_TEMPLATES, GARMENT_STYLES, GARMENTS)
+    }
+    # The file names of the Open Clip Art Library often end in an author's name, which is not a lowercase headword.
+    (dictionary_path,) = list_package_files(packages_directory, "dict-wn", "*.dict.dz")
+    headwords = set(re.findall(r"^[a-z]{3,}$", gzip.decompress(dictionary_path.read_bytes()).decode(), re.MULTILINE))
+    for package in PICTURE_PACKAGES:
+        for path in list_package_files(packages_directory, package, "*.png"):
+            if words := list(itertools.takewhile(headwords.__contains__, re.findall(r"[a-z]+", path.stem.lower()))):
+                queries.add(" ".join(words[:3]))
+    return sorted(queries)
 
 
 def decode_image(source: Path | Pixels) -> Pixels:
