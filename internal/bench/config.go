@@ -10,6 +10,7 @@ import (
 	"github.com/spf13/pflag"
 
 	"github.com/gunnarsen-visual/veclog/internal/bench/checker"
+	"github.com/gunnarsen-visual/veclog/internal/bench/synthetic"
 	"github.com/gunnarsen-visual/veclog/internal/bench/vectorset"
 	"github.com/gunnarsen-visual/veclog/internal/format/vectortype"
 )
@@ -23,7 +24,10 @@ type Config struct {
 	SealInterval                         time.Duration
 	VectorsFile, QueriesFile             string
 	// vectors is the content of those files.
-	vectors                                           *vectorset.Set
+	vectors *vectorset.Set
+	// withheldTopic, if WithholdsTopic is set, is the part of those files that vectors lacks.
+	withheldTopic                                     *vectorset.Set
+	WithholdsTopic, hasSubjects, hasTerms             bool
 	HasAttributes, HasIndex, HasShoots, WritesNewKeys bool
 
 	Duration                                                      time.Duration
@@ -34,7 +38,9 @@ type Config struct {
 	TargetRecall                                                  float64
 	FilterSelectivities                                           []float64
 	HasCorrelatedFilters, HasCategoryFilters                      bool
-	BatchSize, TopK                                               int
+	FilterKinds                                                   []string
+	PageSearchFraction                                            float64
+	BatchSize, TopK, PageTopK                                     int
 	SingleRowFraction, OverwriteFraction, DeleteFraction          float64
 	ZipfExponent                                                  float64
 	KeyCount, PreloadRowCount                                     uint64
@@ -68,8 +74,9 @@ type Config struct {
 	TimeSeriesFile, ProfileDirectory string
 
 	// Phases holds the flags of each measurement of the production workload.
-	Phases        []string
-	FindsCapacity bool
+	Phases                             []string
+	FindsCapacity, MeasuresFilterCosts bool
+	MatchCount, FilterDeleteCount      int
 	// HandlePhaseReport, if set, receives the report of each phase but the last.
 	HandlePhaseReport func(*Report) error
 }
@@ -77,10 +84,11 @@ type Config struct {
 func newPeakConfig() Config {
 	return Config{
 		Seed: 1, Dimension: 64, ShardCount: 256, Metric: "l2", SealInterval: 10 * time.Second,
-		Duration: time.Minute, RowRate: 40_000, SearchRate: 50, ProbeRate: 20, BatchSize: 100, TopK: 10,
+		Duration: time.Minute, RowRate: 40_000, SearchRate: 50, ProbeRate: 20, BatchSize: 100, TopK: 10, PageTopK: 60,
 		SingleRowFraction: 0.5, OverwriteFraction: 0.1, DeleteFraction: 0.01, ZipfExponent: 1.1, ExactCheckInterval: time.Second,
 		TargetedSearchFraction: 0.5, FilterSelectivities: []float64{0.5, 0.1, 0.01},
 		ConnectionCount: 4, MaxPendingRequests: 16_384, RequestTimeout: 10 * time.Second, RetryWrites: true,
+		CellDuration: time.Second, MatchCount: 1000, FilterDeleteCount: 10,
 		PartCount: 1, CollectionRecallSearchCount: 100, Cluster: newClusterConfig(),
 	}
 }
@@ -115,6 +123,8 @@ func (c *Config) registerTrialFlags(flags *pflag.FlagSet) {
 	flags.Float64Var(&c.SearchRate, "searches-per-s", c.SearchRate, "searches per second, besides the probes")
 	flags.Float64Var(&c.ProbeRate, "probes-per-s", c.ProbeRate, "findability probes per second")
 	flags.IntVar(&c.TopK, "top-k", c.TopK, "hits per search")
+	flags.Float64Var(&c.PageSearchFraction, "page-search-fraction", c.PageSearchFraction, "fraction of searches that ask for --page-top-k hits instead")
+	flags.IntVar(&c.PageTopK, "page-top-k", c.PageTopK, "hits of a result page")
 	flags.Float64Var(&c.TargetRecall, "target-recall", c.TargetRecall, "target_recall of every search (0: that of the index, 0.95)")
 	flags.Float64Var(&c.TargetedSearchFraction, "targeted-search-fraction", c.TargetedSearchFraction,
 		"fraction of searches for the vector of a replaced or current row; the others are for held-out queries")
@@ -122,6 +132,8 @@ func (c *Config) registerTrialFlags(flags *pflag.FlagSet) {
 	flags.Float64SliceVar(&c.FilterSelectivities, "filter-selectivities", c.FilterSelectivities, "fractions of the rows that those filters pass")
 	flags.BoolVar(&c.HasCorrelatedFilters, "correlated-filters", c.HasCorrelatedFilters, "filter on an attribute that depends on the vector")
 	flags.BoolVar(&c.HasCategoryFilters, "category-filters", c.HasCategoryFilters, "filter on a list of categories, of which there are 100 that depend on the vector")
+	flags.StringSliceVar(&c.FilterKinds, "filter-kinds", c.FilterKinds,
+		fmt.Sprintf("kinds of filter, among %v, instead of the two flags above; repeat one to give it a larger share", listFilterKindNames()))
 	flags.Float64Var(&c.DriftFraction, "drift-fraction", c.DriftFraction, "fraction of the written rows and held-out queries from a topic that the preload lacks")
 	flags.Float64Var(&c.SingleRowFraction, "single-row-fraction", c.SingleRowFraction, "fraction of rows sent in single-row requests")
 	flags.DurationVar(&c.ExactCheckInterval, "exact-check-interval", c.ExactCheckInterval, "interval between the searches that are compared with every key after the load")
@@ -138,6 +150,7 @@ func (c *Config) registerLoadFlags(flags *pflag.FlagSet) {
 	flags.BoolVar(&c.HasIndex, "index", c.HasIndex, "create an index before the preload, and wait until it is ready")
 	flags.BoolVar(&c.HasAttributes, "attributes", c.HasAttributes, "give every row four attributes, as --filtered-search-fraction does")
 	flags.BoolVar(&c.HasShoots, "photo-shoots", c.HasShoots, "write runs of up to 2,048 near-duplicates, and make half of the held-out queries further ones")
+	flags.BoolVar(&c.WithholdsTopic, "withhold-topic", c.WithholdsTopic, "keep one cluster of --vectors out of the preload, as the topic of --drift-fraction (false: a synthetic topic)")
 	flags.Float64Var(&c.OverwriteFraction, "overwrite-fraction", c.OverwriteFraction, "fraction of rows that overwrite a Zipf-distributed key")
 	flags.Float64Var(&c.DeleteFraction, "delete-fraction", c.DeleteFraction, "fraction of rows that delete a uniformly chosen key")
 	flags.Float64Var(&c.ZipfExponent, "zipf-exponent", c.ZipfExponent, "skew of the overwritten keys")
@@ -187,6 +200,8 @@ func (c *Config) validate() error {
 	return errors.Join(
 		c.validateScenario(),
 		c.validateParts(),
+		c.validateFilterKinds(),
+		c.validateFilterCosts(),
 		checkRange("collection-recall-searches", c.CollectionRecallSearchCount, 0, 1_000_000),
 		checkRange("dimension", c.Dimension, 8, 4096),
 		checkRange("shard-count", c.ShardCount, 1, 4096),
@@ -200,10 +215,12 @@ func (c *Config) validate() error {
 		checkRange("target-recall", c.TargetRecall, 0, 1),
 		checkRange("targeted-search-fraction", c.TargetedSearchFraction, 0, 1),
 		checkRange("filtered-search-fraction", c.FilteredSearchFraction, 0, 1),
-		checkRange("filter-selectivities", slices.Min(c.FilterSelectivities), 1.0/checker.RankCount, 1),
-		checkRange("filter-selectivities", slices.Max(c.FilterSelectivities), 1.0/checker.RankCount, 1),
+		checkRange("filter-selectivities", slices.Min(c.FilterSelectivities), 1e-9, 1),
+		checkRange("filter-selectivities", slices.Max(c.FilterSelectivities), 1e-9, 1),
 		checkRange("drift-fraction", c.DriftFraction, 0, 1),
 		checkRange("top-k", c.TopK, 1, 16_384),
+		checkRange("page-top-k", c.PageTopK, 1, 16_384),
+		checkRange("page-search-fraction", c.PageSearchFraction, 0, 1),
 		checkRange("single-row-fraction", c.SingleRowFraction, 0, 1),
 		checkRange("delete-fraction", c.DeleteFraction, 0, 1),
 		checkRange("overwrite-fraction", c.OverwriteFraction, 0, 1-c.DeleteFraction),
@@ -236,6 +253,14 @@ func checkRange[T int | float64 | time.Duration](flag string, value, minimum, ma
 	return fmt.Errorf("--%s is %v, expected %v to %v", flag, value, minimum, maximum)
 }
 
+// getDriftSource returns the topic that the preload lacks.
+func (c *Config) getDriftSource() checker.VectorSource {
+	if c.withheldTopic != nil {
+		return c.withheldTopic
+	}
+	return synthetic.New(c.Seed, c.Dimension).SelectTopic(synthetic.UnseenTopic)
+}
+
 // loadVectors reads VectorsFile, if it is set, and sets the dimension.
 func (c *Config) loadVectors() (err error) {
 	if c.VectorsFile == "" {
@@ -244,8 +269,11 @@ func (c *Config) loadVectors() (err error) {
 		}
 		return nil
 	}
-	if c.vectors, err = vectorset.Read(c.VectorsFile, c.QueriesFile); err == nil {
-		c.Dimension = len(c.vectors.Rows[0])
+	if c.vectors, err = vectorset.Read(c.VectorsFile, c.QueriesFile); err != nil {
+		return err
+	}
+	if c.Dimension = len(c.vectors.Rows[0]); c.WithholdsTopic {
+		c.vectors, c.withheldTopic, err = c.vectors.WithholdTopic()
 	}
 	return err
 }

@@ -7,6 +7,7 @@ import (
 	"math"
 	"math/rand/v2"
 	"slices"
+	"strconv"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -73,6 +74,7 @@ type generator struct {
 	writeOptions []client.WriteOption
 
 	ack, findable, search, refusal, update *latencyRecorder
+	searchKinds                            searchKindRecorder
 
 	tallies    striped[tally]
 	firstError atomic.Pointer[error]
@@ -180,14 +182,22 @@ func (g *generator) observeFailedAttempt(failure *client.Error) {
 	}
 }
 
+// sendSearch selects the samples among the responses, so that a saturated cluster still gives enough of them.
+// It samples only held-out queries, because a row's own vector would raise the recall.
 func (g *generator) sendSearch(ctx context.Context, scheduledAt time.Time, random *rand.Rand) {
-	query := g.newQuery(scheduledAt, random)
-	err := g.session.Search(ctx, query, load.Bounded, func(result checker.Result) {
+	newQuery, isHeldOut := g.session.NewQuery, random.Float64() >= g.config.TargetedSearchFraction
+	if isHeldOut {
+		newQuery = g.session.NewHeldOutQuery
+	}
+	query := g.applyOptions(newQuery(random, g.config.TopK), random)
+	err := g.session.SearchAndSample(ctx, query, load.Bounded, func(result checker.Result) bool {
 		now := time.Now()
+		isSampled := isHeldOut && g.claimExactCheck(now)
 		g.search.recordLatency(now.Sub(scheduledAt))
+		g.searchKinds.recordSearch(query.Labels, now.Sub(scheduledAt), nil)
 		g.updateCounts(nil, func(counts *tally) {
 			counts.CompletedSearchCount++
-			if query.IsSampled {
+			if isSampled {
 				counts.ExactCheckCount++
 			}
 			if g.session.MayHaveIndex() && !result.IsExact {
@@ -195,40 +205,29 @@ func (g *generator) sendSearch(ctx context.Context, scheduledAt time.Time, rando
 			}
 			counts.lastSearchAt = now
 		})
+		return isSampled
 	})
 	if err != nil {
 		g.recordError(err)
 		g.recordFailedSearch(scheduledAt)
+		g.searchKinds.recordSearch(query.Labels, 0, err)
 	}
 }
 
-// newQuery samples only held-out queries, because a row's own vector would raise the recall.
-func (g *generator) newQuery(scheduledAt time.Time, random *rand.Rand) checker.Query {
-	config, isSampled := &g.config, g.claimExactCheck(scheduledAt)
-	newQuery := g.session.NewHeldOutQuery
-	if !isSampled && random.Float64() < config.TargetedSearchFraction {
-		newQuery = g.session.NewQuery
-	}
-	query := newQuery(random, config.TopK)
-	query.IsSampled = isSampled
-	return g.applyOptions(query, random)
-}
-
-// applyOptions sets the target recall of query, and draws its filter.
+// applyOptions sets the target recall of query, draws its filter and its page size, and labels it with its kinds.
 func (g *generator) applyOptions(query checker.Query, random *rand.Rand) checker.Query {
-	config := &g.config
+	config, filterKindName := &g.config, unfilteredNeighbors
 	query.TargetRecall = config.TargetRecall
 	if random.Float64() < config.FilteredSearchFraction {
-		query.Filter = config.newFilter(random, config.FilterSelectivities[random.IntN(len(config.FilterSelectivities))])
+		query.Filter, filterKindName = config.drawFilter(random)
+	}
+	if random.Float64() < config.PageSearchFraction {
+		query.TopK = config.PageTopK
+	}
+	if query.Labels = []string{filterKindName, "top-" + strconv.Itoa(query.TopK)}; query.IsFromDrift {
+		query.Labels = append(query.Labels, "new-topic")
 	}
 	return query
-}
-
-func (c *Config) newFilter(random *rand.Rand, selectivity float64) checker.Filter {
-	if c.HasCategoryFilters {
-		return checker.NewSubjectFilter(random, selectivity)
-	}
-	return checker.NewFilter(random, selectivity, c.HasCorrelatedFilters)
 }
 
 // getExactCheckInterval lengthens the configured interval in a long run, to limit the cost of the exact answers and
@@ -242,13 +241,13 @@ func (c *Config) getExactCheckInterval() time.Duration {
 	return max(c.ExactCheckInterval, c.Duration/time.Duration(sampleCount))
 }
 
-func (g *generator) claimExactCheck(scheduledAt time.Time) bool {
+func (g *generator) claimExactCheck(now time.Time) bool {
 	g.exactCheckMutex.Lock()
 	defer g.exactCheckMutex.Unlock()
-	if scheduledAt.Sub(g.lastExactCheckAt) < g.config.getExactCheckInterval() {
+	if now.Sub(g.lastExactCheckAt) < g.config.getExactCheckInterval() {
 		return false
 	}
-	g.lastExactCheckAt = scheduledAt
+	g.lastExactCheckAt = now
 	return true
 }
 

@@ -82,11 +82,11 @@ func (t *target) sendFilteredSearches(ctx context.Context, config Config, select
 	ctx, cancel := context.WithTimeout(ctx, setupTimeout)
 	defer cancel()
 	var searches errgroup.Group
-	random := rand.New(rand.NewPCG(config.Seed, 0))
+	random, kindNames := rand.New(rand.NewPCG(config.Seed, 0)), config.getFilterKindNames()
 	for index := range searchCount {
 		query := client.Query{
 			Vector: t.session.NewHeldOutQuery(random, 1).Vector,
-			Filter: config.newFilter(random, selectivities[index%len(selectivities)]).FormatExpression(),
+			Filter: filterKinds[kindNames[index%len(kindNames)]].newFilter(random, selectivities[index/len(kindNames)%len(selectivities)]).FormatExpression(),
 		}
 		searches.Go(func() error {
 			_, err := t.client.Search(ctx, t.collection, query)

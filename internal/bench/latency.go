@@ -15,6 +15,7 @@ const maxRecordedLatency = time.Hour
 type Latency struct {
 	Count int64   `json:"count"`
 	P50   float64 `json:"p50_ms"`
+	P90   float64 `json:"p90_ms"`
 	P99   float64 `json:"p99_ms"`
 	P999  float64 `json:"p999_ms"`
 	Max   float64 `json:"max_ms"`
@@ -24,9 +25,14 @@ func newHistogram() *hdrhistogram.Histogram {
 	return hdrhistogram.New(1, maxRecordedLatency.Microseconds(), 3)
 }
 
+func addLatency(histogram *hdrhistogram.Histogram, latency time.Duration) {
+	// RecordValue fails only outside the histogram's range.
+	_ = histogram.RecordValue(max(0, min(latency, maxRecordedLatency)).Microseconds())
+}
+
 func summarizeHistogram(histogram *hdrhistogram.Histogram) Latency {
 	getMilliseconds := func(percentile float64) float64 { return float64(histogram.ValueAtPercentile(percentile)) / 1000 }
-	return Latency{histogram.TotalCount(), getMilliseconds(50), getMilliseconds(99), getMilliseconds(99.9), getMilliseconds(100)}
+	return Latency{histogram.TotalCount(), getMilliseconds(50), getMilliseconds(90), getMilliseconds(99), getMilliseconds(99.9), getMilliseconds(100)}
 }
 
 // summarizeBuckets takes a Prometheus histogram's cumulative counts by upper bound in seconds. It spreads the samples
@@ -66,8 +72,7 @@ func (r *latencyRecorder) endInterval() Latency {
 	r.interval.updateAll(func(latencies *[]time.Duration) { taken, *latencies = append(taken, *latencies), nil })
 	interval := newHistogram()
 	for _, latency := range slices.Concat(taken...) {
-		// RecordValue fails only outside the histogram's range.
-		_ = interval.RecordValue(max(0, min(latency, maxRecordedLatency)).Microseconds())
+		addLatency(interval, latency)
 	}
 	r.total.Merge(interval)
 	return summarizeHistogram(interval)

@@ -17,6 +17,8 @@ const diskSectorSize = 512
 type MachineUsage struct {
 	BusyCPUSeconds   float64 `json:"busy_cpu_seconds"`
 	KernelCPUSeconds float64 `json:"kernel_cpu_seconds"`
+	// IOWaitCPUSeconds is the time for which CPUs were idle while one of their threads waited for a disk.
+	IOWaitCPUSeconds float64 `json:"io_wait_cpu_seconds"`
 	// StolenCPUSeconds is the time for which a virtual machine's CPUs waited for the host.
 	StolenCPUSeconds   float64 `json:"stolen_cpu_seconds"`
 	DiskWrittenBytes   uint64  `json:"disk_written_bytes"`
@@ -43,7 +45,7 @@ func (c *cluster) readMachineUsage() *MachineUsage {
 	cpu, device := statistics.CPUTotal, readDeviceStatistics(c.directory)
 	kernelSeconds := cpu.System + cpu.IRQ + cpu.SoftIRQ
 	return &MachineUsage{
-		BusyCPUSeconds: cpu.User + cpu.Nice + kernelSeconds, KernelCPUSeconds: kernelSeconds, StolenCPUSeconds: cpu.Steal,
+		BusyCPUSeconds: cpu.User + cpu.Nice + kernelSeconds, KernelCPUSeconds: kernelSeconds, IOWaitCPUSeconds: cpu.Iowait, StolenCPUSeconds: cpu.Steal,
 		DiskWrittenBytes: device.WriteSectors * diskSectorSize, DiskReadBytes: device.ReadSectors * diskSectorSize,
 		DiskDiscardedBytes: device.DiscardSectors * diskSectorSize,
 		DiskWriteCount:     device.WriteIOs, DiskWriteSeconds: (time.Duration(device.WriteTicks) * time.Millisecond).Seconds(),
@@ -74,7 +76,7 @@ func (u *MachineUsage) subtract(earlier *MachineUsage) *MachineUsage {
 	}
 	return &MachineUsage{
 		BusyCPUSeconds: u.BusyCPUSeconds - earlier.BusyCPUSeconds, KernelCPUSeconds: u.KernelCPUSeconds - earlier.KernelCPUSeconds,
-		StolenCPUSeconds: u.StolenCPUSeconds - earlier.StolenCPUSeconds,
+		IOWaitCPUSeconds: u.IOWaitCPUSeconds - earlier.IOWaitCPUSeconds, StolenCPUSeconds: u.StolenCPUSeconds - earlier.StolenCPUSeconds,
 		DiskWrittenBytes: u.DiskWrittenBytes - earlier.DiskWrittenBytes, DiskReadBytes: u.DiskReadBytes - earlier.DiskReadBytes,
 		DiskDiscardedBytes: u.DiskDiscardedBytes - earlier.DiskDiscardedBytes,
 		DiskWriteCount:     u.DiskWriteCount - earlier.DiskWriteCount, DiskWriteSeconds: u.DiskWriteSeconds - earlier.DiskWriteSeconds,

@@ -11,10 +11,25 @@ import (
 	"github.com/HdrHistogram/hdrhistogram-go"
 )
 
+// searchKindPrefix precedes the label of a SearchKind in Report.Histograms.
+const searchKindPrefix = "search/"
+
+func (r *Report) decodeHistogram(name string) (*hdrhistogram.Histogram, error) {
+	histogram, err := hdrhistogram.Decode([]byte(r.Histograms[name]))
+	if err != nil {
+		return nil, fmt.Errorf("histograms.%s: %w", name, err)
+	}
+	return histogram, nil
+}
+
 func (r *Report) setHistograms(g *generator) error {
 	r.Histograms = map[string]string{}
-	for name, recorder := range map[string]*latencyRecorder{"ack": g.ack, "findable": g.findable, "search": g.search, "refusal": g.refusal} {
-		encoded, err := recorder.total.Encode(hdrhistogram.V2CompressedEncodingCookieBase)
+	histograms := map[string]*hdrhistogram.Histogram{"ack": g.ack.total, "findable": g.findable.total, "search": g.search.total, "refusal": g.refusal.total}
+	for label, kind := range r.SearchKinds {
+		histograms[searchKindPrefix+label] = kind.histogram
+	}
+	for name, histogram := range histograms {
+		encoded, err := histogram.Encode(hdrhistogram.V2CompressedEncodingCookieBase)
 		if err != nil {
 			return fmt.Errorf("encode the %s histogram: %w", name, err)
 		}
@@ -52,15 +67,22 @@ func MergeReportFiles(paths []string) (merged []*Report, err error) {
 }
 
 func mergeReports(reports []*Report) (*Report, error) {
-	merged := &Report{}
+	merged := &Report{SearchKinds: SearchKinds{}}
 	histograms := map[string]*hdrhistogram.Histogram{"ack": newHistogram(), "findable": newHistogram(), "search": newHistogram(), "refusal": newHistogram()}
 	for _, report := range reports {
 		for name, histogram := range histograms {
-			decoded, err := hdrhistogram.Decode([]byte(report.Histograms[name]))
+			decoded, err := report.decodeHistogram(name)
 			if err != nil {
-				return nil, fmt.Errorf("histograms.%s: %w", name, err)
+				return nil, err
 			}
 			histogram.Merge(decoded)
+		}
+		for label, kind := range report.SearchKinds {
+			decoded, err := report.decodeHistogram(searchKindPrefix + label)
+			if err != nil {
+				return nil, err
+			}
+			merged.SearchKinds.getKind(label).addKind(kind, decoded)
 		}
 		merged.addReport(report)
 	}

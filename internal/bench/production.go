@@ -14,7 +14,7 @@ import (
 func (c *Config) registerProductionFlags(flags *pflag.FlagSet) {
 	c.registerLoadFlags(flags)
 	c.registerPhaseFlags(flags)
-	flags.BoolVar(&c.WritesNewKeys, "new-keys", false, "insert new keys, so that the collection grows, instead of overwriting the preloaded ones in turn")
+	flags.BoolVar(&c.WritesNewKeys, "new-keys", c.WritesNewKeys, "insert new keys, so that the collection grows, instead of overwriting the preloaded ones in turn")
 	flags.StringArrayVar(&c.Phases, "phase", nil,
 		"flags of one measurement, such as '--rows-per-s 0 --find-capacity'; repeat it for several measurements after one preload")
 }
@@ -22,6 +22,7 @@ func (c *Config) registerProductionFlags(flags *pflag.FlagSet) {
 func (c *Config) registerPhaseFlags(flags *pflag.FlagSet) {
 	flags.BoolVar(&c.FindsCapacity, "find-capacity", c.FindsCapacity, "find the highest sustained search rate")
 	c.registerCapacitySearchFlags(flags)
+	c.registerFilterCostFlags(flags)
 }
 
 // parsePhase returns a copy of c with the flags of phase applied.
@@ -61,8 +62,7 @@ func runProduction(ctx context.Context, config Config, progress io.Writer) (*Rep
 		}
 		phases = append(phases, phase)
 		targetConfig.ProbeRate, targetConfig.Duration = max(targetConfig.ProbeRate, phase.ProbeRate), max(targetConfig.Duration, phase.Duration)
-		targetConfig.FilteredSearchFraction = max(targetConfig.FilteredSearchFraction, phase.FilteredSearchFraction)
-		targetConfig.HasCategoryFilters = targetConfig.HasCategoryFilters || phase.HasCategoryFilters
+		targetConfig.addFilterAttributes(&phase)
 	}
 	return useTarget(ctx, targetConfig, progress, func(t *target) (report *Report, err error) {
 		for index, phase := range phases {
@@ -85,6 +85,9 @@ func runProduction(ctx context.Context, config Config, progress io.Writer) (*Rep
 
 // measurePhase treats a capacity search without a sustained trial as a result, so that the later phases still run.
 func (t *target) measurePhase(ctx context.Context, config Config) (*Report, error) {
+	if config.MeasuresFilterCosts {
+		return t.measureFilterCosts(ctx, config)
+	}
 	if !config.FindsCapacity {
 		return t.measureTrial(ctx, config)
 	}

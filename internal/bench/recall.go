@@ -58,6 +58,9 @@ func describeFilter(filter checker.Filter) string {
 	if filter == (checker.Filter{}) {
 		return unfilteredNeighbors
 	}
+	if filter.HasTerms() {
+		return "terms"
+	}
 	return fmt.Sprintf("selectivity_%g", filter.GetSelectivity())
 }
 

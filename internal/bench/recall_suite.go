@@ -16,7 +16,6 @@ import (
 
 	"github.com/gunnarsen-visual/veclog/client"
 	"github.com/gunnarsen-visual/veclog/internal/bench/recallsuite"
-	"github.com/gunnarsen-visual/veclog/internal/cluster/feature"
 	"github.com/gunnarsen-visual/veclog/internal/cluster/rpc/metapb"
 	"github.com/gunnarsen-visual/veclog/internal/format/vectortype"
 )
@@ -76,16 +75,28 @@ const recallCellHeader = "cell                                        recall   p
 func (c *Config) registerRecallSuiteFlags(flags *pflag.FlagSet) {
 	flags.Uint64Var(&c.PreloadRowCount, "rows", c.PreloadRowCount, "rows of each data set, which must suffice to train an index")
 	flags.IntVar(&c.CellQueryCount, "query-count", c.CellQueryCount, "queries of each cell")
-	flags.StringVar(&c.CellPattern, "cells", "", "regular expression that selects cells by name, such as 'shoots/near/.*/top-10$'")
-	flags.DurationVar(&c.CellDuration, "cell-duration", c.CellDuration, "a cell repeats its queries for at least this long, which makes its CPU time more precise")
+	c.registerCellFlags(flags)
 	flags.DurationVar(&c.MeasurementTimeout, "measurement-timeout", c.MeasurementTimeout, "wait for each cell's measured_recall (0: do not check it)")
+}
+
+func (c *Config) registerCellFlags(flags *pflag.FlagSet) {
+	flags.StringVar(&c.CellPattern, "cells", c.CellPattern, "regular expression that selects cells by name")
+	flags.DurationVar(&c.CellDuration, "cell-duration", c.CellDuration, "a cell repeats its queries for at least this long, which makes its CPU time more precise")
+}
+
+func (c *Config) compileCellPattern() (*regexp.Regexp, error) {
+	pattern, err := regexp.Compile(c.CellPattern)
+	if err != nil {
+		return nil, fmt.Errorf("--cells: %w", err)
+	}
+	return pattern, nil
 }
 
 // runRecallSuite measures each selected cell of each data set, and fails if one misses a limit.
 func runRecallSuite(ctx context.Context, config Config, progress io.Writer) (*Report, error) {
-	pattern, err := regexp.Compile(config.CellPattern)
+	pattern, err := config.compileCellPattern()
 	if err != nil {
-		return nil, fmt.Errorf("--cells: %w", err)
+		return nil, err
 	}
 	if err := errors.Join(checkRange("rows", float64(config.PreloadRowCount), 1000, 1e8), checkRange("query-count", config.CellQueryCount, 1, 100_000)); err != nil {
 		return nil, err
@@ -125,15 +136,9 @@ type suiteRunner struct {
 	config       Config
 	report       *Report
 	targetRecall float64
-	reportsKinds bool
 }
 
 func (r *suiteRunner) measureDataset(ctx context.Context, dataset *recallsuite.Dataset, pattern *regexp.Regexp) error {
-	status, err := r.client.GetStatus(ctx)
-	if err != nil {
-		return err
-	}
-	r.reportsKinds = status.FeatureVersion >= uint32(feature.Version3)
 	rowCount := dataset.CountRows(false)
 	if err := r.insertRows(ctx, dataset, 0, rowCount); err != nil {
 		return err
@@ -232,7 +237,7 @@ func (r *suiteRunner) discardSamples(ctx context.Context) error {
 }
 
 // waitForMeasuredRecall returns the figure for the kind of query once it has sampleCount samples, or after
-// MeasurementTimeout. A cluster before feature version 3 has one figure for all kinds.
+// MeasurementTimeout.
 func (r *suiteRunner) waitForMeasuredRecall(ctx context.Context, query client.Query, sampleCount int) (*float64, error) {
 	const pollInterval = 50 * time.Millisecond
 	for deadline := time.Now().Add(r.config.MeasurementTimeout); ; {
@@ -246,9 +251,7 @@ func (r *suiteRunner) waitForMeasuredRecall(ctx context.Context, query client.Qu
 		} else if query.Filter != "" {
 			measured = index.RecallByKind.Filtered
 		}
-		if !r.reportsKinds {
-			return &index.MeasuredRecall, nil
-		} else if time.Now().After(deadline) || measured.SampleCount >= sampleCount {
+		if time.Now().After(deadline) || measured.SampleCount >= sampleCount {
 			return &measured.Recall, nil
 		}
 		if err := sleepUntil(ctx, time.Now().Add(pollInterval)); err != nil {

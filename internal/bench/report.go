@@ -29,6 +29,11 @@ type Report struct {
 	ApplyLatency
 	FirstFilterLatency
 	Recall
+	SearchKinds SearchKinds `json:"search_kinds,omitempty"`
+	// FilterCosts, and the CPU use that preceded them, are the result of a phase with --filter-costs.
+	FilterCosts     []FilterCost `json:"filter_costs,omitempty"`
+	IdleQueryCores  float64      `json:"idle_query_cores,omitempty"`
+	IdleServerCores float64      `json:"idle_server_cores,omitempty"`
 	// Update is nil without --updates-per-s.
 	Update         *Latency `json:"update,omitempty"`
 	RowCount       uint64   `json:"row_count"`
@@ -82,6 +87,7 @@ type Report struct {
 type AckLatency struct {
 	Count int64   `json:"ack_count"`
 	P50   float64 `json:"ack_p50_ms"`
+	P90   float64 `json:"ack_p90_ms"`
 	P99   float64 `json:"ack_p99_ms"`
 	P999  float64 `json:"ack_p999_ms"`
 	Max   float64 `json:"ack_max_ms"`
@@ -91,6 +97,7 @@ type AckLatency struct {
 type FindableLatency struct {
 	Count int64   `json:"findable_count"`
 	P50   float64 `json:"findable_p50_ms"`
+	P90   float64 `json:"findable_p90_ms"`
 	P99   float64 `json:"findable_p99_ms"`
 	P999  float64 `json:"findable_p999_ms"`
 	Max   float64 `json:"findable_max_ms"`
@@ -100,6 +107,7 @@ type FindableLatency struct {
 type SearchLatency struct {
 	Count int64   `json:"search_count"`
 	P50   float64 `json:"search_p50_ms"`
+	P90   float64 `json:"search_p90_ms"`
 	P99   float64 `json:"search_p99_ms"`
 	P999  float64 `json:"search_p999_ms"`
 	Max   float64 `json:"search_max_ms"`
@@ -109,6 +117,7 @@ type SearchLatency struct {
 type ApplyLatency struct {
 	Count int64   `json:"apply_count"`
 	P50   float64 `json:"apply_p50_ms"`
+	P90   float64 `json:"apply_p90_ms"`
 	P99   float64 `json:"apply_p99_ms"`
 	P999  float64 `json:"apply_p999_ms"`
 	Max   float64 `json:"apply_max_ms"`
@@ -123,6 +132,7 @@ func (r *trial) buildReport() *Report {
 		AckLatency:      AckLatency(summarizeHistogram(g.ack.total)),
 		FindableLatency: FindableLatency(summarizeHistogram(g.findable.total)),
 		SearchLatency:   SearchLatency(summarizeHistogram(g.search.total)),
+		SearchKinds:     g.searchKinds.summarizeKinds(),
 		ApplyLatency:    ApplyLatency(r.monitor.getApplyLatency()),
 		Roles:           r.monitor.getRoleUsages(), Machine: r.samples[len(r.samples)-1].Machine, samples: r.samples,
 		RefusalP99Ms: summarizeHistogram(g.refusal.total).P99, FaultCount: len(r.faults), Faults: attributeDelays(r.faults, r.samples),
@@ -174,6 +184,15 @@ func (r *Report) WriteText(output io.Writer) error {
 	if r.Phase != "" {
 		fmt.Fprintf(table, "phase\t%s\n", r.Phase)
 	}
+	if len(r.FilterCosts) > 0 {
+		fmt.Fprintf(table, "idle\t%.2f cores, %.2f of them in query nodes, with %d rows\n", r.IdleServerCores, r.IdleQueryCores, r.RowCount)
+		fmt.Fprintln(table, filterCostHeader)
+		for _, cost := range r.FilterCosts {
+			fmt.Fprintln(table, cost)
+		}
+		r.writeViolations(table)
+		return table.Flush()
+	}
 	for _, trial := range r.Trials {
 		fmt.Fprintf(table, "trial\t%v\n", trial)
 	}
@@ -192,6 +211,7 @@ func (r *Report) WriteText(output io.Writer) error {
 	writeLatency(table, "commit to applied", Latency(r.ApplyLatency))
 	writeLatency(table, "findable", Latency(r.FindableLatency))
 	writeLatency(table, "search", Latency(r.SearchLatency))
+	r.SearchKinds.writeText(table)
 	if r.Index != nil {
 		fmt.Fprintf(table, "index\t%s, %d lists, own recall estimate %.3f; used by %d searches; waited %.0f s after a preload of %.0f s\n",
 			r.Index.State, r.Index.ListCount, r.Index.MeasuredRecall, r.ApproximateSearchCount, r.IndexWaitSeconds, r.PreloadSeconds)
@@ -214,11 +234,15 @@ func (r *Report) WriteText(output io.Writer) error {
 	if r.FirstRequestError != "" {
 		fmt.Fprintf(table, "first error\t%s\n", r.FirstRequestError)
 	}
+	r.writeViolations(table)
+	return table.Flush()
+}
+
+func (r *Report) writeViolations(table io.Writer) {
 	fmt.Fprintf(table, "violations\t%d (%d searches compared with every key, %d keys read back)\n", r.ViolationCount, r.ExactCheckCount, r.CheckedKeyCount)
 	for _, violation := range r.Violations {
 		fmt.Fprintf(table, "\t%s\n", violation)
 	}
-	return table.Flush()
 }
 
 func (r *Report) writeResourceUse(table io.Writer) {
@@ -252,8 +276,8 @@ func (r *Report) writeResourceUse(table io.Writer) {
 	}
 	fmt.Fprintf(table, "generator\t%.2f cores\n", r.GeneratorCPUSeconds/r.DurationSeconds)
 	if usage, seconds := r.Machine, r.DurationSeconds; usage != nil {
-		fmt.Fprintf(table, "machine\t%.1f cores busy, %.1f of them in the kernel; %.1f taken by the host\n",
-			usage.BusyCPUSeconds/seconds, usage.KernelCPUSeconds/seconds, usage.StolenCPUSeconds/seconds)
+		fmt.Fprintf(table, "machine\t%.1f cores busy, %.1f of them in the kernel; %.1f idle and waiting for the disk; %.1f taken by the host\n",
+			usage.BusyCPUSeconds/seconds, usage.KernelCPUSeconds/seconds, usage.IOWaitCPUSeconds/seconds, usage.StolenCPUSeconds/seconds)
 		fmt.Fprintf(table, "  disk\twrites %s at a mean latency of %.1f ms; reads %s; discards %s\n", formatByteRate(usage.DiskWrittenBytes, seconds),
 			usage.getMeanWriteLatencyMs(), formatByteRate(usage.DiskReadBytes, seconds), formatByteRate(usage.DiskDiscardedBytes, seconds))
 	}
@@ -268,7 +292,7 @@ func formatOfferedRate(rate float64) string {
 
 func writeLatency(table io.Writer, name string, latency Latency) {
 	if latency.Count > 0 {
-		fmt.Fprintf(table, "%s\tp50 %.1f ms, p99 %.1f ms, p99.9 %.1f ms, max %.1f ms (%d samples)\n",
-			name, latency.P50, latency.P99, latency.P999, latency.Max, latency.Count)
+		fmt.Fprintf(table, "%s\tp50 %.1f ms, p90 %.1f ms, p99 %.1f ms, p99.9 %.1f ms, max %.1f ms (%d samples)\n",
+			name, latency.P50, latency.P90, latency.P99, latency.P999, latency.Max, latency.Count)
 	}
 }

@@ -57,7 +57,7 @@ func useTarget(ctx context.Context, config Config, progress io.Writer, use func(
 		return nil, fmt.Errorf("create collection: %w", err)
 	}
 	if t.cluster.local == nil && config.Collection == "" {
-		defer func() { err = errors.Join(err, t.eraseCollection(context.WithoutCancel(ctx))) }()
+		defer func() { err = errors.Join(err, t.client.PurgeCollection(context.WithoutCancel(ctx), t.collection, "")) }()
 	}
 	model := config.getModelConfig()
 	if config.Collection != "" {
@@ -86,14 +86,14 @@ func useTarget(ctx context.Context, config Config, progress io.Writer, use func(
 	return use(t)
 }
 
-func (c *Config) getModelConfig() checker.Config {
+func (c Config) getModelConfig() checker.Config {
+	c.addFilterAttributes(&c)
 	var source checker.VectorSource = synthetic.New(c.Seed, c.Dimension)
 	if c.vectors != nil {
 		source = c.vectors
 	}
 	return checker.Config{
-		Source: source, HasAttributes: c.HasAttributes || c.FilteredSearchFraction > 0 || c.HasCategoryFilters,
-		HasSubjects: c.HasCategoryFilters, HasShoots: c.HasShoots,
+		Source: source, HasAttributes: c.HasAttributes, HasSubjects: c.hasSubjects, HasTerms: c.hasTerms, HasShoots: c.HasShoots,
 		Seed: c.Seed, Dimension: c.Dimension, ShardCount: c.ShardCount, Metric: c.Metric, VectorType: c.VectorType.String(), KeyPrefix: "image-",
 		MinRank: int(c.FilteredOutFraction * checker.RankCount),
 	}
@@ -112,7 +112,10 @@ func (t *target) createCollection(ctx context.Context, config Config) error {
 
 func (t *target) preloadRows(ctx context.Context, config Config) error {
 	const componentsPerRequest, concurrency = 1 << 18, 8
-	const rowOverheadBytes = 150 // The key, four attributes and an index entry.
+	rowOverheadBytes := 150 // The key, four attributes and an index entry.
+	if config.getModelConfig().HasTerms {
+		rowOverheadBytes += 500
+	}
 	if config.PreloadRowCount == 0 {
 		return nil
 	}
@@ -130,14 +133,6 @@ func (t *target) preloadRows(ctx context.Context, config Config) error {
 		return err
 	}
 	return t.flushCollection(ctx)
-}
-
-func (t *target) eraseCollection(ctx context.Context) error {
-	if err := t.client.PurgeCollection(ctx, t.collection, ""); !errors.Is(err, client.ErrInvalidArgument) {
-		return err
-	}
-	// A gateway of the first release rejects the field purge, and its drop erases.
-	return t.client.DropCollection(ctx, t.collection)
 }
 
 func (t *target) flushCollection(ctx context.Context) error {

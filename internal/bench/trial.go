@@ -12,7 +12,6 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/gunnarsen-visual/veclog/client"
-	"github.com/gunnarsen-visual/veclog/internal/bench/synthetic"
 	"github.com/gunnarsen-visual/veclog/internal/cluster/node/processors"
 	"github.com/gunnarsen-visual/veclog/internal/cluster/rpc/metapb"
 )
@@ -78,7 +77,7 @@ func (t *target) measureTrial(ctx context.Context, config Config) (*Report, erro
 		}
 	}
 	indexWait := time.Since(indexWaitStart)
-	t.session.SetDrift(synthetic.New(config.Seed, config.Dimension).SelectTopic(synthetic.UnseenTopic), config.DriftFraction)
+	t.session.SetDrift(config.getDriftSource(), config.DriftFraction)
 	ballast, err := prepareHeap(config)
 	if err != nil {
 		return nil, err
@@ -165,6 +164,7 @@ func (r *trial) runFinalChecks(ctx context.Context, report *Report) error {
 	fmt.Fprintf(r.progress, "computing the exact answers of %d searches\n", report.ExactCheckCount)
 	evaluations, err := r.session.EvaluateSamples(ctx)
 	report.setRecall(evaluations)
+	report.SearchKinds.addEvaluations(evaluations)
 	if err != nil || report.Index == nil || r.config.Collection == "" {
 		return err
 	}

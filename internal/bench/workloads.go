@@ -8,6 +8,8 @@ import (
 	"time"
 
 	"github.com/spf13/pflag"
+
+	"github.com/gunnarsen-visual/veclog/internal/format/vectortype"
 )
 
 // Workload is a named benchmark with its default parameters.
@@ -47,6 +49,11 @@ func ListWorkloads() []Workload {
 	production.HasIndex, production.HasAttributes, production.FilteredSearchFraction, production.TargetedSearchFraction = true, true, 1.0/3, 0
 	production.ExactCheckInterval, production.TrialCount, production.LatencyLimit = 50*time.Millisecond, 4, time.Second
 
+	marketplace := production
+	marketplace.VectorType, marketplace.HasShoots, marketplace.WritesNewKeys, marketplace.hasSubjects, marketplace.hasTerms = vectortype.Float16, true, true, true, true
+	marketplace.FilteredSearchFraction, marketplace.FilterKinds = 0.5, []string{"category", "category", "keyword", "two-keywords", "date", "date"}
+	marketplace.PageSearchFraction, marketplace.DriftFraction, marketplace.WithholdsTopic, marketplace.ExactCheckInterval = 0.1, 0.25, true, 30*time.Millisecond
+
 	failover := peak
 	failover.scenario, failover.Cluster.GatewayCount = runFailover, 2
 	failover.Duration, failover.FaultStart, failover.FaultDuration = 82*time.Second, 2*time.Second, 4*time.Second
@@ -78,7 +85,7 @@ func ListWorkloads() []Workload {
 
 	recall := peak
 	recall.Dimension, recall.ShardCount, recall.PreloadRowCount, recall.RequestTimeout = 384, 16, trainedRowCount, setupTimeout
-	recall.CellQueryCount, recall.CellDuration, recall.MeasurementTimeout = 500, time.Second, setupTimeout
+	recall.CellQueryCount, recall.MeasurementTimeout = 500, setupTimeout
 	recall.Cluster.QueryNodeCount, recall.Cluster.NodeFlags = 4, []string{"gateway=--recall-cpu-share=1"}
 
 	return []Workload{
@@ -87,6 +94,7 @@ func ListWorkloads() []Workload {
 		{"updates", "peak beside 20,000 attribute updates/s", updates, (*Config).registerLoadFlags, runFixedRate},
 		{"recovery", "Snapshots and a backup during peak-768, then each kind of restore", recovery, (*Config).registerLoadFlags, runRecovery},
 		{"production", "40,000 rows/s and 3,000 searches/s over 10 million indexed rows of 768 dimensions", production, (*Config).registerProductionFlags, runProduction},
+		{"marketplace", "production with photo shoots, 40 keywords a row, a buyer's filters, result pages and a new topic", marketplace, (*Config).registerProductionFlags, runProduction},
 		{"recall", "Recall and cost of each kind of search, on clustered, near-duplicate and real vectors", recall, (*Config).registerRecallSuiteFlags, runRecallSuite},
 		{"ceiling", "Find the highest sustained rate of 100-row requests", ceiling, (*Config).registerCapacityFlags, writeCapacity.findRate},
 		{"search", "3,000 searches/s over 4 million rows during 40,000 overwrites/s", search, (*Config).registerLoadFlags, runFixedRate},

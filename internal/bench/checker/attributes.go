@@ -1,12 +1,8 @@
 package checker
 
 import (
-	"fmt"
-	"math"
-	"math/rand/v2"
 	"slices"
 	"strconv"
-	"strings"
 )
 
 // RankCount is the number of values of the two rank attributes, which are uniformly distributed.
@@ -24,66 +20,7 @@ const (
 
 var categories = []string{"editorial", "fashion", "food", "nature", "people", "product", "sports", "travel"}
 
-// Filter passes the rows with a rank in [FirstRank, EndRank). The zero value passes every row.
-type Filter struct {
-	FirstRank, EndRank int
-	// IsCorrelated selects the rank that depends on the vector.
-	IsCorrelated bool
-	// isBySubject makes a row's subject that rank.
-	isBySubject bool
-}
-
-// NewFilter returns a filter with random bounds that passes the fraction selectivity of the rows.
-func NewFilter(random *rand.Rand, selectivity float64, isCorrelated bool) Filter {
-	width := max(1, int(math.Round(selectivity*RankCount)))
-	first := random.IntN(RankCount - width + 1)
-	return Filter{FirstRank: first, EndRank: first + width, IsCorrelated: isCorrelated}
-}
-
-// NewSubjectFilter returns a filter for a random list of subjects, which hold the fraction selectivity of the rows,
-// and at least 1%. It needs Config.HasSubjects.
-func NewSubjectFilter(random *rand.Rand, selectivity float64) Filter {
-	width := max(1, int(math.Round(selectivity*subjectCount)))
-	first := random.IntN(subjectCount - width + 1)
-	return Filter{first * ranksPerSubject, (first + width) * ranksPerSubject, true, true}
-}
-
 func formatSubject(subject int) string { return "subject-" + strconv.Itoa(subject) }
-
-// GetSelectivity returns the expected fraction of rows that pass f.
-func (f Filter) GetSelectivity() float64 {
-	if f.EndRank == 0 {
-		return 1
-	}
-	return float64(f.EndRank-f.FirstRank) / RankCount
-}
-
-// FormatExpression returns f in the API's filter language.
-func (f Filter) FormatExpression() string {
-	if f.isBySubject {
-		var subjects []string
-		for rank := f.FirstRank; rank < f.EndRank; rank += ranksPerSubject {
-			subjects = append(subjects, formatSubject(rank/ranksPerSubject))
-		}
-		return fmt.Sprintf(`attributes.%s in ["%s"]`, subjectAttribute, strings.Join(subjects, `", "`))
-	}
-	attribute := rankAttribute
-	if f.IsCorrelated {
-		attribute = projectionRankAttribute
-	}
-	switch f.EndRank {
-	case 0:
-		return ""
-	case RankCount:
-		return fmt.Sprintf("attributes.%s >= %d", attribute, f.FirstRank)
-	default:
-		return fmt.Sprintf("attributes.%s >= %d && attributes.%[1]s < %[3]d", attribute, f.FirstRank, f.EndRank)
-	}
-}
-
-func (f Filter) containsRank(rank int) bool {
-	return f.EndRank == 0 || f.FirstRank <= rank && rank < f.EndRank
-}
 
 func (d *Dataset) computeAttributes(id versionID, vector []float32) map[string]any {
 	hash := d.hashVersion(id.key, id.sequence)
@@ -93,6 +30,11 @@ func (d *Dataset) computeAttributes(id versionID, vector []float32) map[string]a
 	}
 	if d.subjects != nil {
 		attributes[subjectAttribute] = formatSubject(d.subjects.ClassifyVector(vector))
+	}
+	if d.hasTerms {
+		terms := d.computeTerms(id)
+		attributes[KeywordAttribute], attributes[contributorAttribute] = terms.keywords.Format(), formatContributor(terms.contributor)
+		attributes[dateAttribute] = formatDate(d.computeRank(id))
 	}
 	return attributes
 }

@@ -41,6 +41,8 @@ type Config struct {
 	HasAttributes bool
 	// HasSubjects adds a fifth attribute to those, for NewSubjectFilter.
 	HasSubjects bool
+	// HasTerms adds 40 keywords, a contributor and a date to those. They are independent of the vector.
+	HasTerms bool
 	// HasShoots makes the rows near-duplicates of fewer vectors of Source. See Shoot.
 	HasShoots bool
 	// MinRank, if positive, gives every row at least the rank attribute, and the queries of NewQuery a filter on it.

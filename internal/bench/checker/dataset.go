@@ -24,10 +24,10 @@ type Dataset struct {
 	source            VectorSource
 	precision         precision
 	// firstRowIndex is the index in source of the version with sequence 1.
-	firstRowIndex uint64
-	drifts        atomic.Pointer[drift]
-	getProjection func() *projection
-	hasShoots     bool
+	firstRowIndex       uint64
+	drifts              atomic.Pointer[drift]
+	getProjection       func() *projection
+	hasShoots, hasTerms bool
 	// subjects is nil without Config.HasSubjects.
 	subjects *Classifier
 }
@@ -52,7 +52,7 @@ func newDataset(config Config) *Dataset {
 	if config.HasAttributes {
 		d.getProjection() // It would otherwise delay the first writes.
 	}
-	if d.hasShoots = config.HasShoots; config.HasSubjects {
+	if d.hasShoots, d.hasTerms = config.HasShoots, config.HasTerms; config.HasSubjects {
 		d.subjects = NewClassifier(d.source, d.dimension, subjectCount)
 	}
 	return d
@@ -94,12 +94,15 @@ func (d *Dataset) FillVector(output []float32, key, sequence uint64) {
 }
 
 // fillPhoto writes a photo of the shoot of a version. Consecutive versions, or planted keys, share a shoot.
-func (d *Dataset) fillPhoto(output []float32, id versionID, photoSeed uint64) {
+// It returns the source of the shoot.
+func (d *Dataset) fillPhoto(output []float32, id versionID, photoSeed uint64) VectorSource {
 	shoot := FindShoot(d.firstRowIndex + id.sequence - 1)
 	if id.sequence == 0 {
 		shoot = FindShoot(id.key)
 	}
-	shoot.FillPhoto(output, d.selectSource(id.sequence, mixBits(mixBits(shoot.FirstIndex))), photoSeed)
+	source := d.selectSource(id.sequence, mixBits(mixBits(shoot.FirstIndex)))
+	shoot.FillPhoto(output, source, photoSeed)
+	return source
 }
 
 // selectSource returns the source of a row or query at sequence. The top bits of hash make the random choice.

@@ -20,6 +20,7 @@ type tile [tileRowCount][panelWidth]float32
 
 // panel holds consecutive samples' queries, component by component.
 type panel struct {
+	samples    []*sample
 	components [][panelWidth]float32
 	// minProducts holds each query's lowest dot product with a row that can be a hit or nearer than one.
 	minProducts [panelWidth]float32
@@ -27,19 +28,30 @@ type panel struct {
 
 // sampleScan passes each stable version to the samples that had to see it and that it is near.
 type sampleScan struct {
-	checker                *Checker
-	samples                []*sample
-	firstSample, endSample uint32
-	panels                 []panel
+	checker   *Checker
+	endSample uint32
+	panels    []panel
+	// The samples without a vector are listed under the least frequent keyword of their filter, or else its contributor.
+	samplesByKeyword, samplesByContributor map[uint32][]*sample
 }
 
-func newSampleScan(c *Checker, samples []*sample) *sampleScan {
-	s := &sampleScan{checker: c, samples: samples, endSample: c.sampler.count.Load()}
-	s.firstSample = s.endSample - uint32(len(samples))
+func newSampleScan(c *Checker, allSamples []*sample) *sampleScan {
+	s := &sampleScan{checker: c, endSample: c.sampler.count.Load(), samplesByKeyword: map[uint32][]*sample{}, samplesByContributor: map[uint32][]*sample{}}
+	var samples []*sample
+	for _, sample := range allSamples {
+		switch keyword, contributor := slices.Max(sample.query.Filter.Keywords[:]), sample.query.Filter.Contributor; {
+		case sample.query.Vector != nil:
+			samples = append(samples, sample)
+		case keyword != 0:
+			s.samplesByKeyword[keyword] = append(s.samplesByKeyword[keyword], sample)
+		default:
+			s.samplesByContributor[contributor] = append(s.samplesByContributor[contributor], sample)
+		}
+	}
 	// The distance is a decreasing linear function of the dot product.
 	intercept, slope := c.convertCosine(0), c.convertCosine(1)-c.convertCosine(0)
 	for group := range slices.Chunk(samples, panelWidth) {
-		p := panel{components: make([][panelWidth]float32, c.dimension)}
+		p := panel{samples: group, components: make([][panelWidth]float32, c.dimension)}
 		for lane := range p.minProducts {
 			p.minProducts[lane] = math.MaxFloat32
 		}
@@ -94,48 +106,52 @@ func (s *sampleScan) scanPartition(ctx context.Context, firstKey uint64) error {
 // scanBlock overwrites vectors, which has room for scanBlockSize rows.
 func (s *sampleScan) scanBlock(block []stableVersion, vectors []float32) {
 	c := s.checker
-	firstSample, endSample := s.endSample, s.firstSample
-	// These cache each row's rank plus one.
-	var projectionRanks, subjectRanks [scanBlockSize]int
-	getVector := func(row int) []float32 { return vectors[row*c.dimension:][:c.dimension] }
-	for row, v := range block {
-		c.FillVector(getVector(row), v.key, v.sequence)
-		firstSample, endSample = min(firstSample, max(v.firstSample, s.firstSample)), max(endSample, v.endSample)
+	firstSample, endSample := s.endSample, uint32(0)
+	var rows [scanBlockSize]modelRow
+	for index, v := range block {
+		rows[index] = c.newRow(v.versionID, vectors[index*c.dimension:][:c.dimension])
+		rows[index].getVector()
+		firstSample, endSample = min(firstSample, v.firstSample), max(endSample, v.endSample)
 	}
-	visitPair := func(row, sampleIndex int, product float32) {
-		v, number, target := block[row], s.firstSample+uint32(sampleIndex), s.samples[sampleIndex]
-		if number < v.firstSample || number >= v.endSample {
-			return
-		}
-		rank := c.computeRank(v.versionID)
-		if filter := target.query.Filter; filter.IsCorrelated {
-			cached := &projectionRanks[row]
-			if filter.isBySubject {
-				cached = &subjectRanks[row]
-			}
-			if *cached == 0 {
-				*cached = 1 + c.computeCorrelatedRank(filter, getVector(row))
-			}
-			rank = *cached - 1
-		}
-		if !target.query.Filter.containsRank(rank) {
-			return
-		}
-		if c.getMaxRoundingEffect() == 0 {
+	visitPair := func(index int, target *sample, product float32) {
+		v, row := &block[index], &rows[index]
+		switch {
+		case target.number < v.firstSample || target.number >= v.endSample || !row.passesFilter(&target.query.Filter):
+		case target.query.Vector == nil:
+			target.addNeighbor(v.versionID, 0)
+		case c.getMaxRoundingEffect() == 0:
 			target.addNeighbor(v.versionID, c.convertCosine(float64(product)))
-		} else if distance := c.ComputeDistance(target.query.Vector, getVector(row)); distance <= target.cutoff+c.GetTolerance() {
-			target.addNeighbor(v.versionID, distance)
+		default:
+			if distance := c.ComputeDistance(target.query.Vector, row.vector); distance <= target.cutoff+c.GetTolerance() {
+				target.addNeighbor(v.versionID, distance)
+			}
+		}
+	}
+	if len(s.samplesByKeyword)+len(s.samplesByContributor) > 0 {
+		for index := range block {
+			terms := rows[index].getTerms()
+			for _, target := range s.samplesByContributor[terms.contributor] {
+				visitPair(index, target, 0)
+			}
+			for _, keyword := range &terms.keywords {
+				for _, target := range s.samplesByKeyword[keyword] {
+					visitPair(index, target, 0)
+				}
+			}
 		}
 	}
 	var products tile
-	for index := int(firstSample-s.firstSample) / panelWidth; index*panelWidth < int(endSample-s.firstSample); index++ {
+	for index := range s.panels {
 		p := &s.panels[index]
+		if p.samples[0].number >= endSample || p.samples[len(p.samples)-1].number < firstSample {
+			continue
+		}
 		for firstRow := 0; firstRow < len(block); firstRow += tileRowCount {
 			multiplyTile(&products, vectors[firstRow*c.dimension:], p.components)
 			for row := range min(tileRowCount, len(block)-firstRow) {
 				for lane, product := range &products[row] {
 					if product >= p.minProducts[lane] {
-						visitPair(firstRow+row, index*panelWidth+lane, product)
+						visitPair(firstRow+row, p.samples[lane], product)
 					}
 				}
 			}

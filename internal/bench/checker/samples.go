@@ -50,7 +50,9 @@ type neighbor struct {
 	isHit    bool
 }
 
+// sample is a sampled search, or one that has terms and fewer than query.TopK hits, or both.
 type sample struct {
+	number       uint32
 	query        Query
 	isComplete   bool
 	checkedAt    time.Duration
@@ -76,12 +78,14 @@ func (c *Checker) addSample(query Query, hits []Hit, isComplete bool) {
 	}
 	if len(hits) >= query.TopK {
 		s.cutoff = s.hits[len(hits)-1].distance
+	} else if query.Filter.HasTerms() {
+		s.query.Vector = nil // Every row that passes the filter is a neighbor, at any distance.
 	}
 	c.sampler.mutex.Lock()
 	defer c.sampler.mutex.Unlock()
 	s.checkedAt, s.lastSequence = c.config.Clock(), c.lastSequence.Load()
 	c.sampler.samples = append(c.sampler.samples, s)
-	c.sampler.count.Add(1)
+	s.number = c.sampler.count.Add(1) - 1
 }
 
 // addNeighbor records a stable version that passes the filter.
@@ -128,6 +132,7 @@ func CompareHits(hits, exactHits []Hit) RecallCounts {
 type Evaluation struct {
 	CheckedAt                  time.Duration
 	Filter                     Filter
+	Labels                     []string
 	Neighbors, RecentNeighbors RecallCounts
 }
 
@@ -143,13 +148,15 @@ func (c *Checker) EvaluateSamples(ctx context.Context) ([]Evaluation, error) {
 	if err := newSampleScan(c, samples).scanStableVersions(ctx); err != nil {
 		return nil, err
 	}
-	evaluations := make([]Evaluation, len(samples))
+	var evaluations []Evaluation
 	oldestRecent := 0
-	for index, s := range samples {
+	for _, s := range samples {
 		for samples[oldestRecent].checkedAt < s.checkedAt-RecentRowAge {
 			oldestRecent++
 		}
-		evaluations[index] = c.evaluateSample(s, samples[oldestRecent].lastSequence)
+		if evaluation := c.evaluateSample(s, samples[oldestRecent].lastSequence); s.query.IsSampled {
+			evaluations = append(evaluations, evaluation)
+		}
 	}
 	return evaluations, nil
 }
@@ -157,10 +164,10 @@ func (c *Checker) EvaluateSamples(ctx context.Context) ([]Evaluation, error) {
 // evaluateSample counts the versions after lastOldSequence as recent.
 func (c *Checker) evaluateSample(s *sample, lastOldSequence uint64) Evaluation {
 	if nearest := selectNearest(s.omitted, 1); s.isComplete && len(nearest) > 0 && nearest[0].distance < s.cutoff-c.GetTolerance() {
-		c.ReportViolation(MissingRow, "%s: version %d at distance %g is absent from a search at %s that covers distances below %g",
-			c.describeKey(nearest[0].key), nearest[0].sequence, nearest[0].distance-tieMargin, s.checkedAt.Round(time.Millisecond), s.cutoff)
+		c.ReportViolation(MissingRow, "%s: version %d at distance %g is absent from a search at %s with filter %q that covers distances below %g",
+			c.describeKey(nearest[0].key), nearest[0].sequence, nearest[0].distance-tieMargin, s.checkedAt.Round(time.Millisecond), s.query.Filter.FormatExpression(), s.cutoff)
 	}
-	evaluation := Evaluation{CheckedAt: s.checkedAt, Filter: s.query.Filter}
+	evaluation := Evaluation{CheckedAt: s.checkedAt, Filter: s.query.Filter, Labels: s.query.Labels}
 	for _, n := range selectNearest(slices.Concat(s.hits, s.omitted), s.query.TopK) {
 		counts := RecallCounts{Expected: 1}
 		if n.isHit {

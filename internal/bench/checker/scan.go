@@ -4,7 +4,8 @@ import "slices"
 
 // passesFilter accepts only a filter that is not correlated.
 func (d *Dataset) passesFilter(v version, filter Filter) bool {
-	return !v.deleted && filter.containsRank(d.computeRank(versionID{v.key, v.sequence}))
+	row := d.newRow(versionID{v.key, v.sequence}, nil)
+	return !v.deleted && row.passesFilter(&filter)
 }
 
 // visitCandidates calls visit with the permitted versions of every key, in a time proportional to the keys.

@@ -25,6 +25,10 @@ type Query struct {
 	ChecksAllKeys bool
 	// IsSampled keeps the result for EvaluateSamples.
 	IsSampled bool
+	// IsFromDrift is set by NewHeldOutQuery if the source of SetDrift supplied Vector.
+	IsFromDrift bool
+	// Labels is copied to the Evaluation of a sampled search.
+	Labels []string
 }
 
 // Result is a search response.
@@ -53,11 +57,14 @@ func (c *Checker) NewQuery(random *rand.Rand, topK int) Query {
 // With Config.HasShoots, half of the queries are further photos of a written shoot.
 func (c *Checker) NewHeldOutQuery(random *rand.Rand, topK int) Query {
 	query := Query{Vector: make([]float32, c.dimension), TopK: topK, Filter: c.getDefaultFilter()}
+	var source VectorSource
 	if c.hasShoots && random.IntN(2) == 0 {
-		c.fillPhoto(query.Vector, c.chooseTarget(random), random.Uint64())
+		source = c.fillPhoto(query.Vector, c.chooseTarget(random), random.Uint64())
 	} else {
-		c.selectSource(math.MaxUint64, random.Uint64()).FillQuery(query.Vector, random.Uint64())
+		source = c.selectSource(math.MaxUint64, random.Uint64())
+		source.FillQuery(query.Vector, random.Uint64())
 	}
+	query.IsFromDrift = source != c.source
 	c.precision.roundValues(query.Vector)
 	return query
 }
@@ -110,6 +117,7 @@ type searchCheck struct {
 
 // CheckSearch checks the order, uniqueness, versions and completeness of a result. An approximate result may omit
 // a neighbor, unless it is ungrouped and has fewer than query.TopK hits, or the neighbor's vector is the query.
+// If the filter has terms, EvaluateSamples checks that a result with fewer hits omits no row.
 func (r *Read) CheckSearch(query Query, result Result) {
 	c, hits := r.checker, result.Hits
 	s := searchCheck{Read: r, query: query, hitKeys: make(map[uint64]bool, len(hits)), cutoff: math.Inf(1), vector: make([]float32, c.dimension)}
@@ -131,12 +139,14 @@ func (r *Read) CheckSearch(query Query, result Result) {
 		c.ReportViolation(InexactResult, "a search with exact=true returned exact=false; %v", r)
 	}
 	s.isComplete = !isApproximate || len(hits) < query.TopK && query.GroupSize == 0
-	if s.isComplete && (query.ChecksAllKeys || isApproximate) {
+	// A search for rare terms often has fewer than query.TopK hits, so a pass over all keys for each would be too slow.
+	isDeferred := len(hits) < query.TopK && query.GroupSize == 0 && query.Filter.HasTerms() && !query.ChecksAllKeys
+	if s.isComplete && !isDeferred && (query.ChecksAllKeys || isApproximate) {
 		s.checkAllAbsences()
 	} else {
 		s.checkAbsence(query.TargetKey)
 	}
-	if query.IsSampled {
+	if query.IsSampled || isDeferred {
 		c.addSample(s.query, hits, s.isComplete)
 	}
 }
@@ -236,13 +246,9 @@ func (s *searchCheck) checkAllAbsences() {
 
 // computeDistance returns the distance of v if it is an insert that passes the filter, and then leaves its vector in s.vector.
 func (s *searchCheck) computeDistance(v *version) (distance float64, isEligible bool) {
-	c, id, filter := s.checker, versionID{v.key, v.sequence}, s.query.Filter
-	if v.deleted || !filter.IsCorrelated && !filter.containsRank(c.computeRank(id)) {
+	row := s.checker.newRow(versionID{v.key, v.sequence}, s.vector)
+	if v.deleted || !row.passesFilter(&s.query.Filter) {
 		return 0, false
 	}
-	c.FillVector(s.vector, v.key, v.sequence)
-	if filter.IsCorrelated && !filter.containsRank(c.computeCorrelatedRank(filter, s.vector)) {
-		return 0, false
-	}
-	return c.ComputeDistance(s.query.Vector, s.vector), true
+	return s.checker.ComputeDistance(s.query.Vector, row.getVector()), true
 }

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"maps"
 	"math"
+	"math/rand/v2"
 	"runtime"
 	"slices"
 	"strconv"
@@ -51,6 +52,34 @@ var variants = []variant{
 	{name: "grouped", isGrouped: true},
 }
 
+func listKeywordVariants() []variant {
+	return []variant{
+		newKeywordVariant("keyword-10%", 0.1),
+		newKeywordVariant("keyword-1%", 0.01),
+		newKeywordVariant("keyword-0.1%", 0.001),
+		newKeywordVariant("keyword-0.01%", 0.0001),
+		newKeywordVariant("two-keywords-1%", 0.2, 0.05),
+	}
+}
+
+// newKeywordVariant returns a variant whose queries cycle through filters with one keyword for each of selectivities.
+func newKeywordVariant(name string, selectivities ...float64) variant {
+	const filterCount = 500
+	random, filters := rand.New(rand.NewPCG(1, 1)), make([]checker.Filter, filterCount)
+	for filterIndex := range filters {
+		for index, selectivity := range selectivities {
+			filters[filterIndex].Keywords[index] = checker.ChooseKeyword(random, selectivity)
+		}
+	}
+	return variant{
+		name:         name,
+		formatFilter: func(query rowAttributes) string { return filters[query.queryIndex%filterCount].FormatExpression() },
+		passesRow: func(query, row rowAttributes) bool {
+			return filters[query.queryIndex%filterCount].MatchesKeywords(row.keywords)
+		},
+	}
+}
+
 // Cell is one kind of search, with the exact answer of each query.
 type Cell struct {
 	Name    string
@@ -68,7 +97,7 @@ func formatCellName(setName string, v variant, topK int) string {
 
 // BuildCells returns each combination of a variant and a top_k that isSelected accepts.
 func (d *Dataset) BuildCells(set *QuerySet, isSelected func(name string) bool) (cells []*Cell) {
-	for _, v := range variants {
+	for _, v := range d.variants {
 		for _, topK := range topKs {
 			if name := formatCellName(set.name, v, topK); isSelected(name) {
 				cells = append(cells, &Cell{name, set.buildQueries(v, topK), d, set, v, make([][]float64, d.QueryCount)})

@@ -32,17 +32,23 @@ type Config struct {
 type Spec struct {
 	name          string
 	querySetNames []string
+	variants      []variant
 	build         func(Config) *Dataset
 }
 
 // ListDatasets includes real embeddings unless set is nil.
 func ListDatasets(set *vectorset.Set) []Spec {
 	specs := []Spec{
-		{"clustered", []string{"held-out", freshSetName}, newClusteredDataset},
-		{"shoots", []string{"held-out", "near", freshSetName}, newShootDataset},
+		{"clustered", []string{"held-out", freshSetName}, variants, newClusteredDataset},
+		{"shoots", []string{"held-out", "near", freshSetName}, variants, newShootDataset},
+		{"keywords", []string{"held-out", "near", freshSetName}, listKeywordVariants(), newKeywordDataset},
 	}
 	if set != nil {
-		specs = append(specs, Spec{"real", []string{"held-out", freshSetName}, func(config Config) *Dataset { return newRealDataset(config, set) }})
+		querySetNames := []string{"held-out", freshSetName}
+		if len(set.TextQueries) > 0 {
+			querySetNames = slices.Insert(querySetNames, 1, "text")
+		}
+		specs = append(specs, Spec{"real", querySetNames, variants, func(config Config) *Dataset { return newRealDataset(config, set) }})
 	}
 	return specs
 }
@@ -50,6 +56,7 @@ func ListDatasets(set *vectorset.Set) []Spec {
 // Build generates the rows and queries.
 func (s Spec) Build(config Config) *Dataset {
 	d := s.build(config)
+	d.variants = s.variants
 	for index, name := range s.querySetNames {
 		d.QuerySets[index].name, d.QuerySets[index].HasFreshRows = s.name+"/"+name, name == freshSetName
 	}
@@ -59,7 +66,7 @@ func (s Spec) Build(config Config) *Dataset {
 // ListCellNames returns the names that the cells of the built data set have.
 func (s Spec) ListCellNames() (names []string) {
 	for _, setName := range s.querySetNames {
-		for _, v := range variants {
+		for _, v := range s.variants {
 			for _, topK := range topKs {
 				names = append(names, formatCellName(s.name+"/"+setName, v, topK))
 			}
@@ -76,10 +83,17 @@ type Dataset struct {
 	// vectors holds all rows.
 	vectors    []float32
 	attributes []rowAttributes
+	variants   []variant
 }
 
-// rowAttributes holds a category and a group, which depend on the vector, and a rank, which does not.
-type rowAttributes struct{ category, group, rank int }
+// rowAttributes holds a category and a group, which depend on the vector, and a rank and keywords, which do not.
+type rowAttributes struct {
+	category, group, rank int
+	// keywords is nil in a data set without them.
+	keywords *checker.Keywords
+	// queryIndex is set only in a query.
+	queryIndex int
+}
 
 // QuerySet is a list of queries with one distribution. No query equals a row.
 type QuerySet struct {
@@ -101,7 +115,7 @@ func newDataset(config Config, fillRow fillFunc) *Dataset {
 	random := rand.New(rand.NewPCG(config.Seed, 0))
 	for index := range d.attributes {
 		category, group := fillRow(d.getVector(index), index)
-		d.attributes[index] = rowAttributes{category, group, random.IntN(rankCount)}
+		d.attributes[index] = rowAttributes{category: category, group: group, rank: random.IntN(rankCount)}
 	}
 	return d
 }
@@ -111,7 +125,7 @@ func (d *Dataset) addQuerySet(fillQuery fillFunc) {
 	set.vectors = slices.Collect(slices.Chunk(make([]float32, d.QueryCount*d.Dimension), d.Dimension))
 	for index, vector := range set.vectors {
 		category, group := fillQuery(vector, index)
-		set.attributes = append(set.attributes, rowAttributes{category: category, group: group})
+		set.attributes = append(set.attributes, rowAttributes{category: category, group: group, queryIndex: index})
 	}
 	d.QuerySets = append(d.QuerySets, set)
 }
@@ -130,9 +144,11 @@ func (d *Dataset) CountRows(hasFreshRows bool) int {
 func (d *Dataset) ListRows(first, end int) (rows []client.Row) {
 	for index := first; index < end; index++ {
 		a := d.attributes[index]
-		rows = append(rows, client.Row{
-			Key: strconv.Itoa(index), Vector: d.getVector(index), Attributes: map[string]any{"category": a.category, "group": a.group, "rank": a.rank},
-		})
+		attributes := map[string]any{"category": a.category, "group": a.group, "rank": a.rank}
+		if a.keywords != nil {
+			attributes[checker.KeywordAttribute] = a.keywords.Format()
+		}
+		rows = append(rows, client.Row{Key: strconv.Itoa(index), Vector: d.getVector(index), Attributes: attributes})
 	}
 	return rows
 }
@@ -196,6 +212,16 @@ func newShootDataset(config Config) *Dataset {
 	return d
 }
 
+// newKeywordDataset returns the shoots with keywords.
+func newKeywordDataset(config Config) *Dataset {
+	d, source := newShootDataset(config), rand.NewPCG(config.Seed, 4)
+	for index := range d.attributes {
+		d.attributes[index].keywords = new(checker.Keywords)
+		d.attributes[index].keywords.Draw(source)
+	}
+	return d
+}
+
 // newRealDataset returns the vectors of set, in 1,000 groups. The fresh rows are shoots of further vectors of set.
 func newRealDataset(config Config, set *vectorset.Set) *Dataset {
 	const groupCount = 1000
@@ -217,6 +243,12 @@ func newRealDataset(config Config, set *vectorset.Set) *Dataset {
 		set.FillQuery(output, uint64(index))
 		return classifyVector(output)
 	})
+	if len(set.TextQueries) > 0 {
+		d.addQuerySet(func(output []float32, index int) (int, int) {
+			copy(output, set.TextQueries[index%len(set.TextQueries)])
+			return classifyVector(output)
+		})
+	}
 	d.addQuerySet(func(output []float32, _ int) (int, int) {
 		return fillRow(output, config.RowCount+random.IntN(config.getFreshRowCount()))
 	})

@@ -28,7 +28,11 @@ const (
 )
 
 // Set is a checker.VectorSource of distinct unit vectors from files.
-type Set struct{ Rows, Queries [][]float32 }
+type Set struct {
+	Rows, Queries [][]float32
+	// TextQueries holds the embeddings of short texts, whose distribution differs from that of Rows. It may be empty.
+	TextQueries [][]float32
+}
 
 // FillRow writes the stored row at index or, beyond the last, a row derived from three random stored rows.
 // The offset of a derived row has the covariance of the set, unlike random noise.
@@ -54,7 +58,7 @@ func (s *Set) FillQuery(output []float32, index uint64) {
 }
 
 // Read returns the vectors of rowsPath. If queriesPath is empty, the queries come from NAME-queries.EXT beside it, or else
-// are 1% of its rows. Errors name the flags of veclog bench.
+// are 1% of its rows. The text queries come from NAME-text-queries.EXT, if it exists. Errors name the flags of veclog bench.
 func Read(rowsPath, queriesPath string) (*Set, error) {
 	set, reader := &Set{}, vectorReader{isRead: map[uint64]bool{}}
 	extension := filepath.Ext(rowsPath)
@@ -70,6 +74,14 @@ func Read(rowsPath, queriesPath string) (*Set, error) {
 		set.Queries, set.Rows = set.Rows[:queryCount], set.Rows[queryCount:]
 	} else if set.Queries, err = reader.readNewVectors(cmp.Or(queriesPath, defaultQueriesPath), 1); err != nil {
 		return nil, fmt.Errorf("--queries %w", err)
+	}
+	textQueriesPath := strings.TrimSuffix(rowsPath, extension) + "-text-queries" + extension
+	if _, err := os.Stat(textQueriesPath); errors.Is(err, fs.ErrNotExist) {
+		return set, nil
+	}
+	// The file adds no vector if it is also queriesPath.
+	if set.TextQueries, err = reader.readNewVectors(textQueriesPath, 0); err != nil {
+		return nil, fmt.Errorf("--vectors %w", err)
 	}
 	return set, nil
 }

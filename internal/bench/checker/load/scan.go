@@ -26,15 +26,21 @@ func (s *Session) Update(ctx context.Context, keys []uint64, value int, options 
 func (s *Session) Scan(ctx context.Context, filter checker.Filter, limit int, consistency Consistency) error {
 	read := s.beginRead(consistency)
 	defer read.End()
-	var rows []checker.Row
-	for page, err := range s.client.ScanPages(ctx, s.collection, client.ScanQuery{Filter: filter.FormatExpression(), Limit: limit, IncludeVector: true}, consistency.request...) {
+	rows, err := s.scanRows(ctx, client.ScanQuery{Filter: filter.FormatExpression(), Limit: limit, IncludeVector: true}, consistency)
+	if err == nil {
+		read.CheckScan(filter, rows)
+	}
+	return err
+}
+
+func (s *Session) scanRows(ctx context.Context, query client.ScanQuery, consistency Consistency) (rows []checker.Row, _ error) {
+	for page, err := range s.client.ScanPages(ctx, s.collection, query, consistency.request...) {
 		if err != nil {
-			return err
+			return nil, err
 		}
 		rows = append(rows, ConvertRows(page.Rows)...)
 	}
-	read.CheckScan(filter, rows)
-	return nil
+	return rows, nil
 }
 
 // CountByFilter runs and checks a count. filter must not be correlated.

@@ -146,6 +146,16 @@ func (s *Session) CreateIndex(ctx context.Context, options client.IndexOptions) 
 
 // Search runs and checks a search. If onResponse is not nil, it receives the result before it is checked.
 func (s *Session) Search(ctx context.Context, query checker.Query, consistency Consistency, onResponse func(checker.Result)) error {
+	return s.SearchAndSample(ctx, query, consistency, func(result checker.Result) bool {
+		if onResponse != nil {
+			onResponse(result)
+		}
+		return query.IsSampled
+	})
+}
+
+// SearchAndSample is Search with query.IsSampled replaced by the result of onResponse.
+func (s *Session) SearchAndSample(ctx context.Context, query checker.Query, consistency Consistency, onResponse func(checker.Result) (isSampled bool)) error {
 	read := s.beginRead(consistency)
 	defer read.End()
 	request := client.Query{Vector: query.Vector, TopK: query.TopK, Filter: query.Filter.FormatExpression(), Exact: query.Exact, TargetRecall: query.TargetRecall}
@@ -169,9 +179,7 @@ func (s *Session) Search(ctx context.Context, query checker.Query, consistency C
 			result.Groups = append(result.Groups, fmt.Sprint(hit.Attributes[checker.GroupAttribute]))
 		}
 	}
-	if onResponse != nil {
-		onResponse(result)
-	}
+	query.IsSampled = onResponse(result)
 	read.CheckSearch(query, result)
 	return nil
 }
