@@ -74,6 +74,7 @@ update-fixtures:
 
 test-python: build
 	cd clients/python && $(PYTHON) -m ruff format --check && $(PYTHON) -m ruff check && $(PYTHON) -m mypy && PYTHONPATH=src $(PYTHON) -m pytest
+	cd tools/baselines && $(PYTHON) -m ruff format --check && $(PYTHON) -m ruff check && $(PYTHON) -m mypy
 	cd tools/embeddings && $(PYTHON) -m ruff format --check && $(PYTHON) -m ruff check && $(PYTHON) -m mypy
 	cd tools/index_peers && $(PYTHON) -m ruff format --check && $(PYTHON) -m ruff check && $(PYTHON) -m mypy
 	cd tools/network-faults && $(PYTHON) -m ruff format --check && $(PYTHON) -m ruff check && $(PYTHON) -m mypy
