@@ -120,6 +120,7 @@ func Start(config Config) (*Member, error) {
 		return nil, err
 	}
 	member.stopPeerServer = servePeers(peerListener, server)
+	go member.expireSilentPeerSockets()
 	member.clientServer = v3rpc.Server(server, nil, member.protectOnlyVoter,
 		append(slices.Concat(config.GetServerOptions(), getRemovalOptions()), grpc.InTapHandle(member.admitCall),
 			grpc.ChainUnaryInterceptor(member.verifyResponse, config.reportRevocation), grpc.ChainStreamInterceptor(member.verifyStream))...)
