@@ -5,6 +5,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/gunnarsen-visual/veclog/internal/base/shard"
 	"github.com/gunnarsen-visual/veclog/internal/base/wait"
 	"github.com/gunnarsen-visual/veclog/internal/cluster/logclient"
 	"github.com/gunnarsen-visual/veclog/internal/cluster/metastore"
@@ -161,7 +162,7 @@ func (d *epochDriver) updateSubscription() {
 }
 
 // Consume implements logclient.Consumer.
-func (d *epochDriver) Consume(firstPosition uint64, r record.Record) bool {
+func (d *epochDriver) Consume(firstPosition uint64, entry shard.EntryID, r record.Record) bool {
 	w := d.worker
 	w.mutex.Lock()
 	defer w.mutex.Unlock()
@@ -174,7 +175,7 @@ func (d *epochDriver) Consume(firstPosition uint64, r record.Record) bool {
 		w.pollNeeded.Notify()
 		return false
 	}
-	if d.machine.Append(time.Now(), firstPosition, r) {
+	if d.machine.Append(time.Now(), firstPosition, entry, r) {
 		w.pollNeeded.Notify()
 	}
 	d.updateBudgetLocked()

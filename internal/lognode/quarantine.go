@@ -123,7 +123,7 @@ func (s *peerServer) DescribeQuarantines(_ context.Context, request *peerpb.Desc
 			if id.Collection != request.CollectionId {
 				continue
 			}
-			description := &peerpb.ReplicaDescription{Group: id.Index, Quarantine: name}
+			description := &peerpb.ReplicaDescription{Group: id.Index, Quarantine: name, AppliedIndex: replica.GetCommitIndex()}
 			if err := describeSalvagedGroup(description, replica, request); err != nil {
 				return nil, status.Errorf(codes.Unavailable, "read group %s of %s: %v", id, name, err)
 			}
@@ -150,7 +150,7 @@ func describeSalvagedGroup(description *peerpb.ReplicaDescription, replica logst
 	}
 	description.AppliedPositions, description.LastPositions, description.LastPositionTerms = committed, last, make([]uint64, slotCount)
 	return replica.VisitEntries(logentry.DecodeBeforeVisit(func(entry *raftpb.Entry, records []logentry.Record) error {
-		description.LastIndex, description.LastTerm = entry.GetIndex(), entry.GetTerm()
+		description.AppendEntry(entry.GetTerm(), entry.GetIndex())
 		isCommitted := entry.GetIndex() <= replica.GetCommitIndex()
 		for _, r := range records {
 			slot := r.ShardIndex / request.LogGroupCount

@@ -10,6 +10,7 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
+	"github.com/gunnarsen-visual/veclog/internal/base/shard"
 	"github.com/gunnarsen-visual/veclog/internal/cluster/logclient"
 	"github.com/gunnarsen-visual/veclog/internal/cluster/rpc/metapb"
 	"github.com/gunnarsen-visual/veclog/internal/format/record"
@@ -50,7 +51,7 @@ type keyCollector struct {
 	err   error
 }
 
-func (k *keyCollector) Consume(_ uint64, r record.Record) bool {
+func (k *keyCollector) Consume(_ uint64, _ shard.EntryID, r record.Record) bool {
 	k.mutex.Lock()
 	defer k.mutex.Unlock()
 	for _, row := range r.Rows() {

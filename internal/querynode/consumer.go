@@ -5,6 +5,7 @@ import (
 
 	"github.com/prometheus/client_golang/prometheus"
 
+	"github.com/gunnarsen-visual/veclog/internal/base/shard"
 	"github.com/gunnarsen-visual/veclog/internal/base/wait"
 	"github.com/gunnarsen-visual/veclog/internal/format/record"
 )
@@ -27,7 +28,7 @@ func newLogConsumer(served *servedShard, fail context.CancelCauseFunc) *logConsu
 	return c
 }
 
-func (c *logConsumer) Consume(firstPosition uint64, committed record.Record) bool {
+func (c *logConsumer) Consume(firstPosition uint64, _ shard.EntryID, committed record.Record) bool {
 	size := estimateChunkBytes(committed)
 	if !c.shard.memory.tryReserve(c.shard.id.Collection, size) {
 		c.paused.Notify()

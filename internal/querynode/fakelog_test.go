@@ -46,7 +46,7 @@ func (l *fakeLog) updateShard(shardIndex uint32, update func(*fakeShardLog)) {
 			return
 		}
 		next := shardLog.GetRecordAfter(s.position)
-		if s.isPaused = !s.consumer.Consume(s.position+1, next); !s.isPaused {
+		if s.isPaused = !s.consumer.Consume(s.position+1, shard.EntryID{}, next); !s.isPaused {
 			s.position += uint64(next.RowCount())
 		}
 	}

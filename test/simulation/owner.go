@@ -109,7 +109,7 @@ func (o *owner) appendNextRecord() (isAppended bool) {
 		o.crash()
 		return false
 	}
-	o.machine.Append(o.GetTime(), position+1, o.log.GetRecordAfter(position))
+	o.machine.Append(o.GetTime(), position+1, shard.EntryID{Term: 1, Index: position + 1}, o.log.GetRecordAfter(position))
 	return true
 }
 

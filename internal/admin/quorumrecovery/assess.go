@@ -15,14 +15,6 @@ type replica struct {
 	node string
 }
 
-// getLastPositionTerm returns an upper bound for the quarantined replica of an earlier release.
-func (r replica) getLastPositionTerm(slot int) uint64 {
-	if slot >= len(r.LastPositionTerms) {
-		return r.LastTerm
-	}
-	return r.LastPositionTerms[slot]
-}
-
 // ShardPlan describes what a recovery keeps of one shard.
 type ShardPlan struct {
 	Index uint32
@@ -39,9 +31,6 @@ type ShardPlan struct {
 	SourceNode string
 	// SourceQuarantine names the quarantined WAL of SourceNode that holds them, or is empty for its running replica.
 	SourceQuarantine string
-	// UnverifiedRowCount positions through Checkpoint are not known to be committed in the first source. Without a quorum, the copy
-	// compares them with the flushed rows, and keeps only those if they differ.
-	UnverifiedRowCount uint64
 }
 
 // LogSource is a log that holds a shard's positions after those of the preceding source, through LastPosition.
@@ -65,71 +54,103 @@ type continuation struct {
 	replicas       map[uint32][]replica
 }
 
-// findOutdatedGroups needs manifests that were read before the survivors. The leader of such a group refuses writes.
+// findOutdatedGroups needs manifests that were read before the survivors. The best log of such a group lacks a flushed record,
+// so a disk has lost writes even if a majority survives.
 func (p *Plan) findOutdatedGroups(manifests map[uint32]manifest.Manifest) {
 	p.outdatedGroups = map[uint32]bool{}
 	for index, current := range manifests {
-		group, slot := shard.GetLogGroup(index, p.Collection.LogGroupCount), index/p.Collection.LogGroupCount
-		if survivors := p.survivors[group]; len(survivors) > 0 && slices.MaxFunc(survivors, compareLogs).LastPositions[slot] < current.Checkpoint {
+		group, slot := p.locateShard(index)
+		if len(p.survivors[group]) == 0 {
+			continue
+		}
+		best := slices.MaxFunc(p.survivors[group], compareLogs)
+		if best.LastPositions[slot] < current.Checkpoint || !best.matchesCheckpoint(current) {
 			p.outdatedGroups[group] = true
 		}
 	}
 }
 
-func (p *Plan) updateShards(checkpoints []uint64) {
-	for index, checkpoint := range checkpoints {
-		p.UpdateShard(uint32(index), checkpoint)
+// locateShard returns the shard's log group, and its rank in that group.
+func (p *Plan) locateShard(index uint32) (group uint32, slot int) {
+	return shard.GetLogGroup(index, p.Collection.LogGroupCount), int(index / p.Collection.LogGroupCount)
+}
+
+func (p *Plan) updateShards() {
+	for index := range p.Collection.ShardCount {
+		p.UpdateShard(index, p.manifests[index])
 	}
 }
 
-// UpdateShard plans one shard for its current checkpoint. Calls for different shards may be concurrent.
-func (p *Plan) UpdateShard(index uint32, checkpoint uint64) ShardPlan {
-	group, slot := shard.GetLogGroup(index, p.Collection.LogGroupCount), int(index/p.Collection.LogGroupCount)
-	plan := planShard(p.survivors[group], slot, checkpoint)
-	if plan.HasQuorum = plan.HasQuorum && !p.outdatedGroups[group]; !plan.HasQuorum {
-		plan.extendFromQuarantines(p.survivors[group], p.quarantined[group], slot)
+// UpdateShard plans one shard for its current manifest. Calls for different shards may be concurrent.
+func (p *Plan) UpdateShard(index uint32, current manifest.Manifest) ShardPlan {
+	group, slot := p.locateShard(index)
+	plan := ShardPlan{Index: index, Checkpoint: current.Checkpoint, LastPosition: current.Checkpoint}
+	if plan.HasQuorum = hasQuorum(p.survivors[group]) && !p.outdatedGroups[group]; plan.HasQuorum {
+		plan.extendFromSurvivors(p.survivors[group], slot)
+	} else {
+		survivors := p.discardUnverifiedEntries(p.survivors[group], index, current)
+		plan.CommittedPosition = plan.extendFromSurvivors(survivors, slot)
+		plan.extendFromQuarantines(survivors, p.discardUnverifiedEntries(p.quarantined[group], index, current), slot)
 		for _, next := range p.continuations {
 			if next.startPositions[index] <= plan.CommittedPosition {
-				plan.appendSource(p.survivors[group], next.replicas[group], slot)
+				plan.appendSource(survivors, p.discardUnverifiedEntries(next.replicas[group], index, current), slot)
 			}
 		}
 	}
-	plan.Index = index
 	p.Shards[index] = plan
 	return plan
 }
 
+// extendFromSurvivors takes the log that would win a Raft election, and returns the last kept position that is known to be committed.
+func (p *ShardPlan) extendFromSurvivors(survivors []replica, slot int) (committedPosition uint64) {
+	if len(survivors) == 0 {
+		return p.Checkpoint
+	}
+	best := slices.MaxFunc(survivors, compareLogs)
+	if best.LastPositions[slot] > p.Checkpoint {
+		p.LastPosition, p.SourceNode = best.LastPositions[slot], best.node
+	}
+	return max(p.Checkpoint, best.AppliedPositions[slot])
+}
+
 // extendFromQuarantines takes a quarantined log that reaches further, or a later term. Its uncommitted records count only if no log has
-// a later term and they continue the checkpoint, as in planShard.
+// a later term.
 func (p *ShardPlan) extendFromQuarantines(survivors, quarantined []replica, slot int) {
-	p.CommittedPosition = p.Checkpoint
 	if p.SourceNode != "" {
-		best := slices.MaxFunc(survivors, compareLogs)
-		p.CommittedPosition = max(p.Checkpoint, best.AppliedPositions[slot])
-		// A log that reaches a record of a later term has every committed record of best.
-		if slices.ContainsFunc(quarantined, func(candidate replica) bool { return candidate.getLastPositionTerm(slot) > best.LastTerm }) {
+		// A log that reaches a record of a later term has every committed record of the best survivor.
+		survivorTerm := slices.MaxFunc(survivors, compareLogs).LastTerm
+		if slices.ContainsFunc(quarantined, func(candidate replica) bool { return candidate.LastPositionTerms[slot] > survivorTerm }) {
 			if p.LastPosition = p.CommittedPosition; p.LastPosition == p.Checkpoint {
-				p.SourceNode, p.UnverifiedRowCount = "", 0
+				p.SourceNode = ""
 			}
 		}
 	}
 	for _, candidate := range quarantined {
 		position := candidate.AppliedPositions[slot]
-		if (position >= p.Checkpoint || hasVoterMajority(survivors)) && candidate.LastTerm == slices.MaxFunc(slices.Concat(survivors, quarantined), compareLogs).LastTerm {
+		if candidate.LastTerm == slices.MaxFunc(slices.Concat(survivors, quarantined), compareLogs).LastTerm {
 			position = candidate.LastPositions[slot]
 		}
 		if position > p.LastPosition {
 			p.LastPosition, p.SourceNode, p.SourceQuarantine = position, candidate.node, candidate.Quarantine
 			p.CommittedPosition = max(p.Checkpoint, candidate.AppliedPositions[slot])
-			p.UnverifiedRowCount = p.CommittedPosition - candidate.AppliedPositions[slot]
 		}
 	}
 }
 
 // appendSource continues the committed positions with a quarantined log that reaches further. Only committed records are the same in all logs.
 func (p *ShardPlan) appendSource(survivors, quarantined []replica, slot int) {
-	next := ShardPlan{Checkpoint: p.CommittedPosition, LastPosition: p.LastPosition}
-	if next.extendFromQuarantines(survivors, quarantined, slot); next.SourceNode == "" || next.UnverifiedRowCount > 0 && p.CommittedPosition > p.Checkpoint {
+	next := ShardPlan{Index: p.Index, Checkpoint: p.CommittedPosition, CommittedPosition: p.CommittedPosition, LastPosition: p.LastPosition}
+	if p.CommittedPosition > p.Checkpoint {
+		quarantined = slices.Clone(quarantined)
+		for index, candidate := range quarantined {
+			if candidate.AppliedPositions[slot] < p.CommittedPosition {
+				// Its term still shows that the uncommitted records of an earlier term were replaced.
+				quarantined[index] = candidate.discardUnappliedEntries()
+				quarantined[index].LastTerm = candidate.LastTerm
+			}
+		}
+	}
+	if next.extendFromQuarantines(survivors, quarantined, slot); next.SourceNode == "" {
 		return
 	}
 	next.Checkpoint, next.EarlierSources = p.Checkpoint, p.EarlierSources
@@ -144,42 +165,15 @@ func compareLogs(a, b replica) int {
 	return cmp.Or(cmp.Compare(a.LastTerm, b.LastTerm), cmp.Compare(a.LastIndex, b.LastIndex), cmp.Compare(a.AppliedIndex, b.AppliedIndex))
 }
 
-// planShard takes the log that would win a Raft election among the survivors. slot is the shard's rank in its group.
-func planShard(survivors []replica, slot int, checkpoint uint64) ShardPlan {
-	plan := ShardPlan{Checkpoint: checkpoint, LastPosition: checkpoint}
-	if len(survivors) == 0 {
-		return plan
-	}
-	best := slices.MaxFunc(survivors, compareLogs)
-	plan.HasQuorum = true
-	for _, membership := range append([]*peerpb.Membership{best.Membership}, best.UnappliedMemberships...) {
-		for _, voters := range membership.ListVoterSets() {
-			plan.HasQuorum = plan.HasQuorum && isMajority(survivors, best, voters)
-		}
-	}
-	// A minority's unapplied entries may have been replaced by a later leader. They then do not continue a
-	// checkpoint that is past the applied position, and could put an old write after a newer one.
-	continuesCheckpoint := hasVoterMajority(survivors) || best.AppliedPositions[slot] >= checkpoint
-	if continuesCheckpoint && best.LastPositions[slot] > checkpoint {
-		plan.LastPosition, plan.SourceNode = best.LastPositions[slot], best.node
-		plan.UnverifiedRowCount = checkpoint - min(checkpoint, best.AppliedPositions[slot])
-	}
-	return plan
-}
-
-// hasVoterMajority reports whether most voters survive with their replicas, even if those await an absent voter's report. Unless
-// one of their disks has lost writes, their best log has every committed entry, and so has any log of a later term.
-func hasVoterMajority(survivors []replica) bool {
+// hasQuorum reports whether the survivors are a majority of each membership that their best log holds.
+func hasQuorum(survivors []replica) bool {
 	if len(survivors) == 0 {
 		return false
 	}
 	best := slices.MaxFunc(survivors, compareLogs)
 	for _, membership := range append([]*peerpb.Membership{best.Membership}, best.UnappliedMemberships...) {
 		for _, voters := range membership.ListVoterSets() {
-			survivingVoters := slices.DeleteFunc(slices.Clone(voters), func(member *peerpb.Member) bool {
-				return !slices.ContainsFunc(survivors, func(r replica) bool { return r.ReplicaId == member.ReplicaId })
-			})
-			if len(survivingVoters) <= len(voters)/2 {
+			if !isMajority(survivors, best, voters) {
 				return false
 			}
 		}

@@ -3,12 +3,10 @@ package quorumrecovery
 import (
 	"cmp"
 	"context"
-	"errors"
 	"fmt"
 	"sync"
 	"time"
 
-	"github.com/cespare/xxhash/v2"
 	"golang.org/x/sync/errgroup"
 
 	"github.com/gunnarsen-visual/veclog/internal/base/shard"
@@ -55,18 +53,21 @@ func (c Cluster) copyShard(ctx context.Context, plan *Plan, index uint32, target
 	if err != nil {
 		return manifest.Manifest{}, err
 	}
-	shardPlan := plan.UpdateShard(index, current.Checkpoint)
+	shardPlan := plan.UpdateShard(index, current)
+	// A flush node commits the seal of an earlier owner only after it has read the same rows from the log.
+	if !shardPlan.HasQuorum {
+		uncommitted, err := source.FindLongestSeal(ctx, current.Checkpoint, func() {})
+		if err != nil {
+			return manifest.Manifest{}, err
+		}
+		if uncommitted != nil && uncommitted.End > shardPlan.LastPosition {
+			current = recordPossibleDeletes(current).AppendSeal(*uncommitted)
+			shardPlan = plan.UpdateShard(index, current)
+		}
+	}
 	copied, err := copier.CopyShard(ctx, index, current, func(manifest.Segment) {})
 	if err != nil || shardPlan.SourceNode == "" {
 		return copied, err
-	}
-	if !shardPlan.HasQuorum && shardPlan.UnverifiedRowCount > 0 {
-		if err := c.verifyLog(ctx, source.ID, shardPlan, target, copied.Segments); errors.Is(err, errDivergedLog) {
-			plan.Shards[index] = ShardPlan{Index: index, Checkpoint: copied.Checkpoint, LastPosition: copied.Checkpoint, CommittedPosition: copied.Checkpoint}
-			return copied, nil
-		} else if err != nil {
-			return manifest.Manifest{}, err
-		}
 	}
 	seal, err := target.CreateSegment(ctx, manifest.SegmentID{Start: shardPlan.Checkpoint, End: shardPlan.LastPosition}, func(writer *segment.Writer) error {
 		afterPosition := shardPlan.Checkpoint
@@ -81,68 +82,15 @@ func (c Cluster) copyShard(ctx context.Context, plan *Plan, index uint32, target
 	if err != nil {
 		return manifest.Manifest{}, err
 	}
-	// The log may hold deletes, whose rows must be purged on schedule.
-	copied.Statistics.OldestDeleteUnixMillis = cmp.Or(copied.Statistics.OldestDeleteUnixMillis, time.Now().UnixMilli())
-	first := copied.AppendSeal(seal)
+	first := recordPossibleDeletes(copied).AppendSeal(seal)
 	first.Version = copied.Version
 	return first, nil
 }
 
-var errDivergedLog = errors.New("the log differs from the flushed rows")
-
-// verifyLog returns errDivergedLog if the unverified rows of plan are not those of segments. They then come from a deposed leader,
-// whose later rows could revert flushed ones. Compaction may have dropped only deletes, and rows that a later one through the checkpoint supersedes.
-func (c Cluster) verifyLog(ctx context.Context, id shard.ID, plan ShardPlan, objects bucket.Shard, segments []manifest.Segment) error {
-	source, afterPosition := plan.ListSources()[0], plan.Checkpoint-plan.UnverifiedRowCount
-	source.LastPosition = plan.Checkpoint
-	var hashes []uint64
-	// requiredPositions holds the last write of each key hash, if that is an insert.
-	requiredPositions := map[uint64]uint64{}
-	if err := c.visitLog(ctx, id, source, afterPosition, func(position uint64, row record.Row) error {
-		// A checkpoint is at the end of a record.
-		if position > plan.Checkpoint {
-			return errDivergedLog
-		}
-		hashes = append(hashes, hashRow(row))
-		if keyHash := xxhash.Sum64(row.Key); row.Deleted {
-			delete(requiredPositions, keyHash)
-		} else {
-			requiredPositions[keyHash] = position
-		}
-		return nil
-	}); err != nil {
-		return err
-	}
-	for _, entry := range segments {
-		if entry.End <= afterPosition {
-			continue
-		}
-		reader, err := objects.OpenSegment(ctx, entry)
-		if err != nil {
-			return err
-		}
-		if err := reader.VisitBatches(func(batch *segment.Batch) error {
-			for row, position := range batch.Positions {
-				if position > afterPosition && hashRow(batch.GetRow(row)) != hashes[position-afterPosition-1] {
-					return errDivergedLog
-				}
-				if keyHash := xxhash.Sum64(batch.GetKey(row)); requiredPositions[keyHash] == position {
-					delete(requiredPositions, keyHash)
-				}
-			}
-			return nil
-		}); err != nil {
-			return err
-		}
-	}
-	if len(requiredPositions) > 0 {
-		return errDivergedLog
-	}
-	return nil
-}
-
-func hashRow(row record.Row) uint64 {
-	return xxhash.Sum64(fmt.Appendf(nil, "%t %d %d %s%s%s", row.Deleted, len(row.Key), len(row.Attributes), row.Key, row.Attributes, row.Vector))
+// recordPossibleDeletes returns current with a purge scheduled, because the seal that follows it may hold deletes.
+func recordPossibleDeletes(current manifest.Manifest) manifest.Manifest {
+	current.Statistics.OldestDeleteUnixMillis = cmp.Or(current.Statistics.OldestDeleteUnixMillis, time.Now().UnixMilli())
+	return current
 }
 
 // visitLog visits the shard's rows after afterPosition, through the record that holds source.LastPosition.

@@ -8,7 +8,6 @@ import (
 	"github.com/stretchr/testify/require"
 	"google.golang.org/grpc"
 
-	"github.com/gunnarsen-visual/veclog/internal/base/knownbug"
 	"github.com/gunnarsen-visual/veclog/internal/base/shard"
 	"github.com/gunnarsen-visual/veclog/internal/base/wait/waittest"
 	"github.com/gunnarsen-visual/veclog/internal/cluster/metastore/metatest"
@@ -58,75 +57,57 @@ func startFrozenLog(t *testing.T, records [][]record.Row) Cluster {
 	return cluster
 }
 
-// copyUnappliedLog returns the last position of the copy of a log of 4 positions, of which 1 is applied. Of the 3 flushedRows, compaction has dropped those without a key.
-func copyUnappliedLog(t *testing.T, records [][]record.Row, flushedRows []record.Row) uint64 {
-	ctx, cluster := t.Context(), startFrozenLog(t, records)
+// copyUnappliedLog returns the checkpoint of the copy of a shard whose best log has 4 positions of term 2, of which 1 is applied.
+// The shard's checkpoint is 3, in an entry of checkpointTerm, and compaction has dropped the positions 2 and 3. An uncommitted seal
+// holds uncommittedRowCount further positions.
+func copyUnappliedLog(t *testing.T, checkpointTerm, uncommittedRowCount uint64) uint64 {
+	a, b := record.Row{Key: []byte("a"), Vector: []byte("1111")}, record.Row{Key: []byte("b"), Vector: []byte("1111")}
+	ctx, cluster := t.Context(), startFrozenLog(t, [][]record.Row{{a}, {{Key: []byte("x"), Deleted: true}, {Key: []byte("y"), Deleted: true}}, {b}})
 	schema, err := cluster.Catalog.CreateCollection(ctx, &metapb.Collection{Name: "photos", Dimension: 1, ShardCount: 1}, nil)
 	require.NoError(t, err)
-	entry, err := bucket.NewShard(cluster.Objects, schema, 0).CreateSegment(ctx, manifest.SegmentID{End: 3, Epoch: 1, Sequence: 1}, func(writer *segment.Writer) error {
-		for index, row := range flushedRows {
-			if row.Key != nil {
-				require.NoError(t, writer.Append(uint64(index+1), row))
+	createSegment := func(id manifest.SegmentID, rowCount uint64) manifest.Segment {
+		entry, err := bucket.NewShard(cluster.Objects, schema, 0).CreateSegment(ctx, id, func(writer *segment.Writer) error {
+			for index := range rowCount {
+				require.NoError(t, writer.Append(id.Start+index+1, a))
 			}
-		}
-		return nil
-	})
-	require.NoError(t, err)
+			return nil
+		})
+		require.NoError(t, err)
+		return entry
+	}
 	current, err := cluster.Meta.FenceShard(ctx, shard.ID{Collection: schema.Id}, "flush-0")
 	require.NoError(t, err)
-	require.NoError(t, cluster.Meta.CommitManifest(ctx, shard.ID{Collection: schema.Id}, current.AppendSeal(entry)))
+	current = current.AppendSeal(createSegment(manifest.SegmentID{End: 3, Epoch: 1, Sequence: 1}, 1))
+	current.CheckpointEntry = buildManifest(3, checkpointTerm).CheckpointEntry
+	require.NoError(t, cluster.Meta.CommitManifest(ctx, shard.ID{Collection: schema.Id}, current))
+	if uncommittedRowCount > 0 {
+		createSegment(manifest.SegmentID{Start: 3, End: 3 + uncommittedRowCount}, uncommittedRowCount)
+	}
 
 	survivors := []replica{buildReplica(1, 2, 1, 4), buildReplica(2, 2, 1, 1)}
 	survivors[0].Requirement = &peerpb.ReplicaRequirement{AwaitedNodes: []string{"log-3"}}
-	plan := &Plan{Collection: schema, Shards: make([]ShardPlan, 1), survivors: map[uint32][]replica{0: survivors}}
+	plan := buildGroupPlan(survivors, nil, current)
+	plan.Collection = schema
 	manifests, err := cluster.CopyShards(ctx, plan, 1)
 	require.NoError(t, err)
 	require.Equal(t, manifests[0].Checkpoint, plan.Shards[0].LastPosition)
+	require.Zero(t, manifests[0].CheckpointEntry, "the copy has another log")
 	return manifests[0].Checkpoint
-}
-
-func requireCopiedPosition(t *testing.T, records [][]record.Row, flushedRows []record.Row, expectedPosition uint64) {
-	t.Helper()
-	require.Equal(t, expectedPosition, copyUnappliedLog(t, records, flushedRows))
-}
-
-func TestUnappliedLogIsKeptOnlyIfItHoldsTheFlushedRows(t *testing.T) {
-	t.Parallel()
-	newRow := func(key, attributes, vector string) record.Row {
-		return record.Row{Key: []byte(key), Attributes: []byte(attributes), Vector: []byte(vector)}
-	}
-	a, b, c := newRow("a", "", "1111"), newRow("b", "x", "1111"), record.Row{Key: []byte("c"), Deleted: true}
-	for name, test := range map[string]struct {
-		records          [][]record.Row
-		expectedPosition uint64
-	}{
-		"equal rows":                       {[][]record.Row{{a}, {b, c}, {a}}, 4},
-		"another key":                      {[][]record.Row{{a}, {a, c}, {a}}, 3},
-		"other attributes":                 {[][]record.Row{{a}, {newRow("b", "y", "1111"), c}, {a}}, 3},
-		"another vector":                   {[][]record.Row{{a}, {newRow("b", "x", "2222"), c}, {a}}, 3},
-		"an insert in place of a delete":   {[][]record.Row{{a}, {b, newRow("c", "", "1111")}, {a}}, 3},
-		"a record across the checkpoint 3": {[][]record.Row{{a}, {b, c, a}}, 3},
-	} {
-		t.Run(name, func(t *testing.T) {
-			requireCopiedPosition(t, test.records, []record.Row{a, b, c}, test.expectedPosition)
-		})
-	}
-}
-
-func TestUnappliedLogIsKeptOnlyIfItSupersedesTheCompactedRows(t *testing.T) {
-	t.Parallel()
-	newInsert := func(key string) record.Row { return record.Row{Key: []byte(key), Vector: []byte("1111")} }
-	a, b, c, deletion := newInsert("a"), newInsert("b"), newInsert("c"), record.Row{Key: []byte("b"), Deleted: true}
-	requireCopiedPosition(t, [][]record.Row{{a}, {b, b}, {c}}, []record.Row{a, {}, b}, 4)
-	requireCopiedPosition(t, [][]record.Row{{a}, {b, deletion}, {c}}, []record.Row{a, {}, {}}, 4)
-	requireCopiedPosition(t, [][]record.Row{{a}, {deletion, b}, {c}}, []record.Row{a, {}, {}}, 3)
-	requireCopiedPosition(t, [][]record.Row{{a}, {b, c}, {b}}, []record.Row{a, {}, c}, 3)
 }
 
 // The committed positions 2 and 3 deleted b and c. The log of a deposed leader deletes other keys there, and then inserts b.
 func TestDeposedLeaderUndoesNoCompactedDelete(t *testing.T) {
 	t.Parallel()
-	a, b := record.Row{Key: []byte("a"), Vector: []byte("1111")}, record.Row{Key: []byte("b"), Vector: []byte("1111")}
-	position := copyUnappliedLog(t, [][]record.Row{{a}, {{Key: []byte("x"), Deleted: true}, {Key: []byte("y"), Deleted: true}}, {b}}, []record.Row{a, {}, {}})
-	knownbug.ExpectFailure(t, func(t require.TestingT) { require.EqualValues(t, 3, position) })
+	require.EqualValues(t, 3, copyUnappliedLog(t, 3, 0))
+	require.EqualValues(t, 3, copyUnappliedLog(t, 0, 0), "the manifest has no term")
+}
+
+func TestUnappliedLogContinuesCompactedRows(t *testing.T) {
+	t.Parallel()
+	require.EqualValues(t, 4, copyUnappliedLog(t, 2, 0))
+}
+
+func TestCopyKeepsAnUncommittedSealThatIsLongerThanTheLogs(t *testing.T) {
+	t.Parallel()
+	require.EqualValues(t, 5, copyUnappliedLog(t, 2, 2))
 }

@@ -57,7 +57,9 @@ type Plan struct {
 	survivors, quarantined map[uint32][]replica
 	// continuations describe the quarantined replicas after their holes, in the order of their start positions.
 	continuations []continuation
-	// outdatedGroups holds the groups whose longest surviving log lacks a flushed position.
+	// manifests were read after the survivors.
+	manifests map[uint32]manifest.Manifest
+	// outdatedGroups holds the groups whose best surviving log lacks a flushed record.
 	outdatedGroups map[uint32]bool
 }
 
@@ -101,16 +103,11 @@ func buildPlan(ctx context.Context, operations Operations, collection *metapb.Co
 		}
 	}
 	plan.findOutdatedGroups(earlierManifests)
-	manifests, err := operations.ListManifests(ctx, collection.Id)
-	if err != nil {
+	if plan.manifests, err = operations.ListManifests(ctx, collection.Id); err != nil {
 		return nil, err
 	}
-	checkpoints := make([]uint64, collection.ShardCount)
-	for index := range collection.ShardCount {
-		checkpoints[index] = manifests[index].Checkpoint
-	}
-	if plan.updateShards(checkpoints); plan.lacksQuorum() {
-		err = addQuarantines(ctx, operations, plan, checkpoints)
+	if plan.updateShards(); plan.lacksQuorum() {
+		err = addQuarantines(ctx, operations, plan)
 	}
 	return plan, err
 }
@@ -121,12 +118,16 @@ func buildQuarantinesRequest(collection *metapb.Collection, checkpoints []uint64
 
 // addQuarantines extends plan with the quarantined WALs of its present nodes. A node describes a WAL only up to its first hole after
 // the requested position, so the request is repeated from the committed positions until those no longer advance.
-func addQuarantines(ctx context.Context, operations Operations, plan *Plan, checkpoints []uint64) (err error) {
+func addQuarantines(ctx context.Context, operations Operations, plan *Plan) (err error) {
+	checkpoints := make([]uint64, plan.Collection.ShardCount)
+	for index := range plan.Collection.ShardCount {
+		checkpoints[index] = plan.manifests[index].Checkpoint
+	}
 	if plan.quarantined, err = listQuarantinedReplicas(ctx, operations, plan, checkpoints); err != nil || len(plan.quarantined) == 0 {
 		return err
 	}
 	for previous := checkpoints; ; {
-		plan.updateShards(checkpoints)
+		plan.updateShards()
 		next := continuation{startPositions: slices.Clone(previous)}
 		for index, s := range plan.Shards {
 			next.startPositions[index] = max(previous[index], s.CommittedPosition)

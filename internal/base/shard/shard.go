@@ -27,6 +27,12 @@ type GroupID struct {
 
 func (id GroupID) String() string { return ID(id).String() }
 
+// EntryID identifies one entry of a group's Raft log. Two logs that hold the same EntryID are equal through that entry.
+// The zero value means that the entry is unknown.
+type EntryID struct {
+	Term, Index uint64
+}
+
 // FormatCollectionID returns the form of a collection ID used in the API, object names and metadata keys.
 func FormatCollectionID(collectionID uint64) string {
 	return fmt.Sprintf("%016x", collectionID)

@@ -7,6 +7,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/gunnarsen-visual/veclog/internal/base/shard"
 	"github.com/gunnarsen-visual/veclog/internal/cluster/rpc/logpb"
 	"github.com/gunnarsen-visual/veclog/internal/format/record"
 )
@@ -81,7 +82,7 @@ type scriptedConsumer struct {
 	failures  chan error
 }
 
-func (c scriptedConsumer) Consume(firstPosition uint64, _ record.Record) bool {
+func (c scriptedConsumer) Consume(firstPosition uint64, _ shard.EntryID, _ record.Record) bool {
 	c.positions <- firstPosition
 	return <-c.decisions
 }

@@ -5,6 +5,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/gunnarsen-visual/veclog/internal/base/shard"
 	"github.com/gunnarsen-visual/veclog/internal/cluster/rpc/logpb"
 )
 
@@ -16,9 +17,9 @@ const deliverySlice = 600 * time.Microsecond
 func deliverRecords(response *logpb.SubscribeResponse, subscriptions []*Subscription, maxWorkerCount int) {
 	deliver := func(index int) {
 		if subscription := subscriptions[index]; subscription != nil {
-			var entry entryID
+			var entry shard.EntryID
 			if index < min(len(response.EntryTerms), len(response.EntryIndexes)) {
-				entry = entryID{term: response.EntryTerms[index], index: response.EntryIndexes[index]}
+				entry = shard.EntryID{Term: response.EntryTerms[index], Index: response.EntryIndexes[index]}
 			}
 			if err := subscription.deliverRecord(response.SubscriptionIds[index], response.FirstPositions[index], entry, response.Records[index]); err != nil {
 				subscription.fail(err)

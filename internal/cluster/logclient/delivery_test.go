@@ -7,6 +7,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/gunnarsen-visual/veclog/internal/base/shard"
 	"github.com/gunnarsen-visual/veclog/internal/cluster/rpc/logpb"
 	"github.com/gunnarsen-visual/veclog/internal/format/record"
 )
@@ -16,7 +17,7 @@ type slowConsumer struct {
 	positions []uint64
 }
 
-func (c *slowConsumer) Consume(firstPosition uint64, _ record.Record) bool {
+func (c *slowConsumer) Consume(firstPosition uint64, _ shard.EntryID, _ record.Record) bool {
 	time.Sleep(time.Millisecond)
 	c.positions = append(c.positions, firstPosition)
 	return true

@@ -16,7 +16,8 @@ import (
 type Consumer interface {
 	// Consume returns false to leave the record unconsumed and pause the subscription until Resume.
 	// The record is unpacked, and valid only during the call, so a consumer copies what it keeps.
-	Consume(firstPosition uint64, r record.Record) (accepted bool)
+	// entry is the Raft entry that holds the record.
+	Consume(firstPosition uint64, entry shard.EntryID, r record.Record) (accepted bool)
 	// Fail ends the subscription, with ErrTruncated, ErrDropped, ErrDiverged or a protocol error.
 	Fail(err error)
 }
@@ -49,22 +50,19 @@ type Subscription struct {
 	paused     bool
 }
 
-// entryID names a Raft entry. It is zero if the log node has not named it.
-type entryID struct{ term, index uint64 }
-
 // consumedEntry is safe for concurrent use.
 type consumedEntry struct {
 	mutex sync.Mutex
-	id    entryID
+	id    shard.EntryID
 }
 
-func (e *consumedEntry) load() entryID {
+func (e *consumedEntry) load() shard.EntryID {
 	e.mutex.Lock()
 	defer e.mutex.Unlock()
 	return e.id
 }
 
-func (e *consumedEntry) store(id entryID) {
+func (e *consumedEntry) store(id shard.EntryID) {
 	e.mutex.Lock()
 	defer e.mutex.Unlock()
 	e.id = id
@@ -149,7 +147,7 @@ func (s *Subscription) reconcileLocked() {
 	consumed := s.consumed.load()
 	target.subscriptions.queueStartLocked(&logpb.SubscriptionStart{
 		SubscriptionId: table.lastID, CollectionId: s.group.Collection, Shard: s.shardIndex, AfterPosition: s.position.Load(),
-		ConsumedTerm: consumed.term, ConsumedIndex: consumed.index,
+		ConsumedTerm: consumed.Term, ConsumedIndex: consumed.Index,
 	})
 }
 

@@ -10,6 +10,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/gunnarsen-visual/veclog/internal/base/bufferpool"
+	"github.com/gunnarsen-visual/veclog/internal/base/shard"
 	"github.com/gunnarsen-visual/veclog/internal/base/wait"
 	"github.com/gunnarsen-visual/veclog/internal/cluster/rpc/codec"
 	"github.com/gunnarsen-visual/veclog/internal/cluster/rpc/logpb"
@@ -165,7 +166,7 @@ func (s *subscriptionStream) handleEnd(end *logpb.SubscriptionEnd) {
 var unpackBuffers bufferpool.Pool[[]byte]
 
 // deliverRecord passes a record that arrived under subscription ID id to the consumer.
-func (s *Subscription) deliverRecord(id, firstPosition uint64, entry entryID, data []byte) error {
+func (s *Subscription) deliverRecord(id, firstPosition uint64, entry shard.EntryID, data []byte) error {
 	s.deliveryMutex.Lock()
 	defer s.deliveryMutex.Unlock()
 	if id < s.minValidID.Load() {
@@ -177,8 +178,8 @@ func (s *Subscription) deliverRecord(id, firstPosition uint64, entry entryID, da
 	}
 	position, lastPosition := s.position.Load(), firstPosition+uint64(decoded.RowCount())-1
 	// The source has verified only the entry that was consumed when it was chosen. The previous source may have delivered more since.
-	if consumed := s.consumed.load(); firstPosition <= position && consumed.term != 0 && entry.term > consumed.term {
-		return fmt.Errorf("%w: position %d has term %d, but position %d was consumed with term %d", ErrDiverged, firstPosition, entry.term, position, consumed.term)
+	if consumed := s.consumed.load(); firstPosition <= position && consumed.Term != 0 && entry.Term > consumed.Term {
+		return fmt.Errorf("%w: position %d has term %d, but position %d was consumed with term %d", ErrDiverged, firstPosition, entry.Term, position, consumed.Term)
 	}
 	if lastPosition <= position {
 		// The other source has delivered this record.
@@ -193,7 +194,7 @@ func (s *Subscription) deliverRecord(id, firstPosition uint64, entry entryID, da
 	resumeCount := s.resumeCount.Load()
 	buffer := unpackBuffers.Get()
 	defer unpackBuffers.Put(buffer)
-	if s.consumer.Consume(firstPosition, decoded.Unpack(buffer)) {
+	if s.consumer.Consume(firstPosition, entry, decoded.Unpack(buffer)) {
 		s.position.Store(lastPosition)
 		s.consumed.store(entry)
 		return nil

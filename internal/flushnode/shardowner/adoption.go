@@ -1,14 +1,12 @@
 package shardowner
 
 import (
-	"cmp"
 	"context"
-	"errors"
-	"slices"
 	"time"
 
+	"github.com/gunnarsen-visual/veclog/internal/base/shard"
 	"github.com/gunnarsen-visual/veclog/internal/format/manifest"
-	"github.com/gunnarsen-visual/veclog/internal/format/segment"
+	"github.com/gunnarsen-visual/veclog/internal/format/record"
 	"github.com/gunnarsen-visual/veclog/internal/storage/bucket"
 )
 
@@ -19,33 +17,34 @@ type adoption struct {
 	result *manifest.Segment
 }
 
-func (a *adoption) execute(ctx context.Context, environment *Environment, objects bucket.Shard) error {
-	a.result = nil
-	listing, err := objects.ListObjects(ctx)
-	if err != nil {
-		return err
+func (a *adoption) execute(ctx context.Context, environment *Environment, objects bucket.Shard) (err error) {
+	a.result, err = objects.FindLongestSeal(ctx, a.checkpoint, func() { environment.Counters.CorruptObjects.Add(1) })
+	if a.result != nil {
+		environment.Counters.AdoptedRows.Add(a.result.RowCount)
 	}
-	candidates := slices.DeleteFunc(listing.Segments, func(id manifest.SegmentID) bool { return !id.IsSeal() || id.Start != a.checkpoint })
-	slices.SortFunc(candidates, func(left, right manifest.SegmentID) int { return cmp.Compare(right.End, left.End) })
-	for _, id := range candidates {
-		seal, err := objects.VerifySeal(ctx, id)
-		if errors.Is(err, segment.ErrCorrupt) {
-			environment.Counters.CorruptObjects.Add(1)
-			continue
-		} else if err != nil {
-			return err
-		}
-		environment.Counters.AdoptedRows.Add(seal.RowCount)
-		a.result = &seal
-		break
-	}
-	return nil
+	return err
 }
 
 func (a *adoption) applyResult(m *Machine, _ time.Time) {
 	position := a.checkpoint
 	if a.result != nil {
-		m.sealing.uncommitted, position = a.result, a.result.End
+		m.sealing.adopted, m.sealing.skippedPosition, position = a.result, a.checkpoint, a.result.End
 	}
 	m.sealing.startBuffer(position)
+}
+
+// skipAdoptedRecord discards a record whose rows the adopted seal holds, and reports whether Poll needs to be called.
+func (m *Machine) skipAdoptedRecord(entry shard.EntryID, r record.Record) (needsPoll bool) {
+	s := &m.sealing
+	s.skippedPosition += uint64(r.RowCount())
+	switch {
+	case s.skippedPosition == s.adopted.End:
+		s.uncommitted, s.uncommittedEntry, s.adopted = s.adopted, entry, nil
+		return true
+	case s.skippedPosition > s.adopted.End:
+		// A seal ends with a record, so the log has lost the sealed records and has assigned their positions again.
+		// The checkpoint cannot advance, which the status reports.
+		m.fenced = true
+	}
+	return m.fenced
 }

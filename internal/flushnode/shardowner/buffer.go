@@ -3,6 +3,7 @@ package shardowner
 import (
 	"encoding/binary"
 
+	"github.com/gunnarsen-visual/veclog/internal/base/shard"
 	"github.com/gunnarsen-visual/veclog/internal/cluster/feature"
 	"github.com/gunnarsen-visual/veclog/internal/format/record"
 	"github.com/gunnarsen-visual/veclog/internal/format/segment"
@@ -16,7 +17,9 @@ const (
 // writeBuffer holds the records of the log range (start, end], each after its length.
 type writeBuffer struct {
 	start, end uint64
-	chunks     [][]byte
+	// lastEntry is the Raft entry of the last record.
+	lastEntry shard.EntryID
+	chunks    [][]byte
 	// size is the total capacity of chunks.
 	size int64
 	// segmentSize is the size of the rows in a segment, where a row with a short key is larger than in a record.

@@ -33,7 +33,9 @@ func (m *Machine) planCommit(now time.Time) {
 		next = next.ReplaceSegments(first, first+len(merge.job.GetInputs()), merge.result)
 	}
 	if seal != nil {
-		next = next.AppendSeal(*seal)
+		if next = next.AppendSeal(*seal); m.config.GetFeatureVersion() >= feature.Version5 {
+			next.CheckpointEntry = m.sealing.uncommittedEntry
+		}
 		m.compaction.recordSeal(now, seal.End)
 	}
 	next.Version, next.Statistics = m.manifest.Version+1, m.compaction.statistics

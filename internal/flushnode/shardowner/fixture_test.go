@@ -94,8 +94,13 @@ func (f *fixture) deliverRecord(m *Machine) bool {
 	if !ready || !exists || m.IsFull() {
 		return false
 	}
-	m.Append(f.now, position+1, next)
+	m.Append(f.now, position+1, getEntryID(position+uint64(next.RowCount())), next)
 	return true
+}
+
+// getEntryID returns the Raft entry of the record that ends at lastPosition.
+func getEntryID(lastPosition uint64) shard.EntryID {
+	return shard.EntryID{Term: 2, Index: 100 + lastPosition}
 }
 
 func (f *fixture) executeAction(action *Action) error {

@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"time"
 
+	"github.com/gunnarsen-visual/veclog/internal/base/shard"
 	"github.com/gunnarsen-visual/veclog/internal/format/manifest"
 	"github.com/gunnarsen-visual/veclog/internal/format/record"
 )
@@ -17,6 +18,12 @@ type sealingState struct {
 	buffer        writeBuffer
 	uploadingSize int64
 	uncommitted   *manifest.Segment
+	// uncommittedEntry is the Raft entry that holds the last position of uncommitted.
+	uncommittedEntry shard.EntryID
+	// adopted is a seal of an earlier owner. A segment does not name its Raft entry, so the seal becomes uncommitted only
+	// once Append has received its last record. skippedPosition is the last position that Append has discarded meanwhile.
+	adopted         *manifest.Segment
+	skippedPosition uint64
 	// pendingSequence is nonzero while the rows go, or have gone uncommitted, to a name with the epoch.
 	pendingSequence uint64
 
@@ -36,6 +43,9 @@ func newSealingState(config Config, now time.Time) sealingState {
 // GetReadPosition returns the position after which Append expects the next record. It is not ready
 // until adoption has finished.
 func (m *Machine) GetReadPosition() (position uint64, ready bool) {
+	if m.sealing.adopted != nil {
+		return m.sealing.skippedPosition, true
+	}
 	return m.sealing.buffer.end, m.sealing.reading
 }
 
@@ -50,19 +60,22 @@ func (m *Machine) GetMemoryUsage() (total, unsealed int64) {
 // IsFull reports whether the driver must withhold records until Poll has started the next upload.
 func (m *Machine) IsFull() bool { return m.sealing.buffer.getSealSize() >= m.config.SealSize }
 
-// Append copies the next record of the log, and reports whether Poll needs to be called.
+// Append copies the next record of the log, which the Raft entry entry holds, and reports whether Poll needs to be called.
 // It panics unless the record follows GetReadPosition.
-func (m *Machine) Append(now time.Time, firstPosition uint64, r record.Record) (needsPoll bool) {
+func (m *Machine) Append(now time.Time, firstPosition uint64, entry shard.EntryID, r record.Record) (needsPoll bool) {
 	s := &m.sealing
-	if !s.reading || firstPosition != s.buffer.end+1 {
-		panic(fmt.Sprintf("shard %s: record starts at position %d, expected %d (reading: %t)",
-			m.config.Shard, firstPosition, s.buffer.end+1, s.reading))
+	if position, ready := m.GetReadPosition(); !ready || firstPosition != position+1 {
+		panic(fmt.Sprintf("shard %s: record starts at position %d, expected %d (reading: %t)", m.config.Shard, firstPosition, position+1, ready))
+	}
+	if s.adopted != nil {
+		return m.skipAdoptedRecord(entry, r)
 	}
 	wasEmpty := s.buffer.isEmpty()
 	if wasEmpty && !now.Before(s.sealTime) {
 		s.sealTime = now.Add(m.config.SealInterval - now.Sub(s.sealTime)%m.config.SealInterval)
 	}
 	s.buffer.appendRecord(r, m.config.GetFeatureVersion())
+	s.buffer.lastEntry = entry
 	return m.canSeal() && (wasEmpty || m.IsFull() || s.isRequestBuffered())
 }
 

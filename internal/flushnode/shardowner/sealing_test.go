@@ -7,6 +7,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/gunnarsen-visual/veclog/internal/base/shard"
 	"github.com/gunnarsen-visual/veclog/internal/cluster/feature"
 	"github.com/gunnarsen-visual/veclog/internal/format/manifest"
 )
@@ -127,4 +128,48 @@ func TestSealsOfDeletesKeepToTheSealSize(t *testing.T) {
 			require.Less(t, entry.Size, min(f.config.SealSize+rowsPerRecord*maxRowSize, entry.RowCount*maxRowSize)+fileOverhead)
 		}
 	}
+}
+
+func TestManifestNamesTheEntryOfItsCheckpointFromVersion5(t *testing.T) {
+	for version, expected := range map[feature.Version]shard.EntryID{feature.Version4: {}, feature.Version5: getEntryID(3)} {
+		f := newFixture(t)
+		f.config.GetFeatureVersion = func() feature.Version { return version }
+		m := f.fenceShard()
+		f.writeKeys("a")
+		upload := f.startUpload(m, "b", "c")
+		f.writeKeys("received during the upload")
+		f.runUntilIdle(m)
+		m.Complete(f.now, upload, f.executeAction(upload))
+		f.runUntilIdle(m)
+		f.requireCheckpoint(3)
+		require.Equal(t, expected, f.committed.CheckpointEntry)
+	}
+}
+
+func TestAdoptedSealIsCommittedWithItsEntry(t *testing.T) {
+	f := newFixture(t)
+	f.writeKeys("a")
+	require.NoError(t, f.executeAction(f.startUpload(f.fenceShard(), "b", "c")))
+	lastRecord := f.records[1]
+	delete(f.records, 1)
+	m := f.fenceShard()
+	f.advanceClock(m, time.Minute)
+	f.requireCheckpoint(0)
+
+	f.records[1] = lastRecord
+	f.runUntilIdle(m)
+	f.requireCheckpoint(3)
+	require.Equal(t, getEntryID(3), f.committed.CheckpointEntry)
+	require.EqualValues(t, 3, f.environment.Counters.UploadedRows.Load())
+}
+
+func TestSealThatEndsWithinARecordIsNotCommitted(t *testing.T) {
+	f := newFixture(t)
+	require.NoError(t, f.executeAction(f.startUpload(f.fenceShard(), "a")))
+	f.rows = nil
+	f.writeKeys("b", "c")
+	m := f.fenceShard()
+	f.runUntilIdle(m)
+	require.True(t, m.IsFenced())
+	f.requireCheckpoint(0)
 }

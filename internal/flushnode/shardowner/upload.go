@@ -60,5 +60,5 @@ func (u *upload) applyResult(m *Machine, _ time.Time) {
 		m.startAction(Upload, &upload{id: id, buffer: u.buffer, keys: u.keys}).Size = u.buffer.getSealSize()
 		return
 	}
-	m.sealing.uncommitted, m.sealing.uploadingSize = new(u.result), 0
+	m.sealing.uncommitted, m.sealing.uncommittedEntry, m.sealing.uploadingSize = new(u.result), u.buffer.lastEntry, 0
 }

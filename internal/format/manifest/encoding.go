@@ -6,6 +6,7 @@ import (
 
 	"github.com/cespare/xxhash/v2"
 
+	"github.com/gunnarsen-visual/veclog/internal/base/shard"
 	"github.com/gunnarsen-visual/veclog/internal/format/manifest/manifestpb"
 )
 
@@ -21,6 +22,7 @@ func (m Manifest) Encode() []byte {
 	erasure := m.Statistics.Erasure
 	message := manifestpb.Manifest{
 		Version: m.Version, Epoch: m.Epoch, Owner: m.Owner, Checkpoint: m.Checkpoint,
+		CheckpointTerm: m.CheckpointEntry.Term, CheckpointIndex: m.CheckpointEntry.Index,
 		OldestDeleteUnixMs: m.Statistics.OldestDeleteUnixMillis, LiveSize: m.Statistics.LiveSize, LiveSizeExpiry: m.Statistics.LiveSizeExpiry,
 		PurgeEnd: erasure.PurgeEnd, PurgePosition: erasure.PurgePosition, PurgeStartUnixMs: erasure.PurgeStartUnixMillis, OldestGarbageUnixMs: erasure.OldestGarbageUnixMillis,
 		NewestGarbageUnixMs: erasure.NewestGarbageUnixMillis,
@@ -56,6 +58,7 @@ func Decode(data []byte) (Manifest, error) {
 		return Manifest{}, fmt.Errorf("%w: %w", ErrMalformed, err)
 	}
 	m := Manifest{Version: message.Version, Epoch: message.Epoch, Owner: message.Owner, Checkpoint: message.Checkpoint}
+	m.CheckpointEntry = shard.EntryID{Term: message.CheckpointTerm, Index: message.CheckpointIndex}
 	erasure := Erasure{message.PurgeEnd, message.PurgePosition, message.PurgeStartUnixMs, message.OldestGarbageUnixMs, message.NewestGarbageUnixMs}
 	m.Statistics = Statistics{message.OldestDeleteUnixMs, message.LiveSize, message.LiveSizeExpiry, erasure}
 	for _, s := range message.Segments {

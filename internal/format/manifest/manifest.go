@@ -7,6 +7,8 @@ import (
 	"fmt"
 	"slices"
 	"time"
+
+	"github.com/gunnarsen-visual/veclog/internal/base/shard"
 )
 
 // ErrMalformed is wrapped by every error of Decode and Validate.
@@ -44,7 +46,10 @@ type Manifest struct {
 	// Segments tile (0, Checkpoint] in ascending order.
 	Checkpoint uint64
 	Segments   []Segment
-	Statistics Statistics
+	// CheckpointEntry is the Raft entry that holds the position Checkpoint. It lets a recovery tell whether a log continues
+	// the segments. It is zero if the checkpoint was reached below feature version 5, or was copied from another collection.
+	CheckpointEntry shard.EntryID
+	Statistics      Statistics
 }
 
 // Statistics schedule compaction. They are stored so that a new owner need not scan the shard.
@@ -108,10 +113,10 @@ func (s Segment) validate() error {
 	return nil
 }
 
-// AppendSeal returns the next version of m, with its checkpoint at the end of seal.
+// AppendSeal returns the next version of m, with its checkpoint at the end of seal and a zero CheckpointEntry.
 // It panics unless seal starts at the checkpoint.
 func (m Manifest) AppendSeal(seal Segment) Manifest {
-	m.Checkpoint = seal.End
+	m.Checkpoint, m.CheckpointEntry = seal.End, shard.EntryID{}
 	return m.ReplaceSegments(len(m.Segments), len(m.Segments), seal)
 }
 

@@ -29,6 +29,8 @@ func TestReplaceSegmentsLeavesThePreviousVersionIntact(t *testing.T) {
 	require.Panics(t, func() { previous.AppendSeal(buildSeal(21, 22)) })
 
 	next.Statistics = Statistics{1, 2, 3, Erasure{4, 5, 6, 7, 1_700_000_000_123}}
+	next.CheckpointEntry = shard.EntryID{Term: 8, Index: 9}
+	require.Zero(t, next.AppendSeal(buildSeal(20, 21)).CheckpointEntry)
 	decoded, err := Decode(next.Encode())
 	require.NoError(t, err)
 	require.Equal(t, next, decoded)

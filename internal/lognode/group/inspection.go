@@ -88,7 +88,7 @@ func DescribeUnappliedEntries(g *Group, description *peerpb.ReplicaDescription) 
 		return err
 	}
 	return logentry.VisitStored(g.storage, description.AppliedIndex+1, func(entry *raftpb.Entry, records []logentry.Record) error {
-		description.LastIndex, description.LastTerm = entry.GetIndex(), entry.GetTerm()
+		description.AppendEntry(entry.GetTerm(), entry.GetIndex())
 		for index := range records {
 			description.LastPositions[g.state.getShardSlot(records[index].ShardIndex)] = records[index].GetLastPosition()
 		}

@@ -1,7 +1,9 @@
 package bucket
 
 import (
+	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"io"
 	"slices"
@@ -89,6 +91,28 @@ func (s Shard) openObject(ctx context.Context, key string, size int64) (*segment
 // its range. It returns a manifest entry with the checksum of the stored object.
 func (s Shard) VerifySeal(ctx context.Context, id manifest.SegmentID) (manifest.Segment, error) {
 	return s.verifyObject(ctx, id, true)
+}
+
+// FindLongestSeal returns the longest intact seal that starts at the position start, or nil if there is none.
+// It calls onCorrupt for each longer seal that is corrupt.
+func (s Shard) FindLongestSeal(ctx context.Context, start uint64, onCorrupt func()) (*manifest.Segment, error) {
+	listing, err := s.ListObjects(ctx)
+	if err != nil {
+		return nil, err
+	}
+	candidates := slices.DeleteFunc(listing.Segments, func(id manifest.SegmentID) bool { return !id.IsSeal() || id.Start != start })
+	slices.SortFunc(candidates, func(left, right manifest.SegmentID) int { return cmp.Compare(right.End, left.End) })
+	for _, id := range candidates {
+		seal, err := s.VerifySeal(ctx, id)
+		if err == nil {
+			return &seal, nil
+		}
+		if !errors.Is(err, segment.ErrCorrupt) {
+			return nil, err
+		}
+		onCorrupt()
+	}
+	return nil, nil
 }
 
 // VerifyUnlistedSegment is VerifySeal for any segment. It accepts a compaction output that has dropped rows.

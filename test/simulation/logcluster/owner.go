@@ -46,7 +46,7 @@ func (o *owner) restart() {
 }
 
 func (o *owner) appendRecord(firstPosition uint64, committed record.Record) {
-	o.machine.Append(o.GetTime(), firstPosition, committed)
+	o.machine.Append(o.GetTime(), firstPosition, o.consumedEntry, committed)
 }
 
 func (o *owner) requestSeal(position uint64) { o.machine.RequestSeal(position) }

@@ -123,7 +123,7 @@ func (o *operator) CopyShards(_ context.Context, plan *quorumrecovery.Plan, _ ui
 	var lossWithQuorum, loss error
 	for _, s := range o.shards {
 		o.Sleep(o.drawFaultDuration())
-		shardPlan := plan.UpdateShard(s.index, s.manifest.Checkpoint)
+		shardPlan := plan.UpdateShard(s.index, s.manifest)
 		writeIDs, err := o.readFrozenLog(shardPlan)
 		if err != nil {
 			return nil, err
@@ -152,9 +152,16 @@ func (o *operator) readFrozenLog(plan quorumrecovery.ShardPlan) (writeIDs []int,
 	firstIndex, _ := source.GetStorage().FirstIndex()
 	err = logentry.VisitStored(source.GetStorage(), firstIndex, func(_ *raftpb.Entry, records []logentry.Record) error {
 		for _, r := range records {
-			for index := 0; r.ShardIndex == plan.Index && r.FirstPosition > plan.Checkpoint && index < r.WriteCount(); index++ {
+			position := r.FirstPosition
+			for index := 0; r.ShardIndex == plan.Index && index < r.WriteCount(); index++ {
 				header, rowCount := r.GetWrite(index)
-				writeIDs = append(writeIDs, slices.Repeat([]int{int(header.PayloadHash)}, rowCount)...)
+				if position > plan.Checkpoint {
+					writeIDs = append(writeIDs, slices.Repeat([]int{int(header.PayloadHash)}, rowCount)...)
+				} else if flushedID := o.shards[plan.Index].writeIDs[position]; rowCount > 0 {
+					harness.CheckCondition(flushedID == int(header.PayloadHash), "the recovery continues a log with write %d at position %d of shard %d, but write %d was flushed there",
+						header.PayloadHash, position, plan.Index, flushedID)
+				}
+				position += uint64(rowCount)
 			}
 		}
 		return nil

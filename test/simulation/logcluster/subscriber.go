@@ -24,8 +24,8 @@ type subscriber struct {
 	connection *connection
 	// sourceExpiry is when the subscription moves to another replica.
 	sourceExpiry time.Duration
-	// consumedTerm and consumedIndex name the entry of the last consumed record.
-	consumedTerm, consumedIndex uint64
+	// consumedEntry holds the last record that was passed to consume.
+	consumedEntry shard.EntryID
 }
 
 func (s *subscriber) getGroupIndex() uint32 {
@@ -57,7 +57,7 @@ func (s *subscriber) reconcile() {
 
 func (s *subscriber) attach(c *connection, position uint64) {
 	start := &logpb.SubscriptionStart{SubscriptionId: 1, CollectionId: collectionID, Shard: s.shard.index, AfterPosition: position}
-	start.ConsumedTerm, start.ConsumedIndex = s.consumedTerm, s.consumedIndex
+	start.ConsumedTerm, start.ConsumedIndex = s.consumedEntry.Term, s.consumedEntry.Index
 	c.sendRequest(func(n *logNode) {
 		wakeup := wait.NewSignal()
 		stream := delivery.NewStream(n.host, wakeup, func(delay time.Duration) { n.scheduleHandler(delay, wakeup.Notify) })
@@ -84,11 +84,11 @@ func (s *subscriber) handleResponse(response *logpb.SubscribeResponse) {
 		first := response.FirstPositions[index]
 		harness.CheckCondition(first == position+1, "a subscription of shard %d continues at position %d, expected %d", s.shard.index, first, position+1)
 		s.shard.observeRecord(first, r)
+		s.consumedEntry = shard.EntryID{Term: response.EntryTerms[index], Index: response.EntryIndexes[index]}
 		s.consume(first, r)
-		s.consumedTerm, s.consumedIndex = response.EntryTerms[index], response.EntryIndexes[index]
 	}
 	for _, end := range response.Ends {
-		harness.CheckCondition(end.Code != logpb.Code_CODE_DIVERGED, "the log of shard %d lacks entry %d of term %d", s.shard.index, s.consumedIndex, s.consumedTerm)
+		harness.CheckCondition(end.Code != logpb.Code_CODE_DIVERGED, "the log of shard %d lacks entry %d of term %d", s.shard.index, s.consumedEntry.Index, s.consumedEntry.Term)
 		if s.detach(); end.Code == logpb.Code_CODE_TRUNCATED {
 			position, _ := s.getPosition()
 			checkpoint := s.shard.manifest.Checkpoint

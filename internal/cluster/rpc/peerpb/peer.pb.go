@@ -1135,14 +1135,16 @@ type ReplicaDescription struct {
 	LastPositions        []uint64      `protobuf:"varint,8,rep,packed,name=last_positions,json=lastPositions,proto3" json:"last_positions,omitempty"`
 	UnappliedMemberships []*Membership `protobuf:"bytes,9,rep,name=unapplied_memberships,json=unappliedMemberships,proto3" json:"unapplied_memberships,omitempty"`
 	// The name of the quarantined WAL that holds the replica, or empty. Such a replica has no membership, and its
-	// applied_positions are the committed ones.
+	// applied_index and applied_positions are the committed ones.
 	Quarantine string `protobuf:"bytes,10,opt,name=quarantine,proto3" json:"quarantine,omitempty"`
 	// The end of a leader's log, which it may have sent but not stored.
 	LastProposed *EntryID `protobuf:"bytes,11,opt,name=last_proposed,json=lastProposed,proto3" json:"last_proposed,omitempty"`
 	// Set while the replica may lack entries that it acknowledged before its node's start.
 	Requirement *ReplicaRequirement `protobuf:"bytes,12,opt,name=requirement,proto3" json:"requirement,omitempty"`
-	// For a quarantined replica, whose log can have holes, the term of each of last_positions. Empty from earlier releases.
+	// For a quarantined replica, whose log can have holes, the term of each of last_positions.
 	LastPositionTerms []uint64 `protobuf:"varint,13,rep,packed,name=last_position_terms,json=lastPositionTerms,proto3" json:"last_position_terms,omitempty"`
+	// The last entry of each term among the stored entries after applied_index. Feature version 5.
+	UnappliedTermEnds []*EntryID `protobuf:"bytes,14,rep,name=unapplied_term_ends,json=unappliedTermEnds,proto3" json:"unapplied_term_ends,omitempty"`
 	unknownFields     protoimpl.UnknownFields
 	sizeCache         protoimpl.SizeCache
 }
@@ -1264,6 +1266,13 @@ func (x *ReplicaDescription) GetRequirement() *ReplicaRequirement {
 func (x *ReplicaDescription) GetLastPositionTerms() []uint64 {
 	if x != nil {
 		return x.LastPositionTerms
+	}
+	return nil
+}
+
+func (x *ReplicaDescription) GetUnappliedTermEnds() []*EntryID {
+	if x != nil {
+		return x.UnappliedTermEnds
 	}
 	return nil
 }
@@ -1683,7 +1692,7 @@ const file_internal_cluster_rpc_peerpb_peer_proto_rawDesc = "" +
 	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01\x1aC\n" +
 	"\x15StoredExclusionsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01\"\xdf\x04\n" +
+	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01\"\xa8\x05\n" +
 	"\x12ReplicaDescription\x12\x14\n" +
 	"\x05group\x18\x01 \x01(\rR\x05group\x12\x1d\n" +
 	"\n" +
@@ -1704,7 +1713,8 @@ const file_internal_cluster_rpc_peerpb_peer_proto_rawDesc = "" +
 	"quarantine\x12<\n" +
 	"\rlast_proposed\x18\v \x01(\v2\x17.veclog.logpeer.EntryIDR\flastProposed\x12D\n" +
 	"\vrequirement\x18\f \x01(\v2\".veclog.logpeer.ReplicaRequirementR\vrequirement\x12.\n" +
-	"\x13last_position_terms\x18\r \x03(\x04R\x11lastPositionTerms\"3\n" +
+	"\x13last_position_terms\x18\r \x03(\x04R\x11lastPositionTerms\x12G\n" +
+	"\x13unapplied_term_ends\x18\x0e \x03(\v2\x17.veclog.logpeer.EntryIDR\x11unappliedTermEnds\"3\n" +
 	"\aEntryID\x12\x12\n" +
 	"\x04term\x18\x01 \x01(\x04R\x04term\x12\x14\n" +
 	"\x05index\x18\x02 \x01(\x04R\x05index\"\x86\x01\n" +
@@ -1796,30 +1806,31 @@ var file_internal_cluster_rpc_peerpb_peer_proto_depIdxs = []int32{
 	28, // 12: veclog.logpeer.ReplicaDescription.unapplied_memberships:type_name -> veclog.logpeer.Membership
 	17, // 13: veclog.logpeer.ReplicaDescription.last_proposed:type_name -> veclog.logpeer.EntryID
 	18, // 14: veclog.logpeer.ReplicaDescription.requirement:type_name -> veclog.logpeer.ReplicaRequirement
-	17, // 15: veclog.logpeer.ReplicaRequirement.log_end:type_name -> veclog.logpeer.EntryID
-	0,  // 16: veclog.logpeer.Peer.Replicate:input_type -> veclog.logpeer.MessageBatch
-	4,  // 17: veclog.logpeer.Peer.Probe:input_type -> veclog.logpeer.ProbeRequest
-	8,  // 18: veclog.logpeer.Peer.GetSyncCounter:input_type -> veclog.logpeer.GetSyncCounterRequest
-	9,  // 19: veclog.logpeer.Peer.StoreExclusion:input_type -> veclog.logpeer.StoreExclusionRequest
-	11, // 20: veclog.logpeer.Peer.RevokeExclusions:input_type -> veclog.logpeer.RevokeExclusionsRequest
-	13, // 21: veclog.logpeer.Peer.DescribeReplicas:input_type -> veclog.logpeer.DescribeReplicasRequest
-	14, // 22: veclog.logpeer.Peer.DescribeQuarantines:input_type -> veclog.logpeer.DescribeQuarantinesRequest
-	19, // 23: veclog.logpeer.Peer.FreezeCollection:input_type -> veclog.logpeer.FreezeCollectionRequest
-	21, // 24: veclog.logpeer.Peer.ReadFrozenLog:input_type -> veclog.logpeer.ReadFrozenLogRequest
-	1,  // 25: veclog.logpeer.Peer.Replicate:output_type -> veclog.logpeer.ReplicateResponse
-	5,  // 26: veclog.logpeer.Peer.Probe:output_type -> veclog.logpeer.ProbeResponse
-	26, // 27: veclog.logpeer.Peer.GetSyncCounter:output_type -> veclog.logpeer.SyncCounter
-	10, // 28: veclog.logpeer.Peer.StoreExclusion:output_type -> veclog.logpeer.StoreExclusionResponse
-	12, // 29: veclog.logpeer.Peer.RevokeExclusions:output_type -> veclog.logpeer.RevokeExclusionsResponse
-	15, // 30: veclog.logpeer.Peer.DescribeReplicas:output_type -> veclog.logpeer.DescribeReplicasResponse
-	15, // 31: veclog.logpeer.Peer.DescribeQuarantines:output_type -> veclog.logpeer.DescribeReplicasResponse
-	20, // 32: veclog.logpeer.Peer.FreezeCollection:output_type -> veclog.logpeer.FreezeCollectionResponse
-	22, // 33: veclog.logpeer.Peer.ReadFrozenLog:output_type -> veclog.logpeer.FrozenRecord
-	25, // [25:34] is the sub-list for method output_type
-	16, // [16:25] is the sub-list for method input_type
-	16, // [16:16] is the sub-list for extension type_name
-	16, // [16:16] is the sub-list for extension extendee
-	0,  // [0:16] is the sub-list for field type_name
+	17, // 15: veclog.logpeer.ReplicaDescription.unapplied_term_ends:type_name -> veclog.logpeer.EntryID
+	17, // 16: veclog.logpeer.ReplicaRequirement.log_end:type_name -> veclog.logpeer.EntryID
+	0,  // 17: veclog.logpeer.Peer.Replicate:input_type -> veclog.logpeer.MessageBatch
+	4,  // 18: veclog.logpeer.Peer.Probe:input_type -> veclog.logpeer.ProbeRequest
+	8,  // 19: veclog.logpeer.Peer.GetSyncCounter:input_type -> veclog.logpeer.GetSyncCounterRequest
+	9,  // 20: veclog.logpeer.Peer.StoreExclusion:input_type -> veclog.logpeer.StoreExclusionRequest
+	11, // 21: veclog.logpeer.Peer.RevokeExclusions:input_type -> veclog.logpeer.RevokeExclusionsRequest
+	13, // 22: veclog.logpeer.Peer.DescribeReplicas:input_type -> veclog.logpeer.DescribeReplicasRequest
+	14, // 23: veclog.logpeer.Peer.DescribeQuarantines:input_type -> veclog.logpeer.DescribeQuarantinesRequest
+	19, // 24: veclog.logpeer.Peer.FreezeCollection:input_type -> veclog.logpeer.FreezeCollectionRequest
+	21, // 25: veclog.logpeer.Peer.ReadFrozenLog:input_type -> veclog.logpeer.ReadFrozenLogRequest
+	1,  // 26: veclog.logpeer.Peer.Replicate:output_type -> veclog.logpeer.ReplicateResponse
+	5,  // 27: veclog.logpeer.Peer.Probe:output_type -> veclog.logpeer.ProbeResponse
+	26, // 28: veclog.logpeer.Peer.GetSyncCounter:output_type -> veclog.logpeer.SyncCounter
+	10, // 29: veclog.logpeer.Peer.StoreExclusion:output_type -> veclog.logpeer.StoreExclusionResponse
+	12, // 30: veclog.logpeer.Peer.RevokeExclusions:output_type -> veclog.logpeer.RevokeExclusionsResponse
+	15, // 31: veclog.logpeer.Peer.DescribeReplicas:output_type -> veclog.logpeer.DescribeReplicasResponse
+	15, // 32: veclog.logpeer.Peer.DescribeQuarantines:output_type -> veclog.logpeer.DescribeReplicasResponse
+	20, // 33: veclog.logpeer.Peer.FreezeCollection:output_type -> veclog.logpeer.FreezeCollectionResponse
+	22, // 34: veclog.logpeer.Peer.ReadFrozenLog:output_type -> veclog.logpeer.FrozenRecord
+	26, // [26:35] is the sub-list for method output_type
+	17, // [17:26] is the sub-list for method input_type
+	17, // [17:17] is the sub-list for extension type_name
+	17, // [17:17] is the sub-list for extension extendee
+	0,  // [0:17] is the sub-list for field type_name
 }
 
 func init() { file_internal_cluster_rpc_peerpb_peer_proto_init() }

@@ -461,6 +461,13 @@ func (m *ReplicaDescription) CloneVT() *ReplicaDescription {
 		copy(tmpContainer, rhs)
 		r.LastPositionTerms = tmpContainer
 	}
+	if rhs := m.UnappliedTermEnds; rhs != nil {
+		tmpContainer := make([]*EntryID, len(rhs))
+		for k, v := range rhs {
+			tmpContainer[k] = v.CloneVT()
+		}
+		r.UnappliedTermEnds = tmpContainer
+	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -1223,6 +1230,23 @@ func (this *ReplicaDescription) EqualVT(that *ReplicaDescription) bool {
 		vy := that.LastPositionTerms[i]
 		if vx != vy {
 			return false
+		}
+	}
+	if len(this.UnappliedTermEnds) != len(that.UnappliedTermEnds) {
+		return false
+	}
+	for i, vx := range this.UnappliedTermEnds {
+		vy := that.UnappliedTermEnds[i]
+		if p, q := vx, vy; p != q {
+			if p == nil {
+				p = &EntryID{}
+			}
+			if q == nil {
+				q = &EntryID{}
+			}
+			if !p.EqualVT(q) {
+				return false
+			}
 		}
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -2465,6 +2489,18 @@ func (m *ReplicaDescription) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if len(m.UnappliedTermEnds) > 0 {
+		for iNdEx := len(m.UnappliedTermEnds) - 1; iNdEx >= 0; iNdEx-- {
+			size, err := m.UnappliedTermEnds[iNdEx].MarshalToSizedBufferVT(dAtA[:i])
+			if err != nil {
+				return 0, err
+			}
+			i -= size
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+			i--
+			dAtA[i] = 0x72
+		}
+	}
 	if len(m.LastPositionTerms) > 0 {
 		var pksize2 int
 		for _, num := range m.LastPositionTerms {
@@ -3353,6 +3389,12 @@ func (m *ReplicaDescription) SizeVT() (n int) {
 			l += protohelpers.SizeOfVarint(uint64(e))
 		}
 		n += 1 + protohelpers.SizeOfVarint(uint64(l)) + l
+	}
+	if len(m.UnappliedTermEnds) > 0 {
+		for _, e := range m.UnappliedTermEnds {
+			l = e.SizeVT()
+			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+		}
 	}
 	n += len(m.unknownFields)
 	return n
@@ -6789,6 +6831,40 @@ func (m *ReplicaDescription) UnmarshalVT(dAtA []byte) error {
 			} else {
 				return fmt.Errorf("proto: wrong wireType = %d for field LastPositionTerms", wireType)
 			}
+		case 14:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field UnappliedTermEnds", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.UnappliedTermEnds = append(m.UnappliedTermEnds, &EntryID{})
+			if err := m.UnappliedTermEnds[len(m.UnappliedTermEnds)-1].UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -10775,6 +10851,40 @@ func (m *ReplicaDescription) UnmarshalVTUnsafe(dAtA []byte) error {
 			} else {
 				return fmt.Errorf("proto: wrong wireType = %d for field LastPositionTerms", wireType)
 			}
+		case 14:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field UnappliedTermEnds", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.UnappliedTermEnds = append(m.UnappliedTermEnds, &EntryID{})
+			if err := m.UnappliedTermEnds[len(m.UnappliedTermEnds)-1].UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -39,8 +39,11 @@ type Manifest struct {
 	OldestGarbageUnixMs int64  `protobuf:"varint,12,opt,name=oldest_garbage_unix_ms,json=oldestGarbageUnixMs,proto3" json:"oldest_garbage_unix_ms,omitempty"`
 	// Needs feature version 4.
 	NewestGarbageUnixMs int64 `protobuf:"varint,13,opt,name=newest_garbage_unix_ms,json=newestGarbageUnixMs,proto3" json:"newest_garbage_unix_ms,omitempty"`
-	unknownFields       protoimpl.UnknownFields
-	sizeCache           protoimpl.SizeCache
+	// The Raft entry that holds the position checkpoint, or 0 if it is unknown. Both need feature version 5.
+	CheckpointTerm  uint64 `protobuf:"varint,14,opt,name=checkpoint_term,json=checkpointTerm,proto3" json:"checkpoint_term,omitempty"`
+	CheckpointIndex uint64 `protobuf:"varint,15,opt,name=checkpoint_index,json=checkpointIndex,proto3" json:"checkpoint_index,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *Manifest) Reset() {
@@ -164,6 +167,20 @@ func (x *Manifest) GetNewestGarbageUnixMs() int64 {
 	return 0
 }
 
+func (x *Manifest) GetCheckpointTerm() uint64 {
+	if x != nil {
+		return x.CheckpointTerm
+	}
+	return 0
+}
+
+func (x *Manifest) GetCheckpointIndex() uint64 {
+	if x != nil {
+		return x.CheckpointIndex
+	}
+	return 0
+}
+
 type Segment struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Start         uint64                 `protobuf:"varint,1,opt,name=start,proto3" json:"start,omitempty"`
@@ -260,7 +277,7 @@ var File_internal_format_manifest_manifestpb_manifest_proto protoreflect.FileDes
 
 const file_internal_format_manifest_manifestpb_manifest_proto_rawDesc = "" +
 	"\n" +
-	"2internal/format/manifest/manifestpb/manifest.proto\x12\x0fveclog.manifest\"\xfd\x03\n" +
+	"2internal/format/manifest/manifestpb/manifest.proto\x12\x0fveclog.manifest\"\xd1\x04\n" +
 	"\bManifest\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x12\x14\n" +
@@ -277,7 +294,9 @@ const file_internal_format_manifest_manifestpb_manifest_proto_rawDesc = "" +
 	" \x01(\x04R\rpurgePosition\x12-\n" +
 	"\x13purge_start_unix_ms\x18\v \x01(\x03R\x10purgeStartUnixMs\x123\n" +
 	"\x16oldest_garbage_unix_ms\x18\f \x01(\x03R\x13oldestGarbageUnixMs\x123\n" +
-	"\x16newest_garbage_unix_ms\x18\r \x01(\x03R\x13newestGarbageUnixMs\"\xb0\x01\n" +
+	"\x16newest_garbage_unix_ms\x18\r \x01(\x03R\x13newestGarbageUnixMs\x12'\n" +
+	"\x0fcheckpoint_term\x18\x0e \x01(\x04R\x0echeckpointTerm\x12)\n" +
+	"\x10checkpoint_index\x18\x0f \x01(\x04R\x0fcheckpointIndex\"\xb0\x01\n" +
 	"\aSegment\x12\x14\n" +
 	"\x05start\x18\x01 \x01(\x04R\x05start\x12\x10\n" +
 	"\x03end\x18\x02 \x01(\x04R\x03end\x12\x14\n" +

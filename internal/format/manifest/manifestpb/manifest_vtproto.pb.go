@@ -38,6 +38,8 @@ func (m *Manifest) CloneVT() *Manifest {
 	r.PurgeStartUnixMs = m.PurgeStartUnixMs
 	r.OldestGarbageUnixMs = m.OldestGarbageUnixMs
 	r.NewestGarbageUnixMs = m.NewestGarbageUnixMs
+	r.CheckpointTerm = m.CheckpointTerm
+	r.CheckpointIndex = m.CheckpointIndex
 	if rhs := m.Segments; rhs != nil {
 		tmpContainer := make([]*Segment, len(rhs))
 		for k, v := range rhs {
@@ -138,6 +140,12 @@ func (this *Manifest) EqualVT(that *Manifest) bool {
 	if this.NewestGarbageUnixMs != that.NewestGarbageUnixMs {
 		return false
 	}
+	if this.CheckpointTerm != that.CheckpointTerm {
+		return false
+	}
+	if this.CheckpointIndex != that.CheckpointIndex {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -214,6 +222,16 @@ func (m *Manifest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.CheckpointIndex != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.CheckpointIndex))
+		i--
+		dAtA[i] = 0x78
+	}
+	if m.CheckpointTerm != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.CheckpointTerm))
+		i--
+		dAtA[i] = 0x70
 	}
 	if m.NewestGarbageUnixMs != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.NewestGarbageUnixMs))
@@ -409,6 +427,12 @@ func (m *Manifest) SizeVT() (n int) {
 	}
 	if m.NewestGarbageUnixMs != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.NewestGarbageUnixMs))
+	}
+	if m.CheckpointTerm != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.CheckpointTerm))
+	}
+	if m.CheckpointIndex != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.CheckpointIndex))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -745,6 +769,44 @@ func (m *Manifest) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.NewestGarbageUnixMs |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 14:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field CheckpointTerm", wireType)
+			}
+			m.CheckpointTerm = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.CheckpointTerm |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 15:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field CheckpointIndex", wireType)
+			}
+			m.CheckpointIndex = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.CheckpointIndex |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -1250,6 +1312,44 @@ func (m *Manifest) UnmarshalVTUnsafe(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.NewestGarbageUnixMs |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 14:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field CheckpointTerm", wireType)
+			}
+			m.CheckpointTerm = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.CheckpointTerm |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 15:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field CheckpointIndex", wireType)
+			}
+			m.CheckpointIndex = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.CheckpointIndex |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
