@@ -7,7 +7,6 @@ import (
 
 	"github.com/gunnarsen-visual/veclog/internal/base/probe"
 	"github.com/gunnarsen-visual/veclog/internal/base/wait"
-	"github.com/gunnarsen-visual/veclog/internal/cluster/feature"
 	"github.com/gunnarsen-visual/veclog/internal/cluster/node"
 	"github.com/gunnarsen-visual/veclog/internal/cluster/relay"
 	"github.com/gunnarsen-visual/veclog/internal/cluster/rpc"
@@ -35,7 +34,7 @@ func (n *flushNode) monitorLogLinks(ctx context.Context) {
 				unreachableCount++
 			}
 		}
-		if catalog.FeatureVersion >= feature.Version4 && ctx.Err() == nil {
+		if ctx.Err() == nil {
 			n.runtime.Registration.SetUnreachableLogNodeCount(unreachableCount)
 		}
 	}

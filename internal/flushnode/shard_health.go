@@ -8,7 +8,6 @@ import (
 
 	"github.com/gunnarsen-visual/veclog/internal/base/shard"
 	"github.com/gunnarsen-visual/veclog/internal/base/wait"
-	"github.com/gunnarsen-visual/veclog/internal/cluster/feature"
 	"github.com/gunnarsen-visual/veclog/internal/flushnode/shardowner"
 	"github.com/gunnarsen-visual/veclog/internal/storage/compaction"
 	"github.com/gunnarsen-visual/veclog/internal/storage/objectstore"
@@ -119,6 +118,6 @@ func (n *flushNode) monitorShards(ctx context.Context) {
 		isFailing := n.shardHealth.hasFailingShards(time.Now(), func(key operationKey) (exists, isAssigned bool) {
 			return catalog.Collections[key.shard.Collection] != nil, key.kind == writeSchemaKind || n.isAssigned(catalog, key.shard)
 		})
-		n.runtime.Registration.SetHasFailingShards((isFailing || isDiskHung()) && catalog.FeatureVersion >= feature.Version4)
+		n.runtime.Registration.SetHasFailingShards(isFailing || isDiskHung())
 	}
 }

@@ -9,7 +9,6 @@ import (
 	"golang.org/x/sync/errgroup"
 	"google.golang.org/grpc"
 
-	"github.com/gunnarsen-visual/veclog/internal/cluster/feature"
 	"github.com/gunnarsen-visual/veclog/internal/cluster/logclient"
 	"github.com/gunnarsen-visual/veclog/internal/cluster/metastore"
 	"github.com/gunnarsen-visual/veclog/internal/cluster/relay"
@@ -31,19 +30,14 @@ func (n *flushNode) createSnapshotManager() {
 	n.environment.Pins = n.snapshots
 }
 
-// fenceWrites closes the logs of a collection, which also stops a gateway that is cut off from the meta nodes. Older log
-// nodes cannot do that, so before feature version 3 it waits until every gateway has read the catalog.
+// fenceWrites closes the logs of a collection, which also stops a gateway that is cut off from the meta nodes.
 func (n *flushNode) fenceWrites(ctx context.Context, schema *metapb.Collection) error {
-	catalog := n.runtime.Catalog.GetState()
-	if catalog.FeatureVersion >= feature.Version3 {
-		for index, result := range n.log.Append(ctx, schema, logclient.BuildProducerClose(schema, record.AllProducers)) {
-			if result.Err != nil {
-				return fmt.Errorf("close log group %d: %s", index, result.Err.Message)
-			}
+	for index, result := range n.log.Append(ctx, schema, logclient.BuildProducerClose(schema, record.AllProducers)) {
+		if result.Err != nil {
+			return fmt.Errorf("close log group %d: %s", index, result.Err.Message)
 		}
-		return nil
 	}
-	return n.syncGateways(ctx)
+	return nil
 }
 
 // checkNeverWritten reads the heads of a collection after every gateway has confirmed its replacement fence.

@@ -27,9 +27,6 @@ func (n *logNode) openVerifiedStore(ctx context.Context) error {
 	if err := n.waitWhileSuccessorRuns(ctx); err != nil {
 		return err
 	}
-	if err := n.discardOutdatedCleanStop(ctx); err != nil {
-		return err
-	}
 	if err := n.runtime.ServeUnready(); err != nil {
 		return err
 	}

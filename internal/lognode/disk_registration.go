@@ -11,7 +11,6 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/gunnarsen-visual/veclog/internal/base/wait"
-	"github.com/gunnarsen-visual/veclog/internal/cluster/feature"
 	"github.com/gunnarsen-visual/veclog/internal/cluster/rpc/metapb"
 	"github.com/gunnarsen-visual/veclog/internal/cluster/rpc/peerpb"
 	"github.com/gunnarsen-visual/veclog/internal/lognode/diskcheck"
@@ -146,10 +145,9 @@ func (n *logNode) registerDisk(ctx context.Context, check *diskcheck.Check) erro
 			return err
 		}
 	}
-	n.syncCounters.StoresStarts = n.runtime.Catalog.GetState().FeatureVersion >= feature.Version3
 	n.syncCounters.Attach(n.store)
 	// An unconfirmed start must be durable before any other write raises the counter.
-	if n.syncCounters.HasStoredStarts() {
+	if n.syncCounters.HasUnconfirmedStarts() {
 		if err := n.store.Sync(); err != nil {
 			return err
 		}

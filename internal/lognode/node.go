@@ -13,7 +13,6 @@ import (
 	"sync"
 	"time"
 
-	"github.com/gunnarsen-visual/veclog/internal/cluster/feature"
 	"github.com/gunnarsen-visual/veclog/internal/cluster/metastore"
 	"github.com/gunnarsen-visual/veclog/internal/cluster/node"
 	"github.com/gunnarsen-visual/veclog/internal/cluster/relay"
@@ -132,7 +131,7 @@ func (n *logNode) serve(ctx context.Context) error {
 	tasks.Go(func() { n.runPeriodically(pressureCheckInterval, n.sealFullShards) })
 	tasks.Go(func() { n.runPeriodically(quarantineCheckInterval, n.deleteExpiredQuarantine) })
 	tasks.Go(func() { n.runPeriodically(verification.StepInterval, n.verifier.RunStep) })
-	tasks.Go(func() { n.runPeriodically(verification.StepInterval, n.updateExclusions) })
+	tasks.Go(func() { n.runPeriodically(verification.StepInterval, n.excluder.RunStep) })
 	tasks.Go(n.publishSyncCounters)
 	tasks.Go(n.reportReadiness)
 	select {
@@ -187,9 +186,6 @@ func (n *logNode) applyCatalog(ctx context.Context, state *metastore.CatalogStat
 	if err := n.runtime.Registration.CheckLogNodeName(ctx, state); err != nil {
 		n.abort(err)
 		return
-	}
-	if state.FeatureVersion >= feature.Version4 {
-		n.store.EnableGroupIDRecords()
 	}
 	if hasDropped := n.host.Catalog.Apply(state); hasDropped {
 		n.quarantines.replicas.Store(nil)

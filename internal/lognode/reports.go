@@ -38,7 +38,6 @@ func (s *reportServer) GetReplicaReport(ctx context.Context, request *metapb.Get
 func (n *logNode) reportReadiness() {
 	var awaitedNodes []string
 	for start := time.Now(); n.ctx.Err() == nil; time.Sleep(group.TickInterval / 2) {
-		// The status of an earlier release's gateway, which is upgraded last, does not show this wait.
 		if current := n.listAwaitedNodes(n.ctx); !slices.Equal(current, awaitedNodes) {
 			if awaitedNodes = current; len(current) > 0 {
 				n.logger.Warn("replicas wait for log nodes that may hold the only copy of acknowledged writes; start those nodes or run `veclog recover`", "awaited_nodes", current)

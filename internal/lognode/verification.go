@@ -12,7 +12,6 @@ import (
 	"google.golang.org/grpc/status"
 
 	"github.com/gunnarsen-visual/veclog/internal/base/wait"
-	"github.com/gunnarsen-visual/veclog/internal/cluster/feature"
 	"github.com/gunnarsen-visual/veclog/internal/cluster/rpc/metapb"
 	"github.com/gunnarsen-visual/veclog/internal/cluster/rpc/peerpb"
 	"github.com/gunnarsen-visual/veclog/internal/lognode/diskcheck"
@@ -47,27 +46,6 @@ func (n *logNode) prepareVerification(ctx context.Context, check *diskcheck.Chec
 	start := verification.Start{Check: check, Counter: startCounter, Exclusions: exclusions, FirstVersion: firstVersion, IsAbsent: isAbsent}
 	n.verifier, n.excluder = verification.Prepare(n.host, &verificationOperations{node: n}, start)
 	return n.excluder.StoreInitialExclusions(func(record *metapb.LogExclusions) error { return n.runtime.Meta.PutLogExclusions(ctx, n.name, record) })
-}
-
-// discardOutdatedCleanStop removes a clean stop that an earlier release has ignored, after a rollback. It must precede this
-// process's registration, which replaces the evidence of that release.
-func (n *logNode) discardOutdatedCleanStop(ctx context.Context) error {
-	previous := n.runtime.Catalog.GetState().Nodes[n.name]
-	if previous == nil || feature.Version(previous.FeatureVersion) >= feature.Version4 {
-		return nil
-	}
-	_, version, err := n.runtime.Meta.RecordLogStart(ctx)
-	if err != nil {
-		return err
-	}
-	return n.runtime.Meta.PutLogExclusions(ctx, n.name, &metapb.LogExclusions{Version: version})
-}
-
-// updateExclusions does nothing while a log node can run an earlier release, which would ignore exclusions and conditional responses.
-func (n *logNode) updateExclusions() {
-	if n.runtime.Catalog.GetState().FeatureVersion >= feature.Version4 {
-		n.excluder.RunStep()
-	}
 }
 
 // recordCleanStop runs after the workers have stopped.

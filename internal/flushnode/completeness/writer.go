@@ -10,7 +10,6 @@ import (
 	"golang.org/x/sync/errgroup"
 	"golang.org/x/sync/semaphore"
 
-	"github.com/gunnarsen-visual/veclog/internal/cluster/feature"
 	"github.com/gunnarsen-visual/veclog/internal/cluster/metastore"
 	"github.com/gunnarsen-visual/veclog/internal/cluster/rpc/metapb"
 	"github.com/gunnarsen-visual/veclog/internal/format/manifest"
@@ -26,7 +25,7 @@ type ManifestReader interface {
 	ListManifests(ctx context.Context, collectionID uint64) (map[uint32]manifest.Manifest, error)
 }
 
-// Writer is safe for concurrent use. It requires cluster feature version 2.
+// Writer is safe for concurrent use.
 type Writer struct {
 	store        objectstore.Store
 	manifests    ManifestReader
@@ -65,11 +64,10 @@ func (w *Writer) WriteRecord(ctx context.Context, state *metastore.CatalogState,
 
 // NeedsAliases reports whether WriteAliases would make a request.
 func (w *Writer) NeedsAliases(state *metastore.CatalogState) bool {
-	return state.FeatureVersion >= feature.Version3 && w.aliasesRevision.Load() < state.AliasesRevision
+	return w.aliasesRevision.Load() < state.AliasesRevision
 }
 
-// WriteAliases returns once the bucket holds aliases that are as recent as state. It does nothing before feature version 3,
-// when the nodes that remain after a failure might not update them.
+// WriteAliases returns once the bucket holds aliases that are as recent as state.
 func (w *Writer) WriteAliases(ctx context.Context, state *metastore.CatalogState) error {
 	if !w.NeedsAliases(state) {
 		return nil
@@ -88,7 +86,7 @@ func (w *Writer) WriteAliases(ctx context.Context, state *metastore.CatalogState
 	if err := bucket.WriteAliases(ctx, w.store, aliases, state.Revision); err != nil {
 		return err
 	}
-	if state.FeatureVersion >= feature.Version4 && state.AliasesRevision > 0 {
+	if state.AliasesRevision > 0 {
 		if err := bucket.WriteAliasesCopy(ctx, w.store, aliases, state.Revision); err != nil {
 			return err
 		}

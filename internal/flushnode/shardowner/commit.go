@@ -49,12 +49,6 @@ func (m *Machine) planCommit(now time.Time) {
 		erasure.OldestGarbageUnixMillis = cmp.Or(erasure.OldestGarbageUnixMillis, now.UnixMilli())
 		erasure.NewestGarbageUnixMillis = now.UnixMilli()
 	}
-	if m.config.GetFeatureVersion() < feature.Version4 {
-		erasure.NewestGarbageUnixMillis = 0
-	}
-	if m.config.GetFeatureVersion() < feature.Version3 {
-		*erasure = manifest.Erasure{}
-	}
 	m.commitRequested = false
 	m.startAction(Commit, &commit{next: next, hasSeal: seal != nil, merge: merge, keys: m.keys, lowWatermark: m.getLowWatermark()})
 }

@@ -9,7 +9,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/gunnarsen-visual/veclog/internal/base/knownbug"
-	"github.com/gunnarsen-visual/veclog/internal/cluster/feature"
 	"github.com/gunnarsen-visual/veclog/internal/format/manifest"
 	"github.com/gunnarsen-visual/veclog/internal/storage/objectstore"
 )
@@ -87,14 +86,12 @@ func TestPurgeRewritesNothingWithoutAReplacedRow(t *testing.T) {
 
 func TestRowThatAnEarlierReleaseReplacedIsPurged(t *testing.T) {
 	f := newCompactingFixture(t, 24)
-	f.config.GetFeatureVersion = func() feature.Version { return feature.Version2 }
 	m := f.fenceShard()
 	f.sealMarkedRow(m, "a", "replaced")
 	f.sealKeys(m, "a")
 	f.committed.Statistics = manifest.Statistics{}
 	f.advanceClock(f.replaceOwner(m), 24*time.Hour+2*time.Minute)
 	require.False(t, f.isTextStored("replaced"))
-	require.Zero(t, f.committed.Statistics.Erasure)
 }
 
 func TestEverySegmentStaysOneToTwoGracePeriodsThroughChangesOfOwner(t *testing.T) {

@@ -113,20 +113,16 @@ func TestCorruptSealIsNeitherAdoptedNorCommittedOnConflict(t *testing.T) {
 }
 
 func TestSealsOfDeletesKeepToTheSealSize(t *testing.T) {
-	const recordCount, rowsPerRecord = 400, 2
-	for version, maxRowSize := range map[feature.Version]int64{feature.Version1: 4*4096 + 30, feature.Version2: 30} {
-		f := newFixture(t)
-		f.config.GetFeatureVersion = func() feature.Version { return version }
-		f.config.Dimension, f.config.SealSize = 4096, 100*maxRowSize
-		for index := range recordCount {
-			f.writeKeys(fmt.Sprint("-a", index), fmt.Sprint("-b", index))
-		}
-		f.advanceClock(f.fenceShard(), time.Minute)
-		f.requireCheckpoint(recordCount * rowsPerRecord)
-		for _, entry := range f.committed.Segments {
-			const fileOverhead = 2 << 10
-			require.Less(t, entry.Size, min(f.config.SealSize+rowsPerRecord*maxRowSize, entry.RowCount*maxRowSize)+fileOverhead)
-		}
+	const recordCount, rowsPerRecord, maxRowSize, fileOverhead = 400, 2, 30, 2 << 10
+	f := newFixture(t)
+	f.config.Dimension, f.config.SealSize = 4096, 100*maxRowSize
+	for index := range recordCount {
+		f.writeKeys(fmt.Sprint("-a", index), fmt.Sprint("-b", index))
+	}
+	f.advanceClock(f.fenceShard(), time.Minute)
+	f.requireCheckpoint(recordCount * rowsPerRecord)
+	for _, entry := range f.committed.Segments {
+		require.Less(t, entry.Size, min(f.config.SealSize+rowsPerRecord*maxRowSize, entry.RowCount*maxRowSize)+fileOverhead)
 	}
 }
 

@@ -11,7 +11,6 @@ import (
 	"time"
 
 	"github.com/gunnarsen-visual/veclog/internal/base/wait"
-	"github.com/gunnarsen-visual/veclog/internal/cluster/feature"
 	"github.com/gunnarsen-visual/veclog/internal/cluster/metastore"
 	"github.com/gunnarsen-visual/veclog/internal/cluster/rpc/metapb"
 	"github.com/gunnarsen-visual/veclog/internal/storage/objectstore"
@@ -113,9 +112,8 @@ func (m *Manager) runTask(ctx context.Context, key taskKey, run task) {
 // Two nodes that disagree about that only repeat each other's work.
 func (m *Manager) planTasks(catalog *metastore.CatalogState, now time.Time) map[taskKey]task {
 	nodes := catalog.ListUsableFlushNodes()
-	// Nodes before feature version 4 count the draining ones, and might leave their tasks to them.
 	remaining := slices.DeleteFunc(slices.Clone(nodes), func(name string) bool { return catalog.Draining[name] })
-	if len(remaining) > 0 && catalog.FeatureVersion >= feature.Version4 {
+	if len(remaining) > 0 {
 		nodes = remaining
 	}
 	rank := slices.Index(nodes, m.NodeName)

@@ -64,7 +64,7 @@ type Statistics struct {
 	Erasure        Erasure
 }
 
-// Erasure lets a new owner continue the removal of deleted and replaced rows. It needs feature version 3.
+// Erasure lets a new owner continue the removal of deleted and replaced rows.
 type Erasure struct {
 	// The latest purge covers the log range (0, PurgeEnd]. While it runs, PurgeStartUnixMillis is not zero, and
 	// the segments through PurgePosition are purged.
@@ -72,7 +72,7 @@ type Erasure struct {
 	PurgeStartUnixMillis    int64
 	// OldestGarbageUnixMillis is when the earliest segment was replaced that may still be stored, or zero.
 	OldestGarbageUnixMillis int64
-	// NewestGarbageUnixMillis is at or after the last replacement of a segment, or zero if that is unknown. It needs feature version 4.
+	// NewestGarbageUnixMillis is at or after the last replacement of a segment, or zero if that is unknown.
 	NewestGarbageUnixMillis int64
 }
 

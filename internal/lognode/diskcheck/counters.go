@@ -16,8 +16,6 @@ const nodeStateFormatVersion = 1
 // Counters holds the peers' sync counters, and the starts that they have not confirmed, as the metadata of the node's WAL.
 // A change becomes durable with the WAL's next write.
 type Counters struct {
-	// StoresStarts must be false while release 0daf24f can open the WAL: it would keep a start, and send counters without its check.
-	StoresStarts bool
 	// DurableExclusions follows StoreExclusion, and DurableRevocations follows RevokeExclusions.
 	DurableExclusions, DurableRevocations DurableVersions
 
@@ -87,14 +85,7 @@ func (s *Counters) Attach(store *logstore.Store) {
 }
 
 func (s *Counters) saveLocked() {
-	stored := s.stored
-	if !s.StoresStarts {
-		stored = &peerpb.NodeState{
-			FormatVersion: stored.FormatVersion, Node: stored.Node, SyncCounters: stored.SyncCounters,
-			RevokedExclusions: stored.RevokedExclusions, StoredExclusions: stored.StoredExclusions,
-		}
-	}
-	data, err := stored.MarshalVT()
+	data, err := s.stored.MarshalVT()
 	if err != nil {
 		panic(fmt.Sprintf("diskcheck: encode node state, which has no required field: %v", err))
 	}
@@ -133,11 +124,11 @@ func (s *Counters) AddUnconfirmedStart(peerName string, start *peerpb.DiskStart)
 	s.stored.UnconfirmedStarts[peerName] = cmp.Or(s.stored.UnconfirmedStarts[peerName], start)
 }
 
-// HasStoredStarts reports whether the metadata includes an unconfirmed start.
-func (s *Counters) HasStoredStarts() bool {
+// HasUnconfirmedStarts reports whether the metadata includes an unconfirmed start.
+func (s *Counters) HasUnconfirmedStarts() bool {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	return s.StoresStarts && len(s.stored.UnconfirmedStarts) > 0
+	return len(s.stored.UnconfirmedStarts) > 0
 }
 
 // GetUnconfirmedStart returns nil if the peer has confirmed every start.

@@ -75,9 +75,6 @@ func appendEntryRecord(buffer []byte, key uint64, entry *pb.Entry) []byte {
 
 // appendGroupIDRecord precedes entries, so that any intact frame identifies its own.
 func appendGroupIDRecord(buffer []byte, group *Group) []byte {
-	if !group.store.writesGroupIDs.Load() {
-		return buffer
-	}
 	return appendRecordHeader(buffer, kindGroupID, group.key, group.id.Collection, uint64(group.id.Index))
 }
 

@@ -60,7 +60,7 @@ type Store struct {
 	log       Log
 	reclaimer sync.WaitGroup
 
-	isReclamationAllowed, writesGroupIDs atomic.Bool
+	isReclamationAllowed atomic.Bool
 
 	liveBytes, entryCount, copiedBytes atomic.Int64
 
@@ -144,9 +144,6 @@ func Open(config Config) (*Store, error) {
 	s.reclaimer.Go(func() { s.runReclaimer(syncCounter, newRetirementSchedule(config)) })
 	return s, nil
 }
-
-// EnableGroupIDRecords must wait for feature version 4, because earlier releases take such a record for corruption.
-func (s *Store) EnableGroupIDRecords() { s.writesGroupIDs.Store(true) }
 
 // ListGroups returns the groups in ascending order of ID.
 func (s *Store) ListGroups() []*Group {

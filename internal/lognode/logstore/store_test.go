@@ -30,7 +30,6 @@ func openStore(t testing.TB, config Config) *Store {
 	store, err := Open(config)
 	require.NoError(t, err)
 	t.Cleanup(func() { _ = store.Close() })
-	store.EnableGroupIDRecords()
 	return store
 }
 

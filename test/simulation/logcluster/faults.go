@@ -164,7 +164,7 @@ func (c *cluster) isRepaired(groupIndex uint32) bool {
 
 // mayFailLateCheck reports whether a returning peer may yet show that the running node's disk is old.
 func (m *machine) mayFailLateCheck() bool {
-	return m.mayHaveOldDisk() && m.node.counters.HasStoredStarts()
+	return m.mayHaveOldDisk() && m.node.counters.HasUnconfirmedStarts()
 }
 
 // hasOutdatedDisk reports whether the link's node takes an earlier disk for the peer's current one.

@@ -57,8 +57,7 @@ func (m *machine) openNode() *logNode {
 
 func (n *logNode) start(check *diskcheck.Check) {
 	startCounter := diskcheck.GetOwnCounter(n.store)
-	n.counters.StoresStarts = true
-	if n.counters.Attach(n.store); n.counters.HasStoredStarts() {
+	if n.counters.Attach(n.store); n.counters.HasUnconfirmedStarts() {
 		harness.CheckNoError(n.store.Sync())
 	}
 	config := n.parameters.host
