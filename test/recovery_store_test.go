@@ -188,3 +188,16 @@ func TestRecoverKeepsTheRowsOfACollectionThatWasDroppedWithoutALogQuorum(t *test
 	require.NoError(t, err)
 	require.Empty(t, snapshots)
 }
+
+// At feature version 3, a flush node can be rolled back to a release that completes the drop of a fenced collection.
+func TestRecoverFencesNothingWhileAFlushNodeCanBeRolledBack(t *testing.T) {
+	t.Parallel()
+	cluster := startSmallCluster(t)
+	cluster.CreateCollection(client.Collection{Dimension: 2, ShardCount: 1})
+	cluster.KillNodes("log")
+	holdEmptyClusterAtVersion(t, cluster, feature.Version3)
+	_, err := runRecover(t, cluster, "--accept-data-loss")
+	require.ErrorContains(t, err, metastore.ErrOutdatedCluster.Error())
+	_, catalog := cluster.OpenMetadata()
+	require.Empty(t, catalog.GetState().Fenced)
+}

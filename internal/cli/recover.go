@@ -67,6 +67,8 @@ func (o *recoverOptions) run(ctx context.Context, output io.Writer, name string)
 	if cluster.Catalog, err = cluster.Meta.OpenCatalog(ctx); err != nil {
 		return err
 	}
+	// At a lower version, a flush node could be rolled back during the recovery to a release that ignores its fence. That node
+	// would complete a drop of the collection without the unflushed rows.
 	if cluster.Catalog.GetState().FeatureVersion < feature.Minimum {
 		return metastore.ErrOutdatedCluster
 	}

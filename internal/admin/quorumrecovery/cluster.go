@@ -9,7 +9,6 @@ import (
 
 	"google.golang.org/grpc"
 
-	"github.com/gunnarsen-visual/veclog/internal/cluster/feature"
 	"github.com/gunnarsen-visual/veclog/internal/cluster/metastore"
 	"github.com/gunnarsen-visual/veclog/internal/cluster/rpc"
 	"github.com/gunnarsen-visual/veclog/internal/cluster/rpc/metapb"
@@ -103,26 +102,10 @@ func (c Cluster) checkBucket(ctx context.Context) error {
 	return err
 }
 
-// Recover is Execute under a new collection ID. It fences nothing unless a flush node can verify the copy, and no registered
-// node would delete the unflushed rows of a fenced collection.
+// Recover is Execute under a new collection ID. It fences nothing unless a flush node can verify the copy.
 func (c Cluster) Recover(ctx context.Context, accepted *Plan) (*Plan, error) {
-	if len(c.listVerifyingNodes()) == 0 {
+	if len(c.Catalog.GetState().ListUsableFlushNodes()) == 0 {
 		return nil, errNoVerifyingNode
-	}
-	state := c.Catalog.GetState()
-	for _, name := range state.ListNodesBelowFeatureVersion(feature.Version3) {
-		if state.Nodes[name].Role == metapb.RoleGateway {
-			return nil, fmt.Errorf("gateway %s has a feature version below %d, so it could drop the fenced collection with its unflushed rows; "+
-				"restart it with this release, or stop it and run `veclog drain %[1]s --stopped`", name, feature.Version3)
-		}
-	}
-	// Below feature version 3, a gateway can still be rolled back to a release that drops a fenced collection.
-	canBeDropped := accepted.UndropName != "" || state.FeatureVersion < feature.Version3
-	for _, name := range state.ListNodesBelowFeatureVersion(feature.Version4) {
-		if canBeDropped && state.Nodes[name].Role == metapb.RoleFlush {
-			return nil, fmt.Errorf("flush node %s has a feature version below %d, so it would complete a drop of the fenced collection without its unflushed rows; "+
-				"restart it with this release, or stop it and run `veclog drain %[1]s`", name, feature.Version4)
-		}
 	}
 	plan, err := Execute(ctx, c, accepted, metastore.NewCollectionID())
 	if err != nil && !c.Catalog.GetState().Dropped[accepted.Collection.Id] {

@@ -4,27 +4,17 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"slices"
 
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 
-	"github.com/gunnarsen-visual/veclog/internal/cluster/feature"
 	"github.com/gunnarsen-visual/veclog/internal/cluster/rpc/flushpb"
 	"github.com/gunnarsen-visual/veclog/internal/storage/objectstore"
 	"github.com/gunnarsen-visual/veclog/internal/storage/shardcopy"
 )
 
-var errNoVerifyingNode = errors.New("no live flush node of feature version 4 or later reaches the object store; " +
-	"start or upgrade one, because it must confirm that --object-store is the cluster's store and not a copy")
-
-// listVerifyingNodes returns the usable flush nodes that implement VerifyCopy, whatever the cluster's feature version is.
-func (c Cluster) listVerifyingNodes() []string {
-	state := c.Catalog.GetState()
-	return slices.DeleteFunc(state.ListUsableFlushNodes(), func(name string) bool {
-		return feature.Version(state.Nodes[name].GetFeatureVersion()) < feature.Version4
-	})
-}
+var errNoVerifyingNode = errors.New("no live flush node reaches the object store; " +
+	"start one, because it must confirm that --object-store is the cluster's store and not a copy")
 
 // verifyCopy precedes the publication of a copy, which deletes the source. It reads the committed manifests again.
 func (c Cluster) verifyCopy(ctx context.Context, collectionID uint64) error {
@@ -47,7 +37,7 @@ func (c Cluster) verifyOnFlushNode(ctx context.Context, collectionID uint64) err
 	policy.AttemptTimeout = nodeTimeout
 	attemptCount := 0
 	return policy.Run(ctx, func(ctx context.Context) error {
-		nodes := c.listVerifyingNodes()
+		nodes := c.Catalog.GetState().ListUsableFlushNodes()
 		if attemptCount++; len(nodes) == 0 {
 			return errNoVerifyingNode
 		}
