@@ -12,7 +12,6 @@ import (
 
 	"github.com/gunnarsen-visual/veclog/client"
 	"github.com/gunnarsen-visual/veclog/internal/admin/devcluster"
-	"github.com/gunnarsen-visual/veclog/internal/cluster/feature"
 	"github.com/gunnarsen-visual/veclog/internal/cluster/metastore"
 	"github.com/gunnarsen-visual/veclog/test/harness"
 )
@@ -119,26 +118,6 @@ func TestGatewayServesOnlyOnceChangesOfTheCatalogFenceIt(t *testing.T) {
 	require.ErrorIs(t, cluster.WaitUntilReady(ctx, "gateway-0"), context.DeadlineExceeded)
 	setAlarm(etcdserverpb.AlarmRequest_DEACTIVATE)
 	cluster.CreateCollection(client.Collection{ShardCount: 1})
-}
-
-func TestAliasSwitchFailsWithoutAGatewayThatHoldsNoAliasLease(t *testing.T) {
-	t.Parallel()
-	cluster := harness.StartCluster(t, devcluster.Config{MetaNodeCount: 1, GatewayCount: 2})
-	cluster.CreateCollection(client.Collection{ShardCount: 1})
-	cluster.KillNodes("gateway-1")
-	store, catalog := cluster.OpenMetadata()
-	record := catalog.GetState().Nodes["gateway-1"].CloneVT()
-	record.FeatureVersion = uint32(feature.Version2)
-	registration, stopGateway := context.WithCancel(t.Context())
-	store.RegisterNode(registration, record)
-	harness.WaitUntil(t, "gateway-1 has version 2", func() bool { return catalog.GetState().Nodes["gateway-1"].FeatureVersion == record.FeatureVersion })
-
-	ctx, cancel := context.WithTimeout(t.Context(), 6*time.Second)
-	defer cancel()
-	_, err := cluster.Client.SetAlias(ctx, "current", "test")
-	stopGateway()
-	require.Error(t, err)
-	runOnFirstGateway(t, cluster, "alias", "set", "current", "test")
 }
 
 func TestReplacementOfAGatewayDoesNotConfirmFencesForIt(t *testing.T) {

@@ -11,12 +11,9 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
-	clientv3 "go.etcd.io/etcd/client/v3"
 
 	"github.com/gunnarsen-visual/veclog/client"
 	"github.com/gunnarsen-visual/veclog/internal/admin/devcluster"
-	"github.com/gunnarsen-visual/veclog/internal/cluster/feature"
-	"github.com/gunnarsen-visual/veclog/internal/cluster/metastore"
 	"github.com/gunnarsen-visual/veclog/internal/cluster/rpc/metapb"
 	"github.com/gunnarsen-visual/veclog/test/harness"
 )
@@ -136,33 +133,4 @@ func TestReplacedLogNodeRenewsNoAliasLeaseAfterASwitch(t *testing.T) {
 			}
 		})
 	}
-}
-
-func TestExitOfAnEarlierReleaseIsRecorded(t *testing.T) {
-	t.Parallel()
-	cluster := metaCluster{harness.StartCluster(t, devcluster.Config{MetaNodeCount: 1}), t}
-	holdEmptyClusterAtVersion(t, cluster.Cluster, feature.Version3)
-	ctx, etcd := harness.NewContext(t), cluster.connectEtcd("meta-0")
-	_, catalog := cluster.OpenMetadata()
-	// These are the calls of release d25c06e at its start and at its exit.
-	register := func(name string, duration time.Duration) clientv3.LeaseID {
-		record, err := (&metapb.Node{Name: name, Role: metapb.RoleGateway, FeatureVersion: uint32(feature.Version3)}).MarshalVT()
-		require.NoError(t, err)
-		lease, err := etcd.Grant(ctx, int64(duration.Seconds()))
-		require.NoError(t, err)
-		_, err = etcd.Txn(ctx).Then(clientv3.OpPut("/veclog/catalog/nodes/"+name, string(record)), clientv3.OpPut("/veclog/catalog/live/"+name, "", clientv3.WithLease(lease.ID))).Commit()
-		require.NoError(t, err)
-		return lease.ID
-	}
-	stoppedLease := register("stopped", harness.Timeout)
-	register("killed", metastore.LeaseTTL)
-	harness.WaitUntil(t, "one lease has expired", func() bool {
-		return catalog.GetState().Nodes["killed"] != nil && !catalog.GetState().LiveNodes["killed"]
-	})
-	_, err := etcd.Revoke(ctx, stoppedLease)
-	require.NoError(t, err)
-	state, err := catalog.Sync(ctx)
-	require.NoError(t, err)
-	require.False(t, state.MayServeStaleCatalog("stopped"))
-	require.True(t, state.MayServeStaleCatalog("killed"))
 }

@@ -18,8 +18,11 @@ func claimTarget(ctx context.Context, config Config) (isNew bool, err error) {
 	if err != nil {
 		return false, err
 	}
+	if err := feature.RequireMinimum(feature.Version(status.FeatureVersion)); err != nil {
+		return false, err
+	}
 	recordTarget := func(checkOnly bool) (wasRecorded bool, err error) {
-		if config.TargetDirectory == "" || feature.Version(status.FeatureVersion) < feature.Version4 {
+		if config.TargetDirectory == "" {
 			return false, nil
 		}
 		return config.Source.GetObjectTransfer().RecordBackupTarget(ctx, &veclogv1.RecordBackupTargetRequest{Location: config.TargetDirectory, CheckOnly: checkOnly})

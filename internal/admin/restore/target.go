@@ -25,8 +25,6 @@ const selectionSuffix = "/selected"
 type targetCollection struct {
 	source *sourceCollection
 	name   string
-	// featureVersion is that of the target cluster.
-	featureVersion feature.Version
 	// existing has an ID if a collection has the name.
 	existing client.Collection
 	// isBegun and isComplete describe earlier restores of the same data.
@@ -44,12 +42,12 @@ func prepareTargets(ctx context.Context, config Config, sources []*sourceCollect
 	if err != nil {
 		return nil, err
 	}
-	if err := checkTargetCluster(ctx, config, status, sources); err != nil {
+	if err := checkTargetCluster(ctx, config, status); err != nil {
 		return nil, err
 	}
 	var targets []*targetCollection
 	for _, source := range sources {
-		targets = append(targets, &targetCollection{source: source, name: cmp.Or(config.TargetName, source.schema.Name), featureVersion: feature.Version(status.FeatureVersion)})
+		targets = append(targets, &targetCollection{source: source, name: cmp.Or(config.TargetName, source.schema.Name)})
 	}
 	checkBegun := func(target *targetCollection, _ context.Context, _ Config) error { return target.checkBegun(targets) }
 	for _, step := range []func(*targetCollection, context.Context, Config) error{(*targetCollection).inspectCollection, checkBegun, (*targetCollection).beginRestore} {
@@ -62,15 +60,9 @@ func prepareTargets(ctx context.Context, config Config, sources []*sourceCollect
 	return targets, nil
 }
 
-// checkTargetCluster also removes the codebooks that the cluster cannot read from sources, whose indexes then train again.
-func checkTargetCluster(ctx context.Context, config Config, status *veclogv1.GetStatusResponse, sources []*sourceCollection) error {
-	if version := max(feature.Version(status.FeatureVersion), feature.Version1); version < feature.Version2 {
-		return fmt.Errorf("the target cluster has feature version %d, expected at least %d; upgrade its nodes first", version, feature.Version2)
-	}
-	for _, source := range sources {
-		if index := source.settings.Index; index.GetCodebook().GetHasSecondEntries() && feature.Version(status.FeatureVersion) < feature.Version3 {
-			index.Codebook = nil
-		}
+func checkTargetCluster(ctx context.Context, config Config, status *veclogv1.GetStatusResponse) error {
+	if err := feature.RequireMinimum(feature.Version(status.FeatureVersion)); err != nil {
+		return err
 	}
 	if config.TargetStore == nil {
 		return nil
@@ -133,9 +125,6 @@ func (t *targetCollection) inspectCollection(ctx context.Context, config Config)
 		return fmt.Errorf("the target already has it, with vector_type %s, and the source has %s; %s", t.existing.VectorType, vectorType, alternatives)
 	case len(t.existing.AttributeTypes) > 0 && !maps.Equal(t.existing.AttributeTypes, attributeTypes):
 		return fmt.Errorf("the target already has it, with attribute_types that differ from the source; %s", alternatives)
-	case t.featureVersion < feature.Version4:
-		return fmt.Errorf("the target already has it, and replacing an empty collection requires feature version %d, but the cluster has %d; %s",
-			feature.Version4, t.featureVersion, alternatives)
 	}
 	return nil
 }
@@ -173,7 +162,6 @@ func (t *targetCollection) beginRestore(ctx context.Context, config Config) erro
 
 func (t *targetCollection) buildSettings() *metapb.CollectionSettings {
 	settings := t.source.settings.CloneVT()
-	// A gateway of feature version 2 would keep the source's secret, which only upgraded query nodes use to order scans.
-	settings.Schema.Name, settings.Schema.KeyHashSecret = t.name, 0
+	settings.Schema.Name = t.name
 	return settings
 }

@@ -4,6 +4,8 @@
 // format only if metastore.CatalogState.FeatureVersion is at least the version that introduced the format.
 package feature
 
+import "fmt"
+
 // Version is a set of formats and messages. Each version includes all lower ones.
 type Version uint32
 
@@ -24,3 +26,11 @@ const (
 	// Latest is the highest version that this build supports, and the version of a new cluster.
 	Latest = Version5
 )
+
+// RequireMinimum returns an error if a command of this build cannot work with a running cluster of the given version.
+func RequireMinimum(clusterVersion Version) error {
+	if clusterVersion < Minimum {
+		return fmt.Errorf("the cluster has feature version %d, expected at least %d; upgrade it, or run the command of its own release", max(clusterVersion, Version1), Minimum)
+	}
+	return nil
+}

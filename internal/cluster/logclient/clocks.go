@@ -6,7 +6,6 @@ import (
 
 	"github.com/gunnarsen-visual/veclog/internal/base/clock"
 	"github.com/gunnarsen-visual/veclog/internal/base/wait"
-	"github.com/gunnarsen-visual/veclog/internal/cluster/feature"
 	"github.com/gunnarsen-visual/veclog/internal/cluster/rpc/logpb"
 )
 
@@ -21,18 +20,14 @@ func (p *peer) followClock() {
 	wait.Repeat(p.lifetime, func() (time.Duration, <-chan struct{}) {
 		ctx, cancel := context.WithTimeout(p.lifetime, clock.SampleInterval)
 		defer cancel()
-		if p.sampleClock(ctx) != nil || p.clockSample.Load() == nil {
+		if p.sampleClock(ctx) != nil {
 			return clockRetryInterval, nil
 		}
 		return clock.SampleInterval, nil
 	})
 }
 
-// sampleClock does nothing below feature version 4.
 func (p *peer) sampleClock(ctx context.Context) error {
-	if p.client.getCatalogState().FeatureVersion < feature.Version4 {
-		return nil
-	}
 	sample := clock.Sample{RequestTime: clock.Now()}
 	reading, err := logpb.NewLogClient(p.link).ReadClock(ctx, new(logpb.ReadClockRequest))
 	if err != nil {

@@ -74,6 +74,10 @@ func (f *fakeLog) ReadHeads(request *logpb.ReadHeadsRequest, stream logpb.Log_Re
 	return sendResponses(stream.Context(), f.headsResponses, stream.Send)
 }
 
+func (f *fakeLog) ReadClock(context.Context, *logpb.ReadClockRequest) (*logpb.ClockReading, error) {
+	return &logpb.ClockReading{ClockId: 1}, nil
+}
+
 func (f *fakeLog) announceLeadership(group uint32, term uint64) {
 	f.announcements <- &logpb.WatchLeadersResponse{Leaderships: []*logpb.Leadership{{CollectionId: testCollection.Id, Group: group, Term: term}}}
 }

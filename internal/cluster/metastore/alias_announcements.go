@@ -8,10 +8,9 @@ import (
 	clientv3 "go.etcd.io/etcd/client/v3"
 
 	"github.com/gunnarsen-visual/veclog/internal/base/wait"
-	"github.com/gunnarsen-visual/veclog/internal/cluster/feature"
 )
 
-// From feature version 4, a switch or deletion of an alias takes two transactions. The first announces it, and a gateway whose
+// A switch or deletion of an alias takes two transactions. The first announces it, and a gateway whose
 // catalog has the announcement asks the meta nodes in each call. The second makes the change, once no gateway can resolve the
 // alias from a catalog without the announcement. So no gateway resolves it to the former target after one has used the new one
 // (journal/bugs/alias-switch-back-token.md).
@@ -40,7 +39,7 @@ func (c *Catalog) commitAliasChange(ctx context.Context, name string, publish Pu
 				// Without an ID, this may be an abandoned attempt, and the other change a later call of its caller.
 				return ErrAnnouncementEnded
 			}
-			if state.Aliases[name] == nil || state.FeatureVersion < feature.Version4 {
+			if state.Aliases[name] == nil {
 				return nil
 			}
 			// Beside a pending switch, a call for the current target must also decide after its wait, or it would report a replaced target.

@@ -9,7 +9,6 @@ import (
 
 	clientv3 "go.etcd.io/etcd/client/v3"
 
-	"github.com/gunnarsen-visual/veclog/internal/cluster/feature"
 	"github.com/gunnarsen-visual/veclog/internal/cluster/rpc/metapb"
 )
 
@@ -44,12 +43,8 @@ func formatCallKey(id string) string {
 	return fmt.Sprintf("%s%.8s", callPrefix, slot)
 }
 
-// BeginCall stores a pending call and returns its ID, which cannot be guessed. Before feature version 4 that is empty.
+// BeginCall stores a pending call and returns its ID, which cannot be guessed.
 func (c *Catalog) BeginCall(ctx context.Context) (id string, _ error) {
-	state, err := c.Sync(ctx)
-	if err != nil || state.FeatureVersion < feature.Version4 {
-		return "", err
-	}
 	for {
 		counted, err := c.store.etcd.commitTransaction(ctx, transaction{onSuccess: []clientv3.Op{clientv3.OpPut(callCounterKey, "", clientv3.WithPrevKV())}})
 		if err != nil {

@@ -35,7 +35,7 @@ type CatalogState struct {
 	AliasRevisions map[string]int64
 	// AliasAnnouncements holds the revision that announced a change, for each alias that a gateway must not resolve from its cache.
 	AliasAnnouncements map[string]int64
-	// AliasesRevision is the revision of the last change of Aliases, or announcement of one. It misses a deletion by a gateway of feature version 2.
+	// AliasesRevision is the revision of the last change of Aliases, or announcement of one.
 	AliasesRevision int64
 	// CollectionsRevision is the revision of the last creation or drop. States that agree on it have the same collections.
 	CollectionsRevision int64

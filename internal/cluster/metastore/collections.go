@@ -2,6 +2,8 @@ package metastore
 
 import (
 	"context"
+	"crypto/rand"
+	"encoding/binary"
 	"fmt"
 	"slices"
 	"time"
@@ -43,7 +45,7 @@ func (c *Catalog) CreateCollection(ctx context.Context, schema *metapb.Collectio
 			return errNameReserved
 		}
 		stored = schema.CloneVT()
-		stored.Id, stored.KeyHashSecret = id, next.readState.GenerateKeyHashSecret()
+		stored.Id, stored.KeyHashSecret = id, generateKeyHashSecret()
 		if err := admission.admitSchema(next.readState, stored); err != nil {
 			return err
 		}
@@ -94,4 +96,11 @@ func buildDropOperations(collectionID uint64) []clientv3.Op {
 		operations = append(operations, clientv3.OpDelete(formatCollectionKey(prefix, collectionID), clientv3.WithPrefix()))
 	}
 	return operations
+}
+
+// generateKeyHashSecret returns the KeyHashSecret of a new collection.
+func generateKeyHashSecret() uint64 {
+	var secret [8]byte
+	_, _ = rand.Read(secret[:]) // Never fails.
+	return binary.LittleEndian.Uint64(secret[:])
 }

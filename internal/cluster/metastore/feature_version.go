@@ -2,8 +2,6 @@ package metastore
 
 import (
 	"context"
-	"crypto/rand"
-	"encoding/binary"
 	"errors"
 	"fmt"
 	"maps"
@@ -34,17 +32,6 @@ func (s *CatalogState) ListNodesBelowFeatureVersion(version feature.Version) (na
 	}
 	slices.Sort(names)
 	return names
-}
-
-// GenerateKeyHashSecret returns the KeyHashSecret of a new collection. It is zero while a query node might ignore it,
-// and so scan in another order than its mirror.
-func (s *CatalogState) GenerateKeyHashSecret() uint64 {
-	if s.FeatureVersion < feature.Version3 {
-		return 0
-	}
-	var secret [8]byte
-	_, _ = rand.Read(secret[:]) // Never fails.
-	return binary.LittleEndian.Uint64(secret[:])
 }
 
 // RaiseFeatureVersion stores version if it is higher than the version of readState and every node of readState supports it.

@@ -140,9 +140,3 @@ func TestBuildBelowTheFeatureVersionCannotStartOrRegister(t *testing.T) {
 	require.NoError(t, err)
 	require.NotContains(t, state.Nodes, "late")
 }
-
-func TestKeyHashSecretNeedsFeatureVersion3(t *testing.T) {
-	require.Zero(t, (&metastore.CatalogState{FeatureVersion: feature.Version2}).GenerateKeyHashSecret())
-	upgraded := &metastore.CatalogState{FeatureVersion: feature.Version3}
-	require.NotEqual(t, upgraded.GenerateKeyHashSecret(), upgraded.GenerateKeyHashSecret())
-}

@@ -7,13 +7,10 @@ import (
 	"fmt"
 	"net"
 	"net/netip"
-	"slices"
 	"strings"
 
-	"go.etcd.io/etcd/api/v3/mvccpb"
 	clientv3 "go.etcd.io/etcd/client/v3"
 
-	"github.com/gunnarsen-visual/veclog/internal/cluster/feature"
 	"github.com/gunnarsen-visual/veclog/internal/cluster/rpc/metapb"
 )
 
@@ -69,35 +66,6 @@ func (s *CatalogState) CanGrantAliasLease(isExcluded map[string]bool) bool {
 // EndAliasLeases advances CatalogState.AliasesRevision, after which a log node renews no alias lease for an earlier catalog.
 func (s *Store) EndAliasLeases(ctx context.Context, readState *CatalogState) error {
 	return s.commitDecision(ctx, readState, nil, clientv3.OpPut(aliasDeletionKey, ""))
-}
-
-// RecordExitOfEarlierRelease sets metapb.Node.HasStopped if the node that holds lease predates that field. Call it before
-// that node's revocation of lease: while its liveness key has the lease, it revokes that only after its last request.
-func (c *Catalog) RecordExitOfEarlierRelease(ctx context.Context, lease int64) error {
-	if c.GetState().FeatureVersion >= feature.Version4 {
-		return nil
-	}
-	liveness, err := c.store.etcd.readRange(ctx, livenessPrefix, clientv3.WithPrefix())
-	if err != nil {
-		return err
-	}
-	index := slices.IndexFunc(liveness.Kvs, func(pair *mvccpb.KeyValue) bool { return pair.Lease == lease })
-	if index < 0 {
-		return nil
-	}
-	state, err := c.WaitUntil(ctx, func(state *CatalogState) bool { return state.Revision >= liveness.Kvs[index].ModRevision })
-	if err != nil {
-		return err
-	}
-	node := state.Nodes[strings.TrimPrefix(string(liveness.Kvs[index].Key), livenessPrefix)].CloneVT()
-	if node == nil || GetSupportedFeatureVersion(node) >= feature.Version4 {
-		return nil
-	}
-	stop, err := planStop(node, clientv3.LeaseID(lease))
-	if err == nil {
-		_, err = c.store.etcd.commitTransaction(ctx, stop)
-	}
-	return err
 }
 
 // planStop sets node.HasStopped, and returns the write of that record, which requires that the node still holds lease.

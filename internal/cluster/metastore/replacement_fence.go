@@ -6,13 +6,11 @@ import (
 	"errors"
 	"fmt"
 
-	"github.com/gunnarsen-visual/veclog/internal/cluster/feature"
 	"github.com/gunnarsen-visual/veclog/internal/cluster/rpc/metapb"
 )
 
 // FenceReplacedCollection makes gateways acknowledge no write to the collection replacedID, which has the name of the restore
-// restoreID. It keeps an existing fence. It returns nil if the name is free, and ErrConflict if it has another use
-// or if a gateway may predate fences.
+// restoreID. It keeps an existing fence. It returns nil if the name is free, and ErrConflict if it has another use.
 func (r SnapshotStore) FenceReplacedCollection(ctx context.Context, restoreID, replacedID uint64) (fence *metapb.ReplacementFence, err error) {
 	err = r.commitChange(ctx, func(next *change) error {
 		restore, err := next.readState.GetRestore(restoreID)
@@ -20,7 +18,7 @@ func (r SnapshotStore) FenceReplacedCollection(ctx context.Context, restoreID, r
 			return err
 		}
 		switch name := restore.GetSchema().Name; {
-		case next.readState.CollectionsByName[name].GetId() != replacedID || next.readState.FeatureVersion < feature.Version4:
+		case next.readState.CollectionsByName[name].GetId() != replacedID:
 			return next.readState.CheckNameIsFree(name)
 		case next.readState.Fenced[replacedID]:
 			return fmt.Errorf("%w: collection %q is fenced; complete `veclog recover`, or purge it", ErrConflict, name)

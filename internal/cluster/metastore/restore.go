@@ -8,7 +8,6 @@ import (
 	clientv3 "go.etcd.io/etcd/client/v3"
 
 	"github.com/gunnarsen-visual/veclog/internal/base/shard"
-	"github.com/gunnarsen-visual/veclog/internal/cluster/feature"
 	"github.com/gunnarsen-visual/veclog/internal/cluster/rpc/metapb"
 	"github.com/gunnarsen-visual/veclog/internal/format/manifest"
 )
@@ -78,7 +77,7 @@ func (r SnapshotStore) BeginUpload(ctx context.Context, settings *metapb.Collect
 // addRestore modifies restore.
 func (r SnapshotStore) addRestore(next *change, restore *metapb.Restore, admission Admission) (collectionID uint64, _ error) {
 	schema := restore.GetSchema()
-	schema.Id, schema.InitialPositions, schema.KeyHashSecret = NewCollectionID(), nil, next.readState.GenerateKeyHashSecret()
+	schema.Id, schema.InitialPositions, schema.KeyHashSecret = NewCollectionID(), nil, generateKeyHashSecret()
 	switch other := next.readState.FindRestoreByName(schema.Name); {
 	case other == nil:
 	case other.Error == "" && other.SnapshotId == restore.SnapshotId && other.Source == restore.Source:
@@ -87,9 +86,7 @@ func (r SnapshotStore) addRestore(next *change, restore *metapb.Restore, admissi
 		next.writes = buildDropOperations(other.GetSchema().Id)
 	case other.SnapshotId == restore.SnapshotId:
 		other = other.CloneVT()
-		if other.Source = appendSource(other.Source, restore.Source); next.readState.FeatureVersion < feature.Version4 {
-			other.Source = restore.Source
-		}
+		other.Source = appendSource(other.Source, restore.Source)
 		r.putRestore(next, other)
 		return other.GetSchema().Id, nil
 	default:

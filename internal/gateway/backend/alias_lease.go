@@ -6,8 +6,6 @@ import (
 	"time"
 
 	"google.golang.org/grpc"
-	"google.golang.org/grpc/codes"
-	"google.golang.org/grpc/status"
 
 	"github.com/gunnarsen-visual/veclog/internal/base/wait"
 	"github.com/gunnarsen-visual/veclog/internal/cluster/metastore"
@@ -79,10 +77,7 @@ func (c *CollectionCache) confirmWithMetaNodes(ctx context.Context) bool {
 
 // WaitForAliasLeases returns once no gateway can resolve an alias from a catalog that lacks the change at aliasesRevision.
 func (c *CollectionCache) WaitForAliasLeases(ctx context.Context, aliasesRevision int64) error {
-	// A node of feature version 2 grants no lease, and reads the catalog when it restarts.
-	deniesLease := func(revision int64, err error) bool {
-		return err == nil && revision >= aliasesRevision || status.Code(err) == codes.Unimplemented
-	}
+	deniesLease := func(revision int64, err error) bool { return err == nil && revision >= aliasesRevision }
 	for {
 		state := c.catalog.GetState()
 		if c.pollNodes(ctx, state.ListNodeNames(metapb.RoleLog), deniesLease, func(accepted map[string]bool) bool { return !state.CanGrantAliasLease(accepted) }) {

@@ -92,26 +92,6 @@ func TestAliasChangeWaitsForAPartitionWhateverLogNodesAreAdded(t *testing.T) {
 	}
 }
 
-type connectedCatalog struct{ disconnectedCatalog }
-
-func (c connectedCatalog) Sync(context.Context) (*metastore.CatalogState, error) {
-	return c.GetState(), nil
-}
-
-func TestLogNodesOfFeatureVersion2LeaveTheAliasLeaseToTheMetaNodes(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		readRevision := func(context.Context, string) (int64, error) {
-			return 0, status.Error(codes.Unimplemented, "unknown method")
-		}
-		partitioned, connected := NewCollectionCache(disconnectedCatalog{}, readRevision), NewCollectionCache(connectedCatalog{}, readRevision)
-		go partitioned.RenewAliasLease(t.Context())
-		go connected.RenewAliasLease(t.Context())
-		require.NoError(t, connected.WaitForAliasLeases(t.Context(), 6))
-		require.Nil(t, partitioned.FindCached("live"))
-		require.NotNil(t, connected.FindCached("live"))
-	})
-}
-
 func TestAliasResolvesIfTheLeaseBeginsDuringAFailedSync(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		cache := NewCollectionCache(disconnectedCatalog{}, func(context.Context, string) (int64, error) { return 5, nil })

@@ -13,7 +13,6 @@ import (
 	"github.com/gunnarsen-visual/veclog/internal/base/limits"
 	"github.com/gunnarsen-visual/veclog/internal/base/shard"
 	"github.com/gunnarsen-visual/veclog/internal/base/wait"
-	"github.com/gunnarsen-visual/veclog/internal/cluster/feature"
 	"github.com/gunnarsen-visual/veclog/internal/cluster/metastore"
 	"github.com/gunnarsen-visual/veclog/internal/cluster/rpc/metapb"
 	"github.com/gunnarsen-visual/veclog/internal/cluster/security"
@@ -80,12 +79,6 @@ func (p *aliasPublisher) publishAliases(ctx context.Context) error {
 		return err
 	}
 	unsyncedGateways, confirmedGateways := p.listUnsyncedGateways(ctx, state), maps.Clone(state.Nodes)
-	for _, gateway := range unsyncedGateways {
-		if metastore.GetSupportedFeatureVersion(gateway) < feature.Version3 && !gateway.HasStopped {
-			return apierror.New(codes.Unavailable, "the alias is stored, but gateway %s is unreachable and its release holds no alias lease; "+
-				"start it, or stop it and run `veclog drain %[1]s --stopped`", gateway.Name)
-		}
-	}
 	if len(unsyncedGateways) > 0 {
 		if err := p.Collections.WaitForAliasLeases(ctx, state.AliasesRevision); err != nil {
 			return fmt.Errorf("an unreachable gateway may still use the earlier target of the alias: %w", err)

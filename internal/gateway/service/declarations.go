@@ -10,7 +10,6 @@ import (
 
 	"google.golang.org/grpc/codes"
 
-	"github.com/gunnarsen-visual/veclog/internal/cluster/feature"
 	"github.com/gunnarsen-visual/veclog/internal/cluster/rpc/metapb"
 	"github.com/gunnarsen-visual/veclog/internal/format/attributeschema"
 	"github.com/gunnarsen-visual/veclog/internal/format/record"
@@ -48,11 +47,7 @@ func bindFilter(ctx context.Context, cluster *backend.Cluster, expression *strin
 	if *expression == "" {
 		return nil
 	}
-	version := cluster.Catalog.GetState().FeatureVersion
-	compiled, err := filter.CompileContext(ctx, *expression, filter.Options{
-		Schema: schema, ExpandsDottedNames: version < feature.Version3, ExpandsNestedDottedNames: version < feature.Version4,
-		OmitsTimestampPaths: version < feature.Version4, RefusesExcess: true,
-	})
+	compiled, err := filter.CompileContext(ctx, *expression, filter.Options{Schema: schema, RefusesExcess: true})
 	if err != nil {
 		return convertCompilationError(ctx, "filter", err)
 	}

@@ -7,7 +7,6 @@ import (
 	"google.golang.org/grpc/codes"
 
 	"github.com/gunnarsen-visual/veclog/api/veclogv1"
-	"github.com/gunnarsen-visual/veclog/internal/cluster/feature"
 	"github.com/gunnarsen-visual/veclog/internal/cluster/metastore"
 	"github.com/gunnarsen-visual/veclog/internal/format/record"
 	"github.com/gunnarsen-visual/veclog/internal/gateway/apierror"
@@ -40,12 +39,8 @@ func (a *administrator) recordImport(ctx context.Context, request *veclogv1.Reco
 	if err := validateImportRequest(request); err != nil {
 		return nil, err
 	}
-	// The cached version may be older than the cluster's.
-	_, syncErr := a.Collections.SyncCatalog(ctx)
-	if version := a.Catalog.GetState().FeatureVersion; version < feature.Version4 {
-		return nil, apierror.New(codes.Unimplemented, "the cluster has feature version %d, expected at least %d", version, feature.Version4)
-	} else if syncErr != nil {
-		return nil, newImportRecordsError(syncErr)
+	if _, err := a.Collections.SyncCatalog(ctx); err != nil {
+		return nil, newImportRecordsError(err)
 	}
 	target, err := a.Collections.ResolveWriteTarget(ctx, request.Collection, request.ExpectedId)
 	if err != nil {

@@ -8,7 +8,6 @@ import (
 	"go.etcd.io/raft/v3/raftpb"
 	"go.etcd.io/raft/v3/tracker"
 
-	"github.com/gunnarsen-visual/veclog/internal/cluster/feature"
 	"github.com/gunnarsen-visual/veclog/internal/cluster/rpc/logpb"
 	"github.com/gunnarsen-visual/veclog/internal/cluster/rpc/peerpb"
 	"github.com/gunnarsen-visual/veclog/internal/lognode/conflict"
@@ -177,7 +176,7 @@ func (l *leader) reconcileMembership(members []membership.Status) error {
 	}
 	next := g.state.membership.CloneVT()
 	next.PlacementRevision = revision
-	if change.Type == raftpb.ConfChangeAddNode && g.host.Catalog.view.Load().featureVersion >= feature.Version4 {
+	if change.Type == raftpb.ConfChangeAddNode {
 		if leaving := membership.FindReplacedVoter(members, desiredNodes); leaving != nil {
 			return l.beginReplacement(next, change.Node, leaving.ReplicaId)
 		}

@@ -73,11 +73,7 @@ func (h *Host) describeLoad(sender *Peer) *peerpb.LeaderLoad {
 	}
 }
 
-// isResigned is false for a node of feature version 2, which also sets DelaysReturn while it leads.
-func (p *Peer) isResigned() bool {
-	load := p.leaderLoad.Load()
-	return load.GetDelaysReturn() && load.GetFollower() != nil
-}
+func (p *Peer) isResigned() bool { return p.leaderLoad.Load().GetDelaysReturn() }
 
 func (p *Peer) getReport() leadership.PeerReport {
 	load := p.leaderLoad.Load()

@@ -168,8 +168,7 @@ func (c *coordinator) deleteDrainedNodes(ctx context.Context, state *metastore.C
 // deleteFormerGrantor takes a step towards deleting a drained log node that an unreachable gateway may still ask for its alias lease.
 // Only a catalog from before the node's absence makes a gateway ask it, and the other log nodes can deny all leases for those.
 func (c *coordinator) deleteFormerGrantor(ctx context.Context, state *metastore.CatalogState, name string) error {
-	// A gateway of an earlier release asks drained nodes too.
-	if state.FeatureVersion < feature.Version4 || state.CanGrantAliasLease(state.LiveNodes) {
+	if state.CanGrantAliasLease(state.LiveNodes) {
 		return nil
 	}
 	if c.absenceStates[name] == nil {

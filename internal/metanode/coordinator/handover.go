@@ -9,7 +9,6 @@ import (
 	"google.golang.org/grpc"
 
 	"github.com/gunnarsen-visual/veclog/internal/base/wait"
-	"github.com/gunnarsen-visual/veclog/internal/cluster/feature"
 	"github.com/gunnarsen-visual/veclog/internal/cluster/metastore"
 	"github.com/gunnarsen-visual/veclog/internal/cluster/rpc/metapb"
 	"github.com/gunnarsen-visual/veclog/internal/cluster/rpc/nodepb"
@@ -42,8 +41,7 @@ func (c *coordinator) watchLinks(ctx context.Context) {
 
 // findSuccessor returns the working meta node with the fewest unreachable nodes, if this coordinator has more.
 func (c *coordinator) findSuccessor(ctx context.Context, state *metastore.CatalogState) (successor string) {
-	// Meta nodes of earlier releases report no unreachable nodes.
-	if state.Coordinator != c.runtime.Name || state.FeatureVersion < feature.Version4 {
+	if state.Coordinator != c.runtime.Name {
 		return ""
 	}
 	pingCtx, cancel := context.WithTimeout(ctx, nodeCallTimeout)

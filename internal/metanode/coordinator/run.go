@@ -5,11 +5,9 @@ package coordinator
 import (
 	"context"
 	"fmt"
-	"sync/atomic"
 
 	"golang.org/x/sync/errgroup"
 
-	"github.com/gunnarsen-visual/veclog/internal/cluster/metastore"
 	"github.com/gunnarsen-visual/veclog/internal/cluster/node"
 	"github.com/gunnarsen-visual/veclog/internal/metanode/membership"
 )
@@ -27,8 +25,6 @@ func Run(ctx context.Context, runtime *node.Runtime, config Config) error {
 	if _, err := runtime.Security.ResolveListenAddress(etcdConfig.PeerListenAddress); err != nil {
 		return fmt.Errorf("--etcd-peer-address: %w", err)
 	}
-	var catalog atomic.Pointer[metastore.Catalog]
-	etcdConfig.BeforeRevocation = func(ctx context.Context, lease int64) { recordExit(ctx, runtime, catalog.Load(), lease) }
 	member, err := membership.Start(ctx, membership.Config{
 		Etcd: etcdConfig, Endpoints: runtime.MetaEndpoints, LostEndpoints: config.LostMetaEndpoints,
 		Logger: runtime.Logger, DialOptions: runtime.Security.GetDialOptions(),
@@ -45,30 +41,16 @@ func Run(ctx context.Context, runtime *node.Runtime, config Config) error {
 	runtime.AddReadinessCheck(monitor.checkReadiness)
 	go monitor.probeDiskPeriodically(ctx)
 	tasks.Go(func() error { return member.Maintain(ctx, runtime.SetReady) })
-	tasks.Go(func() error { return runCoordinator(ctx, runtime, config, catalog.Store) })
+	tasks.Go(func() error { return runCoordinator(ctx, runtime, config) })
 	return tasks.Wait()
 }
 
-// recordExit keeps the upgrade of a gateway from leaving the record of a process that may still run.
-func recordExit(ctx context.Context, runtime *node.Runtime, catalog *metastore.Catalog, lease int64) {
-	if catalog == nil {
-		return
-	}
-	// The exiting node waits only briefly.
-	ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), metastore.LeaseTTL)
-	defer cancel()
-	if err := catalog.RecordExitOfEarlierRelease(ctx, lease); err != nil {
-		runtime.Logger.Debug("could not record a node's exit", "error", err)
-	}
-}
-
-func runCoordinator(ctx context.Context, runtime *node.Runtime, config Config, setCatalog func(*metastore.Catalog)) error {
+func runCoordinator(ctx context.Context, runtime *node.Runtime, config Config) error {
 	if err := runtime.ConnectMeta(ctx); err != nil {
 		return err
 	}
 	// Revoking the lease while the local etcd member still runs lets another coordinator start at once.
 	defer runtime.Meta.Close()
-	setCatalog(runtime.Catalog)
 	runtime.LogReplicaCount = config.Policy.LogReplicaCount
 	runtime.ReportUnreachableNodes(calledRoles...)
 	if err := runtime.Serve(); err != nil {

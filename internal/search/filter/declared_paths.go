@@ -16,7 +16,7 @@ import (
 
 const (
 	// A bound filter reads attributes.a[_declared_name("b.c")] as attributes.a["b.c"] in a row that has that name, and as
-	// attributes.a.b.c in any other. Query nodes know the function from feature version 4 on.
+	// attributes.a.b.c in any other.
 	declaredNameFunction = "_declared_name"
 	// declaredNamePrefix marks such a name in a path. It is not UTF-8, so no expression holds it.
 	declaredNamePrefix = "\xfc"

@@ -1,6 +1,7 @@
 package filter
 
 import (
+	"fmt"
 	"strings"
 	"testing"
 
@@ -9,6 +10,20 @@ import (
 	"github.com/gunnarsen-visual/veclog/internal/format/attributeschema"
 	"github.com/gunnarsen-visual/veclog/internal/search/attributeindex"
 )
+
+// expandDottedNames returns an equivalent of expression that needs no declarations. It tests each stored form of each dotted name.
+func expandDottedNames(expression string) string {
+	expression = strings.NewReplacer(`"b.n" in attributes.a`, `attributes.a["b.n"] != null`, `attributes.a["b.t"]`, `timestamp(attributes.a["b.t"])`).Replace(expression)
+	for _, use := range []struct{ object, name string }{
+		{`attributes.a["b.c"]`, "d.e"}, {"attributes.a", "b.c"}, {"attributes.a", "b.n"}, {"attributes.a", "b.t"}, {"attributes.a", "b.tags"},
+	} {
+		if subscript := `["` + use.name + `"]`; strings.Contains(expression, subscript) {
+			expression = fmt.Sprintf("%[1]s != null && (%[2]s) || %[1]s == null && (%[3]s)",
+				use.object+subscript, expression, strings.ReplaceAll(expression, subscript, "."+use.name))
+		}
+	}
+	return expression
+}
 
 func TestDeclaredNameEqualsItsExpansion(t *testing.T) {
 	type object = map[string]any
@@ -34,11 +49,8 @@ func TestDeclaredNameEqualsItsExpansion(t *testing.T) {
 	} {
 		// The last two forms run in the interpreter.
 		for _, expression := range []string{test, "!(" + test + ")", "[" + test + "][0]", "![" + test + "][0]"} {
-			// The expansion of `in` overlooks a top-level "a.b.n".
-			reference := strings.Replace(expression, `"b.n" in attributes.a`, `attributes.a["b.n"] != null`, 1)
-			expanded, err := CompileContext(t.Context(), reference, Options{DeclaresNew: true, Schema: schema, ExpandsNestedDottedNames: true})
+			expanded, err := CompileContext(t.Context(), expandDottedNames(expression), Options{DeclaresNew: true})
 			require.NoError(t, err, expression)
-			require.NotContains(t, expanded.GetExpression(), declaredNameFunction)
 			bound, err := CompileContext(t.Context(), expression, Options{DeclaresNew: true, Schema: schema})
 			require.NoError(t, err, expression)
 			require.Contains(t, bound.GetExpression(), declaredNameFunction)

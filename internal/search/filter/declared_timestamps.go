@@ -17,7 +17,7 @@ import (
 
 // declaredTimestampsFunction encloses a bound filter with an equality that no timestamp() in its text can correct, as in
 // _declared_timestamps(["a.t", "b.t"], attributes.a == attributes.b). The interpreter reads the attributes at those dotted
-// paths as declaredTimestamp. Query nodes know the function from feature version 4 on.
+// paths as declaredTimestamp.
 const declaredTimestampsFunction = "_declared_timestamps"
 
 // declaredTimestamp is an instant in every equality, also inside a list, a map or a loop variable. Other functions read its text.

@@ -65,8 +65,7 @@ func TestEqualityIsIndependentOfTheFormatsOfDeclaredTimestamps(t *testing.T) {
 		}
 		expression := fmt.Sprintf(rapid.SampledFrom(tests).Draw(t, "test"), drawOperand(), drawOperand())
 		bound, err := CompileContext(t.Context(), expression, Options{DeclaresNew: true, Schema: schema})
-		_, errWithoutPaths := CompileContext(t.Context(), expression, Options{DeclaresNew: true, Schema: schema, OmitsTimestampPaths: true})
-		if require.Equal(t, errWithoutPaths, err, expression); err != nil {
+		if err != nil {
 			return
 		}
 		for _, row := range [][]byte{uniform, mixed} {
@@ -99,17 +98,15 @@ func TestTimestampPathsChangeNoResultIfTimesHaveOneFormat(t *testing.T) {
 	})
 }
 
-func TestTimestampPathsAreBoundOnlyWhereNeededAndSupported(t *testing.T) {
+func TestTimestampPathsAreBoundOnlyWhereNeeded(t *testing.T) {
 	schema := newTimeSchema(t)
 	for expression, needsPaths := range map[string]bool{
 		`attributes.a == attributes.b // comment`: true, `attributes.t == attributes.a.t`: false, `attributes[key] in ["a", 1]`: false,
 		`attributes.extra.t == "2027-02-01"`: false, `attributes.day + "" == attributes.text`: false,
 	} {
-		for _, omitsPaths := range []bool{false, true, false} {
-			bound, err := CompileContext(t.Context(), expression, Options{Schema: schema, OmitsTimestampPaths: omitsPaths})
-			require.NoError(t, err)
-			require.Equal(t, needsPaths && !omitsPaths, strings.Contains(bound.GetExpression(), declaredTimestampsFunction), expression)
-		}
+		bound, err := CompileContext(t.Context(), expression, Options{Schema: schema})
+		require.NoError(t, err)
+		require.Equal(t, needsPaths, strings.Contains(bound.GetExpression(), declaredTimestampsFunction), expression)
 	}
 	bound, err := CompileContext(t.Context(), `attributes.text == "a" && attributes.a == attributes.b`, Options{Schema: schema})
 	require.NoError(t, err)

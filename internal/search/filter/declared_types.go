@@ -16,10 +16,8 @@ import (
 
 // binding is a result of bindDeclarations.
 type binding struct {
-	schema              *attributeschema.Schema
-	expansion           dottedNameExpansion
-	omitsTimestampPaths bool
-	filter              *Filter
+	schema *attributeschema.Schema
+	filter *Filter
 }
 
 // bindDeclarations returns an error if f reads an attribute that c.Schema lacks, or uses one as another type. Otherwise it
@@ -46,7 +44,7 @@ func (c *compilation) bindDeclarations(ctx context.Context, f *Filter) (*Filter,
 	}
 	root := newStoredValue(attributeschema.Object, "")
 	root.isAttribute, root.declaresFields = true, true
-	checker := declarationChecker{schema: schema, edits: newTextEdits(parsed, c.getExpansion())}
+	checker := declarationChecker{schema: schema, edits: newTextEdits(parsed)}
 	variables := scope{attributesVariable: root, newVariable: root, keyVariable: newStoredValue(attributeschema.String, keyVariable)}
 	if checker.requireType(checker.inferType(parsed.tree.Expr(), variables), "a boolean", attributeschema.Boolean); checker.err != nil {
 		return nil, checker.err
@@ -55,7 +53,7 @@ func (c *compilation) bindDeclarations(ctx context.Context, f *Filter) (*Filter,
 	if edits := &checker.edits; len(edits.timeRanges)+len(edits.dottedNames)+len(edits.paths) > 0 {
 		expression = edits.buildExpression()
 	}
-	if checker.needsTimestampPaths && f.NeedsInterpreter() && !c.OmitsTimestampPaths {
+	if checker.needsTimestampPaths && f.NeedsInterpreter() {
 		if paths := schema.ListTimestampPaths(); len(paths) > 0 {
 			expression = addTimestampPaths(expression, paths)
 		}
@@ -65,14 +63,13 @@ func (c *compilation) bindDeclarations(ctx context.Context, f *Filter) (*Filter,
 			return nil, err
 		}
 	}
-	f.latestBinding.Store(&binding{schema, c.getExpansion(), c.OmitsTimestampPaths, bound})
+	f.latestBinding.Store(&binding{schema, bound})
 	return bound, nil
 }
 
-// findBound returns nil unless the latest binding of f had the options of c.
+// findBound returns nil unless the latest binding of f had c.Schema.
 func (c *compilation) findBound(f *Filter) *Filter {
-	if latest := f.latestBinding.Load(); latest != nil && latest.schema == c.Schema && latest.expansion == c.getExpansion() &&
-		latest.omitsTimestampPaths == c.OmitsTimestampPaths {
+	if latest := f.latestBinding.Load(); latest != nil && latest.schema == c.Schema {
 		return latest.filter
 	}
 	return nil

@@ -210,11 +210,6 @@ func TestDeclaredTimestampInAMapLiteralIsAnInstant(t *testing.T) {
 }
 
 func TestDottedNameFindsBothStoredForms(t *testing.T) {
-	checkBothStoredForms(t, false)
-	checkBothStoredForms(t, true)
-}
-
-func checkBothStoredForms(t *testing.T, expandsDottedNames bool) {
 	type object = map[string]any
 	schema, err := attributeschema.New(map[string]string{"é.text": "string", "é.b.t": "timestamp", "é.absent": "string"})
 	require.NoError(t, err)
@@ -227,7 +222,7 @@ func checkBothStoredForms(t *testing.T, expandsDottedNames bool) {
 		`"é.text" in attributes && !("é.absent"in attributes)`:                                    true,
 		`!("é.b.t" in attributes)`: false,
 	} {
-		bound, err := CompileContext(t.Context(), expression, Options{DeclaresNew: true, Schema: schema, ExpandsDottedNames: expandsDottedNames})
+		bound, err := CompileContext(t.Context(), expression, Options{DeclaresNew: true, Schema: schema})
 		require.NoError(t, err, expression)
 		for _, values := range []object{
 			{"é.text": text, "é.b.t": time}, {"é": object{"text": text, "b": object{"t": time}}},

@@ -24,13 +24,6 @@ type dottedName struct {
 	nestedForms map[ast.OffsetRange]string
 }
 
-// dottedNameExpansion selects the dotted names for which a bound expression has alternatives, because query nodes need them.
-type dottedNameExpansion struct{ hasTopLevel, hasNested bool }
-
-func (o Options) getExpansion() dottedNameExpansion {
-	return dottedNameExpansion{o.ExpandsDottedNames, o.ExpandsDottedNames || o.ExpandsNestedDottedNames}
-}
-
 // selectName is selectField for object[name], or for `name in object` if isPresenceTest is set. name is a string literal.
 func (c *declarationChecker) selectName(object typedValue, name ast.Expr, isPresenceTest bool) typedValue {
 	parts := strings.Split(getConstant(name).text, ".")
@@ -60,7 +53,7 @@ func (t *textEdits) addDottedName(object, name ast.Expr, parts []string, isPrese
 	extent, isFound := t.findExtent(name)
 	objectText, subscripts := root.AsIdent()+formatPath(path), formatPath(parts)
 	// Only the first dotted name of a path can use declaredNameFunction.
-	usesFunction := !t.expansion.hasNested && len(path) > 0 && !slices.ContainsFunc(path, func(name string) bool { return strings.Contains(name, ".") })
+	usesFunction := len(path) > 0 && !slices.ContainsFunc(path, func(name string) bool { return strings.Contains(name, ".") })
 	if usesFunction {
 		subscripts = "[" + declaredNameFunction + "(" + strconv.Quote(strings.Join(parts, ".")) + ")]"
 	}
@@ -75,7 +68,7 @@ func (t *textEdits) addDottedName(object, name ast.Expr, parts []string, isPrese
 		nestedForm = "(" + objectText + subscripts + " != null)"
 	}
 	// A path reads a top-level dotted name too, and prefers it.
-	if isFound && (usesFunction || len(path) == 0 && !t.expansion.hasTopLevel) {
+	if isFound && (usesFunction || len(path) == 0) {
 		t.paths[extent] = nestedForm
 		return true
 	}

@@ -58,12 +58,6 @@ type Options struct {
 	DeclaresNew bool
 	// Schema is nil, or the declarations against which the filter is checked.
 	Schema *attributeschema.Schema
-	// ExpandsDottedNames is for query nodes below feature version 3, on which a path does not read a dotted name.
-	ExpandsDottedNames bool
-	// ExpandsNestedDottedNames is for those below feature version 4, which lack declaredNameFunction.
-	ExpandsNestedDottedNames bool
-	// OmitsTimestampPaths is for those below feature version 4, which lack declaredTimestampsFunction.
-	OmitsTimestampPaths bool
 	// RefusesExcess returns ErrOverloaded instead of waiting in a full queue.
 	RefusesExcess bool
 }

@@ -28,8 +28,7 @@ type textEdits struct {
 	timeRanges  map[ast.OffsetRange]conversion
 	dottedNames []dottedName
 	// paths holds the text that replaces each dotted name that needs no alternatives.
-	paths     map[ast.OffsetRange]string
-	expansion dottedNameExpansion
+	paths map[ast.OffsetRange]string
 	// conversions holds the results of addConversion, which is called for each constant of a list.
 	conversions map[conversionKey]bool
 }
@@ -39,10 +38,10 @@ type conversionKey struct {
 	form         conversion
 }
 
-func newTextEdits(parsed parsedExpression, expansion dottedNameExpansion) textEdits {
+func newTextEdits(parsed parsedExpression) textEdits {
 	return textEdits{
 		parsed: parsed, characters: []rune(parsed.source.Content()), timeRanges: map[ast.OffsetRange]conversion{},
-		paths: map[ast.OffsetRange]string{}, expansion: expansion, conversions: map[conversionKey]bool{},
+		paths: map[ast.OffsetRange]string{}, conversions: map[conversionKey]bool{},
 	}
 }
 
