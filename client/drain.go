@@ -19,6 +19,16 @@ func (c *Client) DrainStoppedNode(ctx context.Context, node string) (remainingCo
 	return int(response.GetRemainingCount()), err
 }
 
+// DrainMetaNodePair drains two meta nodes in one step. DrainNode refuses to leave two meta voters, so this is how three become one.
+func (c *Client) DrainMetaNodePair(ctx context.Context, node, otherNode string) error {
+	_, err := invokeChange(ctx, c, veclogv1.VeclogClient.DrainNode, &veclogv1.DrainNodeRequest{Node: node, OtherNode: otherNode})
+	if err == nil {
+		// A gateway below feature version 5 has drained only the first.
+		_, err = c.DrainNode(ctx, otherNode)
+	}
+	return err
+}
+
 // CancelDrain returns a draining or drained node to service.
 func (c *Client) CancelDrain(ctx context.Context, node string) error {
 	_, err := invokeChange(ctx, c, veclogv1.VeclogClient.DrainNode, &veclogv1.DrainNodeRequest{Node: node, Cancel: true})

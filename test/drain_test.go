@@ -27,8 +27,7 @@ func TestDrainCountsTheVotersOfEtcd(t *testing.T) {
 	require.ErrorContains(t, err, "add a node first")
 	cluster.StartNodes("meta-2")
 
-	runOnFirstGateway(t, cluster.Cluster, "drain", "meta-2")
-	runOnFirstGateway(t, cluster.Cluster, "drain", "meta-1")
+	runOnFirstGateway(t, cluster.Cluster, "drain", "meta-2", "meta-1")
 	cluster.PauseNodes("meta-1")
 	require.NoError(t, cluster.Client.CancelDrain(t.Context(), "meta-1"))
 	_, err = cluster.Client.DrainNode(t.Context(), "meta-0")
@@ -47,6 +46,27 @@ func TestDrainCountsTheVotersOfEtcd(t *testing.T) {
 		return err == nil
 	})
 	cluster.CreateCollection(client.Collection{ShardCount: 1}).Flush()
+}
+
+func TestNoDrainLeavesTwoMetaVoters(t *testing.T) {
+	t.Parallel()
+	cluster := startLoadedCluster(t, devcluster.Config{})
+	for _, arguments := range [][]string{{"meta-1"}, {"meta-1", "meta-1"}, {"meta-1", "query-0"}, {"meta-1", "meta-9"}} {
+		output, err := cluster.RunCommand(append([]string{"drain"}, arguments...)...)
+		require.Error(t, err, output)
+	}
+	cluster.KillNodes("meta-1")
+	_, err := cluster.Client.DrainNode(t.Context(), "meta-1")
+	require.ErrorContains(t, err, "would leave two meta voters")
+	require.Len(t, cluster.listEtcdVoters(), 3)
+	require.Empty(t, cluster.catalog.GetState().Draining)
+
+	// The running node is named first, although it can leave only after the dead one.
+	cluster.runDrain("meta-0", "meta-1")
+	require.Len(t, cluster.listEtcdVoters(), 1)
+	cluster.runDrain("--cancel", "meta-0")
+	waitForOutput(t, cluster.Cluster, "the metadata has exactly two voters", 1, "status")
+	cluster.stopAndVerify()
 }
 
 func TestDrainKeepsTheLogNodesOfTheFirstCollection(t *testing.T) {

@@ -192,13 +192,13 @@ func TestRunningMetaNodeServesAfterASnapshot(t *testing.T) {
 
 func TestMetaNodeThatDiedBeforeItsRegistrationCanBeDrained(t *testing.T) {
 	t.Parallel()
-	cluster := metaCluster{harness.StartCluster(t, devcluster.Config{}), t}
+	cluster := metaCluster{harness.StartCluster(t, devcluster.Config{MetaNodeCount: 4}), t}
 	cluster.StopNodes("meta-2")
 	cluster.runOperation("meta-0", clientv3.OpDelete("/veclog/catalog/nodes/meta-2"))
 	runOnFirstGateway(t, cluster.Cluster, "drain", "meta-2")
 	list, err := cluster.connectEtcd("meta-0").MemberList(harness.NewContext(t))
 	require.NoError(t, err)
-	require.Len(t, list.Members, 2)
+	require.Len(t, list.Members, 3)
 }
 
 // The last entries are newer than every announced sync counter.

@@ -104,7 +104,7 @@ func TestEveryNodeOfARoleIsReplacedUnderLoad(t *testing.T) {
 
 func TestDrainRefusesTheLastNodesAndCanBeCanceled(t *testing.T) {
 	t.Parallel()
-	cluster := startLoadedCluster(t, devcluster.Config{GatewayCount: 2})
+	cluster := startLoadedCluster(t, devcluster.Config{GatewayCount: 2, MetaNodeCount: 4})
 	drained := []string{"query-0", "flush-0", "gateway-0", "meta-0"}
 	for _, name := range drained {
 		cluster.runDrain(name)
@@ -131,7 +131,7 @@ func TestDrainRefusesTheLastNodesAndCanBeCanceled(t *testing.T) {
 	cluster.KillNodes("meta-0")
 	require.NoError(t, cluster.LaunchNode("meta-0"))
 	cluster.load.WaitForProgress()
-	require.Len(t, cluster.listEtcdVoters(), 2)
+	require.Len(t, cluster.listEtcdVoters(), 3)
 
 	for _, name := range drained {
 		cluster.runDrain("--cancel", name)
@@ -139,7 +139,7 @@ func TestDrainRefusesTheLastNodesAndCanBeCanceled(t *testing.T) {
 	require.NoError(t, cluster.WaitUntilReady(harness.NewContext(t), drained...))
 	cluster.waitForAssignments("query-0", 12)
 	cluster.waitForAssignments("flush-0", 6)
-	require.Len(t, cluster.listEtcdVoters(), 3)
+	require.Len(t, cluster.listEtcdVoters(), 4)
 	cluster.stopAndVerify()
 }
 

@@ -19,10 +19,11 @@ const (
 
 func newDrainCommand() *cobra.Command {
 	command := &cobra.Command{
-		Use:   "drain NODE",
+		Use:   "drain NODE [OTHER_NODE]",
 		Short: "Move everything off a node, so that it can be removed",
 		Long: "Move everything off a node of any role and wait until it can be stopped. The drain continues if this\n" +
-			"command is interrupted. A node of that name receives nothing, even after a restart, until --cancel.",
+			"command is interrupted. A node of that name receives nothing, even after a restart, until --cancel.\n" +
+			"No drain may leave two meta voters: add a meta node first, or name two of three to keep only one.",
 		Args: requireArguments,
 	}
 	cancel := command.Flags().Bool("cancel", false, "return the node to service")
@@ -31,6 +32,16 @@ func newDrainCommand() *cobra.Command {
 	return bindClientAction(command, func(ctx context.Context, c *client.Client, output *printer, arguments []string) error {
 		node := arguments[0]
 		result := map[string]any{"node": node, "drained": !*cancel}
+		if len(arguments) > 1 {
+			if *cancel || *hasStopped {
+				return fmt.Errorf("OTHER_NODE is %q, which excludes --cancel and --stopped", arguments[1])
+			}
+			if err := c.DrainMetaNodePair(ctx, node, arguments[1]); err != nil {
+				return err
+			}
+			result["other_node"] = arguments[1]
+			return output.printMessage(result, "Drained %s and %s. They can be stopped.", node, arguments[1])
+		}
 		if *cancel {
 			if err := c.CancelDrain(ctx, node); err != nil {
 				return err

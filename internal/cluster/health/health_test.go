@@ -113,6 +113,12 @@ func TestSingleProblems(t *testing.T) {
 		{"stopped log node", "^node log-1 does not answer.*for 4 shards of 2 collections, writes continue on 2 of 3 replicas; do not stop another log node$", Warning,
 			func(c *testCluster) { c.stopNodes("log-1") }},
 		{"stopped meta node", "^node meta-2 .*2 of 3 meta nodes", Warning, func(c *testCluster) { c.stopNodes("meta-2") }},
+		{"two meta voters", "^the metadata has exactly two voters.*add a meta node", Warning, func(c *testCluster) {
+			c.getNode("meta-0").Report.EtcdVoterCount, c.getNode("meta-1").Report.EtcdVoterCount = 2, 2
+		}},
+		{"only meta voter with other endpoints", "^the only meta voter, meta-0, lists a:1, b:2 in .*next start waits", Warning, func(c *testCluster) {
+			c.getNode("meta-0").Report.SilentMetaEndpoints = []string{"a:1", "b:2"}
+		}},
 		{"stopped flush node", "^node flush-0 .*do not reach the object store.*inserts are refused.*5 of 5 Insert calls", Critical,
 			func(c *testCluster) { c.stopNodes("flush-0") }},
 		{"hung idle disk", "^node log-2 has a slow or hung disk.* 3s.*2 of 3 replicas", Warning,

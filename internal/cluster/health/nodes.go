@@ -168,6 +168,7 @@ func (d *diagnosis) addMetadataImpacts() {
 	faults := d.listFaults(names...)
 	if d.MetadataError == "" {
 		addImpact(faults, impact{description: fmt.Sprintf("the metadata continues on %d of %d meta nodes; do not stop another meta node", len(names)-len(faults), len(names))})
+		d.addVoterCountImpacts(names)
 		return
 	}
 	if 2*len(faults) < len(names) {
@@ -179,6 +180,21 @@ func (d *diagnosis) addMetadataImpacts() {
 		description: "the meta nodes are unavailable, so sealing, collection changes and node starts wait, and inserts are refused once the log backlog is full",
 	})
 	addImpact(faults, impact{description: "start every stopped meta node: one that restarts may wait for the others, unless its --lost-meta-endpoints names them"})
+}
+
+// addVoterCountImpacts reports a set of meta voters that makes the next failure or restart end the quorum.
+func (d *diagnosis) addVoterCountImpacts(metaNodeNames []string) {
+	for _, name := range metaNodeNames {
+		report := d.findNode(name).Report
+		if report.GetEtcdVoterCount() == 2 {
+			addImpact(d.explainBy(nil, "the metadata has exactly two voters", name),
+				impact{description: "the failure of either ends the quorum; add a meta node, or drain one of them"})
+		}
+		if endpoints := report.GetSilentMetaEndpoints(); len(endpoints) > 0 {
+			addImpact(d.explainBy(nil, "the only meta voter, "+name+", lists "+strings.Join(endpoints, ", ")+" in --meta-endpoints", name),
+				impact{description: "its next start waits for those meta nodes; start them, or remove them from its flag"})
+		}
+	}
 }
 
 // addErasureImpacts reports a setting of the bucket, which is no fault of a node.

@@ -1,9 +1,12 @@
 package metastore
 
 import (
+	"cmp"
 	"context"
 	"fmt"
+	"maps"
 	"slices"
+	"strings"
 
 	"go.etcd.io/etcd/api/v3/etcdserverpb"
 	clientv3 "go.etcd.io/etcd/client/v3"
@@ -16,30 +19,77 @@ import (
 // and shards still depend on it. A meta node is removed from etcd. Repeat the call until the count is zero.
 // The mark stays, also across restarts, until CancelDrain.
 //
-// It returns ErrNotFound for an unknown node, and ErrConflict if too few live nodes of its role would remain.
+// It returns ErrNotFound for an unknown node, and ErrConflict if too few live nodes of its role would remain, or two meta voters.
 func (c *Catalog) DrainNode(ctx context.Context, name string) (assignmentCount int, err error) {
-	err = c.commitDrainChange(ctx, func(next *change, members []*etcdserverpb.Member, state *CatalogState) error {
-		if state.Draining[name] {
-			return nil
-		}
-		next.writes = append(next.writes, clientv3.OpPut(FormatDrainKey(name), ""))
-		// A meta node joins etcd before it registers.
-		isMember := name != "" && slices.ContainsFunc(members, func(member *etcdserverpb.Member) bool { return member.Name == name })
-		if role := state.Nodes[name].GetRole(); role != metapb.RoleMeta && (role != "" || !isMember) {
-			return checkDrainable(state, name)
-		}
-		if err := c.store.checkQuorumRemains(ctx, members, state, name); err != nil {
-			return err
-		}
-		endpoints := listOtherVoterEndpoints(members, name, state.Draining)
-		if _, err := c.WaitUntil(ctx, func(current *CatalogState) bool { return len(listUninformedNodes(current, endpoints)) == 0 }); err != nil {
-			return fmt.Errorf("nodes %v know no meta node but %s: %w", listUninformedNodes(c.GetState(), endpoints), name, err)
-		}
-		return nil
-	})
-	if err != nil {
+	if err := c.markDrained(ctx, name); err != nil {
 		return 0, err
 	}
+	return c.continueDrain(ctx, name)
+}
+
+// DrainMetaNodePair is DrainNode for two meta nodes in one decision, which takes three voters to one.
+func (c *Catalog) DrainMetaNodePair(ctx context.Context, firstName, secondName string) error {
+	if err := c.markDrained(ctx, firstName, secondName); err != nil {
+		return err
+	}
+	// If one of the two has failed, the other can leave only after it.
+	_, firstErr := c.continueDrain(ctx, firstName)
+	_, err := c.continueDrain(ctx, secondName)
+	if err == nil && firstErr != nil {
+		_, err = c.continueDrain(ctx, firstName)
+	}
+	return err
+}
+
+// markDrained stores the marks of one node, or of several meta nodes.
+func (c *Catalog) markDrained(ctx context.Context, names ...string) error {
+	return c.commitDrainChange(ctx, func(next *change, members []*etcdserverpb.Member, state *CatalogState) error {
+		for _, name := range names {
+			if !state.Draining[name] {
+				next.writes = append(next.writes, clientv3.OpPut(FormatDrainKey(name), ""))
+			}
+		}
+		if len(next.writes) == 0 {
+			return nil
+		}
+		for _, name := range names {
+			// A meta node joins etcd before it registers.
+			isMember := name != "" && slices.ContainsFunc(members, func(member *etcdserverpb.Member) bool { return member.Name == name })
+			switch role := state.Nodes[name].GetRole(); {
+			case role == metapb.RoleMeta || role == "" && isMember:
+			case role == "" || len(names) == 1:
+				return checkDrainable(state, name)
+			default:
+				return fmt.Errorf("%w: %s is a %s node, and only meta nodes are drained together", ErrConflict, name, role)
+			}
+		}
+		return c.checkMetaDrain(ctx, members, state, names)
+	})
+}
+
+// checkMetaDrain returns once the named meta nodes can leave etcd.
+func (c *Catalog) checkMetaDrain(ctx context.Context, members []*etcdserverpb.Member, state *CatalogState, names []string) (err error) {
+	isLeaving := maps.Clone(state.Draining)
+	for _, name := range names {
+		isLeaving[name] = true
+	}
+	for _, firstName := range names {
+		if err = c.store.checkQuorumRemains(ctx, members, isLeaving, firstName); err == nil {
+			break
+		}
+	}
+	if err := cmp.Or(err, checkNotTwoVoters(members, isLeaving, names)); err != nil {
+		return err
+	}
+	endpoints := listOtherVoterEndpoints(members, names[0], isLeaving)
+	if _, err := c.WaitUntil(ctx, func(current *CatalogState) bool { return len(listUninformedNodes(current, endpoints)) == 0 }); err != nil {
+		return fmt.Errorf("nodes %v know no meta node but %s: %w", listUninformedNodes(c.GetState(), endpoints), strings.Join(names, " and "), err)
+	}
+	return nil
+}
+
+// continueDrain removes a marked meta node from etcd, and counts the assignments of any other node.
+func (c *Catalog) continueDrain(ctx context.Context, name string) (assignmentCount int, err error) {
 	members, state, err := c.readMembersAndState(ctx)
 	if err != nil {
 		return 0, err
@@ -107,6 +157,25 @@ func (c *Catalog) DeclareNodeStopped(ctx context.Context, name string) error {
 		return nil
 	})
 	return err
+}
+
+// checkNotTwoVoters refuses the drain of a voter that leaves two, at once or when the learners are promoted.
+// Two voters need each other for a quorum, so they fail twice as often as one.
+func checkNotTwoVoters(members []*etcdserverpb.Member, isLeaving map[string]bool, names []string) error {
+	removesVoter, voterCount, memberCount := false, 0, 0
+	for _, member := range members {
+		removesVoter = removesVoter || !member.IsLearner && slices.Contains(names, member.Name)
+		if !isLeaving[member.Name] {
+			if memberCount++; !member.IsLearner {
+				voterCount++
+			}
+		}
+	}
+	if !removesVoter || voterCount != 2 && memberCount != 2 {
+		return nil
+	}
+	return fmt.Errorf("%w: draining %s would leave two meta voters, and the failure of either would end the quorum; "+
+		"add a meta node first, or go from three to one with `veclog drain NODE OTHER_NODE`", ErrConflict, strings.Join(names, " and "))
 }
 
 // FormatDrainKey returns the etcd key of a node's drain mark.

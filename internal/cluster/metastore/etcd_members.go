@@ -34,7 +34,7 @@ func (s *Store) removeEtcdMember(ctx context.Context, members []*etcdserverpb.Me
 		if member.Name != name {
 			continue
 		}
-		if err := s.checkQuorumRemains(ctx, members, state, name); err != nil {
+		if err := s.checkQuorumRemains(ctx, members, state.Draining, name); err != nil {
 			return err
 		}
 		err := s.etcd.callWithRetry(ctx, func(ctx context.Context, client *clientv3.Client) error {
@@ -60,8 +60,8 @@ func listOtherVoterEndpoints(members []*etcdserverpb.Member, name string, isExcl
 
 // checkQuorumRemains returns ErrConflict unless a majority of the voters other than the named one serves reads, both
 // with and without those that other drains are about to remove. A lease shows neither that a node votes nor that it still runs.
-func (s *Store) checkQuorumRemains(ctx context.Context, members []*etcdserverpb.Member, state *CatalogState, name string) error {
-	for _, endpoints := range [][]string{listOtherVoterEndpoints(members, name, state.Draining), listOtherVoterEndpoints(members, name, nil)} {
+func (s *Store) checkQuorumRemains(ctx context.Context, members []*etcdserverpb.Member, isLeaving map[string]bool, name string) error {
+	for _, endpoints := range [][]string{listOtherVoterEndpoints(members, name, isLeaving), listOtherVoterEndpoints(members, name, nil)} {
 		requiredCount := len(endpoints)/2 + 1
 		servingCount := s.countServingMembers(ctx, endpoints, requiredCount)
 		if err := ctx.Err(); err != nil {

@@ -23,6 +23,7 @@ type Catalog interface {
 	CreateCollection(ctx context.Context, schema *metapb.Collection, admission metastore.Admission) (*metapb.Collection, error)
 	SoftDeleteCollection(ctx context.Context, request metastore.DropRequest, retention time.Duration) (*metapb.Collection, error)
 	DrainNode(ctx context.Context, name string) (assignmentCount int, err error)
+	DrainMetaNodePair(ctx context.Context, firstName, secondName string) error
 	CancelDrain(ctx context.Context, name string) error
 	DeclareNodeStopped(ctx context.Context, name string) error
 	CreateIndex(ctx context.Context, collectionID uint64, targetRecall float64) error

@@ -19,12 +19,16 @@ func (a *administrator) drainNode(ctx context.Context, request *veclogv1.DrainNo
 	switch {
 	case request.Cancel && request.HasStopped:
 		return nil, apierror.NewInvalid("has_stopped: value is true, which excludes cancel")
+	case request.OtherNode != "" && (request.Cancel || request.HasStopped || request.OtherNode == request.Node):
+		return nil, apierror.NewInvalid("other_node: value is %.128q, which must differ from node, and excludes cancel and has_stopped", request.OtherNode)
+	case request.OtherNode != "":
+		err = a.Catalog.DrainMetaNodePair(ctx, request.Node, request.OtherNode)
 	case request.Cancel:
 		err = a.Catalog.CancelDrain(ctx, request.Node)
 	case request.HasStopped:
 		err = a.Catalog.DeclareNodeStopped(ctx, request.Node)
 	}
-	if err == nil && !request.Cancel {
+	if err == nil && !request.Cancel && request.OtherNode == "" {
 		remainingCount, err = a.Catalog.DrainNode(ctx, request.Node)
 	}
 	switch {

@@ -56,7 +56,11 @@ func (h *healthMonitor) findDiskFault(ctx context.Context) *nodepb.ProbeResult {
 
 func (h *healthMonitor) reportHealth(ctx context.Context) *nodepb.NodeHealth {
 	etcd := h.member.GetEtcd()
-	return &nodepb.NodeHealth{LacksEtcdLeader: etcd == nil || etcd.Server.Lead() == 0, Disk: h.findDiskFault(ctx)}
+	report := &nodepb.NodeHealth{LacksEtcdLeader: etcd == nil || etcd.Server.Lead() == 0, Disk: h.findDiskFault(ctx)}
+	if !report.LacksEtcdLeader {
+		report.EtcdVoterCount = uint32(etcd.CountVoters())
+	}
+	return report
 }
 
 func (h *healthMonitor) checkReadiness(ctx context.Context) error {

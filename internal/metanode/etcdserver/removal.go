@@ -35,6 +35,16 @@ func getRemovalOptions() []grpc.ServerOption {
 	}
 }
 
+// CountVoters follows the membership changes that this member has applied.
+func (m *Member) CountVoters() (voterCount int) {
+	for _, member := range m.Server.Cluster().Members() {
+		if !member.IsLearner {
+			voterCount++
+		}
+	}
+	return voterCount
+}
+
 // IsLearner replaces EtcdServer.IsLearner. It is false for a removed member.
 func (m *Member) IsLearner() bool {
 	self := m.Server.Cluster().Member(m.Server.MemberID())

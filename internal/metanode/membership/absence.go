@@ -7,7 +7,6 @@ import (
 	"slices"
 
 	"go.etcd.io/etcd/client/pkg/v3/types"
-	"go.etcd.io/etcd/server/v3/etcdserver/api/membership"
 	"golang.org/x/time/rate"
 
 	"github.com/gunnarsen-visual/veclog/internal/base/wait"
@@ -18,10 +17,6 @@ import (
 
 // A start does not wait for an absent peer, and that record is on the disk that may be an old copy. So a member commits nothing
 // that only absent peers know of: it excludes such a peer from Raft until other voters can show every copy with the record to be old.
-
-func countVoters(etcd *etcdserver.Member) int {
-	return len(slices.DeleteFunc(etcd.Server.Cluster().Members(), func(member *membership.Member) bool { return member.IsLearner }))
-}
 
 // listSilentPeers returns the endpoints, by member ID, of the other members that are silent, or that are in absentPeers and have not answered since.
 func (m *Member) listSilentPeers(absentPeers map[uint64]string) map[uint64]string {
@@ -110,7 +105,7 @@ func (m *Member) readmitPeers(ctx context.Context) error {
 			}
 		}
 		// A copy with the record awaits all the peers with which it had a quorum, so one of those suffices.
-		if quorumPeerCount := max(1, countVoters(etcd)/2); len(missingEndpoints) >= quorumPeerCount {
+		if quorumPeerCount := max(1, etcd.CountVoters()/2); len(missingEndpoints) >= quorumPeerCount {
 			err = fmt.Errorf("the meta nodes at %v have not stored sync counter %d", missingEndpoints, requiredCounter)
 			continue
 		}

@@ -142,7 +142,7 @@ func checkLogsReported(voterEndpoints []string, reports map[string]peerReport) e
 // checkForLaterMembers returns errMustRejoin if this member is its own quorum, and a member of the same cluster that it has never known has another.
 func (m *Member) checkForLaterMembers(ctx context.Context) error {
 	etcd := m.GetEtcd()
-	if countVoters(etcd) > 1 {
+	if etcd.CountVoters() > 1 {
 		return nil
 	}
 	lists, _ := callPeers(ctx, m.peers, m.config.Endpoints, readMemberList)
@@ -163,5 +163,5 @@ func (m *Member) recordLaterMember(memberID uint64) error {
 // isLaterMember reports whether etcd is an only voter, which has applied every addition, and has never known memberID of its cluster.
 func isLaterMember(etcd *etcdserver.Member, clusterID, memberID uint64) bool {
 	cluster := etcd.Server.Cluster()
-	return clusterID == uint64(cluster.ID()) && cluster.Member(types.ID(memberID)) == nil && !etcd.Server.IsIDRemoved(memberID) && countVoters(etcd) == 1
+	return clusterID == uint64(cluster.ID()) && cluster.Member(types.ID(memberID)) == nil && !etcd.Server.IsIDRemoved(memberID) && etcd.CountVoters() == 1
 }
