@@ -60,6 +60,7 @@ Entries about single bugs have [their own index](bugs/README.md).
 | [request-decoding](request-decoding.md) | Decoders that name the invalid row and bound memory | Current |
 | [write-stream](write-stream.md) | Small writes on a shared stream | Current |
 | [write-identity](write-identity.md) | Binding a write to one collection and payload | Current |
+| [one-write-identity](one-write-identity.md) | Refusing ambiguous writes instead of fencing each form | Current |
 | [search-fan-out](search-fan-out.md) | The cost of a search outside the scan | Current |
 | [search-overload](search-overload.md) | Refusing searches before they queue | Current |
 | [hedged-reads](hedged-reads.md) | Reads around a silent query node | Current |

@@ -9,7 +9,6 @@ import (
 
 	"github.com/gunnarsen-visual/veclog/client"
 	"github.com/gunnarsen-visual/veclog/internal/admin/devcluster"
-	"github.com/gunnarsen-visual/veclog/internal/base/knownbug"
 	"github.com/gunnarsen-visual/veclog/internal/cluster/metastore"
 	"github.com/gunnarsen-visual/veclog/test/harness"
 )
@@ -124,7 +123,7 @@ func TestAnnouncementOfAKilledGatewayIsWithdrawn(t *testing.T) {
 	require.Len(t, getRows(t, api, "live", "v2"), 1)
 }
 
-func TestAliasResolvesIfTheMetaQuorumIsLostDuringItsSwitch(t *testing.T) {
+func TestAliasFailsRetryablyWhileItsSwitchLacksTheMetaQuorum(t *testing.T) {
 	t.Parallel()
 	c, api, _ := startSwitchedCluster(t)
 	startTime := time.Now()
@@ -142,5 +141,10 @@ func TestAliasResolvesIfTheMetaQuorumIsLostDuringItsSwitch(t *testing.T) {
 	ctx, cancel := context.WithTimeout(t.Context(), 5*time.Second)
 	defer cancel()
 	_, err = api.Count(ctx, "live")
-	knownbug.ExpectFailure(t, func(t require.TestingT) { require.NoError(t, err) })
+	requireRetryable(t, err)
+
+	c.StartNodes("meta")
+	result, err := api.Get(harness.NewContext(t), "live", []string{"v2"})
+	require.NoError(t, err)
+	require.Len(t, result.Rows, 1)
 }

@@ -107,6 +107,13 @@ func TestCatalogueOverHTTP(t *testing.T) {
 		{"key": "a", "set": {"revision": 3}}, {"key": "a", "set": {"revision": 3, "late": true}}, {"key": "b", "set": {"revision": 1}}]}`, "a", "b")
 	requireAttributes("a", `{"revision": 3, "w": [1], "z": 2}`)
 
+	// A condition that cannot be evaluated skips the row and lists it, in every kind of write.
+	const unevaluable = `"condition": "attributes.absent == 1"`
+	requireSkipped("/p/insert", `{"rows": [{"key": "a", "vector": [3, 4]}], `+unevaluable+"}", "a")
+	requireSkipped("/p/update", `{"rows": [{"key": "a", "set": {"z": 3}}], `+unevaluable+"}", "a")
+	requireSkipped("/p/delete", `{"keys": ["a"], `+unevaluable+"}", "a")
+	requireAttributes("a", `{"revision": 3, "w": [1], "z": 2}`)
+
 	large := strings.Repeat("x", 9000)
 	requireSkipped("/p/update", `{"rows": [{"key": "b", "set": {"first": "`+large+`"}}]}`)
 	for _, invalid := range [][3]string{
@@ -141,8 +148,8 @@ func TestCatalogueOverHTTP(t *testing.T) {
 	require.Len(t, api.post("/current/scan", fmt.Sprintf(`{"cursor": %q}`, cursor), http.StatusOK).fields["rows"], 1, "a scan stays on its collection")
 
 	requireSkipped("/p/delete", `{"keys": ["a", "b", "a", "c"], "condition": "attributes.revision == 3"}`, "b", "a", "c")
-	require.Equal(t, "1", api.post("/p/delete", `{"filter": "true"}`, http.StatusOK).fields["deleted_count"])
-	require.Equal(t, "0", api.post("/p/delete", `{"filter": "true"}`, http.StatusOK).fields["deleted_count"])
+	require.Equal(t, "1", api.post("/p/delete", `{"filter": "true", "request_id": "first"}`, http.StatusOK).fields["deleted_count"])
+	require.Equal(t, "0", api.post("/p/delete", `{"filter": "true", "request_id": "second"}`, http.StatusOK).fields["deleted_count"])
 }
 
 func TestUpdateKeepsTheStoredVector(t *testing.T) {
@@ -192,8 +199,10 @@ func TestRetryReturnsTheFirstOutcomeAfterFailovers(t *testing.T) {
 		connection, err := grpc.NewClient(cluster.GetGRPCAddresses()[gatewayIndex], grpc.WithTransportCredentials(insecure.NewCredentials()))
 		require.NoError(t, err)
 		defer connection.Close()
-		response, err := veclogv1.NewVeclogClient(connection).Delete(harness.NewContext(t), &veclogv1.DeleteRequest{
-			Collection: collection.Name, Keys: keys, Condition: conditions["none"], Producer: &veclogv1.Producer{Id: make([]byte, 16), Sequence: 1, LowestPendingSequence: 1},
+		stub := veclogv1.NewVeclogClient(connection)
+		response, err := stub.Delete(harness.NewContext(t), &veclogv1.DeleteRequest{
+			Collection: collection.Name, ExpectedId: collection.ID, WriteTicket: fetchTicket(t, stub),
+			Keys: keys, Condition: conditions["none"], Producer: &veclogv1.Producer{Id: make([]byte, 16), Sequence: 1, LowestPendingSequence: 1},
 		})
 		require.NoError(t, err)
 		require.Equal(t, keys, response.SkippedKeys)

@@ -113,7 +113,7 @@ func TestDeclaredTimestampsAndDottedNames(t *testing.T) {
 		"condition": "attributes.expires.getFullYear() == 2027"}`, http.StatusOK)
 	requireMatches(`attributes.rights == {"licence": "withdrawn", "owner": "Ann"}`, "a")
 	requireMatches(`attributes.rights == {"owner": "Bo"}`, "b")
-	api.post("/photos/delete", `{"filter": "attributes.expires + duration('24h') < timestamp('2027-02-01')"}`, http.StatusOK)
+	api.post("/photos/delete", `{"filter": "attributes.expires + duration('24h') < timestamp('2027-02-01')", "request_id": "takedown"}`, http.StatusOK)
 	requireMatches("true", "b")
 }
 
@@ -135,7 +135,7 @@ func TestObjectsWithDeclaredTimestampsAreEqualAsInstants(t *testing.T) {
 	updated := api.post("/photos/update", `{"rows": [{"key": "equal", "set": {"a.t": "2027-032"}}, {"key": "different", "set": {"a.t": "2027-034"}}],
 		"condition": "new.a == attributes.a"}`, http.StatusOK)
 	require.JSONEq(t, `["different"]`, encodeJSON(t, updated.fields["skipped_keys"]))
-	api.post("/photos/delete", `{"filter": "attributes.a.exists(name, attributes.a[name] != attributes.b[name])"}`, http.StatusOK)
+	api.post("/photos/delete", `{"filter": "attributes.a.exists(name, attributes.a[name] != attributes.b[name])", "request_id": "takedown"}`, http.StatusOK)
 	requireOnlyMatch("true", "equal")
 }
 

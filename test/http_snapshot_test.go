@@ -1,6 +1,7 @@
 package test
 
 import (
+	"encoding/json"
 	"net/http"
 	"strings"
 	"testing"
@@ -41,8 +42,23 @@ func checkHTTPSnapshots(t *testing.T, api httpAPI) {
 	}
 	api.requireRejection("/pinned/snapshots/first/restore", `{"request_id": "2"}`, http.StatusBadRequest, `request_id "2" was already used`)
 	api.requireResult("/pinned/count", `{"consistency": "strong"}`, `{"row_count": "1"}`)
-	api.post("/pinned/drop", `{"purge": true, "keep_live": true}`, http.StatusOK)
+	dropWithCallID(t, api, "pinned", `{"purge": true, "keep_live": true}`)
 	api.send(http.MethodDelete, "/pinned/snapshots/first", "", http.StatusNotFound)
-	api.post("/pinned/drop", `{"purge": true}`, http.StatusOK)
+	dropWithCallID(t, api, "pinned", `{"purge": true}`)
 	api.send(http.MethodGet, "/pinned/snapshots", "", http.StatusNotFound)
+}
+
+func dropWithCallID(t *testing.T, api httpAPI, name, body string) {
+	begun, err := harness.HTTPClient.Post("http://"+api.address+"/v1/calls", "application/json", nil)
+	require.NoError(t, err)
+	defer begun.Body.Close()
+	var fields map[string]string
+	require.NoError(t, json.NewDecoder(begun.Body).Decode(&fields))
+	request, err := http.NewRequestWithContext(t.Context(), http.MethodPost, "http://"+api.address+"/v1/collections/"+name+"/drop", strings.NewReader(body))
+	require.NoError(t, err)
+	request.Header.Set("Veclog-Call-Id", fields["call_id"])
+	response, err := harness.HTTPClient.Do(request)
+	require.NoError(t, err)
+	require.NoError(t, response.Body.Close())
+	require.Equal(t, http.StatusOK, response.StatusCode)
 }

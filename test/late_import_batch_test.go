@@ -13,7 +13,6 @@ import (
 	"github.com/gunnarsen-visual/veclog/api/veclogv1"
 	"github.com/gunnarsen-visual/veclog/client"
 	"github.com/gunnarsen-visual/veclog/internal/admin/devcluster"
-	"github.com/gunnarsen-visual/veclog/internal/base/knownbug"
 	"github.com/gunnarsen-visual/veclog/test/harness"
 )
 
@@ -35,7 +34,7 @@ func TestImportWithANewCacheFencesAnInterruptedImportWithoutMetaNodes(t *testing
 	require.Equal(t, []client.Row{newerRow}, repeatImportBeforeLateBatch(t, true, true))
 }
 
-func TestStartingImportNeedsNoMetaNodes(t *testing.T) {
+func TestStartingImportNeedsTheMetaQuorum(t *testing.T) {
 	t.Parallel()
 	cluster, path := startSmallCluster(t), filepath.Join(t.TempDir(), "rows.jsonl")
 	createSmallCollection(t, cluster.Client, "photos", 1)
@@ -43,11 +42,13 @@ func TestStartingImportNeedsNoMetaNodes(t *testing.T) {
 	cluster.KillNodes("meta")
 	require.Empty(t, getRows(t, cluster.Client, "photos", "a"))
 	_, err := cluster.RunCommand("import", "photos", path, "--timeout", outageImportTimeout)
-	rows := getRows(t, cluster.Client, "photos", "a")
-	knownbug.ExpectFailure(t, func(t require.TestingT) {
-		require.NoError(t, err)
-		require.Len(t, rows, 1)
-	})
+	require.ErrorContains(t, err, "meta nodes")
+	require.Empty(t, getRows(t, cluster.Client, "photos", "a"))
+
+	cluster.StartNodes("meta")
+	_, err = cluster.RunCommand("import", "photos", path, "--timeout", harness.Timeout.String())
+	require.NoError(t, err)
+	require.Len(t, getRows(t, cluster.Client, "photos", "a"), 1)
 }
 
 func TestRunningImportNeedsNoMetaNodes(t *testing.T) {

@@ -13,7 +13,6 @@ import (
 	"github.com/gunnarsen-visual/veclog/api/veclogv1"
 	"github.com/gunnarsen-visual/veclog/client"
 	"github.com/gunnarsen-visual/veclog/internal/admin/devcluster"
-	"github.com/gunnarsen-visual/veclog/internal/base/knownbug"
 	"github.com/gunnarsen-visual/veclog/test/harness"
 )
 
@@ -27,7 +26,7 @@ func TestLateAttemptOfAResendChangesNothing(t *testing.T) {
 	const deletion = `"keys": ["a", "b", "c"], "request_id": "a"`
 	var resend string
 	for _, delay := range []time.Duration{retryWindow * 4 / 5, 0} {
-		resend = deletion + ", " + fetchTicketField(t, address)
+		resend = deletion + ", " + fetchTicketFields(t, address)
 		httpStatus, fields := postWrite(t, address, "delete", resend)
 		require.Equal(t, http.StatusOK, httpStatus, fields)
 		time.Sleep(delay)
@@ -48,22 +47,24 @@ func TestLateDeleteByFilterOfAPlainCallerChangesNothing(t *testing.T) {
 	cluster.CreateCollection(client.Collection{Dimension: 1, ShardCount: 4, LogGroupCount: 2})
 	api := newHTTPAPI(t, cluster)
 	insertNewerRow(t, cluster, "a")
+	ticketFields := fetchTicketFields(t, api.address)
 	for producerID, fence := range map[string][2]string{
 		"AAAAAAAAAAAAAAAAAAAAAQ==": {"close-producer", `{"producer_id": %q}`},
-		"AAAAAAAAAAAAAAAAAAAAAg==": {"delete", `{"keys": ["other"], "producer": {"id": %q, "sequence": 2, "lowest_pending_sequence": 2}}`},
+		"AAAAAAAAAAAAAAAAAAAAAg==": {"delete", `{"keys": ["other"], "producer": {"id": %q, "sequence": 2, "lowest_pending_sequence": 2}, ` + ticketFields + "}"},
 	} {
 		api.post("/test/"+fence[0], fmt.Sprintf(fence[1], producerID), http.StatusOK)
-		api.post("/test/delete", fmt.Sprintf(`{"filter": "true", "producer": {"id": %q, "sequence": 1}}`, producerID), http.StatusBadRequest)
+		api.requireRejection("/test/delete", fmt.Sprintf(`{"filter": "true", "producer": {"id": %q, "sequence": 1}, %s}`, producerID, ticketFields), http.StatusBadRequest, "record the call")
 		require.Empty(t, listChangedKeys(t, cluster, "a"), "after %s", fence[0])
 	}
 
-	// This request equals a repeat, which must be a new evaluation.
 	const withoutTicket = `{"filter": "true", "request_id": "a"}`
-	api.post("/test/delete", withoutTicket, http.StatusOK)
+	require.Equal(t, "1", api.post("/test/delete", withoutTicket, http.StatusOK).fields["deleted_count"])
 	insertNewerRow(t, cluster, "a")
-	api.post("/test/delete", withoutTicket, http.StatusOK)
-	changedKeys := listChangedKeys(t, cluster, "a")
-	knownbug.ExpectFailure(t, func(t require.TestingT) { require.Empty(t, changedKeys) })
+	require.Equal(t, "0", api.post("/test/delete", withoutTicket, http.StatusOK).fields["deleted_count"])
+	api.requireRejection("/test/delete", `{"filter": "key == 'a'", "request_id": "a"}`, http.StatusBadRequest, "already used")
+	api.requireRejection("/test/delete", `{"keys": ["a"], "request_id": "a"}`, http.StatusBadRequest, "already used")
+	api.requireRejection("/test/delete", `{"filter": "true"}`, http.StatusBadRequest, "send a unique request_id")
+	require.Empty(t, listChangedKeys(t, cluster, "a"))
 }
 
 func TestAbandonedDeleteByFilterOfAClientIsRejected(t *testing.T) {
@@ -109,8 +110,11 @@ func TestCloseOfItsProducerEndsARunningDeleteByFilter(t *testing.T) {
 	cluster.BlockTraffic("gateway-0", "query-0")
 	previousCount := cluster.SumMetric("log", "veclog_log_committed_writes_total")
 	ctx, stub, deleteErr := harness.NewContext(t), connectStub(t, cluster), make(chan error, 1)
+	request := &veclogv1.DeleteRequest{
+		Collection: "test", ExpectedId: collection.ID, Filter: "true", Producer: &veclogv1.Producer{Id: producerID[:], Sequence: 1}, WriteTicket: fetchTicket(t, stub),
+	}
 	go func() {
-		_, err := stub.Delete(ctx, &veclogv1.DeleteRequest{Collection: "test", Filter: "true", Producer: &veclogv1.Producer{Id: producerID[:], Sequence: 1}})
+		_, err := stub.Delete(ctx, request)
 		deleteErr <- err
 	}()
 	harness.WaitUntil(t, "the attempt has its lease", func() bool {
@@ -132,30 +136,6 @@ func startAliasCluster(t *testing.T) (cluster *harness.Cluster, address string) 
 	return cluster, cluster.GetHTTPAddresses()[1]
 }
 
-// postInsertWithTicket follows the documented rule: it resends once if the error has a new ticket.
-func postInsertWithTicket(t *testing.T, address, insert, ticketField string) {
-	httpStatus, fields := postWrite(t, address, "insert", insert, ticketField)
-	if fields["write_ticket"] != nil {
-		httpStatus, fields = postWrite(t, address, "insert", insert, `"write_ticket": `+encodeJSON(t, fields["write_ticket"]))
-	}
-	require.Equal(t, http.StatusOK, httpStatus, fields)
-}
-
-func TestLateAttemptAfterAnAliasRollbackChangesNothing(t *testing.T) {
-	t.Parallel()
-	cluster, address := startAliasCluster(t)
-	const insert = `"rows": [{"key": "a", "vector": [1]}], "request_id": "a"`
-	firstTicket := fetchTicketField(t, address)
-	setAlias(t, cluster.Client, "test", "v2")
-	postInsertWithTicket(t, address, insert, fetchTicketField(t, address))
-	setAlias(t, cluster.Client, "test", "v1")
-
-	postWrite(t, address, "insert", insert, firstTicket)
-	postInsertWithTicket(t, address, `"rows": [{"key": "new call", "vector": [1]}], "request_id": "b"`, firstTicket)
-	require.Empty(t, listStoredKeys(t, cluster, "v1", "a"))
-	require.NotEmpty(t, listStoredKeys(t, cluster, "v1", "new call"))
-}
-
 func listStoredKeys(t *testing.T, cluster *harness.Cluster, collection string, keys ...string) (stored []string) {
 	result, err := cluster.Client.Get(harness.NewContext(t), collection, keys, client.WithStrongConsistency())
 	require.NoError(t, err)
@@ -165,48 +145,52 @@ func listStoredKeys(t *testing.T, cluster *harness.Cluster, collection string, k
 	return stored
 }
 
-func TestWriteThatIsResentAcrossAnAliasSwitchReachesOneTarget(t *testing.T) {
+func TestWriteThatIsResentAcrossAliasSwitchesAppliesOnceInOneTarget(t *testing.T) {
 	t.Parallel()
 	cluster, address := startAliasCluster(t)
-	inserts := []string{
-		`"rows": [{"key": "request ID", "vector": [1]}], "request_id": "a"`,
-		`"rows": [{"key": "producer", "vector": [1]}], "producer": {"id": "AAAAAAAAAAAAAAAAAAAAAQ==", "sequence": 1}`,
+	api, ticketFields, keys := httpAPI{t, address}, fetchTicketFields(t, address), []string{"request ID", "producer"}
+	sendInserts := func(expectedStatus int) {
+		api.post("/test/insert", `{"rows": [{"key": "request ID", "vector": [1]}], "request_id": "a", `+ticketFields+"}", expectedStatus)
+		api.post("/test/insert", `{"rows": [{"key": "producer", "vector": [1]}], "producer": {"id": "AAAAAAAAAAAAAAAAAAAAAQ==", "sequence": 1}, `+ticketFields+"}", expectedStatus)
 	}
-	ticketField := fetchTicketField(t, address)
-	for _, insert := range inserts {
-		postInsertWithTicket(t, cluster.GetHTTPAddresses()[0], insert, ticketField)
+	sendInserts(http.StatusOK)
+	_, err := cluster.Client.Delete(harness.NewContext(t), "v1", keys)
+	require.NoError(t, err)
+	for _, target := range []string{"v2", "v1", "v2"} {
+		setAlias(t, cluster.Client, "test", target)
+		sendInserts(http.StatusOK)
 	}
-	setAlias(t, cluster.Client, "test", "v2")
-	for _, insert := range append(inserts, `"rows": [{"key": "new call", "vector": [1]}], "request_id": "b"`) {
-		postInsertWithTicket(t, address, insert, ticketField)
-	}
-	keys := []string{"request ID", "producer", "new call"}
 	require.NoError(t, cluster.Client.DeleteAlias(t.Context(), "test"))
 	setAlias(t, cluster.Client, "test", "v2")
-	httpStatus, fields := postWrite(t, address, "insert", inserts[0], ticketField)
-	require.Equal(t, http.StatusOK, httpStatus, fields)
-	require.Equal(t, keys[:2], listStoredKeys(t, cluster, "v1", keys...))
-	require.Equal(t, keys[2:], listStoredKeys(t, cluster, "v2", keys...))
+	sendInserts(http.StatusNotFound)
+	require.Empty(t, listStoredKeys(t, cluster, "v1", keys...))
+	require.Empty(t, listStoredKeys(t, cluster, "v2", keys...))
 }
 
 func TestAttemptThatWaitsInAGatewayThroughAnAliasSwitchReachesOneTarget(t *testing.T) {
 	t.Parallel()
 	cluster, address := startAliasCluster(t)
 	ctx, stub := harness.NewContext(t), connectStub(t, cluster)
-	issued, err := stub.GetWriteTicket(ctx, &veclogv1.GetWriteTicketRequest{Collection: "test"})
+	target, err := cluster.Client.DescribeCollection(ctx, "test")
 	require.NoError(t, err)
-	ticketField := fetchTicketField(t, address)
+	request := &veclogv1.InsertRequest{
+		Collection: "test", ExpectedId: target.ID, Rows: []*veclogv1.Row{{Key: "a", Vector: []float32{1}}}, RequestId: "a", WriteTicket: fetchTicket(t, stub),
+	}
+	ticketFields := fetchTicketFields(t, address)
 	cluster.BlockTraffic("gateway-0", "log-0")
 	firstErr := make(chan error, 1)
 	go func() {
-		_, err := stub.Insert(ctx, &veclogv1.InsertRequest{Collection: "test", Rows: []*veclogv1.Row{{Key: "a", Vector: []float32{1}}}, RequestId: "a", WriteTicket: issued.WriteTicket})
+		_, err := stub.Insert(ctx, request)
 		firstErr <- err
 	}()
-	time.Sleep(500 * time.Millisecond) // An attempt that resolves the alias only after the switch is refused too.
+	time.Sleep(500 * time.Millisecond) // An attempt that resolves the alias only after the switch has the same result.
 	setAlias(t, cluster.Client, "test", "v2")
-	postInsertWithTicket(t, address, `"rows": [{"key": "a", "vector": [1]}], "request_id": "a"`, ticketField)
+	httpAPI{t, address}.post("/test/insert", `{"rows": [{"key": "a", "vector": [1]}], "request_id": "a", `+ticketFields+"}", http.StatusOK)
+	require.NotEmpty(t, listStoredKeys(t, cluster, "v1", "a"))
+	_, err = cluster.Client.Delete(ctx, "v1", []string{"a"})
+	require.NoError(t, err)
 	cluster.ClearFaults()
-	require.Error(t, <-firstErr)
+	require.Contains(t, []codes.Code{codes.OK, codes.Unavailable}, status.Code(<-firstErr))
 	require.Empty(t, listStoredKeys(t, cluster, "v1", "a"))
-	require.NotEmpty(t, listStoredKeys(t, cluster, "v2", "a"))
+	require.Empty(t, listStoredKeys(t, cluster, "v2", "a"))
 }

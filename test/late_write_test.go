@@ -19,7 +19,6 @@ import (
 	"github.com/gunnarsen-visual/veclog/api/veclogv1"
 	"github.com/gunnarsen-visual/veclog/client"
 	"github.com/gunnarsen-visual/veclog/internal/admin/devcluster"
-	"github.com/gunnarsen-visual/veclog/internal/base/knownbug"
 	"github.com/gunnarsen-visual/veclog/test/harness"
 )
 
@@ -70,9 +69,22 @@ func listChangedKeys(t *testing.T, cluster *harness.Cluster, keys ...string) (ch
 	return changed
 }
 
-// fetchTicketField returns the JSON member that a plain HTTP caller adds to its writes.
-func fetchTicketField(t *testing.T, address string) string {
-	return `"write_ticket": ` + encodeJSON(t, httpAPI{t, address}.post("/test/write-ticket", "{}", http.StatusOK).fields["write_ticket"])
+// fetchExpectedIDField returns the JSON member that selects the collection that is now named "test".
+func fetchExpectedIDField(t *testing.T, address string) string {
+	return `"expected_id": ` + encodeJSON(t, httpAPI{t, address}.send(http.MethodGet, "/test", "", http.StatusOK).fields["id"])
+}
+
+// fetchTicketFields returns the JSON members that a plain HTTP caller adds to its writes.
+func fetchTicketFields(t *testing.T, address string) string {
+	ticket := httpAPI{t, address}.post("/test/write-ticket", "{}", http.StatusOK).fields["write_ticket"]
+	return fetchExpectedIDField(t, address) + `, "write_ticket": ` + encodeJSON(t, ticket)
+}
+
+// fetchTicket returns the ticket that a plain gRPC caller adds to its writes, besides expected_id.
+func fetchTicket(t *testing.T, stub veclogv1.VeclogClient) *veclogv1.WriteTicket {
+	issued, err := stub.GetWriteTicket(harness.NewContext(t), &veclogv1.GetWriteTicketRequest{})
+	require.NoError(t, err)
+	return issued.WriteTicket
 }
 
 // postWrite sends the members of a JSON object, and returns the status and the members of the response.
@@ -89,7 +101,7 @@ func TestLateAttemptsOfSuccessfulWritesChangeNothing(t *testing.T) {
 	t.Parallel()
 	binary := harness.BuildBinaryWithRetryWindow(t, 15*time.Second)
 	cluster := harness.StartCluster(t, devcluster.Config{Binary: binary, MetaNodeCount: 1, LogNodeCount: 1, QueryNodeCount: 1, GatewayCount: 2})
-	cluster.CreateCollection(client.Collection{Dimension: 1, ShardCount: 4, LogGroupCount: 2})
+	collection := cluster.CreateCollection(client.Collection{Dimension: 1, ShardCount: 4, LogGroupCount: 2})
 	holder, httpAddresses := startAttemptHolder(t, cluster), cluster.GetHTTPAddresses()
 	streaming, unary := cluster.NewClient(client.Config{Addresses: []string{holder.address}}), cluster.NewClient(client.Config{Addresses: []string{holder.address}, UnaryWrites: true})
 	callClient := func(c *client.Client, write rowWrite, key string, options ...client.WriteOption) heldAttempt {
@@ -123,7 +135,7 @@ func TestLateAttemptsOfSuccessfulWritesChangeNothing(t *testing.T) {
 			return holder.takeAttempt(t)
 		},
 		"HTTP": func(write rowWrite, key string) heldAttempt {
-			members := []string{strings.ReplaceAll(write.body+`, "request_id": "KEY"`, "KEY", key), fetchTicketField(t, cluster.GetHTTPAddresses()[0])}
+			members := []string{strings.ReplaceAll(write.body+`, "request_id": "KEY"`, "KEY", key), fetchTicketFields(t, cluster.GetHTTPAddresses()[0])}
 			httpStatus, fields := postWrite(t, httpAddresses[1], write.path, members...)
 			require.Equal(t, http.StatusOK, httpStatus, "%s: %v", key, fields)
 			return func(context.Context) error {
@@ -150,23 +162,24 @@ func TestLateAttemptsOfSuccessfulWritesChangeNothing(t *testing.T) {
 			releaseAttempt(t, attempt)
 		}
 	}
-	stallFilterDelete(t, cluster, holder, "briefly stalled")()
+	stallFilterDelete(t, cluster, holder, collection.ID, "briefly stalled")()
 	releaseAttempts()
 	assert.Empty(t, listChangedKeys(t, cluster, append(keys, "briefly stalled")...), "within the retry window")
 
-	resumeDelete := stallFilterDelete(t, cluster, holder, "stalled")
-	resumeGateway := pauseGatewayWithUnreadWrite(t, cluster, "without a ticket")
+	resumeDelete := stallFilterDelete(t, cluster, holder, collection.ID, "stalled")
+	resumeGateway := pauseGatewayWithUnreadWrite(t, cluster, "unread")
 	harness.WaitUntil(t, "the log has forgotten every write", func() bool { return cluster.SumMetric("log", "veclog_log_retry_entries") == 0 })
 	resumeGateway()
 	resumeDelete()
 	releaseAttempts()
-	assert.Empty(t, listChangedKeys(t, cluster, append(keys, "stalled", "without a ticket")...), "after the retry window")
+	assert.Empty(t, listChangedKeys(t, cluster, append(keys, "stalled", "unread")...), "after the retry window")
 }
 
-// pauseGatewayWithUnreadWrite leaves a delete of key without a ticket in a socket of the paused gateway-0, completes it on
+// pauseGatewayWithUnreadWrite leaves a delete of key in a socket of the paused gateway-0, completes it on
 // gateway-1 and inserts the key again. It returns the function that lets gateway-0 answer.
 func pauseGatewayWithUnreadWrite(t *testing.T, cluster *harness.Cluster, key string) (resume func()) {
-	addresses, members := cluster.GetHTTPAddresses(), fmt.Sprintf(`"keys": [%q], "request_id": "1"`, key)
+	addresses := cluster.GetHTTPAddresses()
+	members := fmt.Sprintf(`"keys": [%q], "request_id": "1", %s`, key, fetchTicketFields(t, addresses[1]))
 	cluster.PauseNodes("gateway-0")
 	connection, err := net.Dial("tcp", addresses[0])
 	require.NoError(t, err)
@@ -174,7 +187,7 @@ func pauseGatewayWithUnreadWrite(t *testing.T, cluster *harness.Cluster, key str
 	request, err := http.NewRequest(http.MethodPost, "http://"+addresses[0]+"/v1/collections/test/delete", strings.NewReader("{"+members+"}"))
 	require.NoError(t, err)
 	require.NoError(t, request.Write(connection))
-	httpStatus, fields := postWrite(t, addresses[1], "delete", members, fetchTicketField(t, addresses[1]))
+	httpStatus, fields := postWrite(t, addresses[1], "delete", members)
 	require.Equal(t, http.StatusOK, httpStatus, fields)
 	insertNewerRow(t, cluster, key)
 	return func() {
@@ -182,19 +195,17 @@ func pauseGatewayWithUnreadWrite(t *testing.T, cluster *harness.Cluster, key str
 		response, err := http.ReadResponse(bufio.NewReader(connection), request)
 		require.NoError(t, err)
 		require.NoError(t, response.Body.Close())
-		assert.Equal(t, http.StatusServiceUnavailable, response.StatusCode)
+		assert.NotEqual(t, http.StatusOK, response.StatusCode)
 	}
 }
 
 // stallFilterDelete stops a delete of key in the middle of its attempt on gateway-0, completes the call on gateway-1 and
 // inserts the key again. It returns the function that lets the first attempt end.
-func stallFilterDelete(t *testing.T, cluster *harness.Cluster, holder *attemptHolder, key string) (resume func()) {
+func stallFilterDelete(t *testing.T, cluster *harness.Cluster, holder *attemptHolder, collectionID, key string) (resume func()) {
 	request := &veclogv1.DeleteRequest{Collection: "test", Filter: fmt.Sprintf("key == %q", key), Producer: &veclogv1.Producer{Id: []byte("0123456789abcdef"), Sequence: 1}}
 	cluster.BlockTraffic("gateway-0", "query-0")
 	ctx, firstErr := harness.NewContext(t), make(chan error, 1)
-	issued, err := veclogv1.NewVeclogClient(holder.gateways[0]).GetWriteTicket(ctx, &veclogv1.GetWriteTicketRequest{})
-	require.NoError(t, err)
-	request.WriteTicket = issued.WriteTicket
+	request.ExpectedId, request.WriteTicket = collectionID, fetchTicket(t, veclogv1.NewVeclogClient(holder.gateways[0]))
 	previousCount := cluster.SumMetric("log", "veclog_log_committed_writes_total")
 	go func() {
 		_, err := veclogv1.NewVeclogClient(holder.gateways[0]).Delete(ctx, request)
@@ -203,7 +214,7 @@ func stallFilterDelete(t *testing.T, cluster *harness.Cluster, holder *attemptHo
 	harness.WaitUntil(t, "both log groups have granted the first attempt its lease", func() bool {
 		return cluster.SumMetric("log", "veclog_log_committed_writes_total") >= previousCount+2
 	})
-	_, err = veclogv1.NewVeclogClient(holder.gateways[1]).Delete(ctx, request)
+	_, err := veclogv1.NewVeclogClient(holder.gateways[1]).Delete(ctx, request)
 	require.NoError(t, err)
 	insertNewerRow(t, cluster, key)
 	return func() {
@@ -237,13 +248,14 @@ func TestAbandonedWritesAreRejectedOnEveryShard(t *testing.T) {
 		releaseAttempt(t, holder.takeAttempt(t))
 		require.Empty(t, listChangedKeys(t, cluster, keys...), "after a client's %s", name)
 	}
+	ticketFields := fetchTicketFields(t, httpAddresses[0])
 	for producerID, fence := range map[string][2]string{
 		"AAAAAAAAAAAAAAAAAAAAAQ==": {"close-producer", `"producer_id": %q`},
-		"AAAAAAAAAAAAAAAAAAAAAg==": {"delete", `"keys": ["other"], "producer": {"id": %q, "sequence": 2, "lowest_pending_sequence": 2}`},
+		"AAAAAAAAAAAAAAAAAAAAAg==": {"delete", `"keys": ["other"], "producer": {"id": %q, "sequence": 2, "lowest_pending_sequence": 2}, ` + ticketFields},
 	} {
 		httpStatus, fields := postWrite(t, httpAddresses[0], fence[0], fmt.Sprintf(fence[1], producerID))
 		require.Equal(t, http.StatusOK, httpStatus, fields)
-		_, fields = postWrite(t, httpAddresses[1], "delete", `"keys": `+encodeJSON(t, keys), fmt.Sprintf(`"producer": {"id": %q, "sequence": 1}`, producerID))
+		_, fields = postWrite(t, httpAddresses[1], "delete", `"keys": `+encodeJSON(t, keys), fmt.Sprintf(`"producer": {"id": %q, "sequence": 1}`, producerID), ticketFields)
 		require.Empty(t, listChangedKeys(t, cluster, keys...), "after HTTP %s", fence[0])
 		require.Len(t, fields["refused_rows"], len(keys))
 	}
@@ -255,7 +267,7 @@ func TestTicketIsReplacedAfterAllOfItsNodesRestart(t *testing.T) {
 	cluster.CreateCollection(client.Collection{Dimension: 1, ShardCount: 1})
 	c := cluster.NewClient(client.Config{Addresses: []string{startAttemptHolder(t, cluster).address}})
 	insertRows(t, c, "test", olderRow)
-	outdatedField, address := fetchTicketField(t, cluster.GetHTTPAddresses()[0]), cluster.GetHTTPAddresses()[0]
+	outdatedField, address := fetchTicketFields(t, cluster.GetHTTPAddresses()[0]), cluster.GetHTTPAddresses()[0]
 	cluster.RestartNodes("log", "gateway")
 
 	_, err := c.Insert(harness.NewContext(t), "test", []client.Row{newerRow}, client.WithoutRetries())
@@ -264,46 +276,39 @@ func TestTicketIsReplacedAfterAllOfItsNodesRestart(t *testing.T) {
 	httpStatus, fields := postWrite(t, address, "delete", deletion, outdatedField)
 	require.Equal(t, http.StatusBadRequest, httpStatus)
 	require.Empty(t, listChangedKeys(t, cluster, "photo"))
-	httpStatus, fields = postWrite(t, address, "delete", deletion, `"write_ticket": `+encodeJSON(t, fields["write_ticket"]))
+	httpStatus, fields = postWrite(t, address, "delete", deletion, fetchExpectedIDField(t, address), `"write_ticket": `+encodeJSON(t, fields["write_ticket"]))
 	require.Equal(t, http.StatusOK, httpStatus, fields)
-	newHTTPAPI(t, cluster).requireRejection("/test/delete", `{"keys": ["photo"], "write_ticket": {"value": "AQ=="}}`, http.StatusBadRequest, "write_ticket.value")
+	newHTTPAPI(t, cluster).requireRejection("/test/delete", `{"keys": ["photo"], "write_ticket": {"value": "AQ=="}, `+fetchExpectedIDField(t, address)+"}", http.StatusBadRequest, "write_ticket.value")
 }
 
-func TestLateHTTPWriteDoesNotReachSuccessorOfDroppedCollection(t *testing.T) {
+func TestOnlyAWriteWithoutExpectedIDReachesTheSuccessorOfADroppedCollection(t *testing.T) {
 	t.Parallel()
 	cluster := harness.StartCluster(t, devcluster.Config{MetaNodeCount: 1, LogNodeCount: 1})
 	cluster.CreateCollection(client.Collection{Dimension: 1, ShardCount: 1})
-	withTicket, withoutTicket := `"keys": ["a"], "request_id": "a", `+fetchTicketField(t, cluster.GetHTTPAddresses()[0]), `"keys": ["b"], "request_id": "b"`
 	api := newHTTPAPI(t, cluster)
-	api.post("/test/delete", "{"+withTicket+"}", http.StatusOK)
-	api.post("/test/delete", "{"+withoutTicket+"}", http.StatusOK)
+	identified, anonymous := `{"keys": ["a"], "request_id": "a", `+fetchTicketFields(t, api.address)+"}", `{"keys": ["b"]}`
+	api.post("/test/delete", identified, http.StatusOK)
 	require.NoError(t, cluster.Client.DropCollection(t.Context(), "test"))
 	cluster.CreateCollection(client.Collection{Dimension: 1, ShardCount: 1})
 	insertNewerRow(t, cluster, "a")
 	insertNewerRow(t, cluster, "b")
 
-	api.post("/test/delete", "{"+withTicket+"}", http.StatusBadRequest)
-	require.Empty(t, listChangedKeys(t, cluster, "a"))
-
-	// Nothing in this request tells it from a new one for the successor.
-	postWrite(t, api.address, "delete", withoutTicket)
-	changedKeys := listChangedKeys(t, cluster, "b")
-	knownbug.ExpectFailure(t, func(t require.TestingT) { require.Empty(t, changedKeys) })
+	api.post("/test/delete", identified, http.StatusNotFound)
+	api.post("/test/delete", anonymous, http.StatusOK)
+	require.Equal(t, []string{"b"}, listChangedKeys(t, cluster, "a", "b"))
 }
 
-func TestTicketSendsNoWriteToTheFormerTargetOfAnAlias(t *testing.T) {
+func TestRepeatedPurgeSparesTheSuccessor(t *testing.T) {
 	t.Parallel()
 	cluster := harness.StartCluster(t, devcluster.Config{MetaNodeCount: 1, LogNodeCount: 1})
-	for _, name := range []string{"v1", "v2"} {
-		createSmallCollection(t, cluster.Client, name, 1)
-	}
-	setAlias(t, cluster.Client, "test", "v1")
-	api, ticketField := newHTTPAPI(t, cluster), fetchTicketField(t, cluster.GetHTTPAddresses()[0])
-	setAlias(t, cluster.Client, "test", "v2")
+	cluster.CreateCollection(client.Collection{Dimension: 1, ShardCount: 1})
+	api := newHTTPAPI(t, cluster)
+	purge := `{"purge": true, ` + fetchExpectedIDField(t, api.address) + "}"
+	api.post("/test/drop", purge, http.StatusOK)
+	cluster.CreateCollection(client.Collection{Dimension: 1, ShardCount: 1})
+	insertNewerRow(t, cluster, "a")
 
-	const insert = `{"rows": [{"key": "a", "vector": [1]}], "request_id": "a", %s}`
-	refusal := api.post("/test/insert", fmt.Sprintf(insert, ticketField), http.StatusBadRequest)
-	api.post("/test/insert", fmt.Sprintf(insert, `"write_ticket": `+encodeJSON(t, refusal.fields["write_ticket"])), http.StatusOK)
-	require.Empty(t, getRows(t, cluster.Client, "v1", "a"))
-	require.Len(t, getRows(t, cluster.Client, "v2", "a"), 1)
+	api.post("/test/drop", purge, http.StatusNotFound)
+	api.requireRejection("/test/drop", `{"purge": true}`, http.StatusBadRequest, "needs expected_id or a call ID")
+	require.Empty(t, listChangedKeys(t, cluster, "a"))
 }

@@ -59,6 +59,10 @@ func (d *replyDropper) DescribeCollection(ctx context.Context, request *veclogv1
 	return d.gateway.DescribeCollection(ctx, request)
 }
 
+func (d *replyDropper) GetWriteTicket(ctx context.Context, request *veclogv1.GetWriteTicketRequest) (*veclogv1.GetWriteTicketResponse, error) {
+	return d.gateway.GetWriteTicket(ctx, request)
+}
+
 // startReplyDropper returns a replyDropper and a client that is connected to it.
 func startReplyDropper(t *testing.T, cluster *harness.Cluster) (*replyDropper, *client.Client) {
 	dropper := &replyDropper{gateway: connectStub(t, cluster), release: make(chan struct{})}
@@ -124,9 +128,9 @@ func TestDelayedAttemptOfAbandonedWriteIsRejected(t *testing.T) {
 	stub := connectStub(t, cluster)
 	sendRow := func(row client.Row, sequence uint64) error {
 		_, err := stub.Insert(harness.NewContext(t), &veclogv1.InsertRequest{
-			Collection: collection.Name,
-			Rows:       []*veclogv1.Row{{Key: row.Key, Vector: row.Vector}},
-			Producer:   &veclogv1.Producer{Id: []byte("0123456789abcdef"), Sequence: sequence, LowestPendingSequence: sequence},
+			Collection: collection.Name, ExpectedId: collection.ID, WriteTicket: fetchTicket(t, stub),
+			Rows:     []*veclogv1.Row{{Key: row.Key, Vector: row.Vector}},
+			Producer: &veclogv1.Producer{Id: []byte("0123456789abcdef"), Sequence: sequence, LowestPendingSequence: sequence},
 		})
 		return err
 	}

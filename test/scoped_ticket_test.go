@@ -25,8 +25,8 @@ type aliasCaller struct {
 	t      *testing.T
 	stub   veclogv1.VeclogClient
 	apiKey string
-	// ticket and formerID are those of v1.
-	ticket   *veclogv1.WriteTicket
+	ticket *veclogv1.WriteTicket
+	// formerID is the ID of v1.
 	formerID string
 }
 
@@ -71,30 +71,19 @@ func (c *aliasCaller) insertRows(request *veclogv1.InsertRequest) error {
 }
 
 func (c *aliasCaller) buildInsert(keys ...string) *veclogv1.InsertRequest {
-	request := &veclogv1.InsertRequest{Collection: "live", WriteTicket: c.ticket}
+	request := &veclogv1.InsertRequest{Collection: "live", ExpectedId: c.formerID, WriteTicket: c.ticket}
 	for _, key := range keys {
 		request.Rows = append(request.Rows, &veclogv1.Row{Key: key, Vector: []float32{1}})
 	}
 	return request
 }
 
-func getNewTicket(err error) *veclogv1.WriteTicket {
-	return status.Convert(err).Details()[0].(*veclogv1.ErrorDetail).WriteTicket
-}
-
-func TestWriteWithAKeyForOnlyTheAliasCompletesAcrossASwitch(t *testing.T) {
+func TestKeyForOnlyTheAliasLearnsItsOutcomeInTheFormerTargetAndWritesNothingThere(t *testing.T) {
 	t.Parallel()
 	c := startAliasCaller(t)
 	plain, conditional, numbered := c.buildInsert("a", "b", "c"), c.buildInsert("d", "e", "f"), c.buildInsert("g", "h", "i")
 	plain.RequestId, conditional.RequestId, conditional.Condition = "plain", "conditional", "true"
 	numbered.Producer = &veclogv1.Producer{Id: []byte("0123456789abcdef"), Sequence: 1}
-	requests, keys := []*veclogv1.InsertRequest{plain, conditional, numbered}, strings.Split("abcdefghi", "")
-	for _, request := range requests {
-		// The first attempt commits its claim in v1, and ends before it writes a row. An invalid vector forces that without a race.
-		request.Rows[0].Vector = []float32{1, 2}
-		require.Equal(t, codes.InvalidArgument, status.Code(c.insertRows(request)))
-		request.Rows[0].Vector = []float32{1}
-	}
 	// A producer can send the rows of one shard first, which equals a partly committed attempt.
 	committed, partial := c.buildInsert("committed"), c.buildInsert("partial")
 	committed.RequestId, partial.Producer = "committed", &veclogv1.Producer{Id: []byte("fedcba9876543210"), Sequence: 1}
@@ -103,28 +92,21 @@ func TestWriteWithAKeyForOnlyTheAliasCompletesAcrossASwitch(t *testing.T) {
 	partial.Rows = append(partial.Rows, plain.Rows...)
 	setAlias(t, c.Client, "live", "v2")
 
-	for _, request := range requests {
-		err := c.insertRows(request)
-		require.Equal(t, codes.FailedPrecondition, status.Code(err), "expected an error with a new write_ticket: %v", err)
-		request.WriteTicket = getNewTicket(err)
-		require.NoError(t, c.insertRows(request))
-	}
 	require.NoError(t, c.insertRows(committed))
-	err := c.insertRows(partial)
-	require.Error(t, err)
-	require.Nil(t, getNewTicket(err), "a call with a row in v1 must not move to v2")
-	require.Equal(t, keys, listStoredKeys(t, c.Cluster, "v2", append(keys, "committed")...))
-	require.Empty(t, listStoredKeys(t, c.Cluster, "v1", keys...), "a claim must not authorize new rows outside the scope of the key")
-
-	// After a switch back, an attempt with the first ticket passes the gateway like one that did so before the switch.
-	setAlias(t, c.Client, "live", "v1")
-	for _, request := range requests {
-		request.WriteTicket = c.ticket
+	for request, expectedCode := range map[*veclogv1.InsertRequest]codes.Code{
+		plain: codes.PermissionDenied, conditional: codes.PermissionDenied, numbered: codes.NotFound, partial: codes.NotFound,
+	} {
 		err := c.insertRows(request)
-		require.Error(t, err)
-		require.NotNil(t, getNewTicket(err), "%v", err)
+		require.Equal(t, expectedCode, status.Code(err), "%v", err)
+		require.Nil(t, status.Convert(err).Details()[0].(*veclogv1.ErrorDetail).WriteTicket)
 	}
-	require.Empty(t, listStoredKeys(t, c.Cluster, "v1", keys...), "a call has reached both targets")
+	require.Equal(t, codes.PermissionDenied, status.Code(c.retryCall(func(ctx context.Context) error {
+		_, err := c.stub.Delete(ctx, &veclogv1.DeleteRequest{Collection: "live", ExpectedId: c.formerID, Filter: "true", RequestId: "filter"})
+		return err
+	})))
+	keys := append(strings.Split("abcdefghi", ""), "committed", "partial")
+	require.Equal(t, []string{"committed", "partial"}, listStoredKeys(t, c.Cluster, "v1", keys...))
+	require.Empty(t, listStoredKeys(t, c.Cluster, "v2", keys...))
 }
 
 func TestProducerWithAKeyForOnlyTheAliasIsFencedInTheFormerTarget(t *testing.T) {
@@ -132,7 +114,7 @@ func TestProducerWithAKeyForOnlyTheAliasIsFencedInTheFormerTarget(t *testing.T) 
 	c := startAliasCaller(t)
 	buildInsert := func(producerID string, sequence uint64, keys ...string) *veclogv1.InsertRequest {
 		request := c.buildInsert(keys...)
-		request.ExpectedId, request.Producer = c.formerID, &veclogv1.Producer{Id: []byte(producerID), Sequence: sequence, LowestPendingSequence: sequence}
+		request.Producer = &veclogv1.Producer{Id: []byte(producerID), Sequence: sequence, LowestPendingSequence: sequence}
 		return request
 	}
 	const closedID, continuingID, unaliasedID = "0000000000000001", "0000000000000002", "0000000000000003"
@@ -162,20 +144,16 @@ func TestProducerWithAKeyForOnlyTheAliasIsFencedInTheFormerTarget(t *testing.T) 
 func TestResendGetsNoTicketForTheSuccessorOfItsDroppedCollection(t *testing.T) {
 	t.Parallel()
 	cluster, address := startAliasCluster(t)
-	const insert = `"rows": [{"key": "a", "vector": [1]}], "request_id": "a"`
-	ticketField := fetchTicketField(t, address)
-	postInsertWithTicket(t, address, insert, ticketField)
+	api, insert := httpAPI{t, address}, `{"rows": [{"key": "a", "vector": [1]}], "request_id": "a", `+fetchTicketFields(t, address)+"}"
+	api.post("/test/insert", insert, http.StatusOK)
 	setAlias(t, cluster.Client, "test", "v2")
 	require.NoError(t, cluster.Client.DropCollection(harness.NewContext(t), "v1"))
 	_, err := harness.RunCommand(t, "collection", "undrop", "v1", "--address", cluster.GetGRPCAddresses()[0])
 	require.NoError(t, err)
 
-	httpStatus, fields := postWrite(t, address, "insert", insert, strings.Replace(ticketField, `"retry_age_ms":0`, `"retry_age_ms":1`, 1))
-	require.Equal(t, http.StatusNotFound, httpStatus, fields)
-	require.Nil(t, fields["write_ticket"])
-	postInsertWithTicket(t, address, `"rows": [{"key": "new call", "vector": [1]}], "request_id": "b"`, ticketField)
-	require.Equal(t, []string{"a"}, listStoredKeys(t, cluster, "v1", "a", "new call"))
-	require.Equal(t, []string{"new call"}, listStoredKeys(t, cluster, "v2", "a", "new call"))
+	require.Nil(t, api.post("/test/insert", insert, http.StatusNotFound).fields["write_ticket"])
+	require.NotEmpty(t, listStoredKeys(t, cluster, "v1", "a"))
+	require.Empty(t, listStoredKeys(t, cluster, "v2", "a"))
 }
 
 func TestCloseReportsAWriteThatItCannotEndAfterADeletionOfTheAlias(t *testing.T) {

@@ -9,12 +9,11 @@ import (
 
 	"github.com/gunnarsen-visual/veclog/client"
 	"github.com/gunnarsen-visual/veclog/internal/admin/devcluster"
-	"github.com/gunnarsen-visual/veclog/internal/base/knownbug"
 	"github.com/gunnarsen-visual/veclog/internal/base/shard"
 	"github.com/gunnarsen-visual/veclog/test/harness"
 )
 
-func TestSequenceThatIsReusedForAnotherShardIsRejected(t *testing.T) {
+func TestReuseOfASequenceIsDetectedPerShard(t *testing.T) {
 	t.Parallel()
 	cluster := harness.StartCluster(t, devcluster.Config{MetaNodeCount: 1, LogNodeCount: 1})
 	cluster.CreateCollection(client.Collection{Dimension: 1, ShardCount: 2})
@@ -22,10 +21,15 @@ func TestSequenceThatIsReusedForAnotherShardIsRejected(t *testing.T) {
 	for index := 0; keys[0] == "" || keys[1] == ""; index++ {
 		keys[shard.RouteKey(fmt.Sprint(index), 2)] = fmt.Sprint(index)
 	}
-	const deletion = `"keys": [%q], "producer": {"id": "AAAAAAAAAAAAAAAAAAAAAQ==", "sequence": 1}`
-	address := cluster.GetHTTPAddresses()[0]
-	httpStatus, fields := postWrite(t, address, "delete", fmt.Sprintf(deletion, keys[0]))
-	require.Equal(t, http.StatusOK, httpStatus, fields)
-	httpStatus, _ = postWrite(t, address, "delete", fmt.Sprintf(deletion, keys[1]))
-	knownbug.ExpectFailure(t, func(t require.TestingT) { require.Equal(t, http.StatusBadRequest, httpStatus) })
+	api := newHTTPAPI(t, cluster)
+	ticketFields := fetchTicketFields(t, api.address)
+	buildDelete := func(keys ...string) string {
+		return fmt.Sprintf(`{"keys": %s, "producer": {"id": "AAAAAAAAAAAAAAAAAAAAAQ==", "sequence": 1}, %s}`, encodeJSON(t, keys), ticketFields)
+	}
+	api.post("/test/delete", buildDelete(keys[0]), http.StatusOK)
+	insertNewerRow(t, cluster, keys[0])
+	insertNewerRow(t, cluster, keys[1])
+
+	require.Equal(t, []any{0.0}, api.post("/test/delete", buildDelete(keys[:]...), http.StatusBadRequest).fields["refused_rows"])
+	require.Equal(t, keys[1:], listChangedKeys(t, cluster, keys[:]...), "only the shard that has recorded the sequence rejects its reuse")
 }

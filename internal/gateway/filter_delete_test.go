@@ -18,7 +18,19 @@ import (
 	"github.com/gunnarsen-visual/veclog/internal/cluster/rpc/logpb"
 	"github.com/gunnarsen-visual/veclog/internal/cluster/rpc/metapb"
 	"github.com/gunnarsen-visual/veclog/internal/cluster/rpc/querypb"
+	"github.com/gunnarsen-visual/veclog/internal/format/record"
+	"github.com/gunnarsen-visual/veclog/internal/gateway/backend"
 )
+
+// controlWriteLog acknowledges every control write, so that the injected faults affect only rows.
+type controlWriteLog struct{ backend.Log }
+
+func (l controlWriteLog) Append(ctx context.Context, schema *metapb.Collection, writes []logclient.Write) []logclient.AppendResult {
+	if len(writes) > 0 && writes[0].Kind != record.RowWrite {
+		return make([]logclient.AppendResult, len(writes))
+	}
+	return l.Log.Append(ctx, schema, writes)
+}
 
 // A read with the call's position must not return a match that the call left to a concurrent delete, such as its own earlier attempt.
 func TestDeleteByFilterCoversTheWritesThatItsScanSaw(t *testing.T) {
@@ -34,7 +46,7 @@ func TestDeleteByFilterCoversTheWritesThatItsScanSaw(t *testing.T) {
 		deleteRow()
 		return nil
 	}})
-	response, err := g.client.Delete(t.Context(), &veclogv1.DeleteRequest{Collection: "items", Filter: "true"})
+	response, err := g.client.Delete(t.Context(), &veclogv1.DeleteRequest{Collection: "items", Filter: "true", RequestId: "a"})
 	require.NoError(t, err)
 	deleteRow()
 	require.Equal(t, concurrent.Position, response.Position)
@@ -56,6 +68,7 @@ func TestFailedDeleteByFilterDoesNotDenyItsDeletes(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			g := startGateway(t, 1<<30)
+			g.service.Log = controlWriteLog{g.fakeCluster}
 			g.insertRows(1)
 			collectionName, matchShard := "items", shard.RouteKey("key-000", testShardCount)
 			if !test.isScanInvalid {
@@ -87,7 +100,7 @@ func TestFailedDeleteByFilterDoesNotDenyItsDeletes(t *testing.T) {
 				}
 			}
 			g.setFaults(faults)
-			_, err := g.service.serveCall(ctx, "Delete", &veclogv1.DeleteRequest{Collection: collectionName, Filter: "true"})
+			_, err := g.service.serveCall(ctx, "Delete", &veclogv1.DeleteRequest{Collection: collectionName, Filter: "true", RequestId: "a"})
 			require.Equal(t, test.expectedCode, status.Code(err), "%v", err)
 		})
 	}

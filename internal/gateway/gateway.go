@@ -113,7 +113,6 @@ func Run(ctx context.Context, runtime *node.Runtime, config Config) error {
 	}
 	reader := fanout.NewReader(cluster, goroutinepool.New(ctx), time.Now().Add(fanout.MaxStaleness))
 	api := service.New(cluster, reader, runtime.Metrics, int64(maxInFlightBytes))
-	go api.Writer.DetectPauses(ctx)
 	servers, err := newPublicServers(api, config.HTTPAllowedHosts, runtime.Security, transfer.DefaultTimeouts)
 	if err != nil {
 		return err

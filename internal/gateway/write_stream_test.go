@@ -188,6 +188,9 @@ func TestGoClientReportsStreamedOutcomes(t *testing.T) {
 	ctx, cancel := context.WithCancel(t.Context())
 	require.Equal(t, []int{0}, deleteKey(ctx, interruptWith(cancel)).UnknownRows)
 	require.Equal(t, []int{0}, deleteKey(ctx, fakeFaults{}).RefusedRows)
+	// This write fences the abandoned one, so that the next starts without blocking again.
+	_, err := goClient.Delete(t.Context(), "items", []string{"a"})
+	require.NoError(t, err)
 	require.Equal(t, []int{0}, deleteKey(t.Context(), interruptWith(func() { goClient.Close() })).UnknownRows)
 }
 

@@ -103,14 +103,14 @@ func TestRequestIDIsIndependentOfTransport(t *testing.T) {
 		Collection: "items", RequestId: "r", Rows: []*veclogv1.Row{{Key: "a"}}, PackedVectors: vector.AsBytes([]float32{1, 2}),
 	})
 	require.NoError(t, err)
-	// Each request appends its claim and then its rows.
+	// Each request appends its binding and then its rows.
 	headers := gateway.getHeaders()
 	require.Len(t, headers, 4)
 	require.Equal(t, headers[:2], headers[2:])
 	require.Zero(t, headers[1].Sequence)
 }
 
-func TestUnconfirmedClaimRefusesEveryRow(t *testing.T) {
+func TestUnconfirmedBindingRefusesEveryRow(t *testing.T) {
 	gateway := startGateway(t, defaultMaxInFlightBytes)
 	request := buildInsertRequest(20)
 	request.RequestId = "r"

@@ -10,6 +10,7 @@ import (
 	"github.com/gunnarsen-visual/veclog/api/veclogv1"
 	"github.com/gunnarsen-visual/veclog/internal/base/clock"
 	"github.com/gunnarsen-visual/veclog/internal/base/limits"
+	"github.com/gunnarsen-visual/veclog/internal/base/shard"
 	"github.com/gunnarsen-visual/veclog/internal/cluster/logclient"
 	"github.com/gunnarsen-visual/veclog/internal/cluster/rpc/logpb"
 	"github.com/gunnarsen-visual/veclog/internal/cluster/rpc/metapb"
@@ -41,24 +42,22 @@ func (l expiringLog) StartAppend(schema *metapb.Collection, writes []logclient.W
 }
 
 func TestTicketIsReplacedIfItsClockIsFirstSampledDuringTheWrite(t *testing.T) {
-	for _, kind := range []string{"call", "stream", "claim of an alias target"} {
+	for _, kind := range []string{"call", "stream"} {
 		t.Run(kind, func(t *testing.T) {
-			cluster, api := startAliasService(t, "items")
+			cluster := newFakeCluster()
+			api := newTestService(cluster, defaultMaxInFlightBytes)
+			createTestCollection(t, api)
 			reading := clock.Reading{ClockID: 7, Time: time.Minute}
 			api.Log = expiringLog{cluster, func() {
 				api.Clocks.AddSample(clock.Sample{Reading: reading, RequestTime: clock.Now(), ResponseTime: clock.Now()})
 			}}
-			sent := ticket.Ticket{Readings: []clock.Reading{reading}}
-			request := &veclogv1.DeleteRequest{Collection: "items", Keys: []string{"a"}}
-			if kind == "claim of an alias target" {
-				sent.CollectionID, sent.AliasRevision, request.Collection, request.RequestId = 1, 1, "live", "a"
-			}
-			request.WriteTicket = &veclogv1.WriteTicket{Value: sent.Encode()}
+			request := &veclogv1.DeleteRequest{Collection: "items", ExpectedId: shard.FormatCollectionID(1), Keys: []string{"a"}}
+			request.WriteTicket = &veclogv1.WriteTicket{Value: ticket.Encode([]clock.Reading{reading})}
 			var err error
 			if kind == "stream" {
 				_, reservation := api.Methods["Delete"].Pool.AttachReservation(t.Context())
 				defer reservation.Release()
-				_, startErr := api.Writer.StartWrite(request, reservation, time.Now(), time.Now().Add(time.Hour), func(_ *veclogv1.WriteResponse, result error) { err = result })
+				_, startErr := api.Writer.StartWrite(request, reservation, time.Now(), func(_ *veclogv1.WriteResponse, result error) { err = result })
 				require.NoError(t, startErr)
 			} else {
 				_, err = api.serveCall(t.Context(), "Delete", request)

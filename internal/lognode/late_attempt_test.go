@@ -21,8 +21,8 @@ func TestFencesCoverShardsThatDoNotKnowTheProducer(t *testing.T) {
 	collection := c.createCollection(shardCount, 2)
 	closedID, fencedID := record.ProducerID{1}, record.ProducerID{2}
 	for _, header := range []record.WriteHeader{record.NewProducerClose(closedID), record.NewSequenceFence(fencedID, 3), record.NewSequenceFence(fencedID, 2)} {
-		for _, claim := range logclient.BuildGroupClaims(collection, header, clock.Now()) {
-			c.appendWrite(collection, claim)
+		for _, write := range logclient.BuildGroupWrites(collection, header, clock.Now()) {
+			c.appendWrite(collection, write)
 		}
 	}
 	c.killNode(c.findLeader(collection, 0))
@@ -37,7 +37,7 @@ func TestFencesCoverShardsThatDoNotKnowTheProducer(t *testing.T) {
 		write.Sequence = 3
 		require.EqualValues(t, 1, c.appendWrite(collection, write))
 	}
-	probe := logclient.BuildGroupClaims(collection, record.NewSequenceFence(closedID, 2), clock.Now())[0]
+	probe := logclient.BuildGroupWrites(collection, record.NewSequenceFence(closedID, 2), clock.Now())[0]
 	require.Equal(t, logpb.Code_CODE_PAYLOAD_MISMATCH, c.tryAppend(collection, probe).Err.Code)
 }
 
@@ -70,9 +70,9 @@ func TestDuplicateOfARequestIDKeepsItsPositionThroughRenewals(t *testing.T) {
 	c := startTestCluster(t, 3, disableRetention)
 	collection := c.createCollection(1, 1)
 	first, second := newWrite(0, "a"), newWrite(0, "b")
-	claim := logclient.Write{Write: record.Write{WriteHeader: record.NewClaim(record.ProducerID{9}, 7, true)}}
+	binding := logclient.Write{Write: record.Write{WriteHeader: record.NewBinding(record.ProducerID{9}, 7, true)}}
 	for round := range 3 {
-		results := c.client.Append(c.newContext(), collection, []logclient.Write{first, claim, second, first})
+		results := c.client.Append(c.newContext(), collection, []logclient.Write{first, binding, second, first})
 		for index, expected := range map[int]uint64{0: 1, 2: 2, 3: 1} {
 			require.Nil(t, results[index].Err)
 			require.Equal(t, expected, results[index].Position)

@@ -57,16 +57,16 @@ func TestRetryReturnsOriginalPositionAfterFailover(t *testing.T) {
 	c := startTestCluster(t, 3, nil)
 	collection := c.createCollection(1, 1)
 	live := c.subscribe(collection, 0, 0)
-	original, claim := newWrite(0, "a"), newWrite(0)
+	original, binding := newWrite(0, "a"), newWrite(0)
 	c.appendWrite(collection, original)
-	c.appendWrite(collection, claim)
+	c.appendWrite(collection, binding)
 	c.appendWrite(collection, newWrite(0, "b"))
 	c.killNode(c.findLeader(collection, 0))
 
 	require.EqualValues(t, 1, c.appendWrite(collection, original))
-	c.appendWrite(collection, claim)
-	claim.PayloadHash++
-	require.Equal(t, logpb.Code_CODE_PAYLOAD_MISMATCH, c.tryAppend(collection, claim).Err.Code)
+	c.appendWrite(collection, binding)
+	binding.PayloadHash++
+	require.Equal(t, logpb.Code_CODE_PAYLOAD_MISMATCH, c.tryAppend(collection, binding).Err.Code)
 	c.requireKeys(live, "a", "b")
 	c.requireKeys(c.subscribe(collection, 0, 0), "a", "b")
 	late := newWrite(0, "c")

@@ -34,9 +34,9 @@ func TestFullRetryTablesRefuseOnlyTheirCollection(t *testing.T) {
 	c.appendWrite(busy, original)
 	require.Greater(t, appendUntilRefused(func(shardIndex uint32) logclient.Write { return newWrite(shardIndex, "a") }), maxEntryCount*3/4)
 	require.Zero(t, appendUntilRefused(func(shardIndex uint32) logclient.Write {
-		claim := newWrite(shardIndex)
-		claim.WriteHeader = record.NewClaim(claim.Producer, 0, true)
-		return claim
+		binding := newWrite(shardIndex)
+		binding.WriteHeader = record.NewBinding(binding.Producer, 0, true)
+		return binding
 	}), "refused inserts must not take the entries that are reserved for deletes")
 	require.Positive(t, appendUntilRefused(func(shardIndex uint32) logclient.Write { return newDelete(shardIndex, "a") }))
 

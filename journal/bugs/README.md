@@ -42,8 +42,8 @@ The [journal](../README.md) has the design decisions.
 | [replaced-nodes-block-aliases](replaced-nodes-block-aliases.md) | Records of replaced nodes blocked alias switches | Fixed |
 | [write-tickets](write-tickets.md) | An attempt that outlived the retry table was applied again | Fixed |
 | [late-filter-delete](late-filter-delete.md) | A late attempt of a delete by filter removed newer rows | Fixed |
-| [abandoned-write-fence](abandoned-write-fence.md) | A close or a lowest pending sequence did not reach every shard; a write without a ticket does not wait for an unavailable group | Open |
-| [late-write-successor](late-write-successor.md) | A late write without a ticket or ID reaches the successor of a dropped collection | Open |
+| [abandoned-write-fence](abandoned-write-fence.md) | A close or a lowest pending sequence did not reach every shard; a write without a ticket does not wait for an unavailable group | Fixed |
+| [late-write-successor](late-write-successor.md) | A late write without a ticket or ID reaches the successor of a dropped collection | Documented |
 | [import-producer-fence](import-producer-fence.md) | A batch of a killed import replaced the rows of its successor | Fixed |
 | [filter-delete-outcome](filter-delete-outcome.md) | A failed delete by filter denied its deletes | Fixed |
 | [slow-update-starvation](slow-update-starvation.md) | A slow update starved beside inserts of its key | Fixed |
@@ -55,7 +55,7 @@ The [journal](../README.md) has the design decisions.
 | [pages-beside-a-paused-node](pages-beside-a-paused-node.md) | Pages differed beside a paused query node | Fixed |
 | [backup-new-collections-order](backup-new-collections-order.md) | New collections delayed a short-lived one in every backup pass | Fixed |
 | [edited-tests](edited-tests.md) | Tests that were edited after a failure, and unproven fixes of intermittent failures | Fixed |
-| [ticket-former-target](ticket-former-target.md) | A write ticket sent writes to an alias's former target, or to both | Fixed |
+| [ticket-former-target](ticket-former-target.md) | A write ticket sent writes to an alias's former target, or to both | Superseded |
 | [peak-768-tail-latency](peak-768-tail-latency.md) | Uploads to a directory store stopped yielding to the WAL | Fixed |
 | [late-catalog-calls](late-catalog-calls.md) | A late attempt undid a later catalog call | Fixed |
 | [false-deletion-success](false-deletion-success.md) | A deletion that removed nothing succeeded | Fixed |
@@ -147,7 +147,7 @@ The [journal](../README.md) has the design decisions.
 | [import-twice-interrupted](import-twice-interrupted.md) | A second interruption forgot unacknowledged rows | Fixed |
 | [import-drained-pipe](import-drained-pipe.md) | A checkpoint's check drained a pipe | Fixed |
 | [import-overload-after-disconnection](import-overload-after-disconnection.md) | Overload ended an import after a broken connection | Fixed |
-| [import-late-batch-new-cache](import-late-batch-new-cache.md) | A killed import's late batch reverted rows; since the fix, no import starts without a meta quorum | Open |
+| [import-late-batch-new-cache](import-late-batch-new-cache.md) | A killed import's late batch reverted rows; since the fix, no import starts without a meta quorum | Documented |
 | [import-partial-sample](import-partial-sample.md) | One stored sample key kept a stale checkpoint | Fixed |
 | [import-partition-above-success-marker](import-partition-above-success-marker.md) | A `_SUCCESS` marker hid an outer partition | Fixed |
 | [import-exported-file-gains-column](import-exported-file-gains-column.md) | An export to one file gained an outer partition column; an earlier release's JSON Lines file still does | Open |
@@ -213,7 +213,7 @@ The [journal](../README.md) has the design decisions.
 | [refusals-after-outage](refusals-after-outage.md) | Inserts were refused for seconds after an outage | Fixed |
 | [surge-onset](surge-onset.md) | The start of a surge is not limited | Open |
 | [relay-restarts](relay-restarts.md) | Large messages restarted on slow links; partly fixed | Open |
-| [abandoned-filter-delete](abandoned-filter-delete.md) | Closing a producer did not fence its delete by filter; one without a ticket or producer has no fence | Open |
+| [abandoned-filter-delete](abandoned-filter-delete.md) | Closing a producer did not fence its delete by filter; one without a ticket or producer has no fence | Fixed |
 | [iam-response-validation](iam-response-validation.md) | The check of S3 responses refused IAM credentials | Fixed |
 | [late-attempt-of-resend](late-attempt-of-resend.md) | A late attempt of a resend outlived the first call's entry | Fixed |
 | [scheduler-thread-limit](scheduler-thread-limit.md) | A job at the thread limit blocked the jobs that held the threads | Fixed |
@@ -247,7 +247,7 @@ The [journal](../README.md) has the design decisions.
 | [filter-subscript-types](filter-subscript-types.md) | Conversions of a nested subscript matched nothing | Fixed |
 | [filter-deep-rows](filter-deep-rows.md) | One deeply nested row failed interpreted filters | Fixed |
 | [drain-without-room-for-lists](drain-without-room-for-lists.md) | A drain waited forever for lists that no node could build | Fixed |
-| [sequence-reuse](sequence-reuse.md) | A sequence that is reused for other shards is accepted | Open |
+| [sequence-reuse](sequence-reuse.md) | A sequence that is reused for other shards is accepted | Documented |
 | [costly-conditions](costly-conditions.md) | Costly conditions delayed every call of a gateway | Fixed |
 | [invalid-update-partial-write](invalid-update-partial-write.md) | An invalid update wrote some shards | Fixed |
 | [uncounted-write-memory](uncounted-write-memory.md) | Writes held memory that their reservations omitted | Fixed |
@@ -268,7 +268,7 @@ The [journal](../README.md) has the design decisions.
 | [recover-combined-quarantines](recover-combined-quarantines.md) | A recovery stopped at a hole that another WAL could fill | Fixed |
 | [recover-waiting-majority](recover-waiting-majority.md) | A recovery dropped rows that a waiting majority held; with two lost disks it can undo a compacted delete | Open |
 | [log-drain-beside-fault](log-drain-beside-fault.md) | A drain waited beside a broken link | Fixed |
-| [scoped-ticket-denied](scoped-ticket-denied.md) | A key for only the alias was denied at a switch | Fixed |
+| [scoped-ticket-denied](scoped-ticket-denied.md) | A key for only the alias was denied at a switch | Superseded |
 | [log-readmission-metadata-timeout](log-readmission-metadata-timeout.md) | A returned log node stayed excluded until a metadata write timed out | Fixed |
 | [meta-corruption-test-race](meta-corruption-test-race.md) | A test of corrupt meta keys raced with commits | Fixed |
 | [wall-clock-skew-in-erasure](wall-clock-skew-in-erasure.md) | Wall clock skew delayed erasure without limit; it still shortens a new owner's grace period | Open |
@@ -290,9 +290,9 @@ The [journal](../README.md) has the design decisions.
 | [query-link-overload](query-link-overload.md) | Goodput falls in an overload of the query nodes' links | Open |
 | [former-target-fence](former-target-fence.md) | An abandoned write could commit after its alias was switched back | Fixed |
 | [client-close-single-attempt](client-close-single-attempt.md) | A client's close made one attempt | Fixed |
-| [fence-skipped-after-outage](fence-skipped-after-outage.md) | A write skipped the fence of a log group that was back | Fixed |
+| [fence-skipped-after-outage](fence-skipped-after-outage.md) | A write skipped the fence of a log group that was back | Superseded |
 | [resend-after-undrop](resend-after-undrop.md) | A resend was applied again after a drop and an undrop | Fixed |
-| [alias-switch-back-token](alias-switch-back-token.md) | A lagging gateway ignored a token from after a switch back; the fix needs the meta quorum during a switch | Open |
+| [alias-switch-back-token](alias-switch-back-token.md) | A lagging gateway ignored a token from after a switch back; the fix needs the meta quorum during a switch | Documented |
 | [renewals-grow-retry-table](renewals-grow-retry-table.md) | Renewals grew a full retry table | Fixed |
 | [raw-message-unicode](raw-message-unicode.md) | A json.RawMessage was changed without an error | Fixed |
 | [health-watch-shutdown](health-watch-shutdown.md) | A health watch delayed a gateway's shutdown | Fixed |

@@ -1,5 +1,7 @@
 # Closing a producer did not fence its delete by filter
 
+**Superseded in part** by [one write identity](../one-write-identity.md). The request for which no fix seemed possible is now deduplicated or refused.
+
 **Found by** an independent test of the [fence of abandoned writes](abandoned-write-fence.md) (model-run).
 
 **Symptom.** A delete by filter was given up, and its producer closed. The attempt then arrived, and deleted 40 newer rows.

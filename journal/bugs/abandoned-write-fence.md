@@ -1,5 +1,7 @@
 # A close or a lowest pending sequence did not reach every shard
 
+**Superseded in part** by [one write identity](../one-write-identity.md). A `producer` without a ticket is now refused.
+
 **Found by** an independent test of the log (model-run).
 
 **Symptom.** A producer gave up a write of 40 keys, and then closed or raised its lowest pending sequence. The attempt arrived later and replaced 34 and 40 newer rows.

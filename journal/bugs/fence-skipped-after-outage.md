@@ -1,5 +1,7 @@
 # A write skipped the fence of a log group that was back
 
+**Superseded in part** by [one write identity](../one-write-identity.md). A `producer` without a ticket is now refused.
+
 **Found by** reading the code (model-run), and then reproduced by its test. No release had these fences.
 
 **Symptom.** For up to 4 s after a log group had missed a [sequence fence](abandoned-write-fence.md), a write without a ticket succeeded without that group's fence, even if the group was available.

@@ -1,5 +1,7 @@
 # A late attempt of a delete by filter removed newer rows
 
+**Superseded in part** by [one write identity](../one-write-identity.md). A `request_id` alone now fences the call too.
+
 **Found by** an independent test of the clients (model-run).
 
 **Symptom.** A delete by filter succeeded through failover. Its first attempt arrived 1.5 s late and deleted 100 rows that had been inserted and flushed since.

@@ -1,5 +1,7 @@
 # A late write without an ID reaches the successor of a dropped collection
 
+**Superseded in part** by [one write identity](../one-write-identity.md). A ticket no longer names a collection, and needs `expected_id`.
+
 **Found by** reading the code (model-run); see [write identity](../write-identity.md).
 
 **Symptom.** An HTTP write with a `request_id` succeeds. Its collection is dropped and created again, and a delayed attempt then changes the new collection.

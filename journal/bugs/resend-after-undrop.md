@@ -1,5 +1,7 @@
 # A resend was applied again after a drop and an undrop
 
+**Superseded in part** by [one write identity](../one-write-identity.md). A ticket no longer names a collection, and needs `expected_id`.
+
 **Found by** reading the code (model-run), and then reproduced by its test. No release had tickets.
 
 **Symptom.** A plain write committed in an alias's target, and its response was lost. The alias was switched, and the former target dropped and undropped. The resend got a ticket for the new target, so the call reached both.

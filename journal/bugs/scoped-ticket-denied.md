@@ -1,5 +1,7 @@
 # A key for only the alias was denied at a switch
 
+**Superseded in part** by [one write identity](../one-write-identity.md). A ticket no longer names an alias.
+
 **Found by** an independent test of aliases and write tickets (model-run). No release had tickets.
 
 **Symptom.** A plain write with a ticket that was in flight at a switch got `PERMISSION_DENIED` (403) without a new ticket, if its API key did not cover the former target: 12 of 3,197 calls in 72 switches, with no fault.

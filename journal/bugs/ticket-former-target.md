@@ -1,5 +1,7 @@
 # A write ticket sent new writes to an alias's former target
 
+**Superseded in part** by [one write identity](../one-write-identity.md). A ticket no longer names a collection or an alias.
+
 **Found by** an independent test of the [write tickets](write-tickets.md) (model-run). No release had it.
 
 **Symptom.** For up to a minute after a switch, an HTTP writer that followed the manual wrote to the former target.

@@ -1,5 +1,7 @@
 # An attempt that outlived the retry table was applied again
 
+**Superseded in part** by [one write identity](../one-write-identity.md). The refusal of writes without a ticket after a pause is deleted.
+
 **Found by** an independent test of the clients (model-run).
 
 **Symptom.** One of two gateways was paused for 7 minutes. The clients' inserts succeeded through the other, and their keys were overwritten or deleted. After the resumption, 12 of 32 keys had their old rows again.

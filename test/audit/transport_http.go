@@ -84,9 +84,9 @@ func buildOperationFields(request *Request) map[string]any {
 
 func buildJSONBody(request *Request) map[string]any {
 	body := buildOperationFields(request)
-	if request.Operation.isWrite() {
+	if request.Operation.isWrite() || request.Operation == DeleteMatches {
 		body["request_id"] = request.RequestID
-	} else if request.Operation != Flush && request.Operation != DeleteMatches {
+	} else if request.Operation != Flush {
 		body["positions"], body["consistency"] = append([]string{}, request.Tokens...), request.getConsistency()
 	}
 	return body

@@ -169,7 +169,10 @@ func (w *worker) generatePlainRequest(operation Operation) Request {
 			request.Timeout = recoveryTimeout
 		}
 		return request
-	case Flush, ListShards, DeleteMatches:
+	case DeleteMatches:
+		request.RequestID = fmt.Sprint("takedown-", rand.Uint64())
+		return request
+	case Flush, ListShards:
 		return request
 	case Get:
 		request.Keys = w.generateKeys()

@@ -10,6 +10,8 @@ const (
 	MaxShardCount = 4096
 	// MaxRowCount is the limit on the rows or keys of one request.
 	MaxRowCount = 10_000
+	// MaxRequestIDSize is the limit on the bytes of a request_id.
+	MaxRequestIDSize = 512
 	// MaxTopK is the limit on the hits of one search.
 	MaxTopK = 16_384
 	// MaxBatchSearchCount is the limit on the searches of one batch, and MaxBatchHitCount that on the sum of their offset and top_k.

@@ -8,11 +8,11 @@ import (
 
 // BuildProducerClose returns the writes that close a producer, indexed by log group.
 func BuildProducerClose(schema *metapb.Collection, id record.ProducerID) []Write {
-	return BuildGroupClaims(schema, record.NewProducerClose(id), clock.Instant{})
+	return BuildGroupWrites(schema, record.NewProducerClose(id), clock.Instant{})
 }
 
-// BuildGroupClaims returns a claim with header and ageTime for the first shard of each log group, indexed by log group.
-func BuildGroupClaims(schema *metapb.Collection, header record.WriteHeader, ageTime clock.Instant) []Write {
+// BuildGroupWrites returns a control write with header and ageTime for the first shard of each log group, indexed by log group.
+func BuildGroupWrites(schema *metapb.Collection, header record.WriteHeader, ageTime clock.Instant) []Write {
 	// Shard i is the first shard of log group i.
 	writes := make([]Write, schema.LogGroupCount)
 	for index := range writes {

@@ -3,22 +3,29 @@ package record
 import (
 	"encoding/binary"
 	"fmt"
+	"slices"
 
 	"github.com/cespare/xxhash/v2"
 )
 
+// The extension of a write holds its Condition and its Parent.
 const (
-	// conditionFlag is set in the row count of a write that has a Condition.
-	conditionFlag       = 1 << 31
-	conditionHeaderSize = 17
+	// extensionFlag is set in the row count of a write that has an extension.
+	extensionFlag       = 1 << 31
+	extensionHeaderSize = 17
 	reserveKeysFlag     = 1
 	parentFlag          = 2
-	unconditionalFlag   = 4
+	noConditionFlag     = 4
 	parentSize          = 24
 )
 
-// Condition marks a write whose rows were computed from stored rows. It needs feature version 2. The log leader
-// accepts the write only if none of its keys, written or skipped, has been written after ReadPosition.
+type extension struct {
+	condition *Condition
+	parent    *WriteID
+}
+
+// Condition marks a write whose rows were computed from stored rows. The log leader accepts the write
+// only if none of its keys, written or skipped, has been written after ReadPosition.
 type Condition struct {
 	ReadPosition uint64
 	// ReserveKeys asks a leader that rejects the write to defer other writes of its keys until the next attempt.
@@ -27,25 +34,12 @@ type Condition struct {
 	SkippedRows RowSet
 	// SkippedKeyHashes holds HashKey of each skipped row.
 	SkippedKeyHashes []uint64
-	// Parent, if set, is the call of which the write is one step. The leader rejects the write if it would reject
-	// that sequence of that producer. It needs feature version 4, and is the only field that a sequence fence uses.
-	Parent *WriteID
-	// IsUnconditional marks a plain write, which uses only Parent. It needs feature version 4.
-	IsUnconditional bool
 }
 
 // WriteID identifies one call of a producer.
 type WriteID struct {
 	Producer ProducerID
 	Sequence uint64
-}
-
-// GetParent returns nil if c is nil.
-func (c *Condition) GetParent() *WriteID {
-	if c == nil {
-		return nil
-	}
-	return c.Parent
 }
 
 // HashKey identifies a key in conflict checks. A collision causes a needless retry.
@@ -67,79 +61,96 @@ func (s RowSet) Contains(index int) bool { return index/8 < len(s) && s[index/8]
 
 // GetCondition returns the condition of the write at index, or nil if it has none.
 func (r Record) GetCondition(index int) *Condition {
-	if r.conditions == nil {
+	if r.extensions == nil {
 		return nil
 	}
-	return r.conditions[index]
+	return r.extensions[index].condition
+}
+
+// GetParent returns the parent of the write at index, or nil if it has none.
+func (r Record) GetParent(index int) *WriteID {
+	if r.extensions == nil {
+		return nil
+	}
+	return r.extensions[index].parent
 }
 
 // HasConditions reports whether some write has a condition.
-func (r Record) HasConditions() bool { return r.conditions != nil }
+func (r Record) HasConditions() bool {
+	return slices.ContainsFunc(r.extensions, func(e extension) bool { return e.condition != nil })
+}
 
-func (c *Condition) getEncodedSize() int {
-	if c == nil {
-		return 0
+func (w *Write) hasExtension() bool { return w.Condition != nil || w.Parent != nil }
+
+func (w *Write) getExtensionSize() (size int) {
+	if w.hasExtension() {
+		size = extensionHeaderSize
 	}
-	size := conditionHeaderSize + len(c.SkippedRows) + 8*len(c.SkippedKeyHashes)
-	if c.Parent != nil {
+	if w.Condition != nil {
+		size += len(w.Condition.SkippedRows) + 8*len(w.Condition.SkippedKeyHashes)
+	}
+	if w.Parent != nil {
 		size += parentSize
 	}
 	return size
 }
 
-func appendCondition(buffer []byte, c *Condition) []byte {
-	if c == nil {
+func appendExtension(buffer []byte, w *Write) []byte {
+	if !w.hasExtension() {
 		return buffer
+	}
+	c, flags := w.Condition, byte(0)
+	if c == nil {
+		c, flags = &Condition{}, noConditionFlag
+	}
+	if c.ReserveKeys {
+		flags |= reserveKeysFlag
+	}
+	if w.Parent != nil {
+		flags |= parentFlag
 	}
 	buffer = binary.LittleEndian.AppendUint64(buffer, c.ReadPosition)
 	buffer = binary.LittleEndian.AppendUint32(buffer, uint32(len(c.SkippedRows)))
 	buffer = binary.LittleEndian.AppendUint32(buffer, uint32(len(c.SkippedKeyHashes)))
-	var flags byte
-	if c.ReserveKeys {
-		flags = reserveKeysFlag
-	}
-	if c.Parent != nil {
-		flags |= parentFlag
-	}
-	if c.IsUnconditional {
-		flags |= unconditionalFlag
-	}
 	buffer = append(append(buffer, flags), c.SkippedRows...)
 	for _, hash := range c.SkippedKeyHashes {
 		buffer = binary.LittleEndian.AppendUint64(buffer, hash)
 	}
-	if c.Parent != nil {
-		buffer = binary.LittleEndian.AppendUint64(append(buffer, c.Parent.Producer[:]...), c.Parent.Sequence)
+	if w.Parent != nil {
+		buffer = binary.LittleEndian.AppendUint64(append(buffer, w.Parent.Producer[:]...), w.Parent.Sequence)
 	}
 	return buffer
 }
 
-// decodeConditions decodes the section from offset to the end of a record in which some write has conditionFlag.
-func (r *Record) decodeConditions(offset int) error {
-	r.conditions = make([]*Condition, r.WriteCount())
-	for index := range r.conditions {
-		if r.getRowCountField(index)&conditionFlag == 0 {
+// decodeExtensions decodes the section from offset to the end of a record in which some write has extensionFlag.
+func (r *Record) decodeExtensions(offset int) error {
+	r.extensions = make([]extension, r.WriteCount())
+	for index := range r.extensions {
+		if r.getRowCountField(index)&extensionFlag == 0 {
 			continue
 		}
-		if offset+conditionHeaderSize > len(r.data) {
-			return fmt.Errorf("%w: the condition of write %d is truncated", ErrMalformed, index)
+		if offset+extensionHeaderSize > len(r.data) {
+			return fmt.Errorf("%w: the extension of write %d is truncated", ErrMalformed, index)
 		}
-		header, body := r.data[offset:], r.data[offset+conditionHeaderSize:]
+		header, body := r.data[offset:], r.data[offset+extensionHeaderSize:]
 		setSize, hashCount, flags := int(binary.LittleEndian.Uint32(header[8:])), int(binary.LittleEndian.Uint32(header[12:])), header[16]
 		parentStart, hasParent := setSize+8*hashCount, flags&parentFlag != 0
-		if parentStart > len(body) || hasParent && parentStart+parentSize > len(body) || flags > reserveKeysFlag|parentFlag|unconditionalFlag {
-			return fmt.Errorf("%w: the condition of write %d has flags %#x, and %d bitmap bytes and %d hashes in %d bytes",
+		if parentStart > len(body) || hasParent && parentStart+parentSize > len(body) || flags > reserveKeysFlag|parentFlag|noConditionFlag {
+			return fmt.Errorf("%w: the extension of write %d has flags %#x, and %d bitmap bytes and %d hashes in %d bytes",
 				ErrMalformed, index, flags, setSize, hashCount, len(body))
 		}
-		c := &Condition{ReadPosition: binary.LittleEndian.Uint64(header), ReserveKeys: flags&reserveKeysFlag != 0, SkippedRows: body[:setSize:setSize]}
-		c.IsUnconditional = flags&unconditionalFlag != 0
-		for hashIndex := range hashCount {
-			c.SkippedKeyHashes = append(c.SkippedKeyHashes, binary.LittleEndian.Uint64(body[setSize+8*hashIndex:]))
+		// Feature version 4 stored the parent of a sequence fence without noConditionFlag.
+		if writeHeader, _ := r.GetWrite(index); flags&noConditionFlag == 0 && writeHeader.Kind != SequenceFence {
+			c := &Condition{ReadPosition: binary.LittleEndian.Uint64(header), ReserveKeys: flags&reserveKeysFlag != 0, SkippedRows: body[:setSize:setSize]}
+			for hashIndex := range hashCount {
+				c.SkippedKeyHashes = append(c.SkippedKeyHashes, binary.LittleEndian.Uint64(body[setSize+8*hashIndex:]))
+			}
+			r.extensions[index].condition = c
 		}
-		if hasParent {
-			c.Parent = &WriteID{ProducerID(body[parentStart:]), binary.LittleEndian.Uint64(body[parentStart+len(ProducerID{}):])}
+		if offset += extensionHeaderSize + parentStart; hasParent {
+			r.extensions[index].parent = &WriteID{ProducerID(body[parentStart:]), binary.LittleEndian.Uint64(body[parentStart+len(ProducerID{}):])}
+			offset += parentSize
 		}
-		r.conditions[index], offset = c, offset+c.getEncodedSize()
 	}
 	if offset != len(r.data) {
 		return fmt.Errorf("%w: size is %d bytes, expected %d", ErrMalformed, len(r.data), offset)

@@ -8,7 +8,7 @@ import (
 
 // EncodedSize returns the unpacked size of a record that holds only w. Each further write adds less than its own EncodedSize.
 func (w *Write) EncodedSize() int {
-	size := headerSize + writeHeaderSize + w.Condition.getEncodedSize()
+	size := headerSize + writeHeaderSize + w.getExtensionSize()
 	for index := range w.Rows {
 		row := &w.Rows[index]
 		size += rowHeaderSize + len(row.Key) + len(row.Attributes) + len(row.Vector)
@@ -38,7 +38,7 @@ func (f Format) Append(buffer []byte, writes []Write) []byte {
 	visitRows(writes, func(row *Row) { buffer = append(buffer, row.Attributes...) })
 	buffer = f.appendVectors(buffer, start, writes)
 	for index := range writes {
-		buffer = appendCondition(buffer, writes[index].Condition)
+		buffer = appendExtension(buffer, &writes[index])
 	}
 	return buffer
 }
@@ -55,12 +55,12 @@ func visitRows(writes []Write, visit func(*Row)) {
 func appendWriteHeader(buffer []byte, write *Write) []byte {
 	buffer = append(buffer, write.Producer[:]...)
 	buffer = binary.LittleEndian.AppendUint64(buffer, write.Sequence)
-	buffer = binary.LittleEndian.AppendUint64(buffer, write.LowestPendingSequence)
+	buffer = binary.LittleEndian.AppendUint64(buffer, write.encodeTag())
 	buffer = binary.LittleEndian.AppendUint64(buffer, write.PayloadHash)
 	buffer = binary.LittleEndian.AppendUint32(buffer, write.RetryAgeMillis)
 	rowCountField := uint32(len(write.Rows))
-	if write.Condition != nil {
-		rowCountField |= conditionFlag
+	if write.hasExtension() {
+		rowCountField |= extensionFlag
 	}
 	return binary.LittleEndian.AppendUint32(buffer, rowCountField)
 }
@@ -107,7 +107,7 @@ func (r Record) decodeWrites() []Write {
 	writes := make([]Write, r.WriteCount())
 	for index := range writes {
 		header, rowCount := r.GetWrite(index)
-		writes[index], rows = Write{header, rows[:rowCount], r.GetCondition(index)}, rows[rowCount:]
+		writes[index], rows = Write{header, rows[:rowCount], r.GetCondition(index), r.GetParent(index)}, rows[rowCount:]
 	}
 	return writes
 }

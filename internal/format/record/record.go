@@ -38,8 +38,11 @@ type WriteHeader struct {
 	LowestPendingSequence uint64
 	// PayloadHash covers all rows of the request, including those of other shards.
 	PayloadHash uint64
+	// RenewedPosition is set only for a Renewal. It is 0 if the renewed write has no rows.
+	RenewedPosition uint64
 	// RetryAgeMillis is the time between the request's first attempt and the encoding of this record.
 	RetryAgeMillis uint32
+	Kind           Kind
 }
 
 // Row is one insert or delete. It occupies one log position.
@@ -52,13 +55,14 @@ type Row struct {
 	Vector []byte
 }
 
-// Write is a header with its rows. A write without rows is a claim: it takes no position, and only binds
-// its ID to its payload hash in the retry table.
+// Write is a header with its rows. A write without rows takes no position.
 type Write struct {
 	WriteHeader
 	Rows []Row
-	// Condition is nil for a plain write. With it, a write without rows has skipped them all.
+	// Condition is nil unless the rows were computed from stored rows, or the write renews one that has skipped rows.
 	Condition *Condition
+	// Parent, if set, is the call of which the write is one step. The leader rejects the write if it would reject the parent.
+	Parent *WriteID
 }
 
 // Record is a validated view of encoded bytes. Rows alias those bytes.
@@ -66,9 +70,9 @@ type Record struct {
 	data                                               []byte
 	keysStart, attributesStart, vectorStart, vectorEnd int
 	insertCount                                        int
-	hasClaims                                          bool
-	// conditions is indexed by write, or nil if no write has one.
-	conditions []*Condition
+	hasEmptyWrites                                     bool
+	// extensions is indexed by write, or nil if no write has a condition or a parent.
+	extensions []extension
 }
 
 // Decode validates data without copying it.
@@ -84,11 +88,11 @@ func Decode(data []byte) (Record, error) {
 	if r.WriteCount() == 0 || r.keysStart > len(data) {
 		return Record{}, fmt.Errorf("%w: %d writes and %d rows in %d bytes", ErrMalformed, r.WriteCount(), r.RowCount(), len(data))
 	}
-	writtenRowCount, hasConditions := 0, false
+	writtenRowCount, hasExtensions := 0, false
 	for index := range r.WriteCount() {
 		rowCount := r.getWriteRowCount(index)
-		r.hasClaims = r.hasClaims || rowCount == 0
-		hasConditions = hasConditions || r.getRowCountField(index)&conditionFlag != 0
+		r.hasEmptyWrites = r.hasEmptyWrites || rowCount == 0
+		hasExtensions = hasExtensions || r.getRowCountField(index)&extensionFlag != 0
 		writtenRowCount += rowCount
 	}
 	if writtenRowCount != r.RowCount() {
@@ -111,8 +115,8 @@ func Decode(data []byte) (Record, error) {
 	if err := r.findVectorEnd(); err != nil {
 		return Record{}, err
 	}
-	if size := r.vectorEnd; hasConditions {
-		if err := r.decodeConditions(size); err != nil {
+	if size := r.vectorEnd; hasExtensions {
+		if err := r.decodeExtensions(size); err != nil {
 			return Record{}, err
 		}
 	} else if size != len(data) {
@@ -124,8 +128,8 @@ func Decode(data []byte) (Record, error) {
 // Bytes returns the encoded record.
 func (r Record) Bytes() []byte { return r.data }
 
-// HasClaims reports whether some write has no rows.
-func (r Record) HasClaims() bool { return r.hasClaims }
+// HasEmptyWrites reports whether some write has no rows.
+func (r Record) HasEmptyWrites() bool { return r.hasEmptyWrites }
 
 // WriteCount returns the number of writes.
 func (r Record) WriteCount() int { return int(binary.LittleEndian.Uint32(r.data[4:])) }
@@ -140,19 +144,23 @@ func (r Record) getRowCountField(index int) uint32 {
 }
 
 func (r Record) getWriteRowCount(index int) int {
-	return int(r.getRowCountField(index) &^ conditionFlag)
+	return int(r.getRowCountField(index) &^ extensionFlag)
 }
 
 // GetWrite returns the header and row count of the write at index. Its rows follow those of the earlier writes.
 func (r Record) GetWrite(index int) (header WriteHeader, rowCount int) {
 	data := r.data[headerSize+index*writeHeaderSize:][:writeHeaderSize]
-	return WriteHeader{
+	header = WriteHeader{
 		Producer:              ProducerID(data),
 		Sequence:              binary.LittleEndian.Uint64(data[16:]),
 		LowestPendingSequence: binary.LittleEndian.Uint64(data[24:]),
 		PayloadHash:           binary.LittleEndian.Uint64(data[32:]),
 		RetryAgeMillis:        binary.LittleEndian.Uint32(data[40:]),
-	}, r.getWriteRowCount(index)
+	}
+	if rowCount = r.getWriteRowCount(index); rowCount == 0 {
+		header.decodeKind(r.getRowCountField(index)&extensionFlag != 0)
+	}
+	return header, rowCount
 }
 
 // Rows iterates over the rows and their indexes in log order. It allocates the vectors of a packed record.

@@ -36,7 +36,9 @@ func drawWrites(t *rapid.T, format Format) []Write {
 		return row
 	})
 	return rapid.SliceOfN(rapid.Custom(func(t *rapid.T) Write {
-		return Write{rapid.Make[WriteHeader]().Draw(t, "header"), rapid.SliceOfN(rowGenerator, 1, 5).Draw(t, "rows"), drawCondition(t)}
+		header := rapid.Make[WriteHeader]().Draw(t, "header")
+		header.Kind, header.RenewedPosition = RowWrite, 0
+		return Write{header, rapid.SliceOfN(rowGenerator, 1, 5).Draw(t, "rows"), drawCondition(t), rapid.Make[*WriteID]().Draw(t, "parent")}
 	}), 1, 5).Draw(t, "writes")
 }
 

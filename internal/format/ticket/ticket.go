@@ -10,29 +10,21 @@ import (
 	"github.com/gunnarsen-visual/veclog/internal/base/clock"
 )
 
+// header is the format version, 1, and 16 bytes that Decode ignores. A gateway of feature version 4 reads those as the ID of
+// the collection that a write without expected_id is for, and an alias revision. No collection has this ID, so such a
+// gateway refuses that write too, instead of sending it to any collection of its name.
+const header = "\x01" + "\xff\xff\xff\xff\xff\xff\xff\xff" + "\x00\x00\x00\x00\x00\x00\x00\x00"
+
 const (
-	formatVersion = 1
-	headerSize    = 17
-	readingSize   = 16
+	readingSize = 16
 	// maxTime keeps the difference of two times within a time.Duration.
 	maxTime = 1 << 62
 )
 
-// Ticket is a decoded value.
-type Ticket struct {
-	// CollectionID is 0 if the ticket is for any collection.
-	CollectionID uint64
-	// AliasRevision is 0 unless the ticket is for an alias. It is then the catalog revision of that alias's last switch.
-	AliasRevision int64
-	// Readings has 1 to clock.MaxReadingCount elements.
-	Readings []clock.Reading
-}
-
-// Encode returns the value of t.
-func (t Ticket) Encode() []byte {
-	value := binary.LittleEndian.AppendUint64([]byte{formatVersion}, t.CollectionID)
-	value = binary.LittleEndian.AppendUint64(value, uint64(t.AliasRevision))
-	for _, reading := range t.Readings {
+// Encode returns the value of a ticket with 1 to clock.MaxReadingCount readings.
+func Encode(readings []clock.Reading) []byte {
+	value := []byte(header)
+	for _, reading := range readings {
 		value = binary.LittleEndian.AppendUint64(value, reading.ClockID)
 		value = binary.LittleEndian.AppendUint64(value, uint64(reading.Time))
 	}
@@ -40,19 +32,19 @@ func (t Ticket) Encode() []byte {
 }
 
 // Decode is the inverse of Encode.
-func Decode(value []byte) (Ticket, error) {
-	readingCount := (len(value) - headerSize) / readingSize
-	if readingCount < 1 || readingCount > clock.MaxReadingCount || len(value) != headerSize+readingCount*readingSize || value[0] != formatVersion {
-		return Ticket{}, fmt.Errorf("%d bytes are not a ticket of format version %d", len(value), formatVersion)
+func Decode(value []byte) ([]clock.Reading, error) {
+	readingCount := (len(value) - len(header)) / readingSize
+	if readingCount < 1 || readingCount > clock.MaxReadingCount || len(value) != len(header)+readingCount*readingSize || value[0] != header[0] {
+		return nil, fmt.Errorf("%d bytes are not a ticket of format version %d", len(value), header[0])
 	}
-	t := Ticket{binary.LittleEndian.Uint64(value[1:]), int64(binary.LittleEndian.Uint64(value[9:])), make([]clock.Reading, readingCount)}
-	for index := range t.Readings {
-		encoded := value[headerSize+index*readingSize:]
+	readings := make([]clock.Reading, readingCount)
+	for index := range readings {
+		encoded := value[len(header)+index*readingSize:]
 		nanoseconds := binary.LittleEndian.Uint64(encoded[8:])
 		if nanoseconds >= maxTime {
-			return Ticket{}, fmt.Errorf("reading %d of the ticket is %d ns, expected less than %d", index, nanoseconds, maxTime)
+			return nil, fmt.Errorf("reading %d of the ticket is %d ns, expected less than %d", index, nanoseconds, maxTime)
 		}
-		t.Readings[index] = clock.Reading{ClockID: binary.LittleEndian.Uint64(encoded), Time: time.Duration(nanoseconds)}
+		readings[index] = clock.Reading{ClockID: binary.LittleEndian.Uint64(encoded), Time: time.Duration(nanoseconds)}
 	}
-	return t, nil
+	return readings, nil
 }

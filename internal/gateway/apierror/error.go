@@ -18,6 +18,7 @@ import (
 	"github.com/gunnarsen-visual/veclog/api/veclogv1"
 	"github.com/gunnarsen-visual/veclog/internal/base/limits"
 	"github.com/gunnarsen-visual/veclog/internal/base/shard"
+	"github.com/gunnarsen-visual/veclog/internal/cluster/rpc/logpb"
 )
 
 // defaultRetryDelay is suggested to clients for an overload that carries no delay of its own.
@@ -31,8 +32,6 @@ type Error struct {
 	HTTPStatus int
 	// RetryDelay applies to codes.ResourceExhausted only.
 	RetryDelay time.Duration
-	// IsUnrecorded means that every shard has rejected a write that its retry table does not hold. It is not sent.
-	IsUnrecorded bool
 	// The remaining fields describe a failed write. Position also describes the view in which a search did not find its key.
 	RefusedRows, UnknownRows []uint32
 	Position                 string
@@ -44,6 +43,21 @@ type Error struct {
 func New(code codes.Code, format string, arguments ...any) *Error {
 	message := strings.ToValidUTF8(fmt.Sprintf(format, arguments...), "\uFFFD")
 	return &Error{Code: code, Message: message, RetryDelay: defaultRetryDelay}
+}
+
+// ConvertLogCode returns the public code for the failure of a write to the log.
+func ConvertLogCode(code logpb.Code) codes.Code {
+	switch code {
+	case logpb.Code_CODE_DROPPED:
+		return codes.NotFound
+	case logpb.Code_CODE_PAYLOAD_MISMATCH, logpb.Code_CODE_EXPIRED:
+		// Other shards may have written their rows, which InvalidArgument would deny.
+		return codes.FailedPrecondition
+	case logpb.Code_CODE_OVERLOADED:
+		return codes.ResourceExhausted
+	default:
+		return codes.Unavailable
+	}
 }
 
 // NewInvalid returns an INVALID_ARGUMENT error.

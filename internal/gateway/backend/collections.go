@@ -43,20 +43,11 @@ type Collection struct {
 	AllShards []uint32
 	// ServedPositions[s] is the highest applied position of shard s in any read of this gateway. It never decreases.
 	ServedPositions []atomic.Uint64
-	// FenceProbes is indexed by log group.
-	FenceProbes []FenceProbe
 	// RowEstimate and Routes belong to package fanout.
 	RowEstimate atomic.Int64
 	Routes      atomic.Value
 	InsertGate  admission.InsertGate
 	SearchGates [admission.SearchKindCount]admission.SearchGate
-}
-
-// FenceProbe is the state of the repeat of a sequence fence that a log group has not answered.
-type FenceProbe struct {
-	IsRunning atomic.Bool
-	// IsNeeded is set by each write that skips the group.
-	IsNeeded atomic.Bool
 }
 
 func NewCollection(schema *metapb.Collection) *Collection {
@@ -69,7 +60,6 @@ func NewCollection(schema *metapb.Collection) *Collection {
 		Space:           vector.Space{Dimension: int(schema.Dimension), Metric: vector.Metric(schema.Metric), Type: vectortype.Type(schema.VectorType)},
 		AllShards:       ListIndexes(int(schema.ShardCount)),
 		ServedPositions: make([]atomic.Uint64, schema.ShardCount),
-		FenceProbes:     make([]FenceProbe, schema.LogGroupCount),
 		InsertGate:      admission.InsertGate{CollectionName: schema.Name},
 	}
 }

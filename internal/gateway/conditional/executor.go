@@ -235,7 +235,7 @@ func (x *execution) appendWrites(ctx context.Context, parts []*part, reserveKeys
 		if p.computeErr != nil {
 			write = x.buildProbe(p)
 		}
-		write.WriteHeader, write.Condition.ReserveKeys, write.Condition.Parent = x.header, reserveKeys, x.request.Parent
+		write.WriteHeader, write.Condition.ReserveKeys, write.Parent = x.header, reserveKeys, x.request.Parent
 		writes[index] = logclient.Write{Shard: p.shardIndex, Write: write, AgeTime: x.ageTime}
 	}
 	for index, result := range x.reader.Log.Append(ctx, x.target.Schema, writes) {

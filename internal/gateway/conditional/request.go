@@ -39,7 +39,7 @@ type Request struct {
 	RemovedNames [][]string
 	// CreatesObjects is the parameter of attributes.ApplyUpdate.
 	CreatesObjects bool
-	// Parent is the record.Condition.Parent of the writes.
+	// Parent is the record.Write.Parent of the writes.
 	Parent *record.WriteID
 
 	expression string

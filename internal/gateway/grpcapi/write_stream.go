@@ -134,7 +134,7 @@ func (w *streamedWrite) start(message *veclogv1.StreamedWrite) (err error) {
 		return err
 	}
 	w.isAdmitted, w.deadline = true, w.startTime.Add(w.method.GetTimeout(time.Duration(message.TimeoutMs)*time.Millisecond))
-	switch w.abort, err = api.Writer.StartWrite(request, &w.reservation, w.startTime, w.deadline, w.complete); {
+	switch w.abort, err = api.Writer.StartWrite(request, &w.reservation, w.startTime, w.complete); {
 	case err == nil:
 		w.owner.deadlines.addWrite(w)
 	case errors.Is(err, service.ErrMustBlock):

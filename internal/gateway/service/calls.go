@@ -25,11 +25,16 @@ func (a *administrator) beginCall(ctx context.Context, _ *veclogv1.BeginCallRequ
 	return &veclogv1.BeginCallResponse{CallId: id}, err
 }
 
+// getCallID returns the call_id that the caller has sent, or "".
+func getCallID(ctx context.Context) string {
+	return strings.Join(metadata.ValueFromIncomingContext(ctx, veclogv1.CallIDKey), ",")
+}
+
 // acceptCallID makes method attach the call_id of a request to its changes of the catalog.
 func (a *administrator) acceptCallID(method *Method) *Method {
 	handle := method.handle
 	method.handle = func(ctx context.Context, request decode.Request) (Response, error) {
-		id := strings.Join(metadata.ValueFromIncomingContext(ctx, veclogv1.CallIDKey), ",")
+		id := getCallID(ctx)
 		if id == "" {
 			return handle(ctx, request)
 		}

@@ -18,6 +18,7 @@ import (
 	"github.com/gunnarsen-visual/veclog/internal/gateway/backend"
 	"github.com/gunnarsen-visual/veclog/internal/gateway/conditional"
 	"github.com/gunnarsen-visual/veclog/internal/gateway/decode"
+	"github.com/gunnarsen-visual/veclog/internal/gateway/identity"
 	"github.com/gunnarsen-visual/veclog/internal/search/filter"
 )
 
@@ -39,40 +40,35 @@ func (w *Writer) updateRows(ctx context.Context, request *decode.Update) (*veclo
 
 // writeConditionally serves a request that dependsOnStoredRows. It waits for query nodes and for other writes, so it
 // moves to its own memory class, where those waits cannot cause a refusal of plain writes.
-func (w *Writer) writeConditionally(ctx context.Context, target *backend.Collection, request WriteRequest, parent *record.WriteID) (*veclogv1.WriteResponse, error) {
+func (w *Writer) writeConditionally(ctx context.Context, target *backend.Collection, request WriteRequest, attempt *identity.Attempt) (*veclogv1.WriteResponse, error) {
 	// The request can alias a body that is far larger than its decoded form, which has no nulls.
 	heldBytes := max(admission.GetReservation(ctx).GetSize(), countHeldBytes(request, target))
 	admission.GetReservation(ctx).Release()
 	ctx, reservation := w.conditionalPool.AttachReservation(ctx)
 	defer reservation.Release()
-	err := cmp.Or(reservation.GrowTo(heldBytes), w.checkNotFenced(target, request.GetExpectedId() != ""))
+	err := cmp.Or(reservation.GrowTo(heldBytes), w.checkNotFenced(target, attempt.HasExpectedID))
 	if err != nil {
 		return nil, apierror.RefuseAllRows(err, countWrittenRows(request))
 	}
-	if deletion, isDelete := request.(*veclogv1.DeleteRequest); isDelete && deletion.Filter != "" {
-		return w.deleteMatches(ctx, target, deletion)
+	if isFilterDelete(request) {
+		return w.deleteMatches(ctx, target, request.(*veclogv1.DeleteRequest), attempt)
 	}
 	parsed, err := parseConditionalWrite(ctx, request, target)
 	if err != nil {
 		return nil, err
 	}
-	parsed.Parent = parent
-	prepared := preparedWrite{target: target, calls: w.getCalls(request), hasExpectedID: request.GetExpectedId() != "", hasParent: parent != nil, rows: parsed.Rows}
-	header, err := w.buildWriteHeader(&prepared, request)
-	if err != nil {
-		return nil, err
-	}
-	header.PayloadHash = parsed.ExtendHash(header.PayloadHash)
-	prepared.setWrites(header)
+	prepared := preparedWrite{target: target, calls: w.getCalls(request), attempt: *attempt, rows: parsed.Rows}
+	header := w.identities.BeginWrite(target, &prepared.attempt, parsed.ExtendHash(hashRows(parsed.Rows)))
+	prepared.setWrites(header, attempt.ReceiptTime)
 	if parsed.Operation != conditional.Delete {
 		err = target.InsertGate.CheckOpen(time.Now())
 	}
-	if err == nil && request.GetRequestId() != "" {
-		err = w.claimRequestID(ctx, &prepared, request.GetRequestId())
+	if err == nil {
+		err = w.identities.BindRequestID(ctx, target, attempt, header, parsed.Operation != conditional.Delete)
 	}
 	var outcome conditional.Outcome
 	if err == nil {
-		outcome, err = w.executor.Run(ctx, target, parsed, header, prepared.ageTime, heldBytes)
+		outcome, err = w.executor.Run(ctx, target, parsed, header, attempt.ReceiptTime, heldBytes)
 	}
 	if err != nil {
 		w.releaseWrite(&prepared, false)

@@ -25,6 +25,10 @@ func (a *administrator) dropCollection(ctx context.Context, request *veclogv1.Dr
 	if request.KeepLive && expectedID != metastore.AnyCollectionID {
 		return nil, apierror.NewInvalid("keep_live: value is true, which excludes expected_id")
 	}
+	if request.Purge && expectedID == metastore.AnyCollectionID && getCallID(ctx) == "" {
+		return nil, apierror.NewInvalid("purge: value is true, which needs expected_id or a call ID, so that a resend cannot erase a later collection named %q; "+
+			"send the id of the live collection as expected_id, or the result of BeginCall (POST /v1/calls) as the header Veclog-Call-Id", request.Name)
+	}
 	// This fails fast without meta nodes.
 	if _, err := a.Collections.SyncCatalog(ctx); err != nil {
 		return nil, err

@@ -3,12 +3,14 @@ package service
 import (
 	"cmp"
 	"context"
+	"errors"
 	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
 
 	"golang.org/x/sync/errgroup"
+	"google.golang.org/grpc/codes"
 
 	"github.com/gunnarsen-visual/veclog/api/veclogv1"
 	"github.com/gunnarsen-visual/veclog/internal/base/clock"
@@ -23,6 +25,7 @@ import (
 	"github.com/gunnarsen-visual/veclog/internal/gateway/conditional"
 	"github.com/gunnarsen-visual/veclog/internal/gateway/encode"
 	"github.com/gunnarsen-visual/veclog/internal/gateway/fanout"
+	"github.com/gunnarsen-visual/veclog/internal/gateway/identity"
 	"github.com/gunnarsen-visual/veclog/internal/search/filter"
 )
 
@@ -43,10 +46,8 @@ type filterDelete struct {
 	// template is the request of each batch, without rows.
 	template conditional.Request
 	scan     fanout.Scan
-	// hasExpectedID is that of preparedWrite.
-	hasExpectedID bool
-	// fence is nil if nothing identifies the attempts of the call.
-	fence *callFence
+	attempt  *identity.Attempt
+	lease    *identity.Lease
 	// mayHaveDeleted also covers the batches that failed in part or have an unknown outcome.
 	mayHaveDeleted atomic.Bool
 
@@ -59,12 +60,17 @@ type filterDelete struct {
 	deletedCount uint64
 }
 
-func (w *Writer) deleteMatches(ctx context.Context, target *backend.Collection, request *veclogv1.DeleteRequest) (*veclogv1.WriteResponse, error) {
-	d := &filterDelete{Writer: w, target: target, template: conditional.Request{Operation: conditional.DeleteMatches}, hasExpectedID: request.ExpectedId != ""}
+func isFilterDelete(request WriteRequest) bool {
+	deletion, _ := request.(*veclogv1.DeleteRequest)
+	return deletion.GetFilter() != ""
+}
+
+func (w *Writer) deleteMatches(ctx context.Context, target *backend.Collection, request *veclogv1.DeleteRequest, attempt *identity.Attempt) (*veclogv1.WriteResponse, error) {
+	d := &filterDelete{Writer: w, target: target, template: conditional.Request{Operation: conditional.DeleteMatches}, attempt: attempt}
 	if len(request.Keys) > 0 || request.Condition != "" {
 		return nil, apierror.NewInvalid("filter is set together with %d keys and condition %.64q, expected neither", len(request.Keys), request.Condition)
 	}
-	if err := cmp.Or(validateWriteID(request.RequestId, request.Producer), bindFilter(ctx, w.Cluster, &request.Filter, target.Attributes)); err != nil {
+	if err := bindFilter(ctx, w.Cluster, &request.Filter, target.Attributes); err != nil {
 		return nil, err
 	}
 	if err := d.template.SetCondition(ctx, request.Filter, filter.Options{}); err != nil {
@@ -72,17 +78,12 @@ func (w *Writer) deleteMatches(ctx context.Context, target *backend.Collection, 
 	}
 	d.positions, d.isWritten = make([]uint64, target.Schema.ShardCount), make([]bool, target.Schema.ShardCount)
 	d.scan = fanout.Scan{Options: &querypb.ScanRequest{Filter: request.Filter, OmitAttributes: true}, Limit: deleteBatchSize}
-	deleteRows := d.deleteAll
-	if d.fence = w.newCallFence(request); d.fence != nil {
-		deleteRows = d.deleteFenced
-	}
-	if caller := request.Producer; caller != nil && w.hasWriteFences() {
-		d.template.Parent = &record.WriteID{Producer: record.ProducerID(caller.Id), Sequence: caller.Sequence}
-	}
-	if err := w.checkNoRecentPause(request, clock.Now()); err != nil {
+	var err error
+	if d.lease, err = w.identities.NewLease(target, attempt, request.Filter); err != nil {
 		return nil, err
 	}
-	err := deleteRows(ctx)
+	d.template.Parent = d.lease.Parent
+	err = d.deleteUnderLease(ctx)
 	position := token.FromPositions(target.Schema.Id, d.positions)
 	if err != nil {
 		return nil, d.describeFailure(err, position)
@@ -94,6 +95,38 @@ func (w *Writer) deleteMatches(ctx context.Context, target *backend.Collection, 
 		}
 	}
 	return response, nil
+}
+
+// deleteUnderLease is deleteAll between the acquisition of the lease and the close of the call.
+func (d *filterDelete) deleteUnderLease(ctx context.Context) error {
+	err := d.runStep(ctx, d.lease.Acquire)
+	if err == nil {
+		if err = d.deleteAll(ctx); err != nil && apierror.Convert(err).Code == codes.FailedPrecondition {
+			// The log has rejected a batch, because of a fence or of its age.
+			if err = d.runStep(ctx, d.lease.Renew); !errors.Is(err, identity.ErrCallClosed) {
+				err = apierror.New(codes.Unavailable, "the attempt was abandoned by its producer, or interrupted for too long to continue")
+			}
+		}
+	}
+	if errors.Is(err, identity.ErrCallClosed) {
+		// The position must cover the other attempt's deletes.
+		var heads []uint64
+		heads, err = d.ReadHeads(ctx, d.target, d.target.AllShards)
+		d.addPositions(token.FromPositions(d.target.Schema.Id, heads))
+	}
+	if err != nil {
+		return err
+	}
+	return d.runStep(ctx, d.lease.CloseCall)
+}
+
+// renewLeaseIfDue returns the instant from which the age of a new batch counts.
+func (d *filterDelete) renewLeaseIfDue(ctx context.Context) (ageTime clock.Instant, err error) {
+	err = d.runStep(ctx, func(ctx context.Context) (err error) {
+		ageTime, err = d.lease.RenewIfDue(ctx)
+		return err
+	})
+	return ageTime, err
 }
 
 func (d *filterDelete) deleteAll(ctx context.Context) error {
@@ -143,7 +176,7 @@ func (d *filterDelete) deleteRange(ctx context.Context, firstShard, endShard uin
 			d.addPositions(page.Position)
 			cursor = page.Next
 			// A long scan without matches must renew the lease too.
-			_, err = d.getLeaseTime(ctx)
+			_, err = d.renewLeaseIfDue(ctx)
 		}
 	}
 	return cmp.Or(deletes.Wait(), err)
@@ -182,21 +215,14 @@ func (d *filterDelete) deleteBatch(ctx context.Context, matches []*querypb.Row) 
 	for _, row := range matches {
 		request.Rows, heldBytes = append(request.Rows, record.Row{Key: aliasBytes(row.Key), Deleted: true}), heldBytes+len(row.Key)
 	}
-	var header record.WriteHeader
-	if d.fence != nil {
-		header.Producer, header.Sequence = d.fence.producerID, d.fence.lastSequence.Add(1)
-	} else {
-		header = record.WriteHeader{Producer: d.producer.ID, Sequence: d.producer.BeginWrite(), LowestPendingSequence: d.producer.GetLowestPendingSequence()}
-		defer d.producer.FinishWrite(header.Sequence)
-	}
-	prepared := preparedWrite{target: d.target, calls: d.deleteCalls, hasExpectedID: d.hasExpectedID, rows: request.Rows}
-	var err error
-	if prepared.ageTime, err = d.getLeaseTime(ctx); err != nil {
+	ageTime, err := d.renewLeaseIfDue(ctx)
+	if err != nil {
 		return err
 	}
-	prepared.setWrites(header)
+	header, prepared := d.lease.NewBatchHeader(), preparedWrite{target: d.target, calls: d.deleteCalls, attempt: *d.attempt, rows: request.Rows}
+	prepared.setWrites(header, ageTime)
 	return d.runStep(ctx, func(ctx context.Context) error {
-		outcome, err := d.executor.Run(ctx, d.target, &request, header, prepared.ageTime, heldBytes)
+		outcome, err := d.executor.Run(ctx, d.target, &request, header, ageTime, heldBytes)
 		if err != nil {
 			return err
 		}

@@ -7,11 +7,7 @@ import (
 	"google.golang.org/grpc/codes"
 
 	"github.com/gunnarsen-visual/veclog/api/veclogv1"
-	"github.com/gunnarsen-visual/veclog/internal/base/clock"
-	"github.com/gunnarsen-visual/veclog/internal/base/limits"
 	"github.com/gunnarsen-visual/veclog/internal/cluster/security"
-	"github.com/gunnarsen-visual/veclog/internal/format/record"
-	"github.com/gunnarsen-visual/veclog/internal/format/ticket"
 	"github.com/gunnarsen-visual/veclog/internal/gateway/apierror"
 	"github.com/gunnarsen-visual/veclog/internal/gateway/backend"
 	"github.com/gunnarsen-visual/veclog/internal/gateway/decode"
@@ -72,54 +68,16 @@ func CheckScope(ctx context.Context, request decode.Request) error {
 	return nil
 }
 
-// hasRecordedOutcome reports whether the retry tables identify the attempts of request and hold the outcome of its rows.
-func hasRecordedOutcome(request WriteRequest) bool {
-	deletion, _ := request.(*veclogv1.DeleteRequest)
-	return (request.GetRequestId() != "" || request.GetProducer() != nil) && deletion.GetFilter() == ""
-}
-
-// findRecordedOutcome serves a write to an earlier target of an alias that is outside the caller's scope, or has fenced parent. It writes nothing, but
-// succeeds if an earlier attempt has committed. With a parent, it first ends the other attempts, so that a call without a
-// committed row can move to the current target (journal/bugs/scoped-ticket-denied.md).
-func (w *Writer) findRecordedOutcome(ctx context.Context, target *backend.Collection, request WriteRequest, parent *record.WriteID) (*veclogv1.WriteResponse, error) {
-	if parent != nil {
-		if err := w.commitSequenceFence(ctx, target, parent.Producer, parent.Sequence+1); err != nil {
-			return nil, apierror.RefuseAllRows(err, countWrittenRows(request))
-		}
-	}
-	response, err := w.writeToTarget(ctx, target, request, parent)
-	if err == nil {
-		return response, nil
-	}
+// denyUnrecordedWrite converts the error of a write to an earlier target of an alias that is outside the caller's scope.
+// Such a write changes nothing, and succeeds only if the retry tables hold all of its rows.
+func denyUnrecordedWrite(target *backend.Collection, request WriteRequest, err error) error {
 	failure := apierror.Convert(err)
-	if parent != nil && w.isUnrecordedCall(request, err) {
-		current, err := w.resolveBinding(ctx, request.GetCollection())
-		if err != nil {
-			return nil, apierror.RefuseAllRows(err, countWrittenRows(request))
-		}
-		return nil, w.newSwitchError(request.GetCollection(), target.Schema.Id, current)
-	}
-	if failure.Code == codes.FailedPrecondition && target.ScopeError != nil {
+	if failure.Code == codes.FailedPrecondition {
 		failure.Code, failure.Message = codes.PermissionDenied, target.ScopeError.Error()
 		if request.GetProducer() != nil {
 			// A client library then resolves the alias again, unless it has written a row.
 			failure.Code = codes.NotFound
 		}
 	}
-	return nil, failure
-}
-
-// isUnrecordedCall reports whether err shows that no attempt of request has committed a row. The retry tables may have forgotten an old call.
-func (w *Writer) isUnrecordedCall(request WriteRequest, err error) bool {
-	return apierror.Convert(err).IsUnrecorded && getSentRetryAge(request)+w.getTransitTime(request, clock.Now()) < limits.MaxRetryAge
-}
-
-// hasSwitchedSinceTicket reports whether the alias of request has changed since its ticket, which is valid, was issued.
-func (w *Writer) hasSwitchedSinceTicket(ctx context.Context, request WriteRequest) (bool, error) {
-	sent, _ := ticket.Decode(request.GetWriteTicket().Value)
-	if w.Catalog.GetState().AliasRevisions[request.GetCollection()] > sent.AliasRevision {
-		return true, nil
-	}
-	state, err := w.Collections.SyncCatalog(ctx)
-	return err == nil && state.AliasRevisions[request.GetCollection()] != sent.AliasRevision, err
+	return failure
 }

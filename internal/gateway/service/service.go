@@ -9,7 +9,6 @@ import (
 	"github.com/prometheus/client_golang/prometheus/promauto"
 	"golang.org/x/sync/semaphore"
 
-	"github.com/gunnarsen-visual/veclog/internal/base/producer"
 	"github.com/gunnarsen-visual/veclog/internal/cluster/health"
 	"github.com/gunnarsen-visual/veclog/internal/cluster/rpc/nodepb"
 	"github.com/gunnarsen-visual/veclog/internal/cluster/security"
@@ -17,6 +16,7 @@ import (
 	"github.com/gunnarsen-visual/veclog/internal/gateway/backend"
 	"github.com/gunnarsen-visual/veclog/internal/gateway/conditional"
 	"github.com/gunnarsen-visual/veclog/internal/gateway/fanout"
+	"github.com/gunnarsen-visual/veclog/internal/gateway/identity"
 	"github.com/gunnarsen-visual/veclog/internal/gateway/recallmeter"
 	"github.com/gunnarsen-visual/veclog/internal/gateway/status"
 )
@@ -32,7 +32,7 @@ type Service struct {
 
 // New returns a service. Its table is all that the gRPC and HTTP adapters know of a unary call, besides http.yaml.
 func New(cluster *backend.Cluster, fanOut *fanout.Reader, factory promauto.Factory, maxInFlightBytes int64) *Service {
-	writer, reader := &Writer{Cluster: cluster, producer: producer.New(), reader: fanOut, executor: conditional.NewExecutor(fanOut)}, &reader{fanOut}
+	writer, reader := &Writer{Cluster: cluster, identities: identity.NewTracker(cluster), reader: fanOut, executor: conditional.NewExecutor(fanOut)}, &reader{fanOut}
 	admin, flusher, inspector := &administrator{Cluster: cluster, reader: reader, createPermit: semaphore.NewWeighted(1)}, &flusher{cluster}, &status.Inspector{Cluster: cluster}
 	newClass := func(name string, maxTimeout time.Duration) requestClass {
 		return requestClass{admission.NewPool(factory, name, maxInFlightBytes), DefaultTimeout, maxTimeout}

@@ -85,8 +85,8 @@ func checkSnapshotDuration(field string, duration, minimum, maximum time.Duratio
 
 // resolveRequestID returns a random ID for an empty one.
 func resolveRequestID(requestID string) (string, error) {
-	if len(requestID) > maxRequestIDSize {
-		return "", apierror.NewInvalid("request_id: value has %d bytes, expected at most %d", len(requestID), maxRequestIDSize)
+	if len(requestID) > limits.MaxRequestIDSize {
+		return "", apierror.NewInvalid("request_id: value has %d bytes, expected at most %d", len(requestID), limits.MaxRequestIDSize)
 	}
 	return cmp.Or(requestID, rand.Text()), nil
 }

@@ -1,20 +1,14 @@
 package service
 
 import (
-	"unicode/utf8"
 	"unsafe"
 
-	"github.com/gunnarsen-visual/veclog/api/veclogv1"
 	"github.com/gunnarsen-visual/veclog/internal/base/limits"
 	"github.com/gunnarsen-visual/veclog/internal/base/shard"
 	"github.com/gunnarsen-visual/veclog/internal/format/record"
 	"github.com/gunnarsen-visual/veclog/internal/gateway/apierror"
 	"github.com/gunnarsen-visual/veclog/internal/gateway/backend"
 	"github.com/gunnarsen-visual/veclog/internal/gateway/decode"
-)
-
-const (
-	maxRequestIDSize = 512
 )
 
 // validateKeys checks the keys of a delete or a get. The decoder has enforced the upper limit on their count.
@@ -26,27 +20,6 @@ func validateKeys(keys []string) error {
 		if err := shard.ValidateKey(key); err != nil {
 			return apierror.NewInvalid("keys[%d]: %v", index, err)
 		}
-	}
-	return nil
-}
-
-func validateWriteID(requestID string, producer *veclogv1.Producer) error {
-	switch {
-	case len(requestID) > maxRequestIDSize:
-		return apierror.NewInvalid("request_id: value %.64q has %d bytes, expected at most %d", requestID, len(requestID), maxRequestIDSize)
-	case !utf8.ValidString(requestID):
-		return apierror.NewInvalid("request_id: value %.64q is not valid UTF-8", requestID)
-	case producer == nil:
-		return nil
-	case requestID != "":
-		return apierror.NewInvalid("request_id: value is %.64q, expected none because producer is set", requestID)
-	case len(producer.Id) != len(record.ProducerID{}):
-		return apierror.NewInvalid("producer.id: value has %d bytes, expected %d", len(producer.Id), len(record.ProducerID{}))
-	case producer.Sequence == 0:
-		return apierror.NewInvalid("producer.sequence: value is 0, expected at least 1")
-	case producer.LowestPendingSequence > producer.Sequence:
-		return apierror.NewInvalid("producer.lowest_pending_sequence: value is %d, expected at most sequence (%d)",
-			producer.LowestPendingSequence, producer.Sequence)
 	}
 	return nil
 }

@@ -9,16 +9,12 @@ import (
 	"time"
 
 	"github.com/cespare/xxhash/v2"
-	"golang.org/x/sync/singleflight"
 	"google.golang.org/grpc/codes"
 
 	"github.com/gunnarsen-visual/veclog/api/veclogv1"
 	"github.com/gunnarsen-visual/veclog/internal/base/clock"
-	"github.com/gunnarsen-visual/veclog/internal/base/limits"
-	"github.com/gunnarsen-visual/veclog/internal/base/producer"
 	"github.com/gunnarsen-visual/veclog/internal/base/shard"
 	"github.com/gunnarsen-visual/veclog/internal/cluster/logclient"
-	"github.com/gunnarsen-visual/veclog/internal/cluster/rpc/logpb"
 	"github.com/gunnarsen-visual/veclog/internal/format/record"
 	"github.com/gunnarsen-visual/veclog/internal/format/token"
 	"github.com/gunnarsen-visual/veclog/internal/gateway/admission"
@@ -29,6 +25,7 @@ import (
 	"github.com/gunnarsen-visual/veclog/internal/gateway/decode"
 	"github.com/gunnarsen-visual/veclog/internal/gateway/encode"
 	"github.com/gunnarsen-visual/veclog/internal/gateway/fanout"
+	"github.com/gunnarsen-visual/veclog/internal/gateway/identity"
 )
 
 // ErrMustBlock means that a request needs WriteRows instead of StartWrite.
@@ -37,11 +34,8 @@ var ErrMustBlock = errors.New("the write cannot start without blocking")
 // Writer validates writes and appends them to the log.
 type Writer struct {
 	*backend.Cluster
-	pauseDetector
-	// producer identifies the writes that have no ID of their own.
-	producer                              *producer.Producer
+	identities                            *identity.Tracker
 	insertCalls, updateCalls, deleteCalls *callstats.Method
-	sequenceFences                        singleflight.Group
 	// The remaining fields serve the writes that depend on stored rows.
 	reader          *fanout.Reader
 	executor        *conditional.Executor
@@ -51,36 +45,27 @@ type Writer struct {
 // WriteRequest is a *decode.Insert, a *decode.Update or a DeleteRequest.
 type WriteRequest interface {
 	decode.Request
+	identity.Request
 	GetCollection() string
-	GetExpectedId() string
 	GetCondition() string
-	GetRequestId() string
-	GetProducer() *veclogv1.Producer
-	GetWriteTicket() *veclogv1.WriteTicket
 }
 
 // preparedWrite is a validated and admitted request. It holds resources until finishWrite.
 type preparedWrite struct {
-	target *backend.Collection
-	calls  *callstats.Method
-	// hasExpectedID means that a retry cannot reach a successor of target.
-	hasExpectedID bool
-	// hasParent means that an attempt after a switch of the alias can fence the writes.
-	hasParent bool
+	target  *backend.Collection
+	calls   *callstats.Method
+	attempt identity.Attempt
 	// ticket is zero for a delete.
 	ticket admission.Ticket
-	// ownSequence is the sequence of the gateway's producer, or 0 if the request has its own ID.
-	ownSequence uint64
-	rows        []record.Row
-	writes      []logclient.Write
-	// ageTime is the instant at which the request had the retry age of its header.
-	ageTime clock.Instant
+	rows   []record.Row
+	writes []logclient.Write
 }
 
-func (p *preparedWrite) setWrites(header record.WriteHeader) {
+// setWrites partitions the rows. ageTime is the instant at which they had the retry age of header.
+func (p *preparedWrite) setWrites(header record.WriteHeader, ageTime clock.Instant) {
 	p.writes = partitionRows(p.rows, p.target.Schema.ShardCount, header)
 	for index := range p.writes {
-		p.writes[index].AgeTime = p.ageTime
+		p.writes[index].AgeTime = ageTime
 	}
 }
 
@@ -94,124 +79,82 @@ func (w *Writer) deleteRows(ctx context.Context, request *veclogv1.DeleteRequest
 
 // WriteRows serves a write, and blocks until it has a result.
 func (w *Writer) WriteRows(ctx context.Context, request WriteRequest) (*veclogv1.WriteResponse, error) {
-	return serveWithCurrentSchema(ctx, w.Cluster, request, func() (*veclogv1.WriteResponse, error) { return w.resolveAndWrite(ctx, request) })
-}
-
-func (w *Writer) resolveAndWrite(ctx context.Context, request WriteRequest) (*veclogv1.WriteResponse, error) {
-	target, parent, err := w.applyTicket(ctx, request)
+	attempt, err := w.identities.ParseAttempt(request)
 	if err != nil {
 		return nil, err
 	}
-	if target == nil {
-		target, err = w.Collections.ResolveWriteTarget(ctx, request.GetCollection(), request.GetExpectedId())
-	}
+	return serveWithCurrentSchema(ctx, w.Cluster, request, func() (*veclogv1.WriteResponse, error) { return w.resolveAndWrite(ctx, request, &attempt) })
+}
+
+func (w *Writer) resolveAndWrite(ctx context.Context, request WriteRequest, attempt *identity.Attempt) (*veclogv1.WriteResponse, error) {
+	target, err := w.Collections.ResolveWriteTarget(ctx, request.GetCollection(), request.GetExpectedId())
 	if err != nil {
 		return nil, apierror.RefuseAllRows(err, countWrittenRows(request))
 	}
-	var response *veclogv1.WriteResponse
-	if target.ScopeError != nil {
-		if !hasRecordedOutcome(request) {
-			return nil, target.ScopeError
-		}
-		response, err = w.findRecordedOutcome(ctx, target, request, parent)
-	} else {
-		transitTime := w.getTransitTime(request, clock.Now())
-		response, err = w.writeToTarget(ctx, target, request, parent)
-		var hasSwitched bool
-		if err != nil && parent != nil && w.isUnrecordedCall(request, err) {
-			var syncErr error
-			if hasSwitched, syncErr = w.hasSwitchedSinceTicket(ctx, request); syncErr != nil {
-				return nil, apierror.RefuseAllRows(syncErr, countWrittenRows(request))
-			}
-		}
-		if hasSwitched {
-			// Another attempt has fenced the call, and its new ticket may have been lost.
-			response, err = w.findRecordedOutcome(ctx, target, request, parent)
-		} else {
-			err = w.replaceOutdatedTicket(request, transitTime, err)
-		}
+	if target.ScopeError != nil && (!attempt.IsIdentified() || isFilterDelete(request)) {
+		return nil, target.ScopeError
 	}
-	if err == nil && w.needsSequenceFence(request) {
-		return w.fenceSequences(ctx, target, request, response)
+	write := w.writeUnconditionally
+	if dependsOnStoredRows(request) {
+		write = w.writeConditionally
 	}
-	return response, err
+	response, err := write(ctx, target, request, attempt)
+	if err == nil {
+		err = w.identities.FenceAbandonedWrites(ctx, target, attempt, response.Position)
+	}
+	switch {
+	case err == nil:
+		return response, nil
+	case target.ScopeError != nil:
+		return nil, denyUnrecordedWrite(target, request, err)
+	default:
+		return nil, w.identities.ReplaceExpiredTicket(attempt, err)
+	}
 }
 
-// writeToTarget writes under parent, unless that is nil.
-func (w *Writer) writeToTarget(ctx context.Context, target *backend.Collection, request WriteRequest, parent *record.WriteID) (*veclogv1.WriteResponse, error) {
-	if dependsOnStoredRows(request) {
-		return w.writeConditionally(ctx, target, request, parent)
-	}
-	prepared, err := w.prepareWrite(target, request, admission.GetReservation(ctx), time.Now())
+func (w *Writer) writeUnconditionally(ctx context.Context, target *backend.Collection, request WriteRequest, attempt *identity.Attempt) (*veclogv1.WriteResponse, error) {
+	prepared, err := w.prepareWrite(target, request, attempt, admission.GetReservation(ctx), time.Now())
 	if err != nil {
 		return nil, err
 	}
-	if requestID := request.GetRequestId(); requestID != "" {
-		if err := w.claimRequestID(ctx, &prepared, requestID); err != nil {
-			w.releaseWrite(&prepared, false)
-			return nil, apierror.RefuseAllRows(err, countWrittenRows(request))
-		}
-	}
-	if prepared.hasParent = parent != nil; prepared.hasParent {
-		for index := range prepared.writes {
-			prepared.writes[index].Condition = &record.Condition{Parent: parent, IsUnconditional: true}
-		}
+	if err := w.identities.BindRequestID(ctx, target, attempt, prepared.writes[0].WriteHeader, !prepared.rows[0].Deleted); err != nil {
+		w.releaseWrite(&prepared, false)
+		return nil, apierror.RefuseAllRows(err, len(prepared.rows))
 	}
 	return w.finishWrite(&prepared, w.Log.Append(ctx, target.Schema, prepared.writes))
 }
 
 // StartWrite is WriteRows without blocking. Unless it returns an error, it calls onDone once, at the latest soon after abort.
-// It returns ErrMustBlock, and does nothing, for a request that must first wait for the meta nodes, its claim or a read.
-func (w *Writer) StartWrite(request WriteRequest, reservation *admission.Reservation, now, deadline time.Time, onDone func(*veclogv1.WriteResponse, error)) (abort func(cause error), _ error) {
-	if binding, err := getTicketBinding(request); err != nil {
+// It returns ErrMustBlock, and does nothing, for a request that needs more than one append: the meta nodes, a read or a control write.
+func (w *Writer) StartWrite(request WriteRequest, reservation *admission.Reservation, now time.Time, onDone func(*veclogv1.WriteResponse, error)) (abort func(cause error), _ error) {
+	attempt, err := w.identities.ParseAttempt(request)
+	if err != nil {
 		return nil, err
-	} else if binding.CollectionID != 0 {
-		return nil, ErrMustBlock
 	}
 	target := w.Collections.FindCached(request.GetCollection())
-	if target == nil || !target.MatchesID(request.GetExpectedId()) || request.GetRequestId() != "" || dependsOnStoredRows(request) {
+	if target == nil || !target.MatchesID(request.GetExpectedId()) || attempt.NeedsControlWrites() || dependsOnStoredRows(request) {
 		return nil, ErrMustBlock
 	}
-	transitTime := w.getTransitTime(request, clock.Now())
-	prepared, err := w.prepareWrite(target, request, reservation, now)
+	prepared, err := w.prepareWrite(target, request, &attempt, reservation, now)
 	if err != nil {
-		if request.GetExpectedId() == "" && apierror.Convert(err).Code == codes.InvalidArgument {
+		if !attempt.HasExpectedID && apierror.Convert(err).Code == codes.InvalidArgument {
 			// WriteRows confirms the schema.
 			return nil, ErrMustBlock
 		}
 		return nil, err
 	}
-	startAppend := func(onDone func(*veclogv1.WriteResponse, error)) (abort func(cause error)) {
-		return w.Log.StartAppend(target.Schema, prepared.writes, func(results []logclient.AppendResult) {
-			response, err := w.finishWrite(&prepared, results)
-			onDone(response, w.replaceOutdatedTicket(request, transitTime, err))
-		})
-	}
-	if !w.needsSequenceFence(request) {
-		return startAppend(onDone), nil
-	}
-	ctx, cancel := context.WithDeadline(context.Background(), deadline)
-	abortAppend := startAppend(func(response *veclogv1.WriteResponse, err error) {
-		go func() {
-			defer cancel()
-			if err == nil {
-				response, err = w.fenceSequences(ctx, target, request, response)
-			}
-			onDone(response, err)
-		}()
-	})
-	return func(cause error) {
-		cancel()
-		abortAppend(cause)
-	}, nil
+	return w.Log.StartAppend(target.Schema, prepared.writes, func(results []logclient.AppendResult) {
+		response, err := w.finishWrite(&prepared, results)
+		onDone(response, w.identities.ReplaceExpiredTicket(&prepared.attempt, err))
+	}), nil
 }
 
 // prepareWrite does everything that precedes the append, without blocking.
-func (w *Writer) prepareWrite(target *backend.Collection, request WriteRequest, reservation *admission.Reservation, now time.Time) (prepared preparedWrite, err error) {
-	if err := cmp.Or(reservation.GrowTo(countHeldBytes(request, target)), w.checkNotFenced(target, request.GetExpectedId() != "")); err != nil {
+func (w *Writer) prepareWrite(target *backend.Collection, request WriteRequest, attempt *identity.Attempt, reservation *admission.Reservation, now time.Time) (prepared preparedWrite, err error) {
+	if err := cmp.Or(reservation.GrowTo(countHeldBytes(request, target)), w.checkNotFenced(target, attempt.HasExpectedID)); err != nil {
 		return preparedWrite{}, apierror.RefuseAllRows(err, countWrittenRows(request))
 	}
-	prepared = preparedWrite{target: target, calls: w.getCalls(request), hasExpectedID: request.GetExpectedId() != ""}
+	prepared = preparedWrite{target: target, calls: w.getCalls(request), attempt: *attempt}
 	switch typed := request.(type) {
 	case *decode.Insert:
 		if prepared.ticket, err = admitInsert(target, now, typed.Rows, admission.RequestOverheadBytes+request.SizeVT()); err != nil {
@@ -221,15 +164,11 @@ func (w *Writer) prepareWrite(target *backend.Collection, request WriteRequest, 
 	case *veclogv1.DeleteRequest:
 		prepared.rows, err = buildDeleteRows(typed.Keys)
 	}
-	var header record.WriteHeader
-	if err == nil {
-		header, err = w.buildWriteHeader(&prepared, request)
-	}
 	if err != nil {
 		w.releaseWrite(&prepared, false)
 		return preparedWrite{}, err
 	}
-	prepared.setWrites(header)
+	prepared.setWrites(w.identities.BeginWrite(target, &prepared.attempt, hashRows(prepared.rows)), attempt.ReceiptTime)
 	return prepared, nil
 }
 
@@ -244,43 +183,9 @@ func (w *Writer) getCalls(request WriteRequest) *callstats.Method {
 	}
 }
 
-// buildWriteHeader identifies the write for deduplication. It sets ageTime, and ownSequence if the request has no ID.
-func (w *Writer) buildWriteHeader(prepared *preparedWrite, request WriteRequest) (header record.WriteHeader, _ error) {
-	requestID, clientProducer := request.GetRequestId(), request.GetProducer()
-	if err := validateWriteID(requestID, clientProducer); err != nil {
-		return header, err
-	}
-	prepared.ageTime = clock.Now()
-	if err := w.checkNoRecentPause(request, prepared.ageTime); err != nil {
-		return header, err
-	}
-	payloadHash := hashRows(prepared.rows)
-	switch {
-	case clientProducer != nil:
-		header = record.WriteHeader{
-			Producer: record.ProducerID(clientProducer.Id), Sequence: clientProducer.Sequence,
-			LowestPendingSequence: clientProducer.LowestPendingSequence,
-		}
-	case requestID != "":
-		header.Producer = hashRequestID(requestID)
-	default:
-		prepared.ownSequence = w.producer.BeginWrite()
-		header = record.WriteHeader{Producer: w.producer.ID, Sequence: prepared.ownSequence, LowestPendingSequence: w.producer.GetLowestPendingSequence()}
-	}
-	header.RetryAgeMillis = encodeRetryAge(getSentRetryAge(request) + w.getTransitTime(request, prepared.ageTime))
-	if prepared.target.ScopeError != nil {
-		// The log answers a write of this age only from its retry table.
-		header.RetryAgeMillis = uint32(limits.MaxRetryAge.Milliseconds())
-	}
-	header.PayloadHash = payloadHash
-	return header, nil
-}
-
 func (w *Writer) releaseWrite(prepared *preparedWrite, succeeded bool) {
 	prepared.target.InsertGate.Release(prepared.ticket, time.Now(), succeeded)
-	if prepared.ownSequence > 0 {
-		w.producer.FinishWrite(prepared.ownSequence)
-	}
+	w.identities.FinishWrite(&prepared.attempt)
 }
 
 // finishWrite converts the results of prepared.writes and releases the write's resources, without blocking.
@@ -288,7 +193,7 @@ func (w *Writer) finishWrite(prepared *preparedWrite, results []logclient.Append
 	target, writes := prepared.target, prepared.writes
 	// Log nodes that a recovery took for lost may have committed the write, which its copy would lack.
 	hasCommitted := slices.ContainsFunc(results, func(result logclient.AppendResult) bool { return result.Err == nil })
-	if err := w.checkNotFenced(target, prepared.hasExpectedID || hasCommitted); err != nil {
+	if err := w.checkNotFenced(target, prepared.attempt.HasExpectedID || hasCommitted); err != nil {
 		w.releaseWrite(prepared, false)
 		return nil, listUnknownRows(err, len(prepared.rows), results)
 	}
@@ -311,9 +216,6 @@ func (w *Writer) finishWrite(prepared *preparedWrite, results []logclient.Append
 	}
 	failure := buildWriteError(prepared, results)
 	failure.Position = acknowledged.Encode()
-	failure.IsUnrecorded = !slices.ContainsFunc(results, func(result logclient.AppendResult) bool {
-		return result.Err == nil || result.Err.Code != logpb.Code_CODE_EXPIRED
-	})
 	return nil, failure
 }
 

@@ -10,7 +10,6 @@ import (
 	"github.com/gunnarsen-visual/veclog/api/veclogv1"
 	"github.com/gunnarsen-visual/veclog/internal/base/shard"
 	"github.com/gunnarsen-visual/veclog/internal/cluster/logclient"
-	"github.com/gunnarsen-visual/veclog/internal/cluster/rpc/logpb"
 	"github.com/gunnarsen-visual/veclog/internal/gateway/apierror"
 	"github.com/gunnarsen-visual/veclog/internal/gateway/backend"
 	"github.com/gunnarsen-visual/veclog/internal/gateway/decode"
@@ -19,23 +18,9 @@ import (
 // writeCodePrecedence decides the code of a request whose shards failed differently: the earliest one wins.
 var writeCodePrecedence = []codes.Code{codes.NotFound, codes.FailedPrecondition, codes.ResourceExhausted, codes.Unavailable}
 
-// aliasCodePrecedence replaces writeCodePrecedence for a call that a switch of an alias can move to another target. Only the
-// answers of all shards show whether it has a committed row, so a rejection is not final before those.
-var aliasCodePrecedence = []codes.Code{codes.NotFound, codes.ResourceExhausted, codes.Unavailable, codes.FailedPrecondition}
-
-func convertLogCode(code logpb.Code) codes.Code {
-	switch code {
-	case logpb.Code_CODE_DROPPED:
-		return codes.NotFound
-	case logpb.Code_CODE_PAYLOAD_MISMATCH, logpb.Code_CODE_EXPIRED:
-		// Other shards may have written their rows, which InvalidArgument would deny.
-		return codes.FailedPrecondition
-	case logpb.Code_CODE_OVERLOADED:
-		return codes.ResourceExhausted
-	default:
-		return codes.Unavailable
-	}
-}
+// lookupCodePrecedence replaces writeCodePrecedence for a call that may only look up its recorded outcome. Only the
+// answers of all shards show which of its rows have committed, so a rejection is not final before those.
+var lookupCodePrecedence = []codes.Code{codes.NotFound, codes.ResourceExhausted, codes.Unavailable, codes.FailedPrecondition}
 
 // checkNotFenced is CollectionCache.CheckNotFenced, but a drop is retryable unless isTargetFinal. Without an expected_id
 // or a commit, the write may have been meant for a successor that this gateway did not know.
@@ -50,8 +35,8 @@ func (w *Writer) checkNotFenced(target *backend.Collection, isTargetFinal bool) 
 // buildWriteError describes a request of which at least one write failed. results[i] belongs to prepared.writes[i].
 func buildWriteError(prepared *preparedWrite, results []logclient.AppendResult) *apierror.Error {
 	schema, rows, writes, precedence := prepared.target.Schema, prepared.rows, prepared.writes, writeCodePrecedence
-	if prepared.hasParent || prepared.target.ScopeError != nil {
-		precedence = aliasCodePrecedence
+	if prepared.target.ScopeError != nil {
+		precedence = lookupCodePrecedence
 	}
 	failures := map[uint32]*logclient.AppendError{}
 	var reportedShard uint32
@@ -63,12 +48,12 @@ func buildWriteError(prepared *preparedWrite, results []logclient.AppendResult) 
 		}
 		failures[writes[index].Shard] = result.Err
 		retryDelay = max(retryDelay, result.Err.RetryDelay)
-		if rank := slices.Index(precedence, convertLogCode(result.Err.Code)); rank < bestRank {
+		if rank := slices.Index(precedence, apierror.ConvertLogCode(result.Err.Code)); rank < bestRank {
 			bestRank, reportedShard = rank, writes[index].Shard
 		}
 	}
 	code, cause := precedence[bestRank], fmt.Sprintf("shard %d: %s", reportedShard, failures[reportedShard].Message)
-	if code == codes.NotFound && prepared.hasExpectedID {
+	if code == codes.NotFound && prepared.attempt.HasExpectedID {
 		cause = apierror.NewCollectionIDNotFound(schema.Name, schema.Id).Error()
 	} else if code == codes.NotFound {
 		// A retry resolves the name again.

@@ -150,12 +150,12 @@ func (a *admissionControl) admitWrite(s *shardLog, decision admissionDecision, h
 	if isDelete {
 		limits, reason = &a.deleteLimits, decision.deleteReason
 	}
-	if reason == admission.Admitted || header.IsLogClose() {
-		if header.IsInsertClaim() {
-			// Otherwise the claims of refused inserts would use up the entries that are reserved for deletes.
+	if reason == admission.Admitted || header.Kind == record.LogClose {
+		if header.Kind == record.InsertBinding {
+			// Otherwise the bindings of refused inserts would use up the entries that are reserved for deletes.
 			limits = &a.insertLimits
 		}
-		if limits.AdmitsRetryEntry(decision.retryEntries) || s.retries.UnblocksProducer(header) || header.IsProducerClose() {
+		if limits.AdmitsRetryEntry(decision.retryEntries) || s.retries.UnblocksProducer(header) || header.Kind.IsClose() {
 			return nil
 		}
 		reason = admission.RetryEntries

@@ -51,7 +51,7 @@ func (l *leader) resolveConflicts(s *shardLog, tracker *conflict.Tracker, write 
 // describeDuplicate completes the answer to a conditional write that has the given position in the retry table.
 func describeDuplicate(s *shardLog, retry *waiter, requestedRowCount int) {
 	retry.result = newConditionResult(s.retries.GetSkippedRows(retry.position, requestedRowCount))
-	if retrytable.IsClaimPosition(retry.position) {
+	if retrytable.IsEmptyWritePosition(retry.position) {
 		// The position must cover the rows that made the first attempt skip.
 		retry.position = max(s.head, min(retry.position, s.retries.GetLastPosition()))
 	}

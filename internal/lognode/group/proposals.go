@@ -4,7 +4,6 @@ import (
 	"slices"
 	"time"
 
-	"github.com/gunnarsen-visual/veclog/internal/cluster/feature"
 	"github.com/gunnarsen-visual/veclog/internal/cluster/rpc/logpb"
 	"github.com/gunnarsen-visual/veclog/internal/format/record"
 	"github.com/gunnarsen-visual/veclog/internal/lognode/admission"
@@ -141,12 +140,8 @@ func (l *leader) assignPositions(s *shardLog, task *AppendTask, renewals *renewa
 		header, rowCount := task.record.GetWrite(index)
 		endRow += rowCount
 		condition, sender := task.record.GetCondition(index), waiter{stream: task.stream, writeID: task.firstWriteID + uint64(index)}
-		if l.answerRetry(s, &header, rowCount, condition, sender, decision, renewals) {
+		if l.answerRetry(s, &header, rowCount, condition, task.record.GetParent(index), sender, decision, renewals) {
 			continue
-		}
-		if header.IsSequenceFence() || condition != nil && condition.IsUnconditional {
-			// Its condition holds only a parent, which answerRetry has checked.
-			condition = nil
 		}
 		if isLogClosed {
 			task.stream.failWrites(sender.writeID, 1, failureDropped)
@@ -157,7 +152,7 @@ func (l *leader) assignPositions(s *shardLog, task *AppendTask, renewals *renewa
 			task.stream.failWrites(sender.writeID, 1, failureBehindCheckpoint)
 			continue
 		}
-		// A claim counts as a delete, because it may precede one.
+		// A control write counts as a delete, because it may precede one.
 		isDelete := task.record.AreRowsDeletes(endRow-rowCount, endRow)
 		if refusal := g.host.admission.admitWrite(s, decision, &header, rowCount, isDelete); refusal != nil {
 			task.stream.failWrites(sender.writeID, 1, refusal)
@@ -168,7 +163,7 @@ func (l *leader) assignPositions(s *shardLog, task *AppendTask, renewals *renewa
 		}
 		sender.position = s.retries.GetLastPosition() + uint64(rowCount)
 		if rowCount == 0 {
-			s.retries.ProposeClaim(&header, logTime)
+			s.retries.ProposeEmptyWrite(&header, logTime)
 		} else {
 			s.retries.Insert(&header, sender.position, logTime)
 			s.retries.InsertSkippedRows(&header, sender.position, condition)
@@ -188,28 +183,23 @@ func (l *leader) assignPositions(s *shardLog, task *AppendTask, renewals *renewa
 
 // answerRetry reports whether the retry table determines the result of the write. It leaves the answer to a
 // duplicate of a request ID to renewals.
-func (l *leader) answerRetry(s *shardLog, header *record.WriteHeader, rowCount int, condition *record.Condition, sender waiter,
-	decision admissionDecision, renewals *renewalList,
+func (l *leader) answerRetry(s *shardLog, header *record.WriteHeader, rowCount int, condition *record.Condition, parent *record.WriteID,
+	sender waiter, decision admissionDecision, renewals *renewalList,
 ) bool {
 	g := l.group
 	var outcome retrytable.Outcome
-	if rowCount == 0 && (condition == nil || header.IsSequenceFence()) {
-		outcome, sender.position = s.retries.LookupClaim(header)
-	} else {
-		outcome, sender.position = s.retries.Lookup(header)
-	}
-	switch {
-	case outcome == retrytable.Absent && (header.Sequence != 0 || condition.GetParent() != nil):
+	switch outcome, sender.position = s.retries.Lookup(header); {
+	case outcome == retrytable.Absent && (header.Sequence != 0 || parent != nil):
 		// A sequence fence below the recorded one is committed too. One of a closed producer is a Mismatch.
-		isFenced := header.Sequence != 0 && !header.IsSequenceFence() && g.isWriteFenced(record.WriteID{Producer: header.Producer, Sequence: header.Sequence})
-		if parent := condition.GetParent(); isFenced || parent != nil && g.isWriteFenced(*parent) {
+		isFenced := header.Kind == record.RowWrite && header.Sequence != 0 && g.isWriteFenced(record.WriteID{Producer: header.Producer, Sequence: header.Sequence})
+		if isFenced || parent != nil && g.isWriteFenced(*parent) {
 			outcome = retrytable.Expired
 		}
-	case header.IsOptionalProducerClose() && !g.state.hasProducer(header.Producer):
+	case header.Kind == record.OptionalProducerClose && !g.state.hasProducer(header.Producer):
 		// Nothing is to be freed or rejected, so the log need not record the close.
 		g.worker.output.acknowledgeWaiters([]waiter{sender})
 		return true
-	case header.IsProducerClose() && !header.IsLogClose():
+	case header.Kind == record.ProducerClose || header.Kind == record.OptionalProducerClose:
 		// Every close is recorded, so that it lasts for a whole retry window after its acknowledgement.
 		outcome = retrytable.Absent
 	}
@@ -227,7 +217,7 @@ func (l *leader) answerRetry(s *shardLog, header *record.WriteHeader, rowCount i
 		if condition != nil {
 			describeDuplicate(s, &sender, rowCount+len(condition.SkippedKeyHashes))
 		}
-		if header.Sequence != 0 || g.state.isLogClosed() || g.host.Catalog.view.Load().featureVersion < feature.Version4 {
+		if header.Sequence != 0 || g.state.isLogClosed() {
 			l.acknowledgeWhenApplied(sender, isApplied)
 		} else if refusal := g.host.admission.admitRenewal(decision); refusal != nil {
 			sender.stream.failWrites(sender.writeID, 1, refusal)

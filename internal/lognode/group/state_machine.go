@@ -118,14 +118,14 @@ func (m *stateMachine) applyRecord(r *logentry.Record, logTime time.Duration, is
 	if r.FirstPosition != s.head+1 {
 		return fmt.Errorf("record of shard %d starts at position %d, expected %d", r.ShardIndex, r.FirstPosition, s.head+1)
 	}
-	// A leader inserted its writes when it proposed them, but must still commit their claims.
-	if position := s.head; position >= s.retries.GetLastPosition() || r.HasClaims() && isServing {
+	// A leader inserted its writes when it proposed them, but must still commit the empty ones.
+	if position := s.head; position >= s.retries.GetLastPosition() || r.HasEmptyWrites() && isServing {
 		for index := range r.WriteCount() {
 			header, rowCount := r.GetWrite(index)
-			if renewedPosition, isRenewal := header.GetRenewedPosition(); isRenewal {
-				s.retries.CommitRenewal(&header, renewedPosition, r.GetCondition(index), logTime)
+			if header.Kind == record.Renewal {
+				s.retries.CommitRenewal(&header, r.GetCondition(index), logTime)
 			} else if position += uint64(rowCount); rowCount == 0 {
-				m.applyClaim(s, &header, logTime)
+				m.applyEmptyWrite(s, &header, logTime)
 			} else {
 				s.retries.Insert(&header, position, logTime)
 				s.retries.InsertSkippedRows(&header, position, r.GetCondition(index))
@@ -142,12 +142,12 @@ func (m *stateMachine) applyRecord(r *logentry.Record, logTime time.Duration, is
 	return nil
 }
 
-// A producer's close is a claim of its ID in the group's first shard. That one entry replaces the producer's entries
+// A producer's close is an entry for its ID in the group's first shard. That one entry replaces the producer's entries
 // in all shards of the group, and rejects an attempt that is still in transit.
 
-func (m *stateMachine) applyClaim(s *shardLog, header *record.WriteHeader, logTime time.Duration) {
-	s.retries.CommitClaim(header, logTime)
-	if s != m.shards[0] || !header.IsProducerClose() {
+func (m *stateMachine) applyEmptyWrite(s *shardLog, header *record.WriteHeader, logTime time.Duration) {
+	s.retries.CommitEmptyWrite(header, logTime)
+	if s != m.shards[0] || !header.Kind.IsClose() {
 		return
 	}
 	var retryEntryChange int64
@@ -159,7 +159,7 @@ func (m *stateMachine) applyClaim(s *shardLog, header *record.WriteHeader, logTi
 }
 
 func (m *stateMachine) isProducerClosed(id record.ProducerID) bool {
-	return m.shards[0].retries.HasClaim(id)
+	return m.shards[0].retries.IsClosed(id)
 }
 
 // isLogClosed is true on a leader from the proposal of the close on, so no write follows it in the log.

@@ -26,12 +26,12 @@ func TestLogCloseOutlastsTheRetryWindowAndSnapshots(t *testing.T) {
 		m.worker.now = m.worker.now.Add(2 * limits.RetryWindow)
 		m.followCheckpoints()
 	}
-	m.applyClaim(m.shards[0], new(record.NewProducerClose(record.ProducerID{1})), m.getLogTime())
+	m.applyEmptyWrite(m.shards[0], new(record.NewProducerClose(record.ProducerID{1})), m.getLogTime())
 	require.True(t, m.isProducerClosed(record.ProducerID{1}))
 	passRetryWindow()
 	require.False(t, m.isProducerClosed(record.ProducerID{1}), "the close of one producer expires")
 
-	m.applyClaim(m.shards[0], new(record.NewProducerClose(record.AllProducers)), m.getLogTime())
+	m.applyEmptyWrite(m.shards[0], new(record.NewProducerClose(record.AllProducers)), m.getLogTime())
 	for _, isServing := range []bool{true, false, true} {
 		passRetryWindow()
 		require.True(t, m.isLogClosed())

@@ -13,14 +13,15 @@ import (
 // BuildRenewal returns the renewal of a Duplicate without a sequence, given the position that a lookup returned for it.
 // It holds the whole entry, because the entry can expire earlier on another replica.
 func (t *Table) BuildRenewal(header *record.WriteHeader, position uint64) record.Write {
-	if IsClaimPosition(position) {
-		return record.NewRenewal(header, committedClaimPosition, nil)
+	if IsEmptyWritePosition(position) {
+		return record.NewRenewal(header, committedEmptyPosition, nil)
 	}
 	return record.NewRenewal(header, position, t.GetSkippedRows(position, 0))
 }
 
 // CommitRenewal records an applied result of BuildRenewal, unless a later write has the same ID.
-func (t *Table) CommitRenewal(header *record.WriteHeader, position uint64, condition *record.Condition, now time.Duration) {
+func (t *Table) CommitRenewal(header *record.WriteHeader, condition *record.Condition, now time.Duration) {
+	position := header.RenewedPosition
 	if stored, _ := t.requests.lookup(header.Producer); stored.position > position {
 		return
 	}

@@ -20,10 +20,9 @@ func TestRenewalRestoresAnEntryThatAReplicaHasExpired(t *testing.T) {
 	follower.Expire(now)
 	encoded := record.Format{Dimension: 1}.Build([]record.Write{leader.BuildRenewal(&header, 5)})
 	renewal, _ := encoded.GetWrite(0)
-	renewedPosition, isRenewal := renewal.GetRenewedPosition()
-	require.True(t, isRenewal)
+	require.Equal(t, record.Renewal, renewal.Kind)
 	for _, table := range []*Table{&leader, &follower} {
-		table.CommitRenewal(&renewal, renewedPosition, encoded.GetCondition(0), now)
+		table.CommitRenewal(&renewal, encoded.GetCondition(0), now)
 		table.Expire(now + limits.RetryWindow)
 		restored, err := Decode(table.Encode(5))
 		require.NoError(t, err)
@@ -49,7 +48,7 @@ func TestRepeatedRenewalsDoNotGrowTheTable(t *testing.T) {
 			outcome, position := table.Lookup(buildHeader(index))
 			require.Equal(t, Duplicate, outcome)
 			require.Equal(t, index+1, position)
-			table.CommitRenewal(buildHeader(index), position, nil, now)
+			table.CommitRenewal(new(table.BuildRenewal(buildHeader(index), position).WriteHeader), nil, now)
 			require.LessOrEqual(t, table.Len(), idCount*8/7)
 		}
 		restored, err := Decode(table.Encode(idCount))

@@ -8,7 +8,7 @@ import (
 	"github.com/gunnarsen-visual/veclog/internal/format/record"
 )
 
-// A conditional write that skips all of its rows takes no position, and is stored like a claim. One that skips
+// A conditional write that skips all of its rows takes no position, and is stored as an empty write. One that skips
 // only some has a skipEntry beside its ordinary entry.
 
 type skipEntry struct {
@@ -66,7 +66,7 @@ func (t *Table) InsertSkippedRows(header *record.WriteHeader, position uint64, c
 
 // GetSkippedRows returns the rows that a write of rowCount requested rows has omitted, given the position that Lookup returned for it.
 func (t *Table) GetSkippedRows(position uint64, rowCount int) (skipped record.RowSet) {
-	if IsClaimPosition(position) {
+	if IsEmptyWritePosition(position) {
 		for index := range rowCount {
 			skipped.Add(index)
 		}

@@ -17,7 +17,7 @@ func TestSkippedRowsLastAsLongAsTheirWrite(t *testing.T) {
 		propose := func(table *Table) {
 			table.Insert(partial, 2, 0)
 			table.InsertSkippedRows(partial, 2, &record.Condition{SkippedRows: record.RowSet{0b010}})
-			table.ProposeClaim(empty, 0)
+			table.ProposeEmptyWrite(empty, 0)
 		}
 		getSkipped := func(table *Table, header *record.WriteHeader) record.RowSet {
 			if outcome, position := table.Lookup(header); outcome == Duplicate {
@@ -45,7 +45,7 @@ func TestSkippedRowsLastAsLongAsTheirWrite(t *testing.T) {
 
 		table = &Table{}
 		propose(table)
-		table.CommitClaim(empty, 0)
+		table.CommitEmptyWrite(empty, 0)
 		table = requireDecoded(table, math.MaxUint64-2)
 		require.Equal(t, record.RowSet{0b010}, getSkipped(table, partial))
 		require.Equal(t, record.RowSet{0b111}, getSkipped(table, empty))

@@ -21,7 +21,7 @@ const (
 	Absent Outcome = iota
 	// Duplicate means that the write already has a position.
 	Duplicate
-	// Mismatch means that the producer's sequence, or the claimed ID, was used with another payload.
+	// Mismatch means that the producer's sequence, or the bound request ID, was used with another payload.
 	Mismatch
 	// Expired means that the table can no longer determine whether the write is in the log.
 	Expired
@@ -47,21 +47,10 @@ type Table struct {
 // Lookup classifies an attempt, and returns the original position for a Duplicate.
 func (t *Table) Lookup(header *record.WriteHeader) (Outcome, uint64) {
 	stored, outcome := t.lookupID(header)
-	if header.Sequence == 0 && stored.payloadHash != header.PayloadHash {
-		// The request holds the claim of its ID, so any stored write belongs to an expired claim.
+	if header.Kind == record.RowWrite && header.Sequence == 0 && stored.payloadHash != header.PayloadHash {
+		// The request holds the binding of its ID, so any stored write belongs to an expired binding.
 		stored, outcome = result{}, Absent
 	}
-	return classifyAttempt(header, stored, outcome)
-}
-
-func (t *Table) lookupID(header *record.WriteHeader) (result, Outcome) {
-	if header.Sequence != 0 {
-		return t.producers.lookup(header)
-	}
-	return t.requests.lookup(header.Producer)
-}
-
-func classifyAttempt(header *record.WriteHeader, stored result, outcome Outcome) (Outcome, uint64) {
 	switch {
 	case outcome == Duplicate && stored.payloadHash != header.PayloadHash:
 		return Mismatch, 0
@@ -69,6 +58,14 @@ func classifyAttempt(header *record.WriteHeader, stored result, outcome Outcome)
 		return Expired, 0
 	}
 	return outcome, stored.position
+}
+
+func (t *Table) lookupID(header *record.WriteHeader) (result, Outcome) {
+	// A sequence fence is a duplicate of nothing, but must find the close of its producer.
+	if header.Sequence != 0 && header.Kind != record.SequenceFence {
+		return t.producers.lookup(header)
+	}
+	return t.requests.lookup(header.Producer)
 }
 
 // Insert records a write whose last row has the given position. It ignores a position that the table

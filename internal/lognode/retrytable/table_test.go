@@ -40,7 +40,7 @@ func (m *tableModel) attemptWrite(t *rapid.T) {
 		}
 	}
 	if header.Sequence == 0 && original >= 0 && m.now-m.log[original].logTime < limits.RetryWindow {
-		// The request's claim admits no other payload within the window.
+		// The request's binding admits no other payload within the window.
 		header.PayloadHash = m.log[original].header.PayloadHash
 	}
 	switch outcome, position := m.table.Lookup(&header); outcome {
@@ -97,13 +97,13 @@ func TestTableAgreesWithLog(t *testing.T) {
 	})
 }
 
-func TestOnlyCommittedClaimsOutliveTheirLeader(t *testing.T) {
+func TestOnlyCommittedBindingsOutliveTheirLeader(t *testing.T) {
 	var table Table
-	committed, proposed := record.WriteHeader{Producer: record.ProducerID{1}}, record.WriteHeader{Producer: record.ProducerID{2}}
-	table.ProposeClaim(&committed, 0)
-	table.ProposeClaim(&proposed, 0)
-	table.CommitClaim(&committed, generationSpan)
-	outcome, position := table.LookupClaim(&proposed)
+	committed, proposed := record.NewBinding(record.ProducerID{1}, 0, true), record.NewBinding(record.ProducerID{2}, 0, true)
+	table.ProposeEmptyWrite(&committed, 0)
+	table.ProposeEmptyWrite(&proposed, 0)
+	table.CommitEmptyWrite(&committed, generationSpan)
+	outcome, position := table.Lookup(&proposed)
 	require.Equal(t, Duplicate, outcome)
 	require.Positive(t, position, "a duplicate must wait for the commit")
 
@@ -112,9 +112,9 @@ func TestOnlyCommittedClaimsOutliveTheirLeader(t *testing.T) {
 	table.RollBack(&proposed, 0)
 	committed.PayloadHash++
 	for _, successor := range []*Table{&table, restored} {
-		outcome, _ = successor.LookupClaim(&proposed)
+		outcome, _ = successor.Lookup(&proposed)
 		require.Equal(t, Absent, outcome)
-		outcome, _ = successor.LookupClaim(&committed)
+		outcome, _ = successor.Lookup(&committed)
 		require.Equal(t, Mismatch, outcome)
 	}
 }

@@ -12,16 +12,16 @@ import (
 func TestRepeatedCloseExtendsTheCommittedOneAndNeverRemovesIt(t *testing.T) {
 	var table Table
 	header := record.NewProducerClose(record.ProducerID{1})
-	table.CommitClaim(&header, 0)
+	table.CommitEmptyWrite(&header, 0)
 
-	table.ProposeClaim(&header, 0)
+	table.ProposeEmptyWrite(&header, 0)
 	decoded, err := Decode(table.Encode(0))
 	require.NoError(t, err)
-	require.True(t, decoded.HasClaim(header.Producer), "a snapshot omits the committed close")
+	require.True(t, decoded.IsClosed(header.Producer), "a snapshot omits the committed close")
 	table.RollBack(&header, 0)
-	require.True(t, table.HasClaim(header.Producer), "a rollback removes the committed close")
+	require.True(t, table.IsClosed(header.Producer), "a rollback removes the committed close")
 
-	table.CommitClaim(&header, limits.RetryWindow)
+	table.CommitEmptyWrite(&header, limits.RetryWindow)
 	table.Expire(2 * limits.RetryWindow)
-	require.True(t, table.HasClaim(header.Producer))
+	require.True(t, table.IsClosed(header.Producer))
 }

@@ -2,18 +2,24 @@ package service
 
 import (
 	"context"
-	"math"
 
 	"google.golang.org/grpc/codes"
 
 	"github.com/gunnarsen-visual/veclog/api/veclogv1"
-	"github.com/gunnarsen-visual/veclog/internal/base/clock"
-	"github.com/gunnarsen-visual/veclog/internal/cluster/logclient"
 	"github.com/gunnarsen-visual/veclog/internal/cluster/security"
 	"github.com/gunnarsen-visual/veclog/internal/format/record"
 	"github.com/gunnarsen-visual/veclog/internal/gateway/apierror"
 	"github.com/gunnarsen-visual/veclog/internal/gateway/backend"
 )
+
+func (w *Writer) getWriteTicket(ctx context.Context, request *veclogv1.GetWriteTicketRequest) (*veclogv1.GetWriteTicketResponse, error) {
+	if request.Collection != "" {
+		if _, err := w.Collections.ResolveName(ctx, request.Collection); err != nil {
+			return nil, err
+		}
+	}
+	return &veclogv1.GetWriteTicketResponse{WriteTicket: w.identities.IssueTicket()}, nil
+}
 
 func (w *Writer) closeProducer(ctx context.Context, request *veclogv1.CloseProducerRequest) (*veclogv1.CloseProducerResponse, error) {
 	if size, expected := len(request.ProducerId), len(record.ProducerID{}); size != expected {
@@ -26,24 +32,7 @@ func (w *Writer) closeProducer(ctx context.Context, request *veclogv1.CloseProdu
 	if err != nil {
 		return nil, err
 	}
-	if target.ScopeError != nil {
-		// The alias can be switched back. Unlike a close, a sequence fence cannot replace the retry entry of another caller's request_id.
-		if !request.HasNoAbandonedWrites && w.hasWriteFences() {
-			err = w.commitSequenceFence(ctx, target, record.ProducerID(request.ProducerId), math.MaxUint64)
-		}
-		return &veclogv1.CloseProducerResponse{}, err
-	}
-	header := record.NewProducerClose(record.ProducerID(request.ProducerId))
-	if request.HasNoAbandonedWrites {
-		header = record.NewOptionalProducerClose(header.Producer)
-	}
-	writes := logclient.BuildGroupClaims(target.Schema, header, clock.Now())
-	for index, result := range w.Log.Append(ctx, target.Schema, writes) {
-		if result.Err != nil {
-			return nil, apierror.New(convertLogCode(result.Err.Code), "close producer in log group %d: %s", index, result.Err.Message)
-		}
-	}
-	return &veclogv1.CloseProducerResponse{}, nil
+	return &veclogv1.CloseProducerResponse{}, w.identities.CloseProducer(ctx, target, record.ProducerID(request.ProducerId), request.HasNoAbandonedWrites)
 }
 
 // resolveCloseTarget also finds a collection by its ID alone if that is in the caller's scope. The producer may have written to it
