@@ -37,6 +37,8 @@ type Query struct {
 	IncludeVector bool
 	// OutputAttributes names the attributes to return. Nil selects all, and any other empty slice none.
 	OutputAttributes []string
+	// Profile sets SearchResult.Profile.
+	Profile bool
 }
 
 // Hit is one result of a search.
@@ -55,6 +57,23 @@ type SearchResult struct {
 	Exact bool `json:"exact"`
 	// NextPageToken is the Query.PageToken for the next page. It does not tell whether more hits exist.
 	NextPageToken string `json:"next_page_token"`
+	// Profile has the gateway's calls to query nodes, in the order of their start.
+	Profile []QueryNodeProfile `json:"profile,omitempty"`
+}
+
+// QueryNodeProfile describes one call from a gateway to a query node. docs/monitoring.md explains the fields.
+type QueryNodeProfile struct {
+	Node        string  `json:"node"`
+	ShardCount  int     `json:"shard_count"`
+	Outcome     string  `json:"outcome"`
+	StartMs     float64 `json:"start_ms"`
+	DurationMs  float64 `json:"duration_ms"`
+	Method      string  `json:"method"`
+	QueueMs     float64 `json:"queue_ms"`
+	CPUMs       float64 `json:"cpu_ms"`
+	ListCount   uint64  `json:"list_count"`
+	EntryCount  uint64  `json:"entry_count"`
+	VectorCount uint64  `json:"vector_count"`
 }
 
 // Search returns the nearest neighbors of the query. They are exact unless the collection has an index.
@@ -102,7 +121,7 @@ func (q Query) encode() *veclogv1.SearchRequest {
 		Vector: q.Vector, Key: q.Key, TopK: encodeOptionalCount(q.TopK), Filter: q.Filter, MaxDistance: q.MaxDistance,
 		Exact: q.Exact, TargetRecall: encodeTargetRecall(q.TargetRecall),
 		Offset: uint32(q.Offset), PageToken: q.PageToken, GroupBy: q.GroupBy, GroupSize: encodeOptionalCount(q.GroupSize), IncludeVector: q.IncludeVector,
-		OutputAttributes: q.OutputAttributes, OmitAttributes: q.OutputAttributes != nil && len(q.OutputAttributes) == 0,
+		OutputAttributes: q.OutputAttributes, OmitAttributes: q.OutputAttributes != nil && len(q.OutputAttributes) == 0, Profile: q.Profile,
 	}
 }
 
@@ -110,5 +129,12 @@ func decodeSearchResult(response *veclogv1.SearchResponse) SearchResult {
 	hits := convertSlice(response.Hits, func(hit *veclogv1.Hit) Hit {
 		return Hit{Key: hit.Key, Distance: hit.Distance, Attributes: attributes.ToMap(attributes.FromMessage(hit)), Vector: decodeVector(hit)}
 	})
-	return SearchResult{Hits: hits, Position: response.Position, Exact: response.Exact, NextPageToken: response.NextPageToken}
+	result := SearchResult{Hits: hits, Position: response.Position, Exact: response.Exact, NextPageToken: response.NextPageToken}
+	for _, call := range response.Profile {
+		result.Profile = append(result.Profile, QueryNodeProfile{
+			Node: call.Node, ShardCount: int(call.ShardCount), Outcome: call.Outcome, StartMs: call.StartMs, DurationMs: call.DurationMs,
+			Method: call.Method, QueueMs: call.QueueMs, CPUMs: call.CpuMs, ListCount: call.ListCount, EntryCount: call.EntryCount, VectorCount: call.VectorCount,
+		})
+	}
+	return result
 }

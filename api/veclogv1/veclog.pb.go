@@ -4249,6 +4249,8 @@ type SearchRequest struct {
 	OutputAttributes []string `protobuf:"bytes,16,rep,name=output_attributes,json=outputAttributes,proto3" json:"output_attributes,omitempty"`
 	// Returns no attributes. Exclusive with output_attributes.
 	OmitAttributes bool `protobuf:"varint,17,opt,name=omit_attributes,json=omitAttributes,proto3" json:"omit_attributes,omitempty"`
+	// Returns what the search has cost on each query node.
+	Profile bool `protobuf:"varint,19,opt,name=profile,proto3" json:"profile,omitempty"`
 	// If set, the call fails with NOT_FOUND unless the collection, or a target of the alias, has this ID.
 	ExpectedId    string `protobuf:"bytes,15,opt,name=expected_id,json=expectedId,proto3" json:"expected_id,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -4404,6 +4406,13 @@ func (x *SearchRequest) GetOmitAttributes() bool {
 	return false
 }
 
+func (x *SearchRequest) GetProfile() bool {
+	if x != nil {
+		return x.Profile
+	}
+	return false
+}
+
 func (x *SearchRequest) GetExpectedId() string {
 	if x != nil {
 		return x.ExpectedId
@@ -4515,6 +4524,8 @@ type SearchResponse struct {
 	Exact bool `protobuf:"varint,3,opt,name=exact,proto3" json:"exact,omitempty"`
 	// The page_token for the next page. It does not tell whether more hits exist.
 	NextPageToken string `protobuf:"bytes,4,opt,name=next_page_token,json=nextPageToken,proto3" json:"next_page_token,omitempty"`
+	// Present only with profile. It has the gateway's calls to query nodes, in the order of their start.
+	Profile       []*QueryNodeProfile `protobuf:"bytes,5,rep,name=profile,proto3" json:"profile,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -4577,6 +4588,149 @@ func (x *SearchResponse) GetNextPageToken() string {
 	return ""
 }
 
+func (x *SearchResponse) GetProfile() []*QueryNodeProfile {
+	if x != nil {
+		return x.Profile
+	}
+	return nil
+}
+
+// QueryNodeProfile describes one call from a gateway to a query node. A retry or a hedge is a call of its own.
+type QueryNodeProfile struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Node  string                 `protobuf:"bytes,1,opt,name=node,proto3" json:"node,omitempty"`
+	// The number of shards that the call asked for.
+	ShardCount uint32 `protobuf:"varint,2,opt,name=shard_count,json=shardCount,proto3" json:"shard_count,omitempty"`
+	// "answered"; "unanswered" if the gateway stopped waiting; "lagging" if no shard was fresh enough; "lacks_lists" if the node
+	// left the search to a mirror with the index; or "failed".
+	Outcome string `protobuf:"bytes,3,opt,name=outcome,proto3" json:"outcome,omitempty"`
+	// The gateway measures when the call started, relative to the first, and how long it took.
+	StartMs    float64 `protobuf:"fixed64,4,opt,name=start_ms,json=startMs,proto3" json:"start_ms,omitempty"`
+	DurationMs float64 `protobuf:"fixed64,5,opt,name=duration_ms,json=durationMs,proto3" json:"duration_ms,omitempty"`
+	// The remaining fields come from the node. They are empty or zero without an answer, and during an upgrade.
+	// The method that gave the answer: "lists" or "lists_without_signatures" with the index, and otherwise "scan",
+	// "scan_during_build" or "scan_without_lists". The other fields include the attempts that preceded it.
+	Method string `protobuf:"bytes,6,opt,name=method,proto3" json:"method,omitempty"`
+	// The wait for other searches, and for the index to prepare the filter.
+	QueueMs float64 `protobuf:"fixed64,7,opt,name=queue_ms,json=queueMs,proto3" json:"queue_ms,omitempty"`
+	// The time for which the search held cores, summed over those cores. Searches that share a scan divide its time equally.
+	CpuMs float64 `protobuf:"fixed64,8,opt,name=cpu_ms,json=cpuMs,proto3" json:"cpu_ms,omitempty"`
+	// The inverted lists that were scanned, and their entries whose distance was estimated.
+	ListCount  uint64 `protobuf:"varint,9,opt,name=list_count,json=listCount,proto3" json:"list_count,omitempty"`
+	EntryCount uint64 `protobuf:"varint,10,opt,name=entry_count,json=entryCount,proto3" json:"entry_count,omitempty"`
+	// The stored vectors whose exact distance was computed after an estimate, plus the live rows of a scan.
+	VectorCount   uint64 `protobuf:"varint,11,opt,name=vector_count,json=vectorCount,proto3" json:"vector_count,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *QueryNodeProfile) Reset() {
+	*x = QueryNodeProfile{}
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[72]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *QueryNodeProfile) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*QueryNodeProfile) ProtoMessage() {}
+
+func (x *QueryNodeProfile) ProtoReflect() protoreflect.Message {
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[72]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use QueryNodeProfile.ProtoReflect.Descriptor instead.
+func (*QueryNodeProfile) Descriptor() ([]byte, []int) {
+	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{72}
+}
+
+func (x *QueryNodeProfile) GetNode() string {
+	if x != nil {
+		return x.Node
+	}
+	return ""
+}
+
+func (x *QueryNodeProfile) GetShardCount() uint32 {
+	if x != nil {
+		return x.ShardCount
+	}
+	return 0
+}
+
+func (x *QueryNodeProfile) GetOutcome() string {
+	if x != nil {
+		return x.Outcome
+	}
+	return ""
+}
+
+func (x *QueryNodeProfile) GetStartMs() float64 {
+	if x != nil {
+		return x.StartMs
+	}
+	return 0
+}
+
+func (x *QueryNodeProfile) GetDurationMs() float64 {
+	if x != nil {
+		return x.DurationMs
+	}
+	return 0
+}
+
+func (x *QueryNodeProfile) GetMethod() string {
+	if x != nil {
+		return x.Method
+	}
+	return ""
+}
+
+func (x *QueryNodeProfile) GetQueueMs() float64 {
+	if x != nil {
+		return x.QueueMs
+	}
+	return 0
+}
+
+func (x *QueryNodeProfile) GetCpuMs() float64 {
+	if x != nil {
+		return x.CpuMs
+	}
+	return 0
+}
+
+func (x *QueryNodeProfile) GetListCount() uint64 {
+	if x != nil {
+		return x.ListCount
+	}
+	return 0
+}
+
+func (x *QueryNodeProfile) GetEntryCount() uint64 {
+	if x != nil {
+		return x.EntryCount
+	}
+	return 0
+}
+
+func (x *QueryNodeProfile) GetVectorCount() uint64 {
+	if x != nil {
+		return x.VectorCount
+	}
+	return 0
+}
+
 type BatchSearchRequest struct {
 	state      protoimpl.MessageState `protogen:"open.v1"`
 	Collection string                 `protobuf:"bytes,1,opt,name=collection,proto3" json:"collection,omitempty"`
@@ -4593,7 +4747,7 @@ type BatchSearchRequest struct {
 
 func (x *BatchSearchRequest) Reset() {
 	*x = BatchSearchRequest{}
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[72]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[73]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4605,7 +4759,7 @@ func (x *BatchSearchRequest) String() string {
 func (*BatchSearchRequest) ProtoMessage() {}
 
 func (x *BatchSearchRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[72]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[73]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4618,7 +4772,7 @@ func (x *BatchSearchRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BatchSearchRequest.ProtoReflect.Descriptor instead.
 func (*BatchSearchRequest) Descriptor() ([]byte, []int) {
-	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{72}
+	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{73}
 }
 
 func (x *BatchSearchRequest) GetCollection() string {
@@ -4668,7 +4822,7 @@ type BatchSearchResponse struct {
 
 func (x *BatchSearchResponse) Reset() {
 	*x = BatchSearchResponse{}
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[73]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[74]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4680,7 +4834,7 @@ func (x *BatchSearchResponse) String() string {
 func (*BatchSearchResponse) ProtoMessage() {}
 
 func (x *BatchSearchResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[73]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[74]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4693,7 +4847,7 @@ func (x *BatchSearchResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BatchSearchResponse.ProtoReflect.Descriptor instead.
 func (*BatchSearchResponse) Descriptor() ([]byte, []int) {
-	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{73}
+	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{74}
 }
 
 func (x *BatchSearchResponse) GetResults() []*SearchResponse {
@@ -4726,7 +4880,7 @@ type GetRequest struct {
 
 func (x *GetRequest) Reset() {
 	*x = GetRequest{}
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[74]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[75]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4738,7 +4892,7 @@ func (x *GetRequest) String() string {
 func (*GetRequest) ProtoMessage() {}
 
 func (x *GetRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[74]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[75]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4751,7 +4905,7 @@ func (x *GetRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetRequest.ProtoReflect.Descriptor instead.
 func (*GetRequest) Descriptor() ([]byte, []int) {
-	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{74}
+	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{75}
 }
 
 func (x *GetRequest) GetCollection() string {
@@ -4807,7 +4961,7 @@ type GetResponse struct {
 
 func (x *GetResponse) Reset() {
 	*x = GetResponse{}
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[75]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[76]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4819,7 +4973,7 @@ func (x *GetResponse) String() string {
 func (*GetResponse) ProtoMessage() {}
 
 func (x *GetResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[75]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[76]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4832,7 +4986,7 @@ func (x *GetResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetResponse.ProtoReflect.Descriptor instead.
 func (*GetResponse) Descriptor() ([]byte, []int) {
-	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{75}
+	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{76}
 }
 
 func (x *GetResponse) GetRows() []*Row {
@@ -4871,7 +5025,7 @@ type ScanRequest struct {
 
 func (x *ScanRequest) Reset() {
 	*x = ScanRequest{}
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[76]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[77]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4883,7 +5037,7 @@ func (x *ScanRequest) String() string {
 func (*ScanRequest) ProtoMessage() {}
 
 func (x *ScanRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[76]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[77]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4896,7 +5050,7 @@ func (x *ScanRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ScanRequest.ProtoReflect.Descriptor instead.
 func (*ScanRequest) Descriptor() ([]byte, []int) {
-	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{76}
+	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{77}
 }
 
 func (x *ScanRequest) GetCollection() string {
@@ -4977,7 +5131,7 @@ type ScanResponse struct {
 
 func (x *ScanResponse) Reset() {
 	*x = ScanResponse{}
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[77]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[78]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4989,7 +5143,7 @@ func (x *ScanResponse) String() string {
 func (*ScanResponse) ProtoMessage() {}
 
 func (x *ScanResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[77]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[78]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5002,7 +5156,7 @@ func (x *ScanResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ScanResponse.ProtoReflect.Descriptor instead.
 func (*ScanResponse) Descriptor() ([]byte, []int) {
-	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{77}
+	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{78}
 }
 
 func (x *ScanResponse) GetRows() []*Row {
@@ -5048,7 +5202,7 @@ type CountRequest struct {
 
 func (x *CountRequest) Reset() {
 	*x = CountRequest{}
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[78]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[79]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5060,7 +5214,7 @@ func (x *CountRequest) String() string {
 func (*CountRequest) ProtoMessage() {}
 
 func (x *CountRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[78]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[79]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5073,7 +5227,7 @@ func (x *CountRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CountRequest.ProtoReflect.Descriptor instead.
 func (*CountRequest) Descriptor() ([]byte, []int) {
-	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{78}
+	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{79}
 }
 
 func (x *CountRequest) GetCollection() string {
@@ -5121,7 +5275,7 @@ type CountResponse struct {
 
 func (x *CountResponse) Reset() {
 	*x = CountResponse{}
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[79]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[80]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5133,7 +5287,7 @@ func (x *CountResponse) String() string {
 func (*CountResponse) ProtoMessage() {}
 
 func (x *CountResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[79]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[80]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5146,7 +5300,7 @@ func (x *CountResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CountResponse.ProtoReflect.Descriptor instead.
 func (*CountResponse) Descriptor() ([]byte, []int) {
-	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{79}
+	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{80}
 }
 
 func (x *CountResponse) GetRowCount() uint64 {
@@ -5177,7 +5331,7 @@ type ExportShardRequest struct {
 
 func (x *ExportShardRequest) Reset() {
 	*x = ExportShardRequest{}
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[80]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[81]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5189,7 +5343,7 @@ func (x *ExportShardRequest) String() string {
 func (*ExportShardRequest) ProtoMessage() {}
 
 func (x *ExportShardRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[80]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[81]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5202,7 +5356,7 @@ func (x *ExportShardRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ExportShardRequest.ProtoReflect.Descriptor instead.
 func (*ExportShardRequest) Descriptor() ([]byte, []int) {
-	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{80}
+	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{81}
 }
 
 func (x *ExportShardRequest) GetCollection() string {
@@ -5251,7 +5405,7 @@ type ExportShardResponse struct {
 
 func (x *ExportShardResponse) Reset() {
 	*x = ExportShardResponse{}
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[81]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[82]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5263,7 +5417,7 @@ func (x *ExportShardResponse) String() string {
 func (*ExportShardResponse) ProtoMessage() {}
 
 func (x *ExportShardResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[81]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[82]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5276,7 +5430,7 @@ func (x *ExportShardResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ExportShardResponse.ProtoReflect.Descriptor instead.
 func (*ExportShardResponse) Descriptor() ([]byte, []int) {
-	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{81}
+	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{82}
 }
 
 func (x *ExportShardResponse) GetPosition() string {
@@ -5302,7 +5456,7 @@ type FlushRequest struct {
 
 func (x *FlushRequest) Reset() {
 	*x = FlushRequest{}
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[82]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[83]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5314,7 +5468,7 @@ func (x *FlushRequest) String() string {
 func (*FlushRequest) ProtoMessage() {}
 
 func (x *FlushRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[82]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[83]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5327,7 +5481,7 @@ func (x *FlushRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FlushRequest.ProtoReflect.Descriptor instead.
 func (*FlushRequest) Descriptor() ([]byte, []int) {
-	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{82}
+	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{83}
 }
 
 func (x *FlushRequest) GetCollection() string {
@@ -5346,7 +5500,7 @@ type FlushResponse struct {
 
 func (x *FlushResponse) Reset() {
 	*x = FlushResponse{}
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[83]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[84]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5358,7 +5512,7 @@ func (x *FlushResponse) String() string {
 func (*FlushResponse) ProtoMessage() {}
 
 func (x *FlushResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[83]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[84]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5371,7 +5525,7 @@ func (x *FlushResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FlushResponse.ProtoReflect.Descriptor instead.
 func (*FlushResponse) Descriptor() ([]byte, []int) {
-	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{83}
+	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{84}
 }
 
 func (x *FlushResponse) GetPosition() string {
@@ -5390,7 +5544,7 @@ type ListShardsRequest struct {
 
 func (x *ListShardsRequest) Reset() {
 	*x = ListShardsRequest{}
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[84]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[85]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5402,7 +5556,7 @@ func (x *ListShardsRequest) String() string {
 func (*ListShardsRequest) ProtoMessage() {}
 
 func (x *ListShardsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[84]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[85]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5415,7 +5569,7 @@ func (x *ListShardsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListShardsRequest.ProtoReflect.Descriptor instead.
 func (*ListShardsRequest) Descriptor() ([]byte, []int) {
-	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{84}
+	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{85}
 }
 
 func (x *ListShardsRequest) GetCollection() string {
@@ -5442,7 +5596,7 @@ type Shard struct {
 
 func (x *Shard) Reset() {
 	*x = Shard{}
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[85]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[86]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5454,7 +5608,7 @@ func (x *Shard) String() string {
 func (*Shard) ProtoMessage() {}
 
 func (x *Shard) ProtoReflect() protoreflect.Message {
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[85]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[86]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5467,7 +5621,7 @@ func (x *Shard) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Shard.ProtoReflect.Descriptor instead.
 func (*Shard) Descriptor() ([]byte, []int) {
-	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{85}
+	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{86}
 }
 
 func (x *Shard) GetShard() uint32 {
@@ -5528,7 +5682,7 @@ type ListShardsResponse struct {
 
 func (x *ListShardsResponse) Reset() {
 	*x = ListShardsResponse{}
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[86]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[87]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5540,7 +5694,7 @@ func (x *ListShardsResponse) String() string {
 func (*ListShardsResponse) ProtoMessage() {}
 
 func (x *ListShardsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[86]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[87]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5553,7 +5707,7 @@ func (x *ListShardsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListShardsResponse.ProtoReflect.Descriptor instead.
 func (*ListShardsResponse) Descriptor() ([]byte, []int) {
-	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{86}
+	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{87}
 }
 
 func (x *ListShardsResponse) GetShards() []*Shard {
@@ -5573,7 +5727,7 @@ type ExplainRequest struct {
 
 func (x *ExplainRequest) Reset() {
 	*x = ExplainRequest{}
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[87]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[88]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5585,7 +5739,7 @@ func (x *ExplainRequest) String() string {
 func (*ExplainRequest) ProtoMessage() {}
 
 func (x *ExplainRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[87]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[88]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5598,7 +5752,7 @@ func (x *ExplainRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ExplainRequest.ProtoReflect.Descriptor instead.
 func (*ExplainRequest) Descriptor() ([]byte, []int) {
-	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{87}
+	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{88}
 }
 
 func (x *ExplainRequest) GetCollection() string {
@@ -5625,7 +5779,7 @@ type ExplainResponse struct {
 
 func (x *ExplainResponse) Reset() {
 	*x = ExplainResponse{}
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[88]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[89]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5637,7 +5791,7 @@ func (x *ExplainResponse) String() string {
 func (*ExplainResponse) ProtoMessage() {}
 
 func (x *ExplainResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[88]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[89]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5650,7 +5804,7 @@ func (x *ExplainResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ExplainResponse.ProtoReflect.Descriptor instead.
 func (*ExplainResponse) Descriptor() ([]byte, []int) {
-	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{88}
+	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{89}
 }
 
 func (x *ExplainResponse) GetShard() *ShardStatus {
@@ -5690,7 +5844,7 @@ type KeyReplica struct {
 
 func (x *KeyReplica) Reset() {
 	*x = KeyReplica{}
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[89]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[90]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5702,7 +5856,7 @@ func (x *KeyReplica) String() string {
 func (*KeyReplica) ProtoMessage() {}
 
 func (x *KeyReplica) ProtoReflect() protoreflect.Message {
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[89]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[90]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5715,7 +5869,7 @@ func (x *KeyReplica) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use KeyReplica.ProtoReflect.Descriptor instead.
 func (*KeyReplica) Descriptor() ([]byte, []int) {
-	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{89}
+	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{90}
 }
 
 func (x *KeyReplica) GetNode() string {
@@ -5784,7 +5938,7 @@ type GetStatusRequest struct {
 
 func (x *GetStatusRequest) Reset() {
 	*x = GetStatusRequest{}
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[90]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[91]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5796,7 +5950,7 @@ func (x *GetStatusRequest) String() string {
 func (*GetStatusRequest) ProtoMessage() {}
 
 func (x *GetStatusRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[90]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[91]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5809,7 +5963,7 @@ func (x *GetStatusRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetStatusRequest.ProtoReflect.Descriptor instead.
 func (*GetStatusRequest) Descriptor() ([]byte, []int) {
-	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{90}
+	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{91}
 }
 
 func (x *GetStatusRequest) GetSelection() *StatusSelection {
@@ -5832,7 +5986,7 @@ type StatusSelection struct {
 
 func (x *StatusSelection) Reset() {
 	*x = StatusSelection{}
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[91]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[92]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5844,7 +5998,7 @@ func (x *StatusSelection) String() string {
 func (*StatusSelection) ProtoMessage() {}
 
 func (x *StatusSelection) ProtoReflect() protoreflect.Message {
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[91]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[92]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5857,7 +6011,7 @@ func (x *StatusSelection) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StatusSelection.ProtoReflect.Descriptor instead.
 func (*StatusSelection) Descriptor() ([]byte, []int) {
-	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{91}
+	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{92}
 }
 
 func (x *StatusSelection) GetCollectionName() string {
@@ -5891,7 +6045,7 @@ type GetStatusResponse struct {
 
 func (x *GetStatusResponse) Reset() {
 	*x = GetStatusResponse{}
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[92]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[93]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5903,7 +6057,7 @@ func (x *GetStatusResponse) String() string {
 func (*GetStatusResponse) ProtoMessage() {}
 
 func (x *GetStatusResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[92]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[93]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5916,7 +6070,7 @@ func (x *GetStatusResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetStatusResponse.ProtoReflect.Descriptor instead.
 func (*GetStatusResponse) Descriptor() ([]byte, []int) {
-	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{92}
+	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{93}
 }
 
 func (x *GetStatusResponse) GetClusterId() string {
@@ -5976,7 +6130,7 @@ type Problem struct {
 
 func (x *Problem) Reset() {
 	*x = Problem{}
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[93]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[94]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5988,7 +6142,7 @@ func (x *Problem) String() string {
 func (*Problem) ProtoMessage() {}
 
 func (x *Problem) ProtoReflect() protoreflect.Message {
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[93]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[94]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6001,7 +6155,7 @@ func (x *Problem) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Problem.ProtoReflect.Descriptor instead.
 func (*Problem) Descriptor() ([]byte, []int) {
-	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{93}
+	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{94}
 }
 
 func (x *Problem) GetSeverity() string {
@@ -6061,7 +6215,7 @@ type NodeStatus struct {
 
 func (x *NodeStatus) Reset() {
 	*x = NodeStatus{}
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[94]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[95]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6073,7 +6227,7 @@ func (x *NodeStatus) String() string {
 func (*NodeStatus) ProtoMessage() {}
 
 func (x *NodeStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[94]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[95]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6086,7 +6240,7 @@ func (x *NodeStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NodeStatus.ProtoReflect.Descriptor instead.
 func (*NodeStatus) Descriptor() ([]byte, []int) {
-	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{94}
+	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{95}
 }
 
 func (x *NodeStatus) GetName() string {
@@ -6198,7 +6352,7 @@ type GatewayCounters struct {
 
 func (x *GatewayCounters) Reset() {
 	*x = GatewayCounters{}
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[95]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[96]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6210,7 +6364,7 @@ func (x *GatewayCounters) String() string {
 func (*GatewayCounters) ProtoMessage() {}
 
 func (x *GatewayCounters) ProtoReflect() protoreflect.Message {
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[95]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[96]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6223,7 +6377,7 @@ func (x *GatewayCounters) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GatewayCounters.ProtoReflect.Descriptor instead.
 func (*GatewayCounters) Descriptor() ([]byte, []int) {
-	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{95}
+	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{96}
 }
 
 func (x *GatewayCounters) GetAcknowledgedRowCount() uint64 {
@@ -6284,7 +6438,7 @@ type CallCounters struct {
 
 func (x *CallCounters) Reset() {
 	*x = CallCounters{}
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[96]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[97]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6296,7 +6450,7 @@ func (x *CallCounters) String() string {
 func (*CallCounters) ProtoMessage() {}
 
 func (x *CallCounters) ProtoReflect() protoreflect.Message {
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[96]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[97]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6309,7 +6463,7 @@ func (x *CallCounters) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CallCounters.ProtoReflect.Descriptor instead.
 func (*CallCounters) Descriptor() ([]byte, []int) {
-	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{96}
+	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{97}
 }
 
 func (x *CallCounters) GetMethod() string {
@@ -6376,7 +6530,7 @@ type ErrorCounter struct {
 
 func (x *ErrorCounter) Reset() {
 	*x = ErrorCounter{}
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[97]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[98]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6388,7 +6542,7 @@ func (x *ErrorCounter) String() string {
 func (*ErrorCounter) ProtoMessage() {}
 
 func (x *ErrorCounter) ProtoReflect() protoreflect.Message {
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[97]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[98]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6401,7 +6555,7 @@ func (x *ErrorCounter) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ErrorCounter.ProtoReflect.Descriptor instead.
 func (*ErrorCounter) Descriptor() ([]byte, []int) {
-	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{97}
+	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{98}
 }
 
 func (x *ErrorCounter) GetCode() string {
@@ -6443,7 +6597,7 @@ type LatencyBucket struct {
 
 func (x *LatencyBucket) Reset() {
 	*x = LatencyBucket{}
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[98]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[99]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6455,7 +6609,7 @@ func (x *LatencyBucket) String() string {
 func (*LatencyBucket) ProtoMessage() {}
 
 func (x *LatencyBucket) ProtoReflect() protoreflect.Message {
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[98]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[99]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6468,7 +6622,7 @@ func (x *LatencyBucket) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LatencyBucket.ProtoReflect.Descriptor instead.
 func (*LatencyBucket) Descriptor() ([]byte, []int) {
-	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{98}
+	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{99}
 }
 
 func (x *LatencyBucket) GetUpperBoundSeconds() float64 {
@@ -6502,7 +6656,7 @@ type CollectionStatus struct {
 
 func (x *CollectionStatus) Reset() {
 	*x = CollectionStatus{}
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[99]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[100]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6514,7 +6668,7 @@ func (x *CollectionStatus) String() string {
 func (*CollectionStatus) ProtoMessage() {}
 
 func (x *CollectionStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[99]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[100]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6527,7 +6681,7 @@ func (x *CollectionStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CollectionStatus.ProtoReflect.Descriptor instead.
 func (*CollectionStatus) Descriptor() ([]byte, []int) {
-	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{99}
+	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{100}
 }
 
 func (x *CollectionStatus) GetCollection() *Collection {
@@ -6604,7 +6758,7 @@ type CollectionSummary struct {
 
 func (x *CollectionSummary) Reset() {
 	*x = CollectionSummary{}
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[100]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[101]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6616,7 +6770,7 @@ func (x *CollectionSummary) String() string {
 func (*CollectionSummary) ProtoMessage() {}
 
 func (x *CollectionSummary) ProtoReflect() protoreflect.Message {
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[100]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[101]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6629,7 +6783,7 @@ func (x *CollectionSummary) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CollectionSummary.ProtoReflect.Descriptor instead.
 func (*CollectionSummary) Descriptor() ([]byte, []int) {
-	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{100}
+	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{101}
 }
 
 func (x *CollectionSummary) GetState() string {
@@ -6722,7 +6876,7 @@ type ShardMap struct {
 
 func (x *ShardMap) Reset() {
 	*x = ShardMap{}
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[101]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[102]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6734,7 +6888,7 @@ func (x *ShardMap) String() string {
 func (*ShardMap) ProtoMessage() {}
 
 func (x *ShardMap) ProtoReflect() protoreflect.Message {
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[101]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[102]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6747,7 +6901,7 @@ func (x *ShardMap) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ShardMap.ProtoReflect.Descriptor instead.
 func (*ShardMap) Descriptor() ([]byte, []int) {
-	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{101}
+	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{102}
 }
 
 func (x *ShardMap) GetStates() []uint32 {
@@ -6785,7 +6939,7 @@ type ShardDetail struct {
 
 func (x *ShardDetail) Reset() {
 	*x = ShardDetail{}
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[102]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[103]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6797,7 +6951,7 @@ func (x *ShardDetail) String() string {
 func (*ShardDetail) ProtoMessage() {}
 
 func (x *ShardDetail) ProtoReflect() protoreflect.Message {
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[102]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[103]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6810,7 +6964,7 @@ func (x *ShardDetail) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ShardDetail.ProtoReflect.Descriptor instead.
 func (*ShardDetail) Descriptor() ([]byte, []int) {
-	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{102}
+	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{103}
 }
 
 func (x *ShardDetail) GetStatus() *ShardStatus {
@@ -6859,7 +7013,7 @@ type ShardReplica struct {
 
 func (x *ShardReplica) Reset() {
 	*x = ShardReplica{}
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[103]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[104]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6871,7 +7025,7 @@ func (x *ShardReplica) String() string {
 func (*ShardReplica) ProtoMessage() {}
 
 func (x *ShardReplica) ProtoReflect() protoreflect.Message {
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[103]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[104]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6884,7 +7038,7 @@ func (x *ShardReplica) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ShardReplica.ProtoReflect.Descriptor instead.
 func (*ShardReplica) Descriptor() ([]byte, []int) {
-	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{103}
+	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{104}
 }
 
 func (x *ShardReplica) GetNode() string {
@@ -6955,7 +7109,7 @@ type ShardStatus struct {
 
 func (x *ShardStatus) Reset() {
 	*x = ShardStatus{}
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[104]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[105]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6967,7 +7121,7 @@ func (x *ShardStatus) String() string {
 func (*ShardStatus) ProtoMessage() {}
 
 func (x *ShardStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[104]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[105]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6980,7 +7134,7 @@ func (x *ShardStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ShardStatus.ProtoReflect.Descriptor instead.
 func (*ShardStatus) Descriptor() ([]byte, []int) {
-	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{104}
+	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{105}
 }
 
 func (x *ShardStatus) GetShard() uint32 {
@@ -7088,7 +7242,7 @@ type ErrorDetail struct {
 
 func (x *ErrorDetail) Reset() {
 	*x = ErrorDetail{}
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[105]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[106]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7100,7 +7254,7 @@ func (x *ErrorDetail) String() string {
 func (*ErrorDetail) ProtoMessage() {}
 
 func (x *ErrorDetail) ProtoReflect() protoreflect.Message {
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[105]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[106]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7113,7 +7267,7 @@ func (x *ErrorDetail) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ErrorDetail.ProtoReflect.Descriptor instead.
 func (*ErrorDetail) Descriptor() ([]byte, []int) {
-	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{105}
+	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{106}
 }
 
 func (x *ErrorDetail) GetMessage() string {
@@ -7529,7 +7683,7 @@ const file_api_veclogv1_veclog_proto_rawDesc = "" +
 	"\bresponse\x18\x02 \x01(\v2\x18.veclog.v1.WriteResponseR\bresponse\x12\x12\n" +
 	"\x04code\x18\x03 \x01(\rR\x04code\x12,\n" +
 	"\x05error\x18\x04 \x01(\v2\x16.veclog.v1.ErrorDetailR\x05error\x12$\n" +
-	"\x0eretry_delay_ms\x18\x05 \x01(\rR\fretryDelayMs\"\x83\x05\n" +
+	"\x0eretry_delay_ms\x18\x05 \x01(\rR\fretryDelayMs\"\x9d\x05\n" +
 	"\rSearchRequest\x12\x1e\n" +
 	"\n" +
 	"collection\x18\x01 \x01(\tR\n" +
@@ -7552,7 +7706,8 @@ const file_api_veclogv1_veclog_proto_rawDesc = "" +
 	"group_size\x18\r \x01(\rH\x03R\tgroupSize\x88\x01\x01\x12%\n" +
 	"\x0einclude_vector\x18\x0e \x01(\bR\rincludeVector\x12+\n" +
 	"\x11output_attributes\x18\x10 \x03(\tR\x10outputAttributes\x12'\n" +
-	"\x0fomit_attributes\x18\x11 \x01(\bR\x0eomitAttributes\x12\x1f\n" +
+	"\x0fomit_attributes\x18\x11 \x01(\bR\x0eomitAttributes\x12\x18\n" +
+	"\aprofile\x18\x13 \x01(\bR\aprofile\x12\x1f\n" +
 	"\vexpected_id\x18\x0f \x01(\tR\n" +
 	"expectedIdB\b\n" +
 	"\x06_top_kB\x0f\n" +
@@ -7568,12 +7723,30 @@ const file_api_veclogv1_veclog_proto_rawDesc = "" +
 	"\x0eexact_integers\x18\x04 \x01(\v2\x17.google.protobuf.StructR\rexactIntegers\x12\x16\n" +
 	"\x06vector\x18\x05 \x03(\x02R\x06vector\x12%\n" +
 	"\x0efloat16_vector\x18\x06 \x01(\fR\rfloat16Vector\x12'\n" +
-	"\x0fbfloat16_vector\x18\a \x01(\fR\x0ebfloat16Vector\"\x8e\x01\n" +
+	"\x0fbfloat16_vector\x18\a \x01(\fR\x0ebfloat16Vector\"\xc5\x01\n" +
 	"\x0eSearchResponse\x12\"\n" +
 	"\x04hits\x18\x01 \x03(\v2\x0e.veclog.v1.HitR\x04hits\x12\x1a\n" +
 	"\bposition\x18\x02 \x01(\tR\bposition\x12\x14\n" +
 	"\x05exact\x18\x03 \x01(\bR\x05exact\x12&\n" +
-	"\x0fnext_page_token\x18\x04 \x01(\tR\rnextPageToken\"\xcb\x01\n" +
+	"\x0fnext_page_token\x18\x04 \x01(\tR\rnextPageToken\x125\n" +
+	"\aprofile\x18\x05 \x03(\v2\x1b.veclog.v1.QueryNodeProfileR\aprofile\"\xca\x02\n" +
+	"\x10QueryNodeProfile\x12\x12\n" +
+	"\x04node\x18\x01 \x01(\tR\x04node\x12\x1f\n" +
+	"\vshard_count\x18\x02 \x01(\rR\n" +
+	"shardCount\x12\x18\n" +
+	"\aoutcome\x18\x03 \x01(\tR\aoutcome\x12\x19\n" +
+	"\bstart_ms\x18\x04 \x01(\x01R\astartMs\x12\x1f\n" +
+	"\vduration_ms\x18\x05 \x01(\x01R\n" +
+	"durationMs\x12\x16\n" +
+	"\x06method\x18\x06 \x01(\tR\x06method\x12\x19\n" +
+	"\bqueue_ms\x18\a \x01(\x01R\aqueueMs\x12\x15\n" +
+	"\x06cpu_ms\x18\b \x01(\x01R\x05cpuMs\x12\x1d\n" +
+	"\n" +
+	"list_count\x18\t \x01(\x04R\tlistCount\x12\x1f\n" +
+	"\ventry_count\x18\n" +
+	" \x01(\x04R\n" +
+	"entryCount\x12!\n" +
+	"\fvector_count\x18\v \x01(\x04R\vvectorCount\"\xcb\x01\n" +
 	"\x12BatchSearchRequest\x12\x1e\n" +
 	"\n" +
 	"collection\x18\x01 \x01(\tR\n" +
@@ -7875,7 +8048,7 @@ func file_api_veclogv1_veclog_proto_rawDescGZIP() []byte {
 	return file_api_veclogv1_veclog_proto_rawDescData
 }
 
-var file_api_veclogv1_veclog_proto_msgTypes = make([]protoimpl.MessageInfo, 110)
+var file_api_veclogv1_veclog_proto_msgTypes = make([]protoimpl.MessageInfo, 111)
 var file_api_veclogv1_veclog_proto_goTypes = []any{
 	(*Snapshot)(nil),                    // 0: veclog.v1.Snapshot
 	(*CreateSnapshotRequest)(nil),       // 1: veclog.v1.CreateSnapshotRequest
@@ -7949,76 +8122,77 @@ var file_api_veclogv1_veclog_proto_goTypes = []any{
 	(*SearchRequest)(nil),               // 69: veclog.v1.SearchRequest
 	(*Hit)(nil),                         // 70: veclog.v1.Hit
 	(*SearchResponse)(nil),              // 71: veclog.v1.SearchResponse
-	(*BatchSearchRequest)(nil),          // 72: veclog.v1.BatchSearchRequest
-	(*BatchSearchResponse)(nil),         // 73: veclog.v1.BatchSearchResponse
-	(*GetRequest)(nil),                  // 74: veclog.v1.GetRequest
-	(*GetResponse)(nil),                 // 75: veclog.v1.GetResponse
-	(*ScanRequest)(nil),                 // 76: veclog.v1.ScanRequest
-	(*ScanResponse)(nil),                // 77: veclog.v1.ScanResponse
-	(*CountRequest)(nil),                // 78: veclog.v1.CountRequest
-	(*CountResponse)(nil),               // 79: veclog.v1.CountResponse
-	(*ExportShardRequest)(nil),          // 80: veclog.v1.ExportShardRequest
-	(*ExportShardResponse)(nil),         // 81: veclog.v1.ExportShardResponse
-	(*FlushRequest)(nil),                // 82: veclog.v1.FlushRequest
-	(*FlushResponse)(nil),               // 83: veclog.v1.FlushResponse
-	(*ListShardsRequest)(nil),           // 84: veclog.v1.ListShardsRequest
-	(*Shard)(nil),                       // 85: veclog.v1.Shard
-	(*ListShardsResponse)(nil),          // 86: veclog.v1.ListShardsResponse
-	(*ExplainRequest)(nil),              // 87: veclog.v1.ExplainRequest
-	(*ExplainResponse)(nil),             // 88: veclog.v1.ExplainResponse
-	(*KeyReplica)(nil),                  // 89: veclog.v1.KeyReplica
-	(*GetStatusRequest)(nil),            // 90: veclog.v1.GetStatusRequest
-	(*StatusSelection)(nil),             // 91: veclog.v1.StatusSelection
-	(*GetStatusResponse)(nil),           // 92: veclog.v1.GetStatusResponse
-	(*Problem)(nil),                     // 93: veclog.v1.Problem
-	(*NodeStatus)(nil),                  // 94: veclog.v1.NodeStatus
-	(*GatewayCounters)(nil),             // 95: veclog.v1.GatewayCounters
-	(*CallCounters)(nil),                // 96: veclog.v1.CallCounters
-	(*ErrorCounter)(nil),                // 97: veclog.v1.ErrorCounter
-	(*LatencyBucket)(nil),               // 98: veclog.v1.LatencyBucket
-	(*CollectionStatus)(nil),            // 99: veclog.v1.CollectionStatus
-	(*CollectionSummary)(nil),           // 100: veclog.v1.CollectionSummary
-	(*ShardMap)(nil),                    // 101: veclog.v1.ShardMap
-	(*ShardDetail)(nil),                 // 102: veclog.v1.ShardDetail
-	(*ShardReplica)(nil),                // 103: veclog.v1.ShardReplica
-	(*ShardStatus)(nil),                 // 104: veclog.v1.ShardStatus
-	(*ErrorDetail)(nil),                 // 105: veclog.v1.ErrorDetail
-	nil,                                 // 106: veclog.v1.ImportRecord.AttributeTypesEntry
-	nil,                                 // 107: veclog.v1.Collection.AttributeTypesEntry
-	nil,                                 // 108: veclog.v1.CreateCollectionRequest.AttributeTypesEntry
-	nil,                                 // 109: veclog.v1.Index.RecallByKindEntry
-	(*timestamppb.Timestamp)(nil),       // 110: google.protobuf.Timestamp
-	(*durationpb.Duration)(nil),         // 111: google.protobuf.Duration
-	(*structpb.Struct)(nil),             // 112: google.protobuf.Struct
+	(*QueryNodeProfile)(nil),            // 72: veclog.v1.QueryNodeProfile
+	(*BatchSearchRequest)(nil),          // 73: veclog.v1.BatchSearchRequest
+	(*BatchSearchResponse)(nil),         // 74: veclog.v1.BatchSearchResponse
+	(*GetRequest)(nil),                  // 75: veclog.v1.GetRequest
+	(*GetResponse)(nil),                 // 76: veclog.v1.GetResponse
+	(*ScanRequest)(nil),                 // 77: veclog.v1.ScanRequest
+	(*ScanResponse)(nil),                // 78: veclog.v1.ScanResponse
+	(*CountRequest)(nil),                // 79: veclog.v1.CountRequest
+	(*CountResponse)(nil),               // 80: veclog.v1.CountResponse
+	(*ExportShardRequest)(nil),          // 81: veclog.v1.ExportShardRequest
+	(*ExportShardResponse)(nil),         // 82: veclog.v1.ExportShardResponse
+	(*FlushRequest)(nil),                // 83: veclog.v1.FlushRequest
+	(*FlushResponse)(nil),               // 84: veclog.v1.FlushResponse
+	(*ListShardsRequest)(nil),           // 85: veclog.v1.ListShardsRequest
+	(*Shard)(nil),                       // 86: veclog.v1.Shard
+	(*ListShardsResponse)(nil),          // 87: veclog.v1.ListShardsResponse
+	(*ExplainRequest)(nil),              // 88: veclog.v1.ExplainRequest
+	(*ExplainResponse)(nil),             // 89: veclog.v1.ExplainResponse
+	(*KeyReplica)(nil),                  // 90: veclog.v1.KeyReplica
+	(*GetStatusRequest)(nil),            // 91: veclog.v1.GetStatusRequest
+	(*StatusSelection)(nil),             // 92: veclog.v1.StatusSelection
+	(*GetStatusResponse)(nil),           // 93: veclog.v1.GetStatusResponse
+	(*Problem)(nil),                     // 94: veclog.v1.Problem
+	(*NodeStatus)(nil),                  // 95: veclog.v1.NodeStatus
+	(*GatewayCounters)(nil),             // 96: veclog.v1.GatewayCounters
+	(*CallCounters)(nil),                // 97: veclog.v1.CallCounters
+	(*ErrorCounter)(nil),                // 98: veclog.v1.ErrorCounter
+	(*LatencyBucket)(nil),               // 99: veclog.v1.LatencyBucket
+	(*CollectionStatus)(nil),            // 100: veclog.v1.CollectionStatus
+	(*CollectionSummary)(nil),           // 101: veclog.v1.CollectionSummary
+	(*ShardMap)(nil),                    // 102: veclog.v1.ShardMap
+	(*ShardDetail)(nil),                 // 103: veclog.v1.ShardDetail
+	(*ShardReplica)(nil),                // 104: veclog.v1.ShardReplica
+	(*ShardStatus)(nil),                 // 105: veclog.v1.ShardStatus
+	(*ErrorDetail)(nil),                 // 106: veclog.v1.ErrorDetail
+	nil,                                 // 107: veclog.v1.ImportRecord.AttributeTypesEntry
+	nil,                                 // 108: veclog.v1.Collection.AttributeTypesEntry
+	nil,                                 // 109: veclog.v1.CreateCollectionRequest.AttributeTypesEntry
+	nil,                                 // 110: veclog.v1.Index.RecallByKindEntry
+	(*timestamppb.Timestamp)(nil),       // 111: google.protobuf.Timestamp
+	(*durationpb.Duration)(nil),         // 112: google.protobuf.Duration
+	(*structpb.Struct)(nil),             // 113: google.protobuf.Struct
 }
 var file_api_veclogv1_veclog_proto_depIdxs = []int32{
-	110, // 0: veclog.v1.Snapshot.create_time:type_name -> google.protobuf.Timestamp
-	110, // 1: veclog.v1.Snapshot.expire_time:type_name -> google.protobuf.Timestamp
-	111, // 2: veclog.v1.CreateSnapshotRequest.retention:type_name -> google.protobuf.Duration
-	111, // 3: veclog.v1.SnapshotSchedule.interval:type_name -> google.protobuf.Duration
-	111, // 4: veclog.v1.SnapshotSchedule.retention:type_name -> google.protobuf.Duration
+	111, // 0: veclog.v1.Snapshot.create_time:type_name -> google.protobuf.Timestamp
+	111, // 1: veclog.v1.Snapshot.expire_time:type_name -> google.protobuf.Timestamp
+	112, // 2: veclog.v1.CreateSnapshotRequest.retention:type_name -> google.protobuf.Duration
+	112, // 3: veclog.v1.SnapshotSchedule.interval:type_name -> google.protobuf.Duration
+	112, // 4: veclog.v1.SnapshotSchedule.retention:type_name -> google.protobuf.Duration
 	0,   // 5: veclog.v1.ListSnapshotsResponse.snapshots:type_name -> veclog.v1.Snapshot
 	2,   // 6: veclog.v1.ListSnapshotsResponse.schedule:type_name -> veclog.v1.SnapshotSchedule
 	2,   // 7: veclog.v1.SetSnapshotScheduleRequest.schedule:type_name -> veclog.v1.SnapshotSchedule
 	31,  // 8: veclog.v1.RestoreProgress.collection:type_name -> veclog.v1.Collection
-	106, // 9: veclog.v1.ImportRecord.attribute_types:type_name -> veclog.v1.ImportRecord.AttributeTypesEntry
+	107, // 9: veclog.v1.ImportRecord.attribute_types:type_name -> veclog.v1.ImportRecord.AttributeTypesEntry
 	26,  // 10: veclog.v1.RecordImportRequest.record:type_name -> veclog.v1.ImportRecord
 	26,  // 11: veclog.v1.RecordImportResponse.records:type_name -> veclog.v1.ImportRecord
-	111, // 12: veclog.v1.Collection.seal_interval:type_name -> google.protobuf.Duration
-	107, // 13: veclog.v1.Collection.attribute_types:type_name -> veclog.v1.Collection.AttributeTypesEntry
-	111, // 14: veclog.v1.CreateCollectionRequest.seal_interval:type_name -> google.protobuf.Duration
-	108, // 15: veclog.v1.CreateCollectionRequest.attribute_types:type_name -> veclog.v1.CreateCollectionRequest.AttributeTypesEntry
+	112, // 12: veclog.v1.Collection.seal_interval:type_name -> google.protobuf.Duration
+	108, // 13: veclog.v1.Collection.attribute_types:type_name -> veclog.v1.Collection.AttributeTypesEntry
+	112, // 14: veclog.v1.CreateCollectionRequest.seal_interval:type_name -> google.protobuf.Duration
+	109, // 15: veclog.v1.CreateCollectionRequest.attribute_types:type_name -> veclog.v1.CreateCollectionRequest.AttributeTypesEntry
 	31,  // 16: veclog.v1.ListCollectionsResponse.collections:type_name -> veclog.v1.Collection
-	109, // 17: veclog.v1.Index.recall_by_kind:type_name -> veclog.v1.Index.RecallByKindEntry
+	110, // 17: veclog.v1.Index.recall_by_kind:type_name -> veclog.v1.Index.RecallByKindEntry
 	44,  // 18: veclog.v1.ListAliasesResponse.aliases:type_name -> veclog.v1.Alias
-	112, // 19: veclog.v1.Row.attributes:type_name -> google.protobuf.Struct
-	112, // 20: veclog.v1.Row.exact_integers:type_name -> google.protobuf.Struct
+	113, // 19: veclog.v1.Row.attributes:type_name -> google.protobuf.Struct
+	113, // 20: veclog.v1.Row.exact_integers:type_name -> google.protobuf.Struct
 	56,  // 21: veclog.v1.GetWriteTicketResponse.write_ticket:type_name -> veclog.v1.WriteTicket
 	52,  // 22: veclog.v1.InsertRequest.rows:type_name -> veclog.v1.Row
 	53,  // 23: veclog.v1.InsertRequest.producer:type_name -> veclog.v1.Producer
 	56,  // 24: veclog.v1.InsertRequest.write_ticket:type_name -> veclog.v1.WriteTicket
-	112, // 25: veclog.v1.RowUpdate.set:type_name -> google.protobuf.Struct
-	112, // 26: veclog.v1.RowUpdate.exact_integers:type_name -> google.protobuf.Struct
+	113, // 25: veclog.v1.RowUpdate.set:type_name -> google.protobuf.Struct
+	113, // 26: veclog.v1.RowUpdate.exact_integers:type_name -> google.protobuf.Struct
 	60,  // 27: veclog.v1.UpdateRequest.rows:type_name -> veclog.v1.RowUpdate
 	53,  // 28: veclog.v1.UpdateRequest.producer:type_name -> veclog.v1.Producer
 	56,  // 29: veclog.v1.UpdateRequest.write_ticket:type_name -> veclog.v1.WriteTicket
@@ -8028,126 +8202,127 @@ var file_api_veclogv1_veclog_proto_depIdxs = []int32{
 	66,  // 33: veclog.v1.WriteStreamRequest.writes:type_name -> veclog.v1.StreamedWrite
 	68,  // 34: veclog.v1.WriteStreamResponse.results:type_name -> veclog.v1.StreamedResult
 	64,  // 35: veclog.v1.StreamedResult.response:type_name -> veclog.v1.WriteResponse
-	105, // 36: veclog.v1.StreamedResult.error:type_name -> veclog.v1.ErrorDetail
-	112, // 37: veclog.v1.Hit.attributes:type_name -> google.protobuf.Struct
-	112, // 38: veclog.v1.Hit.exact_integers:type_name -> google.protobuf.Struct
+	106, // 36: veclog.v1.StreamedResult.error:type_name -> veclog.v1.ErrorDetail
+	113, // 37: veclog.v1.Hit.attributes:type_name -> google.protobuf.Struct
+	113, // 38: veclog.v1.Hit.exact_integers:type_name -> google.protobuf.Struct
 	70,  // 39: veclog.v1.SearchResponse.hits:type_name -> veclog.v1.Hit
-	69,  // 40: veclog.v1.BatchSearchRequest.searches:type_name -> veclog.v1.SearchRequest
-	71,  // 41: veclog.v1.BatchSearchResponse.results:type_name -> veclog.v1.SearchResponse
-	52,  // 42: veclog.v1.GetResponse.rows:type_name -> veclog.v1.Row
-	52,  // 43: veclog.v1.ScanResponse.rows:type_name -> veclog.v1.Row
-	52,  // 44: veclog.v1.ExportShardResponse.rows:type_name -> veclog.v1.Row
-	85,  // 45: veclog.v1.ListShardsResponse.shards:type_name -> veclog.v1.Shard
-	104, // 46: veclog.v1.ExplainResponse.shard:type_name -> veclog.v1.ShardStatus
-	89,  // 47: veclog.v1.ExplainResponse.replicas:type_name -> veclog.v1.KeyReplica
-	91,  // 48: veclog.v1.GetStatusRequest.selection:type_name -> veclog.v1.StatusSelection
-	94,  // 49: veclog.v1.GetStatusResponse.nodes:type_name -> veclog.v1.NodeStatus
-	99,  // 50: veclog.v1.GetStatusResponse.collections:type_name -> veclog.v1.CollectionStatus
-	93,  // 51: veclog.v1.GetStatusResponse.problem_details:type_name -> veclog.v1.Problem
-	95,  // 52: veclog.v1.NodeStatus.counters:type_name -> veclog.v1.GatewayCounters
-	98,  // 53: veclog.v1.GatewayCounters.insert_latency:type_name -> veclog.v1.LatencyBucket
-	98,  // 54: veclog.v1.GatewayCounters.search_latency:type_name -> veclog.v1.LatencyBucket
-	96,  // 55: veclog.v1.GatewayCounters.calls:type_name -> veclog.v1.CallCounters
-	97,  // 56: veclog.v1.CallCounters.errors:type_name -> veclog.v1.ErrorCounter
-	31,  // 57: veclog.v1.CollectionStatus.collection:type_name -> veclog.v1.Collection
-	104, // 58: veclog.v1.CollectionStatus.shards:type_name -> veclog.v1.ShardStatus
-	100, // 59: veclog.v1.CollectionStatus.summary:type_name -> veclog.v1.CollectionSummary
-	40,  // 60: veclog.v1.CollectionStatus.index:type_name -> veclog.v1.Index
-	101, // 61: veclog.v1.CollectionStatus.shard_map:type_name -> veclog.v1.ShardMap
-	102, // 62: veclog.v1.CollectionStatus.selected_shard:type_name -> veclog.v1.ShardDetail
-	104, // 63: veclog.v1.ShardDetail.status:type_name -> veclog.v1.ShardStatus
-	103, // 64: veclog.v1.ShardDetail.replicas:type_name -> veclog.v1.ShardReplica
-	56,  // 65: veclog.v1.ErrorDetail.write_ticket:type_name -> veclog.v1.WriteTicket
-	41,  // 66: veclog.v1.Index.RecallByKindEntry.value:type_name -> veclog.v1.RecallMeasurement
-	32,  // 67: veclog.v1.Veclog.CreateCollection:input_type -> veclog.v1.CreateCollectionRequest
-	38,  // 68: veclog.v1.Veclog.BeginCall:input_type -> veclog.v1.BeginCallRequest
-	33,  // 69: veclog.v1.Veclog.ListCollections:input_type -> veclog.v1.ListCollectionsRequest
-	35,  // 70: veclog.v1.Veclog.DescribeCollection:input_type -> veclog.v1.DescribeCollectionRequest
-	36,  // 71: veclog.v1.Veclog.DropCollection:input_type -> veclog.v1.DropCollectionRequest
-	45,  // 72: veclog.v1.Veclog.SetAlias:input_type -> veclog.v1.SetAliasRequest
-	46,  // 73: veclog.v1.Veclog.ListAliases:input_type -> veclog.v1.ListAliasesRequest
-	48,  // 74: veclog.v1.Veclog.DeleteAlias:input_type -> veclog.v1.DeleteAliasRequest
-	59,  // 75: veclog.v1.Veclog.Insert:input_type -> veclog.v1.InsertRequest
-	61,  // 76: veclog.v1.Veclog.Update:input_type -> veclog.v1.UpdateRequest
-	62,  // 77: veclog.v1.Veclog.Delete:input_type -> veclog.v1.DeleteRequest
-	65,  // 78: veclog.v1.Veclog.WriteStream:input_type -> veclog.v1.WriteStreamRequest
-	54,  // 79: veclog.v1.Veclog.GetWriteTicket:input_type -> veclog.v1.GetWriteTicketRequest
-	57,  // 80: veclog.v1.Veclog.CloseProducer:input_type -> veclog.v1.CloseProducerRequest
-	69,  // 81: veclog.v1.Veclog.Search:input_type -> veclog.v1.SearchRequest
-	72,  // 82: veclog.v1.Veclog.BatchSearch:input_type -> veclog.v1.BatchSearchRequest
-	74,  // 83: veclog.v1.Veclog.Get:input_type -> veclog.v1.GetRequest
-	76,  // 84: veclog.v1.Veclog.Scan:input_type -> veclog.v1.ScanRequest
-	78,  // 85: veclog.v1.Veclog.Count:input_type -> veclog.v1.CountRequest
-	80,  // 86: veclog.v1.Veclog.ExportShard:input_type -> veclog.v1.ExportShardRequest
-	82,  // 87: veclog.v1.Veclog.Flush:input_type -> veclog.v1.FlushRequest
-	42,  // 88: veclog.v1.Veclog.CreateIndex:input_type -> veclog.v1.CreateIndexRequest
-	43,  // 89: veclog.v1.Veclog.DescribeIndex:input_type -> veclog.v1.DescribeIndexRequest
-	50,  // 90: veclog.v1.Veclog.DropIndex:input_type -> veclog.v1.DropIndexRequest
-	84,  // 91: veclog.v1.Veclog.ListShards:input_type -> veclog.v1.ListShardsRequest
-	87,  // 92: veclog.v1.Veclog.Explain:input_type -> veclog.v1.ExplainRequest
-	90,  // 93: veclog.v1.Veclog.GetStatus:input_type -> veclog.v1.GetStatusRequest
-	29,  // 94: veclog.v1.Veclog.DrainNode:input_type -> veclog.v1.DrainNodeRequest
-	1,   // 95: veclog.v1.Veclog.CreateSnapshot:input_type -> veclog.v1.CreateSnapshotRequest
-	3,   // 96: veclog.v1.Veclog.ListSnapshots:input_type -> veclog.v1.ListSnapshotsRequest
-	5,   // 97: veclog.v1.Veclog.DeleteSnapshot:input_type -> veclog.v1.DeleteSnapshotRequest
-	7,   // 98: veclog.v1.Veclog.SetSnapshotSchedule:input_type -> veclog.v1.SetSnapshotScheduleRequest
-	9,   // 99: veclog.v1.Veclog.RestoreSnapshot:input_type -> veclog.v1.RestoreSnapshotRequest
-	10,  // 100: veclog.v1.Veclog.UndropCollection:input_type -> veclog.v1.UndropCollectionRequest
-	12,  // 101: veclog.v1.Veclog.ReadSnapshotObject:input_type -> veclog.v1.ReadSnapshotObjectRequest
-	14,  // 102: veclog.v1.Veclog.RecordBackupTarget:input_type -> veclog.v1.RecordBackupTargetRequest
-	16,  // 103: veclog.v1.Veclog.GetRestoreState:input_type -> veclog.v1.GetRestoreStateRequest
-	18,  // 104: veclog.v1.Veclog.BeginRestore:input_type -> veclog.v1.BeginRestoreRequest
-	20,  // 105: veclog.v1.Veclog.WriteRestoreObject:input_type -> veclog.v1.WriteRestoreObjectRequest
-	22,  // 106: veclog.v1.Veclog.CommitRestoreShard:input_type -> veclog.v1.CommitRestoreShardRequest
-	24,  // 107: veclog.v1.Veclog.CompleteRestore:input_type -> veclog.v1.CompleteRestoreRequest
-	27,  // 108: veclog.v1.Veclog.RecordImport:input_type -> veclog.v1.RecordImportRequest
-	31,  // 109: veclog.v1.Veclog.CreateCollection:output_type -> veclog.v1.Collection
-	39,  // 110: veclog.v1.Veclog.BeginCall:output_type -> veclog.v1.BeginCallResponse
-	34,  // 111: veclog.v1.Veclog.ListCollections:output_type -> veclog.v1.ListCollectionsResponse
-	31,  // 112: veclog.v1.Veclog.DescribeCollection:output_type -> veclog.v1.Collection
-	37,  // 113: veclog.v1.Veclog.DropCollection:output_type -> veclog.v1.DropCollectionResponse
-	44,  // 114: veclog.v1.Veclog.SetAlias:output_type -> veclog.v1.Alias
-	47,  // 115: veclog.v1.Veclog.ListAliases:output_type -> veclog.v1.ListAliasesResponse
-	49,  // 116: veclog.v1.Veclog.DeleteAlias:output_type -> veclog.v1.DeleteAliasResponse
-	64,  // 117: veclog.v1.Veclog.Insert:output_type -> veclog.v1.WriteResponse
-	64,  // 118: veclog.v1.Veclog.Update:output_type -> veclog.v1.WriteResponse
-	64,  // 119: veclog.v1.Veclog.Delete:output_type -> veclog.v1.WriteResponse
-	67,  // 120: veclog.v1.Veclog.WriteStream:output_type -> veclog.v1.WriteStreamResponse
-	55,  // 121: veclog.v1.Veclog.GetWriteTicket:output_type -> veclog.v1.GetWriteTicketResponse
-	58,  // 122: veclog.v1.Veclog.CloseProducer:output_type -> veclog.v1.CloseProducerResponse
-	71,  // 123: veclog.v1.Veclog.Search:output_type -> veclog.v1.SearchResponse
-	73,  // 124: veclog.v1.Veclog.BatchSearch:output_type -> veclog.v1.BatchSearchResponse
-	75,  // 125: veclog.v1.Veclog.Get:output_type -> veclog.v1.GetResponse
-	77,  // 126: veclog.v1.Veclog.Scan:output_type -> veclog.v1.ScanResponse
-	79,  // 127: veclog.v1.Veclog.Count:output_type -> veclog.v1.CountResponse
-	81,  // 128: veclog.v1.Veclog.ExportShard:output_type -> veclog.v1.ExportShardResponse
-	83,  // 129: veclog.v1.Veclog.Flush:output_type -> veclog.v1.FlushResponse
-	40,  // 130: veclog.v1.Veclog.CreateIndex:output_type -> veclog.v1.Index
-	40,  // 131: veclog.v1.Veclog.DescribeIndex:output_type -> veclog.v1.Index
-	51,  // 132: veclog.v1.Veclog.DropIndex:output_type -> veclog.v1.DropIndexResponse
-	86,  // 133: veclog.v1.Veclog.ListShards:output_type -> veclog.v1.ListShardsResponse
-	88,  // 134: veclog.v1.Veclog.Explain:output_type -> veclog.v1.ExplainResponse
-	92,  // 135: veclog.v1.Veclog.GetStatus:output_type -> veclog.v1.GetStatusResponse
-	30,  // 136: veclog.v1.Veclog.DrainNode:output_type -> veclog.v1.DrainNodeResponse
-	0,   // 137: veclog.v1.Veclog.CreateSnapshot:output_type -> veclog.v1.Snapshot
-	4,   // 138: veclog.v1.Veclog.ListSnapshots:output_type -> veclog.v1.ListSnapshotsResponse
-	6,   // 139: veclog.v1.Veclog.DeleteSnapshot:output_type -> veclog.v1.DeleteSnapshotResponse
-	8,   // 140: veclog.v1.Veclog.SetSnapshotSchedule:output_type -> veclog.v1.SetSnapshotScheduleResponse
-	11,  // 141: veclog.v1.Veclog.RestoreSnapshot:output_type -> veclog.v1.RestoreProgress
-	11,  // 142: veclog.v1.Veclog.UndropCollection:output_type -> veclog.v1.RestoreProgress
-	13,  // 143: veclog.v1.Veclog.ReadSnapshotObject:output_type -> veclog.v1.ReadSnapshotObjectResponse
-	15,  // 144: veclog.v1.Veclog.RecordBackupTarget:output_type -> veclog.v1.RecordBackupTargetResponse
-	17,  // 145: veclog.v1.Veclog.GetRestoreState:output_type -> veclog.v1.RestoreState
-	19,  // 146: veclog.v1.Veclog.BeginRestore:output_type -> veclog.v1.BeginRestoreResponse
-	21,  // 147: veclog.v1.Veclog.WriteRestoreObject:output_type -> veclog.v1.WriteRestoreObjectResponse
-	23,  // 148: veclog.v1.Veclog.CommitRestoreShard:output_type -> veclog.v1.CommitRestoreShardResponse
-	25,  // 149: veclog.v1.Veclog.CompleteRestore:output_type -> veclog.v1.CompleteRestoreResponse
-	28,  // 150: veclog.v1.Veclog.RecordImport:output_type -> veclog.v1.RecordImportResponse
-	109, // [109:151] is the sub-list for method output_type
-	67,  // [67:109] is the sub-list for method input_type
-	67,  // [67:67] is the sub-list for extension type_name
-	67,  // [67:67] is the sub-list for extension extendee
-	0,   // [0:67] is the sub-list for field type_name
+	72,  // 40: veclog.v1.SearchResponse.profile:type_name -> veclog.v1.QueryNodeProfile
+	69,  // 41: veclog.v1.BatchSearchRequest.searches:type_name -> veclog.v1.SearchRequest
+	71,  // 42: veclog.v1.BatchSearchResponse.results:type_name -> veclog.v1.SearchResponse
+	52,  // 43: veclog.v1.GetResponse.rows:type_name -> veclog.v1.Row
+	52,  // 44: veclog.v1.ScanResponse.rows:type_name -> veclog.v1.Row
+	52,  // 45: veclog.v1.ExportShardResponse.rows:type_name -> veclog.v1.Row
+	86,  // 46: veclog.v1.ListShardsResponse.shards:type_name -> veclog.v1.Shard
+	105, // 47: veclog.v1.ExplainResponse.shard:type_name -> veclog.v1.ShardStatus
+	90,  // 48: veclog.v1.ExplainResponse.replicas:type_name -> veclog.v1.KeyReplica
+	92,  // 49: veclog.v1.GetStatusRequest.selection:type_name -> veclog.v1.StatusSelection
+	95,  // 50: veclog.v1.GetStatusResponse.nodes:type_name -> veclog.v1.NodeStatus
+	100, // 51: veclog.v1.GetStatusResponse.collections:type_name -> veclog.v1.CollectionStatus
+	94,  // 52: veclog.v1.GetStatusResponse.problem_details:type_name -> veclog.v1.Problem
+	96,  // 53: veclog.v1.NodeStatus.counters:type_name -> veclog.v1.GatewayCounters
+	99,  // 54: veclog.v1.GatewayCounters.insert_latency:type_name -> veclog.v1.LatencyBucket
+	99,  // 55: veclog.v1.GatewayCounters.search_latency:type_name -> veclog.v1.LatencyBucket
+	97,  // 56: veclog.v1.GatewayCounters.calls:type_name -> veclog.v1.CallCounters
+	98,  // 57: veclog.v1.CallCounters.errors:type_name -> veclog.v1.ErrorCounter
+	31,  // 58: veclog.v1.CollectionStatus.collection:type_name -> veclog.v1.Collection
+	105, // 59: veclog.v1.CollectionStatus.shards:type_name -> veclog.v1.ShardStatus
+	101, // 60: veclog.v1.CollectionStatus.summary:type_name -> veclog.v1.CollectionSummary
+	40,  // 61: veclog.v1.CollectionStatus.index:type_name -> veclog.v1.Index
+	102, // 62: veclog.v1.CollectionStatus.shard_map:type_name -> veclog.v1.ShardMap
+	103, // 63: veclog.v1.CollectionStatus.selected_shard:type_name -> veclog.v1.ShardDetail
+	105, // 64: veclog.v1.ShardDetail.status:type_name -> veclog.v1.ShardStatus
+	104, // 65: veclog.v1.ShardDetail.replicas:type_name -> veclog.v1.ShardReplica
+	56,  // 66: veclog.v1.ErrorDetail.write_ticket:type_name -> veclog.v1.WriteTicket
+	41,  // 67: veclog.v1.Index.RecallByKindEntry.value:type_name -> veclog.v1.RecallMeasurement
+	32,  // 68: veclog.v1.Veclog.CreateCollection:input_type -> veclog.v1.CreateCollectionRequest
+	38,  // 69: veclog.v1.Veclog.BeginCall:input_type -> veclog.v1.BeginCallRequest
+	33,  // 70: veclog.v1.Veclog.ListCollections:input_type -> veclog.v1.ListCollectionsRequest
+	35,  // 71: veclog.v1.Veclog.DescribeCollection:input_type -> veclog.v1.DescribeCollectionRequest
+	36,  // 72: veclog.v1.Veclog.DropCollection:input_type -> veclog.v1.DropCollectionRequest
+	45,  // 73: veclog.v1.Veclog.SetAlias:input_type -> veclog.v1.SetAliasRequest
+	46,  // 74: veclog.v1.Veclog.ListAliases:input_type -> veclog.v1.ListAliasesRequest
+	48,  // 75: veclog.v1.Veclog.DeleteAlias:input_type -> veclog.v1.DeleteAliasRequest
+	59,  // 76: veclog.v1.Veclog.Insert:input_type -> veclog.v1.InsertRequest
+	61,  // 77: veclog.v1.Veclog.Update:input_type -> veclog.v1.UpdateRequest
+	62,  // 78: veclog.v1.Veclog.Delete:input_type -> veclog.v1.DeleteRequest
+	65,  // 79: veclog.v1.Veclog.WriteStream:input_type -> veclog.v1.WriteStreamRequest
+	54,  // 80: veclog.v1.Veclog.GetWriteTicket:input_type -> veclog.v1.GetWriteTicketRequest
+	57,  // 81: veclog.v1.Veclog.CloseProducer:input_type -> veclog.v1.CloseProducerRequest
+	69,  // 82: veclog.v1.Veclog.Search:input_type -> veclog.v1.SearchRequest
+	73,  // 83: veclog.v1.Veclog.BatchSearch:input_type -> veclog.v1.BatchSearchRequest
+	75,  // 84: veclog.v1.Veclog.Get:input_type -> veclog.v1.GetRequest
+	77,  // 85: veclog.v1.Veclog.Scan:input_type -> veclog.v1.ScanRequest
+	79,  // 86: veclog.v1.Veclog.Count:input_type -> veclog.v1.CountRequest
+	81,  // 87: veclog.v1.Veclog.ExportShard:input_type -> veclog.v1.ExportShardRequest
+	83,  // 88: veclog.v1.Veclog.Flush:input_type -> veclog.v1.FlushRequest
+	42,  // 89: veclog.v1.Veclog.CreateIndex:input_type -> veclog.v1.CreateIndexRequest
+	43,  // 90: veclog.v1.Veclog.DescribeIndex:input_type -> veclog.v1.DescribeIndexRequest
+	50,  // 91: veclog.v1.Veclog.DropIndex:input_type -> veclog.v1.DropIndexRequest
+	85,  // 92: veclog.v1.Veclog.ListShards:input_type -> veclog.v1.ListShardsRequest
+	88,  // 93: veclog.v1.Veclog.Explain:input_type -> veclog.v1.ExplainRequest
+	91,  // 94: veclog.v1.Veclog.GetStatus:input_type -> veclog.v1.GetStatusRequest
+	29,  // 95: veclog.v1.Veclog.DrainNode:input_type -> veclog.v1.DrainNodeRequest
+	1,   // 96: veclog.v1.Veclog.CreateSnapshot:input_type -> veclog.v1.CreateSnapshotRequest
+	3,   // 97: veclog.v1.Veclog.ListSnapshots:input_type -> veclog.v1.ListSnapshotsRequest
+	5,   // 98: veclog.v1.Veclog.DeleteSnapshot:input_type -> veclog.v1.DeleteSnapshotRequest
+	7,   // 99: veclog.v1.Veclog.SetSnapshotSchedule:input_type -> veclog.v1.SetSnapshotScheduleRequest
+	9,   // 100: veclog.v1.Veclog.RestoreSnapshot:input_type -> veclog.v1.RestoreSnapshotRequest
+	10,  // 101: veclog.v1.Veclog.UndropCollection:input_type -> veclog.v1.UndropCollectionRequest
+	12,  // 102: veclog.v1.Veclog.ReadSnapshotObject:input_type -> veclog.v1.ReadSnapshotObjectRequest
+	14,  // 103: veclog.v1.Veclog.RecordBackupTarget:input_type -> veclog.v1.RecordBackupTargetRequest
+	16,  // 104: veclog.v1.Veclog.GetRestoreState:input_type -> veclog.v1.GetRestoreStateRequest
+	18,  // 105: veclog.v1.Veclog.BeginRestore:input_type -> veclog.v1.BeginRestoreRequest
+	20,  // 106: veclog.v1.Veclog.WriteRestoreObject:input_type -> veclog.v1.WriteRestoreObjectRequest
+	22,  // 107: veclog.v1.Veclog.CommitRestoreShard:input_type -> veclog.v1.CommitRestoreShardRequest
+	24,  // 108: veclog.v1.Veclog.CompleteRestore:input_type -> veclog.v1.CompleteRestoreRequest
+	27,  // 109: veclog.v1.Veclog.RecordImport:input_type -> veclog.v1.RecordImportRequest
+	31,  // 110: veclog.v1.Veclog.CreateCollection:output_type -> veclog.v1.Collection
+	39,  // 111: veclog.v1.Veclog.BeginCall:output_type -> veclog.v1.BeginCallResponse
+	34,  // 112: veclog.v1.Veclog.ListCollections:output_type -> veclog.v1.ListCollectionsResponse
+	31,  // 113: veclog.v1.Veclog.DescribeCollection:output_type -> veclog.v1.Collection
+	37,  // 114: veclog.v1.Veclog.DropCollection:output_type -> veclog.v1.DropCollectionResponse
+	44,  // 115: veclog.v1.Veclog.SetAlias:output_type -> veclog.v1.Alias
+	47,  // 116: veclog.v1.Veclog.ListAliases:output_type -> veclog.v1.ListAliasesResponse
+	49,  // 117: veclog.v1.Veclog.DeleteAlias:output_type -> veclog.v1.DeleteAliasResponse
+	64,  // 118: veclog.v1.Veclog.Insert:output_type -> veclog.v1.WriteResponse
+	64,  // 119: veclog.v1.Veclog.Update:output_type -> veclog.v1.WriteResponse
+	64,  // 120: veclog.v1.Veclog.Delete:output_type -> veclog.v1.WriteResponse
+	67,  // 121: veclog.v1.Veclog.WriteStream:output_type -> veclog.v1.WriteStreamResponse
+	55,  // 122: veclog.v1.Veclog.GetWriteTicket:output_type -> veclog.v1.GetWriteTicketResponse
+	58,  // 123: veclog.v1.Veclog.CloseProducer:output_type -> veclog.v1.CloseProducerResponse
+	71,  // 124: veclog.v1.Veclog.Search:output_type -> veclog.v1.SearchResponse
+	74,  // 125: veclog.v1.Veclog.BatchSearch:output_type -> veclog.v1.BatchSearchResponse
+	76,  // 126: veclog.v1.Veclog.Get:output_type -> veclog.v1.GetResponse
+	78,  // 127: veclog.v1.Veclog.Scan:output_type -> veclog.v1.ScanResponse
+	80,  // 128: veclog.v1.Veclog.Count:output_type -> veclog.v1.CountResponse
+	82,  // 129: veclog.v1.Veclog.ExportShard:output_type -> veclog.v1.ExportShardResponse
+	84,  // 130: veclog.v1.Veclog.Flush:output_type -> veclog.v1.FlushResponse
+	40,  // 131: veclog.v1.Veclog.CreateIndex:output_type -> veclog.v1.Index
+	40,  // 132: veclog.v1.Veclog.DescribeIndex:output_type -> veclog.v1.Index
+	51,  // 133: veclog.v1.Veclog.DropIndex:output_type -> veclog.v1.DropIndexResponse
+	87,  // 134: veclog.v1.Veclog.ListShards:output_type -> veclog.v1.ListShardsResponse
+	89,  // 135: veclog.v1.Veclog.Explain:output_type -> veclog.v1.ExplainResponse
+	93,  // 136: veclog.v1.Veclog.GetStatus:output_type -> veclog.v1.GetStatusResponse
+	30,  // 137: veclog.v1.Veclog.DrainNode:output_type -> veclog.v1.DrainNodeResponse
+	0,   // 138: veclog.v1.Veclog.CreateSnapshot:output_type -> veclog.v1.Snapshot
+	4,   // 139: veclog.v1.Veclog.ListSnapshots:output_type -> veclog.v1.ListSnapshotsResponse
+	6,   // 140: veclog.v1.Veclog.DeleteSnapshot:output_type -> veclog.v1.DeleteSnapshotResponse
+	8,   // 141: veclog.v1.Veclog.SetSnapshotSchedule:output_type -> veclog.v1.SetSnapshotScheduleResponse
+	11,  // 142: veclog.v1.Veclog.RestoreSnapshot:output_type -> veclog.v1.RestoreProgress
+	11,  // 143: veclog.v1.Veclog.UndropCollection:output_type -> veclog.v1.RestoreProgress
+	13,  // 144: veclog.v1.Veclog.ReadSnapshotObject:output_type -> veclog.v1.ReadSnapshotObjectResponse
+	15,  // 145: veclog.v1.Veclog.RecordBackupTarget:output_type -> veclog.v1.RecordBackupTargetResponse
+	17,  // 146: veclog.v1.Veclog.GetRestoreState:output_type -> veclog.v1.RestoreState
+	19,  // 147: veclog.v1.Veclog.BeginRestore:output_type -> veclog.v1.BeginRestoreResponse
+	21,  // 148: veclog.v1.Veclog.WriteRestoreObject:output_type -> veclog.v1.WriteRestoreObjectResponse
+	23,  // 149: veclog.v1.Veclog.CommitRestoreShard:output_type -> veclog.v1.CommitRestoreShardResponse
+	25,  // 150: veclog.v1.Veclog.CompleteRestore:output_type -> veclog.v1.CompleteRestoreResponse
+	28,  // 151: veclog.v1.Veclog.RecordImport:output_type -> veclog.v1.RecordImportResponse
+	110, // [110:152] is the sub-list for method output_type
+	68,  // [68:110] is the sub-list for method input_type
+	68,  // [68:68] is the sub-list for extension type_name
+	68,  // [68:68] is the sub-list for extension extendee
+	0,   // [0:68] is the sub-list for field type_name
 }
 
 func init() { file_api_veclogv1_veclog_proto_init() }
@@ -8158,16 +8333,16 @@ func file_api_veclogv1_veclog_proto_init() {
 	file_api_veclogv1_veclog_proto_msgTypes[32].OneofWrappers = []any{}
 	file_api_veclogv1_veclog_proto_msgTypes[42].OneofWrappers = []any{}
 	file_api_veclogv1_veclog_proto_msgTypes[69].OneofWrappers = []any{}
-	file_api_veclogv1_veclog_proto_msgTypes[76].OneofWrappers = []any{}
-	file_api_veclogv1_veclog_proto_msgTypes[91].OneofWrappers = []any{}
-	file_api_veclogv1_veclog_proto_msgTypes[103].OneofWrappers = []any{}
+	file_api_veclogv1_veclog_proto_msgTypes[77].OneofWrappers = []any{}
+	file_api_veclogv1_veclog_proto_msgTypes[92].OneofWrappers = []any{}
+	file_api_veclogv1_veclog_proto_msgTypes[104].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_api_veclogv1_veclog_proto_rawDesc), len(file_api_veclogv1_veclog_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   110,
+			NumMessages:   111,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -36,6 +36,7 @@ func newSearchCommand() *cobra.Command {
 	flags.IntVar(&query.GroupSize, "group-size", 0, "maximum number of hits of each group (default 1)")
 	flags.BoolVar(&query.IncludeVector, "include-vector", false, "also print the vectors")
 	flags.StringSliceVar(&query.OutputAttributes, "output-attributes", nil, `comma-separated attributes to print; "" prints none (default: all)`)
+	flags.BoolVar(&query.Profile, "profile", false, "also print what the search has cost on each query node")
 	read := registerReadFlags(flags)
 	command.MarkFlagsOneRequired("vector", "key")
 	command.MarkFlagsMutuallyExclusive("vector", "key")
@@ -63,15 +64,15 @@ func newSearchCommand() *cobra.Command {
 }
 
 func printHits(output *printer, result client.SearchResult) error {
-	return output.printResult(result, buildHitTable(output, result.Hits)...)
+	return output.printResult(result, buildSearchTable(output, result)...)
 }
 
-// buildHitTable formats nothing if output does not print tables.
-func buildHitTable(output *printer, hits []client.Hit) [][]any {
+// buildSearchTable formats nothing if output does not print tables.
+func buildSearchTable(output *printer, result client.SearchResult) [][]any {
 	if output.useJSON {
 		return nil
 	}
-	table := [][]any{{"KEY", "DISTANCE", "ATTRIBUTES"}}
+	hits, table := result.Hits, [][]any{{"KEY", "DISTANCE", "ATTRIBUTES"}}
 	if len(hits) > 0 && hits[0].Vector != nil {
 		table[0] = append(table[0], "VECTOR")
 	}
@@ -81,6 +82,15 @@ func buildHitTable(output *printer, hits []client.Hit) [][]any {
 			cells = append(cells, formatJSON(hit.Vector))
 		}
 		table = append(table, cells)
+	}
+	if len(result.Profile) > 0 {
+		// An empty line ends the alignment of the columns.
+		table = append(table, nil, []any{"NODE", "SHARDS", "OUTCOME", "START MS", "DURATION MS", "METHOD", "QUEUE MS", "CPU MS", "LISTS", "ENTRIES", "VECTORS"})
+	}
+	for _, call := range result.Profile {
+		table = append(table, []any{
+			call.Node, call.ShardCount, call.Outcome, call.StartMs, call.DurationMs, call.Method, call.QueueMs, call.CPUMs, call.ListCount, call.EntryCount, call.VectorCount,
+		})
 	}
 	return table
 }
@@ -103,7 +113,7 @@ func newBatchSearchCommand() *cobra.Command {
 		}
 		var table [][]any
 		for index, result := range results {
-			table = append(append(table, []any{fmt.Sprint("Search ", index)}), buildHitTable(output, result.Hits)...)
+			table = append(append(table, []any{fmt.Sprint("Search ", index)}), buildSearchTable(output, result)...)
 		}
 		return output.printResult(map[string]any{"results": results}, table...)
 	})
@@ -165,6 +175,6 @@ func parseQuery(line []byte) (client.Query, error) {
 	return client.Query{
 		Vector: request.Vector, Key: request.Key, TopK: int(request.GetTopK()), Filter: request.Filter, MaxDistance: request.MaxDistance,
 		Exact: request.Exact, TargetRecall: request.GetTargetRecall(), Offset: int(request.Offset), PageToken: request.PageToken, GroupBy: request.GroupBy,
-		GroupSize: int(request.GetGroupSize()), IncludeVector: request.IncludeVector, OutputAttributes: request.OutputAttributes,
+		GroupSize: int(request.GetGroupSize()), IncludeVector: request.IncludeVector, OutputAttributes: request.OutputAttributes, Profile: request.Profile,
 	}, nil
 }

@@ -4,6 +4,7 @@ import (
 	"math/rand/v2"
 	"net/http/httptest"
 	"regexp"
+	"slices"
 	"strings"
 	"testing"
 
@@ -30,13 +31,14 @@ func TestEncodersAgreeWithTheStandardOnes(t *testing.T) {
 	requireJSONOf := func(t *rapid.T, message proto.Message, actual string) {
 		expected, err := responseOptions.Marshal(message)
 		require.NoError(t, err)
-		require.JSONEq(t, string(regexp.MustCompile(`, *"(exact_integers|b?float16_vector)": *(null|"")`).ReplaceAll(expected, nil)), actual)
+		require.JSONEq(t, string(regexp.MustCompile(`, *"(exact_integers|b?float16_vector|profile)": *(null|""|\[\])`).ReplaceAll(expected, nil)), actual)
 	}
 	rapid.Check(t, func(t *rapid.T) {
 		written := NewWriteResponse(token.FromPositions(1, rapid.SliceOf(rapid.Uint64()).Draw(t, "positions")))
 		requireJSONOf(t, written, string(encodeWriteResponse(written)))
 
 		fetched, found := &veclogv1.GetResponse{Position: written.Position}, &veclogv1.SearchResponse{Exact: rapid.Bool().Draw(t, "exact")}
+		found.Profile = slices.Repeat([]*veclogv1.QueryNodeProfile{{Node: "query-0", CpuMs: 0.25, EntryCount: 7}}, rapid.IntRange(0, 2).Draw(t, "callCount"))
 		fetchedEnvelope, foundEnvelope := proto.CloneOf(fetched), proto.CloneOf(found)
 		var storedRows []*querypb.Row
 		var storedHits []*querypb.Hit

@@ -105,8 +105,8 @@ func appendFields(data []byte, message protoreflect.Message, omittedName protore
 		if field.Name() == omittedName || decode.IsGRPCOnly(field.Name()) {
 			continue
 		}
-		// A hit has a vector only on request.
-		if field.IsList() && message.Descriptor().Name() == "Hit" && !message.Has(field) {
+		// A hit has a vector only on request, and so has a search response its profile.
+		if field.IsList() && (message.Descriptor().Name() == "Hit" || field.Name() == "profile") && !message.Has(field) {
 			continue
 		}
 		data = append(append(append(appendSeparator(data, memberCount), '"'), field.Name()...), `":`...)
@@ -118,9 +118,11 @@ func appendFields(data []byte, message protoreflect.Message, omittedName protore
 	return data, nil
 }
 
-// appendValue appends a vector or a scalar field.
+// appendValue appends a list of messages, a vector or a scalar field.
 func appendValue(data []byte, message protoreflect.Message, field protoreflect.FieldDescriptor) ([]byte, error) {
 	switch kind := field.Kind(); {
+	case field.IsList() && kind == protoreflect.MessageKind:
+		return appendMessages(data, message.Get(field).List())
 	case field.IsList():
 		data = append(data, '[')
 		for index, component := range message.Interface().(rowMessage).GetVector() {
@@ -135,6 +137,16 @@ func appendValue(data []byte, message protoreflect.Message, field protoreflect.F
 		// This is the JSON of a bool or a 32-bit integer.
 		return append(data, message.Get(field).String()...), nil
 	}
+}
+
+func appendMessages(data []byte, messages protoreflect.List) (_ []byte, err error) {
+	data = append(data, '[')
+	for index := range messages.Len() {
+		if data, err = responseOptions.MarshalAppend(appendSeparator(data, index), messages.Get(index).Message().Interface()); err != nil {
+			return nil, err
+		}
+	}
+	return append(data, ']'), nil
 }
 
 func appendSeparator(data []byte, elementIndex int) []byte {

@@ -36,6 +36,10 @@ type replicaCall struct {
 	// requiresLists is true if another replica of one of the shards may have the lists of the index.
 	requiresLists bool
 	cancel        context.CancelFunc
+	// The remaining fields are for a Trace. outcome is empty until the call has returned, and cost may be nil.
+	outcome string
+	endTime time.Time
+	cost    *querypb.SearchCost
 }
 
 func (c *replicaCall) hasShard(shardIndex uint32) bool {

@@ -88,6 +88,8 @@ type fanOut[Response queryResponse] struct {
 	tokenErrors chan error
 	responses   []Response
 	lastFailure error
+	// tracedCalls includes the calls before a restart.
+	tracedCalls []*replicaCall
 }
 
 // ReadShards returns responses that together cover each of query.Shards exactly once, and their position token.
@@ -100,7 +102,7 @@ func ReadShards[Response queryResponse](ctx context.Context, reader *Reader, pla
 	read := fanOut[Response]{
 		reader: reader, plan: plan, query: query,
 		tracker: newCoverageTracker(query.Shards, minimumPositions), results: make(chan callResult[Response], setCount),
-		responses: make([]Response, 0, setCount),
+		responses: make([]Response, 0, setCount), tracedCalls: make([]*replicaCall, 0, setCount),
 	}
 	if err := read.run(ctx); err != nil {
 		return nil, "", err
@@ -118,6 +120,7 @@ func (f *fanOut[Response]) run(ctx context.Context) error {
 	f.reader.health.recordRead()
 	startTime, hedgeChecks := time.Now(), time.NewTimer(hedgeCheckInterval)
 	defer hedgeChecks.Stop()
+	defer func() { GetTrace(ctx).recordRead(startTime, time.Now(), f.tracedCalls) }()
 	f.startFirstPhase()
 	for !f.isComplete(ctx) {
 		if err := f.reader.Collections.CheckNotDropped(f.plan.Collection); err != nil {
@@ -190,7 +193,7 @@ func (f *fanOut[Response]) restart() {
 
 func (f *fanOut[Response]) startCalls(ctx context.Context, now time.Time) {
 	for _, call := range f.tracker.planCalls(f.reader.getRoutes(f.plan.Collection), f.reader.health.listSuspects(now), now) {
-		if call.isHedge {
+		if f.tracedCalls = appendTracedCall(f.tracedCalls, call); call.isHedge {
 			f.reader.Metrics.Hedges.Inc()
 		}
 		var callContext context.Context
@@ -269,9 +272,11 @@ func (f *fanOut[Response]) handleResult(ctx context.Context, result callResult[R
 		return nil
 	}
 	call.cancel()
-	switch status.Code(err) {
-	case codes.OK:
+	if err == nil {
 		err = f.acceptResponse(call, result.response)
+	}
+	call.recordOutcome(result.response, err, time.Now())
+	switch status.Code(result.err) {
 	case codes.InvalidArgument:
 		return apierror.NewInvalid("%s", status.Convert(err).Message())
 	case codes.Aborted:

@@ -109,6 +109,10 @@ func (r *reader) attemptSearch(ctx context.Context, plan *fanout.Plan, request v
 	if request.GroupBy != "" {
 		query.GroupBy, query.GroupSize = request.GroupBy, cmp.Or(request.GetGroupSize(), 1)
 	}
+	var trace *fanout.Trace
+	if request.Profile {
+		ctx, trace = fanout.StartTrace(ctx)
+	}
 	ticket := gate.StartSearch(time.Now())
 	best, err := r.findBestHits(ctx, plan, reservation, query, offset+topK, ticket.ExpectedWait)
 	if err != nil {
@@ -131,7 +135,8 @@ func (r *reader) attemptSearch(ctx context.Context, plan *fanout.Plan, request v
 		page = earlierPages.selectUnreturnedHits(best.hits, topK, int(query.GroupSize))
 	}
 	envelope := &veclogv1.SearchResponse{
-		Position: best.position, Exact: !best.isApproximate, NextPageToken: earlierPages.appendHits(page, offset+topK).encode(r.Catalog.GetState().FeatureVersion),
+		Position: best.position, Exact: !best.isApproximate, Profile: trace.BuildProfile(),
+		NextPageToken: earlierPages.appendHits(page, offset+topK).encode(r.Catalog.GetState().FeatureVersion),
 	}
 	response, err := reservation.HoldRows(encode.NewRows(envelope, "hits", encode.ConvertHits(ctx, page, plan.Space.Type)))
 	return response, best.position, err

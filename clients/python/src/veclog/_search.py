@@ -1,6 +1,7 @@
 """The requests and results of searches."""
 
 from collections.abc import Iterable, Mapping
+from dataclasses import fields
 from typing import Any, TypedDict, cast
 
 import numpy as np
@@ -10,7 +11,7 @@ from . import _conversion as conversion
 from . import veclog_pb2 as api
 from ._attributes import decode_attributes
 from ._errors import InvalidArgumentError
-from ._types import SearchResult
+from ._types import QueryNodeProfile, SearchResult
 from ._vectors import extract_vectors
 
 
@@ -34,6 +35,7 @@ class SearchOptions(TypedDict, total=False):
         group_size: Default 1.
         include_vector: Set SearchResult.vectors.
         output_attributes: The attributes to return. None selects all, and an empty list none.
+        profile: Set SearchResult.profile.
     """
 
     key: str | None
@@ -48,6 +50,7 @@ class SearchOptions(TypedDict, total=False):
     group_size: int | None
     include_vector: bool
     output_attributes: Iterable[str] | None
+    profile: bool
 
 
 class Search(SearchOptions, total=False):
@@ -87,6 +90,10 @@ def fill_batch_request(
             raise InvalidArgumentError(f"searches[{index}]: {error}") from error
 
 
+def _decode_profile(call: api.QueryNodeProfile) -> QueryNodeProfile:
+    return QueryNodeProfile(**{field.name: getattr(call, field.name) for field in fields(QueryNodeProfile)})
+
+
 def decode_search_result(response: api.SearchResponse, include_vector: bool) -> SearchResult:
     """Decode a response, whose hits it may clear."""
     hits = list(response.hits)
@@ -98,4 +105,5 @@ def decode_search_result(response: api.SearchResponse, include_vector: bool) -> 
         exact=response.exact,
         vectors=extract_vectors(hits) if include_vector else None,
         next_page_token=response.next_page_token,
+        profile=[_decode_profile(call) for call in response.profile],
     )

@@ -101,6 +101,23 @@ class Hit(NamedTuple):
     attributes: Attributes
 
 
+@dataclass(frozen=True)
+class QueryNodeProfile:
+    """One call from a gateway to a query node. docs/monitoring.md explains the fields."""
+
+    node: str
+    shard_count: int
+    outcome: str
+    start_ms: float
+    duration_ms: float
+    method: str
+    queue_ms: float
+    cpu_ms: float
+    list_count: int
+    entry_count: int
+    vector_count: int
+
+
 @dataclass(frozen=True, eq=False)
 class SearchResult:
     """Hits as columns, ordered by distance and then by key. Iteration yields each Hit."""
@@ -115,6 +132,8 @@ class SearchResult:
     vectors: NDArray[np.float32] | None = None
     # The page_token for the next page. It does not tell whether more hits exist.
     next_page_token: str = ""
+    # With profile, the gateway's calls to query nodes, in the order of their start.
+    profile: list[QueryNodeProfile] = field(default_factory=list)
 
     def __len__(self) -> int:
         return len(self.keys)

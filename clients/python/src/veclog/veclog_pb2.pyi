@@ -703,7 +703,7 @@ class StreamedResult(_message.Message):
     def __init__(self, id: _Optional[int] = ..., response: _Optional[_Union[WriteResponse, _Mapping]] = ..., code: _Optional[int] = ..., error: _Optional[_Union[ErrorDetail, _Mapping]] = ..., retry_delay_ms: _Optional[int] = ...) -> None: ...
 
 class SearchRequest(_message.Message):
-    __slots__ = ("collection", "vector", "key", "top_k", "filter", "max_distance", "positions", "consistency", "exact", "target_recall", "offset", "page_token", "group_by", "group_size", "include_vector", "output_attributes", "omit_attributes", "expected_id")
+    __slots__ = ("collection", "vector", "key", "top_k", "filter", "max_distance", "positions", "consistency", "exact", "target_recall", "offset", "page_token", "group_by", "group_size", "include_vector", "output_attributes", "omit_attributes", "profile", "expected_id")
     COLLECTION_FIELD_NUMBER: _ClassVar[int]
     VECTOR_FIELD_NUMBER: _ClassVar[int]
     KEY_FIELD_NUMBER: _ClassVar[int]
@@ -721,6 +721,7 @@ class SearchRequest(_message.Message):
     INCLUDE_VECTOR_FIELD_NUMBER: _ClassVar[int]
     OUTPUT_ATTRIBUTES_FIELD_NUMBER: _ClassVar[int]
     OMIT_ATTRIBUTES_FIELD_NUMBER: _ClassVar[int]
+    PROFILE_FIELD_NUMBER: _ClassVar[int]
     EXPECTED_ID_FIELD_NUMBER: _ClassVar[int]
     collection: str
     vector: _containers.RepeatedScalarFieldContainer[float]
@@ -739,8 +740,9 @@ class SearchRequest(_message.Message):
     include_vector: bool
     output_attributes: _containers.RepeatedScalarFieldContainer[str]
     omit_attributes: bool
+    profile: bool
     expected_id: str
-    def __init__(self, collection: _Optional[str] = ..., vector: _Optional[_Iterable[float]] = ..., key: _Optional[str] = ..., top_k: _Optional[int] = ..., filter: _Optional[str] = ..., max_distance: _Optional[float] = ..., positions: _Optional[_Iterable[str]] = ..., consistency: _Optional[str] = ..., exact: bool = ..., target_recall: _Optional[float] = ..., offset: _Optional[int] = ..., page_token: _Optional[str] = ..., group_by: _Optional[str] = ..., group_size: _Optional[int] = ..., include_vector: bool = ..., output_attributes: _Optional[_Iterable[str]] = ..., omit_attributes: bool = ..., expected_id: _Optional[str] = ...) -> None: ...
+    def __init__(self, collection: _Optional[str] = ..., vector: _Optional[_Iterable[float]] = ..., key: _Optional[str] = ..., top_k: _Optional[int] = ..., filter: _Optional[str] = ..., max_distance: _Optional[float] = ..., positions: _Optional[_Iterable[str]] = ..., consistency: _Optional[str] = ..., exact: bool = ..., target_recall: _Optional[float] = ..., offset: _Optional[int] = ..., page_token: _Optional[str] = ..., group_by: _Optional[str] = ..., group_size: _Optional[int] = ..., include_vector: bool = ..., output_attributes: _Optional[_Iterable[str]] = ..., omit_attributes: bool = ..., profile: bool = ..., expected_id: _Optional[str] = ...) -> None: ...
 
 class Hit(_message.Message):
     __slots__ = ("key", "distance", "attributes", "exact_integers", "vector", "float16_vector", "bfloat16_vector")
@@ -761,16 +763,44 @@ class Hit(_message.Message):
     def __init__(self, key: _Optional[str] = ..., distance: _Optional[float] = ..., attributes: _Optional[_Union[_struct_pb2.Struct, _Mapping]] = ..., exact_integers: _Optional[_Union[_struct_pb2.Struct, _Mapping]] = ..., vector: _Optional[_Iterable[float]] = ..., float16_vector: _Optional[bytes] = ..., bfloat16_vector: _Optional[bytes] = ...) -> None: ...
 
 class SearchResponse(_message.Message):
-    __slots__ = ("hits", "position", "exact", "next_page_token")
+    __slots__ = ("hits", "position", "exact", "next_page_token", "profile")
     HITS_FIELD_NUMBER: _ClassVar[int]
     POSITION_FIELD_NUMBER: _ClassVar[int]
     EXACT_FIELD_NUMBER: _ClassVar[int]
     NEXT_PAGE_TOKEN_FIELD_NUMBER: _ClassVar[int]
+    PROFILE_FIELD_NUMBER: _ClassVar[int]
     hits: _containers.RepeatedCompositeFieldContainer[Hit]
     position: str
     exact: bool
     next_page_token: str
-    def __init__(self, hits: _Optional[_Iterable[_Union[Hit, _Mapping]]] = ..., position: _Optional[str] = ..., exact: bool = ..., next_page_token: _Optional[str] = ...) -> None: ...
+    profile: _containers.RepeatedCompositeFieldContainer[QueryNodeProfile]
+    def __init__(self, hits: _Optional[_Iterable[_Union[Hit, _Mapping]]] = ..., position: _Optional[str] = ..., exact: bool = ..., next_page_token: _Optional[str] = ..., profile: _Optional[_Iterable[_Union[QueryNodeProfile, _Mapping]]] = ...) -> None: ...
+
+class QueryNodeProfile(_message.Message):
+    __slots__ = ("node", "shard_count", "outcome", "start_ms", "duration_ms", "method", "queue_ms", "cpu_ms", "list_count", "entry_count", "vector_count")
+    NODE_FIELD_NUMBER: _ClassVar[int]
+    SHARD_COUNT_FIELD_NUMBER: _ClassVar[int]
+    OUTCOME_FIELD_NUMBER: _ClassVar[int]
+    START_MS_FIELD_NUMBER: _ClassVar[int]
+    DURATION_MS_FIELD_NUMBER: _ClassVar[int]
+    METHOD_FIELD_NUMBER: _ClassVar[int]
+    QUEUE_MS_FIELD_NUMBER: _ClassVar[int]
+    CPU_MS_FIELD_NUMBER: _ClassVar[int]
+    LIST_COUNT_FIELD_NUMBER: _ClassVar[int]
+    ENTRY_COUNT_FIELD_NUMBER: _ClassVar[int]
+    VECTOR_COUNT_FIELD_NUMBER: _ClassVar[int]
+    node: str
+    shard_count: int
+    outcome: str
+    start_ms: float
+    duration_ms: float
+    method: str
+    queue_ms: float
+    cpu_ms: float
+    list_count: int
+    entry_count: int
+    vector_count: int
+    def __init__(self, node: _Optional[str] = ..., shard_count: _Optional[int] = ..., outcome: _Optional[str] = ..., start_ms: _Optional[float] = ..., duration_ms: _Optional[float] = ..., method: _Optional[str] = ..., queue_ms: _Optional[float] = ..., cpu_ms: _Optional[float] = ..., list_count: _Optional[int] = ..., entry_count: _Optional[int] = ..., vector_count: _Optional[int] = ...) -> None: ...
 
 class BatchSearchRequest(_message.Message):
     __slots__ = ("collection", "searches", "positions", "consistency", "expected_id")

@@ -21,6 +21,68 @@ const (
 	_ = protoimpl.EnforceVersion(protoimpl.MaxVersion - 20)
 )
 
+// SearchMethod is a way in which a node answers a search. The values are below 16, because they are part of a scheduler class.
+type SearchMethod int32
+
+const (
+	SearchMethod_SEARCH_METHOD_UNSPECIFIED SearchMethod = 0
+	// An exact scan, because the search needs one or it is the cheapest method.
+	SearchMethod_SEARCH_METHOD_SCAN SearchMethod = 1
+	// Exact scans for lack of lists. The second means that the node cannot build them.
+	SearchMethod_SEARCH_METHOD_SCAN_DURING_BUILD  SearchMethod = 2
+	SearchMethod_SEARCH_METHOD_SCAN_WITHOUT_LISTS SearchMethod = 3
+	SearchMethod_SEARCH_METHOD_LISTS              SearchMethod = 4
+	// A limited search of the lists, while the signature columns of its filter are being built.
+	SearchMethod_SEARCH_METHOD_LISTS_WITHOUT_SIGNATURES SearchMethod = 5
+)
+
+// Enum value maps for SearchMethod.
+var (
+	SearchMethod_name = map[int32]string{
+		0: "SEARCH_METHOD_UNSPECIFIED",
+		1: "SEARCH_METHOD_SCAN",
+		2: "SEARCH_METHOD_SCAN_DURING_BUILD",
+		3: "SEARCH_METHOD_SCAN_WITHOUT_LISTS",
+		4: "SEARCH_METHOD_LISTS",
+		5: "SEARCH_METHOD_LISTS_WITHOUT_SIGNATURES",
+	}
+	SearchMethod_value = map[string]int32{
+		"SEARCH_METHOD_UNSPECIFIED":              0,
+		"SEARCH_METHOD_SCAN":                     1,
+		"SEARCH_METHOD_SCAN_DURING_BUILD":        2,
+		"SEARCH_METHOD_SCAN_WITHOUT_LISTS":       3,
+		"SEARCH_METHOD_LISTS":                    4,
+		"SEARCH_METHOD_LISTS_WITHOUT_SIGNATURES": 5,
+	}
+)
+
+func (x SearchMethod) Enum() *SearchMethod {
+	p := new(SearchMethod)
+	*p = x
+	return p
+}
+
+func (x SearchMethod) String() string {
+	return protoimpl.X.EnumStringOf(x.Descriptor(), protoreflect.EnumNumber(x))
+}
+
+func (SearchMethod) Descriptor() protoreflect.EnumDescriptor {
+	return file_internal_cluster_rpc_querypb_query_proto_enumTypes[0].Descriptor()
+}
+
+func (SearchMethod) Type() protoreflect.EnumType {
+	return &file_internal_cluster_rpc_querypb_query_proto_enumTypes[0]
+}
+
+func (x SearchMethod) Number() protoreflect.EnumNumber {
+	return protoreflect.EnumNumber(x)
+}
+
+// Deprecated: Use SearchMethod.Descriptor instead.
+func (SearchMethod) EnumDescriptor() ([]byte, []int) {
+	return file_internal_cluster_rpc_querypb_query_proto_rawDescGZIP(), []int{0}
+}
+
 // Selection names the shards to read. A view qualifies if it is fresh and has applied the minimum position.
 type Selection struct {
 	state        protoimpl.MessageState `protogen:"open.v1"`
@@ -577,8 +639,10 @@ type SearchResponse struct {
 	QueueWaitNs uint64 `protobuf:"varint,4,opt,name=queue_wait_ns,json=queueWaitNs,proto3" json:"queue_wait_ns,omitempty"`
 	// The searched view of the shard of the request's key lacks that row, or has it with another vector.
 	IsQueryVectorOutdated bool `protobuf:"varint,5,opt,name=is_query_vector_outdated,json=isQueryVectorOutdated,proto3" json:"is_query_vector_outdated,omitempty"`
-	unknownFields         protoimpl.UnknownFields
-	sizeCache             protoimpl.SizeCache
+	// A node of feature version 4 reports none.
+	Cost          *SearchCost `protobuf:"bytes,7,opt,name=cost,proto3" json:"cost,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *SearchResponse) Reset() {
@@ -646,6 +710,98 @@ func (x *SearchResponse) GetIsQueryVectorOutdated() bool {
 	return false
 }
 
+func (x *SearchResponse) GetCost() *SearchCost {
+	if x != nil {
+		return x.Cost
+	}
+	return nil
+}
+
+// SearchCost is what all attempts of a search have taken. veclog.v1.QueryNodeProfile describes the fields.
+type SearchCost struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Method        SearchMethod           `protobuf:"varint,1,opt,name=method,proto3,enum=veclog.query.SearchMethod" json:"method,omitempty"`
+	QueueNs       uint64                 `protobuf:"varint,2,opt,name=queue_ns,json=queueNs,proto3" json:"queue_ns,omitempty"`
+	CpuNs         uint64                 `protobuf:"varint,3,opt,name=cpu_ns,json=cpuNs,proto3" json:"cpu_ns,omitempty"`
+	ListCount     uint64                 `protobuf:"varint,4,opt,name=list_count,json=listCount,proto3" json:"list_count,omitempty"`
+	EntryCount    uint64                 `protobuf:"varint,5,opt,name=entry_count,json=entryCount,proto3" json:"entry_count,omitempty"`
+	VectorCount   uint64                 `protobuf:"varint,6,opt,name=vector_count,json=vectorCount,proto3" json:"vector_count,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *SearchCost) Reset() {
+	*x = SearchCost{}
+	mi := &file_internal_cluster_rpc_querypb_query_proto_msgTypes[6]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *SearchCost) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*SearchCost) ProtoMessage() {}
+
+func (x *SearchCost) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_cluster_rpc_querypb_query_proto_msgTypes[6]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use SearchCost.ProtoReflect.Descriptor instead.
+func (*SearchCost) Descriptor() ([]byte, []int) {
+	return file_internal_cluster_rpc_querypb_query_proto_rawDescGZIP(), []int{6}
+}
+
+func (x *SearchCost) GetMethod() SearchMethod {
+	if x != nil {
+		return x.Method
+	}
+	return SearchMethod_SEARCH_METHOD_UNSPECIFIED
+}
+
+func (x *SearchCost) GetQueueNs() uint64 {
+	if x != nil {
+		return x.QueueNs
+	}
+	return 0
+}
+
+func (x *SearchCost) GetCpuNs() uint64 {
+	if x != nil {
+		return x.CpuNs
+	}
+	return 0
+}
+
+func (x *SearchCost) GetListCount() uint64 {
+	if x != nil {
+		return x.ListCount
+	}
+	return 0
+}
+
+func (x *SearchCost) GetEntryCount() uint64 {
+	if x != nil {
+		return x.EntryCount
+	}
+	return 0
+}
+
+func (x *SearchCost) GetVectorCount() uint64 {
+	if x != nil {
+		return x.VectorCount
+	}
+	return 0
+}
+
 type SearchCall struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Unique within the stream.
@@ -660,7 +816,7 @@ type SearchCall struct {
 
 func (x *SearchCall) Reset() {
 	*x = SearchCall{}
-	mi := &file_internal_cluster_rpc_querypb_query_proto_msgTypes[6]
+	mi := &file_internal_cluster_rpc_querypb_query_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -672,7 +828,7 @@ func (x *SearchCall) String() string {
 func (*SearchCall) ProtoMessage() {}
 
 func (x *SearchCall) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_rpc_querypb_query_proto_msgTypes[6]
+	mi := &file_internal_cluster_rpc_querypb_query_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -685,7 +841,7 @@ func (x *SearchCall) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SearchCall.ProtoReflect.Descriptor instead.
 func (*SearchCall) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_rpc_querypb_query_proto_rawDescGZIP(), []int{6}
+	return file_internal_cluster_rpc_querypb_query_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *SearchCall) GetId() uint64 {
@@ -718,7 +874,7 @@ type SearchCalls struct {
 
 func (x *SearchCalls) Reset() {
 	*x = SearchCalls{}
-	mi := &file_internal_cluster_rpc_querypb_query_proto_msgTypes[7]
+	mi := &file_internal_cluster_rpc_querypb_query_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -730,7 +886,7 @@ func (x *SearchCalls) String() string {
 func (*SearchCalls) ProtoMessage() {}
 
 func (x *SearchCalls) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_rpc_querypb_query_proto_msgTypes[7]
+	mi := &file_internal_cluster_rpc_querypb_query_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -743,7 +899,7 @@ func (x *SearchCalls) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SearchCalls.ProtoReflect.Descriptor instead.
 func (*SearchCalls) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_rpc_querypb_query_proto_rawDescGZIP(), []int{7}
+	return file_internal_cluster_rpc_querypb_query_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *SearchCalls) GetCalls() []*SearchCall {
@@ -767,7 +923,7 @@ type SearchResult struct {
 
 func (x *SearchResult) Reset() {
 	*x = SearchResult{}
-	mi := &file_internal_cluster_rpc_querypb_query_proto_msgTypes[8]
+	mi := &file_internal_cluster_rpc_querypb_query_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -779,7 +935,7 @@ func (x *SearchResult) String() string {
 func (*SearchResult) ProtoMessage() {}
 
 func (x *SearchResult) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_rpc_querypb_query_proto_msgTypes[8]
+	mi := &file_internal_cluster_rpc_querypb_query_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -792,7 +948,7 @@ func (x *SearchResult) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SearchResult.ProtoReflect.Descriptor instead.
 func (*SearchResult) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_rpc_querypb_query_proto_rawDescGZIP(), []int{8}
+	return file_internal_cluster_rpc_querypb_query_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *SearchResult) GetId() uint64 {
@@ -832,7 +988,7 @@ type SearchResults struct {
 
 func (x *SearchResults) Reset() {
 	*x = SearchResults{}
-	mi := &file_internal_cluster_rpc_querypb_query_proto_msgTypes[9]
+	mi := &file_internal_cluster_rpc_querypb_query_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -844,7 +1000,7 @@ func (x *SearchResults) String() string {
 func (*SearchResults) ProtoMessage() {}
 
 func (x *SearchResults) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_rpc_querypb_query_proto_msgTypes[9]
+	mi := &file_internal_cluster_rpc_querypb_query_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -857,7 +1013,7 @@ func (x *SearchResults) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SearchResults.ProtoReflect.Descriptor instead.
 func (*SearchResults) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_rpc_querypb_query_proto_rawDescGZIP(), []int{9}
+	return file_internal_cluster_rpc_querypb_query_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *SearchResults) GetResults() []*SearchResult {
@@ -878,7 +1034,7 @@ type GetRequest struct {
 
 func (x *GetRequest) Reset() {
 	*x = GetRequest{}
-	mi := &file_internal_cluster_rpc_querypb_query_proto_msgTypes[10]
+	mi := &file_internal_cluster_rpc_querypb_query_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -890,7 +1046,7 @@ func (x *GetRequest) String() string {
 func (*GetRequest) ProtoMessage() {}
 
 func (x *GetRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_rpc_querypb_query_proto_msgTypes[10]
+	mi := &file_internal_cluster_rpc_querypb_query_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -903,7 +1059,7 @@ func (x *GetRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetRequest.ProtoReflect.Descriptor instead.
 func (*GetRequest) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_rpc_querypb_query_proto_rawDescGZIP(), []int{10}
+	return file_internal_cluster_rpc_querypb_query_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *GetRequest) GetSelection() *Selection {
@@ -941,7 +1097,7 @@ type Row struct {
 
 func (x *Row) Reset() {
 	*x = Row{}
-	mi := &file_internal_cluster_rpc_querypb_query_proto_msgTypes[11]
+	mi := &file_internal_cluster_rpc_querypb_query_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -953,7 +1109,7 @@ func (x *Row) String() string {
 func (*Row) ProtoMessage() {}
 
 func (x *Row) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_rpc_querypb_query_proto_msgTypes[11]
+	mi := &file_internal_cluster_rpc_querypb_query_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -966,7 +1122,7 @@ func (x *Row) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Row.ProtoReflect.Descriptor instead.
 func (*Row) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_rpc_querypb_query_proto_rawDescGZIP(), []int{11}
+	return file_internal_cluster_rpc_querypb_query_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *Row) GetKey() string {
@@ -1007,7 +1163,7 @@ type GetResponse struct {
 
 func (x *GetResponse) Reset() {
 	*x = GetResponse{}
-	mi := &file_internal_cluster_rpc_querypb_query_proto_msgTypes[12]
+	mi := &file_internal_cluster_rpc_querypb_query_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1019,7 +1175,7 @@ func (x *GetResponse) String() string {
 func (*GetResponse) ProtoMessage() {}
 
 func (x *GetResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_rpc_querypb_query_proto_msgTypes[12]
+	mi := &file_internal_cluster_rpc_querypb_query_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1032,7 +1188,7 @@ func (x *GetResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetResponse.ProtoReflect.Descriptor instead.
 func (*GetResponse) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_rpc_querypb_query_proto_rawDescGZIP(), []int{12}
+	return file_internal_cluster_rpc_querypb_query_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *GetResponse) GetCoverage() *Coverage {
@@ -1062,7 +1218,7 @@ type ScanCursor struct {
 
 func (x *ScanCursor) Reset() {
 	*x = ScanCursor{}
-	mi := &file_internal_cluster_rpc_querypb_query_proto_msgTypes[13]
+	mi := &file_internal_cluster_rpc_querypb_query_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1074,7 +1230,7 @@ func (x *ScanCursor) String() string {
 func (*ScanCursor) ProtoMessage() {}
 
 func (x *ScanCursor) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_rpc_querypb_query_proto_msgTypes[13]
+	mi := &file_internal_cluster_rpc_querypb_query_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1087,7 +1243,7 @@ func (x *ScanCursor) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ScanCursor.ProtoReflect.Descriptor instead.
 func (*ScanCursor) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_rpc_querypb_query_proto_rawDescGZIP(), []int{13}
+	return file_internal_cluster_rpc_querypb_query_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *ScanCursor) GetShard() uint32 {
@@ -1128,7 +1284,7 @@ type ScanRequest struct {
 
 func (x *ScanRequest) Reset() {
 	*x = ScanRequest{}
-	mi := &file_internal_cluster_rpc_querypb_query_proto_msgTypes[14]
+	mi := &file_internal_cluster_rpc_querypb_query_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1140,7 +1296,7 @@ func (x *ScanRequest) String() string {
 func (*ScanRequest) ProtoMessage() {}
 
 func (x *ScanRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_rpc_querypb_query_proto_msgTypes[14]
+	mi := &file_internal_cluster_rpc_querypb_query_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1153,7 +1309,7 @@ func (x *ScanRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ScanRequest.ProtoReflect.Descriptor instead.
 func (*ScanRequest) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_rpc_querypb_query_proto_rawDescGZIP(), []int{14}
+	return file_internal_cluster_rpc_querypb_query_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *ScanRequest) GetSelection() *Selection {
@@ -1212,7 +1368,7 @@ type ShardPage struct {
 
 func (x *ShardPage) Reset() {
 	*x = ShardPage{}
-	mi := &file_internal_cluster_rpc_querypb_query_proto_msgTypes[15]
+	mi := &file_internal_cluster_rpc_querypb_query_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1224,7 +1380,7 @@ func (x *ShardPage) String() string {
 func (*ShardPage) ProtoMessage() {}
 
 func (x *ShardPage) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_rpc_querypb_query_proto_msgTypes[15]
+	mi := &file_internal_cluster_rpc_querypb_query_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1237,7 +1393,7 @@ func (x *ShardPage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ShardPage.ProtoReflect.Descriptor instead.
 func (*ShardPage) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_rpc_querypb_query_proto_rawDescGZIP(), []int{15}
+	return file_internal_cluster_rpc_querypb_query_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *ShardPage) GetRows() []*Row {
@@ -1272,7 +1428,7 @@ type ScanResponse struct {
 
 func (x *ScanResponse) Reset() {
 	*x = ScanResponse{}
-	mi := &file_internal_cluster_rpc_querypb_query_proto_msgTypes[16]
+	mi := &file_internal_cluster_rpc_querypb_query_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1284,7 +1440,7 @@ func (x *ScanResponse) String() string {
 func (*ScanResponse) ProtoMessage() {}
 
 func (x *ScanResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_rpc_querypb_query_proto_msgTypes[16]
+	mi := &file_internal_cluster_rpc_querypb_query_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1297,7 +1453,7 @@ func (x *ScanResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ScanResponse.ProtoReflect.Descriptor instead.
 func (*ScanResponse) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_rpc_querypb_query_proto_rawDescGZIP(), []int{16}
+	return file_internal_cluster_rpc_querypb_query_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *ScanResponse) GetCoverage() *Coverage {
@@ -1324,7 +1480,7 @@ type CountRequest struct {
 
 func (x *CountRequest) Reset() {
 	*x = CountRequest{}
-	mi := &file_internal_cluster_rpc_querypb_query_proto_msgTypes[17]
+	mi := &file_internal_cluster_rpc_querypb_query_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1336,7 +1492,7 @@ func (x *CountRequest) String() string {
 func (*CountRequest) ProtoMessage() {}
 
 func (x *CountRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_rpc_querypb_query_proto_msgTypes[17]
+	mi := &file_internal_cluster_rpc_querypb_query_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1349,7 +1505,7 @@ func (x *CountRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CountRequest.ProtoReflect.Descriptor instead.
 func (*CountRequest) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_rpc_querypb_query_proto_rawDescGZIP(), []int{17}
+	return file_internal_cluster_rpc_querypb_query_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *CountRequest) GetSelection() *Selection {
@@ -1377,7 +1533,7 @@ type CountResponse struct {
 
 func (x *CountResponse) Reset() {
 	*x = CountResponse{}
-	mi := &file_internal_cluster_rpc_querypb_query_proto_msgTypes[18]
+	mi := &file_internal_cluster_rpc_querypb_query_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1389,7 +1545,7 @@ func (x *CountResponse) String() string {
 func (*CountResponse) ProtoMessage() {}
 
 func (x *CountResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_rpc_querypb_query_proto_msgTypes[18]
+	mi := &file_internal_cluster_rpc_querypb_query_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1402,7 +1558,7 @@ func (x *CountResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CountResponse.ProtoReflect.Descriptor instead.
 func (*CountResponse) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_rpc_querypb_query_proto_rawDescGZIP(), []int{18}
+	return file_internal_cluster_rpc_querypb_query_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *CountResponse) GetCoverage() *Coverage {
@@ -1429,7 +1585,7 @@ type GetStatusRequest struct {
 
 func (x *GetStatusRequest) Reset() {
 	*x = GetStatusRequest{}
-	mi := &file_internal_cluster_rpc_querypb_query_proto_msgTypes[19]
+	mi := &file_internal_cluster_rpc_querypb_query_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1441,7 +1597,7 @@ func (x *GetStatusRequest) String() string {
 func (*GetStatusRequest) ProtoMessage() {}
 
 func (x *GetStatusRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_rpc_querypb_query_proto_msgTypes[19]
+	mi := &file_internal_cluster_rpc_querypb_query_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1454,7 +1610,7 @@ func (x *GetStatusRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetStatusRequest.ProtoReflect.Descriptor instead.
 func (*GetStatusRequest) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_rpc_querypb_query_proto_rawDescGZIP(), []int{19}
+	return file_internal_cluster_rpc_querypb_query_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *GetStatusRequest) GetCollectionId() uint64 {
@@ -1490,7 +1646,7 @@ type ShardStatus struct {
 
 func (x *ShardStatus) Reset() {
 	*x = ShardStatus{}
-	mi := &file_internal_cluster_rpc_querypb_query_proto_msgTypes[20]
+	mi := &file_internal_cluster_rpc_querypb_query_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1502,7 +1658,7 @@ func (x *ShardStatus) String() string {
 func (*ShardStatus) ProtoMessage() {}
 
 func (x *ShardStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_rpc_querypb_query_proto_msgTypes[20]
+	mi := &file_internal_cluster_rpc_querypb_query_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1515,7 +1671,7 @@ func (x *ShardStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ShardStatus.ProtoReflect.Descriptor instead.
 func (*ShardStatus) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_rpc_querypb_query_proto_rawDescGZIP(), []int{20}
+	return file_internal_cluster_rpc_querypb_query_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *ShardStatus) GetCollectionId() uint64 {
@@ -1614,7 +1770,7 @@ type GetStatusResponse struct {
 
 func (x *GetStatusResponse) Reset() {
 	*x = GetStatusResponse{}
-	mi := &file_internal_cluster_rpc_querypb_query_proto_msgTypes[21]
+	mi := &file_internal_cluster_rpc_querypb_query_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1626,7 +1782,7 @@ func (x *GetStatusResponse) String() string {
 func (*GetStatusResponse) ProtoMessage() {}
 
 func (x *GetStatusResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_rpc_querypb_query_proto_msgTypes[21]
+	mi := &file_internal_cluster_rpc_querypb_query_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1639,7 +1795,7 @@ func (x *GetStatusResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetStatusResponse.ProtoReflect.Descriptor instead.
 func (*GetStatusResponse) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_rpc_querypb_query_proto_rawDescGZIP(), []int{21}
+	return file_internal_cluster_rpc_querypb_query_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *GetStatusResponse) GetShards() []*ShardStatus {
@@ -1684,7 +1840,7 @@ type IndexStatus struct {
 
 func (x *IndexStatus) Reset() {
 	*x = IndexStatus{}
-	mi := &file_internal_cluster_rpc_querypb_query_proto_msgTypes[22]
+	mi := &file_internal_cluster_rpc_querypb_query_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1696,7 +1852,7 @@ func (x *IndexStatus) String() string {
 func (*IndexStatus) ProtoMessage() {}
 
 func (x *IndexStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_rpc_querypb_query_proto_msgTypes[22]
+	mi := &file_internal_cluster_rpc_querypb_query_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1709,7 +1865,7 @@ func (x *IndexStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use IndexStatus.ProtoReflect.Descriptor instead.
 func (*IndexStatus) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_rpc_querypb_query_proto_rawDescGZIP(), []int{22}
+	return file_internal_cluster_rpc_querypb_query_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *IndexStatus) GetCollectionId() uint64 {
@@ -1771,7 +1927,7 @@ type LocateKeyRequest struct {
 
 func (x *LocateKeyRequest) Reset() {
 	*x = LocateKeyRequest{}
-	mi := &file_internal_cluster_rpc_querypb_query_proto_msgTypes[23]
+	mi := &file_internal_cluster_rpc_querypb_query_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1783,7 +1939,7 @@ func (x *LocateKeyRequest) String() string {
 func (*LocateKeyRequest) ProtoMessage() {}
 
 func (x *LocateKeyRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_rpc_querypb_query_proto_msgTypes[23]
+	mi := &file_internal_cluster_rpc_querypb_query_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1796,7 +1952,7 @@ func (x *LocateKeyRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LocateKeyRequest.ProtoReflect.Descriptor instead.
 func (*LocateKeyRequest) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_rpc_querypb_query_proto_rawDescGZIP(), []int{23}
+	return file_internal_cluster_rpc_querypb_query_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *LocateKeyRequest) GetCollectionId() uint64 {
@@ -1831,7 +1987,7 @@ type LocateKeyResponse struct {
 
 func (x *LocateKeyResponse) Reset() {
 	*x = LocateKeyResponse{}
-	mi := &file_internal_cluster_rpc_querypb_query_proto_msgTypes[24]
+	mi := &file_internal_cluster_rpc_querypb_query_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1843,7 +1999,7 @@ func (x *LocateKeyResponse) String() string {
 func (*LocateKeyResponse) ProtoMessage() {}
 
 func (x *LocateKeyResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_rpc_querypb_query_proto_msgTypes[24]
+	mi := &file_internal_cluster_rpc_querypb_query_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1856,7 +2012,7 @@ func (x *LocateKeyResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LocateKeyResponse.ProtoReflect.Descriptor instead.
 func (*LocateKeyResponse) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_rpc_querypb_query_proto_rawDescGZIP(), []int{24}
+	return file_internal_cluster_rpc_querypb_query_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *LocateKeyResponse) GetStatus() *ShardStatus {
@@ -1903,7 +2059,7 @@ type ExportShardRequest struct {
 
 func (x *ExportShardRequest) Reset() {
 	*x = ExportShardRequest{}
-	mi := &file_internal_cluster_rpc_querypb_query_proto_msgTypes[25]
+	mi := &file_internal_cluster_rpc_querypb_query_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1915,7 +2071,7 @@ func (x *ExportShardRequest) String() string {
 func (*ExportShardRequest) ProtoMessage() {}
 
 func (x *ExportShardRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_rpc_querypb_query_proto_msgTypes[25]
+	mi := &file_internal_cluster_rpc_querypb_query_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1928,7 +2084,7 @@ func (x *ExportShardRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ExportShardRequest.ProtoReflect.Descriptor instead.
 func (*ExportShardRequest) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_rpc_querypb_query_proto_rawDescGZIP(), []int{25}
+	return file_internal_cluster_rpc_querypb_query_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *ExportShardRequest) GetSelection() *Selection {
@@ -1949,7 +2105,7 @@ type ExportShardResponse struct {
 
 func (x *ExportShardResponse) Reset() {
 	*x = ExportShardResponse{}
-	mi := &file_internal_cluster_rpc_querypb_query_proto_msgTypes[26]
+	mi := &file_internal_cluster_rpc_querypb_query_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1961,7 +2117,7 @@ func (x *ExportShardResponse) String() string {
 func (*ExportShardResponse) ProtoMessage() {}
 
 func (x *ExportShardResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_rpc_querypb_query_proto_msgTypes[26]
+	mi := &file_internal_cluster_rpc_querypb_query_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1974,7 +2130,7 @@ func (x *ExportShardResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ExportShardResponse.ProtoReflect.Descriptor instead.
 func (*ExportShardResponse) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_rpc_querypb_query_proto_rawDescGZIP(), []int{26}
+	return file_internal_cluster_rpc_querypb_query_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *ExportShardResponse) GetAppliedPosition() uint64 {
@@ -1999,7 +2155,7 @@ type GetLoadRequest struct {
 
 func (x *GetLoadRequest) Reset() {
 	*x = GetLoadRequest{}
-	mi := &file_internal_cluster_rpc_querypb_query_proto_msgTypes[27]
+	mi := &file_internal_cluster_rpc_querypb_query_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2011,7 +2167,7 @@ func (x *GetLoadRequest) String() string {
 func (*GetLoadRequest) ProtoMessage() {}
 
 func (x *GetLoadRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_rpc_querypb_query_proto_msgTypes[27]
+	mi := &file_internal_cluster_rpc_querypb_query_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2024,7 +2180,7 @@ func (x *GetLoadRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetLoadRequest.ProtoReflect.Descriptor instead.
 func (*GetLoadRequest) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_rpc_querypb_query_proto_rawDescGZIP(), []int{27}
+	return file_internal_cluster_rpc_querypb_query_proto_rawDescGZIP(), []int{28}
 }
 
 type GetLoadResponse struct {
@@ -2043,7 +2199,7 @@ type GetLoadResponse struct {
 
 func (x *GetLoadResponse) Reset() {
 	*x = GetLoadResponse{}
-	mi := &file_internal_cluster_rpc_querypb_query_proto_msgTypes[28]
+	mi := &file_internal_cluster_rpc_querypb_query_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2055,7 +2211,7 @@ func (x *GetLoadResponse) String() string {
 func (*GetLoadResponse) ProtoMessage() {}
 
 func (x *GetLoadResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_rpc_querypb_query_proto_msgTypes[28]
+	mi := &file_internal_cluster_rpc_querypb_query_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2068,7 +2224,7 @@ func (x *GetLoadResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetLoadResponse.ProtoReflect.Descriptor instead.
 func (*GetLoadResponse) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_rpc_querypb_query_proto_rawDescGZIP(), []int{28}
+	return file_internal_cluster_rpc_querypb_query_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *GetLoadResponse) GetCoreTimeNs() int64 {
@@ -2158,13 +2314,24 @@ const file_internal_cluster_rpc_querypb_query_proto_rawDesc = "" +
 	"attributes\x12\x16\n" +
 	"\x06vector\x18\x04 \x01(\fR\x06vector\x12\x14\n" +
 	"\x05group\x18\x05 \x01(\fR\x05group\x12\x1a\n" +
-	"\bposition\x18\a \x01(\x04R\bpositionJ\x04\b\x06\x10\a\"\xf5\x01\n" +
+	"\bposition\x18\a \x01(\x04R\bpositionJ\x04\b\x06\x10\a\"\xa3\x02\n" +
 	"\x0eSearchResponse\x122\n" +
 	"\bcoverage\x18\x01 \x01(\v2\x16.veclog.query.CoverageR\bcoverage\x12%\n" +
 	"\x04hits\x18\x02 \x03(\v2\x11.veclog.query.HitR\x04hits\x12%\n" +
 	"\x0eis_approximate\x18\x03 \x01(\bR\risApproximate\x12\"\n" +
 	"\rqueue_wait_ns\x18\x04 \x01(\x04R\vqueueWaitNs\x127\n" +
-	"\x18is_query_vector_outdated\x18\x05 \x01(\bR\x15isQueryVectorOutdatedJ\x04\b\x06\x10\a\"r\n" +
+	"\x18is_query_vector_outdated\x18\x05 \x01(\bR\x15isQueryVectorOutdated\x12,\n" +
+	"\x04cost\x18\a \x01(\v2\x18.veclog.query.SearchCostR\x04costJ\x04\b\x06\x10\a\"\xd5\x01\n" +
+	"\n" +
+	"SearchCost\x122\n" +
+	"\x06method\x18\x01 \x01(\x0e2\x1a.veclog.query.SearchMethodR\x06method\x12\x19\n" +
+	"\bqueue_ns\x18\x02 \x01(\x04R\aqueueNs\x12\x15\n" +
+	"\x06cpu_ns\x18\x03 \x01(\x04R\x05cpuNs\x12\x1d\n" +
+	"\n" +
+	"list_count\x18\x04 \x01(\x04R\tlistCount\x12\x1f\n" +
+	"\ventry_count\x18\x05 \x01(\x04R\n" +
+	"entryCount\x12!\n" +
+	"\fvector_count\x18\x06 \x01(\x04R\vvectorCount\"r\n" +
 	"\n" +
 	"SearchCall\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x125\n" +
@@ -2280,7 +2447,14 @@ const file_internal_cluster_rpc_querypb_query_proto_rawDesc = "" +
 	"\x11is_building_lists\x18\x04 \x01(\bR\x0fisBuildingLists\x1a=\n" +
 	"\x0fRunTimesNsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\x06R\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\x03R\x05value:\x028\x012\x91\x05\n" +
+	"\x05value\x18\x02 \x01(\x03R\x05value:\x028\x01*\xd5\x01\n" +
+	"\fSearchMethod\x12\x1d\n" +
+	"\x19SEARCH_METHOD_UNSPECIFIED\x10\x00\x12\x16\n" +
+	"\x12SEARCH_METHOD_SCAN\x10\x01\x12#\n" +
+	"\x1fSEARCH_METHOD_SCAN_DURING_BUILD\x10\x02\x12$\n" +
+	" SEARCH_METHOD_SCAN_WITHOUT_LISTS\x10\x03\x12\x17\n" +
+	"\x13SEARCH_METHOD_LISTS\x10\x04\x12*\n" +
+	"&SEARCH_METHOD_LISTS_WITHOUT_SIGNATURES\x10\x052\x91\x05\n" +
 	"\x05Query\x12C\n" +
 	"\x06Search\x12\x1b.veclog.query.SearchRequest\x1a\x1c.veclog.query.SearchResponse\x12L\n" +
 	"\x0eStreamSearches\x12\x19.veclog.query.SearchCalls\x1a\x1b.veclog.query.SearchResults(\x010\x01\x12:\n" +
@@ -2304,89 +2478,94 @@ func file_internal_cluster_rpc_querypb_query_proto_rawDescGZIP() []byte {
 	return file_internal_cluster_rpc_querypb_query_proto_rawDescData
 }
 
-var file_internal_cluster_rpc_querypb_query_proto_msgTypes = make([]protoimpl.MessageInfo, 30)
+var file_internal_cluster_rpc_querypb_query_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
+var file_internal_cluster_rpc_querypb_query_proto_msgTypes = make([]protoimpl.MessageInfo, 31)
 var file_internal_cluster_rpc_querypb_query_proto_goTypes = []any{
-	(*Selection)(nil),           // 0: veclog.query.Selection
-	(*SearchPlan)(nil),          // 1: veclog.query.SearchPlan
-	(*Coverage)(nil),            // 2: veclog.query.Coverage
-	(*SearchRequest)(nil),       // 3: veclog.query.SearchRequest
-	(*Hit)(nil),                 // 4: veclog.query.Hit
-	(*SearchResponse)(nil),      // 5: veclog.query.SearchResponse
-	(*SearchCall)(nil),          // 6: veclog.query.SearchCall
-	(*SearchCalls)(nil),         // 7: veclog.query.SearchCalls
-	(*SearchResult)(nil),        // 8: veclog.query.SearchResult
-	(*SearchResults)(nil),       // 9: veclog.query.SearchResults
-	(*GetRequest)(nil),          // 10: veclog.query.GetRequest
-	(*Row)(nil),                 // 11: veclog.query.Row
-	(*GetResponse)(nil),         // 12: veclog.query.GetResponse
-	(*ScanCursor)(nil),          // 13: veclog.query.ScanCursor
-	(*ScanRequest)(nil),         // 14: veclog.query.ScanRequest
-	(*ShardPage)(nil),           // 15: veclog.query.ShardPage
-	(*ScanResponse)(nil),        // 16: veclog.query.ScanResponse
-	(*CountRequest)(nil),        // 17: veclog.query.CountRequest
-	(*CountResponse)(nil),       // 18: veclog.query.CountResponse
-	(*GetStatusRequest)(nil),    // 19: veclog.query.GetStatusRequest
-	(*ShardStatus)(nil),         // 20: veclog.query.ShardStatus
-	(*GetStatusResponse)(nil),   // 21: veclog.query.GetStatusResponse
-	(*IndexStatus)(nil),         // 22: veclog.query.IndexStatus
-	(*LocateKeyRequest)(nil),    // 23: veclog.query.LocateKeyRequest
-	(*LocateKeyResponse)(nil),   // 24: veclog.query.LocateKeyResponse
-	(*ExportShardRequest)(nil),  // 25: veclog.query.ExportShardRequest
-	(*ExportShardResponse)(nil), // 26: veclog.query.ExportShardResponse
-	(*GetLoadRequest)(nil),      // 27: veclog.query.GetLoadRequest
-	(*GetLoadResponse)(nil),     // 28: veclog.query.GetLoadResponse
-	nil,                         // 29: veclog.query.GetLoadResponse.RunTimesNsEntry
+	(SearchMethod)(0),           // 0: veclog.query.SearchMethod
+	(*Selection)(nil),           // 1: veclog.query.Selection
+	(*SearchPlan)(nil),          // 2: veclog.query.SearchPlan
+	(*Coverage)(nil),            // 3: veclog.query.Coverage
+	(*SearchRequest)(nil),       // 4: veclog.query.SearchRequest
+	(*Hit)(nil),                 // 5: veclog.query.Hit
+	(*SearchResponse)(nil),      // 6: veclog.query.SearchResponse
+	(*SearchCost)(nil),          // 7: veclog.query.SearchCost
+	(*SearchCall)(nil),          // 8: veclog.query.SearchCall
+	(*SearchCalls)(nil),         // 9: veclog.query.SearchCalls
+	(*SearchResult)(nil),        // 10: veclog.query.SearchResult
+	(*SearchResults)(nil),       // 11: veclog.query.SearchResults
+	(*GetRequest)(nil),          // 12: veclog.query.GetRequest
+	(*Row)(nil),                 // 13: veclog.query.Row
+	(*GetResponse)(nil),         // 14: veclog.query.GetResponse
+	(*ScanCursor)(nil),          // 15: veclog.query.ScanCursor
+	(*ScanRequest)(nil),         // 16: veclog.query.ScanRequest
+	(*ShardPage)(nil),           // 17: veclog.query.ShardPage
+	(*ScanResponse)(nil),        // 18: veclog.query.ScanResponse
+	(*CountRequest)(nil),        // 19: veclog.query.CountRequest
+	(*CountResponse)(nil),       // 20: veclog.query.CountResponse
+	(*GetStatusRequest)(nil),    // 21: veclog.query.GetStatusRequest
+	(*ShardStatus)(nil),         // 22: veclog.query.ShardStatus
+	(*GetStatusResponse)(nil),   // 23: veclog.query.GetStatusResponse
+	(*IndexStatus)(nil),         // 24: veclog.query.IndexStatus
+	(*LocateKeyRequest)(nil),    // 25: veclog.query.LocateKeyRequest
+	(*LocateKeyResponse)(nil),   // 26: veclog.query.LocateKeyResponse
+	(*ExportShardRequest)(nil),  // 27: veclog.query.ExportShardRequest
+	(*ExportShardResponse)(nil), // 28: veclog.query.ExportShardResponse
+	(*GetLoadRequest)(nil),      // 29: veclog.query.GetLoadRequest
+	(*GetLoadResponse)(nil),     // 30: veclog.query.GetLoadResponse
+	nil,                         // 31: veclog.query.GetLoadResponse.RunTimesNsEntry
 }
 var file_internal_cluster_rpc_querypb_query_proto_depIdxs = []int32{
-	1,  // 0: veclog.query.Selection.plan:type_name -> veclog.query.SearchPlan
-	1,  // 1: veclog.query.Coverage.plan:type_name -> veclog.query.SearchPlan
-	0,  // 2: veclog.query.SearchRequest.selection:type_name -> veclog.query.Selection
-	2,  // 3: veclog.query.SearchResponse.coverage:type_name -> veclog.query.Coverage
-	4,  // 4: veclog.query.SearchResponse.hits:type_name -> veclog.query.Hit
-	3,  // 5: veclog.query.SearchCall.request:type_name -> veclog.query.SearchRequest
-	6,  // 6: veclog.query.SearchCalls.calls:type_name -> veclog.query.SearchCall
-	5,  // 7: veclog.query.SearchResult.response:type_name -> veclog.query.SearchResponse
-	8,  // 8: veclog.query.SearchResults.results:type_name -> veclog.query.SearchResult
-	0,  // 9: veclog.query.GetRequest.selection:type_name -> veclog.query.Selection
-	2,  // 10: veclog.query.GetResponse.coverage:type_name -> veclog.query.Coverage
-	11, // 11: veclog.query.GetResponse.rows:type_name -> veclog.query.Row
-	0,  // 12: veclog.query.ScanRequest.selection:type_name -> veclog.query.Selection
-	13, // 13: veclog.query.ScanRequest.start:type_name -> veclog.query.ScanCursor
-	11, // 14: veclog.query.ShardPage.rows:type_name -> veclog.query.Row
-	13, // 15: veclog.query.ShardPage.next:type_name -> veclog.query.ScanCursor
-	2,  // 16: veclog.query.ScanResponse.coverage:type_name -> veclog.query.Coverage
-	15, // 17: veclog.query.ScanResponse.pages:type_name -> veclog.query.ShardPage
-	0,  // 18: veclog.query.CountRequest.selection:type_name -> veclog.query.Selection
-	2,  // 19: veclog.query.CountResponse.coverage:type_name -> veclog.query.Coverage
-	20, // 20: veclog.query.GetStatusResponse.shards:type_name -> veclog.query.ShardStatus
-	22, // 21: veclog.query.GetStatusResponse.indexes:type_name -> veclog.query.IndexStatus
-	20, // 22: veclog.query.LocateKeyResponse.status:type_name -> veclog.query.ShardStatus
-	0,  // 23: veclog.query.ExportShardRequest.selection:type_name -> veclog.query.Selection
-	11, // 24: veclog.query.ExportShardResponse.rows:type_name -> veclog.query.Row
-	29, // 25: veclog.query.GetLoadResponse.run_times_ns:type_name -> veclog.query.GetLoadResponse.RunTimesNsEntry
-	3,  // 26: veclog.query.Query.Search:input_type -> veclog.query.SearchRequest
-	7,  // 27: veclog.query.Query.StreamSearches:input_type -> veclog.query.SearchCalls
-	10, // 28: veclog.query.Query.Get:input_type -> veclog.query.GetRequest
-	17, // 29: veclog.query.Query.Count:input_type -> veclog.query.CountRequest
-	14, // 30: veclog.query.Query.Scan:input_type -> veclog.query.ScanRequest
-	25, // 31: veclog.query.Query.ExportShard:input_type -> veclog.query.ExportShardRequest
-	19, // 32: veclog.query.Query.GetStatus:input_type -> veclog.query.GetStatusRequest
-	23, // 33: veclog.query.Query.LocateKey:input_type -> veclog.query.LocateKeyRequest
-	27, // 34: veclog.query.Query.GetLoad:input_type -> veclog.query.GetLoadRequest
-	5,  // 35: veclog.query.Query.Search:output_type -> veclog.query.SearchResponse
-	9,  // 36: veclog.query.Query.StreamSearches:output_type -> veclog.query.SearchResults
-	12, // 37: veclog.query.Query.Get:output_type -> veclog.query.GetResponse
-	18, // 38: veclog.query.Query.Count:output_type -> veclog.query.CountResponse
-	16, // 39: veclog.query.Query.Scan:output_type -> veclog.query.ScanResponse
-	26, // 40: veclog.query.Query.ExportShard:output_type -> veclog.query.ExportShardResponse
-	21, // 41: veclog.query.Query.GetStatus:output_type -> veclog.query.GetStatusResponse
-	24, // 42: veclog.query.Query.LocateKey:output_type -> veclog.query.LocateKeyResponse
-	28, // 43: veclog.query.Query.GetLoad:output_type -> veclog.query.GetLoadResponse
-	35, // [35:44] is the sub-list for method output_type
-	26, // [26:35] is the sub-list for method input_type
-	26, // [26:26] is the sub-list for extension type_name
-	26, // [26:26] is the sub-list for extension extendee
-	0,  // [0:26] is the sub-list for field type_name
+	2,  // 0: veclog.query.Selection.plan:type_name -> veclog.query.SearchPlan
+	2,  // 1: veclog.query.Coverage.plan:type_name -> veclog.query.SearchPlan
+	1,  // 2: veclog.query.SearchRequest.selection:type_name -> veclog.query.Selection
+	3,  // 3: veclog.query.SearchResponse.coverage:type_name -> veclog.query.Coverage
+	5,  // 4: veclog.query.SearchResponse.hits:type_name -> veclog.query.Hit
+	7,  // 5: veclog.query.SearchResponse.cost:type_name -> veclog.query.SearchCost
+	0,  // 6: veclog.query.SearchCost.method:type_name -> veclog.query.SearchMethod
+	4,  // 7: veclog.query.SearchCall.request:type_name -> veclog.query.SearchRequest
+	8,  // 8: veclog.query.SearchCalls.calls:type_name -> veclog.query.SearchCall
+	6,  // 9: veclog.query.SearchResult.response:type_name -> veclog.query.SearchResponse
+	10, // 10: veclog.query.SearchResults.results:type_name -> veclog.query.SearchResult
+	1,  // 11: veclog.query.GetRequest.selection:type_name -> veclog.query.Selection
+	3,  // 12: veclog.query.GetResponse.coverage:type_name -> veclog.query.Coverage
+	13, // 13: veclog.query.GetResponse.rows:type_name -> veclog.query.Row
+	1,  // 14: veclog.query.ScanRequest.selection:type_name -> veclog.query.Selection
+	15, // 15: veclog.query.ScanRequest.start:type_name -> veclog.query.ScanCursor
+	13, // 16: veclog.query.ShardPage.rows:type_name -> veclog.query.Row
+	15, // 17: veclog.query.ShardPage.next:type_name -> veclog.query.ScanCursor
+	3,  // 18: veclog.query.ScanResponse.coverage:type_name -> veclog.query.Coverage
+	17, // 19: veclog.query.ScanResponse.pages:type_name -> veclog.query.ShardPage
+	1,  // 20: veclog.query.CountRequest.selection:type_name -> veclog.query.Selection
+	3,  // 21: veclog.query.CountResponse.coverage:type_name -> veclog.query.Coverage
+	22, // 22: veclog.query.GetStatusResponse.shards:type_name -> veclog.query.ShardStatus
+	24, // 23: veclog.query.GetStatusResponse.indexes:type_name -> veclog.query.IndexStatus
+	22, // 24: veclog.query.LocateKeyResponse.status:type_name -> veclog.query.ShardStatus
+	1,  // 25: veclog.query.ExportShardRequest.selection:type_name -> veclog.query.Selection
+	13, // 26: veclog.query.ExportShardResponse.rows:type_name -> veclog.query.Row
+	31, // 27: veclog.query.GetLoadResponse.run_times_ns:type_name -> veclog.query.GetLoadResponse.RunTimesNsEntry
+	4,  // 28: veclog.query.Query.Search:input_type -> veclog.query.SearchRequest
+	9,  // 29: veclog.query.Query.StreamSearches:input_type -> veclog.query.SearchCalls
+	12, // 30: veclog.query.Query.Get:input_type -> veclog.query.GetRequest
+	19, // 31: veclog.query.Query.Count:input_type -> veclog.query.CountRequest
+	16, // 32: veclog.query.Query.Scan:input_type -> veclog.query.ScanRequest
+	27, // 33: veclog.query.Query.ExportShard:input_type -> veclog.query.ExportShardRequest
+	21, // 34: veclog.query.Query.GetStatus:input_type -> veclog.query.GetStatusRequest
+	25, // 35: veclog.query.Query.LocateKey:input_type -> veclog.query.LocateKeyRequest
+	29, // 36: veclog.query.Query.GetLoad:input_type -> veclog.query.GetLoadRequest
+	6,  // 37: veclog.query.Query.Search:output_type -> veclog.query.SearchResponse
+	11, // 38: veclog.query.Query.StreamSearches:output_type -> veclog.query.SearchResults
+	14, // 39: veclog.query.Query.Get:output_type -> veclog.query.GetResponse
+	20, // 40: veclog.query.Query.Count:output_type -> veclog.query.CountResponse
+	18, // 41: veclog.query.Query.Scan:output_type -> veclog.query.ScanResponse
+	28, // 42: veclog.query.Query.ExportShard:output_type -> veclog.query.ExportShardResponse
+	23, // 43: veclog.query.Query.GetStatus:output_type -> veclog.query.GetStatusResponse
+	26, // 44: veclog.query.Query.LocateKey:output_type -> veclog.query.LocateKeyResponse
+	30, // 45: veclog.query.Query.GetLoad:output_type -> veclog.query.GetLoadResponse
+	37, // [37:46] is the sub-list for method output_type
+	28, // [28:37] is the sub-list for method input_type
+	28, // [28:28] is the sub-list for extension type_name
+	28, // [28:28] is the sub-list for extension extendee
+	0,  // [0:28] is the sub-list for field type_name
 }
 
 func init() { file_internal_cluster_rpc_querypb_query_proto_init() }
@@ -2395,19 +2574,20 @@ func file_internal_cluster_rpc_querypb_query_proto_init() {
 		return
 	}
 	file_internal_cluster_rpc_querypb_query_proto_msgTypes[3].OneofWrappers = []any{}
-	file_internal_cluster_rpc_querypb_query_proto_msgTypes[20].OneofWrappers = []any{}
+	file_internal_cluster_rpc_querypb_query_proto_msgTypes[21].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_cluster_rpc_querypb_query_proto_rawDesc), len(file_internal_cluster_rpc_querypb_query_proto_rawDesc)),
-			NumEnums:      0,
-			NumMessages:   30,
+			NumEnums:      1,
+			NumMessages:   31,
 			NumExtensions: 0,
 			NumServices:   1,
 		},
 		GoTypes:           file_internal_cluster_rpc_querypb_query_proto_goTypes,
 		DependencyIndexes: file_internal_cluster_rpc_querypb_query_proto_depIdxs,
+		EnumInfos:         file_internal_cluster_rpc_querypb_query_proto_enumTypes,
 		MessageInfos:      file_internal_cluster_rpc_querypb_query_proto_msgTypes,
 	}.Build()
 	File_internal_cluster_rpc_querypb_query_proto = out.File

@@ -57,6 +57,7 @@ func (c streamingConnection) Invoke(ctx context.Context, method string, request,
 	result, target := call.Result, response.(*querypb.SearchResponse)
 	target.Coverage, target.Hits, target.IsApproximate = result.Response.GetCoverage(), result.Response.GetHits(), result.Response.GetIsApproximate()
 	target.QueueWaitNs, target.IsQueryVectorOutdated = result.Response.GetQueueWaitNs(), result.Response.GetIsQueryVectorOutdated()
+	target.Cost = result.Response.GetCost()
 	return status.Error(codes.Code(result.Code), string(result.Message))
 }
 

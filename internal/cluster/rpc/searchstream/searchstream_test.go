@@ -70,7 +70,7 @@ func echoFilter(_ context.Context, request *querypb.SearchRequest) (*querypb.Sea
 
 func TestEveryResponseFieldReachesTheCaller(t *testing.T) {
 	_, client := startServer(t, func(context.Context, *querypb.SearchRequest) (*querypb.SearchResponse, error) {
-		return &querypb.SearchResponse{Coverage: &querypb.Coverage{}, Hits: []*querypb.Hit{{}}, IsApproximate: true, IsQueryVectorOutdated: true, QueueWaitNs: 1}, nil
+		return &querypb.SearchResponse{Coverage: &querypb.Coverage{}, Hits: []*querypb.Hit{{}}, IsApproximate: true, IsQueryVectorOutdated: true, QueueWaitNs: 1, Cost: &querypb.SearchCost{}}, nil
 	})
 	response, err := client.Search(t.Context(), newRequest(""))
 	require.NoError(t, err)
