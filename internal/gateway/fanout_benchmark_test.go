@@ -45,6 +45,7 @@ func BenchmarkIndexSearchFanOut(b *testing.B) {
 			})
 			api := newTestService(cluster, defaultMaxInFlightBytes)
 			api.Service = service.New(api.Cluster, fanout.NewReader(api.Cluster, goroutinepool.New(b.Context()), time.Time{}), promauto.With(nil), defaultMaxInFlightBytes)
+			api.EnableSlowCallLog(time.Second)
 			api.Connect = func(string) (grpc.ClientConnInterface, error) { return emptyNode{}, nil }
 			request := &veclogv1.SearchRequest{Collection: "items", Vector: []float32{1}, Positions: []string{token.FromPositions(schema.Id, slices.Repeat([]uint64{40000}, shardCount)).Encode()}}
 			b.ReportAllocs()

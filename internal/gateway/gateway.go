@@ -51,14 +51,15 @@ type Config struct {
 	// HTTPAllowedHosts lists the public DNS names under which the HTTP API may be reached without TLS.
 	HTTPAllowedHosts []string
 	// MaxInFlightBytes applies to each class of requests. Zero derives it from the memory limit.
-	MaxInFlightBytes node.ByteSize
-	DropRetention    time.Duration
-	RecallCPUShare   float64
+	MaxInFlightBytes  node.ByteSize
+	DropRetention     time.Duration
+	RecallCPUShare    float64
+	SlowCallThreshold time.Duration
 }
 
 // DefaultConfig returns the default settings.
 func DefaultConfig() Config {
-	return Config{HTTPAddress: "127.0.0.1:7400", GRPCAddress: "127.0.0.1:7401", DropRetention: 24 * time.Hour, RecallCPUShare: 0.1}
+	return Config{HTTPAddress: "127.0.0.1:7400", GRPCAddress: "127.0.0.1:7401", DropRetention: 24 * time.Hour, RecallCPUShare: 0.1, SlowCallThreshold: time.Second}
 }
 
 // RegisterFlags binds every field to a flag.
@@ -69,6 +70,7 @@ func (c *Config) RegisterFlags(flags *pflag.FlagSet) {
 		"public DNS names to accept in the Host header without TLS; others are refused to prevent DNS rebinding")
 	flags.DurationVar(&c.DropRetention, "drop-retention", c.DropRetention, "time for which a collection that is dropped through this gateway can be brought back")
 	flags.Float64Var(&c.RecallCPUShare, "recall-cpu-share", c.RecallCPUShare, "share of one core of each query node that all gateways together spend on measuring recall (0: do not measure)")
+	flags.DurationVar(&c.SlowCallThreshold, "slow-call-threshold", c.SlowCallThreshold, "log the calls that take longer than this, at a limited rate")
 	flags.Var(&c.MaxInFlightBytes, "max-in-flight-bytes",
 		"limit on the bytes in flight for each class of requests, such as inserts or searches, besides one oversized request (default: 1/16 of --memory-limit, at most 512MiB)")
 }
@@ -80,6 +82,9 @@ func Run(ctx context.Context, runtime *node.Runtime, config Config) error {
 	}
 	if !(config.RecallCPUShare == 0 || config.RecallCPUShare >= minRecallCPUShare && config.RecallCPUShare <= 1) {
 		return fmt.Errorf("--recall-cpu-share is %v, expected 0, or %v to 1", config.RecallCPUShare, minRecallCPUShare)
+	}
+	if config.SlowCallThreshold < 0 {
+		return fmt.Errorf("--slow-call-threshold is %s, expected 0 or a positive duration", config.SlowCallThreshold)
 	}
 	grpcListener, err := runtime.Security.ListenPublic(config.GRPCAddress, "h2")
 	if err != nil {
@@ -113,6 +118,7 @@ func Run(ctx context.Context, runtime *node.Runtime, config Config) error {
 	}
 	reader := fanout.NewReader(cluster, goroutinepool.New(ctx), time.Now().Add(fanout.MaxStaleness))
 	api := service.New(cluster, reader, runtime.Metrics, int64(maxInFlightBytes))
+	api.EnableSlowCallLog(config.SlowCallThreshold)
 	servers, err := newPublicServers(api, config.HTTPAllowedHosts, runtime.Security, transfer.DefaultTimeouts)
 	if err != nil {
 		return err

@@ -22,7 +22,7 @@ func (s *server) WriteRestoreObject(stream veclogv1.Veclog_WriteRestoreObjectSer
 		return part, err
 	})
 	method.LogAdministrativeCall(security.GetGrant(stream.Context()).KeyID, logged, err)
-	if failure := method.RecordOutcome("", startTime, err); failure != nil {
+	if failure := method.RecordOutcome(stream.Context(), "", startTime, err); failure != nil {
 		return failure
 	}
 	return stream.SendAndClose(&veclogv1.WriteRestoreObjectResponse{})

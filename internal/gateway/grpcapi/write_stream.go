@@ -157,7 +157,7 @@ func (w *streamedWrite) complete(response *veclogv1.WriteResponse, err error) {
 	var failure *apierror.Error
 	if w.isAdmitted {
 		w.reservation.Release()
-		failure = w.method.RecordOutcome(w.collectionName, w.startTime, err)
+		failure = w.method.RecordOutcome(w.owner.stream.Context(), w.collectionName, w.startTime, err)
 	} else {
 		failure = w.method.RecordFailure(w.collectionName, err)
 	}

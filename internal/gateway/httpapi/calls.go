@@ -34,7 +34,7 @@ func newCallRouter(api *service.Service, policy security.Policy) (http.Handler, 
 	router := runtime.NewServeMux(
 		runtime.WithDisablePathLengthFallback(),
 		runtime.WithIncomingHeaderMatcher(func(name string) (string, bool) {
-			if strings.EqualFold(name, veclogv1.CallIDKey) {
+			if strings.EqualFold(name, veclogv1.CallIDKey) || strings.EqualFold(name, service.TraceparentKey) {
 				return name, true
 			}
 			return runtime.DefaultHeaderMatcher(name)

@@ -16,6 +16,7 @@ import (
 	"github.com/gunnarsen-visual/veclog/internal/gateway/callstats"
 	"github.com/gunnarsen-visual/veclog/internal/gateway/decode"
 	"github.com/gunnarsen-visual/veclog/internal/gateway/encode"
+	"github.com/gunnarsen-visual/veclog/internal/gateway/fanout"
 )
 
 const (
@@ -51,6 +52,8 @@ type Method struct {
 	logger   *slog.Logger
 	calls    *callstats.Method
 	outcomes sensor.Window
+	// slowCalls may be nil.
+	slowCalls *slowCallLog
 }
 
 func newMethod[Message any, Request interface {
@@ -90,6 +93,9 @@ func (m *Method) Serve(ctx context.Context, request decode.Request) (_ Response,
 	}
 	ctx, cancel := context.WithDeadline(ctx, startTime.Add(timeout))
 	defer cancel()
+	if m.Permission == security.Read {
+		ctx, _ = fanout.StartTrace(ctx)
+	}
 	response, err := m.handle(ctx, request)
 	if err == nil {
 		err = encode.CheckResponseSize(response.SizeVT())
@@ -97,10 +103,10 @@ func (m *Method) Serve(ctx context.Context, request decode.Request) (_ Response,
 		// A client that moves a late write to another gateway cancels it here, which shows no problem of the cluster.
 		canceled := *failure
 		canceled.Code = codes.Canceled
-		_ = m.RecordOutcome(collectionName, startTime, &canceled) // It returns that error.
+		_ = m.recordOutcome(ctx, collectionName, request, startTime, &canceled) // It returns that error.
 		return nil, failure
 	}
-	if err := m.RecordOutcome(collectionName, startTime, err); err != nil {
+	if err := m.recordOutcome(ctx, collectionName, request, startTime, err); err != nil {
 		return nil, err
 	}
 	return response, nil
@@ -126,10 +132,15 @@ func (c requestClass) adjustTimeout(clientTimeout time.Duration) time.Duration {
 	return min(clientTimeout-min(clientTimeout/20, maxDeadlineMargin), c.maxTimeout)
 }
 
-// RecordOutcome counts an admitted call that ended with err, and returns its public error or nil.
-func (m *Method) RecordOutcome(collectionName string, startTime time.Time, err error) *apierror.Error {
-	counters := m.calls.ResolveCounters(collectionName)
-	counters.RecordDuration(time.Since(startTime))
+// RecordOutcome counts an admitted call of the stream with ctx that ended with err, and returns its public error or nil.
+func (m *Method) RecordOutcome(ctx context.Context, collectionName string, startTime time.Time, err error) *apierror.Error {
+	return m.recordOutcome(ctx, collectionName, nil, startTime, err)
+}
+
+func (m *Method) recordOutcome(ctx context.Context, collectionName string, request any, startTime time.Time, err error) *apierror.Error {
+	counters, duration := m.calls.ResolveCounters(collectionName), time.Since(startTime)
+	counters.RecordDuration(duration)
+	m.logIfSlow(ctx, collectionName, request, duration, err)
 	if err != nil {
 		return m.RecordFailure(collectionName, err)
 	}
