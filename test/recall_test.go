@@ -2,6 +2,7 @@ package test
 
 import (
 	"fmt"
+	"math/rand/v2"
 	"testing"
 	"time"
 
@@ -86,6 +87,43 @@ func TestLargeIndexIsCalibratedOnceItIsReady(t *testing.T) {
 		return true
 	}))
 	harness.WaitUntil(t, "searches use the stored difficulty", func() bool { return countProbes() > 2*calibratedProbeCount })
+}
+
+func TestEffortRisesWhileSearchesMissTheirTarget(t *testing.T) {
+	const rowCount, queryCount = 20_000, 200
+	config := buildIndexConfig(2, fmt.Sprint("--index-training-rows=", rowCount))
+	config.ExtraFlags["gateway"] = []string{"--recall-cpu-share=1"}
+	c := startSyntheticCollection(t, config, client.Collection{})
+	// Independent components make the neighbors of a query spread over many lists.
+	fillGaussian := func(output []float32, index uint64) {
+		random := rand.New(rand.NewPCG(1, index))
+		for component := range output {
+			output[component] = float32(random.NormFloat64())
+		}
+	}
+	c.writeRows(0, rowCount, fillGaussian)
+	c.waitForNewCodebook(nil)
+	updateIndex := func(update func(*metapb.Index)) {
+		require.NoError(t, c.metadata.UpdateIndex(t.Context(), c.id, func(index *metapb.Index) bool {
+			update(index)
+			return true
+		}))
+	}
+	// Only large collections use a calibration.
+	updateIndex(func(index *metapb.Index) { index.Codebook.RowCount = 100_000 })
+	calibration := c.waitForIndex(func(index *metapb.Index) bool { return len(index.OtherCalibrations) > 0 }).Calibration
+	firstQuery := uint64(rowCount)
+	measureRecall := func() float64 {
+		firstQuery += queryCount
+		return c.compareWithExact(client.Query{TopK: 10}, queryCount, func(output []float32, index uint64) { fillGaussian(output, firstQuery+index) })
+	}
+	getEffortLevel := func() float64 { return c.cluster.SumMetric("gateway", "veclog_gateway_recall_effort_level") }
+
+	updateIndex(func(index *metapb.Index) { index.Calibration.Difficulty -= 3 })
+	harness.WaitUntil(t, "a higher effort reaches the target", func() bool { return measureRecall() >= 0.95 && getEffortLevel() > 0 })
+
+	updateIndex(func(index *metapb.Index) { index.Calibration.Difficulty = calibration.Difficulty + 1 })
+	harness.WaitUntil(t, "the effort has fallen", func() bool { return measureRecall() >= 0.95 && getEffortLevel() == 0 })
 }
 
 func TestEveryKindOfSearchMeetsTheTargetRecall(t *testing.T) {

@@ -1,5 +1,6 @@
 // Package recallmeter measures the recall of the searches that a gateway answers. It samples them, and later compares
-// each merged answer with that of an exact search at low priority. journal/measured-recall.md has the alternatives.
+// each merged answer with that of an exact search at low priority. While a kind of search misses its target, the meter raises
+// the effort of those searches. journal/measured-recall.md and journal/recall-feedback.md have the alternatives.
 package recallmeter
 
 import (
@@ -7,10 +8,10 @@ import (
 	"sync"
 	"time"
 
+	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promauto"
 
 	"github.com/gunnarsen-visual/veclog/internal/base/wait"
-	"github.com/gunnarsen-visual/veclog/internal/cluster/feature"
 	"github.com/gunnarsen-visual/veclog/internal/cluster/metastore"
 	"github.com/gunnarsen-visual/veclog/internal/cluster/rpc/gatewaypb"
 	"github.com/gunnarsen-visual/veclog/internal/cluster/rpc/metapb"
@@ -31,6 +32,16 @@ const (
 )
 
 var kindNames = [kindCount]string{"unfiltered", "filtered", "grouped", "stored_rows"}
+
+func getKind(query *querypb.SearchRequest) int {
+	switch {
+	case query.GroupBy != "":
+		return grouped
+	case query.Filter != "":
+		return filtered
+	}
+	return unfiltered
+}
 
 // Catalog is the watched copy of the metadata.
 type Catalog interface {
@@ -76,7 +87,7 @@ func (m *measurement) matchesIndex(index *metapb.Index) bool {
 	return index.GetId() == m.indexID && index.GetTargetRecall() == m.targetRecall
 }
 
-// getMeasurementLocked returns nil unless the collection has a trained index, and all query nodes support the comparison.
+// getMeasurementLocked returns nil unless the collection has a trained index.
 func (m *Meter) getMeasurementLocked(collectionID uint64) *measurement {
 	state := m.catalog.GetState()
 	index, schema, current := state.Indexes[collectionID], state.Collections[collectionID], m.measurements[collectionID]
@@ -84,7 +95,7 @@ func (m *Meter) getMeasurementLocked(collectionID uint64) *measurement {
 		m.removeMeasurementLocked(current)
 		current = nil
 	}
-	if current == nil && schema != nil && index.GetCodebook() != nil && state.FeatureVersion >= feature.Version3 {
+	if current == nil && schema != nil && index.GetCodebook() != nil {
 		current = &measurement{schema: schema, indexID: index.Id, targetRecall: index.TargetRecall}
 		m.measurements[collectionID] = current
 	}
@@ -98,6 +109,7 @@ func (m *Meter) removeMeasurementLocked(removed *measurement) {
 		}
 	}
 	removed.finishStoredRows()
+	m.metrics.effortLevels.DeletePartialMatch(prometheus.Labels{"collection": removed.schema.Name})
 	delete(m.measurements, removed.schema.Id)
 }
 
@@ -121,16 +133,11 @@ func (m *Meter) RecordSearch(collectionID uint64, query *querypb.SearchRequest, 
 	if m == nil {
 		return
 	}
-	kind := unfiltered
-	if query.GroupBy != "" {
-		kind = grouped
-	} else if query.Filter != "" {
-		kind = filtered
-	}
+	kind := getKind(query)
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
 	if current := m.getMeasurementLocked(collectionID); current != nil && current.strata[kind].countSearch(time.Now()) {
-		m.addSampleLocked(&current.strata[kind], newSample(query, answer, cmp.Or(query.TargetRecall, current.targetRecall)))
+		m.addSampleLocked(&current.strata[kind], newSample(query, answer, cmp.Or(answer.Effort.targetRecall, query.TargetRecall, current.targetRecall)))
 	}
 }
 

@@ -16,7 +16,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/gunnarsen-visual/veclog/api/veclogv1"
-	"github.com/gunnarsen-visual/veclog/internal/cluster/feature"
 	"github.com/gunnarsen-visual/veclog/internal/cluster/metastore"
 	"github.com/gunnarsen-visual/veclog/internal/cluster/rpc/gatewaypb"
 	"github.com/gunnarsen-visual/veclog/internal/cluster/rpc/metapb"
@@ -70,9 +69,15 @@ type fixture struct {
 }
 
 func startFixture(t *testing.T, searchDuration time.Duration) *fixture {
+	f := newFixture(searchDuration)
+	go f.Run(t.Context(), f)
+	return f
+}
+
+func newFixture(searchDuration time.Duration) *fixture {
 	f := &fixture{registry: prometheus.NewRegistry(), searchDuration: searchDuration}
 	state := &metastore.CatalogState{
-		FeatureVersion: feature.Version3, Collections: map[uint64]*metapb.Collection{}, CollectionsByName: map[string]*metapb.Collection{}, Indexes: map[uint64]*metapb.Index{},
+		Collections: map[uint64]*metapb.Collection{}, CollectionsByName: map[string]*metapb.Collection{}, Indexes: map[uint64]*metapb.Index{},
 		Nodes: map[string]*metapb.Node{"a": {Role: metapb.RoleGateway}, "b": {Role: metapb.RoleGateway}}, LiveNodes: map[string]bool{"a": true, "b": true},
 	}
 	for id := uint64(1); id <= 2; id++ {
@@ -82,7 +87,6 @@ func startFixture(t *testing.T, searchDuration time.Duration) *fixture {
 	}
 	f.catalogState.Store(state)
 	f.Meter = New(f, 0.1, promauto.With(f.registry))
-	go f.Run(t.Context(), f)
 	return f
 }
 

@@ -23,6 +23,8 @@ type Answer struct {
 	HitLimit int
 	Position string
 	IsExact  bool
+	// Effort is the result of Meter.RaiseEffort.
+	Effort Effort
 }
 
 // Searcher reads a collection for the meter, outside any request.
@@ -35,8 +37,11 @@ type Searcher interface {
 
 // sample is a search and its answer. It shares no memory with either.
 type sample struct {
-	// exactQuery finds the true neighbors. It is nil if the answer was exact.
-	exactQuery   *querypb.SearchRequest
+	// exactQuery finds the true neighbors. It is nil if the answer was exact at the lowest effort level.
+	exactQuery *querypb.SearchRequest
+	// maxDistance is nil, or the caller's bound. That of exactQuery may be lower.
+	maxDistance  *float32
+	effortLevel  int
 	hits         []sampledHit
 	position     string
 	targetRecall float64
@@ -51,22 +56,18 @@ type sampledHit struct {
 }
 
 func newSample(query *querypb.SearchRequest, answer Answer, targetRecall float64) *sample {
-	s := &sample{targetRecall: targetRecall, takenAt: time.Now()}
-	if answer.IsExact {
+	s := &sample{targetRecall: targetRecall, effortLevel: answer.Effort.level, takenAt: time.Now()}
+	if answer.IsExact && s.effortLevel == 0 {
 		return s
 	}
-	s.position, s.hits = answer.Position, make([]sampledHit, 0, len(answer.Hits))
+	s.position, s.hits = answer.Position, sampleHits(answer)
 	s.exactQuery = &querypb.SearchRequest{
 		Vector: slices.Clone(query.Vector), TopK: uint32(answer.HitLimit), Filter: strings.Clone(query.Filter),
 		GroupBy: strings.Clone(query.GroupBy), GroupSize: query.GroupSize, Exact: true, IsBackground: true, OmitAttributes: true,
 	}
 	if query.MaxDistance != nil {
-		s.exactQuery.MaxDistance = new(*query.MaxDistance)
-	}
-	for _, hit := range answer.Hits {
-		if hit != nil {
-			s.hits = append(s.hits, sampledHit{xxhash.Sum64String(hit.Key), hit.Distance})
-		}
+		s.maxDistance = new(*query.MaxDistance)
+		s.exactQuery.MaxDistance = s.maxDistance
 	}
 	if len(s.hits) == answer.HitLimit {
 		// No true neighbor is farther than the farthest hit, even if hits are deleted before the comparison.
@@ -75,14 +76,27 @@ func newSample(query *querypb.SearchRequest, answer Answer, targetRecall float64
 	return s
 }
 
+func sampleHits(answer Answer) []sampledHit {
+	hits := make([]sampledHit, 0, len(answer.Hits))
+	for _, hit := range answer.Hits {
+		if hit != nil {
+			hits = append(hits, sampledHit{xxhash.Sum64String(hit.Key), hit.Distance})
+		}
+	}
+	return hits
+}
+
 func (s *sample) getSize() int {
 	const overheadBytes, hitBytes = 512, 16
 	return overheadBytes + s.exactQuery.SizeVT() + hitBytes*len(s.hits) + len(s.position)
 }
 
 // computeRecall returns the share of the neighbors that the answer has, or has a tie of. It ignores a neighbor that was
-// written after the answer's position, and so every row that has been inserted, updated or deleted since.
+// written after the answer's position, and so every row that has been inserted, updated or deleted since. Without neighbors, it is 1.
 func (s *sample) computeRecall(neighbors []*querypb.Hit, shardCount uint32) (recall float64, hasNeighbors bool, err error) {
+	if len(neighbors) == 0 {
+		return 1, false, nil
+	}
 	position, err := token.Decode(s.position)
 	if err != nil {
 		return 0, false, err
@@ -114,5 +128,8 @@ func (s *sample) computeRecall(neighbors []*querypb.Hit, shardCount uint32) (rec
 	for _, count := range missedCounts {
 		foundCount -= max(0, count)
 	}
-	return float64(foundCount) / float64(max(1, expectedCount)), expectedCount > 0, nil
+	if expectedCount == 0 {
+		return 1, false, nil
+	}
+	return float64(foundCount) / float64(expectedCount), true, nil
 }

@@ -42,7 +42,7 @@ func (m *measurement) finishStoredRows() {
 
 // sampleStoredRows searches for stored rows one at a time, and adds each answer as a sample.
 func (m *Meter) sampleStoredRows(ctx context.Context, searcher Searcher, current *measurement) error {
-	ctx, cancel := context.WithTimeout(ctx, storedRowsTimeout)
+	ctx, cancel := context.WithTimeout(ctx, indexedSearchTimeout)
 	defer cancel()
 	vectorsByKey, err := searcher.ReadRandomRows(ctx, current.schema, storedRowCount)
 	if err != nil {

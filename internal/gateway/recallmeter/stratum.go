@@ -26,6 +26,7 @@ type stratum struct {
 	pending     []*sample
 	// results is in order of time.
 	results []result
+	effort  effortController
 }
 
 type result struct {

@@ -15,14 +15,15 @@ import (
 const (
 	// maxBurstDuration is the search time that the meter can save up while it is idle.
 	maxBurstDuration = 5 * time.Second
-	// storedRowsTimeout covers the reading of the stored rows, and their searches of the index.
-	storedRowsTimeout = 30 * time.Second
+	// indexedSearchTimeout covers one repeated search, or the reading of the stored rows with all their searches.
+	indexedSearchTimeout = 30 * time.Second
 	// cleanupInterval is how often an idle meter looks for dropped collections.
 	cleanupInterval = 10 * time.Second
 )
 
 type metrics struct {
 	samples, recallSums, targetSums, failures *prometheus.CounterVec
+	effortLevels                              *prometheus.GaugeVec
 	// collectionNames has each collection that may have series. Only Run uses it.
 	collectionNames map[uint64]string
 }
@@ -34,7 +35,12 @@ func newMetrics(factory promauto.Factory) metrics {
 		counters.WithLabelValues("", "")
 		return counters
 	}
+	effortLevels := factory.NewGaugeVec(prometheus.GaugeOpts{
+		Name: "veclog_gateway_recall_effort_level", Help: "Number of times that the gateway halves the allowed misses of searches, so that they reach their target. At 6 they are exact.",
+	}, []string{"collection", "kind"})
+	effortLevels.WithLabelValues("", "")
 	return metrics{
+		effortLevels:    effortLevels,
 		samples:         newCounters("samples_total", "Sampled searches that were compared with exact ones."),
 		recallSums:      newCounters("measured_total", "Sum of the recalls of those searches."),
 		targetSums:      newCounters("target_total", "Sum of the target recalls of those searches."),
@@ -156,25 +162,37 @@ func (m *Meter) runTask(ctx context.Context, searcher Searcher, t task) {
 	}
 }
 
+// compareSample records the recall of the answer that the user got, and passes its recall at each level to the effortController.
 func (m *Meter) compareSample(ctx context.Context, searcher Searcher, t task, compared *sample) error {
-	schema, recall := t.measurement.schema, 1.0
-	addResult := func(added result) {
-		m.updateMeasurement(t.measurement, func() { t.measurement.strata[t.kind].addResult(added) })
+	schema, s := t.measurement.schema, &t.measurement.strata[t.kind]
+	answers, err := compared.repeatAtLowerLevels(ctx, searcher, schema)
+	var exact Answer
+	if err == nil && compared.exactQuery != nil {
+		exact, err = searcher.FindHits(ctx, schema, compared.exactQuery)
 	}
-	if compared.exactQuery != nil {
-		exact, err := searcher.FindHits(ctx, schema, compared.exactQuery)
-		if err != nil {
-			addResult(result{measuredAt: time.Now(), isFailed: true})
-			return err
-		}
-		var hasNeighbors bool
-		if recall, hasNeighbors, err = compared.computeRecall(exact.Hits, schema.ShardCount); err != nil || !hasNeighbors {
-			return err
-		}
+	if err != nil {
+		m.updateMeasurement(t.measurement, func() { s.addResult(result{measuredAt: time.Now(), isFailed: true}) })
+		return err
 	}
-	addResult(result{recall: recall, targetRecall: compared.targetRecall, measuredAt: time.Now(), isExact: compared.exactQuery == nil})
+	recall, hasNeighbors, err := compared.computeRecall(exact.Hits, schema.ShardCount)
+	if err != nil || !hasNeighbors && compared.exactQuery != nil {
+		return err
+	}
+	m.updateMeasurement(t.measurement, func() {
+		s.addResult(result{recall: recall, targetRecall: compared.targetRecall, measuredAt: time.Now(), isExact: compared.exactQuery == nil})
+	})
 	m.metrics.samples.WithLabelValues(schema.Name, kindNames[t.kind]).Inc()
 	m.metrics.recallSums.WithLabelValues(schema.Name, kindNames[t.kind]).Add(recall)
 	m.metrics.targetSums.WithLabelValues(schema.Name, kindNames[t.kind]).Add(compared.targetRecall)
-	return nil
+	if t.kind == storedRows {
+		return nil
+	}
+	recalls, err := compared.measureLevels(ctx, searcher, schema, answers, exact.Hits)
+	if err == nil {
+		m.updateMeasurement(t.measurement, func() {
+			s.effort.addSample(recalls, compared.targetRecall, t.measurement.targetRecall)
+			m.metrics.effortLevels.WithLabelValues(schema.Name, kindNames[t.kind]).Set(float64(s.effort.level))
+		})
+	}
+	return err
 }

@@ -113,6 +113,7 @@ func (r *reader) attemptSearch(ctx context.Context, plan *fanout.Plan, request v
 	if request.Profile {
 		ctx, trace = fanout.StartTrace(ctx)
 	}
+	effort := r.RecallMeter.RaiseEffort(plan.Schema.Id, query)
 	ticket := gate.StartSearch(time.Now())
 	best, err := r.findBestHits(ctx, plan, reservation, query, offset+topK, ticket.ExpectedWait)
 	if err != nil {
@@ -124,7 +125,9 @@ func (r *reader) attemptSearch(ctx context.Context, plan *fanout.Plan, request v
 		return nil, "", errQueryVectorOutdated
 	}
 	if r.usesIndex(plan, query.Exact) {
-		r.RecallMeter.RecordSearch(plan.Schema.Id, query, best.buildAnswer(offset+topK))
+		answer := best.buildAnswer(offset + topK)
+		answer.Effort = effort
+		r.RecallMeter.RecordSearch(plan.Schema.Id, query, answer)
 	}
 	earlierPages := request.earlierPages
 	var page []*querypb.Hit

@@ -1,0 +1,138 @@
+package recallmeter
+
+import (
+	"cmp"
+	"context"
+	"math"
+
+	"github.com/gunnarsen-visual/veclog/internal/cluster/rpc/metapb"
+	"github.com/gunnarsen-visual/veclog/internal/cluster/rpc/querypb"
+)
+
+const (
+	// Each effort level halves the share of the neighbors that query nodes may miss. A search at exactEffortLevel is an exact scan.
+	exactEffortLevel = 6
+	// maxDeficit is measured in searches: it equals three answers without any neighbor. An index that meets its target
+	// rarely reaches it by chance (journal/recall-feedback.md).
+	maxDeficit = 3
+)
+
+// Effort is the effort with which one search runs. The zero value is the lowest level.
+type Effort struct {
+	level int
+	// targetRecall is the caller's target, or 0 if the query still has it.
+	targetRecall float64
+}
+
+// levelRecalls holds the recall of one sample at each level below exactEffortLevel.
+type levelRecalls [exactEffortLevel]float64
+
+// effortController chooses the effort level of one stratum. It knows the index only by the target_recall that query nodes
+// are asked for and by the hits that they return, so it corrects a miss of any cause.
+//
+// Each level has a deficit, which is a cumulative sum test: every sample adds its target less its recall at that level, within
+// 0 and maxDeficit. The level rises while its deficit is maxDeficit, and falls while the deficit of the level below is 0.
+//
+// Invariant: every sample is measured at every level, so no deficit depends on the level in use. A controller that saw only the
+// answers to users would oscillate:
+//
+//  1. Level 0 has a recall of 0.88, so the level rises.
+//  2. Level 2 has a recall of 0.97. That looks like spare effort, so the level falls.
+//  3. Users get 0.88 again until enough samples have shown it.
+type effortController struct {
+	level    int
+	deficits [exactEffortLevel]float64
+}
+
+// addSample takes the sample's own target, and that of the index.
+func (c *effortController) addSample(recalls levelRecalls, targetRecall, indexTargetRecall float64) {
+	// Searches with a low target exceed it by far. At full weight, a few of them would hide the misses of all others.
+	weight := 1.0
+	if targetRecall < indexTargetRecall {
+		weight = (1 - indexTargetRecall) / (1 - targetRecall)
+	}
+	for level, recall := range recalls {
+		c.deficits[level] = min(max(c.deficits[level]+weight*(targetRecall-recall), 0), maxDeficit)
+	}
+	for c.level < exactEffortLevel && c.deficits[c.level] == maxDeficit {
+		c.level++
+	}
+	for c.level > 0 && c.deficits[c.level-1] == 0 {
+		c.level--
+	}
+}
+
+// raiseTargetRecall returns the target that query nodes get at level.
+func raiseTargetRecall(targetRecall float64, level int) float64 {
+	if level == exactEffortLevel {
+		return 1
+	}
+	return 1 - math.Ldexp(1-targetRecall, -level)
+}
+
+// RaiseEffort raises query.TargetRecall if searches of its kind would otherwise miss their target. The caller passes
+// the result to RecordSearch, in Answer.Effort.
+func (m *Meter) RaiseEffort(collectionID uint64, query *querypb.SearchRequest) Effort {
+	if m == nil || query.Exact {
+		return Effort{}
+	}
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	current := m.getMeasurementLocked(collectionID)
+	if current == nil {
+		return Effort{}
+	}
+	effort := Effort{current.strata[getKind(query)].effort.level, cmp.Or(query.TargetRecall, current.targetRecall)}
+	if effort.level > 0 {
+		query.TargetRecall = raiseTargetRecall(effort.targetRecall, effort.level)
+	}
+	return effort
+}
+
+// repeatSearch returns the answer that the search of s gets now at level.
+func (s *sample) repeatSearch(ctx context.Context, searcher Searcher, schema *metapb.Collection, level int) (*sample, error) {
+	ctx, cancel := context.WithTimeout(ctx, indexedSearchTimeout)
+	defer cancel()
+	query := s.exactQuery.CloneVT()
+	query.Exact, query.MaxDistance, query.TargetRecall = false, s.maxDistance, raiseTargetRecall(s.targetRecall, level)
+	answer, err := searcher.FindHits(ctx, schema, query)
+	return &sample{hits: sampleHits(answer), position: answer.Position}, err
+}
+
+// repeatAtLowerLevels returns the answers at the levels below that of s, and then s. It must precede the exact search,
+// so that computeRecall can ignore the rows that are written in between.
+func (s *sample) repeatAtLowerLevels(ctx context.Context, searcher Searcher, schema *metapb.Collection) ([]*sample, error) {
+	var answers []*sample
+	for level := range s.effortLevel {
+		answer, err := s.repeatSearch(ctx, searcher, schema, level)
+		if err != nil {
+			return nil, err
+		}
+		answers = append(answers, answer)
+	}
+	return append(answers, s), nil
+}
+
+// measureLevels takes the result of repeatAtLowerLevels. It repeats the search at higher levels only while that misses a
+// neighbor, and assumes that more effort never finds fewer. Rows that are written meanwhile can only lower those recalls.
+func (s *sample) measureLevels(ctx context.Context, searcher Searcher, schema *metapb.Collection, answers []*sample, neighbors []*querypb.Hit) (recalls levelRecalls, _ error) {
+	bestRecall := 0.0
+	for level := range recalls {
+		if bestRecall < 1 {
+			if level == len(answers) {
+				answer, err := s.repeatSearch(ctx, searcher, schema, level)
+				if err != nil {
+					return recalls, err
+				}
+				answers = append(answers, answer)
+			}
+			recall, _, err := answers[level].computeRecall(neighbors, schema.ShardCount)
+			if err != nil {
+				return recalls, err
+			}
+			bestRecall = max(bestRecall, recall)
+		}
+		recalls[level] = bestRecall
+	}
+	return recalls, nil
+}
