@@ -179,7 +179,7 @@ func newQueryNode(name string, config Config, factory promauto.Factory, shared *
 	n.cores = scheduler.New(processors.GetComputeWorkerCount())
 	n.searches = newSearchQueue(n.scanShards, config.MaxConcurrentScans)
 	n.indexes = liveindex.NewNode(liveindex.Config{
-		Objects: shared.objects, UpdateIndex: shared.manifests.UpdateIndex, GetFeatureVersion: shared.getFeatureVersion, Logger: shared.logger, Metrics: factory,
+		Objects: shared.objects, UpdateIndex: shared.manifests.UpdateIndex, Logger: shared.logger, Metrics: factory,
 		NodeName: name, Faults: shared.faults, AcquireSearchCore: n.acquireBuildCore,
 		HasReadBacklog: func() bool { return n.pendingReadCount.Load() > 2*int64(processors.GetComputeWorkerCount()) },
 		GetMemoryLimit: shared.memory.getListLimit, SignatureMemoryLimit: shared.memory.signatureLimit, TrainingRowCount: config.IndexTrainingRowCount,

@@ -92,7 +92,7 @@ func (n *queryNode) buildAssignment(ctx context.Context, state *metastore.Catalo
 		if collection := n.assignShards(ctx, schema, state, now); len(collection.shardIndexes) > 0 {
 			role := liveindex.Role{IsLeader: n.isIndexLeader(state, collectionID), LiveMirrors: n.listLiveMirrors(state, collection)}
 			if role.IsLeader {
-				role.CalibratedShards, role.MirrorSetCount = selectCalibratedShards(state.Placements[collectionID].GetShards(), n.name)
+				role.SetShardCount = countSetShards(state.Placements[collectionID].GetShards(), n.name)
 			}
 			collection.index.SetMetadata(state.Indexes[collectionID], role)
 			next[collectionID] = collection
@@ -108,21 +108,20 @@ func (n *queryNode) isIndexLeader(state *metastore.CatalogState, collectionID ui
 	return index >= 0 && replicas[index] == n.name
 }
 
-// selectCalibratedShards returns the indexes of the most shards that have the same replicas, among those that nodeName serves. Smaller sets
-// need a higher difficulty, so it returns no more than the mean size of a set. mirrorSetCount is 0 while shards move, which fragments the sets.
-func selectCalibratedShards(placements []*metapb.ShardPlacement, nodeName string) (shardIndexes []uint32, mirrorSetCount uint32) {
-	shardsByReplicas := map[string][]uint32{}
-	for index, placement := range placements {
+// countSetShards returns the most shards that have the same replicas, among those that nodeName serves. It returns no more than the
+// mean size of such a set, so that the result hardly depends on nodeName. It is 0 while shards move, which fragments the sets.
+func countSetShards(placements []*metapb.ShardPlacement, nodeName string) (shardCount int) {
+	countsByReplicas := map[string]int{}
+	for _, placement := range placements {
+		if placement.QueryMove != nil {
+			return 0
+		}
 		key := strings.Join(slices.Sorted(slices.Values(placement.QueryNodes)), "\x00")
-		shardsByReplicas[key] = append(shardsByReplicas[key], uint32(index))
-		if slices.Contains(placement.QueryNodes, nodeName) && len(shardsByReplicas[key]) > len(shardIndexes) {
-			shardIndexes = shardsByReplicas[key]
+		if countsByReplicas[key]++; slices.Contains(placement.QueryNodes, nodeName) {
+			shardCount = max(shardCount, countsByReplicas[key])
 		}
 	}
-	if slices.ContainsFunc(placements, func(placement *metapb.ShardPlacement) bool { return placement.QueryMove != nil }) {
-		return shardIndexes, 0
-	}
-	return shardIndexes[:min(len(shardIndexes), len(placements)/len(shardsByReplicas))], uint32(len(shardsByReplicas))
+	return min(shardCount, len(placements)/len(countsByReplicas))
 }
 
 func (n *queryNode) listLiveMirrors(state *metastore.CatalogState, collection *assignedCollection) (names []string) {

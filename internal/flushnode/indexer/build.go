@@ -11,35 +11,28 @@ import (
 
 // buildKey identifies a stage of an index's life. A change that was decided in one stage is refused in any other.
 type buildKey struct {
-	indexID, codebookID, nextCodebookID uint64
-	isRequested                         bool
+	indexID, codebookID uint64
+	isRequested         bool
 	// requestedRowCount rises when a collection outgrows the training, which then starts again.
 	requestedRowCount uint64
 }
 
 func getBuildKey(index *metapb.Index) buildKey {
-	return buildKey{index.GetId(), index.GetCodebook().GetId(), index.GetNextCodebook().GetId(), index.GetTrainingRequest() != nil, index.GetTrainingRequest().GetLiveRowCount()}
+	return buildKey{index.GetId(), index.GetCodebook().GetId(), index.GetTrainingRequest() != nil, index.GetTrainingRequest().GetLiveRowCount()}
 }
 
-func isBuilding(index *metapb.Index) bool {
-	return index.GetTrainingRequest() != nil || index.GetNextCodebook() != nil
-}
+func isBuilding(index *metapb.Index) bool { return index.GetTrainingRequest() != nil }
 
 // buildIndex answers the training request of index. The request is all the state there is, so any node can take over at any time.
 func (c *Collection) buildIndex(ctx context.Context, index *metapb.Index) {
 	processors.LowerThreadPriority()
-	c.retryOperation(ctx, "train_index", c.schema.Name, func(ctx context.Context) error {
-		if index.NextCodebook != nil {
-			return c.setCodebook(ctx, index, index.NextCodebook)
-		}
-		return c.publishCodebook(ctx, index)
-	})
+	c.retryOperation(ctx, "train_index", c.schema.Name, func(ctx context.Context) error { return c.publishCodebook(ctx, index) })
 }
 
 // setCodebook does not wait for index files: the query nodes have the rows, and many more cores to assign them.
 func (c *Collection) setCodebook(ctx context.Context, readState *metapb.Index, codebook *metapb.Codebook) error {
 	return c.updateStage(ctx, readState, func(index *metapb.Index) {
-		index.Codebook, index.NextCodebook, index.TrainingRequest = codebook, nil, nil
+		index.Codebook, index.TrainingRequest = codebook, nil
 	})
 }
 

@@ -91,8 +91,10 @@ func (c *Collection) deleteUnusedCodebooks(ctx context.Context, readState *metap
 		return err
 	}
 	index := state.Indexes[c.schema.Id]
-	used := slices.Concat(listCodebooks(readState), listCodebooks(index), readState.GetExtensions(), index.GetExtensions())
-	isUsed := func(id uint64) bool { return containsCodebook(used, id) }
+	used := slices.Concat([]*metapb.Codebook{readState.GetCodebook(), index.GetCodebook()}, readState.GetExtensions(), index.GetExtensions())
+	isUsed := func(id uint64) bool {
+		return slices.ContainsFunc(used, func(codebook *metapb.Codebook) bool { return codebook.GetId() == id })
+	}
 	for _, id := range slices.DeleteFunc(idsWithFiles, isUsed) {
 		if err := c.Store.DeleteAll(ctx, indexfile.GetFilesPrefix(c.schema.Id, id)); err != nil {
 			return err

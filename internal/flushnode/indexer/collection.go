@@ -2,10 +2,8 @@ package indexer
 
 import (
 	"context"
-	"slices"
 	"sync"
 
-	"github.com/gunnarsen-visual/veclog/internal/cluster/feature"
 	"github.com/gunnarsen-visual/veclog/internal/cluster/metastore"
 	"github.com/gunnarsen-visual/veclog/internal/cluster/rpc/metapb"
 )
@@ -17,20 +15,21 @@ type Collection struct {
 	goroutines sync.WaitGroup
 
 	// mutex guards the fields below and the writers of each shard.
-	mutex     sync.Mutex
-	shards    map[*Shard]bool
-	codebooks map[uint64]*activeCodebook
+	mutex  sync.Mutex
+	shards map[*Shard]bool
+	// codebook is nil while the index has none.
+	codebook *activeCodebook
 }
 
 // NewCollection returns the state of a collection, which does nothing until Run.
 func (x *Indexer) NewCollection(schema *metapb.Collection) *Collection {
-	return &Collection{Indexer: x, schema: schema, shards: map[*Shard]bool{}, codebooks: map[uint64]*activeCodebook{}}
+	return &Collection{Indexer: x, schema: schema, shards: map[*Shard]bool{}}
 }
 
 // Run follows the collection's index until ctx ends. Nothing is written after it has returned.
 func (c *Collection) Run(ctx context.Context) {
 	defer c.goroutines.Wait()
-	defer c.setCodebooks(ctx, nil)
+	defer c.setActiveCodebook(ctx, nil)
 	var build keyedTask[buildKey]
 	var recording keyedTask[settingKey]
 	var cleanup keyedTask[bool]
@@ -38,12 +37,12 @@ func (c *Collection) Run(ctx context.Context) {
 	for {
 		state := c.Catalog.GetState()
 		index := state.Indexes[c.schema.Id]
-		c.setCodebooks(ctx, listCodebooks(index))
+		c.setActiveCodebook(ctx, index.GetCodebook())
 		isLeader := c.isLeader(state)
 		build.update(ctx, &c.goroutines, isLeader && isBuilding(index), getBuildKey(index), func(ctx context.Context) { c.buildIndex(ctx, index) })
 		recording.update(ctx, &c.goroutines, isLeader, getSettingKey(index), func(ctx context.Context) { c.recordSetting(ctx, state) })
 		cleanup.update(ctx, &c.goroutines, isLeader, true, c.collectCodebooks)
-		isDelayOutdated := index != nil && index.PurgeDelayNs != c.getIndexPurgeDelay() && state.FeatureVersion >= feature.Version4
+		isDelayOutdated := index != nil && index.PurgeDelayNs != c.getIndexPurgeDelay()
 		publication.update(ctx, &c.goroutines, isLeader && isDelayOutdated, index.GetId(), c.publishPurgeDelay)
 		select {
 		case <-state.Changed():
@@ -78,31 +77,18 @@ func (c *Collection) isLeader(state *metastore.CatalogState) bool {
 	return len(shards) > 0 && shards[0].FlushNode == c.NodeName
 }
 
-// listCodebooks returns the codebooks that index, which may be nil, refers to.
-func listCodebooks(index *metapb.Index) []*metapb.Codebook {
-	return slices.DeleteFunc([]*metapb.Codebook{index.GetCodebook(), index.GetNextCodebook()}, func(codebook *metapb.Codebook) bool { return codebook == nil })
-}
-
-func containsCodebook(codebooks []*metapb.Codebook, id uint64) bool {
-	return slices.ContainsFunc(codebooks, func(codebook *metapb.Codebook) bool { return codebook.Id == id })
-}
-
-// setCodebooks runs one file writer for each pair of an open shard and one of references.
-func (c *Collection) setCodebooks(ctx context.Context, references []*metapb.Codebook) {
+// setActiveCodebook runs one file writer for each open shard, unless reference is nil.
+func (c *Collection) setActiveCodebook(ctx context.Context, reference *metapb.Codebook) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	for id, codebook := range c.codebooks {
-		if !containsCodebook(references, id) {
-			codebook.cancel()
-			delete(c.codebooks, id)
-		}
+	if c.codebook != nil && c.codebook.reference.Id != reference.GetId() {
+		c.codebook.cancel()
+		c.codebook = nil
 	}
-	for _, reference := range references {
-		if c.codebooks[reference.Id] == nil {
-			c.codebooks[reference.Id] = c.activateCodebook(ctx, reference)
-			for shard := range c.shards {
-				shard.startWriterLocked(c.codebooks[reference.Id])
-			}
+	if c.codebook == nil && reference != nil {
+		c.codebook = c.activateCodebook(ctx, reference)
+		for shard := range c.shards {
+			shard.startWriterLocked(c.codebook)
 		}
 	}
 }

@@ -12,6 +12,7 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
+	"google.golang.org/protobuf/encoding/protowire"
 
 	"github.com/gunnarsen-visual/veclog/internal/base/faults"
 	"github.com/gunnarsen-visual/veclog/internal/base/parallel"
@@ -47,17 +48,21 @@ func (f *fixture) waitForRowCounts(node *testNode, expectedEncoded, expectedCopi
 	require.Equal(f.t, []int64{expectedEncoded, expectedCopied}, []int64{counters.EncodedRows.Load(), counters.CopiedRows.Load()})
 }
 
-func TestCodebookOfAnEarlierReleaseIsPromoted(t *testing.T) {
+// Releases before feature version 3 kept a trained codebook in field 4 of the index, beside its request, while they wrote its files.
+func TestUnfinishedBuildOfAnEarlierReleaseIsTrainedAgain(t *testing.T) {
 	f := newFixture(t, 2)
 	node, codebook := f.startTrainedNode(200)
 	node.stop()
+	encodedCodebook, err := codebook.MarshalVT()
+	require.NoError(t, err)
 	require.NoError(t, f.Store.UpdateIndex(t.Context(), f.schema.Id, func(index *metapb.Index) bool {
-		index.Codebook, index.NextCodebook, index.TrainingRequest = nil, codebook, &metapb.TrainingRequest{LiveRowCount: 400}
+		index.Codebook, index.TrainingRequest = nil, &metapb.TrainingRequest{LiveRowCount: 400}
+		index.ProtoReflect().SetUnknown(protowire.AppendBytes(protowire.AppendTag(nil, 4, protowire.BytesType), encodedCodebook))
 		return true
 	}))
 	node = f.startNode()
-	require.True(t, codebook.EqualVT(f.waitForPromotion()))
-	require.Zero(t, node.Counters.Trainings.Load())
+	require.NotNil(t, f.waitForPromotion())
+	require.EqualValues(t, 1, node.Counters.Trainings.Load())
 }
 
 func TestSampleIsUniformOverLiveRows(t *testing.T) {
@@ -299,7 +304,7 @@ func TestDeposedTrainerPublishesNothing(t *testing.T) {
 	deposed := f.startNode(func(config *Config) { config.NodeName = "deposed" })
 	require.NoError(t, deposed.NewCollection(f.schema).publishCodebook(t.Context(), readState))
 	index := f.waitForIndex("the request is visible", isBuilding)
-	require.Equal(t, buildKey{readState.Id, codebook.Id, 0, true, 200}, getBuildKey(index))
+	require.Equal(t, buildKey{readState.Id, codebook.Id, true, 200}, getBuildKey(index))
 }
 
 // countingStore counts the requests that an idle node could make.

@@ -33,8 +33,8 @@ func (c *Collection) OpenShard(ctx context.Context, shardIndex uint32, current m
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	c.shards[s] = true
-	for _, codebook := range c.codebooks {
-		s.startWriterLocked(codebook)
+	if c.codebook != nil {
+		s.startWriterLocked(c.codebook)
 	}
 	context.AfterFunc(ctx, func() {
 		c.mutex.Lock()

@@ -135,7 +135,7 @@ func (m *Manager) buildRestoredIndex(ctx context.Context, collectionID uint64, s
 		return nil
 	}
 	index := source.CloneVT()
-	index.Id, index.NextCodebook, index.BackfillProgress, index.TrainingRequest = metastore.NewCollectionID(), nil, 0, nil
+	index.Id, index.TrainingRequest = metastore.NewCollectionID(), nil
 	// No extension is copied. A query node trains those that the rows need.
 	index.Extensions, index.MaintenanceLockHolders, index.EvictionLockHolders = nil, nil, nil
 	if index.Codebook != nil {

@@ -4,197 +4,206 @@ import (
 	"cmp"
 	"context"
 	"math"
-	"math/rand/v2"
 	"slices"
 	"time"
 
 	"github.com/gunnarsen-visual/veclog/internal/base/parallel"
 	"github.com/gunnarsen-visual/veclog/internal/base/wait"
-	"github.com/gunnarsen-visual/veclog/internal/cluster/feature"
 	"github.com/gunnarsen-visual/veclog/internal/cluster/rpc/metapb"
 	"github.com/gunnarsen-visual/veclog/internal/querynode/postings"
-	"github.com/gunnarsen-visual/veclog/internal/querynode/replica"
 )
+
+// The effort that a search needs depends on how many of the collection's shards its stopping rules see, so a calibration belongs to
+// a number of shards. Keys are hashed, which makes any subset of the leader's shards a model of a smaller mirror set. The leader
+// therefore also calibrates for smaller sets than the present ones, and each search interpolates for its own shards.
+//
+// Invariant: the calibrations for a scale-out exist before any shard moves. Calibrating only the present placement failed:
+//
+//  1. Two query nodes hold all shards, and the calibration finds them easy to search.
+//  2. Four nodes are added, so each search is planned on a third of the shards.
+//  3. Searches miss their target for minutes, until the moves have ended and the new placement is calibrated.
 
 const (
 	// Searches of fewer than minCalibratedRowCount rows are cheap, and reach the target without a calibration.
 	minCalibratedRowCount    = 100_000
 	calibrationCheckInterval = 250 * time.Millisecond
-	// A calibration is repeated once the writes since the last one amount to recalibrationWriteShare of the rows. That waits
-	// minRecalibrationDelay, and recalibrationDelayRatio times as long as the last one took.
+	// A calibration is repeated once the writes since the last one amount to recalibrationWriteShare of the rows.
 	recalibrationWriteShare = 0.125
-	minRecalibrationDelay   = time.Minute
-	recalibrationDelayRatio = 30
-	// It is also repeated once the number of mirror sets has left the measured range by recalibrationSetCountRatio, and then stayed
-	// constant for minRecalibrationDelay. That extends the range, so a placement that alternates repeats it only once.
-	recalibrationSetCountRatio = 1.25
-	// A repeated calibration takes effect only if its difficulty differs by minDifficultyChange, because pages can overlap across a change.
-	minDifficultyChange = 0.25
-	// calibrationTurnQueryCount queries share one set of views.
-	calibrationTurnQueryCount = 4
+	// A calibration stands for the numbers of shards within a factor of similarShardCountRatio.
+	similarShardCountRatio = 1.25
 )
 
-// getCalibration also returns that of an earlier codebook, because the difficulty depends mostly on the data.
-func (c *Collection) getCalibration(metadata *metapb.Index) postings.Calibration {
-	if !c.usesCalibration(metadata) {
+// calibratedScaleOutFactors are the factors by which the calibrated sets are smaller than the present ones.
+var calibratedScaleOutFactors = []int{1, 4, 16}
+
+func usesCalibration(metadata *metapb.Index) bool {
+	return metadata.GetCodebook().GetRowCount() >= minCalibratedRowCount
+}
+
+func awaitsCalibration(metadata *metapb.Index) bool {
+	return usesCalibration(metadata) && metadata.Calibration.GetCodebookId() != metadata.Codebook.Id
+}
+
+// getCalibration returns the calibration for a search of shardCount shards. It also uses those of an earlier codebook, because the
+// result depends mostly on the data.
+func getCalibration(metadata *metapb.Index, shardCount int) postings.Calibration {
+	if !usesCalibration(metadata) {
 		return postings.Calibration{}
-	} else if metadata.Calibration == nil && metadata.Id != c.uncalibratedIndexID.Load() {
-		// This costs far more than searches without a calibration, so it replaces only exact ones.
+	} else if metadata.Calibration == nil {
+		// This costs far more than a calibrated search, but it replaces only exact searches or those of few rows.
 		return postings.GetHardestCalibration()
 	}
-	stored := metadata.GetCalibration()
-	return postings.Calibration{Difficulty: stored.GetDifficulty(), UsualProbeCount: int(stored.GetUsualProbeCount())}
+	getDistance := func(c *metapb.Calibration) float64 { return math.Log(float64(c.ShardCount) / float64(shardCount)) }
+	// lower and upper are the nearest calibrations on each side of shardCount, or both the nearest if one side has none.
+	lower, upper := metadata.Calibration, metadata.Calibration
+	if lower.ShardCount == 0 {
+		return decodeCalibration(lower)
+	}
+	for _, other := range metadata.OtherCalibrations {
+		count, lowerCount, upperCount := int(other.ShardCount), int(lower.ShardCount), int(upper.ShardCount)
+		if lowerCount < count && count <= shardCount || lowerCount > max(shardCount, count) {
+			lower = other
+		}
+		if upperCount > count && count >= shardCount || upperCount < min(shardCount, count) {
+			upper = other
+		}
+	}
+	if lower.ShardCount == upper.ShardCount {
+		return decodeCalibration(lower)
+	}
+	return decodeCalibration(lower).Interpolate(decodeCalibration(upper), getDistance(lower)/(getDistance(lower)-getDistance(upper)))
 }
 
-func (c *Collection) usesCalibration(metadata *metapb.Index) bool {
-	return metadata.GetCodebook().GetRowCount() >= minCalibratedRowCount && c.GetFeatureVersion() >= feature.Version3
+func decodeCalibration(stored *metapb.Calibration) postings.Calibration {
+	return postings.Calibration{Difficulty: stored.Difficulty, UsualProbeCount: int(stored.UsualProbeCount)}
 }
 
-func (c *Collection) awaitsCalibration(metadata *metapb.Index) bool {
-	return c.usesCalibration(metadata) && metadata.Calibration.GetCodebookId() != metadata.Codebook.Id
+// calibrationState is what the leader decides the next calibration from.
+type calibrationState struct {
+	codebookID uint64
+	// position and rowCount describe shard 0.
+	position uint64
+	rowCount int64
+	// setShardCount is the size of the mirror sets.
+	setShardCount int
 }
 
-// calibrationCause is the reason for a calibration.
-type calibrationCause string
+func (s calibrationState) listNeededShardCounts() (counts []int) {
+	for _, factor := range calibratedScaleOutFactors {
+		counts = append(counts, max(s.setShardCount/factor, 1))
+	}
+	return slices.Compact(counts)
+}
 
-const (
-	causeNewCodebook calibrationCause = "new codebook"
-	causeWrites      calibrationCause = "writes"
-	causeMirrorSets  calibrationCause = "mirror sets"
-)
+func coversShardCount(calibration *metapb.Calibration, shardCount int) bool {
+	measuredCount := float64(calibration.GetShardCount())
+	return measuredCount < similarShardCountRatio*float64(shardCount) && float64(shardCount) < similarShardCountRatio*measuredCount
+}
 
-// maintainCalibration calibrates the index while the node is the leader and g serves its current codebook.
-func (g *codebookLists) maintainCalibration() {
-	c, recalibrationTime := g.collection, time.Now().Add(minRecalibrationDelay)
-	var previousSetCount uint32
-	var setCountChangeTime time.Time
+func (s calibrationState) isCurrent(calibration *metapb.Calibration) bool {
+	return calibration.CodebookId == s.codebookID && math.Abs(float64(s.position)-float64(calibration.FirstShardPosition)) <= recalibrationWriteShare*float64(s.rowCount)
+}
+
+// chooseShardCount returns the number of shards to calibrate next, or 0. It repeats a calibration only if canRepeat is set, and the oldest first.
+func (s calibrationState) chooseShardCount(metadata *metapb.Index, canRepeat bool) (shardCount int, isRepeated bool) {
+	if awaitsCalibration(metadata) || metadata.Calibration.ShardCount == 0 {
+		return s.setShardCount, false
+	}
+	calibrations, oldestPosition := append([]*metapb.Calibration{metadata.Calibration}, metadata.OtherCalibrations...), uint64(math.MaxUint64)
+	for _, count := range s.listNeededShardCounts() {
+		index := slices.IndexFunc(calibrations, func(c *metapb.Calibration) bool { return c.CodebookId == s.codebookID && coversShardCount(c, count) })
+		if index < 0 {
+			return count, false
+		} else if found := calibrations[index]; canRepeat && !s.isCurrent(found) && found.FirstShardPosition < oldestPosition {
+			shardCount, oldestPosition = count, found.FirstShardPosition
+		}
+	}
+	return shardCount, true
+}
+
+// storeCalibration keeps the calibration of a former placement while it is current, because that placement can return.
+func (s calibrationState) storeCalibration(index *metapb.Index, measured *metapb.Calibration) {
+	previous := measured
+	if int(measured.ShardCount) == s.setShardCount || coversShardCount(index.Calibration, int(measured.ShardCount)) {
+		previous, index.Calibration = index.Calibration, measured
+	}
+	index.OtherCalibrations = slices.DeleteFunc(append(index.OtherCalibrations, previous), func(other *metapb.Calibration) bool {
+		isNeeded := slices.ContainsFunc(s.listNeededShardCounts(), func(count int) bool { return coversShardCount(other, count) })
+		return other != measured && (other.GetShardCount() == 0 || coversShardCount(other, int(measured.ShardCount)) || !isNeeded && !s.isCurrent(other))
+	})
+}
+
+// maintainCalibrations runs one calibration at a time, so any node can take over between two of them.
+func (g *codebookLists) maintainCalibrations() {
+	c, repeatTime := g.collection, time.Now().Add(minMeasurementDelay)
 	for wait.Sleep(g.ctx, calibrationCheckInterval) == nil {
 		metadata, role, startTime := c.metadata.Load(), c.role.Load(), time.Now()
-		setCount := role.MirrorSetCount
-		if c.GetFeatureVersion() < feature.Version4 {
-			setCount = 0
-		}
-		if setCount != previousSetCount {
-			previousSetCount, setCountChangeTime = setCount, startTime
-		}
-		if c.serving.Load() != g || metadata.GetCodebook().GetId() != g.id {
-			continue
-		} else if !c.usesCalibration(metadata) {
-			c.uncalibratedIndexID.Store(metadata.GetId())
-			continue
-		} else if !role.IsLeader {
+		shardIndexes := g.listMeasuredShards(metadata)
+		if len(shardIndexes) == 0 {
 			continue
 		}
-		isFirst := c.awaitsCalibration(metadata)
-		shards := slices.DeleteFunc(c.listShards(), func(s *Shard) bool { return !slices.Contains(role.CalibratedShards, s.id.Index) })
-		// Searches of only a few shards scan all lists, and so look easy.
-		if !isFirst && startTime.Before(recalibrationTime) || 2*len(g.listMissingShards(shards)) >= len(shards) {
+		// While shards move, the sets are fragments of those that were calibrated last.
+		state := calibrationState{codebookID: g.id, setShardCount: cmp.Or(role.SetShardCount, min(int(metadata.Calibration.GetShardCount()), len(c.listShards())), len(c.listShards()))}
+		state.position, state.rowCount = c.getFirstShardSize()
+		shardCount, isRepeated := state.chooseShardCount(metadata, startTime.After(repeatTime))
+		// A shard that cannot be loaded must not prevent the calibration, but far fewer shards would not stand for shardCount.
+		if shardCount == 0 || shardCount >= 2*len(shardIndexes) {
 			continue
 		}
-		position, rowCount := g.getFirstShardSize()
-		conditions := &metapb.Calibration{CodebookId: g.id, FirstShardPosition: position, MinMirrorSetCount: setCount, MaxMirrorSetCount: setCount}
-		var cause calibrationCause
-		switch previous := metadata.Calibration; {
-		case isFirst:
-			cause = causeNewCodebook
-		case math.Abs(float64(position)-float64(previous.FirstShardPosition)) > recalibrationWriteShare*float64(rowCount):
-			cause = causeWrites
-		case setCount > 0 && !coversMirrorSetCount(previous, setCount) && startTime.Sub(setCountChangeTime) >= minRecalibrationDelay:
-			cause = causeMirrorSets
-			conditions.MinMirrorSetCount = min(setCount, cmp.Or(previous.MinMirrorSetCount, setCount))
-			conditions.MaxMirrorSetCount = max(setCount, previous.MaxMirrorSetCount)
-		default:
-			continue
+		workers := c.getBuildWorkers(nil)
+		if !isRepeated {
+			// This takes one core beyond the idle ones.
+			workers = c.getBuildWorkers(c.extensionSlot)
 		}
-		if err := g.calibrateIndex(role.CalibratedShards, conditions, cause); err != nil && g.ctx.Err() == nil {
+		if !awaitsCalibration(metadata) {
+			workers.Count = 1
+		}
+		err := g.calibrateIndex(shardIndexes[:min(shardCount, len(shardIndexes))], shardCount, state, workers)
+		duration := time.Since(startTime)
+		repeatTime = getNextMeasurementTime(duration)
+		if err != nil && g.ctx.Err() == nil {
 			c.logger.Warn("cannot calibrate the index", "error", err)
 		}
-		duration := time.Since(startTime)
-		recalibrationTime = time.Now().Add(max(minRecalibrationDelay, recalibrationDelayRatio*duration))
 		// The result takes a moment to reach c.metadata.
-		_ = wait.Sleep(g.ctx, metadataTimeout+duration)
+		for deadline := time.Now().Add(metadataTimeout + duration); time.Now().Before(deadline) && (err != nil || haveEqualCalibrations(metadata, c.metadata.Load())); {
+			if wait.Sleep(g.ctx, calibrationCheckInterval) != nil {
+				return
+			}
+		}
 	}
 }
 
-func coversMirrorSetCount(calibration *metapb.Calibration, setCount uint32) bool {
-	return recalibrationSetCountRatio*float64(setCount) > float64(calibration.MinMirrorSetCount) &&
-		float64(setCount) < recalibrationSetCountRatio*float64(calibration.MaxMirrorSetCount)
+func haveEqualCalibrations(left, right *metapb.Index) bool {
+	return left.GetCalibration().EqualVT(right.GetCalibration()) && slices.EqualFunc(left.GetOtherCalibrations(), right.GetOtherCalibrations(), (*metapb.Calibration).EqualVT)
 }
 
-// getFirstShardSize describes shard 0, which every leader has, and which is a sample of the collection.
-func (g *codebookLists) getFirstShardSize() (position uint64, liveRowCount int64) {
-	views := g.acquireViews()
-	defer views.release()
-	if view := views.byShard[0]; view != nil {
-		return view.Applied(), view.LiveRowCount()
-	}
-	return 0, 0
-}
-
-// calibrateIndex stores conditions with the measured values. It takes one core beyond the idle ones for the first calibration of a codebook.
-func (g *codebookLists) calibrateIndex(shardIndexes []uint32, conditions *metapb.Calibration, cause calibrationCause) error {
-	c, startTime, workers := g.collection, time.Now(), g.collection.getBuildWorkers(nil)
-	if workers.Count = 1; cause == causeNewCodebook {
-		workers = c.getBuildWorkers(c.extensionSlot)
-	}
+// calibrateIndex measures shardIndexes, and stores the result for shardCount.
+func (g *codebookLists) calibrateIndex(shardIndexes []uint32, shardCount int, state calibrationState, workers parallel.Workers) error {
+	c, startTime := g.collection, time.Now()
 	measured, err := g.measureCalibration(g.ctx, shardIndexes, workers)
 	if err != nil {
 		return err
 	}
-	c.logger.Info("calibrated the index", "difficulty", measured.Difficulty, "usual_probe_count", measured.UsualProbeCount, "duration", time.Since(startTime), "cause", cause)
+	c.logger.Info("calibrated the index", "shard_count", shardCount, "difficulty", measured.Difficulty, "usual_probe_count", measured.UsualProbeCount, "duration", time.Since(startTime))
 	return c.updateMetadata(g.ctx, g.id, func(index *metapb.Index) bool {
-		next := selectCalibration(c.getCalibration(index), measured, cause)
-		index.Calibration = conditions.CloneVT()
-		index.Calibration.Difficulty, index.Calibration.UsualProbeCount = next.Difficulty, uint32(next.UsualProbeCount)
+		state.storeCalibration(index, &metapb.Calibration{
+			CodebookId: g.id, FirstShardPosition: state.position, ShardCount: uint32(shardCount),
+			Difficulty: measured.Difficulty, UsualProbeCount: uint32(measured.UsualProbeCount),
+		})
 		return true
 	})
 }
 
-// selectCalibration returns previous or measured. Other mirror sets never lower the difficulty, because the former placement can return.
-func selectCalibration(previous, measured postings.Calibration, cause calibrationCause) postings.Calibration {
-	change := measured.Difficulty - previous.Difficulty
-	if cause == causeNewCodebook || change >= minDifficultyChange || cause == causeWrites && change <= -minDifficultyChange {
-		return measured
-	}
-	return previous
-}
-
 func (g *codebookLists) measureCalibration(ctx context.Context, shardIndexes []uint32, workers parallel.Workers) (postings.Calibration, error) {
 	c := g.collection
-	var rows [][]float32
-	err := g.getLayers().sampleLists(0, postings.CalibrationQueryCount).visitRows(ctx, parallel.Workers{}, func() func(*Shard, replica.StoredRow) {
-		return func(s *Shard, row replica.StoredRow) {
-			// The calibrator takes the first hit of a row to be that row.
-			if slices.Contains(shardIndexes, s.id.Index) {
-				rows = append(rows, slices.Clone(row.GetVector()))
-			}
-		}
-	})
+	// The calibrator takes the first hit of a row to be that row, so the rows come from the searched shards.
+	rows, err := g.sampleVectors(ctx, shardIndexes, postings.CalibrationQueryCount)
 	if err != nil || len(rows) == 0 {
 		return postings.Calibration{}, err
 	}
-	rand.Shuffle(len(rows), func(left, right int) { rows[left], rows[right] = rows[right], rows[left] })
 	calibrator := postings.NewCalibrator(c.space, rows, float64(len(shardIndexes))/float64(c.schema.ShardCount))
-	err = workers.RunBatches(ctx, postings.CalibrationQueryCount, calibrationTurnQueryCount, func(start, end int) error {
-		// The lists are closed only after their tasks have ended.
-		searchEpoch := g.getLists().BeginSearch()
-		defer searchEpoch.EndRead()
-		layers, views := g.getLayers(), g.acquireViews()
-		defer views.release()
-		for slot, shardView := range views.slots {
-			if !slices.Contains(shardIndexes, shardView.ShardIndex) {
-				views.slots[slot] = postings.ShardView{}
-			}
-		}
-		buffers := layers.searchers.Get()
-		defer layers.returnSearcher(buffers)
-		buffers.runBlocking = func(read func()) { read() }
-		for index := start; index < end; index++ {
-			if err := buffers.guardReads(views.slots, func() error { return calibrator.MeasureQuery(ctx, buffers.Searcher, views.slots, index) }); err != nil {
-				return err
-			}
-		}
-		return nil
+	err = g.runMeasuredSearches(ctx, shardIndexes, workers, postings.CalibrationQueryCount, func(searcher *postings.Searcher, views postings.Views, index int) error {
+		return calibrator.MeasureQuery(ctx, searcher, views, index)
 	})
 	return calibrator.GetCalibration(), err
 }

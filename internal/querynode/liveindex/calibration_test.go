@@ -3,99 +3,110 @@ package liveindex
 import (
 	"context"
 	"runtime"
-	"sync/atomic"
+	"slices"
+	"sync"
 	"testing"
 	"testing/synctest"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/gunnarsen-visual/veclog/internal/base/knownbug"
-	"github.com/gunnarsen-visual/veclog/internal/cluster/feature"
 	"github.com/gunnarsen-visual/veclog/internal/cluster/rpc/metapb"
-	"github.com/gunnarsen-visual/veclog/internal/querynode/postings"
 )
 
-// The difficulty depends on the mirror set's share of the shards. See journal/bugs/recall-outliers-and-dense-cluster.md.
-func TestCalibrationIsRepeatedAfterAScaleOutOrAnUpgrade(t *testing.T) {
-	generator, base := trainBase(t)
+// runLeaderTest calls test with a fake clock.
+func runLeaderTest(t *testing.T, test func(*testing.T)) {
 	// Timers that expire on several processors at once can crash the race detector (go.dev/issue/78156).
 	defer runtime.GOMAXPROCS(runtime.GOMAXPROCS(1))
-	synctest.Test(t, func(t *testing.T) {
-		var version atomic.Uint32
-		version.Store(uint32(feature.Version3))
-		f := startListFixtureAtVersion(t, base, 1<<30, func() feature.Version { return feature.Version(version.Load()) })
-		f.overwriteRows(generator.FillRow)
-		synctest.Wait()
-		c := f.collection
-		var calibrationCount atomic.Int64
-		c.UpdateIndex = func(_ context.Context, _ uint64, update func(*metapb.Index) bool) error {
-			if next := c.metadata.Load().CloneVT(); update(next) {
-				c.metadata.Store(next)
-				calibrationCount.Add(1)
-			}
-			return nil
-		}
-		countCalibrations := func(role Role, duration time.Duration) int {
-			previousCount := calibrationCount.Load()
-			c.SetMetadata(c.metadata.Load(), role)
-			time.Sleep(duration)
-			synctest.Wait()
-			return int(calibrationCount.Load() - previousCount)
-		}
-		newLeaderRole := func(mirrorSetCount uint32) Role {
-			return Role{IsLeader: true, CalibratedShards: []uint32{0}, MirrorSetCount: mirrorSetCount}
-		}
-		// This calibration has only the fields that release d25c06e stores.
-		position, _ := f.getFirstShardSize()
-		c.metadata.Store(&metapb.Index{
-			TargetRecall: 0.95, Codebook: &metapb.Codebook{Id: f.id, RowCount: minCalibratedRowCount},
-			Calibration: &metapb.Calibration{CodebookId: f.id, FirstShardPosition: position, Difficulty: 2, UsualProbeCount: 1},
-		})
-		const longDuration, shortDuration = 4 * minRecalibrationDelay, minRecalibrationDelay / 2
-		require.Zero(t, countCalibrations(newLeaderRole(2), longDuration), "during the upgrade")
-		version.Store(uint32(feature.Version4))
-		for _, step := range []struct {
-			name          string
-			role          Role
-			duration      time.Duration
-			expectedCount int
-		}{
-			{"upgrade", newLeaderRole(2), longDuration, 1},
-			{"another leader", Role{}, longDuration, 0},
-			{"failover", newLeaderRole(2), longDuration, 0},
-			{"short regrouping", newLeaderRole(3), shortDuration, 0},
-			{"moving shards", newLeaderRole(0), longDuration, 0},
-			{"end of the moves", newLeaderRole(5), shortDuration, 0},
-			{"scale-out", newLeaderRole(5), longDuration, 1},
-			{"former placement", newLeaderRole(2), longDuration, 0},
-			{"scale-in", newLeaderRole(1), longDuration, 1},
-			{"repeated scale-out", newLeaderRole(5), longDuration, 0},
-			{"repeated scale-in", newLeaderRole(1), longDuration, 0},
-			{"slight scale-out", newLeaderRole(6), longDuration, 0},
-		} {
-			require.Equal(t, step.expectedCount, countCalibrations(step.role, step.duration), step.name)
-		}
-		f.overwriteRows(generator.FillRow)
-		require.Equal(t, 1, countCalibrations(newLeaderRole(0), longDuration), "writes while shards move")
-		require.Equal(t, 1, countCalibrations(newLeaderRole(1), longDuration), "after a calibration of moving shards")
+	synctest.Test(t, test)
+}
 
-		countCalibrations(newLeaderRole(3), shortDuration)
-		knownbug.ExpectFailure(t, func(t require.TestingT) {
-			require.True(t, coversMirrorSetCount(c.metadata.Load().Calibration, 3), "searches use the calibration of 1 mirror set after a scale-out to 3")
-		})
+// becomeLeader gives the fixture a codebook that is large enough to be measured, and metadata that it can update.
+func (f *listFixture) becomeLeader(index *metapb.Index) {
+	synctest.Wait()
+	c := f.collection
+	c.HasReadBacklog = func() bool { return false }
+	var mutex sync.Mutex
+	c.UpdateIndex = func(_ context.Context, _ uint64, update func(*metapb.Index) bool) error {
+		mutex.Lock()
+		defer mutex.Unlock()
+		if next := c.metadata.Load().CloneVT(); update(next) {
+			c.metadata.Store(next)
+		}
+		return nil
+	}
+	index.Codebook = &metapb.Codebook{Id: f.id, RowCount: minCalibratedRowCount}
+	c.SetMetadata(index, Role{IsLeader: true, SetShardCount: 1})
+}
+
+func (f *listFixture) waitForMeasurements() *metapb.Index {
+	time.Sleep(4 * minMeasurementDelay)
+	synctest.Wait()
+	return f.collection.metadata.Load()
+}
+
+func TestCalibrationIsRepeatedOnlyAfterAnUpgradeOrWrites(t *testing.T) {
+	generator, base := trainBase(t)
+	runLeaderTest(t, func(t *testing.T) {
+		f := startListFixture(t, base, 1<<30)
+		f.overwriteRows(generator.FillRow)
+		// Releases before feature version 5 store no shard count.
+		f.becomeLeader(&metapb.Index{Calibration: &metapb.Calibration{CodebookId: f.id, FirstShardPosition: fixtureKeyCount, Difficulty: 2}})
+		upgraded := f.waitForMeasurements()
+		require.EqualValues(t, 1, upgraded.Calibration.ShardCount)
+		require.Empty(t, upgraded.OtherCalibrations)
+		require.Same(t, upgraded, f.waitForMeasurements())
+
+		f.overwriteRows(generator.FillRow)
+		require.EqualValues(t, 2*fixtureKeyCount, f.waitForMeasurements().Calibration.FirstShardPosition)
 	})
 }
 
-func TestOnlyOtherRowsOrListsLowerTheDifficulty(t *testing.T) {
-	previous := postings.Calibration{Difficulty: 2}
-	for cause, expectedByMeasured := range map[calibrationCause]map[float64]float64{
-		causeNewCodebook: {1: 1, 1.9: 1.9, 2.1: 2.1, 3: 3},
-		causeWrites:      {1: 1, 1.9: 2, 2.1: 2, 3: 3},
-		causeMirrorSets:  {1: 2, 1.9: 2, 2.1: 2, 3: 3},
+func TestSmallerMirrorSetsAreCalibratedBeforeAScaleOut(t *testing.T) {
+	index := &metapb.Index{Codebook: &metapb.Codebook{Id: 1, RowCount: minCalibratedRowCount}}
+	for _, step := range []struct {
+		name                         string
+		state                        calibrationState
+		expectedNew, expectedRepeats []int
+		expectedStored               []uint32
+	}{
+		{"first codebook", calibrationState{1, 1000, 1000, 256}, []int{256, 64, 16}, nil, []uint32{16, 64, 256}},
+		{"scale-out", calibrationState{1, 1000, 1000, 85}, []int{85, 21, 5}, nil, []uint32{5, 16, 21, 64, 85, 256}},
+		{"another leader", calibrationState{1, 1000, 1000, 86}, nil, nil, []uint32{5, 16, 21, 64, 85, 256}},
+		{"former placement", calibrationState{1, 1000, 1000, 256}, nil, nil, []uint32{5, 16, 21, 64, 85, 256}},
+		{"few writes", calibrationState{1, 1100, 1000, 85}, nil, nil, []uint32{5, 16, 21, 64, 85, 256}},
+		{"many writes", calibrationState{1, 1200, 1000, 85}, nil, []int{85, 21, 5}, []uint32{5, 21, 85}},
+		{"new codebook", calibrationState{2, 1200, 1000, 85}, []int{85, 21, 5}, nil, []uint32{5, 21, 85}},
+		{"few shards", calibrationState{2, 1200, 1000, 3}, []int{3, 1}, nil, []uint32{1, 3, 5, 21, 85}},
 	} {
-		for measured, expected := range expectedByMeasured {
-			require.Equal(t, expected, selectCalibration(previous, postings.Calibration{Difficulty: measured}, cause).Difficulty, "%s, measured %v", cause, measured)
+		index.Codebook.Id = step.state.codebookID
+		runCalibrations := func(canRepeat bool) (shardCounts []int) {
+			for count, _ := step.state.chooseShardCount(index, canRepeat); count > 0 && len(shardCounts) < 10; count, _ = step.state.chooseShardCount(index, canRepeat) {
+				step.state.storeCalibration(index, &metapb.Calibration{CodebookId: step.state.codebookID, FirstShardPosition: step.state.position, ShardCount: uint32(count)})
+				require.False(t, awaitsCalibration(index), step.name)
+				shardCounts = append(shardCounts, count)
+			}
+			return shardCounts
 		}
+		require.Equal(t, step.expectedNew, runCalibrations(false), step.name)
+		require.Equal(t, step.expectedRepeats, runCalibrations(true), step.name)
+		stored := []uint32{index.Calibration.ShardCount}
+		for _, other := range index.OtherCalibrations {
+			stored = append(stored, other.ShardCount)
+		}
+		require.Equal(t, step.expectedStored, slices.Sorted(slices.Values(stored)), step.name)
 	}
+}
+
+func TestSearchUsesTheCalibrationOfItsShardCount(t *testing.T) {
+	index := &metapb.Index{
+		Codebook: &metapb.Codebook{RowCount: minCalibratedRowCount}, Calibration: &metapb.Calibration{ShardCount: 16, Difficulty: 1},
+		OtherCalibrations: []*metapb.Calibration{{ShardCount: 2, Difficulty: 5}, {ShardCount: 64, Difficulty: -1}, {ShardCount: 4, Difficulty: 4}},
+	}
+	for shardCount, expected := range map[int]float64{1: 5, 2: 5, 4: 4, 8: 2.5, 16: 1, 32: 0, 64: -1, 256: -1} {
+		require.InDelta(t, expected, getCalibration(index, shardCount).Difficulty, 1e-9, "%d shards", shardCount)
+	}
+	// A leader of an earlier release replaces only this calibration.
+	index.Calibration = &metapb.Calibration{Difficulty: 2}
+	require.Equal(t, 2.0, getCalibration(index, 4).Difficulty)
 }

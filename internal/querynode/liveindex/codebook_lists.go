@@ -49,6 +49,8 @@ type codebookLists struct {
 	extensionRequest atomic.Pointer[extensionRequest]
 	// driftedRowCount is set on the leader. It counts the node's rows that have arrived unlike those of the base's training.
 	driftedRowCount atomic.Int64
+	// isMisfit is set on the leader once the base no longer fits the live rows.
+	isMisfit atomic.Bool
 	// interruptMaintenance ends the context of the current round of maintainLists.
 	interruptMaintenance atomic.Pointer[context.CancelFunc]
 	// signaturesRequested signals that a search waits for signatureProgress.
@@ -87,7 +89,8 @@ func (g *codebookLists) start() {
 	g.tasks.Go(g.maintainLists)
 	g.tasks.Go(g.maintainSignatures)
 	g.tasks.Go(g.followDrift)
-	g.tasks.Go(g.maintainCalibration)
+	g.tasks.Go(g.maintainCalibrations)
+	g.tasks.Go(g.maintainFit)
 }
 
 func (g *codebookLists) stop() {

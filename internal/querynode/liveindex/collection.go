@@ -50,10 +50,8 @@ type Role struct {
 	IsLeader bool
 	// LiveMirrors are the other live nodes that serve one of the node's shards.
 	LiveMirrors []string
-	// CalibratedShards has shard indexes of one mirror set of the leader, because the stopping rules of a search see only one.
-	CalibratedShards []uint32
-	// MirrorSetCount is that of the whole collection. It is 0 on other nodes than the leader, and while shards move.
-	MirrorSetCount uint32
+	// SetShardCount is the number of shards in a mirror set of the leader. It is 0 on other nodes, and while shards move.
+	SetShardCount int
 }
 
 // Collection is the index of one collection on one node. It has lists for at most two base codebooks: the one that
@@ -74,8 +72,6 @@ type Collection struct {
 	started chan struct{}
 	// serving is nil while searches are exact.
 	serving atomic.Pointer[codebookLists]
-	// uncalibratedIndexID is 0, or the index whose lists have served while it did not use a calibration.
-	uncalibratedIndexID atomic.Uint64
 	// problem is nil, or why the node has no lists for the current codebook.
 	problem    atomic.Pointer[error]
 	signatures signatureSet
@@ -148,7 +144,7 @@ func (c *Collection) GetStatus() *querypb.IndexStatus {
 	if metadata == nil {
 		return nil
 	}
-	status := &querypb.IndexStatus{CollectionId: c.schema.Id, AwaitsCalibration: c.awaitsCalibration(metadata)}
+	status := &querypb.IndexStatus{CollectionId: c.schema.Id, AwaitsCalibration: awaitsCalibration(metadata)}
 	if serving := c.serving.Load(); serving != nil {
 		status.CodebookId = serving.id
 	}

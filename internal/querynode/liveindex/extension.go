@@ -10,7 +10,6 @@ import (
 
 	"github.com/gunnarsen-visual/veclog/internal/base/parallel"
 	"github.com/gunnarsen-visual/veclog/internal/base/wait"
-	"github.com/gunnarsen-visual/veclog/internal/cluster/feature"
 	"github.com/gunnarsen-visual/veclog/internal/cluster/node/processors"
 	"github.com/gunnarsen-visual/veclog/internal/cluster/rpc/metapb"
 	"github.com/gunnarsen-visual/veclog/internal/format/indexfile"
@@ -119,10 +118,7 @@ func (g *layerSet) checkDrift(detector *driftDetector) {
 	// Outliers that no extension absorbs accumulate until they justify a new base.
 	driftedCount := float64(g.lists.CountRowsFrom(g.codebook.ListLayers()[0].ListCount())) + outlierWeight*detector.excessCount
 	g.driftedRowCount.Store(int64(min(driftedCount, detector.arrivedCount)))
-	if !hasDrifted || c.GetFeatureVersion() < feature.Version3 {
-		return
-	}
-	if time.Now().Before(detector.retryTime) {
+	if !hasDrifted || time.Now().Before(detector.retryTime) {
 		return
 	}
 	err := g.addExtension(g.ctx, detector)

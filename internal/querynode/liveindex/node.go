@@ -16,7 +16,6 @@ import (
 
 	"github.com/gunnarsen-visual/veclog/internal/base/faults"
 	"github.com/gunnarsen-visual/veclog/internal/base/parallel"
-	"github.com/gunnarsen-visual/veclog/internal/cluster/feature"
 	"github.com/gunnarsen-visual/veclog/internal/cluster/node/processors"
 	"github.com/gunnarsen-visual/veclog/internal/cluster/rpc/metapb"
 	"github.com/gunnarsen-visual/veclog/internal/querynode/postings"
@@ -37,8 +36,7 @@ type Config struct {
 	GetMemoryLimit       func() int64
 	SignatureMemoryLimit int64
 	// TrainingRowCount is the size of a collection at which its index is first trained.
-	TrainingRowCount  int64
-	GetFeatureVersion func() feature.Version
+	TrainingRowCount int64
 	// HasReadBacklog reports whether reads wait for cores.
 	HasReadBacklog func() bool
 	// AcquireSearchCore waits for one of the cores that reads share. A turn has the priority of a cheap read.

@@ -25,6 +25,7 @@ func TestTrainingReasons(t *testing.T) {
 		"steady":     {trainingInputs{metadata: trained, liveRowCount: 1999, driftedShare: 0.4}, ""},
 		"growth":     {trainingInputs{metadata: trained, liveRowCount: 2000}, "the collection has grown from 1000 to 2000 rows"},
 		"drift":      {trainingInputs{metadata: trained, liveRowCount: 1000, driftedShare: 0.6}, "60% of the rows have drifted"},
+		"misfit":     {trainingInputs{metadata: trained, liveRowCount: 1000, isMisfit: true}, "the codebook no longer fits the live rows"},
 		"outgrown":   {trainingInputs{metadata: &metapb.Index{Codebook: codebook, TrainingRequest: &metapb.TrainingRequest{LiveRowCount: 2000}}, liveRowCount: 4000}, "the collection has grown from 2000 to 4000 rows during the training"},
 		"small node": {trainingInputs{metadata: trained, liveRowCount: 1000, lacksSecondEntryMemory: true}, ""},
 		"memory": {trainingInputs{metadata: &metapb.Index{Codebook: &metapb.Codebook{RowCount: 1000, HasSecondEntries: true}}, liveRowCount: 1000, lacksSecondEntryMemory: true},

@@ -43,13 +43,8 @@ func addTrainingRows(fillRow func([]float32, uint64), dimension int, addRow func
 }
 
 func startListFixture(t *testing.T, base *ivf.Codebook, memoryLimit int64) *listFixture {
-	return startListFixtureAtVersion(t, base, memoryLimit, func() feature.Version { return feature.Latest })
-}
-
-func startListFixtureAtVersion(t *testing.T, base *ivf.Codebook, memoryLimit int64, getFeatureVersion func() feature.Version) *listFixture {
 	node := NewNode(Config{
 		GetMemoryLimit: func() int64 { return memoryLimit }, HasReadBacklog: func() bool { return true },
-		GetFeatureVersion: getFeatureVersion,
 		AcquireSearchCore: func(context.Context) (func(), error) { return func() {}, nil },
 	})
 	c := &Collection{

@@ -6,7 +6,7 @@ import (
 	"errors"
 	"sort"
 
-	"github.com/gunnarsen-visual/veclog/internal/cluster/feature"
+	"github.com/gunnarsen-visual/veclog/internal/cluster/rpc/metapb"
 	"github.com/gunnarsen-visual/veclog/internal/querynode/epoch"
 	"github.com/gunnarsen-visual/veclog/internal/querynode/postings"
 	"github.com/gunnarsen-visual/veclog/internal/querynode/replica"
@@ -34,7 +34,7 @@ type Search struct {
 	loadEpoch    *epoch.Epoch
 	searcher     *searcher
 	targetRecall float64
-	calibration  postings.Calibration
+	metadata     *metapb.Index
 	shardCount   int
 	liveRowCount int64
 	isCovered    bool
@@ -81,7 +81,7 @@ func (c *Collection) BeginSearch(plan Plan, targetRecall float64, runBlocking fu
 			buffers := layers.searchers.Get()
 			buffers.runBlocking = runBlocking
 			return &Search{
-				layers: layers, searchEpoch: searchEpoch, loadEpoch: loadEpoch, searcher: buffers, targetRecall: targetRecall, calibration: c.getCalibration(metadata), isCovered: true, method: plan.Method,
+				layers: layers, searchEpoch: searchEpoch, loadEpoch: loadEpoch, searcher: buffers, targetRecall: targetRecall, metadata: metadata, isCovered: true, method: plan.Method,
 			}
 		}
 	}
@@ -150,8 +150,7 @@ func (s *Search) DeepenHits(ctx context.Context, query postings.Query) (_ postin
 }
 
 func (s *Search) completeQuery(query postings.Query) *postings.Query {
-	query.TargetRecall, query.Calibration, query.MaxCandidateCount = s.targetRecall, s.calibration, minCandidateCount+candidatesPerHit*query.TopK
-	query.OmitsRemoteEffort = s.layers.collection.GetFeatureVersion() < feature.Version4
+	query.TargetRecall, query.Calibration, query.MaxCandidateCount = s.targetRecall, getCalibration(s.metadata, s.shardCount), minCandidateCount+candidatesPerHit*query.TopK
 	if s.method != MethodTrial {
 		query.MaxCandidateCount = max(query.MaxCandidateCount, int(s.liveRowCount/candidateCostRatio))
 	}

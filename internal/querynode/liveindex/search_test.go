@@ -1,14 +1,10 @@
 package liveindex
 
 import (
-	"sync/atomic"
 	"testing"
-	"testing/synctest"
-	"time"
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/gunnarsen-visual/veclog/internal/cluster/feature"
 	"github.com/gunnarsen-visual/veclog/internal/cluster/rpc/metapb"
 	"github.com/gunnarsen-visual/veclog/internal/querynode/postings"
 )
@@ -63,28 +59,4 @@ func TestSearchesAssumeTheHardestDataUntilTheFirstCalibration(t *testing.T) {
 	}
 	require.Equal(t, 6.0, getDifficulty(nil))
 	require.Equal(t, -1.0, getDifficulty(&metapb.Calibration{CodebookId: 1, Difficulty: -1}))
-}
-
-func TestServingIndexKeepsItsDifficultyUntilTheFirstCalibration(t *testing.T) {
-	_, base := trainBase(t)
-	for name, before := range map[string]struct {
-		version  feature.Version
-		rowCount uint64
-	}{"upgrade": {feature.Version2, minCalibratedRowCount}, "growth": {feature.Latest, minCalibratedRowCount / 2}} {
-		t.Run(name, func(t *testing.T) {
-			synctest.Test(t, func(t *testing.T) {
-				var version atomic.Uint32
-				version.Store(uint32(before.version))
-				f := startListFixtureAtVersion(t, base, 1<<30, func() feature.Version { return feature.Version(version.Load()) })
-				newIndex := func(id, rowCount uint64) *metapb.Index {
-					return &metapb.Index{Id: id, Codebook: &metapb.Codebook{Id: f.id, RowCount: rowCount}}
-				}
-				f.collection.SetMetadata(newIndex(1, before.rowCount), Role{})
-				time.Sleep(2 * calibrationCheckInterval)
-				version.Store(uint32(feature.Latest))
-				require.Zero(t, f.collection.getCalibration(newIndex(1, minCalibratedRowCount)))
-				require.Equal(t, postings.GetHardestCalibration(), f.collection.getCalibration(newIndex(2, minCalibratedRowCount)))
-			})
-		})
-	}
 }

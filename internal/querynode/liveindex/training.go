@@ -1,11 +1,11 @@
 package liveindex
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"time"
 
-	"github.com/gunnarsen-visual/veclog/internal/cluster/feature"
 	"github.com/gunnarsen-visual/veclog/internal/cluster/rpc/metapb"
 	"github.com/gunnarsen-visual/veclog/internal/format/indexfile"
 	"github.com/gunnarsen-visual/veclog/internal/querynode/postings"
@@ -14,7 +14,7 @@ import (
 
 const (
 	// A codebook is replaced once the collection has grown retrainingGrowth times, when a search scans a sixth more than it need,
-	// or once maxDriftedShare of the rows are in its extensions.
+	// once the cost of a search has grown as much, or once maxDriftedShare of the rows are in its extensions.
 	retrainingGrowth = 2
 	maxDriftedShare  = 0.5
 	metadataTimeout  = 5 * time.Second
@@ -34,8 +34,9 @@ type trainingInputs struct {
 	isCodebookLost                 bool
 	// lacksSecondEntryMemory is set if the node has too little memory for a codebook with second entries.
 	lacksSecondEntryMemory bool
-	// driftedShare is 0 unless the lists of the current codebook serve.
+	// driftedShare and isMisfit are zero unless the lists of the current codebook serve.
 	driftedShare float64
+	isMisfit     bool
 }
 
 // estimateRowCount returns the live rows of the whole collection. Keys are hashed, so the loaded shards are a sample of it.
@@ -60,7 +61,7 @@ func (c *Collection) computeSecondEntryHeadroom(nodeRowCount int64) float64 {
 func findTrainingReason(in trainingInputs) string {
 	codebook, request := in.metadata.Codebook, in.metadata.TrainingRequest
 	switch {
-	case in.metadata.NextCodebook != nil || in.liveRowCount == 0:
+	case in.liveRowCount == 0:
 		return ""
 	case request != nil && codebook != nil && in.liveRowCount >= max(in.trainingRowCount, retrainingGrowth*int64(request.LiveRowCount)):
 		return fmt.Sprintf("the collection has grown from %d to %d rows during the training", request.LiveRowCount, in.liveRowCount)
@@ -78,6 +79,8 @@ func findTrainingReason(in trainingInputs) string {
 		return fmt.Sprintf("the collection has grown from %d to %d rows", codebook.RowCount, in.liveRowCount)
 	case in.driftedShare >= maxDriftedShare:
 		return fmt.Sprintf("%.0f%% of the rows have drifted", 100*in.driftedShare)
+	case in.isMisfit:
+		return "the codebook no longer fits the live rows"
 	}
 	return ""
 }
@@ -94,17 +97,21 @@ func (c *Collection) requestTrainingIfNeeded(ctx context.Context, metadata *meta
 	inputs.lacksSecondEntryMemory = headroom < 1
 	if serving := c.serving.Load(); serving != nil && serving.id == metadata.Codebook.GetId() {
 		inputs.driftedShare = float64(serving.driftedRowCount.Load()) / float64(max(1, serving.getLists().GetRowCount()))
+		inputs.isMisfit = serving.isMisfit.Load()
 	}
 	reason := findTrainingReason(inputs)
 	if reason == "" {
 		return
 	}
+	position, _ := c.getFirstShardSize()
 	err := c.updateMetadata(ctx, metadata.Codebook.GetId(), func(index *metapb.Index) bool {
-		if index.Id != metadata.Id || !index.TrainingRequest.EqualVT(metadata.TrainingRequest) || index.NextCodebook != nil {
+		if index.Id != metadata.Id || !index.TrainingRequest.EqualVT(metadata.TrainingRequest) {
 			return false
 		}
 		index.TrainingRequest = &metapb.TrainingRequest{LiveRowCount: uint64(inputs.liveRowCount), Reason: reason}
-		if nodeRowCount >= minLargeNodeRowCount && c.GetFeatureVersion() >= feature.Version3 {
+		index.Fit = cmp.Or(index.Fit, &metapb.CodebookFit{})
+		index.Fit.TrainingPosition = position
+		if nodeRowCount >= minLargeNodeRowCount {
 			entryCount := nodeRowCount
 			if nodeRowCount >= minSecondEntryRowCount && headroom >= secondEntryHeadroom {
 				index.TrainingRequest.HasSecondEntries, entryCount = true, 2*nodeRowCount

@@ -14,6 +14,8 @@ import (
 
 // journal/index-calibration.md has the measurements behind these.
 const (
+	// ReferenceTargetRecall is the target of the searches that measure an index.
+	ReferenceTargetRecall = 1 - referenceMissRate
 	// CalibrationQueryCount queries make a calibration.
 	CalibrationQueryCount = 2048
 	// A query is searched at each multiple of difficultyStep from minDifficulty on. Its result at referenceMargin above the difficulty so far
@@ -51,6 +53,14 @@ type Calibration struct {
 
 // GetHardestCalibration returns the calibration of an index that has not been measured yet.
 func GetHardestCalibration() Calibration { return Calibration{Difficulty: maxDifficulty} }
+
+// Interpolate returns c at a weight of 0, and other at a weight of 1.
+func (c Calibration) Interpolate(other Calibration, weight float64) Calibration {
+	return Calibration{
+		Difficulty:      c.Difficulty + float64(weight*(other.Difficulty-c.Difficulty)),
+		UsualProbeCount: c.UsualProbeCount + int(weight*float64(other.UsualProbeCount-c.UsualProbeCount)),
+	}
+}
 
 // getDifficulty is higher for a search that needs far more lists than the measured ones, such as one whose filter excludes the nearest
 // lists. A query of a new topic has its own extra effort, so it only loses a negative difficulty.
@@ -116,8 +126,8 @@ func (c *Calibrator) MeasureQuery(ctx context.Context, searcher *Searcher, views
 		return nil
 	}
 	query := &Query{
-		Vector: values, TopK: minEffortHitCount, TargetRecall: 1 - referenceMissRate,
-		Calibration: Calibration{Difficulty: minDifficulty}, MaxCandidateCount: maxCalibrationCandidateCount, OmitsRemoteEffort: true,
+		Vector: values, TopK: minEffortHitCount, TargetRecall: ReferenceTargetRecall,
+		Calibration: Calibration{Difficulty: minDifficulty}, MaxCandidateCount: maxCalibrationCandidateCount, isCalibrating: true,
 	}
 	if statistics == &c.heldOut {
 		err = c.holdOutNearDuplicates(ctx, searcher, views, query)

@@ -7,7 +7,6 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/gunnarsen-visual/veclog/internal/base/knownbug"
 	"github.com/gunnarsen-visual/veclog/internal/querynode/postings"
 	"github.com/gunnarsen-visual/veclog/internal/search/vector"
 )
@@ -32,7 +31,11 @@ func newReplacedRowCorpus(t *testing.T, metric vector.Metric, replacedShare, rep
 
 // measureMergedRecall calibrates on one of nodeCount nodes, and returns the recall of the merged hits of all.
 func (c *corpus) measureMergedRecall(t *testing.T, w workload, target float64, nodeCount, calibrationQueryCount int) float64 {
-	w.setCalibration(c.measureNodeCalibration(t, calibrationQueryCount, nodeCount))
+	return c.measureCalibratedRecall(t, w, target, nodeCount, c.measureNodeCalibration(t, calibrationQueryCount, nodeCount))
+}
+
+func (c *corpus) measureCalibratedRecall(t *testing.T, w workload, target float64, nodeCount int, calibration postings.Calibration) float64 {
+	w.setCalibration(calibration)
 	var totals searchTotals
 	for index, query := range w.queries {
 		query.TargetRecall, totals.expectedCount = target, totals.expectedCount+query.TopK
@@ -54,23 +57,40 @@ func TestRecallHoldsBesideADenseClusterAtTheMean(t *testing.T) {
 		require.GreaterOrEqual(t, c.measureMergedRecall(t, w, defaultTarget, nodeCount, postings.CalibrationQueryCount/4), defaultTarget, "%d nodes", nodeCount)
 	}
 	require.GreaterOrEqual(t, c.measureMergedRecall(t, w, defaultTarget, 8, postings.CalibrationQueryCount), defaultTarget)
-	recall := c.measureMergedRecall(t, w, 0.99, 16, postings.CalibrationQueryCount/8)
-	knownbug.ExpectFailure(t, func(t require.TestingT) { require.GreaterOrEqual(t, recall, 0.99) })
+	// On 16 nodes no calibration reaches the target. A gateway then raises the target of the query nodes, here by two effort levels.
+	require.GreaterOrEqual(t, c.measureMergedRecall(t, w, 1-(1-defaultTarget)/4, 16, postings.CalibrationQueryCount/8), defaultTarget)
 }
 
-func TestRecallHoldsUnderDotIfAFewRowsHaveFourTimesTheNorm(t *testing.T) {
-	t.Parallel()
-	c := newReplacedRowCorpus(t, vector.Dot, 0.002, 1.4, func(output []float32, stream, index uint64) {
+func newLongRowCorpus(t *testing.T) *corpus {
+	return newReplacedRowCorpus(t, vector.Dot, 0.002, 1.4, func(output []float32, stream, index uint64) {
 		addNoise(output, stream, index, 0.8)
 		for component := range output {
 			output[component] /= float32(math.Sqrt(float64(component + 1)))
 		}
 	})
+}
+
+func TestRecallHoldsUnderDotIfAFewRowsHaveFourTimesTheNorm(t *testing.T) {
+	t.Parallel()
+	c := newLongRowCorpus(t)
 	w := c.newWorkload(t, 300, 10, "")
 	w.setCalibration(postings.GetHardestCalibration())
 	c.requireRecall(t, w, defaultTarget, 3, "before the first calibration")
 	require.GreaterOrEqual(t, c.measureMergedRecall(t, w, defaultTarget, 3, postings.CalibrationQueryCount), defaultTarget)
 	for _, target := range []float64{defaultTarget, 0.99} {
 		require.GreaterOrEqual(t, c.measureMergedRecall(t, w, target, 16, postings.CalibrationQueryCount/2), target)
+	}
+}
+
+// A scale-out from 1 to 2 or 3 mirror sets uses the calibrations that were measured for 1 and 4.
+func TestInterpolatedCalibrationReachesTheTargetAfterAScaleOut(t *testing.T) {
+	t.Parallel()
+	c := newLongRowCorpus(t)
+	w := c.newWorkload(t, 300, 10, "")
+	whole, quarter := c.measureNodeCalibration(t, postings.CalibrationQueryCount, 1), c.measureNodeCalibration(t, postings.CalibrationQueryCount, 4)
+	require.Less(t, c.measureCalibratedRecall(t, w, defaultTarget, 3, whole), defaultTarget, "the rows must need another calibration")
+	for _, nodeCount := range []int{2, 3, 4} {
+		calibration := whole.Interpolate(quarter, math.Log(float64(nodeCount))/math.Log(4))
+		require.GreaterOrEqual(t, c.measureCalibratedRecall(t, w, defaultTarget, nodeCount, calibration), defaultTarget, "%d nodes", nodeCount)
 	}
 }

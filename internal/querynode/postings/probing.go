@@ -102,7 +102,7 @@ func (p *prober) getEffort(bound float32, remoteWeight float64) float64 {
 	}
 	// Seen from far outside the clusters of its hits, a wide list can have nearer rows than many dense ones that precede it.
 	switch {
-	case query.OmitsRemoteEffort:
+	case query.isCalibrating:
 	case query.Accept != nil:
 		effort += float64(remoteWeight * min(math.Log(max(ratio/excludedClusterRatio, 1)), 1))
 	case p.finder.refiner.scanner.lists.codebook.Space().Metric == vector.Dot:
@@ -119,7 +119,7 @@ func (p *prober) getEffort(bound float32, remoteWeight float64) float64 {
 // getDotEffort is the effort of a target above the default under Dot, and otherwise 0. The last misses are then rows of a great norm,
 // which their lists and estimates predict badly, so they need more effort than the first.
 func (p *prober) getDotEffort() float64 {
-	if p.finder.query.OmitsRemoteEffort || p.finder.refiner.scanner.lists.codebook.Space().Metric != vector.Dot {
+	if p.finder.query.isCalibrating || p.finder.refiner.scanner.lists.codebook.Space().Metric != vector.Dot {
 		return 0
 	}
 	return max(p.finder.query.getTargetEffort(), 0)

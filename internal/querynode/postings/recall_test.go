@@ -3,7 +3,6 @@ package postings_test
 import (
 	"cmp"
 	"fmt"
-	"math"
 	"math/rand/v2"
 	"slices"
 	"testing"
@@ -299,25 +298,5 @@ func TestPlannedSearchesRescoreAllNearDuplicatesOfTheQuery(t *testing.T) {
 		for _, target := range []float64{0.99, 0.999} {
 			c.requireRecall(t, w, target, nodeCount, fmt.Sprint("target ", target))
 		}
-	}
-}
-
-// A mirror of feature version 3 ends its plan at the estimate of a row, and pages agree only if all mirrors do.
-func TestPlanOfFeatureVersion3EndsAtARow(t *testing.T) {
-	t.Parallel()
-	c := newCorpus(t, synthetic.New(1, recallSpace.Dimension), recallSpace, 5000, 5000)
-	countRescoredRows := func(query postings.Query, extent postings.Extent) int {
-		query.Extent = &extent
-		result, err := c.searcher.Search(t.Context(), c.slots, &query)
-		require.NoError(t, err)
-		return result.RescoredRowCount
-	}
-	for _, query := range c.newWorkload(t, 20, 10, "").queries {
-		query.TargetRecall, query.OmitsRemoteEffort = defaultTarget, true
-		_, err := c.searcher.Search(t.Context(), c.slots, &query)
-		require.NoError(t, err)
-		extent := c.searcher.GetExtent()
-		shorter := postings.Extent{ProbeCount: extent.ProbeCount, MaxEstimate: math.Nextafter32(extent.MaxEstimate, -math.MaxFloat32)}
-		require.Less(t, countRescoredRows(query, shorter), countRescoredRows(query, extent))
 	}
 }

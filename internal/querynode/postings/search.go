@@ -40,9 +40,8 @@ type Query struct {
 	// TargetRecall is below 1.
 	TargetRecall float64
 	Calibration  Calibration
-	// OmitsRemoteEffort selects the stopping rules and plans of feature version 3. It is set while mirrors may have such a release,
-	// and in a calibration, where the later rules would lower the difficulty for the queries that they do not affect.
-	OmitsRemoteEffort bool
+	// isCalibrating omits the rules for remote queries and wide lists. They would lower the difficulty for the queries that they do not affect.
+	isCalibrating bool
 	// HitShare is 0, or the share of the TopK hits that are expected to outlast a merge with the hits of other shards.
 	// TargetRecall applies to those.
 	HitShare float64
@@ -240,10 +239,8 @@ func (s *Searcher) rescoreBestMatches(ctx context.Context, hitCount int) (isExha
 				// Planned searches need no minimum: they neither measure the error nor count the matches.
 				count = minPlannedRescoringCount + sort.Search(count-minPlannedRescoringCount, func(offset int) bool { return isSufficient(minPlannedRescoringCount + offset) })
 			}
-			if s.maxNeededEstimate = matches[count-1].estimate; !query.OmitsRemoteEffort {
-				// The evidence excludes only rows from the next match on. Other shards can have needed rows in the gap before it.
-				s.maxNeededEstimate = max(s.maxNeededEstimate, math.Nextafter32(matches[count].estimate, -infinity))
-			}
+			// The evidence excludes only rows from the next match on. Other shards can have needed rows in the gap before it.
+			s.maxNeededEstimate = max(matches[count-1].estimate, math.Nextafter32(matches[count].estimate, -infinity))
 			return false, err
 		}
 	}

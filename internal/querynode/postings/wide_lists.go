@@ -40,7 +40,7 @@ func (p *prober) computeMeanRadius(matches []match) float64 {
 
 // findPromisingRank returns the rank of an unscanned list that may have a row nearer than bound, or 0. matches are the best ones.
 func (p *prober) findPromisingRank(matches []match, bound float32) int {
-	if p.finder.query.OmitsRemoteEffort {
+	if p.finder.query.isCalibrating {
 		return 0
 	}
 	meanRadius := p.computeMeanRadius(matches)
@@ -74,7 +74,7 @@ func (p *prober) findRankByRadius(minRadius, deviationCount float64, bound float
 // infinity. standardError is that of rescored, and is proportional to the radius.
 func (p *prober) computeWideListLimit(rescored []match, bound float32, standardError float64) float64 {
 	limit := math.Inf(-1)
-	if p.finder.query.OmitsRemoteEffort {
+	if p.finder.query.isCalibrating {
 		return limit
 	}
 	scanner, meanRadius := &p.finder.refiner.scanner, p.computeMeanRadius(rescored)

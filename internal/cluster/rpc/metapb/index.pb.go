@@ -21,7 +21,7 @@ const (
 	_ = protoimpl.EnforceVersion(protoimpl.MaxVersion - 20)
 )
 
-// Index is the state of one collection's approximate index. It needs feature version 2.
+// Index is the state of one collection's approximate index.
 type Index struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Random and nonzero. An index that is dropped and created again has a new ID.
@@ -30,24 +30,24 @@ type Index struct {
 	TargetRecall float64 `protobuf:"fixed64,2,opt,name=target_recall,json=targetRecall,proto3" json:"target_recall,omitempty"`
 	// The codebook that query nodes build their lists for. Absent until the first training has finished.
 	Codebook *Codebook `protobuf:"bytes,3,opt,name=codebook,proto3" json:"codebook,omitempty"`
-	// Set only by releases before feature version 3, while they write the index files of a new codebook. It then replaces codebook.
-	NextCodebook *Codebook `protobuf:"bytes,4,opt,name=next_codebook,json=nextCodebook,proto3" json:"next_codebook,omitempty"`
-	// Set only with next_codebook.
-	BackfillProgress float64 `protobuf:"fixed64,5,opt,name=backfill_progress,json=backfillProgress,proto3" json:"backfill_progress,omitempty"`
 	// Set by a query node, and cleared when codebook is replaced.
 	TrainingRequest *TrainingRequest `protobuf:"bytes,6,opt,name=training_request,json=trainingRequest,proto3" json:"training_request,omitempty"`
 	// The signature columns of the query node that last changed its own. A node that starts builds them with its lists.
 	SignatureKeys []*SignatureKey `protobuf:"bytes,15,rep,name=signature_keys,json=signatureKeys,proto3" json:"signature_keys,omitempty"`
-	// The further layers of codebook, and of its predecessor while that still serves, in order. Set by a query node, from feature version 3 on.
+	// The further layers of codebook, and of its predecessor while that still serves, in order. Set by a query node.
 	Extensions []*Codebook `protobuf:"bytes,20,rep,name=extensions,proto3" json:"extensions,omitempty"`
 	// The query nodes whose turn it is to sweep their lists or to build their successors.
 	MaintenanceLockHolders []string `protobuf:"bytes,21,rep,name=maintenance_lock_holders,json=maintenanceLockHolders,proto3" json:"maintenance_lock_holders,omitempty"`
 	// The query nodes whose turn it is to be without lists.
 	EvictionLockHolders []string `protobuf:"bytes,22,rep,name=eviction_lock_holders,json=evictionLockHolders,proto3" json:"eviction_lock_holders,omitempty"`
-	// Set by a query node, from feature version 3 on. It also applies to a later codebook until that has its own.
+	// Set by a query node, for the size of the mirror sets at that time. It also applies to a later codebook until that has its own.
 	Calibration *Calibration `protobuf:"bytes,25,opt,name=calibration,proto3" json:"calibration,omitempty"`
-	// The --purge-delay of the flush owner of shard 0 if that is below an hour, and otherwise zero. Set from feature version 4 on.
-	PurgeDelayNs  int64 `protobuf:"varint,26,opt,name=purge_delay_ns,json=purgeDelayNs,proto3" json:"purge_delay_ns,omitempty"`
+	// The --purge-delay of the flush owner of shard 0 if that is below an hour, and otherwise zero.
+	PurgeDelayNs int64 `protobuf:"varint,26,opt,name=purge_delay_ns,json=purgeDelayNs,proto3" json:"purge_delay_ns,omitempty"`
+	// The calibrations for searches of other numbers of shards, which a change of the placement would need.
+	OtherCalibrations []*Calibration `protobuf:"bytes,27,rep,name=other_calibrations,json=otherCalibrations,proto3" json:"other_calibrations,omitempty"`
+	// Set by a query node.
+	Fit           *CodebookFit `protobuf:"bytes,28,opt,name=fit,proto3" json:"fit,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -103,20 +103,6 @@ func (x *Index) GetCodebook() *Codebook {
 	return nil
 }
 
-func (x *Index) GetNextCodebook() *Codebook {
-	if x != nil {
-		return x.NextCodebook
-	}
-	return nil
-}
-
-func (x *Index) GetBackfillProgress() float64 {
-	if x != nil {
-		return x.BackfillProgress
-	}
-	return 0
-}
-
 func (x *Index) GetTrainingRequest() *TrainingRequest {
 	if x != nil {
 		return x.TrainingRequest
@@ -166,6 +152,20 @@ func (x *Index) GetPurgeDelayNs() int64 {
 	return 0
 }
 
+func (x *Index) GetOtherCalibrations() []*Calibration {
+	if x != nil {
+		return x.OtherCalibrations
+	}
+	return nil
+}
+
+func (x *Index) GetFit() *CodebookFit {
+	if x != nil {
+		return x.Fit
+	}
+	return nil
+}
+
 // Calibration is a postings.Calibration.
 type Calibration struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -174,11 +174,10 @@ type Calibration struct {
 	FirstShardPosition uint64  `protobuf:"varint,2,opt,name=first_shard_position,json=firstShardPosition,proto3" json:"first_shard_position,omitempty"`
 	Difficulty         float64 `protobuf:"fixed64,3,opt,name=difficulty,proto3" json:"difficulty,omitempty"`
 	UsualProbeCount    uint32  `protobuf:"varint,4,opt,name=usual_probe_count,json=usualProbeCount,proto3" json:"usual_probe_count,omitempty"`
-	// The range of the numbers of mirror sets on which these rows were measured. Zero if shards were moving, or before feature version 4.
-	MinMirrorSetCount uint32 `protobuf:"varint,5,opt,name=min_mirror_set_count,json=minMirrorSetCount,proto3" json:"min_mirror_set_count,omitempty"`
-	MaxMirrorSetCount uint32 `protobuf:"varint,6,opt,name=max_mirror_set_count,json=maxMirrorSetCount,proto3" json:"max_mirror_set_count,omitempty"`
-	unknownFields     protoimpl.UnknownFields
-	sizeCache         protoimpl.SizeCache
+	// The number of shards that each measured search read. Zero if a release before feature version 5 has measured them.
+	ShardCount    uint32 `protobuf:"varint,7,opt,name=shard_count,json=shardCount,proto3" json:"shard_count,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Calibration) Reset() {
@@ -239,16 +238,73 @@ func (x *Calibration) GetUsualProbeCount() uint32 {
 	return 0
 }
 
-func (x *Calibration) GetMinMirrorSetCount() uint32 {
+func (x *Calibration) GetShardCount() uint32 {
 	if x != nil {
-		return x.MinMirrorSetCount
+		return x.ShardCount
 	}
 	return 0
 }
 
-func (x *Calibration) GetMaxMirrorSetCount() uint32 {
+// CodebookFit is what decides whether the codebook still fits the live rows.
+type CodebookFit struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The codebook to which expected_search_cost applies.
+	CodebookId uint64 `protobuf:"fixed64,1,opt,name=codebook_id,json=codebookId,proto3" json:"codebook_id,omitempty"`
+	// The work of a search for a live row, as a share of that of an exact scan.
+	ExpectedSearchCost float64 `protobuf:"fixed64,2,opt,name=expected_search_cost,json=expectedSearchCost,proto3" json:"expected_search_cost,omitempty"`
+	// The applied position of shard 0 at the latest training request, or zero if that is unknown.
+	TrainingPosition uint64 `protobuf:"varint,3,opt,name=training_position,json=trainingPosition,proto3" json:"training_position,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
+}
+
+func (x *CodebookFit) Reset() {
+	*x = CodebookFit{}
+	mi := &file_internal_cluster_rpc_metapb_index_proto_msgTypes[2]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *CodebookFit) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*CodebookFit) ProtoMessage() {}
+
+func (x *CodebookFit) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_cluster_rpc_metapb_index_proto_msgTypes[2]
 	if x != nil {
-		return x.MaxMirrorSetCount
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use CodebookFit.ProtoReflect.Descriptor instead.
+func (*CodebookFit) Descriptor() ([]byte, []int) {
+	return file_internal_cluster_rpc_metapb_index_proto_rawDescGZIP(), []int{2}
+}
+
+func (x *CodebookFit) GetCodebookId() uint64 {
+	if x != nil {
+		return x.CodebookId
+	}
+	return 0
+}
+
+func (x *CodebookFit) GetExpectedSearchCost() float64 {
+	if x != nil {
+		return x.ExpectedSearchCost
+	}
+	return 0
+}
+
+func (x *CodebookFit) GetTrainingPosition() uint64 {
+	if x != nil {
+		return x.TrainingPosition
 	}
 	return 0
 }
@@ -265,7 +321,7 @@ type SignatureKey struct {
 
 func (x *SignatureKey) Reset() {
 	*x = SignatureKey{}
-	mi := &file_internal_cluster_rpc_metapb_index_proto_msgTypes[2]
+	mi := &file_internal_cluster_rpc_metapb_index_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -277,7 +333,7 @@ func (x *SignatureKey) String() string {
 func (*SignatureKey) ProtoMessage() {}
 
 func (x *SignatureKey) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_rpc_metapb_index_proto_msgTypes[2]
+	mi := &file_internal_cluster_rpc_metapb_index_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -290,7 +346,7 @@ func (x *SignatureKey) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SignatureKey.ProtoReflect.Descriptor instead.
 func (*SignatureKey) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_rpc_metapb_index_proto_rawDescGZIP(), []int{2}
+	return file_internal_cluster_rpc_metapb_index_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *SignatureKey) GetColumnName() []byte {
@@ -320,7 +376,7 @@ type Codebook struct {
 	RowCount uint64 `protobuf:"varint,5,opt,name=row_count,json=rowCount,proto3" json:"row_count,omitempty"`
 	// Of an extension, the ID of the codebook that it extends.
 	BaseId uint64 `protobuf:"fixed64,6,opt,name=base_id,json=baseId,proto3" json:"base_id,omitempty"`
-	// Whether a base puts each row in two lists. It needs feature version 3.
+	// Whether a base puts each row in two lists.
 	HasSecondEntries bool `protobuf:"varint,7,opt,name=has_second_entries,json=hasSecondEntries,proto3" json:"has_second_entries,omitempty"`
 	unknownFields    protoimpl.UnknownFields
 	sizeCache        protoimpl.SizeCache
@@ -328,7 +384,7 @@ type Codebook struct {
 
 func (x *Codebook) Reset() {
 	*x = Codebook{}
-	mi := &file_internal_cluster_rpc_metapb_index_proto_msgTypes[3]
+	mi := &file_internal_cluster_rpc_metapb_index_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -340,7 +396,7 @@ func (x *Codebook) String() string {
 func (*Codebook) ProtoMessage() {}
 
 func (x *Codebook) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_rpc_metapb_index_proto_msgTypes[3]
+	mi := &file_internal_cluster_rpc_metapb_index_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -353,7 +409,7 @@ func (x *Codebook) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Codebook.ProtoReflect.Descriptor instead.
 func (*Codebook) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_rpc_metapb_index_proto_rawDescGZIP(), []int{3}
+	return file_internal_cluster_rpc_metapb_index_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *Codebook) GetId() uint64 {
@@ -420,7 +476,7 @@ type TrainingRequest struct {
 
 func (x *TrainingRequest) Reset() {
 	*x = TrainingRequest{}
-	mi := &file_internal_cluster_rpc_metapb_index_proto_msgTypes[4]
+	mi := &file_internal_cluster_rpc_metapb_index_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -432,7 +488,7 @@ func (x *TrainingRequest) String() string {
 func (*TrainingRequest) ProtoMessage() {}
 
 func (x *TrainingRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_rpc_metapb_index_proto_msgTypes[4]
+	mi := &file_internal_cluster_rpc_metapb_index_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -445,7 +501,7 @@ func (x *TrainingRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TrainingRequest.ProtoReflect.Descriptor instead.
 func (*TrainingRequest) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_rpc_metapb_index_proto_rawDescGZIP(), []int{4}
+	return file_internal_cluster_rpc_metapb_index_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *TrainingRequest) GetLiveRowCount() uint64 {
@@ -480,13 +536,11 @@ var File_internal_cluster_rpc_metapb_index_proto protoreflect.FileDescriptor
 
 const file_internal_cluster_rpc_metapb_index_proto_rawDesc = "" +
 	"\n" +
-	"'internal/cluster/rpc/metapb/index.proto\x12\vveclog.meta\"\xf0\x04\n" +
+	"'internal/cluster/rpc/metapb/index.proto\x12\vveclog.meta\"\x88\x05\n" +
 	"\x05Index\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x12#\n" +
 	"\rtarget_recall\x18\x02 \x01(\x01R\ftargetRecall\x121\n" +
-	"\bcodebook\x18\x03 \x01(\v2\x15.veclog.meta.CodebookR\bcodebook\x12:\n" +
-	"\rnext_codebook\x18\x04 \x01(\v2\x15.veclog.meta.CodebookR\fnextCodebook\x12+\n" +
-	"\x11backfill_progress\x18\x05 \x01(\x01R\x10backfillProgress\x12G\n" +
+	"\bcodebook\x18\x03 \x01(\v2\x15.veclog.meta.CodebookR\bcodebook\x12G\n" +
 	"\x10training_request\x18\x06 \x01(\v2\x1c.veclog.meta.TrainingRequestR\x0ftrainingRequest\x12@\n" +
 	"\x0esignature_keys\x18\x0f \x03(\v2\x19.veclog.meta.SignatureKeyR\rsignatureKeys\x125\n" +
 	"\n" +
@@ -495,7 +549,9 @@ const file_internal_cluster_rpc_metapb_index_proto_rawDesc = "" +
 	"\x18maintenance_lock_holders\x18\x15 \x03(\tR\x16maintenanceLockHolders\x122\n" +
 	"\x15eviction_lock_holders\x18\x16 \x03(\tR\x13evictionLockHolders\x12:\n" +
 	"\vcalibration\x18\x19 \x01(\v2\x18.veclog.meta.CalibrationR\vcalibration\x12$\n" +
-	"\x0epurge_delay_ns\x18\x1a \x01(\x03R\fpurgeDelayNsJ\x04\b\a\x10\b\"\x8e\x02\n" +
+	"\x0epurge_delay_ns\x18\x1a \x01(\x03R\fpurgeDelayNs\x12G\n" +
+	"\x12other_calibrations\x18\x1b \x03(\v2\x18.veclog.meta.CalibrationR\x11otherCalibrations\x12*\n" +
+	"\x03fit\x18\x1c \x01(\v2\x18.veclog.meta.CodebookFitR\x03fitJ\x04\b\x04\x10\x05J\x04\b\x05\x10\x06J\x04\b\a\x10\b\"\xd9\x01\n" +
 	"\vCalibration\x12\x1f\n" +
 	"\vcodebook_id\x18\x01 \x01(\x06R\n" +
 	"codebookId\x120\n" +
@@ -503,9 +559,14 @@ const file_internal_cluster_rpc_metapb_index_proto_rawDesc = "" +
 	"\n" +
 	"difficulty\x18\x03 \x01(\x01R\n" +
 	"difficulty\x12*\n" +
-	"\x11usual_probe_count\x18\x04 \x01(\rR\x0fusualProbeCount\x12/\n" +
-	"\x14min_mirror_set_count\x18\x05 \x01(\rR\x11minMirrorSetCount\x12/\n" +
-	"\x14max_mirror_set_count\x18\x06 \x01(\rR\x11maxMirrorSetCount\"K\n" +
+	"\x11usual_probe_count\x18\x04 \x01(\rR\x0fusualProbeCount\x12\x1f\n" +
+	"\vshard_count\x18\a \x01(\rR\n" +
+	"shardCountJ\x04\b\x05\x10\x06J\x04\b\x06\x10\a\"\x8d\x01\n" +
+	"\vCodebookFit\x12\x1f\n" +
+	"\vcodebook_id\x18\x01 \x01(\x06R\n" +
+	"codebookId\x120\n" +
+	"\x14expected_search_cost\x18\x02 \x01(\x01R\x12expectedSearchCost\x12+\n" +
+	"\x11training_position\x18\x03 \x01(\x04R\x10trainingPosition\"K\n" +
 	"\fSignatureKey\x12\x1f\n" +
 	"\vcolumn_name\x18\x01 \x01(\fR\n" +
 	"columnName\x12\x1a\n" +
@@ -537,26 +598,28 @@ func file_internal_cluster_rpc_metapb_index_proto_rawDescGZIP() []byte {
 	return file_internal_cluster_rpc_metapb_index_proto_rawDescData
 }
 
-var file_internal_cluster_rpc_metapb_index_proto_msgTypes = make([]protoimpl.MessageInfo, 5)
+var file_internal_cluster_rpc_metapb_index_proto_msgTypes = make([]protoimpl.MessageInfo, 6)
 var file_internal_cluster_rpc_metapb_index_proto_goTypes = []any{
 	(*Index)(nil),           // 0: veclog.meta.Index
 	(*Calibration)(nil),     // 1: veclog.meta.Calibration
-	(*SignatureKey)(nil),    // 2: veclog.meta.SignatureKey
-	(*Codebook)(nil),        // 3: veclog.meta.Codebook
-	(*TrainingRequest)(nil), // 4: veclog.meta.TrainingRequest
+	(*CodebookFit)(nil),     // 2: veclog.meta.CodebookFit
+	(*SignatureKey)(nil),    // 3: veclog.meta.SignatureKey
+	(*Codebook)(nil),        // 4: veclog.meta.Codebook
+	(*TrainingRequest)(nil), // 5: veclog.meta.TrainingRequest
 }
 var file_internal_cluster_rpc_metapb_index_proto_depIdxs = []int32{
-	3, // 0: veclog.meta.Index.codebook:type_name -> veclog.meta.Codebook
-	3, // 1: veclog.meta.Index.next_codebook:type_name -> veclog.meta.Codebook
-	4, // 2: veclog.meta.Index.training_request:type_name -> veclog.meta.TrainingRequest
-	2, // 3: veclog.meta.Index.signature_keys:type_name -> veclog.meta.SignatureKey
-	3, // 4: veclog.meta.Index.extensions:type_name -> veclog.meta.Codebook
-	1, // 5: veclog.meta.Index.calibration:type_name -> veclog.meta.Calibration
-	6, // [6:6] is the sub-list for method output_type
-	6, // [6:6] is the sub-list for method input_type
-	6, // [6:6] is the sub-list for extension type_name
-	6, // [6:6] is the sub-list for extension extendee
-	0, // [0:6] is the sub-list for field type_name
+	4, // 0: veclog.meta.Index.codebook:type_name -> veclog.meta.Codebook
+	5, // 1: veclog.meta.Index.training_request:type_name -> veclog.meta.TrainingRequest
+	3, // 2: veclog.meta.Index.signature_keys:type_name -> veclog.meta.SignatureKey
+	4, // 3: veclog.meta.Index.extensions:type_name -> veclog.meta.Codebook
+	1, // 4: veclog.meta.Index.calibration:type_name -> veclog.meta.Calibration
+	1, // 5: veclog.meta.Index.other_calibrations:type_name -> veclog.meta.Calibration
+	2, // 6: veclog.meta.Index.fit:type_name -> veclog.meta.CodebookFit
+	7, // [7:7] is the sub-list for method output_type
+	7, // [7:7] is the sub-list for method input_type
+	7, // [7:7] is the sub-list for extension type_name
+	7, // [7:7] is the sub-list for extension extendee
+	0, // [0:7] is the sub-list for field type_name
 }
 
 func init() { file_internal_cluster_rpc_metapb_index_proto_init() }
@@ -570,7 +633,7 @@ func file_internal_cluster_rpc_metapb_index_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_cluster_rpc_metapb_index_proto_rawDesc), len(file_internal_cluster_rpc_metapb_index_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   5,
+			NumMessages:   6,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

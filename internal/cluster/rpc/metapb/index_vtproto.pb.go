@@ -30,11 +30,10 @@ func (m *Index) CloneVT() *Index {
 	r.Id = m.Id
 	r.TargetRecall = m.TargetRecall
 	r.Codebook = m.Codebook.CloneVT()
-	r.NextCodebook = m.NextCodebook.CloneVT()
-	r.BackfillProgress = m.BackfillProgress
 	r.TrainingRequest = m.TrainingRequest.CloneVT()
 	r.Calibration = m.Calibration.CloneVT()
 	r.PurgeDelayNs = m.PurgeDelayNs
+	r.Fit = m.Fit.CloneVT()
 	if rhs := m.SignatureKeys; rhs != nil {
 		tmpContainer := make([]*SignatureKey, len(rhs))
 		for k, v := range rhs {
@@ -59,6 +58,13 @@ func (m *Index) CloneVT() *Index {
 		copy(tmpContainer, rhs)
 		r.EvictionLockHolders = tmpContainer
 	}
+	if rhs := m.OtherCalibrations; rhs != nil {
+		tmpContainer := make([]*Calibration, len(rhs))
+		for k, v := range rhs {
+			tmpContainer[k] = v.CloneVT()
+		}
+		r.OtherCalibrations = tmpContainer
+	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -79,8 +85,7 @@ func (m *Calibration) CloneVT() *Calibration {
 	r.FirstShardPosition = m.FirstShardPosition
 	r.Difficulty = m.Difficulty
 	r.UsualProbeCount = m.UsualProbeCount
-	r.MinMirrorSetCount = m.MinMirrorSetCount
-	r.MaxMirrorSetCount = m.MaxMirrorSetCount
+	r.ShardCount = m.ShardCount
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -89,6 +94,25 @@ func (m *Calibration) CloneVT() *Calibration {
 }
 
 func (m *Calibration) CloneMessageVT() proto.Message {
+	return m.CloneVT()
+}
+
+func (m *CodebookFit) CloneVT() *CodebookFit {
+	if m == nil {
+		return (*CodebookFit)(nil)
+	}
+	r := new(CodebookFit)
+	r.CodebookId = m.CodebookId
+	r.ExpectedSearchCost = m.ExpectedSearchCost
+	r.TrainingPosition = m.TrainingPosition
+	if len(m.unknownFields) > 0 {
+		r.unknownFields = make([]byte, len(m.unknownFields))
+		copy(r.unknownFields, m.unknownFields)
+	}
+	return r
+}
+
+func (m *CodebookFit) CloneMessageVT() proto.Message {
 	return m.CloneVT()
 }
 
@@ -172,12 +196,6 @@ func (this *Index) EqualVT(that *Index) bool {
 	if !this.Codebook.EqualVT(that.Codebook) {
 		return false
 	}
-	if !this.NextCodebook.EqualVT(that.NextCodebook) {
-		return false
-	}
-	if this.BackfillProgress != that.BackfillProgress {
-		return false
-	}
 	if !this.TrainingRequest.EqualVT(that.TrainingRequest) {
 		return false
 	}
@@ -239,6 +257,26 @@ func (this *Index) EqualVT(that *Index) bool {
 	if this.PurgeDelayNs != that.PurgeDelayNs {
 		return false
 	}
+	if len(this.OtherCalibrations) != len(that.OtherCalibrations) {
+		return false
+	}
+	for i, vx := range this.OtherCalibrations {
+		vy := that.OtherCalibrations[i]
+		if p, q := vx, vy; p != q {
+			if p == nil {
+				p = &Calibration{}
+			}
+			if q == nil {
+				q = &Calibration{}
+			}
+			if !p.EqualVT(q) {
+				return false
+			}
+		}
+	}
+	if !this.Fit.EqualVT(that.Fit) {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -267,10 +305,7 @@ func (this *Calibration) EqualVT(that *Calibration) bool {
 	if this.UsualProbeCount != that.UsualProbeCount {
 		return false
 	}
-	if this.MinMirrorSetCount != that.MinMirrorSetCount {
-		return false
-	}
-	if this.MaxMirrorSetCount != that.MaxMirrorSetCount {
+	if this.ShardCount != that.ShardCount {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -278,6 +313,31 @@ func (this *Calibration) EqualVT(that *Calibration) bool {
 
 func (this *Calibration) EqualMessageVT(thatMsg proto.Message) bool {
 	that, ok := thatMsg.(*Calibration)
+	if !ok {
+		return false
+	}
+	return this.EqualVT(that)
+}
+func (this *CodebookFit) EqualVT(that *CodebookFit) bool {
+	if this == that {
+		return true
+	} else if this == nil || that == nil {
+		return false
+	}
+	if this.CodebookId != that.CodebookId {
+		return false
+	}
+	if this.ExpectedSearchCost != that.ExpectedSearchCost {
+		return false
+	}
+	if this.TrainingPosition != that.TrainingPosition {
+		return false
+	}
+	return string(this.unknownFields) == string(that.unknownFields)
+}
+
+func (this *CodebookFit) EqualMessageVT(thatMsg proto.Message) bool {
+	that, ok := thatMsg.(*CodebookFit)
 	if !ok {
 		return false
 	}
@@ -400,6 +460,32 @@ func (m *Index) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.Fit != nil {
+		size, err := m.Fit.MarshalToSizedBufferVT(dAtA[:i])
+		if err != nil {
+			return 0, err
+		}
+		i -= size
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xe2
+	}
+	if len(m.OtherCalibrations) > 0 {
+		for iNdEx := len(m.OtherCalibrations) - 1; iNdEx >= 0; iNdEx-- {
+			size, err := m.OtherCalibrations[iNdEx].MarshalToSizedBufferVT(dAtA[:i])
+			if err != nil {
+				return 0, err
+			}
+			i -= size
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+			i--
+			dAtA[i] = 0x1
+			i--
+			dAtA[i] = 0xda
+		}
+	}
 	if m.PurgeDelayNs != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.PurgeDelayNs))
 		i--
@@ -477,22 +563,6 @@ func (m *Index) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0x32
 	}
-	if m.BackfillProgress != 0 {
-		i -= 8
-		binary.LittleEndian.PutUint64(dAtA[i:], uint64(math.Float64bits(float64(m.BackfillProgress))))
-		i--
-		dAtA[i] = 0x29
-	}
-	if m.NextCodebook != nil {
-		size, err := m.NextCodebook.MarshalToSizedBufferVT(dAtA[:i])
-		if err != nil {
-			return 0, err
-		}
-		i -= size
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
-		i--
-		dAtA[i] = 0x22
-	}
 	if m.Codebook != nil {
 		size, err := m.Codebook.MarshalToSizedBufferVT(dAtA[:i])
 		if err != nil {
@@ -548,15 +618,10 @@ func (m *Calibration) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
-	if m.MaxMirrorSetCount != 0 {
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.MaxMirrorSetCount))
+	if m.ShardCount != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ShardCount))
 		i--
-		dAtA[i] = 0x30
-	}
-	if m.MinMirrorSetCount != 0 {
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.MinMirrorSetCount))
-		i--
-		dAtA[i] = 0x28
+		dAtA[i] = 0x38
 	}
 	if m.UsualProbeCount != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.UsualProbeCount))
@@ -573,6 +638,56 @@ func (m *Calibration) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.FirstShardPosition))
 		i--
 		dAtA[i] = 0x10
+	}
+	if m.CodebookId != 0 {
+		i -= 8
+		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.CodebookId))
+		i--
+		dAtA[i] = 0x9
+	}
+	return len(dAtA) - i, nil
+}
+
+func (m *CodebookFit) MarshalVT() (dAtA []byte, err error) {
+	if m == nil {
+		return nil, nil
+	}
+	size := m.SizeVT()
+	dAtA = make([]byte, size)
+	n, err := m.MarshalToSizedBufferVT(dAtA[:size])
+	if err != nil {
+		return nil, err
+	}
+	return dAtA[:n], nil
+}
+
+func (m *CodebookFit) MarshalToVT(dAtA []byte) (int, error) {
+	size := m.SizeVT()
+	return m.MarshalToSizedBufferVT(dAtA[:size])
+}
+
+func (m *CodebookFit) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
+	if m == nil {
+		return 0, nil
+	}
+	i := len(dAtA)
+	_ = i
+	var l int
+	_ = l
+	if m.unknownFields != nil {
+		i -= len(m.unknownFields)
+		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.TrainingPosition != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.TrainingPosition))
+		i--
+		dAtA[i] = 0x18
+	}
+	if m.ExpectedSearchCost != 0 {
+		i -= 8
+		binary.LittleEndian.PutUint64(dAtA[i:], uint64(math.Float64bits(float64(m.ExpectedSearchCost))))
+		i--
+		dAtA[i] = 0x11
 	}
 	if m.CodebookId != 0 {
 		i -= 8
@@ -780,13 +895,6 @@ func (m *Index) SizeVT() (n int) {
 		l = m.Codebook.SizeVT()
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
-	if m.NextCodebook != nil {
-		l = m.NextCodebook.SizeVT()
-		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
-	}
-	if m.BackfillProgress != 0 {
-		n += 9
-	}
 	if m.TrainingRequest != nil {
 		l = m.TrainingRequest.SizeVT()
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
@@ -822,6 +930,16 @@ func (m *Index) SizeVT() (n int) {
 	if m.PurgeDelayNs != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.PurgeDelayNs))
 	}
+	if len(m.OtherCalibrations) > 0 {
+		for _, e := range m.OtherCalibrations {
+			l = e.SizeVT()
+			n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+		}
+	}
+	if m.Fit != nil {
+		l = m.Fit.SizeVT()
+		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -844,11 +962,27 @@ func (m *Calibration) SizeVT() (n int) {
 	if m.UsualProbeCount != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.UsualProbeCount))
 	}
-	if m.MinMirrorSetCount != 0 {
-		n += 1 + protohelpers.SizeOfVarint(uint64(m.MinMirrorSetCount))
+	if m.ShardCount != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.ShardCount))
 	}
-	if m.MaxMirrorSetCount != 0 {
-		n += 1 + protohelpers.SizeOfVarint(uint64(m.MaxMirrorSetCount))
+	n += len(m.unknownFields)
+	return n
+}
+
+func (m *CodebookFit) SizeVT() (n int) {
+	if m == nil {
+		return 0
+	}
+	var l int
+	_ = l
+	if m.CodebookId != 0 {
+		n += 9
+	}
+	if m.ExpectedSearchCost != 0 {
+		n += 9
+	}
+	if m.TrainingPosition != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.TrainingPosition))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -1011,53 +1145,6 @@ func (m *Index) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
-		case 4:
-			if wireType != 2 {
-				return fmt.Errorf("proto: wrong wireType = %d for field NextCodebook", wireType)
-			}
-			var msglen int
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				msglen |= int(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-			if msglen < 0 {
-				return protohelpers.ErrInvalidLength
-			}
-			postIndex := iNdEx + msglen
-			if postIndex < 0 {
-				return protohelpers.ErrInvalidLength
-			}
-			if postIndex > l {
-				return io.ErrUnexpectedEOF
-			}
-			if m.NextCodebook == nil {
-				m.NextCodebook = &Codebook{}
-			}
-			if err := m.NextCodebook.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
-				return err
-			}
-			iNdEx = postIndex
-		case 5:
-			if wireType != 1 {
-				return fmt.Errorf("proto: wrong wireType = %d for field BackfillProgress", wireType)
-			}
-			var v uint64
-			if (iNdEx + 8) > l {
-				return io.ErrUnexpectedEOF
-			}
-			v = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
-			iNdEx += 8
-			m.BackfillProgress = float64(math.Float64frombits(v))
 		case 6:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field TrainingRequest", wireType)
@@ -1281,6 +1368,76 @@ func (m *Index) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 27:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field OtherCalibrations", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.OtherCalibrations = append(m.OtherCalibrations, &Calibration{})
+			if err := m.OtherCalibrations[len(m.OtherCalibrations)-1].UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
+		case 28:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Fit", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if m.Fit == nil {
+				m.Fit = &CodebookFit{}
+			}
+			if err := m.Fit.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -1391,11 +1548,11 @@ func (m *Calibration) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
-		case 5:
+		case 7:
 			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field MinMirrorSetCount", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field ShardCount", wireType)
 			}
-			m.MinMirrorSetCount = 0
+			m.ShardCount = 0
 			for shift := uint(0); ; shift += 7 {
 				if shift >= 64 {
 					return protohelpers.ErrIntOverflow
@@ -1405,16 +1562,88 @@ func (m *Calibration) UnmarshalVT(dAtA []byte) error {
 				}
 				b := dAtA[iNdEx]
 				iNdEx++
-				m.MinMirrorSetCount |= uint32(b&0x7F) << shift
+				m.ShardCount |= uint32(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
 			}
-		case 6:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field MaxMirrorSetCount", wireType)
+		default:
+			iNdEx = preIndex
+			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
+			if err != nil {
+				return err
 			}
-			m.MaxMirrorSetCount = 0
+			if (skippy < 0) || (iNdEx+skippy) < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if (iNdEx + skippy) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.unknownFields = append(m.unknownFields, dAtA[iNdEx:iNdEx+skippy]...)
+			iNdEx += skippy
+		}
+	}
+
+	if iNdEx > l {
+		return io.ErrUnexpectedEOF
+	}
+	return nil
+}
+func (m *CodebookFit) UnmarshalVT(dAtA []byte) error {
+	l := len(dAtA)
+	iNdEx := 0
+	for iNdEx < l {
+		preIndex := iNdEx
+		var wire uint64
+		for shift := uint(0); ; shift += 7 {
+			if shift >= 64 {
+				return protohelpers.ErrIntOverflow
+			}
+			if iNdEx >= l {
+				return io.ErrUnexpectedEOF
+			}
+			b := dAtA[iNdEx]
+			iNdEx++
+			wire |= uint64(b&0x7F) << shift
+			if b < 0x80 {
+				break
+			}
+		}
+		fieldNum := int32(wire >> 3)
+		wireType := int(wire & 0x7)
+		if wireType == 4 {
+			return fmt.Errorf("proto: CodebookFit: wiretype end group for non-group")
+		}
+		if fieldNum <= 0 {
+			return fmt.Errorf("proto: CodebookFit: illegal tag %d (wire type %d)", fieldNum, wire)
+		}
+		switch fieldNum {
+		case 1:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field CodebookId", wireType)
+			}
+			m.CodebookId = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.CodebookId = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
+		case 2:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ExpectedSearchCost", wireType)
+			}
+			var v uint64
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			v = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
+			m.ExpectedSearchCost = float64(math.Float64frombits(v))
+		case 3:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field TrainingPosition", wireType)
+			}
+			m.TrainingPosition = 0
 			for shift := uint(0); ; shift += 7 {
 				if shift >= 64 {
 					return protohelpers.ErrIntOverflow
@@ -1424,7 +1653,7 @@ func (m *Calibration) UnmarshalVT(dAtA []byte) error {
 				}
 				b := dAtA[iNdEx]
 				iNdEx++
-				m.MaxMirrorSetCount |= uint32(b&0x7F) << shift
+				m.TrainingPosition |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -1940,53 +2169,6 @@ func (m *Index) UnmarshalVTUnsafe(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
-		case 4:
-			if wireType != 2 {
-				return fmt.Errorf("proto: wrong wireType = %d for field NextCodebook", wireType)
-			}
-			var msglen int
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				msglen |= int(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-			if msglen < 0 {
-				return protohelpers.ErrInvalidLength
-			}
-			postIndex := iNdEx + msglen
-			if postIndex < 0 {
-				return protohelpers.ErrInvalidLength
-			}
-			if postIndex > l {
-				return io.ErrUnexpectedEOF
-			}
-			if m.NextCodebook == nil {
-				m.NextCodebook = &Codebook{}
-			}
-			if err := m.NextCodebook.UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
-				return err
-			}
-			iNdEx = postIndex
-		case 5:
-			if wireType != 1 {
-				return fmt.Errorf("proto: wrong wireType = %d for field BackfillProgress", wireType)
-			}
-			var v uint64
-			if (iNdEx + 8) > l {
-				return io.ErrUnexpectedEOF
-			}
-			v = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
-			iNdEx += 8
-			m.BackfillProgress = float64(math.Float64frombits(v))
 		case 6:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field TrainingRequest", wireType)
@@ -2218,6 +2400,76 @@ func (m *Index) UnmarshalVTUnsafe(dAtA []byte) error {
 					break
 				}
 			}
+		case 27:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field OtherCalibrations", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.OtherCalibrations = append(m.OtherCalibrations, &Calibration{})
+			if err := m.OtherCalibrations[len(m.OtherCalibrations)-1].UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
+		case 28:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Fit", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if m.Fit == nil {
+				m.Fit = &CodebookFit{}
+			}
+			if err := m.Fit.UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -2328,11 +2580,11 @@ func (m *Calibration) UnmarshalVTUnsafe(dAtA []byte) error {
 					break
 				}
 			}
-		case 5:
+		case 7:
 			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field MinMirrorSetCount", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field ShardCount", wireType)
 			}
-			m.MinMirrorSetCount = 0
+			m.ShardCount = 0
 			for shift := uint(0); ; shift += 7 {
 				if shift >= 64 {
 					return protohelpers.ErrIntOverflow
@@ -2342,16 +2594,88 @@ func (m *Calibration) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 				b := dAtA[iNdEx]
 				iNdEx++
-				m.MinMirrorSetCount |= uint32(b&0x7F) << shift
+				m.ShardCount |= uint32(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
 			}
-		case 6:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field MaxMirrorSetCount", wireType)
+		default:
+			iNdEx = preIndex
+			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
+			if err != nil {
+				return err
 			}
-			m.MaxMirrorSetCount = 0
+			if (skippy < 0) || (iNdEx+skippy) < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if (iNdEx + skippy) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.unknownFields = append(m.unknownFields, dAtA[iNdEx:iNdEx+skippy]...)
+			iNdEx += skippy
+		}
+	}
+
+	if iNdEx > l {
+		return io.ErrUnexpectedEOF
+	}
+	return nil
+}
+func (m *CodebookFit) UnmarshalVTUnsafe(dAtA []byte) error {
+	l := len(dAtA)
+	iNdEx := 0
+	for iNdEx < l {
+		preIndex := iNdEx
+		var wire uint64
+		for shift := uint(0); ; shift += 7 {
+			if shift >= 64 {
+				return protohelpers.ErrIntOverflow
+			}
+			if iNdEx >= l {
+				return io.ErrUnexpectedEOF
+			}
+			b := dAtA[iNdEx]
+			iNdEx++
+			wire |= uint64(b&0x7F) << shift
+			if b < 0x80 {
+				break
+			}
+		}
+		fieldNum := int32(wire >> 3)
+		wireType := int(wire & 0x7)
+		if wireType == 4 {
+			return fmt.Errorf("proto: CodebookFit: wiretype end group for non-group")
+		}
+		if fieldNum <= 0 {
+			return fmt.Errorf("proto: CodebookFit: illegal tag %d (wire type %d)", fieldNum, wire)
+		}
+		switch fieldNum {
+		case 1:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field CodebookId", wireType)
+			}
+			m.CodebookId = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.CodebookId = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
+		case 2:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ExpectedSearchCost", wireType)
+			}
+			var v uint64
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			v = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
+			m.ExpectedSearchCost = float64(math.Float64frombits(v))
+		case 3:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field TrainingPosition", wireType)
+			}
+			m.TrainingPosition = 0
 			for shift := uint(0); ; shift += 7 {
 				if shift >= 64 {
 					return protohelpers.ErrIntOverflow
@@ -2361,7 +2685,7 @@ func (m *Calibration) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 				b := dAtA[iNdEx]
 				iNdEx++
-				m.MaxMirrorSetCount |= uint32(b&0x7F) << shift
+				m.TrainingPosition |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
