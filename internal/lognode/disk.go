@@ -24,7 +24,7 @@ func (n *logNode) openVerifiedStore(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	if err := n.waitWhileSuccessorRuns(ctx); err != nil {
+	if err := n.waitWhileReplaced(ctx); err != nil {
 		return err
 	}
 	if err := n.runtime.ServeUnready(); err != nil {

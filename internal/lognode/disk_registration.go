@@ -10,7 +10,6 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
-	"github.com/gunnarsen-visual/veclog/internal/base/wait"
 	"github.com/gunnarsen-visual/veclog/internal/cluster/rpc/metapb"
 	"github.com/gunnarsen-visual/veclog/internal/cluster/rpc/peerpb"
 	"github.com/gunnarsen-visual/veclog/internal/lognode/diskcheck"
@@ -23,43 +22,6 @@ const (
 	invalidationTimeout = 5 * time.Second
 )
 
-// waitWhileSuccessorRuns keeps a process that its supervisor restarts after metastore.ErrReplaced from replacing its successor in turn.
-// Once that has answered, it returns only at the end of ctx. An empty disk takes the name at once.
-func (n *logNode) waitWhileSuccessorRuns(ctx context.Context) error {
-	identity, state := n.store.GetIdentity(), n.runtime.Catalog.GetState()
-	if identity.ClusterID == "" {
-		return nil
-	}
-	registered, _, err := n.runtime.Meta.GetLogDisk(ctx, n.name)
-	if err != nil || registered == nil || registered.StoreId == identity.StoreID {
-		return err
-	}
-	n.logger.Warn("a later disk is registered under this name; waiting until its process answers or has no lease", "address", state.Nodes[n.name].GetAddress())
-	hasAnswered := false
-	err = wait.PollUntil(ctx, peer.ReconnectDelay, func() bool {
-		hasAnswered = n.isSuccessorAnswering(ctx)
-		return hasAnswered || !n.runtime.Catalog.GetState().LiveNodes[n.name]
-	})
-	if err != nil || !hasAnswered {
-		return err
-	}
-	// The successor's next restart must not give the name to this disk, and an exit would only cause another start.
-	n.logger.Error("this node was replaced and stays idle; stop it permanently, or stop its successor and then restart it")
-	<-ctx.Done()
-	return ctx.Err()
-}
-
-// isSuccessorAnswering must precede this process's registration.
-func (n *logNode) isSuccessorAnswering(ctx context.Context) bool {
-	ctx, cancel := context.WithTimeout(ctx, peerCallTimeout)
-	defer cancel()
-	client, err := n.connectPeer(n.name)
-	if err == nil {
-		_, err = client.GetSyncCounter(ctx, &peerpb.GetSyncCounterRequest{Node: n.name})
-	}
-	return err == nil
-}
-
 // checkDisk returns diskcheck.ErrOldDisk if the meta nodes or a peer know of a later state of this node's disk.
 func (n *logNode) checkDisk(ctx context.Context, check *diskcheck.Check) error {
 	if needsWitnesses, err := check.CompareRegistration(n.store.GetIdentity()); !needsWitnesses {
@@ -68,8 +30,10 @@ func (n *logNode) checkDisk(ctx context.Context, check *diskcheck.Check) error {
 	graceContext, cancel := context.WithTimeout(ctx, n.config.PeerGracePeriod)
 	defer cancel()
 	checks, graceContext := errgroup.WithContext(graceContext)
-	for name, registration := range n.runtime.Catalog.GetState().Nodes {
-		if registration.Role == metapb.RoleLog && name != n.name {
+	state := n.runtime.Catalog.GetState()
+	for _, name := range state.ListNodeNames(metapb.RoleLog) {
+		// The catalog also lists this node's process at a former address, which has no counter of this node.
+		if name != n.name && state.GetSuccessor(name).GetName() != n.name {
 			checks.Go(func() error { return n.checkDiskWithPeer(graceContext, name, check) })
 		}
 	}
@@ -169,10 +133,13 @@ func (n *logNode) publishSyncCounters() {
 			if counter.EqualVT(published[name]) || n.host.Peers.Find(name).IsAvailable() {
 				continue
 			}
-			// The call retries until the node stops.
-			if n.runtime.Meta.RaiseSyncCounter(n.ctx, name, counter.StoreId, counter.Value) == nil {
-				published[name] = counter
+			// The call retries until the node stops, and ignores a store that is not the registered one.
+			for _, stored := range counter.ListStores() {
+				if n.runtime.Meta.RaiseSyncCounter(n.ctx, name, stored.StoreId, stored.Value) != nil {
+					return
+				}
 			}
+			published[name] = counter
 		}
 	})
 }

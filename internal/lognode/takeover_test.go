@@ -3,6 +3,9 @@ package lognode
 import (
 	"context"
 	"log/slog"
+	"os"
+	"path/filepath"
+	"slices"
 	"strings"
 	"sync/atomic"
 	"testing"
@@ -68,6 +71,19 @@ func (w *messageWatcher) Write(line []byte) (int, error) {
 	return len(line), nil
 }
 
+// restartReplacedNode starts n again, and reports whether it stays idle instead of taking its name.
+func (c *testCluster) restartReplacedNode(n *testNode) (isIdle bool) {
+	runtime, watcher := c.openRuntime(n.name, "log", n.directory), &messageWatcher{message: "stays idle"}
+	runtime.Logger = slog.New(slog.NewTextHandler(watcher, nil))
+	ctx, cancel := context.WithCancel(c.t.Context())
+	n.runtime, n.cancel = runtime, cancel
+	go func() { n.result <- Run(ctx, runtime, c.config) }()
+	c.waitUntil("the process is idle or registered", func() bool {
+		return watcher.hasMessage.Load() || c.meta.Catalog.GetState().Nodes[n.name].GetAdminAddress() == runtime.AdminAddress
+	})
+	return watcher.hasMessage.Load()
+}
+
 func TestRestartOfAReplacedProcessStaysIdleAfterItsSuccessorHasAnswered(t *testing.T) {
 	c := startTestCluster(t, 1, nil)
 	replaced := c.nodes[0]
@@ -75,19 +91,72 @@ func TestRestartOfAReplacedProcessStaysIdleAfterItsSuccessorHasAnswered(t *testi
 	c.requireReplacedExit(replaced)
 	c.waitUntilReady(successor)
 
-	runtime, watcher := c.openRuntime(replaced.name, "log", replaced.directory), &messageWatcher{message: "stays idle"}
-	runtime.Logger = slog.New(slog.NewTextHandler(watcher, nil))
-	ctx, cancel := context.WithCancel(t.Context())
-	replaced.runtime, replaced.cancel = runtime, cancel
-	go func() { replaced.result <- Run(ctx, runtime, c.config) }()
-	c.waitUntil("the successor has answered", watcher.hasMessage.Load)
+	require.True(t, c.restartReplacedNode(replaced))
+	runtime := replaced.runtime
 	c.stopNode(successor)
 	c.waitUntil("the successor's lease ends", func() bool { return !runtime.Catalog.GetState().LiveNodes[replaced.name] })
 	c.stopNode(replaced)
 	require.Nil(t, runtime.Registration, "the restarted process has taken the name")
 
-	c.startNode(replaced)
+	require.True(t, c.restartReplacedNode(replaced))
+	require.NoError(t, os.Remove(filepath.Join(replaced.directory, replacedFileName)))
 	require.EqualValues(t, 1, c.waitForDiskGeneration(replaced))
+}
+
+// Each replaced process would otherwise register a new disk, and the group would be left with one replica.
+func TestReplacedProcessesStayIdleThroughARestartOfAllNodes(t *testing.T) {
+	c := startTestCluster(t, 3, nil)
+	collection, replacedNodes := c.createCollection(1, 1), slices.Clone(c.nodes[:2])
+	for index, replaced := range replacedNodes {
+		c.appendWrite(collection, newWrite(0, replaced.name))
+		c.nodes[index] = c.startSuccessor(replaced)
+		c.requireReplacedExit(replaced)
+		c.waitUntil("the successor has a replica", func() bool { return c.getMetric(c.nodes[index], "veclog_log_replicas") == 1 })
+		c.waitUntilReady(c.nodes[index])
+		t.Cleanup(func() { c.killNode(replaced) })
+		require.True(t, c.restartReplacedNode(replaced))
+	}
+	for _, n := range slices.Concat(replacedNodes, c.nodes) {
+		c.stopNode(n)
+	}
+
+	c.startNode(c.nodes[2])
+	for _, replaced := range replacedNodes {
+		require.True(t, c.restartReplacedNode(replaced), "the replaced process of %s has taken the name", replaced.name)
+	}
+	c.startNode(c.nodes[0])
+	c.startNode(c.nodes[1])
+	require.EqualValues(t, 3, c.appendWrite(collection, newWrite(0, "after the restart")))
+	for _, successor := range c.nodes[:2] {
+		require.EqualValues(t, 2, c.waitForDiskGeneration(successor))
+	}
+}
+
+// Both disks have the registered store ID, and that of the replaced process is the older.
+func TestReplacedProcessStaysIdleBesideASuccessorOnACopyOfItsDisk(t *testing.T) {
+	c := startTestCluster(t, 1, nil)
+	replaced := c.nodes[0]
+	c.appendWrite(c.createCollection(1, 1), newWrite(0, "first"))
+	c.stopNode(replaced)
+	successor := &testNode{name: replaced.name, directory: t.TempDir()}
+	t.Cleanup(func() { c.killNode(successor) })
+	require.NoError(t, os.CopyFS(successor.directory, os.DirFS(replaced.directory)))
+	c.startNode(successor)
+	c.waitUntilReady(successor)
+	require.True(t, c.restartReplacedNode(replaced), "the replaced process has taken the name")
+}
+
+// The node's own record from before its change of address is no witness, and would never answer.
+func TestDiskCheckDoesNotWaitForTheNodesFormerAddress(t *testing.T) {
+	c := startTestCluster(t, 1, func(config *Config) { config.PeerGracePeriod = time.Hour })
+	n := c.nodes[0]
+	c.waitUntilReady(n)
+	former := c.meta.Catalog.GetState().Nodes[n.name].CloneVT()
+	c.stopNode(n)
+	former.Name += "~000000000000"
+	require.NoError(t, c.meta.Store.RegisterNode(t.Context(), former).WaitUntilStored(c.newContext()))
+	c.startNode(n)
+	c.waitUntilReady(n)
 }
 
 // The killed process had lacked its volume.
@@ -188,13 +257,7 @@ func TestRestartOfAReplacedProcessStaysIdleBesideASuccessorWithoutALease(t *test
 	successor.runtime.Faults.SetRules(faults.Rule{Point: "network.", Action: faults.Fail})
 	c.waitUntil("the lease expires", func() bool { return !c.meta.Catalog.GetState().LiveNodes[replaced.name] })
 
-	runtime, watcher := c.openRuntime(replaced.name, "log", replaced.directory), &messageWatcher{message: "stays idle"}
-	runtime.Logger = slog.New(slog.NewTextHandler(watcher, nil))
-	ctx, cancel := context.WithCancel(t.Context())
-	replaced.runtime, replaced.cancel = runtime, cancel
-	go func() { replaced.result <- Run(ctx, runtime, c.config) }()
-	c.waitUntil("the process is idle or ready", func() bool { return watcher.hasMessage.Load() || c.isReady(replaced) })
-	isIdle := watcher.hasMessage.Load()
+	isIdle := c.restartReplacedNode(replaced)
 	if successor.runtime.Faults.SetRules(); !isIdle {
 		c.requireReplacedExit(successor)
 	}
@@ -210,12 +273,7 @@ func TestIdleProcessResumesAfterAMistakenSuccessorHasStopped(t *testing.T) {
 	c.requireReplacedExit(replaced)
 	c.waitForDiskGeneration(successor)
 
-	runtime, watcher := c.openRuntime(replaced.name, "log", replaced.directory), &messageWatcher{message: "stays idle"}
-	runtime.Logger = slog.New(slog.NewTextHandler(watcher, nil))
-	ctx, cancel := context.WithCancel(t.Context())
-	replaced.runtime, replaced.cancel = runtime, cancel
-	go func() { replaced.result <- Run(ctx, runtime, c.config) }()
-	c.waitUntil("the successor has answered", watcher.hasMessage.Load)
+	require.True(t, c.restartReplacedNode(replaced))
 	c.stopNode(successor)
 	readyContext, cancelReady := context.WithTimeout(t.Context(), 2*time.Second)
 	defer cancelReady()

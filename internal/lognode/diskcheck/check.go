@@ -62,15 +62,17 @@ func (c *Check) DescribeStart(identity logstore.Identity) *peerpb.DiskStart {
 	return start
 }
 
-// CompareWitness returns ErrOldDisk if the counter that a peer has recorded shows a state of the node's disk after start.
+// CompareWitness returns ErrOldDisk if a counter that a peer has recorded shows a state of the node's disk after start.
 // The node must not have sent the peer a counter since start.
-func CompareWitness(start *peerpb.DiskStart, peerName string, recorded *peerpb.SyncCounter) error {
-	if recorded.StoreId == start.Counter.StoreId && recorded.Value > start.Counter.Value {
-		return fmt.Errorf("%w: sync counter is %d, and node %s recorded %d", ErrOldDisk, start.Counter.Value, peerName, recorded.Value)
-	}
-	// A record of any other store is from before this one: the peer may share no group with the node anymore.
-	if start.ReplacementStoreId != 0 && recorded.StoreId == start.ReplacementStoreId {
-		return fmt.Errorf("%w: node %s has since replicated to the disk with store ID %016x", ErrOldDisk, peerName, recorded.StoreId)
+func CompareWitness(start *peerpb.DiskStart, peerName string, record *peerpb.SyncCounter) error {
+	for _, recorded := range record.ListStores() {
+		if recorded.StoreId == start.Counter.StoreId && recorded.Value > start.Counter.Value {
+			return fmt.Errorf("%w: sync counter is %d, and node %s recorded %d", ErrOldDisk, start.Counter.Value, peerName, recorded.Value)
+		}
+		// A record of any other store is from before this one: the peer may share no group with the node anymore.
+		if start.ReplacementStoreId != 0 && recorded.StoreId == start.ReplacementStoreId {
+			return fmt.Errorf("%w: node %s has since replicated to the disk with store ID %016x", ErrOldDisk, peerName, recorded.StoreId)
+		}
 	}
 	return nil
 }

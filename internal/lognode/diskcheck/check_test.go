@@ -34,3 +34,24 @@ func TestReinstatedDiskCreatesTheInitialVotersThatNoOtherDiskCouldHave(t *testin
 	require.EqualValues(t, 2, disk.Generation)
 	require.Equal(t, []uint64{10, 12}, disk.EarlierCollectionIds)
 }
+
+// A replaced process that lacks the meta nodes keeps sending the counter of store 2, after its successor on store 3 has sent its own.
+func TestReplacedProcessHidesNoCounterOfItsSuccessor(t *testing.T) {
+	store, err := logstore.Open(logstore.Config{Directory: t.TempDir(), FileSize: 1 << 20})
+	require.NoError(t, err)
+	defer store.Close()
+	var counters, restarted Counters
+	require.NoError(t, counters.Load(nil, "peer"))
+	counters.Attach(store)
+	for value := range uint64(10) {
+		counters.Record("node", &peerpb.SyncCounter{StoreId: 3, Value: value})
+		counters.Record("node", &peerpb.SyncCounter{StoreId: 2, Value: 5})
+	}
+	require.NoError(t, restarted.Load(store.GetMetadata(), "peer"))
+	compareStart := func(storeID, syncCounter uint64) error {
+		return CompareWitness(newReinstatement(2).DescribeStart(logstore.Identity{StoreID: storeID, SyncCounter: syncCounter}), "peer", restarted.Get("node"))
+	}
+	require.NoError(t, compareStart(3, 9))
+	require.ErrorIs(t, compareStart(3, 8), ErrOldDisk, "an old copy of the successor's disk")
+	require.ErrorIs(t, compareStart(2, 5), ErrOldDisk, "the replaced disk")
+}

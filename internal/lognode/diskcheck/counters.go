@@ -11,7 +11,11 @@ import (
 	"github.com/gunnarsen-visual/veclog/internal/lognode/logstore"
 )
 
-const nodeStateFormatVersion = 1
+const (
+	nodeStateFormatVersion = 1
+	// maxOtherStoreCount bounds peerpb.SyncCounter.OtherStores.
+	maxOtherStoreCount = 3
+)
 
 // Counters holds the peers' sync counters, and the starts that they have not confirmed, as the metadata of the node's WAL.
 // A change becomes durable with the WAL's next write.
@@ -111,10 +115,22 @@ func (s *Counters) Record(nodeName string, counter *peerpb.SyncCounter) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	recorded := s.stored.SyncCounters[nodeName]
-	if counter != nil && (counter.StoreId != recorded.GetStoreId() || counter.Value > recorded.GetValue()) {
-		s.stored.SyncCounters[nodeName] = counter
-		s.saveLocked()
+	if counter == nil || counter.StoreId == recorded.GetStoreId() && counter.Value <= recorded.GetValue() {
+		return
 	}
+	next := &peerpb.SyncCounter{StoreId: counter.StoreId, Value: counter.Value, OtherStores: recorded.GetOtherStores()}
+	if counter.StoreId != recorded.GetStoreId() {
+		next.OtherStores = nil
+		for _, other := range recorded.ListStores() {
+			if other.StoreId == next.StoreId {
+				next.Value = max(next.Value, other.Value)
+			} else if len(next.OtherStores) < maxOtherStoreCount {
+				next.OtherStores = append(next.OtherStores, other)
+			}
+		}
+	}
+	s.stored.SyncCounters[nodeName] = next
+	s.saveLocked()
 }
 
 // AddUnconfirmedStart notes that a peer was absent at start, unless it has missed an earlier one. It must precede Attach.

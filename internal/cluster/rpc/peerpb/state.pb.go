@@ -287,9 +287,12 @@ func (x *Member) GetLearner() bool {
 
 // SyncCounter is the number of durable writes of one disk.
 type SyncCounter struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	StoreId       uint64                 `protobuf:"fixed64,1,opt,name=store_id,json=storeId,proto3" json:"store_id,omitempty"`
-	Value         uint64                 `protobuf:"varint,2,opt,name=value,proto3" json:"value,omitempty"`
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	StoreId uint64                 `protobuf:"fixed64,1,opt,name=store_id,json=storeId,proto3" json:"store_id,omitempty"`
+	Value   uint64                 `protobuf:"varint,2,opt,name=value,proto3" json:"value,omitempty"`
+	// In a peer's record of a node, the counters of the other disks that have sent under the node's name, newest first.
+	// A replaced process can still send, and must not erase the counter of its successor. Earlier releases ignore this field.
+	OtherStores   []*SyncCounter `protobuf:"bytes,3,rep,name=other_stores,json=otherStores,proto3" json:"other_stores,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -336,6 +339,13 @@ func (x *SyncCounter) GetValue() uint64 {
 		return x.Value
 	}
 	return 0
+}
+
+func (x *SyncCounter) GetOtherStores() []*SyncCounter {
+	if x != nil {
+		return x.OtherStores
+	}
+	return nil
 }
 
 // NodeState is the metadata in a log node's WAL.
@@ -510,10 +520,11 @@ const file_internal_cluster_rpc_peerpb_state_proto_rawDesc = "" +
 	"\n" +
 	"replica_id\x18\x01 \x01(\x04R\treplicaId\x12\x12\n" +
 	"\x04node\x18\x02 \x01(\tR\x04node\x12\x18\n" +
-	"\alearner\x18\x03 \x01(\bR\alearner\">\n" +
+	"\alearner\x18\x03 \x01(\bR\alearner\"~\n" +
 	"\vSyncCounter\x12\x19\n" +
 	"\bstore_id\x18\x01 \x01(\x06R\astoreId\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\x04R\x05value\"\x88\x06\n" +
+	"\x05value\x18\x02 \x01(\x04R\x05value\x12>\n" +
+	"\fother_stores\x18\x03 \x03(\v2\x1b.veclog.logpeer.SyncCounterR\votherStores\"\x88\x06\n" +
 	"\tNodeState\x12%\n" +
 	"\x0eformat_version\x18\x01 \x01(\rR\rformatVersion\x12\x12\n" +
 	"\x04node\x18\x02 \x01(\tR\x04node\x12P\n" +
@@ -567,18 +578,19 @@ var file_internal_cluster_rpc_peerpb_state_proto_depIdxs = []int32{
 	2,  // 0: veclog.logpeer.GroupState.membership:type_name -> veclog.logpeer.Membership
 	1,  // 1: veclog.logpeer.GroupState.shards:type_name -> veclog.logpeer.ShardState
 	3,  // 2: veclog.logpeer.Membership.members:type_name -> veclog.logpeer.Member
-	7,  // 3: veclog.logpeer.NodeState.sync_counters:type_name -> veclog.logpeer.NodeState.SyncCountersEntry
-	8,  // 4: veclog.logpeer.NodeState.unconfirmed_starts:type_name -> veclog.logpeer.NodeState.UnconfirmedStartsEntry
-	9,  // 5: veclog.logpeer.NodeState.revoked_exclusions:type_name -> veclog.logpeer.NodeState.RevokedExclusionsEntry
-	10, // 6: veclog.logpeer.NodeState.stored_exclusions:type_name -> veclog.logpeer.NodeState.StoredExclusionsEntry
-	4,  // 7: veclog.logpeer.DiskStart.counter:type_name -> veclog.logpeer.SyncCounter
-	4,  // 8: veclog.logpeer.NodeState.SyncCountersEntry.value:type_name -> veclog.logpeer.SyncCounter
-	6,  // 9: veclog.logpeer.NodeState.UnconfirmedStartsEntry.value:type_name -> veclog.logpeer.DiskStart
-	10, // [10:10] is the sub-list for method output_type
-	10, // [10:10] is the sub-list for method input_type
-	10, // [10:10] is the sub-list for extension type_name
-	10, // [10:10] is the sub-list for extension extendee
-	0,  // [0:10] is the sub-list for field type_name
+	4,  // 3: veclog.logpeer.SyncCounter.other_stores:type_name -> veclog.logpeer.SyncCounter
+	7,  // 4: veclog.logpeer.NodeState.sync_counters:type_name -> veclog.logpeer.NodeState.SyncCountersEntry
+	8,  // 5: veclog.logpeer.NodeState.unconfirmed_starts:type_name -> veclog.logpeer.NodeState.UnconfirmedStartsEntry
+	9,  // 6: veclog.logpeer.NodeState.revoked_exclusions:type_name -> veclog.logpeer.NodeState.RevokedExclusionsEntry
+	10, // 7: veclog.logpeer.NodeState.stored_exclusions:type_name -> veclog.logpeer.NodeState.StoredExclusionsEntry
+	4,  // 8: veclog.logpeer.DiskStart.counter:type_name -> veclog.logpeer.SyncCounter
+	4,  // 9: veclog.logpeer.NodeState.SyncCountersEntry.value:type_name -> veclog.logpeer.SyncCounter
+	6,  // 10: veclog.logpeer.NodeState.UnconfirmedStartsEntry.value:type_name -> veclog.logpeer.DiskStart
+	11, // [11:11] is the sub-list for method output_type
+	11, // [11:11] is the sub-list for method input_type
+	11, // [11:11] is the sub-list for extension type_name
+	11, // [11:11] is the sub-list for extension extendee
+	0,  // [0:11] is the sub-list for field type_name
 }
 
 func init() { file_internal_cluster_rpc_peerpb_state_proto_init() }
