@@ -88,7 +88,7 @@ func newExportCommand() *cobra.Command {
 	var options bulk.ExportOptions
 	command.Flags().StringVar(&options.Format, "format", "", "`extension` that selects the format (default: that of the file, or parquet for part files)")
 	command.Flags().StringVar(&options.Filter, "filter", "", "CEL `expression` that selects the rows")
-	partSizeText := command.Flags().String("part-size", "256MiB", "`size` of the keys and vectors in one part file")
+	partSizeText := command.Flags().String("part-size", "256MiB", "`size` of the keys, vectors and attributes in one part file")
 	command.PreRunE = func(*cobra.Command, []string) error {
 		if options.Filter == "" && command.Flags().Changed("filter") {
 			return errors.New("--filter is empty, expected a CEL expression; omit the flag to export every row")

@@ -1,6 +1,7 @@
 package bulk
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -15,9 +16,12 @@ import (
 
 	"github.com/google/renameio/v2"
 
+	"github.com/gunnarsen-visual/veclog/internal/admin/rowfile"
 	"github.com/gunnarsen-visual/veclog/internal/storage/disk"
 	"github.com/gunnarsen-visual/veclog/internal/storage/objectstore"
 )
+
+const maxS3UploadSize = 5 << 30
 
 // outputStore is the part of objectstore.Store that an export uses.
 type outputStore interface {
@@ -31,9 +35,25 @@ type destination struct {
 	store          outputStore
 	path           string
 	spoolDirectory string
+	// maxFileSize is 0 if the store has no limit.
+	maxFileSize int64
 }
 
 func (d destination) isDirectory() bool { return d.path == "" || strings.HasSuffix(d.path, "/") }
+
+// checkAbsent returns objectstore.ErrExists if the destination is an existing object. The upload's If-None-Match does not
+// suffice, because some stores ignore it, but is the only protection for credentials that may not read the object.
+func (d destination) checkAbsent(ctx context.Context) error {
+	bucket, isBucket := d.store.(*objectstore.S3Bucket)
+	if !isBucket {
+		return nil
+	}
+	_, err := bucket.GetSize(ctx, d.path)
+	if errors.Is(err, objectstore.ErrNotFound) || errors.Is(err, fs.ErrPermission) {
+		return nil
+	}
+	return cmp.Or(err, objectstore.ErrExists)
+}
 
 func openDestination(location string) (destination, error) {
 	if objectstore.IsS3URL(location) {
@@ -41,19 +61,19 @@ func openDestination(location string) (destination, error) {
 		if err != nil {
 			return destination{}, err
 		}
-		return destination{bucket, key, os.TempDir()}, nil
+		return destination{bucket, key, os.TempDir(), maxS3UploadSize}, nil
 	}
-	if scheme, _, isURL := strings.Cut(location, "://"); isURL && !strings.Contains(scheme, "/") {
-		return destination{}, fmt.Errorf("the destination has the scheme %q, expected a local path or an s3:// URL", scheme)
+	if err := rowfile.CheckLocalPath(location); err != nil {
+		return destination{}, err
 	}
 	if location == "" {
 		return destination{}, errors.New("the destination is empty, expected a file, a directory or an s3:// URL")
 	}
 	if info, err := os.Stat(location); err == nil && info.IsDir() || strings.HasSuffix(location, "/") {
-		return destination{localStore{}, path.Clean(location) + "/", location}, os.MkdirAll(location, 0o777)
+		return destination{localStore{}, path.Clean(location) + "/", location, 0}, os.MkdirAll(location, 0o777)
 	}
 	file, err := resolveOutputFile(location)
-	return destination{localStore{}, location, filepath.Dir(file)}, err
+	return destination{localStore{}, location, filepath.Dir(file), 0}, err
 }
 
 // maxLinkCount is the number of symbolic links that Linux follows in a path.

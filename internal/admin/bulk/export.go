@@ -28,7 +28,7 @@ type ShardExporter interface {
 type ExportOptions struct {
 	// Format is an extension without its first dot. It defaults to that of a file, and to Parquet in a directory.
 	Format string
-	// MaxPartSize is the number of bytes of keys and vectors after which a part file in a directory ends.
+	// MaxPartSize is the number of bytes of keys, vectors and attributes after which a part file in a directory ends.
 	MaxPartSize int64
 	// Filter is a CEL expression that selects the rows. With one, the export is a scan instead of a view of each shard.
 	Filter         string

@@ -158,7 +158,9 @@ func Import(ctx context.Context, target ImportTarget, collection client.Collecti
 		claimedTypes: map[string]string{},
 		space:        vector.Space{Dimension: collection.Dimension, Metric: metricsByName[collection.Metric], Type: vectorType},
 	}
-	if columns := dataset.SelectOuterPartitions(i.isAllowedColumn); len(columns) > 0 {
+	if columns, err := dataset.SelectOuterPartitions(i.isAllowedColumn); err != nil {
+		return ImportResult{}, err
+	} else if len(columns) > 0 {
 		options.ReportNotice(fmt.Sprintf("Directories above the input add the columns %q. To skip them, pass --ignore-columns.", columns))
 	}
 	if err := dataset.BindPartitionTypes(func(column string) (attributeschema.Type, error) { return i.findColumnType(ctx, column) }); err != nil {

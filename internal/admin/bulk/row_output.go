@@ -20,6 +20,8 @@ const (
 	outputBufferSize = 1 << 20
 	// maxOpenPartCount parts are completed and uploaded at once.
 	maxOpenPartCount = 4
+	// attributeValueSize is the size of a number.
+	attributeValueSize = 8
 )
 
 // rowsProducer calls handleRows serially with all rows of an export.
@@ -38,7 +40,16 @@ type rowOutput struct {
 func (o rowOutput) writeRows(ctx context.Context, produceRows rowsProducer) error {
 	if !o.isDirectory() {
 		o.maxPartSize = math.MaxInt64
-		err := o.writeParts(ctx, produceRows, func(int) string { return o.path })
+		// The second check covers an object that was created during the export.
+		err := o.checkAbsent(ctx)
+		if err == nil {
+			err = o.writeParts(ctx, func(ctx context.Context, handleRows rowsHandler) error {
+				if err := produceRows(ctx, handleRows); err != nil {
+					return err
+				}
+				return o.checkAbsent(ctx)
+			}, func(int) string { return o.path })
+		}
 		if errors.Is(err, objectstore.ErrExists) {
 			return fmt.Errorf("object %q exists, and an export does not replace objects", o.path)
 		}
@@ -60,7 +71,7 @@ func (o rowOutput) writeRows(ctx context.Context, produceRows rowsProducer) erro
 	return directory.markComplete(ctx, manifest)
 }
 
-// writeParts starts a new part whenever one has maxPartSize bytes of keys and vectors. It writes at least one.
+// writeParts starts a new part whenever one has maxPartSize bytes of keys, vectors and attributes. It writes at least one.
 func (o rowOutput) writeParts(ctx context.Context, produceRows rowsProducer, getPartKey func(index int) string) error {
 	// A failure stops the encoders, but no upload. A canceled one can be stored later, which a repeat would take for a running export.
 	uploadCtx := ctx
@@ -89,7 +100,7 @@ func (o rowOutput) writeParts(ctx context.Context, produceRows rowsProducer, get
 			startPart()
 		}
 		for _, row := range rows {
-			partSize += int64(len(row.Key) + 4*len(row.Vector))
+			partSize += int64(rowfile.EstimateRowSize(row, attributeValueSize))
 		}
 		select {
 		case batches <- rows:
@@ -109,6 +120,19 @@ func (o rowOutput) writeParts(ctx context.Context, produceRows rowsProducer, get
 	return nil
 }
 
+// limitedWriter fails as soon as a file is too large for its store, instead of at its upload. A maxSize of 0 is no limit.
+type limitedWriter struct {
+	output        io.Writer
+	maxSize, size int64
+}
+
+func (w *limitedWriter) Write(data []byte) (int, error) {
+	if w.size += int64(len(data)); w.maxSize > 0 && w.size > w.maxSize {
+		return 0, fmt.Errorf("a file exceeds the %d bytes that S3 accepts in one upload; end the destination with a slash, and keep --part-size at 512MiB or less", w.maxSize)
+	}
+	return w.output.Write(data)
+}
+
 func (o rowOutput) newWriter(output io.Writer, key string) (rowfile.Writer, error) {
 	if o.format != "" {
 		key = "." + o.format
@@ -117,7 +141,7 @@ func (o rowOutput) newWriter(output io.Writer, key string) (rowfile.Writer, erro
 }
 
 func (o rowOutput) encodeRows(ctx context.Context, output io.Writer, key string, batches <-chan []client.Row) error {
-	buffered := bufio.NewWriterSize(output, outputBufferSize)
+	buffered := bufio.NewWriterSize(&limitedWriter{output, o.maxFileSize, 0}, outputBufferSize)
 	writer, err := o.newWriter(buffered, key)
 	for err == nil {
 		select {

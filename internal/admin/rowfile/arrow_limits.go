@@ -25,8 +25,18 @@ const (
 	messageHeaderSlot  = 8
 	schemaFieldsSlot   = 6
 	schemaMetadataSlot = 8
-	fieldChildrenSlot  = 14
-	fieldMetadataSlot  = 16
+	fieldTypeCodeSlot  = 8
+	fieldTypeSlot      = 10
+	// widthSlot is the bitWidth of an Int, and the byteWidth of a FixedSizeBinary.
+	widthSlot         = 4
+	fieldChildrenSlot = 14
+	fieldMetadataSlot = 16
+)
+
+// These are members of the union Type in Schema.fbs.
+const (
+	intTypeCode             = 2
+	fixedSizeBinaryTypeCode = 15
 )
 
 // limitedAllocator limits the size of each decompressed buffer.
@@ -55,8 +65,8 @@ func (a limitedAllocator) checkSize(size int) {
 	}
 }
 
-// verifySchemaLengths checks each list in the schema of an IPC file or stream.
-func verifySchemaLengths(content []byte) {
+// prepareSchema checks each list in the schema of an IPC file or stream, and applies replaceInt128Type to content.
+func prepareSchema(content []byte) {
 	const lengthSize = 4
 	message, schemaSlot := bytes.TrimPrefix(content, []byte(continuationMarker))[lengthSize:], flatbuffers.VOffsetT(messageHeaderSlot)
 	if bytes.HasPrefix(content, ipc.Magic) {
@@ -66,15 +76,30 @@ func verifySchemaLengths(content []byte) {
 	table := flatbuffers.Table{Bytes: message, Pos: flatbuffers.GetUOffsetT(message)}
 	table.Pos = table.Indirect(table.Pos + flatbuffers.UOffsetT(table.Offset(schemaSlot)))
 	visitTables(table, schemaMetadataSlot, func(flatbuffers.Table) {})
-	visitTables(table, schemaFieldsSlot, func(field flatbuffers.Table) { verifyFieldLengths(field, 1) })
+	visitTables(table, schemaFieldsSlot, func(field flatbuffers.Table) { prepareField(field, 1) })
 }
 
-func verifyFieldLengths(field flatbuffers.Table, depth int) {
+func prepareField(field flatbuffers.Table, depth int) {
 	if depth > maxFieldDepth {
 		panic(fmt.Errorf("its schema has over %d levels of fields", maxFieldDepth))
 	}
+	replaceInt128Type(field)
 	visitTables(field, fieldMetadataSlot, func(flatbuffers.Table) {})
-	visitTables(field, fieldChildrenSlot, func(child flatbuffers.Table) { verifyFieldLengths(child, depth+1) })
+	visitTables(field, fieldChildrenSlot, func(child flatbuffers.Table) { prepareField(child, depth+1) })
+}
+
+// replaceInt128Type turns Polars' 128-bit integer into a binary type with the same layout. The library would refuse the
+// whole file, so that --ignore-columns could not skip the column.
+func replaceInt128Type(field flatbuffers.Table) {
+	const bitCount = 128
+	if field.GetByteSlot(fieldTypeCodeSlot, 0) != intTypeCode {
+		return
+	}
+	var integer flatbuffers.Table
+	if field.Union(&integer, flatbuffers.UOffsetT(field.Offset(fieldTypeSlot))); integer.GetInt32Slot(widthSlot, 0) == bitCount {
+		field.MutateByteSlot(fieldTypeCodeSlot, fixedSizeBinaryTypeCode)
+		integer.MutateInt32Slot(widthSlot, bitCount/8)
+	}
 }
 
 // visitTables visits each element of a list. It panics at the first one that is outside the file.

@@ -47,7 +47,7 @@ func visitArrowTable(source inputFile, visit func(table) error) error {
 	if source.size == 0 {
 		return errors.New("invalid Arrow file: it is empty")
 	}
-	// The library swaps the bytes of a big-endian file in place, which a private mapping keeps out of the file.
+	// A private mapping keeps the changes of prepareSchema, and the library's byte swaps of big-endian data, out of the file.
 	content, err := syscall.Mmap(int(source.Fd()), 0, int(source.size), syscall.PROT_READ|syscall.PROT_WRITE, syscall.MAP_PRIVATE|syscall.MAP_NORESERVE)
 	if err != nil {
 		return fmt.Errorf("map the file: %w", err)
@@ -55,12 +55,12 @@ func visitArrowTable(source inputFile, visit func(table) error) error {
 	defer func() { _ = syscall.Munmap(content) }()
 	options := []ipc.Option{ipc.WithBodySizeLimit(source.size), ipc.WithAllocator(newLimitedAllocator(source.size))}
 	if bytes.HasPrefix(content, []byte(featherV1Magic)) {
-		return errors.New("the file is Feather version 1, which cannot be read; convert it with pyarrow.feather.write_feather(pyarrow.feather.read_table(PATH), NEW_PATH)")
+		return errors.New("the file is Feather version 1, which cannot be read; convert it with " + featherV1Command)
 	}
 	if !bytes.HasPrefix(content, ipc.Magic) {
 		return visitArrowStream(content, options, visit)
 	}
-	verifySchemaLengths(content)
+	prepareSchema(content)
 	if err := rejectConcatenation(source, string(ipc.Magic), countUndescribedArrowBytes(content)); err != nil {
 		return fmt.Errorf("invalid Arrow file: %w", err)
 	}
@@ -82,7 +82,7 @@ func visitArrowStream(content []byte, options []ipc.Option, visit func(table) er
 	if !bytes.HasSuffix(content, []byte(streamEnd)) {
 		return errIncompleteArrowStream
 	}
-	verifySchemaLengths(content)
+	prepareSchema(content)
 	remaining := bytes.NewReader(content)
 	reader, err := ipc.NewReader(remaining, options...)
 	if err != nil {

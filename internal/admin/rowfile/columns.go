@@ -101,6 +101,10 @@ func (o ReadOptions) setMissingColumn(row *client.Row, column string, value any)
 	return o.setColumn(row, column, value)
 }
 
+// localTime is a partition value that setPartitionColumns refuses. pandas' metadata replaces it, because pandas writes a
+// time without a zone only if the column has none.
+type localTime string
+
 // selectPartitionValues omits ignored columns, and fileColumns, which take precedence even where they are null.
 func (o ReadOptions) selectPartitionValues(fileColumns []string) map[string]any {
 	values := map[string]any{}
@@ -109,6 +113,8 @@ func (o ReadOptions) selectPartitionValues(fileColumns []string) map[string]any 
 		case o.isIgnored(column) || slices.Contains(fileColumns, column):
 		case o.isKey(column):
 			values[column] = value.text
+		case value.isLocalTime:
+			values[column] = localTime(fmt.Sprint(value.text))
 		default:
 			values[column] = value.inferred
 		}
@@ -118,6 +124,10 @@ func (o ReadOptions) selectPartitionValues(fileColumns []string) map[string]any 
 
 func (o ReadOptions) setPartitionColumns(row *client.Row, values map[string]any) error {
 	for column, value := range values {
+		if _, isLocalTime := value.(localTime); isLocalTime && row.Attributes[column] == nil {
+			return fmt.Errorf("partition column %.64q: the time %q has no zone, and filters would take it as UTC; skip the column with --ignore-columns, "+
+				"or convert the dataset with %s, where ZONE is that of the writer, such as UTC or Europe/Oslo", column, value, fmt.Sprintf(localTimeFormat, column))
+		}
 		if err := o.setMissingColumn(row, column, value); err != nil {
 			return fmt.Errorf("partition column %.64q: %w", column, err)
 		}

@@ -19,6 +19,8 @@ type dataFile struct {
 	// name identifies the file in messages. It is empty if the file is the only input.
 	name            string
 	partitionValues map[string]partitionValue
+	// mayBeEarlierExport is set only if the file has an outer partition.
+	mayBeEarlierExport bool
 	// getChecksum hashes the content at its first call. It is nil for a pipe, and for an object, whose version is its ETag.
 	getChecksum func() (uint64, error)
 }

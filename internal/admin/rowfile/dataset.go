@@ -87,7 +87,7 @@ func (d *Dataset) addInput(ctx context.Context, files fileSystem, inputPath stri
 		return err
 	}
 	if entries[0].path != inputPath {
-		if err := d.rejectUncommittedFiles(ctx, files, directory, hiddenEntries, entries); err != nil {
+		if err := d.rejectUncommittedFiles(ctx, files, entries); err != nil {
 			return err
 		}
 	}
@@ -119,7 +119,7 @@ func (d *Dataset) addInput(ctx context.Context, files fileSystem, inputPath stri
 		} else if entry.path != inputPath {
 			file.name = getRelativePath(entry)
 		}
-		if file.fileType, err = findFileType(d.getTypeName(entry.path, inputPath)); err != nil {
+		if file.fileType, err = findInputType(d.getTypeName(entry.path, inputPath)); err != nil {
 			return err
 		}
 		// No tool partitions a matrix by column values.

@@ -31,14 +31,40 @@ func listEntries(ctx context.Context, files fileSystem, directory string) ([]fil
 		if err := checkMetadataDirectory(ctx, files, entry.path); err != nil {
 			return nil, err
 		}
-		// Writers put markers, checksums and summaries in names such as _SUCCESS and .part-0.crc.
-		entry.isHidden = strings.HasPrefix(name, hiddenPrefix) && !strings.Contains(name, "=")
-		if !isDirectoryMarker(name) && !strings.HasPrefix(name, ".") && (!entry.isHidden || entry.isDirectory || path.Ext(name) != "") {
+		entry.isHidden = isHiddenName(name)
+		if !isMarker(entry) {
 			visibleEntries = append(visibleEntries, entry)
 		}
 	}
 	sortEntries(visibleEntries)
 	return visibleEntries, nil
+}
+
+// isMarker reports whether entry can hold no rows. Writers put markers and checksums in names such as _SUCCESS and .part-0.crc.
+func isMarker(entry fileEntry) bool {
+	name := path.Base(entry.path)
+	return isDirectoryMarker(name) || strings.HasPrefix(name, ".") || isHiddenName(name) && !entry.isDirectory && path.Ext(name) == ""
+}
+
+func isHiddenName(name string) bool {
+	return strings.HasPrefix(name, hiddenPrefix) && !strings.Contains(name, "=")
+}
+
+// containsFile reports whether there is a file other than a marker below directory. One that may not be listed counts as having one.
+func containsFile(ctx context.Context, files fileSystem, directory string) (bool, error) {
+	entries, err := files.listDirectory(ctx, directory)
+	if isAbsentOrDenied(err) {
+		return errors.Is(err, fs.ErrPermission), nil
+	}
+	for _, entry := range slices.DeleteFunc(entries, isMarker) {
+		if !entry.isDirectory {
+			return true, nil
+		}
+		if isFound, err := containsFile(ctx, files, entry.path); isFound || err != nil {
+			return isFound, err
+		}
+	}
+	return false, err
 }
 
 // findFiles returns the file at inputPath, or the files below that directory, or else those that it matches as a glob.
@@ -58,7 +84,7 @@ func findFiles(ctx context.Context, files fileSystem, inputPath string) (found [
 		return nil, "", err
 	}
 	switch isEmpty := !slices.ContainsFunc(found, func(entry fileEntry) bool { return !entry.isHidden }); {
-	case isEmpty && len(found) > 0 && (pattern == nil || !isSparkStreamLog(found[0])):
+	case isEmpty && len(found) > 0:
 		return nil, "", fmt.Errorf("the input has only hidden entries, such as %q; select them with a pattern such as _*", files.formatPath(found[0].path))
 	case isEmpty && pattern != nil:
 		return nil, "", errors.New("the pattern matches no file")
@@ -97,8 +123,7 @@ func appendMatchingFiles(ctx context.Context, found []fileEntry, files fileSyste
 			remainders = appendRemainders(remainders, pattern, path.Base(child.path))
 			child.isHidden = child.isHidden && !selectsHiddenName(pattern, path.Base(child.path))
 		}
-		// The log of a stream applies to whatever a pattern selects beside it.
-		if len(remainders) > 0 || child.isHidden && isSparkStreamLog(child) {
+		if len(remainders) > 0 {
 			if found, err = appendMatchingFiles(ctx, found, files, child, remainders); err != nil {
 				return nil, err
 			}

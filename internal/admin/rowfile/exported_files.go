@@ -25,6 +25,8 @@ const (
 	arrowMagicSize   = 8
 	// compressedBlockSize bytes hold the first block of a compressed file.
 	compressedBlockSize = 256 << 10
+	// earlierExportLinePrefix begins the JSON Lines exports of d25c06e and earlier, but also the files of any compact writer.
+	earlierExportLinePrefix = `{"key":"`
 )
 
 // exportPartNamePattern excludes the names that Spark, Hadoop and Beam give their parts.
@@ -94,56 +96,46 @@ func comparePartCopies(ctx context.Context, first, second dataFile) error {
 	return nil
 }
 
-// removeOuterPartitionsOfExports keeps the rows of an export as they were, wherever it is stored.
+// removeOuterPartitionsOfExports keeps the rows of an export as they were, wherever it is stored. It recognizes a table
+// by its schema, and JSON Lines by exportLinePrefix.
 func removeOuterPartitionsOfExports(ctx context.Context, files []dataFile) error {
 	inspections, ctx := errgroup.WithContext(ctx)
 	inspections.SetLimit(maxInspectedFileCount)
-	for _, file := range files {
+	for index := range files {
+		file := &files[index]
 		if file.isPipe() || !slices.ContainsFunc(slices.Collect(maps.Values(file.partitionValues)), func(value partitionValue) bool { return value.isOuter }) {
 			continue
 		}
 		inspections.Go(func() error {
-			isExport, err := file.isExport(ctx)
-			if isExport {
+			ranges := &rangeReader{ctx: ctx, file: *file}
+			content := io.NewSectionReader(ranges, 0, file.size)
+			var prefix string
+			if file.isSequential {
+				prefix = file.readLinePrefix(content)
+			}
+			if prefix == exportLinePrefix || !file.isSequential && file.hasExportSchema(content) {
 				maps.DeleteFunc(file.partitionValues, func(_ string, value partitionValue) bool { return value.isOuter })
 			}
-			return err
+			file.mayBeEarlierExport = strings.HasPrefix(prefix, earlierExportLinePrefix) && file.newWriter != nil
+			return ranges.err
 		})
 	}
 	return inspections.Wait()
 }
 
-// isExport recognizes a table by its schema, and JSON Lines by exportLinePrefix. JSON Lines of a release without that prefix
-// is recognized only as a part of an export's directory.
-func (f dataFile) isExport(ctx context.Context) (bool, error) {
-	ranges := &rangeReader{ctx: ctx, file: f}
-	content := io.NewSectionReader(ranges, 0, f.size)
-	if !f.isSequential {
-		return f.hasExportSchema(content), ranges.err
-	}
-	if hasPrefix := f.hasExportLinePrefix(content); hasPrefix || ranges.err != nil || !exportPartNamePattern.MatchString(path.Base(f.path)) {
-		return hasPrefix, ranges.err
-	}
-	_, err := f.files.getEntry(ctx, path.Join(path.Dir(f.path), SuccessMarker))
-	if isAbsentOrDenied(err) {
-		return false, nil
-	}
-	return err == nil, err
-}
-
-// hasExportLinePrefix is false for a corrupt file, which fails when its rows are read.
-func (f dataFile) hasExportLinePrefix(content io.Reader) bool {
+// readLinePrefix returns as many bytes as exportLinePrefix has, or fewer from a corrupt file, which fails when its rows are read.
+func (f dataFile) readLinePrefix(content io.Reader) string {
 	if f.compression != nil {
 		decompressed, err := f.compression.newReader(bufio.NewReaderSize(content, compressedBlockSize))
 		if err != nil {
-			return false
+			return ""
 		}
 		defer decompressed.Close()
 		content = decompressed
 	}
 	prefix := make([]byte, len(exportLinePrefix))
-	_, err := io.ReadFull(content, prefix)
-	return err == nil && string(prefix) == exportLinePrefix
+	size, _ := io.ReadFull(content, prefix)
+	return string(prefix[:size])
 }
 
 // hasExportSchema is false for a corrupt file, which fails when its rows are read.
@@ -161,7 +153,7 @@ func (f dataFile) hasExportSchema(content *io.SectionReader) bool {
 	if _, err := content.ReadAt(header, 0); err != nil || !bytes.HasPrefix(header, ipc.Magic) {
 		return false
 	}
-	verifySchemaLengths(header[arrowMagicSize:])
+	prepareSchema(header[arrowMagicSize:])
 	reader, err := ipc.NewReader(bytes.NewReader(header[arrowMagicSize:]), ipc.WithMetadataSizeLimit(exportHeaderSize))
 	if err != nil {
 		return false

@@ -8,7 +8,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/gunnarsen-visual/veclog/client"
-	"github.com/gunnarsen-visual/veclog/internal/base/knownbug"
 )
 
 // encodeExportedRow returns a file of one row without attributes, in the format that name selects.
@@ -43,7 +42,7 @@ func TestExportedJSONLinesFileGainsNoPartitionColumn(t *testing.T) {
 	for _, name := range []string{"photos.jsonl", "photos.ndjson", "photos.jsonl.gz", "photos.jsonl.zst"} {
 		require.Empty(t, readExportBelowPartition(t, name).Attributes, name)
 	}
-	for _, content := range []string{`{"key":"a","vector":[1]}`, `{"key": "a", "vector": [1]}`, `{ "key": "a", "vector": [1] }`, `{ "key" : "a", "vector" : [1] }`} {
+	for _, content := range []string{`{"key": "a", "vector": [1]}`, `{ "key": "a", "vector": [1] }`, `{ "key" : "a", "vector" : [1] }`} {
 		rows, err := readPath(filepath.Join(writeFiles(t, map[string]string{"q=1/out/a.jsonl": content}), "q=1/out"), ReadOptions{})
 		require.NoError(t, err)
 		require.Contains(t, rows[0].Attributes, "q", "the file of another writer: %s", content)
@@ -51,19 +50,18 @@ func TestExportedJSONLinesFileGainsNoPartitionColumn(t *testing.T) {
 }
 
 // The file has the bytes that d25c06e exports, which equal those of any compact writer.
-func TestJSONLinesFileOfAnEarlierReleaseGainsNoPartitionColumn(t *testing.T) {
-	const name = "date=2026-01-01/backup/photos.jsonl"
-	rows, err := readPath(filepath.Join(writeFiles(t, map[string]string{name: `{"key":"a","vector":[1]}` + "\n"}), name), ReadOptions{})
-	require.NoError(t, err)
-	require.Len(t, rows, 1)
-	knownbug.ExpectFailure(t, func(t require.TestingT) { require.Empty(t, rows[0].Attributes) })
-}
-
-func TestJSONLinesPartOfAnEarlierReleaseGainsNoPartitionColumn(t *testing.T) {
-	directory := writeFiles(t, map[string]string{"q=1/out/part-00000.jsonl": `{"key":"a","vector":[1]}`, "q=1/out/" + SuccessMarker: ""})
-	rows, err := readPath(filepath.Join(directory, "q=1/out"), ReadOptions{})
-	require.NoError(t, err)
-	require.Empty(t, rows[0].Attributes)
+func TestPossibleExportOfAnEarlierReleaseBelowAPartitionNeedsADecision(t *testing.T) {
+	directory := writeFiles(t, map[string]string{"date=1/backup/photos.jsonl": `{"key":"a","vector":[1]}` + "\n"})
+	selectColumns := func(input string, ignoredColumns ...string) error {
+		dataset, err := OpenDataset(t.Context(), []string{filepath.Join(directory, input)}, ReadOptions{IgnoredColumns: ignoredColumns})
+		require.NoError(t, err)
+		_, err = dataset.SelectOuterPartitions(func(string) bool { return true })
+		return err
+	}
+	require.ErrorContains(t, selectColumns("date=1/backup/photos.jsonl"), `pass --ignore-columns "date"`)
+	require.NoError(t, selectColumns("date=1/backup/photos.jsonl", "date"))
+	require.NoError(t, selectColumns("date=1"))
+	require.NoError(t, selectColumns("date=1/*/photos.jsonl"))
 }
 
 func TestPartsCompressedAfterTheExportAreRead(t *testing.T) {

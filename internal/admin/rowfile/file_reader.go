@@ -3,6 +3,8 @@ package rowfile
 import (
 	"context"
 	"sync"
+
+	"github.com/gunnarsen-visual/veclog/client"
 )
 
 const (
@@ -57,7 +59,7 @@ func startFileReader(ctx context.Context, file dataFile, options ReadOptions, va
 		}
 		reader.err = file.readFileRows(ctx, options, func(row Row) error {
 			chunk = append(chunk, row)
-			if chunkSize += rowOverheadSize + len(row.Key) + 4*len(row.Vector) + estimateValueSize(row.Attributes); chunkSize < rowChunkSize {
+			if chunkSize += rowOverheadSize + EstimateRowSize(row.Row, attributeOverheadSize); chunkSize < rowChunkSize {
 				return nil
 			}
 			return sendChunk()
@@ -90,22 +92,27 @@ func (r *fileReader) forEachRow(ctx context.Context, handleRow func(Row) error) 
 	}
 }
 
-func estimateValueSize(value any) (size int) {
+// EstimateRowSize returns the bytes of a row's key, vector, attribute names and strings, and valueSize for each attribute value.
+func EstimateRowSize(row client.Row, valueSize int) int {
+	return len(row.Key) + 4*len(row.Vector) + estimateValueSize(row.Attributes, valueSize) - valueSize
+}
+
+func estimateValueSize(value any, valueSize int) (size int) {
 	switch value := value.(type) {
 	case string:
 		size = len(value)
 	case []string:
 		for _, element := range value {
-			size += estimateValueSize(element)
+			size += estimateValueSize(element, valueSize)
 		}
 	case []any:
 		for _, element := range value {
-			size += estimateValueSize(element)
+			size += estimateValueSize(element, valueSize)
 		}
 	case map[string]any:
-		for _, element := range value {
-			size += estimateValueSize(element)
+		for name, element := range value {
+			size += len(name) + estimateValueSize(element, valueSize)
 		}
 	}
-	return size + attributeOverheadSize
+	return size + valueSize
 }

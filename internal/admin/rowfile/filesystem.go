@@ -56,8 +56,16 @@ func openFileSystem(input string) (files fileSystem, inputPath string, err error
 		}
 		return bucketFileSystem{bucket}, inputPath, err
 	default:
-		return localFileSystem{}, resolveParentElements(input), nil
+		return localFileSystem{}, resolveParentElements(input), CheckLocalPath(input)
 	}
+}
+
+// CheckLocalPath returns an error if location is a URL. The caller has already excluded an s3:// URL.
+func CheckLocalPath(location string) error {
+	if scheme, _, isURL := strings.Cut(location, "://"); isURL && !strings.Contains(scheme, "/") {
+		return fmt.Errorf("the URL has the scheme %q, expected a local path or an s3:// URL", scheme)
+	}
+	return nil
 }
 
 // resolveParentElements replaces input up to its last "..", if that follows a symbolic link. Paths are otherwise joined
@@ -76,6 +84,16 @@ func resolveParentElements(input string) string {
 		return input
 	}
 	return strings.TrimSuffix(resolved, "/") + cmp.Or(remainder, "/")
+}
+
+// resolveLinks returns the path of a local file without symbolic links, and any other path unchanged.
+func resolveLinks(files fileSystem, filePath string) string {
+	if _, isLocal := files.(localFileSystem); isLocal {
+		if target, err := filepath.EvalSymlinks(filePath); err == nil {
+			return target
+		}
+	}
+	return filePath
 }
 
 // localFileSystem follows symbolic links.

@@ -48,11 +48,11 @@ func FuzzPartitionValue(f *testing.F) {
 		f.Add(directoryName)
 	}
 	f.Fuzz(func(t *testing.T, directoryName string) {
-		name, text, isPartition := parsePartition(directoryName)
+		_, text, isPartition := parsePartition(directoryName)
 		if !isPartition || text == nullPartitionValue {
 			return
 		}
-		if number, isNumber := inferConverter(name, []string{directoryName})(text).inferred.(json.Number); isNumber {
+		if number, isNumber := (partitionLevelType{isNumber: true}).addText(text).convertText(text).inferred.(json.Number); isNumber {
 			require.True(t, json.Valid([]byte(number)))
 			_, err := attributes.FromMap(map[string]any{"value": number})
 			require.NoError(t, err)

@@ -33,19 +33,26 @@ func decodeText(input io.Reader) io.Reader {
 	return transform.NewReader(bufio.NewReaderSize(input, 256<<10), unicode.BOMOverride(transform.Nop))
 }
 
-// newLineScanner splits the result of decodeText at LF or CRLF.
+// newLineScanner splits the result of decodeText at LF, CRLF or CR.
 func newLineScanner(text io.Reader) *bufio.Scanner {
 	scanner := bufio.NewScanner(text)
 	scanner.Buffer(nil, maxLineSize)
-	// The transformer returns 4 KiB at a time, and bufio.ScanLines alone would search a long line again for each.
+	// The transformer returns 4 KiB at a time, and a long line must not be searched again for each.
 	searchedSize := 0
 	scanner.Split(func(data []byte, atEOF bool) (int, []byte, error) {
-		if !atEOF && bytes.IndexByte(data[searchedSize:], '\n') < 0 {
-			searchedSize = len(data)
+		// Two searches for one byte are much faster than one for either.
+		unsearched, _, _ := bytes.Cut(data[searchedSize:], []byte("\n"))
+		unsearched, _, _ = bytes.Cut(unsearched, []byte("\r"))
+		searchedSize += len(unsearched)
+		line, remainder := data[:searchedSize], data[searchedSize:]
+		if len(data) == 0 || !atEOF && (len(remainder) == 0 || string(remainder) == "\r") {
 			return 0, nil, nil
 		}
 		searchedSize = 0
-		return bufio.ScanLines(data, atEOF)
+		if bytes.HasPrefix(remainder, []byte("\r\n")) {
+			return len(line) + 2, line, nil
+		}
+		return min(len(line)+1, len(data)), line, nil
 	})
 	return scanner
 }

@@ -12,6 +12,7 @@ import (
 	"path/filepath"
 	"strings"
 	"testing"
+	"testing/iotest"
 
 	"github.com/apache/arrow-go/v18/arrow"
 	"github.com/apache/arrow-go/v18/arrow/array"
@@ -21,7 +22,7 @@ import (
 	"github.com/stretchr/testify/require"
 )
 
-// readWriterFile reads a file of testdata/writers from directory. PySpark 4.3.0 and fastparquet 2026.11.0 wrote them.
+// readWriterFile reads a file of testdata/writers from directory. Unless a test names its writer, PySpark 4.3.0 or fastparquet 2026.11.0 wrote it.
 func readWriterFile(t *testing.T, directory, name string) map[string]any {
 	content, err := os.ReadFile(filepath.Join("testdata/writers", name))
 	require.NoError(t, err)
@@ -356,4 +357,55 @@ func TestPatternOrPartitionOfASparkStreamSelectsNoUncommittedFile(t *testing.T) 
 	t.Chdir(filepath.Join(directory, "stream"))
 	_, err = OpenDataset(t.Context(), []string{"day=1", "day=2"}, ReadOptions{})
 	require.ErrorContains(t, err, "part-0-b.json")
+}
+
+func TestSymbolicLinkSelectsNoUncommittedFileOfASparkStream(t *testing.T) {
+	directory := writeFiles(t, map[string]string{
+		"stream/day=1/part-0-a.json": formatLine("a"), "stream/day=2/part-0-b.json": formatLine("b"), "selection/.keep": "", "files/.keep": "",
+		"stream/_spark_metadata/0": "v1\n" + `{"path":"s3a://moved/day=1/part-0-a.json","action":"add"}`,
+	})
+	for link, target := range map[string]string{"first": "day=1", "second": "day=2", "selection/day=2": "day=2", "files/renamed.json": "day=2/part-0-b.json"} {
+		require.NoError(t, os.Symlink(filepath.Join(directory, "stream", target), filepath.Join(directory, link)))
+	}
+	for _, input := range []string{"second", "second/*.json", "selection", "files"} {
+		_, err := readPath(filepath.Join(directory, input), ReadOptions{})
+		require.ErrorContains(t, err, "part-0-b.json", input)
+	}
+	rows, err := readPath(filepath.Join(directory, "first"), ReadOptions{})
+	require.NoError(t, err)
+	require.Len(t, rows, 1)
+}
+
+// DuckDB 1.2.2 wrote the file, in which the vector and every list is a fixed-size ARRAY.
+func TestArrayOfAnEarlierDuckDBIsAList(t *testing.T) {
+	actual, err := json.Marshal(readWriterFile(t, "", "duckdb_arrays.parquet"))
+	require.NoError(t, err)
+	require.JSONEq(t, `{"size": [4000, 3000], "corners": [[1, 2], [3, 4]], "points": [{"x": 1}], "color": {"rgb": [1, 2]}}`, string(actual))
+}
+
+// Polars 2.2.0 wrote the files. Only the stored Arrow schema shows that "exposure" is a duration.
+func TestInt128ColumnOfPolarsCanBeIgnored(t *testing.T) {
+	for _, extension := range []string{".parquet", ".arrow", ".arrows"} {
+		path := "testdata/writers/polars_int128" + extension
+		_, err := readPath(path, ReadOptions{})
+		require.ErrorContains(t, err, `column "digest": type fixed_size_binary[16] is not supported`, extension)
+		rows, err := readPath(path, ReadOptions{IgnoredColumns: []string{"digest", "digests"}})
+		require.NoError(t, err, extension)
+		require.Equal(t, []float32{1, 2}, rows[0].Vector)
+		require.Equal(t, "map[exposure:1.5]", fmt.Sprint(rows[0].Attributes))
+	}
+}
+
+func TestCarriageReturnEndsALine(t *testing.T) {
+	directory := writeFiles(t, map[string]string{"keys.txt": "a\rb\r\nc\r", "rows.jsonl": strings.Repeat(`{"vector": [1]}`+"\r", 3)})
+	rows, err := readPath(directory+"/rows.jsonl", ReadOptions{KeysFile: directory + "/keys.txt"})
+	require.NoError(t, err)
+	require.Equal(t, []string{"a", "b", "c"}, []string{rows[0].Key, rows[1].Key, rows[2].Key})
+
+	// A CRLF is one line end also if a read ends between its bytes.
+	var lines []string
+	for scanner := newLineScanner(iotest.OneByteReader(strings.NewReader("a\r\n\rb\nc"))); scanner.Scan(); {
+		lines = append(lines, scanner.Text())
+	}
+	require.Equal(t, []string{"a", "", "b", "c"}, lines)
 }

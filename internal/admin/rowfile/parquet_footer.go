@@ -8,6 +8,7 @@ import (
 	"fmt"
 	"io"
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/apache/arrow-go/v18/arrow"
@@ -126,6 +127,10 @@ func decodeFooter(encoded []byte) (footer parquetFooter, err error) {
 		return element.GetNumChildren() == 1 && hasValue(element.ConvertedType, schema.ConvertedTypes.List)
 	}
 	for index := len(message.Schema) - 1; index > 0; index-- {
+		// DuckDB 1.2 and earlier name the repeated group of an ARRAY "array", which in the legacy layout denotes a struct.
+		if isList(index-1) && message.Schema[index].Name == "array" && strings.HasPrefix(message.GetCreatedBy(), "DuckDB") {
+			message.Schema[index].Name = "list"
+		}
 		if element := message.Schema[index]; isList(index-1) && isList(index) && hasValue(element.RepetitionType, parquet.Repetitions.Repeated) {
 			repeated := *element
 			repeated.Name, repeated.ConvertedType, repeated.LogicalType = "list", nil, nil

@@ -6,7 +6,6 @@ import (
 	"strings"
 
 	"github.com/apache/arrow-go/v18/parquet/compress"
-	"github.com/apache/arrow-go/v18/parquet/file"
 	"github.com/klauspost/compress/snappy"
 )
 
@@ -39,11 +38,12 @@ func (c checkedCodec) DecodeWithError(output, input []byte) ([]byte, error) {
 	return compress.Decode(c.Codec, output, input)
 }
 
-// verifyStoredArrowSchema applies verifySchemaLengths to the Arrow schema that most writers put in the footer.
-func verifyStoredArrowSchema(parquetFile *file.Reader) {
-	if text := parquetFile.MetaData().KeyValueMetadata().FindValue("ARROW:schema"); text != nil {
+// prepareStoredArrowSchema applies prepareSchema to the Arrow schema that most writers put in the footer.
+func prepareStoredArrowSchema(footer parquetFooter) {
+	if text := footer.KeyValueMetadata().FindValue("ARROW:schema"); text != nil {
 		if content, err := base64.RawStdEncoding.DecodeString(strings.TrimRight(*text, "=")); err == nil {
-			verifySchemaLengths(content)
+			prepareSchema(content)
+			*text = base64.StdEncoding.EncodeToString(content)
 		}
 	}
 }

@@ -22,9 +22,6 @@ const (
 	parquetBatchRowCount = 1024
 	// maxParquetPageSize bounds the memory for one column. DuckDB ends a page only after 100 MiB, above the library's default limit.
 	maxParquetPageSize = 512 << 20
-	// Only PyArrow reads Hadoop's LZ4, and only DuckDB reads its own overflowing 32-bit deltas.
-	pyArrowRewriteFormat = `python -c "import pyarrow.parquet as pq; pq.write_table(pq.read_table('OLD.parquet'%s), 'NEW.parquet')"`
-	duckDBRewriteCommand = `duckdb -c "COPY (FROM 'OLD.parquet') TO 'NEW.parquet'"`
 )
 
 func countParquetRows(source inputFile, _ ReadOptions) (int64, error) {
@@ -81,11 +78,11 @@ func openRecordReader(source inputFile, footer parquetFooter, leafIndexes []int,
 	// Otherwise the library loads a whole column of a row group, which pandas makes a million rows long.
 	properties.BufferedStreamEnabled = true
 	properties.MaxCompressedPageSize, properties.MaxUncompressedPageSize = min(source.size, maxParquetPageSize), maxParquetPageSize
+	prepareStoredArrowSchema(footer)
 	parquetFile, err := file.NewParquetReader(source, file.WithReadProps(properties), file.WithMetadata(footer.FileMetaData))
 	if err != nil {
 		return nil, fmt.Errorf("invalid Parquet file: %w", err)
 	}
-	verifyStoredArrowSchema(parquetFile)
 	fileReader, err := pqarrow.NewFileReader(parquetFile, pqarrow.ArrowReadProperties{BatchSize: parquetBatchRowCount}, allocator)
 	if err != nil {
 		return nil, fmt.Errorf("unsupported Parquet schema: %w", err)

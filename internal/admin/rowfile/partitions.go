@@ -30,6 +30,9 @@ var earlierDuckDBPattern = regexp.MustCompile(`^DuckDB version v1\.[0-4]\.`)
 // partitionNumberPattern matches numbers as Spark and PyArrow write them. It excludes 007, 1.10 and the hexadecimal 1e5.
 var partitionNumberPattern = regexp.MustCompile(`^-?(0|[1-9]\d*)(\.(0|\d*[1-9])(E-?\d{1,3})?)?(e[-+]\d{1,3})?$`)
 
+// localTimePattern matches a date with a time of day and without a zone. Spark writes an instant that way, in its session's zone.
+var localTimePattern = regexp.MustCompile(`^\d{4}-\d\d-\d\d[ T]\d\d:\d\d(:\d\d(\.\d+)?)?$`)
+
 // partitionValue is the text of one partition column, and the value that it has if the file does not record its type.
 type partitionValue struct {
 	// text is a string, or nil for null. BindPartitionTypes may change inferred, which is also nil for NaN.
@@ -40,6 +43,8 @@ type partitionValue struct {
 	hasOnlyNumbers bool
 	// isOuter reports whether a plain directory is between the partition directory and the input below it.
 	isOuter bool
+	// isLocalTime reports whether localTimePattern matches text.
+	isLocalTime bool
 }
 
 // partitionReader finds the columns that a partitioned dataset stores only in directory names, as NAME=VALUE.
@@ -82,20 +87,24 @@ func newPartitionReader(files fileSystem, directory string, options ReadOptions)
 }
 
 // SelectOuterPartitions removes the outer partition columns that isAllowed refuses, and returns the names of the others.
-func (d *Dataset) SelectOuterPartitions(isAllowed func(column string) bool) []string {
+func (d *Dataset) SelectOuterPartitions(isAllowed func(column string) bool) ([]string, error) {
 	columns := map[string]bool{}
 	for _, file := range d.files {
 		for column, value := range file.partitionValues {
 			switch {
 			case !value.isOuter || d.options.isKey(column) || d.options.isIgnored(column):
-			case isAllowed(column):
-				columns[column] = true
-			default:
+			case !isAllowed(column):
 				delete(file.partitionValues, column)
+			case file.mayBeEarlierExport:
+				return nil, fmt.Errorf("%s: the file may be an export of an earlier release, whose rows must not gain the column %.64q from a directory above the input; "+
+					"pass --ignore-columns %.64[2]q to omit the column, or import that directory, or a quoted pattern with a wildcard directly below it, to add the column",
+					file.files.formatPath(file.path), column)
+			default:
+				columns[column] = true
 			}
 		}
 	}
-	return slices.Sorted(maps.Keys(columns))
+	return slices.Sorted(maps.Keys(columns)), nil
 }
 
 func parsePartition(directoryName string) (name, text string, isPartition bool) {
@@ -140,7 +149,7 @@ func (r partitionReader) readValues(ctx context.Context, filePath string) (map[s
 				if err != nil {
 					return nil, err
 				}
-				if r.converters[level], err = r.buildConverter(ctx, name, append(paths, ancestor)); err != nil {
+				if r.converters[level], err = r.buildConverter(ctx, name, ancestor, paths); err != nil {
 					return nil, err
 				}
 			}
@@ -193,30 +202,38 @@ func (r partitionReader) listLevelPaths(ctx context.Context, directory string, p
 	return paths, nil
 }
 
-// buildConverter is inferConverter for the paths of a level. The first Parquet file below a duckDBNullValue shows whether that is null.
-func (r partitionReader) buildConverter(ctx context.Context, column string, paths []string) (func(string) partitionValue, error) {
-	var directoryNames, otherNames []string
+// buildConverter takes the type from all paths of the level, so that a file has the same values alone as in its dataset.
+// The first Parquet file below a duckDBNullValue shows whether that is null. selectedPath is known to hold a file.
+func (r partitionReader) buildConverter(ctx context.Context, column, selectedPath string, paths []string) (func(string) partitionValue, error) {
+	paths = slices.DeleteFunc(append(paths, selectedPath), func(directory string) bool { return getPartitionColumn(path.Base(directory)) != column })
 	var createdBy string
 	for _, directory := range paths {
-		directoryNames = append(directoryNames, path.Base(directory))
-		if name, text, _ := parsePartition(path.Base(directory)); name != column || text != duckDBNullValue {
-			otherNames = append(otherNames, path.Base(directory))
-		} else if createdBy == "" {
+		if _, text, _ := parsePartition(path.Base(directory)); text == duckDBNullValue && createdBy == "" {
 			var err error
 			if createdBy, err = r.findParquetWriter(ctx, directory); err != nil {
 				return nil, err
 			}
 		}
 	}
-	if !earlierDuckDBPattern.MatchString(createdBy) {
-		return inferConverter(column, directoryNames), nil
+	isNull := func(text string) bool {
+		return text == nullPartitionValue || text == duckDBNullValue && earlierDuckDBPattern.MatchString(createdBy)
 	}
-	convert := inferConverter(column, otherNames)
+	levelType := partitionLevelType{isNumber: true, isBoolean: true, hasOnlyNumbers: true}
+	for _, directory := range paths {
+		// A directory without files has no rows, and so no say in the type. Only one that would change it is listed.
+		if _, text, _ := parsePartition(path.Base(directory)); !isNull(text) && levelType.addText(text) != levelType {
+			if hasFile, err := containsFile(ctx, r.files, directory); err != nil {
+				return nil, err
+			} else if hasFile || directory == selectedPath {
+				levelType = levelType.addText(text)
+			}
+		}
+	}
 	return func(text string) partitionValue {
-		if text == duckDBNullValue {
+		if isNull(text) {
 			return partitionValue{}
 		}
-		return convert(text)
+		return levelType.convertText(text)
 	}, nil
 }
 
@@ -256,26 +273,27 @@ func (f dataFile) readParquetWriter(ctx context.Context) (string, error) {
 	return "", ranges.err
 }
 
-// inferConverter takes the type from all directories of the level, so that a file has the same values alone as in its dataset.
-func inferConverter(column string, directoryNames []string) func(string) partitionValue {
-	isNumber, hasNumber, isBoolean, hasOnlyNumbers := true, false, true, true
-	for _, directoryName := range directoryNames {
-		if name, text, isPartition := parsePartition(directoryName); isPartition && name == column && text != nullPartitionValue {
-			isNumber, hasNumber = isNumber && (isPartitionNumber(text) || isPartitionNaN(text)), hasNumber || !isPartitionNaN(text)
-			hasOnlyNumbers = hasOnlyNumbers && (convertPartitionText(text, attributeschema.Number) != nil || isPartitionNaN(text))
-			isBoolean = isBoolean && convertPartitionText(text, attributeschema.Boolean) != nil
-		}
+// partitionLevelType describes the values of a level's directories.
+type partitionLevelType struct{ isNumber, hasNumber, isBoolean, hasOnlyNumbers bool }
+
+func (t partitionLevelType) addText(text string) partitionLevelType {
+	return partitionLevelType{
+		isNumber:       t.isNumber && (isPartitionNumber(text) || isPartitionNaN(text)),
+		hasNumber:      t.hasNumber || !isPartitionNaN(text),
+		isBoolean:      t.isBoolean && convertPartitionText(text, attributeschema.Boolean) != nil,
+		hasOnlyNumbers: t.hasOnlyNumbers && (convertPartitionText(text, attributeschema.Number) != nil || isPartitionNaN(text)),
 	}
-	return func(text string) partitionValue {
-		value := partitionValue{text: text, inferred: text, hasOnlyNumbers: hasOnlyNumbers}
-		switch {
-		case isNumber && hasNumber && isPartitionNaN(text):
-			value.inferred = nil
-		case isNumber && hasNumber:
-			value.inferred = json.Number(text)
-		case isBoolean:
-			value.inferred = strings.EqualFold(text, "true")
-		}
-		return value
+}
+
+func (t partitionLevelType) convertText(text string) partitionValue {
+	value := partitionValue{text: text, inferred: text, hasOnlyNumbers: t.hasOnlyNumbers, isLocalTime: localTimePattern.MatchString(text)}
+	switch {
+	case t.isNumber && t.hasNumber && isPartitionNaN(text):
+		value.inferred = nil
+	case t.isNumber && t.hasNumber:
+		value.inferred = json.Number(text)
+	case t.isBoolean:
+		value.inferred = strings.EqualFold(text, "true")
 	}
+	return value
 }

@@ -133,11 +133,11 @@ func TestNullColumnTakesPrecedenceOverAPartition(t *testing.T) {
 
 func TestUnrelatedAncestorIsNoPartition(t *testing.T) {
 	directory := writeFiles(t, map[string]string{
-		"date=1/exports/photos/part-00000.jsonl": `{"vector": [1]}`, "date=1/exports/photos/_SUCCESS": "", "key=abc/output/a.jsonl": `{"vector": [1]}`,
+		"key=abc/output/a.jsonl":           `{"vector": [1]}`,
 		"model=clip,lr=0.1/output/a.jsonl": `{"vector": [1]}`, "attributes=all/output/a.jsonl": `{"vector": [1]}`,
 	})
 	for _, input := range []string{
-		"date=1/exports", "date=1/exports/photos", "date=1/exports/photos/part-00000.jsonl", "key=abc/output/a.jsonl", "model=clip,lr=0.1/output", "attributes=all/output",
+		"key=abc/output/a.jsonl", "model=clip,lr=0.1/output", "attributes=all/output",
 	} {
 		rows, err := readPath(filepath.Join(directory, input), ReadOptions{})
 		require.NoError(t, err, input)
@@ -171,4 +171,30 @@ func TestFileOfAnotherFormatDoesNotHideANullPartition(t *testing.T) {
 	values, err := readPartitionValues(t, filepath.Join(directory, "*", "*.parquet"), attributeschema.Any)
 	require.NoError(t, err)
 	require.Equal(t, []any{json.Number("1"), nil}, values)
+}
+
+func TestDirectoryWithoutFilesDoesNotAffectThePartitionType(t *testing.T) {
+	for _, otherPath := range []string{"p=NULL/.keep", "p=unknown/_SUCCESS", "p=NULL/q=1/.a.jsonl.crc"} {
+		directory := writeFiles(t, map[string]string{"p=2023/a.jsonl": formatLine("a"), otherPath: ""})
+		values, err := readPartitionValues(t, directory, attributeschema.Any)
+		require.NoError(t, err)
+		require.Equal(t, []any{json.Number("2023")}, values, otherPath)
+	}
+}
+
+func TestPartitionTimeWithoutAZoneIsRefused(t *testing.T) {
+	const localTime = "p=2024-03-01 10%3A00%3A00"
+	for name, content := range map[string]string{"a.jsonl": formatLine("a"), "a.parquet": encodeRowOfWriter(t, "parquet-mr")} {
+		directory := writeFiles(t, map[string]string{localTime + "/" + name: content})
+		_, err := readPath(directory, ReadOptions{})
+		require.ErrorContains(t, err, `the time "2024-03-01 10:00:00" has no zone`)
+		_, err = readPath(directory, ReadOptions{IgnoredColumns: []string{"p"}})
+		require.NoError(t, err)
+	}
+	directory := writeFiles(t, map[string]string{
+		"p=2024-03-01/a.jsonl": formatLine("a"), localTime + "/b.jsonl": `{"key": "b", "vector": [1], "p": "own"}`, localTime + "Z/c.jsonl": formatLine("c"),
+	})
+	values, err := readPartitionValues(t, directory, attributeschema.Any)
+	require.NoError(t, err)
+	require.Equal(t, []any{"2024-03-01", "own", "2024-03-01 10:00:00Z"}, values)
 }

@@ -9,7 +9,6 @@ import (
 	"io/fs"
 	"path"
 	"regexp"
-	"strings"
 )
 
 // sparkStreamLog is the directory in which a Spark stream lists the output files of its committed batches.
@@ -19,59 +18,57 @@ const maxReportedFileCount = 10
 
 var sparkBatchPattern = regexp.MustCompile(`^\d+(\.compact)?$`)
 
-func isSparkStreamLog(entry fileEntry) bool {
-	return entry.isDirectory && path.Base(entry.path) == sparkStreamLog
-}
-
 // rejectUncommittedFiles fails if one of entries is in the output of a Spark stream, but not in its log. A killed driver leaves
-// such files, which Spark does not read. The log is among hiddenEntries, or above the partition directory that holds entries.
-func (d *Dataset) rejectUncommittedFiles(ctx context.Context, files fileSystem, directory string, hiddenEntries, entries []fileEntry) error {
-	for _, log := range hiddenEntries {
-		if !isSparkStreamLog(log) {
-			continue
-		}
-		if err := d.checkStreamLog(ctx, files, log.path, strings.TrimSuffix(log.path, sparkStreamLog), entries); err != nil {
-			return err
-		}
-	}
-	directory, err := files.getAbsolutePath(directory)
-	for err == nil && getPartitionColumn(path.Base(directory)) != "" {
-		directory = path.Dir(directory)
-		err = d.checkStreamLog(ctx, files, path.Join(directory, sparkStreamLog), "", entries)
-	}
-	return err
-}
-
-// checkStreamLog checks the entries whose paths have outputPrefix. logDirectory need not exist or be readable.
-func (d *Dataset) checkStreamLog(ctx context.Context, files fileSystem, logDirectory, outputPrefix string, entries []fileEntry) error {
-	isCommitted, isCached := d.committedNamesByLog[files.formatPath(logDirectory)]
-	if !isCached {
-		_, err := files.getEntry(ctx, logDirectory)
-		if err == nil {
-			isCommitted, err = readCommittedNames(ctx, files, logDirectory)
-		} else if isAbsentOrDenied(err) {
-			err = nil
-		}
-		if err != nil && !errors.Is(err, fs.ErrPermission) {
-			return err
-		}
-		d.committedNamesByLog[files.formatPath(logDirectory)] = isCommitted
-	}
-	if isCommitted == nil {
-		return nil
-	}
-	var uncommitted []string
+// such files, which Spark does not read. A local file is checked under its own path and under that of its link target.
+func (d *Dataset) rejectUncommittedFiles(ctx context.Context, files fileSystem, entries []fileEntry) error {
+	var uncommittedPaths []string
 	for _, entry := range entries {
-		if relativePath, isInOutput := strings.CutPrefix(entry.path, outputPrefix); isInOutput && !isCommitted[path.Base(entry.path)] {
-			uncommitted = append(uncommitted, relativePath)
+		absolutePath, err := files.getAbsolutePath(entry.path)
+		if err != nil {
+			return err
+		}
+		for _, filePath := range []string{absolutePath, resolveLinks(files, absolutePath)} {
+			isCommitted, err := d.findCommittedNames(ctx, files, path.Dir(filePath))
+			if err != nil {
+				return err
+			}
+			if isCommitted != nil && !isCommitted[path.Base(filePath)] {
+				uncommittedPaths = append(uncommittedPaths, files.formatPath(filePath))
+				break
+			}
 		}
 	}
-	if len(uncommitted) > 0 {
-		return fmt.Errorf("%q does not list %d of the stream's files, such as %q, so their batch may be unfinished or aborted; "+
+	if len(uncommittedPaths) > 0 {
+		return fmt.Errorf("the log %s of a Spark stream does not list %d of its files, such as %q, so their batch may be unfinished or aborted; "+
 			"stop the stream and move them out of its directory, or pass the expected files by name",
-			files.formatPath(logDirectory), len(uncommitted), uncommitted[:min(len(uncommitted), maxReportedFileCount)])
+			sparkStreamLog, len(uncommittedPaths), uncommittedPaths[:min(len(uncommittedPaths), maxReportedFileCount)])
 	}
 	return nil
+}
+
+// findCommittedNames reads the log in directory, or else above its partition directories. It returns nil if there is none,
+// or if the log may not be read.
+func (d *Dataset) findCommittedNames(ctx context.Context, files fileSystem, directory string) (map[string]bool, error) {
+	logDirectory := path.Join(directory, sparkStreamLog)
+	isCommitted, isCached := d.committedNamesByLog[files.formatPath(logDirectory)]
+	if isCached {
+		return isCommitted, nil
+	}
+	_, err := files.getEntry(ctx, logDirectory)
+	switch {
+	case err == nil:
+		isCommitted, err = readCommittedNames(ctx, files, logDirectory)
+	case !isAbsentOrDenied(err):
+	case getPartitionColumn(path.Base(directory)) != "":
+		isCommitted, err = d.findCommittedNames(ctx, files, path.Dir(directory))
+	default:
+		err = nil
+	}
+	if err != nil && !errors.Is(err, fs.ErrPermission) {
+		return nil, err
+	}
+	d.committedNamesByLog[files.formatPath(logDirectory)] = isCommitted
+	return isCommitted, nil
 }
 
 // readCommittedNames returns base names, which are unique and survive a copy of the output to another location.

@@ -6,7 +6,6 @@ import (
 	"fmt"
 	"io/fs"
 	"path"
-	"path/filepath"
 	"regexp"
 	"slices"
 	"syscall"
@@ -85,9 +84,8 @@ func checkOutsideTables(ctx context.Context, files fileSystem, directory string,
 			return err
 		}
 		if _, isLocal := files.(localFileSystem); isLocal {
-			if target, err := filepath.EvalSymlinks(filePath); err == nil {
-				filePath, directories = target, append(directories, path.Dir(target))
-			}
+			filePath = resolveLinks(files, filePath)
+			directories = append(directories, path.Dir(filePath))
 		}
 		for name, pattern := range dataPathPatterns {
 			if pattern.MatchString(filePath) {
