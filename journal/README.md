@@ -149,6 +149,7 @@ Entries about single bugs have [their own index](bugs/README.md).
 | [aliases](aliases.md) | Aliases and scoped keys | Current; switching superseded by [catalog-transactions](catalog-transactions.md) |
 | [catalog-transactions](catalog-transactions.md) | Transactions, expiry and fences for catalog changes | Current |
 | [bulk-transfer](bulk-transfer.md) | Ordered parallel import, and export | Current |
+| [import-row-checkpoint](import-row-checkpoint.md) | A repeated import skips rows by checksum; one fence instead of two | Current |
 | [import-inputs](import-inputs.md) | Reading the files that common tools write | Current |
 
 ## Cluster and operations

@@ -50,16 +50,13 @@ Independent tests (model-run) and the authors of fixes noted these. Most come fr
 
 - On a full volume with 1 MiB WAL files, beside a process that took all freed space, deletes were refused after an erasure in 2 of 3 runs. d25c06e exited there.
 - An undrop that a full store stalled for 25 s was no problem in the status, and its partial copy keeps the store full until the name is dropped.
-- A symbolic link to a partition of a Spark stream imports its uncommitted files. An empty `year=NULL` directory turns DuckDB's other years into text.
 - A flush node with a hung disk is preferred to a healthy one that misses one log node, and a drain may wait for such a node.
 - fastparquet writes `timedelta64[s]` unscaled, so 30 s imports as 3e-05, and with `has_nulls="infer"` an invalid footer. Other readers misread those files too.
 - An unselected S3 object below `year=NULL` that ends with a Parquet footer of length 0 failed an import with "Invalid range" (one run).
 - The checks of S3 responses have run only on mocks and SeaweedFS.
-- A Polars `Int128` column makes a Parquet or Arrow file unreadable, and the error has no conversion command.
 - A list of maps in Spark's legacy layout was refused even with `--ignore-columns`.
 - A Spark stream with `retention` drops old files from its log, so import would refuse them. It refused a directory with a synthetic log of that form.
-- DuckDB 1.1.3 and 1.2.2 write an `ARRAY` column as a repeated group. Import refuses it as the vector, without a conversion command, and stores such an attribute as `[{"element": 4000}]`, as PyArrow reads it. Files of 1.3.2 are right.
-- A timestamp partition is stored as its directory's text. Without a declaration, that of pandas differs as text from the same column inside a file. Spark writes it in its session's zone, and filters read it as UTC.
+- A timestamp partition is stored as its directory's text. Without a declaration, that of pandas differs as text from the same column inside a file.
 
 ## Reads
 

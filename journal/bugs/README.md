@@ -44,7 +44,7 @@ The [journal](../README.md) has the design decisions.
 | [late-filter-delete](late-filter-delete.md) | A late attempt of a delete by filter removed newer rows | Fixed |
 | [abandoned-write-fence](abandoned-write-fence.md) | A close or a lowest pending sequence did not reach every shard; a write without a ticket does not wait for an unavailable group | Fixed |
 | [late-write-successor](late-write-successor.md) | A late write without a ticket or ID reaches the successor of a dropped collection | Documented |
-| [import-producer-fence](import-producer-fence.md) | A batch of a killed import replaced the rows of its successor | Fixed |
+| [import-producer-fence](import-producer-fence.md) | A batch of a killed import replaced the rows of its successor | Superseded by [import-row-checkpoint](../import-row-checkpoint.md) |
 | [filter-delete-outcome](filter-delete-outcome.md) | A failed delete by filter denied its deletes | Fixed |
 | [slow-update-starvation](slow-update-starvation.md) | A slow update starved beside inserts of its key | Fixed |
 | [slow-link-failover](slow-link-failover.md) | A large call on a slow link moved between healthy gateways | Fixed |
@@ -117,9 +117,9 @@ The [journal](../README.md) has the design decisions.
 | [import-empty-key-prefix](import-empty-key-prefix.md) | An empty `--key-prefix` acted as `--replace` | Fixed |
 | [import-unfinished-job-files](import-unfinished-job-files.md) | A shell glob imported an unfinished export | Fixed |
 | [import-data-skipped-as-metadata](import-data-skipped-as-metadata.md) | A data file with an invalid first row was skipped as metadata | Fixed |
-| [import-changed-content](import-changed-content.md) | Resumption missed a changed file | Fixed |
+| [import-changed-content](import-changed-content.md) | Resumption missed a changed file | Superseded by [import-row-checkpoint](../import-row-checkpoint.md) |
 | [import-replaced-inputs](import-replaced-inputs.md) | Inputs that were replaced during an import were mixed | Fixed |
-| [import-stale-checkpoint](import-stale-checkpoint.md) | A resumed import skipped rows that were no longer stored | Fixed |
+| [import-stale-checkpoint](import-stale-checkpoint.md) | A resumed import skipped rows that were no longer stored | Superseded by [import-row-checkpoint](../import-row-checkpoint.md) |
 | [import-document-with-two-lists](import-document-with-two-lists.md) | A JSON document lost the deeper of two lists of rows | Fixed |
 | [import-glob-negation](import-glob-negation.md) | The glob `[!a]*` selected the opposite of a shell | Fixed |
 | [import-empty-zstd-file](import-empty-zstd-file.md) | A zstd file of zero bytes imported as no rows | Fixed |
@@ -143,14 +143,14 @@ The [journal](../README.md) has the design decisions.
 | [import-metadata-with-keys](import-metadata-with-keys.md) | A manifest with a `key` member stopped an import | Fixed |
 | [import-mixed-pandas-partition](import-mixed-pandas-partition.md) | One pandas partition column got two types | Fixed |
 | [import-unrelated-ancestors](import-unrelated-ancestors.md) | Directories far above an input changed its rows | Fixed |
-| [import-refilled-collection](import-refilled-collection.md) | A checkpoint outlived its rows in a refilled collection | Fixed |
-| [import-twice-interrupted](import-twice-interrupted.md) | A second interruption forgot unacknowledged rows | Fixed |
+| [import-refilled-collection](import-refilled-collection.md) | A checkpoint outlived its rows in a refilled collection | Superseded by [import-row-checkpoint](../import-row-checkpoint.md) |
+| [import-twice-interrupted](import-twice-interrupted.md) | A second interruption forgot unacknowledged rows | Superseded by [import-row-checkpoint](../import-row-checkpoint.md) |
 | [import-drained-pipe](import-drained-pipe.md) | A checkpoint's check drained a pipe | Fixed |
 | [import-overload-after-disconnection](import-overload-after-disconnection.md) | Overload ended an import after a broken connection | Fixed |
 | [import-late-batch-new-cache](import-late-batch-new-cache.md) | A killed import's late batch reverted rows; since the fix, no import starts without a meta quorum | Documented |
-| [import-partial-sample](import-partial-sample.md) | One stored sample key kept a stale checkpoint | Fixed |
+| [import-partial-sample](import-partial-sample.md) | One stored sample key kept a stale checkpoint | Superseded by [import-row-checkpoint](../import-row-checkpoint.md) |
 | [import-partition-above-success-marker](import-partition-above-success-marker.md) | A `_SUCCESS` marker hid an outer partition | Fixed |
-| [import-exported-file-gains-column](import-exported-file-gains-column.md) | An export to one file gained an outer partition column; an earlier release's JSON Lines file still does | Open |
+| [import-exported-file-gains-column](import-exported-file-gains-column.md) | An export to one file gained an outer partition column | Fixed; for earlier releases by [import-ambiguous-inputs](import-ambiguous-inputs.md) |
 | [import-compressed-export-parts](import-compressed-export-parts.md) | Parts compressed or decompressed after an export were refused | Fixed |
 | [import-metadata-with-nested-vector](import-metadata-with-nested-vector.md) | A manifest with a nested `vector` stopped an import | Fixed |
 | [prefilter-evaluates-all-rows](prefilter-evaluates-all-rows.md) | A costly filter with thousands of matches timed out | Fixed |
@@ -217,7 +217,7 @@ The [journal](../README.md) has the design decisions.
 | [iam-response-validation](iam-response-validation.md) | The check of S3 responses refused IAM credentials | Fixed |
 | [late-attempt-of-resend](late-attempt-of-resend.md) | A late attempt of a resend outlived the first call's entry | Fixed |
 | [scheduler-thread-limit](scheduler-thread-limit.md) | A job at the thread limit blocked the jobs that held the threads | Fixed |
-| [import-stale-checkpoint-after-restart](import-stale-checkpoint-after-restart.md) | An import that started again kept its predecessor's checkpoint | Fixed |
+| [import-stale-checkpoint-after-restart](import-stale-checkpoint-after-restart.md) | An import that started again kept its predecessor's checkpoint | Superseded by [import-row-checkpoint](../import-row-checkpoint.md) |
 | [import-refused-reads](import-refused-reads.md) | A refused read ended an import | Fixed |
 | [import-nested-periods](import-nested-periods.md) | A nested pandas period was imported as a number | Fixed |
 | [import-prefix-beside-object](import-prefix-beside-object.md) | An S3 prefix was taken for the object of the same name | Fixed |
@@ -323,6 +323,8 @@ The [journal](../README.md) has the design decisions.
 | [wal-erasure-full-disk](wal-erasure-full-disk.md) | Deleted rows stayed in the WAL of a full disk; they still do while unsealed rows fill it | Open |
 | [first-claim-of-full-store](first-claim-of-full-store.md) | A first start on a full store skipped the check of `If-None-Match` | Fixed |
 | [operator-messages](operator-messages.md) | Small reports about the operator's commands | Fixed |
+| [import-ambiguous-inputs](import-ambiguous-inputs.md) | Import misread five kinds of input | Fixed |
+| [export-s3-limits](export-s3-limits.md) | An export exceeded S3's upload limit, and overwrote an object | Fixed |
 | [import-duckdb-null-partition](import-duckdb-null-partition.md) | DuckDB's null partition turned its column into text | Fixed |
 | [replaced-flush-node-returns](replaced-flush-node-returns.md) | Two flush processes with one name fenced each other | Fixed |
 | [gateway-exit-not-recorded](gateway-exit-not-recorded.md) | A gateway's clean exit was not recorded just after a meta node's failure | Fixed |
