@@ -9,7 +9,6 @@ import (
 	"google.golang.org/grpc/status"
 
 	"github.com/gunnarsen-visual/veclog/internal/cluster/rpc/querypb"
-	"github.com/gunnarsen-visual/veclog/internal/querynode/liveindex"
 	"github.com/gunnarsen-visual/veclog/internal/querynode/replica"
 	"github.com/gunnarsen-visual/veclog/internal/querynode/scheduler"
 	"github.com/gunnarsen-visual/veclog/internal/search/vector"
@@ -91,7 +90,7 @@ func (n *queryNode) newScanner(job *scheduler.Job, query *searchQuery) *vector.S
 	workerCount := n.cores.GetCoreCount()
 	if query.isBackground {
 		workerCount = 1
-	} else if query.method == liveindex.MethodScanDuringBuild {
+	} else if query.method == methodScanDuringBuild {
 		workerCount = max(1, workerCount/2)
 	}
 	return vector.NewSharedScanner(workerCount, func(ctx context.Context) (vector.Core, error) { return job.AcquireCore(ctx) })
@@ -113,7 +112,7 @@ func (n *queryNode) scanShards(ctx context.Context, space vector.Space, shards [
 func (n *queryNode) scanViews(
 	ctx context.Context, space vector.Space, class scheduler.Class, input *scanInput, coverage *querypb.Coverage, queries []searchQuery,
 ) []searchResult {
-	coverage.LacksLists, coverage.LagMs = queries[0].method.LacksLists(), n.lagMs.Load()
+	coverage.LacksLists, coverage.LagMs = lacksLists(queries[0].method), n.lagMs.Load()
 	scanQueries := make([]vector.Query, len(queries))
 	for index := range queries {
 		scanQueries[index] = queries[index].Query

@@ -13,7 +13,6 @@ import (
 	"github.com/gunnarsen-visual/veclog/internal/cluster/logclient"
 	"github.com/gunnarsen-visual/veclog/internal/cluster/rpc/metapb"
 	"github.com/gunnarsen-visual/veclog/internal/format/manifest"
-	"github.com/gunnarsen-visual/veclog/internal/querynode/liveindex"
 	"github.com/gunnarsen-visual/veclog/internal/querynode/loader"
 	"github.com/gunnarsen-visual/veclog/internal/querynode/replica"
 )
@@ -30,12 +29,12 @@ const (
 // shardLoader is the goroutine that runs one shard's loader.Loader. It implements loader.Driver.
 type shardLoader struct {
 	*dependencies
-	shard  *servedShard
-	schema *metapb.Collection
-	index  *liveindex.Collection
-	logger *slog.Logger
-	cancel context.CancelFunc
-	done   chan struct{}
+	shard   *servedShard
+	schema  *metapb.Collection
+	indexes *collectionIndexSet
+	logger  *slog.Logger
+	cancel  context.CancelFunc
+	done    chan struct{}
 	// watchedManifests holds the latest manifest from the watch that the goroutine has not received.
 	watchedManifests chan manifest.Manifest
 	// failSubscription ends the latest subscription. It is nil before the first.
@@ -55,11 +54,11 @@ func newShardLoader(shared *dependencies, collection *assignedCollection, shardI
 	schema := collection.schema
 	served := newServedShard(shard.ID{Collection: schema.Id, Index: shardIndex}, collection.space, shared.memory)
 	served.readers = collection.readers
-	served.index = collection.index.AddShard(shardIndex, served.acquireReplicaView)
+	served.indexes = collection.indexes.addShard(shardIndex, served.acquireReplicaView)
 	l := &shardLoader{
 		dependencies:     shared,
 		shard:            served,
-		index:            collection.index,
+		indexes:          collection.indexes,
 		schema:           schema,
 		logger:           shared.logger.With("collection", schema.Name, "shard", shardIndex),
 		done:             make(chan struct{}),
@@ -85,12 +84,18 @@ func (l *shardLoader) start(ctx context.Context) {
 
 func (l *shardLoader) run(ctx context.Context) {
 	defer close(l.done)
-	defer l.shard.index.Close()
-	defer l.unloadShard()
-	if l.index.WaitUntilStarted(ctx) != nil {
-		return
+	defer func() {
+		l.unloadShard()
+		for _, index := range l.shard.indexes.all {
+			index.Close()
+		}
+	}()
+	for _, index := range l.indexes.all {
+		if index.WaitUntilStarted(ctx) != nil {
+			return
+		}
 	}
-	l.omitsCodes = l.index.IsServing()
+	l.omitsCodes = l.indexes.vectors.IsServing()
 	l.loader.Run(ctx)
 }
 
@@ -115,7 +120,7 @@ func (l *shardLoader) ReceiveManifest(ctx context.Context, mayWait bool) (m mani
 	}
 	select {
 	case m = <-l.watchedManifests:
-	case <-l.shard.index.ServingChanged:
+	case <-l.shard.indexes.vectors.ServingChanged:
 		err = l.reloadSegments(ctx)
 	case <-ctx.Done():
 		err = ctx.Err()
@@ -180,7 +185,9 @@ func (l *shardLoader) RebuildReplica(ctx context.Context, rebuild func(*replica.
 	releaseSlot()
 	view := detached.AcquireView()
 	defer view.Release()
-	l.shard.index.AddRebuiltRows(ctx, &view)
+	for _, index := range l.shard.indexes.all {
+		index.AddRebuiltRows(ctx, &view)
+	}
 	l.memory.addKeyIndexBytes(l.schema.Id, -keyIndexBytes)
 	l.shard.swapReplica(detached)
 	return nil
@@ -262,6 +269,8 @@ func (l *shardLoader) unloadShard() {
 	if detached := l.shard.swapReplica(nil); detached != nil {
 		detached.Close()
 	}
-	l.shard.index.Reset()
+	for _, index := range l.shard.indexes.all {
+		index.Reset()
+	}
 	l.loader.ReleaseSegments()
 }

@@ -153,13 +153,13 @@ func newSpace(schema *metapb.Collection) vector.Space {
 type queryNode struct {
 	querypb.UnimplementedQueryServer
 	*dependencies
-	name      string
-	config    Config
-	uptime    *clock.Uptime
-	cores     *scheduler.Scheduler
-	searches  *searchQueue
-	indexes   *liveindex.Node
-	responses *responselimit.Limiter
+	name          string
+	config        Config
+	uptime        *clock.Uptime
+	cores         *scheduler.Scheduler
+	searches      *searchQueue
+	vectorIndexes *liveindex.Node
+	responses     *responselimit.Limiter
 	// releaseSlots is a semaphore with an element for each scanInput that is being released.
 	releaseSlots chan struct{}
 	// Only followPlacement replaces assignment.
@@ -178,7 +178,7 @@ func newQueryNode(name string, config Config, factory promauto.Factory, shared *
 	// Some processors stay free, so that reads do not delay the consumption of the log.
 	n.cores = scheduler.New(processors.GetComputeWorkerCount())
 	n.searches = newSearchQueue(n.scanShards, config.MaxConcurrentScans)
-	n.indexes = liveindex.NewNode(liveindex.Config{
+	n.vectorIndexes = liveindex.NewNode(liveindex.Config{
 		Objects: shared.objects, UpdateIndex: shared.manifests.UpdateIndex, Logger: shared.logger, Metrics: factory,
 		NodeName: name, Faults: shared.faults, AcquireSearchCore: n.acquireBuildCore,
 		HasReadBacklog: func() bool { return n.pendingReadCount.Load() > 2*int64(processors.GetComputeWorkerCount()) },

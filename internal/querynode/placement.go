@@ -23,9 +23,9 @@ type assignment map[uint64]*assignedCollection
 
 type assignedCollection struct {
 	schema *metapb.Collection
-	// space, with its center tracker, index and readers last for as long as the node holds any shard of the collection.
+	// space, with its center tracker, indexes and readers last for as long as the node holds any shard of the collection.
 	space   vector.Space
-	index   *liveindex.Collection
+	indexes *collectionIndexSet
 	readers *epoch.Readers
 	// shardIndexes lists the shards that the node holds, in ascending order.
 	shardIndexes []uint32
@@ -94,7 +94,7 @@ func (n *queryNode) buildAssignment(ctx context.Context, state *metastore.Catalo
 			if role.IsLeader {
 				role.SetShardCount = countSetShards(state.Placements[collectionID].GetShards(), n.name)
 			}
-			collection.index.SetMetadata(state.Indexes[collectionID], role)
+			collection.indexes.vectors.SetMetadata(state.Indexes[collectionID], role)
 			next[collectionID] = collection
 		}
 	}
@@ -141,7 +141,7 @@ func (n *queryNode) assignShards(ctx context.Context, schema *metapb.Collection,
 	current, placements := n.getAssignment()[schema.Id], state.Placements[schema.Id].GetShards()
 	next := &assignedCollection{schema: schema, loaders: make([]*shardLoader, len(placements)), isServing: make([]bool, len(placements))}
 	if current != nil {
-		next.space, next.index, next.readers = current.space, current.index, current.readers
+		next.space, next.indexes, next.readers = current.space, current.indexes, current.readers
 	} else {
 		next.space, next.readers = newSpace(schema), &epoch.Readers{}
 	}
@@ -151,8 +151,8 @@ func (n *queryNode) assignShards(ctx context.Context, schema *metapb.Collection,
 		next.isServing[shardIndex] = slices.Contains(placement.QueryNodes, n.name)
 		switch isPlaced := next.isServing[shardIndex] || slices.Contains(placement.LoadingQueryNodes, n.name); {
 		case isPlaced && loader == nil:
-			if next.index == nil {
-				next.index = n.indexes.StartCollection(ctx, schema, next.space, state.Indexes[schema.Id])
+			if next.indexes == nil {
+				next.indexes = n.startIndexes(ctx, schema, next.space, state)
 			}
 			loader = newShardLoader(n.dependencies, next, shardIndex)
 		case isPlaced:
@@ -190,7 +190,9 @@ func (n *queryNode) applyAssignment(ctx context.Context, next assignment) {
 	}
 	for collectionID, collection := range previous {
 		if next[collectionID] == nil {
-			collection.index.Stop()
+			for _, index := range collection.indexes.all {
+				index.Stop()
+			}
 		}
 	}
 }

@@ -19,12 +19,12 @@ func (l *shardLoader) getSpace() vector.Space {
 // other shards are reloading it asks to be called again, so that handoffs continue. It also does so after an
 // error, and then resumes with the segments that it lacks.
 func (l *shardLoader) reloadSegments(ctx context.Context) error {
-	if l.omitsCodes == l.index.IsServing() && !l.isReloading {
+	if l.omitsCodes == l.indexes.vectors.IsServing() && !l.isReloading {
 		return nil
 	}
 	defer func() {
 		if l.isReloading {
-			l.shard.index.ServingChanged.Notify()
+			l.shard.indexes.vectors.ServingChanged.Notify()
 		}
 	}()
 	l.isReloading = true
@@ -35,7 +35,7 @@ func (l *shardLoader) reloadSegments(ctx context.Context) error {
 	}
 	defer l.reloadSlots.Release(1)
 
-	if omitsCodes := l.index.IsServing(); omitsCodes != l.omitsCodes {
+	if omitsCodes := l.indexes.vectors.IsServing(); omitsCodes != l.omitsCodes {
 		// Views still map the cached files, whose codes a load would overwrite.
 		if err := l.cache.RetainSegments(l.shard.id, manifest.Manifest{}); err != nil {
 			return err

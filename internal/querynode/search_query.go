@@ -8,7 +8,6 @@ import (
 
 	"github.com/gunnarsen-visual/veclog/internal/base/limits"
 	"github.com/gunnarsen-visual/veclog/internal/cluster/rpc/querypb"
-	"github.com/gunnarsen-visual/veclog/internal/querynode/liveindex"
 	"github.com/gunnarsen-visual/veclog/internal/querynode/scheduler"
 	"github.com/gunnarsen-visual/veclog/internal/search/attributeindex"
 	"github.com/gunnarsen-visual/veclog/internal/search/vector"
@@ -33,7 +32,7 @@ type searchQuery struct {
 	// deadline may be zero.
 	deadline time.Time
 	// method is that of the current attempt.
-	method liveindex.Method
+	method querypb.SearchMethod
 }
 
 func parseQuery(ctx context.Context, space vector.Space, request *querypb.SearchRequest) (searchQuery, error) {
@@ -79,9 +78,9 @@ func (q *searchQuery) buildSignatureRequest() *attributeindex.SignatureFilter {
 	return selector.NewSignatureFilter()
 }
 
-// The kind of a read is a liveindex.Method or kindRowRead, plus flags. Reads of one kind have similar costs.
+// The kind of a read is a querypb.SearchMethod or kindRowRead, plus flags. Reads of one kind have similar costs.
 const (
-	kindRowRead = 1 << (iota + 3)
+	kindRowRead = 1 << (iota + 4)
 	kindFiltered
 	kindExpensiveFilter
 	kindGrouped

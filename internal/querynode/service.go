@@ -61,7 +61,7 @@ func (n *queryNode) Search(ctx context.Context, request *querypb.SearchRequest) 
 		return nil, err
 	}
 	defer n.finishRead()
-	if held := n.getAssignment()[request.Selection.GetCollectionId()]; held != nil && request.Selection.RequiresLists && !held.index.IsServing() {
+	if held := n.getAssignment()[request.Selection.GetCollectionId()]; held != nil && request.Selection.RequiresLists && !held.indexes.vectors.IsServing() {
 		return newResponseWithoutLists(), nil
 	}
 	collection, shards, err := n.selectShards(ctx, request.Selection)
@@ -78,7 +78,7 @@ func (n *queryNode) Search(ctx context.Context, request *querypb.SearchRequest) 
 	defer query.filter.stopEvaluation()
 	query.deadline, _ = ctx.Deadline()
 	query.row = findQueryRow(request, shards, collection.schema.ShardCount)
-	return n.runSearch(ctx, collection.index, shards, query)
+	return n.runSearch(ctx, collection.indexes, shards, query)
 }
 
 // StreamSearches implements querypb.QueryServer.

@@ -11,7 +11,6 @@ import (
 	"github.com/gunnarsen-visual/veclog/internal/format/record"
 	"github.com/gunnarsen-visual/veclog/internal/querynode/epoch"
 	"github.com/gunnarsen-visual/veclog/internal/querynode/headpoll"
-	"github.com/gunnarsen-visual/veclog/internal/querynode/liveindex"
 	"github.com/gunnarsen-visual/veclog/internal/querynode/replica"
 	"github.com/gunnarsen-visual/veclog/internal/search/vector"
 )
@@ -26,7 +25,7 @@ type servedShard struct {
 	readers *epoch.Readers
 
 	// A search reads the fields from here to isCorrupt of every shard, so they are adjacent.
-	index *liveindex.Shard
+	indexes shardIndexSet
 	// publishedView is the current view, or nil unless the replica is attached and has reached applied.
 	publishedView atomic.Pointer[replica.View]
 	// applied is the highest position that the shard has ever applied. No view below it is handed
@@ -173,11 +172,15 @@ func (s *servedShard) getReplicaApplied() (position uint64) {
 }
 
 // applyRecord ignores a record that a closed subscription delivers while the replica is detached.
-func (s *servedShard) applyRecord(firstPosition uint64, committed record.Record) error {
-	return s.index.ApplyRecord(firstPosition, committed, func() (err error) {
-		s.accessReplica(func(r *replica.Replica) { err = r.Apply(firstPosition, committed) })
-		return err
-	})
+func (s *servedShard) applyRecord(firstPosition uint64, committed record.Record) (err error) {
+	for _, index := range s.indexes.all {
+		index.BeginRecord(firstPosition, committed)
+	}
+	s.accessReplica(func(r *replica.Replica) { err = r.Apply(firstPosition, committed) })
+	for _, index := range s.indexes.all {
+		index.EndRecord()
+	}
+	return err
 }
 
 // acquireReplicaView returns a view of the attached replica, which need not be readable.

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 	"strings"
 	"time"
 
@@ -81,7 +82,7 @@ func (n *queryNode) GetStatus(_ context.Context, request *querypb.GetStatusReque
 	}
 	for collectionID, collection := range n.getAssignment() {
 		if request.CollectionId == 0 || request.CollectionId == collectionID {
-			if indexStatus := collection.index.GetStatus(); indexStatus != nil {
+			if indexStatus := collection.indexes.vectors.GetStatus(); indexStatus != nil {
 				indexStatus.TrainingRowCount = uint64(n.config.IndexTrainingRowCount)
 				response.Indexes = append(response.Indexes, indexStatus)
 			}
@@ -96,10 +97,10 @@ func (n *queryNode) GetLoad(context.Context, *querypb.GetLoadRequest) (*querypb.
 	response := &querypb.GetLoadResponse{
 		CoreTimeNs:        int64(n.readClock()) * int64(n.cores.GetCoreCount()),
 		RunTimesNs:        n.cores.CollectRunTimes(func(collectionID uint64) bool { return held[collectionID] != nil }),
-		MemoryUtilization: float64(n.memory.keyIndexBytes.Load()+n.indexes.EstimatePeakByteCount()) / float64(n.memory.getInsertLimit()),
+		MemoryUtilization: float64(n.memory.keyIndexBytes.Load()+held.estimatePeakIndexByteCount()) / float64(n.memory.getInsertLimit()),
 	}
 	for _, collection := range held {
-		response.IsBuildingLists = response.IsBuildingLists || collection.index.IsBuildingLists()
+		response.IsBuildingLists = response.IsBuildingLists || slices.ContainsFunc(collection.indexes.all, CollectionIndex.IsBuilding)
 	}
 	return response, nil
 }

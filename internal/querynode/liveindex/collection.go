@@ -133,8 +133,8 @@ func (c *Collection) WaitUntilStarted(ctx context.Context) error {
 // IsServing reports whether searches use the lists.
 func (c *Collection) IsServing() bool { return c.serving.Load() != nil }
 
-// IsBuildingLists reports whether the collection has a list set that does not serve yet. Its present use of cores and memory is then temporary.
-func (c *Collection) IsBuildingLists() bool {
+// IsBuilding reports whether the collection has a list set that does not serve yet. Its present use of cores and memory is then temporary.
+func (c *Collection) IsBuilding() bool {
 	return slices.ContainsFunc(c.getListSets(), func(g *codebookLists) bool { return g != c.serving.Load() })
 }
 

@@ -32,7 +32,7 @@ func (f *listFixture) checkSearch(random *rand.Rand, compiled *filter.Filter) {
 			return isMatch
 		}
 	}
-	search := f.collection.BeginSearch(Plan{Method: MethodLists}, 0, func(read func()) { read() })
+	search := f.collection.BeginSearch(SearchAttempt{}, 0, func(read func()) { read() })
 	defer search.End()
 	view, _ := f.shard.acquireView()
 	defer view.Release()

@@ -113,15 +113,12 @@ func (n *Node) getServingMemoryLimit() int64 {
 	return int64(ServingMemoryShare * float64(n.GetMemoryLimit()))
 }
 
-// EstimatePeakByteCount returns the memory that the serving lists need together with the successor of the largest.
-func (n *Node) EstimatePeakByteCount() int64 {
-	var maxByteCount int64
-	servingByteCount := n.sumServingListSets(func(g *codebookLists) int64 {
-		byteCount := g.getByteCount()
-		maxByteCount = max(maxByteCount, byteCount)
-		return byteCount
-	})
-	return servingByteCount + int64(memoryMargin*float64(maxByteCount))
+// GetMemoryUse returns the bytes of the serving lists, and those that their successor needs beside them during a retraining.
+func (c *Collection) GetMemoryUse() (servingByteCount, rebuildByteCount int64) {
+	if g := c.serving.Load(); g != nil {
+		servingByteCount = g.getByteCount()
+	}
+	return servingByteCount, int64(memoryMargin * float64(servingByteCount))
 }
 
 func (g *codebookLists) getByteCount() int64 {

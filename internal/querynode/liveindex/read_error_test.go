@@ -51,7 +51,7 @@ func TestEveryTaskOfTheIndexReportsAReadError(t *testing.T) {
 			require.Equal(t, rows, postponed)
 		}},
 		{"search", false, func(f *listFixture, view *replica.View) {
-			search := f.collection.BeginSearch(Plan{Method: MethodLists}, 0, func(read func()) { read() })
+			search := f.collection.BeginSearch(SearchAttempt{}, 0, func(read func()) { read() })
 			defer search.End()
 			search.AddView(f.shard, view)
 			require.True(t, search.FinishViews())

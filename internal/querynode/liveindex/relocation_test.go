@@ -89,7 +89,9 @@ func (f *listFixture) applyRows(rows []record.Row) {
 	start := f.log.Head()
 	f.log.Append(rows...)
 	committed := f.log.GetRecordAfter(start)
-	require.NoError(f.t, f.shard.ApplyRecord(start+1, committed, func() error { return f.replica.Apply(start+1, committed) }))
+	f.shard.BeginRecord(start+1, committed)
+	defer f.shard.EndRecord()
+	require.NoError(f.t, f.replica.Apply(start+1, committed))
 }
 
 // requestColumn returns the memory that a filter on an attribute adds, without the passing of time.
@@ -97,7 +99,7 @@ func (f *listFixture) requestColumn(attributeName string) (byteCount int64) {
 	compiled, err := filter.Compile("attributes." + attributeName + " < 5")
 	require.NoError(f.t, err)
 	previousByteCount := f.getLists().GetSignatureByteCount()
-	f.collection.EndAttempt(f.collection.PlanSearch(f.ctx, compiled.GetSelector().NewSignatureFilter()))
+	f.collection.EndAttempt(f.collection.BeginAttempt(f.ctx, compiled.GetSelector().NewSignatureFilter()))
 	synctest.Wait()
 	_, version := f.collection.signatures.listKeys()
 	require.Equal(f.t, version, f.signatureProgress.Load().version)
@@ -130,7 +132,7 @@ func TestExtensionsAndSignaturesWaitForNoSearchOrSweep(t *testing.T) {
 		f := startListFixture(t, base, 1<<30)
 		f.overwriteRows(generator.FillRow)
 		func() {
-			slowSearch := f.collection.BeginSearch(Plan{Method: MethodLists}, 0, nil)
+			slowSearch := f.collection.BeginSearch(SearchAttempt{}, 0, nil)
 			defer slowSearch.End()
 			slowSearch.FinishViews()
 			require.False(t, slowSearch.IsOutdated())

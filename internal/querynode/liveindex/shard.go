@@ -105,17 +105,19 @@ func (s *Shard) attachPostingsLocked(g *codebookLists) (*shardPostings, error) {
 	return m, nil
 }
 
-// ApplyRecord adds the record's rows to the lists, and then calls apply. Searches ignore an entry until their view has its row.
-func (s *Shard) ApplyRecord(firstPosition uint64, committed record.Record, apply func() error) error {
+// BeginRecord adds the record's rows to the lists. Searches ignore an entry until their view has its row. The caller must
+// call EndRecord once the replica has applied the record.
+func (s *Shard) BeginRecord(firstPosition uint64, committed record.Record) {
 	s.mutex.Lock()
-	defer s.mutex.Unlock()
 	for _, m := range *s.allPostings.Load() {
 		if m.isReceiving {
 			m.addRecord(firstPosition, committed)
 		}
 	}
-	return apply()
 }
+
+// EndRecord lets a build take a view of the replica again.
+func (s *Shard) EndRecord() { s.mutex.Unlock() }
 
 // AddRebuiltRows adds the rows of view that the lists lack. The caller has rebuilt a replica that is not attached
 // to the shard yet. After a failure the shard is searched exactly until a background build has added it.

@@ -21,27 +21,30 @@ func TestOnlySelectiveAndExcessSearchesWaitForANewColumn(t *testing.T) {
 		building := &signatureProgress{0, make(chan struct{})}
 		g.signatureProgress.Store(building)
 		c.serving.Store(g)
-		plans := make(chan Plan, 10)
+		attempts := make(chan SearchAttempt, 10)
 		for range 2 {
-			go func() { plans <- c.PlanSearch(t.Context(), signatures) }()
+			go func() { attempts <- c.BeginAttempt(t.Context(), signatures) }()
 		}
 		synctest.Wait()
-		require.Len(t, plans, 1)
-		first := <-plans
-		require.Equal(t, MethodTrial, first.Method)
+		require.Len(t, attempts, 1)
+		first := <-attempts
+		require.True(t, first.IsTrial())
 		c.EndAttempt(first)
 
-		second := <-plans
-		require.Equal(t, MethodTrial, second.Method)
+		second := <-attempts
+		require.True(t, second.IsTrial())
 		c.EndAttempt(second)
-		go func() { plans <- c.PlanFallback(t.Context(), second) }()
+		go func() {
+			second.WaitForSignatures(t.Context())
+			attempts <- SearchAttempt{}
+		}()
 		synctest.Wait()
-		require.Empty(t, plans)
+		require.Empty(t, attempts)
 		require.Empty(t, c.slotsWithoutSignature)
 		start := time.Now()
 		g.signatureProgress.Store(&signatureProgress{version: 1})
 		close(building.superseded)
-		require.Equal(t, MethodLists, (<-plans).Method)
+		require.False(t, (<-attempts).IsTrial())
 		require.Zero(t, time.Since(start))
 	})
 }
