@@ -82,7 +82,11 @@ func TestSelectiveFilterWithoutSignaturesBecomesAnExactScan(t *testing.T) {
 		previousCount := c.sumListMetric("exact_fallbacks_total")
 		pages := c.readPages(query, 4, 3)
 		require.Greater(t, c.sumListMetric("exact_fallbacks_total"), previousCount)
-		query.Exact = true
+		query.Key, query.Profile = "7", true
+		profile := c.runSearch(query).Profile
+		require.Equal(t, "scan", profile[len(profile)-1].Method)
+		require.Positive(t, profile[len(profile)-1].EntryCount, "the profile includes the attempt with the lists")
+		query.Key, query.Exact = "", true
 		require.Equal(t, c.readPages(query, 4, 3), pages)
 	}
 }

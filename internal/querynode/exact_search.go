@@ -4,6 +4,7 @@ import (
 	"context"
 	"slices"
 	"sync"
+	"time"
 
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
@@ -97,21 +98,35 @@ func (n *queryNode) newScanner(job *scheduler.Job, query *searchQuery) *vector.S
 }
 
 // scanShards is the node's scanFunc.
-func (n *queryNode) scanShards(ctx context.Context, space vector.Space, shards []*servedShard, queries []searchQuery) (results []searchResult) {
+func (n *queryNode) scanShards(ctx context.Context, space vector.Space, shards []*servedShard, queries []searchQuery) (results []attemptOutcome) {
 	input, coverage := acquireScanInput(shards)
 	defer n.releaseInBackground(input)
-	if err := replica.GuardReads(input.iterateViews, func() error {
-		results = n.scanViews(ctx, space, queries[0].getClass(shards), input, coverage, queries)
+	job := n.cores.StartJob(ctx, queries[0].getClass(shards))
+	err := replica.GuardReads(input.iterateViews, func() error {
+		results = n.scanViews(ctx, space, job, input, coverage, queries)
 		return nil
-	}); err != nil {
-		return slices.Repeat([]searchResult{{err: status.Error(codes.Unavailable, err.Error())}}, len(queries))
+	})
+	usage := job.Finish()
+	if err != nil {
+		return repeatFailure(status.Error(codes.Unavailable, err.Error()), len(queries))
+	}
+	cost := searchCost{queueTime: usage.WaitTime, cpuTime: usage.RunTime / time.Duration(len(queries))}
+	for view := range input.iterateViews {
+		cost.vectorCount += int(view.LiveRowCount())
+	}
+	for index := range results {
+		results[index].cost = cost
 	}
 	return results
 }
 
+func repeatFailure(err error, queryCount int) []attemptOutcome {
+	return slices.Repeat([]attemptOutcome{newFailure(err)}, queryCount)
+}
+
 func (n *queryNode) scanViews(
-	ctx context.Context, space vector.Space, class scheduler.Class, input *scanInput, coverage *querypb.Coverage, queries []searchQuery,
-) []searchResult {
+	ctx context.Context, space vector.Space, job *scheduler.Job, input *scanInput, coverage *querypb.Coverage, queries []searchQuery,
+) []attemptOutcome {
 	coverage.LacksLists, coverage.LagMs = lacksLists(queries[0].method), n.lagMs.Load()
 	scanQueries := make([]vector.Query, len(queries))
 	for index := range queries {
@@ -121,8 +136,6 @@ func (n *queryNode) scanViews(
 		}
 	}
 	n.metrics.batchSizes.Observe(float64(len(queries)))
-	job := n.cores.StartJob(ctx, class)
-	defer job.Finish()
 	scanner := n.newScanner(job, &queries[0])
 	scan := func(queries []vector.Query) ([][]vector.Hit, error) {
 		return scanner.Search(ctx, space, queries, input.sources.Sources)
@@ -135,17 +148,17 @@ func (n *queryNode) scanViews(
 		hits, err = scanGroups(scan, queries, scanQueries, &input.attributes, n.memory.attributeIndexes)
 	}
 	if err != nil {
-		return slices.Repeat([]searchResult{{err: status.FromContextError(err).Err()}}, len(queries))
+		return repeatFailure(status.FromContextError(err).Err(), len(queries))
 	}
 	if err := checkCorruption(input.views); err != nil {
-		return slices.Repeat([]searchResult{{err: err}}, len(queries))
+		return repeatFailure(err, len(queries))
 	}
-	results := make([]searchResult, len(queries))
+	results := make([]attemptOutcome, len(queries))
 	scanner.VisitResults(hits, func(index int) {
 		if filterErr := queries[index].filter.getError(); filterErr != nil {
-			results[index].err = status.Error(codes.InvalidArgument, filterErr.Error())
+			results[index] = newFailure(status.Error(codes.InvalidArgument, filterErr.Error()))
 		} else {
-			results[index].response, results[index].err = buildResponse(coverage, input.sources.LocateHits(hits[index]), &queries[index])
+			results[index] = newFinalOutcome(buildResponse(coverage, input.sources.LocateHits(hits[index]), &queries[index]))
 		}
 		if response := results[index].response; response != nil {
 			response.IsQueryVectorOutdated = queries[index].row.isOutdated(coverage, func(viewIndex int) *replica.View { return &input.views[viewIndex] })

@@ -27,20 +27,25 @@ type listSearch struct {
 func (n *queryNode) searchLists(ctx context.Context, search listSearch) (outcome attemptOutcome) {
 	defer search.index.EndAttempt(search.attempt)
 	job := n.cores.StartJob(ctx, search.query.getClass(search.shards))
-	waitErr := job.Run(func(core *scheduler.Core) { outcome = search.run(ctx, core) })
-	waitTime := job.Finish()
+	// The scheduler repeats work that it has aborted.
+	var cost searchCost
+	waitErr := job.Run(func(core *scheduler.Core) { outcome = search.run(ctx, core, &cost) })
+	usage := job.Finish()
+	cost.queueTime, cost.cpuTime = usage.WaitTime, usage.RunTime
 	switch {
 	case ctx.Err() != nil:
 		return newFailure(status.FromContextError(ctx.Err()).Err())
 	case waitErr != nil:
 		return newFailure(errDeadlineTooNear)
 	case outcome.kind == outcomeAnswered:
-		outcome.response.QueueWaitNs, outcome.response.Coverage.LagMs = uint64(waitTime), n.lagMs.Load()
+		outcome.response.QueueWaitNs, outcome.response.Coverage.LagMs = uint64(usage.WaitTime), n.lagMs.Load()
 	}
+	outcome.cost = cost
 	return outcome
 }
 
-func (a listSearch) run(ctx context.Context, core *scheduler.Core) (outcome attemptOutcome) {
+// run adds what it reads to cost.
+func (a listSearch) run(ctx context.Context, core *scheduler.Core, cost *searchCost) (outcome attemptOutcome) {
 	// Both the search and the read of the views begin before the views are loaded, so that no memory of theirs is reused.
 	search := a.index.BeginSearch(a.attempt, a.query.targetRecall, core.RunBlocking)
 	if search == nil && a.index.IsServing() {
@@ -73,6 +78,8 @@ func (a listSearch) run(ctx context.Context, core *scheduler.Core) (outcome atte
 	}); err != nil {
 		outcome = newFailure(status.Error(codes.Unavailable, err.Error()))
 	}
+	work := search.GetWork()
+	cost.add(searchCost{listCount: work.ListCount, entryCount: work.EntryCount, vectorCount: work.VectorCount})
 	if outcome.kind != outcomeAnswered && errors.Is(context.Cause(ctx), errCodebookExtended) {
 		return attemptOutcome{kind: outcomeIndexChanged}
 	}

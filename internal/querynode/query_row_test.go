@@ -28,12 +28,12 @@ func TestSearchByKeyReportsOnlyAChangedVectorOrADelete(t *testing.T) {
 		query.row = findQueryRow(request, shards, f.node.getAssignment()[shards[0].id.Collection].schema.ShardCount)
 		testCase.write()
 		f.requireCurrentRows()
-		response, err := f.node.searches.Search(t.Context(), shards, query)
-		require.NoError(t, err)
-		require.Equal(t, testCase.isOutdated, response.IsQueryVectorOutdated, "%s after the search has arrived", testCase.name)
+		outcome := f.node.searches.Search(t.Context(), shards, query)
+		require.NoError(t, outcome.err)
+		require.Equal(t, testCase.isOutdated, outcome.response.IsQueryVectorOutdated, "%s after the search has arrived", testCase.name)
 
 		request.Selection = f.selectHeads(testTimeout)
-		response, err = f.node.Search(t.Context(), request)
+		response, err := f.node.Search(t.Context(), request)
 		require.NoError(t, err)
 		require.Equal(t, testCase.isOutdated, response.IsQueryVectorOutdated, "%s before the search arrives", testCase.name)
 	}

@@ -109,7 +109,8 @@ func TestResponseWithDeferredRowsEqualsACopiedOne(t *testing.T) {
 		require.Greater(t, expected.SizeVT(), f.node.memory.getMaxCopiedSize())
 		actual, err := client.Search(t.Context(), search)
 		require.NoError(t, err)
-		expected.QueueWaitNs, expected.Coverage.LagMs = actual.QueueWaitNs, actual.Coverage.LagMs
+		require.Equal(t, expected.Cost.VectorCount, actual.Cost.GetVectorCount())
+		expected.QueueWaitNs, expected.Cost, expected.Coverage.LagMs = actual.QueueWaitNs, actual.Cost, actual.Coverage.LagMs
 		require.True(t, expected.EqualVT(actual), search.GroupBy)
 	}
 }

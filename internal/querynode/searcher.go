@@ -2,6 +2,7 @@ package querynode
 
 import (
 	"context"
+	"time"
 
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
@@ -40,6 +41,7 @@ type attemptOutcome struct {
 	// response is set with outcomeAnswered, and err, a gRPC status, with outcomeFailed.
 	response *querypb.SearchResponse
 	err      error
+	cost     searchCost
 }
 
 // newFinalOutcome ignores response unless err is nil.
@@ -55,12 +57,21 @@ func newFailure(err error) attemptOutcome { return attemptOutcome{kind: outcomeF
 // runSearch answers query from one view of each of shards, which must not be empty. indexes are those of their collection.
 func (n *queryNode) runSearch(ctx context.Context, indexes *collectionIndexSet, shards []*servedShard, query searchQuery) (*querypb.SearchResponse, error) {
 	planner := searchPlanner{indexes: indexes, query: &query}
+	var cost searchCost
+	planningTime := time.Now()
 	for attempt := planner.planFirstAttempt(ctx); ; {
+		// The planner may have waited for an index.
+		cost.queueTime += time.Since(planningTime)
 		query.method = attempt.method
 		outcome := n.runAttempt(ctx, indexes, shards, &query, attempt)
-		if outcome.kind == outcomeAnswered || outcome.kind == outcomeFailed {
-			return outcome.response, outcome.err
+		switch cost.add(outcome.cost); outcome.kind {
+		case outcomeAnswered:
+			outcome.response.Cost = cost.encode(attempt.method)
+			return outcome.response, nil
+		case outcomeFailed:
+			return nil, outcome.err
 		}
+		planningTime = time.Now()
 		attempt = planner.planNextAttempt(ctx, attempt, outcome.kind)
 	}
 }
@@ -72,6 +83,6 @@ func (n *queryNode) runAttempt(ctx context.Context, indexes *collectionIndexSet,
 	case query.requiresLists && lacksLists(attempt.method):
 		return newFinalOutcome(newResponseWithoutLists(), nil)
 	default:
-		return newFinalOutcome(n.searches.Search(ctx, shards, *query))
+		return n.searches.Search(ctx, shards, *query)
 	}
 }

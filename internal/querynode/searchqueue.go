@@ -8,7 +8,6 @@ import (
 
 	"google.golang.org/grpc/status"
 
-	"github.com/gunnarsen-visual/veclog/internal/cluster/rpc/querypb"
 	"github.com/gunnarsen-visual/veclog/internal/querynode/scheduler"
 	"github.com/gunnarsen-visual/veclog/internal/search/vector"
 )
@@ -22,13 +21,8 @@ const (
 	scanOverlapDelay = 100 * time.Millisecond
 )
 
-// scanFunc answers queries from one set of views of shards. It returns one result per query.
-type scanFunc func(ctx context.Context, space vector.Space, shards []*servedShard, queries []searchQuery) []searchResult
-
-type searchResult struct {
-	response *querypb.SearchResponse
-	err      error
-}
+// scanFunc answers queries from one set of views of shards. It returns one final outcome per query.
+type scanFunc func(ctx context.Context, space vector.Space, shards []*servedShard, queries []searchQuery) []attemptOutcome
 
 // searchQueue limits the concurrent scans of each scheduler.Class, so a costly kind of search delays no other. A
 // search starts at once if none is running.
@@ -67,7 +61,7 @@ type searchBatch struct {
 	isOverdue    bool
 
 	// results is set before done is closed.
-	results []searchResult
+	results []attemptOutcome
 	done    chan struct{}
 }
 
@@ -76,14 +70,14 @@ func newSearchQueue(scan scanFunc, maxConcurrentScans int) *searchQueue {
 }
 
 // Search returns the exact answer from one view of each of shards, which belong to one collection.
-func (q *searchQueue) Search(ctx context.Context, shards []*servedShard, query searchQuery) (*querypb.SearchResponse, error) {
+func (q *searchQueue) Search(ctx context.Context, shards []*servedShard, query searchQuery) attemptOutcome {
 	batch, queryIndex := q.joinBatch(shards[0].space, shards, query)
 	select {
 	case <-batch.done:
-		return batch.results[queryIndex].response, batch.results[queryIndex].err
+		return batch.results[queryIndex]
 	case <-ctx.Done():
 		q.leaveBatch(batch)
-		return nil, status.FromContextError(ctx.Err()).Err()
+		return newFailure(status.FromContextError(ctx.Err()).Err())
 	}
 }
 
@@ -150,12 +144,12 @@ func (q *searchQueue) startScansLocked(queue *collectionQueue) {
 }
 
 // scanBatch skips the queries that would probably miss their deadlines.
-func (q *searchQueue) scanBatch(batch *searchBatch, startTime time.Time, expectedDuration time.Duration) []searchResult {
-	results := make([]searchResult, len(batch.queries))
+func (q *searchQueue) scanBatch(batch *searchBatch, startTime time.Time, expectedDuration time.Duration) []attemptOutcome {
+	results := make([]attemptOutcome, len(batch.queries))
 	queries, indexes := make([]searchQuery, 0, len(results)), make([]int, 0, len(results))
 	for index, query := range batch.queries {
 		if !query.deadline.IsZero() && query.deadline.Sub(startTime) < min(expectedDuration, startTime.Sub(batch.joinTimes[index])) {
-			results[index].err = errDeadlineTooNear
+			results[index] = newFailure(errDeadlineTooNear)
 		} else {
 			queries, indexes = append(queries, query), append(indexes, index)
 		}
@@ -164,9 +158,11 @@ func (q *searchQueue) scanBatch(batch *searchBatch, startTime time.Time, expecte
 		return results
 	}
 	for scanIndex, result := range q.scan(batch.ctx, batch.space, batch.shards, queries) {
-		if results[indexes[scanIndex]] = result; result.response != nil {
-			result.response.QueueWaitNs = uint64(startTime.Sub(batch.joinTimes[indexes[scanIndex]]))
+		queueWait := startTime.Sub(batch.joinTimes[indexes[scanIndex]])
+		if result.cost.queueTime += queueWait; result.response != nil {
+			result.response.QueueWaitNs = uint64(queueWait)
 		}
+		results[indexes[scanIndex]] = result
 	}
 	return results
 }

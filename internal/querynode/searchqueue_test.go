@@ -22,11 +22,11 @@ type blockedScan struct {
 
 func newBlockingQueue() (*searchQueue, <-chan blockedScan) {
 	scans := make(chan blockedScan)
-	return newSearchQueue(func(ctx context.Context, _ vector.Space, _ []*servedShard, queries []searchQuery) []searchResult {
+	return newSearchQueue(func(ctx context.Context, _ vector.Space, _ []*servedShard, queries []searchQuery) []attemptOutcome {
 		finish := make(chan struct{})
 		scans <- blockedScan{ctx, len(queries), finish}
 		<-finish
-		return make([]searchResult, len(queries))
+		return make([]attemptOutcome, len(queries))
 	}, 1), scans
 }
 

@@ -2,6 +2,7 @@ package audit
 
 import (
 	"errors"
+	"slices"
 	"syscall"
 	"testing"
 
@@ -47,17 +48,25 @@ func TestSearchesDuringARollingUpgrade(t *testing.T) {
 	}
 	requireIndexedResults(t, gateways[0], generator, "before the upgrade")
 	readPages("before the upgrade")
-	for _, role := range []string{"query", "gateway", "meta", "log", "flush"} {
-		for _, node := range cluster.getNodes(role) {
-			node.Command[0] = harness.GetBinary(t)
-			require.NoError(t, errors.Join(node.stopProcess(syscall.SIGTERM), node.startProcess(), node.waitUntilReady()))
-			for _, api := range gateways {
-				requireIndexedResults(t, api, generator, node.Name)
-				_, err := api.Search(t.Context(), indexedName, client.Query{Vector: query.Vector, Offset: 10})
-				require.ErrorIs(t, err, client.ErrInvalidArgument, node.Name)
-				require.ErrorContains(t, err, "send the next_page_token of the previous page as page_token, or set exact", node.Name)
+	// With one node of each role upgraded first, gateways and query nodes of both releases call each other.
+	queryNodes, gatewayNodes, isUpgraded := cluster.getNodes("query"), cluster.getNodes("gateway"), map[string]bool{}
+	for _, node := range slices.Concat(queryNodes[:1], gatewayNodes[:1], queryNodes[1:], gatewayNodes[1:], cluster.getNodes("meta"), cluster.getNodes("log"), cluster.getNodes("flush")) {
+		node.Command[0], isUpgraded[node.Name] = harness.GetBinary(t), true
+		require.NoError(t, errors.Join(node.stopProcess(syscall.SIGTERM), node.startProcess(), node.waitUntilReady()))
+		for _, api := range gateways {
+			requireIndexedResults(t, api, generator, node.Name)
+			_, err := api.Search(t.Context(), indexedName, client.Query{Vector: query.Vector, Offset: 10})
+			require.ErrorIs(t, err, client.ErrInvalidArgument, node.Name)
+			require.ErrorContains(t, err, "send the next_page_token of the previous page as page_token, or set exact", node.Name)
+		}
+		readPages(node.Name)
+		if isUpgraded[gatewayNodes[0].Name] {
+			result, err := gateways[0].Search(t.Context(), indexedName, client.Query{Vector: query.Vector, Profile: true})
+			require.NoError(t, err)
+			require.GreaterOrEqual(t, len(result.Profile), len(queryNodes))
+			for _, call := range result.Profile {
+				require.Equal(t, call.Outcome == "answered" && isUpgraded[call.Node], call.Method != "", "%+v", call)
 			}
-			readPages(node.Name)
 		}
 	}
 	for _, api := range gateways {

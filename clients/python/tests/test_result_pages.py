@@ -39,6 +39,18 @@ def test_result_options_apply_to_searches_and_batches(client: veclog.Client, vec
     client.drop_collection(name)
 
 
+def test_profile_is_returned_only_on_request(client: veclog.Client) -> None:
+    name = f"test-{uuid.uuid4()}"
+    client.create_collection(name, dimension=2, metric="l2", shard_count=1)
+    client.insert(name, ["a", "b"], [[0, 1], [1, 1]])
+    assert client.search(name, key="a").profile == []
+    for result in (client.search(name, key="a", profile=True), *client.batch_search(name, [[0, 0]], profile=True)):
+        call = result.profile[-1]
+        assert (call.outcome, call.method, call.shard_count, call.vector_count) == ("answered", "scan", 1, 2)
+        assert call.node.startswith("query-") and call.duration_ms > 0
+    client.drop_collection(name)
+
+
 def test_declared_attributes_catch_typos(client: veclog.Client) -> None:
     name, types = f"test-{uuid.uuid4()}", {"licence": "string", "width": "integer"}
     created = client.create_collection(name, dimension=2, metric="l2", shard_count=1, attribute_types=types)

@@ -38,7 +38,7 @@ func newMetrics(n *Node) *metrics {
 		exactFallbacks: newCounter("exact_fallbacks_total", "Searches that were scanned exactly although they allowed the index."),
 		probes:         newCounter("probes_total", "Lists that searches scanned."),
 		scannedRows:    newCounter("scanned_rows_total", "Entries whose distance searches estimated."),
-		rejectedRows:   newCounter("rejected_rows_total", "Rows that answered searches read in the order of the lists, and that their filters or full groups rejected."),
+		rejectedRows:   newCounter("rejected_rows_total", "Rows that searches read in the order of the lists, and that their filters or full groups rejected."),
 		rescoredRows:   newCounter("rescored_rows_total", "Rows whose exact distance searches computed."),
 		readaheadRows:  newCounter("readahead_rows_total", "Rescored rows that were requested from the disk in batches, because many vectors were not in memory."),
 		loadedRows:     newCounter("loaded_rows_total", "Entries read from index files."),

@@ -6,6 +6,8 @@ import (
 	"errors"
 	"sort"
 
+	"github.com/prometheus/client_golang/prometheus"
+
 	"github.com/gunnarsen-visual/veclog/internal/cluster/rpc/metapb"
 	"github.com/gunnarsen-visual/veclog/internal/querynode/epoch"
 	"github.com/gunnarsen-visual/veclog/internal/querynode/postings"
@@ -39,9 +41,13 @@ type Search struct {
 	liveRowCount int64
 	isCovered    bool
 	isTrial      bool
-	// counted is the latest result, whose work the metrics include.
+	// counted is the latest result, whose counts work and the metrics include.
 	counted postings.Result
+	work    Work
 }
+
+// Work counts the lists and entries that a search has scanned, and the stored vectors that it has rescored.
+type Work struct{ ListCount, EntryCount, VectorCount int }
 
 // searcher is the buffers of one search.
 type searcher struct {
@@ -158,19 +164,24 @@ func (s *Search) completeQuery(query postings.Query) *postings.Query {
 }
 
 func (s *Search) recordResult(result postings.Result, err error) (_ postings.Result, isAnswered bool, _ error) {
-	if errors.Is(err, postings.ErrTooManyCandidates) {
-		return result, false, nil
-	} else if err != nil {
-		return result, false, err
+	current, metrics := s.searcher.GetPartialResult(), s.layers.collection.metrics
+	// A deeper search that has to start again lowers the counts.
+	addIncrease := func(total *int, counter prometheus.Counter, count, previousCount int) {
+		*total += max(count-previousCount, 0)
+		counter.Add(float64(max(count-previousCount, 0)))
 	}
-	metrics := s.layers.collection.metrics
-	metrics.probes.Add(float64(max(result.ProbeCount-s.counted.ProbeCount, 0)))
-	metrics.scannedRows.Add(float64(max(result.ScannedRowCount-s.counted.ScannedRowCount, 0)))
-	metrics.rescoredRows.Add(float64(max(result.RescoredRowCount-s.counted.RescoredRowCount, 0)))
-	metrics.rejectedRows.Add(float64(max(result.RejectedRowCount-s.counted.RejectedRowCount, 0)))
-	s.counted = result
-	return result, true, nil
+	addIncrease(&s.work.ListCount, metrics.probes, current.ProbeCount, s.counted.ProbeCount)
+	addIncrease(&s.work.EntryCount, metrics.scannedRows, current.ScannedRowCount, s.counted.ScannedRowCount)
+	addIncrease(&s.work.VectorCount, metrics.rescoredRows, current.RescoredRowCount, s.counted.RescoredRowCount)
+	metrics.rejectedRows.Add(float64(max(current.RejectedRowCount-s.counted.RejectedRowCount, 0)))
+	if s.counted = current; errors.Is(err, postings.ErrTooManyCandidates) {
+		return result, false, nil
+	}
+	return result, err == nil, err
 }
+
+// GetWork sums all calls of FindHits and DeepenHits, including those without an answer.
+func (s *Search) GetWork() Work { return s.work }
 
 // End lets the lists reclaim what the search could read.
 func (s *Search) End() {

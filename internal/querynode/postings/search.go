@@ -187,6 +187,9 @@ func (s *Searcher) buildResult(isExhausted bool) Result {
 	return Result{s.hits, isExact, scanner.probeCount, scanner.scannedRowCount, len(finder.refiner.rows), s.rescoredRowCount, finder.rejectedCount}
 }
 
+// GetPartialResult returns the counts of the latest search so far, also if that has failed.
+func (s *Searcher) GetPartialResult() Result { return s.buildResult(false) }
+
 // Reset drops the references to the memory of the previous search.
 func (s *Searcher) Reset() {
 	s.finder.finishQuery()

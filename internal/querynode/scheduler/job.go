@@ -16,8 +16,11 @@ type Job struct {
 	class     Class
 	state     *classState
 	sequence  uint64
-	// The scheduler's mutex guards these sums over the job's cores.
+	// The scheduler's mutex guards the remaining fields. runTime and waitTime are described at Usage.
 	runTime, waitTime time.Duration
+	// The job holds coreCount cores, and last released one at releaseTime.
+	coreCount   int
+	releaseTime time.Time
 	// isLong is set once work of Run has outlasted a time slice on a thread. isAborted is set from Core.Abort until work starts again.
 	isLong, isAborted bool
 }
@@ -63,8 +66,16 @@ func (s *Scheduler) StartJob(ctx context.Context, class Class) *Job {
 	return &Job{scheduler: s, ctx: ctx, class: class, state: state, sequence: s.jobCount}
 }
 
-// Finish returns the time for which the job has waited for cores.
-func (j *Job) Finish() (waitTime time.Duration) {
+// Usage is what a job has taken.
+type Usage struct {
+	// RunTime is the time for which the job has held cores, summed over those cores.
+	RunTime time.Duration
+	// WaitTime is the time for which it has waited for a core while it held none.
+	WaitTime time.Duration
+}
+
+// Finish ends the job.
+func (j *Job) Finish() Usage {
 	s := j.scheduler
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
@@ -74,7 +85,7 @@ func (j *Job) Finish() (waitTime time.Duration) {
 	if j.state.jobCount--; j.state.jobCount == 0 {
 		delete(s.classes, j.class)
 	}
-	return j.waitTime
+	return Usage{j.runTime, j.waitTime}
 }
 
 // AcquireCore fails if ctx ends first. Otherwise the caller must call Release.
@@ -110,6 +121,7 @@ func (c *Core) takeIdleCore() bool {
 	}
 	s.busyCoreCount++
 	s.inlineJobCount++
+	c.job.coreCount++
 	c.queue, c.isGranted, c.isInline, c.changeTime = c.job.getQueueLocked(), true, true, time.Now()
 	return true
 }

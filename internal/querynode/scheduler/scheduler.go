@@ -192,12 +192,15 @@ func (s *Scheduler) dispatchLocked(now time.Time) {
 		}
 		s.dequeueLocked(request)
 		job := request.job
-		job.waitTime += now.Sub(request.changeTime)
+		if job.coreCount == 0 {
+			job.waitTime += min(now.Sub(request.changeTime), now.Sub(job.releaseTime))
+		}
 		if request.work != nil && job.isTooLateLocked(now) {
 			request.outcome <- context.DeadlineExceeded
 			continue
 		}
 		s.busyCoreCount++
+		job.coreCount++
 		s.virtualTime = max(s.virtualTime, request.queue.virtualTime)
 		if request.isGranted, request.changeTime = true, now; request.work == nil {
 			request.outcome <- nil
@@ -225,7 +228,7 @@ func (s *Scheduler) releaseLocked(core *Core, now time.Time) {
 			s.runTimes[core.job.class.CollectionID] += int64(elapsed)
 		}
 		core.queue.virtualTime += elapsed * core.queue.cost
-		core.isGranted = false
+		core.isGranted, core.job.coreCount, core.job.releaseTime = false, core.job.coreCount-1, now
 		s.busyCoreCount--
 	}
 }

@@ -71,6 +71,28 @@ func (s *simulation) startJobs(ctx context.Context, count int, class Class, cost
 	synctest.Wait()
 }
 
+func TestUsageSumsTheCoresButNotTheirWaits(t *testing.T) {
+	runSimulation(t, 2, func(s *simulation) {
+		runWorkers := func(job *Job, workerCount int) Usage {
+			var workers sync.WaitGroup
+			for range workerCount {
+				workers.Go(func() {
+					if core, err := job.AcquireCore(s.t.Context()); assert.NoError(s.t, err) {
+						time.Sleep(time.Second)
+						core.Release()
+					}
+				})
+			}
+			workers.Wait()
+			return job.Finish()
+		}
+		s.jobs.Go(func() { runWorkers(s.StartJob(s.t.Context(), Class{}), 2) })
+		synctest.Wait()
+		// Two workers wait for the other job, and two more for those.
+		require.Equal(s.t, Usage{RunTime: 4 * time.Second, WaitTime: time.Second}, runWorkers(s.StartJob(s.t.Context(), Class{}), 4))
+	})
+}
+
 func TestCheapJobWaitsForAboutOneTimeSlice(t *testing.T) {
 	for name, load := range map[string]struct {
 		class Class
