@@ -179,8 +179,8 @@ func TestIndexSearchReadsEachShardOnceWhileMirrorsLag(t *testing.T) {
 					runHedgeTest(t, func(t *testing.T, fixture hedgeFixture) {
 						start := time.Now()
 						startIndexedCluster(fixture, placement, func(_ context.Context, _ string, request *querypb.SearchRequest, response *querypb.SearchResponse) error {
-							if request.Selection.ReturnsPlan {
-								response.Coverage.Plan = &querypb.SearchPlan{}
+							if request.Selection.ReturnsProbeSet {
+								response.Coverage.ProbeSet = &querypb.ProbeSet{}
 							}
 							for _, shardIndex := range response.Coverage.Shards {
 								response.Hits = append(response.Hits, &querypb.Hit{Key: fmt.Sprint(shardIndex), Distance: float32(shardIndex)})

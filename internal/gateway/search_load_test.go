@@ -45,7 +45,7 @@ func sendSearch(ctx context.Context, api *testService, component float32) error 
 	return err
 }
 
-func TestOnlyASearchOfThreeOrMoreCallsFollowsAPlan(t *testing.T) {
+func TestOnlyASearchOfThreeOrMoreCallsFollowsAProbeSet(t *testing.T) {
 	for placement, expected := range map[string][]string{
 		"ab": {"independent"}, "ab cd": {"independent", "independent"}, "ab bc ca": {"independent", "independent"},
 		"a b c": {"planning", "planned", "planned"}, "ab cd ef": {"planning", "planned", "planned"},
@@ -54,10 +54,10 @@ func TestOnlyASearchOfThreeOrMoreCallsFollowsAPlan(t *testing.T) {
 			calls := make(chan string, testShardCount)
 			startIndexedCluster(fixture, placement, func(_ context.Context, _ string, request *querypb.SearchRequest, response *querypb.SearchResponse) error {
 				switch {
-				case request.Selection.ReturnsPlan:
-					response.Coverage.Plan = &querypb.SearchPlan{}
+				case request.Selection.ReturnsProbeSet:
+					response.Coverage.ProbeSet = &querypb.ProbeSet{}
 					calls <- "planning"
-				case request.Selection.Plan != nil:
+				case request.Selection.ProbeSet != nil:
 					calls <- "planned"
 				default:
 					calls <- "independent"
@@ -79,8 +79,8 @@ func TestMembersOfAGroupOfThreeShareTheSearches(t *testing.T) {
 			var mutex sync.Mutex
 			callCounts := map[string]int{}
 			startIndexedCluster(fixture, "ab bc ca de", func(ctx context.Context, nodeName string, request *querypb.SearchRequest, response *querypb.SearchResponse) error {
-				if request.Selection.ReturnsPlan {
-					response.Coverage.Plan = &querypb.SearchPlan{}
+				if request.Selection.ReturnsProbeSet {
+					response.Coverage.ProbeSet = &querypb.ProbeSet{}
 				}
 				mutex.Lock()
 				callCounts[nodeName]++
@@ -273,8 +273,8 @@ func TestAdmittedSearchesStayFastOnUnequalNodes(t *testing.T) {
 					start := time.Now()
 					cores[nodeName] <- struct{}{}
 					defer func() { <-cores[nodeName] }()
-					if response.QueueWaitNs, response.IsApproximate = uint64(time.Since(start)), true; request.Selection.ReturnsPlan {
-						response.Coverage.Plan = &querypb.SearchPlan{}
+					if response.QueueWaitNs, response.IsApproximate = uint64(time.Since(start)), true; request.Selection.ReturnsProbeSet {
+						response.Coverage.ProbeSet = &querypb.ProbeSet{}
 					}
 					return wait.Sleep(ctx, rand.N(2*coreCount*time.Second/nodeCapacities[nodeName]))
 				})

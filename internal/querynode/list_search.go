@@ -99,8 +99,8 @@ func (a listSearch) searchViews(ctx context.Context, search *liveindex.Search, c
 	if err := checkCorruption(views); err != nil {
 		return newFailure(err)
 	}
-	if a.query.returnsPlan {
-		coverage.Plan = search.ExportPlan()
+	if a.query.returnsProbeSet {
+		coverage.ProbeSet = search.ExportProbeSet()
 	}
 	response, err := buildResponse(coverage, result.Hits, a.query)
 	if err == nil {
@@ -124,6 +124,6 @@ func (a listSearch) findHits(ctx context.Context, search *liveindex.Search, core
 	if query.MaxDistance == nil {
 		query.HitShare = search.GetHitShare(query.TopK)
 	}
-	search.ImportPlan(a.query.sharedPlan, &query)
+	search.ImportProbeSet(a.query.probeSet, &query)
 	return search.FindHits(ctx, query)
 }

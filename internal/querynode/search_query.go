@@ -24,9 +24,9 @@ type searchQuery struct {
 	isExact, isBackground, requiresLists bool
 	// targetRecall is 0 for that of the index.
 	targetRecall float64
-	// sharedPlan may be nil.
-	sharedPlan  *querypb.SearchPlan
-	returnsPlan bool
+	// probeSet may be nil.
+	probeSet        *querypb.ProbeSet
+	returnsProbeSet bool
 	// row is nil unless the search is by a key of its shards.
 	row *queryRow
 	// deadline may be zero.
@@ -47,17 +47,17 @@ func parseQuery(ctx context.Context, space vector.Space, request *querypb.Search
 	if len(request.EarlierTopKs) > 0 {
 		return searchQuery{}, errors.New("offset: the collection has an index, so send the next_page_token of the previous page as page_token, or set exact")
 	}
-	plan := request.Selection.GetPlan()
-	if plan != nil && (len(plan.ProbeCounts) != 1 || len(plan.MaxEstimates) != 1 || len(plan.ListDistances) != len(plan.Lists)) {
-		return searchQuery{}, fmt.Errorf("plan has %d probe_counts, %d max_estimates and %d list_distances, expected 1, 1 and %d",
-			len(plan.ProbeCounts), len(plan.MaxEstimates), len(plan.ListDistances), len(plan.Lists))
+	probeSet := request.Selection.GetProbeSet()
+	if probeSet != nil && (len(probeSet.ProbeCounts) != 1 || len(probeSet.MaxEstimates) != 1 || len(probeSet.ListDistances) != len(probeSet.Lists)) {
+		return searchQuery{}, fmt.Errorf("probe_set has %d probe_counts, %d max_estimates and %d list_distances, expected 1, 1 and %d",
+			len(probeSet.ProbeCounts), len(probeSet.MaxEstimates), len(probeSet.ListDistances), len(probeSet.Lists))
 	}
 	filter, err := compileRowFilter(ctx, request.Filter)
 	return searchQuery{
 		Query:  vector.Query{Vector: rounded, TopK: int(request.TopK), MaxDistance: request.MaxDistance},
 		filter: filter, grouping: parseGrouping(request), output: parseOutputOptions(ctx, request), targetRecall: request.TargetRecall,
 		isExact: request.Exact, isBackground: request.IsBackground, requiresLists: request.Selection.GetRequiresLists(),
-		sharedPlan: plan, returnsPlan: request.Selection.GetReturnsPlan(),
+		probeSet: probeSet, returnsProbeSet: request.Selection.GetReturnsProbeSet(),
 	}, err
 }
 

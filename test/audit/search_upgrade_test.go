@@ -14,7 +14,7 @@ import (
 	"github.com/gunnarsen-visual/veclog/test/harness"
 )
 
-// Three query nodes without mirrors all answer each search, and follow each other's plans.
+// Three query nodes without mirrors all answer each search, and follow each other's probe sets.
 func TestSearchesDuringARollingUpgrade(t *testing.T) {
 	if !harness.IsLongRun() {
 		t.Skip("requires -long")

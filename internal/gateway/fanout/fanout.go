@@ -58,10 +58,10 @@ type Query[Response queryResponse] struct {
 	Send      SendFunc[Response]
 	// UsesIndex is true for a search that query nodes are expected to answer from their inverted lists.
 	UsesIndex bool
-	// AcceptsPlan is true if that search can follow a querypb.SearchPlan. Shards must then have all shards. QueryHash
-	// chooses the shards that make the plan.
-	AcceptsPlan bool
-	QueryHash   uint64
+	// AcceptsProbeSet is true if that search can follow a querypb.ProbeSet. Shards must then have all shards. QueryHash
+	// chooses the shards that compute it.
+	AcceptsProbeSet bool
+	QueryHash       uint64
 	// ExpectedWait is how long each call is expected to queue. A hedge would queue as long, so none starts before twice that.
 	ExpectedWait time.Duration
 	// IsBackground means that slow calls are expected. Only those to an unresponsive node are hedged.
@@ -149,7 +149,7 @@ func (f *fanOut[Response]) run(ctx context.Context) error {
 }
 
 func (f *fanOut[Response]) startFirstPhase() {
-	if f.query.AcceptsPlan {
+	if f.query.AcceptsProbeSet {
 		f.tracker.phase = getFirstPhase(f.reader.getRoutes(f.plan.Collection), f.query.QueryHash)
 	}
 	f.preferMirrors()
@@ -207,8 +207,8 @@ func (f *fanOut[Response]) startCalls(ctx context.Context, now time.Time) {
 			WaitTimeoutMs:        uint32(viewWaitTimeout.Milliseconds()),
 			NoWait:               call.noWait,
 			RequiresLists:        call.requiresLists,
-			ReturnsPlan:          f.tracker.phase.planningSet != nil,
-			Plan:                 f.tracker.phase.plan,
+			ReturnsProbeSet:      f.tracker.phase.planningSet != nil,
+			ProbeSet:             f.tracker.phase.probeSet,
 			ReservedResponseSize: f.query.Rows.getAllowedSize(),
 		}
 		if f.query.countKeys != nil {
@@ -357,7 +357,7 @@ func (f *fanOut[Response]) acceptResponse(call *replicaCall, response Response) 
 		other.cancel()
 	}
 	if f.tracker.phase.planningSet != nil {
-		f.tracker.phase = searchPhase{plan: response.GetCoverage().Plan}
+		f.tracker.phase = searchPhase{probeSet: response.GetCoverage().ProbeSet}
 		f.preferMirrors()
 	}
 	return nil

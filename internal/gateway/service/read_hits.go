@@ -16,7 +16,7 @@ type nodeHits struct {
 	*querypb.SearchResponse
 	// topK is the number of hits that the node was asked for.
 	topK int
-	// isFirstRound means that the other calls have waited for this one, even if it has returned no plan.
+	// isFirstRound means that the other calls have waited for this one, even if it has returned no probe set.
 	isFirstRound bool
 }
 
@@ -62,7 +62,7 @@ func (h hitRead) sendCall(ctx context.Context, client querypb.QueryClient, selec
 	query, topK, share := h.query, h.topK, float64(len(selection.Shards))/float64(h.shardCount)
 	switch {
 	case h.asksForAllHits:
-	case selection.Plan != nil:
+	case selection.ProbeSet != nil:
 		topK = vector.ComputeTightSampleCapacity(topK, share)
 	default:
 		topK = vector.ComputeSampleCapacity(topK, share)
@@ -74,7 +74,7 @@ func (h hitRead) sendCall(ctx context.Context, client querypb.QueryClient, selec
 		Exact: query.Exact || !h.hasIndex, TargetRecall: query.TargetRecall, IsBackground: query.IsBackground,
 		IncludeVector: query.IncludeVector, OutputAttributes: query.OutputAttributes, OmitAttributes: query.OmitAttributes,
 	})
-	return nodeHits{response, topK, selection.ReturnsPlan}, err
+	return nodeHits{response, topK, selection.ReturnsProbeSet}, err
 }
 
 // mergeResponses is a fanout.Query.Refine.
@@ -108,7 +108,7 @@ func (r *reader) findBestHitsInShards(
 		Shards: shards, Rows: reservation, Send: hits.sendCall, Refine: hits.mergeResponses, ExpectedWait: expectedWait, IsBackground: query.IsBackground,
 	}
 	if read.UsesIndex = r.usesIndex(plan, query.Exact); read.UsesIndex && query.GroupBy == "" {
-		read.AcceptsPlan, read.QueryHash = true, xxhash.Sum64(vector.AsBytes(query.Vector))
+		read.AcceptsProbeSet, read.QueryHash = true, xxhash.Sum64(vector.AsBytes(query.Vector))
 	}
 	responses, position, err := fanout.ReadShards(ctx, r.Reader, plan, read)
 	result := searchResult{hits: hits.hits, position: position}

@@ -99,11 +99,11 @@ type Selection struct {
 	NoWait bool `protobuf:"varint,6,opt,name=no_wait,json=noWait,proto3" json:"no_wait,omitempty"`
 	// If set, a node that lacks the collection's lists covers no shard of a search, instead of scanning its rows.
 	RequiresLists bool `protobuf:"varint,7,opt,name=requires_lists,json=requiresLists,proto3" json:"requires_lists,omitempty"`
-	// These apply to a search without group_by. A node ignores a plan of another codebook.
-	ReturnsPlan   bool        `protobuf:"varint,8,opt,name=returns_plan,json=returnsPlan,proto3" json:"returns_plan,omitempty"`
-	Plan          *SearchPlan `protobuf:"bytes,9,opt,name=plan,proto3" json:"plan,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	// These apply to a search without group_by. A node ignores a probe set of another codebook.
+	ReturnsProbeSet bool      `protobuf:"varint,8,opt,name=returns_probe_set,json=returnsProbeSet,proto3" json:"returns_probe_set,omitempty"`
+	ProbeSet        *ProbeSet `protobuf:"bytes,9,opt,name=probe_set,json=probeSet,proto3" json:"probe_set,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *Selection) Reset() {
@@ -185,22 +185,22 @@ func (x *Selection) GetRequiresLists() bool {
 	return false
 }
 
-func (x *Selection) GetReturnsPlan() bool {
+func (x *Selection) GetReturnsProbeSet() bool {
 	if x != nil {
-		return x.ReturnsPlan
+		return x.ReturnsProbeSet
 	}
 	return false
 }
 
-func (x *Selection) GetPlan() *SearchPlan {
+func (x *Selection) GetProbeSet() *ProbeSet {
 	if x != nil {
-		return x.Plan
+		return x.ProbeSet
 	}
 	return nil
 }
 
-// SearchPlan is the extent at which a search of some shards has stopped. Keys are hashed, so it suits the other shards too.
-type SearchPlan struct {
+// ProbeSet is the extent at which a search of some shards has stopped. Keys are hashed, so it suits the other shards too.
+type ProbeSet struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The base codebook, then its extensions.
 	CodebookIds []uint64 `protobuf:"fixed64,1,rep,packed,name=codebook_ids,json=codebookIds,proto3" json:"codebook_ids,omitempty"`
@@ -216,20 +216,20 @@ type SearchPlan struct {
 	sizeCache     protoimpl.SizeCache
 }
 
-func (x *SearchPlan) Reset() {
-	*x = SearchPlan{}
+func (x *ProbeSet) Reset() {
+	*x = ProbeSet{}
 	mi := &file_internal_cluster_rpc_querypb_query_proto_msgTypes[1]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
 
-func (x *SearchPlan) String() string {
+func (x *ProbeSet) String() string {
 	return protoimpl.X.MessageStringOf(x)
 }
 
-func (*SearchPlan) ProtoMessage() {}
+func (*ProbeSet) ProtoMessage() {}
 
-func (x *SearchPlan) ProtoReflect() protoreflect.Message {
+func (x *ProbeSet) ProtoReflect() protoreflect.Message {
 	mi := &file_internal_cluster_rpc_querypb_query_proto_msgTypes[1]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
@@ -241,47 +241,47 @@ func (x *SearchPlan) ProtoReflect() protoreflect.Message {
 	return mi.MessageOf(x)
 }
 
-// Deprecated: Use SearchPlan.ProtoReflect.Descriptor instead.
-func (*SearchPlan) Descriptor() ([]byte, []int) {
+// Deprecated: Use ProbeSet.ProtoReflect.Descriptor instead.
+func (*ProbeSet) Descriptor() ([]byte, []int) {
 	return file_internal_cluster_rpc_querypb_query_proto_rawDescGZIP(), []int{1}
 }
 
-func (x *SearchPlan) GetCodebookIds() []uint64 {
+func (x *ProbeSet) GetCodebookIds() []uint64 {
 	if x != nil {
 		return x.CodebookIds
 	}
 	return nil
 }
 
-func (x *SearchPlan) GetLists() []uint32 {
+func (x *ProbeSet) GetLists() []uint32 {
 	if x != nil {
 		return x.Lists
 	}
 	return nil
 }
 
-func (x *SearchPlan) GetListDistances() []float32 {
+func (x *ProbeSet) GetListDistances() []float32 {
 	if x != nil {
 		return x.ListDistances
 	}
 	return nil
 }
 
-func (x *SearchPlan) GetProbeCounts() []uint32 {
+func (x *ProbeSet) GetProbeCounts() []uint32 {
 	if x != nil {
 		return x.ProbeCounts
 	}
 	return nil
 }
 
-func (x *SearchPlan) GetMaxEstimates() []float32 {
+func (x *ProbeSet) GetMaxEstimates() []float32 {
 	if x != nil {
 		return x.MaxEstimates
 	}
 	return nil
 }
 
-func (x *SearchPlan) GetOwnEntry() []byte {
+func (x *ProbeSet) GetOwnEntry() []byte {
 	if x != nil {
 		return x.OwnEntry
 	}
@@ -300,8 +300,8 @@ type Coverage struct {
 	LacksLists bool `protobuf:"varint,4,opt,name=lacks_lists,json=lacksLists,proto3" json:"lacks_lists,omitempty"`
 	// How much staler than usual most of the node's shards are.
 	LagMs uint32 `protobuf:"varint,5,opt,name=lag_ms,json=lagMs,proto3" json:"lag_ms,omitempty"`
-	// With returns_plan, if the lists answered the search.
-	Plan          *SearchPlan `protobuf:"bytes,6,opt,name=plan,proto3" json:"plan,omitempty"`
+	// With returns_probe_set, if the lists answered the search.
+	ProbeSet      *ProbeSet `protobuf:"bytes,6,opt,name=probe_set,json=probeSet,proto3" json:"probe_set,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -371,9 +371,9 @@ func (x *Coverage) GetLagMs() uint32 {
 	return 0
 }
 
-func (x *Coverage) GetPlan() *SearchPlan {
+func (x *Coverage) GetProbeSet() *ProbeSet {
 	if x != nil {
-		return x.Plan
+		return x.ProbeSet
 	}
 	return nil
 }
@@ -2259,7 +2259,7 @@ var File_internal_cluster_rpc_querypb_query_proto protoreflect.FileDescriptor
 
 const file_internal_cluster_rpc_querypb_query_proto_rawDesc = "" +
 	"\n" +
-	"(internal/cluster/rpc/querypb/query.proto\x12\fveclog.query\"\xea\x02\n" +
+	"(internal/cluster/rpc/querypb/query.proto\x12\fveclog.query\"\xfa\x02\n" +
 	"\tSelection\x12#\n" +
 	"\rcollection_id\x18\x01 \x01(\x06R\fcollectionId\x12\x16\n" +
 	"\x06shards\x18\x02 \x03(\rR\x06shards\x12+\n" +
@@ -2267,26 +2267,25 @@ const file_internal_cluster_rpc_querypb_query_proto_rawDesc = "" +
 	"\x0fwait_timeout_ms\x18\x04 \x01(\rR\rwaitTimeoutMs\x124\n" +
 	"\x16reserved_response_size\x18\x05 \x01(\rR\x14reservedResponseSize\x12\x17\n" +
 	"\ano_wait\x18\x06 \x01(\bR\x06noWait\x12%\n" +
-	"\x0erequires_lists\x18\a \x01(\bR\rrequiresLists\x12!\n" +
-	"\freturns_plan\x18\b \x01(\bR\vreturnsPlan\x12,\n" +
-	"\x04plan\x18\t \x01(\v2\x18.veclog.query.SearchPlanR\x04planJ\x04\b\n" +
-	"\x10\v\"\xd1\x01\n" +
-	"\n" +
-	"SearchPlan\x12!\n" +
+	"\x0erequires_lists\x18\a \x01(\bR\rrequiresLists\x12*\n" +
+	"\x11returns_probe_set\x18\b \x01(\bR\x0freturnsProbeSet\x123\n" +
+	"\tprobe_set\x18\t \x01(\v2\x16.veclog.query.ProbeSetR\bprobeSetJ\x04\b\n" +
+	"\x10\v\"\xcf\x01\n" +
+	"\bProbeSet\x12!\n" +
 	"\fcodebook_ids\x18\x01 \x03(\x06R\vcodebookIds\x12\x14\n" +
 	"\x05lists\x18\x02 \x03(\aR\x05lists\x12%\n" +
 	"\x0elist_distances\x18\x03 \x03(\x02R\rlistDistances\x12!\n" +
 	"\fprobe_counts\x18\x04 \x03(\rR\vprobeCounts\x12#\n" +
 	"\rmax_estimates\x18\x05 \x03(\x02R\fmaxEstimates\x12\x1b\n" +
-	"\town_entry\x18\x06 \x01(\fR\bownEntry\"\xdc\x01\n" +
+	"\town_entry\x18\x06 \x01(\fR\bownEntry\"\xe3\x01\n" +
 	"\bCoverage\x12\x16\n" +
 	"\x06shards\x18\x01 \x03(\rR\x06shards\x12+\n" +
 	"\x11applied_positions\x18\x02 \x03(\x04R\x10appliedPositions\x12%\n" +
 	"\x0eomission_cause\x18\x03 \x01(\tR\romissionCause\x12\x1f\n" +
 	"\vlacks_lists\x18\x04 \x01(\bR\n" +
 	"lacksLists\x12\x15\n" +
-	"\x06lag_ms\x18\x05 \x01(\rR\x05lagMs\x12,\n" +
-	"\x04plan\x18\x06 \x01(\v2\x18.veclog.query.SearchPlanR\x04plan\"\x93\x04\n" +
+	"\x06lag_ms\x18\x05 \x01(\rR\x05lagMs\x123\n" +
+	"\tprobe_set\x18\x06 \x01(\v2\x16.veclog.query.ProbeSetR\bprobeSet\"\x93\x04\n" +
 	"\rSearchRequest\x125\n" +
 	"\tselection\x18\x01 \x01(\v2\x17.veclog.query.SelectionR\tselection\x12\x16\n" +
 	"\x06vector\x18\x02 \x03(\x02R\x06vector\x12\x13\n" +
@@ -2483,7 +2482,7 @@ var file_internal_cluster_rpc_querypb_query_proto_msgTypes = make([]protoimpl.Me
 var file_internal_cluster_rpc_querypb_query_proto_goTypes = []any{
 	(SearchMethod)(0),           // 0: veclog.query.SearchMethod
 	(*Selection)(nil),           // 1: veclog.query.Selection
-	(*SearchPlan)(nil),          // 2: veclog.query.SearchPlan
+	(*ProbeSet)(nil),            // 2: veclog.query.ProbeSet
 	(*Coverage)(nil),            // 3: veclog.query.Coverage
 	(*SearchRequest)(nil),       // 4: veclog.query.SearchRequest
 	(*Hit)(nil),                 // 5: veclog.query.Hit
@@ -2515,8 +2514,8 @@ var file_internal_cluster_rpc_querypb_query_proto_goTypes = []any{
 	nil,                         // 31: veclog.query.GetLoadResponse.RunTimesNsEntry
 }
 var file_internal_cluster_rpc_querypb_query_proto_depIdxs = []int32{
-	2,  // 0: veclog.query.Selection.plan:type_name -> veclog.query.SearchPlan
-	2,  // 1: veclog.query.Coverage.plan:type_name -> veclog.query.SearchPlan
+	2,  // 0: veclog.query.Selection.probe_set:type_name -> veclog.query.ProbeSet
+	2,  // 1: veclog.query.Coverage.probe_set:type_name -> veclog.query.ProbeSet
 	1,  // 2: veclog.query.SearchRequest.selection:type_name -> veclog.query.Selection
 	3,  // 3: veclog.query.SearchResponse.coverage:type_name -> veclog.query.Coverage
 	5,  // 4: veclog.query.SearchResponse.hits:type_name -> veclog.query.Hit

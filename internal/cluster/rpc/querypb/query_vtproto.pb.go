@@ -32,8 +32,8 @@ func (m *Selection) CloneVT() *Selection {
 	r.ReservedResponseSize = m.ReservedResponseSize
 	r.NoWait = m.NoWait
 	r.RequiresLists = m.RequiresLists
-	r.ReturnsPlan = m.ReturnsPlan
-	r.Plan = m.Plan.CloneVT()
+	r.ReturnsProbeSet = m.ReturnsProbeSet
+	r.ProbeSet = m.ProbeSet.CloneVT()
 	if rhs := m.Shards; rhs != nil {
 		tmpContainer := make([]uint32, len(rhs))
 		copy(tmpContainer, rhs)
@@ -55,11 +55,11 @@ func (m *Selection) CloneMessageVT() proto.Message {
 	return m.CloneVT()
 }
 
-func (m *SearchPlan) CloneVT() *SearchPlan {
+func (m *ProbeSet) CloneVT() *ProbeSet {
 	if m == nil {
-		return (*SearchPlan)(nil)
+		return (*ProbeSet)(nil)
 	}
-	r := new(SearchPlan)
+	r := new(ProbeSet)
 	if rhs := m.CodebookIds; rhs != nil {
 		tmpContainer := make([]uint64, len(rhs))
 		copy(tmpContainer, rhs)
@@ -97,7 +97,7 @@ func (m *SearchPlan) CloneVT() *SearchPlan {
 	return r
 }
 
-func (m *SearchPlan) CloneMessageVT() proto.Message {
+func (m *ProbeSet) CloneMessageVT() proto.Message {
 	return m.CloneVT()
 }
 
@@ -109,7 +109,7 @@ func (m *Coverage) CloneVT() *Coverage {
 	r.OmissionCause = m.OmissionCause
 	r.LacksLists = m.LacksLists
 	r.LagMs = m.LagMs
-	r.Plan = m.Plan.CloneVT()
+	r.ProbeSet = m.ProbeSet.CloneVT()
 	if rhs := m.Shards; rhs != nil {
 		tmpContainer := make([]uint32, len(rhs))
 		copy(tmpContainer, rhs)
@@ -822,10 +822,10 @@ func (this *Selection) EqualVT(that *Selection) bool {
 	if this.RequiresLists != that.RequiresLists {
 		return false
 	}
-	if this.ReturnsPlan != that.ReturnsPlan {
+	if this.ReturnsProbeSet != that.ReturnsProbeSet {
 		return false
 	}
-	if !this.Plan.EqualVT(that.Plan) {
+	if !this.ProbeSet.EqualVT(that.ProbeSet) {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -838,7 +838,7 @@ func (this *Selection) EqualMessageVT(thatMsg proto.Message) bool {
 	}
 	return this.EqualVT(that)
 }
-func (this *SearchPlan) EqualVT(that *SearchPlan) bool {
+func (this *ProbeSet) EqualVT(that *ProbeSet) bool {
 	if this == that {
 		return true
 	} else if this == nil || that == nil {
@@ -895,8 +895,8 @@ func (this *SearchPlan) EqualVT(that *SearchPlan) bool {
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
-func (this *SearchPlan) EqualMessageVT(thatMsg proto.Message) bool {
-	that, ok := thatMsg.(*SearchPlan)
+func (this *ProbeSet) EqualMessageVT(thatMsg proto.Message) bool {
+	that, ok := thatMsg.(*ProbeSet)
 	if !ok {
 		return false
 	}
@@ -935,7 +935,7 @@ func (this *Coverage) EqualVT(that *Coverage) bool {
 	if this.LagMs != that.LagMs {
 		return false
 	}
-	if !this.Plan.EqualVT(that.Plan) {
+	if !this.ProbeSet.EqualVT(that.ProbeSet) {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -1899,8 +1899,8 @@ func (m *Selection) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
-	if m.Plan != nil {
-		size, err := m.Plan.MarshalToSizedBufferVT(dAtA[:i])
+	if m.ProbeSet != nil {
+		size, err := m.ProbeSet.MarshalToSizedBufferVT(dAtA[:i])
 		if err != nil {
 			return 0, err
 		}
@@ -1909,9 +1909,9 @@ func (m *Selection) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0x4a
 	}
-	if m.ReturnsPlan {
+	if m.ReturnsProbeSet {
 		i--
-		if m.ReturnsPlan {
+		if m.ReturnsProbeSet {
 			dAtA[i] = 1
 		} else {
 			dAtA[i] = 0
@@ -1998,7 +1998,7 @@ func (m *Selection) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	return len(dAtA) - i, nil
 }
 
-func (m *SearchPlan) MarshalVT() (dAtA []byte, err error) {
+func (m *ProbeSet) MarshalVT() (dAtA []byte, err error) {
 	if m == nil {
 		return nil, nil
 	}
@@ -2011,12 +2011,12 @@ func (m *SearchPlan) MarshalVT() (dAtA []byte, err error) {
 	return dAtA[:n], nil
 }
 
-func (m *SearchPlan) MarshalToVT(dAtA []byte) (int, error) {
+func (m *ProbeSet) MarshalToVT(dAtA []byte) (int, error) {
 	size := m.SizeVT()
 	return m.MarshalToSizedBufferVT(dAtA[:size])
 }
 
-func (m *SearchPlan) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
+func (m *ProbeSet) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m == nil {
 		return 0, nil
 	}
@@ -2126,8 +2126,8 @@ func (m *Coverage) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
-	if m.Plan != nil {
-		size, err := m.Plan.MarshalToSizedBufferVT(dAtA[:i])
+	if m.ProbeSet != nil {
+		size, err := m.ProbeSet.MarshalToSizedBufferVT(dAtA[:i])
 		if err != nil {
 			return 0, err
 		}
@@ -3980,18 +3980,18 @@ func (m *Selection) SizeVT() (n int) {
 	if m.RequiresLists {
 		n += 2
 	}
-	if m.ReturnsPlan {
+	if m.ReturnsProbeSet {
 		n += 2
 	}
-	if m.Plan != nil {
-		l = m.Plan.SizeVT()
+	if m.ProbeSet != nil {
+		l = m.ProbeSet.SizeVT()
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	n += len(m.unknownFields)
 	return n
 }
 
-func (m *SearchPlan) SizeVT() (n int) {
+func (m *ProbeSet) SizeVT() (n int) {
 	if m == nil {
 		return 0
 	}
@@ -4054,8 +4054,8 @@ func (m *Coverage) SizeVT() (n int) {
 	if m.LagMs != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.LagMs))
 	}
-	if m.Plan != nil {
-		l = m.Plan.SizeVT()
+	if m.ProbeSet != nil {
+		l = m.ProbeSet.SizeVT()
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	n += len(m.unknownFields)
@@ -5001,7 +5001,7 @@ func (m *Selection) UnmarshalVT(dAtA []byte) error {
 			m.RequiresLists = bool(v != 0)
 		case 8:
 			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field ReturnsPlan", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field ReturnsProbeSet", wireType)
 			}
 			var v int
 			for shift := uint(0); ; shift += 7 {
@@ -5018,10 +5018,10 @@ func (m *Selection) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
-			m.ReturnsPlan = bool(v != 0)
+			m.ReturnsProbeSet = bool(v != 0)
 		case 9:
 			if wireType != 2 {
-				return fmt.Errorf("proto: wrong wireType = %d for field Plan", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field ProbeSet", wireType)
 			}
 			var msglen int
 			for shift := uint(0); ; shift += 7 {
@@ -5048,10 +5048,10 @@ func (m *Selection) UnmarshalVT(dAtA []byte) error {
 			if postIndex > l {
 				return io.ErrUnexpectedEOF
 			}
-			if m.Plan == nil {
-				m.Plan = &SearchPlan{}
+			if m.ProbeSet == nil {
+				m.ProbeSet = &ProbeSet{}
 			}
-			if err := m.Plan.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+			if err := m.ProbeSet.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
 				return err
 			}
 			iNdEx = postIndex
@@ -5077,7 +5077,7 @@ func (m *Selection) UnmarshalVT(dAtA []byte) error {
 	}
 	return nil
 }
-func (m *SearchPlan) UnmarshalVT(dAtA []byte) error {
+func (m *ProbeSet) UnmarshalVT(dAtA []byte) error {
 	l := len(dAtA)
 	iNdEx := 0
 	for iNdEx < l {
@@ -5100,10 +5100,10 @@ func (m *SearchPlan) UnmarshalVT(dAtA []byte) error {
 		fieldNum := int32(wire >> 3)
 		wireType := int(wire & 0x7)
 		if wireType == 4 {
-			return fmt.Errorf("proto: SearchPlan: wiretype end group for non-group")
+			return fmt.Errorf("proto: ProbeSet: wiretype end group for non-group")
 		}
 		if fieldNum <= 0 {
-			return fmt.Errorf("proto: SearchPlan: illegal tag %d (wire type %d)", fieldNum, wire)
+			return fmt.Errorf("proto: ProbeSet: illegal tag %d (wire type %d)", fieldNum, wire)
 		}
 		switch fieldNum {
 		case 1:
@@ -5704,7 +5704,7 @@ func (m *Coverage) UnmarshalVT(dAtA []byte) error {
 			}
 		case 6:
 			if wireType != 2 {
-				return fmt.Errorf("proto: wrong wireType = %d for field Plan", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field ProbeSet", wireType)
 			}
 			var msglen int
 			for shift := uint(0); ; shift += 7 {
@@ -5731,10 +5731,10 @@ func (m *Coverage) UnmarshalVT(dAtA []byte) error {
 			if postIndex > l {
 				return io.ErrUnexpectedEOF
 			}
-			if m.Plan == nil {
-				m.Plan = &SearchPlan{}
+			if m.ProbeSet == nil {
+				m.ProbeSet = &ProbeSet{}
 			}
-			if err := m.Plan.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+			if err := m.ProbeSet.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
 				return err
 			}
 			iNdEx = postIndex
@@ -10283,7 +10283,7 @@ func (m *Selection) UnmarshalVTUnsafe(dAtA []byte) error {
 			m.RequiresLists = bool(v != 0)
 		case 8:
 			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field ReturnsPlan", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field ReturnsProbeSet", wireType)
 			}
 			var v int
 			for shift := uint(0); ; shift += 7 {
@@ -10300,10 +10300,10 @@ func (m *Selection) UnmarshalVTUnsafe(dAtA []byte) error {
 					break
 				}
 			}
-			m.ReturnsPlan = bool(v != 0)
+			m.ReturnsProbeSet = bool(v != 0)
 		case 9:
 			if wireType != 2 {
-				return fmt.Errorf("proto: wrong wireType = %d for field Plan", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field ProbeSet", wireType)
 			}
 			var msglen int
 			for shift := uint(0); ; shift += 7 {
@@ -10330,10 +10330,10 @@ func (m *Selection) UnmarshalVTUnsafe(dAtA []byte) error {
 			if postIndex > l {
 				return io.ErrUnexpectedEOF
 			}
-			if m.Plan == nil {
-				m.Plan = &SearchPlan{}
+			if m.ProbeSet == nil {
+				m.ProbeSet = &ProbeSet{}
 			}
-			if err := m.Plan.UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
+			if err := m.ProbeSet.UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
 				return err
 			}
 			iNdEx = postIndex
@@ -10359,7 +10359,7 @@ func (m *Selection) UnmarshalVTUnsafe(dAtA []byte) error {
 	}
 	return nil
 }
-func (m *SearchPlan) UnmarshalVTUnsafe(dAtA []byte) error {
+func (m *ProbeSet) UnmarshalVTUnsafe(dAtA []byte) error {
 	l := len(dAtA)
 	iNdEx := 0
 	for iNdEx < l {
@@ -10382,10 +10382,10 @@ func (m *SearchPlan) UnmarshalVTUnsafe(dAtA []byte) error {
 		fieldNum := int32(wire >> 3)
 		wireType := int(wire & 0x7)
 		if wireType == 4 {
-			return fmt.Errorf("proto: SearchPlan: wiretype end group for non-group")
+			return fmt.Errorf("proto: ProbeSet: wiretype end group for non-group")
 		}
 		if fieldNum <= 0 {
-			return fmt.Errorf("proto: SearchPlan: illegal tag %d (wire type %d)", fieldNum, wire)
+			return fmt.Errorf("proto: ProbeSet: illegal tag %d (wire type %d)", fieldNum, wire)
 		}
 		switch fieldNum {
 		case 1:
@@ -10987,7 +10987,7 @@ func (m *Coverage) UnmarshalVTUnsafe(dAtA []byte) error {
 			}
 		case 6:
 			if wireType != 2 {
-				return fmt.Errorf("proto: wrong wireType = %d for field Plan", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field ProbeSet", wireType)
 			}
 			var msglen int
 			for shift := uint(0); ; shift += 7 {
@@ -11014,10 +11014,10 @@ func (m *Coverage) UnmarshalVTUnsafe(dAtA []byte) error {
 			if postIndex > l {
 				return io.ErrUnexpectedEOF
 			}
-			if m.Plan == nil {
-				m.Plan = &SearchPlan{}
+			if m.ProbeSet == nil {
+				m.ProbeSet = &ProbeSet{}
 			}
-			if err := m.Plan.UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
+			if err := m.ProbeSet.UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
 				return err
 			}
 			iNdEx = postIndex

@@ -6,18 +6,18 @@ import (
 	"github.com/gunnarsen-visual/veclog/internal/cluster/rpc/querypb"
 )
 
-// minPlannedCallCount calls save more CPU time by a plan than its round trip is worth (journal/search-plan.md).
+// minPlannedCallCount calls save more CPU time by a shared probe set than its round trip is worth (journal/search-plan.md).
 const minPlannedCallCount = 3
 
 // searchPhase divides an indexed search of many nodes into two rounds, which saves CPU time. Keys are hashed, so each mirror
 // set is a random sample of the rows. One set therefore orders the lists and decides where to stop, and the others follow
-// its plan.
+// the resulting querypb.ProbeSet.
 //
 // The zero value reads all shards at once, and each node decides for itself.
 type searchPhase struct {
-	// planningSet, if not nil, is the only set to read. Its response has the plan, unless an exact scan has answered.
+	// planningSet, if not nil, is the only set to read. Its response has the probe set, unless an exact scan has answered.
 	planningSet *mirrorSet
-	plan        *querypb.SearchPlan
+	probeSet    *querypb.ProbeSet
 }
 
 // getFirstPhase chooses the planning set by queryHash, which spreads the load and keeps a repeated search from varying needlessly.
