@@ -120,7 +120,7 @@ func (c *Client) Ping(ctx context.Context) error {
 
 // Close frees the Client's entries in the cluster's retry tables, for which it waits at most one second, and
 // closes the connections. Calls in progress fail. It also ends the attempts of the writes with an unknown outcome, and
-// returns an *Error if the log has not confirmed that. It neither ends nor reports a write by key with WithRequestID,
+// returns an *Error if the log has not confirmed that. It neither ends nor reports a write with WithRequestID,
 // which any process may still resend.
 func (c *Client) Close() error {
 	return errors.Join(c.closeProducer(), c.balancer.close())

@@ -5,13 +5,8 @@ import (
 	"context"
 	"errors"
 	"math"
-	"strings"
 	"time"
 
-	"google.golang.org/grpc"
-	"google.golang.org/grpc/codes"
-	"google.golang.org/grpc/metadata"
-	"google.golang.org/grpc/status"
 	"google.golang.org/protobuf/types/known/durationpb"
 
 	"github.com/gunnarsen-visual/veclog/api/veclogv1"
@@ -110,25 +105,12 @@ func (c *Client) DropCollection(ctx context.Context, name string) error {
 	defer cancel()
 	collection, err := c.DescribeCollection(ctx, name)
 	if errors.Is(err, ErrNotFound) {
-		// A gateway that cannot cancel a restore finds the request invalid.
-		if cancelErr := c.sendDrop(ctx, veclogv1.VeclogClient.DropCollection, &veclogv1.DropCollectionRequest{Name: name, KeepLive: true}); !errors.Is(cancelErr, ErrInvalidArgument) {
-			return cancelErr
-		}
+		return c.sendDrop(ctx, &veclogv1.DropCollectionRequest{Name: name, KeepLive: true})
 	}
 	if err != nil {
 		return err
 	}
-	// Without a call ID, a gateway cannot tell that an earlier attempt has dropped the collection that this call found.
-	mayHaveDropped := false
-	return c.sendDrop(ctx, func(stub veclogv1.VeclogClient, ctx context.Context, request *veclogv1.DropCollectionRequest, _ ...grpc.CallOption) (*veclogv1.DropCollectionResponse, error) {
-		response, err := stub.DropCollection(ctx, request)
-		if status.Code(err) == codes.NotFound && mayHaveDropped {
-			return response, nil
-		}
-		sent, _ := metadata.FromOutgoingContext(ctx)
-		mayHaveDropped = strings.Join(sent.Get(veclogv1.CallIDKey), "") == ""
-		return response, err
-	}, &veclogv1.DropCollectionRequest{Name: name, ExpectedId: collection.ID})
+	return c.DropCollectionWithID(ctx, name, collection.ID)
 }
 
 // DropCollectionWithID is DropCollection, but returns ErrNotFound unless the collection has expectedID.
@@ -137,7 +119,7 @@ func (c *Client) DropCollectionWithID(ctx context.Context, name, expectedID stri
 	if expectedID == "" {
 		return newInvalidArgumentError("expected_id is empty, expected the ID of collection %q", name)
 	}
-	return c.sendDrop(ctx, veclogv1.VeclogClient.DropCollection, &veclogv1.DropCollectionRequest{Name: name, ExpectedId: expectedID})
+	return c.sendDrop(ctx, &veclogv1.DropCollectionRequest{Name: name, ExpectedId: expectedID})
 }
 
 // PurgeCollection erases, beyond recovery, the collection of a name, the dropped ones that had the name, and all their snapshots.
@@ -152,11 +134,11 @@ func (c *Client) PurgeCollection(ctx context.Context, name, expectedID string) e
 		}
 		expectedID = collection.ID
 	}
-	return c.sendDrop(ctx, veclogv1.VeclogClient.DropCollection, &veclogv1.DropCollectionRequest{Name: name, ExpectedId: expectedID, Purge: true, KeepLive: expectedID == ""})
+	return c.sendDrop(ctx, &veclogv1.DropCollectionRequest{Name: name, ExpectedId: expectedID, Purge: true, KeepLive: expectedID == ""})
 }
 
-func (c *Client) sendDrop(ctx context.Context, method unaryMethod[*veclogv1.DropCollectionRequest, *veclogv1.DropCollectionResponse], request *veclogv1.DropCollectionRequest) error {
-	if _, err := invokeChange(ctx, c, method, request); err != nil {
+func (c *Client) sendDrop(ctx context.Context, request *veclogv1.DropCollectionRequest) error {
+	if _, err := invokeChange(ctx, c, veclogv1.VeclogClient.DropCollection, request); err != nil {
 		return err
 	}
 	c.session.removeCollection(request.Name, request.ExpectedId)

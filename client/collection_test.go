@@ -18,7 +18,6 @@ func TestEveryDropAttemptCarriesTheCollectionID(t *testing.T) {
 		callID                  string
 		retryCode, expectedCode codes.Code
 	}{
-		"below feature version 4":   {"", codes.NotFound, codes.OK},
 		"recorded result":           {"call", codes.OK, codes.OK},
 		"dropped by another caller": {"call", codes.NotFound, codes.NotFound},
 	} {

@@ -24,6 +24,8 @@ func TestCommandsOmitTheFieldsThatAGatewayRefuses(t *testing.T) {
 				return nil, status.Error(codes.InvalidArgument, "unknown field number 3 in SetAliasRequest")
 			}
 			return &veclogv1.Alias{}, nil
+		case *veclogv1.BeginCallRequest:
+			return &veclogv1.BeginCallResponse{}, nil
 		default:
 			return nil, status.Error(codes.Unimplemented, "unknown method")
 		}

@@ -23,6 +23,8 @@ type writeOptions struct {
 	mustExist       bool
 	// maySkipRows is set for a write whose result has SkippedKeys.
 	maySkipRows bool
+	// requiresFence makes the write fail unless every log group has fenced the abandoned writes.
+	requiresFence bool
 }
 
 func applyWriteOptions(optionList []WriteOption) (options writeOptions) {
@@ -63,8 +65,7 @@ func (withoutRetries) applyToRead(options *readOptions)   { options.retriesDisab
 func WithoutRetries() CallOption { return withoutRetries{} }
 
 // WithRequestID deduplicates the write by requestID instead of by the Client's own sequence numbers,
-// so that a later call, from any process, can safely resend the same rows for 5 minutes.
-// It does not apply to DeleteByFilter, each call of which is a new evaluation.
+// so that a later call, from any process, can safely resend the same rows or the same filter for 5 minutes.
 func WithRequestID(requestID string) WriteOption {
 	return writeOptionFunc(func(options *writeOptions) { options.requestID = requestID })
 }

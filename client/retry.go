@@ -176,8 +176,7 @@ func isUnknownMethod(err error) bool {
 // beginCall returns a context whose requests carry a new call ID.
 func (c *Client) beginCall(ctx context.Context) (context.Context, error) {
 	begun, err := invokeMethod(ctx, c, veclogv1.VeclogClient.BeginCall, &veclogv1.BeginCallRequest{})
-	// A gateway of feature version 3 has no call IDs.
-	if err != nil && !isUnknownMethod(err) {
+	if err != nil {
 		return nil, err
 	}
 	return metadata.AppendToOutgoingContext(ctx, veclogv1.CallIDKey, begun.GetCallId()), nil

@@ -28,7 +28,7 @@ type RowUpdate struct {
 
 // Update changes attributes of existing rows, atomically for each key, with the guarantees of Insert. It keeps
 // their vectors, and lists absent keys in SkippedKeys. Rows with the same key apply in order.
-func (c *Client) Update(ctx context.Context, collection string, rows []RowUpdate, options ...WriteOption) (WriteResult, error) {
+func (c *Client) Update(ctx context.Context, collection string, rows []RowUpdate, optionList ...WriteOption) (WriteResult, error) {
 	request := &veclogv1.UpdateRequest{Collection: collection, Rows: make([]*veclogv1.RowUpdate, len(rows))}
 	for index, row := range rows {
 		object, err := attributes.FromMap(row.Set)
@@ -43,8 +43,9 @@ func (c *Client) Update(ctx context.Context, collection string, rows []RowUpdate
 		}
 		request.Rows[index] = message
 	}
-	options = append(slices.Clip(options), writeOptionFunc(func(options *writeOptions) { options.maySkipRows = true }))
-	return c.runWrite(ctx, collection, len(rows), nil, options, func(ctx context.Context, attempt writeAttempt) (*veclogv1.WriteResponse, error) {
+	options, keys := applyWriteOptions(optionList), keyList{len(rows), func(rowIndex int) string { return rows[rowIndex].Key }}
+	options.maySkipRows = true
+	return c.runWrite(ctx, collection, keys, nil, options, func(ctx context.Context, attempt writeAttempt) (*veclogv1.WriteResponse, error) {
 		request.ExpectedId, request.RequestId, request.Producer, request.Condition = attempt.collectionID, attempt.requestID, attempt.producer, attempt.options.condition
 		request.WriteTicket = attempt.ticket
 		return attempt.stub.Update(ctx, request, attempt.callOption)
@@ -54,6 +55,7 @@ func (c *Client) Update(ctx context.Context, collection string, rows []RowUpdate
 // DeleteByFilter deletes every row that matches the CEL expression throughout the call, and none that does not match
 // when it is deleted. Each attempt is a new evaluation, and none deletes a row after the call has succeeded.
 // Nor does an attempt of a failed call, once a later DeleteByFilter of the collection has succeeded, or Close has returned nil.
+// With WithRequestID, only a successful resend ends them.
 // Unless ctx has a deadline, the timeout is at least 60 s.
 func (c *Client) DeleteByFilter(ctx context.Context, collection, filter string, optionList ...WriteOption) (WriteResult, error) {
 	options := applyWriteOptions(optionList)
@@ -62,7 +64,7 @@ func (c *Client) DeleteByFilter(ctx context.Context, collection, filter string, 
 		ctx, cancel = context.WithTimeout(ctx, max(c.timeout, minFilterDeleteTimeout))
 		defer cancel()
 	}
-	request := &veclogv1.DeleteRequest{Collection: collection, Filter: filter, Condition: options.condition, ExpectedId: options.expectedID}
+	request := &veclogv1.DeleteRequest{Collection: collection, Filter: filter, Condition: options.condition, ExpectedId: options.expectedID, RequestId: options.requestID}
 	var failure *Error
 	if request.ExpectedId == "" {
 		if request.ExpectedId, failure = c.fetchCollectionID(ctx, collection, false, &options); failure != nil {
@@ -72,9 +74,15 @@ func (c *Client) DeleteByFilter(ctx context.Context, collection, filter string, 
 	if failure = c.closeAbandonedDeletes(ctx, collection, request.ExpectedId, &options); failure != nil {
 		return WriteResult{}, failure
 	}
-	request.Producer = &veclogv1.Producer{Id: producer.New().ID[:], Sequence: 1}
-	running := &filterDelete{closeRequest: &veclogv1.CloseProducerRequest{Collection: collection, ExpectedId: request.ExpectedId, ProducerId: request.Producer.Id}}
-	c.filterDeletes.Store(running, nil)
+	if failure = c.fenceAllAbandonedWrites(ctx, collection, request.ExpectedId, &options); failure != nil {
+		return WriteResult{}, failure
+	}
+	running := &filterDelete{}
+	if request.RequestId == "" {
+		request.Producer = &veclogv1.Producer{Id: producer.New().ID[:], Sequence: 1}
+		running.closeRequest = &veclogv1.CloseProducerRequest{Collection: collection, ExpectedId: request.ExpectedId, ProducerId: request.Producer.Id}
+		c.filterDeletes.Store(running, nil)
+	}
 	var response *veclogv1.WriteResponse
 	// gRPC sets gateway only if it opened a stream, so an attempt without an address sent nothing.
 	var gateway peer.Peer

@@ -9,7 +9,6 @@ import (
 
 	"github.com/gunnarsen-visual/veclog/api/veclogv1"
 	"github.com/gunnarsen-visual/veclog/internal/base/limits"
-	"github.com/gunnarsen-visual/veclog/internal/base/parallel"
 )
 
 // WriteResult describes a write whose rows are all durable.
@@ -33,7 +32,8 @@ func (c *Client) Insert(ctx context.Context, collection string, rows []Row, opti
 	if failure != nil {
 		return WriteResult{}, (&writeOutcome{rowCount: len(rows)}).annotateError(failure)
 	}
-	return c.runWrite(ctx, collection, len(rows), c.newWindowSlot(collection, request.SizeVT()), options, func(ctx context.Context, attempt writeAttempt) (*veclogv1.WriteResponse, error) {
+	keys := keyList{len(rows), func(rowIndex int) string { return rows[rowIndex].Key }}
+	return c.runWrite(ctx, collection, keys, c.newWindowSlot(collection, request.SizeVT()), applyWriteOptions(options), func(ctx context.Context, attempt writeAttempt) (*veclogv1.WriteResponse, error) {
 		encoder.packVectors(request, rows, c.vectorTypes.getType(attempt.collectionID))
 		request.ExpectedId, request.RequestId, request.Producer = attempt.collectionID, attempt.requestID, attempt.producer
 		request.Condition, request.MustExist, request.WriteTicket = attempt.options.condition, attempt.options.mustExist, attempt.ticket
@@ -43,7 +43,11 @@ func (c *Client) Insert(ctx context.Context, collection string, rows []Row, opti
 
 // Delete deletes rows by key, with the guarantees of Insert. Deleting a missing key succeeds.
 func (c *Client) Delete(ctx context.Context, collection string, keys []string, options ...WriteOption) (WriteResult, error) {
-	return c.runWrite(ctx, collection, len(keys), nil, options, func(ctx context.Context, attempt writeAttempt) (*veclogv1.WriteResponse, error) {
+	return c.deleteKeys(ctx, collection, keys, applyWriteOptions(options))
+}
+
+func (c *Client) deleteKeys(ctx context.Context, collection string, keys []string, options writeOptions) (WriteResult, error) {
+	return c.runWrite(ctx, collection, keyList{len(keys), func(rowIndex int) string { return keys[rowIndex] }}, nil, options, func(ctx context.Context, attempt writeAttempt) (*veclogv1.WriteResponse, error) {
 		request := &veclogv1.DeleteRequest{
 			Collection: collection, Keys: keys, Condition: attempt.options.condition,
 			ExpectedId: attempt.collectionID, RequestId: attempt.requestID, Producer: attempt.producer, WriteTicket: attempt.ticket,
@@ -74,10 +78,9 @@ type writeAttempt struct {
 	options      *writeOptions
 }
 
-func (c *Client) runWrite(ctx context.Context, collection string, rowCount int, slot *windowSlot, optionList []WriteOption,
+func (c *Client) runWrite(ctx context.Context, collection string, keys keyList, slot *windowSlot, options writeOptions,
 	send func(context.Context, writeAttempt) (*veclogv1.WriteResponse, error),
 ) (WriteResult, error) {
-	options := applyWriteOptions(optionList)
 	startTime := c.readClocks()
 	ctx, cancel := c.applyTimeout(ctx)
 	defer cancel()
@@ -94,7 +97,7 @@ func (c *Client) runWrite(ctx context.Context, collection string, rowCount int, 
 	var response *veclogv1.WriteResponse
 	// gRPC sets gateway only if it opened a stream, so an attempt without an address sent nothing.
 	var gateway peer.Peer
-	outcome := writeOutcome{rowCount: rowCount}
+	outcome := writeOutcome{rowCount: keys.count}
 	var collectionID string
 	// target is nil without a producer.
 	var target *producerTarget
@@ -112,13 +115,13 @@ func (c *Client) runWrite(ctx context.Context, collection string, rowCount int, 
 		retriesDisabled: options.retriesDisabled,
 		isMovable:       true,
 		slot:            slot,
-		rowCount:        rowCount,
+		rowCount:        keys.count,
 		send: func(ctx context.Context, stub veclogv1.VeclogClient) error {
 			return c.sendWithTicket(ctx, stub, startTime, handleFailure, func(ticket *veclogv1.WriteTicket, retryAgeMillis uint32) (err error) {
 				if producer != nil {
 					producer.RetryAgeMs = retryAgeMillis
-					c.producer.fillHeader(producer, target, ticket)
-					defer func() { target.recordAttempt(producer, ticket, err) }()
+					c.producer.fillHeader(producer, target, options.requiresFence)
+					defer func() { target.recordAttempt(producer, err) }()
 				}
 				response, err = send(ctx, writeAttempt{stub, collectionID, options.requestID, producer, ticket, grpc.Peer(&gateway), &options})
 				return err
@@ -126,15 +129,22 @@ func (c *Client) runWrite(ctx context.Context, collection string, rowCount int, 
 		},
 		handleFailure: handleFailure,
 	}
-	failure := c.runWithCollectionID(ctx, collection, &options, &outcome, func(resolvedID string) *Error {
+	failure := c.runWithCollectionID(ctx, collection, &options, &outcome, func(resolvedID string) (failure *Error) {
 		if collectionID = resolvedID; producer != nil {
 			target = c.producer.addTarget(collection, collectionID)
+			failure = c.producer.waitUntilKeysAreFenceable(ctx, target, producer.Sequence, keys)
+		} else {
+			failure = c.fenceAbandonedKeys(ctx, collection, collectionID, keys, &options)
+		}
+		if failure != nil {
+			options.reportFailure(failure)
+			return failure
 		}
 		return c.runCall(ctx, attempts)
 	})
 	if failure != nil {
 		if failure = outcome.annotateError(failure); target != nil && len(failure.UnknownRows) > 0 {
-			parallel.StoreMaximum(&target.highestAbandoned, producer.Sequence)
+			c.producer.recordAbandonedWrite(target, producer.Sequence, keys, failure.UnknownRows)
 		}
 		return WriteResult{}, failure
 	}

@@ -10,16 +10,11 @@ import (
 	"github.com/gunnarsen-visual/veclog/internal/base/limits"
 )
 
-const (
-	// After ticketRefreshAge one write fetches a new ticket. The others use the old one until maxTicketAge.
-	ticketRefreshAge, maxTicketAge = time.Minute, 10 * time.Minute
-	// missingTicketRefreshAge is ticketRefreshAge while the cluster issues none, which ends with its upgrade.
-	missingTicketRefreshAge = time.Second
-)
+// After ticketRefreshAge one write fetches a new ticket. The others use the old one until maxTicketAge.
+const ticketRefreshAge, maxTicketAge = time.Minute, 10 * time.Minute
 
 // heldTicket is a gateway's latest answer to GetWriteTicket.
 type heldTicket struct {
-	// value is empty below feature version 4, where a gateway may reject every field of that version.
 	value        []byte
 	receiptTime  clock.Instant
 	isRefreshing atomic.Bool
@@ -30,18 +25,14 @@ func (c *Client) getTicket(ctx context.Context, stub veclogv1.VeclogClient) (*he
 	held := c.ticket.Load()
 	isUsable := held != nil && c.readClocks().Sub(held.receiptTime) < maxTicketAge
 	if isUsable {
-		refreshAge := ticketRefreshAge
-		if len(held.value) == 0 {
-			refreshAge = missingTicketRefreshAge
-		}
-		if c.readClocks().Sub(held.receiptTime) < refreshAge || held.isRefreshing.Swap(true) {
+		if c.readClocks().Sub(held.receiptTime) < ticketRefreshAge || held.isRefreshing.Swap(true) {
 			return held, nil
 		}
 		defer held.isRefreshing.Store(false)
 	}
 	response, err := stub.GetWriteTicket(ctx, &veclogv1.GetWriteTicketRequest{})
 	switch {
-	case err == nil || isUnknownMethod(err):
+	case err == nil:
 		return c.storeTicket(response.GetWriteTicket().GetValue()), nil
 	case isUsable:
 		return held, nil
@@ -68,11 +59,8 @@ func (c *Client) sendWithTicket(ctx context.Context, stub veclogv1.VeclogClient,
 	for isRepeat := false; ; isRepeat = true {
 		now := c.readClocks()
 		retryAgeMillis := uint32(min(now.Sub(startTime), limits.MaxRetryAge).Milliseconds())
-		var ticket *veclogv1.WriteTicket
-		if len(held.value) > 0 {
-			heldTime := now.Monotonic - held.receiptTime.Monotonic
-			ticket = &veclogv1.WriteTicket{Value: held.value, HeldMs: uint32(heldTime.Milliseconds()), RetryAgeMs: retryAgeMillis}
-		}
+		heldTime := now.Monotonic - held.receiptTime.Monotonic
+		ticket := &veclogv1.WriteTicket{Value: held.value, HeldMs: uint32(heldTime.Milliseconds()), RetryAgeMs: retryAgeMillis}
 		if err = send(ticket, retryAgeMillis); err == nil {
 			return nil
 		}

@@ -7,7 +7,6 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
-	"google.golang.org/grpc"
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 
@@ -15,7 +14,7 @@ import (
 	"github.com/gunnarsen-visual/veclog/internal/base/clock"
 )
 
-func TestTicketIsRefreshedAndAbsentBelowItsFeatureVersion(t *testing.T) {
+func TestTicketIsRefreshed(t *testing.T) {
 	var sent atomic.Pointer[veclogv1.DeleteRequest]
 	c := connectToFakeGateway(t, func(_ context.Context, request any) (any, error) {
 		sent.Store(request.(*veclogv1.DeleteRequest))
@@ -29,12 +28,7 @@ func TestTicketIsRefreshedAndAbsentBelowItsFeatureVersion(t *testing.T) {
 		require.NoError(t, err)
 		return sent.Load()
 	}
-	c.storeTicket(nil)
-	// A gateway of an earlier release rejects unknown fields.
-	require.Nil(t, sendAfter(0).WriteTicket)
-	require.False(t, sendAfter(0).Producer.HasNoAbandonedWrites)
-
-	require.True(t, sendAfter(missingTicketRefreshAge).Producer.HasNoAbandonedWrites)
+	require.True(t, sendAfter(0).Producer.HasNoAbandonedWrites)
 	now.Wall += 30 * time.Second
 	require.EqualValues(t, 2000, sendAfter(2*time.Second).WriteTicket.HeldMs, "a step of the wall clock must not extend the ticket")
 	require.Zero(t, sendAfter(ticketRefreshAge).WriteTicket.HeldMs)
@@ -53,23 +47,6 @@ func TestDeleteByFilterDoesNotDenyAnEarlierAttempt(t *testing.T) {
 			_, err := c.DeleteByFilter(t.Context(), "photos", "true", WithExpectedID(cachedCollectionID))
 			require.Equal(t, expected, status.Code(err))
 		}
-	}
-}
-
-func TestWriteReachesGatewayThatLacksTickets(t *testing.T) {
-	for _, code := range []codes.Code{codes.Unimplemented, codes.PermissionDenied} {
-		listener := listenOnLoopback(t)
-		server := grpc.NewServer(grpc.UnaryInterceptor(func(_ context.Context, request any, _ *grpc.UnaryServerInfo, _ grpc.UnaryHandler) (any, error) {
-			if deletion, isDelete := request.(*veclogv1.DeleteRequest); isDelete && deletion.WriteTicket == nil {
-				return &veclogv1.WriteResponse{}, nil
-			}
-			return nil, status.Error(code, "unknown method")
-		}))
-		veclogv1.RegisterVeclogServer(server, veclogv1.UnimplementedVeclogServer{})
-		go func() { _ = server.Serve(listener) }()
-		t.Cleanup(server.Stop)
-		_, err := newTestClient(t, Config{Addresses: []string{listener.Addr().String()}}).Delete(t.Context(), "photos", []string{"a"}, WithExpectedID(cachedCollectionID))
-		require.NoError(t, err)
 	}
 }
 

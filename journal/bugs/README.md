@@ -338,7 +338,7 @@ The [journal](../README.md) has the design decisions.
 | [filter-timestamp-in-objects](filter-timestamp-in-objects.md) | Equality of objects or computed names compared declared timestamps as text | Fixed |
 | [ticket-clock-sampled-late](ticket-clock-sampled-late.md) | A write was rejected as too old, without a new ticket | Fixed |
 | [filter-parenthesized-dotted-name](filter-parenthesized-dotted-name.md) | A dotted name in parentheses gave a syntax error about another text | Fixed |
-| [shared-client-late-rows](shared-client-late-rows.md) | An unknown row replaced a later write of a shared client; no stale read | Fixed |
+| [shared-client-late-rows](shared-client-late-rows.md) | An unknown row replaced a later write of a shared client; no stale read | Superseded |
 | [alias-rollback-during-switch](alias-rollback-during-switch.md) | A rollback during a pending alias switch succeeded without an effect | Fixed |
 | [alias-late-attempt-announces-again](alias-late-attempt-announces-again.md) | An abandoned alias switch without a call ID undid a later rollback | Fixed |
 | [log-large-snapshot-on-full-disk](log-large-snapshot-on-full-disk.md) | A large snapshot stops a follower on a full disk | Open |

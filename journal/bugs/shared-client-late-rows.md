@@ -1,5 +1,7 @@
 # An unknown row replaced a later write of a shared client
 
+**Superseded** by [the fence of a shared client](../shared-client-fence.md): the verdict below was wrong, and the clients now prevent this.
+
 **Found by** an independent test of the cluster (model-run). **No bug.**
 
 **Symptom.** Under faults, a strong search and a strong export each returned a row whose write had ended as unknown, although the same goroutine's next write of that key had succeeded.

@@ -42,14 +42,3 @@ def test_retry_has_the_call_id_of_its_first_attempt_and_reports_not_found(method
             with pytest.raises(veclog.NotFoundError):
                 CALLS[method](client)
     assert sent_ids == ["1", "1", "2", "2"]
-
-
-def test_drop_without_a_call_id_succeeds_after_a_lost_response() -> None:
-    failures = [REPLY_LOST, NOT_FOUND] * 2
-    with connect_to_gateway(
-        BeginCall=lambda *_: b"", DropCollection=lambda _, context: set_failure(context, failures.pop(0))
-    ) as client:
-        client.drop_collection("photos")
-        # This ID may never have existed.
-        with pytest.raises(veclog.NotFoundError):
-            client.drop_collection("photos", expected_id="00000000000000a1")

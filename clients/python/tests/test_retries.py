@@ -59,6 +59,8 @@ def set_failure(context: grpc.ServicerContext, failure: Failure) -> bytes:
 def run_gateway(thread_count: int = 1, /, **functions: Callable[[bytes, grpc.ServicerContext], bytes]) -> Iterator[str]:
     """Serve one function for each method name, and yield the address."""
     functions.setdefault("DescribeCollection", lambda *_: api.Collection(name="photos", id="1").SerializeToString())
+    for method in ("GetWriteTicket", "BeginCall", "CloseProducer"):
+        functions.setdefault(method, lambda *_: b"")
     handlers: dict[str, Any] = {name: grpc.unary_unary_rpc_method_handler(value) for name, value in functions.items()}
     services = [grpc.method_handlers_generic_handler(name, handlers) for name in SERVICE_NAMES]
     server = grpc.server(ThreadPoolExecutor(thread_count), services)
@@ -111,17 +113,6 @@ def test_write_moves_to_successor_only_if_nothing_was_written(
             client.delete("photos", KEYS, expected_id=expected_id)
         assert sent_ids == expected_sent_ids
         assert client.delete("photos", KEYS) == POSITION
-
-
-def test_drop_of_missing_collection_raises_not_found_on_a_gateway_that_cannot_cancel_a_restore() -> None:
-    with (
-        connect_to_gateway(
-            DescribeCollection=lambda _, context: set_failure(context, NOT_FOUND),
-            DropCollection=lambda _, context: set_failure(context, Failure(grpc.StatusCode.INVALID_ARGUMENT)),
-        ) as client,
-        pytest.raises(veclog.NotFoundError),
-    ):
-        client.drop_collection("photos")
 
 
 def test_calls_avoid_a_gateway_with_a_call_in_progress() -> None:
@@ -289,7 +280,11 @@ def test_close_frees_the_producer_once_and_ignores_failure() -> None:
         client.delete("photos", KEYS)
         client.delete("videos", KEYS, request_id="no-producer", expected_id="2")
         client.close()
-    assert requests == [api.CloseProducerRequest(collection="photos", producer_id=producer_ids[0], expected_id="1")]
+    assert requests == [
+        api.CloseProducerRequest(
+            collection="photos", producer_id=producer_ids[0], expected_id="1", has_no_abandoned_writes=True
+        )
+    ]
 
 
 def test_approximate_result_is_marked() -> None:

@@ -14,7 +14,7 @@ from typing import Any
 import grpc
 import pytest
 from conftest import TIMEOUT_SECONDS, Cluster
-from test_retries import REPLY_LOST, SUCCESS, Failure, connect_to_gateway, run_gateway, set_failure
+from test_retries import DENIED, NOT_FOUND, REPLY_LOST, SUCCESS, Failure, connect_to_gateway, run_gateway, set_failure
 
 import veclog
 from veclog import veclog_pb2 as api
@@ -99,8 +99,60 @@ def test_abandoned_delete_by_filter_is_fenced(
     assert client.count(collection, consistency="strong").row_count == 1
 
 
+@pytest.mark.parametrize("name", ["Insert", "Insert with a request ID", "Update", "Delete", "Delete by filter"])
+def test_abandoned_row_does_not_replace_a_later_write_of_a_shared_client(
+    cluster: Cluster, client: veclog.Client, collection: str, name: str, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    client.insert(collection, ["a"], [[2, 0]])
+    with hold_first_write(cluster) as (address, release_attempt, failures), veclog.Client(address) as shared:
+        failures[0], writer = Failure(grpc.StatusCode.INTERNAL), shared._calls._writer
+        # Another thread's older write is pending throughout this block.
+        with writer._producer.reserve_sequence(), monkeypatch.context() as patch:
+            with pytest.raises(veclog.VeclogError):
+                shared.insert(collection, ["a"], [[3, 0]], [{"is_late": True}])
+            shared.delete(collection, ["other key"])
+            patch.setattr(writer, "_timeout", 1)
+            patch.setattr("veclog._writer._MIN_FILTER_DELETE_SECONDS", 1)
+            with pytest.raises(veclog.UnavailableError) as raised:
+                WRITES[name](shared, collection)
+            assert not raised.value.unknown_rows
+        WRITES[name](shared, collection)
+        release_attempt()
+    assert client.count(collection, filter="attributes.is_late", consistency="strong").row_count == 0
+
+
+def test_resent_delete_by_filter_spares_a_newer_row(client: veclog.Client, collection: str) -> None:
+    for expected_count in (1, 0):
+        client.insert(collection, ["a"], [[1, 0]])
+        assert client.delete(collection, filter="true", request_id="takedown").deleted_count == expected_count
+    assert client.count(collection).row_count == 1
+
+
+@pytest.mark.parametrize("arguments", [{"keys": ["a"]}, {"filter": "true"}])
+def test_close_reports_a_failed_fence(arguments: dict[str, Any], monkeypatch: pytest.MonkeyPatch) -> None:
+    monkeypatch.setattr("veclog._async_client._CLOSE_SECONDS", 30)
+    close_failures = [DENIED]
+    with run_gateway(
+        Delete=lambda _, context: set_failure(context, Failure(grpc.StatusCode.INTERNAL)),
+        CloseProducer=lambda _, context: set_failure(context, close_failures[0]),
+    ) as address:
+
+        def abandon_write_and_close() -> None:
+            with veclog.Client(address) as client, pytest.raises(veclog.VeclogError):
+                client.delete("photos", **arguments)
+
+        with pytest.raises(veclog.VeclogError, match="'photos' with an unknown outcome can still commit"):
+            abandon_write_and_close()
+        with pytest.raises(veclog.VeclogError) as raised, veclog.Client(address) as client:
+            client.delete("photos", **arguments)
+        assert "can still commit" not in raised.value.message
+        assert "can still commit" in raised.value.__notes__[0]
+        close_failures[0] = NOT_FOUND
+        abandon_write_and_close()
+
+
 def test_missed_fence_fails_no_write_and_is_repeated(monkeypatch: pytest.MonkeyPatch) -> None:
-    monkeypatch.setattr("veclog._writer._FENCE_RETRY_SECONDS", 0)
+    monkeypatch.setattr("veclog._producer._FENCE_RETRY_SECONDS", 0)
     detail = api.ErrorDetail(
         retryable=True, is_fence_missing=True, position=api.WriteResponse.FromString(SUCCESS).position
     )

@@ -50,6 +50,10 @@ func (g *overloadedGateway) Insert(ctx context.Context, request *veclogv1.Insert
 	return nil, refusal.Err()
 }
 
+func (*overloadedGateway) GetWriteTicket(context.Context, *veclogv1.GetWriteTicketRequest) (*veclogv1.GetWriteTicketResponse, error) {
+	return &veclogv1.GetWriteTicketResponse{}, nil
+}
+
 func (*overloadedGateway) RecordImport(context.Context, *veclogv1.RecordImportRequest) (*veclogv1.RecordImportResponse, error) {
 	return &veclogv1.RecordImportResponse{IsStored: true}, nil
 }

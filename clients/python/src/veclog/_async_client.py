@@ -17,7 +17,7 @@ from numpy.typing import ArrayLike
 from . import _conversion as conversion
 from . import veclog_pb2 as api
 from ._attributes import decode_attributes
-from ._errors import AccessDeniedError, InvalidArgumentError, NotFoundError, UnimplementedError, convert_encoding_errors
+from ._errors import InvalidArgumentError, NotFoundError, VeclogError, convert_encoding_errors
 from ._integers import IntegerDeclarations, convert_integers
 from ._scan import ScanResult, concatenate_pages, decode_page
 from ._scheduler import MAX_INLINE_ROW_COUNT, AsyncioScheduler, Scheduler
@@ -90,14 +90,29 @@ class AsyncClient:
     async def __aenter__(self) -> Self:
         return self
 
-    async def __aexit__(self, *_: object) -> None:
-        await self.close()
+    async def __aexit__(self, _class: object, exception: BaseException | None, _traceback: object) -> None:
+        try:
+            await self.close()
+        except VeclogError as error:
+            if exception is None:
+                raise
+            # The block's own exception may list the rows of the failed write, so it must not be replaced.
+            exception.add_note(f"Closing the client also failed: {error}")
 
     async def close(self) -> None:
-        """Free this client's entries in the cluster's retry tables, within 1 s, and close the connections."""
-        await self._transport.close(
-            "CloseProducer", *self._writer.build_close_requests(), min(self._timeout, _CLOSE_SECONDS)
-        )
+        """End the attempts of the writes with an unknown outcome, within 1 s, and close the connections.
+
+        If the cluster has not confirmed that those attempts can no longer commit, raise a VeclogError. The connections
+        are closed in either case. A write with a request_id is neither ended nor reported.
+        """
+        requests = self._writer.build_close_requests()
+        errors = await self._transport.close("CloseProducer", *requests, min(self._timeout, _CLOSE_SECONDS))
+        for index, error in errors.items():
+            # Nothing can commit in a collection that is not found.
+            if not isinstance(error, NotFoundError):
+                name = requests.required[index].collection
+                error.message = f"a write to {name!r} with an unknown outcome can still commit: {error.message}"
+                raise error
 
     async def create_collection(
         self,
@@ -144,32 +159,10 @@ class AsyncClient:
         if expected_id == "":
             raise InvalidArgumentError(f"expected_id is empty, expected the ID of collection {name!r}")
         deadline = self._start_call()
-        is_found_by_call = not expected_id and not purge
         with contextlib.suppress(NotFoundError):
             expected_id = expected_id or (await self._fetch_collection(name, deadline)).id
         request = api.DropCollectionRequest(name=name, expected_id=expected_id, purge=purge, keep_live=not expected_id)
-        call_id, may_have_dropped = await self._fetch_call_id(deadline), False
-
-        async def run_attempt() -> None:
-            nonlocal may_have_dropped
-            try:
-                await self._transport.send_request(
-                    "DropCollection", request, api.DropCollectionResponse, deadline, call_id=call_id
-                )
-            except NotFoundError:
-                if not may_have_dropped:
-                    raise
-            finally:
-                # Without a call ID, a gateway cannot tell that an earlier attempt has dropped the collection.
-                may_have_dropped = is_found_by_call and bool(expected_id) and not call_id
-
-        try:
-            await self._transport.run_with_retries(run_attempt, deadline)
-        except InvalidArgumentError:
-            if expected_id or purge:
-                raise
-            # A gateway of feature version 2 accepts keep_live only with purge.
-            raise NotFoundError(f"collection {name!r} does not exist") from None
+        await self._change_catalog("DropCollection", request, api.DropCollectionResponse, deadline)
         if expected_id:
             self._session.remove_collections(name, {int(expected_id, 16)})
             self._writer.discard_collection_id(name)
@@ -362,11 +355,11 @@ class AsyncClient:
         """Delete rows by key, with the guarantees of insert, or all that match the CEL expression filter.
 
         Deleting a missing key succeeds. With keys, a row is skipped unless the CEL expression condition is true for
-        its `attributes`. With filter, the result has a deleted_count, and the timeout is at least 60 s; each such
-        call is a new evaluation, whatever its request_id.
+        its `attributes`. With filter, the result has a deleted_count, and the timeout is at least 60 s. Once a call
+        with a filter has succeeded, a resend with the same request_id deletes nothing.
         """
         if keys is None and filter and not condition:
-            return await self._writer.delete_matches(collection, filter, expected_id)
+            return await self._writer.delete_matches(collection, filter, request_id, expected_id)
         if keys is None or filter is not None:
             raise InvalidArgumentError(
                 f"filter is {filter!r}, expected either keys, or a non-empty filter and no condition"
@@ -538,11 +531,7 @@ class AsyncClient:
 
     async def _fetch_call_id(self, deadline: float) -> str:
         request = api.BeginCallRequest()
-        try:
-            return (await self._transport.call_method("BeginCall", request, api.BeginCallResponse, deadline)).call_id
-        except (UnimplementedError, AccessDeniedError):
-            # A gateway of feature version 3 has no call IDs. With API keys, it denies an unknown method.
-            return ""
+        return (await self._transport.call_method("BeginCall", request, api.BeginCallResponse, deadline)).call_id
 
     async def _poll_restore(
         self, method: str, request: api.RestoreSnapshotRequest | api.UndropCollectionRequest

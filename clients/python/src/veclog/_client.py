@@ -54,8 +54,8 @@ class Client:
     def __enter__(self) -> Self:
         return self
 
-    def __exit__(self, *_: object) -> None:
-        self.close()
+    def __exit__(self, _class: object, exception: BaseException | None, _traceback: object) -> None:
+        run_coroutine(self._calls.__aexit__(_class, exception, _traceback))
 
     close = _make_blocking(AsyncClient.close)
     create_collection = _make_blocking(AsyncClient.create_collection)

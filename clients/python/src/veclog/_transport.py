@@ -1,6 +1,5 @@
 """Connections, failover between gateways, and the retry loop."""
 
-import contextlib
 import contextvars
 import ipaddress
 import itertools
@@ -175,13 +174,15 @@ class Transport:
 
     async def close(
         self, last_method: str, required: Sequence[Message], optional: Sequence[Message], timeout: float
-    ) -> None:
-        """Send the last requests, ignoring failures, and close the connections. A forked child leaves them open.
+    ) -> dict[int, VeclogError]:
+        """Send the last requests, and close the connections. A forked child leaves them open.
 
-        The required requests are retried until the timeout, and the optional ones are sent once.
+        The required requests are retried until the timeout, and the optional ones are sent once. Return the last
+        error of each required request that has failed, by its index.
         """
         if os.getpid() != self._process_id or self._is_closed:
-            return
+            return {}
+        errors: dict[int, VeclogError] = {}
         self._is_closed, deadline = True, time.monotonic() + timeout
         method = _METHOD_PREFIX + last_method
         calls = [
@@ -191,10 +192,12 @@ class Transport:
 
         async def send_required(index: int) -> None:
             encoded = required[index].SerializeToString()
-            with contextlib.suppress(VeclogError):
+            try:
                 await self.run_with_retries(
                     lambda: self._run_call(self._pick_gateway(), method, encoded, deadline, is_movable=False), deadline
                 )
+            except VeclogError as error:
+                errors[index] = error
 
         try:
             if required:
@@ -207,6 +210,7 @@ class Transport:
                 gateway.channel.close()
                 gateway.idle_channel.close()
             self._release_runtime()
+        return errors
 
     async def run_with_retries(self, run_attempt: Callable[[], Awaitable[Result]], deadline: float) -> Result:
         """Call run_attempt until it succeeds, its error is not retryable, or the monotonic deadline is near."""

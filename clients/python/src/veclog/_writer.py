@@ -1,6 +1,5 @@
 """Writes: deduplicated retries, splitting into requests, and the outcome of each row."""
 
-import collections
 import contextlib
 import enum
 import functools
@@ -10,8 +9,7 @@ import os
 import re
 import threading
 import time
-from collections.abc import Awaitable, Callable, Iterator, Sequence
-from typing import NamedTuple
+from collections.abc import Awaitable, Callable, Sequence
 
 import numpy as np
 
@@ -27,14 +25,13 @@ from ._errors import (
     VeclogError,
 )
 from ._insert_window import InsertWindow
+from ._producer import CloseRequests, Producer, WriteRequest
 from ._scheduler import MAX_INLINE_ROW_COUNT
 from ._session import Session
 from ._ticket import TicketHolder, read_clocks
 from ._token import Token, decode_token, encode_token
 from ._transport import EncodedFields, Transport
 from ._types import Collection, VectorType, WriteResult
-
-WriteRequest = api.InsertRequest | api.UpdateRequest | api.DeleteRequest
 
 # Keeps every attempt inside the log's deduplication window of 5 minutes.
 _MAX_WRITE_SECONDS = 240
@@ -44,8 +41,10 @@ _MAX_ROW_COUNT, _MAX_REQUEST_BYTES, _MAX_REQUEST_ID_BYTES = 10_000, (64 << 20) -
 # A switch of an alias waits this long. Its earlier target would keep accepting writes.
 _ALIAS_CACHE_SECONDS = 0.1
 _MIN_FILTER_DELETE_SECONDS = 60
-# After a log group has missed a fence, writes omit it for this long, and so do not wait for that group.
-_FENCE_RETRY_SECONDS = 10
+# The interval at which a write checks whether the older writes have ended.
+_PENDING_POLL_SECONDS = 0.01
+# Keeps the stored attributes of a fence's keys within one response, whatever their size.
+_FENCE_BATCH_SIZE = 1000
 # One of these errors that lists no rows implies that none was written.
 _REJECTIONS = (InvalidArgumentError, NotFoundError, OverloadedError, AccessDeniedError, UnimplementedError)
 
@@ -61,9 +60,9 @@ class _RowOutcome(enum.IntEnum):
 class _WriteOutcome:
     """Accumulates all attempts of all requests of one call. A slice selects the rows of one request."""
 
-    def __init__(self, row_count: int) -> None:
-        self._lock = threading.Lock()
-        self._rows = np.full(row_count, _RowOutcome.REFUSED, np.uint8)
+    def __init__(self, keys: list[str]) -> None:
+        self.keys, self._lock = keys, threading.Lock()
+        self._rows = np.full(len(keys), _RowOutcome.REFUSED, np.uint8)
         self._token: Token | None = None
         self._skipped_keys_by_start: dict[int, Sequence[str]] = {}
 
@@ -96,8 +95,8 @@ class _WriteOutcome:
     def may_have_written(self) -> bool:
         return bool(np.any(self._rows != _RowOutcome.REFUSED))
 
-    def has_unknown_rows(self, rows: slice) -> bool:
-        return _RowOutcome.UNKNOWN in self._rows[rows]
+    def list_unknown_keys(self, rows: slice) -> list[str]:
+        return [self.keys[rows.start + offset] for offset in np.flatnonzero(self._rows[rows] == _RowOutcome.UNKNOWN)]
 
     def is_acknowledged(self, rows: slice) -> bool:
         return bool(np.all(self._rows[rows] == _RowOutcome.ACKNOWLEDGED))
@@ -112,92 +111,12 @@ class _WriteOutcome:
         return error
 
 
-class _CloseRequests(NamedTuple):
-    """A required close ends a write with an unknown outcome. An optional one only frees retry table entries."""
-
-    required: list[api.CloseProducerRequest]
-    optional: list[api.CloseProducerRequest]
-
-
-class _Producer:
-    """Numbers requests so that the log can recognize a retry and reject a late attempt."""
-
-    def __init__(self) -> None:
-        self.id = os.urandom(16)
-        self._lock = threading.Lock()
-        self._last_sequence = 0
-        self._pending_sequences: collections.deque[int] = collections.deque()
-        # By collection ID: the highest sequence whose request has ended with unknown rows, and the highest
-        # that a later write has made every log group reject.
-        self._highest_abandoned: collections.Counter[str] = collections.Counter()
-        self._highest_fenced: collections.Counter[str] = collections.Counter()
-        # By collection ID: the monotonic time from which a write repeats a missed fence.
-        self._fence_retry_times: dict[str, float] = {}
-        # The collections whose retry tables may hold the producer.
-        self._written_names_by_id: dict[str, str] = {}
-
-    @contextlib.contextmanager
-    def reserve_sequence(self) -> Iterator[int]:
-        with self._lock:
-            sequence = self._last_sequence = self._last_sequence + 1
-            self._pending_sequences.append(sequence)
-        try:
-            yield sequence
-        finally:
-            with self._lock:
-                self._pending_sequences.remove(sequence)
-
-    def fill_header(self, request: WriteRequest, sequence: int, age_ms: int) -> None:
-        self._written_names_by_id[request.expected_id] = request.collection
-        header = request.producer
-        header.id, header.sequence, header.retry_age_ms = self.id, sequence, age_ms
-        with self._lock:
-            header.lowest_pending_sequence = self._pending_sequences[0]
-            is_fenced = self._highest_abandoned[request.expected_id] <= self._highest_fenced[request.expected_id]
-        is_fence_deferred = time.monotonic() < self._fence_retry_times.get(request.expected_id, -math.inf)
-        header.has_no_abandoned_writes = (is_fenced or is_fence_deferred) and request.HasField("write_ticket")
-
-    def record_success(self, request: WriteRequest) -> None:
-        # Only with a ticket does a success prove the fence.
-        has_fence = request.HasField("producer") and not request.producer.has_no_abandoned_writes
-        if has_fence and request.HasField("write_ticket"):
-            with self._lock:
-                self._highest_fenced |= collections.Counter(
-                    {request.expected_id: request.producer.lowest_pending_sequence - 1}
-                )
-
-    def record_error(self, request: WriteRequest, error: VeclogError) -> None:
-        if error.is_fence_missing:
-            self._fence_retry_times[request.expected_id] = time.monotonic() + _FENCE_RETRY_SECONDS
-
-    def record_abandonment(self, request: WriteRequest) -> None:
-        with self._lock:
-            self._highest_abandoned |= collections.Counter({request.expected_id: request.producer.sequence})
-
-    def build_close_requests(self, has_ticket: bool) -> _CloseRequests:
-        requests = _CloseRequests([], [])
-        with self._lock:
-            is_idle = not self._pending_sequences
-            for collection_id, name in self._written_names_by_id.copy().items():
-                highest_abandoned = self._highest_abandoned[collection_id]
-                is_fenced = is_idle and highest_abandoned <= self._highest_fenced[collection_id]
-                (requests.optional if is_fenced else requests.required).append(
-                    api.CloseProducerRequest(
-                        collection=name,
-                        producer_id=self.id,
-                        expected_id=collection_id,
-                        has_no_abandoned_writes=has_ticket and is_idle and not highest_abandoned,
-                    )
-                )
-        return requests
-
-
 class Writer:
     """Sends the writes of one Client."""
 
     def __init__(self, transport: Transport, session: Session, timeout: float) -> None:
         self._transport, self._session, self._timeout = transport, session, min(timeout, _MAX_WRITE_SECONDS)
-        self._producer, self._tickets = _Producer(), TicketHolder(transport)
+        self._producer, self._tickets = Producer(), TicketHolder(transport)
         # By producer ID: the closes of the deletes by filter that are running, and of those that have failed.
         self._running_deletes: dict[bytes, api.CloseProducerRequest] = {}
         self._abandoned_deletes: dict[bytes, api.CloseProducerRequest] = {}
@@ -223,7 +142,7 @@ class Writer:
             return WriteResult("")
         # The first request shares its deadline with the lookups of the collection's ID.
         deadline = time.monotonic() + self._timeout
-        outcome = _WriteOutcome(len(keys))
+        outcome = _WriteOutcome(keys)
         errors: list[VeclogError] = []
 
         def convert_rows(collection_id: str, rows: slice) -> tuple[WriteRequest, EncodedFields]:
@@ -294,7 +213,7 @@ class Writer:
             self._session.add_position(collection, position)
         return WriteResult(position, outcome.get_skipped_keys())
 
-    async def delete_matches(self, collection: str, filter: str, expected_id: str) -> WriteResult:
+    async def delete_matches(self, collection: str, filter: str, request_id: str, expected_id: str) -> WriteResult:
         """Delete by filter. Every attempt is a new evaluation of the same collection, until one has succeeded."""
         self._transport.check_process()
         deadline = time.monotonic() + max(self._timeout, _MIN_FILTER_DELETE_SECONDS)
@@ -304,9 +223,15 @@ class Writer:
                 earlier.collection = collection
                 await self._transport.call_method("CloseProducer", earlier, api.CloseProducerResponse, deadline)
                 self._abandoned_deletes.pop(earlier.producer_id, None)
+        request = api.DeleteRequest(
+            collection=collection, filter=filter, expected_id=expected_id, request_id=request_id
+        )
+        if abandoned := self._producer.get_highest_unfenced(expected_id):
+            # The filter may match any key of an abandoned write.
+            await self._wait_until_fenceable(abandoned, deadline)
+            await self._send_fence(request, ["any key"], deadline, requires_fence=True)
         # A long call would keep a shared producer from releasing retry table entries, and from fencing later calls.
         producer = api.Producer(id=os.urandom(16), sequence=1)
-        request = api.DeleteRequest(collection=collection, filter=filter, expected_id=expected_id, producer=producer)
         may_have_deleted = False
 
         async def run_attempt() -> api.WriteResponse:
@@ -323,7 +248,10 @@ class Writer:
                 raise
 
         closure = api.CloseProducerRequest(collection=collection, expected_id=expected_id, producer_id=producer.id)
-        self._running_deletes[producer.id], response = closure, None
+        response = None
+        if not request_id:
+            request.producer.CopyFrom(producer)
+            self._running_deletes[producer.id] = closure
         try:
             response = await self._transport.run_with_retries(run_attempt, deadline)
         except (InvalidArgumentError, OverloadedError) as error:
@@ -334,17 +262,16 @@ class Writer:
             vars(replacement).update(vars(error))
             raise replacement from None
         finally:
-            if response is None and may_have_deleted:
+            if response is None and may_have_deleted and not request_id:
                 self._abandoned_deletes[producer.id] = closure
-            del self._running_deletes[producer.id]
+            self._running_deletes.pop(producer.id, None)
         self._session.add_position(collection, response.position)
         return WriteResult(response.position, deleted_count=response.deleted_count)
 
-    def build_close_requests(self) -> _CloseRequests:
+    def build_close_requests(self) -> CloseRequests:
         """Return the requests that free the producer's retry table entries, which otherwise expire after 5 minutes."""
-        has_ticket = self._tickets.build_ticket() is not None
         deletes = self._running_deletes.copy() | self._abandoned_deletes.copy()
-        requests = self._producer.build_close_requests(has_ticket)
+        requests = self._producer.build_close_requests()
         requests.required.extend(deletes.values())
         return requests
 
@@ -396,13 +323,51 @@ class Writer:
         return message.id
 
     async def _attach_ticket(self, request: WriteRequest, deadline: float) -> None:
-        await self._tickets.refresh_ticket(deadline)
-        request.ClearField("write_ticket")
-        if (ticket := self._tickets.build_ticket()) is not None:
-            request.write_ticket.CopyFrom(ticket)
+        request.write_ticket.CopyFrom(await self._tickets.get_ticket(deadline))
+
+    async def _wait_until_fenceable(self, abandoned: int, deadline: float) -> None:
+        """Return once the lowest pending sequence exceeds the abandoned one."""
+        while (lowest_pending := self._producer.get_lowest_pending_sequence()) <= abandoned:
+            if time.monotonic() >= deadline:
+                error = UnavailableError(
+                    f"the call was not sent, because the client's write {abandoned} has an unknown outcome and could "
+                    f"replace its rows; that write is fenced once write {lowest_pending} has ended"
+                )
+                error.retryable = True
+                raise error
+            await self._transport.scheduler.sleep(_PENDING_POLL_SECONDS)
+
+    async def _send_fence(
+        self, later: WriteRequest, keys: list[str], deadline: float, *, requires_fence: bool = False
+    ) -> None:
+        """Pass the lowest pending sequence to the shards of keys, in deletes that skip every row.
+
+        This precedes the request later, which carries no such sequence of its own. With requires_fence, it succeeds
+        only once every log group has the sequence.
+        """
+        for start in range(0, len(keys), _FENCE_BATCH_SIZE):
+            batch, timeout = keys[start : start + _FENCE_BATCH_SIZE], deadline - time.monotonic()
+            fence = api.DeleteRequest(
+                collection=later.collection, expected_id=later.expected_id, keys=batch, condition="false"
+            )
+            try:
+                await self._send_with_retries(
+                    fence, (), slice(0, len(batch)), _WriteOutcome(batch), timeout, requires_fence=requires_fence
+                )
+            except VeclogError as error:
+                # These describe the fence, not the caller's rows.
+                error.refused_rows, error.unknown_rows, error.position = [], [], ""
+                raise
 
     async def _send_with_retries(
-        self, request: WriteRequest, encoded_fields: EncodedFields, rows: slice, outcome: _WriteOutcome, timeout: float
+        self,
+        request: WriteRequest,
+        encoded_fields: EncodedFields,
+        rows: slice,
+        outcome: _WriteOutcome,
+        timeout: float,
+        *,
+        requires_fence: bool = False,
     ) -> None:
         method = type(request).__name__.removesuffix("Request")
         # Only a successful attempt lists the skipped keys.
@@ -414,10 +379,9 @@ class Writer:
             nonlocal is_movable
             await self._attach_ticket(request, deadline)
             age_ms = int(1000 * min(start.get_age_seconds(), _MAX_WRITE_SECONDS))
-            if request.HasField("write_ticket"):
-                request.write_ticket.retry_age_ms = age_ms
+            request.write_ticket.retry_age_ms = age_ms
             if not request.request_id:
-                self._producer.fill_header(request, sequence, age_ms)
+                self._producer.fill_header(request, sequence, age_ms, requires_fence=requires_fence)
             try:
                 response = await self._transport.send_request(
                     method, request, api.WriteResponse, deadline, encoded_fields, is_movable=is_movable
@@ -425,7 +389,7 @@ class Writer:
             except VeclogError as error:
                 is_movable = is_movable and not isinstance(error, UnavailableError)
                 self._tickets.record_error(error)
-                self._producer.record_error(request, error)
+                self._producer.record_attempt(request, error)
                 outcome.add_failure(rows, error)
                 if may_skip_rows or not outcome.is_acknowledged(rows):
                     raise
@@ -434,14 +398,19 @@ class Writer:
                 raise
             else:
                 outcome.add_success(rows, response)
-                self._producer.record_success(request)
+                self._producer.record_attempt(request, None)
 
         def record_unknown_rows() -> None:
-            if outcome.has_unknown_rows(rows):
-                self._producer.record_abandonment(request)
+            if request.HasField("producer") and (unknown_keys := outcome.list_unknown_keys(rows)):
+                self._producer.record_abandoned_write(request, unknown_keys)
 
+        keys = outcome.keys[rows]
+        if request.request_id and self._producer.get_highest_unfenced(request.expected_id):
+            await self._send_fence(request, keys, deadline)
         with self._producer.reserve_sequence() as sequence, contextlib.ExitStack() as on_exit:
             on_exit.callback(record_unknown_rows)
+            abandoned = self._producer.find_abandoned_sequence(request.expected_id, keys, sequence)
+            await self._wait_until_fenceable(abandoned, deadline)
             if method != "Insert":
                 return await self._transport.run_with_retries(run_attempt, deadline)
             window = self._insert_windows.setdefault(request.collection, InsertWindow(self._transport.scheduler))
