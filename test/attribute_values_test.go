@@ -13,6 +13,8 @@ import (
 
 	"github.com/gunnarsen-visual/veclog/client"
 	"github.com/gunnarsen-visual/veclog/internal/admin/devcluster"
+	"github.com/gunnarsen-visual/veclog/internal/cluster/feature"
+	"github.com/gunnarsen-visual/veclog/internal/cluster/rpc/metapb"
 	"github.com/gunnarsen-visual/veclog/test/harness"
 )
 
@@ -51,6 +53,7 @@ func TestAttributeValuesThroughBothTransports(t *testing.T) {
 			`attributes.camera.make == "Leica"`:                    "http",
 			`18446744073709551615u in attributes.camera.serials`:   "http",
 			`attributes.camera.serials.exists(serial, serial < 0)`: "grpc",
+			`attributes.camera.serials[1] == null`:                 "http",
 			`!has(attributes.owner)`:                               "http",
 			`attributes.ratio >= 0.7`:                              "grpc",
 			`key.matches("^h")`:                                    "http",
@@ -62,7 +65,7 @@ func TestAttributeValuesThroughBothTransports(t *testing.T) {
 		}
 		expected := map[string]any{
 			"id": int64(1<<53 + 1), "embargo": "2026-01-01T07:00:00-08:00",
-			"camera": map[string]any{"make": "Leica", "serials": []any{4.0, uint64(math.MaxUint64)}},
+			"camera": map[string]any{"make": "Leica", "serials": []any{4.0, nil, uint64(math.MaxUint64)}},
 		}
 		require.Equal(t, expected, getRows(t, cluster.Client, collection.Name, "http")[0].Attributes)
 		require.Equal(t, expected, searchHits(t, cluster.Client, collection.Name, client.Query{Key: "http"})[0].Attributes)
@@ -78,4 +81,40 @@ func TestAttributeValuesThroughBothTransports(t *testing.T) {
 	cluster.DeleteNodeData("query")
 	cluster.StartNodes()
 	verifyReads()
+}
+
+func TestNullListElementsAreRefusedUntilTheUpgradeCompletes(t *testing.T) {
+	t.Parallel()
+	cluster := harness.StartCluster(t, devcluster.Config{MetaNodeCount: 1, LogNodeCount: 1})
+	holdEmptyClusterAtVersion(t, cluster, feature.Version4)
+	cluster.CreateCollection(client.Collection{Dimension: 1, ShardCount: 1, AttributeTypes: map[string]string{"shop.prices": "list<integer>", "shop.name": "string"}})
+	requireCommand(t, cluster, "insert", "test", "a", "--vector", "1", "--attributes", `{"shop": {"prices": [1], "name": null}}`)
+	const values = `{"shop.prices": [1, null, 3]}`
+	writes := [][]string{
+		{"insert", "test", "b", "--vector", "1", "--attributes", values},
+		{"insert", "test", "c", "--vector", "1", "--attributes", values, "--condition", "null in new.shop.prices"},
+		{"update", "test", "a", "--set", values},
+	}
+	for _, arguments := range writes {
+		_, err := cluster.RunCommand(arguments...)
+		require.ErrorContains(t, err, "rows[0]: a list has a null element, which requires feature version 5")
+	}
+	rows := getRows(t, cluster.Client, "test", "a", "b", "c")
+	require.Len(t, rows, 1)
+	require.Equal(t, map[string]any{"shop": map[string]any{"prices": []any{1.0}}}, rows[0].Attributes)
+
+	metadata, _ := cluster.OpenMetadata()
+	metadata.RegisterNode(t.Context(), &metapb.Node{Name: "old", FeatureVersion: uint32(feature.Latest)})
+	harness.WaitUntil(t, "the feature version rises", func() bool {
+		status, err := cluster.Client.GetStatus(t.Context())
+		return err == nil && status.FeatureVersion == uint32(feature.Latest)
+	})
+	for _, arguments := range writes {
+		requireCommand(t, cluster, arguments...)
+	}
+	// An update of another attribute decodes and encodes the stored list.
+	requireCommand(t, cluster, "update", "test", "a", "b", "c", "--set", `{"shop.name": "n"}`, "--condition", "attributes.shop.prices[2] == 3")
+	output, err := cluster.RunCommand("get", "test", "a", "b", "c", "--consistency", "strong")
+	require.NoError(t, err)
+	require.Equal(t, 3, strings.Count(output, `{"shop":{"name":"n","prices":[1,null,3]}}`), output)
 }

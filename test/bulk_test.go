@@ -20,7 +20,7 @@ import (
 func TestExportRoundTripsThroughEveryFormat(t *testing.T) {
 	t.Parallel()
 	cluster, directory := harness.StartCluster(t, devcluster.Config{}), t.TempDir()
-	expected := []string{`{ "key":"a\n<é>","vector":[-0,1e-30],"attributes":{"empty":[],"large":1e+18,"safe":false,"tags":["x",""],"title":"","zero":0}}`}
+	expected := []string{`{ "key":"a\n<é>","vector":[-0,1e-30],"attributes":{"empty":[],"large":1e+18,"prices":[1,null,[null]],"safe":false,"tags":["x",null,""],"title":"","zero":0}}`}
 	for index := range 12_000 {
 		expected = append(expected, fmt.Sprintf(`{ "key":"photo-%05d","vector":[%[1]d,0.1]}`, index))
 	}

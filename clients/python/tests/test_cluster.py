@@ -293,12 +293,15 @@ def test_empty_batches_change_nothing(client: veclog.Client, collection: str) ->
         client.insert(collection, ["a"], [])
 
 
-def test_missing_value_markers_are_absent(client: veclog.Client, collection: str) -> None:
+def test_missing_value_markers_are_absent_fields_and_null_elements(client: veclog.Client, collection: str) -> None:
     markers = [None, np.nan, np.float32("nan"), pandas.NA, pandas.NaT, np.datetime64("NaT", "s"), np.ma.masked]
     values = {"list": [*markers, 2**60 + 1], **{str(index): marker for index, marker in enumerate(markers)}}
     client.insert(collection, ["a", "b"], [[1, 2], [3, 4]], pandas.Series([values, np.nan]))
     rows = client.get(collection, ["a", "b"])
-    assert (rows.attributes, rows.vectors.tolist()) == ([{"list": [2**60 + 1]}, {}], [[1, 2], [3, 4]])
+    assert (rows.attributes, rows.vectors.tolist()) == (
+        [{"list": [*[None] * len(markers), 2**60 + 1]}, {}],
+        [[1, 2], [3, 4]],
+    )
     assert client.search(collection, key="a", top_k=1).attributes == rows.attributes[:1]
 
 

@@ -237,7 +237,9 @@ TYPED_VALUES: dict[str, tuple[Any, veclog.AttributeValue]] = {
     "large_double": (1e17, 1e17),
     "decimal": (Decimal("19.90"), 19.9),
     "large_decimal": (Decimal("9007199254740993.00"), 2**53 + 1),
-    "integers": ([4, None, 2**60 + 1, 7], [4, 2**60 + 1, 7]),
+    "integers": ([4, None, 2**60 + 1, 7], [4, None, 2**60 + 1, 7]),
+    "strings": ([None, "a"], [None, "a"]),
+    "objects": ([None, {"sizes": [1.5, float("nan")]}], [None, {"sizes": [1.5, None]}]),
     "object": (
         {"make": "x", "lens": {"serials": [2**60 + 1]}, "unset": None},
         {"make": "x", "lens": {"serials": [2**60 + 1]}},

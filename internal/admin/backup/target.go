@@ -18,7 +18,7 @@ func claimTarget(ctx context.Context, config Config) (isNew bool, err error) {
 	if err != nil {
 		return false, err
 	}
-	if err := feature.RequireMinimum(feature.Version(status.FeatureVersion)); err != nil {
+	if err := feature.Require(feature.Version(status.FeatureVersion), feature.Minimum); err != nil {
 		return false, err
 	}
 	recordTarget := func(checkOnly bool) (wasRecorded bool, err error) {

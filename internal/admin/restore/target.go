@@ -61,7 +61,8 @@ func prepareTargets(ctx context.Context, config Config, sources []*sourceCollect
 }
 
 func checkTargetCluster(ctx context.Context, config Config, status *veclogv1.GetStatusResponse) error {
-	if err := feature.RequireMinimum(feature.Version(status.FeatureVersion)); err != nil {
+	// A source does not record which formats its rows use, and an earlier query node would misread a null list element.
+	if err := feature.Require(feature.Version(status.FeatureVersion), feature.Latest); err != nil {
 		return err
 	}
 	if config.TargetStore == nil {

@@ -179,7 +179,7 @@ func (p *jsonParser) readValue() (any, error) {
 }
 
 // formatAttribute returns a value in a form that survives an import. encoding/json would write a large double as an
-// integer, which is imported as an exact one, and a nil list as null, which is skipped.
+// integer, which is imported as an exact one, and a nil list as null.
 func formatAttribute(value any) any {
 	switch typed := value.(type) {
 	case float64:

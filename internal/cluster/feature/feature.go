@@ -27,10 +27,11 @@ const (
 	Latest = Version5
 )
 
-// RequireMinimum returns an error if a command of this build cannot work with a running cluster of the given version.
-func RequireMinimum(clusterVersion Version) error {
-	if clusterVersion < Minimum {
-		return fmt.Errorf("the cluster has feature version %d, expected at least %d; upgrade it, or run the command of its own release", max(clusterVersion, Version1), Minimum)
+// Require returns an error if a command needs a higher version than that of the running cluster.
+func Require(clusterVersion, requiredVersion Version) error {
+	if clusterVersion < requiredVersion {
+		return fmt.Errorf("the cluster has feature version %d, expected at least %d; complete its upgrade, or run the command of its own release",
+			max(clusterVersion, Version1), requiredVersion)
 	}
 	return nil
 }

@@ -25,7 +25,7 @@ func generateValue(depth int) *rapid.Generator[any] {
 	}
 	if depth > 0 {
 		nested := generateValue(depth - 1)
-		list := rapid.Map(rapid.SliceOfN(nested, 0, 3), func(elements []any) any { return append(elements, true) })
+		list := rapid.Map(rapid.SliceOfN(rapid.OneOf(nested, rapid.Just[any](nil)), 0, 3), func(elements []any) any { return append(elements, true) })
 		choices = append(choices, list, rapid.MapOfN(rapid.String(), nested, 0, 3).AsAny())
 	}
 	return rapid.OneOf(choices...)
@@ -103,7 +103,8 @@ func TestJSONPreservesEveryValue(t *testing.T) {
 func TestEncodingIsStable(t *testing.T) {
 	for expected, fields := range map[string]map[string]any{
 		"": {"a": nil},
-		"\x01\x01a\x04x\x01b\x09\x3f\xf8\x01c\x06\x01\x01d\x0f\x01y\x00": {"a": "x", "b": 1.5, "c": true, "d": []any{"y", nil, ""}, "e": nil},
+		"\x01\x01a\x04x\x01b\x09\x3f\xf8\x01c\x06\x01\x01d\x0f\x01y\x00": {"a": "x", "b": 1.5, "c": true, "d": []any{"y", ""}, "e": nil},
+		"\x02\x01d\x1a\x06\x04y\x06\x08\x00":                             {"d": []any{"y", nil, ""}},
 		"\x02\x01a\x0a\x04\x10\x01b\x0a\x05\x80":                         {"a": 1 << 60, "b": uint64(1 << 63)},
 		"\x02\x01a\x16\x06\x05\x40\x04x\x01b\x12\x07\x01c\x02":           {"a": []any{2, "x"}, "b": map[string]bool{"c": false}},
 	} {
@@ -129,8 +130,8 @@ func TestGoValues(t *testing.T) {
 		{licence("editorial"), "editorial"},
 		{time.Date(2026, 1, 1, 7, 0, 0, 5e8, time.FixedZone("", -8*3600)), "2026-01-01T15:00:00.500000000Z"},
 		{1500 * time.Millisecond, 1.5},
-		{[]*int{new(4), nil}, []any{4.0}},
-		{[]any{nil}, []string{}},
+		{[]*int{new(4), nil}, []any{4.0, nil}},
+		{[]any{nil}, []any{nil}},
 		{map[licence]any{"a": nil}, map[string]any{}},
 		{(*string)(nil), nil},
 	} {
@@ -173,7 +174,7 @@ func TestExactIntegersMustMatchValues(t *testing.T) {
 	require.NoError(t, err)
 	actual, err := DecodeMap(data)
 	require.NoError(t, err)
-	require.Equal(t, map[string]any{"id": int64(1<<53 + 1), "ids": []any{0.0, int64(1<<53 + 1)}, "text": "1"}, actual)
+	require.Equal(t, map[string]any{"id": int64(1<<53 + 1), "ids": []any{nil, 0.0, int64(1<<53 + 1)}, "text": "1"}, actual)
 
 	for _, exactIntegers := range []string{
 		`{"id": "9007199254740995"}`, `{"id": 9007199254740993}`, `{"id": "x"}`, `{"id": ""}`, `{"id": {}}`, `{"text": "1"}`, `{"absent": "0"}`,

@@ -30,7 +30,7 @@ func validateValue(value Value, depth int) error {
 	switch {
 	case depth > MaxDepth:
 		return fmt.Errorf("%w: %w", ErrMalformed, ErrTooDeep)
-	case value.Kind > KindObject:
+	case value.Kind > KindNull:
 		return fmt.Errorf("%w: unsupported kind %d", ErrMalformed, value.Kind)
 	case !value.IsContainer():
 		return nil
@@ -74,6 +74,8 @@ func decodeValue(value Value) node {
 		return newInt64Node(int64(value.Uint64()))
 	case KindUint64:
 		return newUint64Node(value.Uint64())
+	case KindNull:
+		return node{value: structpb.NewNullValue()}
 	case KindObject:
 		return decodeFields(value).buildNode()
 	default:

@@ -106,6 +106,8 @@ func (e *encoder) appendValue(n node, depth int) error {
 		return err
 	}
 	switch typed := n.value.GetKind().(type) {
+	case nil, *structpb.Value_NullValue:
+		e.insertHeader(len(e.buffer), KindNull)
 	case *structpb.Value_StringValue:
 		e.buffer = append(appendHeader(e.buffer, KindString, len(typed.StringValue)), typed.StringValue...)
 	case *structpb.Value_NumberValue:
@@ -181,17 +183,14 @@ func (e *encoder) appendElements(list node, depth int) (kind Kind, err error) {
 	kind = KindStringList
 	values := list.value.GetListValue().GetValues()
 	for _, value := range values {
-		if _, isString := value.GetKind().(*structpb.Value_StringValue); !isString && !isNull(value) {
+		if _, isString := value.GetKind().(*structpb.Value_StringValue); !isString {
 			kind = KindList
 		}
 	}
 	for index := 0; index < len(values) && !e.isOversized(); index++ {
-		switch element := list.getElement(index); {
-		case isNull(element.value):
-			err = checkNode(element)
-		case kind == KindStringList:
+		if element := list.getElement(index); kind == KindStringList {
 			e.buffer, err = protowire.AppendString(e.buffer, element.value.GetStringValue()), checkNode(element)
-		default:
+		} else {
 			err = e.appendValue(element, depth)
 		}
 		if err != nil {

@@ -52,6 +52,8 @@ func appendJSONValue(buffer []byte, value Value) ([]byte, error) {
 		return AppendJSONDouble(buffer, value.Number().Rounded), nil
 	case KindInt64, KindUint64:
 		return appendInteger(buffer, value), nil
+	case KindNull:
+		return append(buffer, "null"...), nil
 	case KindObject:
 		return appendJSONObject(buffer, value)
 	default:

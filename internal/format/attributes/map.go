@@ -157,15 +157,16 @@ func convertGoList(list reflect.Value, depth int) (node, error) {
 		if err != nil {
 			return node{}, prependIndex(err, index)
 		}
-		if element.value != nil {
-			builder.appendElement(element)
+		if element.value == nil {
+			element.value = structpb.NewNullValue()
 		}
+		builder.appendElement(element)
 	}
 	return builder.buildNode(), nil
 }
 
 // ToMap converts a decoded object to Go values, or to nil if it is empty. A value is a string, bool, float64,
-// []string (also for an empty list), []any or map[string]any. An exact integer is an int64, or a uint64 from 2^63 on.
+// []string (also for an empty list), []any or map[string]any, and a list element can be nil. An exact integer is an int64, or a uint64 from 2^63 on.
 func ToMap(object Object) map[string]any {
 	if len(object.Values.GetFields()) == 0 {
 		return nil

@@ -30,23 +30,7 @@ func AppendProtobuf(buffer, data []byte, valuesField, exactIntegersField protowi
 	return writer.buffer, nil
 }
 
-func hasExactInteger(value Value) bool {
-	switch value.Kind {
-	case KindList:
-		for element := range value.Members() {
-			if hasExactInteger(element) {
-				return true
-			}
-		}
-	case KindObject:
-		for _, field := range value.Fields() {
-			if hasExactInteger(field) {
-				return true
-			}
-		}
-	}
-	return value.Kind == KindInt64 || value.Kind == KindUint64
-}
+func hasExactInteger(value Value) bool { return value.containsKind(KindInt64, KindUint64) }
 
 // structWriter writes Object.Values, or Object.ExactIntegers if isExact is set.
 type structWriter struct {
@@ -101,9 +85,7 @@ func (w *structWriter) appendList(list Value) {
 			continue
 		}
 		for ; omittedCount > 0; omittedCount-- {
-			nullStart := w.beginField(elementField)
-			w.appendVarint(nullField, 0)
-			w.endField(nullStart)
+			w.appendValue(elementField, Value{Kind: KindNull})
 		}
 		w.appendValue(elementField, element)
 	}
@@ -117,6 +99,8 @@ func (w *structWriter) appendValue(number protowire.Number, value Value) {
 		w.appendBytes(stringField, value.Bytes())
 	case value.Kind == KindBool:
 		w.appendVarint(boolField, protowire.EncodeBool(value.Bool()))
+	case value.Kind == KindNull:
+		w.appendVarint(nullField, 0)
 	case value.Kind == KindObject:
 		w.appendStruct(structField, value)
 	case value.IsContainer():

@@ -6,6 +6,7 @@ import (
 	"encoding/binary"
 	"iter"
 	"math"
+	"slices"
 
 	"google.golang.org/protobuf/encoding/protowire"
 )
@@ -33,6 +34,8 @@ const (
 	KindUint64
 	KindList
 	KindObject
+	// KindNull is only an element of a KindList, because a null field is absent. It needs feature version 5.
+	KindNull
 )
 
 // Value is a view of one encoded attribute value.
@@ -50,6 +53,28 @@ func GetRoot(data []byte) Value {
 		return Value{Kind: KindObject}
 	}
 	return Value{KindObject, data[1:]}
+}
+
+// HasNullElement reports whether a list at any depth of v has a null element.
+func (v Value) HasNullElement() bool { return v.containsKind(KindNull) }
+
+// containsKind reports whether v, or a value at any depth inside it, has one of kinds. It skips the elements of a KindStringList.
+func (v Value) containsKind(kinds ...Kind) bool {
+	switch v.Kind {
+	case KindList:
+		for element := range v.Members() {
+			if element.containsKind(kinds...) {
+				return true
+			}
+		}
+	case KindObject:
+		for _, field := range v.Fields() {
+			if field.containsKind(kinds...) {
+				return true
+			}
+		}
+	}
+	return slices.Contains(kinds, v.Kind)
 }
 
 // NewString returns a KindString value that aliases text.

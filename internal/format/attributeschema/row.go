@@ -10,7 +10,7 @@ import (
 )
 
 // BindRow returns a row's encoded attributes with each dotted name moved to its path, or an error for the first
-// attribute that is undeclared or has another type. Any declared attribute may be absent.
+// attribute that is undeclared or has another type. Any declared attribute may be absent, and any list element null.
 func (s *Schema) BindRow(encodedAttributes []byte) (_ []byte, err error) {
 	if s == nil {
 		return encodedAttributes, nil
@@ -74,7 +74,7 @@ func (t Type) findMismatchedElement(list attributes.Value) string {
 	elementType, _ := t.GetElement()
 	index := 0
 	for element := range list.Members() {
-		if !elementType.acceptsValue(element) {
+		if element.Kind != attributes.KindNull && !elementType.acceptsValue(element) {
 			return fmt.Sprintf("element %d is %s", index, formatValue(element))
 		}
 		index++

@@ -31,7 +31,7 @@ func TestRowsAreChecked(t *testing.T) {
 	}
 	valid := encodeRow(object{
 		"licence": "2026-01-31", "width": uint64(1<<63 + 1), "price": 3, "safe": false, "taken": "2026-01-31", "tags": []any{}, "absent": nil,
-		"faces": []any{object{"x": 1}}, "camera": object{"lens": object{"length": 3.5}}, "extra": object{"any": []int{1}},
+		"faces": []any{nil, object{"x": 1}}, "camera": object{"lens": object{"length": 3.5}}, "extra": object{"any": []int{1}},
 	})
 	require.NoError(t, checkRow(schema, valid))
 	require.NoError(t, checkRow(schema, nil))
@@ -53,7 +53,7 @@ func TestRowsAreChecked(t *testing.T) {
 		`attribute "licence": value is a list, expected type string`:                           {"licence": []string{"a"}},
 		`attribute "taken": value is "2026-02-30", expected type timestamp`:                    {"taken": "2026-02-30"},
 		`attribute "tags": value is an object, expected type list<string>`:                     {"tags": object{"a": 1}},
-		`attribute "tags": element 1 is 9007199254740993, expected type list<string>`:          {"tags": []any{"a", 1<<53 + 1}},
+		`attribute "tags": element 2 is 9007199254740993, expected type list<string>`:          {"tags": []any{"a", nil, 1<<53 + 1}},
 		`attribute "camera": value is "Leica", expected type object`:                           {"camera": "Leica"},
 	} {
 		require.EqualError(t, checkRow(schema, encodeRow(row)), message)

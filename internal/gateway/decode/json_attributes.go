@@ -74,9 +74,10 @@ func (r *attributeReader) readFields(depth int) (map[string]any, error) {
 func (r *attributeReader) readElements(depth int) (elements []any, err error) {
 	err = r.readArray(attributes.MaxSize, func() error {
 		element, err := r.readValue(depth)
-		if element != nil {
-			elements = append(elements, element)
+		if element == nil && err == nil {
+			err = r.addSize(1)
 		}
+		elements = append(elements, element)
 		return err
 	})
 	return elements, err

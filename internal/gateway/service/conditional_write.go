@@ -54,6 +54,9 @@ func (w *Writer) writeConditionally(ctx context.Context, target *backend.Collect
 		return w.deleteMatches(ctx, target, request.(*veclogv1.DeleteRequest), attempt)
 	}
 	parsed, err := parseConditionalWrite(ctx, request, target)
+	if err == nil {
+		err = w.checkRowFormats(parsed.Rows)
+	}
 	if err != nil {
 		return nil, err
 	}

@@ -5,6 +5,8 @@ import (
 
 	"github.com/gunnarsen-visual/veclog/internal/base/limits"
 	"github.com/gunnarsen-visual/veclog/internal/base/shard"
+	"github.com/gunnarsen-visual/veclog/internal/cluster/feature"
+	"github.com/gunnarsen-visual/veclog/internal/format/attributes"
 	"github.com/gunnarsen-visual/veclog/internal/format/record"
 	"github.com/gunnarsen-visual/veclog/internal/gateway/apierror"
 	"github.com/gunnarsen-visual/veclog/internal/gateway/backend"
@@ -51,6 +53,21 @@ func buildInsertRows(request *decode.Insert, target *backend.Collection) ([]reco
 		rows[index] = record.Row{Key: aliasBytes(row.Key), Attributes: storedAttributes, Vector: storedVector}
 	}
 	return rows, bindDeclaredRows(target.Attributes, rows, "attributes")
+}
+
+// checkRowFormats refuses rows that a node of the previous release would misread.
+func (w *Writer) checkRowFormats(rows []record.Row) error {
+	version := w.Catalog.GetState().FeatureVersion
+	if version >= feature.Version5 {
+		return nil
+	}
+	for index, row := range rows {
+		if attributes.GetRoot(row.Attributes).HasNullElement() {
+			return apierror.NewInvalid("rows[%d]: a list has a null element, which requires feature version %d, but the cluster has %d; "+
+				"complete the upgrade, or remove the element (key %.64q)", index, feature.Version5, version, string(row.Key))
+		}
+	}
+	return nil
 }
 
 func buildDeleteRows(keys []string) ([]record.Row, error) {

@@ -160,7 +160,9 @@ func (w *Writer) prepareWrite(target *backend.Collection, request WriteRequest, 
 		if prepared.ticket, err = admitInsert(target, now, typed.Rows, admission.RequestOverheadBytes+request.SizeVT()); err != nil {
 			return preparedWrite{}, err
 		}
-		prepared.rows, err = buildInsertRows(typed, target)
+		if prepared.rows, err = buildInsertRows(typed, target); err == nil {
+			err = w.checkRowFormats(prepared.rows)
+		}
 	case *veclogv1.DeleteRequest:
 		prepared.rows, err = buildDeleteRows(typed.Keys)
 	}

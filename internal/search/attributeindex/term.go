@@ -13,6 +13,7 @@ import (
 // Term encodes a value as a tag and a payload, so that values with one tag order as their terms do.
 // A row has exactly one term with a tag below tagInstant. A time also has the term of its instant. A list
 // also has the terms of its elements, and an object those of its names, each prefixed with tagElement.
+// A null element has tagContainer, like a nested list or object, because no selector looks up either.
 type Term string
 
 const (

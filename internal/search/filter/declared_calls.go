@@ -274,7 +274,7 @@ func (c *declarationChecker) requireEquatable(left, right typedValue) {
 	}
 }
 
-// equateInstants converts an operand that is certain to be a time. timestamp() of any other value would be an evaluation error.
+// equateInstants converts an operand that is certain to be a time or null. timestamp() of any other value would be an evaluation error.
 func (c *declarationChecker) equateInstants(left, right typedValue) {
 	pairs := [...][2]typedValue{{left, right}, {right, left}}
 	form := toDynamicInstant
@@ -282,7 +282,12 @@ func (c *declarationChecker) equateInstants(left, right typedValue) {
 		form = toInstant
 	}
 	for _, pair := range pairs {
-		if pair[0].isAlwaysTime() && c.edits.addConversion(pair[0].source, form) {
+		if pair[0].isAlwaysTime() && !pair[0].mayBeNull && c.edits.addConversion(pair[0].source, form) {
+			return
+		}
+	}
+	for _, pair := range pairs {
+		if pair[0].isAlwaysTime() && c.edits.addConversion(pair[0].source, toNullableInstant) {
 			return
 		}
 	}

@@ -101,6 +101,10 @@ func convertToString(value ref.Val) ref.Val {
 	if number, isDouble := value.(types.Double); isDouble && math.Abs(float64(number)) >= 1e-6 && math.Abs(float64(number)) < 1e21 {
 		return types.String(strconv.FormatFloat(float64(number), 'f', -1, 64))
 	}
+	if value == types.NullValue {
+		// Standard CEL has no string(null), but ConvertToType would return "null".
+		return types.NoSuchOverloadErr()
+	}
 	return value.ConvertToType(types.StringType)
 }
 

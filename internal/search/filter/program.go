@@ -223,6 +223,8 @@ func convertToCEL(value attributes.Value) ref.Val {
 		return types.Int(value.Uint64())
 	case attributes.KindUint64:
 		return types.Uint(value.Uint64())
+	case attributes.KindNull:
+		return types.NullValue
 	case attributes.KindStringList, attributes.KindList:
 		var elements []ref.Val
 		for element := range value.Members() {

@@ -19,7 +19,7 @@ type grammar struct {
 	values                    []any
 }
 
-// standardGrammar has the values of attribute format 1, on which a filter means what it does in standard CEL.
+// standardGrammar has the values on which a filter means what it does in standard CEL.
 var standardGrammar = grammar{
 	operands: []string{"attributes.a", `attributes["a"]`, "attributes.b"},
 	literals: []string{`""`, `"a"`, `"ab"`, `"é"`, `"2024"`, "0", "1", "-1", "1.0", "0.5", "-0.0", "1u", "9007199254740992", "true", "false", `["a"]`, `b"a"`},
@@ -28,10 +28,11 @@ var standardGrammar = grammar{
 		"has(attributes.a) == true", "$A.$F($S)", "$A $O $A", "size($A) $O 1", "$A.a == $L", "$A == $L || $A == $L || $A in [$L]",
 		"$A != $L && $A != $L && $A != $L", "$A $X $A $O $L", "$A $X 2.0 $O $L", "$A.exists(key, key $O $L)", `$A.matches("^a.")`,
 		`timestamp($A) $O timestamp("2024-03-01T10:00:00Z")`, "$A.$Q(t, t in [$L, $S])", "[$S, $L].$Q(t, t in $A)",
+		"null in $A", "$A.$Q(t, t == null)", "$A[0] != null", "$A[1] $O $L", "$A.$Q(t, t $O $L)",
 	},
 	values: []any{
 		nil, "", "a", "a\x00", "ab", "é", "2024-03-01T11:00:00+01:00", 0.0, math.Copysign(0, -1), 1.0, -1.0, 0.5, float64(1 << 53), true, false,
-		[]any{}, []any{"a"}, []any{"a", "a"}, []any{"b", ""},
+		[]any{}, []any{"a"}, []any{"a", "a"}, []any{"b", ""}, []any{nil}, []any{nil, "a", 1.0},
 	},
 }
 
@@ -64,7 +65,7 @@ var loopGrammar = grammar{
 		"$A.$Q(key, key == $S)", "$A.$Q(attributes, attributes.a == $L)", "$A.$Q(attributes, $S in attributes)", "$A.$Q(t, t.$Q(t, t == $S))",
 		"$A.exists_one(t, t == $S)", "[$S, $L, $T].$Q(t, t in $A)", "[].$Q(t, t in $A)", "[$S].$Q(t, key in $A)", "[$S].$Q(attributes, attributes in $A)",
 	},
-	values: slices.Concat(fullGrammar.values, []any{[]any{true}, []any{false, "a"}, []any{map[string]any{"a": 1}, map[string]any{"b": 1}}, []any{"a", "b", "2024-03-01"}}),
+	values: slices.Concat(fullGrammar.values, []any{[]any{true}, []any{false, "a"}, []any{nil, "2024-03-01", map[string]any{"a": 1}}, []any{map[string]any{"a": 1}, map[string]any{"b": 1}}, []any{"a", "b", "2024-03-01"}}),
 }
 
 var (
@@ -205,8 +206,8 @@ func TestValueSemantics(t *testing.T) {
 		`attributes.ratio >= 0.7`:                                                             outcomeTrue,
 		`4 in attributes.ids`:                                                                 outcomeTrue,
 		`9007199254740992 in attributes.ids`:                                                  outcomeFalse,
-		`attributes.ids == [4, 9007199254740993]`:                                             outcomeTrue,
-		`attributes.ids == [4, 9007199254740992.0]`:                                           outcomeFalse,
+		`attributes.ids == [4, null, 9007199254740993]`:                                       outcomeTrue,
+		`attributes.ids == [4, null, 9007199254740992.0]`:                                     outcomeFalse,
 		`attributes.camera.lens.mm < 50`:                                                      outcomeTrue,
 		`attributes.camera.model == "M6"`:                                                     outcomeError,
 		`has(attributes.scanner.make)`:                                                        outcomeFalse,

@@ -16,7 +16,9 @@ var (
 	toInstant = conversion{" timestamp(", ")"}
 	// toDynamicInstant passes the type checker beside an operand of any type, but needs the interpreter.
 	toDynamicInstant = conversion{" dyn(timestamp(", "))"}
-	toInstantList    = conversion{"", ".map(t, dyn(timestamp(t)))"}
+	// toInstantList keeps null elements, for which timestamp() is an error. toNullableInstant does so for one element.
+	toInstantList     = conversion{"", ".map(t, dyn(t) == null ? dyn(null) : dyn(timestamp(t)))"}
+	toNullableInstant = conversion{" [", "]" + toInstantList.suffix + "[0]"}
 )
 
 // textEdits puts subexpressions inside timestamp(), and expands dotted names. It edits the text, which is what query nodes receive:

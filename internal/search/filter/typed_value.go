@@ -37,6 +37,8 @@ type typedValue struct {
 	declaresFields, isUnresolved bool
 	// mayBeOtherText is set for a value that is a time in only some evaluations.
 	mayBeOtherText bool
+	// mayBeNull is set for a value that can be an element of a stored list.
+	mayBeNull bool
 }
 
 var (
@@ -144,7 +146,7 @@ func (v typedValue) getMember() typedValue {
 		return newStoredValue(attributeschema.String, "a name in "+v.String())
 	default:
 		member := newStoredValue(element, "an element of "+v.String())
-		member.container, member.isUnresolved = v.source, v.isUnresolved
+		member.container, member.isUnresolved, member.mayBeNull = v.source, v.isUnresolved, true
 		return member
 	}
 }
@@ -188,6 +190,7 @@ func joinValues(left, right typedValue) typedValue {
 	joined.isUnresolved = !joined.isAttribute && (left.isUnresolved || right.isUnresolved || left.hasTypedFields() || right.hasTypedFields()) ||
 		joined.valueType == attributeschema.Any && (left.mayHoldTimeText() || right.mayHoldTimeText())
 	joined.mayBeOtherText = !left.isAlwaysTime() || !right.isAlwaysTime()
+	joined.mayBeNull = left.mayBeNull || right.mayBeNull
 	return joined
 }
 

@@ -10,7 +10,7 @@ from collections.abc import Iterable, Mapping
 from typing import Any
 
 import numpy as np
-from google.protobuf.struct_pb2 import ListValue, Struct, Value
+from google.protobuf.struct_pb2 import NULL_VALUE, ListValue, Struct, Value
 
 from . import veclog_pb2 as api
 from ._errors import InvalidArgumentError
@@ -62,8 +62,7 @@ def _encode_list(message: ListValue, values: Iterable[object], depth: int) -> li
     add_element, exact_integers = message.values.add, []
     for index, value in enumerate(values):
         try:
-            if (value := _convert_value(value)) is not None:
-                exact_integers.append(_encode_value(add_element(), value, depth) or None)
+            exact_integers.append(_encode_value(add_element(), _convert_value(value), depth) or None)
         except (_InvalidValueError, TypeError, ValueError, OverflowError) as error:
             raise _prepend_path(str(index), error) from None
     return exact_integers if any(exact_integers) else None
@@ -88,6 +87,8 @@ def _encode_value(message: Value, value: object, depth: int) -> object:
                 return str(int(value))
             if float(value) != value:
                 raise ValueError(f"integer {value} exceeds 64 bits; store it as a string")
+    elif value is None:
+        message.null_value = NULL_VALUE
     elif depth == _MAX_DEPTH:
         raise ValueError(f"nesting exceeds the limit of {_MAX_DEPTH} levels")
     elif isinstance(value, list | tuple | np.ndarray):
@@ -167,10 +168,14 @@ def decode_attributes(message: api.Row | api.Hit) -> Attributes:
 
 def _decode_object(message: Struct, exact_integers: Struct | None) -> Attributes:
     fields, exact_parts = message.fields, {} if exact_integers is None else exact_integers.fields
-    return {name: _decode_value(fields[name], exact_parts.get(name)) for name in sorted(fields)}
+    return {
+        name: value
+        for name in sorted(fields)
+        if (value := _decode_value(fields[name], exact_parts.get(name))) is not None
+    }
 
 
-def _decode_value(message: Value, exact_part: Value | None) -> AttributeValue:
+def _decode_value(message: Value, exact_part: Value | None) -> AttributeValue | None:
     match message.WhichOneof("kind"):
         case "string_value":
             return message.string_value
@@ -180,7 +185,9 @@ def _decode_value(message: Value, exact_part: Value | None) -> AttributeValue:
             return int(exact_part.string_value) if exact_part and exact_part.string_value else message.number_value
         case "struct_value":
             return _decode_object(message.struct_value, exact_part.struct_value if exact_part else None)
-        case _:
+        case "list_value":
             exact_parts = iter(exact_part.list_value.values if exact_part else ())
             # Iterating over a slice saves the IndexError that ends a repeated field.
             return [_decode_value(element, next(exact_parts, None)) for element in message.list_value.values[:]]
+        case _:
+            return None

@@ -13,7 +13,7 @@ VectorType = Literal["float32", "float16", "bfloat16"]
 Consistency = Literal["bounded", "strong"]
 IndexState = Literal["untrained", "building", "ready", "unknown"]
 SnapshotKind = Literal["manual", "scheduled", "drop"]
-AttributeValue = str | float | bool | Sequence["AttributeValue"] | Mapping[str, "AttributeValue"]
+AttributeValue = str | float | bool | Sequence["AttributeValue | None"] | Mapping[str, "AttributeValue"]
 Attributes = dict[str, AttributeValue]
 
 
