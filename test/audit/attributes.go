@@ -2,12 +2,14 @@ package audit
 
 import (
 	"fmt"
+	"reflect"
 	"slices"
 )
 
-// The attribute names. An insert writes only the version, and updates set and remove the labels.
+// The attribute names. An insert writes the version, also in a list after a null, and updates set and remove the labels.
 const (
 	versionName = "version"
+	listName    = "list"
 	labelA      = "a"
 	labelB      = "b"
 )
@@ -33,10 +35,25 @@ func (a *Attributes) getField(name string) *int {
 	}
 }
 
+// corruptVersion is the version of a row whose list has changed. No write has it.
+const corruptVersion = -1
+
+// buildInsertedAttributes returns the attributes of each row of an insert.
+func (r *Request) buildInsertedAttributes() map[string]any {
+	values := map[string]any{versionName: r.Version}
+	if r.HasNullElement {
+		values[listName] = []any{nil, r.Version}
+	}
+	return values
+}
+
 func parseAttributes(values map[string]any) (parsed Attributes) {
 	for _, name := range []string{versionName, labelA, labelB} {
 		value, _ := values[name].(float64)
 		*parsed.getField(name) = int(value)
+	}
+	if list, exists := values[listName]; exists && !reflect.DeepEqual(list, []any{nil, float64(parsed.Version)}) {
+		parsed.Version = corruptVersion
 	}
 	return parsed
 }

@@ -127,7 +127,7 @@ func startCatalogueRuns(t *testing.T, cluster *devCluster, config Config, durati
 // recordHistory runs scenario under load, and fails the test if the history has a violation.
 func recordHistory(t *testing.T, cluster *devCluster, config Config, scenario func(*Recorder) error) []Event {
 	config.GRPCAddresses, config.HTTPAddresses = cluster.getGatewayFlags("--grpc-address"), cluster.getGatewayFlags("--http-address")
-	config.Binary = harness.GetBinary(t)
+	config.Binary = cmp.Or(config.Binary, harness.GetBinary(t))
 	if config.Python = os.Getenv("VECLOG_TEST_PYTHON"); config.VectorType != client.Float16 {
 		config.ObjectStore = cluster.objectStore
 	}

@@ -67,6 +67,8 @@ type Request struct {
 	Keys      []string  `json:"keys,omitempty"` // distinct
 	Condition Predicate `json:"condition,omitzero"`
 	MustExist bool      `json:"must_exist,omitempty"`
+	// HasNullElement makes an insert write a list with a null element.
+	HasNullElement bool `json:"has_null_element,omitempty"`
 	// An update sets the attribute SetName to Version.
 	SetName     string   `json:"set_name,omitempty"`
 	RemoveNames []string `json:"remove_names,omitempty"`

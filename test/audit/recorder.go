@@ -35,7 +35,7 @@ type Config struct {
 	// HasCatalogue adds updates, conditions, deletes by filter, scans, result pages, alias switches and snapshots.
 	// The run then ends with a drop under load and an undrop, and erases its collections.
 	HasCatalogue bool
-	// IsUpgrade starts at feature version 1, and gives library calls the time to retry. It excludes HasIndex and HasCatalogue.
+	// IsUpgrade sends only what the previous release accepts, and gives library calls the time to retry.
 	IsUpgrade bool
 	// Binary is the path of the veclog command, with which a catalogue run also restores backups. It is optional.
 	Binary string
@@ -61,9 +61,6 @@ type Recorder struct {
 	// indexClient is nil without Config.HasIndex.
 	indexClient *endpoint
 
-	// lacksExactField is set at feature version 1, whose requests and responses have no `exact`.
-	lacksExactField atomic.Bool
-
 	lastVersion atomic.Int64
 	lastScanID  atomic.Int64
 	lastToken   atomic.Pointer[string] // of any worker's latest successful call
@@ -80,7 +77,6 @@ func NewRecorder(ctx context.Context, config Config) (*Recorder, error) {
 		return nil, err
 	}
 	r := &Recorder{config: config, library: library, start: time.Now()}
-	r.lacksExactField.Store(config.IsUpgrade)
 	if err := r.createCollection(ctx, name); err != nil {
 		return nil, errors.Join(err, r.Close())
 	}
@@ -257,12 +253,7 @@ func (r *Recorder) recordCall(target *endpoint, request Request) Response {
 	ctx, cancel := context.WithTimeout(context.Background(), request.Timeout)
 	defer cancel()
 	event := Event{Transport: target.name, Session: target.session, Gateway: target.gateway, Request: request, Start: time.Since(r.start)}
-	lacksExactField := r.lacksExactField.Load()
 	event.Response = target.sendRequest(ctx, &request)
-	if lacksExactField {
-		// gRPC decodes the absent field as false. Version 1 has no index, so its answers must pass the checks of exact ones.
-		event.Response.IsApproximate = false
-	}
 	event.End = time.Since(r.start)
 	if token := event.Response.Token; token != "" {
 		r.lastToken.Store(&token)

@@ -89,7 +89,7 @@ func (t *goTransport) writeRows(ctx context.Context, request *Request) (client.W
 	case Insert:
 		var rows []client.Row
 		for _, key := range request.Keys {
-			rows = append(rows, client.Row{Key: key, Vector: generateVector(key, request.Version), Attributes: map[string]any{versionName: request.Version}})
+			rows = append(rows, client.Row{Key: key, Vector: generateVector(key, request.Version), Attributes: request.buildInsertedAttributes()})
 		}
 		return t.Insert(ctx, t.collection, rows, options...)
 	case Update:

@@ -110,7 +110,14 @@ func (t *grpcTransport) callMethod(ctx context.Context, request *Request) (Respo
 
 func (t *grpcTransport) writeRows(ctx context.Context, collection string, request *Request) (*veclogv1.WriteResponse, error) {
 	id, condition := request.ExpectedID, request.Condition.formatExpression()
-	attributes := &structpb.Struct{Fields: map[string]*structpb.Value{cmp.Or(request.SetName, versionName): structpb.NewNumberValue(float64(request.Version))}}
+	values := request.buildInsertedAttributes()
+	if request.Operation == Update {
+		values = map[string]any{cmp.Or(request.SetName, versionName): request.Version}
+	}
+	attributes, err := structpb.NewStruct(values)
+	if err != nil {
+		return nil, err
+	}
 	switch request.Operation {
 	case Insert:
 		message := &veclogv1.InsertRequest{Collection: collection, ExpectedId: id, RequestId: request.RequestID, Condition: condition, MustExist: request.MustExist}

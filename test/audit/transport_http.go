@@ -39,13 +39,9 @@ func buildOperationFields(request *Request) map[string]any {
 	case Insert:
 		var rows []jsonRow
 		for _, key := range request.Keys {
-			rows = append(rows, jsonRow{Key: key, Vector: generateVector(key, request.Version), Attributes: map[string]any{versionName: request.Version}})
+			rows = append(rows, jsonRow{Key: key, Vector: generateVector(key, request.Version), Attributes: request.buildInsertedAttributes()})
 		}
-		body["rows"] = rows
-		// Feature version 1 rejects must_exist, exact and offset, even with their default values.
-		if request.MustExist {
-			body["must_exist"] = true
-		}
+		body["rows"], body["must_exist"] = rows, request.MustExist
 	case Update:
 		var rows []map[string]any
 		for _, key := range request.Keys {
@@ -56,9 +52,7 @@ func buildOperationFields(request *Request) map[string]any {
 		body["keys"] = request.Keys
 	case Search:
 		body["vector"], body["top_k"], body["max_distance"] = request.Vector, request.TopK, request.MaxDistance
-		if request.IsExact || request.Offset != 0 {
-			body["exact"], body["offset"] = request.IsExact, request.Offset
-		}
+		body["exact"], body["offset"] = request.IsExact, request.Offset
 		if request.PageToken != "" {
 			body["page_token"] = request.PageToken
 		}

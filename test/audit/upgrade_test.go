@@ -2,63 +2,115 @@ package audit
 
 import (
 	"errors"
-	"fmt"
+	"path/filepath"
 	"syscall"
 	"testing"
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
-	"google.golang.org/grpc"
-	"google.golang.org/grpc/credentials/insecure"
 
-	"github.com/gunnarsen-visual/veclog/api/veclogv1"
+	"github.com/gunnarsen-visual/veclog/client"
+	"github.com/gunnarsen-visual/veclog/internal/bench/synthetic"
+	"github.com/gunnarsen-visual/veclog/internal/cluster/feature"
 	"github.com/gunnarsen-visual/veclog/test/harness"
 )
 
-// TestRollingUpgrade takes one loaded cluster through every release. Raw calls may fail, because
-// they have deliberate timeouts and also go to a stopped gateway. Calls of a client library must succeed.
+const previousRelease = "362a797c"
+
+// TestRollingUpgrade restarts each node of a loaded, indexed cluster with this build. The Python client and the backup and restore commands
+// are those of the previous release. Raw calls may fail, because they have deliberate timeouts and also go to a stopped gateway.
+// Calls of a client library must succeed.
 func TestRollingUpgrade(t *testing.T) {
 	if !harness.IsLongRun() {
 		t.Skip("requires -long")
 	}
-	binaries := map[uint32]string{1: harness.BuildRelease(t, "a00c133"), 2: harness.BuildRelease(t, "0daf24f"), 3: harness.BuildRelease(t, "d25c06e"), 4: harness.GetBinary(t)}
-	cluster := startClusterOfBinary(t, binaries[1], "--gateways", "2")
-	connection, err := grpc.NewClient(cluster.GRPCAddress, grpc.WithTransportCredentials(insecure.NewCredentials()))
-	require.NoError(t, err)
-	defer connection.Close()
+	previousBinary := harness.BuildRelease(t, previousRelease)
+	for name, hasCatalogue := range map[string]bool{"plain": false, "catalogue": true} {
+		t.Run(name, func(t *testing.T) {
+			t.Setenv("VECLOG_INDEX_TRAINING_ROWS", "150")
+			cluster := startClusterOfBinary(t, previousBinary, "--gateways", "2")
+			t.Setenv("PYTHONPATH", filepath.Join(filepath.Dir(previousBinary), "clients/python/src"))
+			api, generator := connectToGateways(t, cluster), synthetic.New(1, indexedDimension)
+			createIndexedCollection(t, api, generator)
+			requireIndexedResults(t, api, generator, "before the upgrade")
 
-	events := recordHistory(t, cluster, Config{Seed: 1, IsUpgrade: true}, func(recorder *Recorder) error {
-		err := waitForRecordedInserts(recorder)
-		for version := uint32(2); binaries[version] != "" && err == nil; version++ {
-			if err := upgradeNodes(cluster, recorder, binaries[version]); err != nil {
-				return err
+			config := Config{Seed: backupPeriod, IsUpgrade: true, HasIndex: true, HasCatalogue: hasCatalogue, Binary: previousBinary}
+			events := recordHistory(t, cluster, config, func(recorder *Recorder) error {
+				checkStage := func(stage string) error {
+					requireIndexedResults(t, api, generator, stage)
+					expectedCount := countApproximateSearches(recorder.GetHistory()) + 20
+					return errors.Join(waitForRecordedInserts(recorder), waitUntil("recorded searches use the index "+stage, func() bool {
+						return countApproximateSearches(recorder.GetHistory()) >= expectedCount
+					}))
+				}
+				if err := checkStage("before the upgrade"); err != nil {
+					return err
+				}
+				for _, node := range cluster.listNodesInUpgradeOrder() {
+					if err := errors.Join(upgradeNode(t, node), checkStage("after the upgrade of "+node.Name)); err != nil {
+						return err
+					}
+				}
+				return errors.Join(waitForLatestVersion(t, api), checkStage("after the upgrade"))
+			})
+			for _, event := range events {
+				if event.Session != "" {
+					assert.Nil(t, event.Response.Failure, "%s %s at %s", event.Transport, event.Request.Operation, event.Start)
+				}
 			}
-			recorder.lacksExactField.Store(false)
-			err = errors.Join(waitUntil(fmt.Sprint("the feature version is ", version), func() bool {
-				status, err := veclogv1.NewVeclogClient(connection).GetStatus(t.Context(), &veclogv1.GetStatusRequest{})
-				return err == nil && status.GetFeatureVersion() == version
-			}), waitForRecordedInserts(recorder))
-		}
-		return err
-	})
-	for _, event := range events {
-		if event.Session != "" {
-			assert.Nil(t, event.Response.Failure, "%s %s at %s", event.Transport, event.Request.Operation, event.Start)
-		}
+			t.Log(SummarizeHistory(events))
+		})
 	}
-	t.Log(SummarizeHistory(events))
 }
 
-func upgradeNodes(cluster *devCluster, recorder *Recorder, binary string) error {
-	for _, role := range []string{"meta", "log", "query", "flush", "gateway"} {
-		for _, node := range cluster.getNodes(role) {
-			node.Command[0] = binary
-			if err := errors.Join(node.stopProcess(syscall.SIGTERM), node.startProcess(), node.waitUntilReady(), waitForRecordedInserts(recorder)); err != nil {
-				return fmt.Errorf("upgrade %s to %s: %w", node.Name, binary, err)
+// Each upgraded log node must complete a quorum with the only other one, by the clean stop that the previous release has recorded.
+func TestRollingUpgradeBesideADeadLogNode(t *testing.T) {
+	if !harness.IsLongRun() {
+		t.Skip("requires -long")
+	}
+	cluster := startClusterOfBinary(t, harness.BuildRelease(t, previousRelease), "--gateways", "2")
+	api := connectToGateways(t, cluster)
+	recordHistory(t, cluster, Config{Seed: 1, IsUpgrade: true}, func(recorder *Recorder) error {
+		deadNode := cluster.getNodes("log")[0]
+		if err := errors.Join(waitForRecordedInserts(recorder), deadNode.stopProcess(syscall.SIGKILL), waitForRecordedInserts(recorder)); err != nil {
+			return err
+		}
+		for _, node := range cluster.listNodesInUpgradeOrder() {
+			if node != deadNode {
+				if err := errors.Join(upgradeNode(t, node), waitForRecordedInserts(recorder)); err != nil {
+					return err
+				}
 			}
 		}
+		deadNode.Command[0] = harness.GetBinary(t)
+		return errors.Join(deadNode.startProcess(), deadNode.waitUntilReady(), waitForLatestVersion(t, api))
+	})
+}
+
+func connectToGateways(t *testing.T, cluster *devCluster) *client.Client {
+	api, err := client.New(client.Config{Addresses: cluster.getGatewayFlags("--grpc-address"), Timeout: recoveryTimeout})
+	require.NoError(t, err)
+	t.Cleanup(func() { assert.NoError(t, api.Close()) })
+	return api
+}
+
+func (c *devCluster) listNodesInUpgradeOrder() (nodes []*devNode) {
+	for _, role := range []string{"meta", "log", "query", "flush", "gateway"} {
+		nodes = append(nodes, c.getNodes(role)...)
 	}
-	return nil
+	return nodes
+}
+
+func upgradeNode(t *testing.T, node *devNode) error {
+	node.Command[0] = harness.GetBinary(t)
+	return errors.Join(node.stopProcess(syscall.SIGTERM), node.startProcess(), node.waitUntilReady())
+}
+
+func waitForLatestVersion(t *testing.T, api *client.Client) error {
+	return waitUntil("the cluster has the latest feature version", func() bool {
+		status, err := api.GetStatus(t.Context())
+		return err == nil && feature.Version(status.GetFeatureVersion()) == feature.Latest
+	})
 }
 
 func waitForRecordedInserts(recorder *Recorder) error {

@@ -163,6 +163,7 @@ func (w *worker) generatePlainRequest(operation Operation) Request {
 	switch operation {
 	case Insert, Update, Delete:
 		request.Keys, request.Version = w.generateKeys(), int(w.recorder.lastVersion.Add(1))
+		request.HasNullElement = operation == Insert && !w.recorder.config.IsUpgrade
 		if w.isRaw() {
 			request.RequestID = fmt.Sprint("write-", request.Version)
 		} else {
@@ -190,7 +191,7 @@ func (w *worker) generatePlainRequest(operation Operation) Request {
 
 func (w *worker) setSearchFields(request *Request) {
 	request.Vector, request.TopK = generateVector("query", w.random.Int()), 1+w.random.IntN(30)
-	request.IsExact = w.drawChance(10) && !w.recorder.lacksExactField.Load()
+	request.IsExact = w.drawChance(10)
 	if w.drawChance(3) {
 		request.TopK = 2 * keyCount
 	}

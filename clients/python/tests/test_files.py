@@ -219,7 +219,7 @@ def test_second_numpy_file_does_not_replace_the_first(
     np.save(second, [[3.0, 4.0]])
     for _ in range(2):
         assert cluster.run_command("import", collection, first).returncode == 0
-    for flags in [(), ("--key-prefix=",)]:
+    for flags in [[], ["--key-prefix="]]:
         assert "--key-prefix" in cluster.run_command("import", collection, second, *flags).stderr
     assert client.get(collection, ["0"], consistency="strong").vectors.tolist() == [[1, 2]]
     for path, flags, expected in [(second, [], [[3, 4]]), (first, [], [[3, 4]]), (first, ["--skip-rows=0"], [[1, 2]])]:
