@@ -64,9 +64,6 @@ func (t ObjectTransfer) ReplaceEmptyCollection(ctx context.Context, collectionID
 // version 4 cannot check that.
 func (t ObjectTransfer) RestoreAlias(ctx context.Context, alias, collection string) error {
 	_, err := invokeChange(ctx, t.client, veclogv1.VeclogClient.SetAlias, &veclogv1.SetAliasRequest{Alias: alias, Collection: collection, IfAbsent: true})
-	if isUnknownField(err) {
-		_, err = t.client.SetAlias(ctx, alias, collection)
-	}
 	return err
 }
 

@@ -167,12 +167,6 @@ func invokeChange[Request, Response any](ctx context.Context, c *Client, method 
 	return invokeMethod(ctx, c, method, request)
 }
 
-// isUnknownMethod reports whether err may come from a gateway whose release lacks the method. With API keys, that denies the
-// call. If the key is insufficient instead, the request for which the method prepares is denied too.
-func isUnknownMethod(err error) bool {
-	return status.Code(err) == codes.Unimplemented || status.Code(err) == codes.PermissionDenied
-}
-
 // beginCall returns a context whose requests carry a new call ID.
 func (c *Client) beginCall(ctx context.Context) (context.Context, error) {
 	begun, err := invokeMethod(ctx, c, veclogv1.VeclogClient.BeginCall, &veclogv1.BeginCallRequest{})

@@ -1000,7 +1000,7 @@ type RestoreState struct {
 	CompletedSource string `protobuf:"bytes,1,opt,name=completed_source,json=completedSource,proto3" json:"completed_source,omitempty"`
 	// The source of the unfinished restore of that name, or "".
 	UnfinishedSource string `protobuf:"bytes,2,opt,name=unfinished_source,json=unfinishedSource,proto3" json:"unfinished_source,omitempty"`
-	// For an empty name: the target names of all unfinished restores and undrops. Feature version 4.
+	// For an empty name: the target names of all unfinished restores and undrops.
 	UnfinishedNames []string `protobuf:"bytes,3,rep,name=unfinished_names,json=unfinishedNames,proto3" json:"unfinished_names,omitempty"`
 	unknownFields   protoimpl.UnknownFields
 	sizeCache       protoimpl.SizeCache
@@ -1378,7 +1378,7 @@ func (*CommitRestoreShardResponse) Descriptor() ([]byte, []int) {
 type CompleteRestoreRequest struct {
 	state        protoimpl.MessageState `protogen:"open.v1"`
 	CollectionId uint64                 `protobuf:"fixed64,1,opt,name=collection_id,json=collectionId,proto3" json:"collection_id,omitempty"`
-	// The ID of a collection that has the name. It is replaced atomically, unless it has ever been written. Feature version 4.
+	// The ID of a collection that has the name. It is replaced atomically, unless it has ever been written.
 	ReplacedId    uint64 `protobuf:"fixed64,2,opt,name=replaced_id,json=replacedId,proto3" json:"replaced_id,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -2089,7 +2089,7 @@ type DescribeCollectionRequest struct {
 	Name  string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
 	// Permits an answer from the gateway's cache, which can still hold a dropped collection. It is for gRPC only.
 	AllowStale bool `protobuf:"varint,2,opt,name=allow_stale,json=allowStale,proto3" json:"allow_stale,omitempty"`
-	// With allow_stale, selects the collection, or the target of the alias, with this ID (feature version 4).
+	// With allow_stale, selects the collection, or the target of the alias, with this ID.
 	ExpectedId    string `protobuf:"bytes,3,opt,name=expected_id,json=expectedId,proto3" json:"expected_id,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -2291,9 +2291,8 @@ func (*BeginCallRequest) Descriptor() ([]byte, []int) {
 }
 
 type BeginCallResponse struct {
-	state protoimpl.MessageState `protogen:"open.v1"`
-	// Empty before feature version 4.
-	CallId        string `protobuf:"bytes,1,opt,name=call_id,json=callId,proto3" json:"call_id,omitempty"`
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	CallId        string                 `protobuf:"bytes,1,opt,name=call_id,json=callId,proto3" json:"call_id,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2687,7 +2686,7 @@ type SetAliasRequest struct {
 	state      protoimpl.MessageState `protogen:"open.v1"`
 	Alias      string                 `protobuf:"bytes,1,opt,name=alias,proto3" json:"alias,omitempty"`
 	Collection string                 `protobuf:"bytes,2,opt,name=collection,proto3" json:"collection,omitempty"`
-	// Makes an alias of another collection a conflict. Gateways before feature version 4 refuse it.
+	// Makes an alias of another collection a conflict.
 	IfAbsent      bool `protobuf:"varint,3,opt,name=if_absent,json=ifAbsent,proto3" json:"if_absent,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -3096,7 +3095,7 @@ type Producer struct {
 	// Milliseconds since the first attempt of this write.
 	RetryAgeMs uint32 `protobuf:"varint,4,opt,name=retry_age_ms,json=retryAgeMs,proto3" json:"retry_age_ms,omitempty"`
 	// States that no write below lowest_pending_sequence was abandoned with an unknown outcome. Without it, the gateway also
-	// commits lowest_pending_sequence in every log group before it reports success (feature version 4). If a group
+	// commits lowest_pending_sequence in every log group before it reports success. If a group
 	// does not within 2 s, a write with a write_ticket fails with ErrorDetail.is_fence_missing.
 	HasNoAbandonedWrites bool `protobuf:"varint,5,opt,name=has_no_abandoned_writes,json=hasNoAbandonedWrites,proto3" json:"has_no_abandoned_writes,omitempty"`
 	unknownFields        protoimpl.UnknownFields
@@ -3257,7 +3256,7 @@ func (x *GetWriteTicketResponse) GetWriteTicket() *WriteTicket {
 	return nil
 }
 
-// WriteTicket lets any gateway bound the age of a write without the caller's wall clock (feature version 4).
+// WriteTicket lets any gateway bound the age of a write without the caller's wall clock.
 // The age is the time since the ticket was issued, less held_ms, plus retry_age_ms. From 4 minutes on, no row is written.
 type WriteTicket struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -3330,7 +3329,7 @@ type CloseProducerRequest struct {
 	// If set, the call fails with NOT_FOUND unless the collection has this ID.
 	ExpectedId string `protobuf:"bytes,3,opt,name=expected_id,json=expectedId,proto3" json:"expected_id,omitempty"`
 	// States that no write of the producer is pending or has an unknown outcome, so the log groups that hold none of its
-	// entries need not record the close (feature version 4).
+	// entries need not record the close.
 	HasNoAbandonedWrites bool `protobuf:"varint,4,opt,name=has_no_abandoned_writes,json=hasNoAbandonedWrites,proto3" json:"has_no_abandoned_writes,omitempty"`
 	unknownFields        protoimpl.UnknownFields
 	sizeCache            protoimpl.SizeCache

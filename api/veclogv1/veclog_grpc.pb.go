@@ -97,7 +97,7 @@ type VeclogClient interface {
 	// in any order. If the stream breaks, the writes without a result may still commit.
 	WriteStream(ctx context.Context, opts ...grpc.CallOption) (grpc.BidiStreamingClient[WriteStreamRequest, WriteStreamResponse], error)
 	// Returns a ticket for later writes. With it and a request_id or producer, no attempt of a write changes anything after
-	// another has succeeded, however long it was delayed. Below feature version 4 the response is empty.
+	// another has succeeded, however long it was delayed.
 	GetWriteTicket(ctx context.Context, in *GetWriteTicketRequest, opts ...grpc.CallOption) (*GetWriteTicketResponse, error)
 	// Frees the retry table entries of a producer that will write no more, and rejects its late attempts.
 	// Without this call the entries expire after 5 minutes.
@@ -143,14 +143,13 @@ type VeclogClient interface {
 	UndropCollection(ctx context.Context, in *UndropCollectionRequest, opts ...grpc.CallOption) (*RestoreProgress, error)
 	// `veclog backup` and `veclog restore --from` transfer objects with the remaining calls, over gRPC only.
 	ReadSnapshotObject(ctx context.Context, in *ReadSnapshotObjectRequest, opts ...grpc.CallOption) (*ReadSnapshotObjectResponse, error)
-	// Feature version 4.
 	RecordBackupTarget(ctx context.Context, in *RecordBackupTargetRequest, opts ...grpc.CallOption) (*RecordBackupTargetResponse, error)
 	GetRestoreState(ctx context.Context, in *GetRestoreStateRequest, opts ...grpc.CallOption) (*RestoreState, error)
 	BeginRestore(ctx context.Context, in *BeginRestoreRequest, opts ...grpc.CallOption) (*BeginRestoreResponse, error)
 	WriteRestoreObject(ctx context.Context, opts ...grpc.CallOption) (grpc.ClientStreamingClient[WriteRestoreObjectRequest, WriteRestoreObjectResponse], error)
 	CommitRestoreShard(ctx context.Context, in *CommitRestoreShardRequest, opts ...grpc.CallOption) (*CommitRestoreShardResponse, error)
 	CompleteRestore(ctx context.Context, in *CompleteRestoreRequest, opts ...grpc.CallOption) (*CompleteRestoreResponse, error)
-	// Lets runs of `veclog import` find each other. gRPC only; feature version 4.
+	// Lets runs of `veclog import` find each other. gRPC only.
 	RecordImport(ctx context.Context, in *RecordImportRequest, opts ...grpc.CallOption) (*RecordImportResponse, error)
 }
 
@@ -631,7 +630,7 @@ type VeclogServer interface {
 	// in any order. If the stream breaks, the writes without a result may still commit.
 	WriteStream(grpc.BidiStreamingServer[WriteStreamRequest, WriteStreamResponse]) error
 	// Returns a ticket for later writes. With it and a request_id or producer, no attempt of a write changes anything after
-	// another has succeeded, however long it was delayed. Below feature version 4 the response is empty.
+	// another has succeeded, however long it was delayed.
 	GetWriteTicket(context.Context, *GetWriteTicketRequest) (*GetWriteTicketResponse, error)
 	// Frees the retry table entries of a producer that will write no more, and rejects its late attempts.
 	// Without this call the entries expire after 5 minutes.
@@ -677,14 +676,13 @@ type VeclogServer interface {
 	UndropCollection(context.Context, *UndropCollectionRequest) (*RestoreProgress, error)
 	// `veclog backup` and `veclog restore --from` transfer objects with the remaining calls, over gRPC only.
 	ReadSnapshotObject(context.Context, *ReadSnapshotObjectRequest) (*ReadSnapshotObjectResponse, error)
-	// Feature version 4.
 	RecordBackupTarget(context.Context, *RecordBackupTargetRequest) (*RecordBackupTargetResponse, error)
 	GetRestoreState(context.Context, *GetRestoreStateRequest) (*RestoreState, error)
 	BeginRestore(context.Context, *BeginRestoreRequest) (*BeginRestoreResponse, error)
 	WriteRestoreObject(grpc.ClientStreamingServer[WriteRestoreObjectRequest, WriteRestoreObjectResponse]) error
 	CommitRestoreShard(context.Context, *CommitRestoreShardRequest) (*CommitRestoreShardResponse, error)
 	CompleteRestore(context.Context, *CompleteRestoreRequest) (*CompleteRestoreResponse, error)
-	// Lets runs of `veclog import` find each other. gRPC only; feature version 4.
+	// Lets runs of `veclog import` find each other. gRPC only.
 	RecordImport(context.Context, *RecordImportRequest) (*RecordImportResponse, error)
 	mustEmbedUnimplementedVeclogServer()
 }

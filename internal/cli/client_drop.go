@@ -57,7 +57,7 @@ func newDropCollectionCommand() *cobra.Command {
 	})
 }
 
-// describeRetention returns "" if no drop is kept, as before feature version 2.
+// describeRetention returns "" if no drop is kept.
 func describeRetention(ctx context.Context, c *client.Client, name string) (sentence string) {
 	snapshots, _ := c.ListSnapshots(ctx, name)
 	for _, snapshot := range snapshots {

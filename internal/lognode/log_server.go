@@ -48,7 +48,7 @@ func (s *logServer) Append(call logpb.Log_AppendServer) error {
 }
 
 // checkTransitTime returns an error if the retry ages of a request are outdated. The gateway then opens a new stream, and
-// sends the writes that it still awaits with their current ages. sendTime is nil below feature version 4.
+// sends the writes that it still awaits with their current ages.
 func checkTransitTime(sendTime *logpb.ClockReading) error {
 	now := clock.ReadProcessClock()
 	if sendTime == nil || sendTime.ClockId == now.ClockID && now.Time-time.Duration(sendTime.TimeNs) <= limits.MaxAppendTransitTime {

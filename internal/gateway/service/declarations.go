@@ -14,7 +14,6 @@ import (
 	"github.com/gunnarsen-visual/veclog/internal/format/attributeschema"
 	"github.com/gunnarsen-visual/veclog/internal/format/record"
 	"github.com/gunnarsen-visual/veclog/internal/gateway/apierror"
-	"github.com/gunnarsen-visual/veclog/internal/gateway/backend"
 	"github.com/gunnarsen-visual/veclog/internal/search/filter"
 )
 
@@ -43,7 +42,7 @@ func bindDeclaredRows(schema *attributeschema.Schema, rows []record.Row, fieldNa
 }
 
 // bindFilter validates the filter of a request, which may be empty, and replaces it with the one that query nodes evaluate.
-func bindFilter(ctx context.Context, cluster *backend.Cluster, expression *string, schema *attributeschema.Schema) error {
+func bindFilter(ctx context.Context, expression *string, schema *attributeschema.Schema) error {
 	if *expression == "" {
 		return nil
 	}

@@ -70,7 +70,7 @@ func (w *Writer) deleteMatches(ctx context.Context, target *backend.Collection, 
 	if len(request.Keys) > 0 || request.Condition != "" {
 		return nil, apierror.NewInvalid("filter is set together with %d keys and condition %.64q, expected neither", len(request.Keys), request.Condition)
 	}
-	if err := bindFilter(ctx, w.Cluster, &request.Filter, target.Attributes); err != nil {
+	if err := bindFilter(ctx, &request.Filter, target.Attributes); err != nil {
 		return nil, err
 	}
 	if err := d.template.SetCondition(ctx, request.Filter, filter.Options{}); err != nil {

@@ -18,7 +18,7 @@ func (r *reader) countRows(ctx context.Context, request *veclogv1.CountRequest) 
 		return nil, err
 	}
 	if request.Filter != "" {
-		if err := bindFilter(ctx, r.Cluster, &request.Filter, plan.Attributes); err != nil {
+		if err := bindFilter(ctx, &request.Filter, plan.Attributes); err != nil {
 			return nil, err
 		}
 	}

@@ -95,7 +95,7 @@ func (r *reader) scanRows(ctx context.Context, request *veclogv1.ScanRequest) (*
 	if request.Limit != nil && (*request.Limit < 1 || *request.Limit > limits.MaxRowCount) {
 		return nil, apierror.NewInvalid("limit: value is %d, expected 1 to %d", *request.Limit, limits.MaxRowCount)
 	}
-	if err := bindFilter(ctx, r.Cluster, &request.Filter, plan.Attributes); err != nil {
+	if err := bindFilter(ctx, &request.Filter, plan.Attributes); err != nil {
 		return nil, err
 	}
 	scan := fanout.Scan{

@@ -149,7 +149,7 @@ func (r *reader) validateSearch(ctx context.Context, plan *fanout.Plan, request 
 	// The token names the filter as the caller wrote it, so this precedes bindFilter.
 	earlierPages, tokenErr := decodePageToken(plan.Schema.Id, request)
 	return validSearch{request, earlierPages}, cmp.Or(
-		validateHitRange(request), validateQueryVector(plan, request), bindFilter(ctx, r.Cluster, &request.Filter, plan.Attributes), validateTargetRecall(request.TargetRecall),
+		validateHitRange(request), validateQueryVector(plan, request), bindFilter(ctx, &request.Filter, plan.Attributes), validateTargetRecall(request.TargetRecall),
 		validateGrouping(request, plan.Attributes), validateOutputAttributes(request, plan.Attributes), tokenErr, r.validateOffset(plan, request))
 }
 

@@ -10,7 +10,6 @@ import (
 	"sync/atomic"
 
 	"github.com/gunnarsen-visual/veclog/internal/base/shard"
-	"github.com/gunnarsen-visual/veclog/internal/cluster/feature"
 	"github.com/gunnarsen-visual/veclog/internal/cluster/metastore"
 	"github.com/gunnarsen-visual/veclog/internal/cluster/rpc/metapb"
 	"github.com/gunnarsen-visual/veclog/internal/format/manifest"
@@ -39,9 +38,8 @@ func (t *Catalog) init(host *Host, random *rand.Rand) {
 // catalogView is the immutable result of applying a catalog snapshot. Its parts change together, so a
 // node that has reported a drop routes no later request or Raft message to the collection's replicas.
 type catalogView struct {
-	collections    map[uint64]*Collection
-	dropped        map[uint64]bool
-	featureVersion feature.Version
+	collections map[uint64]*Collection
+	dropped     map[uint64]bool
 }
 
 // Collection locates this node's replicas of one collection. It is safe for concurrent use.
@@ -166,7 +164,7 @@ func (t *Catalog) Apply(state *metastore.CatalogState) (hasDropped bool) {
 		}
 	}
 	maps.DeleteFunc(collections, func(id uint64, _ *Collection) bool { return state.Dropped[id] })
-	previous := t.view.Swap(&catalogView{collections: collections, dropped: state.Dropped, featureVersion: state.FeatureVersion})
+	previous := t.view.Swap(&catalogView{collections: collections, dropped: state.Dropped})
 	for id := range previous.collections {
 		if state.Dropped[id] {
 			t.checkpoints.removeCollection(id)

@@ -32,7 +32,7 @@ type CreateSnapshotRequest struct {
 	RetentionMs int64 `protobuf:"varint,4,opt,name=retention_ms,json=retentionMs,proto3" json:"retention_ms,omitempty"`
 	// The gateway chose name.
 	HasDefaultName bool `protobuf:"varint,20,opt,name=has_default_name,json=hasDefaultName,proto3" json:"has_default_name,omitempty"`
-	// The fields of a veclog.meta.CatalogCall, if the call has one; feature version 4.
+	// The fields of a veclog.meta.CatalogCall, if the call has one.
 	CallId        string `protobuf:"bytes,21,opt,name=call_id,json=callId,proto3" json:"call_id,omitempty"`
 	RequestHash   uint64 `protobuf:"fixed64,22,opt,name=request_hash,json=requestHash,proto3" json:"request_hash,omitempty"`
 	unknownFields protoimpl.UnknownFields

@@ -34,14 +34,14 @@ const (
 // For semantics around ctx use and closing/ending streaming RPCs, please refer to https://pkg.go.dev/google.golang.org/grpc/?tab=doc#ClientConn.NewStream.
 //
 // Recovery holds the public calls that need the object store, which gateways cannot reach. Any flush node serves them, and its
-// status codes are the public ones. It requires feature version 2.
+// status codes are the public ones.
 type RecoveryClient interface {
 	CreateSnapshot(ctx context.Context, in *CreateSnapshotRequest, opts ...grpc.CallOption) (*metapb.CollectionSnapshot, error)
 	ReadSnapshotObject(ctx context.Context, in *veclogv1.ReadSnapshotObjectRequest, opts ...grpc.CallOption) (*veclogv1.ReadSnapshotObjectResponse, error)
 	WriteRestoreObject(ctx context.Context, opts ...grpc.CallOption) (grpc.ClientStreamingClient[veclogv1.WriteRestoreObjectRequest, veclogv1.WriteRestoreObjectResponse], error)
 	CommitRestoreShard(ctx context.Context, in *veclogv1.CommitRestoreShardRequest, opts ...grpc.CallOption) (*veclogv1.CommitRestoreShardResponse, error)
 	CompleteRestore(ctx context.Context, in *veclogv1.CompleteRestoreRequest, opts ...grpc.CallOption) (*veclogv1.CompleteRestoreResponse, error)
-	// Fails with NOT_FOUND unless the node's object store has every object of an unpublished copy. Feature version 4.
+	// Fails with NOT_FOUND unless the node's object store has every object of an unpublished copy.
 	VerifyCopy(ctx context.Context, in *VerifyCopyRequest, opts ...grpc.CallOption) (*VerifyCopyResponse, error)
 }
 
@@ -121,14 +121,14 @@ func (c *recoveryClient) VerifyCopy(ctx context.Context, in *VerifyCopyRequest, 
 // for forward compatibility.
 //
 // Recovery holds the public calls that need the object store, which gateways cannot reach. Any flush node serves them, and its
-// status codes are the public ones. It requires feature version 2.
+// status codes are the public ones.
 type RecoveryServer interface {
 	CreateSnapshot(context.Context, *CreateSnapshotRequest) (*metapb.CollectionSnapshot, error)
 	ReadSnapshotObject(context.Context, *veclogv1.ReadSnapshotObjectRequest) (*veclogv1.ReadSnapshotObjectResponse, error)
 	WriteRestoreObject(grpc.ClientStreamingServer[veclogv1.WriteRestoreObjectRequest, veclogv1.WriteRestoreObjectResponse]) error
 	CommitRestoreShard(context.Context, *veclogv1.CommitRestoreShardRequest) (*veclogv1.CommitRestoreShardResponse, error)
 	CompleteRestore(context.Context, *veclogv1.CompleteRestoreRequest) (*veclogv1.CompleteRestoreResponse, error)
-	// Fails with NOT_FOUND unless the node's object store has every object of an unpublished copy. Feature version 4.
+	// Fails with NOT_FOUND unless the node's object store has every object of an unpublished copy.
 	VerifyCopy(context.Context, *VerifyCopyRequest) (*VerifyCopyResponse, error)
 	mustEmbedUnimplementedRecoveryServer()
 }

@@ -39,7 +39,7 @@ const (
 	Code_CODE_DROPPED Code = 6
 	// The log no longer holds the position after the subscription's cursor.
 	Code_CODE_TRUNCATED Code = 7
-	// A conditional write holds one of the keys for a short time (feature version 2). This attempt wrote nothing.
+	// A conditional write holds one of the keys for a short time. This attempt wrote nothing.
 	Code_CODE_KEY_RESERVED Code = 10
 	// The log lacks the entry of a subscription's last record, and may have assigned its positions again.
 	Code_CODE_DIVERGED Code = 20
@@ -357,7 +357,7 @@ type AppendRequest struct {
 	Records [][]byte `protobuf:"bytes,4,rep,name=records,proto3" json:"records,omitempty"`
 	// The uptime_ns of the stream's last response, plus the time since its receipt. 0 if there was none.
 	SendUptimeNs int64 `protobuf:"varint,5,opt,name=send_uptime_ns,json=sendUptimeNs,proto3" json:"send_uptime_ns,omitempty"`
-	// A lower bound of the node's ReadClock when the retry ages of the records were measured (feature version 4).
+	// A lower bound of the node's ReadClock when the retry ages of the records were measured.
 	// The node ends the stream, without appending the records, if that was too long ago.
 	SendTime      *ClockReading `protobuf:"bytes,6,opt,name=send_time,json=sendTime,proto3" json:"send_time,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -839,7 +839,7 @@ type SubscribeResponse struct {
 	Records         [][]byte `protobuf:"bytes,3,rep,name=records,proto3" json:"records,omitempty"`
 	// Applied after records.
 	Ends []*SubscriptionEnd `protobuf:"bytes,4,rep,name=ends,proto3" json:"ends,omitempty"`
-	// The Raft entry of records[i]. A node below feature version 4 leaves both empty.
+	// The Raft entry of records[i].
 	EntryTerms   []uint64 `protobuf:"varint,20,rep,packed,name=entry_terms,json=entryTerms,proto3" json:"entry_terms,omitempty"`
 	EntryIndexes []uint64 `protobuf:"varint,21,rep,packed,name=entry_indexes,json=entryIndexes,proto3" json:"entry_indexes,omitempty"`
 	// In a sample of the responses, the log node's monotonic time at the commit of one of the records.

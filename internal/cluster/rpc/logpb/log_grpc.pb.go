@@ -44,7 +44,7 @@ type LogClient interface {
 	ReadHeads(ctx context.Context, in *ReadHeadsRequest, opts ...grpc.CallOption) (grpc.ServerStreamingClient[ReadHeadsResponse], error)
 	// Confirms that the heads which earlier ReadHeads calls returned are still the confirmed heads.
 	ConfirmHeads(ctx context.Context, in *ConfirmHeadsRequest, opts ...grpc.CallOption) (*ConfirmHeadsResponse, error)
-	// Returns the node's uptime, by which gateways and the node bound the age of a write (feature version 4).
+	// Returns the node's uptime, by which gateways and the node bound the age of a write.
 	ReadClock(ctx context.Context, in *ReadClockRequest, opts ...grpc.CallOption) (*ClockReading, error)
 }
 
@@ -157,7 +157,7 @@ type LogServer interface {
 	ReadHeads(*ReadHeadsRequest, grpc.ServerStreamingServer[ReadHeadsResponse]) error
 	// Confirms that the heads which earlier ReadHeads calls returned are still the confirmed heads.
 	ConfirmHeads(context.Context, *ConfirmHeadsRequest) (*ConfirmHeadsResponse, error)
-	// Returns the node's uptime, by which gateways and the node bound the age of a write (feature version 4).
+	// Returns the node's uptime, by which gateways and the node bound the age of a write.
 	ReadClock(context.Context, *ReadClockRequest) (*ClockReading, error)
 	mustEmbedUnimplementedLogServer()
 }

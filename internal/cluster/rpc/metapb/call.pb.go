@@ -75,7 +75,7 @@ func (CatalogCall_State) EnumDescriptor() ([]byte, []int) {
 	return file_internal_cluster_rpc_metapb_call_proto_rawDescGZIP(), []int{0, 0}
 }
 
-// CatalogCall is the state that all attempts of one administrative call share. It needs feature version 4.
+// CatalogCall is the state that all attempts of one administrative call share.
 type CatalogCall struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Id    string                 `protobuf:"bytes,1,opt,name=id,proto3" json:"id,omitempty"`

@@ -113,7 +113,7 @@ func (x *LogDisk) GetHighestEarlierGeneration() uint64 {
 	return 0
 }
 
-// LogExclusions tells a restarted log node which peers it need not wait for. Feature version 4.
+// LogExclusions tells a restarted log node which peers it need not wait for.
 type LogExclusions struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Rises with each write, also across the node's restarts.

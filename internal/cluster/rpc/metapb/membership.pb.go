@@ -22,9 +22,8 @@ const (
 )
 
 type GetMemberStatusRequest struct {
-	state protoimpl.MessageState `protogen:"open.v1"`
-	// Feature version 4. Earlier builds ignore it.
-	IncludesLastEntry bool `protobuf:"varint,1,opt,name=includes_last_entry,json=includesLastEntry,proto3" json:"includes_last_entry,omitempty"`
+	state             protoimpl.MessageState `protogen:"open.v1"`
+	IncludesLastEntry bool                   `protobuf:"varint,1,opt,name=includes_last_entry,json=includesLastEntry,proto3" json:"includes_last_entry,omitempty"`
 	unknownFields     protoimpl.UnknownFields
 	sizeCache         protoimpl.SizeCache
 }
@@ -73,13 +72,13 @@ type MemberStatus struct {
 	Initialized bool `protobuf:"varint,2,opt,name=initialized,proto3" json:"initialized,omitempty"`
 	// The node runs etcd as a voting member.
 	Voter bool `protobuf:"varint,3,opt,name=voter,proto3" json:"voter,omitempty"`
-	// The end of the node's etcd log, on request. Absent if the node will not vote with that log. Feature version 4.
+	// The end of the node's etcd log, on request. Absent if the node will not vote with that log.
 	LastEntry *RaftEntryID `protobuf:"bytes,4,opt,name=last_entry,json=lastEntry,proto3" json:"last_entry,omitempty"`
-	// The node has started etcd, or is doing so. Feature version 4.
+	// The node has started etcd, or is doing so.
 	RunsEtcd bool `protobuf:"varint,5,opt,name=runs_etcd,json=runsEtcd,proto3" json:"runs_etcd,omitempty"`
-	// From the leader, with includes_last_entry: the last index that each member has acknowledged, by member ID. Feature version 4.
+	// From the leader, with includes_last_entry: the last index that each member has acknowledged, by member ID.
 	AcknowledgedIndexes map[uint64]uint64 `protobuf:"bytes,6,rep,name=acknowledged_indexes,json=acknowledgedIndexes,proto3" json:"acknowledged_indexes,omitempty" protobuf_key:"fixed64,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`
-	// One write of the node's state file has lasted far longer than on a slow disk. Feature version 4.
+	// One write of the node's state file has lasted far longer than on a slow disk.
 	HasHungDisk bool `protobuf:"varint,7,opt,name=has_hung_disk,json=hasHungDisk,proto3" json:"has_hung_disk,omitempty"`
 	// The latest lineage that the node knows. Feature version 5, like the next two.
 	Lineage *Lineage `protobuf:"bytes,8,opt,name=lineage,proto3" json:"lineage,omitempty"`

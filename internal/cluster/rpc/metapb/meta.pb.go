@@ -73,7 +73,6 @@ func (Metric) EnumDescriptor() ([]byte, []int) {
 	return file_internal_cluster_rpc_metapb_meta_proto_rawDescGZIP(), []int{0}
 }
 
-// A type other than float32 needs feature version 2.
 type VectorType int32
 
 const (
@@ -192,7 +191,7 @@ type Node struct {
 	Capacity uint32 `protobuf:"varint,6,opt,name=capacity,proto3" json:"capacity,omitempty"`
 	// Set by a flush node while its writes to the object store fail.
 	StorageUnreachable bool `protobuf:"varint,7,opt,name=storage_unreachable,json=storageUnreachable,proto3" json:"storage_unreachable,omitempty"`
-	// The live log nodes that answer a flush node neither directly nor through a relay. Feature version 4, like the next.
+	// The live log nodes that answer a flush node neither directly nor through a relay.
 	UnreachableLogNodeCount uint32 `protobuf:"varint,30,opt,name=unreachable_log_node_count,json=unreachableLogNodeCount,proto3" json:"unreachable_log_node_count,omitempty"`
 	// Set by a flush node whose shards' operations fail, or whose disk hangs, although its probe of the object store passes.
 	HasFailingShards bool `protobuf:"varint,33,opt,name=has_failing_shards,json=hasFailingShards,proto3" json:"has_failing_shards,omitempty"`
@@ -204,7 +203,7 @@ type Node struct {
 	MemoryLimitBytes int64 `protobuf:"varint,16,opt,name=memory_limit_bytes,json=memoryLimitBytes,proto3" json:"memory_limit_bytes,omitempty"`
 	// The version of the node's executable. Empty for the first release.
 	Version string `protobuf:"bytes,20,opt,name=version,proto3" json:"version,omitempty"`
-	// The process serves no more requests: it said so at its exit, or the operator did. Feature version 4, like the next three.
+	// The process serves no more requests: it said so at its exit, or the operator did.
 	HasStopped bool `protobuf:"varint,21,opt,name=has_stopped,json=hasStopped,proto3" json:"has_stopped,omitempty"`
 	// The meta endpoints that the node was given or has discovered.
 	MetaEndpoints []string `protobuf:"bytes,22,rep,name=meta_endpoints,json=metaEndpoints,proto3" json:"meta_endpoints,omitempty"`
@@ -381,7 +380,7 @@ type Collection struct {
 	// The log of shard s starts after initial_positions[s]. It is empty unless the collection was
 	// recovered or restored, in which case sealed segments hold the earlier positions.
 	InitialPositions []uint64 `protobuf:"varint,15,rep,packed,name=initial_positions,json=initialPositions,proto3" json:"initial_positions,omitempty"`
-	// In name order. They need feature version 2, because an older gateway would ignore them.
+	// In name order.
 	AttributeDeclarations []*AttributeDeclaration `protobuf:"bytes,13,rep,name=attribute_declarations,json=attributeDeclarations,proto3" json:"attribute_declarations,omitempty"`
 	// Keys the hash of the query nodes' key index, and so the scan order. No API call returns it. It needs feature
 	// version 3, and is zero in a collection that was created below that.
@@ -557,7 +556,7 @@ type Placement struct {
 	Groups []*GroupPlacement `protobuf:"bytes,1,rep,name=groups,proto3" json:"groups,omitempty"`
 	// Indexed by shard.
 	Shards []*ShardPlacement `protobuf:"bytes,2,rep,name=shards,proto3" json:"shards,omitempty"`
-	// Absent unless the collection has an index, which needs feature version 2. Only the coordinator reads it.
+	// Absent unless the collection has an index. Only the coordinator reads it.
 	Mirrors *Mirrors `protobuf:"bytes,3,opt,name=mirrors,proto3" json:"mirrors,omitempty"`
 	// How many query replicas each shard lacks because nodes are drained. Only status reports read it.
 	DrainedQueryReplicaCount uint32 `protobuf:"varint,4,opt,name=drained_query_replica_count,json=drainedQueryReplicaCount,proto3" json:"drained_query_replica_count,omitempty"`

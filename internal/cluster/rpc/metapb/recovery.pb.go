@@ -335,9 +335,8 @@ type Restore struct {
 	// When it is abandoned. Each copied shard postpones that.
 	ExpireUnixMs int64 `protobuf:"varint,4,opt,name=expire_unix_ms,json=expireUnixMs,proto3" json:"expire_unix_ms,omitempty"`
 	// Set if the snapshot cannot be restored, or if a purge has canceled the restore.
-	Error       string       `protobuf:"bytes,5,opt,name=error,proto3" json:"error,omitempty"`
-	ExpiryTimer *ExpiryTimer `protobuf:"bytes,20,opt,name=expiry_timer,json=expiryTimer,proto3" json:"expiry_timer,omitempty"`
-	// Feature version 4.
+	Error         string            `protobuf:"bytes,5,opt,name=error,proto3" json:"error,omitempty"`
+	ExpiryTimer   *ExpiryTimer      `protobuf:"bytes,20,opt,name=expiry_timer,json=expiryTimer,proto3" json:"expiry_timer,omitempty"`
 	Fence         *ReplacementFence `protobuf:"bytes,21,opt,name=fence,proto3" json:"fence,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache

@@ -126,7 +126,7 @@ type ReplicaReport struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// From a log node: the groups that it leads and that have no membership change in progress.
 	Groups []*GroupReport `protobuf:"bytes,2,rep,name=groups,proto3" json:"groups,omitempty"`
-	// From a log node of feature version 3, whatever the collection.
+	// From a log node, whatever the collection.
 	LogCondition  LogCondition `protobuf:"varint,3,opt,name=log_condition,json=logCondition,proto3,enum=veclog.meta.LogCondition" json:"log_condition,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache

@@ -32,7 +32,7 @@ type MessageBatch struct {
 	SyncCounter *SyncCounter `protobuf:"bytes,4,opt,name=sync_counter,json=syncCounter,proto3" json:"sync_counter,omitempty"`
 	// The data of the messages' entries, in order. As a top-level field it can be sent without a copy.
 	EntryData [][]byte `protobuf:"bytes,5,rep,name=entry_data,json=entryData,proto3" json:"entry_data,omitempty"`
-	// The sender's NodeState.revoked_exclusions, if they have changed since the stream's previous batch. Feature version 4.
+	// The sender's NodeState.revoked_exclusions, if they have changed since the stream's previous batch.
 	RevokedExclusions map[string]uint64 `protobuf:"bytes,6,rep,name=revoked_exclusions,json=revokedExclusions,proto3" json:"revoked_exclusions,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`
 	unknownFields     protoimpl.UnknownFields
 	sizeCache         protoimpl.SizeCache
@@ -354,11 +354,11 @@ type ProbeRequest struct {
 	CollectionIds []uint64 `protobuf:"fixed64,2,rep,packed,name=collection_ids,json=collectionIds,proto3" json:"collection_ids,omitempty"`
 	Groups        []uint32 `protobuf:"varint,3,rep,packed,name=groups,proto3" json:"groups,omitempty"`
 	ReplicaIds    []uint64 `protobuf:"varint,4,rep,packed,name=replica_ids,json=replicaIds,proto3" json:"replica_ids,omitempty"`
-	// The store ID of the sender's disk, or 0 from a node below feature version 4.
+	// The store ID of the sender's disk.
 	StoreId uint64 `protobuf:"fixed64,5,opt,name=store_id,json=storeId,proto3" json:"store_id,omitempty"`
-	// The nodes that a leader on the sender could not add to its group, and that it has not reached since. Feature version 4.
+	// The nodes that a leader on the sender could not add to its group, and that it has not reached since.
 	UnavailableTargets []string `protobuf:"bytes,6,rep,name=unavailable_targets,json=unavailableTargets,proto3" json:"unavailable_targets,omitempty"`
-	// The address in the sender's own record. An earlier release leaves it empty, and ignores it.
+	// The address in the sender's own record.
 	SenderAddress string `protobuf:"bytes,7,opt,name=sender_address,json=senderAddress,proto3" json:"sender_address,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache

@@ -43,9 +43,9 @@ type PeerClient interface {
 	Probe(ctx context.Context, opts ...grpc.CallOption) (grpc.BidiStreamingClient[ProbeRequest, ProbeResponse], error)
 	// Returns the last counter that a node has announced to this one. It is served during the disk check.
 	GetSyncCounter(ctx context.Context, in *GetSyncCounterRequest, opts ...grpc.CallOption) (*SyncCounter, error)
-	// Durably notes an entry of a node's LogExclusions, while the node cannot add it to the metadata. Feature version 4.
+	// Durably notes an entry of a node's LogExclusions, while the node cannot add it to the metadata.
 	StoreExclusion(ctx context.Context, in *StoreExclusionRequest, opts ...grpc.CallOption) (*StoreExclusionResponse, error)
-	// Durably notes that an entry of a node's LogExclusions no longer holds, while the node cannot remove it. Feature version 4.
+	// Durably notes that an entry of a node's LogExclusions no longer holds, while the node cannot remove it.
 	RevokeExclusions(ctx context.Context, in *RevokeExclusionsRequest, opts ...grpc.CallOption) (*RevokeExclusionsResponse, error)
 	// Answers once the replicas have applied the entries that were stored as committed at the node's start.
 	DescribeReplicas(ctx context.Context, in *DescribeReplicasRequest, opts ...grpc.CallOption) (*DescribeReplicasResponse, error)
@@ -183,9 +183,9 @@ type PeerServer interface {
 	Probe(grpc.BidiStreamingServer[ProbeRequest, ProbeResponse]) error
 	// Returns the last counter that a node has announced to this one. It is served during the disk check.
 	GetSyncCounter(context.Context, *GetSyncCounterRequest) (*SyncCounter, error)
-	// Durably notes an entry of a node's LogExclusions, while the node cannot add it to the metadata. Feature version 4.
+	// Durably notes an entry of a node's LogExclusions, while the node cannot add it to the metadata.
 	StoreExclusion(context.Context, *StoreExclusionRequest) (*StoreExclusionResponse, error)
-	// Durably notes that an entry of a node's LogExclusions no longer holds, while the node cannot remove it. Feature version 4.
+	// Durably notes that an entry of a node's LogExclusions no longer holds, while the node cannot remove it.
 	RevokeExclusions(context.Context, *RevokeExclusionsRequest) (*RevokeExclusionsResponse, error)
 	// Answers once the replicas have applied the entries that were stored as committed at the node's start.
 	DescribeReplicas(context.Context, *DescribeReplicasRequest) (*DescribeReplicasResponse, error)
