@@ -2153,6 +2153,7 @@ type DropCollectionRequest struct {
 	// delayed request can drop a collection that was created later under the same name.
 	ExpectedId string `protobuf:"bytes,2,opt,name=expected_id,json=expectedId,proto3" json:"expected_id,omitempty"`
 	// Erases the collection now, with its snapshots and the earlier dropped collections of its name.
+	// It needs expected_id or a call ID (see BeginCall).
 	Purge bool `protobuf:"varint,3,opt,name=purge,proto3" json:"purge,omitempty"`
 	// Spares the live collection of the name, if there is one, and its snapshots. Without purge, only an unfinished restore is dropped.
 	KeepLive      bool `protobuf:"varint,4,opt,name=keep_live,json=keepLive,proto3" json:"keep_live,omitempty"`
@@ -3083,7 +3084,7 @@ func (x *Row) GetBfloat16Vector() []byte {
 	return nil
 }
 
-// Producer identifies one write of a long-lived client for retry deduplication.
+// Producer identifies one write of a long-lived client for retry deduplication. Its request needs a write_ticket.
 type Producer struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// 16 random bytes, constant for the client's lifetime.
@@ -3096,7 +3097,7 @@ type Producer struct {
 	RetryAgeMs uint32 `protobuf:"varint,4,opt,name=retry_age_ms,json=retryAgeMs,proto3" json:"retry_age_ms,omitempty"`
 	// States that no write below lowest_pending_sequence was abandoned with an unknown outcome. Without it, the gateway also
 	// commits lowest_pending_sequence in every log group before it reports success. If a group
-	// does not within 2 s, a write with a write_ticket fails with ErrorDetail.is_fence_missing.
+	// does not within 2 s, the write fails with ErrorDetail.is_fence_missing.
 	HasNoAbandonedWrites bool `protobuf:"varint,5,opt,name=has_no_abandoned_writes,json=hasNoAbandonedWrites,proto3" json:"has_no_abandoned_writes,omitempty"`
 	unknownFields        protoimpl.UnknownFields
 	sizeCache            protoimpl.SizeCache
@@ -3169,7 +3170,7 @@ func (x *Producer) GetHasNoAbandonedWrites() bool {
 
 type GetWriteTicketRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	// If set, the ticket is the default expected_id of its writes: the ID that this name has now.
+	// If set, the call fails with NOT_FOUND unless this name exists. The ticket is valid for every collection.
 	Collection    string `protobuf:"bytes,1,opt,name=collection,proto3" json:"collection,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -3264,7 +3265,7 @@ type WriteTicket struct {
 	Value []byte `protobuf:"bytes,1,opt,name=value,proto3" json:"value,omitempty"`
 	// At most the milliseconds between the receipt of value and the sending of this attempt.
 	HeldMs uint32 `protobuf:"varint,2,opt,name=held_ms,json=heldMs,proto3" json:"held_ms,omitempty"`
-	// Milliseconds since the first attempt of this write. It is 0 in that attempt, and at least 1 in a resend.
+	// Milliseconds since the first attempt of this write.
 	RetryAgeMs    uint32 `protobuf:"varint,3,opt,name=retry_age_ms,json=retryAgeMs,proto3" json:"retry_age_ms,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -3448,7 +3449,7 @@ type InsertRequest struct {
 	Condition string `protobuf:"bytes,10,opt,name=condition,proto3" json:"condition,omitempty"`
 	// Skips the rows whose key is absent.
 	MustExist bool `protobuf:"varint,11,opt,name=must_exist,json=mustExist,proto3" json:"must_exist,omitempty"`
-	// Bounds the time for which this request can take effect. See GetWriteTicket.
+	// Bounds the time for which this request can take effect. It needs expected_id. See GetWriteTicket.
 	WriteTicket   *WriteTicket `protobuf:"bytes,13,opt,name=write_ticket,json=writeTicket,proto3" json:"write_ticket,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -3639,7 +3640,7 @@ type UpdateRequest struct {
 	// CEL expression over the stored row's `attributes`, its `key` and the merged row's `new`. A row is updated
 	// only if it yields true.
 	Condition string `protobuf:"bytes,6,opt,name=condition,proto3" json:"condition,omitempty"`
-	// Bounds the time for which this request can take effect. See GetWriteTicket.
+	// Bounds the time for which this request can take effect. It needs expected_id. See GetWriteTicket.
 	WriteTicket   *WriteTicket `protobuf:"bytes,13,opt,name=write_ticket,json=writeTicket,proto3" json:"write_ticket,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -3737,10 +3738,10 @@ type DeleteRequest struct {
 	ExpectedId string `protobuf:"bytes,5,opt,name=expected_id,json=expectedId,proto3" json:"expected_id,omitempty"`
 	// With keys: a CEL expression over the stored row's `attributes` and `key`. A row is deleted only if it yields true.
 	Condition string `protobuf:"bytes,6,opt,name=condition,proto3" json:"condition,omitempty"`
-	// Deletes every row that matches this CEL expression. A repeat is a new evaluation, unless an attempt with the same
-	// producer and sequence, or with the same request_id and a write_ticket, has succeeded.
+	// Deletes every row that matches this CEL expression. It needs a request_id or a producer. A resend is a new
+	// evaluation, unless an attempt with that identity has succeeded; then it deletes nothing.
 	Filter string `protobuf:"bytes,7,opt,name=filter,proto3" json:"filter,omitempty"`
-	// Bounds the time for which this request can take effect. See GetWriteTicket.
+	// Bounds the time for which this request can take effect. It needs expected_id. See GetWriteTicket.
 	WriteTicket   *WriteTicket `protobuf:"bytes,13,opt,name=write_ticket,json=writeTicket,proto3" json:"write_ticket,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache

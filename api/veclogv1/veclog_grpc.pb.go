@@ -96,8 +96,8 @@ type VeclogClient interface {
 	// Carries many independent Insert, Update and Delete calls at a lower cost per call. Each write gets one result,
 	// in any order. If the stream breaks, the writes without a result may still commit.
 	WriteStream(ctx context.Context, opts ...grpc.CallOption) (grpc.BidiStreamingClient[WriteStreamRequest, WriteStreamResponse], error)
-	// Returns a ticket for later writes. With it and a request_id or producer, no attempt of a write changes anything after
-	// another has succeeded, however long it was delayed.
+	// Returns a ticket for later writes. With it, expected_id and a request_id or producer, no attempt of a write changes
+	// anything after another has succeeded, however long it was delayed.
 	GetWriteTicket(ctx context.Context, in *GetWriteTicketRequest, opts ...grpc.CallOption) (*GetWriteTicketResponse, error)
 	// Frees the retry table entries of a producer that will write no more, and rejects its late attempts.
 	// Without this call the entries expire after 5 minutes.
@@ -629,8 +629,8 @@ type VeclogServer interface {
 	// Carries many independent Insert, Update and Delete calls at a lower cost per call. Each write gets one result,
 	// in any order. If the stream breaks, the writes without a result may still commit.
 	WriteStream(grpc.BidiStreamingServer[WriteStreamRequest, WriteStreamResponse]) error
-	// Returns a ticket for later writes. With it and a request_id or producer, no attempt of a write changes anything after
-	// another has succeeded, however long it was delayed.
+	// Returns a ticket for later writes. With it, expected_id and a request_id or producer, no attempt of a write changes
+	// anything after another has succeeded, however long it was delayed.
 	GetWriteTicket(context.Context, *GetWriteTicketRequest) (*GetWriteTicketResponse, error)
 	// Frees the retry table entries of a producer that will write no more, and rejects its late attempts.
 	// Without this call the entries expire after 5 minutes.
