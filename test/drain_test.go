@@ -92,12 +92,12 @@ func TestNodesFollowAMoveOfTheOnlyMetaNode(t *testing.T) {
 
 func TestMetaNodeRejoinsThroughDiscoveredPeers(t *testing.T) {
 	t.Parallel()
-	cluster := metaCluster{harness.StartCluster(t, devcluster.Config{MetaNodeCount: 1}), t}
+	extraFlags := map[string][]string{}
+	cluster := metaCluster{harness.StartCluster(t, devcluster.Config{MetaNodeCount: 2, ExtraFlags: extraFlags}), t}
 	cluster.putIntactValue()
-	// The --meta-endpoints of meta-0 do not list this node.
-	_, err := cluster.AddNode(harness.NewContext(t), "meta")
-	require.NoError(t, err)
 	harness.WaitUntil(t, "meta-0 has recorded its peer", func() bool { return len(cluster.readMemberState("meta-0")["peer_endpoints"]) > len("null") })
+	cluster.StopNodes("meta-0")
+	cluster.startWithoutOtherEndpoints(extraFlags)
 	runOnFirstGateway(t, cluster.Cluster, "drain", "meta-0")
 	harness.WaitUntil(t, "meta-0 has left", func() bool { return !isNodeReady(t, cluster.Cluster, "meta-0") })
 	_, catalog := cluster.OpenMetadata()

@@ -1,24 +1,18 @@
 package test
 
 import (
-	"context"
 	"io"
 	"net"
 	"net/http"
-	"os"
-	"path/filepath"
 	"slices"
 	"strings"
 	"testing"
-	"time"
 
 	"github.com/stretchr/testify/require"
 	"go.etcd.io/etcd/api/v3/etcdserverpb"
-	clientv3 "go.etcd.io/etcd/client/v3"
 
 	"github.com/gunnarsen-visual/veclog/internal/admin/devcluster"
 	"github.com/gunnarsen-visual/veclog/internal/base/knownbug"
-	"github.com/gunnarsen-visual/veclog/internal/base/wait"
 	"github.com/gunnarsen-visual/veclog/test/harness"
 )
 
@@ -53,31 +47,4 @@ func TestMetaNodeJoinsBesideAMemberThatAppliesNothing(t *testing.T) {
 	knownbug.ExpectFailure(t, func(t require.TestingT) { require.NoError(t, err) })
 	require.ErrorContains(t, err, "error validating peerURLs")
 	cluster.WaitForCrash("meta-3")
-}
-
-func TestOneOfTwoMetaNodesRejoinsWithAnEmptyDisk(t *testing.T) {
-	t.Parallel()
-	cluster := startMetaCluster(t, devcluster.Config{MetaNodeCount: 1})
-	_, err := cluster.AddNode(harness.NewContext(t), "meta")
-	require.NoError(t, err)
-	cluster.putIntactValue()
-	cluster.KillNodes("meta-1")
-	directory, copyDirectory := cluster.getEtcdDirectory("meta-1"), filepath.Join(cluster.DataDirectory, "copy")
-	require.NoError(t, os.Rename(directory, copyDirectory))
-	cluster.launchNodes("meta-1")
-
-	ctx, cancel := context.WithTimeout(t.Context(), metaStartDuration)
-	defer cancel()
-	etcd := cluster.connectEtcd("meta-0")
-	err = wait.PollUntil(ctx, 100*time.Millisecond, func() bool {
-		_, err := etcd.Put(clientv3.WithRequireLeader(ctx), probeKey, intactValue)
-		return err == nil
-	})
-	knownbug.ExpectFailure(t, func(t require.TestingT) { require.NoError(t, err, "meta-0 has every committed change") })
-
-	cluster.KillNodes("meta-1")
-	require.NoError(t, os.RemoveAll(directory))
-	require.NoError(t, os.Rename(copyDirectory, directory))
-	cluster.launchNodes("meta-1")
-	cluster.requireIntactValue("meta-0", "meta-1")
 }

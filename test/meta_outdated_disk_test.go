@@ -57,15 +57,31 @@ func TestMetaNodeElectsNoLeaderWithAPeerThatWasSilentAtItsStart(t *testing.T) {
 }
 
 // rollBackToOnlyVoter stops three meta nodes, and gives meta-0 a disk from before the others joined and the value was written.
-func rollBackToOnlyVoter(t *testing.T, hadLaterEndpoints bool) metaCluster {
-	cluster := startMetaCluster(t, devcluster.Config{MetaNodeCount: 1})
+// With listsLaterNodes, the disk is copied while the --meta-endpoints of meta-0 already name the others.
+func rollBackToOnlyVoter(t *testing.T, listsLaterNodes bool) (_ metaCluster, extraFlags map[string][]string) {
+	extraFlags = map[string][]string{}
+	config := devcluster.Config{MetaNodeCount: 1, ExtraFlags: extraFlags}
+	if listsLaterNodes {
+		config.MetaNodeCount = 3
+	}
+	cluster := metaCluster{harness.StartCluster(t, config), t}
+	if listsLaterNodes {
+		runOnFirstGateway(t, cluster.Cluster, "drain", "meta-1", "meta-2")
+		cluster.RestartNodes("meta-0")
+	}
+	cluster.KillNodes("gateway", "flush", "query", "log")
 	directory, oldCopy := cluster.getEtcdDirectory("meta-0"), filepath.Join(cluster.DataDirectory, "old-copy")
 	cluster.KillNodes("meta-0")
 	require.NoError(t, os.CopyFS(oldCopy, os.DirFS(directory)))
 	cluster.StartNodes("meta-0")
-	for range 2 {
-		_, err := cluster.AddNode(harness.NewContext(t), "meta")
-		require.NoError(t, err)
+	for _, name := range []string{"meta-1", "meta-2"} {
+		if listsLaterNodes {
+			cluster.runOperation("meta-0", clientv3.OpDelete(metastore.FormatDrainKey(name)))
+			require.NoError(t, cluster.WaitUntilReady(harness.NewContext(t), name))
+		} else {
+			_, err := cluster.AddNode(harness.NewContext(t), "meta")
+			require.NoError(t, err)
+		}
 	}
 	cluster.putIntactValue()
 	cluster.requireIntactValue("meta-1", "meta-2")
@@ -82,52 +98,83 @@ func rollBackToOnlyVoter(t *testing.T, hadLaterEndpoints bool) metaCluster {
 	cluster.KillNodes("meta")
 	require.NoError(t, os.RemoveAll(directory))
 	require.NoError(t, os.Rename(oldCopy, directory))
-	if hadLaterEndpoints {
-		cluster.setMemberStateField("meta-0", "configured_endpoints", json.RawMessage(encodeJSON(t, cluster.GetMetaEndpoints())))
-	}
-	return cluster
+	return cluster, extraFlags
 }
 
 func TestMetaDiskOfAnOnlyVoterWaitsForTheLaterNodes(t *testing.T) {
 	t.Parallel()
-	cluster := rollBackToOnlyVoter(t, false)
-	cluster.launchNodes("meta-0")
-	cluster.requireNoService("meta-0")
-	cluster.launchNodes("meta-1", "meta-2")
-	cluster.requireIntactValue("meta-1", "meta-2", "meta-0")
+	for name, listsLaterNodes := range map[string]bool{"that it did not list": false, "that it listed": true} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			cluster, _ := rollBackToOnlyVoter(t, listsLaterNodes)
+			cluster.launchNodes("meta-0")
+			cluster.requireNoService("meta-0")
+			cluster.launchNodes("meta-1", "meta-2")
+			cluster.requireIntactValue("meta-0", "meta-1", "meta-2")
+		})
+	}
 }
 
-func TestMetaDiskOfAnOnlyVoterThatListedTheLaterNodesIsNotUsed(t *testing.T) {
-	t.Parallel()
-	cluster := rollBackToOnlyVoter(t, true)
-	cluster.launchNodes("meta-0")
-	keyCount := cluster.runOperation("meta-0", clientv3.OpGet(probeKey)).Get().Count
-	knownbug.ExpectFailure(t, func(t require.TestingT) { require.NotZero(t, keyCount, "meta-0 serves without a committed key") })
+// startWithoutOtherEndpoints starts the old disk of meta-0 with the flag that it had as the only voter, so that it serves.
+func (c metaCluster) startWithoutOtherEndpoints(extraFlags map[string][]string) {
+	extraFlags["meta"] = []string{"--meta-endpoints", c.GetMetaEndpoints()[0]}
+	c.StartNodes("meta-0")
+	delete(extraFlags, "meta")
+}
 
+func TestMetaDiskOfAnOnlyVoterDoesNotCrashTheLaterNodes(t *testing.T) {
+	t.Parallel()
+	cluster, extraFlags := rollBackToOnlyVoter(t, false)
 	// Each start raises the term, so that meta-0 would not simply follow the leader of the others.
-	for range 4 {
-		cluster.RestartNodes("meta-0")
+	for range 5 {
+		cluster.KillNodes("meta-0")
+		cluster.startWithoutOtherEndpoints(extraFlags)
 	}
 	cluster.launchNodes("meta-1", "meta-2")
-	harness.WaitUntil(t, "meta-0 has joined the others", func() bool {
-		return cluster.runOperation("meta-0", clientv3.OpGet(probeKey)).Get().Count == 1
-	})
+	cluster.requireIntactValue("meta-1", "meta-2")
+	cluster.RestartNodes("meta-0")
+	cluster.requireIntactValue("meta-0")
 }
 
-func TestOnlyMetaNodeRestartsBesideTheEndpointOfItsPredecessor(t *testing.T) {
+func TestNoMetaNodeJoinsAnOnlyVoterThatDoesNotListIt(t *testing.T) {
 	t.Parallel()
-	cluster := harness.StartCluster(t, devcluster.Config{MetaNodeCount: 1})
+	extraFlags := map[string][]string{}
+	cluster := metaCluster{harness.StartCluster(t, devcluster.Config{MetaNodeCount: 2, ExtraFlags: extraFlags}), t}
+	cluster.putIntactValue()
+	runOnFirstGateway(t, cluster.Cluster, "drain", "meta-1")
+	cluster.KillNodes("meta-1")
+	waitForOutput(t, cluster.Cluster, "its next start waits", 1, "status")
+	cluster.KillNodes("meta-0")
+	cluster.startWithoutOtherEndpoints(extraFlags)
+
+	runOnFirstGateway(t, cluster.Cluster, "drain", "--cancel", "meta-1")
+	cluster.launchNodes("meta-1")
+	cluster.waitForLogMessage("meta-1", "restart it with "+cluster.GetMetaEndpoints()[1]+" in that list")
+	list, err := cluster.connectEtcd("meta-0").MemberList(harness.NewContext(t))
+	require.NoError(t, err)
+	require.Len(t, list.Members, 1)
+	cluster.RestartNodes("meta-0")
+	cluster.requireIntactValue("meta-1")
+}
+
+func TestOnlyMetaNodeRestartsWithoutTheEndpointOfItsPredecessor(t *testing.T) {
+	t.Parallel()
+	extraFlags := map[string][]string{}
+	cluster := metaCluster{harness.StartCluster(t, devcluster.Config{MetaNodeCount: 1, ExtraFlags: extraFlags}), t}
 	_, err := cluster.AddNode(harness.NewContext(t), "meta")
 	require.NoError(t, err)
-	_, err = cluster.RunCommand("drain", "meta-0")
-	require.NoError(t, err)
-	cluster.KillNodes("meta-0")
-	cluster.RestartNodes("meta-1")
-	metaCluster{cluster, t}.runOperation("meta-1", clientv3.OpPut(probeKey, intactValue))
+	runOnFirstGateway(t, cluster.Cluster, "drain", "meta-0")
+	cluster.KillNodes("meta")
+	cluster.launchNodes("meta-1")
+	cluster.waitForLogMessage("meta-1", "remove them from --meta-endpoints")
+	cluster.KillNodes("meta-1")
+	extraFlags["meta"] = []string{"--meta-endpoints", cluster.GetMetaEndpoints()[1]}
+	cluster.StartNodes("meta-1")
+	cluster.runOperation("meta-1", clientv3.OpPut(probeKey, intactValue))
 }
 
-func rollBackBesideAQuorum(t *testing.T, hadLaterEndpoints bool) metaCluster {
-	cluster := rollBackToOnlyVoter(t, hadLaterEndpoints)
+func rollBackBesideAQuorum(t *testing.T, listsLaterNodes bool) metaCluster {
+	cluster, _ := rollBackToOnlyVoter(t, listsLaterNodes)
 	// The others forget the sync counter of a member ID that is replaced.
 	directory, oldCopy := cluster.getEtcdDirectory("meta-0"), filepath.Join(cluster.DataDirectory, "old-copy")
 	require.NoError(t, os.Rename(directory, oldCopy))
@@ -145,6 +192,16 @@ func TestMetaDiskOfAnOnlyVoterDoesNotServeBesideAQuorumOfTheLaterNodes(t *testin
 	cluster := rollBackBesideAQuorum(t, false)
 	cluster.launchNodes("meta-0")
 	cluster.requireIntactValue("meta-0")
+}
+
+func TestMetaDiskOfAnOnlyVoterDoesNotServeBesideOneLaterNode(t *testing.T) {
+	t.Parallel()
+	cluster := rollBackBesideAQuorum(t, true)
+	// No quorum remains, and meta-2 answers without having a disk.
+	cluster.KillNodes("meta-2")
+	cluster.DeleteNodeData("meta-2")
+	cluster.launchNodes("meta-2", "meta-0")
+	cluster.requireNoService("meta-0")
 }
 
 func startFiveMetaNodesWithTwoAbsent(t *testing.T) metaCluster {
@@ -215,8 +272,8 @@ func TestOneOfFiveMetaNodesIsReadmittedOnlyWithTwoWitnesses(t *testing.T) {
 
 func TestMetaDiskOfAnOnlyVoterStaysUnusedAfterARestart(t *testing.T) {
 	t.Parallel()
-	cluster := rollBackToOnlyVoter(t, true)
-	cluster.StartNodes("meta-0")
+	cluster, extraFlags := rollBackToOnlyVoter(t, true)
+	cluster.startWithoutOtherEndpoints(extraFlags)
 	cluster.launchNodes("meta-1")
 	harness.WaitUntil(t, "meta-0 has found its disk to be old", func() bool {
 		output, err := os.ReadFile(cluster.SelectNodes("meta-0")[0].LogFile)
@@ -239,7 +296,7 @@ func TestMetaDiskOfAnOnlyVoterStaysUnusedAfterAQuorumHasShownItToBeOld(t *testin
 	harness.WaitUntil(t, "meta-0 has found its disk to be old", func() bool {
 		output, err := os.ReadFile(cluster.SelectNodes("meta-0")[0].LogFile)
 		require.NoError(t, err)
-		return bytes.Contains(output, []byte("has a quorum as unknown member"))
+		return bytes.Contains(output, []byte("is unknown member"))
 	})
 	cluster.KillNodes("meta")
 	cluster.launchNodes("meta-0")

@@ -65,7 +65,8 @@ func (c metaCluster) corruptUntilDetected(name string) {
 
 func TestMetaNodeDoesNotWaitForARemovedPeer(t *testing.T) {
 	t.Parallel()
-	cluster := metaCluster{harness.StartCluster(t, devcluster.Config{MetaNodeCount: 2}), t}
+	extraFlags := map[string][]string{}
+	cluster := metaCluster{harness.StartCluster(t, devcluster.Config{MetaNodeCount: 2, ExtraFlags: extraFlags}), t}
 	state := cluster.putChecksummedValue()
 	runOnFirstGateway(t, cluster.Cluster, "drain", "meta-1")
 	cluster.KillNodes("meta")
@@ -73,7 +74,7 @@ func TestMetaNodeDoesNotWaitForARemovedPeer(t *testing.T) {
 	for _, field := range []string{"peer_endpoints", "peer_ids", "absent_peers"} {
 		cluster.setMemberStateField("meta-0", field, state[field])
 	}
-	cluster.launchNodes("meta-0")
+	cluster.startWithoutOtherEndpoints(extraFlags)
 	cluster.requireIntactValue("meta-0")
 }
 

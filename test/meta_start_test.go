@@ -231,13 +231,34 @@ func TestMetaNodesRestartBesideALongDeadPeer(t *testing.T) {
 
 func TestMetaNodesStartWithoutAPeerThatIsDeclaredLost(t *testing.T) {
 	t.Parallel()
-	flags := map[string][]string{}
-	cluster := startMetaCluster(t, devcluster.Config{ExtraFlags: flags})
+	cluster := startMetaCluster(t, devcluster.Config{})
 	cluster.putIntactValue()
 	cluster.KillNodes("meta")
-	flags["meta"] = []string{"--lost-meta-endpoints", cluster.GetMetaEndpoints()[2]}
 	cluster.launchNodes("meta-0", "meta-1")
+	harness.WaitUntil(t, "the command names the undeclared node", func() bool {
+		_, err := cluster.runDeclareLost("--accept-data-loss")
+		require.Error(t, err)
+		return strings.Contains(err.Error(), cluster.GetMetaEndpoints()[2]+" do not answer")
+	})
+	require.Contains(t, cluster.declareLost("meta-2"), "can continue without the others")
 	cluster.requireIntactValue("meta-0", "meta-1")
+	require.NoDirExists(t, cluster.getEtcdDirectory("meta-0")+".quarantine")
+}
+
+func TestDeclarationOfALostMetaNodeDoesNotApplyToALaterStart(t *testing.T) {
+	t.Parallel()
+	cluster := startMetaCluster(t, devcluster.Config{})
+	cluster.KillNodes("meta")
+	cluster.launchNodes("meta-0", "meta-2")
+	cluster.declareLost("meta-1")
+	cluster.StartNodes("meta-1")
+
+	// The node that was declared lost now has the only copy of a change.
+	cluster.rollBackCommittedValue()
+	cluster.launchNodes("meta-0", "meta-2")
+	cluster.requireNoService("meta-0")
+	cluster.launchNodes("meta-1")
+	cluster.requireIntactValue("meta-0", "meta-1", "meta-2")
 }
 
 // etcd answers a request for the hash at its compacted revision from a cache, with a hash of other records.
@@ -358,30 +379,34 @@ func TestMetaDiskCopiedWhileBothPeersAreAwayIsNotUsed(t *testing.T) {
 
 func TestReturnedMetaNodeIsReadmitted(t *testing.T) {
 	t.Parallel()
-	for name, readmit := range map[string]func(metaCluster, map[string][]string){
-		"before its readiness": func(cluster metaCluster, _ map[string][]string) {
+	for name, readmit := range map[string]func(metaCluster){
+		"before its readiness": func(cluster metaCluster) {
 			cluster.KillNodes("meta-1")
 			cluster.StartNodes("meta-1")
 			cluster.KillNodes("meta-2")
 		},
-		"by a peer with an empty disk": func(cluster metaCluster, _ map[string][]string) {
+		"by a peer with an empty disk": func(cluster metaCluster) {
 			cluster.KillNodes("meta-2")
 			require.NoError(cluster.t, os.RemoveAll(cluster.getEtcdDirectory("meta-2")))
 			cluster.ResumeNodes("meta-1")
 			cluster.launchNodes("meta-2")
 		},
-		"without a lost peer": func(cluster metaCluster, flags map[string][]string) {
+		"without a lost peer": func(cluster metaCluster) {
 			cluster.KillNodes("meta-2", "meta-0")
 			cluster.ResumeNodes("meta-1")
-			flags["meta"] = []string{"--lost-meta-endpoints", cluster.GetMetaEndpoints()[2]}
 			cluster.launchNodes("meta-0")
+			cluster.declareLost("meta-2")
+		},
+		"without a lost peer or a restart": func(cluster metaCluster) {
+			cluster.KillNodes("meta-2")
+			cluster.ResumeNodes("meta-1")
+			cluster.declareLost(cluster.GetMetaEndpoints()[2])
 		},
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
-			flags := map[string][]string{}
-			cluster := startClusterWithAnAbsentPeer(t, devcluster.Config{ExtraFlags: flags})
-			readmit(cluster, flags)
+			cluster := startClusterWithAnAbsentPeer(t, devcluster.Config{})
+			readmit(cluster)
 			cluster.putIntactValue()
 			cluster.requireIntactValue("meta-1")
 		})

@@ -64,7 +64,6 @@ func newRoleCommand[Config any, Pointer roleConfig[Config]](
 			if err != nil {
 				return err
 			}
-			defer runtime.Close()
 			runtime.ConfigureGarbageCollector()
 			if count := minProcessorCounts[role]; count > 0 {
 				go processors.FollowLoad(command.Context(), count)
@@ -72,7 +71,11 @@ func newRoleCommand[Config any, Pointer roleConfig[Config]](
 			if role == metapb.RoleQuery {
 				processors.AddSpareProcessors()
 			}
-			return ignoreInterruption(command.Context(), runRole(command.Context(), runtime, config))
+			err = runUntilRestartRequest(command.Context(), runtime, func(ctx context.Context) error { return runRole(ctx, runtime, config) })
+			if runtime.Close(); errors.Is(err, errRestartRequested) {
+				return replaceProcess()
+			}
+			return err
 		},
 	}
 	nodeConfig.RegisterFlags(command.Flags())

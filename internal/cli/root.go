@@ -50,6 +50,7 @@ func newRootCommand() *cobra.Command {
 		newBootstrapCommand(),
 		newDrainCommand(),
 		newRecoverCommand(),
+		newDeclareLostCommand(),
 		newSnapshotCommand(),
 		newBackupCommand(),
 		newRestoreCommand(),

@@ -149,6 +149,12 @@ func (c *Cluster) AddNode(ctx context.Context, role string) (Node, error) {
 	if err != nil {
 		return Node{}, err
 	}
+	// No node joins an only voter whose --meta-endpoints omit it.
+	if metaNodes := c.Nodes(metapb.RoleMeta); role == metapb.RoleMeta && len(metaNodes) == 2 {
+		if err := cmp.Or(c.StopNode(metaNodes[0].Name), c.StartNode(ctx, metaNodes[0].Name)); err != nil {
+			return Node{}, err
+		}
+	}
 	if err := c.WaitUntilReady(ctx, name); err != nil {
 		return Node{}, err
 	}

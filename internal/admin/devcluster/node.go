@@ -58,8 +58,10 @@ func (c *Cluster) describeNode(layout nodeLayout) Node {
 		"--data-dir", node.DataDirectory,
 		"--listen-address", node.Address,
 		"--admin-address", node.AdminAddress,
-		"--meta-endpoints", strings.Join(c.layout.listMetaEndpoints(), ","),
 		"--memory-limit", fmt.Sprintf("%dMiB", c.layout.getMemoryShare(int64(c.config.MemoryLimit), node.Role)>>20),
+	}
+	if !slices.Contains(c.config.ExtraFlags[node.Role], "--meta-endpoints") {
+		command = append(command, "--meta-endpoints", strings.Join(c.layout.listMetaEndpoints(), ","))
 	}
 	if zones := c.config.Zones; len(zones) > 0 {
 		command = append(command, "--zone", zones[layout.Index%len(zones)])

@@ -179,7 +179,7 @@ func (d *diagnosis) addMetadataImpacts() {
 		severity:    Critical,
 		description: "the meta nodes are unavailable, so sealing, collection changes and node starts wait, and inserts are refused once the log backlog is full",
 	})
-	addImpact(faults, impact{description: "start every stopped meta node: one that restarts may wait for the others, unless its --lost-meta-endpoints names them"})
+	addImpact(faults, impact{description: "start every stopped meta node: one that restarts may wait for the others; if some are lost, run `veclog declare-lost`"})
 }
 
 // addVoterCountImpacts reports a set of meta voters that makes the next failure or restart end the quorum.

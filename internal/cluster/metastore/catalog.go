@@ -43,6 +43,11 @@ func (s *Store) OpenCatalog(ctx context.Context) (*Catalog, error) {
 	if err := checkFeatureVersion(state.FeatureVersion); err != nil {
 		return nil, err
 	}
+	if s.localCopy != nil {
+		if err := s.localCopy.startFollowing(state.ClusterID); err != nil {
+			return nil, err
+		}
+	}
 	return catalog, nil
 }
 

@@ -75,14 +75,15 @@ func (c *etcdConnection) commitTransaction(ctx context.Context, txn transaction)
 	return response, err
 }
 
-// attemptTransaction adds a check of the cluster ID to txn, so that it has no effect on another cluster.
+// attemptTransaction adds a check of the cluster ID and generation to txn, so that it has no effect on other metadata.
 func (c *etcdConnection) attemptTransaction(ctx context.Context, client *clientv3.Client, txn transaction) (*clientv3.TxnResponse, error) {
 	before, err := c.history.getHistory()
 	if err != nil {
 		return nil, err
 	}
 	if before.clusterID != "" {
-		txn.conditions = slices.Concat(txn.conditions, requireCluster(before.clusterID, maxFeatureVersion))
+		txn.conditions = slices.Concat(txn.conditions, requireCluster(before.clusterID, maxFeatureVersion),
+			[]clientv3.Cmp{clientv3.Compare(clientv3.CreateRevision(clusterKey), "=", before.generation)})
 	}
 	getCluster := []clientv3.Op{clientv3.OpGet(clusterKey)}
 	response, err := client.Txn(ctx).If(txn.conditions...).
@@ -90,11 +91,14 @@ func (c *etcdConnection) attemptTransaction(ctx context.Context, client *clientv
 	if err != nil {
 		return nil, err
 	}
-	clusterID, err := decodeClusterID(getFirstValue(response))
-	if err != nil {
-		return nil, fmt.Errorf("decode %s: %w", clusterKey, err)
+	answer := history{revision: response.Header.Revision}
+	for _, pair := range response.Responses[0].GetResponseRange().Kvs {
+		answer.generation = pair.CreateRevision
+		if answer.clusterID, err = decodeClusterID(pair.Value); err != nil {
+			return nil, fmt.Errorf("decode %s: %w", clusterKey, err)
+		}
 	}
-	if err := c.history.checkAnswer(before, history{clusterID, response.Header.Revision}); err != nil {
+	if err := c.history.checkAnswer(before, answer); err != nil {
 		// etcd's client resumes a watch on whichever server answers at the address. The answer to a request
 		// from before the cluster ID was known may only be late, which is no reason to end other calls.
 		if before.clusterID != "" {

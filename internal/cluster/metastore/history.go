@@ -1,6 +1,7 @@
 package metastore
 
 import (
+	"cmp"
 	"fmt"
 	"log/slog"
 	"sync"
@@ -9,18 +10,26 @@ import (
 // historyGuard detects meta nodes whose state does not continue the history that this process has seen.
 type historyGuard struct {
 	logger *slog.Logger
+	// floor is the history of the node's local copy, or zero. Answers of that cluster with a lower revision are ignored.
+	floor history
+	// onRecovery is nil or Config.OnRecovery.
+	onRecovery func(error)
 
 	mutex sync.Mutex
 	seen  history
 	// regression is never cleared: a cluster that lost revisions reuses their numbers, and then looks current.
 	regression error
-	// foreign is set from an answer of another cluster until the next answer of this one.
+	// recovery is set by the first answer of a later generation. What this process has seen may be lost there, so it is never cleared.
+	recovery error
+	// foreign is set from an answer of another cluster, or of outdated metadata, until the next current answer.
 	foreign bool
 }
 
 type history struct {
 	// clusterID is empty until the first listing of a bootstrapped cluster.
 	clusterID string
+	// generation is the revision that created the cluster's key. A recovery of the metadata raises it.
+	generation int64
 	// revision is the highest revision that this cluster has reported.
 	revision int64
 }
@@ -29,7 +38,7 @@ type history struct {
 func (g *historyGuard) getHistory() (history, error) {
 	g.mutex.Lock()
 	defer g.mutex.Unlock()
-	return g.seen, g.regression
+	return g.seen, cmp.Or(g.regression, g.recovery)
 }
 
 // checkAnswer accepts or refuses the answer to a request that started after getHistory returned before.
@@ -47,13 +56,30 @@ func (g *historyGuard) checkAnswer(before, answer history) error {
 		}
 		return fmt.Errorf("the meta node has cluster ID %s, expected %s", answer.clusterID, g.seen.clusterID)
 	}
+	if answer.clusterID != "" && (answer.generation < g.seen.generation || answer.clusterID == g.floor.clusterID && answer.revision < g.floor.revision) {
+		err := fmt.Errorf("the meta node has generation %d and revision %d, but this node has seen later metadata", answer.generation, answer.revision)
+		if !g.foreign {
+			g.foreign = true
+			g.logger.Error("ignoring outdated metadata; if the current meta disks are lost, run `veclog declare-lost`", "error", err)
+		}
+		return err
+	}
 	g.foreign = false
+	if g.seen.clusterID != "" && answer.generation > g.seen.generation {
+		if g.recovery == nil {
+			g.recovery = fmt.Errorf("the metadata was recovered as generation %d, and this process has used generation %d", answer.generation, g.seen.generation)
+			if g.onRecovery != nil {
+				g.onRecovery(g.recovery)
+			}
+		}
+		return g.recovery
+	}
 	if answer.revision < before.revision && g.regression == nil {
 		g.regression = fmt.Errorf("the metadata revision regressed from %d to %d", before.revision, answer.revision)
 		g.logger.Error("ignoring metadata until this node is restarted", "error", g.regression)
 	}
 	if answer.clusterID != "" {
-		g.seen = history{answer.clusterID, max(g.seen.revision, answer.revision)}
+		g.seen = history{answer.clusterID, answer.generation, max(g.seen.revision, answer.revision)}
 	}
 	return g.regression
 }
@@ -62,7 +88,7 @@ func (g *historyGuard) checkAnswer(before, answer history) error {
 type Health struct {
 	// Reachable means that the latest probe was answered by a quorum of this cluster.
 	Reachable bool
-	// ForeignCluster means that the latest answer had another cluster ID, and was ignored.
+	// ForeignCluster means that the latest answer had another cluster ID or was outdated, and was ignored.
 	ForeignCluster bool
 	// RevisionRegressed means that the meta nodes lost committed state. The Store ignores them permanently.
 	RevisionRegressed bool

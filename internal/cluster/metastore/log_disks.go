@@ -111,13 +111,18 @@ func (s *Store) RecordLogStart(ctx context.Context) (records map[string]*metapb.
 	return records, firstVersion, nil
 }
 
+func encodeExclusions(record *metapb.LogExclusions) ([]byte, error) {
+	encoded, err := record.MarshalVT()
+	return append(binary.BigEndian.AppendUint64(nil, record.Version), encoded...), err
+}
+
 // PutLogExclusions replaces a log node's exclusions. It returns ErrConflict if the stored ones have a higher version.
 func (s *Store) PutLogExclusions(ctx context.Context, nodeName string, record *metapb.LogExclusions) error {
-	encoded, err := record.MarshalVT()
+	encoded, err := encodeExclusions(record)
 	if err != nil {
 		return err
 	}
-	key, value := logExclusionsPrefix+nodeName, string(append(binary.BigEndian.AppendUint64(nil, record.Version), encoded...))
+	key, value := logExclusionsPrefix+nodeName, string(encoded)
 	response, err := s.etcd.commitTransaction(ctx, transaction{
 		conditions: []clientv3.Cmp{clientv3.Compare(clientv3.Value(key), ">", value)},
 		onFailure:  []clientv3.Op{clientv3.OpPut(key, value)},

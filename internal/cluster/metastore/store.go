@@ -36,6 +36,11 @@ type Config struct {
 	DialOptions []grpc.DialOption
 	// Logger defaults to slog.Default().
 	Logger *slog.Logger
+	// OnRecovery, if set, is called once if the meta nodes serve recovered metadata that this Store has not started with.
+	// The Store then fails every call. OnRecovery must not block or use the Store.
+	OnRecovery func(reason error)
+	// LocalCopyPath and LogNodeName are set by a log node, which keeps a copy of the catalog in that file.
+	LocalCopyPath, LogNodeName string
 }
 
 // Store is a client of the meta nodes. It is safe for concurrent use.
@@ -43,6 +48,8 @@ type Store struct {
 	etcd etcdConnection
 	// readWallClock gives the times that records display. No deletion and no order depends on it.
 	readWallClock func() time.Time
+	// localCopy is nil without Config.LocalCopyPath.
+	localCopy *localCopy
 }
 
 // Open returns a Store without waiting for a connection. The Store outlives ctx, until Close.
@@ -54,8 +61,16 @@ func Open(ctx context.Context, config Config) (*Store, error) {
 	if err != nil {
 		return nil, err
 	}
-	store := &Store{etcdConnection{logger: config.Logger, endpoints: endpoints, history: historyGuard{logger: config.Logger}}, time.Now}
+	store := &Store{
+		etcd:          etcdConnection{logger: config.Logger, endpoints: endpoints, history: historyGuard{logger: config.Logger, onRecovery: config.OnRecovery}},
+		readWallClock: time.Now,
+	}
 	store.etcd.lifetime, store.etcd.cancel = context.WithCancel(context.WithoutCancel(ctx))
+	if config.LocalCopyPath != "" {
+		store.localCopy = openLocalCopy(config.LocalCopyPath, config.LogNodeName, &store.etcd)
+		store.etcd.history.floor = history{clusterID: store.localCopy.stored.GetClusterId(), revision: store.localCopy.stored.GetRevision()}
+		store.etcd.background.Go(func() { store.localCopy.offerWithoutQuorum(store.etcd.lifetime) })
+	}
 	store.etcd.background.Go(func() { endpoints.monitorHealth(store.etcd.lifetime, store.etcd.probeClient) })
 	return store, nil
 }

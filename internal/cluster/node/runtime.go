@@ -34,9 +34,10 @@ import (
 )
 
 const (
-	anyLoopbackPort    = "127.0.0.1:0"
-	heapBallastDivisor = 32
-	maxHeapBallast     = 128 << 20
+	anyLoopbackPort      = "127.0.0.1:0"
+	metadataCopyFileName = "metadata-copy"
+	heapBallastDivisor   = 32
+	maxHeapBallast       = 128 << 20
 )
 
 var namePattern = regexp.MustCompile(`^[A-Za-z0-9][A-Za-z0-9_.-]{0,127}$`)
@@ -63,6 +64,8 @@ type Runtime struct {
 	LacksQuorum atomic.Bool
 	// LogReplicaCount is set by a meta node before Serve.
 	LogReplicaCount int
+	// RequestRestart stops the role and starts its process again. It does not block. The command sets it before the role runs.
+	RequestRestart func(reason error)
 	// Registration is set by Serve.
 	Registration *metastore.Registration
 
@@ -162,7 +165,11 @@ func (r *Runtime) ConnectMeta(ctx context.Context) error {
 	if len(r.MetaEndpoints) == 0 {
 		return errors.New("--meta-endpoints is required")
 	}
-	store, err := metastore.Open(ctx, metastore.Config{Endpoints: r.MetaEndpoints, DialOptions: r.dialOptions, Logger: r.Logger})
+	config := metastore.Config{Endpoints: r.MetaEndpoints, DialOptions: r.dialOptions, Logger: r.Logger, OnRecovery: r.RequestRestart}
+	if r.Role == metapb.RoleLog {
+		config.LocalCopyPath, config.LogNodeName = filepath.Join(r.DataDirectory, metadataCopyFileName), r.Name
+	}
+	store, err := metastore.Open(ctx, config)
 	if err != nil {
 		return err
 	}

@@ -24,8 +24,6 @@ type Config struct {
 	Policy            placement.Policy
 	// ReplacementDelay is how long a log or query node may be without a lease before it is replaced.
 	ReplacementDelay time.Duration
-	// LostMetaEndpoints ends the wait of a start for meta nodes that will not return.
-	LostMetaEndpoints []string
 }
 
 // DefaultConfig returns the default settings.
@@ -42,8 +40,6 @@ func DefaultConfig() Config {
 func (c *Config) RegisterFlags(flags *pflag.FlagSet) {
 	flags.StringVar(&c.EtcdClientAddress, "etcd-client-address", c.EtcdClientAddress, "address on which this node serves as one of the --meta-endpoints")
 	flags.StringVar(&c.EtcdPeerAddress, "etcd-peer-address", c.EtcdPeerAddress, "address of etcd replication between meta nodes")
-	flags.StringSliceVar(&c.LostMetaEndpoints, "lost-meta-endpoints", c.LostMetaEndpoints,
-		"meta endpoints for which this start does not wait; changes that only those nodes still hold are lost")
 	flags.IntVar(&c.Policy.LogReplicaCount, "log-replicas", c.Policy.LogReplicaCount, "replicas of each log group of a new collection")
 	flags.IntVar(&c.Policy.QueryReplicaCount, "query-replicas", c.Policy.QueryReplicaCount, "query nodes that hold each shard")
 	flags.IntVar(&c.Policy.MaxMovesPerNode, "max-moves-per-node", c.Policy.MaxMovesPerNode, "replicas that one node builds at the same time")

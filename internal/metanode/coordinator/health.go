@@ -58,7 +58,7 @@ func (h *healthMonitor) reportHealth(ctx context.Context) *nodepb.NodeHealth {
 	etcd := h.member.GetEtcd()
 	report := &nodepb.NodeHealth{LacksEtcdLeader: etcd == nil || etcd.Server.Lead() == 0, Disk: h.findDiskFault(ctx)}
 	if !report.LacksEtcdLeader {
-		report.EtcdVoterCount = uint32(etcd.CountVoters())
+		report.EtcdVoterCount, report.SilentMetaEndpoints = uint32(etcd.CountVoters()), h.member.GetSilentEndpoints()
 	}
 	return report
 }

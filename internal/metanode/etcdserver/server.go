@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"math"
 	"path"
 	"slices"
 	"sync"
@@ -195,6 +196,8 @@ func (c Config) GetServerOptions() []grpc.ServerOption {
 	return []grpc.ServerOption{
 		grpc.KeepaliveEnforcementPolicy(keepalive.EnforcementPolicy{MinTime: time.Second, PermitWithoutStream: true}),
 		grpc.StaticStreamWindowSize(windowSize), grpc.StaticConnWindowSize(windowSize),
+		// A recovery sends the whole metadata in one message. etcd still limits what it proposes.
+		grpc.MaxRecvMsgSize(math.MaxInt32),
 	}
 }
 

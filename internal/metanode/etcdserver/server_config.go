@@ -73,12 +73,14 @@ func (c Config) buildServerConfig() (serverconfig.ServerConfig, error) {
 	}, nil
 }
 
+// panicOnFatal replaces etcd's exits. A panic can be recovered, or leaves a crash report by which the next start recognizes unusable data.
+var panicOnFatal = zap.WithFatalHook(zapcore.WriteThenPanic)
+
 func newLogger(output io.Writer) *zap.Logger {
 	if output == nil {
 		return zap.NewNop()
 	}
 	encoder := zapcore.NewConsoleEncoder(zap.NewDevelopmentEncoderConfig())
 	core := zapcore.NewCore(encoder, zapcore.Lock(zapcore.AddSync(output)), zap.WarnLevel)
-	// Unlike an exit, a panic leaves a crash report, by which the next start recognizes data that etcd cannot use.
-	return zap.New(zapcore.NewSamplerWithOptions(core, 10*time.Second, 3, 0), zap.WithFatalHook(zapcore.WriteThenPanic)).Named("etcd")
+	return zap.New(zapcore.NewSamplerWithOptions(core, 10*time.Second, 3, 0), panicOnFatal).Named("etcd")
 }

@@ -48,11 +48,7 @@ func CheckSpaceForCopy(directory string) error {
 // and returns the last log entry. A corrupt value passes if expected does not cover it.
 func VerifyData(directory string, expected Checksum) (lastEntry *metapb.RaftEntryID, err error) {
 	defer debug.SetPanicOnFault(debug.SetPanicOnFault(true))
-	defer func() {
-		if cause := recover(); cause != nil {
-			err = fmt.Errorf("etcd data in %s: %v", directory, cause)
-		}
-	}()
+	defer recoverFromPanic(directory, &err)
 	if err := verifyDatabase(datadir.ToBackendFileName(directory), expected); err != nil {
 		return nil, fmt.Errorf("etcd database in %s: %w", directory, err)
 	}
@@ -60,6 +56,13 @@ func VerifyData(directory string, expected Checksum) (lastEntry *metapb.RaftEntr
 		return nil, fmt.Errorf("etcd log in %s: %w", directory, err)
 	}
 	return lastEntry, nil
+}
+
+// recoverFromPanic must be deferred. etcd and bbolt panic on corrupt data and on a failed write.
+func recoverFromPanic(directory string, err *error) {
+	if cause := recover(); cause != nil {
+		*err = fmt.Errorf("etcd data in %s: %v", directory, cause)
+	}
 }
 
 // ReadLastEntry reads the whole log of a stopped or running member.

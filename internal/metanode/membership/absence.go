@@ -73,7 +73,7 @@ func (m *Member) maintainExclusions(ctx context.Context, etcd *etcdserver.Member
 		m.applyExclusions(etcd)
 		if err := m.readmitPeers(ctx); err != nil && ctx.Err() == nil {
 			errorLog.Do(func() {
-				m.config.Logger.Warn("a returned meta node stays excluded until the others answer: start them, or, if they are lost, restart this node with --lost-meta-endpoints", "reason", err)
+				m.config.Logger.Warn("a returned meta node stays excluded until the others answer: start them, or, if they are lost, run `veclog declare-lost`", "reason", err)
 			})
 		}
 		_ = wait.Sleep(ctx, pollInterval)
@@ -129,8 +129,7 @@ func (m *Member) listWitnessEndpoints(etcd *etcdserver.Member, state memberState
 	returned := etcd.Server.Cluster().Member(types.ID(returnedID))
 	for _, member := range etcd.Server.Cluster().Members() {
 		id, endpoint := uint64(member.ID), metastore.GetMemberEndpoint(member.ClientURLs)
-		// A node that has since appeared at a lost endpoint is not lost.
-		isLost := slices.Contains(m.config.LostEndpoints, endpoint) && !m.service.contacts.getContact(id).hasAnswered
+		isLost := m.service.lostEndpoints.contains(endpoint)
 		// A learner may replace an absent voter. The copy then cannot start without the remaining one.
 		isReplaced := returned != nil && returned.IsLearner && state.AbsentPeers[id] != ""
 		if !member.IsLearner && member.ID != etcd.Server.MemberID() && id != returnedID && !isLost && !isReplaced {

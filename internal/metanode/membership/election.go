@@ -43,9 +43,10 @@ func computeElectionLimit(lastEntry *metapb.RaftEntryID, voterEndpoints []string
 	return limit
 }
 
-// applyReports keeps the log of a silent peer, and drops that of a peer that has since found its disk unusable.
-func (l *electionLimit) applyReports(laterReports map[string]peerReport) *electionLimit {
+// applyReports keeps the log of a silent peer, and drops that of a peer that has since found its disk unusable or is declared lost.
+func (l *electionLimit) applyReports(laterReports map[string]peerReport, isLost func(endpoint string) bool) *electionLimit {
 	reports := maps.Clone(l.reports)
+	maps.DeleteFunc(reports, func(endpoint string, _ peerReport) bool { return isLost(endpoint) })
 	for endpoint, report := range laterReports {
 		if !report.followsLeader() {
 			reports[endpoint] = report
@@ -61,8 +62,8 @@ func (m *Member) endElectionLimit(ctx context.Context) error {
 		return nil
 	}
 	if _, err := m.findQuorum(ctx); err != nil {
-		m.electionLimit.Store(limit.applyReports(m.collectReports(ctx, m.state.getState())))
-		return fmt.Errorf("the meta nodes %v may hold the only copy of committed changes: start them, or, if they are lost, restart this node with --lost-meta-endpoints: %w",
+		m.electionLimit.Store(limit.applyReports(m.collectReports(ctx, m.state.getState()), m.service.lostEndpoints.contains))
+		return fmt.Errorf("the meta nodes %v may hold the only copy of committed changes: start them, or, if they are lost, run `veclog declare-lost`: %w",
 			limit.holderNames, err)
 	}
 	m.electionLimit.Store(nil)

@@ -38,6 +38,9 @@ func (m *Member) inspectDisk(ctx context.Context) (condition diskCondition, reas
 		}
 		return diskEmpty, errors.New("the data directory is empty")
 	}
+	if state.IsSuperseded {
+		return diskUnusable, errSuperseded
+	}
 	if state.LaterMemberID != 0 {
 		return diskUnusable, newLaterMemberError(state.LaterMemberID)
 	}

@@ -36,7 +36,7 @@ func (m *Member) withChangeTimeout(ctx context.Context) (context.Context, contex
 // joinIfNeeded returns the ID of a new learner, or zero if the node is to start from its own data or to
 // create a cluster.
 func (m *Member) joinIfNeeded(ctx context.Context, condition diskCondition, reason error) (learnerID uint64, err error) {
-	message := "waiting to rejoin the etcd cluster"
+	message := "waiting to rejoin the etcd cluster; if most meta disks are lost, run `veclog declare-lost`"
 	switch condition {
 	case diskIntact:
 		return 0, nil
@@ -53,10 +53,10 @@ func (m *Member) joinIfNeeded(ctx context.Context, condition diskCondition, reas
 	case diskUnusable:
 		// Later members need this node's answer to start, even if it knows none of their endpoints.
 		if endpoints := m.listEndpoints(); len(endpoints) == 1 && endpoints[0] == m.config.Etcd.ClientAddress && m.state.getState().LaterMemberID == 0 {
-			return 0, fmt.Errorf("no other meta node can replace this node's data: %s", reason.Error())
+			return 0, fmt.Errorf("no other meta node can replace this node's data, so start it with an empty directory and run `veclog declare-lost`: %s", reason.Error())
 		}
 	case diskEmpty:
-		message = "no etcd data: waiting for `veclog bootstrap` or for a cluster to join"
+		message = "no etcd data: waiting for a cluster to join, for `veclog bootstrap` to create one, or for `veclog declare-lost` to recover one"
 		m.service.phase.Store(phaseEmpty)
 		defer m.service.phase.Store(phaseStarting)
 	}
@@ -89,7 +89,7 @@ func (m *Member) listEndpoints() []string {
 // findQuorum refuses members of an etcd cluster other than the one that the local data belongs to.
 func (m *Member) findQuorum(ctx context.Context) (*quorum, error) {
 	found, err := m.peers.findQuorum(ctx, m.listEndpoints())
-	if expectedID := m.state.getState().EtcdClusterID; err == nil && expectedID != 0 && found.Header.ClusterId != expectedID {
+	if expectedID := m.state.getState().getLatestEtcdClusterID(); err == nil && expectedID != 0 && found.Header.ClusterId != expectedID {
 		return nil, fmt.Errorf("the other meta nodes have etcd cluster ID %x, but the data in %s has %x",
 			found.Header.ClusterId, m.config.Etcd.Directory, expectedID)
 	}
@@ -121,8 +121,10 @@ func (m *Member) addLearner(ctx context.Context) (learnerID uint64, err error) {
 	if err != nil {
 		return 0, err
 	}
-	if err := m.checkNameIsAvailable(ctx, cluster); err != nil {
-		return 0, err
+	for _, check := range []func(context.Context, *quorum) error{m.checkNameIsAvailable, m.checkOnlyVoterListsJoiner} {
+		if err := check(ctx, cluster); err != nil {
+			return 0, err
+		}
 	}
 	ctx, cancel := m.withChangeTimeout(ctx)
 	defer cancel()

@@ -45,13 +45,13 @@ type Config struct {
 	Etcd etcdserver.Config
 	// Endpoints are the etcd client addresses of the meta nodes. They may include this node's.
 	Endpoints []string
-	// LostEndpoints are those of the members for which a start does not wait.
-	LostEndpoints []string
-	DialOptions   []grpc.DialOption
-	Logger        *slog.Logger
+	// RequestRestart ends the context of Start and Maintain, and starts the process again.
+	RequestRestart func(reason error)
+	DialOptions    []grpc.DialOption
+	Logger         *slog.Logger
 }
 
-// Member keeps this node a voting etcd member. Only GetEtcd may be called concurrently.
+// Member keeps this node a voting etcd member. Only GetEtcd and GetSilentEndpoints may be called concurrently.
 type Member struct {
 	config  Config
 	peers   *peerPool
@@ -65,6 +65,10 @@ type Member struct {
 	quorumEndpoints []string
 	// electionLimit is nil unless a start has found a longer log.
 	electionLimit atomic.Pointer[electionLimit]
+	// silentEndpoints is the last result of checkForLaterMembers.
+	silentEndpoints atomic.Pointer[[]string]
+	// stopLineageWatch waits for the end of watchLineages.
+	stopLineageWatch func()
 }
 
 // Start returns once this node is a caught-up, voting member of an etcd cluster that has a quorum.
@@ -75,17 +79,23 @@ func Start(ctx context.Context, config Config) (*Member, error) {
 	state := &stateFile{directory: config.Etcd.Directory}
 	m := &Member{config: config, peers: newPeerPool(config.DialOptions), state: state, service: &service{name: config.Etcd.Name, state: state}}
 	m.waitLog.Interval, m.service.lastEntryRead.Interval, m.service.getEtcd = waitLogInterval, lastEntryCacheDuration, m.GetEtcd
-	m.service.readmitPeers = m.readmitPeers
+	m.service.readmitPeers, m.service.prepareRecoveredData = m.readmitPeers, m.prepareRecoveredData
+	m.service.configuredEndpoints, m.service.requestRestart = config.Endpoints, config.RequestRestart
 	m.config.Etcd.RegisterServices = func(server *grpc.Server) { metapb.RegisterMembershipServer(server, m.service) }
 	m.config.Etcd.BeforeRaftStart = m.applyExclusions
-	err := state.load()
-	if err == nil {
-		err = state.consumeCrashReport()
+	for _, step := range []func() error{m.adoptRecoveredData, state.load, state.consumeCrashReport, m.recordStoredLineage} {
+		if err := step(); err != nil {
+			return nil, err
+		}
 	}
-	if err == nil {
-		err = m.rejoinAfterFault(ctx, m.startVoter(ctx, m.inspectDisk))
+	var lineageWatch sync.WaitGroup
+	watchContext, cancelWatch := context.WithCancel(context.WithoutCancel(ctx))
+	lineageWatch.Go(func() { m.watchLineages(watchContext) })
+	m.stopLineageWatch = func() {
+		cancelWatch()
+		lineageWatch.Wait()
 	}
-	if err != nil {
+	if err := m.rejoinAfterFault(ctx, m.startVoter(ctx, m.inspectDisk)); err != nil {
 		m.Close()
 		return nil, err
 	}
@@ -114,6 +124,7 @@ func (m *Member) GetEtcd() *etcdserver.Member {
 
 // Close stops the member.
 func (m *Member) Close() {
+	m.stopLineageWatch()
 	m.stopEtcd()
 	m.peers.close()
 }
@@ -198,7 +209,7 @@ func (m *Member) completeStart(ctx context.Context) error {
 		{"waiting for a voter to confirm the copied database", m.checkLearnerHash},
 		{"waiting for promotion to a voting etcd member", m.promoteLearner},
 		{"waiting to apply the promotion", m.checkCaughtUp},
-		{"asking for members that this disk lacks", m.checkForLaterMembers},
+		{"asking for members that this disk lacks", m.checkOnlyVoterAtStart},
 	} {
 		if err := m.retryUntilSuccess(ctx, step.message, step.attempt); err != nil {
 			return err

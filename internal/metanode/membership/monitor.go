@@ -124,13 +124,15 @@ func (m *Member) recordProgress() error {
 		state.PeerEndpoints, state.PeerIDs, state.CrashedStartCount = peerEndpoints, peerIDs, 0
 		maps.DeleteFunc(state.PeerCounters, func(id, _ uint64) bool { return server.IsIDRemoved(id) })
 		state.LearnerEndpoints, state.PeerURLs, state.Checksum = learnerEndpoints, peerURLs, checksum
-		state.ConfiguredEndpoints = m.config.Endpoints
 		if term, index := server.Term(), server.AppliedIndex(); term != state.Term || index != state.AppliedIndex {
 			state.Term, state.AppliedIndex = term, index
 			state.SyncCounter++
 		}
 	})
-	return err
+	if err != nil || !m.GetEtcd().IsConfirmed() {
+		return err
+	}
+	return m.recordServedLineage()
 }
 
 // announceCounter sends the durable sync counter to the peers, and records which of them answer.

@@ -2,6 +2,7 @@ package membership
 
 import (
 	"context"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -40,6 +41,15 @@ type service struct {
 	// laterMemberID is a starting member that has shown the disk of this only voter to be old, or zero.
 	laterMemberID atomic.Uint64
 
+	configuredEndpoints []string
+
+	// The next five fields belong to the calls of a recovery.
+	lostEndpoints        lostEndpoints
+	offers               offerTable
+	installationMutex    sync.Mutex
+	prepareRecoveredData func(*metapb.InstallMetadataRequest) error
+	requestRestart       func(reason error)
+
 	// lastEntryRead lets a caller that timed out get the result of a slow read at its next attempt.
 	lastEntryRead rate.Sometimes
 	// lastEntry is nil after a failed read.
@@ -49,6 +59,12 @@ type service struct {
 func (s *service) GetMemberStatus(_ context.Context, request *metapb.GetMemberStatusRequest) (*metapb.MemberStatus, error) {
 	phase := s.phase.Load()
 	response := &metapb.MemberStatus{Name: s.name, Initialized: phase != phaseEmpty, Voter: phase == phaseVoter, HasHungDisk: s.state.isHung()}
+	last := s.state.getLastState()
+	response.ConfiguredEndpoints = s.configuredEndpoints
+	response.Lineage = &metapb.Lineage{ClusterId: last.Lineage.ClusterID, Generation: last.Lineage.Generation, EtcdClusterId: last.getLatestEtcdClusterID()}
+	if !last.IsSuperseded {
+		response.MemberId = last.MemberID
+	}
 	if !request.IncludesLastEntry || phase == phaseRejoining {
 		return response, nil
 	}

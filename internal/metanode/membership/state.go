@@ -39,8 +39,6 @@ type memberState struct {
 	CrashedStartCount int `json:"crashed_start_count"`
 	// PeerEndpoints are the client addresses of the other members.
 	PeerEndpoints []string `json:"peer_endpoints"`
-	// ConfiguredEndpoints is Config.Endpoints. It is nil if an earlier release ran last.
-	ConfiguredEndpoints []string `json:"configured_endpoints"`
 	// PeerIDs holds the member ID at each of PeerEndpoints. It is nil if a release that records no AbsentPeers ran last.
 	PeerIDs map[string]uint64 `json:"peer_ids"`
 	// PeerURLs holds the peer URL of each member, including this one, by member ID.
@@ -55,8 +53,19 @@ type memberState struct {
 	ReturnedPeers map[uint64]uint64 `json:"returned_peers"`
 	// LaterMemberID is a member that has shown this disk to be old, or zero.
 	LaterMemberID uint64 `json:"later_member_id,omitempty"`
+	// Lineage is that of the data, or with IsSuperseded that of the later generation which a peer has reported.
+	Lineage      lineage `json:"lineage,omitzero"`
+	IsSuperseded bool    `json:"is_superseded,omitempty"`
 	// Checksum describes the database, whose values have no checksums of their own.
 	Checksum etcdserver.Checksum `json:"checksum"`
+}
+
+// getLatestEtcdClusterID returns the ID of the only etcd cluster in which this node may be a member, or zero.
+func (s memberState) getLatestEtcdClusterID() uint64 {
+	if s.IsSuperseded {
+		return s.Lineage.EtcdClusterID
+	}
+	return s.EtcdClusterID
 }
 
 func (s memberState) listVoterEndpoints() []string {
@@ -87,8 +96,8 @@ type stateFile struct {
 	state memberState
 	// writeStartTime is nil unless a write is in progress.
 	writeStartTime atomic.Pointer[time.Time]
-	// replacedState is the state before the latest write.
-	replacedState atomic.Pointer[memberState]
+	// lastState is a copy of state that is read without the mutex. It is nil before the first load or write.
+	lastState atomic.Pointer[memberState]
 }
 
 // isHung does not wait for a write.
@@ -100,9 +109,23 @@ func (f *stateFile) isHung() bool {
 // getDurableState is getState, but returns the last durable state without waiting for a hung write.
 func (f *stateFile) getDurableState() (state memberState, isHung bool) {
 	if f.isHung() {
-		return *f.replacedState.Load(), true
+		return f.getLastState(), true
 	}
 	return f.getState(), false
+}
+
+// getLastState returns the last durable state without waiting for any write.
+func (f *stateFile) getLastState() memberState {
+	if last := f.lastState.Load(); last != nil {
+		return *last
+	}
+	return memberState{}
+}
+
+// setState requires the mutex.
+func (f *stateFile) setState(state memberState) {
+	f.state = state
+	f.lastState.Store(&state)
 }
 
 // load reads the file. A missing or corrupt file gives the zero state, whose MemberID is 0.
@@ -115,7 +138,7 @@ func (f *stateFile) load() error {
 	var stored memberState
 	content, err := os.ReadFile(filepath.Join(f.directory, stateFileName))
 	if err == nil && json.Unmarshal(content, &stored) == nil && hasValidCRC(content) {
-		f.state = stored
+		f.setState(stored)
 	}
 	if f.state.FormatVersion > stateFormatVersion {
 		return fmt.Errorf("%s in %s has format_version %d, expected %d", stateFileName, f.directory, stored.FormatVersion, stateFormatVersion)
@@ -127,11 +150,19 @@ func (f *stateFile) load() error {
 func (f *stateFile) quarantine(target string) error {
 	f.mutex.Lock()
 	defer f.mutex.Unlock()
-	f.state = memberState{}
+	f.setState(memberState{})
+	return replaceDirectory(f.directory, target)
+}
+
+// replaceDirectory durably renames source to target, which it deletes first.
+func replaceDirectory(source, target string) error {
 	if err := os.RemoveAll(target); err != nil {
 		return err
 	}
-	return os.Rename(f.directory, target)
+	if err := os.Rename(source, target); err != nil {
+		return err
+	}
+	return disk.SyncDirectory(filepath.Dir(target))
 }
 
 // getState returns a state that the caller must not modify.
@@ -159,13 +190,12 @@ func (f *stateFile) updateState(modify func(*memberState)) (memberState, error) 
 	if reflect.DeepEqual(next, f.state) {
 		return next, nil
 	}
-	f.replacedState.Store(new(f.state))
 	f.writeStartTime.Store(new(time.Now()))
 	defer f.writeStartTime.Store(nil)
 	if err := writeState(f.directory, next); err != nil {
 		return memberState{}, fmt.Errorf("write %s: %w", stateFileName, err)
 	}
-	f.state = next
+	f.setState(next)
 	return next, nil
 }
 

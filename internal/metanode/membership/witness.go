@@ -3,17 +3,14 @@ package membership
 import (
 	"cmp"
 	"context"
-	"errors"
 	"fmt"
 	"slices"
 
-	"go.etcd.io/etcd/client/pkg/v3/types"
 	clientv3 "go.etcd.io/etcd/client/v3"
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 
 	"github.com/gunnarsen-visual/veclog/internal/cluster/rpc/metapb"
-	"github.com/gunnarsen-visual/veclog/internal/metanode/etcdserver"
 )
 
 // A disk cannot show that it has lost entries. Only a witness can: another member of a quorum that committed them.
@@ -43,6 +40,9 @@ func (m *Member) waitForWitnesses(ctx context.Context, lastEntry *metapb.RaftEnt
 		state.LearnerEndpoints = slices.DeleteFunc(slices.Clone(state.LearnerEndpoints), isRemoved)
 		reports := m.collectReports(ctx, state)
 		for endpoint, report := range reports {
+			if err := m.compareLineage(report.MemberStatus); err != nil {
+				return err
+			}
 			if report.isStopping {
 				return fmt.Errorf("the meta node at %s still runs with an old disk", endpoint)
 			}
@@ -105,17 +105,18 @@ func getQuorumSize(otherVoterEndpoints []string) int {
 
 // checkWitnessesAnswered fails if this member can have formed a quorum with peers that have not answered. A learner may have been promoted since.
 func (m *Member) checkWitnessesAnswered(state memberState, voterEndpoints []string, reports map[string]peerReport) error {
-	witnessEndpoints := slices.Concat(voterEndpoints, state.LearnerEndpoints)
-	// An only voter has no peer that would know of later members.
-	if len(voterEndpoints) == 0 && state.ConfiguredEndpoints != nil {
-		witnessEndpoints = append(witnessEndpoints, slices.DeleteFunc(slices.Clone(m.config.Endpoints), func(endpoint string) bool {
-			return endpoint == m.config.Etcd.ClientAddress || slices.Contains(state.ConfiguredEndpoints, endpoint)
-		})...)
-	}
-	silentEndpoints := slices.DeleteFunc(witnessEndpoints, func(endpoint string) bool {
+	isSilent := func(endpoint string) bool {
 		_, hasAnswered := reports[endpoint]
-		return hasAnswered || slices.Contains(m.config.LostEndpoints, endpoint)
-	})
+		return !hasAnswered && endpoint != m.config.Etcd.ClientAddress && !m.service.lostEndpoints.contains(endpoint)
+	}
+	selectSilent := func(endpoints ...[]string) []string {
+		return slices.DeleteFunc(slices.Concat(endpoints...), func(endpoint string) bool { return !isSilent(endpoint) })
+	}
+	// An only voter has no peer that would know of later members. only_voter.go has the argument.
+	if endpoints := selectSilent(m.config.Endpoints); len(voterEndpoints) == 0 && len(endpoints) > 0 {
+		return newOnlyVoterWaitError(endpoints)
+	}
+	silentEndpoints := selectSilent(voterEndpoints, state.LearnerEndpoints)
 	// An absent peer can have completed a quorum, but only under a leader that is not absent.
 	awaitedEndpoints := slices.DeleteFunc(slices.Clone(silentEndpoints), state.isAbsent)
 	if len(awaitedEndpoints) == 0 || len(silentEndpoints)+1 < getQuorumSize(voterEndpoints) {
@@ -126,7 +127,7 @@ func (m *Member) checkWitnessesAnswered(state memberState, voterEndpoints []stri
 	if state.MemberID != 0 && state.PeerIDs == nil && len(servingEndpoints)+1 >= getQuorumSize(voterEndpoints) {
 		return nil
 	}
-	return fmt.Errorf("the meta nodes at %v may hold the only copy of committed changes: start them, or, if they are lost, restart this node with --lost-meta-endpoints",
+	return fmt.Errorf("the meta nodes at %v may hold the only copy of committed changes: start them, or, if they are lost, run `veclog declare-lost`",
 		awaitedEndpoints)
 }
 
@@ -137,31 +138,4 @@ func checkLogsReported(voterEndpoints []string, reports map[string]peerReport) e
 		}
 	}
 	return nil
-}
-
-// checkForLaterMembers returns errMustRejoin if this member is its own quorum, and a member of the same cluster that it has never known has another.
-func (m *Member) checkForLaterMembers(ctx context.Context) error {
-	etcd := m.GetEtcd()
-	if etcd.CountVoters() > 1 {
-		return nil
-	}
-	lists, _ := callPeers(ctx, m.peers, m.config.Endpoints, readMemberList)
-	for index, list := range lists {
-		if id := list.GetHeader().GetMemberId(); isLaterMember(etcd, list.GetHeader().GetClusterId(), id) {
-			return fmt.Errorf("%w: the meta node at %s has a quorum as unknown member %x", m.recordLaterMember(id), m.config.Endpoints[index], id)
-		}
-	}
-	return nil
-}
-
-// recordLaterMember marks the disk as old, also for later starts, and returns errMustRejoin.
-func (m *Member) recordLaterMember(memberID uint64) error {
-	_, err := m.state.updateState(func(state *memberState) { state.LaterMemberID = memberID })
-	return errors.Join(fmt.Errorf("%w: %w", errMustRejoin, newLaterMemberError(memberID)), err)
-}
-
-// isLaterMember reports whether etcd is an only voter, which has applied every addition, and has never known memberID of its cluster.
-func isLaterMember(etcd *etcdserver.Member, clusterID, memberID uint64) bool {
-	cluster := etcd.Server.Cluster()
-	return clusterID == uint64(cluster.ID()) && cluster.Member(types.ID(memberID)) == nil && !etcd.Server.IsIDRemoved(memberID) && etcd.CountVoters() == 1
 }

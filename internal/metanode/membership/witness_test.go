@@ -35,7 +35,7 @@ func TestLatePeerReportsAnOldDiskBeforeTheStart(t *testing.T) {
 			time.AfterFunc(absentPeerGracePeriod+time.Second, func() { _ = server.Serve(listener) })
 			defer server.Stop()
 			member := &Member{
-				config: Config{Logger: slog.New(slog.DiscardHandler)}, peers: newPeerPool(nil),
+				config: Config{Logger: slog.New(slog.DiscardHandler)}, peers: newPeerPool(nil), service: &service{},
 				state: &stateFile{state: memberState{MemberID: memberID, SyncCounter: startCounter, PeerEndpoints: []string{listener.Addr().String()}}},
 			}
 			defer member.peers.close()
@@ -77,15 +77,18 @@ func TestElectionLimitFollowsLaterReports(t *testing.T) {
 		return peerReport{MemberStatus: &metapb.MemberStatus{Name: name, LastEntry: &metapb.RaftEntryID{Index: index}}}
 	}
 	limit := computeElectionLimit(&metapb.RaftEntryID{Index: 1}, []string{"a", "b"}, map[string]peerReport{"a": buildReport("a", 2)})
-	require.Equal(t, []string{"a"}, limit.applyReports(map[string]peerReport{"b": buildReport("b", 1)}).holderNames)
-	require.Equal(t, []string{"a", "b"}, limit.applyReports(map[string]peerReport{"b": buildReport("b", 2)}).holderNames)
-	require.Equal(t, []string{"a"}, limit.applyReports(map[string]peerReport{"a": {MemberStatus: &metapb.MemberStatus{Name: "a", RunsEtcd: true}}}).holderNames)
-	require.Nil(t, limit.applyReports(map[string]peerReport{"a": {MemberStatus: &metapb.MemberStatus{Name: "a"}}}), "the only holder rejoins")
+	isNeverLost := func(string) bool { return false }
+	require.Equal(t, []string{"a"}, limit.applyReports(map[string]peerReport{"b": buildReport("b", 1)}, isNeverLost).holderNames)
+	require.Equal(t, []string{"a", "b"}, limit.applyReports(map[string]peerReport{"b": buildReport("b", 2)}, isNeverLost).holderNames)
+	require.Equal(t, []string{"a"}, limit.applyReports(map[string]peerReport{"a": {MemberStatus: &metapb.MemberStatus{Name: "a", RunsEtcd: true}}}, isNeverLost).holderNames)
+	require.Nil(t, limit.applyReports(map[string]peerReport{"a": {MemberStatus: &metapb.MemberStatus{Name: "a"}}}, isNeverLost), "the only holder rejoins")
+	require.Nil(t, limit.applyReports(nil, func(endpoint string) bool { return endpoint == "a" }), "the only holder is declared lost")
 }
 
 func TestPeerWithAHungDiskReportsToAStartingMember(t *testing.T) {
 	const address, starterID, recordedCounter = "127.0.0.1:0", 7, 5
-	file := &stateFile{directory: t.TempDir(), state: memberState{MemberID: 1, PeerCounters: map[uint64]uint64{starterID: recordedCounter}}}
+	file := &stateFile{directory: t.TempDir()}
+	file.setState(memberState{MemberID: 1, PeerCounters: map[uint64]uint64{starterID: recordedCounter}})
 	// A member whose Raft loop is blocked in a write keeps its leader.
 	etcd, err := etcdserver.Start(etcdserver.Config{
 		Name: "meta", Directory: file.directory, NewCluster: true,
@@ -148,7 +151,7 @@ func TestStartWaitsUntilAnOutdatedOnlyVoterHasStopped(t *testing.T) {
 	go func() { _ = server.Serve(listener) }()
 	defer server.Stop()
 	member := &Member{
-		config: Config{Logger: slog.New(slog.DiscardHandler)}, peers: newPeerPool(nil),
+		config: Config{Logger: slog.New(slog.DiscardHandler)}, peers: newPeerPool(nil), service: &service{},
 		state: &stateFile{state: memberState{MemberID: 1, PeerEndpoints: []string{listener.Addr().String()}}},
 	}
 	defer member.peers.close()

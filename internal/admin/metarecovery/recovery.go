@@ -1,0 +1,166 @@
+// Package metarecovery implements `veclog declare-lost`, which gives the meta nodes a quorum again. It calls only
+// the meta nodes and the object store, so it needs neither a quorum nor a gateway. docs/operating.md describes the procedure.
+//
+// If most voters have current disks, they only wait for a witness, and the command ends that wait. Otherwise it rebuilds the
+// metadata: the catalog comes from the latest copy on a meta disk or a log node, and the manifests come from the object store.
+// The logs, the collection IDs and the positions stay as they are.
+package metarecovery
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"math"
+	"slices"
+	"strings"
+	"time"
+
+	"google.golang.org/grpc"
+
+	"github.com/gunnarsen-visual/veclog/internal/base/wait"
+	"github.com/gunnarsen-visual/veclog/internal/cluster/metastore"
+	"github.com/gunnarsen-visual/veclog/internal/cluster/rpc/metapb"
+	"github.com/gunnarsen-visual/veclog/internal/storage/objectstore"
+)
+
+const (
+	pollInterval = 250 * time.Millisecond
+	// offerTimeout allows a log node to notice the loss of the quorum, to reconnect to a restarted meta node, and to offer its copy.
+	offerTimeout   = 10 * time.Second
+	installTimeout = time.Minute
+)
+
+// Cluster holds what the operator has given.
+type Cluster struct {
+	Meta metastore.Config
+	// Objects may be nil unless the metadata must be rebuilt.
+	Objects objectstore.Store
+}
+
+// Action is what a Plan does.
+type Action int
+
+const (
+	// NoAction is the plan of meta nodes that have a quorum.
+	NoAction Action = iota
+	// EndWaits lets a majority of the voters start without the lost ones.
+	EndWaits
+	// Rebuild replaces the etcd cluster, after which every node restarts itself.
+	Rebuild
+)
+
+// Plan is the result of an inspection that has changed nothing.
+type Plan struct {
+	Action Action
+	// LostEndpoints are those of the declared meta nodes that do not answer.
+	LostEndpoints []string
+	// Risks holds one sentence for each thing that may be lost, or that the operator must still do.
+	Risks []string
+	// These describe a Rebuild: the meta node that becomes the only voter, and the revision of the catalog.
+	TargetName      string
+	CatalogRevision int64
+	CollectionNames []string
+
+	answeringEndpoints []string
+	targetEndpoint     string
+	installation       *metapb.InstallMetadataRequest
+}
+
+// PlanRecovery takes the lost meta nodes by name or endpoint. It fails if any other meta node does not answer.
+func (c *Cluster) PlanRecovery(ctx context.Context, declaredNodes []string) (*Plan, error) {
+	for deadline := time.Now().Add(offerTimeout); ; {
+		current, err := c.surveyMetaNodes(ctx)
+		if err != nil {
+			return nil, err
+		}
+		if served := c.readServedMetadata(ctx, current.listEndpoints()); served != nil {
+			return &Plan{Action: NoAction}, checkServedMetadata(current, served)
+		}
+		state, err := current.decodeLatestCatalog()
+		if err != nil {
+			return nil, err
+		}
+		err = checkDeclaration(current, state, declaredNodes)
+		isComplete := err == nil && state != nil && len(current.listLogNodesWithoutOffer(state)) == 0
+		if isComplete || time.Now().After(deadline) {
+			if err != nil {
+				return nil, err
+			}
+			return c.buildPlan(ctx, current)
+		}
+		if err := wait.Sleep(ctx, pollInterval); err != nil {
+			return nil, err
+		}
+	}
+}
+
+// checkServedMetadata fails if log nodes refuse what the quorum serves. served must be read after current.
+func checkServedMetadata(current *survey, served *servedMetadata) error {
+	_, logNodeCopies := current.listCopies("")
+	for _, offered := range logNodeCopies {
+		if !includesCopy(served.clusterID, served.revision, offered) {
+			return fmt.Errorf("the meta nodes serve cluster %q at revision %d, but log nodes have cluster %q at revision %d; "+
+				"stop the meta nodes, start them with their current disks or else with empty directories, and run this command again",
+				served.clusterID, served.revision, offered.ClusterId, offered.Revision)
+		}
+	}
+	return nil
+}
+
+// checkDeclaration requires that the declared nodes are lost meta nodes, and that every silent endpoint is declared. state may be nil.
+func checkDeclaration(current *survey, state *metastore.CatalogState, declaredNodes []string) error {
+	members, undeclared := current.findLatestDisk().GetMembers(), slices.Clone(current.silentEndpoints)
+	for _, declared := range declaredNodes {
+		endpoint, description := declared, current.descriptions[declared]
+		if !strings.Contains(declared, ":") {
+			description = current.findByName(declared)
+			if index := slices.IndexFunc(members, func(member *metapb.MetaMember) bool { return member.Name == declared }); index >= 0 {
+				endpoint = members[index].Endpoint
+			} else if description == nil && (state == nil || state.Nodes[declared].GetRole() != metapb.RoleMeta) {
+				return fmt.Errorf("NODE is %q, expected the name or endpoint of a meta node", declared)
+			}
+		}
+		if description.GetCanVote() {
+			return fmt.Errorf("meta node %s answers and has its disk, so it is not lost", declared)
+		}
+		undeclared = slices.DeleteFunc(undeclared, func(silent string) bool { return silent == endpoint })
+	}
+	if len(undeclared) > 0 {
+		return fmt.Errorf("the meta nodes at %s do not answer; start them, or pass those endpoints as arguments if the nodes are stopped for good", strings.Join(undeclared, " "))
+	}
+	return nil
+}
+
+func (c *Cluster) buildPlan(ctx context.Context, current *survey) (*Plan, error) {
+	plan := &Plan{Action: EndWaits, LostEndpoints: current.silentEndpoints, answeringEndpoints: current.listEndpoints()}
+	if !current.hasCurrentMajority() {
+		plan.Action = Rebuild
+		return plan, c.planRebuild(ctx, current, plan)
+	}
+	plan.Risks = []string{"If a remaining meta disk is an old copy, the changes of the metadata that only the lost nodes hold are lost."}
+	return plan, nil
+}
+
+// Execute returns once a quorum serves. It may be repeated with a new plan after any error.
+func (c *Cluster) Execute(ctx context.Context, plan *Plan) error {
+	if plan.Action == Rebuild {
+		_, failures := callMetaNodes(ctx, c, []string{plan.targetEndpoint}, installTimeout, func(ctx context.Context, connection *grpc.ClientConn) (*metapb.InstallMetadataResponse, error) {
+			return metapb.NewMembershipClient(connection).InstallMetadata(ctx, plan.installation, grpc.MaxCallSendMsgSize(math.MaxInt32))
+		})
+		if err := failures[plan.targetEndpoint]; err != nil {
+			return fmt.Errorf("install the metadata on %s: %w", plan.TargetName, err)
+		}
+	}
+	err := wait.PollUntil(ctx, pollInterval, func() bool {
+		// A node that restarts meanwhile receives the next declaration.
+		callMetaNodes(ctx, c, plan.answeringEndpoints, callTimeout, func(ctx context.Context, connection *grpc.ClientConn) (*metapb.DeclareLostResponse, error) {
+			return metapb.NewMembershipClient(connection).DeclareLost(ctx, &metapb.DeclareLostRequest{Endpoints: plan.LostEndpoints})
+		})
+		served := c.readServedMetadata(ctx, plan.answeringEndpoints)
+		return served != nil && served.generation >= plan.installation.GetFirstRevision()
+	})
+	if err != nil {
+		return errors.Join(errors.New("the meta nodes have no quorum yet; read their logs, and run this command again"), err)
+	}
+	return nil
+}

@@ -1,0 +1,82 @@
+package cli
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"strings"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"github.com/gunnarsen-visual/veclog/internal/admin/metarecovery"
+	"github.com/gunnarsen-visual/veclog/internal/storage/objectstore"
+)
+
+type declareLostOptions struct {
+	cluster        metarecovery.Cluster
+	objectStoreURL string
+	acceptDataLoss bool
+	timeout        time.Duration
+}
+
+func newDeclareLostCommand() *cobra.Command {
+	var options declareLostOptions
+	command := &cobra.Command{
+		Use:   "declare-lost [NODE...]",
+		Short: "Give the meta nodes a quorum again, without those that are lost",
+		Long: "Give the meta nodes a quorum again. NODE is the name or endpoint of a meta node that is stopped for good; one that runs\n" +
+			"with an empty disk need not be named. If most meta disks are lost, the command rebuilds the metadata and keeps the logs.\n" +
+			"It needs no gateway. Without --accept-data-loss it only reports what it would do, and what is at risk.",
+		RunE: func(command *cobra.Command, arguments []string) error {
+			return options.run(command.Context(), command.OutOrStdout(), arguments)
+		},
+	}
+	flags := command.Flags()
+	flags.StringSliceVar(&options.cluster.Meta.Endpoints, "meta-endpoints", nil, "client addresses of the meta nodes, including the lost ones (required)")
+	flags.StringVar(&options.objectStoreURL, "object-store", "", "URL of the cluster's object store, from which a rebuild reads the manifests")
+	flags.BoolVar(&options.acceptDataLoss, "accept-data-loss", false, "continue without the changes that only the lost nodes hold")
+	flags.DurationVar(&options.timeout, "timeout", 2*time.Minute, "how long to wait for the quorum")
+	bindNodeCredentials(command, &options.cluster.Meta)
+	cobra.CheckErr(command.MarkFlagRequired("meta-endpoints"))
+	return command
+}
+
+func (o *declareLostOptions) run(ctx context.Context, output io.Writer, declaredNodes []string) (err error) {
+	if o.objectStoreURL != "" {
+		if o.cluster.Objects, err = objectstore.Open(o.objectStoreURL, nil); err != nil {
+			return fmt.Errorf("--object-store: %w", err)
+		}
+	}
+	plan, err := o.cluster.PlanRecovery(ctx, declaredNodes)
+	if err != nil {
+		return err
+	}
+	switch plan.Action {
+	case metarecovery.NoAction:
+		fmt.Fprintln(output, "The meta nodes have a quorum. Nothing was changed. Use `veclog drain` to remove a lost node.")
+		return nil
+	case metarecovery.EndWaits:
+		fmt.Fprintln(output, "Most meta voters have their disks, and can continue without the others.")
+	case metarecovery.Rebuild:
+		fmt.Fprintf(output, "The metadata must be rebuilt on %s, from the catalog of revision %d and the object store.\n", plan.TargetName, plan.CatalogRevision)
+		fmt.Fprintf(output, "These collections keep their IDs and every row of their logs: [%s]\n", strings.Join(plan.CollectionNames, ", "))
+	}
+	for _, risk := range plan.Risks {
+		fmt.Fprintln(output, "-", risk)
+	}
+	if !o.acceptDataLoss {
+		return errors.New("nothing was changed; pass --accept-data-loss to continue")
+	}
+	ctx, cancel := context.WithTimeout(ctx, o.timeout)
+	defer cancel()
+	if err := o.cluster.Execute(ctx, plan); err != nil {
+		return err
+	}
+	fmt.Fprintln(output, "The meta nodes have a quorum again.")
+	if len(plan.LostEndpoints) > 0 {
+		fmt.Fprintf(output, "Now start meta nodes at %s, with any disks, or add others and drain the lost ones.\n", strings.Join(plan.LostEndpoints, ", "))
+	}
+	return nil
+}

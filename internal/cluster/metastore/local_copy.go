@@ -1,0 +1,218 @@
+package metastore
+
+import (
+	"context"
+	"encoding/binary"
+	"fmt"
+	"hash/crc32"
+	"maps"
+	"os"
+	"slices"
+	"strings"
+	"sync"
+	"time"
+
+	"go.etcd.io/etcd/api/v3/mvccpb"
+	clientv3 "go.etcd.io/etcd/client/v3"
+
+	"github.com/gunnarsen-visual/veclog/internal/base/wait"
+	"github.com/gunnarsen-visual/veclog/internal/cluster/rpc/metapb"
+	"github.com/gunnarsen-visual/veclog/internal/storage/disk"
+)
+
+// A log can be served only with its collection's schema and placement, and with the records of the log disks. Each log node
+// therefore keeps a local copy of those keys, and offers it to the meta nodes while they have no quorum. `veclog declare-lost`
+// rebuilds the metadata from the latest copy.
+//
+// Invariant: the metadata that a log needs survives for as long as the log does, but for the moment that one write of the file takes.
+// Without the copy:
+//
+//  1. Meta node A is cut off. B and C commit a new collection, whose logs acknowledge rows.
+//  2. B and C lose their disks.
+//  3. A recovery from A's disk does not know the collection, so nothing reads those logs again.
+
+const (
+	// OfferInterval separates a log node's offers of its copy.
+	OfferInterval = time.Second
+	// placementSaveInterval paces the writes of the copy while replicas move. An outdated placement only repeats a move.
+	placementSaveInterval = time.Second
+	offerTimeout          = 10 * time.Second
+)
+
+// localCopy follows the catalog and the records of the log disks, and stores them in one file: an encoded
+// metapb.MetadataCopy, and then its CRC-32 in little-endian order.
+type localCopy struct {
+	path, nodeName string
+	etcd           *etcdConnection
+	// changed is notified by every change, and saveNeeded by those that must not wait for placementSaveInterval.
+	changed, saveNeeded wait.Signal
+
+	mutex sync.Mutex
+	// stored is the content of the file at the start, or nil. It counts until both prefixes are listed.
+	stored            *metapb.MetadataCopy
+	catalog, logDisks prefixCopy
+}
+
+// prefixCopy implements prefixObserver. Its revision is zero until the first listing.
+type prefixCopy struct {
+	owner    *localCopy
+	revision int64
+	entries  map[string]*metapb.MetadataEntry
+}
+
+// openLocalCopy treats a corrupt file like a missing one, because the other log nodes have copies too.
+func openLocalCopy(path, nodeName string, etcd *etcdConnection) *localCopy {
+	c := &localCopy{path: path, nodeName: nodeName, etcd: etcd, changed: wait.NewSignal(), saveNeeded: wait.NewSignal()}
+	c.catalog.owner, c.logDisks.owner = c, c
+	content, err := os.ReadFile(path)
+	if err == nil {
+		c.stored, err = decodeLocalCopy(content)
+	}
+	if err != nil && !os.IsNotExist(err) {
+		etcd.logger.Warn("ignoring the local copy of the metadata", "path", path, "error", err)
+	}
+	return c
+}
+
+func decodeLocalCopy(content []byte) (*metapb.MetadataCopy, error) {
+	size := len(content) - crc32.Size
+	if size < 0 || crc32.ChecksumIEEE(content[:size]) != binary.LittleEndian.Uint32(content[size:]) {
+		return nil, fmt.Errorf("its %d bytes fail their checksum", len(content))
+	}
+	decoded := &metapb.MetadataCopy{}
+	if err := decoded.UnmarshalVT(content[:size]); err != nil {
+		return nil, err
+	}
+	return decoded, nil
+}
+
+// startFollowing keeps the file current until the Store is closed. It refuses to replace the copy of another cluster.
+func (c *localCopy) startFollowing(clusterID string) error {
+	if storedID := c.stored.GetClusterId(); storedID != "" && storedID != clusterID {
+		return fmt.Errorf("%s belongs to cluster %s, but the meta nodes serve cluster %s; if they were bootstrapped again after the loss "+
+			"of their disks, start them with empty directories and run `veclog declare-lost`, which keeps the rows of the logs", c.path, storedID, clusterID)
+	}
+	ctx := c.etcd.lifetime
+	c.etcd.background.Go(func() { c.etcd.followPrefix(ctx, catalogPrefix, &c.catalog) })
+	c.etcd.background.Go(func() { c.etcd.followPrefix(ctx, logDiskPrefix, &c.logDisks) })
+	c.etcd.background.Go(func() { c.saveChanges(ctx) })
+	return nil
+}
+
+func (p *prefixCopy) applyListing(pairs []*mvccpb.KeyValue, revision int64) {
+	p.owner.mutex.Lock()
+	defer p.owner.mutex.Unlock()
+	p.revision, p.entries = revision, map[string]*metapb.MetadataEntry{}
+	for _, pair := range pairs {
+		if pair.Lease == 0 {
+			p.entries[string(pair.Key)] = ConvertPair(pair)
+		}
+	}
+	p.owner.saveNeeded.Notify()
+}
+
+func (p *prefixCopy) applyEvents(events []*clientv3.Event, revision int64) {
+	p.owner.mutex.Lock()
+	defer p.owner.mutex.Unlock()
+	p.revision = revision
+	for _, event := range events {
+		key, signal := string(event.Kv.Key), p.owner.saveNeeded
+		switch {
+		case event.Type == clientv3.EventTypeDelete && p.entries[key] != nil:
+			delete(p.entries, key)
+		case event.Type == clientv3.EventTypePut && event.Kv.Lease == 0:
+			if p.entries[key] = ConvertPair(event.Kv); event.IsModify() && strings.HasPrefix(key, placementPrefix) {
+				signal = p.owner.changed
+			}
+		default:
+			continue
+		}
+		signal.Notify()
+	}
+}
+
+// ConvertPair shares the value of pair.
+func ConvertPair(pair *mvccpb.KeyValue) *metapb.MetadataEntry {
+	return &metapb.MetadataEntry{Key: string(pair.Key), Value: pair.Value, CreateRevision: pair.CreateRevision, ModRevision: pair.ModRevision, Version: pair.Version}
+}
+
+// getCopy returns nil if the node has none.
+func (c *localCopy) getCopy() *metapb.MetadataCopy {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	if c.catalog.revision == 0 || c.logDisks.revision == 0 {
+		return c.stored
+	}
+	entries := slices.AppendSeq(slices.Collect(maps.Values(c.catalog.entries)), maps.Values(c.logDisks.entries))
+	clusterID, _ := FindCluster(entries)
+	return &metapb.MetadataCopy{ClusterId: clusterID, Revision: c.catalog.revision, LogDisksRevision: c.logDisks.revision, Entries: entries}
+}
+
+// saveChanges does not wait for a hung disk when ctx ends.
+func (c *localCopy) saveChanges(ctx context.Context) {
+	var pacingTimer <-chan time.Time
+	for {
+		select {
+		case <-c.changed:
+			if pacingTimer == nil {
+				pacingTimer = time.After(placementSaveInterval)
+			}
+			continue
+		case <-pacingTimer:
+		case <-c.saveNeeded:
+		case <-ctx.Done():
+			return
+		}
+		pacingTimer = nil
+		if err := disk.RunDetachedAction(ctx, c.saveFile); err != nil && ctx.Err() == nil {
+			c.etcd.logger.Warn("could not save the local copy of the metadata", "path", c.path, "error", err)
+			pacingTimer = time.After(10 * placementSaveInterval)
+		}
+	}
+}
+
+func (c *localCopy) saveFile() error {
+	current := c.getCopy()
+	if current == c.stored {
+		return nil
+	}
+	content, err := current.MarshalVT()
+	if err != nil {
+		return err
+	}
+	return disk.ReplaceFile(c.path, binary.LittleEndian.AppendUint32(content, crc32.ChecksumIEEE(content)))
+}
+
+// offerWithoutQuorum runs until ctx ends. It has at most one offer in flight to each meta node.
+func (c *localCopy) offerWithoutQuorum(ctx context.Context) {
+	var offers sync.WaitGroup
+	defer offers.Wait()
+	var busyClients sync.Map
+	for wait.Sleep(ctx, OfferInterval) == nil {
+		if c.etcd.endpoints.quorum.IsUp() {
+			continue
+		}
+		current := c.getCopy()
+		if current == nil {
+			continue
+		}
+		for _, client := range *c.etcd.endpoints.clients.Load() {
+			if _, isBusy := busyClients.LoadOrStore(client, nil); !isBusy {
+				offers.Go(func() {
+					defer busyClients.Delete(client)
+					c.sendOffer(ctx, metapb.NewMembershipClient(client.ActiveConnection()), current)
+				})
+			}
+		}
+	}
+}
+
+// sendOffer ignores errors, because the next offer repeats it.
+func (c *localCopy) sendOffer(ctx context.Context, metaNode metapb.MembershipClient, current *metapb.MetadataCopy) {
+	ctx, cancel := context.WithTimeout(ctx, offerTimeout)
+	defer cancel()
+	header := &metapb.MetadataCopy{ClusterId: current.ClusterId, Revision: current.Revision, LogDisksRevision: current.LogDisksRevision}
+	if response, _ := metaNode.OfferMetadataCopy(ctx, &metapb.MetadataOffer{LogNode: c.nodeName, Copy: header}); response.GetNeedsEntries() {
+		_, _ = metaNode.OfferMetadataCopy(ctx, &metapb.MetadataOffer{LogNode: c.nodeName, Copy: current})
+	}
+}
