@@ -6,13 +6,10 @@ Independent tests (model-run) and the authors of fixes noted these. Most come fr
 
 - `restart.sh` waits an hour for a drained pod. It has run only against a mock.
 - A lease that is corrupted in a running leader and copied by a learner is caught only by the hash comparison, within a minute.
-- A `--lost-meta-endpoints` that stays configured applies at every start.
 - A meta node with fsyncs of 600 ms is unready, because it lags by over 1 s. Only `/readyz` says so, not the status. Idle CPU time with 2,048 shards is three times that of d25c06e (one run).
-- The [election limit](bugs/meta-election-without-longest-log.md) starts milliseconds after etcd, so an earlier vote could make a lagging member the holder. 1,600 starts missed that window; a slow disk may widen it.
 - If the only holder of the longest log among five meta nodes dies after its report, the other four wait for it. So may the peers of a drained holder that is stopped after one report.
 - A former only voter that lists only itself could detect its old disk by `ExchangeSyncCounter` calls from unknown members.
 - An only voter would wait for itself if `--meta-endpoints` gains a load balancer that routes only to ready nodes.
-- Two killed starts make a meta node discard an intact disk. If it then dies as a learner, one real disk loss may end the quorum permanently.
 - In one run, five meta voters that were killed within a second of their upgrade, beside two dead ones, waited for those two.
 - A meta peer that returns beside one dead and one very slow voter of five may stay excluded.
 - A meta node whose fsync hangs while its writes succeed can report the longest log.
@@ -78,7 +75,7 @@ Independent tests (model-run) and the authors of fixes noted these. Most come fr
 Torn sectors; power loss on S3; memory limits of a cgroup; steps of the wall clock on real nodes; an upgrade with TLS; Amazon S3 and its policies.
 
 The last test of the operator's tools did not cover: the real delays of WAL erasure, of the deletion of quarantines and of the expiry of restores; the hourly sweep of a versioned bucket; the exact rows of `restore --accept-data-loss`;
-`recover --as` with TLS, S3 or an index; a stale quarantined log beside a majority; partitions during a procedure; scoped keys; `--lost-meta-endpoints`; systemd and Kubernetes; collections above 700 MB.
+`recover --as` with TLS, S3 or an index; a stale quarantined log beside a majority; partitions during a procedure; scoped keys; `declare-lost` with S3 or an index; systemd and Kubernetes; collections above 700 MB.
 
 The last tests of the other parts did not cover:
 

@@ -284,7 +284,7 @@ The [journal](../README.md) has the design decisions.
 | [import-underscore-files](import-underscore-files.md) | Import omitted data files whose names start with an underscore | Fixed |
 | [import-writer-metadata](import-writer-metadata.md) | Import ignored the types that Spark and fastparquet record, and read the files of other tools as data | Fixed |
 | [meta-election-without-longest-log](meta-election-without-longest-log.md) | Meta nodes elected a leader without a committed entry | Fixed |
-| [meta-only-voter-copy](meta-only-voter-copy.md) | A disk of an only meta voter split the metadata | Open |
+| [meta-only-voter-copy](meta-only-voter-copy.md) | A disk of an only meta voter split the metadata | Fixed |
 | [meta-five-restart-waits](meta-five-restart-waits.md) | One of five meta nodes waited for two dead peers | Fixed |
 | [log-unavoidable-waits](log-unavoidable-waits.md) | Two intact log replicas wait where d25c06e served | Open |
 | [query-link-overload](query-link-overload.md) | Goodput falls in an overload of the query nodes' links | Open |
@@ -328,7 +328,8 @@ The [journal](../README.md) has the design decisions.
 | [import-duckdb-null-partition](import-duckdb-null-partition.md) | DuckDB's null partition turned its column into text | Fixed |
 | [replaced-flush-node-returns](replaced-flush-node-returns.md) | Two flush processes with one name fenced each other | Fixed |
 | [gateway-exit-not-recorded](gateway-exit-not-recorded.md) | A gateway's clean exit was not recorded just after a meta node's failure | Fixed |
-| [meta-two-voters](meta-two-voters.md) | One lost disk ends the quorum of two meta nodes | Open |
+| [meta-two-voters](meta-two-voters.md) | One lost disk ends the quorum of two meta nodes | Fixed |
+| [meta-killed-starts](meta-killed-starts.md) | Two killed starts discarded an intact meta disk | Fixed |
 | [overlapping-map-entries](overlapping-map-entries.md) | A small malformed insert took exponential time | Fixed |
 | [replaced-log-node-returns](replaced-log-node-returns.md) | A replaced log node took its name back; one delay remains | Open |
 | [log-all-disks-hang](log-all-disks-hang.md) | Strong reads stop if all log disks hang, one after another; no bug | Current |

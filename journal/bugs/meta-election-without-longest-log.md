@@ -15,4 +15,7 @@ The limit is not stored, because every start hears from a witness of each entry 
 
 **Tests.** Both cases of `TestMetaNodeElectsNoLeaderWithAPeerThatWasSilentAtItsStart` failed before the fix. `TestElectionLimitAdmitsExactlyTheLatestLogs` replaces the property test of the order.
 
-**Cost.** If the only holder fails between its report and the election, the others wait for it. Of three, they also do if it fails earlier. etcd starts a few milliseconds before the limit applies, as with the exclusion of an absent peer.
+**Cost.** If the only holder fails between its report and the election, the others wait for it. Of three, they also do if it fails earlier.
+
+**Later fix.** etcd's `embed` package started Raft before the limit and the exclusions applied, and a slow write of the state file widened that window. With a delay there, two members formed a quorum first (`TestMemberVotesForNoPeerBeforeItsExclusionsApply`).
+The node now builds the etcd server itself, and pauses the peers before it starts it.

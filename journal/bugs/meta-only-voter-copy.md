@@ -11,9 +11,12 @@ A third independent test (model-run) showed that the caller took the old node's 
 With only its own endpoint in the flag, the node then exited at every start, and the intact nodes waited for it. It now keeps answering them (`TestOutdatedOnlyVoterRemainsAWitnessWithoutOtherEndpoints`), and rejoins once its flag lists one.
 A fourth independent test (model-run) read that the verdict of a quorum was still not stored. A restart before the rejoin served old metadata again (`TestMetaDiskOfAnOnlyVoterStaysUnusedAfterAQuorumHasShownItToBeOld`); both verdicts now take one path.
 
-**Open.** If the flag is the same as at the time of the copy, or d25c06e wrote the copy, or the node has had a new member ID since, it serves until one of the others starts or they have a quorum, and changes that it accepts meanwhile are lost. Beside running nodes that its flag does not list, it goes on. A node that starts at the same moment as it can still crash.
-No rule at the start can tell this from an only voter beside endpoints that will never answer. That is the documented state after replacing a single meta node, which must list its predecessor to join, and a restart needs no operator.
+**Second fix.** The disk still served if the flag was the same as at the time of the copy. Any exemption that the disk records, such as "this endpoint was drained", is on the old copy too, so none remains: an only voter awaits every endpoint of its flag.
+It then asks each for its member ID, with or without a quorum, before it serves. No node joins an only voter whose flag omits it.
 
-**Tests.** `TestMetaDiskOfAnOnlyVoterWaitsForTheLaterNodes` and the rejoin in `TestMetaDiskOfAnOnlyVoterThatListedTheLaterNodesIsNotUsed` failed before the fix. The latter expects the open case to fail. `TestOnlyMetaNodeRestartsBesideTheEndpointOfItsPredecessor` checks that the wait is narrow.
+**Limit.** If the old flag returns with the old disk, as from an image of the whole machine, the node serves until another meta node starts. Running nodes ignore it, and so does a log node that starts with a later copy of the metadata.
 
-**Cost.** An only voter that restarts with a new endpoint in its flag waits until that node has started. While the old disk also hangs, the later nodes wait for its node, and their log names it: stop it.
+**Tests.** `TestMetaDiskOfAnOnlyVoterWaitsForTheLaterNodes`, whose second case was the expected failure, `TestMetaDiskOfAnOnlyVoterDoesNotServeBesideOneLaterNode` and `TestNoMetaNodeJoinsAnOnlyVoterThatDoesNotListIt`.
+
+**Cost.** After a cluster shrinks to one meta node, or its only one is replaced, the operator must shorten that node's flag before its next start. The status says so. Growing from one takes a restart of that node.
+While the old disk also hangs, the later nodes wait for its node, and their log names it: stop it.

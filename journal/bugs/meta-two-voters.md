@@ -4,7 +4,7 @@
 
 **Cause.** A node with a lost disk rejoins under a new member ID, which needs a quorum of the others. One of two is none.
 
-**Open.** We read etcd's source and built no fix. The manual now says to add a node before a drain, and the status still reports no problem for two meta nodes.
+**Fix.** A drain that would leave two voters is refused, one drain of two nodes takes three to one, and the status reports two. [`veclog declare-lost`](../meta-recovery.md) restores the quorum and keeps the logs. These options were considered before:
 
 | Option | Assessment |
 |---|---|
@@ -12,4 +12,4 @@
 | The empty node keeps its member ID | Safe if the cluster really has two voters, because both votes are needed and the other has every committed entry. But that one may have stored the promotion of a third without applying it. It would have to prove otherwise, and the checks of a start would have to admit an empty voter. This is left to try |
 | Refuse the drain | Growing from one node and shrinking to one also pass through two |
 
-**Test.** `TestOneOfTwoMetaNodesRejoinsWithAnEmptyDisk` is expected to fail.
+**Tests.** `TestNoDrainLeavesTwoMetaVoters` and `TestMetadataIsRecoveredAfterOneOfTwoMetaDisksIsLost`.
