@@ -191,7 +191,7 @@ func TestPagesRepeatNoHitAcrossACalibration(t *testing.T) {
 		store, _ := c.cluster.OpenMetadata()
 		require.NoError(t, store.UpdateIndex(t.Context(), c.id, func(index *metapb.Index) bool {
 			// Only a codebook of 100,000 rows uses a calibration.
-			index.Codebook.RowCount, index.Calibration = 100_000, &metapb.Calibration{CodebookId: index.Codebook.Id, Difficulty: 2}
+			index.Codebook.RowCount, index.Calibration = 100_000, &metapb.Calibration{CodebookId: index.Codebook.Id, ThresholdOffset: 2}
 			return true
 		}))
 		harness.WaitUntil(t, "searches use the calibration", func() bool {

@@ -71,7 +71,7 @@ func TestLargeIndexIsCalibratedOnceItIsReady(t *testing.T) {
 	codebook := c.waitForNewCodebook(nil)
 	calibration := c.getIndex().Calibration
 	require.Equal(t, codebook.Id, calibration.GetCodebookId())
-	require.Negative(t, calibration.Difficulty)
+	require.Negative(t, calibration.ThresholdOffset)
 	countProbes := func() float64 {
 		previousCount := c.sumListMetric("probes_total")
 		require.GreaterOrEqual(t, c.compareWithExact(client.Query{TopK: 10}, queryCount, c.generator.FillQuery), 0.95)
@@ -83,10 +83,10 @@ func TestLargeIndexIsCalibratedOnceItIsReady(t *testing.T) {
 	require.True(t, calibration.EqualVT(c.getIndex().Calibration))
 
 	require.NoError(t, c.metadata.UpdateIndex(t.Context(), c.id, func(index *metapb.Index) bool {
-		index.Calibration.Difficulty = 2
+		index.Calibration.ThresholdOffset = 2
 		return true
 	}))
-	harness.WaitUntil(t, "searches use the stored difficulty", func() bool { return countProbes() > 2*calibratedProbeCount })
+	harness.WaitUntil(t, "searches use the stored threshold offset", func() bool { return countProbes() > 2*calibratedProbeCount })
 }
 
 func TestEffortRisesWhileSearchesMissTheirTarget(t *testing.T) {
@@ -119,10 +119,10 @@ func TestEffortRisesWhileSearchesMissTheirTarget(t *testing.T) {
 	}
 	getEffortLevel := func() float64 { return c.cluster.SumMetric("gateway", "veclog_gateway_recall_effort_level") }
 
-	updateIndex(func(index *metapb.Index) { index.Calibration.Difficulty -= 3 })
+	updateIndex(func(index *metapb.Index) { index.Calibration.ThresholdOffset -= 3 })
 	harness.WaitUntil(t, "a higher effort reaches the target", func() bool { return measureRecall() >= 0.95 && getEffortLevel() > 0 })
 
-	updateIndex(func(index *metapb.Index) { index.Calibration.Difficulty = calibration.Difficulty + 1 })
+	updateIndex(func(index *metapb.Index) { index.Calibration.ThresholdOffset = calibration.ThresholdOffset + 1 })
 	harness.WaitUntil(t, "the effort has fallen", func() bool { return measureRecall() >= 0.95 && getEffortLevel() == 0 })
 }
 

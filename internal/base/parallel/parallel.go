@@ -18,11 +18,11 @@ type Workers struct {
 	Acquire func(context.Context) (release func(), err error)
 }
 
-// WithoutTurns returns the workers for work that calls RunTurn itself.
-func (w Workers) WithoutTurns() Workers { return Workers{Count: w.Count, Prepare: w.Prepare} }
+// WithoutTimeSlices returns the workers for work that calls RunTimeSlice itself.
+func (w Workers) WithoutTimeSlices() Workers { return Workers{Count: w.Count, Prepare: w.Prepare} }
 
-// RunTurn calls work on the caller, once Acquire admits it.
-func (w Workers) RunTurn(ctx context.Context, work func() error) error {
+// RunTimeSlice calls work on the caller, once Acquire admits it.
+func (w Workers) RunTimeSlice(ctx context.Context, work func() error) error {
 	if w.Acquire != nil {
 		release, err := w.Acquire(ctx)
 		if err != nil {
@@ -76,7 +76,7 @@ func (w Workers) RunBatches(ctx context.Context, count, batchSize int, work func
 			if start >= count {
 				return
 			}
-			if err := w.RunTurn(ctx, func() error { return work(start, min(start+batchSize, count)) }); err != nil {
+			if err := w.RunTimeSlice(ctx, func() error { return work(start, min(start+batchSize, count)) }); err != nil {
 				cancel(err)
 			}
 		}

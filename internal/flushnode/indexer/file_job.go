@@ -21,8 +21,8 @@ const (
 	// The first attempt of a job has baseJobTimeout and rowTimeout for each row. Each failure doubles that.
 	baseJobTimeout = 30 * time.Second
 	rowTimeout     = time.Millisecond
-	// turnRowCount rows are encoded in one turn at the idle cores.
-	turnRowCount = 256
+	// timeSliceRowCount rows are encoded in one time slice of the idle cores.
+	timeSliceRowCount = 256
 )
 
 // errEntryMissing ends an attempt that reads no vectors.
@@ -184,7 +184,7 @@ func (a *rowAppender) appendRow(ctx context.Context, writer *indexfile.Writer, p
 	if a.encoder == nil {
 		return errEntryMissing
 	}
-	if a.positions, a.vectors = append(a.positions, position), a.vectorType.AppendDecoded(a.vectors, row.Vector); len(a.positions) < turnRowCount {
+	if a.positions, a.vectors = append(a.positions, position), a.vectorType.AppendDecoded(a.vectors, row.Vector); len(a.positions) < timeSliceRowCount {
 		return nil
 	}
 	return a.appendPendingRows(ctx, writer)

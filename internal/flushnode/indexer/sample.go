@@ -60,7 +60,7 @@ func (c *Collection) readSample(ctx context.Context, manifests map[uint32]manife
 			})
 		}
 		for batch := range readers[index].batches {
-			firstError = cmp.Or(firstError, workers.RunTurn(ctx, func() error {
+			firstError = cmp.Or(firstError, workers.RunTimeSlice(ctx, func() error {
 				for stored := range slices.Chunk(batch.vectors, len(batch.vectors)/int(batch.rowCount)) {
 					// This is Knuth's selection sampling, which gives every subset of the missing size the same probability.
 					if random.Int64N(batch.remainingRowCount) < rowCount-addedRowCount {

@@ -106,7 +106,7 @@ func (g *codebookLists) buildShards(shards []*Shard) {
 			count += float64(build.countBacklog())
 		}
 		isLast, previousCount = count <= finalBacklogCount || count > maxBacklogRatio*previousCount || g.ctx.Err() != nil, count
-		workers.WithoutTurns().ForEach(len(builds), func(index int) { builds[index].runPass(g.ctx, workers, isLast) })
+		workers.WithoutTimeSlices().ForEach(len(builds), func(index int) { builds[index].runPass(g.ctx, workers, isLast) })
 	}
 }
 
@@ -165,13 +165,13 @@ func (b *shardBuild) countBacklog() (positionCount uint64) {
 func (b *shardBuild) runPass(ctx context.Context, workers parallel.Workers, isLast bool) {
 	err := b.extendBacklog(isLast)
 	for err == nil && b.rows.start < b.rows.end {
-		// Index files are read between turns, because the store may stall.
+		// Index files are read between time slices, because the store may stall.
 		err = b.withView(func(view *replica.View) error {
 			b.shardPostings.loadNextFile(ctx, view, &b.rows)
 			return nil
 		})
 		if err == nil {
-			err = workers.RunTurn(ctx, func() error {
+			err = workers.RunTimeSlice(ctx, func() error {
 				return b.withView(func(view *replica.View) error { return b.shardPostings.encodeNextRows(ctx, view, &b.rows) })
 			})
 		}

@@ -41,7 +41,7 @@ func TestEvictionSparesServingAndSmallLists(t *testing.T) {
 func TestBuildProgressesDuringABacklogOfReads(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		node, startTime := &Node{Config: Config{HasReadBacklog: func() bool { return true }}}, time.Now()
-		require.NoError(t, node.getBuildWorkers(nil).RunTurn(t.Context(), func() error { return nil }))
+		require.NoError(t, node.getBuildWorkers(nil).RunTimeSlice(t.Context(), func() error { return nil }))
 		require.Zero(t, time.Since(startTime))
 	})
 }

@@ -75,7 +75,7 @@ func getCalibration(metadata *metapb.Index, shardCount int) postings.Calibration
 }
 
 func decodeCalibration(stored *metapb.Calibration) postings.Calibration {
-	return postings.Calibration{Difficulty: stored.Difficulty, UsualProbeCount: int(stored.UsualProbeCount)}
+	return postings.Calibration{ThresholdOffset: stored.ThresholdOffset, UsualProbeCount: int(stored.UsualProbeCount)}
 }
 
 // calibrationState is what the leader decides the next calibration from.
@@ -184,11 +184,11 @@ func (g *codebookLists) calibrateIndex(shardIndexes []uint32, shardCount int, st
 	if err != nil {
 		return err
 	}
-	c.logger.Info("calibrated the index", "shard_count", shardCount, "difficulty", measured.Difficulty, "usual_probe_count", measured.UsualProbeCount, "duration", time.Since(startTime))
+	c.logger.Info("calibrated the index", "shard_count", shardCount, "threshold_offset", measured.ThresholdOffset, "usual_probe_count", measured.UsualProbeCount, "duration", time.Since(startTime))
 	return c.updateMetadata(g.ctx, g.id, func(index *metapb.Index) bool {
 		state.storeCalibration(index, &metapb.Calibration{
 			CodebookId: g.id, FirstShardPosition: state.position, ShardCount: uint32(shardCount),
-			Difficulty: measured.Difficulty, UsualProbeCount: uint32(measured.UsualProbeCount),
+			ThresholdOffset: measured.ThresholdOffset, UsualProbeCount: uint32(measured.UsualProbeCount),
 		})
 		return true
 	})

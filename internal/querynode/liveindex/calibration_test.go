@@ -51,7 +51,7 @@ func TestCalibrationIsRepeatedOnlyAfterAnUpgradeOrWrites(t *testing.T) {
 		f := startListFixture(t, base, 1<<30)
 		f.overwriteRows(generator.FillRow)
 		// Releases before feature version 5 store no shard count.
-		f.becomeLeader(&metapb.Index{Calibration: &metapb.Calibration{CodebookId: f.id, FirstShardPosition: fixtureKeyCount, Difficulty: 2}})
+		f.becomeLeader(&metapb.Index{Calibration: &metapb.Calibration{CodebookId: f.id, FirstShardPosition: fixtureKeyCount, ThresholdOffset: 2}})
 		upgraded := f.waitForMeasurements()
 		require.EqualValues(t, 1, upgraded.Calibration.ShardCount)
 		require.Empty(t, upgraded.OtherCalibrations)
@@ -100,13 +100,13 @@ func TestSmallerMirrorSetsAreCalibratedBeforeAScaleOut(t *testing.T) {
 
 func TestSearchUsesTheCalibrationOfItsShardCount(t *testing.T) {
 	index := &metapb.Index{
-		Codebook: &metapb.Codebook{RowCount: minCalibratedRowCount}, Calibration: &metapb.Calibration{ShardCount: 16, Difficulty: 1},
-		OtherCalibrations: []*metapb.Calibration{{ShardCount: 2, Difficulty: 5}, {ShardCount: 64, Difficulty: -1}, {ShardCount: 4, Difficulty: 4}},
+		Codebook: &metapb.Codebook{RowCount: minCalibratedRowCount}, Calibration: &metapb.Calibration{ShardCount: 16, ThresholdOffset: 1},
+		OtherCalibrations: []*metapb.Calibration{{ShardCount: 2, ThresholdOffset: 5}, {ShardCount: 64, ThresholdOffset: -1}, {ShardCount: 4, ThresholdOffset: 4}},
 	}
 	for shardCount, expected := range map[int]float64{1: 5, 2: 5, 4: 4, 8: 2.5, 16: 1, 32: 0, 64: -1, 256: -1} {
-		require.InDelta(t, expected, getCalibration(index, shardCount).Difficulty, 1e-9, "%d shards", shardCount)
+		require.InDelta(t, expected, getCalibration(index, shardCount).ThresholdOffset, 1e-9, "%d shards", shardCount)
 	}
 	// A leader of an earlier release replaces only this calibration.
-	index.Calibration = &metapb.Calibration{Difficulty: 2}
-	require.Equal(t, 2.0, getCalibration(index, 4).Difficulty)
+	index.Calibration = &metapb.Calibration{ThresholdOffset: 2}
+	require.Equal(t, 2.0, getCalibration(index, 4).ThresholdOffset)
 }

@@ -125,7 +125,7 @@ func (g *codebookLists) maintainLists() {
 		g.interruptMaintenance.Store(&cancel)
 		if request := g.extensionRequest.Load(); request != nil {
 			g.changeExtensions(request)
-		} else if g.sweepListsIfNeeded(ctx); !g.settleLists(ctx) {
+		} else if g.sweepListsIfNeeded(ctx); !g.finishRelocation(ctx) {
 			wait.Sleep(ctx, checkInterval)
 		}
 		cancel()

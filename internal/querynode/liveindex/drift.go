@@ -37,8 +37,8 @@ const (
 	// usualOutlierShare of the rows may be outliers. minExcessCount further ones on this node suffice to train an extension.
 	usualOutlierShare = 0.03
 	minExcessCount    = 4096
-	// minUrgentExcessCount suffices while reads queue, unless a projection must be fitted.
-	minUrgentExcessCount = 1024
+	// minHighPriorityExcessCount suffices while reads queue, unless a projection must be fitted.
+	minHighPriorityExcessCount = 1024
 )
 
 var extensionBackoff = wait.Backoff{Initial: 2 * time.Second, Max: 5 * time.Minute}
@@ -127,8 +127,8 @@ type outlierSample struct {
 	rows rowSample
 	// lists is parallel to rows.
 	lists map[*Shard][]uint32
-	// crowdedCounts holds, by layer, the outliers that are in too large a list.
-	crowdedCounts []int
+	// oversizedCounts holds, by layer, the outliers that are in too large a list.
+	oversizedCounts []int
 	// excessCount estimates the outliers of the whole window beyond usualOutlierShare. It may be negative.
 	excessCount, weight float64
 }
@@ -137,7 +137,7 @@ type outlierSample struct {
 func (g *layerSet) findOutliers(ctx context.Context, window logWindow, sampleCount int, workers parallel.Workers) (outlierSample, error) {
 	layers := g.codebook.ListLayers()
 	sample, weight := window.chooseRows(sampleCount)
-	found := outlierSample{rows: rowSample{}, lists: map[*Shard][]uint32{}, crowdedCounts: make([]int, len(layers)), weight: weight}
+	found := outlierSample{rows: rowSample{}, lists: map[*Shard][]uint32{}, oversizedCounts: make([]int, len(layers)), weight: weight}
 	meanSize, hashes := float64(g.lists.GetEntryCount())/float64(layers[0].ListCount()), map[uint64]bool{}
 	var mutex sync.Mutex
 	err := sample.visitRows(ctx, workers, func() func(*Shard, replica.StoredRow) {
@@ -147,19 +147,19 @@ func (g *layerSet) findOutliers(ctx context.Context, window logWindow, sampleCou
 			for int(list) >= layers[layer].ListCount() {
 				layer, maxSize = layer+1, maxExtensionSizeRatio*meanSize
 			}
-			isCrowded, hash := float64(g.lists.GetListSize(list)) > maxSize+listSizeSlack, xxhash.Sum64(row.GetStoredVector())
-			if isCrowded {
+			isOversized, hash := float64(g.lists.GetListSize(list)) > maxSize+listSizeSlack, xxhash.Sum64(row.GetStoredVector())
+			if isOversized {
 				query.Prepare(g.collection.space.Type.Decode(row.GetStoredVector(), &encoder.values))
-				isCrowded = g.computeMeanListSize(query.GetProbes(neighborListCount)) > maxSize+listSizeSlack
+				isOversized = g.computeMeanListSize(query.GetProbes(neighborListCount)) > maxSize+listSizeSlack
 			}
 			mutex.Lock()
 			defer mutex.Unlock()
 			found.excessCount -= usualOutlierShare * weight
-			if (isCrowded || encoder.encoder.GetRelativeResidual() > maxRelativeResidual) && !hashes[hash] {
+			if (isOversized || encoder.encoder.GetRelativeResidual() > maxRelativeResidual) && !hashes[hash] {
 				hashes[hash], found.excessCount = true, found.excessCount+weight
 				found.rows[s], found.lists[s] = append(found.rows[s], row.GetPosition()), append(found.lists[s], list)
-				if isCrowded {
-					found.crowdedCounts[layer]++
+				if isOversized {
+					found.oversizedCounts[layer]++
 				}
 			}
 		}
@@ -239,7 +239,7 @@ func (d *driftDetector) checkRows(ctx context.Context, g *layerSet) (hasDrifted 
 		}
 	}
 	if d.attemptCount == 0 && g.codebook.SketchSize() == 0 && g.collection.HasReadBacklog() {
-		requiredCount = minUrgentExcessCount
+		requiredCount = minHighPriorityExcessCount
 	}
 	return d.excessCount >= requiredCount
 }

@@ -52,7 +52,7 @@ func startDriftFixture(t *testing.T) (f *listFixture, insertUsualRows, insertOut
 }
 
 func TestOutliersOfALostExtensionAreFoundAmongManyUsualRows(t *testing.T) {
-	const outlierCount = minUrgentExcessCount + 100
+	const outlierCount = minHighPriorityExcessCount + 100
 	f, insertUsualRows, insertOutliers := startDriftFixture(t)
 	f.collection.UpdateIndex = func(_ context.Context, _ uint64, update func(*metapb.Index) bool) error {
 		update(&metapb.Index{})
@@ -85,7 +85,7 @@ func TestFirstDriftCheckHasASmallSamplingError(t *testing.T) {
 }
 
 func TestFirstDriftCheckFindsARecentTopicAmongManyUsualRows(t *testing.T) {
-	// The fixture's reads queue, so minUrgentExcessCount suffices. The topic has less than usualOutlierShare of all rows.
+	// The fixture's reads queue, so minHighPriorityExcessCount suffices. The topic has less than usualOutlierShare of all rows.
 	const usualCount, outlierCount = 100_000, 2500
 	f, insertUsualRows, insertOutliers := startDriftFixture(t)
 	insertUsualRows(usualCount)

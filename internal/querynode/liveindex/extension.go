@@ -30,8 +30,8 @@ const (
 	outlierWeight = 5
 	// An extension is judged by laterSampleCount rows that arrive during its training, if they have minLaterOutlierCount outliers.
 	laterSampleCount, minLaterOutlierCount = 1024, 16
-	// maxUrgentRowCount rows take a few core-seconds to train on, and to encode.
-	maxUrgentRowCount = 50_000
+	// maxHighPriorityRowCount rows take a few core-seconds to train on, and to encode.
+	maxHighPriorityRowCount = 50_000
 )
 
 // listExtensions returns the extensions of one base codebook.
@@ -53,16 +53,16 @@ func countSharedIDs(left, right []uint64) (count int) {
 	return count
 }
 
-// isExtensionUrgent takes the number of rows to encode. The first extension of a topic is small, and the searches that wait
+// isExtensionHighPriority takes the number of rows to encode. The first extension of a topic is small, and the searches that wait
 // for it may saturate the node. A replacement only saves them some work, and can wait unless they queue.
-func (n *Node) isExtensionUrgent(rowCount int, isReplacement bool) bool {
-	return rowCount <= maxUrgentRowCount && (!isReplacement || n.HasReadBacklog())
+func (n *Node) isExtensionHighPriority(rowCount int, isReplacement bool) bool {
+	return rowCount <= maxHighPriorityRowCount && (!isReplacement || n.HasReadBacklog())
 }
 
-// acquireExtensionWorkers gives an urgent extension half of the searches' cores until release. With a turn for each
+// acquireExtensionWorkers gives a high-priority extension half of the searches' cores until release. With a time slice of its own for each
 // of its short steps, it would wait for a time slice of those searches each time.
-func (n *Node) acquireExtensionWorkers(ctx context.Context, isUrgent bool) (_ parallel.Workers, release func()) {
-	if !isUrgent || !n.urgentExtensionMutex.TryLock() {
+func (n *Node) acquireExtensionWorkers(ctx context.Context, isHighPriority bool) (_ parallel.Workers, release func()) {
+	if !isHighPriority || !n.highPriorityExtensionMutex.TryLock() {
 		return n.getLargeExtensionWorkers(), func() {}
 	}
 	var releases []func()
@@ -76,7 +76,7 @@ func (n *Node) acquireExtensionWorkers(ctx context.Context, isUrgent bool) (_ pa
 		for _, releaseCore := range releases {
 			releaseCore()
 		}
-		n.urgentExtensionMutex.Unlock()
+		n.highPriorityExtensionMutex.Unlock()
 	})
 }
 
@@ -134,7 +134,7 @@ func (g *layerSet) chooseKeptLayerCount(outliers outlierSample) int {
 	layers, outlierCount := g.codebook.ListLayers(), outliers.rows.countRows()
 	keptCount := min(len(layers), ivf.MaxLayerCount-1)
 	for layer := 1; layer < keptCount; layer++ {
-		if 2*outliers.crowdedCounts[layer] >= outlierCount {
+		if 2*outliers.oversizedCounts[layer] >= outlierCount {
 			return layer
 		}
 	}
@@ -149,7 +149,7 @@ func (g *layerSet) chooseExtensionSize(rowCount float64) (listCount, sampleCount
 	c := g.collection
 	shardShare := float64(max(1, len(c.listShards()))) / float64(c.schema.ShardCount)
 	listCount = ivf.ChooseListCount(int64(expectedGrowth * rowCount / shardShare))
-	// The size at which a list is crowded follows from the base, which may have more lists than usual.
+	// The size at which a list is oversized follows from the base, which may have more lists than usual.
 	listCount = max(listCount, listCount*g.codebook.ListLayers()[0].ListCount()/ivf.ChooseListCount(max(c.estimateRowCount(), int64(c.metadata.Load().GetCodebook().GetRowCount()))))
 	for ivf.GetTrainingByteCount(c.space, listCount, listCount*sampleRowsPerList) > (c.GetMemoryLimit()-c.getByteCount())/2 && listCount*sampleRowsPerList > minExcessCount {
 		listCount -= listCount / 8
@@ -177,7 +177,7 @@ func (g *layerSet) sampleLists(firstList, count int) rowSample {
 // addExtension trains and publishes an extension for the outliers that detector has found.
 func (g *layerSet) addExtension(ctx context.Context, detector *driftDetector) error {
 	c, startTime, window, excessCount := g.collection, time.Now(), detector.window, detector.excessCount
-	workers, release := c.acquireExtensionWorkers(ctx, c.isExtensionUrgent(int(window.countPositions()), false))
+	workers, release := c.acquireExtensionWorkers(ctx, c.isExtensionHighPriority(int(window.countPositions()), false))
 	defer release()
 	_, sampleCount := g.chooseExtensionSize(excessCount)
 	outliers, err := g.findOutliers(ctx, window, int(min(float64(sampleCount)*window.countPositions()/excessCount, maxWindowSampleCount)), workers)
@@ -197,7 +197,7 @@ func (g *layerSet) addExtension(ctx context.Context, detector *driftDetector) er
 		}
 		outliers.rows[s], rowCount = positions, rowCount+outliers.weight*float64(len(positions))
 	}
-	if !c.isExtensionUrgent(int(rowCount), keptCount < len(g.codebook.ListLayers())) {
+	if !c.isExtensionHighPriority(int(rowCount), keptCount < len(g.codebook.ListLayers())) {
 		release()
 		workers = c.getLargeExtensionWorkers()
 	}

@@ -32,11 +32,11 @@ func (l *mirrorLock) isHeld() bool {
 	return metadata == nil || len(c.role.Load().LiveMirrors) == 0 || slices.Contains(*l.getHolders(metadata), c.NodeName)
 }
 
-// waitUntilHeld also returns after timeout, or when ctx ends or isUrgent is true.
-func (l *mirrorLock) waitUntilHeld(ctx context.Context, timeout time.Duration, isUrgent func() bool) {
+// waitUntilHeld also returns after timeout, or when ctx ends or isHighPriority is true.
+func (l *mirrorLock) waitUntilHeld(ctx context.Context, timeout time.Duration, isHighPriority func() bool) {
 	ctx, cancel := context.WithTimeout(ctx, timeout)
 	defer cancel()
-	for ctx.Err() == nil && !l.isHeld() && !isUrgent() {
+	for ctx.Err() == nil && !l.isHeld() && !isHighPriority() {
 		wait.Sleep(ctx, lockPollInterval)
 	}
 }

@@ -39,7 +39,7 @@ type Config struct {
 	TrainingRowCount int64
 	// HasReadBacklog reports whether reads wait for cores.
 	HasReadBacklog func() bool
-	// AcquireSearchCore waits for one of the cores that reads share. A turn has the priority of a cheap read.
+	// AcquireSearchCore waits for one of the cores that reads share. A time slice has the priority of a cheap read.
 	AcquireSearchCore func(context.Context) (release func(), err error)
 }
 
@@ -51,8 +51,8 @@ type Node struct {
 	buildSlots, extensionSlot *semaphore.Weighted
 	// fileSlots bounds the index files that are being read.
 	fileSlots *semaphore.Weighted
-	// urgentExtensionMutex is held with the cores of acquireExtensionWorkers.
-	urgentExtensionMutex sync.Mutex
+	// highPriorityExtensionMutex is held with the cores of acquireExtensionWorkers.
+	highPriorityExtensionMutex sync.Mutex
 	// slotsWithoutSignature has an element for each search that runs while its signature columns are being built.
 	slotsWithoutSignature chan struct{}
 	// listSets is a set of *codebookLists.
@@ -71,14 +71,14 @@ func (n *Node) shouldReadFiles() bool {
 
 // NewNode registers the metrics of config.
 func NewNode(config Config) *Node {
-	n := &Node{Config: config, buildSlots: semaphore.NewWeighted(int64(getUrgentWorkers().Count))}
+	n := &Node{Config: config, buildSlots: semaphore.NewWeighted(int64(getHighPriorityWorkers().Count))}
 	n.extensionSlot, n.fileSlots = semaphore.NewWeighted(1), semaphore.NewWeighted(maxFileSlotCount*int64(max(minFileReaderCount, processors.GetComputeWorkerCount())))
-	n.metrics, n.slotsWithoutSignature = newMetrics(n), make(chan struct{}, getUrgentWorkers().Count)
+	n.metrics, n.slotsWithoutSignature = newMetrics(n), make(chan struct{}, getHighPriorityWorkers().Count)
 	return n
 }
 
-// getUrgentWorkers returns the workers of background work that searches are waiting for.
-func getUrgentWorkers() parallel.Workers {
+// getHighPriorityWorkers returns the workers of background work that searches are waiting for.
+func getHighPriorityWorkers() parallel.Workers {
 	return processors.NewLowPriorityWorkers(max(1, processors.GetComputeWorkerCount()/4))
 }
 

@@ -66,12 +66,12 @@ func TestSignatureColumnGivesWayOnlyWhenIdle(t *testing.T) {
 	require.Len(t, set.uses, 2*maxSignatureKeyCount)
 }
 
-func TestReplacementOfAnExtensionIsUrgentOnlyWhileReadsQueue(t *testing.T) {
+func TestReplacementOfAnExtensionIsHighPriorityOnlyWhileReadsQueue(t *testing.T) {
 	node, hasBacklog := &Node{}, false
 	node.HasReadBacklog = func() bool { return hasBacklog }
-	require.True(t, node.isExtensionUrgent(minExcessCount, false))
-	require.False(t, node.isExtensionUrgent(minExcessCount, true))
+	require.True(t, node.isExtensionHighPriority(minExcessCount, false))
+	require.False(t, node.isExtensionHighPriority(minExcessCount, true))
 	hasBacklog = true
-	require.True(t, node.isExtensionUrgent(minExcessCount, true))
-	require.False(t, node.isExtensionUrgent(maxUrgentRowCount+1, false))
+	require.True(t, node.isExtensionHighPriority(minExcessCount, true))
+	require.False(t, node.isExtensionHighPriority(maxHighPriorityRowCount+1, false))
 }

@@ -36,7 +36,7 @@ type extensionRequest struct {
 	rowCounts []uint64
 }
 
-// changeExtensions serves the requested extensions after work that is proportional to their rows. It leaves the other rows to settleLists.
+// changeExtensions serves the requested extensions after work that is proportional to their rows. It leaves the other rows to finishRelocation.
 // It waits for no running search, because those of a new topic can take until their timeout.
 func (g *codebookLists) changeExtensions(request *extensionRequest) {
 	previous := g.getLayers()
@@ -53,7 +53,7 @@ func (g *codebookLists) changeExtensions(request *extensionRequest) {
 	for _, rowCount := range request.rowCounts[sharedCount:] {
 		expectedCount += int(rowCount)
 	}
-	workers, release := g.collection.acquireExtensionWorkers(g.ctx, g.collection.isExtensionUrgent(max(replacedCount, expectedCount), replacedCount > 0))
+	workers, release := g.collection.acquireExtensionWorkers(g.ctx, g.collection.isExtensionHighPriority(max(replacedCount, expectedCount), replacedCount > 0))
 	for r := newRelocation(previous, next, next.shared.ListCount()); !r.isComplete() && g.ctx.Err() == nil; {
 		r.runStepOrWait(workers, release)
 	}
@@ -90,7 +90,7 @@ func (l *layerSet) addRecentRows(previous *layerSet, maxRowCount int, workers pa
 		}
 	}
 	for stepCount, movedCount := 1, 0; (stepCount-1)*recentStepRowCount < maxRowCount && len(ends) > 0 && l.ctx.Err() == nil; stepCount++ {
-		if stepCount*recentStepRowCount > maxUrgentRowCount {
+		if stepCount*recentStepRowCount > maxHighPriorityRowCount {
 			releaseWorkers()
 			workers = l.collection.getLargeExtensionWorkers()
 		}
@@ -144,7 +144,7 @@ type relocation struct {
 	postponedRows []postings.ListedRow
 	// firstRetryTime is when the postponed rows were first visited again, or zero.
 	firstRetryTime time.Time
-	// movedRows still have their earlier entries. Only settleLists uses it.
+	// movedRows still have their earlier entries. Only finishRelocation uses it.
 	movedRows []postings.ListedRow
 }
 
@@ -189,7 +189,7 @@ func (r *relocation) runStep(workers parallel.Workers) (movedRows []postings.Lis
 		appendRows, entryCount = lists.AppendUnsettledRows, settlingStepEntryCount
 	}
 	// These calls fail only when ctx ends, after which the lists are not used.
-	_ = workers.RunTurn(ctx, func() error {
+	_ = workers.RunTimeSlice(ctx, func() error {
 		for endList := lists.FindStepEnd(r.nextList, entryCount); r.nextList < endList && len(rows) < encodingStepEntryCount; r.nextList++ {
 			rows = appendRows(rows, uint32(r.nextList))
 		}
@@ -199,7 +199,7 @@ func (r *relocation) runStep(workers parallel.Workers) (movedRows []postings.Lis
 		return cmp.Or(cmp.Compare(left.Slot, right.Slot), cmp.Compare(left.Position, right.Position))
 	})
 	var mutex sync.Mutex
-	_ = workers.RunBatches(ctx, len(rows), turnRowCount/2, func(start, end int) error {
+	_ = workers.RunBatches(ctx, len(rows), timeSliceRowCount/2, func(start, end int) error {
 		for start < end {
 			first := start
 			for start < end && rows[start].Slot == rows[first].Slot {
@@ -257,8 +257,8 @@ func (r *relocation) moveRows(rows []postings.ListedRow) (moved, postponed []pos
 	return moved, postponed
 }
 
-// settleLists continues to move the rows that changeExtensions has left, for about checkInterval or until ctx ends. It reports whether it can go on at once.
-func (g *codebookLists) settleLists(ctx context.Context) (hasWork bool) {
+// finishRelocation continues to move the rows that changeExtensions has left, for about checkInterval or until ctx ends. It reports whether it can go on at once.
+func (g *codebookLists) finishRelocation(ctx context.Context) (hasWork bool) {
 	r, workers := g.settling, g.collection.getBuildWorkers(nil)
 	if r == nil {
 		return false

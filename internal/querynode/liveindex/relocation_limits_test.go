@@ -56,7 +56,7 @@ func TestRecentlyMovedRowsCountAsListMemoryUntilTheListsAreSettled(t *testing.T)
 	f.changeExtensions(&extensionRequest{loadedCodebook{extensionIDs: []uint64{1}, codebook: trainExtension(t, base, topic)}, []uint64{fixtureKeyCount}})
 	require.Greater(t, getMapByteCount(), int64(50*fixtureKeyCount))
 	for f.settling != nil {
-		f.settleLists(t.Context())
+		f.finishRelocation(t.Context())
 	}
 	require.Zero(t, getMapByteCount())
 }

@@ -50,13 +50,13 @@ func TestSearchesAssumeTheHardestDataUntilTheFirstCalibration(t *testing.T) {
 	generator, base := trainBase(t)
 	f := startListFixture(t, base, 1<<30)
 	f.overwriteRows(generator.FillRow)
-	getDifficulty := func(calibration *metapb.Calibration) float64 {
+	getThresholdOffset := func(calibration *metapb.Calibration) float64 {
 		f.collection.metadata.Store(&metapb.Index{Id: 1, TargetRecall: 0.95, Codebook: &metapb.Codebook{Id: 2, RowCount: minCalibratedRowCount}, Calibration: calibration})
 		search := f.collection.BeginSearch(SearchAttempt{}, 0, nil)
 		defer search.End()
 		search.FinishViews()
-		return search.completeQuery(postings.Query{}).Calibration.Difficulty
+		return search.completeQuery(postings.Query{}).Calibration.ThresholdOffset
 	}
-	require.Equal(t, 6.0, getDifficulty(nil))
-	require.Equal(t, -1.0, getDifficulty(&metapb.Calibration{CodebookId: 1, Difficulty: -1}))
+	require.Equal(t, 6.0, getThresholdOffset(nil))
+	require.Equal(t, -1.0, getThresholdOffset(&metapb.Calibration{CodebookId: 1, ThresholdOffset: -1}))
 }

@@ -153,7 +153,7 @@ func (s *Shard) addRebuiltRowsLocked(ctx context.Context, g *codebookLists, view
 			continue
 		}
 		// The node may be answering searches for its other shards.
-		if err := workers.RunTurn(ctx, func() error { return m.encodeNextRows(ctx, view, &rows) }); err != nil {
+		if err := workers.RunTimeSlice(ctx, func() error { return m.encodeNextRows(ctx, view, &rows) }); err != nil {
 			s.removePostingsLocked(func(other *shardPostings) bool { return other == m })
 			return err
 		}

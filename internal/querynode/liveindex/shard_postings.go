@@ -18,8 +18,8 @@ import (
 	"github.com/gunnarsen-visual/veclog/internal/search/ivf"
 )
 
-// turnRowCount stored rows take some milliseconds to encode.
-const turnRowCount = 512
+// timeSliceRowCount stored rows take some milliseconds to encode.
+const timeSliceRowCount = 512
 
 // rowEncoder is the buffers of one goroutine.
 type rowEncoder struct {
@@ -158,7 +158,7 @@ func (m *shardPostings) loadIndexFile(ctx context.Context, view *replica.View, s
 	})
 }
 
-// encodeNextRows adds up to turnRowCount of the rows that loadNextFile has left.
+// encodeNextRows adds up to timeSliceRowCount of the rows that loadNextFile has left.
 func (m *shardPostings) encodeNextRows(ctx context.Context, view *replica.View, rows *backlog) error {
 	writer := m.beginWrite()
 	defer writer.endWrite()
@@ -167,13 +167,13 @@ func (m *shardPostings) encodeNextRows(ctx context.Context, view *replica.View, 
 		rowCount := 0
 		for row := range view.IterateLiveRows(rows.start, rows.fileEnd) {
 			if rowCount == 0 {
-				row.PrefetchFollowingVectors(turnRowCount)
+				row.PrefetchFollowingVectors(timeSliceRowCount)
 			}
 			if err := verifier.VerifyRow(row); err != nil {
 				return err
 			}
 			writer.encodeStoredRow(row)
-			if rows.start, rowCount = row.GetPosition(), rowCount+1; rowCount == turnRowCount {
+			if rows.start, rowCount = row.GetPosition(), rowCount+1; rowCount == timeSliceRowCount {
 				return ctx.Err()
 			}
 		}

@@ -64,7 +64,7 @@ func (g *codebookLists) updateSignatures() {
 	if !slices.Equal(keys, g.signatureKeys) {
 		g.signatureKeyMutex.Lock()
 		for _, set := range *g.writtenLayers.Load() {
-			set.lists.SetSignatureKeys(keys, getUrgentWorkers())
+			set.lists.SetSignatureKeys(keys, getHighPriorityWorkers())
 		}
 		g.signatureKeyMutex.Unlock()
 		for _, key := range keys {
@@ -113,7 +113,7 @@ func (g *codebookLists) fillSignatures(key attributeindex.SignatureKey, workers 
 func (g *codebookLists) buildSignatureTables(key attributeindex.SignatureKey, shards []*Shard, workers parallel.Workers) (tables []postings.SignatureTable, rest []*Shard) {
 	var mutex sync.Mutex
 	var byteCount atomic.Int64
-	workers.WithoutTurns().ForEach(len(shards), func(index int) {
+	workers.WithoutTimeSlices().ForEach(len(shards), func(index int) {
 		if byteCount.Load() >= signatureBatchSize || g.ctx.Err() != nil {
 			mutex.Lock()
 			defer mutex.Unlock()

@@ -18,20 +18,20 @@ const (
 	ReferenceTargetRecall = 1 - referenceMissRate
 	// CalibrationQueryCount queries make a calibration.
 	CalibrationQueryCount = 2048
-	// A query is searched at each multiple of difficultyStep from minDifficulty on. Its result at referenceMargin above the difficulty so far
+	// A query is searched at each multiple of thresholdOffsetStep from minThresholdOffset on. Its result at referenceMargin above the threshold offset so far
 	// stands for the exact one. The margin is large because on some data the misses fall only slowly.
-	minDifficulty, maxDifficulty, difficultyStep = -2.0, 6.0, 0.5
-	referenceMargin                              = 5.0
-	difficultyLevelCount                         = int((maxDifficulty-minDifficulty)/difficultyStep) + 1
+	minThresholdOffset, maxThresholdOffset, thresholdOffsetStep = -2.0, 6.0, 0.5
+	referenceMargin                                             = 5.0
+	thresholdOffsetLevelCount                                   = int((maxThresholdOffset-minThresholdOffset)/thresholdOffsetStep) + 1
 	// Each kind of query may miss maxMissRate of its neighbors. The rest of referenceMissRate is for rescoring, filters and sampling errors.
 	maxMissRate = 0.025
 	// A query that misses a row with minDuplicateCount near-duplicates loses most of its hits, so it may miss only maxDuplicateMissRate of
-	// such rows. So few misses are too noisy to count, but they fall e times while the difficulty grows by missRateSlope.
+	// such rows. So few misses are too noisy to count, but they fall e times while the threshold offset grows by missRateSlope.
 	minDuplicateCount, maxDuplicateMissRate = 5, 0.007
 	missRateSlope                           = 0.9
-	// That extrapolation ends at maxExtrapolatedDifficulty, which suffices for held-out queries of every measured set.
-	maxExtrapolatedDifficulty = 1.4
-	// Fewer than minMeasuredQueryCount queries of a kind do not justify a negative difficulty.
+	// That extrapolation ends at maxExtrapolatedThresholdOffset, which suffices for held-out queries of every measured set.
+	maxExtrapolatedThresholdOffset = 1.4
+	// Fewer than minMeasuredQueryCount queries of a kind do not justify a negative threshold offset.
 	minMeasuredQueryCount = 64
 	// A mixed query is made of mixedRowCount rows.
 	mixedRowCount = 8
@@ -39,44 +39,44 @@ const (
 	duplicateRadius = 0.5
 	// maxCalibrationCandidateCount ends a query among identical vectors.
 	maxCalibrationCandidateCount = 8192
-	// usualProbeQuantile of the held-out rows scan at most UsualProbeCount lists. The difficulty rises to at least unusualDifficulty at maxProbeCountRatio times that.
+	// usualProbeQuantile of the held-out rows scan at most UsualProbeCount lists. The threshold offset rises to at least unusualThresholdOffset at maxProbeCountRatio times that.
 	usualProbeQuantile, maxProbeCountRatio = 0.8, 8
-	unusualDifficulty                      = 0.5
+	unusualThresholdOffset                 = 0.5
 )
 
 // Calibration adapts the rule that ends the scan of lists to a collection. The zero value suits most data.
 type Calibration struct {
-	// Difficulty adds to the evidence that a search needs.
-	Difficulty      float64
+	// ThresholdOffset adds to the stopping score that a search needs.
+	ThresholdOffset float64
 	UsualProbeCount int
 }
 
 // GetHardestCalibration returns the calibration of an index that has not been measured yet.
-func GetHardestCalibration() Calibration { return Calibration{Difficulty: maxDifficulty} }
+func GetHardestCalibration() Calibration { return Calibration{ThresholdOffset: maxThresholdOffset} }
 
 // Interpolate returns c at a weight of 0, and other at a weight of 1.
 func (c Calibration) Interpolate(other Calibration, weight float64) Calibration {
 	return Calibration{
-		Difficulty:      c.Difficulty + float64(weight*(other.Difficulty-c.Difficulty)),
+		ThresholdOffset: c.ThresholdOffset + float64(weight*(other.ThresholdOffset-c.ThresholdOffset)),
 		UsualProbeCount: c.UsualProbeCount + int(weight*float64(other.UsualProbeCount-c.UsualProbeCount)),
 	}
 }
 
-// getDifficulty is higher for a search that needs far more lists than the measured ones, such as one whose filter excludes the nearest
-// lists. A query of a new topic has its own extra effort, so it only loses a negative difficulty.
-func (c Calibration) getDifficulty(probeCount int, isNewTopic bool) float64 {
+// getThresholdOffset is higher for a search that needs far more lists than the measured ones, such as one whose filter excludes the nearest
+// lists. A query of a new topic has its own recall adjustment, so it only loses a negative threshold offset.
+func (c Calibration) getThresholdOffset(probeCount int, isNewTopic bool) float64 {
 	if c.UsualProbeCount == 0 || probeCount <= c.UsualProbeCount {
-		return c.Difficulty
+		return c.ThresholdOffset
 	}
-	limit := max(c.Difficulty, unusualDifficulty)
+	limit := max(c.ThresholdOffset, unusualThresholdOffset)
 	if isNewTopic {
-		limit = max(c.Difficulty, 0)
+		limit = max(c.ThresholdOffset, 0)
 	}
 	weight := math.Log(float64(probeCount)/float64(c.UsualProbeCount)) / math.Log(maxProbeCountRatio)
-	return min(c.Difficulty+float64(weight*max(unusualDifficulty-c.Difficulty, 0)), limit)
+	return min(c.ThresholdOffset+float64(weight*max(unusualThresholdOffset-c.ThresholdOffset, 0)), limit)
 }
 
-// Calibrator finds the lowest difficulty at which searches reach the default target. A stored row would be too easy a query, because
+// Calibrator finds the lowest threshold offset at which searches reach the default target. A stored row would be too easy a query, because
 // its near-duplicates share its lists. Half of the queries are therefore rows whose near-duplicates are held out, and the others mix
 // several rows, which resembles a query from another distribution. It is safe for concurrent use.
 type Calibrator struct {
@@ -87,15 +87,15 @@ type Calibrator struct {
 
 	mutex          sync.Mutex
 	heldOut, mixed missStatistics
-	probeCounts    [difficultyLevelCount][]int
+	probeCounts    [thresholdOffsetLevelCount][]int
 	// duplicatedRowCount of sampledRowCount rows have minDuplicateCount near-duplicates.
 	sampledRowCount, duplicatedRowCount int
 }
 
-// missStatistics has a sum over the queries for each difficulty level.
+// missStatistics has a sum over the queries for each threshold offset level.
 type missStatistics struct {
 	queryCount   int
-	missRateSums [difficultyLevelCount]float64
+	missRateSums [thresholdOffsetLevelCount]float64
 }
 
 // NewCalibrator keeps and modifies rows, a uniform sample that is not empty. The searched views hold rowShare of the collection.
@@ -126,8 +126,8 @@ func (c *Calibrator) MeasureQuery(ctx context.Context, searcher *Searcher, views
 		return nil
 	}
 	query := &Query{
-		Vector: values, TopK: minEffortHitCount, TargetRecall: ReferenceTargetRecall,
-		Calibration: Calibration{Difficulty: minDifficulty}, MaxCandidateCount: maxCalibrationCandidateCount, isCalibrating: true,
+		Vector: values, TopK: minJudgedHitCount, TargetRecall: ReferenceTargetRecall,
+		Calibration: Calibration{ThresholdOffset: minThresholdOffset}, MaxCandidateCount: maxCalibrationCandidateCount, isCalibrating: true,
 	}
 	if statistics == &c.heldOut {
 		err = c.holdOutNearDuplicates(ctx, searcher, views, query)
@@ -177,14 +177,14 @@ func (c *Calibrator) holdOutNearDuplicates(ctx context.Context, searcher *Search
 	return nil
 }
 
-// measureMisses deepens one search through the difficulty levels.
+// measureMisses deepens one search through the threshold offset levels.
 func (c *Calibrator) measureMisses(ctx context.Context, searcher *Searcher, views Views, query *Query, statistics *missStatistics) error {
-	referenceDifficulty := c.findDifficulty() + referenceMargin
+	referenceThresholdOffset := c.findThresholdOffset() + referenceMargin
 	var results []Result
 	result, err := searcher.Search(ctx, views, query)
-	for ; err == nil && query.Calibration.Difficulty < referenceDifficulty; result, err = searcher.Deepen(ctx, query) {
+	for ; err == nil && query.Calibration.ThresholdOffset < referenceThresholdOffset; result, err = searcher.Deepen(ctx, query) {
 		result.Hits = slices.Clone(result.Hits)
-		results, query.Calibration.Difficulty = append(results, result), query.Calibration.Difficulty+difficultyStep
+		results, query.Calibration.ThresholdOffset = append(results, result), query.Calibration.ThresholdOffset+thresholdOffsetStep
 	}
 	if err != nil || len(results[0].Hits) < query.TopK {
 		return err
@@ -195,7 +195,7 @@ func (c *Calibrator) measureMisses(ctx context.Context, searcher *Searcher, view
 	// Only these hits outlast a merge with those of the other shards. The later ones can be far easier to find.
 	meanMergedCount := float64(query.TopK) * c.rowShare
 	mergedCount := max(int(meanMergedCount), 1)
-	for level, shallow := range results[:min(len(results), difficultyLevelCount)] {
+	for level, shallow := range results[:min(len(results), thresholdOffsetLevelCount)] {
 		// If only some first hits outlast the merge, all misses may be among those.
 		statistics.missRateSums[level] += float64(countMisses(shallow.Hits[:mergedCount], result.Hits[:mergedCount])) / min(float64(mergedCount), meanMergedCount)
 		if statistics == &c.heldOut {
@@ -217,35 +217,35 @@ func countMisses(hits, expected []replica.Hit) (missCount int) {
 
 // GetCalibration describes the queries so far.
 func (c *Calibrator) GetCalibration() Calibration {
-	difficulty := c.findDifficulty()
+	thresholdOffset := c.findThresholdOffset()
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	probeCounts := slices.Sorted(slices.Values(c.probeCounts[int(math.Round((difficulty-minDifficulty)/difficultyStep))]))
+	probeCounts := slices.Sorted(slices.Values(c.probeCounts[int(math.Round((thresholdOffset-minThresholdOffset)/thresholdOffsetStep))]))
 	if len(probeCounts) == 0 {
-		return Calibration{Difficulty: max(difficulty, 0)}
+		return Calibration{ThresholdOffset: max(thresholdOffset, 0)}
 	}
-	return Calibration{difficulty, probeCounts[int(usualProbeQuantile*float64(len(probeCounts)))]}
+	return Calibration{thresholdOffset, probeCounts[int(usualProbeQuantile*float64(len(probeCounts)))]}
 }
 
-func (c *Calibrator) findDifficulty() float64 {
+func (c *Calibrator) findThresholdOffset() float64 {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	missRate := min(maxMissRate, maxDuplicateMissRate*float64(c.sampledRowCount+1)/float64(c.duplicatedRowCount+1))
-	measured := max(c.heldOut.findDifficulty(), c.mixed.findDifficulty())
-	return max(measured, min(measured+missRateSlope*math.Log(maxMissRate/missRate), maxExtrapolatedDifficulty))
+	measured := max(c.heldOut.findThresholdOffset(), c.mixed.findThresholdOffset())
+	return max(measured, min(measured+missRateSlope*math.Log(maxMissRate/missRate), maxExtrapolatedThresholdOffset))
 }
 
-// findDifficulty interpolates the difficulty at which the misses fall to maxMissRate.
-func (s *missStatistics) findDifficulty() float64 {
+// findThresholdOffset interpolates the threshold offset at which the misses fall to maxMissRate.
+func (s *missStatistics) findThresholdOffset() float64 {
 	limit, sums := maxMissRate*float64(s.queryCount), s.missRateSums[:]
 	switch level := slices.IndexFunc(sums, func(sum float64) bool { return sum <= limit }); {
 	case s.queryCount < minMeasuredQueryCount:
 		return 0
 	case level < 0:
-		return maxDifficulty
+		return maxThresholdOffset
 	case level == 0:
-		return minDifficulty
+		return minThresholdOffset
 	default:
-		return minDifficulty + difficultyStep*(float64(level)-(limit-sums[level])/(sums[level-1]-sums[level]))
+		return minThresholdOffset + thresholdOffsetStep*(float64(level)-(limit-sums[level])/(sums[level-1]-sums[level]))
 	}
 }

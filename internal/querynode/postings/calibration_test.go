@@ -52,7 +52,7 @@ func TestCalibrationLowersTheCostOfEasyData(t *testing.T) {
 	}
 }
 
-func TestNearDuplicatesRaiseTheDifficulty(t *testing.T) {
+func TestNearDuplicatesRaiseTheThresholdOffset(t *testing.T) {
 	t.Parallel()
 	const groupCount, groupSize = 10_000, 12
 	newFill := func(stream, groupCount uint64) func([]float32, uint64) {
@@ -65,23 +65,23 @@ func TestNearDuplicatesRaiseTheDifficulty(t *testing.T) {
 	space, rowCount := vector.Space{Dimension: 32, Metric: vector.Cosine}, groupCount*groupSize
 	c := newCorpus(t, functionSet{newFill(1, groupCount), newFill(3, math.MaxUint64)}, space, rowCount/2, rowCount)
 	calibration := c.measureCalibration(t, postings.CalibrationQueryCount)
-	require.Positive(t, calibration.Difficulty)
+	require.Positive(t, calibration.ThresholdOffset)
 	w := c.newWorkload(t, 2000, 10, "")
 	w.setCalibration(calibration)
 	c.requireRecall(t, w, defaultTarget, 1, "held-out queries")
 }
 
-func TestNegativeDifficultyIsWithdrawnInATopicThatTheCalibrationLacks(t *testing.T) {
+func TestNegativeThresholdOffsetIsWithdrawnInATopicThatTheCalibrationLacks(t *testing.T) {
 	t.Parallel()
 	const dimension, trainedRowCount = 128, 30_000
 	calibration := newDriftedCorpus(t, dimension, trainedRowCount, 0).measureCalibration(t, postings.CalibrationQueryCount/2)
-	require.Negative(t, calibration.Difficulty)
+	require.Negative(t, calibration.ThresholdOffset)
 	c := newDriftedCorpus(t, dimension, trainedRowCount, 3000)
 	w := c.newWorkload(t, recallQueryCount, 10, "")
 	w.setCalibration(calibration)
 	limited := c.requireRecall(t, w, defaultTarget, 1, "unseen topic")
 
-	w.setCalibration(postings.Calibration{Difficulty: calibration.Difficulty, UsualProbeCount: math.MaxInt})
+	w.setCalibration(postings.Calibration{ThresholdOffset: calibration.ThresholdOffset, UsualProbeCount: math.MaxInt})
 	var unlimited searchTotals
 	for range w.queries {
 		c.runSearch(t, w, defaultTarget, &unlimited)
@@ -89,9 +89,9 @@ func TestNegativeDifficultyIsWithdrawnInATopicThatTheCalibrationLacks(t *testing
 	require.Less(t, 2*(1-limited.getRecall()), 1-unlimited.getRecall())
 }
 
-func TestIdenticalVectorsGiveNoNegativeDifficulty(t *testing.T) {
+func TestIdenticalVectorsGiveNoNegativeThresholdOffset(t *testing.T) {
 	t.Parallel()
 	generator := synthetic.New(1, recallSpace.Dimension)
 	c := newCorpus(t, functionSet{fillRow: func(output []float32, _ uint64) { generator.FillRow(output, 0) }}, recallSpace, 10_000, 10_000)
-	require.GreaterOrEqual(t, c.measureCalibration(t, 256).Difficulty, 0.0)
+	require.GreaterOrEqual(t, c.measureCalibration(t, 256).ThresholdOffset, 0.0)
 }

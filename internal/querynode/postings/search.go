@@ -15,10 +15,10 @@ import (
 )
 
 const (
-	// A search makes the effort of at least minEffortHitCount hits, because fewer give too little evidence.
-	minEffortHitCount = 10
-	// Rescoring needs rescoringEvidence at an effort of 0 (journal/index-stopping.md).
-	rescoringEvidence, rescoringSlope = 5, 1
+	// A search does the work for at least minJudgedHitCount hits, because the stopping rules cannot judge fewer.
+	minJudgedHitCount = 10
+	// Rescoring needs rescoringScore at a recall adjustment of 0 (journal/index-stopping.md).
+	rescoringScore, rescoringSlope = 5, 1
 	// The order of the estimates is judged by at least minOrderSampleCount rows.
 	minOrderSampleCount = 4
 	orderWeight         = 2
@@ -40,7 +40,7 @@ type Query struct {
 	// TargetRecall is below 1.
 	TargetRecall float64
 	Calibration  Calibration
-	// isCalibrating omits the rules for remote queries and wide lists. They would lower the difficulty for the queries that they do not affect.
+	// isCalibrating omits the rules for remote queries and wide lists. They would lower the threshold offset for the queries that they do not affect.
 	isCalibrating bool
 	// HitShare is 0, or the share of the TopK hits that are expected to outlast a merge with the hits of other shards.
 	// TargetRecall applies to those.
@@ -162,13 +162,13 @@ func (s *Searcher) continueSearch(ctx context.Context, query *Query) (Result, er
 		isExhausted, err := s.rescoreExtent(ctx, *query.Extent)
 		return s.buildResult(isExhausted), err
 	}
-	// With a bound on the distance, TopK is often far above the number of hits, so the effort grows with the hits.
+	// With a bound on the distance, TopK is often far above the number of hits, so the work grows with the hits.
 	hitCount := query.TopK
 	if query.MaxDistance != nil {
-		hitCount = min(hitCount, minEffortHitCount)
+		hitCount = min(hitCount, minJudgedHitCount)
 	}
 	for ; ; hitCount = min(4*hitCount, query.TopK) {
-		if err := s.widenProbes(ctx, hitCount, query.countNeededHits(max(hitCount, minEffortHitCount))); err != nil {
+		if err := s.widenProbes(ctx, hitCount, query.countNeededHits(max(hitCount, minJudgedHitCount))); err != nil {
 			return Result{}, err
 		}
 		isExhausted, err := s.rescoreBestMatches(ctx, hitCount)
@@ -202,7 +202,7 @@ func (s *Searcher) Reset() {
 func (s *Searcher) rescoreBestMatches(ctx context.Context, hitCount int) (isExhausted bool, err error) {
 	query := s.finder.query
 	neededCount := query.countNeededHits(hitCount)
-	bestCount := max(neededCount, min(2*query.countNeededHits(minEffortHitCount), minEffortHitCount), minOrderSampleCount)
+	bestCount := max(neededCount, min(2*query.countNeededHits(minJudgedHitCount), minJudgedHitCount), minOrderSampleCount)
 	count := max(hitCount, 3*neededCount/2, minRescoringCount)
 	if s.finder.refiner.scanner.hasScannedAllLists() {
 		count = max(count, minMatchCount)
@@ -225,7 +225,7 @@ func (s *Searcher) rescoreBestMatches(ctx context.Context, hitCount int) (isExha
 			bound = *query.MaxDistance
 		}
 		standardError, meanBestIndex := computeStandardError(matches[:count]), s.computeMeanBestIndex(matches[:count], bestCount)
-		requiredEvidence := rescoringEvidence + float64(rescoringSlope*s.getEffort(bound, remoteRescoringEffort)) + float64(dotRescoringWeight*s.getDotEffort())
+		requiredScore := rescoringScore + float64(rescoringSlope*s.getRecallAdjustment(bound, remoteRescoringAdjustment)) + float64(dotRescoringWeight*s.getDotAdjustment())
 		wideListLimit := s.computeWideListLimit(matches[:count], bound, standardError)
 		// Rows that the codebook cannot tell apart share their errors. The rescored ones can then have a small error, and the best can come
 		// early, although all estimates are noise. So neither term counts for more errors than the exact distances have spanned beyond bound.
@@ -235,14 +235,14 @@ func (s *Searcher) rescoreBestMatches(ctx context.Context, hitCount int) (isExha
 		isSufficient := func(prefixLength int) bool {
 			nextEstimate := float64(matches[prefixLength].estimate)
 			distanceTerm, orderTerm := (nextEstimate-float64(bound))/standardError, float64(orderWeight*math.Log(float64(prefixLength)/meanBestIndex))
-			return nextEstimate > wideListLimit && min(distanceTerm, maxTerm)+min(orderTerm, maxTerm) > requiredEvidence
+			return nextEstimate > wideListLimit && min(distanceTerm, maxTerm)+min(orderTerm, maxTerm) > requiredScore
 		}
 		if err := ctx.Err(); err != nil || isSufficient(count) {
 			if count == firstCount {
 				// Planned searches need no minimum: they neither measure the error nor count the matches.
 				count = minPlannedRescoringCount + sort.Search(count-minPlannedRescoringCount, func(offset int) bool { return isSufficient(minPlannedRescoringCount + offset) })
 			}
-			// The evidence excludes only rows from the next match on. Other shards can have needed rows in the gap before it.
+			// The stopping score excludes only rows from the next match on. Other shards can have needed rows in the gap before it.
 			s.maxNeededEstimate = max(matches[count-1].estimate, math.Nextafter32(matches[count].estimate, -infinity))
 			return false, err
 		}

@@ -14,8 +14,8 @@ const (
 	unknownSignature = 0
 	// deadSignature could be any other value, because no search accepts the row.
 	deadSignature = 1
-	// signatureTurnRowCount rows take about 2 ms to read, or to look up.
-	signatureTurnRowCount = 16384
+	// signatureTimeSliceRowCount rows take about 2 ms to read, or to look up.
+	signatureTimeSliceRowCount = 16384
 )
 
 // SetSignatureKeys gives every list columns for exactly keys, which must not change afterwards. A new column gets the
@@ -83,7 +83,7 @@ func (l *Lists) FillSignatures(ctx context.Context, key attributeindex.Signature
 	l.recentFills.Store(fill, nil)
 	l.readers.Defer(func() { l.recentFills.Delete(fill) })
 	listCount := l.codebook.ListCount()
-	return workers.RunBatches(ctx, listCount, 1+signatureTurnRowCount/(1+int(l.GetEntryCount())/listCount), func(start, end int) error {
+	return workers.RunBatches(ctx, listCount, 1+signatureTimeSliceRowCount/(1+int(l.GetEntryCount())/listCount), func(start, end int) error {
 		for index := start; index < end; index++ {
 			l.fillColumn(l.getList(uint32(index)), key, tables)
 		}
@@ -160,7 +160,7 @@ type signatureBlock struct {
 }
 
 // BuildSignatureTable reads the rows in stored order, because that of the lists takes about ten cache misses for each.
-// It runs on the caller, in turns of workers. No view that a search acquires after view may be older.
+// It runs on the caller, in time slices of workers. No view that a search acquires after view may be older.
 // The result is the zero value if ctx ends or a row is corrupt.
 func BuildSignatureTable(ctx context.Context, key attributeindex.SignatureKey, view *replica.View, workers parallel.Workers) SignatureTable {
 	table := SignatureTable{signatures: make([]uint64, 0, view.LiveRowCount())}
@@ -176,7 +176,7 @@ func BuildSignatureTable(ctx context.Context, key attributeindex.SignatureKey, v
 				blocks = append(blocks, signatureBlock{number: number, start: len(table.signatures)})
 			}
 			blocks[len(blocks)-1].liveRows |= 1 << (table.applied % blockPositionCount)
-			if table.signatures = append(table.signatures, key.Encode(row.GetKey(), row.GetAttributes())); len(table.signatures)%signatureTurnRowCount == 0 {
+			if table.signatures = append(table.signatures, key.Encode(row.GetKey(), row.GetAttributes())); len(table.signatures)%signatureTimeSliceRowCount == 0 {
 				return nil
 			}
 		}
@@ -184,7 +184,7 @@ func BuildSignatureTable(ctx context.Context, key attributeindex.SignatureKey, v
 		return nil
 	}
 	for table.applied < view.Applied() {
-		if workers.RunTurn(ctx, func() error { return view.GuardRead(readRows) }) != nil {
+		if workers.RunTimeSlice(ctx, func() error { return view.GuardRead(readRows) }) != nil {
 			return SignatureTable{}
 		}
 	}

@@ -18,14 +18,14 @@ const (
 	similarRadiusRatio, similarDeviationCount = 0.5, 3
 )
 
-// scaleDeviationCount returns the point of a normal distribution whose tail is about exp(effort) times smaller than at deviationCount.
-func scaleDeviationCount(deviationCount, effort float64) float64 {
-	return math.Sqrt(max(float64(deviationCount*deviationCount)+float64(2*effort), 0))
+// scaleDeviationCount returns the point of a normal distribution whose tail is about exp(recallAdjustment) times smaller than at deviationCount.
+func scaleDeviationCount(deviationCount, recallAdjustment float64) float64 {
+	return math.Sqrt(max(float64(deviationCount*deviationCount)+float64(2*recallAdjustment), 0))
 }
 
-// getWideListEffort adds the logarithm of the relative size of a list to that of the target.
-func (p *prober) getWideListEffort() float64 {
-	return p.finder.query.getTargetEffort() + math.Log(max(float64(p.finder.refiner.scanner.lists.codebook.ListCount())/referenceListCount, 1))
+// getWideListAdjustment adds the logarithm of the relative size of a list to that of the target.
+func (p *prober) getWideListAdjustment() float64 {
+	return p.finder.query.getTargetRecallAdjustment() + math.Log(max(float64(p.finder.refiner.scanner.lists.codebook.ListCount())/referenceListCount, 1))
 }
 
 // computeMeanRadius returns the root mean square of the radii of the lists of matches.
@@ -44,10 +44,10 @@ func (p *prober) findPromisingRank(matches []match, bound float32) int {
 		return 0
 	}
 	meanRadius := p.computeMeanRadius(matches)
-	if rank := p.findRankByRadius(similarRadiusRatio*meanRadius, scaleDeviationCount(similarDeviationCount, p.finder.query.getTargetEffort()), bound); rank > 0 {
+	if rank := p.findRankByRadius(similarRadiusRatio*meanRadius, scaleDeviationCount(similarDeviationCount, p.finder.query.getTargetRecallAdjustment()), bound); rank > 0 {
 		return rank
 	}
-	return p.findRankByRadius(wideRadiusRatio*meanRadius, scaleDeviationCount(scanDeviationCount, p.getWideListEffort()), bound)
+	return p.findRankByRadius(wideRadiusRatio*meanRadius, scaleDeviationCount(scanDeviationCount, p.getWideListAdjustment()), bound)
 }
 
 // findRankByRadius returns the rank of the first unscanned list with a radius above minRadius whose row at deviationCount is nearer than bound, or 0.
@@ -78,8 +78,8 @@ func (p *prober) computeWideListLimit(rescored []match, bound float32, standardE
 		return limit
 	}
 	scanner, meanRadius := &p.finder.refiner.scanner, p.computeMeanRadius(rescored)
-	query, deviationCount := scanner.query, scaleDeviationCount(scanDeviationCount, p.getWideListEffort())
-	margin := scaleDeviationCount(rescoringErrorCount, p.finder.query.getTargetEffort()) * standardError / max(meanRadius, math.SmallestNonzeroFloat32)
+	query, deviationCount := scanner.query, scaleDeviationCount(scanDeviationCount, p.getWideListAdjustment())
+	margin := scaleDeviationCount(rescoringErrorCount, p.finder.query.getTargetRecallAdjustment()) * standardError / max(meanRadius, math.SmallestNonzeroFloat32)
 	for rank, list := range scanner.rankedLists {
 		radius := query.GetRadius(list)
 		if radius <= wideRadiusRatio*meanRadius {

@@ -172,7 +172,7 @@ type Calibration struct {
 	// The codebook, and the applied position of shard 0, when it was measured.
 	CodebookId         uint64  `protobuf:"fixed64,1,opt,name=codebook_id,json=codebookId,proto3" json:"codebook_id,omitempty"`
 	FirstShardPosition uint64  `protobuf:"varint,2,opt,name=first_shard_position,json=firstShardPosition,proto3" json:"first_shard_position,omitempty"`
-	Difficulty         float64 `protobuf:"fixed64,3,opt,name=difficulty,proto3" json:"difficulty,omitempty"`
+	ThresholdOffset    float64 `protobuf:"fixed64,3,opt,name=threshold_offset,json=thresholdOffset,proto3" json:"threshold_offset,omitempty"`
 	UsualProbeCount    uint32  `protobuf:"varint,4,opt,name=usual_probe_count,json=usualProbeCount,proto3" json:"usual_probe_count,omitempty"`
 	// The number of shards that each measured search read. Zero if a release before feature version 5 has measured them.
 	ShardCount    uint32 `protobuf:"varint,7,opt,name=shard_count,json=shardCount,proto3" json:"shard_count,omitempty"`
@@ -224,9 +224,9 @@ func (x *Calibration) GetFirstShardPosition() uint64 {
 	return 0
 }
 
-func (x *Calibration) GetDifficulty() float64 {
+func (x *Calibration) GetThresholdOffset() float64 {
 	if x != nil {
-		return x.Difficulty
+		return x.ThresholdOffset
 	}
 	return 0
 }
@@ -551,14 +551,12 @@ const file_internal_cluster_rpc_metapb_index_proto_rawDesc = "" +
 	"\vcalibration\x18\x19 \x01(\v2\x18.veclog.meta.CalibrationR\vcalibration\x12$\n" +
 	"\x0epurge_delay_ns\x18\x1a \x01(\x03R\fpurgeDelayNs\x12G\n" +
 	"\x12other_calibrations\x18\x1b \x03(\v2\x18.veclog.meta.CalibrationR\x11otherCalibrations\x12*\n" +
-	"\x03fit\x18\x1c \x01(\v2\x18.veclog.meta.CodebookFitR\x03fitJ\x04\b\x04\x10\x05J\x04\b\x05\x10\x06J\x04\b\a\x10\b\"\xd9\x01\n" +
+	"\x03fit\x18\x1c \x01(\v2\x18.veclog.meta.CodebookFitR\x03fitJ\x04\b\x04\x10\x05J\x04\b\x05\x10\x06J\x04\b\a\x10\b\"\xe4\x01\n" +
 	"\vCalibration\x12\x1f\n" +
 	"\vcodebook_id\x18\x01 \x01(\x06R\n" +
 	"codebookId\x120\n" +
-	"\x14first_shard_position\x18\x02 \x01(\x04R\x12firstShardPosition\x12\x1e\n" +
-	"\n" +
-	"difficulty\x18\x03 \x01(\x01R\n" +
-	"difficulty\x12*\n" +
+	"\x14first_shard_position\x18\x02 \x01(\x04R\x12firstShardPosition\x12)\n" +
+	"\x10threshold_offset\x18\x03 \x01(\x01R\x0fthresholdOffset\x12*\n" +
 	"\x11usual_probe_count\x18\x04 \x01(\rR\x0fusualProbeCount\x12\x1f\n" +
 	"\vshard_count\x18\a \x01(\rR\n" +
 	"shardCountJ\x04\b\x05\x10\x06J\x04\b\x06\x10\a\"\x8d\x01\n" +

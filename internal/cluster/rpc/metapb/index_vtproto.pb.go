@@ -83,7 +83,7 @@ func (m *Calibration) CloneVT() *Calibration {
 	r := new(Calibration)
 	r.CodebookId = m.CodebookId
 	r.FirstShardPosition = m.FirstShardPosition
-	r.Difficulty = m.Difficulty
+	r.ThresholdOffset = m.ThresholdOffset
 	r.UsualProbeCount = m.UsualProbeCount
 	r.ShardCount = m.ShardCount
 	if len(m.unknownFields) > 0 {
@@ -299,7 +299,7 @@ func (this *Calibration) EqualVT(that *Calibration) bool {
 	if this.FirstShardPosition != that.FirstShardPosition {
 		return false
 	}
-	if this.Difficulty != that.Difficulty {
+	if this.ThresholdOffset != that.ThresholdOffset {
 		return false
 	}
 	if this.UsualProbeCount != that.UsualProbeCount {
@@ -628,9 +628,9 @@ func (m *Calibration) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0x20
 	}
-	if m.Difficulty != 0 {
+	if m.ThresholdOffset != 0 {
 		i -= 8
-		binary.LittleEndian.PutUint64(dAtA[i:], uint64(math.Float64bits(float64(m.Difficulty))))
+		binary.LittleEndian.PutUint64(dAtA[i:], uint64(math.Float64bits(float64(m.ThresholdOffset))))
 		i--
 		dAtA[i] = 0x19
 	}
@@ -956,7 +956,7 @@ func (m *Calibration) SizeVT() (n int) {
 	if m.FirstShardPosition != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.FirstShardPosition))
 	}
-	if m.Difficulty != 0 {
+	if m.ThresholdOffset != 0 {
 		n += 9
 	}
 	if m.UsualProbeCount != 0 {
@@ -1520,7 +1520,7 @@ func (m *Calibration) UnmarshalVT(dAtA []byte) error {
 			}
 		case 3:
 			if wireType != 1 {
-				return fmt.Errorf("proto: wrong wireType = %d for field Difficulty", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field ThresholdOffset", wireType)
 			}
 			var v uint64
 			if (iNdEx + 8) > l {
@@ -1528,7 +1528,7 @@ func (m *Calibration) UnmarshalVT(dAtA []byte) error {
 			}
 			v = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
 			iNdEx += 8
-			m.Difficulty = float64(math.Float64frombits(v))
+			m.ThresholdOffset = float64(math.Float64frombits(v))
 		case 4:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field UsualProbeCount", wireType)
@@ -2552,7 +2552,7 @@ func (m *Calibration) UnmarshalVTUnsafe(dAtA []byte) error {
 			}
 		case 3:
 			if wireType != 1 {
-				return fmt.Errorf("proto: wrong wireType = %d for field Difficulty", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field ThresholdOffset", wireType)
 			}
 			var v uint64
 			if (iNdEx + 8) > l {
@@ -2560,7 +2560,7 @@ func (m *Calibration) UnmarshalVTUnsafe(dAtA []byte) error {
 			}
 			v = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
 			iNdEx += 8
-			m.Difficulty = float64(math.Float64frombits(v))
+			m.ThresholdOffset = float64(math.Float64frombits(v))
 		case 4:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field UsualProbeCount", wireType)
