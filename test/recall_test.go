@@ -121,6 +121,7 @@ func TestEffortRisesWhileSearchesMissTheirTarget(t *testing.T) {
 
 	updateIndex(func(index *metapb.Index) { index.Calibration.ThresholdOffset -= 3 })
 	harness.WaitUntil(t, "a higher effort reaches the target", func() bool { return measureRecall() >= 0.95 && getEffortLevel() > 0 })
+	c.waitForIndex(func(index *metapb.Index) bool { return index.EffortLevels["unfiltered"] > 0 })
 
 	updateIndex(func(index *metapb.Index) { index.Calibration.ThresholdOffset = calibration.ThresholdOffset + 1 })
 	harness.WaitUntil(t, "the effort has fallen", func() bool { return measureRecall() >= 0.95 && getEffortLevel() == 0 })

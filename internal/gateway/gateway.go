@@ -69,7 +69,7 @@ func (c *Config) RegisterFlags(flags *pflag.FlagSet) {
 	flags.StringSliceVar(&c.HTTPAllowedHosts, "http-allowed-hosts", c.HTTPAllowedHosts,
 		"public DNS names to accept in the Host header without TLS; others are refused to prevent DNS rebinding")
 	flags.DurationVar(&c.DropRetention, "drop-retention", c.DropRetention, "time for which a collection that is dropped through this gateway can be brought back")
-	flags.Float64Var(&c.RecallCPUShare, "recall-cpu-share", c.RecallCPUShare, "share of one core of each query node that all gateways together spend on measuring recall (0: do not measure)")
+	flags.Float64Var(&c.RecallCPUShare, "recall-cpu-share", c.RecallCPUShare, "share of one core of each query node that all gateways together spend on measuring recall (0: neither measure nor correct it)")
 	flags.DurationVar(&c.SlowCallThreshold, "slow-call-threshold", c.SlowCallThreshold, "log the calls that take longer than this, at a limited rate")
 	flags.Var(&c.MaxInFlightBytes, "max-in-flight-bytes",
 		"limit on the bytes in flight for each class of requests, such as inserts or searches, besides one oversized request (default: 1/16 of --memory-limit, at most 512MiB)")
@@ -107,7 +107,9 @@ func Run(ctx context.Context, runtime *node.Runtime, config Config) error {
 		NodeName: runtime.Name, Catalog: runtime.Catalog, Store: runtime.Meta, Log: log, Clocks: log.GetClocks(), Logger: runtime.Logger,
 		Collections: backend.NewCollectionCache(runtime.Catalog, backend.NewAliasesRevisionReader(log.GetConnection)), Metrics: backend.NewMetrics(runtime.Registry, runtime.Catalog),
 		SnapshotStore: metastore.SnapshotStore{Catalog: runtime.Catalog}, DropRetention: config.DropRetention,
-		RecallMeter: recallmeter.New(runtime.Catalog, config.RecallCPUShare, runtime.Metrics),
+		RecallMeter: recallmeter.New(recallmeter.Config{
+			Catalog: runtime.Catalog, UpdateIndex: runtime.Meta.UpdateIndex, CPUShare: config.RecallCPUShare, Logger: runtime.Logger, Metrics: runtime.Metrics,
+		}),
 		CallNode: func(ctx context.Context, nodeName string, call func(context.Context, grpc.ClientConnInterface) error) error {
 			return relay.CallNode(ctx, runtime, nodeName, call)
 		},

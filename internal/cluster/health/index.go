@@ -20,7 +20,7 @@ func (d *diagnosis) addIndexImpacts(collection Collection) {
 	for _, kind := range slices.Sorted(maps.Keys(index.RecallByKind)) {
 		if measured := index.RecallByKind[kind]; measured.IsBelowTarget {
 			cause := fmt.Sprintf("%s searches of collection %s have a recall of %.3f, below their target_recall of %.4g", kind, collection.Name, measured.Recall, measured.TargetRecall)
-			addImpact(d.explainBy(nil, cause), impact{description: "they miss more neighbors than requested; raise target_recall, or set exact"})
+			addImpact(d.explainBy(nil, cause), impact{description: "they miss more neighbors than requested, until each gateway has raised their effort"})
 		}
 	}
 }

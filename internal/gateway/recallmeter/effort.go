@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"math"
+	"time"
 
 	"github.com/gunnarsen-visual/veclog/internal/cluster/rpc/metapb"
 	"github.com/gunnarsen-visual/veclog/internal/cluster/rpc/querypb"
@@ -15,6 +16,8 @@ const (
 	// maxDeficit is measured in searches: it equals three answers without any neighbor. An index that meets its target
 	// rarely reaches it by chance (journal/recall-feedback.md).
 	maxDeficit = 3
+	// metadataTimeout bounds the storing of an effort level.
+	metadataTimeout = 5 * time.Second
 )
 
 // Effort is the effort with which one search runs. The zero value is the lowest level.
@@ -42,6 +45,15 @@ type levelRecalls [exactEffortLevel]float64
 type effortController struct {
 	level    int
 	deficits [exactEffortLevel]float64
+}
+
+// newEffortController returns a controller that has just risen to level.
+func newEffortController(level int) effortController {
+	c := effortController{level: min(level, exactEffortLevel)}
+	for lowerLevel := range c.level {
+		c.deficits[lowerLevel] = maxDeficit
+	}
+	return c
 }
 
 // addSample takes the sample's own target, and that of the index.
@@ -87,6 +99,36 @@ func (m *Meter) RaiseEffort(collectionID uint64, query *querypb.SearchRequest) E
 		query.TargetRecall = raiseTargetRecall(effort.targetRecall, effort.level)
 	}
 	return effort
+}
+
+// updateEffort stores a new level in the index's metadata, so that a restart of the gateway does not bring the miss back.
+func (m *Meter) updateEffort(ctx context.Context, t task, recalls levelRecalls, targetRecall float64) {
+	current, kindName := t.measurement, kindNames[t.kind]
+	var previousLevel, level int
+	m.updateMeasurement(current, func() {
+		controller := &current.strata[t.kind].effort
+		previousLevel = controller.level
+		controller.addSample(recalls, targetRecall, current.targetRecall)
+		level = controller.level
+		m.metrics.effortLevels.WithLabelValues(current.schema.Name, kindName).Set(float64(level))
+	})
+	if level == previousLevel {
+		return
+	}
+	logger := m.config.Logger.With("collection", current.schema.Name, "kind", kindName, "effort_level", level)
+	logger.Info("changed the effort of searches to follow their measured recall", "previous_effort_level", previousLevel)
+	ctx, cancel := context.WithTimeout(ctx, metadataTimeout)
+	defer cancel()
+	err := m.config.UpdateIndex(ctx, current.schema.Id, func(index *metapb.Index) bool {
+		if index.EffortLevels == nil {
+			index.EffortLevels = map[string]uint32{}
+		}
+		index.EffortLevels[kindName] = uint32(level)
+		return current.matchesIndex(index)
+	})
+	if err != nil {
+		logger.Warn("cannot store the effort level, so a gateway that starts must find it again", "error", err)
+	}
 }
 
 // repeatSearch returns the answer that the search of s gets now at level.

@@ -96,6 +96,8 @@ func TestEffortRisesWithAMissAndFallsWithoutIt(t *testing.T) {
 				require.Equal(t, cmp.Or(test.targetRecall, 0.95), measured.TargetRecall)
 				require.GreaterOrEqual(t, measured.Recall, measured.TargetRecall)
 				require.Equal(t, []int{0}, index.runSearches(t, f.Meter, 1, &querypb.SearchRequest{Filter: "true"}), "another kind of search")
+				restarted := New(Config{Catalog: f, CPUShare: 0.1})
+				require.Equal(t, test.expectedLevel, restarted.RaiseEffort(1, query.CloneVT()).level, "a gateway that starts")
 
 				index.setMissRate(getHealthyMissRate)
 				index.runSearches(t, f.Meter, 2000, query)

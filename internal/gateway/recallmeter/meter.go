@@ -5,6 +5,8 @@ package recallmeter
 
 import (
 	"cmp"
+	"context"
+	"log/slog"
 	"sync"
 	"time"
 
@@ -48,11 +50,21 @@ type Catalog interface {
 	GetState() *metastore.CatalogState
 }
 
+// Config holds what a Meter needs from its gateway.
+type Config struct {
+	Catalog Catalog
+	// UpdateIndex is metastore.Store.UpdateIndex.
+	UpdateIndex func(ctx context.Context, collectionID uint64, update func(*metapb.Index) (isChanged bool)) error
+	// The searches of the meter, with those of all other gateways, run during at most CPUShare of the time. Each takes one core of every query node.
+	CPUShare float64
+	Logger   *slog.Logger
+	Metrics  promauto.Factory
+}
+
 // Meter is safe for concurrent use. A nil Meter measures nothing.
 type Meter struct {
-	catalog  Catalog
-	cpuShare float64
-	metrics  metrics
+	config  Config
+	metrics metrics
 	// wakeup tells Run that there is work.
 	wakeup wait.Signal
 
@@ -74,13 +86,12 @@ type measurement struct {
 	needsStoredRows       bool
 }
 
-// New returns a meter whose exact searches, with those of all other gateways, run during at most cpuShare of the time.
-// Each takes one core of every query node. It returns nil if cpuShare is 0.
-func New(catalog Catalog, cpuShare float64, factory promauto.Factory) *Meter {
-	if cpuShare == 0 {
+// New returns nil if config.CPUShare is 0.
+func New(config Config) *Meter {
+	if config.CPUShare == 0 {
 		return nil
 	}
-	return &Meter{catalog: catalog, cpuShare: cpuShare, metrics: newMetrics(factory), wakeup: wait.NewSignal(), measurements: map[uint64]*measurement{}}
+	return &Meter{config: config, metrics: newMetrics(config.Metrics), wakeup: wait.NewSignal(), measurements: map[uint64]*measurement{}}
 }
 
 func (m *measurement) matchesIndex(index *metapb.Index) bool {
@@ -89,7 +100,7 @@ func (m *measurement) matchesIndex(index *metapb.Index) bool {
 
 // getMeasurementLocked returns nil unless the collection has a trained index.
 func (m *Meter) getMeasurementLocked(collectionID uint64) *measurement {
-	state := m.catalog.GetState()
+	state := m.config.Catalog.GetState()
 	index, schema, current := state.Indexes[collectionID], state.Collections[collectionID], m.measurements[collectionID]
 	if current != nil && !current.matchesIndex(index) {
 		m.removeMeasurementLocked(current)
@@ -97,6 +108,9 @@ func (m *Meter) getMeasurementLocked(collectionID uint64) *measurement {
 	}
 	if current == nil && schema != nil && index.GetCodebook() != nil {
 		current = &measurement{schema: schema, indexID: index.Id, targetRecall: index.TargetRecall}
+		for kind, name := range kindNames {
+			current.strata[kind].effort = newEffortController(int(index.EffortLevels[name]))
+		}
 		m.measurements[collectionID] = current
 	}
 	return current

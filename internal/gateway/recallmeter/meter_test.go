@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"fmt"
+	"log/slog"
 	"maps"
 	"strings"
 	"sync/atomic"
@@ -86,8 +87,18 @@ func newFixture(searchDuration time.Duration) *fixture {
 		state.Indexes[id] = &metapb.Index{Id: id, TargetRecall: 0.95, Codebook: &metapb.Codebook{}}
 	}
 	f.catalogState.Store(state)
-	f.Meter = New(f, 0.1, promauto.With(f.registry))
+	f.Meter = New(Config{Catalog: f, UpdateIndex: f.updateIndex, CPUShare: 0.1, Logger: slog.New(slog.DiscardHandler), Metrics: promauto.With(f.registry)})
 	return f
+}
+
+func (f *fixture) updateIndex(_ context.Context, collectionID uint64, update func(*metapb.Index) bool) error {
+	next := *f.GetState()
+	if index := next.Indexes[collectionID].CloneVT(); update(index) {
+		next.Indexes = maps.Clone(next.Indexes)
+		next.Indexes[collectionID] = index
+		f.catalogState.Store(&next)
+	}
+	return nil
 }
 
 func (f *fixture) GetState() *metastore.CatalogState { return f.catalogState.Load() }

@@ -64,8 +64,8 @@ func (m *Meter) Run(ctx context.Context, searcher Searcher) {
 	for ctx.Err() == nil {
 		tasks := m.listTasks()
 		for _, t := range tasks {
-			start, share := time.Now(), m.cpuShare/float64(m.countGateways())
-			if earliest := start.Add(-time.Duration(float64(maxBurstDuration) / m.cpuShare)); exhaustedAt.Before(earliest) {
+			start, share := time.Now(), m.config.CPUShare/float64(m.countGateways())
+			if earliest := start.Add(-time.Duration(float64(maxBurstDuration) / m.config.CPUShare)); exhaustedAt.Before(earliest) {
 				exhaustedAt = earliest
 			}
 			m.runTask(ctx, searcher, t)
@@ -90,7 +90,7 @@ func (m *Meter) Run(ctx context.Context, searcher Searcher) {
 }
 
 func (m *Meter) countGateways() (count int) {
-	state := m.catalog.GetState()
+	state := m.config.Catalog.GetState()
 	for name, registration := range state.Nodes {
 		if registration.Role == metapb.RoleGateway && state.LiveNodes[name] {
 			count++
@@ -101,7 +101,7 @@ func (m *Meter) countGateways() (count int) {
 
 // listTasks also removes the state and the series of dropped indexes and collections.
 func (m *Meter) listTasks() (tasks []task) {
-	state := m.catalog.GetState()
+	state := m.config.Catalog.GetState()
 	for id, name := range m.metrics.collectionNames {
 		if state.CollectionsByName[name].GetId() != id {
 			for _, counters := range []*prometheus.CounterVec{m.metrics.samples, m.metrics.recallSums, m.metrics.targetSums, m.metrics.failures} {
@@ -113,7 +113,7 @@ func (m *Meter) listTasks() (tasks []task) {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
 	for id, current := range m.measurements {
-		if !current.matchesIndex(m.catalog.GetState().Indexes[id]) {
+		if !current.matchesIndex(m.config.Catalog.GetState().Indexes[id]) {
 			m.removeMeasurementLocked(current)
 			continue
 		}
@@ -189,10 +189,7 @@ func (m *Meter) compareSample(ctx context.Context, searcher Searcher, t task, co
 	}
 	recalls, err := compared.measureLevels(ctx, searcher, schema, answers, exact.Hits)
 	if err == nil {
-		m.updateMeasurement(t.measurement, func() {
-			s.effort.addSample(recalls, compared.targetRecall, t.measurement.targetRecall)
-			m.metrics.effortLevels.WithLabelValues(schema.Name, kindNames[t.kind]).Set(float64(s.effort.level))
-		})
+		m.updateEffort(ctx, t, recalls, compared.targetRecall)
 	}
 	return err
 }

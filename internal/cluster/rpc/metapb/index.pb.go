@@ -47,7 +47,9 @@ type Index struct {
 	// The calibrations for searches of other numbers of shards, which a change of the placement would need.
 	OtherCalibrations []*Calibration `protobuf:"bytes,27,rep,name=other_calibrations,json=otherCalibrations,proto3" json:"other_calibrations,omitempty"`
 	// Set by a query node.
-	Fit           *CodebookFit `protobuf:"bytes,28,opt,name=fit,proto3" json:"fit,omitempty"`
+	Fit *CodebookFit `protobuf:"bytes,28,opt,name=fit,proto3" json:"fit,omitempty"`
+	// The effort level that a gateway has last chosen for each kind of search. A gateway that starts begins with these.
+	EffortLevels  map[string]uint32 `protobuf:"bytes,29,rep,name=effort_levels,json=effortLevels,proto3" json:"effort_levels,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -162,6 +164,13 @@ func (x *Index) GetOtherCalibrations() []*Calibration {
 func (x *Index) GetFit() *CodebookFit {
 	if x != nil {
 		return x.Fit
+	}
+	return nil
+}
+
+func (x *Index) GetEffortLevels() map[string]uint32 {
+	if x != nil {
+		return x.EffortLevels
 	}
 	return nil
 }
@@ -536,7 +545,7 @@ var File_internal_cluster_rpc_metapb_index_proto protoreflect.FileDescriptor
 
 const file_internal_cluster_rpc_metapb_index_proto_rawDesc = "" +
 	"\n" +
-	"'internal/cluster/rpc/metapb/index.proto\x12\vveclog.meta\"\x88\x05\n" +
+	"'internal/cluster/rpc/metapb/index.proto\x12\vveclog.meta\"\x94\x06\n" +
 	"\x05Index\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x12#\n" +
 	"\rtarget_recall\x18\x02 \x01(\x01R\ftargetRecall\x121\n" +
@@ -551,7 +560,11 @@ const file_internal_cluster_rpc_metapb_index_proto_rawDesc = "" +
 	"\vcalibration\x18\x19 \x01(\v2\x18.veclog.meta.CalibrationR\vcalibration\x12$\n" +
 	"\x0epurge_delay_ns\x18\x1a \x01(\x03R\fpurgeDelayNs\x12G\n" +
 	"\x12other_calibrations\x18\x1b \x03(\v2\x18.veclog.meta.CalibrationR\x11otherCalibrations\x12*\n" +
-	"\x03fit\x18\x1c \x01(\v2\x18.veclog.meta.CodebookFitR\x03fitJ\x04\b\x04\x10\x05J\x04\b\x05\x10\x06J\x04\b\a\x10\b\"\xe4\x01\n" +
+	"\x03fit\x18\x1c \x01(\v2\x18.veclog.meta.CodebookFitR\x03fit\x12I\n" +
+	"\reffort_levels\x18\x1d \x03(\v2$.veclog.meta.Index.EffortLevelsEntryR\feffortLevels\x1a?\n" +
+	"\x11EffortLevelsEntry\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
+	"\x05value\x18\x02 \x01(\rR\x05value:\x028\x01J\x04\b\x04\x10\x05J\x04\b\x05\x10\x06J\x04\b\a\x10\b\"\xe4\x01\n" +
 	"\vCalibration\x12\x1f\n" +
 	"\vcodebook_id\x18\x01 \x01(\x06R\n" +
 	"codebookId\x120\n" +
@@ -596,7 +609,7 @@ func file_internal_cluster_rpc_metapb_index_proto_rawDescGZIP() []byte {
 	return file_internal_cluster_rpc_metapb_index_proto_rawDescData
 }
 
-var file_internal_cluster_rpc_metapb_index_proto_msgTypes = make([]protoimpl.MessageInfo, 6)
+var file_internal_cluster_rpc_metapb_index_proto_msgTypes = make([]protoimpl.MessageInfo, 7)
 var file_internal_cluster_rpc_metapb_index_proto_goTypes = []any{
 	(*Index)(nil),           // 0: veclog.meta.Index
 	(*Calibration)(nil),     // 1: veclog.meta.Calibration
@@ -604,6 +617,7 @@ var file_internal_cluster_rpc_metapb_index_proto_goTypes = []any{
 	(*SignatureKey)(nil),    // 3: veclog.meta.SignatureKey
 	(*Codebook)(nil),        // 4: veclog.meta.Codebook
 	(*TrainingRequest)(nil), // 5: veclog.meta.TrainingRequest
+	nil,                     // 6: veclog.meta.Index.EffortLevelsEntry
 }
 var file_internal_cluster_rpc_metapb_index_proto_depIdxs = []int32{
 	4, // 0: veclog.meta.Index.codebook:type_name -> veclog.meta.Codebook
@@ -613,11 +627,12 @@ var file_internal_cluster_rpc_metapb_index_proto_depIdxs = []int32{
 	1, // 4: veclog.meta.Index.calibration:type_name -> veclog.meta.Calibration
 	1, // 5: veclog.meta.Index.other_calibrations:type_name -> veclog.meta.Calibration
 	2, // 6: veclog.meta.Index.fit:type_name -> veclog.meta.CodebookFit
-	7, // [7:7] is the sub-list for method output_type
-	7, // [7:7] is the sub-list for method input_type
-	7, // [7:7] is the sub-list for extension type_name
-	7, // [7:7] is the sub-list for extension extendee
-	0, // [0:7] is the sub-list for field type_name
+	6, // 7: veclog.meta.Index.effort_levels:type_name -> veclog.meta.Index.EffortLevelsEntry
+	8, // [8:8] is the sub-list for method output_type
+	8, // [8:8] is the sub-list for method input_type
+	8, // [8:8] is the sub-list for extension type_name
+	8, // [8:8] is the sub-list for extension extendee
+	0, // [0:8] is the sub-list for field type_name
 }
 
 func init() { file_internal_cluster_rpc_metapb_index_proto_init() }
@@ -631,7 +646,7 @@ func file_internal_cluster_rpc_metapb_index_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_cluster_rpc_metapb_index_proto_rawDesc), len(file_internal_cluster_rpc_metapb_index_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   6,
+			NumMessages:   7,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
