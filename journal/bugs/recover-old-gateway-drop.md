@@ -19,3 +19,9 @@ Earlier flush nodes complete such a drop, so below feature version 3 the command
 which used to claim that the collection stays unavailable, although they fence nothing.
 
 **Cost.** A recovery during an upgrade from 0daf24f must first upgrade or drain the gateways and the flush nodes.
+
+## Superseded: a minimum feature version
+
+No node serves below feature version 4 any more, and `recover` refuses such a cluster, so no release that ignores the fence can start. That also ends the rollback of a flush node, and replaces both checks of the registered nodes.
+A lost log node no longer holds the version, because a node with its name and an empty directory completes the upgrade of a stopped cluster. Raising the version to 5 in the fencing transaction was therefore not needed, and would have ended rollbacks to 362a797c, which obeys the fence.
+`TestRecoverFencesNothingWhileAFlushNodeCanBeRolledBack` covers the refusal.

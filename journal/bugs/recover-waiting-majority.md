@@ -1,5 +1,7 @@
 # A recovery dropped rows that a waiting majority held
 
+The comparison of rows that this entry describes is [superseded](../recover-checkpoint-entry.md) by the checkpoint's Raft entry, which also fixed its remaining case.
+
 **Found by** the log simulation, at one of about 50,000 schedules, and again by an independent test of the operator's tools (model-run).
 
 **Symptom.** All log nodes crashed during overlapping writes. One never returned, and the other two, with intact disks, awaited its report. `veclog recover --accept-data-loss`

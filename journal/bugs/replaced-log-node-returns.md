@@ -49,3 +49,21 @@ A start now asks the successor whatever its lease, for one more metadata read. `
 
 That test also found a cost of staying idle. If the later process was the mistake, or had only lacked its volume and still ran, the node with the right disk stays idle after that one stops, until an operator restarts it. d25c06e resumed. Writes continue on two replicas.
 `TestIdleProcessResumesAfterAMistakenSuccessorHasStopped` is expected to fail. Resuming at the end of the lease is the failed attempt above; a fix must distinguish a mistaken successor from one that restarts, and we tried none.
+
+## A restart of all machines
+
+Four suspects from reading the code were reproduced with real nodes in one process, or for the counter with the real disk check. Each test failed before its fix.
+
+| Fault | Fix | Test |
+|---|---|---|
+| An idle process was idle only in memory. After a restart of all nodes, it started first and took the name | It creates the file `replaced` when its successor answers, and waits while that exists | `TestReplacedProcessesStayIdleThroughARestartOfAllNodes` |
+| A process took the name from a running successor on a copy of its disk, because the store IDs were equal | It asks the registered address whenever that is not its own, and its process has not recorded a stop | `TestReplacedProcessStaysIdleBesideASuccessorOnACopyOfItsDisk` |
+| A replaced process without meta nodes overwrote its peers' record of its successor's sync counter. An old copy of either disk then passed that witness | A peer keeps a counter for each of a node's four latest disks | `TestReplacedProcessHidesNoCounterOfItsSuccessor` |
+| The disk check waited for the node's own record from a former address | It skips that record | `TestDiskCheckDoesNotWaitForTheNodesFormerAddress` |
+
+Two rules without a file were rejected on paper. If every used disk that is not the registered one stayed idle, a node whose volume was unmounted for one start would need an operator.
+Exempting a process at the registered address would miss a successor under the same DNS name.
+
+**Cost.** After a mistaken successor, the operator deletes the file instead of restarting the process. A start at a new address after a kill waits up to 2 s if the former address does not refuse the connection.
+
+**Limit.** A process that first returns while its successor is down cannot tell it from a dead one, and still takes the name.
