@@ -133,6 +133,9 @@ func (n *queryNode) scanViews(
 		scanQueries[index] = queries[index].Query
 		if filter := queries[index].filter; filter != nil {
 			filter.attachToQuery(ctx, &scanQueries[index], &input.attributes, n.memory.attributeIndexes)
+			if queries[index].appliesFilterFirst {
+				selectAcceptedRows(&scanQueries[index])
+			}
 		}
 	}
 	n.metrics.batchSizes.Observe(float64(len(queries)))

@@ -3,6 +3,7 @@ package querynode
 import (
 	"context"
 	"errors"
+	"math/bits"
 	"sync/atomic"
 
 	"google.golang.org/grpc/codes"
@@ -55,6 +56,24 @@ func (f *rowFilter) attachToQuery(ctx context.Context, query *vector.Query, read
 	if selector := f.compiled.GetSelector(); selector != nil {
 		query.Select = func(source, firstRow int, masks []uint32) {
 			reader.FilterMasks(cache, selector, source, firstRow, masks)
+		}
+	}
+}
+
+// selectAcceptedRows makes the Select of query exclude every row that its Accept rejects. That saves the reading of their
+// vectors, which have no codes while the lists serve (journal/page-token.md).
+func selectAcceptedRows(query *vector.Query) {
+	selectCandidates, accept := query.Select, query.Accept
+	query.Select = func(source, firstRow int, masks []uint32) {
+		if selectCandidates != nil {
+			selectCandidates(source, firstRow, masks)
+		}
+		for panel, mask := range masks {
+			for ; mask != 0; mask &= mask - 1 {
+				if bit := bits.TrailingZeros32(mask); !accept(source, firstRow+panel*vector.PanelRowCount+bit) {
+					masks[panel] &^= 1 << bit
+				}
+			}
 		}
 	}
 }

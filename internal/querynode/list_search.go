@@ -93,6 +93,8 @@ func (a listSearch) searchViews(ctx context.Context, search *liveindex.Search, c
 		return newFailure(status.Error(codes.InvalidArgument, filterErr.Error()))
 	case err != nil:
 		return newFailure(status.Error(codes.Unavailable, err.Error()))
+	case !isAnswered && search.GetWork().RejectedRowCount > search.GetWork().VectorCount:
+		return attemptOutcome{kind: outcomeFilterTooSelective}
 	case !isAnswered:
 		return attemptOutcome{kind: outcomeTooCostly}
 	}

@@ -30,6 +30,8 @@ type plannedAttempt struct {
 	method querypb.SearchMethod
 	// lists belongs to the methods that use the lists.
 	lists liveindex.SearchAttempt
+	// appliesFilterFirst makes a scan evaluate the filter on every row, and read only the vectors of the matches.
+	appliesFilterFirst bool
 }
 
 // searchPlanner makes every choice of a method for one search. The indexes only report their state, and an attempt only
@@ -48,7 +50,7 @@ func (p searchPlanner) planFirstAttempt(ctx context.Context) plannedAttempt {
 		return p.planWithoutLists()
 	}
 	if lists := p.indexes.vectors.BeginAttempt(ctx, p.query.buildSignatureRequest()); lists.IsTrial() {
-		return plannedAttempt{methodListsWithoutSignatures, lists}
+		return plannedAttempt{method: methodListsWithoutSignatures, lists: lists}
 	}
 	return plannedAttempt{method: methodLists}
 }
@@ -65,7 +67,8 @@ func (p searchPlanner) planNextAttempt(ctx context.Context, previous plannedAtte
 		return plannedAttempt{method: methodLists}
 	default:
 		p.indexes.vectors.RecordExactFallback()
-		return plannedAttempt{method: methodScan}
+		// An expensive filter costs more than a distance, so a scan evaluates it only on rows that would enter the top-k.
+		return plannedAttempt{method: methodScan, appliesFilterFirst: outcome == outcomeFilterTooSelective && !p.query.filter.isExpensive()}
 	}
 }
 

@@ -31,8 +31,9 @@ type searchQuery struct {
 	row *queryRow
 	// deadline may be zero.
 	deadline time.Time
-	// method is that of the current attempt.
-	method querypb.SearchMethod
+	// These are those of the current plannedAttempt.
+	method             querypb.SearchMethod
+	appliesFilterFirst bool
 }
 
 func parseQuery(ctx context.Context, space vector.Space, request *querypb.SearchRequest) (searchQuery, error) {

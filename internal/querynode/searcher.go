@@ -26,6 +26,8 @@ const (
 	outcomeIndexChanged
 	// outcomeTooCostly means that the attempt's method cannot reach the target recall within its limit on work.
 	outcomeTooCostly
+	// outcomeFilterTooSelective is outcomeTooCostly for an attempt whose work went mostly into rows that were then rejected.
+	outcomeFilterTooSelective
 )
 
 // attemptOutcome is the result of one attempt.
@@ -62,7 +64,7 @@ func (n *queryNode) runSearch(ctx context.Context, indexes *collectionIndexSet, 
 	for attempt := planner.planFirstAttempt(ctx); ; {
 		// The planner may have waited for an index.
 		cost.queueTime += time.Since(planningTime)
-		query.method = attempt.method
+		query.method, query.appliesFilterFirst = attempt.method, attempt.appliesFilterFirst
 		outcome := n.runAttempt(ctx, indexes, shards, &query, attempt)
 		switch cost.add(outcome.cost); outcome.kind {
 		case outcomeAnswered:

@@ -46,8 +46,9 @@ type Search struct {
 	work    Work
 }
 
-// Work counts the lists and entries that a search has scanned, and the stored vectors that it has rescored.
-type Work struct{ ListCount, EntryCount, VectorCount int }
+// Work counts the lists and entries that a search has scanned, the stored vectors that it has rescored, and the rows that
+// it has read only for postings.Query.Accept to reject them.
+type Work struct{ ListCount, EntryCount, VectorCount, RejectedRowCount int }
 
 // searcher is the buffers of one search.
 type searcher struct {
@@ -173,7 +174,7 @@ func (s *Search) recordResult(result postings.Result, err error) (_ postings.Res
 	addIncrease(&s.work.ListCount, metrics.probes, current.ProbeCount, s.counted.ProbeCount)
 	addIncrease(&s.work.EntryCount, metrics.scannedRows, current.ScannedRowCount, s.counted.ScannedRowCount)
 	addIncrease(&s.work.VectorCount, metrics.rescoredRows, current.RescoredRowCount, s.counted.RescoredRowCount)
-	metrics.rejectedRows.Add(float64(max(current.RejectedRowCount-s.counted.RejectedRowCount, 0)))
+	addIncrease(&s.work.RejectedRowCount, metrics.rejectedRows, current.RejectedRowCount, s.counted.RejectedRowCount)
 	if s.counted = current; errors.Is(err, postings.ErrTooManyCandidates) {
 		return result, false, nil
 	}
