@@ -72,13 +72,13 @@ func startOverloadedGateway(t *testing.T) *overloadedGateway {
 	// One insert times out in the log, and later ones fill the queue.
 	const insertSize = 1 << 20
 	shards := slices.Values([]uint32{0})
-	var ticket admission.Ticket
+	var permit admission.Permit
 	for range 32 {
-		ticket, err = gate.Admit(time.Now(), insertSize, shards)
+		permit, err = gate.Admit(time.Now(), insertSize, shards)
 		require.NoError(t, err)
 	}
 	time.Sleep(900 * time.Millisecond)
-	gate.Release(ticket, time.Now(), false)
+	gate.Release(permit, time.Now(), false)
 	for count := 0; err == nil && count < 1000; count++ {
 		_, err = gate.Admit(time.Now(), insertSize, shards)
 	}

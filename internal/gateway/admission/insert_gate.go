@@ -20,21 +20,21 @@ type InsertGate struct {
 	backoff shardBackoff
 }
 
-// Admit returns the refusal of an insert of size bytes into shards, or a ticket that the caller must release.
-func (g *InsertGate) Admit(now time.Time, size int, shards iter.Seq[uint32]) (Ticket, error) {
+// Admit returns the refusal of an insert of size bytes into shards, or a permit that the caller must release.
+func (g *InsertGate) Admit(now time.Time, size int, shards iter.Seq[uint32]) (Permit, error) {
 	if refusal, isRefused := g.backoff.findRefusal(now, shards); isRefused {
 		err := apierror.New(codes.ResourceExhausted, "shard %d: %s", refusal.Shard, refusal.Message)
 		if err.RetryDelay = refusal.Expiry.Sub(now); !refusal.TrialStartTime.IsZero() {
 			err.RetryDelay = trialRetryDelay
 		}
-		return Ticket{}, err
+		return Permit{}, err
 	}
-	ticket, isAdmitted := g.queue.tryAcquire(now, size)
+	permit, isAdmitted := g.queue.tryAcquire(now, size)
 	if !isAdmitted {
-		return Ticket{}, g.newOverloadError()
+		return Permit{}, g.newOverloadError()
 	}
-	ticket.isTrial = g.backoff.startTrial(now, shards)
-	return ticket, nil
+	permit.isTrial = g.backoff.startTrial(now, shards)
+	return permit, nil
 }
 
 // CheckOpen returns a refusal if Admit would refuse every insert, so that the caller need not decode one.
@@ -49,13 +49,13 @@ func (g *InsertGate) newOverloadError() error {
 	return apierror.New(codes.ResourceExhausted, "collection %q is overloaded: an insert would wait more than %s for the log", g.CollectionName, maxQueueDelay)
 }
 
-// Release ends an insert, after RecordRefusal for its refused writes. It ignores the zero Ticket.
-func (g *InsertGate) Release(ticket Ticket, now time.Time, succeeded bool) {
-	if ticket.isTrial {
-		g.backoff.endTrial(ticket.startTime)
+// Release ends an insert, after RecordRefusal for its refused writes. It ignores the zero Permit.
+func (g *InsertGate) Release(permit Permit, now time.Time, succeeded bool) {
+	if permit.isTrial {
+		g.backoff.endTrial(permit.startTime)
 	}
-	if ticket.size > 0 {
-		g.queue.release(ticket, now, succeeded)
+	if permit.size > 0 {
+		g.queue.release(permit, now, succeeded)
 	}
 }
 

@@ -15,7 +15,7 @@ import (
 type outageSimulation struct {
 	*simulation
 	random  *rand.Rand
-	blocked []Ticket
+	blocked []Permit
 }
 
 func newOutageSimulation() *outageSimulation {
@@ -30,8 +30,8 @@ func (s *outageSimulation) countRefusals(duration time.Duration, offeredCount in
 		for range offeredCount {
 			if s.random.Float64() >= blockedShare {
 				availableCount++
-			} else if ticket, isAdmitted := s.limit.tryAcquire(s.now, requestSize); isAdmitted {
-				s.blocked = append(s.blocked, ticket)
+			} else if permit, isAdmitted := s.limit.tryAcquire(s.now, requestSize); isAdmitted {
+				s.blocked = append(s.blocked, permit)
 			}
 		}
 		for ; len(s.blocked) > 0 && s.now.Sub(s.blocked[0].startTime) >= timeout; s.blocked = s.blocked[1:] {
@@ -77,7 +77,7 @@ func TestDrainingBacklogCausesNoRefusal(t *testing.T) {
 func TestSmallInsertsThatCompleteAtOnceDoNotHideTheQueue(t *testing.T) {
 	const smallSize = 1000
 	s := newSimulation()
-	var small Ticket
+	var small Permit
 	var total phaseResult
 	for step := range 500 {
 		// The large inserts complete in bursts, 200 ms apart.
@@ -134,9 +134,9 @@ func TestPeriodicBurstsDoNotProlongAnInsertOverload(t *testing.T) {
 
 func TestOneTimeoutCausesNoRefusal(t *testing.T) {
 	s := newSimulation()
-	ticket, _ := s.limit.tryAcquire(s.now, requestSize)
+	permit, _ := s.limit.tryAcquire(s.now, requestSize)
 	s.runPhase(phase{10 * time.Second, 5 * time.Millisecond, 0, capacity})
-	s.limit.release(ticket, s.now, false)
+	s.limit.release(permit, s.now, false)
 	assert.Zero(t, s.runPhase(phase{10 * time.Millisecond, 5 * time.Millisecond, 2 * capacity, capacity}).refusedCount)
 }
 
@@ -162,8 +162,8 @@ func TestReturningGatewayRefusesNothing(t *testing.T) {
 		canceled := s.queued[:random.IntN(len(s.queued)+1)]
 		s.queued = s.queued[len(canceled):]
 		refusedCount += s.runPhase(phase{drawDuration(0, 20), 0, random.IntN(3), 0}).refusedCount
-		for _, ticket := range canceled {
-			s.limit.release(ticket, s.now, false)
+		for _, permit := range canceled {
+			s.limit.release(permit, s.now, false)
 		}
 		refusedCount += s.runPhase(phase{drawDuration(0, 300), 0, random.IntN(3), 0}).refusedCount
 		refusedCount += s.runPhase(phase{3 * time.Second, drawDuration(20, 200), 2, capacity}).refusedCount

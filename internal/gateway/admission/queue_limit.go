@@ -86,8 +86,8 @@ type completionWindow struct {
 	bytes, latencySum, offsetSum, queuedBytesSum float64
 }
 
-// Ticket identifies an admitted insert.
-type Ticket struct {
+// Permit identifies an admitted insert.
+type Permit struct {
 	startTime time.Time
 	// queuedBytes includes size.
 	offset, size, queuedBytes int64
@@ -185,33 +185,33 @@ func (q *queueLimit) recordRefusal(now time.Time) {
 	}
 }
 
-// tryAcquire adds an insert to the queue unless that is full. The caller must release the ticket of an admitted insert.
-func (q *queueLimit) tryAcquire(now time.Time, size int) (_ Ticket, isAdmitted bool) {
+// tryAcquire adds an insert to the queue unless that is full. The caller must release the permit of an admitted insert.
+func (q *queueLimit) tryAcquire(now time.Time, size int) (_ Permit, isAdmitted bool) {
 	q.mutex.Lock()
 	defer q.mutex.Unlock()
 	if q.isFullLocked(now) {
-		return Ticket{}, false
+		return Permit{}, false
 	}
-	ticket := Ticket{startTime: now, offset: q.admittedBytes, size: int64(size), startsIdle: q.isIdleLocked()}
-	q.admittedBytes += ticket.size
-	q.inFlightCount, q.inFlightBytes = q.inFlightCount+1, q.inFlightBytes+ticket.size
-	ticket.queuedBytes = max(q.admittedBytes-q.servedBytes, ticket.size)
-	return ticket, true
+	permit := Permit{startTime: now, offset: q.admittedBytes, size: int64(size), startsIdle: q.isIdleLocked()}
+	q.admittedBytes += permit.size
+	q.inFlightCount, q.inFlightBytes = q.inFlightCount+1, q.inFlightBytes+permit.size
+	permit.queuedBytes = max(q.admittedBytes-q.servedBytes, permit.size)
+	return permit, true
 }
 
-func (q *queueLimit) release(ticket Ticket, now time.Time, succeeded bool) {
+func (q *queueLimit) release(permit Permit, now time.Time, succeeded bool) {
 	q.mutex.Lock()
 	defer q.mutex.Unlock()
 	q.endOverloadIfIdleLocked(now)
-	if succeeded || ticket.offset+ticket.size > q.servedBytes {
-		q.servedBytes += ticket.size
+	if succeeded || permit.offset+permit.size > q.servedBytes {
+		q.servedBytes += permit.size
 	}
-	q.inFlightCount, q.inFlightBytes = q.inFlightCount-1, q.inFlightBytes-ticket.size
-	latency, size := now.Sub(ticket.startTime), float64(ticket.size)
+	q.inFlightCount, q.inFlightBytes = q.inFlightCount-1, q.inFlightBytes-permit.size
+	latency, size := now.Sub(permit.startTime), float64(permit.size)
 	if !succeeded {
 		// A timeout shows an overload, unless the insert was overtaken: then it has waited for an unavailable shard.
-		if latency > q.baseLatency+maxQueueDelay && ticket.offset >= q.overtakenOffset {
-			q.recentBytesPerSecond = min(q.recentBytesPerSecond, float64(ticket.queuedBytes)/latency.Seconds())
+		if latency > q.baseLatency+maxQueueDelay && permit.offset >= q.overtakenOffset {
+			q.recentBytesPerSecond = min(q.recentBytesPerSecond, float64(permit.queuedBytes)/latency.Seconds())
 			q.overloadEndTime = now.Add(overloadHoldTime)
 		}
 		return
@@ -222,10 +222,10 @@ func (q *queueLimit) release(ticket Ticket, now time.Time, succeeded bool) {
 	}
 	q.recordTrafficLocked(now)
 	q.successTime = now
-	q.overtakenOffset = max(q.overtakenOffset, ticket.offset)
-	endsProbe := q.isProbing && !q.drainTime.IsZero() && !ticket.startTime.Before(q.drainTime)
+	q.overtakenOffset = max(q.overtakenOffset, permit.offset)
+	endsProbe := q.isProbing && !q.drainTime.IsZero() && !permit.startTime.Before(q.drainTime)
 	// The first inserts of a burst also start idle, but share their batches with the rest.
-	if ticket.startsIdle && (endsProbe || q.isIdleLocked()) {
+	if permit.startsIdle && (endsProbe || q.isIdleLocked()) {
 		q.baseLatency = min(latency, maxBaseLatency)
 	}
 	if endsProbe {
@@ -233,8 +233,8 @@ func (q *queueLimit) release(ticket Ticket, now time.Time, succeeded bool) {
 	}
 	q.window.bytes += size
 	q.window.latencySum += size * float64(latency)
-	q.window.offsetSum += size * (float64(ticket.offset) + size/2)
-	q.window.queuedBytesSum += size * float64(ticket.queuedBytes)
+	q.window.offsetSum += size * (float64(permit.offset) + size/2)
+	q.window.queuedBytesSum += size * float64(permit.queuedBytes)
 	if now.Sub(q.window.startTime) >= measurementWindow && q.window.bytes >= q.window.minBytes {
 		q.updateLimitsLocked(now)
 		q.window = completionWindow{startTime: now, minBytes: float64(q.inFlightBytes) / windowSizeDivisor}

@@ -22,12 +22,12 @@ const (
 type simulation struct {
 	limit  queueLimit
 	now    time.Time
-	queued []Ticket
+	queued []Permit
 	served []servedRequest
 }
 
 type servedRequest struct {
-	ticket  Ticket
+	permit  Permit
 	endTime time.Time
 }
 
@@ -44,8 +44,8 @@ type phaseResult struct {
 func (s *simulation) runPhase(p phase) (result phaseResult) {
 	for end := s.now.Add(p.duration); s.now.Before(end); s.now = s.now.Add(time.Millisecond) {
 		for range p.offeredCount {
-			if ticket, isAdmitted := s.limit.tryAcquire(s.now, requestSize); isAdmitted {
-				s.queued = append(s.queued, ticket)
+			if permit, isAdmitted := s.limit.tryAcquire(s.now, requestSize); isAdmitted {
+				s.queued = append(s.queued, permit)
 			} else {
 				result.refusedCount++
 			}
@@ -54,9 +54,9 @@ func (s *simulation) runPhase(p phase) (result phaseResult) {
 			s.served, s.queued = append(s.served, servedRequest{s.queued[0], s.now.Add(p.delay)}), s.queued[1:]
 		}
 		for ; len(s.served) > 0 && !s.served[0].endTime.After(s.now); s.served = s.served[1:] {
-			s.limit.release(s.served[0].ticket, s.now, true)
+			s.limit.release(s.served[0].permit, s.now, true)
 			result.completedCount++
-			result.maxLatency = max(result.maxLatency, s.now.Sub(s.served[0].ticket.startTime))
+			result.maxLatency = max(result.maxLatency, s.now.Sub(s.served[0].permit.startTime))
 		}
 	}
 	return result

@@ -34,7 +34,7 @@ func newInsertBurstLoad(surgeFactor int) burstLoad {
 // newSearchBurstLoad simulates a query node that answers one search in each millisecond.
 func newSearchBurstLoad() burstLoad {
 	var gate SearchGate
-	var queue []SearchTicket
+	var queue []SearchPermit
 	now := time.Unix(0, 0)
 	return func(serviceTime time.Duration) (refusedCount int) {
 		for range serviceTime.Milliseconds() {

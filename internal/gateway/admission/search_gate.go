@@ -62,8 +62,8 @@ type SearchOutcome struct {
 	LacksLists bool
 }
 
-// SearchTicket describes the start of a search.
-type SearchTicket struct {
+// SearchPermit describes the start of a search.
+type SearchPermit struct {
 	ExpectedWait time.Duration
 	startTime    time.Time
 	queueLength  int
@@ -110,17 +110,17 @@ func (g *SearchGate) CheckOpen(now, deadline time.Time) error {
 }
 
 // StartSearch counts a search until FinishSearch, which takes its result.
-func (g *SearchGate) StartSearch(now time.Time) SearchTicket {
+func (g *SearchGate) StartSearch(now time.Time) SearchPermit {
 	g.mutex.Lock()
 	defer g.mutex.Unlock()
 	if g.queueLength++; g.queueLength == 1 {
 		g.progressTime = now
 	}
-	return SearchTicket{g.predictWaitLocked(g.queueLength), now, g.queueLength}
+	return SearchPermit{g.predictWaitLocked(g.queueLength), now, g.queueLength}
 }
 
 // FinishSearch takes a nil outcome if the search has failed.
-func (g *SearchGate) FinishSearch(now time.Time, ticket SearchTicket, outcome *SearchOutcome) {
+func (g *SearchGate) FinishSearch(now time.Time, permit SearchPermit, outcome *SearchOutcome) {
 	g.mutex.Lock()
 	defer g.mutex.Unlock()
 	g.endOverloadIfIdleLocked(now)
@@ -128,10 +128,10 @@ func (g *SearchGate) FinishSearch(now time.Time, ticket SearchTicket, outcome *S
 		return
 	}
 	// In a long queue, the whole latency counts: it includes waits for the network and for this gateway's processors.
-	waitPerSearch := now.Sub(ticket.startTime) / time.Duration(max(ticket.queueLength, minQueueLength))
+	waitPerSearch := now.Sub(permit.startTime) / time.Duration(max(permit.queueLength, minQueueLength))
 	// Exact searches share scans, so the wait in a short queue predicts nothing about a long one.
 	if !outcome.IsExact || outcome.LacksLists {
-		waitPerSearch = max(waitPerSearch, outcome.QueueWait/time.Duration(ticket.queueLength))
+		waitPerSearch = max(waitPerSearch, outcome.QueueWait/time.Duration(permit.queueLength))
 	}
 	sample := math.Log(max(1, float64(waitPerSearch)/float64(minWaitPerSearch)))
 	g.logWaitPerSearch += searchWaitWeight * (sample - g.logWaitPerSearch)

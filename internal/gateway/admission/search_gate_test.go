@@ -12,18 +12,18 @@ func TestPeriodicBurstsDoNotProlongASearchOverload(t *testing.T) {
 	now := time.Unix(0, 0)
 	// countRefusals offers searchCount searches at once to a node that answers one in each millisecond.
 	countRefusals := func(searchCount int) int {
-		var tickets []SearchTicket
+		var permits []SearchPermit
 		for range searchCount {
 			if gate.CheckOpen(now, now.Add(time.Minute)) == nil {
-				tickets = append(tickets, gate.StartSearch(now))
+				permits = append(permits, gate.StartSearch(now))
 			}
 		}
-		for index, ticket := range tickets {
+		for index, permit := range permits {
 			wait := time.Duration(index+1) * time.Millisecond
-			gate.FinishSearch(now.Add(wait), ticket, &SearchOutcome{QueueWait: wait})
+			gate.FinishSearch(now.Add(wait), permit, &SearchOutcome{QueueWait: wait})
 		}
 		now = now.Add(time.Second)
-		return searchCount - len(tickets)
+		return searchCount - len(permits)
 	}
 	assert.Zero(t, countRefusals(100))
 	assert.Positive(t, countRefusals(1000))

@@ -28,10 +28,10 @@ func TestOneInsertTestsARefusedShard(t *testing.T) {
 	const retryDelay = 200 * time.Millisecond
 	var gate InsertGate
 	now := time.Unix(0, 0)
-	admitInsert := func(shard uint32, isAdmitted bool) Ticket {
-		ticket, err := gate.Admit(now, 1, slices.Values([]uint32{shard}))
+	admitInsert := func(shard uint32, isAdmitted bool) Permit {
+		permit, err := gate.Admit(now, 1, slices.Values([]uint32{shard}))
 		require.Equal(t, isAdmitted, err == nil)
-		return ticket
+		return permit
 	}
 	gate.RecordRefusal(now, 1, "lag", retryDelay)
 	for _, isRefusedAgain := range []bool{true, false} {

@@ -140,7 +140,7 @@ func listPending(parts []*part) []*part {
 
 // computeFirstWrites rejects a request whose result is invalid before any of its rows is sent.
 func (x *execution) computeFirstWrites(ctx context.Context, parts []*part, heldBytes int) error {
-	reservation, err := fanout.ReserveRows(ctx, fanout.NewPlan(x.target, nil), byteCount(heldBytes), len(x.request.Rows), x.getReadVectorSize())
+	reservation, err := fanout.ReserveRows(ctx, fanout.NewReadRoute(x.target, nil), byteCount(heldBytes), len(x.request.Rows), x.getReadVectorSize())
 	if err == nil {
 		err = x.computeWrites(ctx, parts, reservation)
 	}
@@ -201,19 +201,19 @@ type byteCount int
 
 func (c byteCount) SizeVT() int { return int(c) }
 
-// appendFirstWrites passes inserts and updates through the insert gate. Their ticket covers only this append, because
+// appendFirstWrites passes inserts and updates through the insert gate. Their permit covers only this append, because
 // a wait for a query node or for a hot key says nothing about the log, and must not cause refusals of other inserts.
 func (x *execution) appendFirstWrites(ctx context.Context, parts []*part) (err error) {
 	if len(parts) == 0 {
 		return nil
 	}
-	var ticket admission.Ticket
+	var permit admission.Permit
 	if !x.request.Rows[0].Deleted {
 		size := admission.RequestOverheadBytes
 		for _, p := range parts {
 			size += p.write.EncodedSize()
 		}
-		ticket, err = x.target.InsertGate.Admit(time.Now(), size, func(yield func(uint32) bool) {
+		permit, err = x.target.InsertGate.Admit(time.Now(), size, func(yield func(uint32) bool) {
 			for index := 0; index < len(parts) && yield(parts[index].shardIndex); {
 				index++
 			}
@@ -223,7 +223,7 @@ func (x *execution) appendFirstWrites(ctx context.Context, parts []*part) (err e
 		}
 	}
 	x.appendWrites(ctx, parts, false)
-	x.target.InsertGate.Release(ticket, time.Now(), !slices.ContainsFunc(parts, func(p *part) bool { return p.result.Err != nil }))
+	x.target.InsertGate.Release(permit, time.Now(), !slices.ContainsFunc(parts, func(p *part) bool { return p.result.Err != nil }))
 	return nil
 }
 

@@ -84,7 +84,7 @@ func (e *Executor) readRows(ctx context.Context, id queueID, keys []string, part
 	for _, p := range parts {
 		positions[p.shardIndex] = p.minimumPosition
 	}
-	responses, _, err := e.reader.GetRows(ctx, fanout.NewPlan(id.target, positions), reservation, keys, id.omitVectors)
+	responses, _, err := e.reader.GetRows(ctx, fanout.NewReadRoute(id.target, positions), reservation, keys, id.omitVectors)
 	result := storedRows{make(map[string]record.Row, len(keys)), slices.Clone(positions)}
 	for _, response := range responses {
 		for index, shardIndex := range response.Coverage.Shards {

@@ -80,7 +80,7 @@ type callResult[Response queryResponse] struct {
 // fanOut is one read in progress. Only the goroutine in run modifies it.
 type fanOut[Response queryResponse] struct {
 	reader  *Reader
-	plan    *Plan
+	route   *ReadRoute
 	query   Query[Response]
 	tracker *coverageTracker
 	results chan callResult[Response]
@@ -93,14 +93,14 @@ type fanOut[Response queryResponse] struct {
 }
 
 // ReadShards returns responses that together cover each of query.Shards exactly once, and their position token.
-func ReadShards[Response queryResponse](ctx context.Context, reader *Reader, plan *Plan, query Query[Response]) (responses []Response, position string, err error) {
-	minimumPositions, err := reader.getMinimumPositions(ctx, plan, query.Shards)
+func ReadShards[Response queryResponse](ctx context.Context, reader *Reader, route *ReadRoute, query Query[Response]) (responses []Response, position string, err error) {
+	minimumPositions, err := reader.getMinimumPositions(ctx, route, query.Shards)
 	if err != nil {
 		return nil, "", err
 	}
-	setCount := len(reader.getRoutes(plan.Collection).mirrorSets)
+	setCount := len(reader.getRoutes(route.Collection).mirrorSets)
 	read := fanOut[Response]{
-		reader: reader, plan: plan, query: query,
+		reader: reader, route: route, query: query,
 		tracker: newCoverageTracker(query.Shards, minimumPositions), results: make(chan callResult[Response], setCount),
 		responses: make([]Response, 0, setCount), tracedCalls: make([]*replicaCall, 0, setCount),
 	}
@@ -108,9 +108,9 @@ func ReadShards[Response queryResponse](ctx context.Context, reader *Reader, pla
 		return nil, "", err
 	}
 	for _, shardIndex := range query.Shards {
-		plan.AdvanceServedPosition(shardIndex, read.tracker.appliedPositions[shardIndex])
+		route.AdvanceServedPosition(shardIndex, read.tracker.appliedPositions[shardIndex])
 	}
-	return read.responses, token.FromPositions(plan.Schema.Id, read.tracker.appliedPositions).Encode(), nil
+	return read.responses, token.FromPositions(route.Schema.Id, read.tracker.appliedPositions).Encode(), nil
 }
 
 // run is the only retry loop of a read.
@@ -123,7 +123,7 @@ func (f *fanOut[Response]) run(ctx context.Context) error {
 	defer func() { GetTrace(ctx).recordRead(startTime, time.Now(), f.tracedCalls) }()
 	f.startFirstPhase()
 	for !f.isComplete(ctx) {
-		if err := f.reader.Collections.CheckNotDropped(f.plan.Collection); err != nil {
+		if err := f.reader.Collections.CheckNotDropped(f.route.Collection); err != nil {
 			return err
 		}
 		if !f.tracker.isAwaitingAllShards() {
@@ -150,20 +150,20 @@ func (f *fanOut[Response]) run(ctx context.Context) error {
 
 func (f *fanOut[Response]) startFirstPhase() {
 	if f.query.AcceptsProbeSet {
-		f.tracker.phase = getFirstPhase(f.reader.getRoutes(f.plan.Collection), f.query.QueryHash)
+		f.tracker.phase = getFirstPhase(f.reader.getRoutes(f.route.Collection), f.query.QueryHash)
 	}
 	f.preferMirrors()
 }
 
 func (f *fanOut[Response]) preferMirrors() {
-	routes, now := f.reader.getRoutes(f.plan.Collection), time.Now()
+	routes, now := f.reader.getRoutes(f.route.Collection), time.Now()
 	f.tracker.lateNodes = f.reader.listLateNodes(routes.mirrorSets, f.query.UsesIndex, now)
 	if f.query.UsesIndex {
 		avoided := append(f.reader.health.listSuspects(now), f.tracker.lateNodes...)
 		f.tracker.preferMirrors(routes, chooseMirrors(routes.mirrorSets, f.tracker.isNeeded, avoided, &f.reader.loads, now))
 		f.tracker.needsLists = true
 		// A node that lacks a served position is behind its mirror, which can answer at once unless searches queue. Otherwise it waits.
-		f.tracker.noWait = f.query.ExpectedWait < noWaitThreshold && f.plan.requiresOnlyServedPositions()
+		f.tracker.noWait = f.query.ExpectedWait < noWaitThreshold && f.route.requiresOnlyServedPositions()
 	}
 }
 
@@ -192,7 +192,7 @@ func (f *fanOut[Response]) restart() {
 }
 
 func (f *fanOut[Response]) startCalls(ctx context.Context, now time.Time) {
-	for _, call := range f.tracker.planCalls(f.reader.getRoutes(f.plan.Collection), f.reader.health.listSuspects(now), now) {
+	for _, call := range f.tracker.planCalls(f.reader.getRoutes(f.route.Collection), f.reader.health.listSuspects(now), now) {
 		if f.tracedCalls = appendTracedCall(f.tracedCalls, call); call.isHedge {
 			f.reader.Metrics.Hedges.Inc()
 		}
@@ -201,7 +201,7 @@ func (f *fanOut[Response]) startCalls(ctx context.Context, now time.Time) {
 		callCount := &f.reader.loads.getLoad(call.nodeName).callCount
 		callCount.Add(1)
 		send, selection := f.query.Send, &querypb.Selection{
-			CollectionId:         f.plan.Schema.Id,
+			CollectionId:         f.route.Schema.Id,
 			Shards:               call.shards,
 			MinimumPositions:     backend.SelectPositions(f.tracker.minimumPositions, call.shards),
 			WaitTimeoutMs:        uint32(viewWaitTimeout.Milliseconds()),
@@ -231,7 +231,7 @@ func (f *fanOut[Response]) markOverdueCalls(now time.Time) {
 	health := f.reader.health
 	suspects := health.listSuspects(now)
 	if !f.query.IsBackground {
-		suspects = append(suspects, f.reader.listLateNodes(f.reader.getRoutes(f.plan.Collection).mirrorSets, f.query.UsesIndex, now)...)
+		suspects = append(suspects, f.reader.listLateNodes(f.reader.getRoutes(f.route.Collection).mirrorSets, f.query.UsesIndex, now)...)
 	}
 	for _, call := range f.tracker.activeCalls {
 		if call.isOverdue || call.nodeName == "" {
@@ -287,7 +287,7 @@ func (f *fanOut[Response]) handleResult(ctx context.Context, result callResult[R
 			return f.query.Rows.growEstimate()
 		}
 	case codes.ResourceExhausted:
-		if f.tracker.recordRefusal(call, f.reader.getRoutes(f.plan.Collection)) {
+		if f.tracker.recordRefusal(call, f.reader.getRoutes(f.route.Collection)) {
 			return apierror.New(codes.ResourceExhausted, "query node %q: %s", call.nodeName, status.Convert(err).Message())
 		}
 	}
@@ -371,13 +371,13 @@ func (f *fanOut[Response]) startTokenValidation(ctx context.Context) {
 	}
 	f.tokenErrors = make(chan error, 1)
 	unproven := slices.DeleteFunc(f.tracker.listUncovered(f.tracker.shards), func(shardIndex uint32) bool {
-		return f.plan.tokenPositions[shardIndex] <= f.plan.ServedPositions[shardIndex].Load()
+		return f.route.tokenPositions[shardIndex] <= f.route.ServedPositions[shardIndex].Load()
 	})
 	if len(unproven) == 0 {
 		return
 	}
 	go func() {
-		if _, err := f.reader.validateTokens(ctx, f.plan, unproven); status.Code(err) == codes.InvalidArgument {
+		if _, err := f.reader.validateTokens(ctx, f.route, unproven); status.Code(err) == codes.InvalidArgument {
 			f.tokenErrors <- err
 		}
 	}()

@@ -10,13 +10,13 @@ import (
 )
 
 // GetRows reads the rows that exist among keys, from the shards of those keys only.
-func (r *Reader) GetRows(ctx context.Context, plan *Plan, reservation *RowReservation, keys []string, omitVectors bool) (_ []*querypb.GetResponse, position string, err error) {
+func (r *Reader) GetRows(ctx context.Context, route *ReadRoute, reservation *RowReservation, keys []string, omitVectors bool) (_ []*querypb.GetResponse, position string, err error) {
 	keysByShard := map[uint32][]string{}
 	for _, key := range slices.Compact(slices.Sorted(slices.Values(keys))) {
-		shardIndex := shard.RouteKey(key, plan.Schema.ShardCount)
+		shardIndex := shard.RouteKey(key, route.Schema.ShardCount)
 		keysByShard[shardIndex] = append(keysByShard[shardIndex], key)
 	}
-	return ReadShards(ctx, r, plan, Query[*querypb.GetResponse]{
+	return ReadShards(ctx, r, route, Query[*querypb.GetResponse]{
 		Shards: slices.Sorted(maps.Keys(keysByShard)), Rows: reservation,
 		countKeys: func(shards []uint32) (keyCount int) {
 			for _, shardIndex := range shards {

@@ -18,12 +18,12 @@ func isNeverLocal(string) bool { return false }
 func isAlwaysNeeded(*mirrorSet) bool { return true }
 
 func TestOnlySearchesOfServedPositionsSetNoWait(t *testing.T) {
-	plan := &Plan{Collection: backend.NewCollection(&metapb.Collection{ShardCount: 2}), tokenPositions: []uint64{0, 5}}
-	require.False(t, plan.requiresOnlyServedPositions())
-	plan.AdvanceServedPosition(1, 5)
-	require.True(t, plan.requiresOnlyServedPositions())
-	plan.isStrong = true
-	require.False(t, plan.requiresOnlyServedPositions())
+	route := &ReadRoute{Collection: backend.NewCollection(&metapb.Collection{ShardCount: 2}), tokenPositions: []uint64{0, 5}}
+	require.False(t, route.requiresOnlyServedPositions())
+	route.AdvanceServedPosition(1, 5)
+	require.True(t, route.requiresOnlyServedPositions())
+	route.isStrong = true
+	require.False(t, route.requiresOnlyServedPositions())
 }
 
 func TestChooseMirrorsScansFewShards(t *testing.T) {

@@ -43,17 +43,17 @@ type Request interface {
 	GetConsistency() string
 }
 
-// Plan is the validated freshness requirement of one read. It is immutable.
-type Plan struct {
+// ReadRoute is the collection that one read has resolved, with its validated freshness requirement. It is immutable.
+type ReadRoute struct {
 	*backend.Collection
 	// tokenPositions is indexed by shard. It has not been checked against the confirmed heads.
 	tokenPositions []uint64
 	isStrong       bool
 }
 
-// NewPlan returns the plan of a bounded read that includes positions, which are committed and indexed by shard.
-func NewPlan(target *backend.Collection, positions []uint64) *Plan {
-	return &Plan{Collection: target, tokenPositions: positions}
+// NewReadRoute returns the route of a bounded read that includes positions, which are committed and indexed by shard.
+func NewReadRoute(target *backend.Collection, positions []uint64) *ReadRoute {
+	return &ReadRoute{Collection: target, tokenPositions: positions}
 }
 
 // ValidateConsistency accepts the empty string as bounded.
@@ -65,7 +65,7 @@ func ValidateConsistency(consistency string) error {
 }
 
 // PlanRead resolves the collection of request, and validates its consistency and positions.
-func (r *Reader) PlanRead(ctx context.Context, request Request) (*Plan, error) {
+func (r *Reader) PlanRead(ctx context.Context, request Request) (*ReadRoute, error) {
 	name, expectedID := request.GetCollection(), ""
 	if pinned, hasExpectedID := request.(interface{ GetExpectedId() string }); hasExpectedID {
 		expectedID = pinned.GetExpectedId()
@@ -78,7 +78,7 @@ func (r *Reader) PlanRead(ctx context.Context, request Request) (*Plan, error) {
 		return nil, err
 	}
 	schema := target.Schema
-	plan := &Plan{
+	route := &ReadRoute{
 		Collection: target, tokenPositions: make([]uint64, schema.ShardCount),
 		isStrong: request.GetConsistency() == ConsistencyStrong || time.Now().Before(r.strongReadDeadline),
 	}
@@ -104,19 +104,19 @@ func (r *Reader) PlanRead(ctx context.Context, request Request) (*Plan, error) {
 			if entry.Shard >= schema.ShardCount {
 				return nil, apierror.NewInvalid("positions[%d]: token names shard %d, expected a shard below %d", index, entry.Shard, schema.ShardCount)
 			}
-			plan.tokenPositions[entry.Shard] = max(plan.tokenPositions[entry.Shard], entry.Position)
+			route.tokenPositions[entry.Shard] = max(route.tokenPositions[entry.Shard], entry.Position)
 		}
 	}
-	return plan, nil
+	return route, nil
 }
 
-// ResolveHeads returns a plan for many reads that meets the requirement of plan, and needs no further call to the log.
-func (r *Reader) ResolveHeads(ctx context.Context, plan *Plan) (*Plan, error) {
-	if !plan.isStrong {
-		return plan, nil
+// ResolveHeads returns a route for many reads that meets the requirement of route, and needs no further call to the log.
+func (r *Reader) ResolveHeads(ctx context.Context, route *ReadRoute) (*ReadRoute, error) {
+	if !route.isStrong {
+		return route, nil
 	}
-	heads, err := r.validateTokens(ctx, plan, plan.AllShards)
-	return NewPlan(plan.Collection, heads), err
+	heads, err := r.validateTokens(ctx, route, route.AllShards)
+	return NewReadRoute(route.Collection, heads), err
 }
 
 // GetCatalogStateForID syncs the catalog if name can refer to the collectionID of a token or a cursor only in a newer state.
@@ -129,36 +129,36 @@ func (r *Reader) GetCatalogStateForID(ctx context.Context, name string, collecti
 }
 
 // requiresOnlyServedPositions reports whether some query node is known to have applied each required position.
-func (p *Plan) requiresOnlyServedPositions() bool {
-	for shardIndex, position := range p.tokenPositions {
-		if position > 0 && position > p.ServedPositions[shardIndex].Load() {
+func (r *ReadRoute) requiresOnlyServedPositions() bool {
+	for shardIndex, position := range r.tokenPositions {
+		if position > 0 && position > r.ServedPositions[shardIndex].Load() {
 			return false
 		}
 	}
-	return !p.isStrong
+	return !r.isStrong
 }
 
 // getMinimumPositions returns, indexed by shard, the position that a view of each of shards must have applied.
-func (r *Reader) getMinimumPositions(ctx context.Context, plan *Plan, shards []uint32) ([]uint64, error) {
-	if plan.isStrong {
+func (r *Reader) getMinimumPositions(ctx context.Context, route *ReadRoute, shards []uint32) ([]uint64, error) {
+	if route.isStrong {
 		// A confirmed head is at or past every served position and every valid token.
-		return r.validateTokens(ctx, plan, shards)
+		return r.validateTokens(ctx, route, shards)
 	}
-	positions := make([]uint64, plan.Schema.ShardCount)
+	positions := make([]uint64, route.Schema.ShardCount)
 	for _, shardIndex := range shards {
-		positions[shardIndex] = max(plan.tokenPositions[shardIndex], plan.ServedPositions[shardIndex].Load())
+		positions[shardIndex] = max(route.tokenPositions[shardIndex], route.ServedPositions[shardIndex].Load())
 	}
 	return positions, nil
 }
 
 // validateTokens returns the confirmed heads of shards, or an InvalidArgument error if a token is past one of them.
-func (r *Reader) validateTokens(ctx context.Context, plan *Plan, shards []uint32) ([]uint64, error) {
-	heads, err := r.ReadHeads(ctx, plan.Collection, shards)
+func (r *Reader) validateTokens(ctx context.Context, route *ReadRoute, shards []uint32) ([]uint64, error) {
+	heads, err := r.ReadHeads(ctx, route.Collection, shards)
 	if err != nil {
 		return nil, err
 	}
 	for _, shardIndex := range shards {
-		if position := plan.tokenPositions[shardIndex]; position > heads[shardIndex] {
+		if position := route.tokenPositions[shardIndex]; position > heads[shardIndex] {
 			return nil, apierror.NewInvalid("positions: position %d of shard %d is past the confirmed head %d", position, shardIndex, heads[shardIndex])
 		}
 	}

@@ -65,10 +65,10 @@ func (r *Reader) getRoutes(target *backend.Collection) *routeTable {
 	return table
 }
 
-// ListShardRounds divides the shards of plan into rounds. An exact read of one round gives no node more than one shard, unless it retries.
-func (r *Reader) ListShardRounds(plan *Plan) (rounds [][]uint32) {
+// ListShardRounds divides the shards of route into rounds. An exact read of one round gives no node more than one shard, unless it retries.
+func (r *Reader) ListShardRounds(route *ReadRoute) (rounds [][]uint32) {
 	shardCounts := map[string]int{}
-	for shardIndex, replicas := range r.getRoutes(plan.Collection).replicas {
+	for shardIndex, replicas := range r.getRoutes(route.Collection).replicas {
 		nodeName := cmp.Or(replicas...)
 		round := shardCounts[nodeName]
 		if shardCounts[nodeName]++; round == len(rounds) {

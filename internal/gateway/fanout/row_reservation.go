@@ -33,14 +33,14 @@ type RowReservation struct {
 }
 
 // ReserveRows grows the reservation of the call of ctx by the estimated size of rowCount rows.
-func ReserveRows(ctx context.Context, plan *Plan, request interface{ SizeVT() int }, rowCount, vectorBytes int) (*RowReservation, error) {
+func ReserveRows(ctx context.Context, route *ReadRoute, request interface{ SizeVT() int }, rowCount, vectorBytes int) (*RowReservation, error) {
 	reservation := &RowReservation{
 		memory: admission.GetReservation(ctx), requestBytes: admission.RequestOverheadBytes + request.SizeVT(), rowCount: rowCount, vectorBytes: vectorBytes,
-		sharedRowEstimate: &plan.RowEstimate,
+		sharedRowEstimate: &route.RowEstimate,
 	}
-	estimate := plan.RowEstimate.Load()
+	estimate := route.RowEstimate.Load()
 	if estimate >= rowEstimateDecayDivisor {
-		plan.RowEstimate.CompareAndSwap(estimate, estimate-estimate/rowEstimateDecayDivisor)
+		route.RowEstimate.CompareAndSwap(estimate, estimate-estimate/rowEstimateDecayDivisor)
 	}
 	return reservation, reservation.resize(max(int(estimate), minRowEstimate))
 }

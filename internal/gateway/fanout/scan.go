@@ -20,7 +20,7 @@ const (
 
 // Scan describes the pages of a range of shards.
 type Scan struct {
-	Plan *Plan
+	Route *ReadRoute
 	// Options holds the fields of each call other than its selection, start and limit.
 	Options *querypb.ScanRequest
 	// EndShard is the first shard after the range.
@@ -52,9 +52,9 @@ func (r *Reader) ReadPage(ctx context.Context, scan Scan, start *querypb.ScanCur
 	if deadline, hasDeadline := ctx.Deadline(); hasDeadline {
 		stopTime = time.Now().Add(min(time.Until(deadline)/3, maxPageDuration))
 	}
-	page, positions := &Page{Next: start}, make([]uint64, scan.Plan.Schema.ShardCount)
+	page, positions := &Page{Next: start}, make([]uint64, scan.Route.Schema.ShardCount)
 	for windowSize, isFirst := uint32(1), true; page.Next.Shard < scan.EndShard && !page.isFull && (isFirst || time.Now().Before(stopTime)); isFirst = false {
-		window := scan.Plan.AllShards[page.Next.Shard:min(page.Next.Shard+windowSize, scan.EndShard)]
+		window := scan.Route.AllShards[page.Next.Shard:min(page.Next.Shard+windowSize, scan.EndShard)]
 		// One additional row shows whether the page is the last.
 		shardPages, err := r.readWindow(ctx, scan, window, page.Next, scan.Limit-len(page.Rows)+1, reservation, positions)
 		if err != nil {
@@ -71,7 +71,7 @@ func (r *Reader) ReadPage(ctx context.Context, scan Scan, start *querypb.ScanCur
 			return nil, err
 		}
 	}
-	page.Position = token.FromPositions(scan.Plan.Schema.Id, positions)
+	page.Position = token.FromPositions(scan.Route.Schema.Id, positions)
 	return page, nil
 }
 
@@ -79,7 +79,7 @@ func (r *Reader) ReadPage(ctx context.Context, scan Scan, start *querypb.ScanCur
 func (r *Reader) readWindow(
 	ctx context.Context, scan Scan, window []uint32, start *querypb.ScanCursor, limit int, reservation *RowReservation, positions []uint64,
 ) (map[uint32]*querypb.ShardPage, error) {
-	responses, _, err := ReadShards(ctx, r, scan.Plan, Query[*querypb.ScanResponse]{
+	responses, _, err := ReadShards(ctx, r, scan.Route, Query[*querypb.ScanResponse]{
 		Shards: window, Rows: reservation,
 		Send: func(ctx context.Context, client querypb.QueryClient, selection *querypb.Selection) (*querypb.ScanResponse, error) {
 			request := scan.Options.CloneVT()

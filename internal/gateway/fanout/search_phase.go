@@ -6,7 +6,7 @@ import (
 	"github.com/gunnarsen-visual/veclog/internal/cluster/rpc/querypb"
 )
 
-// minPlannedCallCount calls save more CPU time by a shared probe set than its round trip is worth (journal/search-plan.md).
+// minPlannedCallCount calls save more CPU time by a shared probe set than its round trip is worth (journal/search-route.md).
 const minPlannedCallCount = 3
 
 // searchPhase divides an indexed search of many nodes into two rounds, which saves CPU time. Keys are hashed, so each mirror

@@ -22,9 +22,9 @@ import (
 // maxBatchConcurrency is enough searches for a query node to use all its cores and to share its scans.
 const maxBatchConcurrency = 64
 
-// searchBatch runs all searches with one plan, so none can reach another collection, even if an alias is switched.
+// searchBatch runs all searches with one route, so none can reach another collection, even if an alias is switched.
 func (r *reader) searchBatch(ctx context.Context, request *veclogv1.BatchSearchRequest) (*encode.Batch, error) {
-	plan, searches, err := r.planBatch(ctx, request)
+	route, searches, err := r.routeBatch(ctx, request)
 	if err != nil {
 		return nil, err
 	}
@@ -41,8 +41,8 @@ func (r *reader) searchBatch(ctx context.Context, request *veclogv1.BatchSearchR
 		workers.Go(func() (err error) {
 			for index := int(startedCount.Add(1)) - 1; index < len(results); index = int(startedCount.Add(1)) - 1 {
 				search := searches[index]
-				gate := getSearchGate(plan, search.SearchRequest, admission.SearchIsInBatch)
-				if results[index], positions[index], err = r.runSearch(reservations[index].Attach(workerContext), plan, search, gate); err != nil {
+				gate := getSearchGate(route, search.SearchRequest, admission.SearchIsInBatch)
+				if results[index], positions[index], err = r.runSearch(reservations[index].Attach(workerContext), route, search, gate); err != nil {
 					return prependSearchIndex(index, err)
 				}
 				if err := encode.CheckResponseSize(int(responseSize.Add(int64(results[index].SizeVT())))); err != nil {
@@ -55,29 +55,29 @@ func (r *reader) searchBatch(ctx context.Context, request *veclogv1.BatchSearchR
 	if err := workers.Wait(); err != nil {
 		return nil, err
 	}
-	position, err := mergePositions(plan, positions)
+	position, err := mergePositions(route, positions)
 	return encode.NewBatch(results, position), err
 }
 
-// planBatch admits and validates every search before any runs.
-func (r *reader) planBatch(ctx context.Context, request *veclogv1.BatchSearchRequest) (*fanout.Plan, []validSearch, error) {
+// routeBatch admits and validates every search before any runs.
+func (r *reader) routeBatch(ctx context.Context, request *veclogv1.BatchSearchRequest) (*fanout.ReadRoute, []validSearch, error) {
 	if len(request.Searches) == 0 {
 		return nil, nil, apierror.NewInvalid("searches: list is empty, expected 1 to %d searches", limits.MaxBatchSearchCount)
 	}
 	if err := mergeRequirements(request); err != nil {
 		return nil, nil, err
 	}
-	plan, err := r.PlanRead(ctx, request)
+	route, err := r.PlanRead(ctx, request)
 	if err != nil {
 		return nil, nil, err
 	}
 	hitCount, searches := 0, make([]validSearch, len(request.Searches))
 	for index, search := range request.Searches {
-		if err := checkSearchGate(ctx, getSearchGate(plan, search, admission.SearchIsInBatch)); err != nil {
+		if err := checkSearchGate(ctx, getSearchGate(route, search, admission.SearchIsInBatch)); err != nil {
 			return nil, nil, err
 		}
-		searches[index], err = r.validateSearch(ctx, plan, search)
-		if err := cmp.Or(validateSearchTarget(plan, request, search), err); err != nil {
+		searches[index], err = r.validateSearch(ctx, route, search)
+		if err := cmp.Or(validateSearchTarget(route, request, search), err); err != nil {
 			return nil, nil, prependSearchIndex(index, err)
 		}
 		hitCount += countReadHits(search)
@@ -85,8 +85,8 @@ func (r *reader) planBatch(ctx context.Context, request *veclogv1.BatchSearchReq
 	if hitCount > limits.MaxBatchHitCount {
 		return nil, nil, apierror.NewInvalid("searches: offset and top_k add up to %d, expected at most %d", hitCount, limits.MaxBatchHitCount)
 	}
-	plan, err = r.ResolveHeads(ctx, plan)
-	return plan, searches, err
+	route, err = r.ResolveHeads(ctx, route)
+	return route, searches, err
 }
 
 // mergeRequirements adds the positions and consistency of each search to those of the batch.
@@ -105,12 +105,12 @@ func mergeRequirements(batch *veclogv1.BatchSearchRequest) error {
 	return nil
 }
 
-func validateSearchTarget(plan *fanout.Plan, batch *veclogv1.BatchSearchRequest, search *veclogv1.SearchRequest) error {
+func validateSearchTarget(route *fanout.ReadRoute, batch *veclogv1.BatchSearchRequest, search *veclogv1.SearchRequest) error {
 	switch {
 	case search.Collection != "" && search.Collection != batch.Collection:
 		return apierror.NewInvalid("collection: value is %.80q, expected none or that of the batch, %q", search.Collection, batch.Collection)
-	case !plan.MatchesID(search.ExpectedId):
-		return apierror.NewInvalid("expected_id: value is %.64q, expected none or the ID of the batch's collection, %q", search.ExpectedId, shard.FormatCollectionID(plan.Schema.Id))
+	case !route.MatchesID(search.ExpectedId):
+		return apierror.NewInvalid("expected_id: value is %.64q, expected none or the ID of the batch's collection, %q", search.ExpectedId, shard.FormatCollectionID(route.Schema.Id))
 	}
 	return nil
 }
@@ -122,8 +122,8 @@ func prependSearchIndex(index int, err error) error {
 }
 
 // mergePositions returns the token with the highest position of each shard.
-func mergePositions(plan *fanout.Plan, tokens []string) (string, error) {
-	positions := make([]uint64, plan.Schema.ShardCount)
+func mergePositions(route *fanout.ReadRoute, tokens []string) (string, error) {
+	positions := make([]uint64, route.Schema.ShardCount)
 	for _, text := range slices.Compact(tokens) {
 		decoded, err := token.Decode(text)
 		if err != nil {
@@ -133,5 +133,5 @@ func mergePositions(plan *fanout.Plan, tokens []string) (string, error) {
 			positions[entry.Shard] = max(positions[entry.Shard], entry.Position)
 		}
 	}
-	return token.FromPositions(plan.Schema.Id, positions).Encode(), nil
+	return token.FromPositions(route.Schema.Id, positions).Encode(), nil
 }

@@ -21,25 +21,25 @@ const maxExportBufferSize = 12 << 20
 // ExportSource is a replica that has just served a qualifying view of the shard to export.
 type ExportSource struct {
 	*querypb.CountResponse
-	plan      *fanout.Plan
+	route     *fanout.ReadRoute
 	client    querypb.QueryClient
 	selection *querypb.Selection
 }
 
 // findExportSource counts the shard's rows, which applies the waits, token checks and hedging of every other read.
 func (r *reader) findExportSource(ctx context.Context, request *veclogv1.ExportShardRequest) (ExportSource, error) {
-	plan, err := r.PlanRead(ctx, request)
+	route, err := r.PlanRead(ctx, request)
 	if err != nil {
 		return ExportSource{}, err
 	}
-	if request.Shard >= plan.Schema.ShardCount {
-		return ExportSource{}, apierror.NewInvalid("shard: value is %d, expected a shard below %d", request.Shard, plan.Schema.ShardCount)
+	if request.Shard >= route.Schema.ShardCount {
+		return ExportSource{}, apierror.NewInvalid("shard: value is %d, expected a shard below %d", request.Shard, route.Schema.ShardCount)
 	}
-	sources, _, err := fanout.ReadShards(ctx, r.Reader, plan, fanout.Query[ExportSource]{
+	sources, _, err := fanout.ReadShards(ctx, r.Reader, route, fanout.Query[ExportSource]{
 		Shards: []uint32{request.Shard},
 		Send: func(ctx context.Context, client querypb.QueryClient, selection *querypb.Selection) (ExportSource, error) {
 			response, err := client.Count(ctx, &querypb.CountRequest{Selection: selection})
-			return ExportSource{response, plan, client, selection}, err
+			return ExportSource{response, route, client, selection}, err
 		},
 	})
 	if err != nil {
@@ -51,7 +51,7 @@ func (r *reader) findExportSource(ctx context.Context, request *veclogv1.ExportS
 
 // GetBufferSize returns the bytes that ForwardRows can hold, which for a small shard is its rows and their conversion.
 func (e ExportSource) GetBufferSize() int {
-	maxRowSize := 4*uint64(e.plan.Schema.Dimension) + shard.MaxKeySize + attributes.MaxSize
+	maxRowSize := 4*uint64(e.route.Schema.Dimension) + shard.MaxKeySize + attributes.MaxSize
 	return int(min(2*(e.RowCount+1)*maxRowSize, maxExportBufferSize))
 }
 
@@ -66,11 +66,11 @@ func (e ExportSource) ForwardRows(ctx context.Context, send func(*encode.Rows) e
 		return err
 	}
 	entry := token.Entry{Shard: e.selection.Shards[0], Position: first.AppliedPosition}
-	e.plan.AdvanceServedPosition(entry.Shard, entry.Position)
-	envelope := &veclogv1.ExportShardResponse{Position: token.Token{CollectionID: e.plan.Schema.Id, Entries: []token.Entry{entry}}.Encode()}
+	e.route.AdvanceServedPosition(entry.Shard, entry.Position)
+	envelope := &veclogv1.ExportShardResponse{Position: token.Token{CollectionID: e.route.Schema.Id, Entries: []token.Entry{entry}}.Encode()}
 	// The first message has the position and no rows.
 	for message := first; ; envelope.Position = "" {
-		response, err := encode.NewRows(envelope, "rows", encode.ConvertRows(ctx, message.Rows, e.plan.Space.Type))
+		response, err := encode.NewRows(envelope, "rows", encode.ConvertRows(ctx, message.Rows, e.route.Space.Type))
 		if err == nil {
 			err = send(response)
 		}

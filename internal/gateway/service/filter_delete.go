@@ -135,7 +135,7 @@ func (d *filterDelete) deleteAll(ctx context.Context) error {
 		return err
 	}
 	copy(d.positions, heads)
-	d.scan.Plan = fanout.NewPlan(d.target, heads)
+	d.scan.Route = fanout.NewReadRoute(d.target, heads)
 	workers, workerContext := errgroup.WithContext(ctx)
 	for index, shardCount := uint32(0), d.target.Schema.ShardCount; index < deleteWorkerCount; index++ {
 		workers.Go(func() error {
@@ -163,7 +163,7 @@ func (d *filterDelete) deleteRange(ctx context.Context, firstShard, endShard uin
 	for cursor := (&querypb.ScanCursor{Shard: firstShard}); err == nil && cursor.Shard < endShard; {
 		var page *fanout.Page
 		err = d.runStep(ctx, func(ctx context.Context) error {
-			reservation, err := fanout.ReserveRows(ctx, scan.Plan, scan.Options, scan.Limit, 0)
+			reservation, err := fanout.ReserveRows(ctx, scan.Route, scan.Options, scan.Limit, 0)
 			if err == nil {
 				page, err = d.reader.ReadPage(ctx, scan, cursor, reservation)
 			}

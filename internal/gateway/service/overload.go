@@ -47,9 +47,9 @@ func (s *Service) CheckJSONInsert(ctx context.Context, name string, body []byte)
 	return nil
 }
 
-// admitInsert passes an insert through the gate of target. After a nil error, the caller must release the ticket.
-func admitInsert(target *backend.Collection, now time.Time, rows []*veclogv1.Row, size int) (admission.Ticket, error) {
-	ticket, err := target.InsertGate.Admit(now, size, func(yield func(uint32) bool) {
+// admitInsert passes an insert through the gate of target. After a nil error, the caller must release the permit.
+func admitInsert(target *backend.Collection, now time.Time, rows []*veclogv1.Row, size int) (admission.Permit, error) {
+	permit, err := target.InsertGate.Admit(now, size, func(yield func(uint32) bool) {
 		for _, row := range rows {
 			if !yield(shard.RouteKey(row.GetKey(), target.Schema.ShardCount)) {
 				return
@@ -57,9 +57,9 @@ func admitInsert(target *backend.Collection, now time.Time, rows []*veclogv1.Row
 		}
 	})
 	if err != nil {
-		return ticket, apierror.RefuseAllRows(err, len(rows))
+		return permit, apierror.RefuseAllRows(err, len(rows))
 	}
-	return ticket, nil
+	return permit, nil
 }
 
 // recordRefusals passes the log's refusals to the gate of target. results[i] belongs to writes[i].

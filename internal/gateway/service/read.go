@@ -13,17 +13,17 @@ import (
 type reader struct{ *fanout.Reader }
 
 func (r *reader) countRows(ctx context.Context, request *veclogv1.CountRequest) (*veclogv1.CountResponse, error) {
-	plan, err := r.PlanRead(ctx, request)
+	route, err := r.PlanRead(ctx, request)
 	if err != nil {
 		return nil, err
 	}
 	if request.Filter != "" {
-		if err := bindFilter(ctx, &request.Filter, plan.Attributes); err != nil {
+		if err := bindFilter(ctx, &request.Filter, route.Attributes); err != nil {
 			return nil, err
 		}
 	}
-	responses, position, err := fanout.ReadShards(ctx, r.Reader, plan, fanout.Query[*querypb.CountResponse]{
-		Shards: plan.AllShards,
+	responses, position, err := fanout.ReadShards(ctx, r.Reader, route, fanout.Query[*querypb.CountResponse]{
+		Shards: route.AllShards,
 		Send: func(ctx context.Context, client querypb.QueryClient, selection *querypb.Selection) (*querypb.CountResponse, error) {
 			return client.Count(ctx, &querypb.CountRequest{Selection: selection, Filter: request.Filter})
 		},
@@ -39,25 +39,25 @@ func (r *reader) countRows(ctx context.Context, request *veclogv1.CountRequest) 
 }
 
 func (r *reader) getRows(ctx context.Context, request *veclogv1.GetRequest) (*encode.Rows, error) {
-	plan, err := r.PlanRead(ctx, request)
+	route, err := r.PlanRead(ctx, request)
 	if err != nil {
 		return nil, err
 	}
 	if err := validateKeys(request.Keys); err != nil {
 		return nil, err
 	}
-	vectorSize := 4 * plan.Space.Dimension
+	vectorSize := 4 * route.Space.Dimension
 	if request.OmitVectors {
 		vectorSize = 0
 	}
-	reservation, err := fanout.ReserveRows(ctx, plan, request, len(request.Keys), vectorSize)
+	reservation, err := fanout.ReserveRows(ctx, route, request, len(request.Keys), vectorSize)
 	if err == nil {
 		err = reservation.DivideByKeys()
 	}
 	if err != nil {
 		return nil, err
 	}
-	rowsByKey, position, err := r.fetchRows(ctx, plan, reservation, request.Keys, request.OmitVectors)
+	rowsByKey, position, err := r.fetchRows(ctx, route, reservation, request.Keys, request.OmitVectors)
 	if err != nil {
 		return nil, err
 	}
@@ -68,12 +68,12 @@ func (r *reader) getRows(ctx context.Context, request *veclogv1.GetRequest) (*en
 			delete(rowsByKey, key)
 		}
 	}
-	return reservation.HoldRows(encode.NewRows(&veclogv1.GetResponse{Position: position}, "rows", encode.ConvertRows(ctx, rows, plan.Space.Type)))
+	return reservation.HoldRows(encode.NewRows(&veclogv1.GetResponse{Position: position}, "rows", encode.ConvertRows(ctx, rows, route.Space.Type)))
 }
 
 // fetchRows reads the rows that exist among keys, from the shards of those keys only.
-func (r *reader) fetchRows(ctx context.Context, plan *fanout.Plan, reservation *fanout.RowReservation, keys []string, omitsVectors bool) (rowsByKey map[string]*querypb.Row, position string, err error) {
-	responses, position, err := r.GetRows(ctx, plan, reservation, keys, omitsVectors)
+func (r *reader) fetchRows(ctx context.Context, route *fanout.ReadRoute, reservation *fanout.RowReservation, keys []string, omitsVectors bool) (rowsByKey map[string]*querypb.Row, position string, err error) {
+	responses, position, err := r.GetRows(ctx, route, reservation, keys, omitsVectors)
 	if err != nil {
 		return nil, "", err
 	}

@@ -32,13 +32,13 @@ type searchResult struct {
 }
 
 // hasIndex is also true for an index that is not trained yet.
-func (r *reader) hasIndex(plan *fanout.Plan) bool {
-	return r.Catalog.GetState().Indexes[plan.Schema.Id] != nil
+func (r *reader) hasIndex(route *fanout.ReadRoute) bool {
+	return r.Catalog.GetState().Indexes[route.Schema.Id] != nil
 }
 
 // usesIndex reports whether query nodes are expected to answer a search from their inverted lists.
-func (r *reader) usesIndex(plan *fanout.Plan, isExact bool) bool {
-	return !isExact && r.Catalog.GetState().Indexes[plan.Schema.Id].GetCodebook() != nil
+func (r *reader) usesIndex(route *fanout.ReadRoute, isExact bool) bool {
+	return !isExact && r.Catalog.GetState().Indexes[route.Schema.Id].GetCodebook() != nil
 }
 
 // hitRead is one attempt to read the hits of a search.
@@ -93,24 +93,24 @@ func (h *hitRead) mergeResponses(responses []nodeHits) fanout.SendFunc[nodeHits]
 
 // findBestHits returns the topK nearest rows of all shards. It ignores the selection and the top_k of query.
 func (r *reader) findBestHits(
-	ctx context.Context, plan *fanout.Plan, reservation *fanout.RowReservation, query *querypb.SearchRequest, topK int, expectedWait time.Duration,
+	ctx context.Context, route *fanout.ReadRoute, reservation *fanout.RowReservation, query *querypb.SearchRequest, topK int, expectedWait time.Duration,
 ) (searchResult, error) {
-	return r.findBestHitsInShards(ctx, plan, plan.AllShards, reservation, query, topK, expectedWait)
+	return r.findBestHitsInShards(ctx, route, route.AllShards, reservation, query, topK, expectedWait)
 }
 
 // findBestHitsInShards takes ascending shards. Only an exact query may omit some.
 func (r *reader) findBestHitsInShards(
-	ctx context.Context, plan *fanout.Plan, shards []uint32, reservation *fanout.RowReservation, query *querypb.SearchRequest, topK int, expectedWait time.Duration,
+	ctx context.Context, route *fanout.ReadRoute, shards []uint32, reservation *fanout.RowReservation, query *querypb.SearchRequest, topK int, expectedWait time.Duration,
 ) (searchResult, error) {
 	// With group_by, other nodes can hold nearer rows of the groups of all of a node's hits.
-	hits := &hitRead{query: query, topK: topK, shardCount: len(shards), hasIndex: r.hasIndex(plan), asksForAllHits: query.GroupBy != ""}
+	hits := &hitRead{query: query, topK: topK, shardCount: len(shards), hasIndex: r.hasIndex(route), asksForAllHits: query.GroupBy != ""}
 	read := fanout.Query[nodeHits]{
 		Shards: shards, Rows: reservation, Send: hits.sendCall, Refine: hits.mergeResponses, ExpectedWait: expectedWait, IsBackground: query.IsBackground,
 	}
-	if read.UsesIndex = r.usesIndex(plan, query.Exact); read.UsesIndex && query.GroupBy == "" {
+	if read.UsesIndex = r.usesIndex(route, query.Exact); read.UsesIndex && query.GroupBy == "" {
 		read.AcceptsProbeSet, read.QueryHash = true, xxhash.Sum64(vector.AsBytes(query.Vector))
 	}
-	responses, position, err := fanout.ReadShards(ctx, r.Reader, plan, read)
+	responses, position, err := fanout.ReadShards(ctx, r.Reader, route, read)
 	result := searchResult{hits: hits.hits, position: position}
 	var planningWait time.Duration
 	for _, response := range responses {

@@ -26,29 +26,29 @@ type recallSearcher struct {
 	pool *admission.Pool
 }
 
-func (r recallSearcher) newPlan(schema *metapb.Collection) *fanout.Plan {
-	return fanout.NewPlan(r.Collections.GetState(schema), make([]uint64, schema.ShardCount))
+func (r recallSearcher) newReadRoute(schema *metapb.Collection) *fanout.ReadRoute {
+	return fanout.NewReadRoute(r.Collections.GetState(schema), make([]uint64, schema.ShardCount))
 }
 
 func (r recallSearcher) FindHits(ctx context.Context, schema *metapb.Collection, query *querypb.SearchRequest) (recallmeter.Answer, error) {
 	if query.Exact {
-		return r.findExactHits(ctx, r.newPlan(schema), query)
+		return r.findExactHits(ctx, r.newReadRoute(schema), query)
 	}
-	best, err := r.findBestHits(ctx, r.newPlan(schema), nil, query, int(query.TopK), 0)
+	best, err := r.findBestHits(ctx, r.newReadRoute(schema), nil, query, int(query.TopK), 0)
 	return best.buildAnswer(int(query.TopK)), err
 }
 
 // findExactHits returns an answer without a position. The duration of each step sets the size of the next.
-func (r recallSearcher) findExactHits(ctx context.Context, plan *fanout.Plan, query *querypb.SearchRequest) (recallmeter.Answer, error) {
+func (r recallSearcher) findExactHits(ctx context.Context, route *fanout.ReadRoute, query *querypb.SearchRequest) (recallmeter.Answer, error) {
 	answer := recallmeter.Answer{HitLimit: int(query.TopK), IsExact: true}
-	for rounds, roundCount := r.ListShardRounds(plan), 1; len(rounds) > 0; {
+	for rounds, roundCount := r.ListShardRounds(route), 1; len(rounds) > 0; {
 		timeout, shards := recallStepTimeout, slices.Concat(rounds[:roundCount]...)
 		if slices.Sort(shards); roundCount == 1 {
 			timeout = singleRoundTimeout
 		}
 		startTime := time.Now()
 		stepContext, cancel := context.WithTimeout(ctx, timeout)
-		best, err := r.findBestHitsInShards(stepContext, plan, shards, nil, query, answer.HitLimit, 0)
+		best, err := r.findBestHitsInShards(stepContext, route, shards, nil, query, answer.HitLimit, 0)
 		cancel()
 		if err != nil {
 			return recallmeter.Answer{}, err
@@ -65,8 +65,8 @@ func (r recallSearcher) findExactHits(ctx context.Context, plan *fanout.Plan, qu
 func (r recallSearcher) ReadRandomRows(ctx context.Context, schema *metapb.Collection, rowCount int) (map[string][]float32, error) {
 	ctx, memory := r.pool.AttachReservation(ctx)
 	defer memory.Release()
-	scan := fanout.Scan{Plan: r.newPlan(schema), EndShard: schema.ShardCount, Limit: rowCount, Options: &querypb.ScanRequest{IncludeVector: true, OmitAttributes: true}}
-	reservation, err := fanout.ReserveRows(ctx, scan.Plan, scan.Options, rowCount, scan.Plan.Space.GetVectorSize())
+	scan := fanout.Scan{Route: r.newReadRoute(schema), EndShard: schema.ShardCount, Limit: rowCount, Options: &querypb.ScanRequest{IncludeVector: true, OmitAttributes: true}}
+	reservation, err := fanout.ReserveRows(ctx, scan.Route, scan.Options, rowCount, scan.Route.Space.GetVectorSize())
 	if err != nil {
 		return nil, err
 	}
@@ -76,7 +76,7 @@ func (r recallSearcher) ReadRandomRows(ctx context.Context, schema *metapb.Colle
 	}
 	vectorsByKey := make(map[string][]float32, len(page.Rows))
 	for _, row := range page.Rows {
-		vectorsByKey[row.Key] = encode.DecodeVector(row, scan.Plan.Space.Type, new([]float32))
+		vectorsByKey[row.Key] = encode.DecodeVector(row, scan.Route.Space.Type, new([]float32))
 	}
 	return vectorsByKey, nil
 }

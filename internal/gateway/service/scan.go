@@ -54,8 +54,8 @@ func decodeCursor(text string) (scanCursor, error) {
 	return scanCursor{binary.LittleEndian.Uint64(data[2:]), next, data[1] != 0}, nil
 }
 
-// planScan returns the start of the requested page.
-func (r *reader) planScan(ctx context.Context, request *veclogv1.ScanRequest) (plan *fanout.Plan, cursor scanCursor, err error) {
+// routeScan returns the start of the requested page.
+func (r *reader) routeScan(ctx context.Context, request *veclogv1.ScanRequest) (route *fanout.ReadRoute, cursor scanCursor, err error) {
 	cursor.next = &querypb.ScanCursor{}
 	if request.Cursor != "" {
 		if cursor, err = decodeCursor(request.Cursor); err != nil {
@@ -75,38 +75,38 @@ func (r *reader) planScan(ctx context.Context, request *veclogv1.ScanRequest) (p
 		// The tokens of this request need not cover those.
 		request.Consistency = fanout.ConsistencyStrong
 	}
-	if plan, err = r.PlanRead(ctx, request); err != nil {
+	if route, err = r.PlanRead(ctx, request); err != nil {
 		return nil, cursor, err
 	}
-	if schema := plan.Schema; request.Cursor != "" && (cursor.collectionID != schema.Id || cursor.next.Shard >= schema.ShardCount) {
+	if schema := route.Schema; request.Cursor != "" && (cursor.collectionID != schema.Id || cursor.next.Shard >= schema.ShardCount) {
 		return nil, cursor, apierror.NewInvalid("cursor: value %.64q belongs to another collection: its ID is %s, and the ID of %q is %s",
 			request.Cursor, shard.FormatCollectionID(cursor.collectionID), schema.Name, shard.FormatCollectionID(schema.Id))
 	}
-	cursor.collectionID = plan.Schema.Id
+	cursor.collectionID = route.Schema.Id
 	cursor.hasRequirement = len(request.Positions) > 0 || request.Consistency == fanout.ConsistencyStrong
-	return plan, cursor, nil
+	return route, cursor, nil
 }
 
 func (r *reader) scanRows(ctx context.Context, request *veclogv1.ScanRequest) (*encode.Rows, error) {
-	plan, cursor, err := r.planScan(ctx, request)
+	route, cursor, err := r.routeScan(ctx, request)
 	if err != nil {
 		return nil, err
 	}
 	if request.Limit != nil && (*request.Limit < 1 || *request.Limit > limits.MaxRowCount) {
 		return nil, apierror.NewInvalid("limit: value is %d, expected 1 to %d", *request.Limit, limits.MaxRowCount)
 	}
-	if err := bindFilter(ctx, &request.Filter, plan.Attributes); err != nil {
+	if err := bindFilter(ctx, &request.Filter, route.Attributes); err != nil {
 		return nil, err
 	}
 	scan := fanout.Scan{
-		Plan: plan, EndShard: plan.Schema.ShardCount, Limit: int(cmp.Or(request.GetLimit(), defaultScanLimit)),
+		Route: route, EndShard: route.Schema.ShardCount, Limit: int(cmp.Or(request.GetLimit(), defaultScanLimit)),
 		Options: &querypb.ScanRequest{Filter: request.Filter, IncludeVector: request.IncludeVector},
 	}
 	vectorSize := 0
 	if request.IncludeVector {
-		vectorSize = plan.Space.GetVectorSize()
+		vectorSize = route.Space.GetVectorSize()
 	}
-	reservation, err := fanout.ReserveRows(ctx, plan, request, scan.Limit, vectorSize)
+	reservation, err := fanout.ReserveRows(ctx, route, request, scan.Limit, vectorSize)
 	if err != nil {
 		return nil, err
 	}
@@ -123,5 +123,5 @@ func (r *reader) scanRows(ctx context.Context, request *veclogv1.ScanRequest) (*
 			return nil, err
 		}
 	}
-	return reservation.HoldRows(encode.NewRows(response, "rows", encode.ConvertRows(ctx, page.Rows, plan.Space.Type)))
+	return reservation.HoldRows(encode.NewRows(response, "rows", encode.ConvertRows(ctx, page.Rows, route.Space.Type)))
 }

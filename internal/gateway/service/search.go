@@ -36,18 +36,18 @@ type validSearch struct {
 }
 
 func (r *reader) searchRows(ctx context.Context, request *veclogv1.SearchRequest) (*encode.Rows, error) {
-	plan, err := r.PlanRead(ctx, request)
+	route, err := r.PlanRead(ctx, request)
 	if err != nil {
 		return nil, err
 	}
-	if err := checkSearchGate(ctx, getSearchGate(plan, request, 0)); err != nil {
+	if err := checkSearchGate(ctx, getSearchGate(route, request, 0)); err != nil {
 		return nil, err
 	}
-	search, err := r.validateSearch(ctx, plan, request)
+	search, err := r.validateSearch(ctx, route, request)
 	if err != nil {
 		return nil, err
 	}
-	response, _, err := r.runSearch(ctx, plan, search, getSearchGate(plan, request, 0))
+	response, _, err := r.runSearch(ctx, route, search, getSearchGate(route, request, 0))
 	return response, err
 }
 
@@ -57,7 +57,7 @@ func countReadHits(request *veclogv1.SearchRequest) int {
 }
 
 // getSearchGate returns the gate of the kind of request, with the flags of kind.
-func getSearchGate(plan *fanout.Plan, request *veclogv1.SearchRequest, kind admission.SearchKind) *admission.SearchGate {
+func getSearchGate(route *fanout.ReadRoute, request *veclogv1.SearchRequest, kind admission.SearchKind) *admission.SearchGate {
 	if request.Exact {
 		kind |= admission.SearchIsExact
 	}
@@ -67,7 +67,7 @@ func getSearchGate(plan *fanout.Plan, request *veclogv1.SearchRequest, kind admi
 	if request.GroupBy != "" {
 		kind |= admission.SearchIsGrouped
 	}
-	return &plan.SearchGates[kind]
+	return &route.SearchGates[kind]
 }
 
 // checkSearchGate needs the deadline that Method.Serve gives ctx.
@@ -77,25 +77,25 @@ func checkSearchGate(ctx context.Context, gate *admission.SearchGate) error {
 }
 
 // runSearch answers a request that has passed checkSearchGate.
-func (r *reader) runSearch(ctx context.Context, plan *fanout.Plan, request validSearch, gate *admission.SearchGate) (_ *encode.Rows, position string, err error) {
+func (r *reader) runSearch(ctx context.Context, route *fanout.ReadRoute, request validSearch, gate *admission.SearchGate) (_ *encode.Rows, position string, err error) {
 	for {
 		// Each attempt fails with another error once ctx has ended.
-		if response, position, err := r.attemptSearch(ctx, plan, request, gate); !errors.Is(err, errQueryVectorOutdated) {
+		if response, position, err := r.attemptSearch(ctx, route, request, gate); !errors.Is(err, errQueryVectorOutdated) {
 			return response, position, err
 		}
 	}
 }
 
-func (r *reader) attemptSearch(ctx context.Context, plan *fanout.Plan, request validSearch, gate *admission.SearchGate) (_ *encode.Rows, position string, err error) {
-	queryVector, err := r.resolveQueryVector(ctx, plan, request.SearchRequest)
+func (r *reader) attemptSearch(ctx context.Context, route *fanout.ReadRoute, request validSearch, gate *admission.SearchGate) (_ *encode.Rows, position string, err error) {
+	queryVector, err := r.resolveQueryVector(ctx, route, request.SearchRequest)
 	if err != nil {
 		return nil, "", err
 	}
 	offset, topK, vectorSize := int(request.Offset), int(cmp.Or(request.GetTopK(), defaultTopK)), 0
 	if request.IncludeVector {
-		vectorSize = plan.Space.GetVectorSize()
+		vectorSize = route.Space.GetVectorSize()
 	}
-	reservation, err := fanout.ReserveRows(ctx, plan, request.SearchRequest, offset+topK, vectorSize)
+	reservation, err := fanout.ReserveRows(ctx, route, request.SearchRequest, offset+topK, vectorSize)
 	if err != nil {
 		return nil, "", err
 	}
@@ -113,21 +113,21 @@ func (r *reader) attemptSearch(ctx context.Context, plan *fanout.Plan, request v
 	if request.Profile {
 		ctx, trace = fanout.StartTrace(ctx)
 	}
-	effort := r.RecallMeter.RaiseEffort(plan.Schema.Id, query)
-	ticket := gate.StartSearch(time.Now())
-	best, err := r.findBestHits(ctx, plan, reservation, query, offset+topK, ticket.ExpectedWait)
+	effort := r.RecallMeter.RaiseEffort(route.Schema.Id, query)
+	permit := gate.StartSearch(time.Now())
+	best, err := r.findBestHits(ctx, route, reservation, query, offset+topK, permit.ExpectedWait)
 	if err != nil {
-		gate.FinishSearch(time.Now(), ticket, nil)
+		gate.FinishSearch(time.Now(), permit, nil)
 		return nil, "", err
 	}
-	gate.FinishSearch(time.Now(), ticket, &admission.SearchOutcome{QueueWait: best.queueWait, IsExact: !best.isApproximate, LacksLists: best.lacksLists})
+	gate.FinishSearch(time.Now(), permit, &admission.SearchOutcome{QueueWait: best.queueWait, IsExact: !best.isApproximate, LacksLists: best.lacksLists})
 	if best.isQueryVectorOutdated {
 		return nil, "", errQueryVectorOutdated
 	}
-	if r.usesIndex(plan, query.Exact) {
+	if r.usesIndex(route, query.Exact) {
 		answer := best.buildAnswer(offset + topK)
 		answer.Effort = effort
-		r.RecallMeter.RecordSearch(plan.Schema.Id, query, answer)
+		r.RecallMeter.RecordSearch(route.Schema.Id, query, answer)
 	}
 	earlierPages := request.earlierPages
 	var page []*querypb.Hit
@@ -141,16 +141,16 @@ func (r *reader) attemptSearch(ctx context.Context, plan *fanout.Plan, request v
 		Position: best.position, Exact: !best.isApproximate, Profile: trace.BuildProfile(),
 		NextPageToken: earlierPages.appendHits(page, offset+topK).encode(r.Catalog.GetState().FeatureVersion),
 	}
-	response, err := reservation.HoldRows(encode.NewRows(envelope, "hits", encode.ConvertHits(ctx, page, plan.Space.Type)))
+	response, err := reservation.HoldRows(encode.NewRows(envelope, "hits", encode.ConvertHits(ctx, page, route.Space.Type)))
 	return response, best.position, err
 }
 
-func (r *reader) validateSearch(ctx context.Context, plan *fanout.Plan, request *veclogv1.SearchRequest) (validSearch, error) {
+func (r *reader) validateSearch(ctx context.Context, route *fanout.ReadRoute, request *veclogv1.SearchRequest) (validSearch, error) {
 	// The token names the filter as the caller wrote it, so this precedes bindFilter.
-	earlierPages, tokenErr := decodePageToken(plan.Schema.Id, request)
+	earlierPages, tokenErr := decodePageToken(route.Schema.Id, request)
 	return validSearch{request, earlierPages}, cmp.Or(
-		validateHitRange(request), validateQueryVector(plan, request), bindFilter(ctx, &request.Filter, plan.Attributes), validateTargetRecall(request.TargetRecall),
-		validateGrouping(request, plan.Attributes), validateOutputAttributes(request, plan.Attributes), tokenErr, r.validateOffset(plan, request))
+		validateHitRange(request), validateQueryVector(route, request), bindFilter(ctx, &request.Filter, route.Attributes), validateTargetRecall(request.TargetRecall),
+		validateGrouping(request, route.Attributes), validateOutputAttributes(request, route.Attributes), tokenErr, r.validateOffset(route, request))
 }
 
 func validateHitRange(request *veclogv1.SearchRequest) error {
@@ -171,22 +171,22 @@ func isPagedByOffsetAlone(request *veclogv1.SearchRequest) bool {
 }
 
 // validateOffset refuses a request that does not determine which hits to skip. See pageToken.
-func (r *reader) validateOffset(plan *fanout.Plan, request *veclogv1.SearchRequest) error {
-	if isPagedByOffsetAlone(request) && !request.Exact && r.hasIndex(plan) {
+func (r *reader) validateOffset(route *fanout.ReadRoute, request *veclogv1.SearchRequest) error {
+	if isPagedByOffsetAlone(request) && !request.Exact && r.hasIndex(route) {
 		return apierror.NewInvalid("offset: value is %d, and collection %q has an index, so send the next_page_token of the previous page as page_token, or set exact",
-			request.Offset, plan.Schema.Name)
+			request.Offset, route.Schema.Name)
 	}
 	return nil
 }
 
-func validateQueryVector(plan *fanout.Plan, request *veclogv1.SearchRequest) error {
+func validateQueryVector(route *fanout.ReadRoute, request *veclogv1.SearchRequest) error {
 	switch {
 	case request.Key == "" && len(request.Vector) == 0:
 		return apierror.NewInvalid("vector and key are both empty, expected exactly one of them")
 	case request.Key != "" && len(request.Vector) > 0:
 		return apierror.NewInvalid("vector and key (%.64q) are both set, expected exactly one of them", request.Key)
 	case request.Key == "":
-		if err := plan.Space.Validate(request.Vector); err != nil {
+		if err := route.Space.Validate(request.Vector); err != nil {
 			return apierror.NewInvalid("vector: %v", err)
 		}
 	default:
@@ -235,24 +235,24 @@ func resolveAttributeName(name string, schema *attributeschema.Schema) (attribut
 }
 
 // resolveQueryVector returns the vector of request, or the stored vector of its key.
-func (r *reader) resolveQueryVector(ctx context.Context, plan *fanout.Plan, request *veclogv1.SearchRequest) ([]float32, error) {
+func (r *reader) resolveQueryVector(ctx context.Context, route *fanout.ReadRoute, request *veclogv1.SearchRequest) ([]float32, error) {
 	if request.Key == "" {
 		return request.Vector, nil
 	}
-	reservation, err := fanout.ReserveRows(ctx, plan, request, 1, 4*plan.Space.Dimension)
+	reservation, err := fanout.ReserveRows(ctx, route, request, 1, 4*route.Space.Dimension)
 	if err != nil {
 		return nil, err
 	}
 	// This read advances the served position, so the search sees the row in this version or a later one.
-	rowsByKey, position, err := r.fetchRows(ctx, plan, reservation, []string{request.Key}, false)
+	rowsByKey, position, err := r.fetchRows(ctx, route, reservation, []string{request.Key}, false)
 	if err != nil {
 		return nil, err
 	}
 	row, exists := rowsByKey[request.Key]
 	if !exists {
-		failure := apierror.New(codes.NotFound, "key %q does not exist in collection %q", request.Key, plan.Schema.Name)
+		failure := apierror.New(codes.NotFound, "key %q does not exist in collection %q", request.Key, route.Schema.Name)
 		failure.Position = position
 		return nil, failure
 	}
-	return encode.DecodeVector(row, plan.Space.Type, new([]float32)), nil
+	return encode.DecodeVector(row, route.Space.Type, new([]float32)), nil
 }

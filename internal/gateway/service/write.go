@@ -55,8 +55,8 @@ type preparedWrite struct {
 	target  *backend.Collection
 	calls   *callstats.Method
 	attempt identity.Attempt
-	// ticket is zero for a delete.
-	ticket admission.Ticket
+	// permit is zero for a delete.
+	permit admission.Permit
 	rows   []record.Row
 	writes []logclient.Write
 }
@@ -157,7 +157,7 @@ func (w *Writer) prepareWrite(target *backend.Collection, request WriteRequest, 
 	prepared = preparedWrite{target: target, calls: w.getCalls(request), attempt: *attempt}
 	switch typed := request.(type) {
 	case *decode.Insert:
-		if prepared.ticket, err = admitInsert(target, now, typed.Rows, admission.RequestOverheadBytes+request.SizeVT()); err != nil {
+		if prepared.permit, err = admitInsert(target, now, typed.Rows, admission.RequestOverheadBytes+request.SizeVT()); err != nil {
 			return preparedWrite{}, err
 		}
 		if prepared.rows, err = buildInsertRows(typed, target); err == nil {
@@ -186,7 +186,7 @@ func (w *Writer) getCalls(request WriteRequest) *callstats.Method {
 }
 
 func (w *Writer) releaseWrite(prepared *preparedWrite, succeeded bool) {
-	prepared.target.InsertGate.Release(prepared.ticket, time.Now(), succeeded)
+	prepared.target.InsertGate.Release(prepared.permit, time.Now(), succeeded)
 	w.identities.FinishWrite(&prepared.attempt)
 }
 

@@ -65,7 +65,7 @@ type loadWriter struct {
 
 type loadRequest struct {
 	scheduledTime       time.Duration
-	ticket              admission.Ticket
+	permit              admission.Permit
 	writes              []loadWrite
 	unacknowledgedCount int
 }
@@ -130,8 +130,8 @@ func (w *loadWriter) advance() {
 		}
 	}
 	for ; w.unacknowledgedCount < w.maxRequestCount && w.nextRequestTime <= w.Now; w.nextRequestTime += w.requestInterval {
-		if ticket, err := w.gate.Admit(w.GetTime(), len(w.announcements)*rowBytes, nil); err == nil {
-			w.startRequest(ticket)
+		if permit, err := w.gate.Admit(w.GetTime(), len(w.announcements)*rowBytes, nil); err == nil {
+			w.startRequest(permit)
 		} else if w.refusalCount++; w.callTimeout == 0 {
 			break
 		}
@@ -141,8 +141,8 @@ func (w *loadWriter) advance() {
 	}
 }
 
-func (w *loadWriter) startRequest(ticket admission.Ticket) {
-	request := &loadRequest{scheduledTime: w.nextRequestTime, ticket: ticket, unacknowledgedCount: len(w.announcements)}
+func (w *loadWriter) startRequest(permit admission.Permit) {
+	request := &loadRequest{scheduledTime: w.nextRequestTime, permit: permit, unacknowledgedCount: len(w.announcements)}
 	w.startedCount++
 	w.unacknowledgedCount++
 	write := loadWrite{request: request}
@@ -155,11 +155,11 @@ func (w *loadWriter) startRequest(ticket admission.Ticket) {
 
 // endCall does nothing after a timeout. The log still commits the writes of such a request.
 func (w *loadWriter) endCall(request *loadRequest, succeeded bool) {
-	if succeeded && request.ticket != (admission.Ticket{}) {
+	if succeeded && request.permit != (admission.Permit{}) {
 		w.successCount++
 	}
-	w.gate.Release(request.ticket, w.GetTime(), succeeded)
-	request.ticket = admission.Ticket{}
+	w.gate.Release(request.permit, w.GetTime(), succeeded)
+	request.permit = admission.Permit{}
 }
 
 func (w *loadWriter) getCall(m *machine) *appendCall {
