@@ -1,5 +1,7 @@
 # Calibrating the stopping rule
 
+The code now calls the difficulty a *threshold offset*, and the evidence a *stopping score*. [Feedback](recall-feedback.md) corrects what the calibration misjudges.
+
 ## Problem
 
 The [stopping rule](index-stopping.md) had one threshold for all data. The generator got a recall of 0.98-0.995 for a target of 0.95, while 1.1% of the filtered searches of photo shoots were below 0.5.

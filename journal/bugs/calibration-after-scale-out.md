@@ -1,5 +1,7 @@
 # The calibration was not repeated after a scale-out or an upgrade
 
+**Superseded** by [calibrations for the next placement](../recall-feedback.md#calibrations-for-the-next-placement), which also close the window that this fix left.
+
 **Found by** an independent test of [the calibration on one mirror set](recall-outliers-and-dense-cluster.md) (model-run). With no further writes, recall stayed at 0.895-0.92 for a target of 0.95
 after 2 query nodes became 6, and at 0.90-0.946 after an upgrade from d25c06e.
 
@@ -39,10 +41,10 @@ A difficulty that was raised for a smaller set stays until the next codebook or 
 
 **Tests.** `TestCalibrationIsRepeatedAfterAScaleOutOrAnUpgrade`, `TestOnlyOtherRowsOrListsLowerTheDifficulty`, `TestLeaderCalibratesOnItsLargestMirrorSet`.
 
-## Open: the time until the calibration
+## Left open: the time until the calibration
 
 An independent test of the fix (model-run) measured 0.89-0.93 with the outliers for the 70 to 130 s between a scale-out and its calibration, which under saturation came after 180 s or more.
-By reading, a calibration just before delays it by 30 times its own duration, up to 15 minutes under load, and a move that never ends prevents it. The first test ends with an expected failure.
+By reading, a calibration just before delays it by 30 times its own duration, up to 15 minutes under load, and a move that never ends prevents it.
 
 A placement cannot be measured before it exists, so searches would have to assume the highest difficulty meanwhile. That [refused most searches](recall-before-calibration.md#a-regression-in-upgrades-from-0daf24f) of a serving index,
 and here it would follow every replacement of a node. A shorter delay would only narrow the window, and calibrate at slow restarts. Exempting this calibration from the factor of 30 would narrow it too, and was not tried.

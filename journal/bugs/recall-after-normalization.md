@@ -25,5 +25,15 @@ Such a search now continues until it becomes an exact scan. Rows with equal esti
 | **Cap both terms, with the predicted error** | 0, and also at norms of 30 and 100,000 |
 
 **Cost.** In the engine's recall tests, searches scan the same lists and rescore 0 to 17% more rows, the most under `dot`.
+Queries that are far from all rows pay more, because their errors really are close to the differences between the rows. In process, with 150 queries, before and after:
+
+| Rows, queries | Metric | Recall | Rescored rows |
+|---|---|---|---|
+| 80,000 CLIP images, text queries | Cosine | 0.973, 0.979 | 3,292, 3,445 |
+| | Dot | 0.961, 0.977 | 1,182, 1,436 |
+| 60,000 text embeddings, queries of a generated topic | Cosine | 0.985, 0.999 | 5,035, 9,549 |
+| | Dot | **0.939**, 0.985 | 1,023, 2,264 |
+
+Among 200,000 rows in shoots on three mirror sets, such a topic's queries rescored 20,454 rows instead of 5,171. The predicted error adds at most 2% to the table's rows; the rest comes from the cap itself.
 
 **Test.** `TestSearchDistrustsCodesThatCannotTellRowsApart`.

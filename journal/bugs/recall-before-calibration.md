@@ -15,6 +15,8 @@ On 2 million rows of 64 dimensions, the median search took 2.4 and 2.5 ms for ab
 
 ## A regression in upgrades from 0daf24f
 
+**Superseded:** no cluster serves at that feature version any more, so this fix and its test were removed.
+
 **Found by** an independent test of this fix (model-run). The author had accepted this cost without measuring it. An index of 0daf24f went from a difficulty of 0 to 6 when the feature version rose.
 At a quarter of the capacity, 77-95% of the searches were then refused for 12 to 18 s, on 1 and 2 million rows.
 

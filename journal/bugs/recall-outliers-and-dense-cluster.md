@@ -80,7 +80,9 @@ The 0.989 is within one standard error of its target, so the outliers meet 0.99 
 **Cost.** The calibration took 1.0 to 1.55 times as long in the runs on up to 16 nodes, and about a second on 2 million easy rows, as before. Generated rows scan 3-4% more lists on up to 8 sets, and 27% more on 16.
 Dense rows on 8 sets scan 1.8 times as many. The near-duplicates of the unit tests keep their difficulty. Real embeddings were not measured.
 
-## Open: a dense cluster on 8 or more sets
+## A dense cluster on 8 or more sets
+
+Gateways now correct this miss [by feedback](../recall-feedback.md).
 
 In process, with 5% dense rows and 400 queries:
 
@@ -91,7 +93,6 @@ In process, with 5% dense rows and 400 queries:
 
 So on 16 sets no calibration can reach either target, not even one over all sets. On 8, the highest difficulty barely reaches 0.99, and triples the lists of the default target.
 The remaining misses probably arise because a small planning set often holds none of the neighbors outside the dense cluster, and so cannot tell the other sets how far to rescore.
-`TestRecallHoldsBesideADenseClusterAtTheMean` ends with an expected failure.
 
 | Failed attempt | Result |
 |---|---|
