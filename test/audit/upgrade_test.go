@@ -3,6 +3,7 @@ package audit
 import (
 	"errors"
 	"path/filepath"
+	"slices"
 	"syscall"
 	"testing"
 
@@ -16,6 +17,12 @@ import (
 )
 
 const previousRelease = "362a797c"
+
+// upgradeStage restarts nodes with binary, one at a time.
+type upgradeStage struct {
+	nodes  []*devNode
+	binary string
+}
 
 // TestRollingUpgrade restarts each node of a loaded, indexed cluster with this build. The Python client and the backup and restore commands
 // are those of the previous release. Raw calls may fail, because they have deliberate timeouts and also go to a stopped gateway.
@@ -39,22 +46,32 @@ func TestRollingUpgrade(t *testing.T) {
 				checkStage := func(stage string) error {
 					requireIndexedResults(t, api, generator, stage)
 					expectedCount := countApproximateSearches(recorder.GetHistory()) + 20
-					return errors.Join(waitForRecordedInserts(recorder), waitUntil("recorded searches use the index "+stage, func() bool {
+					return errors.Join(waitForRecordedInserts(recorder), waitUntil("recorded searches use the index ("+stage+")", func() bool {
 						return countApproximateSearches(recorder.GetHistory()) >= expectedCount
 					}))
 				}
 				if err := checkStage("before the upgrade"); err != nil {
 					return err
 				}
-				for _, node := range cluster.listNodesInUpgradeOrder() {
-					if err := errors.Join(upgradeNode(t, node), checkStage("after the upgrade of "+node.Name)); err != nil {
-						return err
+				nodes := cluster.listNodesInUpgradeOrder()
+				stages := []upgradeStage{{nodes, harness.GetBinary(t)}}
+				if !hasCatalogue {
+					// The last node keeps the version from rising, so the others can go back.
+					stages = append([]upgradeStage{{nodes[:len(nodes)-1], harness.GetBinary(t)}, {nodes[:len(nodes)-1], previousBinary}}, stages...)
+				}
+				for _, stage := range stages {
+					for _, node := range stage.nodes {
+						if err := errors.Join(node.restartWithBinary(stage.binary), checkStage(node.Name+" runs "+stage.binary)); err != nil {
+							return err
+						}
 					}
 				}
 				return errors.Join(waitForLatestVersion(t, api), checkStage("after the upgrade"))
 			})
+			// A catalogue run ends with a drop under load.
+			dropIndex := slices.IndexFunc(events, func(event Event) bool { return event.Request.Operation == Drop })
 			for _, event := range events {
-				if event.Session != "" {
+				if event.Session != "" && (dropIndex < 0 || event.End < events[dropIndex].Start) {
 					assert.Nil(t, event.Response.Failure, "%s %s at %s", event.Transport, event.Request.Operation, event.Start)
 				}
 			}
@@ -77,7 +94,7 @@ func TestRollingUpgradeBesideADeadLogNode(t *testing.T) {
 		}
 		for _, node := range cluster.listNodesInUpgradeOrder() {
 			if node != deadNode {
-				if err := errors.Join(upgradeNode(t, node), waitForRecordedInserts(recorder)); err != nil {
+				if err := errors.Join(node.restartWithBinary(harness.GetBinary(t)), waitForRecordedInserts(recorder)); err != nil {
 					return err
 				}
 			}
@@ -101,9 +118,9 @@ func (c *devCluster) listNodesInUpgradeOrder() (nodes []*devNode) {
 	return nodes
 }
 
-func upgradeNode(t *testing.T, node *devNode) error {
-	node.Command[0] = harness.GetBinary(t)
-	return errors.Join(node.stopProcess(syscall.SIGTERM), node.startProcess(), node.waitUntilReady())
+func (n *devNode) restartWithBinary(binary string) error {
+	n.Command[0] = binary
+	return errors.Join(n.stopProcess(syscall.SIGTERM), n.startProcess(), n.waitUntilReady())
 }
 
 func waitForLatestVersion(t *testing.T, api *client.Client) error {
