@@ -35,3 +35,16 @@ The data directories of all four releases must still open.
 ## Cost
 
 Users lose rolling upgrades from d25c06e and 0daf24f directly to this build. They can stop the cluster, or go through 362a797c.
+
+## What stays
+
+The writers of segment format 1 and of a bucket without records take a version, which is now always 4 or higher in a node. The simulation and the
+restore and replica models generate a00c133's data with them. Readers of old data stay too, including the filter's alternatives for a second dotted name in one path.
+
+## Checks with the released binaries
+
+| Test in `test/audit` | Result |
+|---|---|
+| `TestRollingUpgradeFromBelowTheMinimumVersionIsRefused` | For each of three releases, a meta and a log node exit with the error, serve again with their old binary, and the stopped cluster then upgrades |
+| `TestRollingUpgradeBesideADeadLogNode` | Writes resume after each restart. This replaces the expected failure of the known issue, which needed a version without clean stops |
+| `TestRollingUpgrade` | It runs under load, with an index, a rollback, and the Python client and the backup commands of 362a797c |

@@ -78,22 +78,6 @@ func TestMetaNodeDoesNotWaitForARemovedPeer(t *testing.T) {
 	cluster.requireIntactValue("meta-0")
 }
 
-func TestMetaNodesAreUpgradedBesideALongDeadPeer(t *testing.T) {
-	t.Parallel()
-	cluster := startMetaCluster(t, devcluster.Config{})
-	cluster.KillNodes("meta-2")
-	cluster.putIntactValue()
-	for _, name := range []string{"meta-0", "meta-1"} {
-		cluster.StopNodes(name)
-		// Earlier releases do not write these fields.
-		for _, field := range []string{"peer_ids", "absent_peers", "learner_endpoints", "checksum"} {
-			cluster.setMemberStateField(name, field, nil)
-		}
-		cluster.launchNodes(name)
-		cluster.requireIntactValue(name)
-	}
-}
-
 func TestRunningMetaNodeDoesNotServeACorruptValue(t *testing.T) {
 	t.Parallel()
 	cluster := startMetaCluster(t, devcluster.Config{})

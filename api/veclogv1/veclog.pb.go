@@ -7,14 +7,15 @@
 package veclogv1
 
 import (
+	reflect "reflect"
+	sync "sync"
+	unsafe "unsafe"
+
 	protoreflect "google.golang.org/protobuf/reflect/protoreflect"
 	protoimpl "google.golang.org/protobuf/runtime/protoimpl"
 	durationpb "google.golang.org/protobuf/types/known/durationpb"
 	structpb "google.golang.org/protobuf/types/known/structpb"
 	timestamppb "google.golang.org/protobuf/types/known/timestamppb"
-	reflect "reflect"
-	sync "sync"
-	unsafe "unsafe"
 )
 
 const (
@@ -2998,7 +2999,7 @@ type Row struct {
 	// 1 to 512 bytes of UTF-8.
 	Key    string    `protobuf:"bytes,1,opt,name=key,proto3" json:"key,omitempty"`
 	Vector []float32 `protobuf:"fixed32,2,rep,packed,name=vector,proto3" json:"vector,omitempty"`
-	// Strings, numbers, booleans, lists and nested objects; at most 16 KiB. Null means absent.
+	// Strings, numbers, booleans, lists and nested objects; at most 16 KiB. A null field is absent, and a null list element is kept.
 	Attributes *structpb.Struct `protobuf:"bytes,3,opt,name=attributes,proto3" json:"attributes,omitempty"`
 	// For gRPC only; JSON has bare integers in attributes. A Struct has only doubles, so attributes holds a 64-bit
 	// integer beyond 2^53 as its nearest double, and this field holds it as a decimal string at the same path.

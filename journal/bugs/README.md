@@ -343,3 +343,5 @@ The [journal](../README.md) has the design decisions.
 | [alias-rollback-during-switch](alias-rollback-during-switch.md) | A rollback during a pending alias switch succeeded without an effect | Fixed |
 | [alias-late-attempt-announces-again](alias-late-attempt-announces-again.md) | An abandoned alias switch without a call ID undid a later rollback | Fixed |
 | [log-large-snapshot-on-full-disk](log-large-snapshot-on-full-disk.md) | A large snapshot stops a follower on a full disk | Open |
+| [null-list-elements](null-list-elements.md) | A list lost its null elements | Fixed |
+| [planted-monotonic-read](planted-monotonic-read.md) | A history checker seemed to miss a read that preceded an earlier one | Disproved |

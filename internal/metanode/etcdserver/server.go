@@ -55,8 +55,6 @@ type Config struct {
 	RegisterServices func(*grpc.Server)
 	// BeforeRaftStart, if set, is called before the member can send a Raft message. It may call only ExcludePeers.
 	BeforeRaftStart func(*Member)
-	// BeforeRevocation, if set, is called when a client asks to revoke a lease.
-	BeforeRevocation func(ctx context.Context, lease int64)
 	// LogOutput, if set, receives etcd's warnings and errors.
 	LogOutput io.Writer
 	// Security applies TLS to both addresses. The caller checks that it permits PeerListenAddress.
@@ -124,7 +122,7 @@ func Start(config Config) (*Member, error) {
 	go member.expireSilentPeerSockets()
 	member.clientServer = v3rpc.Server(server, nil, member.protectOnlyVoter,
 		append(slices.Concat(config.GetServerOptions(), getRemovalOptions()), grpc.InTapHandle(member.admitCall),
-			grpc.ChainUnaryInterceptor(member.verifyResponse, config.reportRevocation), grpc.ChainStreamInterceptor(member.verifyStream))...)
+			grpc.ChainUnaryInterceptor(member.verifyResponse), grpc.ChainStreamInterceptor(member.verifyStream))...)
 	if config.RegisterServices != nil {
 		config.RegisterServices(member.clientServer)
 	}
@@ -151,13 +149,6 @@ func (m *Member) protectOnlyVoter(ctx context.Context, request any, _ *grpc.Unar
 		if !slices.ContainsFunc(m.Server.Cluster().Members(), func(member *membership.Member) bool { return !member.IsLearner && uint64(member.ID) != removal.ID }) {
 			return nil, status.Errorf(codes.FailedPrecondition, "etcd member %x is the only voter", removal.ID)
 		}
-	}
-	return handler(ctx, request)
-}
-
-func (c Config) reportRevocation(ctx context.Context, request any, _ *grpc.UnaryServerInfo, handler grpc.UnaryHandler) (any, error) {
-	if revocation, isRevocation := request.(*etcdserverpb.LeaseRevokeRequest); isRevocation && c.BeforeRevocation != nil {
-		c.BeforeRevocation(ctx, revocation.ID)
 	}
 	return handler(ctx, request)
 }

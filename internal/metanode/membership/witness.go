@@ -122,11 +122,6 @@ func (m *Member) checkWitnessesAnswered(state memberState, voterEndpoints []stri
 	if len(awaitedEndpoints) == 0 || len(silentEndpoints)+1 < getQuorumSize(voterEndpoints) {
 		return nil
 	}
-	// Earlier releases recorded no absences. At the upgrade, voters that have served since their own start confirm the disk instead.
-	servingEndpoints := slices.DeleteFunc(slices.Clone(voterEndpoints), func(endpoint string) bool { return !reports[endpoint].GetVoter() })
-	if state.MemberID != 0 && state.PeerIDs == nil && len(servingEndpoints)+1 >= getQuorumSize(voterEndpoints) {
-		return nil
-	}
 	return fmt.Errorf("the meta nodes at %v may hold the only copy of committed changes: start them, or, if they are lost, run `veclog declare-lost`",
 		awaitedEndpoints)
 }
