@@ -122,7 +122,7 @@ Entries about single bugs have [their own index](bugs/README.md).
 | [search-fixed-cost](search-fixed-cost.md) | A search's cost per shard and per call | Current |
 | [index-search-cost](index-search-cost.md) | Lowering the CPU time of an indexed search | Current |
 | [index-second-entry](index-second-entry.md) | Two entries for each row, and more lists, on large nodes | Current |
-| [search-plan](search-plan.md) | A plan value for each search | Current |
+| [search-plan](search-plan.md) | One mirror set chooses the lists for all | Current |
 | [search-memory](search-memory.md) | Bounding the estimates that a search keeps | Current |
 | [index-files](index-files.md) | Training and index files on flush nodes | Current |
 | [index-build](index-build.md) | Building lists quickly beside live work | Current |
@@ -146,7 +146,10 @@ Entries about single bugs have [their own index](bugs/README.md).
 | [conditional-writes](conditional-writes.md) | Optimistic updates and conditions | Current |
 | [scan-order](scan-order.md) | A scan order that survives rewrites | Current |
 | [grouped-search](grouped-search.md) | Grouped and batched searches | Current |
-| [result-pages](result-pages.md) | Pages that repeat no hit | Current |
+| [result-pages](result-pages.md) | Pages that repeat no hit | Superseded by [page-token](page-token.md) |
+| [page-token](page-token.md) | Pages only by token, and the end of equal results on all mirrors | Current |
+| [query-node-seams](query-node-seams.md) | Interfaces for a second index, and one planner | Current |
+| [search-profile](search-profile.md) | Profiles and the slow-call log | Current |
 | [aliases](aliases.md) | Aliases and scoped keys | Current; switching superseded by [catalog-transactions](catalog-transactions.md) |
 | [catalog-transactions](catalog-transactions.md) | Transactions, expiry and fences for catalog changes | Current |
 | [bulk-transfer](bulk-transfer.md) | Ordered parallel import, and export | Current |

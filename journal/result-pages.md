@@ -1,5 +1,7 @@
 # Pages that repeat no hit
 
+[Pages only by token](page-token.md) supersedes this entry. The stages are deleted.
+
 ## Problem
 
 A page was the tail of one search for `offset + top_k` hits. A deeper search of an index finds neighbors that a shallower one missed, and each pushes

@@ -1,5 +1,7 @@
 # Planning a search once
 
+The plan is now called a probe set. Since [pages need a token](page-token.md), it serves only to save CPU time, and a group of three uses none.
+
 ## Problem
 
 Every called node ordered the lists, sampled them and applied both [stopping rules](index-stopping.md). On 200,000 text embeddings, ordering took 13% of a query

@@ -52,7 +52,7 @@ The [journal](../README.md) has the design decisions.
 | [python-write-after-main-thread](python-write-after-main-thread.md) | A large Python write failed once the main thread had ended | Fixed |
 | [python-request-splitting](python-request-splitting.md) | Python's resend of another client's request wrote its rows again | Fixed |
 | [meta-quarantine-during-replacement](meta-quarantine-during-replacement.md) | A corrupt meta node ended the quorum during a replacement | Fixed |
-| [pages-beside-a-paused-node](pages-beside-a-paused-node.md) | Pages differed beside a paused query node | Fixed |
+| [pages-beside-a-paused-node](pages-beside-a-paused-node.md) | Pages differed beside a paused query node | Superseded by [page-token](../page-token.md) |
 | [backup-new-collections-order](backup-new-collections-order.md) | New collections delayed a short-lived one in every backup pass | Fixed |
 | [edited-tests](edited-tests.md) | Tests that were edited after a failure, and unproven fixes of intermittent failures | Fixed |
 | [ticket-former-target](ticket-former-target.md) | A write ticket sent writes to an alias's former target, or to both | Superseded |
@@ -153,19 +153,19 @@ The [journal](../README.md) has the design decisions.
 | [import-exported-file-gains-column](import-exported-file-gains-column.md) | An export to one file gained an outer partition column | Fixed; for earlier releases by [import-ambiguous-inputs](import-ambiguous-inputs.md) |
 | [import-compressed-export-parts](import-compressed-export-parts.md) | Parts compressed or decompressed after an export were refused | Fixed |
 | [import-metadata-with-nested-vector](import-metadata-with-nested-vector.md) | A manifest with a nested `vector` stopped an import | Fixed |
-| [prefilter-evaluates-all-rows](prefilter-evaluates-all-rows.md) | A costly filter with thousands of matches timed out | Fixed |
+| [prefilter-evaluates-all-rows](prefilter-evaluates-all-rows.md) | A costly filter with thousands of matches timed out | Superseded by [page-token](../page-token.md) |
 | [extension-lost-before-load](extension-lost-before-load.md) | An extension that was collected before its publication | Fixed |
 | [extension-test-threshold](extension-test-threshold.md) | A lost extension that was not replaced, and a test at the drift threshold | Fixed |
-| [selective-filter-timeout](selective-filter-timeout.md) | A selective filter timed out after the fix of its pages | Fixed |
-| [pages-signature-columns](pages-signature-columns.md) | Pages that depended on a mirror's signature columns | Fixed |
-| [pages-after-exact-scan](pages-after-exact-scan.md) | Pages that lost the shared plan | Fixed |
-| [pages-identical-vectors](pages-identical-vectors.md) | Pages among many identical vectors | Fixed |
+| [selective-filter-timeout](selective-filter-timeout.md) | A selective filter timed out after the fix of its pages | Superseded by [page-token](../page-token.md) |
+| [pages-signature-columns](pages-signature-columns.md) | Pages that depended on a mirror's signature columns | Superseded by [page-token](../page-token.md) |
+| [pages-after-exact-scan](pages-after-exact-scan.md) | Pages that lost the shared plan | Superseded by [page-token](../page-token.md) |
+| [pages-identical-vectors](pages-identical-vectors.md) | Pages among many identical vectors | Superseded by [page-token](../page-token.md) |
 | [plan-near-duplicates](plan-near-duplicates.md) | A plan that cut through near-duplicates | Fixed |
 | [few-rows-exact](few-rows-exact.md) | An unfiltered search of 127 rows was not exact | Fixed |
 | [long-signature-names](long-signature-names.md) | A long attribute name stopped retraining | Fixed |
 | [search-by-key-versions](search-by-key-versions.md) | A search by key mixed two versions of its row | Fixed |
 | [relocation-limits](relocation-limits.md) | The wait and the memory of a relocation | Fixed |
-| [pages-across-index-changes](pages-across-index-changes.md) | Pages across a change of the index or the placement; open for `offset` without a token | Fixed |
+| [pages-across-index-changes](pages-across-index-changes.md) | Pages across a change of the index or the placement | Superseded by [page-token](../page-token.md) |
 | [recall-mixed-density](recall-mixed-density.md) | Recall of remote queries, and before the first calibration | Fixed |
 | [query-readiness](query-readiness.md) | A query node was ready without its shards | Fixed |
 | [hung-store-mount](hung-store-mount.md) | A hung mount of the store blocked flush and query nodes | Fixed |
