@@ -345,3 +345,4 @@ The [journal](../README.md) has the design decisions.
 | [log-large-snapshot-on-full-disk](log-large-snapshot-on-full-disk.md) | A large snapshot stops a follower on a full disk | Open |
 | [null-list-elements](null-list-elements.md) | A list lost its null elements | Fixed |
 | [planted-monotonic-read](planted-monotonic-read.md) | A history checker seemed to miss a read that preceded an earlier one | Disproved |
+| [meta-peer-backoff](meta-peer-backoff.md) | The meta nodes had no quorum for a minute after a partition | Fixed |
