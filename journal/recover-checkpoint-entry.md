@@ -28,6 +28,12 @@ A new flush owner adopts a seal that its predecessor uploaded but did not commit
 
 Without a log quorum the seal then stays uncommitted, although it may be the only copy of its rows. The recovery therefore takes such a seal if it reaches further than the logs.
 
+## Without `veclog recover`
+
+The manual's cheaper remedy, an empty node under the lost name, had the same fault. In the simulation the deposed leader won the election with the old disk's vote, and committed its tail (`TestDeposedLeaderIsNotElectedBesideAnOldAndAnEmptyDisk`).
+A replica that restarts after a crash already helps no log to win that is shorter than one which a voter has reported. The latest term in its group's manifests now counts as such a report, so the group waits for `veclog recover`.
+Requiring the index too would only stop a leader whose log is a prefix of the committed one. That leader cannot undo a write, and its refusal of new ones gives the status a more precise message.
+
 ## Limits
 
 A manifest has no entry below feature version 5, and until the shard's next seal after that. For such a shard, a log whose applied position precedes the checkpoint gives no rows, and the report shows that.

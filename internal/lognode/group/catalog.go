@@ -31,7 +31,7 @@ type Catalog struct {
 
 func (t *Catalog) init(host *Host, random *rand.Rand) {
 	t.host, t.random, t.unopened = host, random, map[shard.GroupID]*logstore.Group{}
-	t.checkpoints.checkpoints = map[shard.ID]uint64{}
+	t.checkpoints.checkpoints = map[shard.ID]shardCheckpoint{}
 	t.view.Store(&catalogView{collections: map[uint64]*Collection{}})
 }
 
@@ -209,32 +209,42 @@ func (t *Catalog) FreezeCollection(c *Collection) {
 
 // ObserveManifest lets the log of a shard be truncated through its checkpoint.
 func (t *Catalog) ObserveManifest(id shard.ID, current manifest.Manifest) {
-	if t.checkpoints.advance(id, current.Checkpoint) {
+	if t.checkpoints.advance(id, current.Checkpoint, current.CheckpointEntry.Term) {
 		if g := t.GetCollection(id.Collection).GetGroupOfShard(id.Index); g != nil {
 			g.activate()
 		}
 	}
 }
 
+// shardCheckpoint is a flushed position. term is that of its entry or of an earlier checkpoint's, or 0.
+type shardCheckpoint struct{ position, term uint64 }
+
 // checkpointTable holds the highest checkpoint seen for each shard.
 type checkpointTable struct {
 	mutex       sync.Mutex
-	checkpoints map[shard.ID]uint64
+	checkpoints map[shard.ID]shardCheckpoint
 }
 
 func (t *checkpointTable) get(id shard.ID) uint64 {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
-	return t.checkpoints[id]
+	return t.checkpoints[id].position
 }
 
-// advance reports whether checkpoint is new.
-func (t *checkpointTable) advance(id shard.ID, checkpoint uint64) bool {
+func (t *checkpointTable) getTerm(id shard.ID) uint64 {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
-	isNew := checkpoint > t.checkpoints[id]
+	return t.checkpoints[id].term
+}
+
+// advance reports whether position is new.
+func (t *checkpointTable) advance(id shard.ID, position, term uint64) bool {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	previous := t.checkpoints[id]
+	isNew := position > previous.position
 	if isNew {
-		t.checkpoints[id] = checkpoint
+		t.checkpoints[id] = shardCheckpoint{position, max(term, previous.term)}
 	}
 	return isNew
 }
@@ -242,5 +252,5 @@ func (t *checkpointTable) advance(id shard.ID, checkpoint uint64) bool {
 func (t *checkpointTable) removeCollection(collectionID uint64) {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
-	maps.DeleteFunc(t.checkpoints, func(id shard.ID, _ uint64) bool { return id.Collection == collectionID })
+	maps.DeleteFunc(t.checkpoints, func(id shard.ID, _ shardCheckpoint) bool { return id.Collection == collectionID })
 }

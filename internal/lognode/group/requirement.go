@@ -5,6 +5,7 @@ import (
 
 	"go.etcd.io/raft/v3/raftpb"
 
+	"github.com/gunnarsen-visual/veclog/internal/base/shard"
 	"github.com/gunnarsen-visual/veclog/internal/cluster/rpc/peerpb"
 )
 
@@ -31,6 +32,15 @@ func (h *Host) RequireVerification(collectionIDs []uint64) {
 
 // GetRequirement returns nil for a replica that holds all that it has acknowledged. It may be called from any goroutine.
 func (g *Group) GetRequirement() *peerpb.ReplicaRequirement { return g.requirement.Load() }
+
+// GetFlushedTerm returns the latest term of an entry that a manifest of the group's shards names, or 0. It may be called from any goroutine.
+func (g *Group) GetFlushedTerm() (term uint64) {
+	schema := g.collection.schema
+	for index := g.id.Index; index < schema.ShardCount; index += schema.LogGroupCount {
+		term = max(term, g.host.Catalog.checkpoints.getTerm(shard.ID{Collection: g.id.Collection, Index: index}))
+	}
+	return term
+}
 
 // SetRequirement may be called from any goroutine.
 func (g *Group) SetRequirement(requirement *peerpb.ReplicaRequirement) {
@@ -93,5 +103,5 @@ func ListAwaitedNodes(g *Group) []string {
 	if len(nodes) == 0 {
 		nodes = []string{requirement.LogNode}
 	}
-	return slices.DeleteFunc(nodes, func(node string) bool { return node == g.host.config.Name })
+	return slices.DeleteFunc(nodes, func(node string) bool { return node == "" || node == g.host.config.Name })
 }

@@ -85,7 +85,7 @@ func (v *Verifier) RunStep() {
 	for _, g := range dueGroups {
 		e := v.replicas[g]
 		e.addReports(selectReports(responses, g.GetID(), v.listSourceNodes(g)...))
-		g.SetRequirement(e.deriveRequirement(v.host.GetName(), func(peerName string) bool { return v.isExcluded(g, peerName) }))
+		g.SetRequirement(e.deriveRequirement(v.host.GetName(), g.GetFlushedTerm(), func(peerName string) bool { return v.isExcluded(g, peerName) }))
 	}
 }
 
@@ -144,8 +144,11 @@ func (e *evidence) addReports(reports groupReports) {
 }
 
 // deriveRequirement returns nil once the replica on nodeName has every entry that its acknowledgement may have committed.
-func (e *evidence) deriveRequirement(nodeName string, isExcluded func(peerName string) bool) *peerpb.ReplicaRequirement {
-	memberships, requirement := e.reports.listMemberships(), &peerpb.ReplicaRequirement{}
+//
+// An entry of flushedTerm is committed even if no disk has it any more. A log that ends in an earlier term may be that of a deposed
+// leader, whose last entries would undo flushed writes, so it must not win an election either.
+func (e *evidence) deriveRequirement(nodeName string, flushedTerm uint64, isExcluded func(peerName string) bool) *peerpb.ReplicaRequirement {
+	memberships, requirement := e.reports.listMemberships(), &peerpb.ReplicaRequirement{LogEnd: &peerpb.EntryID{Term: flushedTerm}}
 	if !e.canConfirmExclusions(nodeName, memberships) {
 		isExcluded = func(string) bool { return false }
 	}

@@ -43,32 +43,52 @@ func (c *scriptedCluster) recoverCollection() (shardPlan quorumrecovery.ShardPla
 	return shardPlan
 }
 
+// restartDeposedLeaderBesideOldDisk flushes position 1 without machine 0, whose log has other writes at positions 1 and 2.
+// Machine 1 then returns with an undetected old disk, and machine 2 stays down.
+func (c *scriptedCluster) restartDeposedLeaderBesideOldDisk() {
+	deposed, old, lost := c.machines[0], c.machines[1], c.machines[2]
+	c.AdvanceClock(time.Second)
+	frameCount := len(old.volume.frameEnds)
+	for _, m := range c.machines {
+		m.metadataCutUntil = time.Hour
+	}
+	c.cutUntil[deposed.endpoint][old.endpoint], c.cutUntil[deposed.endpoint][lost.endpoint] = time.Hour, time.Hour
+	c.cutUntil[old.endpoint][deposed.endpoint], c.cutUntil[lost.endpoint][deposed.endpoint] = time.Hour, time.Hour
+	c.sendWrite(deposed, c.createWrite(0))
+	c.sendWrite(deposed, c.createWrite(0))
+	c.flushShard(c.commitWrite(c.createWrite(0)))
+
+	for _, m := range c.machines {
+		m.crash()
+	}
+	clear(c.cutUntil[:])
+	old.lostFrameCount = len(old.volume.frameEnds) - frameCount
+	old.restart(0)
+	deposed.restart(0)
+	c.AdvanceClock(time.Second)
+	harness.CheckCondition(old.volume.hasLostFrames, "the old disk was detected")
+	replicas, err := deposed.node.describeReplicas()
+	harness.CheckNoError(err)
+	harness.CheckCondition(replicas[0].LastPositions[0] >= 2, "the deposed leader's log ends at position %d, expected at least 2", replicas[0].LastPositions[0])
+}
+
 func TestRecoveryDiscardsTheTailOfADeposedLeaderBesideAnOldDisk(t *testing.T) {
 	runScript(t, 1, func(c *scriptedCluster) {
-		deposed, old, lost := c.machines[0], c.machines[1], c.machines[2]
-		c.AdvanceClock(time.Second)
-		frameCount := len(old.volume.frameEnds)
-		for _, m := range c.machines {
-			m.metadataCutUntil = time.Hour
-		}
-		c.cutUntil[deposed.endpoint][old.endpoint], c.cutUntil[deposed.endpoint][lost.endpoint] = time.Hour, time.Hour
-		c.cutUntil[old.endpoint][deposed.endpoint], c.cutUntil[lost.endpoint][deposed.endpoint] = time.Hour, time.Hour
-		c.sendWrite(deposed, c.createWrite(0))
-		c.sendWrite(deposed, c.createWrite(0))
-		c.flushShard(c.commitWrite(c.createWrite(0)))
+		c.restartDeposedLeaderBesideOldDisk()
+		plan := c.recoverCollection()
+		harness.CheckCondition(plan.LastPosition == 1, "the recovery keeps position %d, expected 1", plan.LastPosition)
+	})
+}
 
-		for _, m := range c.machines {
-			m.crash()
-		}
-		clear(c.cutUntil[:])
-		old.lostFrameCount = len(old.volume.frameEnds) - frameCount
-		old.restart(0)
-		deposed.restart(0)
-		c.AdvanceClock(time.Second)
-		harness.CheckCondition(old.volume.hasLostFrames, "the old disk was detected")
-		replicas, err := deposed.node.describeReplicas()
-		harness.CheckNoError(err)
-		harness.CheckCondition(replicas[0].LastPositions[0] >= 2, "the deposed leader's log ends at position %d, expected at least 2", replicas[0].LastPositions[0])
+// An empty node under the lost name ends the wait of the other two. Their leader would commit its tail after the flushed position.
+func TestDeposedLeaderIsNotElectedBesideAnOldAndAnEmptyDisk(t *testing.T) {
+	runScript(t, 1, func(c *scriptedCluster) {
+		c.restartDeposedLeaderBesideOldDisk()
+		c.machines[2].volume = c.createVolume()
+		c.machines[2].restart(0)
+		c.AdvanceClock(5 * time.Second)
+		harness.CheckCondition(c.drawLeader(0) == nil, "the group has a leader that lacks the flushed entry")
+		// The flushed write is all that is left of the acknowledged ones.
 		plan := c.recoverCollection()
 		harness.CheckCondition(plan.LastPosition == 1, "the recovery keeps position %d, expected 1", plan.LastPosition)
 	})

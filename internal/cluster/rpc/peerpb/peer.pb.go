@@ -1335,6 +1335,7 @@ type ReplicaRequirement struct {
 	// The voters whose logs it has yet to learn of. It ignores every message meanwhile.
 	AwaitedNodes []string `protobuf:"bytes,1,rep,name=awaited_nodes,json=awaitedNodes,proto3" json:"awaited_nodes,omitempty"`
 	// The end of the longest log that a voter has reported, and that voter. It helps no shorter log to win an election.
+	// If a manifest names a later term, log_end has that term and the index 0, and log_node is empty.
 	LogEnd        *EntryID `protobuf:"bytes,2,opt,name=log_end,json=logEnd,proto3" json:"log_end,omitempty"`
 	LogNode       string   `protobuf:"bytes,3,opt,name=log_node,json=logNode,proto3" json:"log_node,omitempty"`
 	unknownFields protoimpl.UnknownFields
