@@ -118,6 +118,7 @@ Entries about single bugs have [their own index](bugs/README.md).
 | [index-probing](index-probing.md) | Calibrated limits on a search's depth | Superseded by [index-stopping](index-stopping.md) |
 | [index-stopping](index-stopping.md) | Stopping a search on its own evidence | Current |
 | [index-calibration](index-calibration.md) | How much evidence the searches of a collection need | Current |
+| [recall-feedback](recall-feedback.md) | Raising the effort after a measured miss, calibrating before a scale-out, and training after a misfit | Current |
 | [index-filters](index-filters.md) | Attribute signatures in the lists | Current |
 | [index-speed](index-speed.md) | The profile and roofline of one search | Current |
 | [search-fixed-cost](search-fixed-cost.md) | A search's cost per shard and per call | Current |

@@ -315,7 +315,7 @@ The [journal](../README.md) has the design decisions.
 | [log-revocation-on-slow-disk](log-revocation-on-slow-disk.md) | A slow disk never confirmed a revocation | Fixed |
 | [log-readmission-after-drain](log-readmission-after-drain.md) | A readmission waits for a drained node | Open |
 | [log-election-beside-slow-disk](log-election-beside-slow-disk.md) | A group that needed a slow disk deposed each new leader | Fixed |
-| [recall-outliers-and-dense-cluster](recall-outliers-and-dense-cluster.md) | Recall beside a dense cluster, and of a few long rows under `dot`; open for a dense cluster on 8 or more mirror sets | Open |
+| [recall-outliers-and-dense-cluster](recall-outliers-and-dense-cluster.md) | Recall beside a dense cluster, and of a few long rows under `dot` | Fixed |
 | [test-pause-before-stop](test-pause-before-stop.md) | A test sent a write to a gateway that had not yet stopped | Fixed |
 | [test-alias-retry-age](test-alias-retry-age.md) | A test expected a retry age of zero | Fixed |
 | [log-two-drains-lost-write](log-two-drains-lost-write.md) | After two drains, a drained node confirmed a revoked exclusion | Fixed |
@@ -334,7 +334,8 @@ The [journal](../README.md) has the design decisions.
 | [replaced-log-node-returns](replaced-log-node-returns.md) | A replaced log node took its name back; one delay remains | Open |
 | [log-all-disks-hang](log-all-disks-hang.md) | Strong reads stop if all log disks hang, one after another; no bug | Current |
 | [status-leader-without-metadata](status-leader-without-metadata.md) | The status blamed a flush node for a log leader's broken links | Fixed |
-| [calibration-after-scale-out](calibration-after-scale-out.md) | The calibration was not repeated after a scale-out or an upgrade; open for the minutes until it is | Open |
+| [calibration-after-scale-out](calibration-after-scale-out.md) | The calibration was not repeated after a scale-out or an upgrade | Superseded |
+| [recall-after-normalization](recall-after-normalization.md) | Searches under `dot` missed every neighbor after the rows were normalized | Fixed |
 | [recall-before-calibration](recall-before-calibration.md) | Recall of long rows before the first calibration | Fixed |
 | [filter-timestamp-in-objects](filter-timestamp-in-objects.md) | Equality of objects or computed names compared declared timestamps as text | Fixed |
 | [ticket-clock-sampled-late](ticket-clock-sampled-late.md) | A write was rejected as too old, without a new ticket | Fixed |
