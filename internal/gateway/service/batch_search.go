@@ -67,7 +67,7 @@ func (r *reader) routeBatch(ctx context.Context, request *veclogv1.BatchSearchRe
 	if err := mergeRequirements(request); err != nil {
 		return nil, nil, err
 	}
-	route, err := r.PlanRead(ctx, request)
+	route, err := r.RouteRead(ctx, request)
 	if err != nil {
 		return nil, nil, err
 	}

@@ -28,7 +28,7 @@ type ExportSource struct {
 
 // findExportSource counts the shard's rows, which applies the waits, token checks and hedging of every other read.
 func (r *reader) findExportSource(ctx context.Context, request *veclogv1.ExportShardRequest) (ExportSource, error) {
-	route, err := r.PlanRead(ctx, request)
+	route, err := r.RouteRead(ctx, request)
 	if err != nil {
 		return ExportSource{}, err
 	}

@@ -13,7 +13,7 @@ import (
 type reader struct{ *fanout.Reader }
 
 func (r *reader) countRows(ctx context.Context, request *veclogv1.CountRequest) (*veclogv1.CountResponse, error) {
-	route, err := r.PlanRead(ctx, request)
+	route, err := r.RouteRead(ctx, request)
 	if err != nil {
 		return nil, err
 	}
@@ -39,7 +39,7 @@ func (r *reader) countRows(ctx context.Context, request *veclogv1.CountRequest) 
 }
 
 func (r *reader) getRows(ctx context.Context, request *veclogv1.GetRequest) (*encode.Rows, error) {
-	route, err := r.PlanRead(ctx, request)
+	route, err := r.RouteRead(ctx, request)
 	if err != nil {
 		return nil, err
 	}

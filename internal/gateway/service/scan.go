@@ -75,7 +75,7 @@ func (r *reader) routeScan(ctx context.Context, request *veclogv1.ScanRequest) (
 		// The tokens of this request need not cover those.
 		request.Consistency = fanout.ConsistencyStrong
 	}
-	if route, err = r.PlanRead(ctx, request); err != nil {
+	if route, err = r.RouteRead(ctx, request); err != nil {
 		return nil, cursor, err
 	}
 	if schema := route.Schema; request.Cursor != "" && (cursor.collectionID != schema.Id || cursor.next.Shard >= schema.ShardCount) {

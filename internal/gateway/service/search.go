@@ -36,7 +36,7 @@ type validSearch struct {
 }
 
 func (r *reader) searchRows(ctx context.Context, request *veclogv1.SearchRequest) (*encode.Rows, error) {
-	route, err := r.PlanRead(ctx, request)
+	route, err := r.RouteRead(ctx, request)
 	if err != nil {
 		return nil, err
 	}

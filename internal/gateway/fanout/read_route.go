@@ -64,8 +64,8 @@ func ValidateConsistency(consistency string) error {
 	return nil
 }
 
-// PlanRead resolves the collection of request, and validates its consistency and positions.
-func (r *Reader) PlanRead(ctx context.Context, request Request) (*ReadRoute, error) {
+// RouteRead resolves the collection of request, and validates its consistency and positions.
+func (r *Reader) RouteRead(ctx context.Context, request Request) (*ReadRoute, error) {
 	name, expectedID := request.GetCollection(), ""
 	if pinned, hasExpectedID := request.(interface{ GetExpectedId() string }); hasExpectedID {
 		expectedID = pinned.GetExpectedId()
@@ -93,7 +93,7 @@ func (r *Reader) PlanRead(ctx context.Context, request Request) (*ReadRoute, err
 				return nil, err
 			}
 			if expectedID == "" && state.ResolveName(name).GetId() != schema.Id {
-				return r.PlanRead(ctx, request)
+				return r.RouteRead(ctx, request)
 			} else if state.IsAliasTarget(name, decoded.CollectionID) {
 				continue
 			}
