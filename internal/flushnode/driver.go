@@ -2,6 +2,7 @@ package flushnode
 
 import (
 	"context"
+	"math"
 	"sync"
 	"time"
 
@@ -56,11 +57,7 @@ func (d *epochDriver) run(ctx context.Context) error {
 		case <-ctx.Done():
 			return context.Cause(ctx)
 		}
-		if deadline := d.pollMachine(ctx); deadline.IsZero() {
-			timer.Stop()
-		} else {
-			timer.Reset(time.Until(deadline))
-		}
+		timer.Reset(d.pollMachine(ctx))
 		d.updateSubscription()
 	}
 }
@@ -79,11 +76,11 @@ func (d *epochDriver) sealInheritedRows(ctx context.Context) {
 	}
 }
 
-func (d *epochDriver) pollMachine(ctx context.Context) (deadline time.Time) {
+// pollMachine returns the time until its next call is due. The machine runs on the erasure clock, whose times its manifests store.
+func (d *epochDriver) pollMachine(ctx context.Context) (delay time.Duration) {
 	d.worker.mutex.Lock()
 	defer d.worker.mutex.Unlock()
-	now := time.Now()
-	sealTime := d.sealIfPausedLocked(now)
+	now, sealTime := d.worker.node.clock.Now(), d.sealIfPausedLocked(time.Now())
 	for _, action := range d.machine.Poll(now) {
 		d.actions.Go(func() { d.runAction(ctx, action) })
 	}
@@ -92,10 +89,14 @@ func (d *epochDriver) pollMachine(ctx context.Context) (deadline time.Time) {
 	if d.machine.IsFenced() {
 		d.cancel(metastore.ErrFenced)
 	}
-	if deadline = d.machine.GetDeadline(); deadline.IsZero() || !sealTime.IsZero() && sealTime.Before(deadline) {
-		return sealTime
+	delay = math.MaxInt64
+	if deadline := d.machine.GetDeadline(); !deadline.IsZero() {
+		delay = deadline.Sub(d.worker.node.clock.Now())
 	}
-	return deadline
+	if !sealTime.IsZero() {
+		delay = min(delay, time.Until(sealTime))
+	}
+	return delay
 }
 
 // sealIfPausedLocked returns the time at which it must be called again, or the zero time.
@@ -123,7 +124,7 @@ func (d *epochDriver) runAction(ctx context.Context, action *shardowner.Action) 
 	}
 	w.mutex.Lock()
 	defer w.mutex.Unlock()
-	d.machine.Complete(time.Now(), action, err)
+	d.machine.Complete(w.node.clock.Now(), action, err)
 	d.updateBudgetLocked()
 	w.pollNeeded.Notify()
 }
@@ -175,7 +176,7 @@ func (d *epochDriver) Consume(firstPosition uint64, entry shard.EntryID, r recor
 		w.pollNeeded.Notify()
 		return false
 	}
-	if d.machine.Append(time.Now(), firstPosition, entry, r) {
+	if d.machine.Append(w.node.clock.Now(), firstPosition, entry, r) {
 		w.pollNeeded.Notify()
 	}
 	d.updateBudgetLocked()

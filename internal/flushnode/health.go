@@ -29,7 +29,7 @@ func (n *flushNode) registerHealthReporters() {
 	n.runtime.AddHealthReporter(func(context.Context) *nodepb.NodeHealth {
 		return &nodepb.NodeHealth{
 			Outcomes: []*nodepb.Outcomes{n.failures.GetOutcomes(time.Now(), "flush")}, NewFlushShards: n.listNewShards(),
-			HasLostFailingShards: n.shardHealth.isRetained(time.Now()),
+			HasLostFailingShards: n.shardHealth.isRetained(time.Now()), ErasureDelayNs: int64(n.getErasureDelay()),
 		}
 	})
 }

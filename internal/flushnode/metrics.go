@@ -70,7 +70,7 @@ func (n *flushNode) summarizeManifests() (summary manifestSummary) {
 		summary.maxSegmentCount = max(summary.maxSegmentCount, int64(len(current.Segments)))
 		summary.size += compaction.SumSizes(current.Segments)
 		if oldestDelete := current.Statistics.OldestDeleteUnixMillis; oldestDelete != 0 {
-			summary.oldestDeleteAge = max(summary.oldestDeleteAge, time.Since(time.UnixMilli(oldestDelete)))
+			summary.oldestDeleteAge = max(summary.oldestDeleteAge, n.clock.Now().Sub(time.UnixMilli(oldestDelete)))
 		}
 	}
 	return summary

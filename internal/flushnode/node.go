@@ -19,6 +19,7 @@ import (
 	"github.com/gunnarsen-visual/veclog/internal/cluster/logclient"
 	"github.com/gunnarsen-visual/veclog/internal/cluster/node"
 	"github.com/gunnarsen-visual/veclog/internal/cluster/rpc/flushpb"
+	"github.com/gunnarsen-visual/veclog/internal/flushnode/erasureclock"
 	"github.com/gunnarsen-visual/veclog/internal/flushnode/indexer"
 	"github.com/gunnarsen-visual/veclog/internal/flushnode/shardowner"
 	"github.com/gunnarsen-visual/veclog/internal/flushnode/snapshots"
@@ -45,6 +46,7 @@ type flushNode struct {
 	config            Config
 	runtime           *node.Runtime
 	log               *logclient.Client
+	clock             *erasureclock.Clock
 	environment       shardowner.Environment
 	budget            *memoryBudget
 	encodingBytes     *semaphore.Weighted
@@ -97,6 +99,9 @@ func Run(ctx context.Context, runtime *node.Runtime, config Config) error {
 		workers:           map[shard.ID]*shardWorker{},
 	}
 	defer n.log.Close()
+	if err := n.startErasureClock(ctx); err != nil {
+		return err
+	}
 	n.records = newCheckpointRecorder(n)
 	n.log.ConfigureSubscriptions(logclient.SubscriptionConfig{DeliveryInterval: deliveryInterval})
 	n.registerMetrics()
@@ -120,7 +125,7 @@ func (n *flushNode) serveShards(ctx context.Context) {
 	defer n.goroutines.Wait()
 	workContext, stopWork := context.WithCancel(context.WithoutCancel(ctx))
 	defer stopWork()
-	for _, run := range []func(context.Context){n.followPlacement, n.reduceMemoryPressure, n.removeDroppedCollections, n.sweepHiddenVersions, n.monitorStorage, n.monitorShards, n.monitorLogLinks, n.records.deleteSupersededRecords, n.records.followAliases, n.snapshots.Run} {
+	for _, run := range []func(context.Context){n.followPlacement, n.reduceMemoryPressure, n.removeDroppedCollections, n.sweepHiddenVersions, n.monitorStorage, n.monitorShards, n.monitorLogLinks, n.syncErasureClock, n.records.deleteSupersededRecords, n.records.followAliases, n.snapshots.Run} {
 		n.goroutines.Go(func() { run(workContext) })
 	}
 	<-ctx.Done()

@@ -87,7 +87,7 @@ func (w *shardWorker) runEpoch(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	return newEpochDriver(w, shardowner.New(w.buildMachineConfig(), current, time.Now())).run(ctx)
+	return newEpochDriver(w, shardowner.New(w.buildMachineConfig(), current, w.node.clock.Now())).run(ctx)
 }
 
 func (w *shardWorker) buildMachineConfig() shardowner.Config {

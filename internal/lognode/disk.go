@@ -63,8 +63,8 @@ func (n *logNode) openVerifiedStore(ctx context.Context) error {
 func (n *logNode) openStore() error {
 	directory := filepath.Join(n.runtime.DataDirectory, walDirectoryName)
 	store, err := logstore.Open(logstore.Config{
-		ErasureTime:    n.loadErasureTime(),
-		OnErased:       n.saveErasureTime,
+		ErasureTime:    n.erasureTime.loadTime(),
+		OnErased:       n.erasureTime.setTime,
 		Directory:      directory,
 		FileSystem:     n.config.FileSystem,
 		FileSize:       int64(n.config.FileSize),

@@ -1,6 +1,7 @@
 package lognode
 
 import (
+	"log/slog"
 	"os"
 	"path/filepath"
 	"testing"
@@ -73,4 +74,19 @@ func TestIdleNodeReplacesOverdueFilesAfterItsStart(t *testing.T) {
 		_, err := os.Stat(paths[0])
 		return os.IsNotExist(err)
 	})
+}
+
+func TestErasureKeepsItsAgeAfterTheWallClockIsSetBack(t *testing.T) {
+	const age, step = 11 * time.Hour, 10 * time.Hour
+	file := &erasureTimeFile{directory: t.TempDir(), logger: slog.Default()}
+	file.setTime(time.Now().Add(-age))
+	// To the next process, a clock that was set back looks like files whose times were advanced.
+	for _, name := range []string{erasureFileName, clockFileName} {
+		info, err := os.Stat(filepath.Join(file.directory, name))
+		require.NoError(t, err)
+		require.NoError(t, file.setModificationTime(name, info.ModTime().Add(step)))
+	}
+	for range 2 {
+		require.InDelta(t, age, time.Since(file.loadTime()), float64(time.Hour))
+	}
 }

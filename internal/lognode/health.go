@@ -44,7 +44,7 @@ func (n *logNode) registerHealthChecks() {
 	})
 	n.runtime.AddReadinessCheck(n.checkQuorums)
 	n.runtime.AddHealthReporter(func(ctx context.Context) *nodepb.NodeHealth {
-		return &nodepb.NodeHealth{Disk: measureDisk(ctx, statusProbeInterval)}
+		return &nodepb.NodeHealth{Disk: measureDisk(ctx, statusProbeInterval), ErasureDelayNs: int64(n.store.GetErasureDelay())}
 	})
 	n.runtime.AddHealthReporter(func(ctx context.Context) *nodepb.NodeHealth {
 		return &nodepb.NodeHealth{LogGroups: n.inspectLedGroups(ctx), UnreachableNodes: n.listUnavailablePeers()}

@@ -50,6 +50,8 @@ type logNode struct {
 	// lateCheckMutexes maps a peer's name to the *sync.Mutex of checkDiskWithLatePeer.
 	lateCheckMutexes sync.Map
 	quarantines      quarantineCache
+	erasureTime      erasureTimeFile
+	startTime        time.Time
 }
 
 // Run serves the log role until ctx ends, the disk fails, or another process takes the node's name.
@@ -77,7 +79,8 @@ func Run(ctx context.Context, runtime *node.Runtime, config Config) error {
 }
 
 func newLogNode(runtime *node.Runtime, config *Config) *logNode {
-	n := &logNode{name: runtime.Name, config: config, runtime: runtime, logger: runtime.Logger, started: make(chan struct{})}
+	n := &logNode{name: runtime.Name, config: config, runtime: runtime, logger: runtime.Logger, started: make(chan struct{}), startTime: time.Now()}
+	n.erasureTime = erasureTimeFile{directory: runtime.DataDirectory, logger: n.logger}
 	n.ctx, n.abort = context.WithCancelCause(context.Background())
 	n.host = group.NewHost(group.Config{
 		Name: n.name, WorkerCount: config.WorkerCount, Seed: rand.Uint64(), Logger: n.logger,
@@ -132,6 +135,7 @@ func (n *logNode) serve(ctx context.Context) error {
 	tasks.Go(func() { n.runPeriodically(quarantineCheckInterval, n.deleteExpiredQuarantine) })
 	tasks.Go(func() { n.runPeriodically(verification.StepInterval, n.verifier.RunStep) })
 	tasks.Go(func() { n.runPeriodically(verification.StepInterval, n.excluder.RunStep) })
+	tasks.Go(func() { n.runPeriodically(erasureSaveInterval, n.erasureTime.saveTime) })
 	tasks.Go(n.publishSyncCounters)
 	tasks.Go(n.reportReadiness)
 	select {

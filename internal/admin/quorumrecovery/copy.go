@@ -1,11 +1,9 @@
 package quorumrecovery
 
 import (
-	"cmp"
 	"context"
 	"fmt"
 	"sync"
-	"time"
 
 	"golang.org/x/sync/errgroup"
 
@@ -61,7 +59,7 @@ func (c Cluster) copyShard(ctx context.Context, plan *Plan, index uint32, target
 			return manifest.Manifest{}, err
 		}
 		if uncommitted != nil && uncommitted.End > shardPlan.LastPosition {
-			current = recordPossibleDeletes(current).AppendSeal(*uncommitted)
+			current = current.AppendSeal(*uncommitted)
 			shardPlan = plan.UpdateShard(index, current)
 		}
 	}
@@ -82,15 +80,9 @@ func (c Cluster) copyShard(ctx context.Context, plan *Plan, index uint32, target
 	if err != nil {
 		return manifest.Manifest{}, err
 	}
-	first := recordPossibleDeletes(copied).AppendSeal(seal)
+	first := copied.AppendSeal(seal)
 	first.Version = copied.Version
 	return first, nil
-}
-
-// recordPossibleDeletes returns current with a purge scheduled, because the seal that follows it may hold deletes.
-func recordPossibleDeletes(current manifest.Manifest) manifest.Manifest {
-	current.Statistics.OldestDeleteUnixMillis = cmp.Or(current.Statistics.OldestDeleteUnixMillis, time.Now().UnixMilli())
-	return current
 }
 
 // visitLog visits the shard's rows after afterPosition, through the record that holds source.LastPosition.

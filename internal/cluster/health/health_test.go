@@ -119,6 +119,8 @@ func TestSingleProblems(t *testing.T) {
 		{"only meta voter with other endpoints", "^the only meta voter, meta-0, lists a:1, b:2 in .*next start waits", Warning, func(c *testCluster) {
 			c.getNode("meta-0").Report.SilentMetaEndpoints = []string{"a:1", "b:2"}
 		}},
+		{"overdue WAL file", "^log-1 has missed an erasure deadline by 2h0m0s.*free space on its disk$", Warning,
+			func(c *testCluster) { c.getNode("log-1").Report.ErasureDelayNs = int64(2 * time.Hour) }},
 		{"stopped flush node", "^node flush-0 .*do not reach the object store.*inserts are refused.*5 of 5 Insert calls", Critical,
 			func(c *testCluster) { c.stopNodes("flush-0") }},
 		{"hung idle disk", "^node log-2 has a slow or hung disk.* 3s.*2 of 3 replicas", Warning,

@@ -197,9 +197,17 @@ func (d *diagnosis) addVoterCountImpacts(metaNodeNames []string) {
 	}
 }
 
-// addErasureImpacts reports a setting of the bucket, which is no fault of a node.
+// addErasureImpacts reports why deleted rows are still stored. The node keeps serving, so neither cause is a fault of it.
 func (d *diagnosis) addErasureImpacts() {
 	for _, node := range d.Nodes {
+		if delay := time.Duration(node.Report.GetErasureDelayNs()); delay > 0 {
+			description := "deleted rows stay in the object store; repair any corrupt segment or failing request, or else add flush nodes"
+			if node.Role == metapb.RoleLog {
+				description = "deleted rows may stay in its WAL; free space on its disk"
+			}
+			cause := fmt.Sprintf("%s has missed an erasure deadline by %s", node.Name, delay.Round(time.Minute))
+			addImpact(d.explainBy(nil, cause, node.Name), impact{description: description})
+		}
 		if refusal := node.Report.GetVersionErasureError(); refusal != "" {
 			addImpact(d.explainBy(nil, node.Name+" cannot erase object versions: "+refusal, node.Name), impact{
 				description: "deleted rows stay in the bucket if it is versioned; erasure needs s3:GetBucketVersioning, s3:ListBucketVersions, s3:DeleteObjectVersion and no Object Lock",

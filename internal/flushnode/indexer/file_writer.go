@@ -240,7 +240,7 @@ func (w *fileWriter) sweepIfDue(ctx context.Context, current manifest.Manifest) 
 		delay := c.GracePeriod
 		if s.readState.Version == 0 {
 			// A change of owner does not extend the deadline of the files that were retired before it.
-			delay = min(delay, time.Until(current.Statistics.Erasure.GetGarbageDeadline(c.GracePeriod)))
+			delay = min(delay, current.Statistics.Erasure.GetGarbageDeadline(c.GracePeriod).Sub(c.ReadErasureClock()))
 		}
 		s.readState, s.isIdle, s.dueTime = current, false, time.Now().Add(delay)
 	}

@@ -101,7 +101,8 @@ func (f *fixture) startNode(changes ...func(*Config)) *testNode {
 	store, err := objectstore.Open(f.storeURL, injector)
 	require.NoError(f.t, err)
 	config := Config{
-		NodeName: testNodeName, Store: store, Catalog: f.Catalog, Metadata: f.Store, Logger: slog.New(slog.DiscardHandler), Faults: injector,
+		ReadErasureClock: time.Now,
+		NodeName:         testNodeName, Store: store, Catalog: f.Catalog, Metadata: f.Store, Logger: slog.New(slog.DiscardHandler), Faults: injector,
 		SealCollection: func(context.Context, *metapb.Collection) error { return nil },
 		ReportFailure: func(ctx context.Context, operation, subject string, err error) {
 			if ctx.Err() == nil && node.failureCount.Add(1) <= 5 {

@@ -56,6 +56,8 @@ type Config struct {
 	Metadata Metadata
 	// SealCollection returns once the collection's acknowledged writes are in committed segments.
 	SealCollection func(context.Context, *metapb.Collection) error
+	// ReadErasureClock returns the time that the deadlines of manifests refer to.
+	ReadErasureClock func() time.Time
 	// ReportFailure receives each failed attempt.
 	ReportFailure func(ctx context.Context, operation, subject string, err error)
 	Logger        *slog.Logger

@@ -51,7 +51,7 @@ func (m *Machine) resumeGarbageCollection(now time.Time) {
 	m.garbage.newestGarbageMillis = min(cmp.Or(m.manifest.Statistics.Erasure.NewestGarbageUnixMillis, now.UnixMilli()), now.UnixMilli())
 	if erasure := m.manifest.Statistics.Erasure; erasure.OldestGarbageUnixMillis != 0 {
 		if erasure.OldestGarbageUnixMillis > now.UnixMilli() {
-			// A wall clock that was ahead would make each later owner restart the wait.
+			// A time from a clock that was ahead would make each later owner restart the wait.
 			erasure.OldestGarbageUnixMillis, m.commitRequested = now.UnixMilli(), true
 		}
 		m.garbage.laterGarbageMillis, m.garbage.inheritedDeadline = erasure.OldestGarbageUnixMillis, erasure.GetGarbageDeadline(m.config.Garbage.GracePeriod)

@@ -1,6 +1,7 @@
 package shardowner
 
 import (
+	"cmp"
 	"time"
 
 	"github.com/gunnarsen-visual/veclog/internal/format/manifest"
@@ -33,7 +34,7 @@ func (m *Machine) resumePurge(now time.Time) {
 	if c.isPurging() && erasure.PurgePosition < erasure.PurgeEnd {
 		c.rewrites = []compaction.Range{{Start: erasure.PurgePosition, End: erasure.PurgeEnd}}
 	}
-	// Earlier releases scheduled no purge for replaced rows.
+	// A recovery schedules no purge for the seal that it adds, and earlier releases scheduled none for replaced rows.
 	if c.lastSealEnd = checkpoint; erasure.PurgeEnd < checkpoint && c.statistics.OldestDeleteUnixMillis == 0 {
 		c.recordSeal(now, checkpoint)
 		m.commitRequested = true
@@ -72,9 +73,9 @@ func (m *Machine) planPurge(now time.Time) {
 		}
 		erasure.PurgeStartUnixMillis, erasure.PurgePosition, m.commitRequested = 0, 0, true
 	}
-	if c.statistics.OldestDeleteUnixMillis > now.UnixMilli() {
-		// A wall clock that was ahead would delay the purge by its error.
-		c.statistics.OldestDeleteUnixMillis, m.commitRequested = now.UnixMilli(), true
+	if c.statistics.OldestDeleteUnixMillis > max(now.UnixMilli(), 0) {
+		// The time comes from another clock, as after a restore from another cluster, so the write can have any age.
+		c.statistics.OldestDeleteUnixMillis, m.commitRequested = now.Add(-m.config.Compaction.PurgeDelay).UnixMilli(), true
 	}
 	// The time in the committed manifest, unlike that in c.statistics, refers to a write at or below the checkpoint.
 	oldestWrite := m.manifest.Statistics.OldestDeleteUnixMillis
@@ -83,4 +84,15 @@ func (m *Machine) planPurge(now time.Time) {
 		erasure.PurgeEnd, erasure.PurgeStartUnixMillis = m.manifest.Checkpoint, now.UnixMilli()
 		c.rewrites = []compaction.Range{{End: erasure.PurgeEnd}}
 	}
+}
+
+// GetErasureDelay returns for how long a purge, or the deletion of a replaced segment, has been due. It is 0 if neither is.
+func (m *Machine) GetErasureDelay(now time.Time) (delay time.Duration) {
+	if oldestWrite := m.manifest.Statistics.OldestDeleteUnixMillis; oldestWrite != 0 {
+		delay = max(delay, now.Sub(time.UnixMilli(oldestWrite).Add(m.config.Compaction.PurgeDelay)))
+	}
+	if oldestGarbage := cmp.Or(m.garbage.coveredGarbageMillis, m.garbage.laterGarbageMillis); oldestGarbage != 0 {
+		delay = max(delay, now.Sub(manifest.Erasure{OldestGarbageUnixMillis: oldestGarbage}.GetGarbageDeadline(m.config.Garbage.GracePeriod)))
+	}
+	return delay
 }

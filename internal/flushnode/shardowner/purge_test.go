@@ -8,7 +8,6 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/gunnarsen-visual/veclog/internal/base/knownbug"
 	"github.com/gunnarsen-visual/veclog/internal/format/manifest"
 	"github.com/gunnarsen-visual/veclog/internal/storage/objectstore"
 )
@@ -209,12 +208,30 @@ func TestReplacedRowIsErasedAfterAnOwnerWhoseWallClockWasAhead(t *testing.T) {
 	}
 }
 
-func TestNewOwnerWhoseWallClockIsAheadKeepsTheGracePeriod(t *testing.T) {
-	f := newCompactingFixture(t, 1)
+func TestWriteWithATimeInTheFutureIsPurgedAtOnce(t *testing.T) {
+	f := newCompactingFixture(t, 24)
 	m := f.fenceShard()
 	f.sealMarkedRow(m, "a", "replaced")
 	f.sealKeys(m, "a")
+	f.advanceClock(m, f.config.Compaction.PurgeDelay-time.Hour)
 	require.True(t, f.isTextStored("replaced"))
-	f.advanceClock(f.replaceOwnerWithSkew(m, 2*f.config.Garbage.GracePeriod), time.Second)
-	knownbug.ExpectFailure(t, func(t require.TestingT) { require.True(t, f.isTextStored("replaced")) })
+	f.advanceClock(f.replaceOwnerWithSkew(m, -365*24*time.Hour), time.Hour)
+	require.False(t, f.isTextStored("replaced"))
+}
+
+func TestErasureDelayCoversThePurgeAndTheDeletion(t *testing.T) {
+	f := newCompactingFixture(t, 24)
+	m := f.fenceShard()
+	f.sealMarkedRow(m, "a", "replaced")
+	f.sealKeys(m, "a")
+	dueTime := time.UnixMilli(f.committed.Statistics.OldestDeleteUnixMillis).Add(f.config.Compaction.PurgeDelay)
+	require.Zero(t, m.GetErasureDelay(dueTime))
+	require.Equal(t, time.Hour, m.GetErasureDelay(dueTime.Add(time.Hour)), "the purge has not run")
+
+	f.advanceClock(m, dueTime.Sub(f.now))
+	require.Zero(t, f.committed.Statistics.OldestDeleteUnixMillis)
+	require.Equal(t, time.Hour-2*f.config.Garbage.GracePeriod, m.GetErasureDelay(dueTime.Add(time.Hour)), "the replaced segment is stored")
+	f.advanceClock(m, 2*f.config.Garbage.GracePeriod)
+	require.False(t, f.isTextStored("replaced"))
+	require.Zero(t, m.GetErasureDelay(dueTime.Add(time.Hour)))
 }

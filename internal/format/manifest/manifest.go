@@ -52,7 +52,8 @@ type Manifest struct {
 	Statistics      Statistics
 }
 
-// Statistics schedule compaction. They are stored so that a new owner need not scan the shard.
+// Statistics schedule compaction. They are stored so that a new owner need not scan the shard. Their times are those of
+// the flush nodes' erasure clock.
 type Statistics struct {
 	// OldestDeleteUnixMillis is when the earliest write was sealed whose deleted or replaced row may still have bytes
 	// in the segments. It is zero if there is none.

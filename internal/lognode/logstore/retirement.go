@@ -12,6 +12,9 @@ const retirementInterval = 6 * time.Hour
 // fileRemovalDelay allows the WAL to remove the released files.
 const fileRemovalDelay = time.Minute
 
+// maxReleaseDelay is the time within which the overdue files are released if the disk has space for their live records.
+const maxReleaseDelay = 5 * time.Minute
+
 // startTruncationDelay is the time after a start within which the groups truncate the entries that were sealed before it.
 const startTruncationDelay = 3 * time.Minute
 
@@ -51,7 +54,8 @@ func newRetirementSchedule(config Config) *retirementSchedule {
 func (r *retirementSchedule) advance(s *Store) (overdueEnd uint32) {
 	if s.GetUsage().FirstFile < r.overdue.end {
 		r.releaseTime = time.Now()
-	} else if r.onErased != nil && !r.overdue.time.Before(r.truncationTime) && time.Since(r.releaseTime) > fileRemovalDelay {
+		s.overdueSince.CompareAndSwap(nil, new(r.releaseTime))
+	} else if s.overdueSince.Store(nil); r.onErased != nil && !r.overdue.time.Before(r.truncationTime) && time.Since(r.releaseTime) > fileRemovalDelay {
 		r.onErased(r.overdue.time)
 		r.overdue = retirement{}
 	}
@@ -65,4 +69,12 @@ func (r *retirementSchedule) advance(s *Store) (overdueEnd uint32) {
 		}
 	}
 	return r.overdue.end
+}
+
+// GetErasureDelay returns for how long the WAL has kept an overdue file, or 0 unless that exceeds maxReleaseDelay.
+func (s *Store) GetErasureDelay() time.Duration {
+	if since := s.overdueSince.Load(); since != nil && time.Since(*since) > maxReleaseDelay {
+		return time.Since(*since)
+	}
+	return 0
 }

@@ -11,7 +11,6 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/gunnarsen-visual/veclog/internal/base/knownbug"
 	"github.com/gunnarsen-visual/veclog/internal/lognode/wal"
 	"github.com/gunnarsen-visual/veclog/internal/lognode/wal/crashfs"
 )
@@ -127,17 +126,32 @@ func TestTruncatedEntryLeavesAFullDiskThroughTheSpareFiles(t *testing.T) {
 	})
 }
 
-func TestTruncatedEntryLeavesADiskThatIsFullOfUnsealedEntries(t *testing.T) {
+// The live entries have no safe place to go, so the file that also holds the truncated entry must stay.
+func TestDiskThatIsFullOfUnsealedEntriesReportsItsErasureDelay(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		const liveEntryCount = 6
 		fileSystem, group := fillDisk(t, liveEntryCount)
-		time.Sleep(2 * retirementInterval)
-		isOnDisk := isTextOnDisk(t, fileSystem, "erased")
-		knownbug.ExpectFailure(t, func(t require.TestingT) { require.False(t, isOnDisk) })
+		require.Zero(t, group.store.GetErasureDelay())
+		time.Sleep(2*retirementInterval + 2*maxReleaseDelay)
+		require.True(t, isTextOnDisk(t, fileSystem, "erased"))
+		require.Greater(t, group.store.GetErasureDelay(), maxReleaseDelay)
 
 		require.NoError(t, group.Truncate(liveEntryCount, nil, nil))
 		time.Sleep(time.Minute)
 		require.False(t, isTextOnDisk(t, fileSystem, "erased"), "the overdue erasure follows the seal")
+		fileSystem.SetCapacity(100 * testFileSize)
+		time.Sleep(time.Minute)
+		require.Zero(t, group.store.GetErasureDelay())
+	})
+}
+
+func TestIdleStoreReportsNoErasureDelay(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		store := openStore(t, Config{FileSystem: crashfs.New()})
+		appendAndWait(t, createGroup(t, store, 0), newEntry(1, 1, "retained"))
+		for start := time.Now(); time.Since(start) < 3*retirementInterval; time.Sleep(time.Minute) {
+			require.Zero(t, store.GetErasureDelay())
+		}
 	})
 }
 

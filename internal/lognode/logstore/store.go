@@ -61,6 +61,8 @@ type Store struct {
 	reclaimer sync.WaitGroup
 
 	isReclamationAllowed atomic.Bool
+	// overdueSince is nil unless the WAL has a file that is overdue for erasure.
+	overdueSince atomic.Pointer[time.Time]
 
 	liveBytes, entryCount, copiedBytes atomic.Int64
 

@@ -225,6 +225,86 @@ func (*RecordCheckpointsResponse) Descriptor() ([]byte, []int) {
 	return file_internal_cluster_rpc_flushpb_flush_proto_rawDescGZIP(), []int{3}
 }
 
+type ReadErasureClockRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ReadErasureClockRequest) Reset() {
+	*x = ReadErasureClockRequest{}
+	mi := &file_internal_cluster_rpc_flushpb_flush_proto_msgTypes[4]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ReadErasureClockRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ReadErasureClockRequest) ProtoMessage() {}
+
+func (x *ReadErasureClockRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_cluster_rpc_flushpb_flush_proto_msgTypes[4]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ReadErasureClockRequest.ProtoReflect.Descriptor instead.
+func (*ReadErasureClockRequest) Descriptor() ([]byte, []int) {
+	return file_internal_cluster_rpc_flushpb_flush_proto_rawDescGZIP(), []int{4}
+}
+
+type ReadErasureClockResponse struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	TimeUnixNs    int64                  `protobuf:"varint,1,opt,name=time_unix_ns,json=timeUnixNs,proto3" json:"time_unix_ns,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ReadErasureClockResponse) Reset() {
+	*x = ReadErasureClockResponse{}
+	mi := &file_internal_cluster_rpc_flushpb_flush_proto_msgTypes[5]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ReadErasureClockResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ReadErasureClockResponse) ProtoMessage() {}
+
+func (x *ReadErasureClockResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_cluster_rpc_flushpb_flush_proto_msgTypes[5]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ReadErasureClockResponse.ProtoReflect.Descriptor instead.
+func (*ReadErasureClockResponse) Descriptor() ([]byte, []int) {
+	return file_internal_cluster_rpc_flushpb_flush_proto_rawDescGZIP(), []int{5}
+}
+
+func (x *ReadErasureClockResponse) GetTimeUnixNs() int64 {
+	if x != nil {
+		return x.TimeUnixNs
+	}
+	return 0
+}
+
 var File_internal_cluster_rpc_flushpb_flush_proto protoreflect.FileDescriptor
 
 const file_internal_cluster_rpc_flushpb_flush_proto_rawDesc = "" +
@@ -240,10 +320,15 @@ const file_internal_cluster_rpc_flushpb_flush_proto_rawDesc = "" +
 	"\rcollection_id\x18\x01 \x01(\x06R\fcollectionId\x12 \n" +
 	"\vcheckpoints\x18\x02 \x03(\x04R\vcheckpoints\x12(\n" +
 	"\x10complete_unix_ms\x18\x03 \x01(\x03R\x0ecompleteUnixMs\"\x1b\n" +
-	"\x19RecordCheckpointsResponse2\xac\x01\n" +
+	"\x19RecordCheckpointsResponse\"\x19\n" +
+	"\x17ReadErasureClockRequest\"<\n" +
+	"\x18ReadErasureClockResponse\x12 \n" +
+	"\ftime_unix_ns\x18\x01 \x01(\x03R\n" +
+	"timeUnixNs2\x8f\x02\n" +
 	"\x05Flush\x12=\n" +
 	"\x04Seal\x12\x19.veclog.flush.SealRequest\x1a\x1a.veclog.flush.SealResponse\x12d\n" +
-	"\x11RecordCheckpoints\x12&.veclog.flush.RecordCheckpointsRequest\x1a'.veclog.flush.RecordCheckpointsResponseBAZ?github.com/gunnarsen-visual/veclog/internal/cluster/rpc/flushpbb\x06proto3"
+	"\x11RecordCheckpoints\x12&.veclog.flush.RecordCheckpointsRequest\x1a'.veclog.flush.RecordCheckpointsResponse\x12a\n" +
+	"\x10ReadErasureClock\x12%.veclog.flush.ReadErasureClockRequest\x1a&.veclog.flush.ReadErasureClockResponseBAZ?github.com/gunnarsen-visual/veclog/internal/cluster/rpc/flushpbb\x06proto3"
 
 var (
 	file_internal_cluster_rpc_flushpb_flush_proto_rawDescOnce sync.Once
@@ -257,20 +342,24 @@ func file_internal_cluster_rpc_flushpb_flush_proto_rawDescGZIP() []byte {
 	return file_internal_cluster_rpc_flushpb_flush_proto_rawDescData
 }
 
-var file_internal_cluster_rpc_flushpb_flush_proto_msgTypes = make([]protoimpl.MessageInfo, 4)
+var file_internal_cluster_rpc_flushpb_flush_proto_msgTypes = make([]protoimpl.MessageInfo, 6)
 var file_internal_cluster_rpc_flushpb_flush_proto_goTypes = []any{
 	(*SealRequest)(nil),               // 0: veclog.flush.SealRequest
 	(*SealResponse)(nil),              // 1: veclog.flush.SealResponse
 	(*RecordCheckpointsRequest)(nil),  // 2: veclog.flush.RecordCheckpointsRequest
 	(*RecordCheckpointsResponse)(nil), // 3: veclog.flush.RecordCheckpointsResponse
+	(*ReadErasureClockRequest)(nil),   // 4: veclog.flush.ReadErasureClockRequest
+	(*ReadErasureClockResponse)(nil),  // 5: veclog.flush.ReadErasureClockResponse
 }
 var file_internal_cluster_rpc_flushpb_flush_proto_depIdxs = []int32{
 	0, // 0: veclog.flush.Flush.Seal:input_type -> veclog.flush.SealRequest
 	2, // 1: veclog.flush.Flush.RecordCheckpoints:input_type -> veclog.flush.RecordCheckpointsRequest
-	1, // 2: veclog.flush.Flush.Seal:output_type -> veclog.flush.SealResponse
-	3, // 3: veclog.flush.Flush.RecordCheckpoints:output_type -> veclog.flush.RecordCheckpointsResponse
-	2, // [2:4] is the sub-list for method output_type
-	0, // [0:2] is the sub-list for method input_type
+	4, // 2: veclog.flush.Flush.ReadErasureClock:input_type -> veclog.flush.ReadErasureClockRequest
+	1, // 3: veclog.flush.Flush.Seal:output_type -> veclog.flush.SealResponse
+	3, // 4: veclog.flush.Flush.RecordCheckpoints:output_type -> veclog.flush.RecordCheckpointsResponse
+	5, // 5: veclog.flush.Flush.ReadErasureClock:output_type -> veclog.flush.ReadErasureClockResponse
+	3, // [3:6] is the sub-list for method output_type
+	0, // [0:3] is the sub-list for method input_type
 	0, // [0:0] is the sub-list for extension type_name
 	0, // [0:0] is the sub-list for extension extendee
 	0, // [0:0] is the sub-list for field type_name
@@ -287,7 +376,7 @@ func file_internal_cluster_rpc_flushpb_flush_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_cluster_rpc_flushpb_flush_proto_rawDesc), len(file_internal_cluster_rpc_flushpb_flush_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   4,
+			NumMessages:   6,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -21,6 +21,7 @@ const _ = grpc.SupportPackageIsVersion9
 const (
 	Flush_Seal_FullMethodName              = "/veclog.flush.Flush/Seal"
 	Flush_RecordCheckpoints_FullMethodName = "/veclog.flush.Flush/RecordCheckpoints"
+	Flush_ReadErasureClock_FullMethodName  = "/veclog.flush.Flush/ReadErasureClock"
 )
 
 // FlushClient is the client API for Flush service.
@@ -34,6 +35,8 @@ type FlushClient interface {
 	Seal(ctx context.Context, in *SealRequest, opts ...grpc.CallOption) (*SealResponse, error)
 	// Stores a checkpoint record in the bucket. Any flush node can. It requires feature version 2.
 	RecordCheckpoints(ctx context.Context, in *RecordCheckpointsRequest, opts ...grpc.CallOption) (*RecordCheckpointsResponse, error)
+	// Returns the node's erasure clock, for a flush node that is starting. A node below feature version 5 does not implement it.
+	ReadErasureClock(ctx context.Context, in *ReadErasureClockRequest, opts ...grpc.CallOption) (*ReadErasureClockResponse, error)
 }
 
 type flushClient struct {
@@ -64,6 +67,16 @@ func (c *flushClient) RecordCheckpoints(ctx context.Context, in *RecordCheckpoin
 	return out, nil
 }
 
+func (c *flushClient) ReadErasureClock(ctx context.Context, in *ReadErasureClockRequest, opts ...grpc.CallOption) (*ReadErasureClockResponse, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(ReadErasureClockResponse)
+	err := c.cc.Invoke(ctx, Flush_ReadErasureClock_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
 // FlushServer is the server API for Flush service.
 // All implementations must embed UnimplementedFlushServer
 // for forward compatibility.
@@ -75,6 +88,8 @@ type FlushServer interface {
 	Seal(context.Context, *SealRequest) (*SealResponse, error)
 	// Stores a checkpoint record in the bucket. Any flush node can. It requires feature version 2.
 	RecordCheckpoints(context.Context, *RecordCheckpointsRequest) (*RecordCheckpointsResponse, error)
+	// Returns the node's erasure clock, for a flush node that is starting. A node below feature version 5 does not implement it.
+	ReadErasureClock(context.Context, *ReadErasureClockRequest) (*ReadErasureClockResponse, error)
 	mustEmbedUnimplementedFlushServer()
 }
 
@@ -90,6 +105,9 @@ func (UnimplementedFlushServer) Seal(context.Context, *SealRequest) (*SealRespon
 }
 func (UnimplementedFlushServer) RecordCheckpoints(context.Context, *RecordCheckpointsRequest) (*RecordCheckpointsResponse, error) {
 	return nil, status.Error(codes.Unimplemented, "method RecordCheckpoints not implemented")
+}
+func (UnimplementedFlushServer) ReadErasureClock(context.Context, *ReadErasureClockRequest) (*ReadErasureClockResponse, error) {
+	return nil, status.Error(codes.Unimplemented, "method ReadErasureClock not implemented")
 }
 func (UnimplementedFlushServer) mustEmbedUnimplementedFlushServer() {}
 func (UnimplementedFlushServer) testEmbeddedByValue()               {}
@@ -148,6 +166,24 @@ func _Flush_RecordCheckpoints_Handler(srv interface{}, ctx context.Context, dec 
 	return interceptor(ctx, in, info, handler)
 }
 
+func _Flush_ReadErasureClock_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(ReadErasureClockRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(FlushServer).ReadErasureClock(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Flush_ReadErasureClock_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(FlushServer).ReadErasureClock(ctx, req.(*ReadErasureClockRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
 // Flush_ServiceDesc is the grpc.ServiceDesc for Flush service.
 // It's only intended for direct use with grpc.RegisterService,
 // and not to be introspected or modified (even as a copy)
@@ -162,6 +198,10 @@ var Flush_ServiceDesc = grpc.ServiceDesc{
 		{
 			MethodName: "RecordCheckpoints",
 			Handler:    _Flush_RecordCheckpoints_Handler,
+		},
+		{
+			MethodName: "ReadErasureClock",
+			Handler:    _Flush_ReadErasureClock_Handler,
 		},
 	},
 	Streams:  []grpc.StreamDesc{},

@@ -264,6 +264,8 @@ type NodeHealth struct {
 	VersionErasureError string `protobuf:"bytes,34,opt,name=version_erasure_error,json=versionErasureError,proto3" json:"version_erasure_error,omitempty"`
 	// A flush node has lost shards whose operations failed, and does not ask for shards yet.
 	HasLostFailingShards bool `protobuf:"varint,35,opt,name=has_lost_failing_shards,json=hasLostFailingShards,proto3" json:"has_lost_failing_shards,omitempty"`
+	// Set by a flush or log node that keeps deleted or replaced rows well past their deadline: the time since that deadline.
+	ErasureDelayNs int64 `protobuf:"varint,36,opt,name=erasure_delay_ns,json=erasureDelayNs,proto3" json:"erasure_delay_ns,omitempty"`
 	// Set by a meta node: the voters of its etcd cluster.
 	EtcdVoterCount uint32 `protobuf:"varint,40,opt,name=etcd_voter_count,json=etcdVoterCount,proto3" json:"etcd_voter_count,omitempty"`
 	// Set by a meta node that is the only voter: those of its --meta-endpoints that do not answer, for which its next start would wait.
@@ -391,6 +393,13 @@ func (x *NodeHealth) GetHasLostFailingShards() bool {
 		return x.HasLostFailingShards
 	}
 	return false
+}
+
+func (x *NodeHealth) GetErasureDelayNs() int64 {
+	if x != nil {
+		return x.ErasureDelayNs
+	}
+	return 0
 }
 
 func (x *NodeHealth) GetEtcdVoterCount() uint32 {
@@ -821,7 +830,7 @@ const file_internal_cluster_rpc_nodepb_node_proto_rawDesc = "" +
 	"\x12GetMetricsResponse\x12\x1a\n" +
 	"\bfamilies\x18\x01 \x03(\fR\bfamilies\x124\n" +
 	"\x16anonymous_memory_bytes\x18\x02 \x01(\x04R\x14anonymousMemoryBytes\"\x12\n" +
-	"\x10GetHealthRequest\"\xfd\x05\n" +
+	"\x10GetHealthRequest\"\xa7\x06\n" +
 	"\n" +
 	"NodeHealth\x12\x1d\n" +
 	"\n" +
@@ -840,6 +849,7 @@ const file_internal_cluster_rpc_nodepb_node_proto_rawDesc = "" +
 	"\x11awaited_log_nodes\x18\x14 \x03(\tR\x0fawaitedLogNodes\x122\n" +
 	"\x15version_erasure_error\x18\" \x01(\tR\x13versionErasureError\x125\n" +
 	"\x17has_lost_failing_shards\x18# \x01(\bR\x14hasLostFailingShards\x12(\n" +
+	"\x10erasure_delay_ns\x18$ \x01(\x03R\x0eerasureDelayNs\x12(\n" +
 	"\x10etcd_voter_count\x18( \x01(\rR\x0eetcdVoterCount\x122\n" +
 	"\x15silent_meta_endpoints\x18) \x03(\tR\x13silentMetaEndpoints\"D\n" +
 	"\aShardID\x12#\n" +

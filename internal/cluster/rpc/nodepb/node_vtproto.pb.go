@@ -130,6 +130,7 @@ func (m *NodeHealth) CloneVT() *NodeHealth {
 	r.ObjectStore = m.ObjectStore.CloneVT()
 	r.VersionErasureError = m.VersionErasureError
 	r.HasLostFailingShards = m.HasLostFailingShards
+	r.ErasureDelayNs = m.ErasureDelayNs
 	r.EtcdVoterCount = m.EtcdVoterCount
 	if rhs := m.UnreachableNodes; rhs != nil {
 		tmpContainer := make([]string, len(rhs))
@@ -519,6 +520,9 @@ func (this *NodeHealth) EqualVT(that *NodeHealth) bool {
 		return false
 	}
 	if this.HasLostFailingShards != that.HasLostFailingShards {
+		return false
+	}
+	if this.ErasureDelayNs != that.ErasureDelayNs {
 		return false
 	}
 	if this.EtcdVoterCount != that.EtcdVoterCount {
@@ -969,6 +973,13 @@ func (m *NodeHealth) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		dAtA[i] = 0x2
 		i--
 		dAtA[i] = 0xc0
+	}
+	if m.ErasureDelayNs != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ErasureDelayNs))
+		i--
+		dAtA[i] = 0x2
+		i--
+		dAtA[i] = 0xa0
 	}
 	if m.HasLostFailingShards {
 		i--
@@ -1596,6 +1607,9 @@ func (m *NodeHealth) SizeVT() (n int) {
 	}
 	if m.HasLostFailingShards {
 		n += 3
+	}
+	if m.ErasureDelayNs != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.ErasureDelayNs))
 	}
 	if m.EtcdVoterCount != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.EtcdVoterCount))
@@ -2502,6 +2516,25 @@ func (m *NodeHealth) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.HasLostFailingShards = bool(v != 0)
+		case 36:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ErasureDelayNs", wireType)
+			}
+			m.ErasureDelayNs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.ErasureDelayNs |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		case 40:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field EtcdVoterCount", wireType)
@@ -4135,6 +4168,25 @@ func (m *NodeHealth) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.HasLostFailingShards = bool(v != 0)
+		case 36:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ErasureDelayNs", wireType)
+			}
+			m.ErasureDelayNs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.ErasureDelayNs |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		case 40:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field EtcdVoterCount", wireType)
