@@ -31,6 +31,7 @@ Entries about single bugs have [their own index](bugs/README.md).
 | [log-failover](log-failover.md) | Failure detection and fast elections | Current |
 | [log-disk-loss](log-disk-loss.md) | Empty and old disks, and lost quorums | Current |
 | [recovery](recovery.md) | Three gaps in `veclog recover` | Current |
+| [recover-checkpoint-entry](recover-checkpoint-entry.md) | Telling whether a log continues the flushed rows | Current |
 | [log-retry-table](log-retry-table.md) | Deduplication of retried writes | Current |
 | [retry-table-limits](retry-table-limits.md) | Fair shares of the retry tables, and closing producers | Current |
 | [log-pressure](log-pressure.md) | Early seals when one shard pins its group's log | Current |
@@ -85,6 +86,7 @@ Entries about single bugs have [their own index](bugs/README.md).
 | [s3-backend](s3-backend.md) | One conditional PUT per object | Current |
 | [object-store-retries](object-store-retries.md) | One retry policy for the object store | Current |
 | [erasure-of-replaced-rows](erasure-of-replaced-rows.md) | Keeping the erasure deadline on every disk | Current |
+| [erasure-clock](erasure-clock.md) | One clock for erasure deadlines, and reporting a missed one | Current |
 | [snapshots-and-restore](snapshots-and-restore.md) | Snapshots, retained drops and restore by copying | Current |
 | [restore-completeness](restore-completeness.md) | Detecting an incomplete bucket | Current |
 | [restored-service](restored-service.md) | Restoring aliases and the trained index | Current |

@@ -266,12 +266,12 @@ The [journal](../README.md) has the design decisions.
 | [export-parquet-long-attributes](export-parquet-long-attributes.md) | An export to Parquet failed for attributes of 2 to 4 KiB | Fixed |
 | [query-read-memory](query-read-memory.md) | Reads took a small query node over its memory limit | Fixed |
 | [recover-combined-quarantines](recover-combined-quarantines.md) | A recovery stopped at a hole that another WAL could fill | Fixed |
-| [recover-waiting-majority](recover-waiting-majority.md) | A recovery dropped rows that a waiting majority held; with two lost disks it can undo a compacted delete | Open |
+| [recover-waiting-majority](recover-waiting-majority.md) | A recovery dropped rows that a waiting majority held, or undid a compacted delete | Fixed |
 | [log-drain-beside-fault](log-drain-beside-fault.md) | A drain waited beside a broken link | Fixed |
 | [scoped-ticket-denied](scoped-ticket-denied.md) | A key for only the alias was denied at a switch | Superseded |
 | [log-readmission-metadata-timeout](log-readmission-metadata-timeout.md) | A returned log node stayed excluded until a metadata write timed out | Fixed |
 | [meta-corruption-test-race](meta-corruption-test-race.md) | A test of corrupt meta keys raced with commits | Fixed |
-| [wall-clock-skew-in-erasure](wall-clock-skew-in-erasure.md) | Wall clock skew delayed erasure without limit; it still shortens a new owner's grace period | Open |
+| [wall-clock-skew-in-erasure](wall-clock-skew-in-erasure.md) | Wall clock skew delayed erasure, or shortened a new owner's grace period | Fixed |
 | [s3-version-without-id](s3-version-without-id.md) | A listed version without an ID deleted the current one | Fixed |
 | [s3-quota](s3-quota.md) | An exhausted S3 quota was not a full store | Fixed |
 | [flush-readiness-ignored-store](flush-readiness-ignored-store.md) | A flush node was ready without its store | Fixed |
@@ -320,7 +320,7 @@ The [journal](../README.md) has the design decisions.
 | [test-alias-retry-age](test-alias-retry-age.md) | A test expected a retry age of zero | Fixed |
 | [log-two-drains-lost-write](log-two-drains-lost-write.md) | After two drains, a drained node confirmed a revoked exclusion | Fixed |
 | [hung-listing-test-map-order](hung-listing-test-map-order.md) | A test of a hung listing depended on map order | Fixed |
-| [wal-erasure-full-disk](wal-erasure-full-disk.md) | Deleted rows stayed in the WAL of a full disk; they still do while unsealed rows fill it | Open |
+| [wal-erasure-full-disk](wal-erasure-full-disk.md) | Deleted rows stayed in the WAL of a full disk, and the status did not say so | Fixed |
 | [first-claim-of-full-store](first-claim-of-full-store.md) | A first start on a full store skipped the check of `If-None-Match` | Fixed |
 | [operator-messages](operator-messages.md) | Small reports about the operator's commands | Fixed |
 | [import-ambiguous-inputs](import-ambiguous-inputs.md) | Import misread five kinds of input | Fixed |

@@ -13,12 +13,12 @@ The early copy now leaves a spare file, and 8 runs of that test then had no exit
 
 **Cost.** On such a disk, a live record can be copied more than once for one erasure.
 
-**Still open.** If unsealed rows have used the spare files too, or fill half of the oldest file, its live records have no safe place to go, and the erasure waits until they are sealed or the disk has space. It then follows within a minute.
-The status reports the stalled sealing and refused inserts, and `VeclogLogDiskLow` fires, but neither names the erasure.
+**Limit.** If unsealed rows have used the spare files too, or fill half of the oldest file, its live records have no safe place to go, and the erasure waits until they are sealed or the disk has space. It then follows within a minute.
+No option below removes that wait safely, so the status [reports the missed deadline](../erasure-clock.md#missed-deadlines) until the disk has space to replace every overdue file.
 
 | Option | Assessment |
 |---|---|
 | Overwrite the truncated entries in place | A frame has one checksum, and can also hold live entries. A torn overwrite would corrupt acknowledged writes |
 | Copy into the last free blocks | The release needs a frame too. With one block left in the last file, the test's log failed after the next truncation with "no space left on device" |
 
-**Tests.** `TestTruncatedEntryLeavesAFullDiskThroughTheSpareFiles` failed before the fix, and `TestErasureOnAFullDiskKeepsASpareFile` with its first version. `TestTruncatedEntryLeavesADiskThatIsFullOfUnsealedEntries` is expected to fail, and asserts the erasure after the seal.
+**Tests.** `TestTruncatedEntryLeavesAFullDiskThroughTheSpareFiles` failed before the fix, and `TestErasureOnAFullDiskKeepsASpareFile` with its first version. `TestDiskThatIsFullOfUnsealedEntriesReportsItsErasureDelay` asserts the report, and the erasure after the seal.

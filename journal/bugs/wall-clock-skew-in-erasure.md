@@ -1,5 +1,7 @@
 # Wall clock skew shifts erasure and the grace period
 
+The fix and the open case below are [superseded](../erasure-clock.md) by a clock that all flush nodes share.
+
 **Found by** a model-run review of the code, and reproduced with the owner's state machine on a simulated clock.
 
 **No loss.** What is garbage depends only on a committed manifest and the snapshots, and time only delays its deletion.
