@@ -57,7 +57,7 @@ test-race:
 
 test-long:
 	$(GO) test -timeout 60m ./test/audit -run RollingUpgrade -long
-	$(GO) test -timeout 60m ./test -run ResourcesLevelOff -long
+	$(GO) test -timeout 60m ./test -run 'ResourcesLevelOff|OfTheLastRelease' -long
 	$(GO) test -timeout 0 -race -p 1 ./test/...
 	$(GO) test -timeout 60m ./test/simulation ./test/simulation/logcluster -run MutationsAreDetected -mutations
 

@@ -38,7 +38,7 @@ The first build stalled for 78 s at the first watch event after a recovery. Our 
 
 ## The one-time declaration
 
-`--lost-meta-endpoints` ended the wait for a witness, and did so again at every later start for as long as it stayed configured. The command now sends that declaration, and a node forgets it after 5 s.
+`--lost-meta-endpoints` ended the wait for a witness, and did so again at every later start for as long as it stayed configured. With 362a797c and that flag left in place, two meta nodes then served without a committed key (one run). The command now sends that declaration, and a node forgets it after 5 s.
 The command takes node names, so that log nodes and zones can be added to it.
 
 **Tests.** `test/meta_recovery_test.go` checks every acknowledged write under load with a current survivor, a lagging one and none, and then restores the store. `TestDeclarationOfALostMetaNodeDoesNotApplyToALaterStart` covers the declaration.

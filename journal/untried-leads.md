@@ -75,7 +75,7 @@ Independent tests (model-run) and the authors of fixes noted these. Most come fr
 Torn sectors; power loss on S3; memory limits of a cgroup; steps of the wall clock on real nodes; an upgrade with TLS; Amazon S3 and its policies.
 
 The last test of the operator's tools did not cover: the real delays of WAL erasure, of the deletion of quarantines and of the expiry of restores; the hourly sweep of a versioned bucket; the exact rows of `restore --accept-data-loss`;
-`recover --as` with TLS, S3 or an index; a stale quarantined log beside a majority; partitions during a procedure; scoped keys; `declare-lost` with S3 or an index; systemd and Kubernetes; collections above 700 MB.
+`recover --as` with TLS, S3 or an index; a stale quarantined log beside a majority; partitions during a procedure; scoped keys; `declare-lost` with S3; systemd and Kubernetes; collections above 700 MB.
 
 The last tests of the other parts did not cover:
 

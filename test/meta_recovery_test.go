@@ -2,6 +2,7 @@ package test
 
 import (
 	"bytes"
+	"fmt"
 	"os"
 	"path/filepath"
 	"slices"
@@ -269,4 +270,76 @@ func TestMetadataRecoveryNamesTheCollectionsThatNoCopyKnows(t *testing.T) {
 	kept.Flush()
 	output, err = cluster.RunCommand("restore", "--from", cluster.GetObjectStoreURL(), "--collection", "created")
 	require.NoError(t, err, output)
+}
+
+func TestMetadataIsRecoveredTwiceWithCredentialsAnIndexAndSnapshots(t *testing.T) {
+	t.Parallel()
+	secure := startSecureCluster(t, fmt.Sprint("--index-training-rows=", trainingRowCount))
+	cluster, ctx := metaCluster{secure.Cluster, t}, harness.NewContext(t)
+	indexed := cluster.CreateIndexedCollection(client.Collection{ShardCount: 2})
+	indexed.InsertKeys(0, 20_000)
+	indexed.WaitUntilIndexReady()
+	snapshot, err := cluster.Client.CreateSnapshot(ctx, indexed.Name, client.SnapshotOptions{})
+	require.NoError(t, err)
+	cluster.createUnflushedCollection("dropped")
+	require.NoError(t, cluster.Client.DropCollection(ctx, "dropped"))
+	background := indexed.StartLoad(load.Config{KeyCount: 20_000, DeleteFraction: 0.05})
+
+	for _, lostNames := range [][]string{{"meta-0", "meta-1"}, {"meta-0", "meta-1", "meta-2"}} {
+		background.WaitForProgress()
+		cluster.KillNodes(lostNames...)
+		cluster.DeleteNodeData(lostNames...)
+		cluster.launchNodes(lostNames...)
+		cluster.declareLost("--object-store", cluster.GetObjectStoreURL(), "--security-dir", secure.bundle.GetNodeDirectory())
+		harness.WaitUntil(t, "the status has no problem", func() bool {
+			status, err := cluster.Client.GetStatus(ctx)
+			return err == nil && len(status.Problems) == 0
+		})
+	}
+	background.WaitForApproximateSearches(20)
+	background.Stop()
+	indexed.VerifyHistory()
+	_, err = cluster.Client.RestoreSnapshot(ctx, indexed.Name, snapshot.Name, client.RestoreOptions{TargetName: "restored"})
+	require.NoError(t, err)
+	_, err = cluster.Client.UndropCollection(ctx, "dropped", "", client.RestoreOptions{})
+	require.NoError(t, err)
+	for name, expectedCount := range map[string]uint64{"restored": 20_000, "dropped": unflushedRowCount} {
+		count, err := cluster.Client.Count(ctx, name)
+		require.NoError(t, err)
+		require.Equal(t, expectedCount, count.RowCount, name)
+	}
+}
+
+func TestMetadataOfTheLastReleaseIsRecoveredOnceItsNodesAreRestarted(t *testing.T) {
+	if !harness.IsLongRun() {
+		t.Skip("builds an earlier release")
+	}
+	t.Parallel()
+	binary := filepath.Join(t.TempDir(), "veclog")
+	require.NoError(t, os.Symlink(harness.BuildRelease(t, "362a797c"), binary))
+	cluster := metaCluster{harness.StartCluster(t, devcluster.Config{Binary: binary, MetaNodeCount: 5}), t}
+	unflushed := cluster.createUnflushedCollection("unflushed")
+	cluster.KillNodes("meta-2", "meta-3", "meta-4")
+	require.NoError(t, os.Remove(binary))
+	require.NoError(t, os.Symlink(harness.GetBinary(t), binary))
+
+	arguments := []string{"meta-2", "meta-3", "meta-4", "--object-store", cluster.GetObjectStoreURL()}
+	for _, roles := range [][]string{{"meta"}, {"log", "query", "flush", "gateway"}} {
+		harness.WaitUntil(t, "the command names the earlier release", func() bool {
+			_, err := cluster.runDeclareLost(append(arguments, "--accept-data-loss")...)
+			require.Error(t, err)
+			return strings.Contains(err.Error(), "an earlier release")
+		})
+		for _, node := range cluster.SelectNodes(roles...) {
+			if node.Running {
+				cluster.KillNodes(node.Name)
+				cluster.launchNodes(node.Name)
+			}
+		}
+	}
+	cluster.declareLost(arguments...)
+	cluster.launchNodes("meta-2")
+	cluster.waitForRecoveredNodes()
+	unflushed.VerifyHistory()
+	unflushed.Flush()
 }

@@ -32,7 +32,7 @@ type secureCluster struct {
 	keys map[security.Permission]string
 }
 
-func startSecureCluster(t *testing.T) *secureCluster {
+func startSecureCluster(t *testing.T, queryFlags ...string) *secureCluster {
 	c := &secureCluster{bundle: security.Bundle(t.TempDir()), keys: map[security.Permission]string{}}
 	_, err := harness.RunCommand(t, "credentials", "--output-dir", string(c.bundle))
 	require.NoError(t, err)
@@ -40,7 +40,9 @@ func startSecureCluster(t *testing.T) *secureCluster {
 		c.tlsConfig, c.keys[permission], err = c.bundle.ReadClientCredentials(permission)
 		require.NoError(t, err)
 	}
-	c.Cluster = harness.StartCluster(t, devcluster.Config{Security: security.Config{Directory: c.bundle.GetNodeDirectory()}})
+	c.Cluster = harness.StartCluster(t, devcluster.Config{
+		Security: security.Config{Directory: c.bundle.GetNodeDirectory()}, ExtraFlags: map[string][]string{"query": queryFlags},
+	})
 	c.Client = c.newClient(security.Admin)
 	return c
 }

@@ -92,6 +92,9 @@ func (c *localCopy) startFollowing(clusterID string) error {
 		return fmt.Errorf("%s belongs to cluster %s, but the meta nodes serve cluster %s; if they were bootstrapped again after the loss "+
 			"of their disks, start them with empty directories and run `veclog declare-lost`, which keeps the rows of the logs", c.path, storedID, clusterID)
 	}
+	if err := disk.RemoveSpare(c.path); err != nil {
+		return err
+	}
 	ctx := c.etcd.lifetime
 	c.etcd.background.Go(func() { c.etcd.followPrefix(ctx, catalogPrefix, &c.catalog) })
 	c.etcd.background.Go(func() { c.etcd.followPrefix(ctx, logDiskPrefix, &c.logDisks) })
@@ -180,7 +183,7 @@ func (c *localCopy) saveFile() error {
 	if err != nil {
 		return err
 	}
-	return disk.ReplaceFile(c.path, binary.LittleEndian.AppendUint32(content, crc32.ChecksumIEEE(content)))
+	return disk.ReplaceFileThroughSpare(c.path, binary.LittleEndian.AppendUint32(content, crc32.ChecksumIEEE(content)))
 }
 
 // offerWithoutQuorum runs until ctx ends. It has at most one offer in flight to each meta node.
