@@ -48,3 +48,6 @@ restore and replica models generate a00c133's data with them. Readers of old dat
 | `TestRollingUpgradeFromBelowTheMinimumVersionIsRefused` | For each of three releases, a meta and a log node exit with the error, serve again with their old binary, and the stopped cluster then upgrades |
 | `TestRollingUpgradeBesideADeadLogNode` | Writes resume after each restart. This replaces the expected failure of the known issue, which needed a version without clean stops |
 | `TestRollingUpgrade` | It runs under load, with an index, a rollback, and the Python client and the backup commands of 362a797c |
+
+The test with lost nodes failed once, when `veclog dev` had moved the cluster to other ports. That move rewrites the meta databases but not their logs, so the empty meta node
+replayed the former peer addresses and sent its request for promotion there. It failed in 3 of 3 repeats, and with 362a797c too. A learner now commits an update to the voters' addresses first.

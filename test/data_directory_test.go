@@ -86,3 +86,19 @@ func TestCopyOfDataDirectoryRefusesSharedObjectStore(t *testing.T) {
 	_, err := devcluster.Start(harness.NewContext(t), devcluster.Config{Binary: harness.GetBinary(t), DataDirectory: directory})
 	require.ErrorContains(t, err, "uses the same object store")
 }
+
+// The etcd log of this archive has never been compacted, so a new member replays the original peer addresses.
+func TestEmptyMetaNodeJoinsAfterAPortChange(t *testing.T) {
+	t.Parallel()
+	archive, err := os.ReadFile("testdata/data-directories/format-1.tar.zst")
+	require.NoError(t, err)
+	original := harness.StartCluster(t, devcluster.Config{DataDirectory: harness.ExtractArchive(t, archive)})
+	// The original keeps its port blocks, so the second cluster must move.
+	original.KillNodes()
+	directory := harness.ExtractArchive(t, archive)
+	require.NoError(t, os.RemoveAll(filepath.Join(directory, "meta-1")))
+	moved := harness.StartCluster(t, devcluster.Config{DataDirectory: directory})
+	moved.RestartNodes("meta-1")
+	moved.KillNodes("meta-0")
+	moved.CreateCollection(client.Collection{ShardCount: 1})
+}

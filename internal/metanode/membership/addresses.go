@@ -1,8 +1,13 @@
 package membership
 
 import (
+	"cmp"
+	"context"
+	"fmt"
 	"maps"
 	"slices"
+
+	"go.etcd.io/etcd/client/pkg/v3/types"
 
 	"github.com/gunnarsen-visual/veclog/internal/metanode/etcdserver"
 )
@@ -29,4 +34,29 @@ func SetAddresses(directory, nodeName string, addressesByName map[string]etcdser
 		}
 	})
 	return err
+}
+
+// correctReplayedPeerURLs returns nil once this member, if it is a learner, has the voters' peer address for each member.
+//
+// SetAddresses changes only databases, so a learner that replays the log from its start adds each member at its former address.
+// It could then never ask the leader for its promotion. An update to the current address changes nothing on the voters, and
+// corrects every member that replays it. Nothing else changes the peer address of a running member, so the update cannot be outdated.
+func (m *Member) correctReplayedPeerURLs(ctx context.Context) error {
+	etcd := m.GetEtcd()
+	if !etcd.IsLearner() {
+		return nil
+	}
+	cluster, err := m.findQuorum(ctx)
+	if err != nil {
+		return err
+	}
+	for _, member := range cluster.Members {
+		if replayed := etcd.Server.Cluster().Member(types.ID(member.ID)); replayed != nil && !slices.Equal(replayed.PeerURLs, member.PeerURLs) {
+			ctx, cancel := m.withChangeTimeout(ctx)
+			defer cancel()
+			_, err := cluster.client.MemberUpdate(ctx, member.ID, member.PeerURLs)
+			return cmp.Or(err, fmt.Errorf("member %s has the peer address %v, expected %v", member.Name, replayed.PeerURLs, member.PeerURLs))
+		}
+	}
+	return nil
 }

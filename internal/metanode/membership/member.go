@@ -206,6 +206,7 @@ func (m *Member) completeStart(ctx context.Context) error {
 		{"waiting to catch up with an etcd quorum", m.checkCaughtUp},
 		{"waiting for etcd to publish this member", m.checkPublished},
 		{"waiting for the stored addresses of the members", m.checkClientURLs},
+		{"correcting the replayed peer addresses", m.correctReplayedPeerURLs},
 		{"waiting for a voter to confirm the copied database", m.checkLearnerHash},
 		{"waiting for promotion to a voting etcd member", m.promoteLearner},
 		{"waiting to apply the promotion", m.checkCaughtUp},
