@@ -22,21 +22,16 @@ Independent tests (model-run) and the authors of fixes noted these. Most come fr
 
 ## The log
 
-- If a log node's successor runs on a copy of its volume, the restarted predecessor has the registered store ID. It took the name and quarantined its disk, and the healthy successor stayed idle (one run).
-- After a kill and a change of address, the disk check takes the node's own record `NAME~ID` for a peer, and waits `--peer-grace-period` (one run). By the code, nothing removes the unconfirmed start that it stores for that name.
-- A replaced log process that lacks the meta nodes can overwrite its peers' record of its successor's sync counter.
 - A witness on a reinstated old disk reports a store ID from before a replacement, which `CompareWitness` takes for a later one. That quarantined a current disk once.
 - A displaced flush process still trains indexes and runs snapshot tasks, which go by name.
 - A paused log node whose successor has its DNS name and a copy of its directory exits only at its next registration, and may apply a catalog before.
 - A node of another role that starts under a log node's name overwrites its record, which ends the log node.
-- A replaced log process is idle only in memory. After a restart of all machines it competes with its successor again, and with two such processes two current disks may be quarantined. It also keeps its WAL, and so deleted rows.
-- A successor that stops slowly still answers, so a start with the volume at another address in that time may stay idle.
+- A replaced log process that first returns while its successor is down has no `replaced` file, and takes the name. Two of them in one restart of all machines would end a quorum until an operator swaps them back.
+- A successor that stops slowly still answers, so a start with the volume at another address in that time may stay idle until its `replaced` file is deleted.
 - No independent test has run a resignation or a large message on a slow link, an empty learner after a crash, or a full retry table since their fixes.
 
 ## Operator's tools
 
-- `recover` needs a majority of the applied membership to keep unapplied rows. A restart may put that membership before a completed move; 69 rounds with drains did not show a loss.
-- A mismatch in one shard proves that its group's log has diverged, but `recover` keeps that log's tail in the group's other shards.
 - A waiting undrop that `recover --as` ends, or a restore that a drop cancels, says that it has expired, or was replaced or purged.
 - A drained meta node that starts with d25c06e after the feature version has risen was still running after 8 s, unlike the other roles.
 - While one flush node retried the first claim of a full store, the other logged that the meta nodes did not answer.
