@@ -14,9 +14,9 @@ const (
 	Version1 Version = 1
 	// Version2 adds the formats that docs/formats/ marks with "feature version 2".
 	Version2 Version = 2
-	// Version3 adds the formats and messages that docs/formats/ and the internal protocols mark with "feature version 3".
+	// Version3 adds the formats that docs/formats/ marks with "feature version 3".
 	Version3 Version = 3
-	// Version4 adds the formats and messages that docs/formats/ and the internal protocols mark with "feature version 4".
+	// Version4 adds the formats that docs/formats/ marks with "feature version 4".
 	Version4 Version = 4
 	// Version5 adds the formats and messages that docs/formats/ and the internal protocols mark with "feature version 5".
 	Version5 Version = 5

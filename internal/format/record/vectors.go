@@ -19,7 +19,7 @@ const (
 type Format struct {
 	Dimension  int
 	VectorType vectortype.Type
-	// IsPacked selects vectortype.AppendPacked for float32 vectors, which needs feature version 2. Append ignores it
+	// IsPacked selects vectortype.AppendPacked for float32 vectors. Append ignores it
 	// unless it makes the record smaller (journal/record-packing.md).
 	IsPacked bool
 }

@@ -19,9 +19,9 @@ type Type uint8
 const (
 	// Float32 is IEEE 754 binary32.
 	Float32 Type = iota
-	// Float16 is IEEE 754 binary16. It needs feature version 2.
+	// Float16 is IEEE 754 binary16.
 	Float16
-	// BFloat16 is the upper half of a binary32. It needs feature version 2.
+	// BFloat16 is the upper half of a binary32.
 	BFloat16
 )
 

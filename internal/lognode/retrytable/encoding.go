@@ -37,7 +37,7 @@ func (t *Table) Encode(maxPosition uint64) []byte {
 		}
 		setEntryCount(buffer, entriesStart)
 	}
-	// Only conditional writes, which need feature version 2, add this section.
+	// Only conditional writes add this section.
 	for _, entry := range t.skips.getEntriesThrough(maxPosition) {
 		buffer = appendIntegers(append(buffer, entry.producer[:]...), entry.sequence, entry.position, uint64(len(entry.rows)))
 		buffer = append(buffer, entry.rows...)

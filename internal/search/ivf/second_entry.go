@@ -17,7 +17,7 @@ const (
 const secondEntryFlag = 1 << 31
 
 // WithSecondEntries takes a base, and returns one that also puts each row in a second list, as do its extensions.
-// A search then needs fewer lists and entries. The stored form needs feature version 3.
+// A search then needs fewer lists and entries.
 func (c *Codebook) WithSecondEntries() *Codebook {
 	book := *c
 	book.hasSecondEntries = true

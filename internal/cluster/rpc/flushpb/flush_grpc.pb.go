@@ -33,7 +33,7 @@ type FlushClient interface {
 	// Seals the shards without waiting for their seal interval. It returns when each shard has either
 	// committed a checkpoint at or past its position or turned out not to be owned by this node.
 	Seal(ctx context.Context, in *SealRequest, opts ...grpc.CallOption) (*SealResponse, error)
-	// Stores a checkpoint record in the bucket. Any flush node can. It requires feature version 2.
+	// Stores a checkpoint record in the bucket. Any flush node can.
 	RecordCheckpoints(ctx context.Context, in *RecordCheckpointsRequest, opts ...grpc.CallOption) (*RecordCheckpointsResponse, error)
 	// Returns the node's erasure clock, for a flush node that is starting. A node below feature version 5 does not implement it.
 	ReadErasureClock(ctx context.Context, in *ReadErasureClockRequest, opts ...grpc.CallOption) (*ReadErasureClockResponse, error)
@@ -86,7 +86,7 @@ type FlushServer interface {
 	// Seals the shards without waiting for their seal interval. It returns when each shard has either
 	// committed a checkpoint at or past its position or turned out not to be owned by this node.
 	Seal(context.Context, *SealRequest) (*SealResponse, error)
-	// Stores a checkpoint record in the bucket. Any flush node can. It requires feature version 2.
+	// Stores a checkpoint record in the bucket. Any flush node can.
 	RecordCheckpoints(context.Context, *RecordCheckpointsRequest) (*RecordCheckpointsResponse, error)
 	// Returns the node's erasure clock, for a flush node that is starting. A node below feature version 5 does not implement it.
 	ReadErasureClock(context.Context, *ReadErasureClockRequest) (*ReadErasureClockResponse, error)

@@ -36,7 +36,7 @@ type MonitorClient interface {
 	GetHealth(ctx context.Context, in *GetHealthRequest, opts ...grpc.CallOption) (*NodeHealth, error)
 	// CheckAddress reports whether this node reaches another one through a new lookup of its address.
 	CheckAddress(ctx context.Context, in *CheckAddressRequest, opts ...grpc.CallOption) (*CheckAddressResponse, error)
-	// GetAliasesRevision answers from the node's cache. It needs feature version 3.
+	// GetAliasesRevision answers from the node's cache.
 	GetAliasesRevision(ctx context.Context, in *GetAliasesRevisionRequest, opts ...grpc.CallOption) (*GetAliasesRevisionResponse, error)
 }
 
@@ -99,7 +99,7 @@ type MonitorServer interface {
 	GetHealth(context.Context, *GetHealthRequest) (*NodeHealth, error)
 	// CheckAddress reports whether this node reaches another one through a new lookup of its address.
 	CheckAddress(context.Context, *CheckAddressRequest) (*CheckAddressResponse, error)
-	// GetAliasesRevision answers from the node's cache. It needs feature version 3.
+	// GetAliasesRevision answers from the node's cache.
 	GetAliasesRevision(context.Context, *GetAliasesRevisionRequest) (*GetAliasesRevisionResponse, error)
 	mustEmbedUnimplementedMonitorServer()
 }
