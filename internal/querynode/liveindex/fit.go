@@ -75,6 +75,7 @@ func (g *codebookLists) maintainFit() {
 		case !isFirst:
 			// The first measurement is repeated before it counts, which limits the rate of trainings.
 			g.isMisfit.Store(true)
+			return
 		}
 		isFirst = false
 		_ = wait.Sleep(g.ctx, time.Until(getNextMeasurementTime(time.Since(startTime)))) // The loop notices the end of the context.

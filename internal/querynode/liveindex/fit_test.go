@@ -55,12 +55,11 @@ func TestMisfitIsFoundOnlyAfterWritesThatMakeSearchesCostly(t *testing.T) {
 				f.becomeLeader(&metapb.Index{
 					Calibration: &metapb.Calibration{CodebookId: f.id, FirstShardPosition: rowCount, ShardCount: 1}, Fit: &metapb.CodebookFit{TrainingPosition: rowCount},
 				})
-				t.Log(f.waitForMeasurements().Fit)
+				f.waitForMeasurements()
 				require.False(t, f.isMisfit.Load())
 
 				f.applyRows(buildRows(generator.FillRow, rewrittenRowCount))
 				f.waitForMeasurements()
-				t.Log(f.measureSearchCost(t.Context(), []uint32{0}))
 				require.Equal(t, test.isMisfit, f.isMisfit.Load())
 			})
 		})
