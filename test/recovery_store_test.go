@@ -20,6 +20,7 @@ import (
 	"github.com/gunnarsen-visual/veclog/internal/cluster/metastore"
 	"github.com/gunnarsen-visual/veclog/internal/cluster/rpc"
 	"github.com/gunnarsen-visual/veclog/internal/cluster/rpc/metapb"
+	"github.com/gunnarsen-visual/veclog/internal/cluster/rpc/peerpb"
 	"github.com/gunnarsen-visual/veclog/internal/storage/objectstore"
 	"github.com/gunnarsen-visual/veclog/test/harness"
 )
@@ -200,4 +201,29 @@ func TestRecoverFencesNothingWhileAFlushNodeCanBeRolledBack(t *testing.T) {
 	require.ErrorContains(t, err, metastore.ErrOutdatedCluster.Error())
 	_, catalog := cluster.OpenMetadata()
 	require.Empty(t, catalog.GetState().Fenced)
+}
+
+// The log's subscription, the flush node and the log's description must all name the same Raft entry.
+func TestCheckpointNamesItsEntryInTheLog(t *testing.T) {
+	t.Parallel()
+	cluster := startSmallCluster(t)
+	collection := cluster.CreateCollection(client.Collection{Dimension: 2, ShardCount: 1, SealInterval: manualSealInterval})
+	recovery := newRecoveryCluster(t, cluster, nil)
+	collectionID := recovery.Catalog.GetState().CollectionsByName[collection.Name].Id
+	describeLog := func() *peerpb.ReplicaDescription {
+		report := recovery.DescribeNodes(t.Context(), []string{"log-0"}, collectionID, false)[0]
+		require.NoError(t, report.Err)
+		return report.Replicas[0]
+	}
+	collection.InsertKeys(0, 1)
+	before := describeLog()
+	collection.InsertKeys(1, 2)
+	collection.Flush()
+	after := describeLog()
+
+	current, err := recovery.Meta.GetManifest(t.Context(), shard.ID{Collection: collectionID})
+	require.NoError(t, err)
+	require.Equal(t, after.LastTerm, current.CheckpointEntry.Term)
+	require.Greater(t, current.CheckpointEntry.Index, before.LastIndex)
+	require.LessOrEqual(t, current.CheckpointEntry.Index, after.LastIndex)
 }
