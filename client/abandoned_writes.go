@@ -29,7 +29,7 @@ import (
 //  3. Goroutine B sends k again as sequence 3, with a lowest pending sequence of 1. It succeeds.
 //  4. Sequence 2 arrives, and replaces k.
 //
-// So step 3 waits until sequence 1 has ended. Writes of other keys do not wait (journal/shared-client-fence.md).
+// So step 3 waits until sequence 1 has ended. Writes of other keys do not wait (journal/client-key-fence.md).
 
 const (
 	// fenceRetryInterval is the time for which writes omit the fence after a log group has missed it, and so do not wait for that group.

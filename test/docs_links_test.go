@@ -65,7 +65,7 @@ func TestMarkdownLinksResolve(t *testing.T) {
 
 func TestJournalIndexListsEachEntryWithAStatus(t *testing.T) {
 	t.Parallel()
-	rowPattern := regexp.MustCompile(`(?m)^\| \[[\w-]+\]\(([\w-]+\.md)\) \| .+ \| (?:Current|Rejected|Fixed|Open|Superseded by \[)`)
+	rowPattern := regexp.MustCompile(`(?m)^\| \[[\w-]+\]\(([\w-]+\.md)\) \| .+ \| (?:Current|Rejected|Fixed|Open|Documented|Disproved|Superseded by \[)`)
 	for _, directory := range []string{"journal", "journal/bugs"} {
 		listedNames := append(findInMarkdown(t, filepath.Join("..", directory, "README.md"), rowPattern), "README.md")
 		var fileNames []string

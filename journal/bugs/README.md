@@ -1,6 +1,7 @@
 # Bugs
 
 Each entry gives the finder, the symptom, the cause, the fix and its cost. An **open** bug has a test that is expected to fail.
+A **documented** one is behavior that the manual states, and a **disproved** one was no bug.
 The [journal](../README.md) has the design decisions.
 
 | Entry | Subject | Status |
@@ -55,7 +56,7 @@ The [journal](../README.md) has the design decisions.
 | [pages-beside-a-paused-node](pages-beside-a-paused-node.md) | Pages differed beside a paused query node | Superseded by [page-token](../page-token.md) |
 | [backup-new-collections-order](backup-new-collections-order.md) | New collections delayed a short-lived one in every backup pass | Fixed |
 | [edited-tests](edited-tests.md) | Tests that were edited after a failure, and unproven fixes of intermittent failures | Fixed |
-| [ticket-former-target](ticket-former-target.md) | A write ticket sent writes to an alias's former target, or to both | Superseded |
+| [ticket-former-target](ticket-former-target.md) | A write ticket sent writes to an alias's former target, or to both | Superseded by [write-identity](../write-identity.md) |
 | [peak-768-tail-latency](peak-768-tail-latency.md) | Uploads to a directory store stopped yielding to the WAL | Fixed |
 | [late-catalog-calls](late-catalog-calls.md) | A late attempt undid a later catalog call | Fixed |
 | [false-deletion-success](false-deletion-success.md) | A deletion that removed nothing succeeded | Fixed |
@@ -268,7 +269,7 @@ The [journal](../README.md) has the design decisions.
 | [recover-combined-quarantines](recover-combined-quarantines.md) | A recovery stopped at a hole that another WAL could fill | Fixed |
 | [recover-waiting-majority](recover-waiting-majority.md) | A recovery dropped rows that a waiting majority held, or undid a compacted delete | Fixed |
 | [log-drain-beside-fault](log-drain-beside-fault.md) | A drain waited beside a broken link | Fixed |
-| [scoped-ticket-denied](scoped-ticket-denied.md) | A key for only the alias was denied at a switch | Superseded |
+| [scoped-ticket-denied](scoped-ticket-denied.md) | A key for only the alias was denied at a switch | Superseded by [write-identity](../write-identity.md) |
 | [log-readmission-metadata-timeout](log-readmission-metadata-timeout.md) | A returned log node stayed excluded until a metadata write timed out | Fixed |
 | [meta-corruption-test-race](meta-corruption-test-race.md) | A test of corrupt meta keys raced with commits | Fixed |
 | [wall-clock-skew-in-erasure](wall-clock-skew-in-erasure.md) | Wall clock skew delayed erasure, or shortened a new owner's grace period | Fixed |
@@ -290,7 +291,7 @@ The [journal](../README.md) has the design decisions.
 | [query-link-overload](query-link-overload.md) | Goodput falls in an overload of the query nodes' links | Open |
 | [former-target-fence](former-target-fence.md) | An abandoned write could commit after its alias was switched back | Fixed |
 | [client-close-single-attempt](client-close-single-attempt.md) | A client's close made one attempt | Fixed |
-| [fence-skipped-after-outage](fence-skipped-after-outage.md) | A write skipped the fence of a log group that was back | Superseded |
+| [fence-skipped-after-outage](fence-skipped-after-outage.md) | A write skipped the fence of a log group that was back | Superseded by [write-identity](../write-identity.md) |
 | [resend-after-undrop](resend-after-undrop.md) | A resend was applied again after a drop and an undrop | Fixed |
 | [alias-switch-back-token](alias-switch-back-token.md) | A lagging gateway ignored a token from after a switch back; the fix needs the meta quorum during a switch | Documented |
 | [renewals-grow-retry-table](renewals-grow-retry-table.md) | Renewals grew a full retry table | Fixed |
@@ -334,13 +335,13 @@ The [journal](../README.md) has the design decisions.
 | [replaced-log-node-returns](replaced-log-node-returns.md) | A replaced log node took its name back; one delay remains | Open |
 | [log-all-disks-hang](log-all-disks-hang.md) | Strong reads stop if all log disks hang, one after another; no bug | Current |
 | [status-leader-without-metadata](status-leader-without-metadata.md) | The status blamed a flush node for a log leader's broken links | Fixed |
-| [calibration-after-scale-out](calibration-after-scale-out.md) | The calibration was not repeated after a scale-out or an upgrade | Superseded |
+| [calibration-after-scale-out](calibration-after-scale-out.md) | The calibration was not repeated after a scale-out or an upgrade | Superseded by [recall-feedback](../recall-feedback.md) |
 | [recall-after-normalization](recall-after-normalization.md) | Searches under `dot` missed every neighbor after the rows were normalized | Fixed |
 | [recall-before-calibration](recall-before-calibration.md) | Recall of long rows before the first calibration | Fixed |
 | [filter-timestamp-in-objects](filter-timestamp-in-objects.md) | Equality of objects or computed names compared declared timestamps as text | Fixed |
 | [ticket-clock-sampled-late](ticket-clock-sampled-late.md) | A write was rejected as too old, without a new ticket | Fixed |
 | [filter-parenthesized-dotted-name](filter-parenthesized-dotted-name.md) | A dotted name in parentheses gave a syntax error about another text | Fixed |
-| [shared-client-late-rows](shared-client-late-rows.md) | An unknown row replaced a later write of a shared client; no stale read | Superseded |
+| [shared-client-late-rows](shared-client-late-rows.md) | An unknown row replaced a later write of a shared client; no stale read | Superseded by [client-key-fence](../client-key-fence.md) |
 | [alias-rollback-during-switch](alias-rollback-during-switch.md) | A rollback during a pending alias switch succeeded without an effect | Fixed |
 | [alias-late-attempt-announces-again](alias-late-attempt-announces-again.md) | An abandoned alias switch without a call ID undid a later rollback | Fixed |
 | [log-large-snapshot-on-full-disk](log-large-snapshot-on-full-disk.md) | A large snapshot stops a follower on a full disk | Open |

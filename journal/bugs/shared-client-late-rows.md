@@ -1,6 +1,6 @@
 # An unknown row replaced a later write of a shared client
 
-**Superseded** by [the fence of a shared client](../shared-client-fence.md): the verdict below was wrong, and the clients now prevent this.
+**Superseded** by [the fence of a shared client](../client-key-fence.md): the verdict below was wrong, and the clients now prevent this.
 
 **Found by** an independent test of the cluster (model-run). **No bug.**
 
