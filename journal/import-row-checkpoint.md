@@ -18,13 +18,46 @@ A repeat therefore compares the whole input first. If that pass meets an unreada
 
 ## Batches without an acknowledgement
 
-Up to four batches are in flight at a kill. The retry table knows their outcome, but only for minutes, and no call returns it. The import compares their rows with the stored ones instead, for each batch and shard, which commit together.
+Up to four batches are in flight at a kill. The retry table knows their outcome, but only for minutes, and no call returns it.
 
-| Stored as sent | Decision |
+The first design compared their rows with the stored ones, for each batch and shard, and wrote them if none was stored as sent. It assumed that a takedown rarely covers all of those rows.
+That was wrong. With 256 shards, a row is alone in its shard in 0.5% of the cases at 768 dimensions, 7% at 1,536 and 26% at 3,072 (calculated), and a contributor's photos are adjacent in a file.
+
+| Option | Assessment |
 |---|---|
-| All rows | They committed, and are skipped |
-| None | They are written, with a notice. This is wrong if they committed and **every** one was deleted or updated since. The alternative, an error after almost every kill, would teach users to pass the flag always |
-| Some | An error, until `--unacknowledged-rows` decides. Taking one equal row as proof would lose rows when a collection is reloaded with mostly unchanged data |
+| Stop whenever such a row is not stored as sent | Safe, but an error after almost every kill would teach users to pass the flag always |
+| Write the rows if their shard's head is unchanged | Safe, but the other batches in flight move every head |
+| Count a batch whose rows are all stored as committed, and subtract its positions | Unsafe: in a reload of mostly unchanged data, equal rows prove nothing |
+| Look up each batch's keys before sending it | Would settle that, but costs a read for each write. Not built |
+| **Compare two counts, one before the import and one at the repeat** | Chosen |
+
+Each written row takes one position, so the sum of the heads minus the row count grows only when a row is replaced or deleted. If it is unchanged, no takedown has happened,
+whichever batches have committed and whatever new keys other clients have added. Where it has grown, a shard's head still decides if only acknowledged batches have moved it. Every other row stops the repeat until `--unacknowledged-rows` decides.
+An import also records the refused and durable rows of a failed batch, and waits for its calls after SIGINT, SIGTERM or another batch's failure.
+
+A model-run script interrupted imports into 256 shards, at 768 and 3,072 dimensions. It then deleted 1, 100 or two batches' worth of the last stored keys, and repeated the import:
+
+| Signal | Takedown | Runs | Before: undid it | Before: stopped | After: undid it | After: stopped |
+|---|---|---|---|---|---|---|
+| SIGKILL | No | 6 | | 0 | | 0 |
+| SIGKILL | Yes | 18 | 1 | 5 | 0 | 16 |
+| SIGTERM | No | 6 | | 0 | | 0 |
+| SIGTERM | Yes | 18 | 3 | 2 | 0 | 0 |
+
+The four failures brought back 1, 1, 614 and 1,131 rows. The files were small, so 14 of the 24 imports that got SIGTERM now completed while they waited.
+The price is that a kill usually needs the flag if the import replaces rows, or if other clients delete or update any meanwhile.
+
+## Three more ways to lose the checkpoint
+
+The same test found that each of these wrote rows again, and exited with 0.
+
+| Case | Now |
+|---|---|
+| Files that had been imported one by one were passed together, and only the first one's checkpoint was read | The checkpoints are merged |
+| Two imports of one path overlapped, and the second did not see what the first wrote after its start | The second is refused |
+| The cache directory was not writable, which was only a notice | An error, unless `--skip-rows` says what to write |
+
+A pipe, another path to the same file and a lost cache directory still have no checkpoint.
 
 ## The second fence
 
@@ -43,4 +76,4 @@ The three tests that release a late batch pass without them. An import after a k
 
 The checkpoint took 21.3 bytes for each row, and is never removed. A repeat holds 32 bytes of memory for each recorded row (calculated), so one input of a billion rows needs 32 GB; import such a dataset in parts.
 
-**Tests.** `TestRepeatedImportKeepsLaterDeletesAndUpdates` and the others in `bulk/checkpoint_test.go`. They replace the tests that required a deleted key to be written again.
+**Tests.** `TestRepeatedImportKeepsLaterDeletesAndUpdates` and the others in `bulk/checkpoint_test.go` and `bulk/unacknowledged_rows_test.go`. They replace the tests that required a deleted key to be written again.

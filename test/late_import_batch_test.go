@@ -120,7 +120,10 @@ func repeatImportBeforeLateBatch(t *testing.T, removesCache, killsMetaNodes bool
 
 	running, _ := startHeldImport()
 	removeCache()
-	require.NoError(t, buildCommand(cluster.GetGRPCAddresses()[0]).Run())
+	// Without the flag, the running import's lock on the checkpoint would refuse this one.
+	concurrent := buildCommand(cluster.GetGRPCAddresses()[0])
+	concurrent.Args = append(concurrent.Args, "--skip-rows", "0")
+	require.NoError(t, concurrent.Run())
 	holder.holdCount.Store(0)
 	require.NoError(t, running.Wait())
 

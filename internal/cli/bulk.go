@@ -63,7 +63,7 @@ func newImportCommand() *cobra.Command {
 		if cacheDirectory, err := os.UserCacheDir(); err == nil {
 			options.CheckpointDirectory = filepath.Join(cacheDirectory, "veclog", "imports")
 		} else {
-			display.showNotice(fmt.Sprintf("A repeat of this import will write every row again, because it cannot keep a checkpoint: %v", err))
+			options.CheckpointErr = err
 		}
 		result, err := bulk.Import(ctx, c, collection, arguments[1:], options)
 		return display.showResult(output, "Imported", result.WrittenRowCount, result.SkippedRowCount, err)

@@ -37,6 +37,8 @@ type fakeInserter struct {
 	mutex      sync.Mutex
 	components map[string]float32
 	writeCount int
+	// loggedKeys has the key of each position.
+	loggedKeys []string
 }
 
 func (f *fakeInserter) Insert(_ context.Context, _ string, rows []client.Row, _ ...client.WriteOption) (client.WriteResult, error) {
@@ -45,7 +47,7 @@ func (f *fakeInserter) Insert(_ context.Context, _ string, rows []client.Row, _ 
 	defer f.mutex.Unlock()
 	for index, row := range rows {
 		if failure == nil || !slices.Contains(failure.RefusedRows, index) && !slices.Contains(failure.UnknownRows, index) {
-			f.components[row.Key] = row.Vector[0]
+			f.components[row.Key], f.loggedKeys = row.Vector[0], append(f.loggedKeys, row.Key)
 			f.writeCount++
 		}
 	}

@@ -5,37 +5,37 @@ import (
 	"cmp"
 	"encoding/binary"
 	"encoding/json"
-	"errors"
 	"io"
-	"io/fs"
 	"math/rand/v2"
-	"os"
-	"path/filepath"
 	"slices"
 
 	"github.com/cespare/xxhash/v2"
+
+	"github.com/gunnarsen-visual/veclog/client"
 )
 
-// checkpointEntrySize is the size of a key hash and a row checksum in checkpointRecord.Rows.
-const checkpointEntrySize = 16
+const (
+	keyHashSize = 8
+	// checkpointEntrySize is the size of a key hash and a row checksum in checkpointRecord.Rows.
+	checkpointEntrySize = keyHashSize + 8
+)
 
-// checkpoint is an append-only file of the batches that imports of the same inputs have sent to one collection.
-// docs/formats/import-checkpoint.md describes it. A nil checkpoint stores nothing.
-type checkpoint struct{ file *os.File }
-
-// checkpointRecord is one line of a checkpoint. With Rows it precedes the batch's insert, and without them it follows
-// the acknowledgement.
+// checkpointRecord is one line of a checkpoint: the start of an import, a batch before its insert, or that batch's outcome.
 type checkpointRecord struct {
-	BatchID uint64 `json:"batch_id,string"`
-	Rows    []byte `json:"rows,omitempty"`
+	Start   *client.CountResult `json:"start,omitempty"`
+	BatchID uint64              `json:"batch_id,omitempty,string"`
+	Rows    []byte              `json:"rows,omitempty"`
+	// WrittenKeys and UnwrittenKeys hold key hashes. An outcome with neither means that the batch has written every row.
+	WrittenKeys   []byte `json:"written_keys,omitempty"`
+	UnwrittenKeys []byte `json:"unwritten_keys,omitempty"`
 }
 
 // sentRow is the last row that a checkpoint has for a key.
 type sentRow struct {
 	keyHash, checksum uint64
 	// batchIndex counts the batches in the order of their records.
-	batchIndex     uint32
-	isAcknowledged bool
+	batchIndex uint32
+	outcome    rowOutcome
 	// Resumption sets isInInput and skipRowCount. The key's rows among the first skipRowCount of the input are not written.
 	isInInput    bool
 	skipRowCount int64
@@ -52,85 +52,82 @@ func (rows sentRows) findRow(key string) *sentRow {
 	return &rows[index]
 }
 
-// openCheckpoint opens the checkpoint of the first of inputIDs that has one, or else creates one. It links the file to
-// the names of the other inputs, so that a shell's pattern finds it after files have been added or removed.
-func openCheckpoint(directory, collectionID string, inputIDs []string, startsEmpty bool) (*checkpoint, error) {
-	if err := os.MkdirAll(directory, 0o700); err != nil {
-		return nil, err
-	}
-	var paths []string
-	for _, inputID := range inputIDs {
-		path := filepath.Join(directory, collectionID+"-"+inputID+".jsonl")
-		if paths = append(paths, path); startsEmpty {
-			if err := os.Remove(path); err != nil && !errors.Is(err, fs.ErrNotExist) {
-				return nil, err
-			}
-		}
-	}
-	path := paths[max(0, slices.IndexFunc(paths, func(path string) bool {
-		_, err := os.Stat(path)
-		return err == nil
-	}))]
-	file, err := os.OpenFile(path, os.O_RDWR|os.O_APPEND|os.O_CREATE, 0o600)
-	if err != nil {
-		return nil, err
-	}
-	for _, otherPath := range paths {
-		// The name may exist, or the file system may lack hard links. A repeat with the same inputs needs none.
-		_ = os.Link(path, otherPath)
-	}
-	return &checkpoint{file}, nil
+// sentBatch is a batch that a checkpoint has.
+type sentBatch struct {
+	id       uint64
+	baseline *baseline
 }
 
-func (c *checkpoint) close() {
-	if c != nil {
-		_ = c.file.Close() // A lost acknowledgement only costs the next import a lookup.
-	}
-}
-
-// readSentRows ignores invalid lines, which an interrupted append leaves.
-func (c *checkpoint) readSentRows() (sentRows, error) {
-	if c == nil {
-		return nil, nil
-	}
+// readSentRows returns the last row of each key that was or may have been written, and the batches by batchIndex.
+// It ignores invalid lines, which an interrupted append leaves, and the repeated batches of merged checkpoints.
+func (c *checkpoint) readSentRows(shardCount int) (sentRows, []sentBatch, error) {
 	info, err := c.file.Stat()
 	if err != nil {
-		return nil, err
+		return nil, nil, err
 	}
 	rows := make(sentRows, 0, info.Size()*3/4/checkpointEntrySize)
-	pendingRows := map[uint64]sentRows{}
+	var batches []sentBatch
+	// rowsByBatchID has an empty value once the batch has written every row.
+	rowsByBatchID := map[uint64]sentRows{}
+	latestBaseline := newBaseline(client.CountResult{}, shardCount)
 	lines := bufio.NewScanner(io.NewSectionReader(c.file, 0, info.Size()))
 	lines.Buffer(nil, int(info.Size())+1)
-	for batchIndex := uint32(0); lines.Scan(); batchIndex++ {
+	for lines.Scan() {
 		var record checkpointRecord
-		if json.Unmarshal(lines.Bytes(), &record) != nil || len(record.Rows)%checkpointEntrySize != 0 {
+		if json.Unmarshal(lines.Bytes(), &record) != nil ||
+			len(record.Rows)%checkpointEntrySize+len(record.WrittenKeys)%keyHashSize+len(record.UnwrittenKeys)%keyHashSize != 0 {
 			continue
 		}
-		if len(record.Rows) == 0 {
-			for index := range pendingRows[record.BatchID] {
-				pendingRows[record.BatchID][index].isAcknowledged = true
+		switch batchRows, isKnown := rowsByBatchID[record.BatchID]; {
+		case record.Start != nil:
+			latestBaseline = newBaseline(*record.Start, shardCount)
+		case len(record.Rows) > 0 && isKnown:
+		case len(record.Rows) > 0:
+			// rows has room for every entry of the file, so rowsByBatchID keeps sharing its array.
+			startIndex := len(rows)
+			for entry := range slices.Chunk(record.Rows, checkpointEntrySize) {
+				rows = append(rows, sentRow{
+					keyHash: binary.LittleEndian.Uint64(entry), checksum: binary.LittleEndian.Uint64(entry[keyHashSize:]),
+					batchIndex: uint32(len(batches)), outcome: rowUnknown,
+				})
 			}
-			delete(pendingRows, record.BatchID)
-			continue
+			rowsByBatchID[record.BatchID], batches = rows[startIndex:], append(batches, sentBatch{record.BatchID, latestBaseline})
+		case len(record.WrittenKeys)+len(record.UnwrittenKeys) > 0:
+			batchRows.setOutcome(record.WrittenKeys, rowWritten)
+			batchRows.setOutcome(record.UnwrittenKeys, rowUnwritten)
+		case isKnown:
+			for index, row := range batchRows {
+				batchRows[index].outcome = rowWritten
+				batches[row.batchIndex].baseline.addAcknowledgedRow(row.keyHash)
+			}
+			rowsByBatchID[record.BatchID] = nil
 		}
-		// rows has room for every entry of the file, so pendingRows keeps sharing its array.
-		startIndex := len(rows)
-		for entry := range slices.Chunk(record.Rows, checkpointEntrySize) {
-			rows = append(rows, sentRow{keyHash: binary.LittleEndian.Uint64(entry), checksum: binary.LittleEndian.Uint64(entry[8:]), batchIndex: batchIndex})
-		}
-		pendingRows[record.BatchID] = rows[startIndex:]
 	}
+	rows = slices.DeleteFunc(rows, func(row sentRow) bool { return row.outcome == rowUnwritten })
 	slices.SortFunc(rows, func(a, b sentRow) int {
 		return cmp.Or(cmp.Compare(a.keyHash, b.keyHash), cmp.Compare(b.batchIndex, a.batchIndex))
 	})
-	return slices.CompactFunc(rows, func(a, b sentRow) bool { return a.keyHash == b.keyHash }), lines.Err()
+	return slices.CompactFunc(rows, func(a, b sentRow) bool { return a.keyHash == b.keyHash }), batches, lines.Err()
 }
 
-// recordBatch durably records the rows of checksumsByKey as sent, calls write, and records a success as their
-// acknowledgement. Concurrent calls must not share a key.
-func (c *checkpoint) recordBatch(checksumsByKey map[string]uint64, write func() error) error {
+func (rows sentRows) setOutcome(keyHashes []byte, outcome rowOutcome) {
+	isListed := map[uint64]bool{}
+	for keyHash := range slices.Chunk(keyHashes, keyHashSize) {
+		isListed[binary.LittleEndian.Uint64(keyHash)] = true
+	}
+	for index, row := range rows {
+		if isListed[row.keyHash] {
+			rows[index].outcome = outcome
+		}
+	}
+}
+
+// recordBatch durably records the rows of checksumsByKey as sent, calls write, and records its outcome.
+// Concurrent calls must not share a key.
+func (c *checkpoint) recordBatch(checksumsByKey map[string]uint64, write func() (batchOutcome, error)) error {
 	if c == nil {
-		return write()
+		_, err := write()
+		return err
 	}
 	record := checkpointRecord{BatchID: rand.Uint64()}
 	for key, checksum := range checksumsByKey {
@@ -143,10 +140,30 @@ func (c *checkpoint) recordBatch(checksumsByKey map[string]uint64, write func() 
 	if err := c.file.Sync(); err != nil {
 		return err
 	}
-	if err := write(); err != nil {
-		return err
+	outcome, err := write()
+	if err == nil && outcome == nil {
+		return c.appendRecord(checkpointRecord{BatchID: record.BatchID})
 	}
-	return c.appendRecord(checkpointRecord{BatchID: record.BatchID})
+	recordErr := c.recordOutcome(record.BatchID, outcome)
+	return cmp.Or(err, recordErr)
+}
+
+// recordOutcome records the keys of a batch whose outcome is known.
+func (c *checkpoint) recordOutcome(batchID uint64, outcome batchOutcome) error {
+	record := checkpointRecord{BatchID: batchID}
+	for key, keyOutcome := range outcome {
+		switch keyOutcome {
+		case rowWritten:
+			record.WrittenKeys = binary.LittleEndian.AppendUint64(record.WrittenKeys, xxhash.Sum64String(key))
+		case rowUnwritten:
+			record.UnwrittenKeys = binary.LittleEndian.AppendUint64(record.UnwrittenKeys, xxhash.Sum64String(key))
+		case rowUnknown:
+		}
+	}
+	if len(record.WrittenKeys)+len(record.UnwrittenKeys) == 0 {
+		return nil
+	}
+	return c.appendRecord(record)
 }
 
 // appendRecord starts with the line end, which separates the record from a truncated one.

@@ -14,6 +14,7 @@ import (
 
 	"github.com/gunnarsen-visual/veclog/client"
 	"github.com/gunnarsen-visual/veclog/internal/base/shard"
+	"github.com/gunnarsen-visual/veclog/internal/format/token"
 )
 
 // repeatedImport imports one directory into one collection several times.
@@ -35,7 +36,23 @@ func newRepeatedImport(t *testing.T) *repeatedImport {
 }
 
 func (r *repeatedImport) Count(context.Context, string, ...client.ReadOption) (client.CountResult, error) {
-	return client.CountResult{RowCount: uint64(len(r.components))}, nil
+	heads := make([]uint64, r.collection.ShardCount)
+	for _, key := range r.loggedKeys {
+		heads[shard.RouteKey(key, uint32(len(heads)))]++
+	}
+	return client.CountResult{RowCount: uint64(len(r.components)), Position: token.FromPositions(1, heads).Encode()}, nil
+}
+
+// deleteRows and setRow are the writes of another client.
+func (r *repeatedImport) deleteRows(keys ...string) {
+	for _, key := range keys {
+		delete(r.components, key)
+	}
+	r.loggedKeys = append(r.loggedKeys, keys...)
+}
+
+func (r *repeatedImport) setRow(key string, component float32) {
+	r.components[key], r.loggedKeys = component, append(r.loggedKeys, key)
 }
 
 func (r *repeatedImport) Get(_ context.Context, _ string, keys []string, _ ...client.ReadOption) (result client.GetResult, _ error) {
@@ -204,8 +221,9 @@ func TestPartlyStoredUnacknowledgedBatchNeedsADecision(t *testing.T) {
 		r.collection.ShardCount = 1
 		r.writePart(0, formatLine("a", 1), formatLine("b", 2), formatLine("c", 3))
 		r.importWithoutAcknowledgement()
-		r.components = map[string]float32{"b": 9, "c": 3}
-		require.ErrorContains(t, r.runImport(), `except for 2 rows, such as ["a" "b"]`)
+		r.deleteRows("a")
+		r.setRow("b", 9)
+		require.ErrorContains(t, r.runImport(), `2 rows that are not stored as it sent them, such as ["a" "b"]`)
 		require.Zero(t, r.writeCount)
 		for _, r.options.UnacknowledgedRows = range []string{action, ""} {
 			require.NoError(t, r.runImport())
@@ -256,12 +274,52 @@ func TestCheckpointContinuesAfterATruncatedRecord(t *testing.T) {
 	require.Equal(t, ImportResult{SkippedRowCount: 2}, r.result)
 }
 
-func TestImportReportsThatItCannotKeepACheckpoint(t *testing.T) {
+func TestImportWithoutACheckpointNeedsSkipRows(t *testing.T) {
+	for _, checkpointErr := range []error{nil, errors.New("no cache directory")} {
+		r := newRepeatedImport(t)
+		r.options.CheckpointDirectory, r.options.CheckpointErr = r.writePart(0, formatLine("a", 1))+"/imports", checkpointErr
+		require.ErrorContains(t, r.runImport(), "pass --skip-rows 0")
+		require.Zero(t, r.writeCount)
+		r.options.SkipRowCount = new(int64)
+		require.NoError(t, r.runImport())
+		require.Equal(t, 1, r.writeCount)
+		require.Contains(t, r.notices, "keeps no checkpoint")
+	}
+}
+
+func TestImportOfSeveralInputsUsesTheCheckpointOfEach(t *testing.T) {
 	r := newRepeatedImport(t)
-	r.options.CheckpointDirectory = r.writePart(0, formatLine("a", 1)) + "/imports"
+	a, b, c := r.writePart(0, formatLine("a", 1)), r.writePart(1, formatLine("b", 1)), r.writePart(2, formatLine("c", 1))
+	require.NoError(t, r.runImport(a))
+	require.NoError(t, r.runImport(b, c))
+	r.writePart(1, formatLine("b", 2))
+	r.deleteRows("a", "c")
+	require.NoError(t, r.runImport(a, b))
+	require.Equal(t, map[string]float32{"b": 2}, r.components)
+	r.deleteRows("b")
+	// The last imports merge the earlier checkpoint of b again, through the name of c.
+	for _, inputs := range [][]string{{b}, {c}, {a, b, c}, {c, b, a}} {
+		require.NoError(t, r.runImport(inputs...))
+		require.Empty(t, r.components)
+	}
+}
+
+func TestConcurrentImportOfTheSameInputIsRefused(t *testing.T) {
+	r := newRepeatedImport(t)
+	r.writePart(0, formatLine("a", 1))
+	concurrent := &repeatedImport{
+		fakeInserter: &fakeInserter{intercept: acceptAllRows, components: map[string]float32{}},
+		t:            t, directory: r.directory, collection: r.collection, options: r.options,
+	}
+	var concurrentErr error
+	r.intercept = func([]client.Row) *client.Error {
+		concurrentErr = concurrent.runImport()
+		return nil
+	}
 	require.NoError(t, r.runImport())
-	require.Equal(t, 1, r.writeCount)
-	require.Contains(t, r.notices, "will write every row again")
+	require.ErrorContains(t, concurrentErr, "another import of this input is running")
+	require.NoError(t, concurrent.runImport())
+	require.Empty(t, concurrent.components)
 }
 
 func TestResumptionDoesNotDrainAPipe(t *testing.T) {

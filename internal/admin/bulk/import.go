@@ -2,22 +2,21 @@
 package bulk
 
 import (
+	"cmp"
 	"context"
-	"errors"
 	"fmt"
 	"slices"
+	"sync"
 	"sync/atomic"
 	"time"
 
 	"github.com/cespare/xxhash/v2"
-	"google.golang.org/grpc/codes"
 
 	"github.com/gunnarsen-visual/veclog/api/veclogv1"
 	"github.com/gunnarsen-visual/veclog/client"
 	"github.com/gunnarsen-visual/veclog/internal/admin/rowfile"
 	"github.com/gunnarsen-visual/veclog/internal/base/cast"
 	"github.com/gunnarsen-visual/veclog/internal/base/shard"
-	"github.com/gunnarsen-visual/veclog/internal/base/wait"
 	"github.com/gunnarsen-visual/veclog/internal/format/attributes"
 	"github.com/gunnarsen-visual/veclog/internal/format/attributeschema"
 	"github.com/gunnarsen-visual/veclog/internal/format/vectortype"
@@ -63,6 +62,8 @@ type ImportOptions struct {
 	UnacknowledgedRows string
 	// CheckpointDirectory holds the record of written rows. If it is empty, none is kept.
 	CheckpointDirectory string
+	// CheckpointErr says why there is no CheckpointDirectory. Like an unwritable one, it fails an import without SkipRowCount.
+	CheckpointErr error
 	// ReplacesRows lets a file without keys replace the stored rows whose keys equal its row indexes.
 	ReplacesRows bool
 	// ReportNotice receives a sentence for the user.
@@ -132,10 +133,12 @@ type importer struct {
 	// the first drainedWriteCount of them still is.
 	abandonedWriteCount atomic.Int64
 	drainedWriteCount   int64
+	interruptionNotice  sync.Once
 }
 
 // Import inserts the rows of inputs, which rowfile.OpenDataset describes, except those that an earlier import has written.
 // It stops at the first invalid row, after writing every row before it. An error states which rows were written.
+// After the end of ctx it waits for the calls in progress, up to the timeout of target.
 // It closes the producer of target if it has resent rows with an unknown outcome.
 func Import(ctx context.Context, target ImportTarget, collection client.Collection, inputs []string, options ImportOptions) (ImportResult, error) {
 	vectorType, err := vectortype.Parse(string(collection.VectorType))
@@ -194,10 +197,10 @@ func (i *importer) writeAllRows(parentCtx context.Context) error {
 	i.readRowCount, i.result.SkippedRowCount = start.RowCount, start.RowCount
 	readErr := i.dataset.ReadRows(ctx, start, i.validateRow, func(row rowfile.Row) error { return i.addRow(ctx, row) })
 	if i.filling != nil {
-		i.sendBatch(ctx)
+		readErr = cmp.Or(readErr, i.sendBatch(ctx))
 	}
 	for len(i.pending) > 0 && i.writeErr == nil {
-		i.completeOldestBatch()
+		i.completeOldestBatch(ctx)
 	}
 	cancel()
 	for _, abandoned := range i.pending {
@@ -285,9 +288,9 @@ func (i *importer) addRow(ctx context.Context, row rowfile.Row) error {
 	b := i.filling
 	b.rows, b.checksumsByKey[row.Key], b.size, b.lastRow = append(b.rows, row.Row), row.Checksum, b.size+len(row.Key)+row.Size, row
 	if b.size >= maxBatchSize || len(b.rows) == client.MaxRowCount {
-		i.sendBatch(ctx)
+		return i.sendBatch(ctx)
 	}
-	return i.writeErr
+	return nil
 }
 
 // validateRow applies the gateway's checks. The gateway would refuse the row's whole batch, after later
@@ -311,26 +314,29 @@ func (i *importer) validateRow(row client.Row) (size int, checksum uint64, err e
 	return 4*len(row.Vector) + len(encoded), digest.Sum64(), nil
 }
 
-func (i *importer) sendBatch(ctx context.Context) {
+// sendBatch fails, and discards the batch, if an earlier one has failed or ctx has ended.
+func (i *importer) sendBatch(ctx context.Context) error {
 	b := i.filling
 	i.filling = nil
 	// A batch fences an abandoned write in its shards only if no write with a lower sequence is pending.
 	for i.writeErr == nil && len(i.pending) > 0 &&
 		(i.isWindowFull() || i.hasPendingKey(b.rows) || i.abandonedWriteCount.Load() > i.drainedWriteCount) {
-		i.completeOldestBatch()
+		i.completeOldestBatch(ctx)
 	}
 	if len(i.pending) == 0 {
 		i.drainedWriteCount = i.abandonedWriteCount.Load()
 	}
-	if i.writeErr == nil {
-		i.hasSentBatch, i.pending = true, append(i.pending, b)
-		go func() {
-			startTime := time.Now()
-			b.err = i.checkpoint.recordBatch(b.checksumsByKey, func() error { return i.insertRows(ctx, b.rows) })
-			b.duration = time.Since(startTime)
-			close(b.done)
-		}()
+	if err := cmp.Or(i.writeErr, ctx.Err()); err != nil {
+		return err
 	}
+	i.hasSentBatch, i.pending = true, append(i.pending, b)
+	go func() {
+		startTime := time.Now()
+		b.err = i.checkpoint.recordBatch(b.checksumsByKey, func() (batchOutcome, error) { return i.insertRows(ctx, b.rows) })
+		b.duration = time.Since(startTime)
+		close(b.done)
+	}()
+	return nil
 }
 
 func (i *importer) isWindowFull() bool {
@@ -352,9 +358,16 @@ func (i *importer) hasPendingKey(rows []client.Row) bool {
 	return false
 }
 
-func (i *importer) completeOldestBatch() {
+func (i *importer) completeOldestBatch(ctx context.Context) {
 	b := i.pending[0]
 	i.pending = slices.Delete(i.pending, 0, 1)
+	select {
+	case <-b.done:
+	case <-ctx.Done():
+		i.interruptionNotice.Do(func() {
+			i.options.ReportNotice("Waiting for the batches in flight, so that a repeat knows their outcome. A second signal ends the import at once.")
+		})
+	}
 	if <-b.done; b.err != nil {
 		i.writeErr = fmt.Errorf("write %s to %s: %w", b.firstLocation, b.lastRow.Location, b.err)
 		return
@@ -366,87 +379,4 @@ func (i *importer) completeOldestBatch() {
 	}
 	i.result.WrittenRowCount, i.lastWritten = i.result.WrittenRowCount+int64(len(b.rows)), b.lastRow
 	i.options.ReportProgress(Progress{i.result.WrittenRowCount, b.lastRow.Progress})
-}
-
-// insertRows continues through an overload of any length by resending refused rows as a new write. It resends rows with
-// an unknown outcome only after an overload has outlasted their call. sendBatch and writeAllRows fence that call's attempts.
-func (i *importer) insertRows(ctx context.Context, rows []client.Row) error {
-	options := []client.WriteOption{client.WithExpectedID(i.collection.ID)}
-	if i.keyChecker != nil {
-		// Another import may have taken a key since the check.
-		options = append(options, client.WithCondition("false"))
-	}
-	var result client.WriteResult
-	var isAbandoned bool
-	policy := newRetryPolicy(func(failure *client.Error) bool {
-		return isAbandoned || errors.Is(failure, client.ErrOverloaded) && len(failure.UnknownRows) == 0
-	})
-	policy.ReportFailure = func(err error, _ int) {
-		// An error lists no skipped keys, so a conditional write is resent whole.
-		if failure, _ := errors.AsType[*client.Error](err); i.keyChecker == nil {
-			var remainingRows []client.Row
-			for _, rowIndex := range slices.Sorted(slices.Values(slices.Concat(failure.RefusedRows, failure.UnknownRows))) {
-				remainingRows = append(remainingRows, rows[rowIndex])
-			}
-			rows = remainingRows
-		}
-	}
-	err := policy.Run(ctx, func(ctx context.Context) (err error) {
-		if result, isAbandoned, err = i.insertUntilRefused(ctx, rows, options); isAbandoned {
-			i.abandonedWriteCount.Add(1)
-		}
-		return err
-	})
-	if err == nil && len(result.SkippedKeys) > 0 {
-		return i.keyChecker.compareSkippedRows(ctx, rows, result)
-	}
-	return err
-}
-
-// insertUntilRefused ends the client's call at the first overload, unless an attempt had an unknown outcome. The client
-// would retry until its timeout interrupts an attempt, which turns refused rows into rows with an unknown outcome.
-// isAbandoned reports that the call has reached its timeout with such rows, and that its last answer was an overload.
-func (i *importer) insertUntilRefused(ctx context.Context, rows []client.Row, options []client.WriteOption) (result client.WriteResult, isAbandoned bool, err error) {
-	callCtx, cancel := context.WithCancel(ctx)
-	defer cancel()
-	var refusal *client.Error
-	var hasUnknownOutcome, isOverloaded bool
-	observer := client.WithFailureObserver(func(failure *client.Error) {
-		if !failure.Retryable {
-			return
-		}
-		i.options.ReportRetry(failure)
-		isRefusal := errors.Is(failure, client.ErrOverloaded)
-		isOverloaded = isRefusal || isOverloaded && failure.Code == codes.DeadlineExceeded
-		hasUnknownOutcome = hasUnknownOutcome || len(failure.UnknownRows) > 0 || !isRefusal && len(failure.RefusedRows) == 0
-		if isRefusal && !hasUnknownOutcome {
-			refusal = failure
-			cancel()
-		}
-	})
-	result, err = i.target.Insert(callCtx, i.collection.Name, rows, append(slices.Clip(options), observer)...)
-	outcome, hasFailed := errors.AsType[*client.Error](err)
-	if !hasFailed || ctx.Err() != nil {
-		return result, false, err
-	}
-	if refusal != nil {
-		refusal.RefusedRows, refusal.UnknownRows = outcome.RefusedRows, outcome.UnknownRows
-		return result, false, refusal
-	}
-	return result, isOverloaded && len(outcome.UnknownRows) > 0 && (outcome.Retryable || outcome.Code == codes.DeadlineExceeded), err
-}
-
-// newRetryPolicy repeats a call after the client errors that isRetryable accepts, with the delay that the server asks for.
-func newRetryPolicy(isRetryable func(*client.Error) bool) wait.RetryPolicy {
-	return wait.RetryPolicy{
-		Backoff: wait.NewConstantBackoff(minRetryDelay),
-		IsPermanent: func(err error) bool {
-			failure, isClientError := errors.AsType[*client.Error](err)
-			return !isClientError || !isRetryable(failure)
-		},
-		GetMinDelay: func(err error) time.Duration {
-			failure, _ := errors.AsType[*client.Error](err)
-			return failure.RetryDelay
-		},
-	}
 }

@@ -103,7 +103,7 @@ func TestBatchAfterAnAbandonedWriteWaitsForPendingBatches(t *testing.T) {
 			filling: &batch{rows: []client.Row{{Key: "a", Vector: []float32{1}}}, done: make(chan struct{})},
 		}
 		i.abandonedWriteCount.Add(1)
-		go i.sendBatch(t.Context())
+		go func() { _ = i.sendBatch(t.Context()) }()
 		synctest.Wait()
 		earlyWriteCount := inserter.writeCount
 		close(pending.done)

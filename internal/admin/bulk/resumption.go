@@ -4,10 +4,9 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"io/fs"
 	"maps"
 	"slices"
-	"syscall"
+	"time"
 
 	"github.com/gunnarsen-visual/veclog/client"
 	"github.com/gunnarsen-visual/veclog/internal/admin/rowfile"
@@ -30,9 +29,13 @@ const (
 	WriteUnacknowledgedRows = "write"
 )
 
+// baselineTimeout bounds the wait for the baseline of an import.
+const baselineTimeout = 10 * time.Second
+
 // resumption is the result of comparing the input with the checkpoint.
 type resumption struct {
-	sentRows sentRows
+	sentRows    sentRows
+	sentBatches []sentBatch
 	// start is the file of the first row that may need a write.
 	start rowfile.Position
 	// readErr has ended the comparison after comparedRowCount rows.
@@ -59,20 +62,41 @@ func (r resumption) checkCompared(key string, rowIndex int64) error {
 
 // startCheckpoint must follow the fence of interrupted imports, after which their batches can no longer commit.
 func (i *importer) startCheckpoint(ctx context.Context) (err error) {
-	if i.options.CheckpointDirectory == "" || i.dataset.HasPipe() {
+	if i.options.CheckpointDirectory == "" && i.options.CheckpointErr == nil || i.dataset.HasPipe() {
 		return nil
 	}
 	skipsRows := i.options.SkipRowCount != nil
-	i.checkpoint, err = openCheckpoint(i.options.CheckpointDirectory, i.collection.ID, i.dataset.InputIDs, skipsRows && i.skipRowCount == 0)
-	if errors.Is(err, fs.ErrPermission) || errors.Is(err, syscall.EROFS) || errors.Is(err, syscall.ENOTDIR) {
-		i.options.ReportNotice(fmt.Sprintf("A repeat of this import will write every row again, because it cannot keep a checkpoint: %v", err))
+	if err = i.options.CheckpointErr; err == nil {
+		i.checkpoint, err = openCheckpoint(i.options.CheckpointDirectory, i.collection.ID, i.dataset.InputIDs, skipsRows && i.skipRowCount == 0)
+	}
+	switch {
+	case errors.Is(err, errCheckpointLocked):
+		return err
+	case err != nil && skipsRows:
+		i.options.ReportNotice(fmt.Sprintf("This import keeps no checkpoint: %v", err))
 		return nil
+	case err != nil:
+		return fmt.Errorf("open the checkpoint: %w; without it a repeated import would undo later deletes and updates, "+
+			"so set XDG_CACHE_HOME (HOME on macOS) to a writable directory, or pass --skip-rows 0 to write every row", err)
+	case !skipsRows:
+		if err := i.resumeFromCheckpoint(ctx); err != nil {
+			return err
+		}
 	}
-	if err == nil && !skipsRows {
-		i.resumption.sentRows, err = i.checkpoint.readSentRows()
-	}
-	if err != nil {
-		return fmt.Errorf("open the checkpoint: %w", err)
+	// An import needs no query node. Without a count, its baseline is that of a new collection.
+	countCtx, cancel := context.WithTimeout(ctx, baselineTimeout)
+	defer cancel()
+	count, _ := i.countRows(countCtx)
+	return i.checkpoint.appendRecord(checkpointRecord{Start: &count})
+}
+
+func (i *importer) countRows(ctx context.Context) (client.CountResult, error) {
+	return i.target.Count(ctx, i.collection.Name, client.WithStrongConsistency(), client.WithExpectedID(i.collection.ID))
+}
+
+func (i *importer) resumeFromCheckpoint(ctx context.Context) (err error) {
+	if i.resumption.sentRows, i.resumption.sentBatches, err = i.checkpoint.readSentRows(i.collection.ShardCount); err != nil {
+		return fmt.Errorf("read the checkpoint: %w", err)
 	}
 	if len(i.resumption.sentRows) == 0 {
 		return nil
@@ -91,8 +115,8 @@ func (r *resumption) compareInput(ctx context.Context, dataset *rowfile.Dataset,
 		}
 		sent := r.sentRows.findRow(row.Key)
 		isSent := sent != nil && row.ValidationErr == nil && sent.checksum == row.Checksum
-		if areAllWritten = areAllWritten && isSent && sent.isAcknowledged; isSent {
-			if sent.isInInput, sent.skipRowCount = true, r.comparedRowCount; !sent.isAcknowledged {
+		if areAllWritten = areAllWritten && isSent && sent.outcome == rowWritten; isSent {
+			if sent.isInInput, sent.skipRowCount = true, r.comparedRowCount; sent.outcome != rowWritten {
 				unacknowledgedRows[row.Key] = row
 			}
 		}
@@ -101,53 +125,89 @@ func (r *resumption) compareInput(ctx context.Context, dataset *rowfile.Dataset,
 	return unacknowledgedRows
 }
 
-// resolveUnacknowledgedRows finds out which of rowsByKey have committed. The rows of one batch and shard commit together,
-// so they have if all are stored as sent, and are written now if none is. If only some are, then either the others were
-// changed after the commit, or the equal ones are older than a batch that never committed. Only the user knows which.
+// resolveUnacknowledgedRows decides which of rowsByKey are written now, and records what it has learned.
 func (i *importer) resolveUnacknowledgedRows(ctx context.Context, rowsByKey map[string]rowfile.Row) error {
-	type commitUnit struct{ batchIndex, shardIndex uint32 }
-	getCommitUnit := func(key string) commitUnit {
-		return commitUnit{i.resumption.sentRows.findRow(key).batchIndex, shard.RouteKey(key, uint32(i.collection.ShardCount))}
+	if len(rowsByKey) == 0 {
+		return nil
 	}
-	keys := slices.Sorted(maps.Keys(rowsByKey))
-	writtenChecksums, hasEqualRow := map[string]uint64{}, map[commitUnit]bool{}
-	for chunk := range slices.Chunk(keys, getLookupRowCount(i.collection)) {
+	outcomes, err := i.findOutcomes(ctx, rowsByKey)
+	if err != nil {
+		return fmt.Errorf("look up the unacknowledged rows of an interrupted import: %w", err)
+	}
+	var ambiguousKeys []string
+	resentCount, outcomesByBatchID := 0, map[uint64]batchOutcome{}
+	for key, outcome := range outcomes {
+		if outcome == rowUnknown {
+			if ambiguousKeys = append(ambiguousKeys, key); i.options.UnacknowledgedRows == SkipUnacknowledgedRows {
+				outcome = rowWritten
+			}
+		}
+		sent := i.resumption.sentRows.findRow(key)
+		if outcome != rowWritten {
+			// The row itself is written, but none of its key's earlier rows.
+			sent.skipRowCount--
+			resentCount++
+		}
+		batchID := i.resumption.sentBatches[sent.batchIndex].id
+		if outcomesByBatchID[batchID] == nil {
+			outcomesByBatchID[batchID] = batchOutcome{}
+		}
+		outcomesByBatchID[batchID][key] = outcome
+	}
+	for batchID, outcome := range outcomesByBatchID {
+		if err := i.checkpoint.recordOutcome(batchID, outcome); err != nil {
+			return err
+		}
+	}
+	if slices.Sort(ambiguousKeys); len(ambiguousKeys) > 0 && i.options.UnacknowledgedRows == "" {
+		return fmt.Errorf("an interrupted import got no acknowledgement for %d rows that are not stored as it sent them, such as %.64q; "+
+			"either it did not write them, or they were deleted or updated since; pass --unacknowledged-rows %s to leave them as they are, "+
+			"or pass --unacknowledged-rows %s and then repeat any deletes and updates of them",
+			len(ambiguousKeys), ambiguousKeys[:min(len(ambiguousKeys), 5)], SkipUnacknowledgedRows, WriteUnacknowledgedRows)
+	}
+	if resentCount > 0 {
+		i.options.ReportNotice(fmt.Sprintf("Rows sent again: %d, for which an interrupted import got no acknowledgement, and which are not stored as it sent them.", resentCount))
+	}
+	return nil
+}
+
+// findOutcomes returns the outcome of each of rowsByKey. A row that is stored as it was sent counts as written. Any other
+// is unknown, unless its baseline proves that the rows of its batch and shard, which commit together, were not written.
+func (i *importer) findOutcomes(ctx context.Context, rowsByKey map[string]rowfile.Row) (map[string]rowOutcome, error) {
+	outcomes := map[string]rowOutcome{}
+	for chunk := range slices.Chunk(slices.Collect(maps.Keys(rowsByKey)), getLookupRowCount(i.collection)) {
 		stored, err := i.target.Get(ctx, i.collection.Name, chunk, client.WithStrongConsistency(), client.WithExpectedID(i.collection.ID))
 		if err != nil {
-			return fmt.Errorf("look up the unacknowledged rows of an interrupted import: %w", err)
+			return nil, err
 		}
 		for _, row := range stored.Rows {
-			if sent := rowsByKey[row.Key]; areRowsEqual(row, sent.Row, i.schema, i.space.Type) {
-				writtenChecksums[row.Key], hasEqualRow[getCommitUnit(row.Key)] = sent.Checksum, true
+			if areRowsEqual(row, rowsByKey[row.Key].Row, i.schema, i.space.Type) {
+				outcomes[row.Key] = rowWritten
 			}
 		}
 	}
-	var ambiguousKeys []string
-	for _, key := range keys {
-		if _, isWritten := writtenChecksums[key]; isWritten {
-			continue
-		}
-		isAmbiguous := hasEqualRow[getCommitUnit(key)]
-		if isAmbiguous {
-			ambiguousKeys = append(ambiguousKeys, key)
-		}
-		if isAmbiguous && i.options.UnacknowledgedRows == SkipUnacknowledgedRows {
-			writtenChecksums[key] = rowsByKey[key].Checksum
-		} else {
-			// The row itself is written, but none of its key's earlier rows.
-			i.resumption.sentRows.findRow(key).skipRowCount--
+	// The count follows the lookups, so it includes every write that they saw.
+	count, err := i.countRows(ctx)
+	if err != nil {
+		return nil, err
+	}
+	type commitUnit struct{ batchIndex, shardIndex uint32 }
+	differentKeys := map[commitUnit][]string{}
+	for key := range rowsByKey {
+		if outcomes[key] != rowWritten {
+			unit := commitUnit{i.resumption.sentRows.findRow(key).batchIndex, shard.RouteKey(key, uint32(i.collection.ShardCount))}
+			differentKeys[unit] = append(differentKeys[unit], key)
 		}
 	}
-	if len(ambiguousKeys) > 0 && i.options.UnacknowledgedRows == "" {
-		return fmt.Errorf("an interrupted import got no acknowledgement for a batch that is stored except for %d rows, such as %.64q; "+
-			"if those were deleted or updated since, pass --unacknowledged-rows %s to leave them so, and otherwise pass --unacknowledged-rows %s",
-			len(ambiguousKeys), ambiguousKeys[:min(len(ambiguousKeys), 5)], SkipUnacknowledgedRows, WriteUnacknowledgedRows)
+	current := newBaseline(count, i.collection.ShardCount)
+	for unit, keys := range differentKeys {
+		outcome := rowUnknown
+		if i.resumption.sentBatches[unit.batchIndex].baseline.provesUnwritten(current, unit.shardIndex, int64(len(keys))) {
+			outcome = rowUnwritten
+		}
+		for _, key := range keys {
+			outcomes[key] = outcome
+		}
 	}
-	if resentCount := len(keys) - len(writtenChecksums); resentCount > 0 {
-		i.options.ReportNotice(fmt.Sprintf("Rows sent again: %d, for which an interrupted import got no acknowledgement, and which are not stored as it sent them.", resentCount))
-	}
-	if len(writtenChecksums) == 0 {
-		return nil
-	}
-	return i.checkpoint.recordBatch(writtenChecksums, func() error { return nil })
+	return outcomes, nil
 }
