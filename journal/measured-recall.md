@@ -14,7 +14,7 @@ nodes run on one core at low priority. `DescribeIndex` and the status add up the
 | Question | Choice | Alternatives |
 |---|---|---|
 | Which searches? | A reservoir for each kind and collection, with a count that decays over 30 s | One reservoir gives a kind with 1% of the traffic two samples. "The latest search when the worker is free" gets one sample from a burst. Neither was built |
-| Concurrent writes | The exact hits carry their log positions, and those after the answer's position are ignored | Measured below. Repeating the indexed search beside the exact one narrows the window but does not close it, and no longer measures the answer that the user got |
+| Concurrent writes | The exact hits carry their log positions, and those after the answer's position are ignored. An answer whose own hits have changed is [replaced](recall-feedback.md#callers-that-change-their-hits) | Measured below. Repeating the indexed search beside the exact one narrows the window but does not close it, and no longer measures the answer that the user got |
 | Cost | A token bucket of wall time, divided among the gateways. A busy node makes a background search slow, which lowers the rate by itself | A fixed rate of samples is too much at 2 billion rows and too little at 200,000 |
 | All shards or some? | All | See below |
 | Exact answers | Queued like the others, and counted as 1 when their turn comes | Counting them at once lets them outnumber the slow comparisons. `TestExactAnswersDoNotOutnumberSlowComparisons` covers it |

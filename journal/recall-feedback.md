@@ -34,6 +34,20 @@ A remaining miss of 0.001 needs about 3,000 samples. In process on 16 sets, leve
 **Limits.** The loop corrects the mean of a kind. A minority of its searches can miss the target while the others exceed it.
 It is as slow as the samples, which are few where an exact search takes long, and `--recall-cpu-share=0` turns it off.
 
+### Callers that change their hits
+
+The meter ignored every row that had been written since the answer. An independent test (model-run) updated an attribute of each hit after each search, as a view counter does.
+Only missed neighbors were then left to compare, so every sample that counted had a recall of 0. On CLIP embeddings with a true recall of 0.995, the measured one fell to 0.938 in two minutes, and the level rose.
+It cannot fall under such traffic. In a model of callers that delete their hits, it reached the exact scan.
+
+| Option | Verdict |
+|---|---|
+| Count each changed hit as found, and ignore changed misses | It understates the misses by the share of the rows that are rewritten while a sample waits |
+| Always compare a repeated search | It no longer measures the answers that users got |
+| **If the exact search shows a changed hit, repeat the search and compare that answer** | Such a sample costs a second exact search. Only in that shorter window does a rewritten hit count as found |
+
+After a caller has deleted its hits, the repeated search still has the neighbors that the first one missed. That can double the measured misses, which costs about one level.
+
 ## Calibrations for the next placement
 
 The loop is too slow for a scale-out, which changes every search at once.

@@ -138,24 +138,45 @@ func (s *sample) repeatSearch(ctx context.Context, searcher Searcher, schema *me
 	query := s.exactQuery.CloneVT()
 	query.Exact, query.MaxDistance, query.TargetRecall = false, s.maxDistance, raiseTargetRecall(s.targetRecall, level)
 	answer, err := searcher.FindHits(ctx, schema, query)
-	return &sample{hits: sampleHits(answer), position: answer.Position}, err
+	return &sample{hits: sampleHits(answer), position: answer.Position, earlierHits: s.hits}, err
 }
 
-// repeatAtLowerLevels returns the answers at the levels below that of s, and then s. It must precede the exact search,
-// so that computeRecall can ignore the rows that are written in between.
-func (s *sample) repeatAtLowerLevels(ctx context.Context, searcher Searcher, schema *metapb.Collection) ([]*sample, error) {
-	var answers []*sample
+// findNeighbors returns the answers at the levels below that of s, followed by s, and the true neighbors. The exact search
+// is the last one, so that computeRecall can ignore the rows that are written in between.
+func (s *sample) findNeighbors(ctx context.Context, searcher Searcher, schema *metapb.Collection) (answers []*sample, neighbors []*querypb.Hit, _ error) {
 	for level := range s.effortLevel {
 		answer, err := s.repeatSearch(ctx, searcher, schema, level)
 		if err != nil {
-			return nil, err
+			return nil, nil, err
 		}
 		answers = append(answers, answer)
 	}
-	return append(answers, s), nil
+	exact, err := searcher.FindHits(ctx, schema, s.exactQuery)
+	return append(answers, s), exact.Hits, err
 }
 
-// measureLevels takes the result of repeatAtLowerLevels. It repeats the search at higher levels only while that misses a
+// findCurrentNeighbors is findNeighbors, but replaces the answer of s once if its hits have changed.
+func (s *sample) findCurrentNeighbors(ctx context.Context, searcher Searcher, schema *metapb.Collection) (answers []*sample, neighbors []*querypb.Hit, err error) {
+	if s.exactQuery == nil {
+		return []*sample{s}, nil, nil
+	}
+	if answers, neighbors, err = s.findNeighbors(ctx, searcher, schema); err != nil {
+		return nil, nil, err
+	}
+	if hasChangedHits, err := s.hasChangedHits(neighbors, schema.ShardCount); err != nil || !hasChangedHits {
+		return answers, neighbors, err
+	}
+	// A search at exactEffortLevel could exceed indexedSearchTimeout.
+	s.effortLevel = min(s.effortLevel, exactEffortLevel-1)
+	current, err := s.repeatSearch(ctx, searcher, schema, s.effortLevel)
+	if err != nil {
+		return nil, nil, err
+	}
+	s.setAnswer(current.hits, current.position)
+	return s.findNeighbors(ctx, searcher, schema)
+}
+
+// measureLevels takes the results of findNeighbors. It repeats the search at higher levels only while that misses a
 // neighbor, and assumes that more effort never finds fewer. Rows that are written meanwhile can only lower those recalls.
 func (s *sample) measureLevels(ctx context.Context, searcher Searcher, schema *metapb.Collection, answers []*sample, neighbors []*querypb.Hit) (recalls levelRecalls, _ error) {
 	bestRecall := 0.0

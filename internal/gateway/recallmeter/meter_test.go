@@ -46,9 +46,12 @@ func TestRecallCountsTiesAndIgnoresLaterWrites(t *testing.T) {
 		"tie of a returned row":   {func(n []*querypb.Hit) { n[3] = &querypb.Hit{Key: "other", Distance: 3, Position: 1} }, 0.75},
 		"other rounding of a hit": {func(n []*querypb.Hit) { n[0].Distance += 1e-6 }, 1},
 		"later insert":            {func(n []*querypb.Hit) { n[3] = &querypb.Hit{Key: "other", Position: appliedPosition + 1} }, 1},
-		"later overwrite and a miss": {func(n []*querypb.Hit) {
-			n[0].Position, n[3] = appliedPosition+1, &querypb.Hit{Key: "other", Distance: 3.5, Position: 1}
+		"later insert and a miss": {func(n []*querypb.Hit) {
+			n[0], n[3] = &querypb.Hit{Key: "new", Position: appliedPosition + 1}, &querypb.Hit{Key: "other", Distance: 3.5, Position: 1}
 		}, 2.0 / 3},
+		"later update of a hit and a miss": {func(n []*querypb.Hit) {
+			n[0].Position, n[3] = appliedPosition+1, &querypb.Hit{Key: "other", Distance: 3.5, Position: 1}
+		}, 0.75},
 	} {
 		neighbors := buildAnswer(1, 1, 2, 3, 4).Hits
 		test.change(neighbors)

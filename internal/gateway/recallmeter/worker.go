@@ -165,18 +165,18 @@ func (m *Meter) runTask(ctx context.Context, searcher Searcher, t task) {
 // compareSample records the recall of the answer that the user got, and passes its recall at each level to the effortController.
 func (m *Meter) compareSample(ctx context.Context, searcher Searcher, t task, compared *sample) error {
 	schema, s := t.measurement.schema, &t.measurement.strata[t.kind]
-	answers, err := compared.repeatAtLowerLevels(ctx, searcher, schema)
-	var exact Answer
-	if err == nil && compared.exactQuery != nil {
-		exact, err = searcher.FindHits(ctx, schema, compared.exactQuery)
-	}
+	answers, neighbors, err := compared.findCurrentNeighbors(ctx, searcher, schema)
 	if err != nil {
 		m.updateMeasurement(t.measurement, func() { s.addResult(result{measuredAt: time.Now(), isFailed: true}) })
 		return err
 	}
-	recall, hasNeighbors, err := compared.computeRecall(exact.Hits, schema.ShardCount)
+	recall, hasNeighbors, err := compared.computeRecall(neighbors, schema.ShardCount)
 	if err != nil || !hasNeighbors && compared.exactQuery != nil {
 		return err
+	}
+	if compared.isExact {
+		// The compared hits may be those of a repeated search at a lower level.
+		recall = 1
 	}
 	m.updateMeasurement(t.measurement, func() {
 		s.addResult(result{recall: recall, targetRecall: compared.targetRecall, measuredAt: time.Now(), isExact: compared.exactQuery == nil})
@@ -187,7 +187,7 @@ func (m *Meter) compareSample(ctx context.Context, searcher Searcher, t task, co
 	if t.kind == storedRows {
 		return nil
 	}
-	recalls, err := compared.measureLevels(ctx, searcher, schema, answers, exact.Hits)
+	recalls, err := compared.measureLevels(ctx, searcher, schema, answers, neighbors)
 	if err == nil {
 		m.updateEffort(ctx, t, recalls, compared.targetRecall)
 	}
