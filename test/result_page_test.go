@@ -89,7 +89,8 @@ func TestResultPages(t *testing.T) {
 	for index, query := range queries {
 		require.Equal(t, pages[index], c.searchExactly(query), "%+v", query)
 		if query.Offset > 0 {
-			query.TopK, query.Offset = query.Offset, 0
+			// After exact earlier pages, an exact answer must equal the page of the whole ranking.
+			query.TopK, query.Offset, query.Exact = query.Offset, 0, true
 			queries[index].PageToken = c.runSearch(query).NextPageToken
 		}
 	}
@@ -98,7 +99,7 @@ func TestResultPages(t *testing.T) {
 	approximateCount := 0
 	for index, result := range results {
 		query := queries[index]
-		if query.Offset = 0; result.Exact && query.PageToken == "" {
+		if query.Offset = 0; result.Exact {
 			require.Equal(t, pages[index], result.Hits, "%+v", query)
 		} else {
 			require.Equal(t, selectPage(result.Hits, query), result.Hits, "%+v", query)
