@@ -28,9 +28,10 @@ The copy is written in the background. Writing it before the node applies a plac
 | A collection that no source knows | It is named, and left in the store. A new placement would bootstrap its Raft groups a second time |
 | A collection that the store shows as dropped since | It is omitted without a tombstone, so that wrong evidence deletes nothing |
 | A running node that has seen the lost history | A flush owner could delete seals that the recovered manifest names. Every transaction now requires the generation, and a process that sees a later one executes itself again. Letting nodes continue would have required a proof for each cache |
-| Former members that return | They compare generations with their peers, and rejoin. If they form a quorum first, running nodes ignore it by its generation, a starting log node by its copy, and a starting flush node by the store's catalog |
+| Former members that return | They compare generations with their peers and with the copies that log nodes offer, and rejoin. If they form a quorum first, running nodes ignore it by its generation, a starting log node by its copy, and a starting flush node by the store's catalog |
 
-**Not covered.** Former members that serve other nodes behind a partition during the recovery: the operator declares that they are stopped. A query node or gateway that starts while only a former quorum answers uses that quorum until it reaches the recovered one.
+**Not covered.** Former members that serve other nodes behind a partition during the recovery: the operator declares that they are stopped. A query node or gateway that starts while only a former quorum answers uses that quorum until a log node or a current member has ended it.
+A manifest that comes from the store has no [checkpoint entry](recover-checkpoint-entry.md#limits) until the shard's next seal.
 
 ## A failure
 
@@ -42,3 +43,15 @@ The first build stalled for 78 s at the first watch event after a recovery. Our 
 The command takes node names, so that log nodes and zones can be added to it.
 
 **Tests.** `test/meta_recovery_test.go` checks every acknowledged write under load with a current survivor, a lagging one and none, and then restores the store. `TestDeclarationOfALostMetaNodeDoesNotApplyToALaterStart` covers the declaration.
+
+## Independent tests
+
+Model-run tests on clusters in network namespaces, with a checker of every acknowledged write, found five faults. `test/meta_recovery_hazards_test.go` has a test for each.
+
+| Fault | Decision |
+|---|---|
+| Run beside an isolated meta node while all others served, the command rebuilt the metadata. After the partition had healed, the manifests named deleted segments, and the collection was unreadable (one run) | Each log node must report that it lacks a quorum, or be named. A fence in the object store would also stop a false declaration, but needs a request before each deletion and does not stop the truncation of the logs. It was not built |
+| A lagging disk recorded a purge's call ID as pending. Its resent attempt erased the next collection of that name | A rebuild keeps no call records |
+| The former members started before the recovered one, and served their catalog to new gateways for as long as that was down | A log node's offer supersedes them. A gateway has no stored generation, so the time until that offer remains a known issue |
+| The restart after an installation closed the connection before the response, in at least four runs. The command failed, and the new only voter waited for a declaration | The command continues after `UNAVAILABLE`, because it verifies the generation anyway |
+| The repeat of an interrupted command refused the names of the lost nodes, whose endpoints the recovered disk lacks | Each such name accounts for one silent endpoint |

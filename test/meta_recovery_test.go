@@ -57,13 +57,13 @@ func (c metaCluster) runDeclareLost(arguments ...string) (output string, err err
 	return harness.RunCommand(c.t, slices.Concat([]string{"declare-lost", "--meta-endpoints", strings.Join(c.GetMetaEndpoints(), ",")}, arguments)...)
 }
 
-// declareLost repeats the command until the remaining meta nodes listen.
+// declareLost repeats the command until the remaining meta nodes listen and the log nodes have reported.
 func (c metaCluster) declareLost(arguments ...string) (output string) {
 	c.t.Helper()
 	harness.WaitUntil(c.t, "a meta node answers", func() bool {
 		var err error
 		if output, err = c.runDeclareLost(append(arguments, "--accept-data-loss")...); err != nil {
-			require.ErrorContains(c.t, err, "no meta node answers")
+			require.Regexp(c.t, "no meta node answers|have not reported that they lack a meta quorum", err.Error())
 		}
 		return err == nil
 	})
@@ -153,9 +153,7 @@ func TestMetadataIsRecoveredFromALaggingMetaDisk(t *testing.T) {
 	cluster.createUnflushedCollection("reused").Flush()
 	store, catalog := cluster.OpenMetadata()
 	firstShard := shard.ID{Collection: catalog.GetState().CollectionsByName["test"].Id}
-	cluster.StopNodes("meta-0")
-	cluster.waitForRecordedAbsence("meta-1", "meta-0")
-	cluster.waitForRecordedAbsence("meta-2", "meta-0")
+	cluster.stopFirstMetaNode()
 
 	// The disk of meta-0 lacks a purge, a creation, an alias, owner epochs, a log disk, and the deletion of its segments.
 	outdated, err := store.GetManifest(ctx, firstShard)
@@ -184,17 +182,17 @@ func TestMetadataIsRecoveredFromALaggingMetaDisk(t *testing.T) {
 	cluster.loaded.Flush()
 	unflushed.Flush()
 
-	// While meta-0 is paused, the former members form a quorum that no node may use.
-	cluster.PauseNodes("meta-0")
+	// While meta-0 is paused, the former members form a quorum that no node may use. It lasts until a log node reaches them.
+	cluster.PauseNodes("meta-0", "log-0", "log-2")
 	cluster.KillNodes("flush-0", "log-1")
 	cluster.StartNodes("meta-1", "meta-2")
-	cluster.launchNodes("flush-0", "log-1")
+	cluster.launchNodes("flush-0")
 	cluster.WaitForCrash("flush-0")
 	cluster.waitForLogMessage("flush-0", "the meta nodes are outdated")
-	for _, name := range []string{"log-1", "gateway-0"} {
-		cluster.waitForLogMessage(name, "ignoring outdated metadata")
-	}
-	cluster.ResumeNodes("meta-0")
+	cluster.waitForLogMessage("gateway-0", "ignoring outdated metadata")
+	cluster.launchNodes("log-1")
+	cluster.waitForLogMessage("log-1", "ignoring outdated metadata")
+	cluster.ResumeNodes("meta-0", "log-0", "log-2")
 	harness.WaitUntil(t, "the former members have rejoined", func() bool {
 		list, err := cluster.connectEtcd("meta-0").MemberList(newExpiringContext(t))
 		return err == nil && len(list.Members) == 3
@@ -234,7 +232,7 @@ func TestMetadataIsRecoveredFromTheLogDisksAlone(t *testing.T) {
 	for _, node := range cluster.SelectNodes() {
 		cluster.launchNodes(node.Name)
 	}
-	require.Contains(t, cluster.declareLost("--object-store", cluster.GetObjectStoreURL()), "The log nodes log-2 have offered no copy")
+	cluster.declareLost("--object-store", cluster.GetObjectStoreURL())
 	cluster.waitForRecoveredNodes()
 	require.Empty(t, findQuarantines(t, cluster.Cluster))
 	cluster.verifyAllRows(unflushed)
@@ -259,7 +257,7 @@ func TestMetadataRecoveryNamesTheCollectionsThatNoCopyKnows(t *testing.T) {
 	}
 
 	cluster.launchNodes("meta-0")
-	output = cluster.declareLost("meta-1", "meta-2", "--object-store", cluster.GetObjectStoreURL())
+	output = cluster.declareLost("meta-1", "meta-2", "log-0", "log-1", "log-2", "--object-store", cluster.GetObjectStoreURL())
 	require.Contains(t, output, `Collection "created" was created after the latest copy`)
 	require.Contains(t, output, `Collection "purged" was dropped after the latest copy`)
 	cluster.StartNodes("log", "query", "flush", "gateway")

@@ -27,7 +27,8 @@ func newDeclareLostCommand() *cobra.Command {
 		Use:   "declare-lost [NODE...]",
 		Short: "Give the meta nodes a quorum again, without those that are lost",
 		Long: "Give the meta nodes a quorum again. NODE is the name or endpoint of a meta node that is stopped for good; one that runs\n" +
-			"with an empty disk need not be named. If most meta disks are lost, the command rebuilds the metadata and keeps the logs.\n" +
+			"with an empty disk need not be named. If most meta disks are lost, the command rebuilds the metadata and keeps the logs;\n" +
+			"then also name each log node that is stopped.\n" +
 			"It needs no gateway. Without --accept-data-loss it only reports what it would do, and what is at risk.",
 		RunE: func(command *cobra.Command, arguments []string) error {
 			return options.run(command.Context(), command.OutOrStdout(), arguments)

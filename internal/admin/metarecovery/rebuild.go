@@ -27,7 +27,7 @@ import (
 // shardConcurrency is the number of shards whose objects are read at once.
 const shardConcurrency = 16
 
-func (c *Cluster) planRebuild(ctx context.Context, current *survey, plan *Plan) error {
+func (c *Cluster) planRebuild(ctx context.Context, current *survey, declaredNodes []string, plan *Plan) error {
 	if c.Objects == nil {
 		return errors.New("most meta disks are lost or outdated, so the metadata must be rebuilt, which requires --object-store")
 	}
@@ -48,7 +48,10 @@ func (c *Cluster) planRebuild(ctx context.Context, current *survey, plan *Plan) 
 	if err != nil {
 		return err
 	}
-	if err := cmp.Or(draft.SetBucketID(identity.BucketID), c.checkNoEarlierReleaseRuns(ctx, draft.State), plan.chooseTarget(current, draft.State)); err != nil {
+	silentLogNodes := current.listSilentLogNodes(draft.State)
+	err = cmp.Or(draft.SetBucketID(identity.BucketID), c.checkNoEarlierReleaseRuns(ctx, draft.State),
+		checkLogNodesAreDeclared(silentLogNodes, declaredNodes), plan.chooseTarget(current, draft.State))
+	if err != nil {
 		return err
 	}
 	plan.CatalogRevision = draft.State.Revision
@@ -59,15 +62,29 @@ func (c *Cluster) planRebuild(ctx context.Context, current *survey, plan *Plan) 
 	if len(plan.LostEndpoints) > 0 {
 		plan.Risks = append(plan.Risks, "The lost meta nodes must be stopped. If they serve other nodes behind a partition, both sides delete objects that the other needs.")
 	}
-	if names := current.listLogNodesWithoutOffer(draft.State); len(names) > 0 {
-		plan.Risks = append(plan.Risks, fmt.Sprintf("The log nodes %s have offered no copy of the metadata. If they are down, their shards wait until you start them, "+
-			"with empty directories if their disks are lost.", strings.Join(names, ", ")))
+	if len(silentLogNodes) > 0 {
+		plan.Risks = append(plan.Risks, fmt.Sprintf("The log nodes %s have offered no copy of the metadata. Their shards wait until you start them, "+
+			"with empty directories if their disks are lost.", strings.Join(silentLogNodes, ", ")))
 	}
 	if err := cmp.Or(c.recoverCollections(ctx, draft, storeCatalog, plan), c.reportUnknownCollections(ctx, draft.State, storeCatalog, plan)); err != nil {
 		return err
 	}
 	plan.installation, err = draft.BuildRequest()
 	return err
+}
+
+// checkLogNodesAreDeclared refuses a rebuild while a log node may still have a meta quorum. Otherwise:
+//
+//  1. A partition isolates meta node A and this command. All other nodes serve.
+//  2. The command reads the manifests and installs them on A. The flush nodes meanwhile replace their segments, and the logs are truncated.
+//  3. The partition heals, and all nodes follow A. Its manifests name deleted segments, and their replacements count as garbage.
+func checkLogNodesAreDeclared(silentLogNodes, declaredNodes []string) error {
+	undeclared := slices.DeleteFunc(slices.Clone(silentLogNodes), func(name string) bool { return slices.Contains(declaredNodes, name) })
+	if len(undeclared) > 0 {
+		return fmt.Errorf("the log nodes %s have not reported that they lack a meta quorum, and a rebuild loses rows if they still have one behind a partition; "+
+			"start or reconnect them, or pass their names as arguments if they are stopped", strings.Join(undeclared, " "))
+	}
+	return nil
 }
 
 // readLatestCatalog returns the zero value if the store has none.

@@ -16,6 +16,8 @@ import (
 	"time"
 
 	"google.golang.org/grpc"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
 
 	"github.com/gunnarsen-visual/veclog/internal/base/wait"
 	"github.com/gunnarsen-visual/veclog/internal/cluster/metastore"
@@ -66,7 +68,8 @@ type Plan struct {
 	installation       *metapb.InstallMetadataRequest
 }
 
-// PlanRecovery takes the lost meta nodes by name or endpoint. It fails if any other meta node does not answer.
+// PlanRecovery takes the lost meta nodes by name or endpoint, and the stopped log nodes by name. It fails if any other meta node
+// does not answer, and before a rebuild also if any other log node is silent.
 func (c *Cluster) PlanRecovery(ctx context.Context, declaredNodes []string) (*Plan, error) {
 	for deadline := time.Now().Add(offerTimeout); ; {
 		current, err := c.surveyMetaNodes(ctx)
@@ -81,12 +84,12 @@ func (c *Cluster) PlanRecovery(ctx context.Context, declaredNodes []string) (*Pl
 			return nil, err
 		}
 		err = checkDeclaration(current, state, declaredNodes)
-		isComplete := err == nil && state != nil && len(current.listLogNodesWithoutOffer(state)) == 0
+		isComplete := err == nil && state != nil && len(current.listSilentLogNodes(state)) == 0
 		if isComplete || time.Now().After(deadline) {
 			if err != nil {
 				return nil, err
 			}
-			return c.buildPlan(ctx, current)
+			return c.buildPlan(ctx, current, declaredNodes)
 		}
 		if err := wait.Sleep(ctx, pollInterval); err != nil {
 			return nil, err
@@ -107,17 +110,24 @@ func checkServedMetadata(current *survey, served *servedMetadata) error {
 	return nil
 }
 
-// checkDeclaration requires that the declared nodes are lost meta nodes, and that every silent endpoint is declared. state may be nil.
+// checkDeclaration requires that the declared nodes are lost meta nodes or log nodes, and that every silent endpoint is declared. state may be nil.
 func checkDeclaration(current *survey, state *metastore.CatalogState, declaredNodes []string) error {
 	members, undeclared := current.findLatestDisk().GetMembers(), slices.Clone(current.silentEndpoints)
+	// An empty or recovered disk has no endpoints of the former members. Each such name accounts for one silent endpoint.
+	unresolvedNames := map[string]bool{}
 	for _, declared := range declaredNodes {
+		if state != nil && state.Nodes[declared].GetRole() == metapb.RoleLog {
+			continue
+		}
 		endpoint, description := declared, current.descriptions[declared]
 		if !strings.Contains(declared, ":") {
 			description = current.findByName(declared)
 			if index := slices.IndexFunc(members, func(member *metapb.MetaMember) bool { return member.Name == declared }); index >= 0 {
 				endpoint = members[index].Endpoint
 			} else if description == nil && (state == nil || state.Nodes[declared].GetRole() != metapb.RoleMeta) {
-				return fmt.Errorf("NODE is %q, expected the name or endpoint of a meta node", declared)
+				return fmt.Errorf("NODE is %q, expected the name of a meta or log node, or the endpoint of a meta node", declared)
+			} else if description == nil {
+				unresolvedNames[declared] = true
 			}
 		}
 		if description.GetCanVote() {
@@ -125,17 +135,17 @@ func checkDeclaration(current *survey, state *metastore.CatalogState, declaredNo
 		}
 		undeclared = slices.DeleteFunc(undeclared, func(silent string) bool { return silent == endpoint })
 	}
-	if len(undeclared) > 0 {
+	if len(undeclared) > len(unresolvedNames) {
 		return fmt.Errorf("the meta nodes at %s do not answer; start them, or pass those endpoints as arguments if the nodes are stopped for good", strings.Join(undeclared, " "))
 	}
 	return nil
 }
 
-func (c *Cluster) buildPlan(ctx context.Context, current *survey) (*Plan, error) {
+func (c *Cluster) buildPlan(ctx context.Context, current *survey, declaredNodes []string) (*Plan, error) {
 	plan := &Plan{Action: EndWaits, LostEndpoints: current.silentEndpoints, answeringEndpoints: current.listEndpoints()}
 	if !current.hasCurrentMajority() {
 		plan.Action = Rebuild
-		return plan, c.planRebuild(ctx, current, plan)
+		return plan, c.planRebuild(ctx, current, declaredNodes, plan)
 	}
 	plan.Risks = []string{"If a remaining meta disk is an old copy, the changes of the metadata that only the lost nodes hold are lost."}
 	return plan, nil
@@ -143,12 +153,17 @@ func (c *Cluster) buildPlan(ctx context.Context, current *survey) (*Plan, error)
 
 // Execute returns once a quorum serves. It may be repeated with a new plan after any error.
 func (c *Cluster) Execute(ctx context.Context, plan *Plan) error {
+	var installationErr error
 	if plan.Action == Rebuild {
 		_, failures := callMetaNodes(ctx, c, []string{plan.targetEndpoint}, installTimeout, func(ctx context.Context, connection *grpc.ClientConn) (*metapb.InstallMetadataResponse, error) {
 			return metapb.NewMembershipClient(connection).InstallMetadata(ctx, plan.installation, grpc.MaxCallSendMsgSize(math.MaxInt32))
 		})
 		if err := failures[plan.targetEndpoint]; err != nil {
-			return fmt.Errorf("install the metadata on %s: %w", plan.TargetName, err)
+			installationErr = fmt.Errorf("install the metadata on %s: %w", plan.TargetName, err)
+			// The restart that follows an installation can close the connection before the response.
+			if status.Code(err) != codes.Unavailable {
+				return installationErr
+			}
 		}
 	}
 	err := wait.PollUntil(ctx, pollInterval, func() bool {
@@ -160,7 +175,7 @@ func (c *Cluster) Execute(ctx context.Context, plan *Plan) error {
 		return served != nil && served.generation >= plan.installation.GetFirstRevision()
 	})
 	if err != nil {
-		return errors.Join(errors.New("the meta nodes have no quorum yet; read their logs, and run this command again"), err)
+		return errors.Join(errors.New("the meta nodes have no quorum yet; read their logs, and run this command again"), installationErr, err)
 	}
 	return nil
 }

@@ -141,8 +141,8 @@ func (s *survey) decodeLatestCatalog() (*metastore.CatalogState, error) {
 	return metastore.DecodeCatalog(slices.MaxFunc(copies, metastore.CompareCopies))
 }
 
-// listLogNodesWithoutOffer omits those that hold no replica and are drained.
-func (s *survey) listLogNodesWithoutOffer(state *metastore.CatalogState) []string {
+// listSilentLogNodes returns those that have not reported the lack of a quorum. It omits those that hold no replica and are drained.
+func (s *survey) listSilentLogNodes(state *metastore.CatalogState) []string {
 	return slices.DeleteFunc(state.ListNodeNames(metapb.RoleLog), func(name string) bool {
 		for _, description := range s.descriptions {
 			if slices.ContainsFunc(description.Offers, func(offer *metapb.MetadataOffer) bool { return offer.LogNode == name }) {

@@ -1,6 +1,7 @@
 package metastore
 
 import (
+	"cmp"
 	"context"
 	"encoding/binary"
 	"fmt"
@@ -187,6 +188,7 @@ func (c *localCopy) saveFile() error {
 }
 
 // offerWithoutQuorum runs until ctx ends. It has at most one offer in flight to each meta node.
+// A node without a copy sends an empty offer, which tells `veclog declare-lost` that it has no quorum.
 func (c *localCopy) offerWithoutQuorum(ctx context.Context) {
 	var offers sync.WaitGroup
 	defer offers.Wait()
@@ -195,10 +197,7 @@ func (c *localCopy) offerWithoutQuorum(ctx context.Context) {
 		if c.etcd.endpoints.quorum.IsUp() {
 			continue
 		}
-		current := c.getCopy()
-		if current == nil {
-			continue
-		}
+		current := cmp.Or(c.getCopy(), &metapb.MetadataCopy{})
 		for _, client := range *c.etcd.endpoints.clients.Load() {
 			if _, isBusy := busyClients.LoadOrStore(client, nil); !isBusy {
 				offers.Go(func() {

@@ -68,7 +68,9 @@ func NewRecoveryDraft(metaDiskCopies, logNodeCopies []*metapb.MetadataCopy, stor
 	d := &RecoveryDraft{State: state, entries: map[string]*metapb.MetadataEntry{}, firstRevision: max(latest.Revision, storeRevision) + recoveryRevisionGap}
 	if len(metaDiskCopies) > 0 {
 		for _, entry := range slices.MaxFunc(metaDiskCopies, CompareCopies).Entries {
-			if !strings.HasPrefix(entry.Key, catalogPrefix) && !isStateOfUnknownCollection(state, entry.Key) {
+			// A call that is pending on this disk may have taken effect in a later catalog. Without its record, no attempt takes effect.
+			isCall := strings.HasPrefix(entry.Key, callPrefix)
+			if !isCall && !strings.HasPrefix(entry.Key, catalogPrefix) && !isStateOfUnknownCollection(state, entry.Key) {
 				d.entries[entry.Key] = entry
 			}
 		}

@@ -89,7 +89,11 @@ func (m *Member) listEndpoints() []string {
 // findQuorum refuses members of an etcd cluster other than the one that the local data belongs to.
 func (m *Member) findQuorum(ctx context.Context) (*quorum, error) {
 	found, err := m.peers.findQuorum(ctx, m.listEndpoints())
-	if expectedID := m.state.getState().getLatestEtcdClusterID(); err == nil && expectedID != 0 && found.Header.ClusterId != expectedID {
+	state := m.state.getState()
+	if err == nil && state.IsSuperseded && found.Header.ClusterId == state.EtcdClusterID {
+		return nil, fmt.Errorf("the other meta nodes have etcd cluster ID %x, which a recovery has replaced", found.Header.ClusterId)
+	}
+	if expectedID := state.getLatestEtcdClusterID(); err == nil && expectedID != 0 && found.Header.ClusterId != expectedID {
 		return nil, fmt.Errorf("the other meta nodes have etcd cluster ID %x, but the data in %s has %x",
 			found.Header.ClusterId, m.config.Etcd.Directory, expectedID)
 	}

@@ -17,7 +17,8 @@ import (
 	"github.com/gunnarsen-visual/veclog/internal/metanode/etcdserver"
 )
 
-// A recovery replaces the etcd cluster by a new one with a higher generation. Members compare their lineages at each start and every second.
+// A recovery replaces the etcd cluster by a new one with a higher generation. Members compare their lineages at each start and every second,
+// and then also with the copies of the metadata that log nodes offer.
 //
 // Invariant: a member that has heard of a later generation never uses its data again. It rejoins the later one. Otherwise:
 //
@@ -87,7 +88,7 @@ func (m *Member) compareLineage(peer *metapb.MemberStatus) error {
 		state.Lineage, state.IsSuperseded = lineage{later.ClusterId, later.Generation, later.EtcdClusterId}, true
 	})
 	// The restart also ends a member whose disk has refused the mark.
-	m.config.RequestRestart(fmt.Errorf("%w: meta node %s knows generation %d", errSuperseded, peer.Name, later.Generation))
+	m.config.RequestRestart(fmt.Errorf("%w: node %s knows generation %d", errSuperseded, peer.Name, later.Generation))
 	return errors.Join(errSuperseded, err)
 }
 
@@ -97,7 +98,7 @@ func (m *Member) watchLineages(ctx context.Context) {
 		m.service.offers.removeExpired(time.Now())
 		endpoints := slices.Compact(slices.Sorted(slices.Values(slices.Concat(m.config.Endpoints, m.state.getLastState().PeerEndpoints))))
 		statuses, _ := m.peers.getStatuses(ctx, endpoints)
-		for _, peer := range statuses {
+		for _, peer := range append(statuses, m.service.offers.listLineages()...) {
 			if m.compareLineage(peer) != nil {
 				return
 			}

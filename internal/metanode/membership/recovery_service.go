@@ -91,6 +91,21 @@ func (t *offerTable) listOffers() (offers []*metapb.MetadataOffer, copies []*met
 	return offers, slices.Collect(maps.Values(t.latestCopies))
 }
 
+// listLineages describes the log node that offers the latest copy of each cluster. A copy has no etcd cluster ID.
+func (t *offerTable) listLineages() (statuses []*metapb.MemberStatus) {
+	offers, copies := t.listOffers()
+	for _, latest := range copies {
+		index := slices.IndexFunc(offers, func(offer *metapb.MetadataOffer) bool {
+			return offer.Copy.ClusterId == latest.ClusterId && offer.Copy.Revision == latest.Revision
+		})
+		if index >= 0 {
+			clusterID, generation := metastore.FindCluster(latest.Entries)
+			statuses = append(statuses, &metapb.MemberStatus{Name: offers[index].LogNode, Lineage: &metapb.Lineage{ClusterId: clusterID, Generation: generation}})
+		}
+	}
+	return statuses
+}
+
 func (s *service) OfferMetadataCopy(_ context.Context, offer *metapb.MetadataOffer) (*metapb.OfferMetadataCopyResponse, error) {
 	return &metapb.OfferMetadataCopyResponse{NeedsEntries: s.offers.addOffer(offer, time.Now())}, nil
 }
