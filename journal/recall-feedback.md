@@ -31,6 +31,9 @@ By a diffusion estimate, an index at 0.965 reaches it by chance once in over 100
 On 32 query nodes with the dense cluster and a target of 0.99, the recall was 0.983-0.984 until the level rose after about 600 searches. It then averaged 0.989 at level 1 for three minutes, without a further change.
 A remaining miss of 0.001 needs about 3,000 samples. In process on 16 sets, levels 0 to 2 gave 0.934, 0.955 and 0.972 for 0.95, and levels 0 to 3 gave 0.976, 0.985, 0.990 and 0.992 for 0.99.
 
+An independent test (model-run) then ran the meter itself on the corpus of `TestRecallHoldsBesideADenseClusterAtTheMean`, where level 3 gives only 0.988 for 0.99.
+The level rose to 4, which is exact for that target, after about 1,300 samples. All 20,000 searches together had 0.999, and 93% of them were exact.
+
 **Limits.** The loop corrects the mean of a kind. A minority of its searches can miss the target while the others exceed it.
 It is as slow as the samples, which are few where an exact search takes long, and `--recall-cpu-share=0` turns it off.
 
@@ -46,7 +49,7 @@ It cannot fall under such traffic. In a model of callers that delete their hits,
 | Always compare a repeated search | It no longer measures the answers that users got |
 | **If the exact search shows a changed hit, repeat the search and compare that answer** | Such a sample costs a second exact search. Only in that shorter window does a rewritten hit count as found |
 
-After a caller has deleted its hits, the repeated search still has the neighbors that the first one missed. That can double the measured misses, which costs about one level.
+After a caller has deleted its hits, the repeated search still has the neighbors that the first one missed. That can double the measured misses, which costs about one level: a real cluster measured 0.89 for a true recall of 0.95. With updated hits it measured 0.951-0.966 for 0.956.
 
 ## Calibrations for the next placement
 

@@ -57,8 +57,10 @@ func TestRecallHoldsBesideADenseClusterAtTheMean(t *testing.T) {
 		require.GreaterOrEqual(t, c.measureMergedRecall(t, w, defaultTarget, nodeCount, postings.CalibrationQueryCount/4), defaultTarget, "%d nodes", nodeCount)
 	}
 	require.GreaterOrEqual(t, c.measureMergedRecall(t, w, defaultTarget, 8, postings.CalibrationQueryCount), defaultTarget)
-	// On 16 nodes no calibration reaches the target. A gateway then raises the target of the query nodes, here by two effort levels.
-	require.GreaterOrEqual(t, c.measureMergedRecall(t, w, 1-(1-defaultTarget)/4, 16, postings.CalibrationQueryCount/8), defaultTarget)
+	// On 16 nodes no calibration reaches the target, so the gateway must raise the effort.
+	calibration := c.measureNodeCalibration(t, postings.CalibrationQueryCount/8, 16)
+	require.GreaterOrEqual(t, c.measureCalibratedRecall(t, w, 1-(1-defaultTarget)/4, 16, calibration), defaultTarget)
+	require.GreaterOrEqual(t, c.measureRecallWithFeedback(t, w, 0.99, 16), 0.99)
 }
 
 func newLongRowCorpus(t *testing.T) *corpus {
