@@ -46,7 +46,7 @@ The command takes node names, so that log nodes and zones can be added to it.
 
 ## Independent tests
 
-Model-run tests on clusters in network namespaces, with a checker of every acknowledged write, found five faults. `test/meta_recovery_hazards_test.go` has a test for each.
+Model-run tests on clusters in network namespaces, with a checker of every acknowledged write, found these faults. `test/meta_recovery_hazards_test.go` has a test for each.
 
 | Fault | Decision |
 |---|---|
@@ -55,3 +55,5 @@ Model-run tests on clusters in network namespaces, with a checker of every ackno
 | The former members started before the recovered one, and served their catalog to new gateways for as long as that was down | A log node's offer supersedes them. A gateway has no stored generation, so the time until that offer remains a known issue |
 | The restart after an installation closed the connection before the response, in at least four runs. The command failed, and the new only voter waited for a declaration | The command continues after `UNAVAILABLE`, because it verifies the generation anyway |
 | The repeat of an interrupted command refused the names of the lost nodes, whose endpoints the recovered disk lacks | Each such name accounts for one silent endpoint |
+| The target failed after its installation, and a second rebuild went to another node. The first returned with a generation that was not lower, and served beside it | Each rebuild reserves its generation in the object store. A generation from the wall clock would have needed no object, but agreeing clocks |
+| The target failed after its installation, or the declaration was false, and the former members served. The rebuilt manifests then superseded theirs | A starting flush node compares each manifest that has had no owner with the store's newest copy, and exits if that is later. A second rebuild then keeps the rows. The catalog changes of that time remain a known issue, because a meta node cannot tell that its installation was abandoned |

@@ -6,6 +6,7 @@ import (
 	"testing"
 
 	"github.com/stretchr/testify/require"
+	clientv3 "go.etcd.io/etcd/client/v3"
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/metadata"
@@ -16,6 +17,7 @@ import (
 	"github.com/gunnarsen-visual/veclog/internal/admin/devcluster"
 	"github.com/gunnarsen-visual/veclog/internal/admin/metarecovery"
 	"github.com/gunnarsen-visual/veclog/internal/base/knownbug"
+	"github.com/gunnarsen-visual/veclog/internal/base/shard"
 	"github.com/gunnarsen-visual/veclog/internal/cluster/metastore"
 	"github.com/gunnarsen-visual/veclog/internal/storage/objectstore"
 	"github.com/gunnarsen-visual/veclog/test/harness"
@@ -125,6 +127,81 @@ func TestMetadataRecoveryContinuesWithoutTheResponseToItsInstallation(t *testing
 			unflushed.VerifyHistory()
 		})
 	}
+}
+
+// abandonRecovery kills meta-0 once it has the recovered metadata, of which no other node has heard. The other meta nodes are stopped.
+func (c metaCluster) abandonRecovery() {
+	c.KillNodes("meta-1", "meta-2")
+	ctx, cancel := context.WithCancel(harness.NewContext(c.t))
+	defer cancel()
+	recovery := c.openRecoveryWithoutResponses(cancel)
+	var plan *metarecovery.Plan
+	harness.WaitUntil(c.t, "the recovery has a plan", func() bool {
+		var err error
+		plan, err = recovery.PlanRecovery(ctx, []string{"meta-1", "meta-2"})
+		return err == nil
+	})
+	require.Error(c.t, recovery.Execute(ctx, plan))
+	c.waitForLogMessage("meta-0", "starting a new etcd cluster with the recovered metadata")
+	c.KillNodes("meta-0")
+}
+
+func TestAbandonedMetadataRecoveryYieldsToALaterOne(t *testing.T) {
+	t.Parallel()
+	cluster := startMetaRecoveryCluster(t, 3)
+	cluster.abandonRecovery()
+	cluster.DeleteNodeData("meta-1", "meta-2")
+	cluster.launchNodes("meta-1", "meta-2")
+	cluster.declareLost(cluster.GetMetaEndpoints()[0], "--object-store", cluster.GetObjectStoreURL())
+	cluster.waitForRecoveredNodes()
+	unflushed := cluster.createUnflushedCollection("unflushed")
+
+	cluster.StartNodes("meta-0")
+	list, err := cluster.connectEtcd("meta-0").MemberList(harness.NewContext(t))
+	require.NoError(t, err)
+	require.Len(t, list.Members, 3, "meta-0 serves an etcd cluster of its own")
+	cluster.verifyAllRows(unflushed)
+}
+
+// The former members serve between the recovery's reading of the manifests and the return of meta-0, as they do behind a partition.
+func TestOutdatedMetadataRecoveryDeletesNoSegment(t *testing.T) {
+	t.Parallel()
+	cluster := startMetaRecoveryCluster(t, 3)
+	unflushed := cluster.createUnflushedCollection("unflushed")
+	cluster.stopFirstMetaNode()
+	cluster.KillNodes("meta-1", "meta-2")
+	cluster.launchNodes("meta-0")
+	cluster.abandonRecovery()
+	cluster.StartNodes("meta-1", "meta-2")
+	store, catalog := cluster.OpenMetadata()
+	firstShard := shard.ID{Collection: catalog.GetState().CollectionsByName["test"].Id}
+	cluster.load.WaitForProgress()
+	cluster.loaded.Flush()
+	later, err := store.GetManifest(harness.NewContext(t), firstShard)
+	require.NoError(t, err)
+	cluster.waitForSegmentDeletion(firstShard, later.Segments[len(later.Segments)-1:])
+	cluster.createUnflushedCollection("created")
+
+	cluster.launchNodes("meta-0")
+	for _, node := range cluster.SelectNodes("flush") {
+		cluster.WaitForCrash(node.Name)
+		cluster.waitForLogMessage(node.Name, "has changed since the metadata was rebuilt")
+	}
+	keyCount := cluster.runOperation("meta-0", clientv3.OpGet("/veclog/catalog/collections/created")).Get().Count
+	knownbug.ExpectFailure(t, func(t require.TestingT) { require.NotZero(t, keyCount, "a committed collection is lost") })
+
+	for _, node := range cluster.SelectNodes("log") {
+		harness.WaitUntil(t, node.Name+" has registered", func() bool {
+			return cluster.runOperation("meta-0", clientv3.OpGet("/veclog/catalog/live/"+node.Name)).Get().Count == 1
+		})
+	}
+	cluster.KillNodes("meta")
+	cluster.DeleteNodeData("meta")
+	cluster.launchNodes("meta-0", "meta-1", "meta-2")
+	cluster.declareLost("--object-store", cluster.GetObjectStoreURL())
+	cluster.StartNodes("flush")
+	cluster.waitForRecoveredNodes()
+	cluster.verifyAllRows(unflushed)
 }
 
 // startFormerMetaNodesAlone stops every node after a recovery and a creation, and starts the two former meta nodes.

@@ -17,6 +17,7 @@ import (
 	"github.com/gunnarsen-visual/veclog/internal/base/shard"
 	"github.com/gunnarsen-visual/veclog/internal/bench/checker/load"
 	"github.com/gunnarsen-visual/veclog/internal/cluster/metastore"
+	"github.com/gunnarsen-visual/veclog/internal/format/manifest"
 	"github.com/gunnarsen-visual/veclog/internal/storage/bucket"
 	"github.com/gunnarsen-visual/veclog/internal/storage/objectstore"
 	"github.com/gunnarsen-visual/veclog/test/harness"
@@ -77,6 +78,15 @@ func (c metaCluster) waitForLogMessage(name, message string) {
 		output, err := os.ReadFile(c.SelectNodes(name)[0].LogFile)
 		require.NoError(c.t, err)
 		return bytes.Contains(output, []byte(message))
+	})
+}
+
+func (c metaCluster) waitForSegmentDeletion(id shard.ID, segments []manifest.Segment) {
+	c.t.Helper()
+	objects, err := objectstore.Open(c.GetObjectStoreURL(), nil)
+	require.NoError(c.t, err)
+	harness.WaitUntil(c.t, "one of the segments is deleted", func() bool {
+		return bucket.Shard{Store: objects, ID: id}.CheckSegmentsListed(c.t.Context(), segments) != nil
 	})
 }
 
@@ -167,11 +177,7 @@ func TestMetadataIsRecoveredFromALaggingMetaDisk(t *testing.T) {
 	cluster.KillNodes("log-0")
 	cluster.DeleteNodeData("log-0")
 	cluster.StartNodes("log-0")
-	objects, err := objectstore.Open(cluster.GetObjectStoreURL(), nil)
-	require.NoError(t, err)
-	harness.WaitUntil(t, "a segment of the outdated manifest is deleted", func() bool {
-		return bucket.Shard{Store: objects, ID: firstShard}.CheckSegmentsListed(ctx, outdated.Segments) != nil
-	})
+	cluster.waitForSegmentDeletion(firstShard, outdated.Segments)
 	cluster.KillNodes("meta-1", "meta-2")
 	cluster.load.WaitForProgress()
 	cluster.launchNodes("meta-0")

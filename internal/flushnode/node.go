@@ -150,23 +150,11 @@ func (n *flushNode) claimBucket(ctx context.Context) error {
 		if err := bucket.Claim(ctx, n.environment.Store, state.ClusterID, state.FeatureVersion, n.runtime.Meta); err != nil {
 			return err
 		}
-		return n.checkMetadataIsCurrent(ctx)
+		if err := n.checkMetadataIsCurrent(ctx); err != nil {
+			return err
+		}
+		return n.checkRebuiltManifests(ctx)
 	})
-}
-
-// checkMetadataIsCurrent refuses meta nodes that are behind the store, such as the former members of a recovered cluster.
-// By their manifests, this node would delete segments that the current ones name.
-func (n *flushNode) checkMetadataIsCurrent(ctx context.Context) error {
-	revisions, err := bucket.ListCatalogs(ctx, n.environment.Store)
-	if err != nil || len(revisions) == 0 {
-		return err
-	}
-	state, err := n.runtime.Catalog.Sync(ctx)
-	if storeRevision := revisions[len(revisions)-1]; err == nil && storeRevision > state.Revision {
-		return fmt.Errorf("%w: it has the catalog of revision %d, so the meta nodes are outdated at revision %d; if their current disks are lost, run `veclog declare-lost`",
-			bucket.ErrUnusable, storeRevision, state.Revision)
-	}
-	return err
 }
 
 // retryOperation repeats operation until it succeeds, the bucket is unusable or ctx ends.

@@ -44,7 +44,11 @@ func (c *Cluster) planRebuild(ctx context.Context, current *survey, declaredNode
 	if err != nil {
 		return err
 	}
-	draft, err := metastore.NewRecoveryDraft(metaDiskCopies, logNodeCopies, storeCatalog.Revision)
+	reservedGeneration, err := bucket.FindReservedGeneration(ctx, c.Objects)
+	if err != nil {
+		return err
+	}
+	draft, err := metastore.NewRecoveryDraft(metaDiskCopies, logNodeCopies, max(storeCatalog.Revision, reservedGeneration))
 	if err != nil {
 		return err
 	}

@@ -22,6 +22,7 @@ import (
 	"github.com/gunnarsen-visual/veclog/internal/base/wait"
 	"github.com/gunnarsen-visual/veclog/internal/cluster/metastore"
 	"github.com/gunnarsen-visual/veclog/internal/cluster/rpc/metapb"
+	"github.com/gunnarsen-visual/veclog/internal/storage/bucket"
 	"github.com/gunnarsen-visual/veclog/internal/storage/objectstore"
 )
 
@@ -155,6 +156,9 @@ func (c *Cluster) buildPlan(ctx context.Context, current *survey, declaredNodes 
 func (c *Cluster) Execute(ctx context.Context, plan *Plan) error {
 	var installationErr error
 	if plan.Action == Rebuild {
+		if err := bucket.ReserveGeneration(ctx, c.Objects, plan.installation.FirstRevision); err != nil {
+			return fmt.Errorf("reserve the generation in the object store: %w", err)
+		}
 		_, failures := callMetaNodes(ctx, c, []string{plan.targetEndpoint}, installTimeout, func(ctx context.Context, connection *grpc.ClientConn) (*metapb.InstallMetadataResponse, error) {
 			return metapb.NewMembershipClient(connection).InstallMetadata(ctx, plan.installation, grpc.MaxCallSendMsgSize(math.MaxInt32))
 		})

@@ -84,6 +84,14 @@ func (g *historyGuard) checkAnswer(before, answer history) error {
 	return g.regression
 }
 
+// GetRebuiltGeneration returns the generation that this Store uses if a recovery has created it, and otherwise zero.
+func (s *Store) GetRebuiltGeneration() int64 {
+	if seen, _ := s.etcd.history.getHistory(); seen.generation >= recoveryRevisionGap {
+		return seen.generation
+	}
+	return 0
+}
+
 // Health is the state of a Store's connection to the meta nodes.
 type Health struct {
 	// Reachable means that the latest probe was answered by a quorum of this cluster.

@@ -32,14 +32,23 @@ func (c Catalog) Contains(collectionID uint64) bool {
 }
 
 // GetCatalogKey returns the object key of the catalog of a revision.
-func GetCatalogKey(revision int64) string { return fmt.Sprintf(CatalogPrefix+"%012d.json", revision) }
+func GetCatalogKey(revision int64) string { return formatRevisionKey(CatalogPrefix, revision) }
+
+func formatRevisionKey(prefix string, revision int64) string {
+	return fmt.Sprintf("%s%012d.json", prefix, revision)
+}
 
 // ListCatalogs returns the revisions of the stored catalogs in ascending order.
-func ListCatalogs(ctx context.Context, store objectstore.Store) (revisions []int64, err error) {
-	keys, err := store.List(ctx, CatalogPrefix)
+func ListCatalogs(ctx context.Context, store objectstore.Store) ([]int64, error) {
+	return listRevisions(ctx, store, CatalogPrefix)
+}
+
+// listRevisions returns those of the keys of formatRevisionKey in ascending order.
+func listRevisions(ctx context.Context, store objectstore.Store, prefix string) (revisions []int64, err error) {
+	keys, err := store.List(ctx, prefix)
 	for _, key := range keys {
 		var revision int64
-		if _, err := fmt.Sscanf(key, CatalogPrefix+"%d.json", &revision); err == nil && key == GetCatalogKey(revision) {
+		if _, err := fmt.Sscanf(key, prefix+"%d.json", &revision); err == nil && key == formatRevisionKey(prefix, revision) {
 			revisions = append(revisions, revision)
 		}
 	}

@@ -101,6 +101,22 @@ func (s Shard) findLongestChain(ctx context.Context, start uint64, candidates []
 	return chain, end, nil
 }
 
+// HasCopyAfter reports whether the newest manifest copy reaches past the checkpoint of current, or has intact segments in place of
+// missing ones of current. It ignores versions, so current may belong to another history of the metadata.
+func (s Shard) HasCopyAfter(ctx context.Context, current manifest.Manifest) (bool, error) {
+	listing, err := s.ListObjects(ctx)
+	if err != nil {
+		return false, err
+	}
+	newest, err := s.FindNewestManifestCopy(ctx, listing.CopyVersions, func(manifest.Manifest) bool { return true })
+	lacksCoveredSegment := func(segments []manifest.Segment) bool {
+		return slices.ContainsFunc(segments, func(entry manifest.Segment) bool {
+			return entry.End <= newest.Checkpoint && !slices.Contains(listing.Segments, entry.SegmentID)
+		})
+	}
+	return newest.Checkpoint > current.Checkpoint || lacksCoveredSegment(current.Segments) && !lacksCoveredSegment(newest.Segments), err
+}
+
 // FindNewestManifestCopy returns the newest intact copy among versions that satisfies condition, or the zero value.
 func (s Shard) FindNewestManifestCopy(ctx context.Context, versions []uint64, condition func(manifest.Manifest) bool) (manifest.Manifest, error) {
 	for _, version := range slices.Backward(slices.Sorted(slices.Values(versions))) {
