@@ -67,8 +67,10 @@ func newScriptedHistory() *scriptedHistory {
 	h.addSearches(rows)
 	h.addCall("copy", Request{Operation: ReadCopy}, 8, Response{Rows: slices.Clone(rows)})
 
-	h.addCall("takedown", Request{Operation: DeleteMatches, Filter: Predicate{Name: labelA, IsLess: true, Bound: 3}}, 10, Response{RowCount: 2})
+	takedown := Request{Operation: DeleteMatches, RequestID: "takedown", Filter: Predicate{Name: labelA, IsLess: true, Bound: 3}}
+	h.addCall("takedown", takedown, 10, Response{RowCount: 2})
 	h.addCall("get after takedown", Request{Operation: Get, Keys: keys, ExpectedID: scriptedID}, 10, Response{Rows: slices.Clone(rows[2:])})
+	h.addCall("resent takedown", takedown, 10, Response{})
 	h.addCall("first alias", Request{Operation: SetAlias, ExpectedID: scriptedID}, 0, Response{})
 	h.addCall("switch", Request{Operation: SetAlias, ExpectedID: otherID}, 0, Response{})
 	h.addCall("resolve", Request{Operation: ResolveAlias}, 0, Response{CollectionID: otherID})
@@ -127,6 +129,8 @@ var catalogueCorruptions = []struct {
 	{"group above its size", "groups", RulePage, func(e *Event, _ []string) { e.Request.GroupSize = 1 }},
 	{"hit missing from the groups", "groups", RulePage, func(e *Event, _ []string) { e.Response.Rows = e.Response.Rows[1:] }},
 	{"takedown that deletes nothing", "takedown", RuleFilterDelete, func(e *Event, _ []string) { e.Response = Response{Token: encodeToken(8)} }},
+	{"resent takedown that counts a row", "resent takedown", RuleDeduplication, func(e *Event, _ []string) { e.Response.RowCount = 1 }},
+	{"resent takedown that takes a position", "resent takedown", RuleRefusal, func(e *Event, _ []string) { e.Response.Token = encodeToken(11) }},
 	{"low deleted_count", "takedown", RuleFilterDelete, func(e *Event, _ []string) { e.Response.RowCount-- }},
 	{"high deleted_count", "takedown", RuleFilterDelete, func(e *Event, _ []string) { e.Response.RowCount++ }},
 	{"match that survives a takedown", "takedown", RuleContent, func(e *Event, _ []string) { e.Request.Filter.Name = versionName }},

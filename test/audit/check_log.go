@@ -69,7 +69,7 @@ func (c *checker) rebuildLog() {
 		if current.Request.Operation.isWrite() {
 			b.addWrite(current)
 		} else if current.Request.Operation == DeleteMatches {
-			b.filterDeletes = append(b.filterDeletes, current)
+			b.addFilterDelete(current)
 		}
 	}
 	var unknownCounts [shardCount]int
@@ -103,6 +103,17 @@ func (b *logBuilder) addWrite(write *call) {
 		case failure == nil || write.Response.Token != "":
 			b.report(RuleProtocol, write, "the token has no position for acknowledged row %v", row)
 		}
+	}
+}
+
+// addFilterDelete omits the resend of a successful call, which must account for no position.
+func (b *logBuilder) addFilterDelete(deletion *call) {
+	if !slices.ContainsFunc(b.filterDeletes, func(earlier *call) bool {
+		return earlier.Request.RequestID == deletion.Request.RequestID && earlier.Response.Failure == nil && earlier.End < deletion.Start
+	}) {
+		b.filterDeletes = append(b.filterDeletes, deletion)
+	} else if count := deletion.Response.RowCount; count != 0 {
+		b.report(RuleDeduplication, deletion, "the resend of a successful delete by filter has deleted %d rows", count)
 	}
 }
 

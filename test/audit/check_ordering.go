@@ -32,19 +32,25 @@ type orderingChecker struct {
 	*checker
 	observed, acknowledged, flushed timeline
 	sessions, gateways              map[string]timeline
-	firstAttempts                   map[int]time.Duration // by write version
+	firstAttempts                   map[int]time.Duration    // by write version
+	firstFilterDeletes              map[string]time.Duration // by request ID
 }
 
 func (c *checker) checkOrdering() {
 	o := orderingChecker{
 		checker: c, sessions: map[string]timeline{}, gateways: map[string]timeline{}, firstAttempts: map[int]time.Duration{},
+		firstFilterDeletes: map[string]time.Duration{},
 	}
 	for _, current := range slices.SortedFunc(slices.Values(c.calls), func(a, b *call) int { return cmp.Compare(a.End, b.End) }) {
 		switch operation := current.Request.Operation; {
 		case operation.isWrite():
 			o.checkWrite(current)
 		case operation == DeleteMatches:
-			current.earlierPositions = o.observed.getPositionsBefore(current.Start)
+			// A resend deletes nothing if a failed attempt has in fact finished, so the call begins with its first attempt.
+			if _, isResend := o.firstFilterDeletes[current.Request.RequestID]; !isResend {
+				o.firstFilterDeletes[current.Request.RequestID] = current.Start
+			}
+			current.earlierPositions = o.observed.getPositionsBefore(o.firstFilterDeletes[current.Request.RequestID])
 			o.acknowledged = o.acknowledged.addPositions(current.End, current.positions)
 		case current.Response.Failure != nil || slices.Contains([]Operation{CreateIndex, DropIndex, SetAlias, ResolveAlias, Drop}, operation):
 		case operation == ReadCopy:

@@ -26,6 +26,8 @@ type worker struct {
 	random    *rand.Rand
 	// resends holds raw writes to send again after newer ones: all with an unknown outcome, and some others.
 	resends []pendingResend
+	// lateInsert was generated at the previous delete by filter, so its version can match the next one.
+	lateInsert Request
 }
 
 type pendingResend struct {
@@ -64,6 +66,8 @@ func (w *worker) sendCalls(ctx context.Context) {
 			w.resendWrites()
 		case request.Operation.isWrite():
 			w.sendWrite(request)
+		case request.Operation == DeleteMatches && !w.recorder.config.IsUpgrade:
+			w.sendFilterDelete(request)
 		case request.Operation == Scan:
 			w.sendScan(ctx, request)
 		case request.Operation == Search:

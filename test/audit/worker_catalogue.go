@@ -3,6 +3,7 @@ package audit
 import (
 	"context"
 	"slices"
+	"time"
 )
 
 const (
@@ -85,6 +86,16 @@ func (w *worker) setCondition(request *Request) {
 			request.Condition.Bound = 0
 		}
 	}
+}
+
+// sendFilterDelete resends request, after an insert that its filter may match.
+func (w *worker) sendFilterDelete(request Request) {
+	firstAttempt := time.Now()
+	w.sendRequest(request)
+	if w.lateInsert.Operation == Insert && len(w.resends) < maxCatalogueResendCount {
+		w.sendWrite(w.lateInsert)
+	}
+	w.lateInsert, w.resends = w.generatePlainRequest(Insert), append(w.resends, pendingResend{request, firstAttempt})
 }
 
 // sendScan repeats a failed page with the same cursor. A raw worker sends each page to a random gateway.
