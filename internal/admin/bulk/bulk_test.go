@@ -37,6 +37,8 @@ type fakeInserter struct {
 	mutex      sync.Mutex
 	components map[string]float32
 	writeCount int
+	// importedRowCount also counts the rows that a later row of their batch has replaced.
+	importedRowCount int64
 	// loggedKeys has the key of each position.
 	loggedKeys []string
 }

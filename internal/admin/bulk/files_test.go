@@ -27,7 +27,8 @@ import (
 func importInputs(t *testing.T, options ImportOptions, inputs ...string) (*fakeInserter, error) {
 	inserter := &fakeInserter{intercept: acceptAllRows, components: map[string]float32{}}
 	options.ReportProgress, options.ReportRetry, options.ReportNotice = func(Progress) {}, func(error) {}, func(string) {}
-	_, err := Import(t.Context(), inserter, testCollection, inputs, options)
+	result, err := Import(t.Context(), inserter, testCollection, inputs, options)
+	inserter.importedRowCount = result.WrittenRowCount
 	return inserter, err
 }
 
@@ -95,7 +96,7 @@ func TestInputsSelectFilesInOrder(t *testing.T) {
 			inserter, err := importInputs(t, ImportOptions{}, locations...)
 			require.NoError(t, err, inputs)
 			require.Equal(t, expected, inserter.components, inputs)
-			require.Equal(t, 2*len(expectedIndexes), inserter.writeCount, inputs)
+			require.EqualValues(t, 2*len(expectedIndexes), inserter.importedRowCount, inputs)
 		}
 		for input, expectedText := range map[string]string{"a/*.parquet": "matches no file", "a/part": "a/part: ", "b": "one extension", "b/README.md": `extension is ".md"`} {
 			inserter, err := importInputs(t, ImportOptions{}, root.getLocation("a"), root.getLocation(input))

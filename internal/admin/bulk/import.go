@@ -94,6 +94,22 @@ type batch struct {
 	duration time.Duration
 }
 
+// listLastRows returns the last row of each key, so that the batch takes one position for each entry of the checkpoint.
+func (b *batch) listLastRows() []client.Row {
+	if len(b.rows) == len(b.checksumsByKey) {
+		return b.rows
+	}
+	var rows []client.Row
+	isListed := map[string]bool{}
+	for _, row := range slices.Backward(b.rows) {
+		if !isListed[row.Key] {
+			rows, isListed[row.Key] = append(rows, row), true
+		}
+	}
+	slices.Reverse(rows)
+	return rows
+}
+
 // importer keeps several batches in flight and completes them in file order.
 type importer struct {
 	schema     *attributeschema.Schema
@@ -332,7 +348,7 @@ func (i *importer) sendBatch(ctx context.Context) error {
 	i.hasSentBatch, i.pending = true, append(i.pending, b)
 	go func() {
 		startTime := time.Now()
-		b.err = i.checkpoint.recordBatch(b.checksumsByKey, func() (batchOutcome, error) { return i.insertRows(ctx, b.rows) })
+		b.err = i.checkpoint.recordBatch(b.checksumsByKey, func() (batchOutcome, error) { return i.insertRows(ctx, b.listLastRows()) })
 		b.duration = time.Since(startTime)
 		close(b.done)
 	}()

@@ -58,7 +58,7 @@ func TestPartitionColumnHasOneType(t *testing.T) {
 			for _, value := range values {
 				directory := filepath.Join(t.TempDir(), "month="+value)
 				require.NoError(t, os.Mkdir(directory, 0o700))
-				require.NoError(t, os.WriteFile(filepath.Join(directory, "a.jsonl"), []byte(formatLines(1, 1)), 0o600))
+				require.NoError(t, os.WriteFile(filepath.Join(directory, "a.jsonl"), []byte(formatLine(value, 0)), 0o600))
 				inputs = append(inputs, directory)
 			}
 			_, err = Import(t.Context(), target, collection, inputs, ImportOptions{ReportProgress: func(Progress) {}})

@@ -194,3 +194,19 @@ func TestInterruptedImportRecordsTheOutcomeOfItsBatchesInFlight(t *testing.T) {
 		})
 	}
 }
+
+func TestRepeatedKeysOfAnAcknowledgedBatchNeedNoDecision(t *testing.T) {
+	r := newRepeatedImport(t)
+	r.writePart(0, formatLines(client.MaxRowCount+1, 100))
+	r.intercept = func(rows []client.Row) *client.Error {
+		if len(rows) == 1 {
+			return &client.Error{Code: codes.Unavailable, UnknownRows: []int{0}}
+		}
+		return nil
+	}
+	require.Error(t, r.runImport())
+	require.EqualValues(t, client.MaxRowCount-1, r.components["99"])
+	r.intercept = acceptAllRows
+	require.NoError(t, r.runImport())
+	require.EqualValues(t, client.MaxRowCount, r.components["0"])
+}
