@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"os"
+	"path/filepath"
 	"strings"
 	"sync/atomic"
 	"testing"
@@ -126,6 +127,8 @@ func TestSegmentReloadResumesAfterStorageErrors(t *testing.T) {
 	d.waitForFiles(codebook, func(storedCount int) bool { return storedCount == trainingRowCount })
 	// Without a flush node no handoff follows.
 	d.cluster.KillNodes("flush")
+	// A reload reads the object store only for segments that the cache has lost.
+	require.NoError(t, os.RemoveAll(filepath.Join(d.cluster.SelectNodes("query")[0].DataDirectory, "cache", "segments")))
 	d.cluster.AddFaults("query", faults.Rule{Point: objectstore.FaultGet, Action: faults.Fail})
 	require.NoError(t, d.cluster.Client.DropIndex(t.Context(), d.Name))
 	hasLoadError := func() bool {

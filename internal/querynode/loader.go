@@ -41,10 +41,13 @@ type shardLoader struct {
 	failSubscription atomic.Pointer[context.CancelCauseFunc]
 	// unloadTime is zero while the placement includes the node. Only followPlacement uses it.
 	unloadTime time.Time
+	// reloadNeeded signals a change of shouldOmitCodes, or an unfinished reload.
+	shouldOmitCodes atomic.Bool
+	reloadNeeded    wait.Signal
 
 	// Only the goroutine uses the fields below.
 	loader *loader.Loader
-	// omitsCodes applies to every loaded segment. The exact search's codes are omitted while the lists serve.
+	// omitsCodes applies to every loaded segment.
 	omitsCodes bool
 	// isReloading is true until the replica reads segments that were loaded with omitsCodes.
 	isReloading bool
@@ -63,6 +66,7 @@ func newShardLoader(shared *dependencies, collection *assignedCollection, shardI
 		logger:           shared.logger.With("collection", schema.Name, "shard", shardIndex),
 		done:             make(chan struct{}),
 		watchedManifests: make(chan manifest.Manifest, 1),
+		reloadNeeded:     wait.NewSignal(),
 	}
 	l.loader = loader.New(l)
 	return l
@@ -95,7 +99,7 @@ func (l *shardLoader) run(ctx context.Context) {
 			return
 		}
 	}
-	l.omitsCodes = l.indexes.vectors.IsServing()
+	l.omitsCodes = l.shouldOmitCodes.Load()
 	l.loader.Run(ctx)
 }
 
@@ -113,14 +117,19 @@ func (l *shardLoader) ReadManifest(ctx context.Context) (manifest.Manifest, erro
 	return l.manifests.GetManifest(ctx, l.shard.id)
 }
 
-// ReceiveManifest also reloads the segments when the index starts or stops to serve.
+// ReceiveManifest also reloads the segments if needed. It does so only while no handoff is pending, because
+// a pending one may have deleted the cached files of the installed manifest.
 func (l *shardLoader) ReceiveManifest(ctx context.Context, mayWait bool) (m manifest.Manifest, err error) {
-	if !mayWait && len(l.watchedManifests) == 0 {
+	if !mayWait {
+		select {
+		case m = <-l.watchedManifests:
+		default:
+		}
 		return m, nil
 	}
 	select {
 	case m = <-l.watchedManifests:
-	case <-l.shard.indexes.vectors.ServingChanged:
+	case <-l.reloadNeeded:
 		err = l.reloadSegments(ctx)
 	case <-ctx.Done():
 		err = ctx.Err()

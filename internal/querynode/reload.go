@@ -3,6 +3,7 @@ package querynode
 import (
 	"context"
 
+	"github.com/gunnarsen-visual/veclog/internal/cluster/rpc/metapb"
 	"github.com/gunnarsen-visual/veclog/internal/format/manifest"
 	"github.com/gunnarsen-visual/veclog/internal/querynode/replica"
 	"github.com/gunnarsen-visual/veclog/internal/search/vector"
@@ -15,16 +16,23 @@ func (l *shardLoader) getSpace() vector.Space {
 	return space
 }
 
-// reloadSegments adds or removes the exact search's codes after the lists have stopped or started to serve. While
-// other shards are reloading it asks to be called again, so that handoffs continue. It also does so after an
-// error, and then resumes with the segments that it lacks.
+// observeIndex takes the collection's index, or nil. The exact search's codes are omitted whenever there is a trained
+// index, even while the node has no lists. That depends only on the catalog, so neither a start, a stop nor an eviction causes a reload.
+func (l *shardLoader) observeIndex(index *metapb.Index) {
+	if shouldOmit := index.GetCodebook() != nil; l.shouldOmitCodes.Swap(shouldOmit) != shouldOmit {
+		l.reloadNeeded.Notify()
+	}
+}
+
+// reloadSegments adds or removes the exact search's codes, from the cached files. While other shards are reloading it asks
+// to be called again, so that handoffs continue. It also does so after an error, and then resumes with the segments that it lacks.
 func (l *shardLoader) reloadSegments(ctx context.Context) error {
-	if l.omitsCodes == l.indexes.vectors.IsServing() && !l.isReloading {
+	if l.omitsCodes == l.shouldOmitCodes.Load() && !l.isReloading {
 		return nil
 	}
 	defer func() {
 		if l.isReloading {
-			l.shard.indexes.vectors.ServingChanged.Notify()
+			l.reloadNeeded.Notify()
 		}
 	}()
 	l.isReloading = true
@@ -35,19 +43,16 @@ func (l *shardLoader) reloadSegments(ctx context.Context) error {
 	}
 	defer l.reloadSlots.Release(1)
 
-	if omitsCodes := l.indexes.vectors.IsServing(); omitsCodes != l.omitsCodes {
-		// Views still map the cached files, whose codes a load would overwrite.
-		if err := l.cache.RetainSegments(l.shard.id, manifest.Manifest{}); err != nil {
+	var installed manifest.Manifest
+	l.shard.accessReplica(func(r *replica.Replica) { installed = r.Manifest() })
+	if omitsCodes := l.shouldOmitCodes.Load(); omitsCodes != l.omitsCodes {
+		if err := l.cache.RemoveCodes(ctx, l.shard.id, installed); err != nil {
 			return err
 		}
 		l.loader.ReleaseSegments()
 		l.omitsCodes = omitsCodes
 	}
-	var installed manifest.Manifest
-	l.shard.accessReplica(func(r *replica.Replica) {
-		r.SetOmitsCodes(l.omitsCodes)
-		installed = r.Manifest()
-	})
+	l.shard.accessReplica(func(r *replica.Replica) { r.SetOmitsCodes(l.omitsCodes) })
 	segments, err := l.loader.LoadSegments(ctx, installed)
 	if err != nil {
 		return err

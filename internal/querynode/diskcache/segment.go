@@ -131,6 +131,10 @@ func (l *segmentLoad) mapCachedFile() (*replica.Segment, error) {
 	if err == nil {
 		err = accessMapping(func() error { return replica.WriteSegmentCodes(codes, l.space, file) })
 	}
+	if err == nil {
+		// An earlier process may have written more codes.
+		err = cached.Truncate(codeOffset + int64(codes.size))
+	}
 	if err != nil {
 		unmap()
 		return nil, err

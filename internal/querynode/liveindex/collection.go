@@ -264,7 +264,7 @@ func (c *Collection) reconcileLists(ctx context.Context, metadata *metapb.Index)
 	err := c.followExtensions(ctx, metadata, current.Id)
 	// Without its extensions, a new base could make searches much slower than the serving one, unless those cannot be built.
 	if g, serving := c.findLists(current.Id), c.serving.Load(); serving != g && g.isComplete() && (serving == nil || g.getLayers().hasExtensionsOf(metadata) || err != nil) {
-		c.setServing(g)
+		c.serving.Store(g)
 		c.logger.Info("searches use a new codebook", "list_count", g.getLayers().codebook.ListCount())
 		c.closeLists(func(other *codebookLists) bool { return other.id != g.id })
 	}
@@ -326,14 +326,6 @@ func (c *Collection) checkMemory(rowCount, byteCount, signatureByteCount int64) 
 	return nil
 }
 
-func (c *Collection) setServing(g *codebookLists) {
-	if previous := c.serving.Swap(g); (previous == nil) != (g == nil) {
-		for _, s := range c.listShards() {
-			s.ServingChanged.Notify()
-		}
-	}
-}
-
 // openLists starts the lists of loaded's base with the extensions of metadata.
 func (c *Collection) openLists(ctx context.Context, metadata *metapb.Index, loaded loadedCodebook) (err error) {
 	if c.waiting, err = c.loadExtensions(ctx, metadata, loaded.id, loaded); err != nil {
@@ -374,9 +366,7 @@ func (c *Collection) closeLists(shouldClose func(*codebookLists) bool) {
 		if !shouldClose(g) {
 			continue
 		}
-		if c.serving.Load() == g {
-			c.setServing(nil)
-		}
+		c.serving.CompareAndSwap(g, nil)
 		c.mutex.Lock()
 		c.listSets = slices.DeleteFunc(slices.Clone(c.listSets), func(other *codebookLists) bool { return other == g })
 		c.mutex.Unlock()

@@ -18,8 +18,6 @@ type Shard struct {
 	id         shard.ID
 	// acquireView fails while the shard has no replica. The view need not be fresh.
 	acquireView func() (replica.View, bool)
-	// ServingChanged signals a change of Collection.IsServing.
-	ServingChanged wait.Signal
 
 	// mutex is held from the addition of a record's rows until the replica has applied the record. A shardPostings that
 	// joins under it therefore misses no row.
@@ -34,7 +32,7 @@ type Shard struct {
 
 // AddShard registers a shard that has no replica yet. The caller must close the result.
 func (c *Collection) AddShard(shardIndex uint32, acquireView func() (replica.View, bool)) *Shard {
-	s := &Shard{collection: c, id: shard.ID{Collection: c.schema.Id, Index: shardIndex}, acquireView: acquireView, ServingChanged: wait.NewSignal()}
+	s := &Shard{collection: c, id: shard.ID{Collection: c.schema.Id, Index: shardIndex}, acquireView: acquireView}
 	s.allPostings.Store(new([]*shardPostings))
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
