@@ -31,7 +31,7 @@ type Config struct {
 	Source VectorSource
 	// Metric is "l2" (the default), "cosine" or "dot".
 	Metric string
-	// VectorType is "float32" (the default), "float16" or "bfloat16", to which the vectors of Source are rounded.
+	// VectorType is "float32" (the default), "float16", "bfloat16" or "int8", to which the vectors of Source are rounded.
 	VectorType string
 	// KeyPrefix precedes the decimal index in every key.
 	KeyPrefix string

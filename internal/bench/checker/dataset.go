@@ -22,7 +22,8 @@ type Dataset struct {
 	dimension         int
 	metric, keyPrefix string
 	source            VectorSource
-	precision         precision
+	// rounder is nil for float32.
+	rounder func(vector []float32)
 	// firstRowIndex is the index in source of the version with sequence 1.
 	firstRowIndex       uint64
 	drifts              atomic.Pointer[drift]
@@ -41,7 +42,7 @@ type drift struct {
 }
 
 func newDataset(config Config) *Dataset {
-	d := &Dataset{seed: config.Seed, dimension: config.Dimension, metric: config.Metric, keyPrefix: config.KeyPrefix, source: config.Source, precision: precisionsByVectorType[config.VectorType]}
+	d := &Dataset{seed: config.Seed, dimension: config.Dimension, metric: config.Metric, keyPrefix: config.KeyPrefix, source: config.Source, rounder: roundersByVectorType[config.VectorType]}
 	for _, character := range config.KeyPrefix {
 		d.seed = mixBits(d.seed + uint64(character))
 	}
@@ -90,7 +91,7 @@ func (d *Dataset) FillVector(output []float32, key, sequence uint64) {
 	default:
 		d.selectSource(sequence, hash).FillRow(output, d.firstRowIndex+sequence-1)
 	}
-	d.precision.roundValues(output)
+	d.roundVector(output)
 }
 
 // fillPhoto writes a photo of the shoot of a version. Consecutive versions, or planted keys, share a shoot.
@@ -126,7 +127,7 @@ func (d *Dataset) hasVector(v *version, vector, buffer []float32) bool {
 // ComputeDistance returns the distance between two rounded unit vectors under the collection's metric.
 func (d *Dataset) ComputeDistance(first, second []float32) float64 {
 	product := computeDotProduct(first, second)
-	if d.getMaxRoundingEffect() == 0 || d.metric == "dot" {
+	if !d.isRounded() || d.metric == "dot" {
 		return d.convertCosine(product)
 	}
 	firstSquaredNorm, secondSquaredNorm := computeDotProduct(first, first), computeDotProduct(second, second)
@@ -134,12 +135,6 @@ func (d *Dataset) ComputeDistance(first, second []float32) float64 {
 		return 1 - product/math.Sqrt(firstSquaredNorm*secondSquaredNorm)
 	}
 	return firstSquaredNorm + secondSquaredNorm - 2*product
-}
-
-// getMaxRoundingEffect bounds the error of convertCosine on a dot product, which rounding causes by changing the norms.
-// It exceeds four times the relative error of a component.
-func (d *Dataset) getMaxRoundingEffect() float64 {
-	return 5 * d.precision.getRelativeError()
 }
 
 // GetTolerance returns a bound on the float32 rounding error of a distance between unit vectors.

@@ -25,11 +25,13 @@ type indexedFixture struct {
 	attributes map[string]map[string]any
 }
 
-func newIndexedFixture(metric string) *indexedFixture {
+func newIndexedFixture(metric string) *indexedFixture { return newTypedFixture(metric, "float32") }
+
+func newTypedFixture(metric, vectorType string) *indexedFixture {
 	f := &indexedFixture{
 		fixture: &fixture{}, random: rand.New(rand.NewPCG(1, 2)), vectors: map[string][]float32{}, attributes: map[string]map[string]any{},
 	}
-	f.Checker = newChecker(Config{Dimension: 24, ShardCount: 1, Metric: metric, HasAttributes: true, Clock: func() time.Duration { return f.now }})
+	f.Checker = newChecker(Config{Dimension: 24, ShardCount: 1, Metric: metric, VectorType: vectorType, HasAttributes: true, Clock: func() time.Duration { return f.now }})
 	f.PermitApproximateResults()
 	f.writeKeys(0, indexedKeyCount, false)
 	return f
@@ -157,7 +159,14 @@ func TestIndexedResultMayOnlyOmitNeighbors(t *testing.T) {
 
 // Later overwrites and deletes must not change the exact answer of an earlier sample.
 func TestRecallIsThatOfTheRowsAtTheTimeOfTheSearch(t *testing.T) {
-	f := newIndexedFixture("l2")
+	for _, vectorType := range []string{"float32", "bfloat16", "int8"} {
+		for _, metric := range []string{"l2", "cosine", "dot"} {
+			t.Run(vectorType+"/"+metric, func(t *testing.T) { checkRecallOfEarlierSamples(t, newTypedFixture(metric, vectorType)) })
+		}
+	}
+}
+
+func checkRecallOfEarlierSamples(t *testing.T, f *indexedFixture) {
 	for range 2 {
 		var expected []RecallCounts
 		for index := range 50 {

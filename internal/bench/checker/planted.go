@@ -37,7 +37,7 @@ func (c *Checker) NewPlantedSet(rowCount uint64) *PlantedSet {
 			p.directions[index] = append(p.directions[index], float32(random.NormFloat64()))
 		}
 		NormalizeVector(p.directions[index])
-		c.precision.roundValues(p.directions[index])
+		c.roundVector(p.directions[index])
 	}
 	return p
 }
@@ -59,7 +59,7 @@ func (p *PlantedSet) FillVector(output []float32, key uint64) {
 		output[index] = value + float32(float32(rank+1)*plantedOffset*direction[index])
 	}
 	NormalizeVector(output)
-	p.checker.precision.roundValues(output)
+	p.checker.roundVector(output)
 }
 
 // GetAttributes returns the attributes, or nil, of key, which has the given vector.

@@ -56,7 +56,7 @@ func newSampleScan(c *Checker, allSamples []*sample) *sampleScan {
 			p.minProducts[lane] = math.MaxFloat32
 		}
 		for lane, sample := range group {
-			p.minProducts[lane] = float32((sample.cutoff + c.GetTolerance() + c.getMaxRoundingEffect() - intercept) / slope)
+			p.minProducts[lane] = float32((sample.cutoff + c.GetTolerance() + c.computeNormError(sample.query.Vector) - intercept) / slope)
 			for component, value := range sample.query.Vector {
 				p.components[component][lane] = value
 			}
@@ -108,9 +108,10 @@ func (s *sampleScan) scanBlock(block []stableVersion, vectors []float32) {
 	c := s.checker
 	firstSample, endSample := s.endSample, uint32(0)
 	var rows [scanBlockSize]modelRow
+	var maxNormError float64
 	for index, v := range block {
 		rows[index] = c.newRow(v.versionID, vectors[index*c.dimension:][:c.dimension])
-		rows[index].getVector()
+		maxNormError = max(maxNormError, c.computeNormError(rows[index].getVector()))
 		firstSample, endSample = min(firstSample, v.firstSample), max(endSample, v.endSample)
 	}
 	visitPair := func(index int, target *sample, product float32) {
@@ -119,7 +120,7 @@ func (s *sampleScan) scanBlock(block []stableVersion, vectors []float32) {
 		case target.number < v.firstSample || target.number >= v.endSample || !row.passesFilter(&target.query.Filter):
 		case target.query.Vector == nil:
 			target.addNeighbor(v.versionID, 0)
-		case c.getMaxRoundingEffect() == 0:
+		case !c.isRounded():
 			target.addNeighbor(v.versionID, c.convertCosine(float64(product)))
 		default:
 			if distance := c.ComputeDistance(target.query.Vector, row.vector); distance <= target.cutoff+c.GetTolerance() {
@@ -141,16 +142,21 @@ func (s *sampleScan) scanBlock(block []stableVersion, vectors []float32) {
 		}
 	}
 	var products tile
+	productMargin := float32(maxNormError / (c.convertCosine(0) - c.convertCosine(1)))
 	for index := range s.panels {
 		p := &s.panels[index]
 		if p.samples[0].number >= endSample || p.samples[len(p.samples)-1].number < firstSample {
 			continue
 		}
+		minProducts := p.minProducts
+		for lane := range p.samples {
+			minProducts[lane] -= productMargin
+		}
 		for firstRow := 0; firstRow < len(block); firstRow += tileRowCount {
 			multiplyTile(&products, vectors[firstRow*c.dimension:], p.components)
 			for row := range min(tileRowCount, len(block)-firstRow) {
 				for lane, product := range &products[row] {
-					if product >= p.minProducts[lane] {
+					if product >= minProducts[lane] {
 						visitPair(firstRow+row, p.samples[lane], product)
 					}
 				}

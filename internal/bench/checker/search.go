@@ -65,7 +65,7 @@ func (c *Checker) NewHeldOutQuery(random *rand.Rand, topK int) Query {
 		source.FillQuery(query.Vector, random.Uint64())
 	}
 	query.IsFromDrift = source != c.source
-	c.precision.roundValues(query.Vector)
+	c.roundVector(query.Vector)
 	return query
 }
 
