@@ -59,7 +59,7 @@ func (e *insertEncoder) packVectors(request *veclogv1.InsertRequest, rows []Row,
 	e.packedType, request.PackedVectors, request.PackedVectorType = &vectorType, nil, ""
 	isPacked := canPackVectors(rows, vectorType)
 	if isPacked {
-		e.packedVectors = slices.Grow(e.packedVectors[:0], vectorType.GetSize(len(rows)*len(rows[0].Vector)))
+		e.packedVectors = slices.Grow(e.packedVectors[:0], len(rows)*vectorType.GetSize(len(rows[0].Vector)))
 		for _, row := range rows {
 			e.packedVectors = vectorType.AppendEncoded(e.packedVectors, row.Vector)
 		}

@@ -10,7 +10,7 @@ import (
 	"github.com/gunnarsen-visual/veclog/internal/format/vectortype"
 )
 
-// VectorType is the floating-point format in which a collection stores vectors. Rows and queries are rounded to it,
+// VectorType is the format in which a collection stores vectors. Rows and queries are rounded to it,
 // to nearest even, and reads return the stored values as float32.
 type VectorType string
 
@@ -21,6 +21,8 @@ const (
 	Float16 VectorType = "float16"
 	// BFloat16 has 8 significant bits and the range of a float32.
 	BFloat16 VectorType = "bfloat16"
+	// Int8 stores each component as a multiple, from -127 to 127, of a scale that each vector has.
+	Int8 VectorType = "int8"
 )
 
 // encodeVectorType omits the default, because a gateway of the first release rejects the field.
@@ -31,7 +33,7 @@ func encodeVectorType(vectorType VectorType) string {
 	return string(vectorType)
 }
 
-// vectorTypeCache holds the vectortype.Type of each 16-bit collection that the client has seen.
+// vectorTypeCache holds the vectortype.Type of each collection that the client has seen, unless that is Float32.
 type vectorTypeCache struct{ typesByID sync.Map }
 
 // recordCollection ignores nil.

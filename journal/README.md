@@ -80,6 +80,7 @@ Entries about single bugs have [their own index](bugs/README.md).
 | [segment-format](segment-format.md) | Checksums and safe decoding for Arrow IPC | Current |
 | [tombstone-size](tombstone-size.md) | Deletes without vectors | Current |
 | [vector-types](vector-types.md) | Storing float16 and bfloat16 vectors | Current |
+| [int8-vectors](int8-vectors.md) | One byte a component and a scale for each vector, and its recall | Current |
 | [compaction](compaction.md) | Which segments to merge, and when | Current |
 | [small-segments](small-segments.md) | Merging the segments of an idle shard | Current |
 | [slow-object-store](slow-object-store.md) | A key cache for compaction on a slow store | Current |

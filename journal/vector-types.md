@@ -46,7 +46,7 @@ from 5.35 to 3.35 bytes a dimension on a query node, not to half.
 ## The checker
 
 It assumed unit vectors and derived distances from dot products. Rounding to bfloat16 can change a squared norm by up to 0.8%, which exceeds its tolerance. It now computes
-the norms for 16-bit types, and keeps its tolerance.
+the norms for 16-bit types, and keeps its tolerance. [int8-vectors](int8-vectors.md#the-checkers) changed how it bounds that effect.
 
 A recall assertion on 100 queries failed in 2 of 64 runs (0.925 and 0.928 against 0.93). On 1,000 queries, 20 runs each gave 0.949 to 0.964 for float32,
 0.950 to 0.968 for float16 and 0.951 to 0.963 for bfloat16.

@@ -50,6 +50,15 @@ func TestBenchInjectsFaultsAndFindsNoViolation(t *testing.T) {
 	}
 }
 
+func TestBenchChecksInt8Collections(t *testing.T) {
+	t.Parallel()
+	harness.ReserveCores(t)
+	const flags = " --vector-type int8 --duration 3s --fault-start 0s --fault-duration 500ms --preload-rows 5000 --key-count 5000 --node-flag query=--index-training-rows=2000"
+	report, _, err := runBench(t, "chaos-index"+flags+lightBenchLoad)
+	require.NoError(t, err)
+	require.Positive(t, report.CheckedKeyCount)
+}
+
 func TestUpdatesBenchCountsUpdatedRows(t *testing.T) {
 	t.Parallel()
 	harness.ReserveCores(t)

@@ -155,7 +155,7 @@ func TestCatalogueOverHTTP(t *testing.T) {
 func TestUpdateKeepsTheStoredVector(t *testing.T) {
 	t.Parallel()
 	cluster := harness.StartCluster(t, devcluster.Config{})
-	for _, vectorType := range []client.VectorType{client.Float32, client.Float16, client.BFloat16} {
+	for _, vectorType := range []client.VectorType{client.Float32, client.Float16, client.BFloat16, client.Int8} {
 		name := cluster.CreateCollection(client.Collection{Name: string(vectorType), Dimension: 4, Metric: client.Cosine, VectorType: vectorType}).Name
 		insertRows(t, cluster.Client, name, client.Row{Key: "a", Vector: []float32{0.1, float32(math.Copysign(0, -1)), 1e-40, -3e-7}, Attributes: map[string]any{"id": int64(1<<60 + 1)}})
 		before := getRows(t, cluster.Client, name, "a")[0]

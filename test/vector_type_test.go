@@ -20,15 +20,17 @@ func TestVectorsAreRoundedToTheVectorType(t *testing.T) {
 	t.Parallel()
 	cluster := harness.StartCluster(t, devcluster.Config{MetaNodeCount: 1, LogNodeCount: 1})
 	api := newHTTPAPI(t, cluster)
-	api.requireRejection("", `{"name": "a", "dimension": 3, "metric": "l2", "vector_type": "int8"}`, http.StatusBadRequest, `vector_type: value is "int8"`)
+	api.requireRejection("", `{"name": "a", "dimension": 3, "metric": "l2", "vector_type": "int4"}`, http.StatusBadRequest, `vector_type: value is "int4"`)
 	// The last component is halfway between two bfloat16 values.
 	written := []float32{0.1, -2049, 1.01171875}
-	for name, expected := range map[string][]float32{"float16": {0.099975586, -2048, 1.01171875}, "bfloat16": {0.100097656, -2048, 1.015625}} {
+	for name, expected := range map[string][]float32{
+		"float16": {0.099975586, -2048, 1.01171875}, "bfloat16": {0.100097656, -2048, 1.015625}, "int8": {0, -127 * 0x1.0224p4, 0},
+	} {
 		schema := `{"name": "` + name + `", "dimension": 3, "metric": "cosine", "shard_count": 2`
 		require.Equal(t, name, api.post("", schema+`, "vector_type": "`+name+`"}`, http.StatusOK).fields["vector_type"])
 		api.requireRejection("", schema+"}", http.StatusConflict, "vector_type "+name)
 
-		// The client sends 16-bit values, and its request is nevertheless a retry of this one.
+		// The client sends rounded values, and its request is nevertheless a retry of this one.
 		position := api.post("/"+name+"/insert", `{"request_id": "first", "rows": [{"key": "a", "vector": `+encodeJSON(t, written)+`}]}`, http.StatusOK).fields["position"]
 		retried, err := cluster.Client.Insert(t.Context(), name, []client.Row{{Key: "a", Vector: written}}, client.WithRequestID("first"))
 		require.NoError(t, err)
@@ -45,8 +47,12 @@ func TestVectorsAreRoundedToTheVectorType(t *testing.T) {
 			require.Equal(t, []client.Hit{{Key: "a"}}, searchHits(t, cluster.Client, name, query))
 		}
 
+		overflowMessage := "component 1 is -3.4e+38, which overflows " + name
+		if name == "int8" {
+			overflowMessage = "norm is 3.4e+38, which overflows float32 distances"
+		}
 		for message, invalid := range map[string][]float32{
-			"component 1 is -3.4e+38, which overflows " + name:                 {1, -3.4e38, 1},
+			overflowMessage: {1, -3.4e38, 1},
 			"the largest component, 2, is 1e-43, which rounds to 0 as " + name: {0, 0, 1e-43},
 		} {
 			_, err = cluster.Client.Insert(t.Context(), name, []client.Row{{Key: "b", Vector: written}, {Key: "c", Vector: invalid}})
@@ -57,8 +63,8 @@ func TestVectorsAreRoundedToTheVectorType(t *testing.T) {
 	}
 }
 
-func TestIndexed16BitCollectionsSurviveRestartAndRestore(t *testing.T) {
-	for vectorType, metric := range map[vectortype.Type]client.Metric{vectortype.Float16: client.L2, vectortype.BFloat16: client.Cosine} {
+func TestIndexedRoundedCollectionsSurviveRestartAndRestore(t *testing.T) {
+	for vectorType, metric := range map[vectortype.Type]client.Metric{vectortype.Float16: client.L2, vectortype.BFloat16: client.Cosine, vectortype.Int8: client.Cosine} {
 		t.Run(vectorType.String(), func(t *testing.T) {
 			const rowCount = 2 * trainingRowCount
 			c := startSyntheticCollection(t, buildIndexConfig(1), client.Collection{Metric: metric, VectorType: client.VectorType(vectorType.String())})

@@ -1794,7 +1794,7 @@ type Collection struct {
 	// 16 hexadecimal digits. A collection created again under the same name has a new ID.
 	Id            string `protobuf:"bytes,6,opt,name=id,proto3" json:"id,omitempty"`
 	LogGroupCount uint32 `protobuf:"varint,7,opt,name=log_group_count,json=logGroupCount,proto3" json:"log_group_count,omitempty"`
-	// "float32", "float16" or "bfloat16".
+	// "float32", "float16", "bfloat16" or "int8".
 	VectorType string `protobuf:"bytes,12,opt,name=vector_type,json=vectorType,proto3" json:"vector_type,omitempty"`
 	// Empty if the collection accepts any attributes.
 	AttributeTypes map[string]string `protobuf:"bytes,13,rep,name=attribute_types,json=attributeTypes,proto3" json:"attribute_types,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
@@ -1909,7 +1909,7 @@ type CreateCollectionRequest struct {
 	SealInterval *durationpb.Duration `protobuf:"bytes,5,opt,name=seal_interval,json=sealInterval,proto3" json:"seal_interval,omitempty"`
 	// Number of Raft groups that replicate the shard logs, 1 to shard_count.
 	LogGroupCount *uint32 `protobuf:"varint,6,opt,name=log_group_count,json=logGroupCount,proto3,oneof" json:"log_group_count,omitempty"`
-	// "float32" (default), "float16" or "bfloat16". Rows and queries are rounded to this type, to nearest even.
+	// "float32" (default), "float16", "bfloat16" or "int8". Rows and queries are rounded to this type, to nearest even.
 	VectorType string `protobuf:"bytes,12,opt,name=vector_type,json=vectorType,proto3" json:"vector_type,omitempty"`
 	// Declares up to 256 attributes, such as "licence" or "camera.make". A type is "string", "number", "integer", "boolean",
 	// "timestamp", "object", or "list<T>" of one of those. Unless it is empty, any other attribute or type is invalid.
@@ -3439,7 +3439,8 @@ type InsertRequest struct {
 	Producer  *Producer `protobuf:"bytes,4,opt,name=producer,proto3" json:"producer,omitempty"`
 	// All vectors, row-major and little-endian. Exclusive with the vectors of the rows.
 	PackedVectors []byte `protobuf:"bytes,5,opt,name=packed_vectors,json=packedVectors,proto3" json:"packed_vectors,omitempty"`
-	// The type of packed_vectors: "float32" (default), "float16" or "bfloat16". It may differ from the collection's.
+	// The type of packed_vectors: "float32" (default), "float16", "bfloat16" or "int8". It may differ from the collection's.
+	// An int8 vector is a float32 scale, followed by one signed byte for each component, which the scale multiplies.
 	PackedVectorType string `protobuf:"bytes,12,opt,name=packed_vector_type,json=packedVectorType,proto3" json:"packed_vector_type,omitempty"`
 	// If set, the call fails with NOT_FOUND unless the collection has this ID. Without it, a repeated or
 	// delayed request can reach a collection that was created later under the same name.

@@ -101,7 +101,7 @@ func (c *Config) registerCommonFlags(flags *pflag.FlagSet) {
 	flags.StringVar(&c.QueriesFile, "queries", c.QueriesFile, "held-out queries of --vectors NAME.EXT (default: NAME-queries.EXT if it exists, or else 1% of the vectors)")
 	flags.IntVar(&c.ShardCount, "shard-count", c.ShardCount, "shards of the collection")
 	flags.IntVar(&c.LogGroupCount, "log-group-count", c.LogGroupCount, "Raft groups of the collection (0: server default)")
-	flags.Func("vector-type", "`type` of the collection's vectors: float32, float16 or bfloat16 (default float32)", func(name string) (err error) {
+	flags.Func("vector-type", "`type` of the collection's vectors: float32, float16, bfloat16 or int8 (default float32)", func(name string) (err error) {
 		c.VectorType, err = vectortype.Parse(name)
 		return err
 	})

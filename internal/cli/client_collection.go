@@ -37,7 +37,7 @@ func newCreateCollectionCommand() *cobra.Command {
 	flags := command.Flags()
 	flags.IntVar(&schema.Dimension, "dimension", 0, "number of components of each vector, 1 to 4096 (required)")
 	flags.StringVar((*string)(&schema.Metric), "metric", "", "distance function: l2, cosine or dot (required)")
-	flags.StringVar((*string)(&schema.VectorType), "vector-type", "", "type to which vectors are rounded: float32, float16 or bfloat16 (default float32)")
+	flags.StringVar((*string)(&schema.VectorType), "vector-type", "", "type to which vectors are rounded: float32, float16, bfloat16 or int8 (default float32)")
 	flags.IntVar(&schema.ShardCount, "shard-count", 0, "number of shards, 1 to 4096 (default 256)")
 	flags.DurationVar(&schema.SealInterval, "seal-interval", 0, "maximum age of a row before its upload to object storage begins (default 10s)")
 	flags.IntVar(&schema.LogGroupCount, "log-group-count", 0, "number of Raft groups that replicate the shard logs (default: chosen by the server)")

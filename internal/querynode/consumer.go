@@ -45,7 +45,7 @@ func (c *logConsumer) Consume(firstPosition uint64, _ shard.EntryID, committed r
 
 // estimateChunkBytes adds two bytes per component, for the codes.
 func estimateChunkBytes(committed record.Record) int64 {
-	return int64(len(committed.Bytes()) + 2*committed.GetVectorSize()/committed.Format().VectorType.GetSize(1))
+	return int64(len(committed.Bytes()) + 2*committed.GetComponentCount())
 }
 
 func (c *logConsumer) Fail(err error) { c.fail(err) }

@@ -48,7 +48,7 @@ func (c *checker) checkStates(read *call) map[string]bool {
 
 func (c *checker) checkVectors(read *call) {
 	for _, row := range read.Response.Rows {
-		if row.VectorHash != hashVector(generateVector(row.Key, row.Version)) {
+		if row.VectorHash != hashVector(read.Request.roundVector(generateVector(row.Key, row.Version))) {
 			c.report(RuleContent, read, "the vector of key %q is not that of version %d", row.Key, row.Version)
 		}
 	}
@@ -93,7 +93,8 @@ func computeHit(search *Request, key string, state Attributes) (Row, bool) {
 	if !search.Filter.matchesRow(state) {
 		return Row{}, false
 	}
-	hit := Row{Key: key, Attributes: state, Distance: computeDistance(search.Vector, generateVector(key, state.Version))}
+	distance := computeDistance(search.roundVector(search.Vector), search.roundVector(generateVector(key, state.Version)))
+	hit := Row{Key: key, Attributes: state, Distance: distance}
 	return hit, search.MaxDistance == nil || hit.Distance <= *search.MaxDistance
 }
 

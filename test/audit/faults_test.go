@@ -37,8 +37,9 @@ const (
 // TestGuaranteesUnderFaults runs an independent sequence of faults on each role. A round ends with SIGKILL
 // of all nodes and the loss of all query and flush disks, and with corruption of the index's objects.
 func TestGuaranteesUnderFaults(t *testing.T) {
-	t.Run("exact", func(t *testing.T) { runFaults(t, false) })
-	t.Run("indexed", func(t *testing.T) { runFaults(t, true) })
+	t.Run("exact", func(t *testing.T) { runFaults(t, false, client.Float32) })
+	t.Run("indexed", func(t *testing.T) { runFaults(t, true, client.Float32) })
+	t.Run("int8", func(t *testing.T) { runFaults(t, true, client.Int8) })
 }
 
 func getRunParameters(t *testing.T) (duration time.Duration, seed uint64) {
@@ -49,7 +50,7 @@ func getRunParameters(t *testing.T) (duration time.Duration, seed uint64) {
 	return duration, seed
 }
 
-func runFaults(t *testing.T, hasIndex bool) {
+func runFaults(t *testing.T, hasIndex bool, vectorType client.VectorType) {
 	duration, seed := getRunParameters(t)
 	// Compaction, purging, garbage collection and log truncation all happen within seconds.
 	t.Setenv("VECLOG_TARGET_SEGMENT_COUNT", "4")
@@ -65,7 +66,7 @@ func runFaults(t *testing.T, hasIndex bool) {
 	cluster := startCluster(t, "--gateways", "2")
 
 	var faultCount atomic.Int64
-	config := Config{Seed: seed, HasIndex: hasIndex}
+	config := Config{Seed: seed, HasIndex: hasIndex, VectorType: vectorType}
 	events := recordHistory(t, cluster, config, func(recorder *Recorder) error {
 		defer startCatalogueRuns(t, cluster, config, min(duration/2, maxCatalogueDuration))()
 		random := rand.New(rand.NewPCG(seed, 0))
@@ -106,11 +107,15 @@ func hasCompactedSegment(ctx context.Context, bucket bucketTransport) bool {
 func startCatalogueRuns(t *testing.T, cluster *devCluster, config Config, duration time.Duration) (stopRuns func()) {
 	ctx, cancel := context.WithCancel(t.Context())
 	config.HasCatalogue = true
+	vectorTypes := []client.VectorType{client.Float32, client.Float16}
+	if config.VectorType == client.Int8 {
+		vectorTypes = []client.VectorType{client.Int8}
+	}
 	var runs sync.WaitGroup
 	runs.Go(func() {
 		for ctx.Err() == nil && !t.Failed() {
 			config.Seed++
-			config.VectorType = []client.VectorType{client.Float32, client.Float16}[config.Seed%2]
+			config.VectorType = vectorTypes[config.Seed%uint64(len(vectorTypes))]
 			events := recordHistory(t, cluster, config, func(*Recorder) error {
 				waitFor(ctx, duration)
 				return nil

@@ -14,6 +14,7 @@ import (
 	"math"
 	"math/rand/v2"
 	"os"
+	"slices"
 	"time"
 
 	"github.com/cespare/xxhash/v2"
@@ -90,6 +91,9 @@ type Request struct {
 	ScanID int    `json:"scan_id,omitempty"`
 	Limit  int    `json:"limit,omitempty"`
 	Cursor string `json:"cursor,omitempty"`
+
+	// VectorType is that of the recorded collection, or empty for float32. The recorder sets it, and no transport sends it.
+	VectorType string `json:"vector_type,omitempty"`
 
 	// Collection, if set, replaces the name of the recorded collection.
 	Collection string `json:"collection,omitempty"`
@@ -246,6 +250,20 @@ func generateVector(key string, version int) []float32 {
 	return vector
 }
 
+// roundVector returns what the collection stores for a result of generateVector, which only int8 changes. Its scale
+// is the largest magnitude over 127, truncated to 16 significant bits, and each component is the nearest multiple.
+func (r *Request) roundVector(vector []float32) []float32 {
+	if r.VectorType != "int8" {
+		return vector
+	}
+	fraction, exponent := math.Frexp(float64(max(slices.Max(vector), -slices.Min(vector))) / 127)
+	scale, rounded := math.Ldexp(math.Floor(fraction*(1<<16)), exponent-16), make([]float32, len(vector))
+	for index, component := range vector {
+		rounded[index] = float32(float64(int(math.RoundToEven(float64(component)/scale))) * scale)
+	}
+	return rounded
+}
+
 // hashVector returns the CRC-32 of the vector's little-endian bytes.
 func hashVector(vector []float32) uint32 {
 	data := make([]byte, 0, 4*len(vector))
@@ -255,9 +273,10 @@ func hashVector(vector []float32) uint32 {
 	return crc32.ChecksumIEEE(data)
 }
 
+// computeDistance sums in the documented order, and rounds each product, because int8 components are not integers.
 func computeDistance(left, right []float32) (distance float32) {
 	for index := range left {
-		distance += (left[index] - right[index]) * (left[index] - right[index])
+		distance += float32((left[index] - right[index]) * (left[index] - right[index]))
 	}
 	return distance
 }

@@ -39,7 +39,7 @@ type Config struct {
 	IsUpgrade bool
 	// Binary is the path of the veclog command, with which a catalogue run also restores backups. It is optional.
 	Binary string
-	// VectorType is float32 or float16. The latter excludes ObjectStore.
+	// VectorType is float32, float16 or int8. float16 excludes ObjectStore.
 	VectorType client.VectorType
 	Seed       uint64
 }
@@ -283,6 +283,7 @@ func splitBatch(event Event) []Event {
 }
 
 func (r *Recorder) recordEvent(event Event) {
+	event.Request.VectorType = string(r.config.VectorType)
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	r.events = append(r.events, event)

@@ -3,13 +3,16 @@ package audit
 import (
 	"bytes"
 	"context"
+	"encoding/binary"
 	"errors"
 	"fmt"
 	"maps"
+	"math"
 	"path"
 	"slices"
 	"strings"
 
+	"github.com/apache/arrow-go/v18/arrow"
 	"github.com/apache/arrow-go/v18/arrow/array"
 	"github.com/apache/arrow-go/v18/arrow/ipc"
 	"google.golang.org/protobuf/proto"
@@ -114,7 +117,6 @@ func (t bucketTransport) replaySegment(ctx context.Context, objectKey string, ro
 		}
 		keys, deleted := batch.Column(0).(*array.String), batch.Column(2).(*array.Boolean)
 		vectors := batch.Column(3).(array.ListLike)
-		components := vectors.ListValues().(*array.Float32).Float32Values()
 		for index := range keys.Len() {
 			key := strings.Clone(keys.Value(index))
 			if deleted.Value(index) {
@@ -125,9 +127,22 @@ func (t bucketTransport) replaySegment(ctx context.Context, objectKey string, ro
 			if err != nil {
 				return err
 			}
-			start, end := vectors.ValueOffsets(index)
-			rows[key] = Row{Key: key, Attributes: parseAttributes(decoded), VectorHash: hashVector(components[start:end])}
+			rows[key] = Row{Key: key, Attributes: parseAttributes(decoded), VectorHash: hashVector(decodeVector(vectors, index))}
 		}
 	}
 	return nil
+}
+
+// decodeVector reads a row of a float32 or int8 vector column. An int8 list starts with the four bytes of its scale.
+func decodeVector(vectors array.ListLike, row int) (vector []float32) {
+	start, end := vectors.ValueOffsets(row)
+	if components, isFloat32 := vectors.ListValues().(*array.Float32); isFloat32 {
+		return components.Float32Values()[start:end]
+	}
+	elements := vectors.ListValues().(*array.Int8).Int8Values()[start:end]
+	scale := math.Float32frombits(binary.LittleEndian.Uint32(arrow.GetBytes(elements)))
+	for _, code := range elements[4:] {
+		vector = append(vector, float32(code)*scale)
+	}
+	return vector
 }

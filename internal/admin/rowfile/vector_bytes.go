@@ -26,11 +26,11 @@ func widenBytes(data []byte) []float32 {
 // decodeVectorBytes takes components that are each one byte of the little-endian values of typeName.
 func decodeVectorBytes(components []float32, typeName string) ([]float32, error) {
 	vectorType, err := vectortype.Parse(typeName)
-	if err != nil {
-		return nil, fmt.Errorf("--vector-bytes: %w", err)
+	if err != nil || vectorType.HasScale() {
+		return nil, fmt.Errorf(`--vector-bytes: value is %.64q, expected "float32", "float16" or "bfloat16"`, typeName)
 	}
-	if !AreBytes(components) || len(components)%vectorType.GetSize(1) != 0 {
-		return nil, fmt.Errorf("vector is %s, expected %d integers from 0 to 255 for each %s value", formatValue(components), vectorType.GetSize(1), vectorType)
+	if !AreBytes(components) || len(components)%vectorType.GetComponentSize() != 0 {
+		return nil, fmt.Errorf("vector is %s, expected %d integers from 0 to 255 for each %s value", formatValue(components), vectorType.GetComponentSize(), vectorType)
 	}
 	data := make([]byte, len(components))
 	for index, component := range components {

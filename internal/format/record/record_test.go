@@ -13,7 +13,7 @@ import (
 func drawFormat(t *rapid.T) Format {
 	return Format{
 		Dimension: rapid.SampledFrom([]int{1, 2, 9, 70}).Draw(t, "dimension"), IsPacked: rapid.Bool().Draw(t, "is_packed"),
-		VectorType: rapid.SampledFrom([]vectortype.Type{vectortype.Float32, vectortype.Float32, vectortype.Float16, vectortype.BFloat16}).Draw(t, "vector_type"),
+		VectorType: rapid.SampledFrom([]vectortype.Type{vectortype.Float32, vectortype.Float32, vectortype.Float16, vectortype.BFloat16, vectortype.Int8}).Draw(t, "vector_type"),
 	}
 }
 
@@ -97,6 +97,7 @@ func TestOnlyNewEncodingsHaveVersion2(t *testing.T) {
 		{Format{Dimension: 1, IsPacked: true}, []byte{0, 0, 0x80, 0x3f}, []byte{2, 0x80}},
 		{Format{Dimension: 1, VectorType: vectortype.Float16, IsPacked: true}, []byte{0, 0x3c}, []byte{2, 1}},
 		{Format{Dimension: 1, VectorType: vectortype.BFloat16}, []byte{0x80, 0x3f}, []byte{2, 2}},
+		{Format{Dimension: 1, VectorType: vectortype.Int8, IsPacked: true}, []byte{0, 0, 0x80, 0x3f, 127}, []byte{2, 3}},
 	} {
 		require.Equal(t, test.expected, test.format.Append([]byte{9}, []Write{{Rows: []Row{{Vector: test.vector}}}})[1:3], "%+v", test)
 	}
@@ -114,7 +115,9 @@ func TestDecodeRejectsWrongSize(t *testing.T) {
 }
 
 func FuzzDecode(f *testing.F) {
-	for _, format := range []Format{{Dimension: 1}, {Dimension: 1, IsPacked: true}, {Dimension: 64, IsPacked: true}, {Dimension: 2, VectorType: vectortype.Float16}} {
+	for _, format := range []Format{
+		{Dimension: 1}, {Dimension: 1, IsPacked: true}, {Dimension: 64, IsPacked: true}, {Dimension: 2, VectorType: vectortype.Float16}, {Dimension: 3, VectorType: vectortype.Int8},
+	} {
 		f.Add(format.Append(nil, []Write{{Rows: []Row{
 			{Key: []byte("a"), Attributes: []byte{1}, Vector: make([]byte, format.getVectorSize())},
 			{Key: []byte("c"), Vector: bytes.Repeat([]byte{0x3f}, format.getVectorSize())},

@@ -76,6 +76,9 @@ func (r Record) CheckVectors(dimension int, vectorType vectortype.Type) error {
 // GetVectorSize returns the unpacked size of the vectors of all inserts.
 func (r Record) GetVectorSize() int { return r.insertCount * r.Format().getVectorSize() }
 
+// GetComponentCount returns the number of components in the vectors of all inserts.
+func (r Record) GetComponentCount() int { return r.insertCount * r.Format().Dimension }
+
 // findVectorEnd validates packed vectors. The end of other vectors may be outside the record.
 func (r *Record) findVectorEnd() error {
 	format := r.Format()

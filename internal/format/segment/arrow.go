@@ -8,17 +8,19 @@ import (
 	"github.com/gunnarsen-visual/veclog/internal/format/vectortype"
 )
 
-// componentTypes has the bits of a bfloat16 as an integer, because Arrow lacks that type.
-var componentTypes = [...]arrow.DataType{
+// elementTypes has the bits of a bfloat16 as an integer, because Arrow lacks that type. The list of an int8 vector
+// starts with the four bytes of its scale, so that a stored vector is contiguous in a mapped file.
+var elementTypes = [...]arrow.DataType{
 	vectortype.Float32: arrow.PrimitiveTypes.Float32, vectortype.Float16: arrow.FixedWidthTypes.Float16, vectortype.BFloat16: arrow.PrimitiveTypes.Uint16,
+	vectortype.Int8: arrow.PrimitiveTypes.Int8,
 }
 
 const vectorFieldIndex = 3
 
 func buildArrowSchema(f format, header Header) *arrow.Schema {
-	var vectorType arrow.DataType = arrow.ListOfNonNullable(componentTypes[header.VectorType])
+	var vectorType arrow.DataType = arrow.ListOfNonNullable(elementTypes[header.VectorType])
 	if f == formatFixedList {
-		vectorType = arrow.FixedSizeListOfNonNullable(int32(header.Dimension), componentTypes[header.VectorType])
+		vectorType = arrow.FixedSizeListOfNonNullable(int32(header.Dimension), elementTypes[header.VectorType])
 	}
 	var vectorMetadata arrow.Metadata
 	if header.VectorType != vectortype.Float32 {
@@ -35,7 +37,7 @@ func buildArrowSchema(f format, header Header) *arrow.Schema {
 
 // buildArrowBatch wraps the buffers of batch without copying them.
 func buildArrowBatch(schema *arrow.Schema, batch *Batch) arrow.RecordBatch {
-	components := buildArrayData(schema.Field(vectorFieldIndex).Type.(arrow.ListLikeType).Elem(), batch.getComponentCount(), nil, batch.Vectors)
+	elements := buildArrayData(schema.Field(vectorFieldIndex).Type.(arrow.ListLikeType).Elem(), batch.getElementCount(), nil, batch.Vectors)
 	columns := make([]arrow.Array, 0, schema.NumFields())
 	addColumn := func(children []arrow.ArrayData, buffers ...[]byte) {
 		data := buildArrayData(schema.Field(len(columns)).Type, batch.RowCount(), children, buffers...)
@@ -45,9 +47,9 @@ func buildArrowBatch(schema *arrow.Schema, batch *Batch) arrow.RecordBatch {
 	addColumn(nil, arrow.GetBytes(batch.Positions))
 	addColumn(nil, batch.deleted)
 	if batch.format == formatFixedList {
-		addColumn([]arrow.ArrayData{components})
+		addColumn([]arrow.ArrayData{elements})
 	} else {
-		addColumn([]arrow.ArrayData{components}, arrow.GetBytes(batch.vectorOffsets))
+		addColumn([]arrow.ArrayData{elements}, arrow.GetBytes(batch.vectorOffsets))
 	}
 	addColumn(nil, arrow.GetBytes(batch.attributes.offsets), batch.attributes.data)
 	return array.NewRecordBatch(schema, columns, int64(batch.RowCount()))

@@ -21,12 +21,14 @@ type KeyColumns struct {
 
 // batchFormat is what all batches of a segment share.
 type batchFormat struct {
-	format                   format
-	dimension, componentSize int
+	format format
+	// A vector is an Arrow list of listLength elements, each of elementSize bytes.
+	listLength, elementSize int
 }
 
 func (h Header) getBatchFormat(f format) batchFormat {
-	return batchFormat{f, h.Dimension, h.VectorType.GetSize(1)}
+	elementSize := h.VectorType.GetComponentSize()
+	return batchFormat{f, h.getVectorSize() / elementSize, elementSize}
 }
 
 // Batch is one Arrow record batch of at least one row. It aliases the bytes that it was decoded from.
@@ -35,7 +37,7 @@ type Batch struct {
 	batchFormat
 	// Vectors holds, in order, the stored vectors of the rows for which HasVector is true.
 	Vectors []byte
-	// vectorOffsets counts components, and has one more element than the batch has rows. It is empty in formatFixedList.
+	// vectorOffsets counts list elements, and has one more element than the batch has rows. It is empty in formatFixedList.
 	vectorOffsets []int32
 	attributes    binaryColumn
 }
@@ -64,16 +66,16 @@ func (b *Batch) GetRow(row int) record.Row {
 }
 
 // GetVectorCount returns the number of vectors in Vectors.
-func (b *Batch) GetVectorCount() int { return b.getComponentCount() / b.dimension }
+func (b *Batch) GetVectorCount() int { return b.getElementCount() / b.listLength }
 
-func (b *Batch) getComponentCount() int { return len(b.Vectors) / b.componentSize }
+func (b *Batch) getElementCount() int { return len(b.Vectors) / b.elementSize }
 
 func (b *Batch) getVector(row int) []byte {
-	start := row * b.dimension
+	start := row * b.listLength
 	if b.format == formatVariableList {
 		start = int(b.vectorOffsets[row])
 	}
-	return b.Vectors[start*b.componentSize : (start+b.dimension)*b.componentSize]
+	return b.Vectors[start*b.elementSize : (start+b.listLength)*b.elementSize]
 }
 
 func (b *Batch) reset(f batchFormat) {
@@ -93,10 +95,10 @@ func (b *Batch) appendRow(position uint64, row record.Row) {
 	if !row.Deleted {
 		b.Vectors = append(b.Vectors, row.Vector...)
 	} else if b.format.storesVector(true) {
-		b.Vectors = append(b.Vectors, make([]byte, b.dimension*b.componentSize)...)
+		b.Vectors = append(b.Vectors, make([]byte, b.listLength*b.elementSize)...)
 	}
 	if b.format == formatVariableList {
-		b.vectorOffsets = append(b.vectorOffsets, int32(b.getComponentCount()))
+		b.vectorOffsets = append(b.vectorOffsets, int32(b.getElementCount()))
 	}
 	b.Positions = append(b.Positions, position)
 	b.keys.appendValue(row.Key)
@@ -115,11 +117,11 @@ func (b *Batch) getLayout() batchLayout {
 func (b *Batch) validateVectorOffsets() error {
 	expected := 0
 	for row, offset := range b.vectorOffsets {
-		if int(offset) != expected || row == b.RowCount() && expected != b.getComponentCount() {
-			return fmt.Errorf("%w: vector offset of row %d is %d, expected %d of %d components", ErrCorrupt, row, offset, expected, b.getComponentCount())
+		if int(offset) != expected || row == b.RowCount() && expected != b.getElementCount() {
+			return fmt.Errorf("%w: vector offset of row %d is %d, expected %d of %d elements", ErrCorrupt, row, offset, expected, b.getElementCount())
 		}
 		if row < b.RowCount() && !b.IsDeleted(row) {
-			expected += b.dimension
+			expected += b.listLength
 		}
 	}
 	return nil

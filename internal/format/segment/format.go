@@ -16,7 +16,7 @@ const (
 	formatVariableList format = 2
 )
 
-// selectFormat needs no version for a 16-bit type, whose collection was created at feature version 2.
+// selectFormat needs no version for a type other than float32, whose collection was created at feature version 2 or later.
 func selectFormat(version feature.Version, vectorType vectortype.Type) format {
 	if version >= feature.Version2 || vectorType != vectortype.Float32 {
 		return formatVariableList

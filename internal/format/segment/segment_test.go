@@ -128,7 +128,7 @@ func readRowsWithArrow(data []byte) (rows []testRow, err error) {
 func TestAllReadersReturnTheWrittenRows(t *testing.T) {
 	rapid.Check(t, func(t *rapid.T) {
 		start := rapid.Uint64Max(1<<40).Draw(t, "start")
-		header := Header{shard.ID{Collection: 7, Index: 3}, rapid.IntRange(1, 9).Draw(t, "dimension"), vectortype.Type(rapid.IntRange(0, 2).Draw(t, "vector_type")), start, start + 1}
+		header := Header{shard.ID{Collection: 7, Index: 3}, rapid.IntRange(1, 9).Draw(t, "dimension"), vectortype.Type(rapid.IntRange(0, int(vectortype.Int8)).Draw(t, "vector_type")), start, start + 1}
 		var expected []testRow
 		for range rapid.IntRange(0, 150).Draw(t, "row_count") {
 			row := testRow{position: header.End, key: rapid.String().Draw(t, "key"), deleted: rapid.Bool().Draw(t, "deleted")}
@@ -150,7 +150,7 @@ func TestAllReadersReturnTheWrittenRows(t *testing.T) {
 		require.NoError(t, err)
 		require.NoError(t, file.Verify(header.Shard, header.Dimension, header.VectorType, entry))
 		require.ErrorIs(t, file.Verify(shard.ID{Collection: 7, Index: 4}, header.Dimension, header.VectorType, entry), ErrCorrupt)
-		require.ErrorIs(t, file.Verify(header.Shard, header.Dimension, (header.VectorType+1)%3, entry), ErrCorrupt)
+		require.ErrorIs(t, file.Verify(header.Shard, header.Dimension, (header.VectorType+1)%(vectortype.Int8+1), entry), ErrCorrupt)
 		entry.Checksum++
 		require.ErrorIs(t, file.Verify(header.Shard, header.Dimension, header.VectorType, entry), ErrCorrupt)
 	})
@@ -305,7 +305,9 @@ func FuzzDecode(f *testing.F) {
 		f.Add(encodeSample(f, version, 1, 0, 100))
 		f.Add(encodeSample(f, version, 2, 5, 100))
 	}
-	data, _ := encodeRows(f, Header{Dimension: 3, VectorType: vectortype.Float16, End: 2}, feature.Latest, 100, []testRow{{position: 1, vector: "123456"}, {position: 2, deleted: true}})
-	f.Add(data)
+	for vectorType, vector := range map[vectortype.Type]string{vectortype.Float16: "123456", vectortype.Int8: "1234567"} {
+		data, _ := encodeRows(f, Header{Dimension: 3, VectorType: vectorType, End: 2}, feature.Latest, 100, []testRow{{position: 1, vector: vector}, {position: 2, deleted: true}})
+		f.Add(data)
+	}
 	f.Fuzz(checkHostileSegment)
 }

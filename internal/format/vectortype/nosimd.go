@@ -10,6 +10,10 @@ func (Type) encodeHalvesSIMD([]uint16, []float32) int { return 0 }
 
 func (Type) decodeHalvesSIMD([]float32, []uint16) int { return 0 }
 
+func encodeCodesSIMD([]int8, []float32, float32) int { return 0 }
+
+func decodeCodesSIMD([]float32, []int8, float32) int { return 0 }
+
 func narrowComponents(output *narrowGroup, input *wideGroup, base uint32) (hasExceptions bool) {
 	return narrowComponentsPortable(output, input, base)
 }

@@ -10,8 +10,8 @@ import (
 	"github.com/gunnarsen-visual/veclog/internal/base/cast"
 )
 
-// A packed vector is a lossless form of a float32 vector (docs/formats/record.md). Its first byte is either the
-// Type in which all components follow, or narrowEncoding.
+// A packed vector is a lossless form of a float32 vector (docs/formats/record.md). Its first byte is either
+// Float32, Float16 or BFloat16, in which all components follow, or narrowEncoding, although that equals Int8.
 //
 // A narrow component has 28 bits: the sign, and the magnitude less a base, so 4 bits of exponent remain. The value 0
 // means zero. The few components that are too small for that are exceptions, which follow with their indexes.
@@ -101,7 +101,7 @@ func isException(bits, base uint32) bool { return bits&magnitudeMask-1 < base }
 func GetPackedSize(data []byte, dimension int) (int, error) {
 	size, exceptionsStart := narrowHeaderSize, narrowHeaderSize+getNarrowSize(dimension)
 	switch {
-	case len(data) > 0 && Type(data[0]).IsValid():
+	case len(data) > 0 && data[0] < narrowEncoding:
 		size = 1 + Type(data[0]).GetSize(dimension)
 	case len(data) > 0 && data[0] != narrowEncoding:
 		return 0, fmt.Errorf("packed vector has unknown encoding %d", data[0])
@@ -122,7 +122,7 @@ func GetPackedSize(data []byte, dimension int) (int, error) {
 // Unpack fills vector with the packed vector at the start of data, which must pass GetPackedSize. It returns the rest of data.
 func Unpack(vector, data []byte) (rest []byte) {
 	values := cast.Slice[float32](vector)
-	if vectorType := Type(data[0]); vectorType.IsValid() {
+	if vectorType := Type(data[0]); data[0] < narrowEncoding {
 		end := 1 + vectorType.GetSize(len(values))
 		vectorType.AppendDecoded(values[:0], data[1:end])
 		return data[end:]

@@ -1,5 +1,6 @@
 // Package vectortype defines the types in which a collection stores the components of its vectors, and converts
-// between them and float32. Stored components are little-endian, at any alignment.
+// between them and float32. Stored vectors are little-endian, at any alignment. The components of a vector may share a
+// scale, so sizes and conversions apply to exactly one whole vector.
 package vectortype
 
 import (
@@ -13,7 +14,7 @@ import (
 	"github.com/gunnarsen-visual/veclog/internal/base/cast"
 )
 
-// Type is a floating-point format. The values are stored in records and segments, and equal those of metapb.VectorType.
+// Type is the encoding of a stored vector. The values are stored in records and segments, and equal those of metapb.VectorType.
 type Type uint8
 
 const (
@@ -23,16 +24,18 @@ const (
 	Float16
 	// BFloat16 is the upper half of a binary32.
 	BFloat16
+	// Int8 is one byte for each component, and a scale for the vector.
+	Int8
 )
 
-var names = [...]string{Float32: "float32", Float16: "float16", BFloat16: "bfloat16"}
+var names = [...]string{Float32: "float32", Float16: "float16", BFloat16: "bfloat16", Int8: "int8"}
 
 // Parse returns the type with the given name. An empty name means Float32.
 func Parse(name string) (Type, error) {
 	if index := slices.Index(names[:], name); index >= 0 || name == "" {
 		return Type(max(index, 0)), nil
 	}
-	return 0, fmt.Errorf(`value is %.64q, expected "float32", "float16" or "bfloat16"`, name)
+	return 0, fmt.Errorf(`value is %.64q, expected "float32", "float16", "bfloat16" or "int8"`, name)
 }
 
 // IsValid reports whether t is one of the constants.
@@ -46,39 +49,75 @@ func (t Type) String() string {
 	return names[t]
 }
 
-// GetSize returns the size in bytes of componentCount components.
-func (t Type) GetSize(componentCount int) int {
-	if t == Float32 {
-		return 4 * componentCount
+// getLayout returns the sizes in bytes of the parts of a stored vector: its header, and each component after that.
+func (t Type) getLayout() (headerSize, componentSize int) {
+	switch t {
+	case Float32:
+		return 0, 4
+	case Int8:
+		return scaleSize, 1
+	default:
+		return 0, 2
 	}
-	return 2 * componentCount
 }
+
+// GetSize returns the size in bytes of one stored vector.
+func (t Type) GetSize(dimension int) int {
+	headerSize, componentSize := t.getLayout()
+	return headerSize + dimension*componentSize
+}
+
+// GetDimension is the inverse of GetSize. The result has a fraction, or is 0, if no vector has that size.
+func (t Type) GetDimension(size float64) float64 {
+	headerSize, componentSize := t.getLayout()
+	return max(size-float64(headerSize), 0) / float64(componentSize)
+}
+
+// GetComponentSize returns the size in bytes of one component. It divides every result of GetSize.
+func (t Type) GetComponentSize() int {
+	_, componentSize := t.getLayout()
+	return componentSize
+}
+
+// HasScale reports whether the components of a vector share a scale. Several encodings then decode to the same
+// values, and only the one that AppendEncoded returns may be stored.
+func (t Type) HasScale() bool { return t == Int8 }
 
 // GetMaxValue returns the largest finite value.
 func (t Type) GetMaxValue() float32 {
-	return [...]float32{Float32: math.MaxFloat32, Float16: 0x1.ffcp15, BFloat16: 0x1.fep127}[t]
+	return [...]float32{Float32: math.MaxFloat32, Float16: 0x1.ffcp15, BFloat16: 0x1.fep127, Int8: maxCode * maxScale}[t]
 }
 
-// AppendEncoded appends values, rounded to nearest even. A value that overflows becomes an infinity, and so does
-// a NaN in a 16-bit type.
-func (t Type) AppendEncoded(data []byte, values []float32) []byte {
+// AppendEncoded appends vector, rounded to nearest even. In a 16-bit type, a NaN or a value that overflows becomes
+// an infinity. In Int8, no value overflows, and one that is not finite makes all values NaN.
+func (t Type) AppendEncoded(data []byte, vector []float32) []byte {
 	if t == Float32 {
-		return append(data, cast.Slice[byte](values)...)
+		return append(data, cast.Slice[byte](vector)...)
 	}
-	start, size := len(data), t.GetSize(len(values))
+	start, size := len(data), t.GetSize(len(vector))
 	data = slices.Grow(data, size)[:start+size]
-	t.encodeHalves(cast.Slice[uint16](data[start:]), values)
+	if t == Int8 {
+		encodeInt8Vector(data[start:], vector)
+	} else {
+		t.encodeHalves(cast.Slice[uint16](data[start:]), vector)
+	}
 	return data
 }
 
-// AppendDecoded appends the exact values of the components in data.
+// AppendDecoded appends the exact values of the stored vector in data.
 func (t Type) AppendDecoded(values []float32, data []byte) []float32 {
-	if t == Float32 {
+	start := len(values)
+	switch t {
+	case Float32:
 		return append(values, cast.Slice[float32](data)...)
+	case Int8:
+		values = slices.Grow(values, len(data)-scaleSize)[:start+len(data)-scaleSize]
+		decodeInt8Vector(values[start:], data)
+	default:
+		halves := cast.Slice[uint16](data)
+		values = slices.Grow(values, len(halves))[:start+len(halves)]
+		t.decodeHalves(values[start:], halves)
 	}
-	start, halves := len(values), cast.Slice[uint16](data)
-	values = slices.Grow(values, len(halves))[:start+len(halves)]
-	t.decodeHalves(values[start:], halves)
 	return values
 }
 
@@ -91,19 +130,29 @@ func (t Type) Decode(data []byte, buffer *[]float32) []float32 {
 	return *buffer
 }
 
-// Round replaces values with what a collection of type t returns for them.
-func (t Type) Round(values []float32) {
-	if t == Float32 {
-		return
-	}
-	var halves [256]uint16
-	for chunk := range slices.Chunk(values, len(halves)) {
-		t.encodeHalves(halves[:len(chunk)], chunk)
-		t.decodeHalves(chunk, halves[:len(chunk)])
+// Round replaces vector with what a collection of type t returns for it.
+func (t Type) Round(vector []float32) { t.RoundComponents(vector, t.ComputeScale(vector)) }
+
+// RoundComponents is Round for a part of a vector. scale is the result of ComputeScale for the whole vector.
+func (t Type) RoundComponents(values []float32, scale float32) {
+	switch t {
+	case Float32:
+	case Int8:
+		var codes [256]int8
+		for chunk := range slices.Chunk(values, len(codes)) {
+			encodeCodes(codes[:len(chunk)], chunk, scale)
+			decodeCodes(chunk, codes[:len(chunk)], scale)
+		}
+	default:
+		var halves [256]uint16
+		for chunk := range slices.Chunk(values, len(halves)) {
+			t.encodeHalves(halves[:len(chunk)], chunk)
+			t.decodeHalves(chunk, halves[:len(chunk)])
+		}
 	}
 }
 
-// RoundValue is Round for one value.
+// RoundValue is Round for the largest component of a vector.
 func (t Type) RoundValue(value float32) float32 {
 	values := [...]float32{value}
 	t.Round(values[:])

@@ -117,7 +117,7 @@ func TestRoundAndFindMaxMagnitudeAcceptEveryLength(t *testing.T) {
 func BenchmarkConvert768(b *testing.B) {
 	values := generateValues(768)
 	runWithEachInstructionSet(b, func(b *testing.B) {
-		for _, vectorType := range []Type{Float16, BFloat16} {
+		for _, vectorType := range []Type{Float16, BFloat16, Int8} {
 			data, decoded := vectorType.AppendEncoded(nil, values), make([]float32, len(values))
 			b.Run(fmt.Sprint("encode/", vectorType), func(b *testing.B) {
 				for b.Loop() {

@@ -13,7 +13,7 @@ import (
 // vectorWriter copies stored vectors to the rows of a response.
 type vectorWriter struct {
 	storedType vectortype.Type
-	// keepsStoredType is set if the client can read 16-bit vectors. Otherwise they are decoded into values.
+	// keepsStoredType is set if the vectors have 16 bits and the client can read those. Otherwise they are decoded into values.
 	keepsStoredType bool
 	values          []float32
 }
@@ -21,7 +21,7 @@ type vectorWriter struct {
 func newVectorWriter(ctx context.Context, storedType vectortype.Type) vectorWriter {
 	return vectorWriter{
 		storedType:      storedType,
-		keepsStoredType: storedType != vectortype.Float32 && len(metadata.ValueFromIncomingContext(ctx, veclogv1.Accept16BitVectorsKey)) > 0,
+		keepsStoredType: storedType.GetComponentSize() == 2 && len(metadata.ValueFromIncomingContext(ctx, veclogv1.Accept16BitVectorsKey)) > 0,
 	}
 }
 

@@ -6,6 +6,7 @@ import (
 
 	"github.com/gunnarsen-visual/veclog/internal/cluster/rpc/querypb"
 	"github.com/gunnarsen-visual/veclog/internal/format/token"
+	"github.com/gunnarsen-visual/veclog/internal/format/vectortype"
 	"github.com/gunnarsen-visual/veclog/internal/gateway/admission"
 )
 
@@ -40,9 +41,11 @@ type Page struct {
 	isFull                  bool
 }
 
-// getMaxEncodedSize allows for a widened vector, and for a list of one-byte values, each of which takes 11 bytes in a Struct.
-func getMaxEncodedSize(row *querypb.Row) int {
-	return 64 + row.SizeVT() + len(row.PackedVector) + 11*len(row.Attributes)
+// getMaxEncodedSize allows for a vector that is widened to float32, and for a list of one-byte values, each of which
+// takes 11 bytes in a Struct.
+func getMaxEncodedSize(row *querypb.Row, storedType vectortype.Type) int {
+	wideningSize := len(row.PackedVector) * (4/storedType.GetComponentSize() - 1)
+	return 64 + row.SizeVT() + wideningSize + 11*len(row.Attributes)
 }
 
 // ReadPage returns the rows after start. Each round reads a window of shards, and keeps the rows up to the first shard
@@ -62,7 +65,7 @@ func (r *Reader) ReadPage(ctx context.Context, scan Scan, start *querypb.ScanCur
 		}
 		windowSize *= windowGrowthFactor
 		for _, shardIndex := range window {
-			if page.addRows(shardIndex, shardPages[shardIndex], scan.Limit); page.Next.Shard == shardIndex || page.isFull {
+			if page.addRows(shardIndex, shardPages[shardIndex], scan); page.Next.Shard == shardIndex || page.isFull {
 				windowSize = 1
 				break
 			}
@@ -97,9 +100,9 @@ func (r *Reader) readWindow(
 }
 
 // addRows appends the rows of source, which starts at p.Next, until the page is full.
-func (p *Page) addRows(shardIndex uint32, source *querypb.ShardPage, limit int) {
+func (p *Page) addRows(shardIndex uint32, source *querypb.ShardPage, scan Scan) {
 	for index, row := range source.Rows {
-		if p.encodedSize += getMaxEncodedSize(row); len(p.Rows) == limit || p.encodedSize > maxPageSize {
+		if p.encodedSize += getMaxEncodedSize(row, scan.Route.Space.Type); len(p.Rows) == scan.Limit || p.encodedSize > maxPageSize {
 			if p.isFull = true; index > 0 {
 				p.Next = &querypb.ScanCursor{Shard: shardIndex, Order: source.Orders[index-1], Key: source.Rows[index-1].Key}
 			}

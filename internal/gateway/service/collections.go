@@ -13,6 +13,7 @@ import (
 
 	"github.com/gunnarsen-visual/veclog/api/veclogv1"
 	"github.com/gunnarsen-visual/veclog/internal/base/limits"
+	"github.com/gunnarsen-visual/veclog/internal/cluster/feature"
 	"github.com/gunnarsen-visual/veclog/internal/cluster/metastore"
 	"github.com/gunnarsen-visual/veclog/internal/cluster/placement"
 	"github.com/gunnarsen-visual/veclog/internal/cluster/rpc/metapb"
@@ -134,9 +135,13 @@ func (a *administrator) storeSchema(ctx context.Context, schema *metapb.Collecti
 	return stored, convertMetadataError(err)
 }
 
-// admitCollection is a metastore.Admission that chooses a LogGroupCount of zero and checks the cluster's capacity. It does not count
-// soft-deleted collections, which are about to leave the nodes, and skips the check for a copy that replaces a live collection.
+// admitCollection is a metastore.Admission that chooses a LogGroupCount of zero and checks the cluster's feature version and capacity. It
+// does not count soft-deleted collections, which are about to leave the nodes, and skips the check for a copy that replaces a live collection.
 func admitCollection(state *metastore.CatalogState, schema *metapb.Collection) error {
+	if vectortype.Type(schema.VectorType) == vectortype.Int8 && state.FeatureVersion < feature.Version5 {
+		return apierror.New(codes.FailedPrecondition, "vector_type: int8 requires feature version %d, but the cluster has %d; complete the upgrade first",
+			feature.Version5, state.FeatureVersion)
+	}
 	if schema.LogGroupCount == 0 {
 		schema.LogGroupCount = chooseLogGroupCount(schema, state)
 	}

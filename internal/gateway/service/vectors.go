@@ -19,7 +19,7 @@ type vectorConverter struct {
 	request    *veclogv1.InsertRequest
 	space      vector.Space
 	packedType vectortype.Type
-	// values is the current row, if that has a 16-bit type. converted holds the latest rows whose type differs from that of space.
+	// values is the current row, unless that is float32. converted holds the latest rows that needed a conversion.
 	values    []float32
 	converted []byte
 }
@@ -29,9 +29,9 @@ func newVectorConverter(request *veclogv1.InsertRequest, space vector.Space) (ve
 	if err != nil {
 		return vectorConverter{}, apierror.NewInvalid("packed_vector_type: %v", err)
 	}
-	if size, rowCount := len(request.PackedVectors), len(request.Rows); size > 0 && size != packedType.GetSize(rowCount*space.Dimension) {
+	if size, rowCount := len(request.PackedVectors), len(request.Rows); size > 0 && size != rowCount*packedType.GetSize(space.Dimension) {
 		return vectorConverter{}, apierror.NewInvalid("packed_vectors: %d bytes for %d rows imply dimension %g, expected dimension %d of %v",
-			size, rowCount, float64(size)/float64(packedType.GetSize(rowCount)), space.Dimension, packedType)
+			size, rowCount, packedType.GetDimension(float64(size)/float64(rowCount)), space.Dimension, packedType)
 	}
 	return vectorConverter{request: request, space: space, packedType: packedType}, nil
 }
@@ -43,7 +43,7 @@ func (c *vectorConverter) convertRow(index int) ([]byte, error) {
 		return nil, err
 	}
 	values := dataType.Decode(data, &c.values)
-	if err := c.space.Validate(values); err != nil || dataType == c.space.Type {
+	if err := c.space.Validate(values); err != nil || !needsConversion(dataType, c.space) {
 		return data, err
 	}
 	// Growing the buffer instead would leave each outgrown array to the earlier rows.
@@ -53,6 +53,11 @@ func (c *vectorConverter) convertRow(index int) ([]byte, error) {
 	start := len(c.converted)
 	c.converted = c.space.Type.AppendEncoded(c.converted, values)
 	return c.converted[start:], nil
+}
+
+// needsConversion is always true for a type with a scale, because a client may choose any scale and codes.
+func needsConversion(dataType vectortype.Type, space vector.Space) bool {
+	return dataType != space.Type || dataType.HasScale()
 }
 
 // countHeldBytes returns the memory of request and of the vectors that a write to target converts.
@@ -66,7 +71,7 @@ func countHeldBytes(request WriteRequest, target *backend.Collection) int {
 	converter, err := newVectorConverter(&insert.InsertRequest, target.Space)
 	for index := 0; err == nil && index < len(insert.Rows); index++ {
 		data, dataType, _ := converter.getRequestVector(index)
-		if dataType != target.Space.Type && len(data) == dataType.GetSize(target.Space.Dimension) {
+		if needsConversion(dataType, target.Space) && len(data) == dataType.GetSize(target.Space.Dimension) {
 			size += target.Space.GetVectorSize()
 		}
 	}
@@ -84,7 +89,7 @@ func (c *vectorConverter) getRequestVector(index int) (data []byte, dataType vec
 	} else if len(row.Bfloat16Vector) > 0 {
 		data, dataType = row.Bfloat16Vector, vectortype.BFloat16
 	}
-	switch componentSize := dataType.GetSize(1); {
+	switch componentSize := dataType.GetComponentSize(); {
 	case len(data) != 4*len(row.Vector)+len(row.Float16Vector)+len(row.Bfloat16Vector):
 		return nil, 0, errors.New("more than one of vector, float16_vector and bfloat16_vector is set")
 	case len(c.request.PackedVectors) == 0 && dataType != vectortype.Float32 && len(data) != dataType.GetSize(c.space.Dimension):

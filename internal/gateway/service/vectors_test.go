@@ -37,16 +37,35 @@ func TestEveryFormOfAVectorIsStoredAlike(t *testing.T) {
 	}
 }
 
-func TestInvalid16BitVectorsAreRejected(t *testing.T) {
+func TestInt8VectorsAreStoredInOneEncoding(t *testing.T) {
+	// The scale is 2^-7 * 0x1.0204, and each request has the values 1 and -0.5.
+	expected := []byte{0, 2, 1, 0x3c, 127, 0x100 - 64}
+	for _, request := range []*veclogv1.InsertRequest{
+		{Rows: []*veclogv1.Row{{Vector: []float32{1, -0.5}}}},
+		{Rows: []*veclogv1.Row{{Float16Vector: []byte{0, 0x3c, 0, 0xb8}}}},
+		{Rows: []*veclogv1.Row{{}}, PackedVectors: expected, PackedVectorType: "int8"},
+		{Rows: []*veclogv1.Row{{}}, PackedVectors: append(vector.AsBytes([]float32{0.5}), 2, 0xff), PackedVectorType: "int8"},
+		{Rows: []*veclogv1.Row{{}}, PackedVectors: append(vector.AsBytes([]float32{-1.0 / 128}), 0x80, 64), PackedVectorType: "int8"},
+	} {
+		actual, err := convertFirstRow(request, vectortype.Int8)
+		require.NoError(t, err)
+		require.Equal(t, expected, actual, "%v", request)
+	}
+}
+
+func TestInvalidEncodedVectorsAreRejected(t *testing.T) {
 	for expected, request := range map[string]*veclogv1.InsertRequest{
-		`packed_vector_type: value is "half"`:           {Rows: []*veclogv1.Row{{}}, PackedVectorType: "half"},
-		"imply dimension 4, expected dimension 2":       {Rows: []*veclogv1.Row{{}}, PackedVectors: make([]byte, 8), PackedVectorType: "float16"},
-		"5 bytes of float16 imply dimension 2.5":        {Rows: []*veclogv1.Row{{Float16Vector: make([]byte, 5)}}},
-		"more than one of vector":                       {Rows: []*veclogv1.Row{{Float16Vector: make([]byte, 4), Vector: []float32{1, 2}}}},
-		"expected none because packed_vectors":          {Rows: []*veclogv1.Row{{Float16Vector: make([]byte, 4)}}, PackedVectors: make([]byte, 8)},
-		"component 1 is NaN":                            {Rows: []*veclogv1.Row{{Float16Vector: []byte{0, 0, 1, 0x7e}}}},
-		"component 0 is -Inf":                           {Rows: []*veclogv1.Row{{Float16Vector: []byte{0, 0xfc, 0, 0}}}},
-		"component 0 is 65536, which overflows float16": {Rows: []*veclogv1.Row{{Bfloat16Vector: []byte{0x80, 0x47, 0, 0}}}},
+		`packed_vector_type: value is "half"`:             {Rows: []*veclogv1.Row{{}}, PackedVectorType: "half"},
+		"imply dimension 4, expected dimension 2":         {Rows: []*veclogv1.Row{{}}, PackedVectors: make([]byte, 8), PackedVectorType: "float16"},
+		"imply dimension 3, expected dimension 2 of int8": {Rows: []*veclogv1.Row{{}, {}}, PackedVectors: make([]byte, 14), PackedVectorType: "int8"},
+		"imply dimension 0, expected dimension 2 of int8": {Rows: []*veclogv1.Row{{}}, PackedVectors: make([]byte, 2), PackedVectorType: "int8"},
+		"component 0 is +Inf":                             {Rows: []*veclogv1.Row{{}}, PackedVectors: []byte{0, 0, 0x80, 0x7f, 1, 1}, PackedVectorType: "int8"},
+		"5 bytes of float16 imply dimension 2.5":          {Rows: []*veclogv1.Row{{Float16Vector: make([]byte, 5)}}},
+		"more than one of vector":                         {Rows: []*veclogv1.Row{{Float16Vector: make([]byte, 4), Vector: []float32{1, 2}}}},
+		"expected none because packed_vectors":            {Rows: []*veclogv1.Row{{Float16Vector: make([]byte, 4)}}, PackedVectors: make([]byte, 8)},
+		"component 1 is NaN":                              {Rows: []*veclogv1.Row{{Float16Vector: []byte{0, 0, 1, 0x7e}}}},
+		"component 0 is -Inf":                             {Rows: []*veclogv1.Row{{Float16Vector: []byte{0, 0xfc, 0, 0}}}},
+		"component 0 is 65536, which overflows float16":   {Rows: []*veclogv1.Row{{Bfloat16Vector: []byte{0x80, 0x47, 0, 0}}}},
 	} {
 		_, err := convertFirstRow(request, vectortype.Float16)
 		require.ErrorContains(t, err, expected)

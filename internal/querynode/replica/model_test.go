@@ -207,7 +207,7 @@ func TestViewsEqualReplayedLog(t *testing.T) {
 	rapid.Check(t, func(t *rapid.T) {
 		// The masks leave all, three and none of the hash bits. Set bits make probe sequences wrap around.
 		hashMask := rapid.SampledFrom([]uint64{0, ^uint64(7 << 29), ^uint64(0)}).Draw(t, "hashMask")
-		vectorType := vectortype.Type(rapid.IntRange(0, 2).Draw(t, "vectorType"))
+		vectorType := vectortype.Type(rapid.IntRange(0, int(vectortype.Int8)).Draw(t, "vectorType"))
 		m := newTypedModel(vectorType, rapid.SampledFrom([]int{1, 3, 200}).Draw(t, "dimension"), rapid.IntRange(1, 100).Draw(t, "keyCount"), hashMask)
 		m.log.FeatureVersion = rapid.SampledFrom([]feature.Version{feature.Latest, feature.Version1}).Draw(t, "featureVersion")
 		for range 3 {

@@ -75,7 +75,7 @@ func (r StoredRow) GetStoredVector() []byte { return r.part.block.GetStoredVecto
 // GetVectorType returns the type of GetStoredVector.
 func (r StoredRow) GetVectorType() vectortype.Type { return r.part.block.GetVectorType() }
 
-// GetVector is GetStoredVector as float32. For a 16-bit type it allocates.
+// GetVector is GetStoredVector as float32. For another type it allocates.
 func (r StoredRow) GetVector() []float32 {
 	return r.GetVectorType().Decode(r.GetStoredVector(), new([]float32))
 }

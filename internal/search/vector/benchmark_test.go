@@ -30,7 +30,7 @@ func newVisibleRows(random *rand.Rand, count int) (rows visibleRows) {
 
 func buildFullBlock(space Space, vectors []float32) *Block {
 	rowCount := len(vectors) / space.Dimension
-	block := NewBlock(space, space.Type.AppendEncoded(nil, vectors), make([]byte, space.GetCodeSize(rowCount)))
+	block := NewBlock(space, encodeVectors(space, vectors), make([]byte, space.GetCodeSize(rowCount)))
 	block.Extend(rowCount)
 	return block
 }
@@ -97,7 +97,10 @@ func BenchmarkSearch(b *testing.B) {
 
 func BenchmarkSearchWithoutCodes(b *testing.B) {
 	for _, dimension := range []int{64, 768} {
-		for _, space := range []Space{{}, {OmitsCodes: true}, {Type: vectortype.Float16}, {Type: vectortype.Float16, OmitsCodes: true}, {Type: vectortype.BFloat16, OmitsCodes: true}} {
+		for _, space := range []Space{
+			{}, {OmitsCodes: true}, {Type: vectortype.Float16}, {Type: vectortype.Float16, OmitsCodes: true}, {Type: vectortype.BFloat16, OmitsCodes: true},
+			{Type: vectortype.Int8}, {Type: vectortype.Int8, OmitsCodes: true},
+		} {
 			space.Dimension, space.Metric = dimension, Cosine
 			sources, queryVectors := generateDataSet(space, "gaussian", 100_000_000/dimension, 64)
 			for _, batchSize := range []int{1, 3, 4, 16, 256} {

@@ -11,7 +11,7 @@ import (
 	"github.com/gunnarsen-visual/veclog/internal/format/vectortype"
 )
 
-var vectorTypes = []vectortype.Type{vectortype.Float32, vectortype.Float16, vectortype.BFloat16}
+var vectorTypes = []vectortype.Type{vectortype.Float32, vectortype.Float16, vectortype.BFloat16, vectortype.Int8}
 
 // visitDataSets calls visit with rows of every distribution, for several dimensions and every vector type and kernel.
 func visitDataSets(t *testing.T, metrics []Metric, visit func(space Space, vectors []float32)) {
@@ -36,7 +36,7 @@ func visitDataSets(t *testing.T, metrics []Metric, visit func(space Space, vecto
 func TestComputeDistancesMatchesOracle(t *testing.T) {
 	visitDataSets(t, []Metric{L2, Cosine, Dot}, func(space Space, vectors []float32) {
 		rows := slices.Collect(slices.Chunk(vectors, space.Dimension))
-		stored := slices.Collect(slices.Chunk(space.Type.AppendEncoded(nil, vectors), space.GetVectorSize()))
+		stored := slices.Collect(slices.Chunk(encodeVectors(space, vectors), space.GetVectorSize()))
 		slices.Reverse(rows)
 		slices.Reverse(stored)
 		for _, count := range []int{0, 1, 5, 32, 70} {

@@ -154,7 +154,15 @@ func generateVectors(random *rand.Rand, space Space, fill distribution, center [
 			clear(vector)
 			vector[random.IntN(len(vector))] = 1
 		}
+		space.Type.Round(vector)
 	}
-	space.Type.Round(vectors)
 	return vectors
+}
+
+func encodeVectors(space Space, vectors []float32) []byte {
+	stored := make([]byte, 0, len(vectors)/space.Dimension*space.GetVectorSize())
+	for vector := range slices.Chunk(vectors, space.Dimension) {
+		stored = space.Type.AppendEncoded(stored, vector)
+	}
+	return stored
 }

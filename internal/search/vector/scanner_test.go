@@ -31,7 +31,7 @@ func drawSources(t *rapid.T, random *rand.Rand, space Space, generate func(count
 			rows.keys[row], rows.hidden[row] = fmt.Appendf(nil, "%x", random.Uint64()), random.Float64() < hiddenShare
 		}
 		space.OmitsCodes = random.IntN(4) == 0
-		block, end := NewBlock(space, space.Type.AppendEncoded(nil, generate(capacity)), bytes.Repeat([]byte{0xff}, space.GetCodeSize(capacity))), capacity
+		block, end := NewBlock(space, encodeVectors(space, generate(capacity)), bytes.Repeat([]byte{0xff}, space.GetCodeSize(capacity))), capacity
 		if random.IntN(2) == 0 {
 			end = random.IntN(capacity + 1)
 		}
@@ -174,6 +174,11 @@ func TestRoundQueryChecksTheRoundedVector(t *testing.T) {
 		{vectortype.Float16, []float32{1, float32(math.NaN())}, "component 1 is NaN, expected a finite float16"},
 		{vectortype.Float16, []float32{1e-9, -2e-8}, "the largest component, 1, is -2e-08, which rounds to 0 as float16"},
 		{vectortype.BFloat16, []float32{1e-43, 0}, "rounds to 0 as bfloat16"},
+		{vectortype.Int8, []float32{1, float32(math.NaN())}, "component 1 is NaN, expected a finite int8"},
+		{vectortype.Int8, []float32{1, float32(math.Inf(-1))}, "component 1 is -Inf, expected a finite int8"},
+		{vectortype.Int8, []float32{math.MaxFloat32, 1}, "overflows float32 distances"},
+		{vectortype.Int8, []float32{1e-43, -1e-36}, "the largest component, 1, is -1e-36, which rounds to 0 as int8"},
+		{vectortype.Int8, []float32{0, 0}, "requires a nonzero vector"},
 	} {
 		_, err := Space{Dimension: 2, Metric: Cosine, Type: test.vectorType}.RoundQuery(test.query)
 		require.ErrorContains(t, err, test.expected)

@@ -89,9 +89,10 @@ func (s Space) computeRoundedSquaredNorm(vector []float32) (squaredNorm float64)
 		return ComputeWideSquaredNorm(vector)
 	}
 	var buffer [256]float32
+	scale := s.Type.ComputeScale(vector)
 	for chunk := range slices.Chunk(vector, len(buffer)) {
 		rounded := buffer[:copy(buffer[:], chunk)]
-		s.Type.Round(rounded)
+		s.Type.RoundComponents(rounded, scale)
 		squaredNorm += ComputeWideSquaredNorm(rounded)
 	}
 	return squaredNorm

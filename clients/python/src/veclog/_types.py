@@ -9,7 +9,7 @@ import numpy as np
 from numpy.typing import NDArray
 
 Metric = Literal["l2", "cosine", "dot"]
-VectorType = Literal["float32", "float16", "bfloat16"]
+VectorType = Literal["float32", "float16", "bfloat16", "int8"]
 Consistency = Literal["bounded", "strong"]
 IndexState = Literal["untrained", "building", "ready", "unknown"]
 SnapshotKind = Literal["manual", "scheduled", "drop"]

@@ -16,19 +16,36 @@ WIRE_FLOAT = np.dtype("<f4")
 
 _LENGTH_DELIMITED_WIRE_TYPE = 2
 _INFINITY_BITS = {"float16": 0x7C00, "bfloat16": 0x7F80}
+_MAX_INT8_CODE = 127
+_INT8_SCALE_BITS = 16
 
 
 def encode_packed_vectors(vectors: NDArray[np.generic], vector_type: VectorType) -> list[bytes | memoryview]:
     """Return the encoding of InsertRequest.packed_vectors in parts. The protobuf library would copy it three times."""
-    bits = None if vector_type == "float32" else _round_to_16_bits(vectors, vector_type)
-    if bits is None:
+    if vector_type == "int8":
+        stored: NDArray[np.generic] | None = _encode_int8(vectors)
+    else:
+        stored = None if vector_type == "float32" else _round_to_16_bits(vectors, vector_type)
+    if stored is None:
         header, content = bytearray(), np.ascontiguousarray(vectors, WIRE_FLOAT).data
     else:
         header = bytearray(api.InsertRequest(packed_vector_type=vector_type).SerializeToString())
-        content = np.ascontiguousarray(bits, "<u2").data
+        content = np.ascontiguousarray(stored, stored.dtype.newbyteorder("<")).data
     header.append(api.InsertRequest.PACKED_VECTORS_FIELD_NUMBER << 3 | _LENGTH_DELIMITED_WIRE_TYPE)
     append_varint(header, content.nbytes)
     return [bytes(header), content]
+
+
+def _encode_int8(vectors: NDArray[np.generic]) -> NDArray[np.int8] | None:
+    """Return each row's scale and codes, as a gateway rounds them. Return None if a row is not finite or is zero."""
+    with np.errstate(over="ignore", under="ignore"):
+        values = vectors.astype(np.float32, copy=False)
+        quotients = np.abs(values).max(axis=1, keepdims=True).astype(np.float64) / _MAX_INT8_CODE
+        if not (np.isfinite(quotients).all() and quotients.min() >= np.finfo(np.float32).smallest_normal):
+            return None
+        mantissas, exponents = np.frexp(quotients)
+        scales = np.ldexp(np.floor(mantissas * 2**_INT8_SCALE_BITS), exponents - _INT8_SCALE_BITS).astype(WIRE_FLOAT)
+        return np.hstack([scales.view(np.int8), np.rint(values / scales).astype(np.int8)])
 
 
 def _round_to_16_bits(vectors: NDArray[np.generic], vector_type: VectorType) -> NDArray[np.uint16] | None:

@@ -79,6 +79,8 @@ const (
 	VectorType_VECTOR_TYPE_FLOAT32  VectorType = 0
 	VectorType_VECTOR_TYPE_FLOAT16  VectorType = 1
 	VectorType_VECTOR_TYPE_BFLOAT16 VectorType = 2
+	// Requires feature version 5.
+	VectorType_VECTOR_TYPE_INT8 VectorType = 3
 )
 
 // Enum value maps for VectorType.
@@ -87,11 +89,13 @@ var (
 		0: "VECTOR_TYPE_FLOAT32",
 		1: "VECTOR_TYPE_FLOAT16",
 		2: "VECTOR_TYPE_BFLOAT16",
+		3: "VECTOR_TYPE_INT8",
 	}
 	VectorType_value = map[string]int32{
 		"VECTOR_TYPE_FLOAT32":  0,
 		"VECTOR_TYPE_FLOAT16":  1,
 		"VECTOR_TYPE_BFLOAT16": 2,
+		"VECTOR_TYPE_INT8":     3,
 	}
 )
 
@@ -1074,12 +1078,13 @@ const file_internal_cluster_rpc_metapb_meta_proto_rawDesc = "" +
 	"\tMETRIC_L2\x10\x01\x12\x11\n" +
 	"\rMETRIC_COSINE\x10\x02\x12\x0e\n" +
 	"\n" +
-	"METRIC_DOT\x10\x03*X\n" +
+	"METRIC_DOT\x10\x03*n\n" +
 	"\n" +
 	"VectorType\x12\x17\n" +
 	"\x13VECTOR_TYPE_FLOAT32\x10\x00\x12\x17\n" +
 	"\x13VECTOR_TYPE_FLOAT16\x10\x01\x12\x18\n" +
-	"\x14VECTOR_TYPE_BFLOAT16\x10\x02B@Z>github.com/gunnarsen-visual/veclog/internal/cluster/rpc/metapbb\x06proto3"
+	"\x14VECTOR_TYPE_BFLOAT16\x10\x02\x12\x14\n" +
+	"\x10VECTOR_TYPE_INT8\x10\x03B@Z>github.com/gunnarsen-visual/veclog/internal/cluster/rpc/metapbb\x06proto3"
 
 var (
 	file_internal_cluster_rpc_metapb_meta_proto_rawDescOnce sync.Once

@@ -1089,7 +1089,7 @@ type Row struct {
 	// Set for a float32 collection.
 	Vector     []float32 `protobuf:"fixed32,2,rep,packed,name=vector,proto3" json:"vector,omitempty"`
 	Attributes []byte    `protobuf:"bytes,3,opt,name=attributes,proto3" json:"attributes,omitempty"`
-	// The stored bytes of a 16-bit vector.
+	// The stored bytes of a vector whose type is not float32.
 	PackedVector  []byte `protobuf:"bytes,4,opt,name=packed_vector,json=packedVector,proto3" json:"packed_vector,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache

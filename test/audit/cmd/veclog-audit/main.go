@@ -26,6 +26,7 @@ func main() {
 	pflag.BoolVar(&config.HasIndex, "index", false, "give the collection an index; query nodes need --index-training-rows below 500")
 	pflag.BoolVar(&config.HasCatalogue, "catalogue", false, "add updates, conditions, deletes by filter, scans, result pages, aliases and snapshots, and end with a drop and an undrop")
 	pflag.StringVar(&config.Binary, "veclog", "", "path of the veclog command, with which --catalogue also backs up the whole cluster and restores its collection")
+	pflag.StringVar((*string)(&config.VectorType), "vector-type", "", "type of the collection: float32 (default), int8, or float16 without --object-store")
 	pflag.Uint64Var(&config.Seed, "seed", 1, "seed of the calls")
 	duration := pflag.Duration("duration", time.Minute, "duration of the load; SIGINT or SIGTERM ends it earlier")
 	historyPath := pflag.String("history", "history.jsonl", "file that holds the recorded calls")
