@@ -38,6 +38,10 @@ func runPreload(ctx context.Context, config Config, progress io.Writer) (*Report
 		if err := p.insertPart(ctx); err != nil || config.PartCount > 1 {
 			return err
 		}
+		if p.lacksQueryNodes(ctx) {
+			fmt.Fprintln(progress, "no query node runs, so the rows are not verified; start the query nodes and run the verify workload")
+			return nil
+		}
 		return p.verifyRows(ctx)
 	})
 }

@@ -10,6 +10,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/gunnarsen-visual/veclog/api/veclogv1"
 	"github.com/gunnarsen-visual/veclog/client"
 	"github.com/gunnarsen-visual/veclog/internal/bench/checker"
 	"github.com/gunnarsen-visual/veclog/internal/bench/checker/load"
@@ -19,6 +20,9 @@ import (
 
 // setupTimeout limits each call outside the measurement.
 const setupTimeout = 2 * time.Minute
+
+// createAttemptTimeout is how long a create waits before it checks for query nodes.
+const createAttemptTimeout = 10 * time.Second
 
 // target is a preloaded collection on a running cluster.
 type target struct {
@@ -102,12 +106,30 @@ func (c Config) getModelConfig() checker.Config {
 func (t *target) createCollection(ctx context.Context, config Config) error {
 	ctx, cancel := context.WithTimeout(ctx, setupTimeout)
 	defer cancel()
-	created, err := t.client.CreateCollection(ctx, client.Collection{
+	schema := client.Collection{
 		Name: t.collection, Dimension: config.Dimension, Metric: client.Metric(config.Metric), VectorType: client.VectorType(config.VectorType.String()),
 		ShardCount: config.ShardCount, LogGroupCount: config.LogGroupCount, SealInterval: config.SealInterval,
-	})
-	t.collectionID = created.ID
-	return err
+	}
+	for {
+		attemptContext, cancelAttempt := context.WithTimeout(ctx, createAttemptTimeout)
+		created, err := t.client.CreateCollection(attemptContext, schema)
+		cancelAttempt()
+		if ctx.Err() == nil && (errors.Is(err, client.ErrUnavailable) || errors.Is(err, context.DeadlineExceeded)) {
+			if !t.lacksQueryNodes(ctx) {
+				continue
+			}
+			// Without query nodes a create times out, although the collection then exists and accepts writes.
+			created, err = t.client.DescribeCollection(ctx, t.collection)
+		}
+		t.collectionID = created.ID
+		return err
+	}
+}
+
+// lacksQueryNodes reports whether the cluster's status is readable, and shows every query node as down.
+func (t *target) lacksQueryNodes(ctx context.Context) bool {
+	status, err := t.client.GetStatus(ctx)
+	return err == nil && !slices.ContainsFunc(status.Nodes, func(node *veclogv1.NodeStatus) bool { return node.Role == metapb.RoleQuery && node.State != "down" })
 }
 
 func (t *target) preloadRows(ctx context.Context, config Config) error {

@@ -8,6 +8,7 @@ import (
 	"github.com/spf13/pflag"
 
 	"github.com/gunnarsen-visual/veclog/internal/cluster/node"
+	"github.com/gunnarsen-visual/veclog/internal/cluster/training"
 	"github.com/gunnarsen-visual/veclog/internal/flushnode/shardowner"
 )
 
@@ -25,6 +26,7 @@ type Config struct {
 	PurgeDelay            time.Duration
 	GarbageGracePeriod    time.Duration
 	FinalSealTimeout      time.Duration
+	IndexTrainingRowCount int64
 }
 
 // DefaultConfig returns the defaults. ObjectStore has none.
@@ -32,7 +34,7 @@ func DefaultConfig() Config {
 	return Config{
 		BufferLimit: 512 << 20, SealSize: 64 << 20, UploadConcurrency: 64, FinalSealTimeout: 2 * time.Second,
 		TargetSegmentCount: shardowner.DefaultTargetSegmentCount, CompactionConcurrency: shardowner.DefaultJobPermitCount,
-		KeyCacheSize: 4 << 30, PurgeDelay: 24 * time.Hour, GarbageGracePeriod: time.Minute,
+		KeyCacheSize: 4 << 30, PurgeDelay: 24 * time.Hour, GarbageGracePeriod: time.Minute, IndexTrainingRowCount: training.DefaultRowCount,
 	}
 }
 
@@ -48,6 +50,7 @@ func (c *Config) RegisterFlags(flags *pflag.FlagSet) {
 	flags.Var(&c.KeyCacheSize, "key-cache-size", "space in the data directory for the keys of segments, which compaction otherwise reads from the object store")
 	flags.DurationVar(&c.PurgeDelay, "purge-delay", c.PurgeDelay, "time from the seal of a write to the rewrite of the segment that holds the row that it deletes or replaces")
 	flags.DurationVar(&c.GarbageGracePeriod, "gc-grace-period", c.GarbageGracePeriod, "minimum time for which a replaced segment stays in the object store")
+	flags.Int64Var(&c.IndexTrainingRowCount, "index-training-rows", c.IndexTrainingRowCount, "sealed rows at which a collection's index is first trained while no query node serves it")
 }
 
 func (c *Config) validate() error {
@@ -64,6 +67,8 @@ func (c *Config) validate() error {
 		return fmt.Errorf("--target-segment-count is %d, expected at least 1", c.TargetSegmentCount)
 	case c.CompactionConcurrency < 1:
 		return fmt.Errorf("--compaction-concurrency is %d, expected at least 1", c.CompactionConcurrency)
+	case c.IndexTrainingRowCount < 1:
+		return fmt.Errorf("--index-training-rows is %d, expected at least 1", c.IndexTrainingRowCount)
 	case c.PurgeDelay <= 0:
 		return fmt.Errorf("--purge-delay is %s, expected a positive duration", c.PurgeDelay)
 	case c.GarbageGracePeriod < 0:

@@ -21,7 +21,7 @@ func (n *flushNode) createIndexer() {
 		SealCollection: n.sealCollection, ReportFailure: n.reportFailure, Logger: n.runtime.Logger, Faults: n.runtime.Faults,
 		CoreCount: runtime.GOMAXPROCS(0), MemoryLimit: int64(n.runtime.MemoryLimit),
 		GracePeriod: n.config.GarbageGracePeriod, IdleInterval: n.config.getIdleCollectionInterval(), PurgeDelay: n.config.PurgeDelay,
-		ReadErasureClock: n.clock.Now,
+		ReadErasureClock: n.clock.Now, TrainingRowCount: n.config.IndexTrainingRowCount,
 	})
 	counters := &n.indexer.Counters
 	n.registerCounter("index_trainings_total", "Codebooks trained and stored.", &counters.Trainings)

@@ -9,6 +9,7 @@ import (
 	"github.com/spf13/pflag"
 
 	"github.com/gunnarsen-visual/veclog/internal/cluster/node"
+	"github.com/gunnarsen-visual/veclog/internal/cluster/training"
 )
 
 // The values of Config.SealSource.
@@ -42,7 +43,7 @@ type Config struct {
 // DefaultConfig returns the defaults. ObjectStore has none.
 func DefaultConfig() Config {
 	return Config{SealSource: sealSourceAuto, MapLocalObjects: true, GrowingMemoryLimit: 640 << 20, MaxPendingReads: 4096, MaxConcurrentScans: 2,
-		ScrubRate: 32 << 20, ScrubInterval: time.Minute, IndexTrainingRowCount: 150_000}
+		ScrubRate: 32 << 20, ScrubInterval: time.Minute, IndexTrainingRowCount: training.DefaultRowCount}
 }
 
 // RegisterFlags adds a flag for each field, with the current value as its default.

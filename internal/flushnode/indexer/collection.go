@@ -33,13 +33,14 @@ func (c *Collection) Run(ctx context.Context) {
 	var build keyedTask[buildKey]
 	var recording keyedTask[settingKey]
 	var cleanup keyedTask[bool]
-	var publication keyedTask[uint64]
+	var publication, requests keyedTask[uint64]
 	for {
 		state := c.Catalog.GetState()
 		index := state.Indexes[c.schema.Id]
 		c.setActiveCodebook(ctx, index.GetCodebook())
 		isLeader := c.isLeader(state)
 		build.update(ctx, &c.goroutines, isLeader && isBuilding(index), getBuildKey(index), func(ctx context.Context) { c.buildIndex(ctx, index) })
+		requests.update(ctx, &c.goroutines, isLeader && index != nil && !c.hasLiveQueryReplica(state), index.GetId(), c.requestTrainings)
 		recording.update(ctx, &c.goroutines, isLeader, getSettingKey(index), func(ctx context.Context) { c.recordSetting(ctx, state) })
 		cleanup.update(ctx, &c.goroutines, isLeader, true, c.collectCodebooks)
 		isDelayOutdated := index != nil && index.PurgeDelayNs != c.getIndexPurgeDelay()

@@ -109,7 +109,7 @@ func (f *fixture) startNode(changes ...func(*Config)) *testNode {
 				f.t.Log(operation, subject, err)
 			}
 		},
-		CoreCount: 4, MemoryLimit: 1 << 30, GracePeriod: time.Hour, IdleInterval: time.Hour,
+		CoreCount: 4, MemoryLimit: 1 << 30, GracePeriod: time.Hour, IdleInterval: time.Hour, TrainingRowCount: 1 << 30,
 	}
 	for _, change := range changes {
 		change(&config)

@@ -67,6 +67,8 @@ type Config struct {
 	// CoreCount and MemoryLimit are those of the whole node.
 	CoreCount   int
 	MemoryLimit int64
+	// TrainingRowCount is training.Inputs.TrainingRowCount.
+	TrainingRowCount int64
 	// GracePeriod, IdleInterval and PurgeDelay have the meaning that they have for segments.
 	GracePeriod, IdleInterval, PurgeDelay time.Duration
 }

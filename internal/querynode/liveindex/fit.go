@@ -12,16 +12,17 @@ import (
 
 	"github.com/gunnarsen-visual/veclog/internal/base/wait"
 	"github.com/gunnarsen-visual/veclog/internal/cluster/rpc/metapb"
+	"github.com/gunnarsen-visual/veclog/internal/cluster/training"
 	"github.com/gunnarsen-visual/veclog/internal/querynode/postings"
 	"github.com/gunnarsen-visual/veclog/internal/search/vector"
 )
 
 // A codebook that no longer fits the live rows makes searches costly, whatever the cause: the stopping rules and the recall meter keep
 // the recall by reading more. The leader therefore measures the cost of searches for live rows, and asks for a training once that
-// is retrainingGrowth times the expected cost.
+// is training.RetrainingGrowth times the expected cost.
 //
 // Invariant: unchanged rows are never trained on twice, and trainings that do not help end by themselves. The expected cost of a new
-// codebook is its first measured cost, but at most retrainingGrowth times that of its predecessor. Without that limit, a misfit could last:
+// codebook is its first measured cost, but at most training.RetrainingGrowth times that of its predecessor. Without that limit, a misfit could last:
 //
 //  1. All rows are being rewritten, and a training samples both old and new ones.
 //  2. The rewrite ends before the new codebook serves, so its first measurement is already costly.
@@ -34,7 +35,7 @@ const (
 	fitSampleCount, fitQueryCount, minFitQueryCount = 4096, 256, 64
 	fitTopK                                         = 10
 	// maxFirstExpectedCost is the limit for an index without an earlier measurement. It is retrained if it saves less than half of an exact scan.
-	maxFirstExpectedCost = 1.0 / retrainingGrowth / retrainingGrowth
+	maxFirstExpectedCost = 1.0 / training.RetrainingGrowth / training.RetrainingGrowth
 )
 
 // computeExpectedCost returns the expected cost after a measurement of codebookID.
@@ -43,8 +44,8 @@ func computeExpectedCost(previous *metapb.CodebookFit, codebookID uint64, cost f
 	case expectedCost == 0:
 		return min(cost, maxFirstExpectedCost)
 	case previous.CodebookId != codebookID:
-		return min(cost, retrainingGrowth*expectedCost)
-	case retrainingGrowth*cost <= expectedCost:
+		return min(cost, training.RetrainingGrowth*expectedCost)
+	case training.RetrainingGrowth*cost <= expectedCost:
 		return cost
 	default:
 		return expectedCost
@@ -70,7 +71,7 @@ func (g *codebookLists) maintainFit() {
 		case err != nil && g.ctx.Err() == nil:
 			c.logger.Warn("cannot measure the fit of the codebook", "error", err)
 		case err != nil:
-		case position == metadata.Fit.GetTrainingPosition() || costGrowth < retrainingGrowth:
+		case position == metadata.Fit.GetTrainingPosition() || costGrowth < training.RetrainingGrowth:
 			measuredPosition = position
 		case !isFirst:
 			// The first measurement is repeated before it counts, which limits the rate of trainings.

@@ -8,6 +8,7 @@ import (
 
 	"github.com/gunnarsen-visual/veclog/internal/bench/synthetic"
 	"github.com/gunnarsen-visual/veclog/internal/cluster/rpc/metapb"
+	"github.com/gunnarsen-visual/veclog/internal/cluster/training"
 	"github.com/gunnarsen-visual/veclog/internal/format/record"
 	"github.com/gunnarsen-visual/veclog/internal/search/ivf"
 	"github.com/gunnarsen-visual/veclog/internal/search/vector"
@@ -70,7 +71,7 @@ func TestTrainingsThatDoNotHelpEnd(t *testing.T) {
 	countTrainings := func(fit *metapb.CodebookFit, cost float64) (trainingCount int) {
 		for codebookID := uint64(1); trainingCount < 100; codebookID, trainingCount = codebookID+1, trainingCount+1 {
 			fit = &metapb.CodebookFit{CodebookId: codebookID, ExpectedSearchCost: computeExpectedCost(fit, codebookID, cost)}
-			if cost < retrainingGrowth*fit.ExpectedSearchCost {
+			if cost < training.RetrainingGrowth*fit.ExpectedSearchCost {
 				break
 			}
 		}

@@ -3,21 +3,17 @@ package liveindex
 import (
 	"cmp"
 	"context"
-	"fmt"
 	"time"
 
 	"github.com/gunnarsen-visual/veclog/internal/cluster/rpc/metapb"
+	"github.com/gunnarsen-visual/veclog/internal/cluster/training"
 	"github.com/gunnarsen-visual/veclog/internal/format/indexfile"
 	"github.com/gunnarsen-visual/veclog/internal/querynode/postings"
 	"github.com/gunnarsen-visual/veclog/internal/search/ivf"
 )
 
 const (
-	// A codebook is replaced once the collection has grown retrainingGrowth times, when a search scans a sixth more than it need,
-	// once the cost of a search has grown as much, or once maxDriftedShare of the rows are in its extensions.
-	retrainingGrowth = 2
-	maxDriftedShare  = 0.5
-	metadataTimeout  = 5 * time.Second
+	metadataTimeout = 5 * time.Second
 	// Second entries make a search cheap enough to be worth their memory from minSecondEntryRowCount rows of a node on (journal/index-second-entry.md). They
 	// are chosen if the node has secondEntryHeadroom times the memory that they need, and are given up once it has too little.
 	minSecondEntryRowCount = 8_000_000
@@ -25,19 +21,6 @@ const (
 	// From minLargeNodeRowCount rows on, a codebook gets further lists while the node has more than preferredListEntryCount entries for each.
 	minLargeNodeRowCount, preferredListEntryCount = 8_000_000, 320
 )
-
-// trainingInputs is what the decision to train depends on.
-type trainingInputs struct {
-	metadata *metapb.Index
-	// liveRowCount is an estimate for the whole collection.
-	liveRowCount, trainingRowCount int64
-	isCodebookLost                 bool
-	// lacksSecondEntryMemory is set if the node has too little memory for a codebook with second entries.
-	lacksSecondEntryMemory bool
-	// driftedShare and isMisfit are zero unless the lists of the current codebook serve.
-	driftedShare float64
-	isMisfit     bool
-}
 
 // estimateRowCount returns the live rows of the whole collection. Keys are hashed, so the loaded shards are a sample of it.
 func (c *Collection) estimateRowCount() int64 {
@@ -57,34 +40,6 @@ func (c *Collection) computeSecondEntryHeadroom(nodeRowCount int64) float64 {
 	return float64(available) / ((1 + memoryMargin) * float64(max(size, 1)))
 }
 
-// findTrainingReason returns an empty string if no training is needed.
-func findTrainingReason(in trainingInputs) string {
-	codebook, request := in.metadata.Codebook, in.metadata.TrainingRequest
-	switch {
-	case in.liveRowCount == 0:
-		return ""
-	case request != nil && codebook != nil && in.liveRowCount >= max(in.trainingRowCount, retrainingGrowth*int64(request.LiveRowCount)):
-		return fmt.Sprintf("the collection has grown from %d to %d rows during the training", request.LiveRowCount, in.liveRowCount)
-	case request != nil:
-		return ""
-	case in.isCodebookLost:
-		return "the codebook is missing or corrupt"
-	case in.lacksSecondEntryMemory && codebook.GetHasSecondEntries():
-		return "a query node lacks the memory for two entries of each row"
-	case in.liveRowCount < in.trainingRowCount:
-		return ""
-	case codebook == nil:
-		return fmt.Sprintf("the collection has reached %d rows", in.trainingRowCount)
-	case in.liveRowCount >= retrainingGrowth*int64(codebook.RowCount):
-		return fmt.Sprintf("the collection has grown from %d to %d rows", codebook.RowCount, in.liveRowCount)
-	case in.driftedShare >= maxDriftedShare:
-		return fmt.Sprintf("%.0f%% of the rows have drifted", 100*in.driftedShare)
-	case in.isMisfit:
-		return "the codebook no longer fits the live rows"
-	}
-	return ""
-}
-
 // requestTrainingIfNeeded takes the error of the latest attempt to build the lists.
 func (c *Collection) requestTrainingIfNeeded(ctx context.Context, metadata *metapb.Index, buildErr error) {
 	// The leader does not read its codebook again, so another node may be the first to find it lost.
@@ -93,13 +48,13 @@ func (c *Collection) requestTrainingIfNeeded(ctx context.Context, metadata *meta
 	if !c.role.Load().IsLeader && !indexfile.IsLost(buildErr) && (headroom >= 1 || !metadata.Codebook.GetHasSecondEntries()) {
 		return
 	}
-	inputs := trainingInputs{metadata: metadata, liveRowCount: c.estimateRowCount(), trainingRowCount: c.TrainingRowCount, isCodebookLost: indexfile.IsLost(buildErr)}
-	inputs.lacksSecondEntryMemory = headroom < 1
+	inputs := training.Inputs{Index: metadata, LiveRowCount: c.estimateRowCount(), TrainingRowCount: c.TrainingRowCount, IsCodebookLost: indexfile.IsLost(buildErr)}
+	inputs.LacksSecondEntryMemory = headroom < 1
 	if serving := c.serving.Load(); serving != nil && serving.id == metadata.Codebook.GetId() {
-		inputs.driftedShare = float64(serving.driftedRowCount.Load()) / float64(max(1, serving.getLists().GetRowCount()))
-		inputs.isMisfit = serving.isMisfit.Load()
+		inputs.DriftedShare = float64(serving.driftedRowCount.Load()) / float64(max(1, serving.getLists().GetRowCount()))
+		inputs.IsMisfit = serving.isMisfit.Load()
 	}
-	reason := findTrainingReason(inputs)
+	reason := training.FindReason(inputs)
 	if reason == "" {
 		return
 	}
@@ -108,7 +63,7 @@ func (c *Collection) requestTrainingIfNeeded(ctx context.Context, metadata *meta
 		if index.Id != metadata.Id || !index.TrainingRequest.EqualVT(metadata.TrainingRequest) {
 			return false
 		}
-		index.TrainingRequest = &metapb.TrainingRequest{LiveRowCount: uint64(inputs.liveRowCount), Reason: reason}
+		index.TrainingRequest = &metapb.TrainingRequest{LiveRowCount: uint64(inputs.LiveRowCount), Reason: reason}
 		index.Fit = cmp.Or(index.Fit, &metapb.CodebookFit{})
 		index.Fit.TrainingPosition = position
 		if nodeRowCount >= minLargeNodeRowCount {
