@@ -1,6 +1,7 @@
 """Calls the Python client for each JSON line of standard input, and prints the result in the HTTP API's format."""
 
 import json
+import os
 import sys
 
 import veclog
@@ -43,13 +44,18 @@ def call_method(client, collection, operation, body):
 
 def main():
     collection, *addresses = sys.argv[1:]
-    with veclog.Client(addresses) as client:
-        for line in sys.stdin:
-            try:
-                response = call_method(client, collection, **json.loads(line))
-            except veclog.VeclogError as error:
-                response = {name: value for name, value in vars(error).items() if name != "new_ticket"}
-            print(json.dumps(response), flush=True)
+    client = veclog.Client(addresses)
+    for line in sys.stdin:
+        try:
+            response = call_method(client, collection, **json.loads(line))
+        except veclog.VeclogError as error:
+            response = {name: value for name, value in vars(error).items() if name != "new_ticket"}
+        print(json.dumps(response), flush=True)
+    try:
+        client.close()
+    except (veclog.UnavailableError, veclog.OverloadedError) as error:
+        print(error, file=sys.stderr)
+        sys.exit(os.EX_TEMPFAIL)
 
 
 main()

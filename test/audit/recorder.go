@@ -156,8 +156,13 @@ func (r *Recorder) Close() (err error) {
 	isClosed := map[transport]bool{}
 	for _, worker := range r.workers {
 		for _, target := range worker.endpoints {
-			if !isClosed[target.transport] {
-				isClosed[target.transport], err = true, errors.Join(err, target.Close())
+			if isClosed[target.transport] {
+				continue
+			}
+			isClosed[target.transport] = true
+			// A catalogue run can end during a fault. The checker never relies on a close.
+			if closeErr := target.Close(); !r.config.HasCatalogue || !errors.Is(closeErr, errUnconfirmedClose) {
+				err = errors.Join(err, closeErr)
 			}
 		}
 	}

@@ -2,9 +2,13 @@ package audit
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"io"
 )
+
+// errUnconfirmedClose is the documented failure of a client library's close while the cluster is unavailable.
+var errUnconfirmedClose = errors.New("the cluster has not confirmed the end of the writes with an unknown outcome")
 
 // transport is one way for an application to call the cluster.
 type transport interface {

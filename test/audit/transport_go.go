@@ -19,6 +19,14 @@ func openGoTransport(addresses []string, collection string) (*goTransport, error
 	return &goTransport{library, collection}, err
 }
 
+func (t *goTransport) Close() error {
+	err := t.Client.Close()
+	if errors.Is(err, client.ErrUnavailable) || errors.Is(err, client.ErrOverloaded) || errors.Is(err, context.DeadlineExceeded) {
+		return fmt.Errorf("%w: %w", errUnconfirmedClose, err)
+	}
+	return err
+}
+
 func (t *goTransport) sendRequest(ctx context.Context, request *Request) Response {
 	response, err := t.callMethod(ctx, request)
 	if err == nil {

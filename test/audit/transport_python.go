@@ -14,6 +14,9 @@ import (
 //go:embed python_driver.py
 var pythonDriver string
 
+// unconfirmedCloseExitCode is the EX_TEMPFAIL of pythonDriver.
+const unconfirmedCloseExitCode = 75
+
 // pythonTransport calls the cluster through the Python client in a child process, one call at a time.
 type pythonTransport struct {
 	command *exec.Cmd
@@ -33,7 +36,11 @@ func openPythonTransport(interpreter string, addresses []string, collection stri
 }
 
 func (t *pythonTransport) Close() error {
-	return errors.Join(t.input.Close(), t.command.Wait())
+	err := errors.Join(t.input.Close(), t.command.Wait())
+	if t.command.ProcessState.ExitCode() == unconfirmedCloseExitCode {
+		return errUnconfirmedClose
+	}
+	return err
 }
 
 // sendRequest is limited by the Python client's default timeout.
