@@ -17,6 +17,8 @@ const (
 	maxSpillFileSize   = 8 << 20
 	spillWriterCount   = 4
 	memoryPollInterval = 20 * time.Millisecond
+	// maxBufferBytes caps the memory of responses, and that of unmapped segments. Neither grows with the number of rows.
+	maxBufferBytes = 1 << 30
 	// keyIndexFreeMultiple divides the index memory as the log nodes divide their budgets: a collection may hold this
 	// multiple of what is still free. Alone it gets 8/9, and the other collections can still grow after that.
 	keyIndexFreeMultiple = 8
@@ -41,6 +43,8 @@ type memoryBudget struct {
 	// keyIndexBytes is the sum of collectionKeyIndexBytes. Inserts are refused so that it stays below keyIndexLimit.
 	keyIndexBytes atomic.Int64
 	keyIndexLimit int64
+	// unreservedBytes is what remains for all indexes if every other use is at its limit. It exceeds keyIndexLimit from about 5 GiB on.
+	unreservedBytes int64
 	// shardCount is the number of shards on the node, whose fixed memory can lower the limit for inserts.
 	shardCount atomic.Int64
 	// keyIndexMutex guards collectionKeyIndexBytes, which is keyed by collection ID and has no zero values.
@@ -58,15 +62,18 @@ type memoryBudget struct {
 }
 
 func newMemoryBudget(memoryLimit, maxSpillThreshold int64) *memoryBudget {
-	b := &memoryBudget{spillThreshold: min(maxSpillThreshold, memoryLimit/4), keyIndexLimit: memoryLimit / 2, segmentLimit: memoryLimit / 16}
-	b.attributeIndexes = attributeindex.NewCache(memoryLimit / 16)
+	b := &memoryBudget{spillThreshold: min(maxSpillThreshold, memoryLimit/4), keyIndexLimit: memoryLimit / 2, segmentLimit: min(memoryLimit/16, maxBufferBytes)}
+	attributeIndexLimit := memoryLimit / 16
+	b.attributeIndexes = attributeindex.NewCache(attributeIndexLimit)
 	b.spillNeeded, b.collectionKeyIndexBytes = wait.NewSignal(), map[uint64]int64{}
-	b.signatureLimit, b.responseLimit = memoryLimit/16, memoryLimit/16
+	b.signatureLimit, b.responseLimit = memoryLimit/16, min(memoryLimit/16, maxBufferBytes)
 	b.growingLimit = b.spillThreshold + b.spillThreshold/4
 	b.retainedLimit = min(b.spillThreshold, memoryLimit/4-b.spillThreshold)
 	// The reserve covers the allocator's free list, and the heap's overshoot while a collection runs.
 	reserve := min(memoryLimit/8, maxReserveBytes)
 	b.heapLimit, b.allocator.maxFreeBytes = memoryLimit-b.growingLimit-b.retainedLimit-reserve, int(reserve/2)
+	garbageBytes := memoryLimit / 32
+	b.unreservedBytes = b.heapLimit - baseHeapBytes - garbageBytes - attributeIndexLimit - b.segmentLimit - b.responseLimit
 	return b
 }
 
@@ -85,8 +92,20 @@ func (b *memoryBudget) getSpillFileSize() int64 {
 // of its class of responseLimit, so few hold views at once.
 func (b *memoryBudget) getMaxCopiedSize() int { return int(b.responseLimit / 8) }
 
-// getListLimit returns what the key indexes leave of their limit to the inverted lists.
-func (b *memoryBudget) getListLimit() int64 { return b.keyIndexLimit - b.keyIndexBytes.Load() }
+// getListLimit returns what the key indexes leave to the inverted lists: the rest of their own limit, or on a large node
+// the rest of unreservedBytes. The garbage collector does not count the lists, so that excludes its headroom for the key indexes.
+func (b *memoryBudget) getListLimit() int64 {
+	keyIndexBytes := b.keyIndexBytes.Load()
+	heapBytes := keyIndexBytes + keyIndexBytes*gcPercentStep/100 + b.shardCount.Load()*limits.QueryShardBytes
+	return max(b.keyIndexLimit-keyIndexBytes, b.unreservedBytes-heapBytes)
+}
+
+// computeUtilization returns the higher of the shares of their limits that the key indexes take, alone and with listBytes of lists.
+func (b *memoryBudget) computeUtilization(listBytes int64) float64 {
+	keyIndexBytes, insertLimit := b.keyIndexBytes.Load(), b.getInsertLimit()
+	sharedLimit := insertLimit + b.getListLimit() - (b.keyIndexLimit - keyIndexBytes)
+	return max(float64(keyIndexBytes)/float64(insertLimit), float64(keyIndexBytes+listBytes)/float64(sharedLimit))
+}
 
 func (b *memoryBudget) getGrowingBytes() int64 { return b.allocator.allocatedBytes.Load() }
 

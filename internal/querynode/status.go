@@ -97,7 +97,7 @@ func (n *queryNode) GetLoad(context.Context, *querypb.GetLoadRequest) (*querypb.
 	response := &querypb.GetLoadResponse{
 		CoreTimeNs:        int64(n.readClock()) * int64(n.cores.GetCoreCount()),
 		RunTimesNs:        n.cores.CollectRunTimes(func(collectionID uint64) bool { return held[collectionID] != nil }),
-		MemoryUtilization: float64(n.memory.keyIndexBytes.Load()+held.estimatePeakIndexByteCount()) / float64(n.memory.getInsertLimit()),
+		MemoryUtilization: n.memory.computeUtilization(held.estimatePeakIndexByteCount()),
 	}
 	for _, collection := range held {
 		response.IsBuildingLists = response.IsBuildingLists || slices.ContainsFunc(collection.indexes.all, CollectionIndex.IsBuilding)

@@ -8,11 +8,25 @@ import (
 	"github.com/dustin/go-humanize"
 	"github.com/spf13/pflag"
 
+	"github.com/gunnarsen-visual/veclog/internal/cluster/rpc/metapb"
 	"github.com/gunnarsen-visual/veclog/internal/cluster/security"
 )
 
-// defaultMemoryShare leaves the rest of the memory to the page cache, which holds mapped segments.
-const defaultMemoryShare = 0.7
+const (
+	// defaultMemoryShare leaves the rest of the memory to the page cache, which holds mapped segments.
+	defaultMemoryShare = 0.7
+	// The indexes of a query node may leave as little as a tenth of the memory, but at least minPageCacheSize (journal/large-nodes.md).
+	minPageCacheSize ByteSize = 6 << 30
+)
+
+// ChooseMemoryLimit returns the default of --memory-limit for a node of role on a machine with machineMemory.
+func ChooseMemoryLimit(role string, machineMemory ByteSize) ByteSize {
+	limit := ByteSize(float64(machineMemory) * defaultMemoryShare)
+	if role == metapb.RoleQuery {
+		return max(limit, machineMemory-max(machineMemory/10, minPageCacheSize))
+	}
+	return limit
+}
 
 // Config holds the settings that all roles share.
 type Config struct {
@@ -46,7 +60,7 @@ func (c *Config) RegisterFlags(flags *pflag.FlagSet) {
 	flags.BoolVar(&c.RequiresZone, "require-zone", false, "refuse to start with an empty --zone")
 	flags.Uint16Var(&c.Capacity, "capacity", 1, "share of its role's replicas that the node holds, relative to the other nodes")
 	flags.StringSliceVar(&c.MetaEndpoints, "meta-endpoints", nil, "client addresses of the meta nodes")
-	flags.Var(&c.MemoryLimit, "memory-limit", "memory limit, such as 8GiB (default: 70% of the cgroup limit or of the machine's memory)")
+	flags.Var(&c.MemoryLimit, "memory-limit", "memory limit, such as 8GiB (default: 70% of the cgroup limit or of the machine's memory; for a query node with over 20 GiB, up to 90%)")
 	flags.BoolVar(&c.FaultInjection, "fault-injection", false, "accept fault rules on the admin address; for tests only")
 	c.SecurityConfig.RegisterFlags(flags)
 }

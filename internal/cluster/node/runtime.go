@@ -139,7 +139,7 @@ func (r *Runtime) resolveMemoryLimit() error {
 		if err != nil {
 			return err
 		}
-		r.MemoryLimit = ByteSize(float64(size) * defaultMemoryShare)
+		r.MemoryLimit = ChooseMemoryLimit(r.Role, size)
 	}
 	r.Metrics.NewGauge(prometheus.GaugeOpts{
 		Name: "veclog_memory_limit_bytes", Help: "The node's memory limit.",

@@ -96,7 +96,7 @@ type Indexer struct {
 }
 
 // New returns an Indexer that uses at most half of the cores. Its workers and the write buffers that it retains
-// each take at most a sixteenth of the memory, and a training a quarter.
+// each take at most a sixteenth of the memory, and a training getTrainingLimit.
 func New(config Config) *Indexer {
 	workerCount := max(1, min(config.CoreCount/2, int(config.MemoryLimit/16/workerMemory)))
 	return &Indexer{
@@ -109,6 +109,9 @@ func New(config Config) *Indexer {
 }
 
 func (c Config) getRetentionLimit() int64 { return min(c.MemoryLimit/16, 256<<20) }
+
+// getTrainingLimit is a quarter of a small node's memory. The other uses grow little above 4 GiB, so it then approaches half.
+func (c Config) getTrainingLimit() int64 { return max(c.MemoryLimit/4, c.MemoryLimit/2-1<<30) }
 
 // retryOperation repeats operation until it succeeds or ctx ends.
 func (x *Indexer) retryOperation(ctx context.Context, name, subject string, operation func(context.Context) error) {

@@ -16,6 +16,7 @@ import (
 
 	"github.com/gunnarsen-visual/veclog/internal/base/faults"
 	"github.com/gunnarsen-visual/veclog/internal/base/parallel"
+	clusternode "github.com/gunnarsen-visual/veclog/internal/cluster/node"
 	"github.com/gunnarsen-visual/veclog/internal/cluster/rpc/metapb"
 	"github.com/gunnarsen-visual/veclog/internal/format/indexfile"
 	"github.com/gunnarsen-visual/veclog/internal/format/manifest"
@@ -124,6 +125,15 @@ func TestTrainingFitsItsMemory(t *testing.T) {
 		listCount, _ := chooseTrainingSize(space, liveRowCount, 0, 64<<30)
 		require.Equal(t, ivf.ChooseListCount(liveRowCount), listCount)
 	}
+}
+
+func TestDefaultMemoryAdmitsTheWholeSampleOfTwoBillionRows(t *testing.T) {
+	const rowCount = 2_000_000_000
+	config := Config{MemoryLimit: int64(clusternode.ChooseMemoryLimit(metapb.RoleFlush, 48<<30))}
+	listCount, sampleRowCount := chooseTrainingSize(vector.Space{Dimension: 768, Metric: vector.Cosine}, rowCount, 0, config.getTrainingLimit())
+	require.Equal(t, ivf.ChooseListCount(rowCount), listCount)
+	require.Equal(t, ivf.ChooseSampleCount(rowCount, listCount), sampleRowCount)
+	require.EqualValues(t, 1<<30, Config{MemoryLimit: 4 << 30}.getTrainingLimit(), "a small node needs the rest for its buffers")
 }
 
 func TestTrainingWaitsForUnsealedRows(t *testing.T) {

@@ -59,7 +59,11 @@ func (c *Collection) trainCodebook(ctx context.Context, index *metapb.Index) (tr
 	liveRowCount := cmp.Or(int64(index.TrainingRequest.LiveRowCount), sealedRowCount)
 	space := vector.Space{Dimension: int(c.schema.Dimension), Metric: vector.Metric(c.schema.Metric)}
 	for liveRowCount > 0 {
-		listCount, sampleRowCount := chooseTrainingSize(space, liveRowCount, int(index.TrainingRequest.PreferredListCount), c.MemoryLimit/4)
+		listCount, sampleRowCount := chooseTrainingSize(space, liveRowCount, int(index.TrainingRequest.PreferredListCount), c.getTrainingLimit())
+		if preferredCount := ivf.ChooseSampleCount(liveRowCount, max(listCount, ivf.ChooseListCount(liveRowCount))); sampleRowCount < preferredCount {
+			c.Logger.Warn("--memory-limit reduces the training sample, which makes searches slower",
+				"collection", c.schema.Name, "sample_row_count", sampleRowCount, "preferred_row_count", preferredCount)
+		}
 		trainer, workers := ivf.NewTrainer(space, listCount, trainingSeed), c.chooseTrainingWorkers(index, sampleRowCount)
 		addedRowCount, readErr := c.readSample(ctx, manifests, int64(sampleRowCount), rand.New(rand.NewPCG(trainingSeed, 0)), workers, trainer.AddRow)
 		if 2*addedRowCount >= int64(sampleRowCount) {

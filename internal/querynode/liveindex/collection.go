@@ -32,8 +32,8 @@ const (
 	// The read of an index file takes a slot for each fileSlotRowCount rows, up to maxFileSlotCount. Small files wait for round trips,
 	// so many are read at once. Large ones wait for the CPU, so there is one for each core, and at least minFileReaderCount.
 	fileSlotRowCount, maxFileSlotCount, minFileReaderCount = 8192, 8, 8
-	// Lists are built only if they fit with memoryMargin times their size, so that they are not discarded again at once.
-	memoryMargin = 1.3
+	// MemoryMargin times their size must be available to build lists, so that they are not discarded again at once.
+	MemoryMargin = 1.2
 	// ServingMemoryShare of the memory limit is for serving lists. They take the rest only while it is a mirror's turn to be without lists.
 	ServingMemoryShare = 0.8
 )
@@ -316,7 +316,7 @@ func (c *Collection) followExtensions(ctx context.Context, metadata *metapb.Inde
 
 // checkMemory takes the size of further lists for rowCount rows. signatureByteCount is ignored unless the collection has serving lists.
 func (c *Collection) checkMemory(rowCount, byteCount, signatureByteCount int64) error {
-	size, limit := int64(memoryMargin*float64(byteCount)), c.GetMemoryLimit()-signatureByteCount
+	size, limit := int64(MemoryMargin*float64(byteCount)), c.GetMemoryLimit()-signatureByteCount
 	if !c.IsServing() {
 		limit = c.getServingMemoryLimit()
 	}

@@ -118,7 +118,7 @@ func (c *Collection) GetMemoryUse() (servingByteCount, rebuildByteCount int64) {
 	if g := c.serving.Load(); g != nil {
 		servingByteCount = g.getByteCount()
 	}
-	return servingByteCount, int64(memoryMargin * float64(servingByteCount))
+	return servingByteCount, int64(MemoryMargin * float64(servingByteCount))
 }
 
 func (g *codebookLists) getByteCount() int64 {

@@ -94,7 +94,7 @@ func (g *codebookLists) computeMaxSignatureCount() int {
 		return max(len(g.signatureKeys)-1, 1)
 	}
 	// The margin keeps growth from removing a further column again at once.
-	columnSize := int64(memoryMargin * float64(g.getLists().EstimateColumnByteCount()))
+	columnSize := int64(MemoryMargin * float64(g.getLists().EstimateColumnByteCount()))
 	return int(min(max(int64(len(g.signatureKeys))+available/columnSize, 1), maxSignatureKeyCount))
 }
 

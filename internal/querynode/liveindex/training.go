@@ -37,7 +37,7 @@ func (c *Collection) computeSecondEntryHeadroom(nodeRowCount int64) float64 {
 	}
 	listCount := ivf.ClampListCount(int(2*nodeRowCount/preferredListEntryCount), c.estimateRowCount())
 	size := postings.EstimateSecondEntryByteCount(c.space.Dimension, listCount, nodeRowCount)
-	return float64(available) / ((1 + memoryMargin) * float64(max(size, 1)))
+	return float64(available) / ((1 + MemoryMargin) * float64(max(size, 1)))
 }
 
 // requestTrainingIfNeeded takes the error of the latest attempt to build the lists.
