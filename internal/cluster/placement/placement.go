@@ -1,7 +1,7 @@
 // Package placement decides which nodes hold each log group and shard. It has no clock and does no I/O.
 //
-// Placement is sticky. A replica moves only off a dead or draining node, to a zone that holds fewer of its
-// copies, into its shard's mirror group, or to a node that stays less loaded than the source was. Each such move
+// Placement is sticky. A replica moves only off a dead or draining node, off a shard's last node if that is down, to a zone
+// that holds fewer of its copies, into its shard's mirror group, or to a node that stays less loaded than the source was. Each such move
 // lowers a bounded quantity, so moves end once the nodes stop changing.
 //
 // One Plan call costs O(replicas x nodes of their role).
@@ -45,6 +45,8 @@ type Node struct {
 	// Weight scales Capacity by what the coordinator has measured. Zero means FullWeight.
 	Weight   int
 	Liveness Liveness
+	// IsDown is set on a node that is not Live, once it has been absent for longer than a process restart takes.
+	IsDown   bool
 	Draining bool
 }
 

@@ -109,7 +109,9 @@ func TestPlacementConvergesAfterAnyHistory(t *testing.T) {
 				m.addNode(Node{Zone: fmt.Sprint(rapid.IntRange(0, zoneCount-1).Draw(t, "zone")), Capacity: rapid.IntRange(1, 3).Draw(t, "capacity")})
 			},
 			"liveness": func(t *rapid.T) {
-				drawNode(t).Liveness = rapid.SampledFrom([]Liveness{Live, Suspect, Dead}).Draw(t, "liveness")
+				node := drawNode(t)
+				node.Liveness = rapid.SampledFrom([]Liveness{Live, Suspect, Dead}).Draw(t, "liveness")
+				node.IsDown = node.Liveness == Dead || node.Liveness == Suspect && rapid.Bool().Draw(t, "is_down")
 			},
 			"drain":    func(t *rapid.T) { drawNode(t).Draining = rapid.Bool().Draw(t, "draining") },
 			"replicas": func(t *rapid.T) { m.policy.QueryReplicaCount = rapid.IntRange(1, 3).Draw(t, "query_replicas") },
@@ -123,7 +125,7 @@ func TestPlacementConvergesAfterAnyHistory(t *testing.T) {
 		var remaining []string
 		for index := range m.LogNodes {
 			node := &m.LogNodes[index]
-			node.Liveness, node.Draining = Live, node.Draining && index >= 3
+			node.Liveness, node.IsDown, node.Draining = Live, false, node.Draining && index >= 3
 			if !node.Draining {
 				remaining = append(remaining, node.Name)
 			}

@@ -21,6 +21,10 @@ func planQueryReplicas(drafts []draft, state State, policy Policy) {
 		failedNodes := slices.DeleteFunc(slices.Clone(nodes.nodes), func(node *loadedNode) bool { return !state.FailedIndexes[NodeIndex{draft.collectionID, node.Name}] })
 		for index, shard := range draft.Shards {
 			sets[index] = &replicaSet{balancer: nodes, draftIndex: draftIndex, candidates: nodes.nodes, failedNodes: failedNodes}
+			if isEmergencyMove(shard, replicaCount) &&
+				(nodes.getNode(shard.QueryMove.Target).IsDown || slices.ContainsFunc(nodes.getNodes(shard.QueryNodes), (*loadedNode).acceptsReplicas)) {
+				recordQueryMove(shard, nil)
+			}
 			if shard.QueryMove != nil {
 				advanceQueryMove(shard, sets[index], func(name string) bool {
 					replica, source := Replica{draft.collectionID, uint32(index), name}, Replica{draft.collectionID, uint32(index), shard.QueryMove.Source}
@@ -46,6 +50,14 @@ func planQueryReplicas(drafts []draft, state State, policy Policy) {
 			recordQueryMove(shard.ShardPlacement, startQueryRepair(shard.set, replicaCount))
 		}
 	}
+	// The loads include the targets of emergency moves, which may be canceled, so nothing is rebalanced until those end.
+	var hasEmergencyMove bool
+	for _, shard := range shards {
+		if shard.QueryMove == nil {
+			recordQueryMove(shard.ShardPlacement, shard.set.startEmergencyMove())
+		}
+		hasEmergencyMove = hasEmergencyMove || isEmergencyMove(shard.ShardPlacement, replicaCount)
+	}
 	// The loads within a mirror group mean nothing until it has its shards.
 	isRegrouping := make([]bool, len(drafts))
 	for _, shard := range shards {
@@ -57,7 +69,7 @@ func planQueryReplicas(drafts []draft, state State, policy Policy) {
 		}
 	}
 	for _, shard := range shards {
-		if shard.QueryMove == nil && !isRegrouping[shard.set.draftIndex] {
+		if shard.QueryMove == nil && !isRegrouping[shard.set.draftIndex] && !hasEmergencyMove {
 			recordQueryMove(shard.ShardPlacement, shard.set.startRebalance())
 		}
 	}
@@ -100,6 +112,27 @@ func startQueryRepair(set *replicaSet, replicaCount int) *metapb.Move {
 	source := set.findWorstMember()
 	set.removeMember(source)
 	return &metapb.Move{Source: source.Name}
+}
+
+// startEmergencyMove adds a replica, in any mirror group, to a shard whose replicas are all down but not yet dead. Its reads fail,
+// so it must not wait for the replacement delay. The move is canceled if a replica returns first, so a reboot of a large
+// node copies only what its outage allows, and leaves the placement as it was.
+func (s *replicaSet) startEmergencyMove() *metapb.Move {
+	if slices.ContainsFunc(s.members, func(member *loadedNode) bool { return !member.IsDown }) {
+		return nil
+	}
+	target := s.findTarget(nil)
+	if target == nil || !target.acceptsReplicas() {
+		candidates := s.candidates
+		s.candidates = s.balancer.nodes
+		target, s.candidates = s.findTarget(nil), candidates
+	}
+	return s.startMove(nil, target)
+}
+
+// isEmergencyMove reports whether the shard's move adds a replica beyond replicaCount.
+func isEmergencyMove(shard *metapb.ShardPlacement, replicaCount int) bool {
+	return shard.QueryMove != nil && shard.QueryMove.Source == "" && len(shard.QueryNodes) >= replicaCount
 }
 
 func recordQueryMove(shard *metapb.ShardPlacement, move *metapb.Move) {

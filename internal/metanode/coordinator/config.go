@@ -22,7 +22,7 @@ type Config struct {
 	EtcdClientAddress string
 	EtcdPeerAddress   string
 	Policy            placement.Policy
-	// ReplacementDelay is how long a log or query node may be without a lease before it is replaced.
+	// ReplacementDelay is how long a log or query node may be without a lease before it is replaced. A large query node gets longer.
 	ReplacementDelay time.Duration
 }
 
@@ -43,7 +43,8 @@ func (c *Config) RegisterFlags(flags *pflag.FlagSet) {
 	flags.IntVar(&c.Policy.LogReplicaCount, "log-replicas", c.Policy.LogReplicaCount, "replicas of each log group of a new collection")
 	flags.IntVar(&c.Policy.QueryReplicaCount, "query-replicas", c.Policy.QueryReplicaCount, "query nodes that hold each shard")
 	flags.IntVar(&c.Policy.MaxMovesPerNode, "max-moves-per-node", c.Policy.MaxMovesPerNode, "replicas that one node builds at the same time")
-	flags.DurationVar(&c.ReplacementDelay, "replacement-delay", c.ReplacementDelay, "time without a lease after which a log or query node's replicas are rebuilt elsewhere")
+	flags.DurationVar(&c.ReplacementDelay, "replacement-delay", c.ReplacementDelay, "time without a lease after which a log or query node's replicas are rebuilt elsewhere; "+
+		"a query node gets at least 5s for each GB of its segments, up to 10m, and a shard without any replica does not wait")
 }
 
 func (c Config) validate() error {

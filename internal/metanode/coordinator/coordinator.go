@@ -110,6 +110,12 @@ func (c *coordinator) reconcile(ctx context.Context, state *metastore.CatalogSta
 }
 
 func (c *coordinator) updatePlacements(ctx context.Context, catalogState *metastore.CatalogState) error {
+	// A failure delays only the replacement of those nodes.
+	measureContext, cancel := context.WithTimeout(ctx, reconcileTimeout/2)
+	defer cancel()
+	if err := c.term.liveness.measureAbsentQueryNodes(measureContext, catalogState, time.Now(), c.runtime.Meta.ListManifests); err != nil && ctx.Err() == nil {
+		c.runtime.Logger.Warn("cannot choose a replacement delay", "error", err)
+	}
 	nodes := c.term.liveness.classifyNodes(catalogState, time.Now())
 	c.measureLogCapacities(ctx, catalogState, nodes[metapb.RoleLog])
 	c.measureQueryCapacities(ctx, catalogState, nodes[metapb.RoleQuery])

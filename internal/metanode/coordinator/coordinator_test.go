@@ -1,6 +1,7 @@
 package coordinator
 
 import (
+	"context"
 	"testing"
 	"time"
 
@@ -9,6 +10,7 @@ import (
 	"github.com/gunnarsen-visual/veclog/internal/cluster/metastore"
 	"github.com/gunnarsen-visual/veclog/internal/cluster/placement"
 	"github.com/gunnarsen-visual/veclog/internal/cluster/rpc/metapb"
+	"github.com/gunnarsen-visual/veclog/internal/format/manifest"
 )
 
 func TestNodesBecomeDeadAfterTheirDelayAndOutsideAGracePeriod(t *testing.T) {
@@ -35,6 +37,36 @@ func TestNodesBecomeDeadAfterTheirDelayAndOutsideAGracePeriod(t *testing.T) {
 	state.LiveNodes = nil
 	requireLiveness(14, placement.Suspect, placement.Suspect)
 	requireLiveness(23, placement.Dead, placement.Suspect)
+}
+
+func TestReplacementDelayOfAQueryNodeFollowsTheSizeOfItsSegments(t *testing.T) {
+	state := &metastore.CatalogState{Nodes: map[string]*metapb.Node{}, Placements: map[uint64]*metapb.Placement{1: {}}}
+	manifests := map[uint32]manifest.Manifest{}
+	for index, size := range []int64{1e6, 20e9, 289e9} {
+		name := string(rune('a' + index))
+		state.Nodes[name] = &metapb.Node{Name: name, Role: metapb.RoleQuery}
+		state.Placements[1].Shards = append(state.Placements[1].Shards, &metapb.ShardPlacement{QueryNodes: []string{name, "mirror"}})
+		manifests[uint32(index)] = manifest.Manifest{Segments: []manifest.Segment{{Size: size / 2}, {Size: size / 2}}}
+	}
+	tracker, readCount := newLivenessTracker(time.Unix(0, 0), DefaultConfig().ReplacementDelay), 0
+	downSeconds, deadSeconds := map[string]int64{}, map[string]int64{}
+	for second := range int64(700) {
+		require.NoError(t, tracker.measureAbsentQueryNodes(t.Context(), state, time.Unix(second, 0), func(context.Context, uint64) (map[uint32]manifest.Manifest, error) {
+			readCount++
+			return manifests, nil
+		}))
+		for _, node := range tracker.classifyNodes(state, time.Unix(second, 0))[metapb.RoleQuery] {
+			if !node.IsDown {
+				downSeconds[node.Name] = second + 1
+			}
+			if node.Liveness != placement.Dead {
+				deadSeconds[node.Name] = second + 1
+			}
+		}
+	}
+	require.Equal(t, map[string]int64{"a": 3, "b": 3, "c": 3}, downSeconds)
+	require.Equal(t, map[string]int64{"a": 10, "b": 100, "c": 600}, deadSeconds)
+	require.Equal(t, 1, readCount)
 }
 
 func TestDropNeedsAMajorityBeforeAndAfterAMove(t *testing.T) {

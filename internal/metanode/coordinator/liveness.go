@@ -1,6 +1,9 @@
 package coordinator
 
 import (
+	"cmp"
+	"context"
+	"fmt"
 	"maps"
 	"slices"
 	"time"
@@ -8,13 +11,19 @@ import (
 	"github.com/gunnarsen-visual/veclog/internal/cluster/metastore"
 	"github.com/gunnarsen-visual/veclog/internal/cluster/placement"
 	"github.com/gunnarsen-visual/veclog/internal/cluster/rpc/metapb"
+	"github.com/gunnarsen-visual/veclog/internal/format/manifest"
+	"github.com/gunnarsen-visual/veclog/internal/storage/compaction"
 )
 
 const (
 	// gracePeriod lets nodes register again after an election or an outage of the meta nodes.
 	gracePeriod = metastore.LeaseTTL
-	// flushReplacementDelay is short because a flush node has no state, but longer than a process restart.
-	flushReplacementDelay = time.Second
+	// restartDelay is longer than a process restart. A flush node has no state, so it is replaced after it.
+	restartDelay = time.Second
+	// A query node is not replaced before its segments could be copied at rebuildRate, in bytes per second. Waiting then
+	// costs no more time than a needless rebuild would. maxRebuildDelay covers the reboot of a machine.
+	rebuildRate     = 200e6
+	maxRebuildDelay = 10 * time.Minute
 )
 
 // livenessTracker turns the absence of a lease, or unreachable storage, into placement.Suspect and later placement.Dead.
@@ -27,8 +36,10 @@ type livenessTracker struct {
 }
 
 type absence struct {
-	startTime time.Time
-	isDead    bool
+	startTime      time.Time
+	isDown, isDead bool
+	// rebuildDelay is nil until measureAbsentQueryNodes has read the size of the node's segments.
+	rebuildDelay *time.Duration
 }
 
 func newLivenessTracker(now time.Time, replacementDelay time.Duration) *livenessTracker {
@@ -53,7 +64,7 @@ func (t *livenessTracker) classifyNodes(state *metastore.CatalogState, now time.
 		isUnusable := record.Role == metapb.RoleFlush && len(usableFlushNodes) > 0 && !slices.Contains(usableFlushNodes, name)
 		if isLive := state.LiveNodes[name]; !isLive || isUnusable {
 			absences[name] = t.extendAbsence(record, isLive, now)
-			node.Liveness = placement.Suspect
+			node.Liveness, node.IsDown = placement.Suspect, absences[name].isDown
 			if absences[name].isDead {
 				node.Liveness = placement.Dead
 			}
@@ -71,8 +82,50 @@ func (t *livenessTracker) extendAbsence(record *metapb.Node, hasLease bool, now 
 	}
 	delay := t.replacementDelay
 	if record.Role == metapb.RoleFlush && !hasLease {
-		delay = flushReplacementDelay
+		delay = restartDelay
 	}
-	current.isDead = current.isDead || now.Sub(current.startTime) >= delay && !now.Before(t.graceEnd)
+	if record.Role == metapb.RoleQuery {
+		delay = max(delay, *cmp.Or(current.rebuildDelay, new(maxRebuildDelay)))
+	}
+	hasLasted := func(duration time.Duration) bool {
+		return now.Sub(current.startTime) >= duration && !now.Before(t.graceEnd)
+	}
+	current.isDown, current.isDead = current.isDown || hasLasted(restartDelay), current.isDead || hasLasted(delay)
 	return current
+}
+
+// manifestLister is metastore.Store.ListManifests.
+type manifestLister func(ctx context.Context, collectionID uint64) (map[uint32]manifest.Manifest, error)
+
+// measureAbsentQueryNodes sets the rebuildDelay of each query node that has been absent for replacementDelay. It reads
+// the manifests once for an absence, and not at all for a restart. After an error the next call tries again.
+func (t *livenessTracker) measureAbsentQueryNodes(ctx context.Context, state *metastore.CatalogState, now time.Time, listManifests manifestLister) error {
+	sizes := map[string]int64{}
+	for name, current := range t.absences {
+		if state.Nodes[name].GetRole() == metapb.RoleQuery && current.rebuildDelay == nil && now.Sub(current.startTime) >= t.replacementDelay {
+			sizes[name] = 0
+		}
+	}
+	if len(sizes) == 0 {
+		return nil
+	}
+	for collectionID, current := range state.Placements {
+		manifests, err := listManifests(ctx, collectionID)
+		if err != nil {
+			return fmt.Errorf("measure the segments of absent query nodes: %w", err)
+		}
+		for shardIndex, shard := range current.Shards {
+			for _, name := range shard.QueryNodes {
+				if _, isAbsent := sizes[name]; isAbsent {
+					sizes[name] += compaction.SumSizes(manifests[uint32(shardIndex)].Segments)
+				}
+			}
+		}
+	}
+	for name, size := range sizes {
+		current := t.absences[name]
+		current.rebuildDelay = new(min(time.Duration(float64(size)/rebuildRate*float64(time.Second)), maxRebuildDelay))
+		t.absences[name] = current
+	}
+	return nil
 }

@@ -1,0 +1,64 @@
+package placement
+
+import (
+	"fmt"
+	"slices"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/gunnarsen-visual/veclog/internal/cluster/rpc/metapb"
+)
+
+func (m *model) setDown(names []string, isDown bool) {
+	for index := range m.QueryNodes {
+		if node := &m.QueryNodes[index]; slices.Contains(names, node.Name) {
+			if node.Liveness, node.IsDown = Live, isDown; isDown {
+				node.Liveness = Suspect
+			}
+		}
+	}
+}
+
+func TestOnlyAShardWithoutReplicasSkipsTheReplacementDelay(t *testing.T) {
+	for _, replicaCount := range []int{1, 2} {
+		for _, hasIndex := range []bool{false, true} {
+			t.Run(fmt.Sprintf("replicas=%d/index=%t", replicaCount, hasIndex), func(t *testing.T) {
+				m := newModel(t, 6, 2, 24)
+				if m.policy.QueryReplicaCount = replicaCount; hasIndex {
+					m.Indexes[1] = &metapb.Index{}
+				}
+				m.runUntilStable()
+				original := m.Placements[1]
+				replicas := original.Shards[0].QueryNodes
+				m.setDown(replicas[1:], true)
+				require.False(t, m.runRound(), "a replica is left")
+
+				m.setDown(replicas, true)
+				m.runRound()
+				for _, shard := range m.Placements[1].Shards {
+					require.Equal(t, len(subtractNames(shard.QueryNodes, replicas)) == 0, shard.QueryMove != nil)
+				}
+				m.setDown(replicas[:1], false)
+				m.runUntilStable()
+				require.True(t, original.EqualVT(m.Placements[1]), "the return of a replica cancels the moves")
+
+				m.setDown(replicas, true)
+				m.runRound()
+				target := m.Placements[1].Shards[0].LoadingQueryNodes
+				m.setDown(target, true)
+				m.runRound()
+				require.Len(t, subtractNames(m.Placements[1].Shards[0].LoadingQueryNodes, target), 1, "a target that is down is replaced")
+				m.setDown(target, false)
+				m.runUntilStable()
+				for _, shard := range m.Placements[1].Shards {
+					require.Len(t, shard.QueryNodes, replicaCount)
+					require.NotEmpty(t, subtractNames(shard.QueryNodes, replicas))
+				}
+				m.setDown(replicas, false)
+				m.runUntilStable()
+				m.requireBalanced(1)
+			})
+		}
+	}
+}
