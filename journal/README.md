@@ -103,6 +103,7 @@ Entries about single bugs have [their own index](bugs/README.md).
 | [seal-source](seal-source.md) | Downloading a seal or re-encoding it | Current |
 | [cache-scrub](cache-scrub.md) | Detecting corruption of mapped files | Current |
 | [cold-start](cold-start.md) | Starting with 100 million rows | Current |
+| [large-nodes](large-nodes.md) | Downloads, memory budgets, training and replacement at 167 million rows a node | Current |
 | [idle-collections](idle-collections.md) | Freshness without work per shard | Current, except for its fallback |
 | [head-polling](head-polling.md) | Polling heads without a feedback loop | Current |
 | [suspended-machines](suspended-machines.md) | Clocks that stop during a suspension | Current |
