@@ -53,7 +53,7 @@ A training gets half of the limit less 1 GiB, and at least a quarter. The sample
 ## Replacement
 
 At 10 s, a reboot moved all of a node's segments. A fixed 10 minutes would leave a small cluster with one replica for that long, although its repair takes seconds.
-The delay is now the time that a copy of the node's segments takes at 200 MB/s, between `--replacement-delay` and 10 minutes. Waiting then never costs more time than the rebuild that it may save.
+The delay is now the time that a copy of the node's segments takes at 200 MB/s, between `--replacement-delay` and 10 minutes. The wait is thus proportional to the rebuild that it may save. The rate is a choice, not a measurement.
 The coordinator reads the sizes from the manifests, once for each absence that outlasts `--replacement-delay`.
 
 A shard without any replica must not wait, but with one replica that describes every reboot, and after a power loss the first node to return would take everything. Such a shard therefore gets an

@@ -20,8 +20,8 @@ const (
 	gracePeriod = metastore.LeaseTTL
 	// restartDelay is longer than a process restart. A flush node has no state, so it is replaced after it.
 	restartDelay = time.Second
-	// A query node is not replaced before its segments could be copied at rebuildRate, in bytes per second. Waiting then
-	// costs no more time than a needless rebuild would. maxRebuildDelay covers the reboot of a machine.
+	// A query node is not replaced before its segments could be copied at rebuildRate, in bytes per second. The wait is
+	// thus proportional to the rebuild that it may save. maxRebuildDelay covers the reboot of a machine.
 	rebuildRate     = 200e6
 	maxRebuildDelay = 10 * time.Minute
 )
