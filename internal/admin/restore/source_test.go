@@ -12,6 +12,8 @@ import (
 
 	"github.com/gunnarsen-visual/veclog/internal/base/shard"
 	"github.com/gunnarsen-visual/veclog/internal/cluster/feature"
+	"github.com/gunnarsen-visual/veclog/internal/cluster/rpc/metapb"
+	"github.com/gunnarsen-visual/veclog/internal/storage/bucket"
 )
 
 func TestEveryStateOfABucketIsComplete(t *testing.T) {
@@ -209,4 +211,19 @@ func TestCorruptIdentityDoesNotPreventARestore(t *testing.T) {
 	plan, err = objects.deleteKeys(t, "catalog/", "checkpoints/").inspect(t, Config{})
 	require.NoError(t, err)
 	require.NotEmpty(t, plan.gaps)
+}
+
+// Segments of an unknown type do not open. Reported as gaps, they would let --accept-data-loss restore an empty collection.
+func TestVectorTypeOfALaterReleaseIsNoGap(t *testing.T) {
+	cluster := buildTwoCollections(t, feature.Latest)
+	later := cluster.collections[1].CloneVT()
+	later.VectorType = metapb.VectorType(len(metapb.VectorType_name))
+	require.NoError(t, cluster.Delete(t.Context(), bucket.GetSchemaKey(later.Id)))
+	require.NoError(t, bucket.WriteSchema(t.Context(), cluster, later, 1))
+	_, err := cluster.getObjects().inspect(t, Config{AcceptDataLoss: true})
+	require.ErrorContains(t, err, "use the release that wrote the source")
+
+	plan, err := cluster.getObjects().inspect(t, Config{Collection: "b"})
+	require.NoError(t, err)
+	require.Empty(t, plan.gaps)
 }

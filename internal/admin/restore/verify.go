@@ -12,6 +12,7 @@ import (
 
 	"github.com/gunnarsen-visual/veclog/internal/base/shard"
 	"github.com/gunnarsen-visual/veclog/internal/format/manifest"
+	"github.com/gunnarsen-visual/veclog/internal/format/vectortype"
 	"github.com/gunnarsen-visual/veclog/internal/storage/bucket"
 	"github.com/gunnarsen-visual/veclog/internal/storage/compaction"
 	"github.com/gunnarsen-visual/veclog/internal/storage/objectstore"
@@ -62,6 +63,9 @@ func (s *sourceInspector) verifyCollections(ctx context.Context) error {
 
 // verifyCollection stores the intact segments in c.segments, and returns the gaps of each shard.
 func (s *sourceInspector) verifyCollection(ctx context.Context, c *sourceCollection) (shardGaps [][]string, err error) {
+	if vectorType := vectortype.Type(c.settings.Schema.VectorType); !vectorType.IsValid() {
+		return nil, fmt.Errorf("its vectors have the %v; use the release that wrote the source, or a later one", vectorType)
+	}
 	shardCount := int(c.schema.ShardCount)
 	c.segments, c.statistics, shardGaps = make([][]manifest.Segment, shardCount), make([]manifest.Statistics, shardCount), make([][]string, shardCount)
 	runStep := func(step func(context.Context, objectstore.Store, int) ([]string, error)) error {
