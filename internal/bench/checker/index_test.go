@@ -136,10 +136,11 @@ func TestIndexedResultMayOnlyOmitNeighbors(t *testing.T) {
 		"omitted neighbor without index":      {[]alteration{omitNearest, removeIndex}, MissingRow},
 	} {
 		t.Run(name, func(t *testing.T) {
-			for index := range 6 {
-				f := newIndexedFixture([]string{"l2", "cosine", "dot"}[index%3])
+			vectorTypes := []string{"float32", "float16", "bfloat16", "int8"}
+			for index := range 6 * len(vectorTypes) {
+				f := newTypedFixture([]string{"l2", "cosine", "dot"}[index%3], vectorTypes[index/6])
 				query, result := f.NewHeldOutQuery(f.random, 10), Result{}
-				query.ChecksAllKeys, query.IsSampled = index < 3, index >= 3
+				query.ChecksAllKeys, query.IsSampled = index%6 < 3, index%6 >= 3
 				answerExactly(f, &query, &result)
 				for _, alter := range test.alterations {
 					alter(f, &query, &result)
