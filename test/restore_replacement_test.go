@@ -3,6 +3,7 @@ package test
 import (
 	"context"
 	"errors"
+	"fmt"
 	"io"
 	"net"
 	"os"
@@ -22,6 +23,7 @@ import (
 	"github.com/gunnarsen-visual/veclog/internal/admin/devcluster"
 	"github.com/gunnarsen-visual/veclog/internal/admin/restore"
 	"github.com/gunnarsen-visual/veclog/internal/base/faults"
+	"github.com/gunnarsen-visual/veclog/internal/cluster/feature"
 	"github.com/gunnarsen-visual/veclog/internal/storage/objectstore"
 	"github.com/gunnarsen-visual/veclog/test/harness"
 )
@@ -74,6 +76,19 @@ func newClientWithEvent(t *testing.T, cluster *harness.Cluster, beforeCall func(
 		gateway.Close()
 	})
 	return cluster.NewClient(client.Config{Addresses: []string{listener.Addr().String()}})
+}
+
+func TestBackupWorksAndRestoreIsRefusedDuringAnUpgrade(t *testing.T) {
+	t.Parallel()
+	cluster := harness.StartCluster(t, devcluster.Config{MetaNodeCount: 1, LogNodeCount: 1})
+	holdEmptyClusterAtVersion(t, cluster, feature.Minimum)
+	config, _ := prepareEmptyTarget(t, cluster)
+	_, err := restore.Run(harness.NewContext(t), config)
+	require.ErrorContains(t, err, fmt.Sprintf("the cluster has feature version %d, expected at least %d", feature.Minimum, feature.Latest))
+	_, catalog := cluster.OpenMetadata()
+	state, err := catalog.Sync(t.Context())
+	require.NoError(t, err)
+	require.Empty(t, state.Restores)
 }
 
 var lateRow = client.Row{Key: "late", Vector: []float32{1, 2}}

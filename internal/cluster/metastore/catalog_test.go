@@ -61,6 +61,20 @@ func TestCreateCollectionIsIdempotentAndDetectsConflicts(t *testing.T) {
 	require.ErrorContains(t, err, "dimension 4")
 }
 
+// With a secret that is zero or shared, a caller could choose keys that collide in the scan order.
+func TestEachCreatedOrRestoredCollectionHasItsOwnKeyHashSecret(t *testing.T) {
+	t.Parallel()
+	server := metatest.Start(t)
+	first, second := createCollection(t, server, "first"), createCollection(t, server, "second")
+	settings := &metapb.CollectionSettings{Schema: first.CloneVT()}
+	settings.Schema.Name = "copy"
+	id, err := metastore.SnapshotStore{Catalog: server.Catalog}.BeginUpload(t.Context(), settings, "source", nil)
+	require.NoError(t, err)
+	secrets := []uint64{0, first.KeyHashSecret, second.KeyHashSecret, syncCatalog(t, server).Restores[id].GetSchema().KeyHashSecret}
+	slices.Sort(secrets)
+	require.Len(t, slices.Compact(secrets), 4)
+}
+
 func TestDropReservesTheNameUntilCompleted(t *testing.T) {
 	t.Parallel()
 	server := metatest.Start(t)
