@@ -122,7 +122,7 @@ func Start(config Config) (*Member, error) {
 	go member.expireSilentPeerSockets()
 	member.clientServer = v3rpc.Server(server, nil, member.protectOnlyVoter,
 		append(slices.Concat(config.GetServerOptions(), getRemovalOptions()), grpc.InTapHandle(member.admitCall),
-			grpc.ChainUnaryInterceptor(member.verifyResponse), grpc.ChainStreamInterceptor(member.verifyStream))...)
+			grpc.ChainUnaryInterceptor(member.verifyResponse, member.refuseStaleRead), grpc.ChainStreamInterceptor(member.verifyStream))...)
 	if config.RegisterServices != nil {
 		config.RegisterServices(member.clientServer)
 	}
