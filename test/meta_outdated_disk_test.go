@@ -122,6 +122,15 @@ func (c metaCluster) startWithoutOtherEndpoints(extraFlags map[string][]string) 
 	delete(extraFlags, "meta")
 }
 
+// requireNoServiceWithoutOtherEndpoints gives meta-0 no endpoint to wait for, so that only the mark on its disk can stop it.
+func (c metaCluster) requireNoServiceWithoutOtherEndpoints(extraFlags map[string][]string) {
+	extraFlags["meta"] = []string{"--meta-endpoints", c.GetMetaEndpoints()[0]}
+	c.launchNodes("meta-0")
+	delete(extraFlags, "meta")
+	c.requireNoService("meta-0")
+	c.KillNodes("meta-0")
+}
+
 func TestMetaDiskOfAnOnlyVoterDoesNotCrashTheLaterNodes(t *testing.T) {
 	t.Parallel()
 	cluster, extraFlags := rollBackToOnlyVoter(t, false)
@@ -173,30 +182,37 @@ func TestOnlyMetaNodeRestartsWithoutTheEndpointOfItsPredecessor(t *testing.T) {
 	cluster.runOperation("meta-1", clientv3.OpPut(probeKey, intactValue))
 }
 
-func rollBackBesideAQuorum(t *testing.T, listsLaterNodes bool) metaCluster {
-	cluster, _ := rollBackToOnlyVoter(t, listsLaterNodes)
+func rollBackBesideAQuorum(t *testing.T, listsLaterNodes bool) (_ metaCluster, extraFlags map[string][]string) {
+	cluster, extraFlags := rollBackToOnlyVoter(t, listsLaterNodes)
+	oldMemberID := cluster.readMemberState("meta-0")["member_id"]
 	// The others forget the sync counter of a member ID that is replaced.
 	directory, oldCopy := cluster.getEtcdDirectory("meta-0"), filepath.Join(cluster.DataDirectory, "old-copy")
 	require.NoError(t, os.Rename(directory, oldCopy))
 	cluster.launchNodes("meta-0", "meta-1", "meta-2")
 	cluster.requireIntactValue("meta-0")
+	for _, name := range []string{"meta-1", "meta-2"} {
+		harness.WaitUntil(t, name+" has forgotten the sync counter", func() bool {
+			state := cluster.readMemberState(name)
+			return state != nil && !bytes.Contains(state["peer_counters"], oldMemberID)
+		})
+	}
 	cluster.StopNodes("meta-0")
 	require.NoError(t, os.RemoveAll(directory))
 	require.NoError(t, os.Rename(oldCopy, directory))
 	cluster.requireIntactValue("meta-1", "meta-2")
-	return cluster
+	return cluster, extraFlags
 }
 
 func TestMetaDiskOfAnOnlyVoterDoesNotServeBesideAQuorumOfTheLaterNodes(t *testing.T) {
 	t.Parallel()
-	cluster := rollBackBesideAQuorum(t, false)
+	cluster, _ := rollBackBesideAQuorum(t, false)
 	cluster.launchNodes("meta-0")
 	cluster.requireIntactValue("meta-0")
 }
 
 func TestMetaDiskOfAnOnlyVoterDoesNotServeBesideOneLaterNode(t *testing.T) {
 	t.Parallel()
-	cluster := rollBackBesideAQuorum(t, true)
+	cluster, _ := rollBackBesideAQuorum(t, true)
 	// No quorum remains, and meta-2 answers without having a disk.
 	cluster.KillNodes("meta-2")
 	cluster.DeleteNodeData("meta-2")
@@ -281,15 +297,14 @@ func TestMetaDiskOfAnOnlyVoterStaysUnusedAfterARestart(t *testing.T) {
 		return bytes.Contains(output, []byte("it lacks member"))
 	})
 	cluster.KillNodes("meta-0", "meta-1")
-	cluster.launchNodes("meta-0")
-	cluster.requireNoService("meta-0")
-	cluster.launchNodes("meta-1", "meta-2")
+	cluster.requireNoServiceWithoutOtherEndpoints(extraFlags)
+	cluster.launchNodes("meta-0", "meta-1", "meta-2")
 	cluster.requireIntactValue("meta-0")
 }
 
 func TestMetaDiskOfAnOnlyVoterStaysUnusedAfterAQuorumHasShownItToBeOld(t *testing.T) {
 	t.Parallel()
-	cluster := rollBackBesideAQuorum(t, true)
+	cluster, extraFlags := rollBackBesideAQuorum(t, true)
 	// The drain keeps meta-0 from rejoining, which would replace its disk.
 	cluster.runOperation("meta-1", clientv3.OpPut(metastore.FormatDrainKey("meta-0"), ""))
 	cluster.launchNodes("meta-0")
@@ -299,6 +314,5 @@ func TestMetaDiskOfAnOnlyVoterStaysUnusedAfterAQuorumHasShownItToBeOld(t *testin
 		return bytes.Contains(output, []byte("is unknown member"))
 	})
 	cluster.KillNodes("meta")
-	cluster.launchNodes("meta-0")
-	cluster.requireNoService("meta-0")
+	cluster.requireNoServiceWithoutOtherEndpoints(extraFlags)
 }

@@ -176,7 +176,12 @@ func (m *Member) startVoter(ctx context.Context, inspect func(context.Context) (
 		return err
 	}
 	m.etcd.Store(etcd)
-	return m.runWhileEtcdRuns(ctx, m.completeStart)
+	err = m.runWhileEtcdRuns(ctx, m.completeStart)
+	if errors.Is(err, errEtcdStopped) && learnerID == 0 {
+		// Later members can stop the old disk of an only voter before completeStart has asked for them, and the next start must know of them too.
+		return cmp.Or(m.checkForLaterMembers(ctx), err)
+	}
+	return err
 }
 
 func (m *Member) startEtcd(ctx context.Context, condition diskCondition, learnerID uint64) (*etcdserver.Member, error) {
