@@ -63,7 +63,7 @@ func (s *s3Store) eraseDirectoryVersions(ctx context.Context, prefix string, isG
 			if !isErased {
 				continue
 			}
-			if err := s.client.sendRequest(ctx, 0, func(ctx context.Context, client *minio.Core) error {
+			if err := s.client.sendRequest(ctx, requestTarget{operation: "DeleteObjectVersion", key: strings.TrimPrefix(version.Key, s.root)}, 0, func(ctx context.Context, client *minio.Core) error {
 				return s.deleteListedVersion(ctx, client, version)
 			}); err != nil {
 				return subdirectories, err

@@ -142,7 +142,7 @@ func (s *s3Store) putObject(ctx context.Context, key string, content *spool, sha
 		options.SetMatchETagExcept("*")
 	}
 	attemptCount := 0
-	err = s.client.sendRequest(ctx, content.size, func(ctx context.Context, client *minio.Core) error {
+	err = s.client.sendRequest(ctx, requestTarget{operation: "PutObject", key: key}, content.size, func(ctx context.Context, client *minio.Core) error {
 		attemptCount++
 		_, err := client.PutObject(ctx, s.bucket, s.root+key, content.newReader(), content.size, encodedMD5, hex.EncodeToString(sha256Digest), options)
 		return err
@@ -175,7 +175,7 @@ func (s *s3Store) ReadAt(ctx context.Context, key string, buffer []byte, offset 
 	if err := options.SetRange(offset, offset+int64(len(buffer))-1); err != nil {
 		return err
 	}
-	return s.client.sendRequest(ctx, int64(len(buffer)), func(ctx context.Context, client *minio.Core) error {
+	return s.client.sendRequest(ctx, requestTarget{operation: "GetObject", key: key}, int64(len(buffer)), func(ctx context.Context, client *minio.Core) error {
 		body, object, _, err := client.GetObject(ctx, s.bucket, s.root+key, options)
 		if err != nil {
 			return err
@@ -190,7 +190,7 @@ func (s *s3Store) ReadAt(ctx context.Context, key string, buffer []byte, offset 
 }
 
 func (s *s3Store) GetSize(ctx context.Context, key string) (size int64, err error) {
-	err = s.client.sendRequest(ctx, 0, func(ctx context.Context, client *minio.Core) error {
+	err = s.client.sendRequest(ctx, requestTarget{operation: "HeadObject", key: key}, 0, func(ctx context.Context, client *minio.Core) error {
 		object, err := client.StatObject(ctx, s.bucket, s.root+key, minio.StatObjectOptions{})
 		// The response to HEAD has no error document. Only that tells an absent object from an absent bucket or a
 		// proxy's error, and an expired token from an invalid request.

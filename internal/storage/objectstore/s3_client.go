@@ -24,6 +24,7 @@ type s3Client struct {
 	options      minio.Options
 	current      atomic.Pointer[regionalClient]
 	retryTimeout time.Duration
+	retryBudget  *retryBudget
 	// hasAnswered is set by the first HTTP response.
 	hasAnswered atomic.Bool
 }
@@ -40,7 +41,7 @@ func newS3Client(parameters url.Values, retryTimeout time.Duration) (*s3Client, 
 		return nil, errors.New("the endpoint must be http://HOST[:PORT] or https://HOST[:PORT]")
 	}
 	// MaxRetries counts attempts. minio-go would repeat no broken body, and would hide from Create that it has repeated a PUT.
-	c := &s3Client{host: endpoint.Host, retryTimeout: retryTimeout, options: minio.Options{Secure: endpoint.Scheme == "https", MaxRetries: 1}}
+	c := &s3Client{host: endpoint.Host, retryTimeout: retryTimeout, retryBudget: newRetryBudget(), options: minio.Options{Secure: endpoint.Scheme == "https", MaxRetries: 1}}
 	transport, err := minio.DefaultTransport(c.options.Secure)
 	if err != nil {
 		return nil, err
@@ -76,7 +77,7 @@ func (c *s3Client) setRegion(region string) error {
 
 // sendRequest calls send until it succeeds or its failure is final. The context of send ends when send returns, or after
 // the time for a request that transfers size bytes.
-func (c *s3Client) sendRequest(ctx context.Context, size int64, send func(context.Context, *minio.Core) error) error {
+func (c *s3Client) sendRequest(ctx context.Context, target requestTarget, size int64, send func(context.Context, *minio.Core) error) error {
 	unansweredCount := 0
 	policy := NewRetryPolicy(c.retryTimeout, func(err error) bool {
 		if !c.hasAnswered.Load() {
@@ -85,7 +86,9 @@ func (c *s3Client) sendRequest(ctx context.Context, size int64, send func(contex
 		return isPermanentS3Error(err) || unansweredCount == maxUnansweredCount
 	})
 	policy.AttemptTimeout = s3RequestTimeout + time.Duration(size/s3MinTransferRate)*time.Second
-	return policy.Run(ctx, func(ctx context.Context) error { return c.sendToRegion(ctx, send) })
+	return policy.Run(ctx, func(ctx context.Context) error {
+		return c.retryBudget.sendRequest(ctx, target, func() error { return c.sendToRegion(ctx, send) })
+	})
 }
 
 // sendToRegion calls send, and once more if the server has refused the request and named another region.

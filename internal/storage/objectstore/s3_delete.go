@@ -64,7 +64,7 @@ func (s *s3Store) deleteVersionedObject(ctx context.Context, key string) error {
 // deleteCurrentVersion reports whether the bucket has stored a delete marker, and so has kept the object as a version.
 func (s *s3Store) deleteCurrentVersion(ctx context.Context, key string) (hasMarker bool, err error) {
 	var header http.Header
-	err = s.client.sendRequest(context.WithValue(ctx, responseHeaderKey{}, &header), 0, func(ctx context.Context, client *minio.Core) error {
+	err = s.client.sendRequest(context.WithValue(ctx, responseHeaderKey{}, &header), requestTarget{operation: "DeleteObject", key: key}, 0, func(ctx context.Context, client *minio.Core) error {
 		return client.RemoveObject(ctx, s.bucket, s.root+key, minio.RemoveObjectOptions{})
 	})
 	return header.Get("X-Amz-Delete-Marker") == "true", err
@@ -91,7 +91,7 @@ func (s *s3Store) isBucketVersioned(ctx context.Context) (isVersioned bool, err 
 	if cached := s.versioning.Load(); cached != nil && time.Since(cached.readTime) < versioningCacheDuration {
 		return cached.isVersioned, nil
 	}
-	if err := s.client.sendRequest(ctx, 0, func(ctx context.Context, client *minio.Core) error {
+	if err := s.client.sendRequest(ctx, requestTarget{operation: "GetBucketVersioning"}, 0, func(ctx context.Context, client *minio.Core) error {
 		configuration, err := client.GetBucketVersioning(ctx, s.bucket)
 		isVersioned = configuration.Enabled() || configuration.Suspended()
 		return err
@@ -105,7 +105,7 @@ func (s *s3Store) isBucketVersioned(ctx context.Context) (isVersioned bool, err 
 }
 
 func (s *s3Store) deleteVersions(ctx context.Context, key string, isSelected func(minio.ObjectInfo) bool) error {
-	return s.client.sendRequest(ctx, 0, func(ctx context.Context, client *minio.Core) error {
+	return s.client.sendRequest(ctx, requestTarget{operation: "DeleteObjectVersion", key: key}, 0, func(ctx context.Context, client *minio.Core) error {
 		for object := range client.ListObjectsIter(ctx, s.bucket, minio.ListObjectsOptions{Prefix: s.root + key, Recursive: true, WithVersions: true}) {
 			err := object.Err
 			if err == nil && object.Key == s.root+key && isSelected(object) {

@@ -12,7 +12,7 @@ import (
 
 func (s *s3Store) Get(ctx context.Context, key string) (io.ReadCloser, error) {
 	download := &s3Download{ctx: ctx, store: s, key: key}
-	if err := s.client.sendRequest(ctx, 0, func(_ context.Context, client *minio.Core) error { return download.openBody(client) }); err != nil {
+	if err := s.client.sendRequest(ctx, requestTarget{operation: "GetObject", key: key}, 0, func(_ context.Context, client *minio.Core) error { return download.openBody(client) }); err != nil {
 		return nil, err
 	}
 	return download, nil
@@ -64,7 +64,7 @@ func (d *s3Download) Read(buffer []byte) (count int, err error) {
 	if d.offset == d.size {
 		return 0, io.EOF
 	}
-	if requestErr := d.store.client.sendRequest(d.ctx, 0, func(_ context.Context, client *minio.Core) error {
+	if requestErr := d.store.client.sendRequest(d.ctx, requestTarget{operation: "GetObject", key: d.key}, 0, func(_ context.Context, client *minio.Core) error {
 		if err := d.openBody(client); err != nil {
 			return err
 		}

@@ -59,7 +59,7 @@ func (b *S3Bucket) ListObjects(ctx context.Context, prefix string) ([]ObjectInfo
 
 // Delete keeps the versions of key in a versioned bucket, because other writers may have stored them.
 func (b *S3Bucket) Delete(ctx context.Context, key string) error {
-	return b.store.client.sendRequest(ctx, 0, func(ctx context.Context, client *minio.Core) error {
+	return b.store.client.sendRequest(ctx, requestTarget{operation: "DeleteObject", key: key}, 0, func(ctx context.Context, client *minio.Core) error {
 		return client.RemoveObject(ctx, b.store.bucket, key, minio.RemoveObjectOptions{})
 	})
 }
@@ -69,7 +69,7 @@ func (s *s3Store) listObjects(ctx context.Context, prefix string, isRecursive bo
 	var highestKey string
 	for isComplete := false; !isComplete; {
 		options := minio.ListObjectsOptions{Prefix: s.root + prefix, Recursive: isRecursive, StartAfter: highestKey}
-		if err := s.client.sendRequest(ctx, 0, func(ctx context.Context, client *minio.Core) (err error) {
+		if err := s.client.sendRequest(ctx, requestTarget{operation: "ListObjects", key: prefix}, 0, func(ctx context.Context, client *minio.Core) (err error) {
 			for object := range client.ListObjectsIter(ctx, s.bucket, options) {
 				// A prefix is listed again after itself, because its keys are higher.
 				if err = object.Err; err == nil && object.Key != options.StartAfter {

@@ -60,7 +60,7 @@ func (b *S3Bucket) uploadPart(ctx context.Context, key string, content *spool, s
 	if partOptions.Md5Base64, err = encodeMD5(content, includesMD5); err != nil {
 		return err
 	}
-	if err := s.client.sendRequest(ctx, 0, func(ctx context.Context, client *minio.Core) (err error) {
+	if err := s.client.sendRequest(ctx, requestTarget{operation: "CreateMultipartUpload", key: key}, 0, func(ctx context.Context, client *minio.Core) (err error) {
 		if upload.ID, err = client.NewMultipartUpload(ctx, s.bucket, key, minio.PutObjectOptions{}); err == nil && upload.ID == "" {
 			return errors.New("the response to the start of an upload has no UploadId")
 		}
@@ -79,7 +79,7 @@ func (b *S3Bucket) uploadPart(ctx context.Context, key string, content *spool, s
 		return err
 	}
 	var part minio.ObjectPart
-	if err := s.client.sendRequest(ctx, content.size, func(ctx context.Context, client *minio.Core) (err error) {
+	if err := s.client.sendRequest(ctx, requestTarget{operation: "UploadPart", key: key}, content.size, func(ctx context.Context, client *minio.Core) (err error) {
 		if part, err = client.PutObjectPart(ctx, s.bucket, key, upload.ID, 1, content.newReader(), content.size, partOptions); err == nil && part.ETag == "" {
 			return errors.New("the response to the upload of a part has no ETag")
 		}
@@ -90,7 +90,7 @@ func (b *S3Bucket) uploadPart(ctx context.Context, key string, content *spool, s
 	var options minio.PutObjectOptions
 	options.SetMatchETagExcept("*")
 	attemptCount := 0
-	err = s.client.sendRequest(ctx, content.size, func(ctx context.Context, client *minio.Core) error {
+	err = s.client.sendRequest(ctx, requestTarget{operation: "CompleteMultipartUpload", key: key}, content.size, func(ctx context.Context, client *minio.Core) error {
 		attemptCount++
 		_, err := client.CompleteMultipartUpload(ctx, s.bucket, key, upload.ID, []minio.CompletePart{{PartNumber: 1, ETag: part.ETag}}, options)
 		return err
@@ -105,7 +105,7 @@ func (b *S3Bucket) uploadPart(ctx context.Context, key string, content *spool, s
 func (b *S3Bucket) ListUploads(ctx context.Context, prefix string) (uploads []Upload, _ error) {
 	for page := (minio.ListMultipartUploadsResult{}); ; {
 		keyMarker, uploadIDMarker := page.NextKeyMarker, page.NextUploadIDMarker
-		if err := b.store.client.sendRequest(ctx, 0, func(ctx context.Context, client *minio.Core) (err error) {
+		if err := b.store.client.sendRequest(ctx, requestTarget{operation: "ListMultipartUploads", key: prefix}, 0, func(ctx context.Context, client *minio.Core) (err error) {
 			page, err = client.ListMultipartUploads(ctx, b.store.bucket, prefix, keyMarker, uploadIDMarker, "", 0)
 			return err
 		}); isRefusedOperation(err) || isAbsentUpload(err) {
@@ -124,7 +124,7 @@ func (b *S3Bucket) ListUploads(ctx context.Context, prefix string) (uploads []Up
 
 // AbortUpload also succeeds if the upload has ended, or if the bucket refuses aborts.
 func (b *S3Bucket) AbortUpload(ctx context.Context, upload Upload) error {
-	err := b.store.client.sendRequest(ctx, 0, func(ctx context.Context, client *minio.Core) error {
+	err := b.store.client.sendRequest(ctx, requestTarget{operation: "AbortMultipartUpload", key: upload.Key}, 0, func(ctx context.Context, client *minio.Core) error {
 		err := client.AbortMultipartUpload(ctx, b.store.bucket, upload.Key, upload.ID)
 		// minio-go gives this error no status, so it would be repeated.
 		if isAbsentUpload(err) {
