@@ -4,7 +4,6 @@ import (
 	"fmt"
 	"math"
 
-	"github.com/KimMachineGun/automemlimit/memlimit"
 	"github.com/dustin/go-humanize"
 	"github.com/spf13/pflag"
 
@@ -87,15 +86,3 @@ func (s *ByteSize) Set(text string) error {
 
 // Type implements pflag.Value.
 func (*ByteSize) Type() string { return "size" }
-
-// DetectMemory returns the smaller of the cgroup's memory limit and the machine's memory.
-func DetectMemory() (ByteSize, error) {
-	size, err := memlimit.FromSystem()
-	if err != nil {
-		return 0, fmt.Errorf("detect the machine's memory: %w; set --memory-limit", err)
-	}
-	if cgroupLimit, err := memlimit.FromCgroup(); err == nil {
-		size = min(size, cgroupLimit)
-	}
-	return ByteSize(size), nil
-}
