@@ -123,6 +123,9 @@ func TestSingleProblems(t *testing.T) {
 			func(c *testCluster) { c.getNode("log-1").Report.ErasureDelayNs = int64(2 * time.Hour) }},
 		{"stopped flush node", "^node flush-0 .*do not reach the object store.*inserts are refused.*5 of 5 Insert calls", Critical,
 			func(c *testCluster) { c.stopNodes("flush-0") }},
+		{"expired credentials", "^node flush-0 cannot get S3 credentials from the IAM role: timeout", Warning, func(c *testCluster) {
+			c.getNode("flush-0").Report.ObjectStore = &nodepb.ProbeResult{Error: `objectstore.put "probe": cannot get S3 credentials from the IAM role: timeout`}
+		}},
 		{"hung idle disk", "^node log-2 has a slow or hung disk.* 3s.*2 of 3 replicas", Warning,
 			func(c *testCluster) {
 				c.getNode("log-2").Report.Disk = &nodepb.ProbeResult{DurationNs: int64(3 * time.Second)}

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/gunnarsen-visual/veclog/internal/cluster/rpc/metapb"
+	"github.com/gunnarsen-visual/veclog/internal/storage/objectstore"
 )
 
 const (
@@ -47,6 +48,7 @@ func (d *diagnosis) findNodeFaults() {
 func (d *diagnosis) describeFault(node Node) string {
 	report := node.Report
 	disk, store := report.GetDisk(), report.GetObjectStore()
+	_, credentialsCause, lacksCredentials := strings.Cut(store.GetError(), objectstore.ErrCredentials.Error())
 	switch {
 	case node.Error != "":
 		return "does not answer " + d.Gateway + ": " + node.Error
@@ -58,6 +60,8 @@ func (d *diagnosis) describeFault(node Node) string {
 		return "has a slow or hung disk: a write has taken " + formatDuration(disk.DurationNs)
 	case node.LoadError != "":
 		return "cannot load " + node.LoadError
+	case lacksCredentials:
+		return objectstore.ErrCredentials.Error() + credentialsCause
 	case store.GetError() != "":
 		return "cannot use the object store: " + store.Error
 	case hasStorageFault(node):

@@ -3,6 +3,7 @@ package objectstore
 import (
 	"context"
 	"fmt"
+	"log/slog"
 	"net/http"
 	"net/url"
 	"sync"
@@ -27,7 +28,7 @@ type simulatedUploads struct {
 }
 
 func startSimulatedUploads(t *testing.T, shardCount int, getKey func(shard, attempt int) string) *simulatedUploads {
-	client, err := newS3Client(url.Values{"endpoint": {"http://127.0.0.1:1"}}, nodeRetryTimeout)
+	client, err := newS3Client(url.Values{"endpoint": {"http://127.0.0.1:1"}}, nodeRetryTimeout, slog.Default())
 	require.NoError(t, err)
 	uploads := &simulatedUploads{client: client}
 	uploads.isThrottling.Store(true)

@@ -66,7 +66,7 @@ func openS3(location *url.URL, options Options) (*s3Store, error) {
 			return nil, fmt.Errorf("parameter is %q, expected endpoint, region or credentials", name)
 		}
 	}
-	store.client, err = newS3Client(parameters, cmp.Or(options.retryTimeout, nodeRetryTimeout))
+	store.client, err = newS3Client(parameters, cmp.Or(options.retryTimeout, nodeRetryTimeout), store.getLogger())
 	return store, err
 }
 

@@ -5,6 +5,8 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"io/fs"
+	"log/slog"
 	"net/http"
 	"net/url"
 	"os"
@@ -13,7 +15,6 @@ import (
 	"time"
 
 	"github.com/minio/minio-go/v7"
-	"github.com/minio/minio-go/v7/pkg/credentials"
 	"github.com/minio/minio-go/v7/pkg/s3utils"
 )
 
@@ -25,6 +26,8 @@ type s3Client struct {
 	current      atomic.Pointer[regionalClient]
 	retryTimeout time.Duration
 	retryBudget  *retryBudget
+	// isAnonymous is set if requests are not signed, as suffices for a public bucket.
+	isAnonymous bool
 	// hasAnswered is set by the first HTTP response.
 	hasAnswered atomic.Bool
 }
@@ -34,7 +37,7 @@ type regionalClient struct {
 	region string
 }
 
-func newS3Client(parameters url.Values, retryTimeout time.Duration) (*s3Client, error) {
+func newS3Client(parameters url.Values, retryTimeout time.Duration, logger *slog.Logger) (*s3Client, error) {
 	endpoint, err := url.Parse(cmp.Or(parameters.Get("endpoint"),
 		os.Getenv("AWS_ENDPOINT_URL_S3"), os.Getenv("AWS_ENDPOINT_URL"), "https://s3.amazonaws.com"))
 	if err != nil || endpoint.Scheme != "http" && endpoint.Scheme != "https" || strings.Trim(endpoint.Path, "/") != "" {
@@ -46,23 +49,12 @@ func newS3Client(parameters url.Values, retryTimeout time.Duration) (*s3Client, 
 	if err != nil {
 		return nil, err
 	}
-	switch source := parameters.Get("credentials"); source {
-	case "", "env":
-		c.options.Creds = credentials.NewEnvAWS()
-	case "iam":
-		c.options.Creds = newIAMCredentials("", transport)
-	default:
-		return nil, fmt.Errorf("credentials is %q, expected env or iam", source)
+	if c.options.Creds, c.isAnonymous, err = selectCredentials(parameters.Get("credentials"), transport, logger); err != nil {
+		return nil, err
 	}
 	transport.MaxIdleConnsPerHost, c.options.Transport = s3IdleConnectionCount, validatingTransport{transport}
 	return c, c.setRegion(cmp.Or(parameters.Get("region"),
 		os.Getenv("AWS_REGION"), os.Getenv("AWS_DEFAULT_REGION"), s3utils.GetRegionFromURL(*endpoint), "us-east-1"))
-}
-
-// newIAMCredentials keeps the requests for credentials out of the validatingTransport, because their responses are not S3 results.
-// An empty endpoint selects that of the environment.
-func newIAMCredentials(endpoint string, transport *http.Transport) *credentials.Credentials {
-	return credentials.New(&credentials.IAM{Endpoint: endpoint, Client: &http.Client{Transport: transport}})
 }
 
 func (c *s3Client) setRegion(region string) error {
@@ -70,6 +62,8 @@ func (c *s3Client) setRegion(region string) error {
 	options.Region = region
 	core, err := minio.NewCore(c.host, &options)
 	if err == nil {
+		// minio-go prefers Amazon's dual-stack hosts, which a VPC endpoint may not serve.
+		core.SetS3EnableDualstack(strings.Contains(c.host, "dualstack."))
 		c.current.Store(&regionalClient{core, region})
 	}
 	return err
@@ -104,7 +98,10 @@ func (c *s3Client) sendToRegion(ctx context.Context, send func(context.Context, 
 			err = send(ctx, c.current.Load().Core)
 		}
 	}
-	return convertS3Error(err)
+	if err = convertS3Error(err); c.isAnonymous && errors.Is(err, fs.ErrPermission) {
+		return fmt.Errorf("%w (the request had no credentials: set AWS_ACCESS_KEY_ID and AWS_SECRET_ACCESS_KEY, AWS_PROFILE, or the parameter credentials=iam)", err)
+	}
+	return err
 }
 
 // isRegionMismatch ignores the region in answers such as 404 and 412, which show that the server accepted the signature.
