@@ -1,5 +1,7 @@
 # One retry policy for the object store
 
+A [retry budget](object-store-retry-budget.md) now limits these retries across operations.
+
 ## Problem
 
 Against a mock with injected faults, one 503 or truncated body ended `restore --from` and import. An export ended after
