@@ -45,7 +45,7 @@ func (c *Config) RegisterFlags(flags *pflag.FlagSet) {
 	flags.Var(&c.SealSize, "seal-size", "size at which a shard's write buffer seals early, capped at a quarter of --buffer-limit")
 	flags.IntVar(&c.UploadConcurrency, "upload-concurrency", c.UploadConcurrency, "maximum number of concurrent seal uploads")
 	flags.DurationVar(&c.FinalSealTimeout, "handover-timeout", c.FinalSealTimeout, "time limit for sealing the buffers after SIGTERM; the next owners replay the rest from the log")
-	flags.IntVar(&c.TargetSegmentCount, "target-segment-count", c.TargetSegmentCount, "number of segments in a shard above which some are merged; most shards start up to a quarter earlier")
+	flags.IntVar(&c.TargetSegmentCount, "target-segment-count", c.TargetSegmentCount, "number of segments in a small shard above which some are merged; a large shard keeps one per 64 MiB, up to 104; most shards start up to a quarter earlier")
 	flags.IntVar(&c.CompactionConcurrency, "compaction-concurrency", c.CompactionConcurrency, "maximum number of concurrent small compaction jobs; as many large ones, and one urgent one, run beside them")
 	flags.Var(&c.KeyCacheSize, "key-cache-size", "space in the data directory for the keys of segments, which compaction otherwise reads from the object store")
 	flags.DurationVar(&c.PurgeDelay, "purge-delay", c.PurgeDelay, "time from the seal of a write to the rewrite of the segment that holds the row that it deletes or replaces")

@@ -25,7 +25,7 @@ const (
 	corruptionRetryDelay = time.Minute
 	// DefaultCompactionMemory is the default of CompactionConfig.MemoryLimit.
 	DefaultCompactionMemory = 64 << 20
-	// DefaultTargetSegmentCount leaves room below 32 segments for the seals that arrive while merges wait or run.
+	// DefaultTargetSegmentCount leaves a small shard room below 32 segments for the seals that arrive while merges wait or run.
 	DefaultTargetSegmentCount = 26
 	// DefaultJobPermitCount is the default size of each set of permits.
 	DefaultJobPermitCount = 4
@@ -33,7 +33,7 @@ const (
 
 // CompactionConfig holds the parameters of compaction.
 type CompactionConfig struct {
-	// TargetSegmentCount is the highest of the shards' merge thresholds. Zero disables compaction.
+	// TargetSegmentCount is the highest merge threshold of small shards. compaction.GetTargetCount raises it for large ones. Zero disables compaction.
 	TargetSegmentCount int
 	// PurgeDelay is the time from the seal of a write to the rewrite of the segment that holds the row that it deletes or replaces.
 	PurgeDelay time.Duration
@@ -86,7 +86,7 @@ func (m *Machine) planCompaction(now time.Time) {
 	if sealAction := m.slots[sealSlot]; sealAction != nil && sealAction.FailureCount > 0 {
 		return // Sealing has priority on a store that is failing or too slow.
 	}
-	isUrgent := compaction.CountExcessSegments(m.manifest.Segments, config.TargetSegmentCount) >= urgentExcess
+	isUrgent := compaction.CountExcessSegments(m.manifest.Segments, m.getTargetSegmentCount()) >= urgentExcess
 	if running := m.slots[compactionSlot]; running != nil {
 		if isUrgent {
 			tailStart := max(running.operation.(compactionJob).getReadEnd(), c.corruptEnd)
@@ -126,16 +126,20 @@ func (c *compactionState) recordSealActivity(now time.Time, previous manifest.Ma
 	}
 }
 
+func (m *Machine) getTargetSegmentCount() int {
+	return compaction.GetTargetCount(m.manifest.Segments, m.config.Compaction.TargetSegmentCount)
+}
+
 // getMergeThreshold returns the segment count above which this shard merges. It differs between shards, which
 // under uniform load would otherwise all merge at the same time. The first merges are spread more widely, so that a
 // bulk load does not leave every shard with a merge due (journal/production-disk.md).
 func (m *Machine) getMergeThreshold() int {
-	targetCount := m.config.Compaction.TargetSegmentCount
-	spread := targetCount/4 + 1
+	smallShardTarget := m.config.Compaction.TargetSegmentCount
+	spread := smallShardTarget/4 + 1
 	if !slices.ContainsFunc(m.manifest.Segments, func(entry manifest.Segment) bool { return !entry.IsSeal() }) {
-		spread = max(targetCount-minFirstMergeThreshold, 0) + 1
+		spread = max(smallShardTarget-minFirstMergeThreshold, 0) + 1
 	}
-	return targetCount - int(m.config.Shard.Index)%spread
+	return (smallShardTarget - int(m.config.Shard.Index)%spread) * m.getTargetSegmentCount() / smallShardTarget
 }
 
 // findSegmentAfter returns the index of the first segment that starts at or after position, or len(segments).
@@ -146,7 +150,7 @@ func findSegmentAfter(segments []manifest.Segment, position uint64) int {
 
 // planMergeAfterCorruption keeps the number of segments after a corrupt one bounded.
 func (m *Machine) planMergeAfterCorruption() {
-	segments, targetCount := m.manifest.Segments, m.config.Compaction.TargetSegmentCount
+	segments, targetCount := m.manifest.Segments, m.getTargetSegmentCount()
 	first := findSegmentAfter(segments, m.compaction.corruptEnd)
 	if compaction.CountExcessSegments(segments[first:], max(targetCount-first, targetCount/3)) > 0 {
 		m.tryMerge(Compact, first, compaction.MaxOutputSize)
@@ -177,7 +181,7 @@ func (m *Machine) selectRewrite() (_ compaction.Window, found bool) {
 	c := &m.compaction
 	for len(c.rewrites) > 0 {
 		job := compaction.Job{Segments: m.manifest.Segments, Unreadable: c.skippedSegments}
-		job.Window = compaction.SelectRewrite(job.Segments, c.rewrites[0], smallJobSize/2)
+		job.Window = compaction.SelectRewrite(job.Segments, c.rewrites[0], compaction.GetMaxRewriteSize(job.Segments))
 		index := slices.IndexFunc(job.GetInputs(), job.IsUnreadable)
 		if index > 0 {
 			job.Limit = job.First + index
@@ -229,7 +233,7 @@ func (m *Machine) tryStartWithPermit(kind Kind, operation operation, size int64)
 	if size > smallJobSize {
 		permits = config.LargeJobPermits
 	}
-	excess := compaction.CountExcessSegments(m.manifest.Segments, config.TargetSegmentCount)
+	excess := compaction.CountExcessSegments(m.manifest.Segments, m.getTargetSegmentCount())
 	if !m.tryAcquirePermit(permits, excess) {
 		job, isMerge := operation.(*merge)
 		mayUseReserve := size > smallJobSize && excess >= urgentExcess && isMerge && !job.job.Exhaustive

@@ -15,7 +15,20 @@ const (
 	// An idle shard keeps at most maxSmallRunLength adjacent segments below smallSegmentSize.
 	smallSegmentSize  = 1 << 20
 	maxSmallRunLength = 4
+	// A large shard keeps one segment per bytesPerSegment, and at most maxTargetCount. Every commit stores and broadcasts
+	// the whole manifest, and more segments than that save few writes (journal/segments-of-large-shards.md).
+	bytesPerSegment = 64 << 20
+	maxTargetCount  = 104
+	// rewriteSizeDivisor is the ratio of a large shard's size to that of one rewrite.
+	rewriteSizeDivisor = 12
+	// minRewriteSizeLimit is the limit of a rewrite in a small shard.
+	minRewriteSizeLimit = 64 << 20
 )
+
+// GetTargetCount returns the segment count above which a shard needs a merge. It is minCount for a small shard, and rises with the size of segments.
+func GetTargetCount(segments []manifest.Segment, minCount int) int {
+	return max(minCount, int(min(SumSizes(segments)/bytesPerSegment, maxTargetCount)))
+}
 
 // CountExcessSegments returns by how many segments exceed targetCount. Segments too large to merge
 // with one another take at most two thirds of the target, so that a shard of any size keeps room
@@ -84,6 +97,12 @@ func FindSmallRun(segments []manifest.Segment) (run Window, found bool) {
 
 // Range is the log range (Start, End].
 type Range struct{ Start, End uint64 }
+
+// GetMaxRewriteSize limits the inputs of one rewrite. Joining adjacent segments that need a rewrite anyway lowers the segment count
+// without further writes, and saves a scan of the shard's keys for each. A larger limit would rewrite more bytes to purge a single row.
+func GetMaxRewriteSize(segments []manifest.Segment) int64 {
+	return min(max(SumSizes(segments)/rewriteSizeDivisor, minRewriteSizeLimit), MaxOutputSize)
+}
 
 // SelectRewrite returns the first segments that overlap a nonempty range at or below the checkpoint:
 // at least one, and as many as fit in maxSize bytes.

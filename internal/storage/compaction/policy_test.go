@@ -113,6 +113,21 @@ func TestPolicyRemainsEfficientBeyondTheTargetSize(t *testing.T) {
 	require.Less(t, simulateGrowth(buildEntropyPolicy(24), "constant", 10*modelShardSize).writeAmplification, 8.0)
 }
 
+func TestTargetCountRisesOnlyForLargeShards(t *testing.T) {
+	for _, test := range []struct {
+		size                    int64
+		minCount, expectedCount int
+	}{{0, 26, 26}, {1664 << 20, 26, 26}, {4 << 30, 26, 64}, {1 << 40, 26, 104}, {1 << 20, 1, 1}, {1 << 40, 200, 200}} {
+		require.Equal(t, test.expectedCount, GetTargetCount([]manifest.Segment{{Size: test.size}}, test.minCount), "%+v", test)
+	}
+}
+
+func TestMaxRewriteSizeFitsOneObject(t *testing.T) {
+	for size, expectedSize := range map[int64]int64{1 << 20: 64 << 20, 24 << 30: 2 << 30, 1 << 40: MaxOutputSize} {
+		require.Equal(t, expectedSize, GetMaxRewriteSize([]manifest.Segment{{Size: size}}))
+	}
+}
+
 func TestSelectMergeFindsTheHighestEntropy(t *testing.T) {
 	computeEntropy := func(segments []manifest.Segment) (entropy float64) {
 		for _, entry := range segments {
