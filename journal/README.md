@@ -81,7 +81,8 @@ Entries about single bugs have [their own index](bugs/README.md).
 | [tombstone-size](tombstone-size.md) | Deletes without vectors | Current |
 | [vector-types](vector-types.md) | Storing float16 and bfloat16 vectors | Current |
 | [int8-vectors](int8-vectors.md) | One byte a component and a scale for each vector, and its recall | Current |
-| [compaction](compaction.md) | Which segments to merge, and when | Current |
+| [compaction](compaction.md) | Which segments to merge, and when | Current, except for the segment count of large shards |
+| [segments-of-large-shards](segments-of-large-shards.md) | Up to 104 segments, and rewrites that join them | Current |
 | [small-segments](small-segments.md) | Merging the segments of an idle shard | Current |
 | [slow-object-store](slow-object-store.md) | A key cache for compaction on a slow store | Current |
 | [s3-backend](s3-backend.md) | One conditional PUT per object | Current |

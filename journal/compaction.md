@@ -1,5 +1,7 @@
 # Compaction: which segments to merge, and when
 
+The bound of 32 segments is superseded [for large shards](segments-of-large-shards.md), and `TestFullShardsStayWithinTheirBounds` is now `TestShardsStayWithinTheirBounds`.
+
 ## Problem
 
 A shard seals 8,640 files a day and never frees a superseded row. The goals are at most 32 segments for 7.8 million rows
