@@ -30,9 +30,23 @@ after the fault. The successes of healthy keys earn nothing, or their traffic wo
 | A flush of all 256 shards that starts when the fault ends, one run | Not measured | 1.3 s |
 | 1,000 shards in virtual time, with the same or new keys | 2,660 requests per second | 10, and all have uploaded within 6 s of the end |
 
+## A share for each prefix
+
+At first, all failing targets competed at random. An independent test failed every request for 10 s, and then only the uploads of a collection with 128 shards.
+A flush of another collection needs several requests in sequence, and each waited for its own turn.
+
+Half of the burst is now reserved for prefixes that have had no retry for a second, and a recovery also earns two credits for its own prefix. For a shard's objects, the prefix is the collection.
+Forgetting all failures after a recovery was not built, because that first recovery would still wait for its turn.
+
+| Build | The flush of the healthy collection, twice on one cluster |
+|---|---|
+| 362a797c | 1.1 s, 0.7 s |
+| One budget | 60 s, 131 s |
+| With a share for each prefix | 1.1 s, 1.8 s |
+
 ## Limits
 
 - Each new key gets three attempts outside the budget, so a fault starts with a burst, and new directories add to the rate.
-- Failing targets compete for the budget at random. If a general outage ends but 256 other keys keep failing, a recovered key waits an estimated 25 s on average for its request.
+- The failing targets of one prefix compete for its requests at random, and so do more than ten failing prefixes. A recovered key among 256 such failing ones waits an estimated 25 s on average.
 - Permanent errors, such as 403, are not limited. Callers act on them, for example by skipping the erasure of versions, so a remembered one could do harm.
 - The budget is per process. A shard still encodes its segment again for each operation.

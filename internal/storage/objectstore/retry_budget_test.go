@@ -30,6 +30,10 @@ type simulatedUploads struct {
 func startSimulatedUploads(t *testing.T, shardCount int, getKey func(shard, attempt int) string) *simulatedUploads {
 	client, err := newS3Client(url.Values{"endpoint": {"http://127.0.0.1:1"}}, nodeRetryTimeout, slog.Default())
 	require.NoError(t, err)
+	return startClientUploads(t, client, shardCount, getKey)
+}
+
+func startClientUploads(t *testing.T, client *s3Client, shardCount int, getKey func(shard, attempt int) string) *simulatedUploads {
 	uploads := &simulatedUploads{client: client}
 	uploads.isThrottling.Store(true)
 	var shards sync.WaitGroup
@@ -126,4 +130,31 @@ func TestRetriesInFlightAreBounded(t *testing.T) {
 		synctest.Wait()
 		require.NoError(t, budget.sendRequest(t.Context(), target, func() error { return nil }))
 	})
+}
+
+func TestFailingPrefixDoesNotDelayTheRecoveryOfOthers(t *testing.T) {
+	for name, test := range map[string]struct {
+		keyFormat  string
+		shardCount int
+	}{
+		"probe":            {"probe-%d", 1},
+		"small collection": {"collections/b/%d/segment", 4},
+		"large collection": {"collections/b/%d/segment", 256},
+	} {
+		t.Run(name, func(t *testing.T) {
+			synctest.Test(t, func(t *testing.T) {
+				failing := startSimulatedUploads(t, 400, func(shard, _ int) string { return fmt.Sprintf("collections/a/%d/segment", shard) })
+				recovering := startClientUploads(t, failing.client, test.shardCount, func(shard, _ int) string { return fmt.Sprintf(test.keyFormat, shard) })
+				time.Sleep(10 * time.Second)
+				failing.requestCount.Store(0)
+				recovering.requestCount.Store(0)
+				time.Sleep(20 * time.Second)
+				require.InDelta(t, 20*retriesPerSecond, failing.requestCount.Load()+recovering.requestCount.Load(), retryBurst)
+
+				recovering.isThrottling.Store(false)
+				time.Sleep(6 * time.Second)
+				require.EqualValues(t, test.shardCount, recovering.completedCount.Load())
+			})
+		})
+	}
 }
