@@ -60,8 +60,7 @@ func (t ObjectTransfer) ReplaceEmptyCollection(ctx context.Context, collectionID
 	return err
 }
 
-// RestoreAlias is Client.SetAlias, but fails with ErrConflict if the alias names another collection. A gateway before feature
-// version 4 cannot check that.
+// RestoreAlias is Client.SetAlias, but fails with ErrConflict if the alias names another collection.
 func (t ObjectTransfer) RestoreAlias(ctx context.Context, alias, collection string) error {
 	_, err := invokeChange(ctx, t.client, veclogv1.VeclogClient.SetAlias, &veclogv1.SetAliasRequest{Alias: alias, Collection: collection, IfAbsent: true})
 	return err
