@@ -28,9 +28,9 @@ The copy is written in the background. Writing it before the node applies a plac
 | A collection that no source knows | It is named, and left in the store. A new placement would bootstrap its Raft groups a second time |
 | A collection that the store shows as dropped since | It is omitted without a tombstone, so that wrong evidence deletes nothing |
 | A running node that has seen the lost history | A flush owner could delete seals that the recovered manifest names. Every transaction now requires the generation, and a process that sees a later one executes itself again. Letting nodes continue would have required a proof for each cache |
-| Former members that return | They compare generations with their peers and with the copies that log nodes offer, and rejoin. If they form a quorum first, running nodes ignore it by its generation, a starting log node by its copy, and a starting flush node by the store's catalog |
+| Former members that return | They compare generations with their peers and with the copies that log nodes offer, and rejoin. If they form a quorum first, [no node acts on it](#ending-the-former-quorum) |
 
-**Not covered.** Former members that serve other nodes behind a partition during the recovery: the operator declares that they are stopped. A query node or gateway that starts while only a former quorum answers uses that quorum until a log node or a current member has ended it.
+**Not covered.** A [false declaration](#what-no-protocol-can-prevent).
 A manifest that comes from the store has no [checkpoint entry](recover-checkpoint-entry.md#limits) until the shard's next seal.
 
 ## A failure
@@ -52,8 +52,37 @@ Model-run tests on clusters in network namespaces, with a checker of every ackno
 |---|---|
 | Run beside an isolated meta node while all others served, the command rebuilt the metadata. After the partition had healed, the manifests named deleted segments, and the collection was unreadable (one run) | Each log node must report that it lacks a quorum, or be named. A fence in the object store would also stop a false declaration, but needs a request before each deletion and does not stop the truncation of the logs. It was not built |
 | A lagging disk recorded a purge's call ID as pending. Its resent attempt erased the next collection of that name | A rebuild keeps no call records |
-| The former members started before the recovered one, and served their catalog to new gateways for as long as that was down | A log node's offer supersedes them. A gateway has no stored generation, so the time until that offer remains a known issue |
+| The former members started before the recovered one, and served their catalog to new gateways for as long as that was down | A log node's offer supersedes them. The [confirmation](#ending-the-former-quorum) covers the time until that offer |
 | The restart after an installation closed the connection before the response, in at least four runs. The command failed, and the new only voter waited for a declaration | The command continues after `UNAVAILABLE`, because it verifies the generation anyway |
 | The repeat of an interrupted command refused the names of the lost nodes, whose endpoints the recovered disk lacks | Each such name accounts for one silent endpoint |
 | The target failed after its installation, and a second rebuild went to another node. The first returned with a generation that was not lower, and served beside it | Each rebuild reserves its generation in the object store. A generation from the wall clock would have needed no object, but agreeing clocks |
-| The target failed after its installation, or the declaration was false, and the former members served. The rebuilt manifests then superseded theirs | A starting flush node compares each manifest that has had no owner with the store's newest copy, and exits if that is later. A second rebuild then keeps the rows. The catalog changes of that time remain a known issue, because a meta node cannot tell that its installation was abandoned |
+| The target failed after its installation, or the declaration was false, and the former members served. The rebuilt manifests then superseded theirs | A starting flush node compares each manifest that has had no owner with the store's newest copy, and exits if that is later. A second rebuild then keeps the rows. Since the [announcement](#ending-the-former-quorum), only a false declaration reaches this check |
+
+## Ending the former quorum
+
+Two of those faults still lost committed changes of the catalog: former members served after an abandoned rebuild, and a gateway that started beside them used their catalog.
+Both had one cause. Nothing that the former quorum needs had to hear of the rebuild. The log nodes now have that role.
+
+1. **Announcement.** The command reserves the generation, and passes it through the meta nodes' responses to the offers, because a log node that starts without a quorum has no server yet.
+   It continues once every log node that is not named has stored it. It then reads the copies and the manifests again, because the former quorum could have changed them until then.
+2. **Confirmation.** A gateway or flush node returns an answer of the meta nodes to its caller only if the log nodes have reported no later generation since its start, the answer's Raft term and its last lack of a quorum.
+   It takes a majority of them, or those that answer within 0.5 s of the first. A node that reaches none asks them through a meta node. In a confirmed term, the cost is one atomic load. Status, drains and registration are exempt, so a former quorum can still answer a status, or accept a drain that is then forgotten.
+
+| Option | Assessment |
+|---|---|
+| The announcement alone | Rejected on paper. The former quorum lasts until an offer reaches it, and without limit while the log nodes are down. Running gateways and flush nodes would commit meanwhile |
+| Confirm once, at a gateway's start, and only for changes | Rejected on paper. It misses running gateways and flush nodes, and a description would still deny a collection that exists |
+| Confirm in each Raft term only | Built first. Members that were paused can continue in their term, so a lack of a quorum now also ends a confirmation |
+| Confirm each change | Rejected on paper. It adds a round trip to each seal, and stops every change of the catalog whenever the log nodes are down |
+| A meta node serves only after a log node has confirmed it | Rejected on paper. The meta nodes could not start first, and a meta node cannot tell the reads of a status from those of a description |
+| Every node stores the generation | Rejected on paper. It does not cover a new gateway, or one that was stopped during the rebuild |
+| Flush nodes ask the object store | Not built. It would protect the segments from a named log node too, but is a second rule, and gateways have no access to the store |
+
+**Cost.** A gateway that starts or sees a meta failover while all log nodes are down cannot describe or change collections. An interrupted rebuild must be repeated, even if the lost nodes return.
+
+### What no protocol can prevent
+
+Take the named meta nodes and a gateway, out of reach of every node that has heard of the rebuild. Either they have never stopped, or they have returned together with a named log node.
+They receive exactly the messages of a cluster in which the other nodes are dead and no rebuild has happened. That cluster must accept changes, because it has a meta quorum, and `veclog recover` must work with one log node.
+They therefore accept them here too. Only a witness that both sides need could separate the two cases, and the declaration exists to continue without the named ones. The manual states this as its meaning.
+The flush nodes' comparison of the manifests stays for this case, in which it saves the segments.

@@ -13,10 +13,8 @@ import (
 	"google.golang.org/grpc/status"
 
 	"github.com/gunnarsen-visual/veclog/api/veclogv1"
-	"github.com/gunnarsen-visual/veclog/client"
 	"github.com/gunnarsen-visual/veclog/internal/admin/devcluster"
 	"github.com/gunnarsen-visual/veclog/internal/admin/metarecovery"
-	"github.com/gunnarsen-visual/veclog/internal/base/knownbug"
 	"github.com/gunnarsen-visual/veclog/internal/base/shard"
 	"github.com/gunnarsen-visual/veclog/internal/cluster/metastore"
 	"github.com/gunnarsen-visual/veclog/internal/storage/objectstore"
@@ -129,16 +127,15 @@ func TestMetadataRecoveryContinuesWithoutTheResponseToItsInstallation(t *testing
 	}
 }
 
-// abandonRecovery kills meta-0 once it has the recovered metadata, of which no other node has heard. The other meta nodes are stopped.
-func (c metaCluster) abandonRecovery() {
-	c.KillNodes("meta-1", "meta-2")
+// abandonRecovery kills meta-0 once it has the recovered metadata, which no other node has used. The other meta nodes must not answer.
+func (c metaCluster) abandonRecovery(stoppedLogNodes ...string) {
 	ctx, cancel := context.WithCancel(harness.NewContext(c.t))
 	defer cancel()
 	recovery := c.openRecoveryWithoutResponses(cancel)
 	var plan *metarecovery.Plan
 	harness.WaitUntil(c.t, "the recovery has a plan", func() bool {
 		var err error
-		plan, err = recovery.PlanRecovery(ctx, []string{"meta-1", "meta-2"})
+		plan, err = recovery.PlanRecovery(ctx, append(stoppedLogNodes, "meta-1", "meta-2"))
 		return err == nil
 	})
 	require.Error(c.t, recovery.Execute(ctx, plan))
@@ -149,6 +146,7 @@ func (c metaCluster) abandonRecovery() {
 func TestAbandonedMetadataRecoveryYieldsToALaterOne(t *testing.T) {
 	t.Parallel()
 	cluster := startMetaRecoveryCluster(t, 3)
+	cluster.KillNodes("meta-1", "meta-2")
 	cluster.abandonRecovery()
 	cluster.DeleteNodeData("meta-1", "meta-2")
 	cluster.launchNodes("meta-1", "meta-2")
@@ -163,15 +161,141 @@ func TestAbandonedMetadataRecoveryYieldsToALaterOne(t *testing.T) {
 	cluster.verifyAllRows(unflushed)
 }
 
-// The former members serve between the recovery's reading of the manifests and the return of meta-0, as they do behind a partition.
+// waitUntilFormerMetaNodesAreSuperseded returns once both have restarted, so that they answer no client.
+func (c metaCluster) waitUntilFormerMetaNodesAreSuperseded() {
+	c.t.Helper()
+	for _, name := range []string{"meta-1", "meta-2"} {
+		c.waitForLogMessage(name, `under a new member ID" node=`+name+` reason="a recovery has replaced the etcd cluster of this disk"`)
+	}
+}
+
+// requireUnconfirmedCatalog sends single attempts to a gateway whose meta nodes have a quorum that no log node has confirmed.
+func (c metaCluster) requireUnconfirmedCatalog(collectionName string) {
+	c.t.Helper()
+	stub := connectStub(c.t, c.Cluster)
+	harness.WaitUntil(c.t, "the gateway has a quorum", func() bool {
+		_, err := stub.BeginCall(newExpiringContext(c.t), &veclogv1.BeginCallRequest{})
+		return err == nil
+	})
+	_, err := stub.SetAlias(harness.NewContext(c.t), &veclogv1.SetAliasRequest{Alias: "unconfirmed", Collection: collectionName})
+	require.Equal(c.t, codes.Unavailable, status.Code(err), "%v", err)
+	_, err = stub.DescribeCollection(harness.NewContext(c.t), &veclogv1.DescribeCollectionRequest{Name: collectionName})
+	require.Equal(c.t, codes.Unavailable, status.Code(err), "%v", err)
+}
+
+// The former members return after an abandoned rebuild, beside a gateway and flush nodes that have not heard of it.
 func TestOutdatedMetadataRecoveryDeletesNoSegment(t *testing.T) {
+	t.Parallel()
+	for name, restartsLogNodes := range map[string]bool{"with running log nodes": false, "with restarted log nodes": true} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			cluster := startMetaRecoveryCluster(t, 3)
+			unflushed := cluster.createUnflushedCollection("unflushed")
+			cluster.stopFirstMetaNode()
+			cluster.KillNodes("meta-1", "meta-2")
+			cluster.launchNodes("meta-0")
+			cluster.abandonRecovery()
+
+			// The former quorum lasts until a log node reaches it.
+			cluster.PauseNodes("log")
+			cluster.StartNodes("meta-1", "meta-2")
+			cluster.requireUnconfirmedCatalog("unflushed")
+			if restartsLogNodes {
+				cluster.KillNodes("log")
+				cluster.launchNodes("log-0", "log-1", "log-2")
+			} else {
+				cluster.ResumeNodes("log")
+			}
+			cluster.waitUntilFormerMetaNodesAreSuperseded()
+
+			cluster.launchNodes("meta-0")
+			cluster.waitForRecoveredNodes()
+			cluster.verifyAllRows(unflushed)
+		})
+	}
+}
+
+// Paused members can continue in their Raft term.
+func TestGatewayUsesNoQuorumOfResumedFormerMetaNodes(t *testing.T) {
+	t.Parallel()
+	cluster := metaCluster{harness.StartCluster(t, devcluster.Config{}), t}
+	unflushed := cluster.createUnflushedCollection("unflushed")
+	cluster.stopFirstMetaNode()
+	_, err := cluster.Client.DescribeCollection(harness.NewContext(t), "unflushed")
+	require.NoError(t, err)
+	cluster.PauseNodes("meta-1", "meta-2")
+	cluster.launchNodes("meta-0")
+	cluster.abandonRecovery()
+
+	cluster.PauseNodes("log")
+	cluster.ResumeNodes("meta-1", "meta-2")
+	cluster.requireUnconfirmedCatalog("unflushed")
+	cluster.ResumeNodes("log")
+	cluster.waitUntilFormerMetaNodesAreSuperseded()
+	cluster.launchNodes("meta-0")
+	cluster.waitForRecoveredNodes()
+	unflushed.VerifyHistory()
+}
+
+func TestFormerMetaNodesNeedARepeatOfAnAbandonedRecovery(t *testing.T) {
+	t.Parallel()
+	cluster := metaCluster{harness.StartCluster(t, devcluster.Config{}), t}
+	unflushed := cluster.createUnflushedCollection("unflushed")
+	cluster.KillNodes("meta-1", "meta-2")
+	cluster.abandonRecovery()
+	cluster.launchNodes("meta-1", "meta-2")
+	cluster.waitUntilFormerMetaNodesAreSuperseded()
+	require.Contains(t, cluster.declareLost("meta-0", "--object-store", cluster.GetObjectStoreURL()), "must be rebuilt")
+	cluster.waitForRecoveredNodes()
+	unflushed.VerifyHistory()
+}
+
+func TestCatalogNeedsOnlyOneLogNodeAndDrainsNeedNone(t *testing.T) {
+	t.Parallel()
+	cluster := metaCluster{harness.StartCluster(t, devcluster.Config{}), t}
+	cluster.createUnflushedCollection("unflushed")
+	cluster.KillNodes("log")
+	cluster.RestartNodes("gateway", "flush")
+	cluster.requireUnconfirmedCatalog("unflushed")
+	stub := connectStub(t, cluster.Cluster)
+	_, err := stub.GetStatus(harness.NewContext(t), &veclogv1.GetStatusRequest{})
+	require.NoError(t, err)
+	for _, isCanceled := range []bool{false, true} {
+		_, err = stub.DrainNode(harness.NewContext(t), &veclogv1.DrainNodeRequest{Node: "flush-1", Cancel: isCanceled})
+		require.NoError(t, err)
+	}
+
+	cluster.launchNodes("log-0")
+	harness.WaitUntil(t, "the gateway sets an alias", func() bool {
+		_, err := stub.SetAlias(harness.NewContext(t), &veclogv1.SetAliasRequest{Alias: "current", Collection: "unflushed"})
+		return err == nil
+	})
+}
+
+func TestGatewayWithoutLogLinksGetsItsConfirmationThroughTheMetaNodes(t *testing.T) {
+	t.Parallel()
+	cluster := metaCluster{harness.StartCluster(t, devcluster.Config{}), t}
+	cluster.createUnflushedCollection("unflushed")
+	cluster.PartitionNodes("gateway", "log")
+	cluster.RestartNodes("meta")
+	stub := connectStub(t, cluster.Cluster)
+	harness.WaitUntil(t, "the gateway describes the collection", func() bool {
+		_, err := stub.DescribeCollection(harness.NewContext(t), &veclogv1.DescribeCollectionRequest{Name: "unflushed"})
+		return err == nil
+	})
+}
+
+// The declaration is false for all log nodes, so that they and the former members serve on, as they do behind a partition.
+func TestFlushNodesRefuseManifestsThatAFalseDeclarationHasOutdated(t *testing.T) {
 	t.Parallel()
 	cluster := startMetaRecoveryCluster(t, 3)
 	unflushed := cluster.createUnflushedCollection("unflushed")
 	cluster.stopFirstMetaNode()
+	cluster.PauseNodes("log")
 	cluster.KillNodes("meta-1", "meta-2")
 	cluster.launchNodes("meta-0")
-	cluster.abandonRecovery()
+	cluster.abandonRecovery("log-0", "log-1", "log-2")
+	cluster.ResumeNodes("log")
 	cluster.StartNodes("meta-1", "meta-2")
 	store, catalog := cluster.OpenMetadata()
 	firstShard := shard.ID{Collection: catalog.GetState().CollectionsByName["test"].Id}
@@ -180,15 +304,12 @@ func TestOutdatedMetadataRecoveryDeletesNoSegment(t *testing.T) {
 	later, err := store.GetManifest(harness.NewContext(t), firstShard)
 	require.NoError(t, err)
 	cluster.waitForSegmentDeletion(firstShard, later.Segments[len(later.Segments)-1:])
-	cluster.createUnflushedCollection("created")
 
 	cluster.launchNodes("meta-0")
 	for _, node := range cluster.SelectNodes("flush") {
 		cluster.WaitForCrash(node.Name)
 		cluster.waitForLogMessage(node.Name, "has changed since the metadata was rebuilt")
 	}
-	keyCount := cluster.runOperation("meta-0", clientv3.OpGet("/veclog/catalog/collections/created")).Get().Count
-	knownbug.ExpectFailure(t, func(t require.TestingT) { require.NotZero(t, keyCount, "a committed collection is lost") })
 
 	for _, node := range cluster.SelectNodes("log") {
 		harness.WaitUntil(t, node.Name+" has registered", func() bool {
@@ -219,9 +340,7 @@ func TestLogNodeEndsTheQuorumOfFormerMetaNodes(t *testing.T) {
 	t.Parallel()
 	cluster, created := startFormerMetaNodesAlone(t)
 	cluster.launchNodes("log-0", "log-1", "log-2")
-	for _, name := range []string{"meta-1", "meta-2"} {
-		cluster.waitForLogMessage(name, "a recovery has replaced the etcd cluster of this disk")
-	}
+	cluster.waitUntilFormerMetaNodesAreSuperseded()
 	cluster.launchNodes("meta-0")
 	cluster.StartNodes("query", "flush", "gateway")
 	cluster.waitForRecoveredNodes()
@@ -230,10 +349,13 @@ func TestLogNodeEndsTheQuorumOfFormerMetaNodes(t *testing.T) {
 
 func TestGatewayUsesNoQuorumOfFormerMetaNodes(t *testing.T) {
 	t.Parallel()
-	cluster, _ := startFormerMetaNodesAlone(t)
+	cluster, created := startFormerMetaNodesAlone(t)
 	cluster.launchNodes("gateway-0")
-	ctx, cancel := context.WithTimeout(t.Context(), harness.Timeout/2)
-	defer cancel()
-	_, err := cluster.Client.DescribeCollection(ctx, "created")
-	knownbug.ExpectFailure(t, func(t require.TestingT) { require.NotErrorIs(t, err, client.ErrNotFound) })
+	cluster.requireUnconfirmedCatalog("created")
+
+	cluster.launchNodes("meta-0")
+	cluster.waitUntilFormerMetaNodesAreSuperseded()
+	cluster.StartNodes("log", "query", "flush")
+	cluster.waitForRecoveredNodes()
+	created.VerifyHistory()
 }

@@ -38,7 +38,7 @@ func newDeclareLostCommand() *cobra.Command {
 	flags.StringSliceVar(&options.cluster.Meta.Endpoints, "meta-endpoints", nil, "client addresses of the meta nodes, including the lost ones (required)")
 	flags.StringVar(&options.objectStoreURL, "object-store", "", "URL of the cluster's object store, in which a rebuild reads the manifests and records its generation")
 	flags.BoolVar(&options.acceptDataLoss, "accept-data-loss", false, "continue without the changes that only the lost nodes hold")
-	flags.DurationVar(&options.timeout, "timeout", 2*time.Minute, "how long to wait for the quorum")
+	flags.DurationVar(&options.timeout, "timeout", 2*time.Minute, "time limit of the recovery, after the report")
 	bindNodeCredentials(command, &options.cluster.Meta)
 	cobra.CheckErr(command.MarkFlagRequired("meta-endpoints"))
 	return command

@@ -17,6 +17,7 @@ import (
 	"github.com/gunnarsen-visual/veclog/internal/base/wait"
 	"github.com/gunnarsen-visual/veclog/internal/cluster/health/sensor"
 	"github.com/gunnarsen-visual/veclog/internal/cluster/logclient"
+	"github.com/gunnarsen-visual/veclog/internal/cluster/metastore"
 	"github.com/gunnarsen-visual/veclog/internal/cluster/node"
 	"github.com/gunnarsen-visual/veclog/internal/cluster/rpc/flushpb"
 	"github.com/gunnarsen-visual/veclog/internal/flushnode/erasureclock"
@@ -99,7 +100,9 @@ func Run(ctx context.Context, runtime *node.Runtime, config Config) error {
 		workers:           map[shard.ID]*shardWorker{},
 	}
 	defer n.log.Close()
-	if err := n.startErasureClock(ctx); err != nil {
+	// The start needs no log node, because claimBucket compares the metadata with the store.
+	startContext := metastore.SkipConfirmation(ctx)
+	if err := n.startErasureClock(startContext); err != nil {
 		return err
 	}
 	n.records = newCheckpointRecorder(n)
@@ -108,7 +111,7 @@ func Run(ctx context.Context, runtime *node.Runtime, config Config) error {
 	n.registerHealthReporters()
 	n.createIndexer()
 	n.createSnapshotManager()
-	if err := n.claimBucket(ctx); err != nil {
+	if err := n.claimBucket(startContext); err != nil {
 		return fmt.Errorf("--object-store %s: %w", config.ObjectStore, err)
 	}
 	flushpb.RegisterFlushServer(runtime.Server, &flushService{node: n})

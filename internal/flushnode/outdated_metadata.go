@@ -32,8 +32,8 @@ func (n *flushNode) checkMetadataIsCurrent(ctx context.Context) error {
 // checkRebuiltManifests refuses a rebuild of the metadata whose manifests the former meta nodes have outdated since. It checks
 // those that have had no owner, whose version is still the generation. Otherwise:
 //
-//  1. `veclog declare-lost` reads the manifests, and installs them on meta node A, which then fails or is cut off.
-//  2. B and C return, and their flush nodes replace the segments of those manifests.
+//  1. `veclog declare-lost` reads the manifests, and installs them on meta node A. The log nodes are declared stopped, and do not hear of it.
+//  2. B, C and those log nodes serve behind a partition, and their flush nodes replace the segments of those manifests.
 //  3. A returns and supersedes them. The next owner deletes the replacements, which have an earlier epoch.
 func (n *flushNode) checkRebuiltManifests(ctx context.Context) error {
 	generation := n.runtime.Meta.GetRebuiltGeneration()

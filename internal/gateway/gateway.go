@@ -148,7 +148,7 @@ func registerGateway(ctx context.Context, runtime *node.Runtime) error {
 	if err := runtime.Registration.WaitUntilStored(ctx); err != nil {
 		return err
 	}
-	_, err := runtime.Catalog.Sync(ctx)
+	_, err := runtime.Catalog.Sync(metastore.SkipConfirmation(ctx))
 	runtime.SetReady(err == nil)
 	return err
 }

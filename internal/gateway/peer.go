@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/gunnarsen-visual/veclog/api/veclogv1"
+	"github.com/gunnarsen-visual/veclog/internal/cluster/metastore"
 	"github.com/gunnarsen-visual/veclog/internal/cluster/rpc/gatewaypb"
 	"github.com/gunnarsen-visual/veclog/internal/gateway/backend"
 	"github.com/gunnarsen-visual/veclog/internal/gateway/callstats"
@@ -20,7 +21,7 @@ type peerService struct {
 }
 
 func (p *peerService) SyncCatalog(ctx context.Context, _ *gatewaypb.SyncCatalogRequest) (*gatewaypb.SyncCatalogResponse, error) {
-	_, err := p.collections.SyncCatalog(ctx)
+	_, err := p.collections.SyncCatalog(metastore.SkipConfirmation(ctx))
 	return &gatewaypb.SyncCatalogResponse{}, err
 }
 

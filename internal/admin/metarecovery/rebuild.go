@@ -27,7 +27,8 @@ import (
 // shardConcurrency is the number of shards whose objects are read at once.
 const shardConcurrency = 16
 
-func (c *Cluster) planRebuild(ctx context.Context, current *survey, declaredNodes []string, plan *Plan) error {
+// planRebuild chooses a generation and a target, unless plan has them.
+func (c *Cluster) planRebuild(ctx context.Context, current *survey, plan *Plan) error {
 	if c.Objects == nil {
 		return errors.New("most meta disks are lost or outdated, so the metadata must be rebuilt, which requires --object-store")
 	}
@@ -44,27 +45,31 @@ func (c *Cluster) planRebuild(ctx context.Context, current *survey, declaredNode
 	if err != nil {
 		return err
 	}
-	reservedGeneration, err := bucket.FindReservedGeneration(ctx, c.Objects)
+	if plan.lineage == nil {
+		reservedGeneration, err := bucket.FindReservedGeneration(ctx, c.Objects)
+		if err != nil {
+			return err
+		}
+		generation := metastore.ChooseGeneration(slices.Concat(metaDiskCopies, logNodeCopies), max(storeCatalog.Revision, reservedGeneration))
+		plan.lineage = &metapb.Lineage{ClusterId: identity.ClusterID, Generation: generation}
+	}
+	draft, err := metastore.NewRecoveryDraft(metaDiskCopies, logNodeCopies, plan.lineage.Generation)
 	if err != nil {
 		return err
 	}
-	draft, err := metastore.NewRecoveryDraft(metaDiskCopies, logNodeCopies, max(storeCatalog.Revision, reservedGeneration))
-	if err != nil {
-		return err
-	}
-	silentLogNodes := current.listSilentLogNodes(draft.State)
+	silentLogNodes := current.listSilentLogNodes(draft.State, 0)
 	err = cmp.Or(draft.SetBucketID(identity.BucketID), c.checkNoEarlierReleaseRuns(ctx, draft.State),
-		checkLogNodesAreDeclared(silentLogNodes, declaredNodes), plan.chooseTarget(current, draft.State))
+		checkLogNodesAreDeclared(silentLogNodes, plan.declaredNodes), plan.chooseTarget(current, draft.State))
 	if err != nil {
 		return err
 	}
-	plan.CatalogRevision = draft.State.Revision
+	plan.CatalogRevision, plan.CollectionNames = draft.State.Revision, nil
 	plan.Risks = []string{
 		"A change of the catalog, such as a new alias or a drop, that reached none of the remaining meta and log nodes is lost.",
 		"Every node restarts itself, so calls wait or fail for that long.",
 	}
 	if len(plan.LostEndpoints) > 0 {
-		plan.Risks = append(plan.Risks, "The lost meta nodes must be stopped. If they serve other nodes behind a partition, both sides delete objects that the other needs.")
+		plan.Risks = append(plan.Risks, "The named nodes must be stopped. If they serve other nodes behind a partition, both sides delete objects that the other needs.")
 	}
 	if len(silentLogNodes) > 0 {
 		plan.Risks = append(plan.Risks, fmt.Sprintf("The log nodes %s have offered no copy of the metadata. Their shards wait until you start them, "+
@@ -122,6 +127,9 @@ func (c *Cluster) checkNoEarlierReleaseRuns(ctx context.Context, state *metastor
 
 // chooseTarget takes the first name, so that concurrent commands choose the same node.
 func (p *Plan) chooseTarget(current *survey, state *metastore.CatalogState) error {
+	if p.TargetName != "" {
+		return nil
+	}
 	for _, endpoint := range current.listEndpoints() {
 		if name := current.descriptions[endpoint].Name; name != "" && !state.Draining[name] && (p.TargetName == "" || name < p.TargetName) {
 			p.TargetName, p.targetEndpoint = name, endpoint

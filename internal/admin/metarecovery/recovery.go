@@ -22,7 +22,6 @@ import (
 	"github.com/gunnarsen-visual/veclog/internal/base/wait"
 	"github.com/gunnarsen-visual/veclog/internal/cluster/metastore"
 	"github.com/gunnarsen-visual/veclog/internal/cluster/rpc/metapb"
-	"github.com/gunnarsen-visual/veclog/internal/storage/bucket"
 	"github.com/gunnarsen-visual/veclog/internal/storage/objectstore"
 )
 
@@ -64,9 +63,10 @@ type Plan struct {
 	CatalogRevision int64
 	CollectionNames []string
 
-	answeringEndpoints []string
-	targetEndpoint     string
-	installation       *metapb.InstallMetadataRequest
+	declaredNodes, answeringEndpoints []string
+	targetEndpoint                    string
+	lineage                           *metapb.Lineage
+	installation                      *metapb.InstallMetadataRequest
 }
 
 // PlanRecovery takes the lost meta nodes by name or endpoint, and the stopped log nodes by name. It fails if any other meta node
@@ -77,7 +77,7 @@ func (c *Cluster) PlanRecovery(ctx context.Context, declaredNodes []string) (*Pl
 		if err != nil {
 			return nil, err
 		}
-		if served := c.readServedMetadata(ctx, current.listEndpoints()); served != nil {
+		if served := c.readServedMetadata(ctx, current.listEndpoints()); served != nil && !current.isSuperseded(served.clusterID, served.revision) {
 			return &Plan{Action: NoAction}, checkServedMetadata(current, served)
 		}
 		state, err := current.decodeLatestCatalog()
@@ -85,7 +85,7 @@ func (c *Cluster) PlanRecovery(ctx context.Context, declaredNodes []string) (*Pl
 			return nil, err
 		}
 		err = checkDeclaration(current, state, declaredNodes)
-		isComplete := err == nil && state != nil && len(current.listSilentLogNodes(state)) == 0
+		isComplete := err == nil && state != nil && len(current.listSilentLogNodes(state, 0)) == 0
 		if isComplete || time.Now().After(deadline) {
 			if err != nil {
 				return nil, err
@@ -143,10 +143,10 @@ func checkDeclaration(current *survey, state *metastore.CatalogState, declaredNo
 }
 
 func (c *Cluster) buildPlan(ctx context.Context, current *survey, declaredNodes []string) (*Plan, error) {
-	plan := &Plan{Action: EndWaits, LostEndpoints: current.silentEndpoints, answeringEndpoints: current.listEndpoints()}
+	plan := &Plan{Action: EndWaits, LostEndpoints: current.silentEndpoints, declaredNodes: declaredNodes, answeringEndpoints: current.listEndpoints()}
 	if !current.hasCurrentMajority() {
 		plan.Action = Rebuild
-		return plan, c.planRebuild(ctx, current, declaredNodes, plan)
+		return plan, c.planRebuild(ctx, current, plan)
 	}
 	plan.Risks = []string{"If a remaining meta disk is an old copy, the changes of the metadata that only the lost nodes hold are lost."}
 	return plan, nil
@@ -156,8 +156,8 @@ func (c *Cluster) buildPlan(ctx context.Context, current *survey, declaredNodes 
 func (c *Cluster) Execute(ctx context.Context, plan *Plan) error {
 	var installationErr error
 	if plan.Action == Rebuild {
-		if err := bucket.ReserveGeneration(ctx, c.Objects, plan.installation.FirstRevision); err != nil {
-			return fmt.Errorf("reserve the generation in the object store: %w", err)
+		if err := c.prepareInstallation(ctx, plan); err != nil {
+			return err
 		}
 		_, failures := callMetaNodes(ctx, c, []string{plan.targetEndpoint}, installTimeout, func(ctx context.Context, connection *grpc.ClientConn) (*metapb.InstallMetadataResponse, error) {
 			return metapb.NewMembershipClient(connection).InstallMetadata(ctx, plan.installation, grpc.MaxCallSendMsgSize(math.MaxInt32))
@@ -176,7 +176,7 @@ func (c *Cluster) Execute(ctx context.Context, plan *Plan) error {
 			return metapb.NewMembershipClient(connection).DeclareLost(ctx, &metapb.DeclareLostRequest{Endpoints: plan.LostEndpoints})
 		})
 		served := c.readServedMetadata(ctx, plan.answeringEndpoints)
-		return served != nil && served.generation >= plan.installation.GetFirstRevision()
+		return served != nil && served.generation >= plan.lineage.GetGeneration()
 	})
 	if err != nil {
 		return errors.Join(errors.New("the meta nodes have no quorum yet; read their logs, and run this command again"), installationErr, err)

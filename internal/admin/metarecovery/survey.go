@@ -141,11 +141,14 @@ func (s *survey) decodeLatestCatalog() (*metastore.CatalogState, error) {
 	return metastore.DecodeCatalog(slices.MaxFunc(copies, metastore.CompareCopies))
 }
 
-// listSilentLogNodes returns those that have not reported the lack of a quorum. It omits those that hold no replica and are drained.
-func (s *survey) listSilentLogNodes(state *metastore.CatalogState) []string {
+// listSilentLogNodes returns those that have not reported the lack of a quorum, or not stored minGeneration.
+// It omits those that hold no replica and are drained.
+func (s *survey) listSilentLogNodes(state *metastore.CatalogState, minGeneration int64) []string {
 	return slices.DeleteFunc(state.ListNodeNames(metapb.RoleLog), func(name string) bool {
 		for _, description := range s.descriptions {
-			if slices.ContainsFunc(description.Offers, func(offer *metapb.MetadataOffer) bool { return offer.LogNode == name }) {
+			if slices.ContainsFunc(description.Offers, func(offer *metapb.MetadataOffer) bool {
+				return offer.LogNode == name && offer.Copy.GetMinGeneration() >= minGeneration
+			}) {
 				return true
 			}
 		}
@@ -153,11 +156,23 @@ func (s *survey) listSilentLogNodes(state *metastore.CatalogState) []string {
 	})
 }
 
+// isSuperseded reports whether a log node ignores the metadata of clusterID at revision, because a rebuild has announced a later generation.
+func (s *survey) isSuperseded(clusterID string, revision int64) bool {
+	for _, description := range s.descriptions {
+		for _, offer := range description.Offers {
+			if offer.Copy.GetClusterId() == clusterID && offer.Copy.GetMinGeneration() > revision {
+				return true
+			}
+		}
+	}
+	return false
+}
+
 // hasCurrentMajority reports whether most voters have usable disks, of which one is as recent as the copy of every log node.
 func (s *survey) hasCurrentMajority() bool {
 	latest := s.findLatestDisk()
 	_, logNodeCopies := s.listCopies("")
-	if latest == nil || slices.ContainsFunc(logNodeCopies, func(offered *metapb.MetadataCopy) bool {
+	if latest == nil || s.isSuperseded(latest.Stored.ClusterId, latest.Stored.Revision) || slices.ContainsFunc(logNodeCopies, func(offered *metapb.MetadataCopy) bool {
 		return !includesCopy(latest.Stored.ClusterId, latest.Stored.Revision, offered)
 	}) {
 		return false

@@ -26,7 +26,7 @@ type Catalog struct {
 
 // syncRead describes the catalog in etcd at the time of one read.
 type syncRead struct {
-	number                                uint64
+	number, term                          uint64
 	revision, lastWriteRevision, keyCount int64
 }
 
@@ -59,8 +59,11 @@ func (c *Catalog) GetState() *CatalogState {
 // Sync returns a state that includes every change committed before the call. Later calls of
 // GetState return one at least as recent.
 func (c *Catalog) Sync(ctx context.Context) (*CatalogState, error) {
-	read, err := c.shareSyncRead(ctx)
+	read, err := c.shareSyncRead(SkipConfirmation(ctx))
 	if err != nil {
+		return nil, err
+	}
+	if err := c.store.etcd.confirmTerm(ctx, read.term); err != nil {
 		return nil, err
 	}
 	// Manifest commits advance the revision without a catalog event, so a state may never reach the
@@ -91,7 +94,7 @@ func (c *Catalog) shareSyncRead(ctx context.Context) (syncRead, error) {
 	if newest.Count == 0 {
 		return syncRead{}, fmt.Errorf("catalog is empty at revision %d", newest.Header.Revision)
 	}
-	c.lastSyncRead = syncRead{number: number, revision: newest.Header.Revision, keyCount: newest.Count}
+	c.lastSyncRead = syncRead{number: number, term: newest.Header.RaftTerm, revision: newest.Header.Revision, keyCount: newest.Count}
 	if len(newest.Kvs) > 0 {
 		c.lastSyncRead.lastWriteRevision = newest.Kvs[0].ModRevision
 	}

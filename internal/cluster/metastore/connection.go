@@ -28,6 +28,8 @@ type etcdConnection struct {
 	logger    *slog.Logger
 	endpoints *endpointSelector
 	history   historyGuard
+	// confirmation is nil without Config.ReadLogGeneration.
+	confirmation *termConfirmation
 
 	// lifetime ends when Store.Close is called, which then waits for background.
 	lifetime   context.Context
@@ -72,7 +74,13 @@ func (c *etcdConnection) commitTransaction(ctx context.Context, txn transaction)
 		response, err = c.attemptTransaction(ctx, client, txn)
 		return err
 	})
-	return response, err
+	if err != nil {
+		return nil, err
+	}
+	if err := c.confirmTerm(ctx, response.Header.RaftTerm); err != nil {
+		return nil, err
+	}
+	return response, nil
 }
 
 // attemptTransaction adds a check of the cluster ID and generation to txn, so that it has no effect on other metadata.

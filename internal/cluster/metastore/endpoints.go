@@ -126,7 +126,7 @@ func (e *endpointSelector) postponeProbe(delay time.Duration) {
 	}
 }
 
-func (e *endpointSelector) monitorHealth(ctx context.Context, sendProbe probeFunc) {
+func (e *endpointSelector) monitorHealth(ctx context.Context, sendProbe probeFunc, onNoQuorum func()) {
 	for delay := time.Duration(0); ; e.probeTimer.Reset(delay) {
 		select {
 		case <-e.probeTimer.C:
@@ -136,6 +136,7 @@ func (e *endpointSelector) monitorHealth(ctx context.Context, sendProbe probeFun
 		current, probeTime := e.selected.Load().client, time.Now()
 		healthy := e.findHealthyClient(ctx, current, sendProbe)
 		if isChanged := e.quorum.RecordResult(healthy != nil); healthy == nil {
+			onNoQuorum()
 			if isChanged {
 				delay = 0
 			}

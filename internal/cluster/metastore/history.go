@@ -10,12 +10,12 @@ import (
 // historyGuard detects meta nodes whose state does not continue the history that this process has seen.
 type historyGuard struct {
 	logger *slog.Logger
-	// floor is the history of the node's local copy, or zero. Answers of that cluster with a lower revision are ignored.
-	floor history
 	// onRecovery is nil or Config.OnRecovery.
 	onRecovery func(error)
 
 	mutex sync.Mutex
+	// floor has the revision of the node's local copy, and the latest generation that the node has heard of. Earlier answers of that cluster are ignored.
+	floor history
 	seen  history
 	// regression is never cleared: a cluster that lost revisions reuses their numbers, and then looks current.
 	regression error
@@ -32,6 +32,24 @@ type history struct {
 	generation int64
 	// revision is the highest revision that this cluster has reported.
 	revision int64
+}
+
+func (h history) isBelow(floor history) bool {
+	return h.clusterID == floor.clusterID && (h.generation < floor.generation || h.revision < floor.revision)
+}
+
+// raiseMinGeneration makes the guard ignore the earlier generations of clusterID.
+func (g *historyGuard) raiseMinGeneration(clusterID string, generation int64) {
+	g.mutex.Lock()
+	defer g.mutex.Unlock()
+	g.floor.clusterID, g.floor.generation = clusterID, max(g.floor.generation, generation)
+}
+
+// isSuperseded reports whether the node has heard of a later generation than the one that it uses.
+func (g *historyGuard) isSuperseded() bool {
+	g.mutex.Lock()
+	defer g.mutex.Unlock()
+	return g.seen.isBelow(g.floor)
 }
 
 // getHistory returns what the answer to a linearizable request that starts now must continue.
@@ -56,7 +74,7 @@ func (g *historyGuard) checkAnswer(before, answer history) error {
 		}
 		return fmt.Errorf("the meta node has cluster ID %s, expected %s", answer.clusterID, g.seen.clusterID)
 	}
-	if answer.clusterID != "" && (answer.generation < g.seen.generation || answer.clusterID == g.floor.clusterID && answer.revision < g.floor.revision) {
+	if answer.clusterID != "" && (answer.generation < g.seen.generation || answer.isBelow(g.floor)) {
 		err := fmt.Errorf("the meta node has generation %d and revision %d, but this node has seen later metadata", answer.generation, answer.revision)
 		if !g.foreign {
 			g.foreign = true
@@ -82,6 +100,13 @@ func (g *historyGuard) checkAnswer(before, answer history) error {
 		g.seen = history{answer.clusterID, answer.generation, max(g.seen.revision, answer.revision)}
 	}
 	return g.regression
+}
+
+// GetLatestGeneration returns the generation that this Store uses, or a later one that a rebuild has announced to it.
+func (s *Store) GetLatestGeneration() int64 {
+	s.etcd.history.mutex.Lock()
+	defer s.etcd.history.mutex.Unlock()
+	return max(s.etcd.history.seen.generation, s.etcd.history.floor.generation)
 }
 
 // GetRebuiltGeneration returns the generation that this Store uses if a recovery has created it, and otherwise zero.

@@ -48,8 +48,12 @@ type localCopy struct {
 	// changed is notified by every change, and saveNeeded by those that must not wait for placementSaveInterval.
 	changed, saveNeeded wait.Signal
 
+	// saveMutex is held for each write of the file, and guards isSpareRemoved.
+	saveMutex      sync.Mutex
+	isSpareRemoved bool
+
 	mutex sync.Mutex
-	// stored is the content of the file at the start, or nil. It counts until both prefixes are listed.
+	// stored is the content of the file at the start, or nil, with the last durable MinGeneration. It counts until both prefixes are listed.
 	stored            *metapb.MetadataCopy
 	catalog, logDisks prefixCopy
 }
@@ -89,12 +93,9 @@ func decodeLocalCopy(content []byte) (*metapb.MetadataCopy, error) {
 
 // startFollowing keeps the file current until the Store is closed. It refuses to replace the copy of another cluster.
 func (c *localCopy) startFollowing(clusterID string) error {
-	if storedID := c.stored.GetClusterId(); storedID != "" && storedID != clusterID {
+	if storedID := c.getCopy().GetClusterId(); storedID != "" && storedID != clusterID {
 		return fmt.Errorf("%s belongs to cluster %s, but the meta nodes serve cluster %s; if they were bootstrapped again after the loss "+
 			"of their disks, start them with empty directories and run `veclog declare-lost`, which keeps the rows of the logs", c.path, storedID, clusterID)
-	}
-	if err := disk.RemoveSpare(c.path); err != nil {
-		return err
 	}
 	ctx := c.etcd.lifetime
 	c.etcd.background.Go(func() { c.etcd.followPrefix(ctx, catalogPrefix, &c.catalog) })
@@ -149,7 +150,7 @@ func (c *localCopy) getCopy() *metapb.MetadataCopy {
 	}
 	entries := slices.AppendSeq(slices.Collect(maps.Values(c.catalog.entries)), maps.Values(c.logDisks.entries))
 	clusterID, _ := FindCluster(entries)
-	return &metapb.MetadataCopy{ClusterId: clusterID, Revision: c.catalog.revision, LogDisksRevision: c.logDisks.revision, Entries: entries}
+	return &metapb.MetadataCopy{ClusterId: clusterID, Revision: c.catalog.revision, LogDisksRevision: c.logDisks.revision, Entries: entries, MinGeneration: c.stored.GetMinGeneration()}
 }
 
 // saveChanges does not wait for a hung disk when ctx ends.
@@ -176,15 +177,47 @@ func (c *localCopy) saveChanges(ctx context.Context) {
 }
 
 func (c *localCopy) saveFile() error {
-	current := c.getCopy()
-	if current == c.stored {
-		return nil
+	c.saveMutex.Lock()
+	defer c.saveMutex.Unlock()
+	if current := c.getCopy(); current != c.stored {
+		return c.writeFile(current)
 	}
+	return nil
+}
+
+// writeFile requires saveMutex.
+func (c *localCopy) writeFile(current *metapb.MetadataCopy) error {
 	content, err := current.MarshalVT()
+	if err == nil && !c.isSpareRemoved {
+		err = disk.RemoveSpare(c.path)
+		c.isSpareRemoved = err == nil
+	}
 	if err != nil {
 		return err
 	}
 	return disk.ReplaceFileThroughSpare(c.path, binary.LittleEndian.AppendUint32(content, crc32.ChecksumIEEE(content)))
+}
+
+// storeMinGeneration makes the node ignore the generations before announced, also after a restart. Its offers say so once that is durable.
+func (c *localCopy) storeMinGeneration(announced *metapb.Lineage) error {
+	c.saveMutex.Lock()
+	defer c.saveMutex.Unlock()
+	if current := c.getCopy(); cmp.Or(current.GetClusterId(), announced.ClusterId) != announced.ClusterId || current.GetMinGeneration() >= announced.Generation {
+		return nil
+	}
+	c.etcd.history.raiseMinGeneration(announced.ClusterId, announced.Generation)
+	next := cmp.Or(c.getCopy(), &metapb.MetadataCopy{})
+	next = &metapb.MetadataCopy{
+		ClusterId: announced.ClusterId, Revision: next.Revision, LogDisksRevision: next.LogDisksRevision, Entries: next.Entries, MinGeneration: announced.Generation,
+	}
+	if err := c.writeFile(next); err != nil {
+		return err
+	}
+	c.etcd.logger.Warn("ignoring the metadata before a rebuild", "min_generation", announced.Generation)
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	c.stored = next
+	return nil
 }
 
 // offerWithoutQuorum runs until ctx ends. It has at most one offer in flight to each meta node.
@@ -213,8 +246,20 @@ func (c *localCopy) offerWithoutQuorum(ctx context.Context) {
 func (c *localCopy) sendOffer(ctx context.Context, metaNode metapb.MembershipClient, current *metapb.MetadataCopy) {
 	ctx, cancel := context.WithTimeout(ctx, offerTimeout)
 	defer cancel()
-	header := &metapb.MetadataCopy{ClusterId: current.ClusterId, Revision: current.Revision, LogDisksRevision: current.LogDisksRevision}
-	if response, _ := metaNode.OfferMetadataCopy(ctx, &metapb.MetadataOffer{LogNode: c.nodeName, Copy: header}); response.GetNeedsEntries() {
+	response, _ := metaNode.OfferMetadataCopy(ctx, &metapb.MetadataOffer{LogNode: c.nodeName, Copy: GetCopyHeader(current)})
+	if response.GetNeedsEntries() {
 		_, _ = metaNode.OfferMetadataCopy(ctx, &metapb.MetadataOffer{LogNode: c.nodeName, Copy: current})
+	}
+	if announced := response.GetAnnounced(); announced.GetGeneration() > current.MinGeneration {
+		if err := disk.RunDetachedAction(ctx, func() error { return c.storeMinGeneration(announced) }); err != nil {
+			c.etcd.logger.Warn("could not store the generation of a rebuild", "path", c.path, "error", err)
+		}
+	}
+}
+
+// GetCopyHeader returns source without its entries.
+func GetCopyHeader(source *metapb.MetadataCopy) *metapb.MetadataCopy {
+	return &metapb.MetadataCopy{
+		ClusterId: source.GetClusterId(), Revision: source.GetRevision(), LogDisksRevision: source.GetLogDisksRevision(), MinGeneration: source.GetMinGeneration(),
 	}
 }

@@ -79,7 +79,7 @@ func (s *Store) RegisterNode(ctx context.Context, node *metapb.Node) *Registrati
 	registration := &Registration{etcd: &s.etcd, replaced: make(chan error, 1)}
 	registration.record.Store(node)
 	s.etcd.background.Go(func() {
-		ctx, cancel := wait.JoinContexts(ctx, s.etcd.lifetime)
+		ctx, cancel := wait.JoinContexts(SkipConfirmation(ctx), s.etcd.lifetime)
 		defer cancel()
 		for {
 			err := registration.holdLease(ctx)

@@ -56,16 +56,24 @@ type RecoveryDraft struct {
 	firstRevision int64
 }
 
+// ChooseGeneration returns the generation of a rebuild. storeRevision is the highest revision that the object store records.
+func ChooseGeneration(copies []*metapb.MetadataCopy, storeRevision int64) int64 {
+	return max(slices.MaxFunc(copies, CompareCopies).Revision, storeRevision) + recoveryRevisionGap
+}
+
 // NewRecoveryDraft takes the catalog from the latest of all copies, and the other keys from the latest of metaDiskCopies.
-// storeRevision is the highest revision that the object store records. The copies belong to one cluster, and there is at least one.
-func NewRecoveryDraft(metaDiskCopies, logNodeCopies []*metapb.MetadataCopy, storeRevision int64) (*RecoveryDraft, error) {
+// generation comes from ChooseGeneration. The copies belong to one cluster, and there is at least one.
+func NewRecoveryDraft(metaDiskCopies, logNodeCopies []*metapb.MetadataCopy, generation int64) (*RecoveryDraft, error) {
 	copies := slices.Concat(metaDiskCopies, logNodeCopies)
 	latest := slices.MaxFunc(copies, CompareCopies)
+	if latest.Revision >= generation {
+		return nil, fmt.Errorf("a copy of the metadata has revision %d, so another rebuild has superseded generation %d", latest.Revision, generation)
+	}
 	state, err := DecodeCatalog(latest)
 	if err != nil {
 		return nil, err
 	}
-	d := &RecoveryDraft{State: state, entries: map[string]*metapb.MetadataEntry{}, firstRevision: max(latest.Revision, storeRevision) + recoveryRevisionGap}
+	d := &RecoveryDraft{State: state, entries: map[string]*metapb.MetadataEntry{}, firstRevision: generation}
 	if len(metaDiskCopies) > 0 {
 		for _, entry := range slices.MaxFunc(metaDiskCopies, CompareCopies).Entries {
 			// A call that is pending on this disk may have taken effect in a later catalog. Without its record, no attempt takes effect.

@@ -11,6 +11,7 @@ import (
 	"time"
 
 	clientv3 "go.etcd.io/etcd/client/v3"
+	"golang.org/x/sync/semaphore"
 	"google.golang.org/grpc"
 )
 
@@ -41,6 +42,9 @@ type Config struct {
 	OnRecovery func(reason error)
 	// LocalCopyPath and LogNodeName are set by a log node, which keeps a copy of the catalog in that file.
 	LocalCopyPath, LogNodeName string
+	// ReadLogGeneration, if set, returns the latest generation that the log nodes know, or fails if none answers.
+	// Calls then return only once it has confirmed their Raft term, unless their context comes from SkipConfirmation.
+	ReadLogGeneration func(context.Context) (int64, error)
 }
 
 // Store is a client of the meta nodes. It is safe for concurrent use.
@@ -65,13 +69,19 @@ func Open(ctx context.Context, config Config) (*Store, error) {
 		etcd:          etcdConnection{logger: config.Logger, endpoints: endpoints, history: historyGuard{logger: config.Logger, onRecovery: config.OnRecovery}},
 		readWallClock: time.Now,
 	}
-	store.etcd.lifetime, store.etcd.cancel = context.WithCancel(context.WithoutCancel(ctx))
+	store.etcd.lifetime, store.etcd.cancel = context.WithCancel(SkipConfirmation(context.WithoutCancel(ctx)))
+	if config.ReadLogGeneration != nil {
+		store.etcd.confirmation = &termConfirmation{readLogGeneration: config.ReadLogGeneration, lock: semaphore.NewWeighted(1)}
+	}
 	if config.LocalCopyPath != "" {
 		store.localCopy = openLocalCopy(config.LocalCopyPath, config.LogNodeName, &store.etcd)
-		store.etcd.history.floor = history{clusterID: store.localCopy.stored.GetClusterId(), revision: store.localCopy.stored.GetRevision()}
+		stored := store.localCopy.stored
+		store.etcd.history.floor = history{stored.GetClusterId(), stored.GetMinGeneration(), stored.GetRevision()}
 		store.etcd.background.Go(func() { store.localCopy.offerWithoutQuorum(store.etcd.lifetime) })
 	}
-	store.etcd.background.Go(func() { endpoints.monitorHealth(store.etcd.lifetime, store.etcd.probeClient) })
+	store.etcd.background.Go(func() {
+		endpoints.monitorHealth(store.etcd.lifetime, store.etcd.probeClient, store.etcd.resetConfirmation)
+	})
 	return store, nil
 }
 

@@ -38,7 +38,7 @@ func (c *etcdConnection) watchPrefix(ctx context.Context, prefix string, listing
 	ctx, client, release := c.endpoints.acquireClient(ctx)
 	defer release()
 	for response := range client.Watch(ctx, prefix, clientv3.WithPrefix(), clientv3.WithRev(listing.Revision+1)) {
-		if err := response.Err(); err != nil || response.Header.GetClusterId() != listing.ClusterId {
+		if err := response.Err(); err != nil || response.Header.GetClusterId() != listing.ClusterId || c.history.isSuperseded() {
 			c.logger.Debug("metadata watch ended", "prefix", prefix, "error", err)
 			return
 		}

@@ -166,8 +166,11 @@ func (r *Runtime) ConnectMeta(ctx context.Context) error {
 		return errors.New("--meta-endpoints is required")
 	}
 	config := metastore.Config{Endpoints: r.MetaEndpoints, DialOptions: r.dialOptions, Logger: r.Logger, OnRecovery: r.RequestRestart}
-	if r.Role == metapb.RoleLog {
+	switch r.Role {
+	case metapb.RoleLog:
 		config.LocalCopyPath, config.LogNodeName = filepath.Join(r.DataDirectory, metadataCopyFileName), r.Name
+	case metapb.RoleGateway, metapb.RoleFlush:
+		config.ReadLogGeneration = r.readLogGeneration
 	}
 	store, err := metastore.Open(ctx, config)
 	if err != nil {
@@ -179,7 +182,7 @@ func (r *Runtime) ConnectMeta(ctx context.Context) error {
 	if r.Catalog, err = store.OpenCatalog(ctx); err != nil {
 		return err
 	}
-	return r.Catalog.UpgradeStoppedCluster(ctx, r.Name)
+	return r.Catalog.UpgradeStoppedCluster(metastore.SkipConfirmation(ctx), r.Name)
 }
 
 // Serve starts Server in the background, registers the node and reports it ready.

@@ -30,6 +30,15 @@ func getCallID(ctx context.Context) string {
 	return strings.Join(metadata.ValueFromIncomingContext(ctx, veclogv1.CallIDKey), ",")
 }
 
+// skipConfirmation is for the methods with which an operator repairs a cluster whose log nodes are all down.
+func skipConfirmation(method *Method) *Method {
+	handle := method.handle
+	method.handle = func(ctx context.Context, request decode.Request) (Response, error) {
+		return handle(metastore.SkipConfirmation(ctx), request)
+	}
+	return method
+}
+
 // acceptCallID makes method attach the call_id of a request to its changes of the catalog.
 func (a *administrator) acceptCallID(method *Method) *Method {
 	handle := method.handle

@@ -18,7 +18,7 @@ import (
 )
 
 // A recovery replaces the etcd cluster by a new one with a higher generation. Members compare their lineages at each start and every second,
-// and then also with the copies of the metadata that log nodes offer.
+// and then also with the generations that log nodes offer. A rebuild announces its generation before it installs it.
 //
 // Invariant: a member that has heard of a later generation never uses its data again. It rejoins the later one. Otherwise:
 //
@@ -84,6 +84,7 @@ func (m *Member) compareLineage(peer *metapb.MemberStatus) error {
 	if !m.state.getLastState().Lineage.precedes(later) {
 		return nil
 	}
+	m.service.isRestarting.Store(true)
 	_, err := m.state.updateState(func(state *memberState) {
 		state.Lineage, state.IsSuperseded = lineage{later.ClusterId, later.Generation, later.EtcdClusterId}, true
 	})

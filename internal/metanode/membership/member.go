@@ -79,7 +79,7 @@ func Start(ctx context.Context, config Config) (*Member, error) {
 	state := &stateFile{directory: config.Etcd.Directory}
 	m := &Member{config: config, peers: newPeerPool(config.DialOptions), state: state, service: &service{name: config.Etcd.Name, state: state}}
 	m.waitLog.Interval, m.service.lastEntryRead.Interval, m.service.getEtcd = waitLogInterval, lastEntryCacheDuration, m.GetEtcd
-	m.service.readmitPeers, m.service.prepareRecoveredData = m.readmitPeers, m.prepareRecoveredData
+	m.service.readmitPeers, m.service.prepareRecoveredData, m.service.compareLineage = m.readmitPeers, m.prepareRecoveredData, m.compareLineage
 	m.service.configuredEndpoints, m.service.requestRestart = config.Endpoints, config.RequestRestart
 	m.config.Etcd.RegisterServices = func(server *grpc.Server) { metapb.RegisterMembershipServer(server, m.service) }
 	m.config.Etcd.BeforeRaftStart = m.applyExclusions

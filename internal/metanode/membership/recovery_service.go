@@ -68,8 +68,7 @@ func (t *offerTable) addOffer(offer *metapb.MetadataOffer, now time.Time) (needs
 		}
 		t.latestCopies[offered.ClusterId] = offered
 	}
-	header := &metapb.MetadataCopy{ClusterId: offered.GetClusterId(), Revision: offered.GetRevision()}
-	t.headers[offer.LogNode] = receivedOffer{&metapb.MetadataOffer{LogNode: offer.LogNode, Copy: header}, now}
+	t.headers[offer.LogNode] = receivedOffer{&metapb.MetadataOffer{LogNode: offer.LogNode, Copy: metastore.GetCopyHeader(offered)}, now}
 	return false
 }
 
@@ -91,23 +90,24 @@ func (t *offerTable) listOffers() (offers []*metapb.MetadataOffer, copies []*met
 	return offers, slices.Collect(maps.Values(t.latestCopies))
 }
 
-// listLineages describes the log node that offers the latest copy of each cluster. A copy has no etcd cluster ID.
+// listLineages describes the generation of each offer, as far as it is known. A copy has no etcd cluster ID.
 func (t *offerTable) listLineages() (statuses []*metapb.MemberStatus) {
 	offers, copies := t.listOffers()
-	for _, latest := range copies {
-		index := slices.IndexFunc(offers, func(offer *metapb.MetadataOffer) bool {
-			return offer.Copy.ClusterId == latest.ClusterId && offer.Copy.Revision == latest.Revision
-		})
-		if index >= 0 {
-			clusterID, generation := metastore.FindCluster(latest.Entries)
-			statuses = append(statuses, &metapb.MemberStatus{Name: offers[index].LogNode, Lineage: &metapb.Lineage{ClusterId: clusterID, Generation: generation}})
+	for _, offer := range offers {
+		known := &metapb.Lineage{ClusterId: offer.Copy.ClusterId, Generation: offer.Copy.MinGeneration}
+		for _, latest := range copies {
+			if latest.ClusterId == offer.Copy.ClusterId && latest.Revision == offer.Copy.Revision {
+				_, generation := metastore.FindCluster(latest.Entries)
+				known.Generation = max(known.Generation, generation)
+			}
 		}
+		statuses = append(statuses, &metapb.MemberStatus{Name: offer.LogNode, Lineage: known})
 	}
 	return statuses
 }
 
 func (s *service) OfferMetadataCopy(_ context.Context, offer *metapb.MetadataOffer) (*metapb.OfferMetadataCopyResponse, error) {
-	return &metapb.OfferMetadataCopyResponse{NeedsEntries: s.offers.addOffer(offer, time.Now())}, nil
+	return &metapb.OfferMetadataCopyResponse{NeedsEntries: s.offers.addOffer(offer, time.Now()), Announced: s.announcement.Load()}, nil
 }
 
 func (s *service) DeclareLost(_ context.Context, request *metapb.DeclareLostRequest) (*metapb.DeclareLostResponse, error) {
@@ -148,21 +148,47 @@ func (s *service) DescribeMetadata(context.Context, *metapb.DescribeMetadataRequ
 	return description, nil
 }
 
+func (s *service) AnnounceGeneration(ctx context.Context, announced *metapb.Lineage) (*metapb.AnnounceGenerationResponse, error) {
+	s.installationMutex.Lock()
+	defer s.installationMutex.Unlock()
+	if announced.ClusterId == "" || announced.Generation < 1 {
+		return nil, status.Errorf(codes.InvalidArgument, "cluster_id is %q and generation is %d, expected an ID and a positive number", announced.ClusterId, announced.Generation)
+	}
+	if err := s.checkMayRebuild(ctx, announced.ClusterId, announced.Generation); err != nil {
+		return nil, err
+	}
+	if s.compareLineage(&metapb.MemberStatus{Name: s.name, Lineage: announced}) != nil || s.isRestarting.Load() {
+		return nil, status.Errorf(codes.Unavailable, "meta node %s is restarting", s.name)
+	}
+	s.announcement.Store(announced)
+	// The announcement of an abandoned command must not reach the log nodes at a later loss of the quorum.
+	time.AfterFunc(declarationDuration, func() { s.announcement.CompareAndSwap(announced, nil) })
+	return &metapb.AnnounceGenerationResponse{}, nil
+}
+
+// checkMayRebuild fails if the node has a quorum, has heard of a later generation, or knows that this one is installed.
+func (s *service) checkMayRebuild(ctx context.Context, clusterID string, generation int64) error {
+	if own := s.state.getLastState().Lineage; own.ClusterID == clusterID && (own.Generation > generation || own.Generation == generation && own.EtcdClusterID != 0) {
+		return status.Errorf(codes.FailedPrecondition, "meta node %s already knows generation %d", s.name, own.Generation)
+	}
+	if etcd := s.getEtcd(); etcd != nil && etcd.Server.Lead() != 0 {
+		readContext, cancel := context.WithTimeout(ctx, requestTimeout)
+		defer cancel()
+		if etcd.Server.LinearizableReadNotify(readContext) == nil {
+			return status.Errorf(codes.FailedPrecondition, "meta node %s has a quorum", s.name)
+		}
+	}
+	return nil
+}
+
 func (s *service) InstallMetadata(ctx context.Context, request *metapb.InstallMetadataRequest) (*metapb.InstallMetadataResponse, error) {
 	s.installationMutex.Lock()
 	defer s.installationMutex.Unlock()
 	if clusterID, _ := metastore.FindCluster(request.Entries[:min(1, len(request.Entries))]); clusterID == "" || clusterID != request.ClusterId || request.FirstRevision < 1 {
 		return nil, status.Errorf(codes.InvalidArgument, "expected entries that begin with the key of cluster %q, and a positive first_revision", request.ClusterId)
 	}
-	if own := s.state.getLastState().Lineage; own.ClusterID == request.ClusterId && own.Generation >= request.FirstRevision {
-		return nil, status.Errorf(codes.FailedPrecondition, "meta node %s already knows generation %d", s.name, own.Generation)
-	}
-	if etcd := s.getEtcd(); etcd != nil && etcd.Server.Lead() != 0 {
-		readContext, cancel := context.WithTimeout(ctx, requestTimeout)
-		defer cancel()
-		if etcd.Server.LinearizableReadNotify(readContext) == nil {
-			return nil, status.Errorf(codes.FailedPrecondition, "meta node %s has a quorum", s.name)
-		}
+	if err := s.checkMayRebuild(ctx, request.ClusterId, request.FirstRevision); err != nil {
+		return nil, err
 	}
 	if err := s.prepareRecoveredData(request); err != nil {
 		return nil, status.Errorf(codes.Internal, "meta node %s: %v", s.name, err)

@@ -43,9 +43,12 @@ type service struct {
 
 	configuredEndpoints []string
 
-	// The next five fields belong to the calls of a recovery.
+	// The next eight fields belong to the calls of a recovery.
 	lostEndpoints        lostEndpoints
 	offers               offerTable
+	announcement         atomic.Pointer[metapb.Lineage]
+	compareLineage       func(*metapb.MemberStatus) error
+	isRestarting         atomic.Bool
 	installationMutex    sync.Mutex
 	prepareRecoveredData func(*metapb.InstallMetadataRequest) error
 	requestRestart       func(reason error)

@@ -53,7 +53,7 @@ type memberState struct {
 	ReturnedPeers map[uint64]uint64 `json:"returned_peers"`
 	// LaterMemberID is a member that has shown this disk to be old, or zero.
 	LaterMemberID uint64 `json:"later_member_id,omitempty"`
-	// Lineage is that of the data, or with IsSuperseded that of the later generation which a peer or a log node has reported.
+	// Lineage is that of the data, or with IsSuperseded that of the later generation which a peer, a log node or a rebuild has reported.
 	Lineage      lineage `json:"lineage,omitzero"`
 	IsSuperseded bool    `json:"is_superseded,omitempty"`
 	// Checksum describes the database, whose values have no checksums of their own.

@@ -448,8 +448,10 @@ type MetadataCopy struct {
 	// In a log node's copy, the revision as of which the records of the log disks are exact.
 	LogDisksRevision int64            `protobuf:"varint,3,opt,name=log_disks_revision,json=logDisksRevision,proto3" json:"log_disks_revision,omitempty"`
 	Entries          []*MetadataEntry `protobuf:"bytes,4,rep,name=entries,proto3" json:"entries,omitempty"`
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	// In a log node's copy, the latest announced generation. The log node ignores all earlier ones.
+	MinGeneration int64 `protobuf:"varint,5,opt,name=min_generation,json=minGeneration,proto3" json:"min_generation,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *MetadataCopy) Reset() {
@@ -508,6 +510,13 @@ func (x *MetadataCopy) GetEntries() []*MetadataEntry {
 		return x.Entries
 	}
 	return nil
+}
+
+func (x *MetadataCopy) GetMinGeneration() int64 {
+	if x != nil {
+		return x.MinGeneration
+	}
+	return 0
 }
 
 // MetadataEntry has the fields of an etcd key-value pair.
@@ -641,8 +650,10 @@ func (x *MetadataOffer) GetCopy() *MetadataCopy {
 }
 
 type OfferMetadataCopyResponse struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	NeedsEntries  bool                   `protobuf:"varint,1,opt,name=needs_entries,json=needsEntries,proto3" json:"needs_entries,omitempty"`
+	state        protoimpl.MessageState `protogen:"open.v1"`
+	NeedsEntries bool                   `protobuf:"varint,1,opt,name=needs_entries,json=needsEntries,proto3" json:"needs_entries,omitempty"`
+	// The last request of AnnounceGeneration, if any. The log node stores it as min_generation.
+	Announced     *Lineage `protobuf:"bytes,2,opt,name=announced,proto3" json:"announced,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -684,6 +695,49 @@ func (x *OfferMetadataCopyResponse) GetNeedsEntries() bool {
 	return false
 }
 
+func (x *OfferMetadataCopyResponse) GetAnnounced() *Lineage {
+	if x != nil {
+		return x.Announced
+	}
+	return nil
+}
+
+type AnnounceGenerationResponse struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *AnnounceGenerationResponse) Reset() {
+	*x = AnnounceGenerationResponse{}
+	mi := &file_internal_cluster_rpc_metapb_membership_proto_msgTypes[11]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *AnnounceGenerationResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*AnnounceGenerationResponse) ProtoMessage() {}
+
+func (x *AnnounceGenerationResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_cluster_rpc_metapb_membership_proto_msgTypes[11]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use AnnounceGenerationResponse.ProtoReflect.Descriptor instead.
+func (*AnnounceGenerationResponse) Descriptor() ([]byte, []int) {
+	return file_internal_cluster_rpc_metapb_membership_proto_rawDescGZIP(), []int{11}
+}
+
 type DescribeMetadataRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	unknownFields protoimpl.UnknownFields
@@ -692,7 +746,7 @@ type DescribeMetadataRequest struct {
 
 func (x *DescribeMetadataRequest) Reset() {
 	*x = DescribeMetadataRequest{}
-	mi := &file_internal_cluster_rpc_metapb_membership_proto_msgTypes[11]
+	mi := &file_internal_cluster_rpc_metapb_membership_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -704,7 +758,7 @@ func (x *DescribeMetadataRequest) String() string {
 func (*DescribeMetadataRequest) ProtoMessage() {}
 
 func (x *DescribeMetadataRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_rpc_metapb_membership_proto_msgTypes[11]
+	mi := &file_internal_cluster_rpc_metapb_membership_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -717,7 +771,7 @@ func (x *DescribeMetadataRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DescribeMetadataRequest.ProtoReflect.Descriptor instead.
 func (*DescribeMetadataRequest) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_rpc_metapb_membership_proto_rawDescGZIP(), []int{11}
+	return file_internal_cluster_rpc_metapb_membership_proto_rawDescGZIP(), []int{12}
 }
 
 type MetadataDescription struct {
@@ -739,7 +793,7 @@ type MetadataDescription struct {
 
 func (x *MetadataDescription) Reset() {
 	*x = MetadataDescription{}
-	mi := &file_internal_cluster_rpc_metapb_membership_proto_msgTypes[12]
+	mi := &file_internal_cluster_rpc_metapb_membership_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -751,7 +805,7 @@ func (x *MetadataDescription) String() string {
 func (*MetadataDescription) ProtoMessage() {}
 
 func (x *MetadataDescription) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_rpc_metapb_membership_proto_msgTypes[12]
+	mi := &file_internal_cluster_rpc_metapb_membership_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -764,7 +818,7 @@ func (x *MetadataDescription) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MetadataDescription.ProtoReflect.Descriptor instead.
 func (*MetadataDescription) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_rpc_metapb_membership_proto_rawDescGZIP(), []int{12}
+	return file_internal_cluster_rpc_metapb_membership_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *MetadataDescription) GetName() string {
@@ -821,7 +875,7 @@ type MetaMember struct {
 
 func (x *MetaMember) Reset() {
 	*x = MetaMember{}
-	mi := &file_internal_cluster_rpc_metapb_membership_proto_msgTypes[13]
+	mi := &file_internal_cluster_rpc_metapb_membership_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -833,7 +887,7 @@ func (x *MetaMember) String() string {
 func (*MetaMember) ProtoMessage() {}
 
 func (x *MetaMember) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_rpc_metapb_membership_proto_msgTypes[13]
+	mi := &file_internal_cluster_rpc_metapb_membership_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -846,7 +900,7 @@ func (x *MetaMember) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MetaMember.ProtoReflect.Descriptor instead.
 func (*MetaMember) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_rpc_metapb_membership_proto_rawDescGZIP(), []int{13}
+	return file_internal_cluster_rpc_metapb_membership_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *MetaMember) GetId() uint64 {
@@ -886,7 +940,7 @@ type DeclareLostRequest struct {
 
 func (x *DeclareLostRequest) Reset() {
 	*x = DeclareLostRequest{}
-	mi := &file_internal_cluster_rpc_metapb_membership_proto_msgTypes[14]
+	mi := &file_internal_cluster_rpc_metapb_membership_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -898,7 +952,7 @@ func (x *DeclareLostRequest) String() string {
 func (*DeclareLostRequest) ProtoMessage() {}
 
 func (x *DeclareLostRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_rpc_metapb_membership_proto_msgTypes[14]
+	mi := &file_internal_cluster_rpc_metapb_membership_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -911,7 +965,7 @@ func (x *DeclareLostRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DeclareLostRequest.ProtoReflect.Descriptor instead.
 func (*DeclareLostRequest) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_rpc_metapb_membership_proto_rawDescGZIP(), []int{14}
+	return file_internal_cluster_rpc_metapb_membership_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *DeclareLostRequest) GetEndpoints() []string {
@@ -929,7 +983,7 @@ type DeclareLostResponse struct {
 
 func (x *DeclareLostResponse) Reset() {
 	*x = DeclareLostResponse{}
-	mi := &file_internal_cluster_rpc_metapb_membership_proto_msgTypes[15]
+	mi := &file_internal_cluster_rpc_metapb_membership_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -941,7 +995,7 @@ func (x *DeclareLostResponse) String() string {
 func (*DeclareLostResponse) ProtoMessage() {}
 
 func (x *DeclareLostResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_rpc_metapb_membership_proto_msgTypes[15]
+	mi := &file_internal_cluster_rpc_metapb_membership_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -954,7 +1008,7 @@ func (x *DeclareLostResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DeclareLostResponse.ProtoReflect.Descriptor instead.
 func (*DeclareLostResponse) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_rpc_metapb_membership_proto_rawDescGZIP(), []int{15}
+	return file_internal_cluster_rpc_metapb_membership_proto_rawDescGZIP(), []int{16}
 }
 
 type InstallMetadataRequest struct {
@@ -970,7 +1024,7 @@ type InstallMetadataRequest struct {
 
 func (x *InstallMetadataRequest) Reset() {
 	*x = InstallMetadataRequest{}
-	mi := &file_internal_cluster_rpc_metapb_membership_proto_msgTypes[16]
+	mi := &file_internal_cluster_rpc_metapb_membership_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -982,7 +1036,7 @@ func (x *InstallMetadataRequest) String() string {
 func (*InstallMetadataRequest) ProtoMessage() {}
 
 func (x *InstallMetadataRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_rpc_metapb_membership_proto_msgTypes[16]
+	mi := &file_internal_cluster_rpc_metapb_membership_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -995,7 +1049,7 @@ func (x *InstallMetadataRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use InstallMetadataRequest.ProtoReflect.Descriptor instead.
 func (*InstallMetadataRequest) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_rpc_metapb_membership_proto_rawDescGZIP(), []int{16}
+	return file_internal_cluster_rpc_metapb_membership_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *InstallMetadataRequest) GetClusterId() string {
@@ -1027,7 +1081,7 @@ type InstallMetadataResponse struct {
 
 func (x *InstallMetadataResponse) Reset() {
 	*x = InstallMetadataResponse{}
-	mi := &file_internal_cluster_rpc_metapb_membership_proto_msgTypes[17]
+	mi := &file_internal_cluster_rpc_metapb_membership_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1039,7 +1093,7 @@ func (x *InstallMetadataResponse) String() string {
 func (*InstallMetadataResponse) ProtoMessage() {}
 
 func (x *InstallMetadataResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_rpc_metapb_membership_proto_msgTypes[17]
+	mi := &file_internal_cluster_rpc_metapb_membership_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1052,7 +1106,7 @@ func (x *InstallMetadataResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use InstallMetadataResponse.ProtoReflect.Descriptor instead.
 func (*InstallMetadataResponse) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_rpc_metapb_membership_proto_rawDescGZIP(), []int{17}
+	return file_internal_cluster_rpc_metapb_membership_proto_rawDescGZIP(), []int{18}
 }
 
 var File_internal_cluster_rpc_metapb_membership_proto protoreflect.FileDescriptor
@@ -1093,13 +1147,14 @@ const file_internal_cluster_rpc_metapb_membership_proto_rawDesc = "" +
 	"\vSyncCounter\x12\x1b\n" +
 	"\tmember_id\x18\x01 \x01(\x06R\bmemberId\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\x04R\x05value\x12&\n" +
-	"\x0fetcd_cluster_id\x18\x03 \x01(\x06R\retcdClusterId\"\xad\x01\n" +
+	"\x0fetcd_cluster_id\x18\x03 \x01(\x06R\retcdClusterId\"\xd4\x01\n" +
 	"\fMetadataCopy\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18\x01 \x01(\tR\tclusterId\x12\x1a\n" +
 	"\brevision\x18\x02 \x01(\x03R\brevision\x12,\n" +
 	"\x12log_disks_revision\x18\x03 \x01(\x03R\x10logDisksRevision\x124\n" +
-	"\aentries\x18\x04 \x03(\v2\x1a.veclog.meta.MetadataEntryR\aentries\"\x9d\x01\n" +
+	"\aentries\x18\x04 \x03(\v2\x1a.veclog.meta.MetadataEntryR\aentries\x12%\n" +
+	"\x0emin_generation\x18\x05 \x01(\x03R\rminGeneration\"\x9d\x01\n" +
 	"\rMetadataEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\fR\x05value\x12'\n" +
@@ -1108,9 +1163,11 @@ const file_internal_cluster_rpc_metapb_membership_proto_rawDesc = "" +
 	"\aversion\x18\x05 \x01(\x03R\aversion\"Y\n" +
 	"\rMetadataOffer\x12\x19\n" +
 	"\blog_node\x18\x01 \x01(\tR\alogNode\x12-\n" +
-	"\x04copy\x18\x02 \x01(\v2\x19.veclog.meta.MetadataCopyR\x04copy\"@\n" +
+	"\x04copy\x18\x02 \x01(\v2\x19.veclog.meta.MetadataCopyR\x04copy\"t\n" +
 	"\x19OfferMetadataCopyResponse\x12#\n" +
-	"\rneeds_entries\x18\x01 \x01(\bR\fneedsEntries\"\x19\n" +
+	"\rneeds_entries\x18\x01 \x01(\bR\fneedsEntries\x122\n" +
+	"\tannounced\x18\x02 \x01(\v2\x14.veclog.meta.LineageR\tannounced\"\x1c\n" +
+	"\x1aAnnounceGenerationResponse\"\x19\n" +
 	"\x17DescribeMetadataRequest\"\xa0\x02\n" +
 	"\x13MetadataDescription\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x121\n" +
@@ -1134,7 +1191,7 @@ const file_internal_cluster_rpc_metapb_membership_proto_rawDesc = "" +
 	"cluster_id\x18\x01 \x01(\tR\tclusterId\x12%\n" +
 	"\x0efirst_revision\x18\x02 \x01(\x03R\rfirstRevision\x124\n" +
 	"\aentries\x18\x03 \x03(\v2\x1a.veclog.meta.MetadataEntryR\aentries\"\x19\n" +
-	"\x17InstallMetadataResponse2\xe7\x04\n" +
+	"\x17InstallMetadataResponse2\xbc\x05\n" +
 	"\n" +
 	"Membership\x12Q\n" +
 	"\x0fGetMemberStatus\x12#.veclog.meta.GetMemberStatusRequest\x1a\x19.veclog.meta.MemberStatus\x12V\n" +
@@ -1142,7 +1199,8 @@ const file_internal_cluster_rpc_metapb_membership_proto_rawDesc = "" +
 	"\x13ExchangeSyncCounter\x12\x18.veclog.meta.SyncCounter\x1a\x18.veclog.meta.SyncCounter\x12W\n" +
 	"\x11OfferMetadataCopy\x12\x1a.veclog.meta.MetadataOffer\x1a&.veclog.meta.OfferMetadataCopyResponse\x12Z\n" +
 	"\x10DescribeMetadata\x12$.veclog.meta.DescribeMetadataRequest\x1a .veclog.meta.MetadataDescription\x12P\n" +
-	"\vDeclareLost\x12\x1f.veclog.meta.DeclareLostRequest\x1a .veclog.meta.DeclareLostResponse\x12\\\n" +
+	"\vDeclareLost\x12\x1f.veclog.meta.DeclareLostRequest\x1a .veclog.meta.DeclareLostResponse\x12S\n" +
+	"\x12AnnounceGeneration\x12\x14.veclog.meta.Lineage\x1a'.veclog.meta.AnnounceGenerationResponse\x12\\\n" +
 	"\x0fInstallMetadata\x12#.veclog.meta.InstallMetadataRequest\x1a$.veclog.meta.InstallMetadataResponseB@Z>github.com/gunnarsen-visual/veclog/internal/cluster/rpc/metapbb\x06proto3"
 
 var (
@@ -1157,58 +1215,62 @@ func file_internal_cluster_rpc_metapb_membership_proto_rawDescGZIP() []byte {
 	return file_internal_cluster_rpc_metapb_membership_proto_rawDescData
 }
 
-var file_internal_cluster_rpc_metapb_membership_proto_msgTypes = make([]protoimpl.MessageInfo, 19)
+var file_internal_cluster_rpc_metapb_membership_proto_msgTypes = make([]protoimpl.MessageInfo, 20)
 var file_internal_cluster_rpc_metapb_membership_proto_goTypes = []any{
-	(*GetMemberStatusRequest)(nil),    // 0: veclog.meta.GetMemberStatusRequest
-	(*MemberStatus)(nil),              // 1: veclog.meta.MemberStatus
-	(*Lineage)(nil),                   // 2: veclog.meta.Lineage
-	(*RaftEntryID)(nil),               // 3: veclog.meta.RaftEntryID
-	(*CreateClusterRequest)(nil),      // 4: veclog.meta.CreateClusterRequest
-	(*CreateClusterResponse)(nil),     // 5: veclog.meta.CreateClusterResponse
-	(*SyncCounter)(nil),               // 6: veclog.meta.SyncCounter
-	(*MetadataCopy)(nil),              // 7: veclog.meta.MetadataCopy
-	(*MetadataEntry)(nil),             // 8: veclog.meta.MetadataEntry
-	(*MetadataOffer)(nil),             // 9: veclog.meta.MetadataOffer
-	(*OfferMetadataCopyResponse)(nil), // 10: veclog.meta.OfferMetadataCopyResponse
-	(*DescribeMetadataRequest)(nil),   // 11: veclog.meta.DescribeMetadataRequest
-	(*MetadataDescription)(nil),       // 12: veclog.meta.MetadataDescription
-	(*MetaMember)(nil),                // 13: veclog.meta.MetaMember
-	(*DeclareLostRequest)(nil),        // 14: veclog.meta.DeclareLostRequest
-	(*DeclareLostResponse)(nil),       // 15: veclog.meta.DeclareLostResponse
-	(*InstallMetadataRequest)(nil),    // 16: veclog.meta.InstallMetadataRequest
-	(*InstallMetadataResponse)(nil),   // 17: veclog.meta.InstallMetadataResponse
-	nil,                               // 18: veclog.meta.MemberStatus.AcknowledgedIndexesEntry
+	(*GetMemberStatusRequest)(nil),     // 0: veclog.meta.GetMemberStatusRequest
+	(*MemberStatus)(nil),               // 1: veclog.meta.MemberStatus
+	(*Lineage)(nil),                    // 2: veclog.meta.Lineage
+	(*RaftEntryID)(nil),                // 3: veclog.meta.RaftEntryID
+	(*CreateClusterRequest)(nil),       // 4: veclog.meta.CreateClusterRequest
+	(*CreateClusterResponse)(nil),      // 5: veclog.meta.CreateClusterResponse
+	(*SyncCounter)(nil),                // 6: veclog.meta.SyncCounter
+	(*MetadataCopy)(nil),               // 7: veclog.meta.MetadataCopy
+	(*MetadataEntry)(nil),              // 8: veclog.meta.MetadataEntry
+	(*MetadataOffer)(nil),              // 9: veclog.meta.MetadataOffer
+	(*OfferMetadataCopyResponse)(nil),  // 10: veclog.meta.OfferMetadataCopyResponse
+	(*AnnounceGenerationResponse)(nil), // 11: veclog.meta.AnnounceGenerationResponse
+	(*DescribeMetadataRequest)(nil),    // 12: veclog.meta.DescribeMetadataRequest
+	(*MetadataDescription)(nil),        // 13: veclog.meta.MetadataDescription
+	(*MetaMember)(nil),                 // 14: veclog.meta.MetaMember
+	(*DeclareLostRequest)(nil),         // 15: veclog.meta.DeclareLostRequest
+	(*DeclareLostResponse)(nil),        // 16: veclog.meta.DeclareLostResponse
+	(*InstallMetadataRequest)(nil),     // 17: veclog.meta.InstallMetadataRequest
+	(*InstallMetadataResponse)(nil),    // 18: veclog.meta.InstallMetadataResponse
+	nil,                                // 19: veclog.meta.MemberStatus.AcknowledgedIndexesEntry
 }
 var file_internal_cluster_rpc_metapb_membership_proto_depIdxs = []int32{
 	3,  // 0: veclog.meta.MemberStatus.last_entry:type_name -> veclog.meta.RaftEntryID
-	18, // 1: veclog.meta.MemberStatus.acknowledged_indexes:type_name -> veclog.meta.MemberStatus.AcknowledgedIndexesEntry
+	19, // 1: veclog.meta.MemberStatus.acknowledged_indexes:type_name -> veclog.meta.MemberStatus.AcknowledgedIndexesEntry
 	2,  // 2: veclog.meta.MemberStatus.lineage:type_name -> veclog.meta.Lineage
 	8,  // 3: veclog.meta.MetadataCopy.entries:type_name -> veclog.meta.MetadataEntry
 	7,  // 4: veclog.meta.MetadataOffer.copy:type_name -> veclog.meta.MetadataCopy
-	7,  // 5: veclog.meta.MetadataDescription.stored:type_name -> veclog.meta.MetadataCopy
-	13, // 6: veclog.meta.MetadataDescription.members:type_name -> veclog.meta.MetaMember
-	9,  // 7: veclog.meta.MetadataDescription.offers:type_name -> veclog.meta.MetadataOffer
-	7,  // 8: veclog.meta.MetadataDescription.offered_copies:type_name -> veclog.meta.MetadataCopy
-	8,  // 9: veclog.meta.InstallMetadataRequest.entries:type_name -> veclog.meta.MetadataEntry
-	0,  // 10: veclog.meta.Membership.GetMemberStatus:input_type -> veclog.meta.GetMemberStatusRequest
-	4,  // 11: veclog.meta.Membership.CreateCluster:input_type -> veclog.meta.CreateClusterRequest
-	6,  // 12: veclog.meta.Membership.ExchangeSyncCounter:input_type -> veclog.meta.SyncCounter
-	9,  // 13: veclog.meta.Membership.OfferMetadataCopy:input_type -> veclog.meta.MetadataOffer
-	11, // 14: veclog.meta.Membership.DescribeMetadata:input_type -> veclog.meta.DescribeMetadataRequest
-	14, // 15: veclog.meta.Membership.DeclareLost:input_type -> veclog.meta.DeclareLostRequest
-	16, // 16: veclog.meta.Membership.InstallMetadata:input_type -> veclog.meta.InstallMetadataRequest
-	1,  // 17: veclog.meta.Membership.GetMemberStatus:output_type -> veclog.meta.MemberStatus
-	5,  // 18: veclog.meta.Membership.CreateCluster:output_type -> veclog.meta.CreateClusterResponse
-	6,  // 19: veclog.meta.Membership.ExchangeSyncCounter:output_type -> veclog.meta.SyncCounter
-	10, // 20: veclog.meta.Membership.OfferMetadataCopy:output_type -> veclog.meta.OfferMetadataCopyResponse
-	12, // 21: veclog.meta.Membership.DescribeMetadata:output_type -> veclog.meta.MetadataDescription
-	15, // 22: veclog.meta.Membership.DeclareLost:output_type -> veclog.meta.DeclareLostResponse
-	17, // 23: veclog.meta.Membership.InstallMetadata:output_type -> veclog.meta.InstallMetadataResponse
-	17, // [17:24] is the sub-list for method output_type
-	10, // [10:17] is the sub-list for method input_type
-	10, // [10:10] is the sub-list for extension type_name
-	10, // [10:10] is the sub-list for extension extendee
-	0,  // [0:10] is the sub-list for field type_name
+	2,  // 5: veclog.meta.OfferMetadataCopyResponse.announced:type_name -> veclog.meta.Lineage
+	7,  // 6: veclog.meta.MetadataDescription.stored:type_name -> veclog.meta.MetadataCopy
+	14, // 7: veclog.meta.MetadataDescription.members:type_name -> veclog.meta.MetaMember
+	9,  // 8: veclog.meta.MetadataDescription.offers:type_name -> veclog.meta.MetadataOffer
+	7,  // 9: veclog.meta.MetadataDescription.offered_copies:type_name -> veclog.meta.MetadataCopy
+	8,  // 10: veclog.meta.InstallMetadataRequest.entries:type_name -> veclog.meta.MetadataEntry
+	0,  // 11: veclog.meta.Membership.GetMemberStatus:input_type -> veclog.meta.GetMemberStatusRequest
+	4,  // 12: veclog.meta.Membership.CreateCluster:input_type -> veclog.meta.CreateClusterRequest
+	6,  // 13: veclog.meta.Membership.ExchangeSyncCounter:input_type -> veclog.meta.SyncCounter
+	9,  // 14: veclog.meta.Membership.OfferMetadataCopy:input_type -> veclog.meta.MetadataOffer
+	12, // 15: veclog.meta.Membership.DescribeMetadata:input_type -> veclog.meta.DescribeMetadataRequest
+	15, // 16: veclog.meta.Membership.DeclareLost:input_type -> veclog.meta.DeclareLostRequest
+	2,  // 17: veclog.meta.Membership.AnnounceGeneration:input_type -> veclog.meta.Lineage
+	17, // 18: veclog.meta.Membership.InstallMetadata:input_type -> veclog.meta.InstallMetadataRequest
+	1,  // 19: veclog.meta.Membership.GetMemberStatus:output_type -> veclog.meta.MemberStatus
+	5,  // 20: veclog.meta.Membership.CreateCluster:output_type -> veclog.meta.CreateClusterResponse
+	6,  // 21: veclog.meta.Membership.ExchangeSyncCounter:output_type -> veclog.meta.SyncCounter
+	10, // 22: veclog.meta.Membership.OfferMetadataCopy:output_type -> veclog.meta.OfferMetadataCopyResponse
+	13, // 23: veclog.meta.Membership.DescribeMetadata:output_type -> veclog.meta.MetadataDescription
+	16, // 24: veclog.meta.Membership.DeclareLost:output_type -> veclog.meta.DeclareLostResponse
+	11, // 25: veclog.meta.Membership.AnnounceGeneration:output_type -> veclog.meta.AnnounceGenerationResponse
+	18, // 26: veclog.meta.Membership.InstallMetadata:output_type -> veclog.meta.InstallMetadataResponse
+	19, // [19:27] is the sub-list for method output_type
+	11, // [11:19] is the sub-list for method input_type
+	11, // [11:11] is the sub-list for extension type_name
+	11, // [11:11] is the sub-list for extension extendee
+	0,  // [0:11] is the sub-list for field type_name
 }
 
 func init() { file_internal_cluster_rpc_metapb_membership_proto_init() }
@@ -1222,7 +1284,7 @@ func file_internal_cluster_rpc_metapb_membership_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_cluster_rpc_metapb_membership_proto_rawDesc), len(file_internal_cluster_rpc_metapb_membership_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   19,
+			NumMessages:   20,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -25,6 +25,7 @@ const (
 	Membership_OfferMetadataCopy_FullMethodName   = "/veclog.meta.Membership/OfferMetadataCopy"
 	Membership_DescribeMetadata_FullMethodName    = "/veclog.meta.Membership/DescribeMetadata"
 	Membership_DeclareLost_FullMethodName         = "/veclog.meta.Membership/DeclareLost"
+	Membership_AnnounceGeneration_FullMethodName  = "/veclog.meta.Membership/AnnounceGeneration"
 	Membership_InstallMetadata_FullMethodName     = "/veclog.meta.Membership/InstallMetadata"
 )
 
@@ -45,6 +46,9 @@ type MembershipClient interface {
 	DescribeMetadata(ctx context.Context, in *DescribeMetadataRequest, opts ...grpc.CallOption) (*MetadataDescription, error)
 	// Ends the node's waits for the given meta nodes. It lasts a few seconds, so the caller repeats it until there is a quorum.
 	DeclareLost(ctx context.Context, in *DeclareLostRequest, opts ...grpc.CallOption) (*DeclareLostResponse, error)
+	// Makes the node give up every earlier generation, and pass that on to the log nodes that offer their copies. It fails with
+	// UNAVAILABLE while the node restarts for that. A node with a quorum refuses it.
+	AnnounceGeneration(ctx context.Context, in *Lineage, opts ...grpc.CallOption) (*AnnounceGenerationResponse, error)
 	// Restarts the node as the only member of a new etcd cluster with the given entries. A node with a quorum refuses it.
 	InstallMetadata(ctx context.Context, in *InstallMetadataRequest, opts ...grpc.CallOption) (*InstallMetadataResponse, error)
 }
@@ -117,6 +121,16 @@ func (c *membershipClient) DeclareLost(ctx context.Context, in *DeclareLostReque
 	return out, nil
 }
 
+func (c *membershipClient) AnnounceGeneration(ctx context.Context, in *Lineage, opts ...grpc.CallOption) (*AnnounceGenerationResponse, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(AnnounceGenerationResponse)
+	err := c.cc.Invoke(ctx, Membership_AnnounceGeneration_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
 func (c *membershipClient) InstallMetadata(ctx context.Context, in *InstallMetadataRequest, opts ...grpc.CallOption) (*InstallMetadataResponse, error) {
 	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
 	out := new(InstallMetadataResponse)
@@ -144,6 +158,9 @@ type MembershipServer interface {
 	DescribeMetadata(context.Context, *DescribeMetadataRequest) (*MetadataDescription, error)
 	// Ends the node's waits for the given meta nodes. It lasts a few seconds, so the caller repeats it until there is a quorum.
 	DeclareLost(context.Context, *DeclareLostRequest) (*DeclareLostResponse, error)
+	// Makes the node give up every earlier generation, and pass that on to the log nodes that offer their copies. It fails with
+	// UNAVAILABLE while the node restarts for that. A node with a quorum refuses it.
+	AnnounceGeneration(context.Context, *Lineage) (*AnnounceGenerationResponse, error)
 	// Restarts the node as the only member of a new etcd cluster with the given entries. A node with a quorum refuses it.
 	InstallMetadata(context.Context, *InstallMetadataRequest) (*InstallMetadataResponse, error)
 	mustEmbedUnimplementedMembershipServer()
@@ -173,6 +190,9 @@ func (UnimplementedMembershipServer) DescribeMetadata(context.Context, *Describe
 }
 func (UnimplementedMembershipServer) DeclareLost(context.Context, *DeclareLostRequest) (*DeclareLostResponse, error) {
 	return nil, status.Error(codes.Unimplemented, "method DeclareLost not implemented")
+}
+func (UnimplementedMembershipServer) AnnounceGeneration(context.Context, *Lineage) (*AnnounceGenerationResponse, error) {
+	return nil, status.Error(codes.Unimplemented, "method AnnounceGeneration not implemented")
 }
 func (UnimplementedMembershipServer) InstallMetadata(context.Context, *InstallMetadataRequest) (*InstallMetadataResponse, error) {
 	return nil, status.Error(codes.Unimplemented, "method InstallMetadata not implemented")
@@ -306,6 +326,24 @@ func _Membership_DeclareLost_Handler(srv interface{}, ctx context.Context, dec f
 	return interceptor(ctx, in, info, handler)
 }
 
+func _Membership_AnnounceGeneration_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(Lineage)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(MembershipServer).AnnounceGeneration(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Membership_AnnounceGeneration_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(MembershipServer).AnnounceGeneration(ctx, req.(*Lineage))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
 func _Membership_InstallMetadata_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
 	in := new(InstallMetadataRequest)
 	if err := dec(in); err != nil {
@@ -354,6 +392,10 @@ var Membership_ServiceDesc = grpc.ServiceDesc{
 		{
 			MethodName: "DeclareLost",
 			Handler:    _Membership_DeclareLost_Handler,
+		},
+		{
+			MethodName: "AnnounceGeneration",
+			Handler:    _Membership_AnnounceGeneration_Handler,
 		},
 		{
 			MethodName: "InstallMetadata",

@@ -21,6 +21,96 @@ const (
 	_ = protoimpl.EnforceVersion(protoimpl.MaxVersion - 20)
 )
 
+type GetGenerationRequest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Makes the node ask the log nodes, for a caller that reaches none of them.
+	AsksLogNodes  bool `protobuf:"varint,1,opt,name=asks_log_nodes,json=asksLogNodes,proto3" json:"asks_log_nodes,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *GetGenerationRequest) Reset() {
+	*x = GetGenerationRequest{}
+	mi := &file_internal_cluster_rpc_nodepb_node_proto_msgTypes[0]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *GetGenerationRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*GetGenerationRequest) ProtoMessage() {}
+
+func (x *GetGenerationRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_cluster_rpc_nodepb_node_proto_msgTypes[0]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use GetGenerationRequest.ProtoReflect.Descriptor instead.
+func (*GetGenerationRequest) Descriptor() ([]byte, []int) {
+	return file_internal_cluster_rpc_nodepb_node_proto_rawDescGZIP(), []int{0}
+}
+
+func (x *GetGenerationRequest) GetAsksLogNodes() bool {
+	if x != nil {
+		return x.AsksLogNodes
+	}
+	return false
+}
+
+type GetGenerationResponse struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The latest generation of the metadata that the node has used, or that a rebuild has announced to it.
+	Generation    int64 `protobuf:"varint,1,opt,name=generation,proto3" json:"generation,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *GetGenerationResponse) Reset() {
+	*x = GetGenerationResponse{}
+	mi := &file_internal_cluster_rpc_nodepb_node_proto_msgTypes[1]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *GetGenerationResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*GetGenerationResponse) ProtoMessage() {}
+
+func (x *GetGenerationResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_cluster_rpc_nodepb_node_proto_msgTypes[1]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use GetGenerationResponse.ProtoReflect.Descriptor instead.
+func (*GetGenerationResponse) Descriptor() ([]byte, []int) {
+	return file_internal_cluster_rpc_nodepb_node_proto_rawDescGZIP(), []int{1}
+}
+
+func (x *GetGenerationResponse) GetGeneration() int64 {
+	if x != nil {
+		return x.Generation
+	}
+	return 0
+}
+
 type GetAliasesRevisionRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	unknownFields protoimpl.UnknownFields
@@ -29,7 +119,7 @@ type GetAliasesRevisionRequest struct {
 
 func (x *GetAliasesRevisionRequest) Reset() {
 	*x = GetAliasesRevisionRequest{}
-	mi := &file_internal_cluster_rpc_nodepb_node_proto_msgTypes[0]
+	mi := &file_internal_cluster_rpc_nodepb_node_proto_msgTypes[2]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -41,7 +131,7 @@ func (x *GetAliasesRevisionRequest) String() string {
 func (*GetAliasesRevisionRequest) ProtoMessage() {}
 
 func (x *GetAliasesRevisionRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_rpc_nodepb_node_proto_msgTypes[0]
+	mi := &file_internal_cluster_rpc_nodepb_node_proto_msgTypes[2]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -54,7 +144,7 @@ func (x *GetAliasesRevisionRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetAliasesRevisionRequest.ProtoReflect.Descriptor instead.
 func (*GetAliasesRevisionRequest) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_rpc_nodepb_node_proto_rawDescGZIP(), []int{0}
+	return file_internal_cluster_rpc_nodepb_node_proto_rawDescGZIP(), []int{2}
 }
 
 type GetAliasesRevisionResponse struct {
@@ -67,7 +157,7 @@ type GetAliasesRevisionResponse struct {
 
 func (x *GetAliasesRevisionResponse) Reset() {
 	*x = GetAliasesRevisionResponse{}
-	mi := &file_internal_cluster_rpc_nodepb_node_proto_msgTypes[1]
+	mi := &file_internal_cluster_rpc_nodepb_node_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -79,7 +169,7 @@ func (x *GetAliasesRevisionResponse) String() string {
 func (*GetAliasesRevisionResponse) ProtoMessage() {}
 
 func (x *GetAliasesRevisionResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_rpc_nodepb_node_proto_msgTypes[1]
+	mi := &file_internal_cluster_rpc_nodepb_node_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -92,7 +182,7 @@ func (x *GetAliasesRevisionResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetAliasesRevisionResponse.ProtoReflect.Descriptor instead.
 func (*GetAliasesRevisionResponse) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_rpc_nodepb_node_proto_rawDescGZIP(), []int{1}
+	return file_internal_cluster_rpc_nodepb_node_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *GetAliasesRevisionResponse) GetRevision() int64 {
@@ -111,7 +201,7 @@ type GetMetricsRequest struct {
 
 func (x *GetMetricsRequest) Reset() {
 	*x = GetMetricsRequest{}
-	mi := &file_internal_cluster_rpc_nodepb_node_proto_msgTypes[2]
+	mi := &file_internal_cluster_rpc_nodepb_node_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -123,7 +213,7 @@ func (x *GetMetricsRequest) String() string {
 func (*GetMetricsRequest) ProtoMessage() {}
 
 func (x *GetMetricsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_rpc_nodepb_node_proto_msgTypes[2]
+	mi := &file_internal_cluster_rpc_nodepb_node_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -136,7 +226,7 @@ func (x *GetMetricsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetMetricsRequest.ProtoReflect.Descriptor instead.
 func (*GetMetricsRequest) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_rpc_nodepb_node_proto_rawDescGZIP(), []int{2}
+	return file_internal_cluster_rpc_nodepb_node_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *GetMetricsRequest) GetFamilyNames() []string {
@@ -158,7 +248,7 @@ type GetMetricsResponse struct {
 
 func (x *GetMetricsResponse) Reset() {
 	*x = GetMetricsResponse{}
-	mi := &file_internal_cluster_rpc_nodepb_node_proto_msgTypes[3]
+	mi := &file_internal_cluster_rpc_nodepb_node_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -170,7 +260,7 @@ func (x *GetMetricsResponse) String() string {
 func (*GetMetricsResponse) ProtoMessage() {}
 
 func (x *GetMetricsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_rpc_nodepb_node_proto_msgTypes[3]
+	mi := &file_internal_cluster_rpc_nodepb_node_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -183,7 +273,7 @@ func (x *GetMetricsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetMetricsResponse.ProtoReflect.Descriptor instead.
 func (*GetMetricsResponse) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_rpc_nodepb_node_proto_rawDescGZIP(), []int{3}
+	return file_internal_cluster_rpc_nodepb_node_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *GetMetricsResponse) GetFamilies() [][]byte {
@@ -208,7 +298,7 @@ type GetHealthRequest struct {
 
 func (x *GetHealthRequest) Reset() {
 	*x = GetHealthRequest{}
-	mi := &file_internal_cluster_rpc_nodepb_node_proto_msgTypes[4]
+	mi := &file_internal_cluster_rpc_nodepb_node_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -220,7 +310,7 @@ func (x *GetHealthRequest) String() string {
 func (*GetHealthRequest) ProtoMessage() {}
 
 func (x *GetHealthRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_rpc_nodepb_node_proto_msgTypes[4]
+	mi := &file_internal_cluster_rpc_nodepb_node_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -233,7 +323,7 @@ func (x *GetHealthRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetHealthRequest.ProtoReflect.Descriptor instead.
 func (*GetHealthRequest) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_rpc_nodepb_node_proto_rawDescGZIP(), []int{4}
+	return file_internal_cluster_rpc_nodepb_node_proto_rawDescGZIP(), []int{6}
 }
 
 // NodeHealth is what a node observes. The zero value reports nothing wrong.
@@ -276,7 +366,7 @@ type NodeHealth struct {
 
 func (x *NodeHealth) Reset() {
 	*x = NodeHealth{}
-	mi := &file_internal_cluster_rpc_nodepb_node_proto_msgTypes[5]
+	mi := &file_internal_cluster_rpc_nodepb_node_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -288,7 +378,7 @@ func (x *NodeHealth) String() string {
 func (*NodeHealth) ProtoMessage() {}
 
 func (x *NodeHealth) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_rpc_nodepb_node_proto_msgTypes[5]
+	mi := &file_internal_cluster_rpc_nodepb_node_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -301,7 +391,7 @@ func (x *NodeHealth) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NodeHealth.ProtoReflect.Descriptor instead.
 func (*NodeHealth) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_rpc_nodepb_node_proto_rawDescGZIP(), []int{5}
+	return file_internal_cluster_rpc_nodepb_node_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *NodeHealth) GetIsUnready() bool {
@@ -426,7 +516,7 @@ type ShardID struct {
 
 func (x *ShardID) Reset() {
 	*x = ShardID{}
-	mi := &file_internal_cluster_rpc_nodepb_node_proto_msgTypes[6]
+	mi := &file_internal_cluster_rpc_nodepb_node_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -438,7 +528,7 @@ func (x *ShardID) String() string {
 func (*ShardID) ProtoMessage() {}
 
 func (x *ShardID) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_rpc_nodepb_node_proto_msgTypes[6]
+	mi := &file_internal_cluster_rpc_nodepb_node_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -451,7 +541,7 @@ func (x *ShardID) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ShardID.ProtoReflect.Descriptor instead.
 func (*ShardID) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_rpc_nodepb_node_proto_rawDescGZIP(), []int{6}
+	return file_internal_cluster_rpc_nodepb_node_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *ShardID) GetCollectionId() uint64 {
@@ -479,7 +569,7 @@ type ProbeResult struct {
 
 func (x *ProbeResult) Reset() {
 	*x = ProbeResult{}
-	mi := &file_internal_cluster_rpc_nodepb_node_proto_msgTypes[7]
+	mi := &file_internal_cluster_rpc_nodepb_node_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -491,7 +581,7 @@ func (x *ProbeResult) String() string {
 func (*ProbeResult) ProtoMessage() {}
 
 func (x *ProbeResult) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_rpc_nodepb_node_proto_msgTypes[7]
+	mi := &file_internal_cluster_rpc_nodepb_node_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -504,7 +594,7 @@ func (x *ProbeResult) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ProbeResult.ProtoReflect.Descriptor instead.
 func (*ProbeResult) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_rpc_nodepb_node_proto_rawDescGZIP(), []int{7}
+	return file_internal_cluster_rpc_nodepb_node_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *ProbeResult) GetDurationNs() int64 {
@@ -534,7 +624,7 @@ type Outcomes struct {
 
 func (x *Outcomes) Reset() {
 	*x = Outcomes{}
-	mi := &file_internal_cluster_rpc_nodepb_node_proto_msgTypes[8]
+	mi := &file_internal_cluster_rpc_nodepb_node_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -546,7 +636,7 @@ func (x *Outcomes) String() string {
 func (*Outcomes) ProtoMessage() {}
 
 func (x *Outcomes) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_rpc_nodepb_node_proto_msgTypes[8]
+	mi := &file_internal_cluster_rpc_nodepb_node_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -559,7 +649,7 @@ func (x *Outcomes) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Outcomes.ProtoReflect.Descriptor instead.
 func (*Outcomes) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_rpc_nodepb_node_proto_rawDescGZIP(), []int{8}
+	return file_internal_cluster_rpc_nodepb_node_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *Outcomes) GetOperation() string {
@@ -602,7 +692,7 @@ type LogGroupHealth struct {
 
 func (x *LogGroupHealth) Reset() {
 	*x = LogGroupHealth{}
-	mi := &file_internal_cluster_rpc_nodepb_node_proto_msgTypes[9]
+	mi := &file_internal_cluster_rpc_nodepb_node_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -614,7 +704,7 @@ func (x *LogGroupHealth) String() string {
 func (*LogGroupHealth) ProtoMessage() {}
 
 func (x *LogGroupHealth) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_rpc_nodepb_node_proto_msgTypes[9]
+	mi := &file_internal_cluster_rpc_nodepb_node_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -627,7 +717,7 @@ func (x *LogGroupHealth) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LogGroupHealth.ProtoReflect.Descriptor instead.
 func (*LogGroupHealth) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_rpc_nodepb_node_proto_rawDescGZIP(), []int{9}
+	return file_internal_cluster_rpc_nodepb_node_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *LogGroupHealth) GetCollectionId() uint64 {
@@ -665,7 +755,7 @@ type LogShardHealth struct {
 
 func (x *LogShardHealth) Reset() {
 	*x = LogShardHealth{}
-	mi := &file_internal_cluster_rpc_nodepb_node_proto_msgTypes[10]
+	mi := &file_internal_cluster_rpc_nodepb_node_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -677,7 +767,7 @@ func (x *LogShardHealth) String() string {
 func (*LogShardHealth) ProtoMessage() {}
 
 func (x *LogShardHealth) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_rpc_nodepb_node_proto_msgTypes[10]
+	mi := &file_internal_cluster_rpc_nodepb_node_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -690,7 +780,7 @@ func (x *LogShardHealth) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LogShardHealth.ProtoReflect.Descriptor instead.
 func (*LogShardHealth) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_rpc_nodepb_node_proto_rawDescGZIP(), []int{10}
+	return file_internal_cluster_rpc_nodepb_node_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *LogShardHealth) GetShard() uint32 {
@@ -731,7 +821,7 @@ type CheckAddressRequest struct {
 
 func (x *CheckAddressRequest) Reset() {
 	*x = CheckAddressRequest{}
-	mi := &file_internal_cluster_rpc_nodepb_node_proto_msgTypes[11]
+	mi := &file_internal_cluster_rpc_nodepb_node_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -743,7 +833,7 @@ func (x *CheckAddressRequest) String() string {
 func (*CheckAddressRequest) ProtoMessage() {}
 
 func (x *CheckAddressRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_rpc_nodepb_node_proto_msgTypes[11]
+	mi := &file_internal_cluster_rpc_nodepb_node_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -756,7 +846,7 @@ func (x *CheckAddressRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CheckAddressRequest.ProtoReflect.Descriptor instead.
 func (*CheckAddressRequest) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_rpc_nodepb_node_proto_rawDescGZIP(), []int{11}
+	return file_internal_cluster_rpc_nodepb_node_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *CheckAddressRequest) GetNodeName() string {
@@ -782,7 +872,7 @@ type CheckAddressResponse struct {
 
 func (x *CheckAddressResponse) Reset() {
 	*x = CheckAddressResponse{}
-	mi := &file_internal_cluster_rpc_nodepb_node_proto_msgTypes[12]
+	mi := &file_internal_cluster_rpc_nodepb_node_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -794,7 +884,7 @@ func (x *CheckAddressResponse) String() string {
 func (*CheckAddressResponse) ProtoMessage() {}
 
 func (x *CheckAddressResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_rpc_nodepb_node_proto_msgTypes[12]
+	mi := &file_internal_cluster_rpc_nodepb_node_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -807,7 +897,7 @@ func (x *CheckAddressResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CheckAddressResponse.ProtoReflect.Descriptor instead.
 func (*CheckAddressResponse) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_rpc_nodepb_node_proto_rawDescGZIP(), []int{12}
+	return file_internal_cluster_rpc_nodepb_node_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *CheckAddressResponse) GetIsReachable() bool {
@@ -821,7 +911,13 @@ var File_internal_cluster_rpc_nodepb_node_proto protoreflect.FileDescriptor
 
 const file_internal_cluster_rpc_nodepb_node_proto_rawDesc = "" +
 	"\n" +
-	"&internal/cluster/rpc/nodepb/node.proto\x12\vveclog.node\"\x1b\n" +
+	"&internal/cluster/rpc/nodepb/node.proto\x12\vveclog.node\"<\n" +
+	"\x14GetGenerationRequest\x12$\n" +
+	"\x0easks_log_nodes\x18\x01 \x01(\bR\fasksLogNodes\"7\n" +
+	"\x15GetGenerationResponse\x12\x1e\n" +
+	"\n" +
+	"generation\x18\x01 \x01(\x03R\n" +
+	"generation\"\x1b\n" +
 	"\x19GetAliasesRevisionRequest\"8\n" +
 	"\x1aGetAliasesRevisionResponse\x12\x1a\n" +
 	"\brevision\x18\x01 \x01(\x03R\brevision\"6\n" +
@@ -878,13 +974,14 @@ const file_internal_cluster_rpc_nodepb_node_proto_rawDesc = "" +
 	"\tnode_name\x18\x01 \x01(\tR\bnodeName\x12\x18\n" +
 	"\aaddress\x18\x02 \x01(\tR\aaddress\"9\n" +
 	"\x14CheckAddressResponse\x12!\n" +
-	"\fis_reachable\x18\x01 \x01(\bR\visReachable2\xd9\x02\n" +
+	"\fis_reachable\x18\x01 \x01(\bR\visReachable2\xb1\x03\n" +
 	"\aMonitor\x12M\n" +
 	"\n" +
 	"GetMetrics\x12\x1e.veclog.node.GetMetricsRequest\x1a\x1f.veclog.node.GetMetricsResponse\x12C\n" +
 	"\tGetHealth\x12\x1d.veclog.node.GetHealthRequest\x1a\x17.veclog.node.NodeHealth\x12S\n" +
 	"\fCheckAddress\x12 .veclog.node.CheckAddressRequest\x1a!.veclog.node.CheckAddressResponse\x12e\n" +
-	"\x12GetAliasesRevision\x12&.veclog.node.GetAliasesRevisionRequest\x1a'.veclog.node.GetAliasesRevisionResponseB@Z>github.com/gunnarsen-visual/veclog/internal/cluster/rpc/nodepbb\x06proto3"
+	"\x12GetAliasesRevision\x12&.veclog.node.GetAliasesRevisionRequest\x1a'.veclog.node.GetAliasesRevisionResponse\x12V\n" +
+	"\rGetGeneration\x12!.veclog.node.GetGenerationRequest\x1a\".veclog.node.GetGenerationResponseB@Z>github.com/gunnarsen-visual/veclog/internal/cluster/rpc/nodepbb\x06proto3"
 
 var (
 	file_internal_cluster_rpc_nodepb_node_proto_rawDescOnce sync.Once
@@ -898,39 +995,43 @@ func file_internal_cluster_rpc_nodepb_node_proto_rawDescGZIP() []byte {
 	return file_internal_cluster_rpc_nodepb_node_proto_rawDescData
 }
 
-var file_internal_cluster_rpc_nodepb_node_proto_msgTypes = make([]protoimpl.MessageInfo, 13)
+var file_internal_cluster_rpc_nodepb_node_proto_msgTypes = make([]protoimpl.MessageInfo, 15)
 var file_internal_cluster_rpc_nodepb_node_proto_goTypes = []any{
-	(*GetAliasesRevisionRequest)(nil),  // 0: veclog.node.GetAliasesRevisionRequest
-	(*GetAliasesRevisionResponse)(nil), // 1: veclog.node.GetAliasesRevisionResponse
-	(*GetMetricsRequest)(nil),          // 2: veclog.node.GetMetricsRequest
-	(*GetMetricsResponse)(nil),         // 3: veclog.node.GetMetricsResponse
-	(*GetHealthRequest)(nil),           // 4: veclog.node.GetHealthRequest
-	(*NodeHealth)(nil),                 // 5: veclog.node.NodeHealth
-	(*ShardID)(nil),                    // 6: veclog.node.ShardID
-	(*ProbeResult)(nil),                // 7: veclog.node.ProbeResult
-	(*Outcomes)(nil),                   // 8: veclog.node.Outcomes
-	(*LogGroupHealth)(nil),             // 9: veclog.node.LogGroupHealth
-	(*LogShardHealth)(nil),             // 10: veclog.node.LogShardHealth
-	(*CheckAddressRequest)(nil),        // 11: veclog.node.CheckAddressRequest
-	(*CheckAddressResponse)(nil),       // 12: veclog.node.CheckAddressResponse
+	(*GetGenerationRequest)(nil),       // 0: veclog.node.GetGenerationRequest
+	(*GetGenerationResponse)(nil),      // 1: veclog.node.GetGenerationResponse
+	(*GetAliasesRevisionRequest)(nil),  // 2: veclog.node.GetAliasesRevisionRequest
+	(*GetAliasesRevisionResponse)(nil), // 3: veclog.node.GetAliasesRevisionResponse
+	(*GetMetricsRequest)(nil),          // 4: veclog.node.GetMetricsRequest
+	(*GetMetricsResponse)(nil),         // 5: veclog.node.GetMetricsResponse
+	(*GetHealthRequest)(nil),           // 6: veclog.node.GetHealthRequest
+	(*NodeHealth)(nil),                 // 7: veclog.node.NodeHealth
+	(*ShardID)(nil),                    // 8: veclog.node.ShardID
+	(*ProbeResult)(nil),                // 9: veclog.node.ProbeResult
+	(*Outcomes)(nil),                   // 10: veclog.node.Outcomes
+	(*LogGroupHealth)(nil),             // 11: veclog.node.LogGroupHealth
+	(*LogShardHealth)(nil),             // 12: veclog.node.LogShardHealth
+	(*CheckAddressRequest)(nil),        // 13: veclog.node.CheckAddressRequest
+	(*CheckAddressResponse)(nil),       // 14: veclog.node.CheckAddressResponse
 }
 var file_internal_cluster_rpc_nodepb_node_proto_depIdxs = []int32{
-	7,  // 0: veclog.node.NodeHealth.disk:type_name -> veclog.node.ProbeResult
-	7,  // 1: veclog.node.NodeHealth.object_store:type_name -> veclog.node.ProbeResult
-	8,  // 2: veclog.node.NodeHealth.outcomes:type_name -> veclog.node.Outcomes
-	9,  // 3: veclog.node.NodeHealth.log_groups:type_name -> veclog.node.LogGroupHealth
-	6,  // 4: veclog.node.NodeHealth.new_flush_shards:type_name -> veclog.node.ShardID
-	10, // 5: veclog.node.LogGroupHealth.shards:type_name -> veclog.node.LogShardHealth
-	2,  // 6: veclog.node.Monitor.GetMetrics:input_type -> veclog.node.GetMetricsRequest
-	4,  // 7: veclog.node.Monitor.GetHealth:input_type -> veclog.node.GetHealthRequest
-	11, // 8: veclog.node.Monitor.CheckAddress:input_type -> veclog.node.CheckAddressRequest
-	0,  // 9: veclog.node.Monitor.GetAliasesRevision:input_type -> veclog.node.GetAliasesRevisionRequest
-	3,  // 10: veclog.node.Monitor.GetMetrics:output_type -> veclog.node.GetMetricsResponse
-	5,  // 11: veclog.node.Monitor.GetHealth:output_type -> veclog.node.NodeHealth
-	12, // 12: veclog.node.Monitor.CheckAddress:output_type -> veclog.node.CheckAddressResponse
-	1,  // 13: veclog.node.Monitor.GetAliasesRevision:output_type -> veclog.node.GetAliasesRevisionResponse
-	10, // [10:14] is the sub-list for method output_type
-	6,  // [6:10] is the sub-list for method input_type
+	9,  // 0: veclog.node.NodeHealth.disk:type_name -> veclog.node.ProbeResult
+	9,  // 1: veclog.node.NodeHealth.object_store:type_name -> veclog.node.ProbeResult
+	10, // 2: veclog.node.NodeHealth.outcomes:type_name -> veclog.node.Outcomes
+	11, // 3: veclog.node.NodeHealth.log_groups:type_name -> veclog.node.LogGroupHealth
+	8,  // 4: veclog.node.NodeHealth.new_flush_shards:type_name -> veclog.node.ShardID
+	12, // 5: veclog.node.LogGroupHealth.shards:type_name -> veclog.node.LogShardHealth
+	4,  // 6: veclog.node.Monitor.GetMetrics:input_type -> veclog.node.GetMetricsRequest
+	6,  // 7: veclog.node.Monitor.GetHealth:input_type -> veclog.node.GetHealthRequest
+	13, // 8: veclog.node.Monitor.CheckAddress:input_type -> veclog.node.CheckAddressRequest
+	2,  // 9: veclog.node.Monitor.GetAliasesRevision:input_type -> veclog.node.GetAliasesRevisionRequest
+	0,  // 10: veclog.node.Monitor.GetGeneration:input_type -> veclog.node.GetGenerationRequest
+	5,  // 11: veclog.node.Monitor.GetMetrics:output_type -> veclog.node.GetMetricsResponse
+	7,  // 12: veclog.node.Monitor.GetHealth:output_type -> veclog.node.NodeHealth
+	14, // 13: veclog.node.Monitor.CheckAddress:output_type -> veclog.node.CheckAddressResponse
+	3,  // 14: veclog.node.Monitor.GetAliasesRevision:output_type -> veclog.node.GetAliasesRevisionResponse
+	1,  // 15: veclog.node.Monitor.GetGeneration:output_type -> veclog.node.GetGenerationResponse
+	11, // [11:16] is the sub-list for method output_type
+	6,  // [6:11] is the sub-list for method input_type
 	6,  // [6:6] is the sub-list for extension type_name
 	6,  // [6:6] is the sub-list for extension extendee
 	0,  // [0:6] is the sub-list for field type_name
@@ -947,7 +1048,7 @@ func file_internal_cluster_rpc_nodepb_node_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_cluster_rpc_nodepb_node_proto_rawDesc), len(file_internal_cluster_rpc_nodepb_node_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   13,
+			NumMessages:   15,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -23,6 +23,7 @@ const (
 	Monitor_GetHealth_FullMethodName          = "/veclog.node.Monitor/GetHealth"
 	Monitor_CheckAddress_FullMethodName       = "/veclog.node.Monitor/CheckAddress"
 	Monitor_GetAliasesRevision_FullMethodName = "/veclog.node.Monitor/GetAliasesRevision"
+	Monitor_GetGeneration_FullMethodName      = "/veclog.node.Monitor/GetGeneration"
 )
 
 // MonitorClient is the client API for Monitor service.
@@ -38,6 +39,8 @@ type MonitorClient interface {
 	CheckAddress(ctx context.Context, in *CheckAddressRequest, opts ...grpc.CallOption) (*CheckAddressResponse, error)
 	// GetAliasesRevision answers from the node's cache.
 	GetAliasesRevision(ctx context.Context, in *GetAliasesRevisionRequest, opts ...grpc.CallOption) (*GetAliasesRevisionResponse, error)
+	// Builds below feature version 5 lack GetGeneration, and take part in no rebuild.
+	GetGeneration(ctx context.Context, in *GetGenerationRequest, opts ...grpc.CallOption) (*GetGenerationResponse, error)
 }
 
 type monitorClient struct {
@@ -88,6 +91,16 @@ func (c *monitorClient) GetAliasesRevision(ctx context.Context, in *GetAliasesRe
 	return out, nil
 }
 
+func (c *monitorClient) GetGeneration(ctx context.Context, in *GetGenerationRequest, opts ...grpc.CallOption) (*GetGenerationResponse, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(GetGenerationResponse)
+	err := c.cc.Invoke(ctx, Monitor_GetGeneration_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
 // MonitorServer is the server API for Monitor service.
 // All implementations must embed UnimplementedMonitorServer
 // for forward compatibility.
@@ -101,6 +114,8 @@ type MonitorServer interface {
 	CheckAddress(context.Context, *CheckAddressRequest) (*CheckAddressResponse, error)
 	// GetAliasesRevision answers from the node's cache.
 	GetAliasesRevision(context.Context, *GetAliasesRevisionRequest) (*GetAliasesRevisionResponse, error)
+	// Builds below feature version 5 lack GetGeneration, and take part in no rebuild.
+	GetGeneration(context.Context, *GetGenerationRequest) (*GetGenerationResponse, error)
 	mustEmbedUnimplementedMonitorServer()
 }
 
@@ -122,6 +137,9 @@ func (UnimplementedMonitorServer) CheckAddress(context.Context, *CheckAddressReq
 }
 func (UnimplementedMonitorServer) GetAliasesRevision(context.Context, *GetAliasesRevisionRequest) (*GetAliasesRevisionResponse, error) {
 	return nil, status.Error(codes.Unimplemented, "method GetAliasesRevision not implemented")
+}
+func (UnimplementedMonitorServer) GetGeneration(context.Context, *GetGenerationRequest) (*GetGenerationResponse, error) {
+	return nil, status.Error(codes.Unimplemented, "method GetGeneration not implemented")
 }
 func (UnimplementedMonitorServer) mustEmbedUnimplementedMonitorServer() {}
 func (UnimplementedMonitorServer) testEmbeddedByValue()                 {}
@@ -216,6 +234,24 @@ func _Monitor_GetAliasesRevision_Handler(srv interface{}, ctx context.Context, d
 	return interceptor(ctx, in, info, handler)
 }
 
+func _Monitor_GetGeneration_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(GetGenerationRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(MonitorServer).GetGeneration(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Monitor_GetGeneration_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(MonitorServer).GetGeneration(ctx, req.(*GetGenerationRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
 // Monitor_ServiceDesc is the grpc.ServiceDesc for Monitor service.
 // It's only intended for direct use with grpc.RegisterService,
 // and not to be introspected or modified (even as a copy)
@@ -238,6 +274,10 @@ var Monitor_ServiceDesc = grpc.ServiceDesc{
 		{
 			MethodName: "GetAliasesRevision",
 			Handler:    _Monitor_GetAliasesRevision_Handler,
+		},
+		{
+			MethodName: "GetGeneration",
+			Handler:    _Monitor_GetGeneration_Handler,
 		},
 	},
 	Streams:  []grpc.StreamDesc{},
