@@ -78,6 +78,8 @@ Both had one cause. Nothing that the former quorum needs had to hear of the rebu
 | Every node stores the generation | Rejected on paper. It does not cover a new gateway, or one that was stopped during the rebuild |
 | Flush nodes ask the object store | Not built. It would protect the segments from a named log node too, but is a second rule, and gateways have no access to the store |
 
+A flush node that started beside a former quorum used to exit, which a test of the full suite hit just before that quorum ended. It now waits if the store has a later generation.
+
 **Cost.** A gateway that starts or sees a meta failover while all log nodes are down cannot describe or change collections. An interrupted rebuild must be repeated, even if the lost nodes return.
 
 ### What no protocol can prevent

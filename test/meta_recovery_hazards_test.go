@@ -2,6 +2,8 @@ package test
 
 import (
 	"context"
+	"os"
+	"path/filepath"
 	"strings"
 	"testing"
 
@@ -325,12 +327,37 @@ func TestFlushNodesRefuseManifestsThatAFalseDeclarationHasOutdated(t *testing.T)
 	cluster.verifyAllRows(unflushed)
 }
 
+// Without a rebuild, no later meta nodes exist for which it could wait.
+func TestFlushNodeExitsBesideTheOldDiskOfTheOnlyMetaNode(t *testing.T) {
+	t.Parallel()
+	cluster := metaCluster{harness.StartCluster(t, devcluster.Config{MetaNodeCount: 1}), t}
+	directory, oldCopy := cluster.getEtcdDirectory("meta-0"), filepath.Join(cluster.DataDirectory, "old-copy")
+	cluster.StopNodes("meta")
+	require.NoError(t, os.CopyFS(oldCopy, os.DirFS(directory)))
+	cluster.StartNodes("meta")
+	// The restart on the old disk takes a few revisions itself.
+	for range 100 {
+		cluster.runOperation("meta-0", clientv3.OpPut(probeKey, intactValue))
+	}
+	cluster.createUnflushedCollection("flushed").Flush()
+	cluster.KillNodes()
+	require.NoError(t, os.RemoveAll(directory))
+	require.NoError(t, os.Rename(oldCopy, directory))
+
+	cluster.StartNodes("meta")
+	cluster.launchNodes("flush-0")
+	cluster.WaitForCrash("flush-0")
+	cluster.waitForLogMessage("flush-0", "so the meta nodes are outdated")
+}
+
 // startFormerMetaNodesAlone stops every node after a recovery and a creation, and starts the two former meta nodes.
 func startFormerMetaNodesAlone(t *testing.T) (_ metaCluster, created *harness.Collection) {
 	cluster := metaCluster{harness.StartCluster(t, devcluster.Config{}), t}
 	cluster.stopFirstMetaNode()
 	cluster.recoverOnFirstMetaNode()
 	created = cluster.createUnflushedCollection("created")
+	// The object store then has a catalog of the new generation.
+	cluster.createUnflushedCollection("flushed").Flush()
 	cluster.KillNodes()
 	cluster.StartNodes("meta-1", "meta-2")
 	return cluster, created
@@ -352,10 +379,12 @@ func TestGatewayUsesNoQuorumOfFormerMetaNodes(t *testing.T) {
 	cluster, created := startFormerMetaNodesAlone(t)
 	cluster.launchNodes("gateway-0")
 	cluster.requireUnconfirmedCatalog("created")
+	cluster.launchNodes("flush-0", "flush-1")
+	cluster.waitForLogMessage("flush-0", "waiting for those of a rebuild")
 
 	cluster.launchNodes("meta-0")
 	cluster.waitUntilFormerMetaNodesAreSuperseded()
-	cluster.StartNodes("log", "query", "flush")
+	cluster.StartNodes("log", "query")
 	cluster.waitForRecoveredNodes()
 	created.VerifyHistory()
 }

@@ -193,7 +193,6 @@ func TestMetadataIsRecoveredFromALaggingMetaDisk(t *testing.T) {
 	cluster.KillNodes("flush-0", "log-1")
 	cluster.StartNodes("meta-1", "meta-2")
 	cluster.launchNodes("flush-0")
-	cluster.WaitForCrash("flush-0")
 	cluster.waitForLogMessage("flush-0", "the meta nodes are outdated")
 	cluster.waitForLogMessage("gateway-0", "ignoring outdated metadata")
 	cluster.launchNodes("log-1")
@@ -203,7 +202,6 @@ func TestMetadataIsRecoveredFromALaggingMetaDisk(t *testing.T) {
 		list, err := cluster.connectEtcd("meta-0").MemberList(newExpiringContext(t))
 		return err == nil && len(list.Members) == 3
 	})
-	cluster.StartNodes("flush-0")
 	cluster.waitForRecoveredNodes()
 	cluster.KillNodes("meta-0")
 	cluster.verifyAllRows(unflushed)

@@ -15,18 +15,26 @@ import (
 const manifestCheckConcurrency = 64
 
 // checkMetadataIsCurrent refuses meta nodes that are behind the store, such as the former members of a recovered cluster.
-// By their manifests, this node would delete segments that the current ones name.
+// By their manifests, this node would delete segments that the current ones name. The error is retryable for former members,
+// because they rejoin the later generation, at which this node restarts.
 func (n *flushNode) checkMetadataIsCurrent(ctx context.Context) error {
 	revisions, err := bucket.ListCatalogs(ctx, n.environment.Store)
 	if err != nil || len(revisions) == 0 {
 		return err
 	}
 	state, err := n.runtime.Catalog.Sync(ctx)
-	if storeRevision := revisions[len(revisions)-1]; err == nil && storeRevision > state.Revision {
-		return fmt.Errorf("%w: it has the catalog of revision %d, so the meta nodes are outdated at revision %d; if their current disks are lost, run `veclog declare-lost`",
-			bucket.ErrUnusable, storeRevision, state.Revision)
+	storeRevision := revisions[len(revisions)-1]
+	if err != nil || storeRevision <= state.Revision {
+		return err
 	}
-	return err
+	reservedGeneration, err := bucket.FindReservedGeneration(ctx, n.environment.Store)
+	if err != nil {
+		return err
+	} else if reservedGeneration > state.Revision {
+		return fmt.Errorf("the meta nodes are outdated at revision %d; waiting for those of a rebuild, whose catalog has revision %d", state.Revision, storeRevision)
+	}
+	return fmt.Errorf("%w: it has the catalog of revision %d, so the meta nodes are outdated at revision %d; if their current disks are lost, run `veclog declare-lost`",
+		bucket.ErrUnusable, storeRevision, state.Revision)
 }
 
 // checkRebuiltManifests refuses a rebuild of the metadata whose manifests the former meta nodes have outdated since. It checks
