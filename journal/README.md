@@ -188,6 +188,8 @@ Entries about single bugs have [their own index](bugs/README.md).
 | Entry | Subject | Status |
 |---|---|---|
 | [measurement-history](measurement-history.md) | The single runs behind the manual's figures | Current |
+| [marketplace-time](marketplace-time.md) | Where the time goes in the main job, beside the hardware's limit | Current |
+| [marketplace-baselines](marketplace-baselines.md) | The marketplace workload, and the search and filter costs of 362a797c | Current |
 | [baseline](baseline.md) | The first working version, e424568 | Current |
 | [peak-cpu](peak-cpu.md) | The write path's CPU time at peak | Current |
 | [write-ceilings](write-ceilings.md) | The highest write rates | Current |
