@@ -27,6 +27,7 @@ These were compared by reading, not by measurement.
 - A broken download continues with a range request, and fails if the ETag has changed. Its final error does not wrap `io.EOF`, which a decoder would take for the end.
 - A broken listing continues after its highest key. Starting again would never finish a long listing at a steady fault rate.
 - `shardcopy.Retry` stays as a second level with the same policy: corruption in transit and uploads through a gateway need the whole operation again.
+- It first ended after any three corrupt reads. Behind the audit's proxy, which corrupts 3% of the responses, that failed the undrop of an intact collection with many segments. It now ends after three equal errors, or ten in total. Raising only the count would download each corrupt segment ten times.
 
 ## Other changes
 

@@ -21,8 +21,11 @@ import (
 	"github.com/gunnarsen-visual/veclog/internal/storage/objectstore"
 )
 
-// maxCorruptionCount allows for corruption in transit.
-const maxCorruptionCount = 3
+const (
+	// A missing or corrupt object gives the same error each time, whereas corruption in transit gives another checksum or offset.
+	maxEqualCorruptionCount = 3
+	maxCorruptionCount      = 10
+)
 
 const (
 	// The copy of an index object, with its retries, may take indexObjectTimeout plus its size at minIndexBytesPerSecond.
@@ -36,12 +39,14 @@ var ErrRefused = errors.New("refused")
 // Retry repeats an operation of several requests until it succeeds or the failure appears to be lasting. It covers what
 // a store cannot repeat by itself: corruption in transit, and an upload through a gateway.
 func Retry(ctx context.Context, operation func() error) error {
-	corruptionCount, isCorrupt := 0, false
+	corruptionCount, countsByMessage, isCorrupt := 0, map[string]int{}, false
 	policy := objectstore.NewRetryPolicy(objectstore.CommandRetryTimeout, func(err error) bool {
 		if isCorrupt = bucket.IsMissingOrCorrupt(err) || indexfile.IsLost(err); isCorrupt {
 			corruptionCount++
+			countsByMessage[err.Error()]++
 		}
-		return errors.Is(err, ErrRefused) || errors.Is(err, fs.ErrPermission) || errors.Is(err, bucket.ErrUnusable) || corruptionCount == maxCorruptionCount
+		return errors.Is(err, ErrRefused) || errors.Is(err, fs.ErrPermission) || errors.Is(err, bucket.ErrUnusable) ||
+			corruptionCount == maxCorruptionCount || countsByMessage[err.Error()] == maxEqualCorruptionCount
 	})
 	policy.Sleep = func(ctx context.Context, delay time.Duration) error {
 		if isCorrupt {

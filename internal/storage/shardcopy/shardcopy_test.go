@@ -2,6 +2,7 @@ package shardcopy
 
 import (
 	"context"
+	"fmt"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -79,4 +80,28 @@ func TestInterruptedReplacementKeepsTheStoredSegment(t *testing.T) {
 		_, target := copier.GetShards(0)
 		require.NoError(t, VerifySegment(t.Context(), target, source.Segments[0]))
 	})
+}
+
+func TestRetryDistinguishesCorruptionInTransitFromACorruptObject(t *testing.T) {
+	for name, test := range map[string]struct {
+		// checksums holds the wrong checksum of each corrupt read. The read after them is intact.
+		checksums            string
+		isFailureExpected    bool
+		expectedAttemptCount int
+	}{
+		"in transit":            {"abcde", false, 6},
+		"stored":                {"aaaaa", true, 3},
+		"stored and in transit": {"abaca", true, 5},
+		"in every transit":      {"abcdefghijklmnop", true, maxCorruptionCount},
+	} {
+		attemptCount := 0
+		err := Retry(t.Context(), func() error {
+			if attemptCount++; attemptCount > len(test.checksums) {
+				return nil
+			}
+			return fmt.Errorf("%w: file checksum is %c", segment.ErrCorrupt, test.checksums[attemptCount-1])
+		})
+		require.Equal(t, test.isFailureExpected, bucket.IsMissingOrCorrupt(err), name)
+		require.Equal(t, test.expectedAttemptCount, attemptCount, name)
+	}
 }
