@@ -86,7 +86,7 @@ Entries about single bugs have [their own index](bugs/README.md).
 | [small-segments](small-segments.md) | Merging the segments of an idle shard | Current |
 | [slow-object-store](slow-object-store.md) | A key cache for compaction on a slow store | Current |
 | [s3-backend](s3-backend.md) | One conditional PUT per object | Current |
-| [object-store-retries](object-store-retries.md) | One retry policy for the object store | Extended by object-store-retry-budget |
+| [object-store-retries](object-store-retries.md) | One retry policy for the object store | Current, and extended by [object-store-retry-budget](object-store-retry-budget.md) |
 | [object-store-retry-budget](object-store-retry-budget.md) | Failing keys share 10 requests per second | Current |
 | [s3-credentials](s3-credentials.md) | minio-go's sources and cache, with a fallback to valid credentials | Current |
 | [erasure-of-replaced-rows](erasure-of-replaced-rows.md) | Keeping the erasure deadline on every disk | Current |
