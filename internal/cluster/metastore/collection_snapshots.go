@@ -105,6 +105,7 @@ func isSameRequest(stored, requested *metapb.CollectionSnapshot) bool {
 // BeginSnapshot stores an incomplete snapshot with the name, kind, creation time, retention and request ID of requested, and returns
 // it. It replaces an incomplete one with that name or request ID. If a complete one has the request ID, it returns that one.
 // It returns ErrRequestReused if a snapshot of the collection's name has the request ID, but came from another request.
+// If the outcome of its commit is unknown, it returns the record together with the error.
 func (r SnapshotStore) BeginSnapshot(ctx context.Context, collectionID uint64, requested *metapb.CollectionSnapshot) (record *metapb.CollectionSnapshot, err error) {
 	id := NewCollectionID()
 	resultID, err := r.commitCall(ctx, func(next *change) error {
@@ -186,11 +187,14 @@ func (r SnapshotStore) CompleteSnapshot(ctx context.Context, completed *metapb.C
 	return err
 }
 
-// AbandonSnapshot deletes a record of BeginSnapshot unless it is complete.
-func (r SnapshotStore) AbandonSnapshot(ctx context.Context, snapshotID uint64) error {
+// AbandonSnapshot deletes the incomplete record of one request, whose calls of BeginSnapshot have returned attemptedIDs.
+// Each call replaces the record of the one before, so at most one exists.
+func (r SnapshotStore) AbandonSnapshot(ctx context.Context, attemptedIDs ...uint64) error {
 	return r.commitChange(ctx, func(next *change) error {
-		if record := next.readState.CollectionSnapshots[snapshotID]; record != nil && !record.IsComplete {
-			return r.removeSnapshot(ctx, next, record)
+		for _, snapshotID := range attemptedIDs {
+			if record := next.readState.CollectionSnapshots[snapshotID]; record != nil && !record.IsComplete {
+				return r.removeSnapshot(ctx, next, record)
+			}
 		}
 		return nil
 	})

@@ -1,7 +1,6 @@
 package snapshots
 
 import (
-	"cmp"
 	"context"
 	"fmt"
 	"slices"
@@ -29,19 +28,21 @@ func (m *Manager) createCurrentSnapshot(
 	if err != nil {
 		return nil, fmt.Errorf("seal the last rows: %w", err)
 	}
+	var attemptedIDs []uint64
 	err = m.retrySnapshotStep(ctx, schema, requested, func(ctx context.Context) (err error) {
 		if retention > 0 {
 			requested.ExpireUnixMs = time.Now().Add(retention).UnixMilli()
 		}
-		attempted, err := m.CreateSnapshot(ctx, schema.Id, requested)
-		record = cmp.Or(attempted, record)
+		if record, err = m.CreateSnapshot(ctx, schema.Id, requested); record != nil {
+			attemptedIDs = append(attemptedIDs, record.Id)
+		}
 		return err
 	})
-	if err != nil && record != nil {
-		// The incomplete record stops garbage collection. It expires if this fails too.
+	if err != nil && len(attemptedIDs) > 0 {
+		// Any attempt may have stored its incomplete record, which stops garbage collection. It expires if this fails too.
 		ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), abandonTimeout)
 		defer cancel()
-		_ = m.Metadata.AbandonSnapshot(ctx, record.Id)
+		_ = m.Metadata.AbandonSnapshot(ctx, attemptedIDs...)
 	}
 	return record, err
 }

@@ -39,11 +39,11 @@ func NewPins(metadata Metadata, store objectstore.Store) *Pins {
 }
 
 // CreateSnapshot pins the committed manifests of a collection, until requested.ExpireUnixMs. If a complete snapshot has the
-// request ID, it only replaces the expiry of that one.
+// request ID, it only replaces the expiry of that one. With an error, it returns the record that it may have stored, or nil.
 func (p *Pins) CreateSnapshot(ctx context.Context, collectionID uint64, requested *metapb.CollectionSnapshot) (*metapb.CollectionSnapshot, error) {
 	record, err := p.metadata.BeginSnapshot(ctx, collectionID, requested)
 	if err != nil {
-		return nil, err
+		return record, err
 	}
 	record = record.CloneVT()
 	record.ExpireUnixMs = requested.ExpireUnixMs
