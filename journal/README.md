@@ -189,6 +189,7 @@ Entries about single bugs have [their own index](bugs/README.md).
 |---|---|---|
 | [measurement-history](measurement-history.md) | The single runs behind the manual's figures | Current |
 | [marketplace-time](marketplace-time.md) | Where the time goes in the main job, beside the hardware's limit | Current |
+| [cost-of-the-loss-fixes](cost-of-the-loss-fixes.md) | The main job before and after the fixes of losses and wrong answers | Current |
 | [marketplace-baselines](marketplace-baselines.md) | The marketplace workload, and the search and filter costs of 362a797c | Current |
 | [baseline](baseline.md) | The first working version, e424568 | Current |
 | [peak-cpu](peak-cpu.md) | The write path's CPU time at peak | Current |
