@@ -114,8 +114,13 @@ func TestEachMethodLogsSlowCallsAtALimitedRate(t *testing.T) {
 		require.Equal(t, 10, strings.Count(output.String(), `"method":"Search"`))
 		require.Equal(t, 1, strings.Count(output.String(), `"method":"Insert"`))
 
-		output.Reset()
 		require.NoError(t, sendSearch(t.Context(), fixture.service, 1900))
-		require.Equal(t, 40, takeSlowCalls(t, output)[0].SuppressedCount)
+		// The 50 searches end together, so one of their own lines can already report a suppressed one.
+		lines, suppressedCount := takeSlowCalls(t, output), 0
+		for _, line := range lines {
+			suppressedCount += line.SuppressedCount
+		}
+		require.Len(t, lines, 12)
+		require.Equal(t, 40, suppressedCount)
 	})
 }
