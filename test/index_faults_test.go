@@ -220,17 +220,3 @@ func TestSearchesPastCapacityDoNotBlockWrites(t *testing.T) {
 		collection.VerifyHistory()
 	}
 }
-
-func TestRestartedNodeHasItsSignatureColumnsBeforeAFilterUsesThem(t *testing.T) {
-	c := startSyntheticCollection(t, buildIndexConfig(1), client.Collection{})
-	c.writeRows(0, 2*trainingRowCount, c.generator.FillRow)
-	c.waitForNewCodebook(nil)
-	require.Zero(t, c.sumListMetric("summary_bytes"))
-	query := client.Query{Vector: buildVector(c.generator.FillRow, 0), TopK: 10, Filter: "attributes.group < 100"}
-	require.Len(t, c.runSearch(query).Hits, query.TopK)
-	harness.WaitUntil(t, "the metadata names the column", func() bool { return len(c.getIndex().GetSignatureKeys()) == 1 })
-
-	c.cluster.RestartNodes("query")
-	harness.WaitUntil(t, "every entry has a signature", func() bool { return c.sumListMetric("summary_bytes") >= 8*2*trainingRowCount })
-	require.Len(t, c.runSearch(query).Hits, query.TopK)
-}

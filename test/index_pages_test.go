@@ -72,8 +72,8 @@ func TestOffsetNeedsATokenOrExactOnceACollectionHasAnIndex(t *testing.T) {
 	require.Equal(t, expected[5:10], c.runSearch(client.Query{Key: "7", TopK: 5, Offset: 5}).Hits)
 }
 
-// These filters have no signatures, and reject over 32,768 rows of the lists.
-func TestSelectiveFilterWithoutSignaturesBecomesAnExactScan(t *testing.T) {
+// No index serves these filters, which reject over 32,768 rows of the lists.
+func TestSelectiveFilterWithoutTermsBecomesAnExactScan(t *testing.T) {
 	const rowCount = 50_000
 	c := startSyntheticCollection(t, buildIndexConfig(1, fmt.Sprint("--index-training-rows=", rowCount)), client.Collection{})
 	c.writeRows(0, rowCount, c.generator.FillRow)

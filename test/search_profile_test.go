@@ -30,7 +30,7 @@ func TestSearchProfileReportsTheWorkOfEachMethod(t *testing.T) {
 				require.Zero(t, call.EntryCount)
 				require.Greater(t, call.VectorCount, uint64(10))
 			} else {
-				require.Contains(t, []string{"lists", "lists_without_signatures"}, call.Method)
+				require.Equal(t, "lists", call.Method)
 				require.Positive(t, call.ListCount)
 				require.GreaterOrEqual(t, call.VectorCount, uint64(10))
 				require.Greater(t, call.EntryCount, call.VectorCount)

@@ -4609,7 +4609,7 @@ type QueryNodeProfile struct {
 	StartMs    float64 `protobuf:"fixed64,4,opt,name=start_ms,json=startMs,proto3" json:"start_ms,omitempty"`
 	DurationMs float64 `protobuf:"fixed64,5,opt,name=duration_ms,json=durationMs,proto3" json:"duration_ms,omitempty"`
 	// The remaining fields come from the node. They are empty or zero without an answer, and during an upgrade.
-	// The method that gave the answer: "lists" or "lists_without_signatures" with the index, and otherwise "scan",
+	// The method that gave the answer: "lists" with the index, and otherwise "scan",
 	// "scan_during_build" or "scan_without_lists". The other fields include the attempts that preceded it.
 	Method string `protobuf:"bytes,6,opt,name=method,proto3" json:"method,omitempty"`
 	// The wait for other searches, and for the index to prepare the filter.

@@ -189,7 +189,7 @@ func (r *suiteRunner) measureCell(ctx context.Context, cell *recallsuite.Cell) (
 			return err
 		})
 	}
-	// The first use of an attribute builds its signatures, which is no part of a search's cost.
+	// The first use of an attribute indexes it, which is no part of a search's cost.
 	if err := sendQueries(min(queryCount, 4*concurrency)); err != nil {
 		return result, err
 	}

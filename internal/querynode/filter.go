@@ -81,7 +81,6 @@ func selectAcceptedRows(query *vector.Query) {
 // attachToListQuery is attachToQuery for a search of the inverted lists.
 func (f *rowFilter) attachToListQuery(ctx context.Context, query *postings.Query) {
 	yield := query.Yield
-	query.Signatures = f.compiled.GetSelector().NewSignatureFilter()
 	query.Accept = func(row replica.StoredRow) bool {
 		yield()
 		return f.matchFields(ctx, row.GetKey(), row.GetAttributes())

@@ -156,9 +156,7 @@ func compareHits(left, right replica.Hit) int {
 type groupRounds struct {
 	*groupCollector[replica.Hit]
 	search *liveindex.Search
-	// filterSelector belongs to query.Accept.
-	query          postings.Query
-	filterSelector *attributeindex.Selector
+	query  postings.Query
 	// round is that of the latest call of search. exclusionCount rounds have preceded it.
 	round          postings.Query
 	exclusionCount int
@@ -193,7 +191,6 @@ func (r *groupRounds) findHits(ctx context.Context) (_ postings.Result, isAnswer
 			r.search.ScaleMissRate(laterRoundMissFactor)
 		}
 		findHits, r.round.TopK, r.hitsPerCost, r.round.Accept = r.search.FindHits, 0, 0, r.acceptRow
-		r.round.Signatures = attributeindex.Intersect(r.filterSelector, r.buildSelector()).NewSignatureFilter()
 	}
 }
 

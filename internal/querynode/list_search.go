@@ -18,14 +18,12 @@ var errCodebookExtended = errors.New("the codebook has been extended during the 
 
 // listSearch is one attempt to answer a search from the inverted lists of the vector index.
 type listSearch struct {
-	index   *liveindex.Collection
-	attempt liveindex.SearchAttempt
-	shards  []*servedShard
-	query   *searchQuery
+	index  *liveindex.Collection
+	shards []*servedShard
+	query  *searchQuery
 }
 
 func (n *queryNode) searchLists(ctx context.Context, search listSearch) (outcome attemptOutcome) {
-	defer search.index.EndAttempt(search.attempt)
 	job := n.cores.StartJob(ctx, search.query.getClass(search.shards))
 	// The scheduler repeats work that it has aborted.
 	var cost searchCost
@@ -47,7 +45,7 @@ func (n *queryNode) searchLists(ctx context.Context, search listSearch) (outcome
 // run adds what it reads to cost.
 func (a listSearch) run(ctx context.Context, core *scheduler.Core, cost *searchCost) (outcome attemptOutcome) {
 	// Both the search and the read of the views begin before the views are loaded, so that no memory of theirs is reused.
-	search := a.index.BeginSearch(a.attempt, a.query.targetRecall, core.RunBlocking)
+	search := a.index.BeginSearch(a.query.targetRecall, core.RunBlocking)
 	if search == nil && a.index.IsServing() {
 		return attemptOutcome{kind: outcomeTooCostly}
 	} else if search == nil {
@@ -119,7 +117,7 @@ func (a listSearch) findHits(ctx context.Context, search *liveindex.Search, core
 	}
 	if a.query.grouping != nil {
 		collector := newGroupCollector[replica.Hit](a.query.grouping, query.TopK)
-		rounds := groupRounds{groupCollector: collector, search: search, query: query, filterSelector: a.query.filter.getSelector()}
+		rounds := groupRounds{groupCollector: collector, search: search, query: query}
 		return rounds.findHits(ctx)
 	}
 	// Every row within max_distance may outlast the merge.

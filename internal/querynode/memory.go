@@ -53,8 +53,6 @@ type memoryBudget struct {
 	// segmentLimit bounds the sealed segments that cannot be mapped.
 	segmentLimit     int64
 	attributeIndexes *attributeindex.Cache
-	// signatureLimit bounds the attribute signatures in inverted lists.
-	signatureLimit int64
 	// responseLimit bounds the responses that are being built or sent.
 	responseLimit int64
 	// heapLimit is the garbage collector's limit, which does not count mapped chunks.
@@ -66,7 +64,7 @@ func newMemoryBudget(memoryLimit, maxSpillThreshold int64) *memoryBudget {
 	attributeIndexLimit := memoryLimit / 16
 	b.attributeIndexes = attributeindex.NewCache(attributeIndexLimit)
 	b.spillNeeded, b.collectionKeyIndexBytes = wait.NewSignal(), map[uint64]int64{}
-	b.signatureLimit, b.responseLimit = memoryLimit/16, min(memoryLimit/16, maxBufferBytes)
+	b.responseLimit = min(memoryLimit/16, maxBufferBytes)
 	b.growingLimit = b.spillThreshold + b.spillThreshold/4
 	b.retainedLimit = min(b.spillThreshold, memoryLimit/4-b.spillThreshold)
 	// The reserve covers the allocator's free list, and the heap's overshoot while a collection runs.

@@ -57,23 +57,21 @@ func TestManyShardsLowerTheInsertLimitButPauseNothing(t *testing.T) {
 }
 
 func TestDefaultBudgetServesAndRetrains167MillionRowsIn64GiB(t *testing.T) {
-	// The sizes of a row of 768 dimensions with two filter attributes are those of journal/large-nodes.md.
+	// The sizes of a row of 768 dimensions are those of journal/large-nodes.md.
 	const (
 		rowCount, deadEntryShare = 167e6, 0.1
 		keyIndexBytes            = 17.5 * rowCount
 		listBytes                = 116*rowCount + 268_349*1024
-		signatureBytes           = 2 * 8.8 * rowCount
-		servingBytes             = (1+deadEntryShare)*listBytes + signatureBytes
+		servingBytes             = (1 + deadEntryShare) * listBytes
 	)
 	budget := newMemoryBudget(int64(node.ChooseMemoryLimit(metapb.RoleQuery, 64<<30)), int64(DefaultConfig().GrowingMemoryLimit))
 	budget.shardCount.Store(22)
 	budget.addKeyIndexBytes(1, keyIndexBytes)
 	limit := float64(budget.getListLimit())
 	require.Empty(t, budget.getInsertRefusal("query-0", 1))
-	require.Less(t, signatureBytes, float64(budget.signatureLimit))
 	require.Less(t, max(liveindex.MemoryMargin*listBytes, servingBytes), liveindex.ServingMemoryShare*limit, "the lists are built, and not evicted")
 	require.Less(t, servingBytes+liveindex.MemoryMargin*listBytes, limit, "their successors are built")
-	require.Less(t, servingBytes+listBytes+signatureBytes, limit, "their successors are not evicted")
+	require.Less(t, servingBytes+listBytes, limit, "their successors are not evicted")
 	require.Less(t, budget.computeUtilization(2*listBytes), 1.0)
 }
 

@@ -182,7 +182,7 @@ func newQueryNode(name string, config Config, factory promauto.Factory, shared *
 		Objects: shared.objects, UpdateIndex: shared.manifests.UpdateIndex, Logger: shared.logger, Metrics: factory,
 		NodeName: name, Faults: shared.faults, AcquireSearchCore: n.acquireBuildCore,
 		HasReadBacklog: func() bool { return n.pendingReadCount.Load() > 2*int64(processors.GetComputeWorkerCount()) },
-		GetMemoryLimit: shared.memory.getListLimit, SignatureMemoryLimit: shared.memory.signatureLimit, TrainingRowCount: config.IndexTrainingRowCount,
+		GetMemoryLimit: shared.memory.getListLimit, TrainingRowCount: config.IndexTrainingRowCount,
 	})
 	n.releaseSlots = make(chan struct{}, maxPendingReleases)
 	n.responses = responselimit.New(shared.memory.responseLimit, n.refuseResponse)

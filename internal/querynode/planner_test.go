@@ -14,9 +14,9 @@ func TestScanAppliesOnlyACheapAndSelectiveFilterFirst(t *testing.T) {
 	for expression, isCheap := range map[string]bool{`attributes.title.contains("x")`: true, `attributes.title.matches("x")`: false} {
 		filter, err := compileRowFilter(t.Context(), expression)
 		require.NoError(t, err)
-		planner, previous := searchPlanner{indexes, &searchQuery{filter: filter}}, plannedAttempt{method: methodLists}
-		require.Equal(t, plannedAttempt{method: methodScan, appliesFilterFirst: isCheap}, planner.planNextAttempt(t.Context(), previous, outcomeFilterTooSelective))
-		require.Equal(t, plannedAttempt{method: methodScan}, planner.planNextAttempt(t.Context(), previous, outcomeTooCostly))
+		planner := searchPlanner{indexes, &searchQuery{filter: filter}}
+		require.Equal(t, plannedAttempt{method: methodScan, appliesFilterFirst: isCheap}, planner.planNextAttempt(outcomeFilterTooSelective))
+		require.Equal(t, plannedAttempt{method: methodScan}, planner.planNextAttempt(outcomeTooCostly))
 	}
 }
 

@@ -9,7 +9,6 @@ import (
 	"github.com/gunnarsen-visual/veclog/internal/base/limits"
 	"github.com/gunnarsen-visual/veclog/internal/cluster/rpc/querypb"
 	"github.com/gunnarsen-visual/veclog/internal/querynode/scheduler"
-	"github.com/gunnarsen-visual/veclog/internal/search/attributeindex"
 	"github.com/gunnarsen-visual/veclog/internal/search/vector"
 )
 
@@ -68,15 +67,6 @@ func (q *searchQuery) countFetchedHits() int {
 		return getFirstFetchCount(q.TopK)
 	}
 	return q.TopK
-}
-
-// buildSignatureRequest names the signature columns of all rounds of the search, which depend on no particular group.
-func (q *searchQuery) buildSignatureRequest() *attributeindex.SignatureFilter {
-	selector := q.filter.getSelector()
-	if q.grouping != nil {
-		selector = attributeindex.Intersect(selector, q.grouping.selectOtherGroups(attributeindex.EncodeBool(true)))
-	}
-	return selector.NewSignatureFilter()
 }
 
 // The kind of a read is a querypb.SearchMethod or kindRowRead, plus flags. Reads of one kind have similar costs.

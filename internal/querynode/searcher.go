@@ -2,7 +2,6 @@ package querynode
 
 import (
 	"context"
-	"time"
 
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
@@ -60,10 +59,7 @@ func newFailure(err error) attemptOutcome { return attemptOutcome{kind: outcomeF
 func (n *queryNode) runSearch(ctx context.Context, indexes *collectionIndexSet, shards []*servedShard, query searchQuery) (*querypb.SearchResponse, error) {
 	planner := searchPlanner{indexes: indexes, query: &query}
 	var cost searchCost
-	planningTime := time.Now()
-	for attempt := planner.planFirstAttempt(ctx); ; {
-		// The planner may have waited for an index.
-		cost.queueTime += time.Since(planningTime)
+	for attempt := planner.planFirstAttempt(); ; {
 		query.method, query.appliesFilterFirst = attempt.method, attempt.appliesFilterFirst
 		outcome := n.runAttempt(ctx, indexes, shards, &query, attempt)
 		switch cost.add(outcome.cost); outcome.kind {
@@ -73,15 +69,14 @@ func (n *queryNode) runSearch(ctx context.Context, indexes *collectionIndexSet, 
 		case outcomeFailed:
 			return nil, outcome.err
 		}
-		planningTime = time.Now()
-		attempt = planner.planNextAttempt(ctx, attempt, outcome.kind)
+		attempt = planner.planNextAttempt(outcome.kind)
 	}
 }
 
 func (n *queryNode) runAttempt(ctx context.Context, indexes *collectionIndexSet, shards []*servedShard, query *searchQuery, attempt plannedAttempt) attemptOutcome {
 	switch {
-	case usesLists(attempt.method):
-		return n.searchLists(ctx, listSearch{index: indexes.vectors, attempt: attempt.lists, shards: shards, query: query})
+	case attempt.method == methodLists:
+		return n.searchLists(ctx, listSearch{index: indexes.vectors, shards: shards, query: query})
 	case query.requiresLists && lacksLists(attempt.method):
 		return newFinalOutcome(newResponseWithoutLists(), nil)
 	default:

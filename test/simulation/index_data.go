@@ -95,7 +95,7 @@ type shardLists struct {
 // newShardLists returns lists that hold only the static rows.
 func newShardLists(isStaticSlotFirst bool) shardLists {
 	data := getIndexData()
-	l := shardLists{Lists: postings.New(data.codebook, nil)}
+	l := shardLists{Lists: postings.New(data.codebook)}
 	if l.slot, l.staticSlot = l.allocateSlot(), l.allocateSlot(); isStaticSlotFirst {
 		l.slot, l.staticSlot = l.staticSlot, l.slot
 	}

@@ -16,12 +16,11 @@ func TestLongSignatureNamesBlockNoUpdateOfAnIndex(t *testing.T) {
 	id := createCollection(t, server, "photos").Id
 	require.NoError(t, server.Catalog.CreateIndex(t.Context(), id, 0.9))
 	require.NoError(t, server.Store.UpdateIndex(t.Context(), id, func(index *metapb.Index) bool {
-		index.SignatureKeys = []*metapb.SignatureKey{{ColumnName: bytes.Repeat([]byte("a"), 3<<19)}, {ColumnName: []byte("rank")}}
+		index.ObsoleteSignatureKeys = [][]byte{bytes.Repeat([]byte("a"), 3<<19)}
 		index.TrainingRequest = &metapb.TrainingRequest{LiveRowCount: 5}
 		return true
 	}))
 	index := readIndexes(t, server)[id]
 	require.EqualValues(t, 5, index.TrainingRequest.GetLiveRowCount())
-	require.Len(t, index.SignatureKeys, 1)
-	require.Equal(t, "rank", string(index.SignatureKeys[0].ColumnName))
+	require.Empty(t, index.ObsoleteSignatureKeys)
 }

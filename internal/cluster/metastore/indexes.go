@@ -3,17 +3,12 @@ package metastore
 import (
 	"context"
 	"fmt"
-	"slices"
 
 	clientv3 "go.etcd.io/etcd/client/v3"
 
 	"github.com/gunnarsen-visual/veclog/internal/base/shard"
 	"github.com/gunnarsen-visual/veclog/internal/cluster/rpc/metapb"
 )
-
-// maxSignatureNameSize keeps the names that filters choose from filling the record of an index, which would block its updates.
-// Every update drops the longer ones, whose columns a node then builds at their first use.
-const maxSignatureNameSize = 1024
 
 // CreateIndex adds an index to a collection, or sets the target recall of its index. It returns ErrNotFound if the
 // collection is dropped.
@@ -72,7 +67,7 @@ func (s *Store) replaceIndex(ctx context.Context, next *change, collectionID uin
 	case replacement == nil:
 		next.deleteKey(key)
 	default:
-		replacement.SignatureKeys = slices.DeleteFunc(replacement.SignatureKeys, func(key *metapb.SignatureKey) bool { return len(key.ColumnName) > maxSignatureNameSize })
+		replacement.ObsoleteSignatureKeys = nil
 		next.putMessage(key, replacement)
 	}
 	return next.err

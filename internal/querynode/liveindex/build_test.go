@@ -22,7 +22,7 @@ func TestEvictionSparesServingAndSmallLists(t *testing.T) {
 	node := &Node{}
 	addLists := func(rowCount uint64, isServing bool) *codebookLists {
 		g := &codebookLists{collection: &Collection{Node: node}, base: codebook}
-		g.layers.Store(g.newLayerSet(loadedCodebook{codebook: codebook}, postings.New(codebook, nil)))
+		g.layers.Store(g.newLayerSet(loadedCodebook{codebook: codebook}, postings.New(codebook)))
 		t.Cleanup(g.getLists().Close)
 		for position := range rowCount {
 			g.getLists().Add(0, &postings.Row{Position: position + 1, Entry: make([]byte, codebook.EntrySize())})

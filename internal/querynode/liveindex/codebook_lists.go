@@ -12,7 +12,6 @@ import (
 	"github.com/gunnarsen-visual/veclog/internal/cluster/rpc/metapb"
 	"github.com/gunnarsen-visual/veclog/internal/querynode/epoch"
 	"github.com/gunnarsen-visual/veclog/internal/querynode/postings"
-	"github.com/gunnarsen-visual/veclog/internal/search/attributeindex"
 	"github.com/gunnarsen-visual/veclog/internal/search/ivf"
 )
 
@@ -53,13 +52,6 @@ type codebookLists struct {
 	isMisfit atomic.Bool
 	// interruptMaintenance ends the context of the current round of maintainLists.
 	interruptMaintenance atomic.Pointer[context.CancelFunc]
-	// signaturesRequested signals that a search waits for signatureProgress.
-	signaturesRequested wait.Signal
-	signatureProgress   atomic.Pointer[signatureProgress]
-	// signatureKeyMutex keeps a change of the extensions from adding lists while the others change their columns.
-	signatureKeyMutex sync.Mutex
-	// Only maintainSignatures uses signatureKeys.
-	signatureKeys []attributeindex.SignatureKey
 
 	ctx    context.Context
 	cancel context.CancelFunc
@@ -75,10 +67,8 @@ type codebookLists struct {
 }
 
 func newCodebookLists(ctx context.Context, c *Collection, loaded loadedCodebook) *codebookLists {
-	keys, version := c.signatures.listKeys()
-	g := &codebookLists{collection: c, id: loaded.id, base: loaded.codebook.ListLayers()[0], signatureKeys: keys, signaturesRequested: wait.NewSignal()}
-	g.signatureProgress.Store(&signatureProgress{version, make(chan struct{})})
-	g.layers.Store(g.newLayerSet(loaded, postings.New(loaded.codebook, keys)))
+	g := &codebookLists{collection: c, id: loaded.id, base: loaded.codebook.ListLayers()[0]}
+	g.layers.Store(g.newLayerSet(loaded, postings.New(loaded.codebook)))
 	g.setWrittenLayers(g.getLayers())
 	g.ctx, g.cancel = context.WithCancel(ctx)
 	return g
@@ -87,7 +77,6 @@ func newCodebookLists(ctx context.Context, c *Collection, loaded loadedCodebook)
 func (g *codebookLists) start() {
 	g.tasks.Go(g.addMissingShards)
 	g.tasks.Go(g.maintainLists)
-	g.tasks.Go(g.maintainSignatures)
 	g.tasks.Go(g.followDrift)
 	g.tasks.Go(g.maintainCalibrations)
 	g.tasks.Go(g.maintainFit)

@@ -17,7 +17,6 @@ import (
 	"github.com/gunnarsen-visual/veclog/internal/cluster/rpc/querypb"
 	"github.com/gunnarsen-visual/veclog/internal/format/indexfile"
 	"github.com/gunnarsen-visual/veclog/internal/querynode/postings"
-	"github.com/gunnarsen-visual/veclog/internal/search/attributeindex"
 	"github.com/gunnarsen-visual/veclog/internal/search/ivf"
 	"github.com/gunnarsen-visual/veclog/internal/search/vector"
 )
@@ -73,8 +72,7 @@ type Collection struct {
 	// serving is nil while searches are exact.
 	serving atomic.Pointer[codebookLists]
 	// problem is nil, or why the node has no lists for the current codebook.
-	problem    atomic.Pointer[error]
-	signatures signatureSet
+	problem atomic.Pointer[error]
 	// maintenanceLock covers sweeps and the build of a new base, and evictionLock the time without serving lists.
 	maintenanceLock, evictionLock *mirrorLock
 
@@ -83,8 +81,7 @@ type Collection struct {
 	listSets []*codebookLists
 	shards   map[*Shard]bool
 
-	// Only the goroutine uses the fields below.
-	storedSignatureKeys []attributeindex.SignatureKey
+	// Only the goroutine uses the field below.
 	// waiting keeps a codebook while its lists do not fit.
 	waiting loadedCodebook
 }
@@ -99,8 +96,6 @@ func (n *Node) StartCollection(ctx context.Context, schema *metapb.Collection, s
 	c.role.Store(&Role{})
 	c.maintenanceLock = &mirrorLock{collection: c, getHolders: func(index *metapb.Index) *[]string { return &index.MaintenanceLockHolders }}
 	c.evictionLock = &mirrorLock{collection: c, getHolders: func(index *metapb.Index) *[]string { return &index.EvictionLockHolders }}
-	c.signatures.restoreKeys(metadata.GetSignatureKeys(), time.Now())
-	c.storedSignatureKeys, _ = c.signatures.listKeys()
 	ctx, c.cancel = context.WithCancel(ctx)
 	go c.run(ctx)
 	return c
@@ -205,11 +200,8 @@ func (c *Collection) run(ctx context.Context) {
 			c.maintenanceLock.updateHolders(ctx, metadata)
 			c.evictionLock.updateHolders(ctx, metadata)
 			c.requestTrainingIfNeeded(ctx, metadata, err)
-			c.storeSignatureKeys(ctx, metadata)
 			c.removeUnusedExtensions(ctx, metadata)
 			nextCheck = time.After(checkInterval)
-		} else {
-			c.storedSignatureKeys = nil
 		}
 		select {
 		case <-c.changed:
@@ -307,16 +299,16 @@ func (c *Collection) followExtensions(ctx context.Context, metadata *metapb.Inde
 		request.rowCounts = append(request.rowCounts, extension.RowCount)
 	}
 	rowCount := int64(layers.lists.CountRowsFrom(shared.ListCount()))
-	if err := c.checkMemory(rowCount, loaded.codebook.GetByteCount()-shared.GetByteCount()+postings.EstimateByteCount(loaded.codebook, rowCount)-postings.EstimateByteCount(shared, 0), 0); err != nil {
+	if err := c.checkMemory(rowCount, loaded.codebook.GetByteCount()-shared.GetByteCount()+postings.EstimateByteCount(loaded.codebook, rowCount)-postings.EstimateByteCount(shared, 0)); err != nil {
 		return err
 	}
 	g.requestExtensions(request)
 	return nil
 }
 
-// checkMemory takes the size of further lists for rowCount rows. signatureByteCount is ignored unless the collection has serving lists.
-func (c *Collection) checkMemory(rowCount, byteCount, signatureByteCount int64) error {
-	size, limit := int64(MemoryMargin*float64(byteCount)), c.GetMemoryLimit()-signatureByteCount
+// checkMemory takes the size of further lists for rowCount rows.
+func (c *Collection) checkMemory(rowCount, byteCount int64) error {
+	size, limit := int64(MemoryMargin*float64(byteCount)), c.GetMemoryLimit()
 	if !c.IsServing() {
 		limit = c.getServingMemoryLimit()
 	}
@@ -332,9 +324,7 @@ func (c *Collection) openLists(ctx context.Context, metadata *metapb.Index, load
 		return err
 	}
 	rowCount, _ := countLiveRows(c.listShards())
-	// A successor gets the columns of the serving lists.
-	signatureByteCount := 2 * max(c.getExcessSignatureByteCount(), 0)
-	if err := c.checkMemory(rowCount, postings.EstimateByteCount(c.waiting.codebook, rowCount)+c.waiting.codebook.GetByteCount(), signatureByteCount); err != nil {
+	if err := c.checkMemory(rowCount, postings.EstimateByteCount(c.waiting.codebook, rowCount)+c.waiting.codebook.GetByteCount()); err != nil {
 		return err
 	}
 	g := newCodebookLists(ctx, c, c.waiting)

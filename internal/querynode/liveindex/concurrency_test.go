@@ -26,13 +26,12 @@ func (f *listFixture) checkSearch(random *rand.Rand, compiled *filter.Filter) {
 		query.Yield = func() { time.Sleep(time.Millisecond) }
 	}
 	if random.IntN(2) == 0 {
-		query.Signatures = compiled.GetSelector().NewSignatureFilter()
 		query.Accept = func(row replica.StoredRow) bool {
 			isMatch, _ := compiled.Match(row.GetKey(), row.GetAttributes())
 			return isMatch
 		}
 	}
-	search := f.collection.BeginSearch(SearchAttempt{}, 0, func(read func()) { read() })
+	search := f.collection.BeginSearch(0, func(read func()) { read() })
 	defer search.End()
 	view, _ := f.shard.acquireView()
 	defer view.Release()
@@ -51,7 +50,7 @@ func (f *listFixture) checkSearch(random *rand.Rand, compiled *filter.Filter) {
 	assert.True(f.t, keys[string(expected.GetKey())], "the hits lack the row with the query's vector")
 }
 
-func TestSearchesHoldWhileRowsExtensionsAndColumnsChangeConcurrently(t *testing.T) {
+func TestSearchesHoldWhileRowsAndExtensionsChangeConcurrently(t *testing.T) {
 	generator, base := trainBase(t)
 	topic := generator.SelectTopic(synthetic.UnseenTopic)
 	compiled, err := filter.Compile(`key.startsWith("1")`)
@@ -75,13 +74,6 @@ func TestSearchesHoldWhileRowsExtensionsAndColumnsChangeConcurrently(t *testing.
 		repeatTask(4, func(random *rand.Rand) {
 			f.overwriteRows([]func([]float32, uint64){generator.FillRow, topic.FillRow, topic.FillRow}[random.IntN(3)])
 			time.Sleep(100 * time.Millisecond)
-		})
-		repeatTask(5, func(*rand.Rand) {
-			f.collection.signatures.recordUse(compiled.GetSelector().NewSignatureFilter().Keys(), time.Now())
-			f.signaturesRequested.Notify()
-			time.Sleep(10 * time.Millisecond)
-			f.collection.signatures.updateKeys(0, time.Now().Add(2*signatureIdleTime))
-			f.signaturesRequested.Notify()
 		})
 		random := rand.New(rand.NewPCG(6, 0))
 		for id := range uint64(40) {

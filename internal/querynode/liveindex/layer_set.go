@@ -103,15 +103,11 @@ func (w *rowWriter) encodeRow(row postings.Row, storedVector []byte) {
 }
 
 func (w *rowWriter) encodeStoredRow(row replica.StoredRow) {
-	w.encodeRow(describeRow(row), row.GetStoredVector())
+	w.encodeRow(postings.Row{Position: row.GetPosition()}, row.GetStoredVector())
 	w.sets[0].collection.metrics.reassignedRows.Inc()
 }
 
 // keepsBaseEntry reports whether no extension can move a row with the list and entry that the base gives it.
 func (w *rowWriter) keepsBaseEntry(list uint32, entry []byte) bool {
 	return !slices.ContainsFunc(w.sets, func(set *layerSet) bool { return !set.codebook.KeepsEntry(set.base, list, entry) })
-}
-
-func describeRow(row replica.StoredRow) postings.Row {
-	return postings.Row{Position: row.GetPosition(), Key: row.GetKey(), Attributes: row.GetAttributes()}
 }

@@ -23,7 +23,6 @@ func newMetrics(n *Node) *metrics {
 		n.Metrics.NewGaugeFunc(prometheus.GaugeOpts{Name: metricPrefix + name, Help: help}, func() float64 { return float64(getValue()) })
 	}
 	registerGauge("bytes", "Memory of the inverted lists and codebooks.", n.getByteCount)
-	registerGauge("summary_bytes", "Memory of the attribute signatures in the lists.", func() int64 { return n.sumLists((*postings.Lists).GetSignatureByteCount) })
 	registerGauge("entries", "Entries in the lists, including those of dead rows.", func() int64 { return n.sumLists((*postings.Lists).GetEntryCount) })
 	registerGauge("count", "Inverted lists, including those that are being built.", func() int64 {
 		return n.sumListSets(func(g *codebookLists) int64 { return int64(g.getLayers().codebook.ListCount()) })

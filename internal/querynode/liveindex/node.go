@@ -33,8 +33,7 @@ type Config struct {
 	Logger      *slog.Logger
 	Metrics     promauto.Factory
 	// GetMemoryLimit returns the bytes that all lists and codebooks may take at present.
-	GetMemoryLimit       func() int64
-	SignatureMemoryLimit int64
+	GetMemoryLimit func() int64
 	// TrainingRowCount is the size of a collection at which its index is first trained.
 	TrainingRowCount int64
 	// HasReadBacklog reports whether reads wait for cores.
@@ -53,8 +52,6 @@ type Node struct {
 	fileSlots *semaphore.Weighted
 	// highPriorityExtensionMutex is held with the cores of acquireExtensionWorkers.
 	highPriorityExtensionMutex sync.Mutex
-	// slotsWithoutSignature has an element for each search that runs while its signature columns are being built.
-	slotsWithoutSignature chan struct{}
 	// listSets is a set of *codebookLists.
 	listSets  sync.Map
 	readahead readaheadPolicy
@@ -73,7 +70,7 @@ func (n *Node) shouldReadFiles() bool {
 func NewNode(config Config) *Node {
 	n := &Node{Config: config, buildSlots: semaphore.NewWeighted(int64(getHighPriorityWorkers().Count))}
 	n.extensionSlot, n.fileSlots = semaphore.NewWeighted(1), semaphore.NewWeighted(maxFileSlotCount*int64(max(minFileReaderCount, processors.GetComputeWorkerCount())))
-	n.metrics, n.slotsWithoutSignature = newMetrics(n), make(chan struct{}, getHighPriorityWorkers().Count)
+	n.metrics = newMetrics(n)
 	return n
 }
 

@@ -11,18 +11,14 @@ import (
 	"github.com/gunnarsen-visual/veclog/internal/querynode/postings"
 	"github.com/gunnarsen-visual/veclog/internal/querynode/replica"
 	"github.com/gunnarsen-visual/veclog/internal/querynode/replica/replicatest"
-	"github.com/gunnarsen-visual/veclog/internal/search/filter"
 )
 
 func TestEveryTaskOfTheIndexReportsAReadError(t *testing.T) {
 	generator, base := trainBase(t)
-	compiled, err := filter.Compile("attributes.size < 5")
-	require.NoError(t, err)
-	keys, workers := compiled.GetSelector().NewSignatureFilter().Keys(), parallel.Workers{Count: 2, Prepare: func() {}}
+	workers := parallel.Workers{Count: 2, Prepare: func() {}}
 	sweepLists := func(f *listFixture, _ *replica.View) {
 		views := f.acquireViews()
 		defer views.release()
-		f.getLists().SetSignatureKeys(keys, workers)
 		require.True(t, f.getLists().StartSweep().RunStep(t.Context(), views.slots, 1<<20, workers))
 		require.GreaterOrEqual(t, f.getLists().GetEntryCount(), int64(fixtureKeyCount))
 	}
@@ -33,10 +29,6 @@ func TestEveryTaskOfTheIndexReportsAReadError(t *testing.T) {
 		run           func(*listFixture, *replica.View)
 	}{
 		{"sweep", true, sweepLists},
-		{"signatures of a sweep", false, sweepLists},
-		{"signature table", false, func(_ *listFixture, view *replica.View) {
-			require.Zero(t, postings.BuildSignatureTable(t.Context(), keys[0], view, workers))
-		}},
 		{"build", false, func(f *listFixture, view *replica.View) {
 			rows := backlog{end: view.Applied(), fileEnd: view.Applied()}
 			require.ErrorIs(t, f.shard.findPostings(f.codebookLists).encodeNextRows(t.Context(), view, &rows), replica.ErrCorrupt)
@@ -51,7 +43,7 @@ func TestEveryTaskOfTheIndexReportsAReadError(t *testing.T) {
 			require.Equal(t, rows, postponed)
 		}},
 		{"search", false, func(f *listFixture, view *replica.View) {
-			search := f.collection.BeginSearch(SearchAttempt{}, 0, func(read func()) { read() })
+			search := f.collection.BeginSearch(0, func(read func()) { read() })
 			defer search.End()
 			search.AddView(f.shard, view)
 			require.True(t, search.FinishViews())

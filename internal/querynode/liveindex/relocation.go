@@ -43,11 +43,9 @@ func (g *codebookLists) changeExtensions(request *extensionRequest) {
 	defer g.collection.changed.Notify()
 	defer g.extensionRequest.Store(nil)
 	startTime, sharedCount := time.Now(), countSharedIDs(previous.extensionIDs, request.extensionIDs)
-	g.signatureKeyMutex.Lock()
 	next := g.newLayerSet(request.loadedCodebook, previous.lists.ChangeExtensions(request.codebook, 1+sharedCount))
 	next.shared = next.codebook.ListLayers()[sharedCount]
 	g.setWrittenLayers(previous, next)
-	g.signatureKeyMutex.Unlock()
 
 	replacedCount, expectedCount := previous.lists.CountRowsFrom(next.shared.ListCount()), 0
 	for _, rowCount := range request.rowCounts[sharedCount:] {
@@ -124,7 +122,7 @@ func (l *layerSet) addRecentRows(previous *layerSet, maxRowCount int, workers pa
 
 // moveRow adds a row unless it belongs in one of the layers through maxKeptLayer.
 func (l *layerSet) moveRow(encoder *rowEncoder, slot postings.Slot, row replica.StoredRow, maxKeptLayer int) (isMoved bool) {
-	added := describeRow(row)
+	added := postings.Row{Position: row.GetPosition()}
 	added.List, added.Entry = encoder.encodeVector(l.collection.space.Type, row.GetStoredVector()), encoder.entry
 	l.collection.metrics.reassignedRows.Inc()
 	if isMoved = l.codebook.GetLayer(added.List) > maxKeptLayer; isMoved {

@@ -18,7 +18,6 @@ import (
 	"github.com/gunnarsen-visual/veclog/internal/format/record"
 	"github.com/gunnarsen-visual/veclog/internal/querynode/replica"
 	"github.com/gunnarsen-visual/veclog/internal/querynode/replica/replicatest"
-	"github.com/gunnarsen-visual/veclog/internal/search/filter"
 	"github.com/gunnarsen-visual/veclog/internal/search/ivf"
 	"github.com/gunnarsen-visual/veclog/internal/search/vector"
 )
@@ -94,18 +93,6 @@ func (f *listFixture) applyRows(rows []record.Row) {
 	require.NoError(f.t, f.replica.Apply(start+1, committed))
 }
 
-// requestColumn returns the memory that a filter on an attribute adds, without the passing of time.
-func (f *listFixture) requestColumn(attributeName string) (byteCount int64) {
-	compiled, err := filter.Compile("attributes." + attributeName + " < 5")
-	require.NoError(f.t, err)
-	previousByteCount := f.getLists().GetSignatureByteCount()
-	f.collection.EndAttempt(f.collection.BeginAttempt(f.ctx, compiled.GetSelector().NewSignatureFilter()))
-	synctest.Wait()
-	_, version := f.collection.signatures.listKeys()
-	require.Equal(f.t, version, f.signatureProgress.Load().version)
-	return f.getLists().GetSignatureByteCount() - previousByteCount
-}
-
 func trainBase(t *testing.T) (*synthetic.Generator, *ivf.Codebook) {
 	generator, trainer := synthetic.New(1, 32), ivf.NewTrainer(vector.Space{Dimension: 32, Metric: vector.L2}, 20, 1)
 	addTrainingRows(generator.FillRow, 32, trainer.AddRow)
@@ -124,7 +111,7 @@ func trainExtension(t *testing.T, base *ivf.Codebook, topic synthetic.Topic) *iv
 	return fitter.FitGate()
 }
 
-func TestExtensionsAndSignaturesWaitForNoSearchOrSweep(t *testing.T) {
+func TestExtensionsWaitForNoSearchOrSweep(t *testing.T) {
 	generator, base := trainBase(t)
 	topic := generator.SelectTopic(synthetic.UnseenTopic)
 	extended := trainExtension(t, base, topic)
@@ -132,7 +119,7 @@ func TestExtensionsAndSignaturesWaitForNoSearchOrSweep(t *testing.T) {
 		f := startListFixture(t, base, 1<<30)
 		f.overwriteRows(generator.FillRow)
 		func() {
-			slowSearch := f.collection.BeginSearch(SearchAttempt{}, 0, nil)
+			slowSearch := f.collection.BeginSearch(0, nil)
 			defer slowSearch.End()
 			slowSearch.FinishViews()
 			require.False(t, slowSearch.IsOutdated())
@@ -145,27 +132,11 @@ func TestExtensionsAndSignaturesWaitForNoSearchOrSweep(t *testing.T) {
 				require.Equal(t, []uint64{id}, f.getLayers().extensionIDs)
 				require.True(t, slowSearch.IsOutdated())
 			}
-			require.Positive(t, f.requestColumn("rank"))
 			require.Greater(t, f.getLists().GetEntryCount(), int64(3*fixtureKeyCount))
 		}()
 		time.Sleep(3 * checkInterval)
 		require.EqualValues(t, fixtureKeyCount, f.getLists().GetEntryCount())
 	})
-}
-
-func TestSignaturesTakeSpareListMemoryAndAtLeastOneColumn(t *testing.T) {
-	generator, base := trainBase(t)
-	for memoryLimit, expectsSecondColumn := range map[int64]bool{0: false, 1 << 30: true} {
-		synctest.Test(t, func(t *testing.T) {
-			f := startListFixture(t, base, memoryLimit)
-			f.overwriteRows(generator.FillRow)
-			require.Positive(t, f.requestColumn("rank"))
-			require.Equal(t, expectsSecondColumn, f.requestColumn("price") > 0)
-			byteCount := f.getLists().GetSignatureByteCount()
-			time.Sleep(3 * checkInterval)
-			require.Equal(t, byteCount, f.getLists().GetSignatureByteCount())
-		})
-	}
 }
 
 func TestEntryOfASingleDeletedRowIsErased(t *testing.T) {

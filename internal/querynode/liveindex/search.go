@@ -40,7 +40,6 @@ type Search struct {
 	shardCount   int
 	liveRowCount int64
 	isCovered    bool
-	isTrial      bool
 	// counted is the latest result, whose counts work and the metrics include.
 	counted postings.Result
 	work    Work
@@ -77,7 +76,7 @@ func (l *layerSet) returnSearcher(buffers *searcher) {
 
 // BeginSearch returns nil if there are no lists, or only a scan reaches targetRecall, which is 0 for that of the
 // index. Otherwise the caller must call FinishViews and End. runBlocking is scheduler.Core.RunBlocking.
-func (c *Collection) BeginSearch(attempt SearchAttempt, targetRecall float64, runBlocking func(func())) *Search {
+func (c *Collection) BeginSearch(targetRecall float64, runBlocking func(func())) *Search {
 	metadata := c.metadata.Load()
 	targetRecall = cmp.Or(targetRecall, metadata.GetTargetRecall())
 	// Lists are closed only after they have stopped serving.
@@ -88,7 +87,7 @@ func (c *Collection) BeginSearch(attempt SearchAttempt, targetRecall float64, ru
 			buffers := layers.searchers.Get()
 			buffers.runBlocking = runBlocking
 			return &Search{
-				layers: layers, searchEpoch: searchEpoch, loadEpoch: loadEpoch, searcher: buffers, targetRecall: targetRecall, metadata: metadata, isCovered: true, isTrial: attempt.IsTrial(),
+				layers: layers, searchEpoch: searchEpoch, loadEpoch: loadEpoch, searcher: buffers, targetRecall: targetRecall, metadata: metadata, isCovered: true,
 			}
 		}
 	}
@@ -135,7 +134,7 @@ func (s *Search) ScaleMissRate(factor float64) {
 }
 
 // FindHits needs lists for all views. Its result is valid until the next call, and its rows until End. It is absent unless isAnswered,
-// because the search has no view, or too many candidates for the attempt. It chooses the TargetRecall, Calibration and MaxCandidateCount of query.
+// because the search has no view, or too many candidates. It chooses the TargetRecall, Calibration and MaxCandidateCount of query.
 func (s *Search) FindHits(ctx context.Context, query postings.Query) (_ postings.Result, isAnswered bool, _ error) {
 	s.layers.lists.AssertSearching(s.searchEpoch)
 	if s.shardCount == 0 {
@@ -157,10 +156,8 @@ func (s *Search) DeepenHits(ctx context.Context, query postings.Query) (_ postin
 }
 
 func (s *Search) completeQuery(query postings.Query) *postings.Query {
-	query.TargetRecall, query.Calibration, query.MaxCandidateCount = s.targetRecall, getCalibration(s.metadata, s.shardCount), minCandidateCount+candidatesPerHit*query.TopK
-	if !s.isTrial {
-		query.MaxCandidateCount = max(query.MaxCandidateCount, int(s.liveRowCount/candidateCostRatio))
-	}
+	query.TargetRecall, query.Calibration = s.targetRecall, getCalibration(s.metadata, s.shardCount)
+	query.MaxCandidateCount = max(minCandidateCount+candidatesPerHit*query.TopK, int(s.liveRowCount/candidateCostRatio))
 	return &query
 }
 

@@ -15,7 +15,7 @@ func TestSearchWithoutAViewScansNoList(t *testing.T) {
 	f.overwriteRows(generator.FillRow)
 	query := postings.Query{Vector: make([]float32, base.Space().Dimension), TopK: 10}
 	generator.FillRow(query.Vector, 0)
-	search := f.collection.BeginSearch(SearchAttempt{}, 0, nil)
+	search := f.collection.BeginSearch(0, nil)
 	defer search.End()
 	require.True(t, search.FinishViews())
 	result, isAnswered, err := search.FindHits(t.Context(), query)
@@ -30,11 +30,11 @@ func TestListAccessOutsideItsEpochPanics(t *testing.T) {
 	f := startListFixture(t, base, 1<<30)
 	f.overwriteRows(generator.FillRow)
 	// The other search keeps the reader counts of both epochs above zero.
-	other := f.collection.BeginSearch(SearchAttempt{}, 0, nil)
+	other := f.collection.BeginSearch(0, nil)
 	defer other.End()
 	defer other.FinishViews()
 
-	search := f.collection.BeginSearch(SearchAttempt{}, 0, nil)
+	search := f.collection.BeginSearch(0, nil)
 	search.FinishViews()
 	require.PanicsWithValue(t, message, func() { search.AddView(f.shard, nil) })
 	search.End()
@@ -52,7 +52,7 @@ func TestSearchesAssumeTheHardestDataUntilTheFirstCalibration(t *testing.T) {
 	f.overwriteRows(generator.FillRow)
 	getThresholdOffset := func(calibration *metapb.Calibration) float64 {
 		f.collection.metadata.Store(&metapb.Index{Id: 1, TargetRecall: 0.95, Codebook: &metapb.Codebook{Id: 2, RowCount: minCalibratedRowCount}, Calibration: calibration})
-		search := f.collection.BeginSearch(SearchAttempt{}, 0, nil)
+		search := f.collection.BeginSearch(0, nil)
 		defer search.End()
 		search.FinishViews()
 		return search.completeQuery(postings.Query{}).Calibration.ThresholdOffset

@@ -78,7 +78,7 @@ func (m *shardPostings) addRecord(firstPosition uint64, committed record.Record)
 	defer writer.endWrite()
 	for _, row := range committed.Rows() {
 		if position++; position > lastCovered && !row.Deleted {
-			writer.encodeRow(postings.Row{Position: position, Key: row.Key, Attributes: row.Attributes}, row.Vector)
+			writer.encodeRow(postings.Row{Position: position}, row.Vector)
 		}
 	}
 	m.lastCovered.Store(max(position, lastCovered))
@@ -142,12 +142,7 @@ func (m *shardPostings) loadIndexFile(ctx context.Context, view *replica.View, s
 				rows.start = position
 				continue
 			}
-			if err := verifier.VerifyFields(row); err != nil {
-				return err
-			}
-			writer.sets[0].lists.Add(m.slot, &postings.Row{
-				Position: position, List: block.Lists[index], Entry: block.GetEntry(index), Key: row.GetKey(), Attributes: row.GetAttributes(),
-			})
+			writer.sets[0].lists.Add(m.slot, &postings.Row{Position: position, List: block.Lists[index], Entry: block.GetEntry(index)})
 			rows.start = position
 			loadedCount++
 		}

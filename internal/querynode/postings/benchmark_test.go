@@ -17,7 +17,6 @@ import (
 	"github.com/gunnarsen-visual/veclog/internal/querynode/postings"
 	"github.com/gunnarsen-visual/veclog/internal/querynode/replica"
 	"github.com/gunnarsen-visual/veclog/internal/querynode/replica/replicatest"
-	"github.com/gunnarsen-visual/veclog/internal/search/attributeindex"
 	"github.com/gunnarsen-visual/veclog/internal/search/filter"
 	"github.com/gunnarsen-visual/veclog/internal/search/ivf"
 	"github.com/gunnarsen-visual/veclog/internal/search/vector"
@@ -69,10 +68,8 @@ func newCorpusWithEntries(t testing.TB, set vectorSet, space vector.Space, train
 }
 
 func newCorpusWithCodebook(t testing.TB, set vectorSet, space vector.Space, codebook *ivf.Codebook, rowCount int) *corpus {
-	var keys []attributeindex.SignatureKey
-	keys = append(keys, compileFilter(t, "attributes.random < 0.5 && attributes.component < 0.5 && attributes.topic < 1").GetSelector().NewSignatureFilter().Keys()...)
 	const shardCount = 16
-	c := &corpus{space: space, set: set, codebook: codebook, lists: postings.New(codebook, keys), views: make([]replica.View, shardCount), spillFiles: make([][]byte, shardCount)}
+	c := &corpus{space: space, set: set, codebook: codebook, lists: postings.New(codebook), views: make([]replica.View, shardCount), spillFiles: make([][]byte, shardCount)}
 	t.Cleanup(c.lists.Close)
 	var loaders sync.WaitGroup
 	for shardIndex := range shardCount {
@@ -99,7 +96,7 @@ func (c *corpus) loadShard(slot postings.Slot, firstRow, rowCount int) replica.V
 		key := fmt.Appendf(nil, "key-%d", index)
 		encoded := encodeAttributes(map[string]any{"random": float64(xxhash.Sum64(key)>>11) / (1 << 53), "component": values[0], "topic": index % topicCount})
 		position := target.Applied() + 1
-		c.lists.Add(slot, &postings.Row{Position: position, List: encoder.EncodeRow(values, entry), Entry: entry, Key: key, Attributes: encoded})
+		c.lists.Add(slot, &postings.Row{Position: position, List: encoder.EncodeRow(values, entry), Entry: entry})
 		rows := []record.Row{{Key: key, Vector: vector.AsBytes(values), Attributes: encoded}}
 		if err := target.Apply(position, record.Format{Dimension: c.space.Dimension}.Build([]record.Write{{Rows: rows}})); err != nil {
 			panic(err)
@@ -129,10 +126,13 @@ func attachFilter(t require.TestingT, query *postings.Query, expression string) 
 		return
 	}
 	compiled := compileFilter(t, expression)
-	query.Signatures = compiled.GetSelector().NewSignatureFilter()
-	query.Accept = func(row replica.StoredRow) bool {
+	accept := func(row replica.StoredRow) bool {
 		isMatch, err := compiled.Match(row.GetKey(), row.GetAttributes())
 		return isMatch && err == nil
+	}
+	query.Accept, query.MayMatch = accept, func(shard *postings.ShardView, position uint64) bool {
+		row, isLive := shard.View.FindLiveRow(position)
+		return isLive && accept(row)
 	}
 }
 

@@ -17,7 +17,7 @@ import (
 func (l *Lists) ChangeExtensions(codebook *ivf.Codebook, sharedLayerCount int) *Lists {
 	next := &Lists{storage: l.storage, codebook: codebook}
 	next.extensionLists = slices.Clone(l.extensionLists[:codebook.ListLayers()[sharedLayerCount-1].ListCount()-len(l.baseLists)])
-	next.addEmptyLists(l.baseLists[0].state.Load().signatureKeys)
+	next.addEmptyLists()
 	if count := l.settledLayerCount.Load(); count == 0 || int(count) > sharedLayerCount {
 		l.settledLayerCount.Store(int32(sharedLayerCount))
 	}
@@ -32,7 +32,7 @@ func (l *Lists) FreeLists(firstList int) {
 	l.readers.Defer(func() {
 		var pages []page
 		for index := firstList; index < l.codebook.ListCount(); index++ {
-			pages = append(pages, l.rewriteList(l.getList(uint32(index)), func(*listState, int) []retainedRow { return nil })...)
+			pages = append(pages, l.rewriteList(l.getList(uint32(index)), func(*listState, int) []int { return nil })...)
 		}
 		l.retirePages(pages)
 	})
@@ -140,10 +140,10 @@ func (l *Lists) FinishSettling(ctx context.Context, workers parallel.Workers) er
 }
 
 func (l *Lists) filterList(target *list, isRetained func(state *listState, index int) bool) (replacedPages []page) {
-	return l.rewriteList(target, func(state *listState, rowCount int) (retained []retainedRow) {
+	return l.rewriteList(target, func(state *listState, rowCount int) (retained []int) {
 		for index := range rowCount {
 			if isRetained(state, index) {
-				retained = append(retained, retainedRow{index: index})
+				retained = append(retained, index)
 			}
 		}
 		return retained

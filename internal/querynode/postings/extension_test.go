@@ -41,7 +41,7 @@ func (m *model) moveRows(rows []postings.ListedRow, isReplaced bool) (moved []po
 			continue
 		}
 		if list := encoder.EncodeRow(vector.AsFloats(row.GetStoredVector()), entry); isReplaced || list != listed.List {
-			m.lists.AddDuplicate(listed.Slot, &postings.Row{Position: listed.Position, List: list, Entry: entry, Key: row.GetKey(), Attributes: row.GetAttributes()})
+			m.lists.AddDuplicate(listed.Slot, &postings.Row{Position: listed.Position, List: list, Entry: entry})
 			moved = append(moved, listed)
 		}
 	}
@@ -74,7 +74,6 @@ func TestSearchesMatchTheModelWhileExtensionsChange(t *testing.T) {
 		t.Run(fmt.Sprint("seed=", seed), func(t *testing.T) {
 			t.Parallel()
 			m, movedCount := newModel(t, seed), 0
-			m.changeSignatures()
 			for _, change := range []struct {
 				sharedLayerCount   int
 				addsLayer, settles bool

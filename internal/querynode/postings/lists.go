@@ -8,12 +8,10 @@ package postings
 import (
 	"errors"
 	"math"
-	"slices"
 	"sync"
 	"sync/atomic"
 
 	"github.com/gunnarsen-visual/veclog/internal/querynode/epoch"
-	"github.com/gunnarsen-visual/veclog/internal/search/attributeindex"
 	"github.com/gunnarsen-visual/veclog/internal/search/ivf"
 )
 
@@ -34,10 +32,9 @@ func (r reference) getPosition() uint64 { return uint64(r) & (1<<positionBits - 
 
 // Row is one insert with the output of ivf.Encoder.EncodeRow.
 type Row struct {
-	Position        uint64
-	List            uint32
-	Entry           []byte
-	Key, Attributes []byte
+	Position uint64
+	List     uint32
+	Entry    []byte
 }
 
 // list is one inverted list. Readers take no lock: they load the state, then its row count.
@@ -51,20 +48,9 @@ type list struct {
 type listState struct {
 	rowCount atomic.Int32
 	pages    []page
-	// signatures[i] has the value of signatureKeys[i] for each row that the pages can hold.
-	signatureKeys []attributeindex.SignatureKey
-	signatures    [][]uint64
 }
 
-// findSignatures returns nil if the list has no column for key.
-func (s *listState) findSignatures(key attributeindex.SignatureKey) []uint64 {
-	if index := slices.Index(s.signatureKeys, key); index >= 0 {
-		return s.signatures[index]
-	}
-	return nil
-}
-
-// Lists is safe for concurrent use, except that the calls which remove entries must be serial, and so must the changes of the signatures.
+// Lists is safe for concurrent use, except that the calls which remove entries must be serial.
 type Lists struct {
 	*storage
 	codebook *ivf.Codebook
@@ -79,10 +65,6 @@ type storage struct {
 	arena      arena
 	readers    epoch.Readers
 	entryCount atomic.Int64
-	// signatureCount is the capacity of all signature columns.
-	signatureCount atomic.Int64
-	// recentFills is the set of the *signatureFill that are newer than a running search.
-	recentFills sync.Map
 
 	// settledLayerCount is 0 if the lists are settled. Otherwise every row is where that many layers, or more, put it.
 	settledLayerCount atomic.Int32
@@ -97,28 +79,24 @@ type storage struct {
 	retiredSlots, freeSlots []Slot
 }
 
-// New returns empty lists with columns for signatureKeys, which must not change afterwards. The caller must close them.
-func New(codebook *ivf.Codebook, signatureKeys []attributeindex.SignatureKey) *Lists {
+// New returns empty lists. The caller must close them.
+func New(codebook *ivf.Codebook) *Lists {
 	l := &Lists{codebook: codebook, storage: &storage{
 		layout: newPageLayout(codebook), baseLists: make([]list, codebook.ListLayers()[0].ListCount()), listsWithDuplicates: map[*list]bool{},
 	}}
 	l.arena.pageSize = l.layout.getPageSize()
 	for index := range l.baseLists {
-		l.baseLists[index].state.Store(newListState(signatureKeys))
+		l.baseLists[index].state.Store(&listState{})
 	}
-	l.addEmptyLists(signatureKeys)
+	l.addEmptyLists()
 	return l
 }
 
-func newListState(signatureKeys []attributeindex.SignatureKey) *listState {
-	return &listState{signatureKeys: signatureKeys, signatures: make([][]uint64, len(signatureKeys))}
-}
-
 // addEmptyLists completes extensionLists.
-func (l *Lists) addEmptyLists(signatureKeys []attributeindex.SignatureKey) {
+func (l *Lists) addEmptyLists() {
 	added := make([]list, l.codebook.ListCount()-len(l.baseLists)-len(l.extensionLists))
 	for index := range added {
-		added[index].state.Store(newListState(signatureKeys))
+		added[index].state.Store(&listState{})
 		l.extensionLists = append(l.extensionLists, &added[index])
 	}
 }
@@ -130,7 +108,7 @@ func (l *Lists) getList(index uint32) *list {
 	return l.extensionLists[int(index)-len(l.baseLists)]
 }
 
-// EstimateByteCount returns the memory of lists with rowCount rows and no signatures.
+// EstimateByteCount returns the memory of lists with rowCount rows.
 func EstimateByteCount(codebook *ivf.Codebook, rowCount int64) int64 {
 	return (rowCount*int64(codebook.GetEntriesPerRow())/pageRowCount + int64(codebook.ListCount()/2)) * int64(newPageLayout(codebook).getPageSize())
 }
@@ -157,14 +135,6 @@ func (l *Lists) AssertSearching(search *epoch.Epoch) {
 
 // GetByteCount returns the memory of the entries.
 func (l *Lists) GetByteCount() int64 { return l.arena.touchedBytes.Load() }
-
-// GetSignatureByteCount returns the memory of the signature columns.
-func (l *Lists) GetSignatureByteCount() int64 { return 8 * l.signatureCount.Load() }
-
-// EstimateColumnByteCount returns the memory of one signature column.
-func (l *Lists) EstimateColumnByteCount() int64 {
-	return 8 * (l.GetEntryCount() + int64(l.codebook.ListCount())*pageRowCount/2)
-}
 
 // GetEntryCount includes the entries of dead rows.
 func (l *Lists) GetEntryCount() int64 { return l.entryCount.Load() }
@@ -210,15 +180,7 @@ func (l *Lists) addEntry(slot Slot, row *Row, entry *ivf.ListEntry) {
 	target := l.getList(entry.List)
 	target.mutex.Lock()
 	defer target.mutex.Unlock()
-	// The row may be in a mapped file, so it is read before the list changes.
-	signatures := make([]uint64, 0, 16)
-	for _, key := range target.state.Load().signatureKeys {
-		signatures = append(signatures, key.Encode(row.Key, row.Attributes))
-	}
 	state, index := l.writeEntry(target.state.Load(), newReference(slot, row.Position), entry)
-	for column, signature := range signatures {
-		state.signatures[column][index] = signature
-	}
 	l.publishEntry(target, state, index)
 }
 
@@ -256,17 +218,7 @@ func (l *Lists) readEntry(state *listState, index int, entry *ivf.ListEntry) {
 
 // addPage shares memory with previous, whose readers access no row past its own row count.
 func (l *Lists) addPage(previous *listState) *listState {
-	next := &listState{pages: append(previous.pages, l.arena.allocatePage()), signatureKeys: previous.signatureKeys}
+	next := &listState{pages: append(previous.pages, l.arena.allocatePage())}
 	next.rowCount.Store(previous.rowCount.Load())
-	for _, column := range previous.signatures {
-		grown := column
-		if len(column)+pageRowCount > cap(column) {
-			// append would double the columns of nearly all lists.
-			grown = append(make([]uint64, 0, (len(next.pages)+len(next.pages)/8)*pageRowCount), column...)
-		}
-		grown = grown[:len(column)+pageRowCount]
-		l.signatureCount.Add(int64(cap(grown) - cap(column)))
-		next.signatures = append(next.signatures, grown)
-	}
 	return next
 }

@@ -29,7 +29,7 @@ type match struct {
 }
 
 // matchFinder lists the matches of the scanned lists in the order of their estimates. What it returns depends only
-// on the live rows: dead entries, the order of entries and missing signatures change only the work.
+// on the live rows: dead entries and the order of entries change only the work.
 type matchFinder struct {
 	refiner refiner
 	views   Views

@@ -20,7 +20,6 @@ import (
 	"github.com/gunnarsen-visual/veclog/internal/querynode/postings"
 	"github.com/gunnarsen-visual/veclog/internal/querynode/replica"
 	"github.com/gunnarsen-visual/veclog/internal/querynode/replica/replicatest"
-	"github.com/gunnarsen-visual/veclog/internal/search/attributeindex"
 	"github.com/gunnarsen-visual/veclog/internal/search/ivf"
 	"github.com/gunnarsen-visual/veclog/internal/search/vector"
 )
@@ -77,7 +76,7 @@ func newModel(t *testing.T, seed uint64) *model {
 	if hasSecondEntries {
 		m.codebook = m.codebook.WithSecondEntries()
 	}
-	m.lists = postings.New(m.codebook, nil)
+	m.lists = postings.New(m.codebook)
 	t.Cleanup(m.lists.Close)
 	for index := range m.shards {
 		s := &m.shards[index]
@@ -109,7 +108,7 @@ func (m *model) drawVector() []float32 {
 func (m *model) addEntry(lists *postings.Lists, slot postings.Slot, position uint64, row record.Row) {
 	entry := make([]byte, m.codebook.EntrySize())
 	list := m.codebook.NewEncoder().EncodeRow(vector.AsFloats(row.Vector), entry)
-	lists.Add(slot, &postings.Row{Position: position, List: list, Entry: entry, Key: row.Key, Attributes: row.Attributes})
+	lists.Add(slot, &postings.Row{Position: position, List: list, Entry: entry})
 }
 
 func (m *model) addLiveRows(lists *postings.Lists, slot postings.Slot, s *modelShard) {
@@ -182,35 +181,6 @@ func (m *model) runSweepStep() {
 	}
 }
 
-// changeSignatures adds rows between the acquisition of its views and their use.
-func (m *model) changeSignatures() {
-	var keys []attributeindex.SignatureKey
-	for _, expression := range modelFilters[2:6] {
-		for _, key := range compileFilter(m, expression).GetSelector().NewSignatureFilter().Keys() {
-			if m.random.IntN(3) > 0 && !slices.Contains(keys, key) {
-				keys = append(keys, key)
-			}
-		}
-	}
-	m.lists.SetSignatureKeys(keys, parallel.Workers{})
-	for _, key := range keys {
-		views, slots := m.acquireBackgroundViews()
-		m.writeRows(m.random.IntN(modelShardCount))
-		m.fillSignatures(key, slots)
-		replica.ReleaseAll(views)
-	}
-}
-
-func (m *model) fillSignatures(key attributeindex.SignatureKey, slots postings.Views) {
-	tables := make([]postings.SignatureTable, len(slots))
-	for slot, source := range slots {
-		if source.View != nil {
-			tables[slot] = postings.BuildSignatureTable(m.Context(), key, source.View, parallel.Workers{})
-		}
-	}
-	require.NoError(m, m.lists.FillSignatures(m.Context(), key, tables, parallel.Workers{}))
-}
-
 type keyedHit struct {
 	key      string
 	distance float32
@@ -247,7 +217,7 @@ func (m *model) checkSearches() (approximateCount int) {
 	defer replica.ReleaseAll(views)
 	var sources replica.SourceList
 	sources.Reset(views)
-	rebuilt := postings.New(m.codebook, nil)
+	rebuilt := postings.New(m.codebook)
 	defer rebuilt.Close()
 	var rebuiltSlots postings.Views
 	for index := range slices.Backward(m.shards[:]) {
@@ -319,8 +289,6 @@ func TestSearchesMatchTheModel(t *testing.T) {
 				case choice < 10:
 					s.replica.FreezeActiveChunk()
 					m.allocator.SpillChunks(s.replica, s.replica.RetainFrozenChunks(1<<20))
-				case choice < 11:
-					m.changeSignatures()
 				default:
 					m.runSweepStep()
 				}
@@ -392,7 +360,7 @@ func TestSweepWaitsForSearchesWithOlderViews(t *testing.T) {
 	})
 }
 
-func TestFilledSignaturesExcludeAllOtherEntries(t *testing.T) {
+func TestExcludedEntriesAreNotScanned(t *testing.T) {
 	m := newModel(t, 1)
 	for step := range 30 {
 		m.writeRows(step % modelShardCount)
@@ -406,39 +374,7 @@ func TestFilledSignaturesExcludeAllOtherEntries(t *testing.T) {
 		require.NoError(t, err)
 		return result.ScannedRowCount
 	}
-	m.lists.SetSignatureKeys(query.Signatures.Keys(), parallel.Workers{})
-	require.GreaterOrEqual(t, int64(countScannedRows()), m.lists.GetEntryCount())
-	m.fillSignatures(query.Signatures.Keys()[0], slots)
 	require.Zero(t, countScannedRows())
-	require.Positive(t, m.lists.GetSignatureByteCount())
-	m.lists.SetSignatureKeys(nil, parallel.Workers{})
-	require.Zero(t, m.lists.GetSignatureByteCount())
-}
-
-func TestFilledSignaturesHideNoRowFromAnOlderSearch(t *testing.T) {
-	m := newModel(t, 1)
-	m.writeRows(0)
-	searchEpoch := m.lists.BeginSearch()
-	defer searchEpoch.EndRead()
-	oldViews, oldSlots := m.acquireViews()
-	defer replica.ReleaseAll(oldViews)
-	query := postings.Query{Vector: m.drawVector(), TopK: modelKeyCount, TargetRecall: 0.5, MaxCandidateCount: 1 << 30}
-	attachFilter(t, &query, "attributes.group < 50.0")
-	expected, _ := m.searchLists(m.lists, oldSlots, query)
-	for range 20 {
-		m.writeRows(0)
-	}
-	views, slots := m.acquireViews()
-	defer replica.ReleaseAll(views)
-	m.lists.SetSignatureKeys(query.Signatures.Keys(), parallel.Workers{})
-	m.fillSignatures(query.Signatures.Keys()[0], slots)
-	actual, _ := m.searchLists(m.lists, oldSlots, query)
-	require.Equal(t, expected, actual)
-
-	accept := query.Accept
-	query.Accept = func(row replica.StoredRow) bool {
-		require.True(t, accept(row), "a search with the newer views does not use the column")
-		return true
-	}
-	m.searchLists(m.lists, slots, query)
+	query.MayMatch = nil
+	require.GreaterOrEqual(t, int64(countScannedRows()), m.lists.GetEntryCount())
 }

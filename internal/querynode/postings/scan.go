@@ -6,8 +6,6 @@ import (
 	"math/bits"
 	"slices"
 
-	"github.com/gunnarsen-visual/veclog/internal/base/cast"
-	"github.com/gunnarsen-visual/veclog/internal/search/attributeindex"
 	"github.com/gunnarsen-visual/veclog/internal/search/ivf"
 	"github.com/gunnarsen-visual/veclog/internal/search/vector"
 )
@@ -19,11 +17,10 @@ const (
 	runGroupSize = 64
 )
 
-// loadedList is a snapshot of a list. columns[i] is nil, or has the signatures of the filter's key i.
+// loadedList is a snapshot of a list.
 type loadedList struct {
 	rowCount int
 	pages    []page
-	columns  [][]uint64
 }
 
 // scannedBlock describes ivf.BlockRowCount consecutive estimates.
@@ -51,8 +48,8 @@ type listScanner struct {
 	lists *Lists
 	query *ivf.Query
 	views Views
-	// filter is nil if it would exclude nothing.
-	filter                      *attributeindex.SignatureFilter
+	// mayMatch is that of the Query.
+	mayMatch                    func(*ShardView, uint64) bool
 	probeCount, scannedRowCount int
 	// The first orderedProbeCount lists were scanned in the query's order.
 	orderedProbeCount int
@@ -85,7 +82,7 @@ type listScanner struct {
 
 func (s *listScanner) startQuery(query *Query) {
 	s.clearBlocks()
-	s.filter, s.scannedRowCount, s.minRetentionLimit, s.blockCountLimit = query.Signatures, 0, infinity, s.maxBlockCount
+	s.mayMatch, s.scannedRowCount, s.minRetentionLimit, s.blockCountLimit = query.MayMatch, 0, infinity, s.maxBlockCount
 	if query.Extent != nil {
 		s.retentionLimit = query.Extent.MaxEstimate
 	}
@@ -182,44 +179,30 @@ func (s *listScanner) loadLists(indexes []uint32) {
 			s.prefetchSink++
 		}
 	}
-	if s.filter == nil {
-		return
-	}
-	for _, state := range states[:len(lists)] {
-		if len(state.signatures) > 0 {
-			s.prefetchSink += byte(len(state.signatures[0]))
-		}
-	}
-	for keyIndex, key := range s.filter.Keys() {
-		// This must follow the loads of the states.
-		isValid := !s.lists.hasNewerFill(key, s.views)
-		for index := range lists {
-			var column []uint64
-			if isValid {
-				column = states[index].findSignatures(key)
-			}
-			lists[index].columns = append(lists[index].columns[:keyIndex], column[:min(len(column), lists[index].rowCount)])
-		}
-	}
-	var columns [listGroupSize][]byte
-	for index := range lists {
-		columns[index] = cast.Slice[byte](lists[index].columns[0])
-	}
-	s.prefetchSink += vector.PrefetchSlices(columns[:len(lists)])
 }
 
 // computeMasks returns a word for each page, with a bit for each row that may match.
 func (s *listScanner) computeMasks(loaded *loadedList) []uint64 {
 	pageCount := (loaded.rowCount + pageRowCount - 1) / pageRowCount
 	s.masks = slices.Grow(s.masks[:0], pageCount)[:pageCount]
-	if s.filter != nil {
-		s.filter.FilterRows(loaded.columns, loaded.rowCount, s.masks)
-		return s.masks
-	}
 	for index := range s.masks {
 		s.masks[index] = ^uint64(0) >> max(0, (index+1)*pageRowCount-loaded.rowCount)
+		if s.mayMatch != nil {
+			s.masks[index] = s.selectRows(loaded.pages[index], s.masks[index])
+		}
 	}
 	return s.masks
+}
+
+// selectRows returns those of the rows of p that may match.
+func (s *listScanner) selectRows(p page, rows uint64) uint64 {
+	for remaining := rows; remaining != 0; remaining &= remaining - 1 {
+		index := bits.TrailingZeros64(remaining)
+		if row := *s.lists.layout.getRecord(p, index).reference; !s.views.includes(row) || !s.mayMatch(&s.views[row.getSlot()], row.getPosition()) {
+			rows &^= 1 << index
+		}
+	}
+	return rows
 }
 
 // addRuns appends the blocks of a list in which a row may match.

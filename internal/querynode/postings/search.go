@@ -10,7 +10,6 @@ import (
 	"unsafe"
 
 	"github.com/gunnarsen-visual/veclog/internal/querynode/replica"
-	"github.com/gunnarsen-visual/veclog/internal/search/attributeindex"
 	"github.com/gunnarsen-visual/veclog/internal/search/ivf"
 )
 
@@ -48,9 +47,10 @@ type Query struct {
 	// Extent, if not nil, replaces TargetRecall, Calibration and HitShare. Route may then be that of the same search.
 	Extent *Extent
 	Route  ivf.Route
-	// Accept is nil, or the filter. Signatures is nil, or excludes only rows that Accept rejects.
-	Accept     func(replica.StoredRow) bool
-	Signatures *attributeindex.SignatureFilter
+	// Accept is nil, or the filter.
+	Accept func(replica.StoredRow) bool
+	// MayMatch is nil, or excludes rows without reading them. Accept must reject every row that it excludes.
+	MayMatch func(shard *ShardView, position uint64) bool
 	// MaxCandidateCount bounds the memory: the rescored rows and the rejected ones.
 	MaxCandidateCount int
 	// Yield is nil, or is called between steps of the search. It may wait while other searches run.

@@ -71,7 +71,7 @@ func (v Views) findLiveRow(row reference) (_ replica.StoredRow, isLive bool) {
 	return v[row.getSlot()].View.FindLiveRow(row.getPosition())
 }
 
-// Sweep is one pass over all lists that removes dead entries and computes unknown signatures.
+// Sweep is one pass over all lists that removes dead entries.
 // It proceeds in steps, so that no view is held for long.
 type Sweep struct {
 	lists        *Lists
@@ -97,7 +97,7 @@ func (s *Sweep) RunStep(ctx context.Context, views Views, entryCount int, worker
 	l, firstList := s.lists, s.nextList
 	endList := l.FindStepEnd(firstList, entryCount)
 	err := l.rewriteLists(ctx, endList-firstList, workers, func(index int) []page {
-		return l.rewriteList(l.getList(uint32(firstList+index)), func(state *listState, rowCount int) (retained []retainedRow) {
+		return l.rewriteList(l.getList(uint32(firstList+index)), func(state *listState, rowCount int) (retained []int) {
 			if replica.GuardReads(views.IterateViews, func() error {
 				retained = s.findRetainedRows(state, rowCount, views)
 				return nil
@@ -145,30 +145,17 @@ func (l *Lists) rewriteLists(ctx context.Context, count int, workers parallel.Wo
 // retirePages frees pages once no search can read them.
 func (l *Lists) retirePages(pages []page) { l.readers.Defer(func() { l.arena.freeAll(pages) }) }
 
-// retainedRow is a row of the list under rewrite. stored is valid if isResolved.
-type retainedRow struct {
-	index      int
-	stored     replica.StoredRow
-	isResolved bool
-}
-
 // rewriteList returns the pages that it has replaced. It holds the list's mutex only for the rows that are added meanwhile.
-func (l *Lists) rewriteList(target *list, findRetainedRows func(state *listState, rowCount int) []retainedRow) (replacedPages []page) {
+func (l *Lists) rewriteList(target *list, findRetainedRows func(state *listState, rowCount int) []int) (replacedPages []page) {
 	target.rewriteMutex.Lock()
 	defer target.rewriteMutex.Unlock()
 	previous := target.state.Load()
 	rowCount := int(previous.rowCount.Load())
 	retained := findRetainedRows(previous, rowCount)
-	hasUnknownSignature := slices.ContainsFunc(previous.signatures, func(column []uint64) bool { return slices.Contains(column[:rowCount], unknownSignature) })
-	if len(retained) == rowCount && !hasUnknownSignature {
+	if len(retained) == rowCount {
 		return nil
 	}
-	rewrite := listRewrite{lists: l, entry: l.codebook.NewListEntry(0)}
-	rewrite.next = newListState(previous.signatureKeys)
-	for index := range rewrite.next.signatures {
-		rewrite.next.signatures[index] = make([]uint64, 0, (len(retained)+pageRowCount-1)/pageRowCount*pageRowCount)
-	}
-	l.countSignatures(rewrite.next, 1)
+	rewrite := listRewrite{lists: l, next: &listState{}, entry: l.codebook.NewListEntry(0)}
 	for _, row := range retained {
 		rewrite.copyRow(previous, row)
 	}
@@ -177,17 +164,16 @@ func (l *Lists) rewriteList(target *list, findRetainedRows func(state *listState
 	defer target.mutex.Unlock()
 	current := target.state.Load()
 	for index := rowCount; index < int(current.rowCount.Load()); index++ {
-		rewrite.copyRow(current, retainedRow{index: index})
+		rewrite.copyRow(current, index)
 	}
 	target.state.Store(rewrite.next)
 	l.entryCount.Add(int64(len(retained) - rowCount))
-	l.countSignatures(current, -1)
 	return current.pages
 }
 
 // findRetainedRows keeps a row that no view decides about, unless its slot is retired.
-func (s *Sweep) findRetainedRows(state *listState, rowCount int, views Views) []retainedRow {
-	retained := make([]retainedRow, 0, rowCount)
+func (s *Sweep) findRetainedRows(state *listState, rowCount int, views Views) []int {
+	retained := make([]int, 0, rowCount)
 	for index := range rowCount {
 		if index%pageRowCount == 0 {
 			views.prefetchRows(min(pageRowCount, rowCount-index), func(offset int) reference { return s.lists.layout.getReference(state, index+offset) })
@@ -196,8 +182,8 @@ func (s *Sweep) findRetainedRows(state *listState, rowCount int, views Views) []
 		if int(row.getSlot()) < len(s.isRetired) && s.isRetired[row.getSlot()] {
 			continue
 		}
-		if stored, isLive := views.findLiveRow(row); isLive || !views.includes(row) {
-			retained = append(retained, retainedRow{index, stored, isLive})
+		if _, isLive := views.findLiveRow(row); isLive || !views.includes(row) {
+			retained = append(retained, index)
 		}
 	}
 	return retained
@@ -205,28 +191,14 @@ func (s *Sweep) findRetainedRows(state *listState, rowCount int, views Views) []
 
 // listRewrite builds a list's next state.
 type listRewrite struct {
-	lists    *Lists
-	next     *listState
-	entry    *ivf.ListEntry
-	verifier replica.RowVerifier
+	lists *Lists
+	next  *listState
+	entry *ivf.ListEntry
 }
 
-// copyRow leaves a signature unknown if source lacks it and the row's attributes are not available.
-func (r *listRewrite) copyRow(source *listState, row retainedRow) {
-	r.lists.readEntry(source, row.index, r.entry)
+func (r *listRewrite) copyRow(source *listState, row int) {
+	r.lists.readEntry(source, row, r.entry)
 	var index int
-	r.next, index = r.lists.writeEntry(r.next, r.lists.layout.getReference(source, row.index), r.entry)
-	for column, key := range r.next.signatureKeys {
-		signature := source.signatures[column][row.index]
-		if signature == unknownSignature && row.isResolved {
-			_ = row.stored.GetView().GuardRead(func() (err error) { // The error has been reported.
-				if err = r.verifier.VerifyFields(row.stored); err == nil {
-					signature = key.Encode(row.stored.GetKey(), row.stored.GetAttributes())
-				}
-				return err
-			})
-		}
-		r.next.signatures[column][index] = signature
-	}
+	r.next, index = r.lists.writeEntry(r.next, r.lists.layout.getReference(source, row), r.entry)
 	r.next.rowCount.Store(int32(index + 1))
 }

@@ -10,6 +10,9 @@ import (
 	"github.com/gunnarsen-visual/veclog/internal/format/attributes"
 )
 
+// maxScalarTermSize holds the term of any number or instant.
+const maxScalarTermSize = 16
+
 // Term encodes a value as a tag and a payload, so that values with one tag order as their terms do.
 // A row has exactly one term with a tag below tagInstant. A time also has the term of its instant. A list
 // also has the terms of its elements, and an object those of its names, each prefixed with tagElement.

@@ -32,8 +32,8 @@ type Index struct {
 	Codebook *Codebook `protobuf:"bytes,3,opt,name=codebook,proto3" json:"codebook,omitempty"`
 	// Set by a query node, and cleared when codebook is replaced.
 	TrainingRequest *TrainingRequest `protobuf:"bytes,6,opt,name=training_request,json=trainingRequest,proto3" json:"training_request,omitempty"`
-	// The signature columns of the query node that last changed its own. A node that starts builds them with its lists.
-	SignatureKeys []*SignatureKey `protobuf:"bytes,15,rep,name=signature_keys,json=signatureKeys,proto3" json:"signature_keys,omitempty"`
+	// Releases before feature version 5 store attribute names here, of any length. Every update removes them.
+	ObsoleteSignatureKeys [][]byte `protobuf:"bytes,15,rep,name=obsolete_signature_keys,json=obsoleteSignatureKeys,proto3" json:"obsolete_signature_keys,omitempty"`
 	// The further layers of codebook, and of its predecessor while that still serves, in order. Set by a query node.
 	Extensions []*Codebook `protobuf:"bytes,20,rep,name=extensions,proto3" json:"extensions,omitempty"`
 	// The query nodes whose turn it is to sweep their lists or to build their successors.
@@ -112,9 +112,9 @@ func (x *Index) GetTrainingRequest() *TrainingRequest {
 	return nil
 }
 
-func (x *Index) GetSignatureKeys() []*SignatureKey {
+func (x *Index) GetObsoleteSignatureKeys() [][]byte {
 	if x != nil {
-		return x.SignatureKeys
+		return x.ObsoleteSignatureKeys
 	}
 	return nil
 }
@@ -318,60 +318,6 @@ func (x *CodebookFit) GetTrainingPosition() uint64 {
 	return 0
 }
 
-// SignatureKey is an attributeindex.SignatureKey.
-type SignatureKey struct {
-	state      protoimpl.MessageState `protogen:"open.v1"`
-	ColumnName []byte                 `protobuf:"bytes,1,opt,name=column_name,json=columnName,proto3" json:"column_name,omitempty"`
-	// 0 for a hash, 1 for the order with times as instants, 2 for the order with times as text.
-	Encoding      uint32 `protobuf:"varint,2,opt,name=encoding,proto3" json:"encoding,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
-}
-
-func (x *SignatureKey) Reset() {
-	*x = SignatureKey{}
-	mi := &file_internal_cluster_rpc_metapb_index_proto_msgTypes[3]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *SignatureKey) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*SignatureKey) ProtoMessage() {}
-
-func (x *SignatureKey) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_rpc_metapb_index_proto_msgTypes[3]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use SignatureKey.ProtoReflect.Descriptor instead.
-func (*SignatureKey) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_rpc_metapb_index_proto_rawDescGZIP(), []int{3}
-}
-
-func (x *SignatureKey) GetColumnName() []byte {
-	if x != nil {
-		return x.ColumnName
-	}
-	return nil
-}
-
-func (x *SignatureKey) GetEncoding() uint32 {
-	if x != nil {
-		return x.Encoding
-	}
-	return 0
-}
-
 // Codebook refers to an immutable object in the bucket.
 type Codebook struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -393,7 +339,7 @@ type Codebook struct {
 
 func (x *Codebook) Reset() {
 	*x = Codebook{}
-	mi := &file_internal_cluster_rpc_metapb_index_proto_msgTypes[4]
+	mi := &file_internal_cluster_rpc_metapb_index_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -405,7 +351,7 @@ func (x *Codebook) String() string {
 func (*Codebook) ProtoMessage() {}
 
 func (x *Codebook) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_rpc_metapb_index_proto_msgTypes[4]
+	mi := &file_internal_cluster_rpc_metapb_index_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -418,7 +364,7 @@ func (x *Codebook) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Codebook.ProtoReflect.Descriptor instead.
 func (*Codebook) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_rpc_metapb_index_proto_rawDescGZIP(), []int{4}
+	return file_internal_cluster_rpc_metapb_index_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *Codebook) GetId() uint64 {
@@ -485,7 +431,7 @@ type TrainingRequest struct {
 
 func (x *TrainingRequest) Reset() {
 	*x = TrainingRequest{}
-	mi := &file_internal_cluster_rpc_metapb_index_proto_msgTypes[5]
+	mi := &file_internal_cluster_rpc_metapb_index_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -497,7 +443,7 @@ func (x *TrainingRequest) String() string {
 func (*TrainingRequest) ProtoMessage() {}
 
 func (x *TrainingRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_rpc_metapb_index_proto_msgTypes[5]
+	mi := &file_internal_cluster_rpc_metapb_index_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -510,7 +456,7 @@ func (x *TrainingRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TrainingRequest.ProtoReflect.Descriptor instead.
 func (*TrainingRequest) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_rpc_metapb_index_proto_rawDescGZIP(), []int{5}
+	return file_internal_cluster_rpc_metapb_index_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *TrainingRequest) GetLiveRowCount() uint64 {
@@ -545,13 +491,13 @@ var File_internal_cluster_rpc_metapb_index_proto protoreflect.FileDescriptor
 
 const file_internal_cluster_rpc_metapb_index_proto_rawDesc = "" +
 	"\n" +
-	"'internal/cluster/rpc/metapb/index.proto\x12\vveclog.meta\"\x94\x06\n" +
+	"'internal/cluster/rpc/metapb/index.proto\x12\vveclog.meta\"\x8a\x06\n" +
 	"\x05Index\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x12#\n" +
 	"\rtarget_recall\x18\x02 \x01(\x01R\ftargetRecall\x121\n" +
 	"\bcodebook\x18\x03 \x01(\v2\x15.veclog.meta.CodebookR\bcodebook\x12G\n" +
-	"\x10training_request\x18\x06 \x01(\v2\x1c.veclog.meta.TrainingRequestR\x0ftrainingRequest\x12@\n" +
-	"\x0esignature_keys\x18\x0f \x03(\v2\x19.veclog.meta.SignatureKeyR\rsignatureKeys\x125\n" +
+	"\x10training_request\x18\x06 \x01(\v2\x1c.veclog.meta.TrainingRequestR\x0ftrainingRequest\x126\n" +
+	"\x17obsolete_signature_keys\x18\x0f \x03(\fR\x15obsoleteSignatureKeys\x125\n" +
 	"\n" +
 	"extensions\x18\x14 \x03(\v2\x15.veclog.meta.CodebookR\n" +
 	"extensions\x128\n" +
@@ -577,11 +523,7 @@ const file_internal_cluster_rpc_metapb_index_proto_rawDesc = "" +
 	"\vcodebook_id\x18\x01 \x01(\x06R\n" +
 	"codebookId\x120\n" +
 	"\x14expected_search_cost\x18\x02 \x01(\x01R\x12expectedSearchCost\x12+\n" +
-	"\x11training_position\x18\x03 \x01(\x04R\x10trainingPosition\"K\n" +
-	"\fSignatureKey\x12\x1f\n" +
-	"\vcolumn_name\x18\x01 \x01(\fR\n" +
-	"columnName\x12\x1a\n" +
-	"\bencoding\x18\x02 \x01(\rR\bencoding\"\xcd\x01\n" +
+	"\x11training_position\x18\x03 \x01(\x04R\x10trainingPosition\"\xcd\x01\n" +
 	"\bCodebook\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x12\x12\n" +
 	"\x04size\x18\x02 \x01(\x04R\x04size\x12\x1a\n" +
@@ -609,30 +551,28 @@ func file_internal_cluster_rpc_metapb_index_proto_rawDescGZIP() []byte {
 	return file_internal_cluster_rpc_metapb_index_proto_rawDescData
 }
 
-var file_internal_cluster_rpc_metapb_index_proto_msgTypes = make([]protoimpl.MessageInfo, 7)
+var file_internal_cluster_rpc_metapb_index_proto_msgTypes = make([]protoimpl.MessageInfo, 6)
 var file_internal_cluster_rpc_metapb_index_proto_goTypes = []any{
 	(*Index)(nil),           // 0: veclog.meta.Index
 	(*Calibration)(nil),     // 1: veclog.meta.Calibration
 	(*CodebookFit)(nil),     // 2: veclog.meta.CodebookFit
-	(*SignatureKey)(nil),    // 3: veclog.meta.SignatureKey
-	(*Codebook)(nil),        // 4: veclog.meta.Codebook
-	(*TrainingRequest)(nil), // 5: veclog.meta.TrainingRequest
-	nil,                     // 6: veclog.meta.Index.EffortLevelsEntry
+	(*Codebook)(nil),        // 3: veclog.meta.Codebook
+	(*TrainingRequest)(nil), // 4: veclog.meta.TrainingRequest
+	nil,                     // 5: veclog.meta.Index.EffortLevelsEntry
 }
 var file_internal_cluster_rpc_metapb_index_proto_depIdxs = []int32{
-	4, // 0: veclog.meta.Index.codebook:type_name -> veclog.meta.Codebook
-	5, // 1: veclog.meta.Index.training_request:type_name -> veclog.meta.TrainingRequest
-	3, // 2: veclog.meta.Index.signature_keys:type_name -> veclog.meta.SignatureKey
-	4, // 3: veclog.meta.Index.extensions:type_name -> veclog.meta.Codebook
-	1, // 4: veclog.meta.Index.calibration:type_name -> veclog.meta.Calibration
-	1, // 5: veclog.meta.Index.other_calibrations:type_name -> veclog.meta.Calibration
-	2, // 6: veclog.meta.Index.fit:type_name -> veclog.meta.CodebookFit
-	6, // 7: veclog.meta.Index.effort_levels:type_name -> veclog.meta.Index.EffortLevelsEntry
-	8, // [8:8] is the sub-list for method output_type
-	8, // [8:8] is the sub-list for method input_type
-	8, // [8:8] is the sub-list for extension type_name
-	8, // [8:8] is the sub-list for extension extendee
-	0, // [0:8] is the sub-list for field type_name
+	3, // 0: veclog.meta.Index.codebook:type_name -> veclog.meta.Codebook
+	4, // 1: veclog.meta.Index.training_request:type_name -> veclog.meta.TrainingRequest
+	3, // 2: veclog.meta.Index.extensions:type_name -> veclog.meta.Codebook
+	1, // 3: veclog.meta.Index.calibration:type_name -> veclog.meta.Calibration
+	1, // 4: veclog.meta.Index.other_calibrations:type_name -> veclog.meta.Calibration
+	2, // 5: veclog.meta.Index.fit:type_name -> veclog.meta.CodebookFit
+	5, // 6: veclog.meta.Index.effort_levels:type_name -> veclog.meta.Index.EffortLevelsEntry
+	7, // [7:7] is the sub-list for method output_type
+	7, // [7:7] is the sub-list for method input_type
+	7, // [7:7] is the sub-list for extension type_name
+	7, // [7:7] is the sub-list for extension extendee
+	0, // [0:7] is the sub-list for field type_name
 }
 
 func init() { file_internal_cluster_rpc_metapb_index_proto_init() }
@@ -646,7 +586,7 @@ func file_internal_cluster_rpc_metapb_index_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_cluster_rpc_metapb_index_proto_rawDesc), len(file_internal_cluster_rpc_metapb_index_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   7,
+			NumMessages:   6,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -34,12 +34,14 @@ func (m *Index) CloneVT() *Index {
 	r.Calibration = m.Calibration.CloneVT()
 	r.PurgeDelayNs = m.PurgeDelayNs
 	r.Fit = m.Fit.CloneVT()
-	if rhs := m.SignatureKeys; rhs != nil {
-		tmpContainer := make([]*SignatureKey, len(rhs))
+	if rhs := m.ObsoleteSignatureKeys; rhs != nil {
+		tmpContainer := make([][]byte, len(rhs))
 		for k, v := range rhs {
-			tmpContainer[k] = v.CloneVT()
+			tmpBytes := make([]byte, len(v))
+			copy(tmpBytes, v)
+			tmpContainer[k] = tmpBytes
 		}
-		r.SignatureKeys = tmpContainer
+		r.ObsoleteSignatureKeys = tmpContainer
 	}
 	if rhs := m.Extensions; rhs != nil {
 		tmpContainer := make([]*Codebook, len(rhs))
@@ -123,28 +125,6 @@ func (m *CodebookFit) CloneMessageVT() proto.Message {
 	return m.CloneVT()
 }
 
-func (m *SignatureKey) CloneVT() *SignatureKey {
-	if m == nil {
-		return (*SignatureKey)(nil)
-	}
-	r := new(SignatureKey)
-	r.Encoding = m.Encoding
-	if rhs := m.ColumnName; rhs != nil {
-		tmpBytes := make([]byte, len(rhs))
-		copy(tmpBytes, rhs)
-		r.ColumnName = tmpBytes
-	}
-	if len(m.unknownFields) > 0 {
-		r.unknownFields = make([]byte, len(m.unknownFields))
-		copy(r.unknownFields, m.unknownFields)
-	}
-	return r
-}
-
-func (m *SignatureKey) CloneMessageVT() proto.Message {
-	return m.CloneVT()
-}
-
 func (m *Codebook) CloneVT() *Codebook {
 	if m == nil {
 		return (*Codebook)(nil)
@@ -206,21 +186,13 @@ func (this *Index) EqualVT(that *Index) bool {
 	if !this.TrainingRequest.EqualVT(that.TrainingRequest) {
 		return false
 	}
-	if len(this.SignatureKeys) != len(that.SignatureKeys) {
+	if len(this.ObsoleteSignatureKeys) != len(that.ObsoleteSignatureKeys) {
 		return false
 	}
-	for i, vx := range this.SignatureKeys {
-		vy := that.SignatureKeys[i]
-		if p, q := vx, vy; p != q {
-			if p == nil {
-				p = &SignatureKey{}
-			}
-			if q == nil {
-				q = &SignatureKey{}
-			}
-			if !p.EqualVT(q) {
-				return false
-			}
+	for i, vx := range this.ObsoleteSignatureKeys {
+		vy := that.ObsoleteSignatureKeys[i]
+		if string(vx) != string(vy) {
+			return false
 		}
 	}
 	if len(this.Extensions) != len(that.Extensions) {
@@ -357,28 +329,6 @@ func (this *CodebookFit) EqualVT(that *CodebookFit) bool {
 
 func (this *CodebookFit) EqualMessageVT(thatMsg proto.Message) bool {
 	that, ok := thatMsg.(*CodebookFit)
-	if !ok {
-		return false
-	}
-	return this.EqualVT(that)
-}
-func (this *SignatureKey) EqualVT(that *SignatureKey) bool {
-	if this == that {
-		return true
-	} else if this == nil || that == nil {
-		return false
-	}
-	if string(this.ColumnName) != string(that.ColumnName) {
-		return false
-	}
-	if this.Encoding != that.Encoding {
-		return false
-	}
-	return string(this.unknownFields) == string(that.unknownFields)
-}
-
-func (this *SignatureKey) EqualMessageVT(thatMsg proto.Message) bool {
-	that, ok := thatMsg.(*SignatureKey)
 	if !ok {
 		return false
 	}
@@ -579,14 +529,11 @@ func (m *Index) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 			dAtA[i] = 0xa2
 		}
 	}
-	if len(m.SignatureKeys) > 0 {
-		for iNdEx := len(m.SignatureKeys) - 1; iNdEx >= 0; iNdEx-- {
-			size, err := m.SignatureKeys[iNdEx].MarshalToSizedBufferVT(dAtA[:i])
-			if err != nil {
-				return 0, err
-			}
-			i -= size
-			i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+	if len(m.ObsoleteSignatureKeys) > 0 {
+		for iNdEx := len(m.ObsoleteSignatureKeys) - 1; iNdEx >= 0; iNdEx-- {
+			i -= len(m.ObsoleteSignatureKeys[iNdEx])
+			copy(dAtA[i:], m.ObsoleteSignatureKeys[iNdEx])
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.ObsoleteSignatureKeys[iNdEx])))
 			i--
 			dAtA[i] = 0x7a
 		}
@@ -732,51 +679,6 @@ func (m *CodebookFit) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.CodebookId))
 		i--
 		dAtA[i] = 0x9
-	}
-	return len(dAtA) - i, nil
-}
-
-func (m *SignatureKey) MarshalVT() (dAtA []byte, err error) {
-	if m == nil {
-		return nil, nil
-	}
-	size := m.SizeVT()
-	dAtA = make([]byte, size)
-	n, err := m.MarshalToSizedBufferVT(dAtA[:size])
-	if err != nil {
-		return nil, err
-	}
-	return dAtA[:n], nil
-}
-
-func (m *SignatureKey) MarshalToVT(dAtA []byte) (int, error) {
-	size := m.SizeVT()
-	return m.MarshalToSizedBufferVT(dAtA[:size])
-}
-
-func (m *SignatureKey) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
-	if m == nil {
-		return 0, nil
-	}
-	i := len(dAtA)
-	_ = i
-	var l int
-	_ = l
-	if m.unknownFields != nil {
-		i -= len(m.unknownFields)
-		copy(dAtA[i:], m.unknownFields)
-	}
-	if m.Encoding != 0 {
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Encoding))
-		i--
-		dAtA[i] = 0x10
-	}
-	if len(m.ColumnName) > 0 {
-		i -= len(m.ColumnName)
-		copy(dAtA[i:], m.ColumnName)
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.ColumnName)))
-		i--
-		dAtA[i] = 0xa
 	}
 	return len(dAtA) - i, nil
 }
@@ -937,9 +839,9 @@ func (m *Index) SizeVT() (n int) {
 		l = m.TrainingRequest.SizeVT()
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
-	if len(m.SignatureKeys) > 0 {
-		for _, e := range m.SignatureKeys {
-			l = e.SizeVT()
+	if len(m.ObsoleteSignatureKeys) > 0 {
+		for _, b := range m.ObsoleteSignatureKeys {
+			l = len(b)
 			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
 	}
@@ -1029,23 +931,6 @@ func (m *CodebookFit) SizeVT() (n int) {
 	}
 	if m.TrainingPosition != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.TrainingPosition))
-	}
-	n += len(m.unknownFields)
-	return n
-}
-
-func (m *SignatureKey) SizeVT() (n int) {
-	if m == nil {
-		return 0
-	}
-	var l int
-	_ = l
-	l = len(m.ColumnName)
-	if l > 0 {
-		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
-	}
-	if m.Encoding != 0 {
-		n += 1 + protohelpers.SizeOfVarint(uint64(m.Encoding))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -1229,9 +1114,9 @@ func (m *Index) UnmarshalVT(dAtA []byte) error {
 			iNdEx = postIndex
 		case 15:
 			if wireType != 2 {
-				return fmt.Errorf("proto: wrong wireType = %d for field SignatureKeys", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field ObsoleteSignatureKeys", wireType)
 			}
-			var msglen int
+			var byteLen int
 			for shift := uint(0); ; shift += 7 {
 				if shift >= 64 {
 					return protohelpers.ErrIntOverflow
@@ -1241,25 +1126,23 @@ func (m *Index) UnmarshalVT(dAtA []byte) error {
 				}
 				b := dAtA[iNdEx]
 				iNdEx++
-				msglen |= int(b&0x7F) << shift
+				byteLen |= int(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
 			}
-			if msglen < 0 {
+			if byteLen < 0 {
 				return protohelpers.ErrInvalidLength
 			}
-			postIndex := iNdEx + msglen
+			postIndex := iNdEx + byteLen
 			if postIndex < 0 {
 				return protohelpers.ErrInvalidLength
 			}
 			if postIndex > l {
 				return io.ErrUnexpectedEOF
 			}
-			m.SignatureKeys = append(m.SignatureKeys, &SignatureKey{})
-			if err := m.SignatureKeys[len(m.SignatureKeys)-1].UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
-				return err
-			}
+			m.ObsoleteSignatureKeys = append(m.ObsoleteSignatureKeys, make([]byte, postIndex-iNdEx))
+			copy(m.ObsoleteSignatureKeys[len(m.ObsoleteSignatureKeys)-1], dAtA[iNdEx:postIndex])
 			iNdEx = postIndex
 		case 20:
 			if wireType != 2 {
@@ -1839,110 +1722,6 @@ func (m *CodebookFit) UnmarshalVT(dAtA []byte) error {
 	}
 	return nil
 }
-func (m *SignatureKey) UnmarshalVT(dAtA []byte) error {
-	l := len(dAtA)
-	iNdEx := 0
-	for iNdEx < l {
-		preIndex := iNdEx
-		var wire uint64
-		for shift := uint(0); ; shift += 7 {
-			if shift >= 64 {
-				return protohelpers.ErrIntOverflow
-			}
-			if iNdEx >= l {
-				return io.ErrUnexpectedEOF
-			}
-			b := dAtA[iNdEx]
-			iNdEx++
-			wire |= uint64(b&0x7F) << shift
-			if b < 0x80 {
-				break
-			}
-		}
-		fieldNum := int32(wire >> 3)
-		wireType := int(wire & 0x7)
-		if wireType == 4 {
-			return fmt.Errorf("proto: SignatureKey: wiretype end group for non-group")
-		}
-		if fieldNum <= 0 {
-			return fmt.Errorf("proto: SignatureKey: illegal tag %d (wire type %d)", fieldNum, wire)
-		}
-		switch fieldNum {
-		case 1:
-			if wireType != 2 {
-				return fmt.Errorf("proto: wrong wireType = %d for field ColumnName", wireType)
-			}
-			var byteLen int
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				byteLen |= int(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-			if byteLen < 0 {
-				return protohelpers.ErrInvalidLength
-			}
-			postIndex := iNdEx + byteLen
-			if postIndex < 0 {
-				return protohelpers.ErrInvalidLength
-			}
-			if postIndex > l {
-				return io.ErrUnexpectedEOF
-			}
-			m.ColumnName = append(m.ColumnName[:0], dAtA[iNdEx:postIndex]...)
-			if m.ColumnName == nil {
-				m.ColumnName = []byte{}
-			}
-			iNdEx = postIndex
-		case 2:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field Encoding", wireType)
-			}
-			m.Encoding = 0
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				m.Encoding |= uint32(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-		default:
-			iNdEx = preIndex
-			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
-			if err != nil {
-				return err
-			}
-			if (skippy < 0) || (iNdEx+skippy) < 0 {
-				return protohelpers.ErrInvalidLength
-			}
-			if (iNdEx + skippy) > l {
-				return io.ErrUnexpectedEOF
-			}
-			m.unknownFields = append(m.unknownFields, dAtA[iNdEx:iNdEx+skippy]...)
-			iNdEx += skippy
-		}
-	}
-
-	if iNdEx > l {
-		return io.ErrUnexpectedEOF
-	}
-	return nil
-}
 func (m *Codebook) UnmarshalVT(dAtA []byte) error {
 	l := len(dAtA)
 	iNdEx := 0
@@ -2366,9 +2145,9 @@ func (m *Index) UnmarshalVTUnsafe(dAtA []byte) error {
 			iNdEx = postIndex
 		case 15:
 			if wireType != 2 {
-				return fmt.Errorf("proto: wrong wireType = %d for field SignatureKeys", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field ObsoleteSignatureKeys", wireType)
 			}
-			var msglen int
+			var byteLen int
 			for shift := uint(0); ; shift += 7 {
 				if shift >= 64 {
 					return protohelpers.ErrIntOverflow
@@ -2378,25 +2157,22 @@ func (m *Index) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 				b := dAtA[iNdEx]
 				iNdEx++
-				msglen |= int(b&0x7F) << shift
+				byteLen |= int(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
 			}
-			if msglen < 0 {
+			if byteLen < 0 {
 				return protohelpers.ErrInvalidLength
 			}
-			postIndex := iNdEx + msglen
+			postIndex := iNdEx + byteLen
 			if postIndex < 0 {
 				return protohelpers.ErrInvalidLength
 			}
 			if postIndex > l {
 				return io.ErrUnexpectedEOF
 			}
-			m.SignatureKeys = append(m.SignatureKeys, &SignatureKey{})
-			if err := m.SignatureKeys[len(m.SignatureKeys)-1].UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
-				return err
-			}
+			m.ObsoleteSignatureKeys = append(m.ObsoleteSignatureKeys, dAtA[iNdEx:postIndex])
 			iNdEx = postIndex
 		case 20:
 			if wireType != 2 {
@@ -2962,107 +2738,6 @@ func (m *CodebookFit) UnmarshalVTUnsafe(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.TrainingPosition |= uint64(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-		default:
-			iNdEx = preIndex
-			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
-			if err != nil {
-				return err
-			}
-			if (skippy < 0) || (iNdEx+skippy) < 0 {
-				return protohelpers.ErrInvalidLength
-			}
-			if (iNdEx + skippy) > l {
-				return io.ErrUnexpectedEOF
-			}
-			m.unknownFields = append(m.unknownFields, dAtA[iNdEx:iNdEx+skippy]...)
-			iNdEx += skippy
-		}
-	}
-
-	if iNdEx > l {
-		return io.ErrUnexpectedEOF
-	}
-	return nil
-}
-func (m *SignatureKey) UnmarshalVTUnsafe(dAtA []byte) error {
-	l := len(dAtA)
-	iNdEx := 0
-	for iNdEx < l {
-		preIndex := iNdEx
-		var wire uint64
-		for shift := uint(0); ; shift += 7 {
-			if shift >= 64 {
-				return protohelpers.ErrIntOverflow
-			}
-			if iNdEx >= l {
-				return io.ErrUnexpectedEOF
-			}
-			b := dAtA[iNdEx]
-			iNdEx++
-			wire |= uint64(b&0x7F) << shift
-			if b < 0x80 {
-				break
-			}
-		}
-		fieldNum := int32(wire >> 3)
-		wireType := int(wire & 0x7)
-		if wireType == 4 {
-			return fmt.Errorf("proto: SignatureKey: wiretype end group for non-group")
-		}
-		if fieldNum <= 0 {
-			return fmt.Errorf("proto: SignatureKey: illegal tag %d (wire type %d)", fieldNum, wire)
-		}
-		switch fieldNum {
-		case 1:
-			if wireType != 2 {
-				return fmt.Errorf("proto: wrong wireType = %d for field ColumnName", wireType)
-			}
-			var byteLen int
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				byteLen |= int(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-			if byteLen < 0 {
-				return protohelpers.ErrInvalidLength
-			}
-			postIndex := iNdEx + byteLen
-			if postIndex < 0 {
-				return protohelpers.ErrInvalidLength
-			}
-			if postIndex > l {
-				return io.ErrUnexpectedEOF
-			}
-			m.ColumnName = dAtA[iNdEx:postIndex]
-			iNdEx = postIndex
-		case 2:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field Encoding", wireType)
-			}
-			m.Encoding = 0
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				m.Encoding |= uint32(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

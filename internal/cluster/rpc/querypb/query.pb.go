@@ -32,8 +32,10 @@ const (
 	SearchMethod_SEARCH_METHOD_SCAN_DURING_BUILD  SearchMethod = 2
 	SearchMethod_SEARCH_METHOD_SCAN_WITHOUT_LISTS SearchMethod = 3
 	SearchMethod_SEARCH_METHOD_LISTS              SearchMethod = 4
-	// A limited search of the lists, while the signature columns of its filter are being built.
-	SearchMethod_SEARCH_METHOD_LISTS_WITHOUT_SIGNATURES SearchMethod = 5
+	// An exact search of the rows that the term index selects.
+	SearchMethod_SEARCH_METHOD_MATCHES SearchMethod = 5
+	// An exact search that evaluates on every row a filter which the term index does not serve.
+	SearchMethod_SEARCH_METHOD_FULL_PASS SearchMethod = 6
 )
 
 // Enum value maps for SearchMethod.
@@ -44,15 +46,17 @@ var (
 		2: "SEARCH_METHOD_SCAN_DURING_BUILD",
 		3: "SEARCH_METHOD_SCAN_WITHOUT_LISTS",
 		4: "SEARCH_METHOD_LISTS",
-		5: "SEARCH_METHOD_LISTS_WITHOUT_SIGNATURES",
+		5: "SEARCH_METHOD_MATCHES",
+		6: "SEARCH_METHOD_FULL_PASS",
 	}
 	SearchMethod_value = map[string]int32{
-		"SEARCH_METHOD_UNSPECIFIED":              0,
-		"SEARCH_METHOD_SCAN":                     1,
-		"SEARCH_METHOD_SCAN_DURING_BUILD":        2,
-		"SEARCH_METHOD_SCAN_WITHOUT_LISTS":       3,
-		"SEARCH_METHOD_LISTS":                    4,
-		"SEARCH_METHOD_LISTS_WITHOUT_SIGNATURES": 5,
+		"SEARCH_METHOD_UNSPECIFIED":        0,
+		"SEARCH_METHOD_SCAN":               1,
+		"SEARCH_METHOD_SCAN_DURING_BUILD":  2,
+		"SEARCH_METHOD_SCAN_WITHOUT_LISTS": 3,
+		"SEARCH_METHOD_LISTS":              4,
+		"SEARCH_METHOD_MATCHES":            5,
+		"SEARCH_METHOD_FULL_PASS":          6,
 	}
 )
 
@@ -2446,14 +2450,15 @@ const file_internal_cluster_rpc_querypb_query_proto_rawDesc = "" +
 	"\x11is_building_lists\x18\x04 \x01(\bR\x0fisBuildingLists\x1a=\n" +
 	"\x0fRunTimesNsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\x06R\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\x03R\x05value:\x028\x01*\xd5\x01\n" +
+	"\x05value\x18\x02 \x01(\x03R\x05value:\x028\x01*\xe1\x01\n" +
 	"\fSearchMethod\x12\x1d\n" +
 	"\x19SEARCH_METHOD_UNSPECIFIED\x10\x00\x12\x16\n" +
 	"\x12SEARCH_METHOD_SCAN\x10\x01\x12#\n" +
 	"\x1fSEARCH_METHOD_SCAN_DURING_BUILD\x10\x02\x12$\n" +
 	" SEARCH_METHOD_SCAN_WITHOUT_LISTS\x10\x03\x12\x17\n" +
-	"\x13SEARCH_METHOD_LISTS\x10\x04\x12*\n" +
-	"&SEARCH_METHOD_LISTS_WITHOUT_SIGNATURES\x10\x052\x91\x05\n" +
+	"\x13SEARCH_METHOD_LISTS\x10\x04\x12\x19\n" +
+	"\x15SEARCH_METHOD_MATCHES\x10\x05\x12\x1b\n" +
+	"\x17SEARCH_METHOD_FULL_PASS\x10\x062\x91\x05\n" +
 	"\x05Query\x12C\n" +
 	"\x06Search\x12\x1b.veclog.query.SearchRequest\x1a\x1c.veclog.query.SearchResponse\x12L\n" +
 	"\x0eStreamSearches\x12\x19.veclog.query.SearchCalls\x1a\x1b.veclog.query.SearchResults(\x010\x01\x12:\n" +
