@@ -8,6 +8,7 @@ import (
 	"github.com/gunnarsen-visual/veclog/internal/format/record"
 	"github.com/gunnarsen-visual/veclog/internal/querynode/liveindex"
 	"github.com/gunnarsen-visual/veclog/internal/querynode/replica"
+	"github.com/gunnarsen-visual/veclog/internal/querynode/termindex"
 	"github.com/gunnarsen-visual/veclog/internal/search/vector"
 )
 
@@ -54,6 +55,7 @@ type CollectionIndex interface {
 type collectionIndexSet struct {
 	all     []CollectionIndex
 	vectors *liveindex.Collection
+	terms   *termindex.Collection
 }
 
 // shardIndexSet is collectionIndexSet for one shard.
@@ -64,13 +66,14 @@ type shardIndexSet struct {
 
 func (n *queryNode) startIndexes(ctx context.Context, schema *metapb.Collection, space vector.Space, state *metastore.CatalogState) *collectionIndexSet {
 	vectors := n.vectorIndexes.StartCollection(ctx, schema, space, state.Indexes[schema.Id])
-	return &collectionIndexSet{all: []CollectionIndex{vectors}, vectors: vectors}
+	terms := &termindex.Collection{}
+	return &collectionIndexSet{all: []CollectionIndex{vectors, terms}, vectors: vectors, terms: terms}
 }
 
 // addShard takes the function with which background builds read the shard's replica. It fails while the shard has none.
 func (c *collectionIndexSet) addShard(shardIndex uint32, acquireView func() (replica.View, bool)) shardIndexSet {
 	vectors := c.vectors.AddShard(shardIndex, acquireView)
-	return shardIndexSet{all: []ShardIndex{vectors}, vectors: vectors}
+	return shardIndexSet{all: []ShardIndex{vectors, c.terms.AddShard(shardIndex, acquireView)}, vectors: vectors}
 }
 
 // estimatePeakIndexByteCount returns the memory of all indexes during the largest rebuild.

@@ -104,3 +104,33 @@ func (s *Selector) selectRows(lookup *stripeLookup, result *rowBitmap) {
 		}
 	}
 }
+
+// SelectsRow evaluates s on one row, without an index.
+func (s *Selector) SelectsRow(key, encodedAttributes []byte) (isSelected bool) {
+	switch {
+	case s == nil:
+		return true
+	case s.left != nil && s.isUnion:
+		return s.left.SelectsRow(key, encodedAttributes) || s.right.SelectsRow(key, encodedAttributes)
+	case s.left != nil:
+		return s.left.SelectsRow(key, encodedAttributes) && s.right.SelectsRow(key, encodedAttributes)
+	}
+	builder := builderPool.Get().(*columnBuilder)
+	defer builder.release()
+	if s.name == KeyColumnName {
+		builder.addValue(nil, attributes.NewString(key), 0)
+	} else if value, exists := lookupColumn(encodedAttributes, s.name); exists {
+		builder.addValue(nil, value, 0)
+	} else {
+		builder.addPosting([]byte{tagAbsent}, 0)
+	}
+	for _, list := range builder.terms {
+		for _, term := range s.terms {
+			isSelected = isSelected != (term.term == list.term)
+		}
+		for _, bound := range s.bounds {
+			isSelected = isSelected != (list.term < bound)
+		}
+	}
+	return isSelected
+}

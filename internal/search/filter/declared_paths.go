@@ -78,6 +78,7 @@ func (s *storedPath) lookupValue(encodedAttributes []byte) (_ attributes.Value, 
 func (p *planner) selectStoredForms(o operand, selectColumn func(columnName string) *attributeindex.Selector) *attributeindex.Selector {
 	forms := newStoredPath(o.path)
 	selector := selectColumn(p.internColumnName(operand{path: forms.whole}))
+	p.isSelectorLoose = p.isSelectorLoose || selector == nil || forms.nested != nil
 	if forms.nested != nil {
 		return attributeindex.Union(selector, selectColumn(p.internColumnName(operand{path: forms.nested})))
 	}

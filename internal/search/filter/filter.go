@@ -44,12 +44,13 @@ type source struct {
 type Filter struct {
 	plan
 	// program evaluates the rows for which the plan returns outcomeUndecided. It is nil if there can be none.
-	program       *program
-	readsKey      bool
-	isExpensive   bool
-	expression    string
-	declaresNew   bool
-	latestBinding atomic.Pointer[binding]
+	program         *program
+	readsKey        bool
+	isExpensive     bool
+	isSelectorExact bool
+	expression      string
+	declaresNew     bool
+	latestBinding   atomic.Pointer[binding]
 }
 
 // Options are the parameters of CompileContext.
@@ -138,6 +139,7 @@ func (c *compilation) compileUncached(ctx context.Context, expression string) (*
 	if !compiled.selector.FitsIndex() {
 		compiled.selector = nil
 	}
+	compiled.isSelectorExact = compiled.selector != nil && !p.isSelectorLoose && !p.needsInterpreter
 	if p.needsInterpreter {
 		if err := c.acquirePermit(ctx, selectInterpretedQueue(len(expression)), len(expression)); err != nil {
 			return nil, err
@@ -158,6 +160,9 @@ func (f *Filter) GetExpression() string { return f.expression }
 
 // GetSelector returns a selector of at least the rows that match, or nil if an index cannot exclude any row.
 func (f *Filter) GetSelector() *attributeindex.Selector { return f.selector }
+
+// IsSelectorExact reports whether every row that the selector selects matches.
+func (f *Filter) IsSelectorExact() bool { return f.isSelectorExact }
 
 // NeedsInterpreter reports whether Match may run cel-go, which is far slower than the direct tests.
 func (f *Filter) NeedsInterpreter() bool { return f.program != nil }

@@ -51,6 +51,8 @@ type planner struct {
 	memberTestCount  int
 	readsKey         bool
 	needsInterpreter bool
+	// isSelectorLoose is set once a selector may select a row without the expected outcome.
+	isSelectorLoose bool
 	// columnNames holds one copy of each name, which the selectors of all constants of a loop share.
 	columnNames map[string]string
 }
@@ -89,6 +91,7 @@ func (p *planner) buildPlan(expression ast.Expr, expected outcome) plan {
 func (p *planner) buildTestPlan(test valueTest, expected outcome) (result plan) {
 	p.testCount++
 	expected = expected.negateIf(test.isNegated)
+	p.isSelectorLoose = p.isSelectorLoose || !test.isIndexed
 	if test.isIndexed {
 		if expected == outcomeFalse {
 			test.matches = test.domain.Xor(test.matches)
