@@ -24,7 +24,7 @@ func registerGauges(n *logNode) {
 	factory.NewGaugeFunc(prometheus.GaugeOpts{Name: "veclog_log_pending_write_seconds", Help: "Age of the WAL write in progress, or 0 if there is none."},
 		func() float64 { return n.store.GetUsage().WriteDuration.Seconds() })
 	registerGauge("veclog_log_disk_generation", "Ordinal of this node's disk. It rises when an empty, old or corrupt disk is replaced.",
-		func() int64 { return int64(n.disk.Generation) })
+		func() int64 { return int64(n.start.Disk.Generation) })
 	registerGauge("veclog_log_excluded_peers", "Failed log peers for which this node need not wait after a restart.", func() (count int64) {
 		for _, p := range n.host.Peers.List() {
 			if p.IsExcluded() {

@@ -23,6 +23,7 @@ import (
 	"github.com/gunnarsen-visual/veclog/internal/lognode/group"
 	"github.com/gunnarsen-visual/veclog/internal/lognode/logstore"
 	"github.com/gunnarsen-visual/veclog/internal/lognode/peer"
+	"github.com/gunnarsen-visual/veclog/internal/lognode/startup"
 	"github.com/gunnarsen-visual/veclog/internal/lognode/verification"
 )
 
@@ -35,12 +36,10 @@ type logNode struct {
 	host      *group.Host
 	scheduler *scheduler
 
-	// started is closed once the disk is verified. The next four fields do not change afterwards.
-	started  chan struct{}
-	store    *logstore.Store
-	disk     *metapb.LogDisk
-	verifier *verification.Verifier
-	excluder *verification.Excluder
+	// started is closed once the replicas are open. store and the exported fields of start do not change afterwards.
+	started chan struct{}
+	store   *logstore.Store
+	start   *startup.Machine
 
 	// ctx ends when the node stops serving. abort ends it with the error that Run returns.
 	ctx   context.Context
@@ -68,9 +67,11 @@ func Run(ctx context.Context, runtime *node.Runtime, config Config) error {
 	peerpb.RegisterPeerServer(runtime.Server, &peerServer{node: n})
 	metapb.RegisterReplicaReporterServer(runtime.Server, &reportServer{node: n})
 	relay.RegisterServer(runtime)
-	if err := n.openVerifiedStore(ctx); err != nil {
+	n.start = n.newStartMachine(ctx)
+	if err := n.start.RunUntilVerifying(); err != nil {
 		return errors.Join(err, n.closeStore())
 	}
+	n.store.AllowReclamation()
 	err := n.serve(ctx)
 	if err == nil {
 		n.recordCleanStop()
@@ -113,7 +114,7 @@ func (e environment) Connect(p *group.Peer) group.Link {
 
 func (n *logNode) serve(ctx context.Context) error {
 	limits := n.config.buildAdmissionLimits(n.store.GetUsage().CapacityBytes)
-	n.host.Start(n.store, n.disk, limits, group.NewMetrics(n.runtime.Metrics))
+	n.host.Start(n.store, n.start.Disk, limits, group.NewMetrics(n.runtime.Metrics))
 	registerGauges(n)
 	state := n.runtime.Catalog.GetState()
 	if n.applyCatalog(ctx, state); n.ctx.Err() != nil {
@@ -133,8 +134,8 @@ func (n *logNode) serve(ctx context.Context) error {
 	tasks.Go(func() { n.runPeriodically(pressureCheckInterval, n.reduceLogPressure) })
 	tasks.Go(func() { n.runPeriodically(pressureCheckInterval, n.sealFullShards) })
 	tasks.Go(func() { n.runPeriodically(quarantineCheckInterval, n.deleteExpiredQuarantine) })
-	tasks.Go(func() { n.runPeriodically(verification.StepInterval, n.verifier.RunStep) })
-	tasks.Go(func() { n.runPeriodically(verification.StepInterval, n.excluder.RunStep) })
+	tasks.Go(func() { n.runPeriodically(verification.StepInterval, n.start.VerifyReplicas) })
+	tasks.Go(func() { n.runPeriodically(verification.StepInterval, n.start.Excluder.RunStep) })
 	tasks.Go(func() { n.runPeriodically(erasureSaveInterval, n.erasureTime.saveTime) })
 	tasks.Go(n.publishSyncCounters)
 	tasks.Go(n.reportReadiness)

@@ -32,29 +32,13 @@ var (
 	errMetadataWritePending = errors.New("the meta nodes have not yet answered the write")
 )
 
-// prepareVerification sets n.verifier and n.excluder. startCounter describes the store before this process wrote to it.
-func (n *logNode) prepareVerification(ctx context.Context, check *diskcheck.Check, startCounter *peerpb.SyncCounter) error {
-	exclusions, firstVersion, err := n.runtime.Meta.RecordLogStart(ctx)
-	if err != nil {
-		return err
-	}
-	// Every successor then has higher versions.
-	if err := n.runtime.Registration.ConfirmLogNodeName(ctx); err != nil {
-		return err
-	}
-	isAbsent := func(name string) bool { return n.syncCounters.GetUnconfirmedStart(name) != nil }
-	start := verification.Start{Check: check, Counter: startCounter, Exclusions: exclusions, FirstVersion: firstVersion, IsAbsent: isAbsent}
-	n.verifier, n.excluder = verification.Prepare(n.host, &verificationOperations{node: n}, start)
-	return n.excluder.StoreInitialExclusions(func(record *metapb.LogExclusions) error { return n.runtime.Meta.PutLogExclusions(ctx, n.name, record) })
-}
-
 // recordCleanStop runs after the workers have stopped.
 func (n *logNode) recordCleanStop() {
 	// No retry follows, so unlike writeMetadata this does not trust the last probe of the meta nodes.
 	ctx, cancel := context.WithTimeout(context.Background(), metadataWriteTimeout)
 	defer cancel()
 	put := func(record *metapb.LogExclusions) error { return n.runtime.Meta.PutLogExclusions(ctx, n.name, record) }
-	if err := n.excluder.RecordCleanStop(diskcheck.GetOwnCounter(n.store), put); err != nil {
+	if err := n.start.Excluder.RecordCleanStop(diskcheck.GetOwnCounter(n.store), put); err != nil {
 		n.logger.Info("could not record the clean stop; the next start compares the replicas with their peers", "error", err)
 	}
 }

@@ -52,6 +52,17 @@ type candidate struct {
 	needsRecord bool
 }
 
+// NewExcluder continues the record of the node's previous process, without the peers for which hasReturned holds. It and then
+// StoreInitialExclusions must precede the host's first use of its catalog and peers.
+func NewExcluder(host *group.Host, operations Operations, previous *metapb.LogExclusions, firstVersion uint64, hasReturned func(peerName string) bool) *Excluder {
+	initial := copyExclusions(previous, firstVersion, hasReturned)
+	host.Peers.ExcludeAtStart(initial.ExcludedNodes)
+	return &Excluder{
+		host: host, operations: operations, current: initial,
+		revocations: map[*group.Peer]*revocation{}, candidates: map[*group.Peer]*candidate{}, witnesses: map[string][]string{},
+	}
+}
+
 // StoreInitialExclusions writes the first record with put, which unlike Operations.PutExclusions needs no timeout.
 func (e *Excluder) StoreInitialExclusions(put func(*metapb.LogExclusions) error) error {
 	err := put(e.current)

@@ -36,7 +36,9 @@ func (s *retrySchedule) startAttempt(now time.Time) (isDue bool) {
 type Verifier struct {
 	host       *group.Host
 	operations Operations
-	start      Start
+	// exclusions holds the records of all log nodes at the start, by name. firstVersion exceeds every version of an earlier process.
+	exclusions   map[string]*metapb.LogExclusions
+	firstVersion uint64
 	// storedVersions and revokedVersions hold the highest reported version for each result of formatRevocationKey.
 	storedVersions, revokedVersions map[string]uint64
 	replicas                        map[*group.Group]*evidence
@@ -50,8 +52,23 @@ type evidence struct {
 	logEnds map[string]*peerpb.EntryID
 }
 
-// RunStep asks for the reports that are due, and updates the requirements. Calls must be serial.
-func (v *Verifier) RunStep() {
+// NewVerifier takes the values of the fields with the same names.
+func NewVerifier(host *group.Host, operations Operations, exclusions map[string]*metapb.LogExclusions, firstVersion uint64) *Verifier {
+	return &Verifier{
+		host: host, operations: operations, exclusions: exclusions, firstVersion: firstVersion,
+		storedVersions: map[string]uint64{}, revokedVersions: map[string]uint64{},
+	}
+}
+
+// RunStep updates the requirements, and reports whether all replicas were open and had none. Calls must be serial.
+func (v *Verifier) RunStep() (isComplete bool) {
+	isOpening := v.host.Catalog.IsOpeningGroups()
+	v.updateRequirements()
+	return !isOpening && len(v.replicas) == 0
+}
+
+// updateRequirements asks for the reports that are due.
+func (v *Verifier) updateRequirements() {
 	previous, sources := v.replicas, sourceSet{}
 	v.replicas = map[*group.Group]*evidence{}
 	var dueGroups []*group.Group
@@ -77,7 +94,7 @@ func (v *Verifier) RunStep() {
 	for _, response := range responses {
 		for key, version := range response.StoredExclusions {
 			// An exclusion by this process covers only the entries that its disk still has.
-			if version < v.start.FirstVersion {
+			if version < v.firstVersion {
 				v.storedVersions[key] = max(v.storedVersions[key], version)
 			}
 		}
@@ -116,7 +133,7 @@ func (v *Verifier) listSourceNodes(g *group.Group) []string {
 // isExcluded reports whether this node or the peer had excluded the other from g when this node's previous process ended.
 func (v *Verifier) isExcluded(g *group.Group, peerName string) bool {
 	excludes := func(node, other string) bool {
-		record := v.start.Exclusions[node]
+		record := v.exclusions[node]
 		index := slices.Index(record.GetExcludedNodes(), other)
 		return index >= 0 && getExclusionVersion(record, index) > v.revokedVersions[formatRevocationKey(node, other)] &&
 			!slices.ContainsFunc(record.UncoveredGroups, func(uncovered *metapb.LogExclusions_UncoveredGroup) bool {
@@ -127,7 +144,7 @@ func (v *Verifier) isExcluded(g *group.Group, peerName string) bool {
 	// count, because no record holds its counter for this node's disk.
 	name := v.host.GetName()
 	key := formatRevocationKey(name, peerName)
-	return excludes(name, peerName) || excludes(peerName, name) || v.storedVersions[key] > max(v.start.Exclusions[name].GetVersion(), v.revokedVersions[key])
+	return excludes(name, peerName) || excludes(peerName, name) || v.storedVersions[key] > max(v.exclusions[name].GetVersion(), v.revokedVersions[key])
 }
 
 func (e *evidence) addReports(reports groupReports) {

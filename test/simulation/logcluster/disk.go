@@ -194,6 +194,11 @@ func (w *simulatedWAL) GetUsage() (usage wal.Usage) {
 	return usage
 }
 
+func (w *simulatedWAL) SetClusterID(id string) error {
+	w.volume.clusterID = id
+	return nil
+}
+
 func (*simulatedWAL) Prefetch(int, func(int) wal.Span) {}
 func (*simulatedWAL) Err() error                       { return nil }
 func (*simulatedWAL) Close() error                     { return nil }

@@ -14,6 +14,7 @@ import (
 	"github.com/gunnarsen-visual/veclog/internal/lognode/group"
 	"github.com/gunnarsen-visual/veclog/internal/lognode/logstore"
 	"github.com/gunnarsen-visual/veclog/internal/lognode/membership"
+	"github.com/gunnarsen-visual/veclog/internal/lognode/startup"
 	"github.com/gunnarsen-visual/veclog/test/simulation/harness"
 )
 
@@ -24,6 +25,7 @@ type logNode struct {
 	wal      *simulatedWAL
 	store    *logstore.Store
 	counters diskcheck.Counters
+	start    *startup.Machine
 	host     *group.Host
 	// tasks is parallel to host.Workers.
 	tasks            [][]func()
@@ -45,25 +47,19 @@ type call struct {
 	serve      func()
 }
 
-func (m *machine) openNode() *logNode {
-	n := &logNode{process: process{cluster: m.cluster, endpoint: m.endpoint}, machine: m}
-	n.wal = &simulatedWAL{process: &n.process, volume: m.volume}
-	var err error
-	n.store, err = logstore.Recover(n.wal.replay)
-	harness.CheckNoError(err)
-	harness.CheckNoError(n.counters.Load(n.store.GetMetadata(), m.name))
-	return n
-}
-
-func (n *logNode) start(check *diskcheck.Check) {
-	startCounter := diskcheck.GetOwnCounter(n.store)
-	if n.counters.Attach(n.store); n.counters.HasUnconfirmedStarts() {
-		harness.CheckNoError(n.store.Sync())
+func (m *machine) start() {
+	if m.lostFrameCount > 0 {
+		m.rollBackVolume(m.lostFrameCount)
+		m.lostFrameCount = 0
 	}
-	config := n.parameters.host
-	config.Name, config.Seed = n.machine.name, n.Random.Uint64()
-	n.host, n.tasks = group.NewHost(config, environment{n}), make([][]func(), config.WorkerCount)
-	n.prepareVerification(check, startCounter)
+	n := &logNode{process: process{cluster: m.cluster, endpoint: m.endpoint}, machine: m}
+	n.start = startup.NewMachine(startup.Config{ClusterID: clusterID, Counters: &n.counters, Operations: verificationOperations{n}}, startEnvironment{n})
+	harness.CheckNoError(n.start.RunUntilVerifying())
+	m.TraceEvent("%s: start on store %d, generation %d", m.name, m.volume.storeID, m.registered.Generation)
+	m.RecordBranchIf(m.volume.hasLostFrames, branchUndetectedLoss)
+	m.node = n
+	n.repeatStep(n.start.VerifyReplicas)
+	n.repeatStep(n.start.Excluder.RunStep)
 	n.host.Start(n.store, n.machine.registered, n.parameters.limits, n.metrics)
 	n.host.Catalog.Apply(n.metadata.catalogState)
 	for _, s := range n.shards {

@@ -1,14 +1,12 @@
 package logcluster
 
 import (
-	"cmp"
 	"slices"
 	"time"
 
 	"github.com/gunnarsen-visual/veclog/internal/cluster/rpc/logpb"
 	"github.com/gunnarsen-visual/veclog/internal/cluster/rpc/metapb"
 	"github.com/gunnarsen-visual/veclog/internal/cluster/rpc/peerpb"
-	"github.com/gunnarsen-visual/veclog/internal/lognode/diskcheck"
 	"github.com/gunnarsen-visual/veclog/internal/lognode/group"
 	"github.com/gunnarsen-visual/veclog/test/simulation/harness"
 )
@@ -80,55 +78,6 @@ func (m *machine) listWitnesses() (witnesses []*logNode) {
 		}
 	}
 	return witnesses
-}
-
-// start follows the order of the real node's openVerifiedStore.
-func (m *machine) start() {
-	if m.lostFrameCount > 0 {
-		m.rollBackVolume(m.lostFrameCount)
-		m.lostFrameCount = 0
-	}
-	check := &diskcheck.Check{Registered: m.registered, SyncCounter: m.registeredCounter, PlacedIDs: []uint64{collectionID}}
-	n := m.openNode()
-	if err := m.checkDisk(check, n); err != nil {
-		m.TraceEvent("%s: quarantine: %v", m.name, err)
-		check.RejectStore(n.store.GetIdentity())
-		m.volume = m.createVolume()
-		n = m.openNode()
-	}
-	if disk := check.DescribeDisk(n.store); disk != m.registered {
-		m.RecordBranchIf(disk.Generation <= disk.HighestEarlierGeneration, branchReinstatedDisk)
-		m.registered, m.registeredCounter = disk, n.store.GetIdentity().SyncCounter
-	}
-	m.TraceEvent("%s: start on store %d, generation %d", m.name, m.volume.storeID, m.registered.Generation)
-	m.volume.clusterID, m.node = clusterID, n
-	m.RecordBranchIf(m.volume.hasLostFrames, branchUndetectedLoss)
-	n.start(check)
-}
-
-func (m *machine) checkDisk(check *diskcheck.Check, n *logNode) error {
-	identity := n.store.GetIdentity()
-	if needsWitnesses, err := check.CompareRegistration(identity); !needsWitnesses {
-		m.RecordBranchIf(err != nil, branchOldByMetadata)
-		return err
-	}
-	start := check.DescribeStart(identity)
-	for _, other := range m.machines {
-		witness := m.findWitness(other.name)
-		if witness == nil {
-			if other != m {
-				n.counters.AddUnconfirmedStart(other.name, start)
-			}
-			continue
-		}
-		recorded, firstStart := witness.counters.Get(m.name), cmp.Or(n.counters.GetUnconfirmedStart(other.name), start)
-		if err := cmp.Or(diskcheck.CompareWitness(firstStart, other.name, recorded), diskcheck.CompareWitness(start, other.name, recorded)); err != nil {
-			m.RecordBranchIf(identity.StoreID == m.registered.StoreId, branchOldByWitness)
-			m.RecordBranchIf(identity.StoreID != m.registered.StoreId, branchRefusedReinstatement)
-			return err
-		}
-	}
-	return nil
 }
 
 // getGroup returns nil unless the machine runs a replica of the group.

@@ -37,7 +37,7 @@ var rareMutations = []harness.Mutation{
 	harness.Mutate("closed producer's attempt taken as new", groupDirectory+"proposals.go", "g.state.isProducerClosed(header.Producer)", "false"),
 	harness.Mutate("reinstatement refused for an earlier disk's record", checkFile, "recorded.StoreId == start.ReplacementStoreId", "recorded.StoreId != 0 && recorded.StoreId != start.Counter.StoreId"),
 	harness.Mutate("reinstated disk creates no initial voter", checkFile, "range previous.EarlierCollectionIds", "range []uint64{}"),
-	harness.Mutate("restarted replica votes at once", "lognode/verification/start.go", "wasUsed && !hasStoppedCleanly", "wasUsed && hasStoppedCleanly"),
+	harness.Mutate("restarted replica votes at once", "lognode/startup/machine.go", "wasUsed && !hasStoppedCleanly", "wasUsed && hasStoppedCleanly"),
 	harness.Mutate("absent voter taken as excluded", "lognode/verification/verifier.go", "return slices.DeleteFunc(nodes, isExcluded)", "return nil"),
 	harness.Mutate("membership change not synced", groupDirectory+"apply.go", "SyncsCommit: true", "SyncsCommit: false"),
 	harness.Mutate("replica deleted on one voter's word", "lognode/membership/plan.go", "!member.Learner && !hasApplied[member.ReplicaId]", "false"),

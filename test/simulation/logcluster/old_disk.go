@@ -2,6 +2,7 @@ package logcluster
 
 import (
 	"github.com/gunnarsen-visual/veclog/internal/lognode/diskcheck"
+	"github.com/gunnarsen-visual/veclog/internal/lognode/startup"
 	"github.com/gunnarsen-visual/veclog/test/simulation/harness"
 )
 
@@ -47,15 +48,14 @@ func (c *cluster) loseSyncsAndWitness() {
 
 // checkDiskWithLatePeer reports whether the peer has confirmed every start of the node's disk, as the real node's method does.
 func (n *logNode) checkDiskWithLatePeer(peerName string) bool {
-	start := n.counters.GetUnconfirmedStart(peerName)
-	if start == nil {
+	if n.counters.GetUnconfirmedStart(peerName) == nil {
 		return true
 	}
 	witness := n.machine.findWitness(peerName)
 	if witness == nil {
 		return false
 	}
-	if err := diskcheck.CompareWitness(start, peerName, witness.counters.Get(n.machine.name)); err != nil {
+	if err := startup.CompareLateWitness(&n.counters, peerName, witness.counters.Get(n.machine.name)); err != nil {
 		n.exitWithOldDisk(err)
 		return false
 	}

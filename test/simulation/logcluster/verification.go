@@ -8,28 +8,9 @@ import (
 	"github.com/gunnarsen-visual/veclog/internal/lognode/diskcheck"
 	"github.com/gunnarsen-visual/veclog/internal/lognode/group"
 	"github.com/gunnarsen-visual/veclog/internal/lognode/verification"
-	"github.com/gunnarsen-visual/veclog/test/simulation/harness"
 )
 
 var errMetadataUnavailable = errors.New("the meta nodes do not answer")
-
-// prepareVerification follows the real node's method.
-func (n *logNode) prepareVerification(check *diskcheck.Check, startCounter *peerpb.SyncCounter) {
-	start := verification.Start{
-		Check: check, Counter: startCounter, Exclusions: map[string]*metapb.LogExclusions{}, FirstVersion: n.machine.exclusions.GetVersion() + 1<<24,
-		IsAbsent: func(name string) bool { return n.counters.GetUnconfirmedStart(name) != nil },
-	}
-	for _, m := range n.machines {
-		start.Exclusions[m.name] = m.exclusions
-	}
-	verifier, excluder := verification.Prepare(n.host, verificationOperations{n}, start)
-	harness.CheckNoError(excluder.StoreInitialExclusions(func(record *metapb.LogExclusions) error {
-		n.machine.exclusions = record
-		return nil
-	}))
-	n.repeatStep(verifier.RunStep)
-	n.repeatStep(excluder.RunStep)
-}
 
 // repeatStep runs step as a task, so that its operations can take time.
 func (n *logNode) repeatStep(step func()) {
