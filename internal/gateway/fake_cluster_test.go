@@ -280,7 +280,7 @@ func (c *fakeCluster) answerCall(nodeName string, request any) proto.Message {
 		// Only one node has an index, and it needs a low target recall.
 		response := &querypb.SearchResponse{Coverage: coverage, IsApproximate: nodeName == "query-1" && !request.Exact && request.TargetRecall == 0.5}
 		for key, row := range rows {
-			difference := vector.AsFloats(row.Vector)[0] - request.Vector[0]
+			difference := vector.AsFloats(row.Vector)[0] - getFirstComponent(request)
 			response.Hits = append(response.Hits, &querypb.Hit{Key: key, Distance: difference * difference, Attributes: row.Attributes})
 		}
 		slices.SortFunc(response.Hits, func(left, right *querypb.Hit) int {
@@ -295,6 +295,11 @@ func (c *fakeCluster) answerCall(nodeName string, request any) proto.Message {
 		return &flushpb.SealResponse{SealedShards: request.Shards}
 	}
 	return nil
+}
+
+// getFirstComponent reads the query of a float32 collection.
+func getFirstComponent(request *querypb.SearchRequest) float32 {
+	return append(vector.AsFloats(request.PackedVector), request.Vector...)[0]
 }
 
 type fakeConnection struct {

@@ -19,7 +19,7 @@ func answerWithCost(ctx context.Context, nodeName string, request *querypb.Searc
 	if nodeName != "b" {
 		response.Cost = &querypb.SearchCost{Method: querypb.SearchMethod_SEARCH_METHOD_LISTS, QueueNs: 2e6, CpuNs: 1.5e6, ListCount: 3, EntryCount: 400, VectorCount: 50}
 	}
-	return wait.Sleep(ctx, time.Duration(request.Vector[0])*time.Millisecond)
+	return wait.Sleep(ctx, time.Duration(getFirstComponent(request))*time.Millisecond)
 }
 
 func buildExpectedProfile(durationMs float64) []*veclogv1.QueryNodeProfile {

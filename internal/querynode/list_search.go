@@ -24,7 +24,7 @@ type listSearch struct {
 }
 
 func (n *queryNode) searchLists(ctx context.Context, search listSearch) (outcome attemptOutcome) {
-	job := n.cores.StartJob(ctx, search.query.getClass(search.shards))
+	job := n.startSearchJob(ctx, search.shards, search.query)
 	// The scheduler repeats work that it has aborted.
 	var cost searchCost
 	waitErr := job.Run(func(core *scheduler.Core) { outcome = search.run(ctx, core, &cost) })
@@ -33,6 +33,8 @@ func (n *queryNode) searchLists(ctx context.Context, search listSearch) (outcome
 	switch {
 	case ctx.Err() != nil:
 		return newFailure(status.FromContextError(ctx.Err()).Err())
+	case errors.Is(waitErr, scheduler.ErrOverloaded):
+		return newFailure(errCostlySearchRefused)
 	case waitErr != nil:
 		return newFailure(errDeadlineTooNear)
 	case outcome.kind == outcomeAnswered:

@@ -17,12 +17,12 @@ type queryRow struct {
 	position, applied uint64
 }
 
-// findQueryRow returns nil unless request is a search by a key of one of shards.
-func findQueryRow(request *querypb.SearchRequest, shards []*servedShard, shardCount uint32) *queryRow {
-	if request.Key == "" {
+// findQueryRow returns nil unless key, which may be empty, belongs to one of shards.
+func findQueryRow(key string, queryVector []float32, shards []*servedShard, shardCount uint32) *queryRow {
+	if key == "" {
 		return nil
 	}
-	row := &queryRow{key: request.Key, expectedVector: request.Vector, shardIndex: shard.RouteKey(request.Key, shardCount)}
+	row := &queryRow{key: key, expectedVector: queryVector, shardIndex: shard.RouteKey(key, shardCount)}
 	index := slices.IndexFunc(shards, func(served *servedShard) bool { return served.id.Index == row.shardIndex })
 	if index < 0 {
 		return nil

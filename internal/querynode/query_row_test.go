@@ -25,7 +25,7 @@ func TestSearchByKeyReportsOnlyAChangedVectorOrADelete(t *testing.T) {
 		request, shards := &querypb.SearchRequest{Key: key, Vector: makeVector(1), TopK: 1}, []*servedShard{f.getShard(1), f.getShard(0)}
 		query, err := parseQuery(t.Context(), shards[0].space, request)
 		require.NoError(t, err)
-		query.row = findQueryRow(request, shards, f.node.getAssignment()[shards[0].id.Collection].schema.ShardCount)
+		query.row = findQueryRow(request.Key, query.Vector, shards, f.node.getAssignment()[shards[0].id.Collection].schema.ShardCount)
 		testCase.write()
 		f.requireCurrentRows()
 		outcome := f.node.searches.Search(t.Context(), shards, query)

@@ -21,6 +21,8 @@ type searchQuery struct {
 	grouping                             *grouping
 	output                               outputOptions
 	isExact, isBackground, requiresLists bool
+	// isRefusable is described in querypb.Selection.
+	isRefusable bool
 	// targetRecall is 0 for that of the index.
 	targetRecall float64
 	// probeSet may be nil.
@@ -36,7 +38,7 @@ type searchQuery struct {
 }
 
 func parseQuery(ctx context.Context, space vector.Space, request *querypb.SearchRequest) (searchQuery, error) {
-	rounded, err := space.RoundQuery(request.Vector)
+	rounded, err := decodeQueryVector(space, request)
 	if err != nil {
 		return searchQuery{}, fmt.Errorf("vector: %w", err)
 	}
@@ -57,8 +59,20 @@ func parseQuery(ctx context.Context, space vector.Space, request *querypb.Search
 		Query:  vector.Query{Vector: rounded, TopK: int(request.TopK), MaxDistance: request.MaxDistance},
 		filter: filter, grouping: parseGrouping(request), output: parseOutputOptions(ctx, request), targetRecall: request.TargetRecall,
 		isExact: request.Exact, isBackground: request.IsBackground, requiresLists: request.Selection.GetRequiresLists(),
-		probeSet: probeSet, returnsProbeSet: request.Selection.GetReturnsProbeSet(),
+		probeSet: probeSet, returnsProbeSet: request.Selection.GetReturnsProbeSet(), isRefusable: request.Selection.GetIsRefusable(),
 	}, err
+}
+
+// decodeQueryVector returns the vector of request, rounded to the type of space.
+func decodeQueryVector(space vector.Space, request *querypb.SearchRequest) ([]float32, error) {
+	if len(request.PackedVector) == 0 {
+		return space.RoundQuery(request.Vector)
+	}
+	if len(request.PackedVector) != space.GetVectorSize() {
+		return nil, fmt.Errorf("packed_vector has %d bytes, expected %d", len(request.PackedVector), space.GetVectorSize())
+	}
+	values := space.Type.AppendDecoded(nil, request.PackedVector)
+	return values, space.Validate(values)
 }
 
 // countFetchedHits returns the most hits that a scan holds for the query.
@@ -93,4 +107,11 @@ func (q *searchQuery) getClass(shards []*servedShard) scheduler.Class {
 		class.Kind |= kindGrouped
 	}
 	return class
+}
+
+// startSearchJob returns a job that serves only query. The caller must call its Finish.
+func (n *queryNode) startSearchJob(ctx context.Context, shards []*servedShard, query *searchQuery) *scheduler.Job {
+	job := n.cores.StartJob(ctx, query.getClass(shards))
+	job.IsRefusable = query.isRefusable
+	return job
 }

@@ -12,6 +12,9 @@ import (
 // errDeadlineTooNear has a code of its own, so that the gateway does not repeat the search on another replica.
 var errDeadlineTooNear = status.Error(codes.Aborted, "the search has waited for other searches until it could no longer meet its deadline")
 
+// errCostlySearchRefused has a code of its own, because it does not show that the node is slow for other searches.
+var errCostlySearchRefused = status.Error(codes.FailedPrecondition, "the search is costly, and other costly searches are already waiting for cores")
+
 // outcomeKind is how an attempt to answer a search has ended.
 type outcomeKind uint8
 

@@ -77,7 +77,7 @@ func (n *queryNode) Search(ctx context.Context, request *querypb.SearchRequest) 
 	}
 	defer query.filter.stopEvaluation()
 	query.deadline, _ = ctx.Deadline()
-	query.row = findQueryRow(request, shards, collection.schema.ShardCount)
+	query.row = findQueryRow(request.Key, query.Vector, shards, collection.schema.ShardCount)
 	return n.runSearch(ctx, collection.indexes, shards, query)
 }
 

@@ -35,7 +35,9 @@ type replicaCall struct {
 	noWait bool
 	// requiresLists is true if another replica of one of the shards may have the lists of the index.
 	requiresLists bool
-	cancel        context.CancelFunc
+	// isCostly is true if the search, rather than the node, is the likely cause of a long duration or of a refusal.
+	isCostly bool
+	cancel   context.CancelFunc
 	// The remaining fields are for a Trace. outcome is empty until the call has returned, and cost may be nil.
 	outcome string
 	endTime time.Time

@@ -21,7 +21,7 @@ func TestTrackerCoversEachShardOnce(t *testing.T) {
 		for range testShardCount {
 			placement.Shards = append(placement.Shards, &metapb.ShardPlacement{QueryNodes: nodeNames.Draw(t, "replicas")})
 		}
-		routes := buildRouteTable(placement, testShardCount, isNeverLocal)
+		routes := buildRouteTable(placement, testShardCount, getRemoteLocality)
 		tracker := newCoverageTracker(backend.ListIndexes(testShardCount), make([]uint64, testShardCount))
 		var covered []uint32
 		answerCall := func(call *replicaCall, shards []uint32) {
@@ -68,7 +68,7 @@ func TestRouteTableSplitsShardsEvenly(t *testing.T) {
 		{QueryNodes: []string{"a", "b"}}, {QueryNodes: []string{"a", "c"}}, {QueryNodes: []string{"c", "b"}},
 	}, 100)}
 	shardCounts := map[string]int{}
-	for _, replicas := range buildRouteTable(placement, 300, isNeverLocal).replicas {
+	for _, replicas := range buildRouteTable(placement, 300, getRemoteLocality).replicas {
 		shardCounts[replicas[0]]++
 	}
 	require.InDeltaMapValues(t, map[string]int{"a": 100, "b": 100, "c": 100}, shardCounts, 1)

@@ -27,6 +27,10 @@ const (
 	noWaitThreshold = viewWaitTimeout / 2
 	// retryInterval separates two attempts on the same node.
 	retryInterval = 25 * time.Millisecond
+	// A call with at least costlyCPUTime, or whose node refuses it for its cost, says little about other calls to that node.
+	costlyCPUTime = 32 * time.Millisecond
+	// costlyRetryDelay is long, because each refusal of a costly search can waste costlyCPUTime on every replica.
+	costlyRetryDelay = time.Second
 	// A waiting read probes its nodes and looks for overdue calls every hedgeCheckInterval. That grows to a fraction of
 	// its age, because many reads wait during an overload.
 	hedgeCheckInterval    = 20 * time.Millisecond
@@ -66,6 +70,8 @@ type Query[Response queryResponse] struct {
 	ExpectedWait time.Duration
 	// IsBackground means that slow calls are expected. Only those to an unresponsive node are hedged.
 	IsBackground bool
+	// IsRefusable lets a query node refuse the first round of the read if it is costly.
+	IsRefusable bool
 	// Refine, if not nil, receives responses that cover all shards. It returns nil to accept them, or the Send with which
 	// the read starts again.
 	Refine func([]Response) SendFunc[Response]
@@ -209,6 +215,7 @@ func (f *fanOut[Response]) startCalls(ctx context.Context, now time.Time) {
 			RequiresLists:        call.requiresLists,
 			ReturnsProbeSet:      f.tracker.phase.planningSet != nil,
 			ProbeSet:             f.tracker.phase.probeSet,
+			IsRefusable:          f.query.IsRefusable && !f.tracker.phase.isSecondRound,
 			ReservedResponseSize: f.query.Rows.getAllowedSize(),
 		}
 		if f.query.countKeys != nil {
@@ -240,9 +247,12 @@ func (f *fanOut[Response]) markOverdueCalls(now time.Time) {
 		if health.checkNode(call.nodeName, now); now.Sub(call.startTime) < 2*f.query.ExpectedWait {
 			continue
 		}
-		if slices.Contains(suspects, call.nodeName) || !f.query.IsBackground && f.tracker.isSlow(call, now) && health.reserveHedge() {
+		isSuspect := slices.Contains(suspects, call.nodeName)
+		if isSuspect || !f.query.IsBackground && f.tracker.isSlow(call, now) && health.reserveHedge() {
 			f.tracker.markOverdue(call)
-			// The call may be canceled, so this is all that the estimate learns of it.
+			// The call may be canceled, so this is all that the estimate learns of it. Unless another node has answered the same search
+			// faster, a responsive node is probably running a costly one.
+			call.isCostly = !isSuspect && f.tracker.longestCallNodeName == ""
 			f.updateLatency(call, 0, f.getReferenceDuration(call), nil)
 			f.lastFailure = fmt.Errorf("query node %q has not answered", call.nodeName)
 		}
@@ -276,7 +286,8 @@ func (f *fanOut[Response]) handleResult(ctx context.Context, result callResult[R
 		err = f.acceptResponse(call, result.response)
 	}
 	call.recordOutcome(result.response, err, time.Now())
-	switch status.Code(result.err) {
+	code := status.Code(result.err)
+	switch code {
 	case codes.InvalidArgument:
 		return apierror.NewInvalid("%s", status.Convert(err).Message())
 	case codes.Aborted:
@@ -286,14 +297,16 @@ func (f *fanOut[Response]) handleResult(ctx context.Context, result callResult[R
 			f.restart()
 			return f.query.Rows.growEstimate()
 		}
-	case codes.ResourceExhausted:
+	case codes.ResourceExhausted, codes.FailedPrecondition:
 		if f.tracker.recordRefusal(call, f.reader.getRoutes(f.route.Collection)) {
-			return apierror.New(codes.ResourceExhausted, "query node %q: %s", call.nodeName, status.Convert(err).Message())
+			return newRefusal(call.nodeName, status.Convert(err))
 		}
 	}
+	isRefused := code == codes.ResourceExhausted || code == codes.FailedPrecondition
+	call.isCostly = code == codes.FailedPrecondition || time.Duration(call.cost.GetCpuNs()) >= costlyCPUTime
 	f.updateLatency(call, getQueueWait(result.response), reference, err)
 	isRedirect := call.noWait && errors.Is(err, errShardOmitted)
-	if err != nil && !isRedirect && status.Code(err) != codes.ResourceExhausted {
+	if err != nil && !isRedirect && !isRefused {
 		f.tracker.recordFailure(call, errors.Is(err, errNoLists))
 	}
 	if isRedirect || errors.Is(err, errNoLists) {
@@ -304,6 +317,15 @@ func (f *fanOut[Response]) handleResult(ctx context.Context, result callResult[R
 		f.startTokenValidation(ctx)
 	}
 	return nil
+}
+
+// newRefusal returns the error of a read that all replicas of a shard have refused, the last with cause.
+func newRefusal(nodeName string, cause *status.Status) error {
+	refusal := apierror.New(codes.ResourceExhausted, "query node %q: %s", nodeName, cause.Message())
+	if cause.Code() == codes.FailedPrecondition {
+		refusal.RetryDelay = costlyRetryDelay
+	}
+	return refusal
 }
 
 // getQueueWait returns 0 unless response is that of a search.
@@ -336,6 +358,10 @@ func (f *fanOut[Response]) updateLatency(call *replicaCall, queueWait, reference
 		}
 		return
 	}
+	if call.isCostly {
+		f.reader.loads.getLoad(call.nodeName).recordCostlyCall(time.Since(call.startTime))
+		return
+	}
 	var factor time.Duration
 	if call.noWait && errors.Is(err, errShardOmitted) {
 		factor = redirectFactor
@@ -357,7 +383,7 @@ func (f *fanOut[Response]) acceptResponse(call *replicaCall, response Response) 
 		other.cancel()
 	}
 	if f.tracker.phase.planningSet != nil {
-		f.tracker.phase = searchPhase{probeSet: response.GetCoverage().ProbeSet}
+		f.tracker.phase = searchPhase{isSecondRound: true, probeSet: response.GetCoverage().ProbeSet}
 		f.preferMirrors()
 	}
 	return nil

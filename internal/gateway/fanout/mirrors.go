@@ -10,6 +10,9 @@ import (
 // localCostFactor favors a node on the gateway's machine, whose calls cost both of them less.
 const localCostFactor = 0.75
 
+// locality relates a query node to the gateway.
+type locality struct{ isOnSameMachine, isInSameZone bool }
+
 // mirrorSet is a set of query nodes, and the shards whose replicas are exactly those nodes.
 type mirrorSet struct {
 	// index is that in routeTable.mirrorSets.
@@ -24,12 +27,11 @@ type mirrorNode struct {
 	// setIndexes are the sets that the node belongs to. They have shardCount shards in all.
 	setIndexes []int
 	shardCount int
-	// isLocal is true if the node runs on the gateway's machine.
-	isLocal bool
+	locality
 }
 
 // buildMirrorSets groups the shards by their replicas, with the largest set first.
-func buildMirrorSets(replicas [][]string, isLocal func(nodeName string) bool) (sets []*mirrorSet) {
+func buildMirrorSets(replicas [][]string, getLocality func(nodeName string) locality) (sets []*mirrorSet) {
 	setsByKey, nodesByName := map[string]*mirrorSet{}, map[string]*mirrorNode{}
 	for shardIndex, nodeNames := range replicas {
 		nodeNames = slices.Sorted(slices.Values(nodeNames))
@@ -38,7 +40,7 @@ func buildMirrorSets(replicas [][]string, isLocal func(nodeName string) bool) (s
 			set := &mirrorSet{}
 			for _, name := range nodeNames {
 				if nodesByName[name] == nil {
-					nodesByName[name] = &mirrorNode{name: name, isLocal: isLocal(name)}
+					nodesByName[name] = &mirrorNode{name: name, locality: getLocality(name)}
 				}
 				set.nodes = append(set.nodes, nodesByName[name])
 			}
@@ -68,6 +70,8 @@ func chooseMirrors(sets []*mirrorSet, isNeeded func(*mirrorSet) bool, avoided []
 			continue
 		}
 		best, bestCost := set.nodes[0], math.Inf(1)
+		// Traffic between zones is billed, but the cores of another zone serve better than a queue.
+		prefersOwnZone := slices.ContainsFunc(set.nodes, func(node *mirrorNode) bool { return node.isInSameZone && loads.getLoad(node.name).hasSpareCores() })
 		for _, node := range set.nodes {
 			selectedShardCount := 0
 			for _, otherIndex := range node.setIndexes {
@@ -75,8 +79,8 @@ func chooseMirrors(sets []*mirrorSet, isNeeded func(*mirrorSet) bool, avoided []
 					selectedShardCount += len(sets[otherIndex].shards)
 				}
 			}
-			cost := loads.getLoad(node.name).computeCost() * float64(node.shardCount) / float64(selectedShardCount)
-			if node.isLocal {
+			cost := loads.getLoad(node.name).computeCost(prefersOwnZone && !node.isInSameZone) * float64(node.shardCount) / float64(selectedShardCount)
+			if node.isOnSameMachine {
 				cost *= localCostFactor
 			}
 			if cost < bestCost && !slices.Contains(avoided, node.name) {

@@ -13,7 +13,7 @@ import (
 	"github.com/gunnarsen-visual/veclog/internal/gateway/backend"
 )
 
-func isNeverLocal(string) bool { return false }
+func getRemoteLocality(string) locality { return locality{} }
 
 func isAlwaysNeeded(*mirrorSet) bool { return true }
 
@@ -35,7 +35,7 @@ func TestChooseMirrorsScansFewShards(t *testing.T) {
 		}
 		for range 100 {
 			nodes := map[*mirrorNode]bool{}
-			for _, node := range chooseMirrors(buildMirrorSets(replicas, isNeverLocal), isAlwaysNeeded, nil, &nodeLoads{}, time.Time{}) {
+			for _, node := range chooseMirrors(buildMirrorSets(replicas, getRemoteLocality), isAlwaysNeeded, nil, &nodeLoads{}, time.Time{}) {
 				nodes[node] = true
 			}
 			scannedShardCount := 0
@@ -51,7 +51,7 @@ func TestChosenMirrorHoldsShardAndIsNotSuspected(t *testing.T) {
 	rapid.Check(t, func(t *rapid.T) {
 		nodeNames := rapid.SliceOfNDistinct(rapid.SampledFrom([]string{"a", "b", "c", "d", "e"}), 0, 3, rapid.ID)
 		replicas, suspects := rapid.SliceOfN(nodeNames, 1, 20).Draw(t, "replicas"), nodeNames.Draw(t, "suspects")
-		sets := buildMirrorSets(replicas, isNeverLocal)
+		sets := buildMirrorSets(replicas, getRemoteLocality)
 		var shards []uint32
 		for setIndex, node := range chooseMirrors(sets, isAlwaysNeeded, suspects, &nodeLoads{}, time.Time{}) {
 			for _, shardIndex := range sets[setIndex].shards {
@@ -70,7 +70,7 @@ func TestChosenMirrorHoldsShardAndIsNotSuspected(t *testing.T) {
 }
 
 func TestLocalMirrorIsChosenUntilItIsBusier(t *testing.T) {
-	sets, loads := buildMirrorSets([][]string{{"a", "b"}}, func(nodeName string) bool { return nodeName == "b" }), &nodeLoads{}
+	sets, loads := buildMirrorSets([][]string{{"a", "b"}}, func(nodeName string) locality { return locality{isOnSameMachine: nodeName == "b"} }), &nodeLoads{}
 	for callCount, expected := range map[int32]string{0: "b", 4: "a"} {
 		loads.getLoad("b").callCount.Store(callCount)
 		for range 100 {

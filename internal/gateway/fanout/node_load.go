@@ -22,6 +22,12 @@ const (
 	// overlappingCallCount calls hardly delay each other, because they are on the network or on different cores.
 	overlappingCallCount = 8
 
+	// A node in another zone counts as crossZoneFactor times as slow, plus crossZonePenalty, while the searches of its mirror
+	// in the gateway's zone wait less than maxOwnZoneWait for cores.
+	crossZoneFactor  = 2
+	crossZonePenalty = 10 * time.Millisecond
+	maxOwnZoneWait   = 5 * time.Millisecond
+
 	// A call without a usable answer counts as at least this many times the estimate, because its short duration would
 	// direct more calls to the node. redirectFactor is lower, because every node sometimes lags behind its mirror.
 	failureFactor  = 9
@@ -65,10 +71,20 @@ type nodeLoad struct {
 
 // computeCost is proportional to the time that the node would take for one more call. Its random part keeps gateways
 // with few calls from all preferring the same node.
-func (l *nodeLoad) computeCost() float64 {
+func (l *nodeLoad) computeCost(isZoneAvoided bool) float64 {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
-	return (float64(l.callCount.Load()) + overlappingCallCount + rand.Float64()) * float64(max(l.latency, minLatency))
+	latency := max(l.latency, minLatency)
+	if isZoneAvoided {
+		latency = crossZoneFactor*latency + crossZonePenalty
+	}
+	return (float64(l.callCount.Load()) + overlappingCallCount + rand.Float64()) * float64(latency)
+}
+
+func (l *nodeLoad) hasSpareCores() bool {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	return l.queueWait < maxOwnZoneWait
 }
 
 func (l *nodeLoad) getMeasuredLatency(usesIndex bool) time.Duration {
@@ -105,6 +121,16 @@ func (l *nodeLoad) recordCall(now time.Time, duration, queueWait, reference, fac
 	// A call that confirms the estimate undoes its decay.
 	l.latency = max(l.latency+(duration-l.latency)/latencyWeightDivisor, min(duration, l.measuredLatency))
 	l.measuredLatency = l.latency
+}
+
+// recordCostlyCall takes a call whose duration is probably due to its search. It raises the estimate only as a redirect does:
+// a slow node has many such calls, whereas one costly search must not send all cheap ones to the mirror.
+func (l *nodeLoad) recordCostlyCall(duration time.Duration) {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	l.latency = cmp.Or(l.latency, duration)
+	l.latency += (min(duration, redirectFactor*max(l.latency, minLatency)) - l.latency) / latencyWeightDivisor
+	l.measuredLatency = max(l.measuredLatency, l.latency)
 }
 
 func (l *nodeLoad) isSaturated() bool {

@@ -24,7 +24,7 @@ type routeTable struct {
 }
 
 // buildRouteTable prefers, for each shard in turn, the replica that is preferred for the fewest shards so far.
-func buildRouteTable(placement *metapb.Placement, shardCount uint32, isLocal func(nodeName string) bool) *routeTable {
+func buildRouteTable(placement *metapb.Placement, shardCount uint32, getLocality func(nodeName string) locality) *routeTable {
 	table := &routeTable{placement: placement, replicas: make([][]string, shardCount)}
 	preferredCounts := map[string]int{}
 	for shardIndex, shardPlacement := range placement.GetShards() {
@@ -37,7 +37,7 @@ func buildRouteTable(placement *metapb.Placement, shardCount uint32, isLocal fun
 		}
 		table.replicas[shardIndex] = replicas
 	}
-	table.mirrorSets = buildMirrorSets(table.replicas, isLocal)
+	table.mirrorSets = buildMirrorSets(table.replicas, getLocality)
 	table.setsByShard = make([]*mirrorSet, shardCount)
 	for _, set := range table.mirrorSets {
 		for _, shardIndex := range set.shards {
@@ -59,7 +59,10 @@ func (r *Reader) getRoutes(target *backend.Collection) *routeTable {
 			host, _, _ := net.SplitHostPort(state.Nodes[nodeName].GetAddress())
 			return host
 		}
-		table = buildRouteTable(placement, target.Schema.ShardCount, func(nodeName string) bool { return getHost(nodeName) == getHost(r.NodeName) })
+		table = buildRouteTable(placement, target.Schema.ShardCount, func(nodeName string) locality {
+			zone := state.Nodes[nodeName].GetZone()
+			return locality{getHost(nodeName) == getHost(r.NodeName), zone != "" && zone == state.Nodes[r.NodeName].GetZone()}
+		})
 		target.Routes.Store(table)
 	}
 	return table

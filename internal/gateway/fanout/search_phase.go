@@ -16,8 +16,9 @@ const minPlannedCallCount = 3
 // The zero value reads all shards at once, and each node decides for itself.
 type searchPhase struct {
 	// planningSet, if not nil, is the only set to read. Its response has the probe set, unless an exact scan has answered.
-	planningSet *mirrorSet
-	probeSet    *querypb.ProbeSet
+	planningSet   *mirrorSet
+	probeSet      *querypb.ProbeSet
+	isSecondRound bool
 }
 
 // getFirstPhase chooses the planning set by queryHash, which spreads the load and keeps a repeated search from varying needlessly.

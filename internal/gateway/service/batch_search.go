@@ -41,6 +41,7 @@ func (r *reader) searchBatch(ctx context.Context, request *veclogv1.BatchSearchR
 		workers.Go(func() (err error) {
 			for index := int(startedCount.Add(1)) - 1; index < len(results); index = int(startedCount.Add(1)) - 1 {
 				search := searches[index]
+				search.isInBatch = true
 				gate := getSearchGate(route, search.SearchRequest, admission.SearchIsInBatch)
 				if results[index], positions[index], err = r.runSearch(reservations[index].Attach(workerContext), route, search, gate); err != nil {
 					return prependSearchIndex(index, err)

@@ -6,6 +6,7 @@ import (
 
 	"github.com/cespare/xxhash/v2"
 
+	"github.com/gunnarsen-visual/veclog/internal/cluster/feature"
 	"github.com/gunnarsen-visual/veclog/internal/cluster/rpc/querypb"
 	"github.com/gunnarsen-visual/veclog/internal/gateway/fanout"
 	"github.com/gunnarsen-visual/veclog/internal/search/vector"
@@ -46,9 +47,11 @@ func (r *reader) usesIndex(route *fanout.ReadRoute, isExact bool) bool {
 // Keys are hashed, so a node's shards hold a random share of the hits, and the first attempt asks each node only for the most
 // that its share plausibly holds. If that proves too few, the next asks for all.
 type hitRead struct {
-	query      *querypb.SearchRequest
-	topK       int
-	shardCount int
+	query *querypb.SearchRequest
+	// packedVector is nil, or replaces the vector of query.
+	packedVector []byte
+	topK         int
+	shardCount   int
 	// hasIndex is from the gateway's catalog. DropIndex waits for the gateways, but query nodes may learn of it later.
 	hasIndex bool
 	// asksForAllHits makes each node return topK hits, whatever its share.
@@ -67,13 +70,17 @@ func (h hitRead) sendCall(ctx context.Context, client querypb.QueryClient, selec
 	default:
 		topK = vector.ComputeSampleCapacity(topK, share)
 	}
-	// Package searchstream carries this call to querynode's Search.
-	response, err := client.Search(ctx, &querypb.SearchRequest{
-		Selection: selection, Vector: query.Vector, Key: query.Key, TopK: uint32(topK),
+	request := &querypb.SearchRequest{
+		Selection: selection, PackedVector: h.packedVector, Key: query.Key, TopK: uint32(topK),
 		Filter: query.Filter, MaxDistance: query.MaxDistance, GroupBy: query.GroupBy, GroupSize: query.GroupSize,
 		Exact: query.Exact || !h.hasIndex, TargetRecall: query.TargetRecall, IsBackground: query.IsBackground,
 		IncludeVector: query.IncludeVector, OutputAttributes: query.OutputAttributes, OmitAttributes: query.OmitAttributes,
-	})
+	}
+	if h.packedVector == nil {
+		request.Vector = query.Vector
+	}
+	// Package searchstream carries this call to querynode's Search.
+	response, err := client.Search(ctx, request)
 	return nodeHits{response, topK, selection.ReturnsProbeSet}, err
 }
 
@@ -91,22 +98,16 @@ func (h *hitRead) mergeResponses(responses []nodeHits) fanout.SendFunc[nodeHits]
 	return h.sendCall
 }
 
-// findBestHits returns the topK nearest rows of all shards. It ignores the selection and the top_k of query.
-func (r *reader) findBestHits(
-	ctx context.Context, route *fanout.ReadRoute, reservation *fanout.RowReservation, query *querypb.SearchRequest, topK int, expectedWait time.Duration,
-) (searchResult, error) {
-	return r.findBestHitsInShards(ctx, route, route.AllShards, reservation, query, topK, expectedWait)
-}
-
-// findBestHitsInShards takes ascending shards. Only an exact query may omit some.
-func (r *reader) findBestHitsInShards(
-	ctx context.Context, route *fanout.ReadRoute, shards []uint32, reservation *fanout.RowReservation, query *querypb.SearchRequest, topK int, expectedWait time.Duration,
-) (searchResult, error) {
+// findBestHits returns the topK nearest rows of read.Shards, which only an exact query may limit. It ignores the selection and the
+// top_k of query. The caller may also set the Rows, ExpectedWait and IsRefusable of read.
+func (r *reader) findBestHits(ctx context.Context, route *fanout.ReadRoute, query *querypb.SearchRequest, topK int, read fanout.Query[nodeHits]) (searchResult, error) {
 	// With group_by, other nodes can hold nearer rows of the groups of all of a node's hits.
-	hits := &hitRead{query: query, topK: topK, shardCount: len(shards), hasIndex: r.hasIndex(route), asksForAllHits: query.GroupBy != ""}
-	read := fanout.Query[nodeHits]{
-		Shards: shards, Rows: reservation, Send: hits.sendCall, Refine: hits.mergeResponses, ExpectedWait: expectedWait, IsBackground: query.IsBackground,
+	hits := &hitRead{query: query, topK: topK, shardCount: len(read.Shards), hasIndex: r.hasIndex(route), asksForAllHits: query.GroupBy != ""}
+	// A node would round the vector to the stored type anyway, so the smaller encoding changes no result.
+	if r.Catalog.GetState().FeatureVersion >= feature.Version5 {
+		hits.packedVector = route.Space.Type.AppendEncoded(nil, query.Vector)
 	}
+	read.Send, read.Refine, read.IsBackground = hits.sendCall, hits.mergeResponses, query.IsBackground
 	if read.UsesIndex = r.usesIndex(route, query.Exact); read.UsesIndex && query.GroupBy == "" {
 		read.AcceptsProbeSet, read.QueryHash = true, xxhash.Sum64(vector.AsBytes(query.Vector))
 	}

@@ -31,10 +31,11 @@ func (r recallSearcher) newReadRoute(schema *metapb.Collection) *fanout.ReadRout
 }
 
 func (r recallSearcher) FindHits(ctx context.Context, schema *metapb.Collection, query *querypb.SearchRequest) (recallmeter.Answer, error) {
+	route := r.newReadRoute(schema)
 	if query.Exact {
-		return r.findExactHits(ctx, r.newReadRoute(schema), query)
+		return r.findExactHits(ctx, route, query)
 	}
-	best, err := r.findBestHits(ctx, r.newReadRoute(schema), nil, query, int(query.TopK), 0)
+	best, err := r.findBestHits(ctx, route, query, int(query.TopK), fanout.Query[nodeHits]{Shards: route.AllShards})
 	return best.buildAnswer(int(query.TopK)), err
 }
 
@@ -48,7 +49,7 @@ func (r recallSearcher) findExactHits(ctx context.Context, route *fanout.ReadRou
 		}
 		startTime := time.Now()
 		stepContext, cancel := context.WithTimeout(ctx, timeout)
-		best, err := r.findBestHitsInShards(stepContext, route, shards, nil, query, answer.HitLimit, 0)
+		best, err := r.findBestHits(stepContext, route, query, answer.HitLimit, fanout.Query[nodeHits]{Shards: shards})
 		cancel()
 		if err != nil {
 			return recallmeter.Answer{}, err

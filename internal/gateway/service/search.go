@@ -33,6 +33,8 @@ type validSearch struct {
 	*veclogv1.SearchRequest
 	// earlierPages has no hits without a page_token.
 	earlierPages pageToken
+	// isInBatch prevents a refusal by a query node, after which the client would repeat the whole batch.
+	isInBatch bool
 }
 
 func (r *reader) searchRows(ctx context.Context, request *veclogv1.SearchRequest) (*encode.Rows, error) {
@@ -115,7 +117,9 @@ func (r *reader) attemptSearch(ctx context.Context, route *fanout.ReadRoute, req
 	}
 	effort := r.RecallMeter.RaiseEffort(route.Schema.Id, query)
 	permit := gate.StartSearch(time.Now())
-	best, err := r.findBestHits(ctx, route, reservation, query, offset+topK, permit.ExpectedWait)
+	best, err := r.findBestHits(ctx, route, query, offset+topK, fanout.Query[nodeHits]{
+		Shards: route.AllShards, Rows: reservation, ExpectedWait: permit.ExpectedWait, IsRefusable: !request.isInBatch,
+	})
 	if err != nil {
 		gate.FinishSearch(time.Now(), permit, nil)
 		return nil, "", err
@@ -148,7 +152,7 @@ func (r *reader) attemptSearch(ctx context.Context, route *fanout.ReadRoute, req
 func (r *reader) validateSearch(ctx context.Context, route *fanout.ReadRoute, request *veclogv1.SearchRequest) (validSearch, error) {
 	// The token names the filter as the caller wrote it, so this precedes bindFilter.
 	earlierPages, tokenErr := decodePageToken(route.Schema.Id, request)
-	return validSearch{request, earlierPages}, cmp.Or(
+	return validSearch{SearchRequest: request, earlierPages: earlierPages}, cmp.Or(
 		validateHitRange(request), validateQueryVector(route, request), bindFilter(ctx, &request.Filter, route.Attributes), validateTargetRecall(request.TargetRecall),
 		validateGrouping(request, route.Attributes), validateOutputAttributes(request, route.Attributes), tokenErr, r.validateOffset(route, request))
 }

@@ -11,6 +11,9 @@ const yieldCheckInterval = 4
 
 // Job is one read. It uses either AcquireCore, any number of times and concurrently, or Run, once.
 type Job struct {
+	// IsRefusable permits ErrOverloaded. It must be set before the job is used.
+	IsRefusable bool
+
 	scheduler *Scheduler
 	ctx       context.Context
 	class     Class
@@ -23,14 +26,16 @@ type Job struct {
 	releaseTime time.Time
 	// isLong is set once work of Run has outlasted a time slice on a thread. isAborted is set from Core.Abort until work starts again.
 	isLong, isAborted bool
+	// isCostly is set by DeclareCostly, or once work of Run has passed costlyRunTime. hasRun is set by Run.
+	isCostly, isRefused, hasRun bool
 }
 
 // Core is the right to compute on one core, or a request for it. Only one goroutine may use it.
 type Core struct {
 	// OnSliceEnd is nil, or is called before Yield may wait.
 	OnSliceEnd func()
-	// Abort is nil, or makes the work of Job.Run return soon. Yield calls it at most once for a job, if the threads for the long
-	// jobs of its class are taken. Run then calls work again when one of those is free.
+	// Abort is nil, or makes the work of Job.Run return soon. Yield calls it if the job is refused, or if the threads for the long
+	// jobs of its class are taken. In the second case, Run calls work again when one of those is free.
 	Abort func()
 
 	job *Job
@@ -82,6 +87,9 @@ func (j *Job) Finish() Usage {
 	if j.isLong {
 		j.state.longJobCount--
 	}
+	if j.hasRun {
+		s.recordJobCostLocked(j)
+	}
 	if j.state.jobCount--; j.state.jobCount == 0 {
 		delete(s.classes, j.class)
 	}
@@ -95,8 +103,16 @@ func (j *Job) AcquireCore(ctx context.Context) (*Core, error) {
 }
 
 // Run calls work with a core, on a thread with a lowered priority unless most cores are idle. It fails without calling it
-// if the job's context ends first, or its deadline is too near.
+// if the job's context ends first, or its deadline is too near. It returns ErrOverloaded if it has refused the job, and aborted work.
 func (j *Job) Run(work func(*Core)) error {
+	j.hasRun = true
+	if err := j.runOrRepeat(work); err != nil || !j.isRefused {
+		return err
+	}
+	return ErrOverloaded
+}
+
+func (j *Job) runOrRepeat(work func(*Core)) error {
 	core := &Core{job: j, outcome: make(chan error, 1)}
 	if core.takeIdleCore() {
 		defer core.Release()
@@ -104,7 +120,7 @@ func (j *Job) Run(work func(*Core)) error {
 		return nil
 	}
 	core.work = work
-	if err := core.waitForOutcome(j.ctx); err != nil || !j.isAborted {
+	if err := core.waitForOutcome(j.ctx); err != nil || !j.isAborted || j.isRefused {
 		return err
 	}
 	// The thread has released the core of the first request.
@@ -163,16 +179,21 @@ func (c *Core) cancelRequest() (wasWaiting bool) {
 // meanwhile, it returns without a core. It is cheap enough to call for each row that a filter evaluates.
 func (c *Core) Yield() {
 	if c.yieldCount++; c.yieldCount%yieldCheckInterval == 0 && c.isGranted && time.Since(c.changeTime) >= c.job.scheduler.timeSlice {
-		if c.OnSliceEnd != nil {
-			c.OnSliceEnd()
-		}
-		if c.hasThread && !c.job.isLong && !c.admitLongJob() {
-			c.Abort()
-		}
-		// Aborted work keeps its core, so that it frees its thread at once.
-		if !c.job.isAborted {
-			_ = c.waitForOutcome(c.job.ctx) // The caller checks that context.
-		}
+		c.endTimeSlice()
+	}
+}
+
+func (c *Core) endTimeSlice() {
+	if c.OnSliceEnd != nil {
+		c.OnSliceEnd()
+	}
+	switch {
+	// Aborted work keeps its core, so that it frees its thread at once.
+	case c.job.isAborted || c.job.isRefused:
+	case c.hasThread && !c.job.isLong && !c.admitLongJob(), c.Abort != nil && !c.admitIfCostly():
+		c.Abort()
+	default:
+		_ = c.waitForOutcome(c.job.ctx) // The caller checks that context.
 	}
 }
 
@@ -187,6 +208,7 @@ func (c *Core) admitLongJob() bool {
 	if state.longJobCount++; !job.isAborted {
 		state.longThreadCount++
 	}
+	job.isRefused = job.isAborted && job.mayDiscardWorkLocked()
 	return !job.isAborted
 }
 

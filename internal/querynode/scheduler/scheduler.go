@@ -3,6 +3,7 @@
 // It is a multilevel feedback queue for each Class. A job descends one level whenever its run time has grown by
 // levelGrowth, the jobs of one queue run in the order of their arrival, and the queues share the cores by weighted
 // fair queueing. Preemption is cooperative: see Core.Yield. journal/search-preemption.md has the alternatives.
+// costly_jobs.go refuses the costly jobs for which the cores do not suffice.
 package scheduler
 
 import (
@@ -25,8 +26,8 @@ const (
 	// A job leaves the first level after firstLevelRunTime.
 	firstLevelRunTime = 4 * time.Millisecond
 	levelGrowth       = 8
-	// The run time of lower levels, and of background jobs, counts this many times.
-	lowerLevelCost, backgroundCost = 4, 64
+	// The run time of the second level, of the levels from firstCostlyLevel on, and of background jobs counts this many times.
+	secondLevelCost, costlyLevelCost, backgroundCost = 4, 8, 128
 	// maxPreemptedJobCount bounds the calls of Job.Run of one class that hold a thread and buffers, but no core.
 	maxPreemptedJobCount = 64
 	// A job is aborted only if the long jobs of its class take minAbortedSliceCount time slices, of which it repeats one.
@@ -64,6 +65,8 @@ type Scheduler struct {
 	virtualTime time.Duration
 	// idleThreads is a stack, so that the caches of the next thread are warm.
 	idleThreads []chan *Core
+	// cheapShare is the fraction of the recent calls of Job.Run that were not costly.
+	cheapShare float64
 }
 
 type classState struct {
@@ -119,12 +122,17 @@ func (j *Job) getQueueLocked() *queue {
 	for limit := firstLevelRunTime; j.runTime >= limit; limit *= levelGrowth {
 		level++
 	}
+	if j.isCostly {
+		level = max(level, firstCostlyLevel)
+	}
 	for len(j.state.levels) <= level {
 		added := &queue{cost: 1}
 		if j.class.IsBackground {
 			added.cost = backgroundCost
+		} else if len(j.state.levels) >= firstCostlyLevel {
+			added.cost = costlyLevelCost
 		} else if len(j.state.levels) > 0 {
-			added.cost = lowerLevelCost
+			added.cost = secondLevelCost
 		}
 		j.state.levels = append(j.state.levels, added)
 	}
@@ -193,7 +201,7 @@ func (s *Scheduler) dispatchLocked(now time.Time) {
 		s.dequeueLocked(request)
 		job := request.job
 		if job.coreCount == 0 {
-			job.waitTime += min(now.Sub(request.changeTime), now.Sub(job.releaseTime))
+			job.waitTime += request.getWaitLocked(now)
 		}
 		if request.work != nil && job.isTooLateLocked(now) {
 			request.outcome <- context.DeadlineExceeded
@@ -211,6 +219,11 @@ func (s *Scheduler) dispatchLocked(now time.Time) {
 			s.takeThreadLocked() <- request
 		}
 	}
+}
+
+// getWaitLocked returns for how long the request has waited since its job last held a core.
+func (c *Core) getWaitLocked(now time.Time) time.Duration {
+	return min(now.Sub(c.changeTime), now.Sub(c.job.releaseTime))
 }
 
 // isTooLateLocked reports whether the job would probably miss its deadline. Its own wait bounds the estimate, so that
@@ -258,11 +271,13 @@ func (s *Scheduler) runThread(thread chan *Core) {
 		s.mutex.Lock()
 		now, state := time.Now(), core.job.state
 		s.releaseLocked(core, now)
-		if state.threadCount--; !core.job.isAborted {
-			state.meanRunTime = updateMean(state.meanRunTime, core.job.runTime)
+		if state.threadCount--; core.job.isLong && !core.job.isAborted {
+			state.longThreadCount--
 		}
-		if core.job.isLong && !core.job.isAborted {
-			state.longThreadCount, state.meanLongRunTime = state.longThreadCount-1, updateMean(state.meanLongRunTime, core.job.runTime)
+		if !core.job.isAborted && !core.job.isRefused {
+			if state.meanRunTime = updateMean(state.meanRunTime, core.job.runTime); core.job.isLong {
+				state.meanLongRunTime = updateMean(state.meanLongRunTime, core.job.runTime)
+			}
 		}
 		if len(s.idleThreads) < s.coreCount+maxPreemptedJobCount {
 			s.idleThreads = append(s.idleThreads, thread)

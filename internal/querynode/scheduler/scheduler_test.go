@@ -13,20 +13,22 @@ import (
 	"github.com/stretchr/testify/require"
 )
 
-// workStep is the simulated time between two calls of Yield.
+// workStep is the default simulated time between two calls of Yield.
 const workStep = 50 * time.Microsecond
 
 // simulation runs jobs on a simulated clock.
 type simulation struct {
 	*Scheduler
 	t                                         *testing.T
+	step                                      time.Duration
 	jobs                                      sync.WaitGroup
 	runningCount, threadCount, completedCount atomic.Int64
+	areJobsRefusable                          bool
 }
 
 func runSimulation(t *testing.T, coreCount int, test func(*simulation)) {
 	synctest.Test(t, func(t *testing.T) {
-		s := &simulation{Scheduler: New(coreCount), t: t}
+		s := &simulation{Scheduler: New(coreCount), t: t, step: workStep}
 		test(s)
 		s.jobs.Wait()
 		s.Close()
@@ -37,9 +39,9 @@ func runSimulation(t *testing.T, coreCount int, test func(*simulation)) {
 }
 
 func (s *simulation) compute(ctx context.Context, core *Core, cost time.Duration) {
-	for ; cost > 0 && ctx.Err() == nil; cost -= workStep {
+	for ; cost > 0 && ctx.Err() == nil; cost -= s.step {
 		assert.LessOrEqual(s.t, s.runningCount.Add(1), int64(s.coreCount))
-		time.Sleep(workStep)
+		time.Sleep(s.step)
 		s.runningCount.Add(-1)
 		core.Yield()
 	}
@@ -49,13 +51,14 @@ func (s *simulation) compute(ctx context.Context, core *Core, cost time.Duration
 func (s *simulation) runJob(ctx context.Context, class Class, cost time.Duration) (time.Duration, error) {
 	start, job := time.Now(), s.StartJob(ctx, class)
 	defer job.Finish()
+	job.IsRefusable = s.areJobsRefusable
 	err := job.Run(func(core *Core) {
 		s.threadCount.Add(1)
 		defer s.threadCount.Add(-1)
 		isAborted, remaining := false, cost
 		core.Abort = func() { isAborted = true }
-		for ; remaining > 0 && !isAborted && ctx.Err() == nil; remaining -= workStep {
-			s.compute(ctx, core, workStep)
+		for ; remaining > 0 && !isAborted && ctx.Err() == nil; remaining -= s.step {
+			s.compute(ctx, core, s.step)
 		}
 		if remaining <= 0 && !isAborted {
 			s.completedCount.Add(1)
@@ -126,7 +129,7 @@ func TestCostlyJobFinishesBesideOverloadOfCheapOnes(t *testing.T) {
 		s.startJobs(ctx, 2000, Class{}, time.Millisecond)
 		latency, err := s.runJob(ctx, Class{Kind: 1}, 50*time.Millisecond)
 		require.NoError(t, err)
-		require.Less(t, latency, (lowerLevelCost+1)*50*time.Millisecond)
+		require.Less(t, latency, (secondLevelCost+1)*CostlyRunTime+(costlyLevelCost+1)*(50*time.Millisecond-CostlyRunTime))
 	})
 }
 
@@ -156,6 +159,7 @@ func TestRandomJobsEndAndReleaseEverything(t *testing.T) {
 	for seed := range uint64(20) {
 		random := rand.New(rand.NewPCG(seed, 0))
 		runSimulation(t, 1+random.IntN(4), func(s *simulation) {
+			s.areJobsRefusable, s.cheapShare = seed%2 == 0, 1
 			for range 150 {
 				class, cost := Class{CollectionID: random.Uint64N(2), Kind: uint8(random.IntN(2))}, workStep<<random.IntN(9)
 				ctx, cancel := context.WithTimeout(s.t.Context(), time.Millisecond<<random.IntN(12))

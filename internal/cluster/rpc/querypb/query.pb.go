@@ -106,8 +106,11 @@ type Selection struct {
 	// These apply to a search without group_by. A node ignores a probe set of another codebook.
 	ReturnsProbeSet bool      `protobuf:"varint,8,opt,name=returns_probe_set,json=returnsProbeSet,proto3" json:"returns_probe_set,omitempty"`
 	ProbeSet        *ProbeSet `protobuf:"bytes,9,opt,name=probe_set,json=probeSet,proto3" json:"probe_set,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// If set, a node whose costly reads already wait for cores may fail a further one with FAILED_PRECONDITION. A gateway sets it
+	// only in the first round of a search, because few searches would succeed if each of many nodes could refuse them.
+	IsRefusable   bool `protobuf:"varint,11,opt,name=is_refusable,json=isRefusable,proto3" json:"is_refusable,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Selection) Reset() {
@@ -201,6 +204,13 @@ func (x *Selection) GetProbeSet() *ProbeSet {
 		return x.ProbeSet
 	}
 	return nil
+}
+
+func (x *Selection) GetIsRefusable() bool {
+	if x != nil {
+		return x.IsRefusable
+	}
+	return false
 }
 
 // ProbeSet is the extent at which a search of some shards has stopped. Keys are hashed, so it suits the other shards too.
@@ -405,7 +415,9 @@ type SearchRequest struct {
 	// The search takes one core, and little time from other searches.
 	IsBackground bool `protobuf:"varint,20,opt,name=is_background,json=isBackground,proto3" json:"is_background,omitempty"`
 	// Of a search by key: the key from whose row vector was read.
-	Key           string `protobuf:"bytes,21,opt,name=key,proto3" json:"key,omitempty"`
+	Key string `protobuf:"bytes,21,opt,name=key,proto3" json:"key,omitempty"`
+	// From feature version 5 on, this replaces vector. It has the encoding of a stored vector of the collection.
+	PackedVector  []byte `protobuf:"bytes,22,opt,name=packed_vector,json=packedVector,proto3" json:"packed_vector,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -543,6 +555,13 @@ func (x *SearchRequest) GetKey() string {
 		return x.Key
 	}
 	return ""
+}
+
+func (x *SearchRequest) GetPackedVector() []byte {
+	if x != nil {
+		return x.PackedVector
+	}
+	return nil
 }
 
 type Hit struct {
@@ -2263,7 +2282,7 @@ var File_internal_cluster_rpc_querypb_query_proto protoreflect.FileDescriptor
 
 const file_internal_cluster_rpc_querypb_query_proto_rawDesc = "" +
 	"\n" +
-	"(internal/cluster/rpc/querypb/query.proto\x12\fveclog.query\"\xfa\x02\n" +
+	"(internal/cluster/rpc/querypb/query.proto\x12\fveclog.query\"\x9d\x03\n" +
 	"\tSelection\x12#\n" +
 	"\rcollection_id\x18\x01 \x01(\x06R\fcollectionId\x12\x16\n" +
 	"\x06shards\x18\x02 \x03(\rR\x06shards\x12+\n" +
@@ -2273,7 +2292,8 @@ const file_internal_cluster_rpc_querypb_query_proto_rawDesc = "" +
 	"\ano_wait\x18\x06 \x01(\bR\x06noWait\x12%\n" +
 	"\x0erequires_lists\x18\a \x01(\bR\rrequiresLists\x12*\n" +
 	"\x11returns_probe_set\x18\b \x01(\bR\x0freturnsProbeSet\x123\n" +
-	"\tprobe_set\x18\t \x01(\v2\x16.veclog.query.ProbeSetR\bprobeSetJ\x04\b\n" +
+	"\tprobe_set\x18\t \x01(\v2\x16.veclog.query.ProbeSetR\bprobeSet\x12!\n" +
+	"\fis_refusable\x18\v \x01(\bR\visRefusableJ\x04\b\n" +
 	"\x10\v\"\xcf\x01\n" +
 	"\bProbeSet\x12!\n" +
 	"\fcodebook_ids\x18\x01 \x03(\x06R\vcodebookIds\x12\x14\n" +
@@ -2289,7 +2309,7 @@ const file_internal_cluster_rpc_querypb_query_proto_rawDesc = "" +
 	"\vlacks_lists\x18\x04 \x01(\bR\n" +
 	"lacksLists\x12\x15\n" +
 	"\x06lag_ms\x18\x05 \x01(\rR\x05lagMs\x123\n" +
-	"\tprobe_set\x18\x06 \x01(\v2\x16.veclog.query.ProbeSetR\bprobeSet\"\x93\x04\n" +
+	"\tprobe_set\x18\x06 \x01(\v2\x16.veclog.query.ProbeSetR\bprobeSet\"\xb8\x04\n" +
 	"\rSearchRequest\x125\n" +
 	"\tselection\x18\x01 \x01(\v2\x17.veclog.query.SelectionR\tselection\x12\x16\n" +
 	"\x06vector\x18\x02 \x03(\x02R\x06vector\x12\x13\n" +
@@ -2307,7 +2327,8 @@ const file_internal_cluster_rpc_querypb_query_proto_rawDesc = "" +
 	"\x0fomit_attributes\x18\f \x01(\bR\x0eomitAttributes\x12$\n" +
 	"\x0eearlier_top_ks\x18\r \x03(\rR\fearlierTopKs\x12#\n" +
 	"\ris_background\x18\x14 \x01(\bR\fisBackground\x12\x10\n" +
-	"\x03key\x18\x15 \x01(\tR\x03keyB\x0f\n" +
+	"\x03key\x18\x15 \x01(\tR\x03key\x12#\n" +
+	"\rpacked_vector\x18\x16 \x01(\fR\fpackedVectorB\x0f\n" +
 	"\r_max_distance\"\xa3\x01\n" +
 	"\x03Hit\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x1a\n" +
