@@ -46,7 +46,9 @@ type Node struct {
 	Weight   int
 	Liveness Liveness
 	// IsDown is set on a node that is not Live, once it has been absent for longer than a process restart takes.
-	IsDown   bool
+	IsDown bool
+	// IsNew is set for a few seconds after a node's first registration.
+	IsNew    bool
 	Draining bool
 }
 
@@ -99,7 +101,7 @@ func Plan(state State, policy Policy) map[uint64]*metapb.Placement {
 	}
 	planLogReplicas(drafts, state, policy)
 	planLogLeaders(drafts, state, policy)
-	planQueryReplicas(drafts, state, policy)
+	planQueryReplicas(omitDraftsAwaitingQueryNodes(drafts, state), state, policy)
 	storeQueryWeights(drafts, state.QueryNodes)
 	planFlushOwners(drafts, state, policy)
 

@@ -6,6 +6,17 @@ import (
 	"github.com/gunnarsen-visual/veclog/internal/cluster/rpc/metapb"
 )
 
+// omitDraftsAwaitingQueryNodes omits the collections that have been placed without query nodes, while further nodes keep registering.
+// Such a collection may have been loaded meanwhile, and the first node to register would receive all of its rows.
+func omitDraftsAwaitingQueryNodes(drafts []draft, state State) []draft {
+	if !slices.ContainsFunc(state.QueryNodes, func(node Node) bool { return node.IsNew }) {
+		return drafts
+	}
+	return slices.DeleteFunc(slices.Clone(drafts), func(draft draft) bool {
+		return state.Placements[draft.collectionID] != nil && len(draft.Shards[0].QueryNodes) == 0
+	})
+}
+
 func planQueryReplicas(drafts []draft, state State, policy Policy) {
 	type plannedShard struct {
 		*metapb.ShardPlacement

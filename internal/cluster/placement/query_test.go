@@ -2,6 +2,7 @@ package placement
 
 import (
 	"fmt"
+	"maps"
 	"slices"
 	"testing"
 
@@ -61,4 +62,25 @@ func TestOnlyAShardWithoutReplicasSkipsTheReplacementDelay(t *testing.T) {
 			})
 		}
 	}
+}
+
+func TestCollectionWithoutQueryNodesWaitsUntilNoMoreRegister(t *testing.T) {
+	m := newModel(t, 8, 1, 64)
+	startedNodes := slices.Clone(m.QueryNodes)
+	m.QueryNodes = nil
+	m.runUntilStable()
+	for _, node := range startedNodes {
+		node.IsNew = true
+		m.QueryNodes = append(m.QueryNodes, node)
+		m.runUntilStable()
+		require.Empty(t, m.countByShard((*metapb.ShardPlacement).GetQueryNodes))
+	}
+	m.Collections[2] = &metapb.Collection{ShardCount: 8, LogGroupCount: 8}
+	m.runRound()
+	require.Len(t, m.Placements[2].Shards[0].QueryNodes, 2, "a new collection is empty, so it does not wait")
+
+	m.QueryNodes = startedNodes
+	maps.Copy(m.Placements, Plan(m.State, m.policy))
+	require.False(t, m.runRound(), "the first placement needs no move")
+	m.requireBalanced(1)
 }

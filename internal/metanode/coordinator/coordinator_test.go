@@ -150,3 +150,15 @@ func TestFlushNodeWithFailingShardsIsUsedIfNoBetterOneRemains(t *testing.T) {
 	other.HasFailingShards, state.Draining = true, nil
 	require.Len(t, state.ListUsableFlushNodes(), 2)
 }
+
+func TestNodeIsNewOnlyAfterItsFirstRegistration(t *testing.T) {
+	tracker := newLivenessTracker(time.Unix(0, 0), time.Minute)
+	state := &metastore.CatalogState{Nodes: map[string]*metapb.Node{"query": {Role: metapb.RoleQuery}}, LiveNodes: map[string]bool{}}
+	for _, step := range []struct {
+		unixTime      int64
+		isLive, isNew bool
+	}{{10, true, true}, {12, true, true}, {13, true, false}, {14, false, false}, {15, true, false}} {
+		state.LiveNodes["query"] = step.isLive
+		require.Equal(t, step.isNew, tracker.classifyNodes(state, time.Unix(step.unixTime, 0))[metapb.RoleQuery][0].IsNew, step.unixTime)
+	}
+}

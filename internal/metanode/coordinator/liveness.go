@@ -33,6 +33,8 @@ type livenessTracker struct {
 	graceEnd time.Time
 	// absences holds the registered nodes without a lease or without storage.
 	absences map[string]absence
+	// registrationTimes holds the time at which this tracker first saw each registered node.
+	registrationTimes map[string]time.Time
 }
 
 type absence struct {
@@ -55,12 +57,14 @@ func (t *livenessTracker) startGracePeriod(now time.Time) {
 // classifyNodes returns the registered nodes by role, ordered by name.
 func (t *livenessTracker) classifyNodes(state *metastore.CatalogState, now time.Time) map[string][]placement.Node {
 	nodes := map[string][]placement.Node{}
-	absences := map[string]absence{}
+	absences, registrationTimes := map[string]absence{}, map[string]time.Time{}
 	// While no flush node reaches the store, a move would only discard write buffers.
 	usableFlushNodes := state.ListUsableFlushNodes()
 	for _, name := range slices.Sorted(maps.Keys(state.Nodes)) {
 		record := state.Nodes[name]
 		node := placement.Node{Name: name, Zone: record.Zone, Capacity: int(record.Capacity), Draining: state.Draining[name]}
+		registrationTimes[name] = cmp.Or(t.registrationTimes[name], now)
+		node.IsNew = now.Sub(registrationTimes[name]) < gracePeriod
 		isUnusable := record.Role == metapb.RoleFlush && len(usableFlushNodes) > 0 && !slices.Contains(usableFlushNodes, name)
 		if isLive := state.LiveNodes[name]; !isLive || isUnusable {
 			absences[name] = t.extendAbsence(record, isLive, now)
@@ -71,7 +75,7 @@ func (t *livenessTracker) classifyNodes(state *metastore.CatalogState, now time.
 		}
 		nodes[record.Role] = append(nodes[record.Role], node)
 	}
-	t.absences = absences
+	t.absences, t.registrationTimes = absences, registrationTimes
 	return nodes
 }
 
