@@ -3,8 +3,6 @@ package test
 import (
 	"testing"
 
-	"github.com/stretchr/testify/require"
-
 	"github.com/gunnarsen-visual/veclog/client"
 	"github.com/gunnarsen-visual/veclog/internal/admin/devcluster"
 	"github.com/gunnarsen-visual/veclog/internal/bench/checker"
@@ -25,6 +23,5 @@ func TestFilteredSearchesAreExactThroughReencodedSeals(t *testing.T) {
 	cluster.WaitForMetricIncrease("flush", "veclog_flush_compactions_total", 2)
 	cluster.WaitForMetricIncrease("query", "veclog_query_reencoded_seals_total", 20)
 	background.WaitForProgress()
-	require.Positive(t, cluster.SumMetric("query", "veclog_query_attribute_index_bytes"))
 	background.StopAndVerify()
 }

@@ -73,7 +73,7 @@ func TestOffsetNeedsATokenOrExactOnceACollectionHasAnIndex(t *testing.T) {
 }
 
 // No index serves these filters, which reject over 32,768 rows of the lists.
-func TestSelectiveFilterWithoutTermsBecomesAnExactScan(t *testing.T) {
+func TestSelectiveFilterWithoutTermsBecomesAFullPass(t *testing.T) {
 	const rowCount = 50_000
 	c := startSyntheticCollection(t, buildIndexConfig(1, fmt.Sprint("--index-training-rows=", rowCount)), client.Collection{})
 	c.writeRows(0, rowCount, c.generator.FillRow)
@@ -84,7 +84,7 @@ func TestSelectiveFilterWithoutTermsBecomesAnExactScan(t *testing.T) {
 		require.Greater(t, c.sumListMetric("exact_fallbacks_total"), previousCount)
 		query.Key, query.Profile = "7", true
 		profile := c.runSearch(query).Profile
-		require.Equal(t, "scan", profile[len(profile)-1].Method)
+		require.Equal(t, "full_pass", profile[len(profile)-1].Method)
 		require.Positive(t, profile[len(profile)-1].EntryCount, "the profile includes the attempt with the lists")
 		query.Key, query.Exact = "", true
 		require.Equal(t, c.readPages(query, 4, 3), pages)

@@ -17,15 +17,18 @@ import (
 
 // scanInput is one view of each covered shard, with their rows listed for the scanner.
 type scanInput struct {
-	views      []replica.View
-	sources    replica.SourceList
-	attributes replica.AttributeReader
+	views []replica.View
+	// viewPointers[i] points to views[i], which is that of coverage.Shards[i].
+	viewPointers []*replica.View
+	coverage     *querypb.Coverage
+	sources      replica.SourceList
+	attributes   replica.AttributeReader
 }
 
 var scanInputPool = sync.Pool{New: func() any { return new(scanInput) }}
 
-// checkCorruption covers every report for the replicas, because another read may have indexed corrupt attributes.
-func checkCorruption[View interface{ GetCorruption() error }](views []View) error {
+// checkCorruption covers every report for the replicas.
+func checkCorruption(views []*replica.View) error {
 	for _, view := range views {
 		if err := view.GetCorruption(); err != nil {
 			return status.Error(codes.Unavailable, err.Error())
@@ -35,25 +38,20 @@ func checkCorruption[View interface{ GetCorruption() error }](views []View) erro
 }
 
 // acquireScanInput takes references, because a scan can take seconds and must not delay the release of later views.
-func acquireScanInput(shards []*servedShard) (input *scanInput, coverage *querypb.Coverage) {
+func acquireScanInput(shards []*servedShard) *scanInput {
 	read := shards[0].readers.BeginRead()
 	defer read.EndRead()
-	input = scanInputPool.Get().(*scanInput)
-	coverage = loadViews(read, shards, func(_ *servedShard, view *replica.View) {
+	input := scanInputPool.Get().(*scanInput)
+	input.coverage = loadViews(read, shards, func(_ *servedShard, view *replica.View) {
 		view.Retain()
 		input.views = append(input.views, *view)
 	})
+	for index := range input.views {
+		input.viewPointers = append(input.viewPointers, &input.views[index])
+	}
 	input.sources.Reset(input.views)
 	input.attributes.Reset(&input.sources)
-	return input, coverage
-}
-
-func (s *scanInput) iterateViews(yield func(*replica.View) bool) {
-	for index := range s.views {
-		if !yield(&s.views[index]) {
-			return
-		}
-	}
+	return input
 }
 
 func (s *scanInput) release() {
@@ -61,7 +59,7 @@ func (s *scanInput) release() {
 	s.attributes.Reset(&s.sources)
 	replica.ReleaseAll(s.views)
 	clear(s.views)
-	s.views = s.views[:0]
+	s.views, s.viewPointers, s.coverage = s.views[:0], s.viewPointers[:0], nil
 	scanInputPool.Put(s)
 }
 
@@ -86,24 +84,25 @@ func (n *queryNode) waitForReleases() {
 	}
 }
 
-// newScanner returns a scanner for the batch of query, whose workers belong to job.
-func (n *queryNode) newScanner(job *scheduler.Job, query *searchQuery) *vector.Scanner {
-	workerCount := n.cores.GetCoreCount()
-	if query.isBackground {
-		workerCount = 1
-	} else if query.method == methodScanDuringBuild {
-		workerCount = max(1, workerCount/2)
+// getWorkerCount returns how many cores an exact search may use at a time.
+func (n *queryNode) getWorkerCount(query *searchQuery) int {
+	switch {
+	case query.isBackground:
+		return 1
+	case query.method == methodScanDuringBuild:
+		return max(1, n.cores.GetCoreCount()/2)
+	default:
+		return n.cores.GetCoreCount()
 	}
-	return vector.NewSharedScanner(workerCount, func(ctx context.Context) (vector.Core, error) { return job.AcquireCore(ctx) })
 }
 
 // scanShards is the node's scanFunc.
 func (n *queryNode) scanShards(ctx context.Context, space vector.Space, shards []*servedShard, queries []searchQuery) (results []attemptOutcome) {
-	input, coverage := acquireScanInput(shards)
+	input := acquireScanInput(shards)
 	defer n.releaseInBackground(input)
 	job := n.cores.StartJob(ctx, queries[0].getClass(shards))
-	err := replica.GuardReads(input.iterateViews, func() error {
-		results = n.scanViews(ctx, space, job, input, coverage, queries)
+	err := replica.GuardReads(slices.Values(input.viewPointers), func() error {
+		results = n.scanViews(ctx, space, job, input, queries)
 		return nil
 	})
 	usage := job.Finish()
@@ -111,7 +110,7 @@ func (n *queryNode) scanShards(ctx context.Context, space vector.Space, shards [
 		return repeatFailure(status.Error(codes.Unavailable, err.Error()), len(queries))
 	}
 	cost := searchCost{queueTime: usage.WaitTime, cpuTime: usage.RunTime / time.Duration(len(queries))}
-	for view := range input.iterateViews {
+	for _, view := range input.viewPointers {
 		cost.vectorCount += int(view.LiveRowCount())
 	}
 	for index := range results {
@@ -124,22 +123,32 @@ func repeatFailure(err error, queryCount int) []attemptOutcome {
 	return slices.Repeat([]attemptOutcome{newFailure(err)}, queryCount)
 }
 
-func (n *queryNode) scanViews(
-	ctx context.Context, space vector.Space, job *scheduler.Job, input *scanInput, coverage *querypb.Coverage, queries []searchQuery,
-) []attemptOutcome {
-	coverage.LacksLists, coverage.LagMs = lacksLists(queries[0].method), n.lagMs.Load()
-	scanQueries := make([]vector.Query, len(queries))
+// scannedQuery is one search of a batch.
+type scannedQuery struct {
+	*searchQuery
+	// lookup is nil without a filter or grouping, and limited without a filter.
+	lookup  *termLookup
+	limited *limitedFilter
+}
+
+func (n *queryNode) scanViews(ctx context.Context, space vector.Space, job *scheduler.Job, input *scanInput, queries []searchQuery) []attemptOutcome {
+	input.coverage.LacksLists, input.coverage.LagMs = lacksLists(queries[0].method), n.lagMs.Load()
+	batch, scanQueries := make([]scannedQuery, len(queries)), make([]vector.Query, len(queries))
 	for index := range queries {
-		scanQueries[index] = queries[index].Query
-		if filter := queries[index].filter; filter != nil {
-			filter.attachToQuery(ctx, &scanQueries[index], &input.attributes, n.memory.attributeIndexes)
-			if queries[index].appliesFilterFirst {
-				selectAcceptedRows(&scanQueries[index])
-			}
+		query := &batch[index]
+		query.searchQuery, scanQueries[index] = &queries[index], queries[index].Query
+		if query.filter != nil || query.grouping != nil {
+			query.lookup = lookUpTerms(query.terms, query.filter.getSelector(), input.coverage, input.viewPointers)
+			defer query.lookup.release()
+		}
+		if query.filter != nil {
+			query.limited = &limitedFilter{rowFilter: query.filter, rejectionLimit: query.lookup.getRejectionLimit(query.TopK)}
+			query.limited.attachToScan(ctx, &scanQueries[index], &input.attributes)
+			query.lookup.attachToScan(&scanQueries[index], input)
 		}
 	}
 	n.metrics.batchSizes.Observe(float64(len(queries)))
-	scanner := n.newScanner(job, &queries[0])
+	scanner := vector.NewSharedScanner(n.getWorkerCount(&queries[0]), func(ctx context.Context) (vector.Core, error) { return job.AcquireCore(ctx) })
 	scan := func(queries []vector.Query) ([][]vector.Hit, error) {
 		return scanner.Search(ctx, space, queries, input.sources.Sources)
 	}
@@ -148,23 +157,17 @@ func (n *queryNode) scanViews(
 	if queries[0].grouping == nil {
 		hits, err = scan(scanQueries)
 	} else {
-		hits, err = scanGroups(scan, queries, scanQueries, &input.attributes, n.memory.attributeIndexes)
+		hits, err = scanGroups(scan, batch, scanQueries, input)
 	}
 	if err != nil {
 		return repeatFailure(status.FromContextError(err).Err(), len(queries))
 	}
-	if err := checkCorruption(input.views); err != nil {
-		return repeatFailure(err, len(queries))
-	}
 	results := make([]attemptOutcome, len(queries))
 	scanner.VisitResults(hits, func(index int) {
-		if filterErr := queries[index].filter.getError(); filterErr != nil {
-			results[index] = newFailure(status.Error(codes.InvalidArgument, filterErr.Error()))
+		if query := batch[index]; query.limited.isOverLimit() && query.filter.getError() == nil {
+			results[index] = attemptOutcome{kind: outcomeFilterTooSelective}
 		} else {
-			results[index] = newFinalOutcome(buildResponse(coverage, input.sources.LocateHits(hits[index]), &queries[index]))
-		}
-		if response := results[index].response; response != nil {
-			response.IsQueryVectorOutdated = queries[index].row.isOutdated(coverage, func(viewIndex int) *replica.View { return &input.views[viewIndex] })
+			results[index] = query.buildOutcome(input.sources.LocateHits(hits[index]), nil, query.lookup, input.coverage, input.viewPointers)
 		}
 	})
 	return results

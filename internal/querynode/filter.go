@@ -3,13 +3,11 @@ package querynode
 import (
 	"context"
 	"errors"
-	"math/bits"
 	"sync/atomic"
 
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 
-	"github.com/gunnarsen-visual/veclog/internal/querynode/postings"
 	"github.com/gunnarsen-visual/veclog/internal/querynode/replica"
 	"github.com/gunnarsen-visual/veclog/internal/search/attributeindex"
 	"github.com/gunnarsen-visual/veclog/internal/search/filter"
@@ -43,48 +41,54 @@ func convertRequestError(ctx context.Context, err error) error {
 	return status.Error(codes.InvalidArgument, err.Error())
 }
 
-// attachToQuery makes the attribute indexes exclude rows in bulk. The expression itself decides about the
-// remaining rows that would enter the top-k.
-func (f *rowFilter) attachToQuery(ctx context.Context, query *vector.Query, reader *replica.AttributeReader, cache *attributeindex.Cache) {
+// limitedFilter is a rowFilter in an attempt that reads rows in the order of their distances. It is safe for concurrent use.
+type limitedFilter struct {
+	*rowFilter
+	rejectionLimit int64
+	rejectionCount atomic.Int64
+}
+
+// isOverLimit may be called on a nil filter. After a true result, the attempt's hits are invalid.
+func (f *limitedFilter) isOverLimit() bool {
+	return f != nil && f.rejectionCount.Load() > f.rejectionLimit
+}
+
+func (f *limitedFilter) acceptFields(ctx context.Context, key, attributes []byte) bool {
+	isMatch := f.matchFields(ctx, key, attributes)
+	if !isMatch {
+		f.rejectionCount.Add(1)
+	}
+	return isMatch
+}
+
+// attachToScan makes the expression decide about the rows that would enter the top-k. Over the limit, the scan skips all rows.
+func (f *limitedFilter) attachToScan(ctx context.Context, query *vector.Query, reader *replica.AttributeReader) {
 	query.Accept = func(source, row int) bool {
+		if f.isOverLimit() {
+			return false
+		}
 		var key []byte
 		if f.compiled.ReadsKey() {
 			key = reader.GetKey(source, row)
 		}
-		return f.matchFields(ctx, key, reader.GetAttributes(source, row))
+		return f.acceptFields(ctx, key, reader.GetAttributes(source, row))
 	}
-	if selector := f.compiled.GetSelector(); selector != nil {
-		query.Select = func(source, firstRow int, masks []uint32) {
-			reader.FilterMasks(cache, selector, source, firstRow, masks)
+	query.Select = func(_, _ int, masks []uint32) {
+		if f.isOverLimit() {
+			clear(masks)
 		}
 	}
 }
 
-// selectAcceptedRows makes the Select of query exclude every row that its Accept rejects. That saves the reading of their
-// vectors, which have no codes while the lists serve (journal/page-token.md).
-func selectAcceptedRows(query *vector.Query) {
-	selectCandidates, accept := query.Select, query.Accept
-	query.Select = func(source, firstRow int, masks []uint32) {
-		if selectCandidates != nil {
-			selectCandidates(source, firstRow, masks)
-		}
-		for panel, mask := range masks {
-			for ; mask != 0; mask &= mask - 1 {
-				if bit := bits.TrailingZeros32(mask); !accept(source, firstRow+panel*vector.PanelRowCount+bit) {
-					masks[panel] &^= 1 << bit
-				}
-			}
-		}
+// checkFilterResult returns the error that invalidates the results of filter, which may be nil.
+func checkFilterResult(ctx context.Context, filter *rowFilter) error {
+	if ctx.Err() != nil {
+		return status.FromContextError(ctx.Err()).Err()
 	}
-}
-
-// attachToListQuery is attachToQuery for a search of the inverted lists.
-func (f *rowFilter) attachToListQuery(ctx context.Context, query *postings.Query) {
-	yield := query.Yield
-	query.Accept = func(row replica.StoredRow) bool {
-		yield()
-		return f.matchFields(ctx, row.GetKey(), row.GetAttributes())
+	if err := filter.getError(); err != nil {
+		return status.Errorf(codes.InvalidArgument, "filter: %v", err)
 	}
+	return nil
 }
 
 // matchFields evaluates nothing once the search has failed or is canceled.

@@ -11,9 +11,9 @@ import (
 
 func TestCanceledReadCompilesNoFilter(t *testing.T) {
 	ctx, cancel := context.WithCancel(t.Context())
-	_, err := new(queryNode).countMatches(ctx, nil, "invalid syntax")
+	_, err := new(queryNode).countMatches(ctx, nil, nil, "invalid syntax")
 	require.Equal(t, codes.InvalidArgument, status.Code(err))
 	cancel()
-	_, err = new(queryNode).countMatches(ctx, nil, "invalid syntax")
+	_, err = new(queryNode).countMatches(ctx, nil, nil, "invalid syntax")
 	require.Equal(t, codes.Canceled, status.Code(err))
 }

@@ -119,7 +119,6 @@ func (f *fixture) startNode() *fixture {
 		<-done
 		require.Zero(f.t, memory.getGrowingBytes(), "a stopped node holds no chunks")
 		require.Zero(f.t, memory.keyIndexBytes.Load())
-		require.Zero(f.t, memory.attributeIndexes.GetByteCount())
 		require.Zero(f.t, n.cache.GetMemoryBytes())
 	}
 	f.t.Cleanup(f.stopNode)

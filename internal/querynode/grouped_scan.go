@@ -3,7 +3,6 @@ package querynode
 import (
 	"bytes"
 	"cmp"
-	"math"
 	"slices"
 	"sync"
 
@@ -15,48 +14,52 @@ import (
 // minCompactionCount is the least number of hits that a groupedTopK takes between two sorts.
 const minCompactionCount = 32
 
-// groupedTopK selects the best topK of hits in any order, with at most size of one group. It is safe for concurrent use.
-type groupedTopK struct {
+// groupedTopK selects the best topK of hits in any order, with at most size of one group unless grouping is nil. It is safe for concurrent use.
+type groupedTopK[Hit any] struct {
 	*grouping
 	topK          int
-	getAttributes func(vector.Hit) []byte
-	compare       func(left, right vector.Hit) int
+	getDistance   func(Hit) float32
+	getAttributes func(Hit) []byte
+	compare       func(left, right Hit) int
 
 	mutex sync.Mutex
 	// The first keptCount of hits are the result as of the last compaction.
-	hits      []groupedHit
+	hits      []groupedHit[Hit]
 	keptCount int
 	// cutoffs has the distance of the last hit of each full group among those.
 	cutoffs map[attributeindex.Term]float32
 }
 
-type groupedHit struct {
-	vector.Hit
+type groupedHit[Hit any] struct {
+	hit   Hit
 	group attributeindex.Term
 }
 
 // collectHits is a vector.Query.Collect.
-func (t *groupedTopK) collectHits(hits []vector.Hit) (maxDistance float32) {
+func (t *groupedTopK[Hit]) collectHits(hits []Hit) (maxDistance float32) {
 	var buffer [64]byte
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	for _, hit := range hits {
-		group := t.appendGroup(buffer[:0], t.getAttributes(hit))
-		if cutoff, isFull := t.cutoffs[attributeindex.Term(group)]; !isFull || hit.Distance <= cutoff {
-			t.hits = append(t.hits, groupedHit{hit, attributeindex.Term(group)})
+		var group []byte
+		if t.grouping != nil {
+			group = t.appendGroup(buffer[:0], t.getAttributes(hit))
+		}
+		if cutoff, isFull := t.cutoffs[attributeindex.Term(group)]; !isFull || t.getDistance(hit) <= cutoff {
+			t.hits = append(t.hits, groupedHit[Hit]{hit, attributeindex.Term(group)})
 		}
 	}
-	if len(t.hits) >= t.keptCount+max(t.keptCount/2, minCompactionCount) {
+	if t.keptCount == 0 && len(t.hits) >= t.topK || len(t.hits) >= t.keptCount+max(t.keptCount/2, minCompactionCount) {
 		t.compactHits()
 	}
 	if t.keptCount < t.topK {
-		return float32(math.Inf(1))
+		return infinity
 	}
-	return t.hits[t.topK-1].Distance
+	return t.getDistance(t.hits[t.topK-1].hit)
 }
 
-func (t *groupedTopK) compactHits() {
-	slices.SortFunc(t.hits, func(left, right groupedHit) int { return t.compare(left.Hit, right.Hit) })
+func (t *groupedTopK[Hit]) compactHits() {
+	slices.SortFunc(t.hits, func(left, right groupedHit[Hit]) int { return t.compare(left.hit, right.hit) })
 	kept, hitCounts := t.hits[:0], map[attributeindex.Term]int{}
 	t.cutoffs = map[attributeindex.Term]float32{}
 	for _, hit := range t.hits {
@@ -66,7 +69,7 @@ func (t *groupedTopK) compactHits() {
 		if hit.group == "" || hitCounts[hit.group] < t.size {
 			kept = append(kept, hit)
 			if hitCounts[hit.group]++; hit.group != "" && hitCounts[hit.group] == t.size {
-				t.cutoffs[hit.group] = hit.Distance
+				t.cutoffs[hit.group] = t.getDistance(hit.hit)
 			}
 		}
 	}
@@ -74,10 +77,10 @@ func (t *groupedTopK) compactHits() {
 }
 
 // appendResult needs all calls of collectHits to have returned.
-func (t *groupedTopK) appendResult(output []vector.Hit) []vector.Hit {
+func (t *groupedTopK[Hit]) appendResult(output []Hit) []Hit {
 	t.compactHits()
 	for _, hit := range t.hits {
-		output = append(output, hit.Hit)
+		output = append(output, hit.hit)
 	}
 	return output
 }
@@ -85,11 +88,9 @@ func (t *groupedTopK) appendResult(output []vector.Hit) []vector.Hit {
 // scanGroups is scan for scanQueries with the groupings of queries. It makes at most two rounds, which the searches share.
 //
 // The first is an ordinary search, which suffices for small groups. The second excludes the groups that the first has filled
-// through the attribute indexes, because it reads the attributes of every other row that is nearer than the last hit.
-func scanGroups(
-	scan func([]vector.Query) ([][]vector.Hit, error), queries []searchQuery, scanQueries []vector.Query,
-	reader *replica.AttributeReader, cache *attributeindex.Cache,
-) ([][]vector.Hit, error) {
+// through the term index, because it reads the attributes of every other row that is nearer than the last hit.
+func scanGroups(scan func([]vector.Query) ([][]vector.Hit, error), queries []scannedQuery, scanQueries []vector.Query, input *scanInput) ([][]vector.Hit, error) {
+	reader := &input.attributes
 	getAttributes := func(hit vector.Hit) []byte { return reader.GetAttributes(hit.Source, hit.Row) }
 	compare := func(left, right vector.Hit) int {
 		if left.Distance != right.Distance {
@@ -107,12 +108,16 @@ func scanGroups(
 		return nil, err
 	}
 	var secondRound []vector.Query
-	remainders := map[int]*groupedTopK{}
+	remainders := map[int]*groupedTopK[vector.Hit]{}
 	for index, collector := range collectors {
 		var isComplete bool
 		if results[index], isComplete = collector.addRound(results[index], getAttributes, compare); !isComplete {
-			remainders[index] = &groupedTopK{grouping: collector.grouping, topK: collector.countMissingHits(), getAttributes: getAttributes, compare: compare}
-			query := excludeFullGroups(scanQueries[index], collector, reader, cache)
+			remainders[index] = &groupedTopK[vector.Hit]{
+				grouping: collector.grouping, topK: collector.countMissingHits(),
+				getDistance: func(hit vector.Hit) float32 { return hit.Distance }, getAttributes: getAttributes, compare: compare,
+			}
+			query := excludeFullGroups(scanQueries[index], collector, reader)
+			queries[index].lookup.lookUpRefinement(collector.buildSelector()).attachToScan(&query, input)
 			query.Collect = remainders[index].collectHits
 			secondRound = append(secondRound, query)
 		}
@@ -130,15 +135,10 @@ func scanGroups(
 	return results, nil
 }
 
-func excludeFullGroups(query vector.Query, collector *groupCollector[vector.Hit], reader *replica.AttributeReader, cache *attributeindex.Cache) vector.Query {
-	round, selector := query, collector.buildSelector()
+func excludeFullGroups(query vector.Query, collector *groupCollector[vector.Hit], reader *replica.AttributeReader) vector.Query {
+	round := query
 	round.Accept = func(source, row int) bool {
 		return !collector.isExcluded(reader.GetAttributes(source, row)) && (query.Accept == nil || query.Accept(source, row))
-	}
-	round.Select = func(source, firstRow int, masks []uint32) {
-		if reader.FilterMasks(cache, selector, source, firstRow, masks); query.Select != nil {
-			query.Select(source, firstRow, masks)
-		}
 	}
 	return round
 }

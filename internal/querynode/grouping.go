@@ -47,7 +47,7 @@ func parseGrouping(request *querypb.SearchRequest) *grouping {
 	if request.GroupBy == "" {
 		return nil
 	}
-	// An attribute index keeps the name, which must not retain the request.
+	// The term index keeps the name, which must not retain the request.
 	parsed := &grouping{name: strings.Clone(request.GroupBy), size: max(int(request.GroupSize), 1)}
 	// A name with more parts than a row has levels is only a name. As a path, it would be split again for every row.
 	if dotCount := strings.Count(parsed.name, "."); dotCount > 0 && dotCount < attributes.MaxDepth {
@@ -156,6 +156,8 @@ func compareHits(left, right replica.Hit) int {
 type groupRounds struct {
 	*groupCollector[replica.Hit]
 	search *liveindex.Search
+	// lookup is that of the filter of query.
+	lookup *termLookup
 	query  postings.Query
 	// round is that of the latest call of search. exclusionCount rounds have preceded it.
 	round          postings.Query
@@ -191,6 +193,7 @@ func (r *groupRounds) findHits(ctx context.Context) (_ postings.Result, isAnswer
 			r.search.ScaleMissRate(laterRoundMissFactor)
 		}
 		findHits, r.round.TopK, r.hitsPerCost, r.round.Accept = r.search.FindHits, 0, 0, r.acceptRow
+		r.lookup.lookUpRefinement(r.buildSelector()).attachToListQuery(&r.round)
 	}
 }
 

@@ -49,8 +49,9 @@ func TestRoundsFindTheNearestRowsOfEachGroup(t *testing.T) {
 		require.Equal(t, expected, hits)
 
 		// Pairs of rows tie, and arrive in any order.
-		selection := groupedTopK{
-			grouping: g, topK: topK, getAttributes: func(hit vector.Hit) []byte { return rows[hit.Row] },
+		selection := groupedTopK[vector.Hit]{
+			getDistance: func(hit vector.Hit) float32 { return hit.Distance },
+			grouping:    g, topK: topK, getAttributes: func(hit vector.Hit) []byte { return rows[hit.Row] },
 			compare: func(left, right vector.Hit) int { return cmp.Compare(left.Row, right.Row) },
 		}
 		maxDistance := float32(len(rows))

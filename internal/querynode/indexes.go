@@ -56,6 +56,8 @@ type collectionIndexSet struct {
 	all     []CollectionIndex
 	vectors *liveindex.Collection
 	terms   *termindex.Collection
+	// fullPassSlot has an element while a read evaluates a filter that the indexes do not serve.
+	fullPassSlot chan struct{}
 }
 
 // shardIndexSet is collectionIndexSet for one shard.
@@ -67,7 +69,7 @@ type shardIndexSet struct {
 func (n *queryNode) startIndexes(ctx context.Context, schema *metapb.Collection, space vector.Space, state *metastore.CatalogState) *collectionIndexSet {
 	vectors := n.vectorIndexes.StartCollection(ctx, schema, space, state.Indexes[schema.Id])
 	terms := &termindex.Collection{}
-	return &collectionIndexSet{all: []CollectionIndex{vectors, terms}, vectors: vectors, terms: terms}
+	return &collectionIndexSet{all: []CollectionIndex{vectors, terms}, vectors: vectors, terms: terms, fullPassSlot: make(chan struct{}, 1)}
 }
 
 // addShard takes the function with which background builds read the shard's replica. It fails while the shard has none.

@@ -18,9 +18,9 @@ var errCodebookExtended = errors.New("the codebook has been extended during the 
 
 // listSearch is one attempt to answer a search from the inverted lists of the vector index.
 type listSearch struct {
-	index  *liveindex.Collection
-	shards []*servedShard
-	query  *searchQuery
+	indexes *collectionIndexSet
+	shards  []*servedShard
+	query   *searchQuery
 }
 
 func (n *queryNode) searchLists(ctx context.Context, search listSearch) (outcome attemptOutcome) {
@@ -47,8 +47,8 @@ func (n *queryNode) searchLists(ctx context.Context, search listSearch) (outcome
 // run adds what it reads to cost.
 func (a listSearch) run(ctx context.Context, core *scheduler.Core, cost *searchCost) (outcome attemptOutcome) {
 	// Both the search and the read of the views begin before the views are loaded, so that no memory of theirs is reused.
-	search := a.index.BeginSearch(a.query.targetRecall, core.RunBlocking)
-	if search == nil && a.index.IsServing() {
+	search := a.indexes.vectors.BeginSearch(a.query.targetRecall, core.RunBlocking)
+	if search == nil && a.indexes.vectors.IsServing() {
 		return attemptOutcome{kind: outcomeTooCostly}
 	} else if search == nil {
 		return attemptOutcome{kind: outcomeIndexMissing}
@@ -73,7 +73,7 @@ func (a listSearch) run(ctx context.Context, core *scheduler.Core, cost *searchC
 		}
 	}
 	if err := search.GuardReads(func() error {
-		outcome = a.searchViews(ctx, search, core, read.views, coverage)
+		outcome = a.searchViews(ctx, search, core, read.views, coverage, cost)
 		return nil
 	}); err != nil {
 		outcome = newFailure(status.Error(codes.Unavailable, err.Error()))
@@ -86,40 +86,50 @@ func (a listSearch) run(ctx context.Context, core *scheduler.Core, cost *searchC
 	return outcome
 }
 
-func (a listSearch) searchViews(ctx context.Context, search *liveindex.Search, core *scheduler.Core, views []*replica.View, coverage *querypb.Coverage) attemptOutcome {
-	result, isAnswered, err := a.findHits(ctx, search, core)
-	switch filterErr := a.query.filter.getError(); {
-	case filterErr != nil:
-		return newFailure(status.Error(codes.InvalidArgument, filterErr.Error()))
-	case err != nil:
-		return newFailure(status.Error(codes.Unavailable, err.Error()))
-	case !isAnswered && search.GetWork().RejectedRowCount > search.GetWork().VectorCount:
+func (a listSearch) searchViews(
+	ctx context.Context, search *liveindex.Search, core *scheduler.Core, views []*replica.View, coverage *querypb.Coverage, cost *searchCost,
+) attemptOutcome {
+	query := postings.Query{Vector: a.query.Vector, TopK: a.query.TopK, MaxDistance: a.query.MaxDistance, Yield: core.Yield}
+	var lookup *termLookup
+	if a.query.filter != nil || a.query.grouping != nil {
+		lookup = lookUpTerms(a.indexes.terms, a.query.filter.getSelector(), coverage, views)
+		defer lookup.release()
+	}
+	var filter *limitedFilter
+	if a.query.filter != nil {
+		if lookup.uncoveredRowCount+lookup.getMaxSelectedCount() <= getMaxScoredCount(a.query.TopK, a.indexes.vectors.ReadsVectorsFromDisk()) {
+			scorer := newCandidateScorer(a.indexes.vectors, a.query)
+			err := newCandidateReader(lookup, func(batch *candidateBatch) error { return scorer.scoreBatch(ctx, batch) }).readOnCore(ctx, core)
+			cost.vectorCount += int(scorer.vectorCount.Load())
+			return scorer.buildOutcome(err, lookup, coverage, views)
+		}
+		var cancel context.CancelFunc
+		ctx, cancel = context.WithCancel(ctx)
+		defer cancel()
+		filter = &limitedFilter{rowFilter: a.query.filter, rejectionLimit: lookup.getRejectionLimit(query.TopK)}
+		filter.attachToListQuery(ctx, &query, cancel)
+		lookup.attachToListQuery(&query)
+	}
+	result, isAnswered, err := a.findHits(ctx, search, query, lookup)
+	switch {
+	case a.query.filter.getError() != nil:
+	case filter.isOverLimit() || err == nil && !isAnswered && filter != nil && filter.rejectionCount.Load() > int64(search.GetWork().VectorCount):
 		return attemptOutcome{kind: outcomeFilterTooSelective}
-	case !isAnswered:
+	case err == nil && !isAnswered:
 		return attemptOutcome{kind: outcomeTooCostly}
 	}
-	if err := checkCorruption(views); err != nil {
-		return newFailure(err)
+	outcome := a.query.buildOutcome(result.Hits, err, lookup, coverage, views)
+	if outcome.kind == outcomeAnswered {
+		if outcome.response.IsApproximate = !result.IsExact; a.query.returnsProbeSet {
+			coverage.ProbeSet = search.ExportProbeSet()
+		}
 	}
-	if a.query.returnsProbeSet {
-		coverage.ProbeSet = search.ExportProbeSet()
-	}
-	response, err := buildResponse(coverage, result.Hits, a.query)
-	if err == nil {
-		response.IsApproximate = !result.IsExact
-		response.IsQueryVectorOutdated = a.query.row.isOutdated(coverage, func(index int) *replica.View { return views[index] })
-	}
-	return newFinalOutcome(response, err)
+	return outcome
 }
-
-func (a listSearch) findHits(ctx context.Context, search *liveindex.Search, core *scheduler.Core) (_ postings.Result, isAnswered bool, _ error) {
-	query := postings.Query{Vector: a.query.Vector, TopK: a.query.TopK, MaxDistance: a.query.MaxDistance, Yield: core.Yield}
-	if a.query.filter != nil {
-		a.query.filter.attachToListQuery(ctx, &query)
-	}
+func (a listSearch) findHits(ctx context.Context, search *liveindex.Search, query postings.Query, lookup *termLookup) (_ postings.Result, isAnswered bool, _ error) {
 	if a.query.grouping != nil {
 		collector := newGroupCollector[replica.Hit](a.query.grouping, query.TopK)
-		rounds := groupRounds{groupCollector: collector, search: search, query: query}
+		rounds := groupRounds{groupCollector: collector, search: search, query: query, lookup: lookup}
 		return rounds.findHits(ctx)
 	}
 	// Every row within max_distance may outlast the merge.

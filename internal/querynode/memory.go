@@ -8,7 +8,6 @@ import (
 
 	"github.com/gunnarsen-visual/veclog/internal/base/limits"
 	"github.com/gunnarsen-visual/veclog/internal/base/wait"
-	"github.com/gunnarsen-visual/veclog/internal/search/attributeindex"
 )
 
 const (
@@ -51,8 +50,7 @@ type memoryBudget struct {
 	keyIndexMutex           sync.Mutex
 	collectionKeyIndexBytes map[uint64]int64
 	// segmentLimit bounds the sealed segments that cannot be mapped.
-	segmentLimit     int64
-	attributeIndexes *attributeindex.Cache
+	segmentLimit int64
 	// responseLimit bounds the responses that are being built or sent.
 	responseLimit int64
 	// heapLimit is the garbage collector's limit, which does not count mapped chunks.
@@ -62,7 +60,6 @@ type memoryBudget struct {
 func newMemoryBudget(memoryLimit, maxSpillThreshold int64) *memoryBudget {
 	b := &memoryBudget{spillThreshold: min(maxSpillThreshold, memoryLimit/4), keyIndexLimit: memoryLimit / 2, segmentLimit: min(memoryLimit/16, maxBufferBytes)}
 	attributeIndexLimit := memoryLimit / 16
-	b.attributeIndexes = attributeindex.NewCache(attributeIndexLimit)
 	b.spillNeeded, b.collectionKeyIndexBytes = wait.NewSignal(), map[uint64]int64{}
 	b.responseLimit = min(memoryLimit/16, maxBufferBytes)
 	b.growingLimit = b.spillThreshold + b.spillThreshold/4

@@ -13,6 +13,7 @@ type metrics struct {
 	spillFailures, pauses, discardedReplicas prometheus.Counter
 	spillWrittenBytes, reencodedSeals        prometheus.Counter
 	scrubs, corruptFiles, divergedShards     prometheus.Counter
+	fullPasses                               prometheus.Counter
 	batchSizes, viewWaits                    prometheus.Histogram
 }
 
@@ -34,6 +35,7 @@ func newMetrics(factory promauto.Factory) *metrics {
 		scrubs:               newCounter("scrubs_total", "Passes that verified every mapped file."),
 		divergedShards:       newCounter("diverged_shards_total", "Shards that were reloaded because their logs had lost applied writes."),
 		corruptFiles:         newCounter("damaged_files_total", "Mapped files that a scrub found changed or unreadable."),
+		fullPasses:           newCounter("full_passes_total", "Searches and counts that evaluated their filter on every row."),
 		batchSizes: factory.NewHistogram(prometheus.HistogramOpts{
 			Name: metricPrefix + "scan_batch_size", Help: "Searches per scan.", Buckets: prometheus.ExponentialBuckets(1, 2, 9),
 		}),
@@ -60,7 +62,6 @@ func (n *queryNode) registerGauges(factory promauto.Factory) {
 	registerGauge("index_bytes", "Memory of the key indexes.", n.memory.keyIndexBytes.Load)
 	registerGauge("index_limit_bytes", "Memory for the key indexes. Inserts are refused before it is used up.", n.memory.getInsertLimit)
 	registerGauge("unmapped_segment_bytes", "Sealed segments held in memory because they could not be mapped.", n.cache.GetMemoryBytes)
-	registerGauge("attribute_index_bytes", "Memory of the attribute indexes that filters use.", n.memory.attributeIndexes.GetByteCount)
 	registerGauge("mappings", "Mapped segment and spill files.", n.cache.GetMappingCount)
 	registerGauge("pending_reads", "Reads that are waiting or running.", n.pendingReadCount.Load)
 	registerShardSum("shards", "Shards placed on the node.", func(*servedShard) int64 { return 1 })

@@ -158,6 +158,7 @@ type queryNode struct {
 	uptime        *clock.Uptime
 	cores         *scheduler.Scheduler
 	searches      *searchQueue
+	fullPasses    *fullPassLimiter
 	vectorIndexes *liveindex.Node
 	responses     *responselimit.Limiter
 	// releaseSlots is a semaphore with an element for each scanInput that is being released.
@@ -178,6 +179,7 @@ func newQueryNode(name string, config Config, factory promauto.Factory, shared *
 	// Some processors stay free, so that reads do not delay the consumption of the log.
 	n.cores = scheduler.New(processors.GetComputeWorkerCount())
 	n.searches = newSearchQueue(n.scanShards, config.MaxConcurrentScans)
+	n.fullPasses = newFullPassLimiter(n.cores.GetCoreCount(), config.MaxPendingReads)
 	n.vectorIndexes = liveindex.NewNode(liveindex.Config{
 		Objects: shared.objects, UpdateIndex: shared.manifests.UpdateIndex, Logger: shared.logger, Metrics: factory,
 		NodeName: name, Faults: shared.faults, AcquireSearchCore: n.acquireBuildCore,

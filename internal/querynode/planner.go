@@ -1,6 +1,8 @@
 package querynode
 
 import (
+	"cmp"
+
 	"github.com/gunnarsen-visual/veclog/internal/cluster/rpc/querypb"
 	"github.com/gunnarsen-visual/veclog/internal/querynode/liveindex"
 )
@@ -11,7 +13,41 @@ const (
 	methodScanDuringBuild  = querypb.SearchMethod_SEARCH_METHOD_SCAN_DURING_BUILD
 	methodScanWithoutLists = querypb.SearchMethod_SEARCH_METHOD_SCAN_WITHOUT_LISTS
 	methodLists            = querypb.SearchMethod_SEARCH_METHOD_LISTS
+	methodMatches          = querypb.SearchMethod_SEARCH_METHOD_MATCHES
+	methodFullPass         = querypb.SearchMethod_SEARCH_METHOD_FULL_PASS
 )
+
+// The thresholds come from journal/filter-planner.md.
+const (
+	// Scoring a scattered row costs as much as scanning scanCostRatio rows, and a scan has the fixed cost of scanSetupRowCount scattered ones.
+	scanCostRatio, scanSetupRowCount = 32, 256
+	// Evaluating a filter on a scattered row and verifying that costs as much as a full pass over rejectionCostRatio rows.
+	rejectionCostRatio = 50
+	// A search may reject rejectionsPerHit rows for each hit, plus minFullPassRowCount, or maxRejectionCountDuringBuild.
+	rejectionsPerHit, maxRejectionCountDuringBuild = 16, 4096
+)
+
+// getMaxScoredCount returns the most candidates that a search scores one by one although it may use the lists.
+func getMaxScoredCount(topK int, readsVectorsFromDisk bool) int64 {
+	if readsVectorsFromDisk {
+		return int64(128 + 2*topK)
+	}
+	return int64(2048 + 8*topK)
+}
+
+// prefersScan reports whether an exact scan costs less than scoring the candidates one by one.
+func (l *termLookup) prefersScan() bool {
+	return l.estimateCandidateCount() > scanSetupRowCount+l.liveRowCount/scanCostRatio
+}
+
+// getRejectionLimit returns how many rows the filter of a search may reject before a full pass replaces its attempt. The
+// limit is low while the term index is being built, because the rejections of many searches would delay that.
+func (l *termLookup) getRejectionLimit(topK int) int64 {
+	if l.selector != nil && l.uncoveredRowCount > minFullPassRowCount {
+		return maxRejectionCountDuringBuild + rejectionsPerHit*int64(topK)
+	}
+	return max(minFullPassRowCount+rejectionsPerHit*int64(topK), l.liveRowCount/rejectionCostRatio)
+}
 
 // lacksLists reports whether a replica with lists would have used them in place of method.
 func lacksLists(method querypb.SearchMethod) bool {
@@ -21,12 +57,12 @@ func lacksLists(method querypb.SearchMethod) bool {
 // plannedAttempt is the next attempt to answer a search.
 type plannedAttempt struct {
 	method querypb.SearchMethod
-	// appliesFilterFirst makes a scan evaluate the filter on every row, and read only the vectors of the matches.
-	appliesFilterFirst bool
+	// scanMethod is the kind of scan that the search would use. It is unspecified for methodLists.
+	scanMethod querypb.SearchMethod
 }
 
 // searchPlanner makes every choice of a method for one search. The indexes only report their state, and an attempt only
-// reports its outcome, so no index depends on another. An exact scan always ends the search, so it is the last resort.
+// reports its outcome, so no index depends on another. The thresholds in this file apply once an attempt has looked up the filter.
 type searchPlanner struct {
 	indexes *collectionIndexSet
 	query   *searchQuery
@@ -35,34 +71,46 @@ type searchPlanner struct {
 func (p searchPlanner) planFirstAttempt() plannedAttempt {
 	switch {
 	case p.query.isExact:
-		return plannedAttempt{method: methodScan}
+		return p.planExactSearch(methodScan)
 	case !p.indexes.vectors.IsServing():
 		return p.planWithoutLists()
 	}
 	return plannedAttempt{method: methodLists}
 }
 
-// planNextAttempt takes the outcome of an attempt that has not ended the search.
-func (p searchPlanner) planNextAttempt(outcome outcomeKind) plannedAttempt {
-	switch {
-	case outcome == outcomeIndexChanged:
+// planNextAttempt takes the outcome of previous, which has not ended the search.
+func (p searchPlanner) planNextAttempt(previous plannedAttempt, outcome outcomeKind) plannedAttempt {
+	switch outcome {
+	case outcomeIndexChanged:
 		return p.planFirstAttempt()
-	case outcome == outcomeIndexMissing:
+	case outcomeIndexMissing:
 		return p.planWithoutLists()
-	default:
-		p.indexes.vectors.RecordExactFallback()
-		// An expensive filter costs more than a distance, so a scan evaluates it only on rows that would enter the top-k.
-		return plannedAttempt{method: methodScan, appliesFilterFirst: outcome == outcomeFilterTooSelective && !p.query.filter.isExpensive()}
+	case outcomeTooManyMatches:
+		return plannedAttempt{previous.scanMethod, previous.scanMethod}
 	}
+	if previous.method == methodLists {
+		p.indexes.vectors.RecordExactFallback()
+	}
+	if outcome == outcomeFilterTooSelective {
+		return plannedAttempt{methodFullPass, cmp.Or(previous.scanMethod, methodScan)}
+	}
+	return p.planExactSearch(methodScan)
 }
 
 func (p searchPlanner) planWithoutLists() plannedAttempt {
 	switch p.indexes.vectors.GetMissingListsCause() {
 	case liveindex.BuildIsRunning:
-		return plannedAttempt{method: methodScanDuringBuild}
+		return p.planExactSearch(methodScanDuringBuild)
 	case liveindex.BuildHasFailed:
-		return plannedAttempt{method: methodScanWithoutLists}
+		return p.planExactSearch(methodScanWithoutLists)
 	default:
-		return plannedAttempt{method: methodScan}
+		return p.planExactSearch(methodScan)
 	}
+}
+
+func (p searchPlanner) planExactSearch(scanMethod querypb.SearchMethod) plannedAttempt {
+	if p.query.filter.getSelector() != nil {
+		return plannedAttempt{methodMatches, scanMethod}
+	}
+	return plannedAttempt{scanMethod, scanMethod}
 }

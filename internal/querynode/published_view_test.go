@@ -21,9 +21,9 @@ func TestSearchDoesNotWaitForShardMutex(t *testing.T) {
 	served := f.getShard(0)
 	served.mutex.Lock()
 	defer served.mutex.Unlock()
-	input, coverage := acquireScanInput([]*servedShard{served})
+	input := acquireScanInput([]*servedShard{served})
 	defer input.release()
-	require.Equal(t, []uint64{1}, coverage.AppliedPositions)
+	require.Equal(t, []uint64{1}, input.coverage.AppliedPositions)
 }
 
 // erasingAllocator makes a use after Free visible.

@@ -20,6 +20,7 @@ import (
 	"github.com/gunnarsen-visual/veclog/internal/cluster/rpc/querypb"
 	"github.com/gunnarsen-visual/veclog/internal/querynode/replica"
 	"github.com/gunnarsen-visual/veclog/internal/querynode/scheduler"
+	"github.com/gunnarsen-visual/veclog/internal/querynode/termindex"
 )
 
 const (
@@ -52,11 +53,12 @@ type orderedRow struct {
 
 // rowScan is the state of one Scan call.
 type rowScan struct {
-	// core is held while a shard is read.
 	core    *scheduler.Core
 	node    *queryNode
 	schema  *metapb.Collection
 	request *querypb.ScanRequest
+	// lookup is nil unless the filter has a selector.
+	lookup *termLookup
 	// filter is nil if every row matches.
 	filter                           *rowFilter
 	deadline                         time.Duration
@@ -86,6 +88,17 @@ func (n *queryNode) Scan(ctx context.Context, request *querypb.ScanRequest) (*qu
 		return nil, convertRequestError(ctx, fmt.Errorf("filter: %w", err))
 	}
 	slices.SortFunc(shards, func(left, right *servedShard) int { return cmp.Compare(left.id.Index, right.id.Index) })
+	job := n.cores.StartJob(ctx, getReadClass(shards, kindRowRead, scan.filter))
+	defer job.Finish()
+	if scan.core, err = job.AcquireCore(ctx); err != nil {
+		return nil, status.FromContextError(err).Err()
+	}
+	defer scan.core.Release()
+	if scan.filter.getSelector() != nil {
+		read := beginFilteredRead(collection.indexes, shards, scan.filter)
+		defer read.end()
+		scan.lookup = read.termLookup
+	}
 	for index, served := range shards {
 		page := &querypb.ShardPage{Next: &querypb.ScanCursor{Shard: served.id.Index}}
 		if request.Start.GetShard() == served.id.Index && request.Start != nil {
@@ -111,15 +124,8 @@ func (s *rowScan) canContinue() bool {
 
 // readShard advances page.Next by at least one step. Each step reads a range of scan orders from its own view.
 func (s *rowScan) readShard(ctx context.Context, served *servedShard, page *querypb.ShardPage) error {
-	job := s.node.cores.StartJob(ctx, getReadClass([]*servedShard{served}, kindRowRead, s.filter))
-	defer job.Finish()
-	var err error
-	if s.core, err = job.AcquireCore(ctx); err != nil {
-		return err
-	}
-	defer s.core.Release()
-	if s.filter != nil && s.filter.compiled.GetSelector() != nil {
-		if isSelective, err := s.readCandidates(ctx, served, page); err != nil || isSelective {
+	if s.lookup != nil && s.lookup.coversShard(served.id.Index) {
+		if isSelective, err := s.readCandidates(ctx, served.id.Index, page); err != nil || isSelective {
 			return err
 		}
 	}
@@ -177,45 +183,33 @@ func (s *rowScan) readEntries(ctx context.Context, view *replica.View, page *que
 	return nil
 }
 
-// readCandidates reads the rest of the shard through its attribute indexes, unless they leave too many candidates.
-// Every page evaluates all m candidates, so the limit on m keeps the m*m/limit evaluations of a whole scan linear in the rows.
-func (s *rowScan) readCandidates(ctx context.Context, served *servedShard, page *querypb.ShardPage) (isSelective bool, err error) {
-	input, _ := acquireScanInput([]*servedShard{served})
-	defer s.node.releaseInBackground(input)
-	if len(input.views) == 0 {
-		return false, errShardUnreadable
+// readCandidates reads the rest of the shard through the term index, unless that selects too many rows.
+// Every page reads all m candidates, so the limit on m keeps the m*m/limit reads of a whole scan linear in the rows.
+func (s *rowScan) readCandidates(ctx context.Context, shardIndex uint32, page *querypb.ShardPage) (isSelective bool, err error) {
+	view := s.lookup.views[shardIndex]
+	maxCount := int(2 * math.Sqrt(float64(max(s.request.Limit, 1))*float64(view.LiveRowCount())))
+	selected := s.lookup.matches.AppendRows(nil, termindex.NewRowID(shardIndex, 0), termindex.NewRowID(shardIndex, view.Applied()), maxCount+1)
+	if len(selected) > maxCount || s.lookup.getError() != nil {
+		return false, nil
 	}
-	err = input.views[0].GuardRead(func() (err error) {
-		isSelective, err = s.matchCandidates(ctx, input, page)
-		return err
-	})
-	return isSelective, err
-}
-
-func (s *rowScan) matchCandidates(ctx context.Context, input *scanInput, page *querypb.ShardPage) (isSelective bool, err error) {
-	remainingCount := int(2 * math.Sqrt(float64(s.request.Limit)*float64(input.views[0].LiveRowCount())))
-	var selections []rowSelection
-	for rows := range input.iterateRanges() {
-		selection := input.selectCandidates(rows, s.filter.getSelector(), s.node.memory.attributeIndexes)
-		if count := selection.countRows(); count > remainingCount {
-			return false, nil
-		} else if count > 0 {
-			selections, remainingCount = append(selections, selection), remainingCount-count
-		}
-	}
-	var matches []orderedRow
-	for _, selection := range selections {
-		for row := range selection.iterateRows {
-			order := replica.GetScanOrder(hashKey(s.schema, input.attributes.GetKey(selection.source, row)))
-			if s.core.Yield(); order >= page.Next.Order && input.isLiveMatch(ctx, s.filter, selection.source, row) {
-				matches = append(matches, orderedRow{input.sources.Rows[selection.source].GetStoredRow(row), order})
+	return true, view.GuardRead(func() error {
+		var matches []orderedRow
+		for rows := range slices.Chunk(s.lookup.appendLiveRows(nil, selected), replica.PrefetchRowCount) {
+			if err := s.verifier.VerifyRowFields(rows); err != nil {
+				return err
+			}
+			for _, row := range rows {
+				order := replica.GetScanOrder(hashKey(s.schema, row.GetKey()))
+				if s.core.Yield(); order >= page.Next.Order && s.filter.matchFields(ctx, row.GetKey(), row.GetAttributes()) {
+					matches = append(matches, orderedRow{row, order})
+				}
 			}
 		}
-	}
-	if err := input.views[0].GetCorruption(); err != nil {
-		return false, err
-	}
-	return true, s.appendMatches(page, matches, replica.EndScanOrder)
+		if err := view.GetCorruption(); err != nil {
+			return err
+		}
+		return s.appendMatches(page, matches, replica.EndScanOrder)
+	})
 }
 
 // appendMatches takes all matching rows with scan orders from that of page.Next to before end, and copies those that fit.

@@ -3,7 +3,9 @@ package querynode
 import (
 	"math/rand/v2"
 	"strconv"
+	"syscall"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -64,4 +66,18 @@ func measureSealLoad(b *testing.B, dimension int, source string) {
 		loaded.Release()
 	}
 	b.ReportMetric(float64(readCPUTime(b)-startTime)/float64(b.N*len(rows)), "cpu-ns/row")
+}
+
+func drawBenchmarkVector(random *rand.Rand, dimension int) []float32 {
+	values := make([]float32, dimension)
+	for index := range values {
+		values[index] = float32(random.NormFloat64())
+	}
+	return values
+}
+
+func readCPUTime(b *testing.B) time.Duration {
+	var usage syscall.Rusage
+	require.NoError(b, syscall.Getrusage(syscall.RUSAGE_SELF, &usage))
+	return time.Duration(usage.Utime.Nano() + usage.Stime.Nano())
 }

@@ -9,6 +9,7 @@ import (
 	"github.com/gunnarsen-visual/veclog/internal/base/limits"
 	"github.com/gunnarsen-visual/veclog/internal/cluster/rpc/querypb"
 	"github.com/gunnarsen-visual/veclog/internal/querynode/scheduler"
+	"github.com/gunnarsen-visual/veclog/internal/querynode/termindex"
 	"github.com/gunnarsen-visual/veclog/internal/search/vector"
 )
 
@@ -32,9 +33,9 @@ type searchQuery struct {
 	row *queryRow
 	// deadline may be zero.
 	deadline time.Time
-	// These are those of the current plannedAttempt.
-	method             querypb.SearchMethod
-	appliesFilterFirst bool
+	// terms is the term index of the collection, and method that of the current plannedAttempt.
+	terms  *termindex.Collection
+	method querypb.SearchMethod
 }
 
 func parseQuery(ctx context.Context, space vector.Space, request *querypb.SearchRequest) (searchQuery, error) {

@@ -1,12 +1,14 @@
 package querynode
 
 import (
+	"cmp"
 	"context"
 
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 
 	"github.com/gunnarsen-visual/veclog/internal/cluster/rpc/querypb"
+	"github.com/gunnarsen-visual/veclog/internal/querynode/replica"
 )
 
 // errDeadlineTooNear has a code of its own, so that the gateway does not repeat the search on another replica.
@@ -28,8 +30,10 @@ const (
 	outcomeIndexChanged
 	// outcomeTooCostly means that the attempt's method cannot reach the target recall within its limit on work.
 	outcomeTooCostly
-	// outcomeFilterTooSelective is outcomeTooCostly for an attempt whose work went mostly into rows that were then rejected.
+	// outcomeFilterTooSelective means that the attempt has read too many rows which the filter then rejected.
 	outcomeFilterTooSelective
+	// outcomeTooManyMatches means that a scan is cheaper than reading the candidates of the filter one by one.
+	outcomeTooManyMatches
 )
 
 // attemptOutcome is the result of one attempt.
@@ -46,6 +50,8 @@ type attemptOutcome struct {
 	response *querypb.SearchResponse
 	err      error
 	cost     searchCost
+	// method is set if the answer comes from another method than the planned one.
+	method querypb.SearchMethod
 }
 
 // newFinalOutcome ignores response unless err is nil.
@@ -58,30 +64,53 @@ func newFinalOutcome(response *querypb.SearchResponse, err error) attemptOutcome
 
 func newFailure(err error) attemptOutcome { return attemptOutcome{kind: outcomeFailed, err: err} }
 
+// buildOutcome ends an attempt that has found hits, or has failed with err. views are those of coverage. lookup may be nil.
+func (q *searchQuery) buildOutcome(hits []replica.Hit, err error, lookup *termLookup, coverage *querypb.Coverage, views []*replica.View) attemptOutcome {
+	switch filterErr := q.filter.getError(); {
+	case filterErr != nil:
+		return newFailure(status.Error(codes.InvalidArgument, filterErr.Error()))
+	case lookup != nil && lookup.getError() != nil:
+		return attemptOutcome{kind: outcomeIndexChanged}
+	case err != nil:
+		return newFailure(status.Error(codes.Unavailable, err.Error()))
+	}
+	if err := checkCorruption(views); err != nil {
+		return newFailure(err)
+	}
+	response, err := buildResponse(coverage, hits, q)
+	if err == nil {
+		response.IsQueryVectorOutdated = q.row.isOutdated(coverage, func(index int) *replica.View { return views[index] })
+	}
+	return newFinalOutcome(response, err)
+}
+
 // runSearch answers query from one view of each of shards, which must not be empty. indexes are those of their collection.
 func (n *queryNode) runSearch(ctx context.Context, indexes *collectionIndexSet, shards []*servedShard, query searchQuery) (*querypb.SearchResponse, error) {
+	query.terms = indexes.terms
 	planner := searchPlanner{indexes: indexes, query: &query}
 	var cost searchCost
 	for attempt := planner.planFirstAttempt(); ; {
-		query.method, query.appliesFilterFirst = attempt.method, attempt.appliesFilterFirst
+		query.method = attempt.method
 		outcome := n.runAttempt(ctx, indexes, shards, &query, attempt)
 		switch cost.add(outcome.cost); outcome.kind {
 		case outcomeAnswered:
-			outcome.response.Cost = cost.encode(attempt.method)
+			outcome.response.Cost = cost.encode(cmp.Or(outcome.method, attempt.method))
 			return outcome.response, nil
 		case outcomeFailed:
 			return nil, outcome.err
 		}
-		attempt = planner.planNextAttempt(outcome.kind)
+		attempt = planner.planNextAttempt(attempt, outcome.kind)
 	}
 }
 
 func (n *queryNode) runAttempt(ctx context.Context, indexes *collectionIndexSet, shards []*servedShard, query *searchQuery, attempt plannedAttempt) attemptOutcome {
 	switch {
 	case attempt.method == methodLists:
-		return n.searchLists(ctx, listSearch{index: indexes.vectors, shards: shards, query: query})
-	case query.requiresLists && lacksLists(attempt.method):
+		return n.searchLists(ctx, listSearch{indexes: indexes, shards: shards, query: query})
+	case query.requiresLists && lacksLists(attempt.scanMethod):
 		return newFinalOutcome(newResponseWithoutLists(), nil)
+	case attempt.method == methodMatches || attempt.method == methodFullPass:
+		return n.searchCandidates(ctx, indexes, shards, query, attempt)
 	default:
 		return n.searches.Search(ctx, shards, *query)
 	}

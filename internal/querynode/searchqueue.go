@@ -21,7 +21,7 @@ const (
 	scanOverlapDelay = 100 * time.Millisecond
 )
 
-// scanFunc answers queries from one set of views of shards. It returns one final outcome per query.
+// scanFunc answers queries from one set of views of shards. It returns one outcome per query.
 type scanFunc func(ctx context.Context, space vector.Space, shards []*servedShard, queries []searchQuery) []attemptOutcome
 
 // searchQueue limits the concurrent scans of each scheduler.Class, so a costly kind of search delays no other. A

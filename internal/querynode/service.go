@@ -179,12 +179,12 @@ func (n *queryNode) Count(ctx context.Context, request *querypb.CountRequest) (*
 		return nil, err
 	}
 	defer n.finishRead()
-	_, shards, err := n.selectShards(ctx, request.Selection)
+	collection, shards, err := n.selectShards(ctx, request.Selection)
 	if err != nil {
 		return nil, err
 	}
 	if request.Filter != "" && len(shards) > 0 {
-		return n.countMatches(ctx, shards, request.Filter)
+		return n.countMatches(ctx, collection.indexes, shards, request.Filter)
 	}
 	response := &querypb.CountResponse{Coverage: n.startCoverage(request.Selection, shards)}
 	for _, served := range shards {

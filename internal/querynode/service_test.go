@@ -75,7 +75,6 @@ func TestFilterAppliesBeforeTopK(t *testing.T) {
 	response, err := f.node.Search(t.Context(), request)
 	require.NoError(t, err)
 	require.Equal(t, []string{makeKey(0, 10), makeKey(0, 11)}, []string{response.Hits[0].Key, response.Hits[1].Key})
-	require.Positive(t, f.node.memory.attributeIndexes.GetByteCount())
 
 	request.Filter = "attributes.tags.all(a, attributes.tags.all(b, a == b))"
 	_, err = f.node.Search(t.Context(), request)

@@ -20,6 +20,18 @@ func (b *Batch) ChecksumRows(table *crc32.Table, start, end int) (checksum uint3
 	return checksum
 }
 
+// AppendFieldRanges appends the memory of the positions, keys and attributes of the rows [start, end). It accepts corrupt offsets.
+func (b *Batch) AppendFieldRanges(ranges [][]byte, start, end int) [][]byte {
+	ranges = append(ranges, arrow.GetBytes(b.Positions[start:end]))
+	for _, column := range [...]*binaryColumn{&b.keys, &b.attributes} {
+		ranges = append(ranges, arrow.GetBytes(column.offsets[start:end+1]))
+		if first, last := int(column.offsets[start]), int(column.offsets[end]); 0 <= first && first <= last && last <= len(column.data) {
+			ranges = append(ranges, column.data[first:last])
+		}
+	}
+	return ranges
+}
+
 // PrefetchRow loads a byte of the row from each column that ChecksumRows reads, and returns their meaningless sum.
 // It accepts corrupt offsets.
 func (b *Batch) PrefetchRow(row int) byte {

@@ -3,8 +3,6 @@ package replica
 import (
 	"slices"
 	"sync/atomic"
-
-	"github.com/gunnarsen-visual/veclog/internal/search/attributeindex"
 )
 
 // AttributeReader reads attributes for the filters of one scan, whose workers may call it concurrently. It verifies
@@ -50,13 +48,7 @@ func (r *AttributeReader) GetAttributes(source, row int) []byte {
 // GetKey returns the key of a row.
 func (r *AttributeReader) GetKey(source, row int) []byte { return r.sources[source].GetKey(row) }
 
-// FilterMasks has the contract of vector.Query.Select. It excludes rows that selector does not select.
-func (r *AttributeReader) FilterMasks(cache *attributeindex.Cache, selector *attributeindex.Selector, source, firstRow int, masks []uint32) {
-	s := &r.sources[source]
-	s.part.attributeIndex.FilterMasks(cache, selector, s, s.part.getEndRow(s.view.applied), firstRow, masks)
-}
-
-// GetKey implements attributeindex.Rows. It returns nil for a corrupt row.
+// GetKey returns nil for a corrupt row.
 func (s *attributeSource) GetKey(row int) []byte {
 	if !s.verifyRow(row) {
 		return nil
@@ -64,7 +56,7 @@ func (s *attributeSource) GetKey(row int) []byte {
 	return s.part.fields.GetKey(row)
 }
 
-// GetAttributes implements attributeindex.Rows. It returns nil for a corrupt row.
+// GetAttributes returns nil for a corrupt row.
 func (s *attributeSource) GetAttributes(row int) []byte {
 	if !s.verifyRow(row) {
 		return nil

@@ -27,6 +27,8 @@ type rowChecksums struct {
 	rowCount int
 	// values[i] covers checksumRowCount rows from row i*checksumRowCount, except for their vectors.
 	values []uint32
+	// positionValues[i] covers the positions of panel i, so that a scan can exclude rows by position without reading their attributes.
+	positionValues []uint32
 	// vectorValues is the output of encodeVectorChecksums. It may be mapped too, since corruption of it is also a mismatch.
 	vectorValues []byte
 }
@@ -52,11 +54,40 @@ func computeVectorChecksum(position uint64, stored []byte) uint32 {
 }
 
 func computeRowChecksums(fields rowFields, rowCount int, vectorValues []byte) *rowChecksums {
-	c := &rowChecksums{rowCount, make([]uint32, (rowCount+checksumRowCount-1)/checksumRowCount), vectorValues}
+	c := &rowChecksums{
+		rowCount: rowCount, values: make([]uint32, (rowCount+checksumRowCount-1)/checksumRowCount),
+		positionValues: make([]uint32, (rowCount+vector.PanelRowCount-1)/vector.PanelRowCount), vectorValues: vectorValues,
+	}
+	var positions [vector.PanelRowCount]uint64
+	for panel := range c.positionValues {
+		c.positionValues[panel] = readPanelPositions(fields, panel*vector.PanelRowCount, rowCount, &positions)
+	}
 	for index := range c.values {
 		c.values[index] = c.computeValue(fields, index)
 	}
 	return c
+}
+
+// readPanelPositions returns the checksum of the positions that it reads: those of the panel at firstRow, up to endRow.
+func readPanelPositions(fields rowFields, firstRow, endRow int, positions *[vector.PanelRowCount]uint64) uint32 {
+	// Any odd multiplier makes each step a bijection.
+	const multiplier = 0x9e3779b97f4a7c15
+	var hash uint64
+	for index := range min(endRow-firstRow, len(positions)) {
+		positions[index] = fields.getPosition(firstRow + index)
+		hash = (hash ^ positions[index]) * multiplier
+	}
+	return uint32(hash>>32) ^ uint32(hash)
+}
+
+// ReadPanelPositions sets the positions of the rows of the panel at firstRow. View.GetCorruption returns the error if they have changed.
+func (s *SourceRows) ReadPanelPositions(firstRow int, positions *[vector.PanelRowCount]uint64) {
+	checksums := s.part.checksums
+	if checksums == nil {
+		readPanelPositions(s.part.fields, firstRow, s.endRow, positions)
+	} else if actual, expected := readPanelPositions(s.part.fields, firstRow, checksums.rowCount, positions), checksums.positionValues[firstRow/vector.PanelRowCount]; actual != expected {
+		_ = s.part.reportMismatch(firstRow, actual, expected, s.view.reportCorruption)
+	}
 }
 
 func (c *rowChecksums) computeValue(fields rowFields, index int) uint32 {
@@ -137,6 +168,19 @@ func (v *RowVerifier) VerifyHits(hits []Hit) error {
 	return nil
 }
 
+// VerifyRowFields is VerifyHits for rows.
+func (v *RowVerifier) VerifyRowFields(rows []StoredRow) error {
+	for group := range slices.Chunk(rows, PrefetchRowCount) {
+		PrefetchFields(group)
+		for _, row := range group {
+			if err := v.VerifyFields(row); err != nil {
+				return err
+			}
+		}
+	}
+	return nil
+}
+
 // AppendLiveRows appends the rows at positions, which must be live in view, and verifies their fields as VerifyHits does.
 func (v *RowVerifier) AppendLiveRows(rows []StoredRow, view *View, positions []uint64) ([]StoredRow, error) {
 	for group := range slices.Chunk(positions, PrefetchRowCount) {
@@ -147,14 +191,8 @@ func (v *RowVerifier) AppendLiveRows(rows []StoredRow, view *View, positions []u
 			}
 			rows = append(rows, StoredRow{p, view, row})
 		}
-		located := rows[len(rows)-len(group):]
-		for _, row := range located {
-			v.prefetchSink += row.PrefetchFields()
-		}
-		for _, row := range located {
-			if err := v.VerifyFields(row); err != nil {
-				return nil, err
-			}
+		if err := v.VerifyRowFields(rows[len(rows)-len(group):]); err != nil {
+			return nil, err
 		}
 	}
 	return rows, nil

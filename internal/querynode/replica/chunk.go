@@ -9,7 +9,6 @@ import (
 	"sync/atomic"
 
 	"github.com/gunnarsen-visual/veclog/internal/format/record"
-	"github.com/gunnarsen-visual/veclog/internal/search/attributeindex"
 	"github.com/gunnarsen-visual/veclog/internal/search/vector"
 )
 
@@ -30,16 +29,15 @@ const (
 // the same chunk.
 type Chunk struct {
 	referenceCount
-	space          vector.Space
-	data           []byte
-	firstPosition  uint64
-	vectorSize     int
-	vectorsStart   int
-	vectors        []byte
-	codes          []byte
-	block          *vector.Block
-	attributeIndex *attributeindex.Index
-	isSpilled      bool
+	space         vector.Space
+	data          []byte
+	firstPosition uint64
+	vectorSize    int
+	vectorsStart  int
+	vectors       []byte
+	codes         []byte
+	block         *vector.Block
+	isSpilled     bool
 	// checksums is nil unless the chunk is spilled.
 	checksums *rowChecksums
 
@@ -75,11 +73,7 @@ func newChunk(space vector.Space, firstPosition uint64, capacity int, data []byt
 		codes: data[codesStart:vectorsStart], vectors: data[vectorsStart:vectorsEnd],
 	}
 	c.block = vector.NewBlock(space, c.vectors, c.codes)
-	c.attributeIndex = attributeindex.New(capacity)
-	c.initialize(func() {
-		c.attributeIndex.Release()
-		freeData()
-	})
+	c.initialize(freeData)
 	return c
 }
 
@@ -212,6 +206,16 @@ func (c *Chunk) ChecksumRows(table *crc32.Table, start, end int) uint32 {
 		checksum = crc32.Update(checksum, table, c.data[fieldsStart:fieldsEnd])
 	}
 	return checksum
+}
+
+// AppendFieldRanges implements rowFields. It accepts corrupt slots.
+func (c *Chunk) AppendFieldRanges(ranges [][]byte, start, end int) [][]byte {
+	ranges = append(ranges, c.data[start*slotSize:end*slotSize])
+	fieldsStart, _, _ := c.getFieldOffsets(end - 1)
+	if _, _, fieldsEnd := c.getFieldOffsets(start); fieldsStart <= fieldsEnd && fieldsEnd <= len(c.data) {
+		ranges = append(ranges, c.data[fieldsStart:fieldsEnd])
+	}
+	return ranges
 }
 
 // PrefetchRow implements rowFields. It accepts a corrupt slot.

@@ -7,7 +7,6 @@ import (
 	"slices"
 
 	"github.com/gunnarsen-visual/veclog/internal/format/manifest"
-	"github.com/gunnarsen-visual/veclog/internal/search/attributeindex"
 	"github.com/gunnarsen-visual/veclog/internal/search/vector"
 )
 
@@ -23,6 +22,8 @@ type rowFields interface {
 	prefetchPosition(position uint64) byte
 	// PrefetchRow loads bytes that ChecksumRows will read. The result has no meaning, but keeps the loads.
 	PrefetchRow(row int) byte
+	// AppendFieldRanges appends the memory that ChecksumRows reads.
+	AppendFieldRanges(ranges [][]byte, start, end int) [][]byte
 	ChecksumRows(table *crc32.Table, start, end int) uint32
 }
 
@@ -33,10 +34,9 @@ type part struct {
 	// startRow is nonzero only in the chunk that contains the checkpoint.
 	startRow int
 	// endRow is openEndRow in the last chunk if it is in memory, where it may still grow.
-	endRow         int
-	fields         rowFields
-	block          *vector.Block
-	attributeIndex *attributeindex.Index
+	endRow int
+	fields rowFields
+	block  *vector.Block
 	// checksums is nil for a chunk in memory.
 	checksums *rowChecksums
 }
@@ -83,13 +83,12 @@ func newLayout(m manifest.Manifest, segments []*Segment, chunks []*Chunk, report
 		var startRow int
 		_ = guardReplicaRead(reportCorruption, func() { startRow, _ = c.findRow(firstPosition) }) // The report is the only handling.
 		l.parts = append(l.parts, part{
-			firstPosition:  firstPosition,
-			startRow:       startRow,
-			endRow:         c.getRowCount(),
-			fields:         c,
-			block:          c.block,
-			attributeIndex: c.attributeIndex,
-			checksums:      c.checksums,
+			firstPosition: firstPosition,
+			startRow:      startRow,
+			endRow:        c.getRowCount(),
+			fields:        c,
+			block:         c.block,
+			checksums:     c.checksums,
 		})
 	}
 	if len(chunks) > 0 && !chunks[len(chunks)-1].isSpilled {

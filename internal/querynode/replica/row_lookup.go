@@ -1,5 +1,7 @@
 package replica
 
+import "runtime"
+
 // RowLookup names a row that FindLiveRow will be asked for.
 type RowLookup struct {
 	View     *View
@@ -42,4 +44,24 @@ func PrefetchLookups(lookups []RowLookup) (sum byte) {
 		}
 	}
 	return sum
+}
+
+// AppendLiveLookups appends the rows of those of lookups that are live.
+func AppendLiveLookups(rows []StoredRow, lookups []RowLookup) []StoredRow {
+	runtime.KeepAlive(PrefetchLookups(lookups))
+	for _, lookup := range lookups {
+		if row, isLive := lookup.View.FindLiveRow(lookup.Position); isLive {
+			rows = append(rows, row)
+		}
+	}
+	return rows
+}
+
+// PrefetchFields overlaps the cache misses of the keys and attributes of up to PrefetchRowCount scattered rows.
+func PrefetchFields(rows []StoredRow) {
+	var sum byte
+	for _, row := range rows {
+		sum += row.PrefetchFields()
+	}
+	runtime.KeepAlive(sum)
 }

@@ -90,3 +90,7 @@ func (s *sealedRows) PrefetchRow(row int) byte { return s.batch.PrefetchRow(s.ge
 func (s *sealedRows) ChecksumRows(table *crc32.Table, start, end int) uint32 {
 	return s.batch.ChecksumRows(table, s.getBatchRow(start), s.getBatchRow(end-1)+1)
 }
+
+func (s *sealedRows) AppendFieldRanges(ranges [][]byte, start, end int) [][]byte {
+	return s.batch.AppendFieldRanges(ranges, s.getBatchRow(start), s.getBatchRow(end-1)+1)
+}

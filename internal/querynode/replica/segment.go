@@ -6,7 +6,6 @@ import (
 
 	"github.com/gunnarsen-visual/veclog/internal/format/manifest"
 	"github.com/gunnarsen-visual/veclog/internal/format/segment"
-	"github.com/gunnarsen-visual/veclog/internal/search/attributeindex"
 	"github.com/gunnarsen-visual/veclog/internal/search/vector"
 )
 
@@ -62,12 +61,7 @@ func NewSegment(space vector.Space, description manifest.Segment, file *segment.
 			codes = codes[codeSize:]
 		}
 	}
-	s.initialize(func() {
-		for index := range s.parts {
-			s.parts[index].attributeIndex.Release()
-		}
-		freeData()
-	})
+	s.initialize(freeData)
 	return s
 }
 
@@ -77,12 +71,11 @@ func newSealedPart(space vector.Space, batch *segment.Batch, codes []byte) part 
 	block := vector.OpenBlock(space, batch.Vectors, codes[:checksumsStart])
 	block.RecordCodeChecksums(block)
 	return part{
-		fields:         rows,
-		block:          block,
-		attributeIndex: attributeindex.New(rowCount),
-		checksums:      computeRowChecksums(rows, rowCount, codes[checksumsStart:]),
-		firstPosition:  batch.Positions[0],
-		endRow:         rowCount,
+		fields:        rows,
+		block:         block,
+		checksums:     computeRowChecksums(rows, rowCount, codes[checksumsStart:]),
+		firstPosition: batch.Positions[0],
+		endRow:        rowCount,
 	}
 }
 

@@ -65,9 +65,13 @@ func (p *part) getRow(row int) Row {
 
 // SourceRows gives access to the rows of one vector.Source, as of its view.
 type SourceRows struct {
-	part *part
-	view *View
+	part              *part
+	view              *View
+	viewIndex, endRow int
 }
+
+// GetViewIndex returns the index of the source's view in the argument of SourceList.Reset.
+func (s *SourceRows) GetViewIndex() int { return s.viewIndex }
 
 // IsVisible reports whether the row is an insert that no later write of the view supersedes.
 func (s *SourceRows) IsVisible(row int) bool {
@@ -102,8 +106,9 @@ func (l *SourceList) Reset(views []View) {
 		view := &views[viewIndex]
 		for partIndex := range view.layout.parts {
 			p := &view.layout.parts[partIndex]
-			l.Sources = append(l.Sources, vector.Source{Block: p.block, Start: p.startRow, End: p.getEndRow(view.applied)})
-			l.Rows = append(l.Rows, SourceRows{part: p, view: view})
+			endRow := p.getEndRow(view.applied)
+			l.Sources = append(l.Sources, vector.Source{Block: p.block, Start: p.startRow, End: endRow})
+			l.Rows = append(l.Rows, SourceRows{part: p, view: view, viewIndex: viewIndex, endRow: endRow})
 		}
 	}
 	// Rows no longer moves, so pointers into it stay valid.

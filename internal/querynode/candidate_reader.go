@@ -1,0 +1,160 @@
+package querynode
+
+import (
+	"context"
+	"sync"
+
+	"golang.org/x/sync/semaphore"
+
+	"github.com/gunnarsen-visual/veclog/internal/base/pagecache"
+	"github.com/gunnarsen-visual/veclog/internal/base/parallel"
+	"github.com/gunnarsen-visual/veclog/internal/querynode/replica"
+	"github.com/gunnarsen-visual/veclog/internal/querynode/scheduler"
+	"github.com/gunnarsen-visual/veclog/internal/querynode/termindex"
+)
+
+const (
+	// candidateBatchSize selected rows are listed with one call of the term index.
+	candidateBatchSize = 4096
+	// A further worker pays off for candidatesPerWorker rows, which take a few milliseconds.
+	candidatesPerWorker = 16384
+)
+
+// candidateBatch is live candidates of a lookup, and the buffers of one worker.
+type candidateBatch struct {
+	core *scheduler.Core
+	rows []replica.StoredRow
+	// isSelected is set for rows that the index has selected, whose fields are not verified. The others are uncovered and verified.
+	isSelected bool
+
+	selected     []termindex.RowID
+	missingPages [][]byte
+}
+
+var candidateBatchPool = sync.Pool{New: func() any { return new(candidateBatch) }}
+
+func (b *candidateBatch) release() {
+	clear(b.rows)
+	b.core, b.rows = nil, b.rows[:0]
+	candidateBatchPool.Put(b)
+}
+
+// candidateReader passes each live candidate of a lookup to one call of visit.
+type candidateReader struct {
+	lookup *termLookup
+	// visit is called concurrently, with a core. It may reorder and overwrite the rows.
+	visit func(*candidateBatch) error
+
+	// mutex guards the work that remains: the selected rows after lastRow, and runs.
+	mutex        sync.Mutex
+	lastRow      termindex.RowID
+	hasListedAll bool
+	runs         []replica.RowRun
+}
+
+func newCandidateReader(lookup *termLookup, visit func(*candidateBatch) error) *candidateReader {
+	r := &candidateReader{lookup: lookup, visit: visit, hasListedAll: lookup.matches == nil}
+	for _, positions := range lookup.uncovered {
+		r.runs = lookup.views[positions.ShardIndex].AppendRuns(r.runs, positions.Start, positions.End)
+	}
+	return r
+}
+
+// readInParallel uses up to maxWorkerCount cores of job. sharedCores is nil, or has a unit for each core that the reads which use it may hold.
+func (r *candidateReader) readInParallel(ctx context.Context, job *scheduler.Job, maxWorkerCount int, sharedCores *semaphore.Weighted) error {
+	readBatch := func(batch *candidateBatch) (isDone bool, err error) {
+		if sharedCores != nil {
+			if err := sharedCores.Acquire(ctx, 1); err != nil {
+				return false, err
+			}
+			defer sharedCores.Release(1)
+		}
+		if batch.core, err = job.AcquireCore(ctx); err != nil {
+			return false, err
+		}
+		defer batch.core.Release()
+		return r.readBatch(ctx, batch)
+	}
+	workerCount := min(maxWorkerCount, 1+int(r.lookup.estimateCandidateCount()/candidatesPerWorker))
+	return replica.GuardReads(r.lookup.iterateViews(), func() error {
+		return parallel.Workers{Count: workerCount}.RunEach(ctx, workerCount, func(int) error {
+			defer r.discardWork()
+			return repeatBatches(nil, readBatch)
+		})
+	})
+}
+
+// readOnCore must be called inside replica.GuardReads.
+func (r *candidateReader) readOnCore(ctx context.Context, core *scheduler.Core) error {
+	return repeatBatches(core, func(batch *candidateBatch) (bool, error) { return r.readBatch(ctx, batch) })
+}
+
+func repeatBatches(core *scheduler.Core, readBatch func(*candidateBatch) (isDone bool, _ error)) error {
+	batch := candidateBatchPool.Get().(*candidateBatch)
+	defer batch.release()
+	for batch.core = core; ; {
+		if isDone, err := readBatch(batch); isDone || err != nil {
+			return err
+		}
+	}
+}
+
+func (r *candidateReader) readBatch(ctx context.Context, batch *candidateBatch) (isDone bool, err error) {
+	if err := ctx.Err(); err != nil {
+		return false, err
+	}
+	clear(batch.rows)
+	runs, isDone := r.takeWork(batch)
+	if batch.isSelected = len(runs) == 0; batch.isSelected {
+		batch.rows = r.lookup.appendLiveRows(batch.rows[:0], batch.selected)
+		return isDone, r.visit(batch)
+	}
+	batch.missingPages = runs[0].Prefetch(batch.missingPages[:0])
+	defer pagecache.Evict(batch.missingPages)
+	if batch.rows, err = runs[0].AppendLiveRows(batch.rows[:0]); err != nil {
+		return false, err
+	}
+	return isDone, r.visit(batch)
+}
+
+// discardWork stops the other workers if one has failed.
+func (r *candidateReader) discardWork() {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	r.hasListedAll, r.runs = true, nil
+}
+
+// takeWork returns one run, or none after it has set batch.selected.
+func (r *candidateReader) takeWork(batch *candidateBatch) (runs []replica.RowRun, isLast bool) {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	if batch.selected = batch.selected[:0]; r.hasListedAll {
+		runs = r.runs[:min(1, len(r.runs))]
+		r.runs = r.runs[len(runs):]
+	} else if batch.selected = r.lookup.matches.AppendRows(batch.selected, r.lastRow, termindex.MaxRowID, candidateBatchSize); len(batch.selected) < candidateBatchSize {
+		r.hasListedAll = true
+	} else {
+		r.lastRow = batch.selected[candidateBatchSize-1]
+	}
+	return runs, r.hasListedAll && len(r.runs) == 0
+}
+
+// selectMatches returns those of rows, which belong to the batch, that pass filter. It overwrites rows.
+// It verifies the rows that it rejects, because corruption could hide a match.
+func (b *candidateBatch) selectMatches(ctx context.Context, filter *rowFilter, rows []replica.StoredRow) ([]replica.StoredRow, error) {
+	var verifier replica.RowVerifier
+	matches := rows[:0]
+	for index, row := range rows {
+		if b.isSelected && index%replica.PrefetchRowCount == 0 {
+			replica.PrefetchFields(rows[index:min(index+replica.PrefetchRowCount, len(rows))])
+		}
+		if b.core.Yield(); filter.matchFields(ctx, row.GetKey(), row.GetAttributes()) {
+			matches = append(matches, row)
+		} else if b.isSelected {
+			if err := verifier.VerifyFields(row); err != nil {
+				return nil, err
+			}
+		}
+	}
+	return matches, filter.getError()
+}

@@ -1,0 +1,117 @@
+package querynode
+
+import (
+	"context"
+	"sync/atomic"
+
+	"golang.org/x/sync/semaphore"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+
+	"github.com/gunnarsen-visual/veclog/internal/querynode/scheduler"
+)
+
+const (
+	// A read that evaluates its filter on more than minFullPassRowCount rows, which take about 5 ms, is a full pass.
+	minFullPassRowCount = 32768
+	// Reading rows in stored order costs less than looking up more than one in sequentialReadRatio.
+	sequentialReadRatio = 16
+	// The full passes of a node share one in fullPassCoreRatio of its cores, and that share of --max-pending-reads may wait for them.
+	fullPassCoreRatio = 4
+)
+
+var errTooManyFullPasses = status.Error(codes.ResourceExhausted,
+	"too many reads wait to evaluate a filter on every row, because the term index is being built or does not serve the filter; retry later")
+
+// fullPassLimiter bounds what the full passes of a node take from other reads. A collection runs one at a time.
+type fullPassLimiter struct {
+	coreCount      int
+	cores          *semaphore.Weighted
+	waiterCount    atomic.Int64
+	maxWaiterCount int64
+}
+
+func newFullPassLimiter(coreCount, maxPendingReadCount int) *fullPassLimiter {
+	coreCount = max(1, coreCount/fullPassCoreRatio)
+	return &fullPassLimiter{coreCount: coreCount, cores: semaphore.NewWeighted(int64(coreCount)), maxWaiterCount: int64(max(1, maxPendingReadCount/fullPassCoreRatio))}
+}
+
+// needsFullPass reports whether filter has to be evaluated on many rows, and on a large share of all.
+func (l *termLookup) needsFullPass(filter *rowFilter) bool {
+	return l.uncoveredRowCount > minFullPassRowCount ||
+		!l.decidesFilter(filter) && l.estimateCandidateCount() > max(minFullPassRowCount, l.liveRowCount/sequentialReadRatio)
+}
+
+// admittedRead is a filteredRead that may visit all its candidates.
+type admittedRead struct {
+	*filteredRead
+	node *queryNode
+	// fullPassSlot is nil unless the read is a full pass. The read then has the element of that channel.
+	fullPassSlot chan struct{}
+}
+
+// beginAdmittedRead waits for the collection's turn if the read needs a full pass, or for the term index if that is built first.
+// It holds no view meanwhile. After a nil error the caller must call end.
+func (n *queryNode) beginAdmittedRead(ctx context.Context, indexes *collectionIndexSet, shards []*servedShard, filter *rowFilter) (admittedRead, error) {
+	for waitsForBuild := filter.getSelector() != nil; ; waitsForBuild = false {
+		read := admittedRead{filteredRead: beginFilteredRead(indexes, shards, filter), node: n}
+		if !read.needsFullPass(filter) {
+			return read, nil
+		}
+		read.end()
+		if hasSlot, err := n.fullPasses.waitForSlot(ctx, indexes, filter, waitsForBuild); err != nil {
+			return admittedRead{}, err
+		} else if hasSlot {
+			if read.filteredRead = beginFilteredRead(indexes, shards, filter); !read.needsFullPass(filter) {
+				<-indexes.fullPassSlot
+				return read, nil
+			}
+			if read.fullPassSlot = indexes.fullPassSlot; read.estimateCandidateCount()-read.uncoveredRowCount > read.liveRowCount/sequentialReadRatio && !read.decidesFilter(filter) {
+				read.uncoverAllRows()
+			}
+			return read, nil
+		}
+	}
+}
+
+func (l *fullPassLimiter) waitForSlot(ctx context.Context, indexes *collectionIndexSet, filter *rowFilter, waitsForBuild bool) (hasSlot bool, _ error) {
+	defer l.waiterCount.Add(-1)
+	if l.waiterCount.Add(1) > l.maxWaiterCount {
+		return false, errTooManyFullPasses
+	}
+	waitContext, cancel := context.WithCancel(ctx)
+	defer cancel()
+	if waitsForBuild {
+		go func() {
+			_ = indexes.terms.WaitForBuild(waitContext, filter.getSelector()) // It fails only once waitContext has ended.
+			cancel()
+		}()
+	}
+	select {
+	case indexes.fullPassSlot <- struct{}{}:
+		return true, nil
+	case <-waitContext.Done():
+		return false, status.FromContextError(ctx.Err()).Err()
+	}
+}
+
+func (r admittedRead) isFullPass() bool { return r.fullPassSlot != nil }
+
+// readCandidates has the contract of candidateReader.
+func (r admittedRead) readCandidates(ctx context.Context, job *scheduler.Job, maxWorkerCount int, visit func(*candidateBatch) error) error {
+	reader := newCandidateReader(r.termLookup, visit)
+	if !r.isFullPass() {
+		return reader.readInParallel(ctx, job, maxWorkerCount, nil)
+	}
+	if err := job.DeclareCostly(); err != nil {
+		return err
+	}
+	r.node.metrics.fullPasses.Inc()
+	return reader.readInParallel(ctx, job, min(maxWorkerCount, r.node.fullPasses.coreCount), r.node.fullPasses.cores)
+}
+
+func (r admittedRead) end() {
+	if r.filteredRead.end(); r.isFullPass() {
+		<-r.fullPassSlot
+	}
+}
