@@ -51,6 +51,8 @@ type memoryBudget struct {
 	collectionKeyIndexBytes map[uint64]int64
 	// segmentLimit bounds the sealed segments that cannot be mapped.
 	segmentLimit int64
+	// termLimit bounds the terms that are not in files.
+	termLimit int64
 	// responseLimit bounds the responses that are being built or sent.
 	responseLimit int64
 	// heapLimit is the garbage collector's limit, which does not count mapped chunks.
@@ -59,7 +61,7 @@ type memoryBudget struct {
 
 func newMemoryBudget(memoryLimit, maxSpillThreshold int64) *memoryBudget {
 	b := &memoryBudget{spillThreshold: min(maxSpillThreshold, memoryLimit/4), keyIndexLimit: memoryLimit / 2, segmentLimit: min(memoryLimit/16, maxBufferBytes)}
-	attributeIndexLimit := memoryLimit / 16
+	b.termLimit = memoryLimit / 16
 	b.spillNeeded, b.collectionKeyIndexBytes = wait.NewSignal(), map[uint64]int64{}
 	b.responseLimit = min(memoryLimit/16, maxBufferBytes)
 	b.growingLimit = b.spillThreshold + b.spillThreshold/4
@@ -68,7 +70,7 @@ func newMemoryBudget(memoryLimit, maxSpillThreshold int64) *memoryBudget {
 	reserve := min(memoryLimit/8, maxReserveBytes)
 	b.heapLimit, b.allocator.maxFreeBytes = memoryLimit-b.growingLimit-b.retainedLimit-reserve, int(reserve/2)
 	garbageBytes := memoryLimit / 32
-	b.unreservedBytes = b.heapLimit - baseHeapBytes - garbageBytes - attributeIndexLimit - b.segmentLimit - b.responseLimit
+	b.unreservedBytes = b.heapLimit - baseHeapBytes - garbageBytes - b.termLimit - b.segmentLimit - b.responseLimit
 	return b
 }
 

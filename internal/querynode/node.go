@@ -33,6 +33,7 @@ import (
 	"github.com/gunnarsen-visual/veclog/internal/querynode/liveindex"
 	"github.com/gunnarsen-visual/veclog/internal/querynode/replica"
 	"github.com/gunnarsen-visual/veclog/internal/querynode/scheduler"
+	"github.com/gunnarsen-visual/veclog/internal/querynode/termindex"
 	"github.com/gunnarsen-visual/veclog/internal/search/vector"
 	"github.com/gunnarsen-visual/veclog/internal/storage/bucket"
 	"github.com/gunnarsen-visual/veclog/internal/storage/objectstore"
@@ -160,6 +161,7 @@ type queryNode struct {
 	searches      *searchQueue
 	fullPasses    *fullPassLimiter
 	vectorIndexes *liveindex.Node
+	termIndexes   *termindex.Node
 	responses     *responselimit.Limiter
 	// releaseSlots is a semaphore with an element for each scanInput that is being released.
 	releaseSlots chan struct{}
@@ -185,6 +187,11 @@ func newQueryNode(name string, config Config, factory promauto.Factory, shared *
 		NodeName: name, Faults: shared.faults, AcquireSearchCore: n.acquireBuildCore,
 		HasReadBacklog: func() bool { return n.pendingReadCount.Load() > 2*int64(processors.GetComputeWorkerCount()) },
 		GetMemoryLimit: shared.memory.getListLimit, TrainingRowCount: config.IndexTrainingRowCount,
+	})
+	n.termIndexes = termindex.NewNode(termindex.Config{
+		Logger: shared.logger, Metrics: factory, Faults: shared.faults, MemoryLimit: shared.memory.termLimit, MapFile: shared.cache.MapFile,
+		BuildWorkerCount: (processors.GetComputeWorkerCount() + 1) / 2, AcquireCore: n.acquireBuildCore, UpdateIndex: shared.manifests.UpdateIndex,
+		CanShareColumns: func() bool { return shared.getFeatureVersion() >= feature.Version5 },
 	})
 	n.releaseSlots = make(chan struct{}, maxPendingReleases)
 	n.responses = responselimit.New(shared.memory.responseLimit, n.refuseResponse)

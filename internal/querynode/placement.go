@@ -95,6 +95,7 @@ func (n *queryNode) buildAssignment(ctx context.Context, state *metastore.Catalo
 				role.SetShardCount = countSetShards(state.Placements[collectionID].GetShards(), n.name)
 			}
 			collection.indexes.vectors.SetMetadata(state.Indexes[collectionID], role)
+			collection.indexes.terms.SetMetadata(state.Indexes[collectionID])
 			next[collectionID] = collection
 		}
 	}

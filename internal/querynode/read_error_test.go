@@ -1,6 +1,7 @@
 package querynode
 
 import (
+	"fmt"
 	"os"
 	"slices"
 	"testing"
@@ -12,6 +13,7 @@ import (
 	"google.golang.org/grpc/status"
 
 	"github.com/gunnarsen-visual/veclog/internal/cluster/rpc/querypb"
+	"github.com/gunnarsen-visual/veclog/internal/search/filter"
 )
 
 func TestEveryReadOfAnUnreadableFileFailsAndReloadsItsShard(t *testing.T) {
@@ -30,6 +32,9 @@ func TestEveryReadOfAnUnreadableFileFailsAndReloadsItsShard(t *testing.T) {
 	f.waitForHandoff(1)
 	requireUnavailable := func(_ any, err error) { require.Equal(t, codes.Unavailable, status.Code(err), err) }
 	ctx, selection := t.Context(), f.selectHeads(testTimeout)
+	keyFilter, err := filter.Compile(fmt.Sprintf("key == %q", key))
+	require.NoError(t, err)
+	require.NoError(t, f.node.getAssignment()[f.schema.Id].indexes.terms.WaitForBuild(ctx, keyFilter.GetSelector()))
 	reads := []func(){
 		func() {
 			requireUnavailable(f.node.Search(ctx, &querypb.SearchRequest{Selection: selection, Vector: makeVector(3), TopK: 1}))
@@ -38,11 +43,14 @@ func TestEveryReadOfAnUnreadableFileFailsAndReloadsItsShard(t *testing.T) {
 			requireUnavailable(f.node.Search(ctx, &querypb.SearchRequest{Selection: selection, Vector: makeVector(3), TopK: 1, GroupBy: "name"}))
 		},
 		func() {
-			requireUnavailable(f.node.Count(ctx, &querypb.CountRequest{Selection: selection, Filter: `key != ""`}))
+			requireUnavailable(f.node.Count(ctx, &querypb.CountRequest{Selection: selection, Filter: `key.contains("")`}))
 		},
 		func() { requireUnavailable(f.node.Scan(ctx, &querypb.ScanRequest{Selection: selection, Limit: 10})) },
 		func() {
-			requireUnavailable(f.node.Scan(ctx, &querypb.ScanRequest{Selection: selection, Limit: 10, Filter: `key == "a"`}))
+			requireUnavailable(f.node.Scan(ctx, &querypb.ScanRequest{Selection: selection, Limit: 10, Filter: `key.endsWith("a")`}))
+		},
+		func() {
+			requireUnavailable(f.node.Scan(ctx, &querypb.ScanRequest{Selection: selection, Limit: 10, Filter: keyFilter.GetExpression()}))
 		},
 		func() {
 			requireUnavailable(f.node.LocateKey(ctx, &querypb.LocateKeyRequest{CollectionId: f.schema.Id, Key: makeKey(0, 0)}))

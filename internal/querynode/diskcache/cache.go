@@ -83,13 +83,21 @@ func (c *Cache) RetainSegments(shardID shard.ID, m manifest.Manifest) error {
 	return removeOtherEntries(c.getShardDirectory(shardID), names)
 }
 
-// RetainShards deletes the files of all shards other than shardIDs. Existing mappings stay valid.
+func (c *Cache) getTermsDirectory() string { return filepath.Join(c.directory, "terms") }
+
+// GetTermDirectory returns the directory that the collection's term index owns. It may not exist.
+func (c *Cache) GetTermDirectory(collectionID uint64) string {
+	return filepath.Join(c.getTermsDirectory(), shard.FormatCollectionID(collectionID))
+}
+
+// RetainShards deletes the files of all shards other than shardIDs, and the term directories of all other collections.
+// Existing mappings stay valid.
 func (c *Cache) RetainShards(shardIDs []shard.ID) error {
 	names := make(map[string]bool, len(shardIDs))
 	for _, shardID := range shardIDs {
-		names[getShardDirectoryName(shardID)] = true
+		names[getShardDirectoryName(shardID)], names[shard.FormatCollectionID(shardID.Collection)] = true, true
 	}
-	return removeOtherEntries(c.getSegmentsDirectory(), names)
+	return errors.Join(removeOtherEntries(c.getSegmentsDirectory(), names), removeOtherEntries(c.getTermsDirectory(), names))
 }
 
 func removeOtherEntries(directory string, retainedNames map[string]bool) error {

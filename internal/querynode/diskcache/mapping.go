@@ -40,6 +40,11 @@ func (c *Cache) getSegmentMappingLimit(size int64) int64 {
 	return c.maxMappingCount
 }
 
+// MapFile maps a file of another package within the limit on mappings. Its error is a PathError.
+func (c *Cache) MapFile(file *os.File, size int64) (data []byte, unmap func(), err error) {
+	return c.mapFile(file, size, c.getSegmentMappingLimit(size))
+}
+
 // mapFile maps size bytes for reading, unless maxMappingCount files are mapped. The mapping may
 // extend past the end of the file, and outlives the file's descriptor and name.
 func (c *Cache) mapFile(file *os.File, size, maxMappingCount int64) (data []byte, unmap func(), err error) {

@@ -1,196 +1,263 @@
-// Package termindex maps the values of attributes to the rows that have them, across the shards of a query node.
 package termindex
 
 import (
-	"bytes"
+	"cmp"
 	"context"
-	"errors"
+	"fmt"
+	"log/slog"
 	"slices"
+	"strings"
 	"sync"
+	"sync/atomic"
+	"time"
 
-	"github.com/gunnarsen-visual/veclog/internal/format/record"
-	"github.com/gunnarsen-visual/veclog/internal/querynode/replica"
+	"github.com/gunnarsen-visual/veclog/internal/cluster/rpc/metapb"
 	"github.com/gunnarsen-visual/veclog/internal/search/attributeindex"
 )
 
-// ErrCorrupt means that a lookup has read a corrupt file. The index has dropped that file, so the next lookup is valid.
-var ErrCorrupt = errors.New("a file of the term index is corrupt")
+const (
+	// MaxColumnCount bounds the columns of a collection, each of which costs time on every write.
+	MaxColumnCount = 64
+	// A column without a lookup for minReplacedIdleTime yields to a new one at the limit. After maxIdleTime it is dropped in any case.
+	minReplacedIdleTime = 10 * time.Minute
+	maxIdleTime         = 7 * 24 * time.Hour
+	// The status reports a column that the limit has refused for refusalReportDuration.
+	refusalReportDuration = time.Minute
 
-// Collection is the term index of the node's shards of one collection.
+	// maxErasureDelay applies unless the collection's purge delay is shorter.
+	maxErasureDelay = time.Hour
+	maxMemtableAge  = 30 * time.Second
+	// Maintenance runs four times in an erasure delay, and at least once in maxMaintenanceInterval.
+	maxMaintenanceInterval = 5 * time.Second
+)
+
+// Collection is the term index of the node's shards of one collection. It implements querynode.CollectionIndex.
 type Collection struct {
-	shards sync.Map
+	node      *Node
+	id        uint64
+	directory string
+	logger    *slog.Logger
+	ctx       context.Context
+	cancel    context.CancelFunc
+	// restored is closed once the columns of the previous process are in use.
+	restored chan struct{}
+	shards   []atomic.Pointer[Shard]
+	// columns is replaced, never modified.
+	columns         atomic.Pointer[columnSet]
+	metadata        atomic.Pointer[metapb.Index]
+	refusal         atomic.Pointer[failure]
+	memoryByteCount atomic.Int64
+	// Only maintenance uses saver, and then Stop.
+	saver   stateSaver
+	sharing task
+
+	// columnMutex serializes the changes of columns, and guards isMaintained.
+	columnMutex  sync.Mutex
+	isMaintained bool
+	// goroutineMutex orders the start of each of goroutines before the wait of Stop.
+	goroutineMutex sync.Mutex
+	goroutines     sync.WaitGroup
 }
 
-// Shard follows one shard replica.
-type Shard struct {
-	acquireView func() (replica.View, bool)
-
-	mutex sync.Mutex
-	// rows holds the live rows from the first lookup on. A view older than minApplied may have others.
-	rows            []storedRow
-	isIndexed       bool
-	minApplied, end uint64
+type columnSet struct {
+	byKey map[attributeindex.Column]*column
+	all   []*column
 }
 
-type storedRow struct {
-	position        uint64
-	key, attributes []byte
-}
-
-// AddShard takes the function with which builds read the shard's replica.
-func (c *Collection) AddShard(shardIndex uint32, acquireView func() (replica.View, bool)) *Shard {
-	s := &Shard{acquireView: acquireView}
-	c.shards.Store(shardIndex, s)
-	return s
-}
-
-// WaitUntilStarted implements querynode.CollectionIndex.
-func (c *Collection) WaitUntilStarted(context.Context) error { return nil }
-
-// GetMemoryUse implements querynode.CollectionIndex.
-func (c *Collection) GetMemoryUse() (servingByteCount, rebuildByteCount int64) { return 0, 0 }
-
-// IsBuilding implements querynode.CollectionIndex.
-func (c *Collection) IsBuilding() bool { return false }
-
-// Stop implements querynode.CollectionIndex.
-func (c *Collection) Stop() {}
-
-// BeginRecord implements querynode.ShardIndex.
-func (s *Shard) BeginRecord(firstPosition uint64, committed record.Record) {
-	s.mutex.Lock()
-	if !s.isIndexed {
-		return
+// StartCollection returns the index of a collection, whose files are in directory. index may be nil. The files outlast ctx and Stop.
+func (n *Node) StartCollection(ctx context.Context, schema *metapb.Collection, directory string, index *metapb.Index) *Collection {
+	c := &Collection{
+		node: n, id: schema.Id, directory: directory, logger: n.Logger.With("collection", schema.Name),
+		restored: make(chan struct{}), shards: make([]atomic.Pointer[Shard], schema.ShardCount),
 	}
-	for index, row := range committed.RowsWithoutVectors() {
-		if position := firstPosition + uint64(index); position == s.end+1 {
-			s.rows, s.end = append(s.rows, storedRow{position, bytes.Clone(row.Key), bytes.Clone(row.Attributes)}), position
-		}
+	c.ctx, c.cancel = context.WithCancel(ctx)
+	c.sharing = task{collection: c, run: c.shareColumns}
+	c.columns.Store(&columnSet{byKey: map[attributeindex.Column]*column{}})
+	c.metadata.Store(index)
+	n.collections.Store(c, nil)
+	c.startGoroutine(func() {
+		c.restoreState()
+		close(c.restored)
+		c.adoptSharedColumns()
+	})
+	return c
+}
+
+// startGoroutine does nothing once the collection has stopped.
+func (c *Collection) startGoroutine(run func()) (isStarted bool) {
+	c.goroutineMutex.Lock()
+	defer c.goroutineMutex.Unlock()
+	if isStarted = c.ctx.Err() == nil; isStarted {
+		c.goroutines.Go(run)
+	}
+	return isStarted
+}
+
+// WaitUntilStarted returns once the files of the previous process have been opened.
+func (c *Collection) WaitUntilStarted(ctx context.Context) error {
+	select {
+	case <-c.restored:
+		c.adoptSharedColumns()
+		return nil
+	case <-ctx.Done():
+		return ctx.Err()
 	}
 }
 
-// EndRecord implements querynode.ShardIndex.
-func (s *Shard) EndRecord() { s.mutex.Unlock() }
-
-// AddRebuiltRows implements querynode.ShardIndex.
-func (s *Shard) AddRebuiltRows(context.Context, *replica.View) { s.Reset() }
-
-// Reset implements querynode.ShardIndex.
-func (s *Shard) Reset() {
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
-	s.rows, s.isIndexed = nil, false
+// Stop frees the memory and the mappings.
+func (c *Collection) Stop() {
+	c.goroutineMutex.Lock()
+	c.cancel()
+	c.goroutineMutex.Unlock()
+	c.goroutines.Wait()
+	c.removeColumns(func(*column) bool { return true })
+	c.saver.release()
+	c.node.collections.Delete(c)
 }
 
-// Close implements querynode.ShardIndex.
-func (s *Shard) Close() { s.Reset() }
-
-func (s *Shard) getRows(applied uint64) (_ []storedRow, isCovered bool) {
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
-	if !s.isIndexed {
-		view, isAttached := s.acquireView()
-		if !isAttached {
-			return nil, false
-		}
-		defer view.Release()
-		var verifier replica.RowVerifier
-		err := view.GuardRead(func() error {
-			for row := range view.IterateLiveRows(0, view.Applied()) {
-				if err := verifier.VerifyFields(row); err != nil {
-					return err
-				}
-				s.rows = append(s.rows, storedRow{row.GetPosition(), bytes.Clone(row.GetKey()), bytes.Clone(row.GetAttributes())})
-			}
-			return view.GetCorruption()
-		})
-		s.isIndexed, s.minApplied, s.end = err == nil, view.Applied(), view.Applied()
-	}
-	return s.rows, s.isIndexed && s.minApplied <= applied && applied <= s.end
+func (c *Collection) addMemoryBytes(change int64) {
+	c.memoryByteCount.Add(change)
+	c.node.memoryByteCount.Add(change)
 }
 
-// Lookup returns the rows that selector selects, which must not be nil. applied is indexed by shard, and holds View.Applied of
-// each view that the caller has acquired, and 0 for the other shards. It must not change until Matches.Release.
-// The first lookup of an attribute starts to index it.
-func (c *Collection) Lookup(selector *attributeindex.Selector, applied []uint64) *Matches {
-	m := &Matches{}
-	for index, end := range applied {
-		if end == 0 {
-			continue
-		}
-		var rows []storedRow
-		var isCovered bool
-		if s, exists := c.shards.Load(uint32(index)); exists {
-			rows, isCovered = s.(*Shard).getRows(end)
-		}
-		if !isCovered {
-			m.uncovered = append(m.uncovered, Range{uint32(index), 0, end})
-			continue
-		}
-		for _, row := range rows {
-			if row.position <= end && selector.SelectsRow(row.key, row.attributes) {
-				m.rows = append(m.rows, NewRowID(uint32(index), row.position))
-			}
+// GetMemoryUse returns the bytes of the memtables, of the running builds and of the segments that could not be written.
+func (c *Collection) GetMemoryUse() (servingByteCount, rebuildByteCount int64) {
+	return c.memoryByteCount.Load(), 0
+}
+
+// IsBuilding reports whether stored rows are being indexed.
+func (c *Collection) IsBuilding() bool {
+	return slices.ContainsFunc(c.getColumns(), func(target *column) bool { return target.isBuilding.Load() })
+}
+
+// GetError returns why filters need full passes that no build will end, or nil.
+func (c *Collection) GetError() error {
+	for _, target := range c.getColumns() {
+		if last := cmp.Or(target.buildFailure.Load(), target.mergeFailure.Load()); last != nil {
+			return fmt.Errorf("indexing %.100s: %w", target.key, last.err)
 		}
 	}
-	return m
+	if last := c.refusal.Load(); last != nil && time.Since(last.time) < refusalReportDuration {
+		return last.err
+	}
+	return nil
+}
+
+func (c *Collection) getColumns() []*column { return c.columns.Load().all }
+
+func (c *Collection) getErasureDelay() time.Duration {
+	return cmp.Or(time.Duration(c.metadata.Load().GetPurgeDelayNs()), maxErasureDelay)
+}
+
+// useColumn notes a lookup. It returns nil if the column cannot be indexed.
+func (c *Collection) useColumn(key attributeindex.Column) *column {
+	now := time.Now()
+	target := c.addColumn(key, now.Unix(), nil)
+	if target == nil {
+		c.refusal.Store(&failure{fmt.Errorf("%.100s is not indexed, because filters have used %d other attributes within %v", key, MaxColumnCount, minReplacedIdleTime), now})
+	}
+	return target
+}
+
+// addColumn returns the column of key, which has been used at useTime. segments are those of a restored column.
+func (c *Collection) addColumn(key attributeindex.Column, useTime int64, segments []attachedSegment) *column {
+	if target := c.columns.Load().byKey[key]; target != nil {
+		if target.useTime.Load() < useTime {
+			target.useTime.Store(useTime)
+		}
+		return target
+	}
+	if columns := c.getColumns(); len(columns) >= MaxColumnCount {
+		oldest := slices.MinFunc(columns, func(left, right *column) int { return cmp.Compare(left.useTime.Load(), right.useTime.Load()) })
+		if time.Duration(useTime-oldest.useTime.Load())*time.Second >= minReplacedIdleTime {
+			c.removeColumns(func(target *column) bool { return target == oldest })
+		}
+	}
+	c.columnMutex.Lock()
+	defer c.columnMutex.Unlock()
+	current := c.columns.Load()
+	if target := current.byKey[key]; target != nil || len(current.all) >= MaxColumnCount || c.ctx.Err() != nil {
+		return target
+	}
+	// The name may alias a large expression.
+	key.Name = strings.Clone(key.Name)
+	target := newColumn(c, key, useTime, segments)
+	c.setColumnsLocked(append(slices.Clone(current.all), target))
+	target.builds.request()
+	c.sharing.request()
+	if !c.isMaintained {
+		c.isMaintained = c.startGoroutine(c.runMaintenance)
+	}
+	return target
+}
+
+func (c *Collection) setColumnsLocked(columns []*column) {
+	byKey := make(map[attributeindex.Column]*column, len(columns))
+	for _, target := range columns {
+		byKey[target.key] = target
+	}
+	c.columns.Store(&columnSet{byKey, columns})
+}
+
+func (c *Collection) removeColumns(isRemoved func(*column) bool) {
+	c.columnMutex.Lock()
+	defer c.columnMutex.Unlock()
+	c.setColumnsLocked(slices.DeleteFunc(slices.Clone(c.getColumns()), func(target *column) bool {
+		if !isRemoved(target) {
+			return false
+		}
+		target.close()
+		return true
+	}))
 }
 
 // WaitForBuild returns once the attributes of selector are indexed in all loaded shards, or cannot be for now.
-func (c *Collection) WaitForBuild(ctx context.Context, _ *attributeindex.Selector) error {
+func (c *Collection) WaitForBuild(ctx context.Context, selector *attributeindex.Selector) error {
+	var columns []*column
+	for _, key := range selector.AppendColumns(nil) {
+		if target := c.useColumn(key); target != nil {
+			columns = append(columns, target)
+		}
+	}
+	return c.waitForBuilds(ctx, columns)
+}
+
+func (c *Collection) waitForBuilds(ctx context.Context, columns []*column) error {
+	var builds []<-chan struct{}
+	for _, target := range columns {
+		builds = append(builds, target.builds.request())
+	}
+	for _, done := range builds {
+		select {
+		case <-done:
+		case <-c.ctx.Done():
+		case <-ctx.Done():
+		}
+	}
 	return ctx.Err()
 }
 
-// Matches is the result of a lookup. It includes superseded rows, so the views decide which are live. It is safe for concurrent use.
-type Matches struct {
-	rows      []RowID
-	uncovered []Range
-}
-
-// Release ends the use of m and of its masks.
-func (m *Matches) Release() {}
-
-// GetError returns ErrCorrupt if any result of m or of its masks may have been wrong. Call it after the last of those.
-func (m *Matches) GetError() error { return nil }
-
-// IsExact reports whether the selector selects every live row of AppendRows. It is false if a conjunction omits an operand that is not indexed.
-func (m *Matches) IsExact() bool { return true }
-
-// GetUncoveredRanges returns, in ascending order, the positions about which the index knows nothing.
-func (m *Matches) GetUncoveredRanges() []Range { return m.uncovered }
-
-// EstimateCount returns about the number of rows of AppendRows. It assumes that the operands of the selector are independent.
-func (m *Matches) EstimateCount() int64 { return int64(len(m.rows)) }
-
-// GetMaxCount returns an upper bound on the rows of AppendRows. The cost of listing all is proportional to it.
-func (m *Matches) GetMaxCount() int64 { return int64(len(m.rows)) }
-
-// AppendRows appends the first maxCount selected rows in (after, last], in ascending order. It omits the uncovered ranges.
-func (m *Matches) AppendRows(rows []RowID, after, last RowID, maxCount int) []RowID {
-	start, _ := slices.BinarySearch(m.rows, after+1)
-	for _, row := range m.rows[start:] {
-		if maxCount--; row > last || maxCount < 0 {
-			break
-		}
-		rows = append(rows, row)
-	}
-	return rows
-}
-
-// Mask tests rows in any order. It is safe for concurrent use.
-type Mask struct{ matches *Matches }
-
-// NewMask returns the mask that is cheapest for about testCount tests.
-func (m *Matches) NewMask(testCount int) *Mask { return &Mask{m} }
-
-// TestRows returns a word whose bit i is set if rows[i] is selected or uncovered. rows has at most 64 elements, whose cache
-// misses overlap. The bit of a row that is in none of the lookup's views has no meaning.
-func (k *Mask) TestRows(rows []RowID) (selected uint64) {
-	for index, row := range rows {
-		_, isSelected := slices.BinarySearch(k.matches.rows, row)
-		if isSelected || slices.ContainsFunc(k.matches.uncovered, func(r Range) bool { return r.ShardIndex == row.GetShardIndex() }) {
-			selected |= 1 << index
+func (c *Collection) runMaintenance() {
+	<-c.restored
+	for {
+		select {
+		case <-time.After(max(min(c.getErasureDelay()/4, maxMaintenanceInterval), c.node.minMaintenanceInterval)):
+			c.maintainColumns(time.Now())
+		case <-c.ctx.Done():
+			return
 		}
 	}
-	return selected
+}
+
+func (c *Collection) maintainColumns(now time.Time) {
+	c.removeColumns(func(target *column) bool { return now.Sub(time.Unix(target.useTime.Load(), 0)) > maxIdleTime })
+	for _, target := range c.getColumns() {
+		target.freezeOldMemtable(now.Add(-min(maxMemtableAge, c.getErasureDelay()/2)))
+		target.merges.request()
+		if target.buildFailure.Load() != nil {
+			target.builds.request()
+		}
+	}
+	c.sharing.request()
+	c.saveState(now)
 }

@@ -1,51 +1,53 @@
+// Package attributeindex encodes attribute values as ordered terms, and describes sets of rows by their terms.
 package attributeindex
 
 import (
 	"cmp"
-	"strings"
-
-	"github.com/gunnarsen-visual/veclog/internal/format/attributes"
+	"slices"
+	"sort"
 )
 
-// Selector is a boolean combination of term lookups. A nil Selector selects every row.
-type Selector struct {
-	// A lookup in the column name selects the XOR of the postings of terms and of the prefixes at bounds.
-	name   string
-	terms  []hashedTerm
-	bounds []Term
-	// left and right are nil in a lookup.
-	left, right *Selector
-	isUnion     bool
-}
-
-// KeyColumnName is the column of the rows' keys. Like pathSeparator it is not UTF-8, so no attribute name holds it.
 const (
-	KeyColumnName = "\xfe"
-	pathSeparator = "\xff"
+	// maxColumnCount bounds the columns of a selector that is worth an index.
+	maxColumnCount = 32
+	// Lookups with more than maxMergedBoundCount bounds stay separate, which keeps the time to combine many operands linear.
+	maxMergedBoundCount = 1024
 )
 
-// GetColumnName returns the column of the attribute at path. For a top-level attribute, that is its name.
-func GetColumnName(path []string) string { return strings.Join(path, pathSeparator) }
+// Operation is the kind of a Selector.
+type Operation uint8
 
-func lookupColumn(encodedAttributes []byte, columnName string) (value attributes.Value, exists bool) {
-	// This bounds the work by the size of the row, whatever name a request has chosen.
-	if len(columnName) > len(encodedAttributes) {
-		return value, false
-	}
-	path := make([]string, 0, 4)
-	for name := range strings.SplitSeq(columnName, pathSeparator) {
-		path = append(path, name)
-	}
-	return attributes.Lookup(encodedAttributes, path...)
+const (
+	// OperationLookup selects the rows that have a term of Column within Bounds.
+	OperationLookup Operation = iota
+	// OperationAnd and OperationOr have at least two operands, none of which has the same operation.
+	OperationAnd
+	OperationOr
+	// OperationDifference selects the rows of its first operand that the second does not select. Both are lookups.
+	OperationDifference
+)
+
+// Selector is an immutable boolean combination of term lookups. A nil Selector selects every row.
+type Selector struct {
+	Operation Operation
+	Operands  []*Selector
+	Column    Column
+	// Bounds ascend, and are the start and the exclusive end of each range of terms. A range of one term ends at the term plus a zero byte.
+	Bounds []string
 }
 
-// SelectTerms returns the selector of the rows whose value in the column name is in set.
+// SelectTerms returns the selector of the rows whose attribute with the column name has a term in set.
 func SelectTerms(name string, set TermSet) *Selector {
-	lookup := &Selector{name: name, terms: make([]hashedTerm, len(set.terms)), bounds: set.bounds}
-	for index, term := range set.terms {
-		lookup.terms[index] = hashTerm(term)
+	bounds := make([]string, 0, len(set.bounds)+2*len(set.terms))
+	for _, bound := range set.bounds {
+		bounds = append(bounds, string(bound))
 	}
-	return lookup
+	for _, term := range set.terms {
+		successor := string(term.getSuccessor())
+		bounds = append(bounds, successor[:len(term)], successor)
+	}
+	slices.Sort(bounds)
+	return selectBounds(name, combineBounds(bounds, nil, isInEither))
 }
 
 // Intersect returns the selector of the rows that both left and right select.
@@ -53,7 +55,7 @@ func Intersect(left, right *Selector) *Selector {
 	if left == nil || right == nil {
 		return cmp.Or(left, right)
 	}
-	return &Selector{left: left, right: right}
+	return combineSelectors(OperationAnd, left, right)
 }
 
 // Union returns the selector of the rows that left or right selects.
@@ -61,76 +63,137 @@ func Union(left, right *Selector) *Selector {
 	if left == nil || right == nil {
 		return nil
 	}
-	return &Selector{left: left, right: right, isUnion: true}
+	return combineSelectors(OperationOr, left, right)
 }
 
-// FitsIndex reports whether a stripe can hold the columns of all attributes of s at the same time.
-func (s *Selector) FitsIndex() bool {
-	names := make(map[string]bool)
-	s.collectNames(names)
-	return len(names) <= maxColumnsPerStripe
-}
+func isInEither(isInLeft, isInRight bool) bool { return isInLeft || isInRight }
+func isInBoth(isInLeft, isInRight bool) bool   { return isInLeft && isInRight }
+func isInOne(isInLeft, isInRight bool) bool    { return isInLeft != isInRight }
 
-func (s *Selector) collectNames(names map[string]bool) {
-	switch {
-	case s == nil:
-	case s.left == nil:
-		names[s.name] = true
-	default:
-		s.left.collectNames(names)
-		s.right.collectNames(names)
-	}
-}
-
-func (s *Selector) selectRows(lookup *stripeLookup, result *rowBitmap) {
-	if s.left == nil {
-		if c := lookup.getColumn(s.name); c != nil {
-			c.selectRows(s, result)
+// combineBounds returns the bounds of the terms for which isSelected holds. Two equal bounds of an operand cancel.
+func combineBounds(left, right []string, isSelected func(isInLeft, isInRight bool) bool) (bounds []string) {
+	var isInLeft, isInRight bool
+	for len(left)+len(right) > 0 {
+		var bound string
+		if len(right) == 0 || len(left) > 0 && left[0] < right[0] {
+			bound = left[0]
 		} else {
-			result.setRowsFrom(0)
+			bound = right[0]
 		}
-		return
-	}
-	if s.left.selectRows(lookup, result); !s.isUnion && *result == (rowBitmap{}) {
-		return
-	}
-	var other rowBitmap
-	s.right.selectRows(lookup, &other)
-	for index := range result {
-		if s.isUnion {
-			result[index] |= other[index]
-		} else {
-			result[index] &= other[index]
+		for ; len(left) > 0 && left[0] == bound; left = left[1:] {
+			isInLeft = !isInLeft
+		}
+		for ; len(right) > 0 && right[0] == bound; right = right[1:] {
+			isInRight = !isInRight
+		}
+		if isSelected(isInLeft, isInRight) != (len(bounds)%2 == 1) {
+			bounds = append(bounds, bound)
 		}
 	}
+	return bounds
 }
+
+// getTagBounds returns the bounds of the terms with the tags from first to last.
+func getTagBounds(first, last byte) []string {
+	return []string{string(rune(first)), string(rune(last + 1))}
+}
+
+func newLookup(name string, kind ColumnKind, bounds []string) *Selector {
+	return &Selector{Column: Column{name, kind}, Bounds: bounds}
+}
+
+func newDifference(left, right *Selector) *Selector {
+	return &Selector{Operation: OperationDifference, Operands: []*Selector{left, right}}
+}
+
+// selectBounds chooses the column that has all terms of bounds.
+func selectBounds(name string, bounds []string) *Selector {
+	values, instants := combineBounds(bounds, getTagBounds(tagAbsent, tagContainer), isInBoth), combineBounds(bounds, getTagBounds(tagInstant, tagInstant), isInBoth)
+	if elements := combineBounds(bounds, getTagBounds(tagElement, tagElement), isInBoth); len(elements) > 0 {
+		for index := range elements {
+			elements[index] = elements[index][1:]
+		}
+		if len(values) == 0 {
+			return newLookup(name, KindElements, elements)
+		}
+		return newDifference(newLookup(name, KindElements, []string{string(rune(tagContainer)), string(Term(tagContainer).getSuccessor())}), newLookup(name, KindElements, elements))
+	}
+	allTimeTexts := getTagBounds(tagTimeText, tagTimeText)
+	switch timeTexts := combineBounds(values, allTimeTexts, isInBoth); {
+	case len(instants) == 0:
+		return newLookup(name, KindValues, values)
+	case len(timeTexts) == 0:
+		return newLookup(name, KindInstants, bounds)
+	case slices.Equal(timeTexts, allTimeTexts):
+		return newLookup(name, KindInstants, combineBounds(bounds, append(allTimeTexts, getTagBounds(tagInstant, tagInstant)...), isInOne))
+	}
+	byValue, byInstant := newLookup(name, KindValues, values), newLookup(name, KindInstants, instants)
+	return combineSelectors(OperationOr, newDifference(byValue, byInstant), newDifference(byInstant, byValue))
+}
+
+// combineSelectors merges the lookups of one column where a single lookup is equivalent. The two limits of a range thus become one lookup,
+// whose cost does not depend on the rows beyond either limit.
+func combineSelectors(operation Operation, left, right *Selector) *Selector {
+	operands, isSelected := slices.Clone(left.listOperands(operation)), isInEither
+	if operation == OperationAnd {
+		isSelected = isInBoth
+	}
+	for _, operand := range right.listOperands(operation) {
+		index := slices.IndexFunc(operands, func(other *Selector) bool {
+			return other.Operation == OperationLookup && other.Column == operand.Column && len(other.Bounds)+len(operand.Bounds) <= maxMergedBoundCount
+		})
+		if index >= 0 && operand.Operation == OperationLookup && (operation == OperationOr || operand.Column.IsSingleValued()) {
+			operands[index] = &Selector{Column: operand.Column, Bounds: combineBounds(operands[index].Bounds, operand.Bounds, isSelected)}
+		} else {
+			operands = append(operands, operand)
+		}
+	}
+	if len(operands) == 1 {
+		return operands[0]
+	}
+	return &Selector{Operation: operation, Operands: operands}
+}
+
+func (s *Selector) listOperands(operation Operation) []*Selector {
+	if s.Operation == operation {
+		return s.Operands
+	}
+	return []*Selector{s}
+}
+
+// ContainsTerm reports whether term is within s.Bounds.
+func (s *Selector) ContainsTerm(term []byte) bool {
+	return sort.Search(len(s.Bounds), func(index int) bool { return s.Bounds[index] > string(term) })%2 == 1
+}
+
+// AppendColumns appends the columns of s that columns lacks.
+func (s *Selector) AppendColumns(columns []Column) []Column {
+	if s.Operation == OperationLookup && !slices.Contains(columns, s.Column) {
+		return append(columns, s.Column)
+	}
+	for _, operand := range s.Operands {
+		columns = operand.AppendColumns(columns)
+	}
+	return columns
+}
+
+// FitsIndex reports whether s has few enough columns that one filter cannot displace all others from an index.
+func (s *Selector) FitsIndex() bool { return s == nil || len(s.AppendColumns(nil)) <= maxColumnCount }
 
 // SelectsRow evaluates s on one row, without an index.
 func (s *Selector) SelectsRow(key, encodedAttributes []byte) (isSelected bool) {
+	isSelectedBy := func(operand *Selector) bool { return operand.SelectsRow(key, encodedAttributes) }
 	switch {
 	case s == nil:
 		return true
-	case s.left != nil && s.isUnion:
-		return s.left.SelectsRow(key, encodedAttributes) || s.right.SelectsRow(key, encodedAttributes)
-	case s.left != nil:
-		return s.left.SelectsRow(key, encodedAttributes) && s.right.SelectsRow(key, encodedAttributes)
+	case s.Operation == OperationAnd:
+		return !slices.ContainsFunc(s.Operands, func(operand *Selector) bool { return !isSelectedBy(operand) })
+	case s.Operation == OperationOr:
+		return slices.ContainsFunc(s.Operands, isSelectedBy)
+	case s.Operation == OperationDifference:
+		return isSelectedBy(s.Operands[0]) && !isSelectedBy(s.Operands[1])
 	}
-	builder := builderPool.Get().(*columnBuilder)
-	defer builder.release()
-	if s.name == KeyColumnName {
-		builder.addValue(nil, attributes.NewString(key), 0)
-	} else if value, exists := lookupColumn(encodedAttributes, s.name); exists {
-		builder.addValue(nil, value, 0)
-	} else {
-		builder.addPosting([]byte{tagAbsent}, 0)
-	}
-	for _, list := range builder.terms {
-		for _, term := range s.terms {
-			isSelected = isSelected != (term.term == list.term)
-		}
-		for _, bound := range s.bounds {
-			isSelected = isSelected != (list.term < bound)
-		}
-	}
+	extractor := NewExtractor(s.Column)
+	extractor.VisitTerms(key, encodedAttributes, func(term []byte) { isSelected = isSelected || s.ContainsTerm(term) })
 	return isSelected
 }

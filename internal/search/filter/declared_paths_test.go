@@ -8,7 +8,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/gunnarsen-visual/veclog/internal/format/attributeschema"
-	"github.com/gunnarsen-visual/veclog/internal/search/attributeindex"
 )
 
 // expandDottedNames returns an equivalent of expression that needs no declarations. It tests each stored form of each dotted name.
@@ -54,17 +53,13 @@ func TestDeclaredNameEqualsItsExpansion(t *testing.T) {
 			bound, err := CompileContext(t.Context(), expression, Options{DeclaresNew: true, Schema: schema})
 			require.NoError(t, err, expression)
 			require.Contains(t, bound.GetExpression(), declaredNameFunction)
-			masks := []uint32{1<<len(rows.keys) - 1}
-			if selector := bound.GetSelector(); selector != nil {
-				attributeindex.New(len(rows.keys)).FilterMasks(attributeindex.NewCache(1<<20), selector, rows, len(rows.keys), 0, masks)
-			}
 			for index, row := range rows.attributes {
 				expected, err := expanded.MatchWrite(nil, row, row)
 				require.NoError(t, err)
 				actual, err := bound.MatchWrite(nil, row, row)
 				require.NoError(t, err)
 				require.Equal(t, expected, actual, "%s on row %d", bound.GetExpression(), index)
-				require.False(t, actual && masks[0]>>index&1 == 0, "the selector of %s excludes row %d", bound.GetExpression(), index)
+				require.False(t, actual && !bound.GetSelector().SelectsRow(nil, row), "the selector of %s excludes row %d", bound.GetExpression(), index)
 			}
 		}
 	}

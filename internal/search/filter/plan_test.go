@@ -2,7 +2,6 @@ package filter
 
 import (
 	"fmt"
-	"math"
 	"math/rand/v2"
 	"regexp"
 	"slices"
@@ -12,14 +11,9 @@ import (
 
 	"github.com/stretchr/testify/require"
 	"pgregory.net/rapid"
-
-	"github.com/gunnarsen-visual/veclog/internal/search/attributeindex"
 )
 
 type encodedRows struct{ keys, attributes [][]byte }
-
-func (r encodedRows) GetKey(row int) []byte        { return r.keys[row] }
-func (r encodedRows) GetAttributes(row int) []byte { return r.attributes[row] }
 
 // generateRows mixes the values of fullGrammar with values that are nearly unique.
 func generateRows(t *testing.T, rowCount int) (rows encodedRows) {
@@ -53,16 +47,12 @@ var inexactlySelected = regexp.MustCompile(`endsWith|contains|\.exists|\.all`)
 func TestSelectorAgreesWithMatch(t *testing.T) {
 	const rowCount = 2500
 	rows := generateRows(t, rowCount)
-	index, cache := attributeindex.New(rowCount), attributeindex.NewCache(1<<30)
 	checkSelectors(t, func(t *rapid.T, expression string, compiled *Filter) {
-		firstRow := 32 * rapid.IntRange(0, rowCount/32).Draw(t, "firstMask")
-		endRow := min(firstRow+256, rowCount)
-		masks := slices.Repeat([]uint32{math.MaxUint32}, (endRow-firstRow+31)/32)
-		index.FilterMasks(cache, compiled.GetSelector(), rows, rowCount, firstRow, masks)
-
-		isExact := !compiled.NeedsInterpreter() && !inexactlySelected.MatchString(expression)
-		for row := firstRow; row < endRow; row++ {
-			isSelected := masks[(row-firstRow)/32]>>(row%32)&1 == 1
+		isExact := compiled.IsSelectorExact()
+		require.True(t, isExact || compiled.NeedsInterpreter() || inexactlySelected.MatchString(expression), expression)
+		firstRow := rapid.IntRange(0, rowCount).Draw(t, "firstRow")
+		for row := firstRow; row < min(firstRow+256, rowCount); row++ {
+			isSelected := compiled.GetSelector().SelectsRow(rows.keys[row], rows.attributes[row])
 			isMatch, err := compiled.Match(rows.keys[row], rows.attributes[row])
 			if err != nil || isMatch != isSelected && (isMatch || isExact) {
 				t.Fatalf("%s on row %q: selected is %t, expected %t; error %v", expression, rows.attributes[row], isSelected, isMatch, err)
@@ -83,5 +73,5 @@ func TestDirectFiltersHaveSelectors(t *testing.T) {
 	}
 	compiled, err := Compile(strings.Join(tests, " || "))
 	require.NoError(t, err)
-	require.Nil(t, compiled.GetSelector(), "more attributes than a stripe holds would rebuild columns in every search")
+	require.Nil(t, compiled.GetSelector(), "one filter must not take most columns of the term index")
 }

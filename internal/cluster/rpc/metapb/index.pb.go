@@ -49,7 +49,9 @@ type Index struct {
 	// Set by a query node.
 	Fit *CodebookFit `protobuf:"bytes,28,opt,name=fit,proto3" json:"fit,omitempty"`
 	// The effort level that a gateway has last chosen for each kind of search. A gateway that starts begins with these.
-	EffortLevels  map[string]uint32 `protobuf:"bytes,29,rep,name=effort_levels,json=effortLevels,proto3" json:"effort_levels,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`
+	EffortLevels map[string]uint32 `protobuf:"bytes,29,rep,name=effort_levels,json=effortLevels,proto3" json:"effort_levels,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`
+	// The columns of the term index that filters have used, the latest first. Set by query nodes, from feature version 5 on.
+	TermColumns   []*TermColumn `protobuf:"bytes,40,rep,name=term_columns,json=termColumns,proto3" json:"term_columns,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -175,6 +177,75 @@ func (x *Index) GetEffortLevels() map[string]uint32 {
 	return nil
 }
 
+func (x *Index) GetTermColumns() []*TermColumn {
+	if x != nil {
+		return x.TermColumns
+	}
+	return nil
+}
+
+// TermColumn is an attributeindex.Column.
+type TermColumn struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Name  []byte                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
+	Kind  uint32                 `protobuf:"varint,2,opt,name=kind,proto3" json:"kind,omitempty"`
+	// In Unix seconds. It can be six hours behind the latest use.
+	UseTime       int64 `protobuf:"varint,3,opt,name=use_time,json=useTime,proto3" json:"use_time,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *TermColumn) Reset() {
+	*x = TermColumn{}
+	mi := &file_internal_cluster_rpc_metapb_index_proto_msgTypes[1]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *TermColumn) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*TermColumn) ProtoMessage() {}
+
+func (x *TermColumn) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_cluster_rpc_metapb_index_proto_msgTypes[1]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use TermColumn.ProtoReflect.Descriptor instead.
+func (*TermColumn) Descriptor() ([]byte, []int) {
+	return file_internal_cluster_rpc_metapb_index_proto_rawDescGZIP(), []int{1}
+}
+
+func (x *TermColumn) GetName() []byte {
+	if x != nil {
+		return x.Name
+	}
+	return nil
+}
+
+func (x *TermColumn) GetKind() uint32 {
+	if x != nil {
+		return x.Kind
+	}
+	return 0
+}
+
+func (x *TermColumn) GetUseTime() int64 {
+	if x != nil {
+		return x.UseTime
+	}
+	return 0
+}
+
 // Calibration is a postings.Calibration.
 type Calibration struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -191,7 +262,7 @@ type Calibration struct {
 
 func (x *Calibration) Reset() {
 	*x = Calibration{}
-	mi := &file_internal_cluster_rpc_metapb_index_proto_msgTypes[1]
+	mi := &file_internal_cluster_rpc_metapb_index_proto_msgTypes[2]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -203,7 +274,7 @@ func (x *Calibration) String() string {
 func (*Calibration) ProtoMessage() {}
 
 func (x *Calibration) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_rpc_metapb_index_proto_msgTypes[1]
+	mi := &file_internal_cluster_rpc_metapb_index_proto_msgTypes[2]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -216,7 +287,7 @@ func (x *Calibration) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Calibration.ProtoReflect.Descriptor instead.
 func (*Calibration) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_rpc_metapb_index_proto_rawDescGZIP(), []int{1}
+	return file_internal_cluster_rpc_metapb_index_proto_rawDescGZIP(), []int{2}
 }
 
 func (x *Calibration) GetCodebookId() uint64 {
@@ -269,7 +340,7 @@ type CodebookFit struct {
 
 func (x *CodebookFit) Reset() {
 	*x = CodebookFit{}
-	mi := &file_internal_cluster_rpc_metapb_index_proto_msgTypes[2]
+	mi := &file_internal_cluster_rpc_metapb_index_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -281,7 +352,7 @@ func (x *CodebookFit) String() string {
 func (*CodebookFit) ProtoMessage() {}
 
 func (x *CodebookFit) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_rpc_metapb_index_proto_msgTypes[2]
+	mi := &file_internal_cluster_rpc_metapb_index_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -294,7 +365,7 @@ func (x *CodebookFit) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CodebookFit.ProtoReflect.Descriptor instead.
 func (*CodebookFit) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_rpc_metapb_index_proto_rawDescGZIP(), []int{2}
+	return file_internal_cluster_rpc_metapb_index_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *CodebookFit) GetCodebookId() uint64 {
@@ -339,7 +410,7 @@ type Codebook struct {
 
 func (x *Codebook) Reset() {
 	*x = Codebook{}
-	mi := &file_internal_cluster_rpc_metapb_index_proto_msgTypes[3]
+	mi := &file_internal_cluster_rpc_metapb_index_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -351,7 +422,7 @@ func (x *Codebook) String() string {
 func (*Codebook) ProtoMessage() {}
 
 func (x *Codebook) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_rpc_metapb_index_proto_msgTypes[3]
+	mi := &file_internal_cluster_rpc_metapb_index_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -364,7 +435,7 @@ func (x *Codebook) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Codebook.ProtoReflect.Descriptor instead.
 func (*Codebook) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_rpc_metapb_index_proto_rawDescGZIP(), []int{3}
+	return file_internal_cluster_rpc_metapb_index_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *Codebook) GetId() uint64 {
@@ -431,7 +502,7 @@ type TrainingRequest struct {
 
 func (x *TrainingRequest) Reset() {
 	*x = TrainingRequest{}
-	mi := &file_internal_cluster_rpc_metapb_index_proto_msgTypes[4]
+	mi := &file_internal_cluster_rpc_metapb_index_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -443,7 +514,7 @@ func (x *TrainingRequest) String() string {
 func (*TrainingRequest) ProtoMessage() {}
 
 func (x *TrainingRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_rpc_metapb_index_proto_msgTypes[4]
+	mi := &file_internal_cluster_rpc_metapb_index_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -456,7 +527,7 @@ func (x *TrainingRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TrainingRequest.ProtoReflect.Descriptor instead.
 func (*TrainingRequest) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_rpc_metapb_index_proto_rawDescGZIP(), []int{4}
+	return file_internal_cluster_rpc_metapb_index_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *TrainingRequest) GetLiveRowCount() uint64 {
@@ -491,7 +562,7 @@ var File_internal_cluster_rpc_metapb_index_proto protoreflect.FileDescriptor
 
 const file_internal_cluster_rpc_metapb_index_proto_rawDesc = "" +
 	"\n" +
-	"'internal/cluster/rpc/metapb/index.proto\x12\vveclog.meta\"\x8a\x06\n" +
+	"'internal/cluster/rpc/metapb/index.proto\x12\vveclog.meta\"\xc6\x06\n" +
 	"\x05Index\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x12#\n" +
 	"\rtarget_recall\x18\x02 \x01(\x01R\ftargetRecall\x121\n" +
@@ -507,10 +578,16 @@ const file_internal_cluster_rpc_metapb_index_proto_rawDesc = "" +
 	"\x0epurge_delay_ns\x18\x1a \x01(\x03R\fpurgeDelayNs\x12G\n" +
 	"\x12other_calibrations\x18\x1b \x03(\v2\x18.veclog.meta.CalibrationR\x11otherCalibrations\x12*\n" +
 	"\x03fit\x18\x1c \x01(\v2\x18.veclog.meta.CodebookFitR\x03fit\x12I\n" +
-	"\reffort_levels\x18\x1d \x03(\v2$.veclog.meta.Index.EffortLevelsEntryR\feffortLevels\x1a?\n" +
+	"\reffort_levels\x18\x1d \x03(\v2$.veclog.meta.Index.EffortLevelsEntryR\feffortLevels\x12:\n" +
+	"\fterm_columns\x18( \x03(\v2\x17.veclog.meta.TermColumnR\vtermColumns\x1a?\n" +
 	"\x11EffortLevelsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\rR\x05value:\x028\x01J\x04\b\x04\x10\x05J\x04\b\x05\x10\x06J\x04\b\a\x10\b\"\xe4\x01\n" +
+	"\x05value\x18\x02 \x01(\rR\x05value:\x028\x01J\x04\b\x04\x10\x05J\x04\b\x05\x10\x06J\x04\b\a\x10\b\"O\n" +
+	"\n" +
+	"TermColumn\x12\x12\n" +
+	"\x04name\x18\x01 \x01(\fR\x04name\x12\x12\n" +
+	"\x04kind\x18\x02 \x01(\rR\x04kind\x12\x19\n" +
+	"\buse_time\x18\x03 \x01(\x03R\auseTime\"\xe4\x01\n" +
 	"\vCalibration\x12\x1f\n" +
 	"\vcodebook_id\x18\x01 \x01(\x06R\n" +
 	"codebookId\x120\n" +
@@ -551,28 +628,30 @@ func file_internal_cluster_rpc_metapb_index_proto_rawDescGZIP() []byte {
 	return file_internal_cluster_rpc_metapb_index_proto_rawDescData
 }
 
-var file_internal_cluster_rpc_metapb_index_proto_msgTypes = make([]protoimpl.MessageInfo, 6)
+var file_internal_cluster_rpc_metapb_index_proto_msgTypes = make([]protoimpl.MessageInfo, 7)
 var file_internal_cluster_rpc_metapb_index_proto_goTypes = []any{
 	(*Index)(nil),           // 0: veclog.meta.Index
-	(*Calibration)(nil),     // 1: veclog.meta.Calibration
-	(*CodebookFit)(nil),     // 2: veclog.meta.CodebookFit
-	(*Codebook)(nil),        // 3: veclog.meta.Codebook
-	(*TrainingRequest)(nil), // 4: veclog.meta.TrainingRequest
-	nil,                     // 5: veclog.meta.Index.EffortLevelsEntry
+	(*TermColumn)(nil),      // 1: veclog.meta.TermColumn
+	(*Calibration)(nil),     // 2: veclog.meta.Calibration
+	(*CodebookFit)(nil),     // 3: veclog.meta.CodebookFit
+	(*Codebook)(nil),        // 4: veclog.meta.Codebook
+	(*TrainingRequest)(nil), // 5: veclog.meta.TrainingRequest
+	nil,                     // 6: veclog.meta.Index.EffortLevelsEntry
 }
 var file_internal_cluster_rpc_metapb_index_proto_depIdxs = []int32{
-	3, // 0: veclog.meta.Index.codebook:type_name -> veclog.meta.Codebook
-	4, // 1: veclog.meta.Index.training_request:type_name -> veclog.meta.TrainingRequest
-	3, // 2: veclog.meta.Index.extensions:type_name -> veclog.meta.Codebook
-	1, // 3: veclog.meta.Index.calibration:type_name -> veclog.meta.Calibration
-	1, // 4: veclog.meta.Index.other_calibrations:type_name -> veclog.meta.Calibration
-	2, // 5: veclog.meta.Index.fit:type_name -> veclog.meta.CodebookFit
-	5, // 6: veclog.meta.Index.effort_levels:type_name -> veclog.meta.Index.EffortLevelsEntry
-	7, // [7:7] is the sub-list for method output_type
-	7, // [7:7] is the sub-list for method input_type
-	7, // [7:7] is the sub-list for extension type_name
-	7, // [7:7] is the sub-list for extension extendee
-	0, // [0:7] is the sub-list for field type_name
+	4, // 0: veclog.meta.Index.codebook:type_name -> veclog.meta.Codebook
+	5, // 1: veclog.meta.Index.training_request:type_name -> veclog.meta.TrainingRequest
+	4, // 2: veclog.meta.Index.extensions:type_name -> veclog.meta.Codebook
+	2, // 3: veclog.meta.Index.calibration:type_name -> veclog.meta.Calibration
+	2, // 4: veclog.meta.Index.other_calibrations:type_name -> veclog.meta.Calibration
+	3, // 5: veclog.meta.Index.fit:type_name -> veclog.meta.CodebookFit
+	6, // 6: veclog.meta.Index.effort_levels:type_name -> veclog.meta.Index.EffortLevelsEntry
+	1, // 7: veclog.meta.Index.term_columns:type_name -> veclog.meta.TermColumn
+	8, // [8:8] is the sub-list for method output_type
+	8, // [8:8] is the sub-list for method input_type
+	8, // [8:8] is the sub-list for extension type_name
+	8, // [8:8] is the sub-list for extension extendee
+	0, // [0:8] is the sub-list for field type_name
 }
 
 func init() { file_internal_cluster_rpc_metapb_index_proto_init() }
@@ -586,7 +665,7 @@ func file_internal_cluster_rpc_metapb_index_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_cluster_rpc_metapb_index_proto_rawDesc), len(file_internal_cluster_rpc_metapb_index_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   6,
+			NumMessages:   7,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -1,0 +1,248 @@
+package termfile
+
+import (
+	"encoding/binary"
+	"hash/crc32"
+	"math/bits"
+	"slices"
+)
+
+const (
+	// A term with at most maxInlineCount rows has them in its dictionary entry.
+	maxInlineCount = 24
+	// A term on one row in maxBitmapSparsity, or on more, has a bitmap. That takes at most 5.3 bytes a posting.
+	maxBitmapSparsity = 32
+	// Any other term has partitions, which hold between minPartitionMean rows and twice as many on average.
+	minPartitionMean = 32
+	// partitionEntrySize covers the end offset and the checksum of a partition.
+	partitionEntrySize = 8
+	// partitionHeaderSize covers a uint32 with the row count above the 5 bits of the width.
+	partitionHeaderSize = 4
+	widthBitCount       = 5
+)
+
+// postingList locates the rows of a term with more than maxInlineCount.
+type postingList struct {
+	offset uint64
+	// shift is 0 for a bitmap. Otherwise partition i holds the rows r with r >> shift == i.
+	shift uint32
+}
+
+func newPostingList(offset uint64, count int, rowCount uint32) postingList {
+	if count*maxBitmapSparsity >= int(rowCount) {
+		return postingList{offset: offset}
+	}
+	return postingList{offset, getBitCount(uint64(rowCount) * minPartitionMean / uint64(count))}
+}
+
+func (l postingList) isBitmap() bool { return l.shift == 0 }
+
+func (l postingList) getFirstWordIndex() int { return int(l.offset / wordSize) }
+
+// computePartitionChecksum includes the location, so that it also verifies the directory entries that have led to encoded.
+func computePartitionChecksum(list postingList, partition uint32, encoded []byte) uint32 {
+	seed := uint32(list.offset) + partition*partitionEntrySize
+	if len(encoded) == 0 {
+		return seed | 1<<31
+	}
+	return crc32.Update(seed, checksumTable, encoded)
+}
+
+// encodePartitions overwrites buffer with the directory and the partitions of rows, which ascend.
+func encodePartitions(buffer []byte, list postingList, rows []uint32, rowCount uint32) []byte {
+	partitionCount := (rowCount-1)>>list.shift + 1
+	buffer = slices.Grow(buffer[:0], int(partitionCount)*partitionEntrySize)[:partitionCount*partitionEntrySize]
+	for partition := range partitionCount {
+		count, previous, allDeltas := 0, partition<<list.shift, uint32(0)
+		for ; count < len(rows) && rows[count]>>list.shift == partition; count++ {
+			allDeltas, previous = allDeltas|(rows[count]-previous), rows[count]
+		}
+		start := len(buffer)
+		if count > 0 {
+			buffer = appendDeltas(buffer, rows[:count], partition<<list.shift, getBitCount(uint64(allDeltas)))
+		}
+		rows = rows[count:]
+		entry := uint64(len(buffer)) | uint64(computePartitionChecksum(list, partition, buffer[start:]))<<32
+		binary.LittleEndian.PutUint64(buffer[partition*partitionEntrySize:], entry)
+	}
+	return buffer
+}
+
+func appendDeltas(buffer []byte, rows []uint32, previous, width uint32) []byte {
+	buffer = binary.LittleEndian.AppendUint32(buffer, uint32(len(rows))<<widthBitCount|width)
+	end := len(buffer) + (len(rows)*int(width)+7)/8
+	var pending uint64
+	var pendingBitCount uint32
+	for _, row := range rows {
+		pending |= uint64(row-previous) << (pendingBitCount % 64)
+		if previous, pendingBitCount = row, pendingBitCount+width; pendingBitCount >= 32 {
+			buffer, pending, pendingBitCount = binary.LittleEndian.AppendUint32(buffer, uint32(pending)), pending>>32, pendingBitCount-32
+		}
+	}
+	return binary.LittleEndian.AppendUint32(buffer, uint32(pending))[:end]
+}
+
+// deltaReader reads the verified deltas of one partition.
+type deltaReader struct {
+	// data extends past the deltas, so that every load can take 8 bytes.
+	data         []byte
+	count, width uint32
+}
+
+func (r *deltaReader) getDelta(bitOffset uint32) uint32 {
+	return uint32(binary.LittleEndian.Uint64(r.data[bitOffset/8:]) >> (bitOffset % 8) & (1<<(r.width%32) - 1))
+}
+
+func (f *File) readPartition(list postingList, partition uint32) deltaReader {
+	entryOffset := list.offset + uint64(partition)*partitionEntrySize
+	start := uint64((f.footer.RowCount-1)>>list.shift+1) * partitionEntrySize
+	if partition > 0 {
+		start = uint64(binary.LittleEndian.Uint32(f.data[entryOffset-partitionEntrySize:]))
+	}
+	entry := binary.LittleEndian.Uint64(f.data[entryOffset:])
+	encoded := f.getRange(list.offset+start, list.offset+uint64(uint32(entry)))
+	if computePartitionChecksum(list, partition, encoded) != uint32(entry>>32) {
+		f.MarkCorrupt()
+		return deltaReader{}
+	} else if len(encoded) < partitionHeaderSize {
+		return deltaReader{}
+	}
+	header := binary.LittleEndian.Uint32(encoded)
+	r := deltaReader{f.data[list.offset+start+partitionHeaderSize:], header >> widthBitCount, header % (1 << widthBitCount)}
+	if r.width == 0 || int(r.count)*int(r.width) > 8*len(encoded) {
+		f.MarkCorrupt()
+		return deltaReader{}
+	}
+	return r
+}
+
+func (f *File) appendPartitionRows(rows []uint32, list postingList, partition uint32) []uint32 {
+	deltas, row, bitOffset := f.readPartition(list, partition), partition<<list.shift, uint32(0)
+	rows = slices.Grow(rows, int(deltas.count))
+	output := rows[len(rows):][:deltas.count]
+	for index := range output {
+		row += deltas.getDelta(bitOffset)
+		output[index], bitOffset = row, bitOffset+deltas.width
+	}
+	return rows[:len(rows)+len(output)]
+}
+
+// appendListRows appends the rows of list in [start, end), in ascending order.
+func (f *File) appendListRows(rows []uint32, list postingList, start, end uint32) []uint32 {
+	if list.isBitmap() {
+		return f.appendBitmapRows(rows, list.getFirstWordIndex(), start, end)
+	}
+	previousCount := len(rows)
+	for partition := start >> list.shift; partition<<list.shift < end; partition++ {
+		rows = f.appendPartitionRows(rows, list, partition)
+	}
+	return clipAppendedRows(rows, previousCount, start, end)
+}
+
+func (f *File) appendBitmapRows(rows []uint32, firstWordIndex int, start, end uint32) []uint32 {
+	previousCount := len(rows)
+	var mismatches uint64
+	for wordOffset := start / wordDataBitCount; wordOffset*wordDataBitCount < end; wordOffset++ {
+		data, mismatch := readWord(f.words, firstWordIndex+int(wordOffset))
+		for mismatches |= mismatch; data != 0; data &= data - 1 {
+			rows = append(rows, wordOffset*wordDataBitCount+uint32(bits.TrailingZeros64(data)))
+		}
+	}
+	f.checkMismatch(mismatches)
+	return clipAppendedRows(rows, previousCount, start, end)
+}
+
+// clipAppendedRows removes the rows outside [start, end) from rows[previousCount:], which ascend.
+func clipAppendedRows(rows []uint32, previousCount int, start, end uint32) []uint32 {
+	for len(rows) > previousCount && rows[len(rows)-1] >= end {
+		rows = rows[:len(rows)-1]
+	}
+	firstKept := previousCount
+	for firstKept < len(rows) && rows[firstKept] < start {
+		firstKept++
+	}
+	if firstKept == previousCount {
+		return rows
+	}
+	return append(rows[:previousCount], rows[firstKept:]...)
+}
+
+func (f *File) containsListRow(list postingList, row uint32) bool {
+	if list.isBitmap() {
+		bit, mismatch := readBit(f.words, list.getFirstWordIndex(), row)
+		f.checkMismatch(mismatch)
+		return bit != 0
+	}
+	deltas, current := f.readPartition(list, row>>list.shift), row>>list.shift<<list.shift
+	for bitOffset := uint32(0); bitOffset < deltas.count*deltas.width; bitOffset += deltas.width {
+		if current += deltas.getDelta(bitOffset); current >= row {
+			return current == row
+		}
+	}
+	return false
+}
+
+// markListRows sets marks[i] to 1 if list has rows[i]. rows ascend, so it decodes no partition twice.
+func (f *File) markListRows(list postingList, rows []uint32, marks []uint8, scratch *Scratch) {
+	if list.isBitmap() {
+		var mismatches uint64
+		for index, row := range rows {
+			bit, mismatch := readBit(f.words, list.getFirstWordIndex(), row)
+			marks[index], mismatches = marks[index]|uint8(bit), mismatches|mismatch
+		}
+		f.checkMismatch(mismatches)
+		return
+	}
+	for len(rows) > 0 {
+		partition, count := rows[0]>>list.shift, 1
+		for count < len(rows) && rows[count]>>list.shift == partition {
+			count++
+		}
+		switch {
+		case count == 1:
+			marks[0] |= convertBool(f.containsListRow(list, rows[0]))
+		case list.shift > probeTableBitCount:
+			scratch.partitionRows = f.appendPartitionRows(scratch.partitionRows[:0], list, partition)
+			markSortedRows(scratch.partitionRows, rows[:count], marks)
+		default:
+			f.markPartitionRows(list, rows[:count], marks, scratch)
+		}
+		rows, marks = rows[count:], marks[count:]
+	}
+}
+
+// markPartitionRows takes rows of one partition. A table avoids the mispredicted branches of a merge, and is never cleared between
+// partitions, because its cells hold the number of the call that wrote them.
+func (f *File) markPartitionRows(list postingList, rows []uint32, marks []uint8, scratch *Scratch) {
+	if scratch.probeNumber++; scratch.probeNumber == 0 {
+		clear(scratch.probeTable[:])
+		scratch.probeNumber++
+	}
+	deltas, row, number := f.readPartition(list, rows[0]>>list.shift), rows[0]>>list.shift<<list.shift, scratch.probeNumber
+	for bitOffset := uint32(0); bitOffset < deltas.count*deltas.width; bitOffset += deltas.width {
+		row += deltas.getDelta(bitOffset)
+		scratch.probeTable[row%(1<<probeTableBitCount)] = number
+	}
+	for index, row := range rows {
+		marks[index] |= convertBool(scratch.probeTable[row%(1<<probeTableBitCount)] == number)
+	}
+}
+
+// markSortedRows sets marks[i] to 1 if members has rows[i]. Both ascend.
+func markSortedRows(members, rows []uint32, marks []uint8) {
+	for index := 0; index < len(rows) && len(members) > 0; index++ {
+		end := 1
+		for end < len(members) && members[end-1] < rows[index] {
+			end *= 2
+		}
+		skippedCount, isFound := slices.BinarySearch(members[:min(end, len(members))], rows[index])
+		members, marks[index] = members[skippedCount:], marks[index]|convertBool(isFound)
+	}
+}
+
+func convertBool(value bool) uint8 {
+	if value {
+		return 1
+	}
+	return 0
+}

@@ -1,0 +1,201 @@
+package termfile
+
+import (
+	"slices"
+	"sort"
+	"sync"
+	"sync/atomic"
+)
+
+const (
+	// A selection of more than maxListedTermCount terms uses the ordinals, if the file has them.
+	maxListedTermCount = 4
+	// Collecting one row from the postings of a range takes about as long as reading ordinalsPerPosting ordinals.
+	ordinalsPerPosting = 12
+)
+
+// Selection is the rows of a file that have one of a set of terms. After Select it is safe for concurrent use.
+type Selection struct {
+	file   *File
+	bounds []string
+	count  int
+	// ordinalBounds has the start and the end of each range of selected ordinals.
+	ordinalBounds []uint32
+	// The selection is the union of lists and of rows, which ascend. If isWide is set there are no lists, and rows is collected on demand.
+	lists  []postingList
+	rows   []uint32
+	isWide bool
+
+	collectOnce     sync.Once
+	scannedRowCount atomic.Int64
+}
+
+// Select overwrites s with the terms in [bounds[0], bounds[1]), [bounds[2], bounds[3]) and so on. bounds ascend.
+// It reads only the dictionary, and in a file with ordinals only the two ends of a range.
+func (f *File) Select(s *Selection, bounds []string, scratch *Scratch) {
+	*s = Selection{file: f, bounds: bounds, ordinalBounds: s.ordinalBounds[:0], lists: s.lists[:0], rows: s.rows[:0]}
+	listedTermCount := 0
+	f.visitRanges(bounds, &scratch.cursor, func(c *Cursor, end string) {
+		firstOrdinal, earlierPostingCount := c.ordinal, c.earlierPostingCount
+		for ; !s.isWide && c.IsValid() && string(c.term) < end; c.Advance() {
+			if listedTermCount++; listedTermCount > maxListedTermCount && f.hasOrdinals() {
+				s.isWide, s.lists, s.rows = true, s.lists[:0], s.rows[:0]
+			} else if c.count > maxInlineCount {
+				s.lists = append(s.lists, c.getList())
+			} else {
+				s.rows = c.AppendRows(s.rows)
+			}
+		}
+		c.seekTerm(end)
+		s.count += int(c.earlierPostingCount - earlierPostingCount)
+		if last := len(s.ordinalBounds) - 1; last > 0 && s.ordinalBounds[last] == firstOrdinal {
+			s.ordinalBounds[last] = c.ordinal
+		} else {
+			s.ordinalBounds = append(s.ordinalBounds, firstOrdinal, c.ordinal)
+		}
+	})
+	if listedTermCount > 1 {
+		sortRows(s.rows, &scratch.sortedRows)
+		s.rows = slices.Compact(s.rows)
+	}
+	s.count = max(min(s.count, int(f.footer.RowCount)), 0)
+}
+
+func (f *File) hasOrdinals() bool { return f.ordinals.width != 0 }
+
+// visitRanges calls visit with c at the first term of each range that has one. visit must move c to the range's end.
+func (f *File) visitRanges(bounds []string, c *Cursor, visit func(c *Cursor, end string)) {
+	if len(bounds) == 0 {
+		return
+	}
+	for c.reset(f, bounds[0]); c.IsValid() && !f.IsCorrupt(); c.seekTerm(bounds[0]) {
+		passedCount := sort.Search(len(bounds), func(index int) bool { return bounds[index] > string(c.term) })
+		if passedCount%2 == 1 {
+			visit(c, bounds[passedCount])
+			passedCount++
+		}
+		if bounds = bounds[passedCount:]; len(bounds) == 0 {
+			return
+		}
+	}
+}
+
+// GetCount returns the number of rows. A row counts once for each selected term, up to the file's row count in total.
+func (s *Selection) GetCount() int { return s.count }
+
+func (s *Selection) isBitmap() bool {
+	return len(s.lists) == 1 && len(s.rows) == 0 && s.lists[0].isBitmap()
+}
+
+// CountDecodedLists returns the number of lists of which Contains decodes a partition. Its other reads are single words.
+func (s *Selection) CountDecodedLists() (count int) {
+	for _, list := range s.lists {
+		count += int(convertBool(!list.isBitmap() && !s.file.hasOrdinals()))
+	}
+	return count
+}
+
+func (s *Selection) containsOrdinal(ordinal uint32) bool {
+	bounds := s.ordinalBounds
+	if len(bounds) == 2 {
+		return ordinal-bounds[0] < bounds[1]-bounds[0]
+	}
+	// The search has no branch that depends on ordinal.
+	first := 0
+	for count := len(bounds); count > 1; count -= count / 2 {
+		first += count / 2 * int(convertBool(bounds[first+count/2] <= ordinal))
+	}
+	return (first+int(convertBool(bounds[first] <= ordinal)))%2 == 1
+}
+
+// Contains reports whether row is selected.
+func (s *Selection) Contains(row uint32) bool {
+	switch f := s.file; {
+	case s.count == 0:
+		return false
+	case s.isBitmap():
+		bit, mismatch := readBit(f.words, s.lists[0].getFirstWordIndex(), row)
+		f.checkMismatch(mismatch)
+		return bit != 0
+	case f.hasOrdinals():
+		return s.containsOrdinal(uint32(f.readValue(&f.ordinals, row)))
+	}
+	for _, list := range s.lists {
+		if s.file.containsListRow(list, row) {
+			return true
+		}
+	}
+	_, isFound := slices.BinarySearch(s.rows, row)
+	return isFound
+}
+
+// MarkRows sets marks[i] to 1 if rows[i] is selected, and leaves it otherwise. rows ascend.
+func (s *Selection) MarkRows(rows []uint32, marks []uint8, scratch *Scratch) {
+	if s.file.hasOrdinals() && s.count > 0 && !s.isBitmap() {
+		for index, row := range rows {
+			marks[index] |= convertBool(s.containsOrdinal(uint32(s.file.readValue(&s.file.ordinals, row))))
+		}
+		return
+	}
+	for _, list := range s.lists {
+		s.file.markListRows(list, rows, marks, scratch)
+	}
+	markSortedRows(s.rows, rows, marks)
+}
+
+// AppendRows appends the selected rows in [start, end), in ascending order.
+func (s *Selection) AppendRows(rows []uint32, start, end uint32, scratch *Scratch) []uint32 {
+	if s.count == 0 || start >= end {
+		return rows
+	}
+	if s.isWide {
+		// The ordinals serve until they have cost as much as the postings would. A first page therefore reads no more than it needs.
+		if collectCost := int64(s.count) * ordinalsPerPosting; collectCost > int64(s.file.footer.RowCount) || s.scannedRowCount.Add(int64(end-start)) < collectCost {
+			return s.appendScannedRows(rows, start, end)
+		}
+		s.collectOnce.Do(func() { s.collectRows(scratch) })
+	}
+	previousCount := len(rows)
+	firstIndex, _ := slices.BinarySearch(s.rows, start)
+	endIndex, _ := slices.BinarySearch(s.rows, end)
+	rows = append(rows, s.rows[firstIndex:max(endIndex, firstIndex)]...)
+	for _, list := range s.lists {
+		rows = s.file.appendListRows(rows, list, start, end)
+	}
+	if len(s.lists)+min(len(s.rows), 1) > 1 {
+		sortRows(rows[previousCount:], &scratch.sortedRows)
+		rows = rows[:previousCount+len(slices.Compact(rows[previousCount:]))]
+	}
+	return rows
+}
+
+func (s *Selection) collectRows(scratch *Scratch) {
+	rows := slices.Grow(s.rows, s.count)
+	s.file.visitRanges(s.bounds, &scratch.cursor, func(c *Cursor, end string) {
+		for ; c.IsValid() && string(c.term) < end; c.Advance() {
+			rows = c.AppendRows(rows)
+		}
+	})
+	sortRows(rows, &scratch.sortedRows)
+	s.rows = rows
+}
+
+func (s *Selection) appendScannedRows(rows []uint32, start, end uint32) []uint32 {
+	ordinals, previousCount := s.file.ordinals, len(rows)
+	var mismatches uint64
+	wordOffset, _ := ordinals.locateValue(start)
+	for row := wordOffset * ordinals.valuesPerWord; row < end; wordOffset++ {
+		data, mismatch := readWord(s.file.words, ordinals.firstWordIndex+int(wordOffset))
+		mismatches |= mismatch
+		rows = slices.Grow(rows, wordDataBitCount)
+		output, count := rows[:cap(rows)], len(rows)
+		for range ordinals.valuesPerWord {
+			output[count] = row
+			count += int(convertBool(s.containsOrdinal(uint32(data & ordinals.getValueMask()))))
+			row, data = row+1, data>>(ordinals.width%64)
+		}
+		rows = output[:count]
+	}
+	s.file.checkMismatch(mismatches)
+	return clipAppendedRows(rows, previousCount, start, end)
+}

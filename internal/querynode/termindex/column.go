@@ -1,0 +1,312 @@
+package termindex
+
+import (
+	"errors"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/gunnarsen-visual/veclog/internal/format/record"
+	"github.com/gunnarsen-visual/veclog/internal/format/termfile"
+	"github.com/gunnarsen-visual/veclog/internal/search/attributeindex"
+)
+
+const (
+	// maxMemtableByteCount ends a memtable of long values or lists early. minMemtableByteCount applies while memory is short.
+	maxMemtableByteCount, minMemtableByteCount = 8 << 20, 64 << 10
+	// rowsPerLock bounds the time for which a large record delays a lookup.
+	rowsPerLock = 32
+)
+
+// column indexes one attributeindex.Column in all of the node's shards. Applied rows enter a memtable, a flush turns that into a
+// segment, and merges combine segments. A build adds a segment for any positions that none of those covers.
+//
+// Invariant: the memtables and the attached runs never overlap, and each holds the terms of the rows that the shard's current replica
+// has at its positions. A job therefore notes the shard's generation before it reads a view or a memtable, and attaches its result
+// only if that is unchanged. Otherwise:
+//
+//  1. A build reads the unsealed row at position 7.
+//  2. The log loses that row and assigns position 7 again, so the node discards the replica and its runs.
+//  3. The build attaches its file, and a filter misses the new row at position 7.
+type column struct {
+	collection *Collection
+	key        attributeindex.Column
+	// useTime is the latest known lookup on any node, in Unix seconds.
+	useTime                 atomic.Int64
+	flushes, builds, merges task
+	isBuilding              atomic.Bool
+	// failure is nil unless the latest build or merge has failed.
+	buildFailure, mergeFailure atomic.Pointer[failure]
+
+	// mutex guards the fields below. Its holder does no I/O.
+	mutex  sync.Mutex
+	layout *layout
+	// memtables ascend by age. The first frozenCount await their flush, and a further one takes the applied rows.
+	memtables   []*memtable
+	frozenCount int
+	// previousSize is that of the last frozen memtable.
+	previousSize tableSize
+	// generations is indexed by shard. version counts the changes of layout.
+	generations []uint64
+	version     uint64
+	isClosed    bool
+}
+
+type failure struct {
+	err  error
+	time time.Time
+}
+
+func newColumn(collection *Collection, key attributeindex.Column, useTime int64, segments []attachedSegment) *column {
+	c := &column{collection: collection, key: key, layout: newLayout(segments, len(collection.shards)), generations: make([]uint64, len(collection.shards))}
+	c.useTime.Store(useTime)
+	c.flushes = task{collection: collection, run: c.flushMemtables}
+	c.builds = task{collection: collection, run: func() { c.runJobs(&c.buildFailure, "build", c.buildGaps) }}
+	c.merges = task{collection: collection, run: func() { c.runJobs(&c.mergeFailure, "merge", c.mergeNextSegments) }}
+	return c
+}
+
+// runJobs calls runJob until it finds nothing to do. After a failure it does nothing for the retry delay.
+func (c *column) runJobs(lastFailure *atomic.Pointer[failure], operation string, runJob func() (hasWorked bool, _ error)) {
+	if last := lastFailure.Load(); last != nil && time.Since(last.time) < c.collection.node.retryDelay {
+		return
+	}
+	for c.collection.ctx.Err() == nil {
+		switch hasWorked, err := runJob(); {
+		case errors.Is(err, ErrCorrupt):
+			c.dropCorruptSegments()
+		case err != nil:
+			if lastFailure.Swap(&failure{err, time.Now()}) == nil && c.collection.ctx.Err() == nil {
+				c.collection.logger.Warn("term index operation failed", "operation", operation, "column", c.key.String(), "error", err)
+			}
+			return
+		case !hasWorked:
+			lastFailure.Store(nil)
+			return
+		}
+	}
+}
+
+// addRecord adds the rows of committed above the position after.
+func (c *column) addRecord(shardIndex uint32, firstPosition, after uint64, committed record.Record) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	var active *memtable
+	for index, row := range committed.RowsWithoutVectors() {
+		position := firstPosition + uint64(index)
+		if position <= after || c.isClosed {
+			continue
+		} else if active == nil {
+			active = c.getActiveMemtableLocked()
+		}
+		if active.extendSpan(shardIndex, position-1, position); !row.Deleted {
+			active.addRow(NewRowID(shardIndex, position), row.Key, row.Attributes)
+		}
+		if index == committed.RowCount()-1 {
+			c.accountMemtableLocked(active)
+		} else if index%rowsPerLock == rowsPerLock-1 {
+			c.accountMemtableLocked(active)
+			c.mutex.Unlock()
+			active = nil
+			c.mutex.Lock()
+		}
+	}
+}
+
+func (c *column) getActiveMemtableLocked() *memtable {
+	if len(c.memtables) == c.frozenCount {
+		active := &memtable{termTable: newTermTable(c.key, true), spans: make([]span, len(c.generations)), creationTime: time.Now()}
+		active.reserveLike(&c.previousSize)
+		c.memtables = append(c.memtables, active)
+	}
+	return c.memtables[c.frozenCount]
+}
+
+// accountMemtableLocked freezes the active memtable if it is full. The application of records never waits for a flush, so beyond
+// the memory limit it discards the memtable instead, and a build indexes those rows later.
+func (c *column) accountMemtableLocked(active *memtable) {
+	node := c.collection.node
+	if byteCount := active.getAllocatedByteCount(); byteCount != active.byteCount {
+		c.collection.addMemoryBytes(byteCount - active.byteCount)
+		active.byteCount = byteCount
+	}
+	memoryByteCount, maxByteCount := node.memoryByteCount.Load(), min(maxMemtableByteCount, node.MemoryLimit/16)
+	if memoryByteCount > node.MemoryLimit*3/4 {
+		maxByteCount = minMemtableByteCount
+	}
+	switch {
+	case len(active.rowIDs) < node.memtableRowCount && active.getSize().getByteCount() < maxByteCount:
+	case memoryByteCount > node.MemoryLimit && c.frozenCount > 0:
+		c.removeMemtableLocked(active)
+		c.previousSize = tableSize{}
+		c.builds.request()
+	default:
+		c.previousSize = active.getSize()
+		c.frozenCount++
+		c.flushes.request()
+	}
+}
+
+// freezeOldMemtable freezes the active memtable if it was created before cutoff.
+func (c *column) freezeOldMemtable(cutoff time.Time) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	if len(c.memtables) > c.frozenCount && c.memtables[c.frozenCount].creationTime.Before(cutoff) {
+		c.previousSize = tableSize{}
+		c.frozenCount++
+		c.flushes.request()
+	}
+}
+
+func (c *column) removeMemtableLocked(table *memtable) {
+	if index := slices.Index(c.memtables, table); index >= 0 {
+		c.memtables = slices.Delete(c.memtables, index, index+1)
+		c.frozenCount -= int(convertBool(index < c.frozenCount))
+		c.collection.addMemoryBytes(-table.byteCount)
+	}
+}
+
+func (c *column) appendRecentSpansLocked(spans []span) []span {
+	for _, table := range c.memtables {
+		spans = append(spans, table.spans...)
+	}
+	return spans
+}
+
+// flushMemtables discards a memtable that it cannot store, and leaves the report of the failure to the build that follows.
+func (c *column) flushMemtables() {
+	for c.collection.ctx.Err() == nil {
+		c.mutex.Lock()
+		if c.frozenCount == 0 {
+			c.mutex.Unlock()
+			return
+		}
+		table := c.memtables[0]
+		ranges, firstValidRows, generations := table.listRanges(), table.firstValidRows, slices.Clone(c.generations)
+		c.mutex.Unlock()
+
+		var flushed *segment
+		err := c.collection.runWorker(c.collection.node.flushSlots, func(w *worker) (err error) {
+			flushed, err = c.writeTable(w, table.termTable, ranges, firstValidRows, table.creationTime)
+			return err
+		})
+		c.mutex.Lock()
+		if c.removeMemtableLocked(table); err == nil {
+			c.attachSegmentLocked(flushed, nil, generations, nil)
+		} else {
+			c.builds.request()
+		}
+		c.mutex.Unlock()
+	}
+}
+
+func (c *column) writeTable(w *worker, table *termTable, ranges []Range, firstValidRows []uint32, auditTime time.Time) (*segment, error) {
+	return c.collection.createSegment(w, &segmentContent{
+		isSingleValued: c.key.IsSingleValued(), maxByteCount: table.getSize().getByteCount(), auditTime: auditTime,
+		write: func(output *termfile.Writer) error { return table.writeFile(w, output, ranges, firstValidRows) },
+	})
+}
+
+// attachSegmentLocked takes the caller's reference to added, and replaces the runs of inputs with it. It does so only for the shards
+// that still have their generation. minApplied is nil, or has the runState.MinApplied of each run.
+func (c *column) attachSegmentLocked(added *segment, minApplied, generations []uint64, inputs []attachedSegment) {
+	defer added.release()
+	if c.isClosed {
+		return
+	}
+	isCurrent := func(run *termfile.Run) bool { return generations[run.ShardIndex] == c.generations[run.ShardIndex] }
+	segments := slices.Clone(c.layout.segments)
+	for _, input := range inputs {
+		index := slices.IndexFunc(segments, func(s attachedSegment) bool { return s.segment == input.segment })
+		if index < 0 && input.IsCorrupt() {
+			// A build may already have covered the input's positions again.
+			return
+		} else if index >= 0 {
+			segments[index].states = slices.Clone(segments[index].states)
+			for runIndex, run := range input.GetRuns() {
+				if isCurrent(&run) {
+					segments[index].states[runIndex] = runState{End: run.Start}
+				}
+			}
+		}
+	}
+	states := make([]runState, len(added.GetRuns()))
+	for index, run := range added.GetRuns() {
+		if states[index].End = run.Start; isCurrent(&run) {
+			if states[index].End = run.End; minApplied != nil {
+				states[index].MinApplied = minApplied[index]
+			}
+		}
+	}
+	c.setSegmentsLocked(append(segments, attachedSegment{added, states}))
+	c.merges.request()
+}
+
+func (c *column) setSegmentsLocked(segments []attachedSegment) {
+	previous := c.layout
+	c.layout, c.version = newLayout(segments, len(c.generations)), c.version+1
+	previous.release()
+}
+
+// trimShard discards all that depends on the positions of a shard above end, and starts the shard's next generation.
+func (c *column) trimShard(shardIndex uint32, end uint64) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	c.generations[shardIndex]++
+	for _, table := range c.memtables {
+		table.discardShard(shardIndex)
+	}
+	segments, isAnyChanged := slices.Clone(c.layout.segments), false
+	for index, s := range segments {
+		if trimmed, isChanged := s.trimShard(shardIndex, end); isChanged {
+			segments[index], isAnyChanged = trimmed, true
+		}
+	}
+	if isAnyChanged {
+		c.setSegmentsLocked(segments)
+	}
+}
+
+// dropSegments leaves the positions of the segments that isDropped selects to a build.
+func (c *column) dropSegments(isDropped func(attachedSegment) bool) (droppedCount int) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	segments := slices.DeleteFunc(slices.Clone(c.layout.segments), isDropped)
+	if droppedCount = len(c.layout.segments) - len(segments); droppedCount > 0 {
+		c.setSegmentsLocked(segments)
+		c.builds.request()
+	}
+	return droppedCount
+}
+
+func (c *column) dropCorruptSegments() {
+	if count := c.dropSegments(func(s attachedSegment) bool { return s.IsCorrupt() }); count > 0 {
+		c.collection.node.metrics.corruptFiles.Add(float64(count))
+		c.collection.logger.Error("a term file is corrupt; indexing its rows again", "column", c.key.String(), "file_count", count)
+	}
+}
+
+// columnState is a snapshot of a column. Its holder releases the layout.
+type columnState struct {
+	*layout
+	recentSpans []span
+	generations []uint64
+	version     uint64
+	isClosed    bool
+}
+
+func (c *column) acquireState() columnState {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	return columnState{c.layout.retain(), c.appendRecentSpansLocked(nil), slices.Clone(c.generations), c.version, c.isClosed}
+}
+
+func (c *column) close() {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	for c.isClosed = true; len(c.memtables) > 0; {
+		c.removeMemtableLocked(c.memtables[0])
+	}
+	c.setSegmentsLocked(nil)
+}

@@ -1,0 +1,244 @@
+package termindex
+
+import (
+	"cmp"
+	"math/bits"
+	"slices"
+	"sort"
+	"sync"
+
+	"github.com/gunnarsen-visual/veclog/internal/format/termfile"
+	"github.com/gunnarsen-visual/veclog/internal/search/attributeindex"
+)
+
+// The costs are in about nanoseconds.
+const (
+	// directTestCost applies to one word of a file, and decodingTestCost to a partition of a posting list.
+	directTestCost   = 12
+	decodingTestCost = 90
+	// listingCost applies to each row of the most selective lookup.
+	listingCost = 5
+)
+
+// columnMatches is the operand for a conjunction of lookups in one column. It intersects them by the row numbers of each file.
+type columnMatches struct {
+	statistics
+	layout *layout
+	routes *routeTable
+	// selections has those of all lookups for each segment, the most selective first.
+	selections [][]*termfile.Selection
+	memtables  []memtableMatches
+	// recentRows holds the matches of memtables in ascending order, once recentOnce is done.
+	recentOnce sync.Once
+	recentRows []RowID
+}
+
+// startLookups reads no file. The caller releases the result's layout.
+func (c *column) startLookups(lookups []*attributeindex.Selector, applied []uint64, scratch *scratch) *columnMatches {
+	m := &columnMatches{}
+	c.mutex.Lock()
+	m.layout, scratch.spans = c.layout.retain(), c.appendRecentSpansLocked(scratch.spans[:0])
+	for _, table := range c.memtables {
+		m.memtables = append(m.memtables, table.startLookups(lookups))
+	}
+	c.mutex.Unlock()
+	m.routes = m.layout.getRoutes()
+	for shardIndex, end := range applied {
+		if end > 0 {
+			m.uncovered = m.layout.appendGaps(m.uncovered, scratch.spans, uint32(shardIndex), end, end)
+		}
+	}
+	return m
+}
+
+// selectRows reads the dictionaries.
+func (m *columnMatches) selectRows(lookups []*attributeindex.Selector, applied []uint64, scratch *scratch) {
+	storage := make([]termfile.Selection, len(m.layout.segments)*len(lookups))
+	pointers := make([]*termfile.Selection, len(storage))
+	m.selections = slices.AppendSeq(make([][]*termfile.Selection, 0, len(m.layout.segments)), slices.Chunk(pointers, len(lookups)))
+	var count, totalTestCost float64
+	for segmentIndex, s := range m.layout.segments {
+		selections, share, rowCount := m.selections[segmentIndex], 1.0, float64(max(s.GetIndexedRowCount(), 1))
+		for index, lookup := range lookups {
+			selections[index] = &storage[segmentIndex*len(lookups)+index]
+			s.Select(selections[index], lookup.Bounds, &scratch.Scratch)
+			share *= min(float64(selections[index].GetCount())/rowCount, 1)
+		}
+		slices.SortFunc(selections, func(left, right *termfile.Selection) int { return cmp.Compare(left.GetCount(), right.GetCount()) })
+		m.maxCount, count = m.maxCount+int64(selections[0].GetCount()), count+share*rowCount
+		totalTestCost += rowCount * float64(directTestCost+decodingTestCost*selections[0].CountDecodedLists())
+	}
+	// The files also hold the rows of shards that the lookup does not read.
+	var readRowCount int64
+	for shardIndex, end := range applied {
+		if end > 0 {
+			readRowCount += m.routes.shards[shardIndex].rowCount
+		}
+	}
+	readShare := float64(readRowCount) / float64(max(m.routes.rowCount, 1))
+	m.estimate, m.rowCount = count*readShare, float64(m.routes.indexedRowCount)*readShare
+	m.testCost = max(totalTestCost/float64(max(m.routes.indexedRowCount, 1)), directTestCost)
+	if m.routes.rowCount == 0 {
+		readShare = 1
+	}
+	for index := range m.memtables {
+		matchCount := m.memtables[index].selectRows(lookups)
+		m.maxCount += int64(matchCount)
+		m.estimate, m.rowCount = m.estimate+float64(matchCount)*readShare, m.rowCount+float64(len(m.memtables[index].rowIDs))*readShare
+	}
+}
+
+func (m *columnMatches) getRecentRows(scratch *scratch) []RowID {
+	m.recentOnce.Do(func() {
+		for index := range m.memtables {
+			m.recentRows = m.memtables[index].appendRows(m.recentRows)
+		}
+		scratch.sortRowIDs(m.recentRows)
+	})
+	return m.recentRows
+}
+
+func (m *columnMatches) appendRows(rows []RowID, w window, isOrdered bool, scratch *scratch) []RowID {
+	previousCount := len(rows)
+	if w.floors != nil {
+		rows = m.appendRowsAboveFloors(rows, w, scratch)
+	} else {
+		for segmentIndex := range m.selections {
+			rows = m.appendSegmentRows(rows, segmentIndex, w.after, w.last, scratch)
+		}
+	}
+	rows = append(rows, clipRowIDs(m.getRecentRows(scratch), w.after, w.last)...)
+	if isOrdered {
+		scratch.sortRowIDs(rows[previousCount:])
+	}
+	return rows
+}
+
+func (m *columnMatches) appendSegmentRows(rows []RowID, segmentIndex int, after, last RowID, scratch *scratch) []RowID {
+	s, selections := &m.layout.segments[segmentIndex], m.selections[segmentIndex]
+	if selections[0].GetCount() == 0 {
+		return rows
+	}
+	scratch.rowNumbers = selections[0].AppendRows(scratch.rowNumbers[:0], s.findRowAfter(after), s.findRowAfter(last), &scratch.Scratch)
+	return s.appendRowIDs(rows, scratch.filterRowNumbers(selections[1:]))
+}
+
+// appendRowsAboveFloors reads a segment with few matches at once, and any other by its routes that end above their floors.
+func (m *columnMatches) appendRowsAboveFloors(rows []RowID, w window, scratch *scratch) []RowID {
+	const postingsPerRoute = 32
+	isRead := make([]bool, len(m.selections))
+	for shardIndex := w.after.GetShardIndex(); shardIndex <= w.last.GetShardIndex(); shardIndex++ {
+		routes, floor := &m.routes.shards[shardIndex], w.floors[shardIndex]
+		for end := routes.endIndex; end > routes.firstIndex && m.routes.ends[end-1] > floor; end-- {
+			switch r := &m.routes.routes[end-1]; {
+			case isRead[r.segmentIndex]:
+			case m.selections[r.segmentIndex][0].GetCount() <= postingsPerRoute*len(m.layout.segments[r.segmentIndex].states):
+				rows, isRead[r.segmentIndex] = m.appendSegmentRows(rows, int(r.segmentIndex), w.after, w.last, scratch), true
+			default:
+				after, last := NewRowID(shardIndex, max(r.start, floor)), NewRowID(shardIndex, m.routes.ends[end-1])
+				rows = m.appendSegmentRows(rows, int(r.segmentIndex), max(after, w.after), min(last, w.last), scratch)
+			}
+		}
+	}
+	return rows
+}
+
+// appendRowIDs converts those of rowNumbers, which ascend, that are in attached runs.
+func (s *attachedSegment) appendRowIDs(rows []RowID, rowNumbers []uint32) []RowID {
+	rows = slices.Grow(rows, len(rowNumbers))
+	for runs, states := s.GetRuns(), s.states; len(rowNumbers) > 0; runs, states = runs[1:], states[1:] {
+		if row := rowNumbers[0]; len(runs) > 0 && row >= runs[0].FirstRow+runs[0].RowCount {
+			skippedCount := sort.Search(len(runs), func(index int) bool { return row < runs[index].FirstRow+runs[index].RowCount })
+			runs, states = runs[skippedCount:], states[skippedCount:]
+		}
+		if len(runs) == 0 {
+			break
+		}
+		var count int
+		rows, count = s.appendRunRowIDs(rows, &runs[0], states[0].End, rowNumbers)
+		rowNumbers = rowNumbers[count:]
+	}
+	return rows
+}
+
+// appendRunRowIDs converts the first count of rowNumbers, which are those in run, and omits the positions above end.
+func (s *segment) appendRunRowIDs(rows []RowID, run *termfile.Run, end uint64, rowNumbers []uint32) (_ []RowID, count int) {
+	previousCount, endRow := len(rows), run.FirstRow+run.RowCount
+	if run.IsDense() {
+		for base := NewRowID(run.ShardIndex, run.Start+1) - RowID(run.FirstRow); count < len(rowNumbers) && rowNumbers[count] < endRow; count++ {
+			rows = append(rows, base+RowID(rowNumbers[count]))
+		}
+	} else {
+		for ; count < len(rowNumbers) && rowNumbers[count] < endRow; count++ {
+			rows = append(rows, NewRowID(run.ShardIndex, min(s.GetPosition(run, rowNumbers[count]), run.End)))
+		}
+	}
+	for len(rows) > previousCount && rows[len(rows)-1].GetPosition() > end {
+		rows = rows[:len(rows)-1]
+	}
+	return rows, count
+}
+
+// findRowNumber takes a position of r.
+func (m *columnMatches) findRowNumber(r *route, position uint64) (row uint32, isFound bool) {
+	if r.isDense {
+		return r.firstRow + uint32(position-r.start-1), true
+	}
+	s := m.layout.segments[r.segmentIndex].segment
+	return s.FindRow(&s.GetRuns()[r.runIndex], position)
+}
+
+func (m *columnMatches) filterRows(rows []RowID, scratch *scratch) []RowID {
+	kept := rows[:0]
+	for len(rows) > 0 {
+		routeIndex := m.routes.findRoute(rows[0])
+		if routeIndex < 0 {
+			if _, isFound := slices.BinarySearch(m.getRecentRows(scratch), rows[0]); isFound {
+				kept = append(kept, rows[0])
+			}
+			rows = rows[1:]
+			continue
+		}
+		r, end := &m.routes.routes[routeIndex], m.routes.ends[routeIndex]
+		scratch.rowNumbers = scratch.rowNumbers[:0]
+		for last := NewRowID(rows[0].GetShardIndex(), end); len(rows) > 0 && rows[0] <= last; rows = rows[1:] {
+			if row, isFound := m.findRowNumber(r, rows[0].GetPosition()); isFound {
+				scratch.rowNumbers = append(scratch.rowNumbers, row)
+			}
+		}
+		s := m.layout.segments[r.segmentIndex].segment
+		kept, _ = s.appendRunRowIDs(kept, &s.GetRuns()[r.runIndex], end, scratch.filterRowNumbers(m.selections[r.segmentIndex]))
+	}
+	return kept
+}
+
+// testRows locates all rows before it reads a file, so that the CPU overlaps the cache misses of those reads.
+func (m *columnMatches) testRows(rows []RowID, candidates uint64) (selected uint64) {
+	var rowNumbers, segmentIndexes [maxTestedRowCount]uint32
+	var located uint64
+	for ; candidates != 0; candidates &= candidates - 1 {
+		index := bits.TrailingZeros64(candidates) % maxTestedRowCount
+		var isFound bool
+		if routeIndex := m.routes.findRoute(rows[index]); routeIndex >= 0 {
+			r := &m.routes.routes[routeIndex]
+			rowNumbers[index], isFound = m.findRowNumber(r, rows[index].GetPosition())
+			segmentIndexes[index], located = r.segmentIndex, located|uint64(convertBool(isFound))<<index
+		} else {
+			selected |= uint64(convertBool(m.containsRecentRow(rows[index]))) << index
+		}
+	}
+	for lookupIndex := 0; located != 0 && lookupIndex < len(m.selections[0]); lookupIndex++ {
+		for remaining := located; remaining != 0; remaining &= remaining - 1 {
+			index := bits.TrailingZeros64(remaining) % maxTestedRowCount
+			located &^= uint64(convertBool(!m.selections[segmentIndexes[index]][lookupIndex].Contains(rowNumbers[index]))) << index
+		}
+	}
+	return selected | located
+}
+
+func (m *columnMatches) containsRecentRow(row RowID) bool {
+	scratch := acquireScratch()
+	defer scratch.release()
+	_, isFound := slices.BinarySearch(m.getRecentRows(scratch), row)
+	return isFound
+}

@@ -1,0 +1,89 @@
+package termindex
+
+import (
+	"math/bits"
+	"sync"
+)
+
+const (
+	maxTestedRowCount = 64
+	// A folded bitmap has at least foldedBitsPerRow bits for each selected row, so few other rows need a test in the files.
+	foldedBitsPerRow = 64
+)
+
+// Mask tests rows in any order. It is safe for concurrent use.
+type Mask struct {
+	matches *Matches
+	// bitmap is nil if every row is tested in the files.
+	bitmap *rowBitmap
+}
+
+// rowBitmap has the bit (firstBits[shard] + position) % (64 * len(words)) set for each selected row.
+type rowBitmap struct {
+	words     []uint64
+	firstBits []uint64
+	// isFolded is set if rows share bits.
+	isFolded bool
+}
+
+var bitmapPool = sync.Pool{New: func() any { return &rowBitmap{} }}
+
+func (b *rowBitmap) locateRow(row RowID) (word *uint64, shift uint64) {
+	bit := b.firstBits[row.GetShardIndex()] + row.GetPosition()
+	return &b.words[bit/64&uint64(len(b.words)-1)], bit % 64
+}
+
+// NewMask returns the mask that is cheapest for about testCount tests.
+func (m *Matches) NewMask(testCount int) *Mask {
+	mask := &Mask{matches: m}
+	if root := m.root.getStatistics(); float64(root.maxCount)*listingCost >= float64(testCount)*root.testCost {
+		return mask
+	}
+	b := bitmapPool.Get().(*rowBitmap)
+	b.firstBits = resizeZeroed(b.firstBits, m.shardCount)
+	var positionCount uint64
+	for shardIndex, end := range m.applied {
+		b.firstBits[shardIndex], positionCount = positionCount, positionCount+end
+	}
+	bitCount := min(positionCount, uint64(m.EstimateCount()+windowRowCount/16)*foldedBitsPerRow)
+	b.words = resizeZeroed(b.words, 1<<bits.Len64(bitCount/64))
+	b.isFolded = positionCount >= 64*uint64(len(b.words))
+	m.VisitRows(nil, func(rows []RowID) bool {
+		for _, row := range rows {
+			word, shift := b.locateRow(row)
+			*word |= 1 << shift
+		}
+		return true
+	})
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	mask.bitmap, m.masks = b, append(m.masks, mask)
+	return mask
+}
+
+func (k *Mask) release() {
+	bitmapPool.Put(k.bitmap)
+	k.bitmap = nil
+}
+
+// TestRows returns a word whose bit i is set if rows[i] is selected or uncovered. rows has at most 64 elements, whose cache
+// misses overlap. The bit of a row that is in none of the lookup's views has no meaning.
+func (k *Mask) TestRows(rows []RowID) uint64 {
+	selected, m := uint64(1)<<len(rows)-1, k.matches
+	if k.bitmap != nil {
+		selected = 0
+		for index, row := range rows {
+			word, shift := k.bitmap.locateRow(row)
+			selected |= *word >> shift & 1 << (uint(index) % maxTestedRowCount)
+		}
+	}
+	if selected != 0 && (k.bitmap == nil || k.bitmap.isFolded) {
+		m.guardReads(func() { selected = m.root.testRows(rows, selected) })
+	}
+	if root := m.root.getStatistics(); len(root.uncovered) > 0 {
+		for index, row := range rows {
+			selected |= uint64(convertBool(root.isUncovered(row))) << index
+		}
+	}
+	return selected
+}

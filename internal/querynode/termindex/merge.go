@@ -1,0 +1,308 @@
+package termindex
+
+import (
+	"bytes"
+	"cmp"
+	"math"
+	"slices"
+	"time"
+
+	"github.com/gunnarsen-visual/veclog/internal/format/termfile"
+)
+
+const (
+	// tierFanIn segments of one tier become a segment of the next (journal/term-index.md).
+	tierFanIn = 8
+	// A merge has at most maxMergedByteCount bytes of input, and at most tuning.maxMergedRowCount rows.
+	maxMergedByteCount = 2 << 30
+	// While shards load, merges wait unless there are more than maxLoadingSegmentCount segments. The load of a shard would
+	// otherwise invalidate its part of the result.
+	maxLoadingSegmentCount = 64
+
+	// A segment is audited for dead rows after auditDelayPerRow for each of its rows, so that the rewrites take about 0.5% of a core.
+	auditDelayPerRow = 200 * time.Microsecond
+	minAuditDelay    = 30 * time.Second
+
+	droppedRow = math.MaxUint32
+)
+
+// chooseMerge returns the segments of the lowest tier that has enough of them, or nil. A tier spans a factor of tierFanIn in rows,
+// so a column of n rows has at most 7 * log8(n / memtableRowCount) segments, and one more for each half of maxMergedRowCount.
+func (t *tuning) chooseMerge(segments []attachedSegment) []attachedSegment {
+	type tier struct {
+		segments            []attachedSegment
+		rowCount, byteCount int64
+	}
+	var tiers [64]tier
+	for _, s := range segments {
+		rowCount, _ := s.countAttachedRows()
+		level := 0
+		for limit := int64(t.memtableRowCount) * tierFanIn / 2; rowCount >= limit; limit *= tierFanIn {
+			level++
+		}
+		// The estimate rowCount is not safe as a limit.
+		if current := &tiers[level]; s.GetIndexedRowCount() <= t.maxMergedRowCount/2 && len(s.GetBytes()) <= maxMergedByteCount/2 &&
+			current.rowCount <= t.maxMergedRowCount/2 && current.byteCount <= maxMergedByteCount/2 {
+			*current = tier{append(current.segments, s), current.rowCount + s.GetIndexedRowCount(), current.byteCount + int64(len(s.GetBytes()))}
+		}
+	}
+	for _, current := range tiers {
+		if len(current.segments) >= tierFanIn || current.rowCount > t.maxMergedRowCount/2 || current.byteCount > maxMergedByteCount/2 {
+			return current.segments[:min(len(current.segments), 2*tierFanIn)]
+		}
+	}
+	return nil
+}
+
+// mergeNextSegments runs one merge of a tier, or else one audit.
+func (c *column) mergeNextSegments() (hasWorked bool, _ error) {
+	state, node := c.acquireState(), c.collection.node
+	defer state.release()
+	if inputs := node.chooseMerge(state.segments); inputs != nil && (len(state.segments) > maxLoadingSegmentCount || !c.collection.isLoading()) {
+		return true, c.collection.runWorker(node.mergeSlots, func(w *worker) error { return c.mergeSegments(w, inputs, state.generations) })
+	}
+	for _, s := range state.segments {
+		auditDelay := min(max(time.Duration(s.GetIndexedRowCount())*auditDelayPerRow, minAuditDelay), c.collection.getErasureDelay())
+		if age := time.Since(time.Unix(0, s.auditTime.Load())); age < 0 || age >= auditDelay {
+			return true, c.collection.runWorker(node.mergeSlots, func(w *worker) error { return c.auditSegment(w, s, state.generations) })
+		}
+	}
+	return false, nil
+}
+
+// auditSegment rewrites a segment that holds a dead row or is in memory, and verifies the file of any other. It is what erases the terms
+// of deleted rows. If the rewrite fails it drops the segment, because erasure must not depend on free disk space.
+func (c *column) auditSegment(w *worker, s attachedSegment, generations []uint64) error {
+	startTime, positionSum := time.Now(), c.collection.sumPositions()
+	m := newMerge(c, w, []attachedSegment{s})
+	err := guardReads(m.iterateSegments, func() error {
+		if positionSum == s.auditedPositionSum && s.name != "" {
+			return nil
+		}
+		return cmp.Or(m.findLiveRows(), s.VerifyBody(w.continueTurn))
+	})
+	if err != nil {
+		return err
+	}
+	if m.hasDeadRows || s.name == "" {
+		if err := m.replaceInputs(generations, startTime); err != nil {
+			if overdueTime := time.Unix(0, s.auditTime.Load()).Add(2 * c.collection.getErasureDelay()); m.hasDeadRows && startTime.After(overdueTime) && w.ctx.Err() == nil {
+				c.dropSegments(func(other attachedSegment) bool { return other.segment == s.segment })
+			}
+			return err
+		}
+	}
+	s.auditTime.Store(startTime.UnixNano())
+	s.auditedPositionSum = positionSum
+	return nil
+}
+
+func (c *column) mergeSegments(w *worker, inputs []attachedSegment, generations []uint64) error {
+	m, startTime := newMerge(c, w, inputs), time.Now()
+	if err := guardReads(m.iterateSegments, m.findLiveRows); err != nil {
+		return err
+	}
+	return m.replaceInputs(generations, startTime)
+}
+
+// merge writes the live rows of its inputs to one segment.
+type merge struct {
+	column *column
+	worker *worker
+	inputs []attachedSegment
+	// runs holds the attached runs of the inputs, in ascending order.
+	runs        []inputRun
+	hasDeadRows bool
+}
+
+type inputRun struct {
+	*termfile.Run
+	runState
+	inputIndex int
+	// liveRows holds row numbers of the input.
+	liveRows []uint32
+}
+
+func newMerge(c *column, w *worker, inputs []attachedSegment) *merge {
+	m := &merge{column: c, worker: w, inputs: inputs}
+	for inputIndex, input := range inputs {
+		for runs, index := input.GetRuns(), 0; index < len(runs); index++ {
+			if input.states[index].End > runs[index].Start {
+				m.runs = append(m.runs, inputRun{Run: &runs[index], runState: input.states[index], inputIndex: inputIndex})
+			}
+			m.hasDeadRows = m.hasDeadRows || input.states[index].End < runs[index].End
+		}
+	}
+	slices.SortFunc(m.runs, func(left, right inputRun) int {
+		return cmp.Compare(NewRowID(left.ShardIndex, left.Start), NewRowID(right.ShardIndex, right.Start))
+	})
+	return m
+}
+
+func (m *merge) iterateSegments(yield func(*segment) bool) {
+	(&layout{segments: m.inputs}).iterateSegments(yield)
+}
+
+func (m *merge) findLiveRows() error {
+	var positions []uint64
+	for index := range m.runs {
+		run := &m.runs[index]
+		input := m.inputs[run.inputIndex]
+		endRow, _ := input.FindRow(run.Run, run.runState.End+1)
+		run.liveRows, positions = input.AppendIndexedRows(make([]uint32, 0, run.RowCount), run.FirstRow, endRow), positions[:0]
+		for _, row := range run.liveRows {
+			positions = append(positions, input.GetPosition(run.Run, row))
+		}
+		if err := m.removeDeadRows(run, positions); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// removeDeadRows keeps all rows if the shard has no usable view.
+func (m *merge) removeDeadRows(run *inputRun, positions []uint64) (err error) {
+	view, exists := m.column.collection.acquireView(run.ShardIndex)
+	if !exists {
+		return nil
+	}
+	defer view.Release()
+	liveRows := make([]uint32, 0, len(run.liveRows))
+	readErr := view.GuardRead(func() error {
+		for index := 0; index < len(positions) && err == nil; index++ {
+			if _, isLive := view.FindLiveRow(positions[index]); isLive || positions[index] > view.Applied() {
+				liveRows = append(liveRows, run.liveRows[index])
+			}
+			err = m.worker.addWork(rowWork)
+		}
+		return view.GetCorruption()
+	})
+	if readErr == nil && len(liveRows) < len(run.liveRows) {
+		run.liveRows, run.MinApplied, m.hasDeadRows = liveRows, max(run.MinApplied, view.Applied()), true
+	}
+	return err
+}
+
+func (m *merge) replaceInputs(generations []uint64, auditTime time.Time) error {
+	c := m.column
+	content := &segmentContent{isSingleValued: c.key.IsSingleValued(), auditTime: auditTime}
+	for _, input := range m.inputs {
+		content.maxByteCount += int64(len(input.GetBytes()))
+	}
+	var minApplied []uint64
+	content.write = func(output *termfile.Writer) error {
+		return guardReads(m.iterateSegments, func() (err error) {
+			var rowMaps [][]uint32
+			if rowMaps, minApplied, err = m.writeRuns(output); err != nil {
+				return err
+			}
+			return m.writeTerms(output, rowMaps)
+		})
+	}
+	merged, err := c.collection.createSegment(m.worker, content)
+	if err != nil {
+		return err
+	}
+	c.collection.node.metrics.mergedRows.Add(float64(merged.GetIndexedRowCount()))
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	c.attachSegmentLocked(merged, minApplied, generations, m.inputs)
+	return nil
+}
+
+// writeRuns joins adjacent runs. rowMaps has the output's row number for each row of each input, or droppedRow.
+func (m *merge) writeRuns(output *termfile.Writer) (rowMaps [][]uint32, minApplied []uint64, _ error) {
+	for _, input := range m.inputs {
+		rowMaps = append(rowMaps, slices.Repeat([]uint32{droppedRow}, int(input.GetRowCount())))
+	}
+	var positions []uint64
+	var rowNumbers []uint32
+	for runs := m.runs; len(runs) > 0; {
+		count := 1
+		for count < len(runs) && runs[count].ShardIndex == runs[0].ShardIndex && runs[count].Start == runs[count-1].runState.End {
+			count++
+		}
+		positions, minApplied = positions[:0], append(minApplied, 0)
+		for _, run := range runs[:count] {
+			for _, row := range run.liveRows {
+				positions = append(positions, m.inputs[run.inputIndex].GetPosition(run.Run, row))
+			}
+			minApplied[len(minApplied)-1] = max(minApplied[len(minApplied)-1], run.MinApplied)
+		}
+		if err := cmp.Or(m.checkInputs(), m.worker.addWork(len(positions))); err != nil {
+			return nil, nil, err
+		}
+		rowNumbers = output.AddRun(runs[0].ShardIndex, runs[0].Start, runs[count-1].runState.End, positions, rowNumbers[:0])
+		remaining := rowNumbers
+		for _, run := range runs[:count] {
+			for index, row := range run.liveRows {
+				rowMaps[run.inputIndex][row] = remaining[index]
+			}
+			remaining = remaining[len(run.liveRows):]
+		}
+		runs = runs[count:]
+	}
+	return rowMaps, minApplied, nil
+}
+
+// checkInputs precedes each use of the inputs' content by the writer, which does not accept arbitrary values.
+func (m *merge) checkInputs() error {
+	for _, input := range m.inputs {
+		if input.IsCorrupt() {
+			return ErrCorrupt
+		}
+	}
+	return nil
+}
+
+// writeTerms merges the dictionaries. There are few inputs, so it finds the lowest term without a heap.
+func (m *merge) writeTerms(output *termfile.Writer, rowMaps [][]uint32) error {
+	type source struct {
+		*termfile.Cursor
+		prefix uint64
+		rowMap []uint32
+	}
+	var sources, lowest []*source
+	for index, input := range m.inputs {
+		if cursor := input.NewCursor(""); cursor.IsValid() {
+			sources = append(sources, &source{cursor, getPrefix(cursor.GetTerm()), rowMaps[index]})
+		}
+	}
+	var rows []uint32
+	for len(sources) > 0 {
+		lowest, rows = append(lowest[:0], sources[0]), rows[:0]
+		for _, s := range sources[1:] {
+			order := cmp.Compare(s.prefix, lowest[0].prefix)
+			if order == 0 {
+				order = bytes.Compare(s.GetTerm(), lowest[0].GetTerm())
+			}
+			if order < 0 {
+				lowest = append(lowest[:0], s)
+			} else if order == 0 {
+				lowest = append(lowest, s)
+			}
+		}
+		for _, s := range lowest {
+			keptCount := len(rows)
+			rows = s.AppendRows(rows)
+			for _, row := range rows[keptCount:] {
+				mapped := s.rowMap[row]
+				rows[keptCount] = mapped
+				keptCount += int(convertBool(mapped != droppedRow))
+			}
+			rows = rows[:keptCount]
+		}
+		if err := cmp.Or(m.checkInputs(), output.GetError(), m.worker.addWork(termWork*len(lowest)+len(rows))); err != nil {
+			return err
+		}
+		output.AddTerm(lowest[0].GetTerm(), rows)
+		for _, s := range lowest {
+			if s.Advance(); s.IsValid() {
+				s.prefix = getPrefix(s.GetTerm())
+			} else {
+				sources = slices.DeleteFunc(sources, func(other *source) bool { return other == s })
+			}
+		}
+	}
+	return nil
+}

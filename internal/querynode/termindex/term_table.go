@@ -1,0 +1,282 @@
+package termindex
+
+import (
+	"bytes"
+	"cmp"
+	"encoding/binary"
+	"hash/maphash"
+	"slices"
+	"unsafe"
+
+	"github.com/gunnarsen-visual/veclog/internal/format/termfile"
+	"github.com/gunnarsen-visual/veclog/internal/search/attributeindex"
+)
+
+const (
+	minSlotCount = 16
+	// rowsPerLink is the number of bits of a link.
+	rowsPerLink = 64
+)
+
+var termSeed = maphash.MakeSeed()
+
+// tableRows is the part of a termTable that is only appended to, so a copy of it can be read without a lock.
+type tableRows struct {
+	// Row i has the terms termIDs[termIDEnds[i]:termIDEnds[i+1]].
+	rowIDs              []RowID
+	termIDEnds, termIDs []uint32
+	// Term i is termBytes[termEnds[i]:termEnds[i+1]], and termPrefixes[i] is getPrefix of it.
+	termBytes    []byte
+	termEnds     []uint32
+	termPrefixes []uint64
+	// links[0] ends every chain.
+	links []link
+}
+
+// link holds the rows of a term among rowsPerLink consecutive ones. Each term has a chain of links, from its latest rows to its first.
+type link struct {
+	rowBits                  uint64
+	wordIndex, previousIndex uint32
+}
+
+// termTable is a mutable inverted index of rows in any order. It holds no pointers, so the garbage collector does not scan it.
+type termTable struct {
+	tableRows
+	extractor attributeindex.Extractor
+	// slots is a linear-probing table, at most half full. A slot holds 32 bits of a term's hash above the term's ID plus 1.
+	slots []uint64
+	// lastLinks is indexed by term ID. Unless isSearched is set, the earlier links are not kept.
+	lastLinks  []link
+	isSearched bool
+}
+
+func newTermTable(column attributeindex.Column, isSearched bool) *termTable {
+	t := &termTable{extractor: attributeindex.NewExtractor(column), slots: make([]uint64, minSlotCount), isSearched: isSearched}
+	t.termIDEnds, t.termEnds, t.links = []uint32{0}, []uint32{0}, []link{{}}
+	return t
+}
+
+// reserveLike saves the copies by which t would grow to the size of previous.
+func (t *termTable) reserveLike(previous *tableSize) {
+	addMargin := func(count int) int { return count + count/16 }
+	t.rowIDs, t.termIDEnds = slices.Grow(t.rowIDs, previous.rowCount), slices.Grow(t.termIDEnds, previous.rowCount)
+	t.termIDs, t.links = slices.Grow(t.termIDs, addMargin(previous.postingCount)), slices.Grow(t.links, addMargin(previous.linkCount))
+	termCount := addMargin(previous.termCount)
+	t.termEnds, t.termPrefixes, t.lastLinks = slices.Grow(t.termEnds, termCount), slices.Grow(t.termPrefixes, termCount), slices.Grow(t.lastLinks, termCount)
+	t.termBytes, t.slots = slices.Grow(t.termBytes, addMargin(previous.termByteCount)), make([]uint64, max(previous.slotCount, minSlotCount))
+}
+
+// tableSize holds the lengths of the arrays of a termTable.
+type tableSize struct{ rowCount, postingCount, linkCount, termCount, termByteCount, slotCount int }
+
+func (t *termTable) getSize() tableSize {
+	return tableSize{len(t.rowIDs), len(t.termIDs), len(t.links), len(t.lastLinks), len(t.termBytes), len(t.slots)}
+}
+
+func (s tableSize) getByteCount() int64 {
+	const linkSize = int(unsafe.Sizeof(link{}))
+	return int64(12*s.rowCount + 4*s.postingCount + linkSize*s.linkCount + (12+linkSize)*s.termCount + s.termByteCount + 8*s.slotCount)
+}
+
+// getAllocatedByteCount includes the unused capacity.
+func (t *termTable) getAllocatedByteCount() int64 {
+	return tableSize{cap(t.rowIDs), cap(t.termIDs), cap(t.links), cap(t.lastLinks), cap(t.termBytes), len(t.slots)}.getByteCount()
+}
+
+// getPrefix returns the first 8 bytes of term, padded with zeros. Terms with different prefixes order as those do.
+func getPrefix[Term string | []byte](term Term) uint64 {
+	var padded [8]byte
+	copy(padded[:], term)
+	return binary.BigEndian.Uint64(padded[:])
+}
+
+func (t *tableRows) getTerm(termID uint32) []byte {
+	return t.termBytes[t.termEnds[termID]:t.termEnds[termID+1]]
+}
+
+func (t *tableRows) getTermIDs(row uint32) []uint32 {
+	return t.termIDs[t.termIDEnds[row]:t.termIDEnds[row+1]]
+}
+
+// findSlot returns the slot of term, or the empty slot that ends its probe sequence.
+func (t *termTable) findSlot(term []byte) (slot *uint64, hash uint32) {
+	hash = uint32(maphash.Bytes(termSeed, term))
+	for index := hash; ; index++ {
+		slot = &t.slots[int(index)&(len(t.slots)-1)]
+		if *slot == 0 || uint32(*slot>>32) == hash && bytes.Equal(t.getTerm(uint32(*slot)-1), term) {
+			return slot, hash
+		}
+	}
+}
+
+// findLastLink returns a link without rows for an absent term.
+func (t *termTable) findLastLink(term string) link {
+	if slot, _ := t.findSlot([]byte(term)); *slot != 0 {
+		return t.lastLinks[uint32(*slot)-1]
+	}
+	return link{}
+}
+
+func (t *termTable) growSlots() {
+	previous := t.slots
+	t.slots = make([]uint64, 2*len(previous))
+	for _, slot := range previous {
+		if slot == 0 {
+			continue
+		}
+		index := int(slot >> 32)
+		for t.slots[index&(len(t.slots)-1)] != 0 {
+			index++
+		}
+		t.slots[index&(len(t.slots)-1)] = slot
+	}
+}
+
+func (t *termTable) addRow(id RowID, key, encodedAttributes []byte) {
+	t.extractor.VisitTerms(key, encodedAttributes, t.addPosting)
+	t.rowIDs, t.termIDEnds = append(t.rowIDs, id), append(t.termIDEnds, uint32(len(t.termIDs)))
+}
+
+func (t *termTable) addPosting(term []byte) {
+	slot, hash := t.findSlot(term)
+	termID := uint32(*slot) - 1
+	if *slot == 0 {
+		termID = uint32(len(t.lastLinks))
+		*slot = uint64(hash)<<32 | uint64(termID+1)
+		t.termBytes, t.termPrefixes, t.lastLinks = append(t.termBytes, term...), append(t.termPrefixes, getPrefix(term)), append(t.lastLinks, link{})
+		if t.termEnds = append(t.termEnds, uint32(len(t.termBytes))); 2*len(t.lastLinks) > len(t.slots) {
+			t.growSlots()
+		}
+	}
+	last, wordIndex, bit := &t.lastLinks[termID], uint32(len(t.rowIDs)/rowsPerLink), uint64(1)<<(len(t.rowIDs)%rowsPerLink)
+	if last.wordIndex != wordIndex {
+		if t.isSearched && last.rowBits != 0 {
+			t.links = append(t.links, *last)
+			last.previousIndex = uint32(len(t.links) - 1)
+		}
+		last.rowBits, last.wordIndex = 0, wordIndex
+	}
+	if last.rowBits&bit == 0 {
+		last.rowBits, t.termIDs = last.rowBits|bit, append(t.termIDs, termID)
+	}
+}
+
+// writeFile writes the rows that are in ranges, which ascend. The rows from firstValidRows[s] on of each shard s must ascend.
+func (t *tableRows) writeFile(w *worker, output *termfile.Writer, ranges []Range, firstValidRows []uint32) error {
+	rows := t.sortRows(ranges, firstValidRows)
+	var rowNumbers []uint32
+	var positions []uint64
+	for _, r := range ranges {
+		positions = positions[:0]
+		for _, row := range rows[len(rowNumbers):] {
+			if t.rowIDs[row] > NewRowID(r.ShardIndex, r.End) {
+				break
+			}
+			positions = append(positions, t.rowIDs[row].GetPosition())
+		}
+		rowNumbers = output.AddRun(r.ShardIndex, r.Start, r.End, positions, rowNumbers)
+	}
+	// This is a counting sort of the postings by term, which keeps the rows of each in order.
+	ends, postings := make([]uint32, len(t.termPrefixes)+1), make([]uint32, len(t.termIDs))
+	for _, row := range rows {
+		for _, termID := range t.getTermIDs(row) {
+			ends[termID+1]++
+		}
+	}
+	for termID := range t.termPrefixes {
+		ends[termID+1] += ends[termID]
+	}
+	starts := slices.Clone(ends)
+	for index, row := range rows {
+		for _, termID := range t.getTermIDs(row) {
+			postings[ends[termID]] = rowNumbers[index]
+			ends[termID]++
+		}
+		if err := w.addWork(len(t.getTermIDs(row))); err != nil {
+			return err
+		}
+	}
+	for _, term := range t.sortTerms(w) {
+		output.AddTerm(t.getTerm(term.id), postings[starts[term.id]:ends[term.id]])
+		if err := cmp.Or(w.addWork(termWork+int(ends[term.id]-starts[term.id])), output.GetError()); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// sortRows returns the valid rows of the shards of ranges, in the order of their IDs.
+func (t *tableRows) sortRows(ranges []Range, firstValidRows []uint32) []uint32 {
+	if len(ranges) == 0 {
+		return nil
+	}
+	rowsByShard := make([][]uint32, ranges[len(ranges)-1].ShardIndex+1)
+	for row, id := range t.rowIDs {
+		if shardIndex := id.GetShardIndex(); int(shardIndex) < len(rowsByShard) && isRowValid(firstValidRows, uint32(row), id) {
+			rowsByShard[shardIndex] = append(rowsByShard[shardIndex], uint32(row))
+		}
+	}
+	return slices.Concat(rowsByShard...)
+}
+
+func isRowValid(firstValidRows []uint32, row uint32, id RowID) bool {
+	return firstValidRows == nil || row >= firstValidRows[id.GetShardIndex()]
+}
+
+// sortedTerm has 8 bytes of a term as its sort key.
+type sortedTerm struct {
+	key uint64
+	id  uint32
+}
+
+func (t *tableRows) sortTerms(w *worker) []sortedTerm {
+	terms := make([]sortedTerm, len(t.termPrefixes))
+	for id, prefix := range t.termPrefixes {
+		terms[id] = sortedTerm{prefix, uint32(id)}
+	}
+	t.sortTermsFrom(w, terms, make([]sortedTerm, len(terms)), 0, 0)
+	return terms
+}
+
+// sortTermsFrom is a radix sort, most significant byte first. The keys start at keyOffset of the terms, whose bytes before
+// keyOffset + byteIndex are equal.
+func (t *tableRows) sortTermsFrom(w *worker, terms, buffer []sortedTerm, keyOffset, byteIndex int) {
+	const minRadixSortCount, maxKeyOffset = 48, 64
+	if len(terms) < minRadixSortCount || keyOffset == maxKeyOffset {
+		slices.SortFunc(terms, func(left, right sortedTerm) int {
+			if left.key != right.key {
+				return cmp.Compare(left.key, right.key)
+			}
+			return bytes.Compare(t.getTerm(left.id), t.getTerm(right.id))
+		})
+		return
+	}
+	_ = w.addWork(len(terms)) // The caller's next call returns the error too.
+	if byteIndex == 8 {
+		keyOffset, byteIndex = keyOffset+8, 0
+		for index := range terms {
+			term := t.getTerm(terms[index].id)
+			terms[index].key = getPrefix(term[min(keyOffset, len(term)):])
+		}
+	}
+	var ends [256]int
+	shift, start := uint(56-8*byteIndex)%64, 0
+	for _, term := range terms {
+		ends[uint8(term.key>>shift)]++
+	}
+	for digit, count := range ends {
+		ends[digit], start = start, start+count
+	}
+	for _, term := range terms {
+		buffer[ends[uint8(term.key>>shift)]] = term
+		ends[uint8(term.key>>shift)]++
+	}
+	copy(terms, buffer)
+	start = 0
+	for _, end := range ends {
+		if end-start > 1 {
+			t.sortTermsFrom(w, terms[start:end], buffer, keyOffset, byteIndex+1)
+		}
+		start = end
+	}
+}
