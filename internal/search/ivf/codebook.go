@@ -69,6 +69,8 @@ type Codebook struct {
 	// childBlocks holds an entry for each node but the root, with getRankTerm in place of the norm of a tail.
 	childBlocks   [objectiveCount][]byte
 	maxListRadius float32
+	// meanSquaredListRadius weighs all lists equally.
+	meanSquaredListRadius float64
 }
 
 // ListCount returns the number of lists, which is at least 1.
@@ -144,6 +146,7 @@ func newCodebook(quantizer quantizer, nodes []node, offsets []int8, childCounts 
 	}
 	for _, list := range nodes[len(c.children):] {
 		c.maxListRadius = max(c.maxListRadius, list.radius)
+		c.meanSquaredListRadius += float64(list.radius*list.radius) / float64(c.getOwnListCount())
 	}
 	return c
 }

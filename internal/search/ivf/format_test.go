@@ -68,7 +68,7 @@ func hashResults(book *Codebook) uint32 {
 	rows := generateHashedRows(book.Space().Dimension)
 	index, hash := buildIndex(book, rows), crc32.NewIEEE()
 	for _, row := range rows {
-		results := computeResults(index, book, row)
+		results := computeResults(index, book, row, 0)
 		values := []any{results.list, results.entry, results.probes}
 		for _, estimate := range results.estimates {
 			values = append(values, estimate.distance)

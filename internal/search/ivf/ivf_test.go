@@ -83,9 +83,10 @@ type queryResults struct {
 	estimates []candidate
 }
 
-func computeResults(index *testIndex, book *Codebook, values []float32) queryResults {
+func computeResults(index *testIndex, book *Codebook, values []float32, errorMargin float64) queryResults {
 	results, query := queryResults{entry: make([]byte, book.EntrySize())}, book.NewQuery()
 	results.list = book.NewEncoder().EncodeRow(values, results.entry)
+	query.SetErrorMargin(errorMargin)
 	query.Prepare(values)
 	results.probes = query.GetProbes(book.ListCount())
 	results.estimates = index.scanLists(query, results.probes)
@@ -124,9 +125,10 @@ func requireInvariants(t *testing.T, book *Codebook, rows [][]float32) {
 		copies = append(copies, decodeWithKernel(t, book, kernel))
 	}
 	for row, values := range rows {
-		results := computeResults(index, book, values)
+		query.SetErrorMargin(float64(2 * (row % 2)))
+		results := computeResults(index, book, values, query.GetErrorMargin())
 		for _, other := range copies {
-			require.Equal(t, results, computeResults(index, other, values), other.kernel.name)
+			require.Equal(t, results, computeResults(index, other, values, query.GetErrorMargin()), other.kernel.name)
 		}
 		require.Equal(t, results.list, results.probes[0].List)
 		require.Len(t, results.estimates, len(rows))

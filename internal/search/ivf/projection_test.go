@@ -63,7 +63,7 @@ func TestSketchesEstimateTheCosineOfTails(t *testing.T) {
 			}
 			query.tailSquaredNorm, row.tailSquaredNorm = book.computeDot(query.working, query.working), book.computeDot(row.working, row.working)
 			book.encodeSketch(sketch, row)
-			estimator.setQuery(book, query)
+			estimator.setQuery(book, query, 0, 0)
 			correction := estimator.computeCorrection(&portableKernel, sketch)
 			require.Equal(t, correction, estimator.computeCorrection(activeKernel, sketch))
 			sum += 1 - correction/(2*math.Sqrt(query.tailSquaredNorm*row.tailSquaredNorm))

@@ -18,11 +18,15 @@ type Query struct {
 	ownEntry []byte
 	// isOrdered has a bit for each list, which is set if probes includes it.
 	isOrdered []uint64
+	// errorMargin is the number of standard errors by which an estimate is too low.
+	errorMargin float64
 }
 
 type layerQuery struct {
 	router
 	tail tailEstimator
+	// remoteScorer is nil until the first remote query.
+	remoteScorer *scorer
 	// routedListCount is the number of the router's lists that Query.probes includes.
 	routedListCount int
 }
@@ -42,18 +46,38 @@ func (c *Codebook) NewQuery() *Query {
 
 // Prepare sets the vector, which passes Space.Validate. It does not retain v.
 func (q *Query) Prepare(v []float32) {
-	q.setVector(v)
-	q.addProbe(q.GetProbe(q.encoder.encodeRow(q.ownEntry, func(*layerEncoder) {})))
+	q.setRowVector(v)
+	ownList := q.encoder.encodeRow(q.ownEntry, func(*layerEncoder) {})
+	q.setQueryVector(v, ownList)
+	q.addProbe(q.GetProbe(ownList))
 }
 
-func (q *Query) setVector(v []float32) {
+func (q *Query) setRowVector(v []float32) {
 	for index := range q.layers {
-		layer, encoder := &q.layers[index], &q.encoder.layers[index]
-		if encoder.setVector(v); layer.scorer != encoder.router.scorer {
+		q.encoder.layers[index].setVector(v)
+	}
+}
+
+// setQueryVector follows setRowVector. ownList is the list that EncodeRow gives v.
+func (q *Query) setQueryVector(v []float32, ownList uint32) {
+	magnification := 1.0
+	if q.errorMargin > 0 {
+		magnification = q.encoder.layers[q.GetLayer(ownList)].router.chooseMagnification(ownList)
+	}
+	for index := range q.layers {
+		layer, rowScorer := &q.layers[index], q.encoder.layers[index].router.scorer
+		if layer.objective == distanceObjective {
+			layer.selectScorer(rowScorer, magnification)
+		}
+		if layer.scorer != rowScorer {
 			layer.setVector(v)
 		}
 		if q.book.sketchSize > 0 {
-			layer.tail.setQuery(layer.book, layer.splitVector)
+			codeError := 0.0
+			if int(q.GetLayer(ownList)) == index {
+				codeError = layer.computeUsualCodeError(layer.book.getListNode(ownList))
+			}
+			layer.tail.setQuery(layer.book, layer.splitVector, q.errorMargin, codeError)
 		}
 		layer.reset()
 		layer.routedListCount = 0
@@ -89,13 +113,16 @@ func (q *Query) PrepareWithRoute(v []float32, route Route) error {
 	if len(route.OwnEntry) != len(q.ownEntry) {
 		return fmt.Errorf("route has an entry of %d bytes, expected %d", len(route.OwnEntry), len(q.ownEntry))
 	}
-	q.setVector(v)
-	copy(q.ownEntry, route.OwnEntry)
 	listCount := q.book.ListCount()
 	for _, probe := range route.Probes {
 		if int(probe.List) >= listCount {
 			return fmt.Errorf("probe has list %d, expected a list below %d", probe.List, listCount)
 		}
+	}
+	q.setRowVector(v)
+	q.setQueryVector(v, route.Probes[0].List)
+	copy(q.ownEntry, route.OwnEntry)
+	for _, probe := range route.Probes {
 		q.addProbe(probe)
 	}
 	return nil
@@ -164,7 +191,7 @@ func (q *Query) PrefetchList(list uint32) byte {
 // Consecutive calls for one list can be cheaper than calls that alternate between lists.
 func (q *Query) EstimateRuns(probe Probe, runs []Run, estimates []float32) (minEstimate float32) {
 	layer := &q.layers[q.GetLayer(probe.List)]
-	return layer.estimateRuns(layer.book.getListNode(probe.List), probe.Distance, layer.distanceUnit, layer.tail.bound, runs, estimates)
+	return layer.estimateRuns(layer.book.getListNode(probe.List), probe.Distance, layer.distanceUnit, layer.distanceOffset, q.errorMargin, layer.tail.bound, runs, estimates)
 }
 
 // RefineEstimate takes an output of EstimateRuns with the layer of its list and the sketch of its entry. The result is finite, and no lower.

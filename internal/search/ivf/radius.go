@@ -33,7 +33,7 @@ func (q *Query) PredictError(probe Probe, radius float64) float64 {
 	if q.book.space.Metric == vector.Dot {
 		return dotError
 	}
-	return 2 * dotError * math.Sqrt(max(float64(probe.Distance), 0))
+	return 2 * dotError * math.Sqrt(max(float64(probe.Distance)-q.layers[0].distanceOffset, 0))
 }
 
 // EstimateMinDistance returns the lowest distance of a row that lies deviationCount standard deviations from its centroid towards the query,
@@ -45,7 +45,7 @@ func (q *Query) EstimateMinDistance(orderKey, minRadius, maxRadius, deviationCou
 		return orderKey + min(float64(weight*minRadius), float64(weight*maxRadius))
 	}
 	// This is the law of cosines. orderKey already has a part of the squared radius.
-	linearWeight, squareWeight := 2*cosine*math.Sqrt(max(orderKey, 0)), 1-float64(q.layers[0].rankWeight)
+	linearWeight, squareWeight := 2*cosine*math.Sqrt(max(orderKey-q.layers[0].distanceOffset, 0)), 1-float64(q.layers[0].rankWeight)
 	radius := min(max(linearWeight/(2*squareWeight), minRadius), maxRadius)
 	return orderKey + float64(radius*(float64(squareWeight*radius)-linearWeight))
 }

@@ -110,7 +110,7 @@ func (r *router) expandNode(f *frontier, parent scoredNode) {
 	f.estimates = slices.Grow(f.estimates, end-start)[:end]
 	estimates := f.estimates[start:]
 	r.run[0].Blocks = r.getChildBlocks(parent.index)
-	r.estimateRuns(parent.index, float32(parent.score), 1, tailBound{weight: -r.getRankWeight()}, r.run[:], estimates)
+	r.estimateRuns(parent.index, float32(parent.score), 1, 0, 0, tailBound{weight: -r.getRankWeight()}, r.run[:], estimates)
 	for row := children.nodeCount; row < len(estimates); row++ {
 		estimates[row] = float32(math.NaN())
 	}

@@ -22,6 +22,8 @@ type table struct {
 	step    float32
 	// weight is the multiple of a centroid from which the query's residual is taken. It is 1 for distanceObjective.
 	weight float32
+	// squaredNorm is that of the vector.
+	squaredNorm float64
 }
 
 // scorer computes the scores of nodes, and estimates those of entries, for one working vector.
@@ -46,13 +48,15 @@ type scorer struct {
 	localNode        uint32
 	localSquaredNorm float64
 	terms            scanTerms
+	// magnification multiplies the normalized vector. It is 1 unless the scorer is that of a remote query.
+	magnification float64
 }
 
 func (c *Codebook) newScorer(objective objective) *scorer {
 	tableSize := c.getCodeSize() * c.kernel.tableSizePerByte
 	return &scorer{
 		book: c, objective: objective, splitVector: c.newSplitVector(), residual: c.newVector(), fixedHead: make([]int16, c.componentCount),
-		sharedTable: table{entries: make([]byte, tableSize), weight: 1}, localTable: table{entries: make([]byte, tableSize), weight: 1},
+		magnification: 1, sharedTable: table{entries: make([]byte, tableSize), weight: 1}, localTable: table{entries: make([]byte, tableSize), weight: 1},
 	}
 }
 
@@ -77,8 +81,12 @@ func (s *scorer) setSampleRow(row *sampleRow) {
 
 func (s *scorer) mapRow() {
 	s.book.kernel.normalizeRow(s.working, s.book.space.Metric)
+	if s.magnification != 1 {
+		s.book.kernel.combine(s.working, s.working, s.working, float32(s.magnification), 0)
+	}
 	unit := s.book.mapRow(s.working, s.scratch)
-	s.distanceUnit = float64(unit * unit * s.book.getDistanceScale())
+	s.distanceUnit = float64(unit*unit*s.book.getDistanceScale()) / s.magnification
+	s.distanceOffset = -float64((s.magnification-1)*(s.magnification-1)) / float64(2*s.magnification)
 }
 
 func (s *scorer) mapDotQuery() {
@@ -103,7 +111,8 @@ func (s *scorer) prepareValues() {
 		s.dotScale, s.rootScore = -2*unit, squaredNorm+s.tailSquaredNorm
 	}
 	if s.book.space.Metric == vector.Cosine {
-		s.rankWeight = cosineRadiusWeight
+		// This gives the same order at every magnification, because the squared norm of a centroid is 1 less its squared radius.
+		s.rankWeight = float32(1 - float64((1-cosineRadiusWeight)*s.magnification))
 	}
 	s.fillTable(&s.sharedTable, s.head, squaredNorm)
 	s.localNode = 0
@@ -111,6 +120,7 @@ func (s *scorer) prepareValues() {
 
 func (s *scorer) fillTable(table *table, values []float32, squaredNorm float64) {
 	book := s.book
+	table.squaredNorm = squaredNorm
 	table.step = float32(getDeviation(squaredNorm, len(values)) * float64(int(tableRange)<<(book.bitCount-1)) / tableMean)
 	planeSize := len(table.entries) / book.bitCount
 	for plane := range book.bitCount {
@@ -138,17 +148,21 @@ func (s *scorer) convertScore(score float64) float32 {
 }
 
 // estimateRuns writes base + unit*(the score of an entry less that of the node at index) for each entry of runs.
-// base is unit times the node's score, plus any constant for dotObjective.
-func (s *scorer) estimateRuns(index uint32, base float32, unit float64, tail tailBound, runs []Run, estimates []float32) (minEstimate float32) {
+// base is offset plus unit times the node's score. Each result is lowered by errorMargin standard errors of its code.
+func (s *scorer) estimateRuns(index uint32, base float32, unit, offset, errorMargin float64, tail tailBound, runs []Run, estimates []float32) (minEstimate float32) {
 	book, table := s.book, &s.sharedTable
 	if book.nodes[index].isLocal {
 		table = s.getLocalTable(index)
 		if s.objective == distanceObjective {
 			// A score is a difference of terms that are much larger than this node's radius.
-			base = saturateFloat32((s.localSquaredNorm + s.tailSquaredNorm) * unit)
+			base = saturateFloat32(float64((s.localSquaredNorm+s.tailSquaredNorm)*unit) + offset)
 		}
 	}
-	s.terms = scanTerms{float32(2 * tableMean * float64(book.getCodeSize())), table.step, table.weight, saturateFloat32(unit), base, tail, book.BlockSize()}
+	zeroSum := float64(2 * tableMean * float64(book.getCodeSize()))
+	if errorMargin > 0 {
+		zeroSum -= float64(errorMargin * s.computeSumError(table, (float64(base)-offset)/unit))
+	}
+	s.terms = scanTerms{float32(zeroSum), table.step, table.weight, saturateFloat32(unit), base, tail, book.BlockSize()}
 	return book.kernel.scanRuns(estimates, runs, table.entries, &s.terms)
 }
 

@@ -20,6 +20,8 @@ const (
 	maxUnrelatedCosine = 0.1
 	// The excess of a tail is sqrt(norm² - usualNorm²), which a scan approximates by excessSlope*(norm - usualNorm).
 	excessSlope = 2
+	// An unrelated tail rarely has a cosine of significantErrorCount errors of a sketch.
+	significantErrorCount = 3.5
 )
 
 // encodeSketch takes the row's split vector, whose scratch it overwrites.
@@ -50,6 +52,8 @@ type tailEstimator struct {
 	levels         sketchLevels
 	// cosineUnit is the cosine for which one level of agreement with a sketch stands.
 	cosineUnit, maxAgreement float64
+	// A sketch's cosine is multiplied by shrinkage, unless it exceeds significantCosine. cosineMargin is then added.
+	shrinkage, significantCosine, cosineMargin float64
 }
 
 // sketchLevels is the first components of a query's tail, quantized from 0 to maxSketchLevel, in two forms.
@@ -73,7 +77,7 @@ func (c *Codebook) newTailEstimator() tailEstimator {
 //
 // The part of a tail that exceeds those of the training rows holds a subject which the basis lacks. It counts as
 // parallel to the excess of a row, so that a search reads the sketches of drifted rows, and as unrelated to other rows.
-func (t *tailEstimator) setQuery(book *Codebook, v *splitVector) {
+func (t *tailEstimator) setQuery(book *Codebook, v *splitVector, errorMargin, codeError float64) {
 	scale := 1.0
 	if book.getQueryObjective() == distanceObjective {
 		scale = 2
@@ -88,6 +92,10 @@ func (t *tailEstimator) setQuery(book *Codebook, v *splitVector) {
 	}
 
 	count := 8 * book.sketchSize
+	t.shrinkage, t.cosineMargin = 1, 0
+	if errorMargin > 0 {
+		t.setErrorModel(book, usualSquaredNorm/max(v.tailSquaredNorm, minWorkingNorm), errorMargin, codeError)
+	}
 	step := sketchLevelStep * getDeviation(v.tailSquaredNorm, len(v.working))
 	book.kernel.encodeLevels(cast.Slice[byte](t.levels.planes), v.scratch[:count], v.working[:count], float32(1/step))
 	for index := normBitCount; index < count; index++ {
@@ -96,9 +104,30 @@ func (t *tailEstimator) setQuery(book *Codebook, v *splitVector) {
 	}
 }
 
+// setErrorModel takes the share of the squared norm of the query's tail that is not its excess.
+//
+// The sketch's error grows with the whole tail of the query, but its dot product with an unrelated row stays small. The estimate of
+// such a query is therefore shrunk towards 0, by up to the ratio of the variances (journal/rescoring-by-bounds.md).
+//
+// The scan subtracts errorMargin errors of a row's code, which are about codeError each. The two errors are independent, so the sketch
+// adds only what errorMargin errors of their sum exceed that by.
+func (t *tailEstimator) setErrorModel(book *Codebook, usualShare, errorMargin, codeError float64) {
+	sketchVariance := math.Pi/2/float64(8*book.sketchSize-normBitCount) - 1/float64(len(book.center))
+	unrelatedVariance := 1 / float64(len(book.center)-book.componentCount)
+	t.shrinkage = max(usualShare, unrelatedVariance/(unrelatedVariance+sketchVariance))
+	t.significantCosine = significantErrorCount * math.Sqrt(sketchVariance)
+	cosineError := math.Sqrt(float64(t.shrinkage*t.shrinkage*sketchVariance) + float64((1-t.shrinkage)*(1-t.shrinkage)*unrelatedVariance))
+	ratio := codeError / max(t.parallelWeight*float64(book.MaxNorm)*cosineError, minWorkingNorm)
+	t.cosineMargin = errorMargin * cosineError / (math.Sqrt(1+float64(ratio*ratio)) + ratio)
+}
+
 // computeCorrection returns what to add to the score that a scan has estimated. It is not negative.
 func (t *tailEstimator) computeCorrection(k *kernel, sketch []byte) float64 {
 	cosine := float64((t.maxAgreement - float64(2*k.sumDifferences(sketch, &t.levels))) * t.cosineUnit)
+	if cosine < t.significantCosine {
+		cosine = float64(cosine * t.shrinkage)
+	}
+	cosine += t.cosineMargin
 	norm := expandBfloat16(binary.LittleEndian.Uint16(sketch))
 	if correction := float64(t.bound.computeBound(norm)) - float64(t.parallelWeight*float64(norm)*cosine); correction > 0 {
 		return correction
