@@ -113,11 +113,7 @@ func (e *encoder) appendValue(n node, depth int) error {
 	case *structpb.Value_NumberValue:
 		e.appendNumber(n)
 	case *structpb.Value_BoolValue:
-		if typed.BoolValue {
-			e.buffer = append(appendHeader(e.buffer, KindBool, 1), 1)
-		} else {
-			e.buffer = appendHeader(e.buffer, KindBool, 0)
-		}
+		e.appendBool(typed.BoolValue)
 	default:
 		return e.appendContainer(n, depth+1)
 	}
@@ -148,6 +144,14 @@ func checkNode(n node) error {
 	return nil
 }
 
+func (e *encoder) appendBool(value bool) {
+	if value {
+		e.buffer = append(appendHeader(e.buffer, KindBool, 1), 1)
+	} else {
+		e.buffer = appendHeader(e.buffer, KindBool, 0)
+	}
+}
+
 func (e *encoder) appendNumber(n node) {
 	kind, bits := KindDouble, math.Float64bits(n.value.GetNumberValue())
 	switch integer := n.getExactInteger().(type) {
@@ -158,6 +162,11 @@ func (e *encoder) appendNumber(n node) {
 	case uint64:
 		kind, bits = KindUint64, integer
 	}
+	e.appendBits(kind, bits)
+}
+
+// appendBits appends a number of any numeric kind.
+func (e *encoder) appendBits(kind Kind, bits uint64) {
 	var encoded [8]byte
 	binary.BigEndian.PutUint64(encoded[:], bits)
 	payloadStart := len(e.buffer)

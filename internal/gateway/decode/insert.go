@@ -12,13 +12,14 @@ import (
 )
 
 // A Struct of short values occupies about 20 times its size in the request. In a request over largeRequestSize
-// bytes, each row's Struct is therefore replaced by its stored encoding as soon as it is read.
+// bytes, a Struct that had to be decoded is therefore replaced by its stored encoding at once.
 const largeRequestSize = 256 << 10
 
 // Insert is a decoded insert. Callers must use EncodeAttributes instead of the attribute fields of its rows.
 type Insert struct {
 	veclogv1.InsertRequest
-	// storedAttributes is indexed by row in a large request, and nil in another. storedSize is its size in bytes.
+	// storedAttributes holds the encoded attributes of a prefix of the rows. It is nil for a row that still has its Struct.
+	// storedSize is its size in bytes.
 	storedAttributes [][]byte
 	storedSize       int
 }
@@ -26,9 +27,9 @@ type Insert struct {
 // SizeVT includes the attributes that have been removed from the rows.
 func (i *Insert) SizeVT() int { return i.InsertRequest.SizeVT() + i.storedSize }
 
-// EncodeAttributes validates the attributes of a row and returns their stored encoding. A small request appends that to buffer.
+// EncodeAttributes validates the attributes of a row and returns their stored encoding. It may append that to buffer.
 func (i *Insert) EncodeAttributes(buffer *[]byte, rowIndex int) (_ []byte, err error) {
-	if i.storedAttributes != nil {
+	if rowIndex < len(i.storedAttributes) && i.storedAttributes[rowIndex] != nil {
 		return i.storedAttributes[rowIndex], nil
 	}
 	start := len(*buffer)
@@ -38,15 +39,20 @@ func (i *Insert) EncodeAttributes(buffer *[]byte, rowIndex int) (_ []byte, err e
 	return (*buffer)[start:], nil
 }
 
-// encodeRowAttributes must be called once for each row, in order.
+// encodeRowAttributes must be called at most once for each row, in order.
 func (i *Insert) encodeRowAttributes(row *veclogv1.Row) error {
 	encoded, err := attributes.Append(nil, attributes.FromMessage(row))
 	if err != nil {
 		return convertAttributeError(err, "attributes")
 	}
 	row.Attributes, row.ExactIntegers = nil, nil
-	i.storedAttributes, i.storedSize = append(i.storedAttributes, encoded), i.storedSize+len(encoded)
+	i.storeAttributes(len(i.storedAttributes), encoded)
 	return nil
+}
+
+func (i *Insert) storeAttributes(rowIndex int, encoded []byte) {
+	i.storedAttributes = append(append(i.storedAttributes, make([][]byte, rowIndex-len(i.storedAttributes))...), encoded)
+	i.storedSize += len(encoded)
 }
 
 // convertAttributeError makes an error of attributes.Append that of the field fieldName.
@@ -86,8 +92,11 @@ func visitFields(data []byte, visit func(field []byte) error) error {
 	return nil
 }
 
-// vectorFieldNumber belongs to Row.
-const vectorFieldNumber = 2
+// These field numbers belong to Row.
+const vectorFieldNumber, attributesFieldNumber = 2, 3
+
+// rowAttributesField is the only field whose payload checkMessage leaves to mergeField.
+var rowAttributesField = new(veclogv1.Row).ProtoReflect().Descriptor().Fields().ByNumber(attributesFieldNumber)
 
 // getPayload returns nil unless field is length-delimited and has expectedNumber.
 func getPayload(field []byte, expectedNumber protowire.Number) (payload []byte) {
@@ -97,7 +106,8 @@ func getPayload(field []byte, expectedNumber protowire.Number) (payload []byte) 
 	return payload
 }
 
-// mergeField is UnmarshalVTUnsafe for one field, except that a row's vector aliases it too.
+// mergeField is UnmarshalVTUnsafe for one field, except that a row's vector aliases it too, and that its attributes are
+// usually encoded at once.
 func (i *Insert) mergeField(field []byte) error {
 	encodedRow := getPayload(field, rowsFieldNumber)
 	if len(encodedRow) == 0 {
@@ -105,11 +115,35 @@ func (i *Insert) mergeField(field []byte) error {
 	}
 	row := new(veclogv1.Row)
 	i.Rows = append(i.Rows, row)
-	return visitFields(encodedRow, func(field []byte) error {
+	var attributesField []byte
+	err := visitFields(encodedRow, func(field []byte) error {
+		if len(getPayload(field, attributesFieldNumber)) > 0 {
+			attributesField = field
+			return nil
+		}
 		if components := getPayload(field, vectorFieldNumber); len(components) > 0 && len(components)%4 == 0 && len(row.Vector) == 0 {
 			row.Vector = cast.Slice[float32](components)
 			return nil
 		}
 		return row.UnmarshalVTUnsafe(field)
 	})
+	if err != nil || attributesField == nil {
+		return err
+	}
+	return i.mergeAttributes(len(i.Rows)-1, attributesField)
+}
+
+// mergeAttributes follows the row's other fields.
+func (i *Insert) mergeAttributes(rowIndex int, field []byte) error {
+	row, payload := i.Rows[rowIndex], getPayload(field, attributesFieldNumber)
+	if row.ExactIntegers == nil {
+		if encoded, isAccepted := attributes.TranscodeStruct(payload); isAccepted {
+			i.storeAttributes(rowIndex, encoded)
+			return nil
+		}
+	}
+	if err := checkFraming(payload, rowAttributesField.Message()); err != nil {
+		return prependPath(err, "rows[%d].attributes", rowIndex)
+	}
+	return row.UnmarshalVTUnsafe(field)
 }

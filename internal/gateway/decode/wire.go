@@ -24,10 +24,15 @@ type Request interface {
 
 // UnmarshalProtobuf parses protobuf data into request, whose strings and bytes then alias data. It does not validate UTF-8.
 func UnmarshalProtobuf(data []byte, request Request) error {
-	if err := checkMessage(data, request.ProtoReflect().Descriptor(), new(stringCounter)); err != nil {
+	var checker wireChecker
+	insert, isInsert := request.(*Insert)
+	if isInsert {
+		checker.deferredField = rowAttributesField
+	}
+	if err := checker.checkMessage(data, request.ProtoReflect().Descriptor()); err != nil {
 		return err
 	}
-	if insert, isInsert := request.(*Insert); isInsert {
+	if isInsert {
 		if len(data) > largeRequestSize {
 			return unmarshalRowByRow(data, insert.mergeField, insert.encodeNewRow)
 		}
@@ -39,7 +44,14 @@ func UnmarshalProtobuf(data []byte, request Request) error {
 	return request.UnmarshalVTUnsafe(data)
 }
 
-func checkMessage(data []byte, descriptor protoreflect.MessageDescriptor, counter *stringCounter) error {
+// wireChecker checks the fields and limits of one request before it is decoded.
+type wireChecker struct {
+	stringCounter
+	// deferredField is nil, or a Struct field whose framing the decoder checks if it needs to.
+	deferredField protoreflect.FieldDescriptor
+}
+
+func (c *wireChecker) checkMessage(data []byte, descriptor protoreflect.MessageDescriptor) error {
 	fields := descriptor.Fields()
 	elementCounts := append(make([]int, 0, 16), make([]int, fields.Len())...)
 	for len(data) > 0 {
@@ -49,7 +61,7 @@ func checkMessage(data []byte, descriptor protoreflect.MessageDescriptor, counte
 		}
 		index := field.Index()
 		if payload != nil {
-			if err := checkPayload(payload, field, counter); err != nil {
+			if err := c.checkPayload(payload, field); err != nil {
 				if field.IsList() && field.Message() != nil {
 					err = prependPath(err, "[%d]", elementCounts[index])
 				}
@@ -71,10 +83,10 @@ func checkMessage(data []byte, descriptor protoreflect.MessageDescriptor, counte
 }
 
 // checkPayload checks one length-delimited value of field.
-func checkPayload(payload []byte, field protoreflect.FieldDescriptor, counter *stringCounter) error {
+func (c *wireChecker) checkPayload(payload []byte, field protoreflect.FieldDescriptor) error {
 	switch field.Kind() {
 	case protoreflect.StringKind:
-		return counter.countValue(field)
+		return c.countValue(field)
 	case protoreflect.FloatKind:
 		if len(payload)%4 != 0 {
 			return fmt.Errorf("malformed protobuf: %d bytes is not a whole number of float32 values", len(payload))
@@ -87,10 +99,13 @@ func checkPayload(payload []byte, field protoreflect.FieldDescriptor, counter *s
 		if isStruct && len(payload) > maxStructWireSize {
 			return fmt.Errorf("%d bytes: %w", len(payload), attributes.ErrTooLarge)
 		}
+		if field == c.deferredField {
+			return nil
+		}
 		if isStruct || field.IsMap() {
 			return checkFraming(payload, field.Message())
 		}
-		return checkMessage(payload, field.Message(), counter)
+		return c.checkMessage(payload, field.Message())
 	}
 	return nil
 }
