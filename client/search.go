@@ -5,7 +5,6 @@ import (
 	"context"
 
 	"github.com/gunnarsen-visual/veclog/api/veclogv1"
-	"github.com/gunnarsen-visual/veclog/internal/format/attributes"
 )
 
 // Query describes a search. Exactly one of Vector and Key is required.
@@ -84,7 +83,7 @@ func (c *Client) Search(ctx context.Context, collection string, query Query, opt
 	if query.IncludeVector {
 		ctx = accept16BitVectors(ctx)
 	}
-	response, err := runRead(ctx, c, collection, options, veclogv1.VeclogClient.Search, func(positions []string, consistency string) *veclogv1.SearchRequest {
+	response, err := runRead(ctx, c, collection, options, invokeSearch, func(positions []string, consistency string) *veclogv1.SearchRequest {
 		request := query.encode()
 		request.Collection, request.Positions, request.Consistency = collection, positions, consistency
 		return request
@@ -92,7 +91,7 @@ func (c *Client) Search(ctx context.Context, collection string, query Query, opt
 	if err != nil {
 		return SearchResult{}, err
 	}
-	return decodeSearchResult(response), nil
+	return response.results[0], nil
 }
 
 // BatchSearch runs 1 to 1,024 searches in one call, and returns their results in order. It fails if any of them does.
@@ -103,13 +102,13 @@ func (c *Client) BatchSearch(ctx context.Context, collection string, queries []Q
 		}
 	}
 	searches := convertSlice(queries, Query.encode)
-	response, err := runRead(accept16BitVectors(ctx), c, collection, options, veclogv1.VeclogClient.BatchSearch, func(positions []string, consistency string) *veclogv1.BatchSearchRequest {
+	response, err := runRead(accept16BitVectors(ctx), c, collection, options, invokeBatchSearch, func(positions []string, consistency string) *veclogv1.BatchSearchRequest {
 		return &veclogv1.BatchSearchRequest{Collection: collection, Searches: searches, Positions: positions, Consistency: consistency}
 	})
 	if err != nil {
 		return nil, err
 	}
-	return convertSlice(response.Results, decodeSearchResult), nil
+	return response.results, nil
 }
 
 func (q Query) checkCounts() error {
@@ -123,18 +122,4 @@ func (q Query) encode() *veclogv1.SearchRequest {
 		Offset: uint32(q.Offset), PageToken: q.PageToken, GroupBy: q.GroupBy, GroupSize: encodeOptionalCount(q.GroupSize), IncludeVector: q.IncludeVector,
 		OutputAttributes: q.OutputAttributes, OmitAttributes: q.OutputAttributes != nil && len(q.OutputAttributes) == 0, Profile: q.Profile,
 	}
-}
-
-func decodeSearchResult(response *veclogv1.SearchResponse) SearchResult {
-	hits := convertSlice(response.Hits, func(hit *veclogv1.Hit) Hit {
-		return Hit{Key: hit.Key, Distance: hit.Distance, Attributes: attributes.ToMap(attributes.FromMessage(hit)), Vector: decodeVector(hit)}
-	})
-	result := SearchResult{Hits: hits, Position: response.Position, Exact: response.Exact, NextPageToken: response.NextPageToken}
-	for _, call := range response.Profile {
-		result.Profile = append(result.Profile, QueryNodeProfile{
-			Node: call.Node, ShardCount: int(call.ShardCount), Outcome: call.Outcome, StartMs: call.StartMs, DurationMs: call.DurationMs,
-			Method: call.Method, QueueMs: call.QueueMs, CPUMs: call.CpuMs, ListCount: call.ListCount, EntryCount: call.EntryCount, VectorCount: call.VectorCount,
-		})
-	}
-	return result
 }

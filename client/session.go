@@ -51,7 +51,8 @@ func (s *session) addPosition(name, position string) *collectionPositions {
 	if position == "" {
 		return nil
 	}
-	decoded, err := token.Decode(position)
+	var entries token.EntryBuffer
+	decoded, err := token.DecodeInto(&entries, position)
 	if err != nil {
 		return nil
 	}
@@ -131,7 +132,7 @@ func (s *session) getPositions(name string) (collectionIDs, positions []string) 
 	defer s.mutex.Unlock()
 	for _, collection := range s.positionsByName[name] {
 		if collection.isChanged.Swap(false) || collection.encoded == "" {
-			collection.encoded = token.FromPositions(collection.id, cast.Slice[uint64](collection.positions)).Encode()
+			collection.encoded = token.EncodePositions(collection.id, cast.Slice[uint64](collection.positions))
 		}
 		collectionIDs, positions = append(collectionIDs, collection.formattedID), append(positions, collection.encoded)
 	}

@@ -36,6 +36,11 @@ func validateValue(value Value, depth int) error {
 		return nil
 	}
 	for payload := value.payload; len(payload) > 0; {
+		// A short string needs no further check.
+		if size := 1 + int(payload[0]); value.Kind == KindStringList && size <= min(0x80, len(payload)) && depth < MaxDepth {
+			payload = payload[size:]
+			continue
+		}
 		var child Value
 		var size int
 		if value.Kind == KindObject {

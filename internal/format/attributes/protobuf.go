@@ -77,6 +77,42 @@ func (w *structWriter) appendStruct(number protowire.Number, object Value) {
 	w.endField(start)
 }
 
+const (
+	// shortStringSize exceeds the size of a short string. Both of its length prefixes in a ListValue have one byte, and
+	// a copy of this constant size needs neither a call nor a branch.
+	shortStringSize = 32
+	// shortHeaderSize is that of the tags and length prefixes of an element and its string_value.
+	shortHeaderSize = 4
+)
+
+// appendStringList is appendList for a KindStringList, such as keywords, whose elements are most of a typical response.
+func (w *structWriter) appendStringList(list Value) {
+	start := w.beginField(listField)
+	for payload := list.payload; len(payload) > 0; {
+		if w.buffer, payload = appendShortStrings(w.buffer, payload); len(payload) > 0 {
+			element, encodedSize := consumeMember(KindStringList, payload)
+			w.appendValue(elementField, element)
+			payload = payload[encodedSize:]
+		}
+	}
+	w.endField(start)
+}
+
+// appendShortStrings converts the elements at the start of a valid payload, up to one that is long or near its end.
+func appendShortStrings(buffer, payload []byte) (_, remainder []byte) {
+	for len(payload) > shortStringSize && payload[0] < shortStringSize {
+		size, end := payload[0], len(buffer)
+		buffer = slices.Grow(buffer, shortHeaderSize+shortStringSize)
+		element := buffer[end : end+shortHeaderSize+shortStringSize]
+		element[0], element[1] = elementField<<3|byte(protowire.BytesType), size+2
+		element[2], element[3] = stringField<<3|byte(protowire.BytesType), size
+		text := [shortStringSize]byte(payload[1:])
+		*(*[shortStringSize]byte)(element[shortHeaderSize:]) = text
+		buffer, payload = buffer[:end+shortHeaderSize+int(size)], payload[1+size:]
+	}
+	return buffer, payload
+}
+
 func (w *structWriter) appendList(list Value) {
 	start, omittedCount := w.beginField(listField), 0
 	for element := range list.Members() {
@@ -103,7 +139,9 @@ func (w *structWriter) appendValue(number protowire.Number, value Value) {
 		w.appendVarint(nullField, 0)
 	case value.Kind == KindObject:
 		w.appendStruct(structField, value)
-	case value.IsContainer():
+	case value.Kind == KindStringList:
+		w.appendStringList(value)
+	case value.Kind == KindList:
 		w.appendList(value)
 	case w.isExact:
 		digitsStart := w.beginField(stringField)

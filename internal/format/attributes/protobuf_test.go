@@ -1,9 +1,11 @@
 package attributes
 
 import (
+	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/require"
+	"google.golang.org/protobuf/encoding/protowire"
 	"google.golang.org/protobuf/proto"
 	"pgregory.net/rapid"
 
@@ -40,4 +42,47 @@ func FuzzConvertersRejectWhatDecodeRejects(f *testing.F) {
 			require.Equal(t, expected, err)
 		}
 	})
+}
+
+func TestUnmarshalMapAgreesWithToMap(t *testing.T) {
+	// The sizes pass shortStringSize, and those at which a length prefix grows.
+	textLists := rapid.SliceOfN(rapid.Map(rapid.IntRange(0, 140), func(size int) string { return strings.Repeat("xyz", size)[:size] }), 0, 20)
+	rapid.Check(t, func(t *rapid.T) {
+		fields := rapid.MapOfN(rapid.String(), generateValue(3), 0, 10).Draw(t, "fields")
+		if texts := textLists.Draw(t, "texts"); len(texts) > 0 {
+			fields["texts"] = texts
+		}
+		data, err := EncodeMap(fields)
+		require.NoError(t, err)
+		object, err := Decode(data)
+		require.NoError(t, err)
+		encoded, err := AppendProtobuf(nil, data, 1, 2)
+		require.NoError(t, err)
+		values, _ := protowire.ConsumeBytes(encoded[1:])
+		actual, err := UnmarshalMap(values)
+		require.NoError(t, err)
+		require.Equal(t, ToMap(Object{Values: object.Values}), actual)
+		if len(values) > 0 {
+			_, err = UnmarshalMap(values[:len(values)-1])
+			require.Error(t, err)
+		}
+	})
+}
+
+func TestUnmarshalMapAcceptsTheDeepestStoredObject(t *testing.T) {
+	for _, innermost := range []any{"text", []string{"text"}, []any{true}, map[string]any{}} {
+		for fields := (map[string]any{"name": innermost}); ; fields = (map[string]any{"name": fields}) {
+			data, err := EncodeMap(fields)
+			if err != nil {
+				require.ErrorIs(t, err, ErrTooDeep)
+				break
+			}
+			encoded, err := AppendProtobuf(nil, data, 1, 2)
+			require.NoError(t, err)
+			values, _ := protowire.ConsumeBytes(encoded[1:])
+			actual, err := UnmarshalMap(values)
+			require.NoError(t, err)
+			require.Equal(t, fields, actual)
+		}
+	}
 }

@@ -44,13 +44,25 @@ type Token struct {
 
 // FromPositions returns the token in which shard i has positions[i].
 func FromPositions(collectionID uint64, positions []uint64) Token {
-	entries := make([]Entry, 0, len(positions))
+	return Token{collectionID, appendEntries(make([]Entry, 0, len(positions)), positions)}
+}
+
+// EntryBuffer lets the entries of a short-lived token stay on the stack, unless the collection has more shards than the default.
+type EntryBuffer [256]Entry
+
+// EncodePositions is FromPositions followed by Encode.
+func EncodePositions(collectionID uint64, positions []uint64) string {
+	var buffer EntryBuffer
+	return Token{collectionID, appendEntries(buffer[:0], positions)}.Encode()
+}
+
+func appendEntries(entries []Entry, positions []uint64) []Entry {
 	for shardIndex, position := range positions {
 		if position != 0 {
 			entries = append(entries, Entry{uint32(shardIndex), position})
 		}
 	}
-	return Token{collectionID, entries}
+	return entries
 }
 
 // Merge returns a token with each shard's higher position. It fails if the collections differ.
@@ -100,6 +112,15 @@ func (t Token) Encode() string {
 
 // Decode parses the text form of a token.
 func Decode(text string) (Token, error) {
+	return decodeToken(make([]Entry, 0, min(len(text)/2, limits.MaxShardCount)), text)
+}
+
+// DecodeInto is Decode with a result that may alias buffer.
+func DecodeInto(buffer *EntryBuffer, text string) (Token, error) {
+	return decodeToken(buffer[:0], text)
+}
+
+func decodeToken(entries []Entry, text string) (Token, error) {
 	if len(text) > maxTextLength {
 		return Token{}, fmt.Errorf("%w: length %d exceeds %d", ErrMalformed, len(text), maxTextLength)
 	}
@@ -117,15 +138,14 @@ func Decode(text string) (Token, error) {
 	if crc32.Checksum(data[:checksumOffset], checksumTable) != binary.LittleEndian.Uint32(data[checksumOffset:]) {
 		return Token{}, fmt.Errorf("%w: checksum mismatch", ErrMalformed)
 	}
-	entries, err := decodeRuns(data[headerSize:checksumOffset])
+	entries, err = decodeRuns(entries, data[headerSize:checksumOffset])
 	if err != nil {
 		return Token{}, fmt.Errorf("%w: %w", ErrMalformed, err)
 	}
 	return Token{binary.LittleEndian.Uint64(data[1:]), entries}, nil
 }
 
-func decodeRuns(data []byte) ([]Entry, error) {
-	entries := make([]Entry, 0, min(len(data)/2, limits.MaxShardCount))
+func decodeRuns(entries []Entry, data []byte) ([]Entry, error) {
 	var nextShard, position uint64
 	for len(data) > 0 {
 		gap, gapSize := binary.Uvarint(data)

@@ -89,13 +89,13 @@ func (Codec) Unmarshal(data mem.BufferSlice, value any) error {
 		return borrowed.unmarshal(data)
 	}
 	if message, ok := value.(generatedMessage); ok {
-		return message.UnmarshalVTUnsafe(joinBuffers(data))
+		return message.UnmarshalVTUnsafe(JoinBuffers(data))
 	}
 	return standardCodec.Unmarshal(data, value)
 }
 
-// joinBuffers is data.Materialize, except that bytes.Join does not clear the memory that it overwrites.
-func joinBuffers(data mem.BufferSlice) []byte {
+// JoinBuffers is data.Materialize, except that bytes.Join does not clear the memory that it overwrites.
+func JoinBuffers(data mem.BufferSlice) []byte {
 	parts := make([][]byte, 0, 16)
 	for _, buffer := range data {
 		parts = append(parts, buffer.ReadOnlyData())
