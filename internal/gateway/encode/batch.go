@@ -2,6 +2,7 @@ package encode
 
 import (
 	"bufio"
+	"bytes"
 	"io"
 
 	"google.golang.org/protobuf/encoding/protowire"
@@ -36,7 +37,11 @@ func (b *Batch) GetMemorySize() int { return b.memorySize }
 func (b *Batch) SizeVT() int { return b.size }
 
 // MarshalVT implements transfer.Marshaler.
-func (b *Batch) MarshalVT() ([]byte, error) { return marshalProtobuf(b) }
+func (b *Batch) MarshalVT() ([]byte, error) {
+	output := bytes.NewBuffer(make([]byte, 0, b.size))
+	err := b.WriteProtobuf(output)
+	return output.Bytes(), err
+}
 
 // WriteProtobuf implements transfer.Encoder.
 func (b *Batch) WriteProtobuf(output io.Writer) error {

@@ -1,6 +1,7 @@
 package encode
 
 import (
+	"bytes"
 	"math/rand/v2"
 	"net/http/httptest"
 	"regexp"
@@ -62,8 +63,11 @@ func TestEncodersAgreeWithTheStandardOnes(t *testing.T) {
 		batch := &veclogv1.BatchSearchResponse{Results: []*veclogv1.SearchResponse{found, found}, Position: written.Position}
 		for expected, response := range map[proto.Message]RowResponse{fetched: rows, found: hits, batch: NewBatch([]*Rows{hits, hits}, written.Position)} {
 			requireJSONOf(t, expected, encodeRowResponse(t, response))
-			data, err := marshalProtobuf(response)
+			data, err := response.(interface{ MarshalVT() ([]byte, error) }).MarshalVT()
 			require.NoError(t, err)
+			var written bytes.Buffer
+			require.NoError(t, response.WriteProtobuf(&written))
+			require.Equal(t, string(data), written.String())
 			require.Len(t, data, response.SizeVT())
 			actual := expected.ProtoReflect().New().Interface()
 			require.NoError(t, proto.Unmarshal(data, actual))

@@ -2,18 +2,19 @@
 package encode
 
 import (
-	"bytes"
 	"context"
 	"io"
 	"iter"
 	"slices"
 
+	"google.golang.org/grpc"
 	"google.golang.org/grpc/codes"
 	"google.golang.org/protobuf/encoding/protowire"
 	"google.golang.org/protobuf/proto"
 	"google.golang.org/protobuf/reflect/protoreflect"
 
 	"github.com/gunnarsen-visual/veclog/api/veclogv1"
+	"github.com/gunnarsen-visual/veclog/internal/base/bufferpool"
 	"github.com/gunnarsen-visual/veclog/internal/base/limits"
 	"github.com/gunnarsen-visual/veclog/internal/cluster/rpc/querypb"
 	"github.com/gunnarsen-visual/veclog/internal/format/attributes"
@@ -29,6 +30,9 @@ const (
 	// rowOverheadBytes approximates the struct and pointer of one row of a query node's response.
 	rowOverheadBytes = 128
 )
+
+// Both pools hold buffers of a bounded size: part of a response, and the attributes of one row.
+var encodingBuffers, attributeBuffers bufferpool.Pool[[]byte]
 
 type generatedMessage interface {
 	proto.Message
@@ -58,6 +62,8 @@ type Rows struct {
 	// size is that of the protobuf encoding.
 	size       int
 	memorySize int
+	// encoded is nil, or is that encoding. It then replaces rows, and the response cannot be written as JSON.
+	encoded []byte
 }
 
 // RowResponse is a *Rows or a *Batch.
@@ -113,26 +119,55 @@ func ExtractAttributesJSON(rows []*querypb.Row) (data []byte, err error) {
 }
 
 // NewRows fails if a row has malformed attributes or the response exceeds its size limit.
-func NewRows(envelope generatedMessage, rowsFieldName protoreflect.Name, rows RowSequence) (_ *Rows, err error) {
+func NewRows(envelope generatedMessage, rowsFieldName protoreflect.Name, rows RowSequence) (*Rows, error) {
+	return measureRows(envelope, rowsFieldName, rows, 0)
+}
+
+// NewHits is NewRows for the search of ctx. The measurement of a response converts every hit, so a gRPC call keeps the result if it is small.
+func NewHits(ctx context.Context, envelope *veclogv1.SearchResponse, hits []*querypb.Hit, storedType vectortype.Type) (*Rows, error) {
+	maxKeptSize := 0
+	if grpc.ServerTransportStreamFromContext(ctx) != nil {
+		maxKeptSize = encodingBufferSize
+	}
+	return measureRows(envelope, "hits", ConvertHits(ctx, hits, storedType), maxKeptSize)
+}
+
+// measureRows keeps the encoding of a response of at most maxKeptSize.
+func measureRows(envelope generatedMessage, rowsFieldName protoreflect.Name, rows RowSequence, maxKeptSize int) (_ *Rows, err error) {
 	rowsField := envelope.ProtoReflect().Descriptor().Fields().ByName(rowsFieldName)
 	rowFields := rowsField.Message().Fields()
 	response := &Rows{
 		envelope: envelope, rowsField: rowsField, rows: rows, size: envelope.SizeVT(), memorySize: envelope.SizeVT(),
 		attributesField: rowFields.ByName(attributesFieldName).Number(), exactIntegersField: rowFields.ByName(decode.ExactIntegersFieldName).Number(),
 	}
-	var converted []byte
+	converted, encoded := attributeBuffers.Get(), encodingBuffers.Get()
+	defer attributeBuffers.Put(converted)
+	defer encodingBuffers.Put(encoded)
+	if response.size <= maxKeptSize {
+		*encoded = appendProtobuf((*encoded)[:0], envelope)
+	}
 	for row, storedAttributes := range rows {
-		if converted, err = response.convertAttributes(converted, row, storedAttributes); err != nil {
+		if *converted, err = response.convertAttributes(*converted, row, storedAttributes); err != nil {
 			return nil, err
 		}
 		rowSize := row.SizeVT()
-		response.size += protowire.SizeTag(rowsField.Number()) + protowire.SizeBytes(rowSize+len(converted))
+		response.size += protowire.SizeTag(rowsField.Number()) + protowire.SizeBytes(rowSize+len(*converted))
 		response.memorySize += rowOverheadBytes + rowSize + len(storedAttributes)
 		if err := CheckResponseSize(response.size); err != nil {
 			return nil, err
+		} else if response.size <= maxKeptSize {
+			*encoded = response.appendRow(*encoded, row, *converted)
 		}
 	}
+	if 0 < response.size && response.size <= maxKeptSize {
+		response.encoded, response.rows, response.memorySize = slices.Clone(*encoded), nil, envelope.SizeVT()+response.size
+	}
 	return response, nil
+}
+
+func (r *Rows) appendRow(data []byte, row rowMessage, convertedAttributes []byte) []byte {
+	data = protowire.AppendVarint(protowire.AppendTag(data, r.rowsField.Number(), protowire.BytesType), uint64(row.SizeVT()+len(convertedAttributes)))
+	return append(appendProtobuf(data, row), convertedAttributes...)
 }
 
 // convertAttributes overwrites buffer with the protobuf fields for the attributes of row.
@@ -148,33 +183,47 @@ func (r *Rows) convertAttributes(buffer []byte, row rowMessage, storedAttributes
 func (r *Rows) SizeVT() int { return r.size }
 
 // MarshalVT implements transfer.Marshaler.
-func (r *Rows) MarshalVT() ([]byte, error) { return marshalProtobuf(r) }
-
-func marshalProtobuf(response RowResponse) ([]byte, error) {
-	output := bytes.NewBuffer(make([]byte, 0, response.SizeVT()))
-	err := response.WriteProtobuf(output)
-	return output.Bytes(), err
+func (r *Rows) MarshalVT() ([]byte, error) {
+	if r.encoded != nil {
+		return r.encoded, nil
+	}
+	return r.appendRows(make([]byte, 0, r.size), nil)
 }
 
 // WriteProtobuf implements transfer.Encoder.
-func (r *Rows) WriteProtobuf(output io.Writer) (err error) {
-	data := appendProtobuf(make([]byte, 0, min(r.size, 2*encodingBufferSize)), r.envelope)
-	var converted []byte
+func (r *Rows) WriteProtobuf(output io.Writer) error {
+	if r.encoded != nil {
+		_, err := output.Write(r.encoded)
+		return err
+	}
+	buffer := encodingBuffers.Get()
+	defer encodingBuffers.Put(buffer)
+	data, err := r.appendRows((*buffer)[:0], output)
+	if err == nil {
+		*buffer = data
+		_, err = output.Write(data)
+	}
+	return err
+}
+
+// appendRows appends the protobuf encoding to data. If output is not nil, it moves data there whenever that is long.
+func (r *Rows) appendRows(data []byte, output io.Writer) (_ []byte, err error) {
+	data = appendProtobuf(data, r.envelope)
+	converted := attributeBuffers.Get()
+	defer attributeBuffers.Put(converted)
 	for row, storedAttributes := range r.rows {
-		if len(data) >= encodingBufferSize {
+		if output != nil && len(data) >= encodingBufferSize {
 			if _, err := output.Write(data); err != nil {
-				return err
+				return nil, err
 			}
 			data = data[:0]
 		}
-		if converted, err = r.convertAttributes(converted, row, storedAttributes); err != nil {
-			return err
+		if *converted, err = r.convertAttributes(*converted, row, storedAttributes); err != nil {
+			return nil, err
 		}
-		data = protowire.AppendVarint(protowire.AppendTag(data, r.rowsField.Number(), protowire.BytesType), uint64(row.SizeVT()+len(converted)))
-		data = append(appendProtobuf(data, row), converted...)
+		data = r.appendRow(data, row, *converted)
 	}
-	_, err = output.Write(data)
-	return err
+	return data, nil
 }
 
 func appendProtobuf(data []byte, message generatedMessage) []byte {

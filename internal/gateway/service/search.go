@@ -145,7 +145,7 @@ func (r *reader) attemptSearch(ctx context.Context, route *fanout.ReadRoute, req
 		Position: best.position, Exact: !best.isApproximate, Profile: trace.BuildProfile(),
 		NextPageToken: earlierPages.appendHits(page, offset+topK).encode(r.Catalog.GetState().FeatureVersion),
 	}
-	response, err := reservation.HoldRows(encode.NewRows(envelope, "hits", encode.ConvertHits(ctx, page, route.Space.Type)))
+	response, err := reservation.HoldRows(encode.NewHits(ctx, envelope, page, route.Space.Type))
 	return response, best.position, err
 }
 
