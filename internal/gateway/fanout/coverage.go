@@ -94,14 +94,15 @@ func newCoverageTracker(shards []uint32, minimumPositions []uint64) *coverageTra
 	}
 }
 
-// preferMirrors starts the rotation of each shard of routes.mirrorSets[i] at chosen[i].
+// preferMirrors starts the rotation of routes.mirrorSets[i] at chosen[i]. With needsLists, the first uncovered shard of a set
+// chooses the node for all its shards.
 func (t *coverageTracker) preferMirrors(routes *routeTable, chosen []*mirrorNode) {
 	for setIndex, node := range chosen {
-		if node == nil {
-			continue
-		}
-		for _, shardIndex := range routes.mirrorSets[setIndex].shards {
-			t.progress[shardIndex].nextReplicaIndex = uint16(slices.Index(routes.replicas[shardIndex], node.name))
+		if node != nil {
+			set := routes.mirrorSets[setIndex]
+			if index := slices.IndexFunc(set.shards, func(shardIndex uint32) bool { return !t.isCovered(shardIndex) }); index >= 0 {
+				t.progress[set.shards[index]].nextReplicaIndex = uint16(slices.Index(set.nodes, node))
+			}
 		}
 	}
 }
@@ -128,42 +129,51 @@ func (t *coverageTracker) isAwaitingAllShards() bool {
 // planCalls assigns each shard of the phase that is neither covered nor awaited to its next replica, with one call per node.
 // A search of the index assigns all such shards of a mirror set to the same node.
 func (t *coverageTracker) planCalls(routes *routeTable, suspects []string, now time.Time) []*replicaCall {
-	// latestCalls is indexed by mirror set, whose shards usually share a call.
-	calls, latestCalls := make([]*replicaCall, 0, len(routes.mirrorSets)), make([]*replicaCall, len(routes.mirrorSets))
+	// assignments has the latest of each mirror set, whose shards usually share a call.
+	type assignment struct {
+		call             *replicaCall
+		nextReplicaIndex uint16
+	}
+	calls, assignments := make([]*replicaCall, 0, len(routes.mirrorSets)), make([]assignment, len(routes.mirrorSets))
 	shards := t.shards
 	if t.phase.planningSet != nil {
 		shards = t.phase.planningSet.shards
 	}
 	for _, shardIndex := range shards {
-		progress, replicas := &t.progress[shardIndex], routes.replicas[shardIndex]
+		progress := &t.progress[shardIndex]
 		if progress.isCovered || progress.isAwaited {
 			continue
 		}
-		nodeName, set := "", routes.setsByShard[shardIndex]
-		call := latestCalls[set.index]
-		if call != nil && t.needsLists {
-			nodeName, progress.nextReplicaIndex = call.nodeName, uint16(slices.Index(replicas, call.nodeName)+1)
-		} else if replicaIndex := t.chooseReplica(shardIndex, replicas, suspects); replicaIndex >= 0 {
-			nodeName, progress.nextReplicaIndex = replicas[replicaIndex], uint16(replicaIndex+1)
-		} else if progress.overdueCallCount > 0 {
-			continue
-		}
-		if call == nil || call.nodeName != nodeName {
-			callIndex := slices.IndexFunc(calls, func(call *replicaCall) bool { return call.nodeName == nodeName })
-			if callIndex < 0 {
-				added := &replicaCall{nodeName: nodeName, firstSet: set, shards: make([]uint32, 0, min(len(set.shards), len(shards))), startTime: now, noWait: t.noWait}
-				callIndex, calls = len(calls), append(calls, added)
+		set := routes.setsByShard[shardIndex]
+		latest := &assignments[set.index]
+		if latest.call == nil || !t.needsLists {
+			nodeName, replicas := "", routes.replicas[shardIndex]
+			if t.needsLists {
+				replicas = set.nodeNames
 			}
-			call, latestCalls[set.index] = calls[callIndex], calls[callIndex]
-			call.requiresLists = call.requiresLists || t.mayFindListsElsewhere(nodeName, replicas, suspects)
+			if replicaIndex := t.chooseReplica(shardIndex, replicas, suspects); replicaIndex >= 0 {
+				nodeName, latest.nextReplicaIndex = replicas[replicaIndex], uint16(replicaIndex+1)
+			} else if progress.overdueCallCount > 0 {
+				continue
+			}
+			if latest.call == nil || latest.call.nodeName != nodeName {
+				callIndex := slices.IndexFunc(calls, func(call *replicaCall) bool { return call.nodeName == nodeName })
+				if callIndex < 0 {
+					added := &replicaCall{nodeName: nodeName, firstSet: set, shards: make([]uint32, 0, min(len(set.shards), len(shards))), startTime: now, noWait: t.noWait}
+					callIndex, calls = len(calls), append(calls, added)
+				}
+				latest.call = calls[callIndex]
+				latest.call.requiresLists = latest.call.requiresLists || t.mayFindListsElsewhere(nodeName, replicas, suspects)
+			}
 		}
+		call := latest.call
 		call.shards = append(call.shards, shardIndex)
-		call.isRepeat = call.isRepeat || int(progress.attemptCount) >= len(replicas)
+		call.isRepeat = call.isRepeat || int(progress.attemptCount) >= len(set.nodes)
 		call.isHedge = call.isHedge || progress.overdueCallCount > 0
 		if !t.noWait {
 			progress.attemptCount++
 		}
-		progress.isAwaited = true
+		progress.isAwaited, progress.nextReplicaIndex = true, latest.nextReplicaIndex
 	}
 	t.noWait = false
 	t.activeCalls = append(t.activeCalls, calls...)

@@ -13,8 +13,8 @@ import (
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 
-	"github.com/gunnarsen-visual/veclog/internal/base/wait"
 	"github.com/gunnarsen-visual/veclog/internal/cluster/rpc/querypb"
+	"github.com/gunnarsen-visual/veclog/internal/cluster/rpc/searchstream"
 	"github.com/gunnarsen-visual/veclog/internal/format/token"
 	"github.com/gunnarsen-visual/veclog/internal/gateway/apierror"
 	"github.com/gunnarsen-visual/veclog/internal/gateway/backend"
@@ -60,6 +60,8 @@ type Query[Response queryResponse] struct {
 	// countKeys is nil unless the read is a get.
 	countKeys func(shards []uint32) int
 	Send      SendFunc[Response]
+	// StartInStream is nil, or is tried before Send. It has the contract of searchstream.Starter, and runs on the goroutine of the read.
+	StartInStream func(_ searchstream.Starter, _ *querypb.Selection, deadline time.Time, onEnd func(Response, error)) (cancel func())
 	// UsesIndex is true for a search that query nodes are expected to answer from their inverted lists.
 	UsesIndex bool
 	// AcceptsProbeSet is true if that search can follow a querypb.ProbeSet. Shards must then have all shards. QueryHash
@@ -77,23 +79,18 @@ type Query[Response queryResponse] struct {
 	Refine func([]Response) SendFunc[Response]
 }
 
-type callResult[Response queryResponse] struct {
-	call     *replicaCall
-	response Response
-	err      error
-}
-
 // fanOut is one read in progress. Only the goroutine in run modifies it.
 type fanOut[Response queryResponse] struct {
 	reader  *Reader
 	route   *ReadRoute
 	query   Query[Response]
 	tracker *coverageTracker
-	results chan callResult[Response]
+	results resultQueue[Response]
 	// tokenErrors is nil until token validation starts.
-	tokenErrors chan error
-	responses   []Response
-	lastFailure error
+	tokenErrors         chan error
+	stopTokenValidation context.CancelFunc
+	responses           []Response
+	lastFailure         error
 	// tracedCalls includes the calls before a restart.
 	tracedCalls []*replicaCall
 }
@@ -107,7 +104,7 @@ func ReadShards[Response queryResponse](ctx context.Context, reader *Reader, rou
 	setCount := len(reader.getRoutes(route.Collection).mirrorSets)
 	read := fanOut[Response]{
 		reader: reader, route: route, query: query,
-		tracker: newCoverageTracker(query.Shards, minimumPositions), results: make(chan callResult[Response], setCount),
+		tracker: newCoverageTracker(query.Shards, minimumPositions), results: resultQueue[Response]{isReady: make(chan struct{}, 1)},
 		responses: make([]Response, 0, setCount), tracedCalls: make([]*replicaCall, 0, setCount),
 	}
 	if err := read.run(ctx); err != nil {
@@ -116,13 +113,12 @@ func ReadShards[Response queryResponse](ctx context.Context, reader *Reader, rou
 	for _, shardIndex := range query.Shards {
 		route.AdvanceServedPosition(shardIndex, read.tracker.appliedPositions[shardIndex])
 	}
-	return read.responses, token.FromPositions(route.Schema.Id, read.tracker.appliedPositions).Encode(), nil
+	return read.responses, token.EncodePositions(route.Schema.Id, read.tracker.appliedPositions), nil
 }
 
 // run is the only retry loop of a read.
 func (f *fanOut[Response]) run(ctx context.Context) error {
-	ctx, cancel := context.WithCancel(ctx)
-	defer cancel()
+	defer f.cancelWork()
 	f.reader.health.recordRead()
 	startTime, hedgeChecks := time.Now(), time.NewTimer(hedgeCheckInterval)
 	defer hedgeChecks.Stop()
@@ -139,9 +135,11 @@ func (f *fanOut[Response]) run(ctx context.Context) error {
 		case <-hedgeChecks.C:
 			f.markOverdueCalls(time.Now())
 			hedgeChecks.Reset(max(hedgeCheckInterval, min(time.Since(startTime)/hedgeCheckDivisor, maxHedgeCheckInterval)))
-		case result := <-f.results:
-			if err := f.handleResult(ctx, result); err != nil {
-				return err
+		case <-f.results.isReady:
+			for _, result := range f.results.takeResults() {
+				if err := f.handleResult(ctx, result); err != nil {
+					return err
+				}
 			}
 		case err := <-f.tokenErrors:
 			return err
@@ -188,11 +186,21 @@ func (f *fanOut[Response]) isComplete(ctx context.Context) bool {
 	return true
 }
 
-// restart discards all responses and calls.
-func (f *fanOut[Response]) restart() {
+func (f *fanOut[Response]) cancelCalls() {
 	for _, call := range f.tracker.activeCalls {
 		call.cancel()
 	}
+}
+
+func (f *fanOut[Response]) cancelWork() {
+	if f.cancelCalls(); f.stopTokenValidation != nil {
+		f.stopTokenValidation()
+	}
+}
+
+// restart discards all responses and calls.
+func (f *fanOut[Response]) restart() {
+	f.cancelCalls()
 	f.tracker, f.responses = newCoverageTracker(f.tracker.shards, f.tracker.minimumPositions), nil
 	f.startFirstPhase()
 }
@@ -202,11 +210,7 @@ func (f *fanOut[Response]) startCalls(ctx context.Context, now time.Time) {
 		if f.tracedCalls = appendTracedCall(f.tracedCalls, call); call.isHedge {
 			f.reader.Metrics.Hedges.Inc()
 		}
-		var callContext context.Context
-		callContext, call.cancel = context.WithCancel(ctx)
-		callCount := &f.reader.loads.getLoad(call.nodeName).callCount
-		callCount.Add(1)
-		send, selection := f.query.Send, &querypb.Selection{
+		selection := &querypb.Selection{
 			CollectionId:         f.route.Schema.Id,
 			Shards:               call.shards,
 			MinimumPositions:     backend.SelectPositions(f.tracker.minimumPositions, call.shards),
@@ -221,15 +225,7 @@ func (f *fanOut[Response]) startCalls(ctx context.Context, now time.Time) {
 		if f.query.countKeys != nil {
 			selection.ReservedResponseSize = f.query.Rows.getAllowedShare(f.query.countKeys(call.shards))
 		}
-		f.reader.goroutines.Go(func() {
-			response, err := f.sendCall(callContext, call, send, selection)
-			callCount.Add(-1)
-			// callContext ends only once the tracker has removed call, or the read is over.
-			select {
-			case f.results <- callResult[Response]{call, response, err}:
-			case <-callContext.Done():
-			}
-		})
+		f.startCall(ctx, call, selection)
 	}
 }
 
@@ -259,29 +255,12 @@ func (f *fanOut[Response]) markOverdueCalls(now time.Time) {
 	}
 }
 
-func (f *fanOut[Response]) sendCall(ctx context.Context, call *replicaCall, send SendFunc[Response], selection *querypb.Selection) (none Response, _ error) {
-	if call.isRepeat {
-		if err := wait.Sleep(ctx, retryInterval); err != nil {
-			return none, err
-		}
-	}
-	if call.nodeName == "" {
-		return none, errNoReplica
-	}
-	connection, err := f.reader.Connect(call.nodeName)
-	if err != nil {
-		return none, err
-	}
-	return send(ctx, querypb.NewQueryClient(connection), selection)
-}
-
 // handleResult returns an error only if the whole read must fail.
 func (f *fanOut[Response]) handleResult(ctx context.Context, result callResult[Response]) error {
 	call, err, reference := result.call, result.err, f.getReferenceDuration(result.call)
 	if !f.tracker.removeCall(call) {
 		return nil
 	}
-	call.cancel()
 	if err == nil {
 		err = f.acceptResponse(call, result.response)
 	}
@@ -402,6 +381,7 @@ func (f *fanOut[Response]) startTokenValidation(ctx context.Context) {
 	if len(unproven) == 0 {
 		return
 	}
+	ctx, f.stopTokenValidation = context.WithCancel(ctx)
 	go func() {
 		if _, err := f.reader.validateTokens(ctx, f.route, unproven); status.Code(err) == codes.InvalidArgument {
 			f.tokenErrors <- err

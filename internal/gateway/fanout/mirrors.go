@@ -18,6 +18,8 @@ type mirrorSet struct {
 	// index is that in routeTable.mirrorSets.
 	index int
 	nodes []*mirrorNode
+	// nodeNames has the order of nodes.
+	nodeNames []string
 	// shards ascend.
 	shards []uint32
 }
@@ -37,7 +39,7 @@ func buildMirrorSets(replicas [][]string, getLocality func(nodeName string) loca
 		nodeNames = slices.Sorted(slices.Values(nodeNames))
 		key := strings.Join(nodeNames, "\x00")
 		if setsByKey[key] == nil {
-			set := &mirrorSet{}
+			set := &mirrorSet{nodeNames: nodeNames}
 			for _, name := range nodeNames {
 				if nodesByName[name] == nil {
 					nodesByName[name] = &mirrorNode{name: name, locality: getLocality(name)}

@@ -83,7 +83,8 @@ func (r *Reader) RouteRead(ctx context.Context, request Request) (*ReadRoute, er
 		isStrong: request.GetConsistency() == ConsistencyStrong || time.Now().Before(r.strongReadDeadline),
 	}
 	for index, text := range request.GetPositions() {
-		decoded, err := token.Decode(text)
+		var entries token.EntryBuffer
+		decoded, err := token.DecodeInto(&entries, text)
 		if err != nil {
 			return nil, apierror.NewInvalid("positions[%d]: value %.64q: %v", index, text, err)
 		}

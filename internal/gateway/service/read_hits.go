@@ -8,6 +8,7 @@ import (
 
 	"github.com/gunnarsen-visual/veclog/internal/cluster/feature"
 	"github.com/gunnarsen-visual/veclog/internal/cluster/rpc/querypb"
+	"github.com/gunnarsen-visual/veclog/internal/cluster/rpc/searchstream"
 	"github.com/gunnarsen-visual/veclog/internal/gateway/fanout"
 	"github.com/gunnarsen-visual/veclog/internal/search/vector"
 )
@@ -62,6 +63,22 @@ type hitRead struct {
 
 // sendCall has a value receiver, because a call may outlive its attempt.
 func (h hitRead) sendCall(ctx context.Context, client querypb.QueryClient, selection *querypb.Selection) (nodeHits, error) {
+	request := h.buildRequest(selection)
+	response, err := client.Search(ctx, request)
+	return newNodeHits(request, response), err
+}
+
+// startCallInStream is a fanout.Query.StartInStream.
+func (h *hitRead) startCallInStream(stream searchstream.Starter, selection *querypb.Selection, deadline time.Time, onEnd func(nodeHits, error)) (cancel func()) {
+	request := h.buildRequest(selection)
+	return stream.StartSearch(request, deadline, func(response *querypb.SearchResponse, err error) { onEnd(newNodeHits(request, response), err) })
+}
+
+func newNodeHits(request *querypb.SearchRequest, response *querypb.SearchResponse) nodeHits {
+	return nodeHits{response, int(request.TopK), request.Selection.ReturnsProbeSet}
+}
+
+func (h *hitRead) buildRequest(selection *querypb.Selection) *querypb.SearchRequest {
 	query, topK, share := h.query, h.topK, float64(len(selection.Shards))/float64(h.shardCount)
 	switch {
 	case h.asksForAllHits:
@@ -79,9 +96,7 @@ func (h hitRead) sendCall(ctx context.Context, client querypb.QueryClient, selec
 	if h.packedVector == nil {
 		request.Vector = query.Vector
 	}
-	// Package searchstream carries this call to querynode's Search.
-	response, err := client.Search(ctx, request)
-	return nodeHits{response, topK, selection.ReturnsProbeSet}, err
+	return request
 }
 
 // mergeResponses is a fanout.Query.Refine.
@@ -107,7 +122,7 @@ func (r *reader) findBestHits(ctx context.Context, route *fanout.ReadRoute, quer
 	if r.Catalog.GetState().FeatureVersion >= feature.Version5 {
 		hits.packedVector = route.Space.Type.AppendEncoded(nil, query.Vector)
 	}
-	read.Send, read.Refine, read.IsBackground = hits.sendCall, hits.mergeResponses, query.IsBackground
+	read.Send, read.StartInStream, read.Refine, read.IsBackground = hits.sendCall, hits.startCallInStream, hits.mergeResponses, query.IsBackground
 	if read.UsesIndex = r.usesIndex(route, query.Exact); read.UsesIndex && query.GroupBy == "" {
 		read.AcceptsProbeSet, read.QueryHash = true, xxhash.Sum64(vector.AsBytes(query.Vector))
 	}

@@ -4,6 +4,7 @@ package multiplex
 
 import (
 	"context"
+	"maps"
 	"slices"
 	"sync"
 	"time"
@@ -11,7 +12,7 @@ import (
 	"google.golang.org/grpc/status"
 )
 
-// Call is one request. Its caller sets Request, which then belongs to the sender, and reads IsSent, Result and Err after RunCall.
+// Call is one request. Its caller sets Request, which then belongs to the sender, and reads IsSent, Result and Err once it has ended.
 type Call[Request, Result any] struct {
 	Request Request
 	// ID and Deadline are for the sender. Deadline is zero if the caller has none.
@@ -22,7 +23,7 @@ type Call[Request, Result any] struct {
 	Result Result
 	Err    error
 
-	done chan struct{}
+	onEnd func()
 }
 
 // Batch is the content of one message of the stream.
@@ -40,7 +41,7 @@ type Multiplexer[Request any, Result interface{ GetId() uint64 }] struct {
 
 	mutex   sync.Mutex
 	hasWork sync.Cond
-	// A call is in queued or inFlight only while its caller waits in RunCall.
+	// A call is in queued or inFlight until it ends. Whoever removes it from them calls its onEnd, without the mutex.
 	queued       []*Call[Request, Result]
 	inFlight     map[uint64]*Call[Request, Result]
 	abandonedIDs []uint64
@@ -58,37 +59,51 @@ func New[Request any, Result interface{ GetId() uint64 }](maxCallCount int) *Mul
 // RunCall waits for the result of call, or until ctx ends.
 func (m *Multiplexer[Request, Result]) RunCall(ctx context.Context, call *Call[Request, Result]) {
 	call.Deadline, _ = ctx.Deadline()
-	if call.done = make(chan struct{}); !m.enqueueCall(call) {
+	done := make(chan struct{})
+	if !m.StartCall(call, func() { close(done) }) {
 		return
 	}
 	select {
-	case <-call.done:
+	case <-done:
 	case <-ctx.Done():
-		m.abandonCall(call, status.FromContextError(ctx.Err()).Err())
+		m.AbandonCall(call, status.FromContextError(ctx.Err()).Err())
+		<-done
 	}
 }
 
-func (m *Multiplexer[Request, Result]) enqueueCall(call *Call[Request, Result]) bool {
+// StartCall returns false if the multiplexer is full or closed. Otherwise onEnd, which must not block, is called exactly once.
+func (m *Multiplexer[Request, Result]) StartCall(call *Call[Request, Result], onEnd func()) bool {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
 	if m.isClosed || len(m.queued)+len(m.inFlight) >= m.maxCallCount {
 		return false
 	}
-	m.queued = append(m.queued, call)
+	call.onEnd, m.queued = onEnd, append(m.queued, call)
 	m.hasWork.Signal()
 	return true
 }
 
-func (m *Multiplexer[Request, Result]) abandonCall(call *Call[Request, Result], cause error) {
+// AbandonCall ends call unless it has ended. If it was sent, cause becomes its Err.
+func (m *Multiplexer[Request, Result]) AbandonCall(call *Call[Request, Result], cause error) {
+	if m.removeCall(call, cause) {
+		call.onEnd()
+	}
+}
+
+func (m *Multiplexer[Request, Result]) removeCall(call *Call[Request, Result], cause error) (isRemoved bool) {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
 	if m.inFlight[call.ID] == call {
 		delete(m.inFlight, call.ID)
 		call.Err, m.abandonedIDs = cause, append(m.abandonedIDs, call.ID)
 		m.hasWork.Signal()
-	} else if index := slices.Index(m.queued, call); index >= 0 {
+		return true
+	}
+	index := slices.Index(m.queued, call)
+	if index >= 0 {
 		m.queued = slices.Delete(m.queued, index, index+1)
 	}
+	return index >= 0
 }
 
 // WaitForWork blocks until there is something to send. It returns false once the multiplexer is closed.
@@ -126,30 +141,34 @@ func (m *Multiplexer[Request, Result]) DeliverResults(results []Result) {
 	}
 	m.mutex.Unlock()
 	// Waking the callers takes far longer, and would keep new calls out of the queue if the mutex were held.
-	for _, call := range answered {
-		close(call.done)
+	endCalls(answered)
+}
+
+func endCalls[Request, Result any](calls []*Call[Request, Result]) {
+	for _, call := range calls {
+		call.onEnd()
 	}
 }
 
 // Close returns the queued and all later calls unsent. Those in flight can still get their results.
 func (m *Multiplexer[Request, Result]) Close() {
 	m.mutex.Lock()
-	defer m.mutex.Unlock()
-	for _, call := range m.queued {
-		close(call.done)
-	}
+	unsent := m.queued
 	m.queued, m.isClosed = nil, true
 	m.hasWork.Signal()
+	m.mutex.Unlock()
+	endCalls(unsent)
 }
 
 // Fail is Close, and also ends the calls in flight with cause.
 func (m *Multiplexer[Request, Result]) Fail(cause error) {
 	m.Close()
 	m.mutex.Lock()
-	defer m.mutex.Unlock()
-	for _, call := range m.inFlight {
-		call.Err = cause
-		close(call.done)
-	}
+	failed := slices.Collect(maps.Values(m.inFlight))
 	clear(m.inFlight)
+	m.mutex.Unlock()
+	for _, call := range failed {
+		call.Err = cause
+	}
+	endCalls(failed)
 }

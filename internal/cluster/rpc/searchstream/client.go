@@ -22,8 +22,9 @@ const (
 	// maxStreamedSize excludes the responses that would delay the others of a stream.
 	maxStreamedSize = 256 << 10
 	// maxPendingCalls limits the searches of a stream. A client sends further ones as separate calls.
-	maxPendingCalls = 1024
-	maxBatchSize    = 64
+	maxPendingCalls  = 1024
+	maxBatchSize     = 64
+	minBusyCallCount = 8
 )
 
 // Pool holds a stream for each connection with searches. The zero value is ready for use.
@@ -32,7 +33,14 @@ type Pool struct {
 	streams map[*grpc.ClientConn]*clientStream
 }
 
-// WrapConnection returns a connection whose searches share a stream.
+// Starter runs searches without a goroutine for each, of which a gateway would need one for every query node.
+type Starter interface {
+	// StartSearch returns nil if request needs a separate call. Otherwise it calls onEnd exactly once, on any goroutine, and at the
+	// latest when cancel is called. onEnd must not block. deadline, which may be zero, only informs the query node.
+	StartSearch(request *querypb.SearchRequest, deadline time.Time, onEnd func(*querypb.SearchResponse, error)) (cancel func())
+}
+
+// WrapConnection returns a connection that is also a Starter.
 func (p *Pool) WrapConnection(connection *grpc.ClientConn) grpc.ClientConnInterface {
 	return streamingConnection{connection, p}
 }
@@ -42,23 +50,31 @@ type streamingConnection struct {
 	pool *Pool
 }
 
-func (c streamingConnection) Invoke(ctx context.Context, method string, request, response any, options ...grpc.CallOption) error {
-	search, isSearch := request.(*querypb.SearchRequest)
-	if !isSearch || !isStreamable(search) {
-		return c.ClientConn.Invoke(ctx, method, request, response, options...)
+var (
+	errCanceled = status.FromContextError(context.Canceled).Err()
+	errUnsent   = status.Error(codes.Unavailable, "the search was not sent, because it was canceled or its stream has failed")
+)
+
+func (c streamingConnection) StartSearch(request *querypb.SearchRequest, deadline time.Time, onEnd func(*querypb.SearchResponse, error)) (cancel func()) {
+	if !isStreamable(request) {
+		return nil
 	}
-	call := &multiplex.Call[querypb.SearchCall, *querypb.SearchResult]{Request: querypb.SearchCall{Request: search}}
-	switch c.pool.getStream(c.ClientConn).RunCall(ctx, call); {
-	case !call.IsSent:
-		return c.ClientConn.Invoke(ctx, method, request, response, options...)
-	case call.Err != nil:
-		return call.Err
+	stream := c.pool.getStream(c.ClientConn)
+	call := &multiplex.Call[querypb.SearchCall, *querypb.SearchResult]{Request: querypb.SearchCall{Request: request}, Deadline: deadline}
+	isStarted := stream.StartCall(call, func() {
+		switch {
+		case !call.IsSent:
+			onEnd(nil, errUnsent)
+		case call.Err != nil:
+			onEnd(nil, call.Err)
+		default:
+			onEnd(call.Result.Response, status.Error(codes.Code(call.Result.Code), string(call.Result.Message)))
+		}
+	})
+	if !isStarted {
+		return nil
 	}
-	result, target := call.Result, response.(*querypb.SearchResponse)
-	target.Coverage, target.Hits, target.IsApproximate = result.Response.GetCoverage(), result.Response.GetHits(), result.Response.GetIsApproximate()
-	target.QueueWaitNs, target.IsQueryVectorOutdated = result.Response.GetQueueWaitNs(), result.Response.GetIsQueryVectorOutdated()
-	target.Cost = result.Response.GetCost()
-	return status.Error(codes.Code(result.Code), string(result.Message))
+	return func() { stream.AbandonCall(call, errCanceled) }
 }
 
 func isStreamable(request *querypb.SearchRequest) bool {
@@ -80,8 +96,8 @@ func (p *Pool) getStream(connection *grpc.ClientConn) *clientStream {
 	go func() {
 		err := exchangeMessages(querypb.NewQueryClient(connection), stream)
 		p.mutex.Lock()
-		defer p.mutex.Unlock()
 		delete(p.streams, connection)
+		p.mutex.Unlock()
 		stream.Fail(status.Errorf(codes.Unavailable, "search stream ended: %v", err))
 	}()
 	return stream
@@ -113,10 +129,13 @@ func exchangeMessages(client querypb.QueryClient, calls *clientStream) error {
 }
 
 func sendCalls(stream querypb.Query_StreamSearchesClient, calls *clientStream) error {
-	for calls.WaitForWork() {
-		// Searches that are runnable can still join.
-		runtime.Gosched()
+	for isBusy := false; calls.WaitForWork(); {
+		// Searches that are runnable can still join. On a quiet stream there are none, and yielding would wake another thread.
+		if isBusy {
+			runtime.Gosched()
+		}
 		batch, message := calls.TakeBatch(maxBatchSize), &querypb.SearchCalls{}
+		isBusy = batch.InFlightCount >= minBusyCallCount
 		// A call without a request cancels the one with its ID.
 		for _, id := range batch.AbandonedIDs {
 			message.Calls = append(message.Calls, &querypb.SearchCall{Id: id})

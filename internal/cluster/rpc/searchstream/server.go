@@ -3,7 +3,7 @@ package searchstream
 import (
 	"cmp"
 	"context"
-	"runtime"
+	"slices"
 	"sync"
 	"time"
 
@@ -22,13 +22,18 @@ const maxTimeoutMs = 24 * 3600 * 1000
 type SearchFunc func(context.Context, *querypb.SearchRequest) (*querypb.SearchResponse, error)
 
 type serverStream struct {
+	stream    querypb.Query_StreamSearchesServer
 	search    SearchFunc
 	responses *responselimit.Limiter
-	// callSlots is a semaphore of the calls whose results are not yet sent. results has the same capacity.
+	// callSlots is a semaphore of the calls whose results are not yet sent.
 	callSlots chan struct{}
-	results   chan reservedResult
-	// cancelFuncs maps the ID of a running call to its context.CancelFunc.
-	cancelFuncs sync.Map
+
+	mutex sync.Mutex
+	// cancelFuncs has an entry for the ID of each running call.
+	cancelFuncs map[uint64]context.CancelFunc
+	// unsent is empty unless isSending is set.
+	unsent    []reservedResult
+	isSending bool
 }
 
 type reservedResult struct {
@@ -39,27 +44,12 @@ type reservedResult struct {
 // ServeStream runs the calls of stream concurrently until it fails. Unsent responses count against responses.
 func ServeStream(stream querypb.Query_StreamSearchesServer, search SearchFunc, responses *responselimit.Limiter) error {
 	// Canceled calls still hold a slot for a moment after the client has replaced them.
-	const slotCount = 2 * maxPendingCalls
-	s := &serverStream{search: search, responses: responses, callSlots: make(chan struct{}, slotCount), results: make(chan reservedResult, slotCount)}
-	ctx, fail := context.WithCancelCause(stream.Context())
-	defer fail(nil)
-	go func() {
-		var calls sync.WaitGroup
-		fail(s.receiveCalls(ctx, stream, &calls))
-		calls.Wait()
-		s.releaseResults(receiveQueued(nil, s.results, slotCount))
-	}()
-	return sendBatches(ctx, s.results, func(results []reservedResult) error {
-		defer s.releaseResults(results)
-		batch := &querypb.SearchResults{Results: make([]*querypb.SearchResult, len(results))}
-		for index, result := range results {
-			batch.Results[index] = result.SearchResult
-		}
-		return stream.Send(batch)
-	})
-}
-
-func (s *serverStream) receiveCalls(ctx context.Context, stream querypb.Query_StreamSearchesServer, calls *sync.WaitGroup) error {
+	s := &serverStream{stream: stream, search: search, responses: responses, callSlots: make(chan struct{}, 2*maxPendingCalls), cancelFuncs: map[uint64]context.CancelFunc{}}
+	// The calls send their own results, which gRPC forbids once the handler has returned.
+	var calls sync.WaitGroup
+	defer calls.Wait()
+	ctx, cancel := context.WithCancel(stream.Context())
+	defer cancel()
 	goroutines := goroutinepool.New(ctx)
 	for {
 		batch, err := stream.Recv()
@@ -68,9 +58,7 @@ func (s *serverStream) receiveCalls(ctx context.Context, stream querypb.Query_St
 		}
 		for _, call := range batch.Calls {
 			if call.Request == nil {
-				if cancel, isRunning := s.cancelFuncs.Load(call.Id); isRunning {
-					cancel.(context.CancelFunc)()
-				}
+				s.cancelCall(call.Id)
 				continue
 			}
 			select {
@@ -78,17 +66,33 @@ func (s *serverStream) receiveCalls(ctx context.Context, stream querypb.Query_St
 			case <-ctx.Done():
 				return ctx.Err()
 			}
-			timeout := time.Duration(min(cmp.Or(call.TimeoutMs, maxTimeoutMs), maxTimeoutMs)) * time.Millisecond
-			callContext, cancel := context.WithTimeout(ctx, timeout)
-			s.cancelFuncs.Store(call.Id, cancel)
+			callContext := s.addCall(ctx, call)
 			calls.Add(1)
 			goroutines.Go(func() {
 				defer calls.Done()
-				defer cancel()
-				defer s.cancelFuncs.Delete(call.Id)
-				s.results <- s.runCall(callContext, call)
+				result := s.runCall(callContext, call)
+				s.cancelCall(call.Id)
+				s.sendResult(result)
 			})
 		}
+	}
+}
+
+func (s *serverStream) addCall(ctx context.Context, call *querypb.SearchCall) context.Context {
+	ctx, cancel := context.WithTimeout(ctx, time.Duration(min(cmp.Or(call.TimeoutMs, maxTimeoutMs), maxTimeoutMs))*time.Millisecond)
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	s.cancelFuncs[call.Id] = cancel
+	return ctx
+}
+
+func (s *serverStream) cancelCall(id uint64) {
+	s.mutex.Lock()
+	cancel := s.cancelFuncs[id]
+	delete(s.cancelFuncs, id)
+	s.mutex.Unlock()
+	if cancel != nil {
+		cancel()
 	}
 }
 
@@ -113,38 +117,34 @@ func newFailedResult(call *querypb.SearchCall, err error) reservedResult {
 	return reservedResult{&querypb.SearchResult{Id: call.Id, Code: uint32(failure.Code()), Message: []byte(failure.Message())}, func() {}}
 }
 
-func (s *serverStream) releaseResults(results []reservedResult) {
+// sendResult sends result on the caller's goroutine, which saves waking another. If another call is sending, that call
+// sends result too, in one message with the others that have ended meanwhile.
+func (s *serverStream) sendResult(result reservedResult) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if s.unsent = append(s.unsent, result); s.isSending {
+		return
+	}
+	for s.isSending = true; len(s.unsent) > 0; {
+		results := s.unsent
+		s.unsent = nil
+		s.mutex.Unlock()
+		for batch := range slices.Chunk(results, maxBatchSize) {
+			s.sendBatch(batch)
+		}
+		s.mutex.Lock()
+	}
+	s.isSending = false
+}
+
+func (s *serverStream) sendBatch(results []reservedResult) {
+	message := &querypb.SearchResults{Results: make([]*querypb.SearchResult, len(results))}
+	for index, result := range results {
+		message.Results[index] = result.SearchResult
+	}
+	_ = s.stream.Send(message) // An error ends the stream, so Recv fails too.
 	for _, result := range results {
 		result.release()
 		<-s.callSlots
 	}
-}
-
-// sendBatches passes the elements of queue to send until it fails or ctx ends. It never waits to fill a batch.
-func sendBatches[T any](ctx context.Context, queue <-chan T, send func([]T) error) error {
-	for {
-		select {
-		case first := <-queue:
-			// The searches of one scan end together, and those that are runnable can still join.
-			runtime.Gosched()
-			if err := send(receiveQueued([]T{first}, queue, maxBatchSize)); err != nil {
-				return err
-			}
-		case <-ctx.Done():
-			return context.Cause(ctx)
-		}
-	}
-}
-
-// receiveQueued appends elements of queue to batch without blocking, up to a length of maxLength.
-func receiveQueued[T any](batch []T, queue <-chan T, maxLength int) []T {
-	for len(batch) < maxLength {
-		select {
-		case element := <-queue:
-			batch = append(batch, element)
-		default:
-			return batch
-		}
-	}
-	return batch
 }
