@@ -19,6 +19,9 @@ const (
 	// A queue that has overflowed absorbs no burst. Until overloadHoldTime passes without a refusal, searches of the index
 	// may therefore wait only standingSearchWait, not counting minUrgentQueueLength others. That term gives all gateways equal shares.
 	standingSearchWait = 30 * time.Millisecond
+	// That queue is replaced within standingRetryDelay. At twice the capacity 1% of the searches need eight attempts, so a longer
+	// delay would decide when their rows are findable.
+	standingRetryDelay = 40 * time.Millisecond
 	// minQueueLengthWithoutLists replaces minQueueLength while query nodes scan for lack of lists.
 	minQueueLengthWithoutLists = 32
 	// The estimate is a geometric mean, so the few searches that a paused node has held move it little.
@@ -105,8 +108,12 @@ func (g *SearchGate) CheckOpen(now, deadline time.Time) error {
 	if g.lastOutcome.LacksLists {
 		cause = "no replica has the lists of the index yet, so every search scans all rows"
 	}
-	return apierror.New(codes.ResourceExhausted, "%s: the search would wait about %d ms behind %d others, expected at most %d ms",
+	refusal := apierror.New(codes.ResourceExhausted, "%s: the search would wait about %d ms behind %d others, expected at most %d ms",
 		cause, expectedWait.Milliseconds(), g.queueLength, allowedWait.Milliseconds())
+	if allowedWait == standingSearchWait {
+		refusal.RetryDelay = standingRetryDelay
+	}
+	return refusal
 }
 
 // StartSearch counts a search until FinishSearch, which takes its result.
