@@ -55,7 +55,8 @@ Entries about single bugs have [their own index](bugs/README.md).
 | [admission-control](admission-control.md) | Fair shares of the log's limits, and a gateway shedder | Current; shedder superseded by [queue-delay-limit](queue-delay-limit.md) |
 | [overload-latency](overload-latency.md) | Tuning that shedder for quick refusals | Superseded by [queue-delay-limit](queue-delay-limit.md) |
 | [queue-delay-limit](queue-delay-limit.md) | One rule for refusing inserts, and the clients' window | Current |
-| [gateway-run-queue](gateway-run-queue.md) | Refusals on a gateway with saturated cores | Current |
+| [insert-credits](insert-credits.md) | Admitting an insert before its body is read | Current |
+| [gateway-run-queue](gateway-run-queue.md) | Refusals on a gateway with saturated cores | Current; for inserts superseded by [insert-credits](insert-credits.md) |
 | [response-memory](response-memory.md) | Limits on the memory of responses | Superseded by [gateway-admission](gateway-admission.md) |
 | [gateway-admission](gateway-admission.md) | One memory reservation for each request | Current |
 | [request-decoding](request-decoding.md) | Decoders that name the invalid row and bound memory | Current |

@@ -1,5 +1,7 @@
 # A gateway whose cores are saturated
 
+For inserts, [credits](insert-credits.md) supersede everything below. The other calls keep the run queue limit.
+
 ## Problem
 
 Plain gRPC callers have no insert window. When they offered ten times the capacity, or 16,000 of them retried every 200 ms, goodput fell to

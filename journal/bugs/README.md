@@ -212,7 +212,7 @@ The [journal](../README.md) has the design decisions.
 | [stability-open-cases](stability-open-cases.md) | Slow recoveries of the log | Open |
 | [bursts-prolong-overload](bursts-prolong-overload.md) | Frequent bursts prolonged an overload | Fixed |
 | [refusals-after-outage](refusals-after-outage.md) | Inserts were refused for seconds after an outage | Fixed |
-| [surge-onset](surge-onset.md) | The start of a surge is not limited | Open |
+| [surge-onset](surge-onset.md) | The start of a surge was not limited | Fixed |
 | [relay-restarts](relay-restarts.md) | Large messages restarted on slow links; partly fixed | Open |
 | [abandoned-filter-delete](abandoned-filter-delete.md) | Closing a producer did not fence its delete by filter; one without a ticket or producer has no fence | Fixed |
 | [iam-response-validation](iam-response-validation.md) | The check of S3 responses refused IAM credentials | Fixed |

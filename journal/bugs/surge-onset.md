@@ -1,12 +1,13 @@
-# The start of a surge is not limited
+# The start of a surge was not limited
 
-**Found by** [our own overload runs](../queue-delay-limit.md#real-logs-complete-in-bursts). **Open.**
+**Found by** [our own overload runs](../queue-delay-limit.md#real-logs-complete-in-bursts). **Fixed** for unary inserts by [credits](../insert-credits.md).
 
 **Symptom.** In the gateway's simulation, a sudden load of 3, 10 and 20 times the capacity makes accepted inserts wait up to 0.6, 1.4 and 3.2 s.
 
 **Cause.** The queue limit needs two windows of 50 ms with queueing to measure the capacity, and admits everything until then.
 
-**Why it is open.** A limit that applies before the capacity is known would refuse bursts that the cluster can carry. Inserts would have to wait in a window at the gateway, which is a further control loop.
+**Fix.** A limit that applies before the capacity is known would refuse bursts that the cluster can carry, so inserts wait for a credit instead. At ten times the capacity, accepted ones now take up to 0.2 s.
+Streamed inserts take no credit, and still pass unlimited in those two windows.
 
 **Failed attempts.** Both made the test pass, but refused bursts that the log could carry. The table counts the runs with a refusal among 500 random bursts of 40 to 200 ms at three times the capacity, each after a stall of up to 150 ms.
 
@@ -16,4 +17,4 @@
 | The first window with queueing sets the limit | 129 |
 | Windows of 25 ms | 92 |
 
-**Test.** `TestTenfoldSurgeQueuesForLessThanASecond` is expected to fail.
+**Test.** `TestTenfoldSurgeQueuesForLessThanASecond`.

@@ -54,16 +54,23 @@ func offerLoad(call callFunc, callsPerSecond float64, duration time.Duration) *o
 	return o
 }
 
-// measureCapacity returns the successful calls per second of callerCount closed-loop callers.
-func measureCapacity(call callFunc) float64 {
-	o := &outcomes{startTime: time.Now(), duration: capacityDuration}
-	for range *callerCount {
+// runCallers runs callerCount closed-loop callers, and returns without waiting for their last calls.
+func runCallers(call callFunc, callerCount int, duration time.Duration) *outcomes {
+	o := &outcomes{startTime: time.Now(), duration: duration}
+	for range callerCount {
 		o.calls.Go(func() {
 			for time.Since(o.startTime) < o.duration {
 				o.runCall(call, time.Now())
 			}
 		})
 	}
+	time.Sleep(time.Until(o.startTime.Add(duration)))
+	return o
+}
+
+// measureCapacity returns the successful calls per second of callerCount closed-loop callers.
+func measureCapacity(call callFunc) float64 {
+	o := runCallers(call, *callerCount, *capacityDuration)
 	o.calls.Wait()
 	return o.getGoodput()
 }

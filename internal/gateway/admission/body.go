@@ -4,6 +4,7 @@ import (
 	"errors"
 	"io"
 	"slices"
+	"time"
 
 	"google.golang.org/grpc/status"
 
@@ -53,6 +54,7 @@ func ReadBody(source io.Reader, size int64, trustedSize int, reservation *Reserv
 	if len(body) > limits.MaxMessageSize {
 		return nil, apierror.NewRequestTooLarge(int64(len(body)))
 	}
+	reservation.Credit.markReceived(time.Now())
 	return body, nil
 }
 

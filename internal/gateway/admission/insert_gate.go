@@ -2,6 +2,7 @@ package admission
 
 import (
 	"iter"
+	"sync/atomic"
 	"time"
 
 	"google.golang.org/grpc/codes"
@@ -13,15 +14,17 @@ import (
 //
 // A request spans many shards. If the log's leaders refused parts of it independently, nearly every request would fail
 // while its other rows still consumed the capacity. The gate refuses a whole insert, before any work per row.
+// A unary insert first waits for a Credit of the gate.
 type InsertGate struct {
 	CollectionName string
 
-	queue   queueLimit
-	backoff shardBackoff
+	queue           queueLimit
+	backoff         shardBackoff
+	isTickScheduled atomic.Bool
 }
 
-// Admit returns the refusal of an insert of size bytes into shards, or a permit that the caller must release.
-func (g *InsertGate) Admit(now time.Time, size int, shards iter.Seq[uint32]) (Permit, error) {
+// Admit returns the refusal of an insert of size bytes into shards, or a permit that the caller must release. credit may be nil.
+func (g *InsertGate) Admit(now time.Time, size int, shards iter.Seq[uint32], credit *Credit) (Permit, error) {
 	if refusal, isRefused := g.backoff.findRefusal(now, shards); isRefused {
 		err := apierror.New(codes.ResourceExhausted, "shard %d: %s", refusal.Shard, refusal.Message)
 		if err.RetryDelay = refusal.Expiry.Sub(now); !refusal.TrialStartTime.IsZero() {
@@ -29,7 +32,7 @@ func (g *InsertGate) Admit(now time.Time, size int, shards iter.Seq[uint32]) (Pe
 		}
 		return Permit{}, err
 	}
-	permit, isAdmitted := g.queue.tryAcquire(now, size)
+	permit, isAdmitted := g.queue.tryAcquire(now, size, credit)
 	if !isAdmitted {
 		return Permit{}, g.newOverloadError()
 	}
@@ -37,7 +40,7 @@ func (g *InsertGate) Admit(now time.Time, size int, shards iter.Seq[uint32]) (Pe
 	return permit, nil
 }
 
-// CheckOpen returns a refusal if Admit would refuse every insert, so that the caller need not decode one.
+// CheckOpen returns a refusal if Admit would refuse every insert without a credit.
 func (g *InsertGate) CheckOpen(now time.Time) error {
 	if g.queue.isFull(now) {
 		return g.newOverloadError()

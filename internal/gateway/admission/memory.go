@@ -7,6 +7,7 @@ import (
 	"slices"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promauto"
@@ -73,6 +74,9 @@ func (p *Pool) tryResizeShared(oldSize, newSize int64) bool {
 // Reservation is the memory of one request, from the first byte of its body to the last byte of its response.
 // One goroutine at a time may use it.
 type Reservation struct {
+	// Credit is nil except for a unary insert.
+	Credit *Credit
+
 	pool        *Pool
 	size        int64
 	isOversized bool
@@ -154,4 +158,9 @@ func (r *Reservation) HoldResponse(responseSize int) {
 func (r *Reservation) GetSize() int { return int(r.size) }
 
 // Release may be called repeatedly.
-func (r *Reservation) Release() { r.tryResize(0) }
+func (r *Reservation) Release() {
+	r.tryResize(0)
+	if r.Credit != nil {
+		r.Credit.release(time.Now())
+	}
+}

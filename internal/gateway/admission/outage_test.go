@@ -30,7 +30,7 @@ func (s *outageSimulation) countRefusals(duration time.Duration, offeredCount in
 		for range offeredCount {
 			if s.random.Float64() >= blockedShare {
 				availableCount++
-			} else if permit, isAdmitted := s.limit.tryAcquire(s.now, requestSize); isAdmitted {
+			} else if permit, isAdmitted := s.limit.tryAcquire(s.now, requestSize, nil); isAdmitted {
 				s.blocked = append(s.blocked, permit)
 			}
 		}
@@ -89,7 +89,7 @@ func TestSmallInsertsThatCompleteAtOnceDoNotHideTheQueue(t *testing.T) {
 			if small.size > 0 {
 				s.limit.release(small, s.now, true)
 			}
-			small, _ = s.limit.tryAcquire(s.now, smallSize)
+			small, _ = s.limit.tryAcquire(s.now, smallSize, nil)
 			result := s.runPhase(phase{time.Millisecond, 5 * time.Millisecond, 10 * capacity, servedCount})
 			if step >= 250 {
 				total.completedCount, total.maxLatency = total.completedCount+result.completedCount, max(total.maxLatency, result.maxLatency)
@@ -134,7 +134,7 @@ func TestPeriodicBurstsDoNotProlongAnInsertOverload(t *testing.T) {
 
 func TestOneTimeoutCausesNoRefusal(t *testing.T) {
 	s := newSimulation()
-	permit, _ := s.limit.tryAcquire(s.now, requestSize)
+	permit, _ := s.limit.tryAcquire(s.now, requestSize, nil)
 	s.runPhase(phase{10 * time.Second, 5 * time.Millisecond, 0, capacity})
 	s.limit.release(permit, s.now, false)
 	assert.Zero(t, s.runPhase(phase{10 * time.Millisecond, 5 * time.Millisecond, 2 * capacity, capacity}).refusedCount)

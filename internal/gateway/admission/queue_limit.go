@@ -49,6 +49,7 @@ const (
 // The zero value is ready. It reads no clock, and its methods may be called concurrently.
 type queueLimit struct {
 	mutex sync.Mutex
+	creditQueue
 	// admittedBytes and servedBytes are the offsets of the end and the start of the queue.
 	admittedBytes, servedBytes int64
 	inFlightCount              int
@@ -129,7 +130,7 @@ func (q *queueLimit) isInOutageLocked(now time.Time) bool {
 }
 
 func (q *queueLimit) endOverloadIfIdleLocked(now time.Time) {
-	if q.idleBalance.recordInterval(now, q.overloadEndTime, q.isShortLocked()) {
+	if q.idleBalance.recordInterval(now, q.overloadEndTime, q.isShortLocked() && q.waiting.Len() == 0) {
 		q.overloadEndTime = now
 	}
 }
@@ -147,20 +148,19 @@ func (q *queueLimit) isFullLocked(now time.Time) bool {
 		q.skipQueueLocked()
 		q.progressTime = now
 	}
-	queuedBytes := float64(q.admittedBytes - q.servedBytes)
+	queuedBytes := q.admittedBytes - q.servedBytes
 	switch {
 	case isOverloaded && q.isProbing:
 		if q.drainTime.IsZero() && q.isShortLocked() {
 			q.drainTime = now
 		}
-		// A burst would share the batches of the first inserts, and so lengthen their latency.
-		isFull = !q.isShortLocked() && (q.drainTime.IsZero() || queuedBytes >= q.recentBytesPerSecond*now.Sub(q.drainTime).Seconds())
+		isFull = q.exceedsProbeLimitLocked(now, q.inFlightCount, queuedBytes)
 	case q.isShortLocked() || q.inFlightCount < minInFlightLimit:
 	case isOverloaded:
-		isFull = queuedBytes >= q.recentBytesPerSecond*q.getStandingLatencyLocked().Seconds()
+		isFull = float64(queuedBytes) >= q.recentBytesPerSecond*q.getStandingLatencyLocked().Seconds()
 		q.isProbing, q.drainTime = isFull && now.After(q.probeTime), time.Time{}
 	default:
-		isFull = now.Before(q.burstLimitExpiry) && queuedBytes >= q.burstLimitBytes
+		isFull = now.Before(q.burstLimitExpiry) && float64(queuedBytes+q.waitingBytes) >= q.burstLimitBytes
 		// An overload starts with a probe, because a stall before it may have counted as the base latency.
 		q.isProbing, q.drainTime = isFull, time.Time{}
 	}
@@ -170,10 +170,20 @@ func (q *queueLimit) isFullLocked(now time.Time) bool {
 	return isFull
 }
 
+// exceedsProbeLimitLocked reports whether a probe allows no insert beside count inserts, of which queuedBytes are queued.
+func (q *queueLimit) exceedsProbeLimitLocked(now time.Time, count int, queuedBytes int64) bool {
+	if count < minQueuedCount || queuedBytes < minQueuedBytes {
+		return false
+	}
+	// A burst would share the batches of the first inserts, and so lengthen their latency.
+	return q.drainTime.IsZero() || float64(queuedBytes) >= q.recentBytesPerSecond*now.Sub(q.drainTime).Seconds()
+}
+
+// isFull reports whether tryAcquire would refuse an insert without a credit.
 func (q *queueLimit) isFull(now time.Time) bool {
 	q.mutex.Lock()
 	defer q.mutex.Unlock()
-	return q.isFullLocked(now)
+	return q.isFullLocked(now) && q.bypassBytes <= 0
 }
 
 // recordRefusal notes that the log has refused an insert for lack of throughput. That prolongs an overload, but starts none.
@@ -185,12 +195,20 @@ func (q *queueLimit) recordRefusal(now time.Time) {
 	}
 }
 
-// tryAcquire adds an insert to the queue unless that is full. The caller must release the permit of an admitted insert.
-func (q *queueLimit) tryAcquire(now time.Time, size int) (_ Permit, isAdmitted bool) {
+// tryAcquire adds an insert to the queue if it holds a credit of this queue, or the queue is not full. credit may be nil.
+// The caller must release the permit of an admitted insert.
+func (q *queueLimit) tryAcquire(now time.Time, size int, credit *Credit) (_ Permit, isAdmitted bool) {
 	q.mutex.Lock()
 	defer q.mutex.Unlock()
-	if q.isFullLocked(now) {
+	switch isFull := q.isFullLocked(now); {
+	case credit != nil && credit.queue == q && credit.state != creditReturned:
+		q.setStateLocked(credit, creditReturned)
+		// The decoded insert can be smaller than its body.
+		defer q.grantWaitingLocked(now)
+	case isFull && q.bypassBytes <= 0:
 		return Permit{}, false
+	case isFull:
+		q.bypassBytes -= int64(size)
 	}
 	permit := Permit{startTime: now, offset: q.admittedBytes, size: int64(size), startsIdle: q.isIdleLocked()}
 	q.admittedBytes += permit.size
@@ -202,6 +220,7 @@ func (q *queueLimit) tryAcquire(now time.Time, size int) (_ Permit, isAdmitted b
 func (q *queueLimit) release(permit Permit, now time.Time, succeeded bool) {
 	q.mutex.Lock()
 	defer q.mutex.Unlock()
+	defer q.grantWaitingLocked(now)
 	q.endOverloadIfIdleLocked(now)
 	if succeeded || permit.offset+permit.size > q.servedBytes {
 		q.servedBytes += permit.size
@@ -225,7 +244,7 @@ func (q *queueLimit) release(permit Permit, now time.Time, succeeded bool) {
 	q.overtakenOffset = max(q.overtakenOffset, permit.offset)
 	endsProbe := q.isProbing && !q.drainTime.IsZero() && !permit.startTime.Before(q.drainTime)
 	// The first inserts of a burst also start idle, but share their batches with the rest.
-	if permit.startsIdle && (endsProbe || q.isIdleLocked()) {
+	if permit.startsIdle && (endsProbe || q.isIdleLocked() && q.waiting.Len() == 0) {
 		q.baseLatency = min(latency, maxBaseLatency)
 	}
 	if endsProbe {

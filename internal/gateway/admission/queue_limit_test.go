@@ -44,7 +44,7 @@ type phaseResult struct {
 func (s *simulation) runPhase(p phase) (result phaseResult) {
 	for end := s.now.Add(p.duration); s.now.Before(end); s.now = s.now.Add(time.Millisecond) {
 		for range p.offeredCount {
-			if permit, isAdmitted := s.limit.tryAcquire(s.now, requestSize); isAdmitted {
+			if permit, isAdmitted := s.limit.tryAcquire(s.now, requestSize, nil); isAdmitted {
 				s.queued = append(s.queued, permit)
 			} else {
 				result.refusedCount++

@@ -4,13 +4,13 @@
 package admission
 
 import (
+	"math"
+	"slices"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
-
-	"github.com/gunnarsen-visual/veclog/internal/base/knownbug"
 )
 
 // burstInterval leaves no gap of minIdleDuration between two bursts.
@@ -102,9 +102,42 @@ func TestAvailableShardsAreServedWithinASecondAfterAnOutage(t *testing.T) {
 	}
 }
 
-// The limit admits everything until it has measured the capacity (journal/bugs/surge-onset.md).
+// The capacity is unknown at the start of a surge (journal/bugs/surge-onset.md).
 func TestTenfoldSurgeQueuesForLessThanASecond(t *testing.T) {
-	result := newSimulation().runPhase(phase{5 * time.Second, 5 * time.Millisecond, 10 * capacity, capacity})
-	require.Positive(t, result.refusedCount)
-	knownbug.ExpectFailure(t, func(t require.TestingT) { require.Less(t, result.maxLatency, time.Second) })
+	const duration = 5 * time.Second
+	s := newSimulation()
+	var waiting []*Credit
+	var refusedCount, completedCount int
+	var maxLatency time.Duration
+	arrivalTimes := map[Permit]time.Time{}
+	for millisecond := range duration.Milliseconds() {
+		for range 10 * capacity {
+			waiting = append(waiting, s.limit.requestCredit(s.now, requestSize-RequestOverheadBytes, math.MaxInt64))
+		}
+		if millisecond%creditTickInterval.Milliseconds() == 0 {
+			s.limit.advanceCredits(s.now)
+		}
+		waiting = slices.DeleteFunc(waiting, func(credit *Credit) bool {
+			if credit.state == creditWaiting && s.now.Sub(credit.arrivalTime) < MaxCreditWait {
+				return false
+			} else if !credit.endWait() {
+				refusedCount++
+				return true
+			}
+			permit, isAdmitted := s.limit.tryAcquire(s.now, requestSize, credit)
+			require.True(t, isAdmitted)
+			s.queued, arrivalTimes[permit] = append(s.queued, permit), credit.arrivalTime
+			return true
+		})
+		completedCount += s.runPhase(phase{time.Millisecond, 5 * time.Millisecond, 0, capacity}).completedCount
+		for _, request := range s.served {
+			if arrivalTime, isOfSurge := arrivalTimes[request.permit]; isOfSurge {
+				maxLatency = max(maxLatency, request.endTime.Sub(arrivalTime))
+			}
+		}
+	}
+	t.Logf("accepted inserts take up to %s", maxLatency)
+	require.Positive(t, refusedCount)
+	require.Greater(t, completedCount, capacity*4900)
+	require.Less(t, maxLatency, time.Second)
 }

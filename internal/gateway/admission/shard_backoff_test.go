@@ -29,7 +29,7 @@ func TestOneInsertTestsARefusedShard(t *testing.T) {
 	var gate InsertGate
 	now := time.Unix(0, 0)
 	admitInsert := func(shard uint32, isAdmitted bool) Permit {
-		permit, err := gate.Admit(now, 1, slices.Values([]uint32{shard}))
+		permit, err := gate.Admit(now, 1, slices.Values([]uint32{shard}), nil)
 		require.Equal(t, isAdmitted, err == nil)
 		return permit
 	}

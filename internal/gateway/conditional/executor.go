@@ -217,7 +217,7 @@ func (x *execution) appendFirstWrites(ctx context.Context, parts []*part) (err e
 			for index := 0; index < len(parts) && yield(parts[index].shardIndex); {
 				index++
 			}
-		})
+		}, nil)
 		if err != nil {
 			return err
 		}

@@ -166,18 +166,6 @@ func FuzzWire(f *testing.F) {
 	})
 }
 
-// FuzzPeekInsert checks that an early refusal names the collection and the rows that the decoder would find.
-func FuzzPeekInsert(f *testing.F) {
-	f.Add(slices.Concat(encodeField(1, []byte("first")), encodeField(2, nil), encodeField(1, []byte("last")), encodeField(2, encodeField(1, []byte("key")))))
-	f.Fuzz(func(t *testing.T, data []byte) {
-		collection, rowCount := PeekInsert(data)
-		if request := new(Insert); UnmarshalProtobuf(data, request) == nil && rowCount > 0 {
-			require.Equal(t, request.Collection, string(collection))
-			require.Len(t, request.Rows, rowCount)
-		}
-	})
-}
-
 // FuzzEveryRequest decodes its input as the request of each call. The protobuf library must accept whatever our decoders accept.
 func FuzzEveryRequest(f *testing.F) {
 	var requestTypes []protoreflect.MessageType

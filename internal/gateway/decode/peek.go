@@ -1,13 +1,13 @@
 package decode
 
 import (
-	"bytes"
-
 	"google.golang.org/protobuf/encoding/protowire"
 
 	"github.com/gunnarsen-visual/veclog/api/veclogv1"
-	"github.com/gunnarsen-visual/veclog/internal/base/limits"
 )
+
+// InsertPrefixSize covers a collection name of the maximum length.
+const InsertPrefixSize = 128
 
 var (
 	insertFields          = new(veclogv1.InsertRequest).ProtoReflect().Descriptor().Fields()
@@ -15,55 +15,13 @@ var (
 	rowsFieldNumber       = insertFields.ByName("rows").Number()
 )
 
-// PeekInsert returns the collection name and row count of an encoded InsertRequest, without decoding a row.
-// rowCount is 0 if the top-level fields are malformed or the count exceeds its limit.
-func PeekInsert(data []byte) (collection []byte, rowCount int) {
-	for len(data) > 0 {
-		number, wireType, tagSize := protowire.ConsumeTag(data)
-		if tagSize < 0 || wireType != protowire.BytesType {
-			return nil, 0
-		}
-		payload, payloadSize := protowire.ConsumeBytes(data[tagSize:])
-		switch {
-		case payloadSize < 0:
-			return nil, 0
-		case number == collectionFieldNumber:
-			collection = payload
-		case number == rowsFieldNumber:
-			if rowCount++; rowCount > limits.MaxRowCount {
-				return nil, 0
-			}
-		}
-		data = data[tagSize+payloadSize:]
+// PeekCollection returns the collection name in the first bytes of an encoded InsertRequest, where protobuf libraries put
+// it, or "". The result is only a hint: the format allows any order, and a later occurrence replaces an earlier one.
+func PeekCollection(prefix []byte) string {
+	number, wireType, tagSize := protowire.ConsumeTag(prefix)
+	if tagSize < 0 || number != collectionFieldNumber || wireType != protowire.BytesType {
+		return ""
 	}
-	return collection, rowCount
-}
-
-// CountJSONRows returns the number of objects in the "rows" of a JSON InsertRequest, without decoding or validating a value.
-// It returns 0 if it finds no such list, or the count exceeds its limit.
-func CountJSONRows(data []byte) (rowCount int) {
-	depth, isInRows := 0, false
-	for index := 0; index < len(data); index++ {
-		switch data[index] {
-		case '"':
-			if depth == 1 {
-				isInRows = bytes.HasPrefix(data[index:], []byte(`"rows"`))
-			}
-			for index++; index < len(data) && data[index] != '"'; index++ {
-				if data[index] == '\\' {
-					index++
-				}
-			}
-		case '{', '[':
-			if depth++; depth == 3 && isInRows {
-				rowCount++
-			}
-		case '}', ']':
-			depth--
-		}
-	}
-	if rowCount > limits.MaxRowCount {
-		return 0
-	}
-	return rowCount
+	name, _ := protowire.ConsumeString(prefix[tagSize:])
+	return name
 }

@@ -5,21 +5,23 @@ import (
 	"testing"
 
 	"github.com/stretchr/testify/require"
+	"google.golang.org/protobuf/proto"
 
-	"github.com/gunnarsen-visual/veclog/internal/base/limits"
+	"github.com/gunnarsen-visual/veclog/api/veclogv1"
 )
 
-func TestCountJSONRowsEqualsTheDecodedCount(t *testing.T) {
-	for _, body := range []string{
-		`{}`,
-		`{"rows": null, "producer": {"sequence": 1}}`,
-		`{"request_id": "rows", "write_ticket": {}, "rows": [{"key": "a", "vector": [1]}], "producer": {}}`,
-		`{"rows": [{"key": "\\", "attributes": {"rows": [{}, {}]}}, {"key": "\"}, {["}, {}], "condition": "[{}]"}`,
-	} {
-		var request Insert
-		require.NoError(t, UnmarshalJSON([]byte(body), &request), body)
-		require.Len(t, request.Rows, CountJSONRows([]byte(body)), body)
+func TestPeekCollectionNeedsOnlyAPrefix(t *testing.T) {
+	name := strings.Repeat("n", 64)
+	request := &veclogv1.InsertRequest{Collection: name, Rows: []*veclogv1.Row{{Key: "a", Vector: make([]float32, 768)}}, RequestId: "id"}
+	reflected, err := proto.Marshal(request)
+	require.NoError(t, err)
+	generated, err := request.MarshalVT()
+	require.NoError(t, err)
+	for _, data := range [][]byte{reflected, generated} {
+		require.Equal(t, name, PeekCollection(data[:InsertPrefixSize]))
+		for size := range len(name) {
+			require.Empty(t, PeekCollection(data[:size]))
+		}
 	}
-	require.Zero(t, CountJSONRows([]byte(`{"rows": [{}`+strings.Repeat(",{}", limits.MaxRowCount)+"]}")))
-	require.Equal(t, 1, CountJSONRows([]byte(`{"rows": [{"key": "\`)))
+	require.Empty(t, PeekCollection(encodeField(2, []byte("row"))))
 }

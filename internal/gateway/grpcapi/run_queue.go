@@ -72,4 +72,8 @@ func (l *runQueueLimit) shouldRefuse(queueLength int64) bool {
 	return true
 }
 
-func markCallStarted(ctx context.Context) { ctx.Value(startKey{}).(func())() }
+func markCallStarted(ctx context.Context) {
+	if markStarted, isLimited := ctx.Value(startKey{}).(func()); isLimited {
+		markStarted()
+	}
+}

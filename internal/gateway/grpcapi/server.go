@@ -25,7 +25,6 @@ import (
 
 const (
 	maxStreamsPerConnection = 1 << 16
-	streamWindowSize        = 1 << 20
 	connectionWindowSize    = 16 << 20
 	keepaliveInterval       = time.Minute
 )
@@ -52,7 +51,7 @@ func NewServer(api *service.Service, healthServer *health.Server, policy securit
 		grpc.StreamInterceptor(s.interceptStream),
 		grpc.MaxConcurrentStreams(maxStreamsPerConnection),
 		grpc.MaxHeaderListSize(admission.MaxHeaderSize),
-		grpc.StaticStreamWindowSize(streamWindowSize),
+		grpc.StaticStreamWindowSize(admission.UnreadBodySize),
 		grpc.StaticConnWindowSize(connectionWindowSize),
 		grpc.KeepaliveParams(keepalive.ServerParameters{Time: keepaliveInterval}),
 		grpc.KeepaliveEnforcementPolicy(keepalive.EnforcementPolicy{MinTime: time.Second, PermitWithoutStream: true}),
@@ -75,13 +74,15 @@ func screenCalls(api *service.Service, policy security.Policy, permissions map[s
 	for _, method := range veclogv1.Veclog_ServiceDesc.Methods {
 		limits[methodPrefix+method.MethodName] = newRunQueueLimit(processors.GetComputeWorkerCount())
 	}
+	// An insert waits for its credit without using a core. A refusal in the reader could not be delayed.
+	delete(limits, veclogv1.Veclog_Insert_FullMethodName)
 	return grpc.InTapHandle(func(ctx context.Context, call *tap.Info) (context.Context, error) {
 		ctx, err := authorizeCall(ctx, policy, permissions[call.FullMethodName], call.Header)
 		if err != nil && permissions[call.FullMethodName] == security.Admin {
 			api.Methods[call.FullMethodName[len(methodPrefix):]].LogDenial(security.GetGrant(ctx).KeyID)
 		}
-		limit, isUnary := limits[call.FullMethodName]
-		if err != nil || !isUnary {
+		limit, isLimited := limits[call.FullMethodName]
+		if err != nil || !isLimited {
 			return ctx, err
 		}
 		if ctx, err = limit.admitCall(ctx); err != nil {

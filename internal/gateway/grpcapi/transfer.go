@@ -1,10 +1,11 @@
 package grpcapi
 
 import (
+	"bytes"
 	"context"
+	"errors"
+	"io"
 	"strings"
-	"sync"
-	"time"
 
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/codes"
@@ -15,10 +16,14 @@ import (
 	"github.com/gunnarsen-visual/veclog/internal/cluster/rpc/codec"
 	"github.com/gunnarsen-visual/veclog/internal/cluster/rpc/transfer"
 	"github.com/gunnarsen-visual/veclog/internal/gateway/admission"
+	"github.com/gunnarsen-visual/veclog/internal/gateway/apierror"
 	"github.com/gunnarsen-visual/veclog/internal/gateway/decode"
 	"github.com/gunnarsen-visual/veclog/internal/gateway/encode"
 	"github.com/gunnarsen-visual/veclog/internal/gateway/service"
 )
+
+// trustedMessageSize is the largest buffer that is allocated for a message before any of it has arrived.
+const trustedMessageSize = 1 << 20
 
 // methodPrefix precedes the name of an API call in its full gRPC name.
 var methodPrefix = "/" + veclogv1.Veclog_ServiceDesc.ServiceName + "/"
@@ -30,11 +35,13 @@ func (s *server) newUnaryHandler(method *service.Method) grpc.MethodHandler {
 		ctx, reservation := method.Pool.AttachReservation(ctx)
 		defer reservation.Release()
 		request := method.NewRequest()
-		if err := s.receiveRequest(ctx, method, request, nil); err != nil {
-			return nil, fitErrorToTrailer(ctx, err)
+		var result service.Response
+		err := s.receiveRequest(ctx, method, request, nil)
+		if err == nil {
+			result, err = method.Serve(ctx, request)
 		}
-		result, err := method.Serve(ctx, request)
 		if err != nil {
+			s.service.InsertWaiter.DelayRefusal(ctx, reservation, err)
 			return nil, fitErrorToTrailer(ctx, err)
 		}
 		response := result.(transfer.Marshaler)
@@ -127,33 +134,51 @@ func (s *apiStream) SendMsg(response any) error {
 // apply, and reports a decoding error as INTERNAL. It returns io.EOF after the call's last message. frame is nil except for a write stream.
 func (s *server) receiveRequest(ctx context.Context, method *service.Method, request decode.Request, frame *frameBuffer) error {
 	receiving := transfer.New(ctx, s.timeouts)
+	defer receiving.Stop()
 	// A write stream may be idle between its frames.
 	if frame == nil {
 		receiving.Start()
 	}
 	content, size, err := receiving.OpenMessage()
-	if err != nil {
-		receiving.Stop()
-		if status.Code(err) == codes.InvalidArgument {
-			return admission.ConvertBodyError(err, 0)
-		}
+	if status.Code(err) == codes.InvalidArgument {
+		return admission.ConvertBodyError(err, 0)
+	} else if err != nil {
 		return err
 	}
-	var buffer []byte
-	body, err := admission.ReadBody(content, size, streamWindowSize, admission.GetReservation(ctx), func(capacity int) []byte {
-		if frame != nil && size <= streamWindowSize {
+	var collectionName string
+	if _, isInsert := request.(*decode.Insert); isInsert {
+		if collectionName, content, err = peekCollection(content); err != nil {
+			return err
+		}
+		if err := s.service.AcquireInsertCredit(ctx, collectionName, size); err != nil {
+			return method.RecordRefusal(collectionName, err)
+		}
+	}
+	body, err := admission.ReadBody(content, size, trustedMessageSize, admission.GetReservation(ctx), func(capacity int) []byte {
+		if frame != nil && size <= trustedMessageSize {
 			return frame.allocate(capacity)
 		}
-		buffer = reuseOrAllocateBody(capacity)
-		return buffer
+		return admission.AllocateBody(capacity)
 	})
-	receiving.Stop()
-	if err != nil {
-		return method.RecordRefusal("", err)
+	if receiving.Stop(); err != nil {
+		return method.RecordRefusal(collectionName, err)
 	}
-	if err := s.service.UnmarshalRequest(body, request, time.Now()); err != nil {
-		refusedBodies.Put(new(buffer))
-		return method.RecordRefusal(service.GetCollectionName(request), err)
+	return unmarshalRequest(body, request)
+}
+
+// peekCollection reads so little of an insert that grpc-go grants its sender no further window. It returns a reader of the whole content.
+func peekCollection(content io.Reader) (name string, _ io.Reader, _ error) {
+	prefix := make([]byte, decode.InsertPrefixSize)
+	byteCount, err := io.ReadFull(content, prefix)
+	if err != nil && !errors.Is(err, io.EOF) && !errors.Is(err, io.ErrUnexpectedEOF) {
+		return "", nil, admission.ConvertBodyError(err, byteCount)
+	}
+	return decode.PeekCollection(prefix[:byteCount]), io.MultiReader(bytes.NewReader(prefix[:byteCount]), content), nil
+}
+
+func unmarshalRequest(data []byte, request decode.Request) error {
+	if err := decode.UnmarshalProtobuf(data, request); err != nil {
+		return apierror.NewInvalid("%v", err)
 	}
 	return nil
 }
@@ -171,14 +196,4 @@ func (b *frameBuffer) release() {
 		codec.BufferPool.Put(b.data)
 		b.data = nil
 	}
-}
-
-// refusedBodies holds the buffers of shed inserts, which would otherwise be most of the garbage under overload.
-var refusedBodies sync.Pool
-
-func reuseOrAllocateBody(capacity int) []byte {
-	if buffer, _ := refusedBodies.Get().(*[]byte); buffer != nil && cap(*buffer) >= capacity && cap(*buffer) <= capacity+capacity/4 {
-		return *buffer
-	}
-	return admission.AllocateBody(capacity)
 }

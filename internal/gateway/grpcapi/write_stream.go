@@ -122,7 +122,7 @@ func (w *streamedWrite) start(message *veclogv1.StreamedWrite) (err error) {
 		w.method = api.Methods["Delete"]
 	}
 	request := w.method.NewRequest().(service.WriteRequest)
-	err = api.UnmarshalRequest(data, request, w.startTime)
+	err = unmarshalRequest(data, request)
 	if w.collectionName = request.GetCollection(); err != nil {
 		return err
 	}

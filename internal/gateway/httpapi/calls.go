@@ -11,10 +11,12 @@ import (
 	"time"
 
 	"github.com/grpc-ecosystem/grpc-gateway/v2/runtime"
+	"golang.org/x/time/rate"
 	"google.golang.org/protobuf/proto"
 	"google.golang.org/protobuf/reflect/protoreflect"
 
 	"github.com/gunnarsen-visual/veclog/api/veclogv1"
+	"github.com/gunnarsen-visual/veclog/internal/base/limits"
 	"github.com/gunnarsen-visual/veclog/internal/cluster/security"
 	"github.com/gunnarsen-visual/veclog/internal/gateway/admission"
 	"github.com/gunnarsen-visual/veclog/internal/gateway/apierror"
@@ -46,6 +48,7 @@ func newCallRouter(api *service.Service, policy security.Policy) (http.Handler, 
 			refuseBody(writer, request, apierror.NewHTTP(httpStatus, "no API call matches %.16s %.200q", request.Method, request.URL.Path))
 		}),
 	)
+	discardLimit := rate.NewLimiter(discardBytesPerSecond, 2*limits.MaxMessageSize)
 	for pattern, operations := range description.Paths {
 		for verb, operation := range operations {
 			// The operation of an additional binding ends in a number.
@@ -53,7 +56,7 @@ func newCallRouter(api *service.Service, policy security.Policy) (http.Handler, 
 			if method == nil {
 				return nil, fmt.Errorf("operation %s of the OpenAPI file is not in the method table", operation.OperationID)
 			}
-			if err := router.HandlePath(strings.ToUpper(verb), pattern, (&callHandler{api, method, policy, router}).serveCall); err != nil {
+			if err := router.HandlePath(strings.ToUpper(verb), pattern, (&callHandler{api, method, policy, router, discardLimit}).serveCall); err != nil {
 				return nil, err
 			}
 		}
@@ -67,6 +70,8 @@ type callHandler struct {
 	method *service.Method
 	policy security.Policy
 	router *runtime.ServeMux
+	// discardLimit is shared by all routes.
+	discardLimit *rate.Limiter
 }
 
 func (h *callHandler) serveCall(writer http.ResponseWriter, httpRequest *http.Request, pathParameters map[string]string) {
@@ -78,19 +83,35 @@ func (h *callHandler) serveCall(writer http.ResponseWriter, httpRequest *http.Re
 	}
 	ctx, reservation := h.method.Pool.AttachReservation(security.AttachGrant(httpRequest.Context(), grant))
 	defer reservation.Release()
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	// This applies the Grpc-Timeout header.
+	if ctx, err = runtime.AnnotateIncomingContext(ctx, h.router, httpRequest, ""); err != nil {
+		refuseBody(writer, httpRequest, err)
+		return
+	}
+	request := h.method.NewRequest()
+	if _, isInsert := request.(*decode.Insert); isInsert {
+		if err := h.api.AcquireInsertCredit(ctx, pathParameters["collection"], httpRequest.ContentLength); err != nil {
+			refuseUnreadInsert(writer, httpRequest, h.discardLimit, h.method.RecordRefusal(pathParameters["collection"], err))
+			return
+		}
+	}
 	body, err := admission.ReadBody(httpRequest.Body, httpRequest.ContentLength, admission.SmallBodySize, reservation, admission.AllocateBody)
 	if err == nil {
 		err = validateHTTPRequest(httpRequest, body)
 	}
 	if err != nil {
+		h.api.InsertWaiter.DelayRefusal(ctx, reservation, err)
 		reservation.Release()
 		refuseBody(writer, httpRequest, h.method.RecordRefusal(pathParameters["collection"], err))
 		return
 	}
 	// From now on, an expired read deadline would cancel ctx.
 	_ = http.NewResponseController(writer).SetReadDeadline(time.Time{})
-	response, err := h.runMethod(ctx, httpRequest, body, pathParameters)
+	response, err := h.runMethod(ctx, httpRequest, body, request, pathParameters)
 	if err != nil {
+		h.api.InsertWaiter.DelayRefusal(ctx, reservation, err)
 		reservation.HoldResponse(0)
 		writeHTTPError(writer, err)
 	} else if writeResponse(writer, reservation, response) != nil {
@@ -100,20 +121,7 @@ func (h *callHandler) serveCall(writer http.ResponseWriter, httpRequest *http.Re
 }
 
 // runMethod reads body as JSON whatever its content type, because curl -d sends application/x-www-form-urlencoded.
-func (h *callHandler) runMethod(ctx context.Context, httpRequest *http.Request, body []byte, pathParameters map[string]string) (service.Response, error) {
-	ctx, cancel := context.WithCancel(ctx)
-	defer cancel()
-	// This applies the Grpc-Timeout header.
-	ctx, err := runtime.AnnotateIncomingContext(ctx, h.router, httpRequest, "")
-	if err != nil {
-		return nil, err
-	}
-	request := h.method.NewRequest()
-	if _, isInsert := request.(*decode.Insert); isInsert {
-		if err := h.api.CheckJSONInsert(ctx, pathParameters["collection"], body); err != nil {
-			return nil, h.method.RecordFailure(pathParameters["collection"], err)
-		}
-	}
+func (h *callHandler) runMethod(ctx context.Context, httpRequest *http.Request, body []byte, request decode.Request, pathParameters map[string]string) (service.Response, error) {
 	if httpRequest.Method == http.MethodPost || httpRequest.Method == http.MethodPut {
 		if err := decode.UnmarshalJSON(body, request); err != nil {
 			return nil, apierror.NewInvalid("%v", err)

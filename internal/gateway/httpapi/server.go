@@ -13,6 +13,7 @@ import (
 
 	"github.com/grpc-ecosystem/grpc-gateway/v2/runtime"
 	"github.com/klauspost/compress/gzhttp"
+	"golang.org/x/time/rate"
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 
@@ -28,6 +29,9 @@ import (
 const (
 	headerTimeout = 30 * time.Second
 	idleTimeout   = 5 * time.Minute
+	// discardBytesPerSecond limits the bodies of refused inserts that a gateway receives. A chunked one counts as assumedBodySize.
+	discardBytesPerSecond = 32 << 20
+	assumedBodySize       = 1 << 20
 )
 
 // NewServer returns the public HTTP server. allowedHosts lists the public DNS names under which it may be reached without TLS.
@@ -72,6 +76,22 @@ func refuseBody(writer http.ResponseWriter, request *http.Request, err error) {
 	if canDiscard && controller.Flush() == nil {
 		_, _ = io.Copy(io.Discard, request.Body) // The transfer timeouts bound this.
 	}
+}
+
+// refuseUnreadInsert is refuseBody for an overload, in which discarding every body could saturate the gateway. Within
+// discardLimit, it keeps the connection. Beyond it, net/http closes the connection 0.5 s after the response.
+func refuseUnreadInsert(writer http.ResponseWriter, request *http.Request, discardLimit *rate.Limiter, err error) {
+	switch {
+	case request.ContentLength == transfer.UnknownSize && discardLimit.AllowN(time.Now(), assumedBodySize):
+		refuseBody(writer, request, err)
+		return
+	// A caller that waits for "100 Continue" has sent no body, and a read would ask for it.
+	case request.ContentLength != transfer.UnknownSize && request.Header.Get("Expect") == "" && discardLimit.AllowN(time.Now(), int(request.ContentLength)):
+		_, _ = io.Copy(io.Discard, request.Body) // The transfer timeouts bound this.
+	default:
+		writer.Header().Set("Connection", "close")
+	}
+	writeHTTPError(writer, err)
 }
 
 func writeHTTPError(writer http.ResponseWriter, err error) {

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/gunnarsen-visual/veclog/api/veclogv1"
+	"github.com/gunnarsen-visual/veclog/internal/base/limits"
 	"github.com/gunnarsen-visual/veclog/internal/base/shard"
 	"github.com/gunnarsen-visual/veclog/internal/cluster/logclient"
 	"github.com/gunnarsen-visual/veclog/internal/cluster/rpc/logpb"
@@ -12,50 +13,30 @@ import (
 	"github.com/gunnarsen-visual/veclog/internal/gateway/admission"
 	"github.com/gunnarsen-visual/veclog/internal/gateway/apierror"
 	"github.com/gunnarsen-visual/veclog/internal/gateway/backend"
-	"github.com/gunnarsen-visual/veclog/internal/gateway/decode"
 )
 
-// UnmarshalRequest decodes a protobuf request. It refuses an insert first if its gate would, which saves decoding it.
-func (s *Service) UnmarshalRequest(data []byte, request decode.Request, now time.Time) error {
-	if insert, isInsert := request.(*decode.Insert); isInsert {
-		name, rowCount := decode.PeekInsert(data)
-		if target := s.Writer.Collections.FindCached(string(name)); rowCount > 0 && target != nil {
-			if err := target.InsertGate.CheckOpen(now); err != nil {
-				// The metrics attribute the refusal to this name.
-				insert.Collection = target.Schema.Name
-				return apierror.RefuseAllRows(err, rowCount)
-			}
-		}
-	}
-	if err := decode.UnmarshalProtobuf(data, request); err != nil {
-		return apierror.NewInvalid("%v", err)
-	}
-	return nil
-}
+// waitingMemoryFactor is the memory of the inserts that wait for a credit, as a multiple of that of a class of requests.
+const waitingMemoryFactor = 4
 
-// CheckJSONInsert returns the refusal of an insert into name with the JSON text body if its gate would refuse it, which saves decoding it.
-func (s *Service) CheckJSONInsert(ctx context.Context, name string, body []byte) error {
+// AcquireInsertCredit precedes the reading of a unary insert's body of size bytes. It returns once the insert holds a
+// credit of the collection name, or returns its refusal. An insert whose collection is not cached passes the gate only after its decoding.
+func (s *Service) AcquireInsertCredit(ctx context.Context, name string, size int64) error {
 	target := s.Writer.Collections.FindCached(name)
-	if target == nil || !security.GetGrant(ctx).CoversName(name) {
+	if target == nil || size > limits.MaxMessageSize || !security.GetGrant(ctx).CoversName(name) {
 		return nil
 	}
-	if err := target.InsertGate.CheckOpen(time.Now()); err != nil {
-		if rowCount := decode.CountJSONRows(body); rowCount > 0 {
-			return apierror.RefuseAllRows(err, rowCount)
-		}
-	}
-	return nil
+	return s.InsertWaiter.AcquireCredit(ctx, &target.InsertGate, size, admission.GetReservation(ctx))
 }
 
 // admitInsert passes an insert through the gate of target. After a nil error, the caller must release the permit.
-func admitInsert(target *backend.Collection, now time.Time, rows []*veclogv1.Row, size int) (admission.Permit, error) {
+func admitInsert(target *backend.Collection, now time.Time, rows []*veclogv1.Row, size int, credit *admission.Credit) (admission.Permit, error) {
 	permit, err := target.InsertGate.Admit(now, size, func(yield func(uint32) bool) {
 		for _, row := range rows {
 			if !yield(shard.RouteKey(row.GetKey(), target.Schema.ShardCount)) {
 				return
 			}
 		}
-	})
+	}, credit)
 	if err != nil {
 		return permit, apierror.RefuseAllRows(err, len(rows))
 	}

@@ -28,6 +28,7 @@ type Service struct {
 	Writer          *Writer
 	SnapshotService *SnapshotService
 	RecallSearcher  recallmeter.Searcher
+	InsertWaiter    admission.InsertWaiter
 }
 
 // New returns a service. Its table is all that the gRPC and HTTP adapters know of a unary call, besides http.yaml.
@@ -101,7 +102,11 @@ func New(cluster *backend.Cluster, fanOut *fanout.Reader, factory promauto.Facto
 		}
 	}
 	writer.insertCalls, writer.updateCalls, writer.deleteCalls = methods["Insert"].calls, methods["Update"].calls, methods["Delete"].calls
-	return &Service{methods, writer, snapshotService, recallSearcher{reader, admission.NewPool(factory, "recall", maxInFlightBytes)}}
+	return &Service{
+		Methods: methods, Writer: writer, SnapshotService: snapshotService,
+		RecallSearcher: recallSearcher{reader, admission.NewPool(factory, "recall", maxInFlightBytes)},
+		InsertWaiter:   admission.InsertWaiter{Pool: admission.NewPool(factory, "waiting_insert", waitingMemoryFactor*maxInFlightBytes)},
+	}
 }
 
 // ReportOutcomes is a node.HealthReporter.

@@ -157,7 +157,7 @@ func (w *Writer) prepareWrite(target *backend.Collection, request WriteRequest, 
 	prepared = preparedWrite{target: target, calls: w.getCalls(request), attempt: *attempt}
 	switch typed := request.(type) {
 	case *decode.Insert:
-		if prepared.permit, err = admitInsert(target, now, typed.Rows, admission.RequestOverheadBytes+request.SizeVT()); err != nil {
+		if prepared.permit, err = admitInsert(target, now, typed.Rows, admission.RequestOverheadBytes+request.SizeVT(), reservation.Credit); err != nil {
 			return preparedWrite{}, err
 		}
 		if prepared.rows, err = buildInsertRows(typed, target); err == nil {

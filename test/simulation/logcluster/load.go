@@ -130,7 +130,7 @@ func (w *loadWriter) advance() {
 		}
 	}
 	for ; w.unacknowledgedCount < w.maxRequestCount && w.nextRequestTime <= w.Now; w.nextRequestTime += w.requestInterval {
-		if permit, err := w.gate.Admit(w.GetTime(), len(w.announcements)*rowBytes, nil); err == nil {
+		if permit, err := w.gate.Admit(w.GetTime(), len(w.announcements)*rowBytes, nil, nil); err == nil {
 			w.startRequest(permit)
 		} else if w.refusalCount++; w.callTimeout == 0 {
 			break

@@ -4,6 +4,7 @@ import (
 	"compress/gzip"
 	"encoding/binary"
 	"io"
+	"time"
 
 	"google.golang.org/grpc/codes"
 	gzipencoding "google.golang.org/grpc/encoding/gzip"
@@ -19,6 +20,9 @@ const (
 	// steady rate that meets the default Total timeout, 1/readsPerMessage of a message meets the Idle timeout.
 	readsPerMessage = 16
 	minReadSize     = 128 << 10
+	// grpc-go extends the window by the size of a read, so each read can cost a round trip. The first rateSampleSize bytes, which
+	// span several frames of the smallest window, show the sender's rate. Later reads take up to 1/readsPerMessage of the Idle timeout at that rate.
+	rateSampleSize = 40 << 10
 )
 
 // OpenMessage waits for the call's next message, and returns its uncompressed content and its size or UnknownSize.
@@ -45,20 +49,32 @@ func (t *Transfer) OpenMessage() (content io.Reader, size int64, err error) {
 
 // messageReader reads the payload of one message.
 type messageReader struct {
-	transfer                *Transfer
-	header                  [headerSize]byte
-	remainingSize, readSize int
+	transfer                              *Transfer
+	header                                [headerSize]byte
+	remainingSize, receivedSize, readSize int
+}
+
+func (r *messageReader) getReadSize() int {
+	switch {
+	case r.remainingSize <= r.readSize:
+		return r.remainingSize
+	case r.receivedSize < rateSampleSize:
+		return rateSampleSize - r.receivedSize
+	}
+	readDuration, elapsed := r.transfer.timeouts.Idle/readsPerMessage, max(time.Since(r.transfer.startTime), time.Microsecond)
+	return max(r.readSize, int(min(float64(r.receivedSize)*float64(readDuration)/float64(elapsed), float64(r.remainingSize))))
 }
 
 func (r *messageReader) Read(buffer []byte) (int, error) {
 	if r.remainingSize == 0 {
 		return 0, io.EOF
 	}
-	data, err := r.transfer.stream.Read(min(len(buffer), r.remainingSize, r.readSize))
+	data, err := r.transfer.stream.Read(min(len(buffer), r.getReadSize()))
 	if err != nil {
 		return 0, r.transfer.describeFailure(err, r.remainingSize)
 	}
 	defer data.Free()
+	r.receivedSize += data.Len()
 	if r.remainingSize -= data.Len(); r.remainingSize > 0 {
 		r.transfer.recordProgress()
 	}
