@@ -50,7 +50,7 @@ func TestMirrorsBuildAndSweepInTurn(t *testing.T) {
 	c.deleteRows(0, deletedRowCount)
 	harness.WaitUntil(t, "both mirrors have swept", func() bool {
 		require.LessOrEqual(t, len(c.getIndex().MaintenanceLockHolders), 1)
-		return c.sumListMetric("entries") <= 2*(rowCount-deletedRowCount*3/4)
+		return c.sumListMetric("rows") <= 2*(rowCount-deletedRowCount*3/4)
 	})
 	c.waitForIndex(hasNoHolder)
 }
@@ -155,5 +155,5 @@ func TestListsEraseADeletedRowAfterThePurgeDelay(t *testing.T) {
 	c.writeRows(0, trainingRowCount, c.generator.FillRow)
 	c.waitForNewCodebook(nil)
 	c.deleteRows(0, 1)
-	harness.WaitUntil(t, "the lists lack the entry of the deleted row", func() bool { return c.sumListMetric("entries") == trainingRowCount-1 })
+	harness.WaitUntil(t, "the lists lack the entry of the deleted row", func() bool { return c.sumListMetric("rows") == trainingRowCount-1 })
 }

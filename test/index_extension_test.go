@@ -15,8 +15,8 @@ import (
 	"github.com/gunnarsen-visual/veclog/test/harness"
 )
 
-// waitForExtension waits until every query node has entryCount entries, in the lists of an extension other than previous.
-func (c *syntheticCollection) waitForExtension(previous *metapb.Codebook, nodeCount, entryCount int) *metapb.Codebook {
+// waitForExtension waits until every query node has rowCount rows, in the lists of an extension other than previous.
+func (c *syntheticCollection) waitForExtension(previous *metapb.Codebook, nodeCount, rowCount int) *metapb.Codebook {
 	c.t.Helper()
 	var extension *metapb.Codebook
 	harness.WaitUntil(c.t, "a new extension serves", func() bool {
@@ -25,7 +25,7 @@ func (c *syntheticCollection) waitForExtension(previous *metapb.Codebook, nodeCo
 			return false
 		}
 		extension = extensions[len(extensions)-1]
-		return extension.Id != previous.GetId() && int(c.sumListMetric("count")) == nodeCount*int(extension.ListCount) && int(c.sumListMetric("entries")) == nodeCount*entryCount
+		return extension.Id != previous.GetId() && int(c.sumListMetric("count")) == nodeCount*int(extension.ListCount) && int(c.sumListMetric("rows")) == nodeCount*rowCount
 	})
 	return extension
 }
@@ -123,7 +123,7 @@ func TestRunsOfNearDuplicatesAreNoDrift(t *testing.T) {
 
 	// The extension of a topic proves that the leader has checked those rows. It would be a second one, or would include them.
 	const topicStart, topicRowCount = baseRowCount + runCount*runLength, 15_000
-	harness.WaitUntil(t, "every row has an entry", func() bool { return c.sumListMetric("entries") == topicStart })
+	harness.WaitUntil(t, "the lists have every row", func() bool { return c.sumListMetric("rows") == topicStart })
 	c.writeRows(topicStart, topicStart+topicRowCount, c.generator.SelectTopic(synthetic.UnseenTopic).FillRow)
 	extension := c.waitForExtension(nil, 1, topicStart+topicRowCount)
 	require.Equal(t, 1.0, c.sumListMetric("extensions_total"))

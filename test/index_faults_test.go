@@ -56,7 +56,7 @@ func TestRestartReadsIndexFilesAndSurvivesTheirLoss(t *testing.T) {
 	restartQueryNode()
 	require.EqualValues(t, rowCount, d.sumListMetric("loaded_rows_total"))
 	require.Zero(t, d.sumListMetric("reassigned_rows_total"))
-	require.EqualValues(t, rowCount+tailRowCount, d.sumListMetric("entries"))
+	require.EqualValues(t, rowCount+tailRowCount, d.sumListMetric("rows"))
 	recall := d.MeasureRecall(200, checker.Filter{})
 
 	// No flush node replaces the files, so each restart meets the corruption.
@@ -64,7 +64,7 @@ func TestRestartReadsIndexFilesAndSurvivesTheirLoss(t *testing.T) {
 		corruptObjects(".index", corruption)
 		restartQueryNode()
 		require.Positive(t, d.sumListMetric("reassigned_rows_total"), "corruption %d", index)
-		require.EqualValues(t, rowCount+tailRowCount, d.sumListMetric("entries"))
+		require.EqualValues(t, rowCount+tailRowCount, d.sumListMetric("rows"))
 		require.False(t, d.isSearchExact())
 		require.InDelta(t, recall, d.MeasureRecall(200, checker.Filter{}), 0.03)
 		d.cluster.StartNodes("flush")

@@ -33,7 +33,8 @@ func TestSecondEntriesSurviveExtensionsSweepsAndRestarts(t *testing.T) {
 	topic := c.generator.SelectTopic(synthetic.UnseenTopic)
 	c.writeRows(baseRowCount, rowCount, topic.FillRow)
 	c.writeRows(0, baseRowCount/10, c.generator.FillRow)
-	c.waitForExtension(nil, nodeCount, 2*rowCount)
+	c.waitForExtension(nil, nodeCount, rowCount)
+	require.InEpsilon(t, 2*nodeCount*rowCount, c.sumListMetric("entries"), 0.02)
 	runSearches := func() (results [][]client.Hit) {
 		for _, fill := range []func([]float32, uint64){c.generator.FillQuery, topic.FillQuery} {
 			require.Greater(t, c.compareWithExact(client.Query{TopK: 10}, 100, fill), minRecall)
@@ -59,7 +60,8 @@ func TestSecondEntriesSurviveExtensionsSweepsAndRestarts(t *testing.T) {
 	})
 	expected := runSearches()
 	c.cluster.RestartNodes("query")
-	c.waitForExtension(nil, nodeCount, 2*rowCount)
+	c.waitForExtension(nil, nodeCount, rowCount)
+	require.InEpsilon(t, 2*nodeCount*rowCount, c.sumListMetric("entries"), 0.02)
 	require.Positive(t, c.sumListMetric("loaded_rows_total"))
 	require.Equal(t, expected, runSearches())
 

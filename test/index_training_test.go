@@ -132,7 +132,7 @@ func TestShardMovesLeaveOneEntryForEachRow(t *testing.T) {
 	background.StopAndVerify()
 	require.Greater(t, d.MeasureRecall(600, checker.Filter{}), minRecall)
 	harness.WaitUntil(t, "sweeps leave at most 2% of dead entries", func() bool {
-		liveShare := d.cluster.SumMetric("query", "veclog_query_live_rows") / d.sumListMetric("entries")
+		liveShare := d.cluster.SumMetric("query", "veclog_query_live_rows") / d.sumListMetric("rows")
 		return liveShare >= 0.98 && liveShare <= 1
 	})
 }

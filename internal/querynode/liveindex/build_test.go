@@ -24,8 +24,10 @@ func TestEvictionSparesServingAndSmallLists(t *testing.T) {
 		g := &codebookLists{collection: &Collection{Node: node}, base: codebook}
 		g.layers.Store(g.newLayerSet(loadedCodebook{codebook: codebook}, postings.New(codebook)))
 		t.Cleanup(g.getLists().Close)
+		slot, err := g.getLists().AllocateSlot()
+		require.NoError(t, err)
 		for position := range rowCount {
-			g.getLists().Add(0, &postings.Row{Position: position + 1, Entry: make([]byte, codebook.EntrySize())})
+			g.getLists().Add(slot, &postings.Row{Position: position + 1, Entry: make([]byte, codebook.EntrySize())})
 		}
 		if node.listSets.Store(g, nil); isServing {
 			g.collection.serving.Store(g)

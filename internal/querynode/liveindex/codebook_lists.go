@@ -16,13 +16,13 @@ import (
 )
 
 const (
-	// A sweep starts when this share of the entries is dead, or idleGarbageRatio if no rows arrive.
+	// A sweep starts when this share of the rows is dead, or idleGarbageRatio if no rows arrive.
 	maxGarbageRatio  = 0.18
 	idleGarbageRatio = 0.02
 	// At maxSweepDelayRatio times that ratio, it no longer waits for its turn.
 	maxSweepDelayRatio = 1.5
-	// sweepStepEntryCount takes a worker about 50 ms, for which the step holds a view of every shard.
-	sweepStepEntryCount = 50_000
+	// sweepStepRowCount takes a worker about 50 ms, for which the step holds a view of every shard.
+	sweepStepRowCount = 50_000
 )
 
 // loadedCodebook is a base codebook with some of its extensions.
@@ -58,8 +58,8 @@ type codebookLists struct {
 	tasks  sync.WaitGroup
 
 	// Only maintainLists uses these fields.
-	previousEntryCount int64
-	isSweepPending     bool
+	previousRowCount int64
+	isSweepPending   bool
 	// garbageTime is zero, or when the first dead entry since the last sweep was noticed.
 	garbageTime time.Time
 	// settling is nil unless the lists are unsettled.
@@ -77,6 +77,7 @@ func newCodebookLists(ctx context.Context, c *Collection, loaded loadedCodebook)
 func (g *codebookLists) start() {
 	g.tasks.Go(g.addMissingShards)
 	g.tasks.Go(g.maintainLists)
+	g.tasks.Go(g.maintainMemberCodes)
 	g.tasks.Go(g.followDrift)
 	g.tasks.Go(g.maintainCalibrations)
 	g.tasks.Go(g.maintainFit)
@@ -121,22 +122,22 @@ func (g *codebookLists) maintainLists() {
 	}
 }
 
-// measureGarbage returns the ratio of dead entries, relative to that at which a sweep is due.
+// measureGarbage returns the ratio of dead rows, relative to that at which a sweep is due.
 func (g *codebookLists) measureGarbage() float64 {
-	entryCount, limit := g.getLists().GetEntryCount(), maxGarbageRatio
-	if entryCount == g.previousEntryCount {
+	rowCount, limit := g.getLists().GetRowCount(), maxGarbageRatio
+	if rowCount == g.previousRowCount {
 		limit = idleGarbageRatio
 	}
-	g.previousEntryCount = entryCount
+	g.previousRowCount = rowCount
 	var neededCount int64
 	for _, s := range g.collection.listShards() {
-		neededCount += s.countNeededRows() * int64(g.base.GetEntriesPerRow())
+		neededCount += s.countNeededRows()
 	}
-	garbage := float64(entryCount-neededCount) / (limit * float64(max(entryCount, 1)))
+	garbage := float64(rowCount-neededCount) / (limit * float64(max(rowCount, 1)))
 	// Dead entries hold the codes of deleted rows, so any number of them is swept at this age.
 	maxGarbageAge := cmp.Or(time.Duration(g.collection.metadata.Load().GetPurgeDelayNs()), metapb.MaxIndexPurgeDelay)
 	switch {
-	case g.garbageTime.IsZero() && garbage > 0:
+	case g.garbageTime.IsZero() && (garbage > 0 || g.getLists().HasOrphans()):
 		g.garbageTime = time.Now()
 	case !g.garbageTime.IsZero() && time.Since(g.garbageTime) > maxGarbageAge:
 		return max(garbage, maxSweepDelayRatio)
@@ -146,7 +147,7 @@ func (g *codebookLists) measureGarbage() float64 {
 
 // sweepListsIfNeeded does not wait for a mirror's sweep. A later call tries again.
 func (g *codebookLists) sweepListsIfNeeded(ctx context.Context) {
-	garbage, isShort := g.measureGarbage(), g.getLists().GetEntryCount() <= sweepStepEntryCount
+	garbage, isShort := g.measureGarbage(), g.getLists().GetRowCount() <= sweepStepRowCount
 	g.setSweepPending(garbage > 1 && !isShort)
 	if garbage > 1 && (isShort || g.collection.maintenanceLock.isHeld()) || garbage > maxSweepDelayRatio {
 		g.sweepLists(ctx)
@@ -171,7 +172,7 @@ func (g *codebookLists) sweepLists(ctx context.Context) {
 			return
 		}
 		views := g.acquireViews()
-		isComplete = sweep.RunStep(ctx, views.slots, workers.Count*sweepStepEntryCount, workers)
+		isComplete = sweep.RunStep(ctx, views.slots, workers.Count*sweepStepRowCount, workers)
 		views.release()
 	}
 	g.garbageTime = time.Time{}

@@ -23,7 +23,8 @@ func newMetrics(n *Node) *metrics {
 		n.Metrics.NewGaugeFunc(prometheus.GaugeOpts{Name: metricPrefix + name, Help: help}, func() float64 { return float64(getValue()) })
 	}
 	registerGauge("bytes", "Memory of the inverted lists and codebooks.", n.getByteCount)
-	registerGauge("entries", "Entries in the lists, including those of dead rows.", func() int64 { return n.sumLists((*postings.Lists).GetEntryCount) })
+	registerGauge("rows", "Rows in the lists, including dead ones.", func() int64 { return n.sumLists((*postings.Lists).GetRowCount) })
+	registerGauge("entries", "Entries in the lists. A group of near-duplicates has one or two.", func() int64 { return n.sumLists((*postings.Lists).GetEntryCount) })
 	registerGauge("count", "Inverted lists, including those that are being built.", func() int64 {
 		return n.sumListSets(func(g *codebookLists) int64 { return int64(g.getLayers().codebook.ListCount()) })
 	})

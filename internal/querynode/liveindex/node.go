@@ -91,15 +91,6 @@ func (n *Node) sumListSets(getValue func(*codebookLists) int64) (sum int64) {
 	return sum
 }
 
-func (n *Node) sumServingListSets(getValue func(*codebookLists) int64) int64 {
-	return n.sumListSets(func(g *codebookLists) int64 {
-		if g.collection.serving.Load() != g {
-			return 0
-		}
-		return getValue(g)
-	})
-}
-
 func (n *Node) sumLists(getValue func(*postings.Lists) int64) int64 {
 	return n.sumListSets(func(g *codebookLists) int64 { return getValue(g.getLists()) })
 }

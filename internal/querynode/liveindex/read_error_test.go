@@ -20,7 +20,7 @@ func TestEveryTaskOfTheIndexReportsAReadError(t *testing.T) {
 		views := f.acquireViews()
 		defer views.release()
 		require.True(t, f.getLists().StartSweep().RunStep(t.Context(), views.slots, 1<<20, workers))
-		require.GreaterOrEqual(t, f.getLists().GetEntryCount(), int64(fixtureKeyCount))
+		require.GreaterOrEqual(t, f.getLists().GetRowCount(), int64(fixtureKeyCount))
 	}
 	for _, task := range []struct {
 		name string

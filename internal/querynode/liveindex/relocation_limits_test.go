@@ -38,7 +38,7 @@ func TestReplacementOfAnExtensionDoesNotWaitForeverForAnUnloadedShard(t *testing
 		time.Sleep(3 * checkInterval)
 		require.True(t, other.findPostings(f.codebookLists).isComplete())
 		// The discarded entries that are outside the extension are too few for a sweep.
-		require.InEpsilon(t, 2*fixtureKeyCount, f.getLists().GetEntryCount(), idleGarbageRatio)
+		require.InEpsilon(t, 2*fixtureKeyCount, f.getLists().GetRowCount(), idleGarbageRatio)
 	})
 }
 

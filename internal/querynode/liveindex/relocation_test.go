@@ -132,10 +132,10 @@ func TestExtensionsWaitForNoSearchOrSweep(t *testing.T) {
 				require.Equal(t, []uint64{id}, f.getLayers().extensionIDs)
 				require.True(t, slowSearch.IsOutdated())
 			}
-			require.Greater(t, f.getLists().GetEntryCount(), int64(3*fixtureKeyCount))
+			require.Greater(t, f.getLists().GetRowCount(), int64(3*fixtureKeyCount))
 		}()
 		time.Sleep(3 * checkInterval)
-		require.EqualValues(t, fixtureKeyCount, f.getLists().GetEntryCount())
+		require.EqualValues(t, fixtureKeyCount, f.getLists().GetRowCount())
 	})
 }
 
@@ -148,7 +148,7 @@ func TestEntryOfASingleDeletedRowIsErased(t *testing.T) {
 			f.overwriteRows(generator.FillRow)
 			f.applyRows([]record.Row{{Key: []byte("0"), Deleted: true}})
 			time.Sleep(deadline + 3*checkInterval)
-			require.EqualValues(t, fixtureKeyCount-1, f.getLists().GetEntryCount())
+			require.EqualValues(t, fixtureKeyCount-1, f.getLists().GetRowCount())
 		})
 	}
 }

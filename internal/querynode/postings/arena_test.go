@@ -36,3 +36,14 @@ func TestArenaReleasesLongFreeRangesAndKeepsOtherPages(t *testing.T) {
 	require.ElementsMatch(t, freed, reused)
 	require.EqualValues(t, 1000*a.pageSize, a.touchedBytes.Load())
 }
+
+func TestSizeClassesFitAndWasteLittle(t *testing.T) {
+	var a sizedArena
+	a.initialize(nil)
+	for size := 1; size <= minSlabSize; size += 1 + size/100 {
+		allocatedSize := a.classes[getSizeClass(size)].pageSize
+		require.GreaterOrEqual(t, allocatedSize, size)
+		require.Less(t, allocatedSize, size+max(size/4, minAllocationSize)+1)
+		require.Equal(t, getSizeClass(size), getSizeClass(allocatedSize))
+	}
+}

@@ -82,6 +82,7 @@ func newCorpusWithCodebook(t testing.TB, set vectorSet, space vector.Space, code
 		c.slots.SetView(postings.Slot(shardIndex), uint32(shardIndex), &c.views[shardIndex])
 	}
 	c.sources.Reset(c.views)
+	c.lists.NewGroupEncoder().RunStep(c.slots, math.MaxInt, math.MaxInt64)
 	c.searcher = c.lists.NewSearcher(space.ComputeDistances)
 	return c
 }

@@ -52,7 +52,7 @@ func TestCalibrationLowersTheCostOfEasyData(t *testing.T) {
 	}
 }
 
-func TestNearDuplicatesRaiseTheThresholdOffset(t *testing.T) {
+func TestCalibrationHoldsAmongNearDuplicates(t *testing.T) {
 	t.Parallel()
 	const groupCount, groupSize = 10_000, 12
 	newFill := func(stream, groupCount uint64) func([]float32, uint64) {
@@ -65,7 +65,6 @@ func TestNearDuplicatesRaiseTheThresholdOffset(t *testing.T) {
 	space, rowCount := vector.Space{Dimension: 32, Metric: vector.Cosine}, groupCount*groupSize
 	c := newCorpus(t, functionSet{newFill(1, groupCount), newFill(3, math.MaxUint64)}, space, rowCount/2, rowCount)
 	calibration := c.measureCalibration(t, postings.CalibrationQueryCount)
-	require.Positive(t, calibration.ThresholdOffset)
 	w := c.newWorkload(t, 2000, 10, "")
 	w.setCalibration(calibration)
 	c.requireRecall(t, w, defaultTarget, 1, "held-out queries")

@@ -1,3 +1,16 @@
 package postings
 
 func (s *Searcher) SetMaxBlockCount(count int) { s.finder.refiner.scanner.maxBlockCount = count }
+
+// CountEntriesWithSketch returns the number of entries, in any list, that have sketch.
+func (l *Lists) CountEntriesWithSketch(sketch []byte) (count int) {
+	for list := range uint32(l.codebook.ListCount()) {
+		state := l.getList(list).state.Load()
+		for index := range int(state.entryCount.Load()) {
+			if string(l.layout.getSketch(l.layout.getListRecord(state, index))) == string(sketch) {
+				count++
+			}
+		}
+	}
+	return count
+}

@@ -2,7 +2,7 @@ package postings
 
 import (
 	"context"
-	"math/bits"
+	"maps"
 	"slices"
 
 	"github.com/gunnarsen-visual/veclog/internal/base/parallel"
@@ -15,12 +15,11 @@ import (
 // ChangeExtensions returns lists for codebook that share their slots, their memory and the lists of the first sharedLayerCount layers
 // with l. Before they are searched, the caller must pass the rows of the other layers of l to their AddDuplicate.
 func (l *Lists) ChangeExtensions(codebook *ivf.Codebook, sharedLayerCount int) *Lists {
-	next := &Lists{storage: l.storage, codebook: codebook}
-	next.extensionLists = slices.Clone(l.extensionLists[:codebook.ListLayers()[sharedLayerCount-1].ListCount()-len(l.baseLists)])
-	next.addEmptyLists()
+	next := l.newLists(codebook, l.extensionLists[:codebook.ListLayers()[sharedLayerCount-1].ListCount()-len(l.baseLists)])
 	if count := l.settledLayerCount.Load(); count == 0 || int(count) > sharedLayerCount {
 		l.settledLayerCount.Store(int32(sharedLayerCount))
 	}
+	l.placementVersion.Add(1)
 	if sharedLayerCount < len(l.codebook.ListLayers()) {
 		l.hasReplacedLayer.Store(true)
 	}
@@ -30,11 +29,17 @@ func (l *Lists) ChangeExtensions(codebook *ivf.Codebook, sharedLayerCount int) *
 // FreeLists empties the lists from firstList on, once the running searches have ended. No later search or call of Add may need them.
 func (l *Lists) FreeLists(firstList int) {
 	l.readers.Defer(func() {
-		var pages []page
+		// The rows have new entries by now, which may have the same words in the locator.
+		plan := rewritePlan{findRemovedRows: func(_ *list, rows []storedRow) []storedRow { return rows }, keepsLocations: true}
+		var rewrites []listRewrite
 		for index := firstList; index < l.codebook.ListCount(); index++ {
-			pages = append(pages, l.rewriteList(l.getList(uint32(index)), func(*listState, int) []int { return nil })...)
+			rewrites = append(rewrites, l.rewriteList(l.getList(uint32(index)), plan))
 		}
-		l.retirePages(pages)
+		// The first rewrites have made second entries stale in lists that were then rewritten, and the later ones in the others.
+		for index := firstList; index < l.codebook.ListCount(); index++ {
+			rewrites = append(rewrites, l.rewriteList(l.getList(uint32(index)), rewritePlan{}))
+		}
+		l.retireRewrites(rewrites)
 	})
 }
 
@@ -42,8 +47,8 @@ func (l *Lists) FreeLists(firstList int) {
 func (l *Lists) AddDuplicate(slot Slot, row *Row) {
 	l.Add(slot, row)
 	first, second := l.codebook.SplitEntry(row.List, row.Entry)
-	l.duplicateMutex.Lock()
-	defer l.duplicateMutex.Unlock()
+	l.listSetMutex.Lock()
+	defer l.listSetMutex.Unlock()
 	if l.listsWithDuplicates[l.getList(first.List)] = true; l.layout.linkSize > 0 {
 		l.listsWithDuplicates[l.getList(second.List)] = true
 	}
@@ -56,9 +61,9 @@ type ListedRow struct {
 	Slot             Slot
 }
 
-// AppendRows appends the rows whose first entry is in list, including dead ones. Calls must be serial with rewrites of the lists.
+// AppendRows appends the rows whose first entry or group is in list, including dead ones. Calls must be serial with rewrites of the lists.
 func (l *Lists) AppendRows(rows []ListedRow, list uint32) []ListedRow {
-	return l.appendRows(rows, list, func([]byte, int) bool { return true })
+	return l.appendRows(rows, list, func([]byte) bool { return true })
 }
 
 // AppendUnsettledRows is AppendRows for the rows that may belong in a later layer.
@@ -67,27 +72,30 @@ func (l *Lists) AppendUnsettledRows(rows []ListedRow, list uint32) []ListedRow {
 	if settled == l.codebook {
 		return rows
 	}
-	return l.appendRows(rows, list, func(block []byte, row int) bool { return !l.codebook.KeepsBlockRow(settled, list, block, row) })
+	return l.appendRows(rows, list, func(factor []byte) bool { return !l.codebook.KeepsEntry(settled, list, factor) })
 }
 
-func (l *Lists) appendRows(rows []ListedRow, list uint32, isIncluded func(block []byte, row int) bool) []ListedRow {
-	state := l.getList(list).state.Load()
-	for index := range int(state.rowCount.Load()) {
-		if !isIncluded(l.layout.getListBlock(state, index), index%ivf.BlockRowCount) || l.isSecondEntry(state, index) {
+func (l *Lists) appendRows(rows []ListedRow, list uint32, isIncluded func(factor []byte) bool) []ListedRow {
+	target := l.getList(list)
+	target.mutex.Lock()
+	defer target.mutex.Unlock()
+	state := target.state.Load()
+	for _, stored := range l.appendStoredRows(nil, state) {
+		factor := l.codebook.GetFirstFactor(l.layout.getListBlock(state, stored.entryIndex), stored.entryIndex%ivf.BlockRowCount)
+		if stored.member != nil {
+			factor = stored.member.factor[:]
+		}
+		if stored.isSecond || !isIncluded(factor) {
 			continue
 		}
-		row := l.layout.getReference(state, index)
-		listed := ListedRow{row.getPosition(), list, list, row.getSlot()}
-		if l.layout.linkSize > 0 {
-			listed.SecondList = l.layout.getLink(state.pages[index/pageRowCount], index%pageRowCount).GetOtherList()
+		listed := ListedRow{stored.row.getPosition(), list, list, stored.row.getSlot()}
+		// The row from which a group has formed keeps its own second entry.
+		if l.layout.linkSize > 0 && stored.memberIndex == 0 {
+			listed.SecondList = l.layout.getLink(state.pages[stored.entryIndex/pageRowCount], stored.entryIndex%pageRowCount).GetOtherList()
 		}
 		rows = append(rows, listed)
 	}
 	return rows
-}
-
-func (l *Lists) isSecondEntry(state *listState, index int) bool {
-	return l.layout.linkSize > 0 && l.layout.getLink(state.pages[index/pageRowCount], index%pageRowCount).IsSecond()
 }
 
 // RemoveRows takes rows that AddDuplicate has added to another layer. It fails without a change if ctx ends before the running searches.
@@ -95,19 +103,18 @@ func (l *Lists) RemoveRows(ctx context.Context, rows []ListedRow, workers parall
 	if len(rows) == 0 {
 		return nil
 	}
-	removed, lists := map[uint32]map[reference]bool{}, []uint32{}
+	removed := map[*list]map[reference]bool{}
 	for _, row := range rows {
-		for _, list := range []uint32{row.List, row.SecondList} {
-			if removed[list] == nil {
-				removed[list], lists = map[reference]bool{}, append(lists, list)
+		for _, target := range []*list{l.getList(row.List), l.getList(row.SecondList)} {
+			if removed[target] == nil {
+				removed[target] = map[reference]bool{}
 			}
-			removed[list][newReference(row.Slot, row.Position)] = true
+			removed[target][newReference(row.Slot, row.Position)] = true
 		}
 	}
-	return l.rewriteLists(ctx, len(lists), workers, func(index int) []page {
-		references := removed[lists[index]]
-		return l.filterList(l.getList(lists[index]), func(state *listState, index int) bool { return !references[l.layout.getReference(state, index)] })
-	})
+	return l.rewriteLists(ctx, slices.Collect(maps.Keys(removed)), workers, rewritePlan{findRemovedRows: func(target *list, rows []storedRow) []storedRow {
+		return slices.DeleteFunc(rows, func(stored storedRow) bool { return !removed[target][stored.row] })
+	}})
 }
 
 // FinishSettling removes the duplicates, once every row is in its layer only. No call of AddDuplicate may be running. It fails as RemoveRows does.
@@ -116,87 +123,51 @@ func (l *Lists) FinishSettling(ctx context.Context, workers parallel.Workers) er
 		row      reference
 		isSecond bool
 	}
-	var lists []*list
-	for target := range l.listsWithDuplicates {
-		lists = append(lists, target)
-	}
-	err := l.rewriteLists(ctx, len(lists), workers, func(index int) []page {
+	targets := slices.Collect(maps.Keys(l.listsWithDuplicates))
+	err := l.rewriteLists(ctx, targets, workers, rewritePlan{resetsLocations: true, findRemovedRows: func(_ *list, rows []storedRow) []storedRow {
 		isSeen := map[entryID]bool{}
-		return l.filterList(lists[index], func(state *listState, index int) bool {
-			id := entryID{l.layout.getReference(state, index), l.isSecondEntry(state, index)}
-			isRetained := !isSeen[id]
+		return slices.DeleteFunc(rows, func(stored storedRow) bool {
+			id := entryID{stored.row, stored.isSecond}
+			isFirst := !isSeen[id]
 			isSeen[id] = true
-			return isRetained
+			return isFirst
 		})
-	})
+	}})
 	if err != nil {
 		return err
 	}
 	clear(l.listsWithDuplicates)
 	l.hasReplacedLayer.Store(false)
 	l.settledLayerCount.Store(0)
-	l.arena.releaseFreePages()
+	l.releaseFreeMemory()
 	return nil
 }
 
-func (l *Lists) filterList(target *list, isRetained func(state *listState, index int) bool) (replacedPages []page) {
-	return l.rewriteList(target, func(state *listState, rowCount int) (retained []int) {
-		for index := range rowCount {
-			if isRetained(state, index) {
-				retained = append(retained, index)
-			}
-		}
-		return retained
-	})
-}
-
-// appendUnsettledOwnRows appends the rows that have the entry which an earlier layer gives the vector, from the last settled one on.
-func (l *Lists) appendUnsettledOwnRows(rows []reference, vector []float32, settledLayerCount int, encoders *[ivf.MaxLayerCount]*ivf.Encoder) []reference {
-	layers, entry := l.codebook.ListLayers(), make([]byte, l.codebook.EntrySize())
-	for layer := settledLayerCount - 1; layer < len(layers)-1; layer++ {
-		if encoders[layer] == nil {
-			encoders[layer] = layers[layer].NewEncoder()
-		}
-		state := l.getList(encoders[layer].EncodeRow(vector, entry)).state.Load()
-		for start, rowCount := 0, int(state.rowCount.Load()); start < rowCount; start += ivf.BlockRowCount {
-			for mask := l.codebook.MatchEntry(l.layout.getListBlock(state, start), entry); mask != 0; mask &= mask - 1 {
-				if index := start + bits.TrailingZeros16(mask); index < rowCount {
-					rows = append(rows, l.layout.getReference(state, index))
-				}
-			}
-		}
-	}
-	slices.Sort(rows)
-	return slices.Compact(rows)
-}
-
-// GetListSize includes the entries of dead rows.
+// GetListSize returns the number of entries, including those of dead rows.
 func (l *Lists) GetListSize(list uint32) int {
-	return int(l.getList(list).state.Load().rowCount.Load())
+	return int(l.getList(list).state.Load().entryCount.Load())
 }
 
 // CountRowsFrom returns the number of rows, including dead ones, in the layers from that of firstList on.
-func (l *Lists) CountRowsFrom(firstList int) int {
-	entryCount := 0
+func (l *Lists) CountRowsFrom(firstList int) (rowCount int) {
 	for list := firstList; list < l.codebook.ListCount(); list++ {
-		entryCount += l.GetListSize(uint32(list))
+		rowCount += int(l.getList(uint32(list)).rowCount.Load())
 	}
-	return entryCount / l.codebook.GetEntriesPerRow()
+	return rowCount
 }
 
 // SampleRows returns the positions of about every stride-th row of the lists from firstList on, by slot and in ascending order.
 // The caller must be within BeginSearch.
 func (l *Lists) SampleRows(firstList, stride int) map[Slot][]uint64 {
 	positions, index := map[Slot][]uint64{}, 0
-	stride *= l.codebook.GetEntriesPerRow()
+	var rows []storedRow
 	for list := firstList; list < l.codebook.ListCount(); list++ {
-		state := l.getList(uint32(list)).state.Load()
-		rowCount := int(state.rowCount.Load())
-		for ; index < rowCount; index += stride {
-			row := l.layout.getReference(state, index)
+		rows = slices.DeleteFunc(l.appendStoredRows(rows[:0], l.getList(uint32(list)).state.Load()), func(stored storedRow) bool { return stored.isSecond })
+		for ; index < len(rows); index += stride {
+			row := rows[index].row
 			positions[row.getSlot()] = append(positions[row.getSlot()], row.getPosition())
 		}
-		index -= rowCount
+		index -= len(rows)
 	}
 	for slot, values := range positions {
 		slices.Sort(values)

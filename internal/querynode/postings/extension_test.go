@@ -90,6 +90,7 @@ func TestSearchesMatchTheModelWhileExtensionsChange(t *testing.T) {
 				require.NoError(t, m.lists.RemoveRows(t.Context(), moved[:len(moved)/2], parallel.Workers{}))
 				m.writeRows(0)
 				m.runSweepStep()
+				m.encodeGroups()
 				m.checkSearches()
 				if movedCount += len(moved); change.settles {
 					require.NoError(t, m.lists.RemoveRows(t.Context(), m.moveRows(m.listUnsettledRows(), false), parallel.Workers{}))
@@ -107,7 +108,7 @@ func TestSearchesMatchTheModelWhileExtensionsChange(t *testing.T) {
 			for view := range slices.Values(views) {
 				liveRowCount += view.LiveRowCount()
 			}
-			require.Equal(t, liveRowCount*int64(m.codebook.GetEntriesPerRow()), m.lists.GetEntryCount())
+			require.Equal(t, liveRowCount, m.lists.GetRowCount())
 		})
 	}
 }
@@ -125,8 +126,8 @@ func TestRunningSearchIgnoresTheRowsThatReturnFromAnExtension(t *testing.T) {
 	views, slots := m.acquireViews()
 	defer replica.ReleaseAll(views)
 	query := postings.Query{Vector: m.drawVector(), TopK: modelShardCount * modelKeyCount, TargetRecall: 0.5, MaxCandidateCount: 1 << 30}
-	expected, _ := m.searchLists(m.lists, slots, query)
+	expected, _ := m.searchLists(slots, query, true)
 	query.Yield = sync.OnceFunc(func() { m.changeExtensions(1, false) })
-	actual, _ := m.searchLists(m.lists, slots, query)
+	actual, _ := m.searchLists(slots, query, true)
 	require.Equal(t, expected, actual)
 }

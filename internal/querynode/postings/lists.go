@@ -8,6 +8,7 @@ package postings
 import (
 	"errors"
 	"math"
+	"slices"
 	"sync"
 	"sync/atomic"
 
@@ -18,10 +19,14 @@ import (
 // Slot identifies one load of a shard. A shard that is loaded again gets another, so that no row has two entries.
 type Slot uint16
 
-// reference is a slot in the upper bits and a log position in the lower positionBits.
+// reference is a slot in the upper bits and a log position in the lower positionBits. That of a group's entry has groupSlot and a groupID.
 type reference uint64
 
-const positionBits = 48
+const (
+	positionBits    = 48
+	groupSlot       = Slot(math.MaxUint16)
+	secondEntryFlag = 1 << 32
+)
 
 func newReference(slot Slot, position uint64) reference {
 	return reference(slot)<<positionBits | reference(position)
@@ -30,6 +35,17 @@ func newReference(slot Slot, position uint64) reference {
 func (r reference) getSlot() Slot       { return Slot(r >> positionBits) }
 func (r reference) getPosition() uint64 { return uint64(r) & (1<<positionBits - 1) }
 
+func newGroupReference(id groupID, isSecond bool) reference {
+	if isSecond {
+		return newReference(groupSlot, secondEntryFlag|uint64(id))
+	}
+	return newReference(groupSlot, uint64(id))
+}
+
+func (r reference) isGroup() bool            { return r.getSlot() == groupSlot }
+func (r reference) getGroupID() groupID      { return groupID(r) }
+func (r reference) isSecondGroupEntry() bool { return r&secondEntryFlag != 0 }
+
 // Row is one insert with the output of ivf.Encoder.EncodeRow.
 type Row struct {
 	Position uint64
@@ -37,17 +53,22 @@ type Row struct {
 	Entry    []byte
 }
 
-// list is one inverted list. Readers take no lock: they load the state, then its row count.
+// list is one inverted list. Readers take no lock: they load the state, then its entry count.
 type list struct {
 	// mutex serializes the writers. rewriteMutex is held from the snapshot of a rewrite until it has replaced the state.
 	mutex, rewriteMutex sync.Mutex
 	state               atomic.Pointer[listState]
+	index               uint32
+	// rowCount counts the rows whose first entry is in the list, and the members of the groups whose first entry is.
+	rowCount atomic.Int32
 }
 
-// listState is replaced when the list gains a page or is rewritten. The rows below rowCount never change.
+// listState is replaced when the list gains a page or is rewritten. The codes below entryCount never change.
 type listState struct {
-	rowCount atomic.Int32
-	pages    []page
+	entryCount atomic.Int32
+	// generation alternates between 0 and 1 with each rewrite, which changes the indexes of the entries.
+	generation uint8
+	pages      []page
 }
 
 // Lists is safe for concurrent use, except that the calls which remove entries must be serial.
@@ -56,22 +77,38 @@ type Lists struct {
 	codebook *ivf.Codebook
 	// extensionLists follow the base's.
 	extensionLists []*list
+	comparer       *ivf.Comparer
+	// buffers holds *entryBuffers.
+	buffers sync.Pool
 }
 
 // storage is what the Lists of one base share.
 type storage struct {
-	layout     pageLayout
-	baseLists  []list
-	arena      arena
-	readers    epoch.Readers
-	entryCount atomic.Int64
+	layout    pageLayout
+	baseLists []list
+	arena     arena
+	readers   epoch.Readers
+	locator   locator
+	// entryCount and rowCount include dead rows.
+	entryCount, rowCount atomic.Int64
+
+	groups groupTable
+	// codeLayout has the sizes of the members' codes. It encodes nothing.
+	codeLayout *ivf.MemberCoder
+	// changedGroups and requestedGroups have members without a code. Searches have opened the latter.
+	changedGroups   groupQueue
+	requestedGroups chan groupID
+	// hasOrphans is set if a rewrite has left an orphan since the latest sweep began.
+	hasOrphans atomic.Bool
 
 	// settledLayerCount is 0 if the lists are settled. Otherwise every row is where that many layers, or more, put it.
 	settledLayerCount atomic.Int32
 	// hasReplacedLayer is set while the rows of an extension may have returned to the unsettled lists of earlier layers.
-	hasReplacedLayer    atomic.Bool
-	duplicateMutex      sync.Mutex
-	listsWithDuplicates map[*list]bool
+	hasReplacedLayer atomic.Bool
+	// placementVersion counts the changes of the extensions.
+	placementVersion                           atomic.Uint64
+	listSetMutex                               sync.Mutex
+	listsWithDuplicates, listsWithStaleEntries map[*list]bool
 
 	slotMutex sync.Mutex
 	slotCount int
@@ -81,24 +118,39 @@ type storage struct {
 
 // New returns empty lists. The caller must close them.
 func New(codebook *ivf.Codebook) *Lists {
-	l := &Lists{codebook: codebook, storage: &storage{
-		layout: newPageLayout(codebook), baseLists: make([]list, codebook.ListLayers()[0].ListCount()), listsWithDuplicates: map[*list]bool{},
-	}}
-	l.arena.pageSize = l.layout.getPageSize()
-	for index := range l.baseLists {
-		l.baseLists[index].state.Store(&listState{})
+	s := &storage{
+		layout: newPageLayout(codebook), baseLists: make([]list, codebook.ListLayers()[0].ListCount()), codeLayout: codebook.NewMemberCoder(),
+		requestedGroups: make(chan groupID, maxRequestedGroupCount), listsWithDuplicates: map[*list]bool{}, listsWithStaleEntries: map[*list]bool{},
 	}
-	l.addEmptyLists()
+	s.arena.pageSize = s.layout.getPageSize()
+	s.groups.memory.initialize(&s.readers)
+	s.locator.initialize(len(s.baseLists), codebook.GetEntriesPerRow())
+	for index := range s.baseLists {
+		s.baseLists[index].initialize(index)
+	}
+	return s.newLists(codebook, nil)
+}
+
+// newLists adds empty lists to sharedLists, the first extension lists of codebook.
+func (s *storage) newLists(codebook *ivf.Codebook, sharedLists []*list) *Lists {
+	l := &Lists{storage: s, codebook: codebook, extensionLists: slices.Clone(sharedLists), comparer: codebook.NewComparer()}
+	l.buffers.New = func() any { return newEntryBuffers(codebook) }
+	added := make([]list, codebook.ListCount()-len(s.baseLists)-len(sharedLists))
+	for index := range added {
+		added[index].initialize(len(s.baseLists) + len(l.extensionLists))
+		l.extensionLists = append(l.extensionLists, &added[index])
+	}
 	return l
 }
 
-// addEmptyLists completes extensionLists.
-func (l *Lists) addEmptyLists() {
-	added := make([]list, l.codebook.ListCount()-len(l.baseLists)-len(l.extensionLists))
-	for index := range added {
-		added[index].state.Store(&listState{})
-		l.extensionLists = append(l.extensionLists, &added[index])
-	}
+func (l *list) initialize(index int) {
+	l.index = uint32(index)
+	l.state.Store(&listState{})
+}
+
+func (s *storage) countRows(target *list, change int) {
+	target.rowCount.Add(int32(change))
+	s.rowCount.Add(int64(change))
 }
 
 func (l *Lists) getList(index uint32) *list {
@@ -108,20 +160,21 @@ func (l *Lists) getList(index uint32) *list {
 	return l.extensionLists[int(index)-len(l.baseLists)]
 }
 
-// EstimateByteCount returns the memory of lists with rowCount rows.
+// EstimateByteCount returns the memory of lists with rowCount rows. Groups take no more.
 func EstimateByteCount(codebook *ivf.Codebook, rowCount int64) int64 {
-	return (rowCount*int64(codebook.GetEntriesPerRow())/pageRowCount + int64(codebook.ListCount()/2)) * int64(newPageLayout(codebook).getPageSize())
+	return (rowCount*int64(codebook.GetEntriesPerRow())/pageRowCount + int64(codebook.ListCount()/2)) * int64(newPageLayout(codebook).getPageSize()+pageRowCount*locatorWordSize)
 }
 
 // EstimateSecondEntryByteCount bounds EstimateByteCount for any codebook of dimension with listCount lists and second entries.
 func EstimateSecondEntryByteCount(dimension, listCount int, rowCount int64) int64 {
-	return (2*rowCount + int64(listCount)*pageRowCount/2) * int64(ivf.GetMaxEntrySize(dimension)+referenceSize+linkSize)
+	return (2*rowCount + int64(listCount)*pageRowCount/2) * int64(ivf.GetMaxEntrySize(dimension)+referenceSize+linkSize+radiiSize/pageRowCount+locatorWordSize)
 }
 
 // Close waits for running searches and frees the memory. No other call may be running or follow.
 func (l *Lists) Close() {
 	l.readers.Close()
 	l.arena.close()
+	l.groups.memory.close()
 }
 
 // BeginSearch keeps the entries of every row that is live in a view acquired after the call, until EndRead is
@@ -133,14 +186,21 @@ func (l *Lists) AssertSearching(search *epoch.Epoch) {
 	l.readers.AssertReading(search)
 }
 
-// GetByteCount returns the memory of the entries.
-func (l *Lists) GetByteCount() int64 { return l.arena.touchedBytes.Load() }
+// GetByteCount returns the memory of the entries, the groups and the locator.
+func (l *Lists) GetByteCount() int64 { return l.getByteCount() }
 
-// GetEntryCount includes the entries of dead rows.
+func (s *storage) getByteCount() int64 {
+	return s.arena.touchedBytes.Load() + s.groups.memory.getByteCount() + s.locator.byteCount.Load()
+}
+
+// GetEntryCount includes the entries of dead rows. A group has one or two.
 func (l *Lists) GetEntryCount() int64 { return l.entryCount.Load() }
 
 // GetRowCount includes dead rows.
-func (l *Lists) GetRowCount() int64 { return l.GetEntryCount() / int64(l.codebook.GetEntriesPerRow()) }
+func (l *Lists) GetRowCount() int64 { return l.rowCount.Load() }
+
+// HasOrphans reports whether a group's entry may have the code of a row that has left it. The next sweep replaces that code.
+func (l *Lists) HasOrphans() bool { return l.hasOrphans.Load() }
 
 var errNoFreeSlot = errors.New("all slots of the inverted lists are in use until the next sweep")
 
@@ -153,10 +213,11 @@ func (l *Lists) AllocateSlot() (Slot, error) {
 		l.freeSlots = l.freeSlots[:last]
 		return slot, nil
 	}
-	if l.slotCount > math.MaxUint16 {
+	if l.slotCount == int(groupSlot) {
 		return 0, errNoFreeSlot
 	}
 	l.slotCount++
+	l.locator.addSlot()
 	return Slot(l.slotCount - 1), nil
 }
 
@@ -166,59 +227,4 @@ func (l *Lists) RetireSlot(slot Slot) {
 	l.slotMutex.Lock()
 	defer l.slotMutex.Unlock()
 	l.retiredSlots = append(l.retiredSlots, slot)
-}
-
-// Add appends the entries of row, whose position must be new to slot.
-func (l *Lists) Add(slot Slot, row *Row) {
-	first, second := l.codebook.SplitEntry(row.List, row.Entry)
-	if l.addEntry(slot, row, &first); l.layout.linkSize > 0 {
-		l.addEntry(slot, row, &second)
-	}
-}
-
-func (l *Lists) addEntry(slot Slot, row *Row, entry *ivf.ListEntry) {
-	target := l.getList(entry.List)
-	target.mutex.Lock()
-	defer target.mutex.Unlock()
-	state, index := l.writeEntry(target.state.Load(), newReference(slot, row.Position), entry)
-	l.publishEntry(target, state, index)
-}
-
-// publishEntry takes the results of writeEntry, with the list's mutex held.
-func (l *Lists) publishEntry(target *list, state *listState, index int) {
-	state.rowCount.Store(int32(index + 1))
-	if state != target.state.Load() {
-		target.state.Store(state)
-	}
-	l.entryCount.Add(1)
-}
-
-// writeEntry writes the row after the last one, in state or in a larger copy of it. The caller raises the row count.
-func (l *Lists) writeEntry(state *listState, row reference, entry *ivf.ListEntry) (_ *listState, index int) {
-	if index = int(state.rowCount.Load()); index == len(state.pages)*pageRowCount {
-		state = l.addPage(state)
-	}
-	record := l.layout.getListRecord(state, index)
-	*record.reference = row
-	copy(l.layout.getSketch(record), entry.Sketch)
-	if l.layout.linkSize > 0 {
-		*l.layout.getLink(state.pages[index/pageRowCount], index%pageRowCount) = entry.Link
-	}
-	l.codebook.PutEntry(l.layout.getListBlock(state, index), index%ivf.BlockRowCount, entry.Scanned)
-	return state, index
-}
-
-// readEntry sets a result of NewListEntry to a row of its list. Its sketch then points into the page.
-func (l *Lists) readEntry(state *listState, index int, entry *ivf.ListEntry) {
-	if entry.Sketch = l.layout.getSketch(l.layout.getListRecord(state, index)); l.layout.linkSize > 0 {
-		entry.Link = *l.layout.getLink(state.pages[index/pageRowCount], index%pageRowCount)
-	}
-	l.codebook.GetEntry(l.layout.getListBlock(state, index), index%ivf.BlockRowCount, entry.Scanned)
-}
-
-// addPage shares memory with previous, whose readers access no row past its own row count.
-func (l *Lists) addPage(previous *listState) *listState {
-	next := &listState{pages: append(previous.pages, l.arena.allocatePage())}
-	next.rowCount.Store(previous.rowCount.Load())
-	return next
 }

@@ -18,51 +18,63 @@ var ErrTooManyCandidates = errors.New("the search of the index has too many cand
 // filterGroupSize is the number of rows whose attributes are loaded together.
 const filterGroupSize = 32
 
-// match is a live row that passes the filter.
+// match is a live row that passes the filter. It stands for all members of its group, if it has one.
 type match struct {
 	row replica.StoredRow
 	refinedRow
+	groupMatch
 	estimate float32
 	// distance is valid if isRescored.
-	distance   float32
-	isRescored bool
+	distance float32
+	// entryHash is set for a member that memberSearch has taken.
+	entryHash                uint32
+	isRescored, isGroupAdded bool
 }
 
-// matchFinder lists the matches of the scanned lists in the order of their estimates. What it returns depends only
-// on the live rows: dead entries and the order of entries change only the work.
+// groupMatch is the group of a match. table is nil for a row outside any group.
+type groupMatch struct {
+	table *memberTable
+	id    groupID
+	// memberIndex is that of the match. The earlier members are dead, fail the filter, or are in other matches.
+	memberIndex uint16
+}
+
+// maxKeptRowSetSize bounds the work of clearing matchFinder.resolvedRows.
+const maxKeptRowSetSize = 512
+
+// matchFinder lists the matches of the scanned lists in the order of their estimates.
 type matchFinder struct {
 	refiner refiner
 	views   Views
 	query   *Query
 	// matches ascend, and hold every match of the scanned lists whose estimate is at most completeThrough.
-	matches         []match
-	completeThrough float32
-	newMatches      []match
-	rejectedCount   int
-	// hasHiddenDuplicates is set once a list has had duplicateLimit matches with equal entries.
-	duplicateLimit      int
-	hasHiddenDuplicates bool
-	// settledLayerCount is that of the lists when the query started. resolvedRows and encoders are used only if it is positive.
+	matches                      []match
+	completeThrough              float32
+	newMatches, unresolvedGroups []match
+	rejectedCount                int
+	// resolvedRows holds the groups and rows that have been candidates. A row or a group can have two entries, and unsettled copies.
+	resolvedRows map[reference]struct{}
+	// settledLayerCount is that of the lists when the query started. encoders are used only if it is positive.
 	settledLayerCount int
-	resolvedRows      map[reference]bool
 	encoders          [ivf.MaxLayerCount]*ivf.Encoder
+	ownRowFinder      ownRowFinder
+	ownRows           []reference
 	verifier          replica.RowVerifier
 	prefetchSink      byte
 }
 
 func (f *matchFinder) startQuery(views Views, query *Query) {
 	f.refiner.startQuery(query)
-	f.refiner.scanner.views = views
 	f.views, f.query, f.rejectedCount, f.verifier = views, query, 0, replica.RowVerifier{}
-	if f.settledLayerCount = int(f.refiner.scanner.lists.settledLayerCount.Load()); f.settledLayerCount > 0 {
-		f.resolvedRows = map[reference]bool{}
-	}
-	f.duplicateLimit, f.hasHiddenDuplicates = f.refiner.scanner.lists.getDuplicateLimit(query.TopK), false
+	f.settledLayerCount = int(f.refiner.scanner.lists.settledLayerCount.Load())
 }
 
 // finishQuery drops the references to the caller's memory.
 func (f *matchFinder) finishQuery() {
-	f.resolvedRows, f.refiner.scanner.views = nil, nil
+	if f.resolvedRows == nil || len(f.resolvedRows) > maxKeptRowSetSize {
+		f.resolvedRows = map[reference]struct{}{}
+	}
+	clear(f.resolvedRows)
 	clear(f.matches)
 	clear(f.newMatches)
 	f.views, f.query, f.matches, f.newMatches = nil, nil, f.matches[:0], f.newMatches[:0]
@@ -75,19 +87,8 @@ func (f *matchFinder) yieldCore() {
 }
 
 func (f *matchFinder) scanLists(ctx context.Context, probeCount int) error {
-	scanner := &f.refiner.scanner
-	if err := scanner.scanLists(ctx, probeCount, f.yieldCore); err != nil {
-		return err
-	}
 	f.completeThrough = -infinity
-	for _, list := range scanner.newLists {
-		if (list.end-list.start)*ivf.BlockRowCount >= f.duplicateLimit {
-			if err := f.hideDuplicates(ctx, list.start, list.end); err != nil {
-				return err
-			}
-		}
-	}
-	return ctx.Err()
+	return f.refiner.scanner.scanLists(ctx, probeCount, f.yieldCore)
 }
 
 // findMatches returns the count matches with the lowest estimates, or all if the scanned lists have fewer.
@@ -138,19 +139,72 @@ func (f *matchFinder) addMatches(ctx context.Context, count int, limit float32) 
 
 // resolveCandidates takes up to filterGroupSize refined candidates, and appends the matches among them to newMatches.
 func (f *matchFinder) resolveCandidates(ctx context.Context, candidates []candidate) (err error) {
+	groups, pending := &f.refiner.scanner.lists.groups, f.unresolvedGroups[:0]
 	start := len(f.newMatches)
 	for _, row := range candidates {
-		refined := f.refiner.rows[row.getIndex()]
-		if f.refiner.estimates[row.getIndex()] = noEstimate; f.resolvedRows != nil {
-			if f.resolvedRows[refined.reference] {
-				continue
+		added := match{refinedRow: f.refiner.rows[row.getIndex()], estimate: row.getEstimate()}
+		switch f.refiner.estimates[row.getIndex()] = noEstimate; {
+		case added.reference.isGroup():
+			if added.id = added.reference.getGroupID(); f.markResolved(newGroupReference(added.id, false)) {
+				pending = append(pending, added)
 			}
-			f.resolvedRows[refined.reference] = true
+		case f.mayMatch(added.reference) && f.markResolved(added.reference):
+			f.newMatches = append(f.newMatches, added)
 		}
-		f.newMatches = append(f.newMatches, match{refinedRow: refined, estimate: row.getEstimate()})
 	}
-	f.newMatches, err = f.appendMatches(ctx, f.newMatches[:start], f.newMatches[start:])
-	return err
+	// Each of these short loops lets the CPU overlap the cache misses of all the groups.
+	for index := range pending {
+		pending[index].table = groups.getGroup(pending[index].id).members.Load()
+	}
+	for index := range pending {
+		f.prefetchSink += byte(len(pending[index].table.getMembers()))
+	}
+	// Each round tries the next member of the groups whose previous one was dead or failed the filter.
+	for f.unresolvedGroups = pending; ; start = len(f.newMatches) {
+		pending = slices.DeleteFunc(pending, func(group match) bool { return !f.appendNextMember(group) })
+		copy(pending, f.newMatches[len(f.newMatches)-len(pending):])
+		if f.newMatches, err = f.appendMatches(ctx, f.newMatches[:start], f.newMatches[start:]); err != nil {
+			return err
+		}
+		resolved, remaining := f.newMatches[start:], pending[:0]
+		for len(resolved) > 0 && resolved[0].table == nil {
+			resolved = resolved[1:]
+		}
+		for _, group := range pending {
+			if len(resolved) > 0 && resolved[0].id == group.id {
+				resolved = resolved[1:]
+			} else {
+				group.memberIndex++
+				remaining = append(remaining, group)
+			}
+		}
+		if pending = remaining; len(pending) == 0 {
+			return nil
+		}
+	}
+}
+
+// appendNextMember appends to newMatches the first member from group.memberIndex on that may match, if there is one.
+func (f *matchFinder) appendNextMember(group match) (exists bool) {
+	for members := group.table.getMembers(); int(group.memberIndex) < len(members); group.memberIndex++ {
+		if group.reference = members[group.memberIndex].row; f.mayMatch(group.reference) && f.markResolved(group.reference) {
+			f.newMatches = append(f.newMatches, group)
+			return true
+		}
+	}
+	return false
+}
+
+// markResolved reports whether named is new to the search.
+func (f *matchFinder) markResolved(named reference) (isNew bool) {
+	previousCount := len(f.resolvedRows)
+	f.resolvedRows[named] = struct{}{}
+	return len(f.resolvedRows) > previousCount
+}
+
+// mayMatch excludes the rows that the views lack, and those that Query.MayMatch excludes.
+func (f *matchFinder) mayMatch(row reference) bool {
+	return f.views.includes(row) && (f.query.MayMatch == nil || f.query.MayMatch(&f.views[row.getSlot()], row.getPosition()))
 }
 
 func (f *matchFinder) countCompleteMatches() int {
@@ -191,14 +245,15 @@ func (f *matchFinder) compareMatches(left, right *match) int {
 	return cmp.Compare(f.getOrder(left.reference), f.getOrder(right.reference))
 }
 
-// appendIdenticalCodeMatches appends the matches that have the entry of the query itself. findMatches returns none of them,
-// unless the lists are unsettled.
+// appendIdenticalCodeMatches appends the matches that have the entry of the query itself.
 func (f *matchFinder) appendIdenticalCodeMatches(ctx context.Context, output []match) (_ []match, err error) {
 	scanner := &f.refiner.scanner
+	f.ownRows = f.ownRowFinder.appendOwnRows(f.ownRows[:0], scanner.lists, scanner.query.GetProbes(1)[0].List, scanner.query.GetOwnEntry())
 	if f.settledLayerCount > 0 {
-		scanner.identicalCodeRows = scanner.lists.appendUnsettledOwnRows(scanner.identicalCodeRows, f.query.Vector, f.settledLayerCount, &f.encoders)
+		f.ownRows = f.ownRowFinder.appendUnsettledOwnRows(f.ownRows, scanner.lists, f.query.Vector, f.settledLayerCount, &f.encoders)
 	}
-	for group := range slices.Chunk(scanner.identicalCodeRows, filterGroupSize) {
+	f.ownRows = slices.DeleteFunc(f.ownRows, func(row reference) bool { return !f.mayMatch(row) })
+	for group := range slices.Chunk(f.ownRows, filterGroupSize) {
 		var rows [filterGroupSize]match
 		for index, row := range group {
 			rows[index].reference = row

@@ -6,6 +6,7 @@ import (
 	"math"
 	"math/rand/v2"
 	"slices"
+	"sync"
 	"testing"
 	"testing/synctest"
 
@@ -44,14 +45,17 @@ type modelShard struct {
 // model drives lists as a query node does, on one goroutine.
 type model struct {
 	*testing.T
-	random    *rand.Rand
-	space     vector.Space
-	generator *synthetic.Generator
-	codebook  *ivf.Codebook
-	lists     *postings.Lists
-	allocator replicatest.Allocator
-	shards    [modelShardCount]modelShard
-	sweep     *postings.Sweep
+	random       *rand.Rand
+	space        vector.Space
+	generator    *synthetic.Generator
+	codebook     *ivf.Codebook
+	lists        *postings.Lists
+	allocator    replicatest.Allocator
+	shards       [modelShardCount]modelShard
+	sweep        *postings.Sweep
+	groupEncoder *postings.GroupEncoder
+	// replicaMutex is held by acquireViews and applyRows, which may be concurrent.
+	replicaMutex sync.Mutex
 	// isUnsettled is set while a result may depend on the history of the lists.
 	isUnsettled bool
 }
@@ -77,6 +81,7 @@ func newModel(t *testing.T, seed uint64) *model {
 		m.codebook = m.codebook.WithSecondEntries()
 	}
 	m.lists = postings.New(m.codebook)
+	m.groupEncoder = m.lists.NewGroupEncoder()
 	t.Cleanup(m.lists.Close)
 	for index := range m.shards {
 		s := &m.shards[index]
@@ -154,6 +159,8 @@ func (m *model) reloadShard(s *modelShard) {
 }
 
 func (m *model) acquireViews() (views []replica.View, slots postings.Views) {
+	m.replicaMutex.Lock()
+	defer m.replicaMutex.Unlock()
 	views = make([]replica.View, modelShardCount)
 	for index := range m.shards {
 		views[index] = m.shards[index].replica.AcquireView()
@@ -181,6 +188,13 @@ func (m *model) runSweepStep() {
 	}
 }
 
+func (m *model) encodeGroups() {
+	views, slots := m.acquireBackgroundViews()
+	defer replica.ReleaseAll(views)
+	m.groupEncoder.StartPass()
+	m.groupEncoder.RunStep(slots, 1000, math.MaxInt64)
+}
+
 type keyedHit struct {
 	key      string
 	distance float32
@@ -193,13 +207,36 @@ func copyHits(hits []replica.Hit) (copied []keyedHit) {
 	return copied
 }
 
-func (m *model) searchLists(lists *postings.Lists, slots postings.Views, query postings.Query) (hits []keyedHit, isExact bool) {
-	// Half of the searches reach their TopK in a second stage.
-	searcher, first := lists.NewSearcher(m.space.ComputeDistances), query
-	if lists == m.lists {
-		// Only these searches drop blocks, so the comparison with rebuilt lists covers that too.
+// selectRows returns the positions of the live rows that pass the query's filter, by slot.
+func selectRows(slots postings.Views, query postings.Query) map[postings.Slot][]uint64 {
+	positions := map[postings.Slot][]uint64{}
+	for slot, shard := range slots {
+		if shard.View == nil {
+			continue
+		}
+		for row := range shard.View.IterateLiveRows(0, shard.MaxPosition) {
+			if query.Accept(row) {
+				positions[postings.Slot(slot)] = append(positions[postings.Slot(slot)], row.GetPosition())
+			}
+		}
+	}
+	return positions
+}
+
+// searchLists derives its choices from the vector, so that a query is always searched in the same way.
+func (m *model) searchLists(slots postings.Views, query postings.Query, dropsBlocks bool) (hits []keyedHit, isExact bool) {
+	searcher := m.lists.NewSearcher(m.space.ComputeDistances)
+	if dropsBlocks {
 		searcher.SetMaxBlockCount(1 << (math.Float32bits(query.Vector[1]) % 11))
 	}
+	if query.Accept != nil && math.Float32bits(query.Vector[2])%4 > 0 {
+		query.Selection = searcher.StartSelection()
+		for slot, positions := range selectRows(slots, query) {
+			query.Selection.AddRows(slot, positions)
+		}
+	}
+	// Half of the searches reach their TopK in a second stage.
+	first := query
 	if math.Float32bits(query.Vector[0])%2 == 0 {
 		first.TopK = (query.TopK + 2) / 3
 	}
@@ -211,20 +248,12 @@ func (m *model) searchLists(lists *postings.Lists, slots postings.Views, query p
 	return copyHits(result.Hits), result.IsExact
 }
 
-// checkSearches compares searches with exact ones, and with those of lists that have no history.
+// checkSearches compares searches with exact ones, and with those that drop no blocks.
 func (m *model) checkSearches() (approximateCount int) {
 	views, slots := m.acquireViews()
 	defer replica.ReleaseAll(views)
 	var sources replica.SourceList
 	sources.Reset(views)
-	rebuilt := postings.New(m.codebook)
-	defer rebuilt.Close()
-	var rebuiltSlots postings.Views
-	for index := range slices.Backward(m.shards[:]) {
-		slot := m.allocateSlot(rebuilt)
-		m.addLiveRows(rebuilt, slot, &m.shards[index])
-		rebuiltSlots.SetView(slot, uint32(index), &views[index])
-	}
 	for range 20 {
 		query := postings.Query{Vector: m.drawVector(), TopK: []int{1, 10, 200}[m.random.IntN(3)], TargetRecall: []float64{0.01, 0.9}[m.random.IntN(2)]}
 		query.HitShare = []float64{0, 0.1}[m.random.IntN(2)]
@@ -237,10 +266,10 @@ func (m *model) checkSearches() (approximateCount int) {
 		if len(all) > 0 && m.random.IntN(4) == 0 {
 			query.MaxDistance = &all[m.random.IntN(min(len(all), 50))].distance
 		}
-		hits, isExact := m.searchLists(m.lists, slots, query)
+		hits, isExact := m.searchLists(slots, query, true)
 		m.checkHits(query, hits, isExact, all, ownKey)
-		if rebuiltHits, _ := m.searchLists(rebuilt, rebuiltSlots, query); !m.isUnsettled {
-			require.Equal(m, rebuiltHits, hits, "the result depends on the history of the lists")
+		if undroppedHits, _ := m.searchLists(slots, query, false); !m.isUnsettled {
+			require.Equal(m, undroppedHits, hits, "the result depends on the dropped blocks")
 		}
 		if !isExact {
 			approximateCount++
@@ -289,6 +318,8 @@ func TestSearchesMatchTheModel(t *testing.T) {
 				case choice < 10:
 					s.replica.FreezeActiveChunk()
 					m.allocator.SpillChunks(s.replica, s.replica.RetainFrozenChunks(1<<20))
+				case choice < 11:
+					m.encodeGroups()
 				default:
 					m.runSweepStep()
 				}
@@ -312,7 +343,7 @@ func TestSweepLeavesOnlyLiveEntriesAndReusesTheirMemory(t *testing.T) {
 		views, slots := m.acquireViews()
 		for sweep := m.lists.StartSweep(); !sweep.RunStep(t.Context(), slots, 1000, parallel.Workers{}); {
 		}
-		require.Equal(t, views[0].LiveRowCount()+views[1].LiveRowCount()+views[2].LiveRowCount(), m.lists.GetEntryCount())
+		require.Equal(t, views[0].LiveRowCount()+views[1].LiveRowCount()+views[2].LiveRowCount(), m.lists.GetRowCount())
 		replica.ReleaseAll(views)
 		byteCounts = append(byteCounts, m.lists.GetByteCount())
 	}
@@ -330,7 +361,7 @@ func TestDeadDuplicatesOfTheQueryChangeNoResult(t *testing.T) {
 	}
 	views, slots := m.acquireViews()
 	defer replica.ReleaseAll(views)
-	hits, _ := m.searchLists(m.lists, slots, query)
+	hits, _ := m.searchLists(slots, query, true)
 	require.Equal(t, []keyedHit{{"overwritten", 0}}, hits)
 }
 
@@ -343,7 +374,7 @@ func TestSweepWaitsForSearchesWithOlderViews(t *testing.T) {
 		oldViews, oldSlots := m.acquireViews()
 		defer replica.ReleaseAll(oldViews)
 		query := postings.Query{Vector: m.drawVector(), TopK: modelKeyCount, TargetRecall: 0.5, MaxCandidateCount: 1 << 30}
-		expected, _ := m.searchLists(m.lists, oldSlots, query)
+		expected, _ := m.searchLists(oldSlots, query, true)
 		for range 20 {
 			m.writeRows(0)
 		}
@@ -351,12 +382,12 @@ func TestSweepWaitsForSearchesWithOlderViews(t *testing.T) {
 		defer replica.ReleaseAll(views)
 		go m.lists.StartSweep().RunStep(t.Context(), slots, 1<<30, parallel.Workers{})
 		synctest.Wait()
-		actual, _ := m.searchLists(m.lists, oldSlots, query)
+		actual, _ := m.searchLists(oldSlots, query, true)
 		require.Equal(t, expected, actual)
 
 		searchEpoch.EndRead()
 		synctest.Wait()
-		require.Equal(t, views[0].LiveRowCount(), m.lists.GetEntryCount())
+		require.Equal(t, views[0].LiveRowCount(), m.lists.GetRowCount())
 	})
 }
 
@@ -369,12 +400,17 @@ func TestExcludedEntriesAreNotScanned(t *testing.T) {
 	attachFilter(t, &query, "attributes.group > 1000.0")
 	views, slots := m.acquireViews()
 	defer replica.ReleaseAll(views)
+	searcher := m.lists.NewSearcher(m.space.ComputeDistances)
 	countScannedRows := func() int {
-		result, err := m.lists.NewSearcher(m.space.ComputeDistances).Search(t.Context(), slots, &query)
+		result, err := searcher.Search(t.Context(), slots, &query)
 		require.NoError(t, err)
 		return result.ScannedRowCount
 	}
+	query.Selection = searcher.StartSelection()
 	require.Zero(t, countScannedRows())
-	query.MayMatch = nil
+	row, _ := views[0].ChooseRow(1)
+	query.Selection.AddRows(m.shards[0].slot, []uint64{row.GetPosition()})
+	require.Contains(t, []int{ivf.BlockRowCount, 2 * ivf.BlockRowCount}, countScannedRows())
+	query.Selection = nil
 	require.GreaterOrEqual(t, int64(countScannedRows()), m.lists.GetEntryCount())
 }

@@ -1,6 +1,7 @@
 package postings
 
 import (
+	"sync/atomic"
 	"unsafe"
 
 	"github.com/gunnarsen-visual/veclog/internal/search/ivf"
@@ -11,15 +12,24 @@ const (
 	pageRowCount   = 64
 	pageBlockCount = pageRowCount / ivf.BlockRowCount
 	referenceSize  = 8
+	radiiSize      = pageRowCount
 	linkSize       = int(unsafe.Sizeof(ivf.Link{}))
 )
 
-// page points to memory of an arena. It holds the blocks that a scan reads, then a record for each row, and
-// then, if the codebook has second entries, an ivf.Link for each row.
+// page points to memory of an arena. It holds what a scan reads, which is an ivf.GroupRadius for each row and the blocks. Then follow a record
+// for each row and, if the codebook has second entries, an ivf.Link for each row.
 type page struct{ start unsafe.Pointer }
 
 // rowRecord points to what only a candidate needs: its reference, followed by its sketch.
 type rowRecord struct{ reference *reference }
+
+// The reference of a row's entry becomes that of a group when a near-duplicate joins the row.
+func (r rowRecord) loadReference() reference {
+	return reference(atomic.LoadUint64((*uint64)(r.reference)))
+}
+func (r rowRecord) storeReference(named reference) {
+	atomic.StoreUint64((*uint64)(r.reference), uint64(named))
+}
 
 // pageLayout computes addresses in a page. None of its methods loads from the page, as a check for nil would.
 type pageLayout struct{ blockSize, recordSize, linkSize int }
@@ -29,20 +39,20 @@ func newPageLayout(codebook *ivf.Codebook) pageLayout {
 }
 
 func (l pageLayout) getPageSize() int {
-	return pageBlockCount*l.blockSize + pageRowCount*(l.recordSize+l.linkSize)
+	return radiiSize + pageBlockCount*l.blockSize + pageRowCount*(l.recordSize+l.linkSize)
 }
 
 // getLink needs a positive linkSize.
 func (l pageLayout) getLink(p page, row int) *ivf.Link {
-	return (*ivf.Link)(unsafe.Add(p.start, pageBlockCount*l.blockSize+pageRowCount*l.recordSize+row*l.linkSize))
+	return (*ivf.Link)(unsafe.Add(p.start, radiiSize+pageBlockCount*l.blockSize+pageRowCount*l.recordSize+row*l.linkSize))
 }
 
 func (l pageLayout) getBlocks(p page, firstBlock, blockCount int) []byte {
-	return unsafe.Slice((*byte)(unsafe.Add(p.start, firstBlock*l.blockSize)), blockCount*l.blockSize)
+	return unsafe.Slice((*byte)(unsafe.Add(p.start, radiiSize+firstBlock*l.blockSize)), blockCount*l.blockSize)
 }
 
 func (l pageLayout) getRecord(p page, row int) rowRecord {
-	return rowRecord{(*reference)(unsafe.Add(p.start, pageBlockCount*l.blockSize+row*l.recordSize))}
+	return rowRecord{(*reference)(unsafe.Add(p.start, radiiSize+pageBlockCount*l.blockSize+row*l.recordSize))}
 }
 
 func (l pageLayout) getSketch(record rowRecord) []byte {
@@ -59,5 +69,13 @@ func (l pageLayout) getListRecord(state *listState, row int) rowRecord {
 }
 
 func (l pageLayout) getReference(state *listState, row int) reference {
-	return *l.getListRecord(state, row).reference
+	return l.getListRecord(state, row).loadReference()
+}
+
+func (l pageLayout) getRadii(p page) []ivf.GroupRadius {
+	return unsafe.Slice((*ivf.GroupRadius)(p.start), pageRowCount)
+}
+
+func (l pageLayout) getListRadius(state *listState, row int) *ivf.GroupRadius {
+	return &l.getRadii(state.pages[row/pageRowCount])[row%pageRowCount]
 }

@@ -62,7 +62,9 @@ func (s *Searcher) rescoreExtent(ctx context.Context, extent Extent) (isExhauste
 	}
 	count := sort.Search(len(finder.matches), func(index int) bool { return finder.matches[index].estimate > extent.MaxEstimate })
 	for batch := range slices.Chunk(finder.matches[:count], max(finder.query.TopK, plannedBatchSize)) {
-		s.rescoreMatches(batch)
+		if err := s.rescoreMatches(ctx, batch, finder.query.TopK); err != nil {
+			return false, err
+		}
 	}
 	return extent.MaxEstimate == infinity, ctx.Err()
 }

@@ -63,7 +63,8 @@ func (r *refiner) takeCandidates(count int, limit float32) (taken []candidate, t
 func (r *refiner) refineCandidates(candidates []candidate) {
 	layout := r.scanner.lists.layout
 	r.estimates = r.estimates[:len(r.rows)]
-	if r.scanner.ranks != nil {
+	// A selection may have only one of a row's entries.
+	if r.scanner.ranks != nil && r.scanner.selection == nil {
 		candidates = r.scanner.dropRepeated(candidates)
 	}
 	if r.earlierRows != nil {
@@ -79,7 +80,7 @@ func (r *refiner) refineCandidates(candidates []candidate) {
 			block := &r.scanner.blocks[row.getIndex()/ivf.BlockRowCount]
 			records[index] = layout.getRecord(block.page, int(block.firstRow)+row.getIndex()%ivf.BlockRowCount)
 			layers[index] = block.layer
-			r.rows = append(r.rows, refinedRow{*records[index].reference, block.rank, row.getEstimate()})
+			r.rows = append(r.rows, refinedRow{records[index].loadReference(), block.rank, row.getEstimate()})
 		}
 		for index, row := range group {
 			r.estimates = append(r.estimates, r.scanner.query.RefineEstimate(row.getEstimate(), layers[index], layout.getSketch(records[index])))

@@ -19,8 +19,9 @@ const (
 
 // loadedList is a snapshot of a list.
 type loadedList struct {
-	rowCount int
-	pages    []page
+	entryCount int
+	generation uint8
+	pages      []page
 }
 
 // scannedBlock describes ivf.BlockRowCount consecutive estimates.
@@ -47,9 +48,9 @@ type scannedList struct {
 type listScanner struct {
 	lists *Lists
 	query *ivf.Query
-	views Views
-	// mayMatch is that of the Query.
-	mayMatch                    func(*ShardView, uint64) bool
+	// selection is nil, or ownSelection.
+	selection                   *Selection
+	ownSelection                Selection
 	probeCount, scannedRowCount int
 	// The first orderedProbeCount lists were scanned in the query's order.
 	orderedProbeCount int
@@ -62,8 +63,6 @@ type listScanner struct {
 	scannedLists, newLists []scannedList
 	// estimates is NaN for a row that is not selectable, or has been taken as a candidate.
 	estimates []float32
-	// identicalCodeRows holds the rows that have the entry of the query itself.
-	identicalCodeRows []reference
 
 	// rankedLists is indexed by rank. ranks is indexed by list, and holds 1 more than the rank of each of rankedLists. It is nil without second entries.
 	ranks, rankedLists []uint32
@@ -76,13 +75,17 @@ type listScanner struct {
 	retainedRows  []uint32
 	blockMinimums []float32
 	masks         []uint64
+	radii         []ivf.GroupRadius
 	// prefetchSink keeps the compiler from removing the prefetching loads.
 	prefetchSink byte
 }
 
 func (s *listScanner) startQuery(query *Query) {
 	s.clearBlocks()
-	s.mayMatch, s.scannedRowCount, s.minRetentionLimit, s.blockCountLimit = query.MayMatch, 0, infinity, s.maxBlockCount
+	s.selection, s.scannedRowCount, s.minRetentionLimit, s.blockCountLimit = query.Selection, 0, infinity, s.maxBlockCount
+	if s.selection != nil && (s.selection.isAll || !s.lists.canLocateRows()) {
+		s.selection.isAll, s.selection = true, nil
+	}
 	if query.Extent != nil {
 		s.retentionLimit = query.Extent.MaxEstimate
 	}
@@ -96,7 +99,7 @@ func (s *listScanner) clearBlocks() {
 		}
 	}
 	s.rankedLists = s.rankedLists[:0]
-	s.scannedLists, s.blocks, s.estimates, s.identicalCodeRows = s.scannedLists[:0], s.blocks[:0], s.estimates[:0], s.identicalCodeRows[:0]
+	s.scannedLists, s.blocks, s.estimates = s.scannedLists[:0], s.blocks[:0], s.estimates[:0]
 }
 
 func (s *listScanner) hasScannedAllLists() bool { return s.probeCount == s.lists.codebook.ListCount() }
@@ -126,16 +129,22 @@ func (s *listScanner) scanLists(ctx context.Context, probeCount int, yieldCore f
 	}
 	s.rankedLists = append(s.rankedLists, s.pendingLists...)
 	firstList := len(s.scannedLists)
-	for group := range slices.Chunk(s.pendingLists, listGroupSize) {
+	for pending := s.pendingLists; len(pending) > 0; {
 		if yieldCore(); ctx.Err() != nil {
 			return ctx.Err()
 		}
-		s.loadLists(group)
-		s.runs, s.runStarts = s.runs[:0], s.runStarts[:0]
-		for index := range group {
-			s.addRuns(&s.loadedLists[index], uint32(s.probeCount+index), s.query.GetLayer(group[index]))
+		var group, ranks [listGroupSize]uint32
+		count := 0
+		for ; count < listGroupSize && len(pending) > 0; pending, s.probeCount = pending[1:], s.probeCount+1 {
+			if s.selection == nil || s.selection.HasList(pending[0]) {
+				group[count], ranks[count], count = pending[0], uint32(s.probeCount), count+1
+			}
 		}
-		s.probeCount += len(group)
+		s.loadLists(group[:count])
+		s.runs, s.runStarts = s.runs[:0], s.runStarts[:0]
+		for index, list := range group[:count] {
+			s.addRuns(list, &s.loadedLists[index], ranks[index])
+		}
 		s.estimateRuns(yieldCore)
 		s.dropExcessBlocks()
 	}
@@ -172,42 +181,32 @@ func (s *listScanner) loadLists(indexes []uint32) {
 	}
 	lists := s.loadedLists[:len(indexes)]
 	for index := range lists {
-		lists[index].rowCount, lists[index].pages = int(states[index].rowCount.Load()), states[index].pages
+		lists[index] = loadedList{int(states[index].entryCount.Load()), states[index].generation, states[index].pages}
 	}
 	for index := range lists {
-		if lists[index].rowCount > 0 && lists[index].pages[0].start != nil {
+		if lists[index].entryCount > 0 && lists[index].pages[0].start != nil {
 			s.prefetchSink++
 		}
 	}
 }
 
-// computeMasks returns a word for each page, with a bit for each row that may match.
-func (s *listScanner) computeMasks(loaded *loadedList) []uint64 {
-	pageCount := (loaded.rowCount + pageRowCount - 1) / pageRowCount
+// computeMasks returns a word for each page of list, with a bit for each entry to scan.
+func (s *listScanner) computeMasks(list uint32, loaded *loadedList) []uint64 {
+	pageCount := (loaded.entryCount + pageRowCount - 1) / pageRowCount
 	s.masks = slices.Grow(s.masks[:0], pageCount)[:pageCount]
 	for index := range s.masks {
-		s.masks[index] = ^uint64(0) >> max(0, (index+1)*pageRowCount-loaded.rowCount)
-		if s.mayMatch != nil {
-			s.masks[index] = s.selectRows(loaded.pages[index], s.masks[index])
-		}
+		s.masks[index] = ^uint64(0) >> max(0, (index+1)*pageRowCount-loaded.entryCount)
+	}
+	if s.selection != nil {
+		s.selection.restrictMasks(list, loaded.generation, s.masks)
 	}
 	return s.masks
 }
 
-// selectRows returns those of the rows of p that may match.
-func (s *listScanner) selectRows(p page, rows uint64) uint64 {
-	for remaining := rows; remaining != 0; remaining &= remaining - 1 {
-		index := bits.TrailingZeros64(remaining)
-		if row := *s.lists.layout.getRecord(p, index).reference; !s.views.includes(row) || !s.mayMatch(&s.views[row.getSlot()], row.getPosition()) {
-			rows &^= 1 << index
-		}
-	}
-	return rows
-}
-
-// addRuns appends the blocks of a list in which a row may match.
-func (s *listScanner) addRuns(loaded *loadedList, rank uint32, layer uint8) {
-	for pageIndex, rows := range s.computeMasks(loaded) {
+// addRuns appends the blocks of a list that have an entry to scan.
+func (s *listScanner) addRuns(list uint32, loaded *loadedList, rank uint32) {
+	layer := s.query.GetLayer(list)
+	for pageIndex, rows := range s.computeMasks(list, loaded) {
 		for rows != 0 {
 			firstBlock, blockCount := bits.TrailingZeros64(rows)/ivf.BlockRowCount, 1
 			start := scannedBlock{loaded.pages[pageIndex], rank, uint8(firstBlock * ivf.BlockRowCount), layer}
@@ -225,28 +224,20 @@ func (s *listScanner) addRuns(loaded *loadedList, rank uint32, layer uint8) {
 // getReference takes the index of an estimate.
 func (s *listScanner) getReference(index int) reference {
 	block := &s.blocks[index/ivf.BlockRowCount]
-	return *s.lists.layout.getRecord(block.page, int(block.firstRow)+index%ivf.BlockRowCount).reference
+	return s.lists.layout.getRecord(block.page, int(block.firstRow)+index%ivf.BlockRowCount).loadReference()
 }
 
 // isRepeated takes a row of a page of the list at rank, and reports whether the row's other entry is in an earlier list of
 // the order. Only that entry counts, so a search meets each row once, at the rank that the stopping rules need.
 func (s *listScanner) isRepeated(p page, row int, rank uint32) bool {
+	if s.lists.layout.getRadii(p)[row] > 0 {
+		// The two entries of a group are told apart by its ID.
+		return false
+	}
 	link := s.lists.layout.getLink(p, row)
 	// The rank of an unscanned list wraps around. Both entries are in one list if the router found no other.
 	otherRank := s.ranks[link.GetOtherList()] - 1
 	return otherRank < rank || otherRank == rank && link.IsSecond()
-}
-
-func (s *listScanner) takeIdenticalCodeRows(run *ivf.Run, start scannedBlock) {
-	var rows uint64
-	for block := range len(run.Blocks) / s.lists.layout.blockSize {
-		rows |= uint64(s.query.MatchOwnEntry(run.Blocks[block*s.lists.layout.blockSize:])) << (block * ivf.BlockRowCount) &^ run.ExcludedRows
-	}
-	for run.ExcludedRows |= rows; rows != 0; rows &= rows - 1 {
-		if row := int(start.firstRow) + bits.TrailingZeros64(rows); s.ranks == nil || !s.isRepeated(start.page, row, 0) {
-			s.identicalCodeRows = append(s.identicalCodeRows, *s.lists.layout.getRecord(start.page, row).reference)
-		}
-	}
 }
 
 func (s *listScanner) estimateRuns(yieldCore func()) {
@@ -256,6 +247,7 @@ func (s *listScanner) estimateRuns(yieldCore func()) {
 		var groupData [runGroupSize][]byte
 		for index := range group {
 			groupData[index] = group[index].Blocks
+			s.prefetchSink += byte(s.lists.layout.getRadii(starts[index].page)[0])
 		}
 		s.prefetchSink += vector.PrefetchSlices(groupData[:len(group)])
 		for len(group) > 0 {
@@ -271,16 +263,16 @@ func (s *listScanner) estimateRuns(yieldCore func()) {
 
 // estimateListRuns takes runs of one list, and the first block of each.
 func (s *listScanner) estimateListRuns(probe ivf.Probe, runs []ivf.Run, starts []scannedBlock) {
-	firstBlock, blockSize, byteCount := len(s.blocks), s.lists.layout.blockSize, 0
-	for index := range runs {
-		if byteCount += len(runs[index].Blocks); starts[0].rank == 0 {
-			s.takeIdenticalCodeRows(&runs[index], starts[index])
-		}
+	firstBlock, blockSize := len(s.blocks), s.lists.layout.blockSize
+	s.radii = s.radii[:0]
+	for index, start := range starts {
+		s.radii = append(s.radii, s.lists.layout.getRadii(start.page)[start.firstRow:][:len(runs[index].Blocks)/blockSize*ivf.BlockRowCount]...)
 	}
-	rowCount := byteCount / blockSize * ivf.BlockRowCount
+	rowCount := len(s.radii)
 	s.estimates, s.scannedRowCount = slices.Grow(s.estimates, rowCount), s.scannedRowCount+rowCount
 	output := s.estimates[len(s.estimates):][:rowCount]
-	minEstimate := s.query.EstimateRuns(probe, runs, output)
+	s.query.EstimateRuns(probe, runs, output)
+	minEstimate := s.query.LowerGroupEstimates(probe, s.radii, output)
 	if minEstimate > s.retentionLimit {
 		return
 	}

@@ -1,11 +1,8 @@
 package postings
 
 import (
-	"bytes"
-	"cmp"
 	"context"
 	"math"
-	"slices"
 	"sort"
 	"unsafe"
 
@@ -26,8 +23,6 @@ const (
 	minRescoringStep  = 8
 	// An Extent includes at least minPlannedRescoringCount matches, because fewer are a poor sample of the other shards.
 	minPlannedRescoringCount = 6
-	// Duplicates of the query are rescored in steps, so that the hits so far exclude most of them from the sort.
-	identicalCodeRescoringStep = 256
 )
 
 // Query is one search.
@@ -51,6 +46,8 @@ type Query struct {
 	Accept func(replica.StoredRow) bool
 	// MayMatch is nil, or excludes rows without reading them. Accept must reject every row that it excludes.
 	MayMatch func(shard *ShardView, position uint64) bool
+	// Selection is nil, or a result of StartSelection with every row that Accept may pass. The scan skips the other entries.
+	Selection *Selection
 	// MaxCandidateCount bounds the memory: the rescored rows and the rejected ones.
 	MaxCandidateCount int
 	// Yield is nil, or is called between steps of the search. It may wait while other searches run.
@@ -84,7 +81,11 @@ type Searcher struct {
 	prober
 	computeDistances DistanceFunc
 	// hits holds the rescored rows. It is sorted and cut to TopK after each step.
-	hits             []replica.Hit
+	hits []replica.Hit
+	// hitTopK and hitShare are those of the query for which hits was collected, or 0.
+	hitTopK          int
+	hitShare         float64
+	members          memberSearch
 	rescoredRowCount int
 	// maxNeededEstimate is the Extent.MaxEstimate of the latest result.
 	maxNeededEstimate float32
@@ -109,7 +110,8 @@ func (l *Lists) NewSearcher(computeDistances DistanceFunc) *Searcher {
 func (s *Searcher) GetByteCount() int {
 	refiner := &s.finder.refiner
 	return getCapacitySize(refiner.scanner.estimates) + getCapacitySize(refiner.scanner.blocks) + getCapacitySize(refiner.rows) +
-		getCapacitySize(s.finder.matches) + getCapacitySize(s.finder.newMatches) + getCapacitySize(s.identicalCodeMatches) + getCapacitySize(s.hits)
+		getCapacitySize(s.finder.matches) + getCapacitySize(s.finder.newMatches) + getCapacitySize(s.identicalCodeMatches) + getCapacitySize(s.hits) +
+		getCapacitySize(s.members.rescored) + getCapacitySize(s.members.pending) + getCapacitySize(refiner.scanner.ownSelection.entries)
 }
 
 func getCapacitySize[T any](values []T) int { return cap(values) * int(unsafe.Sizeof(*new(T))) }
@@ -144,23 +146,12 @@ func (s *Searcher) Deepen(ctx context.Context, query *Query) (Result, error) {
 }
 
 func (s *Searcher) continueSearch(ctx context.Context, query *Query) (Result, error) {
-	finder, scanner := &s.finder, &s.finder.refiner.scanner
-	if limit := scanner.lists.getDuplicateLimit(query.TopK); limit > finder.duplicateLimit {
-		if finder.hasHiddenDuplicates {
-			return s.Search(ctx, finder.views, query)
-		}
-		finder.duplicateLimit = limit
-	}
-	finder.query, s.hits = query, s.hits[:0]
-	s.addHits(finder.matches, true)
-	// These rows are rescored whatever their number and estimates, so a row's own vector always finds it.
-	for batch := range slices.Chunk(s.identicalCodeMatches, max(query.TopK, identicalCodeRescoringStep)) {
-		s.addHits(batch, true)
-		s.rescoreMatches(batch)
-	}
-	if query.Extent != nil {
+	if s.startHits(query); query.Extent != nil {
 		isExhausted, err := s.rescoreExtent(ctx, *query.Extent)
-		return s.buildResult(isExhausted), err
+		if err != nil {
+			return Result{}, err
+		}
+		return s.completeResult(ctx, isExhausted)
 	}
 	// With a bound on the distance, TopK is often far above the number of hits, so the work grows with the hits.
 	hitCount := query.TopK
@@ -175,15 +166,23 @@ func (s *Searcher) continueSearch(ctx context.Context, query *Query) (Result, er
 		if err != nil {
 			return Result{}, err
 		}
-		if result := s.buildResult(isExhausted); result.IsExact || hitCount == query.TopK || len(s.hits) < hitCount {
-			return result, nil
+		if result, err := s.completeResult(ctx, isExhausted); err != nil || result.IsExact || hitCount == query.TopK || len(s.hits) < hitCount {
+			return result, err
 		}
 	}
 }
 
-func (s *Searcher) buildResult(isExhausted bool) Result {
+// completeResult takes whether every match of the scanned lists has been rescored.
+func (s *Searcher) completeResult(ctx context.Context, isExhausted bool) (_ Result, err error) {
+	isExact := isExhausted && s.finder.refiner.scanner.hasScannedAllLists()
+	if isExact {
+		isExact, err = s.rescoreFewMembers(ctx)
+	}
+	return s.buildResult(isExact), err
+}
+
+func (s *Searcher) buildResult(isExact bool) Result {
 	finder, scanner := &s.finder, &s.finder.refiner.scanner
-	isExact := isExhausted && scanner.hasScannedAllLists() && !finder.hasHiddenDuplicates
 	return Result{s.hits, isExact, scanner.probeCount, scanner.scannedRowCount, len(finder.refiner.rows), s.rescoredRowCount, finder.rejectedCount}
 }
 
@@ -194,7 +193,8 @@ func (s *Searcher) GetPartialResult() Result { return s.buildResult(false) }
 func (s *Searcher) Reset() {
 	s.finder.finishQuery()
 	clear(s.identicalCodeMatches)
-	s.identicalCodeMatches, s.rescoredRowCount = s.identicalCodeMatches[:0], 0
+	s.members.reset()
+	s.identicalCodeMatches, s.rescoredRowCount, s.hitTopK = s.identicalCodeMatches[:0], 0, 0
 }
 
 // rescoreBestMatches rescores at least hitCount matches in the order of their estimates, until the others are unlikely
@@ -212,8 +212,8 @@ func (s *Searcher) rescoreBestMatches(ctx context.Context, hitCount int) (isExha
 		if err != nil {
 			return false, err
 		}
-		if s.rescoreMatches(matches[:min(count, len(matches))]); s.rescoredRowCount > query.MaxCandidateCount {
-			return false, ErrTooManyCandidates
+		if err := s.rescoreMatches(ctx, matches[:min(count, len(matches))], hitCount); err != nil {
+			return false, err
 		} else if len(matches) <= count {
 			s.maxNeededEstimate = infinity
 			return true, nil
@@ -286,62 +286,4 @@ func (s *Searcher) computeMeanBestIndex(rescored []match, bestCount int) float64
 		}
 	}
 	return float64(indexSum)/float64(count) + 0.5
-}
-
-// rescoreMatches computes the exact distances that matches lack, and merges those rows into the hits.
-func (s *Searcher) rescoreMatches(matches []match) {
-	s.finder.yieldCore()
-	s.vectors, s.rows = s.vectors[:0], s.rows[:0]
-	for index := range matches {
-		if !matches[index].isRescored {
-			s.vectors, s.rows = append(s.vectors, matches[index].row.GetStoredVector()), append(s.rows, matches[index].row)
-		}
-	}
-	s.distances = slices.Grow(s.distances[:0], len(s.vectors))[:len(s.vectors)]
-	s.computeDistances(s.finder.query.Vector, s.vectors, s.distances)
-	s.rescoredRowCount += len(s.vectors)
-	// A corrupt vector could make its row lose to a farther one.
-	s.finder.verifier.VerifyVectors(s.rows)
-	clear(s.vectors)
-	clear(s.rows)
-	distances := s.distances
-	for index := range matches {
-		if row := &matches[index]; !row.isRescored {
-			row.distance, distances = distances[0], distances[1:]
-		}
-	}
-	s.addHits(matches, false)
-}
-
-// addHits merges into the hits those of matches that have the given isRescored, and sets it. They must have distances.
-func (s *Searcher) addHits(matches []match, isRescored bool) {
-	query := s.finder.query
-	bound, previousCount := infinity, len(s.hits)
-	isFull := previousCount == query.TopK
-	if isFull {
-		bound = s.hits[query.TopK-1].Distance
-	} else if query.MaxDistance != nil {
-		bound = *query.MaxDistance
-	}
-	for index := range matches {
-		if row := &matches[index]; row.isRescored == isRescored {
-			if row.isRescored = true; row.distance < bound || row.distance == bound && (!isFull || bytes.Compare(row.row.GetKey(), s.hits[query.TopK-1].GetKey()) < 0) {
-				s.hits = append(s.hits, replica.Hit{StoredRow: row.row, Distance: row.distance})
-			}
-		}
-	}
-	if len(s.hits) > previousCount {
-		slices.SortFunc(s.hits, compareHits)
-		if s.finder.settledLayerCount > 0 {
-			s.hits = slices.CompactFunc(s.hits, func(left, right replica.Hit) bool { return compareHits(left, right) == 0 })
-		}
-		s.hits = s.hits[:min(len(s.hits), query.TopK)]
-	}
-}
-
-func compareHits(left, right replica.Hit) int {
-	if order := cmp.Compare(left.Distance, right.Distance); order != 0 {
-		return order
-	}
-	return bytes.Compare(left.GetKey(), right.GetKey())
 }

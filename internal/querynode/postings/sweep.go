@@ -6,7 +6,6 @@ import (
 
 	"github.com/gunnarsen-visual/veclog/internal/base/parallel"
 	"github.com/gunnarsen-visual/veclog/internal/querynode/replica"
-	"github.com/gunnarsen-visual/veclog/internal/search/ivf"
 )
 
 // ShardView is the view against which the entries of one slot are resolved.
@@ -84,6 +83,7 @@ type Sweep struct {
 func (l *Lists) StartSweep() *Sweep {
 	l.slotMutex.Lock()
 	defer l.slotMutex.Unlock()
+	l.hasOrphans.Store(false)
 	s := &Sweep{lists: l, retiredSlots: slices.Clone(l.retiredSlots), isRetired: make([]bool, l.slotCount)}
 	for _, slot := range s.retiredSlots {
 		s.isRetired[slot] = true
@@ -91,114 +91,64 @@ func (l *Lists) StartSweep() *Sweep {
 	return s
 }
 
-// RunStep rewrites the next lists, with about entryCount entries together, and reports whether the pass is complete.
-// No view that a search acquires after views may be older. It changes nothing if ctx ends before the running searches.
-func (s *Sweep) RunStep(ctx context.Context, views Views, entryCount int, workers parallel.Workers) (isComplete bool) {
-	l, firstList := s.lists, s.nextList
-	endList := l.FindStepEnd(firstList, entryCount)
-	err := l.rewriteLists(ctx, endList-firstList, workers, func(index int) []page {
-		return l.rewriteList(l.getList(uint32(firstList+index)), func(state *listState, rowCount int) (retained []int) {
-			if replica.GuardReads(views.IterateViews, func() error {
-				retained = s.findRetainedRows(state, rowCount, views)
-				return nil
-			}) != nil {
-				// The entries of retired slots must still be removed, because the pass frees those slots.
-				return s.findRetainedRows(state, rowCount, nil)
-			}
-			return retained
-		})
-	})
-	if err != nil {
+// RunStep rewrites the next lists, with about rowCount rows together, and reports whether the pass is complete.
+// No view that a search acquires after views may be older. A step that ctx ends before the running searches is repeated by the next call.
+func (s *Sweep) RunStep(ctx context.Context, views Views, rowCount int, workers parallel.Workers) (isComplete bool) {
+	l := s.lists
+	var targets []*list
+	for index, endList := s.nextList, l.FindStepEnd(s.nextList, rowCount); index < endList; index++ {
+		targets = append(targets, l.getList(uint32(index)))
+	}
+	plan := rewritePlan{views: views, findRemovedRows: func(_ *list, rows []storedRow) (removed []storedRow) {
+		if replica.GuardReads(views.IterateViews, func() error {
+			removed = s.findDeadRows(rows, views)
+			return nil
+		}) != nil {
+			// The entries of retired slots must still be removed, because the pass frees those slots.
+			return s.findDeadRows(rows, nil)
+		}
+		return removed
+	}}
+	if l.rewriteLists(ctx, targets, workers, plan) != nil {
 		return false
 	}
-	if s.nextList = endList; endList < l.codebook.ListCount() {
+	if s.nextList += len(targets); s.nextList < l.codebook.ListCount() || l.removeStaleEntries(ctx, workers) != nil {
 		return false
 	}
-	l.arena.releaseFreePages()
+	for _, slot := range s.retiredSlots {
+		l.locator.clearSlot(slot)
+	}
+	l.releaseFreeMemory()
 	l.slotMutex.Lock()
 	defer l.slotMutex.Unlock()
 	l.retiredSlots, l.freeSlots = l.retiredSlots[len(s.retiredSlots):], append(l.freeSlots, s.retiredSlots...)
 	return true
 }
 
-// FindStepEnd returns the end of the lists from firstList on that have about entryCount entries together.
-func (l *Lists) FindStepEnd(firstList, entryCount int) (endList int) {
-	for endList = firstList; endList < l.codebook.ListCount() && entryCount > 0; endList++ {
-		entryCount -= l.GetListSize(uint32(endList))
+func (l *Lists) releaseFreeMemory() {
+	l.arena.releaseFreePages()
+	l.groups.memory.releaseFreePages()
+	l.locator.packSlots()
+}
+
+// FindStepEnd returns the end of the lists from firstList on that have about rowCount rows and second entries together.
+func (l *Lists) FindStepEnd(firstList, rowCount int) (endList int) {
+	for endList = firstList; endList < l.codebook.ListCount() && rowCount > 0; endList++ {
+		rowCount -= max(l.GetListSize(uint32(endList)), int(l.getList(uint32(endList)).rowCount.Load()))
 	}
 	return endList
 }
 
-// rewriteLists calls rewrite for the indexes below count, and frees the pages that it returns. It first waits for the running
-// searches, and fails without a call if ctx ends meanwhile.
-func (l *Lists) rewriteLists(ctx context.Context, count int, workers parallel.Workers, rewrite func(index int) (replacedPages []page)) error {
-	// A search that began earlier may hold a view in which a row is still live, or have missed the row's new entry.
-	if err := l.readers.WaitForReaders(ctx); err != nil {
-		return err
-	}
-	replacedPages := make([][]page, count)
-	workers.ForEach(count, func(index int) { replacedPages[index] = rewrite(index) })
-	l.retirePages(slices.Concat(replacedPages...))
-	return nil
-}
-
-// retirePages frees pages once no search can read them.
-func (l *Lists) retirePages(pages []page) { l.readers.Defer(func() { l.arena.freeAll(pages) }) }
-
-// rewriteList returns the pages that it has replaced. It holds the list's mutex only for the rows that are added meanwhile.
-func (l *Lists) rewriteList(target *list, findRetainedRows func(state *listState, rowCount int) []int) (replacedPages []page) {
-	target.rewriteMutex.Lock()
-	defer target.rewriteMutex.Unlock()
-	previous := target.state.Load()
-	rowCount := int(previous.rowCount.Load())
-	retained := findRetainedRows(previous, rowCount)
-	if len(retained) == rowCount {
-		return nil
-	}
-	rewrite := listRewrite{lists: l, next: &listState{}, entry: l.codebook.NewListEntry(0)}
-	for _, row := range retained {
-		rewrite.copyRow(previous, row)
-	}
-
-	target.mutex.Lock()
-	defer target.mutex.Unlock()
-	current := target.state.Load()
-	for index := rowCount; index < int(current.rowCount.Load()); index++ {
-		rewrite.copyRow(current, index)
-	}
-	target.state.Store(rewrite.next)
-	l.entryCount.Add(int64(len(retained) - rowCount))
-	return current.pages
-}
-
-// findRetainedRows keeps a row that no view decides about, unless its slot is retired.
-func (s *Sweep) findRetainedRows(state *listState, rowCount int, views Views) []int {
-	retained := make([]int, 0, rowCount)
-	for index := range rowCount {
-		if index%pageRowCount == 0 {
-			views.prefetchRows(min(pageRowCount, rowCount-index), func(offset int) reference { return s.lists.layout.getReference(state, index+offset) })
-		}
-		row := s.lists.layout.getReference(state, index)
-		if int(row.getSlot()) < len(s.isRetired) && s.isRetired[row.getSlot()] {
-			continue
-		}
-		if _, isLive := views.findLiveRow(row); isLive || !views.includes(row) {
-			retained = append(retained, index)
+// findDeadRows keeps a row that no view decides about, unless its slot is retired.
+func (s *Sweep) findDeadRows(rows []storedRow, views Views) (dead []storedRow) {
+	for batch := range slices.Chunk(rows, pageRowCount) {
+		views.prefetchRows(len(batch), func(index int) reference { return batch[index].row })
+		for _, stored := range batch {
+			slot := stored.row.getSlot()
+			if _, isLive := views.findLiveRow(stored.row); int(slot) < len(s.isRetired) && s.isRetired[slot] || !isLive && views.includes(stored.row) {
+				dead = append(dead, stored)
+			}
 		}
 	}
-	return retained
-}
-
-// listRewrite builds a list's next state.
-type listRewrite struct {
-	lists *Lists
-	next  *listState
-	entry *ivf.ListEntry
-}
-
-func (r *listRewrite) copyRow(source *listState, row int) {
-	r.lists.readEntry(source, row, r.entry)
-	var index int
-	r.next, index = r.lists.writeEntry(r.next, r.lists.layout.getReference(source, row), r.entry)
-	r.next.rowCount.Store(int32(index + 1))
+	return dead
 }

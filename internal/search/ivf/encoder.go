@@ -62,11 +62,17 @@ func (e *layerEncoder) getDistance() float64 {
 
 // encodeEntry encodes the router's vector.
 func (e *layerEncoder) encodeEntry(entry []byte) (list uint32) {
-	book, index := e.router.book, e.router.getLists(1)[0].index
+	index := e.router.getLists(1)[0].index
+	e.encodeFirstEntry(entry, index)
+	return e.router.book.getNodeList(index)
+}
+
+// encodeFirstEntry encodes the router's vector in the list whose node is at index.
+func (e *layerEncoder) encodeFirstEntry(entry []byte, index uint32) {
+	book := e.router.book
 	if e.encodeResidual(entry, index); book.sketchSize > 0 {
 		book.encodeSketch(book.GetSketch(entry), e.router.splitVector)
 	}
-	return book.getNodeList(index)
 }
 
 // encodeResidual writes what a block holds of the router's vector in the list whose node is at index.

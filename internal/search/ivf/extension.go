@@ -82,9 +82,9 @@ func (c *Codebook) admitsEntry(list uint32, entry []byte) bool {
 	return c.getEntryResidual(entry) >= c.gate[list]
 }
 
-// KeepsBlockRow is KeepsEntry for a first entry in a block of list.
-func (c *Codebook) KeepsBlockRow(shared *Codebook, list uint32, block []byte, row int) bool {
-	return c.KeepsEntry(shared, list, block[row*factorSize:])
+// GetFirstFactor returns what KeepsEntry reads of the entry in a row of block.
+func (l layout) GetFirstFactor(block []byte, row int) []byte {
+	return block[row*factorSize:][:factorSize]
 }
 
 // KeepsEntry reports whether c certainly gives a row the list and entry that it has in a codebook whose last layer in

@@ -60,7 +60,7 @@ func TestExtensionTakesANewTopicAndKeepsOtherEntries(t *testing.T) {
 				query.Prepare(row)
 				extended.PutEntry(block, 0, entry)
 				require.Equal(t, list, query.GetProbes(1)[0].List)
-				require.EqualValues(t, 1, query.MatchOwnEntry(block)&1)
+				require.EqualValues(t, 1, extended.MatchEntry(block, query.GetOwnEntry())&1)
 			}
 			require.Greater(t, keptCount, oldRowCount/3)
 			require.InEpsilon(t, topicRowCount, movedCount, 0.1)

@@ -150,7 +150,7 @@ func requireInvariants(t *testing.T, book *Codebook, rows [][]float32) {
 		for position, member := range index.rows[results.list] {
 			block := index.blocks[results.list][position/BlockRowCount*book.BlockSize():][:book.BlockSize()]
 			book.GetEntry(block, position%BlockRowCount, entry)
-			isMatch := query.MatchOwnEntry(block)>>(position%BlockRowCount)&1 == 1
+			isMatch := book.MatchEntry(block, query.GetOwnEntry())>>(position%BlockRowCount)&1 == 1
 			require.Equal(t, slices.Equal(entry, results.entry), isMatch)
 			require.True(t, isMatch || member != row)
 		}
@@ -242,7 +242,7 @@ func TestScanBesideWritesToOtherRows(t *testing.T) {
 			vector.PrefetchSlices([][]byte{block[factorSize:]})
 			query.EstimateRuns(query.GetProbe(0), []Run{{Blocks: block}}, actual)
 			require.Equal(t, expected[0], actual[0])
-			require.EqualValues(t, 1, query.MatchOwnEntry(block))
+			require.EqualValues(t, 1, book.MatchEntry(block, query.GetOwnEntry()))
 		}
 		writer.Wait()
 	}
@@ -260,7 +260,7 @@ func TestSteadyStateAllocatesNothing(t *testing.T) {
 				encoder.EncodeRow(row, entry)
 				query.Prepare(row)
 				query.EstimateRuns(query.GetProbes(100)[0], runs, estimates)
-				query.MatchOwnEntry(block)
+				book.MatchEntry(block, query.GetOwnEntry())
 			}
 		}))
 	}

@@ -55,6 +55,8 @@ type kernel struct {
 	// sumDifferences adds the elements of levels.differences that the bits of sketch select.
 	sumDifferences func(sketch []byte, levels *sketchLevels) int
 	findMinimum    func(values []float32) float32
+	// subtractRadii lowers a multiple of BlockRowCount estimates by their separations times weight, and returns the lowest. They stay finite, or NaN.
+	subtractRadii func(estimates []float32, radii []GroupRadius, weight float32) (minEstimate float32)
 	// countAtMost takes a multiple of BlockRowCount values, and appendIndexesAtMost any number.
 	countAtMost         func(values []float32, limit float32) int
 	appendIndexesAtMost func(indexes []uint32, values []float32, limit float32) []uint32

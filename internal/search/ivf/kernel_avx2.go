@@ -26,7 +26,7 @@ func detectSIMDKernels() []*kernel {
 		roundValues: roundValuesAVX2, addOffset: addOffsetAVX2, addFixedPoint: addFixedPointAVX2, computeOffsetDot: computeOffsetDotAVX2,
 		encodeLevels: encodeLevelsAVX2, fillTable: fillTableAVX2, tableSizePerByte: 2 * 16, scanRuns: scanRunsAVX2,
 		roundToBytes: roundToBytesAVX2, addMatrixProduct: addMatrixProductAVX2, sumDifferences: sumDifferencesPortable,
-		findMinimum: findMinimumAVX2, countAtMost: countAtMostAVX2, appendIndexesAtMost: appendIndexesAtMostAVX2,
+		subtractRadii: subtractRadiiAVX2, findMinimum: findMinimumAVX2, countAtMost: countAtMostAVX2, appendIndexesAtMost: appendIndexesAtMostAVX2,
 	}
 	if !archsimd.X86.AVX512() {
 		return []*kernel{&avx2}
@@ -337,6 +337,23 @@ func findMinimumAVX2(values []float32) float32 {
 	low.Min(high).Store(&lanes)
 	archsimd.ClearAVXUpperBits()
 	return findMinimumPortable(lanes[:])
+}
+
+//go:norace
+func subtractRadiiAVX2(estimates []float32, radii []GroupRadius, weight float32) float32 {
+	pairs := cast.Slice[[2]octet](estimates)
+	rows := cast.Slice[[BlockRowCount]uint8](radii)[:len(pairs)]
+	weights, minValues := archsimd.BroadcastFloat32x8(weight), archsimd.BroadcastFloat32x8(-math.MaxFloat32)
+	bases, zeros := archsimd.BroadcastUint32x8(groupRadiusBase), archsimd.Uint32x8{}
+	for index := range pairs {
+		words := archsimd.LoadUint8x16(&rows[index]).ExtendToUint16()
+		low, high := words.GetLo().ExtendToUint32(), words.GetHi().ExtendToUint32()
+		first := archsimd.LoadFloat32x8(&pairs[index][0]).Sub(zeros.Merge(low.ShiftAllLeft(groupRadiusShift).Add(bases), low.Equal(zeros)).AsFloat32x8().Mul(weights))
+		second := archsimd.LoadFloat32x8(&pairs[index][1]).Sub(zeros.Merge(high.ShiftAllLeft(groupRadiusShift).Add(bases), high.Equal(zeros)).AsFloat32x8().Mul(weights))
+		minValues.Merge(first, first.Less(minValues)).Store(&pairs[index][0])
+		minValues.Merge(second, second.Less(minValues)).Store(&pairs[index][1])
+	}
+	return findMinimumAVX2(estimates)
 }
 
 func countAtMostAVX2(values []float32, limit float32) int {

@@ -203,6 +203,5 @@ func (q *Query) RefineEstimate(estimate float32, layerIndex uint8, sketch []byte
 	return saturateFloat32(float64(estimate) + float64(layer.tail.computeCorrection(q.book.kernel, sketch)*layer.distanceUnit))
 }
 
-// MatchOwnEntry returns a mask of the rows of block whose entry is the one that EncodeRow gives the vector. The bits
-// of unused rows are arbitrary, and PutEntry may write such a row meanwhile.
-func (q *Query) MatchOwnEntry(block []byte) uint16 { return q.book.MatchEntry(block, q.ownEntry) }
+// GetOwnEntry returns the entry that EncodeRow gives the vector in the first list of GetProbes. It must not be modified.
+func (q *Query) GetOwnEntry() []byte { return q.ownEntry }

@@ -119,13 +119,18 @@ func (s *scorer) prepareValues() {
 }
 
 func (s *scorer) fillTable(table *table, values []float32, squaredNorm float64) {
-	book := s.book
 	table.squaredNorm = squaredNorm
-	table.step = float32(getDeviation(squaredNorm, len(values)) * float64(int(tableRange)<<(book.bitCount-1)) / tableMean)
-	planeSize := len(table.entries) / book.bitCount
-	for plane := range book.bitCount {
-		book.kernel.fillTable(table.entries[plane*planeSize:][:planeSize], values, float32(int(1)<<plane)/table.step)
+	table.step = s.book.fillCodeTable(s.book.kernel, table.entries, values, squaredNorm)
+}
+
+// fillCodeTable writes the entries of a table of values, and returns its step.
+func (l layout) fillCodeTable(k *kernel, entries []byte, values []float32, squaredNorm float64) (step float32) {
+	step = float32(getDeviation(squaredNorm, len(values)) * float64(int(tableRange)<<(l.bitCount-1)) / tableMean)
+	planeSize := len(entries) / l.bitCount
+	for plane := range l.bitCount {
+		k.fillTable(entries[plane*planeSize:][:planeSize], values, float32(int(1)<<plane)/step)
 	}
+	return step
 }
 
 // computeScore returns the score of the node at index, given that of its parent.

@@ -92,17 +92,24 @@ func (c *Codebook) SplitEntry(list uint32, entry []byte) (first, second ListEntr
 	return first, second
 }
 
-// encodeSecondEntry follows encodeEntry. It chooses the list whose residual is short, and nearly orthogonal to the first.
-// A query for which the first list ranks badly lies along that residual, so it is unlikely to rank both lists badly.
-// It is the first list if the router has no other.
+// encodeSecondEntry follows encodeEntry.
 func (e *layerEncoder) encodeSecondEntry(entry []byte) {
+	book, index := e.router.book, e.chooseSecondList(e.router.getLists(1)[0].index)
+	second := entry[book.getFirstEntrySize():book.EntrySize()]
+	binary.LittleEndian.PutUint32(second, book.getNodeList(index))
+	e.encodeResidual(second[listNumberSize:], index)
+}
+
+// chooseSecondList takes the node of the first list, whose residual the coder holds. It returns the node of the list whose residual is short, and
+// nearly orthogonal to the first. A query for which the first list ranks badly lies along that residual, so it is unlikely to rank both lists badly.
+// It is the first list if the router has no other.
+func (e *layerEncoder) chooseSecondList(firstIndex uint32) (index uint32) {
 	router, book, coder := &e.router, e.router.book, &e.coder
-	first := router.getLists(1)[0]
 	router.scoreBestNodes(&router.lists, secondCandidateCount)
 	squaredNorm, headDot := max(book.computeDot(coder.residual, coder.residual), minWorkingNorm), book.computeDot(coder.residual, router.head)
-	best := scoredNode{first.index, math.Inf(1)}
+	best := scoredNode{firstIndex, math.Inf(1)}
 	for _, candidate := range router.lists.scored {
-		if candidate.index == first.index || candidate.score >= best.score {
+		if candidate.index == firstIndex || candidate.score >= best.score {
 			continue
 		}
 		book.computeCentroid(coder.centroid, candidate.index)
@@ -111,7 +118,5 @@ func (e *layerEncoder) encodeSecondEntry(entry []byte) {
 			best = scoredNode{candidate.index, loss}
 		}
 	}
-	second := entry[book.getFirstEntrySize():book.EntrySize()]
-	binary.LittleEndian.PutUint32(second, book.getNodeList(best.index))
-	e.encodeResidual(second[listNumberSize:], best.index)
+	return best.index
 }

@@ -1,0 +1,44 @@
+package liveindex
+
+import (
+	"time"
+
+	"github.com/gunnarsen-visual/veclog/internal/base/wait"
+	"github.com/gunnarsen-visual/veclog/internal/cluster/node/processors"
+	"github.com/gunnarsen-visual/veclog/internal/querynode/postings"
+)
+
+const (
+	// memberStepRowCount members take a few milliseconds to encode if their vectors are cached.
+	memberStepRowCount = 1024
+	// A step that takes longer than maxCachedMemberTime a row has waited for the disk or for a core. It is followed by
+	// a pause of slowStepPauseRatio times its duration, which leaves both to the searches.
+	maxCachedMemberTime = 25 * time.Microsecond
+	slowStepPauseRatio  = 4
+)
+
+// maintainMemberCodes encodes the members of large groups, once the lists have all shards.
+func (g *codebookLists) maintainMemberCodes() {
+	encoder, workers := g.getLists().NewGroupEncoder(), processors.NewLowPriorityWorkers(1)
+	for ; g.ctx.Err() == nil; wait.Sleep(g.ctx, checkInterval) {
+		if !encoder.StartPass() || !g.isComplete() {
+			continue
+		}
+		for isComplete := false; !isComplete && g.ctx.Err() == nil; {
+			startTime := time.Now()
+			workers.Run(func() { isComplete = g.encodeNextMembers(encoder) })
+			if duration := time.Since(startTime); duration > memberStepRowCount*maxCachedMemberTime {
+				wait.Sleep(g.ctx, min(slowStepPauseRatio*duration, checkInterval))
+			}
+		}
+	}
+}
+
+func (g *codebookLists) encodeNextMembers(encoder *postings.GroupEncoder) (isComplete bool) {
+	layers := g.getLayers()
+	searchEpoch := layers.lists.BeginSearch()
+	defer searchEpoch.EndRead()
+	views := g.acquireViews()
+	defer views.release()
+	return encoder.RunStep(views.slots, memberStepRowCount, postings.EstimateByteCount(layers.codebook, layers.lists.GetRowCount()))
+}

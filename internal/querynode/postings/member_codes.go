@@ -1,0 +1,273 @@
+package postings
+
+import (
+	"slices"
+	"sync"
+	"sync/atomic"
+	"unsafe"
+
+	"github.com/gunnarsen-visual/veclog/internal/querynode/replica"
+	"github.com/gunnarsen-visual/veclog/internal/search/ivf"
+)
+
+// The members of a large group get codes relative to its center, so that a search reads few of their vectors. Encoding needs the vectors, which a
+// load from index files does not read, so it runs in the background. Meanwhile a search rescores every member that lacks a code.
+
+const (
+	// A smaller group than minCodedMemberCount is cheaper to rescore than to estimate.
+	minCodedMemberCount = 20
+	// A group is encoded again once minUncodedMemberCount members lack a code.
+	minUncodedMemberCount = 4
+	// A center is the mean of up to centerMemberCount members.
+	centerMemberCount = 32
+	// maxRequestedGroupCount bounds the queue of the groups that searches have opened.
+	maxRequestedGroupCount = 1024
+)
+
+// memberCodes is followed by a center, and by blocks with the codes of the first count members. Those never change.
+type memberCodes struct {
+	count     atomic.Int32
+	byteCount int32
+}
+
+const memberCodesSize = int(unsafe.Sizeof(memberCodes{}))
+
+// getCount may be called on nil codes.
+func (c *memberCodes) getCount() int {
+	if c == nil {
+		return 0
+	}
+	return int(c.count.Load())
+}
+
+func (c *memberCodes) getCenter(coder *ivf.MemberCoder) []byte {
+	return unsafe.Slice((*byte)(unsafe.Add(unsafe.Pointer(c), memberCodesSize)), coder.CenterSize())
+}
+
+// getBlocks returns the blocks of the members [start, end). start is a multiple of ivf.BlockRowCount, or end is start+1.
+func (c *memberCodes) getBlocks(coder *ivf.MemberCoder, start, end int) []byte {
+	return unsafe.Slice((*byte)(unsafe.Pointer(c)), c.byteCount)[getCodesSize(coder, start-start%ivf.BlockRowCount):getCodesSize(coder, end)]
+}
+
+func getCodesSize(coder *ivf.MemberCoder, memberCount int) int {
+	return memberCodesSize + coder.CenterSize() + (memberCount+ivf.BlockRowCount-1)/ivf.BlockRowCount*coder.BlockSize()
+}
+
+func (s *storage) newCodes(center []byte, memberCount int) *memberCodes {
+	start, size := s.groups.memory.allocate(getCodesSize(s.codeLayout, memberCount))
+	codes := (*memberCodes)(start)
+	codes.byteCount = int32(size)
+	codes.count.Store(0)
+	copy(codes.getCenter(s.codeLayout), center)
+	return codes
+}
+
+func (s *storage) retireCodes(codes *memberCodes) {
+	if codes != nil {
+		s.groups.memory.retire(unsafe.Pointer(codes), int(codes.byteCount))
+	}
+}
+
+// copyCodes returns the codes of those of the ascending indexes that have one, or nil.
+func (s *storage) copyCodes(codes *memberCodes, indexes []int) *memberCodes {
+	count, _ := slices.BinarySearch(indexes, codes.getCount())
+	if count == 0 {
+		return nil
+	}
+	coder := s.codeLayout
+	copied, code := s.newCodes(codes.getCenter(coder), count), make([]byte, coder.CodeSize())
+	for target, source := range indexes[:count] {
+		coder.GetEntry(codes.getBlocks(coder, source, source+1), source%ivf.BlockRowCount, code)
+		coder.PutEntry(copied.getBlocks(coder, target, target+1), target%ivf.BlockRowCount, code)
+	}
+	copied.count.Store(int32(count))
+	return copied
+}
+
+// groupQueue has each group at most once, by its isQueued.
+type groupQueue struct {
+	mutex sync.Mutex
+	ids   []groupID
+}
+
+func (q *groupQueue) add(id groupID) {
+	q.mutex.Lock()
+	defer q.mutex.Unlock()
+	q.ids = append(q.ids, id)
+}
+
+// takeNewest prefers the groups whose rows have just arrived, because their vectors are in memory.
+func (q *groupQueue) takeNewest() (_ groupID, exists bool) {
+	q.mutex.Lock()
+	defer q.mutex.Unlock()
+	if len(q.ids) == 0 {
+		q.ids = nil
+		return 0, false
+	}
+	id := q.ids[len(q.ids)-1]
+	q.ids = q.ids[:len(q.ids)-1]
+	return id, true
+}
+
+func (t *memberTable) needsCodes() bool {
+	count := len(t.getMembers())
+	return count >= minCodedMemberCount && count-t.codes.Load().getCount() >= minUncodedMemberCount
+}
+
+func (s *storage) queueGroupIfNeeded(id groupID, table *memberTable, add func(groupID)) {
+	if table.needsCodes() && s.groups.getGroup(id).isQueued.CompareAndSwap(false, true) {
+		add(id)
+	}
+}
+
+// requestCodes lets a group that a search has opened overtake the others. It never waits.
+func (s *storage) requestCodes(id groupID) {
+	select {
+	case s.requestedGroups <- id:
+	default:
+	}
+}
+
+// GroupEncoder gives the members of large groups their codes. It is not safe for concurrent use, and lists have one at a time.
+type GroupEncoder struct {
+	storage *storage
+	coder   *ivf.MemberCoder
+	// postponedIDs have members that the views lacked.
+	postponedIDs  []groupID
+	rows          []replica.StoredRow
+	vectors       [centerMemberCount][]float32
+	center, codes []byte
+	prefetchSink  byte
+}
+
+// NewGroupEncoder returns an encoder for the lists of all extensions.
+func (l *Lists) NewGroupEncoder() *GroupEncoder {
+	coder := l.codebook.NewMemberCoder()
+	return &GroupEncoder{storage: l.storage, coder: coder, center: make([]byte, coder.CenterSize())}
+}
+
+// StartPass queues the groups that the previous pass has postponed, and reports whether any group is queued.
+func (e *GroupEncoder) StartPass() (hasWork bool) {
+	s := e.storage
+	for _, id := range e.postponedIDs {
+		s.changedGroups.add(id)
+	}
+	e.postponedIDs = nil
+	s.changedGroups.mutex.Lock()
+	defer s.changedGroups.mutex.Unlock()
+	return len(s.changedGroups.ids)+len(s.requestedGroups) > 0
+}
+
+// RunStep encodes queued groups until it has read about rowCount vectors, and reports whether none is left. The caller must have acquired the views
+// after Lists.BeginSearch. The codes use only memory that the groups have saved: the lists stay within maxByteCount.
+func (e *GroupEncoder) RunStep(views Views, rowCount int, maxByteCount int64) (isComplete bool) {
+	s := e.storage
+	for ; rowCount > 0; rowCount-- {
+		var id groupID
+		select {
+		case id = <-s.requestedGroups:
+		default:
+			var exists bool
+			if id, exists = s.changedGroups.takeNewest(); !exists {
+				return true
+			}
+			s.groups.getGroup(id).isQueued.Store(false)
+		}
+		table := s.groups.getGroup(id).members.Load()
+		if !table.needsCodes() || s.getByteCount() > maxByteCount {
+			continue
+		}
+		// A read error has been reported to its shard, which will be loaded again.
+		_ = replica.GuardReads(views.IterateViews, func() error { return e.encodeGroup(views, id, table) })
+		rowCount -= len(e.rows)
+		clear(e.rows)
+	}
+	return false
+}
+
+// encodeGroup encodes the members without a code, up to the first about which no view decides.
+func (e *GroupEncoder) encodeGroup(views Views, id groupID, table *memberTable) error {
+	previous, members := table.codes.Load(), table.getMembers()
+	start := min(previous.getCount(), len(members))
+	members, e.rows = members[start:], e.rows[:0]
+	if end := slices.IndexFunc(members, func(m member) bool { return !views.includes(m.row) }); end >= 0 {
+		members = members[:end]
+		e.storage.queueGroupIfNeeded(id, table, func(id groupID) { e.postponedIDs = append(e.postponedIDs, id) })
+	}
+	for batch := range slices.Chunk(members, filterGroupSize) {
+		e.prefetchSink += views.prefetchRows(len(batch), func(index int) reference { return batch[index].row })
+		for _, m := range batch {
+			row, isLive := views.findLiveRow(m.row)
+			if !isLive {
+				row = replica.StoredRow{}
+			}
+			e.rows = append(e.rows, row)
+		}
+	}
+	if previous != nil {
+		copy(e.center, previous.getCenter(e.coder))
+	} else if !e.computeCenter() {
+		return nil
+	}
+	e.coder.SetCenter(e.center)
+	codeSize := e.coder.CodeSize()
+	e.codes = slices.Grow(e.codes[:0], len(e.rows)*codeSize)[:len(e.rows)*codeSize]
+	var verifier replica.RowVerifier
+	for index, row := range e.rows {
+		// A dead row gets a code that excludes nothing, because it may be live in the view of an older search.
+		var values []float32
+		if row.GetView() != nil {
+			if err := verifier.VerifyVector(row); err != nil {
+				return err
+			}
+			values = e.decodeVector(row, 0)
+		}
+		e.coder.EncodeMember(e.codes[index*codeSize:], values)
+	}
+	e.publishCodes(id, table.version, start)
+	return nil
+}
+
+// decodeVector returns memory that is valid until the next call with bufferIndex.
+func (e *GroupEncoder) decodeVector(row replica.StoredRow, bufferIndex int) []float32 {
+	return row.GetVectorType().Decode(row.GetStoredVector(), &e.vectors[bufferIndex])
+}
+
+// computeCenter fails if too few of rows are live. encodeGroup verifies them later.
+func (e *GroupEncoder) computeCenter() bool {
+	vectors := make([][]float32, 0, centerMemberCount)
+	for _, row := range e.rows {
+		if row.GetView() != nil && len(vectors) < centerMemberCount {
+			vectors = append(vectors, e.decodeVector(row, len(vectors)))
+		}
+	}
+	if len(vectors) < minCodedMemberCount/2 {
+		return false
+	}
+	e.coder.EncodeCenter(e.center, vectors)
+	return true
+}
+
+// publishCodes appends e.codes to those of the first start members, unless members have left since version.
+func (e *GroupEncoder) publishCodes(id groupID, version uint16, start int) {
+	s, coder := e.storage, e.coder
+	defer s.groups.lockMembers(id).Unlock()
+	table := s.groups.getGroup(id).members.Load()
+	if table == nil || table.version != version || table.codes.Load().getCount() != start {
+		return
+	}
+	previous, end := table.codes.Load(), start+len(e.rows)
+	codes := previous
+	if previous == nil || getCodesSize(coder, end) > int(previous.byteCount) {
+		if codes = s.newCodes(e.center, end); previous != nil {
+			copy(codes.getBlocks(coder, 0, start), previous.getBlocks(coder, 0, start))
+		}
+	}
+	for index := start; index < end; index++ {
+		coder.PutEntry(codes.getBlocks(coder, index, index+1), index%ivf.BlockRowCount, e.codes[(index-start)*coder.CodeSize():])
+	}
+	if codes.count.Store(int32(end)); codes != previous {
+		table.codes.Store(codes)
+		s.retireCodes(previous)
+	}
+}

@@ -1,0 +1,276 @@
+package ivf
+
+import (
+	"encoding/binary"
+	"math"
+	"math/bits"
+
+	"github.com/gunnarsen-visual/veclog/internal/search/vector"
+)
+
+// journal/index-groups.md has the measurements behind these.
+const (
+	// Two rows are near-duplicates if their squared separation is at most maxSeparationRatio times their squared residual.
+	// Below fullRatioDimension the ratio falls in proportion to the dimension, because unrelated rows come that near by chance.
+	maxSeparationRatio = 0.45
+	fullRatioDimension = 256
+	// FindSimilarRows compares up to maxSignByteCount bytes of signs, and allows signDeviationCount standard deviations of their difference.
+	maxSignByteCount   = 8
+	signDeviationCount = 2
+	// The signs of minAngleComponentCount components measure an angle better than the cosine of their levels does.
+	minAngleComponentCount = 128
+	// Rows can have equal codes at an angle of resolutionRatio divided by the number of components, so no separation is lower.
+	resolutionRatio = 4
+	// A member of a group is assumed to lie at most groupDeviationCount standard deviations of an isotropic offset towards a query.
+	groupDeviationCount = 4
+)
+
+// Comparer finds near-duplicates among the entries of one list, without their vectors. It is safe for concurrent use.
+//
+// Its thresholds are relative to the residuals of the rows from the list's centroid, so they hold for every metric and scale.
+type Comparer struct {
+	book            *Codebook
+	separationRatio float64
+	// normWeight applies to the squared difference of two residual norms. A query's offset from a row is far from orthogonal to the
+	// row's residual, so that difference changes a distance more than an equal offset in another direction does.
+	normWeight float64
+	// signOffset is the index in an entry of its signs, of which FindSimilarRows compares signByteCount bytes.
+	signOffset, signByteCount int
+	maxSignDifference         uint64
+}
+
+// NewComparer returns a comparer for the lists of all layers.
+func (c *Codebook) NewComparer() *Comparer {
+	planeSize, cosine := c.componentCount/8, c.getGroupCosine()
+	m := &Comparer{
+		book: c, separationRatio: maxSeparationRatio * min(1, float64(c.space.Dimension)/fullRatioDimension), normWeight: max(1, 0.5/(cosine*cosine)),
+		signOffset: entryHeaderSize + (c.bitCount-1)*planeSize, signByteCount: min(planeSize, maxSignByteCount),
+	}
+	signCount, share := float64(8*m.signByteCount), math.Acos(1-m.separationRatio/2)/math.Pi
+	m.maxSignDifference = uint64(signCount*share + signDeviationCount*math.Sqrt(signCount*share*(1-share)))
+	return m
+}
+
+// getGroupCosine returns the greatest cosine that is assumed between two offsets from a member of a group: of a query, and of another member.
+func (c *Codebook) getGroupCosine() float64 {
+	return min(1, groupDeviationCount/math.Sqrt(float64(c.space.Dimension)))
+}
+
+// GetSigns returns the part of block that FindSimilarRows reads.
+func (m *Comparer) GetSigns(block []byte) []byte {
+	return block[m.signOffset*BlockRowCount:][:m.signByteCount*BlockRowCount]
+}
+
+// FindSimilarRows returns a mask of the rows of block that may be near-duplicates of the row with the scanned entry. The bits of unused rows are arbitrary.
+func (m *Comparer) FindSimilarRows(block, scanned []byte) uint16 {
+	const ones = 0x0101010101010101
+	// Each byte of low and high counts the different signs of one row.
+	var low, high uint64
+	columns := m.GetSigns(block)
+	for _, signs := range scanned[m.signOffset:][:m.signByteCount] {
+		column, repeated := (*[BlockRowCount]byte)(columns), uint64(signs)*ones
+		low += countByteBits(binary.LittleEndian.Uint64(column[:8]) ^ repeated)
+		high += countByteBits(binary.LittleEndian.Uint64(column[8:]) ^ repeated)
+		columns = columns[BlockRowCount:]
+	}
+	limits := (0x80 + m.maxSignDifference) * ones
+	// The multiplication gathers the lowest bit of each byte in the highest byte.
+	return uint16((limits-low)>>7&ones*0x0102040810204080>>56 | (limits-high)>>7&ones*0x0102040810204080>>56<<8)
+}
+
+// countByteBits replaces each byte of word with the number of its set bits.
+func countByteBits(word uint64) uint64 {
+	word -= word >> 1 & 0x5555555555555555
+	word = word&0x3333333333333333 + word>>2&0x3333333333333333
+	return (word + word>>4) & 0x0f0f0f0f0f0f0f0f
+}
+
+// MeasureSeparation estimates the distance, in the working space, between the rows of two first entries of one list.
+func (m *Comparer) MeasureSeparation(left, right *ListEntry) (separation float32, isNearDuplicate bool) {
+	book := m.book.findLayer(left.List)
+	leftHead, rightHead := book.getHeadNorm(left.Scanned), book.getHeadNorm(right.Scanned)
+	leftTail, rightTail := getTailNorm(left.Scanned), getTailNorm(right.Scanned)
+	squared := 2 * leftHead * rightHead * (1 - m.estimateHeadCosine(left.Scanned, right.Scanned))
+	if len(left.Sketch) > 0 {
+		squared += 2 * leftTail * rightTail * (1 - estimateCosine(left.Sketch[normBitCount/8:], right.Sketch[normBitCount/8:]))
+	}
+	leftNorm, rightNorm := math.Sqrt(leftHead*leftHead+leftTail*leftTail), math.Sqrt(rightHead*rightHead+rightTail*rightTail)
+	squared += (leftHead-rightHead)*(leftHead-rightHead) + (leftTail-rightTail)*(leftTail-rightTail) + (m.normWeight-1)*(leftNorm-rightNorm)*(leftNorm-rightNorm)
+	// The rows of a topic that the codebook lacks share a large residual, so the residual counts only up to that of the training rows.
+	radius, tailNorm := float64(book.nodes[book.getListNode(left.List)].radius), float64(book.MaxNorm)
+	resolution := resolutionRatio * leftNorm / float64(book.componentCount)
+	return saturateFloat32(math.Sqrt(max(squared, resolution*resolution))), squared <= m.separationRatio*min(leftNorm*rightNorm, radius*radius+tailNorm*tailNorm)
+}
+
+func (m *Comparer) estimateHeadCosine(left, right []byte) float64 {
+	if m.book.componentCount >= minAngleComponentCount {
+		return estimateCosine(left[m.signOffset:], right[m.signOffset:])
+	}
+	return m.book.computeLevelDot(left, right) / math.Sqrt(m.book.computeLevelDot(left, left)*m.book.computeLevelDot(right, right))
+}
+
+// computeLevelDot returns the dot product of the levels of two entries.
+func (l layout) computeLevelDot(left, right []byte) float64 {
+	planeSize, sum := l.componentCount/8, 0
+	for leftPlane := range l.bitCount {
+		for rightPlane := range l.bitCount {
+			differenceCount := countDifferentBits(left[entryHeaderSize+leftPlane*planeSize:][:planeSize], right[entryHeaderSize+rightPlane*planeSize:])
+			sum += (l.componentCount - 2*differenceCount) << (leftPlane + rightPlane)
+		}
+	}
+	return float64(sum)
+}
+
+// estimateCosine takes the signs of two vectors.
+func estimateCosine(left, right []byte) float64 {
+	return math.Cos(math.Pi * float64(countDifferentBits(left, right)) / float64(8*len(left)))
+}
+
+// countDifferentBits compares left with the start of right.
+func countDifferentBits(left, right []byte) (count int) {
+	for ; len(left) >= 8; left, right = left[8:], right[8:] {
+		count += bits.OnesCount64(binary.LittleEndian.Uint64(left) ^ binary.LittleEndian.Uint64(right))
+	}
+	for index, value := range left {
+		count += bits.OnesCount8(value ^ right[index])
+	}
+	return count
+}
+
+// findLayer returns the layer that has list.
+func (c *Codebook) findLayer(list uint32) *Codebook {
+	for list < c.firstList {
+		c = c.earlier
+	}
+	return c
+}
+
+func getTailNorm(entry []byte) float64 {
+	return float64(expandBfloat16(binary.LittleEndian.Uint16(entry)))
+}
+
+// getLevelFactor returns the factor with which the levels of a row's entry are an unbiased estimate of its residual.
+func (c *Codebook) getLevelFactor(entry []byte) float64 {
+	scale := float64(expandBfloat16(binary.LittleEndian.Uint16(entry[2:])))
+	if c.getQueryObjective() == dotObjective {
+		return -scale
+	}
+	return -scale / 2
+}
+
+// getHeadNorm estimates the norm of the residual of a row's head.
+func (c *Codebook) getHeadNorm(entry []byte) float64 {
+	return 2 * c.getLevelFactor(entry) * math.Sqrt(float64(c.componentCount)) / (levelSteps[c.bitCount] * (1 + codeErrors[c.bitCount]))
+}
+
+// DeriveSecondEntry returns a second entry for the row of first, computed from its code instead of its vector. Its estimates have the
+// errors of both codes. Its List is that of first if the layer has no other. It is valid until the encoder's next call.
+func (e *Encoder) DeriveSecondEntry(first *ListEntry, buffer []byte) ListEntry {
+	layer := &e.layers[e.layers[len(e.layers)-1].router.book.GetLayer(first.List)]
+	router, book, coder := &layer.router, layer.router.book, &layer.coder
+	index, factor := book.getListNode(first.List), float32(book.getLevelFactor(first.Scanned))
+	book.decodeLevels(coder.residual, first.Scanned[entryHeaderSize:])
+	book.kernel.combine(coder.residual, coder.residual, coder.residual, factor, 0)
+	book.computeCentroid(coder.centroid, index)
+	book.kernel.combine(router.head, coder.centroid, coder.residual, 1, 1)
+	tailNorm, excess := getTailNorm(first.Scanned), book.computeDot(coder.residual, coder.residual)*codeErrors[book.bitCount]/(1+codeErrors[book.bitCount])
+	router.tailSquaredNorm = tailNorm * tailNorm
+	router.prepareValues()
+	router.reset()
+	router.getLists(1)
+	second := layer.chooseSecondList(index)
+	buffer = buffer[:book.getScannedSize()]
+	if layer.encodeResidual(buffer, second); book.getQueryObjective() == distanceObjective {
+		// The error of the first code lengthens the decoded vector's distance from every query.
+		bias := math.Float32frombits(binary.LittleEndian.Uint32(buffer[factorSize:]))
+		binary.LittleEndian.PutUint32(buffer[factorSize:], math.Float32bits(bias-float32(excess)))
+	}
+	return ListEntry{List: book.getNodeList(second), Scanned: buffer, Sketch: first.Sketch, Link: newLink(first.List | secondEntryFlag)}
+}
+
+// decodeLevels writes the odd integers for which code stands.
+func (l layout) decodeLevels(levels []float32, code []byte) {
+	planeSize := l.componentCount / 8
+	for index := range planeSize {
+		var packedLevels uint64
+		for plane := range l.bitCount {
+			// This spreads bit i to byte i.
+			packedLevels |= (uint64(code[plane*planeSize+index])*0x0101010101010101&0x8040201008040201 + 0x7f7f7f7f7f7f7f7f) >> 7 & 0x0101010101010101 << plane
+		}
+		for member := range 8 {
+			levels[8*index+member] = float32(2*int32(uint8(packedLevels>>(8*member))) - (1<<l.bitCount - 1))
+		}
+	}
+}
+
+// EncodeInList writes the first entry that v would have in list, which need not be the list that EncodeRow gives v.
+func (e *Encoder) EncodeInList(v []float32, list uint32, entry []byte) {
+	layer := &e.layers[e.layers[len(e.layers)-1].router.book.GetLayer(list)]
+	layer.setVector(v)
+	layer.encodeFirstEntry(entry, layer.router.book.getListNode(list))
+}
+
+// GroupRadius is a separation on a logarithmic scale, with eight steps to a power of two. The zero value stands for a row outside any group.
+type GroupRadius uint8
+
+const (
+	// The bits of a float32 separation are its GroupRadius<<groupRadiusShift + groupRadiusBase.
+	groupRadiusShift = 20
+	groupRadiusBase  = (127 - 26) << 23
+)
+
+// NewGroupRadius rounds separation up to a positive radius, or returns the greatest.
+func NewGroupRadius(separation float32) GroupRadius {
+	return GroupRadius(min(max((int64(math.Float32bits(separation))-groupRadiusBase)>>groupRadiusShift+1, 1), math.MaxUint8))
+}
+
+func (r GroupRadius) getSeparation() float32 {
+	if r == 0 {
+		return 0
+	}
+	return math.Float32frombits(uint32(r)<<groupRadiusShift + groupRadiusBase)
+}
+
+// ScaleToMemberCount takes the greatest separation in a group, and returns the radius by which its estimates are lowered.
+func (r GroupRadius) ScaleToMemberCount(memberCount int) GroupRadius {
+	return NewGroupRadius(r.getSeparation() * memberCountFactors[min(bits.Len(uint(memberCount-1)), len(memberCountFactors)-1)])
+}
+
+// The nearest of n members lies about sqrt(log n) deviations from their mean. memberCountFactors[log2 n] is that, relative to 64 members.
+var memberCountFactors = [...]float32{0.4, 0.4, 0.55, 0.67, 0.78, 0.87, 0.96, 1.04, 1.11, 1.18, 1.24}
+
+// getGroupWeight returns by how much, for each unit of its separation, a member of a group may be nearer than another member at distance.
+func (q *Query) getGroupWeight(layerIndex uint8, distance float32) float64 {
+	weight := q.book.getGroupCosine() * q.layers[layerIndex].convertRadius(1)
+	if q.book.space.Metric == vector.Dot {
+		return weight
+	}
+	return 2 * weight * math.Sqrt(max(float64(distance)-q.layers[layerIndex].distanceOffset, 0))
+}
+
+// LowerGroupEstimates turns the results of EstimateRuns for the representatives of groups into estimates for their nearest members, and returns the
+// lowest of estimates. radii has an element for each estimate. The distance of the list's centroid stands for those of the representatives.
+func (q *Query) LowerGroupEstimates(probe Probe, radii []GroupRadius, estimates []float32) (minEstimate float32) {
+	return q.book.kernel.subtractRadii(estimates, radii, saturateFloat32(q.getGroupWeight(q.GetLayer(probe.List), probe.Distance)))
+}
+
+// EstimateNearestMember returns a distance that the members of a group in list are assumed to exceed, given the exact distance of one of them.
+// radius is not scaled.
+func (q *Query) EstimateNearestMember(list uint32, radius GroupRadius, memberCount int, distance float32) float32 {
+	layer, separation := q.GetLayer(list), float64(radius.ScaleToMemberCount(memberCount).getSeparation())
+	if converted := q.layers[layer].convertRadius(radius.getSeparation()); q.book.space.Metric != vector.Dot && float64(distance) <= 2*converted*converted {
+		// The query lies within the group, and may be next to any member.
+		return -math.MaxFloat32
+	}
+	return saturateFloat32(float64(distance) - separation*q.getGroupWeight(layer, distance))
+}
+
+//go:norace
+func subtractRadiiPortable(estimates []float32, radii []GroupRadius, weight float32) float32 {
+	for index, radius := range radii[:len(estimates)] {
+		if estimates[index] -= float32(radius.getSeparation() * weight); estimates[index] < -math.MaxFloat32 {
+			estimates[index] = -math.MaxFloat32
+		}
+	}
+	return findMinimumPortable(estimates)
+}
