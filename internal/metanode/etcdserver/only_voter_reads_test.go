@@ -51,7 +51,7 @@ func startTwoVoters(t *testing.T) (leader, follower *Member) {
 	require.NoError(t, err)
 	t.Cleanup(leader.Close)
 	require.NoError(t, leader.WaitUntilReady(t.Context()))
-	follower = joinAsVoter(t, leader, leaderConfig, newLoopbackConfig(t, "follower"))
+	follower = joinAsVoter(t, leader, newLoopbackConfig(t, "follower"))
 	t.Cleanup(follower.Close)
 	return leader, follower
 }

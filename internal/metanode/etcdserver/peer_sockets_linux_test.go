@@ -20,7 +20,7 @@ func TestMembersReplaceSilentPeerConnections(t *testing.T) {
 	require.NoError(t, err)
 	defer first.Close()
 	require.NoError(t, first.WaitUntilReady(t.Context()))
-	second := joinAsVoter(t, first, firstConfig, secondConfig)
+	second := joinAsVoter(t, first, secondConfig)
 	defer second.Close()
 	hasQuorum := func() bool {
 		ctx, cancel := context.WithTimeout(t.Context(), time.Second)

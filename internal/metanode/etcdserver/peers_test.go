@@ -3,6 +3,8 @@ package etcdserver
 import (
 	"context"
 	"net"
+	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -22,11 +24,16 @@ func newLoopbackConfig(t *testing.T, name string) Config {
 }
 
 // joinAsVoter adds a member with config to the cluster of leader.
-func joinAsVoter(t *testing.T, leader *Member, leaderConfig, config Config) *Member {
+func joinAsVoter(t *testing.T, leader *Member, config Config) *Member {
 	learner := membership.NewMemberAsLearner("", types.MustNewURLs([]string{config.GetPeerURL()}), "", new(time.Now()))
-	_, err := leader.Server.AddMember(t.Context(), *learner)
-	require.NoError(t, err)
-	config.OtherMembers = map[string]string{leaderConfig.Name: leaderConfig.GetPeerURL()}
+	config.OtherMembers = map[string]string{}
+	for _, other := range leader.Server.Cluster().Members() {
+		config.OtherMembers[other.ID.String()] = other.PeerURLs[0]
+	}
+	waittest.WaitUntil(t, time.Minute, 10*time.Millisecond, "the learner is added", func() bool {
+		_, err := leader.Server.AddMember(t.Context(), *learner)
+		return err == nil
+	})
 	member, err := Start(config)
 	require.NoError(t, err)
 	waittest.WaitUntil(t, time.Minute, 10*time.Millisecond, "the learner is promoted", func() bool {
@@ -44,7 +51,7 @@ func TestMemberVotesForNoPeerBeforeItsExclusionsApply(t *testing.T) {
 	require.NoError(t, err)
 	defer first.Close()
 	require.NoError(t, first.WaitUntilReady(t.Context()))
-	joinAsVoter(t, first, firstConfig, secondConfig).Close()
+	joinAsVoter(t, first, secondConfig).Close()
 
 	// The read lasts for several elections, like a wait for a slow write of the state file.
 	readWithQuorum := func() error {
@@ -65,4 +72,25 @@ func TestMemberVotesForNoPeerBeforeItsExclusionsApply(t *testing.T) {
 
 	second.ExcludePeers(func(*membership.Member) bool { return false })
 	waittest.WaitUntil(t, time.Minute, 10*time.Millisecond, "the members form a quorum", func() bool { return readWithQuorum() == nil })
+}
+
+// The stale member has the lowest peer URL, so a joining member asks it first.
+func TestMemberJoinsBesideOneThatAppliesNothing(t *testing.T) {
+	t.Parallel()
+	configs := []Config{newLoopbackConfig(t, "a"), newLoopbackConfig(t, "b"), newLoopbackConfig(t, "c"), newLoopbackConfig(t, "d")}
+	slices.SortFunc(configs, func(a, b Config) int { return strings.Compare(a.GetPeerURL(), b.GetPeerURL()) })
+	configs[1].NewCluster = true
+	leader, err := Start(configs[1])
+	require.NoError(t, err)
+	defer leader.Close()
+	require.NoError(t, leader.WaitUntilReady(t.Context()))
+	follower := joinAsVoter(t, leader, configs[2])
+	defer follower.Close()
+	stale := joinAsVoter(t, leader, configs[0])
+	defer stale.Close()
+
+	for _, member := range []*Member{leader, follower} {
+		member.ExcludePeers(func(peer *membership.Member) bool { return peer.ID == stale.Server.MemberID() })
+	}
+	joinAsVoter(t, leader, configs[3]).Close()
 }
