@@ -59,14 +59,14 @@ test-long:
 	$(GO) test -timeout 60m ./test/audit -run RollingUpgrade -long
 	$(GO) test -timeout 60m ./test -run 'ResourcesLevelOff|OfTheLastRelease' -long
 	$(GO) test -timeout 0 -race -p 1 ./test/...
-	$(GO) test -timeout 60m ./test/simulation ./test/simulation/logcluster -run MutationsAreDetected -mutations
+	$(GO) test -timeout 60m ./test/simulation ./test/simulation/logcluster ./internal/metanode/membership -run MutationsAreDetected -mutations
 
 test-fuzz:
 	grep -ro --include '*_test.go' '^func Fuzz[A-Za-z0-9]*' client internal | sed 's,/[^/]*:func,,' | while read -r directory name; do \
 		$(GO) test ./$$directory -run '^$$' -fuzz "^$$name\$$" -fuzztime $(FUZZ_TIME) -fuzzminimizetime 100x || exit; done
 
 update-seeds:
-	$(GO) test -timeout 0 ./test/simulation ./test/simulation/logcluster -run MutationsAreDetected -mutations -update-seeds
+	$(GO) test -timeout 0 ./test/simulation ./test/simulation/logcluster ./internal/metanode/membership -run MutationsAreDetected -mutations -update-seeds
 
 # Rewrites only the fixtures of the unreleased feature version. After a release, give the next version new file names.
 update-fixtures:

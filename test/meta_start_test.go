@@ -107,7 +107,9 @@ func (c metaCluster) readMemberState(name string) (fields map[string]json.RawMes
 
 func (c metaCluster) waitForRecordedAbsence(name, absentName string) {
 	harness.WaitUntil(c.t, name+" has recorded the absence of "+absentName, func() bool {
-		return strings.Contains(string(c.readMemberState(name)["absent_peers"]), c.SelectNodes(absentName)[0].EtcdClientAddress)
+		state := c.readMemberState(name)
+		records := string(state["absent_peers"]) + string(state["absence_leases"])
+		return strings.Contains(records, c.SelectNodes(absentName)[0].EtcdClientAddress) && !strings.Contains(records, "unconfirmed_counter")
 	})
 }
 
@@ -148,7 +150,7 @@ func (c metaCluster) exceedRetainedEntries() {
 func (c metaCluster) rollBackCommittedValue() {
 	harness.WaitUntil(c.t, "meta-0 is paused with no absent peer", func() bool {
 		c.PauseNodes("meta-0")
-		if state := c.readMemberState("meta-0"); state != nil && len(state["absent_peers"]) <= len("{}") {
+		if state := c.readMemberState("meta-0"); state != nil && len(state["absent_peers"]) <= len("{}") && len(state["absence_leases"]) <= len("{}") {
 			return true
 		}
 		c.ResumeNodes("meta-0")
@@ -349,8 +351,17 @@ func TestMetaNodeWithAHungDiskIsReportedAndNotReady(t *testing.T) {
 	harness.WaitUntil(t, "meta-0 is ready", func() bool { return isNodeReady(t, cluster, "meta-0") })
 }
 
-// startClusterWithAnAbsentPeer returns once meta-0 and meta-2 have recorded the absence of the paused meta-1.
+// startClusterWithAnAbsentPeer returns once meta-0 and meta-2 have permanent records of the absence of the paused meta-1.
 func startClusterWithAnAbsentPeer(t *testing.T, config devcluster.Config) metaCluster {
+	cluster := startClusterWithASilentPeer(t, config)
+	// A clean stop makes a lease permanent.
+	cluster.StopNodes("meta-0", "meta-2")
+	cluster.StartNodes("meta-0", "meta-2")
+	return cluster
+}
+
+// startClusterWithASilentPeer returns once meta-0 and meta-2 have leased records of the absence of the paused meta-1.
+func startClusterWithASilentPeer(t *testing.T, config devcluster.Config) metaCluster {
 	cluster := startMetaCluster(t, config)
 	cluster.PauseNodes("meta-1")
 	cluster.waitForRecordedAbsence("meta-0", "meta-1")
@@ -375,6 +386,17 @@ func TestMetaDiskCopiedWhileBothPeersAreAwayIsNotUsed(t *testing.T) {
 	cluster.launchNodes("meta-0", "meta-2")
 	keyCount := cluster.runOperation("meta-0", clientv3.OpGet(probeKey)).Get().Count
 	require.True(t, !isAcknowledged || keyCount == 1, "the meta nodes serve without a committed key")
+}
+
+func TestMetaDiskCopiedWithALeasedAbsenceWaitsForTheReturnedPeer(t *testing.T) {
+	t.Parallel()
+	cluster := startClusterWithASilentPeer(t, devcluster.Config{})
+	cluster.PauseNodes("meta-0")
+	cluster.rollBackPausedNode(func() { cluster.putIntactValue() })
+	cluster.launchNodes("meta-0", "meta-2")
+	cluster.requireNoService("meta-0")
+	cluster.launchNodes("meta-1")
+	cluster.requireIntactValue("meta-0", "meta-1", "meta-2")
 }
 
 func TestReturnedMetaNodeIsReadmitted(t *testing.T) {

@@ -24,6 +24,7 @@ type Config struct {
 	Policy            placement.Policy
 	// ReplacementDelay is how long a log or query node may be without a lease before it is replaced. A large query node gets longer.
 	ReplacementDelay time.Duration
+	TrustsDisk       node.DiskTrust
 }
 
 // DefaultConfig returns the default settings.
@@ -38,6 +39,7 @@ func DefaultConfig() Config {
 
 // RegisterFlags binds every field to a flag, with its current value as the default.
 func (c *Config) RegisterFlags(flags *pflag.FlagSet) {
+	c.TrustsDisk.RegisterFlag(flags)
 	flags.StringVar(&c.EtcdClientAddress, "etcd-client-address", c.EtcdClientAddress, "address on which this node serves as one of the --meta-endpoints")
 	flags.StringVar(&c.EtcdPeerAddress, "etcd-peer-address", c.EtcdPeerAddress, "address of etcd replication between meta nodes")
 	flags.IntVar(&c.Policy.LogReplicaCount, "log-replicas", c.Policy.LogReplicaCount, "replicas of each log group of a new collection")

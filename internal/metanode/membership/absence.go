@@ -9,6 +9,7 @@ import (
 	"go.etcd.io/etcd/client/pkg/v3/types"
 	"golang.org/x/time/rate"
 
+	"github.com/gunnarsen-visual/veclog/internal/base/clock"
 	"github.com/gunnarsen-visual/veclog/internal/base/wait"
 	"github.com/gunnarsen-visual/veclog/internal/cluster/metastore"
 	"github.com/gunnarsen-visual/veclog/internal/cluster/rpc/metapb"
@@ -30,31 +31,40 @@ func (m *Member) listSilentPeers(absentPeers map[uint64]string) map[uint64]strin
 	return endpoints
 }
 
-// recordAbsentPeers updates memberState.AbsentPeers. It adds a peer only while the others are a working quorum.
+// recordAbsentPeers updates the records of absences. It adds a peer only while the others are a working quorum.
 func (m *Member) recordAbsentPeers(ctx context.Context) error {
 	state := m.state.getState()
-	silentPeers := m.listSilentPeers(state.AbsentPeers)
-	if maps.Equal(silentPeers, state.AbsentPeers) {
+	absentPeers := state.listAbsentPeers()
+	silentPeers := m.listSilentPeers(absentPeers)
+	isCurrent := maps.Equal(silentPeers, absentPeers)
+	if isCurrent && len(state.AbsenceLeases) == 0 {
 		return nil
 	}
 	ctx, cancel := context.WithTimeout(ctx, announceInterval)
 	defer cancel()
 	voterEndpoints := state.listVoterEndpoints()
 	answeringEndpoints := slices.DeleteFunc(slices.Clone(voterEndpoints), memberState{AbsentPeers: silentPeers}.isAbsent)
-	hasQuorum := len(answeringEndpoints)+1 >= getQuorumSize(voterEndpoints) && m.checkCaughtUp(ctx) == nil
+	reachesMajority := len(answeringEndpoints)+1 >= getQuorumSize(voterEndpoints)
+	// A trusted disk starts without any record.
+	mayAddPeers := !isCurrent && !m.config.TrustsDisk && reachesMajority && m.checkCaughtUp(ctx) == nil
 	_, err := m.state.updateState(func(state *memberState) {
 		// A peer may have returned during the read.
-		remainingPeers := m.listSilentPeers(state.AbsentPeers)
-		for id, endpoint := range state.AbsentPeers {
+		remainingPeers, now := m.listSilentPeers(state.listAbsentPeers()), clock.ReadBootTime()
+		for id, endpoint := range state.listAbsentPeers() {
 			if remainingPeers[id] != endpoint {
 				state.endAbsence(id)
 			}
 		}
 		for id, endpoint := range silentPeers {
-			if hasQuorum && remainingPeers[id] == endpoint {
-				state.AbsentPeers[id] = endpoint
-				delete(state.ReturnedPeers, id)
+			if mayAddPeers && remainingPeers[id] == endpoint {
+				state.beginAbsence(id, endpoint, now)
 			}
+			if m.service.contacts.getContact(id).needsRestart {
+				state.makeAbsencePermanent(id)
+			}
+		}
+		if reachesMajority {
+			state.renewLeases(now)
 		}
 		m.excludePeers(m.GetEtcd(), *state)
 	})
@@ -71,16 +81,41 @@ func (m *Member) maintainExclusions(ctx context.Context, etcd *etcdserver.Member
 	errorLog := rate.Sometimes{Interval: waitLogInterval}
 	for ctx.Err() == nil {
 		m.applyExclusions(etcd)
+		if err := m.confirmAbsences(ctx); err != nil {
+			errorLog.Do(func() { m.config.Logger.Error("cannot record the absent meta nodes", "error", err) })
+		}
 		if err := m.readmitPeers(ctx); err != nil && ctx.Err() == nil {
 			errorLog.Do(func() {
-				m.config.Logger.Warn("a returned meta node stays excluded until the others answer: start them, or, if they are lost, run `veclog declare-lost`", "reason", err)
+				m.config.Logger.Warn("a returned meta node stays excluded until the others answer or its absence expires: "+
+					"if that lasts, start them, or, if they are lost, run `veclog declare-lost`", "reason", err)
 			})
 		}
 		_ = wait.Sleep(ctx, pollInterval)
 	}
 }
 
-// readmitPeers ends the exclusion of each of memberState.ReturnedPeers for which enough other voters store the required sync counter.
+// confirmAbsences has its own calls, because a peer with a slow disk answers no announcement in time.
+func (m *Member) confirmAbsences(ctx context.Context) error {
+	state := m.state.getLastState()
+	for id, lease := range state.AbsenceLeases {
+		if lease.Endpoint == "" || lease.isConfirmed() {
+			continue
+		}
+		endpoints := slices.DeleteFunc(state.listVoterEndpoints(), state.isAbsent)
+		answers, _ := m.peers.exchangeCounter(ctx, endpoints, &metapb.SyncCounter{MemberId: state.MemberID, Value: lease.UnconfirmedCounter})
+		answers = slices.DeleteFunc(answers, func(stored *metapb.SyncCounter) bool { return stored.GetValue() < lease.UnconfirmedCounter })
+		if len(answers)+1 < getQuorumSize(state.listVoterEndpoints()) {
+			continue
+		}
+		if _, err := m.state.updateState(func(state *memberState) { state.confirmAbsence(id, lease.UnconfirmedCounter, clock.ReadBootTime()) }); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// readmitPeers ends the exclusion of each of memberState.ReturnedPeers for which enough other voters store the required sync counter,
+// or whose lease has expired.
 func (m *Member) readmitPeers(ctx context.Context) error {
 	// Before etcd starts, a higher counter could hide that the disk is old.
 	etcd := m.GetEtcd()
@@ -96,7 +131,10 @@ func (m *Member) readmitPeers(ctx context.Context) error {
 		return err
 	}
 	for id, requiredCounter := range announced.ReturnedPeers {
-		endpoints := m.listWitnessEndpoints(etcd, announced, id)
+		var endpoints []string
+		if !announced.hasExpiredLease(id, clock.ReadBootTime()) {
+			endpoints = m.listWitnessEndpoints(etcd, announced, id)
+		}
 		answers, _ := m.peers.exchangeCounter(ctx, endpoints, &metapb.SyncCounter{MemberId: announced.MemberID, Value: announced.SyncCounter})
 		var missingEndpoints []string
 		for index, stored := range answers {
@@ -110,8 +148,9 @@ func (m *Member) readmitPeers(ctx context.Context) error {
 			continue
 		}
 		if _, err := m.state.updateState(func(state *memberState) {
-			if state.ReturnedPeers[id] == requiredCounter {
-				delete(state.ReturnedPeers, id)
+			// Another absence may have begun and ended meanwhile.
+			if state.ReturnedPeers[id] == requiredCounter && state.AbsenceLeases[id] == announced.AbsenceLeases[id] {
+				state.readmitPeer(id)
 			}
 			m.excludePeers(etcd, *state)
 		}); err != nil {
@@ -129,9 +168,9 @@ func (m *Member) listWitnessEndpoints(etcd *etcdserver.Member, state memberState
 	returned := etcd.Server.Cluster().Member(types.ID(returnedID))
 	for _, member := range etcd.Server.Cluster().Members() {
 		id, endpoint := uint64(member.ID), metastore.GetMemberEndpoint(member.ClientURLs)
-		isLost := m.service.lostEndpoints.contains(endpoint)
+		isLost := m.mayStartWithout(endpoint)
 		// A learner may replace an absent voter. The copy then cannot start without the remaining one.
-		isReplaced := returned != nil && returned.IsLearner && state.AbsentPeers[id] != ""
+		isReplaced := returned != nil && returned.IsLearner && state.listAbsentPeers()[id] != ""
 		if !member.IsLearner && member.ID != etcd.Server.MemberID() && id != returnedID && !isLost && !isReplaced {
 			endpoints = append(endpoints, endpoint)
 		}

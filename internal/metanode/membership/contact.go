@@ -2,7 +2,9 @@ package membership
 
 import (
 	"context"
+	"strings"
 	"sync"
+	"syscall"
 	"time"
 
 	"github.com/gunnarsen-visual/veclog/internal/cluster/metastore"
@@ -16,6 +18,8 @@ const maxUnansweredCount = int(time.Second / announceInterval)
 type peerContact struct {
 	unansweredCount int
 	hasAnswered     bool
+	// needsRestart is set while the peer refuses connections or reports a hung disk, unlike one that is cut off or paused.
+	needsRestart bool
 	// receivedCounter is the highest sync counter that the peer has announced, which may not be stored yet.
 	receivedCounter uint64
 }
@@ -65,9 +69,14 @@ func (m *Member) probePeers(ctx context.Context, etcd *etcdserver.Member) {
 			}
 			m.service.contacts.updateContact(uint64(member.ID), func(contact *peerContact) { contact.unansweredCount++ })
 			probes.Go(func() {
-				if statuses, err := m.peers.getStatuses(ctx, []string{endpoint}); err == nil && !statuses[0].HasHungDisk || isLearnerRefusal(err) {
-					m.service.contacts.updateContact(uint64(member.ID), func(contact *peerContact) { contact.unansweredCount, contact.hasAnswered = 0, true })
-				}
+				statuses, err := m.peers.getStatuses(ctx, []string{endpoint})
+				m.service.contacts.updateContact(uint64(member.ID), func(contact *peerContact) {
+					// gRPC keeps only the text of a dial error.
+					contact.needsRestart = statuses[0].GetHasHungDisk() || err != nil && strings.Contains(err.Error(), syscall.ECONNREFUSED.Error())
+					if err == nil && !contact.needsRestart || isLearnerRefusal(err) {
+						contact.unansweredCount, contact.hasAnswered = 0, true
+					}
+				})
 			})
 		}
 		select {

@@ -62,7 +62,7 @@ func (m *Member) endElectionLimit(ctx context.Context) error {
 		return nil
 	}
 	if _, err := m.findQuorum(ctx); err != nil {
-		m.electionLimit.Store(limit.applyReports(m.collectReports(ctx, m.state.getState()), m.service.lostEndpoints.contains))
+		m.electionLimit.Store(limit.applyReports(m.collectReports(ctx, m.state.getState()), m.mayStartWithout))
 		return fmt.Errorf("the meta nodes %v may hold the only copy of committed changes: start them, or, if they are lost, run `veclog declare-lost`: %w",
 			limit.holderNames, err)
 	}

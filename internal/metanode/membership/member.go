@@ -45,6 +45,8 @@ type Config struct {
 	Etcd etcdserver.Config
 	// Endpoints are the etcd client addresses of the meta nodes. They may include this node's.
 	Endpoints []string
+	// TrustsDisk is node.DiskTrust.
+	TrustsDisk bool
 	// RequestRestart ends the context of Start and Maintain, and starts the process again.
 	RequestRestart func(reason error)
 	DialOptions    []grpc.DialOption
@@ -126,6 +128,11 @@ func (m *Member) GetEtcd() *etcdserver.Member {
 func (m *Member) Close() {
 	m.stopLineageWatch()
 	m.stopEtcd()
+	if len(m.state.getLastState().AbsenceLeases) > 0 {
+		if _, err := m.state.updateState((*memberState).resolveLeasesAtStop); err != nil {
+			m.config.Logger.Warn("cannot record the absent meta nodes; the next start may wait for them", "error", err)
+		}
+	}
 	m.peers.close()
 }
 

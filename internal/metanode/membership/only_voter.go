@@ -57,7 +57,7 @@ func (m *Member) checkOnlyVoterAtStart(ctx context.Context) error {
 	if err := m.checkForLaterMembers(ctx); err != nil {
 		return err
 	}
-	if endpoints := slices.DeleteFunc(slices.Clone(m.GetSilentEndpoints()), m.service.lostEndpoints.contains); len(endpoints) > 0 {
+	if endpoints := slices.DeleteFunc(slices.Clone(m.GetSilentEndpoints()), m.mayStartWithout); len(endpoints) > 0 {
 		return newOnlyVoterWaitError(endpoints)
 	}
 	return nil

@@ -119,7 +119,7 @@ func (s *service) ExchangeSyncCounter(ctx context.Context, counter *metapb.SyncC
 	if !etcdserver.HasData(s.state.directory) {
 		return &metapb.SyncCounter{MemberId: counter.MemberId, Value: max(state.PeerCounters[counter.MemberId], counter.Value)}, nil
 	}
-	if _, isAbsent := state.AbsentPeers[counter.MemberId]; isAbsent || counter.Value > state.PeerCounters[counter.MemberId] {
+	if _, isAbsent := state.listAbsentPeers()[counter.MemberId]; isAbsent || counter.Value > state.PeerCounters[counter.MemberId] {
 		var err error
 		state, err = s.state.updateState(func(state *memberState) {
 			// On a slow disk, one write serves all the calls that have queued.

@@ -14,6 +14,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/gunnarsen-visual/veclog/internal/base/clock"
 	"github.com/gunnarsen-visual/veclog/internal/metanode/etcdserver"
 	"github.com/gunnarsen-visual/veclog/internal/storage/disk"
 )
@@ -31,7 +32,7 @@ type memberState struct {
 	FormatVersion int    `json:"format_version"`
 	EtcdClusterID uint64 `json:"etcd_cluster_id"`
 	MemberID      uint64 `json:"member_id"`
-	// SyncCounter increases after each change of Term or AppliedIndex. It is announced only once durable.
+	// SyncCounter increases after each change of Term, AppliedIndex or the absences. It is announced only once durable.
 	SyncCounter  uint64 `json:"sync_counter"`
 	Term         uint64 `json:"term"`
 	AppliedIndex uint64 `json:"applied_index"`
@@ -49,6 +50,8 @@ type memberState struct {
 	LearnerEndpoints []string `json:"learner_endpoints"`
 	// AbsentPeers holds, by member ID, the endpoints of the voters without which a quorum has continued. A start does not wait for them.
 	AbsentPeers map[uint64]string `json:"absent_peers"`
+	// AbsenceLeases holds, by member ID, the absences that are not in AbsentPeers because they expire. Earlier releases ignore them.
+	AbsenceLeases map[uint64]absenceLease `json:"absence_leases"`
 	// ReturnedPeers holds, by member ID, the peers whose absence has ended, and the SyncCounter that the other voters must store before their readmission.
 	ReturnedPeers map[uint64]uint64 `json:"returned_peers"`
 	// LaterMemberID is a member that has shown this disk to be old, or zero.
@@ -73,19 +76,20 @@ func (s memberState) listVoterEndpoints() []string {
 }
 
 func (s memberState) isAbsent(endpoint string) bool {
-	return slices.Contains(slices.Collect(maps.Values(s.AbsentPeers)), endpoint)
+	return slices.Contains(slices.Collect(maps.Values(s.listAbsentPeers())), endpoint)
 }
 
 // isExcluded reports whether this member must send no Raft message to a peer.
 func (s memberState) isExcluded(memberID uint64) bool {
-	return s.AbsentPeers[memberID] != "" || s.ReturnedPeers[memberID] != 0
+	return s.listAbsentPeers()[memberID] != "" || s.ReturnedPeers[memberID] != 0
 }
 
-func (s *memberState) endAbsence(memberID uint64) {
-	if s.AbsentPeers[memberID] != "" {
-		delete(s.AbsentPeers, memberID)
-		s.ReturnedPeers[memberID] = s.SyncCounter + 1
-	}
+// copyForUpdate returns a state whose maps of counters and absences may be modified.
+func (s memberState) copyForUpdate() memberState {
+	s.FormatVersion, s.PeerCounters = stateFormatVersion, maps.Collect(maps.All(s.PeerCounters))
+	s.AbsentPeers, s.ReturnedPeers = maps.Collect(maps.All(s.AbsentPeers)), maps.Collect(maps.All(s.ReturnedPeers))
+	s.AbsenceLeases = maps.Collect(maps.All(s.AbsenceLeases))
+	return s
 }
 
 // stateFile is the durable memberState. It is safe for concurrent use.
@@ -143,6 +147,12 @@ func (f *stateFile) load() error {
 	if f.state.FormatVersion > stateFormatVersion {
 		return fmt.Errorf("%s in %s has format_version %d, expected %d", stateFileName, f.directory, stored.FormatVersion, stateFormatVersion)
 	}
+	if len(f.state.AbsenceLeases) > 0 {
+		resolved := f.state.copyForUpdate()
+		resolved.resolveLeasesAtStart(clock.ReadBootTime())
+		f.setState(resolved)
+		_ = writeState(f.directory, resolved) // After a failure, the next start finds the leases again.
+	}
 	return nil
 }
 
@@ -183,9 +193,7 @@ func (f *stateFile) inspectState(inspect func(memberState)) {
 func (f *stateFile) updateState(modify func(*memberState)) (memberState, error) {
 	f.mutex.Lock()
 	defer f.mutex.Unlock()
-	next := f.state
-	next.FormatVersion, next.PeerCounters = stateFormatVersion, maps.Collect(maps.All(next.PeerCounters))
-	next.AbsentPeers, next.ReturnedPeers = maps.Collect(maps.All(next.AbsentPeers)), maps.Collect(maps.All(next.ReturnedPeers))
+	next := f.state.copyForUpdate()
 	modify(&next)
 	if reflect.DeepEqual(next, f.state) {
 		return next, nil

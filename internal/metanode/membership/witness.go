@@ -103,11 +103,16 @@ func getQuorumSize(otherVoterEndpoints []string) int {
 	return (len(otherVoterEndpoints)+1)/2 + 1
 }
 
+// mayStartWithout reports whether the operator has vouched that this member lacks nothing that only the silent endpoint holds.
+func (m *Member) mayStartWithout(endpoint string) bool {
+	return m.config.TrustsDisk || m.service.lostEndpoints.contains(endpoint)
+}
+
 // checkWitnessesAnswered fails if this member can have formed a quorum with peers that have not answered. A learner may have been promoted since.
 func (m *Member) checkWitnessesAnswered(state memberState, voterEndpoints []string, reports map[string]peerReport) error {
 	isSilent := func(endpoint string) bool {
 		_, hasAnswered := reports[endpoint]
-		return !hasAnswered && endpoint != m.config.Etcd.ClientAddress && !m.service.lostEndpoints.contains(endpoint)
+		return !hasAnswered && endpoint != m.config.Etcd.ClientAddress && !m.mayStartWithout(endpoint)
 	}
 	selectSilent := func(endpoints ...[]string) []string {
 		return slices.DeleteFunc(slices.Concat(endpoints...), func(endpoint string) bool { return !isSilent(endpoint) })
@@ -115,6 +120,11 @@ func (m *Member) checkWitnessesAnswered(state memberState, voterEndpoints []stri
 	// An only voter has no peer that would know of later members. only_voter.go has the argument.
 	if endpoints := selectSilent(m.config.Endpoints); len(voterEndpoints) == 0 && len(endpoints) > 0 {
 		return newOnlyVoterWaitError(endpoints)
+	}
+	// A trusted disk needs a majority anyway, whose counters may still show it to be old.
+	unansweredEndpoints := slices.DeleteFunc(slices.Clone(voterEndpoints), func(endpoint string) bool { _, hasAnswered := reports[endpoint]; return hasAnswered })
+	if m.config.TrustsDisk && len(voterEndpoints)-len(unansweredEndpoints)+1 < getQuorumSize(voterEndpoints) {
+		return fmt.Errorf("the meta nodes at %v do not answer: start them, or, if they are lost, run `veclog declare-lost`", unansweredEndpoints)
 	}
 	silentEndpoints := selectSilent(voterEndpoints, state.LearnerEndpoints)
 	// An absent peer can have completed a quorum, but only under a leader that is not absent.
